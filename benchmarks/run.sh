@@ -4,7 +4,6 @@
 #   benchmarks/run.sh ratios                   Lanternhold, PostgreSQL and the bare handler in turn
 #   benchmarks/run.sh cluster [BENCH FLAGS]    three nodes
 #   benchmarks/run.sh degraded [BENCH FLAGS]   three nodes, one of them dead
-#   benchmarks/run.sh failover [BENCH FLAGS]   three nodes; KILL_NODE dies KILL_AFTER seconds into the runs
 #   benchmarks/run.sh tls [BENCH FLAGS]        three nodes that serve announces over TLS
 #   benchmarks/run.sh upkeep [BENCH FLAGS]     three nodes; then times replay, backup and a restart
 #   benchmarks/run.sh postgres [BENCH FLAGS]   a primary, a synchronous standby and a front end
@@ -15,7 +14,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-: "${CORES:=4}" "${FIRST_CORE:=0}" "${KILL_NODE:=1}" "${KILL_AFTER:=30}"
+: "${CORES:=4}" "${FIRST_CORE:=0}" "${KILL_NODE:=1}"
 # Short periods make windows finalize during a benchmark of a few minutes.
 : "${UP_FLAGS:=--window 15s --interval 30s}"
 : "${LOAD_CORES:=$((FIRST_CORE + 3 * CORES))-$(($(nproc) - 1))}"
@@ -100,14 +99,6 @@ start_postgres() {
 
 bench_baseline() { bench --announce "http://$baseline_addr" --pid "$(IFS=,; echo "${started[*]}")" "$@"; }
 
-# kill_later passes the generator's output on, and kills a node once the runs are under way.
-kill_later() {
-	while IFS= read -r line; do
-		echo "$line"
-		if [[ $line == preloaded* ]]; then (sleep "$1" && kill -KILL "${pids[KILL_NODE - 1]}") & fi
-	done
-}
-
 mode=${1:-ratios}
 shift || true
 go build -o "$work/lanternhold" ./cmd/lanternhold
@@ -132,10 +123,6 @@ degraded)
 	start_cluster
 	kill -KILL "${pids[KILL_NODE - 1]}"
 	bench --cluster "$work/cluster/cluster.json" "$@"
-	;;
-failover)
-	start_cluster
-	bench --cluster "$work/cluster/cluster.json" "$@" | kill_later "$KILL_AFTER"
 	;;
 tls)
 	openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=bench -addext subjectAltName=IP:127.0.0.1 \
@@ -167,7 +154,7 @@ fasthttp | nethttp | port)
 	bench_baseline "$@"
 	;;
 *)
-	sed -n '2,14s/^# \?//p' "$0" >&2
+	sed -n '2,13s/^# \?//p' "$0" >&2
 	exit 2
 	;;
 esac

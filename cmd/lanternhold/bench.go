@@ -34,8 +34,9 @@ func (c *benchCommand) Run(ctx context.Context) error {
 		if len(c.API) == 0 {
 			target.APIURLs = cluster.APIURLs()
 		}
+		target.NodePIDs = map[string]int{}
 		for _, node := range cluster.Nodes {
-			target.PIDs = append(target.PIDs, node.PID)
+			target.PIDs, target.NodePIDs[node.PeerAddr] = append(target.PIDs, node.PID), node.PID
 		}
 	}
 	if len(target.AnnounceURLs) == 0 {

@@ -55,6 +55,9 @@ func Measure(ctx context.Context, options *Options, target Target, progress io.W
 	if err := options.check(); err != nil {
 		return nil, err
 	}
+	if options.KillAfter > 0 && len(target.NodePIDs) == 0 {
+		return nil, errors.New("--kill-after: needs --cluster")
+	}
 	b := &bench{population: newPopulation(options), target: target, progress: progress}
 	if err := b.resolve(); err != nil {
 		return nil, err

@@ -175,11 +175,12 @@ func TestPopulationIsUnevenAndPartsShareNoMember(t *testing.T) {
 
 func TestBadOptionsNameTheFlag(t *testing.T) {
 	for flag, spoil := range map[string]func(*Options){
-		"--rate":     func(o *Options) { o.Rates = []float64{0} },
-		"--duration": func(o *Options) { o.Duration = 0 },
-		"--part":     func(o *Options) { o.Part = 1 },
-		"--torrents": func(o *Options) { o.Torrents = 0 },
-		"--workers":  func(o *Options) { o.Workers = -1 },
+		"--rate":       func(o *Options) { o.Rates = []float64{0} },
+		"--duration":   func(o *Options) { o.Duration = 0 },
+		"--part":       func(o *Options) { o.Part = 1 },
+		"--torrents":   func(o *Options) { o.Torrents = 0 },
+		"--kill-after": func(o *Options) { o.KillAfter = o.Duration / 2 },
+		"--workers":    func(o *Options) { o.Workers = -1 },
 	} {
 		options := small()
 		spoil(options)

@@ -22,6 +22,9 @@ type Options struct {
 	Torrents   int `default:"150000" help:"Torrents."`
 	StormPeers int `placeholder:"60000" help:"This many more peers join one torrent, which takes 90% of the announces."`
 
+	StormJoin time.Duration `placeholder:"1m" help:"The storm's peers all join within this. The default is the whole run."`
+	KillAfter time.Duration `placeholder:"1m" help:"This far into the first run, kill the node of --cluster that leads the storm's shard."`
+
 	Witnesses   int           `default:"800" help:"Witnesses, each reporting every 10 s, over all parts."`
 	ReportDelay time.Duration `placeholder:"2m" help:"Send witness reports this late."`
 	Reads       float64       `default:"200" help:"Member reads a second. History pages and scrapes each flow at a tenth of that."`
@@ -52,8 +55,10 @@ func (o *Options) check() error {
 		return errors.New("--peers, --members and --torrents: each part needs at least one, and the most is 2^31-1")
 	case !(o.Herd >= 0 && o.Herd <= 100) || !(o.Reads >= 0 && o.Reads <= 1e6):
 		return errors.New("--herd must be from 0 to 100, and --reads from 0 to 1,000,000")
-	case min(o.StormPeers, o.Witnesses, o.Workers) < 0 || o.ReportDelay < 0:
-		return errors.New("--storm-peers, --witnesses, --workers and --report-delay: must not be negative")
+	case min(o.StormPeers, o.Witnesses, o.Workers) < 0 || min(o.ReportDelay, o.StormJoin) < 0:
+		return errors.New("--storm-peers, --storm-join, --witnesses, --workers and --report-delay: must not be negative")
+	case o.KillAfter < 0 || o.KillAfter >= o.Duration:
+		return errors.New("--kill-after: must be within --duration")
 	}
 	return nil
 }
@@ -67,4 +72,6 @@ type Target struct {
 	Token   string
 	// PIDs are the servers on this machine. Their children are measured too.
 	PIDs []int
+	// NodePIDs are the processes that Options.KillAfter may kill, by peer address.
+	NodePIDs map[string]int
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -39,14 +40,19 @@ type Run struct {
 	FinalizationLagSec float64 `json:"finalization_lag_sec"`
 }
 
-// Met reports whether p99 was at or under 50 ms, for the storm and the rest alike.
-func (r *Run) Met() bool {
-	limit := float64(latencyTarget.Milliseconds())
-	return r.Announces.P99 <= limit && (r.Storm == nil || r.Storm.P99 <= limit)
+// Met reports whether p99 was at or under 50 ms, for the storm and the rest
+// alike, apart from the 2 s at a kill.
+func (r *Run) Met() bool { return r.Announces.met() && (r.Storm == nil || r.Storm.met()) }
+
+func (t *Traffic) met() bool {
+	return cmp.Or(t.ApartFromKill, &t.Latency).P99 <= float64(latencyTarget.Milliseconds())
 }
 
 func (t *Traffic) String() string {
 	text := fmt.Sprintf("p50 %.1f ms, p99 %.1f ms, max %.0f ms", t.P50, t.P99, t.Max)
+	if t.ApartFromKill != nil {
+		text += fmt.Sprintf(", apart from the kill p99 %.1f ms and max %.0f ms", t.ApartFromKill.P99, t.ApartFromKill.Max)
+	}
 	if t.Acknowledged < t.Count {
 		text += fmt.Sprintf(", %d acknowledged (p99 %.0f ms), %d told to try again (p99 %.0f ms), %d rejected, %d lost",
 			t.Acknowledged, t.AckLatency.P99, t.TriedAgain, t.RefusalLatency.P99, t.Rejected, t.Lost)
@@ -150,9 +156,13 @@ func (b *bench) run(ctx context.Context, rate float64, start time.Time) (*Run, e
 		b.say("starting %.0f s behind --start-at", late.Seconds())
 		start = time.Now()
 	}
+	var killAt time.Time
+	if o.KillAfter > 0 && len(b.report.Runs) == 0 {
+		killAt = start.Add(o.KillAfter)
+	}
 	tallies := make([]*tally, len(b.workers))
 	for i := range tallies {
-		tallies[i] = newTally(start, o.Duration)
+		tallies[i] = newTally(start, killAt, o.Duration)
 	}
 	sleep.For(ctx, time.Until(start))
 
@@ -170,6 +180,11 @@ func (b *bench) run(ctx context.Context, rate float64, start time.Time) (*Run, e
 	if b.api != nil {
 		watchers.Go(func() { run.Calls = b.callAlongside(ctx, start.Add(o.Duration)) })
 	}
+	var killedCPUSec float64
+	var unkilled error
+	if !killAt.IsZero() {
+		watchers.Go(func() { killedCPUSec, unkilled = b.killStormLeader(watching, killAt) })
+	}
 	err := b.onWorkers(o.Connection == "keep-alive", func(i int, w *worker) error {
 		w.offer(ctx, rate/float64(len(b.workers)), o.StormPeers > 0, tallies[i])
 		return ctx.Err()
@@ -177,10 +192,10 @@ func (b *bench) run(ctx context.Context, rate float64, start time.Time) (*Run, e
 	cpuSec := readUsage(b.target.PIDs).cpuSec - before.cpuSec
 	stop()
 	watchers.Wait()
-	if err != nil {
+	if err = cmp.Or(err, unkilled); err != nil {
 		return nil, err
 	}
-	run.summarize(tallies, cpuSec)
+	run.summarize(tallies, cpuSec+killedCPUSec)
 	b.report.Runs = append(b.report.Runs, run)
 	b.say("%v", &run)
 	return &run, nil

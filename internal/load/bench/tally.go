@@ -43,6 +43,8 @@ type Traffic struct {
 	// AckLatency and RefusalLatency time the acknowledgements and the 503s alone.
 	AckLatency     Latency `json:"ack_latency"`
 	RefusalLatency Latency `json:"refusal_latency"`
+	// ApartFromKill is Latency without the 2 s at the kill, in a run that had one.
+	ApartFromKill *Latency `json:"apart_from_kill,omitempty"`
 	// SlowSeconds lists the seconds of the run whose own p99 missed the target.
 	SlowSeconds []int `json:"slow_seconds"`
 }
@@ -51,6 +53,7 @@ type Traffic struct {
 type class struct {
 	answers             [answerKinds]int64
 	all, acks, refusals timings
+	apartFromKill       timings // empty in a run without one
 	sent, slow          []int64 // by second of the scheduled send
 }
 
@@ -58,14 +61,15 @@ type class struct {
 type tally struct {
 	start        time.Time
 	length       time.Duration
+	killAt       time.Time // zero for none
 	usual, storm class
 	behind       timings // how late each announce was sent
 }
 
-func newTally(start time.Time, length time.Duration) *tally {
-	t := &tally{start: start, length: length, behind: newTimings()}
+func newTally(start, killAt time.Time, length time.Duration) *tally {
+	t := &tally{start: start, killAt: killAt, length: length, behind: newTimings()}
 	for _, c := range []*class{&t.usual, &t.storm} {
-		c.all, c.acks, c.refusals = newTimings(), newTimings(), newTimings()
+		c.all, c.acks, c.refusals, c.apartFromKill = newTimings(), newTimings(), newTimings(), newTimings()
 		c.sent, c.slow = make([]int64, length/time.Second+1), make([]int64, length/time.Second+1)
 	}
 	return t
@@ -87,6 +91,9 @@ func (t *tally) record(storm bool, scheduled time.Time, result answer) {
 		took = replyTimeout
 	}
 	c.all.add(took)
+	if !t.killAt.IsZero() && !duringFailover(scheduled, t.killAt) {
+		c.apartFromKill.add(took)
+	}
 	second := scheduled.Sub(t.start) / time.Second
 	c.sent[second]++
 	if took > latencyTarget {
@@ -99,6 +106,7 @@ func (c *class) merge(other *class) {
 		c.answers[result] += count
 	}
 	c.all.Merge(other.all.Histogram)
+	c.apartFromKill.Merge(other.apartFromKill.Histogram)
 	c.acks.Merge(other.acks.Histogram)
 	c.refusals.Merge(other.refusals.Histogram)
 	for second := range c.sent {
@@ -111,6 +119,9 @@ func (c *class) summary() Traffic {
 	t := Traffic{
 		Latency: c.all.summary(), AckLatency: c.acks.summary(), RefusalLatency: c.refusals.summary(),
 		Acknowledged: c.answers[acknowledged], TriedAgain: c.answers[triedAgain], Rejected: c.answers[rejected], Lost: c.answers[lost],
+	}
+	if c.apartFromKill.TotalCount() > 0 {
+		t.ApartFromKill = new(c.apartFromKill.summary())
 	}
 	for second, sent := range c.sent {
 		if c.slow[second]*100 > sent {

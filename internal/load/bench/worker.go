@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -85,7 +86,7 @@ func (w *worker) offer(ctx context.Context, perSec float64, storm bool, t *tally
 		for burst := 0; burst < burstMax && next.Before(now) && next.Before(end); burst++ {
 			index := -1
 			if storm && w.random.IntN(100) < stormPercent {
-				index = w.stormPeer(float64(next.Sub(t.start)) / float64(t.length))
+				index = w.stormPeer(float64(next.Sub(t.start)) / float64(cmp.Or(w.options.StormJoin, t.length)))
 			}
 			if index < 0 {
 				index = w.nextResident()
@@ -117,12 +118,12 @@ func (w *worker) nextResident() int {
 	return -1
 }
 
-// stormPeer lets the storm's peers join evenly over the run, and otherwise picks
+// stormPeer lets the storm's peers join evenly until progress is 1, and otherwise picks
 // one that has joined. It returns -1 if it finds none that is free.
 func (w *worker) stormPeer(progress float64) int {
 	first := w.stormFrom + (w.first-w.stormFrom%w.stride+w.stride)%w.stride
 	count := (len(w.peers) - first + w.stride - 1) / w.stride
-	for tries := 0; tries < 8 && w.joined > int(progress*float64(count)); tries++ {
+	for tries := 0; tries < 8 && w.joined > 0 && w.joined >= min(count, int(progress*float64(count))+1); tries++ {
 		if index := first + w.random.IntN(w.joined)*w.stride; !w.peers[index].busy {
 			return index
 		}
