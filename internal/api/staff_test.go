@@ -3,8 +3,10 @@ package api_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -170,6 +172,34 @@ func TestASpikeIsSeenBetweenRounds(t *testing.T) {
 			t.Error("convictions are not paused")
 		}
 	})
+}
+
+// lateSpike is a cluster whose convictions all fall just as the convicted are listed.
+type lateSpike struct {
+	api.Cluster
+	fallen atomic.Bool
+}
+
+func (c *lateSpike) Query(group machine.Group, query []byte) ([]byte, error) {
+	noneRecent := ledger.ReadStats.Encode(&ledger.StatsRequest{SinceMs: math.MaxInt64})
+	switch listing := ledger.ListMembers.Encode(&ledger.ListRequest{}); {
+	case query[0] == listing[0]:
+		c.fallen.Store(true)
+	case query[0] == noneRecent[0] && !c.fallen.Load():
+		query = noneRecent
+	}
+	return c.Cluster.Query(group, query)
+}
+
+func TestASpikeDuringARoundBansNobody(t *testing.T) {
+	community, _ := apitest.StartWithCheats(t)
+	s := site{community, t}
+	call(s, api.ChangePolicy, api.PolicyChange{SpikeConvictions: new(int64(2)), AutomaticBans: new(true)})
+	s.Service.Cluster = &lateSpike{Cluster: s.Service.Cluster}
+	s.round()
+	if banned, paused := len(s.Engine.Directory().Banned()), s.Engine.Directory().Policy().ConvictionsPaused; banned > 0 || !paused {
+		t.Errorf("%d members are banned, and paused is %t", banned, paused)
+	}
 }
 
 func checkRevocation(s site) {

@@ -77,12 +77,17 @@ func (s *Service) Round() error {
 			return err
 		}
 	}
-	// The switch goes first, since it also stops automatic bans.
+	banned := s.Directory.Banned()
+	// Listing comes before the switch, so that it has counted everyone who could be banned.
+	flagged, err := ledger.AllMembers(s.Cluster, s.Layout, true)
+	if err != nil {
+		return err
+	}
 	books, err := s.pauseOnSpike()
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.flagMachines(books.Tallies), s.settleBans())
+	return errors.Join(s.flagMachines(books.Tallies), s.settleBans(banned, flagged))
 }
 
 func (s *Service) unasked(action, target, detail string) call {
@@ -119,19 +124,15 @@ func (s *Service) flagMachines(tallies judge.Tallies) error {
 	return nil
 }
 
-func (s *Service) settleBans() error {
-	banned := s.Directory.Banned()
-	flagged, err := ledger.AllMembers(s.Cluster, s.Layout, true)
-	if err != nil {
-		return err
-	}
-	policy := s.Directory.Policy()
-	automatic := policy.AutomaticBans && !policy.ConvictionsPaused && policy.Enforcement == model.EnforceConvict
+// settleBans makes the directory's bans, as read before the listing, agree with
+// the members who are not in good standing.
+func (s *Service) settleBans(banned map[model.MemberID]bool, flagged []ledger.Account) error {
 	var failures []error
 	for i := range flagged {
 		account := &flagged[i]
 		delete(banned, account.Member)
-		if automatic && account.Standing == judge.Convicted && !account.Banned {
+		var err error
+		if account.Standing == judge.Convicted && !account.Banned && s.bansAutomatically() {
 			c := s.unasked(Ban.Name, fmt.Sprintf("/v1/members/%d/ban", account.Member), "automatic bans are on")
 			_, err = c.decide(account.Member, ledger.StepBan, "Convicted while automatic bans were on.")
 		} else {
@@ -149,4 +150,10 @@ func (s *Service) settleBans() error {
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// bansAutomatically is asked for each member, so that a pause stops a round's bans midway.
+func (s *Service) bansAutomatically() bool {
+	policy := s.Directory.Policy()
+	return policy.AutomaticBans && !policy.ConvictionsPaused && policy.Enforcement == model.EnforceConvict
 }
