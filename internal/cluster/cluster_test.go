@@ -264,6 +264,36 @@ func TestNodeJoinsAndAnotherLeaves(t *testing.T) {
 	}
 }
 
+// A removed node keeps its certificate, and with it could otherwise copy every passkey.
+func TestRemovedNodeIsShutOut(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).found()
+	fourth := r.describeNode()
+	r.start(3)
+	change := func(op *machine.Op[*roster.Machine, roster.Node, roster.Plan], node roster.Node) {
+		r.await("the roster change", func() bool {
+			_, err := op.Call(r.node(1), machine.Roster, &node)
+			return err == nil
+		})
+	}
+	change(roster.Add, fourth)
+	change(roster.Drain, roster.Node{ID: 1})
+	r.await("a drained node", func() bool {
+		status, err := r.node(1).Status()
+		return err == nil && status.FullyReplicated && status.Nodes[0].Draining && status.Nodes[0].Replicas == 0
+	})
+	change(roster.Remove, roster.Node{ID: 1})
+	links := func(i int) int { return r.node(i).engine.Load().mesh.Connected() }
+	r.await("node 1 lose its links", func() bool { return links(0) == 0 })
+
+	r.kill(1)
+	r.start(1)
+	r.await("node 2 back, and linked to the other two alone", func() bool { return r.node(1).Ready() && links(1) == 2 && links(0) == 0 })
+	if _, _, err := r.node(0).State(groupOf(1)); err == nil {
+		t.Error("the removed node copied a shard")
+	}
+}
+
 func TestEverySubmitIsAnsweredOnceThroughClose(t *testing.T) {
 	t.Parallel()
 	r := newRig(t).found()

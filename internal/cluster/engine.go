@@ -16,6 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/link"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
@@ -62,7 +63,7 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 	})
 	err := e.startGroups()
 	if err == nil {
-		net.Meet(nil)
+		net.Meet(new(roster.Plan))
 		e.host, err = replica.NewHost(e.hostConfig(), replica.Env{
 			Log: startLogWriter(e), Snapshots: net.snapshots, Network: net, Proof: store, Executor: executor{e},
 			NewMachine: e.newMachine, Logger: e.logger,

@@ -36,10 +36,13 @@ func newNetwork(e *engine) *network {
 func (n *network) Send(to roster.NodeID, frame []byte) { n.mesh.Send(uint64(to), frame) }
 
 // Meet keeps dialling the configured addresses too, as the roster's may be out of date.
-func (n *network) Meet(nodes []roster.Node) {
+func (n *network) Meet(plan *roster.Plan) {
+	for _, id := range plan.Removed {
+		n.mesh.Revoke(uint64(id))
+	}
 	var addresses []string
-	for _, node := range slices.Concat(nodes, n.node.config.Peers) {
-		if node.ID != n.node.self.ID {
+	for _, node := range slices.Concat(plan.Nodes, n.node.config.Peers) {
+		if node.ID != n.node.self.ID && !slices.Contains(plan.Removed, node.ID) {
 			addresses = append(addresses, node.Addr)
 		}
 	}

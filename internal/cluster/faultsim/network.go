@@ -56,7 +56,7 @@ func (w *world) strayDelay() time.Duration {
 }
 
 // Meet implements replica.Network. Simulated nodes need no addresses.
-func (*process) Meet([]roster.Node) {}
+func (*process) Meet(*roster.Plan) {}
 
 // cutOff stops what a node sends, or receives, or both.
 func (w *world) cutOff(n *node, outbound, inbound bool) {

@@ -8,6 +8,7 @@ package link
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -77,11 +78,13 @@ type Mesh struct {
 	mu      sync.Mutex
 	closed  bool
 	dialers map[string]context.CancelFunc
+	revoked map[uint64]bool
 }
 
 // New returns a Mesh with no links.
 func New(config Config) *Mesh {
-	m := &Mesh{config: config, tls: config.Identity.TLS(), boot: rand.Uint64(), dialers: map[string]context.CancelFunc{}}
+	m := &Mesh{config: config, tls: config.Identity.TLS(), boot: rand.Uint64(), dialers: map[string]context.CancelFunc{}, revoked: map[uint64]bool{}}
+	m.tls.VerifyConnection = m.refuseRevoked
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.pipes.Store(&map[uint64]*pipe{})
 	return m
@@ -113,6 +116,26 @@ func (m *Mesh) Connect(addresses []string) {
 		stop()
 		delete(m.dialers, address)
 	}
+}
+
+// Revoke ends the link to a node, with its streams, and refuses its certificate from now on.
+func (m *Mesh) Revoke(node uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.revoked[node] = true
+	if p := m.pipe(node); p != nil {
+		p.close()
+	}
+}
+
+func (m *Mesh) refuseRevoked(state tls.ConnectionState) error {
+	node, err := pki.PeerNode(state)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.revoked[node] {
+		return fmt.Errorf("node %d was removed from the cluster", node)
+	}
+	return err
 }
 
 func (m *Mesh) keepDialling(ctx context.Context, address string) {
@@ -167,7 +190,7 @@ func (m *Mesh) adopt(c *connection) {
 	defer m.mu.Unlock()
 	node := c.peer.Node
 	old := m.pipe(node)
-	if m.closed || node == m.config.Identity.Node() || old != nil && !c.supersedes(old.connection) {
+	if m.closed || m.revoked[node] || node == m.config.Identity.Node() || old != nil && !c.supersedes(old.connection) {
 		c.close()
 		return
 	}

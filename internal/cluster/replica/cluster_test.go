@@ -116,7 +116,7 @@ func (c *testCluster) roles() (leader, follower *testNode) {
 
 func (n *testNode) Append(_ []Record, done func()) { n.inputs = append(n.inputs, done) }
 func (*testNode) SetCleared([]ID)                  {}
-func (*testNode) Meet([]roster.Node)               {}
+func (*testNode) Meet(*roster.Plan)                {}
 func (*testNode) Deliver(callbacks func())         { callbacks() }
 
 func (n *testNode) Send(to roster.NodeID, frame []byte) {

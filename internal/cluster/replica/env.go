@@ -60,8 +60,8 @@ type Network interface {
 	// Send copies a frame of at most FrameBytesMax, for Host.Receive on the other
 	// node. Frames may be lost, repeated or reordered, at a cost in time only.
 	Send(to roster.NodeID, frame []byte)
-	// Meet gives the nodes' addresses whenever the roster changes.
-	Meet(nodes []roster.Node)
+	// Meet gives the roster whenever it changes, for its addresses and removed nodes.
+	Meet(plan *roster.Plan)
 }
 
 // Proof is the memory-backed file that survives a restart but not a reboot.

@@ -19,7 +19,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
@@ -210,7 +209,7 @@ func (h *Host) adopt(plan *roster.Plan) {
 			h.peer(node.ID)
 		}
 	}
-	h.env.Network.Meet(slices.Clone(plan.Nodes))
+	h.env.Network.Meet(plan)
 }
 
 // Leads reports whether this node believes that it leads a group. It may be
