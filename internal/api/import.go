@@ -62,6 +62,7 @@ var Import = operation("import", "POST /v1/import", ScopeManage,
 		in := intake{
 			Service: c.Service, members: map[model.MemberID]bool{}, torrents: map[model.InfoHash]bool{},
 			opening: map[model.MemberID]trace.Balance{}, balances: byGroup[ledger.Balance]{}, peers: byGroup[model.Announce]{},
+			hybrids: byGroup[directory.Hybrid]{},
 		}
 		if err := r.read(in.take); err != nil {
 			return Imported{}, err
@@ -81,6 +82,7 @@ type intake struct {
 	opening  map[model.MemberID]trace.Balance
 	balances byGroup[ledger.Balance]
 	peers    byGroup[model.Announce]
+	hybrids  byGroup[directory.Hybrid]
 }
 
 func (in *intake) take(line *trace.Line) error {
@@ -93,6 +95,9 @@ func (in *intake) take(line *trace.Line) error {
 		in.counts.Torrents++
 		in.torrents[line.Torrent.InfoHash] = true
 		line.AddTo(&in.rows)
+		if t := &line.Torrent; t.V2Hash != (model.InfoHash{}) {
+			in.hybrids.add(machine.Directory, directory.Hybrid{V1: t.InfoHash, V2: t.V2Hash})
+		}
 	case trace.TypeBalance:
 		in.counts.Balances++
 		if earlier, seen := in.opening[line.Balance.Member]; !seen {
@@ -136,6 +141,9 @@ func (in *intake) checkMember(line *trace.Line, id model.MemberID) error {
 
 func (in *intake) apply(act directory.Act) error {
 	if err := directory.Import(in.Cluster, act, &in.rows); err != nil {
+		return err
+	}
+	if err := scatter(in.Service, directory.NameHybrids, in.hybrids); err != nil {
 		return err
 	}
 	if err := in.Cluster.Barrier(machine.Directory); err != nil {

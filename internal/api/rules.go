@@ -28,7 +28,7 @@ type SettingsChange struct {
 	MovingIn *bool `json:"moving_in" help:"While set, unknown passkeys and torrents get \"try again\"."`
 	Percentages
 	Clients        *[]string `json:"clients" help:"The allowed peer id prefixes, such as -qB5,-TR4. An empty list allows every client."`
-	PeersPerMember *int64    `json:"peers_per_member" help:"The most live peers of one member on one torrent."`
+	PeersPerMember *int64    `json:"peers_per_member" help:"The most listed peers of one member on one torrent. One more takes the place of the stalest."`
 }
 
 // ChangeSettings changes what the site decides.

@@ -194,6 +194,25 @@ func TestAHybridsSecondHashIsNeitherCountedNorCalledUnregistered(t *testing.T) {
 	}
 }
 
+func TestATorrentLineCanNameAHybridsSecondHash(t *testing.T) {
+	s := start(t)
+	v1, v2 := model.InfoHash{1}, sha256.Sum256([]byte("info"))
+	line := func(second string) string {
+		return fmt.Sprintf(`{"type":"torrent","info_hash":"%s","info_hash_v2":"%s","size":1,"piece_length":1}`, v1, second)
+	}
+	s.want("POST /v1/import", line("abcd"), 400, "line 1: info_hash_v2")
+	for _, second := range []string{fmt.Sprintf("%X", v2), fmt.Sprintf("%x", v2[:20])} {
+		s.want("POST /v1/import", line(second), 200, `"torrents":1`)
+		if err := s.Engine.Directory().Serves(model.InfoHash(v2[:])); !errors.Is(err, directory.ErrHybrid) {
+			t.Errorf("given %s: %v", second, err)
+		}
+	}
+	s.want("DELETE /v1/torrents/"+v1.String(), `{"reason":"trumped"}`, 200, "")
+	if err := s.Engine.Directory().Serves(model.InfoHash(v2[:])); fmt.Sprint(err) != "unregistered torrent: trumped" {
+		t.Errorf("after deletion: %v", err)
+	}
+}
+
 func TestTheBriefAuditLogLeavesOutTheSitesChanges(t *testing.T) {
 	s := start(t)
 	s.want("PUT /v1/convictions", `{"paused":true}`, 200, "")

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -102,8 +103,9 @@ func (s *state) memberOf(passkey model.Passkey) (*Member, error) {
 func (s *state) servedTorrent(hash model.InfoHash) (*Torrent, error) {
 	row, known := s.byHash[hash]
 	if !known {
-		if v1, hybrid := s.hybrids[hash]; hybrid && !s.torrents[s.byHash[v1]].Deleted {
-			return nil, ErrHybrid
+		if v1, hybrid := s.hybrids[hash]; hybrid {
+			_, err := s.servedTorrent(v1)
+			return nil, cmp.Or(err, ErrHybrid)
 		}
 	}
 	switch {

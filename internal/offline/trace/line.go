@@ -64,6 +64,8 @@ type Torrent struct {
 	Freeleech   bool
 	// SiteID is the site's own number for the torrent, or zero.
 	SiteID int64
+	// V2Hash is a hybrid torrent's second hash, cut to the 20 bytes that clients announce, or zero.
+	V2Hash model.InfoHash
 }
 
 // AddTo appends a member or torrent line to an import.

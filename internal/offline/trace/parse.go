@@ -2,6 +2,8 @@ package trace
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -83,6 +85,13 @@ func (p *parser) torrent(t *Torrent) {
 	t.PieceLength = p.integer("piece_length", 1, math.MaxInt64)
 	t.Freeleech = p.flag("freeleech")
 	t.SiteID = p.amountOrZero("site_id")
+	if v2 := p.textOrEmpty("info_hash_v2"); len(v2) > 0 {
+		whole, err := hex.AppendDecode(nil, v2)
+		if err != nil || len(whole) != sha256.Size && len(whole) != len(t.V2Hash) {
+			p.fail("info_hash_v2", "must be 64 hex digits, or the first 40 of them")
+		}
+		copy(t.V2Hash[:], whole)
+	}
 }
 
 func (p *parser) announce(a *model.Announce) {

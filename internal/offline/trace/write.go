@@ -28,6 +28,9 @@ func Append(dst []byte, line *Line) []byte {
 		o.integer("piece_length", line.Torrent.PieceLength)
 		o.flag("freeleech", line.Torrent.Freeleech)
 		o.nonZero("site_id", line.Torrent.SiteID)
+		if line.Torrent.V2Hash != (model.InfoHash{}) {
+			o.text("info_hash_v2", line.Torrent.V2Hash)
+		}
 	case TypeAnnounce, TypePeer:
 		o.announce(&line.Announce)
 	case TypeWitnessJoin, TypeWitnessReport:

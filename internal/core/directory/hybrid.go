@@ -1,0 +1,31 @@
+package directory
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Hybrid pairs the two hashes that clients announce for one torrent (BEP 52).
+// Neither follows from the other without the torrent's file.
+type Hybrid struct{ V1, V2 model.InfoHash }
+
+// Code implements codec.Value.
+func (h *Hybrid) Code(c *codec.Coder) {
+	h.V1.Code(c)
+	h.V2.Code(c)
+}
+
+// Hybrids is a list of hybrid torrents.
+type Hybrids = codec.List[Hybrid, *Hybrid]
+
+// NameHybrids gives torrents that were registered without their files their v2
+// hashes. It passes over unknown torrents.
+var NameHybrids = machine.Command(19, func(d *Directory, _ machine.Stamp, hybrids *Hybrids) (codec.Empty, error) {
+	for _, h := range *hybrids {
+		if _, known := d.byHash[h.V1]; known {
+			d.hybrids[h.V2] = h.V1
+		}
+	}
+	return codec.Empty{}, nil
+})
