@@ -140,13 +140,10 @@ func (s *Service) previewRevocation(id model.MachineID) (Revocation, error) {
 	if err != nil {
 		return Revocation{}, err
 	}
-	parts, err := each(s.Layout.MemberGroups(), func(group machine.Group) (effects []ledger.VoidEffect, _ error) {
-		for request := (ledger.VoidRequest{Machine: id}); ; {
-			page, err := ledger.PreviewVoid.Call(s.Cluster, group, &request)
-			if effects, request.From = append(effects, page.Effects...), page.Next; err != nil || page.Next == 0 {
-				return effects, err
-			}
-		}
+	parts, err := each(s.Layout.MemberGroups(), func(group machine.Group) ([]ledger.VoidEffect, error) {
+		return ledger.ReadPages(func(from uint64) (ledger.VoidPage, error) {
+			return ledger.PreviewVoid.Call(s.Cluster, group, &ledger.VoidRequest{Machine: id, From: from})
+		})
 	})
 	result := Revocation{Machine: id, Name: m.Name, Members: slices.Concat(parts...)}
 	for _, effect := range result.Members {

@@ -122,7 +122,7 @@ func (f *fixture) checkHistory() {
 			break
 		}
 	}
-	for _, a := range call(f, ListMembers, ListRequest{}).Accounts {
+	for _, a := range call(f, ListMembers, ListRequest{}).Items {
 		if want := (judge.Entry{Credited: a.Credited, Forfeited: a.Forfeited, Awarded: a.Awarded}); sums[a.Member] != want {
 			f.Errorf("member %d: entries add up to %+v, totals are %+v", a.Member, sums[a.Member], want)
 		}
@@ -189,7 +189,7 @@ func TestRevocationDoesWhatItsPreviewSaid(t *testing.T) {
 	f.claim(1, mebibyte, mebibyte)
 	f.convict(2)
 	before := call(f, Decide, Decision{ID: 1, Member: 2, Kind: StepBan, Actor: "ada"})
-	preview := call(f, PreviewVoid, VoidRequest{Machine: 2}).Effects
+	preview := call(f, PreviewVoid, VoidRequest{Machine: 2}).Items
 	f.revise(func(p *model.Policy) { p.RevokedMachines = []model.MachineID{2} })
 	f.tend()
 	after := call(f, GetMember, 2)

@@ -16,65 +16,6 @@ var GetMember = machine.Query(2, func(s *Shard, member *model.MemberID) (Account
 	return s.accounts.get(*member), nil
 })
 
-// ListRequest asks for the accounts from a row on, in order of arrival.
-type ListRequest struct {
-	From uint64 // the previous page's Next
-	// Flagged leaves out the members in good standing.
-	Flagged bool
-}
-
-// Code implements codec.Value.
-func (r *ListRequest) Code(c *codec.Coder) {
-	codec.Uint(c, &r.From)
-	codec.Bool(c, &r.Flagged)
-}
-
-// AccountPage is part of a listing. It may be empty before the end.
-type AccountPage struct {
-	Accounts []Account
-	Next     uint64 // zero after the last page
-}
-
-// Code implements codec.Value.
-func (p *AccountPage) Code(c *codec.Coder) {
-	codec.Slice(c, &p.Accounts)
-	codec.Uint(c, &p.Next)
-}
-
-// ListMembers pages through the members to whom anything has happened.
-var ListMembers = machine.Query(3, func(s *Shard, r *ListRequest) (AccountPage, error) {
-	var page AccountPage
-	for i := r.From; i < uint64(len(s.accounts.rows)); i++ {
-		if len(page.Accounts) == PageRowsMax {
-			page.Next = i
-			break
-		}
-		if row := &s.accounts.rows[i]; !r.Flagged || row.standing != judge.Good {
-			page.Accounts = append(page.Accounts, row.account())
-		}
-	}
-	return page, nil
-})
-
-// AllMembers reads every page of ListMembers from every shard, in order of member.
-func AllMembers(caller machine.Caller, layout machine.Layout, flagged bool) ([]Account, error) {
-	var all []Account
-	for _, group := range layout.MemberGroups() {
-		for request := (ListRequest{Flagged: flagged}); ; {
-			page, err := ListMembers.Call(caller, group, &request)
-			if err != nil {
-				return nil, err
-			}
-			all = append(all, page.Accounts...)
-			if request.From = page.Next; page.Next == 0 {
-				break
-			}
-		}
-	}
-	slices.SortFunc(all, func(a, b Account) int { return cmp.Compare(a.Member, b.Member) })
-	return all, nil
-}
-
 // SuspectsRequest asks for up to Limit members, or PageRowsMax if it is zero.
 type SuspectsRequest struct{ Limit int }
 
