@@ -18,6 +18,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/lanternhold/lanternhold/internal/bom"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -104,8 +105,7 @@ func Load(path string) (*Node, error) {
 		return nil, err
 	}
 	node := new(Node)
-	text = bytes.TrimPrefix(text, []byte("\xef\xbb\xbf"))
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(node); err != nil {
+	if err := toml.NewDecoder(bytes.NewReader(bom.Trim(text))).DisallowUnknownFields().Decode(node); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, explain(err))
 	}
 	if err := node.check(); err != nil {

@@ -8,6 +8,8 @@ import (
 	"io"
 	"iter"
 	"sync"
+
+	"github.com/lanternhold/lanternhold/internal/bom"
 )
 
 // LineBytesMax is the longest line: room for a report on 50,000 peers.
@@ -21,7 +23,7 @@ const blocksAheadMax = 64
 
 // Trim takes white space and a byte order mark off a line of text. Files joined end
 // to end keep their marks, so any line may have one.
-func Trim(line []byte) []byte { return bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\xef\xbb\xbf"))) }
+func Trim(line []byte) []byte { return bytes.TrimSpace(bom.Trim(line)) }
 
 // Lines yields the lines of r in order. A Line is valid until the next one,
 // though what it points to stays valid. The first error ends the sequence: an
