@@ -1,6 +1,10 @@
 package backtest
 
-import "github.com/lanternhold/lanternhold/internal/core/torrent"
+import (
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/offline/trace"
+)
 
 // A silence is an outage when it is this many times the longest of late, after
 // at least this many lines. Independent announces essentially never leave one.
@@ -19,6 +23,19 @@ type silences struct {
 }
 
 type spell struct{ lines, longestGapMs int64 }
+
+// feedOutageBefore tells the engine of the outage that a line ends, unless the line
+// does so itself. Declarations are no traffic, and Feed refuses a line out of order.
+func (s *silences) feedOutageBefore(line *trace.Line, e *Engine) error {
+	if line.Type == trace.TypeMember || line.Type == trace.TypeTorrent || line.AtMs < max(1, e.NowMs()) {
+		return nil
+	}
+	fromMs, found := s.outageBefore(line.AtMs)
+	if !found || line.Type == trace.TypeOutage {
+		return nil
+	}
+	return e.Feed(&trace.Line{Type: trace.TypeOutage, AtMs: line.AtMs, Outage: model.Period{FromMs: fromMs, ToMs: line.AtMs}})
+}
 
 // outageBefore takes the next line's time, and returns when the outage that it ends began.
 func (s *silences) outageBefore(atMs int64) (fromMs int64, found bool) {

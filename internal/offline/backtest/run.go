@@ -42,10 +42,8 @@ func Run(ctx context.Context, text io.Reader, options Options) ([]Result, error)
 		if err == nil && line.Number%linesPerCheck == 0 {
 			err = ctx.Err()
 		}
-		if err == nil && line.AtMs >= max(1, e.NowMs()) && line.Type != trace.TypeMember && line.Type != trace.TypeTorrent {
-			if fromMs, found := gaps.outageBefore(line.AtMs); found && line.Type != trace.TypeOutage {
-				err = e.Feed(&trace.Line{Type: trace.TypeOutage, AtMs: line.AtMs, Outage: model.Period{FromMs: fromMs, ToMs: line.AtMs}})
-			}
+		if err == nil {
+			err = gaps.feedOutageBefore(line, e)
 		}
 		if err == nil {
 			err = e.Feed(line)
