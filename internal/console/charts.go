@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/console/plot"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // creditChart stacks credited, forfeited and held bytes, whose top edge is the claim.
@@ -61,7 +62,7 @@ func claimsChart(swarm *api.Swarm) *plot.Chart {
 		}
 		dot := plot.Point{
 			X: float64(m.Uploaded), Y: float64(m.BytesPerSec) / float64(baseline), Link: fmt.Sprintf("/console/members/%d", m.Member),
-			Label: fmt.Sprintf("Member %d: %s claimed, %s backed", m.Member, plot.Bytes(float64(m.Uploaded)), plot.Bytes(float64(m.Backed))),
+			Label: fmt.Sprintf("Member %d: %s claimed, %s backed", m.Member, model.FormatBytes(m.Uploaded), model.FormatBytes(m.Backed)),
 		}
 		if m.Backed >= m.Uploaded/2 {
 			backed.Points = append(backed.Points, dot)

@@ -10,12 +10,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/console/plot"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 var formats = template.FuncMap{
-	"bytes":    func(n any) string { return plot.Bytes(number(n)) },
+	"bytes":    func(n any) string { return model.FormatBytes(number(n)) },
 	"count":    count,
 	"percent":  func(part, whole any) string { return fmt.Sprintf("%.1f%%", share(part, whole)) },
 	"share":    func(part, whole any) string { return fmt.Sprintf("%.2f%%", share(part, whole)) },

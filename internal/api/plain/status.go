@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // WriteStatus prints a cluster's state for someone in a hurry: how things stand,
@@ -26,7 +27,7 @@ func WriteStatus(w io.Writer, status *api.ClusterStatus) error {
 	fmt.Fprintln(out, "\nnode\taddress\tstate\treplicas\tleads\tdisk left")
 	for _, node := range status.Nodes {
 		state := either(node.Reachable, "up", either(node.Dead, "dead", "silent")) + either(node.Draining, ", draining", "")
-		disk := either(node.DiskTotalBytes > 0, fmt.Sprintf("%.1f GB", float64(node.DiskFreeBytes)/1e9), "-")
+		disk := either(node.DiskTotalBytes > 0, model.FormatBytes(float64(node.DiskFreeBytes)), "-")
 		fmt.Fprintf(out, "%d\t%s\t%s\t%d\t%d\t%s\n", node.ID, printable(node.Addr), state, node.Replicas, node.Leads, disk)
 	}
 	heading := "\nshard\tleader\treplicas, by node\n"

@@ -1,10 +1,12 @@
 package plot
 
 import (
-	"fmt"
 	"math"
 	"strconv"
+	"strings"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // ticksMax is about the most ticks that an axis gets.
@@ -13,14 +15,8 @@ const ticksMax = 5
 // Axis chooses the scale for a range of data.
 type Axis func(Range) Scale
 
-// Bytes writes an amount with three digits, in the decimal units that verdicts' reasons use.
-func Bytes(n float64) string {
-	units := []string{"B", "kB", "MB", "GB", "TB", "PB", "EB"}
-	for ; n >= 999.5 && len(units) > 1; units = units[1:] {
-		n /= 1000
-	}
-	return fmt.Sprintf("%.3g %s", n, units[0])
-}
+// bytesLabel leaves out the decimal of a round amount.
+func bytesLabel(n float64) string { return strings.Replace(model.FormatBytes(n), ".0 ", " ", 1) }
 
 // BytesAxis starts at zero.
 func BytesAxis(data Range) Scale {
@@ -34,13 +30,13 @@ func BytesAxis(data Range) Scale {
 	}
 	scale := Scale{Range: Range{0, step * max(1, math.Ceil(data.High/step))}}
 	for at := 0.0; at <= scale.High; at += step {
-		scale.ticks = append(scale.ticks, Tick{At: at, Label: Bytes(at)})
+		scale.ticks = append(scale.ticks, Tick{At: at, Label: bytesLabel(at)})
 	}
 	return scale
 }
 
 // LogBytesAxis is for positive amounts of very different sizes.
-func LogBytesAxis(data Range) Scale { return logarithmic(data, Bytes) }
+func LogBytesAxis(data Range) Scale { return logarithmic(data, bytesLabel) }
 
 // RatioAxis is for positive multiples of a baseline, which it always shows.
 func RatioAxis(data Range) Scale {

@@ -5,14 +5,6 @@ import (
 	"testing"
 )
 
-func TestBytes(t *testing.T) {
-	for n, want := range map[float64]string{0: "0 B", 999: "999 B", 999_600: "1 MB", 1_234_000_000: "1.23 GB", math.MaxInt64: "9.22 EB"} {
-		if got := Bytes(n); got != want {
-			t.Errorf("%v is %q, want %q", n, got, want)
-		}
-	}
-}
-
 func TestAnyDataStaysInsideTheFrame(t *testing.T) {
 	axes := map[string][2]Axis{"over time": {TimeAxis, BytesAxis}, "logarithmic": {LogBytesAxis, RatioAxis}}
 	for name, axis := range axes {

@@ -19,7 +19,7 @@ var holdReasons = map[score.Hold]string{
 
 // Reason explains the verdict in a sentence that names no witness.
 func (v *Verdict) Reason() string {
-	claimed, held := size(v.Claimed), v.Claimed-v.Credited
+	claimed, held := model.FormatBytes(v.Claimed), v.Claimed-v.Credited
 	switch {
 	case v.Kind == Guilty:
 		return fmt.Sprintf("The %s claimed is forfeited, because %s.", claimed, guilt(basis{closed: v.byClosedAudits, swarms: int(v.swarms), machines: int(v.machines)}, v.logValue.Float()))
@@ -40,7 +40,7 @@ func (v *Verdict) Reason() string {
 	if v.suspect {
 		outlook = "the account is being checked, and the bytes are released if later evidence backs them"
 	}
-	return fmt.Sprintf("Of the %s claimed, %s is held, because %s; %s.", claimed, size(held), holdReasons[v.hold], outlook)
+	return fmt.Sprintf("Of the %s claimed, %s is held, because %s; %s.", claimed, model.FormatBytes(held), holdReasons[v.hold], outlook)
 }
 
 func guilt(s basis, logValue float64) string {
@@ -57,20 +57,9 @@ func powerOfTen(logValue float64) string {
 	return names[int(exact.Clamp(logValue/exact.Log(10), 0, float64(len(names)-1)))]
 }
 
-func size(bytes int64) string {
-	if bytes < 1000 {
-		return fmt.Sprintf("%d B", bytes)
-	}
-	value, unit := float64(bytes)/1000, 0
-	for ; value >= 999.95; unit++ {
-		value /= 1000
-	}
-	return fmt.Sprintf("%.1f %cB", value, "kMGTPE"[unit])
-}
-
 // Reason explains the member's standing in a sentence.
 func (r *Record) Reason(policy *model.Policy) string {
-	unbacked := fmt.Sprintf("%s of the %s that this account claimed is not backed by any download", size(r.credit.unbacked), size(r.Judged))
+	unbacked := fmt.Sprintf("%s of the %s that this account claimed is not backed by any download", model.FormatBytes(r.credit.unbacked), model.FormatBytes(r.Judged))
 	switch {
 	case r.Standing == Convicted:
 		return fmt.Sprintf("Convicted, because %s.", guilt(r.bets.basis(), r.bets.logValue()))
@@ -81,7 +70,7 @@ func (r *Record) Reason(policy *model.Policy) string {
 	case r.Standing == Suspect:
 		return unbacked + ", and the gaps in the swarms' books follow this account more than its neighbours; that is not proof."
 	case r.Doubted() > 0:
-		return fmt.Sprintf("%s is held until downloads back it; the evidence is too little to suspect this account.", size(r.Doubted()))
+		return fmt.Sprintf("%s is held until downloads back it; the evidence is too little to suspect this account.", model.FormatBytes(r.Doubted()))
 	}
 	return "Nothing speaks against this account's claims."
 }
