@@ -102,16 +102,16 @@ func caseOf(group []*ledger.Account, policy *model.Policy) Case {
 	return summary
 }
 
-// Standing is a member's totals and the case against it.
-type Standing struct {
+// Dossier is a member's totals and the case against it.
+type Dossier struct {
 	Totals
 	Withheld int64          `json:"withheld" help:"Bytes held after their verdict, or forfeited."`
 	Reason   string         `json:"reason"`
 	Evidence judge.Evidence `json:"evidence"`
 }
 
-func standingOf(a *ledger.Account, policy *model.Policy) Standing {
-	return Standing{totalsOf(a), withheld(a), a.Reason(policy), a.Evidence(policy)}
+func dossierOf(a *ledger.Account, policy *model.Policy) Dossier {
+	return Dossier{totalsOf(a), withheld(a), a.Reason(policy), a.Evidence(policy)}
 }
 
 // SharedSwarm is a torrent in which members of a case had bytes held.
@@ -124,7 +124,7 @@ type SharedSwarm struct {
 // CaseFile is a case in full.
 type CaseFile struct {
 	Case
-	Standings []Standing    `json:"standings" help:"Each member's own evidence, by withheld bytes."`
+	Standings []Dossier     `json:"standings" help:"Each member's own evidence, by withheld bytes."`
 	Swarms    []SharedSwarm `json:"swarms"`
 }
 
@@ -145,7 +145,7 @@ var GetCase = operation("cases.get", "GET /v1/cases/{id}", ScopeReview, "The cas
 		file.Case = caseOf(group, &policy)
 		slices.SortStableFunc(group, func(a, b *ledger.Account) int { return cmp.Compare(withheld(b), withheld(a)) })
 		for _, a := range group {
-			file.Standings = append(file.Standings, standingOf(a, &policy))
+			file.Standings = append(file.Standings, dossierOf(a, &policy))
 		}
 		file.Swarms, err = c.sharedSwarms(group[:min(len(group), ringMembersSearchedMax)])
 		return file, err

@@ -45,7 +45,7 @@ var testNames = map[score.Test]string{
 // Evidence is what a member's standing rests on. It names witness machines, so
 // it is not for the member's eyes.
 type Evidence struct {
-	Standing
+	Dossier
 	Partners  []model.MemberID `json:"partners" help:"Members whom the same gaps have followed."`
 	Timeline  []Moment         `json:"timeline"`
 	Claims    []Verdict        `json:"deciding_claims" help:"The claims of which the most was not credited."`
@@ -61,7 +61,7 @@ var GetEvidence = operation("members.evidence", "GET /v1/members/{id}/evidence",
 		if err != nil {
 			return e, err
 		}
-		e.Standing, e.Partners = standingOf(&account, new(c.Directory.Policy())), account.Partners()
+		e.Dossier, e.Partners = dossierOf(&account, new(c.Directory.Policy())), account.Partners()
 		moments, err := askLedger(c.Service, r.ID, ledger.Timeline, &r.ID)
 		if err != nil {
 			return e, err

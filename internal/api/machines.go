@@ -104,7 +104,7 @@ func (s *Service) addWork(machines []Machine) error {
 	return err
 }
 
-func (s *Service) stateOf(m *directory.Machine, policy *model.Policy) string {
+func (s *Service) stateOf(m *directory.WitnessMachine, policy *model.Policy) string {
 	switch {
 	case m.Revoked:
 		return "revoked"

@@ -82,8 +82,8 @@ func TestAnAppealInChromium(t *testing.T) {
 		t.Fatalf("no ring has a convicted member: %+v", cases)
 	}
 	ring := apitest.Call(t, site, api.GetCase, api.MemberRef{ID: cases[i].ID})
-	convicted := slices.DeleteFunc(ring.Standings, func(s api.Standing) bool { return s.Standing != judge.Convicted })
-	member := slices.MaxFunc(convicted, func(a, b api.Standing) int { return cmp.Compare(a.Credited, b.Credited) }).Member
+	convicted := slices.DeleteFunc(ring.Standings, func(s api.Dossier) bool { return s.Standing != judge.Convicted })
+	member := slices.MaxFunc(convicted, func(a, b api.Dossier) int { return cmp.Compare(a.Credited, b.Credited) }).Member
 	const reason = `input[name="reason"]`
 
 	c := startChromium(t)

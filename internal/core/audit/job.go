@@ -107,7 +107,7 @@ func (r *round) auditJob(p *torrent.Prospect, how approach) (job, bool) {
 
 // worker is a live witness machine and its load.
 type worker struct {
-	*directory.Machine
+	*directory.WitnessMachine
 	stays         int64
 	reservedBytes int64
 }

@@ -57,7 +57,7 @@ func (p *Planner) Run(nowMs int64) ([]model.Assignment, error) {
 	r := &round{random: p.Random, nowMs: nowMs, policy: &plan.Policy}
 	for i := range plan.Machines {
 		if m := &plan.Machines[i]; m.Live(r.policy, nowMs) {
-			r.crew = append(r.crew, &worker{Machine: m})
+			r.crew = append(r.crew, &worker{WitnessMachine: m})
 		}
 	}
 	if len(r.crew) == 0 {

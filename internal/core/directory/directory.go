@@ -45,7 +45,7 @@ type state struct {
 
 	credentials map[SecretHash]Credential
 	signOuts    map[string]uint64 // by account
-	machines    []Machine         // machines[i].ID is i+1
+	machines    []WitnessMachine  // machines[i].ID is i+1
 	orders      []Order
 	lastOrder   uint64
 

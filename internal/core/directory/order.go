@@ -77,8 +77,8 @@ func (s *state) checkOrderTarget(o *Order) error {
 // Plan is what the audit planner needs from the directory.
 type Plan struct {
 	Policy   model.Policy
-	Machines []Machine // see Machine.Live
-	Orders   []Order   // some may have just ended
+	Machines []WitnessMachine // see WitnessMachine.Live
+	Orders   []Order          // some may have just ended
 	// Torrents is how many rows ListTorrents has; the freshest are the last.
 	Torrents uint64
 }

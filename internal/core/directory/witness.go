@@ -18,8 +18,8 @@ const (
 	heartbeatsMissed = 3
 )
 
-// Machine is a witness machine.
-type Machine struct {
+// WitnessMachine is a witness machine.
+type WitnessMachine struct {
 	ID          model.MachineID `json:"id"`
 	Name        string          `json:"name"`
 	CreatedAtMs int64           `json:"created_at"`
@@ -31,7 +31,7 @@ type Machine struct {
 }
 
 // Code implements codec.Value.
-func (m *Machine) Code(c *codec.Coder) {
+func (m *WitnessMachine) Code(c *codec.Coder) {
 	codec.Uint(c, &m.ID)
 	codec.String(c, &m.Name)
 	codec.Int(c, &m.CreatedAtMs)
@@ -45,30 +45,30 @@ func (m *Machine) Code(c *codec.Coder) {
 func HeartbeatMs(policy *model.Policy) int64 { return min(policy.IntervalMs/2, heartbeatMsMax) }
 
 // Live reports whether the machine can be given assignments.
-func (m *Machine) Live(policy *model.Policy, nowMs int64) bool {
+func (m *WitnessMachine) Live(policy *model.Policy, nowMs int64) bool {
 	return !m.Revoked && len(m.Witnesses) > 0 && nowMs-m.LastSeenMs <= heartbeatsMissed*HeartbeatMs(policy)
 }
 
 // Machines lists the local copy's witness machines by id. Their posts are
 // shared and never changed.
-func (d *Directory) Machines() []Machine {
+func (d *Directory) Machines() []WitnessMachine {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	return slices.Clone(d.machines)
 }
 
 // Machine returns a witness machine from the local copy.
-func (d *Directory) Machine(id model.MachineID) (Machine, error) {
+func (d *Directory) Machine(id model.MachineID) (WitnessMachine, error) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	m, err := d.machine(id)
 	if err != nil {
-		return Machine{}, err
+		return WitnessMachine{}, err
 	}
 	return *m, nil
 }
 
-func (s *state) machine(id model.MachineID) (*Machine, error) {
+func (s *state) machine(id model.MachineID) (*WitnessMachine, error) {
 	if id == 0 || int(id) > len(s.machines) {
 		return nil, machine.Refuse(machine.NotFound, "unknown witness machine %d", id)
 	}
@@ -85,7 +85,7 @@ var AddMachine = action(11, func(d *Directory, at machine.Stamp, r *Credential) 
 		return err
 	}
 	id := model.MachineID(len(d.machines) + 1)
-	d.machines = append(d.machines, Machine{ID: id, Name: r.Name, CreatedAtMs: at.AtMs})
+	d.machines = append(d.machines, WitnessMachine{ID: id, Name: r.Name, CreatedAtMs: at.AtMs})
 	d.credentials[r.Hash] = Credential{Hash: r.Hash, Holder: HolderWitness, Name: r.Name, Machine: id, CreatedAtMs: at.AtMs}
 	return nil
 })
