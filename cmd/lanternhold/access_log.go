@@ -8,7 +8,7 @@ import (
 	"os"
 
 	"github.com/lanternhold/lanternhold/internal/offline/accesslog"
-	"github.com/lanternhold/lanternhold/internal/offline/trace"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 type accessLogCommand struct {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
-	"github.com/lanternhold/lanternhold/internal/offline/trace"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 type backtestCommand struct {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
-	"github.com/lanternhold/lanternhold/internal/offline/trace"
 	"github.com/lanternhold/lanternhold/internal/offline/truth"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 type simulateCommand struct {

@@ -20,7 +20,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/load/stock"
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
-	"github.com/lanternhold/lanternhold/internal/offline/trace"
+	"github.com/lanternhold/lanternhold/internal/trace"
 	"github.com/lanternhold/lanternhold/internal/witness"
 )
 

@@ -18,7 +18,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
 	"github.com/lanternhold/lanternhold/internal/frontend/query"
 	"github.com/lanternhold/lanternhold/internal/frontend/reply"
-	"github.com/lanternhold/lanternhold/internal/offline/trace"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 // toyTracker keeps high-water marks, and misbehaves on request.

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
-	"github.com/lanternhold/lanternhold/internal/offline/trace"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 const importLinesMax = 100_000

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/offline/trace"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/offline/trace"
 	"github.com/lanternhold/lanternhold/internal/offline/truth"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 const recorded = "../../../testdata/traces/"

@@ -11,8 +11,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
-	"github.com/lanternhold/lanternhold/internal/offline/trace"
 	"github.com/lanternhold/lanternhold/internal/offline/truth"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 // Job is one trace to judge: a file with its truth beside it, or else a scenario.

@@ -5,8 +5,8 @@ import (
 	"net/netip"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/offline/trace"
 	"github.com/lanternhold/lanternhold/internal/offline/truth"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 // member is one host with one client. Witnesses, and strangers whom the tracker

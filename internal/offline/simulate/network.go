@@ -1,6 +1,6 @@
 package simulate
 
-import "github.com/lanternhold/lanternhold/internal/offline/trace"
+import "github.com/lanternhold/lanternhold/internal/trace"
 
 // network is the way from clients and witnesses to the tracker. The zero value is perfect.
 type network struct {

@@ -10,7 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
-	"github.com/lanternhold/lanternhold/internal/offline/trace"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 func backtestOf(t *testing.T, s simulate.Scenario, written []byte) []backtest.Result {

@@ -10,7 +10,7 @@ import (
 	"gonum.org/v1/gonum/stat"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/offline/trace"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 // observer measures honest swarms from a trace alone, so that one piece of code

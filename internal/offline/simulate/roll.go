@@ -5,7 +5,7 @@ import (
 	"net/netip"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/offline/trace"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 // coverage is the share of a fresh swarm's leechers that are witnesses.

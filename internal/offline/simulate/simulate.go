@@ -14,8 +14,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
-	"github.com/lanternhold/lanternhold/internal/offline/trace"
 	"github.com/lanternhold/lanternhold/internal/offline/truth"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 // Time, in the milliseconds that traces use.

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
-	"github.com/lanternhold/lanternhold/internal/offline/trace"
 	"github.com/lanternhold/lanternhold/internal/offline/truth"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 const hourMs = 3_600_000

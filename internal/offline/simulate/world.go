@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/offline/trace"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 // stepsPerInterval sets the grain of transfers: a minute at the usual interval.

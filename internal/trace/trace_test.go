@@ -48,7 +48,7 @@ func checkRoundTrip(t *testing.T, line Line) {
 }
 
 func TestRecordedTraceSurvivesRewriting(t *testing.T) {
-	file, err := Open("../../../testdata/traces/real-a-ring.jsonl.gz")
+	file, err := Open("../../testdata/traces/real-a-ring.jsonl.gz")
 	if err != nil {
 		t.Fatal(err)
 	}
