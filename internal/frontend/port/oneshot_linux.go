@@ -66,10 +66,12 @@ func detach(listener net.Listener) (fd int, err error) {
 	}
 	controlErr := raw.Control(func(original uintptr) {
 		// Accepted sockets inherit the first option. With the second, the kernel
-		// holds a connection back until its request is there to be read.
+		// holds a connection back until its request is there to be read. With the
+		// third, the reply acknowledges the request, which saves a packet.
 		err = errors.Join(
 			unix.SetsockoptInt(int(original), unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
-			unix.SetsockoptInt(int(original), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 1))
+			unix.SetsockoptInt(int(original), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 1),
+			unix.SetsockoptInt(int(original), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0))
 		if err == nil {
 			fd, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0)
 		}
@@ -107,6 +109,9 @@ func (s *Server) receive(fd int, x *Exchange) {
 	n, _ := socket.Read(fd, x.in[:cap(x.in)]) // a stream meets any error again
 	x.in, x.Arrived = x.in[:n], time.Now()
 	if complete, bad := s.parse(x); !complete || bad != nil || x.keepAlive || x.headBytes != n {
+		if !complete { // The client may be waiting for an acknowledgement to send the rest.
+			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
+		}
 		go s.adopt(fd, x).serve()
 		return
 	}
