@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net"
+	"strconv"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
@@ -43,6 +45,9 @@ type NodeList struct {
 var (
 	AddNode = operation("cluster.add", "PUT /v1/cluster/nodes/{id}", ScopeAdmin, "Admit a node, change its address or end its drain.",
 		func(c call, r *NodeAddress) (NodeList, error) {
+			if err := c.checkPeerAddr(r); err != nil {
+				return NodeList{}, err
+			}
 			return c.changeRoster(roster.Add, roster.Node{ID: r.ID, Addr: r.PeerAddr})
 		})
 	DrainNode = operation("cluster.drain", "POST /v1/cluster/nodes/{id}/drain", ScopeAdmin, "Move a node's replicas to the other nodes.",
@@ -61,6 +66,21 @@ var (
 			return c.changeRoster(roster.Remove, roster.Node{ID: r.ID})
 		})
 )
+
+// checkPeerAddr refuses an address at which the node cannot be, since shards would be planned onto it.
+func (c call) checkPeerAddr(r *NodeAddress) error {
+	host, port, _ := net.SplitHostPort(r.PeerAddr)
+	if number, err := strconv.ParseUint(port, 10, 16); host == "" || number == 0 || err != nil {
+		return invalid("peer_addr", "must be HOST:PORT")
+	}
+	status, err := c.Cluster.Status()
+	for _, node := range status.Nodes {
+		if node.ID != r.ID && node.Addr == r.PeerAddr && node.Reachable {
+			return machine.Refuse(machine.Conflict, "peer_addr: node %d answers there", node.ID)
+		}
+	}
+	return err
+}
 
 // changeRoster logs the call unless it was refused. One that timed out may have taken effect.
 func (c call) changeRoster(op *machine.Op[*roster.Machine, roster.Node, roster.Plan], node roster.Node) (NodeList, error) {

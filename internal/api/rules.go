@@ -1,6 +1,8 @@
 package api
 
 import (
+	"strings"
+
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -35,6 +37,12 @@ type SettingsChange struct {
 var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", ScopeManage,
 	"Change moving-in mode, the sitewide multipliers, the client allow list or the peer limit.",
 	func(c call, r *SettingsChange) (Rules, error) {
+		if r.Clients != nil {
+			// The space in "-qB5, -TR4" would lock every Transmission out.
+			for i, prefix := range *r.Clients {
+				(*r.Clients)[i] = strings.TrimSpace(prefix)
+			}
+		}
 		return c.changeRules(&directory.RulesChange{
 			MovingIn: r.MovingIn, MultiplierChange: directory.MultiplierChange(r.Percentages), Clients: r.Clients, PeersPerMember: r.PeersPerMember,
 		})

@@ -213,6 +213,23 @@ func TestATorrentLineCanNameAHybridsSecondHash(t *testing.T) {
 	}
 }
 
+func TestSlipsAreUnderstoodOrRefused(t *testing.T) {
+	s := start(t)
+	s.want("GET /v1/audit-log?brief", "", 200, `"entries":[]`)
+	s.want("PATCH /v1/settings", `{"clients":["-qB5"," -TR4"]}`, 200, `"clients":["-qB5","-TR4"]`)
+	s.want("POST /v1/members/1/pardon", `{"reason":"  "}`, 400, "reason: is required")
+	s.want("POST /v1/witness-machines", `{"name":" "}`, 400, "name: is required")
+	s.want("PUT /v1/cluster/nodes/4", `{"peer_addr":":7003"}`, 400, "peer_addr")
+	s.want("PUT /v1/cluster/nodes/4", `{"peer_addr":"node:70003"}`, 400, "peer_addr")
+	s.want("PUT /v1/cluster/nodes/4", `{"peer_addr":"node:7003"}`, 409, "node 1 answers there")
+}
+
+func TestTheListOfTorrentsSaysWhyOneWasDeleted(t *testing.T) {
+	s := start(t)
+	s.want("DELETE /v1/torrents/"+hash.String(), `{"reason":"trumped"}`, 200, "")
+	s.want("GET /v1/torrents", "", 200, `"deletion_reason":"trumped"`)
+}
+
 func TestTheBriefAuditLogLeavesOutTheSitesChanges(t *testing.T) {
 	s := start(t)
 	s.want("PUT /v1/convictions", `{"paused":true}`, 200, "")

@@ -59,7 +59,8 @@ var ListTorrents = operation("torrents.list", "GET /v1/torrents", ScopeRead, "To
 		page, err := directory.ListTorrents.Call(c.Cluster, machine.Directory, &directory.Page{After: r.After, Limit: directory.PageRowsMax})
 		list := TorrentList{Next: r.After + uint64(len(page))}
 		for _, t := range page {
-			list.Torrents = append(list.Torrents, Torrent{Torrent: t, HasFile: t.HasPieces()})
+			_, reason, _ := c.Directory.Torrent(t.InfoHash) // one that this copy lacks yet has no reason either
+			list.Torrents = append(list.Torrents, Torrent{t, t.HasPieces(), reason})
 		}
 		return list, err
 	})

@@ -35,6 +35,8 @@ func Bind(r *http.Request, body []byte, request any) error {
 		case inQuery:
 			if text := query.Get(f.name); text != "" {
 				err = parseText(value, text)
+			} else if query.Has(f.name) && value.Kind() == reflect.Bool {
+				value.SetBool(true) // a bare ?brief
 			}
 			query.Del(f.name)
 		case inBody:
@@ -66,10 +68,10 @@ func bindJSON(body []byte, target reflect.Value, members []field) error {
 	for _, f := range members {
 		text, has := given[f.name]
 		delete(given, f.name)
-		if !has || string(text) == "null" {
-			if f.tagged("required") {
-				return &FieldError{f.name, "is required"}
-			}
+		absent := !has || string(text) == "null"
+		if f.tagged("required") && (absent || len(bytes.Trim(text, `" `)) == 0) {
+			return &FieldError{f.name, "is required"}
+		} else if absent {
 			continue
 		}
 		err := json.Unmarshal(text, target.FieldByIndex(f.Index).Addr().Interface())
