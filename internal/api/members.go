@@ -155,12 +155,3 @@ var (
 			return done(do(c, directory.SetFreeleechToken, &directory.FreeleechToken{Member: r.ID, InfoHash: r.InfoHash, Remove: true}))
 		})
 )
-
-// MemberPeers lists a member's peers.
-var MemberPeers = operation("members.peers", "GET /v1/members/{id}/peers", ScopePeers, "All of a member's live peers.",
-	func(c call, r *MemberRef) (PeerList, error) {
-		if _, err := c.Directory.Member(r.ID); err != nil {
-			return PeerList{}, err
-		}
-		return c.peers(c.Layout.TorrentGroups(), torrent.PeersRequest{Member: r.ID})
-	})

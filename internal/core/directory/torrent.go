@@ -1,22 +1,11 @@
 package directory
 
 import (
-	"bytes"
 	"cmp"
-	"math"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-)
-
-const (
-	// ReasonBytesMax limits a reason given by the site or by staff.
-	ReasonBytesMax = 500
-
-	filePrefix = 'f'
 )
 
 // Torrent is a registered torrent. A deleted one keeps its row, so that members
@@ -167,75 +156,4 @@ var DeleteTorrent = action(5, func(d *Directory, _ machine.Stamp, r *Deletion) e
 	torrent.File, torrent.Deleted = 0, true
 	d.deletionReasons[r.InfoHash] = r.Reason
 	return nil
-})
-
-// CheckText refuses text that is too short, too long or not one printable line.
-func CheckText(field, text string, bytesMin, bytesMax int) error {
-	switch {
-	case len(text) < bytesMin:
-		return machine.Refuse(machine.Invalid, "%s: is required", field)
-	case len(text) > bytesMax:
-		return machine.Refuse(machine.Invalid, "%s: is longer than %d bytes", field, bytesMax)
-	case !utf8.ValidString(text) || bytes.ContainsFunc([]byte(text), unicode.IsControl):
-		return machine.Refuse(machine.Invalid, "%s: must be one line of UTF-8 text without control characters", field)
-	}
-	return nil
-}
-
-// File is a torrent's bencoded info dictionary and what the sender read from it.
-type File struct {
-	InfoHash model.InfoHash
-	// V2Hash is the second hash that clients announce for a hybrid torrent (BEP 52), or zero.
-	V2Hash      model.InfoHash
-	Size        int64
-	PieceLength int64
-	Info        []byte
-}
-
-// Code implements codec.Value.
-func (f *File) Code(c *codec.Coder) {
-	f.InfoHash.Code(c)
-	f.V2Hash.Code(c)
-	codec.Int(c, &f.Size)
-	codec.Int(c, &f.PieceLength)
-	codec.Borrowed(c, &f.Info)
-}
-
-// PutFile registers a torrent from its file. The info dictionary goes to the
-// archive, since all of them together would not fit in memory.
-var PutFile = action(6, func(d *Directory, at machine.Stamp, f *File) error {
-	if err := checkShape(f.Size, f.PieceLength); err != nil {
-		return err
-	}
-	torrent := d.register(at, f.InfoHash)
-	if f.V2Hash != (model.InfoHash{}) {
-		d.hybrids[f.V2Hash] = f.InfoHash
-	}
-	if !torrent.HasPieces() {
-		d.files++
-		torrent.File, torrent.Size, torrent.PieceLength = d.files, f.Size, f.PieceLength
-		d.archive.Put(machine.Key(filePrefix, d.files), f.Info)
-	}
-	return nil
-})
-
-func checkShape(size, pieceLength int64) error {
-	return cmp.Or(checkRange("size", &size, 0, math.MaxInt64), checkRange("piece_length", &pieceLength, 0, math.MaxInt64))
-}
-
-// GetFile returns a torrent's info dictionary.
-var GetFile = machine.Query(6, func(d *Directory, hash *model.InfoHash) (File, error) {
-	torrent, err := d.torrent(*hash)
-	if err != nil {
-		return File{}, err
-	}
-	file := File{InfoHash: *hash, Size: torrent.Size, PieceLength: torrent.PieceLength}
-	err = d.archive.Scan(machine.Key(filePrefix, torrent.File), machine.Key(filePrefix, torrent.File+1), func(_, info []byte) bool {
-		file.Info = bytes.Clone(info)
-		return false
-	})
-	if err == nil && file.Info == nil {
-		err = machine.Refuse(machine.NotFound, "the file of torrent %s has not been uploaded", *hash)
-	}
-	return file, err
 })

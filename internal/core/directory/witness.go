@@ -18,7 +18,7 @@ const (
 	heartbeatsMissed = 3
 )
 
-// WitnessMachine is a witness machine.
+// WitnessMachine is a host that runs witnesses under one token.
 type WitnessMachine struct {
 	ID          model.MachineID `json:"id"`
 	Name        string          `json:"name"`
