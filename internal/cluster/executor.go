@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
@@ -11,13 +12,17 @@ type job struct{ work, done func() }
 
 // groupLanes is what the engine keeps for one group.
 type groupLanes struct {
-	archive   *archive.Group
-	jobs      *lane[job]    // runs the machine
-	files     *lane[func()] // saves and deletes snapshots
-	receiving atomic.Bool   // a transfer is coming in
-	pruned    atomic.Uint64 // snapshots below this index are gone on purpose
-	leads     atomic.Bool
-	restoring bool // the running job holds one of engine.restores
+	archive *archive.Group
+	jobs    *lane[job]    // runs the machine
+	files   *lane[func()] // saves and deletes snapshots
+	// running is held through each job, and each stint of encoding a snapshot.
+	running sync.Mutex
+	// snapshotBytes is the size of the last snapshot. It belongs to files.
+	snapshotBytes int
+	receiving     atomic.Bool   // a transfer is coming in
+	pruned        atomic.Uint64 // snapshots below this index are gone on purpose
+	leads         atomic.Bool
+	restoring     bool // the running job holds one of engine.restores
 }
 
 func (e *engine) startGroups() error {
@@ -31,9 +36,12 @@ func (e *engine) startGroups() error {
 			archive: history,
 			jobs: startLane(e, func(jobs []job) {
 				for i := 0; i < len(jobs) && e.ctx.Err() == nil; i++ {
+					lanes := e.groups[group]
+					lanes.running.Lock()
 					jobs[i].work()
+					lanes.running.Unlock()
 					history.Settle()
-					if lanes := e.groups[group]; lanes.restoring {
+					if lanes.restoring {
 						lanes.restoring = false
 						e.restores.Release(1)
 					}

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"iter"
+
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
@@ -22,16 +24,8 @@ func (h *hosted) Apply(at machine.Stamp, command []byte, wantReply bool) []byte 
 	return h.Machine.Apply(at, command, wantReply)
 }
 
-// machine returns h as a machine.Freezer too, if what it wraps is one.
-func (h *hosted) machine() machine.Machine {
-	if large, ok := h.Machine.(machine.Freezer); ok {
-		return struct {
-			*hosted
-			machine.Freezer
-		}{h, large}
-	}
-	return h
-}
+// Freeze implements machine.Freezer, which embedding alone would hide.
+func (h *hosted) Freeze() iter.Seq[[]byte] { return machine.Freeze(h.Machine) }
 
 // newMachine implements replica.Env's. The directory outlives a damaged store,
 // because the front end holds it; the snapshot that rebuilds it replaces its state.
@@ -41,5 +35,5 @@ func (e *engine) newMachine(group machine.Group) machine.Machine {
 		h = newHosted(e.node.factory, group)
 	}
 	h.history.Group = e.groups[group].archive
-	return h.machine()
+	return h
 }

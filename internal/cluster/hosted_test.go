@@ -6,13 +6,19 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 // A wrapper that hid Freeze would break nothing, and make every snapshot stall its shard.
 func TestHostingKeepsATorrentShardFreezable(t *testing.T) {
 	layout := machine.Layout{TorrentShards: 1, MemberShards: 1}
 	factory := pipeline.Machines(layout, model.DefaultPolicy(1000, 1000))
-	if _, ok := newHosted(factory, layout.TorrentGroups()[0]).machine().(machine.Freezer); !ok {
+	h, pieces := newHosted(factory, layout.TorrentGroups()[0]), 0
+	h.Machine.Apply(machine.Stamp{AtMs: 1}, torrent.AppendAnnounce(nil, &model.Announce{Member: 1}), false)
+	for range machine.Freeze(h) {
+		pieces++
+	}
+	if pieces < 2 {
 		t.Fatal("the Host cannot freeze a hosted torrent shard")
 	}
 }

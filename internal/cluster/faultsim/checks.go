@@ -2,7 +2,9 @@ package faultsim
 
 import (
 	"hash/crc64"
+	"iter"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
@@ -64,26 +66,18 @@ func (m *watched) Apply(at machine.Stamp, command []byte, wantReply bool) []byte
 	return m.Machine.Apply(at, command, wantReply)
 }
 
-func (m *watched) Snapshot(dst []byte) []byte { return m.noting(m.Machine.Snapshot)(dst) }
+func (m *watched) Snapshot(dst []byte) []byte { return codec.Join(dst, m.Freeze()) }
 
 // Freeze implements machine.Freezer. What a frozen machine encodes later is held
 // against the other replicas' snapshots like any other.
-func (m *watched) Freeze() func(dst []byte) []byte {
-	if large, ok := m.Machine.(machine.Freezer); ok {
-		return m.noting(large.Freeze())
-	}
-	data := m.Snapshot(nil)
-	return func(dst []byte) []byte { return append(dst, data...) }
-}
-
-func (m *watched) noting(encode func([]byte) []byte) func([]byte) []byte {
-	after := entryName{m.group, m.last.Index}
-	return func(dst []byte) []byte {
-		all := encode(dst)
+func (m *watched) Freeze() iter.Seq[[]byte] {
+	after, pieces := entryName{m.group, m.last.Index}, machine.Freeze(m.Machine)
+	return func(yield func([]byte) bool) {
+		all := codec.Join(nil, pieces)
 		if after.index != 0 {
-			m.process.world.checks.replay.noteState(after, all[len(dst):])
+			m.process.world.checks.replay.noteState(after, all)
 		}
-		return all
+		yield(all)
 	}
 }
 

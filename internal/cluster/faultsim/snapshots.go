@@ -3,12 +3,14 @@ package faultsim
 import (
 	"bytes"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
@@ -27,10 +29,11 @@ type snapshotFile struct {
 // snapshots implements replica.Snapshots.
 type snapshots struct{ *process }
 
-func (s snapshots) Save(group machine.Group, index uint64, encode func() []byte, done func()) {
+func (s snapshots) Save(group machine.Group, index uint64, pieces iter.Seq[[]byte], done func(int)) {
 	s.later(s.world.between(time.Millisecond, 50*time.Millisecond)+s.syncDelay, func() {
-		s.disk.save(snapshotName{group, index}, encode())
-		s.post(done)
+		data := codec.Join(nil, pieces)
+		s.disk.save(snapshotName{group, index}, data)
+		s.post(func() { done(len(data)) })
 	})
 }
 

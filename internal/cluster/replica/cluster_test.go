@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"testing"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
@@ -136,9 +138,10 @@ func (n *testNode) Run(group machine.Group, work, done func()) {
 
 type testSnapshots struct{ *testNode }
 
-func (s testSnapshots) Save(group machine.Group, index uint64, encode func() []byte, done func()) {
-	s.files[fmt.Sprint(group, index)] = encode()
-	s.inputs = append(s.inputs, done)
+func (s testSnapshots) Save(group machine.Group, index uint64, pieces iter.Seq[[]byte], done func(int)) {
+	data := codec.Join(nil, pieces)
+	s.files[fmt.Sprint(group, index)] = data
+	s.inputs = append(s.inputs, func() { done(len(data)) })
 }
 
 func (s testSnapshots) Load(group machine.Group, index uint64) ([]byte, error) {

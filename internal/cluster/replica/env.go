@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"log/slog"
 	"time"
 
@@ -39,8 +40,9 @@ type Log interface {
 // archives. An empty file is a valid snapshot.
 type Snapshots interface {
 	// Save makes durable all that has been put in the group's archive, and then
-	// the snapshot. It calls encode once, off the Executor, for bytes to take over.
-	Save(group machine.Group, index uint64, encode func() []byte, done func())
+	// the snapshot, whose size it passes to done. It takes the pieces once, and never
+	// while the Executor runs work of that group.
+	Save(group machine.Group, index uint64, pieces iter.Seq[[]byte], done func(bytes int))
 	// Load reads and checks a snapshot. It is called on the Executor, and blocks.
 	Load(group machine.Group, index uint64) ([]byte, error)
 	// Prune deletes the group's snapshots below index.

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -33,7 +34,6 @@ const (
 // for each command and the time of a restart.
 type snapshotSchedule struct {
 	loggedBytes, dueBytes int
-	lastBytes             int
 	takenAt               time.Duration
 	wanted                bool
 }
@@ -42,7 +42,7 @@ func (r *replica) rescheduleSnapshot(lastBytes int) {
 	// The jitter keeps the replicas of a group from pausing together.
 	due := max(r.host.config.SnapshotAfterBytes, lastBytes)
 	due -= r.host.random.IntN(due/4 + 1)
-	r.snapshots.dueBytes, r.snapshots.lastBytes, r.snapshots.takenAt = due, lastBytes, r.host.awake
+	r.snapshots.dueBytes, r.snapshots.takenAt = due, r.host.awake
 }
 
 // urgency is positive if a snapshot is due, and the higher the sooner.
@@ -77,30 +77,19 @@ func (r *replica) takeSnapshot() {
 	h, w, point := r.host, r.worker, r.handed
 	h.snapshotting = true
 	r.snapshots.loggedBytes = 0
-	expected := r.snapshots.lastBytes + r.snapshots.lastBytes/8
-	var data []byte
-	var encode func() []byte
+	var pieces iter.Seq[[]byte]
 	h.env.Executor.Run(r.group.name, func() {
-		switch large, ok := w.machine.(machine.Freezer); {
-		case w.failure != nil:
-		case ok:
-			thaw := large.Freeze()
-			encode = func() []byte {
-				data = thaw(make([]byte, 0, expected))
-				return data
-			}
-		default:
-			data = w.machine.Snapshot(make([]byte, 0, expected))
-			encode = func() []byte { return data }
+		if w.failure == nil {
+			pieces = machine.Freeze(w.machine)
 		}
 	}, func() {
-		if encode == nil || r.retired {
+		if pieces == nil || r.retired {
 			h.snapshotting = false
 			return
 		}
-		h.env.Snapshots.Save(r.group.name, point.Index, encode, func() {
+		h.env.Snapshots.Save(r.group.name, point.Index, pieces, func(bytes int) {
 			h.snapshotting = false
-			r.rescheduleSnapshot(len(data))
+			r.rescheduleSnapshot(bytes)
 			if !r.retired && point.Index > r.state.Snapshot.Index {
 				r.compact(point)
 			}

@@ -37,7 +37,7 @@ type Coder struct {
 	buf      []byte // what is written so far, or what is left to read
 	decoding bool
 	err      error
-	later    *[]deferred // set by Freeze
+	later    *[]deferred // set in a Freezer
 }
 
 // Encoder returns a Coder that appends to dst.

@@ -29,7 +29,7 @@ func (s *sample) Code(c *Coder) {
 	Fixed(c, s.ID[:])
 	String(c, &s.Name)
 	Bytes(c, &s.Blob)
-	BulkOf(c, &s.Addrs, AddrPort)
+	SliceOf(c, &s.Addrs, AddrPort)
 	Map(c, &s.Counts, String[string], Int[int32])
 	Optional(c, &s.Next)
 }
@@ -55,12 +55,34 @@ func TestRoundTrip(t *testing.T) {
 	}
 }
 
+// large has one of each thing that a Freezer puts off.
+type large struct {
+	bulk, settled []sample
+	blob          []byte
+	name          string
+}
+
+func (l *large) Code(c *Coder) {
+	Bulk(c, &l.bulk)
+	String(c, &l.name)
+	Settled(c, &l.settled)
+	SettledBytes(c, &l.blob)
+	String(c, &l.name)
+}
+
 func TestFrozenValueIgnoresLaterChanges(t *testing.T) {
-	value := full()
-	thaw := Freeze(value)
-	value.Addrs[3], value.Name = netip.AddrPort{}, "changed"
-	if !bytes.Equal(thaw(nil), Encode(full())) {
-		t.Fatal("the thawed bytes differ from an encoding made at the time")
+	for _, items := range []int{1, bulkItemsMin, 3*pieceItemsMax + 1} {
+		value := &large{blob: make([]byte, items*1000)}
+		for i := range items {
+			value.bulk, value.settled = append(value.bulk, sample{Signed: int64(i)}), append(value.settled, sample{Small: uint8(i)})
+			value.blob[i*1000] = byte(i)
+		}
+		want, pieces := Encode(value), Freeze(value)
+		value.bulk[0].On, value.name = true, "changed"
+		value.settled, value.blob = append(value.settled, sample{}), nil
+		if !bytes.Equal(Join(nil, pieces), want) {
+			t.Errorf("%d items: the pieces differ from an encoding made at the time", items)
+		}
 	}
 }
 

@@ -1,57 +1,115 @@
 package codec
 
-import "slices"
+import (
+	"iter"
+	"slices"
+)
 
-// bulkItemsMin is the length from which copying a slice beats encoding it.
-const bulkItemsMin = 4
+const (
+	// bulkItemsMin is the length from which putting a slice off beats encoding it.
+	bulkItemsMin = 16
+	// The most that goes into one piece of a frozen value.
+	pieceItemsMax = 64
+	pieceBytesMax = 64 << 10
+)
 
-// What Freeze encodes at once goes into pieces of this size, each until a sixteenth
-// is left. One growing buffer would be copied five times over.
-const pieceBytes = 256 << 10
-
-// deferred is a copied slice, and the bytes that come before its encoding.
+// deferred is a slice that is yet to be encoded, and the bytes that come before it.
 type deferred struct {
 	before []byte
-	code   func(*Coder)
+	items  int
+	step   int // items to a piece
+	code   func(c *Coder, from, to int)
 }
 
-// Freeze captures v as it is now. The function that it returns appends what
-// Append would have, whatever has happened to v since, and on any goroutine.
-//
-// Most of a large value is Bulk slices. Copying those is several times quicker
-// than encoding them, so v's owner is held up for that much less.
-func Freeze(v Value) (thaw func(dst []byte) []byte) {
-	frozen := Coder{later: new([]deferred)}
-	v.Code(&frozen)
-	return func(dst []byte) []byte {
-		c := Encoder(dst)
-		for _, d := range *frozen.later {
-			Fixed(&c, d.before)
-			d.code(&c)
+// Freezer is a Coder that puts off the long slices, which are most of a large
+// value. Its owner can go on changing what it was given.
+type Freezer struct {
+	Coder
+	later []deferred
+	piece Coder
+}
+
+// NewFreezer returns an empty Freezer.
+func NewFreezer() *Freezer {
+	f := new(Freezer)
+	f.Coder.later = &f.later
+	return f
+}
+
+// Thaw yields the encoding of all that f was given, as it was then, and empties f.
+// Each piece is quick to make, and valid until the next. Thaw returns false if
+// yield did.
+func (f *Freezer) Thaw(yield func([]byte) bool) bool {
+	later, rest := f.later, f.buf
+	f.later, f.buf = nil, f.buf[:0]
+	for _, d := range later {
+		if !yield(d.before) {
+			return false
 		}
-		return append(c.buf, frozen.buf...)
+		for from := 0; from < d.items; from += d.step {
+			f.piece.buf = f.piece.buf[:0]
+			if d.code(&f.piece, from, min(from+d.step, d.items)); !yield(f.piece.buf) {
+				return false
+			}
+		}
 	}
+	return yield(rest)
 }
 
-// Freezing reports whether c belongs to Freeze.
-func (c *Coder) Freezing() bool { return c.later != nil }
+// Freeze captures v as it is now. The result, which serves once, yields the pieces
+// of what Encode would have returned, whatever has happened to v since.
+func Freeze(v Value) iter.Seq[[]byte] {
+	f := NewFreezer()
+	v.Code(&f.Coder)
+	return func(yield func([]byte) bool) { f.Thaw(yield) }
+}
+
+// Join appends the pieces of a frozen value to dst.
+func Join(dst []byte, pieces iter.Seq[[]byte]) []byte {
+	for piece := range pieces {
+		dst = append(dst, piece...)
+	}
+	return dst
+}
+
+func (c *Coder) putsOff(items int) bool { return c.later != nil && items >= bulkItemsMin }
+
+func (c *Coder) putOff(items, step int, code func(c *Coder, from, to int)) {
+	Len(c, items)
+	*c.later = append(*c.later, deferred{c.buf, items, step, code})
+	c.buf = c.buf[len(c.buf):]
+}
 
 // Bulk is Slice for items that a plain copy captures: nothing that they point
 // to ever changes.
 func Bulk[T any, P Pointer[T]](c *Coder, v *[]T) {
-	BulkOf(c, v, func(c *Coder, item *T) { P(item).Code(c) })
+	if c.putsOff(len(*v)) {
+		v = new(slices.Clone(*v))
+	}
+	Settled[T, P](c, v)
 }
 
-// BulkOf is SliceOf for such items. While Freezing, code must read nothing that
-// changes later.
-func BulkOf[T any](c *Coder, v *[]T, code func(*Coder, *T)) {
-	if !c.Freezing() || len(*v) < bulkItemsMin {
-		SliceOf(c, v, code)
+// Settled is Slice for items that never change, so that a Freezer need not even
+// copy them. The slice may still grow, or be replaced.
+func Settled[T any, P Pointer[T]](c *Coder, v *[]T) {
+	if !c.putsOff(len(*v)) {
+		Slice[T, P](c, v)
 		return
 	}
-	copied := slices.Clone(*v)
-	*c.later = append(*c.later, deferred{c.buf, func(c *Coder) { SliceOf(c, &copied, code) }})
-	if c.buf = c.buf[len(c.buf):]; cap(c.buf) < pieceBytes/16 {
-		c.buf = make([]byte, 0, pieceBytes)
+	items := *v
+	c.putOff(len(items), pieceItemsMax, func(c *Coder, from, to int) {
+		for i := from; i < to; i++ {
+			P(&items[i]).Code(c)
+		}
+	})
+}
+
+// SettledBytes is Bytes for bytes that never change, as in Settled.
+func SettledBytes(c *Coder, v *[]byte) {
+	if c.later == nil || len(*v) < pieceBytesMax {
+		Bytes(c, v)
+		return
 	}
+	bytes := *v
+	c.putOff(len(bytes), pieceBytesMax, func(c *Coder, from, to int) { Fixed(c, bytes[from:to]) })
 }

@@ -59,23 +59,6 @@ func (m *Memory) Release(r *Record) {
 	}
 }
 
-// Clone returns a copy that later changes to m leave as it is.
-func (m *Memory) Clone() *Memory {
-	clone := &Memory{blocks: m.blocks.clone(), rare: m.rare.clone()}
-	for i := range clone.rare.last {
-		r := clone.rare.at(i + 1)
-		r.eras, r.filters = slices.Clone(r.eras), slices.Clone(r.filters)
-		for j, f := range r.filters {
-			r.filters[j] = new(*f)
-		}
-		if r.gaps != nil {
-			r.gaps = new(*r.gaps)
-			r.gaps.steps = slices.Clone(r.gaps.steps)
-		}
-	}
-	return clone
-}
-
 // CodeRecord codes r with all that it holds in m. Decoding needs a zero r.
 func (m *Memory) CodeRecord(c *codec.Coder, r *Record) {
 	r.code(c)
@@ -114,14 +97,6 @@ type pool[T any] struct {
 }
 
 func (p *pool[T]) at(index uint32) *T { return &p.pages[index/poolPageItems][index%poolPageItems] }
-
-func (p *pool[T]) clone() pool[T] {
-	clone := pool[T]{last: p.last, free: slices.Clone(p.free)}
-	for _, page := range p.pages {
-		clone.pages = append(clone.pages, (*[poolPageItems]T)(slices.Clone(page[:])))
-	}
-	return clone
-}
 
 func (p *pool[T]) take() uint32 {
 	if n := len(p.free); n > 0 {

@@ -5,6 +5,7 @@ package ledger
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -72,7 +73,7 @@ func (s *Shard) Query(query []byte) []byte { return operations.Query(s, query) }
 func (s *Shard) Snapshot(dst []byte) []byte { return codec.Append(dst, &s.state) }
 
 // Freeze implements machine.Freezer.
-func (s *Shard) Freeze() func([]byte) []byte { return codec.Freeze(&s.state) }
+func (s *Shard) Freeze() iter.Seq[[]byte] { return codec.Freeze(&s.state) }
 
 // Restore implements machine.Machine.
 func (s *Shard) Restore(snapshot []byte) error {

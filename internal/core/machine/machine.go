@@ -2,7 +2,11 @@
 // hosts them: the replicated cluster, the backtest or the fault simulator.
 package machine
 
-import "errors"
+import (
+	"errors"
+	"iter"
+	"slices"
+)
 
 // ErrUnavailable means "try again". A command that ends with it may still commit.
 var ErrUnavailable = errors.New("unavailable, try again")
@@ -35,9 +39,18 @@ type Machine interface {
 
 // Freezer is a Machine so large that Snapshot would hold up its commands.
 type Freezer interface {
-	// Freeze captures the state. Its result gives what Snapshot would have, and
-	// may run alongside later calls to the Machine.
-	Freeze() (snapshot func(dst []byte) []byte)
+	// Freeze captures the state. Its result, which serves once, yields what Snapshot
+	// would have given, in pieces that are quick to make and valid until the next.
+	// Making a piece counts as a call to the Machine. Any others may come between two.
+	Freeze() iter.Seq[[]byte]
+}
+
+// Freeze is Freezer's for any Machine. One that is no Freezer is encoded at once.
+func Freeze(m Machine) iter.Seq[[]byte] {
+	if large, ok := m.(Freezer); ok {
+		return large.Freeze()
+	}
+	return slices.Values([][]byte{m.Snapshot(nil)})
 }
 
 // Factory makes the empty Machine of a group.

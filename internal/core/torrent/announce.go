@@ -90,7 +90,7 @@ func (s *Shard) announce(sw *swarm, a *model.Announce) (int32, error) {
 	default:
 		return s.admit(sw, a, found.latest), nil
 	}
-	if p := &sw.peers[self]; p.role == roleAlias {
+	if p := sw.edit(self); p.role == roleAlias {
 		p.heardAtMs, self = s.clock.NowMs, p.place
 	}
 	s.update(sw, self, a)
@@ -136,7 +136,7 @@ func (s *Shard) admit(sw *swarm, a *model.Announce, latest int32) int32 {
 
 // update applies the announce of a known peer.
 func (s *Shard) update(sw *swarm, self int32, a *model.Announce) {
-	p, nowMs := &sw.peers[self], s.clock.NowMs
+	p, nowMs := sw.edit(self), s.clock.NowMs
 	claim := newClaim(a, p.settledAtMs(), nowMs)
 	claim.LeftBefore = p.Left()
 	out := s.memory.Observe(&p.Record, a, count.Time{NowMs: nowMs, GraceMs: s.policy.GraceMs()})

@@ -82,6 +82,16 @@ func BenchmarkAnnounce(b *testing.B) {
 	}
 }
 
+// longestPiece returns the longest that a snapshot holds up the shard.
+func longestPiece(shard *torrent.Shard) (longest time.Duration) {
+	began := time.Now()
+	for range shard.Freeze() {
+		now := time.Now()
+		longest, began = max(longest, now.Sub(began)), now
+	}
+	return longest
+}
+
 // BenchmarkSnapshot uses one of twelve shards.
 func BenchmarkSnapshot(b *testing.B) {
 	const peers = 2_000_000 / 12
@@ -95,9 +105,11 @@ func BenchmarkSnapshot(b *testing.B) {
 		b.ReportMetric(float64(len(snapshot))/peers, "B/peer")
 	})
 	b.Run("freeze", func(b *testing.B) {
+		var longest time.Duration
 		for b.Loop() {
-			r.shard.Freeze()
+			longest = max(longest, longestPiece(r.shard))
 		}
+		b.ReportMetric(longest.Seconds()*1000, "stall-ms")
 	})
 	b.Run("restore", func(b *testing.B) {
 		for b.Loop() {
@@ -141,7 +153,7 @@ func BenchmarkStorm(b *testing.B) {
 		}
 		snapshot := r.shard.Snapshot(nil)
 		timed("snapshot", func() { r.shard.Snapshot(snapshot[:0]) })
-		timed("freeze", func() { r.shard.Freeze() })
+		longest["freeze"] = max(longest["freeze"], longestPiece(r.shard))
 		timed("due", func() { r.shard.Query(torrent.Due.Encode(&codec.Empty{})) })
 		due := call(r, torrent.Due, codec.Empty{})[0]
 		timed("seal", func() { call(r, torrent.Seal, torrent.SealRequest{Windows: []window.ID{due.ID}}) })

@@ -45,7 +45,7 @@ func (s *Shard) seal(_ machine.Stamp, request *SealRequest) (codec.Empty, error)
 	priors := request.Priors
 	slices.SortStableFunc(priors, func(a, b score.Prior) int { return cmp.Compare(a.Member, b.Member) })
 	for _, id := range request.Windows {
-		sw := s.swarms[id.InfoHash]
+		sw := s.changing(id.InfoHash)
 		if sw == nil || sw.book == nil {
 			continue
 		}
@@ -116,7 +116,7 @@ func (s *Shard) sealedEncoded(*codec.Empty) (encodedInputs, error) {
 func (s *Shard) accept(_ machine.Stamp, chunks *Chunks) (codec.Empty, error) {
 	for i := range *chunks {
 		chunk := &(*chunks)[i]
-		if sw := s.swarms[chunk.InfoHash]; sw != nil && sw.book != nil && sw.book.Accept(chunk, &s.history) {
+		if sw := s.changing(chunk.InfoHash); sw != nil && sw.book != nil && sw.book.Accept(chunk, &s.history) {
 			for j := range chunk.Findings {
 				s.outbox.AddFinding(&chunk.Findings[j])
 			}

@@ -37,14 +37,15 @@ func (s *Shard) list(sw *swarm, self int32, a *model.Announce) {
 		sw.leechedAtMs = s.clock.NowMs
 	}
 	sw.setRole(self, to)
-	sw.setPartial(&sw.peers[self], to == roleSeeder && a.Left > 0)
+	sw.setPartial(sw.edit(self), to == roleSeeder && a.Left > 0)
 }
 
 // unlist takes a peer off the lists without an announce of its own.
 func (s *Shard) unlist(sw *swarm, i int32) {
 	sw.setRole(i, roleGone)
-	sw.setPartial(&sw.peers[i], false)
-	if p := &sw.peers[i]; p.seededMs > 0 {
+	p := sw.edit(i)
+	sw.setPartial(p, false)
+	if p.seededMs > 0 {
 		s.outbox.AddUsage(&outbox.Usage{Member: p.member, InfoHash: sw.hash, SeededMs: sw.takeSeededMs(p)})
 	}
 }

@@ -132,17 +132,17 @@ func TestReplicasAgree(t *testing.T) {
 
 		follower, stutterer := newRig(t, shortIntervalMs), newRig(t, shortIntervalMs)
 		random := rand.New(rand.NewPCG(seed, 4))
-		thaw, frozen := follower.shard.Freeze(), follower.shard.Snapshot(nil)
+		pieces, frozen := follower.shard.Freeze(), follower.shard.Snapshot(nil)
 		for _, entry := range log {
 			follower.shard.Apply(machine.Stamp{AtMs: entry.atMs}, entry.command, false)
 			if random.IntN(50) == 0 {
-				if !bytes.Equal(thaw(nil), frozen) {
+				if !bytes.Equal(codec.Join(nil, pieces), frozen) {
 					t.Fatalf("seed %d: later commands changed a frozen snapshot", seed)
 				}
 				follower.restart()
 				call(follower, torrent.Survey, torrent.SurveyRequest{Suspects: []model.MemberID{1, 2}, Draw: 3})
 				call(follower, torrent.ReadStats, codec.Empty{})
-				thaw, frozen = follower.shard.Freeze(), follower.shard.Snapshot(nil)
+				pieces, frozen = follower.shard.Freeze(), follower.shard.Snapshot(nil)
 			}
 			for range 2 {
 				stutterer.shard.Apply(machine.Stamp{AtMs: entry.atMs}, entry.command, true)
@@ -201,10 +201,14 @@ func FuzzApply(f *testing.F) {
 		}
 		r.nowMs = startMs
 		for _, command := range [][]byte{first, second, first} {
+			pieces, frozen := r.shard.Freeze(), r.shard.Snapshot(nil)
 			r.shard.Apply(machine.Stamp{AtMs: r.nowMs}, command, true)
 			r.shard.Query(command)
 			r.pass(int64(gapMs))
 			r.finalize()
+			if !bytes.Equal(codec.Join(nil, pieces), frozen) {
+				t.Fatal("later commands changed a frozen snapshot")
+			}
 		}
 		r.restart()
 	})

@@ -31,7 +31,7 @@ type Shard struct {
 	outbox    outbox.Outbox
 	leases    []lease
 	history   window.History
-	memory    count.Memory
+	memory    *count.Memory
 	traffic   traffic
 	announces int64
 	// sweepQueue holds every swarm, the longest unswept first.
@@ -51,7 +51,7 @@ type Shard struct {
 func New(group machine.Group, layout machine.Layout, policy model.Policy, archive machine.Archive) *Shard {
 	return &Shard{
 		group: group, layout: layout, archive: archive, policy: policy,
-		outbox: outbox.New(group, layout), history: window.NewHistory(archive),
+		outbox: outbox.New(group, layout), history: window.NewHistory(archive), memory: new(count.Memory),
 		dormant: map[model.InfoHash]totals{}, swarms: map[model.InfoHash]*swarm{}, spares: map[model.MemberID]int{},
 	}
 }
@@ -88,9 +88,18 @@ func (s *Shard) setPolicy(_ machine.Stamp, policy *model.Policy) (codec.Empty, e
 	return codec.Empty{}, nil
 }
 
-// swarmOf returns a torrent's swarm, which it creates if need be.
-func (s *Shard) swarmOf(hash model.InfoHash) *swarm {
+// changing returns the swarm of a torrent that is about to change, or nil.
+func (s *Shard) changing(hash model.InfoHash) *swarm {
 	sw := s.swarms[hash]
+	if sw != nil {
+		sw.preserve()
+	}
+	return sw
+}
+
+// swarmOf is changing, but creates the swarm if need be.
+func (s *Shard) swarmOf(hash model.InfoHash) *swarm {
+	sw := s.changing(hash)
 	if sw == nil {
 		sw = &swarm{hash: hash, sweptAtMs: s.clock.NowMs, firstAtMs: s.clock.NowMs}
 		if past, ok := s.dormant[hash]; ok {

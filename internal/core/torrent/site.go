@@ -29,7 +29,7 @@ func (s *Shard) importPeers(_ machine.Stamp, peers *Announces) (codec.Empty, err
 // the torrent is registered again.
 func (s *Shard) deleteTorrent(_ machine.Stamp, hash *model.InfoHash) (codec.Empty, error) {
 	delete(s.dormant, *hash)
-	sw := s.swarms[*hash]
+	sw := s.changing(*hash)
 	if sw == nil {
 		return codec.Empty{}, nil
 	}
@@ -48,14 +48,16 @@ func (s *Shard) deleteTorrent(_ machine.Stamp, hash *model.InfoHash) (codec.Empt
 func (s *Shard) eraseMember(_ machine.Stamp, member *model.MemberID) (codec.Empty, error) {
 	for _, sw := range s.sweepQueue {
 		newest := sw.newestOf(*member)
+		if newest == noPeer {
+			continue
+		}
+		sw.release()
 		for i := newest; i != noPeer; i = sw.peers[i].older {
 			if sw.peers[i].listed() {
 				s.unlist(sw, i)
 			}
 		}
-		if newest != noPeer {
-			s.dropPeers(sw, func(p *peer) bool { return p.member == *member })
-		}
+		s.dropPeers(sw, func(p *peer) bool { return p.member == *member })
 	}
 	return codec.Empty{}, nil
 }

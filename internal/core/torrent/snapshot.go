@@ -13,9 +13,6 @@ const snapshotVersion = 1
 // Snapshot implements machine.Machine.
 func (s *Shard) Snapshot(dst []byte) []byte { return codec.Append(dst, s) }
 
-// Freeze implements machine.Freezer.
-func (s *Shard) Freeze() func([]byte) []byte { return codec.Freeze(s) }
-
 // Restore implements machine.Machine. After an error the shard is unchanged.
 func (s *Shard) Restore(snapshot []byte) error {
 	fresh := New(s.group, s.layout, s.policy, s.archive)
@@ -36,12 +33,23 @@ func (s *Shard) Restore(snapshot []byte) error {
 
 // Code implements codec.Value. Decode only through Restore.
 func (s *Shard) Code(c *codec.Coder) {
-	memory := &s.memory
-	if c.Freezing() {
-		memory = memory.Clone()
-	}
-	codePeer := func(c *codec.Coder, p *peer) { p.code(c, memory) }
+	s.codeHead(c)
+	codePeer := func(c *codec.Coder, p *peer) { p.code(c, s.memory) }
+	codec.SliceOf(c, &s.sweepQueue, func(c *codec.Coder, item **swarm) {
+		if c.Decoding() {
+			*item = new(swarm)
+		}
+		sw := *item
+		sw.codeHead(c)
+		codec.SliceOf(c, &sw.peers, codePeer)
+		if c.Decoding() && c.Err() == nil && (!sw.rebuild() || sw.watched && sw.book == nil) {
+			c.Fail("torrent %v is inconsistent", sw.hash)
+		}
+	})
+}
 
+// codeHead codes all but the swarms.
+func (s *Shard) codeHead(c *codec.Coder) {
 	codec.Version(c, "torrent shard", snapshotVersion)
 	s.policy.Code(c)
 	s.clock.Code(c)
@@ -52,15 +60,10 @@ func (s *Shard) Code(c *codec.Coder) {
 	codec.Int(c, &s.announces)
 	codec.MapFunc(c, &s.dormant, model.InfoHash.Compare,
 		func(c *codec.Coder, hash *model.InfoHash) { hash.Code(c) }, func(c *codec.Coder, t *totals) { t.code(c) })
-	codec.SliceOf(c, &s.sweepQueue, func(c *codec.Coder, sw **swarm) {
-		if c.Decoding() {
-			*sw = new(swarm)
-		}
-		codeSwarm(c, *sw, codePeer)
-	})
 }
 
-func codeSwarm(c *codec.Coder, sw *swarm, codePeer func(*codec.Coder, *peer)) {
+// codeHead codes all but the records.
+func (sw *swarm) codeHead(c *codec.Coder) {
 	sw.hash.Code(c)
 	for _, n := range [...]*int64{&sw.size, &sw.pieceLength, &sw.firstAtMs, &sw.sweptAtMs, &sw.leechedAtMs, &sw.newLeechers, &sw.watches} {
 		codec.Int(c, n)
@@ -70,10 +73,6 @@ func codeSwarm(c *codec.Coder, sw *swarm, codePeer func(*codec.Coder, *peer)) {
 	codec.Bool(c, &sw.watched)
 	codec.Optional(c, &sw.book)
 	codec.Bulk(c, &sw.wide)
-	codec.BulkOf(c, &sw.peers, codePeer)
-	if c.Decoding() && c.Err() == nil && (!sw.rebuild() || sw.watched && sw.book == nil) {
-		c.Fail("torrent %v is inconsistent", sw.hash)
-	}
 }
 
 func (p *peer) code(c *codec.Coder, memory *count.Memory) {

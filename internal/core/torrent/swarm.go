@@ -51,6 +51,7 @@ type swarm struct {
 
 	book    *window.Book // nil until something is claimed or witnessed
 	watched bool
+	frozen  *frozenSwarm // while a snapshot still needs the swarm as it was
 	// The swarm's entry in one of the shard's schedules, if any.
 	schedule    *schedule
 	slot        int
@@ -133,14 +134,14 @@ func (sw *swarm) reindex() {
 
 // setRole moves a record between the lists.
 func (sw *swarm) setRole(i int32, to role) {
-	p := &sw.peers[i]
-	if p.role == to {
+	if sw.peers[i].role == to {
 		return
 	}
+	p := sw.edit(i)
 	if p.listed() {
 		list := sw.lists[p.role]
 		last := list[len(list)-1]
-		list[p.place], sw.peers[last].place = last, p.place
+		list[p.place], sw.edit(last).place = last, p.place
 		sw.lists[p.role] = list[:len(list)-1]
 	}
 	p.role, p.place = to, 0

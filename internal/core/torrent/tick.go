@@ -15,6 +15,7 @@ const sweepPeersMax = 32768
 func (s *Shard) tick(at machine.Stamp, request *TickRequest) (Work, error) {
 	s.advance(at.AtMs, request.Served)
 	s.watched = slices.DeleteFunc(s.watched, func(sw *swarm) bool {
+		sw.preserve()
 		sw.watched = sw.book.Advance(&s.clock, &s.policy, s.traffic.countSilent)
 		s.reschedule(sw)
 		return !sw.watched
@@ -54,6 +55,7 @@ func (s *Shard) sweep(unbounded bool) {
 		}
 		s.sweepQueue[0], s.sweepQueue = nil, s.sweepQueue[1:]
 		budget -= len(sw.peers) + 1
+		sw.release()
 		s.expirePeers(sw, listedSinceMs, horizonMs)
 		if sw.book != nil && !sw.watched && sw.book.Expire(horizonMs) {
 			sw.book = nil
@@ -85,7 +87,7 @@ func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
 	}
 }
 
-// dropPeers forgets the unlisted records that drop selects.
+// dropPeers forgets the unlisted records that drop selects, from a released swarm.
 func (s *Shard) dropPeers(sw *swarm, drop func(*peer) bool) {
 	s.countSpares(sw, -1)
 	defer s.countSpares(sw, +1)

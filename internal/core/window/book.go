@@ -47,7 +47,7 @@ type sealed struct {
 
 func (s *sealed) Code(c *codec.Coder) {
 	s.window.Code(c)
-	codec.Bytes(c, &s.inputs)
+	codec.SettledBytes(c, &s.inputs)
 	codec.Int(c, &s.chunks)
 }
 
@@ -55,13 +55,13 @@ func (s *sealed) Code(c *codec.Coder) {
 func (b *Book) Code(c *codec.Coder) {
 	codec.Bulk(c, &b.claims)
 	codec.Uint(c, &b.claimsTaken)
-	codec.Bulk(c, &b.encounters)
+	codec.Settled(c, &b.encounters)
 	codec.Slice(c, &b.trials)
 	codec.Int(c, &b.evidenceAtMs)
 	codec.Int(c, &b.revisitAtMs)
 	codec.Int(c, &b.waitedAtMs)
 	codec.Int(c, &b.lastEndMs)
-	codec.Bytes(c, &b.carry)
+	codec.SettledBytes(c, &b.carry)
 	codec.Optional(c, &b.sealed)
 	codePointers(c, &b.stays)
 	codec.Uint(c, &b.staysEver)

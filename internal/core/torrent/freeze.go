@@ -1,0 +1,123 @@
+package torrent
+
+import (
+	"iter"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count"
+)
+
+// recordsPerPiece keeps a piece of a frozen swarm to a fraction of a millisecond.
+const recordsPerPiece = 64
+
+// Freeze implements machine.Freezer.
+//
+// It copies no swarm. The pieces are encoded from the live state, and a command
+// that is about to change something not yet encoded sets its encoding aside first.
+// So every change to a swarm must follow its preserve, and every change to a record
+// must go through edit. TestAFrozenShardIgnoresEachCommand holds them to that.
+func (s *Shard) Freeze() iter.Seq[[]byte] {
+	f := &frozenShard{memory: s.memory, out: codec.NewFreezer(), swarms: make([]frozenSwarm, len(s.sweepQueue))}
+	s.codeHead(&f.out.Coder)
+	codec.Len(&f.out.Coder, len(s.sweepQueue))
+	for i, sw := range s.sweepQueue {
+		sw.release()
+		f.swarms[i] = frozenSwarm{shard: f, swarm: sw, records: int32(len(sw.peers))}
+		sw.frozen = &f.swarms[i]
+	}
+	return f.thaw
+}
+
+// frozenShard is a snapshot in the making.
+type frozenShard struct {
+	memory *count.Memory // not a later one, if the shard is restored meanwhile
+	out    *codec.Freezer
+	swarms []frozenSwarm
+}
+
+// frozenSwarm is the part of a swarm that a snapshot has yet to yield.
+type frozenSwarm struct {
+	shard *frozenShard
+	swarm *swarm
+	// head is all but the records, once that was about to change.
+	head        *codec.Freezer
+	headYielded bool
+	// Of the records from next up to records, changed has those that are no longer as they were.
+	next, records int32
+	changed       map[int32][]byte
+}
+
+func (f *frozenShard) thaw(yield func([]byte) bool) {
+	wanted := f.out.Thaw(yield)
+	for i := range f.swarms {
+		frozen := &f.swarms[i]
+		wanted = wanted && frozen.thaw(yield)
+		if frozen.swarm.frozen == frozen {
+			frozen.swarm.frozen = nil
+		}
+		*frozen = frozenSwarm{}
+	}
+}
+
+func (f *frozenSwarm) thaw(yield func([]byte) bool) bool {
+	out := f.shard.out
+	if f.headYielded = true; f.head == nil {
+		f.swarm.codeHead(&out.Coder)
+	} else if !f.head.Thaw(yield) {
+		return false
+	}
+	codec.Len(&out.Coder, int(f.records))
+	for f.next < f.records {
+		if encoded, ok := f.changed[f.next]; ok {
+			codec.Fixed(&out.Coder, encoded)
+		} else {
+			f.swarm.peers[f.next].code(&out.Coder, f.shard.memory)
+		}
+		if f.next++; f.next%recordsPerPiece == 0 && !out.Thaw(yield) {
+			return false
+		}
+	}
+	return out.Thaw(yield)
+}
+
+// preserve comes before any change to a swarm or its book. New records need no more.
+func (sw *swarm) preserve() {
+	if f := sw.frozen; f != nil && f.head == nil && !f.headYielded {
+		f.head = codec.NewFreezer()
+		sw.codeHead(&f.head.Coder)
+	}
+}
+
+// edit returns a record that is about to change.
+func (sw *swarm) edit(i int32) *peer {
+	if sw.frozen != nil {
+		sw.frozen.preserveRecord(i)
+	}
+	return &sw.peers[i]
+}
+
+func (f *frozenSwarm) preserveRecord(i int32) {
+	if i < f.next || i >= f.records || f.changed[i] != nil {
+		return
+	}
+	if f.changed == nil {
+		f.changed = map[int32][]byte{}
+	}
+	c := codec.Encoder(make([]byte, 0, recordBytesUsual))
+	f.swarm.peers[i].code(&c, f.shard.memory)
+	f.changed[i] = c.Buffer()
+}
+
+// recordBytesUsual holds the encoding of most records.
+const recordBytesUsual = 160
+
+// release preserves all of a swarm, which may then change in any way.
+func (sw *swarm) release() {
+	if f := sw.frozen; f != nil {
+		sw.preserve()
+		for i := f.next; i < f.records; i++ {
+			f.preserveRecord(i)
+		}
+		sw.frozen = nil
+	}
+}

@@ -1,0 +1,93 @@
+package torrent_test
+
+import (
+	"bytes"
+	"iter"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+// everyChange returns a log that changes swarms and records in every way there is.
+func everyChange(t *testing.T) (log []logged) {
+	r := newRig(t, shortIntervalMs)
+	r.record = func(atMs int64, command []byte) { log = append(log, logged{atMs, command}) }
+	r.policy.Revision, r.policy.PeersPerMember = r.policy.Revision+1, 2
+	call(r, torrent.SetPolicy, r.policy)
+	bustle(r, 1, 600)
+
+	random := rand.New(rand.NewPCG(1, 6))
+	crowd := make(torrent.Announces, 200) // more than one piece holds
+	for i := range crowd {
+		crowd[i] = *seeder(7, 1+i%70)
+		crowd[i].PeerID[19], crowd[i].Key, crowd[i].Left = byte(i), uint64(2*i+1), int64(i%2)<<30
+	}
+	call(r, torrent.ImportPeers, crowd)
+	for step := range 600 {
+		a := &crowd[random.IntN(len(crowd))]
+		switch advancePeer(random, a); step % 10 {
+		case 0:
+			a.PeerID[18]++ // an alias
+		case 1:
+			a.Addr = netip.MustParseAddrPort("[2001:db8::1]:1")
+		case 2:
+			r.pass(2000)
+			r.finalize()
+		}
+		r.mustAnnounce(a)
+	}
+	r.deliver()
+	call(r, torrent.EraseMember, 3)
+	call(r, torrent.DeleteTorrent, hashOf(2))
+	for range 8 {
+		r.pass(model.DayMs / 2)
+		r.finalize()
+		r.mustAnnounce(&crowd[0])
+	}
+	return log
+}
+
+// A change that skipped preserve or edit would reach a snapshot from before it.
+func TestAFrozenShardIgnoresEachCommand(t *testing.T) {
+	log := everyChange(t)
+	for _, piecesMax := range []int{0, 12} {
+		shard, random := newRig(t, shortIntervalMs).shard, rand.New(rand.NewPCG(2, 6))
+		for i, entry := range log {
+			want := shard.Snapshot(nil)
+			next, stop := iter.Pull(shard.Freeze())
+			var got []byte
+			for range random.IntN(piecesMax + 1) {
+				piece, _ := next()
+				got = append(got, piece...)
+			}
+			shard.Apply(machine.Stamp{AtMs: entry.atMs}, entry.command, false)
+			for piece, more := next(); more; piece, more = next() {
+				got = append(got, piece...)
+			}
+			if stop(); !bytes.Equal(got, want) {
+				t.Fatalf("command %d, with code %d, changed a frozen snapshot", i, entry.command[0])
+			}
+		}
+	}
+}
+
+func TestAFrozenShardIgnoresAnotherFreezeAndARestore(t *testing.T) {
+	r := newRig(t, shortIntervalMs)
+	empty := r.shard.Snapshot(nil)
+	bustle(r, 1, 300)
+	first, firstPieces := r.shard.Snapshot(nil), r.shard.Freeze()
+	second, secondPieces := r.shard.Snapshot(nil), r.shard.Freeze()
+	r.mustAnnounce(seeder(1, 1))
+	if err := r.shard.Restore(empty); err != nil {
+		t.Fatal(err)
+	}
+	bustle(r, 2, 300)
+	if !bytes.Equal(codec.Join(nil, firstPieces), first) || !bytes.Equal(codec.Join(nil, secondPieces), second) {
+		t.Fatal("a frozen snapshot changed")
+	}
+}
