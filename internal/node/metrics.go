@@ -12,21 +12,21 @@ import (
 
 type shardGauge struct {
 	description *prometheus.Desc
-	value       func(*torrent.Stats) float64
+	value       func(*torrent.Gauges) float64
 }
 
-func newShardGauge(name, help string, value func(*torrent.Stats) float64) shardGauge {
+func newShardGauge(name, help string, value func(*torrent.Gauges) float64) shardGauge {
 	return shardGauge{prometheus.NewDesc("lanternhold_"+name, help, []string{"shard"}, nil), value}
 }
 
 var shardGauges = []shardGauge{
-	newShardGauge("peers", "Live peers.", func(s *torrent.Stats) float64 { return float64(s.Seeders + s.Leechers) }),
-	newShardGauge("open_windows", "Windows that are not yet final.", func(s *torrent.Stats) float64 { return float64(s.OpenWindows) }),
+	newShardGauge("peers", "Live peers.", func(s *torrent.Gauges) float64 { return float64(s.Peers) }),
+	newShardGauge("open_windows", "Windows that are not yet final.", func(s *torrent.Gauges) float64 { return float64(s.OpenWindows) }),
 	newShardGauge("finalization_lag_seconds", "How long the oldest window that could be final has waited.",
-		func(s *torrent.Stats) float64 { return float64(s.FinalizationLagMs) / 1000 }),
+		func(s *torrent.Gauges) float64 { return float64(s.FinalizationLagMs) / 1000 }),
 	newShardGauge("outbox_items", "Usage and findings that no member shard has confirmed.",
-		func(s *torrent.Stats) float64 { return float64(s.OutboxItems) }),
-	newShardGauge("audits", "Audits under way.", func(s *torrent.Stats) float64 { return float64(s.Audits) }),
+		func(s *torrent.Gauges) float64 { return float64(s.OutboxItems) }),
+	newShardGauge("audits", "Audits under way.", func(s *torrent.Gauges) float64 { return float64(s.Audits) }),
 }
 
 var (
@@ -69,9 +69,9 @@ func (c shardCollector) Collect(metrics chan<- prometheus.Metric) {
 			continue
 		}
 		reading.Go(func() {
-			if stats, err := torrent.ReadStats.Call(c.cluster, shard, &codec.Empty{}); err == nil {
+			if gauges, err := torrent.ReadGauges.Call(c.cluster, shard, &codec.Empty{}); err == nil {
 				for _, gauge := range shardGauges {
-					metrics <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, gauge.value(&stats), shard.String())
+					metrics <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, gauge.value(&gauges), shard.String())
 				}
 			}
 		})

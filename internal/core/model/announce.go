@@ -69,6 +69,9 @@ func (t *Terms) Code(c *codec.Coder) {
 	codec.Uint(c, &t.DownPercent)
 }
 
+// NumWantMax bounds the peers in one reply.
+const NumWantMax = 200
+
 // Announce is one authenticated announce. Its counters are never negative.
 type Announce struct {
 	Member     MemberID

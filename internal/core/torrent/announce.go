@@ -117,7 +117,7 @@ func (s *Shard) admit(sw *swarm, a *model.Announce, latest int32) int32 {
 	}
 	self := s.addRecord(sw, &peer{member: a.Member, id: a.PeerID, role: roleGone, heardAtMs: nowMs, Record: count.Base(a, nowMs)})
 	p := &sw.peers[self]
-	sw.hear(p, a.Addr, 0, window.ListedMs(&s.policy))
+	sw.hear(self, a.Addr, 0, window.ListedMs(&s.policy))
 	s.list(sw, self, a)
 	if a.Left > 0 && latest == noPeer {
 		sw.newLeechers++
@@ -155,7 +155,7 @@ func (s *Shard) update(sw *swarm, self int32, a *model.Announce) {
 		p.unsettledMs = 0
 	}
 	if out.Age != count.Stale {
-		sw.hear(p, a.Addr, sinceMs, listedMs)
+		sw.hear(self, a.Addr, sinceMs, listedMs)
 		s.list(sw, self, a)
 	}
 

@@ -71,11 +71,14 @@ func (sw *swarm) setEndpoints(p *peer, e endpoints) {
 	}
 }
 
-// hear records that p announced from addr, sinceMs after its previous announce.
-func (sw *swarm) hear(p *peer, addr netip.AddrPort, sinceMs, listedMs int64) {
+// hear records that a peer announced from addr, sinceMs after its previous announce.
+func (sw *swarm) hear(i int32, addr netip.AddrPort, sinceMs, listedMs int64) {
+	p := sw.edit(i)
 	e := sw.endpointsOf(p)
 	e.hear(addr, sinceMs, listedMs)
-	sw.setEndpoints(p, e)
+	if sw.setEndpoints(p, e); int(i) < len(sw.tags) {
+		sw.tags[i] = e.tags()
+	}
 }
 
 // appendAddrs appends p's endpoints, including those with port zero.

@@ -2,6 +2,7 @@ package torrent_test
 
 import (
 	"bytes"
+	"fmt"
 	"iter"
 	"math/rand/v2"
 	"net/netip"
@@ -28,18 +29,35 @@ func everyChange(t *testing.T) (log []logged) {
 		crowd[i].PeerID[19], crowd[i].Key, crowd[i].Left = byte(i), uint64(2*i+1), int64(i%2)<<30
 	}
 	call(r, torrent.ImportPeers, crowd)
+	reportedMs := r.nowMs
 	for step := range 600 {
 		a := &crowd[random.IntN(len(crowd))]
 		switch advancePeer(random, a); step % 10 {
 		case 0:
 			a.PeerID[18]++ // an alias
 		case 1:
-			a.Addr = netip.MustParseAddrPort("[2001:db8::1]:1")
+			a.Addr = netip.AddrPortFrom(netip.AddrFrom16([16]byte{0x20, 15: byte(step)}), 1)
 		case 2:
 			r.pass(2000)
 			r.finalize()
+		case 3:
+			a.Addr = addrOf(1000 + step)
 		}
 		r.mustAnnounce(a)
+		event := model.WitnessEvent{Machine: 3, Witness: fmt.Sprint(step / 40), InfoHash: a.InfoHash}
+		switch {
+		case step%40 == 0:
+			event.Join = &model.WitnessJoin{PeerID: model.PeerID(hashOf(step)), Addr: addrOf(2000 + step)}
+		case step%10 == 1 || step%10 == 3:
+			r.nowMs++
+			event.Report = &model.WitnessReport{
+				Seq: uint64(step), Period: model.Period{FromMs: reportedMs, ToMs: r.nowMs}, Final: step%80 == 33, Peers: []model.Sighting{{Addr: a.Addr}},
+			}
+			reportedMs = r.nowMs
+		default:
+			continue
+		}
+		call(r, torrent.Witness, torrent.WitnessEvents{event})
 	}
 	r.deliver()
 	call(r, torrent.EraseMember, 3)
@@ -89,5 +107,20 @@ func TestAFrozenShardIgnoresAnotherFreezeAndARestore(t *testing.T) {
 	bustle(r, 2, 300)
 	if !bytes.Equal(codec.Join(nil, firstPieces), first) || !bytes.Equal(codec.Join(nil, secondPieces), second) {
 		t.Fatal("a frozen snapshot changed")
+	}
+}
+
+// A restore rebuilds all that a shard derives and keeps up to date, so a shard
+// that is restored before each command would show anything that went stale.
+func TestNothingDerivedGoesStale(t *testing.T) {
+	steady, restored := newRig(t, shortIntervalMs), newRig(t, shortIntervalMs)
+	for i, entry := range everyChange(t) {
+		restored.restart()
+		at, gauges := machine.Stamp{AtMs: entry.atMs}, torrent.ReadGauges.Encode(&codec.Empty{})
+		if !bytes.Equal(steady.shard.Apply(at, entry.command, true), restored.shard.Apply(at, entry.command, true)) ||
+			!bytes.Equal(steady.shard.Query(gauges), restored.shard.Query(gauges)) ||
+			!bytes.Equal(steady.shard.Snapshot(nil), restored.shard.Snapshot(nil)) {
+			t.Fatalf("they differ after command %d, with code %d", i, entry.command[0])
+		}
 	}
 }

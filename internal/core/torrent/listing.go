@@ -36,18 +36,24 @@ func (s *Shard) list(sw *swarm, self int32, a *model.Announce) {
 	if sw.peers[self].role == roleLeecher && to != roleLeecher {
 		sw.leechedAtMs = s.clock.NowMs
 	}
-	sw.setRole(self, to)
+	s.setRole(sw, self, to)
 	sw.setPartial(sw.edit(self), to == roleSeeder && a.Left > 0)
 }
 
 // unlist takes a peer off the lists without an announce of its own.
 func (s *Shard) unlist(sw *swarm, i int32) {
-	sw.setRole(i, roleGone)
+	s.setRole(sw, i, roleGone)
 	p := sw.edit(i)
 	sw.setPartial(p, false)
 	if p.seededMs > 0 {
 		s.outbox.AddUsage(&outbox.Usage{Member: p.member, InfoHash: sw.hash, SeededMs: sw.takeSeededMs(p)})
 	}
+}
+
+func (s *Shard) setRole(sw *swarm, i int32, to role) {
+	s.listedPeers -= sw.listed()
+	sw.setRole(i, to)
+	s.listedPeers += sw.listed()
 }
 
 func (sw *swarm) setPartial(p *peer, partial bool) {

@@ -1,6 +1,7 @@
 package torrent
 
 import (
+	"encoding/binary"
 	"net/netip"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -25,23 +26,23 @@ func (m matcher) Match(report *model.WitnessReport) []model.MemberID {
 	if len(members) == 0 {
 		return nil
 	}
-	// A bit for each sighted address's last two bytes spares most of a large swarm a lookup.
-	var sieve [1 << 10]uint64
+	var sighted tagSet
 	sightings := make(map[netip.Addr][]int, len(report.Peers))
 	for i := range report.Peers {
 		ip := report.Peers[i].Addr.Addr()
 		sightings[ip] = append(sightings[ip], i)
 		raw := ip.As16()
-		sieve[uint(raw[14])<<2|uint(raw[15])>>6] |= 1 << (raw[15] % 64)
+		sighted.add(tagOf(raw[:]))
 	}
-	sifted := func(high, low byte) bool { return sieve[uint(high)<<2|uint(low)>>6]&(1<<(low%64)) != 0 }
 
 	presentSinceMs := report.FromMs - window.ListedMs(m.policy)
 	var addrs [2]netip.AddrPort
-	for i := range m.peers {
+	for i, tags := range m.tagged() {
+		if !sighted.has(tags.v4) && !sighted.has(tags.v6) {
+			continue
+		}
 		p := &m.peers[i]
-		if e := m.endpointsOf(p); !sifted(e.v4[2], e.v4[3]) && !sifted(e.v6[14], e.v6[15]) ||
-			!p.listed() && p.heardAtMs < presentSinceMs {
+		if !p.listed() && p.heardAtMs < presentSinceMs {
 			continue
 		}
 		for _, addr := range m.appendAddrs(addrs[:0], p) {
@@ -62,4 +63,29 @@ func (m matcher) Match(report *model.WitnessReport) []model.MemberID {
 		}
 	}
 	return members
+}
+
+// tag is the last two bytes of an address.
+type tag uint16
+
+func tagOf(address []byte) tag { return tag(binary.BigEndian.Uint16(address[len(address)-2:])) }
+
+type tagSet [1 << 16 / 64]uint64
+
+func (s *tagSet) add(t tag)      { s[t/64] |= 1 << (t % 64) }
+func (s *tagSet) has(t tag) bool { return s[t/64]&(1<<(t%64)) != 0 }
+
+// tags are those of one peer's addresses.
+type tags struct{ v4, v6 tag }
+
+func (e *endpoints) tags() tags { return tags{tagOf(e.v4[:4]), tagOf(e.v6[:16])} }
+
+// tagged returns the tags of each record. They let a report pass over a large swarm
+// without reading its records, which are fifty times their size.
+func (sw *swarm) tagged() []tags {
+	for i := len(sw.tags); i < len(sw.peers); i++ {
+		e := sw.endpointsOf(&sw.peers[i])
+		sw.tags = append(sw.tags, e.tags())
+	}
+	return sw.tags
 }

@@ -139,9 +139,9 @@ func TestReplicasAgree(t *testing.T) {
 				if !bytes.Equal(codec.Join(nil, pieces), frozen) {
 					t.Fatalf("seed %d: later commands changed a frozen snapshot", seed)
 				}
+				call(follower, torrent.ReadStats, codec.Empty{})
 				follower.restart()
 				call(follower, torrent.Survey, torrent.SurveyRequest{Suspects: []model.MemberID{1, 2}, Draw: 3})
-				call(follower, torrent.ReadStats, codec.Empty{})
 				pieces, frozen = follower.shard.Freeze(), follower.shard.Snapshot(nil)
 			}
 			for range 2 {

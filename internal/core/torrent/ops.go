@@ -65,9 +65,12 @@ var (
 	WitnessMachines = machine.Query(9, (*Shard).witnessMachines)
 	// ReadStats describes the shard for operators.
 	ReadStats = machine.Query(7, (*Shard).stats)
+	// ReadGauges is the part of that which takes no walk over the swarms.
+	ReadGauges = machine.Query(11, (*Shard).gauges)
 )
 
 var table = machine.NewTable[*Shard](
 	Witness, Tick, Seal, Accept, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
+	ReadGauges,
 	Scrape, Due, machine.Query(sealedCode, (*Shard).sealedEncoded), Errands, Recorded, Peers, ReadStats, Survey, WitnessMachines,
 )

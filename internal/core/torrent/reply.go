@@ -11,9 +11,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
-// numWantMax bounds the peers in one reply.
-const numWantMax = 200
-
 // scratch is memory that one reply after another is built in.
 type scratch struct {
 	witnesses  []window.Witness
@@ -36,14 +33,14 @@ func (d *draws) below(n int) int {
 // reply builds the acknowledgement of the announce a by the peer self.
 func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 	t := &s.scratch
-	t.witnesses, t.v4, t.v6, t.ids4, t.ids6 = t.witnesses[:0], t.v4[:0], t.v6[:0], t.ids4[:0], t.ids6[:0]
+	t.witnesses, t.v4, t.v6, t.ids4, t.ids6 = nil, t.v4[:0], t.v6[:0], t.ids4[:0], t.ids6[:0]
 	if sw.watched {
-		t.witnesses = sw.book.AppendWitnesses(t.witnesses, a.Member, s.clock.NowMs)
+		t.witnesses = sw.book.Witnesses(a.Member, s.clock.NowMs)
 	}
 	random := draws(model.Mix(uint64(s.clock.NowMs)+model.Mix(uint64(a.Member))) ^
 		binary.LittleEndian.Uint64(a.PeerID[12:]) ^ model.Mix(binary.LittleEndian.Uint64(a.InfoHash[:])))
 	if a.Event != model.EventStopped {
-		t.pick(sw, &sw.peers[self], min(int(a.NumWant), numWantMax), &random)
+		t.pick(sw, &sw.peers[self], min(int(a.NumWant), model.NumWantMax), &random)
 		t.spell(sw, a.WantPeerIDs)
 	}
 
@@ -103,7 +100,7 @@ func (t *scratch) pick(sw *swarm, p *peer, want int, random *draws) {
 		other := random.below(stretch)
 		t.picks[other], t.picks[stretch-1] = t.picks[stretch-1], t.picks[other]
 	}
-	if sw.watched {
+	if sw.watched && sw.book.EnclosesAnyone() {
 		t.picks = slices.DeleteFunc(t.picks, func(i int32) bool { return i >= 0 && sw.encloses(sw.peers[i].member) })
 	}
 }

@@ -44,6 +44,7 @@ type Shard struct {
 	open, frozen schedule               // swarms whose oldest window is unsealed, and sealed
 	watched      []*swarm               // those with an open stay or audit
 	spares       map[model.MemberID]int // towards SpareRecordsMax
+	listedPeers  int64
 	scratch      scratch
 }
 

@@ -69,7 +69,7 @@ func (s *Shard) scrape(hashes *Hashes) (CountsList, error) {
 		if sw := s.swarms[hash]; sw != nil {
 			list[i] = sw.counts()
 			if sw.watched {
-				list[i].Leechers += int64(len(sw.book.AppendWitnesses(nil, 0, s.clock.NowMs)))
+				list[i].Leechers += int64(len(sw.book.Witnesses(0, s.clock.NowMs)))
 			}
 		}
 	}

@@ -22,6 +22,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 	*s = *fresh
 	for _, sw := range s.sweepQueue {
 		s.swarms[sw.hash] = sw
+		s.listedPeers += sw.listed()
 		s.countSpares(sw, +1)
 		s.reschedule(sw)
 		if sw.watched {

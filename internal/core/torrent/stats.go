@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 const (
@@ -46,11 +47,37 @@ func (r rate) perMinute(nowMs int64) int64 {
 	return int64(r.current) + int64(r.previous)*(minuteMs-nowMs%minuteMs)/minuteMs
 }
 
-func (s *Shard) stats(*codec.Empty) (Stats, error) {
-	stats := Stats{
-		Torrents: int64(len(s.swarms)), Announces: s.announces, OpenWindows: int64(len(s.open) + len(s.frozen)),
-		FinalizedWindows: s.history.Finalized, WitnessedWindows: s.traffic.witnessedWindows,
+// Gauges is ReadGauges' reply.
+type Gauges struct {
+	Peers, OpenWindows, FinalizationLagMs, OutboxItems, Audits int64
+}
+
+// Code implements codec.Value.
+func (g *Gauges) Code(c *codec.Coder) {
+	for _, n := range []*int64{&g.Peers, &g.OpenWindows, &g.FinalizationLagMs, &g.OutboxItems, &g.Audits} {
+		codec.Int(c, n)
+	}
+}
+
+func (s *Shard) gauges(*codec.Empty) (Gauges, error) {
+	gauges := Gauges{
+		Peers: s.listedPeers, OpenWindows: int64(len(s.open) + len(s.frozen)),
 		FinalizationLagMs: s.finalizationLagMs(), OutboxItems: int64(s.outbox.Items()),
+	}
+	for _, sw := range s.watched {
+		for range sw.book.Assignments() {
+			gauges.Audits++
+		}
+	}
+	return gauges, nil
+}
+
+func (s *Shard) stats(*codec.Empty) (Stats, error) {
+	gauges, err := s.gauges(nil)
+	stats := Stats{
+		Torrents: int64(len(s.swarms)), Announces: s.announces, OpenWindows: gauges.OpenWindows,
+		FinalizedWindows: s.history.Finalized, WitnessedWindows: s.traffic.witnessedWindows,
+		FinalizationLagMs: gauges.FinalizationLagMs, OutboxItems: gauges.OutboxItems, Audits: gauges.Audits,
 	}
 	for _, sw := range s.sweepQueue {
 		counts := sw.counts()
@@ -70,16 +97,13 @@ func (s *Shard) stats(*codec.Empty) (Stats, error) {
 		for range sw.book.OpenStays() {
 			stats.Stays++
 		}
-		for range sw.book.Assignments() {
-			stats.Audits++
-		}
 	}
-	return stats, nil
+	return stats, err
 }
 
 func (s *Shard) finalizationLagMs() (lagMs int64) {
 	for _, q := range []schedule{s.open, s.frozen} {
-		q.visit(s.clock.Ago(s.policy.DueAfterMs()), func(sw *swarm) bool {
+		q.visit(window.DueThroughMs(&s.clock, &s.policy), func(sw *swarm) bool {
 			lagMs = max(lagMs, sw.book.LagMs(&s.clock, &s.policy))
 			return true
 		})

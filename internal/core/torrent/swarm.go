@@ -48,6 +48,8 @@ type swarm struct {
 	// index is an open-addressed table of each member's newest record, or nil while
 	// the swarm is small. A map would take four times the memory.
 	index []int32
+	// tags belong to the first records, as many as there were at the last report.
+	tags []tags
 
 	book    *window.Book // nil until something is claimed or witnessed
 	watched bool
@@ -155,7 +157,7 @@ func (sw *swarm) setRole(i int32, to role) {
 func (sw *swarm) compact(drop func(*peer) bool) {
 	moved := make([]int32, len(sw.peers))
 	kept, before := sw.peers[:0], swarm{wide: sw.wide}
-	sw.wide = nil
+	sw.wide, sw.tags = nil, nil
 	for i := range sw.peers {
 		p := sw.peers[i]
 		if p.role == roleAlias {
@@ -215,6 +217,8 @@ func (sw *swarm) openBook() *window.Book {
 	}
 	return sw.book
 }
+
+func (sw *swarm) listed() int64 { return int64(len(sw.lists[roleLeecher]) + len(sw.lists[roleSeeder])) }
 
 func (sw *swarm) counts() model.Counts {
 	return model.Counts{

@@ -17,7 +17,9 @@ func (s *Shard) tick(at machine.Stamp, request *TickRequest) (Work, error) {
 	s.watched = slices.DeleteFunc(s.watched, func(sw *swarm) bool {
 		sw.preserve()
 		sw.watched = sw.book.Advance(&s.clock, &s.policy, s.traffic.countSilent)
-		s.reschedule(sw)
+		if s.reschedule(sw); !sw.watched {
+			sw.tags = nil
+		}
 		return !sw.watched
 	})
 	s.traffic.fade(s.clock.NowMs, &s.policy)

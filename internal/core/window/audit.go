@@ -87,7 +87,7 @@ func (b *Book) Assign(assignment *model.Assignment, scene *Scene, clock *Clock, 
 	if a.Kind == model.AuditWatch {
 		b.disturb(0, clock.NowMs)
 	}
-	b.audits = append(b.audits, a)
+	b.audits, b.index = append(b.audits, a), nil
 	return true
 }
 
@@ -135,7 +135,7 @@ func (b *Book) Errands(nowMs int64) iter.Seq[*model.Assignment] {
 }
 
 // CancelAudits drops the open audits, which then give no trial.
-func (b *Book) CancelAudits() { b.audits, b.enclosures = nil, nil }
+func (b *Book) CancelAudits() { b.audits, b.enclosures, b.index = nil, nil, nil }
 
 // Heard is an announce as audits see it.
 type Heard struct {
@@ -152,17 +152,16 @@ func (b *Book) Hear(heard Heard, nowMs int64) {
 	if heard.Leecher {
 		b.disturb(heard.Member, nowMs)
 	}
-	for _, a := range b.audits {
-		if a.Member != heard.Member || a.trial.ToMs != 0 {
-			continue
-		}
-		if !a.counted {
-			a.trial.Claimed = model.Add(a.trial.Claimed, heard.Uploaded)
-			a.counted = heard.Current && b.witnessLeft(a)
-		}
-		if heard.Current && (nowMs >= a.ToMs || a.Kind != model.AuditClosed && a.counted) {
-			a.trial.ToMs = nowMs
-		}
+	a := b.indexed().audits[heard.Member]
+	if a == nil || a.trial.ToMs != 0 {
+		return
+	}
+	if !a.counted {
+		a.trial.Claimed = model.Add(a.trial.Claimed, heard.Uploaded)
+		a.counted = heard.Current && b.witnessLeft(a)
+	}
+	if heard.Current && (nowMs >= a.ToMs || a.Kind != model.AuditClosed && a.counted) {
+		a.trial.ToMs = nowMs
 	}
 }
 

@@ -37,6 +37,7 @@ type Book struct {
 	audits     []*audit
 	enclosures []enclosure
 	outcomes   []memberOutcomes // in order of member
+	index      *index           // or nil; no part of a snapshot
 }
 
 type sealed struct {

@@ -47,6 +47,9 @@ func (b *Book) enclosureOf(member model.MemberID) *enclosure {
 // shown none but its auditor.
 func (b *Book) Encloses(member model.MemberID) bool { return b.enclosureOf(member) != nil }
 
+// EnclosesAnyone reports whether Encloses holds for some member.
+func (b *Book) EnclosesAnyone() bool { return len(b.enclosures) > 0 }
+
 func (b *Book) enclose(a *model.Assignment, scene *Scene, policy *model.Policy) {
 	if !b.Encloses(a.Member) && len(scene.Leechers) <= EnclosedLeechersMax {
 		b.enclosures = append(b.enclosures, enclosure{member: a.Member, acquainted: scene.Leechers, leechedAtMs: scene.LeechedAtMs})
@@ -77,9 +80,10 @@ func (b *Book) disturb(leecher model.MemberID, nowMs int64) {
 			e.leechedAtMs = nowMs
 		}
 	}
-	for _, a := range b.audits {
-		if e := b.enclosureOf(a.Member); a.Member != leecher && a.trial.ToMs == 0 && (e == nil || e.knows(leecher)) {
-			a.trial.Disturbed = true
-		}
-	}
+	index := b.indexed()
+	index.undisturbed = slices.DeleteFunc(index.undisturbed, func(a *audit) bool {
+		e := b.enclosureOf(a.Member)
+		a.trial.Disturbed = a.Member != leecher && a.trial.ToMs == 0 && (e == nil || e.knows(leecher))
+		return a.trial.Disturbed
+	})
 }

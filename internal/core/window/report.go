@@ -33,10 +33,14 @@ func (b *Book) Report(event *model.WitnessEvent, swarm Swarm, clock *Clock, poli
 	if waiting {
 		b.waitedAtMs = clock.NowMs
 	}
+	wasOpen := s.open()
 	s.lastSeq, s.heardAtMs = max(s.lastSeq, report.Seq), clock.NowMs
 	s.final = s.final || report.Final && report.ToMs == s.coveredToMs()
 	if report.ToMs > s.closedAtMs {
 		s.closedAtMs = 0
+	}
+	if s.open() != wasOpen {
+		b.index = nil
 	}
 
 	b.noteEvidence(report.FromMs+1, clock, policy)

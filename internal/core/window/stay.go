@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"math"
-	"net/netip"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -144,6 +143,7 @@ func (b *Book) HasRoomFor(event *model.WitnessEvent) bool {
 
 // Join records that a witness entered the swarm. A repeat changes nothing.
 func (b *Book) Join(event *model.WitnessEvent, clock *Clock) {
+	b.index = nil
 	var awaited *stay // opened by the assignment, or by a report that overtook the join
 	for _, s := range b.stays {
 		switch {
@@ -226,6 +226,7 @@ func (b *Book) reportsMissing(window model.Period, policy *model.Policy) bool {
 // Advance closes the stays of silent witnesses, calling silent for each, and ends
 // audits. It reports whether any stay or audit is still open.
 func (b *Book) Advance(clock *Clock, policy *model.Policy, silent func(model.MachineID)) (watched bool) {
+	b.index = nil
 	silentSinceMs := clock.Ago(policy.DeadlineAfterMs())
 	for _, s := range b.stays {
 		if s.open() && s.heardAtMs <= silentSinceMs {
@@ -236,29 +237,4 @@ func (b *Book) Advance(clock *Clock, policy *model.Policy, silent func(model.Mac
 	}
 	b.endAudits(clock, policy)
 	return watched || len(b.audits)+len(b.enclosures) > 0
-}
-
-// Witness is a witness as a peer list shows it.
-type Witness struct {
-	PeerID model.PeerID
-	Addr   netip.AddrPort
-}
-
-// AppendWitnesses appends the witnesses that a member is shown. Member zero
-// gets those that everyone is.
-func (b *Book) AppendWitnesses(dst []Witness, member model.MemberID, nowMs int64) []Witness {
-	enclosed := b.Encloses(member)
-	for _, s := range b.stays {
-		if s.present() && s.public && !enclosed {
-			dst = append(dst, Witness{s.join.PeerID, s.join.Addr})
-		}
-	}
-	for _, a := range b.audits {
-		if a.Member == member && a.Shown && nowMs < a.ToMs {
-			if s := b.stayOf(a); s != nil && s.present() && !s.public {
-				dst = append(dst, Witness{s.join.PeerID, s.join.Addr})
-			}
-		}
-	}
-	return dst
 }

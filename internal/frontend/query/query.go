@@ -13,11 +13,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// The number of peers in a reply, when the client names none and at most.
-const (
-	NumWantDefault = 50
-	NumWantMax     = 200
-)
+// NumWantDefault is the number of peers in a reply when the client names none.
+const NumWantDefault = 50
 
 // ScrapeHashesMax is the most torrents that one scrape may ask about.
 const ScrapeHashesMax = 100
@@ -121,7 +118,7 @@ func Announce(raw []byte, from netip.Addr, a *model.Announce) (compact bool, err
 	var buf [valueBytesMax]byte
 	event, _ := unescape(&buf, v[fieldEvent])
 	a.Event = model.ParseEvent(event)
-	a.NumWant = uint16(min(decimalOr(v[fieldNumWant], NumWantDefault), NumWantMax))
+	a.NumWant = uint16(min(decimalOr(v[fieldNumWant], NumWantDefault), model.NumWantMax))
 	if a.Event == model.EventStopped {
 		a.NumWant = 0
 	}

@@ -27,7 +27,7 @@ func TestAnnounceReadsEveryField(t *testing.T) {
 	want := model.Announce{
 		InfoHash: model.InfoHash([]byte("\x00++ &abcdefghijklmn\xff")), PeerID: model.PeerID([]byte("-LT2080-4IrzTTF8YuDk")),
 		Key: model.HashKey([]byte("\xddA")), Addr: netip.MustParseAddrPort("10.0.0.1:6881"), Event: model.EventStarted,
-		Uploaded: 10, Downloaded: 20, Left: 30, Corrupt: 4, Seq: 7, NumWant: NumWantMax, WantPeerIDs: true,
+		Uploaded: 10, Downloaded: 20, Left: 30, Corrupt: 4, Seq: 7, NumWant: model.NumWantMax, WantPeerIDs: true,
 	}
 	if err != nil || compact || got != want {
 		t.Fatalf("got %+v, compact %v, error %v\nwant %+v", got, compact, err, want)
@@ -131,7 +131,7 @@ func FuzzAnnounce(f *testing.F) {
 		if _, err := Announce([]byte(raw), source, &a); err != nil {
 			return
 		}
-		if a.Uploaded < 0 || a.Downloaded < 0 || a.Left < 0 || a.Corrupt < 0 || a.NumWant > NumWantMax {
+		if a.Uploaded < 0 || a.Downloaded < 0 || a.Left < 0 || a.Corrupt < 0 || a.NumWant > model.NumWantMax {
 			t.Fatalf("out of range: %+v", a)
 		}
 		twin, err := url.ParseQuery(strings.ReplaceAll(raw, "+", "%2B"))

@@ -1,0 +1,60 @@
+package window
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// index spares each announce a walk over the stays and audits, of which a storm
+// has hundreds. It follows from them, and whatever changes them drops it.
+type index struct {
+	shown       []Witness                 // to everyone
+	audits      map[model.MemberID]*audit // a member has at most one
+	undisturbed []*audit
+}
+
+func (b *Book) indexed() *index {
+	if b.index != nil {
+		return b.index
+	}
+	b.index = &index{}
+	for _, s := range b.stays {
+		if s.present() && s.public {
+			b.index.shown = append(b.index.shown, Witness{s.join.PeerID, s.join.Addr})
+		}
+	}
+	for _, a := range b.audits {
+		if a.Member != 0 {
+			if b.index.audits == nil {
+				b.index.audits = map[model.MemberID]*audit{}
+			}
+			b.index.audits[a.Member] = a
+		}
+		if !a.trial.Disturbed {
+			b.index.undisturbed = append(b.index.undisturbed, a)
+		}
+	}
+	return b.index
+}
+
+// Witness is a witness as a peer list shows it.
+type Witness struct {
+	PeerID model.PeerID
+	Addr   netip.AddrPort
+}
+
+// Witnesses returns those that a member is shown, which the caller must not change.
+// Member zero gets those that everyone is.
+func (b *Book) Witnesses(member model.MemberID, nowMs int64) (shown []Witness) {
+	if !b.Encloses(member) {
+		shown = b.indexed().shown
+	}
+	if a := b.indexed().audits[member]; a != nil && a.Shown && nowMs < a.ToMs {
+		if s := b.stayOf(a); s != nil && s.present() && !s.public {
+			return append(slices.Clip(shown), Witness{s.join.PeerID, s.join.Addr})
+		}
+	}
+	return shown
+}
