@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
@@ -18,9 +17,7 @@ const (
 	// collectionSpacing bounds the collector's cost when garbage comes fast, at the
 	// price of more memory.
 	collectionSpacing = time.Second
-	// calmAfter is the gap between collections from which free pages are worth giving back.
-	calmAfter      = 4 * time.Second
-	heapCheckEvery = 100 * time.Millisecond
+	heapCheckEvery    = 100 * time.Millisecond
 )
 
 // collectEarly keeps a large heap from doubling between collections, unless the
@@ -34,7 +31,6 @@ func collectEarly(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	collected := time.Now()
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	for pause := heapCheckEvery; ; {
 		if !sleep.For(ctx, pause) {
@@ -43,12 +39,7 @@ func collectEarly(ctx context.Context) {
 		pause = heapCheckEvery
 		metrics.Read(heap)
 		if live := heap[0].Value.Uint64(); heap[1].Value.Uint64() > live+max(garbageBytes, live/garbageDivisor) {
-			if time.Since(collected) < calmAfter {
-				runtime.GC()
-			} else {
-				debug.FreeOSMemory() // or the node would keep what its busiest moment took
-			}
-			collected = time.Now()
+			runtime.GC()
 			pause = collectionSpacing
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // startTorrentWorker runs three loops for one torrent shard, so that a long
 // finalization holds up neither its clock nor its outbox.
-func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, shard machine.Group, scoring *rationed) {
+func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, shard machine.Group) {
 	due, queued := make(signal, 1), make(signal, 1)
 	running.Go(func() {
 		n.whileLeading(ctx, shard, "tick", n.period(), func() error {
@@ -26,9 +26,8 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 		})
 	})
 	running.Go(func() {
-		finalizer := pipeline.Finalizer{Caller: scoring, Layout: n.layout, Shard: shard}
 		for due.await(ctx) {
-			n.report(shard, "finalize", scoring.run(finalizer.Run))
+			n.report(shard, "finalize", n.finalize(ctx, shard))
 			queued.raiseIf(true)
 		}
 	})

@@ -17,9 +17,8 @@ import (
 // startWorkers runs the pipeline's steps for whichever groups this node leads.
 // Leading only spares the others the work; no step relies on it to be right.
 func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
-	scoring := newRationed(n.cluster)
 	for _, group := range n.layout.TorrentGroups() {
-		n.startTorrentWorker(ctx, running, group, scoring)
+		n.startTorrentWorker(ctx, running, group)
 	}
 	for _, group := range n.layout.MemberGroups() {
 		var sentRevision uint64

@@ -80,7 +80,7 @@ func Open(files vfs.FS, dir string, logger *slog.Logger) (*Store, error) {
 
 func (s *Store) options(files vfs.FS, logger *slog.Logger) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          files,
+		FS:                          yieldingFiles{files},
 		Logger:                      pebbleLogger{s, logger},
 		FormatMajorVersion:          pebble.FormatTableFormatV6, // checksums the footer too
 		DisableWAL:                  true,

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/lanternhold/lanternhold/internal/yield"
+
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 )
 
@@ -71,14 +73,15 @@ func SyncDir(fs vfs.FS, path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// Pack writes one zstd frame, which ends with a checksum of its contents.
+// Pack writes one zstd frame, which ends with a checksum of its contents. It is
+// background work, and gives way to the rest.
 func Pack(w io.Writer, write func(io.Writer) error) error {
 	encoder, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest),
 		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(true))
 	if err != nil {
 		return err
 	}
-	if err := write(encoder); err != nil {
+	if err := write(yield.Writer(encoder)); err != nil {
 		return err
 	}
 	return encoder.Close()

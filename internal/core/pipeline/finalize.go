@@ -8,13 +8,9 @@
 package pipeline
 
 import (
-	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score"
@@ -29,16 +25,18 @@ type Finalizer struct {
 	Shard  machine.Group
 	// OnScored, if set, sees each window before its findings are proposed.
 	OnScored func(*score.Inputs, *score.Result)
+	// OnPage, if set, is called after each page of windows. A host may rest there.
+	OnPage func()
 }
 
-// Run finalizes windows until none is due or sealed.
+// Run finalizes windows until none is due. It reports a window that cannot be
+// scored last, so that it does not hold up the others.
 func (f *Finalizer) Run() error {
-	// A member shard that is down costs one wait, not one for every page.
-	down := map[machine.Group]bool{}
+	priors := priorReader{caller: f.Caller, layout: f.Layout, downFor: map[machine.Group]int{}}
 	for {
 		due, err := torrent.Due.Call(f.Caller, f.Shard, &codec.Empty{})
 		if err == nil && len(due) > 0 {
-			err = f.seal(due, down)
+			err = f.seal(due, &priors)
 		}
 		if err != nil {
 			return err
@@ -47,45 +45,35 @@ func (f *Finalizer) Run() error {
 		if err != nil || len(due)+len(sealed) == 0 {
 			return err
 		}
-		if err := f.score(sealed); err != nil {
+		chunks, unscored := f.score(sealed)
+		if err := f.accept(chunks); err != nil {
 			return err
+		}
+		if len(due)+len(chunks) == 0 {
+			return unscored
+		}
+		if f.OnPage != nil {
+			f.OnPage()
 		}
 	}
 }
 
-// seal freezes the windows with their members' priors. Members of a shard that
-// does not answer go without, which the scorer reads as neutral.
-func (f *Finalizer) seal(due torrent.DueWindows, down map[machine.Group]bool) error {
+// seal freezes the windows with their members' priors.
+func (f *Finalizer) seal(due torrent.DueWindows, priors *priorReader) (err error) {
 	var request torrent.SealRequest
-	members := map[machine.Group][]model.MemberID{}
+	var members []model.MemberID
 	for _, w := range due {
 		request.Windows = append(request.Windows, w.ID)
-		for _, member := range w.Members {
-			group := f.Layout.MemberGroup(member)
-			members[group] = append(members[group], member)
-		}
+		members = append(members, w.Members...)
 	}
-	for _, group := range slices.Sorted(maps.Keys(members)) {
-		if down[group] {
-			continue
-		}
-		slices.Sort(members[group])
-		priors, err := ledger.Priors.Call(f.Caller, group, new(ledger.MemberIDs(slices.Compact(members[group]))))
-		if err != nil && !errors.Is(err, machine.ErrUnavailable) {
-			return err
-		}
-		down[group] = err != nil
-		request.Priors = append(request.Priors, priors...)
+	if request.Priors, err = priors.read(members); err == nil {
+		_, err = torrent.Seal.Call(f.Caller, f.Shard, &request)
 	}
-	_, err := torrent.Seal.Call(f.Caller, f.Shard, &request)
 	return err
 }
 
-// score proposes the findings in entries of bounded size. A window that cannot
-// be scored is reported, and does not hold up the others.
-func (f *Finalizer) score(sealed torrent.SealedInputs) error {
-	var chunks torrent.Chunks
-	var unscored error
+// score returns the findings of all the windows that it can score.
+func (f *Finalizer) score(sealed torrent.SealedInputs) (chunks torrent.Chunks, unscored error) {
 	for i := range sealed {
 		in := &sealed[i]
 		result, err := score.Window(in)
@@ -98,6 +86,11 @@ func (f *Finalizer) score(sealed torrent.SealedInputs) error {
 		}
 		chunks = append(chunks, window.Chunks(in, &result)...)
 	}
+	return chunks, unscored
+}
+
+// accept proposes the findings in entries of bounded size.
+func (f *Finalizer) accept(chunks torrent.Chunks) error {
 	for len(chunks) > 0 {
 		count := 0
 		for findings, carry := 0, 0; count < len(chunks) && findings < window.ChunkFindingsMax && carry < window.ChunkCarryBytesMax; count++ {
@@ -108,5 +101,5 @@ func (f *Finalizer) score(sealed torrent.SealedInputs) error {
 		}
 		chunks = chunks[count:]
 	}
-	return unscored
+	return nil
 }

@@ -15,8 +15,8 @@ import (
 // The bounds of one reply to Due and Sealed, which keep each step of
 // finalization short. A larger window gets a reply to itself.
 const (
-	pageWindowsMax = 512
-	dueMembersMax  = 4096
+	pageWindowsMax = 256
+	dueMembersMax  = 2048
 	sealedBytesMax = 1 << 20
 )
 
@@ -26,6 +26,15 @@ func (s *Shard) eachSealable(f func(*swarm, model.Period) bool) {
 		period, ok := sw.book.Sealable(&s.clock, &s.policy)
 		return !ok || f(sw, period)
 	})
+}
+
+func (s *Shard) backlog(*codec.Empty) (Backlog, error) {
+	backlog := Backlog{LagMs: s.finalizationLagMs()}
+	s.eachSealable(func(sw *swarm, _ model.Period) bool {
+		backlog.Weight += sw.book.Weight()
+		return true
+	})
+	return backlog, nil
 }
 
 func (s *Shard) due(*codec.Empty) (DueWindows, error) {

@@ -53,6 +53,8 @@ var (
 	// Sealed returns the inputs of windows that are sealed and not yet finalized.
 	// The shard answers with bytes that it keeps encoded, through sealedEncoded.
 	Sealed = machine.Query[*Shard, codec.Empty, SealedInputs](sealedCode, nil)
+	// ReadBacklog says how much is due, so that a host can spread the work.
+	ReadBacklog = machine.Query(10, (*Shard).backlog)
 	// Errands lists a witness machine's current assignments.
 	Errands = machine.Query(4, (*Shard).errands)
 	// Recorded pages through finalized windows.
@@ -73,4 +75,5 @@ var table = machine.NewTable[*Shard](
 	Witness, Tick, Seal, Accept, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
 	ReadGauges,
 	Scrape, Due, machine.Query(sealedCode, (*Shard).sealedEncoded), Errands, Recorded, Peers, ReadStats, Survey, WitnessMachines,
+	ReadBacklog,
 )

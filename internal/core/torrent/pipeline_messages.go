@@ -63,6 +63,20 @@ func (w *Work) Code(c *codec.Coder) {
 	codec.Int(c, &w.Open)
 }
 
+// Backlog is ReadBacklog's reply.
+type Backlog struct {
+	// Weight sums window.Weight over the windows that can be sealed.
+	Weight int64
+	// LagMs is how long the oldest window has been ready and not final.
+	LagMs int64
+}
+
+// Code implements codec.Value.
+func (b *Backlog) Code(c *codec.Coder) {
+	codec.Int(c, &b.Weight)
+	codec.Int(c, &b.LagMs)
+}
+
 // DueWindow is a window that can be sealed.
 type DueWindow struct {
 	window.ID

@@ -1,0 +1,37 @@
+package archive
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternhold/lanternhold/internal/yield"
+)
+
+// compactionWrites is how Pebble labels the tables that a compaction creates.
+const compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
+
+// yieldingFiles makes compactions give way to announces. Pebble has no pacing of
+// its own, but writes each block of a table as it finishes it. Flushes are left
+// alone, since machines and snapshots wait for them.
+type yieldingFiles struct{ vfs.FS }
+
+// Create implements vfs.FS.
+func (f yieldingFiles) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if err != nil || category != compactionWrites {
+		return file, err
+	}
+	return &yieldingFile{File: file}, nil
+}
+
+// Unwrap implements vfs.FS.
+func (f yieldingFiles) Unwrap() vfs.FS { return f.FS }
+
+type yieldingFile struct {
+	vfs.File
+	job yield.Job
+}
+
+func (f *yieldingFile) Write(data []byte) (int, error) {
+	f.job.Yield()
+	return f.File.Write(data)
+}

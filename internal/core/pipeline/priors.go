@@ -1,0 +1,58 @@
+package pipeline
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score"
+)
+
+const (
+	// priorsPerQuery keeps a member shard's other reads waiting about a millisecond.
+	priorsPerQuery = 1024
+	// readsWhileDown is how many reads skip a member shard that did not answer. Each
+	// try of one that is down costs a timeout.
+	readsWhileDown = 256
+)
+
+// priorReader fetches priors for one page of windows after another.
+type priorReader struct {
+	caller  machine.Caller
+	layout  machine.Layout
+	downFor map[machine.Group]int
+}
+
+// read returns the members' priors in order of member. Members of a shard that does
+// not answer go without, which the scorer reads as neutral.
+func (r *priorReader) read(members []model.MemberID) ([]score.Prior, error) {
+	slices.Sort(members)
+	members = slices.Compact(members)
+	byShard := make([]ledger.MemberIDs, r.layout.MemberShards)
+	for _, member := range members {
+		i := r.layout.MemberGroup(member).Index()
+		byShard[i] = append(byShard[i], member)
+	}
+	priors := make([]score.Prior, 0, len(members))
+	for i, shard := range r.layout.MemberGroups() {
+		if r.downFor[shard] > 0 {
+			r.downFor[shard]--
+			continue
+		}
+		for page := range slices.Chunk(byShard[i], priorsPerQuery) {
+			found, err := ledger.Priors.Call(r.caller, shard, &page)
+			if errors.Is(err, machine.ErrUnavailable) {
+				r.downFor[shard] = readsWhileDown
+				break
+			} else if err != nil {
+				return nil, err
+			}
+			priors = append(priors, found...)
+		}
+	}
+	slices.SortFunc(priors, func(a, b score.Prior) int { return cmp.Compare(a.Member, b.Member) })
+	return priors, nil
+}

@@ -1,0 +1,20 @@
+package window
+
+import "github.com/lanternhold/lanternhold/internal/core/score"
+
+// What finalizing costs, in claims: a window as such, and the bytes of carry that
+// cost as much as one.
+const (
+	windowWeight        = 4
+	carryBytesPerWeight = 64
+)
+
+// Weight estimates the work of finalizing a window, in claims.
+func Weight(in *score.Inputs) int64 { return weight(len(in.Claims)+len(in.Later), in.Carry) }
+
+// Weight is what the function of that name would say of the next window, if it were sealed now.
+func (b *Book) Weight() int64 { return weight(len(b.claims), b.carry) }
+
+func weight(claims int, carry []byte) int64 {
+	return int64(windowWeight + claims + len(carry)/carryBytesPerWeight)
+}

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/core/score"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/core/window"
+	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/yield"
+)
+
+const (
+	// spreadMax is the time from falling due over which windows are finalized. It
+	// leaves some of the promised 10 s for a bad estimate or a change of leader.
+	spreadMax = 7500 * time.Millisecond
+	// restsPerWork bounds a rest, so that a small backlog is not kept waiting for nothing.
+	restsPerWork = 8
+)
+
+// finalize takes a shard's due windows to final. They all fall due at the same
+// moment, and every replica has to seal, accept and store them, so doing that at
+// full speed would leave announces short of cores for seconds.
+func (n *node) finalize(ctx context.Context, shard machine.Group) error {
+	backlog, err := torrent.ReadBacklog.Call(n.cluster, shard, &codec.Empty{})
+	if err != nil {
+		return err
+	}
+	spread := min(spreadMax, time.Duration(n.settings.Cluster.Window)/2) - time.Duration(backlog.LagMs)*time.Millisecond
+	pace := newPace(time.Now(), spread, backlog.Weight)
+	var scoring yield.Job
+	finalizer := pipeline.Finalizer{
+		Caller: n.cluster, Layout: n.layout, Shard: shard,
+		OnScored: func(in *score.Inputs, _ *score.Result) {
+			pace.done += window.Weight(in)
+			scoring.Yield()
+		},
+		OnPage: func() { sleep.For(ctx, pace.rest(time.Now())) },
+	}
+	return finalizer.Run()
+}
+
+// pace spreads a known weight of work evenly over a time.
+type pace struct {
+	began, resumed time.Time
+	spread         time.Duration
+	weight, done   int64
+}
+
+func newPace(now time.Time, spread time.Duration, weight int64) *pace {
+	return &pace{began: now, resumed: now, spread: spread, weight: weight}
+}
+
+// rest returns how long to wait before the next piece of work: until the share of
+// the time that has passed is the share of the work that is done.
+func (p *pace) rest(now time.Time) (rest time.Duration) {
+	if p.done < p.weight {
+		onTime := p.began.Add(time.Duration(float64(p.spread) * float64(p.done) / float64(p.weight)))
+		rest = max(0, min(onTime.Sub(now), restsPerWork*now.Sub(p.resumed)))
+	}
+	p.resumed = now.Add(rest)
+	return rest
+}

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"testing"
+	"time"
+)
+
+func TestPaceSpreadsWorkOverItsTime(t *testing.T) {
+	const pages = 20
+	for _, c := range []struct {
+		name                string
+		spread, page, takes time.Duration
+		weight              int64
+	}{
+		{"light work is spread", 4 * time.Second, 50 * time.Millisecond, 3850 * time.Millisecond, pages},
+		{"heavy work never rests", 4 * time.Second, 300 * time.Millisecond, 6 * time.Second, pages},
+		{"late work never rests", -time.Second, 50 * time.Millisecond, time.Second, pages},
+		{"tiny work is not kept waiting", 4 * time.Second, time.Millisecond, (pages + (pages-1)*restsPerWork) * time.Millisecond, pages},
+		{"work beyond the estimate never rests", 4 * time.Second, 50 * time.Millisecond, time.Second, 0},
+	} {
+		began := time.Unix(0, 0)
+		now, p := began, newPace(began, c.spread, c.weight)
+		for range pages {
+			now = now.Add(c.page)
+			p.done++
+			now = now.Add(p.rest(now))
+		}
+		if took := now.Sub(began); took != c.takes {
+			t.Errorf("%s: took %v, want %v", c.name, took, c.takes)
+		}
+	}
+}

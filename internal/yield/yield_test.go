@@ -1,0 +1,36 @@
+package yield
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
+	"testing"
+)
+
+func TestWriterPassesEverythingOn(t *testing.T) {
+	data := make([]byte, 3*writeBytesMax+7)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	var out bytes.Buffer
+	if n, err := Writer(&out).Write(data); n != len(data) || err != nil || !bytes.Equal(out.Bytes(), data) {
+		t.Fatalf("wrote %d of %d bytes, error %v", n, len(data), err)
+	}
+	reader, closed := io.Pipe()
+	_ = reader.Close()
+	if n, err := Writer(closed).Write(data); n != 0 || !errors.Is(err, io.ErrClosedPipe) {
+		t.Fatalf("wrote %d bytes to a closed pipe, error %v", n, err)
+	}
+}
+
+// It also fails if a new Go renames the scheduler's metrics.
+func TestAWaitingGoroutineGetsTheProcessor(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var ran atomic.Bool
+	go ran.Store(true)
+	new(Job).Yield()
+	if !ran.Load() {
+		t.Fatal("the job kept the only processor")
+	}
+}
