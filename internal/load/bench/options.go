@@ -11,6 +11,7 @@ import (
 type Options struct {
 	Rates    []float64     `name:"rate" default:"20000" help:"Announces a second from this generator. Several are run in turn."`
 	Duration time.Duration `default:"10s" help:"Length of one run."`
+	WarmUp   time.Duration `placeholder:"90s" help:"First offer the first rate for about this long, so that windows are falling due. These runs do not count."`
 	Search   bool          `help:"Starting from --rate, find the highest that keeps p99 at or under 50 ms for three runs in a row."`
 	Herd     float64       `placeholder:"1.3" help:"Finally offer this multiple of the highest rate."`
 
@@ -47,6 +48,8 @@ func (o *Options) check() error {
 		return errors.New("--rate: missing")
 	case o.Duration <= 0 || o.Duration > 24*time.Hour:
 		return errors.New("--duration: must be positive and at most 24h")
+	case o.WarmUp < 0:
+		return errors.New("--warm-up: must not be negative")
 	case o.Parts < 1 || o.Part < 0 || o.Part >= o.Parts:
 		return errors.New("--part: must be from 0 to --parts less one")
 	case o.Search && o.Parts > 1:

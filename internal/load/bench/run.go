@@ -89,6 +89,9 @@ func (r *Run) String() string {
 // runAll does the runs that the options ask for, with witnesses reporting throughout.
 func (b *bench) runAll(ctx context.Context) error {
 	o := b.options
+	if err := b.warmUp(ctx); err != nil {
+		return err
+	}
 	highest := slices.Max(o.Rates)
 	if o.Search {
 		if err := b.search(ctx); err != nil {
@@ -114,6 +117,21 @@ func (b *bench) runAll(ctx context.Context) error {
 		b.say("herd: %.0f%% of %.0f/s was acknowledged", 100*herd.AcknowledgedPerSec/highest, highest)
 	}
 	return err
+}
+
+// warmUp does runs that are left out of the report.
+func (b *bench) warmUp(ctx context.Context) error {
+	if b.options.WarmUp == 0 {
+		return nil
+	}
+	for end := time.Now().Add(b.options.WarmUp); time.Now().Before(end); {
+		if _, err := b.run(ctx, b.options.Rates[0], time.Now()); err != nil {
+			return err
+		}
+	}
+	b.report.Runs = nil
+	b.say("warmed up")
+	return nil
 }
 
 // search climbs until two runs in a row fail, so that one stall does not end it,
