@@ -59,8 +59,9 @@ func TestCoreIsPure(t *testing.T) {
 	seeded := []string{"Rand", "New", "PCG", "NewPCG", "ChaCha8", "NewChaCha8", "Source"}
 	for _, s := range sources(t, "core") {
 		for _, name := range s.imports {
-			// The directory alone is read by other goroutines, under its own lock.
-			locks := name == "sync" && strings.HasPrefix(s.path, "core/directory/")
+			// The directory is read by other goroutines, under its own lock, and a sealed
+			// window is encoded once by whichever needs it first.
+			locks := name == "sync" && (strings.HasPrefix(s.path, "core/directory/") || s.path == "core/window/seal.go")
 			if !strings.HasPrefix(name, module+"core/") && !slices.Contains(allowed, name) && !locks {
 				t.Errorf("%s imports %s", s.path, name)
 			}

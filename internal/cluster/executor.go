@@ -15,7 +15,7 @@ type groupLanes struct {
 	archive *archive.Group
 	jobs    *lane[job]    // runs the machine
 	files   *lane[func()] // saves and deletes snapshots
-	// running is held through each job, and each stint of encoding a snapshot.
+	// running is held through each job, and while a piece of a snapshot is made.
 	running sync.Mutex
 	// snapshotBytes is the size of the last snapshot. It belongs to files.
 	snapshotBytes int
@@ -65,6 +65,13 @@ type executor struct{ *engine }
 
 func (e executor) Run(group machine.Group, work, done func()) {
 	e.groups[group].jobs.push(job{work, done})
+}
+
+func (e executor) RunAside(work, done func()) {
+	e.tasks.Go(func() {
+		work()
+		e.inbox.post(done)
+	})
 }
 
 func (executor) Deliver(callbacks func()) { go callbacks() }

@@ -27,6 +27,9 @@ func (h *hosted) Apply(at machine.Stamp, command []byte, wantReply bool) []byte 
 // Freeze implements machine.Freezer, which embedding alone would hide.
 func (h *hosted) Freeze() iter.Seq[[]byte] { return machine.Freeze(h.Machine) }
 
+// BeginQuery implements machine.LongQuerier, likewise.
+func (h *hosted) BeginQuery(query []byte) func() []byte { return machine.BeginQuery(h.Machine, query) }
+
 // newMachine implements replica.Env's. The directory outlives a damaged store,
 // because the front end holds it; the snapshot that rebuilds it replaces its state.
 func (e *engine) newMachine(group machine.Group) machine.Machine {

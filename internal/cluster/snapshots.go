@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"iter"
 	"math"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -19,7 +18,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
-	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // Further saves and sends wait their turn. Each takes a core while it runs, and
@@ -28,9 +27,6 @@ const (
 	savesMax = 2
 	sendsMax = 3
 )
-
-// stintBytes is more than one stint of encoding gives.
-const stintBytes = 2 << 20
 
 var errBrokenOff = errors.New("the transfer broke off; the other node's log may say why")
 
@@ -56,45 +52,36 @@ func newSnapshots(e *engine) *snapshots {
 func (s *snapshots) Save(group machine.Group, index uint64, pieces iter.Seq[[]byte], done func(bytes int)) {
 	lanes := s.groups[group]
 	lanes.files.push(func() {
-		var stints sleep.Stints
-		data := s.encode(lanes, pieces, &stints)
-		pause := func() {
-			if stints.Over() {
-				stints.Rest(s.ctx)
-			}
-		}
-		if size := len(data); s.save(group, index, data, pause) {
+		data := lanes.encode(pieces)
+		if size := len(data); s.save(group, index, data) {
 			s.inbox.post(func() { done(size) })
 		}
 	})
 }
 
-// encode joins a snapshot's pieces in stints, between which the group's jobs run.
-func (s *snapshots) encode(lanes *groupLanes, pieces iter.Seq[[]byte], stints *sleep.Stints) []byte {
-	data := make([]byte, 0, lanes.snapshotBytes+lanes.snapshotBytes/8+stintBytes)
+// encode joins a snapshot's pieces, and lets the group's jobs run between them.
+func (lanes *groupLanes) encode(pieces iter.Seq[[]byte]) []byte {
+	var encoding yield.Job
+	data := make([]byte, 0, lanes.snapshotBytes+lanes.snapshotBytes/8)
 	lanes.running.Lock()
 	defer lanes.running.Unlock()
-	stints.Begin()
 	for piece := range pieces {
-		if data = append(data, piece...); stints.Over() {
-			lanes.running.Unlock()
-			data = slices.Grow(data, stintBytes) // a long copy, which the jobs should not wait for
-			stints.Rest(s.ctx)
-			lanes.running.Lock()
-			stints.Begin()
-		}
+		lanes.running.Unlock()
+		data = append(data, piece...)
+		encoding.Yield()
+		lanes.running.Lock()
 	}
 	lanes.snapshotBytes = len(data)
 	return data
 }
 
-func (s *snapshots) save(group machine.Group, index uint64, data []byte, pause func()) bool {
+func (s *snapshots) save(group machine.Group, index uint64, data []byte) bool {
 	if s.saves.Acquire(s.ctx, 1) != nil {
 		return false
 	}
 	defer s.saves.Release(1)
 	began := time.Now()
-	if !s.check(group, s.store.SaveSnapshot(group, index, data, pause)) {
+	if !s.check(group, s.store.SaveSnapshot(group, index, data)) {
 		return false
 	}
 	s.node.metrics.snapshotSeconds.Observe(time.Since(began).Seconds())
@@ -215,7 +202,7 @@ func (s *snapshots) receive(from roster.NodeID, o *opening, stream io.ReadWriter
 	}); err != nil {
 		return err
 	}
-	if !s.inFileOrder(o.group, func() bool { return s.save(o.group, o.index, data, nil) }) {
+	if !s.inFileOrder(o.group, func() bool { return s.save(o.group, o.index, data) }) {
 		return errStopped
 	}
 	if refusal, err := ask(s.engine, func(h *replica.Host) error { return h.ReceiveSnapshot(from, o.note) }); err != nil || refusal != nil {

@@ -50,8 +50,7 @@ func (s *Store) prepareSnapshots() error {
 
 // SaveSnapshot makes the group's archive durable, and then the snapshot. Saves,
 // prunes and drops of one group must not overlap.
-// It calls pause, unless that is nil, after each block that it has compressed.
-func (s *Store) SaveSnapshot(group machine.Group, index uint64, data []byte, pause func()) error {
+func (s *Store) SaveSnapshot(group machine.Group, index uint64, data []byte) error {
 	history, err := s.Archive.Group(group)
 	if err != nil {
 		return err
@@ -60,7 +59,7 @@ func (s *Store) SaveSnapshot(group machine.Group, index uint64, data []byte, pau
 	if err := s.Archive.Flush(); err != nil {
 		return err
 	}
-	return disk.WriteFilePausing(s.options.Files, s.snapshotPath(group, index), pause, codec.Encode(&header), data)
+	return disk.WriteFile(s.options.Files, s.snapshotPath(group, index), codec.Encode(&header), data)
 }
 
 // LoadSnapshot reads a snapshot, and checks it and that the archive reaches it.

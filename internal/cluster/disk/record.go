@@ -53,27 +53,7 @@ func cutShort(err error) error {
 
 // WriteFile replaces a file with the given records, packed.
 func WriteFile(fs vfs.FS, path string, records ...[]byte) error {
-	return WriteFilePausing(fs, path, nil, records...)
-}
-
-// pausing is a Writer that calls pause after each write.
-type pausing struct {
-	io.Writer
-	pause func()
-}
-
-func (w pausing) Write(p []byte) (int, error) {
-	defer w.pause()
-	return w.Writer.Write(p)
-}
-
-// WriteFilePausing is WriteFile with a call of pause, unless that is nil, after
-// each block that it has compressed.
-func WriteFilePausing(fs vfs.FS, path string, pause func(), records ...[]byte) error {
 	return Replace(fs, path, func(file io.Writer) error {
-		if pause != nil {
-			file = pausing{file, pause}
-		}
 		return Pack(file, func(w io.Writer) error {
 			for _, record := range records {
 				if err := WriteRecord(w, record); err != nil {

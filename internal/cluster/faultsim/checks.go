@@ -81,6 +81,9 @@ func (m *watched) Freeze() iter.Seq[[]byte] {
 	}
 }
 
+// BeginQuery implements machine.LongQuerier.
+func (m *watched) BeginQuery(query []byte) func() []byte { return machine.BeginQuery(m.Machine, query) }
+
 func (m *watched) Restore(snapshot []byte) error {
 	m.last = machine.Stamp{}
 	return m.Machine.Restore(snapshot)

@@ -220,5 +220,13 @@ func (p *process) Run(group machine.Group, work, done func()) {
 	})
 }
 
+// RunAside implements replica.Executor.
+func (p *process) RunAside(work, done func()) {
+	p.later(p.world.between(0, time.Millisecond+p.applyDelay), func() {
+		work()
+		p.post(done)
+	})
+}
+
 // Deliver implements replica.Executor.
 func (p *process) Deliver(callbacks func()) { p.later(0, callbacks) }

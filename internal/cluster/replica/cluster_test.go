@@ -119,6 +119,7 @@ func (c *testCluster) roles() (leader, follower *testNode) {
 func (n *testNode) Append(_ []Record, done func()) { n.inputs = append(n.inputs, done) }
 func (*testNode) SetCleared([]ID)                  {}
 func (*testNode) Meet(*roster.Plan)                {}
+func (n *testNode) RunAside(work, done func())     { n.Run(0, work, done) }
 func (*testNode) Deliver(callbacks func())         { callbacks() }
 
 func (n *testNode) Send(to roster.NodeID, frame []byte) {

@@ -77,6 +77,8 @@ type Executor interface {
 	// Run calls work after all earlier work of that group, and then done, in the
 	// same order. Groups do not wait for each other. The Host bounds the queue.
 	Run(group machine.Group, work, done func())
+	// RunAside calls work on any goroutine, in no order, and then done.
+	RunAside(work, done func())
 	// Deliver calls the Done callbacks of one batch, on any goroutine.
 	Deliver(callbacks func())
 }

@@ -40,12 +40,7 @@ func (r *replica) queueRead(c caller, in *request) bool {
 	}
 	queries := packed(bytes.Clone(in.Body))
 	taken := reads.add(c, func(uint64) {
-		var replies packed
-		r.execute(func(m machine.Machine) {
-			for query := range queries.items() {
-				replies = replies.add(m.Query(query))
-			}
-		}, func() {
+		r.answer(queries, func(replies packed) {
 			reads.count--
 			reads.bytes -= len(queries)
 			h.counters[queriesServed] += uint64(c.count)
@@ -57,6 +52,34 @@ func (r *replica) queueRead(c caller, in *request) bool {
 		reads.bytes += len(queries)
 	}
 	return taken
+}
+
+// answer runs a batch of queries. If some are long, those are finished off the
+// group's Executor, and the batch waits for them.
+func (r *replica) answer(queries packed, done func(replies packed)) {
+	var replies packed
+	var unfinished []func() []byte // from the first long query on
+	r.execute(func(m machine.Machine) {
+		for query := range queries.items() {
+			if finish := machine.BeginQuery(m, query); finish != nil {
+				unfinished = append(unfinished, finish)
+			} else if reply := m.Query(query); unfinished != nil {
+				unfinished = append(unfinished, func() []byte { return reply })
+			} else {
+				replies = replies.add(reply)
+			}
+		}
+	}, func() {
+		if unfinished == nil {
+			done(replies)
+			return
+		}
+		r.host.env.Executor.RunAside(func() {
+			for _, finish := range unfinished {
+				replies = replies.add(finish())
+			}
+		}, func() { done(replies) })
+	})
 }
 
 func (s *reads) add(c caller, serve func(index uint64)) bool {

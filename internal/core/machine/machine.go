@@ -53,6 +53,21 @@ func Freeze(m Machine) iter.Seq[[]byte] {
 	return slices.Values([][]byte{m.Snapshot(nil)})
 }
 
+// LongQuerier is a Machine with queries so long that they would hold up its commands.
+type LongQuerier interface {
+	// BeginQuery returns nil, unless the query is such a one. Then its result gives
+	// what Query would have, and may run alongside later calls to the Machine.
+	BeginQuery(query []byte) (finish func() []byte)
+}
+
+// BeginQuery is LongQuerier's for any Machine.
+func BeginQuery(m Machine, query []byte) (finish func() []byte) {
+	if long, ok := m.(LongQuerier); ok {
+		return long.BeginQuery(query)
+	}
+	return nil
+}
+
 // Factory makes the empty Machine of a group.
 type Factory func(group Group, archive Archive) Machine
 

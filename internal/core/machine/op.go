@@ -19,6 +19,7 @@ type Op[M, Req, Resp any] struct {
 	code     byte
 	mutates  bool
 	run      func(M, Stamp, *Req) (Resp, error)
+	begin    func(M, *Req) func() Resp // of a LongQuery
 	request  func(*Req) codec.Value
 	response func(*Resp) codec.Value
 }
@@ -41,6 +42,16 @@ func Query[M, Req, Resp any, PReq codec.Pointer[Req], PResp codec.Pointer[Resp]]
 ) *Op[M, Req, Resp] {
 	op := Command[M, Req, Resp, PReq, PResp](code, func(m M, _ Stamp, r *Req) (Resp, error) { return run(m, r) })
 	op.mutates = false
+	return op
+}
+
+// LongQuery declares a read that commands should not wait for. begin takes what it
+// needs of the machine, and what begin returns does the rest on any goroutine.
+func LongQuery[M, Req, Resp any, PReq codec.Pointer[Req], PResp codec.Pointer[Resp]](
+	code byte, begin func(M, *Req) func() Resp,
+) *Op[M, Req, Resp] {
+	op := Query[M, Req, Resp, PReq, PResp](code, func(m M, r *Req) (Resp, error) { return begin(m, r)(), nil })
+	op.begin = begin
 	return op
 }
 
@@ -90,10 +101,23 @@ func (op *Op[M, Req, Resp]) serve(m M, at Stamp, body []byte, wantReply bool) []
 	return codec.Append([]byte{ReplyOK}, op.response(&response))
 }
 
+func (op *Op[M, Req, Resp]) serveLong(m M, body []byte) func() []byte {
+	if op.begin == nil {
+		return nil
+	}
+	var request Req
+	if codec.Decode(body, op.request(&request)) != nil {
+		return nil // serve refuses it
+	}
+	finish := op.begin(m, &request)
+	return func() []byte { return codec.Append([]byte{ReplyOK}, op.response(new(finish()))) }
+}
+
 // Handler is an Op of the machine M, whatever its request and response.
 type Handler[M any] interface {
 	key() (code byte, mutates bool)
 	serve(m M, at Stamp, body []byte, wantReply bool) []byte
+	serveLong(m M, body []byte) func() []byte
 }
 
 // Table dispatches a machine's commands and queries by their first byte.
@@ -126,6 +150,14 @@ func (t *Table[M]) Apply(m M, at Stamp, command []byte, wantReply bool) []byte {
 // Query implements Machine.Query for m.
 func (t *Table[M]) Query(m M, query []byte) []byte {
 	return dispatch(&t.queries, m, Stamp{}, query, true)
+}
+
+// BeginQuery implements LongQuerier.BeginQuery for m.
+func (t *Table[M]) BeginQuery(m M, query []byte) func() []byte {
+	if len(query) == 0 || t.queries[query[0]] == nil {
+		return nil
+	}
+	return t.queries[query[0]].serveLong(m, query[1:])
 }
 
 func dispatch[M any](handlers *[256]Handler[M], m M, at Stamp, request []byte, wantReply bool) []byte {

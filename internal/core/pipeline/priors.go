@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -17,6 +18,9 @@ const (
 	// readsWhileDown is how many reads skip a member shard that did not answer. Each
 	// try of one that is down costs a timeout.
 	readsWhileDown = 256
+	// priorsBytesMax keeps a seal within the largest command that a cluster takes, or
+	// its window would never be final. It is room for about 300,000 members.
+	priorsBytesMax = 15 << 20
 )
 
 // priorReader fetches priors for one page of windows after another.
@@ -54,5 +58,33 @@ func (r *priorReader) read(members []model.MemberID) ([]score.Prior, error) {
 		}
 	}
 	slices.SortFunc(priors, func(a, b score.Prior) int { return cmp.Compare(a.Member, b.Member) })
-	return priors, nil
+	return fitPriors(priors, priorsBytesMax), nil
+}
+
+// fitPriors leaves out priors until the rest encode within bytesMax. Those members
+// are scored as neutral, so the priors that record a conviction, a pardon or a failed
+// possession audit are the last to go.
+func fitPriors(priors []score.Prior, bytesMax int) []score.Prior {
+	var scratch []byte
+	sizeOf := func(p *score.Prior) int {
+		scratch = codec.Append(scratch[:0], p)
+		return len(scratch)
+	}
+	excess := -bytesMax
+	for i := range priors {
+		excess += sizeOf(&priors[i])
+	}
+	for _, spareTelling := range []bool{true, false} {
+		if excess <= 0 {
+			break
+		}
+		priors = slices.DeleteFunc(priors, func(p score.Prior) bool {
+			if excess <= 0 || spareTelling && (p.Convicted || p.ForgivenMs != 0 || p.Possession == score.PossessionRefuted) {
+				return false
+			}
+			excess -= sizeOf(&p)
+			return true
+		})
+	}
+	return priors
 }

@@ -154,10 +154,10 @@ func BenchmarkStorm(b *testing.B) {
 		snapshot := r.shard.Snapshot(nil)
 		timed("snapshot", func() { r.shard.Snapshot(snapshot[:0]) })
 		longest["freeze"] = max(longest["freeze"], longestPiece(r.shard))
-		timed("due", func() { r.shard.Query(torrent.Due.Encode(&codec.Empty{})) })
+		timed("due", func() { r.shard.BeginQuery(torrent.Due.Encode(&codec.Empty{})) })
 		due := call(r, torrent.Due, codec.Empty{})[0]
 		timed("seal", func() { call(r, torrent.Seal, torrent.SealRequest{Windows: []window.ID{due.ID}}) })
-		timed("sealed", func() { r.shard.Query(torrent.Sealed.Encode(&codec.Empty{})) })
+		timed("sealed", func() { r.shard.BeginQuery(torrent.Sealed.Encode(&codec.Empty{})) })
 		in := &call(r, torrent.Sealed, codec.Empty{})[0]
 		for _, chunk := range window.Chunks(in, findingsOf(in)) {
 			timed("accept", func() { call(r, torrent.Accept, torrent.Chunks{chunk}) })

@@ -16,7 +16,7 @@ import (
 // finalization short. A larger window gets a reply to itself.
 const (
 	pageWindowsMax = 256
-	dueMembersMax  = 2048
+	dueBytesMax    = 256 << 10
 	sealedBytesMax = 1 << 20
 )
 
@@ -37,17 +37,22 @@ func (s *Shard) backlog(*codec.Empty) (Backlog, error) {
 	return backlog, nil
 }
 
-func (s *Shard) due(*codec.Empty) (DueWindows, error) {
+func (s *Shard) due(*codec.Empty) func() DueWindows {
 	var windows DueWindows
-	members := 0
+	var drafts []*window.Draft
+	size := 0
 	s.eachSealable(func(sw *swarm, period model.Period) bool {
-		in := sw.book.Draft(period, &s.clock, &s.policy)
-		due := DueWindow{ID: window.ID{InfoHash: sw.hash, StartMs: period.FromMs}, Members: score.Members(&in)}
-		windows = append(windows, due)
-		members += len(due.Members)
-		return len(windows) < pageWindowsMax && members < dueMembersMax
+		draft := sw.book.Draft(period, &s.clock, &s.policy)
+		windows, drafts = append(windows, DueWindow{ID: window.ID{InfoHash: sw.hash, StartMs: period.FromMs}}), append(drafts, draft)
+		size += draft.Bytes()
+		return len(windows) < pageWindowsMax && size < dueBytesMax
 	})
-	return windows, nil
+	return func() DueWindows {
+		for i, draft := range drafts {
+			windows[i].Members = draft.Members()
+		}
+		return windows
+	}
 }
 
 func (s *Shard) seal(_ machine.Stamp, request *SealRequest) (codec.Empty, error) {
@@ -65,11 +70,9 @@ func (s *Shard) seal(_ machine.Stamp, request *SealRequest) (codec.Empty, error)
 		in := sw.book.Draft(period, &s.clock, &s.policy)
 		in.InfoHash, in.Size, in.PieceLength = sw.hash, sw.size, sw.pieceLength
 		in.Silent = sw.silentLeechers(model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: period.ToMs})
-		in.Priors = priorsOf(score.Members(&in), priors)
-		if len(in.Encounters) > 0 {
+		if in.Priors = priors; sw.book.Seal(in) {
 			s.traffic.witnessedWindows++
 		}
-		sw.book.Seal(&in)
 		s.reschedule(sw)
 	}
 	return codec.Empty{}, nil
@@ -83,22 +86,7 @@ func (sw *swarm) silentLeechers(period model.Period) []score.Silent {
 			silent = append(silent, score.Silent{Member: p.member, LastAtMs: p.settledAtMs(), Left: p.Left()})
 		}
 	}
-	slices.SortFunc(silent, func(a, b score.Silent) int {
-		return cmp.Or(cmp.Compare(a.Member, b.Member), cmp.Compare(a.LastAtMs, b.LastAtMs), cmp.Compare(a.Left, b.Left))
-	})
 	return silent
-}
-
-// priorsOf picks the members' priors. Both lists are in order of member.
-func priorsOf(members []model.MemberID, priors []score.Prior) []score.Prior {
-	picked := make([]score.Prior, 0, min(len(members), len(priors)))
-	for _, member := range members {
-		i, ok := slices.BinarySearchFunc(priors, member, func(p score.Prior, m model.MemberID) int { return cmp.Compare(p.Member, m) })
-		if priors = priors[i:]; ok {
-			picked = append(picked, priors[0])
-		}
-	}
-	return picked
 }
 
 // encodedInputs encodes like SealedInputs, and cannot be decoded.
@@ -111,15 +99,19 @@ func (e *encodedInputs) Code(c *codec.Coder) {
 	}
 }
 
-func (s *Shard) sealedEncoded(*codec.Empty) (encodedInputs, error) {
-	var page encodedInputs
+func (s *Shard) sealedEncoded(*codec.Empty) func() encodedInputs {
+	var encoders []func() []byte
 	size := 0
 	s.frozen.visit(math.MaxInt64, func(sw *swarm) bool {
-		page = append(page, sw.book.SealedInputs())
-		size += len(sw.book.SealedInputs())
-		return len(page) < pageWindowsMax && size < sealedBytesMax
+		encoders, size = append(encoders, sw.book.Sealed().Inputs), size+sw.book.Sealed().Bytes
+		return len(encoders) < pageWindowsMax && size < sealedBytesMax
 	})
-	return page, nil
+	return func() (page encodedInputs) {
+		for _, encode := range encoders {
+			page = append(page, encode())
+		}
+		return page
+	}
 }
 
 func (s *Shard) accept(_ machine.Stamp, chunks *Chunks) (codec.Empty, error) {

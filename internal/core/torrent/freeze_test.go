@@ -124,3 +124,21 @@ func TestNothingDerivedGoesStale(t *testing.T) {
 		}
 	}
 }
+
+func TestALongQueryIgnoresLaterCommands(t *testing.T) {
+	shard, twin := newRig(t, shortIntervalMs).shard, newRig(t, shortIntervalMs).shard
+	var unfinished []func() []byte
+	var want [][]byte
+	for _, entry := range everyChange(t) {
+		for _, query := range [][]byte{torrent.Due.Encode(&codec.Empty{}), torrent.Sealed.Encode(&codec.Empty{})} {
+			unfinished, want = append(unfinished, shard.BeginQuery(query)), append(want, twin.Query(query))
+		}
+		shard.Apply(machine.Stamp{AtMs: entry.atMs}, entry.command, false)
+		twin.Apply(machine.Stamp{AtMs: entry.atMs}, entry.command, false)
+	}
+	for i, finish := range unfinished {
+		if !bytes.Equal(finish(), want[i]) {
+			t.Fatalf("query %d of %d saw a later command", i, len(want))
+		}
+	}
+}

@@ -49,7 +49,7 @@ var (
 	Scrape = machine.Query(1, (*Shard).scrape)
 	// Due lists windows that can be sealed: at most one per torrent, since each
 	// needs its predecessor's carry.
-	Due = machine.Query(2, (*Shard).due)
+	Due = machine.LongQuery(2, (*Shard).due)
 	// Sealed returns the inputs of windows that are sealed and not yet finalized.
 	// The shard answers with bytes that it keeps encoded, through sealedEncoded.
 	Sealed = machine.Query[*Shard, codec.Empty, SealedInputs](sealedCode, nil)
@@ -74,6 +74,6 @@ var (
 var table = machine.NewTable[*Shard](
 	Witness, Tick, Seal, Accept, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
 	ReadGauges,
-	Scrape, Due, machine.Query(sealedCode, (*Shard).sealedEncoded), Errands, Recorded, Peers, ReadStats, Survey, WitnessMachines,
+	Scrape, Due, machine.LongQuery(sealedCode, (*Shard).sealedEncoded), Errands, Recorded, Peers, ReadStats, Survey, WitnessMachines,
 	ReadBacklog,
 )

@@ -48,7 +48,7 @@ func (s *Shard) reschedule(sw *swarm) {
 		if atMs, pending = sw.book.PendingAtMs(); pending {
 			to = &s.open
 		}
-		if sw.book.SealedInputs() != nil {
+		if sw.book.Sealed() != nil {
 			to = &s.frozen
 		}
 	}

@@ -72,6 +72,9 @@ func (s *Shard) Apply(at machine.Stamp, command []byte, wantReply bool) []byte {
 // Query implements machine.Machine.
 func (s *Shard) Query(query []byte) []byte { return table.Query(s, query) }
 
+// BeginQuery implements machine.LongQuerier.
+func (s *Shard) BeginQuery(query []byte) func() []byte { return table.BeginQuery(s, query) }
+
 func (s *Shard) advance(atMs int64, served bool) {
 	if atMs-s.clock.NowMs > OutageGapMs && s.clock.NowMs != 0 && !served {
 		s.outbox.AddOutage(s.clock.Skip(atMs))

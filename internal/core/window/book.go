@@ -30,7 +30,7 @@ type Book struct {
 	waitedAtMs   int64 // when a report last came for a window that was waiting
 	lastEndMs    int64 // of the last window that was sealed
 	carry        []byte
-	sealed       *sealed
+	sealed       *Sealed
 
 	stays      []*stay // oldest first
 	staysEver  uint64
@@ -38,18 +38,6 @@ type Book struct {
 	enclosures []enclosure
 	outcomes   []memberOutcomes // in order of member
 	index      *index           // or nil; no part of a snapshot
-}
-
-type sealed struct {
-	window model.Period
-	inputs []byte
-	chunks int // accepted so far
-}
-
-func (s *sealed) Code(c *codec.Coder) {
-	s.window.Code(c)
-	codec.SettledBytes(c, &s.inputs)
-	codec.Int(c, &s.chunks)
 }
 
 // Code implements codec.Value.
@@ -192,66 +180,6 @@ func (b *Book) waiting(clock *Clock, policy *model.Policy) bool {
 	return window.ToMs != 0 && !ready
 }
 
-// Draft returns what the book knows of the inputs of its Sealable window. The
-// result points into the book.
-func (b *Book) Draft(window model.Period, clock *Clock, policy *model.Policy) score.Inputs {
-	own, sinceMs := 0, window.FromMs
-	for ; own < len(b.claims) && b.claims[own].ToMs <= window.ToMs; own++ {
-		sinceMs = min(sinceMs, b.claims[own].FromMs)
-	}
-	in := score.Inputs{
-		Version: score.Version, Policy: *policy, Window: window, SealedAtMs: clock.NowMs,
-		ReportsMissing: b.reportsMissing(window, policy),
-		Claims:         b.claims[:own], Later: b.claims[own:], Trials: b.trials,
-		Outages: clock.OutagesAfter(sinceMs), Carry: b.carry,
-	}
-	for _, e := range b.encounters {
-		switch {
-		case e.FromMs < window.ToMs:
-			in.Encounters = append(in.Encounters, e)
-		case e.Member == 0:
-			in.LaterEncounters = append(in.LaterEncounters, e)
-		default:
-			// A later report matters only for how much it took, so it is summed into
-			// its first encounter. Its own window gets the details.
-			sum := &in.LaterEncounters[len(in.LaterEncounters)-1]
-			sum.Received, sum.Verified = model.Add(sum.Received, e.Received), model.Add(sum.Verified, e.Verified)
-			sum.Sent = model.Add(sum.Sent, e.Sent)
-		}
-	}
-	return in
-}
-
-// claimBytes is about what an encoded claim takes. Reserving it spares a storm's
-// inputs from being copied as they grow.
-const claimBytes = 36
-
-// Seal freezes in, which is a Draft that the caller has completed.
-func (b *Book) Seal(in *score.Inputs) {
-	b.sealed = &sealed{window: in.Window, inputs: codec.Append(make([]byte, 0, claimBytes*(len(in.Claims)+len(in.Later))), in)}
-	b.claimsTaken += ClaimID(len(in.Claims))
-	b.claims = append([]score.Claim(nil), in.Later...) // a copy lets go of the sealed ones
-	b.trials, b.carry, b.evidenceAtMs, b.revisitAtMs, b.lastEndMs = nil, nil, 0, 0, in.Window.ToMs
-	all := b.encounters
-	b.encounters = nil
-	for _, e := range all {
-		if e.FromMs >= in.Window.ToMs {
-			if len(b.encounters) == 0 || e.FromMs < b.evidenceAtMs {
-				b.evidenceAtMs = e.FromMs + 1
-			}
-			b.encounters = append(b.encounters, e)
-		}
-	}
-}
-
-// SealedInputs returns the encoded inputs that await a result, or nil.
-func (b *Book) SealedInputs() []byte {
-	if b.sealed == nil {
-		return nil
-	}
-	return b.sealed.inputs
-}
-
 // revisitMaxMs bounds how far ahead a result can ask for another look.
 const revisitMaxMs = 30 * model.DayMs
 
@@ -264,7 +192,7 @@ func (b *Book) Accept(chunk *Chunk, history *History) bool {
 	b.sealed.chunks++
 	b.carry = append(b.carry, chunk.Carry...)
 	if chunk.Last {
-		history.put(chunk.ID, encodeRecord(chunk.Digest, b.sealed.inputs))
+		history.put(chunk.ID, encodeRecord(chunk.Digest, b.sealed.Inputs()))
 		b.sealed, b.revisitAtMs = nil, min(chunk.RevisitAtMs, b.lastEndMs+revisitMaxMs)
 	}
 	return true

@@ -1,0 +1,156 @@
+package window
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score"
+)
+
+// Draft is a window's inputs as far as they are quick to take. For a storm the rest
+// takes a tenth of a second, so it is left to methods that may run on any goroutine,
+// whatever happens to the Book meanwhile.
+type Draft struct {
+	// Inputs lacks its encounters. Silent may be in any order, and Priors, in order
+	// of member, may have more than the window needs.
+	score.Inputs
+	encounters []score.Encounter
+}
+
+// Draft returns what the book knows of the inputs of its Sealable window.
+func (b *Book) Draft(window model.Period, clock *Clock, policy *model.Policy) *Draft {
+	own, sinceMs := 0, window.FromMs
+	for ; own < len(b.claims) && b.claims[own].ToMs <= window.ToMs; own++ {
+		sinceMs = min(sinceMs, b.claims[own].FromMs)
+	}
+	return &Draft{encounters: b.encounters, Inputs: score.Inputs{
+		Version: score.Version, Policy: *policy, Window: window, SealedAtMs: clock.NowMs,
+		ReportsMissing: b.reportsMissing(window, policy),
+		Claims:         b.claims[:own], Later: b.claims[own:], Trials: b.trials,
+		Outages: slices.Clone(clock.OutagesAfter(sinceMs)), Carry: b.carry,
+	}}
+}
+
+// itemBytes is about what an encoded claim or encounter takes.
+const itemBytes = 36
+
+// Bytes estimates the size of the encoded inputs.
+func (d *Draft) Bytes() int {
+	return itemBytes*(len(d.Claims)+len(d.Later)+len(d.encounters)) + len(d.Carry)
+}
+
+// Members returns, in rising order, the members whose priors the scorer can use.
+// Of a claim it reads only the member, which merging leaves alone.
+func (d *Draft) Members() []model.MemberID {
+	d.dealEncounters()
+	return score.Members(&d.Inputs)
+}
+
+func (d *Draft) dealEncounters() {
+	for _, e := range d.encounters {
+		switch {
+		case e.FromMs < d.Window.ToMs:
+			d.Encounters = append(d.Encounters, e)
+		case e.Member == 0:
+			d.LaterEncounters = append(d.LaterEncounters, e)
+		default:
+			// A later report matters only for how much it took, so it is summed into
+			// its first encounter. Its own window gets the details.
+			sum := &d.LaterEncounters[len(d.LaterEncounters)-1]
+			sum.Received, sum.Verified = model.Add(sum.Received, e.Received), model.Add(sum.Verified, e.Verified)
+			sum.Sent = model.Add(sum.Sent, e.Sent)
+		}
+	}
+	d.encounters = nil
+}
+
+func (d *Draft) encode() []byte {
+	room := make([]byte, 0, d.Bytes())
+	d.Priors = priorsOf(d.Members(), d.Priors)
+	slices.SortFunc(d.Silent, func(a, b score.Silent) int {
+		return cmp.Or(cmp.Compare(a.Member, b.Member), cmp.Compare(a.LastAtMs, b.LastAtMs), cmp.Compare(a.Left, b.Left))
+	})
+	return codec.Append(room, &d.Inputs)
+}
+
+// priorsOf picks the members' priors. Both lists are in order of member.
+func priorsOf(members []model.MemberID, priors []score.Prior) []score.Prior {
+	picked := make([]score.Prior, 0, min(len(members), len(priors)))
+	for _, member := range members {
+		if len(priors) > 0 && priors[0].Member < member {
+			i, _ := slices.BinarySearchFunc(priors, member, func(p score.Prior, m model.MemberID) int { return cmp.Compare(p.Member, m) })
+			priors = priors[i:]
+		}
+		if len(priors) > 0 && priors[0].Member == member {
+			picked, priors = append(picked, priors[0]), priors[1:]
+		}
+	}
+	return picked
+}
+
+// Sealed is a window that awaits its result.
+type Sealed struct {
+	window model.Period
+	// Inputs returns the encoded inputs, on any goroutine. The first call encodes them.
+	Inputs func() []byte
+	// Bytes estimates their size.
+	Bytes  int
+	chunks int // accepted so far
+}
+
+// Code implements codec.Value.
+func (s *Sealed) Code(c *codec.Coder) {
+	s.window.Code(c)
+	var inputs []byte
+	if !c.Decoding() {
+		inputs = s.Inputs()
+	}
+	if codec.SettledBytes(c, &inputs); c.Decoding() {
+		s.Inputs, s.Bytes = func() []byte { return inputs }, len(inputs)
+	}
+	codec.Int(c, &s.chunks)
+}
+
+// Seal freezes a Draft that the caller has completed and must not use again. It
+// reports whether a witness saw any of the window.
+func (b *Book) Seal(d *Draft) (witnessed bool) {
+	b.sealed = &Sealed{window: d.Window, Inputs: sync.OnceValue(d.encode), Bytes: d.Bytes()}
+	b.claimsTaken += ClaimID(len(d.Claims))
+	b.claims = append(roomFor[score.Claim](len(d.Later), len(b.claims)), d.Later...)
+	b.trials, b.carry, b.evidenceAtMs, b.revisitAtMs, b.lastEndMs = nil, nil, 0, 0, d.Window.ToMs
+
+	later := 0
+	for i := range d.encounters {
+		if d.encounters[i].FromMs >= d.Window.ToMs {
+			later++
+		}
+	}
+	b.encounters = roomFor[score.Encounter](later, len(d.encounters))
+	for i := range d.encounters {
+		if e := &d.encounters[i]; e.FromMs >= d.Window.ToMs {
+			if len(b.encounters) == 0 || e.FromMs < b.evidenceAtMs {
+				b.evidenceAtMs = e.FromMs + 1
+			}
+			b.encounters = append(b.encounters, *e)
+		}
+	}
+	return later < len(d.encounters)
+}
+
+// crowdedItems is the length from which growing a list takes a noticeable time.
+const crowdedItems = 4096
+
+// roomFor returns an empty list for the items that a seal leaves. A long one has room
+// to grow back to its length before, which spares announces the wait for a copy.
+func roomFor[T any](left, before int) []T {
+	if left >= crowdedItems {
+		left = before + before/8
+	}
+	return slices.Grow([]T(nil), left)
+}
+
+// Sealed returns the window that awaits a result, or nil.
+func (b *Book) Sealed() *Sealed { return b.sealed }
