@@ -37,6 +37,8 @@ documentation promises.
 | Filtering blocks by log index cannot bring deleted keys back. | That is safe only for a filter that depends on the key alone, and ours does. Range deletions of skipped tables still apply. |
 | The filter may let older keys through. | It may, so `writePages` checks each key again. |
 | `Fatalf` must not return. | Commit and manifest errors call it and then carry on. The archive parks the caller, and the witness's spool exits. |
+| The tables of a compaction are created with the category `pebble-compaction`, and flushes with another. **Fragile.** | The string is a literal in `compaction.go`, and no constant. If it changed, compactions would only stop yielding. |
+| Resting in a table's `Write` rests the compaction. **Fragile.** | The write runs on a goroutine of its own, but behind an unbuffered channel and a 4 KiB buffer, so the compaction gets one block ahead at most. |
 | `SyncData` is `fdatasync`. | On Linux it is. |
 
 One rule of our own is just as easy to break: `archive.Group.Scan` commits the pending batch and moves the mark, so a state
@@ -53,6 +55,14 @@ machine that scanned during `Apply` would lose the rest of that entry's writes. 
 The announce port reads no body, so it refuses `Transfer-Encoding` and any `Content-Length` but 0, and then closes. It
 sends no `Date` header.
 
+## TLS, the scheduler and the kernel
+
+| we assume | what the source or the manual says |
+| --- | --- |
+| `VerifyConnection` sees a verified chain at both ends, so it can refuse a removed node. | It runs after normal verification, on every connection (`TestRemovedNodeIsShutOut`). |
+| The scheduler's metrics say whether a goroutine waits for a processor. | They count the run queues, under the scheduler's lock. A goroutine whose packet has arrived but was not polled is in none, which is why `yield` also rests when every processor runs. |
+| Accepted sockets inherit `TCP_QUICKACK` being off. **Fragile.** | The option is documented as a hint that the kernel may undo. Losing it costs one packet. |
+
 ## BEPs
 
 | BEP | checked | result |
@@ -62,8 +72,9 @@ sends no `Date` header.
 | 7 | `peers6` has 18 bytes a peer. A client announces once for each address, under one peer id. `ipv4=` and `ipv6=` are discouraged. | As written. Both parameters are ignored. |
 | 21 | A partial seed is among the `incomplete`, and a scrape must add `downloaders`. | **We were wrong.** It was counted as `complete`, so a torrent that nobody held whole looked seeded, and `downloaders` was missing. Fixed. |
 | 23 | 6 bytes a peer, in network order. | As written. |
-| 31 | `retry in` counts minutes. | Only the BEP's opening could be read, so the unit is not confirmed here. No stock client that we run reads the key. |
+| 31 | `retry in` counts minutes. | Only the BEP's opening could be read. Two independent descriptions of it say minutes, and we send 1, which is harmless in any unit. No stock client that we run reads the key. |
 | 48 | `files`, keyed by raw hash, with `complete`, `incomplete` and `downloaded`. | As written. Unregistered torrents are left out, on which the BEP is silent. |
+| 52 | The v2 hash is SHA-256 of the info dictionary as the file has it, and trackers get its first 20 bytes. | As written. |
 
 Run, not read: given a hybrid torrent, libtorrent 2.0.8 announces twice, under the version 1 hash and under the version 2
 one, with the same peer id and counters. Registering both hashes would count each byte twice.
