@@ -16,13 +16,11 @@ type groupLanes struct {
 	jobs    *lane[job]    // runs the machine
 	files   *lane[func()] // saves and deletes snapshots
 	// running is held through each job, and while a piece of a snapshot is made.
-	running sync.Mutex
-	// snapshotBytes is the size of the last snapshot. It belongs to files.
-	snapshotBytes int
-	receiving     atomic.Bool   // a transfer is coming in
-	pruned        atomic.Uint64 // snapshots below this index are gone on purpose
-	leads         atomic.Bool
-	restoring     bool // the running job holds one of engine.restores
+	running   sync.Mutex
+	receiving atomic.Bool   // a transfer is coming in
+	pruned    atomic.Uint64 // snapshots below this index are gone on purpose
+	leads     atomic.Bool
+	restoring bool // the running job holds one of engine.restores
 }
 
 func (e *engine) startGroups() error {

@@ -73,7 +73,7 @@ func foundGroup(store *datadir.Store, founding replica.Founding, source Source) 
 			return err
 		}
 	}
-	return store.SaveSnapshot(group, founding.Index, founding.Snapshot)
+	return store.SaveSnapshot(group, founding.Index, machine.Whole(founding.Snapshot))
 }
 
 // originOf digests all that the founders must agree on.

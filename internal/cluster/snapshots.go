@@ -18,7 +18,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
-	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // Further saves and sends wait their turn. Each takes a core while it runs, and
@@ -52,36 +51,31 @@ func newSnapshots(e *engine) *snapshots {
 func (s *snapshots) Save(group machine.Group, index uint64, pieces iter.Seq[[]byte], done func(bytes int)) {
 	lanes := s.groups[group]
 	lanes.files.push(func() {
-		data := lanes.encode(pieces)
-		if size := len(data); s.save(group, index, data) {
+		size := 0
+		between := func(write func([]byte) bool) {
+			// The group's jobs wait while a piece is made, but not while it is written.
+			lanes.running.Lock()
+			defer lanes.running.Unlock()
+			pieces(func(piece []byte) bool {
+				lanes.running.Unlock()
+				defer lanes.running.Lock()
+				size += len(piece)
+				return write(piece)
+			})
+		}
+		if s.save(group, index, between) {
 			s.inbox.post(func() { done(size) })
 		}
 	})
 }
 
-// encode joins a snapshot's pieces, and lets the group's jobs run between them.
-func (lanes *groupLanes) encode(pieces iter.Seq[[]byte]) []byte {
-	var encoding yield.Job
-	data := make([]byte, 0, lanes.snapshotBytes+lanes.snapshotBytes/8)
-	lanes.running.Lock()
-	defer lanes.running.Unlock()
-	for piece := range pieces {
-		lanes.running.Unlock()
-		data = append(data, piece...)
-		encoding.Yield()
-		lanes.running.Lock()
-	}
-	lanes.snapshotBytes = len(data)
-	return data
-}
-
-func (s *snapshots) save(group machine.Group, index uint64, data []byte) bool {
+func (s *snapshots) save(group machine.Group, index uint64, pieces iter.Seq[[]byte]) bool {
 	if s.saves.Acquire(s.ctx, 1) != nil {
 		return false
 	}
 	defer s.saves.Release(1)
 	began := time.Now()
-	if !s.check(group, s.store.SaveSnapshot(group, index, data)) {
+	if !s.check(group, s.store.SaveSnapshot(group, index, pieces)) {
 		return false
 	}
 	s.node.metrics.snapshotSeconds.Observe(time.Since(began).Seconds())
@@ -202,7 +196,7 @@ func (s *snapshots) receive(from roster.NodeID, o *opening, stream io.ReadWriter
 	}); err != nil {
 		return err
 	}
-	if !s.inFileOrder(o.group, func() bool { return s.save(o.group, o.index, data) }) {
+	if !s.inFileOrder(o.group, func() bool { return s.save(o.group, o.index, machine.Whole(data)) }) {
 		return errStopped
 	}
 	if refusal, err := ask(s.engine, func(h *replica.Host) error { return h.ReceiveSnapshot(from, o.note) }); err != nil || refusal != nil {

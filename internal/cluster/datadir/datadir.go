@@ -136,14 +136,14 @@ func (d *Dir) Open() (*Store, error) {
 }
 
 func (d *Dir) readIdentity() (*identity, error) {
-	records, err := disk.ReadFile(d.Files, d.path("store", "identity"), 1, identityBytesMax)
+	record, err := disk.ReadFile(d.Files, d.path("store", "identity"), identityBytesMax)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, disk.Damaged("%v", err)
 	} else if err != nil {
 		return nil, err
 	}
 	id := new(identity)
-	switch err := codec.Decode(records[0], id); {
+	switch err := codec.Decode(record, id); {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", d.Path, err)
 	case id.Cluster != d.Owner.Cluster:

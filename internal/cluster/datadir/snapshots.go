@@ -1,9 +1,12 @@
 package datadir
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"iter"
 	"math"
 	"strconv"
 	"strings"
@@ -19,17 +22,19 @@ const SnapshotBytesMax = 16 << 30
 
 const snapshotSuffix = ".snap"
 
-// snapshotHeader is the first of a snapshot file's two records.
+// snapshotHeader is the record that opens a snapshot file. The snapshot is the rest of
+// the file, or in version 1 a second record.
 type snapshotHeader struct {
-	group machine.Group
-	index uint64
+	version uint8
+	group   machine.Group
+	index   uint64
 	// archiveMark is how far the archive was durable. One that is behind it has
 	// lost history that the log can no longer give back.
 	archiveMark uint64
 }
 
 func (h *snapshotHeader) Code(c *codec.Coder) {
-	codec.Version(c, "snapshot file", 1)
+	h.version = codec.Version(c, "snapshot file", 2)
 	codec.Uint(c, &h.group)
 	codec.Uint(c, &h.index)
 	codec.Uint(c, &h.archiveMark)
@@ -50,7 +55,7 @@ func (s *Store) prepareSnapshots() error {
 
 // SaveSnapshot makes the group's archive durable, and then the snapshot. Saves,
 // prunes and drops of one group must not overlap.
-func (s *Store) SaveSnapshot(group machine.Group, index uint64, data []byte) error {
+func (s *Store) SaveSnapshot(group machine.Group, index uint64, pieces iter.Seq[[]byte]) error {
 	history, err := s.Archive.Group(group)
 	if err != nil {
 		return err
@@ -59,14 +64,30 @@ func (s *Store) SaveSnapshot(group machine.Group, index uint64, data []byte) err
 	if err := s.Archive.Flush(); err != nil {
 		return err
 	}
-	return disk.WriteFile(s.options.Files, s.snapshotPath(group, index), codec.Encode(&header), data)
+	return disk.WritePacked(s.options.Files, s.snapshotPath(group, index), func(w io.Writer) error {
+		if err := disk.WriteRecord(w, codec.Encode(&header)); err != nil {
+			return err
+		}
+		for piece := range pieces {
+			if _, err := w.Write(piece); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // LoadSnapshot reads a snapshot, and checks it and that the archive reaches it.
 // A missing file matches both fs.ErrNotExist and disk.ErrDamaged.
 func (s *Store) LoadSnapshot(group machine.Group, index uint64) ([]byte, error) {
 	path := s.snapshotPath(group, index)
-	records, err := disk.ReadFile(s.options.Files, path, 2, SnapshotBytesMax)
+	var opening, data []byte
+	err := disk.ReadPacked(s.options.Files, path, func(r io.Reader) (err error) {
+		if opening, err = disk.ReadRecord(r, nil, SnapshotBytesMax); err == nil {
+			data, err = io.ReadAll(io.LimitReader(r, SnapshotBytesMax))
+		}
+		return err
+	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
 	} else if err != nil {
@@ -77,15 +98,17 @@ func (s *Store) LoadSnapshot(group machine.Group, index uint64) ([]byte, error) 
 		return nil, err
 	}
 	var header snapshotHeader
-	switch err := codec.Decode(records[0], &header); {
+	switch err := codec.Decode(opening, &header); {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", path, err)
 	case header.group != group || header.index != index:
 		return nil, disk.Damaged("%s holds %v at entry %d", path, header.group, header.index)
 	case history.Mark() < header.archiveMark:
 		return nil, disk.Damaged("the archive of %v ends at entry %d, and had reached %d", group, history.Mark(), header.archiveMark)
+	case header.version == 1:
+		return disk.ReadRecord(bytes.NewReader(data), nil, SnapshotBytesMax)
 	}
-	return records[1], nil
+	return data, nil
 }
 
 // PruneSnapshots deletes the group's snapshots below index.

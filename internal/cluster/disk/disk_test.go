@@ -19,16 +19,16 @@ func overwrite(t *testing.T, files vfs.FS, data []byte) {
 
 func TestNoChangeToAFileGoesUnseen(t *testing.T) {
 	files := vfs.NewMem()
-	want := [][]byte{[]byte("head"), bytes.Repeat([]byte("the quick brown fox "), 50)}
-	if err := WriteFile(files, "f", want...); err != nil {
+	want := append([]byte("head"), bytes.Repeat([]byte("the quick brown fox "), 50)...)
+	if err := WriteFile(files, "f", want); err != nil {
 		t.Fatal(err)
 	}
 	file, _ := files.Open("f")
 	whole, _ := io.ReadAll(file)
 	check := func(data []byte) {
 		overwrite(t, files, data)
-		got, err := ReadFile(files, "f", 2, 1<<20)
-		if !errors.Is(err, ErrDamaged) && (err != nil || !slices.EqualFunc(got, want, bytes.Equal)) {
+		got, err := ReadFile(files, "f", 1<<20)
+		if !errors.Is(err, ErrDamaged) && (err != nil || !bytes.Equal(got, want)) {
 			t.Fatalf("%x read as %q, %v", data, got, err)
 		}
 	}
@@ -54,8 +54,8 @@ func TestReplaceIsDurableAndAllOrNothing(t *testing.T) {
 	if names, _ := files.List(""); len(names) != 1 {
 		t.Fatalf("a failed write left %v", names)
 	}
-	got, err := ReadFile(files.CrashClone(vfs.CrashCloneCfg{}), "f", 1, 10)
-	if err != nil || string(got[0]) != "old" {
+	got, err := ReadFile(files.CrashClone(vfs.CrashCloneCfg{}), "f", 10)
+	if err != nil || string(got) != "old" {
 		t.Fatalf("got %q, %v", got, err)
 	}
 }

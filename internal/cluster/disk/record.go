@@ -51,35 +51,33 @@ func cutShort(err error) error {
 	return err
 }
 
-// WriteFile replaces a file with the given records, packed.
-func WriteFile(fs vfs.FS, path string, records ...[]byte) error {
-	return Replace(fs, path, func(file io.Writer) error {
-		return Pack(file, func(w io.Writer) error {
-			for _, record := range records {
-				if err := WriteRecord(w, record); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	})
+// WritePacked replaces a file with what write gives, packed.
+func WritePacked(fs vfs.FS, path string, write func(io.Writer) error) error {
+	return Replace(fs, path, func(file io.Writer) error { return Pack(file, write) })
 }
 
-// ReadFile returns the records of a file that WriteFile wrote with count of them.
-func ReadFile(fs vfs.FS, path string, count int, bytesMax uint64) ([][]byte, error) {
+// ReadPacked is Unpack for a file that WritePacked wrote.
+func ReadPacked(fs vfs.FS, path string, read func(io.Reader) error) error {
 	file, err := fs.Open(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	records := make([][]byte, count)
-	err = Unpack(file, func(r io.Reader) (err error) {
-		for i := 0; i < count && err == nil; i++ {
-			records[i], err = ReadRecord(r, nil, bytesMax)
-		}
+	if err = errors.Join(Unpack(file, read), file.Close()); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// WriteFile replaces a file with one record, packed.
+func WriteFile(fs vfs.FS, path string, record []byte) error {
+	return WritePacked(fs, path, func(w io.Writer) error { return WriteRecord(w, record) })
+}
+
+// ReadFile returns the record of a file that WriteFile wrote.
+func ReadFile(fs vfs.FS, path string, bytesMax uint64) (record []byte, err error) {
+	err = ReadPacked(fs, path, func(r io.Reader) (err error) {
+		record, err = ReadRecord(r, nil, bytesMax)
 		return err
 	})
-	if err = errors.Join(err, file.Close()); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return records, nil
+	return record, err
 }

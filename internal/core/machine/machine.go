@@ -50,8 +50,11 @@ func Freeze(m Machine) iter.Seq[[]byte] {
 	if large, ok := m.(Freezer); ok {
 		return large.Freeze()
 	}
-	return slices.Values([][]byte{m.Snapshot(nil)})
+	return Whole(m.Snapshot(nil))
 }
+
+// Whole yields a snapshot as its only piece.
+func Whole(snapshot []byte) iter.Seq[[]byte] { return slices.Values([][]byte{snapshot}) }
 
 // LongQuerier is a Machine with queries so long that they would hold up its commands.
 type LongQuerier interface {
