@@ -34,7 +34,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		TorrentShards: file.Layout.TorrentShards, MemberShards: file.Layout.MemberShards,
 	}
 	restore := func(settings *config.Node) error {
-		if settings.Cluster != cluster {
+		if settings.Cluster != cluster.Or(settings.Cluster) {
 			return fmt.Errorf("the backup needs a cluster made with --window %v --interval %v --torrent-shards %d --member-shards %d",
 				cluster.Window, cluster.Interval, cluster.TorrentShards, cluster.MemberShards)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 // Recorded inputs travel in the cluster's own encoding, since replay needs them bit for bit.
@@ -20,7 +21,7 @@ import (
 type WindowsRequest struct {
 	Shard    uint16         `path:"shard" help:"The torrent shard, from 0."`
 	InfoHash model.InfoHash `query:"info_hash" help:"Only this torrent's windows."`
-	FromMs   int64          `query:"from" help:"Leave out the windows that start earlier."`
+	FromMs   int64          `query:"from" help:"Leave out the windows that start earlier, but for those that later ones are replayed from."`
 	After    string         `query:"after" help:"The previous page's cursor, in URL-safe base64 without padding."`
 }
 
@@ -66,37 +67,33 @@ func recorded(c call, groups []machine.Group, shard uint16, query []byte) (http.
 	return binary(machine.OpenReply(reply))
 }
 
-// WindowPages fetches the pages of RecordedWindows from the given one on.
-func WindowPages(ctx context.Context, c *client.Client, request WindowsRequest) iter.Seq2[*torrent.RecordedPage, error] {
-	return pages(ctx, c, RecordedWindows, request, func(r *WindowsRequest, page *torrent.RecordedPage) bool {
-		r.After = base64.RawURLEncoding.EncodeToString(page.Next)
-		return len(page.Next) > 0
+// ReplayWindows fetches RecordedWindows from the given page on, and scores them again.
+func ReplayWindows(ctx context.Context, c *client.Client, request WindowsRequest) iter.Seq2[*window.Replayed, error] {
+	return window.Replay(window.PageRequest{FromMs: request.FromMs}, func(r *window.PageRequest) (page window.Page, err error) {
+		request.After = base64.RawURLEncoding.EncodeToString(r.After)
+		err = fetchPage(ctx, c, RecordedWindows, &request, &page)
+		return page, err
 	})
 }
 
 // HistoryPages fetches the pages of RecordedHistory from the given one on.
 func HistoryPages(ctx context.Context, c *client.Client, request HistoryRequest) iter.Seq2[*ledger.HistoryPage, error] {
-	return pages(ctx, c, RecordedHistory, request, func(r *HistoryRequest, page *ledger.HistoryPage) bool {
-		if len(page.Steps) == 0 {
-			return false
-		}
-		last := &page.Steps[len(page.Steps)-1]
-		r.Member, r.After = last.Member, last.Place
-		return true
-	})
-}
-
-func pages[Req, Page any, P codec.Pointer[Page]](
-	ctx context.Context, c *client.Client, op *Operation[Req, http.Handler], request Req, advance func(*Req, *Page) bool,
-) iter.Seq2[*Page, error] {
-	return func(yield func(*Page, error) bool) {
-		for more := true; more; {
-			page := new(Page)
-			reply, err := op.Fetch(ctx, c, &request)
-			if err == nil {
-				err = codec.Decode(reply, P(page))
+	return func(yield func(*ledger.HistoryPage, error) bool) {
+		for {
+			page := new(ledger.HistoryPage)
+			if err := fetchPage(ctx, c, RecordedHistory, &request, page); !yield(page, err) || err != nil || len(page.Steps) == 0 {
+				return
 			}
-			more = yield(page, err) && err == nil && advance(&request, page)
+			last := &page.Steps[len(page.Steps)-1]
+			request.Member, request.After = last.Member, last.Place
 		}
 	}
+}
+
+func fetchPage[Req any](ctx context.Context, c *client.Client, op *Operation[Req, http.Handler], request *Req, page codec.Value) error {
+	reply, err := op.Fetch(ctx, c, request)
+	if err != nil {
+		return err
+	}
+	return codec.Decode(reply, page)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
-	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 const (
@@ -40,18 +39,6 @@ func (r *Replay) Note(differences ...error) {
 			r.Details = append(r.Details, difference.Error())
 		}
 	}
-}
-
-// Rescore scores a recorded window again. It fails if the result is not the recorded one.
-func Rescore(record *window.Record) (score.Result, error) {
-	result, err := score.Window(&record.Inputs)
-	if digest := window.DigestOf(&result); err == nil && digest != record.Digest {
-		err = fmt.Errorf("recorded findings %x, recomputed %x", record.Digest, digest)
-	}
-	if err != nil {
-		err = fmt.Errorf("torrent %s, window %d: %w", record.Inputs.InfoHash, record.Inputs.Window.FromMs, err)
-	}
-	return result, err
 }
 
 // ReplayMember recomputes both stages for one member.
@@ -129,17 +116,18 @@ type findingCheck struct {
 // the very finding that comes out.
 func (s *Service) replayFinding(step ledger.PlacedStep) (findingCheck, error) {
 	given := &step.Finding
-	page, err := torrent.Recorded.Call(s.Cluster, s.Layout.TorrentGroup(given.InfoHash),
-		&torrent.RecordedRequest{InfoHash: &given.InfoHash, FromMs: given.WindowStartMs, Limit: 1})
-	if err != nil || len(page.Records) == 0 || page.Records[0].Inputs.Window.FromMs != given.WindowStartMs {
-		return findingCheck{expired: true}, err
-	}
-	result, difference := Rescore(&page.Records[0])
+	request := torrent.RecordedRequest{InfoHash: &given.InfoHash, FromMs: given.WindowStartMs, Limit: 1}
 	same := func(f score.Finding) bool {
 		return f.Member == given.Member && bytes.Equal(codec.Encode(&f), codec.Encode(given))
 	}
-	if difference == nil && !slices.ContainsFunc(result.Findings, same) {
-		difference = fmt.Errorf("step %d: its finding is not the one that its window gives", step.Place.Steps())
+	for replayed, err := range torrent.Replay(s.Cluster, s.Layout.TorrentGroup(given.InfoHash), request) {
+		switch {
+		case err != nil || replayed.Inputs.Window.FromMs != given.WindowStartMs:
+			return findingCheck{expired: true}, err
+		case replayed.Difference == nil && !slices.ContainsFunc(replayed.Result.Findings, same):
+			return findingCheck{difference: fmt.Errorf("step %d: its finding is not the one that its window gives", step.Place.Steps())}, nil
+		}
+		return findingCheck{difference: replayed.Difference}, nil
 	}
-	return findingCheck{difference: difference}, nil
+	return findingCheck{expired: true}, nil
 }

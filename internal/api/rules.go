@@ -3,6 +3,7 @@ package api
 import (
 	"strings"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -55,11 +56,17 @@ type PolicyChange struct {
 	SpikeConvictions *int64             `json:"spike_convictions" help:"How many convictions in 24 hours pause further ones."`
 	HeldExpiryMs     *int64             `json:"held_expiry_ms" help:"Forfeit bytes that were held this long. 0 keeps them held."`
 	InputsKeptMs     *int64             `json:"inputs_kept_ms" help:"How long a finalized window can be replayed."`
+	CompactHistory   bool               `json:"compact_history" help:"For a cluster of the first release, once every node is upgraded. It cannot be undone."`
 }
 
 // ChangePolicy changes how far verdicts reach.
 var ChangePolicy = operation("rules.change_policy", "PATCH /v1/policy", ScopeAdmin, "Change enforcement, bans, the spike limit or retention.",
 	func(c call, r *PolicyChange) (Rules, error) {
+		if r.CompactHistory {
+			if err := do(c, directory.CompactHistory, &codec.Empty{}); err != nil {
+				return Rules{}, err
+			}
+		}
 		return c.changeRules(&directory.RulesChange{
 			Enforcement: r.Enforcement, AutomaticBans: r.AutomaticBans, SpikeConvictions: r.SpikeConvictions,
 			HeldExpiryMs: r.HeldExpiryMs, InputsKeptMs: r.InputsKeptMs,

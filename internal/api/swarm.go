@@ -8,7 +8,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
-	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 const (
@@ -64,24 +63,15 @@ var GetSwarm = operation("torrents.swarm", "GET /v1/torrents/{info_hash}/swarm",
 			return swarm, err
 		}
 		members, claims := map[model.MemberID]SwarmMember{}, 0
-		request := torrent.RecordedRequest{InfoHash: &r.InfoHash, FromMs: r.From}
-		for more := true; more && swarm.Next == 0; {
-			request.Limit = swarmWindowsMax - len(swarm.Windows)
-			page, err := torrent.Recorded.Call(c.Cluster, c.Layout.TorrentGroup(r.InfoHash), &request)
+		request := torrent.RecordedRequest{InfoHash: &r.InfoHash, FromMs: r.From, Limit: swarmWindowsMax}
+		for replayed, err := range torrent.Replay(c.Cluster, c.Layout.TorrentGroup(r.InfoHash), request) {
 			if err != nil {
 				return swarm, err
 			}
-			request.After, more = page.Next, len(page.Next) > 0
-			for i := 0; i < len(page.Records) && swarm.Next == 0; i++ {
-				record := &page.Records[i]
-				books, err := booksOf(record, members)
-				if err != nil {
-					return swarm, err
-				}
-				swarm.Windows = append(swarm.Windows, books)
-				if claims += len(record.Inputs.Claims); claims > swarmClaimsMax || len(swarm.Windows) == swarmWindowsMax {
-					swarm.Next = record.Inputs.Window.ToMs
-				}
+			swarm.Windows = append(swarm.Windows, booksOf(replayed.Inputs, &replayed.Result, members))
+			if claims += len(replayed.Inputs.Claims); claims > swarmClaimsMax || len(swarm.Windows) == swarmWindowsMax {
+				swarm.Next = replayed.Inputs.Window.ToMs
+				break
 			}
 		}
 		swarm.Members = slices.SortedFunc(maps.Values(members), func(a, b SwarmMember) int {
@@ -92,9 +82,7 @@ var GetSwarm = operation("torrents.swarm", "GET /v1/torrents/{info_hash}/swarm",
 	})
 
 // booksOf sums a window up, and adds it to each member's row.
-func booksOf(record *window.Record, members map[model.MemberID]SwarmMember) (SwarmWindow, error) {
-	in := &record.Inputs
-	result, err := score.Window(in)
+func booksOf(in *score.Inputs, result *score.Result, members map[model.MemberID]SwarmMember) SwarmWindow {
 	books := SwarmWindow{StartMs: in.Window.FromMs, BaselineBytesPerSec: result.BaselineBytesPerSec, ReportsMissing: in.ReportsMissing}
 	spans := map[model.MemberID]model.Period{}
 	for i := range in.Claims {
@@ -121,5 +109,5 @@ func booksOf(record *window.Record, members map[model.MemberID]SwarmMember) (Swa
 		members[f.Member] = m
 		books.Uploaded, books.Backed = model.Add(books.Uploaded, f.Claimed), model.Add(books.Backed, backed)
 	}
-	return books, err
+	return books
 }

@@ -68,7 +68,8 @@ func StartWithCheats(t testing.TB) (*Site, []truth.Member) {
 }
 
 func start(t testing.TB) *Site {
-	engine, err := backtest.New(backtest.Options{WindowMs: IntervalMs, IntervalMs: IntervalMs, KeepHistory: true})
+	inMemory := func(machine.Group) machine.Archive { return new(machine.MemoryArchive) }
+	engine, err := backtest.New(backtest.Options{WindowMs: IntervalMs, IntervalMs: IntervalMs, Archives: inMemory})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -59,13 +59,12 @@ func (c *replayCheck) noteArchived(group machine.Group, key, value []byte) {
 	}
 }
 
-func (c *replayCheck) checkWindow(record *window.Record) {
+func (c *replayCheck) checkWindow(replayed *window.Replayed) {
 	c.world.counts["windows_replayed"]++
-	result, err := score.Window(&record.Inputs)
-	if err != nil || window.DigestOf(&result) != record.Digest {
-		c.world.fail(replay, "window %v of %v scores differently (error: %v)", record.Inputs.Window, record.Inputs.InfoHash, err)
+	if replayed.Difference != nil {
+		c.world.fail(replay, "a window scores differently: %v", replayed.Difference)
 	}
-	for _, finding := range result.Findings {
+	for _, finding := range replayed.Result.Findings {
 		c.findings[keyOf(&finding)] = finding
 	}
 }

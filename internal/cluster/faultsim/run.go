@@ -14,6 +14,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 const (
@@ -140,15 +141,12 @@ func ask[M, Req, Resp any](t *task, op *machine.Op[M, Req, Resp], group machine.
 }
 
 func (t *task) checkWindows(group machine.Group) {
-	for request := (torrent.RecordedRequest{}); ; {
-		page := ask(t, torrent.Recorded, group, request)
-		for i := range page.Records {
-			t.checks.finality.checkWindow(&page.Records[i].Inputs)
-			t.checks.replay.checkWindow(&page.Records[i])
-		}
-		if request.After = page.Next; len(page.Next) == 0 {
-			return
-		}
+	fetch := func(request *torrent.RecordedRequest) (torrent.RecordedPage, error) {
+		return ask(t, torrent.Recorded, group, *request), nil
+	}
+	for replayed := range window.Replay(torrent.RecordedRequest{}, fetch) {
+		t.checks.finality.checkWindow(replayed.Inputs)
+		t.checks.replay.checkWindow(replayed)
 	}
 }
 

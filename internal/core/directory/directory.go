@@ -68,7 +68,7 @@ func New(policy model.Policy, archive machine.Archive) *Directory {
 
 var operations = machine.NewTable[*Directory](
 	importRows, ChangeMember.op, EraseMember.op, ChangeTorrent.op, DeleteTorrent.op, PutFile.op,
-	SetFreeleechToken.op, ChangeRules.op, PutCredential.op, DeleteCredential.op, AddMachine.op,
+	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, PutCredential.op, DeleteCredential.op, AddMachine.op,
 	RevokeMachine.op, FlagMachine.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, Heartbeat, Expire,
 	Planning, ListMembers, LookupTorrents, ListTorrents, GetFile, ReadLog, ReadBriefLog, checkRows,
 )

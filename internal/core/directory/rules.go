@@ -143,3 +143,12 @@ var ChangeRules = action(8, func(d *Directory, at machine.Stamp, r *RulesChange)
 	change(&d.settings.SpikeConvictions, r.SpikeConvictions)
 	return nil
 })
+
+// CompactHistory turns model.Policy.CompactHistory on.
+var CompactHistory = action(24, func(d *Directory, _ machine.Stamp, _ *codec.Empty) error {
+	if !d.policy.CompactHistory {
+		d.policy.CompactHistory = true
+		d.policy.Revision++
+	}
+	return nil
+})

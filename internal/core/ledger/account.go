@@ -31,6 +31,9 @@ type Account struct {
 	Last       Place
 	convicting Place
 	pinned     Place
+	// latest is the pack of the steps that the archive does not have yet. It follows
+	// the account's encoding in its row, and does not leave the shard.
+	latest string
 }
 
 // Code implements codec.Value.
@@ -87,11 +90,16 @@ func (r *row) account() Account {
 	var account Account
 	c := codec.Decoder([]byte(r.encoded))
 	account.Code(&c)
-	if err := c.Finish(); err != nil {
-		// Only this package writes rows, and snapshots are checksummed.
-		panic(fmt.Sprintf("ledger: the account of member %d is corrupt: %v", r.member, err))
-	}
+	mustDecode(&c, "an account")
+	account.latest = r.encoded[len(r.encoded)-len(c.Buffer()):]
 	return account
+}
+
+// mustDecode is for rows. Only this package writes them, and snapshots are checksummed.
+func mustDecode(c *codec.Coder, what string) {
+	if c.Err() != nil {
+		panic(fmt.Sprintf("ledger: %s is corrupt: %v", what, c.Err()))
+	}
 }
 
 // accounts is the table of members, in order of arrival.
@@ -148,6 +156,6 @@ func (t *accounts) stale(change rowChange) bool { return t.rows[change.row].chan
 func (s *Shard) save(atMs int64, account *Account) {
 	c := codec.Encoder(s.scratch[:0])
 	account.Code(&c)
-	s.scratch = c.Buffer()
+	s.scratch = append(c.Buffer(), account.latest...)
 	s.accounts.put(account, s.scratch, s.feed.advance(atMs))
 }

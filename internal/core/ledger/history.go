@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -72,20 +73,42 @@ var History = machine.Query(5, func(s *Shard, r *HistoryRequest) (HistoryPage, e
 	return page, err
 })
 
+// scanHistory visits each member's archived steps, and then those beside its account.
 func (s *Shard) scanHistory(r *HistoryRequest, visit func(*PlacedStep) bool) error {
 	lastMember := r.Member
 	if r.Onward {
 		lastMember = math.MaxUint64
 	}
 	account := s.accounts.get(r.Member)
-	return machine.Scan(s.archive, historyKey(r.Member, r.After), historyKey(lastMember, math.MaxUint64), func(key []byte, step *Step) bool {
-		member, place := model.MemberID(binary.BigEndian.Uint64(key[1:])), Place(binary.BigEndian.Uint64(key[9:]))
+	var steps []PlacedStep
+	var damage error
+	more := true
+	visitPack := func(encoded []byte, last Place) bool {
+		steps, damage = unpack(steps[:0], encoded, account.Member, last, s.periods())
+		more = damage == nil
+		for i := 0; more && i < len(steps); i++ {
+			more = account.Member == r.Member && steps[i].Place <= r.After || visit(&steps[i])
+		}
+		return more
+	}
+	visitLatest := func() bool { return account.latest == "" || visitPack([]byte(account.latest), account.Last) }
+
+	from, to := machine.KeyAfter(historyKey(r.Member, r.After)), machine.KeyAfter(historyKey(lastMember, math.MaxUint64))
+	err := s.archive.Scan(from, to, func(key, encoded []byte) bool {
+		member, last := model.MemberID(binary.BigEndian.Uint64(key[1:])), Place(binary.BigEndian.Uint64(key[9:]))
 		if member != account.Member {
+			if !visitLatest() {
+				return false
+			}
 			account = s.accounts.get(member)
 		}
 		// After a restart the archive can be ahead of the machine.
-		return place > account.Last || visit(&PlacedStep{member, place, *step})
+		return last > account.Last || visitPack(encoded, last)
 	})
+	if err == nil && more {
+		visitLatest()
+	}
+	return cmp.Or(err, damage)
 }
 
 // timelinePoints is how finely Timeline samples.

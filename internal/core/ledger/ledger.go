@@ -107,6 +107,9 @@ func (s *state) Code(c *codec.Coder) {
 
 func (s *state) policy() *model.Policy { return &s.policies[len(s.policies)-1] }
 
+// periods returns a policy that is the same whenever it is asked for.
+func (s *state) periods() *model.Policy { return &s.policies[0] }
+
 // policyAt finds a revision in a list that rises by revision.
 func policyAt(policies []model.Policy, revision uint64) *model.Policy {
 	i, found := slices.BinarySearchFunc(policies, revision, func(p model.Policy, r uint64) int { return cmp.Compare(p.Revision, r) })
@@ -122,6 +125,7 @@ var SetPolicy = machine.Command(2, func(s *Shard, _ machine.Stamp, policy *model
 	if policy.Revision <= s.policy().Revision {
 		return codec.Empty{}, nil
 	}
+	policy.CompactHistory = policy.CompactHistory || s.policy().CompactHistory // steps may be waiting in accounts
 	for _, id := range policy.RevokedMachines {
 		if !s.policy().Revokes(id) {
 			s.sweep = sweep{voiding: append(s.sweep.voiding, id)}

@@ -33,8 +33,9 @@ type fixture struct {
 	seq    uint64
 }
 
-func start(t *testing.T) *fixture {
-	policy := model.DefaultPolicy(windowMs, windowMs)
+func start(t *testing.T) *fixture { return startWith(t, model.DefaultPolicy(windowMs, windowMs)) }
+
+func startWith(t *testing.T, policy model.Policy) *fixture {
 	return &fixture{T: t, policy: policy, Twins: machinetest.New(func(a machine.Archive) machine.Machine { return New(group, layout, policy, a) })}
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"hash/crc32"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
@@ -65,7 +64,7 @@ func (r *Replayer) checkStep(step *PlacedStep, policies []model.Policy) error {
 	}
 	again := step.Step
 	again.Outcome = step.judge(&r.record, policy)
-	again.After, again.Digest = totalsOf(&r.record), crc32.ChecksumIEEE(codec.Encode(&r.record))
+	again.After, again.Digest = totalsOf(&r.record), digestOf(codec.Encode(&r.record), policy)
 	if again.Outcome.HasVerdict {
 		r.Verdicts++
 	}

@@ -15,7 +15,10 @@ const (
 	stepVersion = 1
 	// checkpointSteps is how often a step holds the member's whole previous record.
 	// The steps between get theirs by replay from there, checked by a digest.
-	checkpointSteps = 32
+	checkpointSteps = 128
+	// A packed step keeps this much of its digest. A state that goes wrong stays wrong,
+	// so the steps after it show that too, and the next checkpoint compares all of it.
+	packedDigestBits = 8
 )
 
 // Place orders a member's history. Its high half counts verdicts and its low
@@ -149,16 +152,14 @@ func (s *Shard) take(account *Account, step *Step) bool {
 		return false
 	}
 	step.PolicyRevision, step.After = s.policy().Revision, totalsOf(&account.Record)
-	step.Digest = crc32.ChecksumIEEE(s.scratch[split:])
+	step.Digest = digestOf(s.scratch[split:], s.policy())
 	if account.Last.Steps()%checkpointSteps == 0 {
 		step.Before = &before
 	}
-	account.Last++
-	if step.Outcome.HasVerdict {
-		account.Last += 1 << 32
+	if account.Last += step.stride(); step.Outcome.HasVerdict {
 		s.verdicts++
 	}
-	s.put(historyKey(account.Member, account.Last), step)
+	s.record(account, step, totalsOf(&before))
 
 	convicted := account.Standing == judge.Convicted
 	account.Banned = convicted && (account.Banned || step.Kind == StepBan)
@@ -170,6 +171,36 @@ func (s *Shard) take(account *Account, step *Step) bool {
 		s.wantPins(account)
 	}
 	return true
+}
+
+// stride is how far the step moves its member's Place.
+func (s *Step) stride() Place {
+	if s.Outcome.HasVerdict {
+		return 1<<32 + 1
+	}
+	return 1
+}
+
+func digestOf(record []byte, policy *model.Policy) uint32 {
+	digest := crc32.ChecksumIEEE(record)
+	if policy.CompactHistory {
+		digest &= 1<<packedDigestBits - 1
+	}
+	return digest
+}
+
+// record stores the step at the account's last place.
+func (s *Shard) record(account *Account, step *Step, before Totals) {
+	if !s.policy().CompactHistory {
+		s.put(historyKey(account.Member, account.Last), step)
+		return
+	}
+	s.scratch = appendToPack(s.scratch[:0], []byte(account.latest), step, before, s.periods())
+	if account.latest = ""; account.Last.endsPack() {
+		s.archive.Put(historyKey(account.Member, account.Last), s.scratch)
+	} else {
+		account.latest = string(s.scratch)
+	}
 }
 
 func historyKey(member model.MemberID, place Place) []byte {

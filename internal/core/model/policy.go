@@ -37,6 +37,10 @@ type Policy struct {
 	InputsKeptMs int64 `json:"inputs_kept_ms"`
 	// RevokedMachines lists, in rising order, the machines whose evidence is void.
 	RevokedMachines []MachineID `json:"revoked_machines"`
+	// CompactHistory has the shards store history in the packed formats, and send
+	// seeding time less often. The first release lacks it, so a cluster of that
+	// release turns it on once every node is upgraded. It is never turned off.
+	CompactHistory bool `json:"compact_history"`
 }
 
 // DayMs is one day.
@@ -46,7 +50,7 @@ const DayMs = 24 * 60 * 60 * 1000
 func DefaultPolicy(windowMs, intervalMs int64) Policy {
 	return Policy{
 		Revision: 1, WindowMs: windowMs, IntervalMs: intervalMs, Members: 1,
-		Enforcement: EnforceConvict, PeersPerMember: 64, InputsKeptMs: 180 * DayMs,
+		Enforcement: EnforceConvict, PeersPerMember: 64, InputsKeptMs: 180 * DayMs, CompactHistory: true,
 	}
 }
 
@@ -58,7 +62,7 @@ func (p *Policy) Code(c *codec.Coder) {
 	codec.Int(c, &p.Members)
 	codec.String(c, &p.Enforcement)
 	codec.Bool(c, &p.ConvictionsPaused)
-	codec.Bool(c, &p.AutomaticBans)
+	codec.Flags(c, &p.AutomaticBans, &p.CompactHistory) // the first release refuses the second bit
 	codec.Int(c, &p.PeersPerMember)
 	codec.Int(c, &p.HeldExpiryMs)
 	codec.Int(c, &p.InputsKeptMs)

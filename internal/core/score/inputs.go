@@ -38,17 +38,17 @@ type Inputs struct {
 	Priors []Prior
 	// Carry is the Result.Carry of this torrent's previous window.
 	Carry []byte
+	// PreviousMs is the end of that window, or zero. The scorer does not read it, and
+	// only the packed format keeps it.
+	PreviousMs int64
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. The policy says which of two formats follows it.
 func (in *Inputs) Code(c *codec.Coder) {
-	codec.Uint(c, &in.Version)
-	in.Policy.Code(c)
-	in.InfoHash.Code(c)
-	codec.Int(c, &in.Size)
-	codec.Int(c, &in.PieceLength)
-	in.Window.Code(c)
-	codec.Int(c, &in.SealedAtMs)
+	if in.codeHead(c); in.Policy.CompactHistory {
+		in.pack(c)
+		return
+	}
 	codec.Bool(c, &in.ReportsMissing)
 	codec.Slice(c, &in.Claims)
 	codec.Slice(c, &in.Later)
@@ -59,6 +59,21 @@ func (in *Inputs) Code(c *codec.Coder) {
 	codec.Slice(c, &in.Outages)
 	codec.Slice(c, &in.Priors)
 	codec.Bytes(c, &in.Carry)
+}
+
+func (in *Inputs) codeHead(c *codec.Coder) {
+	codec.Uint(c, &in.Version)
+	in.Policy.Code(c)
+	in.InfoHash.Code(c)
+	codec.Int(c, &in.Size)
+	codec.Int(c, &in.PieceLength)
+	in.Window.Code(c)
+	if !in.Policy.CompactHistory {
+		codec.Int(c, &in.SealedAtMs)
+		return
+	}
+	codec.Near(c, &in.SealedAtMs, in.Window.ToMs+in.Policy.DueAfterMs())
+	codec.Near(c, &in.PreviousMs, in.Window.FromMs)
 }
 
 // Claim is the rise of one peer's counters, or the fall of its left, over the

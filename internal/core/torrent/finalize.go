@@ -134,6 +134,6 @@ func (s *Shard) keep(_ machine.Stamp, ids *WindowIDs) (codec.Empty, error) {
 	return codec.Empty{}, nil
 }
 
-func (s *Shard) recorded(request *RecordedRequest) (RecordedPage, error) {
-	return s.history.Read(request, s.clock.NowMs)
+func (s *Shard) recorded(request *RecordedRequest) (window.StoredPage, error) {
+	return s.history.Read(request, s.clock.NowMs, &s.policy)
 }

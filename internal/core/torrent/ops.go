@@ -10,6 +10,7 @@ const (
 	announceCode = 1 // see AppendAnnounce
 	tickCode     = 3
 	sealedCode   = 3
+	recordedCode = 5
 )
 
 // The commands. Each is idempotent.
@@ -57,8 +58,8 @@ var (
 	ReadBacklog = machine.Query(10, (*Shard).backlog)
 	// Errands lists a witness machine's current assignments.
 	Errands = machine.Query(4, (*Shard).errands)
-	// Recorded pages through finalized windows.
-	Recorded = machine.Query(5, (*Shard).recorded)
+	// Recorded pages through finalized windows, for Replay. The shard answers with stored bytes.
+	Recorded = machine.Query[*Shard, RecordedRequest, RecordedPage](recordedCode, nil)
 	// Peers lists live peers. Witnesses are never among them.
 	Peers = machine.Query(6, (*Shard).peers)
 	// Survey lists where audits could go, and what witnesses have spent.
@@ -74,6 +75,7 @@ var (
 var table = machine.NewTable[*Shard](
 	Witness, Tick, Seal, Accept, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
 	ReadGauges,
-	Scrape, Due, machine.LongQuery(sealedCode, (*Shard).sealedEncoded), Errands, Recorded, Peers, ReadStats, Survey, WitnessMachines,
+	Scrape, Due, machine.LongQuery(sealedCode, (*Shard).sealedEncoded), Errands, machine.Query(recordedCode, (*Shard).recorded),
+	Peers, ReadStats, Survey, WitnessMachines,
 	ReadBacklog,
 )

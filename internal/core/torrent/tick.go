@@ -25,7 +25,7 @@ func (s *Shard) tick(at machine.Stamp, request *TickRequest) (Work, error) {
 	s.traffic.fade(s.clock.NowMs, &s.policy)
 	s.sweep(request.Served)
 	if s.policy.InputsKeptMs > 0 {
-		s.history.Expire(s.clock.NowMs - s.policy.InputsKeptMs)
+		s.history.Expire(s.clock.NowMs-s.policy.InputsKeptMs, &s.policy)
 	}
 
 	work := Work{

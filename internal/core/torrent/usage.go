@@ -6,20 +6,30 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
-// seedingFlushIntervals is how many intervals of seeding time a peer gathers
-// before they go to the ledger on their own.
-const seedingFlushIntervals = 24
+// How many intervals of seeding time a peer gathers before they go to the ledger,
+// with model.Policy.CompactHistory and without.
+const (
+	seedingFlushIntervals      = 48
+	firstSeedingFlushIntervals = 24
+)
 
-// queueUsage tells the ledger what an announce added. Seeding time alone waits,
-// so that idle seeders cost almost nothing downstream.
+// queueUsage tells the ledger what an announce added. Seeding time waits, since
+// each stretch of it is kept for good.
 func (s *Shard) queueUsage(sw *swarm, p *peer, a *model.Announce, out count.Outcome, snatch bool) {
-	flushAtMs := min(seedingFlushIntervals*s.policy.IntervalMs, model.DayMs)
-	if out.Uploaded|out.Downloaded == 0 && !snatch && int64(p.seededMs) < flushAtMs && (p.seededMs == 0 || p.role == roleSeeder) {
+	intervals := int64(firstSeedingFlushIntervals)
+	if s.policy.CompactHistory {
+		intervals = seedingFlushIntervals
+	}
+	seedingDue := int64(p.seededMs) >= min(intervals*s.policy.IntervalMs, model.DayMs) || p.seededMs > 0 && p.role != roleSeeder
+	if out.Uploaded|out.Downloaded == 0 && !snatch && !seedingDue {
 		return
 	}
 	usage := outbox.Usage{
 		Member: a.Member, InfoHash: sw.hash, Uploaded: out.Uploaded, Downloaded: out.Downloaded,
-		SeededMs: sw.takeSeededMs(p), UpPercent: a.Terms.UpPercent, DownPercent: a.Terms.DownPercent,
+		UpPercent: a.Terms.UpPercent, DownPercent: a.Terms.DownPercent,
+	}
+	if seedingDue || !s.policy.CompactHistory {
+		usage.SeededMs = sw.takeSeededMs(p)
 	}
 	if snatch {
 		p.flags, usage.Snatches = p.flags|flagSnatched, 1

@@ -192,7 +192,7 @@ func (b *Book) Accept(chunk *Chunk, history *History) bool {
 	b.sealed.chunks++
 	b.carry = append(b.carry, chunk.Carry...)
 	if chunk.Last {
-		history.put(chunk.ID, encodeRecord(chunk.Digest, b.sealed.Inputs()))
+		history.put(chunk.ID, chunk.Digest, b.sealed.Inputs())
 		b.sealed, b.revisitAtMs = nil, min(chunk.RevisitAtMs, b.lastEndMs+revisitMaxMs)
 	}
 	return true

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // History is a shard's finalized windows, in its Archive.
@@ -50,14 +51,15 @@ func (id ID) key() []byte {
 	return binary.BigEndian.AppendUint32(append(dayKey(dayOf(id.StartMs)), id.InfoHash[:]...), uint32(max(0, id.StartMs)%model.DayMs))
 }
 
-func (h *History) put(id ID, record []byte) {
+func (h *History) put(id ID, digest Digest, inputs []byte) {
 	day := dayOf(id.StartMs)
 	if h.Finalized == 0 || day < h.firstDay && h.keptFromDay == h.firstDay {
 		h.firstDay, h.keptFromDay = day, day
 	}
 	h.Finalized++
 	h.firstDay, h.lastDay = min(h.firstDay, day), max(h.lastDay, day)
-	h.archive.Put(id.key(), record)
+	// Retention may have taken the start of a late window's run.
+	h.archive.Put(id.key(), appendRecord(make([]byte, 0, 2+len(digest)+len(inputs)), digest, inputs, day < h.keptFromDay))
 }
 
 // Keep exempts a window from retention, unless that has already passed it.
@@ -69,18 +71,27 @@ func (h *History) Keep(id ID) {
 }
 
 // Expire deletes the oldest day's windows, if all of them began before cutoffMs.
-func (h *History) Expire(cutoffMs int64) {
+// A window that is kept needs those before it in its run.
+func (h *History) Expire(cutoffMs int64, policy *model.Policy) {
 	if h.Finalized == 0 || h.keptFromDay >= dayOf(cutoffMs) {
 		return
 	}
 	from := dayKey(h.keptFromDay)
 	for len(h.pinned) > 0 && dayOf(h.pinned[0].StartMs) <= h.keptFromDay {
-		key := h.pinned[0].key()
-		h.archive.DeleteRange(from, key)
-		from, h.pinned = machine.KeyAfter(key), h.pinned[1:]
+		id := h.pinned[0]
+		h.archive.DeleteRange(from, ID{id.InfoHash, neededFromMs(id.StartMs, policy)}.key())
+		from, h.pinned = machine.KeyAfter(id.key()), h.pinned[1:]
 	}
 	h.keptFromDay++
 	h.archive.DeleteRange(from, dayKey(h.keptFromDay))
+}
+
+// neededFromMs returns the start of the first window that may be needed to replay a given one.
+func neededFromMs(windowStartMs int64, policy *model.Policy) int64 {
+	if !policy.CompactHistory {
+		return windowStartMs
+	}
+	return runStartMs(windowStartMs, policy.WindowMs)
 }
 
 // The bounds of one page of records. A larger window gets a page to itself.
@@ -93,11 +104,11 @@ const (
 type PageRequest struct {
 	// InfoHash, if set, selects one torrent, whose windows then come oldest first.
 	InfoHash *model.InfoHash
-	// FromMs leaves out the windows that start earlier.
+	// FromMs leaves out the windows that start earlier, but for those that later ones follow.
 	FromMs int64
 	// After is the previous page's Next.
 	After []byte
-	// Limit bounds the page. Zero is the shard's own bound.
+	// Limit bounds the page's windows from FromMs on. Zero is the shard's own bound.
 	Limit int
 }
 
@@ -121,34 +132,52 @@ func (p *Page) Code(c *codec.Coder) {
 	codec.Bytes(c, &p.Next)
 }
 
+// StoredPage encodes like Page, from the archive's own bytes. It cannot be decoded.
+type StoredPage struct {
+	count   int
+	records []byte
+	next    []byte
+}
+
+// Code implements codec.Value.
+func (p *StoredPage) Code(c *codec.Coder) {
+	codec.Len(c, p.count)
+	codec.Fixed(c, p.records)
+	codec.Bytes(c, &p.next)
+}
+
 // Read returns one page. After a restart the archive may be ahead of the shard,
 // so windows sealed after nowMs are left out.
-func (h *History) Read(request *PageRequest, nowMs int64) (Page, error) {
-	limit := pageRecordsMax
+func (h *History) Read(request *PageRequest, nowMs int64, policy *model.Policy) (StoredPage, error) {
+	wanted := pageRecordsMax
 	if request.Limit > 0 {
-		limit = min(limit, request.Limit)
+		wanted = min(wanted, request.Limit)
 	}
-	var page Page
+	var page StoredPage
 	var size int
 	var broken error
+	neededMs := neededFromMs(request.FromMs, policy)
 	visit := func(key, value []byte) bool {
-		var record Record
-		if broken = codec.Decode(value, &record); broken != nil {
+		var in score.Inputs
+		if in, broken = headOf(value); broken != nil {
 			return false
 		}
-		if record.Inputs.Window.FromMs >= request.FromMs && record.Inputs.SealedAtMs <= nowMs {
-			page.Records = append(page.Records, record)
+		if in.Window.FromMs >= neededMs && in.SealedAtMs <= nowMs {
+			page.count, page.records = page.count+1, append(page.records, value...)
+			if in.Window.FromMs >= request.FromMs {
+				wanted--
+			}
 		}
-		if size += len(value); len(page.Records) == limit || size >= pageBytesMax {
-			page.Next = bytes.Clone(key)
+		if size += len(value); wanted == 0 || size >= pageBytesMax {
+			page.next = bytes.Clone(key)
 		}
-		return page.Next == nil
+		return page.next == nil
 	}
-	for day := max(h.firstDay, dayOf(request.FromMs)); day <= h.lastDay && page.Next == nil; day++ {
+	for day := max(h.firstDay, dayOf(neededMs)); day <= h.lastDay && page.next == nil; day++ {
 		from, to := dayKey(day), dayKey(day+1)
 		if request.InfoHash != nil {
-			from = append(from, request.InfoHash[:]...)
-			to = append(bytes.Clone(from), 0xff)
+			to = append(append(from, request.InfoHash[:]...), 0xff)
+			from = ID{*request.InfoHash, max(neededMs, day*model.DayMs)}.key()
 		}
 		if bytes.Compare(request.After, from) >= 0 {
 			from = machine.KeyAfter(request.After)
@@ -157,11 +186,20 @@ func (h *History) Read(request *PageRequest, nowMs int64) (Page, error) {
 			continue
 		}
 		if err := h.archive.Scan(from, to, visit); err != nil {
-			return Page{}, err
+			return StoredPage{}, err
 		}
 		if broken != nil {
-			return Page{}, fmt.Errorf("recorded window: %w", broken)
+			return StoredPage{}, fmt.Errorf("recorded window: %w", broken)
 		}
 	}
 	return page, nil
+}
+
+// headOf returns score.Head of an encoded Record's inputs.
+func headOf(record []byte) (score.Inputs, error) {
+	c := codec.Decoder(record)
+	if new(Record).codeHead(&c, true); c.Err() != nil {
+		return score.Inputs{}, c.Err()
+	}
+	return score.Head(c.Buffer())
 }

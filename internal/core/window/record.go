@@ -2,7 +2,6 @@ package window
 
 import (
 	"crypto/sha256"
-	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -76,22 +75,70 @@ func Chunks(in *score.Inputs, result *score.Result) []Chunk {
 	return chunks
 }
 
-const recordVersion = 1
+const (
+	// The second version goes with packed inputs. It has a shorter digest, and may lack the carry.
+	firstRecordVersion, recordVersion = 1, 2
+	// shortDigestBytes is enough against accidents. Whoever could forge inputs could forge a digest of any length.
+	shortDigestBytes = 8
+
+	// runWindows bounds how many windows must be scored to replay one.
+	runWindows = 48
+	// A swarm with a larger carry is slow to score, so each of its records is complete.
+	omittedCarryBytesMax = 32 << 10
+)
 
 // Record is a finalized window as the archive keeps it.
 type Record struct {
-	Digest Digest
-	Inputs score.Inputs
+	// Digest is the start of the result's.
+	Digest []byte
+	// Follows is set when Inputs lacks its Carry, which was a third of all recorded
+	// bytes. Scoring the previous record gives it again: see Replay.
+	Follows bool
+	Inputs  score.Inputs
 }
 
 // Code implements codec.Value.
 func (r *Record) Code(c *codec.Coder) {
-	codec.Version(c, "window record", recordVersion)
-	codec.Fixed(c, r.Digest[:])
+	r.codeHead(c, r.Inputs.Policy.CompactHistory)
 	r.Inputs.Code(c)
 }
 
-// encodeRecord encodes a Record whose inputs are encoded already.
-func encodeRecord(digest Digest, inputs []byte) []byte {
-	return slices.Concat([]byte{recordVersion}, digest[:], inputs)
+func (r *Record) codeHead(c *codec.Coder, packed bool) {
+	version, digestBytes := uint8(firstRecordVersion), len(Digest{})
+	if packed || c.Decoding() {
+		version = recordVersion
+	}
+	if codec.Version(c, "window record", version) == recordVersion {
+		codec.Bool(c, &r.Follows)
+		digestBytes = shortDigestBytes
+	}
+	if c.Decoding() {
+		r.Digest = make([]byte, digestBytes)
+	}
+	codec.Fixed(c, r.Digest[:digestBytes])
+}
+
+// runStartMs returns the start of the run that holds a window. A record follows
+// only one of its own run, and a run lies within a day, which expires as a whole.
+func runStartMs(windowStartMs, windowMs int64) int64 {
+	sinceMidnightMs := max(0, windowStartMs) % model.DayMs
+	return windowStartMs - sinceMidnightMs%(runWindows*max(1, windowMs))
+}
+
+// appendRecord encodes a Record whose inputs are encoded already. Unless complete
+// is set, it leaves out a carry that the run gives.
+func appendRecord(dst []byte, digest Digest, inputs []byte, complete bool) []byte {
+	in, _ := score.Head(inputs) // the shard encoded them itself
+	head := func(follows bool) []byte {
+		c := codec.Encoder(dst)
+		(&Record{Digest: digest[:], Follows: follows}).codeHead(&c, in.Policy.CompactHistory)
+		return c.Buffer()
+	}
+	// The previous window began in the run if one of full length would have.
+	if !complete && in.PreviousMs > 0 && in.PreviousMs-in.Policy.WindowMs >= runStartMs(in.Window.FromMs, in.Policy.WindowMs) {
+		if record, ok := score.WithoutCarry(head(true), inputs, omittedCarryBytesMax); ok {
+			return record
+		}
+	}
+	return append(head(false), inputs...)
 }

@@ -30,7 +30,7 @@ func (b *Book) Draft(window model.Period, clock *Clock, policy *model.Policy) *D
 		Version: score.Version, Policy: *policy, Window: window, SealedAtMs: clock.NowMs,
 		ReportsMissing: b.reportsMissing(window, policy),
 		Claims:         b.claims[:own], Later: b.claims[own:], Trials: b.trials,
-		Outages: slices.Clone(clock.OutagesAfter(sinceMs)), Carry: b.carry,
+		Outages: slices.Clone(clock.OutagesAfter(sinceMs)), Carry: b.carry, PreviousMs: b.lastEndMs,
 	}}
 }
 

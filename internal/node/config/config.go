@@ -47,11 +47,13 @@ type Cluster struct {
 	Interval      Duration `toml:"interval" placeholder:"30m" help:"Announce interval handed to clients."`
 	TorrentShards int      `toml:"torrent_shards" placeholder:"12" help:"Number of torrent shards."`
 	MemberShards  int      `toml:"member_shards" placeholder:"4" help:"Number of member shards."`
+	// CompactHistory is absent from the files of the first release, whose founding policy must stay as it was.
+	CompactHistory bool `toml:"compact_history" kong:"-"`
 }
 
 // DefaultCluster suits a cluster of three to six nodes.
 var DefaultCluster = Cluster{
-	Window: Duration(30 * time.Minute), Interval: Duration(30 * time.Minute), TorrentShards: 12, MemberShards: 4,
+	Window: Duration(30 * time.Minute), Interval: Duration(30 * time.Minute), TorrentShards: 12, MemberShards: 4, CompactHistory: true,
 }
 
 // Peer is how nodes reach each other.
@@ -193,6 +195,7 @@ func (c Cluster) Or(other Cluster) Cluster {
 	return Cluster{
 		Window: cmp.Or(c.Window, other.Window), Interval: cmp.Or(c.Interval, other.Interval),
 		TorrentShards: cmp.Or(c.TorrentShards, other.TorrentShards), MemberShards: cmp.Or(c.MemberShards, other.MemberShards),
+		CompactHistory: other.CompactHistory,
 	}
 }
 
@@ -215,5 +218,7 @@ func (c Cluster) Layout() machine.Layout {
 
 // Policy returns the rules that the cluster starts with.
 func (c Cluster) Policy() model.Policy {
-	return model.DefaultPolicy(time.Duration(c.Window).Milliseconds(), time.Duration(c.Interval).Milliseconds())
+	policy := model.DefaultPolicy(time.Duration(c.Window).Milliseconds(), time.Duration(c.Interval).Milliseconds())
+	policy.CompactHistory = c.CompactHistory
+	return policy
 }

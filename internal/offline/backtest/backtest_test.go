@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/offline/truth"
 	"github.com/lanternhold/lanternhold/internal/trace"
@@ -75,7 +76,7 @@ func TestRecordedTracesAreExactAndConvictNobodyHonest(t *testing.T) {
 	}
 }
 
-func TestRepeatsAndParallelismChangeNothing(t *testing.T) {
+func TestRepeatsPackingAndParallelismChangeNothing(t *testing.T) {
 	text := load(t, recorded+"real-a-ring.jsonl.gz")
 	want := run(t, text, minute)
 
@@ -83,6 +84,11 @@ func TestRepeatsAndParallelismChangeNothing(t *testing.T) {
 	parallel.Parallel = true
 	if !reflect.DeepEqual(run(t, text, parallel), want) {
 		t.Error("working on shards side by side changed the results")
+	}
+	packing := minute
+	packing.Archives = func(machine.Group) machine.Archive { return new(machine.MemoryArchive) }
+	if !reflect.DeepEqual(run(t, text, packing), want) {
+		t.Error("scoring from packed inputs changed the results")
 	}
 	var doubled []byte
 	for line := range bytes.Lines(text) {

@@ -29,9 +29,8 @@ type Options struct {
 	OnWindow func(*score.Inputs, *score.Result)
 	// OnStep, if set, sees each verdict and credit entry, in order for each member.
 	OnStep func(*ledger.PlacedStep)
-	// KeepHistory has the shards keep their archives, so that memory grows with
-	// the trace. It does not go with OnStep.
-	KeepHistory bool
+	// Archives, if set, gives each shard somewhere to keep its history. It does not go with OnStep.
+	Archives func(machine.Group) machine.Archive
 }
 
 // Engine is a whole cluster in memory. It is not for concurrent use.
@@ -73,6 +72,7 @@ func New(options Options) (*Engine, error) {
 		return nil, err
 	}
 	policy := model.DefaultPolicy(options.WindowMs, options.IntervalMs)
+	policy.CompactHistory = options.Archives != nil // packing changes no result, and would keep steps from OnStep
 	e := &Engine{
 		options:        options,
 		directory:      directory.New(policy, new(machine.MemoryArchive)),
@@ -85,8 +85,8 @@ func New(options Options) (*Engine, error) {
 	newMachine := pipeline.Machines(Layout, policy)
 	for _, group := range Layout.TorrentGroups() {
 		var archive machine.Archive = noArchive{}
-		if options.KeepHistory {
-			archive = new(machine.MemoryArchive)
+		if options.Archives != nil {
+			archive = options.Archives(group)
 		}
 		e.host.add(group, newMachine(group, archive))
 		e.sources = append(e.sources, source{
@@ -96,8 +96,11 @@ func New(options Options) (*Engine, error) {
 	}
 	for i, group := range Layout.MemberGroups() {
 		var archive machine.Archive = noArchive{}
-		if options.OnStep != nil || options.KeepHistory {
+		if options.OnStep != nil {
 			archive = &e.histories[i]
+		}
+		if options.Archives != nil {
+			archive = options.Archives(group)
 		}
 		e.host.add(group, newMachine(group, archive))
 	}

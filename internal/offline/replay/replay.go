@@ -100,19 +100,15 @@ func (r *Run) layout(ctx context.Context) (machine.Layout, error) {
 }
 
 func (r *Run) windows(ctx context.Context, first api.WindowsRequest, scored func(window.ID, []score.Finding)) error {
-	for page, err := range api.WindowPages(ctx, r.Client, first) {
+	for replayed, err := range api.ReplayWindows(ctx, r.Client, first) {
 		if err != nil {
 			return fmt.Errorf("torrent shard %d: %w", first.Shard, err)
 		}
-		for i := range page.Records {
-			inputs := &page.Records[i].Inputs
-			result, difference := api.Rescore(&page.Records[i])
-			scored(window.ID{InfoHash: inputs.InfoHash, StartMs: inputs.Window.FromMs}, result.Findings)
-			r.record(func(report *api.Replay) {
-				report.Windows++
-				report.Note(difference)
-			})
-		}
+		scored(window.ID{InfoHash: replayed.Inputs.InfoHash, StartMs: replayed.Inputs.Window.FromMs}, replayed.Result.Findings)
+		r.record(func(report *api.Replay) {
+			report.Windows++
+			report.Note(replayed.Difference)
+		})
 	}
 	return nil
 }

@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// A key in the archive costs a third as much disk as a packed step, and more CPU
+// than judging it. So a member's latest steps wait beside its account, in the
+// shard's state, and go to the archive together, under the place of the last.
+const (
+	// packSteps trades disk for memory: half that many wait in the average account.
+	packSteps = 8
+	// packVersion follows stepVersion, which marks a value of one step.
+	packVersion = 2
+
+	// usualHeldBytes is about the median of what a member has waiting for verdicts.
+	usualHeldBytes = 64 << 20
+)
+
+// endsPack is true of a member's first step too, so that a scan of the archive
+// meets every member that has a history.
+func (p Place) endsPack() bool { return p.Steps()%packSteps == 1 }
+
+// pack is a run of one member's steps. What they have in common comes first, so
+// one can be added without reading the others.
+type pack struct {
+	// The first step's policy and window, and the totals before it.
+	revision            uint64
+	windowNumber        int64
+	credited, forfeited int64
+
+	torrents []model.InfoHash
+	steps    []byte // each starts on a byte
+}
+
+// Code implements codec.Value. A decoded pack points into its input.
+func (p *pack) Code(c *codec.Coder) {
+	codec.Version(c, "history pack", packVersion)
+	codec.Uint(c, &p.revision)
+	codec.Int(c, &p.windowNumber)
+	codec.Int(c, &p.forfeited)
+	codec.Int(c, &p.credited)
+	codec.Slice(c, &p.torrents)
+	codec.Borrowed(c, &p.steps)
+}
+
+// appendToPack appends to dst a pack, which may be empty, with one more step.
+// periods is any of the cluster's policies, since window and interval never change.
+func appendToPack(dst, encoded []byte, step *Step, before Totals, periods *model.Policy) []byte {
+	p := pack{
+		revision: step.PolicyRevision, windowNumber: step.Finding.WindowStartMs / periods.WindowMs,
+		credited: before.Credited, forfeited: before.Forfeited,
+	}
+	if len(encoded) > 0 {
+		c := codec.Decoder(encoded)
+		p.Code(&c)
+		mustDecode(&c, "a member's latest steps")
+	}
+	if step.Kind == StepFinding && !slices.Contains(p.torrents, step.Finding.InfoHash) {
+		p.torrents = append(p.torrents, step.Finding.InfoHash)
+	}
+	// The steps are gathered past the end of dst, and then moved behind their header.
+	c := codec.Encoder(append(dst, p.steps...))
+	p.codeStep(&c, step, before, periods)
+	p.steps = c.Buffer()[len(dst):]
+	gathered := len(c.Buffer())
+	p.Code(&c)
+	return append(c.Buffer()[:len(dst)], c.Buffer()[gathered:]...)
+}
+
+// unpack appends the steps of an archived value, or of an account's latest pack,
+// whose last step is at the given place.
+func unpack(steps []PlacedStep, encoded []byte, member model.MemberID, last Place, periods *model.Policy) ([]PlacedStep, error) {
+	if len(encoded) > 0 && encoded[0] == stepVersion {
+		steps = append(steps, PlacedStep{Member: member, Place: last})
+		return steps, codec.Decode(encoded, &steps[len(steps)-1].Step)
+	}
+	var p pack
+	if err := codec.Decode(encoded, &p); err != nil {
+		return steps, err
+	}
+	first, c := len(steps), codec.Decoder(p.steps)
+	for before := (Totals{Credited: p.credited, Forfeited: p.forfeited}); len(c.Buffer()) > 0; {
+		steps = append(steps, PlacedStep{Member: member})
+		step := &steps[len(steps)-1].Step
+		if p.codeStep(&c, step, before, periods); step.Kind == StepFinding {
+			step.Finding.Member = member
+		}
+		before = step.After
+	}
+	for i := len(steps) - 1; i >= first; i-- {
+		steps[i].Place = last
+		last -= steps[i].stride()
+	}
+	return steps, c.Err()
+}
+
+func (p *pack) codeStep(c *codec.Coder, s *Step, before Totals, periods *model.Policy) {
+	b := &codec.Bits{Coder: c}
+	if !codec.Guess(b, &s.Kind, StepFinding) {
+		s.Code(c)
+		return
+	}
+	codec.Around(b, &s.PolicyRevision, p.revision, 0)
+	if b.Is(s.Before != nil) {
+		codec.Optional(c, &s.Before)
+	}
+	p.codeWindow(b, s, periods)
+	s.Finding.Pack(b, periods.IntervalMs)
+	s.Outcome.Pack(b, &s.Finding)
+
+	credit, later := &s.Outcome.Credit, &s.Outcome.Later
+	codec.Around(b, &s.After.Credited, before.Credited+credit.Credited+later.Credited, 0)
+	codec.Around(b, &s.After.Forfeited, before.Forfeited+credit.Forfeited+later.Forfeited, 0)
+	held := s.After.Claimed - s.After.Credited - s.After.Forfeited
+	if !codec.Guess(b, &held, 0) {
+		codec.Amount(b, &held, usualHeldBytes)
+	}
+	if c.Decoding() {
+		s.After.Claimed = held + s.After.Credited + s.After.Forfeited
+	}
+	codec.Low(b, &s.Digest, packedDigestBits)
+}
+
+// codeWindow codes the finding's torrent and window, and when it was judged.
+func (p *pack) codeWindow(b *codec.Bits, s *Step, periods *model.Policy) {
+	f := &s.Finding
+	torrent := uint64(slices.Index(p.torrents, f.InfoHash))
+	codec.Small(b, &torrent, 0)
+	number, offsetMs := f.WindowStartMs/periods.WindowMs, f.WindowStartMs%periods.WindowMs
+	codec.Around(b, &number, p.windowNumber, 3)
+	codec.Small(b, &offsetMs, 0)
+	// Most verdicts come within a few seconds of their window falling due.
+	dueMs := (number+1)*periods.WindowMs + offsetMs + periods.DueAfterMs()
+	lateMs := s.AtMs - dueMs
+	codec.Small(b, &lateMs, 12)
+	if !b.Decoding() {
+		return
+	}
+	if torrent >= uint64(len(p.torrents)) {
+		b.Fail("a step names torrent %d of %d", torrent, len(p.torrents))
+		return
+	}
+	f.InfoHash, f.WindowStartMs, s.AtMs = p.torrents[torrent], number*periods.WindowMs+offsetMs, dueMs+lateMs
+}

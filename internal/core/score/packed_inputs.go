@@ -1,0 +1,222 @@
+package score
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/blame"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// pack codes what follows the head. The carry comes first, where WithoutCarry finds it.
+func (in *Inputs) pack(c *codec.Coder) {
+	codec.Bytes(c, &in.Carry)
+	b := &codec.Bits{Coder: c}
+	b.Flag(&in.ReportsMissing)
+	codec.Few(b, &in.Silent, 0, func(s *Silent) { s.Code(c) })
+	codec.Few(b, &in.Outages, 0, func(p *model.Period) { p.Code(c) })
+	in.packEncounters(b, &in.Encounters)
+	in.packEncounters(b, &in.LaterEncounters)
+	codec.Few(b, &in.Trials, 0, func(t *Trial) { t.pack(b, in.Window.FromMs) })
+	in.packClaims(b, &in.Claims, in.Window.FromMs)
+	in.packClaims(b, &in.Later, in.Window.ToMs)
+	// Many priors are as in the previous window, which a compressor sees if they start on bytes.
+	var previous model.MemberID
+	codec.Few(b, &in.Priors, 2, func(p *Prior) {
+		b.Align()
+		p.pack(b, previous)
+		previous = p.Member
+	})
+}
+
+// Head decodes the fields of encoded Inputs that say which window they are: those
+// up to SealedAtMs, and PreviousMs.
+func Head(encoded []byte) (head Inputs, _ error) {
+	c := codec.Decoder(encoded)
+	head.codeHead(&c)
+	return head, c.Err()
+}
+
+// WithoutCarry appends packed Inputs to dst as if they had no carry. If theirs is
+// longer than carryBytesMax it appends nothing, and reports false.
+func WithoutCarry(dst, encoded []byte, carryBytesMax int) ([]byte, bool) {
+	c := codec.Decoder(encoded)
+	var in Inputs
+	in.codeHead(&c)
+	head := encoded[:len(encoded)-len(c.Buffer())]
+	if codec.Borrowed(&c, &in.Carry); c.Err() != nil || len(in.Carry) > carryBytesMax {
+		return dst, false
+	}
+	return append(append(append(dst, head...), 0), c.Buffer()...), true
+}
+
+// packClaims starts each claim on a byte, and codes it without regard to its
+// window. A window's later claims are the next one's own, so they are then the same
+// bytes twice, and compress to almost nothing.
+func (in *Inputs) packClaims(b *codec.Bits, claims *[]Claim, previousMs int64) {
+	codec.Few(b, claims, 2, func(cl *Claim) {
+		b.Align()
+		in.packClaim(b, cl, previousMs)
+		previousMs = cl.ToMs
+		b.Align()
+	})
+}
+
+func (in *Inputs) packClaim(b *codec.Bits, cl *Claim, previousMs int64) {
+	codec.Small(b, &cl.Member, 18)
+	sinceMs, lengthMs := cl.ToMs-previousMs, cl.ToMs-cl.FromMs
+	codec.Amount(b, &sinceMs, in.Policy.WindowMs/32)
+	if b.Flag(&cl.Joined); cl.Joined {
+		codec.Small(b, &lengthMs, 0)
+	} else {
+		codec.Around(b, &lengthMs, in.Policy.IntervalMs, 18)
+	}
+	if b.Decoding() {
+		cl.FromMs, cl.ToMs = previousMs+sinceMs-lengthMs, previousMs+sinceMs
+	}
+	if !codec.Guess(b, &cl.Uploaded, 0) {
+		codec.Amount(b, &cl.Uploaded, usualBytes)
+	}
+	if b.Is(cl.Downloaded|cl.LeftBefore|cl.LeftAfter != 0) {
+		PackShare(b, &cl.LeftBefore, in.Size)
+		PackShare(b, &cl.LeftAfter, cl.LeftBefore)
+		if fell := cl.LeftBefore - cl.LeftAfter; !codec.Guess(b, &cl.Downloaded, fell) {
+			codec.Around(b, &cl.Downloaded, fell, 21)
+		}
+	}
+	if b.Is(cl.UpPercent != 100 || cl.DownPercent != 100 || cl.Corrupt != 0 || cl.AfterReset || cl.Stopped) {
+		b.Flag(&cl.AfterReset)
+		b.Flag(&cl.Stopped)
+		codec.Small(b, &cl.Corrupt, 0)
+		for _, percent := range [...]*uint16{&cl.UpPercent, &cl.DownPercent} {
+			if !codec.Guess(b, percent, 100) {
+				codec.Small(b, percent, 0)
+			}
+		}
+	} else if b.Decoding() {
+		cl.UpPercent, cl.DownPercent = 100, 100
+	}
+}
+
+// packEncounters codes each encounter against the one before, which is mostly of the same report.
+func (in *Inputs) packEncounters(b *codec.Bits, encounters *[]Encounter) {
+	previous := Encounter{Period: model.Period{FromMs: in.Window.FromMs, ToMs: in.Window.FromMs}}
+	codec.Few(b, encounters, 0, func(e *Encounter) {
+		if !codec.Guess(b, &e.Stay, previous.Stay) {
+			codec.Small(b, &e.Stay, 4)
+		}
+		if !codec.Guess(b, &e.Machine, previous.Machine) {
+			codec.Small(b, &e.Machine, 5)
+		}
+		if !codec.Guess(b, &e.Period, previous.Period) {
+			if !codec.Guess(b, &e.FromMs, previous.ToMs) {
+				codec.Around(b, &e.FromMs, previous.ToMs, 21)
+			}
+			if !codec.Guess(b, &e.ToMs, e.FromMs+previous.LengthMs()) {
+				codec.Around(b, &e.ToMs, e.FromMs, 18)
+			}
+		}
+		if !codec.Guess(b, &e.Member, 0) {
+			codec.Small(b, &e.Member, 18)
+		}
+		if !codec.Guess(b, &e.Received, 0) {
+			packRound(b, &e.Received)
+		}
+		PackShare(b, &e.Verified, e.Received)
+		codec.Small(b, &e.Failed, 0)
+		PackShare(b, &e.Sent, 0)
+		packTimed(b, &e.WantedMs, e.LengthMs())
+		packTimed(b, &e.UnchokedMs, e.WantedMs)
+		b.Flag(&e.Final)
+		b.Flag(&e.Audit)
+		previous = *e
+	})
+}
+
+func packTimed(b *codec.Bits, ms *int64, wholeMs int64) {
+	const untimed = -1
+	if !codec.Guess(b, ms, untimed) && !codec.Guess(b, ms, wholeMs) && !codec.Guess(b, ms, 0) {
+		codec.Small(b, ms, 16)
+	}
+}
+
+func (t *Trial) pack(b *codec.Bits, windowStartMs int64) {
+	codec.Uint(b.Coder, &t.Assignment)
+	if !codec.Guess(b, &t.Kind, model.AuditClosed) {
+		codec.String(b.Coder, &t.Kind)
+	}
+	codec.Small(b, &t.Member, 18)
+	codec.Small(b, &t.Machine, 5)
+	codec.Small(b, &t.ShownPercent, 6)
+	codec.Small(b, &t.TakeLevels, 2)
+	packRound(b, &t.TakeStepBytes)
+	packRound(b, &t.TakeBytes)
+	codec.Around(b, &t.FromMs, windowStartMs, 22)
+	codec.Around(b, &t.ToMs, t.FromMs, 23)
+	PackShare(b, &t.Received, t.TakeBytes)
+	PackShare(b, &t.Verified, t.Received)
+	if !codec.Guess(b, &t.Claimed, t.Received) {
+		codec.Around(b, &t.Claimed, t.Received, 14)
+	}
+	codec.Small(b, &t.Failed, 0)
+	packTimed(b, &t.WantedMs, 0)
+	packTimed(b, &t.UnchokedMs, t.WantedMs)
+	b.Flag(&t.Shown)
+	b.Flag(&t.Reached)
+	b.Flag(&t.Disturbed)
+}
+
+// packRound codes an amount that is usually a few pieces.
+func packRound(b *codec.Bits, bytes *int64) {
+	const unitBytes = 256 << 10
+	units, rest := *bytes/unitBytes, *bytes%unitBytes
+	codec.Small(b, &units, 2)
+	if !codec.Guess(b, &rest, 0) {
+		codec.Int(b.Coder, &rest)
+	}
+	if b.Decoding() {
+		*bytes = units*unitBytes + rest
+	}
+}
+
+// pack relies on Habit.Brief, which leaves nothing pending and rounds to quarters.
+func (p *Prior) pack(b *codec.Bits, previous model.MemberID) {
+	const quarter = exact.One / 4
+	h := &p.Habit
+	rounded := h.LogSize | p.ProvenLogRate
+	for i := range h.Settled {
+		rounded |= h.Settled[i] | h.Witness[i]
+	}
+	if !b.Is(rounded%quarter == 0 && h.Pending == blame.Evidence{} && !p.Convicted && p.ForgivenMs == 0) {
+		p.Code(b.Coder)
+		return
+	}
+	gap := p.Member - previous
+	codec.Amount(b, &gap, 1<<14)
+	settled, witness, logSize, proven := h.Settled, h.Witness, h.LogSize/quarter, p.ProvenLogRate/quarter
+	for i := range settled {
+		settled[i], witness[i] = settled[i]/quarter, witness[i]/quarter
+	}
+	packEvidence(b, &witness, 3)
+	codec.Around(b, &logSize, 76, 3)
+	if !codec.Guess(b, &proven, 0) {
+		codec.Around(b, &proven, logSize-28, 3)
+	}
+	codec.Small(b, &p.Possession, 0)
+	for _, count := range [...]*exact.Fixed{&h.Raids, &h.Calms} {
+		whole, part := *count/exact.One, *count%exact.One
+		codec.Small(b, &whole, 0)
+		codec.Small(b, &part, 0)
+		if b.Decoding() {
+			*count = whole*exact.One + part
+		}
+	}
+	codec.Around(b, &h.Regular, 0, 0)
+	// What changes most often comes last, so that the rest matches the previous window's.
+	packEvidence(b, &settled, 4)
+	if b.Decoding() {
+		p.Member, h.LogSize, p.ProvenLogRate = previous+gap, logSize*quarter, proven*quarter
+		for i := range settled {
+			h.Settled[i], h.Witness[i] = settled[i]*quarter, witness[i]*quarter
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package score
+
+import (
+	"bytes"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+)
+
+// plain returns the first format of in, which spells every field out.
+func plain(in Inputs) []byte {
+	in.Policy.CompactHistory = false
+	return codec.Encode(&in)
+}
+
+func TestPackedInputsLoseNothing(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		want := rapid.Make[Inputs]().Draw(t, "inputs")
+		want.Policy.CompactHistory = true
+		encoded := codec.Encode(&want)
+		var got Inputs
+		if err := codec.Decode(encoded, &got); err != nil || !bytes.Equal(plain(got), plain(want)) || got.PreviousMs != want.PreviousMs {
+			t.Fatalf("got %+v, %v", got, err)
+		}
+		without, ok := WithoutCarry(nil, encoded, len(want.Carry))
+		if want.Carry = nil; !ok || !bytes.Equal(without, codec.Encode(&want)) {
+			t.Fatal("leaving the carry out changed something else")
+		}
+	})
+}
+
+type packedFinding struct{ *Finding }
+
+func (f packedFinding) Code(c *codec.Coder) { f.Pack(&codec.Bits{Coder: c}, testWindowMs) }
+
+func TestPackedFindingsLoseNothing(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		want := rapid.Make[Finding]().Draw(t, "finding")
+		got := Finding{Member: want.Member, InfoHash: want.InfoHash, WindowStartMs: want.WindowStartMs}
+		err := codec.Decode(codec.Encode(packedFinding{&want}), packedFinding{&got})
+		if err != nil || !bytes.Equal(codec.Encode(&got), codec.Encode(&want)) {
+			t.Fatalf("got %+v, %v", got, err)
+		}
+	})
+}
+
+// Damaged inputs may decode or not, but must not panic the reader.
+func FuzzDecodeInputs(f *testing.F) {
+	f.Add(codec.Encode(crowd(5, 1, 3)))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var in, again Inputs
+		if codec.Decode(encoded, &in) != nil {
+			return
+		}
+		if err := codec.Decode(codec.Encode(&in), &again); err != nil || !bytes.Equal(plain(in), plain(again)) {
+			t.Fatalf("%+v came back as %+v, %v", in, again, err)
+		}
+	})
+}

@@ -1,0 +1,63 @@
+package window
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/lanternhold/lanternhold/internal/core/score"
+)
+
+// Replayed is a recorded window that has been scored again.
+type Replayed struct {
+	// Inputs is complete, the carry included.
+	Inputs *score.Inputs
+	Result score.Result
+	// Difference is nil if Result is the one that was recorded.
+	Difference error
+}
+
+// Replay scores the windows that a request selects, fetching pages until there
+// are no more. An error of fetch ends it.
+func Replay(request PageRequest, fetch func(*PageRequest) (Page, error)) iter.Seq2[*Replayed, error] {
+	return func(yield func(*Replayed, error) bool) {
+		var previous *Replayed
+		for more := true; more; {
+			page, err := fetch(&request)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for i := range page.Records {
+				previous = page.Records[i].replay(previous)
+				if previous.Inputs.Window.FromMs >= request.FromMs && !yield(previous, nil) {
+					return
+				}
+			}
+			request.After, more = page.Next, len(page.Next) > 0
+		}
+	}
+}
+
+func (r *Record) replay(previous *Replayed) *Replayed {
+	again := &Replayed{Inputs: &r.Inputs}
+	if again.Result, again.Difference = r.score(previous); again.Difference != nil {
+		again.Difference = fmt.Errorf("torrent %s, window %d: %w", r.Inputs.InfoHash, r.Inputs.Window.FromMs, again.Difference)
+	}
+	return again
+}
+
+func (r *Record) score(previous *Replayed) (score.Result, error) {
+	if r.Follows {
+		if previous == nil || previous.Inputs.InfoHash != r.Inputs.InfoHash || previous.Inputs.Window.ToMs != r.Inputs.PreviousMs {
+			return score.Result{}, errors.New("the window before it is missing")
+		}
+		r.Inputs.Carry = previous.Result.Carry
+	}
+	result, err := score.Window(&r.Inputs)
+	if digest := DigestOf(&result); err == nil && !bytes.HasPrefix(digest[:], r.Digest) {
+		err = fmt.Errorf("recorded findings %x, recomputed %x", r.Digest, digest[:len(r.Digest)])
+	}
+	return result, err
+}
