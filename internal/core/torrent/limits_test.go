@@ -46,6 +46,33 @@ func TestPeerListsAreFairAndIntervalsJittered(t *testing.T) {
 	}
 }
 
+func TestAStormsLastLeechersAreShownToFewSeeders(t *testing.T) {
+	const leechers, seeders = 3, 8 * torrent.AudienceMax
+	r := newRig(t, 1800_000)
+	for member := 1; member <= seeders; member++ {
+		r.mustAnnounce(seeder(1, member))
+	}
+	for member := seeders + 1; member <= seeders+leechers; member++ {
+		a := seeder(1, member)
+		a.Left = 1
+		if reply := r.mustAnnounce(a); len(listed(&reply)) != int(a.NumWant) {
+			t.Errorf("a leecher was given %d peers", len(listed(&reply)))
+		}
+	}
+	shown := map[netip.AddrPort]int{}
+	for member := 1; member <= seeders; member++ {
+		reply := r.mustAnnounce(seeder(1, member))
+		for _, addr := range listed(&reply) {
+			shown[addr]++
+		}
+	}
+	for member := seeders + 1; member <= seeders+leechers; member++ {
+		if n := shown[addrOf(member)]; n < torrent.AudienceMax*9/10 || n > torrent.AudienceMax*11/10 {
+			t.Errorf("member %d was shown to %d seeders", member, n)
+		}
+	}
+}
+
 func TestOneMembersPeersAreBounded(t *testing.T) {
 	r := newRig(t, 1800_000)
 	a := seeder(1, 1)

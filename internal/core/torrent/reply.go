@@ -11,6 +11,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
+// AudienceMax is about how many seeders are shown one leecher in a round of announces.
+// Seeders dial the leechers that they are shown. Without a limit, all of a storm's would
+// dial its last few, and cut them off so that they never finish and never leave the list.
+const AudienceMax = 1000
+
 // scratch is memory that one reply after another is built in.
 type scratch struct {
 	witnesses  []window.Witness
@@ -82,6 +87,9 @@ func (t *scratch) pick(sw *swarm, p *peer, want int, random *draws) {
 		own, total = int(p.place), total-1
 	}
 	want = min(want, total)
+	if p.role == roleSeeder {
+		want = sw.ration(p.member, want, total, random)
+	}
 	t.picks = t.picks[:0]
 	for stretch, from := 1, 0; stretch <= want; stretch++ {
 		to := stretch * total / want
@@ -103,6 +111,16 @@ func (t *scratch) pick(sw *swarm, p *peer, want int, random *draws) {
 	if sw.watched && sw.book.EnclosesAnyone() {
 		t.picks = slices.DeleteFunc(t.picks, func(i int32) bool { return i >= 0 && sw.encloses(sw.peers[i].member) })
 	}
+}
+
+// ration shortens a seeder's list so that each of the leechers keeps to AudienceMax.
+// It leaves an audited member's whole, since that may hold the witness to dial.
+func (sw *swarm) ration(member model.MemberID, want, leechers int, random *draws) int {
+	seeders, showings := len(sw.lists[roleSeeder]), leechers*AudienceMax
+	if showings >= want*seeders || sw.watched && sw.book.UnderAudit(member) {
+		return want
+	}
+	return (showings + random.below(seeders)) / seeders // rounded up or down, fairly
 }
 
 func (sw *swarm) encloses(member model.MemberID) bool { return sw.watched && sw.book.Encloses(member) }

@@ -58,3 +58,6 @@ func (b *Book) Witnesses(member model.MemberID, nowMs int64) (shown []Witness) {
 	}
 	return shown
 }
+
+// UnderAudit reports whether a member has an audit here, of any kind.
+func (b *Book) UnderAudit(member model.MemberID) bool { return b.indexed().audits[member] != nil }
