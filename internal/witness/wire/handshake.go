@@ -36,7 +36,7 @@ type Identity struct {
 // Dial connects to a peer. It tries plain text first, because a client that
 // requires encryption hangs up at once, while one that lacks it may stall.
 func Dial(ctx context.Context, self Identity, remote netip.AddrPort) (*Conn, error) {
-	dialer := net.Dialer{Timeout: handshakeTimeout, LocalAddr: &net.TCPAddr{IP: self.Listen.Addr().AsSlice()}}
+	dialer := DialerFrom(self.Listen.Addr(), handshakeTimeout)
 	var failure error
 	for _, encrypt := range []bool{false, true} {
 		socket, err := dialer.DialContext(ctx, "tcp", remote.String())
