@@ -30,6 +30,7 @@ type swarmPlayCommand struct {
 	Machines int            `default:"1" help:"How many machines share the plan."`
 	Index    int            `help:"Which of them this is, from 0."`
 	Start    time.Time      `placeholder:"RFC3339" help:"When the plan begins. Give all machines the same time. The default is now."`
+	Retry    swarm.Retry    `default:"eager" enum:"eager,stock" help:"After a failed announce, try every node and pause for 0.1 to 3 s (eager), or pause for 5 s and more (stock)."`
 }
 
 func (c *swarmPlayCommand) Run(ctx context.Context, parent *swarmCommand) error {
@@ -44,7 +45,7 @@ func (c *swarmPlayCommand) Run(ctx context.Context, parent *swarmCommand) error 
 	api.Patience = 3 * time.Minute // a thousand machines may register at once
 	venue := swarm.Venue{
 		Token: parent.Token, AnnounceURLs: c.Announce, Listen: c.Listen, Machines: c.Machines, Index: c.Index, Start: c.Start,
-		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		Retry: c.Retry, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
 	if err := os.MkdirAll(parent.Dir, 0o755); err != nil {
 		return fmt.Errorf("dir: %w", err)
@@ -60,9 +61,11 @@ func (c *swarmPlayCommand) Run(ctx context.Context, parent *swarmCommand) error 
 	return record.Write(parent.Dir, c.Index)
 }
 
-type swarmCompareCommand struct{}
+type swarmCompareCommand struct {
+	Timeline bool `help:"Also print how announces fared in every 5 s of the run."`
+}
 
-func (*swarmCompareCommand) Run(ctx context.Context, parent *swarmCommand) error {
+func (c *swarmCompareCommand) Run(ctx context.Context, parent *swarmCommand) error {
 	record, err := swarm.ReadRecords(parent.Dir)
 	if err != nil {
 		return err
@@ -74,6 +77,11 @@ func (*swarmCompareCommand) Run(ctx context.Context, parent *swarmCommand) error
 	outcome, err := swarm.Compare(ctx, api, record.Truth)
 	if err != nil {
 		return err
+	}
+	if c.Timeline {
+		if err := record.Timeline.Write(os.Stdout); err != nil {
+			return err
+		}
 	}
 	fmt.Print(record)
 	if err := outcome.Write(os.Stdout); err != nil {

@@ -51,9 +51,9 @@ type member struct {
 	liedIn int
 }
 
-func newMember(planned *Member, passkey model.Passkey, addr netip.AddrPort) (m *member, err error) {
+func newMember(planned *Member, passkey model.Passkey, addr netip.AddrPort, retry retryRule) (m *member, err error) {
 	m = &member{
-		Member: planned, role: roles[planned.Role], passkey: passkey, http: httpFrom(addr.Addr()),
+		Member: planned, role: roles[planned.Role], passkey: passkey, http: httpFrom(addr.Addr(), retry.timeout),
 		truth: truth.Member{Member: planned.ID, Role: planned.Role, Ring: planned.Ring},
 	}
 	if m.invents == nil {

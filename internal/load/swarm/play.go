@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -48,6 +49,8 @@ type Venue struct {
 	Machines, Index int
 	// Start is when the plan's clock begins. If zero, that is when Play is called.
 	Start time.Time
+	// Retry is RetryEager if empty.
+	Retry Retry
 	Log   *slog.Logger
 }
 
@@ -77,6 +80,8 @@ func (v *Venue) Passkey(id model.MemberID) (passkey model.Passkey) {
 	return passkey
 }
 
+func (v *Venue) retryRule() retryRule { return retryRules[cmp.Or(v.Retry, RetryEager)] }
+
 // share returns this machine's part of a list.
 func share[T any](v *Venue, all []T) (mine []T) {
 	for i := v.Index; i < len(all); i += v.Machines {
@@ -103,10 +108,6 @@ func Play(ctx context.Context, plan *Plan, venue Venue) (*Record, error) {
 		return nil, err
 	}
 	s := &stage{Venue: venue, plan: plan, record: newRecord()}
-	s.tracker = tracker{log: venue.Log, complain: rate.Sometimes{Interval: progressEvery}}
-	for _, raw := range venue.AnnounceURLs {
-		s.tracker.urls = append(s.tracker.urls, strings.TrimSuffix(raw, "/"))
-	}
 	for _, m := range plan.Members {
 		s.visits += len(m.Visits)
 	}
@@ -121,6 +122,13 @@ func Play(ctx context.Context, plan *Plan, venue Venue) (*Record, error) {
 	}
 	if s.Start.IsZero() {
 		s.Start = time.Now()
+	}
+	s.tracker = tracker{
+		retry: s.retryRule(), start: s.Start, timeline: &s.record.Timeline,
+		log: venue.Log, complain: rate.Sometimes{Interval: progressEvery},
+	}
+	for _, raw := range venue.AnnounceURLs {
+		s.tracker.urls = append(s.tracker.urls, strings.TrimSuffix(raw, "/"))
 	}
 	if err := s.run(ctx, members); err != nil {
 		return nil, err
@@ -150,7 +158,7 @@ func (s *stage) seat() (members []*member, err error) {
 				return members, errors.New("listen: too few ports follow it for this machine's members")
 			}
 		}
-		m, err := newMember(planned, s.Passkey(planned.ID), netip.AddrPortFrom(host, uint16(port)))
+		m, err := newMember(planned, s.Passkey(planned.ID), netip.AddrPortFrom(host, uint16(port)), s.retryRule())
 		if err != nil {
 			return members, err
 		}

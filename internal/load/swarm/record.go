@@ -21,6 +21,8 @@ type Record struct {
 	// Storm is the latency of the storm's announces, and Quiet that of the rest.
 	Quiet *Latency `json:"quiet"`
 	Storm *Latency `json:"storm"`
+	// Timeline has both kinds together.
+	Timeline Timeline `json:"timeline"`
 	// Completed counts finished downloads.
 	Completed int64 `json:"completed"`
 	// Unanswered counts the announces that were given up. The truth leaves them
@@ -71,6 +73,7 @@ func (r *Record) add(stem string) error {
 	r.Truth = append(r.Truth, members...)
 	r.Quiet.merge(one.Quiet)
 	r.Storm.merge(one.Storm)
+	r.Timeline.merge(&one.Timeline)
 	r.Machines += one.Machines
 	r.Completed += one.Completed
 	r.Unanswered += one.Unanswered

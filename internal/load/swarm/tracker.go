@@ -22,18 +22,21 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/witness/wire"
 )
 
 const (
-	announceTimeout          = 10 * time.Second
-	firstRetry, longestRetry = 100 * time.Millisecond, 3 * time.Second
-	replyBytesMax            = 64 << 10
-	numWant                  = 30
+	replyBytesMax = 64 << 10
+	numWant       = 30
 )
 
 // tracker announces as stock clients do: with no seq, on a new connection each time.
 type tracker struct {
-	urls     []string
+	urls  []string
+	retry retryRule
+	// start is zero on the timeline's clock.
+	start    time.Time
+	timeline *Timeline
 	log      *slog.Logger
 	complain rate.Sometimes
 }
@@ -46,19 +49,16 @@ type trackerReply struct {
 	Peers6      string `bencode:"peers6"`
 }
 
-// httpFrom returns a client whose connections come from one address.
-func httpFrom(addr netip.Addr) *http.Client {
-	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: addr.AsSlice()}, KeepAlive: -1}
-	return &http.Client{
-		Timeout:   announceTimeout,
-		Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true, DisableCompression: true},
-	}
+// httpFrom returns a client whose connections come from one address. The dialler
+// needs its own timeout, or it goes on knocking for minutes after its request has failed.
+func httpFrom(addr netip.Addr, timeout time.Duration) *http.Client {
+	dialer := wire.DialerFrom(addr, timeout)
+	dialer.KeepAlive = -1
+	return &http.Client{Timeout: timeout, Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true, DisableCompression: true}}
 }
 
-// announce repeats one announce, from node to node, until it is acknowledged or
-// ctx ends. It pauses once every node has failed, like a client that is given several
-// addresses for one name. The latency that it records runs from the first attempt.
-func (t *tracker) announce(ctx context.Context, m *member, a *model.Announce, latency *Latency) (*trackerReply, error) {
+// announcePath returns the path and query that carry an announce.
+func announcePath(passkey model.Passkey, a *model.Announce) string {
 	query := url.Values{
 		"info_hash": {string(a.InfoHash[:])}, "peer_id": {string(a.PeerID[:])}, "port": {strconv.Itoa(int(a.Addr.Port()))},
 		"uploaded": {strconv.FormatInt(a.Uploaded, 10)}, "downloaded": {strconv.FormatInt(a.Downloaded, 10)},
@@ -67,24 +67,37 @@ func (t *tracker) announce(ctx context.Context, m *member, a *model.Announce, la
 	if a.Event != model.EventNone {
 		query.Set("event", a.Event.String())
 	}
-	path := "/" + string(m.passkey[:]) + "/announce?" + strings.ReplaceAll(query.Encode(), "+", "%20")
-	start, wait := time.Now(), firstRetry
-	for first, tries := rand.IntN(len(t.urls)), 1; ; tries++ {
-		reply, err := get(ctx, m.http, t.urls[(first+tries)%len(t.urls)]+path)
+	return "/" + string(passkey[:]) + "/announce?" + strings.ReplaceAll(query.Encode(), "+", "%20")
+}
+
+// announce repeats one announce, from node to node, until it is acknowledged or
+// ctx ends. The latency that it records runs from the first attempt.
+func (t *tracker) announce(ctx context.Context, m *member, a *model.Announce, latency *Latency) (*trackerReply, error) {
+	path, began, pause := announcePath(m.passkey, a), time.Now(), t.retry.firstPause
+	for node, sincePause := rand.IntN(len(t.urls)), 1; ; node, sincePause = (node+1)%len(t.urls), sincePause+1 {
+		reply, err := get(ctx, m.http, t.urls[node]+path)
 		if err == nil {
-			latency.acknowledge(time.Since(start))
+			took := time.Since(began)
+			latency.acknowledge(took)
+			t.timeline.add(time.Since(t.start), acknowledgedAfter(took))
 			return reply, nil
 		}
 		latency.refuse()
+		t.timeline.add(time.Since(t.start), Period{Failed: 1})
 		t.complain.Do(func() { t.log.Warn("an announce failed; trying again", "problem", err) })
-		if tries%len(t.urls) != 0 {
+		if sincePause < len(t.urls) && (t.retry.pressesOn || couldNotConnect(err)) {
 			continue
 		}
-		if !sleep.For(ctx, wait/2+rand.N(wait)) {
+		if !sleep.For(ctx, pause/2+rand.N(pause)) {
 			return nil, err
 		}
-		wait = min(2*wait, longestRetry)
+		sincePause, pause = 0, min(2*pause, t.retry.longestPause)
 	}
+}
+
+func couldNotConnect(err error) bool {
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && failure.Op == "dial" && !failure.Timeout()
 }
 
 func get(ctx context.Context, client *http.Client, target string) (*trackerReply, error) {
