@@ -24,6 +24,12 @@ func (w *window) openAccounts() {
 		}
 	}
 	open.admit(members)
+	w.accountPlaces = placesOf(open.Accounts, accountMember)
+}
+
+// accountPlace returns the place of a member's open account, or -1.
+func (w *window) accountPlace(member model.MemberID) int {
+	return locate(w.accountPlaces, w.carry.Open.Accounts, member, accountMember)
 }
 
 // receive enters a download. A late one, which its first windows could not see
@@ -137,7 +143,7 @@ func (w *window) bookUploads() {
 	w.timeline = newTimeline(w.downloads, w.in.Window.FromMs)
 	claims := w.sumUploads()
 	for _, t := range w.downloads {
-		if i := open.index(t.member); i >= 0 && t.touches(claims[i].Period) {
+		if i := w.accountPlace(t.member); i >= 0 && t.touches(claims[i].Period) {
 			claims[i].own += t.bytes
 		}
 	}
@@ -173,7 +179,7 @@ func (w *window) sumUploads() []claimed {
 		if claim.Uploaded <= 0 {
 			continue
 		}
-		at := open.index(claim.Member)
+		at := w.accountPlace(claim.Member)
 		a, c, f := &open.Accounts[at], &claims[at], w.finding(claim.Member)
 		if f.Claimed == 0 {
 			c.FromMs = claim.FromMs - graceMs

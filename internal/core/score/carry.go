@@ -1,8 +1,6 @@
 package score
 
 import (
-	"slices"
-
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -51,10 +49,7 @@ func decodeCarry(encoded []byte) (*carry, error) {
 
 // find returns the item of a member, or nil, from items in order of member.
 func find[T any](items []T, member model.MemberID, memberOf func(*T) model.MemberID) *T {
-	if i := search(items, member, memberOf); i >= 0 {
-		return &items[i]
-	}
-	return nil
+	return itemAt(items, search(items, member, memberOf))
 }
 
 // search is slices.BinarySearchFunc without copying an item at each step. It returns -1 for none.
@@ -79,8 +74,7 @@ func admit[T any](items []T, members []model.MemberID, memberOf func(*T) *model.
 	if len(members) == 0 {
 		return items
 	}
-	slices.Sort(members)
-	members = slices.Compact(members)
+	members = sortMembers(members)
 	merged := make([]T, 0, len(items)+len(members))
 	for _, member := range members {
 		for len(items) > 0 && *memberOf(&items[0]) <= member {

@@ -98,13 +98,10 @@ func (a *account) Code(c *codec.Coder) {
 func (a *account) reach(ch *chapter) float64 { return float64(a.Reach) + float64(ch.Late) }
 
 func (ch *chapter) account(member model.MemberID) *account {
-	return find(ch.Accounts, member, func(a *account) model.MemberID { return a.Member })
+	return find(ch.Accounts, member, accountMember)
 }
 
-// index returns the place of a member's account, or -1.
-func (ch *chapter) index(member model.MemberID) int {
-	return search(ch.Accounts, member, func(a *account) model.MemberID { return a.Member })
-}
+func accountMember(a *account) model.MemberID { return a.Member }
 
 func (ch *chapter) claimed() (sum float64) {
 	for i := range ch.Accounts {

@@ -79,7 +79,7 @@ func (w *window) take(d *downloader, claim *Claim) (arrived, extra int64) {
 		shown = min(d.Booked, w.size)
 	}
 	rise, oneCopy := max(0, shown-d.Shown), w.size+w.slack(w.size)
-	if w.prior(d.Member).Possession != PossessionRefuted {
+	if !w.anyRefuted || w.prior(d.Member).Possession != PossessionRefuted {
 		arrived = max(0, min(rise, 2*oneCopy-d.Shown))
 	}
 	if extra = arrived; !d.Repeat {
@@ -111,8 +111,14 @@ func (w *window) downloadPeriod(d *downloader, claim *Claim) model.Period {
 }
 
 func (w *window) downloader(member model.MemberID) *downloader {
-	return find(w.carry.Downloaders, member, func(d *downloader) model.MemberID { return d.Member })
+	return itemAt(w.carry.Downloaders, w.downloaderPlace(member))
 }
+
+func (w *window) downloaderPlace(member model.MemberID) int {
+	return locate(w.downloaderPlaces, w.carry.Downloaders, member, downloaderMember)
+}
+
+func downloaderMember(d *downloader) model.MemberID { return d.Member }
 
 // bookDownloads enters the window's downloads, and lists the later ones without
 // entering them.
@@ -136,7 +142,8 @@ func (w *window) bookDownloads() {
 	ahead := slices.Clone(w.carry.Downloaders)
 	for i := range w.in.Later {
 		if claim := &w.in.Later[i]; claim.concernsDownload() {
-			d := find(ahead, claim.Member, func(d *downloader) model.MemberID { return d.Member })
+			place := w.downloaderPlace(claim.Member)
+			d := &ahead[place]
 			period := w.downloadPeriod(d, claim)
 			arrived, extra := w.take(d, claim)
 			w.foresee(transfer{claim.Member, period, float64(arrived)})
@@ -144,13 +151,13 @@ func (w *window) bookDownloads() {
 				w.laterExtra += float64(extra)
 				w.noteFree(claim, arrived-extra)
 			}
-			w.downloader(claim.Member).Silent = false
+			w.carry.Downloaders[place].Silent = false
 		}
 	}
 }
 
 func (w *window) admitDownloaders() {
-	var members []model.MemberID
+	members := make([]model.MemberID, 0, len(w.in.Claims)+len(w.in.Later))
 	for _, claims := range [][]Claim{w.in.Claims, w.in.Later} {
 		for i := range claims {
 			if claims[i].concernsDownload() {
@@ -162,7 +169,10 @@ func (w *window) admitDownloaders() {
 		members = append(members, silent.Member)
 	}
 	b := w.carry
+	w.downloads = make([]transfer, 0, len(members)+len(w.in.Encounters)+len(w.in.LaterEncounters))
+	w.later = make([]transfer, 0, min(len(members), len(w.in.Later))+len(w.in.LaterEncounters))
 	b.Downloaders = admit(b.Downloaders, members, func(d *downloader) *model.MemberID { return &d.Member })
+	w.downloaderPlaces = placesOf(b.Downloaders, downloaderMember)
 	for i := range b.Downloaders {
 		if d := &b.Downloaders[i]; d.LastAtMs == 0 {
 			_, d.Repeat = slices.BinarySearch(b.Finished, d.Member)

@@ -53,20 +53,50 @@ func newTimeline(transfers []transfer, originMs int64) timeline {
 		t.starts[i] = edge{from, moved.bytes, rate, float64(rate * float64(from-originMs))}
 		t.ends[i] = edge{moved.ToMs, moved.bytes, rate, float64(rate * float64(moved.ToMs-originMs))}
 	}
-	for _, side := range [][]edge{t.starts, t.ends} {
-		slices.SortFunc(side, func(a, b edge) int {
-			if a.atMs != b.atMs {
-				return cmp.Compare(a.atMs, b.atMs)
+	t.starts, t.ends = accumulate(t.starts), accumulate(t.ends)
+	return t
+}
+
+// accumulate sorts edges and sums them up. It keeps the last of each moment.
+func accumulate(edges []edge) []edge {
+	sortEdges(edges)
+	sums := edges[:0]
+	for i, e := range edges {
+		if i > 0 {
+			last := &sums[len(sums)-1]
+			e.bytes, e.rate, e.rateAtMs = e.bytes+last.bytes, e.rate+last.rate, e.rateAtMs+last.rateAtMs
+			if e.atMs == last.atMs {
+				sums = sums[:len(sums)-1]
 			}
-			return cmp.Or(cmp.Compare(a.bytes, b.bytes), cmp.Compare(a.rate, b.rate))
-		})
-		for i := 1; i < len(side); i++ {
-			side[i].bytes += side[i-1].bytes
-			side[i].rate += side[i-1].rate
-			side[i].rateAtMs += side[i-1].rateAtMs
+		}
+		sums = append(sums, e)
+	}
+	return sums
+}
+
+// sortEdges breaks every tie, because the sums depend on the order.
+func sortEdges(edges []edge) {
+	compare := func(a, b edge) int {
+		if a.atMs != b.atMs {
+			return cmp.Compare(a.atMs, b.atMs)
+		}
+		if a.bytes != b.bytes {
+			return cmp.Compare(a.bytes, b.bytes)
+		}
+		return cmp.Compare(a.rate, b.rate)
+	}
+	if len(edges) < largeItems {
+		slices.SortFunc(edges, compare)
+		return
+	}
+	const sign = 1 << 63
+	radixSort(edges, func(e *edge) uint64 { return uint64(e.atMs) ^ sign })
+	for from, to := 0, 1; from < len(edges); to++ {
+		if to == len(edges) || edges[to].atMs != edges[from].atMs {
+			slices.SortFunc(edges[from:to], compare)
+			from = to
 		}
 	}
-	return t
 }
 
 func through(edges []edge, atMs int64) edge {

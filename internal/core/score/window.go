@@ -31,6 +31,12 @@ type window struct {
 
 	findings []Finding // in order of member
 	baseline float64
+	// anyRefuted spares most windows a look at a prior for each download.
+	anyRefuted bool
+
+	// The places in findings, in the priors, in the open accounts until that chapter is
+	// settled, and in the downloaders until some retire.
+	findingPlaces, priorPlaces, accountPlaces, downloaderPlaces places
 }
 
 // Window scores one sealed window. It fails only for a version that this build
@@ -48,6 +54,8 @@ func Window(in *Inputs) (Result, error) {
 		w.size = unknownSize
 	}
 	w.findings = admit(nil, b.members(in), func(f *Finding) *model.MemberID { return &f.Member })
+	w.findingPlaces, w.priorPlaces = placesOf(w.findings, findingMember), placesOf(in.Priors, priorMember)
+	w.anyRefuted = slices.ContainsFunc(in.Priors, func(p Prior) bool { return p.Possession == PossessionRefuted })
 	due := b.due(in.Window)
 
 	w.openAccounts()
@@ -99,8 +107,7 @@ func (b *carry) members(in *Inputs) []model.MemberID {
 	for _, i := range b.due(in.Window) {
 		list(&b.Closed[i])
 	}
-	slices.Sort(members)
-	return slices.Compact(members)
+	return sortMembers(members)
 }
 
 // due lists the closed chapters that this window revisits.
@@ -116,12 +123,16 @@ func (b *carry) due(period model.Period) []int {
 
 // finding returns the finding of one of Members.
 func (w *window) finding(member model.MemberID) *Finding {
-	return find(w.findings, member, func(f *Finding) model.MemberID { return f.Member })
+	return itemAt(w.findings, locate(w.findingPlaces, w.findings, member, findingMember))
 }
+
+func findingMember(f *Finding) model.MemberID { return f.Member }
+
+func priorMember(p *Prior) model.MemberID { return p.Member }
 
 // knownPrior returns nil when the member's record could not be fetched.
 func (w *window) knownPrior(member model.MemberID) *Prior {
-	return find(w.in.Priors, member, func(p *Prior) model.MemberID { return p.Member })
+	return itemAt(w.in.Priors, locate(w.priorPlaces, w.in.Priors, member, priorMember))
 }
 
 func (w *window) prior(member model.MemberID) Prior {

@@ -96,8 +96,8 @@ func TestTimelineMatchesItsNaiveTwin(t *testing.T) {
 		from := testStartMs + random.Int64N(100)
 		return model.Period{FromMs: from, ToMs: from + 1 + random.Int64N(50)}
 	}
-	for range 1000 {
-		period, transfers := anyPeriod(), make([]transfer, random.IntN(20))
+	for round := range 1000 {
+		period, transfers := anyPeriod(), make([]transfer, random.IntN(20)+round/990*largeItems)
 		var most, likely float64
 		for i := range transfers {
 			transfers[i] = transfer{Period: anyPeriod(), bytes: float64(random.IntN(1e9))}

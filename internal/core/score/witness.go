@@ -24,7 +24,7 @@ func (w *window) compareWitnesses() {
 	if len(w.in.Encounters) == 0 {
 		return
 	}
-	var uploads []transfer
+	uploads := make([]transfer, 0, len(w.in.Claims)+len(w.in.Later))
 	for _, claims := range [][]Claim{w.in.Claims, w.in.Later} {
 		for i := range claims {
 			if claim := &claims[i]; claim.Uploaded > 0 {
@@ -32,7 +32,11 @@ func (w *window) compareWitnesses() {
 			}
 		}
 	}
-	slices.SortStableFunc(uploads, func(a, b transfer) int { return cmp.Compare(a.member, b.member) })
+	if len(uploads) < largeItems {
+		slices.SortStableFunc(uploads, func(a, b transfer) int { return cmp.Compare(a.member, b.member) })
+	} else {
+		radixSort(uploads, func(t *transfer) uint64 { return uint64(t.member) })
+	}
 	encounters := slices.Clone(w.in.Encounters)
 	slices.SortStableFunc(encounters, func(a, b Encounter) int {
 		return cmp.Or(cmp.Compare(a.Stay, b.Stay), cmp.Compare(a.Member, b.Member))
