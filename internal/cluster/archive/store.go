@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
@@ -38,7 +39,7 @@ const (
 
 	memTableBytes = 8 << 20
 	cacheBytes    = 32 << 20 // Pebble charges the memtables to it
-	blockBytes    = 32 << 10 // large, since history is written once and seldom read
+	blockBytes    = 64 << 10 // large, since history is written once and seldom read
 )
 
 // Store is one node's archives. Its methods are safe for concurrent use.
@@ -96,8 +97,19 @@ func (s *Store) options(files vfs.FS, logger *slog.Logger) *pebble.Options {
 		},
 	}
 	options.Levels[0].BlockSize = blockBytes
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionGood })
+	options.ApplyCompressionSettings(compression)
+	options.Experimental.ReadSamplingMultiplier = -1 // or a replay would set off compactions
 	return options
+}
+
+// compression spends zstd's time on the last level alone, where history stays. Pebble's
+// own profiles pass over gains below a tenth, which is about what packed history has left.
+func compression() pebble.DBCompressionSettings {
+	last := *sstable.ZstdCompression
+	last.MinReductionPercent = 2
+	settings := pebble.DBCompressionFastest
+	settings.Name, settings.Levels[len(settings.Levels)-1] = "FastestThenZstd", &last
+	return settings
 }
 
 // Group returns a group's archive.

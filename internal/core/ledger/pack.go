@@ -136,7 +136,7 @@ func (p *pack) codeWindow(b *codec.Bits, s *Step, periods *model.Policy) {
 	// Most verdicts come within a few seconds of their window falling due.
 	dueMs := (number+1)*periods.WindowMs + offsetMs + periods.DueAfterMs()
 	lateMs := s.AtMs - dueMs
-	codec.Small(b, &lateMs, 12)
+	codec.Small(b, &lateMs, 13)
 	if !b.Decoding() {
 		return
 	}

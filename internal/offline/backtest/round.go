@@ -36,8 +36,9 @@ func (e *Engine) runPhases(served, newWindow bool) error {
 		return err
 	})
 	e.open = slices.ContainsFunc(e.sources, func(s source) bool { return s.work.Open > 0 || s.work.Outbox })
-	// Nobody reads claimed totals early here, so usage waits and coalesces.
-	if err != nil || !newWindow && !slices.ContainsFunc(e.sources, source.due) {
+	// Nobody reads claimed totals early here, so usage waits and coalesces, unless
+	// the history that it leaves is wanted.
+	if err != nil || e.options.Archives == nil && !newWindow && !slices.ContainsFunc(e.sources, source.due) {
 		return err
 	}
 	return e.deliver()
