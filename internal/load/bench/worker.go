@@ -17,8 +17,8 @@ const (
 	shunTime = time.Second
 	// burstMax bounds the sends between two looks at the replies.
 	burstMax = 64
-	// settleInFlight is one worker's share of the closed loop that loads and settles.
-	settleInFlight = 256
+	// settleInFlight is the size of the closed loop that loads and settles, over all workers.
+	settleInFlight = 3072
 	// settlePatience is how long that loop goes on without an acknowledgement.
 	settlePatience = time.Minute
 )
@@ -152,10 +152,10 @@ func (w *worker) settle(ctx context.Context) error {
 		if now.Sub(lastAck) > settlePatience && len(again) > 0 {
 			return fmt.Errorf("nothing was acknowledged for %v, for example %q", settlePatience, w.appendRequest(nil, again[0], false))
 		}
-		for ; len(again) > 0 && w.inFlight < settleInFlight; again = again[1:] {
+		for ; len(again) > 0 && w.inFlight*w.stride < settleInFlight; again = again[1:] {
 			w.send(shot{peer: again[0], scheduled: now})
 		}
-		for ; next < len(w.peers) && w.inFlight < settleInFlight; next += w.stride {
+		for ; next < len(w.peers) && w.inFlight*w.stride < settleInFlight; next += w.stride {
 			if e := &w.peers[next]; e.unsettled || (!e.started && next < w.stormFrom) {
 				w.send(shot{peer: next, scheduled: now})
 			}
