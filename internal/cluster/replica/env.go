@@ -79,7 +79,7 @@ type Executor interface {
 	Run(group machine.Group, work, done func())
 	// RunAside calls work on any goroutine, in no order, and then done.
 	RunAside(work, done func())
-	// Deliver calls the Done callbacks of one batch, on any goroutine.
+	// Deliver calls the Done callbacks of one turn, on any goroutine.
 	Deliver(callbacks func())
 }
 

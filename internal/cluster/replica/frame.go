@@ -98,6 +98,13 @@ func (h *Host) post(to roster.NodeID, out item) {
 		return // It is for an earlier life of a replica here.
 	}
 	p := h.peer(to)
+	p.pressing = true
+	h.hold(p, out)
+}
+
+// hold adds an item to the next frame for a peer, which leaves with the pacer's
+// next beat at the latest.
+func (h *Host) hold(p *peer, out item) {
 	if len(p.frame.Buffer()) == 0 {
 		(&header{Boot: h.boot, UnixMs: h.now.UnixMs}).Code(&p.frame)
 	}
@@ -109,13 +116,17 @@ func (h *Host) post(to roster.NodeID, out item) {
 	}
 }
 
-func (h *Host) flushFrames() {
+func (h *Host) flushFrames(due bool) {
 	if h.beacons.urgent {
 		h.sendBeacons()
 	}
 	for _, p := range h.peers {
-		if len(p.frame.Buffer()) > 0 {
+		switch {
+		case p.pressing:
 			h.sendFrame(p)
+		case due && len(p.frame.Buffer()) > 0:
+			h.sendFrame(p)
+			h.pacer.rest(h.now.Elapsed)
 		}
 	}
 }
@@ -123,7 +134,7 @@ func (h *Host) flushFrames() {
 func (h *Host) sendFrame(p *peer) {
 	h.counters[framesSent]++
 	h.env.Network.Send(p.id, p.frame.Buffer())
-	p.frame = codec.Encoder(reuse(p.frame.Buffer()))
+	p.frame, p.pressing = codec.Encoder(reuse(p.frame.Buffer())), false
 }
 
 // Receive takes a frame from an authenticated node, and does not retain it. On

@@ -145,8 +145,8 @@ func (h *Host) Flush() Wake {
 	}
 	h.confirmReads()
 	h.flushWrites()
-	h.flushFrames()
-	h.deliverRefusals()
+	h.flushFrames(due)
+	h.deliverEndings()
 	if h.pacer.due(h.now.Elapsed) {
 		return Wake{At: h.nextTick}
 	}
@@ -154,7 +154,7 @@ func (h *Host) Flush() Wake {
 }
 
 func (h *Host) tick() {
-	h.pacer.adapt()
+	h.pacer.adapt(len(h.peers))
 	for _, g := range h.groups {
 		if g.replica != nil {
 			g.replica.tick()

@@ -33,6 +33,8 @@ type peer struct {
 	reports     map[machine.Group]report
 	attempts    []lastAttempt
 	frame       codec.Coder
+	// pressing is set if the frame holds something that cannot wait for the pacer.
+	pressing bool
 }
 
 type lastAttempt struct{ boot, attempt uint64 }

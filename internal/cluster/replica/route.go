@@ -85,12 +85,14 @@ type router struct {
 	attempts    uint64
 	queuedBytes [kindCount]int
 	rerouted    bool
-	refusals    []refusal
+	endings     []ending // of this turn
 }
 
-type refusal struct {
-	done Done
-	err  error
+// ending is the outcome of some requests: a reply for each, or one error for all.
+type ending struct {
+	dones   []Done
+	replies packed
+	err     error
 }
 
 // Submit starts a request, and copies its body.
@@ -99,7 +101,7 @@ func (h *Host) Submit(name machine.Group, kind Kind, body []byte, done Done) {
 	bytes := len(body) + requestOverheadBytes
 	if err := h.admit(g, kind, len(body)); err != nil {
 		h.counters[requestsRefused]++
-		h.router.refusals = append(h.router.refusals, refusal{done, err})
+		h.router.endings = append(h.router.endings, ending{dones: []Done{done}, err: err})
 		return
 	}
 	b := g.route.open[kind]
@@ -181,7 +183,7 @@ func (h *Host) attempt(b *batch) {
 	h.router.sent[b.attempt] = b
 	out := request{Group: b.group.name, Kind: b.kind, Term: route.term, Attempt: b.attempt, Body: b.body}
 	if route.leader == h.config.Self {
-		h.serve(caller{node: h.config.Self, boot: h.boot, attempt: b.attempt, count: len(b.dones)}, &out)
+		h.serve(caller{node: h.config.Self, boot: h.boot, attempt: b.attempt, kind: b.kind, count: len(b.dones)}, &out)
 	} else {
 		h.post(route.leader, &out)
 	}
@@ -262,26 +264,26 @@ func (h *Host) finish(b *batch, replies packed, err error) {
 	b.dones, b.body = nil, nil
 	b.group.route.queued[b.kind] -= len(dones)
 	h.router.queuedBytes[b.kind] -= b.bytes
-	h.env.Executor.Deliver(func() {
-		for reply := range replies.items() {
-			dones[0](reply, nil)
-			dones = dones[1:]
-		}
-		for _, done := range dones {
-			done(nil, err)
-		}
-	})
+	h.router.endings = append(h.router.endings, ending{dones, replies, err})
 }
 
-func (h *Host) deliverRefusals() {
-	refusals := h.router.refusals
-	if len(refusals) == 0 {
+// deliverEndings hands all of a turn's outcomes over at once. In a large cluster
+// most batches hold one or two requests, which cost less than waking a thread.
+func (h *Host) deliverEndings() {
+	endings := h.router.endings
+	if len(endings) == 0 {
 		return
 	}
-	h.router.refusals = nil
+	h.router.endings = nil
 	h.env.Executor.Deliver(func() {
-		for _, r := range refusals {
-			r.done(nil, r.err)
+		for _, e := range endings {
+			for reply := range e.replies.items() {
+				e.dones[0](reply, nil)
+				e.dones = e.dones[1:]
+			}
+			for _, done := range e.dones {
+				done(nil, e.err)
+			}
 		}
 	})
 }
@@ -293,5 +295,5 @@ func (h *Host) Stop() {
 			h.finish(b, nil, errStopped)
 		}
 	}
-	h.deliverRefusals()
+	h.deliverEndings()
 }

@@ -23,6 +23,7 @@ const (
 type caller struct {
 	node          roster.NodeID
 	boot, attempt uint64
+	kind          Kind
 	count         int
 	replies       packed
 }
@@ -83,7 +84,7 @@ func (r *replica) stopLeading() {
 
 // receiveRequest serves a batch from another node.
 func (h *Host) receiveRequest(from *peer, boot uint64, in *request) {
-	c := caller{node: from.id, boot: boot, attempt: in.Attempt, count: in.Body.count()}
+	c := caller{node: from.id, boot: boot, attempt: in.Attempt, kind: in.Kind, count: in.Body.count()}
 	switch {
 	case in.Kind >= kindCount || c.count < 0 || c.count == 0 && in.Kind != Barrier:
 		h.counters[messagesRejected]++
@@ -197,10 +198,12 @@ func (h *Host) respond(c caller, out response) {
 	if len(out.Replies) > repliesBytesMax && c.node != h.config.Self {
 		out.Outcome, out.Replies = overloaded, nil
 	}
-	switch c.node {
-	case 0: // A read that the Host made for itself.
-	case h.config.Self:
+	switch {
+	case c.node == 0: // A read that the Host made for itself.
+	case c.node == h.config.Self:
 		h.receiveResponse(&out)
+	case c.kind == Bulk:
+		h.hold(h.peer(c.node), &out)
 	default:
 		h.post(c.node, &out)
 	}
