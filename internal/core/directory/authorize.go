@@ -88,7 +88,7 @@ func (d *Directory) Terms(id model.MemberID, hash model.InfoHash) (model.Terms, 
 }
 
 func (s *state) memberOf(passkey model.Passkey) (*Member, error) {
-	row, known := s.byPasskey[passkey]
+	row, known := s.rowOfPasskey(passkey)
 	switch {
 	case !known && s.settings.MovingIn:
 		return nil, ErrMovingIn
@@ -101,7 +101,7 @@ func (s *state) memberOf(passkey model.Passkey) (*Member, error) {
 }
 
 func (s *state) servedTorrent(hash model.InfoHash) (*Torrent, error) {
-	row, known := s.byHash[hash]
+	row, known := s.rowOfHash(hash)
 	if !known {
 		if v1, hybrid := s.hybrids[hash]; hybrid {
 			_, err := s.servedTorrent(v1)

@@ -32,12 +32,12 @@ type state struct {
 	settings Settings
 
 	members   []Member // in order of arrival
-	byID      map[model.MemberID]uint32
-	byPasskey map[model.Passkey]uint32
+	byID      rowIndex
+	byPasskey rowIndex
 	banned    map[model.MemberID]bool
 
 	torrents        []Torrent // in order of arrival
-	byHash          map[model.InfoHash]uint32
+	byHash          rowIndex
 	deletionReasons map[model.InfoHash]string
 	hybrids         map[model.InfoHash]model.InfoHash // the v1 hash, by the v2 hash
 	files           uint64                            // how many info dictionaries were ever stored
@@ -116,27 +116,6 @@ func (s *state) Code(c *codec.Coder) {
 	codec.Slice(c, &s.orders)
 	codec.Uint(c, &s.lastOrder)
 	s.log.Code(c)
-}
-
-// index builds the lookup tables, which snapshots leave out.
-func (s *state) index() {
-	s.byID = make(map[model.MemberID]uint32, len(s.members))
-	s.byPasskey = make(map[model.Passkey]uint32, len(s.members))
-	s.banned = map[model.MemberID]bool{}
-	for row := range s.members {
-		member := &s.members[row]
-		s.byID[member.ID] = uint32(row)
-		if member.Banned {
-			s.banned[member.ID] = true
-		}
-		if !member.Erased {
-			s.byPasskey[member.Passkey] = uint32(row)
-		}
-	}
-	s.byHash = make(map[model.InfoHash]uint32, len(s.torrents))
-	for row := range s.torrents {
-		s.byHash[s.torrents[row].InfoHash] = uint32(row)
-	}
 }
 
 func codeValue[T any, P codec.Pointer[T]](c *codec.Coder, v *T) { P(v).Code(c) }

@@ -23,7 +23,7 @@ type Hybrids = codec.List[Hybrid, *Hybrid]
 // hashes. It passes over unknown torrents.
 var NameHybrids = machine.Command(19, func(d *Directory, _ machine.Stamp, hybrids *Hybrids) (codec.Empty, error) {
 	for _, h := range *hybrids {
-		if _, known := d.byHash[h.V1]; known {
+		if _, known := d.rowOfHash(h.V1); known {
 			d.hybrids[h.V2] = h.V1
 		}
 	}

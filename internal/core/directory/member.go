@@ -51,7 +51,7 @@ func (d *Directory) Banned() map[model.MemberID]bool {
 }
 
 func (s *state) member(id model.MemberID) (*Member, error) {
-	row, known := s.byID[id]
+	row, known := s.rowOfID(id)
 	if !known {
 		return nil, machine.Refuse(machine.NotFound, "unknown member %d", id)
 	}
@@ -119,7 +119,8 @@ var EraseMember = action(3, func(d *Directory, _ machine.Stamp, id *model.Member
 	if err != nil || member.Erased {
 		return err
 	}
-	delete(d.byPasskey, member.Passkey)
+	row, _ := d.rowOfID(*id)
+	d.byPasskey.remove(hashOf(member.Passkey[:]), row)
 	member.Passkey, member.Erased = model.Passkey{}, true
 	maps.DeleteFunc(d.freeleechTokens, func(key tokenKey, _ int64) bool { return key.member == *id })
 	return nil
@@ -129,10 +130,10 @@ func (s *state) checkPasskey(id model.MemberID, passkey model.Passkey) error {
 	if id == 0 || id > math.MaxInt64 {
 		return machine.Refuse(machine.Invalid, "id: must be from 1 to %d", int64(math.MaxInt64))
 	}
-	if row, taken := s.byPasskey[passkey]; taken && s.members[row].ID != id {
+	if row, taken := s.rowOfPasskey(passkey); taken && s.members[row].ID != id {
 		return machine.Refuse(machine.Invalid, "passkey: already belongs to member %d", s.members[row].ID)
 	}
-	if row, known := s.byID[id]; known && s.members[row].Erased {
+	if row, known := s.rowOfID(id); known && s.members[row].Erased {
 		return machine.Refuse(machine.Invalid, "id: member %d was erased, and its id cannot be used again", id)
 	}
 	return nil
@@ -140,17 +141,17 @@ func (s *state) checkPasskey(id model.MemberID, passkey model.Passkey) error {
 
 // setPasskey adds the member if it is new. The caller has run checkPasskey.
 func (s *state) setPasskey(id model.MemberID, passkey model.Passkey) {
-	row, known := s.byID[id]
+	row, known := s.rowOfID(id)
 	if known {
-		delete(s.byPasskey, s.members[row].Passkey)
+		s.byPasskey.remove(hashOf(s.members[row].Passkey[:]), row)
 	} else {
 		row = uint32(len(s.members))
 		s.members = append(s.members, Member{ID: id, Multipliers: plain(), CanLeech: true})
-		s.byID[id] = row
+		s.byID.add(hashOfID(id), row)
 		s.countMembers()
 	}
 	s.members[row].Passkey = passkey
-	s.byPasskey[passkey] = row
+	s.byPasskey.add(hashOf(passkey[:]), row)
 }
 
 // countMembers keeps Policy.Members at or above the number of members. Every

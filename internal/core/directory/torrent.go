@@ -59,7 +59,7 @@ func (d *Directory) Size() (members, torrents int) {
 }
 
 func (s *state) torrent(hash model.InfoHash) (*Torrent, error) {
-	row, known := s.byHash[hash]
+	row, known := s.rowOfHash(hash)
 	if !known {
 		return nil, machine.Refuse(machine.NotFound, "unknown torrent %s", hash)
 	}
@@ -68,11 +68,11 @@ func (s *state) torrent(hash model.InfoHash) (*Torrent, error) {
 
 // register returns a torrent's row, after adding it or undoing its deletion.
 func (s *state) register(at machine.Stamp, hash model.InfoHash) *Torrent {
-	row, known := s.byHash[hash]
+	row, known := s.rowOfHash(hash)
 	if !known {
 		row = uint32(len(s.torrents))
 		s.torrents = append(s.torrents, Torrent{InfoHash: hash, AddedAtMs: at.AtMs, Multipliers: plain()})
-		s.byHash[hash] = row
+		s.byHash.add(hashOf(hash[:]), row)
 	}
 	s.torrents[row].Deleted = false
 	delete(s.deletionReasons, hash)
@@ -89,7 +89,7 @@ type Hashes = codec.List[model.InfoHash, *model.InfoHash]
 var LookupTorrents = machine.Query(4, func(d *Directory, hashes *Hashes) (Torrents, error) {
 	var found Torrents
 	for _, hash := range *hashes {
-		if row, known := d.byHash[hash]; known && !d.torrents[row].Deleted {
+		if row, known := d.rowOfHash(hash); known && !d.torrents[row].Deleted {
 			found = append(found, d.torrents[row])
 		}
 	}

@@ -1,0 +1,113 @@
+package directory
+
+import (
+	"encoding/binary"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const indexSlotsMin = 16
+
+// rowIndex finds a table's rows by a key that only the rows hold. Every node has
+// all members and torrents, and maps that repeat the keys took twice as much
+// memory as the tables. It probes linearly and is at most three quarters full. The
+// zero value is empty.
+type rowIndex struct {
+	slots []slot // a power of two of them
+	used  int
+}
+
+type slot struct {
+	hash uint32
+	next uint32 // one more than the row, or zero if the slot is free
+}
+
+func (x *rowIndex) wrap(i uint32) uint32 { return i & uint32(len(x.slots)-1) }
+
+// find returns the row with that hash for which holdsKey is true.
+func (x *rowIndex) find(hash uint32, holdsKey func(row uint32) bool) (row uint32, found bool) {
+	if x.used == 0 {
+		return 0, false
+	}
+	for i := x.wrap(hash); x.slots[i].next != 0; i = x.wrap(i + 1) {
+		if s := x.slots[i]; s.hash == hash && holdsKey(s.next-1) {
+			return s.next - 1, true
+		}
+	}
+	return 0, false
+}
+
+// add takes a row that the index does not have.
+func (x *rowIndex) add(hash, row uint32) {
+	if x.used++; x.used > len(x.slots)/4*3 {
+		old := x.slots
+		x.slots = make([]slot, max(indexSlotsMin, 2*len(old)))
+		for _, s := range old {
+			if s.next != 0 {
+				x.place(s)
+			}
+		}
+	}
+	x.place(slot{hash, row + 1})
+}
+
+func (x *rowIndex) place(s slot) {
+	i := x.wrap(s.hash)
+	for x.slots[i].next != 0 {
+		i = x.wrap(i + 1)
+	}
+	x.slots[i] = s
+}
+
+// remove takes a row that the index has. It places the slots around that row's
+// again, so that no search ends at the gap.
+func (x *rowIndex) remove(hash, row uint32) {
+	x.used--
+	for i := x.wrap(hash); x.slots[i].next != 0; i = x.wrap(i + 1) {
+		s := x.slots[i]
+		if x.slots[i] = (slot{}); s.next != row+1 {
+			x.place(s)
+		}
+	}
+}
+
+// hashOf takes a key of at least eight bytes.
+func hashOf(key []byte) uint32 {
+	sum := binary.LittleEndian.Uint64(key[len(key)-8:])
+	for ; len(key) > 8; key = key[8:] {
+		sum = model.Mix(sum) + binary.LittleEndian.Uint64(key)
+	}
+	return uint32(model.Mix(sum))
+}
+
+func hashOfID(id model.MemberID) uint32 { return uint32(model.Mix(uint64(id))) }
+
+func (s *state) rowOfID(id model.MemberID) (row uint32, known bool) {
+	return s.byID.find(hashOfID(id), func(row uint32) bool { return s.members[row].ID == id })
+}
+
+func (s *state) rowOfPasskey(passkey model.Passkey) (row uint32, known bool) {
+	return s.byPasskey.find(hashOf(passkey[:]), func(row uint32) bool { return s.members[row].Passkey == passkey })
+}
+
+func (s *state) rowOfHash(hash model.InfoHash) (row uint32, known bool) {
+	return s.byHash.find(hashOf(hash[:]), func(row uint32) bool { return s.torrents[row].InfoHash == hash })
+}
+
+// index builds the lookup tables, which snapshots leave out.
+func (s *state) index() {
+	s.banned = map[model.MemberID]bool{}
+	for row := range s.members {
+		member := &s.members[row]
+		s.byID.add(hashOfID(member.ID), uint32(row))
+		if member.Banned {
+			s.banned[member.ID] = true
+		}
+		if !member.Erased {
+			s.byPasskey.add(hashOf(member.Passkey[:]), uint32(row))
+		}
+	}
+	for row := range s.torrents {
+		s.byHash.add(hashOf(s.torrents[row].InfoHash[:]), uint32(row))
+	}
+}
