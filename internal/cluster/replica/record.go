@@ -37,6 +37,14 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.SliceOf(c, &r.Entries, codeEntry)
 }
 
+// wholeEntry holds an entry and the numbers that it points to in one object. A node
+// keeps some hundred thousand entries, which every collection has to mark.
+type wholeEntry struct {
+	raftpb.Entry
+	index, term uint64
+	kind        raftpb.EntryType
+}
+
 // codeEntry never writes to an entry that it encodes, since goroutines share those.
 func codeEntry(c *codec.Coder, entry **raftpb.Entry) {
 	e := *entry
@@ -46,7 +54,9 @@ func codeEntry(c *codec.Coder, entry **raftpb.Entry) {
 	codec.Int(c, &kind)
 	codec.Bytes(c, &data)
 	if c.Decoding() {
-		*entry = &raftpb.Entry{Index: new(index), Term: new(term), Type: new(kind), Data: data}
+		whole := &wholeEntry{index: index, term: term, kind: kind}
+		whole.Index, whole.Term, whole.Type, whole.Data = &whole.index, &whole.term, &whole.kind, data
+		*entry = &whole.Entry
 	}
 }
 

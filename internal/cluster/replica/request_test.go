@@ -45,6 +45,30 @@ func TestEachCallerGetsItsOwnReplyFromASharedEntry(t *testing.T) {
 	}
 }
 
+func TestABusyLeaderReturnsRepliesInOneFrameABeat(t *testing.T) {
+	c := newTestCluster(t, 1)
+	leader, follower := c.roles()
+	leader.pacer = pacer{delay: batchDelayMax, next: c.now + batchDelayMax}
+	leader.nextTick = c.now + tickInterval
+	frames := leader.counters[framesSent]
+	answer := func(kind Kind) uint64 {
+		leader.Begin(c.time())
+		leader.respond(caller{node: follower.config.Self, kind: kind}, response{Outcome: tryAgain})
+		leader.Flush()
+		return leader.counters[framesSent] - frames
+	}
+	if sent := answer(Query); sent != 1 {
+		t.Fatalf("a read's answer made %d frames", sent)
+	}
+	if sent := max(answer(Bulk), answer(Bulk)); sent != 1 {
+		t.Fatalf("%d frames before the beat", sent)
+	}
+	c.now += batchDelayMax
+	if sent := answer(Bulk); sent != 2 || len(leader.peer(follower.config.Self).frame.Buffer()) > 0 {
+		t.Fatalf("%d frames after the beat, or replies were left behind", sent)
+	}
+}
+
 func TestAStuckShardShedsAnnouncesAndHoldsUpNothingElse(t *testing.T) {
 	c := newTestCluster(t, 2)
 	leader, follower := c.roles()
