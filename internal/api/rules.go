@@ -62,15 +62,16 @@ type PolicyChange struct {
 // ChangePolicy changes how far verdicts reach.
 var ChangePolicy = operation("rules.change_policy", "PATCH /v1/policy", ScopeAdmin, "Change enforcement, bans, the spike limit or retention.",
 	func(c call, r *PolicyChange) (Rules, error) {
-		if r.CompactHistory {
-			if err := do(c, directory.CompactHistory, &codec.Empty{}); err != nil {
-				return Rules{}, err
-			}
-		}
-		return c.changeRules(&directory.RulesChange{
+		rules, err := c.changeRules(&directory.RulesChange{
 			Enforcement: r.Enforcement, AutomaticBans: r.AutomaticBans, SpikeConvictions: r.SpikeConvictions,
 			HeldExpiryMs: r.HeldExpiryMs, InputsKeptMs: r.InputsKeptMs,
 		})
+		if err != nil || !r.CompactHistory {
+			return rules, err
+		}
+		// The call is in the audit log now, and its act would pass for a repeat.
+		err = do(call{Service: c.Service}, directory.CompactHistory, &codec.Empty{})
+		return c.rules(), err
 	})
 
 // Pause is the position of the switch.

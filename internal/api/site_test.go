@@ -224,6 +224,10 @@ func TestSlipsAreUnderstoodOrRefused(t *testing.T) {
 	s.want("PUT /v1/cluster/nodes/4", `{"peer_addr":"node:7003"}`, 409, "node 1 answers there")
 }
 
+func TestCompactHistoryGoesWithOtherChangesOfPolicy(t *testing.T) {
+	start(t).want("PATCH /v1/policy", `{"compact_history":true,"enforcement":"hold"}`, 200, `"enforcement":"hold"`)
+}
+
 func TestTheListOfTorrentsSaysWhyOneWasDeleted(t *testing.T) {
 	s := start(t)
 	s.want("DELETE /v1/torrents/"+hash.String(), `{"reason":"trumped"}`, 200, "")
