@@ -31,6 +31,8 @@ func (b *Batch) Code(c *codec.Coder) {
 	codec.Slice(c, &b.Outages)
 }
 
+func (b *Batch) items() int { return len(b.Usage) + len(b.Findings) + len(b.Outages) }
+
 // Usage sums what one member did on one torrent under the same multipliers.
 type Usage struct {
 	Member      model.MemberID

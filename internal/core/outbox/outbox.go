@@ -56,14 +56,15 @@ func (o *Outbox) AddOutage(outage model.Period) {
 	o.queues[0].outages = append(o.queues[0].outages, outage)
 }
 
-// Items returns how many usages, findings and outages await confirmation.
+// Items returns how many usages, findings and outages await confirmation. A run of
+// spilled batches counts as one.
 func (o *Outbox) Items() int {
 	items := 0
 	for i := range o.queues {
 		q := &o.queues[i]
 		items += q.waiting()
 		for j := range q.frozen {
-			items += len(q.frozen[j].Usage) + len(q.frozen[j].Findings) + len(q.frozen[j].Outages)
+			items += max(1, q.frozen[j].items())
 		}
 	}
 	return items
@@ -71,7 +72,7 @@ func (o *Outbox) Items() int {
 
 // Cut returns, for each destination, the first batch past its cursor, and
 // freezes a new one if there is none. Unless held, the batches up to a cursor
-// are dropped.
+// are dropped. A batch that is Spilled must be fetched before it is delivered.
 //
 // Cursors are not stored. A restored backup therefore offers every batch that
 // it holds again, and the destinations' own cursors sort out the repeats.
@@ -91,11 +92,16 @@ func (o *Outbox) Cut(cursors []Cursor, held bool) []Delivery {
 		next := slices.IndexFunc(q.frozen, func(b Batch) bool { return b.Seq > applied })
 		if next < 0 && q.waiting() > 0 {
 			next = len(q.frozen)
-			q.freeze(o.source)
+			q.frozen = append(q.frozen, q.freeze(o.source))
 		}
-		if next >= 0 {
-			deliveries = append(deliveries, Delivery{Destination: destination, Batch: q.frozen[next]})
+		if next < 0 {
+			continue
 		}
+		delivery := Delivery{Destination: destination, Batch: q.frozen[next]}
+		if delivery.Batch.Spilled() {
+			delivery.Batch.Seq = applied + 1
+		}
+		deliveries = append(deliveries, delivery)
 	}
 	return deliveries
 }

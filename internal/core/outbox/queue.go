@@ -73,7 +73,8 @@ func (q *queue) addUsage(u *Usage) {
 	q.usage = append(q.usage, *u)
 }
 
-func (q *queue) freeze(source machine.Group) {
+// freeze takes the next batch from what is waiting.
+func (q *queue) freeze(source machine.Group) Batch {
 	q.seq++
 	batch := Batch{Source: source, Seq: q.seq, Outages: q.outages}
 	q.outages = nil
@@ -97,5 +98,5 @@ func (q *queue) freeze(source machine.Group) {
 	if len(q.findings) == 0 {
 		q.findings = nil
 	}
-	q.frozen = append(q.frozen, batch)
+	return batch
 }

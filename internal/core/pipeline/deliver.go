@@ -27,7 +27,18 @@ func (c *Courier) Collect() (torrent.Deliveries, error) {
 // Deliver hands one batch over, and returns the cursor to pass to Confirm. It
 // alone may run alongside the Courier's other calls.
 func (c *Courier) Deliver(delivery *outbox.Delivery) (outbox.Cursor, error) {
-	return ledger.Deliver.Call(c.Caller, delivery.Destination, &delivery.Batch)
+	previous := outbox.Cursor{Destination: delivery.Destination, Seq: delivery.Batch.Seq - 1}
+	if delivery.Batch.Spilled() {
+		var err error
+		if delivery.Batch, err = torrent.Unspill.Call(c.Caller, c.Shard, &previous); err != nil {
+			return outbox.Cursor{}, err
+		}
+	}
+	cursor, err := ledger.Deliver.Call(c.Caller, delivery.Destination, &delivery.Batch)
+	if errors.Is(err, machine.ErrUnavailable) {
+		_, _ = torrent.Spill.Call(c.Caller, c.Shard, &previous) // the next failure tries again
+	}
+	return cursor, err
 }
 
 // Confirm notes a member shard's cursor for the next Collect.

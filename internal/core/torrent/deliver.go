@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
 // leasesMax bounds the backups that hold the outbox at once. More are refused.
@@ -27,6 +28,17 @@ func (s *Shard) expireLeases() {
 func (s *Shard) cut(_ machine.Stamp, cursors *Cursors) (Deliveries, error) {
 	s.expireLeases()
 	return s.outbox.Cut(*cursors, len(s.leases) > 0), nil
+}
+
+func (s *Shard) spill(_ machine.Stamp, stuck *outbox.Cursor) (codec.Empty, error) {
+	if s.policy.CompactHistory { // the first release would not know a spilled batch
+		s.outbox.Spill(stuck.Destination, s.archive)
+	}
+	return codec.Empty{}, nil
+}
+
+func (s *Shard) unspill(cursor *outbox.Cursor) (outbox.Batch, error) {
+	return outbox.Unspill(s.archive, cursor)
 }
 
 func (s *Shard) holdOutbox(_ machine.Stamp, request *Lease) (LeaseReply, error) {

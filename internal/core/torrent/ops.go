@@ -42,6 +42,8 @@ var (
 	HoldOutbox = machine.Command(12, (*Shard).holdOutbox)
 	// Keep exempts recorded windows from retention, for good.
 	Keep = machine.Command(13, (*Shard).keep)
+	// Spill moves the findings for a member shard that does not answer to the archive, if they are many.
+	Spill = machine.Command(20, (*Shard).spill)
 )
 
 // The queries.
@@ -70,11 +72,13 @@ var (
 	ReadStats = machine.Query(7, (*Shard).stats)
 	// ReadGauges is the part of that which takes no walk over the swarms.
 	ReadGauges = machine.Query(11, (*Shard).gauges)
+	// Unspill returns the first spilled batch past a cursor.
+	Unspill = machine.Query(20, (*Shard).unspill)
 )
 
 var table = machine.NewTable[*Shard](
 	Witness, Tick, Seal, Accept, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
-	ReadGauges,
+	Spill, Unspill, ReadGauges,
 	Scrape, Due, machine.LongQuery(sealedCode, (*Shard).sealedEncoded), Errands, machine.Query(recordedCode, (*Shard).recorded),
 	Peers, ReadStats, Survey, WitnessMachines,
 	ReadBacklog,

@@ -1,0 +1,72 @@
+package outbox
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+)
+
+// Findings cannot be added up, so those for a destination that stays down would fill
+// memory. They are frozen into batches and moved to the archive instead. One empty
+// batch stays in the queue for each run of them, under the number of the last.
+//
+// They are never deleted, since a backup copies the archive long after the queue.
+const (
+	// SpillFindingsMin is how many findings may wait in memory for a destination that is down.
+	SpillFindingsMin = 8 * BatchFindingsMax
+
+	spillPrefix  = 'o'
+	spillVersion = 1
+)
+
+// Spilled reports whether b only stands for a batch that is in the archive.
+func (b *Batch) Spilled() bool { return b.items() == 0 }
+
+type spilledBatch struct{ Batch }
+
+func (b *spilledBatch) Code(c *codec.Coder) {
+	codec.Version(c, "spilled batch", spillVersion)
+	b.Batch.Code(c)
+}
+
+func spillKey(destination machine.Group, seq uint64) []byte {
+	return machine.Key(spillPrefix, uint64(destination), seq)
+}
+
+// Spill moves a destination's waiting findings to the archive if they are many,
+// and with them the usage that must arrive first.
+func (o *Outbox) Spill(destination machine.Group, archive machine.Archive) {
+	if destination.Kind() != machine.KindMember || destination.Index() >= len(o.queues) {
+		return
+	}
+	q := &o.queues[destination.Index()]
+	if len(q.findings) < SpillFindingsMin {
+		return
+	}
+	for len(q.findings) > 0 {
+		batch := spilledBatch{q.freeze(o.source)}
+		archive.Put(spillKey(destination, batch.Seq), codec.Encode(&batch))
+	}
+	if last := len(q.frozen) - 1; last >= 0 && q.frozen[last].Spilled() {
+		q.frozen = q.frozen[:last:last]
+	}
+	q.frozen = append(q.frozen, Batch{Source: o.source, Seq: q.seq})
+}
+
+// Unspill returns the first spilled batch past a cursor. If the cursor is out of
+// date that may be an old one, and the destination's answer to it corrects the cursor.
+func Unspill(archive machine.Archive, cursor *Cursor) (Batch, error) {
+	var found Batch
+	after, through := spillKey(cursor.Destination, cursor.Seq), spillKey(cursor.Destination, math.MaxUint64)
+	err := machine.Scan(archive, after, through, func(_ []byte, batch *spilledBatch) bool {
+		found = batch.Batch
+		return false
+	})
+	if found.Spilled() {
+		err = cmp.Or(err, fmt.Errorf("the archive has no batch for %v after %d", cursor.Destination, cursor.Seq))
+	}
+	return found, err
+}

@@ -1,0 +1,70 @@
+package pipeline
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+// pair hosts a torrent shard and a member shard that can be down.
+type pair struct {
+	shards     map[machine.Kind]machine.Machine
+	nowMs      int64
+	ledgerDown bool
+}
+
+func (p *pair) Query(group machine.Group, query []byte) ([]byte, error) {
+	if p.ledgerDown && group.Kind() == machine.KindMember {
+		return nil, machine.ErrUnavailable
+	}
+	return p.shards[group.Kind()].Query(query), nil
+}
+
+func (p *pair) Propose(group machine.Group, command []byte) ([]byte, error) {
+	if p.ledgerDown && group.Kind() == machine.KindMember {
+		return nil, machine.ErrUnavailable
+	}
+	return bytes.Clone(p.shards[group.Kind()].Apply(machine.Stamp{AtMs: p.nowMs}, command, true)), nil
+}
+
+// The member shard is down twice, for 30 windows each time. Every round has a new
+// courier and a restored torrent shard, as after a change of leader.
+func TestFindingsForAShardThatIsDownLeaveMemoryAndAllArrive(t *testing.T) {
+	const members, periodMs, rounds, trading = outbox.SpillFindingsMin / 3, 60_000, 74, 70
+	source, destination := layout.TorrentGroup(model.InfoHash{}), layout.MemberGroups()[0]
+	p := &pair{shards: map[machine.Kind]machine.Machine{}, nowMs: model.DayMs}
+	for _, group := range []machine.Group{source, destination} {
+		p.shards[group.Kind()] = Machines(layout, model.DefaultPolicy(periodMs, periodMs))(group, new(machine.MemoryArchive))
+	}
+	shard := p.shards[machine.KindTorrent]
+	for round := range int64(rounds) {
+		p.nowMs, p.ledgerDown = p.nowMs+periodMs, round%35 >= 5
+		_, err := torrent.Tick.Call(p, source, &torrent.TickRequest{Served: true})
+		for member := model.MemberID(1); member <= members && round < trading; member++ {
+			a := model.Announce{Member: member, Uploaded: round << 20, Downloaded: round << 20, Left: (rounds - round) << 20}
+			shard.Apply(machine.Stamp{AtMs: p.nowMs}, torrent.AppendAnnounce(nil, &a), false)
+		}
+		if err = errors.Join(err, shard.Restore(shard.Snapshot(nil)), (&Finalizer{Caller: p, Layout: layout, Shard: source}).Run()); err != nil {
+			t.Fatal(err)
+		}
+		if err := (&Courier{Caller: p, Shard: source}).Drain(); (err != nil) != p.ledgerDown {
+			t.Fatalf("round %d: %v", round, err)
+		}
+		if gauges, err := torrent.ReadStats.Call(p, source, &codec.Empty{}); err != nil || gauges.OutboxItems > 2*outbox.SpillFindingsMin {
+			t.Fatalf("round %d: %d items are in memory, %v", round, gauges.OutboxItems, err)
+		}
+	}
+	for member := model.MemberID(1); member <= members; member++ {
+		a, err := ledger.GetMember.Call(p, destination, &member)
+		if want := int64(trading-1) << 20; err != nil || a.Claimed != want || a.Judged != want || a.Last.Verdicts() != trading-1 {
+			t.Fatalf("member %d claimed %d, and has %d verdicts on %d, %v", member, a.Claimed, a.Last.Verdicts(), a.Judged, err)
+		}
+	}
+}
