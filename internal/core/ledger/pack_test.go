@@ -25,11 +25,14 @@ func story(f *fixture, halfway func()) {
 	f.claim(5, mebibyte, mebibyte)
 }
 
-// told returns a page's steps without the part of each digest that packing drops.
+// told returns a page's steps without the checkpoints and the parts of digests that packing drops.
 func told(f *fixture, request HistoryRequest) []byte {
 	page := HistoryPage{Steps: call(f, History, request).Steps}
 	for i := range page.Steps {
-		page.Steps[i].Digest &= 1<<packedDigestBits - 1
+		step := &page.Steps[i]
+		if step.Digest &= 1<<packedDigestBits - 1; step.Place.Steps()%checkpointSteps != 1 {
+			step.Before = nil
+		}
 	}
 	return codec.Encode(&page)
 }

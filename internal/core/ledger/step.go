@@ -15,7 +15,7 @@ const (
 	stepVersion = 1
 	// checkpointSteps is how often a step holds the member's whole previous record.
 	// The steps between get theirs by replay from there, checked by a digest.
-	checkpointSteps = 128
+	checkpointSteps, firstCheckpointSteps = 128, 32 // with model.Policy.CompactHistory, and without
 	// A packed step keeps this much of its digest. A state that goes wrong stays wrong,
 	// so the steps after it show that too, and the next checkpoint compares all of it.
 	packedDigestBits = 8
@@ -153,7 +153,7 @@ func (s *Shard) take(account *Account, step *Step) bool {
 	}
 	step.PolicyRevision, step.After = s.policy().Revision, totalsOf(&account.Record)
 	step.Digest = digestOf(s.scratch[split:], s.policy())
-	if account.Last.Steps()%checkpointSteps == 0 {
+	if steps := account.Last.Steps(); steps%checkpointSteps == 0 || steps%firstCheckpointSteps == 0 && !s.policy().CompactHistory {
 		step.Before = &before
 	}
 	if account.Last += step.stride(); step.Outcome.HasVerdict {
