@@ -47,6 +47,8 @@ type Traffic struct {
 	ApartFromKill *Latency `json:"apart_from_kill,omitempty"`
 	// SlowSeconds lists the seconds of the run whose own p99 missed the target.
 	SlowSeconds []int `json:"slow_seconds"`
+	// Histogram is the whole of Latency in HdrHistogram's log format, for Merge.
+	Histogram string `json:"histogram"`
 }
 
 // class counts one class of announces.
@@ -120,6 +122,8 @@ func (c *class) summary() Traffic {
 		Latency: c.all.summary(), AckLatency: c.acks.summary(), RefusalLatency: c.refusals.summary(),
 		Acknowledged: c.answers[acknowledged], TriedAgain: c.answers[triedAgain], Rejected: c.answers[rejected], Lost: c.answers[lost],
 	}
+	encoded, _ := c.all.Encode(hdrhistogram.V2CompressedEncodingCookieBase) // it fails only for another format
+	t.Histogram = string(encoded)
 	if c.apartFromKill.TotalCount() > 0 {
 		t.ApartFromKill = new(c.apartFromKill.summary())
 	}
