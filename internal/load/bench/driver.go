@@ -51,8 +51,9 @@ type dialDriver struct {
 	ended []ended
 }
 
-// idlePerNodeMax bounds one worker's kept-alive connections to one node.
-const idlePerNodeMax = 1024
+// idlePerNodeMax bounds one worker's kept-alive connections to one node. With
+// fewer than a preload has in flight, those it closed would use up the local ports.
+const idlePerNodeMax = settleInFlight
 
 func newDialDriver(nodes []netip.AddrPort, keepAlive bool, config *tls.Config) *dialDriver {
 	d := &dialDriver{nodes: nodes, keepAlive: keepAlive, tls: config}
