@@ -1,8 +1,7 @@
 package backtest
 
 import (
-	"cmp"
-
+	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -31,13 +30,8 @@ func (e *Engine) Advance(toMs int64) error {
 	}
 	for e.tickedMs+e.tickEveryMs <= toMs {
 		next := e.tickedMs - e.tickedMs%e.tickEveryMs + e.tickEveryMs
-		if e.nowMs == e.roundMs && (e.roundMs == 0 || toMs-next > model.DayMs) {
-			if err := e.settle(); err != nil {
-				return err
-			}
-			if !e.open {
-				next = max(next, toMs-toMs%e.roundEveryMs)
-			}
+		if idle := !e.open && e.host.nowMs == e.roundMs; idle && (e.roundMs == 0 || toMs-next > model.DayMs) {
+			next = max(next, toMs-toMs%e.roundEveryMs)
 		}
 		if next%e.roundEveryMs == 0 {
 			if err := e.round(next, true); err != nil {
@@ -45,20 +39,20 @@ func (e *Engine) Advance(toMs int64) error {
 			}
 			continue
 		}
-		e.nowMs, e.tickedMs = next, next
-		for i := range e.queued {
-			e.queued[i].add(next, servedTick)
+		e.host.nowMs, e.tickedMs = next, next
+		for _, shard := range e.host.groups[machine.KindTorrent] {
+			shard.enqueue(next, servedTick)
 		}
 	}
-	e.nowMs = max(e.nowMs, toMs)
+	e.host.nowMs = max(e.host.nowMs, toMs)
 	return nil
 }
 
 // drain lets every deadline pass. Nothing more will arrive, so it takes ever longer steps.
 func (e *Engine) drain() error {
 	err := e.sync()
-	for more, endMs := true, e.nowMs; more && err == nil; more = e.open {
-		err = cmp.Or(e.round(e.nowMs+max(e.options.WindowMs, (e.nowMs-endMs)/4), true), e.settle())
+	for more, endMs := true, e.host.nowMs; more && err == nil; more = e.open {
+		err = e.round(e.host.nowMs+max(e.options.WindowMs, (e.host.nowMs-endMs)/4), true)
 	}
 	return err
 }

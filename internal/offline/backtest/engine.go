@@ -3,10 +3,6 @@
 package backtest
 
 import (
-	"sync"
-
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
@@ -22,8 +18,8 @@ var Layout = machine.Layout{TorrentShards: 4, MemberShards: 4}
 // Options configures an Engine.
 type Options struct {
 	WindowMs, IntervalMs int64
-	// Parallel works on the shards side by side, and on the next lines meanwhile,
-	// with the same result. The hooks are then called concurrently.
+	// Parallel works on the shards side by side, with the same result. The hooks
+	// are then called concurrently.
 	Parallel bool
 	// OnWindow, if set, sees each window as it is scored.
 	OnWindow func(*score.Inputs, *score.Result)
@@ -46,16 +42,10 @@ type Engine struct {
 	witnesses      witnesses
 	command        []byte
 
-	// Lines are fed while the last round runs, so they wait here until it has ended.
-	queued   []queue // for each torrent shard
-	rounding errgroup.Group
-	settling sync.Mutex
-
 	grid
-	nowMs    int64
 	tickedMs int64 // zero before the first line with a time
 	roundMs  int64 // when the pipeline last ran
-	open     bool  // whether anything was not yet final then; settle before reading it
+	open     bool  // whether anything was not yet final then
 }
 
 // source is one torrent shard and the pipeline's steps on it.
@@ -78,7 +68,6 @@ func New(options Options) (*Engine, error) {
 		directory:      directory.New(policy, new(machine.MemoryArchive)),
 		histories:      make([]machine.MemoryArchive, Layout.MemberShards),
 		policyRevision: policy.Revision,
-		queued:         make([]queue, Layout.TorrentShards),
 		grid:           gridOf(&policy),
 	}
 	e.host.add(machine.Directory, e.directory)
@@ -109,18 +98,18 @@ func New(options Options) (*Engine, error) {
 
 // Caller reaches the engine's state machines at its present time, for the audit
 // planner for example. Call Advance first.
-func (e *Engine) Caller() machine.Caller { return settled{e} }
+func (e *Engine) Caller() machine.Caller { return &e.host }
 
 // Directory returns the engine's directory.
 func (e *Engine) Directory() *directory.Directory { return e.directory }
 
 // NowMs returns the engine's time.
-func (e *Engine) NowMs() int64 { return e.nowMs }
+func (e *Engine) NowMs() int64 { return e.host.nowMs }
 
 // sync imports the pending declarations, and spreads a changed policy.
 func (e *Engine) sync() error {
 	if len(e.declared.Members)+len(e.declared.Torrents) > 0 {
-		if err := directory.Import(e.Caller(), directory.Act{}, &e.declared); err != nil {
+		if err := directory.Import(&e.host, directory.Act{}, &e.declared); err != nil {
 			return err
 		}
 		e.declared = directory.Rows{}
@@ -131,7 +120,7 @@ func (e *Engine) sync() error {
 	}
 	e.policyRevision = policy.Revision
 	for _, group := range append(Layout.TorrentGroups(), Layout.MemberGroups()...) {
-		if err := pipeline.SetPolicy(e.Caller(), group, new(policy)); err != nil {
+		if err := pipeline.SetPolicy(&e.host, group, new(policy)); err != nil {
 			return err
 		}
 	}

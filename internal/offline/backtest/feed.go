@@ -25,7 +25,7 @@ func (e *Engine) Feed(line *trace.Line) error {
 		if err := e.arrive(line, line.Assignment.InfoHash); err != nil {
 			return err
 		}
-		_, err := torrent.Assign.Call(e.Caller(), Layout.TorrentGroup(line.Assignment.InfoHash), &torrent.Assignments{*line.Assignment})
+		_, err := torrent.Assign.Call(&e.host, Layout.TorrentGroup(line.Assignment.InfoHash), &torrent.Assignments{*line.Assignment})
 		return blame(line, err)
 	case trace.TypeOutage:
 		if err := errors.Join(e.checkTime(line), e.Advance(line.Outage.FromMs)); err != nil {
@@ -65,16 +65,13 @@ func (e *Engine) Announce(line *trace.Line, reply *model.AnnounceReply) (err err
 		return line.Errorf("member", "%d is not declared before its first use", announce.Member)
 	}
 	e.command = torrent.AppendAnnounce(e.command[:0], &announce)
-	group := Layout.TorrentGroup(announce.InfoHash)
+	shard := e.host.find(Layout.TorrentGroup(announce.InfoHash))
 	if reply == nil {
-		e.queued[group.Index()].add(line.AtMs, e.command)
+		shard.enqueue(line.AtMs, e.command)
 		return nil
 	}
-	answer, err := e.Caller().Propose(group, e.command)
-	if err != nil {
-		return err
-	}
-	return torrent.DecodeAnnounceReply(answer, reply)
+	shard.catchUp()
+	return torrent.DecodeAnnounceReply(shard.apply(line.AtMs, e.command, true), reply)
 }
 
 func (e *Engine) witness(line *trace.Line) error {
@@ -85,7 +82,7 @@ func (e *Engine) witness(line *trace.Line) error {
 	if len(events) == 0 {
 		return nil
 	}
-	_, err := torrent.Witness.Call(e.Caller(), Layout.TorrentGroup(line.Witness.InfoHash), &events)
+	_, err := torrent.Witness.Call(&e.host, Layout.TorrentGroup(line.Witness.InfoHash), &events)
 	return blame(line, err)
 }
 
@@ -108,10 +105,10 @@ func (e *Engine) checkTime(line *trace.Line) error {
 	switch {
 	case line.AtMs == 0 && !line.AtZero:
 		return line.Errorf("at", "is missing")
-	case e.nowMs == 0 && line.AtMs > secondsIn2017 && line.AtMs < secondsIn2039:
+	case e.host.nowMs == 0 && line.AtMs > secondsIn2017 && line.AtMs < secondsIn2039:
 		return line.Errorf("at", "%d looks like Unix seconds, and must be milliseconds", line.AtMs)
-	case line.AtMs < e.nowMs:
-		return line.Errorf("at", "goes back in time from %d; sort the trace by arrival", e.nowMs)
+	case line.AtMs < e.host.nowMs:
+		return line.Errorf("at", "goes back in time from %d; sort the trace by arrival", e.host.nowMs)
 	}
 	return nil
 }

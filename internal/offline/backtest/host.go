@@ -19,18 +19,9 @@ type hosted struct {
 	sync.Mutex
 	machine.Machine
 	index uint64
-	// queue is applied before the next call, when the shards can work side by side.
-	queue queue
-}
-
-// queue holds commands whose replies nobody wants, each after its time.
-type queue []byte
-
-func (q *queue) add(atMs int64, command []byte) {
-	c := codec.Encoder(*q)
-	codec.Int(&c, &atMs)
-	codec.Borrowed(&c, &command)
-	*q = c.Buffer()
+	// queue holds commands whose replies nobody wants, each after its time. They
+	// are applied before the next call, when the shards can work side by side.
+	queue codec.Coder
 }
 
 func (h *host) add(group machine.Group, m machine.Machine) {
@@ -39,20 +30,21 @@ func (h *host) add(group machine.Group, m machine.Machine) {
 
 func (h *host) find(group machine.Group) *hosted { return h.groups[group.Kind()][group.Index()] }
 
-// take moves commands to the end of the group's own queue.
-func (g *hosted) take(commands *queue) {
-	g.queue, *commands = append(g.queue, *commands...), (*commands)[:0]
+// enqueue adds a command to the queue. It must not overlap any other call.
+func (g *hosted) enqueue(atMs int64, command []byte) {
+	codec.Int(&g.queue, &atMs)
+	codec.Borrowed(&g.queue, &command)
 }
 
 func (g *hosted) catchUp() {
-	for queued := codec.Decoder(g.queue); len(queued.Buffer()) > 0; {
+	for queued := codec.Decoder(g.queue.Buffer()); len(queued.Buffer()) > 0; {
 		var atMs int64
 		var command []byte
 		codec.Int(&queued, &atMs)
 		codec.Borrowed(&queued, &command)
 		g.apply(atMs, command, false)
 	}
-	g.queue = g.queue[:0]
+	g.queue = codec.Encoder(g.queue.Buffer()[:0])
 }
 
 func (g *hosted) apply(atMs int64, command []byte, wantReply bool) []byte {

@@ -142,9 +142,6 @@ func TestNonsenseLeavesTheBooksSound(t *testing.T) {
 
 // snapshots returns every shard's state, and with restore makes each start again from it.
 func snapshots(t *testing.T, e *Engine, restore bool) (all []byte) {
-	if err := e.settle(); err != nil {
-		t.Fatal(err)
-	}
 	for _, shard := range slices.Concat(e.host.groups[:]...) {
 		shard.catchUp()
 		snapshot := shard.Snapshot(nil)

@@ -10,23 +10,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-// round runs the pipeline. With Parallel it only starts it, and settle returns its error.
+// round runs the pipeline in phases. Within one, no shard writes what another
+// reads, so running them side by side changes nothing.
 func (e *Engine) round(atMs int64, served bool) error {
 	newWindow := atMs/e.options.WindowMs != e.roundMs/e.options.WindowMs
-	e.nowMs, e.tickedMs, e.roundMs = atMs, atMs, atMs
-	if err := e.settle(); err != nil {
-		return err
-	}
-	if !e.options.Parallel {
-		return e.runPhases(served, newWindow)
-	}
-	e.rounding.Go(func() error { return e.runPhases(served, newWindow) })
-	return nil
-}
-
-// runPhases is a round's work. Within a phase no shard writes what another reads,
-// so running them side by side changes nothing.
-func (e *Engine) runPhases(served, newWindow bool) error {
+	e.host.nowMs, e.tickedMs, e.roundMs = atMs, atMs, atMs
 	err := e.each(len(e.sources), func(i int) (err error) {
 		s := &e.sources[i]
 		s.work, err = torrent.Tick.Call(&e.host, s.courier.Shard, &torrent.TickRequest{Served: served})

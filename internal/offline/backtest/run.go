@@ -37,7 +37,6 @@ func Run(ctx context.Context, text io.Reader, options Options) ([]Result, error)
 	if err != nil {
 		return nil, err
 	}
-	defer e.settle() //nolint:errcheck // no hook may run after a bad line has ended the run
 	gaps := silences{intervalMs: options.IntervalMs}
 	for line, err := range trace.Lines(text) {
 		if err == nil && line.Number%linesPerCheck == 0 {
@@ -69,13 +68,13 @@ func (e *Engine) Finish() ([]Result, error) {
 	var results []Result
 	for {
 		page := directory.Page{After: uint64(len(results)), Limit: directory.PageRowsMax}
-		members, err := directory.ListMembers.Call(e.Caller(), machine.Directory, &page)
+		members, err := directory.ListMembers.Call(&e.host, machine.Directory, &page)
 		if err != nil || len(members) == 0 {
 			slices.SortFunc(results, func(a, b Result) int { return cmp.Compare(a.Member, b.Member) })
 			return results, err
 		}
 		for _, member := range members {
-			account, err := ledger.GetMember.Call(e.Caller(), Layout.MemberGroup(member.ID), &member.ID)
+			account, err := ledger.GetMember.Call(&e.host, Layout.MemberGroup(member.ID), &member.ID)
 			if err != nil {
 				return nil, err
 			}
