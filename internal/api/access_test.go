@@ -87,6 +87,16 @@ func TestWithoutAQuorumOnlyRepairsWork(t *testing.T) {
 	s.want("GET /v1/audit-log?last=1", "", 200, `"action":"cluster.vouch"`)
 }
 
+func TestAReadSeesWhatItsNodeHadYetToLearn(t *testing.T) {
+	s := start(t)
+	request := api.SiteToken{NameRef: api.NameRef{Name: "gazelle"}, Scopes: []string{"read"}}
+	token := call(s, api.PutToken, request).Token
+	s.Lag.Store(new(func() { s.want("PATCH /v1/members/1", `{"disabled":true}`, 200, "") }))
+	s.wantAs(token, "GET /v1/members/1", "", 200, `"disabled":true`)
+	s.Lag.Store(new(func() { call(s, api.PutToken, request) }))
+	s.wantAs(token, "GET /v1/members/1", "", 401, "")
+}
+
 func TestTheAuditLogNamesTheActorAndHoldsNoSecret(t *testing.T) {
 	s := start(t)
 	request := api.SiteToken{NameRef: api.NameRef{Name: "gazelle"}, Scopes: []string{"manage"}}

@@ -53,7 +53,7 @@ var Verdicts = operation("members.verdicts", "GET /v1/members/{id}/verdicts", Sc
 			return len(list.Verdicts) < ledger.PageRowsMax
 		})
 		return list, err
-	})
+	}, eager)
 
 // walk visits a member's steps after a place, until visit returns false.
 func (s *Service) walk(id model.MemberID, after ledger.Place, visit func(*ledger.PlacedStep) bool) error {
@@ -128,4 +128,4 @@ var Entries = operation("members.entries", "GET /v1/members/{id}/entries", Scope
 			return len(list.Entries) < ledger.PageRowsMax
 		})
 		return list, err
-	})
+	}, eager)

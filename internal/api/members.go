@@ -55,7 +55,7 @@ type Member struct {
 
 // GetMember reads a member.
 var GetMember = operation("members.get", "GET /v1/members/{id}", ScopeRead, "A member's standing and totals.",
-	func(c call, r *MemberRef) (Member, error) { return c.member(r.ID) })
+	func(c call, r *MemberRef) (Member, error) { return c.member(r.ID) }, eager)
 
 func (s *Service) member(id model.MemberID) (Member, error) {
 	m, err := s.Directory.Member(id)

@@ -33,6 +33,7 @@ type spec struct {
 	needs Scope
 	// offline operations answer from this node alone, also without a quorum.
 	offline      bool
+	eager        bool
 	bodyBytesMax int64
 }
 

@@ -70,6 +70,9 @@ type handler struct {
 
 func (h *handler) serve(w http.ResponseWriter, r *http.Request, e endpoint) {
 	route := e.describe()
+	if route.eager && h.serveEagerly(w, r, e) {
+		return
+	}
 	who, err := h.identify(r, route)
 	if err != nil {
 		h.fail(w, r, err)
@@ -82,6 +85,10 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request, e endpoint) {
 	}
 	defer release()
 	response, err := e.answer(h.Service, who, r, body)
+	h.reply(w, r, response, err)
+}
+
+func (h *handler) reply(w http.ResponseWriter, r *http.Request, response any, err error) {
 	if err != nil {
 		h.fail(w, r, err)
 	} else if raw, ok := response.(*http.Handler); ok {
@@ -95,15 +102,21 @@ func (h *handler) identify(r *http.Request, route *spec) (*Principal, error) {
 	if route.needs == scopePublic {
 		return &Principal{}, nil
 	}
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if token = strings.TrimSpace(token); !strings.EqualFold(scheme, "Bearer") || token == "" {
+	token, given := bearerOf(r)
+	if !given {
 		return nil, ErrUnknownToken
 	}
-	who, err := h.Authenticate(directory.HashSecret(token), route.offline)
+	who, err := h.Authenticate(token, route.offline)
 	if err != nil {
 		return nil, err
 	}
 	return who, route.admit(who)
+}
+
+func bearerOf(r *http.Request) (token directory.SecretHash, given bool) {
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	secret = strings.TrimSpace(secret)
+	return directory.HashSecret(secret), strings.EqualFold(scheme, "Bearer") && secret != ""
 }
 
 // refuse answers what matches no route, and says so only to a known token.

@@ -36,6 +36,8 @@ type Site struct {
 	Client *client.Client
 	// CutOff takes the node's quorum away, and leaves it waiting to be vouched for.
 	CutOff atomic.Bool
+	// Lag, if set, is what the next barrier has to catch up on.
+	Lag atomic.Pointer[func()]
 	// Restores counts how often the cluster has pretended to be restored from a backup.
 	Restores atomic.Uint64
 }
@@ -114,6 +116,13 @@ func Call[Req, Resp any](t testing.TB, s *Site, op *api.Operation[Req, Resp], re
 type node struct{ *Site }
 
 func (n node) Barrier(group machine.Group) error {
+	if catchUp := n.Lag.Swap(nil); catchUp != nil {
+		(*catchUp)()
+	}
+	return n.reach(group)
+}
+
+func (n node) reach(group machine.Group) error {
 	if n.CutOff.Load() || group == machine.Roster {
 		return machine.ErrUnavailable
 	}
@@ -121,14 +130,14 @@ func (n node) Barrier(group machine.Group) error {
 }
 
 func (n node) Propose(group machine.Group, command []byte) ([]byte, error) {
-	if err := n.Barrier(group); err != nil {
+	if err := n.reach(group); err != nil {
 		return nil, err
 	}
 	return n.Engine.Caller().Propose(group, command)
 }
 
 func (n node) Query(group machine.Group, query []byte) ([]byte, error) {
-	if err := n.Barrier(group); err != nil {
+	if err := n.reach(group); err != nil {
 		return nil, err
 	}
 	return n.Engine.Caller().Query(group, query)

@@ -23,6 +23,7 @@ type Directory struct {
 	mu sync.RWMutex
 	state
 	archive machine.Archive
+	changes uint64
 }
 
 // state is what a snapshot holds. The tables that every announce consults have
@@ -77,6 +78,7 @@ var operations = machine.NewTable[*Directory](
 func (d *Directory) Apply(at machine.Stamp, command []byte, wantReply bool) []byte {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.changes++
 	return operations.Apply(d, at, command, wantReply)
 }
 
@@ -96,7 +98,15 @@ func (d *Directory) Restore(snapshot []byte) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.state = restored
+	d.changes++
 	return nil
+}
+
+// Changes returns a number that rises whenever this copy may have changed.
+func (d *Directory) Changes() uint64 {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.changes
 }
 
 // Code implements codec.Value.
