@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
@@ -16,8 +17,11 @@ const (
 	garbageDivisor = 5
 	// collectionSpacing bounds the collector's cost when garbage comes fast, at the
 	// price of more memory.
-	collectionSpacing = time.Second
-	heapCheckEvery    = 100 * time.Millisecond
+	collectionSpacing = 3 * time.Second
+	// unusedBytesMax is how much a burst may leave behind. Giving it back holds a
+	// processor for 100 ms, so it is not done for less.
+	unusedBytesMax = 128 << 20
+	heapCheckEvery = 100 * time.Millisecond
 )
 
 // collectEarly keeps a large heap from doubling between collections, unless the
@@ -31,16 +35,21 @@ func collectEarly(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
-	for pause := heapCheckEvery; ; {
-		if !sleep.For(ctx, pause) {
-			return
-		}
-		pause = heapCheckEvery
+	heap := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}
+	for pause := heapCheckEvery; sleep.For(ctx, pause); {
 		metrics.Read(heap)
-		if live := heap[0].Value.Uint64(); heap[1].Value.Uint64() > live+max(garbageBytes, live/garbageDivisor) {
+		live, objects, unused := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
+		calm := pause == heapCheckEvery // garbage took longer than the spacing to gather
+		pause = collectionSpacing
+		switch {
+		case objects <= live+max(garbageBytes, live/garbageDivisor):
+			pause = heapCheckEvery
+		case calm && unused > max(unusedBytesMax, live/garbageDivisor):
+			debug.FreeOSMemory()
+		default:
 			runtime.GC()
-			pause = collectionSpacing
 		}
 	}
 }

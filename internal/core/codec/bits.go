@@ -1,7 +1,6 @@
 package codec
 
 import (
-	"encoding/binary"
 	"math/bits"
 )
 
@@ -46,20 +45,21 @@ func (b *Bits) write(v uint64, width int) {
 		return
 	}
 	v, width = v>>b.left, width-b.left
-	end := len(b.buf) + (width+7)/8
-	b.buf = binary.LittleEndian.AppendUint64(b.buf, v)[:end]
-	b.at, b.left = end-1, -width&7
+	for ; width > 0; v, width = v>>8, width-8 {
+		b.buf = append(b.buf, byte(v))
+	}
+	b.at, b.left = len(b.buf)-1, -width&7
 }
 
 func (b *Bits) read(width int) uint64 {
 	v := uint64(b.current) >> (8 - b.left)
 	for ; b.left < width; b.left += 8 {
-		if len(b.buf) == 0 {
+		if b.unread() == 0 {
 			b.Fail("cut short")
 			b.left = 0
 			return 0
 		}
-		b.current, b.buf = b.buf[0], b.buf[1:]
+		b.current = b.take(1)[0]
 		v |= uint64(b.current) << b.left
 	}
 	b.left -= width
@@ -153,7 +153,7 @@ func Few[T any](b *Bits, v *[]T, order int, code func(*T)) {
 	if b.decoding {
 		*v = nil
 		if n > 0 {
-			*v = make([]T, 0, min(n, uint64(len(b.buf))+1))
+			*v = make([]T, 0, min(n, uint64(b.unread())+1))
 		}
 	}
 	for i := 0; uint64(i) < n && b.err == nil; i++ {

@@ -34,7 +34,10 @@ type Pointer[T any] interface {
 // Coder either appends fields to a buffer or reads them from one. After a
 // decoding error every further read yields zero. The zero Coder encodes.
 type Coder struct {
-	buf      []byte // what is written so far, or what is left to read
+	// buf is what is written so far, or the input. A field changes only its length or
+	// read, and not its pointer, which would cost a barrier while the collector runs.
+	buf      []byte
+	read     int // how much of the input is used up
 	decoding bool
 	err      error
 	later    *[]deferred // set in a Freezer
@@ -50,7 +53,15 @@ func Decoder(src []byte) Coder { return Coder{buf: src, decoding: true} }
 func (c *Coder) Decoding() bool { return c.decoding }
 
 // Buffer returns the bytes written so far or, when decoding, those still unread.
-func (c *Coder) Buffer() []byte { return c.buf }
+func (c *Coder) Buffer() []byte { return c.buf[c.read:] }
+
+func (c *Coder) unread() int { return len(c.buf) - c.read }
+
+// take uses up n bytes of the input, which must be there.
+func (c *Coder) take(n int) []byte {
+	c.read += n
+	return c.buf[c.read-n : c.read : c.read]
+}
 
 // Err returns the first decoding error.
 func (c *Coder) Err() error { return c.err }
@@ -61,14 +72,14 @@ func (c *Coder) Fail(format string, args ...any) {
 		c.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, args...))
 	}
 	if c.decoding {
-		c.buf = nil
+		c.read = len(c.buf)
 	}
 }
 
 // Finish returns the first decoding error. Unread bytes are one.
 func (c *Coder) Finish() error {
-	if c.decoding && len(c.buf) > 0 {
-		c.Fail("%d bytes after the end", len(c.buf))
+	if c.decoding && c.unread() > 0 {
+		c.Fail("%d bytes after the end", c.unread())
 	}
 	return c.err
 }

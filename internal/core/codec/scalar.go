@@ -8,29 +8,29 @@ import (
 // Uint codes an unsigned integer as a varint.
 func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, v *T) {
 	if !c.decoding {
-		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		c.putUvarint(uint64(*v))
 		return
 	}
-	x, n := binary.Uvarint(c.buf)
+	x, n := binary.Uvarint(c.Buffer())
 	if n <= 0 || uint64(T(x)) != x {
 		c.Fail("bad unsigned integer")
 		x, n = 0, 0
 	}
-	*v, c.buf = T(x), c.buf[n:]
+	*v, c.read = T(x), c.read+n
 }
 
 // Int codes a signed integer as a zigzag varint.
 func Int[T ~int | ~int8 | ~int16 | ~int32 | ~int64](c *Coder, v *T) {
 	if !c.decoding {
-		c.buf = binary.AppendVarint(c.buf, int64(*v))
+		c.putUvarint(uint64(int64(*v)<<1 ^ int64(*v)>>63)) // zigzag, as in binary.AppendVarint
 		return
 	}
-	x, n := binary.Varint(c.buf)
+	x, n := binary.Varint(c.Buffer())
 	if n <= 0 || int64(T(x)) != x {
 		c.Fail("bad integer")
 		x, n = 0, 0
 	}
-	*v, c.buf = T(x), c.buf[n:]
+	*v, c.read = T(x), c.read+n
 }
 
 // Bool codes a boolean in one byte.
@@ -54,12 +54,12 @@ func Fixed(c *Coder, v []byte) {
 		c.buf = append(c.buf, v...)
 		return
 	}
-	if len(c.buf) < len(v) {
+	if c.unread() < len(v) {
 		c.Fail("cut short")
 		clear(v)
 		return
 	}
-	c.buf = c.buf[copy(v, c.buf):]
+	copy(v, c.take(len(v)))
 }
 
 // Borrowed codes a byte string without copying: a decoded one points into the
@@ -70,7 +70,7 @@ func Borrowed(c *Coder, v *[]byte) {
 		c.buf = append(c.buf, *v...)
 		return
 	}
-	*v, c.buf = c.buf[:n:n], c.buf[n:]
+	*v = c.take(n)
 }
 
 // Bytes codes a byte string. An empty one decodes as nil.
@@ -88,7 +88,7 @@ func String[T ~string](c *Coder, v *T) {
 		c.buf = append(c.buf, *v...)
 		return
 	}
-	*v, c.buf = T(c.buf[:n]), c.buf[n:]
+	*v = T(c.take(n))
 }
 
 // Addr codes an IP address, or the zero address, without its zone.
@@ -141,4 +141,12 @@ func Flags(c *Coder, flags ...*bool) {
 	for i := 0; c.Decoding() && i < len(flags); i++ {
 		*flags[i] = bits&(1<<i) != 0
 	}
+}
+
+// putUvarint is binary.AppendUvarint in place.
+func (c *Coder) putUvarint(x uint64) {
+	for ; x >= 0x80; x >>= 7 {
+		c.buf = append(c.buf, byte(x)|0x80)
+	}
+	c.buf = append(c.buf, byte(x))
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -33,7 +34,7 @@ type Account struct {
 	pinned     Place
 	// latest is the pack of the steps that the archive does not have yet. It follows
 	// the account's encoding in its row, and does not leave the shard.
-	latest string
+	latest []byte
 }
 
 // Code implements codec.Value.
@@ -61,10 +62,10 @@ func (a *Account) Decisive() Place {
 	return a.Last
 }
 
-func (a *Account) download(bytes int64, percent uint16) {
-	a.Downloaded = model.Add(a.Downloaded, bytes)
-	hundredths := a.chargedHundredths + bytes%100*int64(percent)
-	a.Charged = model.Add(model.Add(a.Charged, model.Scale(bytes/100, int64(percent), 1)), hundredths/100)
+func (a *Account) download(amount int64, percent uint16) {
+	a.Downloaded = model.Add(a.Downloaded, amount)
+	hundredths := a.chargedHundredths + amount%100*int64(percent)
+	a.Charged = model.Add(model.Add(a.Charged, model.Scale(amount/100, int64(percent), 1)), hundredths/100)
 	a.chargedHundredths = hundredths % 100
 }
 
@@ -75,7 +76,7 @@ type row struct {
 	changed  uint64 // the feed position of its latest change
 	doubted  int64
 	standing judge.Standing
-	encoded  string
+	encoded  []byte // never changed
 }
 
 func (r *row) Code(c *codec.Coder) {
@@ -83,15 +84,15 @@ func (r *row) Code(c *codec.Coder) {
 	codec.Uint(c, &r.changed)
 	codec.Int(c, &r.doubted)
 	codec.Uint(c, &r.standing)
-	codec.String(c, &r.encoded)
+	codec.Bytes(c, &r.encoded)
 }
 
 func (r *row) account() Account {
 	var account Account
-	c := codec.Decoder([]byte(r.encoded))
+	c := codec.Decoder(r.encoded)
 	account.Code(&c)
 	mustDecode(&c, "an account")
-	account.latest = r.encoded[len(r.encoded)-len(c.Buffer()):]
+	account.latest = c.Buffer()
 	return account
 }
 
@@ -142,7 +143,7 @@ func (t *accounts) put(account *Account, encoded []byte, position uint64) {
 		t.byID[account.Member] = i
 	}
 	t.rows[i] = row{
-		member: account.Member, changed: position, doubted: account.Doubted(), standing: account.Standing, encoded: string(encoded),
+		member: account.Member, changed: position, doubted: account.Doubted(), standing: account.Standing, encoded: bytes.Clone(encoded),
 	}
 	if len(t.changes) > len(t.rows)+len(t.rows)/2 {
 		t.changes = slices.DeleteFunc(t.changes, t.stale)

@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // Deliver applies a batch if it is the next from its source. Either way it
@@ -24,11 +22,12 @@ func (s *Shard) deliver(at machine.Stamp, batch *outbox.Batch) (outbox.Cursor, e
 	for i := range batch.Usage {
 		s.use(&batch.Usage[i], &events)
 	}
+	var step Step // one for all, since it lives on the heap
 	for i := range batch.Findings {
 		finding := &batch.Findings[i]
 		account := s.accounts.get(finding.Member)
 		s.tallies.Observe(&account.Record, finding)
-		if s.take(&account, &Step{Kind: StepFinding, AtMs: at.AtMs, Finding: *finding}) {
+		if step = (Step{Kind: StepFinding, AtMs: at.AtMs, Finding: *finding}); s.take(&account, &step) {
 			s.save(at.AtMs, &account)
 		}
 	}
@@ -77,61 +76,3 @@ func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 		})
 	}
 }
-
-// The lists that operations take and return.
-type (
-	// MemberIDs is a list of members.
-	MemberIDs = codec.List[model.MemberID, *model.MemberID]
-	// PriorList is Priors' reply.
-	PriorList = codec.List[score.Prior, *score.Prior]
-	// Balances is SetBalances' request.
-	Balances = codec.List[Balance, *Balance]
-)
-
-// Priors returns the priors of the members that have a record, in the order asked.
-var Priors = machine.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) {
-	priors := make(PriorList, 0, len(*members))
-	for _, member := range *members {
-		if i, known := s.accounts.byID[member]; known {
-			account := s.accounts.rows[i].account()
-			priors = append(priors, account.Prior(member))
-		}
-	}
-	return priors, nil
-})
-
-// Balance is what a member had at the previous tracker.
-type Balance struct {
-	Member     model.MemberID
-	Uploaded   int64
-	Downloaded int64
-}
-
-// Code implements codec.Value.
-func (b *Balance) Code(c *codec.Coder) {
-	b.Member.Code(c)
-	codec.Int(c, &b.Uploaded)
-	codec.Int(c, &b.Downloaded)
-}
-
-// SetBalances replaces opening balances, so that a rehearsed move can be made again.
-var SetBalances = machine.Command(4, func(s *Shard, at machine.Stamp, balances *Balances) (codec.Empty, error) {
-	seen := map[model.MemberID]bool{}
-	for _, balance := range *balances {
-		if err := s.checkOwner(balance.Member); err != nil {
-			return codec.Empty{}, err
-		}
-		if seen[balance.Member] {
-			return codec.Empty{}, machine.Refuse(machine.Invalid, "member %d has two balances", balance.Member)
-		}
-		seen[balance.Member] = true
-	}
-	for _, balance := range *balances {
-		account := s.accounts.get(balance.Member)
-		if account.OpeningUploaded != balance.Uploaded || account.OpeningDownloaded != balance.Downloaded {
-			account.OpeningUploaded, account.OpeningDownloaded = balance.Uploaded, balance.Downloaded
-			s.save(at.AtMs, &account)
-		}
-	}
-	return codec.Empty{}, nil
-})

@@ -91,7 +91,7 @@ func (s *Shard) scanHistory(r *HistoryRequest, visit func(*PlacedStep) bool) err
 		}
 		return more
 	}
-	visitLatest := func() bool { return account.latest == "" || visitPack([]byte(account.latest), account.Last) }
+	visitLatest := func() bool { return len(account.latest) == 0 || visitPack(account.latest, account.Last) }
 
 	from, to := machine.KeyAfter(historyKey(r.Member, r.After)), machine.KeyAfter(historyKey(lastMember, math.MaxUint64))
 	err := s.archive.Scan(from, to, func(key, encoded []byte) bool {

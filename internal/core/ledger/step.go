@@ -154,7 +154,7 @@ func (s *Shard) take(account *Account, step *Step) bool {
 	step.PolicyRevision, step.After = s.policy().Revision, totalsOf(&account.Record)
 	step.Digest = digestOf(s.scratch[split:], s.policy())
 	if steps := account.Last.Steps(); steps%checkpointSteps == 0 || steps%firstCheckpointSteps == 0 && !s.policy().CompactHistory {
-		step.Before = &before
+		step.Before = new(before)
 	}
 	if account.Last += step.stride(); step.Outcome.HasVerdict {
 		s.verdicts++
@@ -195,11 +195,11 @@ func (s *Shard) record(account *Account, step *Step, before Totals) {
 		s.put(historyKey(account.Member, account.Last), step)
 		return
 	}
-	s.scratch = appendToPack(s.scratch[:0], []byte(account.latest), step, before, s.periods())
-	if account.latest = ""; account.Last.endsPack() {
+	s.scratch = appendToPack(s.scratch[:0], account.latest, step, before, s.periods())
+	if account.latest = nil; account.Last.endsPack() {
 		s.archive.Put(historyKey(account.Member, account.Last), s.scratch)
 	} else {
-		account.latest = string(s.scratch)
+		account.latest = bytes.Clone(s.scratch)
 	}
 }
 

@@ -45,10 +45,10 @@ func (o *Outbox) queueOf(member model.MemberID) *queue {
 // AddUsage queues u, or adds it to queued usage of the same kind.
 func (o *Outbox) AddUsage(u *Usage) { o.queueOf(u.Member).addUsage(u) }
 
-// AddFinding queues f behind all usage added so far.
+// AddFinding queues f, which must not change again, behind all usage added so far.
 func (o *Outbox) AddFinding(f *score.Finding) {
 	q := o.queueOf(f.Member)
-	q.findings = append(q.findings, queuedFinding{Finding: *f, afterUsage: q.usageCut + uint64(len(q.usage))})
+	q.findings = append(q.findings, queuedFinding{Finding: f, afterUsage: q.usageCut + uint64(len(q.usage))})
 }
 
 // AddOutage queues a period in which the shard did not serve.

@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -19,6 +21,8 @@ type queue struct {
 
 	// places holds the position of each waiting usage, counted like usageCut.
 	places map[usageKey]uint64
+	// backlog is set once places has outgrown a batch, so that its memory is let go.
+	backlog bool
 }
 
 type usageKey struct {
@@ -30,11 +34,14 @@ type usageKey struct {
 func (u *Usage) key() usageKey { return usageKey{u.Member, u.InfoHash, u.UpPercent, u.DownPercent} }
 
 type queuedFinding struct {
-	score.Finding
+	*score.Finding
 	afterUsage uint64 // it may leave once usageCut has reached this
 }
 
 func (f *queuedFinding) Code(c *codec.Coder) {
+	if c.Decoding() {
+		f.Finding = new(score.Finding)
+	}
 	f.Finding.Code(c)
 	codec.Uint(c, &f.afterUsage)
 }
@@ -44,7 +51,7 @@ func (q *queue) Code(c *codec.Coder) {
 	codec.Bulk(c, &q.frozen)
 	codec.Bulk(c, &q.usage)
 	codec.Uint(c, &q.usageCut)
-	codec.Bulk(c, &q.findings)
+	codec.Settled(c, &q.findings)
 	codec.Slice(c, &q.outages)
 	if c.Decoding() {
 		q.places = make(map[usageKey]uint64, len(q.usage))
@@ -82,21 +89,34 @@ func (q *queue) freeze(source machine.Group) Batch {
 	n := min(len(q.usage), BatchUsageMax)
 	batch.Usage, q.usage = q.usage[:n:n], q.usage[n:]
 	q.usageCut += uint64(n)
-	if len(q.usage) == 0 {
-		// Sized for as much again, which also lets go of a backlog's memory.
-		q.usage, q.places = make([]Usage, 0, n), make(map[usageKey]uint64, n)
-	} else {
+	switch {
+	case len(q.usage) > 0:
+		q.backlog = true
 		for i := range batch.Usage {
 			delete(q.places, batch.Usage[i].key())
 		}
+	case q.backlog:
+		q.usage, q.places, q.backlog = nil, nil, false
+	case n > 0:
+		q.usage = make([]Usage, 0, n+n/4)
+		clear(q.places)
 	}
+	batch.Findings = q.takeFindings()
+	return batch
+}
 
-	for len(q.findings) > 0 && q.findings[0].afterUsage <= q.usageCut && len(batch.Findings) < BatchFindingsMax {
-		batch.Findings = append(batch.Findings, q.findings[0].Finding)
-		q.findings = q.findings[1:]
+// takeFindings removes a batch's worth of the findings whose usage has left.
+func (q *queue) takeFindings() (taken []score.Finding) {
+	n := 0
+	for n < min(len(q.findings), BatchFindingsMax) && q.findings[n].afterUsage <= q.usageCut {
+		n++
 	}
-	if len(q.findings) == 0 {
+	taken = slices.Grow(taken, n)
+	for _, f := range q.findings[:n] {
+		taken = append(taken, *f.Finding)
+	}
+	if q.findings = q.findings[n:]; len(q.findings) == 0 {
 		q.findings = nil
 	}
-	return batch
+	return taken
 }

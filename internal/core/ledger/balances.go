@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Balances is SetBalances' request.
+type Balances = codec.List[Balance, *Balance]
+
+// Balance is what a member had at the previous tracker.
+type Balance struct {
+	Member     model.MemberID
+	Uploaded   int64
+	Downloaded int64
+}
+
+// Code implements codec.Value.
+func (b *Balance) Code(c *codec.Coder) {
+	b.Member.Code(c)
+	codec.Int(c, &b.Uploaded)
+	codec.Int(c, &b.Downloaded)
+}
+
+// SetBalances replaces opening balances, so that a rehearsed move can be made again.
+var SetBalances = machine.Command(4, func(s *Shard, at machine.Stamp, balances *Balances) (codec.Empty, error) {
+	seen := map[model.MemberID]bool{}
+	for _, balance := range *balances {
+		if err := s.checkOwner(balance.Member); err != nil {
+			return codec.Empty{}, err
+		}
+		if seen[balance.Member] {
+			return codec.Empty{}, machine.Refuse(machine.Invalid, "member %d has two balances", balance.Member)
+		}
+		seen[balance.Member] = true
+	}
+	for _, balance := range *balances {
+		account := s.accounts.get(balance.Member)
+		if account.OpeningUploaded != balance.Uploaded || account.OpeningDownloaded != balance.Downloaded {
+			account.OpeningUploaded, account.OpeningDownloaded = balance.Uploaded, balance.Downloaded
+			s.save(at.AtMs, &account)
+		}
+	}
+	return codec.Empty{}, nil
+})

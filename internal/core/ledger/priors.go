@@ -1,0 +1,28 @@
+package ledger
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score"
+)
+
+// The lists that Priors takes and returns.
+type (
+	// MemberIDs is a list of members.
+	MemberIDs = codec.List[model.MemberID, *model.MemberID]
+	// PriorList is Priors' reply.
+	PriorList = codec.List[score.Prior, *score.Prior]
+)
+
+// Priors returns the priors of the members that have a record, in the order asked.
+var Priors = machine.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) {
+	priors := make(PriorList, 0, len(*members))
+	for _, member := range *members {
+		if i, known := s.accounts.byID[member]; known {
+			account := s.accounts.rows[i].account()
+			priors = append(priors, account.Prior(member))
+		}
+	}
+	return priors, nil
+})
