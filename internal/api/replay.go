@@ -2,13 +2,16 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 const (
@@ -17,7 +20,7 @@ const (
 	replayVerdictsMax = 20_000
 	replayWindowsMax  = 200
 	// A storm's window takes a core for a second, and the node has announces to serve.
-	replayWindowsAtOnce = 2
+	replayRunsAtOnce = 2
 )
 
 // Replay is the result of recomputing from recorded inputs.
@@ -51,17 +54,16 @@ var ReplayMember = operation("members.replay", "GET /v1/members/{id}/replay", Sc
 		}
 		slices.Reverse(steps)
 		slices.SortStableFunc(steps, func(a, b ledger.PlacedStep) int { return doubtRank(&b) - doubtRank(&a) })
-		for some := range slices.Chunk(steps[:min(len(steps), replayWindowsMax)], replayWindowsAtOnce) {
-			checks, err := each(some, c.replayFinding)
+		runs := inRuns(steps[:min(len(steps), replayWindowsMax)], new(c.Directory.Policy()))
+		for some := range slices.Chunk(runs, replayRunsAtOnce) {
+			checks, err := each(some, c.replayRun)
 			if err != nil {
 				return report, err
 			}
-			for _, check := range checks {
-				if report.Note(check.difference); check.expired {
-					report.Expired++
-				} else {
-					report.Windows++
-				}
+			for i, differences := range checks {
+				report.Note(differences...)
+				report.Windows += int64(len(differences))
+				report.Expired += int64(len(some[i]) - len(differences))
 			}
 		}
 		return report, nil
@@ -107,27 +109,50 @@ func doubtRank(step *ledger.PlacedStep) int {
 	return 0
 }
 
-type findingCheck struct {
-	expired    bool
-	difference error
+// inRuns groups the steps whose windows are replayed from the same record, each group oldest first.
+func inRuns(steps []ledger.PlacedStep, policy *model.Policy) (runs [][]ledger.PlacedStep) {
+	slices.SortFunc(steps, func(a, b ledger.PlacedStep) int {
+		return cmp.Or(a.Finding.InfoHash.Compare(b.Finding.InfoHash), cmp.Compare(a.Finding.WindowStartMs, b.Finding.WindowStartMs))
+	})
+	var current window.ID
+	for _, step := range steps {
+		if id := (window.ID{InfoHash: step.Finding.InfoHash, StartMs: window.NeededFromMs(step.Finding.WindowStartMs, policy)}); id != current || runs == nil {
+			current, runs = id, append(runs, nil)
+		}
+		runs[len(runs)-1] = append(runs[len(runs)-1], step)
+	}
+	return runs
 }
 
-// replayFinding scores a step's window again, and checks that the judge was given
-// the very finding that comes out.
-func (s *Service) replayFinding(step ledger.PlacedStep) (findingCheck, error) {
+// replayRun scores the steps' windows again. It returns a difference, or nil, for
+// each step whose window is still kept.
+func (s *Service) replayRun(steps []ledger.PlacedStep) (differences []error, _ error) {
+	first := &steps[0].Finding
+	request := torrent.RecordedRequest{InfoHash: &first.InfoHash, FromMs: first.WindowStartMs, Limit: len(steps)}
+	for replayed, err := range torrent.Replay(s.Cluster, s.Layout.TorrentGroup(first.InfoHash), request) {
+		if err != nil {
+			return nil, err
+		}
+		for startMs := replayed.Inputs.Window.FromMs; len(steps) > 0 && steps[0].Finding.WindowStartMs <= startMs; steps = steps[1:] {
+			if steps[0].Finding.WindowStartMs == startMs {
+				differences = append(differences, cmp.Or(replayed.Difference, checkGiven(&steps[0], &replayed.Result)))
+			}
+		}
+		if len(steps) == 0 {
+			break
+		}
+	}
+	return differences, nil
+}
+
+// checkGiven checks that the judge was given the very finding that its window gives.
+func checkGiven(step *ledger.PlacedStep, result *score.Result) error {
 	given := &step.Finding
-	request := torrent.RecordedRequest{InfoHash: &given.InfoHash, FromMs: given.WindowStartMs, Limit: 1}
 	same := func(f score.Finding) bool {
 		return f.Member == given.Member && bytes.Equal(codec.Encode(&f), codec.Encode(given))
 	}
-	for replayed, err := range torrent.Replay(s.Cluster, s.Layout.TorrentGroup(given.InfoHash), request) {
-		switch {
-		case err != nil || replayed.Inputs.Window.FromMs != given.WindowStartMs:
-			return findingCheck{expired: true}, err
-		case replayed.Difference == nil && !slices.ContainsFunc(replayed.Result.Findings, same):
-			return findingCheck{difference: fmt.Errorf("step %d: its finding is not the one that its window gives", step.Place.Steps())}, nil
-		}
-		return findingCheck{difference: replayed.Difference}, nil
+	if !slices.ContainsFunc(result.Findings, same) {
+		return fmt.Errorf("step %d: its finding is not the one that its window gives", step.Place.Steps())
 	}
-	return findingCheck{expired: true}, nil
+	return nil
 }

@@ -39,7 +39,10 @@ const (
 
 	memTableBytes = 8 << 20
 	cacheBytes    = 32 << 20 // Pebble charges the memtables to it
-	blockBytes    = 64 << 10 // large, since history is written once and seldom read
+
+	// Blocks are large, since history is written once and seldom read. A read opens one
+	// in each level, and only the last level's size counts on disk.
+	blockBytes, lastLevelBlockBytes = 32 << 10, 128 << 10
 )
 
 // Store is one node's archives. Its methods are safe for concurrent use.
@@ -97,6 +100,8 @@ func (s *Store) options(files vfs.FS, logger *slog.Logger) *pebble.Options {
 		},
 	}
 	options.Levels[0].BlockSize = blockBytes
+	last := &options.Levels[len(options.Levels)-1]
+	last.BlockSize, last.IndexBlockSize = lastLevelBlockBytes, blockBytes
 	options.ApplyCompressionSettings(compression)
 	options.Experimental.ReadSamplingMultiplier = -1 // or a replay would set off compactions
 	return options

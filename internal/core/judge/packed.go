@@ -8,6 +8,19 @@ import (
 // Pack codes the outcome of a finding for a member's history, after that finding.
 // Most of an outcome repeats it.
 func (o *Outcome) Pack(b *codec.Bits, f *score.Finding) {
+	// Nearly all claims are simply believed.
+	believed := Outcome{HasVerdict: true, Verdict: echo(f), Credit: Entry{Credited: f.Claimed, Awarded: f.Weighted}}
+	believed.Verdict.Kind, believed.Verdict.Credited, believed.Verdict.uplink = Plausible, f.Claimed, o.Verdict.uplink
+	if f.Seen {
+		believed.Verdict.Kind = Verified
+	}
+	if f.Released != 0 {
+		believed.Later = Entry{Cause: CauseRelease, Credited: f.Released, Awarded: f.ReleasedWeighted}
+	}
+	if codec.Guess(b, o, believed) {
+		o.Verdict.uplink.Pack(b, uplinkOrder)
+		return
+	}
 	if b.Flag(&o.HasVerdict); o.HasVerdict {
 		o.Verdict.pack(b, f)
 	}
@@ -20,22 +33,27 @@ func (o *Outcome) Pack(b *codec.Bits, f *score.Finding) {
 	}
 }
 
-func (v *Verdict) pack(b *codec.Bits, f *score.Finding) {
-	usual := Verdict{
+const uplinkOrder = 7
+
+// echo returns the part of a verdict that repeats its finding.
+func echo(f *score.Finding) Verdict {
+	return Verdict{
 		InfoHash: f.InfoHash, WindowStartMs: f.WindowStartMs, Claimed: f.Claimed,
 		balance: f.BalanceResidual, witness: f.WitnessResidual, reportsMissing: f.ReportsMissing,
-		Kind: v.Kind, Credited: v.Credited, logValue: v.logValue, uplink: v.uplink, hold: v.hold,
 	}
+}
+
+func (v *Verdict) pack(b *codec.Bits, f *score.Finding) {
+	usual := echo(f)
+	usual.Kind, usual.Credited, usual.logValue, usual.uplink, usual.hold = v.Kind, v.Credited, v.logValue, v.uplink, v.hold
 	if !codec.Guess(b, v, usual) {
 		v.Code(b.Coder)
 		return
 	}
-	if !codec.Guess(b, &v.Kind, Plausible) {
-		codec.Small(b, &v.Kind, 1)
-	}
+	codec.Small(b, &v.Kind, 0)
 	score.PackShare(b, &v.Credited, f.Backed)
 	codec.Around(b, &v.logValue, 0, 0)
-	v.uplink.Pack(b, 7)
+	v.uplink.Pack(b, uplinkOrder)
 	codec.Small(b, &v.hold, 0)
 }
 

@@ -98,31 +98,38 @@ func unpack(steps []PlacedStep, encoded []byte, member model.MemberID, last Plac
 	return steps, c.Err()
 }
 
+// codeStep packs a finding's step that is in line with its pack, and spells any other out.
 func (p *pack) codeStep(c *codec.Coder, s *Step, before Totals, periods *model.Policy) {
 	b := &codec.Bits{Coder: c}
-	if !codec.Guess(b, &s.Kind, StepFinding) {
+	if !b.Is(s.Kind == StepFinding && s.Finding.WindowStartMs%periods.WindowMs == 0 && s.After == s.totalsFrom(before, s.After.Claimed)) {
 		s.Code(c)
 		return
 	}
-	codec.Around(b, &s.PolicyRevision, p.revision, 0)
-	if b.Is(s.Before != nil) {
+	if b.Is(s.PolicyRevision != p.revision || s.Before != nil) {
+		codec.Uint(c, &s.PolicyRevision)
 		codec.Optional(c, &s.Before)
+	} else if c.Decoding() {
+		s.PolicyRevision = p.revision
 	}
 	p.codeWindow(b, s, periods)
 	s.Finding.Pack(b, periods.IntervalMs)
 	s.Outcome.Pack(b, &s.Finding)
 
-	credit, later := &s.Outcome.Credit, &s.Outcome.Later
-	codec.Around(b, &s.After.Credited, before.Credited+credit.Credited+later.Credited, 0)
-	codec.Around(b, &s.After.Forfeited, before.Forfeited+credit.Forfeited+later.Forfeited, 0)
-	held := s.After.Claimed - s.After.Credited - s.After.Forfeited
+	after := s.totalsFrom(before, s.After.Claimed)
+	held := after.Claimed - after.Credited - after.Forfeited
 	if !codec.Guess(b, &held, 0) {
 		codec.Amount(b, &held, usualHeldBytes)
 	}
 	if c.Decoding() {
-		s.After.Claimed = held + s.After.Credited + s.After.Forfeited
+		s.After = s.totalsFrom(before, held+after.Credited+after.Forfeited)
 	}
 	codec.Low(b, &s.Digest, packedDigestBits)
+}
+
+// totalsFrom adds the step's entries to the totals before it. Claims are no steps, so their total is given.
+func (s *Step) totalsFrom(before Totals, claimed int64) Totals {
+	credit, later := &s.Outcome.Credit, &s.Outcome.Later
+	return Totals{claimed, before.Credited + credit.Credited + later.Credited, before.Forfeited + credit.Forfeited + later.Forfeited}
 }
 
 // codeWindow codes the finding's torrent and window, and when it was judged.
@@ -130,11 +137,10 @@ func (p *pack) codeWindow(b *codec.Bits, s *Step, periods *model.Policy) {
 	f := &s.Finding
 	torrent := uint64(slices.Index(p.torrents, f.InfoHash))
 	codec.Small(b, &torrent, 0)
-	number, offsetMs := f.WindowStartMs/periods.WindowMs, f.WindowStartMs%periods.WindowMs
-	codec.Around(b, &number, p.windowNumber, 3)
-	codec.Small(b, &offsetMs, 0)
+	number := f.WindowStartMs / periods.WindowMs
+	codec.Around(b, &number, p.windowNumber+2, 3)
 	// Most verdicts come within a few seconds of their window falling due.
-	dueMs := (number+1)*periods.WindowMs + offsetMs + periods.DueAfterMs()
+	dueMs := (number+1)*periods.WindowMs + periods.DueAfterMs()
 	lateMs := s.AtMs - dueMs
 	codec.Small(b, &lateMs, 13)
 	if !b.Decoding() {
@@ -144,5 +150,5 @@ func (p *pack) codeWindow(b *codec.Bits, s *Step, periods *model.Policy) {
 		b.Fail("a step names torrent %d of %d", torrent, len(p.torrents))
 		return
 	}
-	f.InfoHash, f.WindowStartMs, s.AtMs = p.torrents[torrent], number*periods.WindowMs+offsetMs, dueMs+lateMs
+	f.InfoHash, f.WindowStartMs, s.AtMs = p.torrents[torrent], number*periods.WindowMs, dueMs+lateMs
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// usualBytes is about the median of what a peer moves between two announces.
 	usualBytes = 16 << 20
+	// memberOrder suits ids of up to about a million.
+	memberOrder = 18
 	// usualLogRate and usualLogSpread describe most swarms' uploads.
 	usualLogRate   = 10 * exact.One
 	usualLogSpread = 3 * exact.One / 2
@@ -23,33 +25,39 @@ func (f *Finding) Pack(b *codec.Bits, intervalMs int64) {
 	if !codec.Guess(b, &f.Claimed, 0) {
 		codec.Amount(b, &f.Claimed, usualBytes)
 	}
-	for _, amount := range [...]*int64{&f.Backed, &f.Closed} {
-		PackShare(b, amount, f.Claimed)
+	PackShare(b, &f.Closed, f.Claimed)
+	if b.Is(f.Backed != f.Claimed || f.Hold != HoldNone || f.Released != 0) {
+		PackShare(b, &f.Backed, f.Claimed)
+		codec.Small(b, &f.Hold, 0)
+		PackShare(b, &f.Released, 0)
+	} else if b.Decoding() {
+		f.Backed = f.Claimed
 	}
-	if !codec.Guess(b, &f.Released, 0) {
-		codec.Amount(b, &f.Released, usualBytes)
+	if b.Is(f.ReportsMissing || f.Weighted != f.Claimed || f.ReleasedWeighted != f.Released || f.Excused != 0 || len(f.Free)+len(f.Partners) > 0) {
+		f.packRare(b)
+	} else if b.Decoding() {
+		f.Weighted, f.ReleasedWeighted = f.Claimed, f.Released
 	}
-	if !b.Is(f.ReportsMissing || f.Weighted != f.Claimed || f.ReleasedWeighted != f.Released || f.Excused != 0 || len(f.Free)+len(f.Partners) > 0) {
-		if b.Decoding() {
-			f.Weighted, f.ReleasedWeighted = f.Claimed, f.Released
-		}
-	} else {
-		b.Flag(&f.ReportsMissing)
-		PackShare(b, &f.Weighted, f.Claimed)
-		PackShare(b, &f.ReleasedWeighted, f.Released)
-		if !codec.Guess(b, &f.Excused, 0) {
-			codec.Int(b.Coder, &f.Excused)
-		}
-		codec.Few(b, &f.Free, 0, func(part *Part) { part.Code(b.Coder) })
-		codec.Few(b, &f.Partners, 0, func(partner *model.MemberID) { partner.Code(b.Coder) })
-	}
-	codec.Small(b, &f.Hold, 0)
 	b.Flag(&f.Seen)
 	f.packRates(b, intervalMs)
 	f.BalanceResidual.Pack(b, 5)
 	f.WitnessResidual.Pack(b, 0)
 	packLesson(b, &f.Lesson)
 	codec.Few(b, &f.Samples, 0, func(sample *Sample) { sample.pack(b) })
+}
+
+func (f *Finding) packRare(b *codec.Bits) {
+	b.Flag(&f.ReportsMissing)
+	PackShare(b, &f.Weighted, f.Claimed)
+	PackShare(b, &f.ReleasedWeighted, f.Released)
+	if !codec.Guess(b, &f.Excused, 0) {
+		codec.Int(b.Coder, &f.Excused)
+	}
+	codec.Few(b, &f.Free, 0, func(part *Part) {
+		codec.Small(b, &part.Member, memberOrder)
+		PackShare(b, &part.Bytes, f.Backed)
+	})
+	codec.Few(b, &f.Partners, 0, func(partner *model.MemberID) { partner.Code(b.Coder) })
 }
 
 // PackShare codes an amount that is usually all of another, or none of it.

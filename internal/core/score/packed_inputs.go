@@ -7,7 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// pack codes what follows the head. The carry comes first, where WithoutCarry finds it.
+// pack codes what follows the head. The carry comes first, where Head finds it.
 func (in *Inputs) pack(c *codec.Coder) {
 	codec.Bytes(c, &in.Carry)
 	b := &codec.Bits{Coder: c}
@@ -29,24 +29,23 @@ func (in *Inputs) pack(c *codec.Coder) {
 }
 
 // Head decodes the fields of encoded Inputs that say which window they are: those
-// up to SealedAtMs, and PreviousMs.
+// up to SealedAtMs. Of packed ones it also gives PreviousMs, and Carry, which points into them.
 func Head(encoded []byte) (head Inputs, _ error) {
 	c := codec.Decoder(encoded)
-	head.codeHead(&c)
+	if head.codeHead(&c); head.Policy.CompactHistory {
+		codec.Borrowed(&c, &head.Carry)
+	}
 	return head, c.Err()
 }
 
-// WithoutCarry appends packed Inputs to dst as if they had no carry. If theirs is
-// longer than carryBytesMax it appends nothing, and reports false.
-func WithoutCarry(dst, encoded []byte, carryBytesMax int) ([]byte, bool) {
+// AppendWithoutCarry appends packed Inputs to dst as if they had no carry.
+func AppendWithoutCarry(dst, encoded []byte) []byte {
 	c := codec.Decoder(encoded)
 	var in Inputs
 	in.codeHead(&c)
-	head := encoded[:len(encoded)-len(c.Buffer())]
-	if codec.Borrowed(&c, &in.Carry); c.Err() != nil || len(in.Carry) > carryBytesMax {
-		return dst, false
-	}
-	return append(append(append(dst, head...), 0), c.Buffer()...), true
+	dst = append(dst, encoded[:len(encoded)-len(c.Buffer())]...)
+	codec.Borrowed(&c, &in.Carry)
+	return append(append(dst, 0), c.Buffer()...)
 }
 
 // packClaims starts each claim on a byte, and codes it without regard to its
@@ -62,7 +61,7 @@ func (in *Inputs) packClaims(b *codec.Bits, claims *[]Claim, previousMs int64) {
 }
 
 func (in *Inputs) packClaim(b *codec.Bits, cl *Claim, previousMs int64) {
-	codec.Small(b, &cl.Member, 18)
+	codec.Small(b, &cl.Member, memberOrder)
 	sinceMs, lengthMs := cl.ToMs-previousMs, cl.ToMs-cl.FromMs
 	codec.Amount(b, &sinceMs, in.Policy.WindowMs/32)
 	if b.Flag(&cl.Joined); cl.Joined {
@@ -116,7 +115,7 @@ func (in *Inputs) packEncounters(b *codec.Bits, encounters *[]Encounter) {
 			}
 		}
 		if !codec.Guess(b, &e.Member, 0) {
-			codec.Small(b, &e.Member, 18)
+			codec.Small(b, &e.Member, memberOrder)
 		}
 		if !codec.Guess(b, &e.Received, 0) {
 			packRound(b, &e.Received)
@@ -144,7 +143,7 @@ func (t *Trial) pack(b *codec.Bits, windowStartMs int64) {
 	if !codec.Guess(b, &t.Kind, model.AuditClosed) {
 		codec.String(b.Coder, &t.Kind)
 	}
-	codec.Small(b, &t.Member, 18)
+	codec.Small(b, &t.Member, memberOrder)
 	codec.Small(b, &t.Machine, 5)
 	codec.Small(b, &t.ShownPercent, 6)
 	codec.Small(b, &t.TakeLevels, 2)
@@ -191,7 +190,7 @@ func (p *Prior) pack(b *codec.Bits, previous model.MemberID) {
 		return
 	}
 	gap := p.Member - previous
-	codec.Amount(b, &gap, 1<<14)
+	codec.Small(b, &gap, 13)
 	settled, witness, logSize, proven := h.Settled, h.Witness, h.LogSize/quarter, p.ProvenLogRate/quarter
 	for i := range settled {
 		settled[i], witness[i] = settled[i]/quarter, witness[i]/quarter

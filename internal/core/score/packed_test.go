@@ -24,8 +24,7 @@ func TestPackedInputsLoseNothing(t *testing.T) {
 		if err := codec.Decode(encoded, &got); err != nil || !bytes.Equal(plain(got), plain(want)) || got.PreviousMs != want.PreviousMs {
 			t.Fatalf("got %+v, %v", got, err)
 		}
-		without, ok := WithoutCarry(nil, encoded, len(want.Carry))
-		if want.Carry = nil; !ok || !bytes.Equal(without, codec.Encode(&want)) {
+		if want.Carry = nil; !bytes.Equal(AppendWithoutCarry(nil, encoded), codec.Encode(&want)) {
 			t.Fatal("leaving the carry out changed something else")
 		}
 	})

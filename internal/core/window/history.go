@@ -59,7 +59,7 @@ func (h *History) put(id ID, digest Digest, inputs []byte) {
 	h.Finalized++
 	h.firstDay, h.lastDay = min(h.firstDay, day), max(h.lastDay, day)
 	// Retention may have taken the start of a late window's run.
-	h.archive.Put(id.key(), appendRecord(make([]byte, 0, 2+len(digest)+len(inputs)), digest, inputs, day < h.keptFromDay))
+	h.archive.Put(id.key(), encodeRecord(digest, inputs, day < h.keptFromDay))
 }
 
 // Keep exempts a window from retention, unless that has already passed it.
@@ -79,19 +79,11 @@ func (h *History) Expire(cutoffMs int64, policy *model.Policy) {
 	from := dayKey(h.keptFromDay)
 	for len(h.pinned) > 0 && dayOf(h.pinned[0].StartMs) <= h.keptFromDay {
 		id := h.pinned[0]
-		h.archive.DeleteRange(from, ID{id.InfoHash, neededFromMs(id.StartMs, policy)}.key())
+		h.archive.DeleteRange(from, ID{id.InfoHash, NeededFromMs(id.StartMs, policy)}.key())
 		from, h.pinned = machine.KeyAfter(id.key()), h.pinned[1:]
 	}
 	h.keptFromDay++
 	h.archive.DeleteRange(from, dayKey(h.keptFromDay))
-}
-
-// neededFromMs returns the start of the first window that may be needed to replay a given one.
-func neededFromMs(windowStartMs int64, policy *model.Policy) int64 {
-	if !policy.CompactHistory {
-		return windowStartMs
-	}
-	return runStartMs(windowStartMs, policy.WindowMs)
 }
 
 // The bounds of one page of records. A larger window gets a page to itself.
@@ -156,7 +148,7 @@ func (h *History) Read(request *PageRequest, nowMs int64, policy *model.Policy) 
 	var page StoredPage
 	var size int
 	var broken error
-	neededMs := neededFromMs(request.FromMs, policy)
+	neededMs := NeededFromMs(request.FromMs, policy)
 	visit := func(key, value []byte) bool {
 		var in score.Inputs
 		if in, broken = headOf(value); broken != nil {

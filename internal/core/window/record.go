@@ -81,10 +81,11 @@ const (
 	// shortDigestBytes is enough against accidents. Whoever could forge inputs could forge a digest of any length.
 	shortDigestBytes = 8
 
-	// runWindows bounds how many windows must be scored to replay one.
+	// The first record of each run of this many windows is complete, which bounds
+	// how many must be scored to replay one.
 	runWindows = 48
-	// A swarm with a larger carry is slow to score, so each of its records is complete.
-	omittedCarryBytesMax = 32 << 10
+	// A swarm with a large carry is slow to score, so its runs are cut into parts.
+	largeCarryBytes, largeRunWindows = 1 << 20, 6
 )
 
 // Record is a finalized window as the archive keeps it.
@@ -118,27 +119,34 @@ func (r *Record) codeHead(c *codec.Coder, packed bool) {
 	codec.Fixed(c, r.Digest[:digestBytes])
 }
 
-// runStartMs returns the start of the run that holds a window. A record follows
-// only one of its own run, and a run lies within a day, which expires as a whole.
-func runStartMs(windowStartMs, windowMs int64) int64 {
+// runStartMs returns the start of the run that holds a window. A run lies within
+// a day, which expires as a whole.
+func runStartMs(windowStartMs, windows int64, policy *model.Policy) int64 {
 	sinceMidnightMs := max(0, windowStartMs) % model.DayMs
-	return windowStartMs - sinceMidnightMs%(runWindows*max(1, windowMs))
+	return windowStartMs - sinceMidnightMs%(windows*max(1, policy.WindowMs))
 }
 
-// appendRecord encodes a Record whose inputs are encoded already. Unless complete
+// NeededFromMs returns the start of the first window that may be needed to replay a given one.
+func NeededFromMs(windowStartMs int64, policy *model.Policy) int64 {
+	if !policy.CompactHistory {
+		return windowStartMs
+	}
+	return runStartMs(windowStartMs, runWindows, policy)
+}
+
+// encodeRecord encodes a Record whose inputs are encoded already. Unless complete
 // is set, it leaves out a carry that the run gives.
-func appendRecord(dst []byte, digest Digest, inputs []byte, complete bool) []byte {
+func encodeRecord(digest Digest, inputs []byte, complete bool) []byte {
 	in, _ := score.Head(inputs) // the shard encoded them itself
-	head := func(follows bool) []byte {
-		c := codec.Encoder(dst)
-		(&Record{Digest: digest[:], Follows: follows}).codeHead(&c, in.Policy.CompactHistory)
-		return c.Buffer()
+	windows := int64(runWindows)
+	if len(in.Carry) > largeCarryBytes {
+		windows = largeRunWindows
 	}
 	// The previous window began in the run if one of full length would have.
-	if !complete && in.PreviousMs > 0 && in.PreviousMs-in.Policy.WindowMs >= runStartMs(in.Window.FromMs, in.Policy.WindowMs) {
-		if record, ok := score.WithoutCarry(head(true), inputs, omittedCarryBytesMax); ok {
-			return record
-		}
+	follows := !complete && in.PreviousMs > 0 && in.PreviousMs-in.Policy.WindowMs >= runStartMs(in.Window.FromMs, windows, &in.Policy)
+	c := codec.Encoder(make([]byte, 0, 2+len(digest)+len(inputs)))
+	if (&Record{Digest: digest[:], Follows: follows}).codeHead(&c, in.Policy.CompactHistory); follows {
+		return score.AppendWithoutCarry(c.Buffer(), inputs)
 	}
-	return append(head(false), inputs...)
+	return append(c.Buffer(), inputs...)
 }

@@ -23,6 +23,7 @@ type Replayed struct {
 func Replay(request PageRequest, fetch func(*PageRequest) (Page, error)) iter.Seq2[*Replayed, error] {
 	return func(yield func(*Replayed, error) bool) {
 		var previous *Replayed
+		var needed []*Record // those since the last that was scored, or that is complete
 		for more := true; more; {
 			page, err := fetch(&request)
 			if err != nil {
@@ -30,8 +31,17 @@ func Replay(request PageRequest, fetch func(*PageRequest) (Page, error)) iter.Se
 				return
 			}
 			for i := range page.Records {
-				previous = page.Records[i].replay(previous)
-				if previous.Inputs.Window.FromMs >= request.FromMs && !yield(previous, nil) {
+				record := &page.Records[i]
+				if !record.Follows {
+					needed = needed[:0]
+				}
+				if needed = append(needed, record); record.Inputs.Window.FromMs < request.FromMs {
+					continue
+				}
+				for _, r := range needed {
+					previous = r.replay(previous)
+				}
+				if needed = needed[:0]; !yield(previous, nil) {
 					return
 				}
 			}
