@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -49,5 +50,6 @@ func verify(ctx context.Context, path string) (*backup.Summary, error) {
 		return nil, err
 	}
 	defer file.Close()
-	return file.Verify(func(group machine.Group) { fmt.Fprintf(os.Stderr, "%v is sound\n", group) })
+	summary, err := file.Verify(func(group machine.Group) { fmt.Fprintf(os.Stderr, "%v is sound\n", group) })
+	return summary, cmp.Or(ctx.Err(), err) // an interruption closes the file under the check
 }

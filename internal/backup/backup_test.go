@@ -52,6 +52,7 @@ type busy struct {
 	mu       sync.Mutex
 	machines map[machine.Group]machine.Machine
 	last     machine.Stamp
+	cutting  sync.Mutex         // orders the calls of State
 	counters [members + 1]int64 // what each member has announced
 	copied   [members + 1]int64 // the same, when its torrent shard was copied
 }
@@ -85,17 +86,27 @@ func (b *busy) Query(group machine.Group, query []byte) ([]byte, error) {
 	return b.machines[group].Query(query), nil
 }
 
-func (b *busy) History(_ machine.Group, _ uint64, w io.Writer) error { return disk.WriteRecord(w, nil) }
+func (b *busy) History(_ machine.Group, _ uint64, w io.Writer) error {
+	return disk.Pack(w, func(w io.Writer) error { return disk.WriteRecord(w, nil) })
+}
 
-func (b *busy) State(group machine.Group) (machine.Stamp, []byte, error) {
+func (b *busy) State(group machine.Group, w io.Writer) (machine.Stamp, error) {
+	b.cutting.Lock()
+	defer b.cutting.Unlock()
 	b.work()
-	err := b.beforeState(group)
+	if err := b.beforeState(group); err != nil {
+		return machine.Stamp{}, err
+	}
 	for member := range b.counters {
 		if shardOf(member) == group {
 			b.copied[member] = b.counters[member]
 		}
 	}
-	return b.last, b.machines[group].Snapshot(nil), err
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.last, disk.Pack(w, func(w io.Writer) error {
+		return errors.Join(disk.WriteRecord(w, []byte("stamp")), disk.WriteRecord(w, b.machines[group].Snapshot(nil)))
+	})
 }
 
 func shardOf(member int) machine.Group { return layout.TorrentGroup(model.InfoHash{byte(member)}) }
@@ -191,7 +202,9 @@ func TestLapsedHoldFailsTheBackup(t *testing.T) {
 	b.beforeState = func(machine.Group) error {
 		// Holds count only served time, which a gap between entries is not.
 		for range holdMs / 1000 {
+			b.mu.Lock()
 			b.last.AtMs += 1000
+			b.mu.Unlock()
 			b.announce(1, 0)
 		}
 		return nil

@@ -18,9 +18,10 @@ import (
 // A backup is a zip file, whose index comes last, so one that was cut short
 // does not open. It holds a manifest, and two packed entries for each group.
 const (
-	formatVersion    = 1
+	formatVersion    = 2 // the first had no stamp before each snapshot
 	manifestName     = "manifest.json"
 	manifestBytesMax = 1 << 20
+	stampBytesMax    = 64
 )
 
 func snapshotName(group machine.Group) string { return group.String() + ".snapshot.zst" }
@@ -76,8 +77,8 @@ func (f *File) readManifest() error {
 	}); err != nil {
 		return err
 	}
-	if f.Version != formatVersion {
-		return fmt.Errorf("the backup has format version %d, and this build reads %d", f.Version, formatVersion)
+	if f.Version < 1 || f.Version > formatVersion {
+		return fmt.Errorf("the backup has format version %d, and this build reads up to %d", f.Version, formatVersion)
 	}
 	if l := f.Layout; min(l.TorrentShards, l.MemberShards) < 1 || l.TorrentShards != len(f.Shards)-1-l.MemberShards {
 		return disk.Damaged("the manifest lists %d shards for a layout of %+v", len(f.Shards), l)
@@ -126,7 +127,12 @@ func (f *File) Stamps() map[machine.Group]machine.Stamp {
 func (f *File) Snapshot(group machine.Group) (snapshot []byte, err error) {
 	err = f.read(snapshotName(group), func(packed io.Reader) error {
 		return disk.Unpack(packed, func(r io.Reader) error {
-			snapshot, err = disk.ReadRecord(r, nil, datadir.SnapshotBytesMax)
+			if f.Version > 1 {
+				_, err = disk.ReadRecord(r, nil, stampBytesMax) // the manifest has it too
+			}
+			if err == nil {
+				snapshot, err = disk.ReadRecord(r, nil, datadir.SnapshotBytesMax)
+			}
 			return err
 		})
 	})

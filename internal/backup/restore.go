@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
+	"sync"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster"
@@ -23,26 +25,36 @@ type Summary struct {
 	HistoryBytes int64 `json:"history_bytes"`
 }
 
+// groupsAtOnceMax bounds the memory of a check, which loads each group whole.
+const groupsAtOnceMax = 4
+
 // Verify checks every byte against its checksum, and that this build can load
-// every shard. It calls checked after each.
+// every shard. It calls checked after each, one call at a time.
 func (f *File) Verify(checked func(machine.Group)) (*Summary, error) {
 	summary := &Summary{Cluster: f.Cluster, TakenAt: f.TakenAt, Layout: f.Layout}
-	for _, group := range groupsInOrder(f.Layout) {
+	var summing sync.Mutex
+	return summary, f.eachGroup(func(group machine.Group) error {
 		_, stateBytes, err := f.load(group)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		summary.StateBytes += int64(stateBytes)
-		if err := f.History(group, func(r io.Reader) error {
-			historyBytes, err := io.Copy(io.Discard, r)
-			summary.HistoryBytes += historyBytes
+		var historyBytes int64
+		if err := f.History(group, func(r io.Reader) (err error) {
+			historyBytes, err = io.Copy(io.Discard, r)
 			return err
 		}); err != nil {
-			return nil, err
+			return err
 		}
+		summing.Lock()
+		defer summing.Unlock()
+		summary.StateBytes, summary.HistoryBytes = summary.StateBytes+int64(stateBytes), summary.HistoryBytes+historyBytes
 		checked(group)
-	}
-	return summary, nil
+		return nil
+	})
+}
+
+func (f *File) eachGroup(check func(machine.Group) error) error {
+	return together(min(groupsAtOnceMax, runtime.GOMAXPROCS(0)), groupsInOrder(f.Layout), check)
 }
 
 // load returns a group's machine without its history, and its snapshot's size.
@@ -78,10 +90,8 @@ func (f *File) Restore(config cluster.Config) error {
 	if clusterName(config.Identity.Cluster()) == f.Cluster {
 		return errors.New("these credentials are those of the cluster that was backed up; a restore needs new ones, from `lanternhold init`")
 	}
-	for _, group := range groupsInOrder(f.Layout) {
-		if _, _, err := f.load(group); err != nil {
-			return err
-		}
+	if err := f.eachGroup(func(group machine.Group) error { _, _, err := f.load(group); return err }); err != nil {
+		return err
 	}
 	return cluster.Restore(config, f)
 }

@@ -11,6 +11,8 @@ package backup
 
 import (
 	"archive/zip"
+	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -21,7 +23,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -31,13 +32,16 @@ import (
 // could hide that it had lapsed.
 const holdMs = 5 * 60 * 1000
 
+// statesAtOnce is how many shards are cut together. Each waits in memory, packed, for its turn in the file.
+const statesAtOnce = 4
+
 // Cluster is the part of a cluster.Node that a backup reads.
 type Cluster interface {
 	machine.Caller
 	Layout() machine.Layout
 	Epoch() uint64
-	State(group machine.Group) (last machine.Stamp, snapshot []byte, err error)
-	History(group machine.Group, through uint64, w io.Writer) error
+	State(group machine.Group, packed io.Writer) (last machine.Stamp, err error)
+	History(group machine.Group, through uint64, packed io.Writer) error
 }
 
 // shardsInOrder lists the shards in the order that makes a backup consistent.
@@ -78,10 +82,12 @@ func Take(cluster Cluster, w io.Writer) error {
 }
 
 type taker struct {
-	cluster  Cluster
+	cluster Cluster
+	lease   uint64
+
+	mu       sync.Mutex // while shards are cut together
 	zip      *zip.Writer
 	manifest Manifest
-	lease    uint64
 }
 
 func (t *taker) writeShardSnapshots() (err error) {
@@ -102,12 +108,28 @@ func (t *taker) writeShardSnapshots() (err error) {
 	if err := holds.Wait(); err != nil {
 		return err
 	}
-	for _, group := range shardsInOrder(t.manifest.Layout) {
-		if err := t.writeShardSnapshot(group); err != nil {
-			return fmt.Errorf("%v: %w", group, err)
-		}
+	if err := together(statesAtOnce, t.manifest.Layout.MemberGroups(), t.writeShardSnapshot); err != nil {
+		return err
 	}
-	return nil
+	return together(statesAtOnce, shards, t.writeShardSnapshot)
+}
+
+// together works on a few groups at a time, and begins no more after a failure.
+func together(limit int, groups []machine.Group, work func(machine.Group) error) error {
+	running, failed := errgroup.WithContext(context.Background())
+	running.SetLimit(limit)
+	for _, group := range groups {
+		running.Go(func() error {
+			if failed.Err() != nil {
+				return nil
+			}
+			if err := work(group); err != nil {
+				return fmt.Errorf("%v: %w", group, err)
+			}
+			return nil
+		})
+	}
+	return running.Wait()
 }
 
 func (t *taker) hold(shard machine.Group, forMs int64) (wasHeld bool, _ error) {
@@ -115,11 +137,14 @@ func (t *taker) hold(shard machine.Group, forMs int64) (wasHeld bool, _ error) {
 	return reply.WasHeld, err
 }
 
-// cut returns a group's snapshot, and notes its position.
+// cut returns a group's packed state, and notes its position.
 func (t *taker) cut(group machine.Group) ([]byte, error) {
-	last, snapshot, err := t.cluster.State(group)
+	var packed bytes.Buffer
+	last, err := t.cluster.State(group, &packed)
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	t.manifest.Shards[group.String()] = Position{Index: last.Index, AtMs: last.AtMs}
-	return snapshot, err
+	return packed.Bytes(), err
 }
 
 func (t *taker) writeShardSnapshot(group machine.Group) error {
@@ -151,20 +176,21 @@ func (t *taker) writeDirectory() error {
 }
 
 func (t *taker) writeHistory(group machine.Group) error {
-	through := t.manifest.Shards[group.String()].Index
-	return t.writePacked(historyName(group), func(w io.Writer) error { return t.cluster.History(group, through, w) })
-}
-
-func (t *taker) writeSnapshot(group machine.Group, snapshot []byte) error {
-	return t.writePacked(snapshotName(group), func(w io.Writer) error { return disk.WriteRecord(w, snapshot) })
-}
-
-func (t *taker) writePacked(name string, write func(io.Writer) error) error {
-	entry, err := t.create(name)
+	entry, err := t.create(historyName(group))
 	if err != nil {
 		return err
 	}
-	return disk.Pack(entry, write)
+	return t.cluster.History(group, t.manifest.Shards[group.String()].Index, entry)
+}
+
+func (t *taker) writeSnapshot(group machine.Group, packed []byte) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	entry, err := t.create(snapshotName(group))
+	if err == nil {
+		_, err = entry.Write(packed)
+	}
+	return err
 }
 
 func (t *taker) create(name string) (io.Writer, error) {

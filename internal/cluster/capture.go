@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
-	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
@@ -21,32 +20,26 @@ type stampValue machine.Stamp
 
 func (s *stampValue) Code(c *codec.Coder) { codeStamp(c, (*machine.Stamp)(s)) }
 
-// State returns a snapshot of a group that holds everything committed before
-// the call, and the stamp of its last entry. It comes from this node's replica
-// if there is one.
-func (n *Node) State(group machine.Group) (last machine.Stamp, snapshot []byte, err error) {
-	err = n.engine.Load().readPart(opening{purpose: purposeState, group: group}, func(r io.Reader) error {
-		if err := readValue(r, (*stampValue)(&last)); err != nil {
-			return err
-		}
-		snapshot, err = disk.ReadRecord(r, nil, datadir.SnapshotBytesMax)
-		return err
+// State writes to w, packed, a group's state with everything committed before the
+// call: a record with the stamp of its last entry, and one with the snapshot. It
+// comes from this node's replica if there is one.
+func (n *Node) State(group machine.Group, w io.Writer) (last machine.Stamp, err error) {
+	err = n.engine.Load().copyPart(opening{purpose: purposeState, group: group}, w, func(r io.Reader) error {
+		return readValue(r, (*stampValue)(&last))
 	})
-	return last, snapshot, err
+	return last, err
 }
 
-// History writes to w what a group's entries up to an index put in its archive.
+// History writes to w, packed, what a group's entries up to an index put in its archive.
 // A shard's may lack what has expired since. The directory deletes on request
 // instead, so its History fails if it has deleted anything since.
 func (n *Node) History(group machine.Group, through uint64, w io.Writer) error {
-	return n.engine.Load().readPart(opening{purpose: purposeHistory, group: group, index: through}, func(r io.Reader) error {
-		_, err := io.Copy(w, r)
-		return err
-	})
+	return n.engine.Load().copyPart(opening{purpose: purposeHistory, group: group, index: through}, w, func(io.Reader) error { return nil })
 }
 
-// readPart gives read the answer of a node that holds the group.
-func (e *engine) readPart(o opening, read func(io.Reader) error) error {
+// copyPart passes on the answer of a node that holds the group, as it was packed
+// there. It checks it on the way, and lets peek read its start.
+func (e *engine) copyPart(o opening, to io.Writer, peek func(io.Reader) error) error {
 	holder, err := e.holderOf(o.group)
 	if err != nil {
 		return err
@@ -61,12 +54,29 @@ func (e *engine) readPart(o opening, read func(io.Reader) error) error {
 		return fmt.Errorf("%w: %w", machine.ErrUnavailable, err)
 	}
 	defer source.Close()
-	if err := disk.Unpack(source, read); errors.Is(err, disk.ErrDamaged) {
-		return fmt.Errorf("%w: node %d broke off sending %v (%s)", machine.ErrUnavailable, holder, o.group, err.Error())
-	} else if err != nil {
+	out := &sink{to: to}
+	err = disk.Unpack(io.TeeReader(source, out), func(r io.Reader) error {
+		if err := peek(r); err != nil {
+			return err
+		}
+		_, err := io.Copy(io.Discard, r)
 		return err
+	})
+	if out.err == nil && errors.Is(err, disk.ErrDamaged) {
+		return fmt.Errorf("%w: node %d broke off sending %v (%s)", machine.ErrUnavailable, holder, o.group, err.Error())
 	}
-	return nil
+	return cmp.Or(out.err, err)
+}
+
+// sink remembers a failed write, which Unpack would blame on the sender.
+type sink struct {
+	to  io.Writer
+	err error
+}
+
+func (s *sink) Write(data []byte) (n int, _ error) {
+	n, s.err = s.to.Write(data)
+	return n, s.err
 }
 
 // holderOf prefers this node, and then the leader.

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -17,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
@@ -257,9 +260,14 @@ func TestNodeJoinsAndAnotherLeaves(t *testing.T) {
 	l.advance(20)
 	l.check(1, 2, 3)
 	// Node 1 has no copy of a shard now, so a backup through it reads another's.
-	last, snapshot, err := r.node(0).State(groupOf(1))
+	var packed bytes.Buffer
+	last, err := r.node(0).State(groupOf(1), &packed)
 	copied := new(tally)
-	if must(t, errors.Join(err, copied.Restore(snapshot))); copied.counts[1] < l.acknowledged[1].Load() {
+	if must(t, errors.Join(err, disk.Unpack(&packed, func(r io.Reader) error {
+		stampErr := readValue(r, new(stampValue))
+		snapshot, err := disk.ReadRecord(r, nil, datadir.SnapshotBytesMax)
+		return errors.Join(stampErr, err, copied.Restore(snapshot))
+	}))); copied.counts[1] < l.acknowledged[1].Load() {
 		t.Fatalf("the state at %v has %d commands of %d", last, copied.counts[1], l.acknowledged[1].Load())
 	}
 }
@@ -289,7 +297,7 @@ func TestRemovedNodeIsShutOut(t *testing.T) {
 	r.kill(1)
 	r.start(1)
 	r.await("node 2 back, and linked to the other two alone", func() bool { return r.node(1).Ready() && links(1) == 2 && links(0) == 0 })
-	if _, _, err := r.node(0).State(groupOf(1)); err == nil {
+	if _, err := r.node(0).State(groupOf(1), io.Discard); err == nil {
 		t.Error("the removed node copied a shard")
 	}
 }

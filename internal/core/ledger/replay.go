@@ -22,7 +22,8 @@ type Replayer struct {
 	place  Place
 	record judge.Record
 	// lost is set after a difference, until the next checkpoint gives a record to go on from.
-	lost bool
+	lost    bool
+	scratch []byte
 }
 
 // Check recomputes a page, and returns one error for each step that differs.
@@ -62,14 +63,14 @@ func (r *Replayer) checkStep(step *PlacedStep, policies []model.Policy) error {
 	if step.Before != nil && !bytes.Equal(codec.Encode(step.Before), codec.Encode(&r.record)) {
 		return errors.New("the recorded previous state does not follow from the steps before it")
 	}
-	again := step.Step
-	again.Outcome = step.judge(&r.record, policy)
-	again.After, again.Digest = totalsOf(&r.record), digestOf(codec.Encode(&r.record), policy)
-	if again.Outcome.HasVerdict {
+	outcome := step.judge(&r.record, policy)
+	r.scratch = codec.Append(r.scratch[:0], &r.record)
+	digest := digestOf(r.scratch, policy)
+	if outcome.HasVerdict {
 		r.Verdicts++
 	}
-	if !bytes.Equal(codec.Encode(&again), codec.Encode(&step.Step)) {
-		return fmt.Errorf("recorded %+v with state %08x, recomputed %+v with state %08x", step.Outcome, step.Digest, again.Outcome, again.Digest)
+	if outcome != step.Outcome || totalsOf(&r.record) != step.After || digest != step.Digest {
+		return fmt.Errorf("recorded %+v with state %x, recomputed %+v with state %x", step.Outcome, step.Digest, outcome, digest)
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package replay
 import (
 	"bufio"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -28,12 +27,18 @@ import (
 type matcher struct {
 	seed maphash.Seed
 
-	mu    sync.Mutex
-	files []*os.File
-	parts []*bufio.Writer
+	parts []*part
 }
 
 const matcherParts = 128
+
+// part is one temporary file of marks.
+type part struct {
+	sync.Mutex
+	file    *os.File
+	writer  *bufio.Writer
+	scratch []byte
+}
 
 // mark is a window (without a Finding), a finding that it gives (without a Step),
 // or a finding in a member's history. They sort in that order.
@@ -43,12 +48,20 @@ type mark struct {
 	Step            uint32
 }
 
+// Code implements codec.Value.
+func (k *mark) Code(c *codec.Coder) {
+	codec.Uint(c, &k.Window)
+	codec.Uint(c, &k.Finding)
+	codec.Uint(c, &k.Member)
+	codec.Uint(c, &k.Step)
+}
+
 func newMatcher() (*matcher, error) {
 	m := &matcher{seed: maphash.MakeSeed()}
 	for range matcherParts {
 		file, err := os.CreateTemp("", "lanternhold-replay-")
 		if err == nil {
-			m.files, m.parts = append(m.files, file), append(m.parts, bufio.NewWriter(file))
+			m.parts = append(m.parts, &part{file: file, writer: bufio.NewWriter(file)})
 			err = os.Remove(file.Name()) // so that it is gone however the process ends
 		}
 		if err != nil {
@@ -60,19 +73,22 @@ func newMatcher() (*matcher, error) {
 }
 
 func (m *matcher) close() {
-	for _, file := range m.files {
-		_ = file.Close() // nothing in it is wanted
+	for _, p := range m.parts {
+		_ = p.file.Close() // nothing in it is wanted
 	}
 }
 
 func (m *matcher) add(id window.ID, finding *score.Finding, k mark) {
 	k.Window = maphash.Comparable(m.seed, id)
+	p := m.parts[k.Window%matcherParts]
+	p.Lock()
+	defer p.Unlock()
 	if finding != nil {
-		k.Finding = maphash.Bytes(m.seed, codec.Encode(finding)) | 1
+		p.scratch = codec.Append(p.scratch[:0], finding)
+		k.Finding = maphash.Bytes(m.seed, p.scratch) | 1
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	_ = binary.Write(m.parts[k.Window%matcherParts], binary.LittleEndian, &k) // Flush reports a failure
+	p.scratch = codec.Append(p.scratch[:0], &k)
+	_, _ = p.writer.Write(p.scratch) // Flush reports a failure
 }
 
 func (m *matcher) addWindow(id window.ID, findings []score.Finding) {
@@ -90,8 +106,8 @@ func (m *matcher) addStep(step *ledger.PlacedStep) {
 
 // compare passes each mismatch to differs, and counts the windows that were not added.
 func (m *matcher) compare(differs func(error)) (absent int64, _ error) {
-	for part := range m.parts {
-		marks, err := m.read(part)
+	for _, p := range m.parts {
+		marks, err := p.read()
 		if err != nil {
 			return absent, fmt.Errorf("replay's temporary files: %w", err)
 		}
@@ -115,16 +131,17 @@ func (m *matcher) compare(differs func(error)) (absent int64, _ error) {
 	return absent, nil
 }
 
-func (m *matcher) read(part int) ([]mark, error) {
-	flushed := m.parts[part].Flush()
-	size, err := m.files[part].Seek(0, io.SeekCurrent)
-	if err = errors.Join(flushed, err); err != nil {
-		return nil, err
+func (p *part) read() (marks []mark, _ error) {
+	flushed := p.writer.Flush()
+	_, rewound := p.file.Seek(0, io.SeekStart)
+	encoded, err := io.ReadAll(p.file)
+	c := codec.Decoder(encoded)
+	for len(c.Buffer()) > 0 {
+		marks = append(marks, mark{})
+		marks[len(marks)-1].Code(&c)
 	}
-	marks := make([]mark, size/int64(binary.Size(mark{})))
-	err = binary.Read(io.NewSectionReader(m.files[part], 0, size), binary.LittleEndian, marks)
 	slices.SortFunc(marks, func(a, b mark) int {
 		return cmp.Or(cmp.Compare(a.Window, b.Window), cmp.Compare(a.Finding, b.Finding), cmp.Compare(a.Step, b.Step))
 	})
-	return marks, err
+	return marks, errors.Join(flushed, rewound, err, c.Err())
 }
