@@ -57,21 +57,19 @@ func idOf(peer link.Peer) roster.NodeID {
 	return roster.NodeID(peer.Node)
 }
 
-func (n *network) Receive(peer link.Peer, frames [][]byte) {
-	var size int64
-	for _, frame := range frames {
-		size = min(size+int64(len(frame)), unreadBytesMax)
-	}
+func (n *network) Receive(peer link.Peer, frames *link.Batch) {
+	size := int64(min(frames.Bytes(), unreadBytesMax))
 	if idOf(peer) == 0 || n.unread.Acquire(n.ctx, size) != nil {
 		return
 	}
 	n.inbox.post(func() {
-		for _, frame := range frames {
+		for _, frame := range frames.Messages {
 			if err := n.host.Receive(idOf(peer), frame); err != nil {
 				n.node.metrics.badFrames.Inc()
 				n.logger.Debug("dropped a frame", "peer", peer.Node, "error", err)
 			}
 		}
+		frames.Release()
 		n.unread.Release(size)
 	})
 }

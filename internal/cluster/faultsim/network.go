@@ -32,7 +32,11 @@ func (p *process) Send(to roster.NodeID, frame []byte) {
 	frame = bytes.Clone(frame)
 	arrive := func() {
 		if receiver := w.nodes[to-1].process; receiver != nil && !net.cut[l] {
-			receiver.post(func() { w.must(receiver.host.Receive(l.from, frame)) })
+			receiver.post(func() {
+				lent := bytes.Clone(frame)
+				w.must(receiver.host.Receive(l.from, lent))
+				clear(lent) // as a link's next batch would overwrite it
+			})
 		}
 	}
 	if w.chance(net.duplicatePercent) {

@@ -56,7 +56,8 @@ func start(t *testing.T, authority *pki.Authority, node, store, genesis uint64) 
 	return e
 }
 
-func (e *end) Receive(_ Peer, messages [][]byte) {
+func (e *end) Receive(_ Peer, batch *Batch) {
+	messages := batch.Messages
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.messages = append(e.messages, messages...)
@@ -216,10 +217,12 @@ func FuzzFraming(f *testing.F) {
 	f.Add(codec.Encode(&hello{store: 1, address: "a:1", purpose: purposeStream}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_ = codec.Decode(data, new(hello))
-		messages, size, err := readBatch(bytes.NewReader(data))
+		batch, err := readBatch(bytes.NewReader(data))
 		if err != nil {
 			return
 		}
+		messages, size := batch.Messages, batch.Bytes()
+		defer batch.Release()
 		if size != int(binary.LittleEndian.Uint32(data)) || len(bytes.Join(messages, nil))+len(messages) > size {
 			t.Fatalf("%d messages do not fit a batch of %d bytes", len(messages), size)
 		}

@@ -38,8 +38,8 @@ type Peer struct {
 
 // Handler hears from peers. For one node, calls of Receive and Down never overlap.
 type Handler interface {
-	// Receive owns the messages. While it blocks, the peer is not read.
-	Receive(peer Peer, messages [][]byte)
+	// Receive owns the batch. While it blocks, the peer is not read.
+	Receive(peer Peer, batch *Batch)
 	// Down follows the last Receive of a connection.
 	Down(peer Peer)
 	// Serve answers a peer's Open. The connection is closed when it returns.

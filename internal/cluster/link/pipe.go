@@ -4,12 +4,8 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
 	"sync"
 	"time"
-
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
 const (
@@ -142,36 +138,15 @@ func (p *pipe) write(ctx context.Context) error {
 
 func (p *pipe) read() error {
 	for {
-		messages, size, err := readBatch(p)
+		batch, err := readBatch(p)
 		if err != nil {
 			return err
 		}
-		p.mesh.ReceivedBytes.Add(uint64(lengthBytes + size))
-		if len(messages) > 0 {
-			p.mesh.config.Handler.Receive(p.peer, messages)
+		p.mesh.ReceivedBytes.Add(uint64(lengthBytes + batch.Bytes()))
+		if len(batch.Messages) > 0 {
+			p.mesh.config.Handler.Receive(p.peer, batch)
+		} else {
+			batch.Release()
 		}
 	}
-}
-
-func readBatch(r io.Reader) (messages [][]byte, size int, err error) {
-	var length [lengthBytes]byte
-	if _, err := io.ReadFull(r, length[:]); err != nil {
-		return nil, 0, err
-	}
-	if size = int(binary.LittleEndian.Uint32(length[:])); size > batchBytesMax {
-		return nil, 0, fmt.Errorf("a batch of %d bytes is over the limit", size)
-	}
-	batch := make([]byte, size)
-	if _, err := io.ReadFull(r, batch); err != nil {
-		return nil, 0, err
-	}
-	c := codec.Decoder(batch)
-	for len(c.Buffer()) > 0 {
-		var message []byte
-		if codec.Borrowed(&c, &message); len(message) == 0 {
-			c.Fail("empty message")
-		}
-		messages = append(messages, message)
-	}
-	return messages, size, c.Err()
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"encoding/binary"
 	"iter"
 
@@ -82,7 +81,6 @@ func (p packed) count() int {
 // worker is the part of a replica that belongs to the Executor.
 type worker struct {
 	machine machine.Machine
-	scratch packed
 	// failure is set if a snapshot could not be restored. No later work runs.
 	failure error
 }
@@ -140,14 +138,19 @@ func (r *replica) apply(m *raftpb.Message) {
 		}
 	}
 	last, lead := r.handed.Index, r.lead
+	replies := r.spareReplies
+	r.spareReplies = nil
 	r.execute(func(machine.Machine) {
 		for i := range tasks {
-			r.worker.run(&tasks[i])
+			replies = r.worker.run(&tasks[i], replies)
 		}
 	}, func() {
 		r.reached(last)
 		for i := range tasks {
 			r.host.answerProposal(lead, &tasks[i].proposal)
+		}
+		if cap(replies) > cap(r.spareReplies) {
+			r.spareReplies = reuse(replies)
 		}
 		for _, response := range m.GetResponses() {
 			r.step(response)
@@ -156,19 +159,21 @@ func (r *replica) apply(m *raftpb.Message) {
 	r.serveConfirmedReads()
 }
 
-func (w *worker) run(t *task) {
-	callers, answered := t.proposal.callers, 0
+// run appends the callers' replies to a buffer, into which they then point.
+func (w *worker) run(t *task, replies packed) packed {
+	callers, answered, start := t.proposal.callers, 0, len(replies)
 	for command := range t.commands.items() {
 		reply := w.machine.Apply(t.stamp, command, len(callers) > 0)
 		if len(callers) == 0 {
 			continue
 		}
-		w.scratch = w.scratch.add(reply)
+		replies = replies.add(reply)
 		if answered++; answered == callers[0].count {
-			callers[0].replies = bytes.Clone(w.scratch)
-			callers, answered, w.scratch = callers[1:], 0, reuse(w.scratch)
+			callers[0].replies = replies[start:]
+			callers, answered, start = callers[1:], 0, len(replies)
 		}
 	}
+	return replies
 }
 
 // reuse empties a buffer, and lets go of one that a rare large item has grown.

@@ -9,7 +9,7 @@
 //
 // A request goes through the files in this order: route (gather, find the
 // leader, retry), serve (pack into an entry), ready and persist (Raft's output),
-// apply. Reads leave that way at read. The rest keeps the groups alive: beacon,
+// apply, finish. Reads leave that way at read. The rest keeps the groups alive: beacon,
 // election, doubt, snapshot, reconcile and handover.
 package replica
 

@@ -44,6 +44,8 @@ type replica struct {
 	handed  checkpoint
 	applied uint64
 	worker  *worker
+	// spareReplies is an empty buffer for the next entries' replies.
+	spareReplies packed
 	// marks holds the commit index at the last two multiples of markInterval.
 	marks    [2]uint64
 	markedAt time.Duration

@@ -71,10 +71,11 @@ type route struct {
 	// changed is set until the batches under way have been sent to the new leader.
 	changed bool
 
-	open     [kindCount]*batch
-	lastSize [kindCount]struct{ bytes, count int }
-	queued   [kindCount]int
-	barriers []*batch
+	open   [kindCount]*batch
+	queued [kindCount]int
+	// lastCount sizes the next batch. Only announces are steady enough to set it.
+	lastCount [kindCount]int
+	barriers  []*batch
 }
 
 // router is the side of a request on the node that was asked.
@@ -86,13 +87,7 @@ type router struct {
 	queuedBytes [kindCount]int
 	rerouted    bool
 	endings     []ending // of this turn
-}
-
-// ending is the outcome of some requests: a reply for each, or one error for all.
-type ending struct {
-	dones   []Done
-	replies packed
-	err     error
+	spareBodies []packed
 }
 
 // Submit starts a request, and copies its body.
@@ -106,10 +101,9 @@ func (h *Host) Submit(name machine.Group, kind Kind, body []byte, done Done) {
 	}
 	b := g.route.open[kind]
 	if b == nil || b.full() {
-		last := g.route.lastSize[kind]
 		b = &batch{
 			group: g, kind: kind, deadline: h.now.Elapsed + requestTimeout,
-			body: make(packed, 0, last.bytes+last.bytes/2), dones: make([]Done, 0, last.count+last.count/2),
+			body: h.router.takeSpareBody(), dones: make([]Done, 0, g.route.lastCount[kind]*3/2),
 		}
 		g.route.open[kind] = b
 		h.router.gathered = append(h.router.gathered, b)
@@ -156,14 +150,12 @@ func (h *Host) dispatch(due bool) {
 		}
 		route := &b.group.route
 		route.open[b.kind] = nil
-		if b.kind == Bulk { // other kinds vary too much in size for the last to be a guide
-			route.lastSize[b.kind].bytes, route.lastSize[b.kind].count = min(len(b.body), batchBytesMax), len(b.dones)
+		if b.kind == Bulk {
+			route.lastCount[Bulk] = len(b.dones)
+			h.pacer.rest(h.now.Elapsed)
 		}
 		router.pending = append(router.pending, b)
 		h.attempt(b)
-		if b.kind == Bulk {
-			h.pacer.rest(h.now.Elapsed)
-		}
 		return true
 	})
 }
@@ -256,44 +248,4 @@ func (h *Host) releaseBarriers(g *group) {
 		}
 		return b.dones == nil
 	})
-}
-
-func (h *Host) finish(b *batch, replies packed, err error) {
-	h.forgetAttempt(b)
-	dones := b.dones
-	b.dones, b.body = nil, nil
-	b.group.route.queued[b.kind] -= len(dones)
-	h.router.queuedBytes[b.kind] -= b.bytes
-	h.router.endings = append(h.router.endings, ending{dones, replies, err})
-}
-
-// deliverEndings hands all of a turn's outcomes over at once. In a large cluster
-// most batches hold one or two requests, which cost less than waking a thread.
-func (h *Host) deliverEndings() {
-	endings := h.router.endings
-	if len(endings) == 0 {
-		return
-	}
-	h.router.endings = nil
-	h.env.Executor.Deliver(func() {
-		for _, e := range endings {
-			for reply := range e.replies.items() {
-				e.dones[0](reply, nil)
-				e.dones = e.dones[1:]
-			}
-			for _, done := range e.dones {
-				done(nil, e.err)
-			}
-		}
-	})
-}
-
-// Stop fails every request that is still under way. The Host is not used after it.
-func (h *Host) Stop() {
-	for _, b := range slices.Concat(h.router.pending, h.router.gathered) {
-		if b.dones != nil {
-			h.finish(b, nil, errStopped)
-		}
-	}
-	h.deliverEndings()
 }

@@ -169,7 +169,7 @@ func (r *replica) propose() {
 		position: position{r.state.Term, r.log.last().Index + 1},
 		bytes:    len(lead.entry) - entryHeaderBytes, callers: lead.callers,
 	})
-	lead.entry, lead.callers = reuse(lead.entry), nil // Raft has made its own copy.
+	lead.entry, lead.callers = reuse(lead.entry), make([]caller, 0, len(lead.callers)) // Raft has made its own copy.
 	r.drain()
 }
 
@@ -189,6 +189,9 @@ func (h *Host) answerProposal(lead *leadership, p *proposal) {
 	}
 	for _, c := range p.callers {
 		h.counters[commandsServed] += uint64(c.count)
+		if c.node == h.config.Self {
+			c.replies = slices.Clone(c.replies) // for others they are copied into a frame
+		}
 		h.respond(c, response{Outcome: served, Replies: c.replies})
 	}
 }
