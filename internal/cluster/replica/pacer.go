@@ -4,9 +4,8 @@ import "time"
 
 const (
 	// delayPerCommand sets the time between beats: this much for each command that
-	// the node handles in a tick and each peer, since a beat costs a frame to every
-	// peer. With two peers and 10,000 commands a second that makes 3 ms.
-	delayPerCommand = 3 * time.Microsecond
+	// the node handles in a tick. At 10,000 commands a second that makes 3 ms.
+	delayPerCommand = 6 * time.Microsecond
 	// batchDelayMax is the longest time between beats. An announce waits for up to
 	// three: to be forwarded, to be proposed and to be answered.
 	batchDelayMax = 8 * time.Millisecond
@@ -30,8 +29,8 @@ func (p *pacer) due(now time.Duration) bool { return now >= p.next }
 func (p *pacer) rest(now time.Duration) { p.next = now + p.delay }
 
 // adapt follows the load, once a tick.
-func (p *pacer) adapt(peers int) {
-	wanted := min(time.Duration(p.commands*peers)*delayPerCommand, batchDelayMax)
+func (p *pacer) adapt() {
+	wanted := min(time.Duration(p.commands)*delayPerCommand, batchDelayMax)
 	p.delay, p.commands = (p.delay+wanted)/2, 0
 	if wanted < batchDelayMin {
 		p.delay = 0
