@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
@@ -73,14 +74,22 @@ func SyncDir(fs vfs.FS, path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
+// encoders are reused, since each holds megabytes.
+var encoders = sync.Pool{New: func() any {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), // it refuses only bad options
+		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(true))
+	return encoder
+}}
+
 // Pack writes one zstd frame, which ends with a checksum of its contents. It is
 // background work, and gives way to the rest.
 func Pack(w io.Writer, write func(io.Writer) error) error {
-	encoder, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(true))
-	if err != nil {
-		return err
-	}
+	encoder, _ := encoders.Get().(*zstd.Encoder)
+	encoder.Reset(w)
+	defer func() {
+		encoder.Reset(nil)
+		encoders.Put(encoder)
+	}()
 	if err := write(yield.Writer(encoder)); err != nil {
 		return err
 	}
