@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// A collection starts once the garbage reaches this size and this part of the live heap.
+	// garbageBytes is the least garbage that starts a collection. It keeps a node with
+	// 2 million peers, whose live heap is about smallHeapBytes, within 1 GiB.
 	garbageBytes   = 160 << 20
-	garbageDivisor = 5
+	smallHeapBytes = 640 << 20
 	// collectionSpacing bounds the collector's cost when garbage comes fast, at the
 	// price of more memory.
 	collectionSpacing = 3 * time.Second
@@ -23,6 +24,13 @@ const (
 	unusedBytesMax = 128 << 20
 	heapCheckEvery = 100 * time.Millisecond
 )
+
+// garbageAllowed spaces out the collections of a larger heap. Those take longer, and
+// in a large cluster each slows the announces of every node. It stays below the
+// seven tenths at which the runtime may start one of its own.
+func garbageAllowed(liveBytes uint64) uint64 {
+	return max(garbageBytes, min(liveBytes-min(liveBytes, smallHeapBytes), liveBytes/3*2))
+}
 
 // collectEarly keeps a large heap from doubling between collections, unless the
 // operator has set GOGC.
@@ -44,9 +52,9 @@ func collectEarly(ctx context.Context) {
 		calm := pause == heapCheckEvery // garbage took longer than the spacing to gather
 		pause = collectionSpacing
 		switch {
-		case objects <= live+max(garbageBytes, live/garbageDivisor):
+		case objects <= live+garbageAllowed(live):
 			pause = heapCheckEvery
-		case calm && unused > max(unusedBytesMax, live/garbageDivisor):
+		case calm && unused > unusedBytesMax+garbageAllowed(live)-garbageBytes:
 			debug.FreeOSMemory()
 		default:
 			runtime.GC()
