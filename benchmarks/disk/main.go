@@ -1,6 +1,7 @@
 // Disk measures how much history a day adds to a node. It plays a simulated
 // community, with audits, through the real state machines into the real archive,
-// and reports the size of the archive's files after each simulated day.
+// and reports the size of the archive's files after each simulated day, and
+// the memory that the state has come to.
 //
 // The first day starts from nothing, so read the later ones. docs/storage.md has the figures.
 package main
@@ -119,6 +120,8 @@ func (n *node) step() {
 		total := n.store.DiskBytes()
 		added := (float64(total) - float64(n.diskBytes)) / 1e6
 		n.days, n.diskBytes = n.days+1, total
-		fmt.Printf("day %d added %.1f MB, which is %.0f MB for %d members\n", n.days, added, added*lanternholdMembers/float64(n.members), lanternholdMembers)
+		scale := lanternholdMembers / float64(n.members)
+		fmt.Printf("day %d added %.1f MB. For %d members that is %.0f MB, and the state machines' heap is %.0f MiB.\n",
+			n.days, added, lanternholdMembers, added*scale, stateHeapBytes()*scale/(1<<20))
 	}
 }
