@@ -34,3 +34,10 @@ again, and requires exact totals and an identical replay.
 A restored cluster has other entries at the same log indexes as the old one. One surviving node of the old cluster would mix the two
 without any error. A new authority rules that out in the TLS handshake. For the same reason, founders compare a digest of what they
 were founded from.
+
+## Speed at tenfold size
+
+On 15 machines a backup took over 100 s, and its snapshots came near the five minutes of the hold, past which none could ever succeed.
+One goroutine fetched 76 snapshots in turn, unpacked each and packed it again. Now the holder's own zstd frame goes into the file, and
+four shards are cut at once. The order that matters is only members before torrents. The frame begins with the last entry's stamp, so
+the format went to version 2; repacking in parallel would have kept version 1, but on the cores that serve announces.

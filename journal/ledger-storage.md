@@ -32,7 +32,7 @@ archive's. The 22% more steps that carry only evidence or releases are included.
 | --- | --- | --- |
 | every step | 291 B | 97 B |
 | every 8th | 191 B | 77 B |
-| every 32nd (chosen) | 180 B | 72 B |
+| every 32nd (the first release) | 180 B | 72 B |
 | only the first | 177 B | 70 B |
 
 I had guessed that the record would double the size. It adds a third, since one member's records compress well against each
@@ -40,8 +40,8 @@ other. The checkpoints stay because a quarter of something kept for good is wort
 the chain too: each step has a CRC of the state after it, so a state that changed outside the history shows. With none after
 the first, replaying a recent verdict would mean replaying the member's whole life.
 
-At 3 million verdicts a day that is about 220 MB. The simulated community has few torrents, so its hashes compress better than
-a real site's; each step can cost up to 20 B more. The figure is of my own compression, not of the archive's files.
+I put that at 220 MB a day, from a guess of 3 million verdicts. The same simulation has 11 million steps a day at Lanternhold's size,
+and the archive's files took 770 MB. [Disk a day](disk-a-day.md) has what replaced this format.
 
 The verdict is stored although replay could derive it, since a final verdict must not change when the scorer does.
 
