@@ -39,7 +39,10 @@ func (n *node) finalize(ctx context.Context, shard machine.Group) error {
 			pace.done += window.Weight(in)
 			scoring.Yield()
 		},
-		OnPage: func() { sleep.For(ctx, pace.rest(time.Now())) },
+		OnPage: func() {
+			sleep.For(ctx, pace.rest(time.Now()))
+			sleep.For(ctx, untilCollected(time.Now()))
+		},
 	}
 	return finalizer.Run()
 }

@@ -14,15 +14,19 @@ import (
 const (
 	// garbageBytes is the least garbage that starts a collection. It keeps a node with
 	// 2 million peers, whose live heap is about smallHeapBytes, within 1 GiB.
-	garbageBytes   = 160 << 20
+	garbageBytes   = 112 << 20
 	smallHeapBytes = 640 << 20
-	// collectionSpacing bounds the collector's cost when garbage comes fast, at the
-	// price of more memory.
-	collectionSpacing = 3 * time.Second
+	// Collections start only on this beat of the wall clock. It bounds their cost when
+	// garbage comes fast, and makes all nodes collect at once: an announce needs
+	// several, so it is then slowed a third as often.
+	collectionBeat = 3 * time.Second
+	// collectionTime is about how long one takes, and collectionLead how long a page
+	// of finalization keeps the replicas busy.
+	collectionTime = 150 * time.Millisecond
+	collectionLead = 80 * time.Millisecond
 	// unusedBytesMax is how much a burst may leave behind. Giving it back holds a
 	// processor for 100 ms, so it is not done for less.
 	unusedBytesMax = 128 << 20
-	heapCheckEvery = 100 * time.Millisecond
 )
 
 // garbageAllowed spaces out the collections of a larger heap. Those take longer, and
@@ -46,18 +50,26 @@ func collectEarly(ctx context.Context) {
 	heap := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
-	for pause := heapCheckEvery; sleep.For(ctx, pause); {
+	calm := false // garbage took more than one beat to gather
+	for sleep.For(ctx, collectionBeat-sinceBeat(time.Now())) {
 		metrics.Read(heap)
 		live, objects, unused := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
-		calm := pause == heapCheckEvery // garbage took longer than the spacing to gather
-		pause = collectionSpacing
+		wanted := objects > live+garbageAllowed(live)
 		switch {
-		case objects <= live+garbageAllowed(live):
-			pause = heapCheckEvery
-		case calm && unused > unusedBytesMax+garbageAllowed(live)-garbageBytes:
+		case wanted && calm && unused > unusedBytesMax+garbageAllowed(live)-garbageBytes:
 			debug.FreeOSMemory()
-		default:
+		case wanted:
 			runtime.GC()
 		}
+		calm = !wanted
 	}
+}
+
+// sinceBeat is the same on all nodes whose clocks agree.
+func sinceBeat(now time.Time) time.Duration { return now.Sub(now.Truncate(collectionBeat)) }
+
+// untilCollected returns how long work that can wait should, so as not to load any
+// node while it may be collecting.
+func untilCollected(now time.Time) time.Duration {
+	return max(0, collectionLead+collectionTime-sinceBeat(now.Add(collectionLead)))
 }
