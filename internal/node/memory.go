@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
@@ -24,9 +23,6 @@ const (
 	// of finalization keeps the replicas busy.
 	collectionTime = 150 * time.Millisecond
 	collectionLead = 80 * time.Millisecond
-	// unusedBytesMax is how much a burst may leave behind. Giving it back holds a
-	// processor for 100 ms, so it is not done for less.
-	unusedBytesMax = 128 << 20
 )
 
 // garbageAllowed spaces out the collections of a larger heap. Those take longer, and
@@ -47,21 +43,12 @@ func collectEarly(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	heap := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
-	}
-	calm := false // garbage took more than one beat to gather
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	for sleep.For(ctx, collectionBeat-sinceBeat(time.Now())) {
 		metrics.Read(heap)
-		live, objects, unused := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
-		wanted := objects > live+garbageAllowed(live)
-		switch {
-		case wanted && calm && unused > unusedBytesMax+garbageAllowed(live)-garbageBytes:
-			debug.FreeOSMemory()
-		case wanted:
+		if live := heap[0].Value.Uint64(); heap[1].Value.Uint64() > live+garbageAllowed(live) {
 			runtime.GC()
 		}
-		calm = !wanted
 	}
 }
 
