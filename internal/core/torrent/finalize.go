@@ -128,9 +128,7 @@ func (s *Shard) accept(_ machine.Stamp, chunks *Chunks) (codec.Empty, error) {
 }
 
 func (s *Shard) keep(_ machine.Stamp, ids *WindowIDs) (codec.Empty, error) {
-	for _, id := range *ids {
-		s.history.Keep(id)
-	}
+	s.history.Keep(*ids)
 	return codec.Empty{}, nil
 }
 

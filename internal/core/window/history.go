@@ -2,6 +2,7 @@ package window
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -36,7 +37,7 @@ func (h *History) Code(c *codec.Coder) {
 	for _, n := range []*int64{&h.Finalized, &h.firstDay, &h.lastDay, &h.keptFromDay} {
 		codec.Int(c, n)
 	}
-	codec.Slice(c, &h.pinned)
+	codec.Bulk(c, &h.pinned)
 }
 
 const keyBytes = 1 + 4 + len(model.InfoHash{}) + 4
@@ -62,11 +63,27 @@ func (h *History) put(id ID, digest Digest, inputs []byte) {
 	h.archive.Put(id.key(), encodeRecord(digest, inputs, day < h.keptFromDay))
 }
 
-// Keep exempts a window from retention, unless that has already passed it.
-func (h *History) Keep(id ID) {
-	i, found := slices.BinarySearchFunc(h.pinned, id, func(a, b ID) int { return bytes.Compare(a.key(), b.key()) })
-	if day := dayOf(id.StartMs); !found && day >= h.keptFromDay && day <= h.lastDay {
-		h.pinned = slices.Insert(h.pinned, i, id)
+// compare orders IDs as their keys are.
+func (id ID) compare(other ID) int {
+	return cmp.Or(cmp.Compare(dayOf(id.StartMs), dayOf(other.StartMs)), id.InfoHash.Compare(other.InfoHash),
+		cmp.Compare(max(0, id.StartMs), max(0, other.StartMs)))
+}
+
+// Keep exempts windows from retention, unless that has already passed them. It
+// merges them in from the end, so it takes one pass over the newer pins at most.
+func (h *History) Keep(ids []ID) {
+	fresh := slices.DeleteFunc(slices.Clone(ids), func(id ID) bool {
+		_, found := slices.BinarySearchFunc(h.pinned, id, ID.compare)
+		return found || dayOf(id.StartMs) < h.keptFromDay || dayOf(id.StartMs) > h.lastDay
+	})
+	slices.SortStableFunc(fresh, ID.compare)
+	fresh = slices.CompactFunc(fresh, func(a, b ID) bool { return a.compare(b) == 0 })
+	unmoved := len(h.pinned)
+	h.pinned = append(h.pinned, fresh...)
+	for i, id := range slices.Backward(fresh) {
+		place, _ := slices.BinarySearchFunc(h.pinned[:unmoved], id, ID.compare)
+		copy(h.pinned[place+i+1:], h.pinned[place:unmoved])
+		h.pinned[place+i], unmoved = id, place
 	}
 }
 
