@@ -5,8 +5,6 @@ import (
 	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/core/machine"
-	"github.com/lanternhold/lanternhold/internal/core/outbox"
-	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -32,46 +30,6 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 		}
 	})
 	running.Go(func() { n.deliver(ctx, shard, queued) })
-}
-
-// deliver keeps at most one batch under way to each member shard, each on its
-// own, so that one that is down delays only its own members.
-func (n *node) deliver(ctx context.Context, shard machine.Group, queued signal) {
-	type outcome struct {
-		delivery *outbox.Delivery
-		cursor   outbox.Cursor
-		err      error
-	}
-	courier := pipeline.Courier{Caller: n.cluster, Shard: shard}
-	outcomes := make(chan outcome, n.layout.MemberShards)
-	busy := map[machine.Group]bool{}
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case o := <-outcomes:
-			delete(busy, o.delivery.Destination)
-			n.report(shard, "deliver", o.err)
-			if o.err == nil {
-				courier.Confirm(o.cursor)
-				// More may be waiting behind it. A small batch waits for the next
-				// period instead, or each announce would get a batch of its own.
-				queued.raiseIf(len(o.delivery.Batch.Usage)+len(o.delivery.Batch.Findings) >= outbox.BatchFindingsMax)
-			}
-		case <-queued:
-			deliveries, err := courier.Collect()
-			n.report(shard, "collect", err)
-			for i := range deliveries {
-				if d := &deliveries[i]; !busy[d.Destination] {
-					busy[d.Destination] = true
-					go func() {
-						cursor, err := courier.Deliver(d)
-						outcomes <- outcome{d, cursor, err}
-					}()
-				}
-			}
-		}
-	}
 }
 
 // signal wakes a loop. Raising it twice before the loop looks counts once.
