@@ -81,7 +81,10 @@ func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
 		if p.listed() && p.heardAtMs < listedSinceMs {
 			s.unlist(sw, int32(i))
 		}
-		s.memory.Expire(&p.Record, horizonMs)
+		// A younger swarm remembers nothing so old, and a storm's fingerprints are slow to walk.
+		if sw.firstAtMs < horizonMs {
+			s.memory.Expire(&p.Record, horizonMs)
+		}
 		expired = expired || p.heardAtMs < horizonMs
 	}
 	if expired {
