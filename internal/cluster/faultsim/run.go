@@ -144,7 +144,11 @@ func (t *task) checkWindows(group machine.Group) {
 	fetch := func(request *torrent.RecordedRequest) (torrent.RecordedPage, error) {
 		return ask(t, torrent.Recorded, group, *request), nil
 	}
-	for replayed := range window.Replay(torrent.RecordedRequest{}, fetch) {
+	for replayed, err := range window.Replay(torrent.RecordedRequest{}, fetch) {
+		if err != nil {
+			t.fail(replay, "%v", err)
+			return
+		}
 		t.checks.finality.checkWindow(replayed.Inputs)
 		t.checks.replay.checkWindow(replayed)
 	}

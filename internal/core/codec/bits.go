@@ -1,15 +1,14 @@
 package codec
 
-import (
-	"math/bits"
-)
+import "math/bits"
 
 // Bits codes fields in less than whole bytes, for history that is kept by the
 // million. A field costs little when it is what its caller expects, and any value
 // can be coded.
 //
 // Its bytes take their place in the Coder's buffer when their first bit does, so
-// ordinary fields may be coded in between. There is nothing to flush.
+// ordinary fields may be coded in between. There is nothing to flush. Callers leave
+// out fields that are usually zero, so they must decode into a zero value.
 type Bits struct {
 	*Coder
 	at      int  // where the current byte is, when encoding
