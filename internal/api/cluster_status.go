@@ -40,7 +40,7 @@ func canLoseANode(status *replica.Status) bool {
 			if r.Voter {
 				voters++
 			}
-			if r.Voter && r.Standing == replica.Current {
+			if r.Voter && r.Trust == replica.Current {
 				current++
 			}
 		}
@@ -89,7 +89,7 @@ func lostShards(status *replica.Status) (names []string) {
 			if r.Voter {
 				voters++
 			}
-			if r.Voter && answers && (r.Standing == replica.Missing || r.Standing == replica.Empty) {
+			if r.Voter && answers && (r.Trust == replica.Missing || r.Trust == replica.Empty) {
 				wiped++
 			}
 		}

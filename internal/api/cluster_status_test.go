@@ -19,12 +19,12 @@ type fixedStatus struct {
 func (f fixedStatus) Status() (replica.Status, error) { return f.status, nil }
 
 // leaderless describes one shard whose replicas stand as given, on nodes that all answer.
-func leaderless(standings ...replica.Standing) replica.Status {
+func leaderless(standings ...replica.Trust) replica.Status {
 	status := replica.Status{Self: 1, Groups: []replica.GroupStatus{{Name: "torrent-0"}}}
 	for i, standing := range standings {
 		id := roster.NodeID(i + 1)
 		status.Nodes = append(status.Nodes, replica.NodeStatus{Node: roster.Node{ID: id}, Reachable: true, Replicas: 1})
-		status.Groups[0].Replicas = append(status.Groups[0].Replicas, replica.MemberStatus{Node: id, Voter: true, Standing: standing})
+		status.Groups[0].Replicas = append(status.Groups[0].Replicas, replica.MemberStatus{Node: id, Voter: true, Trust: standing})
 	}
 	return status
 }

@@ -87,7 +87,7 @@ func (e *engine) holderOf(group machine.Group) (roster.NodeID, error) {
 			continue
 		}
 		if slices.ContainsFunc(g.Replicas, func(r replica.MemberStatus) bool {
-			return r.Node == status.Self && r.Standing == replica.Current
+			return r.Node == status.Self && r.Trust == replica.Current
 		}) {
 			return status.Self, nil
 		}

@@ -82,7 +82,7 @@ func summarize(status *replica.Status, gauge func(name, help string, value uint6
 		leaderless += one(group.Leader == 0)
 		for _, r := range group.Replicas {
 			if r.Node == status.Self {
-				doubted += one(r.Standing == replica.InDoubt)
+				doubted += one(r.Trust == replica.InDoubt)
 				lag = max(lag, r.Lag)
 			}
 		}

@@ -32,12 +32,12 @@ func WriteStatus(w io.Writer, status *api.ClusterStatus) error {
 	}
 	heading := "\nshard\tleader\treplicas, by node\n"
 	for _, group := range status.Status.Groups {
-		if group.Leader != 0 && !slices.ContainsFunc(group.Replicas, func(r replica.MemberStatus) bool { return r.Standing != replica.Current }) {
+		if group.Leader != 0 && !slices.ContainsFunc(group.Replicas, func(r replica.MemberStatus) bool { return r.Trust != replica.Current }) {
 			continue
 		}
 		var replicas []string
 		for _, r := range group.Replicas {
-			replicas = append(replicas, fmt.Sprintf("%d: %s%s", r.Node, r.Standing, either(r.Voter, "", " (learner)")))
+			replicas = append(replicas, fmt.Sprintf("%d: %s%s", r.Node, r.Trust, either(r.Voter, "", " (learner)")))
 		}
 		fmt.Fprintf(out, "%s%s\t%s\t%s\n", heading, group.Name, either(group.Leader != 0, fmt.Sprint(group.Leader), "none"), strings.Join(replicas, ", "))
 		heading = ""

@@ -46,7 +46,7 @@ func (b *beacon) Code(c *codec.Coder) {
 type report struct {
 	Group                   machine.Group
 	ID                      ID
-	Standing                Standing
+	Trust                   Trust
 	Leads, Lagging, Damaged bool
 	Term, Applied           uint64
 	// Behind lists, if it leads, the members whose logs are not keeping up.
@@ -56,14 +56,14 @@ type report struct {
 func (r *report) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Group)
 	codec.Uint(c, &r.ID)
-	codec.Uint(c, &r.Standing)
+	codec.Uint(c, &r.Trust)
 	codec.Bool(c, &r.Leads)
 	codec.Bool(c, &r.Lagging)
 	codec.Bool(c, &r.Damaged)
 	codec.Uint(c, &r.Term)
 	codec.Uint(c, &r.Applied)
 	codeIDs(c, &r.Behind)
-	if r.Standing > Current || !r.ID.valid() {
+	if r.Trust > Current || !r.ID.valid() {
 		c.Fail("report on an impossible replica")
 	}
 }
@@ -120,7 +120,7 @@ func (h *Host) sendBeacons() {
 
 func (r *replica) report() report {
 	out := report{
-		Group: r.group.name, ID: r.state.ID, Standing: r.standing(), Leads: r.lead != nil, Lagging: r.lagging(),
+		Group: r.group.name, ID: r.state.ID, Trust: r.trust(), Leads: r.lead != nil, Lagging: r.lagging(),
 		Damaged: r.damaged, Term: r.state.Term, Applied: r.applied,
 	}
 	if r.lead != nil {
@@ -174,7 +174,7 @@ func (h *Host) reportOf(node roster.NodeID, g *group) report {
 // those that its leader finds behind.
 func (h *Host) keepsUp(g *group, id ID, behind []ID) bool {
 	report := h.reportOf(id.Node(), g)
-	return report.ID == id && report.Standing == Current && !report.Lagging && !slices.Contains(behind, id)
+	return report.ID == id && report.Trust == Current && !report.Lagging && !slices.Contains(behind, id)
 }
 
 // whole reports whether a group has a leader and exactly the voters that the

@@ -56,8 +56,8 @@ func (h *Host) receiveAnswer(from roster.NodeID, in *answer) {
 	}
 	r := g.replica
 	g.hearMembers(in.Members)
-	switch standing := r.standing(); {
-	case standing != InDoubt && standing != BelowFloor:
+	switch trust := r.trust(); {
+	case trust != InDoubt && trust != BelowFloor:
 	case in.Term >= r.state.Term && r.lacks(in.Match):
 		r.giveUp(oldByMatch, "its log lacks entries that it acknowledged")
 	default:
@@ -103,7 +103,7 @@ func (r *replica) maybeClear() {
 	if r.doubt.confirmed() {
 		why = clearedByLeader
 	}
-	if r.standing() != InDoubt || !members.has(r.state.ID) || why == clearedByPeers && !r.allAnswered() {
+	if r.trust() != InDoubt || !members.has(r.state.ID) || why == clearedByPeers && !r.allAnswered() {
 		return
 	}
 	for _, in := range r.doubt.answers {
@@ -112,7 +112,7 @@ func (r *replica) maybeClear() {
 	r.takeFloor()
 	r.state.Vote = uint64(r.state.ID)
 	r.clear(why)
-	if r.standing() == BelowFloor {
+	if r.trust() == BelowFloor {
 		r.host.counters[floorsSet]++
 	}
 }
@@ -132,7 +132,7 @@ func (r *replica) takeFloor() {
 // maybeLowerFloor takes a fresh set of answers. The entry at the floor may never
 // have been committed, and its only copy may since have been replaced or lost.
 func (r *replica) maybeLowerFloor() {
-	if r.standing() != BelowFloor || !r.allAnswered() {
+	if r.trust() != BelowFloor || !r.allAnswered() {
 		return
 	}
 	before := r.state.Floor
@@ -165,7 +165,7 @@ func (r *replica) clear(why counter) {
 // acknowledged writes can be lost.
 func (h *Host) Vouch() {
 	for _, g := range h.groups {
-		if r := g.replica; r != nil && (r.standing() == InDoubt || r.standing() == BelowFloor) {
+		if r := g.replica; r != nil && (r.trust() == InDoubt || r.trust() == BelowFloor) {
 			h.env.Logger.Warn("the operator vouches for this replica", "shard", g.name.String())
 			r.state.Floor, r.state.Needed = position{}, position{}
 			r.clear(clearedByVouch)
@@ -186,11 +186,11 @@ func (h *Host) publishCleared() {
 // mayVoteFor reports whether a candidate's log holds all that this replica may
 // have acknowledged and lost. Raft compares it with what the replica still has.
 func (r *replica) mayVoteFor(candidate position) bool {
-	if candidate.before(r.state.Floor) && r.standing() == BelowFloor {
+	if candidate.before(r.state.Floor) && r.trust() == BelowFloor {
 		r.host.counters[votesRefusedByFloor]++
 		return false
 	}
-	return r.standing() != Empty
+	return r.trust() != Empty
 }
 
 // screenHeartbeat guards against a leader that believes this replica to hold
@@ -199,11 +199,11 @@ func (r *replica) screenHeartbeat(m *raftpb.Message) bool {
 	switch {
 	case m.GetTerm() < r.state.Term:
 	case m.GetCommit() > r.log.last().Index:
-		if r.standing() != Empty {
+		if r.trust() != Empty {
 			r.giveUp(oldByHeartbeat, "its log lacks entries that it acknowledged")
 		}
 		return false
-	case r.standing() == BelowFloor:
+	case r.trust() == BelowFloor:
 		// The entries at those indexes may be ones that it had already replaced.
 		m.Commit = nil
 	}

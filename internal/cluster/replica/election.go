@@ -88,7 +88,7 @@ func (r *replica) tickFollower() {
 	if r.learnCommit() {
 		return
 	}
-	if h.awake >= timer.campaignAt && r.standing() == Current && r.handed.Members.votes(r.state.ID) {
+	if h.awake >= timer.campaignAt && r.trust() == Current && r.handed.Members.votes(r.state.ID) {
 		timer.campaignAt = h.awake + campaignRetry + h.jitter(campaignRetry)
 		_ = r.node.Campaign() // It cannot fail.
 		r.drain()

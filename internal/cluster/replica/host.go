@@ -174,7 +174,7 @@ func (h *Host) tend(g *group) {
 	wanted := roster.KeptEverywhere(g.name) || h.plan.Holds(h.config.Self, g.name)
 	switch r := g.replica; {
 	case r != nil:
-		if !wanted && r.standing() == Empty {
+		if !wanted && r.trust() == Empty {
 			r.retire("it is no longer planned here")
 		}
 	case g.dropping:
@@ -224,7 +224,7 @@ func (h *Host) Leads(name machine.Group) bool {
 // there is no copy that is out of doubt.
 func (h *Host) Inspect(name machine.Group, visit func(m machine.Machine, last machine.Stamp)) bool {
 	g := h.groupByName[name]
-	if g == nil || g.replica == nil || g.replica.standing() < BelowFloor || g.replica.applied < g.replica.state.Snapshot.Index {
+	if g == nil || g.replica == nil || g.replica.trust() < BelowFloor || g.replica.applied < g.replica.state.Snapshot.Index {
 		return false
 	}
 	last := machine.Stamp{AtMs: g.replica.handed.AtMs, Index: g.replica.handed.Index}

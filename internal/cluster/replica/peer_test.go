@@ -164,7 +164,7 @@ func (f forger) item(from *testNode, r *replica) item {
 	case 2:
 		out := from.beacons.last
 		out.Sequence, out.Members = f.near(out.Sequence), map[machine.Group]membership{shard: f.members(r)}
-		out.Reports = []report{{Group: shard, ID: f.id(from), Standing: Standing(f.IntN(6)), Leads: f.IntN(2) == 0, Term: f.near(r.state.Term)}}
+		out.Reports = []report{{Group: shard, ID: f.id(from), Trust: Trust(f.IntN(6)), Leads: f.IntN(2) == 0, Term: f.near(r.state.Term)}}
 		return &out
 	case 3:
 		return &ask

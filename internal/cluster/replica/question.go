@@ -73,7 +73,7 @@ func (h *Host) receiveQuestion(from *peer, in *question) {
 // answer fills an answer in, and sends it once all that it tells of is durable.
 // A floor at an entry that a crash then lost could never be reached.
 func (h *Host) answer(g *group, out answer) {
-	if r := g.replica; r != nil && r.standing() != Empty {
+	if r := g.replica; r != nil && r.trust() != Empty {
 		r.recallMembers()
 		out.From, out.Term, out.Last = r.state.ID, r.state.Term, r.log.last()
 		out.Committed = later(r.state.Needed, position{r.log.term(r.state.Commit), r.state.Commit})

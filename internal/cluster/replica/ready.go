@@ -101,7 +101,7 @@ func (r *replica) persist(m *raftpb.Message) {
 	// The commit index alone is not worth a write, and goes out with the next one.
 	// An empty replica has promised nothing, and takes a new id if it restarts.
 	changed := installing || len(m.GetEntries()) > 0 || r.state.Term != before.Term || r.state.Vote != before.Vote
-	if changed && r.standing() != Empty {
+	if changed && r.trust() != Empty {
 		r.save(Record{Clear: installing, Entries: m.GetEntries()})
 	}
 	if installing {

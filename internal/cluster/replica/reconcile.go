@@ -103,7 +103,7 @@ func (r *replica) maybeAddLearner() bool {
 		if node.ID == h.config.Self || !h.plan.Holds(node.ID, r.group.name) {
 			continue
 		}
-		if report := h.reportOf(node.ID, r.group); report.Standing == Empty && !r.handed.Members.has(report.ID) {
+		if report := h.reportOf(node.ID, r.group); report.Trust == Empty && !r.handed.Members.has(report.ID) {
 			return r.changeMembers(raftpb.ConfChangeAddLearnerNode, report.ID, learnersAdded)
 		}
 	}

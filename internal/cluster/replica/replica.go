@@ -135,7 +135,7 @@ func (r *replica) start() {
 	r.drain()
 }
 
-func (r *replica) standing() Standing {
+func (r *replica) trust() Trust {
 	switch {
 	case r.state.Snapshot.Index == 0:
 		return Empty
@@ -168,17 +168,17 @@ func (r *replica) tick() {
 	if r.host.awake-r.markedAt >= markInterval {
 		r.mark()
 	}
-	switch standing := r.standing(); {
-	case standing != Empty && r.group.members.Index >= r.handed.Members.Index && !r.group.members.has(r.state.ID):
+	switch trust := r.trust(); {
+	case trust != Empty && r.group.members.Index >= r.handed.Members.Index && !r.group.members.has(r.state.ID):
 		r.giveUp(removedReplicas, "its group has removed it")
 	case r.damaged && r.host.whole(r.group):
 		r.giveUp(damagedReplicas, "its files are damaged")
-	case standing == InDoubt:
+	case trust == InDoubt:
 		r.ask()
 	case r.lead != nil:
 		r.tickLeader()
 	default:
-		if standing == BelowFloor {
+		if trust == BelowFloor {
 			r.ask()
 		}
 		r.tickFollower()

@@ -243,7 +243,7 @@ func (h *Host) receiveResponse(in *response) {
 
 func (h *Host) releaseBarriers(g *group) {
 	g.route.barriers = slices.DeleteFunc(g.route.barriers, func(b *batch) bool {
-		if r := g.replica; b.dones != nil && r != nil && r.standing() >= BelowFloor && r.applied >= b.index {
+		if r := g.replica; b.dones != nil && r != nil && r.trust() >= BelowFloor && r.applied >= b.index {
 			h.finish(b, nil, nil)
 		}
 		return b.dones == nil

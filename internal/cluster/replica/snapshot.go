@@ -254,7 +254,7 @@ func (r *replica) install(snapshot *raftpb.Snapshot) {
 	h, point := r.host, checkpointOf(snapshot)
 	h.counters[snapshotsInstalled]++
 	h.env.Logger.Info("snapshot received", "shard", r.group.name.String(), "index", point.Index)
-	if r.standing() == Empty {
+	if r.trust() == Empty {
 		r.doubt.settled = true // Its id is new, so no disk can hold an older state of it.
 		h.publishCleared()
 	}

@@ -12,7 +12,7 @@ import (
 // torrent shard.
 func (h *Host) Ready() bool {
 	directory := h.groupByName[machine.Directory].replica
-	if directory == nil || directory.standing() != Current || directory.lagging() {
+	if directory == nil || directory.trust() != Current || directory.lagging() {
 		return false
 	}
 	return !slices.ContainsFunc(h.groups, func(g *group) bool {
@@ -46,7 +46,7 @@ func (h *Host) Status() Status {
 // copiesKept reports whether every living node that should keep a copy of a group does.
 func (h *Host) copiesKept(g *group) bool {
 	return !slices.ContainsFunc(h.plan.Nodes, func(node roster.Node) bool {
-		return !node.Dead && h.plan.Holds(node.ID, g.name) && h.reportOf(node.ID, g).Standing != Current
+		return !node.Dead && h.plan.Holds(node.ID, g.name) && h.reportOf(node.ID, g).Trust != Current
 	})
 }
 
@@ -56,7 +56,7 @@ func (h *Host) groupStatus(g *group) GroupStatus {
 	for _, id := range g.members.all() {
 		member := MemberStatus{Node: id.Node(), Voter: g.members.votes(id)}
 		if report := h.reportOf(id.Node(), g); report.ID == id {
-			member.Standing, member.Applied = report.Standing, report.Applied
+			member.Trust, member.Applied = report.Trust, report.Applied
 		}
 		furthest = max(furthest, member.Applied)
 		status.Replicas = append(status.Replicas, member)
@@ -80,7 +80,7 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 		if group.Leader == node.ID {
 			status.Leads++
 		}
-		absent := func(r MemberStatus) bool { return r.Voter && r.Standing == Missing }
+		absent := func(r MemberStatus) bool { return r.Voter && r.Trust == Missing }
 		stuck := group.Leader == 0 && slices.ContainsFunc(group.Replicas, absent)
 		for _, member := range group.Replicas {
 			if member.Node != node.ID {
@@ -89,7 +89,7 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 			if member.Voter || !roster.KeptEverywhere(group.Group) {
 				status.Replicas++
 			}
-			if stuck && member.Voter && (member.Standing == InDoubt || member.Standing == BelowFloor) {
+			if stuck && member.Voter && (member.Trust == InDoubt || member.Trust == BelowFloor) {
 				status.NeedsVouch = true
 			}
 		}

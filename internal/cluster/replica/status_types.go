@@ -8,13 +8,13 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
-// Standing says how far a replica may be trusted.
-type Standing uint8
+// Trust says how far a replica may be trusted.
+type Trust uint8
 
-// The standings.
+// The degrees of trust.
 const (
 	// Missing is a member whose node is silent, or no longer has it.
-	Missing Standing = iota
+	Missing Trust = iota
 	// Empty has no state yet, and waits for a snapshot.
 	Empty
 	// InDoubt has restarted, and takes no part until its disk is shown to be current.
@@ -25,20 +25,20 @@ const (
 	Current
 )
 
-var standingNames = []string{"missing", "empty", "in_doubt", "below_floor", "current"}
+var trustNames = []string{"missing", "empty", "in_doubt", "below_floor", "current"}
 
-func (s Standing) String() string { return standingNames[s] }
+func (t Trust) String() string { return trustNames[t] }
 
 // MarshalText implements encoding.TextMarshaler.
-func (s Standing) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+func (t Trust) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (s *Standing) UnmarshalText(text []byte) error {
-	i := slices.Index(standingNames, string(text))
+func (t *Trust) UnmarshalText(text []byte) error {
+	i := slices.Index(trustNames, string(text))
 	if i < 0 {
-		return fmt.Errorf("standing: %q is not one of %v", text, standingNames)
+		return fmt.Errorf("standing: %q is not one of %v", text, trustNames)
 	}
-	*s = Standing(i)
+	*t = Trust(i)
 	return nil
 }
 
@@ -91,10 +91,10 @@ type GroupStatus struct {
 
 // MemberStatus is one member of a group.
 type MemberStatus struct {
-	Node     roster.NodeID `json:"node"`
-	Voter    bool          `json:"voter"`
-	Standing Standing      `json:"standing"`
-	Applied  uint64        `json:"applied"`
+	Node    roster.NodeID `json:"node"`
+	Voter   bool          `json:"voter"`
+	Trust   Trust         `json:"standing"`
+	Applied uint64        `json:"applied"`
 	// Lag is how many entries it had applied fewer than the leader, as last reported.
 	Lag uint64 `json:"lag"`
 }
