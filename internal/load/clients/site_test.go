@@ -129,13 +129,11 @@ func (s *site) totals(id model.MemberID) api.Totals {
 func (s *site) trials(kind model.AuditKind) map[model.MemberID][]score.Trial {
 	trials := map[model.MemberID][]score.Trial{}
 	for shard := range uint16(torrentShards) {
-		for page, err := range api.WindowPages(s.t.Context(), s.api, api.WindowsRequest{Shard: shard}) {
+		for replayed, err := range api.ReplayWindows(s.t.Context(), s.api, api.WindowsRequest{Shard: shard}) {
 			must(s.t, err)
-			for _, record := range page.Records {
-				for _, trial := range record.Inputs.Trials {
-					if trial.Kind == kind && trial.Shown {
-						trials[trial.Member] = append(trials[trial.Member], trial)
-					}
+			for _, trial := range replayed.Inputs.Trials {
+				if trial.Kind == kind && trial.Shown {
+					trials[trial.Member] = append(trials[trial.Member], trial)
 				}
 			}
 		}
