@@ -11,14 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/yield"
-
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 )
 
 // ErrDamaged marks stored bytes that are not what was written. Trying again
 // does not help: the data must be rebuilt from another copy.
-var ErrDamaged = replica.ErrDamaged
+var ErrDamaged = machine.ErrDamaged
 
 // TempSuffix ends the name of a file that is not finished, and may be deleted.
 const TempSuffix = ".tmp"

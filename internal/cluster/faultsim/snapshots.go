@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
@@ -49,7 +48,7 @@ func (s snapshots) Load(group machine.Group, index uint64) ([]byte, error) {
 		s.world.fail(durability, "node %d needs snapshot %d of %v, which it has deleted", s.id, index, group)
 	}
 	if !found || file.damaged {
-		return nil, replica.ErrDamaged
+		return nil, machine.ErrDamaged
 	}
 	return file.data, nil
 }
@@ -71,7 +70,7 @@ func (s snapshots) Send(to roster.NodeID, group machine.Group, index uint64, not
 	w.after(w.between(time.Millisecond, 700*time.Millisecond), func() {
 		switch receiver := w.nodes[to-1].process; {
 		case file.damaged:
-			finish(replica.ErrDamaged)
+			finish(machine.ErrDamaged)
 		case !found || receiver == nil || w.network.cut[link{s.id, to}] || w.chance(w.network.lossPercent):
 			finish(errStreamBroke)
 		default:

@@ -149,7 +149,7 @@ func (s testSnapshots) Load(group machine.Group, index uint64) ([]byte, error) {
 	if data, found := s.files[fmt.Sprint(group, index)]; found {
 		return data, nil
 	}
-	return nil, ErrDamaged
+	return nil, machine.ErrDamaged
 }
 
 func (testSnapshots) Prune(machine.Group, uint64) {}

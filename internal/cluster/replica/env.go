@@ -53,7 +53,7 @@ type Snapshots interface {
 	// Send streams a snapshot and the group's archive to a node, apart from other
 	// traffic. That node makes both durable, adding the archive's keys to its own,
 	// and then passes note to Host.ReceiveSnapshot. Send always ends, also when
-	// the node stalls. If the snapshot or archive is corrupt, the error is ErrDamaged.
+	// the node stalls. If the snapshot or archive is corrupt, the error is machine.ErrDamaged.
 	Send(to roster.NodeID, group machine.Group, index uint64, note []byte, done func(error))
 }
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -10,9 +9,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
-
-// ErrDamaged marks stored bytes that fail their checks.
-var ErrDamaged = errors.New("stored data is damaged")
 
 // Record is one atomic change to what the Log keeps for a group. Saved.Apply
 // defines its meaning.
@@ -155,12 +151,12 @@ func (s *state) check(entries []*raftpb.Entry) error {
 	last := s.Snapshot.position
 	for _, entry := range entries {
 		if entry.GetIndex() != last.Index+1 || entry.GetTerm() < last.Term {
-			return fmt.Errorf("%w: entry %d follows entry %d", ErrDamaged, entry.GetIndex(), last.Index)
+			return fmt.Errorf("%w: entry %d follows entry %d", machine.ErrDamaged, entry.GetIndex(), last.Index)
 		}
 		last = positionOf(entry)
 	}
 	if s.Commit > last.Index || s.Commit < s.Snapshot.Index {
-		return fmt.Errorf("%w: entry %d is committed and the log ends at %d", ErrDamaged, s.Commit, last.Index)
+		return fmt.Errorf("%w: entry %d is committed and the log ends at %d", machine.ErrDamaged, s.Commit, last.Index)
 	}
 	return nil
 }

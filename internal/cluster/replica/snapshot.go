@@ -210,7 +210,7 @@ func (r *replica) sendSnapshot(m *raftpb.Message) {
 	h.sending++
 	h.env.Snapshots.Send(out.To.Node(), out.Group, out.Point.Index, codec.Encode(&out), func(err error) {
 		h.sending--
-		if errors.Is(err, ErrDamaged) {
+		if errors.Is(err, machine.ErrDamaged) {
 			r.damaged, r.snapshots.wanted = true, true
 		}
 		if lead == nil || r.lead != lead {

@@ -11,6 +11,9 @@ import (
 // ErrUnavailable means "try again". A command that ends with it may still commit.
 var ErrUnavailable = errors.New("unavailable, try again")
 
+// ErrDamaged marks a machine's stored log, snapshot or archive that fails its checks.
+var ErrDamaged = errors.New("stored data is damaged")
+
 // Stamp is what the log adds to a command.
 type Stamp struct {
 	// AtMs is the leader's Unix time in milliseconds. It never decreases in a group.
