@@ -35,6 +35,10 @@ func newNetwork(e *engine) *network {
 
 func (n *network) Send(to roster.NodeID, frame []byte) { n.mesh.Send(uint64(to), frame) }
 
+func (n *network) Jammed(to roster.NodeID, comingBytes int) bool {
+	return n.mesh.Jammed(uint64(to), comingBytes)
+}
+
 // Meet keeps dialling the configured addresses too, as the roster's may be out of date.
 func (n *network) Meet(plan *roster.Plan) {
 	for _, id := range plan.Removed {

@@ -22,6 +22,12 @@ type network struct {
 	sentBytes int
 }
 
+// Jammed implements replica.Network. A link is jammed as often as it loses a frame.
+func (p *process) Jammed(roster.NodeID, int) bool {
+	loss := p.world.network.lossPercent
+	return loss > 0 && p.world.chance(loss)
+}
+
 // Send implements replica.Network.
 func (p *process) Send(to roster.NodeID, frame []byte) {
 	w, net, l := p.world, &p.world.network, link{p.id, to}

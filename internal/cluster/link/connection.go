@@ -144,8 +144,8 @@ func (c *connection) exchange(ours *hello) (*hello, error) {
 // 16 KiB record.
 type socket struct {
 	net.Conn
-	in    *bufio.Reader
-	reads atomic.Uint64
+	in                  *bufio.Reader
+	reads, writtenBytes atomic.Uint64
 
 	mu     sync.Mutex // TLS may write an alert from the reading goroutine
 	corked bool
@@ -180,6 +180,7 @@ func (s *socket) drain() error {
 	if len(s.out) == 0 {
 		return nil
 	}
+	s.writtenBytes.Add(uint64(len(s.out)))
 	_, err := s.Conn.Write(s.out)
 	s.out = s.out[:0]
 	return err

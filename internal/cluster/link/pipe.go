@@ -41,6 +41,7 @@ type pipe struct {
 	mesh     *Mesh
 	wake     chan struct{}
 	finished chan struct{}
+	lag      lag
 
 	mu     sync.Mutex
 	queued []byte // room for a length, then messages
@@ -97,7 +98,7 @@ func (p *pipe) watch(ctx context.Context) error {
 	ticker := time.NewTicker(pulse)
 	defer ticker.Stop()
 	var seen uint64
-	for silent := 0; silent < silentPulsesMax || silent < pulsesAllowed(roundTrip(p.socket.Conn)); silent++ {
+	for silent := 0; silent < silentPulsesMax || silent < pulsesAllowed(readTCP(p.socket.Conn).roundTrip); silent++ {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -106,6 +107,7 @@ func (p *pipe) watch(ctx context.Context) error {
 		if reads := p.socket.reads.Load(); reads != seen {
 			seen, silent = reads, -1
 		}
+		p.lag.observe(p.socket.writtenBytes.Load(), readTCP(p.socket.Conn).ackedBytes)
 		p.mu.Lock()
 		if !p.wrote {
 			p.wakeWriter()

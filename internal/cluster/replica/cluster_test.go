@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,6 +48,8 @@ type testNode struct {
 	files   map[string][]byte
 	// stuck holds the Executor's work on the shard, unless it is nil.
 	stuck []func()
+	// jams lists the nodes to which its links are jammed.
+	jams []roster.NodeID
 }
 
 func newTestCluster(tb testing.TB, torrentShards int) *testCluster {
@@ -121,6 +124,8 @@ func (*testNode) SetCleared([]ID)                  {}
 func (*testNode) Meet(*roster.Plan)                {}
 func (n *testNode) RunAside(work, done func())     { n.Run(0, work, done) }
 func (*testNode) Deliver(callbacks func())         { callbacks() }
+
+func (n *testNode) Jammed(to roster.NodeID, _ int) bool { return slices.Contains(n.jams, to) }
 
 func (n *testNode) Send(to roster.NodeID, frame []byte) {
 	if int(to) <= len(n.cluster.nodes) {

@@ -62,6 +62,9 @@ type Network interface {
 	// Send copies a frame of at most FrameBytesMax, for Host.Receive on the other
 	// node. Frames may be lost, repeated or reordered, at a cost in time only.
 	Send(to roster.NodeID, frame []byte)
+	// Jammed reports whether the way to a node is falling behind, and would be full with
+	// comingBytes more. Send takes frames all the same.
+	Jammed(to roster.NodeID, comingBytes int) bool
 	// Meet gives the roster whenever it changes, for its addresses and removed nodes.
 	Meet(plan *roster.Plan)
 }

@@ -167,7 +167,7 @@ func (h *Host) attempt(b *batch) {
 	}
 	h.forgetAttempt(b)
 	route := &b.group.route
-	if route.leader == 0 {
+	if route.leader == 0 || h.holdsBack(b) {
 		return
 	}
 	h.router.attempts++
@@ -211,7 +211,7 @@ func (h *Host) tickRequests() {
 			h.finish(b, nil, errTimeout)
 		case h.leaderless(b.group):
 			h.finish(b, nil, errNoLeader)
-		case b.unanswered() && (b.attempt == 0 || h.now.Elapsed-b.sentAt >= resendAfter):
+		case b.unanswered() && (b.attempt == 0 || h.now.Elapsed-b.sentAt >= resendAfter) && !h.holdsBack(b):
 			h.attempt(b)
 		}
 	}

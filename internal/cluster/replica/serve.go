@@ -122,6 +122,9 @@ func (r *replica) pack(c caller, in *request) bool {
 	lead := r.lead
 	limit := backlogBytesMax
 	if in.Kind == Bulk {
+		if r.jammedFor(c) {
+			return false
+		}
 		limit = bulkBacklogBytesMax
 	}
 	// An entry stays over its target only while proposals are held back.

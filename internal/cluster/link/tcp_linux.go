@@ -1,0 +1,28 @@
+package link
+
+import (
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// readTCP returns zeros if the connection is closed or is not TCP.
+func readTCP(conn net.Conn) (state tcpState) {
+	withSocket, ok := conn.(syscall.Conn)
+	if !ok {
+		return state
+	}
+	if raw, err := withSocket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				state = tcpState{
+					roundTrip:  time.Duration(info.Rtt) * time.Microsecond,
+					ackedBytes: info.Bytes_acked, unsentBytes: int(info.Notsent_bytes),
+				}
+			}
+		})
+	}
+	return state
+}
