@@ -9,7 +9,7 @@ const (
 	// calmPulses is how long a link that has lagged must keep up before it is trusted again.
 	calmPulses = 4
 	// jamBytes is how much may wait for a lagging link before it counts as jammed.
-	jamBytes = 4 << 10
+	jamBytes = 32 << 10
 )
 
 // tcpState is the kernel's account of a connection. Only Linux gives one, so

@@ -105,6 +105,9 @@ func (h *Host) serve(c caller, in *request) {
 		return
 	}
 	r := h.groupByName[in.Group].replica
+	if in.Kind == Bulk && c.node != h.config.Self && (r.quorumJammed() || h.jammed(c.node)) {
+		return // The caller tries again after resendAfter, which is the pause that the links need.
+	}
 	var taken bool
 	if in.Kind == Query || in.Kind == Barrier {
 		taken = r.queueRead(c, in)
@@ -122,9 +125,6 @@ func (r *replica) pack(c caller, in *request) bool {
 	lead := r.lead
 	limit := backlogBytesMax
 	if in.Kind == Bulk {
-		if r.jammedFor(c) {
-			return false
-		}
 		limit = bulkBacklogBytesMax
 	}
 	// An entry stays over its target only while proposals are held back.
