@@ -1,9 +1,6 @@
 package link
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "sync/atomic"
 
 const (
 	// calmPulses is how long a link that has lagged must keep up before it is trusted again.
@@ -15,7 +12,6 @@ const (
 // tcpState is the kernel's account of a connection. Only Linux gives one, so
 // elsewhere no link is ever jammed.
 type tcpState struct {
-	roundTrip   time.Duration
 	ackedBytes  uint64
 	unsentBytes int
 }

@@ -26,11 +26,6 @@ const (
 	// Silence is counted in pulses, not by the clock, so that a node which was
 	// itself paused does not blame its peers.
 	silentPulsesMax = 8
-	// A congested link may be silent for this many round trips more, up to
-	// congestedSilenceMax. TCP itself waits several after a loss, and a new
-	// connection would have to make its handshakes through the same queues.
-	silentRoundTripsMax = 8
-	congestedSilenceMax = 15 * time.Second
 )
 
 var errSilent = errors.New("the node went silent")
@@ -98,7 +93,7 @@ func (p *pipe) watch(ctx context.Context) error {
 	ticker := time.NewTicker(pulse)
 	defer ticker.Stop()
 	var seen uint64
-	for silent := 0; silent < silentPulsesMax || silent < pulsesAllowed(readTCP(p.socket.Conn).roundTrip); silent++ {
+	for silent := 0; silent < silentPulsesMax; silent++ {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -116,11 +111,6 @@ func (p *pipe) watch(ctx context.Context) error {
 		p.mu.Unlock()
 	}
 	return errSilent
-}
-
-// pulsesAllowed is how long a link with the given round trip may be silent.
-func pulsesAllowed(roundTrip time.Duration) int {
-	return silentPulsesMax + int(min(silentRoundTripsMax*roundTrip, congestedSilenceMax)/pulse)
 }
 
 func (p *pipe) write(ctx context.Context) error {

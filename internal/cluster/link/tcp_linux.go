@@ -3,7 +3,6 @@ package link
 import (
 	"net"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,10 +16,7 @@ func readTCP(conn net.Conn) (state tcpState) {
 	if raw, err := withSocket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				state = tcpState{
-					roundTrip:  time.Duration(info.Rtt) * time.Microsecond,
-					ackedBytes: info.Bytes_acked, unsentBytes: int(info.Notsent_bytes),
-				}
+				state = tcpState{ackedBytes: info.Bytes_acked, unsentBytes: int(info.Notsent_bytes)}
 			}
 		})
 	}
