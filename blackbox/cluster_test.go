@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -15,7 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/blackbox/client"
 )
 
-// cluster is three processes of `lanternhold up`, as cluster.json describes them.
+// cluster is the processes of `lanternhold up`, as cluster.json describes them.
 type cluster struct {
 	t      *testing.T
 	binary string
@@ -29,15 +30,28 @@ type cluster struct {
 	}
 }
 
-func startCluster(t *testing.T) *cluster {
-	dir := t.TempDir()
-	c := &cluster{t: t, binary: filepath.Join(dir, "lanternhold")}
-	if output, err := exec.Command("go", "build", "-o", c.binary, "../cmd/lanternhold").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
+func execute(t *testing.T, words ...string) {
+	t.Helper()
+	if output, err := exec.Command(words[0], words[1:]...).CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v: %s", words[1], err, output)
 	}
-	c.spawn(syscall.SIGTERM, c.binary, "up", "--dir", filepath.Join(dir, "cluster"), "--window", "2s", "--interval", "2s")
+}
+
+func build(t *testing.T) string {
+	binary := filepath.Join(t.TempDir(), "lanternhold")
+	execute(t, "go", "build", "-o", binary, "../cmd/lanternhold")
+	return binary
+}
+
+func newCluster(t *testing.T, binary string, flags ...string) *cluster {
+	return up(t, binary, filepath.Join(t.TempDir(), "cluster"), append(flags, "--window", "2s", "--interval", "2s")...)
+}
+
+func up(t *testing.T, binary, dir string, flags ...string) *cluster {
+	c := &cluster{t: t, binary: binary}
+	c.spawn(syscall.SIGTERM, append([]string{binary, "up", "--dir", dir}, flags...)...)
 	c.await("cluster.json", func() bool {
-		text, err := os.ReadFile(filepath.Join(dir, "cluster", "cluster.json"))
+		text, err := os.ReadFile(filepath.Join(dir, "cluster.json"))
 		return err == nil && json.Unmarshal(text, c) == nil
 	})
 	return c
@@ -106,22 +120,43 @@ func (c *cluster) swapDisk(node int, disk string) {
 	c.must(os.Rename(disk, c.Nodes[node].DataDir))
 }
 
+// api returns the body of a node's answer, or nil unless its status is 200.
+func (c *cluster) api(node int, method, path, body string) []byte {
+	request, err := http.NewRequest(method, c.Nodes[node].APIURL+path, strings.NewReader(body))
+	c.must(err)
+	request.Header.Set("Authorization", "Bearer "+c.Token)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != http.StatusOK {
+		return nil
+	}
+	return answer
+}
+
+// status is a node's view of the cluster.
+type status struct {
+	FullyReplicated bool `json:"fully_replicated"`
+	Shards          []struct {
+		Name     string
+		Replicas []struct {
+			Node  int
+			Voter bool
+		}
+	}
+}
+
+func (c *cluster) status(node int) (s status) {
+	_ = json.Unmarshal(c.api(node, http.MethodGet, "/v1/cluster", ""), &s) // a silent node's status is empty
+	return s
+}
+
 // awaitReplicated asks every node, since one alone may not yet know of another's loss.
 func (c *cluster) awaitReplicated() {
-	for _, node := range c.Nodes {
-		c.await("full replication", func() bool {
-			request, err := http.NewRequest(http.MethodGet, node.APIURL+"/v1/cluster", nil)
-			c.must(err)
-			request.Header.Set("Authorization", "Bearer "+c.Token)
-			response, err := http.DefaultClient.Do(request)
-			if err != nil {
-				return false
-			}
-			defer response.Body.Close()
-			var status struct {
-				FullyReplicated bool `json:"fully_replicated"`
-			}
-			return json.NewDecoder(response.Body).Decode(&status) == nil && status.FullyReplicated
-		})
+	for node := range c.Nodes {
+		c.await("full replication", func() bool { return c.status(node).FullyReplicated })
 	}
 }

@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
-	"strings"
+	"flag"
+	"net/http"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -15,7 +17,9 @@ import (
 // nemesis breaks a cluster, and keeps the journal of faults.
 type nemesis struct {
 	*cluster
-	faults []record.Fault
+	faults     []record.Fault
+	backup     record.Span
+	backupFile string
 }
 
 // during journals what happens in breakIt as one fault.
@@ -66,29 +70,74 @@ func (n *nemesis) forget(kind string, a, b, c int, disk string) {
 	n.awaitReplicated()
 }
 
-func TestPromisesHoldThroughFaults(t *testing.T) {
-	n := &nemesis{cluster: startCluster(t)}
-	w, err := workload.Prepare(t.Context(), workload.Config{Nodes: n.addresses(), Token: n.Token, Binary: n.binary,
-		Members: 200, Torrents: 100, Peers: 2000, AnnouncesPerSec: 1000, Settle: time.Minute})
+// backUp takes a backup, which judge restores.
+func (n *nemesis) backUp() {
+	n.backupFile, n.backup.From = filepath.Join(n.t.TempDir(), "backup.zip"), record.Now()
+	execute(n.t, n.binary, "backup", "--api", n.Nodes[0].APIURL, "--token", n.Token, n.backupFile)
+	n.backup.To = record.Now()
+}
+
+// judge loads the cluster while breakIt runs, and checks the record. It then
+// restores the backup that breakIt took, and checks the new cluster.
+func (n *nemesis) judge(size workload.Config, breakIt func()) {
+	size.Nodes, size.Token, size.Binary, size.Settle = n.addresses(), n.Token, n.binary, time.Minute
+	w, err := workload.Prepare(n.t.Context(), size)
 	n.must(err)
-	load, stop := context.WithCancel(t.Context())
+	load, stop := context.WithCancel(n.t.Context())
 	recorded := make(chan *record.Record, 1)
 	go func() { recorded <- w.Run(load) }()
-
 	time.Sleep(2 * time.Second)
+	breakIt()
+	stop()
+
+	r := <-recorded
+	if !check.Report(n.t.Output(), r, n.faults, 0) {
+		n.t.Fail()
+	}
+	dir := filepath.Join(n.t.TempDir(), "restored")
+	execute(n.t, n.binary, "restore", "--dir", dir, n.backupFile)
+	restored := up(n.t, n.binary, dir)
+	restored.awaitReplicated()
+	if !check.ReportRestore(n.t.Output(), r, n.backup, w.Inspect(n.t.Context(), restored.addresses(), restored.Token)) {
+		n.t.Fail()
+	}
+}
+
+var small = workload.Config{Members: 200, Torrents: 100, Peers: 2000, AnnouncesPerSec: 1000}
+
+func (n *nemesis) breakEveryWay() {
 	var oldDisks [2]string
 	n.restart("kill", func() { oldDisks[0] = n.copyDisk(0); time.Sleep(time.Second) }, 0)
 	n.pause(2)
 	n.restart("kill all", func() { oldDisks[1] = n.copyDisk(1) }, 0, 1, 2)
-	n.restart("empty disk", func() { n.swapDisk(2, t.TempDir()) }, 2)
+	n.restart("empty disk", func() { n.swapDisk(2, n.t.TempDir()) }, 2)
 	n.forget("old disk of A", 0, 1, 2, oldDisks[0])
 	n.restart("old disk", func() { n.swapDisk(1, oldDisks[1]) }, 1)
-	n.forget("empty disk of A", 2, 0, 1, t.TempDir())
-	stop()
+	n.backUp()
+	n.forget("empty disk of A", 2, 0, 1, n.t.TempDir())
+}
 
-	var report strings.Builder
-	if !check.Report(&report, <-recorded, n.faults, 0) {
-		t.Fail()
+func TestPromisesHoldThroughFaults(t *testing.T) {
+	n := &nemesis{cluster: newCluster(t, build(t))}
+	n.judge(small, n.breakEveryWay)
+}
+
+var previous = flag.String("previous", "", "an earlier release's binary, from which to upgrade under load")
+
+func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
+	if *previous == "" {
+		t.Skip("it needs an earlier release; run with -previous")
 	}
-	t.Log("\n" + report.String())
+	// With each step, enough windows fall due for the two releases to finalize side by side.
+	const stepLength = 8 * time.Second
+	n := &nemesis{cluster: newCluster(t, *previous)}
+	n.binary = build(t)
+	n.judge(small, func() {
+		for node := range n.Nodes {
+			time.Sleep(stepLength)
+			n.restart("upgrade", func() { n.Nodes[node].Command[0] = n.binary }, node)
+		}
+		n.await("compact history", func() bool { return n.api(0, http.MethodPatch, "/v1/policy", `{"compact_history":true}`) != nil })
+		n.breakEveryWay()
+	})
 }

@@ -45,6 +45,7 @@ type run struct {
 	claims     map[int32][]record.Claim
 	reads      map[int32][]record.Read
 	pages      map[int32][]record.Page
+	statements map[int32][]record.Statement
 	// history has each member's verdicts by number, as they were first seen.
 	history map[int32]map[int]sighting
 }
@@ -54,10 +55,12 @@ type sighting struct {
 	at record.Time
 }
 
-var checks = []struct {
+type check struct {
 	name string
 	run  func(*run, *Result)
-}{
+}
+
+var checks = []check{
 	{"1 every claim is acknowledged in the end", (*run).allAcknowledged},
 	{"1 totals equal what was acknowledged", (*run).exactTotals},
 	{"1 no total is ahead of what was sent", (*run).neverAhead},
@@ -73,6 +76,8 @@ var checks = []struct {
 	{"4 totals never go backwards", (*run).totalsOnlyGrow},
 	{"4 claimed is credited + held + forfeited", (*run).totalsBalance},
 	{"4 verdicts never change or disappear", (*run).historyOnlyGrows},
+	{"4 credit entries never change or disappear", (*run).entriesOnlyGrow},
+	{"4 credit entries add up to the totals", (*run).entriesAddUp},
 	{"4 the feed ends level with the ledger", (*run).feedEndsLevel},
 	{"5 a minority serves nothing", (*run).minorityServesNothing},
 	{"5 a running node answers within 10 s", (*run).answersInTime},
@@ -81,12 +86,20 @@ var checks = []struct {
 
 // All runs every check. clockSlack is how far the cluster's time may have been ahead of the clients'.
 func All(r *record.Record, faults []record.Fault, clockSlack time.Duration) []Result {
-	x := &run{Record: r, faults: faults, clockSlack: clockSlack,
-		claims:  groupBy(r.Claims, func(c record.Claim) int32 { return c.Member }),
-		reads:   groupBy(r.Reads, func(r record.Read) int32 { return r.Member }),
-		pages:   groupBy(r.Pages, func(p record.Page) int32 { return p.Member }),
-		history: firstSightings(r.Pages),
+	return newRun(r, faults, clockSlack).judge(checks)
+}
+
+func newRun(r *record.Record, faults []record.Fault, clockSlack time.Duration) *run {
+	return &run{Record: r, faults: faults, clockSlack: clockSlack,
+		claims:     groupBy(r.Claims, func(c record.Claim) int32 { return c.Member }),
+		reads:      groupBy(r.Reads, func(r record.Read) int32 { return r.Member }),
+		pages:      groupBy(r.Pages, func(p record.Page) int32 { return p.Member }),
+		statements: groupBy(r.Statements, func(s record.Statement) int32 { return s.Member }),
+		history:    firstSightings(r.Pages),
 	}
+}
+
+func (x *run) judge(checks []check) []Result {
 	results := make([]Result, len(checks))
 	var checking sync.WaitGroup
 	for i, check := range checks {

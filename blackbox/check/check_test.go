@@ -44,6 +44,10 @@ func sound() *record.Record {
 			{Span: span(26, 27), Member: 1, After: 1, Verdicts: []record.Verdict{unreported}},
 			{Span: span(310, 311), Member: 1, Verdicts: []record.Verdict{plausible, unreported}},
 		},
+		Statements: []record.Statement{
+			{Span: span(20, 21), Member: 1, Credited: 60, Digests: []uint32{1}},
+			{Span: span(50, 51), Member: 1, Credited: 70, Digests: []uint32{1, 2}},
+		},
 		Trials: []record.Trial{{Member: 1, Torrent: 1, Joined: span(2, 3)}},
 		Snatches: []record.Snatch{
 			{Span: span(1, 4)},
@@ -106,6 +110,10 @@ var doctorings = []struct {
 	{"a verdict changes", "never change", func(r *record.Record) { r.Pages[2].Verdicts[0].Digest++ }},
 	{"a verdict disappears", "never change", func(r *record.Record) { r.Pages[2].Verdicts = r.Pages[2].Verdicts[:1] }},
 	{"a number is skipped", "never change", func(r *record.Record) { r.Pages[1].After = 0 }},
+	{"an entry changes", "entries never change", func(r *record.Record) { r.Statements[1].Digests[0]++ }},
+	{"an entry disappears", "entries never change", func(r *record.Record) { r.Statements[1].Digests = nil }},
+	{"credit has no entry", "entries add up", func(r *record.Record) { r.Statements[1].Credited-- }},
+	{"an entry is never paid", "entries add up", func(r *record.Record) { r.Statements[1].Credited++ }},
 	{"the feed omits a member", "feed ends level", func(r *record.Record) { r.Reads = r.Reads[:4] }},
 	{"a minority acknowledges", "minority", func(r *record.Record) { r.Attempts[1].Outcome = record.Served }},
 	{"a refusal is slow", "within 10 s", func(r *record.Record) { r.Attempts[1].To = at(111.5) }},
@@ -156,5 +164,33 @@ func TestCostOfAFault(t *testing.T) {
 	got := Costs(r, faults)[1]
 	if got.Gap != 3*time.Second || got.Announces != 2 || got.Refused != 1 || got.P99 != time.Second {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestFinalizationLag(t *testing.T) {
+	r := sound()
+	r.Pages[0].Span = span(18, 19)
+	// The second page lacks only the verdict that waits for a report.
+	r.Pages = append(r.Pages, record.Page{Span: span(16.6, 17), Member: 1}, record.Page{Span: span(24, 25), Member: 1, After: 1})
+	if lag, pages := FinalizationLag(r, faults); lag != 3*time.Second || pages != 1 {
+		t.Errorf("got %v in %d pages", lag, pages)
+	}
+}
+
+func TestRestoreIsJudged(t *testing.T) {
+	for fraud, doctor := range map[string]func(r *record.Record){
+		"":                         func(*record.Record) {},
+		"an upload is lost":        func(r *record.Record) { r.Reads[3].Claimed = 70; r.Pages[2].Verdicts[1].Claimed = 0 },
+		"a download counts twice":  func(r *record.Record) { r.Reads[3].Downloaded *= 2 },
+		"a claim is judged twice":  func(r *record.Record) { r.Pages[2].Verdicts[1].Claimed *= 2 },
+		"an older verdict changes": func(r *record.Record) { r.Pages[2].Verdicts[0].Digest++ },
+		"replay differs":           func(r *record.Record) { r.Replays[0].Differences = 1 },
+	} {
+		restored := sound()
+		doctor(restored)
+		restored.Pages = restored.Pages[2:]
+		if ReportRestore(io.Discard, sound(), span(20, 21), restored) != (fraud == "") {
+			t.Errorf("%q is misjudged", fraud)
+		}
 	}
 }

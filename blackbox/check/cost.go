@@ -33,7 +33,7 @@ func Costs(r *record.Record, faults []record.Fault) []Cost {
 	}
 	gaps := probeGaps(r, announces)
 
-	faults = append([]record.Fault{{Kind: "none", From: r.Load.From, To: r.Load.To}},
+	faults = append([]record.Fault{{Kind: record.NoFault, From: r.Load.From, To: r.Load.To}},
 		sortedBy(faults, func(f record.Fault) record.Time { return f.From })...)
 	costs := make([]Cost, len(faults))
 	for i, fault := range faults {

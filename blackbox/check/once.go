@@ -76,7 +76,7 @@ func calm(faults []record.Fault, span record.Span) bool {
 }
 
 func touches(f record.Fault, span record.Span) bool {
-	return f.From <= span.To && span.From <= f.To.Add(recovery)
+	return f.Kind != record.NoFault && f.From <= span.To && span.From <= f.To.Add(recovery)
 }
 
 func (x *run) fresh(result *Result) {

@@ -18,9 +18,13 @@ func Report(out io.Writer, r *record.Record, faults []record.Fault, clockSlack t
 	defer table.Flush()
 	printCosts(table, Costs(r, faults))
 	printCoverage(table, r)
+	lag, pages := FinalizationLag(r, faults)
+	fmt.Fprintf(table, "away from faults, a verdict was missing at most %v after it was due, in %d pages\n", rounded(lag), pages)
+	return printResults(table, All(r, faults, clockSlack))
+}
 
+func printResults(table io.Writer, results []Result) bool {
 	passed := true
-	results := All(r, faults, clockSlack)
 	fmt.Fprintln(table, "\npromise and check\tcases\tviolations\tpassed")
 	for _, result := range results {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%t\n", result.Name, result.Cases, result.Violations, result.Passed())

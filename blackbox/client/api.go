@@ -62,3 +62,16 @@ func (v *Verdict) UnmarshalJSON(raw []byte) error {
 		Kind: unique.Make(wire.Verdict).Value(), Claimed: wire.Claimed, Digest: crc32.ChecksumIEEE(raw)}
 	return err
 }
+
+// Entry reads a credit entry from JSON.
+type Entry struct {
+	Credited, Forfeited int64
+	Digest              uint32 `json:"-"`
+}
+
+// UnmarshalJSON keeps the amounts, and a digest of every field.
+func (e *Entry) UnmarshalJSON(raw []byte) error {
+	type plain Entry
+	e.Digest = crc32.ChecksumIEEE(raw)
+	return json.Unmarshal(raw, (*plain)(e))
+}

@@ -6,6 +6,9 @@ import (
 	"io"
 )
 
+// NoFault is the kind of a stretch that is journaled only to be compared with the faults.
+const NoFault = "none"
+
 // Fault is one line of the journal kept by whoever breaks the cluster.
 // Nodes are numbered from 0, in the order in which the workload was given them.
 type Fault struct {

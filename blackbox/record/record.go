@@ -117,6 +117,15 @@ type Page struct {
 	Verdicts []Verdict
 }
 
+// Statement is one reading of a member's whole credit history, page by page through any nodes.
+type Statement struct {
+	Span
+	Member              int32
+	Credited, Forfeited int64
+	// Digests has one for each entry, of every byte as it was served.
+	Digests []uint32
+}
+
 // Trial is one swarm with one witness, in which Member claimed upload.
 type Trial struct {
 	Member, Torrent int32
@@ -156,15 +165,16 @@ type Record struct {
 	// Load is when the open loop ran.
 	Load Span
 	// Probes is how many torrents, from number 0, were announced to at short and even steps.
-	Probes    int
-	Attempts  []Attempt
-	Claims    []Claim
-	Reads     []Read
-	Pages     []Page
-	Trials    []Trial
-	Snatches  []Snatch
-	Replays   []Replay
-	Surprises []Surprise
+	Probes     int
+	Attempts   []Attempt
+	Claims     []Claim
+	Reads      []Read
+	Pages      []Page
+	Statements []Statement
+	Trials     []Trial
+	Snatches   []Snatch
+	Replays    []Replay
+	Surprises  []Surprise
 }
 
 // Due is how long after its start a window may first be finalized.

@@ -14,10 +14,12 @@ import (
 
 const (
 	// polledMembers are the busiest ones. They are few, so that reads of one member follow each other closely.
-	polledMembers  = 16
-	pollersPerNode = 4
-	pollPause      = 20 * time.Millisecond
-	feedPause      = 200 * time.Millisecond
+	polledMembers    = 16
+	pollersPerNode   = 4
+	pollPause        = 20 * time.Millisecond
+	feedPause        = 200 * time.Millisecond
+	statementMembers = 4
+	statementPause   = 500 * time.Millisecond
 	// reread is how many known verdicts a poll asks for again, at most.
 	reread = 20
 )
@@ -44,6 +46,34 @@ func (w *Workload) readVerdicts(node int, member int32, after int) ([]record.Ver
 	}
 	w.pages.Add(page)
 	return page.Verdicts, attempt
+}
+
+// readStatement reads a member's credit entries, and then the totals that they must not exceed.
+func (w *Workload) readStatement(member int32) {
+	statement := record.Statement{Member: member}
+	statement.From = record.Now()
+	for after := int64(0); ; {
+		var page struct {
+			Entries []client.Entry
+			Next    int64
+		}
+		path := fmt.Sprintf("/v1/members/%d/entries?after=%d", member, after)
+		if _, ok := w.call(client.Call{Token: w.Token, Path: path, Reply: &page}); !ok {
+			return
+		}
+		if len(page.Entries) == 0 {
+			break
+		}
+		for _, entry := range page.Entries {
+			statement.Credited += entry.Credited
+			statement.Forfeited += entry.Forfeited
+			statement.Digests = append(statement.Digests, entry.Digest)
+		}
+		after = page.Next
+	}
+	statement.To = record.Now()
+	w.statements.Add(statement)
+	w.readTotals(w.anyNode(), member, record.Polled)
 }
 
 // pollMembers reads totals and the end of the history through every node, each with pollers of its own.

@@ -50,8 +50,11 @@ func (w *Workload) settleMember(member int32) {
 			after, judged = after+1, judged+verdict.Claimed
 		}
 		if len(verdicts) == 0 && (judged >= totals.Claimed || !sleep(w.ctx, settlePause)) {
-			return
+			break
 		}
+	}
+	if totals.Claimed > 0 {
+		w.readStatement(member)
 	}
 }
 

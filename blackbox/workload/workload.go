@@ -44,11 +44,12 @@ type Workload struct {
 	lastMember, lastTorrent atomic.Int32
 	lastPeer                atomic.Int64
 
-	claims   record.Log[record.Claim]
-	reads    record.Log[record.Read]
-	pages    record.Log[record.Page]
-	trials   record.Log[record.Trial]
-	snatches record.Log[record.Snatch]
+	claims     record.Log[record.Claim]
+	reads      record.Log[record.Read]
+	pages      record.Log[record.Page]
+	statements record.Log[record.Statement]
+	trials     record.Log[record.Trial]
+	snatches   record.Log[record.Snatch]
 }
 
 // Prepare loads the population into a new cluster. Ending ctx abandons the whole run.
@@ -72,6 +73,7 @@ func (w *Workload) Run(load context.Context) *record.Record {
 	var clients sync.WaitGroup
 	clients.Go(func() { w.openLoop(load) })
 	clients.Go(func() { w.pollMembers(load) })
+	clients.Go(func() { every(load, statementPause, func() { w.readStatement(1 + rand.Int32N(statementMembers)) }) })
 	clients.Go(func() { w.countSnatches(load) })
 	clients.Go(func() { w.holdTrials(load) })
 	clients.Go(func() { every(load, feedPause, feed.catchUp) })
@@ -82,11 +84,29 @@ func (w *Workload) Run(load context.Context) *record.Record {
 	feed.catchUp()
 	slog.Info("replaying")
 	w.replay()
+	return w.collect()
+}
 
+// Inspect reads every member of another cluster, which was restored from a backup
+// of this one's, and replays it. The record has no load.
+func (w *Workload) Inspect(ctx context.Context, nodes []client.Node, token string) *record.Record {
+	restored := &Workload{Config: w.Config, client: client.New(nodes)}
+	restored.Nodes, restored.Token = nodes, token
+	restored.lastMember.Store(w.lastMember.Load())
+	restored.ctx, restored.giveUp = context.WithTimeout(ctx, w.Settle)
+	defer restored.giveUp()
+	// A trial's members may be newer than the backup. If this fails, so does reading them.
+	restored.importRange(int32(w.Members+cheats+1), w.lastMember.Load(), memberLine)
+	restored.settle()
+	restored.replay()
+	return restored.collect()
+}
+
+func (w *Workload) collect() *record.Record {
 	r := &w.record
 	r.Attempts, r.Surprises = w.client.Attempts.All(), w.client.Surprises.All()
 	r.Claims, r.Reads, r.Pages = w.claims.All(), w.reads.All(), w.pages.All()
-	r.Trials, r.Snatches = w.trials.All(), w.snatches.All()
+	r.Statements, r.Trials, r.Snatches = w.statements.All(), w.trials.All(), w.snatches.All()
 	return r
 }
 
