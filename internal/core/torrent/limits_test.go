@@ -148,7 +148,8 @@ func TestChunksAreAcceptedOnce(t *testing.T) {
 		findings += len(batch.Findings)
 	}
 	records := r.recorded(torrent.RecordedRequest{})
-	if findings != members || len(records) != 1 || !bytes.HasPrefix(new(window.DigestOf(findingsOf(&records[0].Inputs)))[:], records[0].Digest) {
+	if findings != members || len(records) != 1 || len(records[0].Digest) < 8 ||
+		!bytes.HasPrefix(new(window.DigestOf(findingsOf(&records[0].Inputs)))[:], records[0].Digest) {
 		t.Errorf("%d findings in %d records", findings, len(records))
 	}
 }
