@@ -154,7 +154,7 @@ func (h *Host) Flush() Wake {
 }
 
 func (h *Host) tick() {
-	h.pacer.adapt()
+	h.pacer.adapt(len(h.peers))
 	for _, g := range h.groups {
 		if g.replica != nil {
 			g.replica.tick()

@@ -6,9 +6,12 @@ const (
 	// delayPerCommand sets the time between beats: this much for each command that
 	// the node handles in a tick. At 10,000 commands a second that makes 3 ms.
 	delayPerCommand = 6 * time.Microsecond
-	// batchDelayMax is the longest time between beats. An announce waits for up to
-	// three: to be forwarded, to be proposed and to be answered.
-	batchDelayMax = 8 * time.Millisecond
+	// An announce waits for up to three beats: to be forwarded, to be proposed and to
+	// be answered. So they are at most smallClusterDelayMax apart, unless there are
+	// so many peers that a frame to each in that time would cost more than it saves.
+	smallClusterDelayMax = 4 * time.Millisecond
+	delayPerPeer         = 500 * time.Microsecond
+	batchDelayMax        = 8 * time.Millisecond
 	// A timer cannot keep a shorter wait than batchDelayMin, and would only add wakeups.
 	batchDelayMin = 250 * time.Microsecond
 )
@@ -29,8 +32,9 @@ func (p *pacer) due(now time.Duration) bool { return now >= p.next }
 func (p *pacer) rest(now time.Duration) { p.next = now + p.delay }
 
 // adapt follows the load, once a tick.
-func (p *pacer) adapt() {
-	wanted := min(time.Duration(p.commands)*delayPerCommand, batchDelayMax)
+func (p *pacer) adapt(peers int) {
+	longest := min(max(smallClusterDelayMax, time.Duration(peers)*delayPerPeer), batchDelayMax)
+	wanted := min(time.Duration(p.commands)*delayPerCommand, longest)
 	p.delay, p.commands = (p.delay+wanted)/2, 0
 	if wanted < batchDelayMin {
 		p.delay = 0
