@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -34,7 +35,7 @@ func (n *node) finalize(ctx context.Context, shard machine.Group) error {
 	pace := newPace(time.Now(), spread, backlog.Weight)
 	var scoring yield.Job
 	finalizer := pipeline.Finalizer{
-		Caller: n.cluster, Layout: n.layout, Shard: shard,
+		Caller: n.cluster, Layout: n.layout, Shard: shard, Together: together,
 		OnScored: func(in *score.Inputs, _ *score.Result) {
 			pace.done += window.Weight(in)
 			scoring.Yield()
@@ -45,6 +46,14 @@ func (n *node) finalize(ctx context.Context, shard machine.Group) error {
 		},
 	}
 	return finalizer.Run()
+}
+
+func together(calls []func()) {
+	var running sync.WaitGroup
+	for _, call := range calls {
+		running.Go(call)
+	}
+	running.Wait()
 }
 
 // pace spreads a known weight of work evenly over a time.

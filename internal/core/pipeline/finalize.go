@@ -27,16 +27,19 @@ type Finalizer struct {
 	OnScored func(*score.Inputs, *score.Result)
 	// OnPage, if set, is called after each page of windows. A host may rest there.
 	OnPage func()
+	// Together, if set, makes calls to different shards at once, and waits for them.
+	// Without it each page waits a round trip for every member shard.
+	Together func(calls []func())
 }
 
 // Run finalizes windows until none is due. It reports a window that cannot be
 // scored last, so that it does not hold up the others.
 func (f *Finalizer) Run() error {
-	priors := priorReader{caller: f.Caller, layout: f.Layout, downFor: map[machine.Group]int{}}
+	priors := newPriorReader(f)
 	for {
 		due, err := torrent.Due.Call(f.Caller, f.Shard, &codec.Empty{})
 		if err == nil && len(due) > 0 {
-			err = f.seal(due, &priors)
+			err = f.seal(due, priors)
 		}
 		if err != nil {
 			return err

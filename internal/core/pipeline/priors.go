@@ -25,9 +25,24 @@ const (
 
 // priorReader fetches priors for one page of windows after another.
 type priorReader struct {
-	caller  machine.Caller
-	layout  machine.Layout
-	downFor map[machine.Group]int
+	caller   machine.Caller
+	layout   machine.Layout
+	together func(calls []func())
+	downFor  []int // by member shard
+}
+
+func newPriorReader(f *Finalizer) *priorReader {
+	r := &priorReader{caller: f.Caller, layout: f.Layout, together: f.Together, downFor: make([]int, f.Layout.MemberShards)}
+	if r.together == nil {
+		r.together = inTurn
+	}
+	return r
+}
+
+func inTurn(calls []func()) {
+	for _, call := range calls {
+		call()
+	}
 }
 
 // read returns the members' priors in order of member. Members of a shard that does
@@ -40,25 +55,38 @@ func (r *priorReader) read(members []model.MemberID) ([]score.Prior, error) {
 		i := r.layout.MemberGroup(member).Index()
 		byShard[i] = append(byShard[i], member)
 	}
-	priors := make([]score.Prior, 0, len(members))
+	found, failures := make([][]score.Prior, len(byShard)), make([]error, len(byShard))
+	var calls []func()
 	for i, shard := range r.layout.MemberGroups() {
-		if r.downFor[shard] > 0 {
-			r.downFor[shard]--
-			continue
-		}
-		for page := range slices.Chunk(byShard[i], priorsPerQuery) {
-			found, err := ledger.Priors.Call(r.caller, shard, &page)
-			if errors.Is(err, machine.ErrUnavailable) {
-				r.downFor[shard] = readsWhileDown
-				break
-			} else if err != nil {
-				return nil, err
-			}
-			priors = append(priors, found...)
+		if r.downFor[i] > 0 {
+			r.downFor[i]--
+		} else if len(byShard[i]) > 0 {
+			calls = append(calls, func() { found[i], failures[i] = r.readShard(shard, byShard[i]) })
 		}
 	}
+	r.together(calls)
+	for i, err := range failures {
+		if errors.Is(err, machine.ErrUnavailable) {
+			r.downFor[i] = readsWhileDown
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	priors := slices.Concat(found...)
 	slices.SortFunc(priors, func(a, b score.Prior) int { return cmp.Compare(a.Member, b.Member) })
 	return fitPriors(priors, priorsBytesMax), nil
+}
+
+// readShard returns the priors that it got, also with an error.
+func (r *priorReader) readShard(shard machine.Group, members ledger.MemberIDs) (priors []score.Prior, _ error) {
+	for page := range slices.Chunk(members, priorsPerQuery) {
+		found, err := ledger.Priors.Call(r.caller, shard, &page)
+		if err != nil {
+			return priors, err
+		}
+		priors = append(priors, found...)
+	}
+	return priors, nil
 }
 
 // fitPriors leaves out priors until the rest encode within bytesMax. Those members
