@@ -12,8 +12,8 @@ const (
 	smallClusterDelayMax = 4 * time.Millisecond
 	delayPerPeer         = 500 * time.Microsecond
 	batchDelayMax        = 8 * time.Millisecond
-	// A timer cannot keep a shorter wait than batchDelayMin, and would only add wakeups.
-	batchDelayMin = 250 * time.Microsecond
+	// A timer cannot keep a shorter wait than shortestDelay, and would only add wakeups.
+	shortestDelay = 250 * time.Microsecond
 )
 
 // pacer spaces out the beats: the turns in which a node forwards announces,
@@ -36,7 +36,7 @@ func (p *pacer) adapt(peers int) {
 	longest := min(max(smallClusterDelayMax, time.Duration(peers)*delayPerPeer), batchDelayMax)
 	wanted := min(time.Duration(p.commands)*delayPerCommand, longest)
 	p.delay, p.commands = (p.delay+wanted)/2, 0
-	if wanted < batchDelayMin {
+	if wanted < shortestDelay {
 		p.delay = 0
 	}
 }

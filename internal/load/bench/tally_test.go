@@ -9,9 +9,10 @@ func TestOnlyTwoSecondsAtAKillAreLeftOut(t *testing.T) {
 	start := time.Now().Add(-time.Minute)
 	killAt := start.Add(5 * time.Second)
 	withKill, without := newTally(start, killAt, 10*time.Second), newTally(start, time.Time{}, 10*time.Second)
-	for ms := range time.Duration(10_000) {
-		withKill.record(true, start.Add(ms*time.Millisecond), lost)
-		without.record(true, start.Add(ms*time.Millisecond), lost)
+	for ms := range 10_000 {
+		scheduled := start.Add(time.Duration(ms) * time.Millisecond)
+		withKill.record(true, scheduled, lost)
+		without.record(true, scheduled, lost)
 	}
 	if storm := withKill.storm.summary(); storm.Count != 10_000 || storm.ApartFromKill.Count != 8000 || storm.met() {
 		t.Errorf("%d announces, and apart from the kill %+v", storm.Count, storm.ApartFromKill)
