@@ -18,7 +18,7 @@ listings under a key range for a random seek, and has no write-ahead log. It boo
 | Pebble, 64 MiB cache | 53, 53 µs | 135, 137 µs | 121, 120 MiB | 245, 245 B |
 
 Memory won. Pebble saves memory only at 160 µs for three replicas, which is more than the whole aim, and at 1,100 announces a
-second it would write 23 GB a day. What memory gives up: a snapshot holds its shard for about 30 ms, and a restart reads them all.
+second it would write 23 GB a day. What memory gives up: snapshots, which take [some care](snapshot-stalls.md), and a restart reads them all.
 
 ## Layout
 

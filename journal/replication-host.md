@@ -51,7 +51,6 @@ seconds to be sure that a disk is slow.
 
 ## Known costs
 
-A snapshot pauses that one replica's machine, on the leader too. Encoding a torrent shard took about 50 ms with 2 million
-peers, so those now only copy their records there (`machine.Freezer`). No pause at all would need copy-on-write state.
+A snapshot paused its replica's machine for about 50 ms with 2 million peers. [Snapshot stalls](snapshot-stalls.md) has how that ended.
 A node that cannot reach a leader does not relay through a third node; leadership moves instead, which takes 1.7 s.
 [One slow disk](slow-disk.md) has what the first run on separate machines corrected.

@@ -9,24 +9,35 @@ the time is enough to move p99.
 
 ## Options
 
-| option | stall, ordinary / storm | verdict |
+| option | longest stall, ordinary / storm | verdict |
 | --- | --- | --- |
-| Encode in place | 31 / 59 ms | What we had. The benchmark reuses its buffer, and a node does not. |
-| **Copy the large flat slices, and encode the copies on another goroutine** | 23 / 33 ms | Chosen. `codec.Bulk` marks such a slice inside the one `Code` method, so the format and its description stay single. |
-| Copy a swarm when it is first written after the snapshot began | not built | Would leave only the walk over swarms. But every write needs a barrier, and one that is missed corrupts a snapshot silently. |
+| Encode in place | 31 / 59 ms | The first design. |
+| Copy the large flat slices, and encode the copies on another goroutine (commit `d12384b`) | 23 / 33 ms, and up to 49 / 65 ms in a loaded node | The second. It also left a copy of the shard to the collector, and compressing then held a processor for 90 to 370 ms. |
+| Copy a swarm when it is first written | not built | The storm's swarm is written at once. It is 11 MB of records, and up to 50 MB of fingerprints. |
 | Snapshot less often on the leader, whose applies alone are waited for | not built | The entries stay in memory meanwhile: about 200 MB more at four times the spacing. |
+| **Encode the live state piece by piece, and encode a record early if a command is about to change it** | 0.5 / 2.2 ms | Chosen. Nothing is copied but a swarm's open claims, and the bytes are the same as before. |
 
-## The wrong guess
+`Freeze` returns an iterator, so the core stays without goroutines and the host decides when the next piece is made. It takes the
+group's lock for each, and streams it into the compressor, which rests whenever others want the processor.
+A snapshot now takes 0.3 s instead of 0.1, and a storm's up to 1.5 s. Nobody waits for it.
 
-We expected the copy to take 3 to 5 ms, since 21 MB is little for `memmove`. It is spread over 12,500 allocations and took
-about 10 ms. Walking the swarms and their books, which cannot be copied flat, took another 7 ms. So the stall is shorter
-and not gone. It is bounded by the shard's size, and more shards shorten it.
+## The wrong guesses
+
+We expected the second design's copy to take 3 to 5 ms, since 21 MB is little for `memmove`. It was spread over 12,500 allocations and took
+about 10 ms. Walking the swarms and their books, which cannot be copied flat, took another 7 ms.
+
+We had then turned down every design with a write barrier, because one missed barrier corrupts a snapshot silently. But a missed one
+is easy to make loud: see below. Swarms are reached for writing through two functions, and records through one.
+
+The first version of the third design (commit `2ecdad3`) still joined the pieces in one buffer. In a storm each snapshot outgrew the
+last, and growing the buffer held a processor for 39 ms. The file's second record lost its length so that it can be streamed.
 
 ## What guards it
 
-A slice may be `Bulk` only if nothing that its items point to ever changes. `TestReplicasAgree` freezes a shard, applies
-more commands, and requires the thawed bytes to equal a snapshot taken at the moment of freezing.
+`TestAFrozenShardIgnoresEachCommand` freezes the shard before every command of a log that has all kinds of change, and requires the
+pieces to equal a snapshot taken at that moment. It does so once with no piece made yet, and once part of the way through.
+`FuzzApply` does the same for commands that nobody thought of, and the fault simulator compares replicas' snapshots byte for byte.
 
-That test passed while no real node froze anything. `Freeze` is an optional interface, and the runtime wraps each machine in
+The second design's test passed while no real node froze anything. `Freeze` is an optional interface, and the runtime wraps each machine in
 a type that hid it, so the host fell back to encoding in place. A review found it by reading. The wrapper now forwards it, and
-a test of the runtime requires that a machine which can be frozen is.
+a test of the runtime requires that a hosted shard comes in pieces.
