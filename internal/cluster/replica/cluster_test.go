@@ -29,6 +29,14 @@ func (m *tally) Apply(_ machine.Stamp, command []byte, _ bool) []byte {
 
 func (m *tally) Query([]byte) []byte { return m.Snapshot(nil) }
 
+// BeginQuery takes any query that is not empty for a long one, and echoes it.
+func (*tally) BeginQuery(query []byte) func() []byte {
+	if len(query) == 0 {
+		return nil
+	}
+	return func() []byte { return query }
+}
+
 func (m *tally) Snapshot(dst []byte) []byte { return binary.AppendUvarint(dst, m.commands) }
 
 func (m *tally) Restore(snapshot []byte) error {

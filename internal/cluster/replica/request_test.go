@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,6 +43,18 @@ func TestEachCallerGetsItsOwnReplyFromASharedEntry(t *testing.T) {
 	c.run(tickInterval, time.Millisecond)
 	if entries = leader.counters[entriesProposed] - entries; answered != 6000 || entries > 3 {
 		t.Fatalf("%d answers, from %d entries", answered, entries)
+	}
+}
+
+func TestLongQueriesKeepTheirPlacesInABatch(t *testing.T) {
+	c := newTestCluster(t, 1)
+	_, follower := c.roles()
+	var replies []string
+	for _, query := range []string{"", "long", "", "longer"} {
+		follower.Submit(shard, Query, []byte(query), func(reply []byte, _ error) { replies = append(replies, string(reply)) })
+	}
+	if c.run(tickInterval, time.Millisecond); !slices.Equal(replies, []string{"\x00", "long", "\x00", "longer"}) {
+		t.Fatalf("got %q", replies)
 	}
 }
 
