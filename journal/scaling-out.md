@@ -7,7 +7,7 @@ Throughput grew linearly from 3 to 15 nodes, but on 15 the p99 was 80 ms at 3,00
 
 Unless stated, figures are from 15 virtual machines of 4 cores (EPYC, family 26) with 20 million peers and 60 torrent shards, and 15
 generators of 3 cores. A rate is one node's. A p99 is the median generator's over one run of 8 to 30 s, so differences under 10 ms
-mean nothing. [Performance](../docs/performance.md) has the final figures, which are over all generators.
+mean nothing. These trials ran without `compact_history`. [Performance](../docs/performance.md) has the final figures, which are over all generators.
 
 ## The floor
 
@@ -54,11 +54,12 @@ At 13,400 a second with default windows, unless stated. The variants of one row 
 | Long beats even at low rates (`8ef981e`) | At 6,000: p50 4 ms worse, p99 the same | Rejected |
 | Hold reads and the pipeline's calls for the beat too | A quarter fewer frames; p99 64 against 51 ms, and with 15 s windows no change | Rejected |
 | Let the reply acknowledge the request (`TCP_QUICKACK` off) | 7 packets a connection, not 8 | Kept |
-| Let a large heap gather garbage of most of its size, not a fifth | p99 mostly 45 to 60 ms, against 55 to 80 just before; about 1 GiB more | Kept, above 640 MiB of live heap |
+| Let a large heap gather garbage of most of its size, not a fifth | p99 51 to 59 ms in three runs, against 66 to 78 in the three before; about 1 GiB more | Kept, above 640 MiB of live heap |
 | Reuse the buffers of frames, batches and replies | They were a fifth of all garbage | Kept |
 | Index the directory by row number, not with maps | 145 MB for 600 (computed) | Kept |
 | Read a page's priors from all member shards at once | Before, windows waited up to 10.9 s on 15 round trips a page | Kept |
-| 2, 3 or 8 Go processors; pinning to 2 or 3 cores; `nice`; `SCHED_BATCH`; a short kernel time slice | 120 to 260 ms, against 107 to 123 without | Rejected |
+| 2 or 8 Go processors; pinning to 2 or 3 cores; `nice`; `SCHED_BATCH` | 124 to 262 ms, against 107 and 123 without | Rejected |
+| A kernel time slice of 0.3 ms for our threads | 131 against 177 ms in one noisy run | Not followed up |
 | Choosing placement so that a node has few Raft partners | not built | Most frames are forwarded announces, which go to everyone |
 | Relaying through a grid of nodes, for fewer frames | not built | It adds two crossings of the network |
 
@@ -81,12 +82,12 @@ single gain here, and it is not the product's. So the final figures give the old
 - **The directory on every node.** It was 850 MB but holds no pointers, so it costs the collector nothing. The swarms do.
 - **Leader imbalance.** The busiest node served 1.2 times the median. It was often the worst node, but even shares would not have saved it.
 - **Retransmissions.** About 20 a second among 130,000 segments.
-- **Disks.** A sync's p99 was never above the scheduler's own delay.
+- **Disks.** A sync's p99 was 4 to 11 ms, little of the whole.
 
 ## What is left
 
 While windows finalize a node makes up to 200 MB of garbage a second and uses two cores, beside the tunnel's 1.6. On these machines
 that is the rest of the miss. We have not measured a network that the kernel drives alone, nor a whole 30 minute window at this size.
 
-Three idle nodes at 1,100 announces a second still use about 0.8 of a core for replication. The cost is per beat, not per command: it was
+Three nodes at 1,100 announces a second still use about 0.8 of a core for replication. The cost is per beat, not per command: it was
 1.1 cores at 20,000 a second and 1.2 at 100,000. Only waits of 10 ms and more would cut it.
