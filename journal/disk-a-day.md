@@ -26,7 +26,7 @@ All at 5,000 members. Each row is against the state before it was tried.
 
 | option | result | |
 | --- | --- | --- |
-| Only larger blocks, 128 KiB for 32 | 2,115 to 1,895 | Not nearly enough alone. Kept for the last level. |
+| Only larger blocks, 128 KiB for 32 | 2,115 to 1,895 | Not nearly enough alone. Kept for the last level, at 96 KiB: past 128 the pure Go zstd made a quarter of a node's garbage. |
 | zstd level 7, level 11 | 1% and 3% | Not worth the CPU. |
 | No zstd at all, on packed values | 11% more | Used above the last level. |
 | Pebble's row blocks in place of columnar ones | 2.5 B a key, 23 to 49 MB | No: that table format has no checksum on its footer. |

@@ -41,8 +41,9 @@ const (
 	cacheBytes    = 32 << 20 // Pebble charges the memtables to it
 
 	// Blocks are large, since history is written once and seldom read. A read opens one
-	// in each level, and only the last level's size counts on disk.
-	blockBytes, lastLevelBlockBytes = 32 << 10, 128 << 10
+	// in each level, and only the last level's size counts on disk. Past 128 KiB, which a
+	// block may overshoot to, the pure Go zstd allocates 16 MB for each table.
+	blockBytes, lastLevelBlockBytes = 32 << 10, 96 << 10
 )
 
 // Store is one node's archives. Its methods are safe for concurrent use.
