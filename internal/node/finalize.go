@@ -40,10 +40,7 @@ func (n *node) finalize(ctx context.Context, shard machine.Group) error {
 			pace.done += window.Weight(in)
 			scoring.Yield()
 		},
-		OnPage: func() {
-			sleep.For(ctx, pace.rest(time.Now()))
-			sleep.For(ctx, untilCollected(time.Now()))
-		},
+		OnPage: func() { sleep.For(ctx, pace.rest(time.Now())) },
 	}
 	return finalizer.Run()
 }

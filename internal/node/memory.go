@@ -11,18 +11,14 @@ import (
 )
 
 const (
-	// garbageBytes is the least garbage that starts a collection. It keeps a node with
-	// 2 million peers, whose live heap is about smallHeapBytes, within 1 GiB.
+	// garbageBytes is the least garbage that starts a collection. It keeps a node
+	// whose live heap is smallHeapBytes within 1 GiB.
 	garbageBytes   = 112 << 20
 	smallHeapBytes = 640 << 20
 	// Collections start only on this beat of the wall clock. It bounds their cost when
-	// garbage comes fast, and makes all nodes collect at once: an announce needs
-	// several, so it is then slowed a third as often.
+	// garbage comes fast, at the price of more memory. An announce needs several
+	// nodes, so it is best that they collect at once.
 	collectionBeat = 3 * time.Second
-	// collectionTime is about how long one takes, and collectionLead how long a page
-	// of finalization keeps the replicas busy.
-	collectionTime = 150 * time.Millisecond
-	collectionLead = 80 * time.Millisecond
 )
 
 // garbageAllowed spaces out the collections of a larger heap. Those take longer, and
@@ -44,19 +40,10 @@ func collectEarly(ctx context.Context) {
 		return
 	}
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
-	for sleep.For(ctx, collectionBeat-sinceBeat(time.Now())) {
+	for sleep.For(ctx, time.Until(time.Now().Truncate(collectionBeat).Add(collectionBeat))) {
 		metrics.Read(heap)
 		if live := heap[0].Value.Uint64(); heap[1].Value.Uint64() > live+garbageAllowed(live) {
 			runtime.GC()
 		}
 	}
-}
-
-// sinceBeat is the same on all nodes whose clocks agree.
-func sinceBeat(now time.Time) time.Duration { return now.Sub(now.Truncate(collectionBeat)) }
-
-// untilCollected returns how long work that can wait should, so as not to load any
-// node while it may be collecting.
-func untilCollected(now time.Time) time.Duration {
-	return max(0, collectionLead+collectionTime-sinceBeat(now.Add(collectionLead)))
 }

@@ -33,7 +33,6 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	}
 	running.Go(func() { n.planAudits(ctx) })
 	running.Go(func() { collectEarly(ctx) })
-	running.Go(func() { keepHugePages(ctx) })
 	running.Go(func() { n.service.Run(ctx) })
 	n.metrics.MustRegister(shardCollector{n})
 }
