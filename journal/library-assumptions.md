@@ -39,6 +39,7 @@ documentation promises.
 | `Fatalf` must not return. | Commit and manifest errors call it and then carry on. The archive parks the caller, and the witness's spool exits. |
 | The tables of a compaction are created with the category `pebble-compaction`, and flushes with another. **Fragile.** | The string is a literal in `compaction.go`, and no constant. If it changed, compactions would only stop yielding. |
 | Resting in a table's `Write` rests the compaction. **Fragile.** | The write runs on a goroutine of its own, but behind an unbuffered channel and a 4 KiB buffer, so the compaction gets one block ahead at most. |
+| Levels without a block size take that of the level above. | `EnsureL1PlusDefaults` copies it down. |
 | `SyncData` is `fdatasync`. | On Linux it is. |
 
 One rule of our own is just as easy to break: `archive.Group.Scan` commits the pending batch and moves the mark, so a state
@@ -55,13 +56,16 @@ machine that scanned during `Apply` would lose the rest of that entry's writes. 
 The announce port reads no body, so it refuses `Transfer-Encoding` and any `Content-Length` but 0, and then closes. It
 sends no `Date` header.
 
-## TLS, the scheduler and the kernel
+## TLS, the runtime and the kernel
 
 | we assume | what the source or the manual says |
 | --- | --- |
 | `VerifyConnection` sees a verified chain at both ends, so it can refuse a removed node. | It runs after normal verification, on every connection (`TestRemovedNodeIsShutOut`). |
 | The scheduler's metrics say whether a goroutine waits for a processor. | They count the run queues, under the scheduler's lock. A goroutine whose packet has arrived but was not polled is in none, which is why `yield` also rests when every processor runs. |
 | Accepted sockets inherit `TCP_QUICKACK` being off. **Fragile.** | The option is documented as a hint that the kernel may undo. Losing it costs one packet. |
+| `TCP_INFO` counts the bytes that the far kernel acknowledged, and those not yet sent. | It has both fields (`TestALinkThatCarriesNothingIsJammed`). A process that is paused still acknowledges until its buffer is full, so silence, not lag, finds that. |
+| The runtime starts no collection of its own before seven tenths of the way to its goal. **Fragile.** | `minTriggerRatioNum` is 45 of 64. If that fell, collections would only come off their shared beat. |
+| `MADV_COLLAPSE` is cheap enough to call in the background. **Fragile.** | It can enter direct reclaim, and Go [stopped using it](https://github.com/golang/go/issues/63334) after stalls in production. Go called it under its heap lock, and we hold none, but a machine that is short of memory can still pause. |
 
 ## BEPs
 
