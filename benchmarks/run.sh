@@ -104,8 +104,8 @@ shift || true
 go build -o "$work/lanternhold" ./cmd/lanternhold
 case $mode in
 ratios)
-	benchmarks/run.sh cluster --search --rate 60000 --warm-up 90s --herd 1.3 "$@" | tee "$work/ours"
-	benchmarks/run.sh postgres --search --rate 20000 --warm-up 90s "$@" | tee "$work/theirs"
+	benchmarks/run.sh cluster --search --rate 80000 --warm-up 90s --herd 1.3 "$@" | tee "$work/ours"
+	benchmarks/run.sh postgres --search --rate 20000 "$@" | tee "$work/theirs"
 	read -r ours ours_cpu < <(sed -nE 's|^sustained ([0-9]+)/s.*; ([0-9]+) µs.*|\1 \2|p' "$work/ours")
 	theirs=$(sed -nE 's|^sustained ([0-9]+)/s.*|\1|p' "$work/theirs")
 	# CPU per announce falls with load, so the bare handler gets one node's share.

@@ -15,11 +15,13 @@ machine. Each is one run of 28 s, with four clusters side by side. The host was 
 | option | result | verdict |
 | --- | --- | --- |
 | Ration only the scoring to a quarter of the cores | 2.5% refused, and 292 ms for the rest | What we had. Scoring is the small part: sealing, accepting and delivering run on every replica. |
-| **One shard's call at a time for every 4 cores** | 104 ms, none refused; windows waited 3.2 s instead of 2.1 | Chosen. Both are in commit `7e291cb`. |
-| **Also rest between calls for the first 6 s**, smaller outbox batches, and a deeper level zero in Pebble | 104 to 321 ms on a contended host, against 137 to 181 before; 27 to 41 ms on a faster machine | Kept, but the gain is not shown. Compaction had been 17% of a node's time. |
+| One shard's call at a time for every 4 cores | 104 ms, none refused; windows waited 3.2 s instead of 2.1 | Chosen at first. Both are in commit `7e291cb`. |
+| Also rest between calls for the first 6 s, smaller outbox batches, and a deeper level zero in Pebble | 104 to 321 ms on a contended host, against 137 to 181 before; 27 to 41 ms on a faster machine | The gain was not shown. Compaction had been 17% of a node's time. Commit `d12384b` has it. |
 | Twice as many processors as cores, so that the kernel schedules | 144 against 104 ms, and 7 to 11% more CPU | Rejected. |
 | Lower the priority of background threads | not built | On a busy machine it would starve the ledger and snapshots. |
-| Spread the due times over minutes by info hash | not built | It would remove the step. It also delays every verdict, which the target of 10 s is there to prevent. It is the next thing to try. |
+| Spread the due times over minutes by info hash | not built | It would remove the step. It also delays every verdict, which the target of 10 s is there to prevent. |
+
+None of these was enough. [Background work](background-work.md) has what replaced the turns, and what became of the collector.
 
 ## The collector
 
