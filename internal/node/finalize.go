@@ -35,7 +35,7 @@ func (n *node) finalize(ctx context.Context, shard machine.Group) error {
 	pace := newPace(time.Now(), spread, backlog.Weight)
 	var scoring yield.Job
 	finalizer := pipeline.Finalizer{
-		Caller: n.cluster, Layout: n.layout, Shard: shard, Together: together,
+		Caller: n.cluster, Layout: n.layout, Shard: shard, Together: together, Aside: yield.Aside,
 		OnScored: func(in *score.Inputs, _ *score.Result) {
 			pace.done += window.Weight(in)
 			scoring.Yield()

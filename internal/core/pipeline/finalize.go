@@ -30,7 +30,13 @@ type Finalizer struct {
 	// Together, if set, makes calls to different shards at once, and waits for them.
 	// Without it each page waits a round trip for every member shard.
 	Together func(calls []func())
+	// Aside, if set, runs the scoring of a page that will take a large part of a second.
+	Aside func(work func())
 }
+
+// longPageBytes is the size of inputs from which a page is scored Aside. It takes
+// a swarm of about 10,000 active peers.
+const longPageBytes = 2 << 20
 
 // Run finalizes windows until none is due. It reports a window that cannot be
 // scored last, so that it does not hold up the others.
@@ -44,11 +50,17 @@ func (f *Finalizer) Run() error {
 		if err != nil {
 			return err
 		}
-		sealed, err := torrent.Sealed.Call(f.Caller, f.Shard, &codec.Empty{})
-		if err != nil || len(due)+len(sealed) == 0 {
+		sealed, err := f.Caller.Query(f.Shard, torrent.Sealed.Encode(&codec.Empty{}))
+		if err != nil {
 			return err
 		}
-		chunks, unscored := f.score(sealed)
+		var chunks torrent.Chunks
+		var unscored error
+		if scoring := func() { chunks, unscored = f.score(sealed) }; f.Aside != nil && len(sealed) >= longPageBytes {
+			f.Aside(scoring)
+		} else {
+			scoring()
+		}
 		if err := f.accept(chunks); err != nil {
 			return err
 		}
@@ -75,8 +87,12 @@ func (f *Finalizer) seal(due torrent.DueWindows, priors *priorReader) (err error
 	return err
 }
 
-// score returns the findings of all the windows that it can score.
-func (f *Finalizer) score(sealed torrent.SealedInputs) (chunks torrent.Chunks, unscored error) {
+// score returns the findings of all the windows in a reply to Sealed that it can score.
+func (f *Finalizer) score(reply []byte) (chunks torrent.Chunks, unscored error) {
+	sealed, err := torrent.Sealed.Decode(reply)
+	if err != nil {
+		return nil, err
+	}
 	for i := range sealed {
 		in := &sealed[i]
 		result, err := score.Window(in)
