@@ -16,7 +16,7 @@ The nodes used 40% of their cores, so the tail was waiting and not overload. We 
 | --- | --- | --- |
 | Before (`6178d6e`) | 121, 85 ms | 133 ms |
 | [Snapshots in pieces](snapshot-stalls.md), no walks, the seal off the loop (`609723f`; traced) | 59, 50 ms | 71 ms |
-| Quicker scoring, overlapped reads, and [less garbage and huge pages](tail-latency.md) (`eb8296f`) | 34, 30 ms | 31 ms |
+| Quicker scoring, overlapped reads, and [less garbage and huge pages](background-work.md) (`eb8296f`) | 34, 30 ms | 31 ms |
 | Deliveries spaced by their size | 33, 28 ms | 27 ms |
 
 The last step is within the noise of one run. It stays because the traces before it show why it should help: a window's 60,000 findings
@@ -56,7 +56,22 @@ and an upgrade step for a swarm five times the storm. So the excess members are 
 
 We believed 0.35 s, from a benchmark with one claim a member. Inputs saved from a live storm have five or six, and took 0.9 to 1.0 s alone and
 1.6 s in the node. Two thirds of that was binary searches and comparison sorts that missed the cache. With a hash index and a radix
-sort for long lists the same inputs take 0.36 to 0.41 s, and give the same bits.
+sort for long lists the same inputs take 0.36 to 0.41 s, and give the same bits. The benchmark did not move.
+
+With a 10 s window and reports 2 minutes late, every window is sealed at its deadline and the books grow to 8 MB. Scoring then took 0.5 to
+1.1 s in the node, and kept a processor all that time. Whenever a collection took the other, announces waited 20 to 40 ms at each hop.
+These runs had the leader killed at 15 s and lasted 100 s, and old and new took turns:
+
+| where a large window is scored | p99 apart from the kill, storm | member reads |
+| --- | --- | --- |
+| In the finalizer's goroutine (`3682db0`) | 52, 56 ms | 49, 46 ms |
+| **On a thread at niceness 5, with one more processor meanwhile** (`822d60b`) | 38, 46 ms | 31, 43 ms |
+| The same at niceness 10, and the encoding of the inputs too (not committed) | 38, 31 ms | 31, 22 ms |
+| With calls to yield inside the scorer | not built | |
+
+The third is better, but the pure core would have to start the thread for a follower's encoding, and at niceness 10 a busy machine
+gives the scorer a tenth of a core. Yielding would need a hook in every loop and sort of the scorer and the codec.
+An extra processor all the time did not help (see below), probably because the collector's idle workers then use it too.
 
 ## Member reads
 
