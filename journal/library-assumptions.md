@@ -65,7 +65,7 @@ sends no `Date` header.
 | Accepted sockets inherit `TCP_QUICKACK` being off. **Fragile.** | The option is documented as a hint that the kernel may undo. Losing it costs one packet. |
 | `TCP_INFO` counts the bytes that the far kernel acknowledged, and those not yet sent. | It has both fields (`TestALinkThatCarriesNothingIsJammed`). A process that is paused still acknowledges until its buffer is full, so silence, not lag, finds that. |
 | The runtime starts no collection of its own before seven tenths of the way to its goal. **Fragile.** | `minTriggerRatioNum` is 45 of 64. If that fell, collections would only come off their shared beat. |
-| `MADV_COLLAPSE` is cheap enough to call in the background. **Fragile.** | It can enter direct reclaim, and Go [stopped using it](https://github.com/golang/go/issues/63334) after stalls in production. Go called it under its heap lock, and we hold none, but a machine that is short of memory can still pause. |
+| A thread whose priority was lowered runs nothing else, and passes it to no new thread. | A goroutine that ends while locked takes its thread with it, and a locked thread has another start any new ones. |
 
 ## BEPs
 
