@@ -80,3 +80,9 @@ audit, and that noise drowned its own signal. An attack that fails may only be a
 - **A lying witness machine can mint credit**, and its false receipts also use up the audit budget (witnesses took 0.09% of
   the bytes instead of 0.4%). We left this: the format allows witnesses that nobody assigned, and a machine's credential is
   the operator's to guard.
+
+## A record is not a matter of days
+
+We had written that two days before a siege protect a member, from 0 convictions in 30. New seeds gave 1 in 30, and 4 in 30 with one day,
+with the same scorer. The protection is two proved chapters or one served witness, and a member who uploads little may have neither by then;
+we did not confirm that for each victim. Thirty victims could never have shown a rate of a few percent to be zero.
