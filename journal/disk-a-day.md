@@ -55,6 +55,20 @@ Set aside on paper:
 - Seeding time lags by a day, where it was half a day, or none for a seeder that uploads.
 - Encoding inputs takes 6 µs a window, where it took 3.4.
 
+## The CPU of storing
+
+Fewer and smaller keys were also the cure for Pebble's share of a node's time. The first release (`d12384b`) and `188f779` ran in turn, three
+times each, on an otherwise idle 32-core EPYC. The second has other work in it too, which the first three rows hardly depend on.
+
+    UP_FLAGS="--window 15s --interval 10s" benchmarks/run.sh upkeep --rate 60000 --duration 60s
+
+| | first release | now |
+| --- | --- | --- |
+| CPU in Pebble and the archive, in a node's profile of 30 s | 10.0, 7.0, 9.1 s (10 to 13%) | 1.3, 3.2, 2.7 s (2 to 5%) |
+| The archive at the end | 101, 74, 66 MB | 33, 28, 31 MB |
+| `backup` | 12.3, 12.4, 11.2 s | 3.9, 4.8, 3.4 s |
+| `replay --all`, of about 230,000 windows and 290,000 verdicts | 8.4, 5.6, 5.4 s | 3.1, 3.1, 2.6 s |
+
 ## Wrong guesses
 
 - I kept carries above 32 KiB in every record, to bound the time of a replay, and two simulated days showed nothing wrong. By the fifth,
