@@ -33,8 +33,40 @@ real libtorrent swarms and the light peers are not. After the scorer learned to 
 - With 143 on each core, p99 was 135 ms, about our own first pause after a refused connection to the dead node. So peers now try every
   node before they pause. That was right for one dead node and wrong for overload, where it triples the attempts.
 - Those rehearsals reached at most 15,000 storm peers over 42 tunnels, and we assumed that 20,000 connections a second over 947 would
-  pass. It collapsed at about 16,000: 3.8 million failed attempts, and a p99 of 88 s. Raft traffic shared the congested path with the
-  announces. Every total was still exact, and no honest member was even suspect. The run cost 420 core-hours, so it was not repeated.
-  Next time, give the links between nodes their own path, or use more nodes.
-- Honest credit in short runs is low, 73% after 21 intervals on 50 machines and 93% at full size. Bytes that share a swarm with a ring
-  stay held until the ring is convicted, and that took most of each run.
+  pass on three nodes. At commit 16c70cb it collapsed at about 16,000, with a p99 of 88 s, and stayed down until the peers left.
+  [The saturated network](saturated-network.md) has what we found.
+
+## The storm's last leechers
+
+The next rehearsal played the whole recipe on 40 machines of 2 cores, against nine nodes. The tracker held, but one peer machine fell silent
+for the last four minutes and gave up 2,932 announces. Two of those had been counted, so two totals were above the record. We first took its
+neighbours' 2,400 repeated SYNs a second to be aimed at the witnesses. They were aimed at four ports of that machine: the storm's last four leechers.
+
+A seeder is given only leechers, so all 60,000 were given those four, and dialled them. Cut off, the four could neither finish nor announce,
+and a silent peer stays listed for 11 minutes. The tracker was directing a flood at its slowest members.
+
+| option | verdict |
+| --- | --- |
+| Have the light peers dial less | It would hide the fault. Any seeder dials the leechers that it is given, which is how an unconnectable one uploads. |
+| Count each leecher's showings | Exact, but it is new replicated state on the hottest path. |
+| **Shorten a seeder's list by the ratio of leechers to seeders** | Chosen. No state, and nothing changes in a swarm of up to 1,000 seeders. An audited member keeps its whole list. |
+
+In the run on 1,000 machines all 65,984 downloads finished, and no announce was given up.
+
+## Why honest credit was 93%
+
+We suspected the collapse: lost announces, or outages in the books. But the rehearsal, with no collapse, had 95.9%, and `compare` now shows that the
+rest is held and none forfeited. In a third of the honest members, 778 of 19,967 held anything, and 40 had 46% of it. Members who fell short only in releases had
+58% of the held bytes, and those who did only in the storm 26%. The largest holders that we read had uploaded 10 to 40 MB to one raided release, as their first act.
+
+We also thought that the ring's conviction releases those bytes. It does not do so at once: in a longer run on one machine, with 99 of 100 convicted, credit stood at 89.6%
+from 24 to 48 intervals after the end, and was 98.9% at 96. A chapter is looked at again at growing intervals, so a conviction seems to wait for the next look. Bringing that forward
+would pay sooner, but would change recorded results, so it is left for a new version of the scorer. The recipe is also the scorer's [known worst case](credit.md#not-solved),
+since a member takes part in 0.1 releases on average and so has no record.
+
+## What the second full run taught
+
+- Copying the program to 1,000 machines took two minutes, and the start time had been fixed before. The peers began 17 s late, against torrents that were still being
+  registered. Together with a node that a quarter of the machines could not reach, that spoiled the first five minutes' latency. Copy first, then name the time.
+- Percentiles over a run said "p99 20 s" of both a collapse and a recovery. The timeline is what tells them apart.
+- A peer whose node refuses connections goes to the next in the list, so that one takes a double share. Clients that shuffle a name's addresses would spread it.
