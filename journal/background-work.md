@@ -29,7 +29,7 @@ turn on one cluster, on a machine at a load average of 20 to 50, so only a facto
 | Background goroutines on threads of low priority | not built for all | The collector's workers cannot be moved. It paid only for [a storm's window](storm.md). |
 | One heavy job at a time on a node | not built | Seals and the ledger are applied when the log says, whatever else runs. |
 | `runtime.Gosched` between slices | not built | A processor takes from the global queue before it polls the network, so it would pick the same job up again. |
-| **Work in slices of 0.4 ms, and sleep 1 ms whenever a goroutine is waiting** (`internal/yield`) | Small, with even pacing: 66 and 73 ms, against 97 and 57 without | Kept for scoring, compression and Pebble's compactions. Its own gain is within that machine's noise. |
+| **Work in slices of 0.4 ms, and sleep 1 ms whenever a goroutine is waiting** (`internal/yield`) | Small, with even pacing: 66 and 73 ms, against 97 and 57 without. On the final code, in three runs of 45 s side by side: 62, 46 and 58 ms, against 80, 154 and 92 | Kept for scoring, compression and Pebble's compactions. |
 
 Go 1.26 reports the number of waiting goroutines, which makes the last row possible: on an idle node a job never sleeps.
 
@@ -47,7 +47,7 @@ Pages went from 512 windows to 256, so that a shard's own apply loop is held hal
 
 That alone gave a quiet p99 of 39 to 99 ms at 80,000 a second, and 97 to 140 at 100,000, where nodes used three quarters of their cores. The
 rest came from doing less: [fewer and smaller keys in Pebble](disk-a-day.md), [snapshots in pieces](snapshot-stalls.md),
-[fewer frames](scaling-out.md), and the garbage below. CPU per announce at 100,000 a second fell from about 90 µs to about 70.
+[fewer frames](scaling-out.md), and the garbage below. CPU per announce at 100,000 a second fell from about 90 µs to about 70, with beats of up to 8 ms.
 
 ## The collector
 
@@ -73,6 +73,12 @@ runs with windows finalizing, and their CPU per announce.
 | 3 | 47, 41, 106, 70 ms; 74 to 80 µs | 53, 85, 72, 49 ms; 75 to 81 µs |
 
 That is 2% of the CPU and nothing of the tail, for a system call that can stall a machine which is short of memory.
+
+## What is left
+
+The table above was taken while beats could last 8 ms. They [went back to 4](scaling-out.md) on the evidence of runs in which no window fell due. The final
+code then used 79 to 92 µs at 100,000 a second, with a p99 of 51 to 88 ms. Those were other hosts and longer runs, so it proves nothing, but the
+longer beat may be the better one near the highest rate. The two were not timed alternately with windows finalizing. That is the next thing to try, and then the slabs.
 
 ## Wrong guesses
 
