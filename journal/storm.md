@@ -86,3 +86,12 @@ save one more. It changes the protocol between nodes, and was not built.
 | --- | --- |
 | 3 or 4 processors on 2 cores, so that the kernel takes turns | p99 24 to 57 ms with 2, 26 to 70 with 3, and 26 to 60 with 4: nine runs each, one node dead, a 15 s window, on a quiet EPYC (family 25). |
 | Short peer lists inside the swarm, and swarms in slabs, to spare the collector | 660,000 objects became 380,000. A collection took 52 to 135 ms against 81 to 142, which is too little for managing memory by hand. |
+
+## What is left
+
+[Performance](../docs/performance.md) has the figures of the target's own conditions. They need the cores to be the nodes' own: one run that
+shared them with a batch job had 59 ms for the storm, where the next three had 27 to 32. Member reads still pass 20 ms while windows
+fall due every 15 s. In the traces most long waits for a processor came during collections.
+
+A window that is queued behind one waiting for its deadline counts that wait as lag. So with a 10 s window and reports 2 minutes
+late the lag reads about 17 s. That explanation fits the times, and was not traced.
