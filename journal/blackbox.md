@@ -15,6 +15,11 @@ real time. So a second checker was written from the manuals and the binary alone
 | An announce without an answer | Retry until it is acknowledged, so that every total has one right value | A range of totals, in which one loss and one doubling could both hide |
 | The gap at a fault | The longest silence on any of 64 evenly probed torrents | The longest silence overall, which is nil while any shard serves |
 | A check that had no cases | Fails | Passes |
+| Credit entries against totals | Each reading must lie between the totals read before and after it | Equality, which a release between two reads would break |
+| A restore | Bounds for each member, from the claims around the backup. Most members have none during it, and so one right value. | Stopping the load for the backup, which leaves outboxes empty |
+| Knowing from outside that findings were spilled | The outbox gauge falls by 4,000 while their member shard is down | Waiting a fixed time, and passing whether or not they were |
+| Finalization within 10 s | A printed figure | A check. It is a target, and a busy test machine would fail it. |
+| What a slow disk does to p99 | Stretches of one window's length with and without it, in turn | The start of the run as the control, where no window is due yet |
 
 ## Runs
 
@@ -28,6 +33,7 @@ Separate machines are three nodes of 4 cores and a client of 8, all AMD EPYC vir
 | 71eada5 | one machine | 7, in each of six runs | All held. |
 | 71eada5 | one machine, at 5,000 a second | 84 | Nothing was violated. It exited 1, since no fault cut a node off and that check had no cases. |
 | c518de5 | separate machines | 208 in 15 min | All held. [The manual](../docs/blackbox.md) has the figures. The checks and the load were those of the first run there. |
+| 93d47c2 | one machine, at 1,000 to 6,000 a second | 6 runs | After the work on speed: an upgrade from d12384b under load, three spills, restores, and 36 faults with a million peers. Nothing was violated in the product. Two scripted runs cut no node off, so that check had no cases there. |
 
 The two runs on separate machines took 13 core-hours.
 
@@ -52,6 +58,10 @@ The two runs on separate machines took 13 core-hours.
   it begins. The last half second before each fault is now left out of the counts. No check was changed.
 - In the first runs no cheat was convicted, so "never guilty with reports missing" had little to bite on. A conviction takes about
   60 witnessed claims. Only the last run convicted any, so the one-machine test is weak on this point.
+- The first check of a restore failed: replay covered 22,324 verdicts and members had 22,206. The checker had not read the members
+  that trials import. It now reads all of them, and the comparison is unchanged.
+- The simulator was assumed to cover spills, but its load never queues 4,096 findings. With `SpillFindingsMin` set to 1 through the
+  compiler's overlay, 400 seeds passed at 11b1cb7, and the first 40 fetched 45 spilled batches.
 
 ## Changed tests that were reviewed
 
@@ -63,3 +73,18 @@ The two runs on separate machines took 13 core-hours.
 | The audited replay test runs twice as long, and orders its serving audits | Yes. The assertions and the seed are the same. |
 | A ring's swarm may be led by a cheat of another case | In part. Each member of the case is now checked, but the least backed need only be suspect. |
 | The scorer's twin tolerance (0.03 to 0.05), the passive conviction (60 rounds to 80) and the test of α (300 members by 120 trials to 200 by 80) | No. None is a fault test. The second follows a change of the rules. |
+
+Every test that the work on speed changed or deleted was read as well, from d12384b on. No fault test's limits, timing, workload or
+seed was eased.
+
+| change | as strict as before? |
+| --- | --- |
+| The simulator replays windows through the product's `window.Replay`, and no longer compares digests itself | Nearly. A packed record keeps 8 bytes of the digest where it had 16. The checker still compares every recomputed finding with the one that its member took. |
+| The test of chunks accepts a prefix of the digest | Not at first, since an empty digest passed. It now requires 8 bytes. |
+| The simulator jams links, runs long queries aside, and wipes each frame after its delivery | Stricter. The new random draws mean that a seed plays another story than before. |
+| `core/window/seal.go` may import `sync` | No, by that one file. The simulator still compares replicas byte for byte. |
+| The judge's golden test turns `compact_history` off | Yes: its digest is unchanged. A new test requires the same results from packed inputs. |
+| The tests of frozen snapshots take pieces | Stricter. The fuzzer now also requires that later commands leave a frozen snapshot alone. |
+| The backup test's fake locks around each copy, as four now run at once | Yes. The assertions are the same. |
+| `TestBytes` is gone from the console's plots | Yes. `TestFormatBytes` covers the formatter that remains. |
+| The rest | Yes. They follow renames and new signatures, add cases, or went with the code that they tested. |
