@@ -32,10 +32,12 @@ Separate machines are three nodes of 4 cores and a client of 8, all AMD EPYC vir
 | 5e504d7 | separate machines | 63 in 10 min | **Promise 2 failed** in 14 of 1,254 cases. All else held, over 10.3 million acknowledged announces and 1.3 million verdicts. The longest gap at one node's loss was 1.6 s. The slow disk missed its target. It stopped short of 200 faults because the machines were needed. |
 | 71eada5 | one machine | 7, in each of six runs | All held. |
 | 71eada5 | one machine, at 5,000 a second | 84 | Nothing was violated. It exited 1, since no fault cut a node off and that check had no cases. |
-| c518de5 | separate machines | 208 in 15 min | All held. [The manual](../docs/blackbox.md) has the figures. The checks and the load were those of the first run there. |
-| 93d47c2 | one machine, at 1,000 to 6,000 a second | 6 runs | After the work on speed: an upgrade from d12384b under load, three spills, restores, and 36 faults with a million peers. Nothing was violated in the product. Two scripted runs cut no node off, so that check had no cases there. |
+| c518de5 | separate machines | 208 in 15 min | All held, over 14.1 million acknowledged announces. The checks and the load were those of the first run there. |
+| b9522ac to 49a15ce | one machine, at 1,000 to 6,000 a second | 6 runs | After the work on speed: an upgrade from d12384b under load, three spills, restores, and 36 faults with a million peers. Nothing was violated in the product. Two scripted runs cut no node off, so that check had no cases there. |
+| aeaafb1 | one machine | 3 runs | The quick test, the upgrade and the spill passed, each with its restore. |
+| aeaafb1 | separate machines | 203 in 25 min | All held, on the first try. [The manual](../docs/blackbox.md) has the figures. |
 
-The two runs on separate machines took 13 core-hours.
+The three runs on separate machines took 24 core-hours.
 
 ## Findings
 
@@ -43,11 +45,13 @@ The two runs on separate machines took 13 core-hours.
 | --- | --- | --- |
 | A window was finalized when due, though a report was owed and its deadline was far off. No fault was needed. | A missing first report of under 2 s was taken for clock error. | Fixed in f1f1a11. The simulator's 10,000 seeds had not shown it. |
 | The same, when a fault had held the join back and the second report began before the join was logged. | Holes were found by time alone, though `seq` showed one. | Fixed: a first `seq` that follows no earlier one means that a report is owed. |
-| A node whose disk was held to 20 operations a second refused 24,162 of its 100,000 announces. | Its copy of the directory stood still for whole syncs. | Fixed. The last run had no refusal. |
-| With that disk, p99 rose from 30 ms to 250 to 900 ms on all nodes for 2 s. | One long sync counted as four, so healthy nodes were called slow and leaders went back to the slow one. | Fixed. The worst second of the last run had 123 ms. |
-| With one link cut, announces were held for up to 2.8 s. | The third node took over late. | Shortened. p99 was about 1 s in the last run. |
+| A node whose disk was held to 20 operations a second refused 24,162 of its 100,000 announces. | Its copy of the directory stood still for whole syncs. | Fixed. Later runs had no refusal. |
+| With that disk, p99 rose from 30 ms to 250 to 900 ms on all nodes for 2 s. | One long sync counted as four, so healthy nodes were called slow and leaders went back to the slow one. | Fixed. The worst second at c518de5 had 123 ms. |
+| With one link cut, announces were held for up to 2.8 s. | The third node took over late. | Shortened. p99 was about 1 s at c518de5, and 0.7 s at aeaafb1. |
 | "Stored data is damaged" was logged for a snapshot that was only declined. | The receiver's refusal read as a short file. | Fixed. |
 | With no fault, p99 rose from 25 ms to 150 to 330 ms for 5 s after each window was due. | Windows are finalized together, on nodes that were 70 to 85% busy. | Not settled here. [Performance](../docs/performance.md) measures it. |
+| Against controls one window long, a slow disk raised p99 in all three trials: from 44, 35 and 31 ms to 90, 45 and 83. | Not traced. Commits then wait for both other disks, and two nodes lead all shards. | Open. A fourth control had 57 ms, so the smallest rise is within the noise. |
+| At aeaafb1 a power cut of all nodes cost 4.6 to 8.8 s, where the longest at c518de5 was 4.4 s. | Not traced. The run was longer, with twice the history, and on other machines. | Open. The target for a restart is 10 s. |
 
 ## Wrong guesses
 
@@ -57,7 +61,7 @@ The two runs on separate machines took 13 core-hours.
 - The first table of costs charged thousands of refusals to the wrong faults, because a partition is journaled some 0.3 s after
   it begins. The last half second before each fault is now left out of the counts. No check was changed.
 - In the first runs no cheat was convicted, so "never guilty with reports missing" had little to bite on. A conviction takes about
-  60 witnessed claims. Only the last run convicted any, so the one-machine test is weak on this point.
+  60 witnessed claims. Only the two longest runs convicted any, so the one-machine test is weak on this point.
 - The first check of a restore failed: replay covered 22,324 verdicts and members had 22,206. The checker had not read the members
   that trials import. It now reads all of them, and the comparison is unchanged.
 - The simulator was assumed to cover spills, but its load never queues 4,096 findings. With `SpillFindingsMin` set to 1 through the
