@@ -25,7 +25,8 @@ No function has 5% to itself. At that cost four perfectly used cores would only 
 
 A good part is encoding: priors, carries and findings cross the `machine.Caller` as bytes, and the ledger keeps accounts
 encoded to fit 400,000 of them in a node's memory. Passing structs would reach the aim, but the backtest would stop being the
-server's own code path. We kept the miss.
+server's own code path. We left it there. The last evaluation measured 512,000 (478,000 to 540,000), but on another machine, from memory,
+and after the server's encoding had been tuned, so we do not know which of the three made the difference.
 
 The layout is fixed at four torrent shards and four member shards, and shards run side by side only in phases where none
 writes what another reads. So the result does not depend on the number of cores.

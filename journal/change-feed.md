@@ -25,7 +25,7 @@ Sizes are estimates from row counts; only the last option was built.
 The third. A consumer pays the rise above the highest total that it has seen, so a repeated page, a lost cursor and a restore
 are all the same harmless case. The stream of totals is an index in memory that is rebuilt on restore, and never expires.
 Seeding rows carry the member's running total for the same rule. Sent with every announce they would have been 95 million rows
-a day, so a peer's time is gathered for 24 intervals.
+a day, so a peer's time is gathered for 24 intervals, and for 48 [with compact history](disk-a-day.md).
 
 Positions follow logged time, so a restored cluster's changes come after old cursors. That alone left a hole: a standing that
 the restore undid would not be sent until the member next changed. So the cursor also names its cluster, and a foreign one
