@@ -73,7 +73,7 @@ time. The generators now share the nodes out, and the walk is gone.
 
 Every generator also announced to every node, which gave each tunnel 29 partners and small batches for each. With one generator for each
 node, as behind a load balancer, the nodes get the same announces and p99 fell from 107 to 123 ms to about 51. That is the largest
-single gain here, and it is not the product's. So the final figures give the old code under the same arrangement, and the new code under both.
+single gain here, and it is not the product's. So the last run has the old code under the same arrangement.
 
 ## Wrong guesses
 
@@ -84,10 +84,27 @@ single gain here, and it is not the product's. So the final figures give the old
 - **Retransmissions.** About 20 a second among 130,000 segments.
 - **Disks.** A sync's p99 was 4 to 11 ms, little of the whole.
 
+## The last run
+
+The target is missed. We took the best 48 of 64 pairs of machines by a bare handler's run, dealt them out evenly, and ran five clusters at once
+with 15 s windows. On 15 nodes, over all generators and three runs of 30 s:
+
+| | `d12384b` | `aeaafb1` | bare handler |
+| --- | --- | --- | --- |
+| p99 at 3,000 a second | 111 to 180 ms | 50 to 60 ms | |
+| p99 at 13,400 a second | 12 s, with 5 to 8% refused | 227 to 249 ms, with 0.3% refused at most | 23 and 26 ms |
+| Longest wait of a due window | 101 s | 8.7 s | |
+
+At 13,400 the tail no longer grows with the cluster: 3 nodes had 201 to 357 ms. But with default windows these 15 machines gave 176 to 398 ms,
+where the median generator had 51 in the trials above. They were slower, since the preload took 67 s and not 29, and the five clusters may have
+shared hosts. We did not run both builds on one set of machines, so a regression between the two is not ruled out.
+
+Five of the 4 million made-up members, all honest, ended the run as suspects. No shorter run had any, and we did not trace it.
+
 ## What is left
 
 While windows finalize a node makes up to 200 MB of garbage a second and uses two cores, beside the tunnel's 1.6. On these machines
-that is the rest of the miss. We have not measured a network that the kernel drives alone, nor a whole 30 minute window at this size.
+that is the likeliest cause of the miss. We have not measured a network that the kernel drives alone, nor a whole 30 minute window at this size.
 
 Three nodes at 1,100 announces a second still use about 0.8 of a core for replication. The cost is per beat, not per command: it was
 1.1 cores at 20,000 a second and 1.2 at 100,000. Only waits of 10 ms and more would cut it.
