@@ -101,6 +101,8 @@ shared hosts. We did not run both builds on one set of machines, so a regression
 
 Five of the 4 million made-up members, all honest, ended the run as suspects. No shorter run had any, and we did not trace it.
 
+A run over kept-alive connections, meant to take the tunnel out of the picture, gave no figure: its generators fell up to 7 s behind.
+
 ## What is left
 
 While windows finalize a node makes up to 200 MB of garbage a second and uses two cores, beside the tunnel's 1.6. On these machines
