@@ -33,3 +33,21 @@ Alternately, three times each, on a 32-core EPYC (model 1) virtual machine that 
 Memory fell by 30% and the slowest announce by over a third, and windows wait longer. **No gain in p99 or CPU is shown**: the ranges
 overlap. The machine's own host was overloaded in five of the six runs (its cores waited 470 to 810 s in all), and the one calm run,
 the last, fell to the newer commit. In the other two the newer commit took about 4% more CPU. It also runs the finished scorer.
+
+## Against commit `aeaafb1`
+
+The same way and on the same kind of machine, whose host was calm this time. The figures are the last two of four runs, when the books have grown.
+
+    UP_FLAGS="--window 15s --interval 30s" benchmarks/run.sh cluster --rate 50000,50000,50000,50000 --duration 28s
+
+| in rounds 1; 2; 3 | `b99be0b` | `aeaafb1` |
+| --- | --- | --- |
+| p99, ms | 45, 30; 35, 39; 42, 31 | 18, 18; 17, 18; 19, 20 |
+| p50, ms | 8.1 to 8.3 | 9.4 to 9.6 |
+| Slowest announce, ms | 172 to 290 | 39 to 116 |
+| p99 of member reads, ms | 29 to 52 | 9 to 14 |
+| CPU per announce, µs | 104 to 114 | 96 to 105 |
+| Resident, MiB | 1,809 to 1,913 | 1,397 to 1,504 |
+| Longest wait of a due window, s | 0.7 to 1.1 | 5.1 to 7.3 |
+
+p99 is halved and memory down by a fifth. The price is a millisecond of the median, and windows that wait longer. CPU is about 6% lower, with ranges that touch.
