@@ -1,7 +1,6 @@
 package window
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 
@@ -39,7 +38,7 @@ func (a *audit) Code(c *codec.Coder) {
 }
 
 func (b *Book) stayOf(a *audit) *stay {
-	i, ok := slices.BinarySearchFunc(b.stays, a.stay, func(s *stay, id uint64) int { return cmp.Compare(s.id, id) })
+	i, ok := b.findStay(a.stay)
 	if !ok {
 		return nil
 	}
@@ -65,7 +64,7 @@ func (b *Book) Holds(id uint64) bool {
 // one that is over, and one whose member or witness is busy in this swarm.
 // Whether it does so never depends on the draw.
 func (b *Book) Assign(assignment *model.Assignment, scene *Scene, clock *Clock, policy *model.Policy) bool {
-	if assignment.ToMs <= clock.NowMs || len(b.audits) >= auditsMax || len(b.stays) >= StaysMax ||
+	if assignment.ToMs <= clock.NowMs || len(b.audits) >= auditsMax || b.stayCount() >= StaysMax ||
 		b.Audited(assignment.Member) && assignment.Member != 0 || b.Hosts(assignment.Machine, assignment.Witness) {
 		return false
 	}
@@ -216,6 +215,9 @@ func (b *Book) endAudits(clock *Clock, policy *model.Policy) {
 		b.countOutcome(&a.trial)
 		return true
 	})
+	if len(b.audits)+len(b.enclosures) == 0 {
+		b.audits, b.enclosures = nil, nil
+	}
 }
 
 // listedMsMin outlasts the shortest period that stock clients accept, whatever

@@ -32,7 +32,8 @@ type Book struct {
 	carry        []byte
 	sealed       *Sealed
 
-	stays      []*stay // oldest first
+	stays      []*stay // oldest first, without those on the shelf
+	shelf      shelf
 	staysEver  uint64
 	audits     []*audit
 	enclosures []enclosure
@@ -52,11 +53,14 @@ func (b *Book) Code(c *codec.Coder) {
 	codec.Int(c, &b.lastEndMs)
 	codec.SettledBytes(c, &b.carry)
 	codec.Optional(c, &b.sealed)
-	codePointers(c, &b.stays)
+	b.codeStays(c)
 	codec.Uint(c, &b.staysEver)
 	codePointers(c, &b.audits)
 	codec.Slice(c, &b.enclosures)
 	codec.Slice(c, &b.outcomes)
+	if c.Decoding() && c.Err() == nil {
+		b.shelve()
+	}
 }
 
 func codePointers[T any, P codec.Pointer[T]](c *codec.Coder, v *[]*T) {
@@ -201,10 +205,9 @@ func (b *Book) Accept(chunk *Chunk, history *History) bool {
 // Expire forgets the stays and audits that ended before cutoffMs, and reports whether the
 // book has held nothing else since.
 func (b *Book) Expire(cutoffMs int64) (empty bool) {
-	b.stays = slices.DeleteFunc(b.stays, func(s *stay) bool {
-		return !s.open() && max(s.heardAtMs, s.coveredToMs()) < cutoffMs
-	})
-	b.outcomes = slices.DeleteFunc(b.outcomes, func(o memberOutcomes) bool { return o.atMs < cutoffMs })
+	b.stays = snug(slices.DeleteFunc(b.stays, func(s *stay) bool { return !s.open() && s.lastAtMs() < cutoffMs }))
+	b.shelf.expire(cutoffMs)
+	b.outcomes = snug(slices.DeleteFunc(b.outcomes, func(o memberOutcomes) bool { return o.atMs < cutoffMs }))
 	_, pending := b.PendingAtMs()
-	return !pending && len(b.stays)+len(b.audits) == 0 && b.lastEndMs < cutoffMs
+	return !pending && len(b.stays)+len(b.shelf.entries)+len(b.audits) == 0 && b.lastEndMs < cutoffMs
 }

@@ -89,9 +89,7 @@ func (b *Book) appendEncounters(dst []score.Encounter, s *stay, report *model.Wi
 }
 
 func (b *Book) isWitness(addr netip.AddrPort) bool {
-	return slices.ContainsFunc(b.stays, func(s *stay) bool {
-		return s.join.Addr.Addr() == addr.Addr() && (addr.Port() == 0 || addr.Port() == s.join.Addr.Port())
-	})
+	return slices.ContainsFunc(b.stays, func(s *stay) bool { return s.listensAt(addr) }) || b.shelf.listensAt(addr)
 }
 
 // verifiedBytes may exceed what one report received by up to a piece, whose

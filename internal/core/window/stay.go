@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"math"
+	"net/netip"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -65,6 +66,14 @@ func (s *stay) coveredToMs() int64 {
 		return s.startMs
 	}
 	return s.spans[len(s.spans)-1].ToMs
+}
+
+// lastAtMs is the time from which the stay is kept for a horizon.
+func (s *stay) lastAtMs() int64 { return max(s.heardAtMs, s.coveredToMs()) }
+
+// listensAt reports whether addr, whose port may be unknown, is the witness's.
+func (s *stay) listensAt(addr netip.AddrPort) bool {
+	return s.join.Addr.Addr() == addr.Addr() && (addr.Port() == 0 || addr.Port() == s.join.Addr.Port())
 }
 
 // complete reports whether the stay has ended and no report of it is missing.
@@ -138,14 +147,14 @@ func (b *Book) OpenStays() iter.Seq[model.MachineID] {
 
 // HasRoomFor reports whether an event is within StaysMax. Open stays can always go on.
 func (b *Book) HasRoomFor(event *model.WitnessEvent) bool {
-	return len(b.stays) < StaysMax || event.Report != nil && b.Hosts(event.Machine, event.Witness)
+	return b.stayCount() < StaysMax || event.Report != nil && b.Hosts(event.Machine, event.Witness)
 }
 
 // Join records that a witness entered the swarm. A repeat changes nothing.
 func (b *Book) Join(event *model.WitnessEvent, clock *Clock) {
 	b.index = nil
 	var awaited *stay // opened by the assignment, or by a report that overtook the join
-	for _, s := range b.stays {
+	for s := range b.staysNamed(event.Witness) {
 		switch {
 		case !s.of(event.Machine, event.Witness):
 		case s.joined && s.join.PeerID == event.Join.PeerID:
@@ -161,7 +170,7 @@ func (b *Book) Join(event *model.WitnessEvent, clock *Clock) {
 		awaited = b.openStay(event.Machine, event.Witness, clock.NowMs, clock.NowMs)
 		awaited.public = event.Join.Assignment == 0 // an audit that is over must not be shown to all
 	}
-	if len(awaited.spans) == 0 {
+	if b.unshelve(awaited); len(awaited.spans) == 0 {
 		awaited.startMs, awaited.closedAtMs = clock.NowMs, 0
 	}
 	awaited.join, awaited.joined, awaited.heardAtMs = *event.Join, true, clock.NowMs
@@ -173,9 +182,9 @@ func (b *Book) stayFor(event *model.WitnessEvent, nowMs int64) *stay {
 	report := event.Report
 	var adjoining, begun, upcoming *stay
 	first := report.Seq <= 1
-	for _, s := range b.stays {
+	for s := range b.staysNamed(event.Witness) {
 		// A witness may number on from its last stay, and may have moved since.
-		first = first || s.final && s.lastSeq+1 == report.Seq && s.witness == event.Witness && s.coveredToMs() <= report.FromMs
+		first = first || s.final && s.lastSeq+1 == report.Seq && s.coveredToMs() <= report.FromMs
 		if !s.of(event.Machine, event.Witness) {
 			continue
 		}
@@ -210,6 +219,7 @@ func (b *Book) stayFor(event *model.WitnessEvent, nowMs int64) *stay {
 	case report.FromMs < s.startMs:
 		s.startMs = report.FromMs - 1 // the join was logged late, and an earlier report is missing
 	}
+	b.unshelve(s)
 	return s
 }
 
@@ -236,5 +246,6 @@ func (b *Book) Advance(clock *Clock, policy *model.Policy, silent func(model.Mac
 		watched = watched || s.open()
 	}
 	b.endAudits(clock, policy)
+	b.shelve()
 	return watched || len(b.audits)+len(b.enclosures) > 0
 }

@@ -1,0 +1,217 @@
+package window
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"math"
+	"net/netip"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+)
+
+// shelf holds the complete stays that no audit needs, which is nearly all that a
+// Book has. They lack no report and show no witness, and are kept only so that a
+// repeated join or report is known. Each lies there as a snapshot spells it, in a
+// third of the memory and with nothing for the collector to follow.
+//
+// Whether a stay is on the shelf never shows in a result or a snapshot.
+type shelf struct {
+	entries []byte // each stay's encoding after its length, oldest first
+	// expiresAtMs is at or before the lastAtMs of each.
+	expiresAtMs int64
+}
+
+// shelved is the encoding of a stay.
+type shelved []byte
+
+// witness and id read no more than the fields that stay.Code begins with.
+func (e shelved) witness() (name []byte) {
+	var id, machine uint64
+	c := codec.Decoder(e)
+	codec.Uint(&c, &id)
+	codec.Uint(&c, &machine)
+	codec.Borrowed(&c, &name)
+	return name
+}
+
+func (e shelved) id() uint64 {
+	id, _ := binary.Uvarint(e)
+	return id
+}
+
+func (e shelved) decode() *stay {
+	s, c := new(stay), codec.Decoder(e)
+	s.Code(&c)
+	return s
+}
+
+func (sh *shelf) all() iter.Seq[shelved] {
+	return func(yield func(shelved) bool) {
+		for rest := sh.entries; len(rest) > 0; {
+			length, n := binary.Uvarint(rest)
+			if !yield(rest[n:][:length]) {
+				return
+			}
+			rest = rest[n:][length:]
+		}
+	}
+}
+
+func (sh *shelf) count() (stays int) {
+	for range sh.all() {
+		stays++
+	}
+	return stays
+}
+
+func appendEntry(entries []byte, e shelved) []byte {
+	return append(binary.AppendUvarint(entries, uint64(len(e))), e...)
+}
+
+// with yields the shelved stays and some others, oldest first. Of each pair one is nil.
+func (sh *shelf) with(others []*stay) iter.Seq2[*stay, shelved] {
+	return func(yield func(*stay, shelved) bool) {
+		rest := others
+		for e := range sh.all() {
+			for ; len(rest) > 0 && rest[0].id < e.id(); rest = rest[1:] {
+				if !yield(rest[0], nil) {
+					return
+				}
+			}
+			if !yield(nil, e) {
+				return
+			}
+		}
+		for _, s := range rest {
+			if !yield(s, nil) {
+				return
+			}
+		}
+	}
+}
+
+// add takes stays that are in order.
+func (sh *shelf) add(stays []*stay) {
+	if len(sh.entries) == 0 {
+		sh.expiresAtMs = math.MaxInt64
+	}
+	entries := make([]byte, 0, len(sh.entries)+len(stays)*entryBytesUsual)
+	var encoded []byte
+	for s, e := range sh.with(stays) {
+		if s != nil {
+			encoded = codec.Append(encoded[:0], s)
+			e, sh.expiresAtMs = encoded, min(sh.expiresAtMs, s.lastAtMs())
+		}
+		entries = appendEntry(entries, e)
+	}
+	sh.entries = snug(entries)
+}
+
+// entryBytesUsual is about what a stay takes on the shelf.
+const entryBytesUsual = 72
+
+func (sh *shelf) remove(drop func(shelved) bool) {
+	kept := sh.entries[:0]
+	for e := range sh.all() {
+		if !drop(e) {
+			kept = appendEntry(kept, e)
+		}
+	}
+	sh.entries = snug(kept)
+}
+
+func (sh *shelf) expire(cutoffMs int64) {
+	if sh.expiresAtMs >= cutoffMs {
+		return
+	}
+	sh.expiresAtMs = math.MaxInt64
+	sh.remove(func(e shelved) bool {
+		lastAtMs := e.decode().lastAtMs()
+		if lastAtMs >= cutoffMs {
+			sh.expiresAtMs = min(sh.expiresAtMs, lastAtMs)
+		}
+		return lastAtMs < cutoffMs
+	})
+}
+
+// listensAt reports whether stay.listensAt holds for any on the shelf. It decodes
+// only those in which the address occurs, and for a stranger's that is none.
+func (sh *shelf) listensAt(addr netip.AddrPort) bool {
+	ip := addr.Addr().AsSlice()
+	if !bytes.Contains(sh.entries, ip) {
+		return false
+	}
+	for e := range sh.all() {
+		if bytes.Contains(e, ip) && e.decode().listensAt(addr) {
+			return true
+		}
+	}
+	return false
+}
+
+// shelve moves to the shelf the stays that belong there.
+func (b *Book) shelve() {
+	var done []*stay
+	audits := b.audits // in the order of their stays
+	b.stays = snug(slices.DeleteFunc(b.stays, func(s *stay) bool {
+		for len(audits) > 0 && audits[0].stay < s.id {
+			audits = audits[1:]
+		}
+		if !s.complete() || len(audits) > 0 && audits[0].stay == s.id {
+			return false
+		}
+		done = append(done, s)
+		return true
+	}))
+	if len(done) > 0 {
+		b.shelf.add(done)
+	}
+}
+
+// staysNamed yields, oldest first, the stays of the witnesses with a name. Those from
+// the shelf are copies, so one that is to change must go through unshelve.
+func (b *Book) staysNamed(witness string) iter.Seq[*stay] {
+	return func(yield func(*stay) bool) {
+		for s, e := range b.shelf.with(b.stays) {
+			if s == nil && string(e.witness()) == witness {
+				s = e.decode()
+			}
+			if s != nil && s.witness == witness && !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// unshelve makes a stay from staysNamed the book's own, if it is a copy.
+func (b *Book) unshelve(s *stay) {
+	if i, found := b.findStay(s.id); !found {
+		b.stays = slices.Insert(b.stays, i, s)
+		b.shelf.remove(func(e shelved) bool { return e.id() == s.id })
+	}
+}
+
+func (b *Book) findStay(id uint64) (int, bool) {
+	return slices.BinarySearchFunc(b.stays, id, func(s *stay, id uint64) int { return cmp.Compare(s.id, id) })
+}
+
+func (b *Book) stayCount() int { return len(b.stays) + b.shelf.count() }
+
+// codeStays codes all stays as one list. Decoding shelves none.
+func (b *Book) codeStays(c *codec.Coder) {
+	if c.Decoding() {
+		codePointers(c, &b.stays)
+		return
+	}
+	codec.Len(c, b.stayCount())
+	for s, e := range b.shelf.with(b.stays) {
+		if s != nil {
+			s.Code(c)
+		} else {
+			codec.Fixed(c, e)
+		}
+	}
+}
