@@ -18,7 +18,7 @@ import (
 )
 
 // Record is what counting remembers of one peer. It holds no pointer: what does
-// not fit lies in a Memory.
+// not fit lies in a Memory. Between announces it is Packed.
 type Record struct {
 	run
 	left     int64  // as of the newest announce

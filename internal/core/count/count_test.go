@@ -26,7 +26,7 @@ type arrival struct {
 // counter feeds one peer's announces to a Record.
 type counter struct {
 	memory               Memory
-	record               Record
+	packed               Packed
 	known                bool
 	uploaded, downloaded int64
 }
@@ -35,23 +35,28 @@ func (k *counter) feed(arrivals ...arrival) *counter {
 	for i := range arrivals {
 		a := &arrivals[i]
 		if !k.known {
-			k.record, k.known = Base(&a.Announce, a.atMs), true
+			k.memory.Pack(&k.packed, new(Base(&a.Announce, a.atMs)))
+			k.known = true
 			continue
 		}
-		out := k.memory.Observe(&k.record, &a.Announce, Time{NowMs: a.atMs, GraceMs: graceMs})
+		record := k.record()
+		out := k.memory.Observe(&record, &a.Announce, Time{NowMs: a.atMs, GraceMs: graceMs})
+		k.memory.Pack(&k.packed, &record)
 		k.uploaded, k.downloaded = model.Add(k.uploaded, out.Uploaded), model.Add(k.downloaded, out.Downloaded)
 	}
 	return k
 }
 
+func (k *counter) record() Record { return k.memory.Unpack(&k.packed) }
+
 // restart passes the record through its encoding, into a new Memory.
 func (k *counter) restart(t *testing.T) {
 	t.Helper()
 	c := codec.Encoder(nil)
-	k.memory.CodeRecord(&c, &k.record)
-	k.memory, k.record = Memory{}, Record{}
+	k.memory.CodeRecord(&c, &k.packed)
+	k.memory, k.packed = Memory{}, Packed{}
 	c = codec.Decoder(c.Buffer())
-	k.memory.CodeRecord(&c, &k.record)
+	k.memory.CodeRecord(&c, &k.packed)
 	if err := c.Finish(); err != nil {
 		t.Fatal(err)
 	}
@@ -131,8 +136,8 @@ func TestImpatientPeer(t *testing.T) {
 		run = append(run, keyed(3*i, 1, none, 1000*i))
 	}
 	k := new(counter).feed(run...)
-	if k.memory.blocks.last > blocksMax+1 || len(k.memory.rare.at(k.record.rare).filters) != 1 {
-		t.Fatalf("%d blocks and rare state %+v", k.memory.blocks.last, k.memory.rare.at(k.record.rare))
+	if k.memory.blocks.wordsEverTaken() > (blocksMax+1)*(blockHeaderWords+blockPrints) || len(k.memory.rare.at(k.record().rare).filters) != 1 {
+		t.Fatalf("%d words of blocks and rare state %+v", k.memory.blocks.wordsEverTaken(), k.memory.rare.at(k.record().rare))
 	}
 	k.restart(t)
 	for i := range run {
@@ -149,9 +154,9 @@ func TestImpatientPeer(t *testing.T) {
 		t.Fatalf("after a restart: %d", k.uploaded)
 	}
 
-	k.memory.Expire(&k.record, math.MaxInt64)
-	if k.record.seen.blocks != 0 || k.record.rare != 0 || len(k.memory.blocks.free) != int(k.memory.blocks.last) {
-		t.Errorf("expiry left %+v", k.record)
+	k.memory.Expire(&k.packed, math.MaxInt64)
+	if k.record().seen.blocks != 0 || k.record().rare != 0 || k.memory.inUse() != 0 {
+		t.Errorf("expiry left %+v", k.record())
 	}
 }
 
@@ -160,7 +165,7 @@ func TestIdleSeederNeedsNoMemory(t *testing.T) {
 	for i := int64(1); i < 500; i++ {
 		k.feed(keyed(1800*i, uint64(2*i+1), none, 0))
 	}
-	if k.memory.blocks.last != 0 || k.memory.rare.last != 0 {
-		t.Errorf("%d blocks and %d rare records", k.memory.blocks.last, k.memory.rare.last)
+	if k.memory.blocks.wordsEverTaken() != 0 || k.memory.rare.last != 0 || k.memory.wide.last != 0 {
+		t.Errorf("%d words of blocks and %d rare records", k.memory.blocks.wordsEverTaken(), k.memory.rare.last)
 	}
 }

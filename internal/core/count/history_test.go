@@ -150,7 +150,7 @@ func TestNumberedAnnouncesInAnyOrder(t *testing.T) {
 				t.Fatalf("seed %d: %d counted on the way to %d", seed, k.uploaded, uploaded)
 			}
 		}
-		if k.uploaded != uploaded || k.downloaded != downloaded || k.record.rare != 0 {
+		if k.uploaded != uploaded || k.downloaded != downloaded || k.record().rare != 0 {
 			t.Fatalf("seed %d: counted %d and %d, want %d and %d", seed, k.uploaded, k.downloaded, uploaded, downloaded)
 		}
 	}
@@ -161,7 +161,7 @@ func TestMissingNumbersCostBoundedMemory(t *testing.T) {
 	for i := range int64(10 * stepsMax) {
 		k.feed(numbered(uint64(3+2*i), none, 10*(i+1)))
 	}
-	if steps := len(k.memory.rare.at(k.record.rare).gaps.steps); steps != stepsMax || k.uploaded != 100*stepsMax {
+	if steps := len(k.memory.rare.at(k.record().rare).gaps.steps); steps != stepsMax || k.uploaded != 100*stepsMax {
 		t.Errorf("%d steps wait, and %d bytes were counted", steps, k.uploaded)
 	}
 }

@@ -9,7 +9,8 @@ import (
 // Memory holds what does not fit in the Records of one shard. Its zero value is
 // empty. Its indexes never reach an encoding or a result.
 type Memory struct {
-	blocks pool[block]
+	blocks blockStore
+	wide   pool[Record]
 	rare   pool[rare]
 }
 
@@ -36,13 +37,24 @@ func (m *Memory) trimRare(r *Record) {
 	}
 }
 
-// Expire forgets what r learnt before cutoffMs.
-func (m *Memory) Expire(r *Record, cutoffMs int64) {
-	link := &r.seen.blocks
-	for *link != 0 && m.blocks.at(*link).writtenAtMs >= cutoffMs {
-		link = &m.blocks.at(*link).older
+// Expire forgets what p learnt before cutoffMs.
+func (m *Memory) Expire(p *Packed, cutoffMs int64) {
+	if !p.holdsMemory() {
+		return
 	}
-	m.dropBlocks(link)
+	r := m.Unpack(p)
+	blocks, rare := r.seen.blocks, r.rare
+	if m.expire(&r, cutoffMs); r.seen.blocks != blocks || r.rare != rare {
+		m.Pack(p, &r)
+	}
+}
+
+func (m *Memory) expire(r *Record, cutoffMs int64) {
+	link := &r.seen.blocks
+	for *link != 0 && m.blocks.at(*link).writtenAtMs() >= cutoffMs {
+		link = m.blocks.at(*link).older()
+	}
+	m.blocks.drop(link)
 	if r.rare != 0 {
 		rare := m.rare.at(r.rare)
 		rare.eras = slices.DeleteFunc(rare.eras, func(e era) bool { return e.endedAtMs < cutoffMs })
@@ -51,16 +63,25 @@ func (m *Memory) Expire(r *Record, cutoffMs int64) {
 	}
 }
 
-// Release frees all that r holds. r must not be used again.
-func (m *Memory) Release(r *Record) {
-	m.dropBlocks(&r.seen.blocks)
+// Release frees all that p holds, and leaves it zero.
+func (m *Memory) Release(p *Packed) {
+	r := m.Unpack(p)
+	m.Pack(p, &Record{})
+	m.blocks.drop(&r.seen.blocks)
 	if r.rare != 0 {
 		m.rare.give(r.rare)
 	}
 }
 
-// CodeRecord codes r with all that it holds in m. Decoding needs a zero r.
-func (m *Memory) CodeRecord(c *codec.Coder, r *Record) {
+// CodeRecord codes p with all that it holds in m. Decoding needs a zero p.
+func (m *Memory) CodeRecord(c *codec.Coder, p *Packed) {
+	r := m.Unpack(p)
+	if m.code(c, &r); c.Decoding() {
+		m.Pack(p, &r)
+	}
+}
+
+func (m *Memory) code(c *codec.Coder, r *Record) {
 	r.code(c)
 	codec.Int(c, &r.left)
 	codec.Uint(c, &r.seq)
@@ -69,7 +90,7 @@ func (m *Memory) CodeRecord(c *codec.Coder, r *Record) {
 	if codeWords(c, words[:]); c.Decoding() {
 		r.firstKey, r.lastKey, r.seen.ceiling, r.seen.recent = words[0], words[1], rough(words[2]), [recentPrints]uint32(words[3:])
 	}
-	m.codeBlocks(c, &r.seen.blocks)
+	m.blocks.code(c, &r.seen.blocks)
 
 	hasRare := r.rare != 0 && !m.rare.at(r.rare).empty()
 	codec.Bool(c, &hasRare)
@@ -84,35 +105,4 @@ func (m *Memory) CodeRecord(c *codec.Coder, r *Record) {
 		})
 		codec.Optional(c, &rare.gaps)
 	}
-}
-
-const poolPageItems = 128
-
-// pool hands out indexes of zeroed items, never index zero. It grows by pages,
-// so items do not move and growth copies nothing.
-type pool[T any] struct {
-	pages []*[poolPageItems]T
-	last  uint32
-	free  []uint32
-}
-
-func (p *pool[T]) at(index uint32) *T { return &p.pages[index/poolPageItems][index%poolPageItems] }
-
-func (p *pool[T]) take() uint32 {
-	if n := len(p.free); n > 0 {
-		index := p.free[n-1]
-		p.free = p.free[:n-1]
-		return index
-	}
-	p.last++
-	if int(p.last/poolPageItems) == len(p.pages) {
-		p.pages = append(p.pages, new([poolPageItems]T))
-	}
-	return p.last
-}
-
-func (p *pool[T]) give(index uint32) {
-	var zero T
-	*p.at(index) = zero
-	p.free = append(p.free, index)
 }

@@ -13,10 +13,8 @@ import (
 const (
 	// recentPrints lie in the Record. An idle seeder never needs more.
 	recentPrints = 2
-	// blockPrints fill a cache line, and blocksMax of those hold the three days
-	// of a busy peer that announces twice an hour.
-	blockPrints = 13
-	blocksMax   = 13
+	// blocksMax full blocks hold the three days of a busy peer that announces twice an hour.
+	blocksMax = 13
 	// filterBytes is the size of one generation of the Bloom filter that takes an
 	// impatient peer's overflow. A false hit holds one announce back.
 	filterBytes = 1024
@@ -27,13 +25,7 @@ type seen struct {
 	// which spares the common case any search.
 	ceiling rough
 	recent  [recentPrints]uint32 // newest first; zero is none
-	blocks  uint32               // index in Memory.blocks of the newest, or zero
-}
-
-type block struct {
-	prints      [blockPrints]uint32 // filled from the front
-	older       uint32
-	writtenAtMs int64
+	blocks  blockID              // the newest
 }
 
 func volume(a *model.Announce) int64 { return model.Add(a.Uploaded, a.Downloaded) }
@@ -71,8 +63,8 @@ func (m *Memory) contains(r *Record, hash uint32) bool {
 	if slices.Contains(r.seen.recent[:], hash) {
 		return true
 	}
-	for i := r.seen.blocks; i != 0; i = m.blocks.at(i).older {
-		if slices.Contains(m.blocks.at(i).prints[:], hash) {
+	for i := r.seen.blocks; i != 0; i = *m.blocks.at(i).older() {
+		if slices.Contains(m.blocks.at(i).room(), hash) {
 			return true
 		}
 	}
@@ -80,54 +72,16 @@ func (m *Memory) contains(r *Record, hash uint32) bool {
 }
 
 func (m *Memory) store(r *Record, hash uint32, nowMs int64) {
-	if r.seen.blocks != 0 {
-		newest := m.blocks.at(r.seen.blocks)
-		if i := slices.Index(newest.prints[:], 0); i >= 0 {
-			newest.prints[i], newest.writtenAtMs = hash, nowMs
-			return
-		}
-	}
-	index := m.blocks.take()
-	*m.blocks.at(index) = block{prints: [blockPrints]uint32{hash}, older: r.seen.blocks, writtenAtMs: nowMs}
-	r.seen.blocks = index
-
 	link := &r.seen.blocks
+	if !m.blocks.add(link, hash, nowMs) {
+		return
+	}
 	for n := 0; n < blocksMax && *link != 0; n++ {
-		link = &m.blocks.at(*link).older
+		link = m.blocks.at(*link).older()
 	}
 	if *link != 0 {
 		m.rareOf(r).spill(m.blocks.at(*link), nowMs)
-		m.dropBlocks(link)
-	}
-}
-
-// dropBlocks frees the chain that link leads to.
-func (m *Memory) dropBlocks(link *uint32) {
-	for *link != 0 {
-		index := *link
-		*link = m.blocks.at(index).older
-		m.blocks.give(index)
-	}
-}
-
-func (m *Memory) codeBlocks(c *codec.Coder, link *uint32) {
-	for {
-		more := *link != 0
-		codec.Bool(c, &more)
-		if !more {
-			return
-		}
-		if c.Decoding() {
-			*link = m.blocks.take()
-		}
-		b := m.blocks.at(*link)
-		codec.Int(c, &b.writtenAtMs)
-		filled := slices.Index(b.prints[:], 0)
-		if filled < 0 {
-			filled = blockPrints
-		}
-		codeWords(c, b.prints[:min(codec.Len(c, filled), blockPrints)])
-		link = &b.older
+		m.blocks.drop(link)
 	}
 }
 
@@ -170,13 +124,13 @@ func (f *filter) contains(hash uint32) bool {
 	return true
 }
 
-func (r *rare) spill(b *block, nowMs int64) {
+func (r *rare) spill(b block, nowMs int64) {
 	if len(r.filters) == 0 || nowMs-r.filters[len(r.filters)-1].createdAtMs > model.DayMs {
 		r.filters = append(r.filters, &filter{createdAtMs: nowMs})
 	}
 	f := r.filters[len(r.filters)-1]
 	f.writtenAtMs = nowMs
-	for _, hash := range b.prints {
+	for _, hash := range b.room() {
 		for _, bit := range probes(hash) {
 			f.bits[bit/8] |= 1 << (bit % 8)
 		}

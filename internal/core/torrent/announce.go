@@ -52,7 +52,7 @@ type search struct {
 	records int
 }
 
-func (sw *swarm) search(a *model.Announce) search {
+func (s *Shard) search(sw *swarm, a *model.Announce) search {
 	found := search{named: noPeer, adopter: noPeer, latest: noPeer}
 	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
 		p := &sw.peers[i]
@@ -63,7 +63,7 @@ func (sw *swarm) search(a *model.Announce) search {
 		if p.role == roleAlias {
 			continue
 		}
-		if found.adopter == noPeer && p.Adopts(a) {
+		if found.adopter == noPeer && s.counted(p).Adopts(a) {
 			found.adopter = i
 		}
 		if found.latest == noPeer || p.heardAtMs > sw.peers[found.latest].heardAtMs {
@@ -75,7 +75,7 @@ func (sw *swarm) search(a *model.Announce) search {
 
 // announce applies a, and returns the index of its peer's record.
 func (s *Shard) announce(sw *swarm, a *model.Announce) (int32, error) {
-	found := sw.search(a)
+	found := s.search(sw, a)
 	self := found.named
 	if self == noPeer && !s.hasRoom(a.Member, found.records) {
 		return noPeer, machine.Refuse(machine.Forbidden, "too many peer ids in the last few days")
@@ -111,12 +111,13 @@ func (s *Shard) admit(sw *swarm, a *model.Announce, latest int32) int32 {
 	nowMs := s.clock.NowMs
 	claim := newClaim(a, nowMs, nowMs)
 	claim.Joined, claim.LeftBefore = true, a.Left
-	wasLeecher := latest != noPeer && sw.peers[latest].Left() > 0
+	wasLeecher := latest != noPeer && s.counted(&sw.peers[latest]).Left() > 0
 	if wasLeecher {
-		claim.LeftBefore = sw.peers[latest].Left()
+		claim.LeftBefore = s.counted(&sw.peers[latest]).Left()
 	}
-	self := s.addRecord(sw, &peer{member: a.Member, id: a.PeerID, role: roleGone, heardAtMs: nowMs, Record: count.Base(a, nowMs)})
+	self := s.addRecord(sw, &peer{member: a.Member, id: a.PeerID, role: roleGone, heardAtMs: nowMs})
 	p := &sw.peers[self]
+	s.memory.Pack(&p.counted, new(count.Base(a, nowMs)))
 	sw.hear(self, a.Addr, 0, window.ListedMs(&s.policy))
 	s.list(sw, self, a)
 	if a.Left > 0 && latest == noPeer {
@@ -138,13 +139,15 @@ func (s *Shard) admit(sw *swarm, a *model.Announce, latest int32) int32 {
 func (s *Shard) update(sw *swarm, self int32, a *model.Announce) {
 	p, nowMs := sw.edit(self), s.clock.NowMs
 	claim := newClaim(a, p.settledAtMs(), nowMs)
-	claim.LeftBefore = p.Left()
-	out := s.memory.Observe(&p.Record, a, count.Time{NowMs: nowMs, GraceMs: s.policy.GraceMs()})
+	counted := s.memory.Unpack(&p.counted)
+	claim.LeftBefore = counted.Left()
+	out := s.memory.Observe(&counted, a, count.Time{NowMs: nowMs, GraceMs: s.policy.GraceMs()})
+	s.memory.Pack(&p.counted, &counted)
 	claim.Uploaded, claim.Downloaded, claim.Corrupt, claim.AfterReset = out.Uploaded, out.Downloaded, out.Corrupt, out.AfterReset
-	claim.LeftAfter, claim.Stopped = p.Left(), claim.Stopped && out.Age != count.Stale
+	claim.LeftAfter, claim.Stopped = counted.Left(), claim.Stopped && out.Age != count.Stale
 
 	was, sinceMs, listedMs := p.role, nowMs-p.heardAtMs, window.ListedMs(&s.policy)
-	if was == roleSeeder && p.Left() == 0 && p.heardAtMs >= s.clock.Ago(listedMs) && !sw.seedsElsewhere(p, s.policy.LongestIntervalMs()) {
+	if was == roleSeeder && counted.Left() == 0 && p.heardAtMs >= s.clock.Ago(listedMs) && !s.seedsElsewhere(sw, p) {
 		p.seededMs = clampMs(int64(p.seededMs) + sinceMs)
 	}
 	// An idle peer's announce cannot be told from a copy of its last, so it vouches
@@ -161,11 +164,11 @@ func (s *Shard) update(sw *swarm, self int32, a *model.Announce) {
 
 	if out.Uploaded|out.Downloaded|out.Corrupt != 0 || claim.LeftAfter != claim.LeftBefore || was == roleLeecher && claim.Stopped {
 		s.book(sw, p, &claim)
-	} else if was == roleGone && p.role == roleLeecher && p.Left() > 0 {
+	} else if was == roleGone && p.role == roleLeecher && counted.Left() > 0 {
 		claim.FromMs, claim.Joined = nowMs, true
 		s.book(sw, p, &claim)
 	}
-	_, downloaded := p.Marks()
+	_, downloaded := counted.Marks()
 	finished := a.Event == model.EventCompleted || claim.LeftBefore > 0 && claim.LeftAfter == 0 && downloaded > 0
 	s.queueUsage(sw, p, a, out, finished && p.flags&flagSnatched == 0)
 	if sw.watched {

@@ -69,7 +69,7 @@ func (s *Shard) seal(_ machine.Stamp, request *SealRequest) (codec.Empty, error)
 		}
 		in := sw.book.Draft(period, &s.clock, &s.policy)
 		in.InfoHash, in.Size, in.PieceLength = sw.hash, sw.size, sw.pieceLength
-		in.Silent = sw.silentLeechers(model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: period.ToMs})
+		in.Silent = s.silentLeechers(sw, model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: period.ToMs})
 		if in.Priors = priors; sw.book.Seal(in) {
 			s.traffic.witnessedWindows++
 		}
@@ -79,11 +79,11 @@ func (s *Shard) seal(_ machine.Stamp, request *SealRequest) (codec.Empty, error)
 }
 
 // silentLeechers lists the leechers whose counters were last known in period.
-func (sw *swarm) silentLeechers(period model.Period) []score.Silent {
+func (s *Shard) silentLeechers(sw *swarm, period model.Period) []score.Silent {
 	var silent []score.Silent
 	for _, i := range sw.lists[roleLeecher] {
 		if p := &sw.peers[i]; p.heardAtMs >= period.FromMs && p.settledAtMs() <= period.ToMs {
-			silent = append(silent, score.Silent{Member: p.member, LastAtMs: p.settledAtMs(), Left: p.Left()})
+			silent = append(silent, score.Silent{Member: p.member, LastAtMs: p.settledAtMs(), Left: s.counted(p).Left()})
 		}
 	}
 	return silent

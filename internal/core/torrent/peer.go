@@ -37,7 +37,7 @@ type peer struct {
 	seededMs    uint32 // not yet in the outbox
 	claim       window.ClaimID
 	heardAtMs   int64
-	count.Record
+	counted     count.Packed
 }
 
 type peerFlags uint8
@@ -49,6 +49,9 @@ const (
 )
 
 const noPeer = -1
+
+// counted returns a copy of what counting remembers of p.
+func (s *Shard) counted(p *peer) *count.Record { return new(s.memory.Unpack(&p.counted)) }
 
 func (p *peer) listed() bool { return p.role < roleGone }
 

@@ -17,7 +17,7 @@ func (s *Shard) importPeers(_ machine.Stamp, peers *Announces) (codec.Empty, err
 	for i := range *peers {
 		a := &(*peers)[i]
 		sw := s.swarmOf(a.InfoHash)
-		if found := sw.search(a); found.named == noPeer && s.hasRoom(a.Member, found.records) {
+		if found := s.search(sw, a); found.named == noPeer && s.hasRoom(a.Member, found.records) {
 			sw.learn(&a.Terms)
 			s.admit(sw, a, noPeer)
 		}
@@ -108,10 +108,11 @@ func (s *Shard) peers(request *PeersRequest) (PeersPage, error) {
 			if page.More = len(page.Peers) == limit; page.More {
 				return page, nil
 			}
-			uploaded, downloaded := p.Marks()
+			counted := s.counted(p)
+			uploaded, downloaded := counted.Marks()
 			page.Peers = append(page.Peers, Peer{
 				Member: p.member, InfoHash: sw.hash, PeerID: p.id, Addrs: sw.appendAddrs(nil, p),
-				Uploaded: uploaded, Downloaded: downloaded, Left: p.Left(), LastAtMs: p.heardAtMs,
+				Uploaded: uploaded, Downloaded: downloaded, Left: counted.Left(), LastAtMs: p.heardAtMs,
 			})
 		}
 	}

@@ -87,5 +87,5 @@ func (p *peer) code(c *codec.Coder, memory *count.Memory) {
 	codec.Uint(c, &p.seededMs)
 	codec.Uint(c, &p.claim)
 	codec.Int(c, &p.heardAtMs)
-	memory.CodeRecord(c, &p.Record)
+	memory.CodeRecord(c, &p.counted)
 }

@@ -200,11 +200,12 @@ func (s *Shard) prospect(sw *swarm, member model.MemberID) (Prospect, bool) {
 	if latest == nil || member == 0 || latest.heardAtMs < s.clock.Ago(window.ListedMs(&s.policy)) {
 		return Prospect{}, false
 	}
-	uploaded, downloaded := latest.Marks()
+	counted := s.counted(latest)
+	uploaded, downloaded := counted.Marks()
 	book := cmp.Or(sw.book, &window.Book{})
 	return Prospect{
-		Member: member, InfoHash: sw.hash, SwarmAtMs: sw.firstAtMs, HeardAtMs: latest.heardAtMs, RoseAtMs: latest.ChangedAtMs(),
-		Uploaded: uploaded, Downloaded: downloaded, Complete: latest.Left() == 0,
+		Member: member, InfoHash: sw.hash, SwarmAtMs: sw.firstAtMs, HeardAtMs: latest.heardAtMs, RoseAtMs: counted.ChangedAtMs(),
+		Uploaded: uploaded, Downloaded: downloaded, Complete: counted.Left() == 0,
 		Swarm: sw.counts(), Contested: book.Contested(member, s.scene(sw, member)),
 		Audited: book.Audited(member), Enclosed: book.Encloses(member), Outcomes: book.Outcomes(member),
 	}, true

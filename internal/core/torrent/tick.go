@@ -83,7 +83,7 @@ func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
 		}
 		// A younger swarm remembers nothing so old, and a storm's fingerprints are slow to walk.
 		if sw.firstAtMs < horizonMs {
-			s.memory.Expire(&p.Record, horizonMs)
+			s.memory.Expire(&p.counted, horizonMs)
 		}
 		expired = expired || p.heardAtMs < horizonMs
 	}
@@ -99,7 +99,7 @@ func (s *Shard) dropPeers(sw *swarm, drop func(*peer) bool) {
 	sw.compact(func(p *peer) bool {
 		dropped := drop(p)
 		if dropped {
-			s.memory.Release(&p.Record)
+			s.memory.Release(&p.counted)
 		}
 		return dropped
 	})

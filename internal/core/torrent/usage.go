@@ -41,11 +41,11 @@ func (s *Shard) queueUsage(sw *swarm, p *peer, a *model.Announce, out count.Outc
 
 // seedsElsewhere reports whether an older peer of p's member seeds too. A member
 // earns seeding time once, however many clients it runs.
-func (sw *swarm) seedsElsewhere(p *peer, intervalMs int64) bool {
+func (s *Shard) seedsElsewhere(sw *swarm, p *peer) bool {
 	for i := p.older; i != noPeer; i = sw.peers[i].older {
 		other := &sw.peers[i]
-		if other.role == roleSeeder && other.heardAtMs >= p.heardAtMs-intervalMs ||
-			other.role == roleGone && other.Left() == 0 && other.heardAtMs > p.heardAtMs {
+		if other.role == roleSeeder && other.heardAtMs >= p.heardAtMs-s.policy.LongestIntervalMs() ||
+			other.role == roleGone && other.heardAtMs > p.heardAtMs && s.counted(other).Left() == 0 {
 			return true
 		}
 	}
