@@ -66,9 +66,13 @@ func (b *Book) appendEncounters(dst []score.Encounter, s *stay, report *model.Wi
 	dst = append(dst, blank)
 	size, pieceLength := swarm.Geometry()
 	var fromWitnesses int64
+	var witnesses map[netip.AddrPort]bool
 	for i, member := range swarm.Match(report) {
 		seen := &report.Peers[i]
-		if member == 0 && b.isWitness(seen.Addr) {
+		if member == 0 && witnesses == nil {
+			witnesses = b.witnessAddrs()
+		}
+		if member == 0 && witnesses[seen.Addr] {
 			fromWitnesses = model.Add(fromWitnesses, seen.Received)
 			continue
 		}
@@ -88,8 +92,22 @@ func (b *Book) appendEncounters(dst []score.Encounter, s *stay, report *model.Wi
 	return dst, fromWitnesses
 }
 
-func (b *Book) isWitness(addr netip.AddrPort) bool {
-	return slices.ContainsFunc(b.stays, func(s *stay) bool { return s.listensAt(addr) }) || b.shelf.listensAt(addr)
+// witnessAddrs returns the address of every stay, with its port and with zero, which
+// is what a sighting has when the port is unknown.
+func (b *Book) witnessAddrs() map[netip.AddrPort]bool {
+	addrs := map[netip.AddrPort]bool{}
+	add := func(addr netip.AddrPort) {
+		if !addrs[addr] {
+			addrs[addr], addrs[netip.AddrPortFrom(addr.Addr(), 0)] = true, true
+		}
+	}
+	for _, s := range b.stays {
+		add(s.join.Addr)
+	}
+	for e := range b.shelf.all() {
+		add(e.addr())
+	}
+	return addrs
 }
 
 // verifiedBytes may exceed what one report received by up to a piece, whose

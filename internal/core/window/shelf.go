@@ -1,7 +1,6 @@
 package window
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"iter"
@@ -10,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // shelf holds the complete stays that no audit needs, which is nearly all that a
@@ -19,27 +19,43 @@ import (
 //
 // Whether a stay is on the shelf never shows in a result or a snapshot.
 type shelf struct {
-	entries []byte // each stay's encoding after its length, oldest first
-	// expiresAtMs is at or before the lastAtMs of each.
-	expiresAtMs int64
+	entries   []byte // each stay's encoding after its length, oldest first
+	heardAtMs int64  // none was heard earlier
 }
 
-// shelved is the encoding of a stay.
+// shelved is the encoding of a stay. Walks over the shelf read single fields from
+// the two ends of what stay.Code wrote, which is many times quicker than decode.
 type shelved []byte
-
-// witness and id read no more than the fields that stay.Code begins with.
-func (e shelved) witness() (name []byte) {
-	var id, machine uint64
-	c := codec.Decoder(e)
-	codec.Uint(&c, &id)
-	codec.Uint(&c, &machine)
-	codec.Borrowed(&c, &name)
-	return name
-}
 
 func (e shelved) id() uint64 {
 	id, _ := binary.Uvarint(e)
 	return id
+}
+
+// witness also returns a Coder that is about to read the join.
+func (e shelved) witness() (name []byte, c codec.Coder) {
+	var id, machine uint64
+	c = codec.Decoder(e)
+	codec.Uint(&c, &id)
+	codec.Uint(&c, &machine)
+	codec.Borrowed(&c, &name)
+	return name, c
+}
+
+func (e shelved) addr() netip.AddrPort {
+	var join model.WitnessJoin
+	_, c := e.witness()
+	join.Code(&c)
+	return join.Addr
+}
+
+func (e shelved) heardAtMs() int64 {
+	start := len(e) - 1
+	for e[start-1] >= 0x80 { // only the last byte of a varint is lower
+		start--
+	}
+	atMs, _ := binary.Varint(e[start:])
+	return atMs
 }
 
 func (e shelved) decode() *stay {
@@ -96,14 +112,14 @@ func (sh *shelf) with(others []*stay) iter.Seq2[*stay, shelved] {
 // add takes stays that are in order.
 func (sh *shelf) add(stays []*stay) {
 	if len(sh.entries) == 0 {
-		sh.expiresAtMs = math.MaxInt64
+		sh.heardAtMs = math.MaxInt64
 	}
 	entries := make([]byte, 0, len(sh.entries)+len(stays)*entryBytesUsual)
 	var encoded []byte
 	for s, e := range sh.with(stays) {
 		if s != nil {
 			encoded = codec.Append(encoded[:0], s)
-			e, sh.expiresAtMs = encoded, min(sh.expiresAtMs, s.lastAtMs())
+			e, sh.heardAtMs = encoded, min(sh.heardAtMs, s.heardAtMs)
 		}
 		entries = appendEntry(entries, e)
 	}
@@ -124,32 +140,17 @@ func (sh *shelf) remove(drop func(shelved) bool) {
 }
 
 func (sh *shelf) expire(cutoffMs int64) {
-	if sh.expiresAtMs >= cutoffMs {
+	if sh.heardAtMs >= cutoffMs {
 		return
 	}
-	sh.expiresAtMs = math.MaxInt64
+	sh.heardAtMs = math.MaxInt64
 	sh.remove(func(e shelved) bool {
-		lastAtMs := e.decode().lastAtMs()
-		if lastAtMs >= cutoffMs {
-			sh.expiresAtMs = min(sh.expiresAtMs, lastAtMs)
-		}
-		return lastAtMs < cutoffMs
-	})
-}
-
-// listensAt reports whether stay.listensAt holds for any on the shelf. It decodes
-// only those in which the address occurs, and for a stranger's that is none.
-func (sh *shelf) listensAt(addr netip.AddrPort) bool {
-	ip := addr.Addr().AsSlice()
-	if !bytes.Contains(sh.entries, ip) {
-		return false
-	}
-	for e := range sh.all() {
-		if bytes.Contains(e, ip) && e.decode().listensAt(addr) {
+		if e.heardAtMs() < cutoffMs && e.decode().lastAtMs() < cutoffMs {
 			return true
 		}
-	}
-	return false
+		sh.heardAtMs = min(sh.heardAtMs, e.heardAtMs())
+		return false
+	})
 }
 
 // shelve moves to the shelf the stays that belong there.
@@ -176,10 +177,13 @@ func (b *Book) shelve() {
 func (b *Book) staysNamed(witness string) iter.Seq[*stay] {
 	return func(yield func(*stay) bool) {
 		for s, e := range b.shelf.with(b.stays) {
-			if s == nil && string(e.witness()) == witness {
+			if s == nil {
+				if name, _ := e.witness(); string(name) != witness {
+					continue
+				}
 				s = e.decode()
 			}
-			if s != nil && s.witness == witness && !yield(s) {
+			if s.witness == witness && !yield(s) {
 				return
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"math"
-	"net/netip"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -38,6 +37,7 @@ type stay struct {
 	heardAtMs  int64
 }
 
+// Code has an order of fields on which the methods of shelved rely.
 func (s *stay) Code(c *codec.Coder) {
 	codec.Uint(c, &s.id)
 	codec.Uint(c, &s.machine)
@@ -70,11 +70,6 @@ func (s *stay) coveredToMs() int64 {
 
 // lastAtMs is the time from which the stay is kept for a horizon.
 func (s *stay) lastAtMs() int64 { return max(s.heardAtMs, s.coveredToMs()) }
-
-// listensAt reports whether addr, whose port may be unknown, is the witness's.
-func (s *stay) listensAt(addr netip.AddrPort) bool {
-	return s.join.Addr.Addr() == addr.Addr() && (addr.Port() == 0 || addr.Port() == s.join.Addr.Port())
-}
 
 // complete reports whether the stay has ended and no report of it is missing.
 func (s *stay) complete() bool { return s.final && len(s.spans) == 1 && s.spans[0].FromMs <= s.startMs }
