@@ -6,29 +6,38 @@ import (
 	"strings"
 )
 
-// stateHeapBytes estimates the live heap of the state machines, which share this
+// sampleEveryBytes makes the estimate good to about 1%. At the runtime's own
+// rate, that of a small community is off by a tenth.
+const sampleEveryBytes = 4 << 10
+
+// stateHeap estimates the live heap of the state machines, which share this
 // process with the simulation, from the runtime's samples of allocations.
-func stateHeapBytes() (total float64) {
+func stateHeap() (bytes, objects float64) {
 	runtime.GC()
 	count, _ := runtime.MemProfile(nil, false)
 	records := make([]runtime.MemProfileRecord, 2*count)
 	count, _ = runtime.MemProfile(records, false)
 	for _, record := range records[:count] {
-		if bytes := float64(record.InUseBytes()); bytes > 0 && byTheCore(record.Stack()) {
-			sampledShare := 1 - math.Exp(-bytes/float64(record.InUseObjects())/float64(runtime.MemProfileRate))
-			total += bytes / sampledShare
+		if b, n := float64(record.InUseBytes()), float64(record.InUseObjects()); b > 0 && byAMachine(record.Stack()) {
+			sampledShare := 1 - math.Exp(-b/n/float64(runtime.MemProfileRate))
+			bytes, objects = bytes+b/sampledShare, objects+n/sampledShare
 		}
 	}
-	return total
+	return bytes, objects
 }
 
-// byTheCore reports whether the innermost of this project's functions on a stack is in internal/core.
-func byTheCore(stack []uintptr) bool {
+// byAMachine reports whether a stack leads from a state machine's Apply to an
+// allocation, through none of this project's code outside internal/core.
+func byAMachine(stack []uintptr) bool {
 	for frames, more := runtime.CallersFrames(stack), true; more; {
 		var frame runtime.Frame
 		frame, more = frames.Next()
-		if path, ours := strings.CutPrefix(frame.Function, "github.com/lanternhold/lanternhold/"); ours {
-			return strings.HasPrefix(path, "internal/core/")
+		path, ours := strings.CutPrefix(frame.Function, "github.com/lanternhold/lanternhold/")
+		if ours && !strings.HasPrefix(path, "internal/core/") {
+			return false
+		}
+		if ours && strings.HasSuffix(path, ").Apply") {
+			return true
 		}
 	}
 	return false

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,6 +42,7 @@ func main() {
 	days := flag.Int64("days", 2, "how many to simulate")
 	seed := flag.Uint64("seed", 1, "of the simulation")
 	flag.Parse()
+	runtime.MemProfileRate = sampleEveryBytes
 	scenario, err := simulate.Find(*name)
 	if err == nil {
 		scenario.Members, scenario.DurationMs = *members, *days*model.DayMs
@@ -121,7 +123,8 @@ func (n *node) step() {
 		added := (float64(total) - float64(n.diskBytes)) / 1e6
 		n.days, n.diskBytes = n.days+1, total
 		scale := lanternholdMembers / float64(n.members)
-		fmt.Printf("day %d added %.1f MB. For %d members that is %.0f MB, and the state machines' heap is %.0f MiB.\n",
-			n.days, added, lanternholdMembers, added*scale, stateHeapBytes()*scale/(1<<20))
+		heapBytes, objects := stateHeap()
+		fmt.Printf("day %d added %.1f MB. For %d members that is %.0f MB, and the state machines' heap is %.0f MiB in %.1f million objects.\n",
+			n.days, added, lanternholdMembers, added*scale, heapBytes*scale/(1<<20), objects*scale/1e6)
 	}
 }
