@@ -172,7 +172,7 @@ func (sw *swarm) compact(drop func(*peer) bool) {
 			kept = append(kept, p)
 		}
 	}
-	if sw.peers = kept; len(kept) < cap(kept)-cap(kept)/4 {
+	if sw.peers = kept; len(kept) < cap(kept)-cap(kept)/16 {
 		sw.peers = append([]peer(nil), kept...)
 	}
 	sw.rebuild()
