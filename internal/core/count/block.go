@@ -40,7 +40,7 @@ func (b block) prints() []uint32 {
 type blockID = uint32
 
 const (
-	smallBlock blockID = iota
+	smallBlock blockID = iota + 1
 	mediumBlock
 	fullBlock
 

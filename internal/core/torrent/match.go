@@ -81,7 +81,7 @@ type tags struct{ v4, v6 tag }
 func (e *endpoints) tags() tags { return tags{tagOf(e.v4[:4]), tagOf(e.v6[:16])} }
 
 // tagged returns the tags of each record. They let a report pass over a large swarm
-// without reading its records, which are fifty times their size.
+// without reading its records, which are 26 times their size.
 func (sw *swarm) tagged() []tags {
 	for i := len(sw.tags); i < len(sw.peers); i++ {
 		e := sw.endpointsOf(&sw.peers[i])
