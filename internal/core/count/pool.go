@@ -1,7 +1,6 @@
 package count
 
-// poolPageItems makes a page of each size of block fill one of the allocator's sizes.
-const poolPageItems = 512
+const poolPageItems = 128
 
 // pool hands out indexes of zeroed items, never index zero. It grows by pages,
 // so items do not move and growth copies nothing.
