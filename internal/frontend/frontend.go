@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,9 +24,21 @@ import (
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
 )
 
-// announcesInFlightMax is how many announces may wait for the cluster. It covers
-// a leader election at peak; package admit says who is shed as it fills.
-const announcesInFlightMax = 12288
+// How many announces may wait for the cluster. Package admit says who is shed as they fill.
+const (
+	announcesInFlightMax = 12288
+	// announcesInElectionMax covers over two seconds of the peak on one of two surviving nodes.
+	announcesInElectionMax = 32768
+)
+
+// electionRoom stays under the port's limit of three quarters of the descriptors, past
+// which a connection would be closed without even a refusal.
+func electionRoom() int {
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // the usual limit stands in
+	connections := limit.Cur / 4 * 3
+	return int(min(announcesInElectionMax, connections-connections/32))
+}
 
 // Cluster is the part of a cluster.Node that the front end uses.
 type Cluster interface {
@@ -71,7 +84,7 @@ type Server struct {
 func Start(config Config, local *directory.Directory, cluster Cluster) (*Server, error) {
 	s := &Server{
 		directory: local, cluster: cluster, layout: config.Layout, logger: config.Logger,
-		gate: admit.NewGate(announcesInFlightMax), scrapes: admit.NewGate(scrapesInFlightMax),
+		gate: admit.NewGate(announcesInFlightMax, electionRoom()), scrapes: admit.NewGate(scrapesInFlightMax, 0),
 		misses: make(chan *request, missesMax), metrics: newMetrics(),
 	}
 	if s.logger == nil {

@@ -6,9 +6,12 @@
 // held to a fixed quota, yet it always leaves room, so a quiet torrent is
 // admitted however hot its neighbour is. Nothing is shed while replies keep up.
 //
-// The room is large enough to sit out a leader election. Under plain overload that
-// much waiting would only make every reply late, so the room shrinks for as long as
-// acknowledgements are slow. A shard without a leader sends none, and shrinks nothing.
+// Under plain overload waiting would only make every reply late, so the room shrinks
+// for as long as acknowledgements are slow. A leader's loss needs the opposite: a storm
+// must wait whole, and its late acknowledgements, and those that queue behind them, are
+// no sign of overload. So when a shard falls silent on a node that was keeping up, the
+// gate turns patient for that time and a while after. It then admits to a second room,
+// which is larger, does not shrink, and is nearly all open to one torrent.
 package admit
 
 import (
@@ -31,22 +34,51 @@ const (
 	shrinkMax = 6
 )
 
+// Patience, counted in calls of Adapt.
+const (
+	// silentAfter is how long a shard must have kept requests and answered none.
+	silentAfter = 2
+	// patiencePerSilence is earned by each call that finds a silent shard. A node that
+	// is up to three quarters busy works off a backlog in three times as long as it grew.
+	patiencePerSilence = 3
+	// patienceMax bounds how long an overload can pass for such a backlog.
+	patienceMax = 30
+)
+
+const (
+	// patientShare is the multiple of the free places that one torrent may hold in the patient room.
+	patientShare = 16
+	// One in patientReserve of that room's places is kept for final events.
+	patientReserve = 32
+)
+
 // Gate counts the requests in flight. It is safe for concurrent use; racing
 // callers can pass a threshold by one request each.
 type Gate struct {
-	capacityMax int32
-	capacity    atomic.Int32
-	seed        maphash.Seed
-	total       atomic.Int32
+	capacityMax, patientCapacity int32
+
+	capacity atomic.Int32
+	patience atomic.Int32 // the gate is patient while any is left
+	seed     maphash.Seed
 	// The waits since the last Adapt.
 	waits, waited atomic.Int64
 
+	// The rooms are counted apart, so that those who are still in the patient one when
+	// patience ends, as behind a stuck shard, do not shut everyone out of the usual one.
+	usual, patient room
+	// unanswered is how many calls of Adapt have found requests on a shard since one last left.
+	unanswered [buckets]atomic.Int32
+}
+
+type room struct {
+	total                     atomic.Int32
 	shards, torrents, members [buckets]atomic.Int32
 }
 
-// NewGate returns a gate that admits up to capacity requests at once.
-func NewGate(capacity int) *Gate {
-	g := &Gate{capacityMax: int32(capacity), seed: maphash.MakeSeed()}
+// NewGate returns a gate that admits up to capacity requests at once, or up to
+// patientCapacity, if that is more, around a shard's silence.
+func NewGate(capacity, patientCapacity int) *Gate {
+	g := &Gate{capacityMax: int32(capacity), patientCapacity: int32(max(capacity, patientCapacity)), seed: maphash.MakeSeed()}
 	g.capacity.Store(g.capacityMax)
 	return g
 }
@@ -60,50 +92,84 @@ func (g *Gate) Observe(wait time.Duration) {
 // Adapt resizes the room. One goroutine calls it about ten times a second, so it
 // takes half a second of slow replies to reach the smallest size.
 func (g *Gate) Adapt() {
-	capacity := g.capacity.Load()
-	if g.waited.Swap(0) > g.waits.Swap(0)*int64(slowAfter) {
+	capacity, patience := g.capacity.Load(), g.patience.Load()
+	slow := g.waited.Swap(0) > g.waits.Swap(0)*int64(slowAfter)
+	switch silent := g.findSilence(); {
+	case silent && !slow && capacity == g.capacityMax:
+		// Only a node that keeps up earns patience, so an overload cannot prolong it.
+		g.patience.Store(min(patience+patiencePerSilence, patienceMax))
+	case patience > 0:
+		g.patience.Store(patience - 1)
+	case slow:
 		g.capacity.Store(max(capacity-capacity/3, g.capacityMax/shrinkMax))
-	} else {
+	default:
 		g.capacity.Store(min(capacity+capacity/4+1, g.capacityMax))
 	}
 }
 
+// findSilence reports whether any shard is silent. One that fails its requests is not.
+func (g *Gate) findSilence() (found bool) {
+	for shard := range buckets {
+		if g.usual.shards[shard].Load()+g.patient.shards[shard].Load() == 0 {
+			g.unanswered[shard].Store(0)
+		} else if g.unanswered[shard].Add(1) > silentAfter {
+			found = true
+		}
+	}
+	return found
+}
+
 // Ticket is an admitted request's place.
-type Ticket struct{ shard, torrent, member *atomic.Int32 }
+type Ticket struct {
+	room                   *room
+	shard, torrent, member uint16
+}
 
 // Enter admits an announce, or reports that it must be shed. The caller hands an
 // admitted one's ticket to Leave.
 func (g *Gate) Enter(shard machine.Group, a *model.Announce) (Ticket, bool) {
 	t := Ticket{
-		shard:   &g.shards[shard.Index()%buckets],
-		torrent: &g.torrents[maphash.Comparable(g.seed, a.InfoHash)%buckets],
-		member:  &g.members[maphash.Comparable(g.seed, a.Member)%buckets],
+		room:    &g.usual,
+		shard:   uint16(shard.Index() % buckets),
+		torrent: uint16(maphash.Comparable(g.seed, a.InfoHash) % buckets),
+		member:  uint16(maphash.Comparable(g.seed, a.Member) % buckets),
 	}
-	total := g.total.Load()
+	// free is the places left for ordinary announces, and finalFree those for final events.
+	finalFree := g.patientCapacity - int32(g.InFlight())
+	free, share := finalFree-g.patientCapacity/patientReserve, int32(patientShare)
+	if g.patience.Load() > 0 {
+		t.room = &g.patient
+	} else {
+		total := g.usual.total.Load()
+		free, finalFree, share = min(free, g.capacity.Load()/8*7-total), min(finalFree, g.capacityMax-total), 1
+	}
+	ofShard, ofTorrent, ofMember := t.room.shards[t.shard].Load(), t.room.torrents[t.torrent].Load(), t.room.members[t.member].Load()
 	var admitted bool
 	if a.Event == model.EventStopped || a.Event == model.EventCompleted {
-		// Most clients never resend these. They may use the last eighth and all
+		// Most clients never resend these. They may use the last places and all
 		// that has shrunk away, and only a member that floods them is held back.
-		admitted = t.member.Load() < g.capacityMax-total
+		admitted = ofMember < finalFree
 	} else {
-		free := g.capacity.Load()/8*7 - total
-		admitted = t.shard.Load() < 2*free && t.torrent.Load() < free && t.member.Load() < free/2
+		admitted = ofShard < 2*share*free && ofTorrent < share*free && ofMember < free/2
 	}
 	if admitted {
-		g.add(t, 1)
+		t.add(1)
 	}
 	return t, admitted
 }
 
 // Leave gives a place back.
-func (g *Gate) Leave(t Ticket) { g.add(t, -1) }
+func (g *Gate) Leave(t Ticket) {
+	t.add(-1)
+	g.unanswered[t.shard].Store(0)
+}
 
 // InFlight returns the number of places taken.
-func (g *Gate) InFlight() int { return int(g.total.Load()) }
+func (g *Gate) InFlight() int { return int(g.usual.total.Load() + g.patient.total.Load()) }
 
-func (g *Gate) add(t Ticket, n int32) {
-	g.total.Add(n)
-	t.shard.Add(n)
-	t.torrent.Add(n)
-	t.member.Add(n)
+func (t Ticket) add(n int32) {
+	t.room.total.Add(n)
+	t.room.shards[t.shard].Add(n)
+	t.room.torrents[t.torrent].Add(n)
+	t.room.members[t.member].Add(n)
 }

@@ -35,7 +35,7 @@ func TestHeavyUsersLeaveRoom(t *testing.T) {
 		"member's stoppeds": {func(i int) (int, *model.Announce) { return 1, announce(0, i, model.EventStopped) }, 0},
 		"stuck shard":       {func(i int) (int, *model.Announce) { return 0, announce(i, i, model.EventNone) }, 1},
 	} {
-		g := NewGate(capacity)
+		g := NewGate(capacity, 3*capacity)
 		heavy := offer(g, 10*capacity, c.heavy)
 		quiet := offer(g, 50, func(i int) (int, *model.Announce) { return c.quietShard, announce(50_000+i, 50_000+i, model.EventNone) })
 		// A few quiet keys may share the heavy one's bucket.
@@ -46,7 +46,7 @@ func TestHeavyUsersLeaveRoom(t *testing.T) {
 }
 
 func TestFinalEventsAreShedLast(t *testing.T) {
-	g := NewGate(capacity)
+	g := NewGate(capacity, 3*capacity)
 	spread := func(event model.Event) func(int) (int, *model.Announce) {
 		return func(i int) (int, *model.Announce) { return i % 1000, announce(i, i, event) }
 	}
@@ -64,7 +64,7 @@ func TestFinalEventsAreShedLast(t *testing.T) {
 }
 
 func TestTheRoomShrinksOnlyWhileRepliesAreSlow(t *testing.T) {
-	g := NewGate(capacity)
+	g := NewGate(capacity, 3*capacity)
 	roomAfter := func(event model.Event, waits ...time.Duration) int {
 		for range 20 {
 			for _, wait := range waits {
