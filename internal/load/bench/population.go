@@ -26,6 +26,7 @@ const (
 type peer struct {
 	member, torrent      uint32
 	uploaded, downloaded int64 // as last sent
+	served               int32 // pieces that witnesses took from it and it has yet to claim; atomic
 	leecher              bool
 	started              bool // its first announce is acknowledged
 	unsettled            bool // its last announce carried bytes that are not
@@ -39,14 +40,31 @@ type population struct {
 	// peers holds the residents and then, from stormFrom on, the storm's peers.
 	peers     []peer
 	stormFrom int
-	// owed is what each swarm's leechers have received and nobody has claimed yet.
-	// Claims come out of it, so the books balance and every member is honest.
-	owed []atomic.Int64
+	// Claims come out of each swarm's debt, so the books balance and every member is honest.
+	debts []debt
+}
+
+// debt is the pieces that a swarm's leecher has received and nobody has claimed yet.
+// It holds that member's id in its high half, since no member can upload to itself.
+type debt struct{ atomic.Uint64 }
+
+// trade takes the pieces that another member owes, and adds those that member received.
+func (d *debt) trade(member uint32, received int64) (sent int64) {
+	for {
+		old := d.Load()
+		next, owed := uint64(member)<<32|uint64(received), uint64(uint32(old))
+		if sent = int64(owed); uint32(old>>32) == member {
+			next, sent = next+owed, 0
+		}
+		if sent+received == 0 || d.CompareAndSwap(old, next) {
+			return sent
+		}
+	}
 }
 
 func newPopulation(o *Options) *population {
 	random := rand.New(rand.NewPCG(o.Seed, uint64(o.Part)))
-	p := &population{options: o, owed: make([]atomic.Int64, o.Torrents+1)}
+	p := &population{options: o, debts: make([]debt, o.Torrents+1)}
 	residents, members := o.Peers/o.Parts, p.memberCount()
 	p.peers = make([]peer, 0, residents+o.StormPeers/o.Parts)
 	held := make([]uint32, members)
@@ -123,17 +141,15 @@ func (p *population) loopbackEndpoint(index int) netip.AddrPort {
 // advance moves a peer's counters on to its next announce.
 func (p *population) advance(index int, random *rand.Rand) {
 	e := &p.peers[index]
+	served := int64(atomic.SwapInt32(&e.served, 0))
 	if !e.started { // an unknown peer's counters would be taken as its base
 		return
 	}
-	before := e.uploaded + e.downloaded
-	if owed := &p.owed[e.torrent]; owed.Load() > 0 {
-		e.uploaded += owed.Swap(0)
-	}
+	var received int64
 	if e.leecher {
-		received := min((1+random.Int64N(16))*pieceBytes, torrentBytes-pieceBytes-e.downloaded)
-		e.downloaded += received
-		p.owed[e.torrent].Add(received)
+		received = min(1+random.Int64N(16), (torrentBytes-e.downloaded)/pieceBytes-1)
 	}
-	e.unsettled = e.unsettled || e.uploaded+e.downloaded > before
+	sent := served + p.debts[e.torrent].trade(e.member, received)
+	e.uploaded, e.downloaded = e.uploaded+sent*pieceBytes, e.downloaded+received*pieceBytes
+	e.unsettled = e.unsettled || sent+received > 0
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,7 +24,7 @@ const (
 )
 
 // witness is a made-up one. It sits in one swarm, and each of its reports has a
-// piece from one of the peers that it sees.
+// piece from one of the peers that it sees, which that peer then claims.
 type witness struct {
 	api     clients
 	torrent uint32
@@ -33,31 +34,37 @@ type witness struct {
 	mu        sync.Mutex
 	seq       uint64
 	coveredMs int64
+	unsent    []*model.WitnessReport // oldest first
 }
 
-// seatWitnesses puts witnesses into swarms by their size. A storm draws three in four.
-func (b *bench) seatWitnesses(ctx context.Context) error {
-	o := b.options
+// newWitnesses puts witnesses into swarms by their size. A storm draws three in four.
+func (p *population) newWitnesses() (witnesses []*witness) {
+	o := p.options
 	random := rand.New(rand.NewPCG(o.Seed, ^uint64(o.Part)))
 	swarms := map[uint32][]int{}
 	for i := range o.Witnesses / o.Parts {
-		w := &witness{torrent: b.peers[random.IntN(b.stormFrom)].torrent}
+		w := &witness{torrent: p.peers[random.IntN(p.stormFrom)].torrent}
 		if o.StormPeers > 0 && i%4 != 0 {
-			w.torrent = b.stormTorrent()
+			w.torrent = p.stormTorrent()
 		}
-		w.event = model.WitnessEvent{Witness: fmt.Sprint("w", i), InfoHash: b.infoHash(w.torrent)}
-		b.witnesses, swarms[w.torrent] = append(b.witnesses, w), nil
+		w.event = model.WitnessEvent{Witness: fmt.Sprint("w", i), InfoHash: p.infoHash(w.torrent)}
+		witnesses, swarms[w.torrent] = append(witnesses, w), nil
 	}
-	for index := range b.peers {
-		if swarm, watched := swarms[b.peers[index].torrent]; watched {
-			swarms[b.peers[index].torrent] = append(swarm, index)
+	for index := range p.peers {
+		if swarm, watched := swarms[p.peers[index].torrent]; watched {
+			swarms[p.peers[index].torrent] = append(swarm, index)
 		}
 	}
-	for _, w := range b.witnesses {
+	for _, w := range witnesses {
 		swarm := swarms[w.torrent]
 		from := random.IntN(max(1, len(swarm)-sightingsMax))
 		w.sees = swarm[from:min(from+sightingsMax, len(swarm))]
 	}
+	return witnesses
+}
+
+func (b *bench) seatWitnesses(ctx context.Context) error {
+	b.witnesses = b.newWitnesses()
 	var machines errgroup.Group
 	for first := 0; first < len(b.witnesses); first += witnessesPerMachine {
 		machines.Go(func() error { return b.join(ctx, first) })
@@ -88,28 +95,40 @@ func (b *bench) join(ctx context.Context, first int) error {
 	return nil
 }
 
-// reportNext sends the report of the witness whose turn it is.
+// reportNext gives the next witness its turn: it writes a report, and sends those
+// that are late enough.
 func (b *bench) reportNext(ctx context.Context) error {
 	w := b.witnesses[int(b.reports.Add(1))%len(b.witnesses)]
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	toMs := time.Now().Add(-b.options.ReportDelay).UnixMilli()
-	if toMs <= w.coveredMs {
-		return nil
+	now := time.Now()
+	if now.UnixMilli() > w.coveredMs {
+		w.unsent = append(w.unsent, b.observe(w, now.UnixMilli()))
 	}
-	report := &model.WitnessReport{Seq: w.seq + 1, Period: model.Period{FromMs: w.coveredMs, ToMs: toMs}}
+	// Turns are not exactly reportEvery apart, so a report goes at the nearest.
+	for sendMs := now.Add(reportEvery/2 - b.options.ReportDelay).UnixMilli(); len(w.unsent) > 0 && w.unsent[0].ToMs <= sendMs; {
+		event := w.event
+		event.Report, w.unsent = w.unsent[0], w.unsent[1:]
+		if err := w.post(ctx, event); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// observe returns a witness's report on the time since its last.
+func (p *population) observe(w *witness, nowMs int64) *model.WitnessReport {
+	report := &model.WitnessReport{Seq: w.seq + 1, Period: model.Period{FromMs: w.coveredMs, ToMs: nowMs}}
 	for i, index := range w.sees {
-		seen := model.Sighting{PeerID: b.peerID(index), Addr: b.loopbackEndpoint(index), WantedMs: report.LengthMs()}
+		seen := model.Sighting{PeerID: p.peerID(index), Addr: p.loopbackEndpoint(index), WantedMs: report.LengthMs()}
 		if i == int(w.seq)%len(w.sees) {
 			seen.Received, seen.UnchokedMs = pieceBytes, seen.WantedMs
-			b.owed[w.torrent].Add(pieceBytes)
+			atomic.AddInt32(&p.peers[index].served, 1)
 		}
 		report.Peers = append(report.Peers, seen)
 	}
-	w.seq, w.coveredMs = report.Seq, toMs
-	event := w.event
-	event.Report = report
-	return w.post(ctx, event)
+	w.seq, w.coveredMs = report.Seq, nowMs
+	return report
 }
 
 func (w *witness) post(ctx context.Context, event model.WitnessEvent) error {
