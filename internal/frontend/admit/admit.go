@@ -62,6 +62,9 @@ type Gate struct {
 	seed     maphash.Seed
 	// The waits since the last Adapt.
 	waits, waited atomic.Int64
+	// behind is whether the last acknowledgements that Adapt saw were slow. A starved
+	// node sends them in bursts, and the silence between two is no lost leader.
+	behind bool
 
 	// The rooms are counted apart, so that those who are still in the patient one when
 	// patience ends, as behind a stuck shard, do not shut everyone out of the usual one.
@@ -93,9 +96,13 @@ func (g *Gate) Observe(wait time.Duration) {
 // takes half a second of slow replies to reach the smallest size.
 func (g *Gate) Adapt() {
 	capacity, patience := g.capacity.Load(), g.patience.Load()
-	slow := g.waited.Swap(0) > g.waits.Swap(0)*int64(slowAfter)
+	waits := g.waits.Swap(0)
+	slow := g.waited.Swap(0) > waits*int64(slowAfter)
+	if waits > 0 {
+		g.behind = slow
+	}
 	switch silent := g.findSilence(); {
-	case silent && !slow && capacity == g.capacityMax:
+	case silent && !g.behind && capacity == g.capacityMax:
 		// Only a node that keeps up earns patience, so an overload cannot prolong it.
 		g.patience.Store(min(patience+patiencePerSilence, patienceMax))
 	case patience > 0:

@@ -19,6 +19,7 @@ const (
 // trial is one node's announces on a made-up clock. All shards share one server.
 type trial struct {
 	offeredPerSec, servedPerSec int
+	burstEvery                  time.Duration // if not zero, the server answers only this often
 	stormPercent                int           // of announces, for one torrent on shard 0
 	lostShards                  int           // that lose their leader
 	silence                     time.Duration // of shard 0
@@ -48,6 +49,11 @@ func (tr trial) run(from time.Duration) (o outcome) {
 	var queue []waiter
 	for now, n := time.Duration(0), 0; now < 12*time.Second; now += stepTime {
 		budget, waiting := tr.servedPerSec/int(time.Second/stepTime), queue[:0]
+		if tr.burstEvery > 0 && now%tr.burstEvery != 0 {
+			budget = 0
+		} else if tr.burstEvery > 0 {
+			budget *= int(tr.burstEvery / stepTime)
+		}
 		for _, w := range queue {
 			switch leaderless := tr.leaderless(w.shard, now); {
 			case leaderless && tr.failAfter > 0 && now-w.arrived >= tr.failAfter:
@@ -114,6 +120,15 @@ func TestOverloadGetsNoPatience(t *testing.T) {
 		o := tr.run((12 - countedSec) * time.Second)
 		if o.longestWait > 200*time.Millisecond || o.inFlightMax > 6000 || o.acknowledged < tr.servedPerSec*countedSec*9/10 {
 			t.Errorf("%s: %+v", name, o)
+		}
+	}
+}
+
+// A starved node answers in bursts, and all its shards are silent in between.
+func TestAStarvedNodeGetsNoPatience(t *testing.T) {
+	for _, burstEvery := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, time.Second} {
+		if o := (trial{offeredPerSec: 60_000, servedPerSec: 10_000, burstEvery: burstEvery}).run(7 * time.Second); o.inFlightMax > 12288 {
+			t.Errorf("bursts every %v: %+v", burstEvery, o)
 		}
 	}
 }
