@@ -28,6 +28,38 @@ refused the rest at a p99 of 52 ms.
 The price is that a node whose replies are slow for half a second for any other reason refuses a few announces that it would
 have acknowledged late.
 
+## A leader's loss
+
+We believed that this room covered an election at the peak. It did for even traffic, but not for a storm, and for two reasons.
+
+- One torrent may hold only half of the ordinary places: 5,376, or 0.6 s of a storm on one of two surviving nodes. A silent leader is replaced after 1.1 to 1.3 s.
+- The announces that waited are acknowledged late, as are those behind them, and that read as overload. Two slow tenths of a second leave one torrent 2,389 places,
+  which is less than a storm's backlog on one of nine nodes. So [they shed](saturated-network.md#at-full-size) just as the new leader began to serve.
+
+We froze the storm's leader with SIGSTOP while `bench` announced to the other two nodes, with 60,000 peers in the storm and 400,000 beside it, on a shared EPYC.
+For the nine nodes' case the two had that rate each, 50,000 other peers, and one core with two busy loops, so that the backlog took some tenths of a second.
+
+| announces refused, by run | before | now |
+| --- | --- | --- |
+| 10,000 a second on each node of 2 cores | 10,744, from 0.6 s on | 0, 0, 0; the slowest took 1.4 s |
+| The same with SIGKILL | 135, under the new leader | 0 |
+| The same with SIGSTOP and no storm | 0 | 0 |
+| 2,600 a second on each starved node | 366, 316, 0, all after 1.2 s | 0, 0, 0, 0 |
+
+| option | verdict |
+| --- | --- |
+| A room four times as large | Not built. It still shrinks at the wrong moment, and half of it is closed to the storm. |
+| Leave out the waits of those who sat through the election | Not built. Those who queue behind them are late too. |
+| Wider limits on the same counters for a while | Dropped. When the while ends with a shard still stuck, its 29,000 announces would shut out everyone else. |
+| **A second room of 32,768, open while a shard is silent and three times as long after, up to 3 s** | Chosen. One torrent may take nine tenths of it, and nothing shrinks meanwhile. |
+
+Only a node that was keeping up opens it. At first that meant no slow acknowledgement in the last tenth of a second. But a starved node answers in bursts, and
+in a simulation of that the gaps kept the large room open for good. Now the last acknowledgements must have been quick, however long ago they came. In real herds of nearly two
+and of two and a half times what the nodes could take, the second room never opened.
+
+The price is that an overload which begins with an election is shed up to 3 s later. A node that was already overloaded still refuses during one. The room also stays under the port's limit on
+connections, so its full size takes 46,000 descriptors. The runs above had 20,000, which gives 14,532 places.
+
 ## Requests that waited in the kernel
 
 Counting without `seq` assumes that no request first arrives later than the grace. A paused process breaks that: on waking it

@@ -65,5 +65,5 @@ end it themselves by backing off, and a private network avoids it.
 ## At full size
 
 With nine nodes, each tunnel ran at half a core at 21,000 announces a second. When the storm's leader lost power the nodes began to shed within about three seconds, the eager peers
-filled the tunnels, and this time the cluster came back by itself, mostly after 30 s and wholly after 90. We did not find why it shed. Our guess is that the announces which
-waited out the election are acknowledged late, which shrinks [the room](overload.md) just when the backlog needs it.
+filled the tunnels, and this time the cluster came back by itself, mostly after 30 s and wholly after 90. The announces that waited out the election were acknowledged late, which shrank
+the room just when the backlog needed it. One machine [shows the same](overload.md#a-leaders-loss) at that rate for each node, and no longer does. The large run has not been repeated.

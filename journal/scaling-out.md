@@ -99,7 +99,21 @@ At 13,400 the tail no longer grows with the cluster: 3 nodes had 201 to 357 ms. 
 where the median generator had 51 in the trials above. They were slower, since the preload took 67 s and not 29, and the five clusters may have
 shared hosts. We did not run both builds on one set of machines, so a regression between the two is not ruled out.
 
-Five of the 4 million made-up members, all honest, ended the run as suspects. No shorter run had any, and we did not trace it.
+Five of the 4 million made-up members ended the run as suspects, and mostly they were not honest. The generator gave a leecher's download to the next peer
+that announced in its own part of the swarm, which in a small swarm was that leecher itself. That was 0.4% of all claims with one generator and 19% with 15. We played the same
+rates through `backtest`'s engine, with 15 parts and 800,000 members:
+
+| | suspects, by seed | bytes held |
+| --- | --- | --- |
+| As it was | 5, 2, 5 | 0.70% |
+| **No member claims its own download** | 1, 0, 0 | 0.26% |
+| The same with a 450 s interval, which these peers keep | 0 | 0.002% |
+
+Refused announces were a wrong guess: refusing 6% changed nothing. A witness's piece was also claimed by the wrong peer. That is fixed too, but these plays had no witnesses.
+
+The rest is the scorer's. At these rates a peer announces every 100 to 440 s when asked for 30, so a download is scored many windows before the upload that it backs. In the swarms
+that we read, an earlier claim had used it up, and the bytes that this left spare were too old for the later one. Drawing spare bytes first, and the oldest first, only took 0.26% to 0.24%,
+so the scorer is unchanged. It matters where the interval is far below what clients will keep to.
 
 A run over kept-alive connections, meant to take the tunnel out of the picture, gave no figure: its generators fell up to 7 s behind.
 
