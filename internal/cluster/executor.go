@@ -1,14 +1,21 @@
 package cluster
 
 import (
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/knob"
+	"github.com/lanternhold/lanternhold/internal/yield"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
-type job struct{ work, done func() }
+type job struct {
+	work, done func()
+	at         time.Time
+}
 
 // groupLanes is what the engine keeps for one group.
 type groupLanes struct {
@@ -20,10 +27,12 @@ type groupLanes struct {
 	receiving atomic.Bool   // a transfer is coming in
 	pruned    atomic.Uint64 // snapshots below this index are gone on purpose
 	leads     atomic.Bool
+	job       yield.Job
 	restoring bool // the running job holds one of engine.restores
 }
 
 func (e *engine) startGroups() error {
+	line := yield.Node
 	e.groups = map[machine.Group]*groupLanes{}
 	for _, group := range e.node.config.Layout.Groups() {
 		history, err := e.store.Archive.Group(group)
@@ -33,19 +42,28 @@ func (e *engine) startGroups() error {
 		e.groups[group] = &groupLanes{
 			archive: history,
 			jobs: startLane(e, func(jobs []job) {
-				for i := 0; i < len(jobs) && e.ctx.Err() == nil; i++ {
-					lanes := e.groups[group]
-					lanes.running.Lock()
-					jobs[i].work()
-					lanes.running.Unlock()
-					history.Settle()
-					if lanes.restoring {
-						lanes.restoring = false
-						e.restores.Release(1)
-					}
-					if jobs[i].done != nil {
-						e.inbox.post(jobs[i].done)
-					}
+				lanes := e.groups[group]
+				follows := func() bool { return !roster.KeptEverywhere(group) && !lanes.leads.Load() && e.ready.Load() }
+				patience := time.Duration(knob.Get("patience", 400)) * time.Millisecond
+				for len(jobs) > 0 && e.ctx.Err() == nil {
+					line.Run(&lanes.job, func() bool { return follows() && time.Since(jobs[0].at) < patience }, func() {
+						for end := time.Now().Add(400 * time.Microsecond); len(jobs) > 0 && time.Now().Before(end) && e.ctx.Err() == nil; jobs = jobs[1:] {
+							lanes.running.Lock()
+							jobs[0].work()
+							lanes.running.Unlock()
+							history.Settle()
+							if lanes.restoring {
+								lanes.restoring = false
+								e.restores.Release(1)
+							}
+							if jobs[0].done != nil {
+								e.inbox.post(jobs[0].done)
+							}
+						}
+					})
+				}
+				if lazy := knob.Get("lazy", 0); lazy > 0 && follows() {
+					time.Sleep(time.Duration(lazy) * time.Millisecond)
 				}
 			}),
 			files: startLane(e, func(changes []func()) {
@@ -62,7 +80,7 @@ func (e *engine) startGroups() error {
 type executor struct{ *engine }
 
 func (e executor) Run(group machine.Group, work, done func()) {
-	e.groups[group].jobs.push(job{work, done})
+	e.groups[group].jobs.push(job{work, done, time.Now()})
 }
 
 func (e executor) RunAside(work, done func()) {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"github.com/lanternhold/lanternhold/internal/knob"
 	"sync"
 	"time"
 
@@ -40,7 +41,11 @@ func (n *node) finalize(ctx context.Context, shard machine.Group) error {
 			pace.done += window.Weight(in)
 			scoring.Yield()
 		},
-		OnPage: func() { sleep.For(ctx, pace.rest(time.Now())) },
+		OnPage: func() {
+			sleep.For(ctx, pace.rest(time.Now()))
+			began := time.Now()
+			yield.Node.Run(&scoring, func() bool { return time.Since(began) < time.Duration(knob.Get("fin", 0))*time.Millisecond }, func() {})
+		},
 	}
 	return finalizer.Run()
 }

@@ -6,6 +6,7 @@
 package yield
 
 import (
+	"github.com/lanternhold/lanternhold/internal/knob"
 	"io"
 	"runtime/metrics"
 	"time"
@@ -32,7 +33,7 @@ func (j *Job) Yield() {
 	if time.Now().Before(j.sliceEnd) {
 		return
 	}
-	if j.contended() {
+	for i := knob.Get("rests", 1); i > 0 && j.contended(); i-- {
 		// Unlike runtime.Gosched, a sleep lets the processor poll the network.
 		time.Sleep(rest)
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"github.com/lanternhold/lanternhold/internal/knob"
 	"iter"
 	"time"
 
@@ -53,6 +54,8 @@ func (r *replica) urgency() int {
 		return 0
 	case s.wanted:
 		return s.dueBytes + s.loggedBytes
+	case r.host.awake-s.takenAt < 30*time.Second:
+		return s.loggedBytes - knob.Get("snap", 1)*s.dueBytes
 	case r.host.awake-s.takenAt > snapshotAgeMax:
 		return max(1, s.loggedBytes-s.dueBytes)
 	}
