@@ -1,20 +1,28 @@
 package cluster
 
 import (
-	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/knob"
-	"github.com/lanternhold/lanternhold/internal/yield"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/yield"
+)
+
+// Nobody waits for a follower's machine, so it gives way to the rest of the node.
+const (
+	// followerPause gathers its entries, since waking for each costs more than a few announces.
+	followerPause = 20 * time.Millisecond
+	// followerPatience is how long a job waits for a spare processor. It outlasts a
+	// collection, and ends before the replica would count as lagging.
+	followerPatience = 400 * time.Millisecond
 )
 
 type job struct {
 	work, done func()
-	at         time.Time
+	queuedAt   time.Time
 }
 
 // groupLanes is what the engine keeps for one group.
@@ -27,13 +35,12 @@ type groupLanes struct {
 	receiving atomic.Bool   // a transfer is coming in
 	pruned    atomic.Uint64 // snapshots below this index are gone on purpose
 	leads     atomic.Bool
-	job       yield.Job
 	restoring bool // the running job holds one of engine.restores
 }
 
 func (e *engine) startGroups() error {
-	line := yield.Node
 	e.groups = map[machine.Group]*groupLanes{}
+	followers := yield.NewLine()
 	for _, group := range e.node.config.Layout.Groups() {
 		history, err := e.store.Archive.Group(group)
 		if err != nil {
@@ -41,31 +48,7 @@ func (e *engine) startGroups() error {
 		}
 		e.groups[group] = &groupLanes{
 			archive: history,
-			jobs: startLane(e, func(jobs []job) {
-				lanes := e.groups[group]
-				follows := func() bool { return !roster.KeptEverywhere(group) && !lanes.leads.Load() && e.ready.Load() }
-				patience := time.Duration(knob.Get("patience", 400)) * time.Millisecond
-				for len(jobs) > 0 && e.ctx.Err() == nil {
-					line.Run(&lanes.job, func() bool { return follows() && time.Since(jobs[0].at) < patience }, func() {
-						for end := time.Now().Add(400 * time.Microsecond); len(jobs) > 0 && time.Now().Before(end) && e.ctx.Err() == nil; jobs = jobs[1:] {
-							lanes.running.Lock()
-							jobs[0].work()
-							lanes.running.Unlock()
-							history.Settle()
-							if lanes.restoring {
-								lanes.restoring = false
-								e.restores.Release(1)
-							}
-							if jobs[0].done != nil {
-								e.inbox.post(jobs[0].done)
-							}
-						}
-					})
-				}
-				if lazy := knob.Get("lazy", 0); lazy > 0 && follows() {
-					time.Sleep(time.Duration(lazy) * time.Millisecond)
-				}
-			}),
+			jobs:    startLane(e, func(jobs []job) { e.runJobs(group, jobs, followers) }),
 			files: startLane(e, func(changes []func()) {
 				for i := 0; i < len(changes) && e.ctx.Err() == nil; i++ {
 					changes[i]()
@@ -74,6 +57,39 @@ func (e *engine) startGroups() error {
 		}
 	}
 	return nil
+}
+
+func (e *engine) runJobs(group machine.Group, jobs []job, followers *yield.Line) {
+	lanes := e.groups[group]
+	// Every node reads its own roster and directory, and one that is not ready has nothing better to do.
+	follows := func() bool { return !roster.KeptEverywhere(group) && !lanes.leads.Load() && e.ready.Load() }
+	for len(jobs) > 0 && e.ctx.Err() == nil {
+		followers.Run(func() bool { return follows() && time.Since(jobs[0].queuedAt) < followerPatience }, func() {
+			for began := time.Now(); e.ctx.Err() == nil; {
+				e.runJob(lanes, jobs[0])
+				if jobs = jobs[1:]; len(jobs) == 0 || time.Since(began) >= yield.Slice {
+					return
+				}
+			}
+		})
+	}
+	if follows() {
+		time.Sleep(followerPause)
+	}
+}
+
+func (e *engine) runJob(lanes *groupLanes, j job) {
+	lanes.running.Lock()
+	j.work()
+	lanes.running.Unlock()
+	lanes.archive.Settle()
+	if lanes.restoring {
+		lanes.restoring = false
+		e.restores.Release(1)
+	}
+	if j.done != nil {
+		e.inbox.post(j.done)
+	}
 }
 
 // executor implements replica.Executor.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"github.com/lanternhold/lanternhold/internal/knob"
 	"sync"
 	"time"
 
@@ -22,6 +21,8 @@ const (
 	spreadMax = 7500 * time.Millisecond
 	// restsPerWork bounds a rest, so that a small backlog is not kept waiting for nothing.
 	restsPerWork = 8
+	// pagePatience is how much longer a page waits for a spare processor, while there is time.
+	pagePatience = 100 * time.Millisecond
 )
 
 // finalize takes a shard's due windows to final. They all fall due at the same
@@ -43,8 +44,8 @@ func (n *node) finalize(ctx context.Context, shard machine.Group) error {
 		},
 		OnPage: func() {
 			sleep.For(ctx, pace.rest(time.Now()))
-			began := time.Now()
-			yield.Node.Run(&scoring, func() bool { return time.Since(began) < time.Duration(knob.Get("fin", 0))*time.Millisecond }, func() {})
+			rested := time.Now()
+			n.finalizers.Wait(func() bool { return time.Since(rested) < pagePatience && time.Since(pace.began) < spread })
 		},
 	}
 	return finalizer.Run()

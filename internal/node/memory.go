@@ -2,12 +2,9 @@ package node
 
 import (
 	"context"
-	"github.com/lanternhold/lanternhold/internal/knob"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"runtime/metrics"
-	"syscall"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/sleep"
@@ -43,22 +40,9 @@ func collectEarly(ctx context.Context) {
 		return
 	}
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
-	gogc, usedBefore, at := 100, int64(0), time.Now()
 	for sleep.For(ctx, time.Until(time.Now().Truncate(collectionBeat).Add(collectionBeat))) {
-		if g := knob.Get("gogc", 100); g != gogc {
-			gogc = g
-			debug.SetGCPercent(g)
-		}
-		var ru syscall.Rusage
-		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &ru)
-		used := ru.Utime.Nano() + ru.Stime.Nano()
-		busy := int(100 * (used - usedBefore) / int64(time.Since(at)) / int64(runtime.GOMAXPROCS(0)))
-		usedBefore, at = used, time.Now()
-		if busy > knob.Get("calm", 1000) {
-			continue
-		}
 		metrics.Read(heap)
-		if live := heap[0].Value.Uint64(); heap[1].Value.Uint64() > live+garbageAllowed(live) && knob.Get("early", 1) == 1 {
+		if live := heap[0].Value.Uint64(); heap[1].Value.Uint64() > live+garbageAllowed(live) {
 			runtime.GC()
 		}
 	}

@@ -6,17 +6,18 @@
 package yield
 
 import (
-	"github.com/lanternhold/lanternhold/internal/knob"
 	"io"
 	"runtime/metrics"
 	"time"
 )
 
 const (
-	// A job rests once after each slice at most, so on a node that is always busy it
-	// still gets about a quarter of a core.
-	slice = 400 * time.Microsecond
-	rest  = time.Millisecond
+	// Slice is how long background work may go on before it looks whether others wait.
+	Slice = 400 * time.Microsecond
+	// Each slice earns a Job one rest, so on a node that is always busy it still gets
+	// about a quarter of a core. It can save enough of them to sit out a collection.
+	rest          = time.Millisecond
+	restsSavedMax = 500
 	// writeBytesMax is about what a compressor takes in one slice.
 	writeBytesMax = 64 << 10
 )
@@ -24,7 +25,8 @@ const (
 // Job is one goroutine's background work. The zero value is ready to use.
 type Job struct {
 	sliceEnd  time.Time
-	scheduler [3]metrics.Sample
+	rests     int // earned and not taken
+	scheduler scheduler
 }
 
 // Yield rests if the job has had its slice and its processor is wanted. It is
@@ -33,24 +35,27 @@ func (j *Job) Yield() {
 	if time.Now().Before(j.sliceEnd) {
 		return
 	}
-	for i := knob.Get("rests", 1); i > 0 && j.contended(); i-- {
+	for j.rests = min(j.rests+1, restsSavedMax); j.rests > 0 && j.scheduler.contended(); j.rests-- {
 		// Unlike runtime.Gosched, a sleep lets the processor poll the network.
 		time.Sleep(rest)
 	}
-	j.sliceEnd = time.Now().Add(slice)
+	j.sliceEnd = time.Now().Add(Slice)
 }
+
+// scheduler is room for a look at Go's.
+type scheduler [3]metrics.Sample
 
 // contended also counts a node with no idle processor, since nobody there would
-// notice a timer or a packet.
-func (j *Job) contended() bool {
-	waiting, running, processors := &j.scheduler[0], &j.scheduler[1], &j.scheduler[2]
+// notice a timer or a packet. A lone processor is never idle while it asks.
+func (s *scheduler) contended() bool {
+	waiting, running, processors := &s[0], &s[1], &s[2]
 	waiting.Name, running.Name, processors.Name = "/sched/goroutines/runnable:goroutines", "/sched/goroutines/running:goroutines", "/sched/gomaxprocs:threads"
-	metrics.Read(j.scheduler[:])
-	return waiting.Value.Uint64() > 0 || running.Value.Uint64() >= processors.Value.Uint64()
+	metrics.Read(s[:])
+	return waiting.Value.Uint64() > 0 || running.Value.Uint64() >= max(2, processors.Value.Uint64())
 }
 
-// Writer returns a writer that makes a Job of whoever writes to it.
-func Writer(w io.Writer) io.Writer { return &writer{to: w} }
+// Writer returns a writer that makes a Job of whoever writes to it, with all its rests saved.
+func Writer(w io.Writer) io.Writer { return &writer{Job{rests: restsSavedMax}, w} }
 
 type writer struct {
 	Job

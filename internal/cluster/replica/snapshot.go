@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"github.com/lanternhold/lanternhold/internal/knob"
 	"iter"
 	"time"
 
@@ -20,6 +19,9 @@ const (
 	// snapshotAgeMax makes a quiet group let go of its entries too, since they
 	// hold addresses and pin the files of the shared Log.
 	snapshotAgeMax = 15 * time.Minute
+	// Sooner than this after its last snapshot, a group must have logged twice as much.
+	// That takes a node far past its usual peak, where cores are scarcer than memory.
+	snapshotHaste = 30 * time.Second
 	// sendingMax bounds the snapshots that a node streams at once.
 	sendingMax = 2
 	// sendRetry is the pause after a stream that failed.
@@ -54,8 +56,8 @@ func (r *replica) urgency() int {
 		return 0
 	case s.wanted:
 		return s.dueBytes + s.loggedBytes
-	case r.host.awake-s.takenAt < 30*time.Second:
-		return s.loggedBytes - knob.Get("snap", 1)*s.dueBytes
+	case r.host.awake-s.takenAt < snapshotHaste:
+		return s.loggedBytes - 2*s.dueBytes
 	case r.host.awake-s.takenAt > snapshotAgeMax:
 		return max(1, s.loggedBytes-s.dueBytes)
 	}
