@@ -30,6 +30,9 @@ func (h *hosted) Freeze() iter.Seq[[]byte] { return machine.Freeze(h.Machine) }
 // BeginQuery implements machine.LongQuerier, likewise.
 func (h *hosted) BeginQuery(query []byte) func() []byte { return machine.BeginQuery(h.Machine, query) }
 
+// Preview implements machine.Previewer, likewise.
+func (h *hosted) Preview(commands [][]byte) int64 { return machine.Preview(h.Machine, commands) }
+
 // newMachine implements replica.Env's. The directory outlives a damaged store,
 // because the front end holds it; the snapshot that rebuilds it replaces its state.
 func (e *engine) newMachine(group machine.Group) machine.Machine {

@@ -9,12 +9,16 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-// A wrapper that hid Freeze would break nothing, and make every snapshot stall its shard.
-func TestHostingKeepsATorrentShardFreezable(t *testing.T) {
+// A wrapper that hid Freeze or Preview would break nothing, and only make its shard slow.
+func TestHostingHidesNothingOfATorrentShard(t *testing.T) {
 	layout := machine.Layout{TorrentShards: 1, MemberShards: 1}
 	factory := pipeline.Machines(layout, model.DefaultPolicy(1000, 1000))
 	h, pieces := newHosted(factory, layout.TorrentGroups()[0]), 0
-	h.Machine.Apply(machine.Stamp{AtMs: 1}, torrent.AppendAnnounce(nil, &model.Announce{Member: 1}), false)
+	announce := torrent.AppendAnnounce(nil, &model.Announce{Member: 1})
+	h.Machine.Apply(machine.Stamp{AtMs: 1}, announce, false)
+	if machine.Preview(h, [][]byte{announce}) == 0 {
+		t.Error("the Host cannot show a hosted torrent shard its commands")
+	}
 	for range machine.Freeze(h) {
 		pieces++
 	}

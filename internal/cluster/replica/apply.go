@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -83,6 +84,8 @@ type worker struct {
 	machine machine.Machine
 	// failure is set if a snapshot could not be restored. No later work runs.
 	failure error
+	// commands is room for those of one entry.
+	commands [][]byte
 }
 
 // execute runs work on the Machine, off the Host's goroutine. If the replica
@@ -162,7 +165,12 @@ func (r *replica) apply(m *raftpb.Message) {
 // run appends the callers' replies to a buffer, into which they then point.
 func (w *worker) run(t *task, replies packed) packed {
 	callers, answered, start := t.proposal.callers, 0, len(replies)
-	for command := range t.commands.items() {
+	w.commands = slices.AppendSeq(w.commands[:0], t.commands.items())
+	defer clear(w.commands)
+	for i, command := range w.commands {
+		if i%machine.PreviewMax == 0 {
+			machine.Preview(w.machine, w.commands[i:min(i+machine.PreviewMax, len(w.commands))])
+		}
 		reply := w.machine.Apply(t.stamp, command, len(callers) > 0)
 		if len(callers) == 0 {
 			continue

@@ -74,6 +74,24 @@ func BeginQuery(m Machine, query []byte) (finish func() []byte) {
 	return nil
 }
 
+// PreviewMax is the most commands that a Previewer is shown at once.
+const PreviewMax = 32
+
+// Previewer is a Machine that applies commands faster if it is shown them first.
+type Previewer interface {
+	// Preview brings what the commands will read into the processor's cache, and changes
+	// nothing. Its result only keeps the compiler from dropping those reads.
+	Preview(commands [][]byte) int64
+}
+
+// Preview is Previewer's for any Machine.
+func Preview(m Machine, commands [][]byte) int64 {
+	if eager, ok := m.(Previewer); ok {
+		return eager.Preview(commands)
+	}
+	return 0
+}
+
 // Factory makes the empty Machine of a group.
 type Factory func(group Group, archive Archive) Machine
 

@@ -1,0 +1,45 @@
+package torrent
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Preview implements machine.Previewer.
+//
+// An announce finds its swarm, reads it, and finds its record there. Each step misses
+// the cache and needs the one before, which is half the time of applying it. Here one
+// step is taken for all the announces before the next, so that their misses overlap.
+func (s *Shard) Preview(commands [][]byte) (sum int64) {
+	var room [machine.PreviewMax]struct {
+		member model.MemberID
+		hash   model.InfoHash
+		swarm  *swarm
+	}
+	ahead := room[:0]
+	for _, command := range commands {
+		if len(command) > 0 && command[0] == announceCode {
+			ahead = ahead[:len(ahead)+1]
+			a, c := &ahead[len(ahead)-1], codec.Decoder(command[1:])
+			a.member.Code(&c) // An encoded model.Announce begins with these two.
+			a.hash.Code(&c)
+		}
+	}
+	for i := range ahead {
+		ahead[i].swarm = s.swarms[ahead[i].hash]
+	}
+	for i := range ahead {
+		if sw := ahead[i].swarm; sw != nil { // one field in each of its cache lines
+			sum += sw.size + sw.watches + int64(len(sw.peers)+len(sw.wide)+len(sw.index)+sw.slot)
+		}
+	}
+	for i := range ahead {
+		if a := &ahead[i]; a.swarm != nil {
+			if record := a.swarm.newestOf(a.member); record != noPeer {
+				sum += a.swarm.peers[record].heardAtMs
+			}
+		}
+	}
+	return sum
+}
