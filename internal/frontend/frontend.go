@@ -13,7 +13,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -31,13 +30,11 @@ const (
 	announcesInElectionMax = 32768
 )
 
-// electionRoom stays under the port's limit of three quarters of the descriptors, past
-// which a connection would be closed without even a refusal.
+// electionRoom stays under the port's limit, past which a connection would be closed
+// without even a refusal.
 func electionRoom() int {
-	limit := syscall.Rlimit{Cur: 1024}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // the usual limit stands in
-	connections := limit.Cur / 4 * 3
-	return int(min(announcesInElectionMax, connections-connections/32))
+	connections := port.DefaultConnectionsMax()
+	return min(announcesInElectionMax, connections-connections/32)
 }
 
 // Cluster is the part of a cluster.Node that the front end uses.

@@ -67,10 +67,13 @@ type Server struct {
 	writers  sync.WaitGroup
 }
 
+// DefaultConnectionsMax leaves a quarter of the descriptors to the rest of the process.
+func DefaultConnectionsMax() int { return min(descriptorLimit()/4*3, 1<<16) }
+
 // Listen opens the port and serves it until Close.
 func Listen(config Config, handler Handler) (*Server, error) {
 	if config.ConnectionsMax == 0 {
-		config.ConnectionsMax = min(descriptorLimit()/4*3, 1<<16)
+		config.ConnectionsMax = DefaultConnectionsMax()
 	}
 	listening := net.ListenConfig{KeepAlive: -1}
 	listening.SetMultipathTCP(false)
