@@ -90,4 +90,4 @@ The same runs show what the state comes to after days, which no load test does. 
 | Swarms, books and the directory | about 330 | about 480 |
 
 A horizon of one day would give the first column, which still misses 1 GiB, and would lose the bytes of a client that sleeps over a weekend.
-Reaching it takes moving stopped peers and ended stays to disk, where Apply cannot read. That is not built.
+[Packing them](steady-memory.md) later took a third off the total.

@@ -34,6 +34,8 @@ was only two thirds of it. These changes brought it to 204, and later counters f
 - Amounts that are only compared keep their leading 26 bits, and a quiet spell became one flag.
 - Arrays grow by a sixteenth, not an eighth.
 
+[Packing the counters](steady-memory.md) then took the record from 144 bytes to 104, and a peer from 212 to 172.
+
 Writing hashes in bulk, with a buffer of the right size, took a storm's snapshot from 254 ms to 80. An ordinary snapshot did not
 get faster: its profile is flat varint work. Copying the arrays raw would be quicker, but 1.7 times the size and tied to one byte
 order and layout, and was not built.
