@@ -12,6 +12,7 @@ package window
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -162,7 +163,7 @@ func (b *Book) Sealable(clock *Clock, policy *model.Policy) (model.Period, bool)
 }
 
 // LagMs returns how long the oldest window has been ready and not final. Time
-// spent waiting for reports is no lag.
+// spent waiting for reports, its own or an earlier window's, is no lag.
 func (b *Book) LagMs(clock *Clock, policy *model.Policy) int64 {
 	window, ready := b.Sealable(clock, policy)
 	if b.sealed != nil {
@@ -171,11 +172,19 @@ func (b *Book) LagMs(clock *Clock, policy *model.Policy) int64 {
 	if !ready {
 		return 0
 	}
-	waitMs := policy.DueAfterMs()
-	if b.reportsMissing(window, policy) {
-		waitMs += policy.DeadlineAfterMs()
-	}
+	waitMs := policy.DueAfterMs() + b.heldUpMs(window, policy)
 	return max(0, min(clock.Ago(waitMs)-window.ToMs, clock.NowMs-b.waitedAtMs))
+}
+
+// heldUpMs returns how long past due a window waits for a deadline: its own, or that of
+// the latest one before it that lacks reports. The book does not remember which windows
+// it skipped, so those count too.
+func (b *Book) heldUpMs(window model.Period, policy *model.Policy) int64 {
+	deadlineMs := policy.DeadlineAfterMs()
+	back := sort.Search(int(deadlineMs/policy.WindowMs)+1, func(back int) bool {
+		return b.reportsMissing(model.Period{FromMs: window.FromMs - int64(back)*policy.WindowMs, ToMs: window.ToMs}, policy)
+	})
+	return max(0, deadlineMs-int64(back)*policy.WindowMs)
 }
 
 // waiting reports whether the oldest window is due and lacks reports.
