@@ -78,7 +78,8 @@ That is 2% of the CPU and nothing of the tail, for a system call that can stall 
 
 The table above was taken while beats could last 8 ms. They [went back to 4](scaling-out.md) on the evidence of runs in which no window fell due. The final
 code then used 79 to 92 µs at 100,000 a second, with a p99 of 51 to 88 ms. Those were other hosts and longer runs, so it proves nothing, but the
-longer beat may be the better one near the highest rate. The two were not timed alternately with windows finalizing. That is the next thing to try, and then the slabs.
+longer beat may be the better one near the highest rate. The two were not timed alternately with windows finalizing. Later, three turns each at 185,000 a second on a busy machine gave 43 to 51 ms with 6 ms beats and batched followers, against 39 to 68 ms, for 2 ms more
+of the median. [Making followers wait](spare-processors.md) gave more, without that price.
 
 ## Wrong guesses
 
