@@ -23,7 +23,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/node/config"
-	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // node is a running process's parts.
@@ -35,8 +34,6 @@ type node struct {
 	cluster   *cluster.Node
 	directory *directory.Directory
 	service   *api.Service
-	// finalizers is where the shards that this node leads wait between two pages of windows.
-	finalizers *yield.Line
 }
 
 // ClusterConfig returns the replication layer's part of a node's settings.
@@ -67,7 +64,7 @@ func Found(settings *config.Node) error {
 // Run serves until ctx ends, or until the node has to stop itself.
 func Run(ctx context.Context, settings *config.Node) (err error) {
 	n := &node{
-		settings: settings, layout: settings.Cluster.Layout(), metrics: prometheus.NewRegistry(), finalizers: yield.NewLine(),
+		settings: settings, layout: settings.Cluster.Layout(), metrics: prometheus.NewRegistry(),
 		logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel})),
 	}
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

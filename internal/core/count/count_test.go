@@ -166,6 +166,6 @@ func TestIdleSeederNeedsNoMemory(t *testing.T) {
 		k.feed(keyed(1800*i, uint64(2*i+1), none, 0))
 	}
 	if k.memory.blocks.wordsEverTaken() != 0 || k.memory.rare.last != 0 || k.memory.wide.last != 0 {
-		t.Errorf("%d words of blocks and %d rare records", k.memory.blocks.wordsEverTaken(), k.memory.rare.last)
+		t.Errorf("%d words of blocks, %d rare and %d wide records", k.memory.blocks.wordsEverTaken(), k.memory.rare.last, k.memory.wide.last)
 	}
 }

@@ -135,20 +135,12 @@ type Ticket struct {
 // Enter admits an announce, or reports that it must be shed. The caller hands an
 // admitted one's ticket to Leave.
 func (g *Gate) Enter(shard machine.Group, a *model.Announce) (Ticket, bool) {
+	open, free, finalFree, share := g.openRoom()
 	t := Ticket{
-		room:    &g.usual,
+		room:    open,
 		shard:   uint16(shard.Index() % buckets),
 		torrent: uint16(maphash.Comparable(g.seed, a.InfoHash) % buckets),
 		member:  uint16(maphash.Comparable(g.seed, a.Member) % buckets),
-	}
-	// free is the places left for ordinary announces, and finalFree those for final events.
-	finalFree := g.patientCapacity - int32(g.InFlight())
-	free, share := finalFree-g.patientCapacity/patientReserve, int32(patientShare)
-	if g.patience.Load() > 0 {
-		t.room = &g.patient
-	} else {
-		total := g.usual.total.Load()
-		free, finalFree, share = min(free, g.capacity.Load()/8*7-total), min(finalFree, g.capacityMax-total), 1
 	}
 	ofShard, ofTorrent, ofMember := t.room.shards[t.shard].Load(), t.room.torrents[t.torrent].Load(), t.room.members[t.member].Load()
 	var admitted bool
@@ -163,6 +155,18 @@ func (g *Gate) Enter(shard machine.Group, a *model.Announce) (Ticket, bool) {
 		t.add(1)
 	}
 	return t, admitted
+}
+
+// openRoom returns the room that admits now, the places left there for ordinary announces
+// and for final events, and the multiple of the former that one torrent may hold.
+func (g *Gate) openRoom() (open *room, free, finalFree, share int32) {
+	finalFree = g.patientCapacity - int32(g.InFlight())
+	free = finalFree - g.patientCapacity/patientReserve
+	if g.patience.Load() > 0 {
+		return &g.patient, free, finalFree, patientShare
+	}
+	total := g.usual.total.Load()
+	return &g.usual, min(free, g.capacity.Load()/8*7-total), min(finalFree, g.capacityMax-total), 1
 }
 
 // Leave gives a place back.
