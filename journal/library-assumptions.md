@@ -25,6 +25,7 @@ documentation promises.
 | `Campaign` does nothing while a change of members is unapplied, or on a learner. | `replica/election.go` retries | `hup` returns in both cases, with no error. |
 | A second change of members that comes too early is no error. | `settledAt` in `replica/reconcile.go` | It fails a check against the applied index, and is not proposed as a change. |
 | Proposals fail during a handover. | `replica/serve.go` keeps them packed | `ErrProposalDropped` while there is a transferee. |
+| Apply responses may come late. | `replica/apply.go` lets a follower wait | They are taken in any term. `MaxCommittedSizePerReady` bounds what is outstanding. But while a change of membership is unapplied, `hup` refuses to campaign, also for a transfer, so those never wait. |
 | A snapshot that does not list its recipient is ignored. | `offerSnapshot` waits for a newer one | `restore` returns false. |
 
 ## Pebble
@@ -62,6 +63,7 @@ sends no `Date` header.
 | --- | --- |
 | `VerifyConnection` sees a verified chain at both ends, so it can refuse a removed node. | It runs after normal verification, on every connection (`TestRemovedNodeIsShutOut`). |
 | The scheduler's metrics say whether a goroutine waits for a processor. | They count the run queues, under the scheduler's lock. A goroutine whose packet has arrived but was not polled is in none, which is why `yield` also rests when every processor runs. |
+| A sleep of 1 ms lasts about that. | Only on an idle process. Otherwise it ends in a wait for a processor, so `yield` counts its rests by the clock. |
 | Accepted sockets inherit `TCP_QUICKACK` being off. **Fragile.** | The option is documented as a hint that the kernel may undo. Losing it costs one packet. |
 | `TCP_INFO` counts the bytes that the far kernel acknowledged, and those not yet sent. | It has both fields (`TestALinkThatCarriesNothingIsJammed`). A process that is paused still acknowledges until its buffer is full, so silence, not lag, finds that. |
 | The runtime starts no collection of its own before seven tenths of the way to its goal. **Fragile.** | `minTriggerRatioNum` is 45 of 64. If that fell, collections would only come off their shared beat. |

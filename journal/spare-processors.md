@@ -33,13 +33,24 @@ during the first two.
 
 A steps clearly from C, D and E, but those three cannot be told apart, and B's three parts were not timed apart. The changes to C:
 
-- Followers wait 0.4 s. After 0.5 s a replica counts as lagging, and the cluster as not fully replicated.
-- A long job earns one rest a slice and saves up to 500. Eight after every slice would leave snapshots a twentieth of a core through a long
+- Followers wait 0.3 s. After 0.5 s a replica counts as lagging, and is no target for a handover. A change of membership does not wait at all,
+  because Raft lets nobody campaign until it is applied.
+- A long job earns one rest a slice and saves up to 0.3 s. Eight after every slice would leave snapshots a twentieth of a core through a long
   overload, and the log in memory would outgrow them.
 - Snapshots are half as frequent, and only for a group whose last is under 30 s old. At Lanternhold's peak they are a minute apart, so its memory is as it was.
 - The finalizer stops waiting when its 7.5 s are up.
 
-The price is that a new leader may have 0.4 s of entries to apply first, which is about 10 ms of work for each shard at these rates.
+The price is that a new leader may have 0.3 s of entries to apply first, which is about 10 ms of work for each shard at these rates.
+
+## What failed
+
+The first version (`2450429`) let each snapshot start with 500 rests in hand, counted as sleeps. An independent review ran the cluster's tests on too few
+cores, and five of nine cases of rebuilding and draining timed out. Beside busy loops, a sleep of 1 ms took 20, so writing one byte took 10 s, with the
+node's only snapshot slot held.
+
+That uncovered an older fault. A snapshot that a new replica needs was ranked by bytes, so any busy group with a backlog went first. A node that
+could not keep up would never snapshot its quiet roster, and nothing would be rebuilt. Such snapshots now go first, a job starts with no rest saved, and
+rests count by the clock. The tests pass unchanged.
 
 ## Cache misses
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // Submit proposes a copy of command and returns at once. Under load these are
@@ -48,6 +49,9 @@ func (n *Node) Vouch() error {
 	_, err := ask(n.engine.Load(), func(h *replica.Host) bool { h.Vouch(); return true })
 	return err
 }
+
+// Spare returns the line in which this node's work waits for a spare processor.
+func (n *Node) Spare() *yield.Line { return n.spare }
 
 // Layout returns the cluster's shard counts.
 func (n *Node) Layout() machine.Layout { return n.config.Layout }

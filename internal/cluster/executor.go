@@ -6,23 +6,17 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
-	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
-// Nobody waits for a follower's machine, so it gives way to the rest of the node.
-const (
-	// followerPause gathers its entries, since waking for each costs more than a few announces.
-	followerPause = 20 * time.Millisecond
-	// followerPatience is how long a job waits for a spare processor. It outlasts a
-	// collection, and ends before the replica would count as lagging.
-	followerPatience = 400 * time.Millisecond
-)
+// leisurePause gathers a follower's entries, since waking for each costs more than a few announces.
+const leisurePause = 20 * time.Millisecond
 
 type job struct {
 	work, done func()
-	queuedAt   time.Time
+	leisureEnd time.Time // zero if someone waits for it
 }
 
 // groupLanes is what the engine keeps for one group.
@@ -35,12 +29,12 @@ type groupLanes struct {
 	receiving atomic.Bool   // a transfer is coming in
 	pruned    atomic.Uint64 // snapshots below this index are gone on purpose
 	leads     atomic.Bool
-	restoring bool // the running job holds one of engine.restores
+	awaited   atomic.Int32 // how many of the jobs are not at leisure
+	restoring bool         // the running job holds one of engine.restores
 }
 
 func (e *engine) startGroups() error {
 	e.groups = map[machine.Group]*groupLanes{}
-	followers := yield.NewLine()
 	for _, group := range e.node.config.Layout.Groups() {
 		history, err := e.store.Archive.Group(group)
 		if err != nil {
@@ -48,7 +42,7 @@ func (e *engine) startGroups() error {
 		}
 		e.groups[group] = &groupLanes{
 			archive: history,
-			jobs:    startLane(e, func(jobs []job) { e.runJobs(group, jobs, followers) }),
+			jobs:    startLane(e, func(jobs []job) { e.runJobs(e.groups[group], jobs) }),
 			files: startLane(e, func(changes []func()) {
 				for i := 0; i < len(changes) && e.ctx.Err() == nil; i++ {
 					changes[i]()
@@ -59,12 +53,12 @@ func (e *engine) startGroups() error {
 	return nil
 }
 
-func (e *engine) runJobs(group machine.Group, jobs []job, followers *yield.Line) {
-	lanes := e.groups[group]
-	// Every node reads its own roster and directory, and one that is not ready has nothing better to do.
-	follows := func() bool { return !roster.KeptEverywhere(group) && !lanes.leads.Load() && e.ready.Load() }
+func (e *engine) runJobs(lanes *groupLanes, jobs []job) {
+	// A node that is not ready has nothing better to do.
+	atLeisure := func() bool { return lanes.awaited.Load() == 0 && e.ready.Load() }
+	pause := !jobs[len(jobs)-1].leisureEnd.IsZero()
 	for len(jobs) > 0 && e.ctx.Err() == nil {
-		followers.Run(func() bool { return follows() && time.Since(jobs[0].queuedAt) < followerPatience }, func() {
+		e.node.spare.Run(func() bool { return atLeisure() && time.Now().Before(jobs[0].leisureEnd) }, func() {
 			for began := time.Now(); e.ctx.Err() == nil; {
 				e.runJob(lanes, jobs[0])
 				if jobs = jobs[1:]; len(jobs) == 0 || time.Since(began) >= yield.Slice {
@@ -73,8 +67,8 @@ func (e *engine) runJobs(group machine.Group, jobs []job, followers *yield.Line)
 			}
 		})
 	}
-	if follows() {
-		time.Sleep(followerPause)
+	if pause && atLeisure() {
+		time.Sleep(leisurePause)
 	}
 }
 
@@ -87,6 +81,9 @@ func (e *engine) runJob(lanes *groupLanes, j job) {
 		lanes.restoring = false
 		e.restores.Release(1)
 	}
+	if j.leisureEnd.IsZero() {
+		lanes.awaited.Add(-1)
+	}
 	if j.done != nil {
 		e.inbox.post(j.done)
 	}
@@ -96,7 +93,12 @@ func (e *engine) runJob(lanes *groupLanes, j job) {
 type executor struct{ *engine }
 
 func (e executor) Run(group machine.Group, work, done func()) {
-	e.groups[group].jobs.push(job{work, done, time.Now()})
+	e.groups[group].awaited.Add(1)
+	e.groups[group].jobs.push(job{work: work, done: done})
+}
+
+func (e executor) RunAtLeisure(group machine.Group, work, done func()) {
+	e.groups[group].jobs.push(job{work, done, time.Now().Add(replica.LeisureMax)})
 }
 
 func (e executor) RunAside(work, done func()) {

@@ -24,6 +24,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // acceptPause follows a failed accept, as when file descriptors have run out.
@@ -40,6 +41,7 @@ type Node struct {
 	factory   machine.Factory
 	directory *hosted
 	metrics   *metrics
+	spare     *yield.Line
 	engine    atomic.Pointer[engine] // replaced when a damaged store is
 
 	closing context.Context
@@ -52,7 +54,7 @@ type Node struct {
 // write. It calls factory for the directory once, before it returns, and for a
 // shard whenever a replica of it starts here.
 func Start(config Config, factory machine.Factory) (*Node, error) {
-	n := &Node{config: config, factory: factory, directory: newHosted(factory, machine.Directory), done: make(chan struct{})}
+	n := &Node{config: config, factory: factory, directory: newHosted(factory, machine.Directory), spare: yield.NewLine(), done: make(chan struct{})}
 	n.metrics = newMetrics(n)
 	if err := n.open(); err != nil {
 		return nil, errors.Join(err, config.Listener.Close())

@@ -45,7 +45,7 @@ func (n *node) finalize(ctx context.Context, shard machine.Group) error {
 		OnPage: func() {
 			sleep.For(ctx, pace.rest(time.Now()))
 			rested := time.Now()
-			n.finalizers.Wait(func() bool { return time.Since(rested) < pagePatience && time.Since(pace.began) < spread })
+			n.cluster.Spare().Wait(func() bool { return time.Since(rested) < pagePatience && time.Since(pace.began) < spread })
 		},
 	}
 	return finalizer.Run()

@@ -10,9 +10,8 @@ const lookEvery = 10 * time.Millisecond
 
 // Line gives spare processors to the many short jobs that nobody waits for.
 //
-// Yield does nothing for those: each is over within its slice, yet together they are
-// two fifths of a busy node's work. In a Line they stand back through a collection or
-// a burst, and make up for it afterwards.
+// Yield does nothing for those: each is over within its slice, however many there are.
+// In a Line they stand back through a collection or a burst, and make up for it afterwards.
 type Line struct {
 	// turns has one for every two processors. Only their holders watch the scheduler,
 	// or all who wait would take each other for a crowd.

@@ -14,10 +14,10 @@ import (
 const (
 	// Slice is how long background work may go on before it looks whether others wait.
 	Slice = 400 * time.Microsecond
-	// Each slice earns a Job one rest, so on a node that is always busy it still gets
-	// about a quarter of a core. It can save enough of them to sit out a collection.
-	rest          = time.Millisecond
-	restsSavedMax = 500
+	// Each slice earns a Job one rest, so a node that is always busy does not starve it.
+	// It can save those that it did not need, up to enough to sit out a collection.
+	rest         = time.Millisecond
+	restSavedMax = 300 * time.Millisecond
 	// writeBytesMax is about what a compressor takes in one slice.
 	writeBytesMax = 64 << 10
 )
@@ -25,21 +25,24 @@ const (
 // Job is one goroutine's background work. The zero value is ready to use.
 type Job struct {
 	sliceEnd  time.Time
-	rests     int // earned and not taken
+	restSaved time.Duration
 	scheduler scheduler
 }
 
 // Yield rests if the job has had its slice and its processor is wanted. It is
 // cheap enough to call every few microseconds. The caller must hold no lock.
 func (j *Job) Yield() {
-	if time.Now().Before(j.sliceEnd) {
+	now := time.Now()
+	if now.Before(j.sliceEnd) {
 		return
 	}
-	for j.rests = min(j.rests+1, restsSavedMax); j.rests > 0 && j.scheduler.contended(); j.rests-- {
+	// Rests count by the clock, since on a busy node a sleep ends in a wait for a processor.
+	restEnd := now.Add(min(j.restSaved+rest, restSavedMax))
+	for ; now.Before(restEnd) && j.scheduler.contended(); now = time.Now() {
 		// Unlike runtime.Gosched, a sleep lets the processor poll the network.
 		time.Sleep(rest)
 	}
-	j.sliceEnd = time.Now().Add(Slice)
+	j.restSaved, j.sliceEnd = max(0, restEnd.Sub(now)), now.Add(Slice)
 }
 
 // scheduler is room for a look at Go's.
@@ -54,8 +57,8 @@ func (s *scheduler) contended() bool {
 	return waiting.Value.Uint64() > 0 || running.Value.Uint64() >= max(2, processors.Value.Uint64())
 }
 
-// Writer returns a writer that makes a Job of whoever writes to it, with all its rests saved.
-func Writer(w io.Writer) io.Writer { return &writer{Job{rests: restsSavedMax}, w} }
+// Writer returns a writer that makes a Job of whoever writes to it.
+func Writer(w io.Writer) io.Writer { return &writer{to: w} }
 
 type writer struct {
 	Job

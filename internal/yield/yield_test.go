@@ -34,3 +34,11 @@ func TestAWaitingGoroutineGetsTheProcessor(t *testing.T) {
 		t.Fatal("the job kept the only processor")
 	}
 }
+
+// A job that began with rest in hand would hold a busy node's only snapshot slot for nothing.
+func TestAJobRestsNoLongerThanItHasEarned(t *testing.T) {
+	w, _ := Writer(io.Discard).(*writer)
+	if _, err := w.Write([]byte{0}); err != nil || w.restSaved > rest {
+		t.Fatalf("%v of rest after one slice, error %v", w.restSaved, err)
+	}
+}

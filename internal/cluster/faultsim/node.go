@@ -220,6 +220,9 @@ func (p *process) Run(group machine.Group, work, done func()) {
 	})
 }
 
+// RunAtLeisure implements replica.Executor. A slow process delays all work alike.
+func (p *process) RunAtLeisure(group machine.Group, work, done func()) { p.Run(group, work, done) }
+
 // RunAside implements replica.Executor.
 func (p *process) RunAside(work, done func()) {
 	p.later(p.world.between(0, time.Millisecond+p.applyDelay), func() {

@@ -91,10 +91,14 @@ type worker struct {
 // execute runs work on the Machine, off the Host's goroutine. If the replica
 // ends meanwhile, done is not called.
 func (r *replica) execute(work func(machine.Machine), done func()) {
+	r.executeBy(r.host.env.Executor.Run, work, done)
+}
+
+func (r *replica) executeBy(run func(group machine.Group, work, done func()), work func(machine.Machine), done func()) {
 	w := r.worker
 	var failure error
 	var plan *roster.Plan
-	r.host.env.Executor.Run(r.group.name, func() {
+	run(r.group.name, func() {
 		if w.failure == nil {
 			work(w.machine)
 		}
@@ -126,6 +130,8 @@ type task struct {
 // apply hands committed entries to the Executor. Changes of membership take
 // effect here and now, where no snapshot can overtake them.
 func (r *replica) apply(m *raftpb.Message) {
+	// A leader's callers wait for its entries, and barriers for any node's directory.
+	awaited := r.lead != nil || roster.KeptEverywhere(r.group.name)
 	tasks := make([]task, len(m.GetEntries()))
 	for i, entry := range m.GetEntries() {
 		atMs, commands := openEntry(entry)
@@ -139,11 +145,17 @@ func (r *replica) apply(m *raftpb.Message) {
 			// A replica that forgot this commit would wait for voters that are long gone.
 			r.save(Record{})
 		}
+		// Raft lets nobody campaign or take over until it hears that these are applied.
+		awaited = awaited || entry.GetType() != raftpb.EntryNormal
+	}
+	run := r.host.env.Executor.RunAtLeisure
+	if awaited {
+		run = r.host.env.Executor.Run
 	}
 	last, lead := r.handed.Index, r.lead
 	replies := r.spareReplies
 	r.spareReplies = nil
-	r.execute(func(machine.Machine) {
+	r.executeBy(run, func(machine.Machine) {
 		for i := range tasks {
 			replies = r.worker.run(&tasks[i], replies)
 		}

@@ -127,11 +127,13 @@ func (c *testCluster) roles() (leader, follower *testNode) {
 	return leader, follower
 }
 
-func (n *testNode) Append(_ []Record, done func()) { n.inputs = append(n.inputs, done) }
-func (*testNode) SetCleared([]ID)                  {}
-func (*testNode) Meet(*roster.Plan)                {}
-func (n *testNode) RunAside(work, done func())     { n.Run(0, work, done) }
-func (*testNode) Deliver(callbacks func())         { callbacks() }
+func (n *testNode) Append(_ []Record, done func())                      { n.inputs = append(n.inputs, done) }
+func (*testNode) SetCleared([]ID)                                       {}
+func (*testNode) Meet(*roster.Plan)                                     {}
+func (n *testNode) RunAtLeisure(group machine.Group, work, done func()) { n.Run(group, work, done) }
+
+func (n *testNode) RunAside(work, done func()) { n.Run(0, work, done) }
+func (*testNode) Deliver(callbacks func())     { callbacks() }
 
 func (n *testNode) Jammed(to roster.NodeID, _ int) bool { return slices.Contains(n.jams, to) }
 

@@ -75,11 +75,17 @@ type Proof interface {
 	SetCleared(replicas []ID)
 }
 
+// LeisureMax ends well before a replica would count as lagging.
+const LeisureMax = markInterval * 3 / 5
+
 // Executor runs work off the Host's goroutine.
 type Executor interface {
 	// Run calls work after all earlier work of that group, and then done, in the
 	// same order. Groups do not wait for each other. The Host bounds the queue.
 	Run(group machine.Group, work, done func())
+	// RunAtLeisure is Run for work that nobody waits for. It may stand back for up to
+	// LeisureMax, unless Run queues something behind it.
+	RunAtLeisure(group machine.Group, work, done func())
 	// RunAside calls work on any goroutine, in no order, and then done.
 	RunAside(work, done func())
 	// Deliver calls the Done callbacks of one turn, on any goroutine.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -48,18 +49,17 @@ func (r *replica) rescheduleSnapshot(lastBytes int) {
 	r.snapshots.dueBytes, r.snapshots.takenAt = due, r.host.awake
 }
 
-// urgency is positive if a snapshot is due, and the higher the sooner.
-func (r *replica) urgency() int {
-	s := &r.snapshots
-	switch {
-	case r.handed.Index <= r.state.Snapshot.Index:
-		return 0
+// urgency is positive if a snapshot is due, and the higher the sooner. One that a follower
+// needs, or that is due by age, is rare, and goes before those of busy groups: on a node
+// that cannot keep up with theirs it would never have its turn.
+func (s *snapshotSchedule) urgency(awake time.Duration) int {
+	switch age := awake - s.takenAt; {
 	case s.wanted:
-		return s.dueBytes + s.loggedBytes
-	case r.host.awake-s.takenAt < snapshotHaste:
+		return math.MaxInt
+	case age > snapshotAgeMax:
+		return math.MaxInt - 1
+	case age < snapshotHaste:
 		return s.loggedBytes - 2*s.dueBytes
-	case r.host.awake-s.takenAt > snapshotAgeMax:
-		return max(1, s.loggedBytes-s.dueBytes)
 	}
 	return s.loggedBytes - s.dueBytes
 }
@@ -69,8 +69,8 @@ func (h *Host) maybeSnapshot() {
 	var next *replica
 	highest := 0
 	for _, g := range h.groups {
-		if r := g.replica; r != nil && r.urgency() > highest {
-			next, highest = r, r.urgency()
+		if r := g.replica; r != nil && r.handed.Index > r.state.Snapshot.Index && r.snapshots.urgency(h.awake) > highest {
+			next, highest = r, r.snapshots.urgency(h.awake)
 		}
 	}
 	if next != nil && !h.snapshotting {
