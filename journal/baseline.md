@@ -51,3 +51,20 @@ The same way and on the same kind of machine, whose host was calm this time. The
 | Longest wait of a due window, s | 0.7 to 1.1 | 5.1 to 7.3 |
 
 p99 is halved and memory down by a fifth. The price is a millisecond of the median, and windows that wait longer. CPU is about 6% lower, with ranges that touch.
+
+## Against commit `9b1e511`
+
+The same command and kind of machine. Its host was overloaded in the first round and partly in the others, more often in the baseline's runs. The newer
+`bench` claims 0.4% fewer bytes. Commit `abee788` differs from this one only in the fixes that [a review asked for](spare-processors.md#what-failed).
+
+| in rounds 1; 2; 3 | `b99be0b` | `9b1e511` |
+| --- | --- | --- |
+| p99, ms | 43, 51; 122, 63; 50, 59 | 19, 41; 19, 17; 17, 17 |
+| p50, ms | 8.3 to 9.4 | 9.0 to 9.7 |
+| Slowest announce, ms | 161 to 502 | 29 to 145 |
+| p99 of member reads, ms | 55 to 106 | 8 to 30 |
+| CPU per announce, µs | 103 to 124 | 101 to 113 |
+| Resident, MiB | 1,852 to 1,943 | 1,277 to 1,376 |
+| Longest wait of a due window, s | 0.7 to 1.5 | 6.3 to 7.5 |
+
+At this rate little has changed since `aeaafb1` but memory. What followers' waiting gains shows only near the highest rate.
