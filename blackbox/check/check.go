@@ -80,6 +80,7 @@ var checks = []check{
 	{"4 credit entries add up to the totals", (*run).entriesAddUp},
 	{"4 the feed ends level with the ledger", (*run).feedEndsLevel},
 	{"5 a minority serves nothing", (*run).minorityServesNothing},
+	{"5 a minority is unready within 2 s", (*run).minorityIsUnready},
 	{"5 a running node answers within 10 s", (*run).answersInTime},
 	{"5 no final refusal or malformed answer", (*run).noSurprises},
 }

@@ -55,6 +55,10 @@ func sound() *record.Record {
 			{Span: span(3.5, 5), Scrape: true, Count: 1},
 		},
 		Replays: []record.Replay{{Windows: 2, Verdicts: 2}},
+		Readiness: []record.Attempt{
+			{Span: span(101.9, 102), Outcome: record.Served},
+			{Span: span(102, 102.1), Outcome: record.TryAgain},
+		},
 		Attempts: []record.Attempt{
 			{Span: span(99, 100), Outcome: record.Served},
 			{Span: span(101, 105), Outcome: record.TryAgain},
@@ -116,6 +120,8 @@ var doctorings = []struct {
 	{"an entry is never paid", "entries add up", func(r *record.Record) { r.Statements[1].Credited++ }},
 	{"the feed omits a member", "feed ends level", func(r *record.Record) { r.Reads = r.Reads[:4] }},
 	{"a minority acknowledges", "minority", func(r *record.Record) { r.Attempts[1].Outcome = record.Served }},
+	{"a minority stays ready", "unready", func(r *record.Record) { r.Readiness[1].Outcome = record.Served }},
+	{"a node is never ready", "unready", func(r *record.Record) { r.Readiness[0].Outcome = record.TryAgain }},
 	{"a refusal is slow", "within 10 s", func(r *record.Record) { r.Attempts[1].To = at(111.5) }},
 	{"a node dies by itself", "within 10 s", func(r *record.Record) { r.Attempts[4].Node = 1 }},
 	{"a passkey is called unknown", "no final refusal", func(r *record.Record) { r.Surprises = []record.Surprise{{Text: "unknown passkey"}} }},

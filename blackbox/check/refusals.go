@@ -8,7 +8,10 @@ import (
 	"github.com/lanternhold/lanternhold/blackbox/record"
 )
 
-const answerMax = 10 * time.Second
+const (
+	answerMax  = 10 * time.Second
+	unreadyLag = 2 * time.Second
+)
 
 func (x *run) minorityServesNothing(result *Result) {
 	cuts := map[int][]record.Fault{}
@@ -24,6 +27,23 @@ func (x *run) minorityServesNothing(result *Result) {
 		for _, fault := range cuts[int(attempt.Node)] {
 			if fault.From <= attempt.From && attempt.To <= fault.To {
 				result.expect(attempt.Outcome == record.TryAgain, func() string { return fmt.Sprintf("%+v was served during %+v", attempt, fault) })
+			}
+		}
+	}
+}
+
+// minorityIsUnready also requires that each node was ready at some time, or a route that always fails would pass.
+func (x *run) minorityIsUnready(result *Result) {
+	asked := groupBy(x.Readiness, func(a record.Attempt) int { return int(a.Node) })
+	for _, fault := range x.faults {
+		for _, node := range fault.CutOff {
+			everReady := slices.ContainsFunc(asked[node], func(a record.Attempt) bool { return a.Outcome == record.Served })
+			for _, a := range asked[node] {
+				if fault.From.Add(unreadyLag) <= a.From && a.To <= fault.To && (a.Outcome == record.Served || a.Outcome == record.TryAgain) {
+					result.expect(everReady && a.Outcome == record.TryAgain, func() string {
+						return fmt.Sprintf("/readyz gave %+v during %+v; ready at any time: %t", a, fault, everReady)
+					})
+				}
 			}
 		}
 	}

@@ -21,10 +21,21 @@ type Call struct {
 
 // API sends a call to a node once.
 func (c *Client) API(node int, call Call) record.Attempt {
-	return c.do(c.api[node], exchange{node: node, torrent: record.NoTorrent, from: record.Now(),
+	return c.do(c.api[node], call.exchange(node))
+}
+
+// AskReady asks a node once whether it is ready, without a token.
+func (c *Client) AskReady(node int) {
+	c.Readiness.Add(c.try(c.api[node], Call{Path: "/readyz"}.exchange(node)))
+}
+
+func (call Call) exchange(node int) exchange {
+	return exchange{node: node, torrent: record.NoTorrent, from: record.Now(),
 		prepare: func(request *fasthttp.Request) {
 			request.SetRequestURI(call.Path)
-			request.Header.Set("Authorization", "Bearer "+call.Token)
+			if call.Token != "" {
+				request.Header.Set("Authorization", "Bearer "+call.Token)
+			}
 			if call.Body != nil {
 				request.Header.SetMethod(http.MethodPost)
 				request.Header.SetContentType("application/json")
@@ -39,7 +50,7 @@ func (c *Client) API(node int, call Call) record.Attempt {
 				return record.Served
 			}
 			return record.Wrong
-		}})
+		}}
 }
 
 // Verdict reads a verdict from JSON.

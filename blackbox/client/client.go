@@ -31,6 +31,7 @@ type Node struct{ Announce, API string }
 // Client is safe for concurrent use.
 type Client struct {
 	Attempts  record.Log[record.Attempt]
+	Readiness record.Log[record.Attempt]
 	Surprises record.Log[record.Surprise]
 
 	announce, api []*fasthttp.HostClient
@@ -69,6 +70,12 @@ type exchange struct {
 }
 
 func (c *Client) do(port *fasthttp.HostClient, e exchange) record.Attempt {
+	attempt := c.try(port, e)
+	c.Attempts.Add(attempt)
+	return attempt
+}
+
+func (c *Client) try(port *fasthttp.HostClient, e exchange) record.Attempt {
 	request, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(request)
 	defer fasthttp.ReleaseResponse(response)
@@ -83,7 +90,6 @@ func (c *Client) do(port *fasthttp.HostClient, e exchange) record.Attempt {
 		text := fmt.Sprintf("%s: %d %.300q", request.RequestURI(), response.StatusCode(), response.Body())
 		c.Surprises.Add(record.Surprise{At: attempt.To, Node: attempt.Node, Text: text})
 	}
-	c.Attempts.Add(attempt)
 	return attempt
 }
 

@@ -175,6 +175,8 @@ type Record struct {
 	Snatches   []Snatch
 	Replays    []Replay
 	Surprises  []Surprise
+	// Readiness has the requests for /readyz, where Served means ready. They are not among the Attempts.
+	Readiness []Attempt
 }
 
 // Due is how long after its start a window may first be finalized.

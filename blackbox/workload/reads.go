@@ -18,6 +18,7 @@ const (
 	pollersPerNode   = 4
 	pollPause        = 20 * time.Millisecond
 	feedPause        = 200 * time.Millisecond
+	readyPause       = 100 * time.Millisecond
 	statementMembers = 4
 	statementPause   = 500 * time.Millisecond
 	// reread is how many known verdicts a poll asks for again, at most.

@@ -77,6 +77,9 @@ func (w *Workload) Run(load context.Context) *record.Record {
 	clients.Go(func() { w.countSnatches(load) })
 	clients.Go(func() { w.holdTrials(load) })
 	clients.Go(func() { every(load, feedPause, feed.catchUp) })
+	for node := range w.Nodes {
+		clients.Go(func() { every(load, readyPause, func() { w.client.AskReady(node) }) })
+	}
 	clients.Wait()
 
 	slog.Info("the clients have finished; reading every member")
@@ -104,7 +107,7 @@ func (w *Workload) Inspect(ctx context.Context, nodes []client.Node, token strin
 
 func (w *Workload) collect() *record.Record {
 	r := &w.record
-	r.Attempts, r.Surprises = w.client.Attempts.All(), w.client.Surprises.All()
+	r.Attempts, r.Readiness, r.Surprises = w.client.Attempts.All(), w.client.Readiness.All(), w.client.Surprises.All()
 	r.Claims, r.Reads, r.Pages = w.claims.All(), w.reads.All(), w.pages.All()
 	r.Statements, r.Trials, r.Snatches = w.statements.All(), w.trials.All(), w.snatches.All()
 	return r
