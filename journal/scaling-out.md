@@ -117,10 +117,22 @@ so the scorer is unchanged. It matters where the interval is far below what clie
 
 A run over kept-alive connections, meant to take the tunnel out of the picture, gave no figure: its generators fell up to 7 s behind.
 
+## On quiet hosts
+
+Commit `abee788`, on 15 machines taken as they came, sustained 201,000 a second at a p99 of 35 to 38 ms. That looked like a sixfold gain, and was none. On these
+hosts the bare handler had 7 ms, where it had had 23 to 26. So the old and the new code took turns on nine of them, once each:
+
+| p99 of three runs, ms | 9,000 a second | 13,400 | 16,000 |
+| --- | --- | --- | --- |
+| `90e4cfb`, which is `aeaafb1`'s code | 46, 25, 24 | 36, 38, 42 | 62, 50, 50 |
+| `abee788` | 22, 22, 25 | 38, 30, 34 | 50, 41, 57 |
+
+The ranges overlap. The earlier miss was the hosts', and a cluster's figure means little without the bare handler's beside it. None of the 4 million members ended as a suspect.
+
 ## What is left
 
-While windows finalize a node makes up to 200 MB of garbage a second and uses two cores, beside the tunnel's 1.6. On these machines
-that is the likeliest cause of the miss. We have not measured a network that the kernel drives alone, nor a whole 30 minute window at this size.
+While windows finalize a node makes up to 200 MB of garbage a second and uses two cores, beside the tunnel's 1.6. On busy hosts
+that leaves too little. We have not measured a network that the kernel drives alone, nor a whole 30 minute window at this size.
 
 Three nodes at 1,100 announces a second still use about 0.8 of a core for replication. The cost is per beat, not per command: it was
 1.1 cores at 20,000 a second and 1.2 at 100,000. Only waits of 10 ms and more would cut it.

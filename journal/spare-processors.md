@@ -42,6 +42,20 @@ A steps clearly from C, D and E, but those three cannot be told apart, and B's t
 
 The price is that a new leader may have 0.3 s of entries to apply first, which is about 10 ms of work for each shard at these rates.
 
+## The result
+
+The search for the highest rate, alternately, on an otherwise idle EPYC (family 25). `abee788` also has the [previews](#cache-misses), and [smaller records](steady-memory.md).
+
+| round | `90e4cfb` | `abee788` |
+| --- | --- | --- |
+| 1 | 36,669/s, on an overloaded host | 86,911/s |
+| 2 | 76,577/s at 97 µs | 86,911/s at 79 µs |
+| 3 | 61,124/s, on a partly overloaded host | 95,506/s |
+
+Only the second round is a fair pair, and it gained 13%. Five earlier searches of the old code had given 70,000 to 95,000, so the gain in the highest rate is likely
+but not proved. On that machine it is still 3.1 to 3.7 times PostgreSQL's. A newer one gives 4.6 to 6.3, but there the old code too had held 170,000 for two runs, at 4.2
+times. The machine decides more than this work did.
+
 ## What failed
 
 The first version (`2450429`) let each snapshot start with 500 rests in hand, counted as sleeps. An independent review ran the cluster's tests on too few

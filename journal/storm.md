@@ -98,6 +98,6 @@ fall due every 15 s. In the traces most long waits for a processor came during c
 With a 10 s window and reports 2 minutes late the lag read about 17 s. The witnesses are given up at 60 s, so the windows after that lack no
 report and are due from 108 s on. But they stand behind one that waits for its deadline until 158 s, and `Book.LagMs` counted that wait, back to the last
 report. Reports come every 10 s, which leaves about 7 s for finalizing the whole queue at once. A storm a tenth the size read 9.5 s at that moment,
-and 1.4 s once the wait was left out. The finalizer paces itself by the same figure, so it had also stopped resting just then.
+and 1.4 s once the wait was left out. At full size it now reads 10.9 s, which is the time to finalize that queue, and still a miss. The finalizer paces itself by the same figure, so it had also stopped resting just then.
 
 Noting the deadline in the book at each seal would be exact, but changes what a released command stores. So the wait is derived from the stays.
