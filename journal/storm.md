@@ -91,13 +91,13 @@ save one more. It changes the protocol between nodes, and was not built.
 
 [Performance](../docs/performance.md) has the figures of the target's own conditions. They need the cores to be the nodes' own: one run that
 shared them with a batch job had 59 ms for the storm, where the next three had 27 to 32. Member reads still pass 20 ms while windows
-fall due every 15 s. In the traces most long waits for a processor came during collections.
+fall due every 15 s. In the traces most long waits for a processor came during collections. [Making followers wait](spare-processors.md) later brought the reads under 20 ms.
 
 ## A lag that was none
 
 With a 10 s window and reports 2 minutes late the lag read about 17 s. The witnesses are given up at 60 s, so the windows after that lack no
 report and are due from 108 s on. But they stand behind one that waits for its deadline until 158 s, and `Book.LagMs` counted that wait, back to the last
 report. Reports come every 10 s, which leaves about 7 s for finalizing the whole queue at once. A storm a tenth the size read 9.5 s at that moment,
-and 1.4 s once the wait was left out. At full size it now reads 10.9 s, which is the time to finalize that queue, and still a miss. The finalizer paces itself by the same figure, so it had also stopped resting just then.
+and 1.4 s once the wait was left out. At full size it now reads 10.9 s, probably the time to finalize that queue, and still a miss. The finalizer paces itself by the same figure, so it had also stopped resting just then.
 
 Noting the deadline in the book at each seal would be exact, but changes what a released command stores. So the wait is derived from the stays.
