@@ -20,6 +20,9 @@ import (
 // ErrMalformed marks bytes that are not an encoding of the expected type.
 var ErrMalformed = errors.New("malformed encoding")
 
+// ErrTooNew marks, beside ErrMalformed, bytes that say that a later build wrote them.
+var ErrTooNew = errors.New("written by a later release")
+
 // Value is a type that can be encoded and decoded.
 type Value interface {
 	Code(c *Coder)
@@ -39,6 +42,7 @@ type Coder struct {
 	buf      []byte
 	read     int // how much of the input is used up
 	decoding bool
+	level    uint8 // see SetLevel
 	err      error
 	later    *[]deferred // set in a Freezer
 }
@@ -51,6 +55,13 @@ func Decoder(src []byte) Coder { return Coder{buf: src, decoding: true} }
 
 // Decoding reports whether c reads.
 func (c *Coder) Decoding() bool { return c.decoding }
+
+// SetLevel names the feature level of what is coded from here on. A stored value calls
+// it once it has coded its version, so that its parts need no version of their own.
+func (c *Coder) SetLevel(level uint8) { c.level = level }
+
+// AtLevel reports whether SetLevel named at least this level.
+func (c *Coder) AtLevel(level uint8) bool { return c.level >= level }
 
 // Buffer returns the bytes written so far or, when decoding, those still unread.
 func (c *Coder) Buffer() []byte { return c.buf[c.read:] }
@@ -73,6 +84,14 @@ func (c *Coder) Fail(format string, args ...any) {
 	}
 	if c.decoding {
 		c.read = len(c.buf)
+	}
+}
+
+// FailTooNew is Fail for input that a later build wrote.
+func (c *Coder) FailTooNew(format string, args ...any) {
+	if c.err == nil {
+		c.Fail(format, args...)
+		c.err = fmt.Errorf("%w (%w)", c.err, ErrTooNew)
 	}
 }
 
@@ -104,10 +123,19 @@ func Decode(src []byte, v Value) error {
 // Version codes the format version that opens a stored value, and returns the
 // one in use. A version that this build does not know is an error.
 func Version(c *Coder, format string, current uint8) uint8 {
-	version := current
+	return VersionUpTo(c, format, current, current)
+}
+
+// VersionUpTo is Version for a value that is not always written in its newest format.
+func VersionUpTo(c *Coder, format string, written, newest uint8) uint8 {
+	const unknown = "%s has format version %d, and this build reads up to %d"
+	version := written
 	Uint(c, &version)
-	if c.err == nil && (version == 0 || version > current) {
-		c.Fail("%s has format version %d, and this build reads up to %d", format, version, current)
+	switch {
+	case version == 0:
+		c.Fail(unknown, format, version, newest)
+	case version > newest:
+		c.FailTooNew(unknown, format, version, newest)
 	}
 	return version
 }

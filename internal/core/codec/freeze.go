@@ -47,7 +47,7 @@ func (f *Freezer) Thaw(yield func([]byte) bool) bool {
 			return false
 		}
 		for from := 0; from < d.items; from += d.step {
-			f.piece.buf = f.piece.buf[:0]
+			f.piece.buf, f.piece.level = f.piece.buf[:0], f.level
 			if d.code(&f.piece, from, min(from+d.step, d.items)); !yield(f.piece.buf) {
 				return false
 			}

@@ -129,7 +129,7 @@ func Near(c *Coder, amount *int64, usual int64) {
 	}
 }
 
-// Flags codes up to seven booleans in one byte.
+// Flags codes up to seven booleans in one byte. A further bit is an error.
 func Flags(c *Coder, flags ...*bool) {
 	var bits uint8
 	for i, flag := range flags {
@@ -138,6 +138,10 @@ func Flags(c *Coder, flags ...*bool) {
 		}
 	}
 	Uint(c, &bits)
+	if c.Decoding() && bits>>len(flags) != 0 {
+		c.Fail("unknown flags %#x", bits)
+		bits = 0
+	}
 	for i := 0; c.Decoding() && i < len(flags); i++ {
 		*flags[i] = bits&(1<<i) != 0
 	}

@@ -14,8 +14,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-const snapshotVersion = 1
-
 // Directory implements machine.Machine.
 type Directory struct {
 	// mu lets other goroutines read. The host never overlaps its own calls, so
@@ -69,7 +67,7 @@ func New(policy model.Policy, archive machine.Archive) *Directory {
 
 var operations = machine.NewTable[*Directory](
 	importRows, ChangeMember.op, EraseMember.op, ChangeTorrent.op, DeleteTorrent.op, PutFile.op,
-	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, PutCredential.op, DeleteCredential.op, AddMachine.op,
+	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, PutCredential.op, DeleteCredential.op, AddMachine.op,
 	RevokeMachine.op, FlagMachine.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, Heartbeat, Expire,
 	Planning, ListMembers, LookupTorrents, ListTorrents, GetFile, ReadLog, ReadBriefLog, checkRows,
 )
@@ -111,7 +109,8 @@ func (d *Directory) Changes() uint64 {
 
 // Code implements codec.Value.
 func (s *state) Code(c *codec.Coder) {
-	codec.Version(c, "directory snapshot", snapshotVersion)
+	// The format's version is the feature level. Code a field of level 2 only if c.AtLevel(2).
+	c.SetLevel(codec.VersionUpTo(c, "directory snapshot", uint8(s.policy.FeatureLevel()), uint8(model.LevelMax)))
 	s.policy.Code(c)
 	s.settings.Code(c)
 	codec.Slice(c, &s.members)

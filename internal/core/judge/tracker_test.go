@@ -42,7 +42,7 @@ type tracker struct {
 }
 
 func newTracker(t reporter) *tracker {
-	policy := model.DefaultPolicy(windowMs, windowMs)
+	policy := model.FirstLevelPolicy(windowMs, windowMs)
 	policy.Members, policy.CompactHistory = 1000, false // the golden digest covers the inputs, in their first format
 	return &tracker{
 		t: t, policy: policy, doneMs: startMs, digest: sha256.New(),

@@ -107,6 +107,9 @@ func (s *state) Code(c *codec.Coder) {
 
 func (s *state) policy() *model.Policy { return &s.policies[len(s.policies)-1] }
 
+// AppliedLevel implements machine.Leveled.
+func (s *Shard) AppliedLevel() model.Level { return s.policy().FeatureLevel() }
+
 // periods returns a policy that is the same whenever it is asked for.
 func (s *state) periods() *model.Policy { return &s.policies[0] }
 

@@ -38,7 +38,7 @@ func told(f *fixture, request HistoryRequest) []byte {
 }
 
 func TestPackingChangesNoHistory(t *testing.T) {
-	first := model.DefaultPolicy(windowMs, windowMs)
+	first := model.FirstLevelPolicy(windowMs, windowMs)
 	first.CompactHistory = false
 	plain, upgraded, packed := startWith(t, first), startWith(t, first), start(t)
 	for f, compact := range map[*fixture]bool{plain: false, upgraded: true, packed: true} {

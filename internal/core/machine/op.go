@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // Op is one typed command or query of the machine M. It is the only place that
@@ -18,6 +19,7 @@ import (
 type Op[M, Req, Resp any] struct {
 	code     byte
 	mutates  bool
+	level    model.Level // see Since
 	run      func(M, Stamp, *Req) (Resp, error)
 	begin    func(M, *Req) func() Resp // of a LongQuery
 	request  func(*Req) codec.Value
@@ -88,8 +90,13 @@ func (op *Op[M, Req, Resp]) key() (code byte, mutates bool) { return op.code, op
 
 func (op *Op[M, Req, Resp]) serve(m M, at Stamp, body []byte, wantReply bool) []byte {
 	var request Req
-	if err := codec.Decode(body, op.request(&request)); err != nil {
+	switch err := codec.Decode(body, op.request(&request)); {
+	case errors.Is(err, codec.ErrTooNew):
+		return unsupported(err)
+	case err != nil:
 		return AppendError(nil, Refuse(Invalid, "%v", err))
+	case !op.enabled(m):
+		return AppendError(nil, errLevelNotReached)
 	}
 	response, err := op.run(m, at, &request)
 	if !wantReply {
@@ -102,7 +109,7 @@ func (op *Op[M, Req, Resp]) serve(m M, at Stamp, body []byte, wantReply bool) []
 }
 
 func (op *Op[M, Req, Resp]) serveLong(m M, body []byte) func() []byte {
-	if op.begin == nil {
+	if op.begin == nil || !op.enabled(m) {
 		return nil
 	}
 	var request Req
@@ -162,7 +169,7 @@ func (t *Table[M]) BeginQuery(m M, query []byte) func() []byte {
 
 func dispatch[M any](handlers *[256]Handler[M], m M, at Stamp, request []byte, wantReply bool) []byte {
 	if len(request) == 0 || handlers[request[0]] == nil {
-		return AppendError(nil, errors.New("unknown operation"))
+		return unsupported(errors.New("unknown operation"))
 	}
 	return handlers[request[0]].serve(m, at, request[1:], wantReply)
 }

@@ -67,3 +67,34 @@ func TestCountedHashesSpreadOverShards(t *testing.T) {
 		}
 	}
 }
+
+// leveled is a register with a feature level.
+type leveled struct {
+	level model.Level
+	sets  int
+}
+
+func (l *leveled) AppliedLevel() model.Level { return l.level }
+
+func TestACommandWaitsForItsLevelAndALaterOneIsUnsupported(t *testing.T) {
+	setPolicy := Command(1, func(l *leveled, _ Stamp, _ *model.Policy) (codec.Empty, error) {
+		l.sets++
+		return codec.Empty{}, nil
+	}).Since(model.Level2)
+	table, m, policy := NewTable[*leveled](setPolicy), &leveled{level: model.Level1}, model.DefaultPolicy(1000, 1000)
+
+	reply := table.Apply(m, Stamp{}, setPolicy.Encode(&policy), true)
+	if _, err := OpenReply(reply); !errors.Is(err, ErrUnavailable) || Unsupported(reply) || m.sets != 0 {
+		t.Errorf("before the switch: %d changes, error %v", m.sets, err)
+	}
+	m.level = model.Level2
+	if _, err := OpenReply(table.Apply(m, Stamp{}, setPolicy.Encode(&policy), true)); err != nil || m.sets != 1 {
+		t.Errorf("after the switch: %d changes, error %v", m.sets, err)
+	}
+	policy.Level = model.LevelMax + 1
+	for name, command := range map[string][]byte{"a later level": setPolicy.Encode(&policy), "an unknown code": {2}} {
+		if !Unsupported(table.Apply(m, Stamp{}, command, false)) || m.sets != 1 {
+			t.Errorf("%s is not unsupported", name)
+		}
+	}
+}

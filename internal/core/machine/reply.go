@@ -6,10 +6,13 @@ import (
 )
 
 // ReplyOK is the first byte of a reply that carries a result. Any other first
-// byte is a RefusalKind or replyUnavailable, followed by a message.
+// byte is a RefusalKind, replyUnsupported or replyUnavailable, followed by a message.
 const ReplyOK = 0
 
-const replyUnavailable = 255
+const (
+	replyUnsupported = 254 // see Unsupported
+	replyUnavailable = 255
+)
 
 // RefusalKind says why a request will never succeed as it stands.
 type RefusalKind uint8
@@ -51,7 +54,7 @@ func OpenReply(reply []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: empty reply", ErrUnavailable)
 	case reply[0] == ReplyOK:
 		return reply[1:], nil
-	case reply[0] == replyUnavailable:
+	case reply[0] == replyUnavailable || reply[0] == replyUnsupported:
 		return nil, fmt.Errorf("%w: %s", ErrUnavailable, reply[1:])
 	}
 	return nil, &Refusal{Kind: RefusalKind(reply[0]), Message: string(reply[1:])}

@@ -41,6 +41,8 @@ type Policy struct {
 	// seeding time less often. The first release lacks it, so a cluster of that
 	// release turns it on once every node is upgraded. It is never turned off.
 	CompactHistory bool `json:"compact_history"`
+	// Level is the feature level, or zero for Level1. See Has.
+	Level Level `json:"feature_level,omitempty"`
 }
 
 // DayMs is one day.
@@ -50,7 +52,7 @@ const DayMs = 24 * 60 * 60 * 1000
 func DefaultPolicy(windowMs, intervalMs int64) Policy {
 	return Policy{
 		Revision: 1, WindowMs: windowMs, IntervalMs: intervalMs, Members: 1,
-		Enforcement: EnforceConvict, PeersPerMember: 64, InputsKeptMs: 180 * DayMs, CompactHistory: true,
+		Enforcement: EnforceConvict, PeersPerMember: 64, InputsKeptMs: 180 * DayMs, CompactHistory: true, Level: LevelMax,
 	}
 }
 
@@ -62,11 +64,23 @@ func (p *Policy) Code(c *codec.Coder) {
 	codec.Int(c, &p.Members)
 	codec.String(c, &p.Enforcement)
 	codec.Bool(c, &p.ConvictionsPaused)
-	codec.Flags(c, &p.AutomaticBans, &p.CompactHistory) // the first release refuses the second bit
+	// A policy of Level1 keeps its first encoding, from which a cluster's identity is derived.
+	leveled := p.Has(Level2)
+	codec.Flags(c, &p.AutomaticBans, &p.CompactHistory, &leveled)
 	codec.Int(c, &p.PeersPerMember)
 	codec.Int(c, &p.HeldExpiryMs)
 	codec.Int(c, &p.InputsKeptMs)
 	codec.SliceOf(c, &p.RevokedMachines, codec.Uint[MachineID])
+	if !leveled {
+		if c.Decoding() {
+			p.Level = 0
+		}
+		return
+	}
+	codec.Uint(c, &p.Level)
+	if p.Level > LevelMax {
+		c.FailTooNew("the policy has feature level %d, and this build has %d", p.Level, LevelMax)
+	}
 }
 
 // Revokes reports whether a witness machine's evidence is void.

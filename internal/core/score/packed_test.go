@@ -18,7 +18,7 @@ func plain(in Inputs) []byte {
 func TestPackedInputsLoseNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		want := rapid.Make[Inputs]().Draw(t, "inputs")
-		want.Policy.CompactHistory = true
+		want.Policy.CompactHistory, want.Policy.Level = true, 0
 		encoded := codec.Encode(&want)
 		var got Inputs
 		if err := codec.Decode(encoded, &got); err != nil || !bytes.Equal(plain(got), plain(want)) || got.PreviousMs != want.PreviousMs {

@@ -23,7 +23,7 @@ func crowd(peers, cheats int, factor int64) *Inputs {
 	const size = 1 << 30
 	random := rand.New(rand.NewPCG(1, 2))
 	in := &Inputs{
-		Version: Version, Policy: model.DefaultPolicy(testWindowMs, testWindowMs), Size: size, PieceLength: 1 << 20,
+		Version: Version, Policy: model.FirstLevelPolicy(testWindowMs, testWindowMs), Size: size, PieceLength: 1 << 20,
 		Window: model.Period{FromMs: testStartMs, ToMs: testStartMs + testWindowMs},
 	}
 	speeds, total := make([]float64, peers), 0.0

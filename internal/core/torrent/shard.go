@@ -69,6 +69,9 @@ func (s *Shard) Apply(at machine.Stamp, command []byte, wantReply bool) []byte {
 	return table.Apply(s, at, command, wantReply)
 }
 
+// AppliedLevel implements machine.Leveled.
+func (s *Shard) AppliedLevel() model.Level { return s.policy.FeatureLevel() }
+
 // Query implements machine.Machine.
 func (s *Shard) Query(query []byte) []byte { return table.Query(s, query) }
 

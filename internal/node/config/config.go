@@ -49,11 +49,14 @@ type Cluster struct {
 	MemberShards  int      `toml:"member_shards" placeholder:"4" help:"Number of member shards."`
 	// CompactHistory is absent from the files of the first release, whose founding policy must stay as it was.
 	CompactHistory bool `toml:"compact_history" kong:"-"`
+	// Level is the feature level that the cluster began at, and is absent for level 1.
+	Level model.Level `toml:"founding_level,omitempty" kong:"-"`
 }
 
 // DefaultCluster suits a cluster of three to six nodes.
 var DefaultCluster = Cluster{
 	Window: Duration(30 * time.Minute), Interval: Duration(30 * time.Minute), TorrentShards: 12, MemberShards: 4, CompactHistory: true,
+	Level: model.LevelMax,
 }
 
 // Peer is how nodes reach each other.
@@ -195,7 +198,7 @@ func (c Cluster) Or(other Cluster) Cluster {
 	return Cluster{
 		Window: cmp.Or(c.Window, other.Window), Interval: cmp.Or(c.Interval, other.Interval),
 		TorrentShards: cmp.Or(c.TorrentShards, other.TorrentShards), MemberShards: cmp.Or(c.MemberShards, other.MemberShards),
-		CompactHistory: other.CompactHistory,
+		CompactHistory: other.CompactHistory, Level: other.Level,
 	}
 }
 
@@ -204,6 +207,9 @@ func (c Cluster) Check() error {
 	const shardsMax = 256
 	if err := model.CheckPeriods(time.Duration(c.Window).Milliseconds(), time.Duration(c.Interval).Milliseconds()); err != nil {
 		return err
+	}
+	if c.Level > model.LevelMax {
+		return fmt.Errorf("founding_level is %d, and this build has feature level %d", c.Level, model.LevelMax)
 	}
 	if min(c.TorrentShards, c.MemberShards) < 1 || max(c.TorrentShards, c.MemberShards) > shardsMax {
 		return fmt.Errorf("torrent_shards and member_shards must be from 1 to %d", shardsMax)
@@ -219,6 +225,6 @@ func (c Cluster) Layout() machine.Layout {
 // Policy returns the rules that the cluster starts with.
 func (c Cluster) Policy() model.Policy {
 	policy := model.DefaultPolicy(time.Duration(c.Window).Milliseconds(), time.Duration(c.Interval).Milliseconds())
-	policy.CompactHistory = c.CompactHistory
+	policy.CompactHistory, policy.Level = c.CompactHistory, c.Level
 	return policy
 }

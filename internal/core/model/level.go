@@ -1,0 +1,30 @@
+package model
+
+// Level is a feature level: the set of commands, rules and stored formats that a
+// build knows. Replicas agree only while they run one log by the same rules, so a
+// cluster's level is part of its Policy, and rises through the log once every node
+// has the new one. It never falls.
+type Level uint8
+
+// The feature levels.
+const (
+	// Level1 is that of the first two releases, whose policies name no level.
+	Level1 Level = 1
+	// Level2 has version 2 of the counter, the scorer and the judge.
+	Level2 Level = 2
+	// LevelMax is this build's.
+	LevelMax = Level2
+)
+
+// FeatureLevel returns the level whose rules apply.
+func (p *Policy) FeatureLevel() Level { return max(p.Level, Level1) }
+
+// Has reports whether the rules of a level apply.
+func (p *Policy) Has(level Level) bool { return p.FeatureLevel() >= level }
+
+// FirstLevelPolicy returns the rules that the second release gave a new cluster.
+func FirstLevelPolicy(windowMs, intervalMs int64) Policy {
+	policy := DefaultPolicy(windowMs, intervalMs)
+	policy.Level = 0
+	return policy
+}
