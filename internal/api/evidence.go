@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 const (
@@ -37,9 +37,9 @@ type Test struct {
 	Machine       model.MachineID `json:"machine,omitempty"`
 }
 
-var testNames = map[score.Test]string{
-	score.TestBalance: "balance", score.TestServing: "serving", score.TestCrowded: "serving",
-	score.TestClosed: "closed", score.TestPossession: "possession",
+var testNames = map[evidence.Test]string{
+	evidence.TestBalance: "balance", evidence.TestServing: "serving", evidence.TestCrowded: "serving",
+	evidence.TestClosed: "closed", evidence.TestPossession: "possession",
 }
 
 // Evidence is what a member's standing rests on. It names witness machines, so

@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -146,9 +146,9 @@ func (s *Service) replayRun(steps []ledger.PlacedStep) (differences []error, _ e
 }
 
 // checkGiven checks that the judge was given the very finding that its window gives.
-func checkGiven(step *ledger.PlacedStep, result *score.Result) error {
+func checkGiven(step *ledger.PlacedStep, result *evidence.Result) error {
 	given := &step.Finding
-	same := func(f score.Finding) bool {
+	same := func(f evidence.Finding) bool {
 		return f.Member == given.Member && bytes.Equal(codec.Encode(&f), codec.Encode(given))
 	}
 	if !slices.ContainsFunc(result.Findings, same) {

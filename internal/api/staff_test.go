@@ -14,13 +14,13 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/offline/replay"
 )
@@ -256,7 +256,7 @@ func checkForgedFindings(s site) {
 	altered, unrecorded := repeated, repeated
 	altered.Claimed++
 	unrecorded.WindowStartMs--
-	batch := outbox.Batch{Source: machine.Directory, Seq: 1, Findings: []score.Finding{repeated, altered, unrecorded}}
+	batch := outbox.Batch{Source: machine.Directory, Seq: 1, Findings: []evidence.Finding{repeated, altered, unrecorded}}
 	if _, err := ledger.Deliver.Call(s.Engine.Caller(), group, &batch); err != nil {
 		s.Fatal(err)
 	}

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -82,7 +82,7 @@ var GetSwarm = operation("torrents.swarm", "GET /v1/torrents/{info_hash}/swarm",
 	})
 
 // booksOf sums a window up, and adds it to each member's row.
-func booksOf(in *score.Inputs, result *score.Result, members map[model.MemberID]SwarmMember) SwarmWindow {
+func booksOf(in *evidence.Inputs, result *evidence.Result, members map[model.MemberID]SwarmMember) SwarmWindow {
 	books := SwarmWindow{StartMs: in.Window.FromMs, BaselineBytesPerSec: result.BaselineBytesPerSec, ReportsMissing: in.ReportsMissing}
 	spans := map[model.MemberID]model.Period{}
 	for i := range in.Claims {

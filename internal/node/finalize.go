@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 	"github.com/lanternhold/lanternhold/internal/sleep"
@@ -38,7 +38,7 @@ func (n *node) finalize(ctx context.Context, shard machine.Group) error {
 	var scoring yield.Job
 	finalizer := pipeline.Finalizer{
 		Caller: n.cluster, Layout: n.layout, Shard: shard, Together: together, Aside: yield.Aside,
-		OnScored: func(in *score.Inputs, _ *score.Result) {
+		OnScored: func(in *evidence.Inputs, _ *evidence.Result) {
 			pace.done += window.Weight(in)
 			scoring.Yield()
 		},

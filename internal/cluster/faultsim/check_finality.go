@@ -3,10 +3,10 @@ package faultsim
 import (
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -60,7 +60,7 @@ func (c *finalityCheck) noteApplied(m *watched, at machine.Stamp, command []byte
 
 // owes reports whether the window was surely sealed without one of this stay's
 // reports on it. A witness that may have been given up for silent owes nothing.
-func (s *stay) owes(in *score.Inputs) bool {
+func (s *stay) owes(in *evidence.Inputs) bool {
 	heardAtMs := s.events[0].loggedAtMs
 	for i, event := range s.events[1:] {
 		report, missing := event.report, event.loggedAtMs == 0 || event.loggedAtMs > in.SealedAtMs
@@ -75,7 +75,7 @@ func (s *stay) owes(in *score.Inputs) bool {
 	return false
 }
 
-func (c *finalityCheck) checkWindow(in *score.Inputs) {
+func (c *finalityCheck) checkWindow(in *evidence.Inputs) {
 	w, id := c.world, window.ID{InfoHash: in.InfoHash, StartMs: in.Window.FromMs}
 	earliestMs := in.Window.ToMs + in.Policy.DueAfterMs()
 	if slices.ContainsFunc(c.stays, func(s *stay) bool { return s.torrent == in.InfoHash && s.owes(in) }) {

@@ -4,10 +4,10 @@ import (
 	"errors"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -19,7 +19,7 @@ type replayCheck struct {
 	states   map[entryName]uint64
 	archived map[archiveKey]uint64
 	// findings holds the recomputed ones that no member's history has shown yet.
-	findings map[findingKey]score.Finding
+	findings map[findingKey]evidence.Finding
 }
 
 type archiveKey struct {
@@ -32,12 +32,12 @@ type findingKey struct {
 	window window.ID
 }
 
-func keyOf(f *score.Finding) findingKey {
+func keyOf(f *evidence.Finding) findingKey {
 	return findingKey{f.Member, window.ID{InfoHash: f.InfoHash, StartMs: f.WindowStartMs}}
 }
 
 func newReplayCheck(w *world) replayCheck {
-	return replayCheck{world: w, states: map[entryName]uint64{}, archived: map[archiveKey]uint64{}, findings: map[findingKey]score.Finding{}}
+	return replayCheck{world: w, states: map[entryName]uint64{}, archived: map[archiveKey]uint64{}, findings: map[findingKey]evidence.Finding{}}
 }
 
 // agrees reports whether data is the same as whatever came before under its key.

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // The most often that an honest member gives an adverse sample, whatever its past.
@@ -99,22 +99,22 @@ func (b *bets) credit(won gain) {
 
 // observe bets on one sample. Whether and how much it bets depends only on
 // earlier samples, as an e-process requires.
-func (b *bets) observe(s *score.Sample, hash model.InfoHash) {
-	if _, found := b.find(s.Machine); s.Adverse && s.Machine != 0 && (s.Shown || s.Test != score.TestClosed) && !found && len(b.gains) >= machinesMax {
+func (b *bets) observe(s *evidence.Sample, hash model.InfoHash) {
+	if _, found := b.find(s.Machine); s.Adverse && s.Machine != 0 && (s.Shown || s.Test != evidence.TestClosed) && !found && len(b.gains) >= machinesMax {
 		return
 	}
 	swarm := keyOf(hash, 0)
 	switch s.Test {
-	case score.TestBalance:
+	case evidence.TestBalance:
 		b.observeBalance(s, swarm)
-	case score.TestServing, score.TestCrowded:
+	case evidence.TestServing, evidence.TestCrowded:
 		b.observeWitness(s, hash)
-	case score.TestClosed:
+	case evidence.TestClosed:
 		b.observeClosed(s, swarm)
 		if s.Idle && b.witness.bets > 0 {
 			b.witness.bet(idleFactor)
 		}
-	case score.TestPossession:
+	case evidence.TestPossession:
 	}
 	if b.proofs >= proofsMin {
 		b.balance, b.witness, b.refuted, b.met = wealth{}, wealth{}, nil, nil
@@ -122,7 +122,7 @@ func (b *bets) observe(s *score.Sample, hash model.InfoHash) {
 	b.forgetSpent()
 }
 
-func (b *bets) observeBalance(s *score.Sample, swarm key) {
+func (b *bets) observeBalance(s *evidence.Sample, swarm key) {
 	if !s.Adverse {
 		b.proofs = min(b.proofs+1, proofsMin)
 	}
@@ -138,7 +138,7 @@ func (b *bets) observeBalance(s *score.Sample, swarm key) {
 // observeWitness bets only on a member whose claims have gone unreceived and that
 // has no real record. An enemy can keep witnesses out and download unannounced,
 // which looks the same, but it cannot undo the past.
-func (b *bets) observeWitness(s *score.Sample, hash model.InfoHash) {
+func (b *bets) observeWitness(s *evidence.Sample, hash model.InfoHash) {
 	if !s.Adverse {
 		b.proofs = proofsMin
 		return
@@ -148,7 +148,7 @@ func (b *bets) observeWitness(s *score.Sample, hash model.InfoHash) {
 		return
 	}
 	chance := servingChance
-	if s.Test == score.TestCrowded {
+	if s.Test == evidence.TestCrowded {
 		chance = crowdedChance
 	}
 	b.credit(gain{machine: s.Machine, witness: b.witness.bet(eventPayoff(true, chance))})

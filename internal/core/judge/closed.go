@@ -3,8 +3,8 @@ package judge
 import (
 	"math"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // observeClosed bets that an excess follows the draw. An honest member's excess is
@@ -13,7 +13,7 @@ import (
 //
 // Part of the stake goes on the size of the take as well: a client that claims a
 // fixed multiple gives that away, and an honest excess matches at most one size.
-func (b *bets) observeClosed(s *score.Sample, swarm key) {
+func (b *bets) observeClosed(s *evidence.Sample, swarm key) {
 	if !s.Adverse {
 		if !s.Shown {
 			b.idleExcess -= b.idleExcess / 4
@@ -35,7 +35,7 @@ func (b *bets) observeClosed(s *score.Sample, swarm key) {
 
 // sizeOdds returns what the bet on the take's size makes of a stake of 1, and
 // learns the multiple for the next one.
-func (b *bets) sizeOdds(s *score.Sample, chance float64) float64 {
+func (b *bets) sizeOdds(s *evidence.Sample, chance float64) float64 {
 	if s.TakeLevels < 2 || s.TakeLevel == 0 || s.TakeStepBytes <= 0 {
 		return 1
 	}

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // client says what a member sends to a witness that asks for take bytes, and what
@@ -40,7 +40,7 @@ func (a *auditor) audit(member model.MemberID, behave client, trials int) {
 	const shownPercent, levels = 40, 16
 	for range trials {
 		s := a.torrents[a.random.IntN(len(a.torrents))]
-		trial := score.Trial{
+		trial := evidence.Trial{
 			Kind: model.AuditClosed, Member: member, Machine: model.MachineID(1 + a.random.IntN(a.machines)), Period: a.during(0, 90),
 			Shown: a.random.IntN(100) < shownPercent, ShownPercent: shownPercent,
 			TakeBytes: mB * (1 + a.random.Int64N(levels)), TakeStepBytes: mB, TakeLevels: levels,
@@ -185,7 +185,7 @@ func TestNeitherBalanceNorWitnessConvictsAlone(t *testing.T) {
 			return 0
 		}, judge.Suspect},
 		"blocklist, framed by one leecher": {func(k *tracker, s *swarm, _ int) int64 {
-			s.add(score.Claim{Member: leecher, Period: k.during(5, 5), LeftBefore: gB, LeftAfter: gB, Joined: true})
+			s.add(evidence.Claim{Member: leecher, Period: k.during(5, 5), LeftBefore: gB, LeftAfter: gB, Joined: true})
 			return 0
 		}, judge.Suspect},
 	} {
@@ -272,7 +272,7 @@ func TestALyingMachineIsFlaggedAndConvictsNobody(t *testing.T) {
 	const liar = 4
 	for round := range 300 {
 		member, s := model.MemberID(10+round%5), a.torrents[round%len(a.torrents)]
-		trial := score.Trial{
+		trial := evidence.Trial{
 			Kind: model.AuditClosed, Member: member, Machine: model.MachineID(1 + round%4), Period: a.during(0, 90),
 			Shown: true, ShownPercent: 40, Claimed: 8 * mB,
 		}

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // allowancePercent of a member's backed bytes is the most that is advanced to it.
@@ -139,7 +139,7 @@ type backing struct {
 }
 
 // back applies the cap on free downloads, and updates what is unbacked and excused.
-func (r *Record) back(f *score.Finding) backing {
+func (r *Record) back(f *evidence.Finding) backing {
 	cr := &r.credit
 	b := backing{claimed: max(0, min(f.Claimed, r.Claimed-r.Judged))}
 	b.now, b.released = max(0, min(f.Backed, b.claimed)), max(0, min(f.Released, cr.unbacked))

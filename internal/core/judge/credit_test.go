@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 const (
@@ -61,7 +61,7 @@ func TestBalancedBooksAreCreditedAtOnce(t *testing.T) {
 			},
 			"download shown only by a restart": func(k *tracker, s *swarm) {
 				s.upload(seeder, k.during(0, 90), size)
-				s.add(score.Claim{Member: leecher, Period: k.during(60, 60), LeftBefore: size, Joined: true})
+				s.add(evidence.Claim{Member: leecher, Period: k.during(60, 60), LeftBefore: size, Joined: true})
 			},
 		} {
 			t.Run(name, func(t *testing.T) {
@@ -82,7 +82,7 @@ func TestSteadyTrafficIsCreditedWindowByWindow(t *testing.T) {
 	s.upload(seeder, k.during(-70, 30), 30*gB/100)
 	for i := range int64(20) {
 		s.upload(seeder, k.during(30+100*i, 130+100*i), min(gB, (2000-30-100*i)*gB/100))
-		s.add(score.Claim{Member: leecher, Period: k.during(100*i, 100*i+100), Downloaded: gB, LeftBefore: (20 - i) * gB, LeftAfter: (19 - i) * gB})
+		s.add(evidence.Claim{Member: leecher, Period: k.during(100*i, 100*i+100), Downloaded: gB, LeftBefore: (20 - i) * gB, LeftAfter: (19 - i) * gB})
 	}
 	k.run(22)
 	for _, v := range k.verdicts[seeder] {
@@ -113,7 +113,7 @@ func TestALateDownloadReleasesHeldBytes(t *testing.T) {
 	k := newTracker(t)
 	s := k.swarm(gB)
 	s.upload(seeder, k.during(0, 90), gB).UpPercent = 200
-	s.silent = []score.Silent{{Member: leecher, LastAtMs: k.doneMs + 1, Left: gB}}
+	s.silent = []evidence.Silent{{Member: leecher, LastAtMs: k.doneMs + 1, Left: gB}}
 	s.download(leecher, k.during(0, 1000))
 	k.run(5)
 	k.wantVerdict(seeder, judge.InsufficientEvidence, "have not all been reported")
@@ -165,7 +165,7 @@ func TestDownloadsThatBackNothing(t *testing.T) {
 		"one's own":       func(k *tracker, s *swarm) { s.download(cheat, k.during(10, 60)) },
 		"one begun later": func(k *tracker, s *swarm) { s.download(leecher, k.during(130, 160)) },
 		"one that vanished": func(k *tracker, s *swarm) {
-			s.silent = []score.Silent{{Member: leecher, LastAtMs: k.doneMs + 1, Left: gB}}
+			s.silent = []evidence.Silent{{Member: leecher, LastAtMs: k.doneMs + 1, Left: gB}}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -195,13 +195,13 @@ func TestAMemberBacksOneCopy(t *testing.T) {
 
 func TestFreeDownloadsBetweenTheSameMembersAreCapped(t *testing.T) {
 	for name, c := range map[string]struct {
-		adjust      func(claim *score.Claim, round int)
+		adjust      func(claim *evidence.Claim, round int)
 		least, most float64
 	}{
-		"paid":      {func(*score.Claim, int) {}, 100, 100},
-		"freeleech": {func(claim *score.Claim, _ int) { claim.DownPercent = 0 }, 10, 11.1},
-		"hidden":    {func(claim *score.Claim, _ int) { claim.Downloaded = 0 }, 10, 11.1},
-		"strangers": {func(claim *score.Claim, round int) { claim.DownPercent, claim.Member = 0, model.MemberID(100+round) }, 100, 100},
+		"paid":      {func(*evidence.Claim, int) {}, 100, 100},
+		"freeleech": {func(claim *evidence.Claim, _ int) { claim.DownPercent = 0 }, 10, 11.1},
+		"hidden":    {func(claim *evidence.Claim, _ int) { claim.Downloaded = 0 }, 10, 11.1},
+		"strangers": {func(claim *evidence.Claim, round int) { claim.DownPercent, claim.Member = 0, model.MemberID(100+round) }, 100, 100},
 	} {
 		t.Run(name, func(t *testing.T) {
 			k := newTracker(t)
@@ -223,7 +223,7 @@ func TestCrashedLeechersAreCoveredUpToAnAllowance(t *testing.T) {
 	crash := func() {
 		s := k.swarm(5 * gB)
 		s.upload(seeder, k.during(0, 90), 4*gB)
-		s.silent = []score.Silent{{Member: leecher, LastAtMs: k.doneMs + 1, Left: 5 * gB}}
+		s.silent = []evidence.Silent{{Member: leecher, LastAtMs: k.doneMs + 1, Left: 5 * gB}}
 		k.run(2)
 	}
 	crash()

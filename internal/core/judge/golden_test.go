@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // goldenDigest covers every byte that scorer version 1 produces for TestGolden.
@@ -35,7 +35,7 @@ func (k *tracker) release(random *rand.Rand) {
 		half := s.download(member, k.during(middle-100, middle))
 		half.Uploaded, half.Downloaded, half.LeftAfter = claimed/3, s.size/2, s.size-s.size/2
 		if random.IntN(15) == 0 {
-			s.silent = append(s.silent, score.Silent{Member: member, LastAtMs: half.ToMs, Left: half.LeftAfter})
+			s.silent = append(s.silent, evidence.Silent{Member: member, LastAtMs: half.ToMs, Left: half.LeftAfter})
 			continue
 		}
 		rest := s.download(member, k.during(middle, middle+100))

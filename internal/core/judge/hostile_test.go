@@ -6,9 +6,9 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 var (
@@ -52,7 +52,7 @@ func hostileActions(k *tracker) map[string]func(*rapid.T) {
 		}
 	}
 	claim := func(t *rapid.T) {
-		c := anySwarm(t).add(score.Claim{
+		c := anySwarm(t).add(evidence.Claim{
 			Member: anyMember.Draw(t, "member"), Period: period(t), Uploaded: amount(t), Downloaded: amount(t), Corrupt: amount(t),
 			LeftBefore: amount(t), LeftAfter: amount(t), AfterReset: flag(t), Stopped: flag(t), Joined: flag(t),
 		})
@@ -68,7 +68,7 @@ func hostileActions(k *tracker) map[string]func(*rapid.T) {
 		},
 		"trial": func(t *rapid.T) {
 			s := anySwarm(t)
-			s.trials = append(s.trials, score.Trial{
+			s.trials = append(s.trials, evidence.Trial{
 				Kind:   rapid.SampledFrom([]model.AuditKind{model.AuditClosed, model.AuditServing, model.AuditPossession}).Draw(t, "kind"),
 				Member: anyMember.Draw(t, "member"), Machine: anyMachine.Draw(t, "machine"), Shown: flag(t), ShownPercent: rapid.Uint8().Draw(t, "percent"),
 				TakeBytes: amount(t), TakeStepBytes: amount(t), TakeLevels: rapid.Uint8().Draw(t, "levels"),
@@ -77,7 +77,7 @@ func hostileActions(k *tracker) map[string]func(*rapid.T) {
 		},
 		"silence": func(t *rapid.T) {
 			s := anySwarm(t)
-			s.missing, s.silent = flag(t), append(s.silent, score.Silent{Member: anyMember.Draw(t, "member"), LastAtMs: k.doneMs, Left: amount(t)})
+			s.missing, s.silent = flag(t), append(s.silent, evidence.Silent{Member: anyMember.Draw(t, "member"), LastAtMs: k.doneMs, Left: amount(t)})
 		},
 		"run": func(t *rapid.T) { k.run(rapid.IntRange(1, 3).Draw(t, "windows")) },
 		"policy": func(t *rapid.T) {

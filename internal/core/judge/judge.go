@@ -1,10 +1,10 @@
 package judge
 
 import (
-	"github.com/lanternhold/lanternhold/internal/core/blame"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
+	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // Outcome is what one step does to a member. It is comparable.
@@ -20,7 +20,7 @@ type Outcome struct {
 
 // Apply judges one finding, whose usage must have been passed to Claim before.
 // The outcome and the new record depend only on the arguments.
-func (r *Record) Apply(f *score.Finding, policy *model.Policy, nowMs int64) Outcome {
+func (r *Record) Apply(f *evidence.Finding, policy *model.Policy, nowMs int64) Outcome {
 	uplink := r.pace.observe(f)
 	r.learn(f, policy, nowMs)
 	b := r.back(f)
@@ -56,7 +56,7 @@ func (r *Record) Apply(f *score.Finding, policy *model.Policy, nowMs int64) Outc
 const possessionPeriods = 7 * 48
 
 // learn adds a finding's evidence to the record.
-func (r *Record) learn(f *score.Finding, policy *model.Policy, nowMs int64) {
+func (r *Record) learn(f *evidence.Finding, policy *model.Policy, nowMs int64) {
 	r.habit.Learn(&f.Lesson)
 	if r.Standing != Convicted {
 		r.bets.backed = r.Judged-r.credit.unbacked > r.Judged/backedOneIn
@@ -65,7 +65,7 @@ func (r *Record) learn(f *score.Finding, policy *model.Policy, nowMs int64) {
 		r.habit.LearnSize(f.Closed)
 	}
 	if nowMs-r.possessionAtMs > possessionPeriods*policy.WindowMs {
-		r.possession, r.possessionAtMs = score.PossessionUnknown, 0
+		r.possession, r.possessionAtMs = evidence.PossessionUnknown, 0
 	}
 	for i := range f.Samples {
 		s := &f.Samples[i]
@@ -73,14 +73,14 @@ func (r *Record) learn(f *score.Finding, policy *model.Policy, nowMs int64) {
 			continue
 		}
 		r.bets.observe(s, f.InfoHash)
-		if s.Test == score.TestBalance || s.Test == score.TestClosed {
+		if s.Test == evidence.TestBalance || s.Test == evidence.TestClosed {
 			continue
 		}
 		r.heard |= machineBit(s.Machine)
 		if !s.Adverse {
-			r.servedBy, r.possession, r.possessionAtMs = s.Machine, score.PossessionProved, nowMs
-		} else if s.Test == score.TestPossession {
-			r.possession, r.possessionAtMs = score.PossessionRefuted, nowMs
+			r.servedBy, r.possession, r.possessionAtMs = s.Machine, evidence.PossessionProved, nowMs
+		} else if s.Test == evidence.TestPossession {
+			r.possession, r.possessionAtMs = evidence.PossessionRefuted, nowMs
 		}
 	}
 	for _, partner := range f.Partners {
@@ -95,7 +95,7 @@ func (r *Record) learn(f *score.Finding, policy *model.Policy, nowMs int64) {
 func machineBit(machine model.MachineID) uint64 { return 1 << (machine % 64) }
 
 // allow credits what is backed, and holds the rest.
-func (r *Record) allow(out *Outcome, v *Verdict, f *score.Finding, b backing, policy *model.Policy, nowMs int64) {
+func (r *Record) allow(out *Outcome, v *Verdict, f *evidence.Finding, b backing, policy *model.Policy, nowMs int64) {
 	r.release(&out.Later, b.released, model.Scale(f.ReleasedWeighted, b.released, f.Released))
 	r.Judged += b.claimed
 	believed := b.now + r.advance(b.claimed-b.now)
@@ -110,9 +110,9 @@ func (r *Record) allow(out *Outcome, v *Verdict, f *score.Finding, b backing, po
 
 	switch {
 	case believed < b.claimed && b.capped:
-		v.hold = score.HoldFree
+		v.hold = evidence.HoldFree
 	case believed < b.claimed:
-		v.hold = max(f.Hold, score.HoldUnreceived)
+		v.hold = max(f.Hold, evidence.HoldUnreceived)
 	case f.ReportsMissing || b.claimed == 0:
 	case f.Seen:
 		v.Kind = Verified
@@ -123,7 +123,7 @@ func (r *Record) allow(out *Outcome, v *Verdict, f *score.Finding, b backing, po
 
 // deny credits nothing to a convicted member, and forfeits all that is held once
 // a verdict can say guilty.
-func (r *Record) deny(out *Outcome, v *Verdict, f *score.Finding, guilty bool, policy *model.Policy, nowMs int64) {
+func (r *Record) deny(out *Outcome, v *Verdict, f *evidence.Finding, guilty bool, policy *model.Policy, nowMs int64) {
 	out.Later.Cause = CauseConviction
 	if guilty {
 		r.forfeit(&out.Later, r.Doubted())

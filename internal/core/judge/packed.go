@@ -2,12 +2,12 @@ package judge
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/score"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 )
 
 // Pack codes the outcome of a finding for a member's history, after that finding.
 // Most of an outcome repeats it.
-func (o *Outcome) Pack(b *codec.Bits, f *score.Finding) {
+func (o *Outcome) Pack(b *codec.Bits, f *evidence.Finding) {
 	// Nearly all claims are simply believed.
 	believed := Outcome{HasVerdict: true, Verdict: echo(f), Credit: Entry{Credited: f.Claimed, Awarded: f.Weighted}}
 	believed.Verdict.Kind, believed.Verdict.Credited, believed.Verdict.uplink = Plausible, f.Claimed, o.Verdict.uplink
@@ -36,14 +36,14 @@ func (o *Outcome) Pack(b *codec.Bits, f *score.Finding) {
 const uplinkOrder = 7
 
 // echo returns the part of a verdict that repeats its finding.
-func echo(f *score.Finding) Verdict {
+func echo(f *evidence.Finding) Verdict {
 	return Verdict{
 		InfoHash: f.InfoHash, WindowStartMs: f.WindowStartMs, Claimed: f.Claimed,
 		balance: f.BalanceResidual, witness: f.WitnessResidual, reportsMissing: f.ReportsMissing,
 	}
 }
 
-func (v *Verdict) pack(b *codec.Bits, f *score.Finding) {
+func (v *Verdict) pack(b *codec.Bits, f *evidence.Finding) {
 	usual := echo(f)
 	usual.Kind, usual.Credited, usual.logValue, usual.uplink, usual.hold = v.Kind, v.Credited, v.logValue, v.uplink, v.hold
 	if !codec.Guess(b, v, usual) {
@@ -51,7 +51,7 @@ func (v *Verdict) pack(b *codec.Bits, f *score.Finding) {
 		return
 	}
 	codec.Small(b, &v.Kind, 0)
-	score.PackShare(b, &v.Credited, f.Backed)
+	evidence.PackShare(b, &v.Credited, f.Backed)
 	codec.Around(b, &v.logValue, 0, 0)
 	v.uplink.Pack(b, uplinkOrder)
 	codec.Small(b, &v.hold, 0)
@@ -59,7 +59,7 @@ func (v *Verdict) pack(b *codec.Bits, f *score.Finding) {
 
 func (e *Entry) pack(b *codec.Bits, usualCredited int64) {
 	codec.Small(b, &e.Cause, 1)
-	score.PackShare(b, &e.Credited, usualCredited)
-	score.PackShare(b, &e.Forfeited, 0)
-	score.PackShare(b, &e.Awarded, e.Credited)
+	evidence.PackShare(b, &e.Credited, usualCredited)
+	evidence.PackShare(b, &e.Forfeited, 0)
+	evidence.PackShare(b, &e.Awarded, e.Credited)
 }

@@ -3,18 +3,18 @@ package judge
 import (
 	"fmt"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
-var holdReasons = map[score.Hold]string{
-	score.HoldUnreceived: "the other members of this swarm reported downloading far less than this claim alone",
-	score.HoldBlamed:     "this swarm's members claimed more than was downloaded, and this account's record points to its claim",
-	score.HoldGap:        "this swarm's members claimed more than was downloaded, and it is not yet clear whose claims are too high",
-	score.HoldWaiting:    "the downloads that would account for it have not all been reported yet",
-	score.HoldRecord:     "this account's claims did not add up in other swarms, and this swarm cannot confirm this one",
-	score.HoldFree:       "it rests on free downloads by an account that has already backed this one in several swarms",
+var holdReasons = map[evidence.Hold]string{
+	evidence.HoldUnreceived: "the other members of this swarm reported downloading far less than this claim alone",
+	evidence.HoldBlamed:     "this swarm's members claimed more than was downloaded, and this account's record points to its claim",
+	evidence.HoldGap:        "this swarm's members claimed more than was downloaded, and it is not yet clear whose claims are too high",
+	evidence.HoldWaiting:    "the downloads that would account for it have not all been reported yet",
+	evidence.HoldRecord:     "this account's claims did not add up in other swarms, and this swarm cannot confirm this one",
+	evidence.HoldFree:       "it rests on free downloads by an account that has already backed this one in several swarms",
 }
 
 // Reason explains the verdict in a sentence that names no witness.
@@ -31,7 +31,7 @@ func (v *Verdict) Reason() string {
 		return fmt.Sprintf("All %s is credited: the swarm's downloads account for it, and an independent check received good data from this client.", claimed)
 	case v.Kind == Plausible:
 		return fmt.Sprintf("All %s is credited: the swarm's downloads account for it, and nothing speaks against it.", claimed)
-	case v.hold == score.HoldNone:
+	case v.hold == evidence.HoldNone:
 		return fmt.Sprintf("All %s is credited; some checks of this period are missing, so nothing is concluded from it.", claimed)
 	case held == 0:
 		return fmt.Sprintf("All %s is credited while the tracker only observes, although %s.", claimed, holdReasons[v.hold])

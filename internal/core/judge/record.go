@@ -7,11 +7,12 @@
 package judge
 
 import (
-	"github.com/lanternhold/lanternhold/internal/core/blame"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
+	scorev1 "github.com/lanternhold/lanternhold/internal/core/score/v1"
+	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // Standing is where a member stands. Its text form is its name.
@@ -59,7 +60,7 @@ type Record struct {
 	// servedBy is the last machine that it was seen to serve.
 	servedBy model.MachineID
 	// possession was last shown or refuted at possessionAtMs.
-	possession     score.Possession
+	possession     evidence.Possession
 	possessionAtMs int64
 	// partners shared the blame for some of the swarms whose gaps were put down to it.
 	partners counts
@@ -101,10 +102,10 @@ func (r *Record) Held() int64 { return r.Claimed - r.Credited - r.Forfeited }
 func (r *Record) Doubted() int64 { return r.Judged - r.Credited - r.Forfeited }
 
 // Prior returns what the scorer may know of this member from other swarms.
-func (r *Record) Prior(member model.MemberID) score.Prior {
-	prior := score.Prior{Member: member, Habit: r.habit.Brief(), ProvenLogRate: r.pace.provenLog &^ (exact.One/4 - 1), Possession: r.possession, ForgivenMs: r.forgivenMs}
+func (r *Record) Prior(member model.MemberID) evidence.Prior {
+	prior := evidence.Prior{Member: member, Habit: evidence.Habit(r.habit.Brief()), ProvenLogRate: r.pace.provenLog &^ (exact.One/4 - 1), Possession: r.possession, ForgivenMs: r.forgivenMs}
 	if r.Standing == Convicted {
-		prior.Habit, prior.Convicted = prior.Habit.Known(), true
+		prior.Habit, prior.Convicted = evidence.Habit(r.habit.Brief().Known()), true
 	}
 	return prior
 }
@@ -125,7 +126,7 @@ func (p *pace) Code(c *codec.Coder) {
 }
 
 // observe returns the uplink residual of a finding.
-func (p *pace) observe(f *score.Finding) (residual score.Residual) {
+func (p *pace) observe(f *evidence.Finding) (residual evidence.Residual) {
 	if f.Claimed > 0 {
 		total := exact.Amount(exact.Exp(f.LogRate.Float()))
 		if f.WindowStartMs == p.windowMs {
@@ -134,7 +135,7 @@ func (p *pace) observe(f *score.Finding) (residual score.Residual) {
 		if f.WindowStartMs >= p.windowMs {
 			p.windowMs, p.bytesPerSec = f.WindowStartMs, total
 		}
-		residual = score.NewResidual(f.Baseline.Residual(exact.Log(float64(max(1, total))), p.provenLog))
+		residual = evidence.NewResidual(scorev1.RateResidual(f.Baseline, exact.Log(float64(max(1, total))), p.provenLog))
 	}
 	if f.ProvenLogRate > 0 {
 		p.provenLog = max(f.ProvenLogRate, p.provenLog-1)

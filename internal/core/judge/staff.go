@@ -1,9 +1,9 @@
 package judge
 
 import (
-	"github.com/lanternhold/lanternhold/internal/core/blame"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
+	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // Pardon resets standing and evidence, credits doubted bytes, and awards
@@ -35,7 +35,7 @@ func (r *Record) Void(machine model.MachineID, policy *model.Policy) (Entry, boo
 	if heard {
 		// This evidence is a sum over machines, and cheap to gather again.
 		r.habit.Witness, r.heard, r.servedBy = blame.Evidence{}, 0, 0
-		r.possession, r.possessionAtMs = score.PossessionUnknown, 0
+		r.possession, r.possessionAtMs = evidence.PossessionUnknown, 0
 	}
 	if won && r.Standing == Convicted && !r.bets.convict(policy) {
 		r.Standing, r.ConvictedAtMs = Good, 0

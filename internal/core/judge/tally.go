@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/robust"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // Tally counts how one machine's reports compare with the other machines'.
@@ -34,15 +34,15 @@ type Tallies []Tally
 func (t *Tallies) Code(c *codec.Coder) { codec.Slice(c, (*[]Tally)(t)) }
 
 // Observe counts a finding. Call it with the member's record before Apply.
-func (t *Tallies) Observe(before *Record, f *score.Finding) {
+func (t *Tallies) Observe(before *Record, f *evidence.Finding) {
 	for _, s := range f.Samples {
 		// In a crowd, honest machines are served or refused by chance.
-		if s.Test != score.TestServing && (s.Test != score.TestClosed || !s.Shown) {
+		if s.Test != evidence.TestServing && (s.Test != evidence.TestClosed || !s.Shown) {
 			continue
 		}
 		accusers := 0
 		for _, g := range before.bets.gains {
-			if g.machine != s.Machine && (s.Test == score.TestClosed && g.closed > 0 || s.Test == score.TestServing && g.witness > 0) {
+			if g.machine != s.Machine && (s.Test == evidence.TestClosed && g.closed > 0 || s.Test == evidence.TestServing && g.witness > 0) {
 				accusers++
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score"
@@ -54,10 +55,10 @@ func newTracker(t reporter) *tracker {
 type swarm struct {
 	hash       model.InfoHash
 	size       int64
-	claims     []score.Claim
-	encounters []score.Encounter
-	trials     []score.Trial
-	silent     []score.Silent
+	claims     []evidence.Claim
+	encounters []evidence.Encounter
+	trials     []evidence.Trial
+	silent     []evidence.Silent
 	// missing marks every window as lacking a report.
 	missing     bool
 	carry       []byte
@@ -77,23 +78,23 @@ func (k *tracker) during(from, to int64) model.Period {
 }
 
 // add returns the claim for the caller to adjust.
-func (s *swarm) add(claim score.Claim) *score.Claim {
+func (s *swarm) add(claim evidence.Claim) *evidence.Claim {
 	claim.UpPercent, claim.DownPercent = 100, 100
 	s.claims = append(s.claims, claim)
 	return &s.claims[len(s.claims)-1]
 }
 
-func (s *swarm) upload(member model.MemberID, period model.Period, bytes int64) *score.Claim {
-	return s.add(score.Claim{Member: member, Period: period, Uploaded: bytes})
+func (s *swarm) upload(member model.MemberID, period model.Period, bytes int64) *evidence.Claim {
+	return s.add(evidence.Claim{Member: member, Period: period, Uploaded: bytes})
 }
 
 // download takes a whole copy.
-func (s *swarm) download(member model.MemberID, period model.Period) *score.Claim {
-	return s.add(score.Claim{Member: member, Period: period, Downloaded: s.size, LeftBefore: s.size})
+func (s *swarm) download(member model.MemberID, period model.Period) *evidence.Claim {
+	return s.add(evidence.Claim{Member: member, Period: period, Downloaded: s.size, LeftBefore: s.size})
 }
 
 func (s *swarm) witness(machine model.MachineID, member model.MemberID, period model.Period, bytes int64) {
-	s.encounters = append(s.encounters, score.Encounter{
+	s.encounters = append(s.encounters, evidence.Encounter{
 		Stay: uint64(machine), Machine: machine, Member: member, Period: period,
 		Received: bytes, Verified: bytes, WantedMs: period.LengthMs(), UnchokedMs: -1,
 	})
@@ -112,7 +113,7 @@ func (k *tracker) run(windows int) {
 	for range windows {
 		window := model.Period{FromMs: k.doneMs, ToMs: k.doneMs + windowMs}
 		k.doneMs = window.ToMs
-		var findings []score.Finding
+		var findings []evidence.Finding
 		for _, s := range k.swarms {
 			if in := s.seal(window, &k.policy); in != nil {
 				findings = append(findings, k.score(s, in)...)
@@ -142,23 +143,23 @@ func take[T any](items *[]T, taken func(T) bool) []T {
 }
 
 // seal returns nil when the window has nothing to score.
-func (s *swarm) seal(window model.Period, policy *model.Policy) *score.Inputs {
+func (s *swarm) seal(window model.Period, policy *model.Policy) *evidence.Inputs {
 	if len(s.claims)+len(s.encounters)+len(s.trials) == 0 && (s.revisitAtMs == 0 || s.revisitAtMs > window.ToMs) {
 		return nil
 	}
-	in := &score.Inputs{
+	in := &evidence.Inputs{
 		Version: score.Version, Policy: *policy, InfoHash: s.hash, Size: s.size, PieceLength: mB, Window: window,
 		SealedAtMs: window.ToMs + policy.DueAfterMs(), ReportsMissing: s.missing, Silent: s.silent, Carry: s.carry,
 	}
-	slices.SortStableFunc(s.claims, func(a, b score.Claim) int { return cmp.Compare(a.ToMs, b.ToMs) })
-	in.Claims = take(&s.claims, func(c score.Claim) bool { return c.ToMs <= window.ToMs })
-	in.Later = slices.DeleteFunc(slices.Clone(s.claims), func(c score.Claim) bool { return c.ToMs > in.SealedAtMs })
-	in.Encounters = take(&s.encounters, func(e score.Encounter) bool { return e.FromMs < window.ToMs })
+	slices.SortStableFunc(s.claims, func(a, b evidence.Claim) int { return cmp.Compare(a.ToMs, b.ToMs) })
+	in.Claims = take(&s.claims, func(c evidence.Claim) bool { return c.ToMs <= window.ToMs })
+	in.Later = slices.DeleteFunc(slices.Clone(s.claims), func(c evidence.Claim) bool { return c.ToMs > in.SealedAtMs })
+	in.Encounters = take(&s.encounters, func(e evidence.Encounter) bool { return e.FromMs < window.ToMs })
 	in.Trials, s.trials, s.silent = s.trials, nil, nil
 	return in
 }
 
-func (k *tracker) score(s *swarm, in *score.Inputs) []score.Finding {
+func (k *tracker) score(s *swarm, in *evidence.Inputs) []evidence.Finding {
 	k.t.Helper()
 	for _, member := range score.Members(in) {
 		in.Priors = append(in.Priors, k.record(member).Prior(member))
@@ -193,7 +194,7 @@ func stored[T any, P codec.Pointer[T]](k *tracker, value P) P {
 	return decoded
 }
 
-func (k *tracker) judge(f *score.Finding) {
+func (k *tracker) judge(f *evidence.Finding) {
 	k.t.Helper()
 	var outcome judge.Outcome
 	k.tallies.Observe(k.record(f.Member), f)

@@ -4,9 +4,9 @@ import (
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // Kind is a verdict's conclusion. Its text form is its name.
@@ -40,9 +40,9 @@ type Verdict struct {
 	Credited      int64
 
 	logValue                 exact.Fixed // of the member's e-value
-	uplink, balance, witness score.Residual
+	uplink, balance, witness evidence.Residual
 	// The rest is what Reason is made from.
-	hold                               score.Hold
+	hold                               evidence.Hold
 	reportsMissing, suspect, convicted bool
 	byClosedAudits                     bool
 	swarms, machines                   uint8
@@ -77,7 +77,7 @@ type Residuals struct {
 
 // Residuals returns the three checks' results.
 func (v *Verdict) Residuals() Residuals {
-	value := func(residual score.Residual) *float64 {
+	value := func(residual evidence.Residual) *float64 {
 		if !residual.Known {
 			return nil
 		}

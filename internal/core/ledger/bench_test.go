@@ -5,10 +5,10 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 type noArchive struct{ machine.Archive }
@@ -22,7 +22,7 @@ func verdictsFor(s *Shard, first int) []byte {
 		member := model.MemberID(first + i + 1)
 		bytes := int64(model.Mix(uint64(member)) >> 30)
 		batch.Usage = append(batch.Usage, outbox.Usage{Member: member, Uploaded: bytes, Downloaded: bytes, DownPercent: 100})
-		batch.Findings = append(batch.Findings, score.Finding{Member: member, WindowStartMs: 1.8e12, Claimed: bytes, Weighted: bytes, Backed: bytes, Closed: bytes})
+		batch.Findings = append(batch.Findings, evidence.Finding{Member: member, WindowStartMs: 1.8e12, Claimed: bytes, Weighted: bytes, Backed: bytes, Closed: bytes})
 	}
 	return Deliver.Encode(&batch)
 }

@@ -6,12 +6,12 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/machine/machinetest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -57,13 +57,13 @@ func (f *fixture) deliver(batch outbox.Batch) {
 }
 
 // claim delivers a claim on a new torrent, and its finding.
-func (f *fixture) claim(member model.MemberID, claimed, backed int64, samples ...score.Sample) {
+func (f *fixture) claim(member model.MemberID, claimed, backed int64, samples ...evidence.Sample) {
 	f.Helper()
 	var hash model.InfoHash
 	binary.BigEndian.PutUint64(hash[:], model.Mix(f.seq+1))
 	f.deliver(outbox.Batch{
 		Usage: []outbox.Usage{{Member: member, InfoHash: hash, Uploaded: claimed, UpPercent: 200}},
-		Findings: []score.Finding{{
+		Findings: []evidence.Finding{{
 			Member: member, InfoHash: hash, WindowStartMs: f.NowMs, Claimed: claimed, Weighted: 2 * claimed, Backed: backed, Samples: samples,
 		}},
 	})
@@ -76,8 +76,8 @@ func (f *fixture) convict(member model.MemberID) {
 		if call(f, GetMember, member).Standing == judge.Convicted {
 			return
 		}
-		f.claim(member, 8*mebibyte, 0, score.Sample{
-			Test: score.TestClosed, Adverse: true, Machine: model.MachineID(1 + trial%2), Shown: true, ShownPercent: 25,
+		f.claim(member, 8*mebibyte, 0, evidence.Sample{
+			Test: evidence.TestClosed, Adverse: true, Machine: model.MachineID(1 + trial%2), Shown: true, ShownPercent: 25,
 			TakeLevel: 1, TakeLevels: 1, TakeStepBytes: mebibyte, Excess: 7 * mebibyte,
 		})
 	}
@@ -271,8 +271,8 @@ func TestSuspectsComeByDoubtedBytes(t *testing.T) {
 }
 
 func FuzzApply(f *testing.F) {
-	f.Add(Deliver.Encode(&outbox.Batch{Source: source, Seq: 2, Usage: []outbox.Usage{{Member: 1, Uploaded: 9}}, Findings: []score.Finding{
-		{Member: 1, Claimed: 9, Weighted: 9, Backed: 3, Samples: []score.Sample{{Test: score.TestClosed, Machine: 1, ShownPercent: 40}}},
+	f.Add(Deliver.Encode(&outbox.Batch{Source: source, Seq: 2, Usage: []outbox.Usage{{Member: 1, Uploaded: 9}}, Findings: []evidence.Finding{
+		{Member: 1, Claimed: 9, Weighted: 9, Backed: 3, Samples: []evidence.Sample{{Test: evidence.TestClosed, Machine: 1, ShownPercent: 40}}},
 	}}))
 	f.Add(Decide.Encode(&Decision{Member: 1, Kind: StepPardon, Actor: "a"}))
 	f.Add(History.Encode(&HistoryRequest{After: math.MaxUint64, Onward: true}))

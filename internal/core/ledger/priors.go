@@ -2,9 +2,9 @@ package ledger
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // The lists that Priors takes and returns.
@@ -12,7 +12,7 @@ type (
 	// MemberIDs is a list of members.
 	MemberIDs = codec.List[model.MemberID, *model.MemberID]
 	// PriorList is Priors' reply.
-	PriorList = codec.List[score.Prior, *score.Prior]
+	PriorList = codec.List[evidence.Prior, *evidence.Prior]
 )
 
 // Priors returns the priors of the members that have a record, in the order asked.

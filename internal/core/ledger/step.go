@@ -5,10 +5,10 @@ import (
 	"hash/crc32"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 const (
@@ -87,10 +87,10 @@ type Step struct {
 	Kind           StepKind
 	AtMs           int64
 	PolicyRevision uint64
-	Before         *judge.Record   // set at checkpoints
-	Finding        score.Finding   // for StepFinding
-	Machine        model.MachineID // for StepVoid
-	Actor, Reason  string          // for staff's decisions
+	Before         *judge.Record    // set at checkpoints
+	Finding        evidence.Finding // for StepFinding
+	Machine        model.MachineID  // for StepVoid
+	Actor, Reason  string           // for staff's decisions
 
 	Outcome judge.Outcome
 	After   Totals

@@ -4,9 +4,9 @@ package outbox
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // Batch is one numbered delivery from a torrent shard to a member shard. Its
@@ -18,7 +18,7 @@ type Batch struct {
 	Source   machine.Group
 	Seq      uint64 // from 1, for each source and destination
 	Usage    []Usage
-	Findings []score.Finding
+	Findings []evidence.Finding
 	Outages  []model.Period // sent to the first member shard only, for the change feed
 }
 

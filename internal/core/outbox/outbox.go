@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // The bounds of one Batch. What does not fit waits for the next. Reads of a member
@@ -46,7 +46,7 @@ func (o *Outbox) queueOf(member model.MemberID) *queue {
 func (o *Outbox) AddUsage(u *Usage) { o.queueOf(u.Member).addUsage(u) }
 
 // AddFinding queues f, which must not change again, behind all usage added so far.
-func (o *Outbox) AddFinding(f *score.Finding) {
+func (o *Outbox) AddFinding(f *evidence.Finding) {
 	q := o.queueOf(f.Member)
 	q.findings = append(q.findings, queuedFinding{Finding: f, afterUsage: q.usageCut + uint64(len(q.usage))})
 }

@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 var layout = machine.Layout{TorrentShards: 1, MemberShards: 3}
@@ -73,7 +73,7 @@ func TestEverythingArrivesOnceThroughLossesAndRestarts(t *testing.T) {
 			want[member]++
 			o.AddUsage(&Usage{Member: member, Uploaded: 1, UpPercent: uint16(random.IntN(2))})
 			if random.IntN(4) == 0 {
-				o.AddFinding(&score.Finding{Member: member, Claimed: 1})
+				o.AddFinding(&evidence.Finding{Member: member, Claimed: 1})
 			}
 		}
 		known := d.cursors[:random.IntN(len(d.cursors)+1)] // a new leader knows none

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // queue is what one destination has yet to confirm. While that is down, usage
@@ -34,13 +34,13 @@ type usageKey struct {
 func (u *Usage) key() usageKey { return usageKey{u.Member, u.InfoHash, u.UpPercent, u.DownPercent} }
 
 type queuedFinding struct {
-	*score.Finding
+	*evidence.Finding
 	afterUsage uint64 // it may leave once usageCut has reached this
 }
 
 func (f *queuedFinding) Code(c *codec.Coder) {
 	if c.Decoding() {
-		f.Finding = new(score.Finding)
+		f.Finding = new(evidence.Finding)
 	}
 	f.Finding.Code(c)
 	codec.Uint(c, &f.afterUsage)
@@ -106,7 +106,7 @@ func (q *queue) freeze(source machine.Group) Batch {
 }
 
 // takeFindings removes a batch's worth of the findings whose usage has left.
-func (q *queue) takeFindings() (taken []score.Finding) {
+func (q *queue) takeFindings() (taken []evidence.Finding) {
 	n := 0
 	for n < min(len(q.findings), BatchFindingsMax) && q.findings[n].afterUsage <= q.usageCut {
 		n++

@@ -11,6 +11,7 @@ import (
 	"fmt"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score"
@@ -24,7 +25,7 @@ type Finalizer struct {
 	Layout machine.Layout
 	Shard  machine.Group
 	// OnScored, if set, sees each window before its findings are proposed.
-	OnScored func(*score.Inputs, *score.Result)
+	OnScored func(*evidence.Inputs, *evidence.Result)
 	// OnPage, if set, is called after each page of windows. A host may rest there.
 	OnPage func()
 	// Together, if set, makes calls to different shards at once, and waits for them.

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -41,7 +41,7 @@ func TestAStormsBooksReachItsNextWindow(t *testing.T) {
 	}
 	var carry []byte
 	var largest, windows int
-	finalizer := Finalizer{Caller: n, Layout: layout, Shard: group, OnScored: func(in *score.Inputs, result *score.Result) {
+	finalizer := Finalizer{Caller: n, Layout: layout, Shard: group, OnScored: func(in *evidence.Inputs, result *evidence.Result) {
 		if !bytes.Equal(in.Carry, carry) {
 			t.Errorf("window %d got %d bytes of books, and its predecessor left %d", windows, len(in.Carry), len(carry))
 		}

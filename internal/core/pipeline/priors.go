@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 const (
@@ -47,7 +47,7 @@ func inTurn(calls []func()) {
 
 // read returns the members' priors in order of member. Members of a shard that does
 // not answer go without, which the scorer reads as neutral.
-func (r *priorReader) read(members []model.MemberID) ([]score.Prior, error) {
+func (r *priorReader) read(members []model.MemberID) ([]evidence.Prior, error) {
 	slices.Sort(members)
 	members = slices.Compact(members)
 	byShard := make([]ledger.MemberIDs, r.layout.MemberShards)
@@ -55,7 +55,7 @@ func (r *priorReader) read(members []model.MemberID) ([]score.Prior, error) {
 		i := r.layout.MemberGroup(member).Index()
 		byShard[i] = append(byShard[i], member)
 	}
-	found, failures := make([][]score.Prior, len(byShard)), make([]error, len(byShard))
+	found, failures := make([][]evidence.Prior, len(byShard)), make([]error, len(byShard))
 	var calls []func()
 	for i, shard := range r.layout.MemberGroups() {
 		if r.downFor[i] > 0 {
@@ -73,12 +73,12 @@ func (r *priorReader) read(members []model.MemberID) ([]score.Prior, error) {
 		}
 	}
 	priors := slices.Concat(found...)
-	slices.SortFunc(priors, func(a, b score.Prior) int { return cmp.Compare(a.Member, b.Member) })
+	slices.SortFunc(priors, func(a, b evidence.Prior) int { return cmp.Compare(a.Member, b.Member) })
 	return fitPriors(priors, priorsBytesMax), nil
 }
 
 // readShard returns the priors that it got, also with an error.
-func (r *priorReader) readShard(shard machine.Group, members ledger.MemberIDs) (priors []score.Prior, _ error) {
+func (r *priorReader) readShard(shard machine.Group, members ledger.MemberIDs) (priors []evidence.Prior, _ error) {
 	for page := range slices.Chunk(members, priorsPerQuery) {
 		found, err := ledger.Priors.Call(r.caller, shard, &page)
 		if err != nil {
@@ -92,9 +92,9 @@ func (r *priorReader) readShard(shard machine.Group, members ledger.MemberIDs) (
 // fitPriors leaves out priors until the rest encode within bytesMax. Those members
 // are scored as neutral, so the priors that record a conviction, a pardon or a failed
 // possession audit are the last to go.
-func fitPriors(priors []score.Prior, bytesMax int) []score.Prior {
+func fitPriors(priors []evidence.Prior, bytesMax int) []evidence.Prior {
 	var scratch []byte
-	sizeOf := func(p *score.Prior) int {
+	sizeOf := func(p *evidence.Prior) int {
 		scratch = codec.Append(scratch[:0], p)
 		return len(scratch)
 	}
@@ -106,8 +106,8 @@ func fitPriors(priors []score.Prior, bytesMax int) []score.Prior {
 		if excess <= 0 {
 			break
 		}
-		priors = slices.DeleteFunc(priors, func(p score.Prior) bool {
-			if excess <= 0 || spareTelling && (p.Convicted || p.ForgivenMs != 0 || p.Possession == score.PossessionRefuted) {
+		priors = slices.DeleteFunc(priors, func(p evidence.Prior) bool {
+			if excess <= 0 || spareTelling && (p.Convicted || p.ForgivenMs != 0 || p.Possession == evidence.PossessionRefuted) {
 				return false
 			}
 			excess -= sizeOf(&p)

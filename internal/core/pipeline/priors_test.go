@@ -5,12 +5,12 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 func TestPriorsThatDoNotFitGoOrdinaryOnesFirst(t *testing.T) {
-	priors := []score.Prior{{Member: 1, Convicted: true}, {Member: 2}, {Member: 3, ForgivenMs: 1}, {Member: 4}}
+	priors := []evidence.Prior{{Member: 1, Convicted: true}, {Member: 2}, {Member: 3, ForgivenMs: 1}, {Member: 4}}
 	each := len(codec.Encode(&priors[0]))
 	for room, want := range [][]model.MemberID{nil, {3}, {1, 3}, {1, 3, 4}, {1, 2, 3, 4}} {
 		var got []model.MemberID

@@ -6,12 +6,12 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -51,8 +51,8 @@ func TestTendIsShortAfterAConviction(t *testing.T) {
 	}
 	batch := outbox.Batch{Seq: 1, Usage: []outbox.Usage{{Member: 1, Uploaded: windows << 23}}}
 	for i := range windows {
-		finding := score.Finding{Member: 1, Claimed: 1 << 23, Samples: []score.Sample{{
-			Test: score.TestClosed, Adverse: true, Machine: model.MachineID(1 + i%2), Shown: true, ShownPercent: 25, Excess: 1 << 23,
+		finding := evidence.Finding{Member: 1, Claimed: 1 << 23, Samples: []evidence.Sample{{
+			Test: evidence.TestClosed, Adverse: true, Machine: model.MachineID(1 + i%2), Shown: true, ShownPercent: 25, Excess: 1 << 23,
 		}}}
 		binary.BigEndian.PutUint64(finding.InfoHash[:], uint64(i))
 		batch.Findings = append(batch.Findings, finding)

@@ -3,9 +3,9 @@ package torrent
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/count"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -180,14 +180,14 @@ func (s *Shard) update(sw *swarm, self int32, a *model.Announce) {
 	}
 }
 
-func newClaim(a *model.Announce, fromMs, toMs int64) score.Claim {
-	return score.Claim{
+func newClaim(a *model.Announce, fromMs, toMs int64) evidence.Claim {
+	return evidence.Claim{
 		Member: a.Member, Period: model.Period{FromMs: fromMs, ToMs: toMs}, LeftAfter: a.Left,
 		UpPercent: a.Terms.UpPercent, DownPercent: a.Terms.DownPercent, Stopped: a.Event == model.EventStopped,
 	}
 }
 
-func (s *Shard) book(sw *swarm, p *peer, claim *score.Claim) {
+func (s *Shard) book(sw *swarm, p *peer, claim *evidence.Claim) {
 	p.claim = sw.openBook().AddClaim(claim, p.claim, &s.policy)
 	if sw.schedule == nil || claim.ToMs < sw.pendingAtMs {
 		s.reschedule(sw)

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -57,7 +57,7 @@ func (s *Shard) due(*codec.Empty) func() DueWindows {
 
 func (s *Shard) seal(_ machine.Stamp, request *SealRequest) (codec.Empty, error) {
 	priors := request.Priors
-	slices.SortStableFunc(priors, func(a, b score.Prior) int { return cmp.Compare(a.Member, b.Member) })
+	slices.SortStableFunc(priors, func(a, b evidence.Prior) int { return cmp.Compare(a.Member, b.Member) })
 	for _, id := range request.Windows {
 		sw := s.changing(id.InfoHash)
 		if sw == nil || sw.book == nil {
@@ -79,11 +79,11 @@ func (s *Shard) seal(_ machine.Stamp, request *SealRequest) (codec.Empty, error)
 }
 
 // silentLeechers lists the leechers whose counters were last known in period.
-func (s *Shard) silentLeechers(sw *swarm, period model.Period) []score.Silent {
-	var silent []score.Silent
+func (s *Shard) silentLeechers(sw *swarm, period model.Period) []evidence.Silent {
+	var silent []evidence.Silent
 	for _, i := range sw.lists[roleLeecher] {
 		if p := &sw.peers[i]; p.heardAtMs >= period.FromMs && p.settledAtMs() <= period.ToMs {
-			silent = append(silent, score.Silent{Member: p.member, LastAtMs: p.settledAtMs(), Left: s.counted(p).Left()})
+			silent = append(silent, evidence.Silent{Member: p.member, LastAtMs: p.settledAtMs(), Left: s.counted(p).Left()})
 		}
 	}
 	return silent

@@ -2,9 +2,9 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -15,7 +15,7 @@ type (
 	// DueWindows is Due's reply.
 	DueWindows = codec.List[DueWindow, *DueWindow]
 	// SealedInputs is Sealed's reply.
-	SealedInputs = codec.List[score.Inputs, *score.Inputs]
+	SealedInputs = codec.List[evidence.Inputs, *evidence.Inputs]
 	// Chunks is Accept's request.
 	Chunks = codec.List[window.Chunk, *window.Chunk]
 	// Cursors is Cut's request: what the caller has learnt from member shards.
@@ -94,7 +94,7 @@ func (d *DueWindow) Code(c *codec.Coder) {
 type SealRequest struct {
 	Windows []window.ID
 	// Priors serves all the windows, in any order. A member without one is neutral.
-	Priors []score.Prior
+	Priors []evidence.Prior
 }
 
 // Code implements codec.Value.

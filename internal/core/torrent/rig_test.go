@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -96,7 +96,7 @@ func (r *rig) sealDue() torrent.SealedInputs {
 }
 
 // finalize stands in for the pipeline and the scorer, with one finding for each claim of upload.
-func (r *rig) finalize() (all []score.Inputs) {
+func (r *rig) finalize() (all []evidence.Inputs) {
 	for sealed := r.sealDue(); len(sealed) > 0; sealed = r.sealDue() {
 		for i := range sealed {
 			call(r, torrent.Accept, window.Chunks(&sealed[i], findingsOf(&sealed[i])))
@@ -106,11 +106,11 @@ func (r *rig) finalize() (all []score.Inputs) {
 	return all
 }
 
-func findingsOf(in *score.Inputs) *score.Result {
-	var result score.Result
+func findingsOf(in *evidence.Inputs) *evidence.Result {
+	var result evidence.Result
 	for _, claim := range in.Claims {
 		if claim.Uploaded > 0 {
-			result.Findings = append(result.Findings, score.Finding{
+			result.Findings = append(result.Findings, evidence.Finding{
 				Member: claim.Member, InfoHash: in.InfoHash, WindowStartMs: in.Window.FromMs, Claimed: claim.Uploaded,
 			})
 		}

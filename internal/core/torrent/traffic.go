@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // SpendIntervals is the memory of a Spend: its sums lose this fraction of
@@ -87,7 +87,7 @@ func (t *traffic) countDownload(bytes, torrentSize int64) {
 	t.MemberBytes = model.Add(t.MemberBytes, min(bytes, torrentSize))
 }
 
-func (t *traffic) countReport(encounters []score.Encounter, nowMs int64) {
+func (t *traffic) countReport(encounters []evidence.Encounter, nowMs int64) {
 	m := t.machines.of(encounters[0].Machine)
 	m.Reports++
 	m.LastReportAtMs, m.LagMs = nowMs, max(0, nowMs-encounters[0].ToMs)

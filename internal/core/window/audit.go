@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // auditsMax bounds one torrent's open audits. Further assignments are declined.
@@ -19,8 +19,8 @@ const auditsMax = 1024
 // can have caused. For a closed audit neither end depends on the draw.
 type audit struct {
 	model.Assignment
-	trial score.Trial // ToMs is zero until the closing announce
-	stay  uint64      // zero when no witness goes
+	trial evidence.Trial // ToMs is zero until the closing announce
+	stay  uint64         // zero when no witness goes
 	// strayed is set when its witness had another stay here meanwhile. What it took
 	// then would look like an excess, so there is no trial.
 	strayed bool
@@ -71,7 +71,7 @@ func (b *Book) Assign(assignment *model.Assignment, scene *Scene, clock *Clock, 
 	if assignment.Enclosed {
 		b.enclose(assignment, scene, policy)
 	}
-	a := &audit{Assignment: *assignment, trial: score.Trial{
+	a := &audit{Assignment: *assignment, trial: evidence.Trial{
 		Assignment: assignment.ID, Kind: assignment.Kind, Member: assignment.Member, Machine: assignment.Machine,
 		Shown: assignment.Shown, ShownPercent: assignment.ShownPercent, TakeBytes: assignment.TakeBytes,
 		TakeStepBytes: assignment.TakeStepBytes, TakeLevels: assignment.TakeLevels,
@@ -171,7 +171,7 @@ func (b *Book) witnessLeft(a *audit) bool {
 
 // observe adds one report. A closed audit counts all payload from anywhere, so
 // that a member which we failed to recognize does not look like a faker.
-func (a *audit) observe(encounters []score.Encounter, fromWitnesses int64) {
+func (a *audit) observe(encounters []evidence.Encounter, fromWitnesses int64) {
 	t, fromAnyone := &a.trial, a.Kind == model.AuditClosed || a.Kind == model.AuditWatch
 	if fromAnyone {
 		t.Received = model.Add(t.Received, fromWitnesses)

@@ -4,7 +4,7 @@
 // A window is open, then due, then sealed, then final. It is due once its
 // counterparties have had time to announce, and can be sealed when every
 // expected witness report is in, or at its deadline. Sealing freezes a
-// score.Inputs; accepting the result moves those inputs to the History.
+// evidence.Inputs; accepting the result moves those inputs to the History.
 // A torrent's windows go through this one at a time, oldest first, and those in
 // which nothing happened are skipped.
 package window
@@ -15,16 +15,16 @@ import (
 	"sort"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // Book is all that one torrent has on the way to its verdicts. Its zero value is empty.
 type Book struct {
-	claims      []score.Claim // in order of first arrival
-	claimsTaken ClaimID       // the last that was sealed
-	encounters  []score.Encounter
-	trials      []score.Trial
+	claims      []evidence.Claim // in order of first arrival
+	claimsTaken ClaimID          // the last that was sealed
+	encounters  []evidence.Encounter
+	trials      []evidence.Trial
 	// evidenceAtMs is the oldest time that encounters and trials speak of.
 	evidenceAtMs int64
 	revisitAtMs  int64
@@ -80,7 +80,7 @@ type ClaimID uint32
 //
 // An impatient peer's claims are merged until they span most of an interval, so
 // a window's size follows the number of peers and not how often they announce.
-func (b *Book) AddClaim(claim *score.Claim, previous ClaimID, policy *model.Policy) ClaimID {
+func (b *Book) AddClaim(claim *evidence.Claim, previous ClaimID, policy *model.Policy) ClaimID {
 	if i := previous - b.claimsTaken - 1; previous != 0 && uint64(i) < uint64(len(b.claims)) {
 		if last := &b.claims[i]; mergeable(last, claim, len(b.claims) >= floodClaims, policy) {
 			last.ToMs, last.LeftAfter, last.Stopped = claim.ToMs, claim.LeftAfter, claim.Stopped
@@ -100,7 +100,7 @@ func (b *Book) AddClaim(claim *score.Claim, previous ClaimID, policy *model.Poli
 // swell a window without limit, in every replica's memory and then on its disk.
 const floodClaims = 400_000
 
-func mergeable(last, next *score.Claim, flooded bool, policy *model.Policy) bool {
+func mergeable(last, next *evidence.Claim, flooded bool, policy *model.Policy) bool {
 	switch {
 	case last.Member != next.Member || endOfWindow(last.ToMs, policy) != endOfWindow(next.ToMs, policy) ||
 		last.UpPercent != next.UpPercent || last.DownPercent != next.DownPercent:

@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // History is a shard's finalized windows, in its Archive.
@@ -167,7 +167,7 @@ func (h *History) Read(request *PageRequest, nowMs int64, policy *model.Policy) 
 	var broken error
 	neededMs := NeededFromMs(request.FromMs, policy)
 	visit := func(key, value []byte) bool {
-		var in score.Inputs
+		var in evidence.Inputs
 		if in, broken = headOf(value); broken != nil {
 			return false
 		}
@@ -204,11 +204,11 @@ func (h *History) Read(request *PageRequest, nowMs int64, policy *model.Policy) 
 	return page, nil
 }
 
-// headOf returns score.Head of an encoded Record's inputs.
-func headOf(record []byte) (score.Inputs, error) {
+// headOf returns evidence.Head of an encoded Record's inputs.
+func headOf(record []byte) (evidence.Inputs, error) {
 	c := codec.Decoder(record)
 	if new(Record).codeHead(&c, true); c.Err() != nil {
-		return score.Inputs{}, c.Err()
+		return evidence.Inputs{}, c.Err()
 	}
-	return score.Head(c.Buffer())
+	return evidence.Head(c.Buffer())
 }

@@ -3,8 +3,8 @@ package window
 import (
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // A witness is given up at 60 s. The windows after that are due from 108 s on, but
@@ -13,7 +13,7 @@ func TestWaitingBehindAnEarlierWindowIsNoLag(t *testing.T) {
 	policy := model.DefaultPolicy(10_000, 30_000)
 	b := Book{stays: []*stay{{closedAtMs: 60_000}}}
 	for atMs := int64(55_000); atMs < 140_000; atMs += policy.WindowMs {
-		b.AddClaim(&score.Claim{Period: model.Period{FromMs: atMs - 1, ToMs: atMs}}, 0, &policy)
+		b.AddClaim(&evidence.Claim{Period: model.Period{FromMs: atMs - 1, ToMs: atMs}}, 0, &policy)
 	}
 	clock := &Clock{NowMs: 180_000}
 	// The last two fell due after that wait, at 168 and 178 s.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score"
 )
@@ -49,7 +50,7 @@ func (b *Book) Outcomes(member model.MemberID) Outcomes {
 	return Outcomes{}
 }
 
-func (b *Book) countOutcome(t *score.Trial) {
+func (b *Book) countOutcome(t *evidence.Trial) {
 	if t.Kind != model.AuditClosed || !t.Shown || t.Disturbed {
 		return
 	}
@@ -60,7 +61,7 @@ func (b *Book) countOutcome(t *score.Trial) {
 	o := &b.outcomes[i]
 	o.atMs = t.ToMs
 	switch {
-	case !t.Excessive():
+	case !score.Excessive(t):
 		o.Matched++
 	case t.Received == 0:
 		o.Excessive++

@@ -4,8 +4,8 @@ import (
 	"crypto/sha256"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // ID names one window of one torrent.
@@ -20,11 +20,11 @@ func (id *ID) Code(c *codec.Coder) {
 	codec.Int(c, &id.StartMs)
 }
 
-// Digest is the first half of the SHA-256 of a score.Result's encoding.
+// Digest is the first half of the SHA-256 of a evidence.Result's encoding.
 type Digest [16]byte
 
 // DigestOf returns the digest that replay compares.
-func DigestOf(result *score.Result) Digest {
+func DigestOf(result *evidence.Result) Digest {
 	sum := sha256.Sum256(codec.Encode(result))
 	return Digest(sum[:len(Digest{})])
 }
@@ -40,7 +40,7 @@ const (
 type Chunk struct {
 	ID
 	Index    int
-	Findings []score.Finding
+	Findings []evidence.Finding
 	Carry    []byte // the next piece of it
 	// Last finalizes the window. Only that chunk has the fields below.
 	Last        bool
@@ -62,7 +62,7 @@ func (ch *Chunk) Code(c *codec.Coder) {
 }
 
 // Chunks splits the result of scoring in. There is always at least one.
-func Chunks(in *score.Inputs, result *score.Result) []Chunk {
+func Chunks(in *evidence.Inputs, result *evidence.Result) []Chunk {
 	id := ID{InfoHash: in.InfoHash, StartMs: in.Window.FromMs}
 	var chunks []Chunk
 	for findings, carry := result.Findings, result.Carry; len(chunks) == 0 || len(findings)+len(carry) > 0; {
@@ -95,7 +95,7 @@ type Record struct {
 	// Follows is set when Inputs lacks its Carry, which was a third of all recorded
 	// bytes. Scoring the previous record gives it again: see Replay.
 	Follows bool
-	Inputs  score.Inputs
+	Inputs  evidence.Inputs
 }
 
 // Code implements codec.Value.
@@ -137,7 +137,7 @@ func NeededFromMs(windowStartMs int64, policy *model.Policy) int64 {
 // encodeRecord encodes a Record whose inputs are encoded already. Unless complete
 // is set, it leaves out a carry that the run gives.
 func encodeRecord(digest Digest, inputs []byte, complete bool) []byte {
-	in, _ := score.Head(inputs) // the shard encoded them itself
+	in, _ := evidence.Head(inputs) // the shard encoded them itself
 	windows := int64(runWindows)
 	if len(in.Carry) > largeCarryBytes {
 		windows = largeRunWindows
@@ -146,7 +146,7 @@ func encodeRecord(digest Digest, inputs []byte, complete bool) []byte {
 	follows := !complete && in.PreviousMs > 0 && in.PreviousMs-in.Policy.WindowMs >= runStartMs(in.Window.FromMs, windows, &in.Policy)
 	c := codec.Encoder(make([]byte, 0, 2+len(digest)+len(inputs)))
 	if (&Record{Digest: digest[:], Follows: follows}).codeHead(&c, in.Policy.CompactHistory); follows {
-		return score.AppendWithoutCarry(c.Buffer(), inputs)
+		return evidence.AppendWithoutCarry(c.Buffer(), inputs)
 	}
 	return append(c.Buffer(), inputs...)
 }

@@ -6,14 +6,15 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // Replayed is a recorded window that has been scored again.
 type Replayed struct {
 	// Inputs is complete, the carry included.
-	Inputs *score.Inputs
-	Result score.Result
+	Inputs *evidence.Inputs
+	Result evidence.Result
 	// Difference is nil if Result is the one that was recorded.
 	Difference error
 }
@@ -58,10 +59,10 @@ func (r *Record) replay(previous *Replayed) *Replayed {
 	return again
 }
 
-func (r *Record) score(previous *Replayed) (score.Result, error) {
+func (r *Record) score(previous *Replayed) (evidence.Result, error) {
 	if r.Follows {
 		if previous == nil || previous.Inputs.InfoHash != r.Inputs.InfoHash || previous.Inputs.Window.ToMs != r.Inputs.PreviousMs {
-			return score.Result{}, errors.New("the window before it is missing")
+			return evidence.Result{}, errors.New("the window before it is missing")
 		}
 		r.Inputs.Carry = previous.Result.Carry
 	}

@@ -4,8 +4,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 // Swarm is what a Book needs to know of its torrent to read a report.
@@ -20,7 +20,7 @@ type Swarm interface {
 // Report records what a witness saw. Addresses are turned into members here, so
 // none reaches a recorded input. It returns the report's encounters, which
 // last until the next call. A repeat has none, and changes nothing.
-func (b *Book) Report(event *model.WitnessEvent, swarm Swarm, clock *Clock, policy *model.Policy) []score.Encounter {
+func (b *Book) Report(event *model.WitnessEvent, swarm Swarm, clock *Clock, policy *model.Policy) []evidence.Encounter {
 	report := event.Report
 	if report.ToMs < clock.NowMs-policy.HorizonMs() {
 		return nil // its stay may be forgotten, so it cannot be told from a repeat
@@ -57,8 +57,8 @@ func (b *Book) Report(event *model.WitnessEvent, swarm Swarm, clock *Clock, poli
 
 // appendEncounters appends one encounter for each member that the report saw,
 // after the one for strangers. It also returns what came from other witnesses.
-func (b *Book) appendEncounters(dst []score.Encounter, s *stay, report *model.WitnessReport, swarm Swarm) ([]score.Encounter, int64) {
-	blank := score.Encounter{
+func (b *Book) appendEncounters(dst []evidence.Encounter, s *stay, report *model.WitnessReport, swarm Swarm) ([]evidence.Encounter, int64) {
+	blank := evidence.Encounter{
 		Stay: s.id, Machine: s.machine, Period: report.Period, Final: report.Final, WantedMs: -1, UnchokedMs: -1,
 		Audit: s.join.Assignment != 0 && !s.public,
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score"
 )
@@ -16,8 +17,8 @@ import (
 type Draft struct {
 	// Inputs lacks its encounters. Silent may be in any order, and Priors, in order
 	// of member, may have more than the window needs.
-	score.Inputs
-	encounters []score.Encounter
+	evidence.Inputs
+	encounters []evidence.Encounter
 }
 
 // Draft returns what the book knows of the inputs of its Sealable window.
@@ -26,7 +27,7 @@ func (b *Book) Draft(window model.Period, clock *Clock, policy *model.Policy) *D
 	for ; own < len(b.claims) && b.claims[own].ToMs <= window.ToMs; own++ {
 		sinceMs = min(sinceMs, b.claims[own].FromMs)
 	}
-	return &Draft{encounters: b.encounters, Inputs: score.Inputs{
+	return &Draft{encounters: b.encounters, Inputs: evidence.Inputs{
 		Version: score.Version, Policy: *policy, Window: window, SealedAtMs: clock.NowMs,
 		ReportsMissing: b.reportsMissing(window, policy),
 		Claims:         b.claims[:own], Later: b.claims[own:], Trials: b.trials,
@@ -70,18 +71,18 @@ func (d *Draft) dealEncounters() {
 func (d *Draft) encode() []byte {
 	room := make([]byte, 0, d.Bytes())
 	d.Priors = priorsOf(d.Members(), d.Priors)
-	slices.SortFunc(d.Silent, func(a, b score.Silent) int {
+	slices.SortFunc(d.Silent, func(a, b evidence.Silent) int {
 		return cmp.Or(cmp.Compare(a.Member, b.Member), cmp.Compare(a.LastAtMs, b.LastAtMs), cmp.Compare(a.Left, b.Left))
 	})
 	return codec.Append(room, &d.Inputs)
 }
 
 // priorsOf picks the members' priors. Both lists are in order of member.
-func priorsOf(members []model.MemberID, priors []score.Prior) []score.Prior {
-	picked := make([]score.Prior, 0, min(len(members), len(priors)))
+func priorsOf(members []model.MemberID, priors []evidence.Prior) []evidence.Prior {
+	picked := make([]evidence.Prior, 0, min(len(members), len(priors)))
 	for _, member := range members {
 		if len(priors) > 0 && priors[0].Member < member {
-			i, _ := slices.BinarySearchFunc(priors, member, func(p score.Prior, m model.MemberID) int { return cmp.Compare(p.Member, m) })
+			i, _ := slices.BinarySearchFunc(priors, member, func(p evidence.Prior, m model.MemberID) int { return cmp.Compare(p.Member, m) })
 			priors = priors[i:]
 		}
 		if len(priors) > 0 && priors[0].Member == member {
@@ -119,7 +120,7 @@ func (s *Sealed) Code(c *codec.Coder) {
 func (b *Book) Seal(d *Draft) (witnessed bool) {
 	b.sealed = &Sealed{window: d.Window, Inputs: sync.OnceValue(d.encode), Bytes: d.Bytes()}
 	b.claimsTaken += ClaimID(len(d.Claims))
-	b.claims = append(roomFor[score.Claim](len(d.Later), len(b.claims)), d.Later...)
+	b.claims = append(roomFor[evidence.Claim](len(d.Later), len(b.claims)), d.Later...)
 	b.trials, b.carry, b.evidenceAtMs, b.revisitAtMs, b.lastEndMs = nil, nil, 0, 0, d.Window.ToMs
 
 	later := 0
@@ -128,7 +129,7 @@ func (b *Book) Seal(d *Draft) (witnessed bool) {
 			later++
 		}
 	}
-	b.encounters = roomFor[score.Encounter](later, len(d.encounters))
+	b.encounters = roomFor[evidence.Encounter](later, len(d.encounters))
 	for i := range d.encounters {
 		if e := &d.encounters[i]; e.FromMs >= d.Window.ToMs {
 			if len(b.encounters) == 0 || e.FromMs < b.evidenceAtMs {

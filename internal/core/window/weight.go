@@ -1,6 +1,6 @@
 package window
 
-import "github.com/lanternhold/lanternhold/internal/core/score"
+import "github.com/lanternhold/lanternhold/internal/core/evidence"
 
 // What finalizing costs, in claims: a window as such, and the bytes of carry that
 // cost as much as one.
@@ -10,7 +10,7 @@ const (
 )
 
 // Weight estimates the work of finalizing a window, in claims.
-func Weight(in *score.Inputs) int64 { return weight(len(in.Claims)+len(in.Later), in.Carry) }
+func Weight(in *evidence.Inputs) int64 { return weight(len(in.Claims)+len(in.Later), in.Carry) }
 
 // Weight is what the function of that name would say of the next window, if it were sealed now.
 func (b *Book) Weight() int64 { return weight(len(b.claims), b.carry) }

@@ -8,15 +8,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
 )
 
 // auditInterval makes a witness's stay outlast a ten-second round of unchoking.
 const auditInterval = 20 * time.Second
 
-func served(trials []score.Trial) (count int) {
+func served(trials []evidence.Trial) (count int) {
 	for _, trial := range trials {
 		if trial.Verified > 0 {
 			count++
@@ -25,7 +25,7 @@ func served(trials []score.Trial) (count int) {
 	return count
 }
 
-func (s *site) awaitServed(kind model.AuditKind, least int) (trials map[model.MemberID][]score.Trial) {
+func (s *site) awaitServed(kind model.AuditKind, least int) (trials map[model.MemberID][]evidence.Trial) {
 	s.t.Helper()
 	s.await(func() (missing []string) {
 		trials = s.trials(kind)

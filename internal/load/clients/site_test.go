@@ -14,8 +14,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
@@ -126,8 +126,8 @@ func (s *site) totals(id model.MemberID) api.Totals {
 }
 
 // trials returns, by member, the finished audits to which a witness went.
-func (s *site) trials(kind model.AuditKind) map[model.MemberID][]score.Trial {
-	trials := map[model.MemberID][]score.Trial{}
+func (s *site) trials(kind model.AuditKind) map[model.MemberID][]evidence.Trial {
+	trials := map[model.MemberID][]evidence.Trial{}
 	for shard := range uint16(torrentShards) {
 		for replayed, err := range api.ReplayWindows(s.t.Context(), s.api, api.WindowsRequest{Shard: shard}) {
 			must(s.t, err)

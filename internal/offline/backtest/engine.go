@@ -4,11 +4,11 @@ package backtest
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -22,7 +22,7 @@ type Options struct {
 	// are then called concurrently.
 	Parallel bool
 	// OnWindow, if set, sees each window as it is scored.
-	OnWindow func(*score.Inputs, *score.Result)
+	OnWindow func(*evidence.Inputs, *evidence.Result)
 	// OnStep, if set, sees each verdict and credit entry, in order for each member.
 	OnStep func(*ledger.PlacedStep)
 	// Archives, if set, gives each shard somewhere to keep its history. It does not go with OnStep.

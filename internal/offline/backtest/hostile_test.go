@@ -11,9 +11,9 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
@@ -185,7 +185,7 @@ func TestAFloodCannotSwellAWindow(t *testing.T) {
 	const announces, inputBytesMax = 2_000_000, 16 << 20
 	var largest int
 	options := Options{WindowMs: 1800_000, IntervalMs: 1800_000}
-	options.OnWindow = func(in *score.Inputs, _ *score.Result) { largest = max(largest, len(codec.Encode(in))) }
+	options.OnWindow = func(in *evidence.Inputs, _ *evidence.Result) { largest = max(largest, len(codec.Encode(in))) }
 	var judged int64
 	options.OnStep = func(step *ledger.PlacedStep) { judged += step.Outcome.Verdict.Claimed }
 	e := declared(t, options, func() int64 { return 1 << 40 })

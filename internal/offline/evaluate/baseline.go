@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/score"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 // baseline is a window's typical speed, by the mean and by the scorer.
 type baseline struct{ mean, robust float64 }
 
-func baselineOf(speeds []speed, result *score.Result) baseline {
+func baselineOf(speeds []speed, result *evidence.Result) baseline {
 	b := baseline{robust: float64(result.BaselineBytesPerSec)}
 	for _, s := range speeds {
 		b.mean += s.bytesPerMs() / float64(len(speeds))

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 	"github.com/lanternhold/lanternhold/internal/trace"
@@ -83,7 +83,7 @@ func (s *sheet) backtestMemory(ctx context.Context, seed uint64) error {
 	before := liveMegabytes()
 	var daily []float64
 	var nextMs int64
-	options.OnWindow = func(in *score.Inputs, _ *score.Result) {
+	options.OnWindow = func(in *evidence.Inputs, _ *evidence.Result) {
 		if in.SealedAtMs >= nextMs {
 			daily, nextMs = append(daily, liveMegabytes()-before), in.SealedAtMs+model.DayMs
 		}

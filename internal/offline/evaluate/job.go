@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 	"github.com/lanternhold/lanternhold/internal/offline/truth"
@@ -79,7 +79,7 @@ func (c *collector) readFile(
 	if err != nil {
 		return nil, nil, err
 	}
-	options.OnWindow = func(in *score.Inputs, result *score.Result) {
+	options.OnWindow = func(in *evidence.Inputs, result *evidence.Result) {
 		c.window(in, result)
 		c.estimateTraffic(in)
 		progress(file.Fraction())
@@ -95,7 +95,7 @@ func (c *collector) readFile(
 }
 
 // estimateTraffic learns from a file's windows what a simulation would have told.
-func (c *collector) estimateTraffic(in *score.Inputs) {
+func (c *collector) estimateTraffic(in *evidence.Inputs) {
 	if period := &c.run.Period; len(in.Claims) > 0 {
 		if period.ToMs == 0 {
 			*period = in.Window
@@ -138,7 +138,7 @@ func (c *collector) member(id model.MemberID) *Member {
 	return c.members[id]
 }
 
-func (c *collector) window(in *score.Inputs, result *score.Result) {
+func (c *collector) window(in *evidence.Inputs, result *evidence.Result) {
 	if in.ReportsMissing {
 		c.run.WindowsMissingReports++
 	}

@@ -3,9 +3,9 @@ package evaluate
 import (
 	"gonum.org/v1/gonum/stat"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
 const (
@@ -26,7 +26,7 @@ type speed struct {
 func (s speed) bytesPerMs() float64 { return float64(s.bytes) / float64(max(s.ms, shortestSpanMs)) }
 
 // speedsIn returns the speed of each member that claims upload in a window.
-func speedsIn(in *score.Inputs) []speed {
+func speedsIn(in *evidence.Inputs) []speed {
 	var speeds []speed
 	places := map[model.MemberID]int{}
 	for i := range in.Claims {

@@ -12,8 +12,8 @@ import (
 	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -78,7 +78,7 @@ func (m *matcher) close() {
 	}
 }
 
-func (m *matcher) add(id window.ID, finding *score.Finding, k mark) {
+func (m *matcher) add(id window.ID, finding *evidence.Finding, k mark) {
 	k.Window = maphash.Comparable(m.seed, id)
 	p := m.parts[k.Window%matcherParts]
 	p.Lock()
@@ -91,7 +91,7 @@ func (m *matcher) add(id window.ID, finding *score.Finding, k mark) {
 	_, _ = p.writer.Write(p.scratch) // Flush reports a failure
 }
 
-func (m *matcher) addWindow(id window.ID, findings []score.Finding) {
+func (m *matcher) addWindow(id window.ID, findings []evidence.Finding) {
 	m.add(id, nil, mark{})
 	for i := range findings {
 		m.add(id, &findings[i], mark{})

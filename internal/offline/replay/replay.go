@@ -12,10 +12,10 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -87,7 +87,7 @@ func (r *Run) Torrent(ctx context.Context, hash model.InfoHash) error {
 		return err
 	}
 	first := api.WindowsRequest{Shard: uint16(layout.TorrentGroup(hash).Index()), InfoHash: hash}
-	return r.windows(ctx, first, func(window.ID, []score.Finding) {})
+	return r.windows(ctx, first, func(window.ID, []evidence.Finding) {})
 }
 
 func (r *Run) layout(ctx context.Context) (machine.Layout, error) {
@@ -99,7 +99,7 @@ func (r *Run) layout(ctx context.Context) (machine.Layout, error) {
 	return layout, err
 }
 
-func (r *Run) windows(ctx context.Context, first api.WindowsRequest, scored func(window.ID, []score.Finding)) error {
+func (r *Run) windows(ctx context.Context, first api.WindowsRequest, scored func(window.ID, []evidence.Finding)) error {
 	for replayed, err := range api.ReplayWindows(ctx, r.Client, first) {
 		if err != nil {
 			return fmt.Errorf("torrent shard %d: %w", first.Shard, err)

@@ -1,6 +1,7 @@
-package score
+package v1
 
 import (
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -115,7 +116,7 @@ func (w *window) bookWitnesses() {
 }
 
 // provenAccount returns the account that holds the claim for an encounter's bytes.
-func (w *window) provenAccount(e *Encounter) *account {
+func (w *window) provenAccount(e *evidence.Encounter) *account {
 	for i := range w.carry.Closed {
 		ch := &w.carry.Closed[i]
 		if a := ch.account(e.Member); e.ToMs <= ch.ToMs && e.ToMs > ch.FromMs-w.in.Policy.DueAfterMs() && a != nil && a.Verified < a.Claimed {

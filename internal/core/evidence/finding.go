@@ -1,7 +1,6 @@
-package score
+package evidence
 
 import (
-	"github.com/lanternhold/lanternhold/internal/core/blame"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -10,7 +9,7 @@ import (
 // Prior is what a member's record in other swarms tells the scorer.
 type Prior struct {
 	Member model.MemberID
-	Habit  blame.Habit
+	Habit  Habit
 	// ProvenLogRate is the log of the most bytes a second that it is known to have
 	// sent, or zero.
 	ProvenLogRate exact.Fixed
@@ -71,7 +70,7 @@ type Finding struct {
 	BalanceResidual Residual
 	WitnessResidual Residual
 
-	Lesson blame.Lesson
+	Lesson Lesson
 	// Closed is the member's claim in a chapter of the books that this window closed.
 	Closed        int64
 	ProvenLogRate exact.Fixed

@@ -1,9 +1,10 @@
-package score
+package v1
 
 import (
-	"github.com/lanternhold/lanternhold/internal/core/blame"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // overbooking is the likelihood of booking downloads that cannot have happened.
@@ -13,7 +14,7 @@ var overbooking = blame.Weights{1, 50, 50, 50, 50, 50}
 // entry is an account while it is apportioned.
 type entry struct {
 	*account
-	finding *Finding
+	finding *evidence.Finding
 	// habit leaves out what this account has told the member's record.
 	habit blame.Habit
 	// forgiven is set when a pardon has wiped that out, and it must say no more.
@@ -47,7 +48,7 @@ func (w *window) apportion(ch *chapter, gap *books, age int64) {
 
 // gather returns the accounts that claim something, each with all that is known of
 // it apart from the books: its record, what witnesses saw, and its speed.
-func (w *window) gather(ch *chapter, gap *books, baseline Baseline, open bool) ([]entry, []blame.Claim) {
+func (w *window) gather(ch *chapter, gap *books, baseline evidence.Baseline, open bool) ([]entry, []blame.Claim) {
 	const doubtedBelow = 0.1
 	entries, claims := make([]entry, 0, len(ch.Accounts)), make([]blame.Claim, 0, len(ch.Accounts))
 	rates, crowd := rateLocation(ch, gap), len(ch.Accounts)
@@ -64,7 +65,7 @@ func (w *window) gather(ch *chapter, gap *books, baseline Baseline, open bool) (
 		if e.forgiven = ch.FromMs <= prior.ForgivenMs; e.forgiven {
 			a.Sent, a.Sampled, a.Linked = blame.Evidence{}, true, true
 		}
-		if e.habit = prior.Habit; w.knownPrior(a.Member) != nil {
+		if e.habit = blame.Habit(prior.Habit); w.knownPrior(a.Member) != nil {
 			e.habit.Pending = e.habit.Pending.Minus(a.Sent)
 		}
 		if a.Met != nil {
@@ -76,7 +77,7 @@ func (w *window) gather(ch *chapter, gap *books, baseline Baseline, open bool) (
 		if open {
 			a.Repeat = w.carry.hadGapWith(a.Member, gap.Received)
 		}
-		belief, speed := e.habit.Belief(), baseline.Residual(w.logRate(a.Claimed, a.ActiveMs), prior.ProvenLogRate)
+		belief, speed := e.habit.Belief(), RateResidual(baseline, w.logRate(a.Claimed, a.ActiveMs), prior.ProvenLogRate)
 		claim := blame.Claim{
 			Claimed: float64(a.Claimed), Least: float64(min(a.Verified, a.Claimed)), Most: a.most(ch),
 			Prior:    belief.Conduct().Times(uplinkLikelihood(speed, baseline, crowd)),
@@ -147,19 +148,19 @@ func (e *entry) report(claim *blame.Claim, first, repeat float64) {
 	if e.Overbooked {
 		likelihood = likelihood.Times(overbooking)
 	}
-	evidence := e.habit.Weigh(likelihood, e.Claimed)
+	seen := e.habit.Weigh(likelihood, e.Claimed)
 	if e.Repeat {
-		evidence = evidence.Discounted(repeat)
+		seen = blame.Discounted(seen, repeat)
 	} else if !e.Overbooked {
-		evidence = evidence.Discounted(first)
+		seen = blame.Discounted(seen, first)
 	}
-	if change := evidence.Minus(e.Sent); !change.Slight() && !e.forgiven {
-		e.finding.Lesson.Revised, e.Sent = e.finding.Lesson.Revised.Plus(change), evidence
+	if change := seen.Minus(e.Sent); !blame.Slight(change) && !e.forgiven {
+		e.finding.Lesson.Revised, e.Sent = e.finding.Lesson.Revised.Plus(change), seen
 	}
 }
 
 // describe fills in what the verdict on this window's claim will say.
-func (w *window) describe(e *entry, claim *blame.Claim, gap *books, baseline Baseline) {
+func (w *window) describe(e *entry, claim *blame.Claim, gap *books, baseline evidence.Baseline) {
 	f := e.finding
 	if gap.closing {
 		f.Closed = e.Claimed
@@ -177,18 +178,18 @@ func (w *window) describe(e *entry, claim *blame.Claim, gap *books, baseline Bas
 	w.baseline = exact.Exp(baseline.LogRate.Float())
 	f.Seen, f.Baseline = f.Seen || e.Verified > 0, baseline
 	f.WitnessResidual.Known = f.WitnessResidual.Known || f.Seen
-	f.BalanceResidual = NewResidual(gap.Residual(claim.Claimed - claim.Most))
+	f.BalanceResidual = evidence.NewResidual(gap.Residual(claim.Claimed - claim.Most))
 	switch blamed := claim.Posterior[blame.Honest] < 0.5; {
 	case f.Backed == f.Claimed:
 	case claim.Claimed > 2*min(claim.Most, gap.receivable+gap.Excuse):
-		f.Hold = HoldUnreceived
+		f.Hold = evidence.HoldUnreceived
 	case blamed && gap.balanced():
-		f.Hold = HoldRecord
+		f.Hold = evidence.HoldRecord
 	case gap.Bytes <= gap.Excuse+gap.Timing+gap.Tolerance():
-		f.Hold = HoldWaiting
+		f.Hold = evidence.HoldWaiting
 	case blamed:
-		f.Hold = HoldBlamed
+		f.Hold = evidence.HoldBlamed
 	default:
-		f.Hold = HoldGap
+		f.Hold = evidence.HoldGap
 	}
 }

@@ -1,10 +1,11 @@
-package score
+package v1
 
 import (
 	"cmp"
 	"slices"
 	"sort"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -25,7 +26,7 @@ func (w *window) compareWitnesses() {
 		return
 	}
 	uploads := make([]transfer, 0, len(w.in.Claims)+len(w.in.Later))
-	for _, claims := range [][]Claim{w.in.Claims, w.in.Later} {
+	for _, claims := range [][]evidence.Claim{w.in.Claims, w.in.Later} {
 		for i := range claims {
 			if claim := &claims[i]; claim.Uploaded > 0 {
 				uploads = append(uploads, transfer{claim.Member, claim.Period, float64(claim.Uploaded)})
@@ -38,7 +39,7 @@ func (w *window) compareWitnesses() {
 		radixSort(uploads, func(t *transfer) uint64 { return uint64(t.member) })
 	}
 	encounters := slices.Clone(w.in.Encounters)
-	slices.SortStableFunc(encounters, func(a, b Encounter) int {
+	slices.SortStableFunc(encounters, func(a, b evidence.Encounter) int {
 		return cmp.Or(cmp.Compare(a.Stay, b.Stay), cmp.Compare(a.Member, b.Member))
 	})
 	for len(encounters) > 0 {
@@ -69,7 +70,7 @@ type sender struct {
 
 // compareStay predicts each sender's share of what one witness received.
 // encounters is in order of member.
-func (w *window) compareStay(encounters []Encounter, uploads []transfer) {
+func (w *window) compareStay(encounters []evidence.Encounter, uploads []transfer) {
 	var senders []sender
 	var got, claimed float64
 	stay := encounters[0].Period
@@ -116,15 +117,15 @@ func (w *window) compareStay(encounters []Encounter, uploads []transfer) {
 
 // noteAbsent counts the claimants that a witness never reached, where it reached
 // most. Firewalls and blocklists do this too, so it can sway credit but not convict.
-func (w *window) noteAbsent(encounters []Encounter, uploads []transfer, stay model.Period, share float64, reached int) {
+func (w *window) noteAbsent(encounters []evidence.Encounter, uploads []transfer, stay model.Period, share float64, reached int) {
 	accounts := w.carry.Open.Accounts
 	if share == 0 || 2*reached < len(accounts) {
 		return
 	}
-	unmatched := encounters[0].Member == 0 && slices.ContainsFunc(encounters, func(e Encounter) bool { return e.Member == 0 && e.Received > 0 })
+	unmatched := encounters[0].Member == 0 && slices.ContainsFunc(encounters, func(e evidence.Encounter) bool { return e.Member == 0 && e.Received > 0 })
 	for i := range accounts {
 		a := &accounts[i]
-		if find(encounters, a.Member, func(e *Encounter) model.MemberID { return e.Member }) != nil {
+		if find(encounters, a.Member, func(e *evidence.Encounter) model.MemberID { return e.Member }) != nil {
 			continue
 		}
 		if bytes, _ := during(uploads, a.Member, stay); bytes > 0 && !unmatched {

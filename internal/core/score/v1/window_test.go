@@ -1,4 +1,4 @@
-package score
+package v1
 
 import (
 	"errors"
@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -19,11 +20,11 @@ const (
 
 // crowd returns a window in which every peer downloads a copy, and the first
 // cheats claim factor times their upload. One witness meets each hundred.
-func crowd(peers, cheats int, factor int64) *Inputs {
+func crowd(peers, cheats int, factor int64) *evidence.Inputs {
 	const size = 1 << 30
 	random := rand.New(rand.NewPCG(1, 2))
-	in := &Inputs{
-		Version: Version, Policy: model.FirstLevelPolicy(testWindowMs, testWindowMs), Size: size, PieceLength: 1 << 20,
+	in := &evidence.Inputs{
+		Version: 1, Policy: model.FirstLevelPolicy(testWindowMs, testWindowMs), Size: size, PieceLength: 1 << 20,
 		Window: model.Period{FromMs: testStartMs, ToMs: testStartMs + testWindowMs},
 	}
 	speeds, total := make([]float64, peers), 0.0
@@ -33,15 +34,15 @@ func crowd(peers, cheats int, factor int64) *Inputs {
 	}
 	for i, speed := range speeds {
 		sent := int64(speed / total * float64(peers) * size)
-		claim := Claim{
+		claim := evidence.Claim{
 			Member: model.MemberID(i + 1), Period: model.Period{FromMs: testStartMs + random.Int64N(1000), ToMs: in.Window.ToMs - random.Int64N(1000)},
 			Uploaded: sent, Downloaded: size, LeftBefore: size, UpPercent: 100, DownPercent: 100,
 		}
 		if i < cheats {
 			claim.Uploaded *= factor
 		}
-		in.Claims, in.Priors = append(in.Claims, claim), append(in.Priors, Prior{Member: claim.Member})
-		in.Encounters = append(in.Encounters, Encounter{
+		in.Claims, in.Priors = append(in.Claims, claim), append(in.Priors, evidence.Prior{Member: claim.Member})
+		in.Encounters = append(in.Encounters, evidence.Encounter{
 			Stay: uint64(i % max(1, peers/100)), Machine: 1, Member: claim.Member, Period: in.Window,
 			Received: sent / 1000, Verified: sent / 1000, WantedMs: testWindowMs, UnchokedMs: 10_000,
 		})
@@ -49,7 +50,7 @@ func crowd(peers, cheats int, factor int64) *Inputs {
 	return in
 }
 
-func mustScore(t testing.TB, in *Inputs) Result {
+func mustScore(t testing.TB, in *evidence.Inputs) evidence.Result {
 	t.Helper()
 	result, err := Window(in)
 	if err != nil {
@@ -68,14 +69,14 @@ func TestARingDoesNotMoveTheBaseline(t *testing.T) {
 func TestMembersListsEveryoneWithAFinding(t *testing.T) {
 	in := crowd(50, 20, 11)
 	result := mustScore(t, in)
-	next := &Inputs{Version: Version, Policy: in.Policy, Size: in.Size, Carry: result.Carry}
+	next := &evidence.Inputs{Version: 1, Policy: in.Policy, Size: in.Size, Carry: result.Carry}
 	next.Window = model.Period{FromMs: in.Window.ToMs, ToMs: in.Window.ToMs + testWindowMs}
 	if members := Members(next); len(members) != 50 || result.RevisitAtMs > next.Window.ToMs {
 		t.Errorf("the revisit at %d reads the priors of %v", result.RevisitAtMs, members)
 	}
 }
 
-func TestUnknownVersionsAndDamagedBooksAreErrors(t *testing.T) {
+func TestDamagedBooksAreErrors(t *testing.T) {
 	in := crowd(10, 4, 11)
 	carry := mustScore(t, in).Carry
 	for cut := 1; cut < len(carry); cut++ {
@@ -83,10 +84,6 @@ func TestUnknownVersionsAndDamagedBooksAreErrors(t *testing.T) {
 		if _, err := Window(in); !errors.Is(err, codec.ErrMalformed) {
 			t.Fatalf("books cut to %d bytes gave %v", cut, err)
 		}
-	}
-	in.Carry, in.Version = nil, Version+1
-	if _, err := Window(in); err == nil {
-		t.Error("a later version was scored")
 	}
 }
 

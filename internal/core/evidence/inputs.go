@@ -1,6 +1,7 @@
-// Package score is the first stage of scoring: a pure function from one sealed
-// window's recorded inputs to one finding per member.
-package score
+// Package evidence holds what goes into and comes out of the scorer, in every
+// version, with its encodings: a window's Inputs, a member's Prior, and the Finding
+// that the judge is given. It has no statistical model.
+package evidence
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"

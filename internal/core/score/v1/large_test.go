@@ -1,4 +1,4 @@
-package score
+package v1
 
 import (
 	"cmp"

@@ -1,8 +1,9 @@
-package score
+package v1
 
 import (
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -12,10 +13,10 @@ import (
 const freeSourcesMax = 12
 
 // noteFree notes the part of a download's backing that its claimant was not charged for.
-func (w *window) noteFree(claim *Claim, backing int64) {
+func (w *window) noteFree(claim *evidence.Claim, backing int64) {
 	free := backing - model.Scale(claim.Downloaded, int64(claim.DownPercent), 100)
-	if free > backing/4 && w.prior(claim.Member).Possession != PossessionProved {
-		w.carry.Open.noteFree(Part{claim.Member, free})
+	if free > backing/4 && w.prior(claim.Member).Possession != evidence.PossessionProved {
+		w.carry.Open.noteFree(evidence.Part{Member: claim.Member, Bytes: free})
 	}
 }
 
@@ -23,13 +24,13 @@ func (w *window) noteFree(claim *Claim, backing int64) {
 func (ch *chapter) inheritFree(done *chapter, share float64) {
 	for _, part := range done.Free {
 		if bytes := exact.Amount(float64(part.Bytes) * min(1, share)); bytes > part.Bytes/4 {
-			ch.Free = append(ch.Free, Part{part.Member, bytes})
+			ch.Free = append(ch.Free, evidence.Part{Member: part.Member, Bytes: bytes})
 		}
 	}
 }
 
-func (ch *chapter) noteFree(part Part) {
-	i := slices.IndexFunc(ch.Free, func(known Part) bool { return known.Member == part.Member })
+func (ch *chapter) noteFree(part evidence.Part) {
+	i := slices.IndexFunc(ch.Free, func(known evidence.Part) bool { return known.Member == part.Member })
 	switch {
 	case i >= 0 && !ch.Crowded:
 		ch.Free[i].Bytes = model.Add(ch.Free[i].Bytes, part.Bytes)
@@ -41,14 +42,14 @@ func (ch *chapter) noteFree(part Part) {
 }
 
 // freeParts returns how much of a payment rests on each member's free downloads.
-func (ch *chapter) freeParts(paid int64, received float64) []Part {
-	var parts []Part
+func (ch *chapter) freeParts(paid int64, received float64) []evidence.Part {
+	var parts []evidence.Part
 	var total float64
 	for _, part := range ch.Free {
 		total += float64(part.Bytes)
 	}
 	for _, part := range ch.Free {
-		parts = append(parts, Part{part.Member, exact.Amount(float64(paid) * float64(part.Bytes) / max(total, received))})
+		parts = append(parts, evidence.Part{Member: part.Member, Bytes: exact.Amount(float64(paid) * float64(part.Bytes) / max(total, received))})
 	}
 	return parts
 }

@@ -1,7 +1,6 @@
-package score
+package evidence
 
 import (
-	"github.com/lanternhold/lanternhold/internal/core/blame"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -86,8 +85,8 @@ func (r *Residual) Pack(b *codec.Bits, order int) {
 	}
 }
 
-func packLesson(b *codec.Bits, l *blame.Lesson) {
-	if codec.Guess(b, l, blame.Lesson{}) {
+func packLesson(b *codec.Bits, l *Lesson) {
+	if codec.Guess(b, l, Lesson{}) {
 		return
 	}
 	packEvidence(b, &l.Revised, 6)
@@ -103,8 +102,8 @@ func packLesson(b *codec.Bits, l *blame.Lesson) {
 }
 
 // packEvidence relies on each level saying much the same as the one before, and ever more so.
-func packEvidence(b *codec.Bits, e *blame.Evidence, order int) {
-	if codec.Guess(b, e, blame.Evidence{}) {
+func packEvidence(b *codec.Bits, e *Likelihoods, order int) {
+	if codec.Guess(b, e, Likelihoods{}) {
 		return
 	}
 	var previous exact.Fixed

@@ -1,4 +1,4 @@
-package score
+package v1
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"

@@ -3,43 +3,18 @@ package blame
 import (
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 )
 
 // Lesson is what one window adds to a Habit.
-type Lesson struct {
-	// Revised is the change in what the swarm's books say.
-	Revised Evidence
-	// Settled is the part of what they have said that will not be revised again.
-	Settled Evidence
-	Witness Evidence
-	// Raid and Calm each count one more swarm. Regular, unless zero, is a new
-	// opinion on Habit.Regular.
-	Raid, Calm bool
-	Regular    exact.Fixed
-}
-
-// Code implements codec.Value.
-func (l *Lesson) Code(c *codec.Coder) {
-	l.Revised.Code(c)
-	// Books that close at once settle all that they say.
-	rest := l.Settled.Minus(l.Revised)
-	rest.Code(c)
-	if c.Decoding() {
-		l.Settled = l.Revised.Plus(rest)
-	}
-	l.Witness.Code(c)
-	codec.Bool(c, &l.Raid)
-	codec.Bool(c, &l.Calm)
-	codec.Int(c, &l.Regular)
-}
+type Lesson = evidence.Lesson
 
 // Learn adds a lesson.
 func (h *Habit) Learn(l *Lesson) {
 	const rememberedMax = 64 * exact.One
 	h.Pending = h.Pending.Plus(l.Revised).Minus(l.Settled)
-	h.Settled, h.Witness = h.Settled.Plus(l.Settled).bounded(), h.Witness.Plus(l.Witness).bounded()
+	h.Settled, h.Witness = bounded(h.Settled.Plus(l.Settled)), bounded(h.Witness.Plus(l.Witness))
 	if l.Raid {
 		h.Raids = h.Raids.Plus(exact.One)
 	}
@@ -57,7 +32,7 @@ func (h *Habit) Learn(l *Lesson) {
 
 // bounded limits trust, so that a long clean record buys no cover, and doubt, so
 // that a member can recover.
-func (e Evidence) bounded() Evidence {
+func bounded(e Evidence) Evidence {
 	const trustMax, doubtMax = 5 * exact.One, 25 * exact.One
 	over := max(0, slices.Max(e[:]).Plus(-doubtMax))
 	for i := range e {

@@ -1,4 +1,4 @@
-package score
+package evidence
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // plain returns the first format of in, which spells every field out.
@@ -32,7 +33,7 @@ func TestPackedInputsLoseNothing(t *testing.T) {
 
 type packedFinding struct{ *Finding }
 
-func (f packedFinding) Code(c *codec.Coder) { f.Pack(&codec.Bits{Coder: c}, testWindowMs) }
+func (f packedFinding) Code(c *codec.Coder) { f.Pack(&codec.Bits{Coder: c}, 30*60*1000) }
 
 func TestPackedFindingsLoseNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -47,7 +48,7 @@ func TestPackedFindingsLoseNothing(t *testing.T) {
 
 // Damaged inputs may decode or not, but must not panic the reader.
 func FuzzDecodeInputs(f *testing.F) {
-	f.Add(codec.Encode(crowd(5, 1, 3)))
+	f.Add(codec.Encode(&Inputs{Policy: model.DefaultPolicy(1000, 1000), Claims: []Claim{{Member: 1, Uploaded: 1 << 20}}, Encounters: []Encounter{{Member: 1}}, Trials: []Trial{{Member: 1}}, Priors: []Prior{{Member: 1}}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var in, again Inputs
 		if codec.Decode(encoded, &in) != nil {

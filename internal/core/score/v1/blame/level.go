@@ -13,7 +13,7 @@ package blame
 import (
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 )
 
@@ -76,39 +76,10 @@ func (w *Weights) dot(other *Weights) float64 {
 }
 
 // Evidence is the log-likelihood of each habit after Honest, less Honest's.
-// Evidence from different swarms adds up.
-type Evidence [Levels - 1]exact.Fixed
-
-// Code implements codec.Value.
-func (e *Evidence) Code(c *codec.Coder) {
-	present := *e != Evidence{}
-	codec.Bool(c, &present)
-	if c.Decoding() {
-		*e = Evidence{}
-	}
-	for i := 0; present && i < len(e); i++ {
-		codec.Int(c, &e[i])
-	}
-}
-
-// Plus returns the sum of two pieces of evidence.
-func (e Evidence) Plus(other Evidence) Evidence {
-	for i := range e {
-		e[i] = e[i].Plus(other[i])
-	}
-	return e
-}
-
-// Minus returns e without other.
-func (e Evidence) Minus(other Evidence) Evidence {
-	for i := range e {
-		e[i] = e[i].Plus(-other[i])
-	}
-	return e
-}
+type Evidence = evidence.Likelihoods
 
 // Discounted keeps only a share of the evidence against the member.
-func (e Evidence) Discounted(share float64) Evidence {
+func Discounted(e Evidence, share float64) Evidence {
 	for i, value := range e {
 		e[i] = min(value, exact.Fix(value.Float()*share))
 	}
@@ -116,7 +87,7 @@ func (e Evidence) Discounted(share float64) Evidence {
 }
 
 // Slight reports whether the evidence is too little to be worth sending.
-func (e Evidence) Slight() bool {
+func Slight(e Evidence) bool {
 	for _, value := range e {
 		if max(value, -value) > exact.One/8 {
 			return false
@@ -125,7 +96,7 @@ func (e Evidence) Slight() bool {
 	return true
 }
 
-func (e Evidence) weights() Weights {
+func weightsOf(e Evidence) Weights {
 	const depthMax = 60
 	top := max(0, slices.Max(e[:]))
 	w := Weights{exact.Exp(max(-depthMax, -top.Float()))}

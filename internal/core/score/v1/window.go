@@ -1,21 +1,25 @@
-package score
+// Package v1 is version 1 of the scorer. It is frozen: it scores windows until a
+// cluster reaches feature level 2, and replays the windows that it recorded, so any
+// change to its output is a fault.
+//
+// It keeps each swarm's books in accounting periods, sets claims against reported
+// downloads and witnesses' receipts, and has package blame share out any gap.
+package v1
 
 import (
 	"fmt"
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/blame"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
-
-// Version is the scorer that new windows are sealed for.
-const Version = 1
 
 // window is the work on one Inputs.
 type window struct {
-	in    *Inputs
+	in    *evidence.Inputs
 	carry *carry
 	size  int64
 
@@ -29,7 +33,7 @@ type window struct {
 	// leechers names two of them, if there are that many.
 	leechers []model.MemberID
 
-	findings []Finding // in order of member
+	findings []evidence.Finding // in order of member
 	baseline float64
 	// anyRefuted spares most windows a look at a prior for each download.
 	anyRefuted bool
@@ -39,23 +43,19 @@ type window struct {
 	findingPlaces, priorPlaces, accountPlaces, downloaderPlaces places
 }
 
-// Window scores one sealed window. It fails only for a version that this build
-// does not have, or a Carry that no scorer wrote.
-func Window(in *Inputs) (Result, error) {
-	if in.Version != Version {
-		return Result{}, fmt.Errorf("window was sealed for scorer version %d, and this build has %d", in.Version, Version)
-	}
+// Window scores one sealed window. It fails only for a Carry that no scorer wrote.
+func Window(in *evidence.Inputs) (evidence.Result, error) {
 	b, err := decodeCarry(in.Carry)
 	if err != nil {
-		return Result{}, fmt.Errorf("books of torrent %s: %w", in.InfoHash, err)
+		return evidence.Result{}, fmt.Errorf("books of torrent %s: %w", in.InfoHash, err)
 	}
 	w := window{in: in, carry: b, size: min(in.Size, unknownSize)}
 	if w.size <= 0 {
 		w.size = unknownSize
 	}
-	w.findings = admit(nil, b.members(in), func(f *Finding) *model.MemberID { return &f.Member })
+	w.findings = admit(nil, b.members(in), func(f *evidence.Finding) *model.MemberID { return &f.Member })
 	w.findingPlaces, w.priorPlaces = placesOf(w.findings, findingMember), placesOf(in.Priors, priorMember)
-	w.anyRefuted = slices.ContainsFunc(in.Priors, func(p Prior) bool { return p.Possession == PossessionRefuted })
+	w.anyRefuted = slices.ContainsFunc(in.Priors, func(p evidence.Prior) bool { return p.Possession == evidence.PossessionRefuted })
 	due := b.due(in.Window)
 
 	w.openAccounts()
@@ -75,7 +75,7 @@ func Window(in *Inputs) (Result, error) {
 
 // Members returns, in rising order, the members whose priors Window reads.
 // It needs only Window, Claims, Encounters, Trials and Carry.
-func Members(in *Inputs) []model.MemberID {
+func Members(in *evidence.Inputs) []model.MemberID {
 	b, err := decodeCarry(in.Carry)
 	if err != nil {
 		return nil // Window reports it
@@ -83,7 +83,7 @@ func Members(in *Inputs) []model.MemberID {
 	return b.members(in)
 }
 
-func (b *carry) members(in *Inputs) []model.MemberID {
+func (b *carry) members(in *evidence.Inputs) []model.MemberID {
 	members := make([]model.MemberID, 0, len(in.Claims)+len(b.Open.Accounts))
 	for i := range in.Claims {
 		members = append(members, in.Claims[i].Member)
@@ -122,29 +122,29 @@ func (b *carry) due(period model.Period) []int {
 }
 
 // finding returns the finding of one of Members.
-func (w *window) finding(member model.MemberID) *Finding {
+func (w *window) finding(member model.MemberID) *evidence.Finding {
 	return itemAt(w.findings, locate(w.findingPlaces, w.findings, member, findingMember))
 }
 
-func findingMember(f *Finding) model.MemberID { return f.Member }
+func findingMember(f *evidence.Finding) model.MemberID { return f.Member }
 
-func priorMember(p *Prior) model.MemberID { return p.Member }
+func priorMember(p *evidence.Prior) model.MemberID { return p.Member }
 
 // knownPrior returns nil when the member's record could not be fetched.
-func (w *window) knownPrior(member model.MemberID) *Prior {
+func (w *window) knownPrior(member model.MemberID) *evidence.Prior {
 	return itemAt(w.in.Priors, locate(w.priorPlaces, w.in.Priors, member, priorMember))
 }
 
-func (w *window) prior(member model.MemberID) Prior {
+func (w *window) prior(member model.MemberID) evidence.Prior {
 	if known := w.knownPrior(member); known != nil {
 		return *known
 	}
-	return Prior{Member: member}
+	return evidence.Prior{Member: member}
 }
 
-func (w *window) result() Result {
-	result := Result{Carry: codec.Encode(w.carry), BaselineBytesPerSec: exact.Amount(w.baseline)}
-	result.Findings = slices.DeleteFunc(w.findings, func(f Finding) bool { return !f.saysAnything() })
+func (w *window) result() evidence.Result {
+	result := evidence.Result{Carry: codec.Encode(w.carry), BaselineBytesPerSec: exact.Amount(w.baseline)}
+	result.Findings = slices.DeleteFunc(w.findings, func(f evidence.Finding) bool { return !saysAnything(&f) })
 	for i := range result.Findings {
 		f := &result.Findings[i]
 		f.InfoHash, f.WindowStartMs, f.ReportsMissing = w.in.InfoHash, w.in.Window.FromMs, w.in.ReportsMissing
@@ -160,7 +160,7 @@ func (w *window) result() Result {
 	return result
 }
 
-func (f *Finding) saysAnything() bool {
+func saysAnything(f *evidence.Finding) bool {
 	return f.Claimed > 0 || f.Released > 0 || f.Excused != 0 || f.Seen || len(f.Samples) > 0 || len(f.Partners) > 0 ||
 		f.Lesson != blame.Lesson{}
 }

@@ -1,11 +1,12 @@
-package score
+package v1
 
 import (
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/blame"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // chapter is the claims that arrived during some windows, and what backs them.
@@ -26,7 +27,7 @@ type chapter struct {
 	// Disrupted is set by an outage or a missing report.
 	Disrupted bool
 	// Free lists the downloads that cost nothing, unless too many members made them.
-	Free    []Part
+	Free    []evidence.Part
 	Crowded bool
 	// RevisitAtMs is when a closed chapter is next apportioned.
 	RevisitAtMs int64

@@ -1,11 +1,12 @@
-package score
+package v1
 
 import (
-	"github.com/lanternhold/lanternhold/internal/core/blame"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/robust"
+	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // meeting sums a chapter's encounters with one member, which count as one sample.
@@ -47,7 +48,7 @@ func (a *account) meeting() *meeting {
 // timedMsMin is the shortest unchoke whose rate is used.
 const timedMsMin = 5_000
 
-func (m *meeting) time(e *Encounter, claimedPerMs float64) {
+func (m *meeting) time(e *evidence.Encounter, claimedPerMs float64) {
 	if e.UnchokedMs > 0 {
 		m.UnchokedMs, m.UnchokedGot = model.Add(m.UnchokedMs, e.UnchokedMs), model.Add(m.UnchokedGot, e.Received)
 		m.UnchokedClaimed = model.Add(m.UnchokedClaimed, exact.Amount(claimedPerMs*float64(e.UnchokedMs)))
@@ -126,12 +127,12 @@ func (m *meeting) likelihood(pieceBytes float64, rates location) blame.Weights {
 // witnessSpread is the standard deviation of log received over predicted, from recorded swarms.
 const witnessSpread = 1.3
 
-func (m *meeting) residual(pieceBytes float64) Residual {
+func (m *meeting) residual(pieceBytes float64) evidence.Residual {
 	expected := m.Expected
 	if expected == 0 && !m.Served {
 		expected = m.Refused / slotsMin
 	}
-	return NewResidual(exact.Log((float64(expected)+pieceBytes)/(float64(m.Got)+pieceBytes)) / witnessSpread)
+	return evidence.NewResidual(exact.Log((float64(expected)+pieceBytes)/(float64(m.Got)+pieceBytes)) / witnessSpread)
 }
 
 // closeMeeting reports a closing chapter's meeting, once.
@@ -142,6 +143,6 @@ func (w *window) closeMeeting(e *entry, seen blame.Evidence, gap *books) {
 	}
 	f.Lesson.Witness, e.Met = seen, nil
 	if m.Served || m.Refused > toleranceBytes && !w.carry.Open.Disrupted {
-		f.Samples = append(f.Samples, Sample{Test: TestCrowded, Adverse: !m.Served, Machine: m.Machine})
+		f.Samples = append(f.Samples, evidence.Sample{Test: evidence.TestCrowded, Adverse: !m.Served, Machine: m.Machine})
 	}
 }

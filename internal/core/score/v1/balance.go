@@ -1,10 +1,10 @@
-package score
+package v1
 
 import (
 	"math"
 
-	"github.com/lanternhold/lanternhold/internal/core/blame"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // books is one chapter's balance.

@@ -1,9 +1,10 @@
-package score
+package v1
 
 import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -63,7 +64,7 @@ func (w *window) overbooked(d *downloader) bool {
 
 // take applies a claim. It returns the bytes that are taken to have arrived, and
 // how many of those come after the member's one copy and so back no credit.
-func (w *window) take(d *downloader, claim *Claim) (arrived, extra int64) {
+func (w *window) take(d *downloader, claim *evidence.Claim) (arrived, extra int64) {
 	left := min(claim.LeftAfter, w.size)
 	d.Booked = model.Add(d.Booked, claim.Downloaded)
 	d.Fell = model.Add(d.Fell, max(0, min(claim.LeftBefore, w.size)-left))
@@ -79,7 +80,7 @@ func (w *window) take(d *downloader, claim *Claim) (arrived, extra int64) {
 		shown = min(d.Booked, w.size)
 	}
 	rise, oneCopy := max(0, shown-d.Shown), w.size+w.slack(w.size)
-	if !w.anyRefuted || w.prior(d.Member).Possession != PossessionRefuted {
+	if !w.anyRefuted || w.prior(d.Member).Possession != evidence.PossessionRefuted {
 		arrived = max(0, min(rise, 2*oneCopy-d.Shown))
 	}
 	if extra = arrived; !d.Repeat {
@@ -94,13 +95,13 @@ func (w *window) take(d *downloader, claim *Claim) (arrived, extra int64) {
 	return arrived, extra
 }
 
-func (claim *Claim) concernsDownload() bool {
+func concernsDownload(claim *evidence.Claim) bool {
 	return claim.Downloaded > 0 || claim.LeftBefore > 0 || claim.LeftAfter > 0
 }
 
 // downloadPeriod is when the claim's download happened. One that shows across a
 // restart has no span of its own.
-func (w *window) downloadPeriod(d *downloader, claim *Claim) model.Period {
+func (w *window) downloadPeriod(d *downloader, claim *evidence.Claim) model.Period {
 	period := claim.Period
 	if claim.Joined && d.LastAtMs != 0 {
 		period.FromMs = min(period.FromMs, d.LastAtMs)
@@ -126,7 +127,7 @@ func (w *window) bookDownloads() {
 	w.admitDownloaders()
 	for i := range w.in.Claims {
 		claim := &w.in.Claims[i]
-		if !claim.concernsDownload() {
+		if !concernsDownload(claim) {
 			continue
 		}
 		d := w.downloader(claim.Member)
@@ -141,7 +142,7 @@ func (w *window) bookDownloads() {
 	w.noteSilence()
 	ahead := slices.Clone(w.carry.Downloaders)
 	for i := range w.in.Later {
-		if claim := &w.in.Later[i]; claim.concernsDownload() {
+		if claim := &w.in.Later[i]; concernsDownload(claim) {
 			place := w.downloaderPlace(claim.Member)
 			d := &ahead[place]
 			period := w.downloadPeriod(d, claim)
@@ -158,9 +159,9 @@ func (w *window) bookDownloads() {
 
 func (w *window) admitDownloaders() {
 	members := make([]model.MemberID, 0, len(w.in.Claims)+len(w.in.Later))
-	for _, claims := range [][]Claim{w.in.Claims, w.in.Later} {
+	for _, claims := range [][]evidence.Claim{w.in.Claims, w.in.Later} {
 		for i := range claims {
-			if claims[i].concernsDownload() {
+			if concernsDownload(&claims[i]) {
 				members = append(members, claims[i].Member)
 			}
 		}

@@ -1,10 +1,10 @@
-package score
+package v1
 
 import (
-	"github.com/lanternhold/lanternhold/internal/core/blame"
-	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/robust"
+	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // logRate returns the log of bytes a second. A short span counts as a longer one,
@@ -13,21 +13,9 @@ func (w *window) logRate(bytes, activeMs int64) float64 {
 	return exact.Log(max(1, float64(bytes)*1000/float64(max(1, activeMs, w.in.Policy.GraceMs()))))
 }
 
-// Baseline describes the logs of a swarm's honest upload rates.
-type Baseline struct {
-	LogRate exact.Fixed
-	Spread  exact.Fixed
-}
-
-// Code implements codec.Value.
-func (b *Baseline) Code(c *codec.Coder) {
-	codec.Int(c, &b.LogRate)
-	codec.Int(c, &b.Spread)
-}
-
-// Residual returns how far a rate lies above the plausible one: the swarm's, or
+// RateResidual returns how far a rate lies above the plausible one: the swarm's, or
 // more if the member has proved that it can.
-func (b Baseline) Residual(logRate float64, provenLogRate exact.Fixed) float64 {
+func RateResidual(b evidence.Baseline, logRate float64, provenLogRate exact.Fixed) float64 {
 	return (logRate - max(b.LogRate, provenLogRate-exact.One).Float()) / max(1, b.Spread).Float()
 }
 
@@ -40,7 +28,7 @@ const (
 // swarmBaseline takes its centre from what was received and not from what was
 // claimed, so a ring cannot move it. No estimate from the claims resists one of 40%,
 // because honest rates are too spread out.
-func (w *window) swarmBaseline(ch *chapter, gap *books) Baseline {
+func (w *window) swarmBaseline(ch *chapter, gap *books) evidence.Baseline {
 	// ownSpreadFrom is how many members it takes to trust their spread by half.
 	const ownSpreadFrom = 100
 	var activeMs float64
@@ -55,7 +43,7 @@ func (w *window) swarmBaseline(ch *chapter, gap *books) Baseline {
 	mean := exact.Log(max(1, min(gap.Received, gap.claimed)*1000/max(1, activeMs)))
 	// A log-normal's median lies below its mean, though less so in a small sample.
 	skew := float64(usualSpread*usualSpread/2*max(0, members-1)) / (members + 3)
-	return Baseline{exact.Fix(mean - skew), exact.Fix((float64(members*own) + ownSpreadFrom*spreadMax) / (members + ownSpreadFrom))}
+	return evidence.Baseline{LogRate: exact.Fix(mean - skew), Spread: exact.Fix((float64(members*own) + ownSpreadFrom*spreadMax) / (members + ownSpreadFrom))}
 }
 
 // uplinkLikelihood says how well each level explains a rate with this residual.
@@ -63,7 +51,7 @@ func (w *window) swarmBaseline(ch *chapter, gap *books) Baseline {
 // In a small swarm the tails are heavy, so that a seedbox among slow peers is only
 // mildly surprising. A crowd shows its own tails, and there a wild rate says much.
 // A modest one never says much, since a cheat chooses it.
-func uplinkLikelihood(residual float64, b Baseline, members int) blame.Weights {
+func uplinkLikelihood(residual float64, b evidence.Baseline, members int) blame.Weights {
 	const modestMin, wildMax = 0.8, 1e5
 	crowd := float64(members)
 	freedom := 7 + min(100, crowd/100)

@@ -1,12 +1,12 @@
-package score
+package v1
 
 import (
 	"cmp"
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/blame"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // noteRaid counts a crowded swarm with a large gap once for each member in it,
@@ -24,7 +24,7 @@ func (w *window) noteRaid(entries []entry, gap *books) {
 	}
 	var regulars blame.Regulars
 	for i := range entries {
-		regulars.Add(w.prior(entries[i].Member).Habit)
+		regulars.Add(blame.Habit(w.prior(entries[i].Member).Habit))
 	}
 	weigh := regulars.Discriminant()
 	for i := range entries {

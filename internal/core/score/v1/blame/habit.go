@@ -2,38 +2,16 @@ package blame
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 )
 
 // Habit is what all swarms together have shown of one member. The zero Habit is
 // a newcomer's.
-type Habit struct {
-	// Pending and Settled come from the swarms' books. Pending is an exact sum,
-	// because swarms revise their part of it, and only Settled is bounded.
-	Pending Evidence
-	Settled Evidence
-	// Witness comes from what witnesses received.
-	Witness Evidence
-	// LogSize is the log of the bytes that the member typically claims in one
-	// swarm, weighted toward its large claims. Zero is unknown.
-	LogSize exact.Fixed
-	// Raids and Calms count the crowded swarms that it joined lately, with a large
-	// gap and without one. Regular is the log odds that this adds: see Regulars.
-	Raids   exact.Fixed
-	Calms   exact.Fixed
-	Regular exact.Fixed
-}
+type Habit evidence.Habit
 
 // Code implements codec.Value.
-func (h *Habit) Code(c *codec.Coder) {
-	h.Pending.Code(c)
-	h.Settled.Code(c)
-	h.Witness.Code(c)
-	codec.Int(c, &h.LogSize)
-	codec.Int(c, &h.Raids)
-	codec.Int(c, &h.Calms)
-	codec.Int(c, &h.Regular)
-}
+func (h *Habit) Code(c *codec.Coder) { (*evidence.Habit)(h).Code(c) }
 
 // Brief returns what a swarm needs of the habit, rounded so that it compresses well.
 func (h Habit) Brief() Habit {
@@ -70,12 +48,12 @@ const (
 
 // Belief returns the probability of each habit.
 func (h *Habit) Belief() Weights {
-	belief := h.Pending.Plus(h.Settled).weights()
+	belief := weightsOf(h.Pending.Plus(h.Settled))
 	belief[Honest] /= float64(newcomerOdds * exact.Exp(h.Regular.Float()))
 	if h.Witness == (Evidence{}) {
 		return belief.Normalized()
 	}
-	looks := h.Witness.weights()
+	looks := weightsOf(h.Witness)
 	seen := looks
 	seen[Honest] += float64(honestButShy * looks[Faker])
 	for level := Honest + 1; level < Levels; level++ {
@@ -119,14 +97,14 @@ func (h *Habit) Weigh(likelihood Weights, claimed int64) Evidence {
 	if h.LogSize != 0 {
 		size = float64(claimed) / exact.Exp(h.LogSize.Float())
 	}
-	var evidence Evidence
+	var weight Evidence
 	honest := likelihood.dot(&conduct[Honest])
-	for i := range evidence {
+	for i := range weight {
 		value, full := exact.Log(likelihood.dot(&conduct[i+1])/honest), accusingSize
 		if value < 0 {
 			full = clearingSize
 		}
-		evidence[i] = exact.Fix(value * min(1, size/full))
+		weight[i] = exact.Fix(value * min(1, size/full))
 	}
-	return evidence
+	return weight
 }

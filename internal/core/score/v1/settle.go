@@ -1,11 +1,11 @@
-package score
+package v1
 
 import (
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/blame"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // A chapter closes once its timing error is this share of it, or after this many periods.

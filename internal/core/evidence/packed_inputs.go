@@ -1,7 +1,6 @@
-package score
+package evidence
 
 import (
-	"github.com/lanternhold/lanternhold/internal/core/blame"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -185,7 +184,7 @@ func (p *Prior) pack(b *codec.Bits, previous model.MemberID) {
 	for i := range h.Settled {
 		rounded |= h.Settled[i] | h.Witness[i]
 	}
-	if !b.Is(rounded%quarter == 0 && h.Pending == blame.Evidence{} && !p.Convicted && p.ForgivenMs == 0) {
+	if !b.Is(rounded%quarter == 0 && h.Pending == Likelihoods{} && !p.Convicted && p.ForgivenMs == 0) {
 		p.Code(b.Coder)
 		return
 	}

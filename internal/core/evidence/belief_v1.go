@@ -1,0 +1,108 @@
+package evidence
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+)
+
+// Likelihoods holds the log-likelihood of each of version 1's dishonest habits, less
+// that of the honest one. Those from different swarms add up.
+type Likelihoods [5]exact.Fixed
+
+// Code implements codec.Value.
+func (e *Likelihoods) Code(c *codec.Coder) {
+	present := *e != Likelihoods{}
+	codec.Bool(c, &present)
+	if c.Decoding() {
+		*e = Likelihoods{}
+	}
+	for i := 0; present && i < len(e); i++ {
+		codec.Int(c, &e[i])
+	}
+}
+
+// Plus returns the sum of two pieces of evidence.
+func (e Likelihoods) Plus(other Likelihoods) Likelihoods {
+	for i := range e {
+		e[i] = e[i].Plus(other[i])
+	}
+	return e
+}
+
+// Minus returns e without other.
+func (e Likelihoods) Minus(other Likelihoods) Likelihoods {
+	for i := range e {
+		e[i] = e[i].Plus(-other[i])
+	}
+	return e
+}
+
+// Habit is what all swarms together have shown of one member. The zero Habit is
+// a newcomer's.
+type Habit struct {
+	// Pending and Settled come from the swarms' books. Pending is an exact sum,
+	// because swarms revise their part of it, and only Settled is bounded.
+	Pending Likelihoods
+	Settled Likelihoods
+	// Witness comes from what witnesses received.
+	Witness Likelihoods
+	// LogSize is the log of the bytes that the member typically claims in one
+	// swarm, weighted toward its large claims. Zero is unknown.
+	LogSize exact.Fixed
+	// Raids and Calms count the crowded swarms that it joined lately, with a large
+	// gap and without one. Regular is the log odds that this adds.
+	Raids   exact.Fixed
+	Calms   exact.Fixed
+	Regular exact.Fixed
+}
+
+// Code implements codec.Value.
+func (h *Habit) Code(c *codec.Coder) {
+	h.Pending.Code(c)
+	h.Settled.Code(c)
+	h.Witness.Code(c)
+	codec.Int(c, &h.LogSize)
+	codec.Int(c, &h.Raids)
+	codec.Int(c, &h.Calms)
+	codec.Int(c, &h.Regular)
+}
+
+// Lesson is what one window adds to a Habit.
+type Lesson struct {
+	// Revised is the change in what the swarm's books say.
+	Revised Likelihoods
+	// Settled is the part of what they have said that will not be revised again.
+	Settled Likelihoods
+	Witness Likelihoods
+	// Raid and Calm each count one more swarm. Regular, unless zero, is a new
+	// opinion on Habit.Regular.
+	Raid, Calm bool
+	Regular    exact.Fixed
+}
+
+// Code implements codec.Value.
+func (l *Lesson) Code(c *codec.Coder) {
+	l.Revised.Code(c)
+	// Books that close at once settle all that they say.
+	rest := l.Settled.Minus(l.Revised)
+	rest.Code(c)
+	if c.Decoding() {
+		l.Settled = l.Revised.Plus(rest)
+	}
+	l.Witness.Code(c)
+	codec.Bool(c, &l.Raid)
+	codec.Bool(c, &l.Calm)
+	codec.Int(c, &l.Regular)
+}
+
+// Baseline describes the logs of a swarm's honest upload rates.
+type Baseline struct {
+	LogRate exact.Fixed
+	Spread  exact.Fixed
+}
+
+// Code implements codec.Value.
+func (b *Baseline) Code(c *codec.Coder) {
+	codec.Int(c, &b.LogRate)
+	codec.Int(c, &b.Spread)
+}

@@ -1,0 +1,32 @@
+// Package score is the first stage of scoring: a pure function from one sealed
+// window's recorded inputs to one finding per member. It only selects the version
+// of the scorer that the window was sealed for.
+package score
+
+import (
+	"fmt"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	v1 "github.com/lanternhold/lanternhold/internal/core/score/v1"
+)
+
+// Version is the scorer that new windows are sealed for.
+const Version = 1
+
+// Window scores one sealed window. It fails only for a version that this build
+// does not have, or a Carry that no scorer wrote.
+func Window(in *evidence.Inputs) (evidence.Result, error) {
+	if in.Version == 1 {
+		return v1.Window(in)
+	}
+	return evidence.Result{}, fmt.Errorf("window was sealed for scorer version %d, which this build does not have", in.Version)
+}
+
+// Members returns, in rising order, the members whose priors Window reads.
+// It needs only Version, Window, Claims, Encounters, Trials and Carry.
+func Members(in *evidence.Inputs) []model.MemberID { return v1.Members(in) }
+
+// Excessive reports whether the claim in a closed audit passes what the witness
+// received by more than the tolerance.
+func Excessive(t *evidence.Trial) bool { return v1.Excessive(t) }
