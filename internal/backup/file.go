@@ -13,12 +13,16 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // A backup is a zip file, whose index comes last, so one that was cut short
 // does not open. It holds a manifest, and two packed entries for each group.
 const (
-	formatVersion    = 2 // the first had no stamp before each snapshot
+	// The first version had no stamp before each snapshot. The third has a feature
+	// level, and is written only above level 1, so that builds without levels refuse it.
+	formatVersion    = 3
+	level1Version    = 2
 	manifestName     = "manifest.json"
 	manifestBytesMax = 1 << 20
 	stampBytesMax    = 64
@@ -30,12 +34,24 @@ func clusterName(id uint64) string            { return fmt.Sprintf("%016x", id) 
 
 // Manifest describes a backup.
 type Manifest struct {
-	Version int    `json:"version"`
-	Cluster string `json:"cluster"`
+	Version int `json:"version"`
+	// Level is the highest feature level that any shard may have, or zero for level 1.
+	Level   model.Level `json:"feature_level,omitempty"`
+	Cluster string      `json:"cluster"`
 	// TakenAt is when it began. It holds everything acknowledged before then.
 	TakenAt time.Time           `json:"taken_at"`
 	Layout  machine.Layout      `json:"layout"`
 	Shards  map[string]Position `json:"shards"`
+}
+
+// FeatureLevel implements cluster.Source.
+func (m *Manifest) FeatureLevel() model.Level { return max(m.Level, model.Level1) }
+
+func (m *Manifest) setLevel(level model.Level) {
+	m.Version = level1Version
+	if level > model.Level1 {
+		m.Version, m.Level = formatVersion, level
+	}
 }
 
 // Position is the last log entry that a shard's copy holds.
@@ -79,6 +95,9 @@ func (f *File) readManifest() error {
 	}
 	if f.Version < 1 || f.Version > formatVersion {
 		return fmt.Errorf("the backup has format version %d, and this build reads up to %d", f.Version, formatVersion)
+	}
+	if f.Level > model.LevelMax {
+		return fmt.Errorf("the backup has feature level %d, and this build has %d", f.Level, model.LevelMax)
 	}
 	if l := f.Layout; min(l.TorrentShards, l.MemberShards) < 1 || l.TorrentShards != len(f.Shards)-1-l.MemberShards {
 		return disk.Damaged("the manifest lists %d shards for a layout of %+v", len(f.Shards), l)

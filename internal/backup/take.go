@@ -23,6 +23,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -57,7 +59,7 @@ func groupsInOrder(layout machine.Layout) []machine.Group {
 // What it has written is of no use if it fails.
 func Take(cluster Cluster, w io.Writer) error {
 	t := taker{cluster: cluster, zip: zip.NewWriter(w), lease: rand.Uint64(), manifest: Manifest{
-		Version: formatVersion, Cluster: clusterName(cluster.Epoch()), TakenAt: time.Now().UTC().Truncate(time.Second),
+		Cluster: clusterName(cluster.Epoch()), TakenAt: time.Now().UTC().Truncate(time.Second),
 		Layout: cluster.Layout(), Shards: map[string]Position{},
 	}}
 	if err := t.writeShardSnapshots(); err != nil {
@@ -66,6 +68,12 @@ func Take(cluster Cluster, w io.Writer) error {
 	if err := t.writeDirectory(); err != nil {
 		return err
 	}
+	// The directory's level never falls, and no shard's is ever above it.
+	plan, err := directory.Planning.Call(cluster, machine.Directory, new(codec.Empty))
+	if err != nil {
+		return err
+	}
+	t.manifest.setLevel(plan.Policy.FeatureLevel())
 	for _, shard := range shardsInOrder(t.manifest.Layout) {
 		if err := t.writeHistory(shard); err != nil {
 			return err

@@ -12,11 +12,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // Source is the state from which Restore founds a cluster: that of every group
 // but the roster, as Node.State and Node.History gave it.
 type Source interface {
+	// FeatureLevel is the highest that any group may have reached.
+	FeatureLevel() model.Level
 	Stamps() map[machine.Group]machine.Stamp
 	Snapshot(group machine.Group) ([]byte, error)
 	History(group machine.Group, read func(io.Reader) error) error
@@ -35,8 +38,9 @@ func Restore(config Config, source Source) (err error) {
 		return err
 	}
 	var stamps map[machine.Group]machine.Stamp
+	var level model.Level
 	if source != nil {
-		stamps = source.Stamps()
+		stamps, level = source.Stamps(), source.FeatureLevel()
 	}
 	foundings, err := replica.Found(self.ID, config.Peers, config.Layout, stamps)
 	if err != nil {
@@ -48,6 +52,9 @@ func Restore(config Config, source Source) (err error) {
 	}
 	defer func() { err = errors.Join(err, dir.Unlock()) }()
 	return dir.Create(originOf(config.Peers, stamps), func(store *datadir.Store) error {
+		if err := store.RaiseLevel(level); err != nil {
+			return err
+		}
 		var records []replica.Record
 		for _, founding := range foundings {
 			if err := foundGroup(store, founding, source); err != nil {

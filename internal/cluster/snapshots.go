@@ -90,18 +90,22 @@ func (s *snapshots) check(group machine.Group, err error) bool {
 	return err == nil
 }
 
-func (s *snapshots) Load(group machine.Group, index uint64) ([]byte, error) {
+func (s *snapshots) Load(group machine.Group, index uint64, restore func([]byte) error) error {
 	if lanes := s.groups[group]; !lanes.restoring {
 		if err := s.restores.Acquire(s.ctx, 1); err != nil {
-			return nil, err
+			return err
 		}
 		lanes.restoring = true
 	}
 	data, err := s.store.LoadSnapshot(group, index)
-	if !errors.Is(err, disk.ErrDamaged) {
-		s.check(group, err) // such as a newer format, which is no reason to give the replica up
+	if errors.Is(err, disk.ErrDamaged) {
+		return err
 	}
-	return data, err
+	if err == nil {
+		err = restore(data)
+	}
+	s.check(group, err) // such as a newer format, which is no reason to give the replica up
+	return err
 }
 
 func (s *snapshots) Prune(group machine.Group, index uint64) {

@@ -2,7 +2,7 @@
 // proof that the store is current.
 //
 //	LOCK
-//	store/identity     whose store this is
+//	store/identity     whose store this is, and its feature level
 //	store/log/         package wal
 //	store/snapshots/
 //	store/archive/     package archive
@@ -24,6 +24,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const identityBytesMax = 1 << 10
@@ -38,10 +39,13 @@ type Owner struct {
 type identity struct {
 	Owner
 	store, origin uint64
+	// level is the feature level that the store may hold. It is written as the format's
+	// version, which every release checks before it touches anything else.
+	level model.Level
 }
 
 func (id *identity) Code(c *codec.Coder) {
-	codec.Version(c, "the data directory", 1)
+	id.level = model.Level(codec.VersionUpTo(c, "the data directory", uint8(id.level), uint8(model.LevelMax)))
 	codec.Uint(c, &id.Cluster)
 	codec.Uint(c, &id.Node)
 	codec.Uint(c, &id.Genesis)
@@ -104,7 +108,7 @@ func (d *Dir) Create(origin uint64, fill func(*Store) error) error {
 	if err := d.Files.RemoveAll(temp); err != nil {
 		return err
 	}
-	store, err := createStore(&d.Options, temp, &identity{Owner: d.Owner, store: rand.Uint64(), origin: origin})
+	store, err := createStore(&d.Options, temp, &identity{Owner: d.Owner, store: rand.Uint64(), origin: origin, level: model.Level1})
 	if err == nil {
 		err = errors.Join(fill(store), store.Close())
 	}

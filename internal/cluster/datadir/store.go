@@ -24,6 +24,9 @@ type Store struct {
 	options *Options
 	root    string
 
+	identityMu sync.Mutex
+	identity   identity
+
 	mu     sync.Mutex
 	proof  *proof.File // nil if this machine cannot keep one
 	proved proofRecord
@@ -51,7 +54,7 @@ func createStore(options *Options, root string, id *identity) (*Store, error) {
 		return nil, err
 	}
 	if err := errors.Join(
-		disk.WriteFile(files, files.PathJoin(root, "identity"), codec.Encode(id)),
+		id.write(files, root),
 		wal.Create(files, files.PathJoin(root, "log"), wal.Options{Store: id.store}),
 	); err != nil {
 		return nil, err
@@ -61,7 +64,7 @@ func createStore(options *Options, root string, id *identity) (*Store, error) {
 
 func openStore(options *Options, root string, id *identity) (*Store, error) {
 	files := options.Files
-	s := &Store{ID: id.store, Origin: id.origin, options: options, root: root}
+	s := &Store{ID: id.store, Origin: id.origin, options: options, root: root, identity: *id}
 	err := s.prepareSnapshots()
 	if err != nil {
 		return nil, err

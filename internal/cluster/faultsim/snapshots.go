@@ -42,15 +42,16 @@ func (d *disk) save(name snapshotName, data []byte) {
 	d.snapshots[name] = snapshotFile{data: data}
 }
 
-func (s snapshots) Load(group machine.Group, index uint64) ([]byte, error) {
+func (s snapshots) Load(group machine.Group, index uint64, restore func([]byte) error) error {
 	file, found := s.disk.snapshots[snapshotName{group, index}]
 	if !found {
 		s.world.fail(durability, "node %d needs snapshot %d of %v, which it has deleted", s.id, index, group)
 	}
 	if !found || file.damaged {
-		return nil, machine.ErrDamaged
+		return machine.ErrDamaged
 	}
-	return file.data, nil
+	s.world.must(restore(file.data))
+	return nil
 }
 
 func (s snapshots) Prune(group machine.Group, index uint64) {

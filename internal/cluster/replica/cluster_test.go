@@ -160,11 +160,11 @@ func (s testSnapshots) Save(group machine.Group, index uint64, pieces iter.Seq[[
 	s.inputs = append(s.inputs, func() { done(len(data)) })
 }
 
-func (s testSnapshots) Load(group machine.Group, index uint64) ([]byte, error) {
+func (s testSnapshots) Load(group machine.Group, index uint64, restore func([]byte) error) error {
 	if data, found := s.files[fmt.Sprint(group, index)]; found {
-		return data, nil
+		return restore(data)
 	}
-	return nil, machine.ErrDamaged
+	return machine.ErrDamaged
 }
 
 func (testSnapshots) Prune(machine.Group, uint64) {}

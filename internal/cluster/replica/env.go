@@ -43,8 +43,10 @@ type Snapshots interface {
 	// the snapshot, whose size it passes to done. It takes the pieces once, and never
 	// while the Executor runs work of that group.
 	Save(group machine.Group, index uint64, pieces iter.Seq[[]byte], done func(bytes int))
-	// Load reads and checks a snapshot. It is called on the Executor, and blocks.
-	Load(group machine.Group, index uint64) ([]byte, error)
+	// Load reads and checks a snapshot, and passes it to restore. It is called on the
+	// Executor, and blocks. Only machine.ErrDamaged reaches the Host: on any other
+	// failure, one of restore included, the node stops as it does for a failed write.
+	Load(group machine.Group, index uint64, restore func(snapshot []byte) error) error
 	// Prune deletes the group's snapshots below index.
 	Prune(group machine.Group, index uint64)
 	// Drop deletes the group's snapshots and its archive. It is called on the

@@ -148,10 +148,12 @@ func (r *replica) restore(index uint64) {
 	w, snapshots, name := r.worker, r.host.env.Snapshots, r.group.name
 	var size int
 	r.execute(func(m machine.Machine) {
-		data, err := snapshots.Load(name, index)
-		if size = len(data); err == nil && size > 0 {
-			err = m.Restore(data)
-		}
+		err := snapshots.Load(name, index, func(data []byte) error {
+			if size = len(data); size == 0 {
+				return nil
+			}
+			return m.Restore(data)
+		})
 		if err != nil {
 			w.failure = fmt.Errorf("snapshot %d: %w", index, err)
 		}

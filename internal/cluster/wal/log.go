@@ -74,8 +74,8 @@ func Create(files vfs.FS, dir string, options Options, records ...replica.Record
 	return errors.Join(err, l.Close())
 }
 
-// Open returns a log and what it holds. A torn last frame is dropped. Any other
-// flaw, a missing file included, matches disk.ErrDamaged.
+// Open returns a log and what it holds. A torn last frame is dropped. A failed
+// checksum or a missing file matches disk.ErrDamaged, and an unknown format does not.
 func Open(files vfs.FS, dir string, options Options) (*Log, map[machine.Group]*replica.Saved, error) {
 	l := newLog(files, dir, options)
 	if err := l.open(l.replay); err != nil {
@@ -94,7 +94,7 @@ func (l *Log) replay(segment uint64, payload []byte) error {
 	for len(c.Buffer()) > 0 {
 		it := item{record: new(replica.Record)}
 		if it.Code(&c); c.Err() != nil {
-			return disk.Damaged("%v", c.Err())
+			return c.Err() // the frame passed its checksum, so this is not damage
 		}
 		l.group(it.record.Group).apply(it, segment)
 	}

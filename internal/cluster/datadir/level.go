@@ -1,0 +1,38 @@
+package datadir
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+func (id *identity) write(files vfs.FS, root string) error {
+	return disk.WriteFile(files, files.PathJoin(root, "identity"), codec.Encode(id))
+}
+
+// Level returns the highest feature level that the store may hold.
+func (s *Store) Level() model.Level {
+	s.identityMu.Lock()
+	defer s.identityMu.Unlock()
+	return s.identity.level
+}
+
+// RaiseLevel durably marks the store as holding a feature level, so that a build
+// without it refuses to start there. It must return before anything of that level
+// is written. The mark never falls. Any goroutine may call it.
+func (s *Store) RaiseLevel(level model.Level) error {
+	s.identityMu.Lock()
+	defer s.identityMu.Unlock()
+	if level <= s.identity.level {
+		return nil
+	}
+	raised := s.identity
+	raised.level = level
+	if err := raised.write(s.options.Files, s.root); err != nil {
+		return err
+	}
+	s.identity = raised
+	return nil
+}
