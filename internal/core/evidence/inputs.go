@@ -20,6 +20,10 @@ type Inputs struct {
 	SealedAtMs  int64
 	// ReportsMissing is set when an expected witness report did not cover the window.
 	ReportsMissing bool
+	// Missing lists those reports, and the ones in the span of any claim. Version 1 lacks it.
+	Missing []MissingReport
+	// Audited is set when the shard has lately had assignments. Version 1 lacks it.
+	Audited bool
 
 	// Claims arrived during the window and Later after it, each in arrival order.
 	Claims []Claim
@@ -60,10 +64,15 @@ func (in *Inputs) Code(c *codec.Coder) {
 	codec.Slice(c, &in.Outages)
 	codec.Slice(c, &in.Priors)
 	codec.Bytes(c, &in.Carry)
+	if in.Version >= 2 {
+		codec.Slice(c, &in.Missing)
+		codec.Bool(c, &in.Audited)
+	}
 }
 
 func (in *Inputs) codeHead(c *codec.Coder) {
 	codec.Uint(c, &in.Version)
+	c.SetLevel(in.Version)
 	in.Policy.Code(c)
 	in.InfoHash.Code(c)
 	codec.Int(c, &in.Size)
@@ -143,6 +152,9 @@ type Encounter struct {
 	UnchokedMs int64 // -1 when not timed
 	Final      bool  // the stay ended here
 	Audit      bool  // the stay audits one member, and also yields a Trial
+	// TakeBytes is the session's whole assigned take, or zero if nobody assigned it. In an
+	// audit only the audited member's encounter and the strangers' have it. Version 1 lacks it.
+	TakeBytes int64
 }
 
 // Code implements codec.Value.
@@ -158,6 +170,9 @@ func (e *Encounter) Code(c *codec.Coder) {
 	codec.Int(c, &e.WantedMs)
 	codec.Int(c, &e.UnchokedMs)
 	codec.Flags(c, &e.Final, &e.Audit)
+	if c.AtLevel(2) {
+		codec.Int(c, &e.TakeBytes)
+	}
 }
 
 // Trial is one finished audit of one member, with complete reports.

@@ -11,6 +11,10 @@ func (in *Inputs) pack(c *codec.Coder) {
 	codec.Bytes(c, &in.Carry)
 	b := &codec.Bits{Coder: c}
 	b.Flag(&in.ReportsMissing)
+	if in.Version >= 2 {
+		b.Flag(&in.Audited)
+		codec.Few(b, &in.Missing, 0, func(m *MissingReport) { m.Code(c) })
+	}
 	codec.Few(b, &in.Silent, 0, func(s *Silent) { s.Code(c) })
 	codec.Few(b, &in.Outages, 0, func(p *model.Period) { p.Code(c) })
 	in.packEncounters(b, &in.Encounters)
@@ -126,6 +130,9 @@ func (in *Inputs) packEncounters(b *codec.Bits, encounters *[]Encounter) {
 		packTimed(b, &e.UnchokedMs, e.WantedMs)
 		b.Flag(&e.Final)
 		b.Flag(&e.Audit)
+		if in.Version >= 2 && !codec.Guess(b, &e.TakeBytes, previous.TakeBytes) {
+			packRound(b, &e.TakeBytes)
+		}
 		previous = *e
 	})
 }
