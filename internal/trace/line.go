@@ -19,6 +19,8 @@ const (
 	TypeAnnounce      Type = "announce"
 	TypeWitnessJoin   Type = "witness_join"
 	TypeWitnessReport Type = "witness_report"
+	// TypeTrialReport is what a witness says of a closed audit.
+	TypeTrialReport Type = "trial_report"
 	// TypeAssignment records an audit and its draws.
 	TypeAssignment Type = "assignment"
 	// TypeOutage says that the tracker served nobody from Outage.FromMs until AtMs.

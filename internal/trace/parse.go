@@ -49,6 +49,9 @@ func (p *parser) parse(text []byte, line *Line) error {
 	case TypeWitnessReport:
 		line.Type, line.Witness = TypeWitnessReport, p.witness()
 		line.Witness.Report = p.report()
+	case TypeTrialReport:
+		line.Type, line.Witness = TypeTrialReport, p.witness()
+		line.Witness.Trial = p.trialReport(text)
 	case TypeAssignment:
 		line.Type, line.Assignment = TypeAssignment, p.assignment(text)
 	case TypeOutage:

@@ -33,11 +33,10 @@ func Append(dst []byte, line *Line) []byte {
 		}
 	case TypeAnnounce, TypePeer:
 		o.announce(&line.Announce)
-	case TypeWitnessJoin, TypeWitnessReport:
+	case TypeWitnessJoin, TypeWitnessReport, TypeTrialReport:
 		o.witness(&line.Witness)
 	case TypeAssignment:
-		inner, _ := json.Marshal(line.Assignment) // its fields all have a JSON form
-		o = append(append(o, ','), inner[1:len(inner)-1]...)
+		o.inline(line.Assignment)
 	case TypeOutage:
 		o.integer("from", line.Outage.FromMs)
 	case TypeBalance:
@@ -50,6 +49,9 @@ func Append(dst []byte, line *Line) []byte {
 
 // WitnessLine returns the line of a witness event.
 func WitnessLine(atMs int64, event model.WitnessEvent) *Line {
+	if event.Trial != nil {
+		return &Line{Type: TypeTrialReport, AtMs: atMs, Witness: event}
+	}
 	if event.Join != nil {
 		return &Line{Type: TypeWitnessJoin, AtMs: atMs, Witness: event}
 	}
@@ -122,6 +124,10 @@ func (o *object) witness(event *model.WitnessEvent) {
 	*o = append(*o, name...)
 	o.nonZero("machine", int64(event.Machine))
 	o.text("info_hash", event.InfoHash)
+	if event.Trial != nil {
+		o.inline(event.Trial)
+		return
+	}
 	if join := event.Join; join != nil {
 		o.text("peer_id", join.PeerID)
 		o.endpoint(join.Addr)

@@ -68,9 +68,12 @@ func (r *round) account(survey *torrent.SurveyReply) {
 	}
 }
 
-func (r *round) budgetBytes() int64 {
-	return max(budgetFloorBytes, model.Scale(r.memberBytes, budgetPerMille, 1000))
+// BudgetBytes returns what witnesses may take while members download memberBytes.
+func BudgetBytes(memberBytes int64) int64 {
+	return max(budgetFloorBytes, model.Scale(memberBytes, budgetPerMille, 1000))
 }
+
+func (r *round) budgetBytes() int64 { return BudgetBytes(r.memberBytes) }
 
 // place proposes jobs, and assigns those that the budget allows, best first.
 // Staff's orders are exempt from the budget.

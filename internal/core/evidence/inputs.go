@@ -201,12 +201,17 @@ type Trial struct {
 	UnchokedMs int64
 	// Disturbed is set when another leecher was in the swarm during Period.
 	Disturbed bool
+	TrialResult
 }
 
 // Code implements codec.Value.
 func (t *Trial) Code(c *codec.Coder) {
 	codec.Uint(c, &t.Assignment)
 	codec.String(c, &t.Kind)
+	if t.Kind == model.AuditTrial {
+		t.codeResult(c)
+		return
+	}
 	t.Member.Code(c)
 	codec.Uint(c, &t.Machine)
 	codec.Bool(c, &t.Shown)

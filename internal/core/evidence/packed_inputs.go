@@ -149,6 +149,10 @@ func (t *Trial) pack(b *codec.Bits, windowStartMs int64) {
 	if !codec.Guess(b, &t.Kind, model.AuditClosed) {
 		codec.String(b.Coder, &t.Kind)
 	}
+	if t.Kind == model.AuditTrial {
+		t.codeResult(b.Coder)
+		return
+	}
 	codec.Small(b, &t.Member, memberOrder)
 	codec.Small(b, &t.Machine, 5)
 	codec.Small(b, &t.ShownPercent, 6)

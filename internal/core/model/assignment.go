@@ -13,13 +13,20 @@ type AuditKind string
 const (
 	// AuditWatch joins a swarm as an ordinary leecher that everyone is shown.
 	AuditWatch AuditKind = "watch"
-	// AuditClosed is the only leecher of an idle swarm, shown to one member alone.
+	// AuditTrial is a closed audit: one request, of a secret length, to one member.
+	AuditTrial AuditKind = "trial"
+	// AuditProbe is a serving audit that measures how fast the member can send.
+	AuditProbe AuditKind = "probe"
+	// AuditClosed is the closed audit of feature level 1, which takes whole pieces.
 	AuditClosed AuditKind = "closed"
 	// AuditServing asks one member of a busy swarm for random pieces.
 	AuditServing AuditKind = "serving"
 	// AuditPossession asks a supposed downloader for a piece that it says it has.
 	AuditPossession AuditKind = "possession"
 )
+
+// AssignmentIDMax is the largest id that JSON readers hold exactly.
+const AssignmentIDMax = 1<<53 - 1
 
 // Assignment sends one witness into one swarm. It is a recorded input.
 type Assignment struct {
@@ -50,6 +57,13 @@ type Assignment struct {
 	TakeLevels    uint8 `json:"take_levels,omitempty"`
 	// Seed picks the pieces.
 	Seed uint64 `json:"seed"`
+
+	// The rest belongs to an AuditTrial, whose TakeBytes is the drawn length of its request.
+	// Number counts the member's trials for life, and Passkey is the one that it had then.
+	Number  uint64     `json:"number,omitempty"`
+	Passkey PasskeyTag `json:"passkey_tag,omitempty"`
+	// Routine is set if nothing speaks against the member, so that a pass need not be remembered.
+	Routine bool `json:"routine,omitempty"`
 }
 
 // Code implements codec.Value.
@@ -69,6 +83,11 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Int(c, &a.TakeStepBytes)
 	codec.Uint(c, &a.TakeLevels)
 	codec.Uint(c, &a.Seed)
+	if a.Kind == AuditTrial {
+		codec.Uint(c, &a.Number)
+		codec.Uint(c, &a.Passkey)
+		codec.Bool(c, &a.Routine)
+	}
 }
 
 // Errand is an Assignment as its witness machine fetches it.
@@ -76,12 +95,17 @@ type Errand struct {
 	Assignment
 	// Dial lists the audited member's endpoints or, for a watch, a peer list.
 	Dial []netip.AddrPort `json:"dial"`
+	// ConnectMs is a trial's Policy.TrialConnectMs.
+	ConnectMs int64 `json:"connect_ms,omitempty"`
 }
 
 // Code implements codec.Value.
 func (e *Errand) Code(c *codec.Coder) {
 	e.Assignment.Code(c)
 	codec.SliceOf(c, &e.Dial, codec.AddrPort)
+	if e.Kind == AuditTrial {
+		codec.Int(c, &e.ConnectMs)
+	}
 }
 
 // Offer is what a witness machine says of itself each time it asks for errands.

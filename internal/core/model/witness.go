@@ -9,7 +9,7 @@ import (
 // WitnessNameBytesMax bounds a witness's name, which each stay keeps in replicated state.
 const WitnessNameBytesMax = 128
 
-// WitnessEvent is a join or a report; exactly one of the two is set.
+// WitnessEvent is a join, a report or a trial's report; exactly one of the three is set.
 type WitnessEvent struct {
 	// Machine comes from the credential or, in a trace, from the joining address.
 	// A witness's name is unique only within its machine.
@@ -18,6 +18,7 @@ type WitnessEvent struct {
 	InfoHash InfoHash
 	Join     *WitnessJoin
 	Report   *WitnessReport
+	Trial    *TrialReport // since feature level 2
 }
 
 // Code implements codec.Value.
@@ -27,6 +28,9 @@ func (e *WitnessEvent) Code(c *codec.Coder) {
 	e.InfoHash.Code(c)
 	codec.Optional(c, &e.Join)
 	codec.Optional(c, &e.Report)
+	if e.Join == nil && e.Report == nil {
+		codec.Optional(c, &e.Trial)
+	}
 }
 
 // WitnessJoin says that a witness entered a swarm, so its reports are expected.
