@@ -8,8 +8,10 @@ import (
 
 // Prior is what a member's record in other swarms tells the scorer.
 type Prior struct {
-	Member model.MemberID
-	Habit  Habit
+	// Version is that of the judge that wrote it, or zero for the first.
+	Version uint8
+	Member  model.MemberID
+	Habit   Habit
 	// ProvenLogRate is the log of the most bytes a second that it is known to have
 	// sent, or zero.
 	ProvenLogRate exact.Fixed
@@ -17,6 +19,16 @@ type Prior struct {
 	Convicted     bool
 	// ForgivenMs is the start of the last window that a pardon covers.
 	ForgivenMs int64
+
+	// The rest is version 2's.
+
+	// TotalLogRate is the log of the bytes a second that it claimed over all its
+	// torrents in its latest window, or zero.
+	TotalLogRate exact.Fixed
+	// EverVerified is set once a piece from it has passed a hash check, and
+	// FailedPiece once one has not.
+	EverVerified bool
+	FailedPiece  bool
 }
 
 // Possession says whether a member has lately been seen to hold what it downloads.
@@ -31,17 +43,23 @@ const (
 
 // Code implements codec.Value.
 func (p *Prior) Code(c *codec.Coder) {
-	p.Member.Code(c)
+	codeVersionAndMember(c, "a prior", &p.Version, &p.Member)
 	p.Habit.Code(c)
 	codec.Int(c, &p.ProvenLogRate)
 	codec.Uint(c, &p.Possession)
 	codec.Bool(c, &p.Convicted)
 	codec.Int(c, &p.ForgivenMs)
+	if p.Version >= Version2 {
+		codec.Int(c, &p.TotalLogRate)
+		codec.Flags(c, &p.EverVerified, &p.FailedPiece)
+	}
 }
 
 // Finding is what one window shows about one member. One that claims nothing
 // carries only late backing or evidence, and leads to no verdict.
 type Finding struct {
+	// Version is that of the scorer, or zero for the first.
+	Version        uint8
 	Member         model.MemberID
 	InfoHash       model.InfoHash
 	WindowStartMs  int64
@@ -76,13 +94,28 @@ type Finding struct {
 	ProvenLogRate exact.Fixed
 	// Partners are members who are blamed for one gap with this member, itself included.
 	Partners []model.MemberID
-	// Samples alone can convict.
+	// Samples are version 1's convicting evidence.
 	Samples []Sample
+
+	// The rest is version 2's.
+
+	// Explained is the change in the unbacked bytes for which the swarm knows an innocent
+	// cause, such as a silent leecher. Unlike Excused it does not ask whether they are
+	// believed, so it pays nothing, and the two may cover the same bytes.
+	Explained      int64
+	UplinkResidual Residual
+	ClaimScore     ClaimScore
+	// Takers shares Claimed among the swarm's downloaders, if they are at most TakersMax.
+	Takers []Part
+	// Hosts holds what each witness host observed of the member, in order of host.
+	Hosts []HostObservation
+	// Trials holds the results of the member's audits, as the inputs gave them.
+	Trials []Trial
 }
 
 // Code implements codec.Value.
 func (f *Finding) Code(c *codec.Coder) {
-	f.Member.Code(c)
+	codeVersionAndMember(c, "a finding", &f.Version, &f.Member)
 	f.InfoHash.Code(c)
 	codec.Int(c, &f.WindowStartMs)
 	codec.Bool(c, &f.ReportsMissing)
@@ -103,6 +136,10 @@ func (f *Finding) Code(c *codec.Coder) {
 	codec.Near(c, &f.Closed, f.Claimed)
 	codec.Int(c, &f.ProvenLogRate)
 	codec.Slice(c, &f.Partners)
+	if f.Version >= Version2 {
+		f.codeV2(c)
+		return
+	}
 	codec.Slice(c, &f.Samples)
 }
 
@@ -110,6 +147,9 @@ func (f *Finding) Code(c *codec.Coder) {
 type Part struct {
 	Member model.MemberID
 	Bytes  int64
+	// CopyPPM is set in version 2's Finding.Free. It says, in millionths, how much of
+	// that member's copy went to the finding's member.
+	CopyPPM int64
 }
 
 // Code implements codec.Value.
@@ -130,6 +170,9 @@ const (
 	HoldWaiting         // the gap may close when silent leechers report
 	HoldRecord          // the books balance, but too loosely to clear a doubtful member
 	HoldFree            // the same member's free downloads have backed too much
+	HoldUncharged       // the downloads that would back it were not charged, or were a third copy
+	HoldUnproved        // the free downloads that would back it await a possession audit, or failed one
+	HoldImpossible      // no line is that fast
 )
 
 // Residual is a check's result in units of its scale, where the check had data.

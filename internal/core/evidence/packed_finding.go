@@ -20,6 +20,7 @@ const (
 )
 
 // Pack codes a finding for a member's history, which holds its member, torrent and window apart.
+// It does not code Version either, which the caller sets before decoding.
 func (f *Finding) Pack(b *codec.Bits, intervalMs int64) {
 	if !codec.Guess(b, &f.Claimed, 0) {
 		codec.Amount(b, &f.Claimed, usualBytes)
@@ -42,6 +43,10 @@ func (f *Finding) Pack(b *codec.Bits, intervalMs int64) {
 	f.BalanceResidual.Pack(b, 5)
 	f.WitnessResidual.Pack(b, 0)
 	packLesson(b, &f.Lesson)
+	if f.Version >= Version2 {
+		f.packV2(b)
+		return
+	}
 	codec.Few(b, &f.Samples, 0, func(sample *Sample) { sample.pack(b) })
 }
 

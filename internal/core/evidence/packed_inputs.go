@@ -26,7 +26,9 @@ func (in *Inputs) pack(c *codec.Coder) {
 	var previous model.MemberID
 	codec.Few(b, &in.Priors, 2, func(p *Prior) {
 		b.Align()
-		p.pack(b, previous)
+		if p.pack(b, previous); in.Version >= Version2 {
+			p.packV2(b)
+		}
 		previous = p.Member
 	})
 }

@@ -20,6 +20,10 @@ func TestPackedInputsLoseNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		want := rapid.Make[Inputs]().Draw(t, "inputs")
 		want.Policy.CompactHistory, want.Policy.Level = true, 0
+		for i := range want.Priors {
+			p := &want.Priors[i]
+			p.Member, p.Version = max(1, p.Member), min(want.Version, p.Version, Version2)&Version2
+		}
 		encoded := codec.Encode(&want)
 		var got Inputs
 		if err := codec.Decode(encoded, &got); err != nil || !bytes.Equal(plain(got), plain(want)) || got.PreviousMs != want.PreviousMs {
@@ -38,7 +42,8 @@ func (f packedFinding) Code(c *codec.Coder) { f.Pack(&codec.Bits{Coder: c}, 30*6
 func TestPackedFindingsLoseNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		want := rapid.Make[Finding]().Draw(t, "finding")
-		got := Finding{Member: want.Member, InfoHash: want.InfoHash, WindowStartMs: want.WindowStartMs}
+		want.Member, want.Version = max(1, want.Member), want.Version&Version2
+		got := Finding{Version: want.Version, Member: want.Member, InfoHash: want.InfoHash, WindowStartMs: want.WindowStartMs}
 		err := codec.Decode(codec.Encode(packedFinding{&want}), packedFinding{&got})
 		if err != nil || !bytes.Equal(codec.Encode(&got), codec.Encode(&want)) {
 			t.Fatalf("got %+v, %v", got, err)

@@ -1,0 +1,128 @@
+package evidence
+
+import (
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Version2 marks the inputs, priors and findings of the second scorer.
+const Version2 = 2
+
+// TakersMax is the most downloaders that a Finding names.
+const TakersMax = 16
+
+// codeVersionAndMember opens a Prior or a Finding. Those of version 1 begin with
+// their member, which is never zero, so a zero announces a version.
+func codeVersionAndMember(c *codec.Coder, format string, version *uint8, member *model.MemberID) {
+	if c.Decoding() {
+		if member.Code(c); *member != 0 {
+			*version = 0
+			return
+		}
+	} else if *version < Version2 {
+		member.Code(c)
+		return
+	} else {
+		new(model.MemberID).Code(c)
+	}
+	written := codec.Version(c, format, Version2)
+	if written < Version2 {
+		c.Fail("%s of version 1 names no version", format)
+	}
+	if c.Decoding() {
+		*version = written
+	}
+	member.Code(c)
+}
+
+// ClaimScore is the weight of evidence that a claim is too high: the natural log of
+// the factor by which the three checks, here and in the member's other swarms, have
+// multiplied a newcomer's odds of that. It is a likelihood ratio, so by Markov's
+// inequality honest claims reach 1/α at most α of the time, as far as the model holds.
+type ClaimScore exact.Fixed
+
+// Decimal returns the score in factors of ten, to two places.
+func (s ClaimScore) Decimal() float64 {
+	return math.Round(exact.Fixed(s).Float()/math.Ln10*100)/100 + 0
+}
+
+// Confidence is one less the share of honest claims that may score this high.
+func (s ClaimScore) Confidence() float64 { return max(0, 1-exact.Exp(-exact.Fixed(s).Float())) }
+
+// HostObservation is what one witness host's assigned sessions showed of one member.
+// Every host that the finding's witness evidence rests on has one, even if all
+// its figures are zero.
+type HostObservation struct {
+	Machine model.MachineID
+	// Verified is the bytes that passed a hash check, and Failed the pieces that did not.
+	Verified int64
+	Failed   int64
+	// Denied is held bytes that the host was assigned to take, and says that it did not
+	// get. They are owed if the host is revoked.
+	Denied int64
+	// Refuted is set when the member delivered nothing good in a possession audit.
+	Refuted bool
+}
+
+// Code implements codec.Value.
+func (h *HostObservation) Code(c *codec.Coder) {
+	codec.Uint(c, &h.Machine)
+	codec.Int(c, &h.Verified)
+	codec.Int(c, &h.Failed)
+	codec.Int(c, &h.Denied)
+	codec.Bool(c, &h.Refuted)
+}
+
+func (h *HostObservation) pack(b *codec.Bits) {
+	codec.Small(b, &h.Machine, 5)
+	if !codec.Guess(b, &h.Verified, 0) {
+		packRound(b, &h.Verified)
+	}
+	codec.Small(b, &h.Failed, 0)
+	PackShare(b, &h.Denied, 0)
+	b.Flag(&h.Refuted)
+}
+
+func (f *Finding) codeV2(c *codec.Coder) {
+	for i := range f.Free {
+		codec.Int(c, &f.Free[i].CopyPPM)
+	}
+	codec.Int(c, &f.Explained)
+	f.UplinkResidual.Code(c)
+	codec.Int(c, &f.ClaimScore)
+	codec.Slice(c, &f.Takers)
+	codec.Slice(c, &f.Hosts)
+	codec.Slice(c, &f.Trials)
+}
+
+func (f *Finding) packV2(b *codec.Bits) {
+	for i := range f.Free {
+		codec.Amount(b, &f.Free[i].CopyPPM, 100_000)
+	}
+	if !codec.Guess(b, &f.Explained, 0) && !codec.Guess(b, &f.Explained, f.Excused) {
+		codec.Int(b.Coder, &f.Explained)
+	}
+	f.UplinkResidual.Pack(b, 7)
+	codec.Around(b, &f.ClaimScore, ClaimScore(-4*exact.One), 8)
+	codec.Few(b, &f.Takers, 1, func(part *Part) {
+		codec.Small(b, &part.Member, memberOrder)
+		PackShare(b, &part.Bytes, f.Claimed)
+	})
+	codec.Few(b, &f.Hosts, 0, func(h *HostObservation) { h.pack(b) })
+	codec.Few(b, &f.Trials, 0, func(t *Trial) { t.Code(b.Coder) })
+}
+
+// packV2 codes what a packed prior of version 1 lacks.
+func (p *Prior) packV2(b *codec.Bits) {
+	if !codec.Guess(b, &p.Version, Version2) {
+		codec.Small(b, &p.Version, 0)
+	}
+	b.Flag(&p.EverVerified)
+	b.Flag(&p.FailedPiece)
+	if !codec.Guess(b, &p.TotalLogRate, 0) {
+		codec.Around(b, &p.TotalLogRate, usualLogRate, 8)
+	}
+}
