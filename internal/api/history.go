@@ -33,7 +33,7 @@ func verdictOf(step *ledger.PlacedStep) Verdict {
 	v := &step.Outcome.Verdict
 	return Verdict{
 		N: step.Place.Verdicts(), InfoHash: v.InfoHash, WindowStartMs: v.WindowStartMs, Verdict: v.Kind, Score: v.Score(),
-		Confidence: v.Confidence(), Residuals: v.Residuals(), Claimed: v.Claimed, Credited: v.Credited, Reason: v.Reason(), AtMs: step.AtMs,
+		Confidence: v.Confidence(), Residuals: v.Residuals(), Claimed: v.Claimed, Credited: v.Credited, Reason: judge.Explain(v), AtMs: step.AtMs,
 	}
 }
 

@@ -7,22 +7,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// A member is linked to another that shares the blame for at least partnerSwarmsMin
-// of its gaps, and for one in partnerOneIn. Lone fakers also meet in popular swarms.
-const partnerSwarmsMin, partnerOneIn = 3, 4
-
-// Partners lists, in rising order, members whom the same gaps have followed from swarm to swarm.
-func (r *Record) Partners() []model.MemberID {
-	var partners []model.MemberID
-	for _, n := range r.partners {
-		if n.swarms >= max(partnerSwarmsMin, int64(len(r.blamed))/partnerOneIn) {
-			partners = append(partners, n.member)
-		}
-	}
-	slices.Sort(partners)
-	return partners
-}
-
 // Cases groups members that are not in good standing, each given with its
 // Record.Partners, into rings and lone cases. Groups and their members rise by id.
 func Cases(partners map[model.MemberID][]model.MemberID) [][]model.MemberID {

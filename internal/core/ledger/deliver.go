@@ -26,7 +26,7 @@ func (s *Shard) deliver(at machine.Stamp, batch *outbox.Batch) (outbox.Cursor, e
 	for i := range batch.Findings {
 		finding := &batch.Findings[i]
 		account := s.accounts.get(finding.Member)
-		s.tallies.Observe(&account.Record, finding)
+		account.Tally(&s.tallies, finding)
 		if step = (Step{Kind: StepFinding, AtMs: at.AtMs, Finding: *finding}); s.take(&account, &step) {
 			s.save(at.AtMs, &account)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/trace"
@@ -116,7 +117,7 @@ func TestNonsenseLeavesTheBooksSound(t *testing.T) {
 					is.Credited > is.Claimed-is.Forfeited {
 					t.Errorf("member %d went from %+v to %+v by %+v", step.Member, was, is, v)
 				}
-				if sum := v.Score() + v.Confidence(); math.IsNaN(sum) || math.IsInf(sum, 0) || step.Outcome.HasVerdict && v.Reason() == "" {
+				if sum := v.Score() + v.Confidence(); math.IsNaN(sum) || math.IsInf(sum, 0) || step.Outcome.HasVerdict && judge.Explain(v) == "" {
 					t.Errorf("member %d has a verdict that cannot be shown: %+v", step.Member, v)
 				}
 				judged[step.Member], latest[step.Member] = model.Add(judged[step.Member], v.Claimed), is

@@ -1,10 +1,11 @@
-package judge
+package v1
 
 import (
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 )
 
 // observeClosed bets that an excess follows the draw. An honest member's excess is
@@ -13,7 +14,7 @@ import (
 //
 // Part of the stake goes on the size of the take as well: a client that claims a
 // fixed multiple gives that away, and an honest excess matches at most one size.
-func (b *bets) observeClosed(s *evidence.Sample, swarm key) {
+func (b *bets) observeClosed(s *evidence.Sample, swarm ruling.Key) {
 	if !s.Adverse {
 		if !s.Shown {
 			b.idleExcess -= b.idleExcess / 4
@@ -26,7 +27,7 @@ func (b *bets) observeClosed(s *evidence.Sample, swarm key) {
 	odds := 0.0
 	if s.Shown {
 		odds = b.sizeOdds(s, chance) / chance
-		b.closedSwarms.add(swarm)
+		b.closedSwarms.Add(swarm)
 	} else {
 		b.idleExcess += (s.Excess - b.idleExcess) / 4
 	}

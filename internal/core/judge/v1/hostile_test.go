@@ -1,4 +1,4 @@
-package judge_test
+package v1_test
 
 import (
 	"math"

@@ -1,4 +1,4 @@
-package judge_test
+package v1_test
 
 import (
 	"math/rand/v2"
@@ -130,7 +130,7 @@ func TestHonestMembersPassOneOverAlphaNoMoreOftenThanAlpha(t *testing.T) {
 	const members, trials = 200, 80
 	var random *rand.Rand
 	for name, behave := range map[string]client{
-		"blocks witnesses":      func(int64) (int64, int64) { return 0, 0 },
+		"blocks witnesses":      func(int64) (int64, int64) { return 0, 9 * mB * random.Int64N(2) },
 		"steady outside peers":  func(take int64) (int64, int64) { return take, take + 9*mB },
 		"erratic outside peers": func(take int64) (int64, int64) { return take, take + mB*random.Int64N(2)*random.Int64N(40) },
 		"shares a full uplink":  func(take int64) (int64, int64) { return take, 17 * mB },
@@ -143,6 +143,9 @@ func TestHonestMembersPassOneOverAlphaNoMoreOftenThanAlpha(t *testing.T) {
 				random = rand.New(rand.NewPCG(seed, 1))
 				a.audit(seeder, behave, trials)
 				a.wantUnconvicted(seeder)
+				if len(a.verdicts[seeder]) == 0 {
+					t.Fatal("the member got no verdict to check")
+				}
 				for i, alpha := range alphas {
 					if slices.ContainsFunc(a.verdicts[seeder], func(v judge.Verdict) bool { return v.Confidence() >= 1-alpha }) {
 						passed[i]++

@@ -1,4 +1,4 @@
-package judge
+package ruling
 
 import (
 	"math"
@@ -39,13 +39,13 @@ type Verdict struct {
 	Claimed       int64
 	Credited      int64
 
-	logValue                 exact.Fixed // of the member's e-value
-	uplink, balance, witness evidence.Residual
-	// The rest is what Reason is made from.
-	hold                               evidence.Hold
-	reportsMissing, suspect, convicted bool
-	byClosedAudits                     bool
-	swarms, machines                   uint8
+	LogValue                 exact.Fixed // of the member's e-value
+	Uplink, Balance, Witness evidence.Residual
+	// The rest is what its reason is made from.
+	Hold                               evidence.Hold
+	ReportsMissing, Suspect, Convicted bool
+	ByClosedAudits                     bool
+	Swarms, Machines                   uint8
 }
 
 // Code implements codec.Value.
@@ -55,16 +55,27 @@ func (v *Verdict) Code(c *codec.Coder) {
 	codec.Uint(c, &v.Kind)
 	codec.Int(c, &v.Claimed)
 	codec.Near(c, &v.Credited, v.Claimed)
-	codec.Int(c, &v.logValue)
-	v.uplink.Code(c)
-	v.balance.Code(c)
-	v.witness.Code(c)
-	codec.Uint(c, &v.hold)
-	codec.Flags(c, &v.reportsMissing, &v.suspect, &v.convicted, &v.byClosedAudits)
+	codec.Int(c, &v.LogValue)
+	v.Uplink.Code(c)
+	v.Balance.Code(c)
+	v.Witness.Code(c)
+	codec.Uint(c, &v.Hold)
+	codec.Flags(c, &v.ReportsMissing, &v.Suspect, &v.Convicted, &v.ByClosedAudits)
 	if v.Kind == Guilty {
-		codec.Uint(c, &v.swarms)
-		codec.Uint(c, &v.machines)
+		codec.Uint(c, &v.Swarms)
+		codec.Uint(c, &v.Machines)
 	}
+}
+
+// Outcome is what one step does to a member. It is comparable.
+type Outcome struct {
+	// HasVerdict is set exactly when the finding claimed upload.
+	HasVerdict bool
+	Verdict    Verdict
+	// Credit goes with the verdict, and Later moves bytes that earlier verdicts
+	// held. Either may be Empty.
+	Credit Entry
+	Later  Entry
 }
 
 // Residuals are the three checks' results in units of their scale. A positive one
@@ -81,17 +92,24 @@ func (v *Verdict) Residuals() Residuals {
 		if !residual.Known {
 			return nil
 		}
-		return new(hundredths(residual.Value.Float()))
+		return new(Hundredths(residual.Value.Float()))
 	}
-	return Residuals{value(v.uplink), value(v.balance), value(v.witness)}
+	return Residuals{value(v.Uplink), value(v.Balance), value(v.Witness)}
 }
 
-func hundredths(x float64) float64 { return math.Round(x*100)/100 + 0 }
+// Hundredths rounds a figure for display.
+func Hundredths(x float64) float64 { return math.Round(x*100)/100 + 0 }
 
 // Score is the weight of evidence against the member, in factors of ten: the
 // decimal log of its e-value.
-func (v *Verdict) Score() float64 { return hundredths(v.logValue.Float() / math.Ln10) }
+func (v *Verdict) Score() float64 { return Hundredths(v.LogValue.Float() / math.Ln10) }
 
 // Confidence is one less the chance that an honest member ever gets this Score.
 // It is zero when nothing speaks against the member.
-func (v *Verdict) Confidence() float64 { return max(0, 1-exact.Exp(-v.logValue.Float())) }
+func (v *Verdict) Confidence() float64 { return max(0, 1-exact.Exp(-v.LogValue.Float())) }
+
+// PowerOfTen rounds an e-value down to a figure in words.
+func PowerOfTen(logValue float64) string {
+	names := []string{"two", "ten", "a hundred", "a thousand", "ten thousand", "a hundred thousand", "a million", "ten million", "a hundred million", "a billion"}
+	return names[int(exact.Clamp(logValue/exact.Log(10), 0, float64(len(names)-1)))]
+}

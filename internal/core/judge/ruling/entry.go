@@ -1,4 +1,4 @@
-package judge
+package ruling
 
 import "github.com/lanternhold/lanternhold/internal/core/codec"
 

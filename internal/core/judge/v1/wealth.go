@@ -1,4 +1,4 @@
-package judge
+package v1
 
 import (
 	"math"

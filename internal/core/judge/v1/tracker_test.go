@@ -1,4 +1,4 @@
-package judge_test
+package v1_test
 
 import (
 	"cmp"
@@ -148,7 +148,7 @@ func (s *swarm) seal(window model.Period, policy *model.Policy) *evidence.Inputs
 		return nil
 	}
 	in := &evidence.Inputs{
-		Version: score.Version, Policy: *policy, InfoHash: s.hash, Size: s.size, PieceLength: mB, Window: window,
+		Version: 1, Policy: *policy, InfoHash: s.hash, Size: s.size, PieceLength: mB, Window: window,
 		SealedAtMs: window.ToMs + policy.DueAfterMs(), ReportsMissing: s.missing, Silent: s.silent, Carry: s.carry,
 	}
 	slices.SortStableFunc(s.claims, func(a, b evidence.Claim) int { return cmp.Compare(a.ToMs, b.ToMs) })
@@ -197,7 +197,7 @@ func stored[T any, P codec.Pointer[T]](k *tracker, value P) P {
 func (k *tracker) judge(f *evidence.Finding) {
 	k.t.Helper()
 	var outcome judge.Outcome
-	k.tallies.Observe(k.record(f.Member), f)
+	k.record(f.Member).Tally(&k.tallies, f)
 	k.step(f.Member, func(r *judge.Record) []judge.Entry {
 		outcome = r.Apply(f, &k.policy, k.doneMs)
 		return []judge.Entry{outcome.Credit, outcome.Later}
@@ -209,7 +209,7 @@ func (k *tracker) judge(f *evidence.Finding) {
 	if outcome.HasVerdict {
 		k.verdicts[f.Member] = append(k.verdicts[f.Member], *v)
 	}
-	if f.ReportsMissing && v.Kind != judge.InsufficientEvidence || v.Reason() == "" || v.Confidence() < 0 || v.Confidence() > 1 {
+	if f.ReportsMissing && v.Kind != judge.InsufficientEvidence || judge.Explain(v) == "" || v.Confidence() < 0 || v.Confidence() > 1 {
 		k.t.Fatalf("%+v gave %+v", f, v)
 	}
 }

@@ -1,4 +1,4 @@
-package judge
+package ruling
 
 import (
 	"cmp"
@@ -9,27 +9,29 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// key is a short name for a swarm, a counterparty or a meeting. Two that collide
+// Key is a short name for a swarm, a counterparty or a meeting. Two that collide
 // count as one, which only ever loses evidence.
-type key uint16
+type Key uint16
 
-func keyOf(hash model.InfoHash, salt uint64) key {
+// KeyOf returns the key of a swarm or, with a salt, of something in it.
+func KeyOf(hash model.InfoHash, salt uint64) Key {
 	mixed := model.Mix(salt)
 	for _, at := range []int{0, 8, 12} {
 		mixed = model.Mix(mixed ^ binary.LittleEndian.Uint64(hash[at:]))
 	}
-	return key(mixed)
+	return Key(mixed)
 }
 
-// keys remembers the latest keysMax keys.
-type keys []key
+// Keys remembers the latest keysMax keys.
+type Keys []Key
 
 const keysMax = 64
 
-func (k *keys) Code(c *codec.Coder) { codec.SliceOf(c, (*[]key)(k), codec.Uint[key]) }
+// Code implements codec.Value.
+func (k *Keys) Code(c *codec.Coder) { codec.SliceOf(c, (*[]Key)(k), codec.Uint[Key]) }
 
-// add reports whether the key is new.
-func (k *keys) add(newest key) bool {
+// Add reports whether the key is new.
+func (k *Keys) Add(newest Key) bool {
 	if slices.Contains(*k, newest) {
 		return false
 	}
@@ -41,7 +43,7 @@ func (k *keys) add(newest key) bool {
 type count struct {
 	member model.MemberID
 	swarms int64
-	latest key
+	latest Key
 }
 
 func (n *count) Code(c *codec.Coder) {
@@ -50,17 +52,18 @@ func (n *count) Code(c *codec.Coder) {
 	codec.Uint(c, &n.latest)
 }
 
-// counts keeps the members that turn up most often, in little room. When it is
+// Counts keeps the members that turn up most often, in little room. When it is
 // full a newcomer takes the place of one of the rarest. That one is chosen by a hash, so
 // members cannot take turns to push each other out.
-type counts []count
+type Counts []count
 
 const countsMax = 24
 
-func (n *counts) Code(c *codec.Coder) { codec.Slice(c, (*[]count)(n)) }
+// Code implements codec.Value.
+func (n *Counts) Code(c *codec.Coder) { codec.Slice(c, (*[]count)(n)) }
 
-// add returns the member's count, with this swarm.
-func (n *counts) add(member model.MemberID, swarm key) int64 {
+// Add returns the member's count, with this swarm.
+func (n *Counts) Add(member model.MemberID, swarm Key) int64 {
 	i := slices.IndexFunc(*n, func(known count) bool { return known.member == member })
 	if i >= 0 && (*n)[i].latest == swarm {
 		return (*n)[i].swarms

@@ -1,4 +1,4 @@
-package judge
+package ruling
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -10,7 +10,7 @@ import (
 func (o *Outcome) Pack(b *codec.Bits, f *evidence.Finding) {
 	// Nearly all claims are simply believed.
 	believed := Outcome{HasVerdict: true, Verdict: echo(f), Credit: Entry{Credited: f.Claimed, Awarded: f.Weighted}}
-	believed.Verdict.Kind, believed.Verdict.Credited, believed.Verdict.uplink = Plausible, f.Claimed, o.Verdict.uplink
+	believed.Verdict.Kind, believed.Verdict.Credited, believed.Verdict.Uplink = Plausible, f.Claimed, o.Verdict.Uplink
 	if f.Seen {
 		believed.Verdict.Kind = Verified
 	}
@@ -18,7 +18,7 @@ func (o *Outcome) Pack(b *codec.Bits, f *evidence.Finding) {
 		believed.Later = Entry{Cause: CauseRelease, Credited: f.Released, Awarded: f.ReleasedWeighted}
 	}
 	if codec.Guess(b, o, believed) {
-		o.Verdict.uplink.Pack(b, uplinkOrder)
+		o.Verdict.Uplink.Pack(b, uplinkOrder)
 		return
 	}
 	if b.Flag(&o.HasVerdict); o.HasVerdict {
@@ -39,22 +39,22 @@ const uplinkOrder = 7
 func echo(f *evidence.Finding) Verdict {
 	return Verdict{
 		InfoHash: f.InfoHash, WindowStartMs: f.WindowStartMs, Claimed: f.Claimed,
-		balance: f.BalanceResidual, witness: f.WitnessResidual, reportsMissing: f.ReportsMissing,
+		Balance: f.BalanceResidual, Witness: f.WitnessResidual, ReportsMissing: f.ReportsMissing,
 	}
 }
 
 func (v *Verdict) pack(b *codec.Bits, f *evidence.Finding) {
 	usual := echo(f)
-	usual.Kind, usual.Credited, usual.logValue, usual.uplink, usual.hold = v.Kind, v.Credited, v.logValue, v.uplink, v.hold
+	usual.Kind, usual.Credited, usual.LogValue, usual.Uplink, usual.Hold = v.Kind, v.Credited, v.LogValue, v.Uplink, v.Hold
 	if !codec.Guess(b, v, usual) {
 		v.Code(b.Coder)
 		return
 	}
 	codec.Small(b, &v.Kind, 0)
 	evidence.PackShare(b, &v.Credited, f.Backed)
-	codec.Around(b, &v.logValue, 0, 0)
-	v.uplink.Pack(b, uplinkOrder)
-	codec.Small(b, &v.hold, 0)
+	codec.Around(b, &v.LogValue, 0, 0)
+	v.Uplink.Pack(b, uplinkOrder)
+	codec.Small(b, &v.Hold, 0)
 }
 
 func (e *Entry) pack(b *codec.Bits, usualCredited int64) {

@@ -1,10 +1,11 @@
-package judge
+package v1
 
 import (
 	"fmt"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -17,30 +18,30 @@ var holdReasons = map[evidence.Hold]string{
 	evidence.HoldFree:       "it rests on free downloads by an account that has already backed this one in several swarms",
 }
 
-// Reason explains the verdict in a sentence that names no witness.
-func (v *Verdict) Reason() string {
+// Explain gives the reason for a verdict of this version, in a sentence that names no witness.
+func Explain(v *ruling.Verdict) string {
 	claimed, held := model.FormatBytes(v.Claimed), v.Claimed-v.Credited
 	switch {
-	case v.Kind == Guilty:
-		return fmt.Sprintf("The %s claimed is forfeited, because %s.", claimed, guilt(basis{closed: v.byClosedAudits, swarms: int(v.swarms), machines: int(v.machines)}, v.logValue.Float()))
+	case v.Kind == ruling.Guilty:
+		return fmt.Sprintf("The %s claimed is forfeited, because %s.", claimed, guilt(basis{closed: v.ByClosedAudits, swarms: int(v.Swarms), machines: int(v.Machines)}, v.LogValue.Float()))
 	case v.Claimed == 0:
 		return "Nothing is counted, because this account's claims have reached the largest total that can be recorded."
-	case v.convicted:
+	case v.Convicted:
 		return fmt.Sprintf("The %s claimed is held, because this account stands convicted; no finding is made about this period.", claimed)
-	case v.Kind == Verified:
+	case v.Kind == ruling.Verified:
 		return fmt.Sprintf("All %s is credited: the swarm's downloads account for it, and an independent check received good data from this client.", claimed)
-	case v.Kind == Plausible:
+	case v.Kind == ruling.Plausible:
 		return fmt.Sprintf("All %s is credited: the swarm's downloads account for it, and nothing speaks against it.", claimed)
-	case v.hold == evidence.HoldNone:
+	case v.Hold == evidence.HoldNone:
 		return fmt.Sprintf("All %s is credited; some checks of this period are missing, so nothing is concluded from it.", claimed)
 	case held == 0:
-		return fmt.Sprintf("All %s is credited while the tracker only observes, although %s.", claimed, holdReasons[v.hold])
+		return fmt.Sprintf("All %s is credited while the tracker only observes, although %s.", claimed, holdReasons[v.Hold])
 	}
 	outlook := "it is released if later evidence backs it, and this is not an accusation"
-	if v.suspect {
+	if v.Suspect {
 		outlook = "the account is being checked, and the bytes are released if later evidence backs them"
 	}
-	return fmt.Sprintf("Of the %s claimed, %s is held, because %s; %s.", claimed, model.FormatBytes(held), holdReasons[v.hold], outlook)
+	return fmt.Sprintf("Of the %s claimed, %s is held, because %s; %s.", claimed, model.FormatBytes(held), holdReasons[v.Hold], outlook)
 }
 
 func guilt(s basis, logValue float64) string {
@@ -48,26 +49,20 @@ func guilt(s basis, logValue float64) string {
 	if s.closed {
 		what = fmt.Sprintf("in random checks from %d machines on %d torrents, where the checker was the only downloader, this account claimed more than it sent", s.machines, s.swarms)
 	}
-	return fmt.Sprintf("%s; evidence this strong arises against an honest account less than once in %s", what, powerOfTen(logValue))
-}
-
-// powerOfTen rounds an e-value down to a figure in words.
-func powerOfTen(logValue float64) string {
-	names := []string{"two", "ten", "a hundred", "a thousand", "ten thousand", "a hundred thousand", "a million", "ten million", "a hundred million", "a billion"}
-	return names[int(exact.Clamp(logValue/exact.Log(10), 0, float64(len(names)-1)))]
+	return fmt.Sprintf("%s; evidence this strong arises against an honest account less than once in %s", what, ruling.PowerOfTen(logValue))
 }
 
 // Reason explains the member's standing in a sentence.
 func (r *Record) Reason(policy *model.Policy) string {
 	unbacked := fmt.Sprintf("%s of the %s that this account claimed is not backed by any download", model.FormatBytes(r.credit.unbacked), model.FormatBytes(r.Judged))
 	switch {
-	case r.Standing == Convicted:
+	case r.Standing == ruling.Convicted:
 		return fmt.Sprintf("Convicted, because %s.", guilt(r.bets.basis(), r.bets.logValue()))
 	case r.bets.convict(policy):
 		return fmt.Sprintf("The evidence is enough to convict at the next verdict that may do so: %s.", guilt(r.bets.basis(), r.bets.logValue()))
-	case r.Standing == Suspect && len(r.bets.refuted) > 1:
+	case r.Standing == ruling.Suspect && len(r.bets.refuted) > 1:
 		return fmt.Sprintf("%s, and in %d swarms it claimed more than all the others downloaded; that is not proof, since peers from another tracker look the same.", unbacked, len(r.bets.refuted))
-	case r.Standing == Suspect:
+	case r.Standing == ruling.Suspect:
 		return unbacked + ", and the gaps in the swarms' books follow this account more than its neighbours; that is not proof."
 	case r.Doubted() > 0:
 		return fmt.Sprintf("%s is held until downloads back it; the evidence is too little to suspect this account.", model.FormatBytes(r.Doubted()))
@@ -75,28 +70,15 @@ func (r *Record) Reason(policy *model.Policy) string {
 	return "Nothing speaks against this account's claims."
 }
 
-// Evidence sums up the case against a member. LogE values are natural logs of
-// e-values, and conviction takes Threshold.
-type Evidence struct {
-	ClosedLogE  float64 `json:"closed_log_e"`
-	BalanceLogE float64 `json:"balance_log_e"`
-	WitnessLogE float64 `json:"witness_log_e"`
-	Threshold   float64 `json:"threshold"`
-	// BackedRatio estimates the share of its claims that is true.
-	BackedRatio float64 `json:"backed_ratio"`
-	Swarms      int     `json:"swarms"`
-	Machines    int     `json:"machines"`
-}
-
 // Evidence returns the case against the member.
-func (r *Record) Evidence(policy *model.Policy) Evidence {
-	logOf := func(w *wealth) float64 { return hundredths(exact.Log(w.value())) }
+func (r *Record) Evidence(policy *model.Policy) ruling.Evidence {
+	logOf := func(w *wealth) float64 { return ruling.Hundredths(exact.Log(w.value())) }
 	s := r.bets.basis()
-	return Evidence{
+	return ruling.Evidence{
 		ClosedLogE: logOf(&r.bets.closed), BalanceLogE: logOf(&r.bets.balance), WitnessLogE: logOf(&r.bets.witness),
 		// Each of the two tests has half of α.
-		Threshold:   hundredths(threshold(policy) + exact.Log(2)),
-		BackedRatio: hundredths(r.habit.Belief().BackedRatio()), Swarms: s.swarms, Machines: s.machines,
+		Threshold:   ruling.Hundredths(threshold(policy) + exact.Log(2)),
+		BackedRatio: ruling.Hundredths(r.habit.Belief().BackedRatio()), Swarms: s.swarms, Machines: s.machines,
 	}
 }
 
@@ -108,3 +90,6 @@ func (r *Record) Machines() []model.MachineID {
 	}
 	return machines
 }
+
+// Partners lists, in rising order, members whom the same gaps have followed from swarm to swarm.
+func (r *Record) Partners() []model.MemberID { return r.gaps.Partners() }

@@ -1,4 +1,4 @@
-package judge
+package v1
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -44,9 +45,9 @@ type bets struct {
 	// gains holds each machine's winnings, in order of machine, so that they can be voided.
 	gains []gain
 	// closedSwarms had an excess in a closed audit, and refuted an adverse balance.
-	closedSwarms, refuted keys
+	closedSwarms, refuted ruling.Keys
 	// met holds the counterparties and meetings that have counted already.
-	met    keys
+	met    ruling.Keys
 	proofs int64
 	backed bool
 	// idleExcess is the usual excess when no witness is shown, and ratioPPM the last
@@ -103,7 +104,7 @@ func (b *bets) observe(s *evidence.Sample, hash model.InfoHash) {
 	if _, found := b.find(s.Machine); s.Adverse && s.Machine != 0 && (s.Shown || s.Test != evidence.TestClosed) && !found && len(b.gains) >= machinesMax {
 		return
 	}
-	swarm := keyOf(hash, 0)
+	swarm := ruling.KeyOf(hash, 0)
 	switch s.Test {
 	case evidence.TestBalance:
 		b.observeBalance(s, swarm)
@@ -122,15 +123,15 @@ func (b *bets) observe(s *evidence.Sample, hash model.InfoHash) {
 	b.forgetSpent()
 }
 
-func (b *bets) observeBalance(s *evidence.Sample, swarm key) {
+func (b *bets) observeBalance(s *evidence.Sample, swarm ruling.Key) {
 	if !s.Adverse {
 		b.proofs = min(b.proofs+1, proofsMin)
 	}
-	if slices.Contains(b.refuted, swarm) || s.Counterparty != 0 && !b.met.add(key(model.Mix(uint64(s.Counterparty)))) {
+	if slices.Contains(b.refuted, swarm) || s.Counterparty != 0 && !b.met.Add(ruling.Key(model.Mix(uint64(s.Counterparty)))) {
 		return
 	}
 	if s.Adverse {
-		b.refuted.add(swarm)
+		b.refuted.Add(swarm)
 	}
 	b.balance.bet(eventPayoff(s.Adverse, balanceChance))
 }
@@ -144,7 +145,7 @@ func (b *bets) observeWitness(s *evidence.Sample, hash model.InfoHash) {
 		return
 	}
 	// A chance meeting may last for many chapters, and counts once.
-	if len(b.refuted) == 0 || b.backed || !s.Shown && !b.met.add(keyOf(hash, uint64(s.Machine))) {
+	if len(b.refuted) == 0 || b.backed || !s.Shown && !b.met.Add(ruling.KeyOf(hash, uint64(s.Machine))) {
 		return
 	}
 	chance := servingChance

@@ -1,4 +1,4 @@
-package judge
+package ruling
 
 import (
 	"cmp"
@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/robust"
 )
@@ -32,30 +31,6 @@ type Tallies []Tally
 
 // Code implements codec.Value.
 func (t *Tallies) Code(c *codec.Coder) { codec.Slice(c, (*[]Tally)(t)) }
-
-// Observe counts a finding. Call it with the member's record before Apply.
-func (t *Tallies) Observe(before *Record, f *evidence.Finding) {
-	for _, s := range f.Samples {
-		// In a crowd, honest machines are served or refused by chance.
-		if s.Test != evidence.TestServing && (s.Test != evidence.TestClosed || !s.Shown) {
-			continue
-		}
-		accusers := 0
-		for _, g := range before.bets.gains {
-			if g.machine != s.Machine && (s.Test == evidence.TestClosed && g.closed > 0 || s.Test == evidence.TestServing && g.witness > 0) {
-				accusers++
-			}
-		}
-		vouched := accusers == 0 && before.servedBy != 0 && before.servedBy != s.Machine
-		if vouched || accusers >= 2 {
-			tally := Tally{Machine: s.Machine, Samples: 1}
-			if s.Adverse == vouched {
-				tally.Contrary = 1
-			}
-			t.Merge(Tallies{tally})
-		}
-	}
-}
 
 // Merge adds another shard's counts.
 func (t *Tallies) Merge(other Tallies) {

@@ -1,4 +1,4 @@
-package judge_test
+package v1_test
 
 import (
 	"math"
@@ -27,8 +27,8 @@ func (k *tracker) trade(member model.MemberID, size int64) *swarm {
 
 func (k *tracker) wantVerdict(member model.MemberID, kind judge.Kind, reason string) {
 	k.t.Helper()
-	if v := k.lastVerdict(member); v.Kind != kind || !strings.Contains(v.Reason(), reason) {
-		k.t.Fatalf("member %d got %s, %q; want %s, %q", member, v.Kind, v.Reason(), kind, reason)
+	if v := k.lastVerdict(member); v.Kind != kind || !strings.Contains(judge.Explain(v), reason) {
+		k.t.Fatalf("member %d got %s, %q; want %s, %q", member, v.Kind, judge.Explain(v), kind, reason)
 	}
 }
 
@@ -87,7 +87,7 @@ func TestSteadyTrafficIsCreditedWindowByWindow(t *testing.T) {
 	k.run(22)
 	for _, v := range k.verdicts[seeder] {
 		if v.Kind != judge.Plausible {
-			t.Errorf("%s: %s", v.Kind, v.Reason())
+			t.Errorf("%s: %s", v.Kind, judge.Explain(&v))
 		}
 	}
 }

@@ -1,0 +1,171 @@
+package ruling
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Balance is a member's credit and standing. No method writes to a slice in place.
+type Balance struct {
+	// Claimed = Credited + Held() + Forfeited, in bytes as announced.
+	Claimed   int64
+	Credited  int64
+	Forfeited int64
+	// Judged is the part of Claimed that has had its verdict.
+	Judged int64
+	// Awarded is what the site pays: Credited with multipliers, and compensation.
+	Awarded int64
+
+	Standing       Standing
+	ConvictedAtMs  int64 // zero unless convicted
+	GuiltyVerdicts int64
+
+	// doubtedWeighted is Doubted() with its multipliers, and lost and lostWeighted the
+	// forfeited bytes that nothing has made up for.
+	doubtedWeighted    int64
+	lost, lostWeighted int64
+	// ages says when Doubted() was held, oldest first.
+	ages []age
+}
+
+// CodeTotals codes the exported fields.
+func (b *Balance) CodeTotals(c *codec.Coder) {
+	codec.Int(c, &b.Claimed)
+	codec.Near(c, &b.Judged, b.Claimed)
+	codec.Near(c, &b.Credited, b.Judged)
+	codec.Near(c, &b.Awarded, b.Credited)
+	codec.Int(c, &b.Forfeited)
+	codec.Uint(c, &b.Standing)
+	codec.Int(c, &b.ConvictedAtMs)
+	codec.Int(c, &b.GuiltyVerdicts)
+}
+
+// CodeWithheld codes the rest.
+func (b *Balance) CodeWithheld(c *codec.Coder) {
+	codec.Int(c, &b.doubtedWeighted)
+	codec.Int(c, &b.lost)
+	codec.Near(c, &b.lostWeighted, b.lost)
+	codec.Slice(c, &b.ages)
+}
+
+// Pending returns the part of Held that only waits for its verdict.
+func (b *Balance) Pending() int64 { return b.Claimed - b.Judged }
+
+// Withheld returns the bytes that Restore can pay for.
+func (b *Balance) Withheld() int64 { return b.Doubted() + b.lost }
+
+// Claim adds announced upload, which starts as held.
+func (b *Balance) Claim(uploaded int64) { b.Claimed = model.Add(b.Claimed, uploaded) }
+
+// Held returns the claimed bytes that are neither credited nor forfeited.
+func (b *Balance) Held() int64 { return b.Claimed - b.Credited - b.Forfeited }
+
+// Doubted returns the part of Held that a verdict did not credit. The rest only
+// waits for its window.
+func (b *Balance) Doubted() int64 { return b.Judged - b.Credited - b.Forfeited }
+
+// age is bytes that were held during a period.
+type age struct {
+	model.Period
+	bytes int64
+}
+
+func (a *age) Code(c *codec.Coder) {
+	a.Period.Code(c)
+	codec.Int(c, &a.bytes)
+}
+
+// agesMax bounds Balance.ages. Bytes expire late by at most a quarter of the policy's period.
+const agesMax = 6
+
+// Hold notes when judged bytes were left uncredited, and what they are worth with their multipliers.
+func (b *Balance) Hold(bytes, weighted int64, policy *model.Policy, nowMs int64) {
+	b.doubtedWeighted = model.Add(b.doubtedWeighted, weighted)
+	if bytes == 0 {
+		return
+	}
+	widthMs := policy.HeldExpiryMs / 4
+	if widthMs == 0 {
+		widthMs = 7 * model.DayMs
+	}
+	ages := slices.Clone(b.ages)
+	if last := len(ages) - 1; last >= 0 && nowMs-ages[last].FromMs <= widthMs {
+		ages[last].ToMs, ages[last].bytes = max(nowMs, ages[last].ToMs), ages[last].bytes+bytes
+	} else {
+		ages = append(ages, age{model.Period{FromMs: nowMs, ToMs: nowMs}, bytes})
+	}
+	if len(ages) > agesMax {
+		ages[1].FromMs, ages[1].bytes = ages[0].FromMs, ages[0].bytes+ages[1].bytes
+		ages = ages[1:]
+	}
+	b.ages = ages
+}
+
+// settle takes the oldest bytes out of Doubted(), and returns them with their
+// multipliers: at weighted if that is known, and otherwise at the average.
+// The caller adds them to Credited or Forfeited.
+func (b *Balance) settle(bytes, weighted int64) int64 {
+	if bytes == 0 {
+		return 0
+	}
+	if weighted < 0 || bytes == b.Doubted() {
+		weighted = model.Scale(b.doubtedWeighted, bytes, b.Doubted())
+	}
+	weighted = min(weighted, b.doubtedWeighted)
+	b.doubtedWeighted -= weighted
+	for len(b.ages) > 0 && b.ages[0].bytes <= bytes {
+		bytes, b.ages = bytes-b.ages[0].bytes, b.ages[1:]
+	}
+	if b.ages = append([]age(nil), b.ages...); len(b.ages) > 0 {
+		b.ages[0].bytes -= bytes
+	}
+	return weighted
+}
+
+// Release credits doubted bytes. weighted is their worth, or -1 for the average.
+func (b *Balance) Release(entry *Entry, bytes, weighted int64) {
+	bytes = max(0, min(bytes, b.Doubted()))
+	b.Pay(entry, bytes, b.settle(bytes, weighted))
+}
+
+// Pay credits bytes that are not yet held, and awards weighted for them.
+func (b *Balance) Pay(entry *Entry, bytes, weighted int64) {
+	weighted = model.Add(b.Awarded, weighted) - b.Awarded
+	b.Credited, b.Awarded = b.Credited+bytes, b.Awarded+weighted
+	entry.Credited, entry.Awarded = entry.Credited+bytes, entry.Awarded+weighted
+}
+
+// Forfeit takes doubted bytes away for good.
+func (b *Balance) Forfeit(entry *Entry, bytes int64) {
+	b.lostWeighted = model.Add(b.lostWeighted, b.settle(bytes, -1))
+	b.Forfeited, b.lost, entry.Forfeited = b.Forfeited+bytes, b.lost+bytes, entry.Forfeited+bytes
+}
+
+// Restore pays for bytes that were withheld: first the doubted ones, and then,
+// since forfeiture is final, compensation for lost ones.
+func (b *Balance) Restore(entry *Entry, bytes int64) {
+	lost := max(0, min(bytes-b.Doubted(), b.lost))
+	b.Release(entry, bytes, -1)
+	weighted := model.Scale(b.lostWeighted, lost, b.lost)
+	b.Pay(entry, 0, weighted)
+	b.lost, b.lostWeighted = b.lost-lost, b.lostWeighted-weighted
+}
+
+// ExpiresAtMs returns when Expire next has something to forfeit, or zero for never.
+func (b *Balance) ExpiresAtMs(policy *model.Policy) int64 {
+	if policy.HeldExpiryMs <= 0 || len(b.ages) == 0 {
+		return 0
+	}
+	return model.Add(b.ages[0].ToMs, policy.HeldExpiryMs)
+}
+
+// Expire forfeits the doubted bytes that are older than the policy allows.
+func (b *Balance) Expire(policy *model.Policy, nowMs int64) Entry {
+	entry := Entry{Cause: CauseExpiry}
+	for at := b.ExpiresAtMs(policy); at != 0 && at <= nowMs; at = b.ExpiresAtMs(policy) {
+		b.Forfeit(&entry, b.ages[0].bytes)
+	}
+	return entry
+}
