@@ -1,7 +1,6 @@
 package api
 
 import (
-	"github.com/lanternhold/lanternhold/internal/api/torrentfile"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -17,12 +16,28 @@ type TorrentRef struct {
 type Torrent struct {
 	directory.Torrent
 	HasFile        bool   `json:"has_file" help:"Whether witnesses have its piece hashes."`
+	Private        *bool  `json:"private" help:"Whether its file has the private flag, or null if that is not known."`
+	Warning        string `json:"warning,omitempty"`
 	DeletionReason string `json:"deletion_reason,omitempty"`
+}
+
+// WarningNotPrivate is said of a torrent whose file lacks the flag of BEP 27.
+const WarningNotPrivate = "the file lacks private=1, so clients share it with outsiders by DHT and peer exchange, and its audits convict nobody"
+
+func describeTorrent(t *directory.Torrent, deletionReason string) Torrent {
+	described := Torrent{Torrent: *t, HasFile: t.HasPieces(), DeletionReason: deletionReason}
+	if t.Privacy != directory.PrivacyUnknown {
+		described.Private = new(t.IsPrivate())
+	}
+	if t.Privacy == directory.Public {
+		described.Warning = WarningNotPrivate
+	}
+	return described
 }
 
 func (s *Service) torrent(hash model.InfoHash) (Torrent, error) {
 	t, reason, err := s.Directory.Torrent(hash)
-	return Torrent{t, t.HasPieces(), reason}, err
+	return describeTorrent(&t, reason), err
 }
 
 // CountedTorrent is a torrent and the size of its swarm, witnesses apart.
@@ -58,37 +73,10 @@ var ListTorrents = operation("torrents.list", "GET /v1/torrents", ScopeRead, "To
 		list := TorrentList{Next: r.After + uint64(len(page))}
 		for _, t := range page {
 			_, reason, _ := c.Directory.Torrent(t.InfoHash) // one that this copy lacks yet has no reason either
-			list.Torrents = append(list.Torrents, Torrent{t, t.HasPieces(), reason})
+			list.Torrents = append(list.Torrents, describeTorrent(&t, reason))
 		}
 		return list, err
 	})
-
-// TorrentUpload is a torrent file.
-type TorrentUpload struct {
-	TorrentRef
-	File []byte `body:"application/x-bittorrent"`
-}
-
-// PutTorrent registers a torrent from its file.
-var PutTorrent = operation("torrents.put", "PUT /v1/torrents/{info_hash}", ScopeManage,
-	"Register a torrent from its file, which gives witnesses the piece hashes.",
-	func(c call, r *TorrentUpload) (Torrent, error) {
-		file, err := torrentfile.Parse(r.File)
-		if err != nil {
-			return Torrent{}, invalid("body", "%v", err)
-		}
-		if file.InfoHash != r.InfoHash {
-			return Torrent{}, invalid("info_hash", "the file's is %s, not %s", file.InfoHash, r.InfoHash)
-		}
-		// A repeat would put the whole file through the log again.
-		if t, err := c.torrent(r.InfoHash); err == nil && t.HasFile {
-			return t, nil
-		}
-		if err := do(c, directory.PutFile, &file); err != nil {
-			return Torrent{}, err
-		}
-		return c.torrent(r.InfoHash)
-	}, bodyUpTo(torrentfile.BytesMax))
 
 // TorrentChange sets the fields that are given.
 type TorrentChange struct {

@@ -32,6 +32,9 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 		})
 	}
 	running.Go(func() { n.planAudits(ctx) })
+	running.Go(func() {
+		n.whileLeading(ctx, machine.Directory, "privacy", 10*n.period(), func() error { return n.service.ReadStoredPrivacy(ctx) })
+	})
 	running.Go(func() { collectEarly(ctx) })
 	running.Go(func() { n.service.Run(ctx) })
 	n.metrics.MustRegister(shardCollector{n})

@@ -37,7 +37,7 @@ func Parse(file []byte) (directory.File, error) {
 		return directory.File{}, fmt.Errorf("is not a torrent file: %w", err)
 	}
 	info, err := ParseInfo(top["info"])
-	parsed := directory.File{InfoHash: sha1.Sum(top["info"]), Size: info.Size, PieceLength: info.PieceLength, Info: top["info"]}
+	parsed := directory.File{InfoHash: sha1.Sum(top["info"]), Size: info.Size, PieceLength: info.PieceLength, Info: top["info"], Privacy: info.Privacy}
 	if info.hybrid {
 		sum := sha256.Sum256(parsed.Info)
 		copy(parsed.V2Hash[:], sum[:])
@@ -49,8 +49,9 @@ func Parse(file []byte) (directory.File, error) {
 type Info struct {
 	Size, PieceLength int64
 	// Pieces holds the SHA-1 of each piece, and points into the input.
-	Pieces []byte
-	hybrid bool
+	Pieces  []byte
+	Privacy directory.Privacy
+	hybrid  bool
 }
 
 // ParseInfo reads and checks a bencoded info dictionary.
@@ -64,6 +65,11 @@ func ParseInfo(encoded []byte) (info Info, _ error) {
 	}
 	info.PieceLength, info.Pieces = integer(fields["piece length"]), text(fields["pieces"])
 	info.hybrid = integer(fields["meta version"]) == 2
+	// Some clients take any number but 0 for the flag, and others only 1.
+	info.Privacy = directory.Public
+	if integer(fields["private"]) == 1 {
+		info.Privacy = directory.Private
+	}
 	switch {
 	case len(info.Pieces) == 0:
 		return Info{}, errors.New("has no pieces; version 1 and hybrid torrents are supported")
@@ -115,7 +121,7 @@ func dictionary(data []byte) (map[string][]byte, error) {
 			return nil, err
 		}
 		switch key := string(text(rest[:len(rest)-len(value)])); key {
-		case "info", "files", "length", "meta version", "piece length", "pieces":
+		case "info", "files", "length", "meta version", "piece length", "pieces", "private":
 			values[key] = value[:len(value)-len(next)]
 		}
 		rest = next

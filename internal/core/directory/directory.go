@@ -69,6 +69,7 @@ var operations = machine.NewTable[*Directory](
 	importRows, ChangeMember.op, EraseMember.op, ChangeTorrent.op, DeleteTorrent.op, PutFile.op,
 	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, PutCredential.op, DeleteCredential.op, AddMachine.op,
 	RevokeMachine.op, FlagMachine.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, Heartbeat, Expire,
+	SetPrivacy,
 	Planning, ListMembers, LookupTorrents, ListTorrents, GetFile, ReadLog, ReadBriefLog, checkRows,
 )
 

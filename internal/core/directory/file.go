@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
@@ -18,6 +19,11 @@ type File struct {
 	Size        int64
 	PieceLength int64
 	Info        []byte
+
+	// The rest must be zero below level 2.
+	Privacy Privacy
+	// KeepDeleted refuses the file of a deleted torrent, which would otherwise be registered again.
+	KeepDeleted bool
 }
 
 // Code implements codec.Value.
@@ -27,7 +33,13 @@ func (f *File) Code(c *codec.Coder) {
 	codec.Int(c, &f.Size)
 	codec.Int(c, &f.PieceLength)
 	codec.Borrowed(c, &f.Info)
+	if codec.Tail(c, f.KeepDeleted || f.Privacy != PrivacyUnknown) {
+		codeFlagAndPrivacy(c, &f.KeepDeleted, &f.Privacy)
+	}
 }
+
+// ErrDeleted refuses a file with KeepDeleted.
+var ErrDeleted = machine.Refuse(machine.Conflict, "the torrent was deleted")
 
 // PutFile registers a torrent from its file. The info dictionary goes to the
 // archive, since all of them together would not fit in memory.
@@ -35,7 +47,14 @@ var PutFile = action(6, func(d *Directory, at machine.Stamp, f *File) error {
 	if err := checkShape(f.Size, f.PieceLength); err != nil {
 		return err
 	}
+	level2 := d.policy.Has(model.Level2)
+	if level2 && f.KeepDeleted && d.deleted(f.InfoHash) {
+		return ErrDeleted
+	}
 	torrent := d.register(at, f.InfoHash)
+	if level2 {
+		torrent.Privacy = cmp.Or(f.Privacy, torrent.Privacy)
+	}
 	if f.V2Hash != (model.InfoHash{}) {
 		d.hybrids[f.V2Hash] = f.InfoHash
 	}

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"maps"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
@@ -21,6 +22,8 @@ type Torrent struct {
 	Freeleech bool `json:"freeleech"`
 	Neutral   bool `json:"neutral"`
 	Deleted   bool `json:"deleted"`
+	// Privacy is what its file says. It is unknown without a file, and below level 2.
+	Privacy Privacy `json:"-"`
 }
 
 // Code implements codec.Value.
@@ -34,7 +37,7 @@ func (t *Torrent) Code(c *codec.Coder) {
 	t.Multipliers.Code(c)
 	codec.Bool(c, &t.Freeleech)
 	codec.Bool(c, &t.Neutral)
-	codec.Bool(c, &t.Deleted)
+	codeFlagAndPrivacy(c, &t.Deleted, &t.Privacy)
 }
 
 // HasPieces reports whether witnesses can fetch the torrent's piece hashes.
@@ -66,6 +69,11 @@ func (s *state) torrent(hash model.InfoHash) (*Torrent, error) {
 	return &s.torrents[row], nil
 }
 
+func (s *state) deleted(hash model.InfoHash) bool {
+	row, known := s.rowOfHash(hash)
+	return known && s.torrents[row].Deleted
+}
+
 // register returns a torrent's row, after adding it or undoing its deletion.
 func (s *state) register(at machine.Stamp, hash model.InfoHash) *Torrent {
 	row, known := s.rowOfHash(hash)
@@ -73,6 +81,11 @@ func (s *state) register(at machine.Stamp, hash model.InfoHash) *Torrent {
 		row = uint32(len(s.torrents))
 		s.torrents = append(s.torrents, Torrent{InfoHash: hash, AddedAtMs: at.AtMs, Multipliers: plain()})
 		s.byHash.add(hashOf(hash[:]), row)
+	}
+	if s.torrents[row].Deleted && s.policy.Has(model.Level2) {
+		// To the site a second upload is a new torrent, with a new id and none of the old rules.
+		s.torrents[row] = Torrent{InfoHash: hash, AddedAtMs: at.AtMs, Multipliers: plain()}
+		maps.DeleteFunc(s.freeleechTokens, func(key tokenKey, _ int64) bool { return key.hash == hash })
 	}
 	s.torrents[row].Deleted = false
 	delete(s.deletionReasons, hash)
@@ -153,7 +166,7 @@ var DeleteTorrent = action(5, func(d *Directory, _ machine.Stamp, r *Deletion) e
 	if torrent.HasPieces() {
 		d.archive.DeleteRange(machine.Key(filePrefix, torrent.File), machine.Key(filePrefix, torrent.File+1))
 	}
-	torrent.File, torrent.Deleted = 0, true
+	torrent.File, torrent.Deleted, torrent.Privacy = 0, true, PrivacyUnknown
 	d.deletionReasons[r.InfoHash] = r.Reason
 	return nil
 })

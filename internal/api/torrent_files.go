@@ -1,0 +1,88 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/lanternhold/lanternhold/internal/api/torrentfile"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// TorrentUpload is a torrent file.
+type TorrentUpload struct {
+	TorrentRef
+	KeepDeleted bool   `query:"keep_deleted" help:"Answer 409 for a deleted torrent, instead of registering it again."`
+	KnownOnly   bool   `query:"known_only" help:"Answer 404 for an unknown torrent, instead of registering it."`
+	File        []byte `body:"application/x-bittorrent"`
+}
+
+// PutTorrent registers a torrent from its file.
+var PutTorrent = operation("torrents.put", "PUT /v1/torrents/{info_hash}", ScopeManage,
+	"Register a torrent from its file, which gives witnesses the piece hashes. A deleted one starts again with plain rules.",
+	func(c call, r *TorrentUpload) (Torrent, error) {
+		file, err := torrentfile.Parse(r.File)
+		if err != nil {
+			return Torrent{}, invalid("body", "%v", err)
+		}
+		if file.InfoHash != r.InfoHash {
+			return Torrent{}, invalid("info_hash", "the file's is %s, not %s", file.InfoHash, r.InfoHash)
+		}
+		if err := c.storeFile(r, file); err != nil {
+			return Torrent{}, err
+		}
+		t, reason, err := c.Directory.Torrent(r.InfoHash)
+		t.Privacy = file.Privacy // which the directory does not keep below level 2
+		return describeTorrent(&t, reason), err
+	}, bodyUpTo(torrentfile.BytesMax))
+
+func (c call) storeFile(r *TorrentUpload, file directory.File) error {
+	known, _, unknown := c.Directory.Torrent(r.InfoHash)
+	switch {
+	case unknown != nil && r.KnownOnly:
+		return unknown
+	case known.Deleted && r.KeepDeleted:
+		return directory.ErrDeleted
+	case known.HasPieces():
+		return nil // a repeat would put the whole file through the log again
+	case c.atLevel2():
+		file.KeepDeleted = r.KeepDeleted
+	default:
+		file.Privacy = directory.PrivacyUnknown
+	}
+	return do(c, directory.PutFile, &file)
+}
+
+func (s *Service) atLevel2() bool { return new(s.Directory.Policy()).Has(model.Level2) }
+
+// privacyFilesMax is how many files one command reports on.
+const privacyFilesMax = 500
+
+// ReadStoredPrivacy records the private flag of the files that were stored below level 2.
+func (s *Service) ReadStoredPrivacy(ctx context.Context) error {
+	for s.atLevel2() && ctx.Err() == nil {
+		hashes := s.Directory.FilesOfUnknownPrivacy(privacyFilesMax)
+		if len(hashes) == 0 {
+			break
+		}
+		found := make(directory.FilePrivacies, len(hashes))
+		for i, hash := range hashes {
+			file, err := directory.GetFile.Call(s.Cluster, machine.Directory, &hash)
+			if errors.Is(err, machine.ErrUnavailable) {
+				return err
+			}
+			// A file that is gone or unreadable shows no flag.
+			info, _ := torrentfile.ParseInfo(file.Info)
+			found[i] = directory.FilePrivacy{InfoHash: hash, Privacy: cmp.Or(info.Privacy, directory.Public)}
+		}
+		if _, err := directory.SetPrivacy.Call(s.Cluster, machine.Directory, &found); err != nil {
+			return err
+		}
+		if err := s.Cluster.Barrier(machine.Directory); err != nil {
+			return err
+		}
+	}
+	return nil
+}
