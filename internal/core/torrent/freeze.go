@@ -17,7 +17,9 @@ const recordsPerPiece = 64
 // So every change to a swarm must follow its preserve, and every change to a record
 // must go through edit. TestAFrozenShardIgnoresEachCommand holds them to that.
 func (s *Shard) Freeze() iter.Seq[[]byte] {
-	f := &frozenShard{memory: s.memory, out: codec.NewFreezer(), swarms: make([]frozenSwarm, len(s.sweepQueue))}
+	f := &frozenShard{
+		memory: s.memory, level: uint8(s.policy.FeatureLevel()), out: codec.NewFreezer(), swarms: make([]frozenSwarm, len(s.sweepQueue)),
+	}
 	s.codeHead(&f.out.Coder)
 	codec.Len(&f.out.Coder, len(s.sweepQueue))
 	for i, sw := range s.sweepQueue {
@@ -31,6 +33,7 @@ func (s *Shard) Freeze() iter.Seq[[]byte] {
 // frozenShard is a snapshot in the making.
 type frozenShard struct {
 	memory *count.Memory // not a later one, if the shard is restored meanwhile
+	level  uint8
 	out    *codec.Freezer
 	swarms []frozenSwarm
 }
@@ -84,6 +87,7 @@ func (f *frozenSwarm) thaw(yield func([]byte) bool) bool {
 func (sw *swarm) preserve() {
 	if f := sw.frozen; f != nil && f.head == nil && !f.headYielded {
 		f.head = codec.NewFreezer()
+		f.head.SetLevel(f.shard.level)
 		sw.codeHead(&f.head.Coder)
 	}
 }
@@ -104,6 +108,7 @@ func (f *frozenSwarm) preserveRecord(i int32) {
 		f.changed = map[int32][]byte{}
 	}
 	c := codec.Encoder(make([]byte, 0, recordBytesUsual))
+	c.SetLevel(f.shard.level)
 	f.swarm.peers[i].code(&c, f.shard.memory)
 	f.changed[i] = c.Buffer()
 }

@@ -89,8 +89,14 @@ func (s *Shard) setPolicy(_ machine.Stamp, policy *model.Policy) (codec.Empty, e
 	if err := model.CheckPeriods(policy.WindowMs, policy.IntervalMs); err != nil {
 		return codec.Empty{}, machine.Refuse(machine.Invalid, "%v", err)
 	}
-	if policy.Revision > s.policy.Revision {
-		s.policy = *policy
+	if policy.Revision <= s.policy.Revision {
+		return codec.Empty{}, nil
+	}
+	was := s.policy.Level
+	s.policy = *policy
+	s.policy.Level = max(was, policy.Level)
+	if was < model.Level2 && s.policy.Has(model.Level2) {
+		s.raiseToLevel2()
 	}
 	return codec.Empty{}, nil
 }

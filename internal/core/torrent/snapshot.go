@@ -8,8 +8,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-const snapshotVersion = 1
-
 // Snapshot implements machine.Machine.
 func (s *Shard) Snapshot(dst []byte) []byte { return codec.Append(dst, s) }
 
@@ -51,7 +49,8 @@ func (s *Shard) Code(c *codec.Coder) {
 
 // codeHead codes all but the swarms.
 func (s *Shard) codeHead(c *codec.Coder) {
-	codec.Version(c, "torrent shard", snapshotVersion)
+	// The format's version is the feature level.
+	c.SetLevel(codec.VersionUpTo(c, "torrent shard", uint8(s.policy.FeatureLevel()), uint8(model.LevelMax)))
 	s.policy.Code(c)
 	s.clock.Code(c)
 	s.outbox.Code(c)
@@ -61,6 +60,9 @@ func (s *Shard) codeHead(c *codec.Coder) {
 	codec.Int(c, &s.announces)
 	codec.MapFunc(c, &s.dormant, model.InfoHash.Compare,
 		func(c *codec.Coder, hash *model.InfoHash) { hash.Code(c) }, func(c *codec.Coder, t *totals) { t.code(c) })
+	if c.AtLevel(2) {
+		s.codeLevel2(c)
+	}
 }
 
 // codeHead codes all but the records.
@@ -74,6 +76,9 @@ func (sw *swarm) codeHead(c *codec.Coder) {
 	codec.Bool(c, &sw.watched)
 	codec.Optional(c, &sw.book)
 	codec.Bulk(c, &sw.wide)
+	if c.AtLevel(2) {
+		sw.codeLevel2(c)
+	}
 }
 
 func (p *peer) code(c *codec.Coder, memory *count.Memory) {

@@ -1,0 +1,19 @@
+package torrent
+
+import "github.com/lanternhold/lanternhold/internal/core/codec"
+
+// codeLevel2 codes the shard's fields that feature level 1 lacks.
+func (s *Shard) codeLevel2(c *codec.Coder) {
+}
+
+// codeLevel2 codes the swarm's fields that feature level 1 lacks. A book and its
+// parts ask c.AtLevel themselves.
+func (sw *swarm) codeLevel2(c *codec.Coder) {
+}
+
+// raiseToLevel2 converts the state of level 1. The policy is already the new one.
+func (s *Shard) raiseToLevel2() {
+	for _, sw := range s.sweepQueue {
+		sw.release()
+	}
+}
