@@ -84,6 +84,14 @@ func (c call) checkPeerAddr(r *NodeAddress) error {
 
 // changeRoster logs the call unless it was refused. One that timed out may have taken effect.
 func (c call) changeRoster(op *machine.Op[*roster.Machine, roster.Node, roster.Plan], node roster.Node) (NodeList, error) {
+	if c.repeated() {
+		status, err := c.Cluster.Status()
+		var list NodeList
+		for i := range status.Nodes {
+			list.Nodes = append(list.Nodes, status.Nodes[i].Node)
+		}
+		return list, err
+	}
 	plan, err := op.Call(c.Cluster, machine.Roster, &node)
 	if _, refused := errors.AsType[*machine.Refusal](err); refused {
 		return NodeList{}, err

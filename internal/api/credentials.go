@@ -80,7 +80,7 @@ func (c call) issue(credential *directory.Credential) (Issued, error) {
 	if !namePattern.MatchString(credential.Name) {
 		return Issued{}, invalid("name", "must start with a letter or digit, and hold only those and . _ @ -")
 	}
-	token := newToken(credential.Holder)
+	token := c.newToken(credential.Holder)
 	credential.Hash = directory.HashSecret(token)
 	return Issued{credential.Name, token}, do(c, directory.PutCredential, credential)
 }

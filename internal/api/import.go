@@ -49,10 +49,11 @@ func (l *Lines) read(take func(*trace.Line) error) error {
 
 // Imported counts the lines of an import.
 type Imported struct {
-	Members  int `json:"members"`
-	Torrents int `json:"torrents"`
-	Balances int `json:"balances"`
-	Peers    int `json:"peers"`
+	Members     int `json:"members"`
+	Torrents    int `json:"torrents"`
+	Balances    int `json:"balances"`
+	Peers       int `json:"peers"`
+	LeftDeleted int `json:"left_deleted,omitempty" help:"The torrent and peer lines that were passed over because their torrent is deleted."`
 }
 
 // Import loads members, torrents, opening balances and live peers.
@@ -69,7 +70,7 @@ var Import = operation("import", "POST /v1/import", ScopeManage,
 		}
 		n := in.counts
 		c.act.Detail = fmt.Sprintf("%d members, %d torrents, %d balances, %d peers", n.Members, n.Torrents, n.Balances, n.Peers)
-		return n, in.apply(c.act)
+		return n, c.importOnce(&in)
 	}, bodyUpTo(LinesBytesMax))
 
 // intake is an import that has been read and not yet applied.
@@ -92,6 +93,10 @@ func (in *intake) take(line *trace.Line) error {
 		in.members[line.Member.ID] = true
 		line.AddTo(&in.rows)
 	case trace.TypeTorrent:
+		if in.staysDeleted(line.Torrent.InfoHash) && !line.Torrent.Rules.Revive {
+			in.counts.LeftDeleted++
+			return nil
+		}
 		in.counts.Torrents++
 		in.torrents[line.Torrent.InfoHash] = true
 		line.AddTo(&in.rows)
@@ -109,6 +114,10 @@ func (in *intake) take(line *trace.Line) error {
 		return in.checkMember(line, line.Balance.Member)
 	case trace.TypePeer:
 		peer := line.Announce
+		if in.staysDeleted(peer.InfoHash) {
+			in.counts.LeftDeleted++
+			return nil
+		}
 		if !in.torrents[peer.InfoHash] && in.Directory.Serves(peer.InfoHash) != nil {
 			return line.Errorf("info_hash", "torrent %s is not registered; its torrent line must come first", peer.InfoHash)
 		}
@@ -119,6 +128,11 @@ func (in *intake) take(line *trace.Line) error {
 		return CheckImportType(line)
 	}
 	return nil
+}
+
+func (in *intake) staysDeleted(hash model.InfoHash) bool {
+	t, _, _ := in.Directory.Torrent(hash) // an unknown one is not deleted
+	return t.Deleted && !in.torrents[hash]
 }
 
 // CheckImportType refuses a line of a type that cannot be imported.
@@ -139,7 +153,43 @@ func (in *intake) checkMember(line *trace.Line, id model.MemberID) error {
 	return nil
 }
 
+// importOnce keeps a late attempt from setting opening balances again. The directory
+// knows the act before the shards have their rows, so their end is noted as an act of its own.
+func (c call) importOnce(in *intake) error {
+	if c.key == nil || len(in.balances)+len(in.peers) == 0 {
+		return in.apply(c.act)
+	}
+	end := c
+	end.act.ID, end.act.Action = ^c.act.ID, "import.finished"
+	if end.repeated() {
+		return nil
+	}
+	if err := in.apply(c.act); err != nil {
+		return err
+	}
+	return end.note()
+}
+
+// lowerToLevel1 says in the terms of level 1 what can be said in them.
+func (in *intake) lowerToLevel1() error {
+	for i := range in.rows.Torrents {
+		row := &in.rows.Torrents[i]
+		known, _, _ := in.Directory.Torrent(row.InfoHash)
+		row.Freeleech = row.Freeleech || known.Freeleech && !row.Rules.EndFreeleech
+		row.Rules.EndFreeleech, row.Rules.Revive = false, false
+	}
+	if in.rows.HasRules() {
+		return machine.Refuse(machine.Conflict, "rules other than freeleech can be imported once every node is upgraded")
+	}
+	return nil
+}
+
 func (in *intake) apply(act directory.Act) error {
+	if !in.atLevel2() {
+		if err := in.lowerToLevel1(); err != nil {
+			return err
+		}
+	}
 	if err := directory.Import(in.Cluster, act, &in.rows); err != nil {
 		return err
 	}

@@ -63,6 +63,9 @@ func operation[Req, Resp any](
 	} else if needs != scopePublic {
 		op.Access = fmt.Sprintf("Needs the scope %s.", needs)
 	}
+	if op.logged() {
+		op.Headers = map[string]string{client.IdempotencyHeader: "Random text, the same in all attempts at one request. Only one of them takes effect."}
+	}
 	for _, set := range options {
 		set(&op.spec)
 	}
@@ -75,24 +78,40 @@ type call struct {
 	who *Principal
 	// act is how the audit log shows this call, if it changes anything.
 	act directory.Act
+	key requestKey
 }
 
 // Run runs the operation on this node for a principal from Service.Authenticate.
-func (op *Operation[Req, Resp]) Run(s *Service, who *Principal, request *Req) (response Resp, err error) {
-	if err := op.admit(who); err != nil {
+func (op *Operation[Req, Resp]) Run(s *Service, who *Principal, request *Req) (Resp, error) {
+	return op.attempt(call{Service: s, who: who}, request)
+}
+
+func (op *Operation[Req, Resp]) attempt(c call, request *Req) (response Resp, err error) {
+	if err := op.admit(c.who); err != nil {
 		return response, err
 	}
-	c := call{Service: s, who: who}
-	if op.Method != http.MethodGet && op.needs != ScopeWitness {
-		message, err := op.Describe(request)
-		if err != nil {
-			return response, err
-		}
-		c.act = newAct(who.Name, op.Name, message.Target, string(message.Body))
-		c.act.Routine = op.needs == ScopeManage
+	if !op.logged() {
+		return op.run(c, request)
 	}
-	return op.run(c, request)
+	message, err := op.Describe(request)
+	if err != nil {
+		return response, err
+	}
+	c.act = newAct(c.who.Name, op.Name, message.Target, string(message.Body))
+	c.act.Routine = op.needs == ScopeManage
+	if c.key != nil {
+		c.act.ID = c.key.actID()
+		if _, refusal := c.Directory.Outcome(c.act.ID); refusal != nil {
+			return response, refusal
+		}
+	}
+	response, err = op.run(c, request)
+	return response, c.recordRefusal(err)
 }
+
+// logged reports whether the operation is a write that the audit log shows. The other
+// writes are the witnesses', whose sequence numbers make a late attempt harmless.
+func (s *spec) logged() bool { return s.Method != http.MethodGet && s.needs != ScopeWitness }
 
 func (s *spec) admit(who *Principal) error {
 	if who.Can(s.needs) {

@@ -9,8 +9,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lanternhold/lanternhold/internal/api/apiport"
 	"github.com/lanternhold/lanternhold/internal/api/rest"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
 const (
@@ -37,10 +39,12 @@ func (s *Service) Server(console http.Handler) *http.Server {
 	mux.Handle("/", h.refuse(http.StatusNotFound, nil))
 	mux.Handle("/console/", console)
 	mux.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
-	return &http.Server{
+	server := &http.Server{
 		Handler: mux, ReadHeaderTimeout: headerTimeout, ReadTimeout: headerTimeout + bodyTimeout, WriteTimeout: writeTimeout,
 		IdleTimeout: idleTimeout, MaxHeaderBytes: headerBytesMax, ErrorLog: slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
+	apiport.Limit(server, apiport.ConnectionsMax)
+	return server
 }
 
 // endpoint is an Operation, whatever its types.
@@ -59,7 +63,18 @@ func (op *Operation[Req, Resp]) answer(s *Service, who *Principal, r *http.Reque
 			return nil, err
 		}
 	}
-	response, err := op.Run(s, who, &request)
+	c := call{Service: s, who: who}
+	if op.logged() {
+		// After a pause, a node finds requests that their clients have long since given up on.
+		if apiport.ClientHasLeft(r) {
+			return nil, fmt.Errorf("%w: the client closed its connection before the write began", machine.ErrUnavailable)
+		}
+		var err error
+		if c.key, err = keyOf(r, body); err != nil {
+			return nil, err
+		}
+	}
+	response, err := op.attempt(c, &request)
 	return &response, err
 }
 
@@ -110,13 +125,19 @@ func (h *handler) identify(r *http.Request, route *spec) (*Principal, error) {
 	if err != nil {
 		return nil, err
 	}
+	apiport.Authenticated(r)
 	return who, route.admit(who)
 }
 
 func bearerOf(r *http.Request) (token directory.SecretHash, given bool) {
+	secret, given := bearerSecret(r)
+	return directory.HashSecret(secret), given
+}
+
+func bearerSecret(r *http.Request) (secret string, given bool) {
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	secret = strings.TrimSpace(secret)
-	return directory.HashSecret(secret), strings.EqualFold(scheme, "Bearer") && secret != ""
+	return secret, strings.EqualFold(scheme, "Bearer") && secret != ""
 }
 
 // refuse answers what matches no route, and says so only to a known token.

@@ -46,13 +46,18 @@ func (c call) storeFile(r *TorrentUpload, file directory.File) error {
 	case known.Deleted && r.KeepDeleted:
 		return directory.ErrDeleted
 	case known.HasPieces():
-		return nil // a repeat would put the whole file through the log again
+		return c.noteIfKeyed() // a repeat would put the whole file through the log again
 	case c.atLevel2():
 		file.KeepDeleted = r.KeepDeleted
 	default:
 		file.Privacy = directory.PrivacyUnknown
 	}
 	return do(c, directory.PutFile, &file)
+}
+
+// readFile returns a torrent's info dictionary.
+func (s *Service) readFile(hash model.InfoHash) ([]byte, error) {
+	return directory.ReadFile(s.Cluster, new(s.Directory.Policy()).FeatureLevel(), hash)
 }
 
 func (s *Service) atLevel2() bool { return new(s.Directory.Policy()).Has(model.Level2) }
@@ -69,12 +74,12 @@ func (s *Service) ReadStoredPrivacy(ctx context.Context) error {
 		}
 		found := make(directory.FilePrivacies, len(hashes))
 		for i, hash := range hashes {
-			file, err := directory.GetFile.Call(s.Cluster, machine.Directory, &hash)
+			file, err := s.readFile(hash)
 			if errors.Is(err, machine.ErrUnavailable) {
 				return err
 			}
 			// A file that is gone or unreadable shows no flag.
-			info, _ := torrentfile.ParseInfo(file.Info)
+			info, _ := torrentfile.ParseInfo(file)
 			found[i] = directory.FilePrivacy{InfoHash: hash, Privacy: cmp.Or(info.Privacy, directory.Public)}
 		}
 		if _, err := directory.SetPrivacy.Call(s.Cluster, machine.Directory, &found); err != nil {

@@ -112,6 +112,10 @@ var DeleteTorrent = operation("torrents.delete", "DELETE /v1/torrents/{info_hash
 		if err := do(c, directory.DeleteTorrent, &directory.Deletion{InfoHash: r.InfoHash, Reason: r.Reason}); err != nil {
 			return done(err)
 		}
+		// A late attempt must leave the swarm of a second upload alone.
+		if t, _, err := c.Directory.Torrent(r.InfoHash); err != nil || !t.Deleted {
+			return done(err)
+		}
 		_, err := torrent.DeleteTorrent.Call(c.Cluster, c.Layout.TorrentGroup(r.InfoHash), &r.InfoHash)
 		return done(err)
 	})

@@ -15,11 +15,6 @@ func (n *Node) Submit(group machine.Group, command []byte, done func(reply []byt
 	n.engine.Load().inbox.submit(group, replica.Bulk, command, done)
 }
 
-// Propose implements machine.Caller.
-func (n *Node) Propose(group machine.Group, command []byte) ([]byte, error) {
-	return n.engine.Load().call(group, replica.Command, command)
-}
-
 // Query implements machine.Caller.
 func (n *Node) Query(group machine.Group, query []byte) ([]byte, error) {
 	return n.engine.Load().call(group, replica.Query, query)

@@ -35,6 +35,7 @@ var errStopped = fmt.Errorf("%w: this node has stopped", machine.ErrUnavailable)
 // Node is this process's part of a cluster, and a machine.Caller for all of it.
 // Its methods are safe for concurrent use.
 type Node struct {
+	splitter  atomic.Pointer[splitter]
 	config    Config
 	self      roster.Node
 	dir       *datadir.Dir

@@ -21,6 +21,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
@@ -75,6 +76,10 @@ func Run(ctx context.Context, settings *config.Node) (err error) {
 	if err := n.join(); err != nil {
 		return err
 	}
+	n.cluster.SplitLargeCommands(func(group machine.Group) bool {
+		// The commands of the other groups are small.
+		return new(n.directory.Policy()).Has(model.Level2) && group == machine.Directory
+	})
 	n.service = n.newService(token)
 	// Closing the cluster fails the workers' calls, so they end at once after it.
 	var workers sync.WaitGroup

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/backup"
@@ -21,11 +20,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
-const (
-	// apiConnectionsMax leaves further connections waiting in the kernel's queue.
-	apiConnectionsMax = 4096
-	apiShutdownWait   = time.Second
-)
+const apiShutdownWait = time.Second
 
 func (n *node) newService(token string) *api.Service {
 	profiles := http.NewServeMux()
@@ -74,7 +69,7 @@ func (n *node) serveAPI() (*http.Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("api.listen: %w", err)
 	}
-	if listener = netutil.LimitListener(listener, apiConnectionsMax); secure != nil {
+	if secure != nil {
 		listener = tls.NewListener(listener, secure)
 	}
 	server := n.service.Server(console.New(n.service))

@@ -56,6 +56,7 @@ type Line struct {
 type Member struct {
 	ID      model.MemberID
 	Passkey model.Passkey
+	Rules   directory.MemberRules
 }
 
 // Torrent registers a torrent.
@@ -68,17 +69,18 @@ type Torrent struct {
 	SiteID int64
 	// V2Hash is a hybrid torrent's second hash, cut to the 20 bytes that clients announce, or zero.
 	V2Hash model.InfoHash
+	Rules  directory.TorrentRules
 }
 
 // AddTo appends a member or torrent line to an import.
 func (l *Line) AddTo(rows *directory.Rows) {
 	if l.Type == TypeMember {
-		rows.Members = append(rows.Members, directory.MemberRow{Line: l.Number, ID: l.Member.ID, Passkey: l.Member.Passkey})
+		rows.Members = append(rows.Members, directory.MemberRow{Line: l.Number, ID: l.Member.ID, Passkey: l.Member.Passkey, Rules: l.Member.Rules})
 		return
 	}
 	t := &l.Torrent
 	rows.Torrents = append(rows.Torrents, directory.TorrentRow{
-		Line: l.Number, InfoHash: t.InfoHash, SiteID: uint64(t.SiteID), Size: t.Size, PieceLength: t.PieceLength, Freeleech: t.Freeleech,
+		Line: l.Number, InfoHash: t.InfoHash, SiteID: uint64(t.SiteID), Size: t.Size, PieceLength: t.PieceLength, Freeleech: t.Freeleech, Rules: t.Rules,
 	})
 }
 

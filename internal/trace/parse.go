@@ -40,6 +40,7 @@ func (p *parser) parse(text []byte, line *Line) error {
 	case TypeMember:
 		line.Type, line.Member.ID = TypeMember, p.member("id")
 		p.parsed("passkey", line.Member.Passkey.UnmarshalText)
+		line.Member.Rules = p.memberRules()
 	case TypeTorrent:
 		line.Type = TypeTorrent
 		p.torrent(&line.Torrent)
@@ -87,6 +88,7 @@ func (p *parser) torrent(t *Torrent) {
 	t.Size = p.integer("size", 1, math.MaxInt64)
 	t.PieceLength = p.integer("piece_length", 1, math.MaxInt64)
 	t.Freeleech = p.flag("freeleech")
+	t.Rules = p.torrentRules()
 	t.SiteID = p.amountOrZero("site_id")
 	if v2 := p.textOrEmpty("info_hash_v2"); len(v2) > 0 {
 		whole, err := hex.AppendDecode(nil, v2)

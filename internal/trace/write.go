@@ -22,11 +22,13 @@ func Append(dst []byte, line *Line) []byte {
 	case TypeMember:
 		o.integer("id", int64(line.Member.ID))
 		o.text("passkey", line.Member.Passkey)
+		o.memberRules(&line.Member.Rules)
 	case TypeTorrent:
 		o.text("info_hash", line.Torrent.InfoHash)
 		o.integer("size", line.Torrent.Size)
 		o.integer("piece_length", line.Torrent.PieceLength)
 		o.flag("freeleech", line.Torrent.Freeleech)
+		o.torrentRules(&line.Torrent.Rules)
 		o.nonZero("site_id", line.Torrent.SiteID)
 		if line.Torrent.V2Hash != (model.InfoHash{}) {
 			o.text("info_hash_v2", line.Torrent.V2Hash)

@@ -5,6 +5,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"encoding/pem"
@@ -36,6 +37,9 @@ const (
 	// DefaultPatience is Client.Patience as New sets it.
 	DefaultPatience = 30 * time.Second
 )
+
+// IdempotencyHeader carries one random key in all the attempts at a write.
+const IdempotencyHeader = "Idempotency-Key"
 
 // ErrUnavailable is wrapped by the error of a request that no node could serve.
 // The request may still have taken effect.
@@ -151,13 +155,20 @@ func (c *Client) Do(ctx context.Context, method, path, contentType string, body 
 // *Error it is called again, with a new reply from the start.
 func (c *Client) Stream(ctx context.Context, method, path, contentType string, body []byte, read func(io.Reader) error) error {
 	giveUp := time.Now().Add(c.Patience)
+	header := http.Header{"Authorization": {"Bearer " + c.token}}
+	if body != nil {
+		header.Set("Content-Type", contentType)
+	}
+	if method != http.MethodGet {
+		header.Set(IdempotencyHeader, rand.Text())
+	}
 	for pause := retryPauseFirst; ; pause = min(2*pause, retryPauseMax) {
 		var err error
 		hopeless := true // until a node fails in a way that waiting may mend
 		first := c.preferred.Load()
 		for i := range uint32(len(c.urls)) {
 			node := (first + i) % uint32(len(c.urls))
-			err = c.try(ctx, method, c.urls[node]+path, contentType, body, read)
+			err = c.try(ctx, method, c.urls[node]+path, header, body, read)
 			if _, final := errors.AsType[*Error](err); err == nil || final {
 				c.preferred.Store(node)
 				return err
@@ -176,7 +187,7 @@ func (c *Client) Stream(ctx context.Context, method, path, contentType string, b
 
 var errSilent = errors.New("the node stopped answering")
 
-func (c *Client) try(ctx context.Context, method, target, contentType string, body []byte, read func(io.Reader) error) error {
+func (c *Client) try(ctx context.Context, method, target string, header http.Header, body []byte, read func(io.Reader) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	silence := time.AfterFunc(replyTimeout+time.Duration(len(body)/replyBytesPerSec)*time.Second, func() { cancel(errSilent) })
@@ -186,10 +197,7 @@ func (c *Client) try(ctx context.Context, method, target, contentType string, bo
 	if err != nil {
 		return &Error{http.StatusBadRequest, err.Error()}
 	}
-	request.Header.Set("Authorization", "Bearer "+c.token)
-	if body != nil {
-		request.Header.Set("Content-Type", contentType)
-	}
+	request.Header = header
 	response, err := c.http.Do(request)
 	if err != nil {
 		return err

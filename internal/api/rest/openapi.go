@@ -2,7 +2,9 @@ package rest
 
 import (
 	"encoding"
+	"maps"
 	"reflect"
+	"slices"
 	"strings"
 )
 
@@ -58,6 +60,9 @@ func (r *Route) operation() object {
 		case inJSON:
 			operation["requestBody"] = object{"content": content("application/json", schemaOf(r.Request))}
 		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Headers)) {
+		parameters = append(parameters, object{"name": name, "in": "header", "description": r.Headers[name], "schema": object{"type": "string"}})
 	}
 	operation["parameters"] = parameters
 	return operation

@@ -31,6 +31,8 @@ type Route struct {
 	// Response is the JSON reply's type, unless MediaType is set.
 	Response  reflect.Type
 	MediaType string
+	// Headers describes the optional request headers, by name.
+	Headers map[string]string
 }
 
 // FieldError says what is wrong with one part of a request.

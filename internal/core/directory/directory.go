@@ -48,7 +48,8 @@ type state struct {
 	orders      []Order
 	lastOrder   uint64
 
-	log actLog
+	log       actLog
+	fragments machine.Assembler
 }
 
 // New returns the directory of a cluster founded with the given policy.
@@ -69,7 +70,7 @@ var operations = machine.NewTable[*Directory](
 	importRows, ChangeMember.op, EraseMember.op, ChangeTorrent.op, DeleteTorrent.op, PutFile.op,
 	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, PutCredential.op, DeleteCredential.op, AddMachine.op,
 	RevokeMachine.op, FlagMachine.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, Heartbeat, Expire,
-	SetPrivacy,
+	SetPrivacy, getFilePart, RecordRefusal,
 	Planning, ListMembers, LookupTorrents, ListTorrents, GetFile, ReadLog, ReadBriefLog, checkRows,
 )
 
@@ -78,6 +79,10 @@ func (d *Directory) Apply(at machine.Stamp, command []byte, wantReply bool) []by
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.changes++
+	command, reply := d.fragments.Add(d, at, command)
+	if reply != nil {
+		return reply
+	}
 	return operations.Apply(d, at, command, wantReply)
 }
 
@@ -126,6 +131,9 @@ func (s *state) Code(c *codec.Coder) {
 	codec.Slice(c, &s.orders)
 	codec.Uint(c, &s.lastOrder)
 	s.log.Code(c)
+	if c.AtLevel(2) {
+		s.fragments.Code(c)
+	}
 }
 
 func codeValue[T any, P codec.Pointer[T]](c *codec.Coder, v *T) { P(v).Code(c) }

@@ -3,13 +3,19 @@ package directory
 import (
 	"bytes"
 	"cmp"
+	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-const filePrefix = 'f'
+const (
+	filePrefix = 'f'
+	// filePartBytes is the unit in which files are stored and read, since one large reply
+	// would hold up a link as one large command does.
+	filePartBytes = 256 << 10
+)
 
 // File is a torrent's bencoded info dictionary and what the sender read from it.
 type File struct {
@@ -61,24 +67,88 @@ var PutFile = action(6, func(d *Directory, at machine.Stamp, f *File) error {
 	if !torrent.HasPieces() {
 		d.files++
 		torrent.File, torrent.Size, torrent.PieceLength = d.files, f.Size, f.PieceLength
-		d.archive.Put(machine.Key(filePrefix, d.files), f.Info)
+		d.storeFile(d.files, f.Info)
 	}
 	return nil
 })
 
-// GetFile returns a torrent's info dictionary.
+func (d *Directory) storeFile(number uint64, info []byte) {
+	if !d.policy.Has(model.Level2) {
+		d.archive.Put(machine.Key(filePrefix, number), info)
+		return
+	}
+	// The last part is a short one, if need be empty.
+	for offset := 0; offset <= len(info); offset += filePartBytes {
+		d.archive.Put(machine.Key(filePrefix, number, uint64(offset)), info[offset:min(offset+filePartBytes, len(info))])
+	}
+}
+
+// ReadFile returns a torrent's info dictionary. The level is the directory's.
+func ReadFile(caller machine.Caller, level model.Level, hash model.InfoHash) ([]byte, error) {
+	if level < model.Level2 {
+		file, err := GetFile.Call(caller, machine.Directory, &hash)
+		return file.Info, err
+	}
+	var info []byte
+	for {
+		part, err := getFilePart.Call(caller, machine.Directory, &filePart{InfoHash: hash, Offset: uint64(len(info))})
+		info = append(info, part.Bytes...)
+		if err != nil || len(part.Bytes) < filePartBytes {
+			return info, err
+		}
+	}
+}
+
+type filePart struct {
+	InfoHash model.InfoHash
+	Offset   uint64
+	Bytes    []byte
+}
+
+func (p *filePart) Code(c *codec.Coder) {
+	p.InfoHash.Code(c)
+	codec.Uint(c, &p.Offset)
+	codec.Borrowed(c, &p.Bytes)
+}
+
+var getFilePart = machine.Query(120, func(d *Directory, r *filePart) (part filePart, err error) {
+	part.Bytes, err = d.readFile(r.InfoHash, r.Offset, filePartBytes)
+	return part, err
+})
+
+// GetFile returns a whole file, which is the only way below level 2. Use ReadFile.
 var GetFile = machine.Query(6, func(d *Directory, hash *model.InfoHash) (File, error) {
 	torrent, err := d.torrent(*hash)
 	if err != nil {
 		return File{}, err
 	}
 	file := File{InfoHash: *hash, Size: torrent.Size, PieceLength: torrent.PieceLength}
-	err = d.archive.Scan(machine.Key(filePrefix, torrent.File), machine.Key(filePrefix, torrent.File+1), func(_, info []byte) bool {
-		file.Info = bytes.Clone(info)
-		return false
-	})
-	if err == nil && file.Info == nil {
-		err = machine.Refuse(machine.NotFound, "the file of torrent %s has not been uploaded", *hash)
-	}
+	file.Info, err = d.readFile(*hash, 0, math.MaxInt)
 	return file, err
 })
+
+// readFile returns up to length bytes from an offset at which a part starts.
+func (d *Directory) readFile(hash model.InfoHash, offset uint64, length int) (info []byte, _ error) {
+	torrent, err := d.torrent(hash)
+	if err != nil {
+		return nil, err
+	}
+	found := false
+	whole := machine.Key(filePrefix, torrent.File) // as level 1 stores it
+	err = d.archive.Scan(whole, machine.KeyAfter(whole), func(_, value []byte) bool {
+		value = value[min(offset, uint64(len(value))):]
+		info, found = bytes.Clone(value[:min(length, len(value))]), true
+		return false
+	})
+	if err != nil || found {
+		return info, err
+	}
+	err = d.archive.Scan(machine.Key(filePrefix, torrent.File, offset), machine.Key(filePrefix, torrent.File+1), func(_, part []byte) bool {
+		info, found = append(info, part...), true
+		return len(info) < length
+	})
+	if err == nil && !found {
+		err = machine.Refuse(machine.NotFound, "the file of torrent %s has not been uploaded", hash)
+	}
+	return info, err
+}

@@ -18,6 +18,20 @@ type MemberRow struct {
 	Line    int // of the input, for messages
 	ID      model.MemberID
 	Passkey model.Passkey
+	Rules   MemberRules
+}
+
+// MemberRules is what an import may say of a member, from level 2. Nil leaves a rule as it is.
+type MemberRules struct {
+	MultiplierChange
+	CanLeech, Disabled *bool
+}
+
+// Code implements codec.Value.
+func (r *MemberRules) Code(c *codec.Coder) {
+	r.MultiplierChange.Code(c)
+	codeChange(c, &r.CanLeech, codec.Bool)
+	codeChange(c, &r.Disabled, codec.Bool)
 }
 
 // Code implements codec.Value.
@@ -35,7 +49,24 @@ type TorrentRow struct {
 	SiteID      uint64 // zero leaves it as it is
 	Size        int64
 	PieceLength int64
-	Freeleech   bool
+	Freeleech   bool // from level 2, false leaves it as it is
+	Rules       TorrentRules
+}
+
+// TorrentRules is what an import may say of a torrent, from level 2. Zero leaves a rule as it is.
+type TorrentRules struct {
+	MultiplierChange
+	Neutral      *bool
+	EndFreeleech bool
+	// Revive registers a deleted torrent again. Without it the row of one is passed over.
+	Revive bool
+}
+
+// Code implements codec.Value.
+func (r *TorrentRules) Code(c *codec.Coder) {
+	r.MultiplierChange.Code(c)
+	codeChange(c, &r.Neutral, codec.Bool)
+	codec.Flags(c, &r.EndFreeleech, &r.Revive)
 }
 
 // Code implements codec.Value.
@@ -58,6 +89,12 @@ type Rows struct {
 func (r *Rows) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Members)
 	codec.Slice(c, &r.Torrents)
+}
+
+// HasRules reports whether any row needs level 2.
+func (r *Rows) HasRules() bool {
+	return slices.ContainsFunc(r.Members, func(row MemberRow) bool { return row.Rules != MemberRules{} }) ||
+		slices.ContainsFunc(r.Torrents, func(row TorrentRow) bool { return row.Rules != TorrentRules{} })
 }
 
 // Import checks all the rows and then applies them in chunks, so that a bad row
@@ -130,12 +167,12 @@ var checkRows = machine.Query(8, func(d *Directory, rows *Rows) (codec.Empty, er
 
 func (s *state) check(rows *Rows) error {
 	for _, row := range rows.Members {
-		if err := s.checkPasskey(row.ID, row.Passkey); err != nil {
+		if err := cmp.Or(s.checkPasskey(row.ID, row.Passkey), row.Rules.check()); err != nil {
 			return machine.Refuse(machine.Invalid, "line %d: %v", row.Line, err)
 		}
 	}
 	for _, row := range rows.Torrents {
-		if err := checkShape(row.Size, row.PieceLength); err != nil {
+		if err := cmp.Or(checkShape(row.Size, row.PieceLength), row.Rules.check()); err != nil {
 			return machine.Refuse(machine.Invalid, "line %d: %v", row.Line, err)
 		}
 	}
@@ -152,28 +189,60 @@ func (r *importChunk) Code(c *codec.Coder) {
 	r.act.Code(c)
 	r.rows.Code(c)
 	codec.Bool(c, &r.first)
+	if codec.Tail(c, r.rows.HasRules()) {
+		for i := range r.rows.Members {
+			r.rows.Members[i].Rules.Code(c)
+		}
+		for i := range r.rows.Torrents {
+			r.rows.Torrents[i].Rules.Code(c)
+		}
+	}
 }
 
 var importRows = machine.Command(1, func(d *Directory, at machine.Stamp, r *importChunk) (codec.Empty, error) {
-	if d.log.recent.Has(r.act.ID) {
-		return codec.Empty{}, nil
+	if ended, refusal := d.outcome(r.act.ID); ended {
+		return codec.Empty{}, refusal
 	}
 	if err := cmp.Or(r.rows.checkAgreement(), d.check(&r.rows)); err != nil {
 		return codec.Empty{}, err
 	}
-	for _, row := range r.rows.Members {
-		d.setPasskey(row.ID, row.Passkey)
+	for i := range r.rows.Members {
+		d.importMember(&r.rows.Members[i])
 	}
-	for _, row := range r.rows.Torrents {
-		torrent := d.register(at, row.InfoHash)
-		torrent.SiteID, torrent.Freeleech = cmp.Or(row.SiteID, torrent.SiteID), row.Freeleech
-		if !torrent.HasPieces() {
-			torrent.Size, torrent.PieceLength = row.Size, row.PieceLength
-		}
+	for i := range r.rows.Torrents {
+		d.importTorrent(at, &r.rows.Torrents[i])
 	}
-	d.log.remember(r.act.ID)
+	d.remember(at, r.act.ID)
 	if r.first {
 		d.record(at, r.act)
 	}
 	return codec.Empty{}, nil
 })
+
+func (s *state) importMember(row *MemberRow) {
+	s.setPasskey(row.ID, row.Passkey)
+	if s.policy.Has(model.Level2) {
+		member, _ := s.member(row.ID) // it was just added
+		row.Rules.applyTo(&member.Multipliers)
+		change(&member.CanLeech, row.Rules.CanLeech)
+		change(&member.Disabled, row.Rules.Disabled)
+	}
+}
+
+func (s *state) importTorrent(at machine.Stamp, row *TorrentRow) {
+	rules := row.Rules
+	if !s.policy.Has(model.Level2) {
+		rules = TorrentRules{EndFreeleech: true, Revive: true}
+	}
+	if s.deleted(row.InfoHash) && !rules.Revive {
+		return
+	}
+	torrent := s.register(at, row.InfoHash)
+	torrent.SiteID = cmp.Or(row.SiteID, torrent.SiteID)
+	torrent.Freeleech = row.Freeleech || torrent.Freeleech && !rules.EndFreeleech
+	rules.applyTo(&torrent.Multipliers)
+	change(&torrent.Neutral, rules.Neutral)
+	if !torrent.HasPieces() {
+		torrent.Size, torrent.PieceLength = row.Size, row.PieceLength
+	}
+}

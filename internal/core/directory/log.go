@@ -17,7 +17,7 @@ const (
 // Act says who is making a change, and is what the audit log keeps of it. It
 // must hold no secret.
 type Act struct {
-	// ID is random, and the same when a command is sent again. Without it a late
+	// ID is unique to a request, and the same in all its attempts. Without it a late
 	// repeat could undo a newer change. Zero skips both that check and the log.
 	ID     uint64 `json:"-"`
 	Actor  string `json:"actor"`
@@ -55,12 +55,12 @@ func (a *acted[T, P]) Code(c *codec.Coder) {
 
 func action[T any, P codec.Pointer[T]](code byte, run func(*Directory, machine.Stamp, *T) error) Action[T, P] {
 	return Action[T, P]{machine.Command(code, func(d *Directory, at machine.Stamp, r *acted[T, P]) (codec.Empty, error) {
-		if d.log.recent.Has(r.act.ID) {
-			return codec.Empty{}, nil
+		if ended, refusal := d.outcome(r.act.ID); ended {
+			return codec.Empty{}, refusal
 		}
 		err := run(d, at, &r.change)
 		if err == nil {
-			d.log.remember(r.act.ID)
+			d.remember(at, r.act.ID)
 			d.record(at, r.act)
 		}
 		return codec.Empty{}, err
@@ -93,18 +93,16 @@ func (e *LogEntry) Code(c *codec.Coder) {
 
 type actLog struct {
 	length, briefLength uint64
-	recent              machine.RecentIDs
+	recent              machine.RecentIDs // of the acts below level 2
+	outcomes            outcomes
 }
 
 func (l *actLog) Code(c *codec.Coder) {
 	codec.Uint(c, &l.length)
 	codec.Uint(c, &l.briefLength)
 	l.recent.Code(c)
-}
-
-func (l *actLog) remember(id uint64) {
-	if id != 0 {
-		l.recent.Add(id)
+	if c.AtLevel(2) {
+		l.outcomes.Code(c)
 	}
 }
 

@@ -1,0 +1,85 @@
+package api
+
+import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base32"
+	endian "encoding/binary"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/trace"
+)
+
+// A key may be a token's only secret from whoever steals the caller's own, so it must be long.
+const (
+	keyBytesMin = 16
+	keyBytesMax = 255
+)
+
+// requestKey is the same secret in all the attempts at one write, on any node, and in
+// no other request. It is nil if the client sent no idempotency key.
+type requestKey []byte
+
+// keyOf covers the token and the whole request, so that clients which choose the same
+// key, or use one twice, never get another request's outcome.
+func keyOf(r *http.Request, body []byte) (requestKey, error) {
+	key := r.Header.Get(client.IdempotencyHeader)
+	if key == "" {
+		return nil, nil
+	}
+	if len(key) < keyBytesMin || len(key) > keyBytesMax {
+		return nil, invalid(client.IdempotencyHeader, "must be random text of %d to %d bytes, such as a UUID", keyBytesMin, keyBytesMax)
+	}
+	secret, _ := bearerSecret(r)
+	mac := hmac.New(sha256.New, []byte(secret))
+	_, _ = fmt.Fprintf(mac, "%q %q %q ", key, r.Method, r.URL.RequestURI()) // a hash never fails
+	_, _ = mac.Write(body)
+	return mac.Sum(nil), nil
+}
+
+func (k requestKey) actID() uint64 { return endian.BigEndian.Uint64(k) | 1 }
+
+// newToken returns 130 secret bits behind a prefix that says what they open. Every
+// attempt at a request gets the same, since only the first one's is stored.
+func (c call) newToken(holder directory.Holder) string {
+	text := rand.Text()
+	if c.key != nil {
+		text = base32.StdEncoding.EncodeToString(c.key[8:])[:len(text)] // the first bytes are stored, as the act's id
+	}
+	return "lh_" + string(holder) + "_" + text
+}
+
+// repeated reports whether an earlier attempt at this call has been logged.
+func (c call) repeated() bool {
+	ended, _ := c.Directory.Outcome(c.act.ID)
+	return ended
+}
+
+// noteIfKeyed is for a call that has nothing to change now. A late attempt at it might have.
+func (c call) noteIfKeyed() error {
+	if c.key == nil {
+		return nil
+	}
+	return c.note()
+}
+
+// recordRefusal makes a refusal that depends on the cluster's state hold for all of a
+// call's attempts. It returns the error to answer with.
+func (c call) recordRefusal(err error) error {
+	refusal, refused := errors.AsType[*machine.Refusal](err)
+	if line, bad := errors.AsType[*trace.Error](err); bad {
+		refusal, refused = &machine.Refusal{Kind: machine.Invalid, Message: line.Error()}, true
+	}
+	if !refused || c.key == nil || !c.atLevel2() {
+		return err
+	}
+	_, unrecorded := directory.RecordRefusal.Call(c.Cluster, machine.Directory, &directory.RefusedAct{ID: c.act.ID, Refusal: *refusal})
+	return cmp.Or(unrecorded, err)
+}

@@ -1,0 +1,106 @@
+package directory
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const (
+	// OutcomeKeptMs is how long the outcome of an act is remembered.
+	OutcomeKeptMs = model.DayMs
+	// OutcomesMax bounds how many are, at about 20 MB. It is more than the torrent files of a whole site.
+	OutcomesMax = 250_000
+)
+
+// outcomes remembers how recent acts ended, so that a repeat of one changes nothing and
+// ends alike. It replaces actLog.recent, which a busy site fills while a node is paused.
+type outcomes struct {
+	order   []outcome                   // oldest first
+	refusal map[uint64]*machine.Refusal // by id; nil for an act that was done
+}
+
+type outcome struct {
+	id   uint64
+	atMs int64
+}
+
+func (o *outcomes) Code(c *codec.Coder) {
+	if c.Decoding() {
+		o.refusal = map[uint64]*machine.Refusal{}
+	}
+	var previousMs int64
+	codec.SliceOf(c, &o.order, func(c *codec.Coder, item *outcome) {
+		codec.Uint(c, &item.id)
+		codec.Near(c, &item.atMs, previousMs)
+		previousMs = item.atMs
+		refusal := o.refusal[item.id]
+		codeChange(c, &refusal, codeRefusal)
+		if c.Decoding() {
+			o.refusal[item.id] = refusal
+		}
+	})
+}
+
+func codeRefusal(c *codec.Coder, r *machine.Refusal) {
+	codec.Uint(c, &r.Kind)
+	codec.String(c, &r.Message)
+}
+
+func (o *outcomes) add(at machine.Stamp, id uint64, refusal *machine.Refusal) {
+	for len(o.order) > 0 && (len(o.order) >= OutcomesMax || at.AtMs-o.order[0].atMs > OutcomeKeptMs) {
+		delete(o.refusal, o.order[0].id)
+		o.order = o.order[1:]
+	}
+	if o.refusal == nil {
+		o.refusal = map[uint64]*machine.Refusal{}
+	}
+	o.order, o.refusal[id] = append(o.order, outcome{id, at.AtMs}), refusal
+}
+
+// outcome reports whether the act with this id has ended, and its refusal if it had one.
+func (s *state) outcome(id uint64) (ended bool, _ error) {
+	refusal, ended := s.log.outcomes.refusal[id]
+	if refusal != nil {
+		return true, refusal
+	}
+	return ended || s.log.recent.Has(id), nil
+}
+
+// Outcome is what the local copy knows of an act: whether it has ended, and any refusal.
+func (d *Directory) Outcome(id uint64) (ended bool, refusal error) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.outcome(id)
+}
+
+// remember notes that an act was done.
+func (s *state) remember(at machine.Stamp, id uint64) {
+	switch {
+	case id == 0:
+	case s.policy.Has(model.Level2):
+		s.log.outcomes.add(at, id, nil)
+	default:
+		s.log.recent.Add(id)
+	}
+}
+
+// RefusedAct is an act's id, and what its sender is told.
+type RefusedAct struct {
+	ID uint64
+	machine.Refusal
+}
+
+// Code implements codec.Value.
+func (r *RefusedAct) Code(c *codec.Coder) {
+	codec.Uint(c, &r.ID)
+	codeRefusal(c, &r.Refusal)
+}
+
+// RecordRefusal keeps an earlier attempt at a refused act from succeeding later.
+var RecordRefusal = machine.Command(121, func(d *Directory, at machine.Stamp, r *RefusedAct) (codec.Empty, error) {
+	if ended, _ := d.outcome(r.ID); !ended && r.ID != 0 && r.Kind >= machine.Invalid && r.Kind <= machine.Forbidden {
+		d.log.outcomes.add(at, r.ID, &r.Refusal)
+	}
+	return codec.Empty{}, nil
+}).Since(model.Level2)
