@@ -1,0 +1,205 @@
+// Package conviction is the only test that can convict a member. It bets on the
+// results of closed audits, in which a witness asks the member for t bytes, with t
+// drawn in secret from ten sizes that double.
+//
+// # The bet
+//
+// A trial's excess is X = C - 1.05 t - 16, where C is what the member then claimed, and
+// the trial is usable if X/t lies between 0.1 and 100. A trial is a bet if the member's
+// previous trial in the same swarm, missing ones apart, was usable. The bet is that X/t
+// lies within a factor of √2 of m, the median of the last five usable trials that ended
+// before this one opened. A win multiplies the e-value by 4, and a loss divides it by 4.
+//
+// The null hypothesis is that, given earlier trials, the sizes split into two groups,
+// within each of which X does not rise with t. The ten ranges of X that win do not overlap
+// and rise with t, so at most one size of each group wins, and the mean factor is at most
+// (1/5)·4 + (4/5)·(1/4) = 1. The product is then a supermartingale, and by Ville's inequality
+// reaches 1/α with probability at most α.
+//
+// # The bar
+//
+// The bar is reached if, for some bet number s, the bets from s on have
+// 4^(N-a-b) ≥ s(s+1)/α. N is wins less losses, and a and b are the two largest positive
+// totals of single witness hosts over those same bets. The weights 1/(s(s+1)) sum to one,
+// so the choice of s is paid for. Whichever two hosts lie, the others' bets alone have at
+// least N-a-b, so the liars convict nobody.
+//
+// # The passkey
+//
+// The bets say that someone who holds the passkey cheats. That convicts the member at once
+// only if the passkey was used from one endpoint alone, and witnesses dialled that endpoint
+// in every winning bet. Otherwise the bets under a new passkey must reach the bar again.
+//
+// # Invariants
+//
+// Trials are judged in the order of their numbers, whatever order they arrive in, so nobody
+// can choose the order after seeing a result. Whatever a bound on memory drops, and whatever
+// is late, can only lower the e-value. No method writes to a slice in place, so a plain copy
+// of a Record is a snapshot.
+package conviction
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Status is how far a member's bets have come.
+type Status uint8
+
+// The statuses.
+const (
+	// Below is short of the bar.
+	Below Status = iota
+	// AtBar has reached the bar under a passkey that a thief may have used. Credit stops,
+	// and staff are asked for a new passkey.
+	AtBar
+	// Retesting is short of the bar under the passkey that replaced that one. Credit goes on.
+	Retesting
+	// Proven is enough to convict.
+	Proven
+)
+
+// Custody is what the member's shard knows of where its passkey has been used.
+type Custody struct {
+	// Sole is set if all announces in the last 90 days came from one address and port.
+	Sole bool
+	// OtherAtMs is when an endpoint other than the latest was last seen, or zero.
+	OtherAtMs int64
+}
+
+// Code implements codec.Value.
+func (cu *Custody) Code(c *codec.Coder) {
+	codec.Bool(c, &cu.Sole)
+	codec.Int(c, &cu.OtherAtMs)
+}
+
+// Record is one member's evidence. The zero Record is a new member's.
+type Record struct {
+	queue
+	forecast
+	stake
+	// passed counts the trials that finished with no excess.
+	passed int64
+	// otherAtMs is the Custody.OtherAtMs that the bets were made under.
+	otherAtMs int64
+	// resetAtMs is when the member was last pardoned. Trials that opened earlier are ignored.
+	resetAtMs int64
+}
+
+// Code implements codec.Value.
+func (r *Record) Code(c *codec.Coder) {
+	codec.Uint(c, &r.judged)
+	codec.Int(c, &r.passed)
+	codec.Int(c, &r.resetAtMs)
+	// Most members have never had a usable trial.
+	eventful := len(r.waiting)+len(r.multiples)+len(r.bets) > 0 || r.dropped > 0
+	codec.Bool(c, &eventful)
+	if !eventful {
+		return
+	}
+	codec.Slice(c, &r.waiting)
+	codec.Slice(c, &r.multiples)
+	codec.SliceOf(c, &r.armed, codec.Uint[swarmKey])
+	r.stake.code(c)
+	codec.Int(c, &r.otherAtMs)
+}
+
+// Observe takes one finding's trials, which may be none, and judges all whose turn has come.
+func (r *Record) Observe(hash model.InfoHash, trials []evidence.Trial, custody Custody, policy *model.Policy, nowMs int64) {
+	for i := range trials {
+		if trials[i].Kind == model.AuditTrial {
+			r.enqueue(&trials[i], keyOf(hash), custody, nowMs)
+		}
+	}
+	for {
+		next, lost, ok := r.dequeue(policy, nowMs)
+		if !ok {
+			return
+		}
+		// Nobody knows which swarms those were in, so each is a lost bet if any could be one.
+		for ; lost > 0 && len(r.armed) > 0; lost-- {
+			r.place(bet{passkey: next.Passkey}, policy)
+		}
+		r.judge(&next, policy)
+	}
+}
+
+func (r *Record) judge(t *queued, policy *model.Policy) {
+	if t.FromMs < r.resetAtMs {
+		return
+	}
+	r.notePasskey(t.Passkey)
+	if t.End == evidence.TrialDiscarded {
+		return
+	}
+	multiple, usable := t.Multiple()
+	if expected, isBet := r.expect(t.swarm, t.FromMs); isBet {
+		if t.custody.OtherAtMs != r.otherAtMs {
+			r.otherAtMs = t.custody.OtherAtMs
+			r.doubtEndpoints()
+		}
+		matches := multiple >= expected/math.Sqrt2 && multiple < expected*math.Sqrt2
+		won := matches && t.End == evidence.TrialFinished && !t.Spoiled
+		r.place(bet{host: t.Machine, passkey: t.Passkey, won: won, sole: won && t.Dialled && t.custody.Sole, voided: policy.Revokes(t.Machine)}, policy)
+	}
+	if t.End == evidence.TrialFinished {
+		r.learn(t.swarm, multiple, usable, t.ToMs)
+	}
+	if t.Passed() {
+		r.passed++
+	}
+}
+
+// Status returns how far the bets have come.
+func (r *Record) Status() Status { return r.status }
+
+// StoppedPasskey returns the passkey that must be replaced while the status is AtBar.
+func (r *Record) StoppedPasskey() model.PasskeyTag { return r.stopped }
+
+// Passed returns how many trials have finished with no excess.
+func (r *Record) Passed() int64 { return r.passed }
+
+// Promising reports whether the member's latest trial in some swarm was usable, so that
+// the next one there is a bet.
+func (r *Record) Promising() bool {
+	return len(r.armed) > 0 || slices.ContainsFunc(r.waiting, func(t queued) bool {
+		_, usable := t.Multiple()
+		return usable
+	})
+}
+
+// Reset forgets the evidence, for a pardon. Trials and bets keep their numbers, so that the
+// member's risk over its whole life stays within α.
+func (r *Record) Reset(nowMs int64) {
+	*r = Record{queue: r.queue, stake: stake{dropped: r.dropped + uint64(len(r.bets))}, resetAtMs: nowMs}
+}
+
+// Summary describes the bets for staff.
+type Summary struct {
+	Wins, Losses int
+	// Hosts lists, in rising order, the witness hosts that have a win.
+	Hosts []model.MachineID
+	// LogThreshold is the natural log of 1/α, which LogEValue must reach.
+	LogThreshold float64
+}
+
+// Summary describes the bets that the record still holds.
+func (r *Record) Summary(policy *model.Policy) Summary {
+	s := Summary{LogThreshold: exact.Log(inverseAlpha(policy))}
+	for _, b := range r.bets {
+		switch b.points() {
+		case +1:
+			s.Wins, s.Hosts = s.Wins+1, append(s.Hosts, b.host)
+		case -1:
+			s.Losses++
+		}
+	}
+	slices.Sort(s.Hosts)
+	s.Hosts = slices.Compact(s.Hosts)
+	return s
+}

@@ -1,0 +1,75 @@
+package conviction
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const (
+	// medianTrials is how many usable trials give the multiple that a bet is on.
+	medianTrials = 5
+	// multiplesMax bounds those that are kept. It is chosen so that medianTrials remain
+	// when all of a member's trials at one time ended after the next to be judged opened.
+	multiplesMax = 64
+	// armedMax bounds the swarms in which the next trial is a bet. The oldest is forgotten.
+	armedMax = 64
+	// perMillion is the unit of a stored multiple.
+	perMillion = 1e6
+)
+
+// swarmKey is the start of an info hash.
+type swarmKey uint64
+
+func keyOf(hash model.InfoHash) swarmKey { return swarmKey(binary.BigEndian.Uint64(hash[:])) }
+
+// forecast says whether a trial is a bet, and on which multiple. It knows only trials
+// that were judged before, so neither answer can depend on the trial's own draw.
+type forecast struct {
+	multiples []multiple // of usable trials, in order of their end
+	armed     []swarmKey // where the last finished trial was usable, oldest first
+}
+
+type multiple struct {
+	millionths int64
+	endedAtMs  int64
+}
+
+func (m *multiple) Code(c *codec.Coder) {
+	codec.Int(c, &m.millionths)
+	codec.Int(c, &m.endedAtMs)
+}
+
+// endedBy returns how many of the multiples are of trials that had ended at a time. The
+// announce that ends one trial can open the next, so the same millisecond counts.
+func (f *forecast) endedBy(atMs int64) int {
+	n, _ := slices.BinarySearchFunc(f.multiples, atMs+1, func(m multiple, atMs int64) int { return cmp.Compare(m.endedAtMs, atMs) })
+	return n
+}
+
+func (f *forecast) expect(swarm swarmKey, openedAtMs int64) (expected float64, isBet bool) {
+	n := f.endedBy(openedAtMs)
+	if n == 0 || !slices.Contains(f.armed, swarm) {
+		return 0, false
+	}
+	last := slices.SortedFunc(slices.Values(f.multiples[max(0, n-medianTrials):n]), func(a, b multiple) int {
+		return cmp.Compare(a.millionths, b.millionths)
+	})
+	return float64(last[(len(last)-1)/2].millionths+last[len(last)/2].millionths) / (2 * perMillion), true
+}
+
+// learn follows a finished trial.
+func (f *forecast) learn(swarm swarmKey, value float64, usable bool, endedAtMs int64) {
+	f.armed = slices.DeleteFunc(slices.Clone(f.armed), func(key swarmKey) bool { return key == swarm })
+	if !usable {
+		return
+	}
+	f.armed = newest(append(f.armed, swarm), armedMax)
+	added := multiple{int64(value * perMillion), endedAtMs}
+	f.multiples = newest(slices.Insert(slices.Clip(f.multiples), f.endedBy(endedAtMs), added), multiplesMax)
+}
+
+func newest[T any](items []T, most int) []T { return items[max(0, len(items)-most):] }

@@ -1,0 +1,179 @@
+package conviction
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const (
+	// communityRisk is the chance that any honest member of the site is ever convicted.
+	communityRisk = 0.01
+	// betsMax bounds the bets that are kept, and so how early s can be. A steady cheat
+	// needs about twenty. Forgetting an earlier start can only lower the e-value.
+	betsMax = 256
+)
+
+// inverseAlpha is 1/α, where α is one member's share of the community's risk.
+func inverseAlpha(policy *model.Policy) float64 {
+	return float64(max(1, policy.Members)) / communityRisk
+}
+
+type bet struct {
+	host    model.MachineID // zero if the trial's result never came
+	passkey model.PasskeyTag
+	won     bool
+	// sole is set for a win in which the witness dialled the passkey's only endpoint.
+	sole bool
+	// voided is set once the host is revoked, which removes its wins and keeps its losses.
+	voided bool
+}
+
+func (b *bet) Code(c *codec.Coder) {
+	codec.Uint(c, &b.host)
+	codec.Uint(c, &b.passkey)
+	codec.Flags(c, &b.won, &b.sole, &b.voided)
+}
+
+// points is the bet's factor on the e-value, as a power of 4.
+func (b *bet) points() int {
+	switch {
+	case !b.won:
+		return -1
+	case b.voided:
+		return 0
+	}
+	return +1
+}
+
+// stake holds the bets, and the status that they have led to.
+type stake struct {
+	bets    []bet
+	dropped uint64 // how many came before bets[0]
+	status  Status
+	// stopped is the passkey under which the bar was first reached, and retestFrom is how many
+	// bets there had been then. Both are zero while the status is Below.
+	stopped    model.PasskeyTag
+	retestFrom uint64
+	// logValue is the log of the e-value that the status rests on.
+	logValue exact.Fixed
+}
+
+func (s *stake) code(c *codec.Coder) {
+	codec.Slice(c, &s.bets)
+	codec.Uint(c, &s.dropped)
+	codec.Uint(c, &s.status)
+	codec.Uint(c, &s.stopped)
+	codec.Uint(c, &s.retestFrom)
+	codec.Int(c, &s.logValue)
+}
+
+// LogEValue returns the natural log of the member's e-value, the discounts for s and for
+// two hosts included. It stays where it was once the bar is reached, and is never negative.
+func (s *stake) LogEValue() float64 { return s.logValue.Float() }
+
+func (s *stake) notePasskey(passkey model.PasskeyTag) {
+	switch {
+	case s.status == AtBar && passkey != s.stopped:
+		s.status, s.logValue = Retesting, 0
+	case s.status == Retesting && passkey == s.stopped:
+		s.status = AtBar // the old passkey is back in use
+	}
+}
+
+// doubtEndpoints follows an announce from a new endpoint, which earlier wins did not dial.
+func (s *stake) doubtEndpoints() {
+	if s.status != Below {
+		return
+	}
+	s.bets = slices.Clone(s.bets)
+	for i := range s.bets {
+		s.bets[i].sole = false
+	}
+}
+
+func (s *stake) place(b bet, policy *model.Policy) {
+	if s.status == Proven {
+		return
+	}
+	s.notePasskey(b.passkey)
+	s.bets = append(slices.Clip(s.bets), b)
+	if len(s.bets) > betsMax {
+		s.bets, s.dropped = s.bets[1:], s.dropped+1
+	}
+	if s.status == AtBar {
+		return
+	}
+	value := s.eValue()
+	s.logValue = exact.Fix(exact.Log(max(1, value)))
+	switch {
+	case value < inverseAlpha(policy):
+	case s.status == Retesting || !slices.ContainsFunc(s.bets, func(b bet) bool { return b.won && !b.sole }):
+		s.status = Proven
+	default:
+		s.status, s.stopped, s.retestFrom = AtBar, b.passkey, s.dropped+uint64(len(s.bets))
+	}
+}
+
+// eValue returns the largest 4^(N-a-b)/(s(s+1)) over the starts s.
+func (s *stake) eValue() (best float64) {
+	var hosts hostTotals
+	total := 0
+	for i := len(s.bets) - 1; i >= 0 && s.dropped+uint64(i) >= s.retestFrom; i-- {
+		b := &s.bets[i]
+		points := b.points()
+		if s.status != Below && b.passkey == s.stopped {
+			points = min(0, points)
+		}
+		total += points
+		hosts.add(b.host, points)
+		start := float64(s.dropped + uint64(i) + 1)
+		best = max(best, math.Ldexp(1, 2*(total-hosts.twoLargest()))/float64(start*(start+1)))
+	}
+	return best
+}
+
+type hostTotal struct {
+	host   model.MachineID
+	points int
+}
+
+type hostTotals []hostTotal
+
+func (h *hostTotals) add(host model.MachineID, points int) {
+	i := slices.IndexFunc(*h, func(t hostTotal) bool { return t.host == host })
+	if i < 0 {
+		i, *h = len(*h), append(*h, hostTotal{host: host})
+	}
+	(*h)[i].points += points
+}
+
+// twoLargest returns a + b.
+func (h *hostTotals) twoLargest() int {
+	var a, b int
+	for _, t := range *h {
+		a, b = max(a, t.points), max(b, min(a, t.points))
+	}
+	return a + b
+}
+
+// Void removes a revoked host's wins and keeps its losses, and reports whether it had any
+// wins. The status is then what the remaining bets would have led to.
+func (s *stake) Void(host model.MachineID, policy *model.Policy) bool {
+	if !slices.ContainsFunc(s.bets, func(b bet) bool { return b.host == host && b.points() > 0 }) {
+		return false
+	}
+	before := *s
+	*s = stake{dropped: before.dropped}
+	for _, b := range before.bets {
+		b.voided = b.voided || b.host == host
+		s.place(b, policy)
+	}
+	if s.status == AtBar && before.status == Retesting && s.stopped == before.stopped {
+		s.status, s.logValue = Retesting, 0 // the new passkey has had no bet yet
+	}
+	return true
+}
