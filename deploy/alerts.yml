@@ -16,6 +16,27 @@ groups:
         labels: {severity: page}
         annotations: {summary: 'A shard has no majority. "lanternhold cluster status" names the repair.'}
 
+      - alert: LanternholdReplicaStopped
+        expr: lanternhold_cluster_stopped_replicas > 0
+        labels: {severity: page}
+        annotations: {summary: 'A replica on {{ $labels.instance }} has stopped. "lanternhold cluster status" says why.'}
+
+      - alert: LanternholdReplicasDiffer
+        expr: max(lanternhold_cluster_differing_shards) > 0
+        labels: {severity: page}
+        annotations: {summary: 'The replicas of a shard hold different states. "lanternhold cluster status" names the node.'}
+
+      - alert: LanternholdNodeRefused
+        expr: max(lanternhold_cluster_refused_nodes) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: 'A duplicate of a node, or an outdated one, keeps connecting. "lanternhold cluster status" says from where.'}
+
+      - alert: LanternholdPipelinePanics
+        expr: increase(lanternhold_pipeline_panics_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: 'Scoring or delivery panics for some shard. The log of its leader has the stack.'}
+
       - alert: LanternholdNodeDown
         expr: up{job="lanternhold"} == 0
         for: 2m

@@ -19,6 +19,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	settings.Version = buildVersion()
 	return node.Run(ctx, settings)
 }
 

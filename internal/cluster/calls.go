@@ -37,7 +37,16 @@ func (n *Node) Leads(group machine.Group) bool {
 func (n *Node) Ready() bool { return n.engine.Load().ready.Load() }
 
 // Status describes the cluster. It fails only if this node has stopped.
-func (n *Node) Status() (replica.Status, error) { return ask(n.engine.Load(), (*replica.Host).Status) }
+func (n *Node) Status() (replica.Status, error) {
+	e := n.engine.Load()
+	status, err := ask(e, (*replica.Host).Status)
+	for i, node := range status.Nodes {
+		if refusal, refused := e.mesh.Refused(uint64(node.ID)); refused {
+			status.Nodes[i].Refused = &replica.Refused{Addr: refusal.Host, Outdated: refusal.Outdated}
+		}
+	}
+	return status, err
+}
 
 // Vouch records the operator's word that this node's disk was not restored.
 func (n *Node) Vouch() error {

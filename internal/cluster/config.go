@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,6 +19,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // Config describes one node. None of it is kept in DataDir, so the same Config
@@ -40,8 +42,13 @@ type Config struct {
 	// so a node refuses a disk or a peer whose Layout or Genesis differs.
 	Genesis []byte
 
-	// SnapshotAfterBytes is replica.Config's, and optional.
+	// FoundingLevel is the feature level that the cluster began at, by default model.LevelMax.
+	FoundingLevel model.Level
+
+	// These are replica.Config's, and optional.
 	SnapshotAfterBytes int
+	CompareEvery       time.Duration
+	Version            string
 
 	// Logger is optional.
 	Logger *slog.Logger

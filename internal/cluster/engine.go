@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
@@ -56,10 +58,14 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 	e := &engine{node: n, logger: n.dir.Logger, store: store, started: time.Now(), inbox: inbox{wake: make(chan struct{}, 1)}}
 	e.ctx, e.stop = context.WithCancelCause(context.Background())
 	e.restores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
+	if err := store.RaiseLevel(cmp.Or(n.config.FoundingLevel, model.LevelMax)); err != nil {
+		e.stop(err)
+		return nil, err
+	}
 	net := newNetwork(e)
 	e.mesh = link.New(link.Config{
 		Identity: n.config.Identity, Store: store.ID, Genesis: n.dir.Owner.Genesis, Origin: store.Origin,
-		Address: n.self.Addr, Handler: net, Logger: e.logger,
+		Address: n.self.Addr, Level: store.Level(), Overtaken: e.raiseLevel, Handler: net, Logger: e.logger,
 	})
 	err := e.startGroups()
 	if err == nil {
@@ -77,6 +83,7 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 		return nil, err
 	}
 	e.tasks.Go(e.loop)
+	e.tasks.Go(e.awaitUpgrade)
 	e.tasks.Go(e.tendDisk)
 	e.tasks.Go(e.keepScrubbing)
 	return e, nil
@@ -84,7 +91,10 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 
 func (e *engine) hostConfig() replica.Config {
 	c := &e.node.config
-	config := replica.Config{Self: e.node.self.ID, Layout: c.Layout, SnapshotAfterBytes: c.SnapshotAfterBytes}
+	config := replica.Config{
+		Self: e.node.self.ID, Layout: c.Layout, SnapshotAfterBytes: c.SnapshotAfterBytes, CompareEvery: c.CompareEvery,
+		Level: e.mesh.Level(), Version: c.Version, Store: e.store.ID,
+	}
 	for _, peer := range c.Peers {
 		if peer.ID != config.Self {
 			config.Peers = append(config.Peers, peer.ID)

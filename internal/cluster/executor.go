@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -99,6 +100,34 @@ func (e executor) Run(group machine.Group, work, done func()) {
 
 func (e executor) RunAtLeisure(group machine.Group, work, done func()) {
 	e.groups[group].jobs.push(job{work, done, time.Now().Add(replica.LeisureMax)})
+}
+
+func (e executor) Consume(group machine.Group, pieces iter.Seq[[]byte], use func([]byte), done func()) {
+	lanes := e.groups[group]
+	e.tasks.Go(func() {
+		var hashing yield.Job
+		for piece := range lanes.interleave(pieces) {
+			if e.ctx.Err() != nil {
+				return
+			}
+			use(piece)
+			hashing.Yield()
+		}
+		e.inbox.post(done)
+	})
+}
+
+// interleave makes the group's jobs wait while a piece is made, but not while it is used.
+func (l *groupLanes) interleave(pieces iter.Seq[[]byte]) iter.Seq[[]byte] {
+	return func(use func([]byte) bool) {
+		l.running.Lock()
+		defer l.running.Unlock()
+		pieces(func(piece []byte) bool {
+			l.running.Unlock()
+			defer l.running.Lock()
+			return use(piece)
+		})
+	}
 }
 
 func (e executor) RunAside(work, done func()) {

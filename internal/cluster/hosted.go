@@ -33,6 +33,9 @@ func (h *hosted) BeginQuery(query []byte) func() []byte { return machine.BeginQu
 // Preview implements machine.Previewer, likewise.
 func (h *hosted) Preview(commands [][]byte) int64 { return machine.Preview(h.Machine, commands) }
 
+// Abandon implements replica.Abandoner.
+func (h *hosted) Abandon() { h.history.Abandon() }
+
 // newMachine implements replica.Env's. The directory outlives a damaged store,
 // because the front end holds it; the snapshot that rebuilds it replaces its state.
 func (e *engine) newMachine(group machine.Group) machine.Machine {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 )
@@ -46,7 +47,7 @@ func (m *metrics) Describe(chan<- *prometheus.Desc) {}
 
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	e := m.node.engine.Load()
-	status, err := ask(e, (*replica.Host).Status)
+	status, err := m.node.Status()
 	if err != nil {
 		return
 	}
@@ -67,6 +68,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(describe(name, help), prometheus.GaugeValue, float64(value))
 	}
 	summarize(&status, gauge)
+	gauge("feature_level", "The feature level of this node's data directory.", uint64(e.mesh.Level()))
 	gauge("linked_nodes", "Other nodes that this one is connected to.", uint64(e.mesh.Connected()))
 	gauge("archive_bytes", "Disk taken by recorded inputs and history.", e.store.Archive.DiskBytes())
 	if usage, err := m.node.DiskUsage(); err == nil {
@@ -76,17 +78,25 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 }
 
 func summarize(status *replica.Status, gauge func(name, help string, value uint64)) {
-	var led, leaderless, doubted, lag uint64
+	var led, leaderless, doubted, stopped, differing, refused, lag uint64
 	for _, group := range status.Groups {
 		led += one(group.Leader == status.Self)
 		leaderless += one(group.Leader == 0)
+		differing += one(slices.ContainsFunc(group.Replicas, func(r replica.MemberStatus) bool { return r.Differs }))
 		for _, r := range group.Replicas {
 			if r.Node == status.Self {
 				doubted += one(r.Trust == replica.InDoubt)
+				stopped += one(r.Trust == replica.Stopped)
 				lag = max(lag, r.Lag)
 			}
 		}
 	}
+	for _, node := range status.Nodes {
+		refused += one(node.Refused != nil)
+	}
+	gauge("stopped_replicas", "Replicas on this node that have stopped on a panic or on a command of a later build.", stopped)
+	gauge("differing_shards", "Shards whose replicas gave different checksums when they were last compared.", differing)
+	gauge("refused_nodes", "Nodes for which a duplicate or an outdated process keeps connecting.", refused)
 	gauge("ready", "1 if this node can get announces acknowledged.", one(status.Ready))
 	gauge("fully_replicated", "1 if every shard has all its voters, current and out of doubt.", one(status.FullyReplicated))
 	gauge("led_shards", "Shards that this node leads.", led)

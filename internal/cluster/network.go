@@ -44,6 +44,9 @@ func (n *network) Meet(plan *roster.Plan) {
 	for _, id := range plan.Removed {
 		n.mesh.Revoke(uint64(id))
 	}
+	for id, stores := range plan.Stores {
+		n.mesh.Pin(uint64(id), stores.Current, stores.Former)
+	}
 	var addresses []string
 	for _, node := range slices.Concat(plan.Nodes, n.node.config.Peers) {
 		if node.ID != n.node.self.ID && !slices.Contains(plan.Removed, node.ID) {

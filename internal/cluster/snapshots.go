@@ -52,18 +52,13 @@ func (s *snapshots) Save(group machine.Group, index uint64, pieces iter.Seq[[]by
 	lanes := s.groups[group]
 	lanes.files.push(func() {
 		size := 0
-		between := func(write func([]byte) bool) {
-			// The group's jobs wait while a piece is made, but not while it is written.
-			lanes.running.Lock()
-			defer lanes.running.Unlock()
-			pieces(func(piece []byte) bool {
-				lanes.running.Unlock()
-				defer lanes.running.Lock()
+		counted := func(write func([]byte) bool) {
+			lanes.interleave(pieces)(func(piece []byte) bool {
 				size += len(piece)
 				return write(piece)
 			})
 		}
-		if s.save(group, index, between) {
+		if s.save(group, index, counted) {
 			s.inbox.post(func() { done(size) })
 		}
 	})

@@ -2,8 +2,9 @@ package node
 
 import (
 	"context"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -11,6 +12,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
+	"github.com/lanternhold/lanternhold/internal/panics"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
@@ -37,7 +39,7 @@ func (n *node) finalize(ctx context.Context, shard machine.Group) error {
 	pace := newPace(time.Now(), spread, backlog.Weight)
 	var scoring yield.Job
 	finalizer := pipeline.Finalizer{
-		Caller: n.cluster, Layout: n.layout, Shard: shard, Together: together, Aside: yield.Aside,
+		Caller: n.cluster, Layout: n.layout, Shard: shard, Together: together, Aside: aside,
 		OnScored: func(in *evidence.Inputs, _ *evidence.Result) {
 			pace.done += window.Weight(in)
 			scoring.Yield()
@@ -51,12 +53,24 @@ func (n *node) finalize(ctx context.Context, shard machine.Group) error {
 	return finalizer.Run()
 }
 
+// together and aside run work on other goroutines, and pass a panic on to their caller.
+
 func together(calls []func()) {
-	var running sync.WaitGroup
+	var running errgroup.Group
 	for _, call := range calls {
-		running.Go(call)
+		running.Go(func() error { return panics.Catch(call) })
 	}
-	running.Wait()
+	if err := running.Wait(); err != nil {
+		panic(err)
+	}
+}
+
+func aside(work func()) {
+	var err error
+	yield.Aside(func() { err = panics.Catch(work) })
+	if err != nil {
+		panic(err)
+	}
 }
 
 // pace spreads a known weight of work evenly over a time.

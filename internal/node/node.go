@@ -11,6 +11,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -26,6 +27,13 @@ import (
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
+// A shard's replicas are compared this often. A trial cluster, whose interval is
+// seconds, does not have to wait as long as a real one.
+const (
+	compareEveryMax        = 10 * time.Minute
+	intervalsPerComparison = 10
+)
+
 // node is a running process's parts.
 type node struct {
 	settings  *config.Node
@@ -35,6 +43,7 @@ type node struct {
 	cluster   *cluster.Node
 	directory *directory.Directory
 	service   *api.Service
+	panicked  prometheus.Counter
 }
 
 // ClusterConfig returns the replication layer's part of a node's settings.
@@ -43,9 +52,11 @@ func ClusterConfig(settings *config.Node) (cluster.Config, error) {
 	if err != nil {
 		return cluster.Config{}, fmt.Errorf("identity_file: %w", err)
 	}
+	policy := settings.Cluster.Policy()
 	c := cluster.Config{
-		DataDir: settings.DataDir, Identity: identity,
-		Layout: settings.Cluster.Layout(), Genesis: codec.Encode(new(settings.Cluster.Policy())),
+		DataDir: settings.DataDir, Identity: identity, Version: settings.Version,
+		Layout: settings.Cluster.Layout(), Genesis: codec.Encode(&policy), FoundingLevel: policy.FeatureLevel(),
+		CompareEvery: min(compareEveryMax, intervalsPerComparison*time.Duration(settings.Cluster.Interval)),
 	}
 	for _, peer := range settings.Peer.Nodes {
 		c.Peers = append(c.Peers, roster.Node{ID: roster.NodeID(peer.ID), Addr: peer.Address})

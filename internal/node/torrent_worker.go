@@ -25,7 +25,7 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 	})
 	running.Go(func() {
 		for due.await(ctx) {
-			n.report(shard, "finalize", n.finalize(ctx, shard))
+			n.report(shard, "finalize", guarded(func() error { return n.finalize(ctx, shard) }))
 			queued.raiseIf(true)
 		}
 	})

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -9,14 +10,22 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/lanternhold/lanternhold/internal/core/audit"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/panics"
 )
 
 // startWorkers runs the pipeline's steps for whichever groups this node leads.
 // Leading only spares the others the work; no step relies on it to be right.
 func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
+	n.panicked = prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "lanternhold_pipeline_panics_total", Help: "Steps of the pipeline that ended in a panic, and are tried again.",
+	})
+	running.Go(func() { n.whileLeading(ctx, machine.Directory, "raise level", n.period(), n.raiseLevel) })
 	for _, group := range n.layout.TorrentGroups() {
 		n.startTorrentWorker(ctx, running, group)
 	}
@@ -37,7 +46,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	})
 	running.Go(func() { collectEarly(ctx) })
 	running.Go(func() { n.service.Run(ctx) })
-	n.metrics.MustRegister(shardCollector{n})
+	n.metrics.MustRegister(shardCollector{n}, n.panicked)
 }
 
 func (n *node) planAudits(ctx context.Context) {
@@ -71,9 +80,16 @@ func (n *node) whileLeading(ctx context.Context, group machine.Group, name strin
 		}
 		timer.Reset(period)
 		if n.cluster.Leads(group) {
-			n.report(group, name, step())
+			n.report(group, name, guarded(step))
 		}
 	}
+}
+
+// guarded turns a step's panic into its error. The next leader would meet the
+// same one, so it would otherwise end every node in turn.
+func guarded(step func() error) (err error) {
+	recovered := panics.Catch(func() { err = step() })
+	return cmp.Or(recovered, err)
 }
 
 // report logs a failed step, which the next period tries again.
@@ -81,11 +97,25 @@ func (n *node) report(group machine.Group, step string, err error) {
 	if err == nil {
 		return
 	}
+	if recovered, isPanic := errors.AsType[*panics.Error](err); isPanic {
+		n.panicked.Inc()
+		n.logger.Error("a pipeline step failed", "shard", group.String(), "step", step, "error", err, "stack", recovered.Stack)
+		return
+	}
 	level := slog.LevelError
 	if errors.Is(err, machine.ErrUnavailable) {
 		level = slog.LevelDebug
 	}
 	n.logger.Log(context.Background(), level, "a pipeline step failed", "shard", group.String(), "step", step, "error", err)
+}
+
+// raiseLevel switches the rules to the feature level that the nodes have reached.
+// The shards follow when they are sent the policy.
+func (n *node) raiseLevel() error {
+	if policy := n.directory.Policy(); policy.Has(model.Level2) || n.cluster.Level() < model.Level2 {
+		return nil
+	}
+	return n.service.RaiseLevel()
 }
 
 // spreadPolicy sends a shard the policy, if that is newer than the revision it is known to have.

@@ -1,6 +1,7 @@
 package plain
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -24,20 +25,22 @@ func WriteStatus(w io.Writer, status *api.ClusterStatus) error {
 			fmt.Fprintf(out, "    %s\n", printable(repair.Command))
 		}
 	}
-	fmt.Fprintln(out, "\nnode\taddress\tstate\treplicas\tleads\tdisk left")
+	fmt.Fprintln(out, "\nnode\taddress\tstate\treplicas\tleads\tdisk left\tversion\tlevel")
 	for _, node := range status.Nodes {
 		state := either(node.Reachable, "up", either(node.Dead, "dead", "silent")) + either(node.Draining, ", draining", "")
 		disk := either(node.DiskTotalBytes > 0, model.FormatBytes(float64(node.DiskFreeBytes)), "-")
-		fmt.Fprintf(out, "%d\t%s\t%s\t%d\t%d\t%s\n", node.ID, printable(node.Addr), state, node.Replicas, node.Leads, disk)
+		fmt.Fprintf(out, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n", node.ID, printable(node.Addr), state, node.Replicas, node.Leads, disk,
+			cmp.Or(printable(node.Version), "-"), either(node.Level > 0, fmt.Sprint(node.Level), "-"))
 	}
+	fmt.Fprintf(out, "\nThe rules are those of feature level %d.\n", status.FeatureLevel)
 	heading := "\nshard\tleader\treplicas, by node\n"
 	for _, group := range status.Status.Groups {
-		if group.Leader != 0 && !slices.ContainsFunc(group.Replicas, func(r replica.MemberStatus) bool { return r.Trust != replica.Current }) {
+		if group.Leader != 0 && !slices.ContainsFunc(group.Replicas, func(r replica.MemberStatus) bool { return r.Trust != replica.Current || r.Differs }) {
 			continue
 		}
 		var replicas []string
 		for _, r := range group.Replicas {
-			replicas = append(replicas, fmt.Sprintf("%d: %s%s", r.Node, r.Trust, either(r.Voter, "", " (learner)")))
+			replicas = append(replicas, fmt.Sprintf("%d: %s%s%s", r.Node, r.Trust, either(r.Voter, "", " (learner)"), either(r.Differs, " (differs)", "")))
 		}
 		fmt.Fprintf(out, "%s%s\t%s\t%s\n", heading, group.Name, either(group.Leader != 0, fmt.Sprint(group.Leader), "none"), strings.Join(replicas, ", "))
 		heading = ""

@@ -92,6 +92,16 @@ func (g *Group) Settle() uint64 {
 	return g.mark
 }
 
+// Abandon discards the writes since the last Settle, which the log can make again.
+func (g *Group) Abandon() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.batch != nil {
+		_ = g.batch.Close() // it fails only when closed twice
+		g.batch = nil
+	}
+}
+
 // Mark returns the last settled entry that wrote. Any goroutine may call it.
 func (g *Group) Mark() uint64 {
 	g.mu.Lock()

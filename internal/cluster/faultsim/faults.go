@@ -187,7 +187,7 @@ func vouch(t *task, n *node) {
 // delicate lists the events that open a window of a few milliseconds, which a
 // fault at a random time would seldom hit.
 var delicate = []string{
-	"elections_won", "handovers", "learners_added", "learners_promoted", "voters_removed", "voters_demoted", "removed_replicas",
+	"elections_won", "handovers", "learners_added", "learners_promoted", "swaps_ended", "removed_replicas",
 	"snapshots_taken", "snapshots_installed", "cleared_by_peers", "floors_set", "old_by_match", "old_by_proof",
 }
 

@@ -3,12 +3,14 @@ package faultsim
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/cluster/wal"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
@@ -98,7 +100,7 @@ func (n *node) start() {
 		w.fail(durability, "node %d cannot open its log: %v", n.id, err)
 		return
 	}
-	config := replica.Config{Self: n.id, Layout: w.layout, DeadAfter: w.deadAfter, SnapshotAfterBytes: w.snapshotAfterBytes}
+	config := replica.Config{Self: n.id, Layout: w.layout, DeadAfter: w.deadAfter, SnapshotAfterBytes: w.snapshotAfterBytes, CompareEvery: 5 * time.Second}
 	for _, peer := range w.members() {
 		config.Peers = append(config.Peers, peer.id)
 	}
@@ -222,6 +224,11 @@ func (p *process) Run(group machine.Group, work, done func()) {
 
 // RunAtLeisure implements replica.Executor. A slow process delays all work alike.
 func (p *process) RunAtLeisure(group machine.Group, work, done func()) { p.Run(group, work, done) }
+
+// Consume implements replica.Executor.
+func (p *process) Consume(_ machine.Group, pieces iter.Seq[[]byte], use func([]byte), done func()) {
+	p.RunAside(func() { use(codec.Join(nil, pieces)) }, done)
+}
 
 // RunAside implements replica.Executor.
 func (p *process) RunAside(work, done func()) {

@@ -52,7 +52,7 @@ var bugs = []bug{
 	},
 	{
 		"a stamp from a bad clock", finality, "cluster/replica/serve.go",
-		"putEntryHeader(lead.entry, atMs)", "putEntryHeader(lead.entry, h.now.UnixMs)",
+		"putEntryHeader(lead.entry, h.config.Level, atMs)", "putEntryHeader(lead.entry, h.config.Level, h.now.UnixMs)",
 	},
 	{
 		"findings accepted twice", replay, "core/torrent/finalize.go",

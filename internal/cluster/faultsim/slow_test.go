@@ -55,7 +55,9 @@ func TestReadsDoNotFloodASlowFollower(t *testing.T) {
 	play(t, 3, 3, func(s *task) {
 		group, member := s.layout.MemberGroup(1), s.anyMember()
 		s.keepDoing(1, 20*time.Second, func(t *task) {
-			_, _ = t.anywhere().Propose(group, make([]byte, 4<<10)) // It is logged, though it means nothing.
+			filler := make([]byte, 4<<10)
+			filler[0] = 1 // It is logged and refused. A code that no operation has would stop the replicas.
+			_, _ = t.anywhere().Propose(group, filler)
 			t.sleep(20 * time.Millisecond)
 		})
 		s.keepDoing(4, 20*time.Second, func(t *task) { _, _ = ledger.GetMember.Call(t.anywhere(), group, &member) })

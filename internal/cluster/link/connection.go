@@ -13,11 +13,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/pki"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
-	protocolVersion = 1
-	helloBytesMax   = 1 << 10
+	helloBytesMax = 1 << 10
 	// A fresh dial finds a healed network sooner than TCP's own backoff would.
 	dialTimeout      = 1500 * time.Millisecond
 	handshakeTimeout = 5 * time.Second
@@ -34,6 +34,8 @@ const (
 // hello is what each side says first. The cluster and the node's number are
 // not in it, since the certificate proves them.
 type hello struct {
+	// level is the protocol's version, so that a build which lacks it refuses the rest.
+	level                        model.Level
 	store, boot, genesis, origin uint64
 	address                      string
 	purpose                      purpose // from the dialling side only
@@ -41,7 +43,8 @@ type hello struct {
 }
 
 func (h *hello) Code(c *codec.Coder) {
-	codec.Version(c, "the link protocol", protocolVersion)
+	level := codec.VersionUpTo(c, "the link protocol", uint8(h.level), uint8(model.LevelMax))
+	h.level = model.Level(level)
 	codec.Uint(c, &h.store)
 	codec.Uint(c, &h.boot)
 	codec.Uint(c, &h.genesis)
@@ -57,18 +60,16 @@ type connection struct {
 	socket       *socket
 	peer         Peer
 	boot         uint64
+	level        model.Level
 	purpose      purpose
 	dial         uint64
 	lowerDialled bool
 }
 
-// supersedes picks one of two connections to a node, the same one at both ends
+// supersedes picks one of two connections to a process, the same one at both ends
 // whichever arrived first.
 func (c *connection) supersedes(old *connection) bool {
-	switch {
-	case c.boot != old.boot:
-		return true
-	case c.lowerDialled != old.lowerDialled:
+	if c.lowerDialled != old.lowerDialled {
 		return c.lowerDialled
 	}
 	return c.dial > old.dial
@@ -90,9 +91,12 @@ func (m *Mesh) dial(ctx context.Context, address string, why purpose) (*connecti
 func (m *Mesh) greet(ctx context.Context, raw net.Conn, why purpose) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	c := &connection{socket: &socket{Conn: raw, in: bufio.NewReaderSize(raw, socketBufferSize)}}
+	c := &connection{socket: &socket{Conn: raw, in: bufio.NewReaderSize(raw, socketBufferSize)}, level: m.Level()}
 	keep := context.AfterFunc(ctx, c.close)
-	ours := hello{store: m.config.Store, boot: m.boot, genesis: m.config.Genesis, origin: m.config.Origin, address: m.config.Address, purpose: why}
+	ours := hello{
+		level: c.level, store: m.config.Store, boot: m.boot, genesis: m.config.Genesis, origin: m.config.Origin,
+		address: m.config.Address, purpose: why,
+	}
 	if why == 0 {
 		c.Conn = tls.Server(c.socket, m.tls)
 	} else {
@@ -101,6 +105,9 @@ func (m *Mesh) greet(ctx context.Context, raw net.Conn, why purpose) (*connectio
 	theirs, err := c.exchange(&ours)
 	if !keep() {
 		err = fmt.Errorf("handshake: %w", ctx.Err())
+	}
+	if err == nil {
+		err = m.compareLevels(c, ours.level, theirs.level)
 	}
 	if err != nil {
 		c.close()

@@ -3,9 +3,13 @@
 // Each pair of nodes shares one connection, on which each side writes whatever
 // has queued as one batch. Messages arrive in order or not at all; nothing is
 // kept for a peer that is down. Bulk transfers open connections of their own.
+//
+// Both ends of a connection have the same feature level, and a node has a link to at most
+// one of the processes that claim to be another. See admission.go.
 package link
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -18,6 +22,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/pki"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
@@ -55,8 +60,13 @@ type Config struct {
 	// later. Stores that were founded differently hold different histories.
 	Origin  uint64
 	Address string
-	Handler Handler
-	Logger  *slog.Logger
+	// Level is the store's feature level, by default model.LevelMax.
+	Level model.Level
+	// Overtaken hears of a peer with a higher level that this build has. It should
+	// raise the store's, and then the Mesh's.
+	Overtaken func(model.Level)
+	Handler   Handler
+	Logger    *slog.Logger
 }
 
 // Mesh is a node's links. Its methods are safe for concurrent use.
@@ -79,11 +89,14 @@ type Mesh struct {
 	closed  bool
 	dialers map[string]context.CancelFunc
 	revoked map[uint64]bool
+	claims  map[uint64]*claims
+	level   model.Level
 }
 
 // New returns a Mesh with no links.
 func New(config Config) *Mesh {
 	m := &Mesh{config: config, tls: config.Identity.TLS(), boot: rand.Uint64(), dialers: map[string]context.CancelFunc{}, revoked: map[uint64]bool{}}
+	m.claims, m.level = map[uint64]*claims{}, cmp.Or(config.Level, model.LevelMax)
 	m.tls.VerifyConnection = m.refuseRevoked
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.pipes.Store(&map[uint64]*pipe{})
@@ -147,7 +160,9 @@ func (m *Mesh) keepDialling(ctx context.Context, address string) {
 			case <-p.finished:
 			case <-ctx.Done():
 			}
-			pause = redialFirst
+			if time.Since(p.began) > redialMax { // and so not one that the far end refused
+				pause = redialFirst
+			}
 		} else if c, err := m.dial(ctx, address, purposeMessages); err == nil {
 			node, complaint = c.peer.Node, ""
 			m.adopt(c)
@@ -176,6 +191,8 @@ func (m *Mesh) Accept(raw net.Conn) {
 			m.config.Logger.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)
 		case c.purpose == purposeMessages:
 			m.adopt(c)
+		case m.linkedToAnother(c):
+			c.close()
 		default:
 			stream := m.newStream(c)
 			m.config.Handler.Serve(c.peer, stream)
@@ -184,15 +201,32 @@ func (m *Mesh) Accept(raw net.Conn) {
 	})
 }
 
+// linkedToAnother reports whether the link to c's node leads to another process.
+func (m *Mesh) linkedToAnother(c *connection) bool {
+	p := m.pipe(c.peer.Node)
+	return p != nil && p.boot != c.boot
+}
+
 // adopt makes c the link to its peer, unless there is a better one.
 func (m *Mesh) adopt(c *connection) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	node := c.peer.Node
 	old := m.pipe(node)
-	if m.closed || m.revoked[node] || node == m.config.Identity.Node() || old != nil && !c.supersedes(old.connection) {
+	if m.closed || m.revoked[node] || node == m.config.Identity.Node() || c.level != m.level {
 		c.close()
 		return
+	}
+	known, rival := m.claimsOf(node), old == nil || old.boot != c.boot
+	if !known.admits(c, old) {
+		if rival {
+			known.noteRefusal(c, false)
+		}
+		c.close()
+		return
+	}
+	if rival && old != nil {
+		known.displaced = old.boot
 	}
 	p := newPipe(m, c)
 	m.setPipe(node, p)
@@ -205,6 +239,7 @@ func (m *Mesh) adopt(c *connection) {
 		m.mu.Lock()
 		if m.pipe(node) == p {
 			m.setPipe(node, nil)
+			known.unlinkedAt = time.Now()
 		}
 		m.mu.Unlock()
 		close(p.finished)

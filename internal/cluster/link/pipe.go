@@ -37,6 +37,7 @@ type pipe struct {
 	wake     chan struct{}
 	finished chan struct{}
 	lag      lag
+	began    time.Time
 
 	mu     sync.Mutex
 	queued []byte // room for a length, then messages
@@ -44,7 +45,10 @@ type pipe struct {
 }
 
 func newPipe(mesh *Mesh, c *connection) *pipe {
-	return &pipe{connection: c, mesh: mesh, wake: make(chan struct{}, 1), finished: make(chan struct{}), queued: make([]byte, lengthBytes)}
+	return &pipe{
+		connection: c, mesh: mesh, began: time.Now(),
+		wake: make(chan struct{}, 1), finished: make(chan struct{}), queued: make([]byte, lengthBytes),
+	}
 }
 
 func (p *pipe) enqueue(message []byte) bool {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -9,35 +10,53 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// An entry's data is a version byte, the stamp, and a packed list of commands.
+// An entry's data is a header byte, the stamp, and a packed list of commands. The
+// header byte is the feature level at which its leader logged it.
 const (
-	entryVersion     = 1
 	entryHeaderBytes = 1 + 8
+	// checksumFlag in the header byte marks a checksum command, which has no list.
+	checksumFlag = 0x80
 )
 
 // scratchBytesMax is the largest buffer that is kept for reuse.
 const scratchBytesMax = 2 << 20
 
-func putEntryHeader(data []byte, atMs int64) {
-	data[0] = entryVersion
+func putEntryHeader(data []byte, level model.Level, atMs int64) {
+	data[0] = byte(level)
 	binary.LittleEndian.PutUint64(data[1:], uint64(atMs))
 }
 
-// openEntry returns no commands for the entries that Raft makes for itself.
-func openEntry(entry *raftpb.Entry) (atMs int64, commands packed) {
-	data := entry.GetData()
-	if entry.GetType() != raftpb.EntryNormal || len(data) < entryHeaderBytes || data[0] != entryVersion {
-		return 0, nil
-	}
-	return int64(binary.LittleEndian.Uint64(data[1:])), data[entryHeaderBytes:]
+// contents is an entry's data. It is zero for the entries that Raft makes for itself.
+type contents struct {
+	level    model.Level
+	checksum bool
+	atMs     int64
+	commands packed
 }
 
-// unreadable reports an entry that this build would skip although others apply it.
+func openEntry(entry *raftpb.Entry) contents {
+	data := entry.GetData()
+	if entry.GetType() != raftpb.EntryNormal || len(data) < entryHeaderBytes {
+		return contents{}
+	}
+	return contents{
+		level: model.Level(data[0] &^ checksumFlag), checksum: data[0]&checksumFlag != 0,
+		atMs: int64(binary.LittleEndian.Uint64(data[1:])), commands: data[entryHeaderBytes:],
+	}
+}
+
+// unreadable reports an entry that no build makes.
 func unreadable(entry *raftpb.Entry) bool {
-	_, commands := openEntry(entry)
-	return entry.GetType() != raftpb.EntryConfChange && len(entry.GetData()) > 0 && commands == nil
+	switch entry.GetType() {
+	case raftpb.EntryNormal:
+		return len(entry.GetData()) > 0 && openEntry(entry).level == 0
+	case raftpb.EntryConfChange, raftpb.EntryConfChangeV2:
+		return false
+	}
+	return true
 }
 
 // packed is a list of byte strings, each behind its length. Commands keep this
@@ -82,7 +101,7 @@ func (p packed) count() int {
 // worker is the part of a replica that belongs to the Executor.
 type worker struct {
 	machine machine.Machine
-	// failure is set if a snapshot could not be restored. No later work runs.
+	// failure is set if the Machine cannot go on. No later work runs.
 	failure error
 	// commands is room for those of one entry.
 	commands [][]byte
@@ -99,9 +118,7 @@ func (r *replica) executeBy(run func(group machine.Group, work, done func()), wo
 	var failure error
 	var plan *roster.Plan
 	run(r.group.name, func() {
-		if w.failure == nil {
-			work(w.machine)
-		}
+		w.guard(func() { work(w.machine) })
 		failure = w.failure
 		if m, isRoster := w.machine.(*roster.Machine); isRoster {
 			plan = m.Plan()
@@ -110,7 +127,7 @@ func (r *replica) executeBy(run func(group machine.Group, work, done func()), wo
 		switch {
 		case r.retired:
 		case failure != nil:
-			r.giveUp(damagedReplicas, failure.Error())
+			r.fail(failure)
 		default:
 			if plan != nil {
 				r.host.adopt(plan)
@@ -123,7 +140,9 @@ func (r *replica) executeBy(run func(group machine.Group, work, done func()), wo
 // task is one committed entry on its way to the Machine.
 type task struct {
 	stamp    machine.Stamp
-	commands packed
+	contents contents
+	// frozen is the state after a checksum command.
+	frozen   iter.Seq[[]byte]
 	proposal proposal // has no callers unless this leader proposed the entry
 }
 
@@ -134,11 +153,15 @@ func (r *replica) apply(m *raftpb.Message) {
 	awaited := r.lead != nil || roster.KeptEverywhere(r.group.name)
 	tasks := make([]task, len(m.GetEntries()))
 	for i, entry := range m.GetEntries() {
-		atMs, commands := openEntry(entry)
+		in := openEntry(entry)
 		r.handed.position = positionOf(entry)
-		r.handed.AtMs = max(r.handed.AtMs, atMs)
+		if in.checksum {
+			in.checksum = r.acceptChecksum(in.atMs)
+		} else {
+			r.handed.AtMs = max(r.handed.AtMs, in.atMs)
+		}
 		r.snapshots.loggedBytes += entryBytes(entry)
-		tasks[i] = task{machine.Stamp{AtMs: r.handed.AtMs, Index: r.handed.Index}, commands, r.claimProposal()}
+		tasks[i] = task{stamp: machine.Stamp{AtMs: r.handed.AtMs, Index: r.handed.Index}, contents: in, proposal: r.claimProposal()}
 		if next, change := r.handed.Members.after(entry); change != nil {
 			r.node.ApplyConfChange(change)
 			r.setMembers(next)
@@ -155,14 +178,13 @@ func (r *replica) apply(m *raftpb.Message) {
 	last, lead := r.handed.Index, r.lead
 	replies := r.spareReplies
 	r.spareReplies = nil
-	r.executeBy(run, func(machine.Machine) {
-		for i := range tasks {
-			replies = r.worker.run(&tasks[i], replies)
-		}
-	}, func() {
+	r.executeBy(run, func(machine.Machine) { replies = r.worker.runAll(tasks, replies) }, func() {
 		r.reached(last)
 		for i := range tasks {
 			r.host.answerProposal(lead, &tasks[i].proposal)
+			if tasks[i].frozen != nil {
+				r.hash(tasks[i].stamp.Index, tasks[i].frozen)
+			}
 		}
 		if cap(replies) > cap(r.spareReplies) {
 			r.spareReplies = reuse(replies)
@@ -174,16 +196,41 @@ func (r *replica) apply(m *raftpb.Message) {
 	r.serveConfirmedReads()
 }
 
+// runAll applies entries until one fails. The Archive must not keep a part of that
+// one's writes, which would pass for all of them when it is applied again.
+func (w *worker) runAll(tasks []task, replies packed) packed {
+	w.guard(func() {
+		for i := 0; i < len(tasks) && w.failure == nil; i++ {
+			replies = w.run(&tasks[i], replies)
+		}
+	})
+	if m, ok := w.machine.(Abandoner); ok && w.failure != nil {
+		m.Abandon()
+	}
+	return replies
+}
+
 // run appends the callers' replies to a buffer, into which they then point.
 func (w *worker) run(t *task, replies packed) packed {
+	switch {
+	case t.contents.level > model.LevelMax:
+		w.failure = fmt.Errorf("entry %d has feature level %d, and this build has %d", t.stamp.Index, t.contents.level, model.LevelMax)
+		return replies
+	case t.contents.checksum:
+		t.frozen = machine.Freeze(w.machine)
+	}
 	callers, answered, start := t.proposal.callers, 0, len(replies)
-	w.commands = slices.AppendSeq(w.commands[:0], t.commands.items())
+	w.commands = slices.AppendSeq(w.commands[:0], t.contents.commands.items())
 	defer clear(w.commands)
 	for i, command := range w.commands {
 		if i%machine.PreviewMax == 0 {
 			machine.Preview(w.machine, w.commands[i:min(i+machine.PreviewMax, len(w.commands))])
 		}
 		reply := w.machine.Apply(t.stamp, command, len(callers) > 0)
+		if machine.Unsupported(reply) {
+			w.failure = fmt.Errorf("entry %d has a command of a later build: %s", t.stamp.Index, reply[1:])
+			break
+		}
 		if len(callers) == 0 {
 			continue
 		}

@@ -25,6 +25,8 @@ type beacon struct {
 	Reports                      []report
 	// Members covers the groups reported on, and those without a leader.
 	Members map[machine.Group]membership
+
+	info nodeInfo // sent as an item of its own
 }
 
 func (*beacon) tag() tag { return tagBeacon }
@@ -110,10 +112,13 @@ func (h *Host) sendBeacons() {
 	if out.SlowDisk && !h.beacons.last.SlowDisk {
 		h.env.Logger.Warn("this node's disk is slow, so it hands its shards to other leaders")
 	}
+	out.info = h.describeSelf(out.Sequence)
 	h.beacons = beacons{last: out, sentAt: h.awake}
 	for _, p := range h.peers {
 		if h.hears(p) || !slices.Contains(h.plan.Removed, p.id) {
 			h.post(p.id, &out)
+			h.post(p.id, &out.info)
+			h.sendFrame(p)
 		}
 	}
 }
@@ -133,6 +138,7 @@ func (h *Host) receiveBeacon(from *peer, in *beacon) {
 	if in.Sequence <= from.beacon.Sequence {
 		return
 	}
+	in.info = from.beacon.info // A full frame may have left between the two.
 	from.beacon = *in
 	clear(from.reports)
 	for _, g := range h.groups {
@@ -184,7 +190,7 @@ func (h *Host) whole(g *group) bool {
 		return false
 	}
 	leader, planned := h.reportOf(g.route.leader, g), h.plan.Placement[g.name]
-	return leader.Leads && len(g.members.Voters) == len(planned) && !slices.ContainsFunc(g.members.Voters, func(id ID) bool {
+	return leader.Leads && !g.members.joint() && len(g.members.Voters) == len(planned) && !slices.ContainsFunc(g.members.Voters, func(id ID) bool {
 		return !slices.Contains(planned, id.Node()) || !h.keepsUp(g, id, leader.Behind)
 	})
 }

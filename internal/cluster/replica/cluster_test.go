@@ -132,6 +132,10 @@ func (*testNode) SetCleared([]ID)                                       {}
 func (*testNode) Meet(*roster.Plan)                                     {}
 func (n *testNode) RunAtLeisure(group machine.Group, work, done func()) { n.Run(group, work, done) }
 
+func (n *testNode) Consume(group machine.Group, pieces iter.Seq[[]byte], use func([]byte), done func()) {
+	n.Run(group, func() { use(codec.Join(nil, pieces)) }, done)
+}
+
 func (n *testNode) RunAside(work, done func()) { n.Run(0, work, done) }
 func (*testNode) Deliver(callbacks func())     { callbacks() }
 

@@ -38,9 +38,11 @@ const (
 	learnersAdded
 	learnersPromoted
 	learnersRemoved
+	swapsEnded
 	votersDemoted
 	votersRemoved
 	nodesMarked
+	checksumsTaken
 	counterCount
 )
 
@@ -79,6 +81,8 @@ var counterNames = [counterCount]string{
 	learnersAdded:       "learners_added",
 	learnersPromoted:    "learners_promoted",
 	learnersRemoved:     "learners_removed",
+	swapsEnded:          "swaps_ended",
+	checksumsTaken:      "checksums_taken",
 	votersDemoted:       "voters_demoted",
 	votersRemoved:       "voters_removed",
 	nodesMarked:         "nodes_marked",

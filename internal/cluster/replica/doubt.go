@@ -86,7 +86,7 @@ func (d *doubt) confirmed() bool {
 // next membership includes one of them, and the one after that is logged only
 // together with the news that the next is committed.
 func (r *replica) allAnswered() bool {
-	h, voters := r.host, r.group.members.Voters
+	h, voters := r.host, r.group.members.voting()
 	silent := func(node roster.NodeID) bool { return node != h.config.Self && r.doubt.answers[node] == nil }
 	// A lone voter has nobody to contradict it, yet its group may have grown since.
 	if len(voters) == 1 && slices.ContainsFunc(h.peers, func(p *peer) bool { return silent(p.id) }) {

@@ -121,4 +121,7 @@ func (r *replica) tickLeader() {
 	if r.applied >= r.lead.settledAt && !r.reconcile() {
 		r.maybeHandOver()
 	}
+	if r.lead != nil {
+		r.maybeProposeChecksum()
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // Env is everything outside a Host. The Host calls it from its own goroutine,
@@ -88,6 +89,9 @@ type Executor interface {
 	// RunAtLeisure is Run for work that nobody waits for. It may stand back for up to
 	// LeisureMax, unless Run queues something behind it.
 	RunAtLeisure(group machine.Group, work, done func())
+	// Consume passes a frozen Machine's pieces to use, on any goroutine, and then calls
+	// done. The group's other work runs between two pieces, and never while one is made.
+	Consume(group machine.Group, pieces iter.Seq[[]byte], use func(piece []byte), done func())
 	// RunAside calls work on any goroutine, in no order, and then done.
 	RunAside(work, done func())
 	// Deliver calls the Done callbacks of one turn, on any goroutine.
@@ -116,6 +120,16 @@ type Config struct {
 	DeadAfter time.Duration
 	// SnapshotAfterBytes is the least that a group logs between two snapshots.
 	SnapshotAfterBytes int
+	// CompareEvery is the time between two comparisons of a group's replicas.
+	CompareEvery time.Duration
+
+	// Level is the feature level of the data directory, by default model.LevelMax. The Host
+	// writes and sends the formats of that level, so its Network must reach no node of a lower one.
+	Level model.Level
+	// Version names this build, for the status.
+	Version string
+	// Store is the data directory's id, which the roster pins. Zero is none.
+	Store uint64
 }
 
 // Time is a reading of the node's two clocks.

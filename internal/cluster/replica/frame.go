@@ -38,6 +38,7 @@ const (
 	tagBeacon
 	tagQuestion
 	tagAnswer
+	tagNodeInfo
 )
 
 type item interface {
@@ -132,6 +133,9 @@ func (h *Host) flushFrames(due bool) {
 }
 
 func (h *Host) sendFrame(p *peer) {
+	if len(p.frame.Buffer()) == 0 {
+		return
+	}
 	h.counters[framesSent]++
 	h.env.Network.Send(p.id, p.frame.Buffer())
 	p.frame, p.pressing = codec.Encoder(reuse(p.frame.Buffer())), false
@@ -192,6 +196,11 @@ func (h *Host) receiveItem(from *peer, c *codec.Coder) {
 		var in answer
 		if in.Code(c); c.Err() == nil {
 			h.receiveAnswer(from.id, &in)
+		}
+	case tagNodeInfo:
+		var in nodeInfo
+		if in.Code(c); c.Err() == nil {
+			from.receiveInfo(&in)
 		}
 	default:
 		c.Fail("item with tag %d", kind)

@@ -41,11 +41,11 @@ func (r *replica) drawbacks(id ID) [4]int {
 		rank = roster.Voters
 	}
 	var leaving, unfit int
-	if node.Resigned || h.reportOf(id.Node(), r.group).Damaged {
+	if node.Resigned || h.reportOf(id.Node(), r.group).Damaged || r.group.differs(id) {
 		leaving = 1
 	}
-	// A voter too many must give way even to a poor leader, or it could not be removed.
-	if rank == roster.Voters && len(r.handed.Members.Voters) > roster.Voters {
+	// It must give way even to a poor leader, or it could not be removed.
+	if r.mustLeave(id) {
 		leaving = 1
 	}
 	if node.BadClock || node.SlowDisk {

@@ -10,7 +10,8 @@
 // A request goes through the files in this order: route (gather, find the
 // leader, retry), serve (pack into an entry), ready and persist (Raft's output),
 // apply, finish. Reads leave that way at read. The rest keeps the groups alive: beacon,
-// election, doubt, snapshot, reconcile and handover.
+// election, doubt, snapshot, reconcile and handover. In checksum replicas are compared,
+// and in stop one that cannot go on is taken out of its group.
 package replica
 
 import (
@@ -23,6 +24,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
@@ -61,8 +63,9 @@ type Host struct {
 	counters counters
 
 	snapshotting bool
+	nextCompared int           // One group's checksums are compared in each tick.
 	sending      int           // snapshots being streamed
-	markAt       time.Duration // when the next roster.SetDead may be sent
+	markAt       time.Duration // when the next command of its own may go to the roster
 	space        DiskSpace
 	resigned     bool
 }
@@ -79,6 +82,9 @@ type group struct {
 	// leftover is set while the files of a replica that was given up may remain.
 	leftover bool
 	dropping bool
+	// stopped says why its replica has stopped, if it has. See replica.fail.
+	stopped    string
+	comparison comparison
 }
 
 // NewHost starts a node from what it found on its disk. The first turn has
@@ -89,6 +95,8 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 	}
 	config.DeadAfter = cmp.Or(config.DeadAfter, defaultDeadAfter)
 	config.SnapshotAfterBytes = cmp.Or(config.SnapshotAfterBytes, defaultSnapshotAfterBytes)
+	config.CompareEvery = cmp.Or(config.CompareEvery, defaultCompareEvery)
+	config.Level = cmp.Or(config.Level, model.LevelMax)
 	env.Logger = cmp.Or(env.Logger, slog.New(slog.DiscardHandler))
 	h := &Host{
 		config: config, env: env, random: rand.New(rand.NewChaCha8(config.Seed)),
@@ -162,9 +170,12 @@ func (h *Host) tick() {
 		h.tend(g)
 		h.tickRoute(g)
 	}
+	h.nextCompared = (h.nextCompared + 1) % len(h.groups)
+	h.compareChecksums(h.groups[h.nextCompared])
 	h.tickRequests()
 	h.maybeSnapshot()
 	h.maybeMarkDead()
+	h.maybePinStore()
 	h.tickBeacon()
 }
 
@@ -177,7 +188,7 @@ func (h *Host) tend(g *group) {
 		if !wanted && r.trust() == Empty {
 			r.retire("it is no longer planned here")
 		}
-	case g.dropping:
+	case g.dropping || g.stopped != "":
 	case wanted:
 		h.join(g)
 	case g.leftover && h.whole(g) && !h.snapshotting:
@@ -203,7 +214,7 @@ func (h *Host) adopt(plan *roster.Plan) {
 	if plan == h.plan {
 		return
 	}
-	h.plan = plan
+	h.plan, h.markAt = plan, 0
 	for _, node := range plan.Nodes {
 		if node.ID != h.config.Self {
 			h.peer(node.ID)

@@ -14,6 +14,15 @@ func (h *Host) hearLeader(g *group, leader roster.NodeID, term uint64) {
 	route.leader, route.term, route.heardAt = leader, term, h.awake
 }
 
+// resendTo sends again what waits for a node, since its connection was replaced.
+func (h *Host) resendTo(node roster.NodeID) {
+	for _, g := range h.groups {
+		if g.route.leader == node {
+			g.route.changed, h.router.rerouted = true, true
+		}
+	}
+}
+
 // tickRoute forgets a leader that has gone silent.
 func (h *Host) tickRoute(g *group) {
 	route := &g.route

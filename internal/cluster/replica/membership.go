@@ -40,34 +40,61 @@ type membership struct {
 	// position is that of the entry that made it, so the higher index is the newer.
 	position
 	Voters, Learners []ID
+	// Outgoing is empty unless the configuration is joint. It then holds the voters from
+	// before a swap, and a decision needs a majority of these as well as of Voters.
+	// One that is in Learners too becomes a learner when the swap ends.
+	Outgoing []ID
 }
 
+// Code puts Outgoing behind the learners and a zero, which is no id. So a
+// configuration that is not joint has the encoding of feature level 1.
 func (m *membership) Code(c *codec.Coder) {
 	m.position.Code(c)
 	codeIDs(c, &m.Voters)
-	codeIDs(c, &m.Learners)
-	if c.Decoding() && !m.valid() {
+	rest := m.Learners
+	if m.joint() {
+		rest = slices.Concat(m.Learners, []ID{0}, m.Outgoing)
+	}
+	codeIDs(c, &rest)
+	if !c.Decoding() {
+		return
+	}
+	m.Learners, m.Outgoing = rest, nil
+	if i := slices.Index(rest, 0); i >= 0 {
+		m.Learners, m.Outgoing = rest[:i:i], rest[i+1:]
+	}
+	if !distinct(slices.Concat(m.Voters, m.Learners)) || !distinct(m.Outgoing) {
 		c.Fail("membership names a replica twice, or an impossible one")
 	}
 }
 
 func codeIDs(c *codec.Coder, ids *[]ID) { codec.SliceOf(c, ids, codec.Uint[ID]) }
 
-func (m *membership) valid() bool {
-	all := m.all()
-	slices.Sort(all)
-	return len(slices.Compact(all)) == len(m.Voters)+len(m.Learners) &&
-		!slices.ContainsFunc(all, func(id ID) bool { return !id.valid() })
+// distinct reports whether the ids are valid, and no two the same.
+func distinct(ids []ID) bool {
+	return len(slices.Compact(slices.Sorted(slices.Values(ids)))) == len(ids) &&
+		!slices.ContainsFunc(ids, func(id ID) bool { return !id.valid() })
 }
 
-func (m *membership) all() []ID { return slices.Concat(m.Voters, m.Learners) }
+func (m *membership) joint() bool { return len(m.Outgoing) > 0 }
 
-func (m *membership) votes(id ID) bool { return slices.Contains(m.Voters, id) }
+// voting lists the voters, the outgoing ones included.
+func (m *membership) voting() []ID { return slices.Concat(m.Voters, without(m.Outgoing, m.Voters...)) }
+
+func (m *membership) all() []ID { return append(m.voting(), without(m.Learners, m.Outgoing...)...) }
+
+func (m *membership) votes(id ID) bool {
+	return slices.Contains(m.Voters, id) || slices.Contains(m.Outgoing, id)
+}
 
 func (m *membership) has(id ID) bool { return m.votes(id) || slices.Contains(m.Learners, id) }
 
 func (m *membership) confState() *raftpb.ConfState {
-	return raftpb.EnsureConfState(&raftpb.ConfState{Voters: convert[uint64](m.Voters), Learners: convert[uint64](m.Learners)})
+	learners := without(m.Learners, m.Outgoing...)
+	return raftpb.EnsureConfState(&raftpb.ConfState{
+		Voters: convert[uint64](m.Voters), VotersOutgoing: convert[uint64](m.Outgoing),
+		Learners: convert[uint64](learners), LearnersNext: convert[uint64](without(m.Learners, learners...)),
+	})
 }
 
 func convert[To, From ~uint64](ids []From) []To {
@@ -80,31 +107,55 @@ func convert[To, From ~uint64](ids []From) []To {
 
 // after returns the membership that follows an entry, and the change for Raft.
 // That is nil for an ordinary entry, and for a change that Raft would panic on.
-func (m *membership) after(entry *raftpb.Entry) (membership, *raftpb.ConfChange) {
-	if entry.GetType() != raftpb.EntryConfChange {
+func (m *membership) after(entry *raftpb.Entry) (membership, *raftpb.ConfChangeV2) {
+	change := changeIn(entry)
+	if change == nil || change.LeaveJoint() != m.joint() {
 		return *m, nil
 	}
-	change := new(raftpb.ConfChange)
-	if proto.Unmarshal(entry.GetData(), change) != nil {
-		return *m, nil
+	next := membership{position: positionOf(entry), Voters: m.Voters, Learners: m.Learners}
+	if change.GetTransition() == raftpb.ConfChangeTransitionJointExplicit {
+		next.Outgoing = m.Voters
 	}
-	id := ID(change.GetNodeId())
-	next := membership{position: positionOf(entry), Voters: without(m.Voters, id), Learners: without(m.Learners, id)}
-	switch change.GetType() {
-	case raftpb.ConfChangeAddNode:
-		next.Voters = append(next.Voters, id)
-	case raftpb.ConfChangeAddLearnerNode:
-		next.Learners = append(next.Learners, id)
-	case raftpb.ConfChangeRemoveNode:
-	default:
-		return *m, nil
+	for _, step := range change.GetChanges() {
+		id := ID(step.GetNodeId())
+		next.Voters, next.Learners = without(next.Voters, id), without(next.Learners, id)
+		switch step.GetType() {
+		case raftpb.ConfChangeAddNode:
+			next.Voters = append(next.Voters, id)
+		case raftpb.ConfChangeAddLearnerNode:
+			next.Learners = append(next.Learners, id)
+		case raftpb.ConfChangeRemoveNode:
+		default:
+			return *m, nil
+		}
+		if !id.valid() {
+			return *m, nil
+		}
 	}
-	if !id.valid() || len(next.Voters) == 0 {
+	if len(next.Voters) == 0 || len(m.Voters) == 0 {
 		return *m, nil
 	}
 	return next, change
 }
 
-func without(ids []ID, id ID) []ID {
-	return slices.DeleteFunc(slices.Clone(ids), func(other ID) bool { return other == id })
+// changeIn returns an entry's change of membership, if it is of a form that a leader
+// proposes: a single step, the start of a swap, or its end.
+func changeIn(entry *raftpb.Entry) *raftpb.ConfChangeV2 {
+	switch entry.GetType() {
+	case raftpb.EntryConfChange:
+		if single := new(raftpb.ConfChange); proto.Unmarshal(entry.GetData(), single) == nil {
+			return single.AsV2()
+		}
+	case raftpb.EntryConfChangeV2:
+		swap := new(raftpb.ConfChangeV2)
+		if proto.Unmarshal(entry.GetData(), swap) == nil && (swap.LeaveJoint() || swap.GetTransition() == raftpb.ConfChangeTransitionJointExplicit) {
+			return swap
+		}
+	default:
+	}
+	return nil
+}
+
+func without(ids []ID, unwanted ...ID) []ID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id ID) bool { return slices.Contains(unwanted, id) })
 }

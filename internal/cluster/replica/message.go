@@ -76,8 +76,7 @@ func (m *message) wellFormed(sender roster.NodeID) bool {
 func (m *message) entriesFollow() bool {
 	last := position{m.GetLogTerm(), m.GetIndex()}
 	for _, entry := range m.GetEntries() {
-		known := entry.GetType() == raftpb.EntryNormal || entry.GetType() == raftpb.EntryConfChange
-		if !known || unreadable(entry) || entry.GetIndex() != last.Index+1 || entry.GetTerm() < last.Term {
+		if unreadable(entry) || entry.GetIndex() != last.Index+1 || entry.GetTerm() < last.Term {
 			return false
 		}
 		last = positionOf(entry)

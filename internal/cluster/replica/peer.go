@@ -55,6 +55,9 @@ func (h *Host) hear(p *peer, head *header) {
 		p.boot, p.beacon, p.lost, p.lostAt = head.Boot, beacon{}, true, h.awake
 		clear(p.reports)
 	}
+	if p.lost && !first {
+		h.resendTo(p.id)
+	}
 	if !h.hears(p) {
 		h.beacons.urgent = true
 	}

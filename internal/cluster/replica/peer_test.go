@@ -132,6 +132,9 @@ func (f forger) members(r *replica) membership {
 	for range f.IntN(2) {
 		members.Learners = append(members.Learners, f.anyID())
 	}
+	for range f.IntN(6) / 2 {
+		members.Outgoing = append(members.Outgoing, f.anyID())
+	}
 	return members
 }
 
@@ -145,9 +148,16 @@ func (f forger) message(from *testNode, r *replica) *message {
 		Context: [][]byte{nil, nil, binary.LittleEndian.AppendUint64(nil, f.near(0)), {1}, []byte("CampaignTransfer")}[f.IntN(5)],
 	}
 	for i := range f.Uint64N(3) {
-		entry := &raftpb.Entry{Index: new(at.Index + 1 + i), Term: m.Term, Type: new(raftpb.EntryType(f.IntN(5) / 2)), Data: bytes.Repeat([]byte{entryVersion}, f.IntN(4)*5)}
+		entry := &raftpb.Entry{Index: new(at.Index + 1 + i), Term: m.Term, Type: new(raftpb.EntryType(f.IntN(5) / 2)), Data: bytes.Repeat([]byte{1}, f.IntN(4)*5)}
 		if f.IntN(2) == 0 {
 			entry.Data, _ = proto.Marshal(&raftpb.ConfChange{Type: new(raftpb.ConfChangeType(f.IntN(5))), NodeId: new(uint64(f.anyID()))})
+		}
+		if entry.GetType() == raftpb.EntryConfChangeV2 {
+			swap := &raftpb.ConfChangeV2{Transition: new(raftpb.ConfChangeTransition(f.IntN(4)))}
+			for range f.IntN(3) {
+				swap.Changes = append(swap.Changes, &raftpb.ConfChangeSingle{Type: new(raftpb.ConfChangeType(f.IntN(5))), NodeId: new(uint64(f.anyID()))})
+			}
+			entry.Data, _ = proto.Marshal(swap)
 		}
 		m.Entries = append(m.Entries, entry)
 	}

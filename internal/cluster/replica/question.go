@@ -61,6 +61,9 @@ func (h *Host) receiveQuestion(from *peer, in *question) {
 		h.counters[messagesRejected]++
 		return
 	}
+	if g.stopped != "" {
+		return // It must not pass for a node that has nothing.
+	}
 	blank := answer{question: *in, Boot: from.boot}
 	h.answer(g, blank)
 	if r := g.replica; r != nil && r.lead != nil {

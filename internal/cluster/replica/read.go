@@ -57,15 +57,24 @@ func (r *replica) queueRead(c caller, in *request) bool {
 // answer runs a batch of queries. If some are long, those are finished off the
 // group's Executor, and the batch waits for them.
 func (r *replica) answer(queries packed, done func(replies packed)) {
+	h, name := r.host, r.group.name
 	var replies packed
 	var unfinished []func() []byte // from the first long query on
 	r.execute(func(m machine.Machine) {
 		for query := range queries.items() {
-			if finish := machine.BeginQuery(m, query); finish != nil {
+			var finish func() []byte
+			reply := h.guardQuery(name, func() []byte {
+				if finish = machine.BeginQuery(m, query); finish != nil {
+					return nil
+				}
+				return m.Query(query)
+			})
+			switch {
+			case finish != nil:
 				unfinished = append(unfinished, finish)
-			} else if reply := m.Query(query); unfinished != nil {
+			case unfinished != nil:
 				unfinished = append(unfinished, func() []byte { return reply })
-			} else {
+			default:
 				replies = replies.add(reply)
 			}
 		}
@@ -74,9 +83,9 @@ func (r *replica) answer(queries packed, done func(replies packed)) {
 			done(replies)
 			return
 		}
-		r.host.env.Executor.RunAside(func() {
+		h.env.Executor.RunAside(func() {
 			for _, finish := range unfinished {
-				replies = replies.add(finish())
+				replies = replies.add(h.guardQuery(name, finish))
 			}
 		}, func() { done(replies) })
 	})

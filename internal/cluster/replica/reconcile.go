@@ -8,26 +8,37 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // reconcile takes one step from the group's membership toward the roster's plan,
-// and reports whether it did. A replica is replaced in three: the new one joins
-// as a learner, becomes a fourth voter when it has caught up, and only then does
-// the old one leave. So there are never fewer copies than before.
+// and reports whether it did.
+//
+// A new replica joins as a learner. Once it has caught up it takes the old one's vote
+// by joint consensus: for a moment decisions need a majority of the old voters and one
+// of the new. The two voters that stay are a majority of both, so the group outlives
+// the failure of the old replica, the new one or both, at any step.
 func (r *replica) reconcile() bool {
-	if len(r.host.plan.Placement[r.group.name]) == 0 {
+	switch {
+	case r.handed.Members.joint():
+		return r.maybeEndSwap()
+	case len(r.host.plan.Placement[r.group.name]) == 0:
 		return false
 	}
 	return r.maybeRemoveVoter() || r.maybePromote() || r.maybeRemoveLearner() || r.maybeAddLearner()
 }
 
 func (r *replica) changeMembers(kind raftpb.ConfChangeType, id ID, event counter) bool {
-	if r.node.ProposeConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(id))}) != nil {
+	return r.proposeChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(id))}, id, event)
+}
+
+func (r *replica) proposeChange(change raftpb.ConfChangeI, subject ID, event counter) bool {
+	if r.node.ProposeConfChange(change) != nil {
 		return false
 	}
 	r.lead.settledAt = r.log.last().Index + 1
 	r.host.counters[event]++
-	r.host.env.Logger.Info("changing members", "shard", r.group.name.String(), "change", counterNames[event], "node", id.Node())
+	r.host.env.Logger.Info("changing members", "shard", r.group.name.String(), "change", counterNames[event], "node", subject.Node())
 	r.drain()
 	return true
 }
@@ -46,44 +57,86 @@ func (r *replica) planned(id ID) bool {
 	return slices.Contains(r.host.plan.Placement[r.group.name], id.Node())
 }
 
-// maybeRemoveVoter drops a voter too many, if a majority of the rest keeps up.
-// A leader that has to go hands over first, and the next one removes it.
-func (r *replica) maybeRemoveVoter() bool {
-	h, voters := r.host, r.handed.Members.Voters
-	if len(voters) <= roster.Voters {
-		return false
-	}
+// spareVoter picks the one of these voters to do without: a node's earlier life, or
+// else one that is not planned, and an absent one first. It never picks this leader.
+// It returns zero if there is none, or if no majority of the rest keeps up.
+func (r *replica) spareVoter(voters []ID) (spare ID) {
 	behind := r.behind()
-	absent := func(id ID) bool { return !h.keepsUp(r.group, id, behind) }
-	var spare ID
+	absent := func(id ID) bool { return !r.host.keepsUp(r.group, id, behind) }
 	for i, id := range voters {
-		// Voters are in the order of their promotion, so a node's last is its present life.
-		superseded := slices.ContainsFunc(voters[i+1:], func(later ID) bool { return later.Node() == id.Node() })
-		if id != r.state.ID && (superseded || !r.planned(id)) && (spare == 0 || absent(id)) {
+		if supersededIn(voters, i) && id != r.state.ID {
+			spare = id
+			break
+		}
+		if id != r.state.ID && !r.planned(id) && (spare == 0 || absent(id)) {
 			spare = id
 		}
 	}
 	rest := without(voters, spare)
-	if spare == 0 || len(slices.DeleteFunc(slices.Clone(rest), absent)) <= len(rest)/2 {
-		return false
+	if len(slices.DeleteFunc(slices.Clone(rest), absent)) <= len(rest)/2 {
+		return 0
 	}
-	if h.plan.Holds(spare.Node(), r.group.name) && h.reportOf(spare.Node(), r.group).ID == spare {
-		return r.changeMembers(raftpb.ConfChangeAddLearnerNode, spare, votersDemoted)
-	}
-	return r.changeMembers(raftpb.ConfChangeRemoveNode, spare, votersRemoved)
+	return spare
 }
 
-func (r *replica) maybePromote() bool {
-	members := &r.handed.Members
-	if len(members.Voters) > roster.Voters {
-		return false
+// supersededIn reports whether a later life of a voter's node votes too. Voters
+// are in the order of their promotion.
+func supersededIn(voters []ID, i int) bool {
+	return slices.ContainsFunc(voters[i+1:], func(later ID) bool { return later.Node() == voters[i].Node() })
+}
+
+// removalOf says how a voter leaves. It stays as a learner if its node should keep a copy.
+func (r *replica) removalOf(voter ID) raftpb.ConfChangeType {
+	if h := r.host; h.plan.Holds(voter.Node(), r.group.name) && h.reportOf(voter.Node(), r.group).ID == voter {
+		return raftpb.ConfChangeAddLearnerNode
 	}
-	for _, id := range members.Learners {
+	return raftpb.ConfChangeRemoveNode
+}
+
+// readyLearner returns a learner that should vote and has caught up, or zero.
+func (r *replica) readyLearner() ID {
+	for _, id := range r.handed.Members.Learners {
 		if r.planned(id) && r.host.keepsUp(r.group, id, r.behind()) {
-			return r.changeMembers(raftpb.ConfChangeAddNode, id, learnersPromoted)
+			return id
 		}
 	}
-	return false
+	return 0
+}
+
+// maybePromote gives a learner a vote: that of a spare voter, unless there are too few.
+// A leader that is the only spare one hands over first, and the next one swaps it out.
+func (r *replica) maybePromote() bool {
+	voters, learner := r.handed.Members.Voters, r.readyLearner()
+	if learner == 0 || len(voters) > roster.Voters {
+		return false
+	}
+	if len(voters) < roster.Voters || !r.host.has(model.Level2) {
+		return r.changeMembers(raftpb.ConfChangeAddNode, learner, learnersPromoted)
+	}
+	spare := r.spareVoter(append(slices.Clone(voters), learner))
+	return spare != 0 && r.proposeChange(&raftpb.ConfChangeV2{
+		Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(),
+		Changes: []*raftpb.ConfChangeSingle{
+			{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(learner))},
+			{Type: r.removalOf(spare).Enum(), NodeId: new(uint64(spare))},
+		},
+	}, learner, learnersPromoted)
+}
+
+// maybeEndSwap leaves a joint configuration. A leader that would lose its vote by
+// that hands over first, which spares the group an election.
+func (r *replica) maybeEndSwap() bool {
+	voters := r.handed.Members.Voters
+	return slices.Contains(voters, r.state.ID) && r.proposeChange(&raftpb.ConfChangeV2{}, voters[len(voters)-1], swapsEnded)
+}
+
+// mustLeave reports whether a voter stands in the way of the plan.
+func (r *replica) mustLeave(id ID) bool {
+	members := &r.handed.Members
+	if members.joint() {
+		return !slices.Contains(members.Voters, id)
+	}
+	return !r.planned(id) && (len(members.Voters) > roster.Voters || r.readyLearner() != 0)
 }
 
 func (r *replica) maybeRemoveLearner() bool {
@@ -108,6 +161,20 @@ func (r *replica) maybeAddLearner() bool {
 		}
 	}
 	return false
+}
+
+// maybePinStore tells the roster, on its leader, which data directory a node runs on.
+func (h *Host) maybePinStore() {
+	if h.awake < h.markAt || !h.has(model.Level2) || !h.Leads(machine.Roster) {
+		return
+	}
+	for _, node := range h.plan.Nodes {
+		if store := h.beaconOf(node.ID).info.Store; store != 0 && h.reachable(node.ID) && store != h.plan.Stores[node.ID].Current {
+			h.markAt = h.awake + requestTimeout
+			h.Submit(machine.Roster, Command, roster.PinStore.Encode(&roster.StorePin{Node: node.ID, Store: store}), func([]byte, error) {})
+			return
+		}
+	}
 }
 
 // maybeMarkDead tells the roster, on its leader, of a node that has died or

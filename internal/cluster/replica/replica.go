@@ -53,6 +53,7 @@ type replica struct {
 	swamped bool
 
 	snapshots snapshotSchedule
+	checks    checks
 	// damaged is set if its files failed a check although it still runs from memory.
 	damaged bool
 	retired bool
@@ -68,6 +69,7 @@ func (h *Host) newReplica(g *group, saved state) *replica {
 	r := &replica{host: h, group: g, state: saved, handed: saved.Snapshot, worker: &worker{machine: g.machine}}
 	r.log.base = saved.Snapshot.position
 	r.rescheduleSnapshot(0)
+	r.checks.loggedAt = h.awake - h.jitter(h.config.CompareEvery*3/4) // so that groups take turns
 	g.replica = r
 	h.beacons.urgent = true
 	return r
@@ -195,9 +197,13 @@ func (r *replica) giveUp(why counter, reason string) {
 	r.host.publishCleared()
 }
 
-// retire detaches the replica. Callbacks that are still on their way check retired.
 func (r *replica) retire(reason string) {
 	r.host.env.Logger.Info("replica given up", "shard", r.group.name.String(), "reason", reason)
+	r.detach()
+}
+
+// detach takes the replica out of its group. Callbacks that are still on their way check retired.
+func (r *replica) detach() {
 	r.stopLeading()
 	r.retired, r.group.replica = true, nil
 	if r.group.name != machine.Directory {

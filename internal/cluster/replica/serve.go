@@ -160,7 +160,7 @@ func (r *replica) propose() {
 	if !compared && len(r.handed.Members.Voters) > 1 {
 		return
 	}
-	putEntryHeader(lead.entry, atMs)
+	putEntryHeader(lead.entry, h.config.Level, atMs)
 	if r.node.Propose(lead.entry) != nil {
 		return
 	}

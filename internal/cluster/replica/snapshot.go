@@ -39,7 +39,7 @@ const (
 type snapshotSchedule struct {
 	loggedBytes, dueBytes int
 	takenAt               time.Duration
-	wanted                bool
+	wanted, saving        bool
 }
 
 func (r *replica) rescheduleSnapshot(lastBytes int) {
@@ -69,7 +69,7 @@ func (h *Host) maybeSnapshot() {
 	var next *replica
 	highest := 0
 	for _, g := range h.groups {
-		if r := g.replica; r != nil && r.handed.Index > r.state.Snapshot.Index && r.snapshots.urgency(h.awake) > highest {
+		if r := g.replica; r != nil && !r.checks.hashing && r.handed.Index > r.state.Snapshot.Index && r.snapshots.urgency(h.awake) > highest {
 			next, highest = r, r.snapshots.urgency(h.awake)
 		}
 	}
@@ -80,20 +80,26 @@ func (h *Host) maybeSnapshot() {
 
 func (r *replica) takeSnapshot() {
 	h, w, point := r.host, r.worker, r.handed
-	h.snapshotting = true
+	h.snapshotting, r.snapshots.saving = true, true
 	r.snapshots.loggedBytes = 0
 	var pieces iter.Seq[[]byte]
-	h.env.Executor.Run(r.group.name, func() {
-		if w.failure == nil {
-			pieces = machine.Freeze(w.machine)
+	var failure error
+	ended := func() {
+		h.snapshotting, r.snapshots.saving = false, false
+		if failure != nil {
+			r.fail(failure)
 		}
+	}
+	h.env.Executor.Run(r.group.name, func() {
+		w.guard(func() { pieces = machine.Freeze(w.machine) })
+		failure = w.failure
 	}, func() {
-		if pieces == nil || r.retired {
-			h.snapshotting = false
+		if failure != nil || r.retired {
+			ended()
 			return
 		}
-		h.env.Snapshots.Save(r.group.name, point.Index, pieces, func(bytes int) {
-			h.snapshotting = false
+		h.env.Snapshots.Save(r.group.name, point.Index, w.guardPieces(pieces, &failure), func(bytes int) {
+			ended()
 			r.rescheduleSnapshot(bytes)
 			if !r.retired && point.Index > r.state.Snapshot.Index {
 				r.compact(point)

@@ -5,18 +5,19 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // Ready reports whether this node can get announces acknowledged: it has a
 // current copy of the directory, and reaches the leaders of that and of every
-// torrent shard.
+// torrent shard. A shard that has stopped does not count, as no node could serve it.
 func (h *Host) Ready() bool {
 	directory := h.groupByName[machine.Directory].replica
 	if directory == nil || directory.trust() != Current || directory.lagging() {
 		return false
 	}
 	return !slices.ContainsFunc(h.groups, func(g *group) bool {
-		needed := g.name == machine.Directory || g.name.Kind() == machine.KindTorrent
+		needed := g.name == machine.Directory || g.name.Kind() == machine.KindTorrent && !h.halted(g)
 		return needed && !h.served(g)
 	})
 }
@@ -51,26 +52,34 @@ func (h *Host) copiesKept(g *group) bool {
 }
 
 func (h *Host) groupStatus(g *group) GroupStatus {
-	status := GroupStatus{Group: g.name, Name: g.name.String(), Leader: g.route.leader, Term: g.route.term}
+	status := GroupStatus{Group: g.name, Name: g.name.String(), Leader: g.route.leader, Term: g.route.term, ComparedAtMs: g.comparison.atMs}
 	var furthest uint64
 	for _, id := range g.members.all() {
-		member := MemberStatus{Node: id.Node(), Voter: g.members.votes(id)}
+		member := MemberStatus{Node: id.Node(), Voter: g.members.votes(id), Differs: g.differs(id), StopReason: h.stoppedOn(id.Node(), g)}
 		if report := h.reportOf(id.Node(), g); report.ID == id {
 			member.Trust, member.Applied = report.Trust, report.Applied
+		}
+		if member.StopReason != "" {
+			member.Trust = Stopped
 		}
 		furthest = max(furthest, member.Applied)
 		status.Replicas = append(status.Replicas, member)
 	}
-	for i := range status.Replicas {
-		status.Replicas[i].Lag = furthest - status.Replicas[i].Applied
+	for i, member := range status.Replicas {
+		if member.Applied > 0 {
+			status.Replicas[i].Lag = furthest - member.Applied
+		}
 	}
 	return status
 }
 
 func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 	status := NodeStatus{Node: node, Reachable: h.reachable(node.ID)}
+	beacon := h.beaconOf(node.ID)
+	if beacon.Sequence > 0 {
+		status.Version, status.Level = beacon.info.Version, max(beacon.info.Level, model.Level1)
+	}
 	if status.Reachable {
-		beacon := h.beaconOf(node.ID)
 		status.BadClock, status.SlowDisk, status.DiskSpace = beacon.BadClock, beacon.SlowDisk, beacon.Space
 		if node.ID != h.config.Self {
 			status.ClockOffsetMs = h.clockOf(h.peer(node.ID)) - h.now.UnixMs
@@ -80,7 +89,7 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 		if group.Leader == node.ID {
 			status.Leads++
 		}
-		absent := func(r MemberStatus) bool { return r.Voter && r.Trust == Missing }
+		absent := func(r MemberStatus) bool { return r.Voter && (r.Trust == Missing || r.Trust == Stopped) }
 		stuck := group.Leader == 0 && slices.ContainsFunc(group.Replicas, absent)
 		for _, member := range group.Replicas {
 			if member.Node != node.ID {

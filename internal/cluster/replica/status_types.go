@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // Trust says how far a replica may be trusted.
@@ -23,9 +24,11 @@ const (
 	BelowFloor
 	// Current takes full part.
 	Current
+	// Stopped has met a command that it cannot apply. Only a status shows it.
+	Stopped
 )
 
-var trustNames = []string{"missing", "empty", "in_doubt", "below_floor", "current"}
+var trustNames = []string{"missing", "empty", "in_doubt", "below_floor", "current", "stopped"}
 
 func (t Trust) String() string { return trustNames[t] }
 
@@ -58,6 +61,12 @@ type Status struct {
 type NodeStatus struct {
 	roster.Node
 	Reachable bool `json:"reachable"`
+	// Version and Level are those of its build, when it was last heard. A build of
+	// level 1 does not tell its version, and Level is zero for a node not heard yet.
+	Version string      `json:"version"`
+	Level   model.Level `json:"feature_level"`
+	// Refused is set while a process that claims to be this node is being turned away.
+	Refused *Refused `json:"refused,omitempty"`
 	// ClockOffsetMs is how far its clock is ahead of this node's.
 	ClockOffsetMs int64 `json:"clock_offset_ms"`
 	// BadClock and SlowDisk are its reasons, if any, for not leading.
@@ -71,6 +80,15 @@ type NodeStatus struct {
 	// NeedsVouch is true if a group has no leader while this node's replica waits
 	// for one that is missing. The operator can end the wait.
 	NeedsVouch bool `json:"needs_vouch"`
+}
+
+// Refused is a process whose connections are refused.
+type Refused struct {
+	// Addr is the address that it connects from or was reached at.
+	Addr string `json:"addr"`
+	// Outdated is true if its build lacks the cluster's feature level. Otherwise it is
+	// a duplicate: another process, or another data directory, has the node's place.
+	Outdated bool `json:"outdated"`
 }
 
 // DiskSpace describes the file system of a node's data directory.
@@ -87,6 +105,8 @@ type GroupStatus struct {
 	Leader   roster.NodeID  `json:"leader"`
 	Term     uint64         `json:"term"`
 	Replicas []MemberStatus `json:"replicas"`
+	// ComparedAtMs is when its replicas' checksums were last compared, or zero.
+	ComparedAtMs int64 `json:"compared_at"`
 }
 
 // MemberStatus is one member of a group.
@@ -96,5 +116,10 @@ type MemberStatus struct {
 	Trust   Trust         `json:"standing"`
 	Applied uint64        `json:"applied"`
 	// Lag is how many entries it had applied fewer than the leader, as last reported.
+	// It is zero if that is not known.
 	Lag uint64 `json:"lag"`
+	// Differs is true if its last checksum was not that of a majority of the replicas.
+	Differs bool `json:"differs"`
+	// StopReason says why it is Stopped.
+	StopReason string `json:"stop_reason,omitempty"`
 }

@@ -21,7 +21,7 @@ var (
 	// SetDead records Dead for node ID. The roster's leader sends it.
 	SetDead = machine.Command(4, change((*Plan).setDead))
 
-	operations = machine.NewTable[*Machine](Add, Drain, Remove, SetDead)
+	operations = machine.NewTable[*Machine](Add, Drain, Remove, SetDead, PinStore)
 )
 
 // Machine is the roster's state machine.
@@ -111,6 +111,7 @@ func (p *Plan) remove(node Node) error {
 		return machine.Refuse(machine.Conflict, "node %d is in service: drain it first", node.ID)
 	}
 	p.Nodes = slices.Delete(p.Nodes, i, i+1)
+	delete(p.Stores, node.ID)
 	p.Removed = append(p.Removed, node.ID)
 	return nil
 }

@@ -7,6 +7,7 @@
 package roster
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -53,14 +54,19 @@ type Plan struct {
 	Removed []NodeID
 	// Placement gives each group's voters, in their order of preference as leader.
 	Placement map[machine.Group][]NodeID
+	// Stores is empty below feature level 2.
+	Stores map[NodeID]Stores
 }
 
 // Code implements codec.Value.
 func (p *Plan) Code(c *codec.Coder) {
-	codec.Version(c, "roster", 1)
+	version := codec.VersionUpTo(c, "roster", uint8(1+min(len(p.Stores), 1)), 2)
 	codec.Slice(c, &p.Nodes)
 	codeIDs(c, &p.Removed)
 	codec.Map(c, &p.Placement, codec.Uint[machine.Group], codeIDs)
+	if version >= 2 {
+		codec.Map(c, &p.Stores, codec.Uint[NodeID], func(c *codec.Coder, s *Stores) { s.Code(c) })
+	}
 }
 
 func codeIDs(c *codec.Coder, ids *[]NodeID) { codec.SliceOf(c, ids, codec.Uint[NodeID]) }
@@ -114,7 +120,7 @@ func (p *Plan) find(id NodeID) (int, bool) {
 
 func (p *Plan) clone() *Plan {
 	next := &Plan{
-		Nodes: slices.Clone(p.Nodes), Removed: slices.Clone(p.Removed),
+		Nodes: slices.Clone(p.Nodes), Removed: slices.Clone(p.Removed), Stores: maps.Clone(p.Stores),
 		Placement: make(map[machine.Group][]NodeID, len(p.Placement)),
 	}
 	for group, voters := range p.Placement {

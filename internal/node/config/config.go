@@ -28,6 +28,8 @@ import (
 type Node struct {
 	// Path is the file's own, in full.
 	Path string `toml:"-"`
+	// Version is that of the build which reads it.
+	Version string `toml:"-"`
 
 	DataDir      string     `toml:"data_dir" comment:"The node's log, snapshots and history. If it is lost, the node recovers from the others."`
 	IdentityFile string     `toml:"identity_file" comment:"This node's certificate and key. Keep it outside data_dir."`

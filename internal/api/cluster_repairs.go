@@ -1,0 +1,163 @@
+package api
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// installedConfigFile is where the installation guide puts every node's configuration.
+const installedConfigFile = "/etc/lanternhold/node.toml"
+
+func (s *Service) repairsFor(status *replica.Status) []Repair {
+	var urgent, others []Repair
+	if lost := lostShards(status); len(lost) > 0 {
+		urgent = append(urgent, Repair{Problem: fmt.Sprintf("%d shards, %s among them, have lost most of their copies, and what is left may lack "+
+			"acknowledged writes. If this lasts and the disks cannot be put back, restore a backup into a new cluster (docs/backup.md).", len(lost), lost[0])})
+	}
+	for i := range status.Groups {
+		urgent = append(urgent, shardRepairs(&status.Groups[i])...)
+	}
+	for i := range status.Nodes {
+		node := &status.Nodes[i]
+		add := func(list *[]Repair, repair Repair) {
+			if repair.Problem != "" {
+				repair.Problem = fmt.Sprintf("Node %d (%s) %s", node.ID, node.Addr, repair.Problem)
+				*list = append(*list, repair)
+			}
+		}
+		add(&urgent, s.outageOf(status, node))
+		add(&others, upkeepOf(status, node))
+	}
+	return append(urgent, others...)
+}
+
+// outageOf says why a node takes no part, if it does not.
+func (s *Service) outageOf(status *replica.Status, node *replica.NodeStatus) Repair {
+	file, start := s.configFileOf(node.ID, status.Self), "systemctl restart lanternhold"
+	if s.ConfigFile != installedConfigFile {
+		start = "lanternhold node --config " + file
+	}
+	switch {
+	case node.Refused != nil && node.Refused.Outdated:
+		return Repair{Problem: fmt.Sprintf("is refused at %s, where it runs a release that lacks the cluster's feature level. Upgrade it.", node.Refused.Addr)}
+	case node.Refused != nil && node.Reachable:
+		return Repair{Problem: fmt.Sprintf("has a duplicate: a second process with its certificate connects from %s, and is refused. Stop that one for good.", node.Refused.Addr)}
+	case node.NeedsVouch:
+		return Repair{"restarted while another replica was away, and cannot prove that its disk is current. " +
+			"Bring the missing node back or, if this disk was not restored from a copy, vouch for it on that machine.",
+			"lanternhold cluster vouch --config " + file}
+	case node.Reachable || node.Draining && node.Replicas == 0:
+		return Repair{}
+	case diskIsNeeded(status, node.ID):
+		return Repair{"does not answer. Start it on its machine, and keep its disk: do not wipe or replace it, " +
+			"since it may hold acknowledged writes that no running node has.", start}
+	}
+	return Repair{"does not answer. Start it on its machine; if its disk is lost, it recovers from the others.", start}
+}
+
+// upkeepOf says what a node needs that can wait.
+func upkeepOf(status *replica.Status, node *replica.NodeStatus) Repair {
+	var newest model.Level
+	for _, other := range status.Nodes {
+		newest = max(newest, other.Level)
+	}
+	switch {
+	case node.Draining && node.Replicas == 0:
+		return Repair{"is drained. Remove it, and then stop it.", fmt.Sprintf("lanternhold cluster remove %d", node.ID)}
+	case !node.Reachable:
+	case node.BadClock:
+		return Repair{fmt.Sprintf("has a clock that is %d ms off, so it leads no shard. Set it on that machine.", node.ClockOffsetMs), "timedatectl set-ntp true"}
+	case node.SlowDisk:
+		return Repair{Problem: "has a slow disk, so it leads no shard. Check the disk and what else uses it."}
+	case node.Level < newest:
+		return Repair{Problem: fmt.Sprintf("runs an earlier release. The cluster switches to feature level %d once every node has it (docs/upgrade.md).", newest)}
+	}
+	return Repair{}
+}
+
+// configFileOf returns a node's configuration file as a word for a shell, if this node can tell it.
+func (s *Service) configFileOf(node, self roster.NodeID) string {
+	file, folder := s.ConfigFile, filepath.Dir(s.ConfigFile)
+	switch {
+	case node == self || file == installedConfigFile:
+	case filepath.Base(folder) == fmt.Sprintf("node-%d", self): // as `lanternhold up` lays them out
+		file = filepath.Join(filepath.Dir(folder), fmt.Sprintf("node-%d", node), filepath.Base(file))
+	default:
+		return "ITS_CONFIGURATION_FILE"
+	}
+	return "'" + strings.ReplaceAll(file, "'", `'\''`) + "'"
+}
+
+// shardRepairs reports the replicas of a shard that have stopped, and those that differ.
+func shardRepairs(group *replica.GroupStatus) (repairs []Repair) {
+	var stopped, differing []string
+	var reason string
+	for _, r := range group.Replicas {
+		if r.Trust == replica.Stopped {
+			stopped, reason = append(stopped, fmt.Sprint(r.Node)), r.StopReason
+		}
+		if r.Differs {
+			differing = append(differing, fmt.Sprint(r.Node))
+		}
+	}
+	if len(stopped) > 0 {
+		repairs = append(repairs, Repair{Problem: fmt.Sprintf("Shard %s has stopped on node %s (%s). Its data is kept, and other shards go on. "+
+			"A restart of the node tries again. If it stops again, it needs a later release: report it with the node's log.",
+			group.Name, strings.Join(stopped, " and "), reason)})
+	}
+	switch {
+	case len(differing) == 1:
+		repairs = append(repairs, Repair{Problem: fmt.Sprintf("Shard %s differs on node %s from its other replicas. "+
+			"Stop that node, move its data directory aside and start it, so that it copies theirs. Check its memory, and report it.", group.Name, differing[0])})
+	case len(differing) > 1:
+		repairs = append(repairs, Repair{Problem: fmt.Sprintf("Shard %s differs between nodes %s, and no majority agrees. "+
+			"Keep every disk, take a backup, and report it.", group.Name, strings.Join(differing, " and "))})
+	}
+	return repairs
+}
+
+// votersOf counts a group's voting nodes, and those of them whose replica passes a test.
+// A node that is being rebuilt can have two voters for a moment, and passes if either does.
+func votersOf(group *replica.GroupStatus, test func(replica.MemberStatus) bool) (voters, passing int) {
+	passes := map[roster.NodeID]bool{}
+	for _, r := range group.Replicas {
+		if r.Voter {
+			passes[r.Node] = passes[r.Node] || test(r)
+		}
+	}
+	for _, passed := range passes {
+		if passed {
+			passing++
+		}
+	}
+	return len(passes), passing
+}
+
+// diskIsNeeded reports whether some group could not rebuild a node's replica from the others.
+func diskIsNeeded(status *replica.Status, node roster.NodeID) bool {
+	return slices.ContainsFunc(status.Groups, func(group replica.GroupStatus) bool {
+		votes := slices.ContainsFunc(group.Replicas, func(r replica.MemberStatus) bool { return r.Node == node && r.Voter })
+		voters, current := votersOf(&group, func(r replica.MemberStatus) bool { return r.Trust == replica.Current })
+		return votes && 2*current <= voters
+	})
+}
+
+// lostShards names the groups in which half the voters or more answer, and have no data.
+func lostShards(status *replica.Status) (names []string) {
+	for _, group := range status.Groups {
+		voters, possible := votersOf(&group, func(r replica.MemberStatus) bool {
+			answers := slices.ContainsFunc(status.Nodes, func(n replica.NodeStatus) bool { return n.ID == r.Node && n.Reachable })
+			return !answers || r.Trust != replica.Missing && r.Trust != replica.Empty
+		})
+		if group.Leader == 0 && voters > 0 && 2*possible <= voters {
+			names = append(names, group.Name)
+		}
+	}
+	return names
+}

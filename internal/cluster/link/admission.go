@@ -1,0 +1,123 @@
+package link
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const (
+	// formerStoreWait is how long a node must have had no link before a data directory
+	// that it has replaced is admitted. It outlasts a restart of the current one.
+	formerStoreWait = 15 * time.Second
+	// A process that is refused for lastingRefusal is reported, until it has not tried for
+	// that long. A shorter refusal is usual when a link is replaced, as a dead one takes 2 s to end.
+	lastingRefusal = 3 * time.Second
+)
+
+// claims is what decides between processes that claim to be one node.
+type claims struct {
+	pinned uint64
+	former []uint64
+	// displaced is the boot of the last process that lost its link to another.
+	displaced  uint64
+	unlinkedAt time.Time
+
+	refusal                    Refusal
+	refusedSince, refusedUntil time.Time
+}
+
+// Refusal describes a process that is not let in.
+type Refusal struct {
+	Host string
+	// Outdated is true if it lacks this Mesh's feature level, and false if it is a duplicate.
+	Outdated bool
+}
+
+// claimsOf needs mu.
+func (m *Mesh) claimsOf(node uint64) *claims {
+	if m.claims[node] == nil {
+		m.claims[node] = &claims{unlinkedAt: time.Now()}
+	}
+	return m.claims[node]
+}
+
+// Pin says which store is a node's, and which it has replaced.
+func (m *Mesh) Pin(node, store uint64, former []uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	known := m.claimsOf(node)
+	known.pinned, known.former = store, former
+}
+
+// admits reports whether c should be the node's link in place of old, which may be nil.
+// The pinned store comes first. Otherwise a new process replaces the last, which may have
+// died unnoticed, but never gets replaced by it in turn.
+func (k *claims) admits(c *connection, old *pipe) bool {
+	former := slices.Contains(k.former, c.peer.Store)
+	switch {
+	case old == nil:
+		return !former || time.Since(k.unlinkedAt) > formerStoreWait
+	case c.boot == old.boot:
+		return c.supersedes(old.connection)
+	case c.peer.Store != old.peer.Store && (former || c.peer.Store == k.pinned || old.peer.Store == k.pinned):
+		return c.peer.Store == k.pinned
+	}
+	return c.boot != k.displaced
+}
+
+func (k *claims) noteRefusal(c *connection, outdated bool) {
+	host, _, _ := net.SplitHostPort(c.RemoteAddr().String())
+	now := time.Now()
+	if now.Sub(k.refusedUntil) > lastingRefusal {
+		k.refusedSince = now
+	}
+	k.refusal, k.refusedUntil = Refusal{Host: host, Outdated: outdated}, now
+}
+
+// Refused returns the process, if any, that keeps claiming to be a node and is not let in.
+func (m *Mesh) Refused(node uint64) (Refusal, bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	k := m.claimsOf(node)
+	return k.refusal, k.refusedUntil.Sub(k.refusedSince) > lastingRefusal && time.Since(k.refusedUntil) < lastingRefusal
+}
+
+// Level returns the feature level that both ends of every link have.
+func (m *Mesh) Level() model.Level {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.level
+}
+
+// RaiseLevel ends the links of a lower level. They come back once their far ends have
+// raised theirs, which the next greeting makes them do if they can.
+func (m *Mesh) RaiseLevel(level model.Level) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if level <= m.level {
+		return
+	}
+	m.level = level
+	for _, p := range *m.pipes.Load() {
+		p.close()
+	}
+}
+
+// compareLevels refuses a connection unless both ends greeted with the same level.
+func (m *Mesh) compareLevels(c *connection, ours, theirs model.Level) error {
+	switch {
+	case theirs == ours:
+		return nil
+	case theirs > ours:
+		m.config.Overtaken(theirs)
+	default:
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.claimsOf(c.peer.Node).noteRefusal(c, true)
+	}
+	return fmt.Errorf("node %d is at feature level %d, and this node at %d", c.peer.Node, theirs, ours)
+}

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// nodeInfo follows each beacon, and holds what a node of feature level 1 does not
+// know of. Such a node drops a frame from the first unknown item on, so this one
+// ends its frame. The zero nodeInfo stands for a node that sends none.
+type nodeInfo struct {
+	// Sequence is that of the beacon which it follows.
+	Sequence uint64
+	// Level is the highest feature level that the node's build has.
+	Level   model.Level
+	Version string
+	// Store tells the node's data directory from its earlier ones.
+	Store uint64
+	// Stopped says why each stopped replica is so.
+	Stopped   map[machine.Group]string
+	Checksums map[machine.Group]checksum
+}
+
+func (*nodeInfo) tag() tag { return tagNodeInfo }
+
+// Code wraps the fields in a byte string, so that a later build can add more.
+func (n *nodeInfo) Code(c *codec.Coder) {
+	var body []byte
+	if !c.Decoding() {
+		fields := codec.Encoder(nil)
+		n.codeFields(&fields)
+		body = fields.Buffer()
+	}
+	codec.Borrowed(c, &body)
+	if c.Decoding() {
+		fields := codec.Decoder(body)
+		n.codeFields(&fields)
+		if fields.Err() != nil {
+			c.Fail("node info: %v", fields.Err())
+		}
+	}
+}
+
+func (n *nodeInfo) codeFields(c *codec.Coder) {
+	codec.Uint(c, &n.Sequence)
+	codec.Uint(c, &n.Level)
+	codec.String(c, &n.Version)
+	codec.Uint(c, &n.Store)
+	codec.Map(c, &n.Stopped, codec.Uint[machine.Group], codec.String[string])
+	codec.Map(c, &n.Checksums, codec.Uint[machine.Group], func(c *codec.Coder, sum *checksum) { sum.Code(c) })
+}
+
+func (h *Host) describeSelf(sequence uint64) nodeInfo {
+	info := nodeInfo{
+		Sequence: sequence, Level: model.LevelMax, Version: h.config.Version, Store: h.config.Store,
+		Stopped: map[machine.Group]string{}, Checksums: map[machine.Group]checksum{},
+	}
+	for _, g := range h.groups {
+		if g.stopped != "" {
+			info.Stopped[g.name] = g.stopped
+		}
+		if g.replica != nil && g.replica.checks.last.Index > 0 {
+			info.Checksums[g.name] = g.replica.checks.last
+		}
+	}
+	return info
+}
+
+func (p *peer) receiveInfo(in *nodeInfo) {
+	if in.Sequence == p.beacon.Sequence {
+		p.beacon.info = *in
+	}
+}
+
+// SetLevel raises the feature level that the Host acts on. By then its Network must
+// reach no node whose data directory has a lower one. See Config.Level.
+func (h *Host) SetLevel(level model.Level) { h.config.Level = max(h.config.Level, level) }
+
+func (h *Host) has(level model.Level) bool { return h.config.Level >= level }
