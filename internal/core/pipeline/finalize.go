@@ -8,6 +8,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -43,6 +44,7 @@ const longPageBytes = 2 << 20
 // scored last, so that it does not hold up the others.
 func (f *Finalizer) Run() error {
 	priors := newPriorReader(f)
+	var failed unscored
 	for {
 		due, err := torrent.Due.Call(f.Caller, f.Shard, &codec.Empty{})
 		if err == nil && len(due) > 0 {
@@ -51,22 +53,22 @@ func (f *Finalizer) Run() error {
 		if err != nil {
 			return err
 		}
-		sealed, err := f.Caller.Query(f.Shard, torrent.Sealed.Encode(&codec.Empty{}))
+		skipped := len(failed.Skip)
+		sealed, err := f.Caller.Query(f.Shard, torrent.Sealed.Encode(&failed.SealedRequest))
 		if err != nil {
 			return err
 		}
 		var chunks torrent.Chunks
-		var unscored error
-		if scoring := func() { chunks, unscored = f.score(sealed) }; f.Aside != nil && len(sealed) >= longPageBytes {
+		if scoring := func() { chunks, err = f.score(sealed, &failed) }; f.Aside != nil && len(sealed) >= longPageBytes {
 			f.Aside(scoring)
 		} else {
 			scoring()
 		}
-		if err := f.accept(chunks); err != nil {
+		if err := cmp.Or(err, f.accept(chunks)); err != nil {
 			return err
 		}
-		if len(due)+len(chunks) == 0 {
-			return unscored
+		if len(due)+len(chunks) == 0 && len(failed.Skip) == skipped {
+			return failed.err
 		}
 		if f.OnPage != nil {
 			f.OnPage()
@@ -89,16 +91,17 @@ func (f *Finalizer) seal(due torrent.DueWindows, priors *priorReader) (err error
 }
 
 // score returns the findings of all the windows in a reply to Sealed that it can score.
-func (f *Finalizer) score(reply []byte) (chunks torrent.Chunks, unscored error) {
+func (f *Finalizer) score(reply []byte, failed *unscored) (chunks torrent.Chunks, _ error) {
 	sealed, err := torrent.Sealed.Decode(reply)
 	if err != nil {
 		return nil, err
 	}
 	for i := range sealed {
 		in := &sealed[i]
-		result, err := score.Window(in)
+		result, err := scoreOrFail(in)
 		if err != nil {
-			unscored = fmt.Errorf("scoring torrent %v at %d: %w", in.InfoHash, in.Window.FromMs, err)
+			failed.Skip = append(failed.Skip, in.InfoHash)
+			failed.err = fmt.Errorf("scoring torrent %v at %d: %w", in.InfoHash, in.Window.FromMs, err)
 			continue
 		}
 		if f.OnScored != nil {
@@ -106,7 +109,24 @@ func (f *Finalizer) score(reply []byte) (chunks torrent.Chunks, unscored error) 
 		}
 		chunks = append(chunks, window.Chunks(in, &result)...)
 	}
-	return chunks, unscored
+	return chunks, nil
+}
+
+// unscored is the windows that one Run could not score, and the last one's error.
+type unscored struct {
+	torrent.SealedRequest
+	err error
+}
+
+// scoreOrFail turns a panic of the scorer into an error. The same inputs would
+// otherwise end each node that came to lead the shard.
+func scoreOrFail(in *evidence.Inputs) (result evidence.Result, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the scorer panicked: %v", cause)
+		}
+	}()
+	return score.Window(in)
 }
 
 // accept proposes the findings in entries of bounded size.

@@ -64,3 +64,33 @@ func TestAStormsBooksReachItsNextWindow(t *testing.T) {
 		t.Errorf("%d windows with books of up to %d bytes prove nothing", windows, largest)
 	}
 }
+
+func TestAWindowThatCannotBeScoredHoldsUpNoOther(t *testing.T) {
+	const periodMs, rounds = 60_000, 20
+	one := machine.Layout{TorrentShards: 1, MemberShards: 1}
+	group := one.TorrentGroups()[0]
+	n := &narrow{shard: torrent.New(group, one, model.DefaultPolicy(periodMs, periodMs), new(machine.MemoryArchive)), nowMs: model.DayMs}
+	bad, good, scored := model.InfoHash{1}, model.InfoHash{2}, 0
+	f := Finalizer{Caller: n, Layout: one, Shard: group, OnScored: func(in *evidence.Inputs, result *evidence.Result) {
+		if in.InfoHash == bad {
+			result.Carry = bytes.Repeat([]byte{99}, 1<<20) // of no known version, and a page by itself
+		} else {
+			scored++
+		}
+	}}
+	var err error
+	for round := range int64(rounds) {
+		n.nowMs += periodMs
+		if _, err := torrent.Tick.Call(n, group, &torrent.TickRequest{Served: true}); err != nil {
+			t.Fatal(err)
+		}
+		for _, hash := range []model.InfoHash{bad, good} {
+			a := model.Announce{Member: 1, InfoHash: hash, Uploaded: round << 20}
+			n.shard.Apply(machine.Stamp{AtMs: n.nowMs}, torrent.AppendAnnounce(nil, &a), false)
+		}
+		err = f.Run()
+	}
+	if scored != rounds-3 || err == nil {
+		t.Errorf("the other torrent had %d windows scored, and the error is %v", scored, err)
+	}
+}

@@ -49,9 +49,10 @@ func (s *Shard) assign(_ machine.Stamp, assignments *Assignments) (AssignmentIDs
 		a := &(*assignments)[i]
 		sw := s.swarmOf(a.InfoHash)
 		if !sw.openBook().Holds(a.ID) {
-			if !sw.book.Assign(a, s.scene(sw, a.Member), &s.clock, &s.policy) {
+			if s.refusesHost(sw, a.Machine) || !sw.book.Assign(a, s.scene(sw, a.Member), &s.clock, &s.policy) {
 				continue
 			}
+			s.noteAssigned(a.Machine)
 			if s.watch(sw); a.Kind == model.AuditWatch {
 				sw.watches++
 			}

@@ -157,8 +157,8 @@ func BenchmarkStorm(b *testing.B) {
 		timed("due", func() { r.shard.BeginQuery(torrent.Due.Encode(&codec.Empty{})) })
 		due := call(r, torrent.Due, codec.Empty{})[0]
 		timed("seal", func() { call(r, torrent.Seal, torrent.SealRequest{Windows: []window.ID{due.ID}}) })
-		timed("sealed", func() { r.shard.BeginQuery(torrent.Sealed.Encode(&codec.Empty{})) })
-		in := &call(r, torrent.Sealed, codec.Empty{})[0]
+		timed("sealed", func() { r.shard.BeginQuery(torrent.Sealed.Encode(&torrent.SealedRequest{})) })
+		in := &call(r, torrent.Sealed, torrent.SealedRequest{})[0]
 		for _, chunk := range window.Chunks(in, findingsOf(in)) {
 			timed("accept", func() { call(r, torrent.Accept, torrent.Chunks{chunk}) })
 		}

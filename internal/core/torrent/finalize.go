@@ -70,7 +70,8 @@ func (s *Shard) seal(_ machine.Stamp, request *SealRequest) (codec.Empty, error)
 		in := sw.book.Draft(period, &s.clock, &s.policy)
 		in.InfoHash, in.Size, in.PieceLength = sw.hash, sw.size, sw.pieceLength
 		in.Silent = s.silentLeechers(sw, model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: period.ToMs})
-		if in.Priors = priors; sw.book.Seal(in) {
+		in.Priors, in.Audited = priors, s.audited()
+		if witnessed := sw.book.Seal(in); witnessed {
 			s.traffic.witnessedWindows++
 		}
 		s.reschedule(sw)
@@ -89,6 +90,19 @@ func (s *Shard) silentLeechers(sw *swarm, period model.Period) []evidence.Silent
 	return silent
 }
 
+// SealedRequest is Sealed's request.
+type SealedRequest struct {
+	// Skip lists the torrents whose windows could not be scored, so that they fill no page.
+	Skip []model.InfoHash
+}
+
+// Code implements codec.Value. A request that skips nothing is empty, as at level 1.
+func (r *SealedRequest) Code(c *codec.Coder) {
+	if len(r.Skip) > 0 || c.Decoding() && len(c.Buffer()) > 0 {
+		codec.Slice(c, &r.Skip)
+	}
+}
+
 // encodedInputs encodes like SealedInputs, and cannot be decoded.
 type encodedInputs [][]byte
 
@@ -99,10 +113,13 @@ func (e *encodedInputs) Code(c *codec.Coder) {
 	}
 }
 
-func (s *Shard) sealedEncoded(*codec.Empty) func() encodedInputs {
+func (s *Shard) sealedEncoded(request *SealedRequest) func() encodedInputs {
 	var encoders []func() []byte
 	size := 0
 	s.frozen.visit(math.MaxInt64, func(sw *swarm) bool {
+		if slices.Contains(request.Skip, sw.hash) {
+			return true
+		}
 		encoders, size = append(encoders, sw.book.Sealed().Inputs), size+sw.book.Sealed().Bytes
 		return len(encoders) < pageWindowsMax && size < sealedBytesMax
 	})

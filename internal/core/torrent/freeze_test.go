@@ -130,7 +130,7 @@ func TestALongQueryIgnoresLaterCommands(t *testing.T) {
 	var unfinished []func() []byte
 	var want [][]byte
 	for _, entry := range everyChange(t) {
-		for _, query := range [][]byte{torrent.Due.Encode(&codec.Empty{}), torrent.Sealed.Encode(&codec.Empty{})} {
+		for _, query := range [][]byte{torrent.Due.Encode(&codec.Empty{}), torrent.Sealed.Encode(&torrent.SealedRequest{})} {
 			unfinished, want = append(unfinished, shard.BeginQuery(query)), append(want, twin.Query(query))
 		}
 		shard.Apply(machine.Stamp{AtMs: entry.atMs}, entry.command, false)

@@ -4,6 +4,8 @@ import "github.com/lanternhold/lanternhold/internal/core/codec"
 
 // codeLevel2 codes the shard's fields that feature level 1 lacks.
 func (s *Shard) codeLevel2(c *codec.Coder) {
+	codec.Slice(c, &s.hosts)
+	codec.Int(c, &s.assignedAtMs)
 }
 
 // codeLevel2 codes the swarm's fields that feature level 1 lacks. A book and its
@@ -15,5 +17,10 @@ func (sw *swarm) codeLevel2(c *codec.Coder) {
 func (s *Shard) raiseToLevel2() {
 	for _, sw := range s.sweepQueue {
 		sw.release()
+	}
+	for _, sw := range s.sweepQueue {
+		if sw.book != nil {
+			sw.book.GrantOpenSessions()
+		}
 	}
 }

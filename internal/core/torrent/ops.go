@@ -1,7 +1,6 @@
 package torrent
 
 import (
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
@@ -15,7 +14,7 @@ const (
 
 // The commands. Each is idempotent.
 var (
-	// Witness records joins and reports, in any order. A bad event refuses them all.
+	// Witness records joins and reports, in any order. A malformed event refuses them all.
 	Witness = machine.Command(2, (*Shard).witness)
 	// Tick moves time on, closes silent stays and does a bounded share of expiry.
 	// A serving shard needs one at least every few seconds, since a gap between
@@ -55,7 +54,7 @@ var (
 	Due = machine.LongQuery(2, (*Shard).due)
 	// Sealed returns the inputs of windows that are sealed and not yet finalized.
 	// The shard answers with bytes that it keeps encoded, through sealedEncoded.
-	Sealed = machine.Query[*Shard, codec.Empty, SealedInputs](sealedCode, nil)
+	Sealed = machine.Query[*Shard, SealedRequest, SealedInputs](sealedCode, nil)
 	// ReadBacklog says how much is due, so that a host can spread the work.
 	ReadBacklog = machine.Query(10, (*Shard).backlog)
 	// Errands lists a witness machine's current assignments.
@@ -81,5 +80,5 @@ var table = machine.NewTable[*Shard](
 	Spill, Unspill, ReadGauges,
 	Scrape, Due, machine.LongQuery(sealedCode, (*Shard).sealedEncoded), Errands, machine.Query(recordedCode, (*Shard).recorded),
 	Peers, ReadStats, Survey, WitnessMachines,
-	ReadBacklog,
+	ReadBacklog, WitnessFromTrace, RefusedHosts,
 )

@@ -92,7 +92,7 @@ func (r *rig) sealDue() torrent.SealedInputs {
 		request.Windows = append(request.Windows, due.ID)
 	}
 	call(r, torrent.Seal, request)
-	return call(r, torrent.Sealed, codec.Empty{})
+	return call(r, torrent.Sealed, torrent.SealedRequest{})
 }
 
 // finalize stands in for the pipeline and the scorer, with one finding for each claim of upload.

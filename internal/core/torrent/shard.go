@@ -26,14 +26,16 @@ type Shard struct {
 	layout  machine.Layout
 	archive machine.Archive
 
-	policy    model.Policy
-	clock     window.Clock
-	outbox    outbox.Outbox
-	leases    []lease
-	history   window.History
-	memory    *count.Memory
-	traffic   traffic
-	announces int64
+	policy       model.Policy
+	clock        window.Clock
+	outbox       outbox.Outbox
+	leases       []lease
+	history      window.History
+	memory       *count.Memory
+	traffic      traffic
+	announces    int64
+	hosts        []hostConduct // in order of id
+	assignedAtMs int64         // when it last took an assignment
 	// sweepQueue holds every swarm, the longest unswept first.
 	sweepQueue []*swarm
 	// dormant holds the torrents whose swarm has expired.

@@ -16,7 +16,7 @@ func (s *Shard) tick(at machine.Stamp, request *TickRequest) (Work, error) {
 	s.advance(at.AtMs, request.Served)
 	s.watched = slices.DeleteFunc(s.watched, func(sw *swarm) bool {
 		sw.preserve()
-		sw.watched = sw.book.Advance(&s.clock, &s.policy, s.traffic.countSilent)
+		sw.watched = sw.book.Advance(&s.clock, &s.policy, s.noteSilent)
 		if s.reschedule(sw); !sw.watched {
 			sw.tags = nil
 		}
@@ -59,7 +59,7 @@ func (s *Shard) sweep(unbounded bool) {
 		budget -= len(sw.peers) + 1
 		sw.release()
 		s.expirePeers(sw, listedSinceMs, horizonMs)
-		if sw.book != nil && !sw.watched && sw.book.Expire(horizonMs) {
+		if sw.book != nil && !sw.watched && sw.book.Expire(horizonMs, &s.policy) {
 			sw.book = nil
 		}
 		if len(sw.peers) == 0 && sw.book == nil {

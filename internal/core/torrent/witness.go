@@ -1,6 +1,7 @@
 package torrent
 
 import (
+	"cmp"
 	"net/netip"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -9,28 +10,71 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
+// witness records events. An event that would pass its host's quota is left out. The
+// others are recorded all the same, and the reply is then that event's refusal.
 func (s *Shard) witness(_ machine.Stamp, events *WitnessEvents) (codec.Empty, error) {
-	for i := range *events {
-		event := &(*events)[i]
-		if err := CheckWitnessEvent(event, s.clock.NowMs); err != nil {
-			return codec.Empty{}, err
+	open := openSessions{}
+	return codec.Empty{}, s.recordEvents(*events, func(sw *swarm, host model.MachineID) window.Admit {
+		return func() error {
+			if !s.policy.Has(model.Level2) {
+				return nil
+			}
+			return s.admitUnassigned(sw, host, open)
 		}
-		if sw := s.swarms[event.InfoHash]; sw != nil && sw.book != nil && !sw.book.HasRoomFor(event) {
-			return codec.Empty{}, machine.Refuse(machine.Conflict, "info_hash %v has had %d witness stays in the last few days", sw.hash, window.StaysMax)
+	})
+}
+
+// TracedEvents is WitnessFromTrace's request.
+type TracedEvents struct {
+	Events WitnessEvents
+	// TakeBytes is what each new session is taken to have been assigned.
+	TakeBytes int64
+}
+
+// Code implements codec.Value.
+func (t *TracedEvents) Code(c *codec.Coder) {
+	t.Events.Code(c)
+	codec.Int(c, &t.TakeBytes)
+}
+
+// WitnessFromTrace is Witness for a trace that records no assignments, where every
+// session counts as assigned. No route of the API leads to it.
+var WitnessFromTrace = machine.Command(30, func(s *Shard, _ machine.Stamp, traced *TracedEvents) (codec.Empty, error) {
+	return codec.Empty{}, s.recordEvents(traced.Events, func(sw *swarm, _ model.MachineID) window.Admit {
+		return sw.book.AssumeAssigned(traced.TakeBytes)
+	})
+}).Since(model.Level2)
+
+func (s *Shard) recordEvents(events WitnessEvents, admitter func(*swarm, model.MachineID) window.Admit) (refusal error) {
+	for i := range events {
+		event := &events[i]
+		if err := CheckWitnessEvent(event, s.clock.NowMs); err != nil {
+			return err
+		}
+		if sw := s.swarms[event.InfoHash]; !s.policy.Has(model.Level2) && sw != nil && sw.book != nil && !sw.book.HasRoomFor(event) {
+			return machine.Refuse(machine.Conflict, "info_hash %v has had %d witness stays in the last few days", sw.hash, window.StaysMax)
 		}
 	}
-	for i := range *events {
-		event := &(*events)[i]
+	for i := range events {
+		event := &events[i]
 		sw := s.swarmOf(event.InfoHash)
 		unmapAddrs(event)
-		if book := sw.openBook(); event.Join != nil {
-			book.Join(event, &s.clock)
-		} else if encounters := book.Report(event, matcher{sw, &s.policy}, &s.clock, &s.policy); len(encounters) > 0 {
-			s.traffic.countReport(encounters, s.clock.NowMs)
-		}
+		sw.openBook()
+		refusal = cmp.Or(refusal, s.recordEvent(sw, event, admitter(sw, event.Machine)))
 		s.watch(sw)
 	}
-	return codec.Empty{}, nil
+	return refusal
+}
+
+func (s *Shard) recordEvent(sw *swarm, event *model.WitnessEvent, admit window.Admit) error {
+	if event.Join != nil {
+		return sw.book.Join(event, admit, &s.clock, &s.policy)
+	}
+	encounters, err := sw.book.Report(event, matcher{sw, &s.policy}, admit, &s.clock, &s.policy)
+	if len(encounters) > 0 {
+		s.traffic.countReport(encounters, s.clock.NowMs)
+	}
+	return err
 }
 
 // watch makes ticks look after a swarm's stays and audits.

@@ -64,7 +64,7 @@ func (b *Book) Holds(id uint64) bool {
 // one that is over, and one whose member or witness is busy in this swarm.
 // Whether it does so never depends on the draw.
 func (b *Book) Assign(assignment *model.Assignment, scene *Scene, clock *Clock, policy *model.Policy) bool {
-	if assignment.ToMs <= clock.NowMs || len(b.audits) >= auditsMax || b.stayCount() >= StaysMax ||
+	if assignment.ToMs <= clock.NowMs || len(b.audits) >= auditsMax || !policy.Has(model.Level2) && b.stayCount() >= StaysMax ||
 		b.Audited(assignment.Member) && assignment.Member != 0 || b.Hosts(assignment.Machine, assignment.Witness) {
 		return false
 	}
@@ -82,6 +82,9 @@ func (b *Book) Assign(assignment *model.Assignment, scene *Scene, clock *Clock, 
 		s := b.openStay(a.Machine, a.Witness, clock.NowMs, clock.NowMs)
 		s.join, s.public = model.WitnessJoin{Addr: a.Addr, Assignment: a.ID}, a.Kind == model.AuditWatch
 		a.stay = s.id
+		if policy.Has(model.Level2) {
+			b.grant(s.id, assignment)
+		}
 	}
 	if a.Kind == model.AuditWatch {
 		b.disturb(0, clock.NowMs)

@@ -36,6 +36,8 @@ type Book struct {
 	stays      []*stay // oldest first, without those on the shelf
 	shelf      shelf
 	staysEver  uint64
+	grants     []grant // in order of session
+	arrears    []arrears
 	audits     []*audit
 	enclosures []enclosure
 	outcomes   []memberOutcomes // in order of member
@@ -59,6 +61,10 @@ func (b *Book) Code(c *codec.Coder) {
 	codePointers(c, &b.audits)
 	codec.Slice(c, &b.enclosures)
 	codec.Slice(c, &b.outcomes)
+	if c.AtLevel(2) {
+		codec.Slice(c, &b.grants)
+		codec.Slice(c, &b.arrears)
+	}
 	if c.Decoding() && c.Err() == nil {
 		b.shelve()
 	}
@@ -211,12 +217,27 @@ func (b *Book) Accept(chunk *Chunk, history *History) bool {
 	return true
 }
 
+// scorerStateKeptMs is how long an idle torrent's scorer state lasts from level 2. The
+// scorer limits what a member's downloads back over as long.
+const scorerStateKeptMs = 30 * model.DayMs
+
 // Expire forgets the stays and audits that ended before cutoffMs, and reports whether the
-// book has held nothing else since.
-func (b *Book) Expire(cutoffMs int64) (empty bool) {
-	b.stays = snug(slices.DeleteFunc(b.stays, func(s *stay) bool { return !s.open() && s.lastAtMs() < cutoffMs }))
+// book holds nothing else that is still needed.
+func (b *Book) Expire(cutoffMs int64, policy *model.Policy) (empty bool) {
+	gapsCutoffMs, stateCutoffMs := cutoffMs, cutoffMs
+	if policy.Has(model.Level2) {
+		// A claim may span a horizon, and then waits for its window.
+		gapsCutoffMs -= policy.HorizonMs()
+		if len(b.carry) > 0 {
+			stateCutoffMs = min(cutoffMs, cutoffMs+policy.HorizonMs()-scorerStateKeptMs)
+		}
+	}
+	b.stays = snug(slices.DeleteFunc(b.stays, func(s *stay) bool {
+		return s.complete() && s.lastAtMs() < cutoffMs || !s.open() && s.lastAtMs() < gapsCutoffMs
+	}))
 	b.shelf.expire(cutoffMs)
+	b.dropGrants()
 	b.outcomes = snug(slices.DeleteFunc(b.outcomes, func(o memberOutcomes) bool { return o.atMs < cutoffMs }))
 	_, pending := b.PendingAtMs()
-	return !pending && len(b.stays)+len(b.shelf.entries)+len(b.audits) == 0 && b.lastEndMs < cutoffMs
+	return !pending && len(b.stays)+len(b.shelf.entries)+len(b.audits) == 0 && b.lastEndMs < stateCutoffMs
 }

@@ -20,23 +20,31 @@ type Swarm interface {
 // Report records what a witness saw. Addresses are turned into members here, so
 // none reaches a recorded input. It returns the report's encounters, which
 // last until the next call. A repeat has none, and changes nothing.
-func (b *Book) Report(event *model.WitnessEvent, swarm Swarm, clock *Clock, policy *model.Policy) []evidence.Encounter {
+func (b *Book) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clock *Clock, policy *model.Policy) ([]evidence.Encounter, error) {
 	report := event.Report
 	if report.ToMs < clock.NowMs-policy.HorizonMs() {
-		return nil // its stay may be forgotten, so it cannot be told from a repeat
+		return nil, nil // its stay may be forgotten, so it cannot be told from a repeat
 	}
 	waiting := b.waiting(clock, policy)
-	s := b.stayFor(event, clock.NowMs)
-	if s == nil || !s.cover(report.Period) {
-		return nil
+	s, err := b.stayFor(event, admit, clock.NowMs, policy)
+	if s == nil {
+		return nil, err
+	}
+	if covered := s.cover(report.Period); !covered {
+		return nil, nil
 	}
 	if waiting {
 		b.waitedAtMs = clock.NowMs
 	}
 	wasOpen := s.open()
-	s.lastSeq, s.heardAtMs = max(s.lastSeq, report.Seq), clock.NowMs
+	heardAtMs := clock.NowMs
+	if policy.Has(model.Level2) {
+		// Reports of long ago must not keep a session open that covers no recent window.
+		heardAtMs = max(s.heardAtMs, min(heardAtMs, report.ToMs))
+	}
+	s.lastSeq, s.heardAtMs = max(s.lastSeq, report.Seq), heardAtMs
 	s.final = s.final || report.Final && report.ToMs == s.coveredToMs()
-	if report.ToMs > s.closedAtMs {
+	if report.ToMs > s.closedAtMs && !b.InArrears(s.machine, clock.NowMs, policy) {
 		s.closedAtMs = 0
 	}
 	if s.open() != wasOpen {
@@ -47,12 +55,15 @@ func (b *Book) Report(event *model.WitnessEvent, swarm Swarm, clock *Clock, poli
 	first := len(b.encounters)
 	var fromWitnesses int64
 	b.encounters, fromWitnesses = b.appendEncounters(b.encounters, s, report, swarm)
+	if policy.Has(model.Level2) {
+		b.grantOf(s.id).mark(b.encounters[first:])
+	}
 	for _, a := range b.audits {
 		if a.stay == s.id {
 			a.observe(b.encounters[first:], fromWitnesses)
 		}
 	}
-	return b.encounters[first:]
+	return b.encounters[first:], nil
 }
 
 // appendEncounters appends one encounter for each member that the report saw,

@@ -29,8 +29,8 @@ func (b *Book) Draft(window model.Period, clock *Clock, policy *model.Policy) *D
 	}
 	return &Draft{encounters: b.encounters, Inputs: evidence.Inputs{
 		Version: score.Version, Policy: *policy, Window: window, SealedAtMs: clock.NowMs,
-		ReportsMissing: b.reportsMissing(window, policy),
-		Claims:         b.claims[:own], Later: b.claims[own:], Trials: b.trials,
+		ReportsMissing: b.reportsMissing(window, policy), Missing: b.missingReports(window, policy),
+		Claims: b.claims[:own], Later: b.claims[own:], Trials: b.trials,
 		Outages: slices.Clone(clock.OutagesAfter(sinceMs)), Carry: b.carry, PreviousMs: b.lastEndMs,
 	}}
 }
@@ -119,6 +119,7 @@ func (s *Sealed) Code(c *codec.Coder) {
 // reports whether a witness saw any of the window.
 func (b *Book) Seal(d *Draft) (witnessed bool) {
 	b.sealed = &Sealed{window: d.Window, Inputs: sync.OnceValue(d.encode), Bytes: d.Bytes()}
+	b.noteArrears(&d.Inputs)
 	b.claimsTaken += ClaimID(len(d.Claims))
 	b.claims = append(roomFor[evidence.Claim](len(d.Later), len(b.claims)), d.Later...)
 	b.trials, b.carry, b.evidenceAtMs, b.revisitAtMs, b.lastEndMs = nil, nil, 0, 0, d.Window.ToMs

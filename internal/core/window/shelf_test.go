@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -55,19 +54,31 @@ func anyChange(random *rand.Rand, clock *Clock, policy *model.Policy) func(*Book
 		return func(b *Book) any { b.Hear(heard, clock.NowMs); return b.stayCount() }
 	case 2:
 		event.Join = &model.WitnessJoin{PeerID: model.PeerID{byte(random.IntN(3))}, Addr: anyAddr(), Assignment: random.Uint64N(5)}
-		return func(b *Book) any { b.Join(event, clock); return b.Witnesses(0, clock.NowMs) }
+		return func(b *Book) any {
+			return fmt.Sprint(b.Join(event, b.AssumeAssigned(1), clock, policy), b.Witnesses(0, clock.NowMs))
+		}
 	case 3, 4:
 		clock.NowMs += random.Int64N(2) * shelfStepMs
 		return func(b *Book) any { return b.Advance(clock, policy, func(model.MachineID) {}) }
 	case 5:
-		return func(b *Book) any { return b.Expire(clock.Ago(policy.HorizonMs())) }
+		return func(b *Book) any { return b.Expire(clock.Ago(policy.HorizonMs()), policy) }
 	}
 	toMs := clock.NowMs - (random.Int64N(3)*random.Int64N(8)-random.Int64N(2))*shelfStepMs
 	event.Report = &model.WitnessReport{
 		Seq: random.Uint64N(4), Period: model.Period{FromMs: toMs - random.Int64N(3)*shelfStepMs, ToMs: toMs}, Final: random.IntN(3) > 0,
 		Peers: []model.Sighting{{Addr: anyAddr(), Received: 1}},
 	}
-	return func(b *Book) any { return slices.Clone(b.Report(event, strangers{}, clock, policy)) }
+	return func(b *Book) any { return fmt.Sprint(b.Report(event, strangers{}, admitAll, clock, policy)) }
+}
+
+func admitAll() error { return nil }
+
+// atLevel2 codes a book as a shard of feature level 2 does.
+type atLevel2 struct{ *Book }
+
+func (b atLevel2) Code(c *codec.Coder) {
+	c.SetLevel(2)
+	b.Book.Code(c)
 }
 
 func TestTheShelfChangesNothing(t *testing.T) {
@@ -87,13 +98,13 @@ func TestTheShelfChangesNothing(t *testing.T) {
 			}
 			plain.clearShelf()
 			window := model.Period{FromMs: clock.NowMs - 9*shelfStepMs, ToMs: clock.NowMs - 8*shelfStepMs}
-			encoded := codec.Encode(book)
-			if got != want || book.reportsMissing(window, &policy) != plain.reportsMissing(window, &policy) || !bytes.Equal(encoded, codec.Encode(plain)) {
+			encoded := codec.Encode(atLevel2{book})
+			if got != want || book.reportsMissing(window, &policy) != plain.reportsMissing(window, &policy) || !bytes.Equal(encoded, codec.Encode(atLevel2{plain})) {
 				t.Fatalf("seed %d differs at step %d, with results %s and %s", seed, step, got, want)
 			}
 			if book.encounters, plain.encounters = nil, nil; step%500 == 499 {
 				*book = Book{}
-				if err := codec.Decode(codec.Encode(plain), book); err != nil || len(book.shelf.entries) == 0 {
+				if err := codec.Decode(codec.Encode(atLevel2{plain}), atLevel2{book}); err != nil || len(book.shelf.entries) == 0 {
 					t.Fatalf("seed %d: error %v, and %d stays on the shelf", seed, err, book.shelf.count())
 				}
 			}
@@ -119,9 +130,9 @@ func BenchmarkFullShelf(b *testing.B) {
 	var encoded []byte
 	for name, walk := range map[string]func(){
 		"tick":     advance,
-		"report":   func() { _ = book.HasRoomFor(event); book.Report(event, strangers{}, clock, &policy) },
+		"report":   func() { _ = book.HasRoomFor(event); _, _ = book.Report(event, strangers{}, admitAll, clock, &policy) },
 		"stranger": func() { book.witnessAddrs() },
-		"expire":   func() { book.shelf.heardAtMs = 0; book.Expire(1) },
+		"expire":   func() { book.shelf.heardAtMs = 0; book.Expire(1, &policy) },
 		"encode":   func() { encoded = codec.Append(encoded[:0], book) },
 	} {
 		b.Run(name, func(b *testing.B) {

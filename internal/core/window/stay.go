@@ -3,7 +3,6 @@ package window
 import (
 	"cmp"
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -11,7 +10,8 @@ import (
 )
 
 const (
-	// StaysMax bounds the stays that one torrent has seen within the horizon.
+	// StaysMax bounds, at level 1, the stays that one torrent has seen within the horizon.
+	// Level 2 has quotas for each witness host instead.
 	StaysMax = 16384
 	// spansMax bounds the holes in one stay's reports. A report that would make
 	// another is dropped, and so stays missing.
@@ -76,13 +76,7 @@ func (s *stay) complete() bool { return s.final && len(s.spans) == 1 && s.spans[
 
 // lacks reports whether part of period lies in the stay and in no report.
 func (s *stay) lacks(period model.Period) bool {
-	endMs := int64(math.MaxInt64)
-	if s.final {
-		endMs = s.coveredToMs()
-	} else if s.closedAtMs != 0 {
-		endMs = s.closedAtMs
-	}
-	expected := model.Period{FromMs: max(period.FromMs, s.startMs), ToMs: min(period.ToMs, endMs)}
+	expected := model.Period{FromMs: max(period.FromMs, s.startMs), ToMs: min(period.ToMs, s.expectedToMs())}
 	return expected.LengthMs() > 0 && !s.covers(expected)
 }
 
@@ -145,15 +139,14 @@ func (b *Book) HasRoomFor(event *model.WitnessEvent) bool {
 	return b.stayCount() < StaysMax || event.Report != nil && b.Hosts(event.Machine, event.Witness)
 }
 
-// Join records that a witness entered the swarm. A repeat changes nothing.
-func (b *Book) Join(event *model.WitnessEvent, clock *Clock) {
-	b.index = nil
-	var awaited *stay // opened by the assignment, or by a report that overtook the join
+// awaiting returns the session that a join belongs to, if an assignment or a report
+// that overtook the join has opened it.
+func (b *Book) awaiting(event *model.WitnessEvent) (awaited *stay, repeat bool) {
 	for s := range b.staysNamed(event.Witness) {
 		switch {
 		case !s.of(event.Machine, event.Witness):
 		case s.joined && s.join.PeerID == event.Join.PeerID:
-			return
+			return nil, true
 		case s.joined:
 		case s.join.Assignment != 0 && s.join.Assignment == event.Join.Assignment:
 			awaited = s
@@ -161,30 +154,51 @@ func (b *Book) Join(event *model.WitnessEvent, clock *Clock) {
 			awaited = s
 		}
 	}
-	if awaited == nil {
-		awaited = b.openStay(event.Machine, event.Witness, clock.NowMs, clock.NowMs)
-		awaited.public = event.Join.Assignment == 0 // an audit that is over must not be shown to all
-	}
-	if b.unshelve(awaited); len(awaited.spans) == 0 {
-		awaited.startMs, awaited.closedAtMs = clock.NowMs, 0
-	}
-	awaited.join, awaited.joined, awaited.heardAtMs = *event.Join, true, clock.NowMs
+	return awaited, false
 }
 
-// stayFor returns the stay that a report belongs to, or nil for a repeat.
-// Reports name only their witness, which may have been here several times.
-func (b *Book) stayFor(event *model.WitnessEvent, nowMs int64) *stay {
+// Admit is asked before an event opens a session that nobody assigned. If it returns
+// an error, the event changes nothing.
+type Admit func() error
+
+// Join records that a witness entered the swarm. A repeat changes nothing.
+func (b *Book) Join(event *model.WitnessEvent, admit Admit, clock *Clock, policy *model.Policy) error {
+	b.index = nil
+	s, repeat := b.awaiting(event)
+	if repeat {
+		return nil
+	}
+	if s == nil {
+		if err := admit(); err != nil {
+			return err
+		}
+		s = b.openStay(event.Machine, event.Witness, clock.NowMs, clock.NowMs)
+		s.public = b.listsAtOpening(s, policy) && event.Join.Assignment == 0 // an audit that is over is shown to nobody
+	}
+	b.unshelve(s)
+	if len(s.spans) == 0 {
+		s.startMs, s.closedAtMs = clock.NowMs, 0
+	}
+	s.join, s.joined, s.heardAtMs = *event.Join, true, clock.NowMs
+	return nil
+}
+
+// reporting returns the session that a report belongs to, or nil if there is none yet.
+// Reports name only their witness, which may have been here several times. before is the
+// ended session whose numbering the report continues, if any.
+func (b *Book) reporting(event *model.WitnessEvent) (s, before *stay, repeat bool) {
 	report := event.Report
 	var adjoining, begun, upcoming *stay
-	first := report.Seq <= 1
 	for s := range b.staysNamed(event.Witness) {
-		// A witness may number on from its last stay, and may have moved since.
-		first = first || s.final && s.lastSeq+1 == report.Seq && s.coveredToMs() <= report.FromMs
+		// A witness may have moved to another host since its last session.
+		if s.final && s.lastSeq+1 == report.Seq && s.coveredToMs() <= report.FromMs {
+			before = s
+		}
 		if !s.of(event.Machine, event.Witness) {
 			continue
 		}
 		if s.repeats(report) {
-			return nil
+			return nil, nil, true
 		}
 		switch {
 		case s.final && report.ToMs > s.coveredToMs():
@@ -196,16 +210,48 @@ func (b *Book) stayFor(event *model.WitnessEvent, nowMs int64) *stay {
 			upcoming = s
 		}
 	}
-	s := cmp.Or(adjoining, begun, upcoming)
 	if adjoining == nil && begun != nil && begun.closedAtMs != 0 && upcoming != nil && len(upcoming.spans) == 0 {
-		s = upcoming // the join of a spooled stay was logged after all that it reports
+		return upcoming, before, false // the join of a spooled session was logged after all that it reports
 	}
+	return cmp.Or(adjoining, begun, upcoming), before, false
+}
+
+// isFirst reports whether no earlier report of the session s, which may be nil, can be missing.
+//
+// A witness either numbers each session's reports from 1, or numbers on from its last
+// session. So the number after that session's last fits both a first report and a later
+// one whose predecessors were lost. Level 1 believes the former. Level 2 does so only if
+// the report leaves no time for another: it begins where that session ended, or at the join.
+func isFirst(report *model.WitnessReport, s, before *stay, policy *model.Policy) bool {
 	switch {
-	case s == nil && !first:
-		// It overtook its join, and perhaps other reports, which are then missing.
-		s = b.openStay(event.Machine, event.Witness, report.FromMs-1, nowMs)
+	case report.Seq <= 1:
+		return true
+	case before == nil:
+		return false
+	case !policy.Has(model.Level2) || before.coveredToMs() == report.FromMs:
+		return true
+	}
+	return s != nil && s.joined && report.FromMs <= s.startMs && report.FromMs >= s.startMs-policy.GraceMs()
+}
+
+// stayFor returns the session that a report belongs to, or nil for a repeat.
+func (b *Book) stayFor(event *model.WitnessEvent, admit Admit, nowMs int64, policy *model.Policy) (*stay, error) {
+	s, before, repeat := b.reporting(event)
+	if repeat {
+		return nil, nil
+	}
+	report := event.Report
+	first := isFirst(report, s, before, policy)
+	switch {
 	case s == nil:
+		if err := admit(); err != nil {
+			return nil, err
+		}
 		s = b.openStay(event.Machine, event.Witness, report.FromMs, nowMs)
+		s.public = b.listsAtOpening(s, policy)
+		if !first {
+			s.startMs-- // it overtook its join, and perhaps other reports, which are then missing
+		}
 	case len(s.spans) > 0 && report.FromMs >= s.spans[0].FromMs:
 	case first:
 		// The join was timed by our clock and the report by the witness's. Only the
@@ -214,33 +260,34 @@ func (b *Book) stayFor(event *model.WitnessEvent, nowMs int64) *stay {
 	case report.FromMs < s.startMs:
 		s.startMs = report.FromMs - 1 // the join was logged late, and an earlier report is missing
 	}
+	if policy.Has(model.Level2) {
+		s.startMs = min(s.startMs, nowMs) // a witness whose clock is ahead owes the time until then
+	}
 	b.unshelve(s)
-	return s
+	return s, nil
 }
 
-// reportsMissing looks back an interval before the window, because that is
-// where the bytes of its first claims moved.
-func (b *Book) reportsMissing(window model.Period, policy *model.Policy) bool {
-	window.FromMs -= policy.LongestIntervalMs()
-	return slices.ContainsFunc(b.stays, func(s *stay) bool {
-		// A stay given up for silent holds up no window after that.
-		return s.lacks(window) && (s.closedAtMs == 0 || s.closedAtMs > window.FromMs+policy.LongestIntervalMs())
-	})
-}
-
-// Advance closes the stays of silent witnesses, calling silent for each, and ends
-// audits. It reports whether any stay or audit is still open.
+// Advance closes the sessions of silent witnesses, calling silent for each, and ends
+// audits. It reports whether any session or audit is still open.
 func (b *Book) Advance(clock *Clock, policy *model.Policy, silent func(model.MachineID)) (watched bool) {
 	b.index = nil
+	level2 := policy.Has(model.Level2)
+	if level2 {
+		b.stays = slices.DeleteFunc(b.stays, func(s *stay) bool { return !s.complete() && policy.Revokes(s.machine) })
+	}
 	silentSinceMs := clock.Ago(policy.DeadlineAfterMs())
 	for _, s := range b.stays {
-		if s.open() && s.heardAtMs <= silentSinceMs {
+		if s.open() && (s.heardAtMs <= silentSinceMs || b.InArrears(s.machine, clock.NowMs, policy)) {
 			s.closedAtMs = clock.NowMs
 			silent(s.machine)
+		}
+		if level2 && s.open() && b.grantOf(s.id).listedToMs < clock.NowMs {
+			s.public = false
 		}
 		watched = watched || s.open()
 	}
 	b.endAudits(clock, policy)
 	b.shelve()
+	b.dropGrants()
 	return watched || len(b.audits)+len(b.enclosures) > 0
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/trace"
@@ -25,6 +26,7 @@ func (e *Engine) Feed(line *trace.Line) error {
 		if err := e.arrive(line, line.Assignment.InfoHash); err != nil {
 			return err
 		}
+		e.witnesses.assigned = true
 		_, err := torrent.Assign.Call(&e.host, Layout.TorrentGroup(line.Assignment.InfoHash), &torrent.Assignments{*line.Assignment})
 		return blame(line, err)
 	case trace.TypeOutage:
@@ -82,7 +84,18 @@ func (e *Engine) witness(line *trace.Line) error {
 	if len(events) == 0 {
 		return nil
 	}
-	_, err := torrent.Witness.Call(&e.host, Layout.TorrentGroup(line.Witness.InfoHash), &events)
+	group := Layout.TorrentGroup(line.Witness.InfoHash)
+	if !e.witnesses.assigned {
+		declared, _, err := e.directory.Torrent(line.Witness.InfoHash)
+		if err == nil {
+			_, err = torrent.WitnessFromTrace.Call(&e.host, group, &torrent.TracedEvents{Events: events, TakeBytes: declared.Size})
+		}
+		return blame(line, err)
+	}
+	_, err := torrent.Witness.Call(&e.host, group, &events)
+	if refusal, ok := errors.AsType[*machine.Refusal](err); ok && refusal.Kind == machine.Conflict {
+		return nil // past its host's quota, as it would have been on a cluster
+	}
 	return blame(line, err)
 }
 

@@ -21,6 +21,8 @@ type witnesses struct {
 	machines map[netip.Addr]model.MachineID
 	visits   map[visitKey]*visits
 	prunedMs int64
+	// assigned is set from the first assignment on. Until then every session counts as assigned.
+	assigned bool
 }
 
 type visitKey struct {

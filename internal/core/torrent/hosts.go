@@ -1,0 +1,134 @@
+package torrent
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/window"
+)
+
+// The quotas of one witness host in one shard, from feature level 2.
+const (
+	// OpenSessionsMax bounds its open sessions. All of a site's 800 witnesses fit twice.
+	OpenSessionsMax = 2048
+	// unassignedMax bounds the sessions that it has lately opened with no assignment.
+	unassignedMax = 8192
+	// silentMin is how many of its sessions must lately have been given up before it is
+	// refused for that, which also takes more than half of all that it opened.
+	silentMin = 64
+)
+
+// hostConduct is what a shard remembers of one witness host's sessions. The counts
+// halve once in each window.ArrearsMs.
+type hostConduct struct {
+	host                       model.MachineID
+	opened, unassigned, silent int64
+	halvedAtMs                 int64
+	// refusedAtMs is when it was last refused a session, or zero.
+	refusedAtMs int64
+}
+
+func (h *hostConduct) Code(c *codec.Coder) {
+	codec.Uint(c, &h.host)
+	for _, n := range [...]*int64{&h.opened, &h.unassigned, &h.silent, &h.halvedAtMs, &h.refusedAtMs} {
+		codec.Int(c, n)
+	}
+}
+
+// conductOf returns a host's entry, with its counts brought up to date.
+func (s *Shard) conductOf(host model.MachineID) *hostConduct {
+	i, found := slices.BinarySearchFunc(s.hosts, host, func(h hostConduct, id model.MachineID) int { return cmp.Compare(h.host, id) })
+	if !found {
+		s.hosts = slices.Insert(s.hosts, i, hostConduct{host: host, halvedAtMs: s.clock.NowMs})
+	}
+	h, periodMs := &s.hosts[i], window.ArrearsMs(&s.policy)
+	halvings := max(0, s.clock.NowMs-h.halvedAtMs) / periodMs
+	h.opened, h.unassigned, h.silent = h.opened>>halvings, h.unassigned>>halvings, h.silent>>halvings
+	h.halvedAtMs += halvings * periodMs
+	return h
+}
+
+// noteSilent counts a session that was given up.
+func (s *Shard) noteSilent(host model.MachineID) {
+	s.traffic.countSilent(host)
+	if s.policy.Has(model.Level2) {
+		s.conductOf(host).silent++
+	}
+}
+
+// refusesHost reports whether a host keeps owing reports, to this swarm or to the
+// shard, and so gets no new session. It notes the refusal for staff.
+func (s *Shard) refusesHost(sw *swarm, host model.MachineID) bool {
+	if !s.policy.Has(model.Level2) {
+		return false
+	}
+	h := s.conductOf(host)
+	owing := h.silent >= silentMin && 2*h.silent > h.opened || sw.book != nil && sw.book.InArrears(host, s.clock.NowMs, &s.policy)
+	if owing {
+		h.refusedAtMs = s.clock.NowMs
+	}
+	return owing || s.policy.Revokes(host)
+}
+
+// noteAssigned counts an assignment that the shard took.
+func (s *Shard) noteAssigned(host model.MachineID) {
+	if s.policy.Has(model.Level2) {
+		s.conductOf(host).opened++
+		s.assignedAtMs = s.clock.NowMs
+	}
+}
+
+// audited reports whether the shard has lately taken an assignment.
+func (s *Shard) audited() bool {
+	return s.assignedAtMs != 0 && s.assignedAtMs >= s.clock.Ago(window.ArrearsMs(&s.policy))
+}
+
+// openSessions counts each host's open sessions during one command. It walks them
+// only when first asked.
+type openSessions map[model.MachineID]int
+
+// admitUnassigned counts a new session that nobody assigned, or refuses it.
+func (s *Shard) admitUnassigned(sw *swarm, host model.MachineID, open openSessions) error {
+	if s.refusesHost(sw, host) {
+		return machine.Refuse(machine.Conflict, "this machine keeps owing reports, so it is refused new stays for now")
+	}
+	if len(open) == 0 {
+		open[host] = 0
+		for _, watched := range s.watched {
+			for owner := range watched.book.OpenStays() {
+				open[owner]++
+			}
+		}
+	}
+	h := s.conductOf(host)
+	if open[host] >= OpenSessionsMax || h.unassigned >= unassignedMax {
+		h.refusedAtMs = s.clock.NowMs
+		return machine.Refuse(machine.Conflict, "this machine has too many stays that nobody assigned; a shard allows %d open and %d lately",
+			OpenSessionsMax, unassignedMax)
+	}
+	open[host]++
+	h.opened++
+	h.unassigned++
+	return nil
+}
+
+// HostIDs is RefusedHosts' reply.
+type HostIDs []model.MachineID
+
+// Code implements codec.Value.
+func (ids *HostIDs) Code(c *codec.Coder) {
+	codec.SliceOf(c, (*[]model.MachineID)(ids), codec.Uint[model.MachineID])
+}
+
+// RefusedHosts lists the witness hosts that were lately refused a session.
+var RefusedHosts = machine.Query(30, func(s *Shard, _ *codec.Empty) (refused HostIDs, _ error) {
+	for _, h := range s.hosts {
+		if h.refusedAtMs != 0 && h.refusedAtMs >= s.clock.NowMs-window.ArrearsMs(&s.policy) {
+			refused = append(refused, h.host)
+		}
+	}
+	return refused, nil
+}).Since(model.Level2)

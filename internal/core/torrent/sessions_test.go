@@ -1,0 +1,250 @@
+package torrent_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+// witnessed is a swarm with one seeder, and the windows that it has finalized.
+type witnessed struct {
+	*rig
+	seeder  *model.Announce
+	joins   int
+	windows []evidence.Inputs
+}
+
+func newWitnessed(t *testing.T) *witnessed {
+	w := &witnessed{rig: newRig(t, shortIntervalMs), seeder: seeder(1, 1)}
+	w.pass(1000)
+	w.mustAnnounce(w.seeder)
+	w.seeder.Event = model.EventNone
+	return w
+}
+
+// wait lets whole seconds pass, and finalizes what falls due.
+func (w *witnessed) wait(seconds int) {
+	for range seconds {
+		w.pass(1000)
+		w.windows = append(w.windows, w.finalize()...)
+	}
+	w.restart()
+}
+
+// claim announces more upload, and returns when.
+func (w *witnessed) claim() int64 {
+	w.seeder.Uploaded += 1000
+	w.mustAnnounce(w.seeder)
+	return w.nowMs
+}
+
+func (w *witnessed) send(event model.WitnessEvent) error {
+	event.InfoHash = hashOf(1)
+	_, err := torrent.Witness.Call(w.rig, group, &torrent.WitnessEvents{event})
+	return err
+}
+
+func (w *witnessed) join(host model.MachineID, assignment uint64) error {
+	w.joins++
+	return w.send(model.WitnessEvent{Machine: host, Witness: "w", Join: &model.WitnessJoin{
+		PeerID: model.PeerID(hashOf(w.joins)), Addr: addrOf(1000), Assignment: assignment,
+	}})
+}
+
+func (w *witnessed) must(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *witnessed) report(seq uint64, fromMs, toMs int64, final bool) {
+	w.must(w.send(model.WitnessEvent{Machine: 1, Witness: "w", Report: &model.WitnessReport{
+		Seq: seq, Period: model.Period{FromMs: fromMs, ToMs: toMs}, Final: final, Peers: []model.Sighting{{Addr: w.seeder.Addr, Received: 500}},
+	}}))
+}
+
+func (w *witnessed) assignWatch(id uint64, host model.MachineID) (held bool) {
+	return len(call(w.rig, torrent.Assign, torrent.Assignments{{
+		ID: id, Kind: model.AuditWatch, InfoHash: hashOf(1), Machine: host, Witness: "w", Addr: addrOf(1000), Shown: true, TakeBytes: 4096,
+		Period: model.Period{FromMs: w.nowMs, ToMs: w.nowMs + shortIntervalMs},
+	}})) == 1
+}
+
+// lacksReports says how the claim made at atMs was sealed.
+func (w *witnessed) lacksReports(atMs int64) bool {
+	w.Helper()
+	for i := range w.windows {
+		in := &w.windows[i]
+		for _, claim := range in.Claims {
+			if claim.ToMs == atMs && claim.Uploaded > 0 {
+				return in.ReportsMissing
+			}
+		}
+	}
+	w.Fatalf("the claim at %d is not final", atMs-epochMs)
+	return false
+}
+
+func (w *witnessed) isListed() bool {
+	reply := w.mustAnnounce(w.seeder)
+	return slices.Contains(listed(&reply), addrOf(1000))
+}
+
+func TestALostFirstReportIsMissedAfterAnEarlierSession(t *testing.T) {
+	for name, test := range map[string]struct {
+		lostMs int64
+		want   bool
+	}{"numbered from 1, and the first is lost": {5000, true}, "numbered on, and none is lost": {0, false}} {
+		w := newWitnessed(t)
+		w.must(w.join(1, 0))
+		w.wait(5)
+		w.report(1, w.nowMs-5000, w.nowMs, true)
+		w.wait(5)
+		w.must(w.join(1, 0))
+		w.wait(10)
+		w.report(2, w.nowMs-10_000+test.lostMs, w.nowMs, true)
+		atMs := w.claim()
+		w.wait(300)
+		if got := w.lacksReports(atMs); got != test.want {
+			t.Errorf("%s: lacks reports is %v", name, got)
+		}
+	}
+}
+
+func TestAReportIsMissedOnAnyPartOfAClaimsSpan(t *testing.T) {
+	for name, lose := range map[string]func(*witnessed){
+		"given up as silent": func(*witnessed) {},
+		"with a hole":        func(w *witnessed) { w.report(2, w.nowMs-1000, w.nowMs, true) },
+		"with a clock ahead": func(w *witnessed) { w.report(1, w.nowMs+30_000, w.nowMs+40_000, true) },
+	} {
+		w := newWitnessed(t)
+		w.must(w.join(1, 0))
+		w.wait(5)
+		lose(w)
+		w.wait(600)
+		spanningMs := w.claim()
+		w.wait(120)
+		laterMs := w.claim()
+		w.wait(300)
+		if !w.lacksReports(spanningMs) || w.lacksReports(laterMs) {
+			t.Errorf("%s: the claim over the gap lacks reports: %v; the next: %v", name, w.lacksReports(spanningMs), w.lacksReports(laterMs))
+		}
+	}
+}
+
+func TestOnlyAnAssignedSessionIsListedAndOnlyForItsTime(t *testing.T) {
+	w := newWitnessed(t)
+	w.must(w.join(2, 0))
+	w.must(w.join(3, 77)) // names an assignment that does not exist
+	if w.isListed() {
+		t.Error("a witness that nobody sent is listed")
+	}
+	w.assignWatch(1, 1)
+	w.must(w.join(1, 1))
+	if !w.isListed() {
+		t.Error("the assigned witness is not listed")
+	}
+	w.wait(70)
+	w.report(1, w.nowMs-70_000, w.nowMs, false)
+	if w.isListed() {
+		t.Error("a witness is listed after its assignment")
+	}
+}
+
+func TestARevokedHostIsUnlistedAndOwesNothing(t *testing.T) {
+	w := newWitnessed(t)
+	w.assignWatch(1, 1)
+	w.must(w.join(1, 1))
+	w.policy.Revision, w.policy.RevokedMachines = 2, []model.MachineID{1}
+	call(w.rig, torrent.SetPolicy, w.policy)
+	w.wait(1)
+	if w.isListed() || w.join(1, 0) == nil {
+		t.Error("a revoked host is listed, or opens a session")
+	}
+	atMs := w.claim()
+	w.wait(140)
+	if w.lacksReports(atMs) {
+		t.Error("a revoked host's report is waited for")
+	}
+}
+
+func TestSilenceShieldsNobodyForLong(t *testing.T) {
+	for name, owe := range map[string]func(w *witnessed, round int){
+		"joins and never reports": func(w *witnessed, _ int) { _ = w.join(1, 0) }, // it is refused in the end
+		"always leaves a gap":     func(w *witnessed, round int) { w.report(uint64(2*round+2), w.nowMs-1000, w.nowMs, false) },
+		"reports too late":        func(w *witnessed, round int) { w.report(uint64(round+1), w.nowMs-460_000, w.nowMs-400_000, false) },
+	} {
+		w := newWitnessed(t)
+		var claims []int64
+		for round := range 60 {
+			owe(w, round)
+			claims = append(claims, w.claim())
+			w.wait(60)
+		}
+		w.wait(300)
+		// Sixteen windows put a host in arrears, and a few more are open by then.
+		if shielded := len(slices.DeleteFunc(claims, func(atMs int64) bool { return !w.lacksReports(atMs) })); shielded == 0 || shielded > 24 {
+			t.Errorf("%s: %d of 60 claims lack reports", name, shielded)
+		}
+	}
+}
+
+func TestAHostThatKeepsOwingIsRefusedAndReported(t *testing.T) {
+	w := newWitnessed(t)
+	for range 24 {
+		_ = w.join(1, 0) // it is refused in the end
+		w.claim()
+		w.wait(60)
+	}
+	if w.join(1, 0) == nil || w.assignWatch(1, 1) || !w.assignWatch(2, 2) {
+		t.Error("the owing host got a session, or the sound one did not")
+	}
+	if got := call(w.rig, torrent.RefusedHosts, codec.Empty{}); !slices.Equal(got, torrent.HostIDs{1}) {
+		t.Errorf("refused hosts are %v", got)
+	}
+}
+
+func TestOneHostCannotShutOthersOutOrFillMemory(t *testing.T) {
+	w := newWitnessed(t)
+	var flood torrent.WitnessEvents
+	for i := range 4 * torrent.OpenSessionsMax {
+		flood = append(flood, model.WitnessEvent{Machine: 1, Witness: fmt.Sprint(i), InfoHash: hashOf(1), Join: &model.WitnessJoin{Addr: addrOf(i)}})
+	}
+	if _, err := torrent.Witness.Call(w.rig, group, &flood); err == nil {
+		t.Error("the flood was not refused")
+	}
+	if open := call(w.rig, torrent.WitnessMachines, codec.Empty{})[0].OpenStays; open != torrent.OpenSessionsMax {
+		t.Errorf("%d sessions are open", open)
+	}
+	w.must(w.join(2, 0))
+	if !w.assignWatch(1, 3) {
+		t.Error("the flood blocks an audit")
+	}
+}
+
+func TestTheScorerIsToldWhatEachSessionWasAssigned(t *testing.T) {
+	for _, assigned := range []bool{false, true} {
+		w, want := newWitnessed(t), int64(0)
+		if assigned {
+			w.assignWatch(1, 1)
+			w.must(w.join(1, 1))
+			want = 4096
+		}
+		w.wait(5)
+		w.report(1, w.nowMs-5000, w.nowMs, false)
+		w.wait(300)
+		in := &w.windows[0]
+		if in.Version < 2 {
+			t.Skip("the first scorer is not told")
+		}
+		if len(in.Missing) != 1 || in.Missing[0].TakeBytes != want || in.Encounters[1].TakeBytes != want || in.Audited != assigned {
+			t.Errorf("assigned is %v: missing %+v, encounters %+v, audited %v", assigned, in.Missing, in.Encounters, in.Audited)
+		}
+	}
+}

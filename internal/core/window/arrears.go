@@ -1,0 +1,60 @@
+package window
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const (
+	// overdueWindowsMax is how many of a torrent's windows one witness host may leave
+	// without reports. No verdict of such a window can be guilty, so without a limit a
+	// host could shield a cheat for good. Derived: a crash costs about four windows.
+	overdueWindowsMax = 16
+	// arrearsIntervals is how long a host must owe nothing to be forgiven: by default, a day.
+	arrearsIntervals = 48
+)
+
+// arrears counts the windows that were sealed without a witness host's reports.
+type arrears struct {
+	host    model.MachineID
+	windows int64
+	lastMs  int64 // the end of the latest
+}
+
+func (a *arrears) Code(c *codec.Coder) {
+	codec.Uint(c, &a.host)
+	codec.Int(c, &a.windows)
+	codec.Int(c, &a.lastMs)
+}
+
+// ArrearsMs is how long a host's missing reports are held against it.
+func ArrearsMs(policy *model.Policy) int64 {
+	return arrearsIntervals * max(policy.IntervalMs, policy.WindowMs)
+}
+
+func (b *Book) noteArrears(in *evidence.Inputs) {
+	b.arrears = slices.DeleteFunc(b.arrears, func(a arrears) bool { return a.lastMs < in.Window.ToMs-ArrearsMs(&in.Policy) })
+	for _, m := range in.Missing {
+		if m.OverlapMs(in.Window) == 0 {
+			continue // an earlier window has counted it
+		}
+		i := slices.IndexFunc(b.arrears, func(a arrears) bool { return a.host == m.Machine })
+		if i < 0 {
+			i, b.arrears = len(b.arrears), append(b.arrears, arrears{host: m.Machine})
+		}
+		if a := &b.arrears[i]; a.lastMs < in.Window.ToMs {
+			a.windows, a.lastMs = a.windows+1, in.Window.ToMs
+		}
+	}
+}
+
+// InArrears reports whether a witness host keeps owing this torrent reports. Its
+// sessions are then closed for good, and it must be refused new ones.
+func (b *Book) InArrears(host model.MachineID, nowMs int64, policy *model.Policy) bool {
+	return slices.ContainsFunc(b.arrears, func(a arrears) bool {
+		return a.host == host && a.windows >= overdueWindowsMax && a.lastMs >= nowMs-ArrearsMs(policy)
+	})
+}

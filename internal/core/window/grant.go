@@ -1,0 +1,109 @@
+package window
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// grant is what the cluster assigned one session. A session without one is waited for
+// and weighed, but is never listed and backs no credit. Level 1 has no grants.
+type grant struct {
+	session   uint64
+	member    model.MemberID // who is audited, or zero
+	takeBytes int64
+	// listedToMs is when the witness leaves peer lists, whatever it reports.
+	listedToMs int64
+}
+
+func (g *grant) Code(c *codec.Coder) {
+	codec.Uint(c, &g.session)
+	g.member.Code(c)
+	codec.Int(c, &g.takeBytes)
+	codec.Int(c, &g.listedToMs)
+}
+
+// mark tells the scorer, in each encounter of one report, what the session was assigned.
+func (g grant) mark(encounters []evidence.Encounter) {
+	for i := range encounters {
+		e := &encounters[i]
+		e.Audit = g.member != 0
+		if g.member == 0 || e.Member == 0 || e.Member == g.member {
+			e.TakeBytes = g.takeBytes
+		}
+	}
+}
+
+func (b *Book) findGrant(session uint64) (int, bool) {
+	return slices.BinarySearchFunc(b.grants, session, func(g grant, id uint64) int { return cmp.Compare(g.session, id) })
+}
+
+// grantOf returns the zero grant for a session that nobody assigned.
+func (b *Book) grantOf(session uint64) grant {
+	if i, found := b.findGrant(session); found {
+		return b.grants[i]
+	}
+	return grant{}
+}
+
+// grant records that the session numbered so serves an assignment.
+func (b *Book) grant(session uint64, a *model.Assignment) {
+	if i, found := b.findGrant(session); !found {
+		b.grants = slices.Insert(b.grants, i, grant{session, a.Member, a.TakeBytes, a.ToMs})
+	}
+}
+
+// AssumeAssigned returns an Admit that takes every new session for a watch that may
+// take so much. It is for traces, which may record witnesses without their assignments.
+func (b *Book) AssumeAssigned(takeBytes int64) Admit {
+	return func() error {
+		b.grant(b.staysEver+1, &model.Assignment{TakeBytes: takeBytes, Period: model.Period{ToMs: math.MaxInt64}})
+		return nil
+	}
+}
+
+// listsAtOpening reports whether a new session that serves no audit is shown to everyone.
+func (b *Book) listsAtOpening(s *stay, policy *model.Policy) bool {
+	_, assumed := b.findGrant(s.id)
+	return assumed || !policy.Has(model.Level2)
+}
+
+// dropGrants forgets those of sessions that are complete or gone.
+func (b *Book) dropGrants() {
+	b.grants = snug(slices.DeleteFunc(b.grants, func(g grant) bool {
+		i, found := b.findStay(g.session)
+		return !found || b.stays[i].complete()
+	}))
+}
+
+// GrantOpenSessions converts the sessions of level 1. Those with an open audit get its
+// take. What the others have reported counts as assigned if they named an assignment.
+func (b *Book) GrantOpenSessions() {
+	for _, a := range b.audits {
+		if a.stay != 0 {
+			b.grant(a.stay, &a.Assignment)
+		}
+	}
+	assigned, reported := map[uint64]bool{}, map[uint64]int64{}
+	for s, e := range b.shelf.with(b.stays) {
+		if s == nil {
+			s = e.decode()
+		}
+		assigned[s.id] = s.join.Assignment != 0
+	}
+	for _, e := range b.encounters {
+		if assigned[e.Stay] {
+			reported[e.Stay] = model.Add(reported[e.Stay], e.Received)
+		}
+	}
+	b.encounters = slices.Clone(b.encounters) // a draft may be reading them
+	for i := range b.encounters {
+		e := &b.encounters[i]
+		e.TakeBytes = cmp.Or(b.grantOf(e.Stay).takeBytes, reported[e.Stay])
+	}
+	b.dropGrants()
+}

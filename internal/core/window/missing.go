@@ -1,0 +1,100 @@
+package window
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// gaps yields, in order, the parts of a session that no report covers. An open
+// session's last gap has no end.
+func (s *stay) gaps() iter.Seq[model.Period] {
+	return func(yield func(model.Period) bool) {
+		fromMs, endMs := s.startMs, s.expectedToMs()
+		for _, span := range s.spans {
+			if gap := (model.Period{FromMs: fromMs, ToMs: min(span.FromMs, endMs)}); gap.FromMs < gap.ToMs && !yield(gap) {
+				return
+			}
+			fromMs = max(fromMs, span.ToMs)
+		}
+		if fromMs < endMs {
+			yield(model.Period{FromMs: fromMs, ToMs: endMs})
+		}
+	}
+}
+
+// expectedToMs returns the time up to which reports are expected.
+func (s *stay) expectedToMs() int64 {
+	switch {
+	case s.final:
+		return s.coveredToMs()
+	case s.closedAtMs != 0:
+		return s.closedAtMs
+	}
+	return math.MaxInt64
+}
+
+// missing yields the gaps that overlap a window or the span of one of its claims of
+// upload, however old. A revoked host's reports are not expected.
+func (b *Book) missing(window model.Period, policy *model.Policy) iter.Seq2[*stay, model.Period] {
+	return func(yield func(*stay, model.Period) bool) {
+		sinceMs, claimsRead := window.FromMs, false
+		for _, s := range b.stays {
+			for gap := range s.gaps() {
+				if gap.ToMs <= sinceMs && !claimsRead {
+					sinceMs, claimsRead = b.claimedSinceMs(window), true
+				}
+				gap.ToMs = min(gap.ToMs, window.ToMs)
+				if gap.ToMs > max(gap.FromMs, sinceMs) && !policy.Revokes(s.machine) && !yield(s, gap) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// claimedSinceMs returns the earliest time at which a window's claimed upload may have moved.
+func (b *Book) claimedSinceMs(window model.Period) int64 {
+	sinceMs := window.FromMs
+	for i := 0; i < len(b.claims) && b.claims[i].ToMs <= window.ToMs; i++ {
+		if b.claims[i].Uploaded > 0 {
+			sinceMs = min(sinceMs, b.claims[i].FromMs)
+		}
+	}
+	return sinceMs
+}
+
+// reportsMissing reports whether a window must wait for its deadline.
+func (b *Book) reportsMissing(window model.Period, policy *model.Policy) bool {
+	if !policy.Has(model.Level2) {
+		return b.reportsMissingAtLevel1(window, policy)
+	}
+	for range b.missing(window, policy) {
+		return true
+	}
+	return false
+}
+
+// reportsMissingAtLevel1 looks back only an interval, and overlooks a session that was
+// given up before the window.
+func (b *Book) reportsMissingAtLevel1(window model.Period, policy *model.Policy) bool {
+	period := model.Period{FromMs: window.FromMs - policy.LongestIntervalMs(), ToMs: window.ToMs}
+	return slices.ContainsFunc(b.stays, func(s *stay) bool {
+		return s.lacks(period) && (s.closedAtMs == 0 || s.closedAtMs > window.FromMs)
+	})
+}
+
+// missingReports lists the gaps that a window's verdicts must take account of.
+func (b *Book) missingReports(window model.Period, policy *model.Policy) (reports []evidence.MissingReport) {
+	if !policy.Has(model.Level2) {
+		return nil
+	}
+	for s, gap := range b.missing(window, policy) {
+		grant := b.grantOf(s.id)
+		reports = append(reports, evidence.MissingReport{Stay: s.id, Machine: s.machine, Member: grant.member, Period: gap, TakeBytes: grant.takeBytes})
+	}
+	return reports
+}
