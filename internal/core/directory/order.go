@@ -86,6 +86,7 @@ type Plan struct {
 // Code implements codec.Value.
 func (p *Plan) Code(c *codec.Coder) {
 	p.Policy.Code(c)
+	c.SetLevel(uint8(p.Policy.FeatureLevel()))
 	codec.Slice(c, &p.Machines)
 	codec.Slice(c, &p.Orders)
 	codec.Uint(c, &p.Torrents)

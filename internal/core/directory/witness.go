@@ -2,7 +2,7 @@ package directory
 
 import (
 	"cmp"
-	"maps"
+	"net/netip"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -28,6 +28,7 @@ type WitnessMachine struct {
 	// Flag says why staff should look at this machine. It changes no verdict.
 	Flag    string `json:"flag"`
 	Revoked bool   `json:"revoked"`
+	Host    Host   `json:"-"`
 }
 
 // Code implements codec.Value.
@@ -39,6 +40,9 @@ func (m *WitnessMachine) Code(c *codec.Coder) {
 	m.Offer.Code(c)
 	codec.String(c, &m.Flag)
 	codec.Bool(c, &m.Revoked)
+	if c.AtLevel(uint8(model.Level2)) {
+		m.Host.Code(c)
+	}
 }
 
 // HeartbeatMs is how often a machine that keeps asking for errands is logged as seen.
@@ -46,7 +50,32 @@ func HeartbeatMs(policy *model.Policy) int64 { return min(policy.IntervalMs/2, h
 
 // Live reports whether the machine can be given assignments.
 func (m *WitnessMachine) Live(policy *model.Policy, nowMs int64) bool {
-	return !m.Revoked && len(m.Witnesses) > 0 && nowMs-m.LastSeenMs <= heartbeatsMissed*HeartbeatMs(policy)
+	return !m.Revoked && !m.Host.Retired && len(m.Witnesses) > 0 && m.seenLately(policy, nowMs)
+}
+
+func (m *WitnessMachine) seenLately(policy *model.Policy, nowMs int64) bool {
+	return nowMs-m.LastSeenMs <= LeaseMs(policy)
+}
+
+// LeaseMs is how long a silent machine stays live, and its process keeps the lease.
+func LeaseMs(policy *model.Policy) int64 { return heartbeatsMissed * HeartbeatMs(policy) }
+
+// Runs reports whether the machine's process knows a kind of task.
+func (m *WitnessMachine) Runs(kind model.AuditKind) bool {
+	return kind.NeedsLevel() <= max(m.Host.Status.Level, model.Level1)
+}
+
+// Addrs returns the addresses at which members see the machine.
+func (m *WitnessMachine) Addrs() []netip.Addr {
+	if len(m.Host.Status.Addrs) == 0 && len(m.Witnesses) > 0 {
+		return []netip.Addr{m.Witnesses[0].Addr.Addr()}
+	}
+	return m.Host.Status.Addrs
+}
+
+// Reaches reports whether the machine has an address of a member's family.
+func (m *WitnessMachine) Reaches(member netip.Addr) bool {
+	return slices.ContainsFunc(m.Addrs(), func(own netip.Addr) bool { return own.Unmap().Is4() == member.Unmap().Is4() })
 }
 
 // Machines lists the local copy's witness machines by id. Their posts are
@@ -120,7 +149,7 @@ var RevokeMachine = action(12, func(d *Directory, _ machine.Stamp, r *MachineNot
 		return err
 	}
 	m.Revoked, m.Flag = true, r.Reason
-	maps.DeleteFunc(d.credentials, func(_ SecretHash, c Credential) bool { return c.Machine == m.ID })
+	d.endTokens(m.ID)
 	revoked := append(slices.Clone(d.policy.RevokedMachines), m.ID)
 	slices.Sort(revoked)
 	d.policy.RevokedMachines = revoked
