@@ -2,10 +2,12 @@ package api
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -35,23 +37,61 @@ var AddMachine = operation("machines.add", "POST /v1/witness-machines", ScopeAdm
 		return MachineToken{credential.Machine, r.Name, token}, nil
 	})
 
+// The operations that end a machine's token and keep its evidence.
+var (
+	RotateMachineToken = operation("machines.rotate", "POST /v1/witness-machines/{id}/token", ScopeAdmin,
+		"Give a machine a new token, and end the old one at once. Its evidence is kept.",
+		func(c call, r *MachineRef) (MachineToken, error) {
+			first, err := c.Directory.FirstToken(r.ID)
+			if err := cmp.Or(err, c.needLevel2()); err != nil {
+				return MachineToken{}, err
+			}
+			token := newToken(directory.HolderWitness) + model.TokenSpoolSeparator + model.SpoolName(first)
+			if err := do(c, directory.RotateToken, &directory.Credential{Hash: directory.HashSecret(token), Machine: r.ID}); err != nil {
+				return MachineToken{}, err
+			}
+			m, err := c.Directory.Machine(r.ID)
+			return MachineToken{m.ID, m.Name, token}, err
+		})
+	RetireMachine = operation("machines.retire", "POST /v1/witness-machines/{id}/retirement", ScopeAdmin,
+		"End a machine's token for good. Its evidence is kept.",
+		func(c call, r *MachineRef) (Done, error) {
+			if err := c.needLevel2(); err != nil {
+				return done(err)
+			}
+			return done(do(c, directory.RetireMachine, &directory.MachineNote{Machine: r.ID}))
+		})
+)
+
+func (s *Service) needLevel2() error {
+	if policy := s.Directory.Policy(); !policy.Has(model.Level2) {
+		return machine.Refuse(machine.Conflict, "this needs feature level 2; upgrade every node first")
+	}
+	return nil
+}
+
 // Machine is a witness machine and how it is doing.
 type Machine struct {
-	ID          model.MachineID `json:"id"`
-	Name        string          `json:"name"`
-	State       string          `json:"state" help:"live, silent, new or revoked."`
-	LastSeenMs  int64           `json:"last_seen_at"`
-	Witnesses   int             `json:"witnesses"`
-	BytesPerSec int64           `json:"bytes_per_sec" help:"Its bandwidth budget."`
-	Reports     int64           `json:"reports"`
-	LagMs       int64           `json:"lag_ms" help:"How long after its period the latest report arrived."`
-	Received    int64           `json:"received" help:"Its spend: all payload downloaded."`
-	Verified    int64           `json:"verified"`
-	OpenStays   int64           `json:"open_stays"`
-	SilentStays int64           `json:"silent_stays" help:"Stays that ended without a final report."`
-	Compared    int64           `json:"compared" help:"Its reports on members whom other machines have also met."`
-	Contrary    int64           `json:"contrary" help:"Those that said the opposite of the other machines."`
-	Flag        string          `json:"flag" help:"Why staff should look at it, or why it was revoked."`
+	ID            model.MachineID `json:"id"`
+	Name          string          `json:"name"`
+	State         string          `json:"state" help:"live, capped, silent, new, retired or revoked."`
+	Addrs         []netip.Addr    `json:"addresses"`
+	Version       string          `json:"version" help:"Empty for a process of feature level 1."`
+	LastSeenMs    int64           `json:"last_seen_at"`
+	Witnesses     int             `json:"witnesses"`
+	BytesPerSec   int64           `json:"bytes_per_sec" help:"Its bandwidth budget."`
+	Reports       int64           `json:"reports"`
+	LagMs         int64           `json:"lag_ms" help:"How long after its period the latest report arrived."`
+	Received      int64           `json:"received" help:"Its spend: all payload downloaded."`
+	MonthBytes    int64           `json:"month_bytes" help:"Payload in this calendar month, by its own count."`
+	MonthBytesMax int64           `json:"month_bytes_max" help:"Its monthly cap, or zero."`
+	Verified      int64           `json:"verified"`
+	OpenStays     int64           `json:"open_stays"`
+	SilentStays   int64           `json:"silent_stays" help:"Stays that ended without a final report."`
+	Compared      int64           `json:"compared" help:"Its reports on members whom other machines have also met."`
+	Contrary      int64           `json:"contrary" help:"Those that said the opposite of the other machines."`
+	Flag          string          `json:"flag" help:"Why staff should look at it, or why it was revoked."`
+	Problems      []Problem       `json:"problems" help:"What its operator should mend."`
 }
 
 // MachineLive is the State of a machine that can be given assignments.
@@ -70,21 +110,30 @@ var ListMachines = operation("machines.list", "GET /v1/witness-machines", ScopeR
 		if err != nil {
 			return list, err
 		}
-		policy := c.Directory.Policy()
-		list.Voiding = books.Voiding && len(policy.RevokedMachines) > 0
-		for _, m := range c.Directory.Machines() {
-			list.Machines = append(list.Machines, Machine{
-				ID: m.ID, Name: m.Name, State: c.stateOf(&m, &policy), LastSeenMs: m.LastSeenMs, Witnesses: len(m.Witnesses),
-				BytesPerSec: m.BytesPerSec, Flag: m.Flag,
-			})
-		}
+		list.Voiding = books.Voiding && len(c.Directory.Policy().RevokedMachines) > 0
+		list.Machines, err = c.Machines()
 		for _, tally := range books.Tallies {
 			if i := int(tally.Machine) - 1; i >= 0 && i < len(list.Machines) {
 				list.Machines[i].Compared, list.Machines[i].Contrary = tally.Samples, tally.Contrary
 			}
 		}
-		return list, c.addWork(list.Machines)
+		return list, err
 	})
+
+// Machines describes the witness machines, but for Compared and Contrary. With an
+// error, they lack the work of the shards that did not answer.
+func (s *Service) Machines() (machines []Machine, _ error) {
+	policy, nowMs := s.Directory.Policy(), s.NowMs()
+	for _, m := range s.Directory.Machines() {
+		status := &m.Host.Status
+		machines = append(machines, Machine{
+			ID: m.ID, Name: m.Name, State: stateOf(&m, &policy, nowMs), Addrs: m.Addrs(), Version: status.Version, LastSeenMs: m.LastSeenMs,
+			Witnesses: len(m.Witnesses), BytesPerSec: m.BytesPerSec, MonthBytes: status.MonthBytes, MonthBytesMax: status.MonthBytesMax,
+			Flag: m.Flag, Problems: problemsOf(&m, &policy, nowMs),
+		})
+	}
+	return machines, s.addWork(machines)
+}
 
 func (s *Service) addWork(machines []Machine) error {
 	shards, err := callEach(s, s.Layout.TorrentGroups(), torrent.WitnessMachines, &codec.Empty{})
@@ -101,14 +150,18 @@ func (s *Service) addWork(machines []Machine) error {
 	return err
 }
 
-func (s *Service) stateOf(m *directory.WitnessMachine, policy *model.Policy) string {
+func stateOf(m *directory.WitnessMachine, policy *model.Policy, nowMs int64) string {
 	switch {
 	case m.Revoked:
 		return "revoked"
-	case m.Live(policy, s.NowMs()):
+	case m.Host.Retired:
+		return "retired"
+	case m.Live(policy, nowMs):
 		return MachineLive
 	case m.LastSeenMs == 0:
 		return "new"
+	case m.Host.Status.Capped() && m.SeenLately(policy, nowMs):
+		return "capped"
 	}
 	return "silent"
 }

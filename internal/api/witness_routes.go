@@ -1,11 +1,9 @@
 package api
 
 import (
-	"bytes"
+	"errors"
 	"net/http"
-	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -22,7 +20,7 @@ type accepted struct {
 var witnessEvents = operation("witness.events", "POST /v1/witness/events", ScopeWitness,
 	"Record witness_join and witness_report lines. Durable and idempotent. A bad line changes nothing.",
 	func(c call, r *Lines) (reply accepted, err error) {
-		events := byGroup[model.WitnessEvent]{}
+		byShard, events := byGroup[model.WitnessEvent]{}, eventCheck{Service: c.Service, nowMs: c.NowMs()}
 		err = r.read(func(line *trace.Line) error {
 			if line.Type != trace.TypeWitnessJoin && line.Type != trace.TypeWitnessReport {
 				return line.Errorf("type", "must be witness_join or witness_report, not %s", line.Type)
@@ -33,42 +31,44 @@ var witnessEvents = operation("witness.events", "POST /v1/witness/events", Scope
 			if _, err := c.torrent(event.InfoHash); err != nil {
 				return line.Errorf("info_hash", "%v", err)
 			}
-			if err := torrent.CheckWitnessEvent(&event, c.NowMs()); err != nil {
+			err := events.check(&event)
+			if _, refused := errors.AsType[*machine.Refusal](err); refused {
 				return line.Errorf("", "%v", err)
+			} else if err != nil {
+				return err
 			}
 			reply.Events++
-			events.add(c.Layout.TorrentGroup(event.InfoHash), event)
+			byShard.add(c.Layout.TorrentGroup(event.InfoHash), event)
 			return nil
 		})
 		if err != nil {
 			return reply, err
 		}
-		return reply, scatter(c.Service, torrent.Witness, events)
+		return reply, scatter(c.Service, torrent.Witness, byShard)
 	}, bodyUpTo(witnessEventsBytesMax))
 
-type errands struct {
-	Assignments []model.Errand `json:"assignments"`
-	IntervalMs  int64          `json:"interval_ms"`
-	NowMs       int64          `json:"now_ms" help:"This node's clock, by which reports are to be stamped."`
+// eventCheck refuses malformed events before any shard has applied part of a request.
+type eventCheck struct {
+	*Service
+	nowMs int64
+	// logged is set once nowMs is a shard's time, and not this node's.
+	logged bool
 }
 
-var witnessAssignments = operation("witness.assignments", "POST /v1/witness/assignments", ScopeWitness,
-	"Offer this machine's witnesses, and fetch their current assignments.",
-	func(c call, offer *model.Offer) (errands, error) {
-		policy := c.Directory.Policy()
-		known, err := c.Directory.Machine(c.who.machine)
-		if err != nil {
-			return errands{}, err
-		}
-		changed := !bytes.Equal(codec.Encode(offer), codec.Encode(&known.Offer))
-		if changed || c.NowMs()-known.LastSeenMs >= directory.HeartbeatMs(&policy) {
-			if _, err := directory.Heartbeat.Call(c.Cluster, machine.Directory, &directory.Beat{Machine: known.ID, Offer: *offer}); err != nil {
-				return errands{}, err
-			}
-		}
-		parts, err := callEach(c.Service, c.Layout.TorrentGroups(), torrent.Errands, &torrent.ErrandsRequest{Machine: known.ID})
-		return errands{slices.Concat(parts...), policy.IntervalMs, c.NowMs()}, err
-	})
+// check asks the log for the time before it refuses anything. A refusal is final, and
+// this node's clock may be what is wrong.
+func (e *eventCheck) check(event *model.WitnessEvent) error {
+	problem := torrent.CheckWitnessEvent(event, e.nowMs)
+	if problem == nil || e.logged {
+		return problem
+	}
+	work, err := torrent.Tick.Call(e.Cluster, e.Layout.TorrentGroup(event.InfoHash), &torrent.TickRequest{})
+	if err != nil {
+		return err
+	}
+	e.nowMs, e.logged = work.NowMs, true
+	return e.check(event)
+}
 
 var witnessTorrent = operation("witness.torrent", "GET /v1/witness/torrents/{info_hash}", ScopeWitness, "A torrent's bencoded info dictionary.",
 	func(c call, r *TorrentRef) (http.Handler, error) {

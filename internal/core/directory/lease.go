@@ -99,7 +99,7 @@ var RenewLease = machine.Command(100, func(d *Directory, at machine.Stamp, r *Le
 	if h.Status.Process != r.Status.Process {
 		// A process of the first level cannot name its successor, which is its upgrade.
 		yields := h.Status.Process == r.Status.Replaces || h.Status.Level < r.Status.Level
-		if !yields && m.seenLately(&d.policy, at.AtMs) {
+		if !yields && m.SeenLately(&d.policy, at.AtMs) {
 			h.RivalAtMs, h.RivalAddr = at.AtMs, netip.Addr{}
 			if len(r.Status.Addrs) > 0 {
 				h.RivalAddr = r.Status.Addrs[0]

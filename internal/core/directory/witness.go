@@ -50,10 +50,11 @@ func HeartbeatMs(policy *model.Policy) int64 { return min(policy.IntervalMs/2, h
 
 // Live reports whether the machine can be given assignments.
 func (m *WitnessMachine) Live(policy *model.Policy, nowMs int64) bool {
-	return !m.Revoked && !m.Host.Retired && len(m.Witnesses) > 0 && m.seenLately(policy, nowMs)
+	return !m.Revoked && !m.Host.Retired && len(m.Witnesses) > 0 && m.SeenLately(policy, nowMs)
 }
 
-func (m *WitnessMachine) seenLately(policy *model.Policy, nowMs int64) bool {
+// SeenLately reports whether the machine's process is taken to be running.
+func (m *WitnessMachine) SeenLately(policy *model.Policy, nowMs int64) bool {
 	return nowMs-m.LastSeenMs <= LeaseMs(policy)
 }
 

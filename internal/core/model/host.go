@@ -2,6 +2,8 @@ package model
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"net/netip"
 	"slices"
 
@@ -16,6 +18,13 @@ func (k AuditKind) NeedsLevel() Level {
 	}
 	return Level2
 }
+
+// TokenSpoolSeparator ends the secret part of a rotated token. The SpoolName of the
+// host's first token follows, so that its process finds the reports it has not sent.
+const TokenSpoolSeparator = "."
+
+// SpoolName returns the name of a host's spool, given the hash of its first token.
+func SpoolName(firstToken [sha256.Size]byte) string { return hex.EncodeToString(firstToken[:8]) }
 
 // HostStatus is what a witness process says of itself besides its Offer. It is
 // for the lease and for operators, and is never evidence about a member.

@@ -1,0 +1,90 @@
+package api
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/audit"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+const spendDaysDefault = 7
+
+// SpendRequest chooses the rows of a Spend.
+type SpendRequest struct {
+	Days    int64           `query:"days" help:"How many UTC days, today included, up to 62. The default is 7."`
+	Machine model.MachineID `query:"machine" help:"Only this machine's rows."`
+}
+
+// Budget compares what witnesses took lately with what they may. Each sum fades
+// over 48 announce intervals, which is a day by default.
+type Budget struct {
+	MemberBytes  int64   `json:"member_bytes" help:"What members downloaded."`
+	WitnessBytes int64   `json:"witness_bytes" help:"What witnesses took."`
+	BudgetBytes  int64   `json:"budget_bytes" help:"What witnesses may take."`
+	SharePercent float64 `json:"share_percent" help:"witness_bytes as a percentage of member_bytes."`
+}
+
+// SpendRow is one day's tasks of one kind, as the witness processes counted them.
+type SpendRow struct {
+	StartMs int64 `json:"start"`
+	model.KindWork
+}
+
+// Spend is the fleet's traffic.
+type Spend struct {
+	Budget
+	Days []SpendRow `json:"days"`
+}
+
+// GetSpend reads the fleet's traffic.
+var GetSpend = operation("machines.spend", "GET /v1/witness-spend", ScopeReview, "What witnesses took, by day and kind of task, and against their budget.",
+	func(c call, r *SpendRequest) (spend Spend, err error) {
+		days := cmp.Or(r.Days, spendDaysDefault)
+		if days < 1 || days > directory.WorkDaysMax {
+			return spend, invalid("days", "must be from 1 to %d", directory.WorkDaysMax)
+		}
+		machines := c.Directory.Machines()
+		if r.Machine != 0 {
+			m, err := c.Directory.Machine(r.Machine)
+			if err != nil {
+				return spend, err
+			}
+			machines = []directory.WitnessMachine{m}
+		}
+		todayMs := c.NowMs() - c.NowMs()%model.DayMs
+		for startMs := todayMs - (days-1)*model.DayMs; startMs <= todayMs; startMs += model.DayMs {
+			for _, work := range workOn(machines, startMs) {
+				spend.Days = append(spend.Days, SpendRow{startMs, work})
+			}
+		}
+		spend.Budget, err = c.Budget()
+		return spend, err
+	})
+
+func workOn(machines []directory.WitnessMachine, startMs int64) (sum model.Work) {
+	for i := range machines {
+		days := machines[i].Host.Days
+		if day := slices.IndexFunc(days, func(d directory.WorkDay) bool { return d.StartMs == startMs }); day >= 0 {
+			sum = sum.Plus(days[day].Work...)
+		}
+	}
+	return sum
+}
+
+// Budget reads the sums that the audit planner goes by.
+func (s *Service) Budget() (budget Budget, _ error) {
+	shards, err := callEach(s, s.Layout.TorrentGroups(), torrent.Survey, &torrent.SurveyRequest{FreshSinceMs: math.MaxInt64})
+	for i := range shards {
+		budget.MemberBytes = model.Add(budget.MemberBytes, shards[i].Spend.MemberBytes)
+		budget.WitnessBytes = model.Add(budget.WitnessBytes, shards[i].Spend.WitnessBytes)
+	}
+	budget.BudgetBytes = audit.BudgetBytes(budget.MemberBytes)
+	if budget.MemberBytes > 0 {
+		budget.SharePercent = 100 * float64(budget.WitnessBytes) / float64(budget.MemberBytes)
+	}
+	return budget, err
+}

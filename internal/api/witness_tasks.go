@@ -1,0 +1,95 @@
+package api
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+type taskRequest struct {
+	model.Offer
+	Status   model.HostStatus `json:"status"`
+	WantTime bool             `json:"want_time" help:"Asks for now_ms in the reply."`
+}
+
+type taskReply struct {
+	Assignments []model.Errand `json:"assignments"`
+	IntervalMs  int64          `json:"interval_ms"`
+	NowMs       int64          `json:"now_ms" help:"The log's time during this request, by which reports are to be stamped, or zero."`
+}
+
+var witnessTasks = operation("witness.tasks", "POST /v1/witness/tasks", ScopeWitness,
+	"Take or renew this machine's lease, offer its witnesses, and fetch their tasks. Status 409 means that another process has the lease.",
+	func(c call, r *taskRequest) (taskReply, error) { return c.tasks(r) })
+
+var witnessAssignments = operation("witness.assignments", "POST /v1/witness/assignments", ScopeWitness,
+	"The same for a process of feature level 1, which is given only the kinds of task that it knows.",
+	func(c call, offer *model.Offer) (taskReply, error) {
+		// Such a process has no name, so its address stands in for one.
+		status := model.HostStatus{Process: "level 1", Level: model.Level1}
+		if len(offer.Witnesses) > 0 {
+			status.Addrs = []netip.Addr{offer.Witnesses[0].Addr.Addr()}
+			status.Process += " at " + status.Addrs[0].String()
+		}
+		reply, err := c.tasks(&taskRequest{Offer: *offer, Status: status})
+		if reply.NowMs == 0 {
+			reply.NowMs = c.NowMs() // it needs a time in every reply, and this one is within a heartbeat of the log's
+		}
+		return reply, err
+	})
+
+func (c call) tasks(r *taskRequest) (taskReply, error) {
+	policy := c.Directory.Policy()
+	reply := taskReply{IntervalMs: policy.IntervalMs}
+	host, err := c.Directory.Machine(c.who.machine)
+	if err != nil {
+		return reply, err
+	}
+	if heartbeatDue(&host, r, &policy, c.NowMs()) {
+		if host, err = c.heartbeat(r, &policy); err != nil {
+			return reply, err
+		}
+		reply.NowMs = host.LastSeenMs
+	}
+	if policy.Has(model.Level2) && host.Host.Status.Process != r.Status.Process {
+		return reply, machine.Refuse(machine.Conflict, "another process, at %v, holds the lease of witness machine %d; give each host a token of its own", host.Addrs(), host.ID)
+	}
+	parts, err := callEach(c.Service, c.Layout.TorrentGroups(), torrent.Errands, &torrent.ErrandsRequest{Machine: host.ID})
+	reply.Assignments = slices.DeleteFunc(slices.Concat(parts...), func(task model.Errand) bool {
+		// An earlier holder of the lease may have begun a task, and none may run twice.
+		return task.Kind.NeedsLevel() > r.Status.Level || task.FromMs < host.Host.LeasedAtMs
+	})
+	return reply, err
+}
+
+// heartbeatDue also holds whenever this node's clock is far from the log's, either way.
+// The witness then gets the log's time with every reply.
+func heartbeatDue(host *directory.WitnessMachine, r *taskRequest, policy *model.Policy, nowMs int64) bool {
+	sinceMs := nowMs - host.LastSeenMs
+	return r.WantTime || sinceMs < 0 || sinceMs >= directory.HeartbeatMs(policy) ||
+		!bytes.Equal(codec.Encode(&r.Offer), codec.Encode(&host.Offer)) ||
+		policy.Has(model.Level2) && host.Host.Status.Process != r.Status.Process
+}
+
+// heartbeat logs the request, and returns the host as it then stands.
+func (c call) heartbeat(r *taskRequest, policy *model.Policy) (host directory.WitnessMachine, err error) {
+	beat := directory.Beat{Machine: c.who.machine, Offer: r.Offer}
+	if policy.Has(model.Level2) {
+		_, err = directory.RenewLease.Call(c.Cluster, machine.Directory, &directory.LeaseRequest{Beat: beat, Status: r.Status})
+	} else {
+		_, err = directory.Heartbeat.Call(c.Cluster, machine.Directory, &beat)
+	}
+	if err != nil {
+		return host, err
+	}
+	if err := c.Cluster.Barrier(machine.Directory); err != nil {
+		return host, err
+	}
+	return c.Directory.Machine(c.who.machine)
+}
