@@ -18,6 +18,9 @@ const (
 	failedAddrsMax = 50
 )
 
+// ProblemReachesNobody is the Kind for a machine whose recent tasks made no connection.
+const ProblemReachesNobody = "reaches_nobody"
+
 // Problem is something that keeps a witness machine from doing its work.
 type Problem struct {
 	Kind   string `json:"kind" help:"reaches_nobody, no_ipv4_answers, no_ipv6_answers, no_calls, no_address, private_address, shared_token or outdated."`
@@ -34,7 +37,7 @@ func problemsOf(m *directory.WitnessMachine, policy *model.Policy, nowMs int64) 
 		}
 	}
 	status, failed := &m.Host.Status, m.Host.Status.Failures
-	note(failed.Tasks >= failedTasksMax, "reaches_nobody", "Its last %d tasks reached nobody. Check its firewall, routes and address families.", failed.Tasks)
+	note(failed.Tasks >= failedTasksMax, ProblemReachesNobody, "Its last %d tasks reached nobody. Check its firewall, routes and address families.", failed.Tasks)
 	note(failed.DialsV4 >= failedAddrsMax, "no_ipv4_answers", "It could not dial any of the last %d IPv4 addresses.", failed.DialsV4)
 	note(failed.DialsV6 >= failedAddrsMax, "no_ipv6_answers", "It could not dial any of the last %d IPv6 addresses.", failed.DialsV6)
 	note(failed.Calls >= failedAddrsMax, "no_calls", "None of the last %d members that were given a port called it. Open its whole port range.", failed.Calls)

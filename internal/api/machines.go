@@ -94,8 +94,11 @@ type Machine struct {
 	Problems      []Problem       `json:"problems" help:"What its operator should mend."`
 }
 
-// MachineLive is the State of a machine that can be given assignments.
-const MachineLive = "live"
+// The State of a machine that can be given assignments, and of one that has stopped asking for them.
+const (
+	MachineLive   = "live"
+	MachineSilent = "silent"
+)
 
 // MachineList is every witness machine.
 type MachineList struct {
@@ -163,5 +166,5 @@ func stateOf(m *directory.WitnessMachine, policy *model.Policy, nowMs int64) str
 	case m.Host.Status.Capped() && m.SeenLately(policy, nowMs):
 		return "capped"
 	}
-	return "silent"
+	return MachineSilent
 }

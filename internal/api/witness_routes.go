@@ -18,12 +18,18 @@ type accepted struct {
 }
 
 var witnessEvents = operation("witness.events", "POST /v1/witness/events", ScopeWitness,
-	"Record witness_join and witness_report lines. Durable and idempotent. A bad line changes nothing.",
+	"Record witness_join, witness_report and trial_report lines. Durable and idempotent. A bad line changes nothing.",
 	func(c call, r *Lines) (reply accepted, err error) {
 		byShard, events := byGroup[model.WitnessEvent]{}, eventCheck{Service: c.Service, nowMs: c.NowMs()}
 		err = r.read(func(line *trace.Line) error {
-			if line.Type != trace.TypeWitnessJoin && line.Type != trace.TypeWitnessReport {
-				return line.Errorf("type", "must be witness_join or witness_report, not %s", line.Type)
+			switch line.Type {
+			case trace.TypeWitnessJoin, trace.TypeWitnessReport:
+			case trace.TypeTrialReport:
+				if err := c.needLevel2(); err != nil {
+					return line.Errorf("type", "%v", err)
+				}
+			default:
+				return line.Errorf("type", "must be witness_join, witness_report or trial_report, not %s", line.Type)
 			}
 			event := line.Witness
 			event.Machine = c.who.machine

@@ -27,8 +27,10 @@ var (
 	hostReached  = describeHost("tasks_reached_total", "Tasks in which a connection was made.", "kind")
 	hostBytes    = describeHost("taken_bytes_total", "Payload taken.", "kind")
 
-	fleetSpent  = prometheus.NewDesc("lanternhold_witness_spent_bytes", "What witnesses took in about the last 48 intervals.", nil, nil)
-	fleetBudget = prometheus.NewDesc("lanternhold_witness_budget_bytes", "What witnesses may take in that time.", nil, nil)
+	fleetUnreaching = prometheus.NewDesc("lanternhold_witness_machines_reaching_nobody", "Witness machines whose recent tasks all reached nobody.", nil, nil)
+	fleetUnwell     = prometheus.NewDesc("lanternhold_witness_machines_unwell", "Witness machines that are silent or have a problem.", nil, nil)
+	fleetSpent      = prometheus.NewDesc("lanternhold_witness_spent_bytes", "What witnesses took in about the last 48 intervals.", nil, nil)
+	fleetBudget     = prometheus.NewDesc("lanternhold_witness_budget_bytes", "What witnesses may take in that time.", nil, nil)
 )
 
 // witnessCollector reports the witness machines while this node leads the directory,
@@ -38,7 +40,8 @@ type witnessCollector struct{ *node }
 // Describe implements prometheus.Collector.
 func (witnessCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, description := range []*prometheus.Desc{
-		hostInfo, hostProblem, hostLag, hostSessions, hostLost, hostMonth, hostCap, hostTasks, hostReached, hostBytes, fleetSpent, fleetBudget,
+		hostInfo, hostProblem, hostLag, hostSessions, hostLost, hostMonth, hostCap, hostTasks, hostReached, hostBytes,
+		fleetUnreaching, fleetUnwell, fleetSpent, fleetBudget,
 	} {
 		descriptions <- description
 	}
@@ -50,9 +53,18 @@ func (c witnessCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	machines, err := c.service.Machines()
-	for i := range machines {
-		c.collectHost(metrics, &machines[i], err == nil)
+	var unreaching, unwell float64
+	for _, m := range machines {
+		c.collectHost(metrics, &m, err == nil)
+		if slices.ContainsFunc(m.Problems, func(p api.Problem) bool { return p.Kind == api.ProblemReachesNobody }) {
+			unreaching++
+		}
+		if m.State == api.MachineSilent || len(m.Problems) > 0 {
+			unwell++
+		}
 	}
+	metrics <- prometheus.MustNewConstMetric(fleetUnreaching, prometheus.GaugeValue, unreaching)
+	metrics <- prometheus.MustNewConstMetric(fleetUnwell, prometheus.GaugeValue, unwell)
 	if err != nil {
 		return
 	}
