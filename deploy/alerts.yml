@@ -79,7 +79,19 @@ groups:
         annotations: {summary: 'Convictions are paused, by staff or by a spike.'}
 
       - alert: LanternholdTooFewWitnesses
-        expr: max(lanternhold_witness_machines_live) < 2
+        expr: max(lanternhold_witness_machines_live) < 3
         for: 30m
         labels: {severity: ticket}
-        annotations: {summary: 'Fewer than two witness machines are live, so nobody can be convicted.'}
+        annotations: {summary: 'Fewer than three witness machines are live, so nobody can be convicted.'}
+
+      - alert: LanternholdWitnessReachesNobody
+        expr: max(lanternhold_witness_machines_reaching_nobody) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: 'A witness machine takes tasks and reaches nobody. "lanternhold witness-machine list" names it.'}
+
+      - alert: LanternholdWitnessUnwell
+        expr: max(lanternhold_witness_machines_unwell) > 0
+        for: 2h
+        labels: {severity: ticket}
+        annotations: {summary: 'A witness machine is silent or has a problem. "lanternhold witness-machine list" says which, and what to do.'}

@@ -65,6 +65,7 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 		{"policy set --enforcement hold", "enforcement: hold"}, {"policy pause", "convictions_paused: true"},
 		{"policy resume", "convictions_paused: false"}, {"policy show", "enforcement: hold"},
 		{"witness-machine add rack", "token: lh_witness_"}, {"witness-machine preview 1", "convictions_undone: 0"},
+		{"witness-machine rotate 1", "token: lh_witness_"}, {"witness-machine retire 1", "ok: true"}, {"witness-machine spend --days 2", "budget_bytes:"},
 		{"witness-machine revoke 1 --reason stolen", "name: rack"}, {"witness-machine list", "rack revoked"},
 		{"access add-staff ada --role viewer", "lh_staff_"}, {"access staff", "ada viewer"}, {"access remove-staff ada", "ok: true"},
 		{"access add-token site --scopes read,feed", "lh_site_"}, {"access tokens", "site feed, read"}, {"access remove-token site", "ok: true"},

@@ -24,7 +24,8 @@ func endpoints() []endpoint {
 		GetRules, ChangeSettings, ChangePolicy, PauseConvictions,
 		ListCases, GetCase, GetEvidence, ExportMember, ReplayMember, GetSwarm,
 		Pardon, Dismiss, Ban, OrderAudit, OrderWatch, ListOrders,
-		ListMachines, AddMachine, PreviewRevocation, RevokeMachine, witnessEvents, witnessAssignments, witnessTorrent,
+		ListMachines, AddMachine, PreviewRevocation, RevokeMachine, RotateMachineToken, RetireMachine, GetSpend,
+		witnessEvents, witnessTasks, witnessAssignments, witnessTorrent,
 		ListStaff, PutStaff, DeleteStaff, ListTokens, PutToken, DeleteToken, AuditLog,
 		GetCluster, GetStats, Vouch, AddNode, DrainNode, RemoveNode, RecordedWindows, RecordedHistory,
 

@@ -19,9 +19,10 @@ type taskRequest struct {
 }
 
 type taskReply struct {
-	Assignments []model.Errand `json:"assignments"`
-	IntervalMs  int64          `json:"interval_ms"`
-	NowMs       int64          `json:"now_ms" help:"The log's time during this request, by which reports are to be stamped, or zero."`
+	Assignments []model.Errand                 `json:"assignments"`
+	Shapes      map[model.InfoHash]model.Shape `json:"shapes,omitempty" help:"Those of the trials' torrents, since a trial needs no piece hashes."`
+	IntervalMs  int64                          `json:"interval_ms"`
+	NowMs       int64                          `json:"now_ms" help:"The log's time during this request, by which reports are to be stamped, or zero."`
 }
 
 var witnessTasks = operation("witness.tasks", "POST /v1/witness/tasks", ScopeWitness,
@@ -65,7 +66,18 @@ func (c call) tasks(r *taskRequest) (taskReply, error) {
 		// An earlier holder of the lease may have begun a task, and none may run twice.
 		return task.Kind.NeedsLevel() > r.Status.Level || task.FromMs < host.Host.LeasedAtMs
 	})
+	reply.Shapes = c.shapesOf(reply.Assignments)
 	return reply, err
+}
+
+func (c call) shapesOf(tasks []model.Errand) map[model.InfoHash]model.Shape {
+	shapes := map[model.InfoHash]model.Shape{}
+	for i := range tasks {
+		if t, err := c.torrent(tasks[i].InfoHash); err == nil && tasks[i].Kind == model.AuditTrial {
+			shapes[t.InfoHash] = model.Shape{Size: t.Size, PieceLength: t.PieceLength}
+		}
+	}
+	return shapes
 }
 
 // heartbeatDue also holds whenever this node's clock is far from the log's, either way.

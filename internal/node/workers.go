@@ -46,7 +46,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	})
 	running.Go(func() { collectEarly(ctx) })
 	running.Go(func() { n.service.Run(ctx) })
-	n.metrics.MustRegister(shardCollector{n}, n.panicked)
+	n.metrics.MustRegister(shardCollector{n}, witnessCollector{n}, n.panicked)
 }
 
 func (n *node) planAudits(ctx context.Context) {

@@ -71,6 +71,7 @@ var operations = machine.NewTable[*Directory](
 	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, PutCredential.op, DeleteCredential.op, AddMachine.op,
 	RevokeMachine.op, FlagMachine.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, Heartbeat, Expire,
 	SetPrivacy, getFilePart, RecordRefusal,
+	RenewLease, RotateToken.op, RetireMachine.op,
 	Planning, ListMembers, LookupTorrents, ListTorrents, GetFile, ReadLog, ReadBriefLog, checkRows,
 )
 

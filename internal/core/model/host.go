@@ -26,6 +26,12 @@ const TokenSpoolSeparator = "."
 // SpoolName returns the name of a host's spool, given the hash of its first token.
 func SpoolName(firstToken [sha256.Size]byte) string { return hex.EncodeToString(firstToken[:8]) }
 
+// Shape is how a torrent is cut into pieces.
+type Shape struct {
+	Size        int64 `json:"size"`
+	PieceLength int64 `json:"piece_length"`
+}
+
 // HostStatus is what a witness process says of itself besides its Offer. It is
 // for the lease and for operators, and is never evidence about a member.
 type HostStatus struct {
