@@ -44,7 +44,7 @@ func TestGoldenOnEveryKindOfCPU(t *testing.T) {
 // A golden run covers only the paths that it takes, and this covers the rest.
 func TestScorerHasNoFusedOrLibraryArithmetic(t *testing.T) {
 	forbidden := regexp.MustCompile(`(?m)^.*\t(FN?M(ADD|SUB)[DS]\t|CALL\tmath\.(?i:(arch)?(Exp|Log|Pow|Erf|Lgamma))).*$`)
-	for _, name := range []string{"exact", "robust", "score/v1/blame", "score/v1", "judge/v1", "judge/ruling"} {
+	for _, name := range []string{"exact", "robust", "score/v1/blame", "score/v1", "judge/v1", "judge/ruling", "judge/v2", "judge/v2/conviction"} {
 		assembly := goCommand(t, []string{"GOARCH=arm64"}, "build", "-gcflags=-S", "../"+name)
 		if !strings.Contains(assembly, "FMULD") {
 			t.Errorf("no arithmetic found in the assembly of %s", name)

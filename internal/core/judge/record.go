@@ -5,6 +5,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	v1 "github.com/lanternhold/lanternhold/internal/core/judge/v1"
+	v2 "github.com/lanternhold/lanternhold/internal/core/judge/v2"
+	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -12,69 +14,151 @@ import (
 // Nothing writes to a slice of it in place, so a plain copy is a snapshot.
 type Record struct {
 	ruling.Balance
-	v1 v1.State
+	// converted says which of the two states is in use. The other is zero.
+	converted bool
+	v1        v1.State
+	v2        v2.State
 }
 
-// rules is one version of the judge, at work on one record.
-type rules interface {
-	codec.Value
-	Apply(f *evidence.Finding, policy *model.Policy, nowMs int64) Outcome
-	Tally(t *Tallies, f *evidence.Finding)
-	Prior(member model.MemberID) evidence.Prior
-	Pardon() Entry
-	Dismiss()
-	Void(machine model.MachineID, policy *model.Policy) (Entry, bool)
-	Reason(policy *model.Policy) string
-	Evidence(policy *model.Policy) Evidence
-	Machines() []model.MachineID
-	Partners() []model.MemberID
-}
+func (r *Record) first() *v1.Record  { return &v1.Record{Balance: &r.Balance, State: &r.v1} }
+func (r *Record) second() *v2.Record { return &v2.Record{Balance: &r.Balance, State: &r.v2} }
 
-func (r *Record) rules() rules { return &v1.Record{Balance: &r.Balance, State: &r.v1} }
+// Version returns that of the rules which the record is kept by.
+func (r *Record) Version() uint8 {
+	if r.converted {
+		return ruling.Version2
+	}
+	return 1
+}
 
 // Code implements codec.Value.
 func (r *Record) Code(c *codec.Coder) {
-	codec.Version(c, "a member's record", 1)
-	(&v1.Record{Balance: &r.Balance, State: &r.v1}).Code(c)
+	version := codec.VersionUpTo(c, "a member's record", r.Version(), ruling.Version2)
+	if c.Decoding() {
+		*r = Record{converted: version == ruling.Version2}
+	}
+	if r.converted {
+		r.second().Code(c)
+	} else {
+		r.first().Code(c)
+	}
 }
 
-// Apply judges one finding, whose usage must have been passed to Claim before.
-// The outcome and the new record depend only on the arguments.
-func (r *Record) Apply(f *evidence.Finding, policy *model.Policy, nowMs int64) Outcome {
-	return r.rules().Apply(f, policy, nowMs)
+// Upgrade converts the record, if it is of version 1 and the policy is not.
+func (r *Record) Upgrade(policy *model.Policy) {
+	if r.converted || !policy.Has(model.Level2) {
+		return
+	}
+	r.second().Convert(new(r.v1.Handover()))
+	r.converted, r.v1 = true, v1.State{}
+}
+
+// Apply judges one finding, whose usage must have been passed to Claim before. custody
+// matters only if it has trials. The outcome and the new record depend only on the arguments.
+func (r *Record) Apply(f *evidence.Finding, custody conviction.Custody, policy *model.Policy, nowMs int64) Outcome {
+	if !r.converted {
+		return r.first().Apply(f, policy, nowMs)
+	}
+	r.second().ObserveTrials(f, custody, policy, nowMs)
+	return r.second().Apply(f, policy, nowMs)
 }
 
 // Tally counts a finding's reports for their witness hosts. Call it before Apply.
-func (r *Record) Tally(t *Tallies, f *evidence.Finding) { r.rules().Tally(t, f) }
+func (r *Record) Tally(t *Tallies, f *evidence.Finding) {
+	if r.converted {
+		r.second().Tally(t, f)
+	} else {
+		r.first().Tally(t, f)
+	}
+}
 
 // Prior returns what the scorer may know of this member from other swarms.
-func (r *Record) Prior(member model.MemberID) evidence.Prior { return r.rules().Prior(member) }
+func (r *Record) Prior(member model.MemberID) evidence.Prior {
+	if r.converted {
+		return r.second().Prior(member)
+	}
+	return r.first().Prior(member)
+}
 
 // Pardon resets standing and evidence, credits doubted bytes, and awards
 // compensation for forfeited ones.
-func (r *Record) Pardon() Entry { return r.rules().Pardon() }
+func (r *Record) Pardon(nowMs int64) Entry {
+	if r.converted {
+		return r.second().Pardon(nowMs)
+	}
+	return r.first().Pardon()
+}
 
 // Dismiss closes a suspect's case until new evidence arrives. Held bytes stay held.
-func (r *Record) Dismiss() { r.rules().Dismiss() }
+func (r *Record) Dismiss() {
+	if r.converted {
+		r.second().Dismiss()
+	} else {
+		r.first().Dismiss()
+	}
+}
+
+// Ban notes that staff have banned the member: for its conviction or, in version 2
+// alone, on their own judgment.
+func (r *Record) Ban(onJudgment bool) {
+	switch {
+	case r.converted && onJudgment:
+		r.second().BanOnJudgment()
+	case r.converted:
+		r.second().ConfirmBan()
+	}
+}
+
+// KeepsBan reports whether a ban of the member still stands.
+func (r *Record) KeepsBan() bool { return r.Standing == Convicted || r.v2.KeepsBan() }
 
 // Void removes a revoked witness host's evidence, makes up for what that cost the
 // member, and reports whether there was any. To preview, call it on a copy.
 func (r *Record) Void(machine model.MachineID, policy *model.Policy) (Entry, bool) {
-	return r.rules().Void(machine, policy)
+	if r.converted {
+		return r.second().Void(machine, policy)
+	}
+	return r.first().Void(machine, policy)
 }
 
 // Reason explains the member's standing in a sentence that names no witness.
-func (r *Record) Reason(policy *model.Policy) string { return r.rules().Reason(policy) }
+func (r *Record) Reason(policy *model.Policy) string {
+	if r.converted {
+		return r.second().Reason()
+	}
+	return r.first().Reason(policy)
+}
 
 // Evidence returns the case against the member.
-func (r *Record) Evidence(policy *model.Policy) Evidence { return r.rules().Evidence(policy) }
-
-// Machines lists, in rising order, the witness hosts that convicting evidence rests on.
-func (r *Record) Machines() []model.MachineID { return r.rules().Machines() }
+func (r *Record) Evidence(policy *model.Policy) Evidence {
+	if r.converted {
+		return r.second().Evidence(policy)
+	}
+	return r.first().Evidence(policy)
+}
 
 // Partners lists, in rising order, members whom the same gaps have followed from swarm to swarm.
-func (r *Record) Partners() []model.MemberID { return r.rules().Partners() }
+func (r *Record) Partners() []model.MemberID {
+	if r.converted {
+		return r.second().Partners()
+	}
+	return r.first().Partners()
+}
+
+// Referral says what about the member only staff can settle. Version 1 has nothing.
+func (r *Record) Referral() Referral { return r.second().Referral() }
+
+// Conviction returns version 2's bets, for reading.
+func (r *Record) Conviction() *conviction.Record { return r.v2.Conviction() }
+
+// Circle returns to whom the member's recent claims went again and again.
+func (r *Record) Circle() ruling.Circle { return r.second().Circle() }
 
 // Explain gives the reason for a verdict, in the words of the version that made it.
 // It names no witness.
-func Explain(v *Verdict) string { return v1.Explain(v) }
+func Explain(v *Verdict) string {
+	if v.Version >= ruling.Version2 {
+		return v2.Explain(v)
+	}
+	return v1.Explain(v)
+}

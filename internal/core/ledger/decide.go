@@ -1,13 +1,15 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Decision is staff's word on a member: StepPardon, StepDismissal or StepBan.
+// Decision is staff's word on a member: StepPardon, StepDismissal, StepBan or StepBanOnJudgment.
 type Decision struct {
 	ID     uint64 // random, and the same when the command is sent again
 	Member model.MemberID
@@ -29,12 +31,16 @@ func (d *Decision) Code(c *codec.Coder) {
 func (d *Decision) Check(account *Account) error {
 	convicted := account.Standing == judge.Convicted
 	switch {
-	case d.Actor == "" || (d.Kind != StepPardon && d.Kind != StepDismissal && d.Kind != StepBan):
+	case d.Actor == "" || !slices.Contains([]StepKind{StepPardon, StepDismissal, StepBan, StepBanOnJudgment}, d.Kind):
 		return machine.Refuse(machine.Invalid, "not a staff decision")
 	case d.Kind == StepBan && !convicted:
 		return machine.Refuse(machine.Conflict, "member %d is not convicted, so there is no ban to confirm", d.Member)
 	case d.Kind == StepDismissal && convicted:
 		return machine.Refuse(machine.Conflict, "member %d is convicted; only a pardon undoes that", d.Member)
+	case d.Kind == StepDismissal && account.Referral().StopsCredit():
+		return machine.Refuse(machine.Conflict, "member %d's credit is stopped (%s); a dismissal does not undo that, and a pardon does", d.Member, account.Referral())
+	case d.Kind == StepBanOnJudgment && account.Standing != judge.Suspect:
+		return machine.Refuse(machine.Conflict, "member %d is not a suspect, so it cannot be banned on staff's judgment", d.Member)
 	}
 	return nil
 }
@@ -47,6 +53,9 @@ var Decide = machine.Command(3, func(s *Shard, at machine.Stamp, d *Decision) (A
 	}
 	if err := s.checkOwner(d.Member); err != nil {
 		return account, err
+	}
+	if d.Kind == StepBanOnJudgment && !s.policy().Has(model.Level2) {
+		return account, errLevelNotReached
 	}
 	if err := d.Check(&account); err != nil {
 		return account, err

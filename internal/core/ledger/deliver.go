@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
@@ -37,6 +38,7 @@ func (s *Shard) deliver(at machine.Stamp, batch *outbox.Batch) (outbox.Cursor, e
 }
 
 // checkBatch refuses what no torrent shard sends, since it could lower a total.
+// Findings that are newer than the shard's rules have to be sent again.
 func (s *Shard) checkBatch(batch *outbox.Batch) error {
 	for i := range batch.Usage {
 		u := &batch.Usage[i]
@@ -48,6 +50,9 @@ func (s *Shard) checkBatch(batch *outbox.Batch) error {
 		}
 	}
 	for i := range batch.Findings {
+		if batch.Findings[i].Version >= evidence.Version2 && !s.policy().Has(model.Level2) {
+			return errLevelNotReached
+		}
 		if err := s.checkOwner(batch.Findings[i].Member); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"slices"
 
@@ -13,8 +14,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
-
-const snapshotVersion = 1
 
 // PageRowsMax is the most rows that one query returns. Queries and commands take
 // turns, so a long page would hold credit up.
@@ -88,7 +87,12 @@ func (s *Shard) Restore(snapshot []byte) error {
 
 // Code implements codec.Value.
 func (s *state) Code(c *codec.Coder) {
-	codec.Version(c, "ledger snapshot", snapshotVersion)
+	// The format's version is the feature level.
+	level := model.Level1
+	if !c.Decoding() {
+		level = s.policy().FeatureLevel()
+	}
+	c.SetLevel(codec.VersionUpTo(c, "ledger snapshot", uint8(level), uint8(model.LevelMax)))
 	codec.Slice(c, &s.policies)
 	if len(s.policies) == 0 {
 		c.Fail("no policy")
@@ -121,6 +125,9 @@ func policyAt(policies []model.Policy, revision uint64) *model.Policy {
 	}
 	return &policies[i]
 }
+
+// errLevelNotReached is no refusal, so the caller tries again.
+var errLevelNotReached = errors.New("this member shard has not reached feature level 2 yet")
 
 // SetPolicy replaces the policy, unless its revision is not newer. Tend then
 // voids the evidence of newly revoked machines.

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -13,8 +15,9 @@ import (
 const (
 	// packSteps trades disk for memory: half that many wait in the average account.
 	packSteps = 8
-	// packVersion follows stepVersion, which marks a value of one step.
-	packVersion = 2
+	// A pack's format is one more than the version of the judge whose steps it packs.
+	// That leaves stepVersion to mark a value of one step.
+	packFormatMax = 3
 
 	// usualHeldBytes is about the median of what a member has waiting for verdicts.
 	usualHeldBytes = 64 << 20
@@ -27,6 +30,8 @@ func (p Place) endsPack() bool { return p.Steps()%packSteps == 1 }
 // pack is a run of one member's steps. What they have in common comes first, so
 // one can be added without reading the others.
 type pack struct {
+	// judge is the version of the first step's. Steps of another are spelled out.
+	judge uint8
 	// The first step's policy and window, and the totals before it.
 	revision            uint64
 	windowNumber        int64
@@ -38,7 +43,7 @@ type pack struct {
 
 // Code implements codec.Value. A decoded pack points into its input.
 func (p *pack) Code(c *codec.Coder) {
-	codec.Version(c, "history pack", packVersion)
+	p.judge = codec.VersionUpTo(c, "history pack", p.judge+1, packFormatMax) - 1
 	codec.Uint(c, &p.revision)
 	codec.Int(c, &p.windowNumber)
 	codec.Int(c, &p.forfeited)
@@ -49,9 +54,9 @@ func (p *pack) Code(c *codec.Coder) {
 
 // appendToPack appends to dst a pack, which may be empty, with one more step.
 // periods is any of the cluster's policies, since window and interval never change.
-func appendToPack(dst, encoded []byte, step *Step, before Totals, periods *model.Policy) []byte {
+func appendToPack(dst, encoded []byte, step *Step, judgeVersion uint8, before Totals, periods *model.Policy) []byte {
 	p := pack{
-		revision: step.PolicyRevision, windowNumber: step.Finding.WindowStartMs / periods.WindowMs,
+		judge: judgeVersion, revision: step.PolicyRevision, windowNumber: step.Finding.WindowStartMs / periods.WindowMs,
 		credited: before.Credited, forfeited: before.Forfeited,
 	}
 	if len(encoded) > 0 {
@@ -64,7 +69,7 @@ func appendToPack(dst, encoded []byte, step *Step, before Totals, periods *model
 	}
 	// The steps are gathered past the end of dst, and then moved behind their header.
 	c := codec.Encoder(append(dst, p.steps...))
-	p.codeStep(&c, step, before, periods)
+	p.codeStep(&c, step, judgeVersion, before, periods)
 	p.steps = c.Buffer()[len(dst):]
 	gathered := len(c.Buffer())
 	p.Code(&c)
@@ -86,7 +91,8 @@ func unpack(steps []PlacedStep, encoded []byte, member model.MemberID, last Plac
 	for before := (Totals{Credited: p.credited, Forfeited: p.forfeited}); len(c.Buffer()) > 0; {
 		steps = append(steps, PlacedStep{Member: member})
 		step := &steps[len(steps)-1].Step
-		if p.codeStep(&c, step, before, periods); step.Kind == StepFinding {
+		p.codeStep(&c, step, p.judge, before, periods)
+		if step.Kind == StepFinding {
 			step.Finding.Member = member
 		}
 		before = step.After
@@ -99,9 +105,9 @@ func unpack(steps []PlacedStep, encoded []byte, member model.MemberID, last Plac
 }
 
 // codeStep packs a finding's step that is in line with its pack, and spells any other out.
-func (p *pack) codeStep(c *codec.Coder, s *Step, before Totals, periods *model.Policy) {
+func (p *pack) codeStep(c *codec.Coder, s *Step, judgeVersion uint8, before Totals, periods *model.Policy) {
 	b := &codec.Bits{Coder: c}
-	if !b.Is(s.Kind == StepFinding && s.Finding.WindowStartMs%periods.WindowMs == 0 && s.After == s.totalsFrom(before, s.After.Claimed)) {
+	if !b.Is(s.Kind == StepFinding && judgeVersion == p.judge && s.Finding.WindowStartMs%periods.WindowMs == 0 && s.After == s.totalsFrom(before, s.After.Claimed)) {
 		s.Code(c)
 		return
 	}
@@ -112,8 +118,12 @@ func (p *pack) codeStep(c *codec.Coder, s *Step, before Totals, periods *model.P
 		s.PolicyRevision = p.revision
 	}
 	p.codeWindow(b, s, periods)
+	if p.judge >= ruling.Version2 && !codec.Guess(b, &s.Finding.Version, evidence.Version2) {
+		codec.Small(b, &s.Finding.Version, 0)
+	}
 	s.Finding.Pack(b, periods.IntervalMs)
-	s.Outcome.Pack(b, &s.Finding)
+	s.codeCustody(c)
+	s.Outcome.Pack(b, &s.Finding, p.judge)
 
 	after := s.totalsFrom(before, s.After.Claimed)
 	held := after.Claimed - after.Credited - after.Forfeited

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -55,10 +56,14 @@ const (
 	StepBan
 	StepVoid
 	StepExpiry
+	// StepBanOnJudgment bans a suspect that is not convicted.
+	StepBanOnJudgment
+	// StepNewRules reopens a conviction by version 1.
+	StepNewRules
 )
 
 func (k StepKind) String() string {
-	names := [...]string{"finding", "pardon", "dismissal", "ban", "voided_evidence", "expiry"}
+	names := [...]string{"finding", "pardon", "dismissal", "ban", "voided_evidence", "expiry", "ban_on_judgment", "new_rules"}
 	if int(k) >= len(names) {
 		return "unknown"
 	}
@@ -87,10 +92,11 @@ type Step struct {
 	Kind           StepKind
 	AtMs           int64
 	PolicyRevision uint64
-	Before         *judge.Record    // set at checkpoints
-	Finding        evidence.Finding // for StepFinding
-	Machine        model.MachineID  // for StepVoid
-	Actor, Reason  string           // for staff's decisions
+	Before         *judge.Record      // set at checkpoints
+	Finding        evidence.Finding   // for StepFinding
+	Custody        conviction.Custody // for a Finding with trials
+	Machine        model.MachineID    // for StepVoid
+	Actor, Reason  string             // for staff's decisions
 
 	Outcome judge.Outcome
 	After   Totals
@@ -106,6 +112,7 @@ func (s *Step) Code(c *codec.Coder) {
 	codec.Optional(c, &s.Before)
 	if s.Kind == StepFinding {
 		s.Finding.Code(c)
+		s.codeCustody(c)
 	} else {
 		codec.Uint(c, &s.Machine)
 		codec.String(c, &s.Actor)
@@ -121,21 +128,34 @@ func (s *Step) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Digest)
 }
 
+func (s *Step) codeCustody(c *codec.Coder) {
+	if len(s.Finding.Trials) > 0 {
+		s.Custody.Code(c)
+	}
+}
+
 // judge runs the step on a record. The ledger and replay both go through here.
 func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
+	// Sweeps visit every record, and must not give each a step for its conversion alone.
+	// Conversion drops all that witnesses said, so a voiding has nothing to add to it.
+	if s.Kind != StepExpiry && s.Kind != StepVoid && s.Finding.Version >= evidence.Version2 {
+		record.Upgrade(policy)
+	}
 	var outcome judge.Outcome
 	switch s.Kind {
 	case StepFinding:
-		outcome = record.Apply(&s.Finding, policy, s.AtMs)
+		outcome = record.Apply(&s.Finding, s.Custody, policy, s.AtMs)
 	case StepPardon:
-		outcome.Later = record.Pardon()
+		outcome.Later = record.Pardon(s.AtMs)
 	case StepDismissal:
 		record.Dismiss()
 	case StepVoid:
 		outcome.Later, _ = record.Void(s.Machine, policy)
 	case StepExpiry:
 		outcome.Later = record.Expire(policy, s.AtMs)
-	case StepBan:
+	case StepBan, StepBanOnJudgment:
+		record.Ban(s.Kind == StepBanOnJudgment)
+	case StepNewRules:
 	}
 	return outcome
 }
@@ -162,7 +182,7 @@ func (s *Shard) take(account *Account, step *Step) bool {
 	s.record(account, step, totalsOf(&before))
 
 	convicted := account.Standing == judge.Convicted
-	account.Banned = convicted && (account.Banned || step.Kind == StepBan)
+	account.Banned = account.KeepsBan() && (account.Banned || step.Kind == StepBan || step.Kind == StepBanOnJudgment)
 	if convicted && before.Standing != judge.Convicted {
 		account.convicting = account.Last
 		s.convictions++
@@ -195,7 +215,7 @@ func (s *Shard) record(account *Account, step *Step, before Totals) {
 		s.put(historyKey(account.Member, account.Last), step)
 		return
 	}
-	s.scratch = appendToPack(s.scratch[:0], account.latest, step, before, s.periods())
+	s.scratch = appendToPack(s.scratch[:0], account.latest, step, account.Version(), before, s.periods())
 	if account.latest = nil; account.Last.endsPack() {
 		s.archive.Put(historyKey(account.Member, account.Last), s.scratch)
 	} else {

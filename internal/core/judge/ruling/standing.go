@@ -22,7 +22,7 @@ func (s Standing) MarshalText() ([]byte, error) { return []byte(s.String()), nil
 func (s *Standing) UnmarshalText(text []byte) error { return parseName(s, Convicted, text) }
 
 // Evidence sums up the case against a member. LogE values are natural logs of
-// e-values, and conviction takes Threshold.
+// e-values, and conviction takes Threshold. Only version 1 has those of balance and witness.
 type Evidence struct {
 	ClosedLogE  float64 `json:"closed_log_e"`
 	BalanceLogE float64 `json:"balance_log_e"`
@@ -32,4 +32,8 @@ type Evidence struct {
 	BackedRatio float64 `json:"backed_ratio"`
 	Swarms      int     `json:"swarms"`
 	Machines    int     `json:"machines"`
+	// Wins and Losses count version 2's bets, and Passed its closed audits with no excess.
+	Wins   int   `json:"wins"`
+	Losses int   `json:"losses"`
+	Passed int64 `json:"passed"`
 }

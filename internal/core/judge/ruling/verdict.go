@@ -33,6 +33,8 @@ func (k *Kind) UnmarshalText(text []byte) error { return parseName(k, Guilty, te
 // Verdict is the final word on one member's claims in one torrent's window.
 // It is comparable, so replay can check it with ==.
 type Verdict struct {
+	// Version is that of the judge, or zero for the first.
+	Version       uint8
 	InfoHash      model.InfoHash
 	WindowStartMs int64
 	Kind          Kind
@@ -46,13 +48,43 @@ type Verdict struct {
 	ReportsMissing, Suspect, Convicted bool
 	ByClosedAudits                     bool
 	Swarms, Machines                   uint8
+
+	// The rest is version 2's.
+
+	ClaimScore evidence.ClaimScore
+	// AtBar is set when credit was stopped short of a conviction, and Advanced when the
+	// allowance paid for some of the claim.
+	AtBar, Advanced bool
+}
+
+// Version2 marks the verdicts of the second judge.
+const Version2 = 2
+
+// VerdictOn returns the part of version 2's verdict that repeats its finding.
+func VerdictOn(f *evidence.Finding) Verdict {
+	v := echo(f)
+	v.Version, v.Uplink, v.ClaimScore = Version2, f.UplinkResidual, f.ClaimScore
+	return v
+}
+
+// codeKind codes Kind with Version above it, since the first version's verdicts had none.
+func (v *Verdict) codeKind(c *codec.Coder) {
+	const kindBits = 3
+	both := v.Version<<kindBits | uint8(v.Kind)
+	codec.Uint(c, &both)
+	if c.Decoding() {
+		v.Version, v.Kind = both>>kindBits, Kind(both&(1<<kindBits-1))
+	}
+	if v.Version > Version2 {
+		c.FailTooNew("a verdict has version %d", v.Version)
+	}
 }
 
 // Code implements codec.Value.
 func (v *Verdict) Code(c *codec.Coder) {
 	v.InfoHash.Code(c)
 	codec.Int(c, &v.WindowStartMs)
-	codec.Uint(c, &v.Kind)
+	v.codeKind(c)
 	codec.Int(c, &v.Claimed)
 	codec.Near(c, &v.Credited, v.Claimed)
 	codec.Int(c, &v.LogValue)
@@ -64,6 +96,10 @@ func (v *Verdict) Code(c *codec.Coder) {
 	if v.Kind == Guilty {
 		codec.Uint(c, &v.Swarms)
 		codec.Uint(c, &v.Machines)
+	}
+	if v.Version >= Version2 {
+		codec.Int(c, &v.ClaimScore)
+		codec.Flags(c, &v.AtBar, &v.Advanced)
 	}
 }
 

@@ -86,7 +86,7 @@ func TestAuditsConvictEachKindOfFaker(t *testing.T) {
 			a.wantStanding(cheat, judge.Convicted)
 			a.wantVerdict(cheat, judge.Guilty, c.reason)
 			r := a.record(cheat)
-			if r.Held() != 0 || r.ConvictedAtMs == 0 || a.lastVerdict(cheat).Confidence() < 1-1e-5 || len(r.Machines()) < 2 {
+			if r.Held() != 0 || r.ConvictedAtMs == 0 || a.lastVerdict(cheat).Confidence() < 1-1e-5 || r.Evidence(&a.policy).Machines < 2 {
 				t.Errorf("convicted with %+v", r)
 			}
 			credited := r.Credited
@@ -237,7 +237,7 @@ func TestPardonCompensatesOnce(t *testing.T) {
 	a.audit(cheat, tripling, 80)
 	a.wantStanding(cheat, judge.Convicted)
 	for range 2 {
-		a.step(cheat, func(r *judge.Record) []judge.Entry { return []judge.Entry{r.Pardon()} })
+		a.step(cheat, func(r *judge.Record) []judge.Entry { return []judge.Entry{r.Pardon(0)} })
 	}
 	a.trade(cheat, gB)
 	a.settle()

@@ -84,7 +84,7 @@ func hostileActions(k *tracker) map[string]func(*rapid.T) {
 			k.policy.Enforcement = rapid.SampledFrom([]model.Enforcement{model.EnforceObserve, model.EnforceHold, model.EnforceConvict}).Draw(t, "stage")
 			k.policy.HeldExpiryMs = amount(t)
 		},
-		"pardon": staff(func(_ *rapid.T, r *judge.Record) judge.Entry { return r.Pardon() }),
+		"pardon": staff(func(_ *rapid.T, r *judge.Record) judge.Entry { return r.Pardon(0) }),
 		"expire": staff(func(_ *rapid.T, r *judge.Record) judge.Entry { return r.Expire(&k.policy, k.doneMs) }),
 		"void": staff(func(t *rapid.T, r *judge.Record) judge.Entry {
 			entry, _ := r.Void(anyMachine.Draw(t, "machine"), &k.policy)

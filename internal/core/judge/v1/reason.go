@@ -82,14 +82,5 @@ func (r *Record) Evidence(policy *model.Policy) ruling.Evidence {
 	}
 }
 
-// Machines lists, in rising order, the machines that convicting evidence rests on.
-func (r *Record) Machines() []model.MachineID {
-	var machines []model.MachineID
-	for _, g := range r.bets.gains {
-		machines = append(machines, g.machine)
-	}
-	return machines
-}
-
 // Partners lists, in rising order, members whom the same gaps have followed from swarm to swarm.
 func (r *Record) Partners() []model.MemberID { return r.gaps.Partners() }

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score"
 )
@@ -199,7 +200,7 @@ func (k *tracker) judge(f *evidence.Finding) {
 	var outcome judge.Outcome
 	k.record(f.Member).Tally(&k.tallies, f)
 	k.step(f.Member, func(r *judge.Record) []judge.Entry {
-		outcome = r.Apply(f, &k.policy, k.doneMs)
+		outcome = r.Apply(f, conviction.Custody{}, &k.policy, k.doneMs)
 		return []judge.Entry{outcome.Credit, outcome.Later}
 	})
 	v := &outcome.Verdict

@@ -1,0 +1,84 @@
+package v2
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// backing says how much of a member's claims since its last pardon is backed,
+// whatever was paid for them.
+type backing struct {
+	judged int64
+	// unbacked is the part of judged that nothing backs. The next six are parts of it.
+	unbacked int64
+	// excused is believed all the same, and advanced is what the allowance paid of that.
+	excused, advanced int64
+	// explained has an innocent cause, believed or not.
+	explained int64
+	// overCap and overSpeed were withdrawn by a limit, so no swarm can release them.
+	overCap, overSpeed int64
+	// dismissed is what staff have looked at.
+	dismissed int64
+	// owed is backed, but was not paid because credit was stopped.
+	owed int64
+}
+
+func (b *backing) code(c *codec.Coder, lifetimeJudged int64) {
+	codec.Near(c, &b.judged, lifetimeJudged)
+	for _, amount := range [...]*int64{&b.unbacked, &b.excused, &b.advanced, &b.explained, &b.overCap, &b.overSpeed, &b.dismissed, &b.owed} {
+		codec.Int(c, amount)
+	}
+}
+
+// grant is a finding's bytes once the member's record has been applied.
+type grant struct {
+	// claimed is less than the finding's only when the totals have saturated.
+	claimed int64
+	// backed is the part of claimed to pay, and released is of earlier claims.
+	backed, released int64
+	// overCap and overSpeed are what the limits withdrew.
+	overCap, overSpeed int64
+}
+
+// grant bounds a finding by the record, since no finding may back more than was claimed.
+func (b *backing) grant(f *evidence.Finding, pending int64) grant {
+	claimed := within(f.Claimed, pending)
+	return grant{claimed: claimed, backed: within(f.Backed, claimed), released: within(f.Released, b.unbacked-b.overCap-b.overSpeed)}
+}
+
+// add books a grant. It returns how many of the released bytes the allowance had
+// already paid for, which must not be paid again.
+func (b *backing) add(f *evidence.Finding, g *grant) (repaid int64) {
+	b.judged += g.claimed
+	b.unbacked += g.claimed - g.backed - g.released
+	b.overCap, b.overSpeed = b.overCap+g.overCap, b.overSpeed+g.overSpeed
+	b.excused, b.explained = shifted(b.excused, f.Excused), shifted(b.explained, f.Explained)
+	b.bound()
+	repaid = within(b.advanced-b.payable(), g.released)
+	b.advanced -= repaid
+	return repaid
+}
+
+// bound keeps the parts of unbacked within it.
+func (b *backing) bound() {
+	open := b.unbacked - b.overCap - b.overSpeed
+	b.excused, b.explained, b.dismissed = min(b.excused, open), min(b.explained, open), min(b.dismissed, b.unbacked)
+}
+
+// payable is the most that the allowance may have paid.
+func (b *backing) payable() int64 { return b.excused + b.overCap }
+
+// innocent is the unbacked bytes with a known innocent cause.
+func (b *backing) innocent() int64 { return max(b.excused, b.explained) }
+
+// within returns amount, but at most limit and at least zero.
+func within(amount, limit int64) int64 { return max(0, min(amount, limit)) }
+
+// shifted adds a change of either sign to an amount, which stays between 0 and 2^63-1.
+func shifted(amount, change int64) int64 {
+	if change < 0 {
+		return max(0, amount+change)
+	}
+	return model.Add(amount, change)
+}

@@ -1,0 +1,179 @@
+package v2
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const (
+	// hostsToAgree is derived: one lying host must neither prove possession nor refute it.
+	hostsToAgree = 2
+	// hostsRemembered is derived: enough still agree after one of them is revoked.
+	hostsRemembered = hostsToAgree + 1
+	// observationWindows is chosen: an observation lasts a week of default windows.
+	observationWindows = 7 * 48
+	// denialsMax bounds the record. It is more than twice the hosts of a large site.
+	denialsMax = 128
+)
+
+// hosts holds what witness hosts have observed of the member. Every observation names
+// its host, so that revoking one removes exactly its effects.
+type hosts struct {
+	// verified had a piece that passed its hash check, and failed one that did not.
+	verified, failed observers
+	// refuted got nothing good in a possession audit, since the last verified piece.
+	refuted observers
+	// passed ran a closed audit in which the member claimed no more than it was asked for.
+	passed observers
+	// everVerified keeps verified's hosts after their observations have expired.
+	everVerified observers
+	denials      []denial
+}
+
+// denial is held bytes that a host was assigned to take, and says that it did not get.
+type denial struct {
+	host  model.MachineID
+	bytes int64
+}
+
+// observers lists the latest few hosts that observed one thing, oldest first.
+type observers []observation
+
+type observation struct {
+	host model.MachineID
+	// window is the number of the window in which it did, or zero where that does not matter.
+	window int64
+}
+
+func (h *hosts) lists() [5]*observers {
+	return [...]*observers{&h.verified, &h.failed, &h.refuted, &h.passed, &h.everVerified}
+}
+
+func (h *hosts) Code(c *codec.Coder) {
+	for _, list := range h.lists() {
+		codec.SliceOf(c, (*[]observation)(list), func(c *codec.Coder, v *observation) {
+			codec.Uint(c, &v.host)
+			codec.Int(c, &v.window)
+		})
+	}
+	codec.SliceOf(c, &h.denials, func(c *codec.Coder, v *denial) {
+		codec.Uint(c, &v.host)
+		codec.Int(c, &v.bytes)
+	})
+}
+
+// remove drops the observations that match, and reports whether there were any.
+func (o *observers) remove(matches func(observation) bool) bool {
+	if !slices.ContainsFunc(*o, matches) {
+		return false
+	}
+	*o = slices.DeleteFunc(slices.Clone(*o), matches)
+	return true
+}
+
+func (o *observers) add(host model.MachineID, window int64) {
+	o.remove(func(seen observation) bool { return seen.host == host })
+	*o = append(slices.Clip((*o)[max(0, len(*o)+1-hostsRemembered):]), observation{host, window})
+}
+
+func (o observers) anyBut(host model.MachineID) bool {
+	return slices.ContainsFunc(o, func(seen observation) bool { return seen.host != host })
+}
+
+func (h *hosts) observe(f *evidence.Finding, policy *model.Policy) {
+	window := f.WindowStartMs / max(1, policy.WindowMs)
+	for _, list := range [...]*observers{&h.verified, &h.failed, &h.refuted} {
+		list.remove(func(seen observation) bool { return window-seen.window > observationWindows })
+	}
+	for i := range f.Hosts {
+		seen := &f.Hosts[i]
+		if policy.Revokes(seen.Machine) {
+			continue
+		}
+		if seen.Verified > 0 {
+			h.verified.add(seen.Machine, window)
+			h.everVerified.add(seen.Machine, 0)
+			h.refuted = nil
+		} else if seen.Refuted {
+			h.refuted.add(seen.Machine, window)
+		}
+		if seen.Failed > 0 {
+			h.failed.add(seen.Machine, window)
+		}
+	}
+	for i := range f.Trials {
+		if trial := &f.Trials[i]; trial.Passed() && !policy.Revokes(trial.Machine) {
+			h.passed.add(trial.Machine, 0)
+		}
+	}
+}
+
+// deny notes a finding's denials, none of which can pass the bytes that are unbacked.
+func (h *hosts) deny(f *evidence.Finding, unbacked int64) {
+	if unbacked == 0 {
+		h.denials = nil
+		return
+	}
+	for _, seen := range f.Hosts {
+		i := slices.IndexFunc(h.denials, func(d denial) bool { return d.host == seen.Machine })
+		switch {
+		case seen.Denied <= 0:
+		case i >= 0:
+			h.denials = slices.Clone(h.denials)
+			h.denials[i].bytes = min(unbacked, model.Add(h.denials[i].bytes, seen.Denied))
+		case len(h.denials) < denialsMax:
+			h.denials = append(slices.Clip(h.denials), denial{seen.Machine, min(unbacked, seen.Denied)})
+		}
+	}
+}
+
+// void removes all that a host observed, and returns the bytes that it denied.
+func (h *hosts) void(host model.MachineID) (denied int64, observed bool) {
+	for _, list := range h.lists() {
+		removed := list.remove(func(seen observation) bool { return seen.host == host })
+		observed = observed || removed
+	}
+	i := slices.IndexFunc(h.denials, func(d denial) bool { return d.host == host })
+	if i < 0 {
+		return 0, observed
+	}
+	denied = h.denials[i].bytes
+	h.denials = slices.Delete(slices.Clone(h.denials), i, i+1)
+	return denied, true
+}
+
+// served reports whether the member has passed an audit of any kind.
+func (h *hosts) served() bool { return len(h.everVerified)+len(h.passed) > 0 }
+
+func (h *hosts) fill(prior *evidence.Prior) {
+	prior.EverVerified, prior.FailedPiece = len(h.everVerified) > 0, len(h.failed) > 0
+	switch {
+	case len(h.refuted) >= hostsToAgree:
+		prior.Possession = evidence.PossessionRefuted
+	case len(h.verified) >= hostsToAgree:
+		prior.Possession = evidence.PossessionProved
+	}
+}
+
+// Tally counts a finding's observations for their hosts. Call it before Apply.
+//
+// A host is contrary if it denies the bytes of a member that has a record or serves other
+// hosts, or if it alone has data from a member that other hosts found to hold none.
+func (r *Record) Tally(t *ruling.Tallies, f *evidence.Finding) {
+	for _, seen := range f.Hosts {
+		serves := r.Standing == ruling.Good && (r.hasRecord() || r.hosts.everVerified.anyBut(seen.Machine))
+		empty := len(r.hosts.refuted) >= hostsToAgree
+		if !serves && !empty {
+			continue
+		}
+		tally := ruling.Tally{Machine: seen.Machine, Samples: 1}
+		if empty && seen.Verified > 0 || !empty && seen.Verified == 0 && seen.Denied > 0 {
+			tally.Contrary = 1
+		}
+		t.Merge(ruling.Tallies{tally})
+	}
+}

@@ -1,0 +1,156 @@
+package v2
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Apply judges one finding of either version of the scorer. One of version 1 moves credit
+// and belief, and its samples are ignored.
+func (r *Record) Apply(f *evidence.Finding, policy *model.Policy, nowMs int64) ruling.Outcome {
+	r.learn(f, policy)
+	g := r.back(f, policy)
+
+	// A conviction always comes with a verdict, and never with one that lacks a report.
+	// Proof stays meanwhile, so silence only delays it.
+	mayConvict := f.Claimed > 0 && !f.ReportsMissing && policy.Enforcement == model.EnforceConvict
+	if mayConvict && r.proven() && r.Standing != ruling.Convicted && !policy.ConvictionsPaused {
+		r.Standing, r.ConvictedAtMs = ruling.Convicted, nowMs
+	}
+
+	out := ruling.Outcome{HasVerdict: f.Claimed > 0, Verdict: ruling.VerdictOn(f), Later: ruling.Entry{Cause: ruling.CauseRelease}}
+	out.Verdict.Claimed = g.claimed
+	if r.creditStopped(policy) {
+		r.withhold(&out, f, &g, mayConvict, policy, nowMs)
+	} else {
+		r.pay(&out, f, &g, policy, nowMs)
+	}
+	r.payRevokedDenials(&out.Later, f, policy)
+	r.reviewStanding()
+
+	v := &out.Verdict
+	v.Credited, v.Suspect, v.LogValue = out.Credit.Credited, r.Standing == ruling.Suspect, exact.Fix(r.guilt.LogEValue())
+	if !out.HasVerdict {
+		*v = ruling.Verdict{}
+	}
+	if out.Later.Empty() {
+		out.Later = ruling.Entry{}
+	}
+	return out
+}
+
+// learn adds a finding's evidence.
+func (r *Record) learn(f *evidence.Finding, policy *model.Policy) {
+	if restsOnRevokedHost(f, policy) {
+		f = new(*f)
+		f.Lesson.Witness = evidence.Likelihoods{}
+	}
+	r.belief.Learn(f)
+	r.gaps.Observe(f)
+	r.hosts.observe(f, policy)
+	r.takers.observe(f)
+}
+
+// restsOnRevokedHost is true of a finding that was scored before a revocation, and arrives after it.
+func restsOnRevokedHost(f *evidence.Finding, policy *model.Policy) bool {
+	for i := range f.Hosts {
+		if policy.Revokes(f.Hosts[i].Machine) {
+			return true
+		}
+	}
+	return f.Version < evidence.Version2 // it does not name its hosts
+}
+
+// back applies the limits to a finding, and books what is left as backed.
+func (r *Record) back(f *evidence.Finding, policy *model.Policy) grant {
+	g := r.backing.grant(f, r.Pending())
+	r.speed.limit(f, &g, policy)
+	r.freeCopies.limit(f, &g)
+	innocentBefore := r.backing.innocent()
+	repaid := r.backing.add(f, &g)
+	r.streak.add(f.WindowStartMs, &g, r.backing.innocent()-innocentBefore)
+	r.hosts.deny(f, r.backing.unbacked)
+	if f.Version >= evidence.Version2 {
+		r.allowance.earned = model.Add(r.allowance.earned, g.backed+g.released)
+	}
+	r.allowance.refund(repaid)
+	g.released -= repaid
+	return g
+}
+
+func (r *Record) creditStopped(policy *model.Policy) bool {
+	return policy.Enforcement != model.EnforceObserve && (r.Standing == ruling.Convicted || r.atBar())
+}
+
+// pay credits what is backed and what the allowance covers, and holds the rest.
+func (r *Record) pay(out *ruling.Outcome, f *evidence.Finding, g *grant, policy *model.Policy, nowMs int64) {
+	r.payOwed(&out.Later)
+	r.Release(&out.Later, g.released, model.Scale(max(0, f.ReleasedWeighted), g.released, max(0, f.Released)))
+	r.Judged += g.claimed
+	advanced := r.advance(g.claimed-g.backed, nowMs)
+	believed := g.backed + advanced
+	credited := believed
+	if policy.Enforcement == model.EnforceObserve {
+		credited = g.claimed
+	}
+	weighted := worth(f, credited)
+	r.Pay(&out.Credit, credited, weighted)
+	r.Hold(g.claimed-credited, worth(f, g.claimed)-weighted, policy, nowMs)
+	r.Release(&out.Later, r.advance(r.Doubted(), nowMs), -1)
+
+	v := &out.Verdict
+	v.Advanced = advanced > 0
+	switch {
+	case believed < g.claimed && g.overSpeed > 0:
+		v.Hold = evidence.HoldImpossible
+	case believed < g.claimed && g.overCap > 0:
+		v.Hold = evidence.HoldFree
+	case believed < g.claimed:
+		v.Hold = max(f.Hold, evidence.HoldUnreceived)
+	case f.ReportsMissing || g.claimed == 0:
+	case f.Seen:
+		v.Kind = ruling.Verified
+	default:
+		v.Kind = ruling.Plausible
+	}
+}
+
+// worth returns a part of a finding's claim with its multipliers.
+func worth(f *evidence.Finding, bytes int64) int64 {
+	return model.Scale(max(0, f.Weighted), bytes, max(0, f.Claimed))
+}
+
+// advance returns how many excused bytes the allowance pays now, up to most, and books them.
+func (r *Record) advance(most, nowMs int64) int64 {
+	bytes := r.allowance.spend(min(most, r.backing.payable()-r.backing.advanced), nowMs)
+	r.backing.advanced += bytes
+	return bytes
+}
+
+// payOwed pays for the backed bytes that were withheld while credit was stopped.
+func (r *Record) payOwed(entry *ruling.Entry) {
+	r.Restore(entry, r.backing.owed)
+	r.backing.owed = 0
+}
+
+// withhold credits nothing. It forfeits all that a convicted member has held, once a
+// verdict can say guilty.
+func (r *Record) withhold(out *ruling.Outcome, f *evidence.Finding, g *grant, mayConvict bool, policy *model.Policy, nowMs int64) {
+	v := &out.Verdict
+	v.Convicted, v.AtBar = r.Standing == ruling.Convicted, r.Standing != ruling.Convicted
+	guilty := v.Convicted && mayConvict
+	r.backing.owed = model.Add(r.backing.owed, g.backed+g.released)
+	if guilty {
+		out.Later.Cause = ruling.CauseConviction
+		r.Forfeit(&out.Later, r.Doubted())
+	}
+	r.Judged += g.claimed
+	r.Hold(g.claimed, worth(f, g.claimed), policy, nowMs)
+	if guilty {
+		r.Forfeit(&out.Credit, g.claimed)
+		r.GuiltyVerdicts++
+		v.Kind = ruling.Guilty
+	}
+}

@@ -1,0 +1,151 @@
+package v2
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const (
+	// uplinkBytesPerSecMax is chosen: 25 Gbit/s without a pause, over all torrents.
+	uplinkBytesPerSecMax = 25e9 / 8
+	// burstBytes is chosen so that the limit leaves a cluster with windows of seconds alone.
+	burstBytes = 256 << 30
+	// speedWindows is derived: shards deliver at most two windows apart unless one is down.
+	speedWindows = 3
+)
+
+// speed is the member's upload over all its torrents, which no one swarm can see.
+type speed struct {
+	// windows holds the latest ones in which it claimed upload, newest first.
+	windows [speedWindows]windowUpload
+	// provenLogRate is the log of its best proven rate. It sinks a little with each lower one.
+	provenLogRate exact.Fixed
+}
+
+// windowUpload sums the claims that were judged in one window.
+type windowUpload struct{ startMs, bytesPerSec int64 }
+
+func (s *speed) Code(c *codec.Coder) {
+	var previousMs int64
+	for i := range s.windows {
+		w := &s.windows[i]
+		// Starts lie close together, so each is coded against the one before.
+		earlierMs := previousMs - w.startMs
+		codec.Int(c, &earlierMs)
+		if c.Decoding() {
+			w.startMs = previousMs - earlierMs
+		}
+		codec.Int(c, &w.bytesPerSec)
+		previousMs = w.startMs
+	}
+	codec.Int(c, &s.provenLogRate)
+}
+
+// limit adds a finding, and withdraws the backing of a claim that takes the member's
+// total beyond any real line. That claim is not added, so it costs the others nothing.
+func (s *speed) limit(f *evidence.Finding, g *grant, policy *model.Policy) {
+	if g.claimed > 0 {
+		// One window's claims can span a window and an interval, and one claim more than that.
+		spanSec := float64(max(1, policy.WindowMs+policy.IntervalMs)) / 1000
+		rate := exact.Amount(min(exact.Exp(f.LogRate.Float()), float64(g.claimed)/spanSec))
+		w := s.window(f.WindowStartMs)
+		total := model.Add(w.bytesPerSec, rate)
+		if float64(total) > uplinkBytesPerSecMax+burstBytes/spanSec {
+			g.backed, g.overSpeed = 0, g.backed
+			return
+		}
+		w.bytesPerSec = total
+	}
+	if f.ProvenLogRate > 0 {
+		s.provenLogRate = max(f.ProvenLogRate, s.provenLogRate-1)
+	}
+}
+
+// window returns the sum for a window. One older than all that are kept starts from nothing.
+func (s *speed) window(startMs int64) *windowUpload {
+	for i := range s.windows {
+		if startMs > s.windows[i].startMs {
+			copy(s.windows[i+1:], s.windows[i:])
+			s.windows[i] = windowUpload{startMs: startMs}
+		}
+		if startMs == s.windows[i].startMs {
+			return &s.windows[i]
+		}
+	}
+	return &windowUpload{}
+}
+
+// fill rounds the rates, so that priors compress well.
+func (s *speed) fill(prior *evidence.Prior) {
+	prior.ProvenLogRate = s.provenLogRate &^ (exact.One/4 - 1)
+	// The newest window's findings may not all have arrived.
+	total := max(1, s.windows[0].bytesPerSec, s.windows[1].bytesPerSec)
+	prior.TotalLogRate = exact.Fix(exact.Log(float64(total))) &^ (exact.One/2 - 1)
+}
+
+const (
+	// freeCopyPPMMax is chosen: one downloader's free downloads back four copies of one member's upload.
+	freeCopyPPMMax = 4 * wholeCopyPPM
+	wholeCopyPPM   = 1_000_000
+	// freeSourcesMax bounds the record. Those who backed the least are forgotten first.
+	freeSourcesMax = 32
+)
+
+// freeCopies holds how many copies each downloader's free downloads have backed, for the
+// downloaders that have not shown that they hold data.
+type freeCopies []freeSource
+
+type freeSource struct {
+	member  model.MemberID
+	copyPPM int64
+}
+
+func (fc *freeCopies) Code(c *codec.Coder) {
+	codec.SliceOf(c, (*[]freeSource)(fc), func(c *codec.Coder, v *freeSource) {
+		v.member.Code(c)
+		codec.Int(c, &v.copyPPM)
+	})
+}
+
+// limit adds a finding, and withdraws the backing that passes a downloader's cap.
+func (fc *freeCopies) limit(f *evidence.Finding, g *grant) {
+	if len(f.Free) == 0 {
+		return
+	}
+	*fc = slices.Clone(*fc)
+	var over int64
+	for _, part := range f.Free {
+		copyPPM := within(part.CopyPPM, freeCopyPPMMax)
+		if f.Version < evidence.Version2 {
+			copyPPM = wholeCopyPPM
+		}
+		source := fc.source(part.Member)
+		overPPM := max(0, source.copyPPM+copyPPM-freeCopyPPMMax)
+		source.copyPPM += copyPPM - overPPM
+		over = model.Add(over, model.Scale(max(0, part.Bytes), overPPM, copyPPM))
+	}
+	fromBacked := min(over, g.backed)
+	fromReleased := min(over-fromBacked, g.released)
+	g.backed, g.released, g.overCap = g.backed-fromBacked, g.released-fromReleased, fromBacked+fromReleased
+}
+
+// source finds or adds a downloader, in place.
+func (fc *freeCopies) source(member model.MemberID) *freeSource {
+	i := slices.IndexFunc(*fc, func(s freeSource) bool { return s.member == member })
+	if i >= 0 {
+		return &(*fc)[i]
+	}
+	if len(*fc) < freeSourcesMax {
+		*fc = append(*fc, freeSource{member: member})
+		return &(*fc)[len(*fc)-1]
+	}
+	least := slices.MinFunc(*fc, func(a, b freeSource) int { return cmp.Compare(a.copyPPM, b.copyPPM) })
+	i = slices.Index(*fc, least)
+	(*fc)[i] = freeSource{member: member}
+	return &(*fc)[i]
+}

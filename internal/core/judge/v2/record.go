@@ -1,0 +1,83 @@
+// Package v2 is version 2 of the judge: the rules that need one member's whole record.
+//
+// A finding passes through four stages, each with state of its own:
+//
+//  1. Evidence. The belief, the witness hosts' observations (hosts.go) and the closed
+//     audits (package conviction) take in what the window showed.
+//  2. Limits (limits.go). Backing that the swarm granted is withdrawn where the record
+//     shows an impossible speed, or too many free copies from one downloader.
+//  3. Payment (judge.go, allowance.go). What is backed is paid, unless credit is stopped.
+//     Bytes with an innocent gap behind them are paid from a bounded allowance.
+//  4. Standing (standing.go), which follows from the first three and feeds none of them.
+//
+// Only package conviction can convict, and it sees nothing but closed audits.
+//
+// Invariants: Credited, Forfeited and Awarded never fall, and each rise has an entry.
+// Outside a pardon, a revocation and the observing stage, no more is paid than the
+// findings back plus the allowance. No function writes to a slice in place.
+package v2
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
+	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
+)
+
+// Record is one member's balance and state, as this version works on them.
+type Record struct {
+	*ruling.Balance
+	*State
+}
+
+// State is what this version keeps on a member beside its balance. The zero State is
+// a new member's.
+type State struct {
+	// These outlast a pardon.
+	speed     speed
+	allowance allowance
+	guilt     conviction.Record
+	// forgivenMs is the start of the last window that was judged before a pardon.
+	forgivenMs int64
+
+	backing    backing
+	streak     streak
+	belief     belief.Belief
+	gaps       ruling.Gaps
+	hosts      hosts
+	freeCopies freeCopies
+	takers     takers
+	referral   ruling.Referral
+}
+
+// Code implements codec.Value.
+func (r *Record) Code(c *codec.Coder) {
+	r.CodeTotals(c)
+	r.CodeWithheld(c)
+	r.speed.Code(c)
+	r.allowance.code(c, r.Judged)
+	r.guilt.Code(c)
+	codec.Int(c, &r.forgivenMs)
+	r.backing.code(c, r.Judged)
+	r.streak.Code(c)
+	r.belief.Code(c)
+	r.gaps.Code(c)
+	r.hosts.Code(c)
+	r.freeCopies.Code(c)
+	r.takers.Code(c)
+	codec.Uint(c, &r.referral)
+}
+
+// Prior returns what the scorer may know of this member from other swarms.
+func (r *Record) Prior(member model.MemberID) evidence.Prior {
+	prior := evidence.Prior{Version: evidence.Version2, Member: member, Convicted: r.Standing == ruling.Convicted, ForgivenMs: r.forgivenMs}
+	r.speed.fill(&prior)
+	r.hosts.fill(&prior)
+	r.belief.Fill(&prior)
+	return prior
+}
+
+// Partners lists, in rising order, members whom the same gaps have followed from swarm to swarm.
+func (r *Record) Partners() []model.MemberID { return r.gaps.Partners() }

@@ -1,0 +1,91 @@
+package v2
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Referral says what about the member only staff can settle.
+func (r *Record) Referral() ruling.Referral {
+	switch {
+	case r.Standing == ruling.Convicted:
+		return ruling.ReferralNone
+	case r.proven():
+		return ruling.ReferralConvictionPending
+	case r.atBar():
+		return ruling.ReferralNewPasskey
+	}
+	return r.referral
+}
+
+// Pardon pays for all that was withheld, and has the member judged afresh.
+func (r *Record) Pardon(nowMs int64) ruling.Entry {
+	entry := ruling.Entry{Cause: ruling.CausePardon}
+	r.Restore(&entry, r.Withheld())
+	r.Standing, r.ConvictedAtMs = ruling.Good, 0
+	r.guilt.Reset(nowMs)
+	*r.State = State{speed: r.speed, allowance: r.allowance, guilt: r.guilt, forgivenMs: r.speed.windows[0].startMs}
+	return entry
+}
+
+// Dismiss closes a suspect's case until new claims go unbacked. Held bytes stay held.
+func (r *Record) Dismiss() {
+	r.backing.dismissed, r.streak, r.referral = r.backing.unbacked, streak{}, ruling.ReferralNone
+	r.reviewStanding()
+}
+
+// BanOnJudgment keeps a suspect suspect until staff lift their ban.
+func (r *Record) BanOnJudgment() { r.Standing, r.referral = ruling.Suspect, ruling.ReferralBanned }
+
+// ConfirmBan makes the ban a conviction's, so that it ends with that.
+func (r *Record) ConfirmBan() { r.referral = ruling.ReferralNone }
+
+// KeepsBan reports whether a ban stays although the member is not convicted.
+func (s *State) KeepsBan() bool {
+	return s.referral == ruling.ReferralBanned || s.referral == ruling.ReferralEarlierConviction
+}
+
+// Void removes a revoked host's evidence, and reports whether there was any. It pays for
+// the bytes that the host denied. A conviction that no longer stands is lifted, and the
+// backed bytes that it cost are made up for.
+func (r *Record) Void(host model.MachineID, policy *model.Policy) (ruling.Entry, bool) {
+	entry := ruling.Entry{Cause: ruling.CauseVoid}
+	denied, observed := r.hosts.void(host)
+	believed, won := r.belief.Void(host), r.guilt.Void(host, policy)
+	if !observed && !believed && !won {
+		return entry, false
+	}
+	if r.Standing == ruling.Convicted && !r.proven() {
+		r.Standing, r.ConvictedAtMs = ruling.Suspect, 0
+	}
+	r.believe(&entry, denied, policy)
+	r.reviewStanding()
+	return entry, true
+}
+
+// believe takes the member's word against a revoked host's. That can pay a cheat, but no
+// more than the host was assigned to take, which it could have minted anyway.
+func (r *Record) believe(entry *ruling.Entry, denied int64, policy *model.Policy) {
+	b := &r.backing
+	denied = within(denied, b.unbacked-b.overCap-b.overSpeed)
+	b.unbacked -= denied
+	b.bound()
+	repaid := within(b.advanced-b.payable(), denied)
+	b.advanced, b.owed = b.advanced-repaid, model.Add(b.owed, denied-repaid)
+	r.allowance.refund(repaid)
+	r.streak.release(denied)
+	if !r.creditStopped(policy) {
+		r.payOwed(entry)
+	}
+}
+
+// payRevokedDenials is for findings that arrive after their host's evidence was voided.
+func (r *Record) payRevokedDenials(entry *ruling.Entry, f *evidence.Finding, policy *model.Policy) {
+	for _, seen := range f.Hosts {
+		if seen.Denied > 0 && policy.Revokes(seen.Machine) {
+			denied, _ := r.hosts.void(seen.Machine)
+			r.believe(entry, denied, policy)
+		}
+	}
+}
