@@ -107,11 +107,17 @@ func (s *Service) pauseOnSpike() (ledger.Stats, error) {
 }
 
 func (s *Service) flagMachines(tallies judge.Tallies) error {
+	refused, err := s.refusedHosts()
+	if err != nil {
+		return err
+	}
 	disagreeing := tallies.Disagreeing()
 	for _, m := range s.Directory.Machines() {
 		flag, action := "", "machines.unflag"
 		if slices.Contains(disagreeing, m.ID) {
 			flag, action = "Its reports contradict the other machines' far more often than is usual.", "machines.flag"
+		} else if slices.Contains(refused, m.ID) {
+			flag, action = refusedHostFlag, "machines.flag"
 		}
 		if m.Revoked || m.Flag == flag {
 			continue

@@ -1,0 +1,14 @@
+# Keeping level 1 exact while level 2 is built beside it
+
+Until a cluster switches, old and new replicas apply one log. A difference of one byte in a snapshot is then a fork, and nothing in the old release would notice.
+
+Two ways were considered. One copies all three state machines into a frozen tree and converts at the switch through a snapshot. That keeps level 2 free of branches,
+but doubles about 9,000 lines that every query and API route would have to choose between. The other freezes only the counter, the scorer and the judge, and
+branches on the policy's level elsewhere. We chose the second, which needs a guard against a branch that somebody forgets.
+
+The guard is two logs that 36a7eba applied, with digests of every group's snapshot and archive each 500 commands (`TestLevel1AppliesALogAsTheSecondReleaseDid`).
+One is a simulated community with audits and a faulty network. The other is random disorder over more than a horizon, in the first release's formats. The first
+recording had a million commands, nearly all idle ticks, and took 6 s. Keeping only the tick before each other command leaves 42,000 commands, 0.8 MB and 0.2 s,
+with the same coverage (52% of the core's statements). The logs hold the findings that the old scorer proposed, so the scorer itself is pinned by its own corpus.
+
+A snapshot's format version is the feature level, and the coder carries it (`codec.Coder.AtLevel`), so that nested values need no version of their own.

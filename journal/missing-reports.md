@@ -1,0 +1,43 @@
+# A missing report touches every claim that spans it
+
+## The problem
+
+Promise 2 had two documented exceptions and one bug, all found by an independent check on 13 machines.
+
+- A window looked back 1.1 intervals for holes. A claim can span days, and 305 `guilty` verdicts had an older hole in their span.
+- A witness that was given up as silent counted for no window after that, although claims reached back into its gap: 612 verdicts.
+- A report numbered one above the witness's last session was taken for the first of a new session. The shipped witness numbers every session
+  from 1, so after a one-report session a lost first report went unseen: 1,178 verdicts.
+
+Our own checks missed these because they took the documented exceptions as the specification, and their witnesses never rejoined.
+
+The opposite danger was measured too. If a missing report excuses everything, one host that joins and never reports takes ring convictions from 185 of 200 to none.
+
+## Options
+
+**What a gap touches.** (a) Mark the whole window if any claim in it overlaps a gap. (b) Record the gaps in the inputs, and let the scorer mark each
+finding. With (a) one member who returns after two days would mark everybody's verdict, and a cheat's accomplice could do that at will. We chose (b).
+A gap inside the window itself still marks all its verdicts, as the promise is worded.
+
+**Whether to wait for an old gap.** Its own deadline is long past, so sealing at once would be natural. But the promise says that a window is final
+only with its reports or at its deadline, and a report can still come. Waiting costs one or two windows a delay of two windows, and leaves one
+definition of "missing" for both the wait and the label. We wait. The claims are read only if some gap ends before the window, so a storm with no gap pays nothing.
+
+**The ambiguous number.** A tolerance for the witness's clock ("begins within 250 ms of the join") would hide any lost report shorter than that, and a scenario
+already pins that a first report is missed however short. Learning each witness's habit fails on exactly the second session. So the report must leave no time
+for a predecessor. A witness that numbers on and stamps its first report after its join now gets `insufficient_evidence`, which is the safe error.
+
+**Bounding silence.** The first idea was to count the gaps that a host owes now. A host that fills each gap just after the deadline owes nothing by that count,
+and marks every window. A leaky bucket lets a host shield a fixed share of windows for ever. So the book counts windows that were *sealed* without the host's
+reports, and forgets only after 48 clean intervals. In `TestSilenceShieldsNobodyForLong`, three kinds of owing host each mark at most 24 of 60 claims.
+
+A wrong guess on the way: that any report shows a witness to be alive. Reports about long ago kept a session open that covered no current window, so liveness now goes
+by the end of the period reported.
+
+## Grants beside sessions
+
+What a session was assigned (member, take, end of listing) is a separate list and not a field of the session. Complete sessions lie in memory in their
+snapshot encoding, which level 1 fixes byte for byte, and a complete session needs no grant.
+
+A request past a quota records its other events and is then refused. Checking first cannot count the sessions that the same request would open,
+and so let one request of 100,000 joins through.
