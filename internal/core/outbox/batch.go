@@ -43,11 +43,27 @@ type Usage struct {
 	SeededMs    int64
 	UpPercent   uint16
 	DownPercent uint16
+	// Endpoint, unless zero, is a digest of an address and port that the member announced.
+	// Such a Usage says nothing else. Feature level 1 has none.
+	Endpoint uint64
 }
 
 // Code implements codec.Value.
 func (u *Usage) Code(c *codec.Coder) {
-	u.Member.Code(c)
+	// Zero is no member's id, so it can mark an endpoint.
+	first := u.Member
+	if u.Endpoint != 0 {
+		first = 0
+	}
+	first.Code(c)
+	if first == 0 {
+		u.Member.Code(c)
+		codec.Uint(c, &u.Endpoint)
+		return
+	}
+	if c.Decoding() {
+		u.Member = first
+	}
 	u.InfoHash.Code(c)
 	codec.Int(c, &u.Uploaded)
 	codec.Int(c, &u.Downloaded)

@@ -29,9 +29,12 @@ type usageKey struct {
 	member                 model.MemberID
 	infoHash               model.InfoHash
 	upPercent, downPercent uint16
+	endpoint               uint64
 }
 
-func (u *Usage) key() usageKey { return usageKey{u.Member, u.InfoHash, u.UpPercent, u.DownPercent} }
+func (u *Usage) key() usageKey {
+	return usageKey{u.Member, u.InfoHash, u.UpPercent, u.DownPercent, u.Endpoint}
+}
 
 type queuedFinding struct {
 	*evidence.Finding

@@ -109,6 +109,7 @@ func (sw *swarm) learn(terms *model.Terms) {
 // admit records an unknown peer. latest is the member's record that was heard last.
 func (s *Shard) admit(sw *swarm, a *model.Announce, latest int32) int32 {
 	nowMs := s.clock.NowMs
+	s.noteEndpoint(sw, nil, a)
 	claim := newClaim(a, nowMs, nowMs)
 	claim.Joined, claim.LeftBefore = true, a.Left
 	wasLeecher := latest != noPeer && s.counted(&sw.peers[latest]).Left() > 0
@@ -129,15 +130,14 @@ func (s *Shard) admit(sw *swarm, a *model.Announce, latest int32) int32 {
 	if a.Event == model.EventCompleted {
 		s.queueUsage(sw, p, a, count.Outcome{}, true)
 	}
-	if sw.watched {
-		sw.book.Hear(window.Heard{Member: a.Member, Leecher: p.role == roleLeecher}, nowMs)
-	}
+	s.hear(sw, self, a, window.Heard{Member: a.Member, Leecher: p.role == roleLeecher})
 	return self
 }
 
 // update applies the announce of a known peer.
 func (s *Shard) update(sw *swarm, self int32, a *model.Announce) {
 	p, nowMs := sw.edit(self), s.clock.NowMs
+	s.noteEndpoint(sw, p, a)
 	claim := newClaim(a, p.settledAtMs(), nowMs)
 	counted := s.memory.Unpack(&p.counted)
 	claim.LeftBefore = counted.Left()
@@ -171,13 +171,10 @@ func (s *Shard) update(sw *swarm, self int32, a *model.Announce) {
 	_, downloaded := counted.Marks()
 	finished := a.Event == model.EventCompleted || claim.LeftBefore > 0 && claim.LeftAfter == 0 && downloaded > 0
 	s.queueUsage(sw, p, a, out, finished && p.flags&flagSnatched == 0)
-	if sw.watched {
-		heard := window.Heard{
-			Member: a.Member, Uploaded: out.Uploaded, Leecher: p.role == roleLeecher || was == roleLeecher,
-			Current: out.Age >= count.Repeated,
-		}
-		sw.book.Hear(heard, nowMs)
-	}
+	s.hear(sw, self, a, window.Heard{
+		Member: a.Member, Uploaded: out.Uploaded, Leecher: p.role == roleLeecher || was == roleLeecher,
+		Current: out.Age >= count.Repeated,
+	})
 }
 
 func newClaim(a *model.Announce, fromMs, toMs int64) evidence.Claim {

@@ -13,8 +13,11 @@ import (
 // dialMax bounds the endpoints in one errand.
 const dialMax = 50
 
-func checkAssignment(a *model.Assignment, nowMs int64) error {
+func checkAssignment(a *model.Assignment, nowMs int64, policy *model.Policy) error {
 	kinds := []model.AuditKind{model.AuditWatch, model.AuditClosed, model.AuditServing, model.AuditPossession}
+	if policy.Has(model.Level2) {
+		kinds = append(kinds, model.AuditTrial, model.AuditProbe)
+	}
 	switch {
 	case a.ID == 0:
 		return machine.Refuse(machine.Invalid, "id must be positive")
@@ -24,6 +27,10 @@ func checkAssignment(a *model.Assignment, nowMs int64) error {
 		return machine.Refuse(machine.Invalid, "member must be set, unless kind is watch")
 	case a.Witness == "" || len(a.Witness) > model.WitnessNameBytesMax:
 		return machine.Refuse(machine.Invalid, "witness must be a name of 1 to %d bytes", model.WitnessNameBytesMax)
+	case a.ToMs > nowMs+7*model.DayMs:
+		return machine.Refuse(machine.Invalid, "to must be within a week")
+	case a.Kind == model.AuditTrial:
+		return checkTrial(a)
 	case a.Kind == model.AuditClosed && (a.ShownPercent == 0 || a.ShownPercent > 100):
 		return machine.Refuse(machine.Invalid, "shown_percent must be from 1 to 100")
 	case a.Kind != model.AuditClosed && !a.Shown:
@@ -32,21 +39,25 @@ func checkAssignment(a *model.Assignment, nowMs int64) error {
 		return machine.Refuse(machine.Invalid, "enclosed must be false, unless kind is closed")
 	case a.TakeBytes < 0:
 		return machine.Refuse(machine.Invalid, "take_bytes must not be negative")
-	case a.ToMs > nowMs+7*model.DayMs:
-		return machine.Refuse(machine.Invalid, "to must be within a week")
 	}
 	return nil
 }
 
 func (s *Shard) assign(_ machine.Stamp, assignments *Assignments) (AssignmentIDs, error) {
 	for i := range *assignments {
-		if err := checkAssignment(&(*assignments)[i], s.clock.NowMs); err != nil {
+		if err := checkAssignment(&(*assignments)[i], s.clock.NowMs, &s.policy); err != nil {
 			return nil, err
 		}
 	}
 	var held AssignmentIDs
 	for i := range *assignments {
 		a := &(*assignments)[i]
+		if a.Kind == model.AuditTrial {
+			if stands := s.assignTrial(a); stands {
+				held = append(held, a.ID)
+			}
+			continue
+		}
 		sw := s.swarmOf(a.InfoHash)
 		if !sw.openBook().Holds(a.ID) {
 			if s.refusesHost(sw, a.Machine) || !sw.book.Assign(a, s.scene(sw, a.Member), &s.clock, &s.policy) {
@@ -84,6 +95,7 @@ func (s *Shard) scene(sw *swarm, member model.MemberID) *window.Scene {
 func (s *Shard) errands(request *ErrandsRequest) (ErrandList, error) {
 	var errands ErrandList
 	for _, sw := range s.watched {
+		errands = sw.book.AppendTrialTasks(errands, request.Machine, &s.policy)
 		for a := range sw.book.Errands(s.clock.NowMs) {
 			if a.Machine == request.Machine {
 				errands = append(errands, model.Errand{Assignment: *a, Dial: sw.dial(a, s.clock.NowMs)})
@@ -106,7 +118,9 @@ func (sw *swarm) dial(a *model.Assignment, nowMs int64) []netip.AddrPort {
 		random := draws(a.Seed + uint64(nowMs))
 		t.pick(sw, &peer{role: roleGone}, dialMax, &random)
 		for _, i := range t.picks {
-			addrs = sw.appendAddrs(addrs, &sw.peers[i])
+			if !sw.book.OnTrial(sw.peers[i].member) {
+				addrs = sw.appendAddrs(addrs, &sw.peers[i])
+			}
 		}
 	}
 	addrs = slices.DeleteFunc(addrs, func(addr netip.AddrPort) bool { return addr.Port() == 0 })

@@ -15,6 +15,7 @@ func (sw *swarm) codeLevel2(c *codec.Coder) {
 
 // raiseToLevel2 converts the state of level 1. The policy is already the new one.
 func (s *Shard) raiseToLevel2() {
+	s.sendKnownEndpoints()
 	for _, sw := range s.sweepQueue {
 		sw.release()
 	}

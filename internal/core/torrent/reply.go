@@ -19,6 +19,7 @@ const AudienceMax = 1000
 // scratch is memory that one reply after another is built in.
 type scratch struct {
 	witnesses  []window.Witness
+	trial      window.TrialReply
 	picks      []int32
 	v4, v6     []byte
 	ids4, ids6 []byte
@@ -46,6 +47,7 @@ func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 		binary.LittleEndian.Uint64(a.PeerID[12:]) ^ model.Mix(binary.LittleEndian.Uint64(a.InfoHash[:])))
 	if a.Event != model.EventStopped {
 		t.pick(sw, &sw.peers[self], min(int(a.NumWant), model.NumWantMax), &random)
+		t.nameTrialPort(a.WantPeerIDs)
 		t.spell(sw, a.WantPeerIDs)
 	}
 
@@ -61,6 +63,9 @@ func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 		reply.Leechers, reply.PartialSeeds = 0, 0
 	}
 	reply.Leechers += int64(len(t.witnesses))
+	if t.trial.Counts {
+		reply.Leechers = max(reply.Leechers, window.TrialLeechers)
+	}
 	c := codec.Encoder(append(t.encoded[:0], machine.ReplyOK))
 	reply.Code(&c)
 	t.encoded = c.Buffer()
@@ -136,15 +141,22 @@ func (t *scratch) spell(sw *swarm, withIDs bool) {
 			e.hear(t.witnesses[^i].Addr, 0, 0)
 			id = &t.witnesses[^i].PeerID
 		}
-		if e.listens4() {
-			if t.v4 = append(t.v4, e.v4[:]...); withIDs {
-				t.ids4 = append(t.ids4, id[:]...)
-			}
+		t.add(&e, id, withIDs)
+	}
+}
+
+// add appends one peer to the compact lists.
+func (t *scratch) add(e *endpoints, id *model.PeerID, withIDs bool) {
+	if e.listens4() {
+		t.v4 = append(t.v4, e.v4[:]...)
+		if withIDs {
+			t.ids4 = append(t.ids4, id[:]...)
 		}
-		if e.listens6() {
-			if t.v6 = append(t.v6, e.v6[:]...); withIDs {
-				t.ids6 = append(t.ids6, id[:]...)
-			}
+	}
+	if e.listens6() {
+		t.v6 = append(t.v6, e.v6[:]...)
+		if withIDs {
+			t.ids6 = append(t.ids6, id[:]...)
 		}
 	}
 }

@@ -52,6 +52,9 @@ func (s *Shard) eraseMember(_ machine.Stamp, member *model.MemberID) (codec.Empt
 			continue
 		}
 		sw.release()
+		if sw.book != nil {
+			sw.book.ForgetEndpoints(*member)
+		}
 		for i := newest; i != noPeer; i = sw.peers[i].older {
 			if sw.peers[i].listed() {
 				s.unlist(sw, i)

@@ -59,6 +59,9 @@ func (s *Shard) sweep(unbounded bool) {
 		budget -= len(sw.peers) + 1
 		sw.release()
 		s.expirePeers(sw, listedSinceMs, horizonMs)
+		if sw.book != nil {
+			sw.book.ExpireTrials(s.clock.NowMs, horizonMs)
+		}
 		if sw.book != nil && !sw.watched && sw.book.Expire(horizonMs, &s.policy) {
 			sw.book = nil
 		}

@@ -51,12 +51,19 @@ func (s *Shard) recordEvents(events WitnessEvents, admitter func(*swarm, model.M
 		if err := CheckWitnessEvent(event, s.clock.NowMs); err != nil {
 			return err
 		}
+		if event.Trial != nil && !s.policy.Has(model.Level2) {
+			return machine.Refuse(machine.Invalid, "trials need feature level 2")
+		}
 		if sw := s.swarms[event.InfoHash]; !s.policy.Has(model.Level2) && sw != nil && sw.book != nil && !sw.book.HasRoomFor(event) {
 			return machine.Refuse(machine.Conflict, "info_hash %v has had %d witness stays in the last few days", sw.hash, window.StaysMax)
 		}
 	}
 	for i := range events {
 		event := &events[i]
+		if event.Trial != nil {
+			s.reportTrial(event)
+			continue
+		}
 		sw := s.swarmOf(event.InfoHash)
 		unmapAddrs(event)
 		sw.openBook()
@@ -88,7 +95,7 @@ func (s *Shard) watch(sw *swarm) {
 
 // unmapAddrs spells IPv4 addresses as peer records do.
 func unmapAddrs(event *model.WitnessEvent) {
-	unmap := func(addr *netip.AddrPort) { *addr = netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port()) }
+	unmap := func(addr *netip.AddrPort) { *addr = unmapped(*addr) }
 	if event.Join != nil {
 		unmap(&event.Join.Addr)
 		return
@@ -103,6 +110,8 @@ func unmapAddrs(event *model.WitnessEvent) {
 func CheckWitnessEvent(event *model.WitnessEvent, nowMs int64) error {
 	report := event.Report
 	switch {
+	case event.Trial != nil:
+		return checkTrialReport(event.Trial)
 	case (event.Join == nil) == (report == nil):
 		return machine.Refuse(machine.Invalid, "a witness event is either a join or a report")
 	case event.Witness == "" || len(event.Witness) > model.WitnessNameBytesMax:

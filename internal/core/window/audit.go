@@ -65,7 +65,8 @@ func (b *Book) Holds(id uint64) bool {
 // Whether it does so never depends on the draw.
 func (b *Book) Assign(assignment *model.Assignment, scene *Scene, clock *Clock, policy *model.Policy) bool {
 	if assignment.ToMs <= clock.NowMs || len(b.audits) >= auditsMax || !policy.Has(model.Level2) && b.stayCount() >= StaysMax ||
-		b.Audited(assignment.Member) && assignment.Member != 0 || b.Hosts(assignment.Machine, assignment.Witness) {
+		b.Audited(assignment.Member) && assignment.Member != 0 || b.OnTrial(assignment.Member) ||
+		b.Hosts(assignment.Machine, assignment.Witness) {
 		return false
 	}
 	if assignment.Enclosed {

@@ -41,7 +41,8 @@ type Book struct {
 	audits     []*audit
 	enclosures []enclosure
 	outcomes   []memberOutcomes // in order of member
-	index      *index           // or nil; no part of a snapshot
+	closed     closedAudits
+	index      *index // or nil; no part of a snapshot
 }
 
 // Code implements codec.Value.
@@ -64,6 +65,7 @@ func (b *Book) Code(c *codec.Coder) {
 	if c.AtLevel(2) {
 		codec.Slice(c, &b.grants)
 		codec.Slice(c, &b.arrears)
+		b.closed.Code(c)
 	}
 	if c.Decoding() && c.Err() == nil {
 		b.shelve()
@@ -239,5 +241,5 @@ func (b *Book) Expire(cutoffMs int64, policy *model.Policy) (empty bool) {
 	b.dropGrants()
 	b.outcomes = snug(slices.DeleteFunc(b.outcomes, func(o memberOutcomes) bool { return o.atMs < cutoffMs }))
 	_, pending := b.PendingAtMs()
-	return !pending && len(b.stays)+len(b.shelf.entries)+len(b.audits) == 0 && b.lastEndMs < stateCutoffMs
+	return !pending && len(b.stays)+len(b.shelf.entries)+len(b.audits)+len(b.closed.subjects) == 0 && b.lastEndMs < stateCutoffMs
 }

@@ -48,7 +48,7 @@ type Witness struct {
 // Witnesses returns those that a member is shown, which the caller must not change.
 // Member zero gets those that everyone is.
 func (b *Book) Witnesses(member model.MemberID, nowMs int64) (shown []Witness) {
-	if !b.Encloses(member) {
+	if !b.Encloses(member) && !b.OnTrial(member) {
 		shown = b.indexed().shown
 	}
 	if a := b.indexed().audits[member]; a != nil && a.Shown && nowMs < a.ToMs {

@@ -75,7 +75,7 @@ func (b *Book) reportsMissing(window model.Period, policy *model.Policy) bool {
 	for range b.missing(window, policy) {
 		return true
 	}
-	return false
+	return len(b.missingTrialReports(window, policy)) > 0
 }
 
 // reportsMissingAtLevel1 looks back only an interval, and overlooks a session that was
@@ -96,5 +96,5 @@ func (b *Book) missingReports(window model.Period, policy *model.Policy) (report
 		grant := b.grantOf(s.id)
 		reports = append(reports, evidence.MissingReport{Stay: s.id, Machine: s.machine, Member: grant.member, Period: gap, TakeBytes: grant.takeBytes})
 	}
-	return reports
+	return append(reports, b.missingTrialReports(window, policy)...)
 }

@@ -18,7 +18,8 @@ type Draft struct {
 	// Inputs lacks its encounters. Silent may be in any order, and Priors, in order
 	// of member, may have more than the window needs.
 	evidence.Inputs
-	encounters []evidence.Encounter
+	encounters  []evidence.Encounter
+	laterTrials []evidence.Trial
 }
 
 // Draft returns what the book knows of the inputs of its Sealable window.
@@ -27,10 +28,11 @@ func (b *Book) Draft(window model.Period, clock *Clock, policy *model.Policy) *D
 	for ; own < len(b.claims) && b.claims[own].ToMs <= window.ToMs; own++ {
 		sinceMs = min(sinceMs, b.claims[own].FromMs)
 	}
-	return &Draft{encounters: b.encounters, Inputs: evidence.Inputs{
+	trials, laterTrials := b.splitTrials(window)
+	return &Draft{encounters: b.encounters, laterTrials: laterTrials, Inputs: evidence.Inputs{
 		Version: score.Version, Policy: *policy, Window: window, SealedAtMs: clock.NowMs,
 		ReportsMissing: b.reportsMissing(window, policy), Missing: b.missingReports(window, policy),
-		Claims: b.claims[:own], Later: b.claims[own:], Trials: b.trials,
+		Claims: b.claims[:own], Later: b.claims[own:], Trials: trials,
 		Outages: slices.Clone(clock.OutagesAfter(sinceMs)), Carry: b.carry, PreviousMs: b.lastEndMs,
 	}}
 }
@@ -139,6 +141,7 @@ func (b *Book) Seal(d *Draft) (witnessed bool) {
 			b.encounters = append(b.encounters, *e)
 		}
 	}
+	b.keepTrials(d.laterTrials)
 	return later < len(d.encounters)
 }
 

@@ -1,0 +1,165 @@
+package window
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// trial is a closed audit on its way to a result. It is assigned, then opened by a
+// reply that counts TrialLeechers, then ended by the first later announce that raises
+// the member's upload. It is finished once it has both that announce and the witness's
+// final report.
+//
+// The draw is Assignment.TakeBytes. Nothing here branches on it, so no reply, deadline
+// or discard can depend on it. It leaves the shard only in the witness's task, and only
+// while the trial is open.
+type trial struct {
+	model.Assignment
+	openedAtMs, endedAtMs int64 // zero until then
+	// dial holds the endpoints of the peer that the opening reply went to.
+	dial []netip.AddrPort
+	// claimed is the rise of the upload in the announce that ended the trial.
+	claimed int64
+	// ports is the witness's one-time port, and namedAtMs is when a reply named it.
+	ports     []netip.AddrPort
+	namedAtMs int64
+	report    model.TrialReport // the final one, if Final is set
+	shared    bool
+	disturbed bool
+}
+
+func (t *trial) Code(c *codec.Coder) {
+	t.Assignment.Code(c)
+	for _, n := range [...]*int64{&t.openedAtMs, &t.endedAtMs, &t.claimed, &t.namedAtMs} {
+		codec.Int(c, n)
+	}
+	codec.SliceOf(c, &t.dial, codec.AddrPort)
+	codec.SliceOf(c, &t.ports, codec.AddrPort)
+	t.report.Code(c)
+	codec.Flags(c, &t.shared, &t.disturbed)
+}
+
+// unreported reports whether the witness has been told of the trial, and owes its report.
+func (t *trial) unreported() bool { return t.openedAtMs != 0 && !t.report.Final }
+
+// running reports whether the witness may send its request.
+func (t *trial) running() bool { return t.unreported() && t.endedAtMs == 0 }
+
+// namesUntilMs is the last time at which a reply names the one-time port. It lets the
+// announce after the opening one do so, and leaves time for the announce after that.
+func (t *trial) namesUntilMs(policy *model.Policy) int64 {
+	return t.openedAtMs + policy.TrialIntervalMs() + policy.GraceMs()/2
+}
+
+// name returns the one-time port if the reply to an announce from addr is the one to name it.
+func (t *trial) name(addr netip.AddrPort, nowMs int64, policy *model.Policy) (netip.AddrPort, bool) {
+	if !t.running() || t.namedAtMs != 0 || nowMs > t.namesUntilMs(policy) || !slices.Contains(t.dial, addr) {
+		return netip.AddrPort{}, false
+	}
+	i := slices.IndexFunc(t.ports, func(port netip.AddrPort) bool { return port.Addr().Is4() == addr.Addr().Is4() })
+	if i < 0 {
+		return netip.AddrPort{}, false
+	}
+	t.namedAtMs = nowMs
+	return t.ports[i], true
+}
+
+// hearReport takes the first report of each kind, and ignores repeats.
+func (t *trial) hearReport(report *model.TrialReport) {
+	switch {
+	case t.openedAtMs == 0 || t.report.Final:
+	case report.Final:
+		t.report = *report
+		t.report.Ports = nil
+	case t.ports == nil:
+		t.ports = slices.Clone(report.Ports)
+	}
+}
+
+// end returns how the trial ends, if that is settled.
+func (t *trial) end(clock *Clock, policy *model.Policy) (end evidence.TrialEnd, settled bool) {
+	switch {
+	case t.openedAtMs == 0:
+		// No witness was told of it, so no request was sent.
+		return evidence.TrialDiscarded, t.FromMs <= clock.Ago(policy.TrialIntervalMs()+policy.GraceMs())
+	case t.report.Final && !t.report.Requested:
+		return evidence.TrialDiscarded, true
+	case t.report.Final && t.endedAtMs != 0:
+		return evidence.TrialFinished, true
+	}
+	return evidence.TrialMissing, t.openedAtMs <= clock.Ago(2*policy.TrialIntervalMs()+policy.GraceMs())
+}
+
+// reachedTheMember reports whether the request can only have gone to the member: over
+// the witness's own dial, or over the only connection that followed the naming reply.
+func (t *trial) reachedTheMember(policy *model.Policy) bool {
+	if t.report.Dialled {
+		return t.ports == nil && t.report.Connections == 0
+	}
+	afterMs := t.report.ConnectedAtMs - t.namedAtMs
+	return t.namedAtMs != 0 && t.report.Connections == 1 && afterMs >= -model.TrialClockSlackMs && afterMs <= policy.TrialConnectMs()
+}
+
+func (t *trial) result(end evidence.TrialEnd, nowMs int64, policy *model.Policy) evidence.Trial {
+	result := evidence.Trial{
+		Kind: model.AuditTrial, Member: t.Member, Machine: t.Machine, TakeBytes: t.TakeBytes, Claimed: t.claimed, Disturbed: t.disturbed,
+		Period: model.Period{FromMs: t.openedAtMs, ToMs: t.endedAtMs},
+		TrialResult: evidence.TrialResult{
+			Number: t.Number, Passkey: t.Passkey, End: end, Unreported: t.unreported(),
+		},
+	}
+	if end == evidence.TrialFinished {
+		result.Spoiled = t.shared || !t.reachedTheMember(policy)
+		result.Dialled = t.report.Dialled && !result.Spoiled
+	}
+	if t.endedAtMs == 0 {
+		result.ToMs = nowMs
+	}
+	if t.openedAtMs == 0 {
+		result.FromMs = nowMs
+	}
+	return result
+}
+
+// TrialHistory is how a member's recent trials in one swarm went. It steers later
+// trials, and is no evidence.
+type TrialHistory struct {
+	// Passed counts the trials with no excess, and Usable those with one that a proxy could have.
+	Passed, Usable int64
+	// Fruitless counts the latest trials in a row that were neither, other leechers' doing apart.
+	Fruitless int64
+	// Shown lists the latest witness addresses that replies have named to the member.
+	Shown []netip.Addr
+}
+
+// shownMax bounds TrialHistory.Shown. It is more than the hosts that a conviction needs.
+const shownMax = 24
+
+// Code implements codec.Value.
+func (h *TrialHistory) Code(c *codec.Coder) {
+	codec.Int(c, &h.Passed)
+	codec.Int(c, &h.Usable)
+	codec.Int(c, &h.Fruitless)
+	codec.SliceOf(c, &h.Shown, codec.Addr)
+}
+
+func (h *TrialHistory) count(result *evidence.Trial) {
+	switch _, usable := result.Multiple(); {
+	case usable:
+		h.Usable, h.Fruitless = h.Usable+1, 0
+	case result.Passed():
+		h.Passed++
+	case !result.Disturbed:
+		h.Fruitless++
+	}
+}
+
+func (h *TrialHistory) show(addr netip.Addr) {
+	if !slices.Contains(h.Shown, addr) {
+		h.Shown = append(slices.Clone(h.Shown[max(0, len(h.Shown)+1-shownMax):]), addr)
+	}
+}

@@ -1,0 +1,341 @@
+package window
+
+import (
+	"cmp"
+	"iter"
+	"net/netip"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const (
+	// TrialLeechers is the least that a reply counts while its member is on trial.
+	// Ratio Ghost inflates only from that many on.
+	TrialLeechers = 5
+	// trialsMax bounds one torrent's open trials, and is enough for a storm's seeders.
+	trialsMax = 1 << 16
+	// historyIntervals is how long a TrialHistory outlasts its last trial. A swarm that
+	// had nothing to tell is tried again after that.
+	historyIntervals = 48
+)
+
+// closedAudits is one torrent's trials, and what it remembers of past ones.
+type closedAudits struct {
+	subjects []*subject // in order of member
+	// unreported lists the trials that went missing for lack of a report, until the horizon.
+	unreported []evidence.MissingReport
+
+	open []*subject // those with a trial, in no order; no part of a snapshot
+}
+
+func (ca *closedAudits) Code(c *codec.Coder) {
+	codePointers(c, &ca.subjects)
+	codec.Slice(c, &ca.unreported)
+	if c.Decoding() && c.Err() == nil {
+		ca.open = slices.DeleteFunc(slices.Clone(ca.subjects), func(s *subject) bool { return s.trial == nil })
+	}
+}
+
+// subject is a member that is on trial in this swarm, or was lately.
+type subject struct {
+	member model.MemberID
+	trial  *trial
+	// number is that of its latest trial. An assignment with no higher one is a repeat.
+	number uint64
+	// Its replies count TrialLeechers until countsUntilMs, so that a later trial can take the
+	// reply that ended this one for its opening. countedAtMs is when the latest such reply left.
+	countsUntilMs, countedAtMs int64
+	keptUntilMs                int64
+	TrialHistory
+}
+
+func (s *subject) Code(c *codec.Coder) {
+	s.member.Code(c)
+	codec.Optional(c, &s.trial)
+	codec.Uint(c, &s.number)
+	codec.Int(c, &s.keptUntilMs)
+	codec.Near(c, &s.countsUntilMs, s.keptUntilMs)
+	codec.Near(c, &s.countedAtMs, s.countsUntilMs)
+	s.TrialHistory.Code(c)
+}
+
+func (ca *closedAudits) find(member model.MemberID) (int, bool) {
+	return slices.BinarySearchFunc(ca.subjects, member, func(s *subject, m model.MemberID) int { return cmp.Compare(s.member, m) })
+}
+
+func (ca *closedAudits) subject(member model.MemberID) *subject {
+	if i, ok := ca.find(member); ok {
+		return ca.subjects[i]
+	}
+	return nil
+}
+
+// TrialPeer is a seeder of a member on trial, as the shard knows it.
+type TrialPeer interface {
+	// HeardAtMs is when it last announced.
+	HeardAtMs() int64
+	// Endpoints returns where it listens, the one that it last announced first.
+	Endpoints() []netip.AddrPort
+	// Shares reports whether another member announces this torrent from one of the endpoints.
+	Shares(endpoints []netip.AddrPort) bool
+	// Contested reports whether the member has had another leecher to serve since a time.
+	Contested(sinceMs int64) bool
+}
+
+// OnTrial reports whether a member has a trial here that is not settled.
+func (b *Book) OnTrial(member model.MemberID) bool {
+	s := b.closed.subject(member)
+	return s != nil && s.trial != nil
+}
+
+// TrialHistory returns a member's. Its Shown is never changed.
+func (b *Book) TrialHistory(member model.MemberID) TrialHistory {
+	if s := b.closed.subject(member); s != nil {
+		return s.TrialHistory
+	}
+	return TrialHistory{}
+}
+
+// AssignTrial records a trial on the member's seeder that was heard last, which is nil if
+// there is none or the trial cannot be run. Every number gets exactly one result, so a
+// declined trial is discarded at once. It reports whether the trial stands.
+func (b *Book) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, clock *Clock, policy *model.Policy) bool {
+	i, known := b.closed.find(a.Member)
+	if !known {
+		b.closed.subjects = slices.Insert(b.closed.subjects, i, &subject{member: a.Member})
+	}
+	s := b.closed.subjects[i]
+	if a.Number <= s.number {
+		return s.trial != nil && s.trial.ID == a.ID
+	}
+	t := &trial{Assignment: *a}
+	s.number, t.FromMs = a.Number, clock.NowMs
+	s.keptUntilMs = max(s.keptUntilMs, clock.NowMs+2*policy.TrialIntervalMs())
+	if peer == nil || s.trial != nil || len(b.closed.open) >= trialsMax || b.Audited(a.Member) || b.Watched() {
+		b.addTrial(new(t.result(evidence.TrialDiscarded, clock.NowMs, policy)), clock, policy)
+		return false
+	}
+	if a.Enclosed {
+		b.enclose(a, scene, policy)
+	}
+	s.trial, b.closed.open = t, append(b.closed.open, s)
+	// The witness needs time before the next announce, which is at least 0.9 intervals after the last.
+	if s.countedAtMs == peer.HeardAtMs() && clock.NowMs-s.countedAtMs < policy.TrialIntervalMs()/2 {
+		b.openTrial(s, peer, clock, policy)
+	}
+	return true
+}
+
+func (b *Book) openTrial(s *subject, peer TrialPeer, clock *Clock, policy *model.Policy) {
+	endpoints := peer.Endpoints()
+	if peer.Shares(endpoints) {
+		b.closeTrial(s, evidence.TrialDiscarded, clock, policy)
+		return
+	}
+	s.trial.openedAtMs, s.trial.dial = peer.HeardAtMs(), endpoints
+}
+
+// TrialReply is what a trial adds to the reply to an announce.
+type TrialReply struct {
+	// Counts is set if the reply must count at least TrialLeechers.
+	Counts bool
+	// Port is the witness's one-time port, if it is valid.
+	Port netip.AddrPort
+}
+
+// TrialAnnounce is an announce as its member's trial sees it.
+type TrialAnnounce struct {
+	Heard
+	Addr netip.AddrPort
+	// Seeds is set if the peer is listed as a seeder after the announce.
+	Seeds bool
+	Peer  TrialPeer
+}
+
+// Tries reports whether a member's announces must go to HearTrial.
+func (b *Book) Tries(member model.MemberID, nowMs int64) bool {
+	s := b.closed.subject(member)
+	return s != nil && (s.trial != nil || nowMs < s.countsUntilMs)
+}
+
+// HearTrial follows an announce of a member for which Tries holds.
+func (b *Book) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy) TrialReply {
+	s, reply := b.closed.subject(a.Member), TrialReply{Counts: true}
+	s.countedAtMs = clock.NowMs
+	switch t := s.trial; {
+	case t == nil || t.endedAtMs != 0:
+	case t.openedAtMs == 0:
+		if a.Current && a.Seeds {
+			b.openTrial(s, a.Peer, clock, policy)
+		}
+	case a.Uploaded > 0:
+		t.endedAtMs, t.claimed = clock.NowMs, a.Uploaded
+		t.shared, t.disturbed = a.Peer.Shares(t.dial), a.Peer.Contested(t.openedAtMs)
+		b.settleTrial(s, clock, policy)
+	case a.Current && a.Seeds:
+		if port, named := t.name(a.Addr, clock.NowMs, policy); named {
+			reply.Port = port
+			s.show(port.Addr())
+		}
+	}
+	return reply
+}
+
+// ReportTrial records what a witness says of a trial. A report of one that is settled, or
+// that was never this host's, changes nothing.
+func (b *Book) ReportTrial(event *model.WitnessEvent, clock *Clock, policy *model.Policy) {
+	i := slices.IndexFunc(b.closed.open, func(s *subject) bool {
+		return s.trial.ID == event.Trial.Assignment && s.trial.Machine == event.Machine
+	})
+	if i < 0 {
+		return
+	}
+	s := b.closed.open[i]
+	if event.Trial.Final && b.waiting(clock, policy) {
+		b.waitedAtMs = clock.NowMs
+	}
+	s.trial.hearReport(event.Trial)
+	b.settleTrial(s, clock, policy)
+}
+
+func (b *Book) settleTrial(s *subject, clock *Clock, policy *model.Policy) {
+	if end, settled := s.trial.end(clock, policy); settled {
+		b.closeTrial(s, end, clock, policy)
+	}
+}
+
+func (b *Book) closeTrial(s *subject, end evidence.TrialEnd, clock *Clock, policy *model.Policy) {
+	result := s.trial.result(end, clock.NowMs, policy)
+	b.addTrial(&result, clock, policy)
+	if result.Unreported {
+		b.closed.unreported = append(b.closed.unreported, s.trial.missingReport(result.ToMs))
+	}
+	s.count(&result)
+	s.countsUntilMs = clock.NowMs + policy.TrialIntervalMs()/2
+	s.keptUntilMs = clock.NowMs + historyIntervals*policy.TrialIntervalMs()
+	if s.trial.Routine && s.Usable == 0 {
+		s.keptUntilMs = s.countsUntilMs
+	}
+	s.trial = nil
+	b.closed.open = slices.DeleteFunc(b.closed.open, func(other *subject) bool { return other == s })
+}
+
+func (b *Book) addTrial(result *evidence.Trial, clock *Clock, policy *model.Policy) {
+	b.noteEvidence(result.ToMs, clock, policy)
+	b.trials = append(b.trials, *result)
+}
+
+// advanceTrials settles the trials that are out of time, calling silent for each that lacks
+// its report, and reports whether any is left.
+func (b *Book) advanceTrials(clock *Clock, policy *model.Policy, silent func(model.MachineID)) bool {
+	var late []*subject
+	for _, s := range b.closed.open {
+		if _, settled := s.trial.end(clock, policy); settled {
+			late = append(late, s)
+		}
+	}
+	// The order of open differs after a restore.
+	slices.SortFunc(late, func(a, b *subject) int { return cmp.Compare(a.member, b.member) })
+	for _, s := range late {
+		if s.trial.unreported() {
+			silent(s.trial.Machine)
+		}
+		b.settleTrial(s, clock, policy)
+	}
+	return len(b.closed.open) > 0
+}
+
+// ExpireTrials forgets the members that were last tried long ago, and the reports that were
+// missing before cutoffMs.
+func (b *Book) ExpireTrials(nowMs, cutoffMs int64) {
+	ca := &b.closed
+	ca.subjects = snug(slices.DeleteFunc(ca.subjects, func(s *subject) bool { return s.trial == nil && s.keptUntilMs <= nowMs }))
+	ca.unreported = snug(slices.DeleteFunc(ca.unreported, func(m evidence.MissingReport) bool { return m.ToMs < cutoffMs }))
+	ca.open = snug(ca.open)
+}
+
+// ForgetEndpoints drops the addresses that a member's trial holds. The trial then cannot win.
+func (b *Book) ForgetEndpoints(member model.MemberID) {
+	if s := b.closed.subject(member); s != nil && s.trial != nil {
+		s.trial.dial = nil
+	}
+}
+
+// OpenTrials yields the host of each trial that is not settled, in no order.
+func (b *Book) OpenTrials() iter.Seq[model.MachineID] {
+	return func(yield func(model.MachineID) bool) {
+		for _, s := range b.closed.open {
+			if !yield(s.trial.Machine) {
+				return
+			}
+		}
+	}
+}
+
+// AppendTrialTasks appends, in no order, the tasks of a host's trials that are running.
+func (b *Book) AppendTrialTasks(tasks []model.Errand, host model.MachineID, policy *model.Policy) []model.Errand {
+	for _, s := range b.closed.open {
+		if t := s.trial; t.Machine == host && t.running() {
+			task := model.Errand{Assignment: t.Assignment, Dial: t.dial, ConnectMs: policy.TrialConnectMs()}
+			task.Period = model.Period{FromMs: t.openedAtMs, ToMs: t.namesUntilMs(policy) + task.ConnectMs}
+			task.Number, task.Passkey, task.Routine = 0, 0, false
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks
+}
+
+// missingReport gives the largest request for the take, since the trial may still be running.
+func (t *trial) missingReport(untilMs int64) evidence.MissingReport {
+	return evidence.MissingReport{
+		Period: model.Period{FromMs: t.openedAtMs, ToMs: untilMs}, Machine: t.Machine, Member: t.Member, TakeBytes: model.TrialBytesMax,
+	}
+}
+
+// missingTrialReports returns the trials that lack their report, and overlap a window or the
+// span of one of its claims.
+func (b *Book) missingTrialReports(window model.Period, policy *model.Policy) []evidence.MissingReport {
+	var missing []evidence.MissingReport
+	for _, s := range b.closed.open {
+		if t := s.trial; t.unreported() && t.openedAtMs < window.ToMs {
+			missing = append(missing, t.missingReport(cmp.Or(t.endedAtMs, window.ToMs)))
+		}
+	}
+	slices.SortFunc(missing, func(a, b evidence.MissingReport) int { return cmp.Compare(a.Member, b.Member) })
+	missing = append(missing, b.closed.unreported...)
+	if len(missing) == 0 {
+		return nil
+	}
+	span := model.Period{FromMs: b.claimedSinceMs(window), ToMs: window.ToMs}
+	return slices.DeleteFunc(missing, func(m evidence.MissingReport) bool { return m.OverlapMs(span) == 0 || policy.Revokes(m.Machine) })
+}
+
+// splitTrials returns the results that a window is given, and the rest. A trial's goes
+// with the claim that ended it.
+func (b *Book) splitTrials(window model.Period) (own, later []evidence.Trial) {
+	isLater := func(t evidence.Trial) bool { return t.Kind == model.AuditTrial && t.ToMs > window.ToMs }
+	if !slices.ContainsFunc(b.trials, isLater) {
+		return b.trials, nil
+	}
+	for _, t := range b.trials {
+		if isLater(t) {
+			later = append(later, t)
+		} else {
+			own = append(own, t)
+		}
+	}
+	return own, later
+}
+
+// keepTrials puts back the results that a seal left for later windows.
+func (b *Book) keepTrials(later []evidence.Trial) {
+	for i := range later {
+		if len(b.encounters)+len(b.trials) == 0 || later[i].ToMs < b.evidenceAtMs {
+			b.evidenceAtMs = later[i].ToMs
+		}
+		b.trials = later[:i+1]
+	}
+}
