@@ -72,7 +72,7 @@ var operations = machine.NewTable[*Directory](
 	RevokeMachine.op, FlagMachine.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, Heartbeat, Expire,
 	SetPrivacy, getFilePart, RecordRefusal,
 	RenewLease, RotateToken.op, RetireMachine.op,
-	Planning, ListMembers, LookupTorrents, ListTorrents, GetFile, ReadLog, ReadBriefLog, checkRows,
+	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, GetFile, ReadLog, ReadBriefLog, checkRows,
 )
 
 // Apply implements machine.Machine.

@@ -28,9 +28,14 @@ func (s *Shard) deliver(at machine.Stamp, batch *outbox.Batch) (outbox.Cursor, e
 		finding := &batch.Findings[i]
 		account := s.accounts.get(finding.Member)
 		account.Tally(&s.tallies, finding)
-		if step = (Step{Kind: StepFinding, AtMs: at.AtMs, Finding: *finding}); s.take(&account, &step) {
+		step = Step{Kind: StepFinding, AtMs: at.AtMs, Finding: *finding}
+		if len(finding.Trials) > 0 {
+			step.Custody = s.custody.custody(finding.Member, at.AtMs)
+		}
+		if taken := s.take(&account, &step); taken {
 			s.save(at.AtMs, &account)
 		}
+		s.custody.noteTrials(finding.Member, finding.Trials, at.AtMs)
 	}
 	s.publish(&events)
 	cursor.Seq, s.cursors[batch.Source] = batch.Seq, batch.Seq
@@ -42,6 +47,9 @@ func (s *Shard) deliver(at machine.Stamp, batch *outbox.Batch) (outbox.Cursor, e
 func (s *Shard) checkBatch(batch *outbox.Batch) error {
 	for i := range batch.Usage {
 		u := &batch.Usage[i]
+		if u.Endpoint != 0 && !s.policy().Has(model.Level2) {
+			return errLevelNotReached
+		}
 		if min(u.Uploaded, u.Downloaded, u.Snatches, u.SeededMs) < 0 {
 			return machine.Refuse(machine.Invalid, "usage of member %d is negative", u.Member)
 		}
@@ -68,6 +76,13 @@ func (s *Shard) checkOwner(member model.MemberID) error {
 }
 
 func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
+	if u.Endpoint != 0 {
+		s.custody.seeEndpoint(u.Member, u.Endpoint, events.atMs)
+		return
+	}
+	if u.Uploaded > uploadedBytesMin && s.policy().Has(model.Level2) {
+		s.custody.row(u.Member).uploadedAtMs = events.atMs
+	}
 	account := s.accounts.get(u.Member)
 	account.Claim(u.Uploaded)
 	account.download(u.Downloaded, u.DownPercent)

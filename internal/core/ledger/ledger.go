@@ -42,6 +42,7 @@ type state struct {
 	// windows the torrent shards have not yet been told to keep.
 	unpinned  map[model.MemberID]span
 	decisions machine.RecentIDs // of staff
+	custody   custodyTable
 }
 
 // New returns an empty member shard of a cluster founded with the given policy.
@@ -57,7 +58,7 @@ func New(group machine.Group, layout machine.Layout, policy model.Policy, archiv
 var operations = machine.NewTable[*Shard](
 	Deliver, SetPolicy, Decide, SetBalances, housekeep,
 	Priors, GetMember, ListMembers, Suspects, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,
-	Snatchers, Stretches, CountConvictions,
+	Snatchers, Stretches, CountConvictions, NumberTrials, AuditTargets,
 )
 
 // Apply implements machine.Machine.
@@ -107,6 +108,9 @@ func (s *state) Code(c *codec.Coder) {
 	codec.Uint(c, &s.rounds)
 	codec.Map(c, &s.unpinned, codec.Uint[model.MemberID], func(c *codec.Coder, v *span) { v.Code(c) })
 	s.decisions.Code(c)
+	if c.AtLevel(2) {
+		s.custody.Code(c)
+	}
 }
 
 func (s *state) policy() *model.Policy { return &s.policies[len(s.policies)-1] }

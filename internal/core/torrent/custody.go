@@ -29,7 +29,7 @@ func (s *Shard) noteEndpoint(sw *swarm, p *peer, a *model.Announce) {
 			s.sendEndpoints(a.Member, known...)
 		}
 	}
-	if addr := unmapped(a.Addr); !slices.Contains(known, addr) {
+	if addr := unmapped(a.Addr); addr.IsValid() && !slices.Contains(known, addr) {
 		s.sendEndpoints(a.Member, addr)
 	}
 }

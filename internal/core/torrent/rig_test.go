@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -26,6 +27,7 @@ var (
 
 // rig hosts one shard on a clock of its own, and is its machine.Caller.
 type rig struct {
+	endpoints []outbox.Usage // that deliver has left out of its batches
 	testing.TB
 	shard   *torrent.Shard
 	archive machine.MemoryArchive
@@ -126,6 +128,12 @@ func (r *rig) deliver() (batches []outbox.Batch) {
 			return batches
 		}
 		for _, d := range deliveries {
+			d.Batch.Usage = slices.DeleteFunc(d.Batch.Usage, func(u outbox.Usage) bool {
+				if u.Endpoint != 0 {
+					r.endpoints = append(r.endpoints, u)
+				}
+				return u.Endpoint != 0
+			})
 			batches = append(batches, d.Batch)
 			r.cursors = append(r.cursors, outbox.Cursor{Destination: d.Destination, Seq: d.Batch.Seq})
 		}

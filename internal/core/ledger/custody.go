@@ -1,0 +1,160 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// soleEndpointMs is how long a passkey must have been used from one endpoint alone for
+// its trials to convict at once: 90 days, and the day by which a torrent shard's word of
+// an endpoint can be behind.
+const soleEndpointMs = 91 * model.DayMs
+
+// custodyRow is what closed audits need to know of a member beside its evidence. It is no
+// part of the member's history: a step records the conviction.Custody that it was judged with.
+type custodyRow struct {
+	member model.MemberID
+	// endpoint is a keyed hash of the last address and port that the member announced, under
+	// any of its passkeys. otherAtMs is when a different one was last seen, or zero.
+	endpoint  uint64
+	otherAtMs int64
+	// numbered is the number of its latest trial, which was assigned at triedAtMs.
+	numbered  uint64
+	triedAtMs int64
+	// uploadedAtMs is when it last claimed upload.
+	uploadedAtMs int64
+	// usableAtMs is when its last usable trial came.
+	usableAtMs int64
+}
+
+func (r *custodyRow) Code(c *codec.Coder) {
+	r.member.Code(c)
+	codec.Uint(c, &r.endpoint)
+	codec.Int(c, &r.otherAtMs)
+	codec.Uint(c, &r.numbered)
+	codec.Int(c, &r.triedAtMs)
+	codec.Near(c, &r.uploadedAtMs, r.triedAtMs)
+	codec.Int(c, &r.usableAtMs)
+}
+
+// hashKey is the secret of the endpoints' hashes.
+type hashKey [16]byte
+
+// custodyTable has a row for each member that has announced, in order of arrival.
+type custodyTable struct {
+	// key is zero until the planner brings one. Until then the rows hold the digests as they came.
+	key  hashKey
+	rows []custodyRow
+	byID map[model.MemberID]uint32
+}
+
+func (t *custodyTable) Code(c *codec.Coder) {
+	codec.Fixed(c, t.key[:])
+	codec.Bulk(c, &t.rows)
+	if !c.Decoding() {
+		return
+	}
+	t.byID = make(map[model.MemberID]uint32, len(t.rows))
+	for i := range t.rows {
+		t.byID[t.rows[i].member] = uint32(i)
+	}
+}
+
+// row returns a member's row, which it adds if need be.
+func (t *custodyTable) row(member model.MemberID) *custodyRow {
+	i, known := t.byID[member]
+	if !known {
+		if t.byID == nil {
+			t.byID = map[model.MemberID]uint32{}
+		}
+		i = uint32(len(t.rows))
+		t.rows, t.byID[member] = append(t.rows, custodyRow{member: member}), i
+	}
+	return &t.rows[i]
+}
+
+// hash mixes the member in, so that two members' rows do not show a shared endpoint.
+func (t *custodyTable) hash(member model.MemberID, digest uint64) uint64 {
+	if t.key == (hashKey{}) || digest == 0 {
+		return digest
+	}
+	var text [len(t.key) + 16]byte
+	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(text[:0], t.key[:]...), uint64(member)), digest)
+	sum := sha256.Sum256(text[:])
+	return binary.BigEndian.Uint64(sum[:]) | 1
+}
+
+func (t *custodyTable) seeEndpoint(member model.MemberID, digest uint64, atMs int64) {
+	row, hash := t.row(member), t.hash(member, digest)
+	if row.endpoint != 0 && row.endpoint != hash {
+		row.otherAtMs = max(row.otherAtMs, atMs, 1)
+	}
+	row.endpoint = hash
+}
+
+func (t *custodyTable) custody(member model.MemberID, atMs int64) conviction.Custody {
+	i, known := t.byID[member]
+	if !known {
+		return conviction.Custody{}
+	}
+	row := &t.rows[i]
+	return conviction.Custody{Sole: row.endpoint != 0 && (row.otherAtMs == 0 || atMs-row.otherAtMs > soleEndpointMs), OtherAtMs: row.otherAtMs}
+}
+
+func (t *custodyTable) noteTrials(member model.MemberID, trials []evidence.Trial, atMs int64) {
+	for i := range trials {
+		if _, usable := trials[i].Multiple(); usable {
+			t.row(member).usableAtMs = atMs
+		}
+	}
+}
+
+// NumberRequest asks for the numbers of new trials.
+type NumberRequest struct {
+	// Members has one entry for each trial.
+	Members MemberIDs
+	// Key is random. The shard keeps the first that it gets, as the secret of its endpoints' hashes.
+	Key [16]byte
+}
+
+// Code implements codec.Value.
+func (r *NumberRequest) Code(c *codec.Coder) {
+	r.Members.Code(c)
+	codec.Fixed(c, r.Key[:])
+}
+
+// TrialNumbers is NumberTrials' reply, in the order asked.
+type TrialNumbers []uint64
+
+// Code implements codec.Value.
+func (n *TrialNumbers) Code(c *codec.Coder) { codec.SliceOf(c, (*[]uint64)(n), codec.Uint[uint64]) }
+
+// NumberTrials gives each trial its number for life, before its length is drawn. A number
+// that no trial gets counts as a missing trial, so a repeated call can only favour the member.
+var NumberTrials = machine.Command(40, func(s *Shard, at machine.Stamp, r *NumberRequest) (TrialNumbers, error) {
+	for _, member := range r.Members {
+		if err := s.checkOwner(member); err != nil {
+			return nil, err
+		}
+	}
+	t := &s.custody
+	if t.key == (hashKey{}) {
+		t.key = r.Key
+		for i := range t.rows {
+			t.rows[i].endpoint = t.hash(t.rows[i].member, t.rows[i].endpoint)
+		}
+	}
+	numbers := make(TrialNumbers, len(r.Members))
+	for i, member := range r.Members {
+		row := t.row(member)
+		row.numbered, row.triedAtMs = row.numbered+1, at.AtMs
+		numbers[i] = row.numbered
+	}
+	return numbers, nil
+}).Since(model.Level2)
