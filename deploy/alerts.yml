@@ -68,9 +68,19 @@ groups:
         annotations: {summary: '{{ $labels.instance }} has under 10 GiB left, and stops when it has none.'}
 
       - alert: LanternholdDamagedDisk
-        expr: increase(lanternhold_cluster_damaged_stores_total[1h]) > 0
+        # The last term catches damage that was found at a start and mended before the first scrape.
+        expr: >-
+          lanternhold_cluster_damaged_data_kept == 1
+          or increase(lanternhold_cluster_damaged_stores_total[1h]) > 0
+          or (lanternhold_cluster_damaged_stores_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: ticket}
         annotations: {summary: '{{ $labels.instance }} found damaged data and is rebuilding from the others.'}
+
+      - alert: LanternholdScrubOverdue
+        expr: time() - lanternhold_cluster_scrub_finished_timestamp_seconds > 7 * 86400
+        for: 3d
+        labels: {severity: ticket}
+        annotations: {summary: '{{ $labels.instance }} has not checked all its history for ten days.'}
 
       - alert: LanternholdConvictionsPaused
         expr: max(lanternhold_convictions_paused) == 1

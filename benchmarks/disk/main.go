@@ -60,7 +60,7 @@ func measure(scenario simulate.Scenario, seed uint64) (err error) {
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	n := &node{members: scenario.Members}
-	if n.store, err = archive.Open(vfs.Default, dir, slog.Default()); err != nil {
+	if n.store, err = archive.Open(vfs.Default, dir, slog.Default(), archive.Serving); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Err(), n.store.Close()) }()

@@ -47,6 +47,18 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		}
 		return err
 	}
+	if err := c.prepare(cluster, restore); err != nil {
+		return err
+	}
+	for _, sentence := range file.MayLack {
+		fmt.Println(sentence)
+	}
+	fmt.Println(`The cluster starts as moving in, so unknown passkeys and torrents get "try again". Once the site has added
+its newer ones again, run: lanternhold policy set --moving-in=false`)
+	return nil
+}
+
+func (c *restoreCommand) prepare(cluster config.Cluster, restore func(*config.Node) error) error {
 	if c.Dir != "" {
 		return local.Create(local.Options{Dir: c.Dir, Nodes: c.Nodes, Cluster: cluster}, restore)
 	}

@@ -240,6 +240,41 @@ func TestNoChangeToABackupGoesUnseen(t *testing.T) {
 	}
 }
 
+// hollow sends what it is given in place of each history.
+type hollow struct {
+	*busy
+	history func(io.Writer) error
+}
+
+func (h hollow) History(_ machine.Group, _ uint64, w io.Writer) error { return h.history(w) }
+
+func TestVerifyRefusesAHistoryThatRestoreWould(t *testing.T) {
+	packed := func(records ...[]byte) func(io.Writer) error {
+		return func(w io.Writer) error {
+			return disk.Pack(w, func(w io.Writer) (err error) {
+				for _, record := range records {
+					err = errors.Join(err, disk.WriteRecord(w, record))
+				}
+				return err
+			})
+		}
+	}
+	for name, history := range map[string]func(io.Writer) error{
+		"no bytes":           func(io.Writer) error { return nil },
+		"no closing record":  packed(),
+		"a malformed page":   packed([]byte("page"), nil),
+		"more after the end": packed(nil, nil),
+	} {
+		var out bytes.Buffer
+		must(t, Take(hollow{newBusy(t, 1), history}, &out))
+		file, err := open(t, out.Bytes())
+		must(t, err)
+		if _, err := file.Verify(func(machine.Group) {}); err == nil {
+			t.Errorf("a history with %s was found sound", name)
+		}
+	}
+}
+
 func TestRestoreNeedsANewClusterOfTheSameShape(t *testing.T) {
 	identity := func() *pki.Identity {
 		authority, err := pki.NewAuthority()

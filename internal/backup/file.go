@@ -42,6 +42,8 @@ type Manifest struct {
 	TakenAt time.Time           `json:"taken_at"`
 	Layout  machine.Layout      `json:"layout"`
 	Shards  map[string]Position `json:"shards"`
+	// MayLack says, in sentences, how a backup that was salvaged from disks falls short of that.
+	MayLack []string `json:"may_lack,omitempty"`
 }
 
 // FeatureLevel implements cluster.Source.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster"
+	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -23,31 +24,39 @@ type Summary struct {
 	// The sizes are before compression.
 	StateBytes   int64 `json:"state_bytes"`
 	HistoryBytes int64 `json:"history_bytes"`
+	// MayLack is the Manifest's.
+	MayLack []string `json:"may_lack,omitempty"`
 }
 
 // groupsAtOnceMax bounds the memory of a check, which loads each group whole.
 const groupsAtOnceMax = 4
 
-// Verify checks every byte against its checksum, and that this build can load
-// every shard. It calls checked after each, one call at a time.
+type byteCount int64
+
+func (n *byteCount) Write(p []byte) (int, error) {
+	*n += byteCount(len(p))
+	return len(p), nil
+}
+
+// Verify reads the backup with the code that restores it: it checks every byte against
+// its checksum, loads every shard and parses all history. It calls checked after each, one call at a time.
 func (f *File) Verify(checked func(machine.Group)) (*Summary, error) {
-	summary := &Summary{Cluster: f.Cluster, TakenAt: f.TakenAt, Layout: f.Layout}
+	summary := &Summary{Cluster: f.Cluster, TakenAt: f.TakenAt, Layout: f.Layout, MayLack: f.MayLack}
 	var summing sync.Mutex
 	return summary, f.eachGroup(func(group machine.Group) error {
 		_, stateBytes, err := f.load(group)
 		if err != nil {
 			return err
 		}
-		var historyBytes int64
-		if err := f.History(group, func(r io.Reader) (err error) {
-			historyBytes, err = io.Copy(io.Discard, r)
-			return err
+		var historyBytes byteCount
+		if err := f.History(group, func(r io.Reader) error {
+			return archive.Check(io.TeeReader(r, &historyBytes), group, f.Shards[group.String()].Index)
 		}); err != nil {
 			return err
 		}
 		summing.Lock()
 		defer summing.Unlock()
-		summary.StateBytes, summary.HistoryBytes = summary.StateBytes+int64(stateBytes), summary.HistoryBytes+historyBytes
+		summary.StateBytes, summary.HistoryBytes = summary.StateBytes+int64(stateBytes), summary.HistoryBytes+int64(historyBytes)
 		checked(group)
 		return nil
 	})
@@ -93,5 +102,21 @@ func (f *File) Restore(config cluster.Config) error {
 	if err := f.eachGroup(func(group machine.Group) error { _, _, err := f.load(group); return err }); err != nil {
 		return err
 	}
-	return cluster.Restore(config, f)
+	return cluster.Restore(config, movingIn{f})
+}
+
+// movingIn is a backup whose directory answers "try again" for unknown passkeys and
+// torrents. The site may have added them since, and members' tools act on a refusal.
+type movingIn struct{ *File }
+
+func (b movingIn) Snapshot(group machine.Group) ([]byte, error) {
+	if group != machine.Directory {
+		return b.File.Snapshot(group)
+	}
+	m, _, err := b.load(group)
+	if err != nil {
+		return nil, err
+	}
+	m.(*directory.Directory).StartMovingIn()
+	return m.Snapshot(nil), nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
@@ -24,51 +25,56 @@ func (s *stampValue) Code(c *codec.Coder) { codeStamp(c, (*machine.Stamp)(s)) }
 // call: a record with the stamp of its last entry, and one with the snapshot. It
 // comes from this node's replica if there is one.
 func (n *Node) State(group machine.Group, w io.Writer) (last machine.Stamp, err error) {
-	err = n.engine.Load().copyPart(opening{purpose: purposeState, group: group}, w, func(r io.Reader) error {
-		return readValue(r, (*stampValue)(&last))
+	err = n.engine.Load().copyPart(transfer.Request{Purpose: transfer.State, Group: group}, w, func(r io.Reader) error {
+		if err := transfer.ReadValue(r, (*stampValue)(&last)); err != nil {
+			return err
+		}
+		_, err := io.Copy(io.Discard, r) // the frame's checksum covers the rest
+		return err
 	})
 	return last, err
+}
+
+// PackState writes what State does.
+func PackState(w io.Writer, last machine.Stamp, snapshot []byte) error {
+	return disk.Pack(w, func(w io.Writer) error {
+		return errors.Join(disk.WriteRecord(w, codec.Encode((*stampValue)(&last))), disk.WriteRecord(w, snapshot))
+	})
 }
 
 // History writes to w, packed, what a group's entries up to an index put in its archive.
 // A shard's may lack what has expired since. The directory deletes on request
 // instead, so its History fails if it has deleted anything since.
 func (n *Node) History(group machine.Group, through uint64, w io.Writer) error {
-	return n.engine.Load().copyPart(opening{purpose: purposeHistory, group: group, index: through}, w, func(io.Reader) error { return nil })
+	request := transfer.Request{Purpose: transfer.History, Group: group, Index: through}
+	return n.engine.Load().copyPart(request, w, func(r io.Reader) error { return archive.Check(r, group, through) })
 }
 
 // copyPart passes on the answer of a node that holds the group, as it was packed
-// there. It checks it on the way, and lets peek read its start.
-func (e *engine) copyPart(o opening, to io.Writer, peek func(io.Reader) error) error {
-	holder, err := e.holderOf(o.group)
+// there. On the way check reads its contents.
+func (e *engine) copyPart(request transfer.Request, to io.Writer, check func(io.Reader) error) error {
+	holder, err := e.holderOf(request.Group)
 	if err != nil {
 		return err
 	}
-	var source io.ReadCloser
-	if holder == e.node.self.ID {
-		pipe, w := io.Pipe()
-		source = pipe
-		e.inbox.post(func() { e.tasks.Go(func() { w.CloseWithError(e.writePart(&o, w)) }) })
-		defer context.AfterFunc(e.ctx, func() { w.CloseWithError(errStopped) })()
-	} else if source, err = e.openStream(holder, o); err != nil {
-		return fmt.Errorf("%w: %w", machine.ErrUnavailable, err)
-	}
-	defer source.Close()
 	out := &sink{to: to}
-	err = disk.Unpack(io.TeeReader(source, out), func(r io.Reader) error {
-		if err := peek(r); err != nil {
-			return err
-		}
-		_, err := io.Copy(io.Discard, r)
-		return err
-	})
-	if out.err == nil && errors.Is(err, disk.ErrDamaged) {
-		return fmt.Errorf("%w: node %d broke off sending %v (%s)", machine.ErrUnavailable, holder, o.group, err.Error())
+	passOn := func(source io.Reader) error { return disk.Unpack(io.TeeReader(source, out), check) }
+	if holder == e.node.self.ID {
+		source, w := io.Pipe()
+		defer source.Close()
+		e.inbox.post(func() { e.tasks.Go(func() { w.CloseWithError(e.writePart(&request, w)) }) })
+		defer context.AfterFunc(e.ctx, func() { w.CloseWithError(errStopped) })()
+		err = passOn(source)
+	} else {
+		err = e.transferWith(holder, request, func(conn *transfer.Conn) error { return passOn(conn) })
 	}
-	return cmp.Or(out.err, err)
+	if out.err == nil && err != nil {
+		return fmt.Errorf("%w: node %d did not send all of %v: %w", machine.ErrUnavailable, holder, request.Group, err)
+	}
+	return out.err
 }
 
-// sink remembers a failed write, which Unpack would blame on the sender.
+// sink remembers a failed write, which is not the sender's fault.
 type sink struct {
 	to  io.Writer
 	err error
@@ -86,7 +92,7 @@ func (e *engine) holderOf(group machine.Group) (roster.NodeID, error) {
 		if g.Group != group || g.Leader == 0 {
 			continue
 		}
-		if slices.ContainsFunc(g.Replicas, func(r replica.MemberStatus) bool {
+		if e.groups[group].archive.Complete() && slices.ContainsFunc(g.Replicas, func(r replica.MemberStatus) bool {
 			return r.Node == status.Self && r.Trust == replica.Current
 		}) {
 			return status.Self, nil
@@ -96,21 +102,21 @@ func (e *engine) holderOf(group machine.Group) (roster.NodeID, error) {
 	return 0, cmp.Or(err, fmt.Errorf("%w: %v has no leader", machine.ErrUnavailable, group))
 }
 
-// writePart answers a backup's request from this node's replica.
-func (e *engine) writePart(o *opening, w io.Writer) error {
-	if _, err := e.call(o.group, replica.Barrier, nil); err != nil {
+// writePart answers a request for state or history from this node's replica.
+func (e *engine) writePart(request *transfer.Request, w io.Writer) error {
+	group := request.Group
+	if _, err := e.call(group, replica.Barrier, nil); err != nil {
 		return err
 	}
-	if o.purpose == purposeHistory {
-		span := archive.Span{Through: o.index, Exact: o.group == machine.Directory}
-		return disk.Pack(w, func(w io.Writer) error { return e.groups[o.group].archive.Export(w, span) })
+	if request.Purpose == transfer.History {
+		return transfer.WriteHistory(w, request, e.groups[group].archive)
 	}
-	var last stampValue
+	var last machine.Stamp
 	var snapshot []byte
 	inspected := make(chan struct{})
 	e.inbox.post(func() {
-		e.host.Inspect(o.group, func(m machine.Machine, stamp machine.Stamp) { last, snapshot = stampValue(stamp), m.Snapshot(nil) })
-		e.groups[o.group].jobs.push(job{work: func() { close(inspected) }})
+		e.host.Inspect(group, func(m machine.Machine, stamp machine.Stamp) { last, snapshot = stamp, m.Snapshot(nil) })
+		e.groups[group].jobs.push(job{work: func() { close(inspected) }})
 	})
 	select {
 	case <-inspected:
@@ -120,7 +126,5 @@ func (e *engine) writePart(o *opening, w io.Writer) error {
 	if last.Index == 0 {
 		return errors.New("this node no longer holds the group")
 	}
-	return disk.Pack(w, func(w io.Writer) error {
-		return errors.Join(disk.WriteRecord(w, codec.Encode(&last)), disk.WriteRecord(w, snapshot))
-	})
+	return PackState(w, last, snapshot)
 }

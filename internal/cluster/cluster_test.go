@@ -23,6 +23,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
@@ -264,7 +265,7 @@ func TestNodeJoinsAndAnotherLeaves(t *testing.T) {
 	last, err := r.node(0).State(groupOf(1), &packed)
 	copied := new(tally)
 	if must(t, errors.Join(err, disk.Unpack(&packed, func(r io.Reader) error {
-		stampErr := readValue(r, new(stampValue))
+		stampErr := transfer.ReadValue(r, new(stampValue))
 		snapshot, err := disk.ReadRecord(r, nil, datadir.SnapshotBytesMax)
 		return errors.Join(stampErr, err, copied.Restore(snapshot))
 	}))); copied.counts[1] < l.acknowledged[1].Load() {

@@ -15,7 +15,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/pki"
-	"github.com/lanternhold/lanternhold/internal/cluster/proof"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
@@ -73,9 +72,9 @@ func (c *Config) self() (roster.Node, error) {
 
 func (c *Config) lockDir() (*datadir.Dir, error) {
 	return datadir.Lock(datadir.Options{
-		Files:    cmp.Or(c.files, vfs.Default),
-		Path:     c.DataDir,
-		ProofDir: proof.DefaultDir(),
+		Files:  cmp.Or(c.files, vfs.Default),
+		Path:   c.DataDir,
+		Layout: c.Layout,
 		Owner: datadir.Owner{
 			Cluster: c.Identity.Cluster(),
 			Node:    c.Identity.Node(),

@@ -83,12 +83,19 @@ func foundGroup(store *datadir.Store, founding replica.Founding, source Source) 
 	return store.SaveSnapshot(group, founding.Index, machine.Whole(founding.Snapshot))
 }
 
+// restoreRevision rises whenever a release makes another state of the same backup, so
+// that founders which different releases restored refuse each other.
+const restoreRevision uint8 = 2
+
 // originOf digests all that the founders must agree on.
 func originOf(founders []roster.Node, stamps map[machine.Group]machine.Stamp) uint64 {
 	founders = slices.SortedFunc(slices.Values(founders), func(a, b roster.Node) int { return cmp.Compare(a.ID, b.ID) })
 	c := codec.Encoder(nil)
 	codec.Slice(&c, &founders)
 	codec.Map(&c, &stamps, codec.Uint[machine.Group], codeStamp)
+	if stamps != nil {
+		codec.Uint(&c, new(restoreRevision))
+	}
 	return digest(c.Buffer())
 }
 

@@ -36,8 +36,8 @@ func (h *hosted) Preview(commands [][]byte) int64 { return machine.Preview(h.Mac
 // Abandon implements replica.Abandoner.
 func (h *hosted) Abandon() { h.history.Abandon() }
 
-// newMachine implements replica.Env's. The directory outlives a damaged store,
-// because the front end holds it; the snapshot that rebuilds it replaces its state.
+// newMachine implements replica.Env's. The directory outlives an engine, because
+// the front end holds it; the snapshot that the next engine loads replaces its state.
 func (e *engine) newMachine(group machine.Group) machine.Machine {
 	h := e.node.directory
 	if group != machine.Directory {

@@ -19,7 +19,7 @@ type metrics struct {
 
 	turnSeconds, syncSeconds, snapshotSeconds prometheus.Histogram
 	logBytes                                  prometheus.Gauge
-	rebuilds, badFrames                       prometheus.Counter
+	badFrames                                 prometheus.Counter
 }
 
 func newMetrics(n *Node) *metrics {
@@ -37,7 +37,6 @@ func newMetrics(n *Node) *metrics {
 		syncSeconds:     histogram("log_sync_seconds", "Time to write and sync one frame of the Raft log.", 200e-6),
 		snapshotSeconds: histogram("snapshot_save_seconds", "Time to flush the archive and write one snapshot.", 5e-3),
 		logBytes:        prometheus.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + "log_bytes", Help: "Disk taken by the Raft log."}),
-		rebuilds:        counter("damaged_stores_total", "Stores set aside as damaged."),
 		badFrames:       counter("bad_frames_total", "Messages from other nodes that were refused."),
 	}
 }
@@ -51,7 +50,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	if err != nil {
 		return
 	}
-	for _, live := range []prometheus.Collector{m.turnSeconds, m.syncSeconds, m.snapshotSeconds, m.logBytes, m.rebuilds, m.badFrames} {
+	for _, live := range []prometheus.Collector{m.turnSeconds, m.syncSeconds, m.snapshotSeconds, m.logBytes, m.badFrames} {
 		live.Collect(out)
 	}
 	count := func(desc *prometheus.Desc, value uint64, labels ...string) {
@@ -60,6 +59,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	count(describe("sent_bytes_total", "Bytes of messages sent to other nodes."), e.mesh.SentBytes.Load())
 	count(describe("received_bytes_total", "Bytes of messages received from other nodes."), e.mesh.ReceivedBytes.Load())
 	count(describe("dropped_messages_total", "Messages for a node that was down or whose queue was full."), e.mesh.Dropped.Load())
+	count(describe("damaged_stores_total", "Damaged parts of the data directory that this process has set aside."), m.node.dir.SetAsides.Load())
 	events, _ := ask(e, (*replica.Host).Counters)
 	for name, value := range events {
 		count(describe("events_total", "Things that the replication layer did.", "event"), value, name)
@@ -70,6 +70,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	summarize(&status, gauge)
 	gauge("feature_level", "The feature level of this node's data directory.", uint64(e.mesh.Level()))
 	gauge("linked_nodes", "Other nodes that this one is connected to.", uint64(e.mesh.Connected()))
+	e.measureUpkeep(gauge)
 	gauge("archive_bytes", "Disk taken by recorded inputs and history.", e.store.Archive.DiskBytes())
 	if usage, err := m.node.DiskUsage(); err == nil {
 		gauge("disk_free_bytes", "Room left on the data directory's file system.", usage.AvailBytes)

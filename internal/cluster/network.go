@@ -1,25 +1,18 @@
 package cluster
 
 import (
-	"errors"
-	"io"
 	"math"
 	"slices"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/link"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
 const (
 	// unreadBytesMax is how much may wait for the Host. Past it peers are not read.
 	unreadBytesMax = 64 << 20
-	// controlBytesMax bounds the records that open and end a stream.
-	controlBytesMax = 1 << 20
 )
 
 // network implements replica.Network and link.Handler.
@@ -82,68 +75,3 @@ func (n *network) Receive(peer link.Peer, frames *link.Batch) {
 }
 
 func (n *network) Down(peer link.Peer) { n.inbox.post(func() { n.host.PeerLost(idOf(peer)) }) }
-
-// purpose says what a stream is for.
-type purpose uint8
-
-const (
-	purposeSnapshot purpose = iota + 1 // take a snapshot and an archive
-	purposeState                       // give the current state, for a backup
-	purposeHistory                     // give the archive through an index, for a backup
-)
-
-// opening is the first record of a stream.
-type opening struct {
-	purpose purpose
-	group   machine.Group
-	index   uint64
-	note    []byte
-}
-
-func (o *opening) Code(c *codec.Coder) {
-	codec.Version(c, "stream", 1)
-	codec.Uint(c, &o.purpose)
-	codec.Uint(c, &o.group)
-	codec.Uint(c, &o.index)
-	codec.Bytes(c, &o.note)
-}
-
-func (e *engine) openStream(to roster.NodeID, o opening) (*link.Stream, error) {
-	stream, err := e.mesh.Open(uint64(to))
-	if err != nil {
-		return nil, err
-	}
-	if err := disk.WriteRecord(stream, codec.Encode(&o)); err != nil {
-		_ = stream.Close()
-		return nil, err
-	}
-	return stream, nil
-}
-
-// Serve reports a failure only by ending the stream early, which the other side
-// cannot mistake for success.
-func (n *network) Serve(peer link.Peer, stream *link.Stream) {
-	var o opening
-	err := readValue(stream, &o)
-	switch {
-	case err != nil:
-		err = blameStream(err)
-	case idOf(peer) == 0 || n.groups[o.group] == nil:
-		err = errors.New("there is no such node or group")
-	case o.purpose == purposeSnapshot:
-		err = blameStream(n.snapshots.receive(idOf(peer), &o, stream))
-	default:
-		err = n.writePart(&o, stream)
-	}
-	if err != nil && n.ctx.Err() == nil {
-		n.logger.Warn("a transfer failed", "peer", peer.Node, "group", o.group, "error", err)
-	}
-}
-
-func readValue(r io.Reader, value codec.Value) error {
-	record, err := disk.ReadRecord(r, nil, controlBytesMax)
-	if err != nil {
-		return err
-	}
-	return codec.Decode(record, value)
-}

@@ -8,8 +8,8 @@
 //	                    │      ├────▶ one executor per group: the machines
 //	                    └──────┴────▶ snapshot files and transfers
 //
-// A failed write stops the node. Damage does not: the node sets its store aside
-// and carries on with an empty one, which the others fill.
+// A failed write or an unknown format stops the node. Damage does not: the node sets
+// the damaged part aside, and carries on with an empty one that the others fill.
 package cluster
 
 import (
@@ -43,7 +43,10 @@ type Node struct {
 	directory *hosted
 	metrics   *metrics
 	spare     *yield.Line
-	engine    atomic.Pointer[engine] // replaced when a damaged store is
+	engine    atomic.Pointer[engine] // replaced when a damaged archive is
+
+	// emptyDirectory is the snapshot of the directory before its first entry.
+	emptyDirectory []byte
 
 	closing context.Context
 	close   context.CancelFunc
@@ -56,7 +59,7 @@ type Node struct {
 // shard whenever a replica of it starts here.
 func Start(config Config, factory machine.Factory) (*Node, error) {
 	n := &Node{config: config, factory: factory, directory: newHosted(factory, machine.Directory), spare: yield.NewLine(), done: make(chan struct{})}
-	n.metrics = newMetrics(n)
+	n.metrics, n.emptyDirectory = newMetrics(n), n.directory.Snapshot(nil)
 	if err := n.open(); err != nil {
 		return nil, errors.Join(err, config.Listener.Close())
 	}
@@ -82,10 +85,7 @@ func (n *Node) open() (err error) {
 	if n.dir, err = n.config.lockDir(); err != nil {
 		return err
 	}
-	if err = n.startEngine(); errors.Is(err, disk.ErrDamaged) {
-		err = n.rebuild(err)
-	}
-	if err != nil {
+	if err = n.startEngine(); err != nil {
 		return errors.Join(err, n.dir.Unlock())
 	}
 	return nil
@@ -113,6 +113,7 @@ func (n *Node) supervise() error {
 			e.resign()
 			e.stop(errStopped)
 		case <-e.store.Archive.Failed():
+			e.resign()
 			e.stop(e.store.Archive.Err())
 		case <-e.ctx.Done():
 		}
@@ -120,26 +121,17 @@ func (n *Node) supervise() error {
 		switch {
 		case errors.Is(cause, errStopped):
 			return closeErr
-		case !errors.Is(cause, disk.ErrDamaged):
+		case !errors.Is(e.store.Archive.Err(), disk.ErrDamaged):
 			n.dir.Logger.Error("stopping, since the data directory cannot be used; start this node again once that is mended", "error", cause)
 			return cause
 		}
-		if errors.Is(closeErr, errStuck) {
-			return errors.Join(cause, closeErr, n.dir.SetAside(cause))
+		if err := e.store.SetAsideArchive(e.store.Archive.Err()); err != nil || errors.Is(closeErr, errStuck) {
+			return errors.Join(cause, closeErr, err)
 		}
-		if err := n.rebuild(cause); err != nil {
+		if err := n.startEngine(); err != nil {
 			return err
 		}
 	}
-}
-
-// rebuild carries on with an empty store in place of a damaged one.
-func (n *Node) rebuild(cause error) error {
-	n.metrics.rebuilds.Inc()
-	if err := n.dir.SetAside(cause); err != nil {
-		return errors.Join(cause, err)
-	}
-	return n.startEngine()
 }
 
 func (n *Node) accept() {

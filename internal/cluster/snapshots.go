@@ -3,7 +3,6 @@ package cluster
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"iter"
 	"math"
@@ -11,12 +10,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/archive"
-	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
@@ -27,22 +24,11 @@ const (
 	sendsMax = 3
 )
 
-var errBrokenOff = errors.New("the transfer broke off; the other node's log may say why")
-
-// snapshots implements replica.Snapshots. A transfer goes:
-//
-//	sender:   the opening
-//	receiver: its archive's mark
-//	sender:   packed, the archive after that mark and then the snapshot
-//	receiver: its new mark, once both are durable
+// snapshots implements replica.Snapshots.
 type snapshots struct {
 	*engine
 	saves, sends *semaphore.Weighted
 }
-
-type mark uint64
-
-func (m *mark) Code(c *codec.Coder) { codec.Uint(c, m) }
 
 func newSnapshots(e *engine) *snapshots {
 	return &snapshots{engine: e, saves: semaphore.NewWeighted(savesMax), sends: semaphore.NewWeighted(sendsMax)}
@@ -96,6 +82,9 @@ func (s *snapshots) Load(group machine.Group, index uint64, restore func([]byte)
 	if errors.Is(err, disk.ErrDamaged) {
 		return err
 	}
+	if err == nil && len(data) == 0 && group == machine.Directory {
+		data = s.node.emptyDirectory // its machine may have run under an earlier engine
+	}
 	if err == nil {
 		err = restore(data)
 	}
@@ -136,71 +125,31 @@ func (s *snapshots) Send(to roster.NodeID, group machine.Group, index uint64, no
 		if errors.Is(err, fs.ErrNotExist) && index < s.groups[group].pruned.Load() {
 			err = errors.New("a newer snapshot has replaced it")
 		} else if err == nil {
-			err = s.send(to, opening{purposeSnapshot, group, index, note}, data)
+			err = s.send(to, transfer.Request{Purpose: transfer.Snapshot, Group: group, Index: index, Note: note}, data)
 		}
 		s.inbox.post(func() { done(err) })
 	})
 }
 
-// blameStream keeps a stream that ends early from passing for damage to this
-// disk. The archive reports its own damage.
-func blameStream(err error) error {
-	if errors.Is(err, disk.ErrDamaged) {
-		return errBrokenOff
-	}
-	return err
+func (s *snapshots) HasHistory(group machine.Group) bool { return s.groups[group].archive.Complete() }
+
+func (s *snapshots) send(to roster.NodeID, request transfer.Request, data []byte) error {
+	return s.transferWith(to, request, func(conn *transfer.Conn) error {
+		return conn.SendSnapshot(s.groups[request.Group].archive, data)
+	})
 }
 
-func (s *snapshots) send(to roster.NodeID, o opening, data []byte) (err error) {
-	defer func() { err = blameStream(err) }()
-	stream, err := s.openStream(to, o)
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	var theirs mark
-	if err := readValue(stream, &theirs); err != nil {
-		return err
-	}
-	if err := disk.Pack(stream, func(w io.Writer) error {
-		if err := s.groups[o.group].archive.Export(w, archive.Since(uint64(theirs))); err != nil {
-			return err
-		}
-		return disk.WriteRecord(w, data)
-	}); err != nil {
-		return err
-	}
-	if err := stream.CloseWrite(); err != nil {
-		return err
-	}
-	return readValue(stream, &theirs)
-}
-
-func (s *snapshots) receive(from roster.NodeID, o *opening, stream io.ReadWriter) error {
-	lanes := s.groups[o.group]
+func (s *snapshots) receive(from roster.NodeID, request *transfer.Request, conn *transfer.Conn) error {
+	group, lanes := request.Group, s.groups[request.Group]
 	if !lanes.receiving.CompareAndSwap(false, true) {
 		return errors.New("another transfer of this group is under way")
 	}
 	defer lanes.receiving.Store(false)
-	ours := mark(lanes.archive.Mark())
-	if err := disk.WriteRecord(stream, codec.Encode(&ours)); err != nil {
-		return err
-	}
-	var data []byte
-	if err := disk.Unpack(stream, func(r io.Reader) (err error) {
-		if err = lanes.archive.Import(r, uint64(ours)); err == nil {
-			data, err = disk.ReadRecord(r, nil, datadir.SnapshotBytesMax)
+	return conn.ReceiveSnapshot(lanes.archive, func(data []byte) error {
+		if !s.inFileOrder(group, func() bool { return s.save(group, request.Index, machine.Whole(data)) }) {
+			return errStopped
 		}
-		return err
-	}); err != nil {
-		return err
-	}
-	if !s.inFileOrder(o.group, func() bool { return s.save(o.group, o.index, machine.Whole(data)) }) {
-		return errStopped
-	}
-	if refusal, err := ask(s.engine, func(h *replica.Host) error { return h.ReceiveSnapshot(from, o.note) }); err != nil || refusal != nil {
+		refusal, err := ask(s.engine, func(h *replica.Host) error { return h.ReceiveSnapshot(from, request.Note) })
 		return errors.Join(err, refusal)
-	}
-	ours = mark(lanes.archive.Mark())
-	return disk.WriteRecord(stream, codec.Encode(&ours))
+	})
 }

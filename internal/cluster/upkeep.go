@@ -2,23 +2,26 @@ package cluster
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
 const (
-	tendEvery = 5 * time.Second
+	tendEvery  = 5 * time.Second
+	fetchEvery = 500 * time.Millisecond
 
-	scrubFirstAfter  = time.Hour
+	scrubCheckEvery  = time.Hour
 	scrubEvery       = 7 * 24 * time.Hour
 	scrubBytesPerSec = 8 << 20
 )
 
-// tendDisk tells the Host how much room is left. It also deletes a store that
-// was set aside, once that is surely not the last copy of anything.
+// tendDisk tells the Host how much room is left. It also deletes what was set
+// aside, once that is surely not the last copy of anything.
 func (e *engine) tendDisk() {
 	for e.ctx.Err() == nil {
 		if usage, err := e.node.DiskUsage(); err == nil {
@@ -26,27 +29,73 @@ func (e *engine) tendDisk() {
 		}
 		if dir := e.node.dir; sleep.For(e.ctx, tendEvery) && dir.HasSetAside() {
 			if status, _ := ask(e, (*replica.Host).Status); status.FullyReplicated {
-				e.logger.Info("fully replicated again; deleting the damaged store", "error", dir.DeleteSetAside())
+				e.logger.Info("fully replicated again; deleting the damaged data", "error", dir.DeleteSetAside())
 			}
 		}
 	}
+}
+
+// keepHistoryComplete closes each gap in the archive: from the damaged archive itself
+// where that was spared, which is tried once, and otherwise from another node.
+func (e *engine) keepHistoryComplete() {
+	salvageTried := map[machine.Group]bool{}
+	for sleep.For(e.ctx, fetchEvery) {
+		for _, group := range e.node.config.Layout.Groups() {
+			if e.ctx.Err() != nil || e.groups[group].archive.Complete() {
+				continue
+			}
+			if !salvageTried[group] && e.store.SalvageHistory(e.ctx, group) || e.fetchHistory(group) {
+				e.logger.Info("the history is complete again", "shard", group.String())
+			}
+			salvageTried[group] = true
+		}
+	}
+}
+
+func (e *engine) fetchHistory(group machine.Group) (filled bool) {
+	status, _ := ask(e, (*replica.Host).Status)
+	sources := status.OtherHolders(group)
+	if len(sources) == 0 {
+		return false
+	}
+	source := sources[rand.IntN(len(sources))]
+	err := e.transferWith(source, transfer.WholeHistory(group), func(conn *transfer.Conn) error {
+		return conn.FillHistory(e.store, group)
+	})
+	if err != nil && e.ctx.Err() == nil {
+		e.logger.Warn("history not fetched", "shard", group.String(), "from", source, "error", err)
+	}
+	return err == nil
 }
 
 // keepScrubbing reads all history now and then. Most of it is never read
 // otherwise, so damage could gather on every node unseen, and come to light
 // just when one of them has to be rebuilt from the others.
 func (e *engine) keepScrubbing() {
-	for wait := scrubFirstAfter; sleep.For(e.ctx, wait); wait = scrubEvery {
-		e.scrub()
+	for sleep.For(e.ctx, scrubCheckEvery) {
+		if time.Since(e.store.LastScrub()).Abs() >= scrubEvery {
+			e.scrub()
+		}
 	}
 }
 
 func (e *engine) scrub() {
-	for _, lanes := range e.groups {
-		if lanes.archive.Export(slowSink{e.ctx}, archive.Since(0)) != nil {
-			return // the archive reports damage itself
-		}
+	switch err := e.store.Scrub(slowSink{e.ctx}, time.Now); {
+	case err == nil:
+		e.logger.Info("the scrub has read all history, and found it sound")
+	case e.ctx.Err() == nil:
+		e.logger.Warn("the scrub did not finish, and will start again within an hour", "error", err)
 	}
+}
+
+func (e *engine) measureUpkeep(gauge func(name, help string, value uint64)) {
+	var incomplete uint64
+	for _, lanes := range e.groups {
+		incomplete += one(!lanes.archive.Complete())
+	}
+	gauge("incomplete_histories", "Shards whose history this node is fetching again.", incomplete)
+	gauge("damaged_data_kept", "1 while this node keeps damaged data that it has set aside.", one(e.node.dir.HasSetAside()))
+	gauge("scrub_finished_timestamp_seconds", "When this node last read all its history without a fault, or 0.", uint64(e.store.LastScrub().Unix()))
 }
 
 // slowSink discards what it is given at scrubBytesPerSec.

@@ -58,7 +58,7 @@ func (s *scheduler) contended() bool {
 }
 
 // Writer returns a writer that makes a Job of whoever writes to it.
-func Writer(w io.Writer) io.Writer { return &writer{to: w} }
+func Writer(w io.Writer) io.Writer { return &writer{Job: Job{sliceEnd: time.Now().Add(Slice)}, to: w} }
 
 type writer struct {
 	Job

@@ -32,7 +32,7 @@ func must(t testing.TB, err error) {
 
 func open(t *testing.T, files vfs.FS, dir string) (*Store, *Group) {
 	t.Helper()
-	store, err := Open(files, dir, slog.New(slog.DiscardHandler))
+	store, err := Open(files, dir, slog.New(slog.DiscardHandler), Serving)
 	must(t, err)
 	t.Cleanup(func() { must(t, store.Close()) })
 	group, err := store.Group(machine.Directory)
@@ -207,7 +207,7 @@ func TestGroupsAreApart(t *testing.T) {
 	must(t, err)
 	applyLog(group, 1, 1, 50)
 	applyLog(other, 2, 1, 50)
-	if err := other.Import(bytes.NewReader(export(t, group, 0)), other.Mark()); !errors.Is(err, disk.ErrDamaged) {
+	if err := other.Import(bytes.NewReader(export(t, group, 0)), other.Mark()); !errors.Is(err, errForeignKey) {
 		t.Fatalf("importing another group's keys gave %v", err)
 	}
 	must(t, other.Clear())

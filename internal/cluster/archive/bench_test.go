@@ -17,7 +17,7 @@ import (
 func BenchmarkExport(b *testing.B) {
 	const entries, perEntry = 4000, 1000
 	for _, order := range []string{"by-time", "by-member"} {
-		store, err := Open(vfs.Default, b.TempDir(), slog.New(slog.DiscardHandler))
+		store, err := Open(vfs.Default, b.TempDir(), slog.New(slog.DiscardHandler), Serving)
 		must(b, err)
 		group, err := store.Group(machine.Directory)
 		must(b, err)

@@ -4,15 +4,16 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
-// Group is one group's machine.Archive. Enter, Settle, Clear and the Archive
+// Group is one group's machine.Archive. Enter, Settle, Abandon, Clear and the Archive
 // methods belong to whoever runs the machine, and must not overlap. A failed
 // write fails the Store.
 type Group struct {
@@ -27,6 +28,8 @@ type Group struct {
 	batch     *pebble.Batch // writes since the mark, or nil
 	batchMark uint64
 	clears    uint64
+	// gap, unless zero, is the entry up to which history is missing. It changes under mu.
+	gap atomic.Uint64
 }
 
 // deletion is a journalled range of the machine's keys.
@@ -115,18 +118,24 @@ func (g *Group) Clear() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.index = 0
+	return g.reset(0)
+}
+
+// reset leaves nothing but a mark, with a gap up to it.
+func (g *Group) reset(mark uint64) error {
 	g.clears++
+	g.gap.Store(mark)
 	batch := g.store.db.NewBatch()
 	from, to := g.keys.bounds()
 	if err := batch.DeleteRange(from, to, nil); err != nil {
 		return err
 	}
-	return g.commit(batch, 0)
+	return g.commit(batch, mark)
 }
 
 // commit applies and closes a batch, and moves the mark with it.
 func (g *Group) commit(batch *pebble.Batch, mark uint64) error {
-	err := batch.Set(g.keys.mark(), binary.BigEndian.AppendUint64(nil, mark), nil)
+	err := batch.Set(g.keys.mark(), encodeMark(mark, g.gap.Load()), nil)
 	if err == nil {
 		err = g.store.Err() // nothing may follow a write that was lost
 	}
@@ -150,15 +159,29 @@ func (g *Group) loadMark() error {
 	if err != nil {
 		return err
 	}
-	g.mark, err = decodeMark(value)
+	mark, gap, err := decodeMark(value)
+	g.mark = mark
+	g.gap.Store(gap)
 	return errors.Join(err, closer.Close())
 }
 
-func decodeMark(value []byte) (uint64, error) {
-	if len(value) != indexBytes {
-		return 0, disk.Damaged("a mark of %d bytes", len(value))
+// encodeMark appends a gap to the mark. Releases that know no gaps then refuse the archive.
+func encodeMark(mark, gap uint64) []byte {
+	value := binary.BigEndian.AppendUint64(nil, mark)
+	if gap != 0 {
+		value = binary.BigEndian.AppendUint64(value, gap)
 	}
-	return binary.BigEndian.Uint64(value), nil
+	return value
+}
+
+func decodeMark(value []byte) (mark, gap uint64, _ error) {
+	switch len(value) {
+	case indexBytes:
+		return binary.BigEndian.Uint64(value), 0, nil
+	case 2 * indexBytes:
+		return binary.BigEndian.Uint64(value), binary.BigEndian.Uint64(value[indexBytes:]), nil
+	}
+	return 0, 0, fmt.Errorf("a mark of %d bytes", len(value))
 }
 
 // Scan implements machine.Archive.
@@ -169,6 +192,9 @@ func (g *Group) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 	g.Settle()
 	if err := g.store.Err(); err != nil {
 		return err
+	}
+	if !g.Complete() {
+		return ErrIncomplete
 	}
 	iter, err := g.store.db.NewIter(&pebble.IterOptions{LowerBound: g.keys.bound(nil, from), UpperBound: g.keys.bound(nil, to)})
 	if err != nil {

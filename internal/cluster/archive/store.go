@@ -9,14 +9,19 @@
 // Every key ends with the entry that wrote it, and every range delete is
 // journalled. A replica can therefore be sent just what happened after its own
 // mark, and the sender reads only the blocks that hold such keys.
+//
+// Machines only write while they apply, so a replica can go on without its older
+// history. That is a gap, which Group.Require opens and Group.Fill closes.
 package archive
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -50,10 +55,11 @@ const (
 type Store struct {
 	db *pebble.DB
 
-	failOnce sync.Once
-	failed   chan struct{}
-	failure  error
-	wedged   atomic.Bool // Pebble gave up while holding its locks
+	failOnce  sync.Once
+	failed    chan struct{}
+	failure   error
+	wedgeOnce sync.Once
+	wedged    chan struct{} // closed once Pebble has given up while holding its locks
 
 	commits atomic.Uint64
 	flushMu sync.Mutex
@@ -63,29 +69,67 @@ type Store struct {
 	groups map[machine.Group]*Group
 }
 
+// Mode says what a Store is opened for.
+type Mode uint8
+
+// The modes.
+const (
+	// Serving is a node's own archive.
+	Serving Mode = iota
+	// Salvage only reads, and reads what it can of a damaged archive.
+	Salvage
+	// Stepped is Serving without background work, so that a simulation repeats exactly.
+	// The caller must Compact now and then.
+	Stepped
+)
+
 // Open opens or creates the database in dir.
-func Open(files vfs.FS, dir string, logger *slog.Logger) (*Store, error) {
-	s := &Store{failed: make(chan struct{}), groups: map[machine.Group]*Group{}}
+func Open(files vfs.FS, dir string, logger *slog.Logger, mode Mode) (*Store, error) {
+	if mode != Salvage {
+		if err := deleteOptionsFiles(files, dir); err != nil {
+			return nil, err
+		}
+	}
+	s := &Store{failed: make(chan struct{}), wedged: make(chan struct{}), groups: map[machine.Group]*Group{}}
 	opened := make(chan error, 1)
 	go func() { // apart, since a fatal error inside Open never returns
 		var err error
-		s.db, err = pebble.Open(dir, s.options(files, logger))
+		s.db, err = pebble.Open(dir, s.options(files, logger, mode))
 		opened <- err
 	}()
 	select {
 	case err := <-opened:
 		if err != nil {
-			return nil, classify(err)
+			return nil, cmp.Or(s.Err(), classify(err))
 		}
 		return s, nil
-	case <-s.failed:
+	case <-s.wedged:
 		return nil, s.failure
 	}
 }
 
-func (s *Store) options(files vfs.FS, logger *slog.Logger) *pebble.Options {
+// deleteOptionsFiles removes Pebble's note of the options that it last ran with. That has
+// no checksum, so damage to it would pass for an unknown format. Pebble writes it anew.
+func deleteOptionsFiles(files vfs.FS, dir string) error {
+	names, err := files.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			err = errors.Join(err, files.Remove(files.PathJoin(dir, name)))
+		}
+	}
+	return err
+}
+
+func (s *Store) options(files vfs.FS, logger *slog.Logger, mode Mode) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          yieldingFiles{files},
+		FS:                          yieldingFiles{disk.Rereading(files, s.fail)},
+		ReadOnly:                    mode == Salvage,
+		DisableConsistencyCheck:     mode == Salvage,
+		DisableAutomaticCompactions: mode != Serving,
+		DisableTableStats:           mode != Serving,
 		Logger:                      pebbleLogger{s, logger},
 		FormatMajorVersion:          pebble.FormatTableFormatV6, // checksums the footer too
 		DisableWAL:                  true,
@@ -97,7 +141,7 @@ func (s *Store) options(files vfs.FS, logger *slog.Logger) *pebble.Options {
 		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newIndexCollector},
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.fail,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(disk.Damaged("%v", info.Details)) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(info.Details) },
 		},
 	}
 	options.Levels[0].BlockSize = blockBytes
@@ -154,7 +198,16 @@ func (s *Store) Flush() error {
 	return s.Err()
 }
 
-// Failed is closed once a write or read has failed. The node must then stop.
+// Compact merges all tables now.
+func (s *Store) Compact() error {
+	if err := s.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false); err != nil {
+		s.fail(err)
+	}
+	return s.Err()
+}
+
+// Failed is closed once a write has failed or a read has met damage. The Store then
+// takes no more writes.
 func (s *Store) Failed() <-chan struct{} { return s.failed }
 
 // Err returns the first failure. It matches disk.ErrDamaged if data was wrong.
@@ -179,8 +232,10 @@ func (s *Store) DiskBytes() uint64 {
 
 // Close releases the database without flushing it. Only DiskBytes may follow.
 func (s *Store) Close() error {
-	if s.wedged.Load() {
+	select {
+	case <-s.wedged:
 		return s.failure
+	default:
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -198,13 +253,7 @@ func (s *Store) fail(err error) {
 	})
 }
 
-// classify marks wrong, short or missing files as damage.
-func classify(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return disk.Damaged("archive: %v", err)
-	}
-	return fmt.Errorf("archive: %w", err)
-}
+func classify(err error) error { return fmt.Errorf("archive: %w", disk.Classify(err)) }
 
 type pebbleLogger struct {
 	store  *Store
@@ -222,7 +271,13 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 // Fatalf must not return. Parking the caller lets the node stop in order and
 // say why, where Pebble's default would exit the process on the spot.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.store.wedged.Store(true)
-	l.store.fail(fmt.Errorf(format, args...))
+	cause := fmt.Errorf(format, args...)
+	for _, arg := range args {
+		if err, ok := arg.(error); ok {
+			cause = err // whose kind the format would lose
+		}
+	}
+	l.store.fail(cause)
+	l.store.wedgeOnce.Do(func() { close(l.store.wedged) })
 	select {}
 }

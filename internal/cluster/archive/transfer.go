@@ -1,8 +1,9 @@
 package archive
 
 import (
-	"encoding/binary"
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
 // An export is a run of records, each a page of stored keys and values in key
@@ -25,6 +27,8 @@ var ErrOvertaken = errors.New("the archive changed during a transfer")
 
 // ErrDeletedSince ends an exact Export that might lack something.
 var ErrDeletedSince = errors.New("a later entry has deleted from the archive")
+
+var errForeignKey = errors.New("a transfer holds a key of no known shape")
 
 // Span is the entries in (After, Through].
 type Span struct {
@@ -70,8 +74,15 @@ func writePages(w io.Writer, iter *pebble.Iterator, span Span) error {
 		if err != nil {
 			return err
 		}
-		if isMark && binary.BigEndian.Uint64(value) > span.Through {
-			value = binary.BigEndian.AppendUint64(nil, span.Through)
+		if isMark {
+			mark, gap, err := decodeMark(value)
+			if err == nil && gap > span.After {
+				err = ErrIncomplete
+			}
+			if err != nil {
+				return err
+			}
+			value = encodeMark(min(mark, span.Through), 0)
 		}
 		codec.Borrowed(&page, &key)
 		codec.Borrowed(&page, &value)
@@ -88,6 +99,69 @@ func writePages(w io.Writer, iter *pebble.Iterator, span Span) error {
 	return disk.WriteRecord(w, page.Buffer())
 }
 
+// record is one key of an export. Its slices are valid until the next page is read.
+type record struct {
+	key, value []byte
+	deleted    deletion // if it is of the journal
+}
+
+func (r *record) section() byte { return r.key[groupBytes] }
+
+// exportReader parses an export. Whatever it accepts, Import can apply.
+type exportReader struct {
+	from    io.Reader
+	keys    keyspace
+	page    []byte
+	records []record
+	mark    uint64 // the highest so far
+}
+
+// eachPage visits every page's records, the mark apart, and requires the closing record.
+func (e *exportReader) eachPage(visit func([]record) error) (err error) {
+	for err == nil {
+		if e.page, err = disk.ReadRecord(e.from, e.page, pageBytesMax); err != nil || len(e.page) == 0 {
+			return err
+		}
+		if err = e.parsePage(); err == nil {
+			err = visit(e.records)
+		}
+	}
+	return err
+}
+
+func (e *exportReader) parsePage() (err error) {
+	e.records = e.records[:0]
+	for c := codec.Decoder(e.page); len(c.Buffer()) > 0 && err == nil; {
+		var r record
+		codec.Borrowed(&c, &r.key)
+		codec.Borrowed(&c, &r.value)
+		if c.Err() != nil || !e.keys.owns(r.key) {
+			return errForeignKey
+		}
+		switch r.section() {
+		case sectionMark:
+			var mark uint64
+			mark, _, err = decodeMark(r.value)
+			e.mark = max(e.mark, mark)
+			continue
+		case sectionJournal:
+			err = codec.Decode(r.value, &r.deleted)
+		}
+		e.records = append(e.records, r)
+	}
+	return err
+}
+
+// Check reads an export of a group's history up to an entry, as Import would, and keeps nothing.
+func Check(r io.Reader, group machine.Group, through uint64) error {
+	export := exportReader{from: r, keys: keyspace(group)}
+	err := export.eachPage(func([]record) error { return nil })
+	if err == nil && export.mark > through {
+		err = fmt.Errorf("the history reaches entry %d, and should end by %d", export.mark, through)
+	}
+	return err
+}
+
 // Import applies an Export that was made after this archive's mark, from.
 //
 // The mark moves only at the end. An Import that breaks off has applied some of
@@ -97,57 +171,32 @@ func (g *Group) Import(r io.Reader, from uint64) error {
 	g.mu.Lock()
 	clears := g.clears
 	g.mu.Unlock()
-	reached := from
-	var page []byte
-	for {
-		var err error
-		if page, err = disk.ReadRecord(r, page, pageBytesMax); err != nil {
-			return err
-		}
+	export := exportReader{from: r, keys: g.keys}
+	if err := export.eachPage(func(records []record) (err error) {
 		batch := g.store.db.NewBatch()
-		if len(page) == 0 {
-			return g.commitImported(batch, clears, from, reached)
-		}
-		for c := codec.Decoder(page); len(c.Buffer()) > 0 && err == nil; {
-			var key, value []byte
-			codec.Borrowed(&c, &key)
-			codec.Borrowed(&c, &value)
-			if c.Err() != nil || !g.keys.owns(key) {
-				err = disk.Damaged("a transfer holds a key of no known shape")
-			} else {
-				err = g.importRecord(batch, key, value, &reached)
+		for i := 0; i < len(records) && err == nil; i++ {
+			r := &records[i]
+			if r.section() == sectionJournal {
+				err = g.deleteIfPresent(batch, &r.deleted)
 			}
+			err = cmp.Or(err, batch.Set(r.key, r.value, nil))
 		}
 		if err != nil {
 			return errors.Join(err, batch.Close())
 		}
-		if err := g.commitImported(batch, clears, from, from); err != nil {
-			return err
-		}
-	}
-}
-
-func (g *Group) importRecord(batch *pebble.Batch, key, value []byte, reached *uint64) error {
-	switch key[groupBytes] {
-	case sectionMark:
-		mark, err := decodeMark(value)
-		*reached = max(*reached, mark)
+		return g.commitImported(batch, clears, from, from)
+	}); err != nil {
 		return err
-	case sectionJournal:
-		var deleted deletion
-		if err := codec.Decode(value, &deleted); err != nil {
-			return disk.Damaged("journal: %v", err)
-		}
-		if err := g.deleteIfPresent(batch, &deleted); err != nil {
-			return err
-		}
 	}
-	return batch.Set(key, value, nil)
+	return g.commitImported(g.store.db.NewBatch(), clears, from, max(from, export.mark))
 }
 
 // deleteIfPresent spares a new replica a tombstone for each delete in history.
 func (g *Group) deleteIfPresent(batch *pebble.Batch, deleted *deletion) error {
 	from, to := g.keys.bound(nil, deleted.from), g.keys.bound(nil, deleted.to)
+	if !g.Complete() {
+		return batch.DeleteRange(from, to, nil) // a Fill may add to the range before this commits
+	}
 	iter, err := g.store.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	if err != nil {
 		return err

@@ -6,9 +6,10 @@
 //	store/log/         package wal
 //	store/snapshots/
 //	store/archive/     package archive
-//	damaged/           a store that failed its checks, until it has been rebuilt
+//	store/scrubbed     when the archive was last read through
+//	damaged/           parts that failed their checks, until they have been rebuilt
 //
-// A store appears and is set aside by one rename, so it is whole or absent.
+// A store appears, and a part is set aside, by one rename, so each is whole or absent.
 package datadir
 
 import (
@@ -19,11 +20,15 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/cluster/proof"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -55,23 +60,43 @@ func (id *identity) Code(c *codec.Coder) {
 
 // Options say where a data directory is and whose it is.
 type Options struct {
-	Files    vfs.FS
-	Path     string
-	ProofDir string
-	Owner    Owner
-	Logger   *slog.Logger
+	Files  vfs.FS
+	Path   string
+	Owner  Owner
+	Layout machine.Layout
+	Logger *slog.Logger
+
+	// The rest is optional. A simulator sets it so that its runs are small and repeat exactly.
+	OpenProof    func() (_ Proof, record []byte, _ error)
+	NewStoreID   func() uint64
+	SegmentBytes int
+	ArchiveMode  archive.Mode
+}
+
+// Proof is a proof.File.
+type Proof interface {
+	Store(record []byte)
+	Close() error
 }
 
 // Dir is a locked data directory.
 type Dir struct {
 	Options
-	lock io.Closer
+	// SetAsides counts the damaged parts that this process has set aside.
+	SetAsides atomic.Uint64
+	lock      io.Closer
 }
 
 // Lock makes the directory if it is missing, and keeps other processes out.
 func Lock(options Options) (*Dir, error) {
 	if err := disk.MakeDir(options.Files, filepath.Clean(options.Path)); err != nil {
 		return nil, err
+	}
+	if options.OpenProof == nil {
+		options.OpenProof = func() (Proof, []byte, error) { return proof.Open(proof.DefaultDir(), options.Path) }
+	}
+	if options.NewStoreID == nil {
+		options.NewStoreID = rand.Uint64
 	}
 	d := &Dir{Options: options}
 	var err error
@@ -88,8 +113,8 @@ func (d *Dir) path(names ...string) string {
 	return d.Files.PathJoin(append([]string{d.Path}, names...)...)
 }
 
-func (d *Dir) has(name string) (bool, error) {
-	_, err := d.Files.Stat(d.path(name))
+func (d *Dir) has(names ...string) (bool, error) {
+	_, err := d.Files.Stat(d.path(names...))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
@@ -108,7 +133,7 @@ func (d *Dir) Create(origin uint64, fill func(*Store) error) error {
 	if err := d.Files.RemoveAll(temp); err != nil {
 		return err
 	}
-	store, err := createStore(&d.Options, temp, &identity{Owner: d.Owner, store: rand.Uint64(), origin: origin, level: model.Level1})
+	store, err := d.createStore(temp, &identity{Owner: d.Owner, store: d.NewStoreID(), origin: origin, level: model.Level1})
 	if err == nil {
 		err = errors.Join(fill(store), store.Close())
 	}
@@ -118,8 +143,27 @@ func (d *Dir) Create(origin uint64, fill func(*Store) error) error {
 	return d.rename(temp, d.path("store"))
 }
 
-// Open opens the store, and makes an empty one if there is none.
+// Open opens the store, and makes an empty one if there is none. A part that is
+// damaged is set aside, and an empty one takes its place.
 func (d *Dir) Open() (*Store, error) {
+	id, err := d.openIdentity()
+	if errors.Is(err, disk.ErrDamaged) {
+		// Nothing says whose the other parts are, so they go too.
+		if err = d.setAside(d.path("store"), "store", err); err == nil {
+			id, err = d.openIdentity()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	store, err := d.openStore(d.path("store"), id)
+	if err == nil {
+		store.checkProof()
+	}
+	return store, err
+}
+
+func (d *Dir) openIdentity() (*identity, error) {
 	found, err := d.has("store")
 	if err == nil && !found {
 		d.Logger.Info("the data directory is empty, so this node will copy its state from the others", "dir", d.Path)
@@ -128,22 +172,12 @@ func (d *Dir) Open() (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	id, err := d.readIdentity()
-	if err != nil {
-		return nil, err
-	}
-	store, err := openStore(&d.Options, d.path("store"), id)
-	if err == nil {
-		store.checkProof()
-	}
-	return store, err
+	return d.readIdentity()
 }
 
 func (d *Dir) readIdentity() (*identity, error) {
 	record, err := disk.ReadFile(d.Files, d.path("store", "identity"), identityBytesMax)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, disk.Damaged("%v", err)
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	id := new(identity)
@@ -160,31 +194,9 @@ func (d *Dir) readIdentity() (*identity, error) {
 	return id, nil
 }
 
-// SetAside takes a damaged store out of use. It is kept in case the other
-// copies are lost too; if one is kept already, that is the fuller one.
-func (d *Dir) SetAside(cause error) error {
-	d.Logger.Error("the store is damaged, and will be rebuilt from the other nodes", "kept_in", d.path("damaged"), "error", cause)
-	target := d.path("damaged")
-	if kept, err := d.has("damaged"); err != nil {
-		return err
-	} else if kept {
-		target = d.path("store" + disk.TempSuffix) // which the next Create deletes
-	}
-	return d.rename(d.path("store"), target)
-}
-
-// HasSetAside reports whether a damaged store is being kept.
-func (d *Dir) HasSetAside() bool {
-	kept, _ := d.has("damaged")
-	return kept
-}
-
-// DeleteSetAside deletes the damaged store.
-func (d *Dir) DeleteSetAside() error { return d.Files.RemoveAll(d.path("damaged")) }
-
 func (d *Dir) rename(from, to string) error {
 	if err := d.Files.Rename(from, to); err != nil {
 		return err
 	}
-	return disk.SyncDir(d.Files, d.Path)
+	return errors.Join(disk.SyncDir(d.Files, d.Files.PathDir(to)), disk.SyncDir(d.Files, d.Files.PathDir(from)))
 }

@@ -30,7 +30,7 @@ func (s *Store) RaiseLevel(level model.Level) error {
 	}
 	raised := s.identity
 	raised.level = level
-	if err := raised.write(s.options.Files, s.root); err != nil {
+	if err := raised.write(s.dir.Files, s.root); err != nil {
 		return err
 	}
 	s.identity = raised

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"iter"
 	"math"
 	"strconv"
@@ -40,14 +39,14 @@ func (h *snapshotHeader) Code(c *codec.Coder) {
 	codec.Uint(c, &h.archiveMark)
 }
 
-func (s *Store) snapshotDir() string { return s.options.Files.PathJoin(s.root, "snapshots") }
+func (s *Store) snapshotDir() string { return s.path("snapshots") }
 
 func (s *Store) snapshotPath(group machine.Group, index uint64) string {
-	return s.options.Files.PathJoin(s.snapshotDir(), fmt.Sprintf("%v.%d%s", group, index, snapshotSuffix))
+	return s.dir.Files.PathJoin(s.snapshotDir(), fmt.Sprintf("%v.%d%s", group, index, snapshotSuffix))
 }
 
 func (s *Store) prepareSnapshots() error {
-	if err := disk.MakeDir(s.options.Files, s.snapshotDir()); err != nil {
+	if err := disk.MakeDir(s.dir.Files, s.snapshotDir()); err != nil {
 		return err
 	}
 	return s.deleteSnapshots(func(name string) bool { return strings.HasSuffix(name, disk.TempSuffix) })
@@ -64,7 +63,7 @@ func (s *Store) SaveSnapshot(group machine.Group, index uint64, pieces iter.Seq[
 	if err := s.Archive.Flush(); err != nil {
 		return err
 	}
-	return disk.WritePacked(s.options.Files, s.snapshotPath(group, index), func(w io.Writer) error {
+	return disk.WritePacked(s.dir.Files, s.snapshotPath(group, index), func(w io.Writer) error {
 		if err := disk.WriteRecord(w, codec.Encode(&header)); err != nil {
 			return err
 		}
@@ -77,38 +76,45 @@ func (s *Store) SaveSnapshot(group machine.Group, index uint64, pieces iter.Seq[
 	})
 }
 
-// LoadSnapshot reads a snapshot, and checks it and that the archive reaches it.
-// A missing file matches both fs.ErrNotExist and disk.ErrDamaged.
+// LoadSnapshot reads and checks a snapshot. If the archive does not reach it, the
+// history up to there becomes a gap. A missing file matches both fs.ErrNotExist and disk.ErrDamaged.
 func (s *Store) LoadSnapshot(group machine.Group, index uint64) ([]byte, error) {
-	path := s.snapshotPath(group, index)
-	var opening, data []byte
-	err := disk.ReadPacked(s.options.Files, path, func(r io.Reader) (err error) {
-		if opening, err = disk.ReadRecord(r, nil, SnapshotBytesMax); err == nil {
-			data, err = io.ReadAll(io.LimitReader(r, SnapshotBytesMax))
-		}
-		return err
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", disk.ErrDamaged, err)
-	} else if err != nil {
+	data, archiveMark, err := s.readSnapshot(group, index)
+	if err != nil {
 		return nil, err
 	}
 	history, err := s.Archive.Group(group)
 	if err != nil {
 		return nil, err
 	}
-	var header snapshotHeader
-	switch err := codec.Decode(opening, &header); {
-	case err != nil:
-		return nil, fmt.Errorf("%s: %w", path, err)
-	case header.group != group || header.index != index:
-		return nil, disk.Damaged("%s holds %v at entry %d", path, header.group, header.index)
-	case history.Mark() < header.archiveMark:
-		return nil, disk.Damaged("the archive of %v ends at entry %d, and had reached %d", group, history.Mark(), header.archiveMark)
-	case header.version == 1:
-		return disk.ReadRecord(bytes.NewReader(data), nil, SnapshotBytesMax)
+	if history.Mark() < archiveMark {
+		err = errors.Join(s.noteGap(group), history.Require(archiveMark))
 	}
-	return data, nil
+	return data, err
+}
+
+func (s *Store) readSnapshot(group machine.Group, index uint64) (data []byte, archiveMark uint64, err error) {
+	path := s.snapshotPath(group, index)
+	var opening []byte
+	err = disk.ReadPacked(s.dir.Files, path, func(r io.Reader) (err error) {
+		if opening, err = disk.ReadRecord(r, nil, SnapshotBytesMax); err == nil {
+			data, err = io.ReadAll(io.LimitReader(r, SnapshotBytesMax))
+		}
+		return err
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	var header snapshotHeader
+	switch err = codec.Decode(opening, &header); {
+	case err != nil:
+		err = fmt.Errorf("%s: %w", path, err)
+	case header.group != group || header.index != index:
+		err = disk.Damaged("%s holds %v at entry %d", path, header.group, header.index)
+	case header.version == 1:
+		data, err = disk.ReadRecord(bytes.NewReader(data), nil, SnapshotBytesMax)
+	}
+	return data, header.archiveMark, err
 }
 
 // PruneSnapshots deletes the group's snapshots below index.
@@ -134,7 +140,7 @@ func (s *Store) Drop(group machine.Group) error {
 }
 
 func (s *Store) deleteSnapshots(unwanted func(name string) bool) error {
-	files := s.options.Files
+	files := s.dir.Files
 	names, err := files.List(s.snapshotDir())
 	for _, name := range names {
 		if unwanted(name) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
-	"github.com/lanternhold/lanternhold/internal/cluster/proof"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/wal"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -21,14 +20,14 @@ type Store struct {
 	// Boot is what was found when the store was opened.
 	Boot replica.Boot
 
-	options *Options
-	root    string
+	dir  *Dir
+	root string
 
 	identityMu sync.Mutex
 	identity   identity
 
 	mu     sync.Mutex
-	proof  *proof.File // nil if this machine cannot keep one
+	proof  Proof // nil if this machine cannot keep one
 	proved proofRecord
 	buffer []byte
 }
@@ -48,41 +47,75 @@ func (r *proofRecord) Code(c *codec.Coder) {
 	codec.SliceOf(c, &r.cleared, codec.Uint[replica.ID])
 }
 
-func createStore(options *Options, root string, id *identity) (*Store, error) {
-	files := options.Files
-	if err := disk.MakeDir(files, root); err != nil {
+func (d *Dir) createStore(root string, id *identity) (*Store, error) {
+	if err := disk.MakeDir(d.Files, root); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(
-		id.write(files, root),
-		wal.Create(files, files.PathJoin(root, "log"), wal.Options{Store: id.store}),
-	); err != nil {
+	if err := errors.Join(id.write(d.Files, root), wal.Create(d.Files, d.Files.PathJoin(root, "log"), d.logOptions(id.store))); err != nil {
 		return nil, err
 	}
-	return openStore(options, root, id)
+	return d.openStore(root, id)
 }
 
-func openStore(options *Options, root string, id *identity) (*Store, error) {
-	files := options.Files
-	s := &Store{ID: id.store, Origin: id.origin, options: options, root: root, identity: *id}
-	err := s.prepareSnapshots()
-	if err != nil {
+func (d *Dir) logOptions(store uint64) wal.Options {
+	return wal.Options{Store: store, SegmentBytes: d.SegmentBytes}
+}
+
+func (d *Dir) newStore(root string, id *identity) *Store {
+	return &Store{ID: id.store, Origin: id.origin, dir: d, root: root, identity: *id}
+}
+
+func (s *Store) path(name string) string { return s.dir.Files.PathJoin(s.root, name) }
+
+func (d *Dir) openStore(root string, id *identity) (*Store, error) {
+	s := d.newStore(root, id)
+	if err := openPart(s.openLog, s.replaceLog); err != nil {
 		return nil, err
 	}
-	if s.Log, s.Boot.Saved, err = wal.Open(files, files.PathJoin(root, "log"), wal.Options{Store: s.ID}); err != nil {
-		return nil, err
-	}
-	if s.Archive, err = archive.Open(files, files.PathJoin(root, "archive"), options.Logger); err != nil {
+	if err := openPart(func() error { return s.openArchive(d.ArchiveMode) }, s.SetAsideArchive); err != nil {
 		return nil, errors.Join(err, s.Log.Close())
+	}
+	if err := s.prepareSnapshots(); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
 
+// openPart opens a part of the store, or its replacement if it is damaged.
+func openPart(open func() error, replace func(cause error) error) error {
+	err := open()
+	if !errors.Is(err, disk.ErrDamaged) {
+		return err
+	}
+	if err := replace(err); err != nil {
+		return err
+	}
+	return open()
+}
+
+func (s *Store) openLog() (err error) {
+	s.Log, s.Boot.Saved, err = wal.Open(s.dir.Files, s.path("log"), s.dir.logOptions(s.ID))
+	return err
+}
+
+// openArchive also reads every group's mark, so that Archive.Group cannot fail later.
+func (s *Store) openArchive(mode archive.Mode) (err error) {
+	if s.Archive, err = archive.Open(s.dir.Files, s.path("archive"), s.dir.Logger, mode); err != nil {
+		return err
+	}
+	for _, group := range s.dir.Layout.Groups() {
+		if _, err := s.Archive.Group(group); err != nil {
+			return errors.Join(err, s.Archive.Close())
+		}
+	}
+	return nil
+}
+
 // checkProof fills in what the proof says of the disk, and starts keeping it.
 func (s *Store) checkProof() {
-	file, record, err := proof.Open(s.options.ProofDir, s.options.Path)
+	file, record, err := s.dir.OpenProof()
 	if err != nil {
-		s.options.Logger.Warn("cannot keep a proof in memory, so every restart will wait for the other nodes", "error", err)
+		s.dir.Logger.Warn("cannot keep a proof in memory, so every restart will wait for the other nodes", "error", err)
 		return
 	}
 	s.proof, s.proved = file, proofRecord{store: s.ID, position: s.Log.Position()}
@@ -94,7 +127,7 @@ func (s *Store) checkProof() {
 		case wal.Older:
 			// The evidence stays until the first Append, which gives the replicas up.
 			s.Boot.Old, s.proved.position = true, found.position
-			s.options.Logger.Warn("this disk is an older copy, so this node will copy its state from the others")
+			s.dir.Logger.Warn("this disk is an older copy, so this node will copy its state from the others")
 		case wal.Unknown:
 		}
 	}

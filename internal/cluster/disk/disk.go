@@ -1,4 +1,4 @@
-// Package disk holds what every stored format shares: the mark of damage,
+// Package disk holds what every stored format shares: the definition of damage,
 // atomic replacement, and one checksummed, compressed container.
 package disk
 
@@ -11,13 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
-
-// ErrDamaged marks stored bytes that are not what was written. Trying again
-// does not help: the data must be rebuilt from another copy.
-var ErrDamaged = machine.ErrDamaged
 
 // TempSuffix ends the name of a file that is not finished, and may be deleted.
 const TempSuffix = ".tmp"
@@ -28,11 +23,6 @@ const (
 	writeBackBytes = 1 << 20
 	windowBytes    = 1 << 20 // bounds the memory of compressing and expanding
 )
-
-// Damaged returns an error that matches ErrDamaged.
-func Damaged(format string, args ...any) error {
-	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
-}
 
 // Replace writes a file durably. After a crash the path holds all of the new
 // contents or is as it was.
@@ -96,31 +86,61 @@ func Pack(w io.Writer, write func(io.Writer) error) error {
 }
 
 // Unpack gives read the contents of what Pack wrote, and then requires the end
-// of r. What read saw can be trusted only once Unpack has returned nil. A
-// failure to expand matches ErrDamaged.
+// of r. What read saw can be trusted only once Unpack has returned nil. A failure
+// of r is returned as it is, and a failure to expand matches ErrChecksum.
 func Unpack(r io.Reader, read func(io.Reader) error) error {
-	decoder, err := zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowBytes))
+	packed := &packedReader{from: r}
+	decoder, err := zstd.NewReader(packed, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowBytes))
 	if err != nil {
 		return err
 	}
 	defer decoder.Close()
-	contents := damageMarker{decoder}
+	contents := &contentReader{decoder, packed}
 	if err := read(contents); err != nil {
 		return err
 	}
 	extra, err := io.Copy(io.Discard, contents)
 	if err == nil && extra > 0 {
-		err = Damaged("%d bytes after the end", extra)
+		err = fmt.Errorf("%d bytes after the end", extra)
 	}
 	return err
 }
 
-type damageMarker struct{ io.Reader }
+// packedReader remembers its source's failure, which the decoder would report as its own.
+type packedReader struct {
+	from    io.Reader
+	begun   bool
+	failure error
+}
 
-func (m damageMarker) Read(p []byte) (int, error) {
-	n, err := m.Reader.Read(p)
-	if err != nil && !errors.Is(err, io.EOF) {
-		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+func (r *packedReader) Read(p []byte) (int, error) {
+	n, err := r.from.Read(p)
+	r.begun = r.begun || n > 0
+	switch {
+	case err == nil:
+	case !errors.Is(err, io.EOF):
+		r.failure = err
+	case !r.begun:
+		r.failure = errCutShort // zstd takes no bytes for a sound stream
+	}
+	return n, err
+}
+
+type contentReader struct {
+	decoder io.Reader
+	packed  *packedReader
+}
+
+func (r *contentReader) Read(p []byte) (int, error) {
+	n, err := r.decoder.Read(p)
+	switch {
+	case err == nil:
+	case r.packed.failure != nil:
+		err = r.packed.failure
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		err = errCutShort
+	case !errors.Is(err, io.EOF):
+		err = fmt.Errorf("%w: %w", ErrChecksum, err)
 	}
 	return n, err
 }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 // growBytes is the most that ReadRecord allocates on the word of a length alone.
 const growBytes = 64 << 20
 
+var errCutShort = fmt.Errorf("cut short: %w", io.ErrUnexpectedEOF)
+
 // WriteRecord writes a byte string after its length.
 func WriteRecord(w io.Writer, record []byte) error {
 	if _, err := w.Write(binary.LittleEndian.AppendUint64(nil, uint64(len(record)))); err != nil {
@@ -22,8 +25,7 @@ func WriteRecord(w io.Writer, record []byte) error {
 	return err
 }
 
-// ReadRecord reads what WriteRecord wrote, into buffer if that has room. A
-// record that is cut short or longer than bytesMax matches ErrDamaged.
+// ReadRecord reads what WriteRecord wrote, into buffer if that has room.
 func ReadRecord(r io.Reader, buffer []byte, bytesMax uint64) ([]byte, error) {
 	record := slices.Grow(buffer[:0], 8)[:8]
 	if _, err := io.ReadFull(r, record); err != nil {
@@ -31,7 +33,7 @@ func ReadRecord(r io.Reader, buffer []byte, bytesMax uint64) ([]byte, error) {
 	}
 	size := binary.LittleEndian.Uint64(record)
 	if size > bytesMax {
-		return nil, Damaged("a record of %d bytes is over the limit of %d", size, bytesMax)
+		return nil, fmt.Errorf("a record of %d bytes is over the limit of %d", size, bytesMax)
 	}
 	for record = record[:0]; len(record) < int(size); {
 		have := len(record)
@@ -46,7 +48,7 @@ func ReadRecord(r io.Reader, buffer []byte, bytesMax uint64) ([]byte, error) {
 
 func cutShort(err error) error {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return Damaged("cut short")
+		return errCutShort
 	}
 	return err
 }
@@ -56,8 +58,22 @@ func WritePacked(fs vfs.FS, path string, write func(io.Writer) error) error {
 	return Replace(fs, path, func(file io.Writer) error { return Pack(file, write) })
 }
 
-// ReadPacked is Unpack for a file that WritePacked wrote.
+// ReadPacked is Unpack for a file that WritePacked wrote. If read fails, the file is
+// damaged only if it also fails its checksum.
 func ReadPacked(fs vfs.FS, path string, read func(io.Reader) error) error {
+	fs = Rereading(fs, nil)
+	err := unpackFile(fs, path, read)
+	if err == nil || errors.Is(err, ErrDamaged) {
+		return err
+	}
+	checkErr := unpackFile(fs, path, func(r io.Reader) error {
+		_, err := io.Copy(io.Discard, r)
+		return err
+	})
+	return cmp.Or(Classify(checkErr), err)
+}
+
+func unpackFile(fs vfs.FS, path string, read func(io.Reader) error) error {
 	file, err := fs.Open(path)
 	if err != nil {
 		return err

@@ -54,6 +54,8 @@ func (s snapshots) Load(group machine.Group, index uint64, restore func([]byte) 
 	return nil
 }
 
+func (snapshots) HasHistory(machine.Group) bool { return true }
+
 func (s snapshots) Prune(group machine.Group, index uint64) {
 	maps.DeleteFunc(s.disk.snapshots, func(name snapshotName, _ snapshotFile) bool { return name.group == group && name.index < index })
 }

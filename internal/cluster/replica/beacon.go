@@ -126,7 +126,7 @@ func (h *Host) sendBeacons() {
 func (r *replica) report() report {
 	out := report{
 		Group: r.group.name, ID: r.state.ID, Trust: r.trust(), Leads: r.lead != nil, Lagging: r.lagging(),
-		Damaged: r.damaged, Term: r.state.Term, Applied: r.applied,
+		Damaged: r.impaired(), Term: r.state.Term, Applied: r.applied,
 	}
 	if r.lead != nil {
 		out.Behind = r.behind()

@@ -171,8 +171,9 @@ func (s testSnapshots) Load(group machine.Group, index uint64, restore func([]by
 	return machine.ErrDamaged
 }
 
-func (testSnapshots) Prune(machine.Group, uint64) {}
-func (testSnapshots) Drop(machine.Group)          {}
+func (testSnapshots) HasHistory(machine.Group) bool { return true }
+func (testSnapshots) Prune(machine.Group, uint64)   {}
+func (testSnapshots) Drop(machine.Group)            {}
 
 func (s testSnapshots) Send(to roster.NodeID, group machine.Group, index uint64, note []byte, done func(error)) {
 	receiver, name := s.cluster.nodes[to-1], fmt.Sprint(group, index)

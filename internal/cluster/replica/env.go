@@ -48,6 +48,9 @@ type Snapshots interface {
 	// Executor, and blocks. Only machine.ErrDamaged reaches the Host: on any other
 	// failure, one of restore included, the node stops as it does for a failed write.
 	Load(group machine.Group, index uint64, restore func(snapshot []byte) error) error
+	// HasHistory reports whether the group's archive is complete. While it is not, the
+	// replica votes and applies as ever, but cannot answer queries or send snapshots.
+	HasHistory(group machine.Group) bool
 	// Prune deletes the group's snapshots below index.
 	Prune(group machine.Group, index uint64)
 	// Drop deletes the group's snapshots and its archive. It is called on the
@@ -56,7 +59,7 @@ type Snapshots interface {
 	// Send streams a snapshot and the group's archive to a node, apart from other
 	// traffic. That node makes both durable, adding the archive's keys to its own,
 	// and then passes note to Host.ReceiveSnapshot. Send always ends, also when
-	// the node stalls. If the snapshot or archive is corrupt, the error is machine.ErrDamaged.
+	// the node stalls. If the snapshot is corrupt, the error is machine.ErrDamaged.
 	Send(to roster.NodeID, group machine.Group, index uint64, note []byte, done func(error))
 }
 

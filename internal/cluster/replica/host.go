@@ -191,7 +191,7 @@ func (h *Host) tend(g *group) {
 	case g.dropping || g.stopped != "":
 	case wanted:
 		h.join(g)
-	case g.leftover && h.whole(g) && !h.snapshotting:
+	case g.leftover && h.whole(g) && h.copiesKept(g) && !h.snapshotting:
 		h.dropLeftover(g)
 	}
 }

@@ -113,7 +113,7 @@ func (r *replica) takeSnapshot() {
 func (r *replica) compact(point checkpoint) {
 	h := r.host
 	h.counters[snapshotsTaken]++
-	r.state.Snapshot, r.snapshots.wanted = point, false
+	r.state.Snapshot, r.snapshots.wanted, r.damaged = point, false, false
 	r.save(Record{Compact: point.Index})
 	r.pruneAfterSync()
 
@@ -169,6 +169,9 @@ func (r *replica) restore(index uint64) {
 	})
 }
 
+// impaired reports whether the replica could not rebuild another, and so should not lead.
+func (r *replica) impaired() bool { return r.damaged || !r.host.env.Snapshots.HasHistory(r.group.name) }
+
 // note goes with a snapshot's stream, and stands for Raft's MsgSnap.
 type note struct {
 	Group    machine.Group
@@ -223,7 +226,7 @@ func (r *replica) sendSnapshot(m *raftpb.Message) {
 	h.sending++
 	h.env.Snapshots.Send(out.To.Node(), out.Group, out.Point.Index, codec.Encode(&out), func(err error) {
 		h.sending--
-		if errors.Is(err, machine.ErrDamaged) {
+		if errors.Is(err, machine.ErrDamaged) && out.Point.Index == r.state.Snapshot.Index {
 			r.damaged, r.snapshots.wanted = true, true
 		}
 		if lead == nil || r.lead != lead {

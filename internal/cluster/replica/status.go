@@ -44,10 +44,11 @@ func (h *Host) Status() Status {
 	return status
 }
 
-// copiesKept reports whether every living node that should keep a copy of a group does.
+// copiesKept reports whether every living node that should keep a copy of a group has a sound one.
 func (h *Host) copiesKept(g *group) bool {
 	return !slices.ContainsFunc(h.plan.Nodes, func(node roster.Node) bool {
-		return !node.Dead && h.plan.Holds(node.ID, g.name) && h.reportOf(node.ID, g).Trust != Current
+		report := h.reportOf(node.ID, g)
+		return !node.Dead && h.plan.Holds(node.ID, g.name) && (report.Trust != Current || report.Damaged)
 	})
 }
 

@@ -116,19 +116,16 @@ func (s *segments) read(name uint64, data []byte, visit func(uint64, []byte) err
 
 // readAll reads a file into data, if that has room.
 func readAll(files vfs.FS, path string, data []byte) ([]byte, error) {
-	file, err := files.Open(path)
+	file, err := disk.Rereading(files, nil).Open(path)
 	if err != nil {
-		return nil, err
+		return nil, disk.Classify(err)
 	}
 	info, err := file.Stat()
 	if err == nil {
 		data = slices.Grow(data[:0], int(info.Size()))[:info.Size()]
 		_, err = io.ReadFull(file, data)
 	}
-	if err != nil {
-		err = disk.Damaged("%v", err) // a sector that cannot be read stays so
-	}
-	return data, errors.Join(err, file.Close())
+	return data, errors.Join(disk.Classify(err), file.Close())
 }
 
 // full reports whether the next frame should start a segment. A frame is never

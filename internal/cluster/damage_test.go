@@ -1,0 +1,202 @@
+package cluster
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+)
+
+// tables flushes a node's archive, and lists its files.
+func (r *rig) tables(i int) []string {
+	must(r.t, r.node(i).engine.Load().store.Archive.Flush())
+	tables, _ := filepath.Glob(filepath.Join(r.configs[i].DataDir, "store", "archive", "*.sst"))
+	if len(tables) == 0 {
+		r.t.Fatal("there is no table")
+	}
+	return tables
+}
+
+func (r *rig) loadAndStop() *load {
+	l := r.found().startLoad()
+	l.advance(150)
+	l.stop()
+	return l
+}
+
+func (r *rig) awaitLeading(i int) {
+	r.await("the node lead a shard", func() bool { return slices.ContainsFunc(testLayout.Groups()[2:], r.node(i).Leads) })
+}
+
+func (r *rig) wipeAndStart(i int) {
+	must(r.t, os.RemoveAll(r.configs[i].DataDir))
+	r.start(i)
+}
+
+// badSector makes a node's present tables unreadable at their start, as a lost sector does.
+// With period, only every so many of those reads fail.
+func (r *rig) badSector(i int, period int64) (strike func()) {
+	var bad atomic.Pointer[[]string]
+	var reads atomic.Int64
+	r.configs[i].files = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename && filepath.Base(op.Path) == "archive" {
+			bad.Store(nil) // the next archive has the same names, on other sectors
+		}
+		paths := bad.Load()
+		if paths == nil || op.Kind != errorfs.OpFileReadAt || op.Offset != 0 || !slices.Contains(*paths, op.Path) || (reads.Add(1)-1)%period != 0 {
+			return nil
+		}
+		return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+	}))
+	return func() {
+		r.tables(i)
+		r.kill(i) // which empties the block cache
+		r.start(i)
+		r.awaitWhole()
+		bad.Store(new(r.tables(i)))
+	}
+}
+
+func TestScrubNoticesAnUnreadableSector(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	strike := r.badSector(2, 1)
+	l := r.loadAndStop()
+	strike()
+	e := r.node(2).engine.Load()
+	e.tasks.Go(e.scrub)
+	r.await("a new archive", func() bool { return r.node(2).engine.Load() != e })
+	if last := r.node(2).engine.Load().store.LastScrub(); last.Unix() != 0 {
+		t.Errorf("a scrub that met damage counts as finished at %v", last)
+	}
+	r.awaitWhole()
+	l.check(2)
+}
+
+func TestAPassingReadErrorIsNoDamageAndTheScrubIsRecorded(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	strike := r.badSector(2, 1000)
+	r.loadAndStop()
+	strike()
+	began := time.Now().Truncate(time.Millisecond)
+	r.node(2).engine.Load().scrub()
+	r.kill(2)
+	r.start(2)
+	if last := r.node(2).engine.Load().store.LastScrub(); last.Before(began) || r.node(2).dir.HasSetAside() {
+		t.Fatalf("the last scrub finished at %v, or the archive was set aside", last)
+	}
+}
+
+// A rebuild reads all of a leader's history, which is when old damage comes to light.
+// The damaged node's vote is then one of only two.
+func TestDamageFoundDuringARebuildCostsNoVote(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(*rig) (strike func()){
+		"unreadable sector": func(r *rig) func() { return r.badSector(0, 1) },
+		"bad block":         func(r *rig) func() { return func() { must(r.t, spoil(slices.Max(r.tables(0)))) } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t)
+			strike := prepare(r)
+			l := r.loadAndStop()
+			r.awaitLeading(0)
+			strike()
+			r.awaitLeading(0)
+			damaged := r.node(0).engine.Load()
+			r.kill(2)
+			r.wipeAndStart(2)
+			damaged.tasks.Go(damaged.scrub) // in case the bad block is of a shard that another node leads
+			r.await("a new archive", func() bool { return r.node(0).engine.Load() != damaged })
+			r.awaitWhole()
+			if l.check(0, 1, 2); r.counter(0, "snapshots_installed") > 0 {
+				t.Error("the damaged node's replicas were rebuilt")
+			}
+		})
+	}
+}
+
+// The other node that runs can commit only with this one's vote.
+func TestANodeThatLostItsArchiveVotesAndFetchesItUnderLoad(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).found()
+	l := r.startLoad()
+	l.advance(250)
+	r.kill(2)
+	r.kill(0)
+	must(t, os.RemoveAll(filepath.Join(r.configs[0].DataDir, "store", "archive")))
+	r.start(0)
+	l.advance(250)
+	r.await("all history back", func() bool {
+		e := r.node(0).engine.Load()
+		return !slices.ContainsFunc(testLayout.Groups(), func(g machine.Group) bool { return !e.groups[g].archive.Complete() })
+	})
+	l.check(0, 1)
+}
+
+func TestALostLogCostsNoHistory(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	l := r.loadAndStop()
+	r.tables(0)
+	mark := r.node(0).engine.Load().groups[groupOf(1)].archive.Mark()
+	for i := range 3 {
+		r.kill(i)
+	}
+	must(t, os.RemoveAll(filepath.Join(r.configs[0].DataDir, "store", "log")))
+	r.start(0)
+	if now := r.node(0).engine.Load().groups[groupOf(1)].archive.Mark(); now != mark || mark == 0 {
+		t.Fatalf("the archive had reached entry %d, and now reaches %d", mark, now)
+	}
+	r.start(1)
+	r.start(2)
+	r.awaitWhole()
+	l.check(0, 1, 2)
+}
+
+func TestHistoryFailsWhenItsHolderSendsNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.describeNode()
+	for i := range r.configs {
+		r.configs[i].Peers = r.configs[3].Peers
+		must(t, Found(r.configs[i]))
+		r.start(i)
+	}
+	r.awaitWhole()
+	group := groupOf(1)
+	holders := func(i int) []replica.MemberStatus {
+		status, err := r.node(i).Status()
+		must(t, err)
+		return status.Groups[slices.Index(testLayout.Groups(), group)].Replicas
+	}
+	asker := 0
+	for slices.ContainsFunc(holders(0), func(m replica.MemberStatus) bool { return int(m.Node) == asker+1 }) {
+		asker++
+	}
+	r.await("a copy", func() bool { return r.node(asker).History(group, 1<<40, io.Discard) == nil })
+
+	for _, m := range holders(asker) {
+		if i := int(m.Node) - 1; !r.node(i).Leads(group) {
+			r.kill(i) // so the holder's barrier fails
+		}
+	}
+	var packed bytes.Buffer
+	if err := r.node(asker).History(group, 1<<40, &packed); !errors.Is(err, machine.ErrUnavailable) {
+		t.Fatalf("History gave %d bytes and %v", packed.Len(), err)
+	}
+}

@@ -1,0 +1,83 @@
+package transfer
+
+import (
+	"io"
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/archive"
+	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+)
+
+// The transfer of a snapshot goes:
+//
+//	sender:   the request
+//	receiver: its archive's mark
+//	sender:   packed, the archive after that mark and then the snapshot; its status
+//	receiver: its new mark, once both are durable; its status
+
+type mark uint64
+
+func (m *mark) Code(c *codec.Coder) { codec.Uint(c, m) }
+
+// SendSnapshot returns nil once the receiver has the snapshot and the history behind it.
+func (c *Conn) SendSnapshot(history *archive.Group, snapshot []byte) error {
+	var theirs mark
+	if err := ReadValue(c, &theirs); err != nil {
+		return err
+	}
+	if err := c.end(disk.Pack(c, func(w io.Writer) error {
+		if err := history.Export(w, archive.Since(uint64(theirs))); err != nil {
+			return err
+		}
+		return disk.WriteRecord(w, snapshot)
+	})); err != nil {
+		return err
+	}
+	if err := ReadValue(c, &theirs); err != nil {
+		return err
+	}
+	_, err := io.Copy(io.Discard, c)
+	return err
+}
+
+// ReceiveSnapshot adds to the history, and then has keep make that and the snapshot durable.
+func (c *Conn) ReceiveSnapshot(history *archive.Group, keep func(snapshot []byte) error) error {
+	ours := mark(history.Mark())
+	if err := disk.WriteRecord(c, codec.Encode(&ours)); err != nil {
+		return err
+	}
+	var snapshot []byte
+	if err := disk.Unpack(c, func(r io.Reader) (err error) {
+		if err = history.Import(r, uint64(ours)); err == nil {
+			snapshot, err = disk.ReadRecord(r, nil, datadir.SnapshotBytesMax)
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	if err := keep(snapshot); err != nil {
+		return err
+	}
+	ours = mark(history.Mark())
+	return disk.WriteRecord(c, codec.Encode(&ours))
+}
+
+// WriteHistory answers a request for History. The directory deletes on request, and not
+// by age, so its answer fails if it has deleted anything since the index.
+func WriteHistory(w io.Writer, request *Request, history *archive.Group) error {
+	span := archive.Span{Through: request.Index, Exact: request.Group == machine.Directory}
+	return disk.Pack(w, func(w io.Writer) error { return history.Export(w, span) })
+}
+
+// WholeHistory is the request whose answer FillHistory takes.
+func WholeHistory(group machine.Group) Request {
+	return Request{Purpose: History, Group: group, Index: math.MaxUint64}
+}
+
+// FillHistory closes the gap in a group's history.
+func (c *Conn) FillHistory(store *datadir.Store, group machine.Group) error {
+	return disk.Unpack(c, func(r io.Reader) error { return store.FillHistory(group, r) })
+}
