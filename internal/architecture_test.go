@@ -96,8 +96,8 @@ func TestImportsPointOneWay(t *testing.T) {
 		{"node", []string{"local", "offline", "load", "witness"}},
 	} {
 		for _, s := range sources(t, rule.from) {
-			// The rigs put the whole product together for tests.
-			if strings.HasPrefix(s.path, "cluster/faultsim/") || strings.HasPrefix(s.path, "api/apitest/") {
+			// This rig puts the whole product together for tests.
+			if strings.HasPrefix(s.path, "api/apitest/") {
 				continue
 			}
 			for _, name := range s.imports {

@@ -89,7 +89,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 // overlay writes the edited file, and returns the path of the overlay that names it.
 func (b *bug) overlay(t *testing.T) string {
 	t.Helper()
-	original, err := filepath.Abs(filepath.Join("..", "..", b.file))
+	original, err := filepath.Abs(filepath.Join("..", b.file))
 	if err != nil {
 		t.Fatal(err)
 	}

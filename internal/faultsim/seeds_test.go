@@ -46,7 +46,7 @@ func TestSeeds(t *testing.T) {
 			}
 			if err != nil {
 				failures++
-				t.Errorf("%v\nrepeat with: go test ./internal/cluster/faultsim -run TestSeeds -seed %d -seeds 1 -story -v", err, seed)
+				t.Errorf("%v\nrepeat with: go test ./internal/faultsim -run TestSeeds -seed %d -seeds 1 -story -v", err, seed)
 			}
 			return nil
 		})
