@@ -140,11 +140,21 @@ func (c *cluster) api(node int, method, path, body string) []byte {
 // status is a node's view of the cluster.
 type status struct {
 	FullyReplicated bool `json:"fully_replicated"`
-	Shards          []struct {
-		Name     string
-		Replicas []struct {
-			Node  int
-			Voter bool
+	Ready           bool
+	FeatureLevel    int `json:"feature_level"`
+	Repairs         []struct{ Problem string }
+	Nodes           []struct {
+		Version      string
+		FeatureLevel int `json:"feature_level"`
+	}
+	Shards []struct {
+		Name       string
+		Leader     int
+		ComparedAt int64 `json:"compared_at"`
+		Replicas   []struct {
+			Node           int
+			Voter, Differs bool
+			Standing       string
 		}
 	}
 }

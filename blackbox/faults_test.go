@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"flag"
-	"net/http"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -77,9 +75,8 @@ func (n *nemesis) backUp() {
 	n.backup.To = record.Now()
 }
 
-// judge loads the cluster while breakIt runs, and checks the record. It then
-// restores the backup that breakIt took, and checks the new cluster.
-func (n *nemesis) judge(size workload.Config, breakIt func()) {
+// record loads the cluster while breakIt runs, and checks the record.
+func (n *nemesis) record(size workload.Config, breakIt func()) (*workload.Workload, *record.Record) {
 	size.Nodes, size.Token, size.Binary, size.Settle = n.addresses(), n.Token, n.binary, time.Minute
 	w, err := workload.Prepare(n.t.Context(), size)
 	n.must(err)
@@ -94,6 +91,12 @@ func (n *nemesis) judge(size workload.Config, breakIt func()) {
 	if !check.Report(n.t.Output(), r, n.faults, 0) {
 		n.t.Fail()
 	}
+	return w, r
+}
+
+// judge is record. It then restores the backup that breakIt took, and checks the new cluster.
+func (n *nemesis) judge(size workload.Config, breakIt func()) {
+	w, r := n.record(size, breakIt)
 	dir := filepath.Join(n.t.TempDir(), "restored")
 	execute(n.t, n.binary, "restore", "--dir", dir, n.backupFile)
 	restored := up(n.t, n.binary, dir)
@@ -120,24 +123,4 @@ func (n *nemesis) breakEveryWay() {
 func TestPromisesHoldThroughFaults(t *testing.T) {
 	n := &nemesis{cluster: newCluster(t, build(t))}
 	n.judge(small, n.breakEveryWay)
-}
-
-var previous = flag.String("previous", "", "an earlier release's binary, from which to upgrade under load")
-
-func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
-	if *previous == "" {
-		t.Skip("it needs an earlier release; run with -previous")
-	}
-	// With each step, enough windows fall due for the two releases to finalize side by side.
-	const stepLength = 8 * time.Second
-	n := &nemesis{cluster: newCluster(t, *previous)}
-	n.binary = build(t)
-	n.judge(small, func() {
-		for node := range n.Nodes {
-			time.Sleep(stepLength)
-			n.restart("upgrade", func() { n.Nodes[node].Command[0] = n.binary }, node)
-		}
-		n.await("compact history", func() bool { return n.api(0, http.MethodPatch, "/v1/policy", `{"compact_history":true}`) != nil })
-		n.breakEveryWay()
-	})
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"slices"
@@ -72,13 +73,12 @@ func (s *Service) Authenticate(token directory.SecretHash, offline bool) (*Princ
 			return who, nil
 		}
 	}
-	if err := s.Cluster.Barrier(machine.Directory); err != nil {
-		return nil, err
-	}
-	if who := s.holderOf(token); who != nil {
+	err := s.Cluster.Barrier(machine.Directory)
+	// The quorum may have been lost a moment ago, which is just when the status is needed.
+	if who := s.holderOf(token); who != nil && (err == nil || offline) {
 		return who, nil
 	}
-	return nil, ErrUnknownToken
+	return nil, cmp.Or(err, ErrUnknownToken)
 }
 
 func (s *Service) holderOf(token directory.SecretHash) *Principal {

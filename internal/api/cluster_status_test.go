@@ -47,6 +47,42 @@ func TestOnlyALostMajorityIsToldToRestore(t *testing.T) {
 	}
 }
 
+func TestADiskIsCalledSpareOnlyIfTheOthersCanRebuildIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		status replica.Status
+		want   string
+	}{
+		"one away":                  {leaderless(replica.Current, replica.Current, replica.Missing), "it recovers from the others"},
+		"two away":                  {leaderless(replica.Current, replica.Missing, replica.Missing), "keep its disk"},
+		"one away during a rebuild": {leaderless(replica.Current, replica.Empty, replica.Missing), "keep its disk"},
+	} {
+		c.status.Nodes[2].Reachable = false
+		repairs := (&Service{Config: Config{ConfigFile: "/tmp/trial/node-1/node.toml"}}).repairsFor(&c.status)
+		last := repairs[len(repairs)-1]
+		if !strings.Contains(last.Problem, c.want) || last.Command != "lanternhold node --config '/tmp/trial/node-3/node.toml'" {
+			t.Errorf("%s: %+v", name, repairs)
+		}
+	}
+}
+
+func TestRepairsNameWhatIsWrong(t *testing.T) {
+	for want, spoil := range map[string]func(*replica.Status){
+		"torrent-0 has stopped on node 2 (panic: boom)": func(s *replica.Status) {
+			s.Groups[0].Replicas[1].Trust, s.Groups[0].Replicas[1].StopReason = replica.Stopped, "panic: boom"
+		},
+		"torrent-0 differs on node 3":  func(s *replica.Status) { s.Groups[0].Replicas[2].Differs = true },
+		"Node 2 () has a duplicate":    func(s *replica.Status) { s.Nodes[1].Refused = &replica.Refused{Addr: "192.0.2.7"} },
+		"Node 2 () is refused at":      func(s *replica.Status) { s.Nodes[1].Refused = &replica.Refused{Outdated: true} },
+		"Node 3 () runs an earlier re": func(s *replica.Status) { s.Nodes[0].Level, s.Nodes[1].Level, s.Nodes[2].Level = 2, 2, 1 },
+	} {
+		status := leaderless(replica.Current, replica.Current, replica.Current)
+		spoil(&status)
+		if repairs := new(Service).repairsFor(&status); len(repairs) != 1 || !strings.Contains(repairs[0].Problem, want) {
+			t.Errorf("want %q, got %+v", want, repairs)
+		}
+	}
+}
+
 func TestANodeWithReplicasIsNotRemovedEvenIfSilent(t *testing.T) {
 	status := leaderless(replica.Current, replica.Current, replica.Missing)
 	status.Nodes[2].Draining, status.Nodes[2].Reachable = true, false

@@ -228,3 +228,17 @@ func FuzzFraming(f *testing.F) {
 		}
 	})
 }
+
+func TestAProcessThatWasReplacedDoesNotTakeItsLinkBack(t *testing.T) {
+	t.Parallel()
+	authority := must(pki.NewAuthority())
+	a, original := linkedPair(t, authority)
+	a.Connect(nil)
+	original.Connect([]string{a.address})
+	clone := start(t, authority, 2, 22, 0)
+	clone.Connect([]string{a.address})
+	a.await("a report of the duplicate", func() bool { _, refused := a.Refused(2); return refused })
+	if p := a.pipe(2); p == nil || p.boot != clone.boot || a.downs != 1 {
+		t.Fatalf("the link was lost %d times", a.downs)
+	}
+}

@@ -1,0 +1,175 @@
+package cluster
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// logWatcher calls a function for each line that a node logs.
+type logWatcher struct {
+	slog.Handler
+	call func(line string)
+}
+
+func (h logWatcher) Handle(ctx context.Context, record slog.Record) error {
+	line := record.Message
+	record.Attrs(func(a slog.Attr) bool { line += " " + a.String(); return true })
+	h.call(line)
+	return h.Handler.Handle(ctx, record)
+}
+
+func (r *rig) watchLog(i int, call func(line string)) {
+	r.configs[i].Logger = slog.New(logWatcher{r.configs[i].Logger.Handler(), call})
+}
+
+func (r *rig) statusOn(i int) replica.Status {
+	status, err := r.node(i).Status()
+	must(r.t, err)
+	return status
+}
+
+// awaitService fails unless a group acknowledges a command within a few elections.
+func (r *rig) awaitService(group machine.Group) {
+	r.t.Helper()
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(20 * time.Millisecond) {
+		_, err := add.Call(r.node(0), group, &numbered{writer: 1000, number: 1})
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			r.t.Fatalf("%v refuses: %v; %+v", group, err, r.statusOn(0))
+		}
+	}
+}
+
+func TestTwoSoundNodesServeWhenTheThirdDiesDuringItsRebuild(t *testing.T) {
+	for _, step := range []string{"learners_promoted", "swaps_ended"} {
+		t.Run(step, func(t *testing.T) {
+			t.Parallel()
+			r, group, died := newRig(t), groupOf(1), make(chan struct{})
+			die := sync.OnceFunc(func() { r.node(2).engine.Load().stop(errStopped); close(died) })
+			for i := range 2 {
+				r.watchLog(i, func(line string) {
+					if strings.Contains(line, "shard="+group.String()+" change="+step) {
+						die()
+					}
+				})
+			}
+			l := r.found().startLoad()
+			l.advance(20)
+			l.stop()
+			r.kill(2)
+			must(t, os.RemoveAll(r.configs[2].DataDir))
+			r.start(2)
+			<-died
+			must(t, r.node(2).Close())
+			time.Sleep(3 * time.Second) // A leader without a majority has stepped down by then.
+			r.awaitService(group)
+
+			must(t, os.RemoveAll(r.configs[2].DataDir))
+			r.start(2)
+			r.awaitWhole()
+			l.check(0, 1, 2)
+		})
+	}
+}
+
+// A dead machine is replaced from the same node-N folder. The old one may then boot again.
+func TestAReplacedMachineThatComesBackIsRefusedAndReported(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	var linksLost atomic.Int64
+	r.watchLog(0, func(line string) {
+		if strings.HasPrefix(line, "link lost peer=3") {
+			linksLost.Add(1)
+		}
+	})
+	l := r.found().startLoad()
+	l.advance(20)
+	r.awaitPin(2)
+	r.kill(2)
+	old, oldPort := r.configs[2], r.ports[2]
+	r.ports[2] = newPort(t)
+	moved := roster.Node{ID: 3, Addr: r.ports[2].Addr().String()}
+	r.configs[2].DataDir, r.configs[2].Peers = filepath.Join(t.TempDir(), "data"), append(slices.Clone(old.Peers[:2]), moved)
+	r.start(2)
+	r.await("the new address", func() bool { _, err := roster.Add.Call(r.node(0), machine.Roster, &moved); return err == nil })
+	r.awaitWhole()
+	l.advance(20)
+	l.stop()
+	r.awaitPin(2)
+
+	linksLost.Store(0)
+	old.Listener, old.Logger = &tenancy{oldPort, make(chan struct{})}, old.Logger.With("old", true)
+	ghost, err := Start(old, r.factory)
+	must(t, err)
+	t.Cleanup(func() { _ = ghost.Close() })
+	r.await("a report of the duplicate", func() bool { return r.statusOn(0).Nodes[2].Refused != nil })
+	if linksLost.Load() > 0 || r.statusOn(0).Nodes[2].Refused.Outdated {
+		t.Fatalf("node 1 lost its link %d times, and reports %+v", linksLost.Load(), r.statusOn(0).Nodes[2].Refused)
+	}
+
+	// Nor does it slip in while its successor restarts.
+	r.kill(2)
+	time.Sleep(time.Second)
+	r.start(2)
+	r.awaitWhole()
+	if installed := r.counter(2, "snapshots_installed"); installed > 0 || ghost.Ready() {
+		t.Fatalf("the successor needed %d snapshots, and the old machine is ready: %t", installed, ghost.Ready())
+	}
+	l.check(0, 1, 2)
+}
+
+func (r *rig) awaitPin(i int) {
+	r.await("the store to be pinned", func() bool {
+		plan, err := roster.SetDead.Call(r.node(0), machine.Roster, &roster.Node{}) // It changes nothing.
+		return err == nil && plan.Stores[roster.NodeID(i+1)].Current == r.node(i).engine.Load().store.ID
+	})
+}
+
+func TestTheLevelRisesOnlyWhenEveryNodeInTheRosterHasIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.describeNode()
+	for i := range r.configs {
+		r.configs[i].FoundingLevel, r.configs[i].Peers = model.Level1, r.configs[3].Peers
+		must(t, Found(r.configs[i]))
+	}
+	for i := range 3 {
+		r.start(i)
+		must(t, r.node(i).Vouch())
+	}
+	r.await("a roster", func() bool { return r.node(0).Barrier(machine.Roster) == nil })
+	time.Sleep(3 * levelCheckEvery)
+	for i := range 3 {
+		if level := r.node(i).Level(); level != model.Level1 {
+			t.Fatalf("node %d is at level %d while node 4 is unknown", i+1, level)
+		}
+	}
+	l := r.startLoad()
+	r.start(3)
+	raised := func(i int) bool { return r.node(i).engine.Load().store.Level() == model.LevelMax }
+	r.await("the switch", func() bool { return raised(0) && raised(1) && raised(2) && raised(3) })
+	l.advance(20)
+
+	r.kill(3)
+	must(t, os.RemoveAll(r.configs[3].DataDir))
+	r.start(3)
+	r.awaitWhole()
+	if !raised(3) {
+		t.Fatal("a wiped node was rebuilt on a store that an older build would open")
+	}
+}
