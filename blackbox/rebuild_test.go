@@ -32,6 +32,9 @@ func TestTwoNodesServeWhileTheThirdDiesInItsRebuild(t *testing.T) {
 			n.killDuringRebuild(round%len(n.Nodes), random)
 		}
 	})
+	if *rebuilds == 0 {
+		return
+	}
 	var longest time.Duration
 	for _, cost := range check.Costs(r, n.faults) {
 		if cost.Kind == "killed in its rebuild" {
@@ -39,7 +42,7 @@ func TestTwoNodesServeWhileTheThirdDiesInItsRebuild(t *testing.T) {
 		}
 	}
 	t.Logf("in %d rounds the longest gap was %v", rounds, longest)
-	if *rebuilds > 0 && longest > electionMax {
+	if longest > electionMax {
 		t.Errorf("that is longer than an election, %v", electionMax)
 	}
 }

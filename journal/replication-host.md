@@ -47,7 +47,8 @@ seconds to be sure that a disk is slow.
 - **The roster states intent only.** Membership lives in each group's own log. Keeping it in the roster would make every shard's
   repair wait for a second group's majority.
 - **Single changes, not joint consensus.** Add a learner, promote, remove. While a dead voter is being replaced, four voters
-  need the same three that a joint configuration would lean on, and there are fewer states to get wrong.
+  need the same three that a joint configuration would lean on, and there are fewer states to get wrong. That was wrong:
+  see [replacing a voter](replacing-a-voter.md).
 
 ## Known costs
 
