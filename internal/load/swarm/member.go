@@ -3,12 +3,16 @@ package swarm
 import (
 	"context"
 	"fmt"
+	"iter"
+	"maps"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"golang.org/x/time/rate"
 
+	"github.com/lanternhold/lanternhold/internal/cheat"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/offline/truth"
 	"github.com/lanternhold/lanternhold/internal/witness/wire"
@@ -49,6 +53,8 @@ type member struct {
 	truth truth.Member
 	// liedIn counts the swarms in which it has invented bytes.
 	liedIn int
+	// counts has the last reply on each torrent, if it cheats.
+	counts map[*Content]cheat.Counts
 }
 
 func newMember(planned *Member, passkey model.Passkey, addr netip.AddrPort, retry retryRule) (m *member, err error) {
@@ -69,6 +75,24 @@ func newMember(planned *Member, passkey model.Passkey, addr netip.AddrPort, retr
 		return nil, fmt.Errorf("listen: %w", err)
 	}
 	return m, nil
+}
+
+func (m *member) noteCounts(content *Content, counts cheat.Counts) {
+	if m.invents == nil {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.counts == nil {
+		m.counts = map[*Content]cheat.Counts{}
+	}
+	m.counts[content] = counts
+}
+
+func (m *member) library() iter.Seq[cheat.Counts] {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Values(slices.Collect(maps.Values(m.counts)))
 }
 
 // book adds an acknowledged announce to the truth.

@@ -44,6 +44,7 @@ type tracker struct {
 type trackerReply struct {
 	Failure     string `bencode:"failure reason"`
 	IntervalSec int64  `bencode:"interval"`
+	Seeders     int64  `bencode:"complete"`
 	Leechers    int64  `bencode:"incomplete"`
 	Peers4      string `bencode:"peers"`
 	Peers6      string `bencode:"peers6"`

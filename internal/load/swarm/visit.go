@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cheat"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
@@ -62,11 +63,12 @@ type announcer struct {
 	metAt    time.Time // when the transfer was last given a peer list
 
 	// These are as of the last acknowledged announce.
-	at            time.Time
-	last          counters
-	invented      int64
-	interval      time.Duration
-	shownLeechers bool
+	at       time.Time
+	last     counters
+	invented int64
+	interval time.Duration
+	counts   cheat.Counts
+	memory   cheat.Memory
 }
 
 // announce reports whether the tracker acknowledged before ctx ended.
@@ -75,10 +77,12 @@ func (a *announcer) announce(ctx context.Context, event model.Event) bool {
 	totals := a.transfer.counters()
 	sent, invented := totals.sent-a.last.sent, int64(0)
 	if m.invents != nil && event != model.EventStarted {
-		invented = max(0, m.invents(span{
-			content: a.visit.Content, fresh: a.visit.Content.Fresh && now.Sub(a.stage.Start)-a.visit.JoinAt < freshIntervals*a.interval,
-			elapsed: now.Sub(a.at), sent: sent, toWitnesses: totals.toWitnesses - a.last.toWitnesses,
-			shownLeechers: a.shownLeechers, fakeBytesPerSec: float64(m.UplinkBytesPerSec) / float64(len(m.Visits)), luck: a.random.Float64(),
+		content := a.visit.Content
+		invented = max(0, m.invents(&cheat.Span{
+			Ms: now.Sub(a.at).Milliseconds(), Uploaded: sent, Downloaded: totals.received - a.last.received,
+			ToWitnesses: totals.toWitnesses - a.last.toWitnesses, Size: content.Size, PieceLength: self.Torrent.PieceLength,
+			Fresh:  content.Fresh && now.Sub(a.stage.Start)-a.visit.JoinAt < freshIntervals*a.interval,
+			Counts: a.counts, Library: m.library(), BytesPerMs: float64(m.UplinkBytesPerSec) / 1000, Memory: &a.memory, Random: a.random,
 		}))
 	}
 	claim := model.Announce{
@@ -90,6 +94,9 @@ func (a *announcer) announce(ctx context.Context, event model.Event) bool {
 	}
 	if m.hidesDownloads {
 		claim.Downloaded = 0
+	}
+	if m.tool != nil {
+		m.tool.Edit(&claim, a.visit.Content.Size, &a.memory)
 	}
 	latency := a.stage.record.Quiet
 	if a.visit.AnnounceEvery > 0 {
@@ -103,7 +110,9 @@ func (a *announcer) announce(ctx context.Context, event model.Event) bool {
 	m.book(sent, invented, invented > 0 && a.invented == 0, now.UnixMilli())
 	a.stage.moved.Add(sent)
 	a.at, a.last, a.invented = now, totals, a.invented+invented
-	a.interval, a.shownLeechers = time.Duration(reply.IntervalSec)*time.Second, reply.Leechers > min(totals.left, 1)
+	a.interval = time.Duration(reply.IntervalSec) * time.Second
+	a.counts = cheat.Counts{Seeders: reply.Seeders, Leechers: reply.Leechers, OtherLeechers: reply.Leechers - min(claim.Left, 1)}
+	m.noteCounts(a.visit.Content, a.counts)
 	// An impatient seeder would otherwise dial the last few leechers without pause.
 	if totals.left > 0 || now.Sub(a.metAt) > a.interval*3/4 {
 		a.metAt = now

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/cheat"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
@@ -20,6 +21,7 @@ type run struct {
 	real, composed span
 	// invented and booked are the upload and download that it has made up.
 	invented, booked int64
+	memory           cheat.Memory
 	// heard is the most that has reached the tracker.
 	heard claim
 
@@ -197,7 +199,7 @@ func (w *world) count(req *request) {
 
 // hear acts on a reply. Every client has IPv4, so the IPv6 list adds nobody.
 func (w *world) hear(p *peer, reply *model.AnnounceReply) {
-	p.shownLeechers, p.shownWitnesses = reply.Leechers, 0
+	p.shownLeechers, p.shownWitnesses, p.shownSeeders = reply.Leechers, 0, reply.Seeders
 	for compact := range slices.Chunk(reply.Peers4, 6) {
 		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte(compact)), binary.BigEndian.Uint16(compact[4:]))
 		if witnessRange.Contains(addr.Addr()) {

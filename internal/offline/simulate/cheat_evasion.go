@@ -35,7 +35,7 @@ func decoys(w *world) {
 	for _, m := range proxies {
 		m.invents = inflating(3)
 	}
-	fakers := w.fake(faker{role: "decoyed-faker", reachable: true, claims: constantly})
+	fakers := w.fake(faker{role: "decoyed-faker", reachable: true, lie: constantly})
 	for _, m := range slices.Concat(proxies, fakers) {
 		decoy := w.puppets(1)[0]
 		m.joins = func(p *peer) { w.download(decoy, p.swarm, 0) }
@@ -56,7 +56,7 @@ func chaffingProxies(w *world) {
 // restlessFakers leave each swarm after one claim, and take up another.
 func restlessFakers(w *world) {
 	for _, m := range w.cheats("faker-restless", w.percent(1)) {
-		w.equipFaker(m, faker{reachable: true, claims: constantly})
+		w.equipFaker(m, faker{reachable: true, lie: constantly})
 		w.repeat(float64(w.IntervalMs)/fakedTorrents, func() { w.seed(m, w.popular(), w.IntervalMs*4/5) })
 	}
 }
@@ -64,7 +64,7 @@ func restlessFakers(w *world) {
 // resettingFakers zero their counters every hour or two without a word, as a
 // crashed client does.
 func resettingFakers(w *world) {
-	for _, m := range w.fake(faker{role: "faker-resetting", reachable: true, claims: constantly}) {
+	for _, m := range w.fake(faker{role: "faker-resetting", reachable: true, lie: constantly}) {
 		m.hears = func(p *peer) {
 			if r := p.run; r.invented > 0 && w.chance(1.0/3) {
 				r.invented, r.heard = 0, claim{}

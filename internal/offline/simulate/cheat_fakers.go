@@ -1,5 +1,7 @@
 package simulate
 
+import "github.com/lanternhold/lanternhold/internal/cheat"
+
 // fakedTorrents is how many torrents a ratio faker starts with.
 const fakedTorrents = 15
 
@@ -7,13 +9,10 @@ const fakedTorrents = 15
 type faker struct {
 	role      string
 	reachable bool // it answers the handshake, and then chokes everyone
-	// claims says whether it claims upload for the time since the peer's last reply.
-	claims func(*peer) bool
+	lie       cheat.Lie
 }
 
-func constantly(*peer) bool { return true }
-
-func whenShownLeechers(p *peer) bool { return p.shownLeechers > 0 }
+var constantly, whenShownLeechers = cheat.Steady(cheat.Always), cheat.Steady(cheat.WithLeechers)
 
 // fake casts 1% of the members as such fakers. Each splits one total rate, mostly
 // from 30 kB/s to 5 MB/s, over the torrents on which it claims.
@@ -36,32 +35,19 @@ func (w *world) equipFaker(m *member, f faker) {
 		abstains: true, chokes: always,
 		// It dials nobody, so only peers that dial it get a connection.
 		refuses: func(*peer, *peer) bool { return !f.reachable },
-		invents: func(p *peer, since span) int64 {
-			if !f.claims(p) {
-				return 0
-			}
-			claiming := 0
-			for _, other := range m.peers {
-				if f.claims(other) {
-					claiming++
-				}
-			}
-			return int64(w.around(bytesPerMs, 0.3) * float64(since.ms) / float64(max(1, claiming)))
-		},
+		invents: w.telling(f.lie, bytesPerMs),
 	}
 }
 
 func fakers(w *world) {
-	w.fake(faker{role: "faker-unreachable-constant", claims: constantly})
-	w.fake(faker{role: "faker-unreachable-shown", claims: whenShownLeechers})
-	w.fake(faker{role: "faker-choking-constant", reachable: true, claims: constantly})
-	w.fake(faker{role: "faker-choking-shown", reachable: true, claims: whenShownLeechers})
-	for _, m := range w.cheats("faker-proxy", w.percent(1)) {
-		m.invents = inflating(3)
+	for _, role := range []string{"faker-unreachable-constant", "faker-unreachable-shown", "faker-choking-constant", "faker-choking-shown", "faker-proxy"} {
+		w.equip(role, 1)
 	}
 }
 
 // informedFakers know every witness, and claim only when shown some other leecher.
 func informedFakers(w *world) {
-	w.fake(faker{role: "faker-informed", claims: (*peer).shownMembers})
+	for _, m := range w.fake(faker{role: "faker-informed", lie: whenShownLeechers}) {
+		m.hears = func(p *peer) { p.shownLeechers, p.shownWitnesses = p.shownLeechers-p.shownWitnesses, 0 }
+	}
 }

@@ -1,12 +1,15 @@
 package simulate
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/lanternhold/lanternhold/internal/cheat"
+)
 
 const (
 	// ringShare of a swarm that it raids belongs to the ring.
-	ringShare = 0.4
-	// ringFactor is what a ring multiplies its upload by, which moves the swarm's mean fivefold.
-	ringFactor     = 11
+	ringShare      = 0.4
+	ringFactor     = cheat.RingFactor
 	ringMembersMax = 50
 	membersPerRing = 1000
 )
@@ -55,15 +58,16 @@ func (w *world) form(r ring) {
 	})
 }
 
-// inflating claims a multiple of what it sends.
-func inflating(factor float64) func(*peer, span) int64 {
-	return func(_ *peer, since span) int64 { return int64(float64(since.uploaded) * (factor - 1)) }
+func inflating(factor float64) func(*peer, span) int64 { return inProportion(cheat.Inflate(factor)) }
+
+func inflatingToMembers(factor float64) func(*peer, span) int64 {
+	return inProportion(cheat.InflateToMembers(factor))
 }
 
-// inflatingToMembers claims a multiple of what it sends to anyone but a witness.
-func inflatingToMembers(factor float64) func(*peer, span) int64 {
+// inProportion plays a lie that depends only on the bytes sent.
+func inProportion(lie cheat.Lie) func(*peer, span) int64 {
 	return func(_ *peer, since span) int64 {
-		return int64(float64(since.uploaded-since.toWitnesses) * (factor - 1))
+		return lie(&cheat.Span{Uploaded: since.uploaded, ToWitnesses: since.toWitnesses})
 	}
 }
 

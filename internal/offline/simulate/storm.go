@@ -49,6 +49,6 @@ func stormCheats(w *world) {
 		m.invents = inflating(ringFactor)
 	}
 	for _, m := range w.cheats("storm-faker", w.percent(1)) {
-		w.equipFaker(m, faker{claims: whenShownLeechers})
+		w.equipFaker(m, faker{lie: whenShownLeechers})
 	}
 }

@@ -42,7 +42,7 @@ type peer struct {
 	rotatesAtMs     int64
 
 	// What the last reply showed: its count of leechers, and the witnesses in its list.
-	shownLeechers, shownWitnesses int64
+	shownLeechers, shownWitnesses, shownSeeders int64
 }
 
 // ending is how a run ends, and beginning how one begins.
