@@ -88,6 +88,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: 'Convictions are paused, by staff or by a spike.'}
 
+      - alert: LanternholdMemberNeedsPasskey
+        expr: max(lanternhold_members_needing_passkey) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: 'A member needs a new passkey, and earns nothing meanwhile. See lanternhold cases --referred.'}
+
       - alert: LanternholdTooFewWitnesses
         expr: max(lanternhold_witness_machines_live) < 3
         for: 30m

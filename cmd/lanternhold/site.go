@@ -29,7 +29,7 @@ type memberCommand struct {
 	Replay          api.MemberRef      `cmd:"" help:"Recompute the member's verdicts on a node."`
 	Audit           api.AuditOrder     `cmd:"" help:"Have the member audited ahead of everyone else."`
 	Dismiss         api.Decision       `cmd:"" help:"Close a suspect's case until new evidence arrives."`
-	Ban             api.Decision       `cmd:"" help:"Confirm the ban of a convicted member."`
+	Ban             api.BanDecision    `cmd:"" help:"Ban a convicted member or, with --on-judgment, a suspect."`
 	Pardon          api.Decision       `cmd:"" help:"Reset standing and evidence, lift any ban and make up for withheld credit."`
 }
 

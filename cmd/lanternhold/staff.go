@@ -10,14 +10,16 @@ import (
 
 type casesCommand struct {
 	connection
-	List   api.CaseListing `cmd:"" default:"withargs" help:"Open cases, by withheld bytes."`
-	Show   api.MemberRef   `cmd:"" help:"The case that a member is in."`
-	Orders api.None        `cmd:"" help:"The audit orders that stand."`
+	List    api.CaseListing   `cmd:"" default:"withargs" help:"Open cases, by withheld bytes."`
+	Show    api.MemberRef     `cmd:"" help:"The case that a member is in."`
+	Circles api.CircleListing `cmd:"" help:"Members whose upload goes to the same few accounts."`
+	Orders  api.None          `cmd:"" help:"The audit orders that stand."`
 }
 
 func (c *casesCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	return c.run(ctx, parsed, actions{
 		"list": send(api.ListCases, &c.List), "show": send(api.GetCase, &c.Show), "orders": send(api.ListOrders, &c.Orders),
+		"circles": send(api.ListCircles, &c.Circles),
 	})
 }
 

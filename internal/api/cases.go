@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -29,20 +30,23 @@ type Case struct {
 	Claimed   int64            `json:"claimed"`
 	Convicted int              `json:"convicted"`
 	Banned    int              `json:"banned"`
+	Referral  judge.Referral   `json:"referral,omitempty" help:"The most pressing of its members'."`
 	Members   []model.MemberID `json:"members"`
 	Reason    string           `json:"reason"`
 }
 
 // CaseList is the open cases.
 type CaseList struct {
-	Open   int    `json:"open"`
-	Closed int    `json:"closed" help:"Cases whose members are all banned."`
-	Cases  []Case `json:"cases" help:"Up to 200 open ones, by withheld bytes."`
+	Open     int    `json:"open"`
+	Closed   int    `json:"closed" help:"Cases whose members are all banned."`
+	Referred int    `json:"referred" help:"Open cases that wait for staff: earlier convictions, and members that need a new passkey."`
+	Cases    []Case `json:"cases" help:"Up to 200 open ones, by withheld bytes."`
 }
 
 // CaseListing asks for a page of cases.
 type CaseListing struct {
-	After uint32 `query:"after" help:"How many cases to skip."`
+	After    uint32 `query:"after" help:"How many cases to skip."`
+	Referred bool   `query:"referred" help:"List only the cases that wait for staff."`
 }
 
 // ListCases ranks the cases.
@@ -51,17 +55,33 @@ var ListCases = operation("cases.list", "GET /v1/cases", ScopeReview, "Open case
 		groups, err := c.caseGroups()
 		policy := c.Directory.Policy()
 		for _, group := range groups {
-			if summary := caseOf(group, &policy); summary.Banned == len(group) {
+			summary, referred := caseOf(group, &policy), slices.ContainsFunc(group, waitsForStaff)
+			if summary.Banned == len(group) && !referred {
 				list.Closed++
-			} else {
+				continue
+			}
+			list.Open++
+			if referred {
+				list.Referred++
+			}
+			if referred || !r.Referred {
 				list.Cases = append(list.Cases, summary)
 			}
 		}
 		slices.SortStableFunc(list.Cases, func(a, b Case) int { return cmp.Compare(b.Withheld, a.Withheld) })
-		list.Open = len(list.Cases)
-		list.Cases = list.Cases[min(list.Open, int(r.After)):min(list.Open, int(r.After)+casesListedMax)]
+		list.Cases = pageAfter(list.Cases, r.After)
 		return list, err
 	})
+
+func pageAfter[T any](items []T, after uint32) []T {
+	items = items[min(len(items), int(after)):]
+	return items[:min(len(items), casesListedMax)]
+}
+
+// waitsForStaff is true of an earlier conviction even if the member is banned for it.
+func waitsForStaff(a *ledger.Account) bool {
+	return a.Referral() == ruling.ReferralEarlierConviction || a.Referral() == ruling.ReferralNewPasskey && !a.Banned
+}
 
 func (s *Service) caseGroups() ([][]*ledger.Account, error) {
 	flagged, err := ledger.AllMembers(s.Cluster, s.Layout, true)
@@ -86,7 +106,7 @@ func caseOf(group []*ledger.Account, policy *model.Policy) Case {
 	summary := Case{ID: group[0].Member, Reason: group[0].Reason(policy)}
 	for _, a := range group {
 		summary.Members = append(summary.Members, a.Member)
-		summary.Standing = max(summary.Standing, a.Standing)
+		summary.Standing, summary.Referral = max(summary.Standing, a.Standing), max(summary.Referral, a.Referral())
 		summary.Withheld, summary.Claimed = model.Add(summary.Withheld, withheld(a)), model.Add(summary.Claimed, a.Claimed)
 		if a.Standing == judge.Convicted {
 			summary.Convicted++

@@ -2,9 +2,13 @@ package api
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -14,45 +18,99 @@ type Decision struct {
 	Reason string `json:"reason" required:"" help:"Why. It goes into the member's history and the audit log."`
 }
 
+// BanDecision is a Decision to ban.
+type BanDecision struct {
+	Decision
+	OnJudgment bool `json:"on_judgment,omitempty" help:"Ban a suspect that is not convicted, on your own judgment. The history records it as that."`
+}
+
+// DecidedMember is a member after a decision. Its totals need the scope read.
+type DecidedMember struct {
+	ID model.MemberID `json:"member"`
+	*Totals
+}
+
 // The decisions.
 var (
 	Pardon = operation("members.pardon", "POST /v1/members/{id}/pardon", ScopeModerate,
-		"Reset a member's standing and evidence, lift any ban, and make up for the credit withheld.", decision(ledger.StepPardon))
+		"Reset a member's standing and evidence, lift any ban, and make up for the credit withheld.",
+		func(c call, r *Decision) (DecidedMember, error) { return c.staffDecide(r, ledger.StepPardon) })
 	Dismiss = operation("members.dismiss", "POST /v1/members/{id}/dismiss", ScopeModerate,
-		"Close a suspect's case until new evidence arrives. Held bytes stay held.", decision(ledger.StepDismissal))
+		"Close a suspect's case until new evidence arrives, and lift any ban. Held bytes stay held.",
+		func(c call, r *Decision) (DecidedMember, error) { return c.staffDecide(r, ledger.StepDismissal) })
 	Ban = operation("members.ban", "POST /v1/members/{id}/ban", ScopeModerate,
-		"Confirm the ban of a convicted member, whose announces are then refused.", decision(ledger.StepBan))
+		"Ban a convicted member or, on your own judgment, a suspect. Its announces are then refused.",
+		func(c call, r *BanDecision) (DecidedMember, error) {
+			switch {
+			case !r.OnJudgment:
+				return c.staffDecide(&r.Decision, ledger.StepBan)
+			case !c.atLevel2():
+				return DecidedMember{}, machine.Refuse(machine.Conflict, "a suspect can be banned once every node is upgraded")
+			}
+			return c.staffDecide(&r.Decision, ledger.StepBanOnJudgment)
+		})
 )
 
-func decision(kind ledger.StepKind) func(call, *Decision) (Totals, error) {
-	return func(c call, r *Decision) (Totals, error) { return c.decide(r.ID, kind, r.Reason) }
+func (c call) staffDecide(r *Decision, kind ledger.StepKind) (DecidedMember, error) {
+	account, err := c.decide(r.ID, kind, r.Reason)
+	decided := DecidedMember{ID: r.ID}
+	if c.who.Can(ScopeRead) {
+		decided.Totals = new(totalsOf(&account))
+	}
+	return decided, err
 }
 
 // decide logs the decision before making it, so that none is ever made unlogged.
-func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string) (Totals, error) {
+func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string) (ledger.Account, error) {
 	account, err := askLedger(c.Service, id, ledger.GetMember, &id)
 	if err != nil {
-		return Totals{}, err
+		return account, err
+	}
+	if kind == ledger.StepBanOnJudgment && account.Standing == judge.Convicted {
+		kind = ledger.StepBan
 	}
 	d := ledger.Decision{ID: c.act.ID, Member: id, Kind: kind, Actor: c.act.Actor, Reason: reason}
 	if err := cmp.Or(directory.CheckText("reason", reason, 1, directory.ReasonBytesMax), d.Check(&account)); err != nil {
-		return Totals{}, err
+		return account, err
 	}
 	if err := c.note(); err != nil {
-		return Totals{}, err
+		return account, err
 	}
 	if account, err = askLedger(c.Service, id, ledger.Decide, &d); err != nil {
-		return Totals{}, err
+		return account, err
 	}
-	return totalsOf(&account), c.mirrorBan(&account)
+	// This is written even if the copy already agrees, to fence off older ones that are on their way.
+	return account, c.copyStanding(directory.Act{}, &account)
 }
 
-// mirrorBan copies a ban from the ledger, which owns it, to the directory, where
-// announces are refused.
-func (s *Service) mirrorBan(account *ledger.Account) error {
-	member, err := s.Directory.Member(account.Member)
-	if err != nil || member.Banned == account.Banned {
+// copyStanding copies a ban and a referral from the ledger, which owns them, to the
+// directory, where announces are refused.
+func (s *Service) copyStanding(act directory.Act, account *ledger.Account) error {
+	c := call{Service: s, act: act}
+	if !s.atLevel2() {
+		return do(c, directory.ChangeMember, &directory.MemberChange{ID: account.Member, Banned: &account.Banned})
+	}
+	return do(c, directory.CopyStanding, &directory.Standing{
+		Member: account.Member, Banned: account.Banned, Referral: account.Referral(), Epoch: s.Cluster.Epoch(), Steps: account.Last.Steps(),
+	})
+}
+
+// referralNotices is what the audit log tells staff of each referral that needs them.
+var referralNotices = map[judge.Referral]string{
+	ruling.ReferralEarlierConviction: "Convicted under the earlier rules, and now a suspect. Pardon, dismiss, or ban on your own judgment.",
+	ruling.ReferralNewPasskey:        "Closed audits reached the bar, and credit is stopped. The passkey may be stolen: give the member a new one.",
+}
+
+// refreshStanding corrects a copy that a listing showed to differ. It reads the account
+// again, since a decision may have been made since then.
+func (s *Service) refreshStanding(copied directory.Standing, id model.MemberID) error {
+	account, err := askLedger(s, id, ledger.GetMember, &id)
+	if err != nil {
 		return err
 	}
-	return directory.ChangeMember.Do(s.Cluster, directory.Act{}, &directory.MemberChange{ID: account.Member, Banned: &account.Banned})
+	var act directory.Act
+	if notice := referralNotices[account.Referral()]; notice != "" && account.Referral() != copied.Referral {
+		act = s.unasked("members.refer", fmt.Sprintf("/v1/members/%d", id), notice).act
+	}
+	return s.copyStanding(act, &account)
 }

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -26,22 +25,6 @@ type Moment struct {
 	Forfeited int64 `json:"forfeited"`
 }
 
-// Test is one observation that the judge could bet on.
-type Test struct {
-	WindowStartMs int64           `json:"window_start"`
-	InfoHash      model.InfoHash  `json:"info_hash"`
-	Kind          string          `json:"kind" help:"balance, serving, closed or possession."`
-	Adverse       bool            `json:"adverse"`
-	Shown         bool            `json:"shown" help:"Whether a witness was sent. A closed audit without one is a control."`
-	Excess        int64           `json:"excess" help:"In a closed audit, the claim beyond what the witness received."`
-	Machine       model.MachineID `json:"machine,omitempty"`
-}
-
-var testNames = map[evidence.Test]string{
-	evidence.TestBalance: "balance", evidence.TestServing: "serving", evidence.TestCrowded: "serving",
-	evidence.TestClosed: "closed", evidence.TestPossession: "possession",
-}
-
 // Evidence is what a member's standing rests on. It names witness machines, so
 // it is not for the member's eyes.
 type Evidence struct {
@@ -49,7 +32,7 @@ type Evidence struct {
 	Partners  []model.MemberID `json:"partners" help:"Members whom the same gaps have followed."`
 	Timeline  []Moment         `json:"timeline"`
 	Claims    []Verdict        `json:"deciding_claims" help:"The claims of which the most was not credited."`
-	Tests     []Test           `json:"tests" help:"The latest audits and balance tests, up to any conviction."`
+	Tests     []Test           `json:"tests" help:"The latest audits, up to any conviction."`
 	Decisions []Entry          `json:"decisions" help:"Recent pardons, dismissals, bans, expiries and voidings."`
 }
 
@@ -75,7 +58,7 @@ var GetEvidence = operation("members.evidence", "GET /v1/members/{id}/evidence",
 		}
 		err = c.walk(r.ID, verdictsBefore(account.Last, evidenceVerdictsSearched), func(step *ledger.PlacedStep) bool {
 			if step.Kind != ledger.StepFinding {
-				e.Decisions = append(e.Decisions, entriesOf(step)...)
+				e.Decisions = append(e.Decisions, entriesOf(step, true)...)
 			}
 			return step.Place < account.Last
 		})
@@ -91,12 +74,7 @@ func (e *Evidence) findDeciding(s *Service, account *ledger.Account) error {
 		if v := &step.Outcome.Verdict; v.Credited < v.Claimed {
 			e.Claims = append(e.Claims, verdictOf(step))
 		}
-		for _, sample := range step.Finding.Samples {
-			e.Tests = append(e.Tests, Test{
-				WindowStartMs: step.Finding.WindowStartMs, InfoHash: step.Finding.InfoHash, Kind: testNames[sample.Test],
-				Adverse: sample.Adverse, Shown: sample.Shown, Excess: sample.Excess, Machine: sample.Machine,
-			})
-		}
+		e.Tests = append(e.Tests, testsOf(&step.Finding)...)
 		return step.Place < end
 	})
 	slices.SortStableFunc(e.Claims, func(a, b Verdict) int { return cmp.Compare(b.Claimed-b.Credited, a.Claimed-a.Credited) })
@@ -158,11 +136,10 @@ func (e *Export) add(step *ledger.PlacedStep) {
 		}
 		e.Claims = append(e.Claims, ExportedClaim{step.Place.Verdicts(), v.InfoHash, v.WindowStartMs, v.Claimed, v.Credited, outcome})
 	}
-	for _, entry := range entriesOf(step) {
+	for _, entry := range entriesOf(step, false) {
 		// A voiding that moved nothing would only say that a witness had met the member.
 		hidden := step.Kind == ledger.StepVoid && step.Outcome.Later.Empty()
 		if entry.Cause != judge.CauseVerdict.String() && !hidden {
-			entry.Actor, entry.Reason = "", ""
 			e.Entries = append(e.Entries, entry)
 		}
 	}

@@ -16,17 +16,19 @@ type MemberListing struct {
 
 // Verdict is the final word on a member's claims in one torrent's window.
 type Verdict struct {
-	N             uint32          `json:"n"`
-	InfoHash      model.InfoHash  `json:"info_hash"`
-	WindowStartMs int64           `json:"window_start"`
-	Verdict       judge.Kind      `json:"verdict" help:"verified, plausible, insufficient_evidence or guilty."`
-	Score         float64         `json:"score"`
-	Confidence    float64         `json:"confidence"`
-	Residuals     judge.Residuals `json:"residuals"`
-	Claimed       int64           `json:"claimed"`
-	Credited      int64           `json:"credited"`
-	Reason        string          `json:"reason"`
-	AtMs          int64           `json:"at" help:"When the verdict became final."`
+	N               uint32          `json:"n"`
+	InfoHash        model.InfoHash  `json:"info_hash"`
+	WindowStartMs   int64           `json:"window_start"`
+	Verdict         judge.Kind      `json:"verdict" help:"verified, plausible, insufficient_evidence or guilty."`
+	Score           float64         `json:"score" help:"The weight of evidence that the member is guilty, in factors of ten."`
+	Confidence      float64         `json:"confidence" help:"One less the chance that an honest member ever gets this score."`
+	ClaimScore      float64         `json:"claim_score" help:"The three checks' weight of evidence that this claim is too high, in factors of ten. It is 0 in verdicts of the first rules."`
+	ClaimConfidence float64         `json:"claim_confidence" help:"From 0 to 1: how sure it is that this claim is too high."`
+	Residuals       judge.Residuals `json:"residuals"`
+	Claimed         int64           `json:"claimed"`
+	Credited        int64           `json:"credited"`
+	Reason          string          `json:"reason"`
+	AtMs            int64           `json:"at" help:"When the verdict became final."`
 }
 
 func verdictOf(step *ledger.PlacedStep) Verdict {
@@ -34,6 +36,7 @@ func verdictOf(step *ledger.PlacedStep) Verdict {
 	return Verdict{
 		N: step.Place.Verdicts(), InfoHash: v.InfoHash, WindowStartMs: v.WindowStartMs, Verdict: v.Kind, Score: v.Score(),
 		Confidence: v.Confidence(), Residuals: v.Residuals(), Claimed: v.Claimed, Credited: v.Credited, Reason: judge.Explain(v), AtMs: step.AtMs,
+		ClaimScore: v.ClaimScore.Decimal(), ClaimConfidence: v.ClaimScore.Confidence(),
 	}
 }
 
@@ -76,22 +79,27 @@ func (s *Service) walk(id model.MemberID, after ledger.Place, visit func(*ledger
 // Entry is one movement of credit, or a decision of staff.
 type Entry struct {
 	AtMs  int64  `json:"at"`
-	Cause string `json:"cause" help:"verdict, release, conviction, expiry, pardon, voided_evidence, dismissal or ban."`
+	Cause string `json:"cause" help:"verdict, release, conviction, expiry, pardon, voided_evidence, dismissal, ban, ban_on_judgment or new_rules."`
 	// Verdict is the n of the verdict that the entry goes with or follows.
 	Verdict   uint32 `json:"verdict"`
 	Credited  int64  `json:"credited"`
 	Forfeited int64  `json:"forfeited"`
 	Awarded   int64  `json:"awarded"`
-	Actor     string `json:"actor,omitempty"`
-	Reason    string `json:"reason,omitempty"`
+	Actor     string `json:"actor,omitempty" help:"Who decided. It needs the scope review."`
+	Reason    string `json:"reason,omitempty" help:"Their note. It needs the scope review."`
 }
 
-func entriesOf(step *ledger.PlacedStep) []Entry {
+// entriesOf leaves staff's names and notes out unless forStaff is set.
+func entriesOf(step *ledger.PlacedStep, forStaff bool) []Entry {
 	var entries []Entry
+	var actor, reason string
+	if forStaff {
+		actor, reason = step.Actor, step.Reason
+	}
 	add := func(cause string, moved judge.Entry) {
 		entries = append(entries, Entry{
 			AtMs: step.AtMs, Cause: cause, Verdict: step.Place.Verdicts(), Credited: moved.Credited, Forfeited: moved.Forfeited,
-			Awarded: moved.Awarded, Actor: step.Actor, Reason: step.Reason,
+			Awarded: moved.Awarded, Actor: actor, Reason: reason,
 		})
 	}
 	if step.Kind != ledger.StepFinding {
@@ -124,7 +132,7 @@ var Entries = operation("members.entries", "GET /v1/members/{id}/entries", Scope
 	func(c call, r *EntryListing) (EntryList, error) {
 		list := EntryList{Next: r.After}
 		err := c.walk(r.ID, r.After, func(step *ledger.PlacedStep) bool {
-			list.Entries, list.Next = append(list.Entries, entriesOf(step)...), step.Place
+			list.Entries, list.Next = append(list.Entries, entriesOf(step, c.who.Can(ScopeReview))...), step.Place
 			return len(list.Entries) < ledger.PageRowsMax
 		})
 		return list, err

@@ -25,6 +25,7 @@ type Totals struct {
 	GuiltyVerdicts    int64          `json:"guilty_verdicts"`
 	ConvictedAtMs     int64          `json:"convicted_at,omitempty"`
 	Downloaded        int64          `json:"downloaded" help:"Download as announced."`
+	Pending           int64          `json:"pending" help:"The part of held that only waits for its verdict."`
 	Awarded           int64          `json:"awarded" help:"What the site pays: credited upload with multipliers, and compensation."`
 	Charged           int64          `json:"charged" help:"What the site charges: download with multipliers."`
 	Snatches          int64          `json:"snatches"`
@@ -33,6 +34,7 @@ type Totals struct {
 	OpeningUploaded   int64          `json:"opening_uploaded" help:"From the previous tracker; part of no other total."`
 	OpeningDownloaded int64          `json:"opening_downloaded"`
 	Banned            bool           `json:"banned"`
+	Referral          judge.Referral `json:"referral,omitempty" help:"What about a suspect only staff can settle: earlier_conviction, banned_on_judgment, passkey_replaced, needs_new_passkey or conviction_pending."`
 }
 
 func totalsOf(a *ledger.Account) Totals {
@@ -40,13 +42,18 @@ func totalsOf(a *ledger.Account) Totals {
 		Member: a.Member, Standing: a.Standing, Claimed: a.Claimed, Credited: a.Credited, Held: a.Held(), Forfeited: a.Forfeited,
 		GuiltyVerdicts: a.GuiltyVerdicts, ConvictedAtMs: a.ConvictedAtMs, Downloaded: a.Downloaded, Awarded: a.Awarded,
 		Charged: a.Charged, Snatches: a.Snatches, SeededMs: a.SeededMs, Verdicts: a.Last.Verdicts(),
-		OpeningUploaded: a.OpeningUploaded, OpeningDownloaded: a.OpeningDownloaded, Banned: a.Banned,
+		OpeningUploaded: a.OpeningUploaded, OpeningDownloaded: a.OpeningDownloaded, Banned: a.Banned, Pending: a.Pending(), Referral: a.Referral(),
 	}
 }
 
 // Member is a member's totals and what the site has set for it.
 type Member struct {
 	Totals
+	MemberSettings
+}
+
+// MemberSettings is what the site has set for a member.
+type MemberSettings struct {
 	directory.Multipliers
 	CanLeech bool `json:"can_leech"`
 	Disabled bool `json:"disabled"`
@@ -63,7 +70,7 @@ func (s *Service) member(id model.MemberID) (Member, error) {
 		return Member{}, err
 	}
 	account, err := ledger.GetMember.Call(s.Cluster, s.Layout.MemberGroup(id), &id)
-	return Member{totalsOf(&account), m.Multipliers, m.CanLeech, m.Disabled, m.Erased}, err
+	return Member{totalsOf(&account), MemberSettings{m.Multipliers, m.CanLeech, m.Disabled, m.Erased}}, err
 }
 
 // askLedger runs an operation on the shard of a member who must be known.
@@ -108,16 +115,28 @@ type MemberChange struct {
 	Disabled *bool `json:"disabled" help:"Whether all the member's announces are refused."`
 }
 
+// ChangedMember is a member after a change. Its totals need the scope read.
+type ChangedMember struct {
+	ID model.MemberID `json:"member"`
+	*Totals
+	MemberSettings
+}
+
 // ChangeMember adds or changes a member.
 var ChangeMember = operation("members.change", "PATCH /v1/members/{id}", ScopeManage, "Change a member or, given a passkey, add one.",
-	func(c call, r *MemberChange) (Member, error) {
+	func(c call, r *MemberChange) (ChangedMember, error) {
 		err := do(c, directory.ChangeMember, &directory.MemberChange{
 			ID: r.ID, Passkey: r.Passkey, MultiplierChange: directory.MultiplierChange(r.Percentages), CanLeech: r.CanLeech, Disabled: r.Disabled,
 		})
 		if err != nil {
-			return Member{}, err
+			return ChangedMember{}, err
 		}
-		return c.member(r.ID)
+		member, err := c.member(r.ID)
+		changed := ChangedMember{ID: r.ID, MemberSettings: member.MemberSettings}
+		if c.who.Can(ScopeRead) {
+			changed.Totals = &member.Totals
+		}
+		return changed, err
 	})
 
 // EraseMember erases personal data.

@@ -22,7 +22,7 @@ func endpoints() []endpoint {
 		ListMembers, GetMember, ChangeMember, EraseMember, Verdicts, Entries, Snatches, MemberSeeding, MemberPeers, GrantFreeleech, RemoveFreeleech,
 		ListTorrents, GetTorrent, PutTorrent, ChangeTorrent, DeleteTorrent, TorrentPeers, Snatchers,
 		GetRules, ChangeSettings, ChangePolicy, PauseConvictions,
-		ListCases, GetCase, GetEvidence, ExportMember, ReplayMember, GetSwarm,
+		ListCases, GetCase, ListCircles, GetEvidence, ExportMember, ReplayMember, GetSwarm,
 		Pardon, Dismiss, Ban, OrderAudit, OrderWatch, ListOrders,
 		ListMachines, AddMachine, PreviewRevocation, RevokeMachine, RotateMachineToken, RetireMachine, GetSpend,
 		witnessEvents, witnessTasks, witnessAssignments, witnessTorrent,

@@ -117,7 +117,7 @@ func checkAppeal(s site) {
 		s.Fatal("a member was banned without approval")
 	}
 	verdicts := call(s, api.Verdicts, api.MemberListing{MemberRef: member}).Verdicts
-	banned := call(s, api.Ban, api.Decision{MemberRef: member, Reason: "confirmed"})
+	banned := call(s, api.Ban, api.BanDecision{Decision: api.Decision{MemberRef: member, Reason: "confirmed"}})
 	if !banned.Banned || !s.refused(member) {
 		s.Errorf("got %+v", banned)
 	}
@@ -197,7 +197,7 @@ func TestASpikeDuringARoundBansNobody(t *testing.T) {
 	call(s, api.ChangePolicy, api.PolicyChange{SpikeConvictions: new(int64(2)), AutomaticBans: new(true)})
 	s.Service.Cluster = &lateSpike{Cluster: s.Service.Cluster}
 	s.round()
-	if banned, paused := len(s.Engine.Directory().Banned()), s.Engine.Directory().Policy().ConvictionsPaused; banned > 0 || !paused {
+	if banned, paused := len(s.Engine.Directory().Standings()), s.Engine.Directory().Policy().ConvictionsPaused; banned > 0 || !paused {
 		t.Errorf("%d members are banned, and paused is %t", banned, paused)
 	}
 }

@@ -66,7 +66,7 @@ func (s *Service) watchConvictions(seen *ledger.Count) error {
 }
 
 // Round does what nobody asks for: it pauses convictions on a spike, flags
-// witness machines, keeps bans in step and expires tokens and orders. Each part
+// witness machines, keeps bans and referrals in step, and expires tokens and orders. Each part
 // compares states, so a round that is cut short or runs twice does no harm.
 func (s *Service) Round() error {
 	if err := s.Cluster.Barrier(machine.Directory); err != nil {
@@ -77,7 +77,7 @@ func (s *Service) Round() error {
 			return err
 		}
 	}
-	banned := s.Directory.Banned()
+	copies := s.Directory.Standings()
 	// Listing comes before the switch, so that it has counted everyone who could be banned.
 	flagged, err := ledger.AllMembers(s.Cluster, s.Layout, true)
 	if err != nil {
@@ -87,7 +87,7 @@ func (s *Service) Round() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.flagMachines(books.Tallies), s.settleBans(banned, flagged))
+	return errors.Join(s.flagMachines(books.Tallies), s.syncStandings(copies, flagged))
 }
 
 func (s *Service) unasked(action, target, detail string) call {
@@ -130,28 +130,29 @@ func (s *Service) flagMachines(tallies judge.Tallies) error {
 	return nil
 }
 
-// settleBans makes the directory's bans, as read before the listing, agree with
-// the members who are not in good standing.
-func (s *Service) settleBans(banned map[model.MemberID]bool, flagged []ledger.Account) error {
+// syncStandings makes the directory's bans and referrals, as read before the listing,
+// agree with the members who are not in good standing.
+func (s *Service) syncStandings(copies map[model.MemberID]directory.Standing, flagged []ledger.Account) error {
 	var failures []error
 	for i := range flagged {
 		account := &flagged[i]
-		delete(banned, account.Member)
+		copied := copies[account.Member]
+		delete(copies, account.Member)
 		var err error
 		if account.Standing == judge.Convicted && !account.Banned && s.bansAutomatically() {
 			c := s.unasked(Ban.Name, fmt.Sprintf("/v1/members/%d/ban", account.Member), "automatic bans are on")
 			_, err = c.decide(account.Member, ledger.StepBan, "Convicted while automatic bans were on.")
-		} else {
-			err = s.mirrorBan(account)
+		} else if copied.Banned != account.Banned || copied.Referral != account.Referral() {
+			err = s.refreshStanding(copied, account.Member)
 		}
 		if errors.Is(err, machine.ErrUnavailable) {
 			return err
 		}
 		failures = append(failures, err)
 	}
-	// These are back in good standing, by a pardon or by voided evidence.
-	for id := range banned {
-		if err := s.mirrorBan(&ledger.Account{Member: id}); err != nil {
+	// These are back in good standing, by staff's decision or by voided evidence.
+	for id, copied := range copies {
+		if err := s.refreshStanding(copied, id); err != nil {
 			return err
 		}
 	}

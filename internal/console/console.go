@@ -37,6 +37,7 @@ func New(service *api.Service) http.Handler {
 	for pattern, handle := range map[string]func(*visit) error{
 		"GET /console/{$}":                  (*visit).cases,
 		"GET /console/cases/{id}":           (*visit).caseFile,
+		"GET /console/circles":              (*visit).circles,
 		"GET /console/members/{id}":         (*visit).member,
 		"GET /console/members/{id}/replay":  (*visit).replay,
 		"GET /console/members/{id}/export":  (*visit).export,

@@ -17,8 +17,9 @@ import (
 // link cannot make the console say anything else.
 var notices = map[string]string{
 	"audit":   "The audit is ordered. It starts when a witness is free.",
-	"dismiss": "Dismissed. Held bytes stay held, and new evidence opens the case again.",
+	"dismiss": "Dismissed. Any ban is lifted, held bytes stay held, and new evidence opens the case again.",
 	"ban":     "The ban is confirmed. Announces are refused from now on.",
+	"judge":   "Banned on your own judgment, and recorded as that. Announces are refused from now on.",
 	"pardon":  "Pardoned. Standing and evidence are reset, and withheld credit is made up.",
 	"watch":   "Witnesses are ordered for this torrent.",
 	"revoke":  "The machine is revoked. Its evidence is being voided.",
@@ -44,10 +45,9 @@ func (v *visit) finish(notice string, err error) error {
 // in their case by now.
 func (v *visit) decide() error {
 	action, reason := v.r.PostFormValue("action"), strings.TrimSpace(v.r.PostFormValue("reason"))
-	decisions := map[string]*api.Operation[api.Decision, api.Totals]{"dismiss": api.Dismiss, "ban": api.Ban, "pardon": api.Pardon}
 	members := v.r.PostForm["member"]
-	if len(members) == 0 || (action != "audit" && decisions[action] == nil) {
-		return machine.Refuse(machine.Invalid, "Choose at least one member, and an action.")
+	if len(members) == 0 {
+		return machine.Refuse(machine.Invalid, "Choose at least one member.")
 	}
 	var skipped []string
 	for _, text := range members {
@@ -55,12 +55,7 @@ func (v *visit) decide() error {
 		if err != nil {
 			return machine.Refuse(machine.Invalid, "member: must be a member's id")
 		}
-		member := api.MemberRef{ID: model.MemberID(id)}
-		if action == "audit" {
-			_, err = run(v, api.OrderAudit, &api.AuditOrder{MemberRef: member})
-		} else {
-			_, err = run(v, decisions[action], &api.Decision{MemberRef: member, Reason: reason})
-		}
+		err = v.act(action, api.Decision{MemberRef: api.MemberRef{ID: model.MemberID(id)}, Reason: reason})
 		if refusal, ok := errors.AsType[*machine.Refusal](err); ok && refusal.Kind == machine.Conflict {
 			skipped = append(skipped, refusal.Message)
 		} else if err != nil {
@@ -72,6 +67,22 @@ func (v *visit) decide() error {
 		return machine.Refuse(machine.Conflict, "%s: %s.", summary, strings.Join(skipped, "; "))
 	}
 	return v.finish(action, nil)
+}
+
+func (v *visit) act(action string, decision api.Decision) (err error) {
+	switch action {
+	case "audit":
+		_, err = run(v, api.OrderAudit, &api.AuditOrder{MemberRef: decision.MemberRef})
+	case "dismiss":
+		_, err = run(v, api.Dismiss, &decision)
+	case "pardon":
+		_, err = run(v, api.Pardon, &decision)
+	case "ban", "judge":
+		_, err = run(v, api.Ban, &api.BanDecision{Decision: decision, OnJudgment: action == "judge"})
+	default:
+		err = machine.Refuse(machine.Invalid, "Choose an action.")
+	}
+	return err
 }
 
 func (v *visit) watch() error {

@@ -54,8 +54,9 @@ func (v *visit) cases() (err error) {
 	var request api.CaseListing
 	var page struct {
 		api.CaseList
-		Stats api.Stats
-		Next  int
+		Stats        api.Stats
+		Next         int
+		OnlyReferred bool
 	}
 	if err := v.bind(&request); err != nil {
 		return err
@@ -63,13 +64,37 @@ func (v *visit) cases() (err error) {
 	if page.CaseList, err = run(v, api.ListCases, &request); err != nil {
 		return err
 	}
-	if shown := int(request.After) + len(page.Cases); shown < page.Open {
-		page.Next = shown
+	page.Next, page.OnlyReferred = nextPage(request.After, len(page.Cases), page.Open), request.Referred
+	if request.Referred {
+		page.Next = nextPage(request.After, len(page.Cases), page.Referred)
 	}
 	if page.Stats, err = run(v, api.GetStats, &api.None{}); err != nil {
 		return err
 	}
 	return v.show("cases", page)
+}
+
+// nextPage returns the after parameter of the page that follows, or zero.
+func nextPage(after uint32, shown, total int) int {
+	if next := int(after) + shown; next < total {
+		return next
+	}
+	return 0
+}
+
+func (v *visit) circles() error {
+	var request api.CircleListing
+	if err := v.bind(&request); err != nil {
+		return err
+	}
+	list, err := run(v, api.ListCircles, &request)
+	if err != nil {
+		return err
+	}
+	return v.show("circles", struct {
+		api.CircleList
+		Next int
+	}{list, nextPage(request.After, len(list.Circles), list.Count)})
 }
 
 func (v *visit) member() (err error) {

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -31,6 +32,7 @@ var shardGauges = []shardGauge{
 
 var (
 	pausedDescription   = prometheus.NewDesc("lanternhold_convictions_paused", "1 while convictions are paused.", nil, nil)
+	passkeysDescription = prometheus.NewDesc("lanternhold_members_needing_passkey", "Members whose credit is stopped until staff replace their passkey.", nil, nil)
 	machinesDescription = prometheus.NewDesc("lanternhold_witness_machines_live", "Witness machines that can be given assignments.", nil, nil)
 )
 
@@ -41,6 +43,7 @@ type shardCollector struct{ *node }
 // Describe implements prometheus.Collector.
 func (shardCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- pausedDescription
+	descriptions <- passkeysDescription
 	descriptions <- machinesDescription
 	for _, gauge := range shardGauges {
 		descriptions <- gauge.description
@@ -60,6 +63,13 @@ func (c shardCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 	}
 	metrics <- prometheus.MustNewConstMetric(machinesDescription, prometheus.GaugeValue, live)
+	var needingPasskey float64
+	for _, standing := range c.directory.Standings() {
+		if standing.Referral == ruling.ReferralNewPasskey && !standing.Banned {
+			needingPasskey++
+		}
+	}
+	metrics <- prometheus.MustNewConstMetric(passkeysDescription, prometheus.GaugeValue, needingPasskey)
 	metrics <- prometheus.MustNewConstMetric(pausedDescription, prometheus.GaugeValue, paused)
 
 	var reading sync.WaitGroup

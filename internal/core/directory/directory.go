@@ -34,6 +34,7 @@ type state struct {
 	byID      rowIndex
 	byPasskey rowIndex
 	banned    map[model.MemberID]bool
+	standings map[model.MemberID]Standing // of those that staff have decided on, or were asked to
 
 	torrents        []Torrent // in order of arrival
 	byHash          rowIndex
@@ -71,7 +72,7 @@ var operations = machine.NewTable[*Directory](
 	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, PutCredential.op, DeleteCredential.op, AddMachine.op,
 	RevokeMachine.op, FlagMachine.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, Heartbeat, Expire,
 	SetPrivacy, getFilePart, RecordRefusal,
-	RenewLease, RotateToken.op, RetireMachine.op,
+	RenewLease, RotateToken.op, RetireMachine.op, CopyStanding.op,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, GetFile, ReadLog, ReadBriefLog, checkRows,
 )
 
@@ -134,6 +135,7 @@ func (s *state) Code(c *codec.Coder) {
 	s.log.Code(c)
 	if c.AtLevel(2) {
 		s.fragments.Code(c)
+		codec.Map(c, &s.standings, codec.Uint[model.MemberID], codeValue[Standing])
 	}
 }
 

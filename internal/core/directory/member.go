@@ -17,7 +17,7 @@ type Member struct {
 	Multipliers
 	CanLeech bool `json:"can_leech"`
 	Disabled bool `json:"disabled"` // by the site
-	Banned   bool `json:"banned"`   // by staff, after a conviction
+	Banned   bool `json:"banned"`   // by staff
 	Erased   bool `json:"erased"`
 }
 
@@ -41,13 +41,6 @@ func (d *Directory) Member(id model.MemberID) (Member, error) {
 		return Member{}, err
 	}
 	return *member, nil
-}
-
-// Banned returns the banned members of the local copy.
-func (d *Directory) Banned() map[model.MemberID]bool {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	return maps.Clone(d.banned)
 }
 
 func (s *state) member(id model.MemberID) (*Member, error) {
@@ -105,9 +98,8 @@ var ChangeMember = action(2, func(d *Directory, _ machine.Stamp, r *MemberChange
 	r.applyTo(&member.Multipliers)
 	change(&member.CanLeech, r.CanLeech)
 	change(&member.Disabled, r.Disabled)
-	change(&member.Banned, r.Banned)
-	if delete(d.banned, r.ID); member.Banned {
-		d.banned[r.ID] = true
+	if r.Banned != nil {
+		d.setBanned(member, *r.Banned)
 	}
 	return nil
 })

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -56,7 +57,7 @@ func (a *Account) Code(c *codec.Coder) {
 
 // Decisive returns the place up to which the evidence for the member's standing lies.
 func (a *Account) Decisive() Place {
-	if a.Standing == judge.Convicted {
+	if a.Standing == judge.Convicted || a.Referral() == ruling.ReferralEarlierConviction {
 		return a.convicting
 	}
 	return a.Last

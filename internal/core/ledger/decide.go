@@ -34,7 +34,7 @@ func (d *Decision) Check(account *Account) error {
 	case d.Actor == "" || !slices.Contains([]StepKind{StepPardon, StepDismissal, StepBan, StepBanOnJudgment}, d.Kind):
 		return machine.Refuse(machine.Invalid, "not a staff decision")
 	case d.Kind == StepBan && !convicted:
-		return machine.Refuse(machine.Conflict, "member %d is not convicted, so there is no ban to confirm", d.Member)
+		return machine.Refuse(machine.Conflict, "member %d is not convicted, so there is no ban to confirm; a suspect can be banned on your own judgment, with on_judgment", d.Member)
 	case d.Kind == StepDismissal && convicted:
 		return machine.Refuse(machine.Conflict, "member %d is convicted; only a pardon undoes that", d.Member)
 	case d.Kind == StepDismissal && account.Referral().StopsCredit():

@@ -58,7 +58,7 @@ func New(group machine.Group, layout machine.Layout, policy model.Policy, archiv
 var operations = machine.NewTable[*Shard](
 	Deliver, SetPolicy, Decide, SetBalances, housekeep,
 	Priors, GetMember, ListMembers, Suspects, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,
-	Snatchers, Stretches, CountConvictions, NumberTrials, AuditTargets,
+	Snatchers, Stretches, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,
 )
 
 // Apply implements machine.Machine.

@@ -22,6 +22,7 @@ type Result struct {
 	Claimed        int64          `json:"claimed"`
 	Credited       int64          `json:"credited"`
 	Held           int64          `json:"held"`
+	Pending        int64          `json:"pending"` // the part of Held that waits for its verdict
 	Forfeited      int64          `json:"forfeited"`
 	GuiltyVerdicts int64          `json:"guilty_verdicts"`
 	ConvictedAtMs  int64          `json:"convicted_at,omitempty"`
@@ -86,7 +87,7 @@ func (e *Engine) Finish() ([]Result, error) {
 func resultOf(member model.MemberID, a *ledger.Account, policy *model.Policy) Result {
 	result := Result{
 		Member: member, Standing: a.Standing, Claimed: a.Claimed, Credited: a.Credited, Held: a.Held(), Forfeited: a.Forfeited,
-		GuiltyVerdicts: a.GuiltyVerdicts, ConvictedAtMs: a.ConvictedAtMs, Downloaded: a.Downloaded,
+		GuiltyVerdicts: a.GuiltyVerdicts, ConvictedAtMs: a.ConvictedAtMs, Downloaded: a.Downloaded, Pending: a.Pending(),
 	}
 	if a.Standing != judge.Good {
 		result.Reason = a.Reason(policy)
