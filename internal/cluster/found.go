@@ -55,32 +55,29 @@ func Restore(config Config, source Source) (err error) {
 		if err := store.RaiseLevel(level); err != nil {
 			return err
 		}
-		var records []replica.Record
-		for _, founding := range foundings {
-			if err := foundGroup(store, founding, source); err != nil {
-				return fmt.Errorf("%v: %w", founding.Record.Group, err)
+		for i := range foundings {
+			if err := restoreGroup(store, &foundings[i], source); err != nil {
+				return fmt.Errorf("%v: %w", foundings[i].Record.Group, err)
 			}
-			records = append(records, founding.Record)
 		}
-		return store.Append(records)
+		return store.Found(foundings)
 	})
 }
 
-func foundGroup(store *datadir.Store, founding replica.Founding, source Source) error {
+func restoreGroup(store *datadir.Store, founding *replica.Founding, source Source) error {
 	group := founding.Record.Group
-	if source != nil && group != machine.Roster {
-		history, err := store.Archive.Group(group)
-		if err != nil {
-			return err
-		}
-		if err := source.History(group, func(r io.Reader) error { return history.Import(r, 0) }); err != nil {
-			return err
-		}
-		if founding.Snapshot, err = source.Snapshot(group); err != nil {
-			return err
-		}
+	if source == nil || group == machine.Roster {
+		return nil
 	}
-	return store.SaveSnapshot(group, founding.Index, machine.Whole(founding.Snapshot))
+	history, err := store.Archive.Group(group)
+	if err != nil {
+		return err
+	}
+	if err := source.History(group, func(r io.Reader) error { return history.Import(r, 0) }); err != nil {
+		return err
+	}
+	founding.Snapshot, err = source.Snapshot(group)
+	return err
 }
 
 // restoreRevision rises whenever a release makes another state of the same backup, so

@@ -4,6 +4,8 @@ import (
 	"hash/crc64"
 	"iter"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/archive"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
@@ -26,12 +28,13 @@ type checks struct {
 	replay     replayCheck
 	reads      readsCheck
 	refusal    refusalCheck
+	histories  map[entryName]uint64
 }
 
 func newChecks(w *world) checks {
 	return checks{
 		durability: newDurabilityCheck(w), finality: newFinalityCheck(w), replay: newReplayCheck(w),
-		reads: newReadsCheck(), refusal: newRefusalCheck(w),
+		reads: newReadsCheck(), refusal: newRefusalCheck(w), histories: map[entryName]uint64{},
 	}
 }
 
@@ -63,6 +66,7 @@ func (m *watched) Apply(at machine.Stamp, command []byte, wantReply bool) []byte
 	checks.durability.noteApplied(m, at, command)
 	checks.finality.noteApplied(m, at, command)
 	m.last = at
+	m.process.history(m.group).Enter(at.Index)
 	return m.Machine.Apply(at, command, wantReply)
 }
 
@@ -87,4 +91,47 @@ func (m *watched) BeginQuery(query []byte) func() []byte { return machine.BeginQ
 func (m *watched) Restore(snapshot []byte) error {
 	m.last = machine.Stamp{}
 	return m.Machine.Restore(snapshot)
+}
+
+// watchedArchive is an Archive that shows the checks what is put in it.
+type watchedArchive struct {
+	*archive.Group
+	world *world
+	group machine.Group
+}
+
+func (a watchedArchive) Put(key, value []byte) {
+	a.world.checks.replay.noteArchived(a.group, key, value)
+	a.Group.Put(key, value)
+}
+
+// compareHistory requires that two archives with the same mark hold the same.
+func (p *process) compareHistory(group machine.Group) {
+	w, history := p.world, p.history(group)
+	var contents []byte
+	w.must(history.Scan(nil, []byte{0xff}, func(key, value []byte) bool {
+		contents = append(append(contents, key...), value...)
+		return true
+	}))
+	at := entryName{group, history.Mark()}
+	if _, known := w.checks.histories[at]; known {
+		w.counts["histories_compared"]++
+	}
+	if !agrees(w.checks.histories, at, contents) {
+		w.fail(replay, "two archives of %v differ after entry %d", group, at.index)
+	}
+}
+
+// checkStatus requires that no replica has stopped, or differs by the nodes' own comparison.
+func (w *world) checkStatus(status *replica.Status) {
+	for _, group := range status.Groups {
+		for _, member := range group.Replicas {
+			if member.Differs {
+				w.fail(replay, "the checksum of %s on node %d differs", group.Name, member.Node)
+			}
+			if member.Trust == replica.Stopped {
+				w.fail(progress, "%s has stopped on node %d: %s", group.Name, member.Node, member.StopReason)
+			}
+		}
+	}
 }

@@ -1,66 +1,71 @@
 package faultsim
 
 import (
+	"bytes"
 	"errors"
-	"maps"
+	"io/fs"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/cluster/wal"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
-const (
-	logDir = "/log"
-	// segmentBytes is small, so that short runs recycle segments.
-	segmentBytes = 16 << 10
-	// sectorBytes is the unit in which a torn write survives or not.
-	sectorBytes = 64
-)
+// sectorBytes is the unit in which a torn write survives or not.
+const sectorBytes = 64
+
+// badSector is what stands in a file where the disk can no longer be read. It so
+// follows the file through renames and copies, and a write over it heals it.
+var badSector = []byte("\x00bad\x7fsector\xff")
 
 var errTorn = errors.New("the write was cut short")
 
-// disk is a data directory. The log is the real one, on a file system that
-// forgets what was not synced. Snapshots and archives are modelled.
+// disk is a file system that forgets what was not synced, and can fail.
 type disk struct {
 	*vfs.MemFS
-	store     uint64
-	snapshots map[snapshotName]snapshotFile
-	archives  map[machine.Group]*history
-	// tear, if set, takes the place of the next write.
+	// tear, if set, takes the place of the next write to the log.
 	tear func(file vfs.File, data []byte, offset int64) error
+	// flaky makes each read fail once before it succeeds.
+	flaky bool
 }
 
-func (w *world) newDisk() *disk {
-	d := &disk{
-		MemFS: vfs.NewCrashableMem(), store: w.random.Uint64(),
-		snapshots: map[snapshotName]snapshotFile{}, archives: map[machine.Group]*history{},
-	}
-	w.must(wal.Create(d, logDir, d.logOptions()))
-	return d
-}
-
-func (d *disk) logOptions() wal.Options {
-	return wal.Options{Store: d.store, SegmentBytes: segmentBytes}
-}
-
-func (d *disk) openLog() (*wal.Log, map[machine.Group]*replica.Saved, error) {
-	return wal.Open(d, logDir, d.logOptions())
-}
+func newDisk() *disk { return &disk{MemFS: vfs.NewCrashableMem()} }
 
 // synced returns a copy of the disk without what was not synced.
-func (d *disk) synced() *disk {
-	copied := &disk{
-		MemFS: d.CrashClone(vfs.CrashCloneCfg{}), store: d.store,
-		snapshots: maps.Clone(d.snapshots), archives: map[machine.Group]*history{},
+func (d *disk) synced() *disk { return &disk{MemFS: d.CrashClone(vfs.CrashCloneCfg{})} }
+
+// Open implements vfs.FS, with files whose reads can fail.
+func (d *disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.MemFS.Open(name, options...)
+	if err != nil {
+		return nil, err
 	}
-	for group, h := range d.archives {
-		copied.archives[group] = h.synced()
+	return &fallible{File: file, disk: d, name: name}, nil
+}
+
+type fallible struct {
+	vfs.File
+	disk   *disk
+	name   string
+	offset int64
+	failed bool // the last read
+}
+
+func (f *fallible) Read(p []byte) (int, error) {
+	n, err := f.ReadAt(p, f.offset)
+	f.offset += int64(n)
+	return n, err
+}
+
+func (f *fallible) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	f.failed = f.disk.flaky && !f.failed || bytes.Contains(p[:n], badSector)
+	if f.failed {
+		return 0, &fs.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
 	}
-	return copied
+	return n, err
 }
 
 // OpenReadWrite implements vfs.FS, with files whose writes can be torn.
@@ -97,8 +102,7 @@ func (p *process) startSync() {
 	w, count := p.world, len(p.writes)
 	p.later(w.between(200*time.Microsecond, 3*time.Millisecond)+p.syncDelay, func() {
 		records := recordsOf(p.writes[:count])
-		w.must(p.log.Write(records))
-		p.proof.position = p.log.Position()
+		w.must(p.store.Append(records))
 		w.checks.durability.noteSynced(p.id, records)
 		for _, write := range p.writes[:count] {
 			p.post(write.done)
@@ -138,7 +142,7 @@ func (p *process) tearWrite() {
 		}
 		return nil
 	}
-	if err := p.log.Write(recordsOf(p.writes)); !errors.Is(err, errTorn) {
+	if err := p.store.Append(recordsOf(p.writes)); !errors.Is(err, errTorn) {
 		w.fail(durability, "a torn write ended with %v", err)
 	}
 	p.disk.tear = nil

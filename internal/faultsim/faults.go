@@ -16,7 +16,8 @@ type fault func(t *task, victim *node)
 var faults = []fault{
 	crash, crash, powerLoss, powerLoss, powerLossOfAll, restartGracefully, pause, pause,
 	isolate, isolate, cutOneLink, garbleNetwork, slowDisk, slowApply, jumpClock, vouch,
-	wipe, rollBack, rollBack, rollBackUnseen, damageSnapshots, destroy, addNode, replaceNode,
+	wipe, rollBack, rollBack, rollBackUnseen, destroy, addNode, replaceNode,
+	damageFile, damageFile, damageDuringRebuild, failDuringRebuild, flakyReads, cutStreams,
 	ambush, ambush, ambush,
 }
 
@@ -70,7 +71,7 @@ func (n *node) cutPower() {
 		p.tearWrite()
 	}
 	n.halt()
-	n.disk, n.proof = n.disk.synced(), nil
+	n.disk, n.proof = n.disk.synced(), proof{}
 }
 
 // awaitWrite times a crash to fall inside a sync, if one comes soon.
@@ -153,6 +154,12 @@ func garbleNetwork(t *task, _ *node) {
 	net.lossPercent, net.duplicatePercent, net.reorderPercent = 0, 0, 0
 }
 
+func cutStreams(t *task, _ *node) {
+	t.network.streamCutPercent = 30 + t.random.IntN(60)
+	t.sleep(t.between(0, 2*outageMax))
+	t.network.streamCutPercent = 0
+}
+
 func slowDisk(t *task, n *node) {
 	n.syncDelay = t.between(20*time.Millisecond, time.Second)
 	t.note("slow_disks", n.id, n.syncDelay)
@@ -191,14 +198,14 @@ var delicate = []string{
 	"snapshots_taken", "snapshots_installed", "cleared_by_peers", "floors_set", "old_by_match", "old_by_proof",
 }
 
-// ambush waits for a delicate event on any node, and strikes just after it.
-func ambush(t *task, _ *node) {
-	events := []string{pick(t.world, delicate), pick(t.world, delicate), pick(t.world, delicate)}
+// awaitEvent returns the node on which one of the events next happens, or nil if none does soon.
+func (t *task) awaitEvent(events ...string) (victim *node) {
 	before := map[*process]uint64{}
-	var victim *node
 	t.onTurn = func(p *process) {
-		counters := p.host.Counters()
-		count := counters[events[0]] + counters[events[1]] + counters[events[2]]
+		counters, count := p.host.Counters(), uint64(0)
+		for _, event := range events {
+			count += counters[event]
+		}
 		if last, known := before[p]; known && count > last && victim == nil {
 			victim = p.node
 		}
@@ -207,7 +214,14 @@ func ambush(t *task, _ *node) {
 	for end := t.now + outageMax; victim == nil && t.now < end; {
 		t.sleep(t.between(0, 6*time.Millisecond))
 	}
-	if t.onTurn = nil; victim != nil {
+	t.onTurn = nil
+	return victim
+}
+
+// ambush waits for a delicate event on any node, and strikes just after it.
+func ambush(t *task, _ *node) {
+	events := []string{pick(t.world, delicate), pick(t.world, delicate), pick(t.world, delicate)}
+	if victim := t.awaitEvent(events...); victim != nil {
 		t.note("ambushes", victim.id, events)
 		if t.chance(30) {
 			victim = pick(t.world, t.members())

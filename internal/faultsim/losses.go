@@ -15,15 +15,30 @@ const (
 	newsDelay = stragglerDelayMax + time.Second
 )
 
-// harm claims the one loss of data that the cluster is built to survive at a
-// time. The claim ends when the cluster is whole again.
+// loss is the one loss of data that the cluster is built to survive at a time.
+type loss struct {
+	// harmed is the node, if any, that has lost data and is not yet made whole.
+	harmed   *node
+	harmedAt time.Duration
+	// repeatable is set if that node may lose its data again. Level 1 does not survive that.
+	repeatable bool
+	// unfinished counts the faults that have yet to show the damage that they did.
+	unfinished int
+}
+
+// harm claims the loss for a node. The claim ends when the cluster is whole again.
 func (t *task) harm(n *node) bool {
-	if t.harmed != nil || n.gone {
+	if n.gone || t.harmed != nil && (t.harmed != n || !t.repeatable || t.retiring != nil) {
 		return false
 	}
-	t.harmed = n
+	t.harmedAt = t.now
+	if t.harmed == n {
+		t.note("losses_repeated", n.id)
+		return true
+	}
+	t.harmed, t.repeatable = n, t.upgraded()
 	t.spawn(func(t *task) {
-		for t.sleep(newsDelay); !t.mended(n); {
+		for !t.mended() {
 			t.sleep(500 * time.Millisecond)
 		}
 		t.note("losses_mended", n.id)
@@ -32,16 +47,11 @@ func (t *task) harm(n *node) bool {
 	return true
 }
 
-func (w *world) mended(n *node) bool {
-	if w.retiring != nil || !w.whole() {
+func (w *world) mended() bool {
+	if w.now < w.harmedAt+newsDelay || w.unfinished > 0 || w.retiring != nil || !w.whole() {
 		return false
 	}
-	for _, file := range n.disk.snapshots {
-		if file.damaged && !n.gone {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(w.members(), func(n *node) bool { return !n.process.scrub() })
 }
 
 // whole reports whether every node runs, and finds the cluster fully replicated
@@ -52,6 +62,7 @@ func (w *world) whole() bool {
 			return true
 		}
 		status := n.process.host.Status()
+		w.checkStatus(&status)
 		return !status.FullyReplicated || !status.Ready ||
 			slices.ContainsFunc(status.Nodes, func(s replica.NodeStatus) bool { return w.nodes[s.ID-1].gone && s.Replicas > 0 })
 	})
@@ -63,7 +74,7 @@ func wipe(t *task, n *node) {
 	}
 	t.note("disks_wiped", n.id)
 	n.kill()
-	n.disk = t.newDisk()
+	n.disk = newDisk()
 	t.outage()
 	n.start()
 }
@@ -116,20 +127,13 @@ func rollBackUnseen(t *task, n *node) {
 	t.healNetwork()
 }
 
-func damageSnapshots(t *task, n *node) {
-	if !t.harm(n) {
-		return
+// failDuringRebuild strikes a node again just as its replicas are being replaced.
+func failDuringRebuild(t *task, n *node) {
+	wipe(t, n)
+	if t.harmed == n && t.awaitEvent(pick(t.world, []string{"learners_added", "snapshots_installed", "learners_promoted"})) != nil {
+		t.note("failures_during_rebuilds", n.id)
+		pick(t.world, []fault{crash, powerLoss, wipe, wipe, rollBack, destroy})(t, n)
 	}
-	t.note("snapshots_damaged", n.id)
-	group := pick(t.world, t.layout.Groups())
-	for name, file := range n.disk.snapshots {
-		file.damaged = file.damaged || name.group == group
-		n.disk.snapshots[name] = file
-	}
-	// A restart finds the damage, unless a newer snapshot or a transfer has before.
-	t.outage()
-	n.kill()
-	n.start()
 }
 
 // destroy takes a machine away for good. Nobody is asked to rebuild its replicas.

@@ -18,6 +18,8 @@ type network struct {
 	arrivals map[link]time.Duration // of the last frame that kept its order
 
 	lossPercent, duplicatePercent, reorderPercent int
+	// streamCutPercent of transfers end early.
+	streamCutPercent int
 
 	sentBytes int
 }
@@ -35,10 +37,14 @@ func (p *process) Send(to roster.NodeID, frame []byte) {
 		return
 	}
 	net.sentBytes += len(frame)
-	frame = bytes.Clone(frame)
+	frame, level := bytes.Clone(frame), p.store.Level()
 	arrive := func() {
 		if receiver := w.nodes[to-1].process; receiver != nil && !net.cut[l] {
 			receiver.post(func() {
+				if level > receiver.store.Level() {
+					receiver.raiseLevel() // and the link is made anew
+					return
+				}
 				lent := bytes.Clone(frame)
 				w.must(receiver.host.Receive(l.from, lent))
 				clear(lent) // as a link's next batch would overwrite it

@@ -2,14 +2,16 @@ package faultsim
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/archive"
+	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/cluster/wal"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
@@ -21,7 +23,7 @@ type node struct {
 	world   *world
 	id      roster.NodeID
 	disk    *disk
-	proof   *proof // nil after a reboot
+	proof   proof // empty after a reboot
 	process *process
 	// copies are the operator's earlier copies of the disk.
 	copies []*disk
@@ -36,17 +38,17 @@ type node struct {
 }
 
 // proof is the memory-backed file.
-type proof struct {
-	store    uint64
-	position wal.Position
-	cleared  []replica.ID
-}
+type proof struct{ record []byte }
+
+func (p *proof) Store(record []byte) { p.record = append(p.record[:0], record...) }
+func (*proof) Close() error          { return nil }
 
 // process is one run of the server on a node, and the Env of its Host.
 type process struct {
 	*node
 	host      *replica.Host
-	log       *wal.Log
+	dir       *datadir.Dir
+	store     *datadir.Store
 	machines  map[machine.Group]*watched
 	directory *directory.Directory
 
@@ -59,11 +61,13 @@ type process struct {
 
 	writes    []logWrite // the first is being synced
 	busyUntil map[machine.Group]time.Duration
+	receiving map[machine.Group]bool
+	saves     int
 	calls     []*call
 }
 
 func (w *world) addNode() *node {
-	n := &node{world: w, id: roster.NodeID(len(w.nodes) + 1), disk: w.newDisk()}
+	n := &node{world: w, id: roster.NodeID(len(w.nodes) + 1), disk: newDisk()}
 	w.nodes = append(w.nodes, n)
 	return n
 }
@@ -75,17 +79,31 @@ func (w *world) members() []*node {
 
 func (n *node) entry() roster.Node { return roster.Node{ID: n.id, Addr: fmt.Sprintf("node%d:1", n.id)} }
 
-func (n *node) found(founders []roster.Node) {
+const (
+	dataPath = "/data"
+	// segmentBytes is small, so that short runs recycle segments.
+	segmentBytes = 16 << 10
+)
+
+func (n *node) lockDir() (*datadir.Dir, error) {
+	w := n.world
+	return datadir.Lock(datadir.Options{
+		Files: n.disk, Path: dataPath, Owner: datadir.Owner{Node: uint64(n.id)}, Layout: w.layout, Logger: w.logger(n.id),
+		OpenProof:  func() (datadir.Proof, []byte, error) { return &n.proof, n.proof.record, nil },
+		NewStoreID: w.random.Uint64, SegmentBytes: segmentBytes, ArchiveMode: archive.Stepped,
+	})
+}
+
+func (n *node) found(founders []roster.Node) error {
 	foundings, err := replica.Found(n.id, founders, n.world.layout, nil)
-	n.world.must(err)
-	var records []replica.Record
-	for _, founding := range foundings {
-		n.disk.snapshots[snapshotName{founding.Record.Group, founding.Index}] = snapshotFile{data: founding.Snapshot}
-		records = append(records, founding.Record)
+	if err != nil {
+		return err
 	}
-	log, _, err := n.disk.openLog()
-	n.world.must(err)
-	n.world.must(log.Write(records))
+	dir, err := n.lockDir()
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Create(0, func(store *datadir.Store) error { return store.Found(foundings) }), dir.Unlock())
 }
 
 // start runs the server, unless it is running or the machine is gone.
@@ -94,52 +112,53 @@ func (n *node) start() {
 	if n.process != nil || n.gone {
 		return
 	}
-	p := &process{node: n, machines: map[machine.Group]*watched{}, busyUntil: map[machine.Group]time.Duration{}, resumedAt: w.now}
-	boot, err := p.open()
+	p := &process{
+		node: n, machines: map[machine.Group]*watched{}, busyUntil: map[machine.Group]time.Duration{},
+		receiving: map[machine.Group]bool{}, resumedAt: w.now,
+	}
+	err := p.open()
 	if err != nil {
-		w.fail(durability, "node %d cannot open its log: %v", n.id, err)
+		w.fail(durability, "node %d cannot open its data directory: %v", n.id, err)
 		return
 	}
-	config := replica.Config{Self: n.id, Layout: w.layout, DeadAfter: w.deadAfter, SnapshotAfterBytes: w.snapshotAfterBytes, CompareEvery: 5 * time.Second}
+	config := replica.Config{
+		Self: n.id, Layout: w.layout, Level: p.store.Level(),
+		DeadAfter: w.deadAfter, SnapshotAfterBytes: w.snapshotAfterBytes, CompareEvery: 5 * time.Second,
+	}
 	for _, peer := range w.members() {
 		config.Peers = append(config.Peers, peer.id)
 	}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.random.Uint64())
-	env := replica.Env{Log: p, Snapshots: snapshots{p}, Network: p, Proof: p, Executor: p, NewMachine: p.newMachine, Logger: w.logger(n.id)}
-	if p.host, err = replica.NewHost(config, env, boot, p.time()); err != nil {
+	env := replica.Env{Log: p, Snapshots: snapshots{p}, Network: p, Proof: p.store, Executor: p, NewMachine: p.newMachine, Logger: w.logger(n.id)}
+	if p.host, err = replica.NewHost(config, env, p.store.Boot, p.time()); err != nil {
 		w.must(err)
 		return
 	}
 	n.process = p
 	p.post(func() {})
 	w.runPipeline(p)
+	w.spawn(p.keepHistoryComplete)
 }
 
-// open reads the log, and holds it against the proof as the data directory does.
-func (p *process) open() (boot replica.Boot, err error) {
-	if p.log, boot.Saved, err = p.disk.openLog(); err != nil {
-		return boot, err
+func (p *process) open() (err error) {
+	if p.dir, err = p.lockDir(); err != nil {
+		return err
 	}
-	found := p.proof
-	p.proof = &proof{store: p.disk.store, position: p.log.Position()}
-	if found != nil && found.store == p.disk.store {
-		switch p.log.Compare(found.position) {
-		case wal.Current:
-			boot.Cleared, p.proof.cleared = found.cleared, found.cleared
-		case wal.Older:
-			boot.Old, p.proof.position = true, found.position
-		case wal.Unknown:
-		}
+	if p.store, err = p.dir.Open(); err != nil {
+		return err
 	}
-	return boot, nil
+	return p.store.RaiseLevel(p.world.policy.FeatureLevel())
 }
 
-// SetCleared implements replica.Proof.
-func (p *process) SetCleared(replicas []replica.ID) { p.proof.cleared = replicas }
+func (p *process) history(group machine.Group) *archive.Group {
+	history, err := p.store.Archive.Group(group)
+	p.world.must(err)
+	return history
+}
 
 func (p *process) newMachine(group machine.Group) machine.Machine {
 	w := p.world
-	m := &watched{Machine: pipeline.Machines(w.layout, w.policy)(group, archive{p, group}), process: p, group: group}
+	m := &watched{Machine: pipeline.Machines(w.layout, w.policy)(group, watchedArchive{p.history(group), w, group}), process: p, group: group}
 	if d, isDirectory := m.Machine.(*directory.Directory); isDirectory {
 		p.directory = d
 	}
@@ -154,6 +173,8 @@ func (n *node) halt() {
 		return
 	}
 	n.process, p.dead = nil, true
+	n.world.must(errors.Join(p.store.Close(), p.dir.Unlock()))
+	n.world.counts["parts_set_aside"] += p.dir.SetAsides.Load()
 	for name, count := range p.host.Counters() {
 		n.world.counts[name] += count
 	}
@@ -188,6 +209,10 @@ func (p *process) turn() {
 	if p.turnDue = false; p.dead || p.paused {
 		return
 	}
+	if p.store.Archive.Err() != nil {
+		p.replaceArchive()
+		return
+	}
 	inputs := p.mailbox
 	p.mailbox = nil
 	p.host.Begin(p.time())
@@ -207,6 +232,18 @@ func (p *process) turn() {
 	}
 }
 
+// replaceArchive starts again without an archive that has failed, as the server does.
+func (p *process) replaceArchive() {
+	w, cause := p.world, p.store.Archive.Err()
+	if !errors.Is(cause, machine.ErrDamaged) {
+		w.fail(durability, "node %d stops on its archive: %v", p.id, cause)
+	}
+	w.note("archives_replaced", p.id)
+	p.kill()
+	w.must(p.store.SetAsideArchive(cause))
+	p.start()
+}
+
 func (p *process) resume() {
 	p.paused, p.resumedAt = false, p.world.now
 	p.post(func() {})
@@ -218,6 +255,7 @@ func (p *process) Run(group machine.Group, work, done func()) {
 	p.busyUntil[group] = max(p.busyUntil[group], w.now) + w.between(0, 100*time.Microsecond+p.applyDelay)
 	p.later(p.busyUntil[group]-w.now, func() {
 		work()
+		p.history(group).Settle()
 		p.post(done)
 	})
 }

@@ -24,6 +24,9 @@ func (w *world) runPipeline(p *process) {
 			}
 		})
 	}
+	if w.upgrades {
+		everyRound(machine.Directory, caller.switchRules)
+	}
 	for _, group := range w.layout.TorrentGroups() {
 		everyRound(group, func(c caller) error {
 			work, err := torrent.Tick.Call(c, group, &torrent.TickRequest{})

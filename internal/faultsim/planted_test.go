@@ -59,6 +59,10 @@ var bugs = []bug{
 		"&& sw.book.Accept(chunk, &s.history) {", "&& (sw.book.Accept(chunk, &s.history) || true) {",
 	},
 	{
+		"lost history that is not fetched again", replay, "cluster/archive/group.go",
+		"g.gap.Store(mark)", "g.gap.Store(0)",
+	},
+	{
 		"a local read", monotonic, "cluster/replica/read.go",
 		"r.node.ReadIndex(nil)", "r.readsConfirmed(r.state.Commit)",
 	},

@@ -46,9 +46,11 @@ func Run(seed uint64, options Options) (counts map[string]uint64, err error) {
 		layout:             machine.Layout{TorrentShards: 1 + random.IntN(3), MemberShards: 1 + random.IntN(2)},
 		snapshotAfterBytes: 2 << (10 + random.IntN(7)),
 		deadAfter:          time.Duration(3+random.IntN(10)) * time.Second,
+		upgrades:           random.IntN(4) == 0,
 	}, options)
 	return w.counts, w.direct(func(t *task) {
 		t.startLoad()
+		t.spawn((*task).upgrade)
 		t.injectFaults(faultPhase)
 		t.heal()
 		t.conclude()
@@ -96,7 +98,7 @@ func (t *task) heal() {
 				vouch(t, n)
 			}
 		}
-		return t.harmed == nil && t.whole()
+		return t.harmed == nil && t.whole() && t.upgraded()
 	})
 }
 
@@ -155,13 +157,18 @@ func (t *task) checkWindows(group machine.Group) {
 }
 
 // compareReplicas has every replica take snapshots, which the replay check
-// compares wherever two were taken after the same entry.
+// compares wherever two were taken after the same entry, and likewise their archives.
 func (t *task) compareReplicas() {
 	for range 3 {
 		for _, n := range t.members() {
 			for _, group := range t.layout.Groups() {
 				p := n.process
-				p.post(func() { p.host.Inspect(group, func(m machine.Machine, _ machine.Stamp) { m.Snapshot(nil) }) })
+				p.post(func() {
+					p.host.Inspect(group, func(m machine.Machine, _ machine.Stamp) {
+						m.Snapshot(nil)
+						p.compareHistory(group)
+					})
+				})
 			}
 		}
 		t.sleep(150 * time.Millisecond)

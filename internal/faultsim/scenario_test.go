@@ -86,7 +86,7 @@ func (n *node) status() replica.NodeStatus {
 func TestOldDiskAndLaggingNodeMakeNoMajority(t *testing.T) {
 	t.Parallel()
 	returns := map[string]func(a *node, copied *disk){
-		"empty":              func(a *node, _ *disk) { a.kill(); a.disk = a.world.newDisk() },
+		"empty":              func(a *node, _ *disk) { a.kill(); a.disk = newDisk() },
 		"old":                func(a *node, copied *disk) { a.restoreCopy(copied, false) },
 		"old after a reboot": func(a *node, copied *disk) { a.restoreCopy(copied, true) },
 	}

@@ -29,7 +29,7 @@ const coverageSeedsMin = 2000
 
 // Events that a healthy simulated cluster never has. Unit tests in package
 // replica reach these.
-var neverSimulated = []string{"messages_rejected", "batches_shed", "voters_removed", "voters_demoted"}
+var neverSimulated = []string{"messages_rejected", "batches_shed"}
 
 func TestSeeds(t *testing.T) {
 	var mu sync.Mutex

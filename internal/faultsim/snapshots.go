@@ -1,147 +1,146 @@
 package faultsim
 
 import (
-	"bytes"
+	"context"
 	"errors"
+	"io/fs"
 	"iter"
-	"maps"
-	"slices"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
-var errStreamBroke = errors.New("the stream broke")
+// savesPerCompaction keeps the archive's tables few, and has compactions meet damage too.
+const savesPerCompaction = 32
 
-type snapshotName struct {
-	group machine.Group
-	index uint64
-}
-
-type snapshotFile struct {
-	data    []byte
-	damaged bool
-}
-
-// snapshots implements replica.Snapshots.
+// snapshots implements replica.Snapshots on the real store and transfers.
 type snapshots struct{ *process }
 
 func (s snapshots) Save(group machine.Group, index uint64, pieces iter.Seq[[]byte], done func(int)) {
-	s.later(s.world.between(time.Millisecond, 50*time.Millisecond)+s.syncDelay, func() {
-		data := codec.Join(nil, pieces)
-		s.disk.save(snapshotName{group, index}, data)
-		s.post(func() { done(len(data)) })
-	})
-}
-
-func (d *disk) save(name snapshotName, data []byte) {
-	h := d.history(name.group)
-	h.syncedChanges = len(h.changes)
-	d.snapshots[name] = snapshotFile{data: data}
-}
-
-func (s snapshots) Load(group machine.Group, index uint64, restore func([]byte) error) error {
-	file, found := s.disk.snapshots[snapshotName{group, index}]
-	if !found {
-		s.world.fail(durability, "node %d needs snapshot %d of %v, which it has deleted", s.id, index, group)
-	}
-	if !found || file.damaged {
-		return machine.ErrDamaged
-	}
-	s.world.must(restore(file.data))
-	return nil
-}
-
-func (snapshots) HasHistory(machine.Group) bool { return true }
-
-func (s snapshots) Prune(group machine.Group, index uint64) {
-	maps.DeleteFunc(s.disk.snapshots, func(name snapshotName, _ snapshotFile) bool { return name.group == group && name.index < index })
-}
-
-func (s snapshots) Drop(group machine.Group) {
-	maps.DeleteFunc(s.disk.snapshots, func(name snapshotName, _ snapshotFile) bool { return name.group == group })
-	delete(s.disk.archives, group)
-}
-
-func (s snapshots) Send(to roster.NodeID, group machine.Group, index uint64, note []byte, done func(error)) {
-	w, name := s.world, snapshotName{group, index}
-	file, found := s.disk.snapshots[name]
-	changes := slices.Clone(s.disk.history(group).changes)
-	finish := func(err error) { s.post(func() { done(err) }) }
-	w.after(w.between(time.Millisecond, 700*time.Millisecond), func() {
-		switch receiver := w.nodes[to-1].process; {
-		case file.damaged:
-			finish(machine.ErrDamaged)
-		case !found || receiver == nil || w.network.cut[link{s.id, to}] || w.chance(w.network.lossPercent):
-			finish(errStreamBroke)
-		default:
-			for _, c := range changes {
-				receiver.disk.history(group).apply(c)
-			}
-			receiver.disk.save(name, file.data)
-			// The replica that it was meant for may be gone, and the sender is not told.
-			receiver.post(func() { _ = receiver.host.ReceiveSnapshot(s.id, note) })
-			finish(nil)
+	s.later(s.saveDelay(), func() {
+		size := 0
+		counted := func(write func([]byte) bool) {
+			pieces(func(piece []byte) bool {
+				size += len(piece)
+				return write(piece)
+			})
+		}
+		if s.save(group, index, counted) {
+			s.post(func() { done(size) })
 		}
 	})
 }
 
-// history is an archive that can forget its latest changes.
-type history struct {
-	machine.MemoryArchive
-	changes       []change
-	syncedChanges int
-	held          map[string]bool
+func (p *process) saveDelay() time.Duration {
+	return p.world.between(time.Millisecond, 50*time.Millisecond) + p.syncDelay
 }
 
-// change puts a value, or deletes up to end if that is set.
-type change struct{ key, value, end []byte }
-
-func (d *disk) history(group machine.Group) *history {
-	if d.archives[group] == nil {
-		d.archives[group] = &history{held: map[string]bool{}}
+func (p *process) save(group machine.Group, index uint64, pieces iter.Seq[[]byte]) bool {
+	err := p.store.SaveSnapshot(group, index, pieces)
+	if p.saves++; err == nil && p.saves%savesPerCompaction == 0 {
+		err = p.store.Archive.Compact()
 	}
-	return d.archives[group]
+	return p.check(err)
 }
 
-func (h *history) apply(c change) {
+// check fails the run on an error of the store, unless its archive has failed, which the
+// process's next turn deals with.
+func (p *process) check(err error) bool {
+	if p.store.Archive.Err() == nil {
+		p.world.must(err)
+	}
+	return err == nil
+}
+
+func (s snapshots) Load(group machine.Group, index uint64, restore func([]byte) error) error {
+	data, err := s.store.LoadSnapshot(group, index)
 	switch {
-	case c.end != nil:
-		h.DeleteRange(c.key, c.end)
-	case h.held[string(c.key)]:
-		return
-	default:
-		h.held[string(c.key)] = true
-		h.Put(c.key, c.value)
+	case errors.Is(err, fs.ErrNotExist):
+		s.world.fail(durability, "node %d needs snapshot %d of %v, which it has deleted", s.id, index, group)
+	case err == nil:
+		s.world.must(restore(data))
+	case !errors.Is(err, machine.ErrDamaged):
+		s.check(err)
 	}
-	h.changes = append(h.changes, c)
+	return err
 }
 
-func (h *history) synced() *history {
-	copied := &history{syncedChanges: h.syncedChanges, held: map[string]bool{}}
-	for _, c := range h.changes[:h.syncedChanges] {
-		copied.apply(c)
+func (s snapshots) HasHistory(group machine.Group) bool { return s.history(group).Complete() }
+
+func (s snapshots) Prune(group machine.Group, index uint64) {
+	s.check(s.store.PruneSnapshots(group, index))
+}
+
+func (s snapshots) Drop(group machine.Group) { s.check(s.store.Drop(group)) }
+
+func (s snapshots) Send(to roster.NodeID, group machine.Group, index uint64, note []byte, done func(error)) {
+	s.world.spawn(func(t *task) {
+		if s.dead {
+			return
+		}
+		data, err := s.store.LoadSnapshot(group, index)
+		if err == nil {
+			request := transfer.Request{Purpose: transfer.Snapshot, Group: group, Index: index, Note: note}
+			err = s.transferWith(t, to, request, func(conn *transfer.Conn) error { return conn.SendSnapshot(s.history(group), data) })
+		}
+		s.post(func() { done(err) })
+	})
+}
+
+// serve answers another node's request.
+func (p *process) serve(t *task, from roster.NodeID, request *transfer.Request, conn *transfer.Conn) error {
+	group := request.Group
+	if request.Purpose == transfer.History {
+		if _, err := (caller{t, p}).request(group, replica.Barrier, nil); err != nil || p.dead {
+			return errNoAnswer
+		}
+		return transfer.WriteHistory(conn, request, p.history(group))
 	}
-	return copied
+	if p.receiving[group] {
+		return errors.New("another transfer of this group is under way")
+	}
+	p.receiving[group] = true
+	defer delete(p.receiving, group)
+	return conn.ReceiveSnapshot(p.history(group), func(data []byte) (refusal error) {
+		if t.sleep(p.saveDelay()); p.dead || !p.save(group, request.Index, machine.Whole(data)) {
+			return errNoAnswer
+		}
+		taken := false
+		p.post(func() { taken, refusal = true, p.host.ReceiveSnapshot(from, request.Note) })
+		for !taken {
+			if t.sleep(pollInterval); p.dead {
+				return errNoAnswer
+			}
+		}
+		return refusal
+	})
 }
 
-// archive implements machine.Archive.
-type archive struct {
-	process *process
-	group   machine.Group
+// keepHistoryComplete closes gaps as the server does.
+func (p *process) keepHistoryComplete(t *task) {
+	salvageTried := map[machine.Group]bool{}
+	for t.sleep(500 * time.Millisecond); !p.dead; t.sleep(500 * time.Millisecond) {
+		for _, group := range t.layout.Groups() {
+			if p.dead || p.paused || p.history(group).Complete() {
+				continue
+			}
+			if !salvageTried[group] && p.store.SalvageHistory(context.Background(), group) {
+				t.note("histories_salvaged", p.id, group)
+			} else if p.fetchHistory(t, group) {
+				t.note("histories_fetched", p.id, group)
+			}
+			salvageTried[group] = true
+		}
+	}
 }
 
-func (a archive) Put(key, value []byte) {
-	a.process.world.checks.replay.noteArchived(a.group, key, value)
-	a.process.disk.history(a.group).apply(change{key: bytes.Clone(key), value: bytes.Clone(value)})
-}
-
-func (a archive) DeleteRange(from, to []byte) {
-	a.process.disk.history(a.group).apply(change{key: bytes.Clone(from), end: bytes.Clone(to)})
-}
-
-func (a archive) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	return a.process.disk.history(a.group).Scan(from, to, visit)
+func (p *process) fetchHistory(t *task, group machine.Group) (filled bool) {
+	status := p.host.Status()
+	sources := status.OtherHolders(group)
+	return len(sources) > 0 && p.transferWith(t, pick(t.world, sources), transfer.WholeHistory(group), func(conn *transfer.Conn) error {
+		return conn.FillHistory(p.store, group)
+	}) == nil
 }

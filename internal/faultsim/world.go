@@ -1,8 +1,9 @@
 // Package faultsim runs a whole cluster through faults, on one thread and from
 // one seed, and checks the promises of docs/promises.md.
 //
-// The replication host, the write-ahead log, the state machines, the scorer and
-// the pipeline are the server's own. Time, the network, the disks and the
+// The replication host, the data directory with its log, snapshots and archive, the
+// transfers, the state machines, the scorer and the pipeline are the server's own.
+// Time, the network, the disks and the
 // clients are simulated. A run has three phases: faults under load, healing,
 // and a quiet phase in which the cluster must catch up and every total must be exact.
 package faultsim
@@ -29,6 +30,8 @@ type shape struct {
 	layout             machine.Layout
 	snapshotAfterBytes int
 	deadAfter          time.Duration
+	// upgrades starts the cluster at feature level 1, which it leaves during the run.
+	upgrades bool
 }
 
 // world is one run.
@@ -47,9 +50,7 @@ type world struct {
 	network network
 	load    workload
 	checks  checks
-	// harmed is the node, if any, that has lost data and is not yet made whole.
-	// The promises hold for one such node at a time.
-	harmed *node
+	loss
 	// retiring is the node, if any, that the operator is replacing.
 	retiring *node
 
@@ -65,13 +66,16 @@ func newWorld(random *rand.Rand, shape shape, options Options) *world {
 		shape: shape, policy: model.DefaultPolicy(2000, 2000), random: random, options: options,
 		network: network{cut: map[link]bool{}, arrivals: map[link]time.Duration{}}, counts: map[string]uint64{},
 	}
+	if shape.upgrades {
+		w.policy = model.FirstLevelPolicy(w.policy.WindowMs, w.policy.IntervalMs)
+	}
 	w.checks = newChecks(w)
 	var founders []roster.Node
 	for range shape.nodes {
 		founders = append(founders, w.addNode().entry())
 	}
 	for _, n := range w.nodes {
-		n.found(founders)
+		w.must(n.found(founders))
 		n.start()
 	}
 	return w
@@ -149,7 +153,7 @@ func (w *world) note(name string, details ...any) {
 
 func (w *world) logger(id roster.NodeID) *slog.Logger {
 	if w.options.Story == nil {
-		return nil
+		return slog.New(slog.DiscardHandler)
 	}
 	return slog.New(slog.NewTextHandler(w.options.Story, &slog.HandlerOptions{
 		Level: slog.LevelDebug,

@@ -102,6 +102,9 @@ func Open(files vfs.FS, dir string, logger *slog.Logger, mode Mode) (*Store, err
 		if err != nil {
 			return nil, cmp.Or(s.Err(), classify(err))
 		}
+		if mode == Stepped {
+			s.db.TestOnlyWaitForCleaning()
+		}
 		return s, nil
 	case <-s.wedged:
 		return nil, s.failure
@@ -198,11 +201,12 @@ func (s *Store) Flush() error {
 	return s.Err()
 }
 
-// Compact merges all tables now.
+// Compact merges all tables of a Stepped Store, and deletes the old ones.
 func (s *Store) Compact() error {
 	if err := s.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false); err != nil {
 		s.fail(err)
 	}
+	s.db.TestOnlyWaitForCleaning()
 	return s.Err()
 }
 

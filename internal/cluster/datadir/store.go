@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/wal"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
 // Store is everything that a node keeps. Its methods block.
@@ -132,6 +133,18 @@ func (s *Store) checkProof() {
 		}
 	}
 	s.SetCleared(s.Boot.Cleared)
+}
+
+// Found writes the first snapshots and records of a founder's replicas.
+func (s *Store) Found(foundings []replica.Founding) error {
+	var records []replica.Record
+	for _, founding := range foundings {
+		if err := s.SaveSnapshot(founding.Record.Group, founding.Index, machine.Whole(founding.Snapshot)); err != nil {
+			return err
+		}
+		records = append(records, founding.Record)
+	}
+	return s.Append(records)
 }
 
 // Append syncs records to the log, and then has the proof cover them. Calls
