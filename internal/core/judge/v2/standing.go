@@ -20,9 +20,13 @@ const (
 	// Whatever is believed, so does having nearly everything held for window after window.
 	nearlyAllPercent                    = 90
 	newcomerWindows, establishedWindows = 8, 24
-	// A member has a record when more than one of its bytes in recordOneIn is backed.
+	// A member has a record when more than one of its bytes in recordOneIn is backed, not
+	// counting those with an innocent gap behind them.
 	recordOneIn = 10
 )
+
+// streakBytesMin is derived: twice the largest request of a closed audit.
+const streakBytesMin = 32 << 10
 
 // ground is why a member is suspect.
 type ground uint8
@@ -80,7 +84,7 @@ func (r *Record) gapsFollow(doubt float64) bool {
 
 func (r *Record) hasRecord() bool {
 	backed := r.backing.judged - r.backing.unbacked
-	return backed >= doubtBytesMin && backed > r.backing.judged/recordOneIn
+	return backed >= doubtBytesMin && backed > (r.backing.judged-r.backing.innocent())/recordOneIn
 }
 
 // streak is the member's latest claims, for as long as most of them have stayed unbacked.
@@ -89,7 +93,8 @@ type streak struct {
 	claimed, unbacked int64
 	// innocent is the part of unbacked with a known innocent cause.
 	innocent int64
-	// windows counts those with a claim, of which the last started at latestMs.
+	// windows counts those with a claim that was mostly unbacked, of which the last started
+	// at latestMs. What audits draw from a member is backed or tiny, and so adds none.
 	windows, latestMs int64
 }
 
@@ -105,7 +110,7 @@ func (s *streak) Code(c *codec.Coder) {
 }
 
 func (s *streak) add(windowStartMs int64, g *grant, innocentChange int64) {
-	if g.claimed > 0 && (s.windows == 0 || windowStartMs > s.latestMs) {
+	if g.claimed-g.backed > max(g.claimed/2, streakBytesMin) && (s.windows == 0 || windowStartMs > s.latestMs) {
 		s.windows, s.latestMs = s.windows+1, windowStartMs
 	}
 	s.claimed, s.unbacked, s.innocent = s.claimed+g.claimed, s.unbacked+g.claimed-g.backed, shifted(s.innocent, innocentChange)
@@ -116,7 +121,7 @@ func (s *streak) add(windowStartMs int64, g *grant, innocentChange int64) {
 func (s *streak) release(bytes int64) {
 	s.unbacked = max(0, s.unbacked-bytes)
 	s.innocent = min(s.innocent, s.unbacked)
-	if s.unbacked <= s.claimed/2 {
+	if s.unbacked <= s.claimed/2 || s.windows == 0 {
 		*s = streak{}
 	}
 }

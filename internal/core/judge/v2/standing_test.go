@@ -1,0 +1,208 @@
+package v2_test
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+func TestAFakerOnOneTorrentIsSuspectAndUnpaidAndNeverConvicted(t *testing.T) {
+	for name, past := range map[string]int{"newcomer": 0, "with a long record": 300} {
+		t.Run(name, func(t *testing.T) {
+			m := newMember(t)
+			m.repeat(past, backed(giB))
+			f := unbacked(100 * miB)
+			f.Backed, f.Hosts = 3*miB, []evidence.HostObservation{{Machine: 1, Denied: miB}}
+			m.repeat(3, f)
+			m.wantStanding(judge.Good, "too little")
+			m.repeat(21, f)
+			m.wantStanding(judge.Suspect, "Nearly all")
+			m.repeat(976, f)
+			m.wantStanding(judge.Suspect, "not proof")
+			m.wantAwarded(int64(past)*giB + 3000*miB)
+		})
+	}
+}
+
+func TestSilentLeechersMakeNoEstablishedMemberSuspect(t *testing.T) {
+	for name, c := range map[string]struct {
+		past func(*member)
+		want judge.Standing
+	}{
+		"a record":         {func(m *member) { m.repeat(2, backed(100*miB)) }, judge.Good},
+		"a closed audit":   {func(m *member) { m.claim(m.audited(1)) }, judge.Good},
+		"a verified piece": {func(m *member) { m.claim(observed(evidence.HostObservation{Machine: 1, Verified: miB})) }, judge.Good},
+		"nothing":          {func(*member) {}, judge.Suspect},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMember(t)
+			c.past(m)
+			f := toSilentLeecher(giB)
+			f.Lesson.Settled[4], f.Lesson.Revised[4] = exact.One, exact.One
+			m.repeat(100, f)
+			m.wantStanding(c.want, "")
+		})
+	}
+}
+
+func TestPassedAuditsCostNoStanding(t *testing.T) {
+	m := newMember(t)
+	m.claim(unbacked(giB))
+	for range 500 {
+		f := m.audited(1)
+		f.Backed = 0
+		m.claim(f)
+		m.claim(backed(miB / 16))
+	}
+	m.wantStanding(judge.Good, "")
+}
+
+func TestReleasedBytesClearASuspect(t *testing.T) {
+	m := newMember(t)
+	m.repeat(10, unbacked(giB))
+	m.wantStanding(judge.Suspect, "")
+	m.claim(evidence.Finding{Released: 9 * giB})
+	m.wantStanding(judge.Good, "")
+	m.wantAwarded(9 * giB)
+}
+
+func TestAPardonedOrDismissedFakerIsJudgedAfresh(t *testing.T) {
+	for name, decide := range map[string]func(*member){"pardon": (*member).pardon, "dismissal": func(m *member) { m.Dismiss() }} {
+		t.Run(name, func(t *testing.T) {
+			m := newMember(t)
+			m.repeat(500, unbacked(giB))
+			decide(m)
+			awarded := m.Awarded
+			m.claim(unbacked(giB))
+			m.wantStanding(judge.Good, "")
+			m.repeat(7, unbacked(giB))
+			m.wantStanding(judge.Suspect, "Nearly all")
+			m.wantAwarded(awarded)
+		})
+	}
+}
+
+// inflate triples audit after audit until credit stops, and lets the caller edit each finding.
+func (m *member) inflate(edit func(*evidence.Finding)) {
+	m.t.Helper()
+	for range 40 {
+		f := m.audited(3)
+		edit(&f)
+		m.claim(f)
+		if m.Standing == judge.Convicted || m.Referral().StopsCredit() {
+			return
+		}
+	}
+	m.t.Fatalf("40 audits did not reach the bar")
+}
+
+func asIs(*evidence.Finding) {}
+
+func TestConvictionForfeitsAndAPardonMakesUpOnce(t *testing.T) {
+	m := newMember(t)
+	m.claim(unbacked(giB))
+	m.inflate(asIs)
+	m.wantStanding(judge.Convicted, "steady multiple")
+	m.wantVerdict(judge.Guilty, "less than once in")
+	awarded := m.Awarded
+	m.claim(backed(giB))
+	if m.wantAwarded(awarded); m.Held() != 0 || m.Forfeited < 2*giB || m.last.Confidence() < 1-0.01/400_000 {
+		t.Errorf("convicted with %+v and %+v", m.Balance, m.last)
+	}
+	m.pardon()
+	m.pardon()
+	m.claim(backed(giB))
+	m.wantAwarded(m.Claimed)
+	m.inflate(asIs)
+	m.wantStanding(judge.Convicted, "")
+}
+
+func TestABlockedConvictionLandsOnTheNextVerdictThatMay(t *testing.T) {
+	for name, block := range map[string]func(*member, *evidence.Finding){
+		"a missing report": func(_ *member, f *evidence.Finding) { f.ReportsMissing = true },
+		"no claim":         func(_ *member, f *evidence.Finding) { f.Claimed, f.Backed = 0, 0 },
+		"a pause":          func(m *member, _ *evidence.Finding) { m.policy.ConvictionsPaused = true },
+		"holding only":     func(m *member, _ *evidence.Finding) { m.policy.Enforcement = model.EnforceHold },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMember(t)
+			policy := m.policy
+			m.inflate(func(f *evidence.Finding) { block(m, f) })
+			awarded := m.Awarded
+			for range 50 {
+				f := m.audited(1)
+				block(m, &f)
+				m.claim(f)
+			}
+			m.wantStanding(judge.Suspect, "next verdict")
+			if m.wantAwarded(awarded); m.GuiltyVerdicts+m.Forfeited > 0 {
+				t.Fatalf("found guilty: %+v", m.Balance)
+			}
+			m.policy = policy
+			m.claim(backed(miB))
+			m.wantVerdict(judge.Guilty, "forfeited")
+		})
+	}
+}
+
+func TestAStolenPasskeyCostsItsOwnerNoBackedByte(t *testing.T) {
+	m := newMember(t)
+	m.custody.Sole = false
+	m.inflate(asIs)
+	awarded := m.Awarded
+	m.claim(backed(giB))
+	m.wantVerdict(judge.InsufficientEvidence, "paid if the account is cleared")
+	m.wantStanding(judge.Suspect, "needs a new one")
+	m.wantAwarded(awarded)
+
+	m.passkey++
+	m.claim(m.audited(1))
+	if m.Awarded < awarded+giB || m.Awarded > awarded+giB+miB || m.Referral() != ruling.ReferralRetesting {
+		t.Fatalf("%s with %+v", m.Referral(), m.Balance)
+	}
+	m.Dismiss()
+	m.wantStanding(judge.Good, "")
+	m.inflate(asIs)
+	m.wantStanding(judge.Convicted, "")
+}
+
+func TestRevocationLiftsAConvictionAndPaysOnlyBackedBytes(t *testing.T) {
+	m := newMember(t)
+	m.inflate(asIs)
+	awarded := m.Awarded
+	m.claim(backed(giB))
+	m.claim(unbacked(50 * giB))
+	if m.revoke(99); m.Standing != judge.Convicted {
+		t.Fatal("a host without a bet lifted the conviction")
+	}
+	for host := range model.MachineID(4) {
+		m.revoke(1 + host)
+	}
+	if m.Standing == judge.Convicted || m.KeepsBan() || m.Awarded < awarded+giB || m.Awarded > awarded+giB+miB {
+		t.Errorf("after the revocations: %+v", m.Balance)
+	}
+}
+
+func TestTakersInTwoSwarmsOrAmongManyFormNoCircle(t *testing.T) {
+	for name, c := range map[string]struct {
+		swarms, takers int
+		want           bool
+	}{"one puppet": {3, 1, true}, "13 puppets": {40, 13, true}, "two swarms": {2, 1, false}, "strangers": {40, 101, false}} {
+		m := newMember(t)
+		for round := range 1000 + 39 {
+			f, taker := backed(giB), 1000+round // a long ordinary past
+			if round >= 700 {
+				taker = 100 + round%c.takers
+			}
+			f.InfoHash[0], f.Takers = byte(round%c.swarms), []evidence.Part{{Member: model.MemberID(taker), Bytes: giB}}
+			m.claim(f)
+		}
+		if circle := m.Circle(); circle.Closed() != c.want {
+			t.Errorf("%s: %+v", name, circle)
+		}
+	}
+}
