@@ -63,8 +63,7 @@ func (c call) tasks(r *taskRequest) (taskReply, error) {
 	}
 	parts, err := callEach(c.Service, c.Layout.TorrentGroups(), torrent.Errands, &torrent.ErrandsRequest{Machine: host.ID})
 	reply.Assignments = slices.DeleteFunc(slices.Concat(parts...), func(task model.Errand) bool {
-		// An earlier holder of the lease may have begun a task, and none may run twice.
-		return task.Kind.NeedsLevel() > r.Status.Level || task.FromMs < host.Host.LeasedAtMs
+		return task.Kind.NeedsLevel() > r.Status.Level || host.Host.MayHaveBegun(&task.Assignment)
 	})
 	reply.Shapes = c.shapesOf(reply.Assignments)
 	return reply, err

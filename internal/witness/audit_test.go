@@ -178,7 +178,7 @@ func TestDialsFromItsListeningAddress(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer socket.Close()
-	if from := socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(); from != config.Listen.Addr() {
-		t.Errorf("dialled from %s, not from %s", from, config.Listen.Addr())
+	if from := socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(); from != config.Listen[0].Addr() {
+		t.Errorf("dialled from %s, not from %s", from, config.Listen[0].Addr())
 	}
 }

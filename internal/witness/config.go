@@ -1,36 +1,55 @@
 package witness
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
+	"math"
 	"net/netip"
-	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// WitnessesMax is the most witnesses on one machine.
-const WitnessesMax = 256
+const (
+	// WitnessesMax is the most witnesses on one machine.
+	WitnessesMax = 256
+	// firstPortDefault is where the range starts if Listen names no port.
+	firstPortDefault = 10_000
+)
 
 // Config describes one witness machine.
 type Config struct {
 	APIURLs []string
 	Token   string
-	// Listen is the first witness's endpoint, and the others take the next free
-	// ports. Port 0 lets the system choose each. An unspecified address means the
-	// one that reaches the first API URL.
-	Listen netip.AddrPort
-	// Advertise, if set, replaces Listen's address in peer lists.
-	Advertise netip.Addr
+	// Listen has at most one endpoint of each address family, and their port is the first
+	// of the range that witnesses draw from. An unspecified address means the one that
+	// reaches the first API URL.
+	Listen []netip.AddrPort
+	// LastPort ends the range. Zero means the last there is.
+	LastPort uint16
+	// SingleFamily stops the machine from adding an address of the other family from
+	// the same interface, when Listen has only one.
+	SingleFamily bool
+	// Advertise holds what peer lists show in place of Listen, each HOST or HOST:PORT.
+	// A port is the one that a NAT maps to the first of the range.
+	Advertise []string
 	Witnesses int
 	// BudgetBytesPerSec caps the payload that all witnesses together request.
 	BudgetBytesPerSec int64
-	// SpoolDir defaults to a folder for this token in the user's state directory.
+	// MonthBytesMax caps the payload of each UTC calendar month, unless it is zero.
+	MonthBytesMax int64
+	// SpoolDir defaults to a folder for this machine in the user's state directory.
 	SpoolDir string
+	Version  string
 	Log      *slog.Logger
+
+	advertised []advertised
 }
 
 // complete checks the configuration and fills in its defaults.
@@ -40,24 +59,26 @@ func (c *Config) complete() (err error) {
 		return errors.New("api: needs at least one URL")
 	case c.Token == "":
 		return errors.New("token: must not be empty")
-	case !c.Listen.IsValid():
-		return errors.New("listen: must be IP:PORT")
 	case c.Witnesses < 1 || c.Witnesses > WitnessesMax:
 		return fmt.Errorf("witnesses: must be from 1 to %d", WitnessesMax)
 	case c.BudgetBytesPerSec <= 0:
 		return errors.New("budget: must be positive")
-	case c.Advertise.IsUnspecified() || c.Advertise.IsMulticast():
-		return errors.New("advertise: must be an address that members can dial")
+	case c.MonthBytesMax < 0:
+		return errors.New("monthly cap: must not be negative")
 	}
-	addr := c.Listen.Addr().Unmap()
-	if addr.IsUnspecified() {
-		if addr, err = AddrTowards(c.APIURLs[0]); err != nil {
-			return fmt.Errorf("listen: name this machine's address: %w", err)
+	if err := c.checkListen(); err != nil {
+		return fmt.Errorf("listen: %w", err)
+	}
+	c.advertised = nil
+	for _, text := range c.Advertise {
+		parsed, err := parseAdvertised(text)
+		if err != nil {
+			return fmt.Errorf("advertise: %w", err)
 		}
-	}
-	c.Listen = netip.AddrPortFrom(addr, c.Listen.Port())
-	if !c.Advertise.IsValid() {
-		c.Advertise = addr
+		if parsed.port != 0 && c.Listen[0].Port() == 0 {
+			return errors.New("advertise: a mapped port needs a port in listen too")
+		}
+		c.advertised = append(c.advertised, parsed)
 	}
 	if c.SpoolDir == "" {
 		c.SpoolDir = defaultSpoolDir(c.Token)
@@ -65,25 +86,37 @@ func (c *Config) complete() (err error) {
 	return nil
 }
 
-// AddrTowards returns the address from which this machine reaches a URL's host.
-func AddrTowards(rawURL string) (netip.Addr, error) {
-	parsed, err := url.Parse(rawURL)
-	if err != nil {
-		return netip.Addr{}, err
+func (c *Config) checkListen() error {
+	if len(c.Listen) == 0 || !c.Listen[0].IsValid() || !c.Listen[len(c.Listen)-1].IsValid() {
+		return errors.New("must be IP:PORT")
 	}
-	// Connecting a datagram socket picks a route and sends nothing.
-	socket, err := net.Dial("udp", net.JoinHostPort(parsed.Hostname(), "9"))
-	if err != nil {
-		return netip.Addr{}, err
+	if len(c.Listen) > int(families) || len(c.Listen) > 1 && (familyOf(c.Listen[0].Addr()) == familyOf(c.Listen[1].Addr()) || c.Listen[0].Port() != c.Listen[1].Port()) {
+		return errors.New("takes one IPv4 endpoint, one IPv6 endpoint, or one of each with the same port")
 	}
-	return socket.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap(), socket.Close()
+	if first, last := c.ports(); int(last)-int(first)+1 < c.Witnesses {
+		return fmt.Errorf("ports %d to %d are too few for %d witnesses", first, last, c.Witnesses)
+	}
+	return nil
+}
+
+func (c *Config) ports() (first, last uint16) {
+	return cmp.Or(c.Listen[0].Port(), firstPortDefault), cmp.Or(c.LastPort, math.MaxUint16)
+}
+
+// spoolName is the same for all the tokens that a machine has had.
+func spoolName(token string) string {
+	own := model.SpoolName(sha256.Sum256([]byte(token)))
+	_, inherited, _ := strings.Cut(strings.TrimSpace(token), model.TokenSpoolSeparator)
+	if _, err := hex.DecodeString(inherited); err == nil && len(inherited) == len(own) {
+		return inherited
+	}
+	return own
 }
 
 // defaultSpoolDir follows the token, so a restart finds its spool from any working
 // directory and on any port.
 func defaultSpoolDir(token string) string {
-	sum := sha256.Sum256([]byte(token))
-	name := fmt.Sprintf("witness-%x", sum[:8])
+	name := "witness-" + spoolName(token)
 	if dir := os.Getenv("STATE_DIRECTORY"); dir != "" { // systemd's
 		return filepath.Join(dir, name)
 	}

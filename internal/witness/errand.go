@@ -3,9 +3,9 @@ package witness
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,114 +27,121 @@ const (
 	longestStay = 7 * 24 * time.Hour
 )
 
-// place is what one errand occupies. Reports name no errand, so a witness can be
-// in each swarm only once at a time.
+// kinds are those that the machine runs. It leaves any other alone.
+var kinds = []model.AuditKind{model.AuditWatch, model.AuditClosed, model.AuditServing, model.AuditPossession, model.AuditProbe, model.AuditTrial}
+
+// place is what one errand occupies. A stay's reports name no errand, so a witness
+// can have only one in each swarm at a time. A trial has a place of its own.
 type place struct {
 	witness  string
 	infoHash model.InfoHash
+	trial    uint64
+}
+
+func placeOf(a *model.Assignment) place {
+	if a.Kind == model.AuditTrial {
+		return place{trial: a.ID}
+	}
+	return place{witness: a.Witness, infoHash: a.InfoHash}
 }
 
 // errand is one that the machine has taken up.
 type errand struct {
-	model.Assignment
-	// dial holds the latest list of endpoints until the stay takes it.
-	dial chan []netip.AddrPort
-}
-
-// assignments is the cluster's reply to an offer.
-type assignments struct {
-	Errands    []model.Errand `json:"assignments"`
-	IntervalMs int64          `json:"interval_ms"`
-	NowMs      int64          `json:"now_ms"`
-}
-
-func (m *Machine) keepPolling(ctx context.Context, work *errgroup.Group) error {
-	reachable := true
-	for {
-		var reply assignments
-		askedAt := time.Now()
-		err := m.api.JSON(ctx, http.MethodPost, "/v1/witness/assignments", &m.offer, &reply)
-		switch status := refusal(err); {
-		case ctx.Err() != nil:
-			return nil
-		case status == http.StatusUnauthorized || status == http.StatusForbidden:
-			return fmt.Errorf("token: the cluster does not take it as a witness machine's: %w", err)
-		case err != nil && reachable:
-			m.log.Warn("cannot fetch assignments; trying on", "problem", err)
-		case err == nil:
-			if !reachable {
-				m.log.Info("fetching assignments again")
-			}
-			if reply.NowMs > 0 {
-				m.clock.set(reply.NowMs, askedAt)
-			}
-			m.intervalMs.Store(reply.IntervalMs)
-			if err := m.takeUp(ctx, work, reply.Errands); err != nil {
-				return err
-			}
-		}
-		reachable = err == nil
-		if !sleep.For(ctx, m.pollEvery()) {
-			return nil
-		}
-	}
+	model.Errand
+	post *post
+	// lists holds the latest list of endpoints until the stay takes it.
+	lists chan []netip.AddrPort
+	// unlisted ends once the cluster no longer lists the errand, and abandon ends the errand itself.
+	unlisted        context.Context
+	unlist, abandon context.CancelFunc
 }
 
 // takeUp starts the errands that are new, and passes fresh endpoints to the rest.
-func (m *Machine) takeUp(ctx context.Context, work *errgroup.Group, errands []model.Errand) error {
+func (m *Machine) takeUp(ctx context.Context, work *errgroup.Group, reply *taskReply) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	listed := map[uint64]bool{}
-	for _, sent := range errands {
+	for _, sent := range reply.Errands {
 		listed[sent.ID] = true
-		at := place{sent.Witness, sent.InfoHash}
-		e := m.errands[at]
-		if e == nil {
-			wanted, err := m.wants(&sent.Assignment)
-			if err != nil {
-				return err
-			}
-			if !wanted {
-				continue
-			}
-			e = &errand{Assignment: sent.Assignment, dial: make(chan []netip.AddrPort, 1)}
-			m.errands[at] = e
-			work.Go(func() error {
-				defer m.vacate(at)
-				return m.carryOut(ctx, e)
-			})
+		if e := m.errands[placeOf(&sent.Assignment)]; e != nil {
+			e.update(&sent)
+			continue
 		}
-		if e.ID == sent.ID {
-			select {
-			case e.dial <- sent.Dial:
-			default: // the next poll brings the list again
-			}
+		wanted, err := m.wants(&sent.Assignment)
+		if err != nil {
+			return err
+		}
+		if wanted {
+			m.start(ctx, work, sent, reply.Shapes[sent.InfoHash])
+		}
+	}
+	for _, e := range m.errands {
+		if !listed[e.ID] {
+			e.unlist()
 		}
 	}
 	// An errand that is still listed is not over, whatever a node's clock says.
 	longAgoMs := m.clock.nowMs() - 4*m.intervalMs.Load()
-	return m.spool.Forget(func(id uint64, endMs int64) bool { return endMs < longAgoMs && !listed[id] })
+	return errors.Join(m.spool.Forget(func(id uint64, endMs int64) bool { return endMs < longAgoMs && !listed[id] }), m.meter.forget())
+}
+
+func (e *errand) update(sent *model.Errand) {
+	if e.ID == sent.ID {
+		select {
+		case e.lists <- sent.Dial:
+		default: // the next poll brings the list again
+		}
+	}
+}
+
+func (m *Machine) postNamed(name string) *post {
+	if i := slices.IndexFunc(m.posts, func(p *post) bool { return p.name == name }); i >= 0 {
+		return m.posts[i]
+	}
+	return nil
 }
 
 func (m *Machine) wants(a *model.Assignment) (bool, error) {
-	if !a.Shown || m.posts[a.Witness] == nil || a.ToMs < m.clock.nowMs()+shortestStay.Milliseconds() ||
-		len(m.errands) >= errandsMax || m.spool.PendingBytes() >= spoolBytesMax {
+	if !slices.Contains(kinds, a.Kind) || !a.Shown && a.Kind == model.AuditClosed || m.postNamed(a.Witness) == nil ||
+		a.ToMs < m.clock.nowMs()+shortestStay.Milliseconds() || len(m.errands) >= errandsMax || m.spool.PendingBytes() >= spoolBytesMax {
 		return false, nil
 	}
 	begun, err := m.spool.Begun(a.ID)
 	return !begun, err
 }
 
-func (m *Machine) vacate(at place) {
+// start is called with mu held.
+func (m *Machine) start(ctx context.Context, work *errgroup.Group, sent model.Errand, shape model.Shape) {
+	e := &errand{Errand: sent, post: m.postNamed(sent.Witness), lists: make(chan []netip.AddrPort, 1)}
+	ctx, e.abandon = context.WithCancel(ctx)
+	e.unlisted, e.unlist = context.WithCancel(ctx)
+	m.errands[placeOf(&e.Assignment)] = e
+	work.Go(func() error {
+		defer m.vacate(e)
+		return m.carryOut(ctx, e, shape)
+	})
+}
+
+func (m *Machine) vacate(e *errand) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	delete(m.errands, at)
+	e.abandon()
+	delete(m.errands, placeOf(&e.Assignment))
+}
+
+// abandonErrands ends them all, as when the machine stops.
+func (m *Machine) abandonErrands() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, e := range m.errands {
+		e.abandon()
+	}
 }
 
 // carryOut returns an error only when the spool fails.
-func (m *Machine) carryOut(ctx context.Context, e *errand) error {
+func (m *Machine) carryOut(ctx context.Context, e *errand, shape model.Shape) error {
 	log := m.log.With("errand", e.ID, "kind", e.Kind, "info_hash", e.InfoHash)
-	torrent, err := m.fetchTorrent(ctx, e.InfoHash)
+	torrent, err := m.fetchTorrent(ctx, e.InfoHash, shape, e.Kind)
 	if errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
 		return nil // a later poll tries again
 	}
@@ -150,16 +157,26 @@ func (m *Machine) carryOut(ctx context.Context, e *errand) error {
 	if e.ToMs-startMs < shortestStay.Milliseconds() || !sleep.For(ctx, time.Duration(startMs-m.clock.nowMs())*time.Millisecond) {
 		return nil
 	}
-	p := m.posts[e.Witness]
-	s := newStay(m, e, torrent, p.listen())
+	log.Debug("beginning")
+	if e.Kind == model.AuditTrial {
+		return newTrial(m, e, torrent).run(ctx)
+	}
+	takeBytes, err := m.meter.reserve(e.TakeBytes)
+	if err != nil {
+		return err
+	}
+	s := newStay(m, e, torrent, takeBytes)
 	// Members learn of the witness from its join, so the door opens first.
-	defer p.host(s)()
-	log.Debug("joining")
-	return s.run(ctx, p.Addr)
+	defer e.post.host(s)()
+	return s.run(ctx)
 }
 
-func (m *Machine) fetchTorrent(ctx context.Context, infoHash model.InfoHash) (*wire.Torrent, error) {
-	info, err := m.api.Do(ctx, http.MethodGet, "/v1/witness/torrents/"+infoHash.String(), "", nil)
+// fetchTorrent spares a trial the piece hashes, if the cluster has sent the torrent's shape.
+func (m *Machine) fetchTorrent(ctx context.Context, infoHash model.InfoHash, shape model.Shape, kind model.AuditKind) (*wire.Torrent, error) {
+	if kind == model.AuditTrial && shape.Size > 0 && shape.PieceLength > 0 {
+		return &wire.Torrent{InfoHash: infoHash, Size: shape.Size, PieceLength: shape.PieceLength}, nil
+	}
+	info, err := m.api.next().Do(ctx, http.MethodGet, "/v1/witness/torrents/"+infoHash.String(), "", nil)
 	if err != nil {
 		return nil, err
 	}

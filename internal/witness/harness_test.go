@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -25,32 +26,45 @@ import (
 )
 
 const (
-	token    = "machine-token"
-	mebibyte = 1 << 20
+	token     = "machine-token"
+	mebibyte  = 1 << 20
+	connectMs = 4000
 )
+
+var anyPort = []netip.AddrPort{netip.AddrPortFrom(swarm.Loopback(0), 0)}
 
 // cluster stands in for the witness routes, and records what they are sent.
 type cluster struct {
 	tb  testing.TB
 	url string
 
-	mu      sync.Mutex
-	offer   model.Offer
-	errands []model.Errand
-	infos   map[string][]byte
-	events  []model.WitnessEvent
+	mu     sync.Mutex
+	offer  model.Offer
+	status model.HostStatus
+	// levelOne makes it a cluster that has not been upgraded, and leaseTaken one in which another process has the lease.
+	levelOne, leaseTaken bool
+	errands              []model.Errand
+	infos                map[string][]byte
+	events               []model.WitnessEvent
 	// aheadMs is how far the cluster's clock is from the machine's.
-	aheadMs int64
+	aheadMs    int64
+	intervalMs int64
 	// answer, if set, gives the status for a batch of events.
 	answer func([]model.WitnessEvent) int
 }
 
 func newCluster(tb testing.TB) *cluster {
-	c := &cluster{tb: tb, infos: map[string][]byte{}}
+	c := &cluster{tb: tb, infos: map[string][]byte{}, intervalMs: 1000}
 	routes := http.NewServeMux()
-	routes.HandleFunc("POST /v1/witness/assignments", func(w http.ResponseWriter, r *http.Request) {
-		if err := json.NewDecoder(r.Body).Decode(&c.offer); err == nil {
-			_ = json.NewEncoder(w).Encode(map[string]any{"assignments": c.errands, "interval_ms": 1000, "now_ms": time.Now().UnixMilli() + c.aheadMs})
+	routes.HandleFunc("POST /v1/witness/assignments", c.giveTasks)
+	routes.HandleFunc("POST /v1/witness/tasks", func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case c.levelOne:
+			w.WriteHeader(http.StatusForbidden)
+		case c.leaseTaken:
+			w.WriteHeader(http.StatusConflict)
+		default:
+			c.giveTasks(w, r)
 		}
 	})
 	routes.HandleFunc("GET /v1/witness/torrents/{hash}", func(w http.ResponseWriter, r *http.Request) {
@@ -58,7 +72,7 @@ func newCluster(tb testing.TB) *cluster {
 	})
 	routes.HandleFunc("POST /v1/witness/events", c.takeEvents)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Authorization") != "Bearer "+token {
+		if !strings.HasPrefix(r.Header.Get("Authorization"), "Bearer "+token) {
 			w.WriteHeader(http.StatusUnauthorized)
 			return
 		}
@@ -67,6 +81,17 @@ func newCluster(tb testing.TB) *cluster {
 	tb.Cleanup(server.Close)
 	c.url = server.URL
 	return c
+}
+
+func (c *cluster) giveTasks(w http.ResponseWriter, r *http.Request) {
+	var request struct {
+		model.Offer
+		Status model.HostStatus `json:"status"`
+	}
+	if err := json.NewDecoder(r.Body).Decode(&request); err == nil {
+		c.offer, c.status = request.Offer, request.Status
+		_ = json.NewEncoder(w).Encode(map[string]any{"assignments": c.errands, "interval_ms": c.intervalMs, "now_ms": time.Now().UnixMilli() + c.aheadMs})
+	}
 }
 
 func (c *cluster) takeEvents(w http.ResponseWriter, r *http.Request) {
@@ -112,7 +137,7 @@ func (c *cluster) assign(kind model.AuditKind, content *swarm.Content, takeBytes
 	hash, info := content.Torrent().InfoHash, content.Info()
 	c.with(func() {
 		post, nowMs := c.offer.Witnesses[len(c.errands)%len(c.offer.Witnesses)], time.Now().UnixMilli()+c.aheadMs
-		errand = model.Errand{Dial: dial, Assignment: model.Assignment{
+		errand = model.Errand{Dial: dial, ConnectMs: connectMs, Assignment: model.Assignment{
 			ID: uint64(len(c.errands) + 1), Kind: kind, InfoHash: hash, Witness: post.Name, Addr: post.Addr, Shown: true,
 			Period: model.Period{FromMs: nowMs, ToMs: nowMs + length.Milliseconds()}, TakeBytes: takeBytes,
 		}}
@@ -135,7 +160,7 @@ func (c *cluster) sum(errand model.Errand) seen {
 	s := seen{peers: map[netip.AddrPort]model.Sighting{}}
 	var last *model.WitnessReport
 	for _, event := range c.events {
-		if event.Witness != errand.Witness || event.InfoHash != errand.InfoHash {
+		if event.Witness != errand.Witness || event.InfoHash != errand.InfoHash || event.Trial != nil {
 			continue
 		}
 		report := event.Report
@@ -178,7 +203,7 @@ func (c *cluster) finished(errand model.Errand) seen {
 
 func (c *cluster) config() witness.Config {
 	return witness.Config{
-		APIURLs: []string{c.url}, Token: token, Listen: netip.AddrPortFrom(swarm.Loopback(0), 0), Witnesses: 16,
+		APIURLs: []string{c.url}, Token: token, Listen: anyPort, Witnesses: 16,
 		BudgetBytesPerSec: 1 << 40, SpoolDir: c.tb.TempDir(), Log: slog.New(slog.DiscardHandler),
 	}
 }

@@ -2,20 +2,24 @@
 // peers that go where the cluster sends them, download, and report what each
 // remote gave them.
 //
-// A final report is a promise that the stay's count is complete, because a closed
-// audit reads a missing byte as an invented one. So a stay that a crash cuts short
-// never gets one and is never resumed, and the cluster voids its audit.
+// The machine polls for errands, which also renews its lease. An errand is either a
+// stay, which takes whole pieces and reports what came, or a trial, which sends one
+// request of a secret length. Two rules keep a fault here from harming a member:
+//
+//   - No errand runs twice. It is noted on disk before it begins, and the cluster gives a
+//     new holder of the lease none that an earlier one may have begun.
+//   - A final report is a promise that it is complete. An errand that a crash cuts short
+//     never gets one. A stay's last draft is delivered, and the rest counts as missing.
 package witness
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,8 +28,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/trace"
 	"github.com/lanternhold/lanternhold/internal/witness/spool"
 	"github.com/lanternhold/lanternhold/internal/witness/wire"
 )
@@ -39,15 +43,19 @@ const (
 	flushTimeout = 3 * time.Second
 )
 
-// Machine is the witnesses that share one address and one token.
+// Machine is the witnesses that share one host and one token.
 type Machine struct {
-	api    *client.Client
-	log    *slog.Logger
-	offer  model.Offer
-	posts  map[string]*post
-	spool  *spool.Spool
-	budget *rate.Limiter
-	clock  clock
+	config    Config
+	api       *nodes
+	log       *slog.Logger
+	posts     []*post
+	addresses atomic.Pointer[addresses]
+	spool     *spool.Spool
+	budget    *rate.Limiter
+	meter     meter
+	clock     clock
+	// process names this run to the cluster, and replaces the run before it.
+	process, replaces string
 	// intervalMs is the cluster's announce interval, or zero before its first reply.
 	intervalMs atomic.Int64
 
@@ -56,49 +64,48 @@ type Machine struct {
 }
 
 // Open takes the machine's ports and its spool. Run releases them.
-func Open(config Config) (*Machine, error) {
+func Open(config Config) (_ *Machine, err error) {
 	if err := config.complete(); err != nil {
 		return nil, err
 	}
-	api, err := client.New(config.APIURLs, config.Token)
-	if err != nil {
-		return nil, err
-	}
-	api.Patience = 0 // each loop here retries for ever, at its own pace
 	m := &Machine{
-		api: api, log: config.Log, clock: clock{origin: time.Now()}, errands: map[place]*errand{},
-		offer: model.Offer{BytesPerSec: config.BudgetBytesPerSec},
+		config: config, log: config.Log, clock: clock{origin: time.Now()}, errands: map[place]*errand{}, process: rand.Text(),
 		// A burst of a twentieth of a second covers the scheduler's delays.
 		budget: rate.NewLimiter(rate.Limit(config.BudgetBytesPerSec), max(wire.BlockBytes, int(config.BudgetBytesPerSec/20))),
 	}
 	m.clock.offsetMs.Store(m.clock.origin.UnixMilli())
-	if m.posts, err = openPosts(&config); err != nil {
+	if m.api, err = newNodes(config.APIURLs, config.Token); err != nil {
 		return nil, err
 	}
-	if m.spool, err = openSpool(config.SpoolDir); err != nil {
-		closePosts(m.posts)
-		return nil, err
+	for i := range config.Witnesses {
+		m.posts = append(m.posts, &post{name: fmt.Sprintf("w%02d", i+1), stays: map[model.InfoHash]*stay{}})
 	}
-	for _, p := range m.posts {
-		m.offer.Witnesses = append(m.offer.Witnesses, p.Post)
+	m.addresses.Store(new(addresses))
+	if err = m.locate(context.Background()); err == nil {
+		err = m.openSpool()
 	}
-	slices.SortFunc(m.offer.Witnesses, func(a, b model.Post) int { return strings.Compare(a.Name, b.Name) })
-	m.log.Info("witnesses are listening", "first", m.offer.Witnesses[0].Addr, "count", len(m.posts), "spool", config.SpoolDir, "spooled_bytes", m.spool.PendingBytes())
+	if err != nil {
+		return nil, errors.Join(err, m.moveTo(addresses{}))
+	}
+	m.meter = meter{spool: m.spool, clock: &m.clock, monthBytesMax: config.MonthBytesMax}
+	m.log.Info("reports wait in the spool", "spool", config.SpoolDir, "spooled_bytes", m.spool.PendingBytes())
 	return m, nil
 }
 
 // openSpool uses a subfolder that names the format and that only its owner can
 // read, since reports hold members' addresses.
-func openSpool(dir string) (*spool.Spool, error) {
-	dir = filepath.Join(dir, "v1")
-	s, err := spool.Open(vfs.Default, dir)
+func (m *Machine) openSpool() (err error) {
+	dir := filepath.Join(m.config.SpoolDir, "v1")
+	if m.spool, err = spool.Open(vfs.Default, dir); err != nil {
+		return err
+	}
+	if err = os.Chmod(dir, 0o700); err == nil {
+		m.replaces, err = m.spool.Succeed(m.process)
+	}
 	if err != nil {
-		return nil, err
+		return errors.Join(fmt.Errorf("spool: %w", err), m.spool.Close())
 	}
-	if err := os.Chmod(dir, 0o700); err != nil {
-		return nil, errors.Join(fmt.Errorf("spool: %w", err), s.Close())
-	}
-	return s, nil
+	return nil
 }
 
 // Run carries out errands until ctx ends or the cluster refuses the token. Open
@@ -107,15 +114,11 @@ func (m *Machine) Run(ctx context.Context) error {
 	work, ctx := errgroup.WithContext(ctx)
 	sending, stopSending := context.WithCancel(context.Background())
 	var background sync.WaitGroup
-	for _, p := range m.posts {
-		background.Go(func() { p.serve(ctx, p.tcp) })
-		background.Go(func() { p.serve(ctx, p.utp) })
-	}
+	background.Go(func() { m.keepLocating(ctx) })
 	background.Go(func() { m.keepSending(sending) })
 	work.Go(func() error { return m.keepPolling(ctx, work) })
 	err := work.Wait()
 
-	closePosts(m.posts)
 	stopSending()
 	background.Wait()
 	flushing, cancel := context.WithTimeout(context.Background(), flushTimeout)
@@ -123,8 +126,18 @@ func (m *Machine) Run(ctx context.Context) error {
 	if err := m.send(flushing); err != nil {
 		m.log.Warn("reports stay in the spool until the next start", "bytes", m.spool.PendingBytes(), "problem", err)
 	}
-	m.api.Close()
-	return errors.Join(err, m.spool.Close())
+	m.api.close()
+	return errors.Join(err, m.moveTo(addresses{}), m.spool.Close())
+}
+
+// line spells an event of an errand.
+func (e *errand) line(event model.WitnessEvent) []byte {
+	event.Witness, event.InfoHash = e.Witness, e.InfoHash
+	return trace.Append(nil, trace.WitnessLine(0, event))
+}
+
+func (m *Machine) record(e *errand, event model.WitnessEvent) error {
+	return m.spool.Add(e.ID, e.line(event))
 }
 
 func (m *Machine) interval() time.Duration {

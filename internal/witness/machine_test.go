@@ -26,7 +26,7 @@ const childAPI = "WITNESS_TEST_API"
 func TestMain(m *testing.M) {
 	if url := os.Getenv(childAPI); url != "" {
 		machine, err := witness.Open(witness.Config{
-			APIURLs: []string{url}, Token: token, Listen: netip.AddrPortFrom(swarm.Loopback(0), 0), Witnesses: 16,
+			APIURLs: []string{url}, Token: token, Listen: anyPort, Witnesses: 16,
 			BudgetBytesPerSec: 1 << 40, Log: slog.New(slog.DiscardHandler),
 		})
 		if err == nil {
@@ -98,7 +98,7 @@ func TestStoppingDrainsAndReports(t *testing.T) {
 func TestFailsOverAndKeepsTheClustersTime(t *testing.T) {
 	t.Parallel()
 	c, content := newCluster(t), &swarm.Content{Seed: 23, Size: mebibyte}
-	c.aheadMs = -3 * time.Hour.Milliseconds()
+	c.aheadMs, c.levelOne = -3*time.Hour.Milliseconds(), true
 	cutOff := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
 	defer cutOff.Close()
 	config := c.config()
@@ -183,11 +183,16 @@ func TestBadSettingsNameTheField(t *testing.T) {
 	running := c.config()
 	start(t, running)
 	for field, change := range map[string]func(*witness.Config){
-		"token":     func(config *witness.Config) { config.Token = "another" },
-		"listen":    func(config *witness.Config) { config.Listen = taken.Addr().(*net.TCPAddr).AddrPort() },
-		"witnesses": func(config *witness.Config) { config.Witnesses = 0 },
-		"budget":    func(config *witness.Config) { config.BudgetBytesPerSec = 0 },
-		"spool":     func(config *witness.Config) { config.SpoolDir = running.SpoolDir },
+		"token": func(config *witness.Config) { config.Token = "another" },
+		"listen": func(config *witness.Config) {
+			only := taken.Addr().(*net.TCPAddr).AddrPort()
+			config.Listen, config.LastPort, config.Witnesses = []netip.AddrPort{only}, only.Port(), 1
+		},
+		"listen: ports": func(config *witness.Config) { config.LastPort = 10_003 },
+		"advertise":     func(config *witness.Config) { config.Advertise = []string{"192.0.2.1:70000"} },
+		"witnesses":     func(config *witness.Config) { config.Witnesses = 0 },
+		"budget":        func(config *witness.Config) { config.BudgetBytesPerSec = 0 },
+		"spool":         func(config *witness.Config) { config.SpoolDir = running.SpoolDir },
 	} {
 		config := c.config()
 		change(&config)

@@ -1,107 +1,105 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"net"
+	"maps"
 	"net/netip"
+	"slices"
 	"sync"
-	"syscall"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/sleep"
 	"github.com/lanternhold/lanternhold/internal/witness/wire"
 )
 
-// post is one witness: a name, a port, and at most one stay in each swarm.
+// lookupTimeout bounds one search for the machine's addresses.
+const lookupTimeout = 10 * time.Second
+
+// post is one witness: a name, a port in each family, and at most one stay in each swarm.
 type post struct {
-	model.Post
-	tcp *net.TCPListener
-	utp net.Listener
+	name string
 
 	mu    sync.Mutex
+	ports [families]postPort
 	stays map[model.InfoHash]*stay
 }
 
-// openPosts listens for each witness. The first must get the configured port.
-func openPosts(config *Config) (map[string]*post, error) {
-	posts := map[string]*post{}
-	const busyPortsMax = 1000
-	for next, busy := config.Listen, 0; len(posts) < config.Witnesses; {
-		p, err := openPost(next)
-		switch {
-		case err == nil:
-			p.Post = model.Post{Name: fmt.Sprintf("w%02d", len(posts)+1), Addr: netip.AddrPortFrom(config.Advertise, p.listen().Port())}
-			posts[p.Name] = p
-		case len(posts) == 0 && config.Listen.Port() != 0 || busy == busyPortsMax || !errors.Is(err, syscall.EADDRINUSE):
-			closePosts(posts)
-			return nil, fmt.Errorf("listen: %w", err)
-		default:
-			busy++
-		}
-		if port := next.Port(); port != 0 {
-			next = netip.AddrPortFrom(next.Addr(), uint16((int(port)+1)&math.MaxUint16)) // past the last port, any will do
-		}
-	}
-	return posts, nil
+// postPort is where a post listens in one family. The zero value is nowhere.
+type postPort struct {
+	*wire.Port
+	local  netip.Addr
+	public netip.AddrPort
 }
 
-func openPost(addr netip.AddrPort) (p *post, err error) {
-	p = &post{stays: map[model.InfoHash]*stay{}}
-	if p.tcp, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(addr)); err != nil {
-		return nil, err
-	}
-	if p.utp, err = wire.ListenUTP(p.listen(), p.expects); err != nil {
-		return nil, errors.Join(err, p.tcp.Close())
-	}
-	return p, nil
+func (p *post) port(f family) postPort {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.ports[f]
 }
 
-func closePosts(posts map[string]*post) {
-	for _, p := range posts {
-		_, _ = p.tcp.Close(), p.utp.Close() // nothing is written to a listener
+// endpoint returns the one that members see, in the given family if the post has that.
+func (p *post) endpoint(wanted family) netip.AddrPort {
+	if port := p.port(wanted); port.Port != nil {
+		return port.public
 	}
+	return p.port(1 - wanted).public
 }
 
-func (p *post) listen() netip.AddrPort { return p.tcp.Addr().(*net.TCPAddr).AddrPort() }
+// move closes the post's port in one family, and opens another unless to is zero.
+func (p *post) move(f family, to address) (err error) {
+	if old := p.port(f); old.Port != nil {
+		old.Close()
+	}
+	var port postPort
+	if to.local.IsValid() {
+		port.Port, port.public, err = to.listen(func(addr netip.AddrPort) (*wire.Port, error) { return wire.Listen(addr, p.expects) })
+	}
+	if port.Port == nil {
+		port = postPort{}
+	} else {
+		port.local = to.local
+		port.Serve(context.Background(), p.swarms, p.accept)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.ports[f] = port
+	return err
+}
 
-// serve hands incoming connections to their stays until the listener closes.
-func (p *post) serve(ctx context.Context, listener net.Listener) {
-	wire.Serve(ctx, listener, p.swarms, func(conn *wire.Conn) {
-		p.mu.Lock()
-		s := p.stays[conn.Self.Torrent.InfoHash]
-		p.mu.Unlock()
-		if s == nil {
-			conn.Close()
-			return
-		}
-		s.accept(conn)
-	})
+// accept hands an incoming connection to its stay.
+func (p *post) accept(conn *wire.Conn) {
+	p.mu.Lock()
+	s := p.stays[conn.Self.Torrent.InfoHash]
+	p.mu.Unlock()
+	if s == nil {
+		conn.Close()
+		return
+	}
+	s.accept(conn)
+}
+
+func (p *post) openStays() []*stay {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Collect(maps.Values(p.stays))
 }
 
 // expects reports whether one of the post's errands has named an address.
 func (p *post) expects(addr netip.Addr) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, s := range p.stays {
-		if s.knows(addr) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(p.openStays(), func(s *stay) bool { return s.knows(addr) })
 }
 
-// swarms hides a closed audit from all but its member. An enemy who could ask would
-// learn the draw, and could frame the member by downloading at just those times. A
-// member that calls from elsewhere is refused too, and so has nothing to claim.
-func (p *post) swarms(caller netip.Addr) []wire.Identity {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	swarms := make([]wire.Identity, 0, len(p.stays))
-	for _, s := range p.stays {
+// swarms hides a closed audit of feature level 1 from all but its member. An enemy who
+// could ask would learn the draw, and could frame the member by downloading at just those
+// times. A member that calls from elsewhere is refused too, and so has nothing to claim.
+func (p *post) swarms(caller netip.Addr) (swarms []wire.Identity) {
+	for _, s := range p.openStays() {
 		if s.errand.Kind != model.AuditClosed || s.knows(caller) {
-			swarms = append(swarms, s.self)
+			swarms = append(swarms, s.identity(familyOf(caller)))
 		}
 	}
 	return swarms
@@ -116,5 +114,63 @@ func (p *post) host(s *stay) (leave func()) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		delete(p.stays, s.errand.InfoHash)
+	}
+}
+
+// locate finds the machine's addresses, and moves the posts if those have changed.
+func (m *Machine) locate(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	before := *m.addresses.Load()
+	found, err := m.config.findAddresses(ctx, before)
+	if err != nil || found == before && before != (addresses{}) {
+		return err
+	}
+	err = m.moveTo(found)
+	public := m.addresses.Load().public()
+	if len(public) == 0 {
+		return cmp.Or(err, fmt.Errorf("listen: this machine does not have the address %s", m.config.Listen[0].Addr()))
+	}
+	first, last := m.config.ports()
+	m.log.Info("witnesses are listening", "addresses", public, "first_port", first, "last_port", last, "count", len(m.posts))
+	if slices.ContainsFunc(public, netip.Addr.IsPrivate) {
+		m.log.Warn("members outside this network cannot dial a private address; behind a NAT, forward the ports and use --advertise", "addresses", public)
+	}
+	return err
+}
+
+// moveTo gives up a family in which some post cannot listen.
+func (m *Machine) moveTo(to addresses) (failure error) {
+	from := m.addresses.Load()
+	for f := range families {
+		if to[f] == from[f] {
+			continue
+		}
+		if err := m.movePosts(f, to[f]); err != nil {
+			to[f] = address{}
+			failure = errors.Join(failure, fmt.Errorf("listen: %w", err), m.movePosts(f, to[f]))
+		}
+	}
+	m.addresses.Store(&to)
+	return failure
+}
+
+func (m *Machine) movePosts(f family, to address) error {
+	for _, p := range m.posts {
+		if err := p.move(f, to); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keepLocating follows changes of address until ctx ends.
+func (m *Machine) keepLocating(ctx context.Context) {
+	for failing := false; sleep.For(ctx, max(m.pollEvery(), time.Second)); {
+		err := m.locate(ctx)
+		if err != nil && !failing && ctx.Err() == nil {
+			m.log.Warn("cannot follow this machine's addresses; trying on", "problem", err)
+		}
+		failing = err != nil
 	}
 }

@@ -46,7 +46,7 @@ func (m *Machine) send(ctx context.Context) error {
 		if err != nil || len(lines) == 0 {
 			return err
 		}
-		_, err = m.api.Do(ctx, http.MethodPost, "/v1/witness/events", client.TypeLines, bytes.Join(lines, nil))
+		_, err = m.api.next().Do(ctx, http.MethodPost, "/v1/witness/events", client.TypeLines, bytes.Join(lines, nil))
 		switch status := refusal(err); {
 		case err == nil:
 			eventsMax = min(2*eventsMax, batchEventsMax)

@@ -3,6 +3,7 @@ package witness
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"net/netip"
 	"sync"
 	"time"
@@ -10,21 +11,24 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/trace"
 	"github.com/lanternhold/lanternhold/internal/witness/wire"
 )
 
 const (
-	// PeerIDPrefix is a common client's, so that a witness does not stand out in a
-	// peer list.
-	PeerIDPrefix = "-qB4520-"
+	// PeerIDPrefix and clientName are a common client's, so that a witness does not
+	// stand out in a peer list.
+	PeerIDPrefix, clientName = "-qB4520-", "qBittorrent/4.5.2"
 	// A stay spends its last eighth, up to drainMax, on leaving.
 	drainMax = 10 * time.Second
+	// overtimeIntervals is how long past its time a stay may go on to finish the pieces
+	// that it has begun. Part of a piece cannot be checked, and so proves nothing.
+	overtimeIntervals = 2
 	// closedAuditBlocksInFlight keeps all that broken connections can lose under the
-	// 256 KiB that a closed audit allows for our own error.
+	// 256 KiB that a closed audit of feature level 1 allows for our own error.
 	closedAuditBlocksInFlight = 14
-	// dialCheckEvery is how often a stay looks for endpoints that are due a dial.
-	dialCheckEvery = 250 * time.Millisecond
+	// stepEvery is how often a stay dials the endpoints that are due, and drafts its next
+	// report on disk. A crash loses what came since then.
+	stepEvery = 250 * time.Millisecond
 )
 
 // stay is one witness's visit to one swarm, from its join to its final report.
@@ -34,6 +38,7 @@ type stay struct {
 	self     wire.Identity
 	needs    *wire.Needs
 	inFlight *semaphore.Weighted // nil unless the audit is closed
+	probe    *probe              // nil unless it is one
 	// asking ends when dials and requests must, and cut when connections must.
 	asking, cut        context.Context
 	stopAsking, cutNow context.CancelFunc
@@ -43,10 +48,14 @@ type stay struct {
 	endpoints map[netip.AddrPort]*endpoint
 	hosts     map[netip.Addr]bool // hostOf each endpoint
 	tallies   []*tally
+	// seen is what the next report holds so far.
+	seen sightings
 	// open counts connections and dials, and connections does so by address.
-	open        int
-	connections map[netip.Addr]int
-	leaving     bool
+	open             int
+	connections      map[netip.Addr]int
+	reached, leaving bool
+	// failure is a connection's error from the spool.
+	failure error
 
 	// Only run's goroutine uses these. A stay keeps its own time from its start, so
 	// that no change of clock can tear it.
@@ -54,17 +63,25 @@ type stay struct {
 	beganMs    int64
 	seq        uint64
 	reportedMs int64
+	// reservedBytes is what the meter still holds for this stay.
+	reservedBytes int64
 }
 
-func newStay(machine *Machine, errand *errand, torrent *wire.Torrent, listen netip.AddrPort) *stay {
+func newIdentity(torrent *wire.Torrent) wire.Identity {
+	return wire.Identity{Torrent: torrent, PeerID: model.PeerID([]byte(PeerIDPrefix + rand.Text())), Client: clientName}
+}
+
+func newStay(machine *Machine, errand *errand, torrent *wire.Torrent, takeBytes int64) *stay {
 	s := &stay{
-		machine: machine, errand: errand,
-		self:      wire.Identity{Torrent: torrent, PeerID: model.PeerID([]byte(PeerIDPrefix + rand.Text())), Listen: listen},
-		needs:     wire.NewNeeds(torrent, errand.TakeBytes, errand.Seed),
+		machine: machine, errand: errand, self: newIdentity(torrent),
+		needs: wire.NewNeeds(torrent, takeBytes, errand.Seed), reservedBytes: takeBytes,
 		endpoints: map[netip.AddrPort]*endpoint{}, hosts: map[netip.Addr]bool{}, connections: map[netip.Addr]int{},
 	}
-	if errand.Kind == model.AuditClosed {
+	switch errand.Kind {
+	case model.AuditClosed:
 		s.inFlight = semaphore.NewWeighted(closedAuditBlocksInFlight)
+	case model.AuditProbe:
+		s.probe = newProbe()
 	}
 	s.began, s.beganMs = time.Now(), machine.clock.nowMs()
 	s.reportedMs = s.beganMs
@@ -76,45 +93,92 @@ func newStay(machine *Machine, errand *errand, torrent *wire.Torrent, listen net
 	return s
 }
 
+// identity returns who the stay is to the remotes of one family.
+func (s *stay) identity(f family) wire.Identity {
+	self, port := s.self, s.errand.post.port(f)
+	self.Listen = netip.AddrPortFrom(port.local, port.public.Port())
+	return self
+}
+
+// listedAt returns the endpoint for peer lists, in the family that most of the errand's peers have.
+func (s *stay) listedAt() netip.AddrPort {
+	var peers [families]int
+	for _, addr := range s.errand.Dial {
+		peers[familyOf(addr.Addr())]++
+	}
+	wanted := ipv4
+	if peers[ipv6] > peers[ipv4] {
+		wanted = ipv6
+	}
+	if endpoint := s.errand.post.endpoint(wanted); endpoint.IsValid() {
+		return endpoint
+	}
+	return s.errand.Addr // the machine has just lost its address
+}
+
 // run joins the swarm, and stays until the witness has taken its bytes, its time is
 // up or ctx ends. Then it drains its connections and spools the final report.
-func (s *stay) run(ctx context.Context, advertised netip.AddrPort) error {
+func (s *stay) run(ctx context.Context) error {
+	defer func() { s.machine.meter.release(s.reservedBytes) }()
 	length := time.Duration(s.errand.ToMs-s.reportedMs) * time.Millisecond
 	drain := min(length/8, drainMax)
-	ctx, cancel := context.WithTimeout(ctx, length-drain)
-	defer cancel()
-	err := s.record(model.WitnessEvent{Join: &model.WitnessJoin{PeerID: s.self.PeerID, Addr: advertised, Assignment: s.errand.ID}})
+	err := s.machine.record(s.errand, model.WitnessEvent{Join: &model.WitnessJoin{PeerID: s.self.PeerID, Addr: s.listedAt(), Assignment: s.errand.ID}})
 	if err == nil {
-		err = s.watch(ctx)
+		s.probe.pay(ctx, s.machine.budget, s.reservedBytes, length-drain)
+		s.learn(s.errand.Dial)
+		err = s.watch(ctx, length-drain-time.Since(s.began))
+	}
+	s.beginNothing()
+	if err == nil && s.errand.Kind != model.AuditClosed && s.probe == nil {
+		err = s.watch(ctx, overtimeIntervals*s.machine.interval())
 	}
 	s.leave(drain)
+	s.machine.meter.ended(s.errand.Kind, len(s.errand.Dial) > 0 && ctx.Err() == nil, s.reached)
 	if err != nil {
 		return err
 	}
 	return s.report(true)
 }
 
-func (s *stay) watch(ctx context.Context) error {
-	dials := time.NewTicker(dialCheckEvery)
-	defer dials.Stop()
-	reports := time.NewTicker(s.machine.reportEvery())
-	defer reports.Stop()
+// watch runs the stay until it needs nothing more, or for the given time.
+func (s *stay) watch(ctx context.Context, length time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, length)
+	defer cancel()
+	steps, reports := time.Tick(stepEvery), time.Tick(s.machine.reportEvery())
 	for {
-		s.dialDue()
+		var err error
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-s.needs.Done():
 			return nil
-		case addrs := <-s.errand.dial:
+		default:
+			s.dialDue()
+		}
+		select {
+		case <-ctx.Done():
+		case <-s.needs.Done():
+		case <-s.probe.over():
+			return nil
+		case addrs := <-s.errand.lists:
 			s.learn(addrs)
-		case <-dials.C:
-		case <-reports.C:
-			if err := s.report(false); err != nil {
-				return err
-			}
+		case <-steps:
+			err = s.draft()
+		case <-reports:
+			err = s.report(false)
+		}
+		if err != nil {
+			return err
 		}
 	}
+}
+
+// beginNothing lets the stay start no more pieces or connections.
+func (s *stay) beginNothing() {
+	s.needs.Stop()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.leaving = true
 }
 
 // leave gives the pieces in progress half of the time to finish, and the remotes
@@ -122,29 +186,54 @@ func (s *stay) watch(ctx context.Context) error {
 func (s *stay) leave(drain time.Duration) {
 	defer s.cutNow()
 	defer time.AfterFunc(drain, s.cutNow).Stop()
-	s.needs.Stop()
-	s.mu.Lock()
-	s.leaving = true
-	s.mu.Unlock()
 	select {
 	case <-s.needs.Done():
+	case <-s.probe.over():
 	case <-time.After(drain / 2):
 	}
 	s.stopAsking()
 	s.talks.Wait()
 }
 
-func (s *stay) report(final bool) error {
+// collect brings the next report up to date, and meters the payload that is new in it.
+func (s *stay) collect(final bool) (report *model.WitnessReport, newBytes int64, err error) {
 	period := model.Period{FromMs: s.reportedMs, ToMs: max(s.reportedMs+1, s.beganMs+time.Since(s.began).Milliseconds())}
-	report := &model.WitnessReport{Seq: s.seq, Period: period, Final: final}
 	s.mu.Lock()
-	report.Peers, s.tallies = sightings(s.tallies, period.LengthMs())
-	s.mu.Unlock()
-	s.seq, s.reportedMs = s.seq+1, period.ToMs
-	return s.record(model.WitnessEvent{Report: report})
+	defer s.mu.Unlock()
+	err = s.failure
+	s.tallies = s.seen.collect(s.tallies, func(remote netip.AddrPort, bytes int64) {
+		_, failure := s.machine.meter.tookFrom(remote, s.self.Torrent, bytes)
+		newBytes, err = newBytes+bytes, errors.Join(err, failure)
+	})
+	if newBytes > 0 {
+		err = errors.Join(err, s.machine.meter.took(s.errand.Kind, newBytes))
+		used := min(newBytes, s.reservedBytes)
+		s.machine.meter.release(used)
+		s.reservedBytes -= used
+	}
+	report = &model.WitnessReport{Seq: s.seq, Period: period, Final: final, Peers: s.seen.over(period.LengthMs())}
+	s.probe.time(report)
+	return report, newBytes, err
 }
 
-func (s *stay) record(event model.WitnessEvent) error {
-	event.Witness, event.InfoHash = s.errand.Witness, s.errand.InfoHash
-	return s.machine.spool.Add(trace.Append(nil, trace.WitnessLine(0, event)))
+// draft keeps what has come so far, for the next process to deliver if this one dies.
+func (s *stay) draft() error {
+	report, newBytes, err := s.collect(false)
+	if err != nil || newBytes == 0 {
+		return err
+	}
+	return s.machine.spool.Draft(s.errand.ID, s.errand.line(model.WitnessEvent{Report: report}))
+}
+
+func (s *stay) report(final bool) error {
+	report, _, err := s.collect(final)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.seen = sightings{}
+	s.mu.Unlock()
+	s.probe.reported(report)
+	s.seq, s.reportedMs = s.seq+1, report.ToMs
+	return s.machine.record(s.errand, model.WitnessEvent{Report: report})
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	pp "github.com/anacrolix/torrent/peer_protocol"
-	"github.com/bits-and-blooms/bitset"
+	"golang.org/x/time/rate"
 
 	"github.com/lanternhold/lanternhold/internal/witness/wire"
 )
@@ -33,8 +33,10 @@ const (
 type endpoint struct {
 	dueAt time.Time
 	wait  time.Duration
-	// busy is set while it is dialled or connected, and for good once it has sent garbage.
-	busy bool
+	// dials counts those under way, with their connections.
+	dials int
+	// barred is set for good once it has sent garbage.
+	barred bool
 }
 
 // learn takes the endpoints of the errand's latest copy.
@@ -42,12 +44,15 @@ func (s *stay) learn(addrs []netip.AddrPort) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, addr := range addrs {
-		addr = netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
-		if s.endpoints[addr] == nil && len(s.endpoints) < endpointsMax && dialable(s.self.Listen.Addr(), addr) {
+		if addr := unmapped(addr); s.endpoints[addr] == nil && len(s.endpoints) < endpointsMax {
 			s.endpoints[addr] = &endpoint{wait: firstRedial}
 			s.hosts[hostOf(addr.Addr())] = true
 		}
 	}
+}
+
+func unmapped(addr netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
 }
 
 func (s *stay) knows(addr netip.Addr) bool {
@@ -74,18 +79,38 @@ func hostOf(addr netip.Addr) netip.Addr {
 // addresses, and this machine's loopback unless the witness itself is on it.
 func dialable(from netip.Addr, to netip.AddrPort) bool {
 	addr := to.Addr()
-	return to.Port() != 0 && addr.Is4() == from.Is4() && (addr.IsGlobalUnicast() || addr.IsLoopback() && from.IsLoopback())
+	return from.IsValid() && to.Port() != 0 && addr.Is4() == from.Is4() && (addr.IsGlobalUnicast() || addr.IsLoopback() && from.IsLoopback())
 }
 
 func (s *stay) dialDue() {
+	selves := [families]wire.Identity{s.identity(ipv4), s.identity(ipv6)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
 	for addr, e := range s.endpoints {
-		if !e.busy && !now.Before(e.dueAt) && !s.connectedTo(addr) && s.admit(addr.Addr()) {
-			e.busy = true
-			go s.dial(addr, e)
+		self := selves[familyOf(addr.Addr())]
+		if e.dials == 0 && !e.barred && !now.Before(e.dueAt) && dialable(self.Listen.Addr(), addr) && !s.connectedTo(addr) {
+			s.startDial(self, addr, e)
 		}
+	}
+}
+
+// startDial is called with mu held.
+func (s *stay) startDial(self wire.Identity, addr netip.AddrPort, e *endpoint) {
+	if s.admit(addr.Addr()) {
+		e.dials++
+		go s.dial(self, addr, e)
+	}
+}
+
+// widen adds a probe's other connections, once its first is made. Each has a peer id
+// of its own, or the remote would drop one of two as a duplicate.
+func (s *stay) widen(self wire.Identity, addr netip.AddrPort, e *endpoint) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for range probeConnections - e.dials {
+		self.PeerID = newIdentity(self.Torrent).PeerID
+		s.startDial(self, addr, e)
 	}
 }
 
@@ -100,7 +125,7 @@ func (s *stay) connectedTo(addr netip.AddrPort) bool {
 
 // admit reserves room for one connection, which release returns. The caller holds mu.
 func (s *stay) admit(addr netip.Addr) bool {
-	if s.leaving || s.open >= connectionsMax || s.connections[addr] >= connectionsPerAddressMax || len(s.tallies) >= talliesMax {
+	if s.leaving || s.open >= connectionsMax || s.connections[addr] >= connectionsPerAddressMax || len(s.tallies)+len(s.seen.peers) >= talliesMax {
 		return false
 	}
 	s.open++
@@ -119,16 +144,22 @@ func (s *stay) release(addr netip.Addr) {
 	s.talks.Done()
 }
 
-func (s *stay) dial(addr netip.AddrPort, e *endpoint) {
+func (s *stay) dial(self wire.Identity, addr netip.AddrPort, e *endpoint) {
 	defer s.release(addr.Addr())
-	conn, err := wire.Dial(s.asking, s.self, addr)
+	conn, err := wire.Dial(s.asking, self, addr)
+	if first := self.PeerID == s.self.PeerID; first && s.asking.Err() == nil {
+		s.machine.meter.dialled(addr.Addr(), err == nil)
+		if err == nil && s.probe != nil {
+			s.widen(self, addr, e)
+		}
+	}
 	if err == nil {
 		err = s.talk(conn)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	e.busy = errors.Is(err, wire.ErrBadPieces) || errors.Is(err, wire.ErrStrayBlocks)
-	e.dueAt, e.wait = time.Now().Add(e.wait), min(2*e.wait, longestRedial)
+	e.barred = e.barred || errors.Is(err, wire.ErrBadPieces) || errors.Is(err, wire.ErrStrayBlocks)
+	e.dials, e.dueAt, e.wait = e.dials-1, time.Now().Add(e.wait), min(2*e.wait, longestRedial)
 }
 
 func (s *stay) accept(conn *wire.Conn) {
@@ -139,22 +170,50 @@ func (s *stay) accept(conn *wire.Conn) {
 	s.mu.Unlock()
 	if admitted {
 		defer s.release(addr)
+		s.machine.meter.awaitedCall(addr, true)
 		_ = s.talk(conn) // the tally holds all that matters of how it ended
 	}
 }
 
-// talk downloads from one remote until the connection ends. The witness offers
-// nothing and never unchokes, since it keeps no payload.
-func (s *stay) talk(conn *wire.Conn) error {
-	tally := &tally{conn: conn}
+// listener returns the endpoint where a connection's remote listens. A caller has not
+// named its port yet, so it is taken for the endpoint at its address. The caller holds mu.
+func (s *stay) listener(conn *wire.Conn) netip.AddrPort {
+	found := conn.Remote()
+	if found.Port() == 0 {
+		for addr := range s.endpoints {
+			if addr.Addr() == found.Addr() && addr.Port() > found.Port() {
+				found = addr
+			}
+		}
+	}
+	return found
+}
+
+// newFetch begins the tally and the download of a connection.
+func (s *stay) newFetch(conn *wire.Conn) (*wire.Fetch, *tally) {
 	s.mu.Lock()
-	s.tallies = append(s.tallies, tally)
-	s.mu.Unlock()
-	fetch := wire.NewFetch(conn, wire.FetchOptions{Needs: s.needs, Observer: tally, Budget: s.machine.budget, InFlight: s.inFlight, Patience: patience})
+	defer s.mu.Unlock()
+	tally := &tally{conn: conn, remote: s.listener(conn), probe: s.probe}
+	takenBytes, err := s.machine.meter.tookFrom(tally.remote, s.self.Torrent, 0)
+	s.tallies, s.reached, s.failure = append(s.tallies, tally), true, errors.Join(s.failure, err)
+	options := wire.FetchOptions{
+		Needs: s.needs, Observer: tally, Budget: s.machine.budget, InFlight: s.inFlight, Patience: patience,
+		Progress: wire.NewProgress(s.self.Torrent, takenBytes),
+	}
+	if s.probe != nil {
+		options.Budget, options.Deep = rate.NewLimiter(rate.Inf, 0), true
+	}
+	return wire.NewFetch(conn, options), tally
+}
+
+// talk downloads from one remote until the connection ends. The witness never
+// unchokes, since it keeps no payload.
+func (s *stay) talk(conn *wire.Conn) error {
+	fetch, tally := s.newFetch(conn)
 	defer tally.end()
 	defer conn.Close()
 	defer context.AfterFunc(s.cut, conn.Close)()
-	messages := conn.Open(new(bitset.BitSet))
+	messages := conn.Open(fetch.Progress.Shown())
 
 	err := s.download(conn, fetch, tally, messages)
 	// However it ended, count what the remote has already sent.
@@ -162,7 +221,7 @@ func (s *stay) talk(conn *wire.Conn) error {
 	tally.wait(wire.WaitNothing)
 	conn.HangUp()
 	defer time.AfterFunc(drainMax, conn.Close).Stop()
-	blocksLeft := 2 * wire.PipelineBlocksMax
+	blocksLeft := 2 * fetch.PipelineMax()
 	for message := range messages {
 		if message.Type == pp.Piece {
 			tally.Payload(len(message.Piece))

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -34,23 +35,33 @@ func TestDialable(t *testing.T) {
 
 func TestAClosedAuditIsShownOnlyToItsMembersHosts(t *testing.T) {
 	for _, test := range []struct {
-		listen, member, caller string
-		want                   bool
+		member, caller string
+		want           bool
 	}{
-		{"192.0.2.1:1", "198.51.100.7:1", "198.51.100.7", true},
-		{"192.0.2.1:1", "198.51.100.7:1", "198.51.100.8", false},
-		{"192.0.2.1:1", "198.51.100.7:1", "10.0.0.1", false},
-		{"192.0.2.1:1", "10.0.0.1:1", "10.0.1.2", true},
-		{"192.0.2.1:1", "10.0.0.1:1", "198.51.100.7", false},
-		{"[2001:db8::1]:1", "[2001:db8:0:1::2]:1", "2001:db8:0:1::3", true},
-		{"[2001:db8::1]:1", "[2001:db8:0:1::2]:1", "2001:db8:0:2::2", false},
+		{"198.51.100.7:1", "198.51.100.7", true},
+		{"198.51.100.7:1", "198.51.100.8", false},
+		{"198.51.100.7:1", "10.0.0.1", false},
+		{"10.0.0.1:1", "10.0.1.2", true},
+		{"10.0.0.1:1", "198.51.100.7", false},
+		{"[2001:db8:0:1::2]:1", "2001:db8:0:1::3", true},
+		{"[2001:db8:0:1::2]:1", "2001:db8:0:2::2", false},
 	} {
-		closed := &errand{Assignment: model.Assignment{Kind: model.AuditClosed}}
-		s := newStay(new(Machine), closed, new(wire.Torrent), netip.MustParseAddrPort(test.listen))
+		closed := &errand{Errand: model.Errand{Assignment: model.Assignment{Kind: model.AuditClosed}}, post: new(post)}
+		s := newStay(new(Machine), closed, &wire.Torrent{Size: 1, PieceLength: 1}, 0)
 		s.learn([]netip.AddrPort{netip.MustParseAddrPort(test.member)}) // the stay never runs, so dials nobody
 		p := &post{stays: map[model.InfoHash]*stay{{}: s}}
 		if got := len(p.swarms(netip.MustParseAddr(test.caller))) > 0; got != test.want {
 			t.Errorf("%+v: got %t", test, got)
 		}
+	}
+}
+
+func TestARotatedTokenFindsTheSameSpool(t *testing.T) {
+	first := spoolName("lh_witness_FIRST")
+	if got := spoolName("lh_witness_SECOND." + first); got != first {
+		t.Errorf("the spool is %q, and was %q", got, first)
+	}
+	if got := spoolName("lh_witness_X./../../../../etc"); strings.Contains(got, "/") {
+		t.Errorf("the spool is %q", got)
 	}
 }

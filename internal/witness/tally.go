@@ -14,9 +14,12 @@ import (
 // a second, so a longer one means that this machine stalled, and not the remote.
 const stepMax = 2 * time.Second
 
-// tally is what one connection has shown since the last report.
+// tally is what one connection has shown since it was last collected.
 type tally struct {
 	conn *wire.Conn
+	// remote is the endpoint under which the meter keeps what this connection takes.
+	remote netip.AddrPort
+	probe  *probe
 
 	mu               sync.Mutex
 	received, failed int64
@@ -29,6 +32,7 @@ type tally struct {
 
 // Payload implements wire.Observer.
 func (t *tally) Payload(bytes int) {
+	t.probe.noteBlock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.received += int64(bytes)
@@ -83,34 +87,54 @@ func (t *tally) moveTo(sighting *model.Sighting) (ended bool) {
 	sighting.Pieces = append(sighting.Pieces, t.pieces...)
 	sighting.WantedMs += t.wanted.Milliseconds()
 	sighting.UnchokedMs += t.unchoked.Milliseconds()
-	t.received, t.failed, t.pieces, t.wanted, t.unchoked = 0, 0, nil, 0, 0
+	t.received, t.failed, t.pieces, t.wanted, t.unchoked = 0, 0, nil, t.wanted%time.Millisecond, t.unchoked%time.Millisecond
 	return t.ended
 }
 
-// sightings clears the tallies into one sighting for each remote, and returns the
-// tallies that go on. Connections are matched by endpoint where the port is known,
-// because some clients draw a new peer id for each.
-func sightings(tallies []*tally, spanMs int64) (peers []model.Sighting, open []*tally) {
-	type remote struct {
-		addr   netip.AddrPort
-		peerID model.PeerID
+// sightings is a report in the making, with one sighting for each remote.
+type sightings struct {
+	peers []model.Sighting
+	index map[remote]int
+}
+
+// remote is matched by endpoint where the port is known, because some clients draw
+// a new peer id for each connection.
+type remote struct {
+	addr   netip.AddrPort
+	peerID model.PeerID
+}
+
+// collect clears the tallies into the sightings, calls took for each that has new
+// payload, and returns those that go on.
+func (s *sightings) collect(tallies []*tally, took func(remote netip.AddrPort, bytes int64)) []*tally {
+	if s.index == nil {
+		s.index = map[remote]int{}
 	}
-	places := map[remote]int{}
-	open = slices.DeleteFunc(tallies, func(t *tally) bool {
+	return slices.DeleteFunc(tallies, func(t *tally) bool {
 		key := remote{addr: t.conn.Remote()}
 		if key.addr.Port() == 0 {
 			key.peerID = t.conn.PeerID
 		}
-		place, ok := places[key]
-		if !ok {
-			place, places[key] = len(peers), len(peers)
-			peers = append(peers, model.Sighting{PeerID: t.conn.PeerID, Addr: key.addr, Checked: true})
+		i, known := s.index[key]
+		if !known {
+			i, s.index[key] = len(s.peers), len(s.peers)
+			s.peers = append(s.peers, model.Sighting{PeerID: t.conn.PeerID, Addr: key.addr, Checked: true})
 		}
-		return t.moveTo(&peers[place])
+		before := s.peers[i].Received
+		ended := t.moveTo(&s.peers[i])
+		if added := s.peers[i].Received - before; added > 0 {
+			took(t.remote, added)
+		}
+		return ended
 	})
+}
+
+// over returns the sightings for a period of the given length.
+func (s *sightings) over(spanMs int64) []model.Sighting {
+	peers := slices.Clone(s.peers)
 	for i := range peers { // two connections to one remote can overlap
 		peers[i].WantedMs = min(peers[i].WantedMs, spanMs)
 		peers[i].UnchokedMs = min(peers[i].UnchokedMs, spanMs)
 	}
-	return peers, open
+	return peers
 }

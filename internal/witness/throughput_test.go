@@ -11,22 +11,18 @@ import (
 )
 
 // BenchmarkMachine runs one machine as a process limited to two cores, whose 16
-// witnesses each take 256 MiB from an anacrolix seeder in this process.
+// witnesses each take 224 MiB from a new anacrolix seeder in this process.
 func BenchmarkMachine(b *testing.B) {
 	for name, change := range map[string]func(*torrent.ClientConfig){"plain": plainWithoutFast, "rc4": requireRC4} {
 		b.Run(name, func(b *testing.B) {
 			c, content := newCluster(b), &swarm.Content{Seed: 30, Size: 256 * mebibyte}
-			var seeders []seeder
-			for range 16 {
-				seeders = append(seeders, seed(b, content, content, change))
-			}
 			child, kill := spawn(b, c, b.TempDir(), "GOMAXPROCS=2")
 			var verifiedBits float64
 			for b.Loop() {
 				c.with(func() { c.events = nil })
 				var errands []model.Errand
-				for _, s := range seeders {
-					errands = append(errands, c.assign(model.AuditServing, content, content.Size, time.Hour, s.addr))
+				for range 16 {
+					errands = append(errands, c.assign(model.AuditServing, content, content.Size/8*7, time.Hour, seed(b, content, content, change).addr))
 				}
 				for _, errand := range errands {
 					verifiedBits += 8 * float64(len(c.finished(errand).peers[errand.Dial[0]].Pieces)) * float64(content.Torrent().PieceLength)

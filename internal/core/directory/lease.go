@@ -25,8 +25,9 @@ const (
 // both run each task, and the member would serve twice what the cluster counted.
 type Host struct {
 	// Status is the latest of the process that holds the lease, since LeasedAtMs.
-	Status     model.HostStatus
-	LeasedAtMs int64
+	// SpoolSinceMs is when the first process with the same spool got it.
+	Status                   model.HostStatus
+	LeasedAtMs, SpoolSinceMs int64
 	// RivalAtMs is when another process last asked for the lease, from RivalAddr.
 	RivalAtMs int64
 	RivalAddr netip.Addr
@@ -41,12 +42,20 @@ type Host struct {
 func (h *Host) Code(c *codec.Coder) {
 	h.Status.Code(c)
 	codec.Int(c, &h.LeasedAtMs)
+	codec.Int(c, &h.SpoolSinceMs)
 	codec.Int(c, &h.RivalAtMs)
 	codec.Addr(c, &h.RivalAddr)
 	codec.Bool(c, &h.Retired)
 	h.FirstToken.Code(c)
 	codec.Slice(c, &h.Days)
 	h.Total.Code(c)
+}
+
+// MayHaveBegun reports whether an earlier holder of the lease may have begun a task,
+// unknown to the present one. A spool notes the tasks begun, but a trial must not
+// run twice even if the spool was copied.
+func (h *Host) MayHaveBegun(task *model.Assignment) bool {
+	return task.FromMs < h.SpoolSinceMs || task.Kind == model.AuditTrial && task.FromMs < h.LeasedAtMs
 }
 
 // WorkDay is a host's work in one UTC day.
@@ -108,6 +117,9 @@ var RenewLease = machine.Command(100, func(d *Directory, at machine.Stamp, r *Le
 		}
 		if h.Status.Process != "" { // otherwise it already had the host when the level rose
 			h.LeasedAtMs = at.AtMs
+		}
+		if !yields {
+			h.SpoolSinceMs = h.LeasedAtMs
 		}
 		h.Status = model.HostStatus{}
 	}

@@ -116,7 +116,7 @@ func (d *demo) runWitnessMachine(ctx context.Context, number int) error {
 		return err
 	}
 	machine, err := witness.Open(witness.Config{
-		APIURLs: d.cluster.APIURLs(), Token: token, Listen: netip.AddrPortFrom(swarm.Loopback(community.Members+number), 0),
+		APIURLs: d.cluster.APIURLs(), Token: token, Listen: []netip.AddrPort{netip.AddrPortFrom(swarm.Loopback(community.Members+number), 0)},
 		Witnesses: 16, BudgetBytesPerSec: 12_500_000, SpoolDir: filepath.Join(d.dir, name), Log: d.log,
 	})
 	if err != nil {

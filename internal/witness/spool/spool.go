@@ -1,5 +1,6 @@
 // Package spool keeps a witness machine's events on disk until the cluster has
-// acknowledged them, and remembers which errands the machine has begun.
+// acknowledged them. It also keeps what a restart must not forget: which errands the
+// machine has begun, what its open stays have seen, and its counters.
 package spool
 
 import (
@@ -17,8 +18,11 @@ import (
 
 // A key is one of these prefixes and a big-endian number.
 const (
-	eventPrefix  = 'e' // position in the queue -> the event's line
-	errandPrefix = 'r' // errand id -> when it ends
+	eventPrefix   = 'e' // position in the queue -> the event's line
+	errandPrefix  = 'r' // errand id -> when it ends
+	draftPrefix   = 'd' // errand id -> the line that stands for its next report, should the process die
+	counterPrefix = 'c' // hash of a name -> its count, and when it was last used
+	processPrefix = 'p' // zero -> the name of the latest process
 )
 
 // Spool is a durable queue. Any goroutine may add to it; one reads and removes.
@@ -29,6 +33,8 @@ type Spool struct {
 	mu           sync.Mutex
 	head, tail   uint64 // the queue is the positions in [head, tail)
 	pendingBytes int64
+
+	counting sync.Mutex // held while a counter is read and written back
 }
 
 // Open opens or creates the spool in dir. It fails if another process has it open.
@@ -47,6 +53,9 @@ func Open(fs vfs.FS, dir string) (*Spool, error) {
 		s.pendingBytes += int64(len(line))
 		return true
 	})
+	if err == nil {
+		err = s.queueDrafts()
+	}
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
@@ -56,10 +65,30 @@ func Open(fs vfs.FS, dir string) (*Spool, error) {
 // Close releases the spool.
 func (s *Spool) Close() error { return s.db.Close() }
 
-// Add appends an event, and returns once it is on disk.
-func (s *Spool) Add(line []byte) error {
+// Draft durably keeps a report that is queued at the next Open, unless the errand
+// has another draft or an event before that.
+func (s *Spool) Draft(errand uint64, line []byte) error {
+	return s.db.Set(key(draftPrefix, errand), line, pebble.Sync)
+}
+
+func (s *Spool) queueDrafts() error {
+	var failure error
+	err := s.scan(draftPrefix, 0, func(errand uint64, line []byte) bool {
+		failure = s.Add(errand, line)
+		return failure == nil
+	})
+	return errors.Join(err, failure)
+}
+
+// Add appends an event of an errand in place of its draft, and returns once it is on disk.
+func (s *Spool) Add(errand uint64, line []byte) error {
+	batch := s.db.NewBatch()
+	defer batch.Close()
 	s.mu.Lock()
-	err := s.db.Set(key(eventPrefix, s.tail), line, pebble.NoSync)
+	err := errors.Join(batch.Delete(key(draftPrefix, errand), nil), batch.Set(key(eventPrefix, s.tail), line, nil))
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
 	if err == nil {
 		s.tail++
 		s.pendingBytes += int64(len(line))
@@ -121,22 +150,43 @@ func (s *Spool) Begin(errand uint64, endMs int64) error {
 
 // Begun reports whether Begin has noted an errand.
 func (s *Spool) Begun(errand uint64) (bool, error) {
-	_, closer, err := s.db.Get(key(errandPrefix, errand))
+	note, err := s.get(key(errandPrefix, errand))
+	return note != nil, err
+}
+
+// Succeed durably notes the name of the process that has opened the spool, and
+// returns that of the one before.
+func (s *Spool) Succeed(process string) (previous string, _ error) {
+	name, err := s.get(key(processPrefix, 0))
+	if err != nil {
+		return "", err
+	}
+	return string(name), s.db.Set(key(processPrefix, 0), []byte(process), pebble.Sync)
+}
+
+// get returns nil for a key that is not there.
+func (s *Spool) get(key []byte) ([]byte, error) {
+	value, closer, err := s.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return false, nil
+		return nil, nil
 	}
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	return true, closer.Close()
+	value = bytes.Clone(value)
+	return value, closer.Close()
 }
 
 // Forget drops the notes of the errands that over says cannot come again.
 func (s *Spool) Forget(over func(errand uint64, endMs int64) bool) error {
+	return s.drop(errandPrefix, func(errand uint64, end []byte) bool { return over(errand, int64(binary.BigEndian.Uint64(end))) })
+}
+
+func (s *Spool) drop(prefix byte, chosen func(number uint64, value []byte) bool) error {
 	var failure error
-	err := s.scan(errandPrefix, 0, func(errand uint64, end []byte) bool {
-		if over(errand, int64(binary.BigEndian.Uint64(end))) {
-			failure = s.db.Delete(key(errandPrefix, errand), pebble.NoSync)
+	err := s.scan(prefix, 0, func(number uint64, value []byte) bool {
+		if chosen(number, value) {
+			failure = s.db.Delete(key(prefix, number), pebble.NoSync)
 		}
 		return failure == nil
 	})

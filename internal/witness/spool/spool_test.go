@@ -2,6 +2,7 @@ package spool_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -30,15 +31,15 @@ func TestPowerLossKeepsWhatWasAdded(t *testing.T) {
 	s := open(t, disk)
 	check(t, s.Begin(7, 5000))
 	for i := range 5 {
-		check(t, s.Add(fmt.Appendf(nil, "%d", i)))
+		check(t, s.Add(7, fmt.Appendf(nil, "%d", i)))
 	}
 	delivered, err := s.Peek(2, 100)
 	check(t, err)
 	check(t, s.Remove(delivered))
-	check(t, s.Add([]byte("5")))
+	check(t, s.Add(7, []byte("5")))
 
 	s = open(t, disk.CrashClone(vfs.CrashCloneCfg{}))
-	check(t, s.Add([]byte("6")))
+	check(t, s.Add(7, []byte("6")))
 	lines, err := s.Peek(100, 100)
 	check(t, err)
 	if got := bytes.Join(lines, nil); string(got) != "23456" || s.PendingBytes() != 5 {
@@ -49,5 +50,34 @@ func TestPowerLossKeepsWhatWasAdded(t *testing.T) {
 		if begun, err := s.Begun(7); err != nil || begun != want {
 			t.Errorf("after forgetting up to %d ms past its end: begun %t, error %v", beforeMs, begun, err)
 		}
+	}
+}
+
+func TestOnlyTheLastDraftOfAnUnreportedStayIsQueued(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s := open(t, disk)
+	check(t, errors.Join(s.Draft(1, []byte("a")), s.Draft(2, []byte("b")), s.Add(2, []byte("B")), s.Draft(1, []byte("A"))))
+	for range 2 {
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		lines, err := open(t, disk).Peek(100, 100)
+		if got := bytes.Join(lines, nil); err != nil || string(got) != "BA" {
+			t.Errorf("the queue is %q, error %v", got, err)
+		}
+	}
+}
+
+func TestCountersLastWhileTheyAreUsed(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	count := func(name string, add, nowMs int64) int64 {
+		value, err := s.Count(name, add, nowMs)
+		check(t, err)
+		return value
+	}
+	count("used", 3, 10)
+	count("idle", 4, 10)
+	count("used", 2, 30)
+	check(t, s.ForgetCounters(20))
+	if used, idle := count("used", 0, 40), count("idle", 0, 40); used != 5 || idle != 0 {
+		t.Errorf("the counters are %d and %d", used, idle)
 	}
 }

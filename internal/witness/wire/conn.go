@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	// PipelineBlocksMax is the most requests that we keep outstanding on one
-	// connection. Clients queue 250 or more, but anacrolix/torrent 1.59 deadlocks
+	// DeepPipelineBlocks is the most requests that a probe keeps outstanding on one connection.
+	DeepPipelineBlocks = 250
+	// PipelineBlocksMax is the most that anything else does. Clients queue 250 or more, but anacrolix/torrent 1.59 deadlocks
 	// when more than 1 MiB is asked of it, and would then look like a faker.
 	PipelineBlocksMax = 64
 	// queuedMessagesMax holds a full pipeline of blocks and of requests, so two
@@ -46,15 +47,18 @@ type Conn struct {
 	// PeerID is the remote's, as seen on the wire.
 	PeerID model.PeerID
 
-	socket    net.Conn
-	addr      netip.Addr
-	stream    io.ReadWriter // the socket, or its encrypted form
-	bits      pp.PeerExtensionBits
-	port      atomic.Uint32
-	unsent    bytes.Buffer
-	lastWrite time.Time
-	closed    context.Context
-	close     context.CancelFunc
+	socket net.Conn
+	window *smallWindow // set for uTP at a port from ListenSmall
+	addr   netip.Addr
+	stream io.ReadWriter // the socket, or its encrypted form
+	bits   pp.PeerExtensionBits
+	port   atomic.Uint32
+	// queueBlocks is how many requests the remote says that it queues, or zero.
+	queueBlocks atomic.Int64
+	unsent      bytes.Buffer
+	lastWrite   time.Time
+	closed      context.Context
+	close       context.CancelFunc
 }
 
 // Remote returns the peer's address and the port where it listens, which is zero
@@ -69,6 +73,13 @@ func (c *Conn) Fast() bool { return c.bits.SupportsFast() }
 // Open queues our opening messages, which offer the pieces in have, and returns
 // the remote's messages. The channel closes when the connection ends.
 func (c *Conn) Open(have *bitset.BitSet) <-chan *pp.Message {
+	c.greet(have)
+	messages := make(chan *pp.Message, queuedMessagesMax)
+	go c.read(messages)
+	return messages
+}
+
+func (c *Conn) greet(have *bitset.BitSet) {
 	switch pieces := c.Self.Torrent.Pieces(); {
 	case c.Fast() && have.None():
 		c.Send(pp.Message{Type: pp.HaveNone})
@@ -82,33 +93,44 @@ func (c *Conn) Open(have *bitset.BitSet) <-chan *pp.Message {
 		c.Send(pp.Message{Type: pp.Bitfield, Bitfield: field})
 	}
 	if c.bits.SupportsExtended() {
-		hello := pp.ExtendedHandshakeMessage{Port: int(c.Self.Listen.Port()), Reqq: PipelineBlocksMax}
+		hello := pp.ExtendedHandshakeMessage{Port: int(c.Self.Listen.Port()), Reqq: PipelineBlocksMax, V: c.Self.Client}
 		c.Send(pp.Message{Type: pp.Extended, ExtendedPayload: bencode.MustMarshal(hello)})
 	}
-	messages := make(chan *pp.Message, queuedMessagesMax)
-	go c.read(messages)
-	return messages
+}
+
+func (c *Conn) decoder() *pp.Decoder {
+	return &pp.Decoder{R: bufio.NewReader(c.stream), Pool: &blockPool, MaxLength: pp.Integer(messageBytesMax + c.Self.Torrent.Pieces()/8)}
+}
+
+// next reads up to the next message of the basic protocol or the Fast extension.
+func (c *Conn) next(decoder *pp.Decoder) (*pp.Message, error) {
+	for {
+		message := new(pp.Message)
+		if err := c.socket.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
+			return nil, err
+		}
+		if err := decoder.Decode(message); err != nil {
+			return nil, err
+		}
+		if message.Type == pp.Extended {
+			c.noteHello(message)
+		} else if !message.Keepalive && message.Type < pp.Extended {
+			return message, nil
+		}
+	}
 }
 
 // read passes on the messages that matter, each of at most a block apart from
 // one bitfield, which bounds the memory that a remote can tie up.
 func (c *Conn) read(messages chan<- *pp.Message) {
 	defer close(messages)
-	decoder := pp.Decoder{
-		R: bufio.NewReader(c.stream), Pool: &blockPool,
-		MaxLength: pp.Integer(messageBytesMax + c.Self.Torrent.Pieces()/8),
-	}
-	sawBitfield := false
+	decoder, sawBitfield := c.decoder(), false
 	for {
-		message := new(pp.Message)
-		if c.socket.SetReadDeadline(time.Now().Add(silenceTimeout)) != nil || decoder.Decode(message) != nil {
+		message, err := c.next(decoder)
+		if err != nil {
 			return
 		}
-		switch {
-		case message.Type == pp.Extended:
-			c.notePort(message)
-			continue
-		case message.Keepalive, message.Type > pp.Extended, message.Type == pp.Bitfield && sawBitfield && len(messages) > 0:
+		if message.Type == pp.Bitfield && sawBitfield && len(messages) > 0 {
 			continue
 		}
 		sawBitfield = sawBitfield || message.Type == pp.Bitfield
@@ -120,17 +142,34 @@ func (c *Conn) read(messages chan<- *pp.Message) {
 	}
 }
 
-// notePort takes an incoming peer's listening port from its extension handshake
-// (BEP 10). Every other extension message is dropped, peer exchange included.
-func (c *Conn) notePort(message *pp.Message) {
+// noteHello takes the remote's listening port and the length of its queue from its
+// extension handshake (BEP 10). Every other extension message is dropped, peer exchange included.
+func (c *Conn) noteHello(message *pp.Message) {
 	var hello struct {
-		Port int64 `bencode:"p"`
+		Port  int64 `bencode:"p"`
+		Queue int64 `bencode:"reqq"`
 	}
 	decoder := bencode.NewDecoder(bytes.NewReader(message.ExtendedPayload))
 	decoder.MaxStrLen = messageBytesMax // the default lets ten bytes allocate 128 MiB
-	if message.ExtendedID == pp.HandshakeExtendedID && decoder.Decode(&hello) == nil && hello.Port > 0 && hello.Port <= math.MaxUint16 {
+	if message.ExtendedID != pp.HandshakeExtendedID || decoder.Decode(&hello) != nil {
+		return
+	}
+	c.queueBlocks.Store(hello.Queue)
+	if hello.Port > 0 && hello.Port <= math.MaxUint16 {
 		c.port.CompareAndSwap(0, uint32(hello.Port))
 	}
+}
+
+// deepestPipeline returns the most requests that the remote can be trusted to queue.
+func (c *Conn) deepestPipeline() int {
+	const anacrolixPrefix = "-GT"
+	if bytes.HasPrefix(c.PeerID[:], []byte(anacrolixPrefix)) {
+		return PipelineBlocksMax
+	}
+	if stated := c.queueBlocks.Load(); stated > 0 {
+		return int(min(stated, DeepPipelineBlocks))
+	}
+	return DeepPipelineBlocks
 }
 
 // Send queues a message for the next Flush.

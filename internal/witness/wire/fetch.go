@@ -16,10 +16,7 @@ const (
 	// failedPiecesMax bad pieces end the connection, so that one poisoner cannot
 	// use up a quota that honest peers would fill.
 	failedPiecesMax = 2
-	// strayBlocksMax blocks that nobody asked for end the connection. Blocks in
-	// flight at a choke or a cancel come to at most one pipeline.
-	strayBlocksMax = 2 * PipelineBlocksMax
-	rejectBackoff  = 250 * time.Millisecond
+	rejectBackoff   = 250 * time.Millisecond
 	// recheckEvery is how soon a fetch notices a piece that another has released.
 	recheckEvery = 500 * time.Millisecond
 )
@@ -60,6 +57,10 @@ type FetchOptions struct {
 	// have outstanding. Blocks outstanding when a connection ends keep theirs, so it
 	// also bounds, for good, what remotes can have sent and we never got.
 	InFlight *semaphore.Weighted
+	// Deep fills the deepest pipeline that the remote takes, from the first request.
+	Deep bool
+	// Progress, if set, is what the remote is shown of our download.
+	Progress *Progress
 	// Patience is how long a silent remote keeps the pieces that it has begun.
 	Patience time.Duration
 }
@@ -70,9 +71,8 @@ type Fetch struct {
 	FetchOptions
 	conn *Conn
 
-	has, allowedFast *bitset.BitSet
-	unchoked         bool
-	interested       bool
+	remoteState
+	interested bool
 
 	pieces      []*piece
 	outstanding int
@@ -89,8 +89,23 @@ type Fetch struct {
 
 // NewFetch starts downloading from a connection.
 func NewFetch(conn *Conn, options FetchOptions) *Fetch {
-	pieces := conn.Self.Torrent.Pieces()
-	return &Fetch{FetchOptions: options, conn: conn, has: bitset.New(pieces), allowedFast: bitset.New(pieces)}
+	return &Fetch{FetchOptions: options, conn: conn, remoteState: newRemoteState(conn.Self.Torrent)}
+}
+
+// PipelineMax returns the most requests that the fetch keeps outstanding.
+func (f *Fetch) PipelineMax() int {
+	if f.Deep {
+		return f.conn.deepestPipeline()
+	}
+	return PipelineBlocksMax
+}
+
+// pipelineBlocks returns how many requests should be outstanding now.
+func (f *Fetch) pipelineBlocks() int {
+	if f.Deep {
+		return f.PipelineMax()
+	}
+	return min(pipelineBlocksMin+f.recentBlocks/2, PipelineBlocksMax)
 }
 
 // RemoteComplete reports whether the remote says that it has every piece.
@@ -98,29 +113,14 @@ func (f *Fetch) RemoteComplete() bool { return f.has.All() }
 
 // Handle takes one message from the remote. An error ends the connection.
 func (f *Fetch) Handle(message *pp.Message, now time.Time) error {
-	index, pieces := uint(message.Index), f.conn.Self.Torrent.Pieces()
+	f.remoteState.handle(message)
 	switch message.Type {
 	case pp.Choke:
-		f.unchoked = false
 		if !f.conn.Fast() { // with the extension, each request gets its own reject
 			f.forgetRequests()
 		}
 	case pp.Unchoke:
-		f.unchoked, f.progressAt, f.retryAt = true, now, now
-	case pp.Have:
-		if index < pieces {
-			f.has.Set(index)
-		}
-	case pp.AllowedFast:
-		if index < pieces {
-			f.allowedFast.Set(index)
-		}
-	case pp.HaveAll:
-		f.has = bitset.New(pieces).Complement()
-	case pp.Bitfield:
-		for piece := range min(pieces, uint(len(message.Bitfield))) {
-			f.has.SetTo(piece, message.Bitfield[piece])
-		}
+		f.progressAt, f.retryAt = now, now
 	case pp.Reject:
 		if p, block := f.find(message); p != nil && p.blocks[block] == blockRequested {
 			p.blocks[block] = blockWanted
@@ -145,9 +145,10 @@ func (f *Fetch) find(message *pp.Message) (*piece, int) {
 
 func (f *Fetch) receive(message *pp.Message, now time.Time) error {
 	f.Observer.Payload(len(message.Piece))
+	f.Progress.take(len(message.Piece))
 	p, block := f.find(message)
 	if p == nil || p.blocks[block] != blockRequested {
-		if f.strayBlocks++; f.strayBlocks > strayBlocksMax {
+		if f.strayBlocks++; f.strayBlocks > 2*f.PipelineMax() { // a choke or a cancel leaves at most one pipeline in flight
 			return ErrStrayBlocks
 		}
 		return nil
@@ -163,10 +164,12 @@ func (f *Fetch) receive(message *pp.Message, now time.Time) error {
 	f.Observer.Piece(p.index, verified)
 	f.pieces = slices.DeleteFunc(f.pieces, func(other *piece) bool { return other == p })
 	f.Needs.release(p.index, verified, 0)
-	if !verified {
-		if f.failedPieces++; f.failedPieces >= failedPiecesMax {
-			return ErrBadPieces
-		}
+	if verified {
+		f.Progress.finish(p.index)
+		return nil
+	}
+	if f.failedPieces++; f.failedPieces >= failedPiecesMax {
+		return ErrBadPieces
 	}
 	return nil
 }
@@ -225,7 +228,10 @@ func (f *Fetch) Pump(now time.Time) (Wait, time.Duration) {
 	} else if !f.unchoked && f.outstanding == 0 {
 		f.abandon(func(p *piece) bool { return p.missingBytes == p.sizeBytes && !f.allowedFast.Test(p.index) })
 	}
-	if wanted := len(f.pieces) > 0 || f.Needs.wantsAny(f.has); wanted != f.interested {
+	for _, piece := range f.Progress.catchUp(f.pieces) {
+		f.conn.Send(pp.Message{Type: pp.Have, Index: pp.Integer(piece)})
+	}
+	if wanted := len(f.pieces) > 0 || f.Needs.wantsAny(f.offered()); wanted != f.interested {
 		f.interested = wanted
 		kind := pp.NotInterested
 		if wanted {
@@ -247,13 +253,16 @@ func (f *Fetch) Pump(now time.Time) (Wait, time.Duration) {
 	return WaitUnchoke, delay
 }
 
+// offered returns the pieces that the fetch may begin.
+func (f *Fetch) offered() *bitset.BitSet { return f.Progress.allowed(f.has, f.pieces) }
+
 // request fills the pipeline. It returns how soon it might fill it further, and
 // whether our own limits stopped it.
 func (f *Fetch) request(now time.Time) (delay time.Duration, heldBack bool) {
 	if now.Before(f.retryAt) {
 		return f.retryAt.Sub(now), false
 	}
-	for f.outstanding < min(pipelineBlocksMin+f.recentBlocks/2, PipelineBlocksMax) {
+	for f.outstanding < f.pipelineBlocks() {
 		p, block := f.nextBlock(now)
 		if p == nil {
 			break
@@ -290,10 +299,10 @@ func (f *Fetch) nextBlock(now time.Time) (*piece, int) {
 			return p, block
 		}
 	}
-	if held >= PipelineBlocksMax || len(f.pieces) >= PipelineBlocksMax || !f.unchoked && f.allowedFast.None() {
+	if held >= PipelineBlocksMax || len(f.pieces) >= f.PipelineMax() || !f.unchoked && f.allowedFast.None() {
 		return nil, 0
 	}
-	offered := f.has
+	offered := f.offered()
 	if !f.unchoked {
 		offered = offered.Intersection(f.allowedFast)
 	}

@@ -192,10 +192,10 @@ func TestBrokenConnectionsTogetherLoseAtMostTheAllowance(t *testing.T) {
 func TestAFloodOfUnrequestedBlocksEndsTheConnection(t *testing.T) {
 	r := newRemote(t, 1<<20, 1<<16, true)
 	var err error
-	for sent := 0; err == nil && sent <= strayBlocksMax; sent++ {
+	for sent := 0; err == nil && sent <= 2*PipelineBlocksMax; sent++ {
 		err = r.fetch.Handle(&pp.Message{Type: pp.Piece, Piece: r.data[:BlockBytes]}, r.now)
 	}
-	if !errors.Is(err, ErrStrayBlocks) || len(r.verified) > 0 || r.received != (strayBlocksMax+1)*BlockBytes {
+	if !errors.Is(err, ErrStrayBlocks) || len(r.verified) > 0 || r.received != (2*PipelineBlocksMax+1)*BlockBytes {
 		t.Errorf("error %v after %d bytes", err, r.received)
 	}
 }
@@ -215,7 +215,7 @@ func FuzzMessages(f *testing.F) {
 			if decoder.Decode(&message) != nil || r.fetch.Handle(&message, r.now) != nil {
 				return
 			}
-			r.conn.notePort(&message)
+			r.conn.noteHello(&message)
 			if r.pump(); r.fetch.outstanding < 0 || r.fetch.outstanding > PipelineBlocksMax {
 				t.Fatalf("%d requests are outstanding", r.fetch.outstanding)
 			}

@@ -29,14 +29,19 @@ var (
 type Identity struct {
 	Torrent *Torrent
 	PeerID  model.PeerID
-	// Listen is where we accept connections. We dial from its address.
+	// Listen has the address that we dial from, and the port at which others can dial us, or zero.
 	Listen netip.AddrPort
+	// Client is the program's name in the extension handshake.
+	Client string
 }
 
 // Dial connects to a peer. It tries plain text first, because a client that
 // requires encryption hangs up at once, while one that lacks it may stall.
 func Dial(ctx context.Context, self Identity, remote netip.AddrPort) (*Conn, error) {
-	dialer := DialerFrom(self.Listen.Addr(), handshakeTimeout)
+	return dial(ctx, DialerFrom(self.Listen.Addr(), handshakeTimeout), self, remote)
+}
+
+func dial(ctx context.Context, dialer *net.Dialer, self Identity, remote netip.AddrPort) (*Conn, error) {
 	var failure error
 	for _, encrypt := range []bool{false, true} {
 		socket, err := dialer.DialContext(ctx, "tcp", remote.String())
@@ -98,6 +103,10 @@ func initiate(socket net.Conn, self Identity, encrypt bool) (*Conn, error) {
 // respond does not use peer_protocol.Handshake, which answers any info hash and
 // needs our peer id before it has read which swarm is meant.
 func respond(socket net.Conn, swarms func(netip.Addr) []Identity) (*Conn, error) {
+	known := swarms(remoteAddr(socket))
+	if len(known) == 0 {
+		return nil, errUnknownTorrent
+	}
 	start := make([]byte, len(pp.Protocol))
 	if _, err := io.ReadFull(socket, start); err != nil {
 		return nil, err
@@ -106,7 +115,6 @@ func respond(socket net.Conn, swarms func(netip.Addr) []Identity) (*Conn, error)
 		io.Reader
 		io.Writer
 	}{io.MultiReader(bytes.NewReader(start), socket), socket}
-	known := swarms(remoteAddr(socket))
 	if string(start) != pp.Protocol {
 		keys := func(try func([]byte) bool) {
 			for _, self := range known {

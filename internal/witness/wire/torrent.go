@@ -18,7 +18,8 @@ const BlockBytes = 16 << 10
 // pieceBytesMax is twice the largest piece that any client creates.
 const pieceBytesMax = 512 << 20
 
-// Torrent is what it takes to request and check a torrent's pieces.
+// Torrent is what it takes to request a torrent's pieces and, if it comes from
+// ParseInfo, to check them.
 type Torrent struct {
 	InfoHash    model.InfoHash
 	Size        int64
@@ -39,7 +40,7 @@ func ParseInfo(encoded []byte) (*Torrent, error) {
 }
 
 // Pieces returns how many pieces the torrent has.
-func (t *Torrent) Pieces() uint { return uint(len(t.hashes) / sha1.Size) }
+func (t *Torrent) Pieces() uint { return uint((t.Size-1)/t.PieceLength + 1) }
 
 // PieceBytes returns the size of one piece. Only the last can be short.
 func (t *Torrent) PieceBytes(piece uint) int64 {

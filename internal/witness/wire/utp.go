@@ -14,11 +14,15 @@ import (
 // A datagram's sender can be forged, so only addresses that expected approves are
 // heard or answered.
 func ListenUTP(addr netip.AddrPort, expected func(netip.Addr) bool) (net.Listener, error) {
+	return listenUTP(addr, expected, func(socket net.PacketConn) net.PacketConn { return socket })
+}
+
+func listenUTP(addr netip.AddrPort, expected func(netip.Addr) bool, wrap func(net.PacketConn) net.PacketConn) (net.Listener, error) {
 	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr))
 	if err != nil {
 		return nil, err
 	}
-	listener, err := utp.NewSocketFromPacketConn(gate{socket, expected})
+	listener, err := utp.NewSocketFromPacketConn(wrap(gate{socket, expected}))
 	return utpListener{listener}, err
 }
 

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-const utpHeaderBytes, utpSyn = 20, 4
+const utpSyn = 4
 
 func utpPacket(kind byte, connection, seq, ack uint16, extension byte, rest []byte) []byte {
 	packet := append(make([]byte, utpHeaderBytes), rest...)

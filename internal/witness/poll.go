@@ -1,0 +1,119 @@
+package witness
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/sleep"
+)
+
+// taskRequest is what the machine says of itself in each poll.
+type taskRequest struct {
+	model.Offer
+	Status   model.HostStatus `json:"status"`
+	WantTime bool             `json:"want_time"`
+}
+
+// taskReply is the cluster's answer.
+type taskReply struct {
+	Errands    []model.Errand                 `json:"assignments"`
+	Shapes     map[model.InfoHash]model.Shape `json:"shapes"`
+	IntervalMs int64                          `json:"interval_ms"`
+	NowMs      int64                          `json:"now_ms"`
+}
+
+// keepPolling returns an error if the token is refused or the spool fails.
+func (m *Machine) keepPolling(ctx context.Context, work *errgroup.Group) error {
+	// last is the HTTP status of the previous poll, or zero if no node served it.
+	last, timed, capped := http.StatusOK, false, false
+	for {
+		request, err := m.describe()
+		if err != nil {
+			return err
+		}
+		if request.Status.Capped() && !capped {
+			m.log.Warn("the monthly cap is reached; no more tasks until next month", "bytes", request.Status.MonthBytes)
+		}
+		request.WantTime, capped = !timed, request.Status.Capped()
+		reply, err := m.poll(ctx, &request)
+		status := refusal(err)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case err == nil:
+			status, timed = http.StatusOK, timed || reply.NowMs > 0
+			if err := m.takeUp(ctx, work, &reply); err != nil {
+				return err
+			}
+		case status == http.StatusUnauthorized || status == http.StatusForbidden:
+			return fmt.Errorf("token: the cluster does not take it as a witness machine's: %w", err)
+		case status == http.StatusConflict:
+			m.abandonErrands()
+		}
+		if status != last {
+			m.logChange(status, err)
+		}
+		if last = status; !sleep.For(ctx, m.pollAfter(status)) {
+			return nil
+		}
+	}
+}
+
+func (m *Machine) logChange(status int, err error) {
+	switch status {
+	case http.StatusOK:
+		m.log.Info("fetching assignments again")
+	case http.StatusConflict:
+		m.log.Error("another process uses this token; standing by until it stops", "problem", err)
+	default:
+		m.log.Warn("cannot fetch assignments; trying on", "problem", err)
+	}
+}
+
+// pollAfter slows a process that stands by, since each of its polls goes through the log.
+func (m *Machine) pollAfter(status int) time.Duration {
+	const standByPoll = 2 * time.Second
+	if status == http.StatusConflict {
+		return max(m.pollEvery(), standByPoll)
+	}
+	return m.pollEvery()
+}
+
+// describe offers no witness while the machine has no address or is at its cap, so that it is given no task.
+func (m *Machine) describe() (taskRequest, error) {
+	request := taskRequest{
+		Offer: model.Offer{BytesPerSec: m.config.BudgetBytesPerSec},
+		Status: model.HostStatus{
+			Process: m.process, Replaces: m.replaces, Version: m.config.Version, Level: model.LevelMax, Addrs: m.addresses.Load().public(),
+		},
+	}
+	err := m.meter.fill(&request.Status)
+	for _, p := range m.posts {
+		if addr := p.endpoint(ipv4); addr.IsValid() && !request.Status.Capped() {
+			request.Witnesses = append(request.Witnesses, model.Post{Name: p.name, Addr: addr})
+		}
+	}
+	return request, err
+}
+
+func (m *Machine) poll(ctx context.Context, request *taskRequest) (reply taskReply, err error) {
+	api, askedAt := m.api.next(), time.Now()
+	err = api.JSON(ctx, http.MethodPost, "/v1/witness/tasks", request, &reply)
+	if status := refusal(err); status == http.StatusForbidden || status == http.StatusNotFound {
+		// This is how a node of feature level 1 answers a route that it lacks.
+		err = api.JSON(ctx, http.MethodPost, "/v1/witness/assignments", &request.Offer, &reply)
+	}
+	if err != nil {
+		return reply, err
+	}
+	if reply.NowMs > 0 {
+		m.clock.set(reply.NowMs, askedAt)
+	}
+	m.intervalMs.Store(reply.IntervalMs)
+	return reply, nil
+}

@@ -1,0 +1,217 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/witness/wire"
+)
+
+const (
+	trialHold = model.TrialHoldMs * time.Millisecond
+	// trialBytesMean is what every request is metered as, so that the machine's status gives no length away.
+	trialBytesMean = (2*model.TrialBytesMax - model.TrialBytesMin) / model.TrialSizes
+	// trialDialsMax is how often a member is dialled if it answers and then hangs up before any request.
+	trialDialsMax = 3
+)
+
+// trial is the witness's side of one closed audit. It sends the member at most one
+// request, whose length only the cluster and this machine know.
+//
+// It dials first. Only if that fails does it open a one-time port, which the cluster names
+// in one reply. Someone who shares the member's address could answer in its place
+// there and so learn the length. The port therefore counts every connection for as
+// long as the member's own could come, and the cluster wants exactly one.
+type trial struct {
+	machine *Machine
+	errand  *errand
+	self    wire.Identity
+	// member lists the announcing peer's endpoints.
+	member   []netip.AddrPort
+	progress *wire.Progress
+
+	mu      sync.Mutex
+	report  model.TrialReport
+	reached bool
+	// closed is set when the port counts no more, and first takes the one connection that it serves.
+	closed bool
+	first  chan *wire.Conn
+}
+
+func newTrial(machine *Machine, errand *errand, torrent *wire.Torrent) *trial {
+	t := &trial{
+		machine: machine, errand: errand, self: newIdentity(torrent), first: make(chan *wire.Conn, 1),
+		report: model.TrialReport{Assignment: errand.ID, Final: true},
+	}
+	for _, addr := range errand.Dial {
+		t.member = append(t.member, unmapped(addr))
+	}
+	return t
+}
+
+// run returns an error only when the spool fails.
+func (t *trial) run(ctx context.Context) error {
+	m, e := t.machine, t.errand
+	asking, cancel := context.WithTimeout(e.unlisted, time.Duration(e.ToMs-m.clock.nowMs())*time.Millisecond)
+	defer cancel()
+	complete := true
+	if len(t.member) > 0 && e.TakeBytes > 0 && e.TakeBytes <= model.TrialBytesMax {
+		takenBytes, err := m.meter.tookFrom(t.member[0], t.self.Torrent, 0)
+		t.progress = wire.NewProgress(t.self.Torrent, takenBytes)
+		if err == nil && !t.dial(asking) && asking.Err() == nil {
+			complete, err = t.listen(ctx, asking)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	m.meter.ended(e.Kind, len(t.member) > 0, t.reached)
+	var err error
+	if complete {
+		err = m.record(e, model.WitnessEvent{Trial: &t.report})
+	}
+	if t.report.Requested {
+		err = errors.Join(err, m.meter.took(e.Kind, trialBytesMean))
+	}
+	return err
+}
+
+// dial reports whether the member answered.
+func (t *trial) dial(asking context.Context) bool {
+	for range trialDialsMax {
+		conn := t.connect(asking)
+		if conn == nil {
+			return false
+		}
+		t.reached = true
+		t.ask(asking, conn)
+		if t.report.Requested || !sleep.For(asking, firstRedial) {
+			t.report.Dialled = t.report.Requested
+			break
+		}
+	}
+	return true
+}
+
+// connect tries the member's endpoints in order. All together get three fifths of the
+// time that the member would have to call, which leaves time to be named in its next reply.
+func (t *trial) connect(asking context.Context) *wire.Conn {
+	own := t.machine.addresses.Load()
+	endpoints := slices.DeleteFunc(slices.Clone(t.member), func(to netip.AddrPort) bool { return !dialable(own[familyOf(to.Addr())].local, to) })
+	for _, to := range endpoints {
+		self := t.self
+		self.Listen = netip.AddrPortFrom(own[familyOf(to.Addr())].local, 0)
+		dialling, cancel := context.WithTimeout(asking, t.connectTime()*3/5/time.Duration(len(endpoints)))
+		conn, err := wire.DialSmall(dialling, self, to)
+		cancel()
+		t.machine.meter.dialled(to.Addr(), err == nil)
+		if err == nil {
+			return conn
+		}
+	}
+	return nil
+}
+
+func (t *trial) connectTime() time.Duration {
+	return time.Duration(t.errand.ConnectMs) * time.Millisecond
+}
+
+// ask sends the request once the member has unchoked us, and resets the connection.
+func (t *trial) ask(asking context.Context, conn *wire.Conn) {
+	defer conn.Reset()
+	request, err := conn.PrepareRequest(asking, t.progress, t.errand.Seed)
+	if err != nil {
+		return
+	}
+	t.mu.Lock()
+	t.report.Requested = true
+	t.mu.Unlock()
+	// The time of the reset depends on nothing that happens after this, not even on a failure to send.
+	hold := time.After(trialHold)
+	_ = request.Send(t.errand.TakeBytes)
+	<-hold
+}
+
+// listen opens the one-time port and serves its first connection. The report is not
+// complete if the machine stopped while a second one could still have come.
+func (t *trial) listen(ctx, asking context.Context) (complete bool, _ error) {
+	endpoints, closePorts := t.openPorts(ctx)
+	defer closePorts()
+	if len(endpoints) == 0 {
+		return true, nil
+	}
+	if err := t.machine.record(t.errand, model.WitnessEvent{Trial: &model.TrialReport{Assignment: t.errand.ID, Ports: endpoints}}); err != nil {
+		return false, err
+	}
+	select {
+	case <-asking.Done():
+		t.machine.meter.awaitedCall(t.member[0].Addr(), false)
+		return true, nil
+	case conn := <-t.first:
+		t.reached = true
+		t.machine.meter.awaitedCall(t.member[0].Addr(), true)
+		countedUntil := time.Now().Add(t.connectTime() + model.TrialClockSlackMs*time.Millisecond)
+		t.ask(asking, conn)
+		return !t.report.Requested || sleep.For(ctx, time.Until(countedUntil)), nil
+	}
+}
+
+// openPorts listens in each family that the member has announced from.
+func (t *trial) openPorts(ctx context.Context) (endpoints []netip.AddrPort, closePorts func()) {
+	var ports []*wire.Port
+	for f, own := range t.machine.addresses.Load() {
+		if !own.local.IsValid() || !slices.ContainsFunc(t.member, func(m netip.AddrPort) bool { return familyOf(m.Addr()) == family(f) }) {
+			continue
+		}
+		port, endpoint, err := own.listen(func(addr netip.AddrPort) (*wire.Port, error) { return wire.ListenSmall(addr, t.isMember) })
+		if err != nil {
+			t.machine.log.Warn("cannot open a port for a closed audit", "problem", err)
+			continue
+		}
+		port.Serve(ctx, t.swarms, t.accept)
+		ports, endpoints = append(ports, port), append(endpoints, endpoint)
+	}
+	return endpoints, func() {
+		t.mu.Lock()
+		t.closed = true
+		t.mu.Unlock()
+		if len(t.first) > 0 {
+			(<-t.first).Reset()
+		}
+		for _, port := range ports {
+			port.Close()
+		}
+	}
+}
+
+func (t *trial) isMember(addr netip.Addr) bool {
+	return slices.ContainsFunc(t.member, func(endpoint netip.AddrPort) bool { return endpoint.Addr() == addr })
+}
+
+func (t *trial) swarms(caller netip.Addr) []wire.Identity {
+	if !t.isMember(caller) {
+		return nil
+	}
+	return []wire.Identity{t.self}
+}
+
+// accept counts a connection, and passes on only the first.
+func (t *trial) accept(conn *wire.Conn) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.closed {
+		t.report.Connections++
+	}
+	if t.closed || t.report.Connections > 1 {
+		conn.Reset()
+		return
+	}
+	t.report.ConnectedAtMs = t.machine.clock.nowMs()
+	t.first <- conn
+}

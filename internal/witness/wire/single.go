@@ -1,0 +1,78 @@
+package wire
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+
+	pp "github.com/anacrolix/torrent/peer_protocol"
+)
+
+// DialSmall is Dial with the smallest receive buffer, for one SingleRequest.
+func DialSmall(ctx context.Context, self Identity, remote netip.AddrPort) (*Conn, error) {
+	dialer := DialerFrom(self.Listen.Addr(), handshakeTimeout)
+	dialer.Control = withSmallBuffer(dialer.Control)
+	return dial(ctx, dialer, self, remote)
+}
+
+// SingleRequest asks a remote for the start of one piece, and never reads the answer.
+// With the smallest receive buffer, little more than a packet of that answer
+// crosses the remote's line, whatever its length.
+type SingleRequest struct {
+	conn  *Conn
+	piece uint
+}
+
+// PrepareRequest opens the connection in place of Open, and waits until the remote has
+// unchoked us and offered a piece of at least a block. It knows nothing of the length
+// to be requested, so nothing before the request can depend on that.
+func (c *Conn) PrepareRequest(ctx context.Context, progress *Progress, seed uint64) (*SingleRequest, error) {
+	defer context.AfterFunc(ctx, c.Reset)()
+	torrent := c.Self.Torrent
+	remote, decoder, interested := newRemoteState(torrent), c.decoder(), false
+	c.greet(progress.Shown())
+	for {
+		if err := c.Flush(); err != nil {
+			return nil, err
+		}
+		message, err := c.next(decoder)
+		if err != nil {
+			return nil, err
+		}
+		remote.handle(message)
+		pieces := remote.has.Difference(progress.Shown())
+		if last := torrent.Pieces() - 1; torrent.PieceBytes(last) < BlockBytes {
+			pieces.Clear(last)
+		}
+		count := pieces.Count()
+		if count == 0 || torrent.PieceLength < BlockBytes {
+			continue
+		}
+		if !interested {
+			interested = true
+			c.Send(pp.Message{Type: pp.Interested})
+		}
+		if remote.unchoked {
+			return &SingleRequest{c, pieces.Select(rand.New(rand.NewPCG(seed, 0)).UintN(count))}, ctx.Err()
+		}
+	}
+}
+
+// Send makes the request. Even with an error, part of it may have been sent.
+func (r *SingleRequest) Send(bytes int64) error {
+	if r.conn.window != nil {
+		r.conn.window.stall()
+	}
+	r.conn.Send(pp.Message{Type: pp.Request, Index: pp.Integer(r.piece), Length: pp.Integer(bytes)})
+	return r.conn.Flush()
+}
+
+// Reset ends a connection from DialSmall or ListenSmall with a reset. An orderly close
+// would let the remote send what it still holds.
+func (c *Conn) Reset() {
+	if tcp, ok := c.socket.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // it fails only on a socket that is closed already
+	}
+	c.Close()
+}
