@@ -9,23 +9,32 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	v1 "github.com/lanternhold/lanternhold/internal/core/score/v1"
+	v2 "github.com/lanternhold/lanternhold/internal/core/score/v2"
 )
 
-// Version is the scorer that new windows are sealed for.
-const Version = 1
+// Version returns the scorer that a policy has new windows sealed for.
+func Version(*model.Policy) uint8 { return 1 }
 
 // Window scores one sealed window. It fails only for a version that this build
 // does not have, or a Carry that no scorer wrote.
 func Window(in *evidence.Inputs) (evidence.Result, error) {
-	if in.Version == 1 {
+	switch in.Version {
+	case 1:
 		return v1.Window(in)
+	case evidence.Version2:
+		return v2.Window(in)
 	}
 	return evidence.Result{}, fmt.Errorf("window was sealed for scorer version %d, which this build does not have", in.Version)
 }
 
 // Members returns, in rising order, the members whose priors Window reads.
-// It needs only Version, Window, Claims, Encounters, Trials and Carry.
-func Members(in *evidence.Inputs) []model.MemberID { return v1.Members(in) }
+// It needs only Version, Window, Claims, Later, Encounters, Trials and Carry.
+func Members(in *evidence.Inputs) []model.MemberID {
+	if in.Version == 1 {
+		return v1.Members(in)
+	}
+	return v2.Members(in)
+}
 
 // Excessive reports whether the claim in a closed audit passes what the witness
 // received by more than the tolerance.

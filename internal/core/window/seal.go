@@ -30,7 +30,7 @@ func (b *Book) Draft(window model.Period, clock *Clock, policy *model.Policy) *D
 	}
 	trials, laterTrials := b.splitTrials(window)
 	return &Draft{encounters: b.encounters, laterTrials: laterTrials, Inputs: evidence.Inputs{
-		Version: score.Version, Policy: *policy, Window: window, SealedAtMs: clock.NowMs,
+		Version: score.Version(policy), Policy: *policy, Window: window, SealedAtMs: clock.NowMs,
 		ReportsMissing: b.reportsMissing(window, policy), Missing: b.missingReports(window, policy),
 		Claims: b.claims[:own], Later: b.claims[own:], Trials: trials,
 		Outages: slices.Clone(clock.OutagesAfter(sinceMs)), Carry: b.carry, PreviousMs: b.lastEndMs,

@@ -86,18 +86,3 @@ func (b *Belief) Update(likelihood Weights, claimed float64) (update evidence.Li
 
 // Observe adds witness evidence that the member's record does not have yet.
 func (b *Belief) Observe(update evidence.Likelihoods) { b.sums.Witness = b.sums.Witness.Plus(update) }
-
-// Attendance returns the log of how often the member was in crowds with a large gap, set
-// against its other crowds so that one who races in every swarm does not stand out.
-func (b *Belief) Attendance() float64 {
-	const cleanWeight = 0.3 // fitted
-	return exact.Log((1 + b.sums.Raids.Float()) / (1 + float64(cleanWeight*b.sums.Calms.Float())))
-}
-
-// WithoutAttendance returns the belief without the log odds that attendance has added,
-// and those.
-func (b *Belief) WithoutAttendance() (Belief, exact.Fixed) {
-	rest := *b
-	rest.sums.Regular = 0
-	return rest, b.sums.Regular
-}

@@ -1,0 +1,209 @@
+package v2
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/payment"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/posterior"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/uplink"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/witness"
+)
+
+// overbooking is the likelihood of booking downloads that cannot have happened. No stock
+// client does it, and a ring does it to balance its books. Fitted.
+var overbooking = belief.Weights{1, 50, 50, 50, 50, 50}
+
+// firstSeeding is the likelihood of being a swarm's first seeder, which cannot be a faker,
+// and whose speed is not its swarm's. Fitted.
+var firstSeeding = belief.Weights{1, 0.03, 0.03, 0.03, 0.03, 0.001}
+
+// assessment is one period, scored. Its lists are in the order of the period's accounts.
+type assessment struct {
+	payment.Input
+	period   *period
+	entries  []entry
+	free     freeShares
+	baseline evidence.Baseline
+	// short is by how much the claims exceed the backing, whether downloads reach them or not.
+	short float64
+}
+
+// entry is what is known of one account apart from the books.
+type entry struct {
+	*account
+	finding *evidence.Finding
+	prior   *evidence.Prior
+	// belief leaves out what this account has told the member's record, and has seen added.
+	belief belief.Belief
+	// seen is the evidence of witnesses, which the record gets when the period closes.
+	seen            evidence.Likelihoods
+	uplink, witness evidence.Residual
+}
+
+// assess decides how much of each of a period's accounts is backed, and adds the payments
+// and the evidence to the findings. age is zero for the open period.
+func (s *scorer) assess(p *period, gap balance.Gap, age int64) *assessment {
+	a := &assessment{period: p, free: s.weighFree(p, age)}
+	if len(p.accounts) == 0 {
+		return a
+	}
+	waiting, refuted := float64(a.free.waiting*gap.Received), float64(a.free.refuted*gap.Received)
+	gap.Bytes, gap.Received, gap.Excuse = gap.Bytes+waiting+refuted, max(0, gap.Received-waiting-refuted), gap.Excuse+waiting
+	a.Gap, a.Age, a.short = &gap, age, max(0, p.pooled()-gap.Received)
+
+	s.gather(a)
+	a.Results = posterior.Solve(a.Claims, a.Gap)
+	s.pay(a)
+	s.updateBeliefs(a)
+	s.weighAttendance(a)
+	linkPartners(a)
+	return a
+}
+
+// gather runs the uplink and witness checks, and sets each claim's prior.
+func (s *scorer) gather(a *assessment) {
+	p, n := a.period, len(a.period.accounts)
+	uploads, sums := make([]uplink.Upload, n), make([]witness.Sum, n)
+	var witnessed float64
+	for i := range p.accounts {
+		acc := &p.accounts[i]
+		acc.observed = slices.DeleteFunc(acc.observed, func(sum witness.Sum) bool { return s.in.Policy.Revokes(sum.Host) })
+		uploads[i], sums[i] = s.uploadOf(acc.claimed, acc.activeMs), acc.observed.Total()
+		witnessed += float64(acc.witnessed.Total())
+	}
+	reached := a.Gap.Received + a.Gap.Bytes
+	a.baseline = uplink.Baseline(uploads, min(a.Gap.Received, reached)+witnessed)
+	witnesses := witness.Fit(sums, s.in.PieceLength, reached/(a.Gap.Received+1))
+	crowd := float64(n)
+	if a.Gap.Bytes <= a.Gap.Tolerance()/5 {
+		crowd = 0 // with no gap at all, the crowd's fastest are as fast as they say
+	}
+	a.entries, a.Claims, a.Payees = make([]entry, n), make([]posterior.Claim, n), make([]payment.Payee, n)
+	for i := range p.accounts {
+		e := &a.entries[i]
+		*e = s.entryOf(p, &p.accounts[i])
+		if len(e.observed) > 0 {
+			e.witness, e.seen = witnesses.Residual(&sums[i]), e.belief.Update(witnesses.Likelihood(&sums[i]), float64(e.pooled()))
+			e.belief.Observe(e.seen)
+		}
+		if a.Age == 0 {
+			e.repeat = s.hadGapWith(e.Member, a.Gap.Received)
+		}
+		speed := uplink.Residual(uploads[i], a.baseline, e.prior)
+		e.uplink = evidence.NewResidual(speed)
+		a.Claims[i] = e.claim(p, uplink.Likelihood(speed, a.baseline, crowd))
+		a.Payees[i] = payment.Payee{Paid: float64(e.drawn), Convicted: e.prior.Convicted}
+	}
+}
+
+func (s *scorer) entryOf(p *period, acc *account) entry {
+	s.notePardon(p, acc)
+	prior, known := s.prior(acc.Member)
+	e := entry{account: acc, finding: s.finding(acc.Member), prior: prior}
+	if known {
+		e.belief = belief.FromPrior(prior, acc.sent)
+	}
+	return e
+}
+
+// notePardon is called before an account changes. A pardon has paid all that was held, and reset the record.
+func (s *scorer) notePardon(p *period, a *account) {
+	if prior, _ := s.prior(a.Member); !a.pardoned && p.FromMs <= prior.ForgivenMs {
+		a.pardoned, a.linked, a.prepaid = true, true, a.claimed-a.paid
+		a.sent, a.excused, a.explained = evidence.Likelihoods{}, 0, 0
+	}
+}
+
+// claim leaves out the bytes that a witness accounts for and did not verify, which say nothing either way.
+func (e *entry) claim(p *period, speed belief.Weights) posterior.Claim {
+	const doubtedBelow = 0.1 // fitted
+	usual, least := e.belief.Usual(), float64(e.witnessed.Verified)
+	c := posterior.Claim{
+		Claimed: max(1, least+float64(e.pooled())), Least: least, Most: least + e.reached(p),
+		Prior: belief.Expected(usual), Repeat: e.repeat, Doubted: usual[belief.Honest] < doubtedBelow,
+	}
+	if e.firstSeeder {
+		speed = firstSeeding
+	}
+	if c.Prior = c.Prior.Times(speed); e.overbooked {
+		c.Prior = c.Prior.Times(overbooking)
+	}
+	return c
+}
+
+// hadGapWith reports whether a period of about this size or more holds bytes, and has the member in it.
+func (s *state) hadGapWith(member model.MemberID, received float64) bool {
+	for i := range s.closed {
+		if p := &s.closed[i]; float64(p.received) >= received/2 && bymember.Find(p.accounts, member) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// pay raises each account's payment to its share, as far as the swarm's funds go.
+func (s *scorer) pay(a *assessment) {
+	var drawn float64
+	for _, payee := range a.Payees {
+		if !payee.Convicted {
+			drawn += payee.Paid
+		}
+	}
+	a.Budget = min(float64(balance.Slack*a.Gap.Received), drawn+max(0, s.spendable))
+	for i, share := range payment.Pay(&a.Input) {
+		e := &a.entries[i]
+		more := max(0, min(exact.Amount(share.Backed), e.pooled())-e.drawn)
+		if share.Backed >= float64(e.pooled()) {
+			more = max(0, e.pooled()-e.drawn) // exactly, however large
+		}
+		if e.drawn += more; !e.prior.Convicted {
+			s.funds, s.spendable = signed(float64(s.funds)-float64(more)), s.spendable-float64(more)
+		}
+		if more > 0 {
+			e.finding.Free = append(e.finding.Free, a.free.parts(more, s.size)...)
+		}
+		e.credit(a.Age == 0)
+		e.excuse(share, a)
+	}
+}
+
+// sendsGoodData reports whether the member's unverified bytes can be taken for real.
+func (e *entry) sendsGoodData() bool {
+	failed := slices.ContainsFunc(e.finding.Hosts, func(h evidence.HostObservation) bool { return h.Failed > 0 })
+	return (e.prior.EverVerified || e.finding.Seen) && !e.prior.FailedPiece && !failed
+}
+
+// credit reports the rise in what is backed. In the open period this window's claim is paid
+// before the earlier ones.
+func (e *entry) credit(open bool) {
+	backed, f := model.Add(e.drawn, e.witnessed.Verified), e.finding
+	if e.sendsGoodData() {
+		backed = model.Add(backed, e.witnessed.Unverified)
+	}
+	more := max(0, min(backed, e.claimed)-e.paid)
+	e.paid += more
+	if open {
+		f.Backed = min(more, f.Claimed)
+		more -= f.Backed
+	}
+	more, e.prepaid = max(0, more-e.prepaid), max(0, e.prepaid-more)
+	f.Released = model.Add(f.Released, more)
+	f.ReleasedWeighted = model.Add(f.ReleasedWeighted, model.Scale(more, e.weighted, e.claimed))
+}
+
+// excuse reports the changes in the unpaid bytes that are believed, and that have an innocent cause.
+func (e *entry) excuse(share payment.Share, a *assessment) {
+	unpaid, undrawn := max(0, e.claimed-e.paid-e.prepaid), max(0, e.pooled()-e.drawn)
+	excused := min(unpaid, undrawn, exact.Amount(share.Believed-float64(e.drawn)+0.5))
+	innocent := min(1, (a.Gap.Excuse+a.Gap.Tolerance())/max(1, a.short))
+	explained := max(0, unpaid-undrawn) + min(unpaid, exact.Amount(innocent*float64(undrawn)))
+	f := e.finding
+	f.Excused, e.excused = signed(float64(f.Excused)+float64(excused-e.excused)), excused
+	f.Explained, e.explained = signed(float64(f.Explained)+float64(explained-e.explained)), explained
+}

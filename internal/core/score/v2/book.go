@@ -1,0 +1,292 @@
+package v2
+
+import (
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/uplink"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/witness"
+)
+
+// booked is what a window's events leave to score, once they are in the books.
+type booked struct {
+	downloads.Output
+	// transfers holds all the backing, and foreseen is its end, which later windows enter.
+	transfers, foreseen []balance.Transfer
+	timeline            balance.Timeline
+	// entered sums the window's own backing.
+	entered int64
+	// unbacked sums the downloads that only excuse.
+	unbacked float64
+	// unsettled is the excuses that are not in the books: silent leechers', and foreseen ones.
+	unsettled int64
+	// uploads is in the order of the open accounts.
+	uploads []upload
+}
+
+// upload is one member's claims in the window.
+type upload struct {
+	// Period covers them all, with room for the announces' own delay.
+	model.Period
+	activeMs int64
+	// possible leaves out what it claims to have sent while it had no piece, or too fast.
+	possible int64
+	// own is what the member itself downloaded during Period.
+	own float64
+	// ended is set if a claim came with an event, and so may cover the whole run.
+	ended      bool
+	impossible bool
+}
+
+// book enters the window's downloads, reports and uploads.
+func (s *scorer) book() *booked {
+	if s.open.ToMs == 0 {
+		s.open.FromMs = s.in.Window.FromMs
+	}
+	s.open.ToMs = s.in.Window.ToMs
+	fresh := len(s.history)+len(s.closed)+len(s.downloads.Retired) == 0
+	b := &booked{Output: s.downloads.Book(s.in)}
+	for _, d := range b.Entered {
+		s.enter(b, balance.Transfer{Member: d.Member, Period: d.Period, Bytes: float64(d.Backing)})
+		s.open.excuse = model.Add(s.open.excuse, d.Unbacked+d.Wasted)
+		b.unbacked += float64(d.Unbacked)
+	}
+	s.bookWitnesses(b)
+	s.foresee(b)
+	s.bookUploads(b)
+	if fresh {
+		s.markFirstSeeder()
+	}
+	for _, c := range witness.Compare(s.in, &witness.Swarm{
+		Size: s.size, Downloads: &b.timeline, Uploaders: s.open.members(nil), Leechers: len(s.downloads.Active),
+	}) {
+		// One who first claims after the window is compared then, by its later reports.
+		if a := bymember.Find(s.open.accounts, c.Member); a != nil {
+			a.observed.Add(&c.Sum)
+		}
+	}
+	return b
+}
+
+// enter books backing. A late download, which its first windows could not see coming, first
+// goes to the closed periods that it overlaps and that lack it.
+func (s *scorer) enter(b *booked, t balance.Transfer) {
+	if t.Bytes == 0 {
+		return
+	}
+	b.transfers, b.entered = append(b.transfers, t), model.Add(b.entered, exact.Amount(t.Bytes))
+	s.funds = signed(float64(s.funds) + float64(balance.Slack*t.Bytes))
+	rest, dueMs := t.Bytes, s.in.Policy.DueAfterMs()
+	if t.FromMs < s.in.Window.FromMs && (t.Member == 0 || t.LengthMs() > dueMs) {
+		s.open.late = model.Add(s.open.late, exact.Amount(t.Bytes))
+		for i := range s.closed {
+			// A period's claims reach back before its first window.
+			if p := &s.closed[i]; t.FromMs < p.ToMs && t.ToMs > p.FromMs-dueMs && (t.Member == 0 || t.ToMs > p.ToMs+dueMs) {
+				p.late = model.Add(p.late, exact.Amount(t.Bytes))
+				rest -= s.backfill(p, rest, t.Member)
+			}
+		}
+	}
+	s.open.received = signed(float64(s.open.received) + rest)
+}
+
+// backfill gives a closed period what it lacks of a member's download, and returns how much that was.
+func (s *scorer) backfill(p *period, bytes float64, from model.MemberID) float64 {
+	given := exact.Amount(min(bytes, p.short()))
+	if given == 0 {
+		return 0
+	}
+	late := period{received: given}
+	if d := bymember.Find(s.downloads.Active, from); d != nil && d.Free > 0 {
+		late.free = []freeSource{{d.Key, model.Scale(wholePPM, d.Free, d.Backing)}}
+	}
+	if from != 0 {
+		p.free = mergeFree(p, &late)
+	}
+	p.received, p.excuse = model.Add(p.received, given), max(0, p.excuse-given)
+	s.revisitSoon(p)
+	return float64(given)
+}
+
+func (s *scorer) revisitSoon(p *period) { p.revisitAtMs = min(p.revisitAtMs, s.in.Window.ToMs+1) }
+
+// foresee lists the downloads that a later window will enter.
+func (s *scorer) foresee(b *booked) {
+	entered := len(b.transfers)
+	s.spendable, b.unsettled = float64(s.funds), s.downloads.Silence()
+	for _, d := range b.Foreseen {
+		if d.Backing > 0 {
+			b.transfers = append(b.transfers, balance.Transfer{Member: d.Member, Period: d.Period, Bytes: float64(d.Backing)})
+			s.spendable += float64(balance.Slack * float64(d.Backing))
+		}
+		if d.FromMs < s.in.Window.ToMs+s.in.Policy.GraceMs() {
+			b.unsettled, b.unbacked = model.Add(b.unsettled, d.Unbacked+d.Wasted), b.unbacked+float64(d.Unbacked)
+		}
+	}
+	b.foreseen, b.timeline = b.transfers[entered:], balance.NewTimeline(b.transfers)
+}
+
+// bookWitnesses gives each receipt to the claim that it accounts for, or keeps it for that claim.
+func (s *scorer) bookWitnesses(b *booked) {
+	receipts, observations := s.witnesses.Book(s.in, s.size)
+	var senders []model.MemberID
+	for i := range receipts {
+		r := &receipts[i]
+		if r.Member == 0 {
+			// Its sender shares an address with another member, or is none.
+			s.enter(b, balance.Transfer{Period: r.Period, Bytes: float64(r.Verified)})
+			s.open.excuse = model.Add(s.open.excuse, r.Unverified)
+			continue
+		}
+		s.witnessClosed(r)
+		senders = append(senders, r.Member)
+	}
+	s.unclaimed = bymember.Insert(s.unclaimed, senders)
+	for i := range receipts {
+		if u := bymember.Find(s.unclaimed, receipts[i].Member); u != nil {
+			u.Take(&receipts[i].Bytes, math.MaxInt64)
+			u.atMs = s.in.Window.ToMs
+		}
+	}
+	for _, seen := range observations {
+		f := s.finding(seen.Member)
+		host := hostOf(f, seen.Machine)
+		host.Verified, host.Failed = model.Add(host.Verified, seen.Verified), model.Add(host.Failed, seen.Failed)
+		host.Refuted, f.Seen = host.Refuted || seen.Refuted, f.Seen || seen.Verified > 0
+	}
+	for _, trial := range s.in.Trials {
+		f := s.finding(trial.Member)
+		f.Trials = append(f.Trials, trial)
+	}
+}
+
+// witnessClosed gives a late report to the closed periods that it may concern.
+func (s *scorer) witnessClosed(r *witness.Receipt) {
+	for i := range s.closed {
+		p := &s.closed[i]
+		a := bymember.Find(p.accounts, r.Member)
+		if a == nil || r.ToMs > p.ToMs || r.ToMs <= p.reachesMs {
+			continue
+		}
+		if taken := a.witnessed.Take(&r.Bytes, min(a.pooled(), a.claimed-a.paid)); taken > 0 {
+			p.pooledSum = 0
+			s.revisitSoon(p)
+		}
+	}
+}
+
+// bookUploads enters the window's uploads, and how far the downloads reach each.
+func (s *scorer) bookUploads(b *booked) {
+	var uploaders []model.MemberID
+	for i := range s.in.Claims {
+		if claim := &s.in.Claims[i]; claim.Uploaded > 0 {
+			uploaders = append(uploaders, claim.Member)
+		}
+	}
+	s.open.accounts = bymember.Insert(s.open.accounts, uploaders)
+	b.uploads = s.sumUploads()
+	for i := range b.transfers {
+		t := &b.transfers[i]
+		if at := bymember.Index(s.open.accounts, t.Member); at >= 0 && t.Touches(b.uploads[at].Period) {
+			b.uploads[at].own += t.Bytes
+		}
+	}
+	for i := range s.open.accounts {
+		a, u := &s.open.accounts[i], &b.uploads[i]
+		a.overbooked = a.overbooked || s.downloads.Overbooked(s.in, a.Member)
+		if f := s.finding(a.Member); f.Claimed > 0 {
+			s.notePardon(&s.open, a)
+			s.addUpload(b, a, u, f)
+		}
+		if waiting := bymember.Find(s.unclaimed, a.Member); waiting != nil {
+			a.witnessed.Take(&waiting.Bytes, a.pooled()-a.drawn)
+		}
+	}
+}
+
+// sumUploads adds the window's uploads to the findings, and returns them in the order of the open accounts.
+func (s *scorer) sumUploads() []upload {
+	uploads, graceMs := make([]upload, len(s.open.accounts)), s.in.Policy.GraceMs()
+	for i := range s.in.Claims {
+		claim := &s.in.Claims[i]
+		if claim.Uploaded <= 0 {
+			continue
+		}
+		u, f := &uploads[bymember.Index(s.open.accounts, claim.Member)], s.finding(claim.Member)
+		if f.Claimed == 0 {
+			u.FromMs = claim.FromMs - graceMs
+		}
+		u.FromMs, u.ToMs = min(u.FromMs, claim.FromMs-graceMs), max(u.ToMs, claim.ToMs+graceMs)
+		u.activeMs = model.Add(u.activeMs, max(0, claim.LengthMs()))
+		u.ended = u.ended || claim.Stopped || claim.LeftBefore > 0 && claim.LeftAfter == 0
+		pieceless := claim.LeftBefore == s.size && claim.LeftAfter == s.size && claim.Downloaded == 0
+		if (uplink.Upload{Bytes: float64(claim.Uploaded), Ms: float64(claim.LengthMs() + graceMs)}).Impossible() {
+			u.impossible = true
+		} else if !pieceless {
+			u.possible = model.Add(u.possible, claim.Uploaded)
+		}
+		f.Claimed, f.Weighted = model.Add(f.Claimed, claim.Uploaded), model.Add(f.Weighted, model.Scale(claim.Uploaded, int64(claim.UpPercent), 100))
+		f.ReportsMissing = f.ReportsMissing || s.in.LacksReports(claim.Period)
+	}
+	return uploads
+}
+
+func (s *scorer) addUpload(b *booked, a *account, u *upload, f *evidence.Finding) {
+	earlier := s.history.Since(u.FromMs)
+	others := max(0, b.timeline.Most(u.Period)-u.own) + float64(earlier.Received)
+	fromMs := u.FromMs
+	if u.ended && b.timeline.Most(u.Period) == 0 && earlier.Received == 0 {
+		// Some clients send their counters only with events. Such a claim may have what
+		// nobody else has claimed, however old.
+		others, fromMs = float64(s.history.Since(0).Spare), s.in.Window.ToMs-s.in.Policy.HorizonMs()
+	}
+	if d := bymember.Find(s.downloads.Active, a.Member); d != nil {
+		if d.ToMs <= s.in.Window.FromMs && d.ToMs > fromMs {
+			others = max(0, others-float64(d.Backing))
+		}
+		a.joined, d.Uploading = a.joined || !d.Uploading, true
+	}
+	excuses := float64(b.unsettled) + float64(s.open.excuse) + float64(earlier.Excuse)
+	a.reach = model.Add(a.reach, min(u.possible, exact.Amount(balance.Slack*(others+excuses))))
+	a.claimed, a.weighted, a.activeMs = model.Add(a.claimed, f.Claimed), model.Add(a.weighted, f.Weighted), model.Add(a.activeMs, u.activeMs)
+	f.LogRate = exact.Fix(s.uploadOf(f.Claimed, u.activeMs).LogRate())
+	if s.open.reachesMs == 0 || fromMs < s.open.reachesMs {
+		s.open.reachesMs = fromMs
+	}
+}
+
+func (s *scorer) uploadOf(bytes, activeMs int64) uplink.Upload {
+	return uplink.Upload{Bytes: float64(bytes), Ms: float64(max(1, activeMs, s.in.Policy.GraceMs()))}
+}
+
+// markFirstSeeder finds, in a swarm's first period, the only seeder that was there before
+// the first leecher. Every piece came from it.
+func (s *scorer) markFirstSeeder() {
+	firstLeecherMs := int64(math.MaxInt64)
+	for i := range s.downloads.Active {
+		if d := &s.downloads.Active[i]; d.FromMs != 0 {
+			firstLeecherMs = min(firstLeecherMs, d.FromMs)
+		}
+	}
+	var first model.MemberID
+	for _, claims := range [][]evidence.Claim{s.in.Claims, s.in.Later} {
+		for i := range claims {
+			c := &claims[i]
+			if c.Uploaded <= 0 || c.FromMs > firstLeecherMs || downloads.Concerns(c) || c.Member == first {
+				continue
+			}
+			if first != 0 {
+				return
+			}
+			first = c.Member
+		}
+	}
+	if a := bymember.Find(s.open.accounts, first); a != nil && len(s.downloads.Active) >= crowdMin {
+		a.firstSeeder = true
+	}
+}

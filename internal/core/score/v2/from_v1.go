@@ -1,0 +1,88 @@
+package v2
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	v1 "github.com/lanternhold/lanternhold/internal/core/score/v1"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/witness"
+)
+
+// stateFromV1 converts the state of version 1. What that had received still backs its
+// claims. Its open witness sums are dropped, because they do not name their hosts.
+func stateFromV1(in *evidence.Inputs) (*state, error) {
+	old, err := v1.DecodeState(in.Carry)
+	if err != nil {
+		return nil, err
+	}
+	s := &state{downloads: downloadsFromV1(old, in)}
+	s.open = s.periodFromV1(&old.Open)
+	for i := range old.Closed {
+		s.closed = append(s.closed, s.periodFromV1(&old.Closed[i]))
+	}
+	for _, lot := range old.Lots {
+		s.history = append(s.history, balance.Bucket{Period: lot.Period, Received: lot.Received, Spare: lot.Spare})
+		s.funds = signed(float64(s.funds) + float64(balance.Slack*float64(lot.Spare)))
+	}
+	return s, nil
+}
+
+// periodFromV1 also adds to the funds what the period has not paid out.
+func (s *state) periodFromV1(old *v1.Chapter) period {
+	p := period{
+		Period: old.Period, late: old.Late, timing: old.Timing, excuse: model.Add(old.Excuse, old.Extra),
+		reachesMs: old.ReachesMs, revisitAtMs: old.RevisitAtMs,
+	}
+	received, drawn := float64(old.Received)-float64(old.Extra), 0.0
+	for _, a := range old.Accounts {
+		verified := min(a.Verified, a.Claimed)
+		received -= float64(a.Verified)
+		if early := a.Verified - verified; early > 0 && old.RevisitAtMs == 0 {
+			s.unclaimed = append(s.unclaimed, unclaimed{bymember.Key{Member: a.Member}, witness.Bytes{Verified: early}, old.ToMs})
+		}
+		p.accounts = append(p.accounts, account{
+			Key: bymember.Key{Member: a.Member}, claimed: a.Claimed, weighted: a.Weighted, activeMs: a.ActiveMs,
+			witnessed: witness.Bytes{Verified: verified}, reach: a.Reach, paid: a.Paid, drawn: max(0, a.Paid-verified),
+			excused: a.Excused, sent: a.Sent, overbooked: a.Overbooked, linked: a.Linked, repeat: a.Repeat, joined: a.Joined,
+		})
+		drawn += float64(max(0, a.Paid-verified))
+	}
+	if old.RevisitAtMs != 0 {
+		received = max(0, received)
+	}
+	p.received = signed(received)
+	s.funds = signed(float64(s.funds) + max(0, float64(balance.Slack*received)-drawn))
+	for _, part := range old.Free {
+		p.free = append(p.free, freeSource{bymember.Key{Member: part.Member}, exact.Amount(wholePPM * min(1, float64(part.Bytes)/max(1, received)))})
+	}
+	slices.SortFunc(p.free, func(a, b freeSource) int { return cmp.Compare(a.Member, b.Member) })
+	return p
+}
+
+func downloadsFromV1(old *v1.State, in *evidence.Inputs) (s downloads.State) {
+	size := downloads.Size(in)
+	for _, d := range old.Downloaders {
+		shown := min(d.Shown, 2*size)
+		copies := downloads.Copies{Key: bymember.Key{Member: d.Member}, Backed: shown, Day: d.LastAtMs / model.DayMs}
+		if d.Repeat {
+			copies.Backed += size
+		}
+		copies.Arrived = copies.Backed
+		s.Active = append(s.Active, downloads.Downloader{
+			Copies: copies, Period: model.Period{FromMs: d.LastAtMs, ToMs: d.LastAtMs}, Reported: d.Booked, Counted: min(d.Booked, shown),
+			Fell: d.Fell, Starts: 1, Backing: shown, Left: d.Left, NextBytes: d.NextBytes, Silent: d.Silent, Uploading: d.Uploading,
+		})
+	}
+	for _, member := range old.Finished {
+		if bymember.Find(s.Active, member) == nil {
+			s.Retired = append(s.Retired, downloads.Copies{Key: bymember.Key{Member: member}, Backed: size, Arrived: size, Day: old.FinishedSinceMs / model.DayMs})
+		}
+	}
+	return s
+}

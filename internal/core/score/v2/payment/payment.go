@@ -1,0 +1,193 @@
+// Package payment turns posteriors into bytes.
+//
+// Cutting all claims alike would pay the cheat, and paying each its posterior mean would
+// short every slightly doubtful honest member. So each claim is cut into layers, one for
+// each level, and the likeliest layers are paid first, until the budget is spent. Credit
+// cannot be taken back, so a layer must also reach a bar, which falls with time.
+package payment
+
+import (
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/posterior"
+)
+
+// Input is one accounting period. Its three lists are in the same order.
+type Input struct {
+	Claims  []posterior.Claim
+	Results []posterior.Result
+	Payees  []Payee
+	Gap     *balance.Gap
+	// Budget is the most that downloads back, earlier payments included.
+	Budget float64
+	// Age is the number of intervals since the period closed.
+	Age int64
+}
+
+// Payee is what payment needs to know of a member.
+type Payee struct {
+	// Paid is what it has had from this Budget.
+	Paid float64
+	// Convicted members are credited nothing, so they take nothing from the others.
+	Convicted bool
+}
+
+// Share is what a claim gets beyond its Least.
+type Share struct {
+	// Backed is at least Paid. Apart from the convicted, the shares' Backed add up to no more
+	// than the Budget, unless their Paid already did.
+	Backed float64
+	// Believed may exceed it, for the member's allowance to cover.
+	Believed float64
+}
+
+// A bar is the odds that a layer needs while its period is under an age. Fitted.
+var bars = [...]struct {
+	untilAge int64
+	odds     float64
+}{{4, 30}, {24, 12}, {64, 5}}
+
+// BarFallsAt returns the next age at which the bar falls, and false once it has for the last time.
+func BarFallsAt(age int64) (int64, bool) {
+	for _, bar := range bars {
+		if age < bar.untilAge {
+			return bar.untilAge, true
+		}
+	}
+	return 0, false
+}
+
+// Bar returns how much likelier to be true than false a byte must be to be paid. Where
+// there is a gap it starts high, and falls as further waiting promises less.
+func (in *Input) Bar() float64 {
+	const ( // all fitted
+		explainedShare, explainedHaste        = 0.8, 4
+		tieOdds, dilutionScale, dilutionFloor = 1.3, 1.2, 0.05
+	)
+	if in.Gap.Balanced() {
+		return 1
+	}
+	age := in.Age
+	if in.convictedPart() >= explainedShare*in.Gap.Bytes {
+		age = max(bars[1].untilAge, explainedHaste*age)
+	}
+	for _, bar := range bars {
+		if age < bar.untilAge {
+			return bar.odds
+		}
+	}
+	// A tie between two claims stays unpaid. Where false claims dwarf the swarm, the budget
+	// already denies nearly all of them, and the honest get the benefit of the doubt.
+	return tieOdds * min(1, float64(dilutionScale*in.Gap.Received)/in.Gap.Bytes+dilutionFloor)
+}
+
+// convictedPart returns how much of the gap the convicted members are expected to make up.
+func (in *Input) convictedPart() (bytes float64) {
+	for i := range in.Claims {
+		if in.Payees[i].Convicted {
+			fakes := belief.Each(func(level int) float64 { return in.Claims[i].Fake(level).Middle() })
+			bytes += in.Results[i].Posterior.Dot(&fakes)
+		}
+	}
+	return bytes
+}
+
+// layer is the bytes that are true at one level and at no worse one.
+type layer struct{ bytes, odds float64 }
+
+type layers [belief.Faker]layer
+
+func layersOf(c *posterior.Claim, weights *belief.Weights, gap *balance.Gap) (l layers) {
+	// A cheat's true part is taken low in its level's range, which leaves room for the honest.
+	const caution = 0.15 // fitted
+	below, worse := c.Least, 0.0
+	for level := belief.Faker - 1; level >= belief.Honest; level-- {
+		// Whatever the others sent, this member sent what their claims leave over.
+		sent := c.Sent(level)
+		upTo := max(below, exact.Clamp(c.Most-gap.Bytes, sent.Low+float64(caution*(sent.High-sent.Low)), sent.High))
+		worse += weights[level+1]
+		l[level], below = layer{upTo - below, (1 - worse) / (worse + 1e-9)}, upTo
+	}
+	return l
+}
+
+// reaching returns the bytes of the layers whose odds reach the bar.
+func (l *layers) reaching(bar float64) (bytes float64) {
+	for _, layer := range l {
+		if layer.odds >= bar {
+			bytes += layer.bytes
+		}
+	}
+	return bytes
+}
+
+// Layers whose odds are within a factor of softness share what the budget has for them,
+// and so do all beyond sureOdds. Both fitted.
+const softness, sureOdds = 4, 1000
+
+// rationed is reaching for a cut that spends the budget.
+func (l *layers) rationed(cut float64) (bytes float64) {
+	for _, layer := range l {
+		bytes += float64(layer.bytes * exact.Clamp((min(layer.odds, sureOdds)*softness/cut-1)/(softness-1), 0, 1))
+	}
+	return bytes
+}
+
+// Pay returns one share for each claim.
+func Pay(in *Input) []Share {
+	// Bytes that nobody can have received are believed only of a member with a good record.
+	const unreceivedOddsMin = 10 // fitted
+	shares, all, bar := make([]Share, len(in.Claims)), make([]layers, len(in.Claims)), in.Bar()
+	for i := range in.Claims {
+		c, s := &in.Claims[i], &shares[i]
+		all[i] = layersOf(c, &in.Results[i].Posterior, in.Gap)
+		s.Backed = all[i].reaching(bar)
+		s.Believed = s.Backed
+		if odds := all[i][belief.Honest].odds; odds >= bar {
+			s.Backed, s.Believed = c.Most-c.Least, c.Most-c.Least // exactly, where the layers' sum would round
+			if odds >= unreceivedOddsMin || c.NearlyReceived() {
+				s.Believed = c.Claimed - c.Least
+			}
+		}
+	}
+	ration(in, shares, all)
+	return shares
+}
+
+// ration finds, by bisection, the lowest cut at which the shares fit in the budget.
+func ration(in *Input, shares []Share, all []layers) {
+	const rounds, cutMin = 24, 0.01
+	backed := func(i int, cut float64) float64 {
+		bytes := shares[i].Backed
+		if cut > cutMin {
+			bytes = min(bytes, all[i].rationed(cut))
+		}
+		return max(bytes, in.Payees[i].Paid)
+	}
+	fits := func(cut float64) bool {
+		var spent float64
+		for i := range shares {
+			if !in.Payees[i].Convicted {
+				spent += backed(i, cut)
+			}
+		}
+		return spent <= in.Budget
+	}
+	low, high := cutMin, float64(softness*sureOdds)
+	if fits(low) {
+		high = low
+	}
+	for round := 0; round < rounds && low < high; round++ {
+		if cut := math.Sqrt(low * high); fits(cut) {
+			high = cut
+		} else {
+			low = cut
+		}
+	}
+	for i := range shares {
+		shares[i].Backed = backed(i, high)
+	}
+}

@@ -1,0 +1,200 @@
+package v2
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/payment"
+)
+
+// Ages count the longer of the window and the interval. All of these are fitted.
+const (
+	// A period closes once its timing error is this share of it, or at this age.
+	closingError, openAgeMax = 0.03, 6
+	// A closed period is forgotten at closedAgeMax, or at believedAgeMax if it only waits for downloads.
+	closedAgeMax, believedAgeMax = 256, 8
+	// closedMax bounds the closed periods. Beyond it, neighbours merge.
+	closedMax = 6
+)
+
+// scoreOpen scores the open period, and closes it if its end is clear enough.
+func (s *scorer) scoreOpen(b *booked) {
+	p := &s.open
+	claimed, earlier := p.reached(), s.history.Since(p.reachesMs)
+	if len(p.accounts) == 0 {
+		earlier = balance.Bucket{}
+	}
+	estimate := s.estimate(b, claimed)
+	spare := float64(earlier.Spare)
+	drawn := exact.Clamp(claimed-estimate.Sent, 0, spare)
+	gap := balance.Gap{
+		Bytes: claimed - estimate.Sent - drawn, Received: estimate.Sent + drawn, Copy: float64(s.size),
+		Excuse: float64(p.excuse) + float64(earlier.Excuse) + float64(b.unsettled),
+		// Spare bytes would have covered a larger claim just as well.
+		Timing: estimate.Timing + float64(p.timing) + min(drawn, spare-drawn),
+	}
+	closing := estimate.Timing+float64(p.timing) <= closingError*estimate.Sent || p.LengthMs() >= openAgeMax*s.stepMs || len(s.in.Later) == 0
+	sources := model.Period{FromMs: p.reachesMs, ToMs: p.ToMs + s.in.Policy.GraceMs()}
+	if drawn > gap.Tolerance() {
+		// Spare bytes may have been passed on from the window before their bucket.
+		sources.FromMs = min(sources.FromMs, s.history.SpareSince()-s.stepMs)
+	}
+	p.free = freeSourcesOf(b.Ahead, sources)
+
+	a := s.assess(p, gap, 0)
+	s.describe(a, b, estimate.Most+spare)
+	s.noteDenials(b)
+	newest := balance.Bucket{Period: s.in.Window, Received: b.entered}
+	if closing {
+		s.conclude(a)
+		// The gap uses up the period's own excuses first.
+		unexcused := exact.Amount(gap.Bytes)
+		newest.Excuse, unexcused = max(0, p.excuse-unexcused), max(0, unexcused-p.excuse)
+		s.history.Draw(exact.Amount(drawn), s.downloads.SpendSilence(unexcused))
+		newest.Spare = exact.Amount(s.closeOpen(&gap, estimate.Sent))
+		s.open.timing = exact.Amount(estimate.Timing)
+	}
+	s.history = s.history.Append(newest, s.in.Policy.HorizonMs())
+}
+
+// estimate returns what the open period's claims really sent to members.
+func (s *scorer) estimate(b *booked, claimed float64) balance.Estimate {
+	var up, down balance.Straddle
+	endMs := s.in.Window.ToMs
+	for _, t := range b.foreseen {
+		down.Add(t, endMs, s.in.Policy.GraceMs())
+	}
+	var uploads []balance.Transfer
+	var total, toWitnesses float64
+	for i := range s.in.Later {
+		if c := &s.in.Later[i]; c.Uploaded > 0 {
+			reach := float64(balance.Slack * (b.timeline.Most(c.Period) + float64(s.history.Since(c.FromMs).Received)))
+			uploads = append(uploads, balance.Transfer{Member: c.Member, Period: c.Period, Bytes: min(float64(c.Uploaded), reach)})
+			total += float64(c.Uploaded)
+		}
+	}
+	for i := range s.unclaimed {
+		toWitnesses += float64(s.unclaimed[i].Total())
+	}
+	for i := range s.in.LaterEncounters {
+		toWitnesses += float64(s.in.LaterEncounters[i].Received) / 2
+	}
+	for _, t := range uploads {
+		t.Bytes = float64(t.Bytes * max(0, 1-toWitnesses/total))
+		up.Add(t, endMs, 0)
+	}
+	return balance.Sent(claimed, float64(s.open.received), &up, &down)
+}
+
+// closeOpen starts the next period, and returns the backing that nobody has claimed.
+func (s *scorer) closeOpen(gap *balance.Gap, sent float64) (surplus float64) {
+	done := s.open
+	surplus = max(0, -gap.Bytes)
+	if unused := float64(done.received) - sent; unused > 0 && len(s.in.Later) == 0 {
+		// No claim that could use the rest is known to be on its way.
+		surplus, sent = surplus+unused, float64(done.received)
+	}
+	s.open = period{received: signed(float64(done.received) - sent)}
+	for i := range slices.Backward(s.closed) {
+		if p := &s.closed[i]; done.late > 0 && p.late > 0 || p.timing > 0 && p.ToMs == done.FromMs {
+			surplus -= s.backfill(p, min(surplus, float64(max(p.late, p.timing))), 0)
+		}
+	}
+	if !done.holds() {
+		s.finish(&done)
+		return surplus
+	}
+	done.received, done.timing, done.excuse = exact.Amount(gap.Received), exact.Amount(gap.Timing), exact.Amount(gap.Excuse)
+	done.revisitAtMs = done.ToMs + 1
+	s.closed = append(s.closed, done)
+	return surplus
+}
+
+// finish forgets a period's accounts, which makes their evidence final.
+func (s *scorer) finish(p *period) {
+	for i := range p.accounts {
+		update := &s.finding(p.accounts[i].Member).Lesson
+		update.Settled = update.Settled.Plus(p.accounts[i].sent)
+	}
+	p.accounts, p.pooledSum = nil, 0
+}
+
+// revisit scores a closed period again.
+func (s *scorer) revisit(p *period) {
+	sinceMs, received := s.in.Window.ToMs-p.ToMs, float64(p.received)
+	age := max(1, sinceMs/s.stepMs)
+	gap := balance.Gap{Bytes: p.reached() - received, Received: received, Timing: float64(p.timing), Excuse: float64(p.excuse), Copy: float64(s.size)}
+	a := s.assess(p, gap, age)
+	waited := sinceMs > max(believedAgeMax*s.stepMs, downloads.SlowestAnnounceMs)
+	// A large debt outlasts the allowance, so it keeps waiting for the download.
+	if age >= closedAgeMax || !p.holds() || waited && !p.doubts() && p.short() <= 2*gap.Tolerance() {
+		s.finish(p)
+	}
+	// Whole multiples of a power of two let a torrent's periods share windows.
+	stepMs := s.stepMs
+	for stepMs <= age*s.stepMs {
+		stepMs *= 2
+	}
+	nextAge, falls := payment.BarFallsAt(age)
+	if !falls {
+		nextAge = closedAgeMax
+	}
+	if a.free.waiting > 0 {
+		nextAge = min(nextAge, possessionWaitAge)
+	}
+	p.revisitAtMs = min((s.in.Window.ToMs/stepMs+2)*stepMs-1, p.ToMs+nextAge*s.stepMs)
+}
+
+// forget bounds the state.
+func (s *scorer) forget() {
+	const reportedWithinAge = 4 // chosen: a sender announces within an interval of a report, or soon after
+	s.closed = slices.DeleteFunc(s.closed, func(p period) bool { return len(p.accounts) == 0 })
+	if len(s.closed) > closedMax {
+		i := balance.MergeAt(len(s.closed), s.in.Window.ToMs, func(i int) model.Period { return s.closed[i].Period })
+		s.closed[i].absorb(&s.closed[i+1])
+		s.closed = slices.Delete(s.closed, i+1, i+2)
+	}
+	oldMs := s.in.Window.ToMs - max(reportedWithinAge*s.stepMs, downloads.SlowestAnnounceMs)
+	s.unclaimed = slices.DeleteFunc(s.unclaimed, func(u unclaimed) bool { return u.Total() == 0 || u.atMs < oldMs })
+	s.witnesses.Forget(s.in, oldMs)
+
+	// A downloader stays while its download may still back a claim, so that it can be named.
+	neededMs := s.in.Window.FromMs - s.stepMs
+	if len(s.open.accounts) > 0 {
+		neededMs = min(neededMs, s.open.reachesMs)
+	}
+	s.downloads.Retire(s.in, neededMs, s.history.SpareSince()-s.stepMs)
+}
+
+// noteDenials names, for this window's unpaid claims, the hosts that were assigned to take
+// more than they reported. If such a host lied, that is where the bytes went.
+func (s *scorer) noteDenials(b *booked) {
+	var unpaid []int
+	for i := range s.open.accounts {
+		if f := s.finding(s.open.accounts[i].Member); f.Claimed-f.Backed > balance.InFlightBytes || f.Backed < f.Claimed/2 {
+			unpaid = append(unpaid, i)
+		}
+	}
+	for i := range s.witnesses.Sessions {
+		session := &s.witnesses.Sessions[i]
+		// In a crowd, a watch's take says nothing of any one member.
+		if session.Unused <= 0 || session.Member == 0 && len(unpaid) > evidence.TakersMax {
+			continue
+		}
+		for _, at := range unpaid {
+			member := s.open.accounts[at].Member
+			if session.Member != 0 && session.Member != member || session.OverlapMs(b.uploads[at].Period) == 0 {
+				continue
+			}
+			f := s.finding(member)
+			if denied := min(session.Unused, f.Claimed-f.Backed); denied > 0 {
+				host := hostOf(f, session.Host)
+				host.Denied, session.Unused = min(f.Claimed-f.Backed, model.Add(host.Denied, denied)), session.Unused-denied
+			}
+		}
+	}
+}

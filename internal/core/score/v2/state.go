@@ -1,0 +1,214 @@
+package v2
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/witness"
+)
+
+// state is what one swarm's window hands to the next.
+type state struct {
+	open   period
+	closed []period // oldest first
+	// funds is the backing that was entered, with its slack, less what was paid from it. It is
+	// below zero only by downloads that are foreseen.
+	funds     int64
+	history   balance.History
+	downloads downloads.State
+	witnesses witness.State
+	// unclaimed is what witnesses received, and its senders have not reported yet.
+	unclaimed []unclaimed
+}
+
+func (s *state) Code(c *codec.Coder) {
+	codec.Version(c, "a swarm's scorer state", evidence.Version2)
+	s.open.Code(c)
+	codec.Slice(c, &s.closed)
+	codec.Int(c, &s.funds)
+	codec.Slice(c, (*[]balance.Bucket)(&s.history))
+	s.downloads.Code(c)
+	s.witnesses.Code(c)
+	codec.Slice(c, &s.unclaimed)
+}
+
+func decodeState(in *evidence.Inputs) (*state, error) {
+	s := new(state)
+	switch {
+	case len(in.Carry) == 0:
+		return s, nil
+	case in.Carry[0] < evidence.Version2:
+		return stateFromV1(in)
+	}
+	return s, codec.Decode(in.Carry, s)
+}
+
+type unclaimed struct {
+	bymember.Key
+	witness.Bytes
+	atMs int64
+}
+
+func (u *unclaimed) Code(c *codec.Coder) {
+	u.Member.Code(c)
+	u.Bytes.Code(c)
+	codec.Int(c, &u.atMs)
+}
+
+// period is an accounting period: the claims that arrived during some windows, and what backs them.
+type period struct {
+	model.Period
+	accounts []account
+	// received is the downloads that back these claims. The open period's starts below zero
+	// when the one before borrowed from it.
+	received int64
+	// late is the downloads that were reported after a claim's reach was taken.
+	late int64
+	// timing and excuse are as in balance.Gap.
+	timing, excuse int64
+	// free says how much of received each member's free downloads make up.
+	free []freeSource
+	// reachesMs is the earliest time at which its claims may have been sent.
+	reachesMs int64
+	// revisitAtMs is when a closed period is next scored.
+	revisitAtMs int64
+
+	pooledSum float64 // caches pooled in a closed period, since every late download asks
+}
+
+func (p *period) Code(c *codec.Coder) {
+	p.Period.Code(c)
+	codec.Slice(c, &p.accounts)
+	for _, bytes := range []*int64{&p.received, &p.late, &p.timing, &p.excuse} {
+		codec.Int(c, bytes)
+	}
+	codec.Slice(c, &p.free)
+	codec.Near(c, &p.reachesMs, p.FromMs)
+	codec.Near(c, &p.revisitAtMs, p.ToMs)
+}
+
+// pooled sums the claims that downloads must back.
+func (p *period) pooled() (sum float64) {
+	for i := range p.accounts {
+		sum += float64(p.accounts[i].pooled())
+	}
+	return sum
+}
+
+// reached is pooled, as far as downloads reach each claim.
+func (p *period) reached() (sum float64) {
+	for i := range p.accounts {
+		sum += p.accounts[i].reached(p)
+	}
+	return sum
+}
+
+// short returns what a closed period lacks.
+func (p *period) short() float64 {
+	if p.pooledSum == 0 {
+		p.pooledSum = p.pooled()
+	}
+	return max(0, p.pooledSum-float64(p.received))
+}
+
+func (p *period) holds() bool {
+	return slices.ContainsFunc(p.accounts, func(a account) bool { return a.paid < a.claimed })
+}
+
+// doubts reports whether it holds bytes that are not even believed.
+func (p *period) doubts() bool {
+	return slices.ContainsFunc(p.accounts, func(a account) bool { return a.excused < a.claimed-a.paid })
+}
+
+// absorb merges the period after p into it.
+func (p *period) absorb(next *period) {
+	p.free = mergeFree(p, next)
+	p.ToMs, p.revisitAtMs, p.timing = next.ToMs, min(p.revisitAtMs, next.revisitAtMs), max(p.timing, next.timing)
+	p.received, p.late, p.excuse = model.Add(p.received, next.received), model.Add(p.late, next.late), model.Add(p.excuse, next.excuse)
+	p.accounts = bymember.Insert(p.accounts, next.members(nil))
+	for i := range next.accounts {
+		bymember.Find(p.accounts, next.accounts[i].Member).absorb(&next.accounts[i])
+	}
+}
+
+// members appends those with an account.
+func (p *period) members(dst []model.MemberID) []model.MemberID {
+	for i := range p.accounts {
+		dst = append(dst, p.accounts[i].Member)
+	}
+	return dst
+}
+
+// account is one member's claims in one period.
+type account struct {
+	bymember.Key
+	claimed, weighted, activeMs int64
+	// witnessed is the part of claimed that witnesses account for, and reach how much of
+	// the rest the others can have received at the time.
+	witnessed witness.Bytes
+	reach     int64
+	// paid is all that was backed, and drawn the part of it that downloads back.
+	paid, drawn int64
+	// prepaid is what a pardon has paid, which must not be released again.
+	prepaid int64
+	// excused, explained and sent are what the member's record has had from this account.
+	excused, explained int64
+	sent               evidence.Likelihoods
+	// observed is empty once the period has closed.
+	observed witness.Sums
+	// overbooked is set when the member also booked downloads that it cannot have made.
+	overbooked bool
+	// linked is set once its partners were sent.
+	linked bool
+	// repeat is set when an earlier period had a gap with this member in it.
+	repeat bool
+	// joined is set in the period in which a downloader first uploads.
+	joined bool
+	// pardoned is set once the member's record was reset, so that this account sends no more evidence.
+	pardoned bool
+	// firstSeeder is set for the only member who had the data when the swarm began.
+	firstSeeder bool
+}
+
+func (a *account) Code(c *codec.Coder) {
+	a.Member.Code(c)
+	codec.Int(c, &a.claimed)
+	for _, bytes := range []*int64{&a.weighted, &a.reach, &a.paid} {
+		codec.Near(c, bytes, a.claimed)
+	}
+	codec.Near(c, &a.drawn, a.paid)
+	for _, amount := range []*int64{&a.activeMs, &a.prepaid, &a.excused, &a.explained} {
+		codec.Int(c, amount)
+	}
+	a.witnessed.Code(c)
+	a.sent.Code(c)
+	codec.Slice(c, (*[]witness.Sum)(&a.observed))
+	codec.Flags(c, &a.overbooked, &a.linked, &a.repeat, &a.joined, &a.pardoned, &a.firstSeeder)
+}
+
+// pooled returns the part of the claim that downloads must back.
+func (a *account) pooled() int64 { return max(0, a.claimed-a.witnessed.Total()) }
+
+func (a *account) reached(p *period) float64 {
+	return min(float64(a.pooled()), float64(a.reach)+float64(p.late))
+}
+
+func (a *account) amounts() [9]*int64 {
+	return [...]*int64{&a.claimed, &a.weighted, &a.activeMs, &a.reach, &a.paid, &a.drawn, &a.prepaid, &a.excused, &a.explained}
+}
+
+func (a *account) absorb(next *account) {
+	a.repeat = next.repeat && (a.repeat || a.claimed == 0)
+	for i, amount := range a.amounts() {
+		*amount = model.Add(*amount, *next.amounts()[i])
+	}
+	a.witnessed.Take(&next.witnessed, next.claimed)
+	a.sent = a.sent.Plus(next.sent)
+	a.overbooked, a.linked = a.overbooked || next.overbooked, a.linked || next.linked
+	a.pardoned, a.firstSeeder = a.pardoned || next.pardoned, a.firstSeeder || next.firstSeeder
+}

@@ -1,0 +1,189 @@
+// Package v2 is version 2 of the scorer: a pure function from one sealed window to one
+// finding for each member. Its stages are packages with their own inputs and outputs:
+//
+//  1. downloads decides which reported downloads back uploads, and which only excuse a gap.
+//  2. witness decides what witnesses' reports back, and compares them with the claims.
+//  3. balance compares the claims with the downloads, and uplink with a plausible speed.
+//  4. posterior combines those three checks with each member's belief.
+//  5. payment shares the backing out, the likeliest bytes first.
+//
+// This package keeps the books between them. An upload and its download are reported at
+// different times, so claims are gathered in an accounting period, which closes once few
+// transfers straddle its end. A closed period that holds bytes is scored again at growing
+// intervals, because downloads come late and the members' records grow.
+//
+// Invariants, whatever the inputs:
+//
+//   - A member's findings claim exactly its uploads, and never back more than that.
+//   - Apart from convicted members, whom the judge pays nothing, all findings together back
+//     at most balance.Slack times the downloads of stage 1, plus the assigned takes of stage 2.
+//   - The result has the same bits on every CPU: see package exact.
+package v2
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
+)
+
+// scorer is the work on one window.
+type scorer struct {
+	*state
+	in   *evidence.Inputs
+	size int64
+	// stepMs is the longer of the window and the interval, in which ages are counted.
+	stepMs int64
+
+	// members is the result of Members, and findings and priors are in its order. A prior is
+	// nil if the member's record could not be fetched.
+	members  []model.MemberID
+	findings []evidence.Finding
+	priors   []*evidence.Prior
+	// spendable is funds, with the downloads that later windows will enter.
+	spendable float64
+	baseline  evidence.Baseline
+}
+
+// Window scores one sealed window. It fails only for a Carry that no scorer wrote.
+func Window(in *evidence.Inputs) (evidence.Result, error) {
+	st, err := decodeState(in)
+	if err != nil {
+		return evidence.Result{}, fmt.Errorf("scorer state of torrent %s: %w", in.InfoHash, err)
+	}
+	s := newScorer(in, st)
+	due := st.due(in.Window)
+
+	booked := s.book()
+	for _, i := range due {
+		s.revisit(&s.closed[i])
+	}
+	s.scoreOpen(booked)
+	s.forget()
+	return s.result(), nil
+}
+
+// Members returns, in rising order, the members whose priors Window reads. It needs only
+// Window, Claims, Later, Encounters, Trials and Carry.
+func Members(in *evidence.Inputs) []model.MemberID {
+	st, err := decodeState(in)
+	if err != nil {
+		return nil // Window reports it
+	}
+	return st.members(in)
+}
+
+func (s *state) members(in *evidence.Inputs) []model.MemberID {
+	members := s.open.members(make([]model.MemberID, 0, len(in.Claims)+len(s.open.accounts)))
+	for i := range in.Claims {
+		if c := &in.Claims[i]; c.Uploaded > 0 || isFree(c) {
+			members = append(members, c.Member)
+		}
+	}
+	for i := range in.Later {
+		if c := &in.Later[i]; isFree(c) {
+			members = append(members, c.Member)
+		}
+	}
+	for i := range in.Encounters {
+		members = append(members, in.Encounters[i].Member)
+	}
+	for i := range in.Trials {
+		members = append(members, in.Trials[i].Member)
+	}
+	for i := range s.downloads.Active {
+		if d := &s.downloads.Active[i]; d.Free > 0 {
+			members = append(members, d.Member)
+		}
+	}
+	for _, i := range s.due(in.Window) {
+		members = s.closed[i].members(members)
+		for _, source := range s.closed[i].free {
+			members = append(members, source.Member)
+		}
+	}
+	return bymember.Sorted(slices.DeleteFunc(members, func(member model.MemberID) bool { return member == 0 }))
+}
+
+// due lists the closed periods that a window scores again.
+func (s *state) due(window model.Period) (due []int) {
+	for i := range s.closed {
+		if s.closed[i].revisitAtMs <= window.ToMs {
+			due = append(due, i)
+		}
+	}
+	return due
+}
+
+func newScorer(in *evidence.Inputs, st *state) *scorer {
+	s := &scorer{state: st, in: in, size: downloads.Size(in), stepMs: max(1, in.Policy.WindowMs, in.Policy.IntervalMs), members: st.members(in)}
+	s.findings, s.priors = make([]evidence.Finding, len(s.members)), make([]*evidence.Prior, len(s.members))
+	for i := range in.Priors {
+		if at, listed := slices.BinarySearch(s.members, in.Priors[i].Member); listed {
+			s.priors[at] = &in.Priors[i]
+		}
+	}
+	return s
+}
+
+// finding returns that of one of Members.
+func (s *scorer) finding(member model.MemberID) *evidence.Finding {
+	if i, listed := slices.BinarySearch(s.members, member); listed {
+		return &s.findings[i]
+	}
+	return new(evidence.Finding) // only a damaged state names another
+}
+
+// prior returns a neutral one, and false, if the member's record could not be fetched.
+func (s *scorer) prior(member model.MemberID) (_ *evidence.Prior, known bool) {
+	if i, listed := slices.BinarySearch(s.members, member); listed && s.priors[i] != nil {
+		return s.priors[i], true
+	}
+	return &evidence.Prior{Member: member}, false
+}
+
+// hostOf finds or adds a host's observation in a finding.
+func hostOf(f *evidence.Finding, host model.MachineID) *evidence.HostObservation {
+	i, found := slices.BinarySearchFunc(f.Hosts, host, func(h evidence.HostObservation, host model.MachineID) int { return cmp.Compare(h.Machine, host) })
+	if !found {
+		f.Hosts = slices.Insert(f.Hosts, i, evidence.HostObservation{Machine: host})
+	}
+	return &f.Hosts[i]
+}
+
+func (s *scorer) result() evidence.Result {
+	result := evidence.Result{Carry: codec.Encode(s.state)}
+	if s.baseline != (evidence.Baseline{}) {
+		result.BaselineBytesPerSec = exact.Amount(exact.Exp(s.baseline.LogRate.Float()))
+	}
+	kept := s.findings[:0]
+	for i := range s.findings {
+		if f := &s.findings[i]; saysAnything(f) {
+			f.Version, f.Member, f.InfoHash, f.WindowStartMs = evidence.Version2, s.members[i], s.in.InfoHash, s.in.Window.FromMs
+			kept = append(kept, *f)
+		}
+	}
+	if len(kept) > 0 {
+		result.Findings = kept
+	}
+	for i := range s.closed {
+		if atMs := s.closed[i].revisitAtMs; i == 0 || atMs < result.RevisitAtMs {
+			result.RevisitAtMs = atMs
+		}
+	}
+	return result
+}
+
+func saysAnything(f *evidence.Finding) bool {
+	return f.Claimed > 0 || f.Released > 0 || f.Excused != 0 || f.Explained != 0 || f.Lesson != evidence.Lesson{} ||
+		len(f.Partners)+len(f.Hosts)+len(f.Trials) > 0
+}
+
+// signed rounds bytes of either sign toward zero, the same way on every CPU.
+func signed(bytes float64) int64 { return exact.Amount(bytes) - exact.Amount(-bytes) }

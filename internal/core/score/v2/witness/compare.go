@@ -1,0 +1,155 @@
+package witness
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
+)
+
+// Swarm is what Compare needs beside the inputs.
+type Swarm struct {
+	Size int64
+	// Downloads is what the members received.
+	Downloads *balance.Timeline
+	// Uploaders lists, in rising order, who claims upload in the open period.
+	Uploaders []model.MemberID
+	// Leechers counts those who compete for upload slots.
+	Leechers int
+}
+
+// Comparison is what one session adds to a member's Sum for its host.
+type Comparison struct {
+	Member model.MemberID
+	Sum
+}
+
+const (
+	// slotsMin is the fewest leechers that a stock client serves at once. Measured.
+	slotsMin = 4
+	// sendersMin is how many a witness must meet for their shares to be compared. Fitted.
+	sendersMin = 3
+)
+
+// Compare sets what each session received against the members' claims.
+func Compare(in *evidence.Inputs, swarm *Swarm) (comparisons []Comparison) {
+	if len(in.Encounters) == 0 {
+		return nil
+	}
+	claims := uploadsOf(in)
+	observations := slices.DeleteFunc(slices.Clone(in.Encounters), func(e evidence.Encounter) bool { return in.Policy.Revokes(e.Machine) })
+	slices.SortStableFunc(observations, func(a, b evidence.Encounter) int {
+		return cmp.Or(cmp.Compare(a.Stay, b.Stay), cmp.Compare(a.Member, b.Member))
+	})
+	for rest := observations; len(rest) > 0; {
+		n := sort.Search(len(rest), func(i int) bool { return rest[i].Stay > rest[0].Stay })
+		comparisons, rest = swarm.compareSession(comparisons, rest[:n], claims), rest[n:]
+	}
+	return comparisons
+}
+
+// uploads holds each member's claims, those after the window included.
+type uploads map[model.MemberID][]balance.Transfer
+
+func uploadsOf(in *evidence.Inputs) uploads {
+	u := make(uploads, len(in.Claims))
+	for _, claims := range [][]evidence.Claim{in.Claims, in.Later} {
+		for i := range claims {
+			if c := &claims[i]; c.Uploaded > 0 {
+				u[c.Member] = append(u[c.Member], balance.Transfer{Member: c.Member, Period: c.Period, Bytes: float64(c.Uploaded)})
+			}
+		}
+	}
+	return u
+}
+
+// during returns what a member claims to have sent in a period, and for how long.
+func (u uploads) during(member model.MemberID, period model.Period) (bytes float64, activeMs int64) {
+	for _, t := range u[member] {
+		bytes, activeMs = bytes+t.Within(period), activeMs+t.OverlapMs(period)
+	}
+	return bytes, min(activeMs, period.LengthMs())
+}
+
+// compareSession predicts each sender's share of what one witness received. observations
+// is in order of member.
+func (s *Swarm) compareSession(dst []Comparison, observations []evidence.Encounter, claims uploads) []Comparison {
+	// Until the share is known, Expected is what each claims for the time that the witness wanted its pieces.
+	first, span := len(dst), observations[0].Period
+	var got, claimed float64
+	for i := range observations {
+		e := &observations[i]
+		span = model.Period{FromMs: min(span.FromMs, e.FromMs), ToMs: max(span.ToMs, e.ToMs)}
+		sum, informative := s.observe(e, claims)
+		if !informative {
+			continue
+		}
+		if len(dst) == first || dst[len(dst)-1].Member != e.Member {
+			dst = append(dst, Comparison{e.Member, Sum{Host: e.Machine}})
+		}
+		dst[len(dst)-1].add(&sum)
+		got, claimed = got+float64(sum.Got), claimed+float64(sum.Expected)
+	}
+	senders := dst[first:]
+	if len(senders) < sendersMin {
+		for i := range senders {
+			senders[i].Got, senders[i].Expected = 0, 0
+		}
+		return dst
+	}
+	// Both of these understate an honest sender's share: the first when the others inflate,
+	// and the second when the witness met only part of the swarm.
+	share := max(got/max(1, claimed), got/max(1, got, s.Downloads.Likely(span)))
+	for i := range senders {
+		senders[i].Expected = exact.Amount(share * float64(senders[i].Expected))
+	}
+	if 2*len(senders) < len(s.Uploaders) {
+		return dst
+	}
+	return s.appendAbsent(dst, observations, func(member model.MemberID) float64 {
+		bytes, _ := claims.during(member, span)
+		return float64(share * bytes)
+	})
+}
+
+func (s *Swarm) observe(e *evidence.Encounter, claims uploads) (sum Sum, informative bool) {
+	bytes, activeMs := claims.during(e.Member, e.Period)
+	if bytes == 0 || e.WantedMs == 0 && e.Received == 0 {
+		return sum, false
+	}
+	bytesPerMs, wantedMs := bytes/float64(max(1, activeMs)), max(1, activeMs)
+	if e.WantedMs >= 0 {
+		wantedMs = min(wantedMs, e.WantedMs)
+	}
+	sum = Sum{
+		Got: max(0, min(e.Received, s.Size)), Expected: exact.Amount(bytesPerMs * float64(wantedMs)),
+		Crowded: s.Leechers >= slotsMin, Served: e.Verified > 0 && !e.Audit,
+	}
+	if e.UnchokedMs > 0 {
+		sum.UnchokedMs, sum.UnchokedGot, sum.UnchokedClaimed = e.UnchokedMs, sum.Got, exact.Amount(bytesPerMs*float64(e.UnchokedMs))
+	}
+	return sum, true
+}
+
+// appendAbsent counts the uploaders that a witness never reached, where it reached most.
+func (s *Swarm) appendAbsent(dst []Comparison, observations []evidence.Encounter, predicted func(model.MemberID) float64) []Comparison {
+	// Firewalls and blocklists do this too, so it weighs less than a refusal. Fitted.
+	const absentWeight = 0.25
+	met := map[model.MemberID]bool{}
+	for i := range observations {
+		e := &observations[i]
+		if met[e.Member] = true; e.Member == 0 && e.Received > 0 {
+			return dst // any of them may be that stranger
+		}
+	}
+	for _, member := range s.Uploaders {
+		if expected := exact.Amount(absentWeight * predicted(member)); expected > 0 && !met[member] {
+			dst = append(dst, Comparison{member, Sum{Host: observations[0].Machine, Expected: expected}})
+		}
+	}
+	return dst
+}
