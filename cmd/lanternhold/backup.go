@@ -8,6 +8,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/backup"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/node"
+	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
 type backupCommand struct {
@@ -29,6 +31,38 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.report(summary, nil)
+}
+
+type salvageCommand struct {
+	File    string   `arg:"" type:"path" help:"The file to write, which must be new. It will hold every passkey."`
+	Config  string   `required:"" type:"path" placeholder:"node.toml" help:"The configuration of any node of the cluster."`
+	DataDir []string `type:"existingdir" sep:"none" placeholder:"DIR" help:"A data directory to read in place of that node's. Repeat it for each that survives."`
+	JSON    bool     `name:"json" help:"Print JSON."`
+}
+
+func (c *salvageCommand) Run(ctx context.Context) error {
+	settings, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	cluster, err := node.ClusterConfig(settings)
+	if err != nil {
+		return err
+	}
+	if len(c.DataDir) == 0 {
+		c.DataDir = []string{settings.DataDir}
+	}
+	var summary *backup.Summary
+	if err := backup.Create(c.File, func(file *os.File) error {
+		defer context.AfterFunc(ctx, func() { _ = file.Close() })() // which fails the next write
+		return backup.Salvage(cluster, settings.Cluster.Policy(), c.DataDir, file)
+	}, func(path string) error {
+		summary, err = verify(ctx, path)
+		return err
+	}); err != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	return (&connection{JSON: c.JSON}).report(summary, nil)
 }
 
 type verifyCommand struct {

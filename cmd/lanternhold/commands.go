@@ -21,6 +21,7 @@ type commands struct {
 	AccessLog accessLogCommand `cmd:"" group:"Check" help:"Turn nginx access logs into a trace."`
 
 	Backup  backupCommand  `cmd:"" group:"Back up" help:"Copy a serving cluster to one file, and check it."`
+	Salvage salvageCommand `cmd:"" group:"Back up" help:"Make a backup from the data directory of a stopped node, when the others are lost."`
 	Verify  verifyCommand  `cmd:"" group:"Back up" help:"Check a backup."`
 	Restore restoreCommand `cmd:"" group:"Back up" help:"Prepare a new cluster from a backup."`
 

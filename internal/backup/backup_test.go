@@ -48,6 +48,8 @@ type busy struct {
 	// beforeState may hold the copy of a group up, or fail it.
 	beforeState func(machine.Group) error
 	ignoreHolds bool
+	// applied, if set, sees each command after its machine has.
+	applied func(group machine.Group, command []byte)
 
 	mu       sync.Mutex
 	machines map[machine.Group]machine.Machine
@@ -79,7 +81,11 @@ func (b *busy) Propose(group machine.Group, command []byte) ([]byte, error) {
 	}
 	b.last.Index++
 	b.last.AtMs++
-	return bytes.Clone(b.machines[group].Apply(b.last, command, true)), nil
+	reply := bytes.Clone(b.machines[group].Apply(b.last, command, true))
+	if b.applied != nil {
+		b.applied(group, command)
+	}
+	return reply, nil
 }
 
 func (b *busy) Query(group machine.Group, query []byte) ([]byte, error) {
@@ -164,7 +170,7 @@ func open(t *testing.T, data []byte) (*File, error) {
 }
 
 // restoredClaims loads a backup, empties its outboxes, and reads the ledgers.
-func restoredClaims(t *testing.T, data []byte) (claims [members + 1]int64) {
+func restoredClaims(t *testing.T, data []byte) [members + 1]int64 {
 	file, err := open(t, data)
 	must(t, err)
 	restored := newBusy(t, 0)
@@ -173,12 +179,17 @@ func restoredClaims(t *testing.T, data []byte) (claims [members + 1]int64) {
 		restored.machines[group], _, err = file.load(group)
 		must(t, err)
 	}
+	return restored.claims()
+}
+
+// claims empties the outboxes, and reads the ledgers.
+func (b *busy) claims() (claims [members + 1]int64) {
 	for _, shard := range layout.TorrentGroups() {
-		restored.deliver(shard)
+		b.deliver(shard)
 	}
 	for member := model.MemberID(1); member <= members; member++ {
-		account, err := ledger.GetMember.Call(restored, layout.MemberGroup(member), &member)
-		must(t, err)
+		account, err := ledger.GetMember.Call(b, layout.MemberGroup(member), &member)
+		must(b.t, err)
 		claims[member] = account.Claimed
 	}
 	return claims

@@ -16,9 +16,28 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 )
 
-// Download fetches a backup into a new private file. That gets its name only
-// once it is whole, has passed check, and is on the disk.
+// Download fetches a backup into a new file, as Create does.
 func Download(ctx context.Context, cluster *client.Client, path string, check func(temp string) error) error {
+	return Create(path, func(temp *os.File) error {
+		var localErr error
+		err := cluster.Stream(ctx, http.MethodGet, "/v1/backup", "", nil, func(body io.Reader) error {
+			err := temp.Truncate(0) // a node that broke off may have left a part
+			if err == nil {
+				_, err = io.Copy(io.NewOffsetWriter(temp, 0), body)
+			}
+			if _, local := errors.AsType[*fs.PathError](err); local {
+				localErr = err
+				return nil // another node would not help
+			}
+			return err
+		})
+		return errors.Join(err, localErr)
+	}, check)
+}
+
+// Create writes a new private file. That gets its name only once it is whole, has
+// passed check, and is on the disk.
+func Create(path string, write func(*os.File) error, check func(temp string) error) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s: %w", path, fs.ErrExist)
 	}
@@ -27,19 +46,7 @@ func Download(ctx context.Context, cluster *client.Client, path string, check fu
 		return err
 	}
 	defer os.Remove(temp.Name()) // fails after the rename
-	var localErr error
-	err = cluster.Stream(ctx, http.MethodGet, "/v1/backup", "", nil, func(body io.Reader) error {
-		err := temp.Truncate(0) // a node that broke off may have left a part
-		if err == nil {
-			_, err = io.Copy(io.NewOffsetWriter(temp, 0), body)
-		}
-		if _, local := errors.AsType[*fs.PathError](err); local {
-			localErr = err
-			return nil // another node would not help
-		}
-		return err
-	})
-	if err = errors.Join(err, localErr, temp.Sync(), temp.Close()); err != nil {
+	if err = errors.Join(write(temp), temp.Sync(), temp.Close()); err != nil {
 		return err
 	}
 	if err := check(temp.Name()); err != nil {

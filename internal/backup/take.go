@@ -10,10 +10,8 @@
 package backup
 
 import (
-	"archive/zip"
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -58,10 +56,7 @@ func groupsInOrder(layout machine.Layout) []machine.Group {
 // Take writes a backup that holds everything acknowledged before the call.
 // What it has written is of no use if it fails.
 func Take(cluster Cluster, w io.Writer) error {
-	t := taker{cluster: cluster, zip: zip.NewWriter(w), lease: rand.Uint64(), manifest: Manifest{
-		Cluster: clusterName(cluster.Epoch()), TakenAt: time.Now().UTC().Truncate(time.Second),
-		Layout: cluster.Layout(), Shards: map[string]Position{},
-	}}
+	t := taker{cluster: cluster, lease: rand.Uint64(), writer: newWriter(w, cluster.Epoch(), cluster.Layout(), time.Now())}
 	if err := t.writeShardSnapshots(); err != nil {
 		return err
 	}
@@ -79,23 +74,13 @@ func Take(cluster Cluster, w io.Writer) error {
 			return err
 		}
 	}
-	entry, err := t.create(manifestName)
-	if err != nil {
-		return err
-	}
-	if err := json.NewEncoder(entry).Encode(t.manifest); err != nil {
-		return err
-	}
-	return t.zip.Close()
+	return t.finish()
 }
 
 type taker struct {
+	*writer
 	cluster Cluster
 	lease   uint64
-
-	mu       sync.Mutex // while shards are cut together
-	zip      *zip.Writer
-	manifest Manifest
 }
 
 func (t *taker) writeShardSnapshots() (err error) {
@@ -149,9 +134,7 @@ func (t *taker) hold(shard machine.Group, forMs int64) (wasHeld bool, _ error) {
 func (t *taker) cut(group machine.Group) ([]byte, error) {
 	var packed bytes.Buffer
 	last, err := t.cluster.State(group, &packed)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.manifest.Shards[group.String()] = Position{Index: last.Index, AtMs: last.AtMs}
+	t.notePosition(group, last)
 	return packed.Bytes(), err
 }
 
@@ -189,18 +172,4 @@ func (t *taker) writeHistory(group machine.Group) error {
 		return err
 	}
 	return t.cluster.History(group, t.manifest.Shards[group.String()].Index, entry)
-}
-
-func (t *taker) writeSnapshot(group machine.Group, packed []byte) error {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	entry, err := t.create(snapshotName(group))
-	if err == nil {
-		_, err = entry.Write(packed)
-	}
-	return err
-}
-
-func (t *taker) create(name string) (io.Writer, error) {
-	return t.zip.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store, Modified: t.manifest.TakenAt})
 }

@@ -70,8 +70,11 @@ func (c *Config) self() (roster.Node, error) {
 	return roster.Node{}, fmt.Errorf("peers: this node, %d, is not among them", c.Identity.Node())
 }
 
-func (c *Config) lockDir() (*datadir.Dir, error) {
-	return datadir.Lock(datadir.Options{
+func (c *Config) lockDir() (*datadir.Dir, error) { return datadir.Lock(c.DirOptions()) }
+
+// DirOptions describes the node's data directory.
+func (c *Config) DirOptions() datadir.Options {
+	return datadir.Options{
 		Files:  cmp.Or(c.files, vfs.Default),
 		Path:   c.DataDir,
 		Layout: c.Layout,
@@ -81,7 +84,7 @@ func (c *Config) lockDir() (*datadir.Dir, error) {
 			Genesis: digest(append(codec.Encode(&c.Layout), c.Genesis...)),
 		},
 		Logger: cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
-	})
+	}
 }
 
 // digest is never zero.

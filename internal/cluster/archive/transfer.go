@@ -43,14 +43,19 @@ func Since(mark uint64) Span { return Span{After: mark, Through: math.MaxUint64}
 // Export writes the settled changes of a span of entries, less what has been
 // deleted since. Any goroutine may call it.
 func (g *Group) Export(w io.Writer, span Span) error {
+	if err := g.ExportPart(w, span); err != nil {
+		return err
+	}
+	return disk.WriteRecord(w, nil)
+}
+
+// ExportPart is Export without the closing record, so that an Export of later entries can follow.
+func (g *Group) ExportPart(w io.Writer, span Span) error {
 	iter, err := g.changesAfter(span.After)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writePages(w, iter, span), iter.Close()); err != nil {
-		return err
-	}
-	return disk.WriteRecord(w, nil)
+	return errors.Join(writePages(w, iter, span), iter.Close())
 }
 
 // changesAfter visits at least the keys written after an entry, and the mark.

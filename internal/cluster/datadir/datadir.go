@@ -186,7 +186,7 @@ func (d *Dir) readIdentity() (*identity, error) {
 		return nil, fmt.Errorf("%s: %w", d.Path, err)
 	case id.Cluster != d.Owner.Cluster:
 		return nil, fmt.Errorf("%s belongs to cluster %016x, and this node's certificate to %016x", d.Path, id.Cluster, d.Owner.Cluster)
-	case id.Node != d.Owner.Node:
+	case id.Node != d.Owner.Node && d.Owner.Node != anyNode:
 		return nil, fmt.Errorf("%s belongs to node %d, and this is node %d", d.Path, id.Node, d.Owner.Node)
 	case id.Genesis != d.Owner.Genesis:
 		return nil, fmt.Errorf("%s was made with other shard counts or another founding policy, which cannot change", d.Path)

@@ -1,0 +1,128 @@
+package backup
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+// One disk's logs end at different moments, so a member shard may be ahead of a torrent
+// shard or behind it. Each batch must still reach its ledger exactly once. So the torrent
+// shards are replayed first, and every batch that passes through an outbox is kept. The
+// member shards then skip deliveries that the torrent shard's copy does not surely have,
+// and are offered again what they lack. That fails only where a snapshot is already past
+// the end of the other shard's log, which the backup then says.
+
+// route names the batches from one torrent shard to one member shard.
+type route struct{ source, destination machine.Group }
+
+// offered is what a torrent shard's copy knows of a route.
+type offered struct {
+	batches []outbox.Batch
+	// The batches in (dropped, last] can be offered again. Those up to committed are surely
+	// the ones that the old cluster delivered under these numbers.
+	dropped, committed, last uint64
+}
+
+// replay applies every log, and returns what the result may lack.
+func (s *salvage) replay() (mayLack []string, _ error) {
+	mayLack = []string{"This backup was salvaged from disks. It lacks whatever the other nodes acknowledged without them: " +
+		"moments if these nodes ran to the end, and otherwise all since they stopped or fell behind. " +
+		"It may hold announces and changes that were answered with an error."}
+	routes := map[route]*offered{}
+	for _, source := range s.layout.TorrentGroups() {
+		if err := s.replayTorrentShard(s.copies[source], routes); err != nil {
+			return nil, err
+		}
+	}
+	for _, destination := range s.layout.MemberGroups() {
+		if err := s.copies[destination].apply(func(_ machine.Stamp, command []byte) bool {
+			batch, isDelivery := deliveryIn(command)
+			known := routes[route{batch.Source, destination}]
+			return !isDelivery || known != nil && batch.Seq <= known.committed
+		}); err != nil {
+			return nil, err
+		}
+		for _, source := range s.layout.TorrentGroups() {
+			r := route{source, destination}
+			if sentence := s.reconcile(r, routes[r]); sentence != "" {
+				mayLack = append(mayLack, sentence)
+			}
+		}
+	}
+	return mayLack, s.copies[machine.Directory].apply(func(machine.Stamp, []byte) bool { return true })
+}
+
+func (c *groupCopy) outbox() *outbox.Outbox { return c.machine.(*torrent.Shard).Outbox() }
+
+func (s *salvage) replayTorrentShard(c *groupCopy, routes map[route]*offered) error {
+	destinations := s.layout.MemberGroups()
+	for _, destination := range destinations {
+		dropped, err := c.outbox().Dropped(destination, c.stored)
+		if err != nil {
+			return fmt.Errorf("%v: %w", c.group, err)
+		}
+		routes[route{c.group, destination}] = &offered{dropped: dropped}
+	}
+	applied := c.log.Snapshot.Index
+	observe := func() {
+		for _, destination := range destinations {
+			routes[route{c.group, destination}].observe(c.outbox(), destination, applied <= c.log.Committed)
+		}
+	}
+	defer observe()
+	return c.apply(func(at machine.Stamp, _ []byte) bool {
+		observe()
+		applied = at.Index
+		return true
+	})
+}
+
+func (o *offered) observe(box *outbox.Outbox, destination machine.Group, committed bool) {
+	frozen, last := box.Frozen(destination)
+	for _, batch := range frozen {
+		if batch.Seq > o.last {
+			o.batches = append(o.batches, batch)
+		}
+	}
+	if o.last = last; committed {
+		o.committed = last
+	}
+}
+
+// deliveryIn returns the batch of a member shard's command, if that is a delivery.
+func deliveryIn(command []byte) (batch outbox.Batch, _ bool) {
+	body, isDelivery := bytes.CutPrefix(command, ledger.Deliver.Encode(&batch)[:1])
+	isDelivery = isDelivery && codec.Decode(body, &batch) == nil
+	return batch, isDelivery
+}
+
+// reconcile makes an outbox go on where its destination's cursor is, and says what that costs.
+func (s *salvage) reconcile(r route, o *offered) (cost string) {
+	source, destination := s.copies[r.source], s.copies[r.destination]
+	members := destination.machine.(*ledger.Shard)
+	cursor := members.Cursor(r.source)
+	if cursor > o.last {
+		members.SetCursor(r.source, source.outbox().Discard(r.destination))
+		return fmt.Sprintf("The copy of %v ends at %s, before that of %v. Upload on those torrents since then may count twice for those members, "+
+			"and replay may differ for it.", r.source, source.endsAt(), r.destination)
+	}
+	source.outbox().Requeue(r.destination, slices.DeleteFunc(o.batches, func(b outbox.Batch) bool { return b.Seq <= cursor }))
+	if cursor >= o.dropped {
+		return ""
+	}
+	members.SetCursor(r.source, o.dropped)
+	return fmt.Sprintf("The copy of %v ends at %s, before that of %v. Those members have lost the upload and verdicts in %d batches from those torrents.",
+		r.destination, destination.endsAt(), r.source, o.dropped-cursor)
+}
+
+func (c *groupCopy) endsAt() string {
+	return time.UnixMilli(c.log.Last.AtMs).UTC().Format(time.RFC3339)
+}

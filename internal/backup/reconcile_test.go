@@ -1,0 +1,107 @@
+package backup
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/archive"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+)
+
+// unevenDisk plays a history, of which each group keeps a snapshot from one moment and a
+// log up to another. It returns that, and what the torrent shards' copies have counted.
+func unevenDisk(t *testing.T, seed uint64, snapshotRounds, logRounds func(*busy) int) (_ *salvage, counted [members + 1]int64) {
+	store, err := archive.Open(vfs.NewMem(), "a", slog.New(slog.DiscardHandler), archive.Serving)
+	must(t, err)
+	t.Cleanup(func() { must(t, store.Close()) })
+	b, empty := newBusy(t, seed), newBusy(t, seed)
+	s := &salvage{layout: layout, copies: map[machine.Group]*groupCopy{}}
+	snapshotAt, endAt, round := map[machine.Group]int{}, map[machine.Group]int{}, 0
+	for _, group := range groupsInOrder(layout) {
+		history, err := store.Group(group)
+		must(t, err)
+		s.copies[group] = &groupCopy{group: group, log: new(replica.Kept), machine: empty.machines[group], stored: history, recent: history}
+		snapshotAt[group] = snapshotRounds(b)
+		endAt[group] = max(snapshotAt[group], logRounds(b))
+	}
+	b.applied = func(group machine.Group, command []byte) {
+		if log := s.copies[group].log; round > snapshotAt[group] && round <= endAt[group] {
+			log.Entries = append(log.Entries, replica.KeptEntry{Stamp: b.last, Commands: [][]byte{slices.Clone(command)}})
+			if round < endAt[group] {
+				log.Committed = b.last.Index
+			}
+		}
+	}
+	for ; round <= 10; round++ {
+		b.work()
+		for group, c := range s.copies {
+			if round == snapshotAt[group] {
+				c.log.Snapshot, c.log.Committed = b.last, b.last.Index
+				must(t, c.machine.Restore(b.machines[group].Snapshot(nil)))
+			}
+		}
+		for member := range counted {
+			if round == endAt[shardOf(member)] {
+				counted[member] = b.counters[member]
+			}
+		}
+	}
+	return s, counted
+}
+
+func (s *salvage) restored(t *testing.T) *busy {
+	b := newBusy(t, 0)
+	b.last.AtMs *= 2
+	for group, c := range s.copies {
+		must(t, b.machines[group].Restore(c.machine.Snapshot(nil)))
+	}
+	return b
+}
+
+func between(low, high int) func(*busy) int {
+	return func(b *busy) int { return low + b.random.IntN(high-low+1) }
+}
+
+func TestSalvageIsExactWhereverTheLogsEnd(t *testing.T) {
+	for seed := range uint64(20) {
+		s, counted := unevenDisk(t, seed, between(0, 3), between(4, 10))
+		mayLack, err := s.replay()
+		must(t, err)
+		if got := s.restored(t).claims(); got != counted || len(mayLack) != 1 {
+			t.Errorf("seed %d: the ledgers hold\n%v, and the torrent shards had counted\n%v; %q", seed, got, counted, mayLack)
+		}
+	}
+}
+
+func TestSalvageSaysWhereItIsNotExactAndDeliveryGoesOn(t *testing.T) {
+	inexact := 0
+	for seed := range uint64(20) {
+		s, counted := unevenDisk(t, seed, between(0, 10), between(0, 10))
+		mayLack, err := s.replay()
+		must(t, err)
+		b := s.restored(t)
+		before := b.claims()
+		if before != counted {
+			inexact++
+		}
+		if before != counted && len(mayLack) == 1 {
+			t.Errorf("seed %d: the totals are wrong, and nothing says so", seed)
+		}
+		b.counters = counted
+		for member := 1; member <= members; member++ {
+			b.announce(member, 0)
+			b.announce(member, 7)
+			before[member] += 7
+		}
+		if after := b.claims(); after != before {
+			t.Errorf("seed %d: after another 7 bytes each the ledgers hold\n%v, and should hold\n%v", seed, after, before)
+		}
+	}
+	if inexact == 0 {
+		t.Error("no seed had a snapshot past the end of another log")
+	}
+}

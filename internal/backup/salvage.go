@@ -1,0 +1,143 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternhold/lanternhold/internal/cluster"
+	"github.com/lanternhold/lanternhold/internal/cluster/archive"
+	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+)
+
+// Salvage writes a backup from the data directories of stopped nodes, and changes nothing
+// in them. Each group is its best copy's snapshot and whole log. Entries that are not known
+// to be committed are applied too, since they may have been acknowledged.
+func Salvage(config cluster.Config, founding model.Policy, dataDirs []string, w io.Writer) (err error) {
+	recent, err := archive.Open(vfs.NewMem(), "recent", slog.New(slog.DiscardHandler), archive.Serving)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, recent.Close()) }()
+	s := salvage{layout: config.Layout, copies: map[machine.Group]*groupCopy{}}
+	level := model.Level1
+	for _, config.DataDir = range dataDirs {
+		survivor, err := datadir.OpenSurvivor(config.DirOptions())
+		if err != nil {
+			return err
+		}
+		defer survivor.Close()
+		if err := s.consider(survivor); err != nil {
+			return fmt.Errorf("%s: %w", config.DataDir, err)
+		}
+		level = max(level, survivor.Level())
+	}
+	var lastMs int64
+	for _, group := range groupsInOrder(s.layout) {
+		c := s.copies[group]
+		if c == nil {
+			return fmt.Errorf("there is no replica of %v in %v; add the data directory of a node that held it", group, dataDirs)
+		}
+		if err := c.load(pipeline.Machines(s.layout, founding), recent); err != nil {
+			return fmt.Errorf("%v: %w", group, err)
+		}
+		lastMs = max(lastMs, c.log.Last.AtMs)
+	}
+	out := newWriter(w, config.Identity.Cluster(), s.layout, time.UnixMilli(lastMs))
+	out.manifest.setLevel(level)
+	if out.manifest.MayLack, err = s.replay(); err != nil {
+		return err
+	}
+	for _, group := range groupsInOrder(s.layout) {
+		if err := s.copies[group].write(out); err != nil {
+			return fmt.Errorf("%v: %w", group, err)
+		}
+	}
+	return out.finish()
+}
+
+type salvage struct {
+	layout machine.Layout
+	copies map[machine.Group]*groupCopy
+}
+
+// consider takes each of a store's replicas that is the best so far.
+func (s *salvage) consider(survivor *datadir.Survivor) error {
+	for group, saved := range survivor.Boot.Saved {
+		log, err := saved.Kept()
+		if err != nil {
+			return fmt.Errorf("%v: %w", group, err)
+		}
+		if best := s.copies[group]; log != nil && (best == nil || best.log.Before(log)) {
+			s.copies[group] = &groupCopy{group: group, survivor: survivor, log: log}
+		}
+	}
+	return nil
+}
+
+// groupCopy is one group as a surviving disk has it. Its history is the disk's up to the
+// snapshot, and after that what applying the log writes to an archive in memory.
+type groupCopy struct {
+	group          machine.Group
+	survivor       *datadir.Survivor
+	log            *replica.Kept
+	machine        machine.Machine
+	stored, recent *archive.Group
+}
+
+func (c *groupCopy) load(factory machine.Factory, recent *archive.Store) (err error) {
+	var snapshot []byte
+	if snapshot, c.stored, err = c.survivor.Load(c.group, c.log.Snapshot.Index); err != nil {
+		return err
+	}
+	if c.recent, err = recent.Group(c.group); err != nil {
+		return err
+	}
+	if c.machine = factory(c.group, c.recent); len(snapshot) == 0 {
+		return nil
+	}
+	return c.machine.Restore(snapshot)
+}
+
+// apply runs the commands of the log that admit accepts.
+func (c *groupCopy) apply(admit func(at machine.Stamp, command []byte) bool) error {
+	for _, entry := range c.log.Entries {
+		c.recent.Enter(entry.Index)
+		for _, command := range entry.Commands {
+			if admit(entry.Stamp, command) && machine.Unsupported(c.machine.Apply(entry.Stamp, command, false)) {
+				return fmt.Errorf("%v: entry %d has a command of a later build", c.group, entry.Index)
+			}
+		}
+		c.recent.Settle()
+	}
+	return nil
+}
+
+func (c *groupCopy) write(out *writer) error {
+	out.notePosition(c.group, c.log.Last)
+	var packed bytes.Buffer
+	if err := cmp.Or(cluster.PackState(&packed, c.log.Last, c.machine.Snapshot(nil)), out.writeSnapshot(c.group, packed.Bytes())); err != nil {
+		return err
+	}
+	entry, err := out.create(historyName(c.group))
+	if err != nil {
+		return err
+	}
+	return disk.Pack(entry, func(w io.Writer) error {
+		if err := c.stored.ExportPart(w, archive.Span{Through: c.log.Snapshot.Index}); err != nil {
+			return err
+		}
+		return c.recent.Export(w, archive.Since(0))
+	})
+}

@@ -1,0 +1,62 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/archive"
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+)
+
+// anyNode as an Owner's takes the store of any node of the cluster.
+const anyNode = 0
+
+// Survivor is the store of a node that is not running, which is only read.
+type Survivor struct{ *Store }
+
+// OpenSurvivor locks the data directory of any node of the owner's cluster. Unlike Open
+// it mends nothing, since this may be the last copy.
+func OpenSurvivor(options Options) (_ *Survivor, err error) {
+	if _, err := options.Files.Stat(options.Files.PathJoin(options.Path, "store")); err != nil {
+		return nil, fmt.Errorf("%s holds no node's data: %w", options.Path, err)
+	}
+	options.Owner.Node = anyNode
+	d, err := Lock(options)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, d.Unlock())
+		}
+	}()
+	id, err := d.readIdentity()
+	if err != nil {
+		return nil, err
+	}
+	s := d.newStore(d.path("store"), id)
+	if err := s.openLog(); err != nil {
+		return nil, err
+	}
+	if err := s.openArchive(archive.Salvage); err != nil {
+		return nil, errors.Join(err, s.Log.Close())
+	}
+	return &Survivor{s}, nil
+}
+
+// Load returns a snapshot, and a history that is complete at least up to it.
+func (s *Survivor) Load(group machine.Group, index uint64) ([]byte, *archive.Group, error) {
+	snapshot, archiveMark, err := s.readSnapshot(group, index)
+	if err != nil {
+		return nil, nil, err
+	}
+	history, err := s.Archive.Group(group)
+	if err == nil && (history.Mark() < archiveMark || !history.Complete()) {
+		err = disk.Damaged("%s lacks some of the history", s.dir.Path)
+	}
+	return snapshot, history, err
+}
+
+// Close releases the store and its directory.
+func (s *Survivor) Close() error { return errors.Join(s.Store.Close(), s.dir.Unlock()) }

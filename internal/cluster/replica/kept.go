@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+)
+
+// Kept is a replica's log, for a reader that runs no Host.
+type Kept struct {
+	// Snapshot is the stamp of the snapshot that the entries follow, and Last that of the last entry.
+	Snapshot, Last machine.Stamp
+	// Committed is the last entry known to be committed. Later ones may or may not have been.
+	Committed uint64
+	Entries   []KeptEntry
+
+	end position
+}
+
+// KeptEntry is the commands of one entry.
+type KeptEntry struct {
+	machine.Stamp
+	Commands [][]byte
+}
+
+// Kept opens what the Log has of a group. It returns nil if there is no replica.
+func (s *Saved) Kept() (*Kept, error) {
+	var found state
+	if err := codec.Decode(s.State, &found); err != nil || found.ID == 0 {
+		return nil, err
+	}
+	entries := s.Entries[s.countBelow(found.Snapshot.Index+1):]
+	if slices.ContainsFunc(entries, unreadable) {
+		return nil, errors.New("the log holds entries in a format that this build does not know")
+	}
+	first := machine.Stamp{AtMs: found.Snapshot.AtMs, Index: found.Snapshot.Index}
+	k := &Kept{Snapshot: first, Last: first, Committed: found.Commit, end: found.Snapshot.position}
+	for _, entry := range entries {
+		contents := openEntry(entry)
+		k.Last, k.end = machine.Stamp{AtMs: max(k.Last.AtMs, contents.atMs), Index: entry.GetIndex()}, positionOf(entry)
+		k.Entries = append(k.Entries, KeptEntry{k.Last, slices.Collect(contents.commands.items())})
+	}
+	return k, found.check(entries)
+}
+
+// Before reports whether Raft would prefer the other log to this one.
+func (k *Kept) Before(other *Kept) bool { return k.end.before(other.end) }

@@ -1,0 +1,51 @@
+package outbox
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+)
+
+// These serve an offline backup, which has to make one node's copies of the torrent and
+// member shards agree although their logs end at different moments. No replica calls them.
+
+// Frozen returns the batches that a destination has not confirmed, and the Seq of the
+// last batch ever made for it.
+func (o *Outbox) Frozen(destination machine.Group) (batches []Batch, last uint64) {
+	q := &o.queues[destination.Index()]
+	return q.frozen, q.seq
+}
+
+// Dropped returns the Seq of the last batch for a destination that cannot be offered again.
+func (o *Outbox) Dropped(destination machine.Group, archive machine.Archive) (uint64, error) {
+	frozen, last := o.Frozen(destination)
+	switch {
+	case len(frozen) == 0:
+		return last, nil
+	case !frozen[0].Spilled():
+		return frozen[0].Seq - 1, nil
+	}
+	var dropped, previous uint64
+	err := machine.Scan(archive, spillKey(destination, 0), spillKey(destination, frozen[0].Seq), func(_ []byte, batch *spilledBatch) bool {
+		if batch.Seq != previous+1 {
+			dropped = batch.Seq - 1
+		}
+		previous = batch.Seq
+		return true
+	})
+	return dropped, err
+}
+
+// Requeue replaces the batches that a destination has not confirmed.
+func (o *Outbox) Requeue(destination machine.Group, batches []Batch) {
+	o.queues[destination.Index()].frozen = slices.Clone(batches)
+}
+
+// Discard drops all that waits for a destination, and returns the Seq that its cursor must have.
+func (o *Outbox) Discard(destination machine.Group) uint64 {
+	q := &o.queues[destination.Index()]
+	for q.frozen = nil; q.waiting() > 0; {
+		q.freeze(o.source)
+	}
+	return q.seq
+}
