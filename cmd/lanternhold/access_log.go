@@ -14,10 +14,19 @@ import (
 type accessLogCommand struct {
 	Site string   `required:"" placeholder:"FILE" help:"The site's member and torrent lines, as for an import."`
 	Out  string   `default:"-" placeholder:"TRACE" help:"Trace to write, compressed if it ends in .gz. By default standard output."`
-	Logs []string `arg:"" help:"Access logs in nginx's combined format, oldest first. Names that end in .gz are decompressed."`
+	Logs []string `arg:"" help:"Access logs in the combined format or JSON, in any order. Names that end in .gz are decompressed."`
 }
 
 func (c *accessLogCommand) Run(context.Context) error {
+	var logs []accesslog.Log
+	for _, path := range c.Logs {
+		file, err := trace.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		logs = append(logs, accesslog.Log{Name: path, Reader: file})
+	}
 	out, err := trace.Create(c.Out)
 	if err != nil {
 		return err
@@ -27,19 +36,11 @@ func (c *accessLogCommand) Run(context.Context) error {
 		converter, err = accesslog.New(site, out)
 		return err
 	})
-	for i := 0; i < len(c.Logs) && err == nil; i++ {
-		err = readFile(c.Logs[i], converter.Add)
+	if err == nil {
+		err = converter.Convert(logs)
+		fmt.Fprintln(os.Stderr, &converter.Summary)
 	}
-	if err := errors.Join(err, out.Close()); err != nil {
-		return err
-	}
-	s := converter.Summary
-	fmt.Fprintf(os.Stderr, "Wrote %d announces. Left out %d with an unknown passkey, %d for an unknown torrent, %d malformed, and %d other requests.\n",
-		s.Announces, s.UnknownPasskeys, s.UnknownTorrents, s.Malformed, s.OtherRequests)
-	if s.FirstMalformed != nil {
-		fmt.Fprintf(os.Stderr, "The first malformed one: %v\n", s.FirstMalformed)
-	}
-	return nil
+	return errors.Join(err, out.Close())
 }
 
 func readFile(path string, read func(io.Reader) error) error {

@@ -3,13 +3,17 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 
+	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/movein"
 )
 
 type importCommand struct {
 	connection
-	Paths []string `arg:"" name:"path" help:"Files of member, torrent, balance and peer lines (- for standard input), torrent files, or folders of them."`
+	Revive    bool     `help:"Let torrent files register deleted torrents again."`
+	KnownOnly bool     `help:"Take only the files of torrents that are registered. That is implied when torrent lines are imported too."`
+	Paths     []string `arg:"" name:"path" help:"Files of member, torrent, balance and peer lines (- for standard input), torrent files, or folders of them."`
 }
 
 func (c *importCommand) Run(ctx context.Context) error {
@@ -18,19 +22,23 @@ func (c *importCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	loader := movein.Loader{Client: cluster}
+	loader := movein.Loader{Client: cluster, Revive: c.Revive, KnownOnly: c.KnownOnly}
 	stop := showProgress(func() string {
 		r := loader.Report()
 		return fmt.Sprintf("import: %d members, %d torrents, %d balances, %d peers, %d torrent files", r.Members, r.Torrents, r.Balances, r.Peers, r.Files)
 	})
-	for i := 0; i < len(c.Paths) && err == nil; i++ {
-		err = loader.Load(ctx, c.Paths[i])
-	}
+	err = loader.LoadAll(ctx, c.Paths)
 	stop()
 	if err != nil {
 		return err
 	}
 	report := loader.Report()
+	if len(report.NotPrivate) > 0 {
+		fmt.Fprintf(os.Stderr, "Warning, for the %d listed as not private: %s.\n", len(report.NotPrivate), api.WarningNotPrivate)
+	}
+	if report.Unregistered > 0 {
+		fmt.Fprintf(os.Stderr, "Left out %d torrent files whose torrents are deleted, or are not among the lines.\n", report.Unregistered)
+	}
 	if len(report.Skipped) > 0 {
 		err = fmt.Errorf("%d torrent files were skipped", len(report.Skipped))
 	}

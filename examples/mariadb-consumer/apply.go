@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"database/sql"
+	"errors"
+	"log"
 )
 
 // page is the part of a feed page that this site uses.
@@ -31,10 +33,27 @@ type page struct {
 	Gap  bool   `json:"gap"`
 }
 
+// totalsTable is where the site keeps the columns uploaded and downloaded.
+type totalsTable struct{ name, id string }
+
+// findTotals knows today's Gazelle, older Gazelle and UNIT3D. Add your site's table here.
+func findTotals(ctx context.Context, tx *sql.Tx) (totalsTable, error) {
+	for _, table := range []totalsTable{{"users_leech_stats", "UserID"}, {"users_main", "ID"}, {"users", "id"}} {
+		var found bool
+		err := tx.QueryRowContext(ctx, `SELECT COUNT(*) FROM information_schema.columns
+			WHERE table_schema = DATABASE() AND table_name = ? AND column_name = 'uploaded'`, table.name).Scan(&found)
+		if found || err != nil {
+			return table, err
+		}
+	}
+	return totalsTable{}, errors.New("the database has no known table with members' upload")
+}
+
 // apply pays only the rise above the highest total that it has seen. A tracker
 // restored from a backup falls back and then counts the same bytes again from
 // its peers' counters, and this is what keeps those from being paid twice.
 func apply(ctx context.Context, tx *sql.Tx, p *page) (err error) {
+	totals, err := findTotals(ctx, tx)
 	prepared := map[string]*sql.Stmt{} // the transaction closes them
 	exec := func(statement string, values ...any) {
 		if err == nil && prepared[statement] == nil {
@@ -46,9 +65,18 @@ func apply(ctx context.Context, tx *sql.Tx, p *page) (err error) {
 	}
 	for _, m := range p.Members {
 		exec(`INSERT IGNORE INTO lanternhold_members (id) VALUES (?)`, m.Member)
-		exec(`UPDATE users JOIN lanternhold_members seen USING (id)
+		var found bool
+		if err == nil {
+			err = tx.QueryRowContext(ctx, `SELECT COUNT(*) FROM `+totals.name+` WHERE `+totals.id+` = ? FOR UPDATE`, m.Member).Scan(&found)
+		}
+		if err == nil && !found {
+			// Its highest totals stay as they are, so the first change after it has a row pays it all.
+			log.Printf("NOT PAID: member %d has no row in %s", m.Member, totals.name)
+			continue
+		}
+		exec(`UPDATE `+totals.name+` site JOIN lanternhold_members seen ON seen.id = site.`+totals.id+`
 			SET uploaded = uploaded + GREATEST(? - seen.awarded, 0), downloaded = downloaded + GREATEST(? - seen.charged, 0)
-			WHERE id = ?`, m.Awarded, m.Charged, m.Member)
+			WHERE seen.id = ?`, m.Awarded, m.Charged, m.Member)
 		exec(`UPDATE lanternhold_members SET awarded = GREATEST(awarded, ?), charged = GREATEST(charged, ?), held = ?, standing = ?, banned = ?
 			WHERE id = ?`, m.Awarded, m.Charged, m.Held, m.Standing, m.Banned, m.Member)
 	}

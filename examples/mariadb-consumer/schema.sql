@@ -1,4 +1,4 @@
--- Stands in for the site's own table. Gazelle calls it users_leech_stats, and UNIT3D users.
+-- For a site that has none of the tables in apply.go. Gazelle's own is used in preference to it.
 CREATE TABLE IF NOT EXISTS users (
     id         BIGINT UNSIGNED PRIMARY KEY,
     uploaded   BIGINT UNSIGNED NOT NULL DEFAULT 0,

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -93,5 +94,49 @@ func TestTrialBehindNginx(t *testing.T) {
 		if seeder.Claimed != total || seeder.Credited != total {
 			t.Errorf("the seeder ends with %+v", seeder)
 		}
+	})
+}
+
+func TestTheMirrorOutlastsRefusals(t *testing.T) {
+	t.Parallel()
+	const requests, refuseEvery = 200, 20
+	var arrived atomic.Int64
+	standIn := func(counts bool) *httptest.Server {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case counts && r.URL.Path == "/refused":
+				w.WriteHeader(http.StatusServiceUnavailable)
+			case counts && r.Header.Get("X-Forwarded-For") == "192.0.2.1, 127.0.0.1":
+				arrived.Add(1)
+			}
+		}))
+		t.Cleanup(server.Close)
+		return server
+	}
+	nodes := new(local.Description)
+	for range 3 {
+		nodes.Nodes = append(nodes.Nodes, local.Node{AnnounceURL: standIn(true).URL})
+	}
+	url := startNginx(t, t.TempDir(), standIn(false), &site{Description: nodes})
+	for i := range requests {
+		path := "/announce"
+		if i%refuseEvery == 0 {
+			path = "/refused"
+		}
+		eventually(t, func() error {
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, url+path, nil)
+			request.Header.Set("X-Forwarded-For", "192.0.2.1") // as a CDN does
+			response, err := http.DefaultClient.Do(request)
+			if err != nil {
+				return err
+			}
+			return response.Body.Close()
+		})
+	}
+	eventually(t, func() error {
+		if got := arrived.Load(); got != requests-requests/refuseEvery {
+			return fmt.Errorf("%d announces arrived", got)
+		}
+		return nil
 	})
 }

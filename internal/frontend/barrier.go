@@ -95,6 +95,8 @@ func (r *request) settle(barrier error) {
 		r.proceed()
 	case errors.Is(err, directory.ErrMovingIn):
 		r.tryAgain(outcomeUnavailable)
+	case errors.Is(err, directory.ErrUnregistered):
+		r.unregistered(err)
 	default:
 		r.fail(outcomeRefused, http.StatusOK, err.Error())
 	}

@@ -16,9 +16,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/frontend/admit"
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
 )
@@ -51,7 +53,7 @@ type Cluster interface {
 type Config struct {
 	Listen string
 	TLS    *tls.Config // nil for plain HTTP
-	// TrustedProxies are the only sources whose X-Forwarded-For is believed.
+	// TrustedProxies are the only sources whose forwarding headers are believed.
 	TrustedProxies []netip.Prefix
 	Layout         machine.Layout
 	Logger         *slog.Logger          // nil for the default
@@ -72,6 +74,9 @@ type Server struct {
 	misses  chan *request
 	metrics *metrics
 	pool    sync.Pool
+	knows   func(model.InfoHash) bool // the directory's, bound once
+
+	proxyWarning rate.Sometimes
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
@@ -82,7 +87,8 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 	s := &Server{
 		directory: local, cluster: cluster, layout: config.Layout, logger: config.Logger,
 		gate: admit.NewGate(announcesInFlightMax, electionRoom()), scrapes: admit.NewGate(scrapesInFlightMax, 0),
-		misses: make(chan *request, missesMax), metrics: newMetrics(),
+		misses: make(chan *request, missesMax), metrics: newMetrics(), knows: local.Knows,
+		proxyWarning: rate.Sometimes{Interval: proxyWarningEvery},
 	}
 	if s.logger == nil {
 		s.logger = slog.Default()

@@ -29,6 +29,8 @@ type metrics struct {
 	byLabel  *prometheus.CounterVec
 	requests [len(actionNames)][len(outcomeNames)]prometheus.Counter
 	latency  prometheus.Histogram
+
+	proxyFaults prometheus.Counter
 }
 
 func newMetrics() *metrics {
@@ -39,6 +41,9 @@ func newMetrics() *metrics {
 		latency: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: "lanternhold_announce_seconds", Help: "Time from reading an announce to its acknowledgement.",
 			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, 1, 2.5},
+		}),
+		proxyFaults: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "lanternhold_announces_misaddressed_total", Help: "Announces whose address is probably a proxy's.",
 		}),
 	}
 	for action, actionName := range actionNames {
@@ -57,6 +62,7 @@ func (s *Server) register(registry prometheus.Registerer) error {
 	return errors.Join(
 		registry.Register(s.metrics.byLabel),
 		registry.Register(s.metrics.latency),
+		registry.Register(s.metrics.proxyFaults),
 		gauge("lanternhold_announces_in_flight", "Announces that wait for their shard.", s.gate.InFlight),
 		gauge("lanternhold_tracker_connections", "Open connections on the announce port.", s.port.Connections),
 	)

@@ -15,8 +15,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/frontend/reply"
 )
 
-// A refused client is told to come back after a random time in this range, so
-// that a herd spreads out, or after the announce interval if that is shorter.
+// A refused client is told to come back after a random time in this range, or after
+// the announce interval if that is shorter.
 const (
 	retrySecMin = 20
 	retrySecMax = 60
@@ -49,6 +49,9 @@ func (s *Server) serve(x *port.Exchange) {
 	r, _ := s.pool.Get().(*request)
 	r.exchange = x
 	err := r.parse()
+	if x.ProxyFault != port.NoProxyFault && err == nil && r.target.Action == query.ActionAnnounce {
+		s.reportProxyFault(x)
+	}
 	switch {
 	case err != nil:
 		r.fail(outcomeMalformed, http.StatusOK, err.Error())
@@ -80,8 +83,10 @@ func (r *request) parse() (err error) {
 // authorize asks the node's copy of the directory, which may lag.
 func (r *request) authorize() (err error) {
 	if r.target.Action == query.ActionAnnounce {
+		query.ResolveAnnounce(r.target.Query, &r.announce, r.server.knows)
 		return r.server.directory.Authorize(&r.announce, r.target.Passkey)
 	}
+	query.ResolveScrape(r.target.Query, r.hashes, r.server.knows)
 	r.announce = model.Announce{InfoHash: r.hashes[0]} // what a scrape is shed by
 	r.announce.Member, err = r.server.directory.MemberOf(r.target.Passkey)
 	return err
@@ -160,9 +165,18 @@ func (r *request) tryAgain(why outcome) {
 	if why == outcomeShed {
 		reason = "tracker is busy, try again"
 	}
-	retrySec := min(retrySecMin+rand.Int64N(retrySecMax-retrySecMin+1), r.server.fresh.intervalSec.Load())
-	r.exchange.Body = reply.TryAgain(r.exchange.Body, reason, retrySec)
+	r.exchange.Body = reply.TryAgain(r.exchange.Body, reason, r.server.retrySec())
 	r.finish(why, http.StatusServiceUnavailable)
+}
+
+// unregistered asks the client back soon, since it may be racing the site's registration.
+func (r *request) unregistered(err error) {
+	r.exchange.Body = reply.FailureFor(r.exchange.Body, err.Error(), r.server.retrySec())
+	r.finish(outcomeRefused, http.StatusOK)
+}
+
+func (s *Server) retrySec() int64 {
+	return min(retrySecMin+rand.Int64N(retrySecMax-retrySecMin+1), s.fresh.intervalSec.Load())
 }
 
 func (r *request) finish(why outcome, status int) {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -37,11 +38,22 @@ type Report struct {
 	Files int `json:"torrent_files"`
 	// Skipped lists the torrent files that could not be used, each with its reason.
 	Skipped []string `json:"skipped"`
+	// Unregistered counts the files in folders that were left out, their torrent being deleted or not listed.
+	Unregistered int `json:"unregistered_files,omitempty"`
+	// NotPrivate lists the torrent files that were loaded, and lack the private flag.
+	NotPrivate []string `json:"not_private,omitempty"`
 }
 
 // Loader loads paths one after another. Loading one twice changes nothing.
+//
+// Sites keep the files of deleted torrents. So a file never undoes a deletion unasked,
+// and once torrent lines have said which torrents exist, a file adds none.
 type Loader struct {
 	Client *client.Client
+	// Revive lets a file register a deleted torrent again.
+	Revive bool
+	// KnownOnly keeps files from adding torrents even if no lines were loaded.
+	KnownOnly bool
 
 	mu     sync.Mutex
 	report Report
@@ -60,6 +72,26 @@ func (l *Loader) record(update func(*Report)) {
 	update(&l.report)
 }
 
+// LoadAll loads the files of lines first, and then the torrent files.
+func (l *Loader) LoadAll(ctx context.Context, paths []string) error {
+	for _, torrents := range []bool{false, true} {
+		for _, path := range paths {
+			if holdsTorrents(path) != torrents {
+				continue
+			}
+			if err := l.Load(ctx, path); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func holdsTorrents(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && (info.IsDir() || isTorrent(path))
+}
+
 // Load loads a folder of torrent files, one such file, or a file of lines, which
 // is standard input if path is "-".
 func (l *Loader) Load(ctx context.Context, path string) error {
@@ -70,7 +102,7 @@ func (l *Loader) Load(ctx context.Context, path string) error {
 	switch {
 	case err != nil:
 		return err
-	case info.IsDir() || isTorrent(path):
+	case holdsTorrents(path):
 		return l.torrents(ctx, path)
 	case info.Mode().IsRegular():
 		// A file that can be read twice is checked whole before any of it is sent.
@@ -134,6 +166,7 @@ func (l *Loader) lines(ctx context.Context, path string) error {
 		sent += count
 		l.record(func(r *Report) {
 			r.Members, r.Torrents, r.Balances, r.Peers = r.Members+n.Members, r.Torrents+n.Torrents, r.Balances+n.Balances, r.Peers+n.Peers
+			r.LeftDeleted += n.LeftDeleted
 		})
 	}
 }
@@ -163,7 +196,7 @@ func (l *Loader) torrents(ctx context.Context, root string) error {
 		}
 		if err == nil && !entry.IsDir() && (isTorrent(path) || path == root) {
 			found++
-			uploads.Go(func() error { return l.upload(ctx, path) })
+			uploads.Go(func() error { return l.upload(ctx, path, path == root) })
 		}
 		return err
 	})
@@ -178,17 +211,44 @@ func (l *Loader) torrents(ctx context.Context, root string) error {
 }
 
 // upload notes a bad file and goes on, since a few among many thousands are to be expected.
-func (l *Loader) upload(ctx context.Context, path string) error {
+func (l *Loader) upload(ctx context.Context, path string, named bool) error {
 	upload, err := readTorrent(path)
 	if err != nil {
 		l.record(func(r *Report) { r.Skipped = append(r.Skipped, fmt.Sprintf("%s: %v", path, err)) })
 		return nil
 	}
-	if _, err := api.PutTorrent.Call(ctx, l.Client, upload); err != nil {
+	loaded := l.Report()
+	upload.KeepDeleted, upload.KnownOnly = !l.Revive, l.KnownOnly || loaded.Torrents+loaded.LeftDeleted > 0
+	torrent, err := api.PutTorrent.Call(ctx, l.Client, upload)
+	why := whyUnregistered(err)
+	if err != nil && why == "" {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	l.record(func(r *Report) { r.Files++ })
+	l.record(func(r *Report) {
+		switch {
+		case why != "" && named:
+			r.Skipped = append(r.Skipped, path+": "+why)
+		case why != "":
+			r.Unregistered++
+		default:
+			r.Files++
+		}
+		if torrent.Warning != "" {
+			r.NotPrivate = append(r.NotPrivate, path)
+		}
+	})
 	return nil
+}
+
+func whyUnregistered(err error) string {
+	refusal, refused := errors.AsType[*client.Error](err)
+	switch {
+	case refused && refusal.Status == http.StatusConflict:
+		return "its torrent was deleted; --revive registers it again"
+	case refused && refusal.Status == http.StatusNotFound && strings.HasPrefix(refusal.Message, "unknown torrent"):
+		return "no torrent line lists it; import it alone to register it"
+	}
+	return ""
 }
 
 func readTorrent(path string) (*api.TorrentUpload, error) {

@@ -1,13 +1,16 @@
 package movein
 
 import (
+	"crypto/sha1"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 func write(t *testing.T, path, content string) string {
@@ -60,5 +63,43 @@ func TestAFolderLoadsDespiteABadFile(t *testing.T) {
 		if loader.Load(t.Context(), empty) == nil {
 			t.Errorf("loading %s passed for a success", empty)
 		}
+	}
+}
+
+func TestFilesThatASiteKeptReviveNothing(t *testing.T) {
+	site, folder := apitest.Start(t), t.TempDir()
+	var hashes []model.InfoHash
+	var lines string
+	for i := range 3 { // served, deleted here, and deleted before the move
+		info := fmt.Sprintf("d6:lengthi%de4:name1:a12:piece lengthi16e6:pieces20:%020de", i+1, 0)
+		write(t, filepath.Join(folder, fmt.Sprint(i, ".torrent")), "d4:info"+info+"e")
+		hashes = append(hashes, sha1.Sum([]byte(info)))
+		if i < 2 {
+			lines += fmt.Sprintf(`{"type":"torrent","info_hash":"%s","size":9,"piece_length":9}`+"\n", hashes[i])
+		}
+	}
+	export, deleted := write(t, filepath.Join(t.TempDir(), "site.jsonl"), lines), filepath.Join(folder, "1.torrent")
+	load := func(loader *Loader, paths ...string) (_ Report, served string) {
+		loader.Client = site.Client
+		if err := loader.LoadAll(t.Context(), paths); err != nil {
+			t.Fatal(err)
+		}
+		for i, hash := range hashes {
+			if site.Engine.Directory().Serves(hash) == nil {
+				served += fmt.Sprint(i)
+			}
+		}
+		return loader.Report(), served
+	}
+	load(&Loader{}, export)
+	apitest.Call(t, site, api.DeleteTorrent, api.TorrentDeletion{TorrentRef: api.TorrentRef{InfoHash: hashes[1]}})
+	if r, served := load(&Loader{}, folder, export); served != "0" || r.Files != 1 || r.Unregistered != 2 || r.LeftDeleted != 1 || len(r.NotPrivate) != 1 {
+		t.Errorf("served %q after %+v", served, r)
+	}
+	if r, served := load(&Loader{}, deleted); served != "0" || len(r.Skipped) != 1 || !strings.Contains(r.Skipped[0], "--revive") {
+		t.Errorf("served %q after %+v", served, r)
+	}
+	if r, served := load(&Loader{Revive: true}, deleted); served != "01" {
+		t.Errorf("served %q after %+v", served, r)
 	}
 }

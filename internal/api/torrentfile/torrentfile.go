@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// BytesMax limits a torrent file.
-	BytesMax = 16 << 20
+	// BytesMax limits a torrent file. Real ones of 166,000 files have 24 MB.
+	BytesMax = 64 << 20
 	// depthMax limits nesting, which in a hybrid torrent follows its folders.
 	depthMax = 200
 )
@@ -84,14 +84,14 @@ func ParseInfo(encoded []byte) (info Info, _ error) {
 func sizeOf(fields map[string][]byte) (size int64, _ error) {
 	files, several := bytes.CutPrefix(fields["files"], []byte("l"))
 	if !several {
-		return integer(fields["length"]), nil
+		return lengthOf(fields), nil
 	}
 	for !bytes.HasPrefix(files, []byte("e")) {
 		file, err := dictionary(files)
 		if err != nil {
 			return 0, err
 		}
-		length := integer(file["length"])
+		length := lengthOf(file)
 		if length < 0 || length > math.MaxInt64-size {
 			return 0, errors.New("a file's length is missing or out of range")
 		}
@@ -103,8 +103,18 @@ func sizeOf(fields map[string][]byte) (size int64, _ error) {
 	return size, nil
 }
 
+// lengthOf returns one file's share of the payload. A symbolic link (BEP 47) has none,
+// whatever length it states.
+func lengthOf(file map[string][]byte) int64 {
+	if bytes.ContainsRune(text(file["attr"]), 'l') {
+		return 0
+	}
+	return integer(file["length"])
+}
+
 // dictionary returns, still encoded, the values of the dictionary at the start of
-// data. It keeps only the keys that this package reads.
+// data. It keeps only the keys that this package reads, and of a repeated key the
+// first value, as libtorrent does.
 func dictionary(data []byte) (map[string][]byte, error) {
 	rest, isDictionary := bytes.CutPrefix(data, []byte("d"))
 	if !isDictionary {
@@ -121,8 +131,10 @@ func dictionary(data []byte) (map[string][]byte, error) {
 			return nil, err
 		}
 		switch key := string(text(rest[:len(rest)-len(value)])); key {
-		case "info", "files", "length", "meta version", "piece length", "pieces", "private":
-			values[key] = value[:len(value)-len(next)]
+		case "attr", "info", "files", "length", "meta version", "piece length", "pieces", "private":
+			if values[key] == nil {
+				values[key] = value[:len(value)-len(next)]
+			}
 		}
 		rest = next
 	}

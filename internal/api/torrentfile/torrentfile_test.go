@@ -5,6 +5,8 @@ import (
 	"crypto/sha1"
 	"strings"
 	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 )
 
 const (
@@ -53,4 +55,27 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("accepted %+v", file)
 		}
 	})
+}
+
+func TestFilesAreReadAsLibtorrentReadsThem(t *testing.T) {
+	withLink := func(link string) string {
+		return strings.Replace(multiple, "filesl", "filesld4:attr2:xl"+link+"4:pathl1:ze12:symlink pathl1:xee", 1)
+	}
+	for name, info := range map[string]string{
+		"a link without a length":         withLink(""),
+		"a link with its target's length": withLink("6:lengthi7e"),
+		"a repeated key":                  strings.TrimSuffix(single, "e") + "6:pieces3:abce",
+	} {
+		if file, err := Parse(wrap(info)); err != nil || file.Size != 17 {
+			t.Errorf("%s: got %d bytes, %v", name, file.Size, err)
+		}
+	}
+}
+
+func TestOnlyTheIntegerOneIsPrivate(t *testing.T) {
+	for _, info := range []string{single, unsorted, sloppy, strings.Replace(unsorted, "privatei1e", "privatei0e", 1)} {
+		if file, err := Parse(wrap(info)); err != nil || (file.Privacy == directory.Private) != (info == unsorted) || file.Privacy == directory.PrivacyUnknown {
+			t.Errorf("%s: got %v, %v", info, file.Privacy, err)
+		}
+	}
 }

@@ -54,6 +54,15 @@ func (d *Directory) Torrent(hash model.InfoHash) (_ Torrent, deletionReason stri
 	return *torrent, d.deletionReasons[hash], nil
 }
 
+// Knows reports whether the local copy has a torrent under this hash, even a deleted one.
+func (d *Directory) Knows(hash model.InfoHash) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	_, known := d.rowOfHash(hash)
+	_, hybrid := d.hybrids[hash]
+	return known || hybrid
+}
+
 // Size returns how many members and torrents the local copy has ever held.
 func (d *Directory) Size() (members, torrents int) {
 	d.mu.RLock()

@@ -7,6 +7,8 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -24,7 +26,8 @@ const (
 )
 
 // Load reads a PEM certificate chain and its key. Handshakes pick up new files
-// within a few seconds; while those are unusable the old pair keeps serving.
+// within a few seconds; while those are unusable, expired or without their chain, the
+// old pair keeps serving.
 //
 // A resumed handshake skips the signature, and a client's next announce may reach
 // any node. So nodes that hold the same private key derive the same TLS 1.3 ticket
@@ -51,6 +54,8 @@ type source struct {
 	checked         time.Time
 	certPEM, keyPEM []byte
 	modern, legacy  *tls.Config
+	chained         bool // whether the certificate in use came with its issuer's
+	expires         time.Time
 }
 
 func (s *source) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -87,9 +92,36 @@ func (s *source) read() error {
 	if err != nil {
 		return fmt.Errorf("TLS certificate %s with key %s: %w", s.certFile, s.keyFile, err)
 	}
+	if err := checkChain(&pair, s.chained, s.now()); err != nil {
+		err = fmt.Errorf("TLS certificate %s: %w", s.certFile, err)
+		if s.modern != nil && s.now().Before(s.expires) {
+			return err
+		}
+		s.logger.Warn("clients will refuse the TLS certificate, and there is no better one", "error", err)
+	}
 	s.certPEM, s.keyPEM = certPEM, keyPEM
+	s.chained, s.expires = len(pair.Certificate) > 1, pair.Leaf.NotAfter
 	s.modern = &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair}}
 	s.legacy = &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{pair}}
+	return nil
+}
+
+// checkChain finds what clients would refuse, whichever roots they trust. A lone certificate
+// may come straight from a private root, so it is a fault only in place of a chain.
+func checkChain(pair *tls.Certificate, wasChained bool, now time.Time) error {
+	leaf := pair.Leaf
+	if now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
+		return fmt.Errorf("it is valid only from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+	}
+	for _, encoded := range pair.Certificate[1:] {
+		issuer, err := x509.ParseCertificate(encoded)
+		if err == nil && leaf.CheckSignatureFrom(issuer) == nil && now.Before(issuer.NotAfter) {
+			return nil
+		}
+	}
+	if wasChained || len(pair.Certificate) > 1 {
+		return errors.New("its issuer's certificate is missing or expired; give the full chain")
+	}
 	return nil
 }
 

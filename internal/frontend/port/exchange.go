@@ -19,11 +19,14 @@ type Exchange struct {
 	From    netip.Addr // the client, behind any trusted proxy
 	Arrived time.Time  // when the first byte was read
 	Body    []byte     // empty; the handler appends the reply's body
+	// ProxyFault says why From may be a proxy's address and not the client's.
+	ProxyFault ProxyFault
 
 	remote    netip.Addr
 	in        []byte // bytes read and not yet answered
 	headBytes int    // how many of them are this request's
 	keepAlive bool
+	headOnly  bool // the method is HEAD
 	status    int
 	out       []byte
 
@@ -64,7 +67,7 @@ func (s *Server) dispatch(x *Exchange, bad *headError) {
 func (x *Exchange) response() []byte {
 	out := strconv.AppendInt(append(x.out[:0], "HTTP/1.1 "...), int64(x.status), 10)
 	out = append(append(out, ' '), http.StatusText(x.status)...)
-	out = append(out, "\r\nContent-Type: text/plain\r\nContent-Length: "...)
+	out = append(out, "\r\nContent-Type: text/plain\r\nCache-Control: no-store\r\nContent-Length: "...)
 	out = strconv.AppendInt(out, int64(len(x.Body)), 10)
 	if x.status == http.StatusMethodNotAllowed {
 		out = append(out, "\r\nAllow: GET"...)
@@ -74,7 +77,9 @@ func (x *Exchange) response() []byte {
 	} else {
 		out = append(out, "\r\nConnection: close\r\n\r\n"...)
 	}
-	out = append(out, x.Body...)
+	if !x.headOnly {
+		out = append(out, x.Body...)
+	}
 	x.out = out
 	return out
 }

@@ -3,8 +3,6 @@ package port
 import (
 	"bytes"
 	"net/http"
-	"net/netip"
-	"slices"
 )
 
 // headError is why a request is refused before it reaches the handler.
@@ -18,36 +16,53 @@ var (
 	errNotHTTP   = &headError{http.StatusBadRequest, "request: not HTTP/1.0 or HTTP/1.1"}
 	errMethod    = &headError{http.StatusMethodNotAllowed, "method: must be GET"}
 	errHasBody   = &headError{http.StatusBadRequest, "request: must have no body"}
+	errHost      = &headError{http.StatusBadRequest, "Host: must be given once"}
 	errForwarded = &headError{http.StatusBadRequest, "forwarded address: not an IP address"}
 )
+
+// head is what the lines of one request have said so far.
+type head struct {
+	needsHost bool
+	hosts     int
+	forwarding
+}
 
 // parse reads the request at the start of x.in. It is complete once its blank
 // line has arrived, or once it is known to be bad.
 func (s *Server) parse(x *Exchange) (complete bool, bad *headError) {
+	h := head{forwarding: forwarding{server: s, proxied: s.trusts(x.remote)}}
+	x.headOnly = false
 	// RFC 9112 section 2.2 lets empty lines precede a request.
 	line, rest, found := cutLine(bytes.TrimLeft(x.in, "\r\n"))
 	if found {
 		bad = x.parseRequestLine(line)
+		h.needsHost = x.keepAlive // which so far says that it is HTTP/1.1
 	}
-	x.From = x.remote
-	proxied := s.trusts(x.remote)
 	for found && bad == nil {
 		if line, rest, found = cutLine(rest); !found {
 			break
 		}
 		if len(line) == 0 {
 			x.headBytes = len(x.in) - len(rest)
-			if proxied && !x.From.IsValid() {
-				return true, errForwarded
-			}
-			return true, nil
+			return true, h.finish(x)
 		}
-		bad = s.parseHeader(x, line, proxied)
+		bad = h.parseHeader(x, line)
 	}
 	if bad == nil && len(x.in) >= HeadBytesMax {
 		bad = errTooLong
 	}
 	return bad != nil, bad
+}
+
+func (h *head) finish(x *Exchange) *headError {
+	x.From, x.ProxyFault = h.client(x.remote)
+	switch {
+	case h.hosts > 1 || h.needsHost && h.hosts == 0:
+		return errHost
+	case h.proxied && !x.From.IsValid():
+		return errForwarded
+	}
+	return nil
 }
 
 func cutLine(text []byte) (line, rest []byte, found bool) {
@@ -66,6 +81,7 @@ func (x *Exchange) parseRequestLine(line []byte) *headError {
 		return errNotHTTP
 	}
 	if string(line[:first]) != http.MethodGet {
+		x.headOnly = string(line[:first]) == http.MethodHead
 		return errMethod
 	}
 	x.Target = line[first+1 : last]
@@ -76,7 +92,7 @@ func (x *Exchange) parseRequestLine(line []byte) *headError {
 	return nil
 }
 
-func (s *Server) parseHeader(x *Exchange, line []byte, proxied bool) *headError {
+func (h *head) parseHeader(x *Exchange, line []byte) *headError {
 	name, value, found := bytes.Cut(line, []byte(":"))
 	switch {
 	// Behind a proxy, reading a header differently from it would let one client's
@@ -94,30 +110,12 @@ func (s *Server) parseHeader(x *Exchange, line []byte, proxied bool) *headError 
 				x.keepAlive = true
 			}
 		}
-	case proxied && is(name, "X-Forwarded-For"):
-		s.parseForwarded(x, value)
+	case is(name, "Host"):
+		h.hosts++
+	default:
+		h.forwarding.parseHeader(name, value)
 	}
 	return nil
-}
-
-// parseForwarded leaves in x.From the last address that is not a trusted proxy's.
-// Whatever stands before that one was written by the client.
-func (s *Server) parseForwarded(x *Exchange, list []byte) {
-	for item := range bytes.SplitSeq(list, []byte(",")) {
-		text := string(bytes.TrimSpace(item))
-		addr, err := netip.ParseAddr(text)
-		if err != nil {
-			withPort, _ := netip.ParseAddrPort(text)
-			addr = withPort.Addr()
-		}
-		if addr = addr.Unmap().WithZone(""); !s.trusts(addr) || x.From == x.remote {
-			x.From = addr
-		}
-	}
-}
-
-func (s *Server) trusts(addr netip.Addr) bool {
-	return slices.ContainsFunc(s.config.TrustedProxies, func(proxy netip.Prefix) bool { return proxy.Contains(addr) })
 }
 
 func is(text []byte, word string) bool {

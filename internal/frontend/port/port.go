@@ -41,7 +41,7 @@ const acceptRetryAfter = 10 * time.Millisecond
 type Config struct {
 	Listen string
 	TLS    *tls.Config // nil for plain HTTP
-	// TrustedProxies are the only sources whose X-Forwarded-For is believed.
+	// TrustedProxies are the only sources whose forwarding headers are believed.
 	TrustedProxies []netip.Prefix
 	// ConnectionsMax defaults to three quarters of the descriptor limit, up to
 	// 65,536. When full, the connection that has kept us waiting longest is closed.

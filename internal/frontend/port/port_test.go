@@ -86,16 +86,18 @@ func TestRequestsThatEndTheConnection(t *testing.T) {
 		status int
 		body   string
 	}{
-		"whole":         {[]string{"GET /a?b+c HTTP/1.1\r\nconnection: TE, Close\r\n\r\n"}, 200, "127.0.0.1 /a?b+c"},
-		"in pieces":     {[]string{"", "GE", "T /a HTTP/1.1\r\nConnection: close\r", "\n\r", "\n"}, 200, " /a"},
+		"whole":         {[]string{"GET /a?b+c HTTP/1.1\r\nHost: h\r\nconnection: TE, Close\r\n\r\n"}, 200, "127.0.0.1 /a?b+c"},
+		"in pieces":     {[]string{"", "GE", "T /a HTTP/1.1\r\nHost: h\r\nConnection: close\r", "\n\r", "\n"}, 200, " /a"},
 		"old and bare":  {[]string{"\r\nGET /a HTTP/1.0\n\n"}, 200, " /a"},
 		"absolute form": {[]string{"GET http://host:1/a?b HTTP/1.0\r\nContent-Length: 0\r\n\r\n"}, 200, " /a?b"},
 		"long":          {[]string{"GET " + long + " HTTP/1.0\r\n\r\n"}, 200, long},
-		"too long":      {[]string{"GET /" + strings.Repeat("x", 1<<20) + " HTTP/1.1\r\n\r\n"}, 414, "failure reason"},
-		"post":          {[]string{"POST /a HTTP/1.1\r\nContent-Length: 1\r\n\r\nx"}, 405, "method"},
-		"body":          {[]string{"GET /a HTTP/1.1\r\nContent-Length: 18\r\n\r\nGET /b HTTP/1.0\n\n"}, 400, "no body"},
-		"chunked":       {[]string{"GET /a HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n0\r\n\r\n"}, 400, "no body"},
-		"padded name":   {[]string{"GET /a HTTP/1.1\r\nContent-Length : 1\r\n\r\nx"}, 400, "not HTTP"},
+		"too long":      {[]string{"GET /" + strings.Repeat("x", 1<<20) + " HTTP/1.1\r\nHost: h\r\n\r\n"}, 414, "failure reason"},
+		"post":          {[]string{"POST /a HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n\r\nx"}, 405, "method"},
+		"body":          {[]string{"GET /a HTTP/1.1\r\nHost: h\r\nContent-Length: 18\r\n\r\nGET /b HTTP/1.0\n\n"}, 400, "no body"},
+		"chunked":       {[]string{"GET /a HTTP/1.1\r\nHost: h\r\ntransfer-encoding: chunked\r\n\r\n0\r\n\r\n"}, 400, "no body"},
+		"padded name":   {[]string{"GET /a HTTP/1.1\r\nHost: h\r\nContent-Length : 1\r\n\r\nx"}, 400, "not HTTP"},
+		"no host":       {[]string{"GET /a HTTP/1.1\r\n\r\n"}, 400, "Host"},
+		"two hosts":     {[]string{"GET /a HTTP/1.1\r\nHost: a\r\nhost: b\r\n\r\n"}, 400, "Host"},
 		"not HTTP":      {[]string{"\x13BitTorrent protocol\n"}, 400, "not HTTP"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -109,7 +111,7 @@ func TestRequestsThatEndTheConnection(t *testing.T) {
 
 func TestKeepAliveAnswersInOrder(t *testing.T) {
 	s := listen(t, Config{}, echo)
-	conn := dial(t, s, "GET /1 HTTP/1.1\r\n\r\nGET /2 HTTP/1.0\r\nConnection: keep-alive\r\n\r\nGET /3 HT", "TP/1.1\r\n\r\n", "GET /4 HTTP/1.0\r\n\r\n")
+	conn := dial(t, s, "GET /1 HTTP/1.1\r\nHost: h\r\n\r\nGET /2 HTTP/1.0\r\nConnection: keep-alive\r\n\r\nGET /3 HT", "TP/1.1\r\nHost: h\r\n\r\n", "GET /4 HTTP/1.0\r\n\r\n")
 	for _, path := range []string{"/1", "/2", "/3", "/4"} {
 		conn.expect(t, 200, path)
 	}
@@ -152,7 +154,7 @@ func TestOnlyTrustedProxiesNameTheClient(t *testing.T) {
 
 	proxied := listen(t, Config{TrustedProxies: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32"), netip.MustParsePrefix("10.0.0.0/8")}}, echo)
 	for headers, want := range map[string]string{
-		"X-Real-IP: 192.0.2.1":                                     "127.0.0.1 /",
+		"X-Real-IP: 192.0.2.1":                                     "192.0.2.1 /",
 		"x-forwarded-for: 192.0.2.1":                               "192.0.2.1 /",
 		"X-Forwarded-For: forged, 192.0.2.9, 192.0.2.1, 10.0.0.2":  "192.0.2.1 /",
 		"X-Forwarded-For: 192.0.2.9\r\nX-Forwarded-For: 192.0.2.1": "192.0.2.1 /",
@@ -165,7 +167,7 @@ func TestOnlyTrustedProxiesNameTheClient(t *testing.T) {
 	dial(t, proxied, "GET / HTTP/1.0\r\nX-Forwarded-For: 192.0.2.1, unknown\r\n\r\n").expect(t, 400, "forwarded address")
 
 	// A proxy sends many clients' requests down one connection.
-	conn := dial(t, proxied, "GET /1 HTTP/1.1\r\nX-Forwarded-For: 192.0.2.1\r\n\r\nGET /2 HTTP/1.1\r\n\r\n")
+	conn := dial(t, proxied, "GET /1 HTTP/1.1\r\nHost: h\r\nX-Forwarded-For: 192.0.2.1\r\n\r\nGET /2 HTTP/1.1\r\nHost: h\r\n\r\n")
 	conn.expect(t, 200, "192.0.2.1 /1")
 	conn.expect(t, 200, "127.0.0.1 /2")
 }
@@ -183,7 +185,7 @@ func TestSlowClientsCannotLockOthersOut(t *testing.T) {
 func TestSlowClientIsCutOff(t *testing.T) {
 	t.Parallel()
 	s := listen(t, Config{}, echo)
-	conn := dial(t, s, "GET /slow HTTP/1.1\r\n")
+	conn := dial(t, s, "GET /slow HTTP/1.1\r\nHost: h\r\n")
 	go func() { // a trickle must not put the limit off
 		for _, err := conn.Write([]byte("a")); err == nil; _, err = conn.Write([]byte("a")) {
 			time.Sleep(100 * time.Millisecond)
@@ -199,7 +201,7 @@ func TestCloseAnswersWhatItHasRead(t *testing.T) {
 		t.Fatal(err)
 	}
 	idle := dial(t, s, "GET", "")
-	conns := []client{dial(t, s, "GET / HTTP/1.0\r\n\r\n"), dial(t, s, "GET / HTTP/1.1\r\n\r\n")}
+	conns := []client{dial(t, s, "GET / HTTP/1.0\r\n\r\n"), dial(t, s, "GET / HTTP/1.1\r\nHost: h\r\n\r\n")}
 	pending := []*Exchange{<-held, <-held}
 	closed := make(chan struct{})
 	go func() { s.Close(); close(closed) }()

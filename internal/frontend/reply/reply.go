@@ -15,10 +15,10 @@ const (
 	peer6Bytes  = 18
 	peerIDBytes = len(model.PeerID{})
 
-	// minIntervalBelowSec is the interval below which "min interval" is sent, to
-	// lower libtorrent's own floor. Above it the key only does harm: rTorrent then
-	// waits that long after any failure.
-	minIntervalBelowSec = 300
+	// minIntervalSecMax caps "min interval". After a failure rTorrent waits that long if it
+	// is over 300 s, and it assumes 600 s if the key is absent. A lower one would only add
+	// load, since aria2 announces at this period.
+	minIntervalSecMax = 300
 )
 
 // Announce appends an acknowledgement, with a BEP 23 and BEP 7 compact peer list
@@ -28,9 +28,7 @@ func Announce(dst []byte, r *model.AnnounceReply, compact bool) []byte {
 	dst = appendInt(append(dst, "10:downloaded"...), r.Snatches)
 	dst = appendInt(append(dst, "10:incomplete"...), r.Leechers)
 	dst = appendInt(append(dst, "8:interval"...), r.IntervalSec)
-	if r.IntervalSec < minIntervalBelowSec {
-		dst = appendInt(append(dst, "12:min interval"...), r.IntervalSec)
-	}
+	dst = appendInt(append(dst, "12:min interval"...), min(r.IntervalSec, minIntervalSecMax))
 	dst = append(dst, "5:peers"...)
 	if !compact {
 		dst, ids := appendPeers(append(dst, 'l'), r.Peers4, peer4Bytes, r.PeerIDs)
@@ -88,12 +86,18 @@ func Failure(dst []byte, reason string) []byte {
 	return append(appendString(append(dst, "d14:failure reason"...), reason), 'e')
 }
 
-// TryAgain appends the body of a 503. Without the short interval libtorrent
-// would stay silent for 30 minutes. BEP 31 counts "retry in" in minutes.
-func TryAgain(dst []byte, reason string, intervalSec int64) []byte {
+// FailureFor appends a refusal that may soon stop being true. Without the interval
+// libtorrent would stay silent for 30 minutes.
+func FailureFor(dst []byte, reason string, intervalSec int64) []byte {
 	dst = appendString(append(dst, "d14:failure reason"...), reason)
-	dst = appendInt(append(dst, "8:interval"...), intervalSec)
-	return append(dst, "8:retry ini1ee"...)
+	return append(appendInt(append(dst, "8:interval"...), intervalSec), 'e')
+}
+
+// TryAgain appends the body of a 503. libtorrent and Transmission do not read it, and back
+// off by their own rules. It is for clients that do. BEP 31 counts "retry in" in minutes.
+func TryAgain(dst []byte, reason string, intervalSec int64) []byte {
+	dst = FailureFor(dst, reason, intervalSec)
+	return append(dst[:len(dst)-1], "8:retry ini1ee"...)
 }
 
 func appendInt(dst []byte, n int64) []byte {

@@ -23,10 +23,10 @@ func TestRepliesAreCanonicalBencode(t *testing.T) {
 		want dict
 	}{
 		"compact": {Announce(nil, full, true), dict{
-			"complete": 1, "incomplete": 2, "downloaded": 3, "interval": 1800, "peers": full.Peers4, "peers6": peer6,
+			"complete": 1, "incomplete": 2, "downloaded": 3, "interval": 1800, "min interval": 300, "peers": full.Peers4, "peers6": peer6,
 		}},
 		"dictionaries": {Announce(nil, full, false), dict{
-			"complete": 1, "incomplete": 2, "downloaded": 3, "interval": 1800,
+			"complete": 1, "incomplete": 2, "downloaded": 3, "interval": 1800, "min interval": 300,
 			"peers": []dict{{"ip": "10.0.0.1", "port": 6881, "peer id": idA}, {"ip": "2001:db8::1", "port": 80, "peer id": idB}},
 		}},
 		"empty and soon": {Announce(nil, &model.AnnounceReply{IntervalSec: 10}, true), dict{
@@ -37,6 +37,7 @@ func TestRepliesAreCanonicalBencode(t *testing.T) {
 			dict{"files": dict{idA: file, idB: file}},
 		},
 		"failure":   {Failure(nil, "né"), dict{"failure reason": "né"}},
+		"for now":   {FailureFor(nil, "no", 30), dict{"failure reason": "no", "interval": 30}},
 		"try again": {TryAgain(nil, "later", 30), dict{"failure reason": "later", "interval": 30, "retry in": 1}},
 	} {
 		if want := bencode.MustMarshal(c.want); string(c.got) != string(want) {

@@ -35,6 +35,7 @@ type Report struct {
 }
 
 type bench struct {
+	killNext bool // the next run is the one that kills a node
 	*population
 	target   Target
 	progress io.Writer

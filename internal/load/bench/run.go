@@ -92,6 +92,7 @@ func (b *bench) runAll(ctx context.Context) error {
 	if err := b.warmUp(ctx); err != nil {
 		return err
 	}
+	b.killNext = o.KillAfter > 0
 	highest := slices.Max(o.Rates)
 	if o.Search {
 		if err := b.search(ctx); err != nil {
@@ -175,8 +176,8 @@ func (b *bench) run(ctx context.Context, rate float64, start time.Time) (*Run, e
 		start = time.Now()
 	}
 	var killAt time.Time
-	if o.KillAfter > 0 && len(b.report.Runs) == 0 {
-		killAt = start.Add(o.KillAfter)
+	if b.killNext {
+		killAt, b.killNext = start.Add(o.KillAfter), false
 	}
 	tallies := make([]*tally, len(b.workers))
 	for i := range tallies {

@@ -1,41 +1,34 @@
-// Package accesslog turns an nginx access log into a trace, so that a site can
+// Package accesslog turns web servers' access logs into a trace, so that a site can
 // backtest its own traffic before it changes anything.
 package accesslog
 
 import (
-	"bufio"
 	"bytes"
-	"encoding/hex"
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
-	"net/netip"
 	"regexp"
-	"time"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/frontend/query"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
-// disorderMax is how far time may step back. Workers with buffered logs write a
-// little out of order; more than this means that the files are in the wrong order.
-const disorderMax = 10 * time.Minute
-
-// entry matches the start of nginx's "combined" format, and of "common".
-var entry = regexp.MustCompile(`^(\S+) \S+ .*?\[([^\]]+)\] "([^"]*)"`)
-
-// escape is how nginx writes a quote, a backslash or a byte outside printable ASCII.
-var escape = regexp.MustCompile(`\\x[0-9A-Fa-f]{2}`)
-
-// Summary counts a log's lines by what became of them.
+// Summary counts the logs' lines by what became of them.
 type Summary struct {
 	Announces       int
 	OtherRequests   int
 	UnknownPasskeys int
 	UnknownTorrents int
 	Malformed       int
-	// FirstMalformed names the line and field of the first malformed announce.
-	FirstMalformed error
+	// Unreadable lines are not a request at all, such as one that was cut short.
+	Unreadable int
+	// WithoutAddress counts those of the Announces whose client is not logged. They get 0.0.0.0.
+	WithoutAddress int
+	// FirstMalformed and FirstUnreadable name the log, the line and the cause.
+	FirstMalformed, FirstUnreadable error
 }
 
 // Converter writes one trace from a site's members and torrents and then its logs.
@@ -44,7 +37,6 @@ type Converter struct {
 	out      *trace.Writer
 	members  map[model.Passkey]model.MemberID
 	torrents map[model.InfoHash]bool
-	latest   time.Time
 }
 
 // New copies the member and torrent lines of site to out.
@@ -66,74 +58,102 @@ func New(site io.Reader, out *trace.Writer) (*Converter, error) {
 	return c, nil
 }
 
-// Add converts one log. Logs must come oldest first.
-func (c *Converter) Add(log io.Reader) error {
-	lines := bufio.NewScanner(log)
-	lines.Buffer(nil, trace.LineBytesMax)
-	for number := 1; lines.Scan(); number++ {
-		if text := trace.Trim(lines.Bytes()); len(text) > 0 {
-			if err := c.addLine(text, &trace.Line{Type: trace.TypeAnnounce, Number: number}); err != nil {
-				return err
-			}
-		}
-	}
-	return lines.Err()
+// Log is one access log, and its name for messages.
+type Log struct {
+	Name string
+	io.Reader
 }
 
-func (c *Converter) addLine(text []byte, line *trace.Line) error {
-	parts := entry.FindSubmatch(text)
-	if parts == nil {
-		return line.Errorf("", `is not in nginx's "combined" format`)
-	}
-	from, err := netip.ParseAddr(string(parts[1]))
-	if err != nil {
-		return line.Errorf("remote_addr", "must be an IP address")
-	}
-	at, err := time.Parse("02/Jan/2006:15:04:05 -0700", string(parts[2]))
-	if err != nil {
-		return line.Errorf("time_local", "must look like 04/Jan/2027:23:59:00 +0000")
-	}
-	if c.latest.Sub(at) > disorderMax {
-		return line.Errorf("time_local", "goes back by %v; give the logs oldest first", c.latest.Sub(at))
-	}
-	if at.After(c.latest) {
-		c.latest = at
-	}
-	line.AtMs = c.latest.UnixMilli()
-	if err := c.addRequest(parts[3], from.Unmap(), line); err != nil {
-		if c.Malformed++; c.FirstMalformed == nil {
-			c.FirstMalformed = fmt.Errorf("line %d: %w", line.Number, err)
+// Convert merges logs by time, so they may come in any order and from several servers.
+// It fails if they hold no announce that could be used.
+func (c *Converter) Convert(logs []Log) error {
+	var readers []*reader
+	for _, log := range logs {
+		r := newReader(log, &c.Summary)
+		if err := r.advance(); err != nil {
+			return err
 		}
+		if !r.done {
+			readers = append(readers, r)
+		}
+	}
+	// Of two logs that share a second, the one that began earlier has its earlier lines.
+	earlier := func(a, b *reader) int { return cmp.Compare(a.entry.atMs, b.entry.atMs) }
+	slices.SortStableFunc(readers, earlier)
+	for len(readers) > 0 {
+		r := slices.MinFunc(readers, earlier)
+		if err := c.add(&r.entry); err != nil {
+			c.Malformed++
+			c.FirstMalformed = cmp.Or(c.FirstMalformed, r.blame(err))
+		}
+		if err := r.advance(); err != nil {
+			return err
+		}
+		readers = slices.DeleteFunc(readers, func(r *reader) bool { return r.done })
+	}
+	if c.Announces == 0 {
+		return errors.New("the logs hold no announce of these members and torrents")
 	}
 	return nil
 }
 
-// addRequest returns the failure reason that the announce port would have given.
-func (c *Converter) addRequest(request []byte, from netip.Addr, line *trace.Line) error {
-	request, _ = bytes.CutPrefix(request, []byte("GET "))
-	request, _, _ = bytes.Cut(request, []byte(" HTTP/"))
-	target, err := query.ParseTarget(escape.ReplaceAllFunc(request, func(escaped []byte) []byte {
-		raw, _ := hex.AppendDecode(nil, escaped[len(`\x`):]) // the pattern admits only hex digits
-		return raw
-	}))
-	if err != nil {
-		return err
-	}
-	if target.Action != query.ActionAnnounce {
+// add returns the failure reason that the announce port would have given.
+func (c *Converter) add(e *entry) error {
+	path, rawQuery, _ := bytes.Cut(e.target, []byte("?"))
+	if !announcePath.Match(path) {
 		c.OtherRequests++
 		return nil
 	}
-	if _, err := query.Announce(target.Query, from, &line.Announce); err != nil {
+	line := trace.Line{Type: trace.TypeAnnounce, AtMs: e.atMs}
+	a := &line.Announce
+	passkeys := slices.Concat(passkeyParameter.FindAllSubmatch(rawQuery, -1), passkeySegment.FindAllSubmatch(path, -1))
+	if len(passkeys) == 0 {
+		return errors.New("passkey: must be 32 letters or digits, in the path or in passkey=")
+	}
+	// Given announce.php?passkey=K, some clients go on with a second '?'.
+	rawQuery = bytes.Replace(rawQuery, []byte("?info_hash="), []byte("&info_hash="), 1)
+	if _, err := query.Announce(rawQuery, e.from, a); err != nil {
 		return err
 	}
-	switch line.Announce.Member = c.members[target.Passkey]; {
-	case line.Announce.Member == 0:
+	query.ResolveAnnounce(rawQuery, a, func(hash model.InfoHash) bool { return c.torrents[hash] })
+	for _, match := range passkeys {
+		a.Member = cmp.Or(a.Member, c.members[model.Passkey(match[1])])
+	}
+	switch {
+	case a.Member == 0:
 		c.UnknownPasskeys++
-	case !c.torrents[line.Announce.InfoHash]:
+	case !c.torrents[a.InfoHash]:
 		c.UnknownTorrents++
 	default:
 		c.Announces++
-		c.out.Write(line)
+		if e.from.IsUnspecified() {
+			c.WithoutAddress++
+		}
+		c.out.Write(&line)
 	}
 	return nil
+}
+
+// Other trackers' URLs have more forms than the announce port's: a prefix, a script, or
+// the passkey as a parameter. A path may also begin with a scheme and a host.
+var (
+	announcePath     = regexp.MustCompile(`/announce(\.php)?(/|$)`)
+	passkeySegment   = regexp.MustCompile(`/([0-9A-Za-z]{32})\b`)
+	passkeyParameter = regexp.MustCompile(`(?:^|&)(?:passkey|torrent_pass)=([0-9A-Za-z]{32})\b`)
+)
+
+// String is the summary in words.
+func (s *Summary) String() string {
+	text := fmt.Sprintf("Wrote %d announces. Left out %d with an unknown passkey, %d for an unknown torrent, %d malformed, %d other requests and %d unreadable lines.",
+		s.Announces, s.UnknownPasskeys, s.UnknownTorrents, s.Malformed, s.OtherRequests, s.Unreadable)
+	if s.WithoutAddress > 0 {
+		text += fmt.Sprintf("\n%d announces came through a Unix socket with no forwarded address, and have 0.0.0.0.", s.WithoutAddress)
+	}
+	if s.FirstMalformed != nil {
+		text += fmt.Sprintf("\nThe first malformed one: %v", s.FirstMalformed)
+	}
+	if s.FirstUnreadable != nil {
+		text += fmt.Sprintf("\nThe first unreadable one: %v", s.FirstUnreadable)
+	}
+	return text
 }

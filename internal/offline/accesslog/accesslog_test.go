@@ -2,6 +2,7 @@ package accesslog
 
 import (
 	"bytes"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -17,7 +18,9 @@ const (
 		`&peer_id=bbbbbbbbbbbbbbbbbbbb&port=1&uploaded=5&downloaded=6&left=0 HTTP/1.1" 200 99 "-" "qBittorrent/4.5.2"` + "\r\n"
 )
 
-func convert(t *testing.T, log string) (Summary, string, error) {
+func edit(oldAndNew ...string) string { return strings.NewReplacer(oldAndNew...).Replace(logLine) }
+
+func convert(t *testing.T, texts ...string) (Summary, string, error) {
 	t.Helper()
 	var text bytes.Buffer
 	out := trace.NewWriter(&text)
@@ -25,7 +28,11 @@ func convert(t *testing.T, log string) (Summary, string, error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = c.Add(strings.NewReader(log))
+	var logs []Log
+	for _, log := range texts {
+		logs = append(logs, Log{"log", strings.NewReader(log)})
+	}
+	err = c.Convert(logs)
 	if err := out.Close(); err != nil {
 		t.Fatal(err)
 	}
@@ -33,9 +40,8 @@ func convert(t *testing.T, log string) (Summary, string, error) {
 }
 
 func TestEachLineIsConvertedOrCounted(t *testing.T) {
-	edit := func(old, with string) string { return strings.Replace(logLine, old, with, 1) }
 	summary, text, err := convert(t, logLine+"\n"+edit(":10 ", ":09 ")+edit("/announce", "/scrape")+
-		edit("0123", "3210")+edit("+aaa", "+ccc")+edit("uploaded=5", "uploaded=x"))
+		edit("/0123", "/3210")+edit("+aaa", "+ccc")+edit("uploaded=5", "uploaded=x"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,11 +59,61 @@ func TestEachLineIsConvertedOrCounted(t *testing.T) {
 	}
 }
 
+func TestEveryFormOfALineGivesTheSameAnnounce(t *testing.T) {
+	_, want, _ := convert(t, logLine)
+	const target = `/` + passkey + `/announce?info_hash=\"+aaaaaaaaaaaaaaaaaa&peer_id=bbbbbbbbbbbbbbbbbbbb&port=1&uploaded=5&downloaded=6&left=0`
+	const path = "/" + passkey + "/announce?"
+	for name, log := range map[string]string{
+		"a script":            edit(path, "/announce.php?passkey="+passkey+"&"),
+		"a second ?":          edit(path, "/announce.php?passkey="+passkey+"?"),
+		"a prefix":            edit(path, "/tracker/announce/"+passkey+"?"),
+		"the absolute form":   edit("GET /", "GET http://tracker.test:2710/"),
+		"Apache's escape":     edit(`\x22`, `\"`),
+		"a virtual host":      "tracker.test:443 " + logLine,
+		"a socket":            edit("10.0.0.9", "unix:", "\r", ` "10.0.0.9"`),
+		"a proxy":             edit("10.0.0.9", "127.0.0.1", "\r", ` "192.0.2.66, 10.0.0.9"`),
+		"after copytruncate":  strings.Repeat("\x00", trace.LineBytesMax+1) + logLine,
+		"after an error":      "2027/01/04 23:00:09 [error] 7#7: *1 connect() failed, client: 10.0.0.9\n" + logLine,
+		"before a cut line":   logLine + logLine[:170],
+		"after a joined line": logLine[:strings.Index(logLine, " HTTP")] + logLine + logLine,
+		"nginx's JSON":        `{"remote_addr":"10.0.0.9","time_iso8601":"2027-01-04T23:00:10+01:00","request":"GET ` + target + ` HTTP/1.1"}`,
+		"its other variables": `{"remote_addr":"10.0.0.9","msec":"1799100010.000","request_uri":"` + target + `"}`,
+		"Caddy's JSON":        `{"ts":1799100010.0001,"request":{"client_ip":"10.0.0.9","uri":"` + target + `"}}`,
+	} {
+		if _, got, err := convert(t, log); err != nil || got != want {
+			t.Errorf("%s: got %q, %v", name, got, err)
+		}
+	}
+}
+
+func TestASocketWithoutAForwardedAddressIsCounted(t *testing.T) {
+	summary, text, err := convert(t, edit("10.0.0.9", "unix:"))
+	if err != nil || summary.WithoutAddress != 1 || !strings.Contains(text, `"ip":"0.0.0.0"`) {
+		t.Errorf("got %q, %+v, %v", text, summary, err)
+	}
+}
+
+func TestLogsAreMergedByTime(t *testing.T) {
+	at := func(hour, uploaded string) string {
+		return edit(":23:", ":"+hour+":", "uploaded=5", "uploaded="+uploaded)
+	}
+	_, text, err := convert(t, at("03", "4")+at("05", "6"), at("02", "2")+at("04", "5"), "", at("01", "1")+at("03", "3"))
+	var order string
+	for _, match := range regexp.MustCompile(`"uploaded":(\d)`).FindAllStringSubmatch(text, -1) {
+		order += match[1]
+	}
+	if err != nil || order != "123456" {
+		t.Errorf("got %s, %v", order, err)
+	}
+}
+
 func TestUnusableLogs(t *testing.T) {
 	for log, want := range map[string]string{
-		`{"remote_addr":"10.0.0.9"}`:                              "combined",
-		logLine + strings.Replace(logLine, "04/Jan", "03/Jan", 1): "oldest first",
-		strings.Replace(logLine, "10.0.0.9", "unix:", 1):          "remote_addr",
+		`{"remote_addr":"10.0.0.9"}`:       "request_uri",
+		"<html>":                           "combined",
+		logLine + edit("04/Jan", "03/Jan"): "line 2: time goes back",
+		edit("10.0.0.9", "host.test"):      "remote_addr",
+		edit("/announce", "/a"):            "no announce",
 	} {
 		if _, _, err := convert(t, log); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)

@@ -1,0 +1,127 @@
+package cluster
+
+import (
+	"fmt"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// narrow carries a fixed number of bytes a second each way.
+type narrow struct {
+	net.Conn
+	perByte           time.Duration
+	readAt, writtenAt time.Time
+}
+
+func (c *narrow) pace(at *time.Time, bytes int) {
+	if now := time.Now().Add(-20 * time.Millisecond); at.Before(now) {
+		*at = now
+	}
+	*at = at.Add(time.Duration(bytes) * c.perByte)
+	time.Sleep(time.Until(*at))
+}
+
+func (c *narrow) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.pace(&c.readAt, n)
+	return n, err
+}
+
+func (c *narrow) Write(p []byte) (int, error) {
+	c.pace(&c.writtenAt, len(p))
+	return c.Conn.Write(p)
+}
+
+// assembling is a tally that takes split commands. Its snapshots lack the fragments, so
+// it serves only where no node restarts.
+type assembling struct {
+	machine.Machine
+	fragments machine.Assembler
+}
+
+func (*assembling) AppliedLevel() model.Level { return model.Level2 }
+
+const measureCode = 0
+
+// Apply answers a command with measureCode by its length.
+func (m *assembling) Apply(at machine.Stamp, command []byte, wantReply bool) []byte {
+	command, reply := m.fragments.Add(m, at, command)
+	switch {
+	case reply != nil:
+		return reply
+	case command[0] == measureCode:
+		return fmt.Appendf([]byte{machine.ReplyOK}, "%d", len(command))
+	}
+	return m.Machine.Apply(at, command, wantReply)
+}
+
+func TestALargeCommandDoesNotStopOtherShards(t *testing.T) {
+	const perByte = 80 * time.Nanosecond // 100 Mbit/s on each link
+	r := newRig(t)
+	r.factory = func(group machine.Group, archive machine.Archive) machine.Machine {
+		return &assembling{Machine: newTally(group, archive)}
+	}
+	for i, p := range r.ports {
+		slow := &port{Listener: p.Listener, accepted: make(chan net.Conn)}
+		go func() {
+			for {
+				select {
+				case raw := <-p.accepted:
+					select {
+					case slow.accepted <- &narrow{Conn: raw, perByte: perByte}:
+					case <-time.After(10 * time.Millisecond):
+						_ = raw.Close()
+					}
+				case <-t.Context().Done():
+					return
+				}
+			}
+		}()
+		r.ports[i], r.configs[i].SnapshotAfterBytes = slow, 0
+	}
+	r.found()
+	time.Sleep(3 * time.Second) // leaders settle
+
+	electionsSoFar := func() uint64 {
+		return r.counter(0, "elections_won") + r.counter(1, "elections_won") + r.counter(2, "elections_won")
+	}
+	before := electionsSoFar()
+	var mu sync.Mutex
+	var slowest time.Duration
+	var refused int
+	var writers sync.WaitGroup
+	end := time.Now().Add(10 * time.Second)
+	for i := range 6 {
+		writers.Go(func() {
+			for ; time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+				began := time.Now()
+				_, err := add.Call(r.node(i%3), testLayout.TorrentGroups()[i%2], &numbered{uint64(i), 1})
+				mu.Lock()
+				if slowest = max(slowest, time.Since(began)); err != nil {
+					refused++
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	asker := 0
+	for r.node(asker).Leads(machine.Directory) {
+		asker++
+	}
+	r.node(asker).SplitLargeCommands(func(machine.Group) bool { return true })
+	began := time.Now()
+	reply, err := r.node(asker).Propose(machine.Directory, make([]byte, 15<<20))
+	if err == nil && string(reply[1:]) != fmt.Sprint(15<<20) {
+		err = fmt.Errorf("the reply %q", reply)
+	}
+	took := time.Since(began)
+	writers.Wait()
+	if elections := electionsSoFar() - before; err != nil || refused > 0 || slowest > time.Second || elections > 0 {
+		t.Errorf("the command gave %v after %v; other shards refused %d, and took up to %v; %d elections", err, took, refused, slowest, elections)
+	}
+}

@@ -1,0 +1,87 @@
+package port
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+)
+
+// ProxyFault is a sign that the proxies in front of the port are set up wrongly.
+type ProxyFault string
+
+// The signs. A client can also cause the last two, by sending such a header itself.
+const (
+	NoProxyFault   ProxyFault = ""
+	ProxySilent    ProxyFault = "a trusted proxy sent neither X-Forwarded-For nor X-Real-IP"
+	ProxyUntrusted ProxyFault = "the address forwarded a request, and is not in trusted_proxies"
+	ProxyDisagrees ProxyFault = "another header names a different client than the one that was believed"
+)
+
+// forwarding is what the headers of one request say about its client.
+type forwarding struct {
+	server  *Server
+	proxied bool // the connection is from a trusted proxy
+
+	// listed is the last address in X-Forwarded-For that is not a trusted proxy's, or else
+	// the first. Whatever stands before that one was written by it.
+	listed    netip.Addr
+	hasList   bool
+	relayed   bool // something stands before listed
+	realIP    netip.Addr
+	hasRealIP bool
+	// hint is from a CDN's own header. It is never believed, since any client can send it.
+	hint netip.Addr
+}
+
+func (f *forwarding) parseHeader(name, value []byte) {
+	switch {
+	case is(name, "X-Forwarded-For"):
+		for item := range bytes.SplitSeq(value, []byte(",")) {
+			if addr := parseAddr(item); !f.hasList || !f.server.trusts(addr) {
+				f.relayed = f.relayed || f.hasList && addr != f.listed
+				f.listed, f.hasList = addr, true
+			}
+		}
+	case is(name, "X-Real-IP"):
+		f.realIP, f.hasRealIP = parseAddr(value), true
+	case is(name, "CF-Connecting-IP"), is(name, "True-Client-IP"), is(name, "Fastly-Client-IP"):
+		f.hint = parseAddr(value)
+	}
+}
+
+// client returns the peer's address, which is invalid if a trusted proxy's header is.
+func (f *forwarding) client(remote netip.Addr) (netip.Addr, ProxyFault) {
+	addr := f.realIP
+	if f.hasList {
+		addr = f.listed
+	}
+	named := f.hasList || f.hasRealIP
+	differs := func(other netip.Addr) bool { return other.IsValid() && other != addr && !f.server.trusts(other) }
+	switch {
+	case !f.proxied && (named || f.hint.IsValid()):
+		return remote, ProxyUntrusted
+	case !f.proxied:
+		return remote, NoProxyFault
+	case !named:
+		return remote, ProxySilent
+	case f.relayed:
+		return addr, ProxyUntrusted
+	case differs(f.realIP) || differs(f.hint):
+		return addr, ProxyDisagrees
+	}
+	return addr, NoProxyFault
+}
+
+func parseAddr(item []byte) netip.Addr {
+	text := string(bytes.TrimSpace(item))
+	addr, err := netip.ParseAddr(text)
+	if err != nil {
+		withPort, _ := netip.ParseAddrPort(text)
+		addr = withPort.Addr()
+	}
+	return addr.Unmap().WithZone("")
+}
+
+func (s *Server) trusts(addr netip.Addr) bool {
+	return slices.ContainsFunc(s.config.TrustedProxies, func(proxy netip.Prefix) bool { return proxy.Contains(addr) })
+}
