@@ -82,6 +82,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: '{{ $labels.instance }} has not checked all its history for ten days.'}
 
+      - alert: LanternholdPeersAtProxyAddress
+        expr: sum(rate(lanternhold_announces_misaddressed_total[1h])) > 0.1 * sum(rate(lanternhold_tracker_requests_total{action="announce"}[1h]))
+        labels: {severity: ticket}
+        annotations: {summary: 'Many peers seem to be listed at the address of a proxy. The log says why.'}
+
       - alert: LanternholdConvictionsPaused
         expr: max(lanternhold_convictions_paused) == 1
         for: 15m

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"slices"
 
@@ -102,9 +101,6 @@ func (s *Service) holderOf(token directory.SecretHash) *Principal {
 	}
 	return who
 }
-
-// newToken returns 130 random bits behind a prefix that says what they open.
-func newToken(holder directory.Holder) string { return "lh_" + string(holder) + "_" + rand.Text() }
 
 // SignOut ends every console session of a principal.
 func (s *Service) SignOut(who *Principal) error {

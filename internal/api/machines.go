@@ -28,7 +28,7 @@ type MachineToken struct {
 var AddMachine = operation("machines.add", "POST /v1/witness-machines", ScopeAdmin,
 	"Add a witness machine. Its token opens the witness routes and no others.",
 	func(c call, r *NewMachine) (MachineToken, error) {
-		token := newToken(directory.HolderWitness)
+		token := c.newToken(directory.HolderWitness)
 		hash := directory.HashSecret(token)
 		if err := do(c, directory.AddMachine, &directory.Credential{Hash: hash, Name: r.Name}); err != nil {
 			return MachineToken{}, err
@@ -46,7 +46,7 @@ var (
 			if err := cmp.Or(err, c.needLevel2()); err != nil {
 				return MachineToken{}, err
 			}
-			token := newToken(directory.HolderWitness) + model.TokenSpoolSeparator + model.SpoolName(first)
+			token := c.newToken(directory.HolderWitness) + model.TokenSpoolSeparator + model.SpoolName(first)
 			if err := do(c, directory.RotateToken, &directory.Credential{Hash: directory.HashSecret(token), Machine: r.ID}); err != nil {
 				return MachineToken{}, err
 			}

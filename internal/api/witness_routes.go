@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -78,6 +77,5 @@ func (e *eventCheck) check(event *model.WitnessEvent) error {
 
 var witnessTorrent = operation("witness.torrent", "GET /v1/witness/torrents/{info_hash}", ScopeWitness, "A torrent's bencoded info dictionary.",
 	func(c call, r *TorrentRef) (http.Handler, error) {
-		file, err := directory.GetFile.Call(c.Cluster, machine.Directory, &r.InfoHash)
-		return binary(file.Info, err)
+		return binary(c.readFile(r.InfoHash))
 	}, replies(typeBinary))

@@ -73,7 +73,7 @@ var operations = machine.NewTable[*Directory](
 	RevokeMachine.op, FlagMachine.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, Heartbeat, Expire,
 	SetPrivacy, getFilePart, RecordRefusal,
 	RenewLease, RotateToken.op, RetireMachine.op, CopyStanding.op,
-	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, GetFile, ReadLog, ReadBriefLog, checkRows,
+	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
 )
 
 // Apply implements machine.Machine.

@@ -193,12 +193,12 @@ func TestAFileOutranksImportsAndStaysOutOfSnapshots(t *testing.T) {
 	info := []byte("d6:pieces20:aaaaaaaaaaaaaaaaaaaae")
 	f.must(PutFile.Do(f.Twins, f.act(), &File{InfoHash: hash, Size: 77, PieceLength: 128, Info: info}))
 	f.must(Import(f.Twins, f.act(), &Rows{Torrents: []TorrentRow{{InfoHash: hash, Size: 100, PieceLength: 10}}}))
-	file, err := GetFile.Call(f.Twins, machine.Directory, &hash)
+	file, err := getFileV1.Call(f.Twins, machine.Directory, &hash)
 	if err != nil || file.Size != 77 || !bytes.Equal(file.Info, info) || bytes.Contains(f.Snapshot(nil), info) {
 		t.Errorf("got %+v, %v", file, err)
 	}
 	f.must(DeleteTorrent.Do(f.Twins, f.act(), &Deletion{InfoHash: hash}))
-	if _, err := GetFile.Call(f.Twins, machine.Directory, &hash); err == nil {
+	if _, err := getFileV1.Call(f.Twins, machine.Directory, &hash); err == nil {
 		t.Error("a deleted torrent still has its file")
 	}
 }

@@ -86,7 +86,7 @@ func (d *Directory) storeFile(number uint64, info []byte) {
 // ReadFile returns a torrent's info dictionary. The level is the directory's.
 func ReadFile(caller machine.Caller, level model.Level, hash model.InfoHash) ([]byte, error) {
 	if level < model.Level2 {
-		file, err := GetFile.Call(caller, machine.Directory, &hash)
+		file, err := getFileV1.Call(caller, machine.Directory, &hash)
 		return file.Info, err
 	}
 	var info []byte
@@ -116,8 +116,8 @@ var getFilePart = machine.Query(120, func(d *Directory, r *filePart) (part fileP
 	return part, err
 })
 
-// GetFile returns a whole file, which is the only way below level 2. Use ReadFile.
-var GetFile = machine.Query(6, func(d *Directory, hash *model.InfoHash) (File, error) {
+// getFileV1 returns a whole file, which is the only way below level 2.
+var getFileV1 = machine.Query(6, func(d *Directory, hash *model.InfoHash) (File, error) {
 	torrent, err := d.torrent(*hash)
 	if err != nil {
 		return File{}, err
