@@ -1,49 +1,65 @@
 // Package count turns a peer's cumulative counters into bytes counted exactly
 // once, whatever is retried, replayed or reordered on the way.
 //
-// A run is the span over which a client's counters grow from zero. Within a run
-// only a rise of the high-water mark counts, so repeats are harmless. The hard
-// part is to tell when a new run began:
+// A run is the span over which a client's counters grow from zero. Within a run only
+// a rise of the high-water marks counts, so repeats are harmless. The hard parts are
+// to tell when a new run began, and whether one peer id hides two clients:
 //
-//   - With seq the announces can be put back in order (sequence.go).
-//   - A started at zero under a key never seen before opens a run (keys.go).
-//   - Otherwise it takes a started and then a never-seen announce that agrees
-//     with it (run.go), which needs a memory of earlier announces (seen.go).
+//   - With seq the announces are put back in order (numbered.go).
+//   - Without it, a history of the distinct announces tells a replay from a new
+//     announce, exactly (history.go), and a counter follows the runs (counter.go).
+//   - When one peer id speaks from two endpoints, the announces are read both as one
+//     client's and as several, and the lower total counts (split.go).
 //
-// Counting too much invents guilt, so every doubt resolves downward.
+// The one assumption is that a request first arrives within a grace of being sent.
+// Copies of it may come at any time. Counting too much invents guilt, so a history
+// that can be read two ways counts the lower.
+//
+// At rest a Record is a string of bytes (encoding.go). Package v1 is the counter of
+// feature level 1.
 package count
 
 import (
+	"encoding/binary"
+	"net/netip"
+
+	"github.com/lanternhold/lanternhold/internal/core/count/sequence"
+	v1 "github.com/lanternhold/lanternhold/internal/core/count/v1"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Record is what counting remembers of one peer. It holds no pointer: what does
-// not fit lies in a Memory. Between announces it is Packed.
+// Record is what counting remembers of one peer.
 type Record struct {
-	run
-	left     int64  // as of the newest announce
-	seq      uint64 // the highest so far
-	firstKey uint32 // the key that the current era began with
-	lastKey  uint32
-	corrupt  rough // the run's mark
-	seen     seen
-	rare     uint32 // index in Memory.rare, or zero
+	counter counter // reads all announces as one client's
+	history history
+	corrupt int64 // the run's mark
+	// rounds counts, up to roundsEstablished, the announces that came about an interval after another.
+	rounds int64
+	// midRun says that the first announce already had bytes.
+	midRun bool
+	seq    uint64 // the highest so far
+	gaps   *sequence.Gaps
+	split  *split
 }
 
 // Marks returns the highest counters of the current run.
-func (r *Record) Marks() (uploaded, downloaded int64) { return r.uploaded, r.downloaded }
+func (r *Record) Marks() (uploaded, downloaded int64) {
+	return r.counter.marks.up, r.counter.marks.down
+}
 
 // ChangedAtMs returns when the counters last rose, stopped or restarted.
-func (r *Record) ChangedAtMs() int64 { return r.changedAtMs }
+func (r *Record) ChangedAtMs() int64 { return r.counter.changedAtMs }
 
 // Left returns what the peer last said that it lacks.
-func (r *Record) Left() int64 { return r.left }
+func (r *Record) Left() int64 { return r.counter.left }
 
-// Adopts reports whether an announce under an unknown peer id may be this
-// peer's: Transmission changes its id before it sends stopped.
-func (r *Record) Adopts(a *model.Announce) bool {
-	key := shortKey(a.Key)
-	return a.Event != model.EventStarted && a.Seq == 0 && key != 0 && (key == r.lastKey || key == r.firstKey)
+// Stopped reports whether the current run has sent its stopped.
+func (r *Record) Stopped() bool { return r.counter.is(stopped) }
+
+// Blank reports whether no announce that the record remembers had a byte, so that
+// forgetting it can count nothing twice.
+func (r *Record) Blank() bool {
+	return r.history.ceiling == 0 && r.counter.marks == amounts{} && r.seq == 0
 }
 
 // Age says where an announce stands among those of its peer.
@@ -71,82 +87,104 @@ type Outcome struct {
 	AfterReset bool
 }
 
-// Time is when an announce arrived, and how late a request can be.
-type Time struct {
+// Arrival is what the shard knows of an announce besides its content.
+type Arrival struct {
 	NowMs int64
-	// GraceMs is the longest that a request may take to arrive for the first time.
-	GraceMs int64
+	// SinceMs is the time since the peer's previous announce.
+	SinceMs int64
+	// HorizonAtMs is the time before which announces may be forgotten.
+	HorizonAtMs int64
+	// Endpoints are where the peer was last heard, one for each address family.
+	Endpoints []netip.AddrPort
+	Policy    *model.Policy
+}
+
+// amounts is a pair of counters, or of their rises.
+type amounts struct{ up, down int64 }
+
+func (a amounts) volume() int64 { return model.Add(a.up, a.down) }
+
+func (a amounts) plus(b amounts) amounts {
+	return amounts{model.Add(a.up, b.up), model.Add(a.down, b.down)}
+}
+
+// over returns by how much each of a's amounts exceeds b's, if it does.
+func (a amounts) over(b amounts) amounts { return amounts{max(0, a.up-b.up), max(0, a.down-b.down)} }
+
+func (a amounts) higher(b amounts) amounts { return amounts{max(a.up, b.up), max(a.down, b.down)} }
+
+func (a amounts) lower(b amounts) amounts { return amounts{min(a.up, b.up), min(a.down, b.down)} }
+
+// below reports whether a cannot follow marks in one run.
+func (a amounts) below(marks amounts) bool { return sequence.Fell(a.up, a.down, marks.up, marks.down) }
+
+// report is an announce as a counter reads it.
+type report struct {
+	amounts
+	left  int64
+	event model.Event
+	key   uint32
+	// moved says that it comes from another address or port than the peer's last.
+	moved bool
+	recollection
+	nowMs, graceMs int64
+}
+
+func newReport(a *model.Announce, nowMs int64) report {
+	return report{
+		amounts: amounts{a.Uploaded, a.Downloaded}, left: a.Left, event: a.Event,
+		key: keyOf(v1.ShortKey(a.Key), &a.PeerID), nowMs: nowMs,
+	}
+}
+
+// wanted is what the client lacked when its run began, if downloaded counts from
+// there. It stays the same throughout a run, but for wasted bytes.
+func (x *report) wanted() int64 { return model.Add(x.left, x.down) }
+
+// keyOf names one life of a client. The peer id is part of it, since a record can
+// outlive one.
+func keyOf(key uint32, id *model.PeerID) uint32 {
+	h := model.Mix(uint64(key)<<32 | uint64(binary.LittleEndian.Uint32(id[:])))
+	h = model.Mix(h + binary.LittleEndian.Uint64(id[4:]))
+	return uint32(model.Mix(h + binary.LittleEndian.Uint64(id[12:])))
 }
 
 // Base returns the record of a peer whose first announce is a. That announce
 // counts nothing, since its counters may be lifetime totals.
 func Base(a *model.Announce, nowMs int64) Record {
-	key := shortKey(a.Key)
-	r := Record{
-		run:  run{uploaded: a.Uploaded, downloaded: a.Downloaded, leftAtStart: roughly(a.Left), changedAtMs: nowMs},
-		left: a.Left, seq: a.Seq, firstKey: key, lastKey: key, corrupt: roughly(a.Corrupt),
-		seen: seen{ceiling: roughly(volume(a)), recent: [recentPrints]uint32{fingerprint(a, 0)}},
-	}
-	if a.Event == model.EventStopped {
-		r.state = stateStopped
-	}
+	x := newReport(a, nowMs)
+	r := Record{counter: newCounter(&x), corrupt: a.Corrupt, seq: a.Seq, midRun: x.volume() > 0}
+	r.history.begin(&x)
 	return r
 }
 
 // Observe counts a later announce of r's peer.
-func (m *Memory) Observe(r *Record, a *model.Announce, at Time) Outcome {
-	var out Outcome
-	runs := r.runs
+func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
+	x := newReport(a, at.NowMs)
+	x.graceMs = at.Policy.GraceMs()
+	r.counter.forget(&x, at.HorizonAtMs)
+	var read reading
 	if a.Seq != 0 {
-		out = m.observeNumbered(r, a, at.NowMs)
+		read = r.observeNumbered(&x, a.Seq)
 	} else {
-		out = m.observeUnnumbered(r, a, at)
+		r.gaps = nil // the marks are about to move without them
+		r.history.expire(at.HorizonAtMs)
+		x.recollection = r.history.recall(&x, a, r.counter.asksAboutKey(&x))
+		x.moved = moved(a.Addr, at.Endpoints)
+		read = r.observeEitherWay(&x, a.Addr, at)
+		if read.novel || x.amounts == r.counter.marks {
+			r.history.add(&x, read.novel)
+		}
 	}
-	if r.runs != runs {
+	if r.rounds < roundsEstablished && at.SinceMs >= at.Policy.IntervalMs/2 {
+		r.rounds++
+	}
+	out := Outcome{Uploaded: read.rise.up, Downloaded: read.rise.down, Age: read.age, AfterReset: read.afterReset}
+	if read.opened {
 		r.corrupt = 0
 	}
-	if out.Age == Newest {
-		r.left = a.Left
-		if corrupt := roughly(a.Corrupt); corrupt > r.corrupt {
-			out.Corrupt, r.corrupt = corrupt.amount()-r.corrupt.amount(), corrupt
-		}
+	if out.Age == Newest && a.Corrupt > r.corrupt {
+		out.Corrupt, r.corrupt = a.Corrupt-r.corrupt, a.Corrupt
 	}
 	return out
-}
-
-func (m *Memory) observeUnnumbered(r *Record, a *model.Announce, at Time) Outcome {
-	if r.rare != 0 {
-		m.rare.at(r.rare).gaps = nil // the marks are about to move without them
-	}
-	if key := shortKey(a.Key); key != r.firstKey && key != 0 {
-		if out, done := m.observeOtherKey(r, a, key, at); done {
-			return out
-		}
-	}
-	dup := m.remember(r, fingerprint(a, r.salt(a, r.firstKey)), volume(a), at.NowMs)
-	if !dup && m.mayBeStraggler(r, a, at) {
-		return Outcome{Age: Stale}
-	}
-	left := r.left
-	if a.Key != 0 && !dup {
-		r.lastKey = shortKey(a.Key)
-	}
-	downloaded := r.downloaded
-	runs := r.runs
-	out := r.observe(a, dup, at)
-	if out.Age == Newest && r.runs == runs && a.Downloaded < downloaded && a.Left > left {
-		out.Age = Stale // overtaken, though by too little to look like a reset
-	}
-	return out
-}
-
-func shortKey(key uint64) uint32 {
-	if key == 0 {
-		return 0
-	}
-	return max(1, uint32(model.Mix(key)))
-}
-
-func startsAtZero(a *model.Announce) bool {
-	return a.Event == model.EventStarted && a.Uploaded == 0 && a.Downloaded == 0
 }

@@ -1,4 +1,4 @@
-package count
+package v1
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/count/sequence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -158,10 +159,10 @@ func TestNumberedAnnouncesInAnyOrder(t *testing.T) {
 
 func TestMissingNumbersCostBoundedMemory(t *testing.T) {
 	k := new(counter).feed(numbered(1, started, 0))
-	for i := range int64(10 * stepsMax) {
+	for i := range int64(10 * sequence.StepsMax) {
 		k.feed(numbered(uint64(3+2*i), none, 10*(i+1)))
 	}
-	if steps := len(k.memory.rare.at(k.record().rare).gaps.steps); steps != stepsMax || k.uploaded != 100*stepsMax {
+	if steps := k.memory.rare.at(k.record().rare).gaps.Waiting(); steps != sequence.StepsMax || k.uploaded != 100*sequence.StepsMax {
 		t.Errorf("%d steps wait, and %d bytes were counted", steps, k.uploaded)
 	}
 }

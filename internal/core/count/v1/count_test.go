@@ -1,4 +1,4 @@
-package count
+package v1
 
 import (
 	"math"

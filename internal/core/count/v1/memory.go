@@ -1,9 +1,10 @@
-package count
+package v1
 
 import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count/sequence"
 )
 
 // Memory holds what does not fit in the Records of one shard. Its zero value is
@@ -18,7 +19,7 @@ type Memory struct {
 type rare struct {
 	eras    []era     // oldest first
 	filters []*filter // oldest first
-	gaps    *gaps
+	gaps    *sequence.Gaps
 }
 
 func (r *rare) empty() bool { return len(r.eras) == 0 && len(r.filters) == 0 && r.gaps == nil }

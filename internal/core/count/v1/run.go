@@ -1,7 +1,8 @@
-package count
+package v1
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count/sequence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -53,14 +54,8 @@ func (r *run) code(c *codec.Coder) {
 	}
 }
 
-// fell reports whether counters lie below marks. Clients book wasted bytes out
-// of downloaded again, so that counts only once it has halved.
-func fell(uploaded, downloaded, markUp, markDown int64) bool {
-	return uploaded < markUp || downloaded < markDown-downloaded
-}
-
 func (r *run) above(a *model.Announce) bool {
-	return fell(a.Uploaded, a.Downloaded, r.uploaded, r.downloaded)
+	return sequence.Fell(a.Uploaded, a.Downloaded, r.uploaded, r.downloaded)
 }
 
 func (r *run) armed() bool { return r.flags&flagArmed != 0 }

@@ -1,0 +1,292 @@
+package count
+
+import "github.com/lanternhold/lanternhold/internal/core/model"
+
+// counter follows one client's counters through its runs, without seq.
+//
+// A new run needs two signs, since either alone is what a replay or an overtaken
+// request looks like. The first is a start: an announce that a client could send on
+// resuming, which arms the counter. The second is an announce that was never seen
+// before and cannot belong to the old run. Only a start under a key that was never seen
+// is proof by itself.
+//
+// An announce that may be a straggler of an earlier run is held back. Counters are
+// cumulative, so that loses nothing once another follows.
+type counter struct {
+	marks amounts // the highest counters of this run
+	// floor is what the marks were a grace before they last changed, or less. No request
+	// that is still on its way lies below it.
+	floor        amounts
+	left, wanted int64 // as of the newest announce
+	changedAtMs  int64 // the last rise, stop or restart
+	armedAtMs    int64
+	key          uint32 // that the run began with
+	flags        flags
+	// ended covers the runs that sent their stopped lately, and cutOff those that sent none.
+	ended, cutOff span
+}
+
+type flags uint16
+
+const (
+	// stopped: the run has sent its stopped.
+	stopped flags = 1 << iota
+	// periodic: the client has sent bytes without an event. Some send zeros there.
+	periodic
+	// armed: a start has arrived in mid-run, so another run may have begun.
+	armed
+	// keyed: a new key opened the run, so announces under it belong to no earlier one.
+	keyed
+	// shared: an earlier key has sent a start too, so it may be a second key for this run.
+	shared
+	// manyKeys: the client has used two keys in one run.
+	manyKeys
+	// inferred: two signs opened the run, and it has not risen since.
+	inferred
+	// over: the start that armed the counter cannot have been a replay.
+	over
+	// onDisk: that start's downloaded may be what the client has on its disk.
+	onDisk
+
+	lasting = periodic | manyKeys
+)
+
+func (c *counter) is(f flags) bool { return c.flags&f != 0 }
+
+func (c *counter) set(f flags, on bool) {
+	if c.flags &^= f; on {
+		c.flags |= f
+	}
+}
+
+// reading is what a counter makes of one announce.
+type reading struct {
+	rise       amounts
+	age        Age
+	novel      bool // it belongs in the history
+	opened     bool // it began a run
+	afterReset bool
+	// impossible says that one client cannot have sent it, unless it came later than a grace.
+	impossible bool
+}
+
+func newCounter(x *report) counter {
+	c := counter{marks: x.amounts, left: x.left, wanted: x.wanted(), changedAtMs: x.nowMs, key: x.key}
+	c.set(stopped, x.event == model.EventStopped)
+	return c
+}
+
+// mayStart reports whether some client resumes with this event. Partial seeds say
+// paused, and a few say stopped.
+func mayStart(event model.Event) bool {
+	return event == model.EventStarted || event == model.EventPaused || event == model.EventStopped
+}
+
+// keepsDownloaded reports whether x's downloaded looks like what is on the disk: it
+// has not gone back, and still adds up with left to the same total.
+func (c *counter) keepsDownloaded(x *report) bool {
+	return x.down > 0 && x.wanted() == c.wanted && !(amounts{down: x.down}).below(amounts{down: c.marks.down})
+}
+
+// startsAfresh reports whether x is what a client says at the moment of resuming.
+func (c *counter) startsAfresh(x *report) bool {
+	return mayStart(x.event) && x.up == 0 && (x.down == 0 || x.below(c.marks) && c.keepsDownloaded(x))
+}
+
+// trusts reports whether x's key ties it to the current run or a later one.
+func (c *counter) trusts(x *report) bool { return c.flags&(keyed|manyKeys) == keyed && x.key == c.key }
+
+// asksAboutKey reports whether observe will need to know if x's key was seen before.
+func (c *counter) asksAboutKey(x *report) bool {
+	return x.key != c.key && (!c.is(manyKeys) || c.startsAfresh(x))
+}
+
+func (c *counter) observe(x *report) reading {
+	seen := x.seen
+	if c.trusts(x) {
+		seen = x.seenWithKey
+	}
+	newKey := c.asksAboutKey(x) && !x.keyKnown
+	if c.startsAfresh(x) {
+		read := c.start(x, seen, newKey)
+		read.novel = newKey || !x.seenWithKey
+		return read
+	}
+	if newKey {
+		c.flags = c.flags&^keyed | manyKeys
+	}
+	if x.event == model.EventStarted && x.amounts == c.marks {
+		c.flags &^= stopped | over // a client that resumes with its totals
+	}
+	if seen {
+		return reading{age: c.ageOfRepeat(x)}
+	}
+	read := c.advance(x)
+	read.novel = true
+	return read
+}
+
+func (c *counter) ageOfRepeat(x *report) Age {
+	switch {
+	case x.amounts == c.marks:
+		return Repeated
+	case c.is(armed):
+		return Doubtful
+	}
+	return Stale
+}
+
+// start takes an announce for which startsAfresh holds.
+func (c *counter) start(x *report, seen, newKey bool) reading {
+	if !x.below(c.marks) {
+		return c.startIdle(x, seen, newKey)
+	}
+	// A client with a key for each address may be late with the start of one of them.
+	straggler := c.mayStraggle(x)
+	certain := newKey && (!straggler || x.event == model.EventStarted && !x.moved && !c.is(manyKeys))
+	if certain && !c.is(manyKeys) {
+		twin := c.is(armed) && x.nowMs-c.armedAtMs <= x.graceMs
+		c.set(onDisk, x.down > 0)
+		c.open(x)
+		c.flags |= keyed
+		c.set(shared, twin)
+		read := c.raise(x)
+		read.opened = true
+		return read
+	}
+	c.arm(x)
+	if c.is(keyed) && x.key != c.key {
+		c.flags |= shared
+	}
+	// A leecher's run has one start, which lacks more than any later one.
+	progressed := x.down == 0 && c.marks.down > 0 && x.left <= c.wanted-c.marks.down/2 && (x.left == c.left || !straggler)
+	if certain || !seen && progressed {
+		c.flags |= over
+	}
+	read := reading{age: Doubtful}
+	if x.down > 0 {
+		c.flags |= onDisk
+		if x.down > c.marks.down && !seen {
+			read.rise.down, c.marks.down, c.left = x.down-c.marks.down, x.down, x.left
+		}
+	}
+	return read
+}
+
+// startIdle takes a start that comes before the run has counted anything. No new run
+// is needed then, unless the start has overtaken a stopped with bytes.
+func (c *counter) startIdle(x *report, seen, newKey bool) reading {
+	if newKey && !c.is(manyKeys) {
+		c.key, c.flags = x.key, c.flags|keyed|shared
+	}
+	if x.event == model.EventStarted || newKey {
+		c.arm(x)
+	}
+	c.set(stopped, x.event == model.EventStopped)
+	if seen && !newKey {
+		return reading{age: Repeated}
+	}
+	c.left, c.wanted = x.left, x.wanted()
+	return reading{age: Newest}
+}
+
+func (c *counter) arm(x *report) { c.flags, c.armedAtMs = c.flags|armed, x.nowMs }
+
+func (c *counter) disarm() { c.flags, c.armedAtMs = c.flags&^(armed|over|onDisk), 0 }
+
+// advance takes an announce that was never seen before, and is no fresh start.
+func (c *counter) advance(x *report) reading {
+	if read, earlier := c.earlierRun(x); earlier {
+		return read
+	}
+	lower, final := x.below(c.marks), x.event == model.EventStopped
+	straggler := c.mayStraggle(x)
+	switch {
+	case x.amounts == amounts{} && lower && !c.is(periodic):
+		return reading{age: Doubtful}
+	case c.marks == amounts{} || final && x.amounts == c.marks && !c.is(over):
+	case c.is(armed) && (lower || c.is(stopped|over)), final && lower && c.is(stopped) && !straggler:
+		return c.restart(x, straggler)
+	case lower && mayStart(x.event) && !straggler:
+		c.arm(x) // the start itself was lost, or is repeated with the bytes since
+		c.set(onDisk, c.keepsDownloaded(x))
+		return reading{age: Doubtful, impossible: true}
+	}
+	if !lower && x.nowMs-c.armedAtMs > x.graceMs {
+		c.disarm()
+	}
+	read := c.raise(x)
+	read.impossible = lower && !straggler
+	return read
+}
+
+// restart takes the second sign of a new run.
+func (c *counter) restart(x *report, straggler bool) reading {
+	final := x.event == model.EventStopped
+	switch {
+	case straggler && !final:
+		return reading{age: Doubtful}
+	case straggler && !c.is(stopped):
+		// x ends a run of its own, but that may be an older one. So this run stays open.
+		c.changedAtMs = x.nowMs
+		return reading{rise: x.over(c.baseOfNext(x)), age: Doubtful, afterReset: true}
+	}
+	keepsArmed := c.flags & (armed | onDisk)
+	c.open(x)
+	c.flags |= inferred
+	if final && keepsArmed != 0 {
+		c.flags |= keepsArmed // the start may belong to a run after x's
+		c.armedAtMs = x.nowMs
+	}
+	read := c.raise(x)
+	read.opened = true
+	return read
+}
+
+// baseOfNext returns the counters from which the run that x belongs to began.
+func (c *counter) baseOfNext(x *report) amounts {
+	if c.is(onDisk) && c.keepsDownloaded(x) {
+		return amounts{down: c.marks.down}
+	}
+	return amounts{}
+}
+
+// open ends the run, and begins the one that x belongs to.
+func (c *counter) open(x *report) {
+	next := counter{
+		marks: c.baseOfNext(x), left: x.left, wanted: x.wanted(), changedAtMs: x.nowMs, key: x.key,
+		flags: c.flags & lasting, ended: c.ended, cutOff: c.cutOff,
+	}
+	if c.is(stopped) {
+		next.ended.cover(c.span(c.changedAtMs+x.graceMs), x.nowMs)
+	} else {
+		next.cutOff.cover(c.span(x.nowMs+x.graceMs), x.nowMs)
+	}
+	*c = next
+}
+
+// raise counts x in the current run.
+func (c *counter) raise(x *report) reading {
+	read := reading{rise: x.over(c.marks), age: Newest}
+	lower := x.below(c.marks)
+	final := x.event == model.EventStopped && !lower
+	switch {
+	case lower:
+		return reading{age: Doubtful}
+	case x.down < c.marks.down && x.left > c.left && x.up == c.marks.up:
+		read.age = Stale // overtaken, though by too little to look like a reset
+	default:
+		c.left, c.wanted = x.left, x.wanted()
+	}
+	risen := read.rise != amounts{}
+	if risen || final {
+		c.set(stopped, final || c.is(stopped) && c.mayStraggle(x))
+		c.marks, c.changedAtMs = c.marks.higher(x.amounts), x.nowMs
+	}
+	if risen {
+		read.afterReset = c.is(inferred)
+		c.flags &^= inferred
+		c.set(periodic, c.is(periodic) || x.event == model.EventNone)
+	}
+	return read
+}

@@ -1,0 +1,167 @@
+package count
+
+import (
+	"encoding/binary"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// At rest a Record is its history's bytes, then its other fields, and then two varints:
+// a bit for each of those fields that is present, and their length. A field is left out
+// when it has its usual value, so an idle seeder takes about 20 bytes. The history comes
+// first so that an announce rewrites only the end.
+
+// Decode reads a Record that Encode wrote. The Record takes over bytes, and may change
+// them and the room behind them. Any bytes decode to some Record.
+func (r *Record) Decode(bytes []byte) {
+	length, rest := cutVarint(bytes)
+	present, rest := cutVarint(rest)
+	at := len(rest) - int(min(length, uint64(len(rest))))
+	*r = Record{}
+	f := fields{Coder: codec.Decoder(rest[at:]), present: present}
+	r.code(&f)
+	r.history.bytes = bytes[:at]
+	r.history.legacyBytes = min(max(0, r.history.legacyBytes), int64(at))
+}
+
+// Encode returns the Record's bytes, in place if there is room. It ends the use of r.
+func (r *Record) Encode() []byte {
+	f := fields{Coder: codec.Encoder(r.history.bytes)}
+	r.code(&f)
+	bytes := f.Buffer()
+	return binary.AppendUvarint(binary.AppendUvarint(bytes, f.present), uint64(len(bytes)-len(r.history.bytes)))
+}
+
+// fields codes up to 64 values, of which it leaves out the usual ones.
+type fields struct {
+	codec.Coder
+	present uint64
+	next    uint8
+}
+
+// has codes whether the next field is present.
+func (f *fields) has(unusual bool) bool {
+	bit := uint64(1) << f.next
+	if f.next++; unusual && !f.Decoding() {
+		f.present |= bit
+	}
+	return f.present&bit != 0
+}
+
+func (f *fields) near(v *int64, usual int64) {
+	if f.has(*v != usual) {
+		codec.Near(&f.Coder, v, usual)
+	} else {
+		*v = usual
+	}
+}
+
+func (f *fields) key(v *uint32, usual uint32) {
+	if !f.has(*v != usual) {
+		*v = usual
+		return
+	}
+	var raw [4]byte
+	binary.LittleEndian.PutUint32(raw[:], *v)
+	codec.Fixed(&f.Coder, raw[:])
+	*v = binary.LittleEndian.Uint32(raw[:])
+}
+
+// code takes the common fields first, so that the bits of an idle seeder fit in a byte or two.
+func (r *Record) code(f *fields) {
+	c, h := &r.counter, &r.history
+	small := int64(h.last.event) | r.rounds<<2 | int64(c.flags)<<5
+	if r.midRun {
+		small |= 1 << 4
+	}
+	f.near(&small, 0)
+	h.last.event, r.rounds, r.midRun, c.flags = model.Event(small&3), small>>2&3, small&(1<<4) != 0, flags(small>>5)
+	f.near(&h.last.hour, 0)
+	f.near(&c.changedAtMs, h.last.hour*hourMs)
+	f.key(&c.key, 0)
+	if len(h.bytes) == 0 && !f.Decoding() {
+		h.expiresHour = h.last.hour
+	}
+	f.near(&h.expiresHour, h.last.hour)
+	f.near(&c.marks.up, 0)
+	f.near(&c.floor.up, c.marks.up)
+	f.near(&c.marks.down, 0)
+	f.near(&c.floor.down, c.marks.down)
+	f.near(&c.left, 0)
+	f.near(&c.wanted, c.left+c.marks.down)
+	if f.has(c.armedAtMs != 0) {
+		codec.Near(&f.Coder, &c.armedAtMs, c.changedAtMs)
+	}
+	f.near(&h.ceiling, c.marks.volume())
+	f.key(&h.last.key, c.key)
+	f.near(&h.last.up, c.marks.up)
+	f.near(&h.last.down, c.marks.down)
+	f.near(&h.last.left, c.left)
+	r.codeRare(f)
+}
+
+func (r *Record) codeRare(f *fields) {
+	c, h := &r.counter, &r.history
+	if f.has(r.seq != 0) {
+		codec.Uint(&f.Coder, &r.seq)
+	}
+	f.near(&r.corrupt, 0)
+	if f.has(c.ended.untilMs != 0) {
+		c.ended.code(&f.Coder)
+	}
+	if f.has(c.cutOff.untilMs != 0) {
+		c.cutOff.code(&f.Coder)
+	}
+	f.near(&h.legacyBytes, 0)
+	f.near(&h.forgotten, 0)
+	f.near(&h.forgottenHour, 0)
+	if f.has(r.gaps != nil || r.split != nil) {
+		// The copies keep the Record and its coder off the heap in the common case.
+		coder, gaps, split := f.Coder, r.gaps, r.split
+		codec.Optional(&coder, &gaps)
+		codec.Optional(&coder, &split)
+		f.Coder, r.gaps, r.split = coder, gaps, split
+	}
+}
+
+func (a *amounts) code(c *codec.Coder) {
+	codec.Int(c, &a.up)
+	codec.Int(c, &a.down)
+}
+
+func (s *span) code(c *codec.Coder) {
+	s.floor.code(c)
+	s.marks.code(c)
+	codec.Int(c, &s.wanted)
+	codec.Int(c, &s.untilMs)
+	codec.Uint(c, &s.key)
+}
+
+// Code implements codec.Value.
+func (s *split) Code(c *codec.Coder) {
+	codec.Slice(c, &s.clients)
+	s.surplusOfOne.code(c)
+	s.surplusOfMany.code(c)
+	codec.Int(c, &s.refutations)
+	codec.Bool(c, &s.unsure)
+	if c.Decoding() && len(s.clients) == 0 {
+		s.clients = make([]client, 1)
+	}
+}
+
+// Code implements codec.Value.
+func (k *client) Code(c *codec.Coder) {
+	k.marks.code(c)
+	k.floor.code(c)
+	for _, n := range [...]*int64{&k.left, &k.wanted, &k.changedAtMs, &k.armedAtMs, &k.heardAtMs} {
+		codec.Int(c, n)
+	}
+	codec.Uint(c, &k.key)
+	codec.Uint(c, &k.flags)
+	k.ended.code(c)
+	k.cutOff.code(c)
+	for i := range k.endpoints {
+		codec.Uint(c, &k.endpoints[i])
+	}
+}

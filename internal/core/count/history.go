@@ -1,0 +1,188 @@
+package count
+
+import (
+	"encoding/binary"
+
+	v1 "github.com/lanternhold/lanternhold/internal/core/count/v1"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const (
+	hourMs = 60 * 60 * 1000
+	// historyBytesMax bounds one peer's history. It is chosen: at the measured 6 to 10 bytes
+	// an entry, it holds a different announce every 20 s for three days.
+	historyBytesMax = 128 << 10
+)
+
+// history holds the distinct announces of a peer within the horizon. It holds their
+// values and no hashes, so a new announce is never taken for a replay.
+//
+// Each entry but the last is stored as its difference from the next, in varints that are
+// read from the end. So adding one appends a few bytes, and expiry cuts off the front.
+type history struct {
+	// bytes holds the fingerprints from feature level 1, if any, and then the entries.
+	bytes       []byte
+	legacyBytes int64
+	last        entry
+	// ceiling is the highest volume so far. An announce above it is new without a search.
+	ceiling int64
+	// expiresHour is the hour of the second entry. An announce is repeated until the
+	// next one comes, so that is when the first was last heard.
+	expiresHour int64
+	// Announces up to the volume of forgotten count as seen until forgottenHour expires.
+	// They stand for the entries that did not fit.
+	forgotten, forgottenHour int64
+}
+
+type entry struct {
+	amounts
+	left  int64
+	hour  int64 // of Unix time
+	key   uint32
+	event model.Event
+}
+
+func entryOf(x *report) entry {
+	e := entry{amounts: x.amounts, left: x.left, hour: x.nowMs / hourMs, key: x.key, event: x.event}
+	if e.event > model.EventStopped {
+		e.event = model.EventNone
+	}
+	return e
+}
+
+func (e *entry) matches(other *entry) bool {
+	return e.amounts == other.amounts && e.left == other.left && e.event == other.event
+}
+
+// An entry's bytes end with a header: its event, and above that a bit for each
+// difference that is not zero.
+const (
+	eventBits   = 2
+	differences = 5
+)
+
+func (e *entry) appendBefore(dst []byte, next *entry) []byte {
+	header := uint64(e.event)
+	down := next.down - e.down
+	for i, difference := range [differences]int64{
+		next.up - e.up, down, next.left - e.left + down, next.hour - e.hour, int64(int32(next.key ^ e.key)),
+	} {
+		if difference != 0 {
+			dst, header = binary.AppendVarint(dst, difference), header|1<<(eventBits+i)
+		}
+	}
+	return binary.AppendUvarint(dst, header)
+}
+
+// stepBack turns e into the entry before it, which is the last in bytes, and returns the rest.
+func (e *entry) stepBack(bytes []byte) []byte {
+	header, bytes := cutVarint(bytes)
+	var d [differences]int64
+	for i := differences - 1; i >= 0; i-- {
+		if header&(1<<(eventBits+i)) != 0 {
+			var zigzag uint64
+			zigzag, bytes = cutVarint(bytes)
+			d[i] = int64(zigzag>>1) ^ -int64(zigzag&1)
+		}
+	}
+	e.up, e.down, e.left, e.hour = e.up-d[0], e.down-d[1], e.left+d[1]-d[2], e.hour-d[3]
+	e.key, e.event = e.key^uint32(d[4]), model.Event(header%(1<<eventBits))
+	return bytes
+}
+
+// cutVarint removes the last of a row of varints. Only the last byte of each lacks the top bit.
+func cutVarint(bytes []byte) (value uint64, rest []byte) {
+	i := len(bytes) - 1
+	if i < 0 {
+		return 0, bytes
+	}
+	for value = uint64(bytes[i]); i > 0 && bytes[i-1] >= 0x80; i-- {
+		value = value<<7 | uint64(bytes[i-1]&0x7f)
+	}
+	return value, bytes[:i]
+}
+
+func (h *history) entries() []byte { return h.bytes[h.legacyBytes:] }
+
+func (h *history) begin(x *report) { h.last, h.ceiling = entryOf(x), x.volume() }
+
+// add remembers x. A repeat is added again only to keep it from expiring.
+func (h *history) add(x *report, novel bool) {
+	e := entryOf(x)
+	if !novel && (e.matches(&h.last) || e.hour == h.last.hour) {
+		return
+	}
+	if len(h.bytes) == 0 {
+		h.expiresHour = e.hour
+	}
+	h.bytes, h.last, h.ceiling = h.last.appendBefore(h.bytes, &e), e, max(h.ceiling, x.volume())
+	if len(h.entries()) > historyBytesMax {
+		h.forgottenHour = e.hour
+		h.forgotten = max(h.forgotten, h.keep(func(_ *entry, keptBytes int) bool { return keptBytes < historyBytesMax*3/4 }))
+	}
+}
+
+// expire forgets the announces that were last heard before horizonAtMs.
+func (h *history) expire(horizonAtMs int64) {
+	hour := horizonAtMs / hourMs
+	if h.forgottenHour < hour {
+		h.forgotten, h.forgottenHour = 0, 0
+	}
+	if len(h.bytes) > 0 && h.expiresHour < hour {
+		h.bytes, h.legacyBytes = h.bytes[h.legacyBytes:], 0
+		h.keep(func(next *entry, _ int) bool { return next.hour >= hour })
+	}
+}
+
+// keep walks back from the last entry while wanted agrees to the one before next. It
+// drops the rest, and returns the highest volume among them.
+func (h *history) keep(wanted func(next *entry, keptBytes int) bool) (dropped int64) {
+	all := h.entries()
+	e, rest, expiresHour := h.last, all, int64(0)
+	for len(rest) > 0 && wanted(&e, len(all)-len(rest)) {
+		expiresHour = e.hour
+		rest = e.stepBack(rest)
+	}
+	cut := len(rest)
+	for len(rest) > 0 {
+		rest = e.stepBack(rest)
+		dropped = max(dropped, e.volume())
+	}
+	if h.bytes = append(h.bytes[:h.legacyBytes], all[cut:]...); h.legacyBytes == 0 {
+		h.expiresHour = expiresHour
+	}
+	return dropped
+}
+
+// recollection is what the history knows of an announce.
+type recollection struct {
+	seen        bool // its event, counters and left
+	seenWithKey bool // those, under its key
+	keyKnown    bool // only if asked for
+}
+
+func (h *history) recall(x *report, a *model.Announce, askKey bool) (known recollection) {
+	want, e := entryOf(x), h.last
+	if x.volume() <= h.ceiling || askKey {
+		for rest := h.entries(); ; rest = e.stepBack(rest) {
+			sameKey := e.key == want.key
+			known.keyKnown = known.keyKnown || sameKey
+			if e.matches(&want) {
+				known.seen, known.seenWithKey = true, sameKey
+			}
+			if len(rest) == 0 || known.seenWithKey {
+				break
+			}
+		}
+	}
+	if h.forgottenHour != 0 && x.volume() <= h.forgotten {
+		known.seen = true
+		known.seenWithKey = known.seenWithKey || e.key == want.key // e is the oldest entry
+		known.keyKnown = true
+	}
+	if legacy := v1.Fingerprints(h.bytes[:h.legacyBytes]); len(legacy) > 0 {
+		known.seen = known.seen || legacy.Has(a)
+		known.keyKnown = known.keyKnown || askKey && legacy.HasKey(a)
+	}
+	return known
+}

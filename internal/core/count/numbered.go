@@ -1,0 +1,39 @@
+package count
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/count/sequence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+func (r *Record) observeNumbered(x *report, seq uint64) reading {
+	c := &r.counter
+	step := sequence.Step{First: seq, Last: seq, Uploaded: x.up, Downloaded: x.down, Kind: sequence.Kind(x.event)}
+	if mayStart(x.event) {
+		step.Kind |= sequence.MayStart
+	}
+	if x.down > 0 && x.wanted() == c.wanted {
+		step.Kind |= sequence.MayBeOnDisk
+	}
+	tally := sequence.Tally{Seq: r.seq, Uploaded: c.marks.up, Downloaded: c.marks.down, Stopped: c.is(stopped)}
+	if r.gaps != nil {
+		tally.Runs = r.gaps.Runs()
+	}
+	result, fresh := sequence.Observe(tally, r.gaps, step)
+	if !fresh {
+		return reading{age: Stale}
+	}
+	read := reading{rise: amounts{result.Uploaded, result.Downloaded}, opened: result.Tally.Runs != tally.Runs}
+	read.afterReset = read.opened && x.event != model.EventStarted
+	if seq > r.seq {
+		read.age, c.left, c.wanted = Newest, x.left, x.wanted()
+	}
+	if read.rise != (amounts{}) || x.event != model.EventNone {
+		c.changedAtMs = x.nowMs
+	}
+	r.seq, r.gaps, r.split = result.Tally.Seq, result.Gaps, nil
+	c.marks = amounts{result.Tally.Uploaded, result.Tally.Downloaded}
+	c.floor = c.marks
+	c.set(stopped, result.Tally.Stopped)
+	c.disarm()
+	return read
+}

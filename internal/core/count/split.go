@@ -1,0 +1,216 @@
+package count
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const (
+	// clientsMax bounds the clients that are told apart under one peer id, and endpointsMax
+	// the endpoints that are remembered for each. Both are chosen, above what copies of
+	// one session are likely to need.
+	clientsMax, endpointsMax = 4, 4
+	// refutationsMin is how many impossible announces rule out a single client. One could
+	// be a request that came later than a grace.
+	refutationsMin = 2
+	// roundsEstablished is after how many intervals a second client would have been heard
+	// too. It is derived: jitter makes one client's interval up to 1.22 times another's.
+	roundsEstablished = 2
+)
+
+// split is the second reading of a peer id that is heard from several endpoints: as
+// several clients, such as two copies of one session. The first reading, as one client
+// that has moved or has several addresses, is the Record's counter.
+//
+// Both see every announce, and the lower of their totals is counted. So one of the
+// two surpluses is zero, for each direction, until the first reading is refuted.
+type split struct {
+	clients []client
+	// surplusOfOne and surplusOfMany are how far each reading is ahead of what was counted.
+	surplusOfOne, surplusOfMany amounts
+	refutations                 int64
+	// unsure says that the second client appeared with higher counters than the first,
+	// which has not been heard since.
+	unsure bool
+}
+
+type client struct {
+	counter
+	endpoints [endpointsMax]uint32 // hashed, newest first
+	heardAtMs int64
+}
+
+func hashEndpoint(addr netip.AddrPort) uint32 {
+	ip := addr.Addr().As16()
+	h := model.Mix(binary.LittleEndian.Uint64(ip[:]) + uint64(addr.Port()))
+	return max(1, uint32(model.Mix(h+binary.LittleEndian.Uint64(ip[8:]))))
+}
+
+func (c *client) hear(endpoint uint32, nowMs int64) {
+	if c.heardAtMs = nowMs; !slices.Contains(c.endpoints[:], endpoint) {
+		copy(c.endpoints[1:], c.endpoints[:])
+		c.endpoints[0] = endpoint
+	}
+}
+
+// moved reports whether addr is none of the known endpoints, nor a second address family for them.
+func moved(addr netip.AddrPort, known []netip.AddrPort) bool {
+	ip := addr.Addr().Unmap()
+	for _, other := range known {
+		if other.Addr().Is4() == ip.Is4() {
+			return other.Addr() != ip || other.Port() != addr.Port()
+		}
+	}
+	return len(known) > 0 && known[0].Port() != addr.Port()
+}
+
+// observeEitherWay reads x as one client's and, if there is cause, as one of several.
+func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) reading {
+	if r.split != nil {
+		r.prune(x, at)
+	}
+	if r.split == nil && x.moved {
+		r.fork(x, addr, at)
+	}
+	one := r.counter.observe(x)
+	s := r.split
+	if s == nil {
+		return one
+	}
+	self := s.clientOf(x, hashEndpoint(addr), at)
+	moved := x.moved
+	x.moved = false
+	read := self.observe(x)
+	x.moved = moved
+	s.unsure = s.unsure && self != &s.clients[0]
+	if one.impossible && !read.impossible && s.refutations < refutationsMin {
+		s.refutations++
+	}
+	s.surplusOfOne, s.surplusOfMany = s.surplusOfOne.plus(one.rise), s.surplusOfMany.plus(read.rise)
+	if read.impossible && s.refutations < refutationsMin && !one.impossible {
+		r.split = nil // it is the second reading that does not fit
+		one.rise = s.surplusOfOne
+		return one
+	}
+	read.novel = read.novel || one.novel
+	read.rise = s.settle()
+	if s.agrees(self, x) {
+		if s.refutations >= refutationsMin || s.surplusOfOne != (amounts{}) {
+			r.counter = self.counter
+		}
+		r.split = nil
+	}
+	return read
+}
+
+// settle returns what both readings agree is not yet counted.
+func (s *split) settle() amounts {
+	if s.refutations >= refutationsMin {
+		s.surplusOfOne = s.surplusOfMany
+	}
+	rise := s.surplusOfOne.lower(s.surplusOfMany)
+	s.surplusOfOne, s.surplusOfMany = s.surplusOfOne.over(rise), s.surplusOfMany.over(rise)
+	return rise
+}
+
+// agrees reports whether self has just reported the very counters of another client,
+// as one client with two addresses does.
+func (s *split) agrees(self *client, x *report) bool {
+	for i := range s.clients {
+		if other := &s.clients[i]; other != self && x.up > 0 && x.amounts == other.marks && x.left == other.left {
+			self.marks = x.amounts
+			return true
+		}
+	}
+	return false
+}
+
+// fork begins the second reading, if x may come from a second client.
+func (r *Record) fork(x *report, addr netip.AddrPort, at *Arrival) {
+	c := &r.counter
+	fresh := c.startsAfresh(x)
+	if c.is(stopped) || x.seen && !fresh {
+		return
+	}
+	var unsure bool
+	if x.below(c.marks) || fresh {
+		if !fresh && c.mayStraggle(x) {
+			return
+		}
+	} else {
+		// A client that moves either says started or keeps its port. A second client that is
+		// first heard in mid-run keeps the port too, but comes within an interval of the first.
+		samePort := slices.ContainsFunc(at.Endpoints, func(e netip.AddrPort) bool { return e.Port() == addr.Port() })
+		unsure = x.event != model.EventStarted && x.event != model.EventStopped && x.amounts != c.marks &&
+			(!samePort || r.midRun && r.rounds < roundsEstablished)
+		if !unsure {
+			return
+		}
+	}
+	first, second := client{counter: *c}, client{counter: newCounter(x)}
+	for _, endpoint := range at.Endpoints {
+		first.hear(hashEndpoint(endpoint), x.nowMs-at.SinceMs)
+	}
+	second.hear(hashEndpoint(addr), x.nowMs)
+	r.split = &split{clients: []client{first, second}, unsure: unsure}
+}
+
+// prune drops the clients that are gone, and the second reading with the last but one.
+func (r *Record) prune(x *report, at *Arrival) {
+	s := r.split
+	if s.unsure && x.nowMs-s.clients[0].heardAtMs > at.Policy.DueAfterMs() {
+		// The first client has missed its turn, so it has moved. Its bytes count with x's.
+		r.counter.marks = r.counter.marks.over(s.surplusOfOne)
+		r.split = nil
+		return
+	}
+	newest := slices.MaxFunc(s.clients, func(a, b client) int { return int(min(max(a.heardAtMs-b.heardAtMs, -1), 1)) })
+	s.clients = slices.DeleteFunc(s.clients, func(c client) bool {
+		return c.heardAtMs < at.HorizonAtMs || c.is(stopped) && !c.is(armed) && x.nowMs-c.heardAtMs > x.graceMs
+	})
+	for i := range s.clients {
+		s.clients[i].forget(x, at.HorizonAtMs)
+	}
+	if len(s.clients) > 1 {
+		return
+	}
+	if len(s.clients) == 1 {
+		newest = s.clients[0]
+	}
+	if s.refutations >= refutationsMin || s.surplusOfOne != (amounts{}) {
+		r.counter = newest.counter
+	}
+	r.split = nil
+}
+
+// clientOf returns the client that x is taken to come from. An unknown endpoint goes to
+// the live client whose marks it follows most closely, or else to a new one.
+func (s *split) clientOf(x *report, endpoint uint32, at *Arrival) *client {
+	var best *client
+	for i := range s.clients {
+		c := &s.clients[i]
+		if slices.Contains(c.endpoints[:], endpoint) {
+			best = c
+			break
+		}
+		live := x.nowMs-c.heardAtMs <= max(at.SinceMs, at.Policy.DueAfterMs())
+		if live && (!x.below(c.marks) || c.mayStraggle(x) && !c.startsAfresh(x)) &&
+			(best == nil || x.over(c.marks).volume() < x.over(best.marks).volume()) {
+			best = c
+		}
+	}
+	switch {
+	case best != nil:
+	case len(s.clients) < clientsMax:
+		s.clients = append(s.clients, client{counter: newCounter(x)})
+		best = &s.clients[len(s.clients)-1]
+	default:
+		best = &s.clients[clientsMax-1]
+		*best = client{counter: newCounter(x)}
+	}
+	best.hear(endpoint, x.nowMs)
+	return best
+}

@@ -1,0 +1,100 @@
+package count
+
+import "github.com/lanternhold/lanternhold/internal/core/model"
+
+// A straggler is a request that first arrives after one that was sent later.
+
+// span bounds the stragglers that one or more runs may still have on their way.
+type span struct {
+	floor, marks amounts
+	// wanted is the least that left and downloaded of a straggler add up to.
+	wanted  int64
+	untilMs int64 // zero if there is no such run
+	key     uint32
+}
+
+// span describes the current run. Wasted bytes can make up half of downloaded.
+func (c *counter) span(untilMs int64) span {
+	return span{floor: c.floor, marks: c.marks, wanted: c.wanted - c.marks.down/2, untilMs: untilMs, key: c.key}
+}
+
+// cover widens s to take in another run.
+func (s *span) cover(run span, nowMs int64) {
+	if s.untilMs >= nowMs {
+		run.floor, run.marks = run.floor.lower(s.floor), run.marks.higher(s.marks)
+		run.wanted, run.untilMs = min(run.wanted, s.wanted), max(run.untilMs, s.untilMs)
+	}
+	*s = run
+}
+
+// admits reports whether x may come from one of the runs, if those went on past their marks.
+func (s *span) admits(x *report) bool {
+	return x.nowMs <= s.untilMs && !x.below(s.floor) && x.wanted() >= s.wanted
+}
+
+// holds is admits for runs that went no further than their marks.
+func (s *span) holds(x *report) bool { return s.admits(x) && !s.marks.below(x.amounts) }
+
+// mayStraggle reports whether x may have been sent in the current run, before the newest announce.
+func (c *counter) mayStraggle(x *report) bool {
+	run := c.span(c.changedAtMs + x.graceMs)
+	if x.amounts == (amounts{}) {
+		run.wanted = 0 // before a client has the metadata, left says nothing
+	}
+	return run.holds(x)
+}
+
+// forget drops what no straggler can need any more. A run that a new key cut off is
+// kept longer, since its stopped is recognized however late it comes.
+func (c *counter) forget(x *report, horizonAtMs int64) {
+	if x.nowMs > c.ended.untilMs {
+		c.ended = span{}
+	}
+	if x.nowMs > c.cutOff.untilMs && (!c.is(keyed) || c.cutOff.untilMs < horizonAtMs) {
+		c.cutOff = span{}
+	}
+	if x.nowMs-c.changedAtMs > x.graceMs {
+		c.floor = c.marks
+	}
+}
+
+// earlierRun takes x if it may belong to a run before the current one.
+func (c *counter) earlierRun(x *report) (read reading, taken bool) {
+	final := x.event == model.EventStopped
+	switch {
+	case c.trusts(x):
+		return reading{}, false
+	case c.flags&(keyed|shared) == keyed && x.event != model.EventStarted:
+		return c.earlierKey(x), true
+	case final && c.cutOff.admits(x) && !x.below(c.cutOff.marks):
+		// It ends either that run or this one, so the smaller rise is certain.
+		read = reading{rise: x.over(c.cutOff.marks), age: Doubtful}
+		if !c.is(stopped) && !x.below(c.marks) {
+			read.rise = read.rise.lower(x.over(c.marks))
+		}
+		c.cutOff.marks, c.cutOff.untilMs = c.cutOff.marks.higher(x.amounts), x.nowMs+x.graceMs
+		return read, true
+	case c.cutOff.admits(x), !final && c.ended.holds(x):
+		return reading{age: Doubtful}, true
+	}
+	if c.is(keyed) {
+		c.flags = c.flags&^keyed | manyKeys
+	}
+	return reading{}, false
+}
+
+// earlierKey takes an announce under a key that the current run does not use.
+func (c *counter) earlierKey(x *report) reading {
+	previous := &c.cutOff
+	late := x.nowMs > previous.untilMs
+	switch {
+	case late && x.event != model.EventStopped:
+		*previous = span{} // that key lives on, perhaps with the same counter
+		return reading{age: Stale, impossible: true}
+	case previous.untilMs == 0 || x.key != previous.key:
+		return reading{age: Stale}
+	}
+	read := reading{rise: x.over(previous.marks), age: Stale}
+	previous.marks = previous.marks.higher(x.amounts)
+	return read
+}

@@ -1,0 +1,47 @@
+package count
+
+import (
+	v1 "github.com/lanternhold/lanternhold/internal/core/count/v1"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// This file is about clients that change their peer id.
+
+// HasKey reports whether a carries the key with which the peer named id, whose
+// record r is, last announced.
+func (r *Record) HasKey(id *model.PeerID, a *model.Announce) bool {
+	key := keyOf(v1.ShortKey(a.Key), id)
+	return a.Key != 0 && (key == r.counter.key || key == r.history.last.key)
+}
+
+// Continues reports whether a, which comes under an unknown peer id, could carry on r's run.
+func (r *Record) Continues(a *model.Announce) bool {
+	counters := amounts{a.Uploaded, a.Downloaded}
+	return a.Event != model.EventStarted && a.Seq == 0 && counters != amounts{} && !counters.below(r.counter.marks) &&
+		(!r.Stopped() || a.Event == model.EventStopped)
+}
+
+// AwaitStopped says that r's peer has just replaced the one of previous, and may
+// still send that one's stopped under its own id.
+func (r *Record) AwaitStopped(previous *Record, graceMs int64) {
+	if !previous.Stopped() {
+		r.counter.cutOff = previous.counter.span(r.counter.changedAtMs + graceMs)
+	}
+}
+
+// Remembers reports whether r has held the peer that sent a, and whether it has seen a itself.
+func (r *Record) Remembers(a *model.Announce) (peer, announce bool) {
+	x := newReport(a, 0)
+	known := r.history.recall(&x, a, true)
+	return known.keyKnown, known.seenWithKey
+}
+
+// Reassign makes a the first announce of another peer, as Base does. The history
+// stays, so that replays of the peers that r held before still count nothing.
+func (r *Record) Reassign(a *model.Announce, nowMs int64) {
+	history, x := r.history, newReport(a, nowMs)
+	*r = Base(a, nowMs)
+	r.history = history
+	r.history.add(&x, true)
+	r.counter.flags |= keyed
+}
