@@ -42,16 +42,28 @@ type Record struct {
 	split  *split
 }
 
-// Marks returns the highest counters of the current run.
-func (r *Record) Marks() (uploaded, downloaded int64) {
-	return r.counter.marks.up, r.counter.marks.down
+// Summary is where a peer's counters stand.
+type Summary struct {
+	marks             amounts
+	left, changedAtMs int64
 }
 
+// Summary returns where r's counters stand.
+func (r *Record) Summary() Summary {
+	return Summary{r.counter.marks, r.counter.left, r.counter.changedAtMs}
+}
+
+// Marks returns the highest counters of the current run.
+func (s Summary) Marks() (uploaded, downloaded int64) { return s.marks.up, s.marks.down }
+
+// Downloaded returns the second of the Marks.
+func (s Summary) Downloaded() int64 { return s.marks.down }
+
 // ChangedAtMs returns when the counters last rose, stopped or restarted.
-func (r *Record) ChangedAtMs() int64 { return r.counter.changedAtMs }
+func (s Summary) ChangedAtMs() int64 { return s.changedAtMs }
 
 // Left returns what the peer last said that it lacks.
-func (r *Record) Left() int64 { return r.counter.left }
+func (s Summary) Left() int64 { return s.left }
 
 // Stopped reports whether the current run has sent its stopped.
 func (r *Record) Stopped() bool { return r.counter.is(stopped) }
@@ -126,6 +138,8 @@ type report struct {
 	key   uint32
 	// moved says that it comes from another address or port than the peer's last.
 	moved bool
+	// knownOnDisk says that its client is one whose downloaded is what it has on the disk.
+	knownOnDisk bool
 	recollection
 	nowMs, graceMs int64
 }
@@ -133,29 +147,39 @@ type report struct {
 func newReport(a *model.Announce, nowMs int64) report {
 	return report{
 		amounts: amounts{a.Uploaded, a.Downloaded}, left: a.Left, event: a.Event,
-		key: keyOf(v1.ShortKey(a.Key), &a.PeerID), nowMs: nowMs,
+		key: keyOf(v1.ShortKey(a.Key), &a.PeerID), nowMs: nowMs, knownOnDisk: reportsDisk(&a.PeerID),
 	}
+}
+
+// reportsDisk knows WebTorrent, WebTorrent Desktop and rqbit. Others show it by their starts.
+func reportsDisk(id *model.PeerID) bool {
+	client := string(id[:3])
+	return client == "-WW" || client == "-WD" || client == "-rQ"
 }
 
 // wanted is what the client lacked when its run began, if downloaded counts from
 // there. It stays the same throughout a run, but for wasted bytes.
 func (x *report) wanted() int64 { return model.Add(x.left, x.down) }
 
+// keyBits leaves the top bit of a key's last byte clear, so that a varint can follow it and be read from the end.
+const keyBits = 31
+
 // keyOf names one life of a client. The peer id is part of it, since a record can
 // outlive one.
 func keyOf(key uint32, id *model.PeerID) uint32 {
 	h := model.Mix(uint64(key)<<32 | uint64(binary.LittleEndian.Uint32(id[:])))
 	h = model.Mix(h + binary.LittleEndian.Uint64(id[4:]))
-	return uint32(model.Mix(h + binary.LittleEndian.Uint64(id[12:])))
+	return uint32(model.Mix(h+binary.LittleEndian.Uint64(id[12:])) >> (64 - keyBits))
 }
 
-// Base returns the record of a peer whose first announce is a. That announce
+// Begin makes r the record of a peer whose first announce is a. That announce
 // counts nothing, since its counters may be lifetime totals.
-func Base(a *model.Announce, nowMs int64) Record {
-	x := newReport(a, nowMs)
-	r := Record{counter: newCounter(&x), corrupt: a.Corrupt, seq: a.Seq, midRun: x.volume() > 0}
+func (r *Record) Begin(a *model.Announce, nowMs int64) {
+	x, room := newReport(a, nowMs), r.history.bytes[:0]
+	*r = Record{counter: newCounter(&x), corrupt: a.Corrupt, seq: a.Seq}
+	r.midRun = x.volume() > 0 && a.Event != model.EventStarted && a.Event != model.EventStopped
 	r.history.begin(&x)
-	return r
+	r.history.bytes = room
 }
 
 // Observe counts a later announce of r's peer.

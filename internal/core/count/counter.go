@@ -93,6 +93,11 @@ func (c *counter) startsAfresh(x *report) bool {
 	return mayStart(x.event) && x.up == 0 && (x.down == 0 || x.below(c.marks) && c.keepsDownloaded(x))
 }
 
+// lacksLess reports whether x's run began with less to download than the current one.
+func (c *counter) lacksLess(x *report) bool {
+	return c.marks.down > 0 && x.wanted() <= c.wanted-c.marks.down/2
+}
+
 // trusts reports whether x's key ties it to the current run or a later one.
 func (c *counter) trusts(x *report) bool { return c.flags&(keyed|manyKeys) == keyed && x.key == c.key }
 
@@ -104,7 +109,7 @@ func (c *counter) asksAboutKey(x *report) bool {
 func (c *counter) observe(x *report) reading {
 	seen := x.seen
 	if c.trusts(x) {
-		seen = x.seenWithKey
+		seen = x.seenWithKey || x.seen && c.is(shared)
 	}
 	newKey := c.asksAboutKey(x) && !x.keyKnown
 	if c.startsAfresh(x) {
@@ -116,7 +121,10 @@ func (c *counter) observe(x *report) reading {
 		c.flags = c.flags&^keyed | manyKeys
 	}
 	if x.event == model.EventStarted && x.amounts == c.marks {
-		c.flags &^= stopped | over // a client that resumes with its totals
+		c.flags &^= stopped | over // a client that resumes or moves with its totals
+		if !seen {
+			c.disarm()
+		}
 	}
 	if seen {
 		return reading{age: c.ageOfRepeat(x)}
@@ -159,7 +167,7 @@ func (c *counter) start(x *report, seen, newKey bool) reading {
 		c.flags |= shared
 	}
 	// A leecher's run has one start, which lacks more than any later one.
-	progressed := x.down == 0 && c.marks.down > 0 && x.left <= c.wanted-c.marks.down/2 && (x.left == c.left || !straggler)
+	progressed := x.down == 0 && c.lacksLess(x) && (x.left == c.left || !straggler)
 	if certain || !seen && progressed {
 		c.flags |= over
 	}
@@ -204,7 +212,11 @@ func (c *counter) advance(x *report) reading {
 	switch {
 	case x.amounts == amounts{} && lower && !c.is(periodic):
 		return reading{age: Doubtful}
-	case c.marks == amounts{} || final && x.amounts == c.marks && !c.is(over):
+	case c.marks == amounts{} || final && x.amounts == c.marks:
+	case c.is(over) && !lower && !c.is(stopped) && !c.lacksLess(x) && x.nowMs-c.armedAtMs <= x.graceMs:
+		if !final {
+			return reading{age: Doubtful} // the start may have overtaken it
+		}
 	case c.is(armed) && (lower || c.is(stopped|over)), final && lower && c.is(stopped) && !straggler:
 		return c.restart(x, straggler)
 	case lower && mayStart(x.event) && !straggler:
@@ -245,7 +257,8 @@ func (c *counter) restart(x *report, straggler bool) reading {
 
 // baseOfNext returns the counters from which the run that x belongs to began.
 func (c *counter) baseOfNext(x *report) amounts {
-	if c.is(onDisk) && c.keepsDownloaded(x) {
+	straggler := x.wanted() == c.wanted && x.down > 0 && x.nowMs-c.changedAtMs <= x.graceMs
+	if (c.is(onDisk) || x.knownOnDisk) && (straggler || c.keepsDownloaded(x)) {
 		return amounts{down: c.marks.down}
 	}
 	return amounts{}

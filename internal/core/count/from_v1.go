@@ -41,3 +41,14 @@ func FromV1(old *v1.Export, id *model.PeerID, nowMs, graceMs int64) Record {
 	r.history.ceiling = max(r.history.ceiling, old.Ceiling)
 	return r
 }
+
+// SummaryOfV1 is Record.Summary for a record of feature level 1.
+func SummaryOfV1(r *v1.Record) Summary {
+	up, down := r.Marks()
+	return Summary{amounts{up, down}, r.Left(), r.ChangedAtMs()}
+}
+
+// OutcomeOfV1 converts an outcome of feature level 1, whose ages are the same.
+func OutcomeOfV1(out v1.Outcome) Outcome {
+	return Outcome{out.Uploaded, out.Downloaded, out.Corrupt, Age(out.Age), out.AfterReset}
+}

@@ -17,9 +17,14 @@ func (r *Record) HasKey(id *model.PeerID, a *model.Announce) bool {
 // Continues reports whether a, which comes under an unknown peer id, could carry on r's run.
 func (r *Record) Continues(a *model.Announce) bool {
 	counters := amounts{a.Uploaded, a.Downloaded}
-	return a.Event != model.EventStarted && a.Seq == 0 && counters != amounts{} && !counters.below(r.counter.marks) &&
-		(!r.Stopped() || a.Event == model.EventStopped)
+	if a.Event == model.EventStarted || a.Seq != 0 || counters == (amounts{}) {
+		return false
+	}
+	return a.Event == model.EventStopped || !r.Stopped() && !counters.below(r.counter.marks)
 }
+
+// Settle says that no announce of r's peer was sent before its first.
+func (r *Record) Settle() { r.counter.floor = r.counter.marks }
 
 // AwaitStopped says that r's peer has just replaced the one of previous, and may
 // still send that one's stopped under its own id.
@@ -36,11 +41,11 @@ func (r *Record) Remembers(a *model.Announce) (peer, announce bool) {
 	return known.keyKnown, known.seenWithKey
 }
 
-// Reassign makes a the first announce of another peer, as Base does. The history
+// Reassign makes a the first announce of another peer, as Begin does. The history
 // stays, so that replays of the peers that r held before still count nothing.
 func (r *Record) Reassign(a *model.Announce, nowMs int64) {
 	history, x := r.history, newReport(a, nowMs)
-	*r = Base(a, nowMs)
+	r.Begin(a, nowMs)
 	r.history = history
 	r.history.add(&x, true)
 	r.counter.flags |= keyed

@@ -87,6 +87,11 @@ type Announce struct {
 	Seq        uint64 // zero when the client sent none
 	Terms      Terms
 
+	// CountOnly marks, from feature level 2, an announce that its client will see refused.
+	// It counts if its peer is known, and lists nobody. OldPasskey adds that it came with
+	// a passkey that has been replaced.
+	CountOnly, OldPasskey bool
+
 	// NumWant and WantPeerIDs shape the reply and never the state.
 	NumWant     uint16
 	WantPeerIDs bool
@@ -107,7 +112,7 @@ func (a *Announce) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Seq)
 	a.Terms.Code(c)
 	codec.Uint(c, &a.NumWant)
-	codec.Bool(c, &a.WantPeerIDs)
+	codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey)
 }
 
 // Counts is a swarm's size as a scrape shows it.

@@ -1,6 +1,8 @@
 package torrent
 
 import (
+	"cmp"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -21,15 +23,24 @@ func (s *Shard) applyAnnounce(body []byte, wantReply bool) []byte {
 	}
 	var sw *swarm
 	var self int32
-	if err == nil {
+	switch {
+	case err != nil:
+	case a.CountOnly:
+		err = s.countOnly(&a)
+	case s.policy.Has(model.Level2):
 		sw = s.swarmOf(a.InfoHash)
-		self, err = s.announce(sw, &a)
+		self = s.announce(sw, &a)
+	default:
+		sw = s.swarmOf(a.InfoHash)
+		self, err = s.announceV1(sw, &a)
 	}
 	switch {
 	case !wantReply:
 		return nil
 	case err != nil:
 		return machine.AppendError(nil, err)
+	case a.CountOnly:
+		return codec.Append([]byte{machine.ReplyOK}, &model.AnnounceReply{})
 	}
 	return s.reply(sw, self, &a)
 }
@@ -44,57 +55,36 @@ func checkAnnounce(a *model.Announce) error {
 	return nil
 }
 
-// search is what one pass over a member's records finds for an announce.
-type search struct {
-	named   int32 // the record or alias with its peer id
-	adopter int32 // the newest record that may be the same peer under another id
-	latest  int32 // the record that was heard last
-	records int
+// announce applies a, and returns the index of its peer's record. That is noPeer only
+// if a is CountOnly.
+func (s *Shard) announce(sw *swarm, a *model.Announce) int32 {
+	s.countAnnounce(sw, a)
+	s.scratch.trial = window.TrialReply{}
+	self := sw.find(a.Member, &a.PeerID)
+	if self == noPeer {
+		return s.meet(sw, a)
+	}
+	if self = s.resolve(sw, self); s.accepts(sw, &sw.peers[self], a) {
+		s.update(sw, self, a)
+	}
+	return self
 }
 
-func (s *Shard) search(sw *swarm, a *model.Announce) search {
-	found := search{named: noPeer, adopter: noPeer, latest: noPeer}
-	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
-		p := &sw.peers[i]
-		if p.id == a.PeerID {
-			return search{named: i}
-		}
-		found.records++
-		if p.role == roleAlias {
-			continue
-		}
-		if found.adopter == noPeer && s.counted(p).Adopts(a) {
-			found.adopter = i
-		}
-		if found.latest == noPeer || p.heardAtMs > sw.peers[found.latest].heardAtMs {
-			found.latest = i
-		}
+// countOnly applies an announce that its client will see refused.
+func (s *Shard) countOnly(a *model.Announce) error {
+	if !s.policy.Has(model.Level2) {
+		return machine.ErrUnavailable // the shard follows the directory within moments
 	}
-	return found
+	if sw := s.changing(a.InfoHash); sw != nil {
+		s.announce(sw, a)
+	}
+	return nil
 }
 
-// announce applies a, and returns the index of its peer's record.
-func (s *Shard) announce(sw *swarm, a *model.Announce) (int32, error) {
-	found := s.search(sw, a)
-	self := found.named
-	if self == noPeer && !s.hasRoom(a.Member, found.records) {
-		return noPeer, machine.Refuse(machine.Forbidden, "too many peer ids in the last few days")
-	}
+func (s *Shard) countAnnounce(sw *swarm, a *model.Announce) {
 	s.announces++
 	sw.rate.count(s.clock.NowMs)
 	sw.learn(&a.Terms)
-	switch {
-	case self != noPeer:
-	case found.adopter != noPeer:
-		self = s.addRecord(sw, &peer{member: a.Member, id: a.PeerID, role: roleAlias, place: found.adopter})
-	default:
-		return s.admit(sw, a, found.latest), nil
-	}
-	if p := sw.edit(self); p.role == roleAlias {
-		p.heardAtMs, self = s.clock.NowMs, p.place
-	}
-	s.update(sw, self, a)
-	return self, nil
 }
 
 func (sw *swarm) learn(terms *model.Terms) {
@@ -108,30 +98,34 @@ func (sw *swarm) learn(terms *model.Terms) {
 
 // admit records an unknown peer. latest is the member's record that was heard last.
 func (s *Shard) admit(sw *swarm, a *model.Announce, latest int32) int32 {
-	nowMs := s.clock.NowMs
-	s.noteEndpoint(sw, nil, a)
-	claim := newClaim(a, nowMs, nowMs)
-	claim.Joined, claim.LeftBefore = true, a.Left
-	wasLeecher := latest != noPeer && s.counted(&sw.peers[latest]).Left() > 0
-	if wasLeecher {
-		claim.LeftBefore = s.counted(&sw.peers[latest]).Left()
+	var before count.Summary
+	if latest != noPeer {
+		before = s.counted(&sw.peers[latest])
 	}
-	self := s.addRecord(sw, &peer{member: a.Member, id: a.PeerID, role: roleGone, heardAtMs: nowMs})
-	p := &sw.peers[self]
-	s.memory.Pack(&p.counted, new(count.Base(a, nowMs)))
-	sw.hear(self, a.Addr, 0, window.ListedMs(&s.policy))
-	s.list(sw, self, a)
-	if a.Left > 0 && latest == noPeer {
+	self := s.recordFor(sw, a)
+	if a.Left > 0 && latest == noPeer && !a.CountOnly && (a.Event != model.EventStopped || !s.policy.Has(model.Level2)) {
 		sw.newLeechers++
 	}
-	if a.Left > 0 || wasLeecher {
+	s.join(sw, self, a, before)
+	return self
+}
+
+// join applies a peer's first announce, which counts nothing. before is where the member's
+// previous peer stood.
+func (s *Shard) join(sw *swarm, self int32, a *model.Announce, before count.Summary) {
+	nowMs, p := s.clock.NowMs, sw.edit(self)
+	s.noteEndpoint(sw, nil, a)
+	sw.hear(self, a.Addr, 0, window.ListedMs(&s.policy))
+	s.list(sw, self, a)
+	if a.Left > 0 || before.Left() > 0 {
+		claim := newClaim(a, nowMs, nowMs)
+		claim.Joined, claim.LeftBefore = true, cmp.Or(before.Left(), a.Left)
 		s.book(sw, p, &claim)
 	}
-	if a.Event == model.EventCompleted {
+	if s.snatchesAtFirst(sw, a, before) {
 		s.queueUsage(sw, p, a, count.Outcome{}, true)
 	}
 	s.hear(sw, self, a, window.Heard{Member: a.Member, Leecher: p.role == roleLeecher})
-	return self
 }
 
 // update applies the announce of a known peer.
@@ -139,15 +133,12 @@ func (s *Shard) update(sw *swarm, self int32, a *model.Announce) {
 	p, nowMs := sw.edit(self), s.clock.NowMs
 	s.noteEndpoint(sw, p, a)
 	claim := newClaim(a, p.settledAtMs(), nowMs)
-	counted := s.memory.Unpack(&p.counted)
-	claim.LeftBefore = counted.Left()
-	out := s.memory.Observe(&counted, a, count.Time{NowMs: nowMs, GraceMs: s.policy.GraceMs()})
-	s.memory.Pack(&p.counted, &counted)
+	out, before, after := s.count(sw, p, a)
 	claim.Uploaded, claim.Downloaded, claim.Corrupt, claim.AfterReset = out.Uploaded, out.Downloaded, out.Corrupt, out.AfterReset
-	claim.LeftAfter, claim.Stopped = counted.Left(), claim.Stopped && out.Age != count.Stale
+	claim.LeftBefore, claim.LeftAfter, claim.Stopped = before.Left(), after.Left(), claim.Stopped && out.Age != count.Stale
 
 	was, sinceMs, listedMs := p.role, nowMs-p.heardAtMs, window.ListedMs(&s.policy)
-	if was == roleSeeder && counted.Left() == 0 && p.heardAtMs >= s.clock.Ago(listedMs) && !s.seedsElsewhere(sw, p) {
+	if was == roleSeeder && after.Left() == 0 && p.heardAtMs >= s.clock.Ago(listedMs) && !s.seedsElsewhere(sw, p) {
 		p.seededMs = clampMs(int64(p.seededMs) + sinceMs)
 	}
 	// An idle peer's announce cannot be told from a copy of its last, so it vouches
@@ -164,13 +155,11 @@ func (s *Shard) update(sw *swarm, self int32, a *model.Announce) {
 
 	if out.Uploaded|out.Downloaded|out.Corrupt != 0 || claim.LeftAfter != claim.LeftBefore || was == roleLeecher && claim.Stopped {
 		s.book(sw, p, &claim)
-	} else if was == roleGone && p.role == roleLeecher && counted.Left() > 0 {
+	} else if was == roleGone && p.role == roleLeecher && after.Left() > 0 {
 		claim.FromMs, claim.Joined = nowMs, true
 		s.book(sw, p, &claim)
 	}
-	_, downloaded := counted.Marks()
-	finished := a.Event == model.EventCompleted || claim.LeftBefore > 0 && claim.LeftAfter == 0 && downloaded > 0
-	s.queueUsage(sw, p, a, out, finished && p.flags&flagSnatched == 0)
+	s.queueUsage(sw, p, a, out, s.snatches(sw, p, a, before, after))
 	s.hear(sw, self, a, window.Heard{
 		Member: a.Member, Uploaded: out.Uploaded, Leecher: p.role == roleLeecher || was == roleLeecher,
 		Current: out.Age >= count.Repeated,

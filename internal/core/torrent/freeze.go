@@ -4,7 +4,6 @@ import (
 	"iter"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/count"
 )
 
 // recordsPerPiece keeps a piece of a frozen swarm to a fraction of a millisecond.
@@ -18,7 +17,7 @@ const recordsPerPiece = 64
 // must go through edit. TestAFrozenShardIgnoresEachCommand holds them to that.
 func (s *Shard) Freeze() iter.Seq[[]byte] {
 	f := &frozenShard{
-		memory: s.memory, level: uint8(s.policy.FeatureLevel()), out: codec.NewFreezer(), swarms: make([]frozenSwarm, len(s.sweepQueue)),
+		counters: s.counters, level: uint8(s.policy.FeatureLevel()), out: codec.NewFreezer(), swarms: make([]frozenSwarm, len(s.sweepQueue)),
 	}
 	s.codeHead(&f.out.Coder)
 	codec.Len(&f.out.Coder, len(s.sweepQueue))
@@ -32,10 +31,10 @@ func (s *Shard) Freeze() iter.Seq[[]byte] {
 
 // frozenShard is a snapshot in the making.
 type frozenShard struct {
-	memory *count.Memory // not a later one, if the shard is restored meanwhile
-	level  uint8
-	out    *codec.Freezer
-	swarms []frozenSwarm
+	counters *counters // not a later one, if the shard is restored meanwhile
+	level    uint8
+	out      *codec.Freezer
+	swarms   []frozenSwarm
 }
 
 // frozenSwarm is the part of a swarm that a snapshot has yet to yield.
@@ -74,7 +73,7 @@ func (f *frozenSwarm) thaw(yield func([]byte) bool) bool {
 		if encoded, ok := f.changed[f.next]; ok {
 			codec.Fixed(&out.Coder, encoded)
 		} else {
-			f.swarm.peers[f.next].code(&out.Coder, f.shard.memory)
+			f.swarm.peers[f.next].code(&out.Coder, f.shard.counters)
 		}
 		if f.next++; f.next%recordsPerPiece == 0 && !out.Thaw(yield) {
 			return false
@@ -109,7 +108,7 @@ func (f *frozenSwarm) preserveRecord(i int32) {
 	}
 	c := codec.Encoder(make([]byte, 0, recordBytesUsual))
 	c.SetLevel(f.shard.level)
-	f.swarm.peers[i].code(&c, f.shard.memory)
+	f.swarm.peers[i].code(&c, f.shard.counters)
 	f.changed[i] = c.Buffer()
 }
 

@@ -6,6 +6,7 @@ import "github.com/lanternhold/lanternhold/internal/core/codec"
 func (s *Shard) codeLevel2(c *codec.Coder) {
 	codec.Slice(c, &s.hosts)
 	codec.Int(c, &s.assignedAtMs)
+	s.lastUnlisting.Code(c)
 }
 
 // codeLevel2 codes the swarm's fields that feature level 1 lacks. A book and its
@@ -19,6 +20,7 @@ func (s *Shard) raiseToLevel2() {
 	for _, sw := range s.sweepQueue {
 		sw.release()
 	}
+	s.convertCounters()
 	for _, sw := range s.sweepQueue {
 		if sw.book != nil {
 			sw.book.GrantOpenSessions()

@@ -2,7 +2,6 @@ package torrent_test
 
 import (
 	"bytes"
-	"errors"
 	"math"
 	"net/netip"
 	"testing"
@@ -76,20 +75,19 @@ func TestAStormsLastLeechersAreShownToFewSeeders(t *testing.T) {
 func TestOneMembersPeersAreBounded(t *testing.T) {
 	r := newRig(t, 1800_000)
 	a := seeder(1, 1)
-	for i := range torrent.RecordsPerMemberMax {
-		a.PeerID = model.PeerID(hashOf(i))
+	for i := range torrent.RecordsPerMemberMax + 100 {
+		a.PeerID, a.Addr = model.PeerID(hashOf(i)), addrOf(i)
 		if reply := r.mustAnnounce(a); reply.Seeders != min(int64(i+1), r.policy.PeersPerMember) {
 			t.Fatalf("%d seeders after %d peers", reply.Seeders, i+1)
 		}
 	}
-	a.PeerID = model.PeerID(hashOf(-1))
-	if _, err := r.announce(a); !errors.As(err, new(*machine.Refusal)) {
-		t.Errorf("one peer id too many: %v", err)
+	if records := call(r, torrent.ReadStats, codec.Empty{}).PeerRecords; records != torrent.RecordsPerMemberMax {
+		t.Errorf("%d records", records)
 	}
-	a.PeerID, a.Event, a.Uploaded = model.PeerID(hashOf(0)), model.EventNone, 5
+	a.PeerID, a.Addr, a.Event, a.Uploaded = model.PeerID(hashOf(1000)), addrOf(1000), model.EventNone, 5
 	r.mustAnnounce(a)
-	if usage := r.deliver()[0].Usage; usage[0].Uploaded != 5 {
-		t.Errorf("an unlisted peer's claim came out as %+v", usage)
+	if uploaded := r.totals().uploaded; uploaded != 5 {
+		t.Errorf("an unlisted peer's claim came out as %d", uploaded)
 	}
 }
 
@@ -191,7 +189,7 @@ func TestStateStaysFlat(t *testing.T) {
 		for member := 1; member <= 20; member++ {
 			a := seeder(step/4, member)
 			if step%4 > 0 {
-				a.Event, a.Uploaded = model.EventNone, int64(step)
+				a.Event, a.Uploaded = model.EventNone, int64(step%4)
 			}
 			r.mustAnnounce(a)
 		}
@@ -204,7 +202,9 @@ func TestStateStaysFlat(t *testing.T) {
 		r.deliver()
 		sizes = append(sizes, len(r.shard.Snapshot(nil)))
 	}
-	if week1, week4 := sizes[8*7-1], sizes[8*28-1]; week4 > week1+week1/10 {
+	// A torrent whose swarm has expired keeps its hash and two totals.
+	const expired, totalsBytes = 8 * 21 / 4, 27
+	if week1, week4 := sizes[8*7-1], sizes[8*28-1]; week4 > week1+expired*totalsBytes {
 		t.Errorf("the snapshot grew from %d to %d bytes", week1, week4)
 	}
 	records := r.recorded(torrent.RecordedRequest{})
@@ -219,33 +219,35 @@ func TestStateStaysFlat(t *testing.T) {
 	}
 }
 
-// Each peer id costs every replica a record for days, so one passkey must not buy
-// them on torrent after torrent.
-func TestOneMembersPeerIDsAreBoundedOverAllTorrents(t *testing.T) {
-	const idsEach = 100
+// Each peer id costs every replica a record for days, so one passkey must not buy them on
+// torrent after torrent. But a seedbox that restarts often must lose no announce and no byte.
+func TestASeedboxPastItsQuotaIsStillCounted(t *testing.T) {
+	const torrents, restarts = 5000, 12
 	r := newRig(t, 1800_000)
-	var refused *model.Announce
-	for n := 0; refused == nil; n++ {
-		if n > 2*torrent.SpareRecordsMax {
-			t.Fatalf("one member has %d records", n)
+	r.shard = torrent.New(group, machine.Layout{TorrentShards: 10, MemberShards: 2}, r.policy, &r.archive)
+	var sent []model.Announce
+	for restart := range restarts {
+		r.pass(60_000)
+		for n := range torrents {
+			a := seeder(n, 1)
+			a.PeerID, a.Key, a.NumWant = model.PeerID(hashOf(restart)), uint64(2*restart+1), 0
+			sent = append(sent, *a)
+			a.Event, a.Uploaded = model.EventNone, 1000
+			sent = append(sent, *a)
 		}
-		a := seeder(n/idsEach, 1)
-		a.PeerID = model.PeerID(hashOf(n))
-		if _, err := r.announce(a); errors.As(err, new(*machine.Refusal)) {
-			refused = a
+		for i := len(sent) - 2*torrents; i < len(sent); i++ {
+			r.mustAnnounce(&sent[i])
 		}
 	}
-	r.restart()
-	if _, err := r.announce(refused); err == nil {
-		t.Error("a restart forgot the count")
+	for i := range sent {
+		r.mustAnnounce(&sent[i])
 	}
-	r.mustAnnounce(seeder(-1, 1)) // its first id on another torrent
-	r.mustAnnounce(seeder(0, 1))  // one that is known
-	r.mustAnnounce(seeder(0, 2))
-	r.pass(r.policy.HorizonMs() + model.DayMs)
-	for n := range idsEach {
-		refused.PeerID = model.PeerID(hashOf(n))
-		r.mustAnnounce(refused)
+	stats := call(r, torrent.ReadStats, codec.Empty{})
+	if stats.PeerRecords > torrents+torrent.SpareRecordsMax/10 || stats.Seeders != torrents {
+		t.Errorf("%d records, of which %d are listed", stats.PeerRecords, stats.Seeders)
+	}
+	if uploaded := r.totals().uploaded; uploaded != 1000*torrents*restarts {
+		t.Errorf("counted %d bytes, want %d", uploaded, 1000*torrents*restarts)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 
 func roleOf(a *model.Announce) role {
 	switch {
-	case a.Event == model.EventStopped:
+	case a.Event == model.EventStopped || a.CountOnly:
 		return roleGone
 	case a.Left == 0 || a.Event == model.EventPaused:
 		return roleSeeder
@@ -20,6 +20,10 @@ func roleOf(a *model.Announce) role {
 // locked out by its own ghosts, and every announce still counts.
 func (s *Shard) list(sw *swarm, self int32, a *model.Announce) {
 	to := roleOf(a)
+	if to != roleGone && s.policy.Has(model.Level2) {
+		s.replaceOthers(sw, self, a)
+		sw.edit(self).flags &^= flagReplaced | flagCutOff
+	}
 	if p := &sw.peers[self]; !p.listed() && to != roleGone && s.policy.PeersPerMember > 0 {
 		listed, stalest := int64(0), int32(noPeer)
 		for i := sw.newestOf(p.member); i != noPeer; i = sw.peers[i].older {
@@ -36,8 +40,32 @@ func (s *Shard) list(sw *swarm, self int32, a *model.Announce) {
 	if sw.peers[self].role == roleLeecher && to != roleLeecher {
 		sw.leechedAtMs = s.clock.NowMs
 	}
+	if a.CountOnly && sw.peers[self].listed() {
+		sw.edit(self).flags |= flagCutOff
+	}
 	s.setRole(sw, self, to)
 	sw.setPartial(sw.edit(self), to == roleSeeder && a.Left > 0)
+}
+
+// replaceOthers unlists the member's other peers at a's endpoint. Only one client can
+// listen there, so they are its earlier lives.
+func (s *Shard) replaceOthers(sw *swarm, self int32, a *model.Announce) {
+	if p := &sw.peers[self]; a.Addr.Port() == 0 || p.older == noPeer && sw.newestOf(a.Member) == self {
+		return
+	}
+	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
+		if i == self || !sw.peers[i].listed() || !sw.listensAt(&sw.peers[i], a.Addr) {
+			continue
+		}
+		other := sw.edit(i)
+		// Two clients behind one NAT can name one port and take turns here, and still seed.
+		if a.Event == model.EventNone && a.Left == 0 && other.role == roleSeeder && other.flags&flagPartial == 0 &&
+			other.heardAtMs >= s.clock.Ago(s.policy.LongestIntervalMs()) {
+			other.seededMs = clampMs(int64(other.seededMs) + s.clock.NowMs - other.heardAtMs)
+		}
+		other.flags |= flagReplaced
+		s.unlist(sw, i)
+	}
 }
 
 // unlist takes a peer off the lists without an announce of its own.

@@ -3,7 +3,6 @@ package torrent
 import (
 	"math"
 
-	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -36,22 +35,22 @@ type peer struct {
 	unsettledMs uint32
 	seededMs    uint32 // not yet in the outbox
 	claim       window.ClaimID
+	counted     handle // in Shard.counters
 	heardAtMs   int64
-	counted     count.Packed
 }
 
 type peerFlags uint8
 
 const (
-	flagSnatched peerFlags = 1 << iota
-	flagWide               // has been heard over IPv6
-	flagPartial            // is listed with the seeders, but lacks some of the torrent
+	flagSnatched   peerFlags = 1 << iota
+	flagWide                 // has been heard over IPv6
+	flagPartial              // is listed with the seeders, but lacks some of the torrent
+	flagReplaced             // was unlisted by another peer of its member at the same endpoint
+	flagCutOff               // was unlisted because its member lost its access
+	flagReassigned           // has held other peer ids
 )
 
 const noPeer = -1
-
-// counted returns a copy of what counting remembers of p.
-func (s *Shard) counted(p *peer) *count.Record { return new(s.memory.Unpack(&p.counted)) }
 
 func (p *peer) listed() bool { return p.role < roleGone }
 

@@ -48,7 +48,7 @@ func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 	if a.Event != model.EventStopped {
 		t.pick(sw, &sw.peers[self], min(int(a.NumWant), model.NumWantMax), &random)
 		t.nameTrialPort(a.WantPeerIDs)
-		t.spell(sw, a.WantPeerIDs)
+		t.spell(sw, s.scopeOf(a), a.WantPeerIDs)
 	}
 
 	// Jitter of a tenth either way keeps a storm from coming back all at once.
@@ -131,12 +131,13 @@ func (sw *swarm) ration(member model.MemberID, want, leechers int, random *draws
 func (sw *swarm) encloses(member model.MemberID) bool { return sw.watched && sw.book.Encloses(member) }
 
 // spell writes the picks as compact lists.
-func (t *scratch) spell(sw *swarm, withIDs bool) {
+func (t *scratch) spell(sw *swarm, asker scope, withIDs bool) {
 	for _, i := range t.picks {
 		var e endpoints
 		var id *model.PeerID
 		if i >= 0 {
 			e, id = sw.endpointsOf(&sw.peers[i]), &sw.peers[i].id
+			e.narrow(asker)
 		} else {
 			e.hear(t.witnesses[^i].Addr, 0, 0)
 			id = &t.witnesses[^i].PeerID

@@ -165,3 +165,19 @@ func (r *rig) mustAnnounce(a *model.Announce) model.AnnounceReply {
 	}
 	return reply
 }
+
+type totals struct{ uploaded, downloaded, snatches int64 }
+
+// totals empties the outbox, and sums what it held.
+func (r *rig) totals() (sum totals) {
+	for _, batch := range r.deliver() {
+		for _, usage := range batch.Usage {
+			sum = sum.plus(totals{usage.Uploaded, usage.Downloaded, usage.Snatches})
+		}
+	}
+	return sum
+}
+
+func (t totals) plus(o totals) totals {
+	return totals{t.uploaded + o.uploaded, t.downloaded + o.downloaded, t.snatches + o.snatches}
+}

@@ -9,7 +9,6 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
@@ -26,16 +25,17 @@ type Shard struct {
 	layout  machine.Layout
 	archive machine.Archive
 
-	policy       model.Policy
-	clock        window.Clock
-	outbox       outbox.Outbox
-	leases       []lease
-	history      window.History
-	memory       *count.Memory
-	traffic      traffic
-	announces    int64
-	hosts        []hostConduct // in order of id
-	assignedAtMs int64         // when it last took an assignment
+	policy        model.Policy
+	clock         window.Clock
+	outbox        outbox.Outbox
+	leases        []lease
+	history       window.History
+	counters      *counters
+	traffic       traffic
+	announces     int64
+	hosts         []hostConduct // in order of id
+	assignedAtMs  int64         // when it last took an assignment
+	lastUnlisting model.UnlistingNumber
 	// sweepQueue holds every swarm, the longest unswept first.
 	sweepQueue []*swarm
 	// dormant holds the torrents whose swarm has expired.
@@ -54,7 +54,7 @@ type Shard struct {
 func New(group machine.Group, layout machine.Layout, policy model.Policy, archive machine.Archive) *Shard {
 	return &Shard{
 		group: group, layout: layout, archive: archive, policy: policy,
-		outbox: outbox.New(group, layout), history: window.NewHistory(archive), memory: new(count.Memory),
+		outbox: outbox.New(group, layout), history: window.NewHistory(archive), counters: newCounters(&policy),
 		dormant: map[model.InfoHash]totals{}, swarms: map[model.InfoHash]*swarm{}, spares: map[model.MemberID]int{},
 	}
 }

@@ -17,7 +17,7 @@ func (s *Shard) importPeers(_ machine.Stamp, peers *Announces) (codec.Empty, err
 	for i := range *peers {
 		a := &(*peers)[i]
 		sw := s.swarmOf(a.InfoHash)
-		if found := s.search(sw, a); found.named == noPeer && s.hasRoom(a.Member, found.records) {
+		if sw.find(a.Member, &a.PeerID) == noPeer && s.hasRoom(sw, a.Member) {
 			sw.learn(&a.Terms)
 			s.admit(sw, a, noPeer)
 		}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -33,7 +32,12 @@ func (s *Shard) Restore(snapshot []byte) error {
 // Code implements codec.Value. Decode only through Restore.
 func (s *Shard) Code(c *codec.Coder) {
 	s.codeHead(c)
-	codePeer := func(c *codec.Coder, p *peer) { p.code(c, s.memory) }
+	if c.Decoding() {
+		if s.counters = newCounters(&s.policy); c.AtLevel(2) != s.policy.Has(model.Level2) {
+			c.Fail("the version does not fit the feature level")
+		}
+	}
+	codePeer := func(c *codec.Coder, p *peer) { p.code(c, s.counters) }
 	codec.SliceOf(c, &s.sweepQueue, func(c *codec.Coder, item **swarm) {
 		if c.Decoding() {
 			*item = new(swarm)
@@ -81,7 +85,7 @@ func (sw *swarm) codeHead(c *codec.Coder) {
 	}
 }
 
-func (p *peer) code(c *codec.Coder, memory *count.Memory) {
+func (p *peer) code(c *codec.Coder, counters *counters) {
 	p.member.Code(c)
 	p.id.Code(c)
 	codec.Fixed(c, p.address[:])
@@ -92,5 +96,5 @@ func (p *peer) code(c *codec.Coder, memory *count.Memory) {
 	codec.Uint(c, &p.seededMs)
 	codec.Uint(c, &p.claim)
 	codec.Int(c, &p.heardAtMs)
-	memory.CodeRecord(c, &p.counted)
+	counters.code(c, p)
 }

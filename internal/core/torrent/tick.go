@@ -3,6 +3,7 @@ package torrent
 import (
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -78,6 +79,7 @@ func (s *Shard) sweep(unbounded bool) {
 }
 
 func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
+	spent := func(p *peer) bool { return p.heardAtMs < horizonMs || p.heardAtMs < listedSinceMs && s.needless(p) }
 	expired := false
 	for i := range sw.peers {
 		p := &sw.peers[i]
@@ -85,14 +87,25 @@ func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
 			s.unlist(sw, int32(i))
 		}
 		// A younger swarm remembers nothing so old, and a storm's fingerprints are slow to walk.
-		if sw.firstAtMs < horizonMs {
-			s.memory.Expire(&p.counted, horizonMs)
+		if old := s.counters.v1; old != nil && sw.firstAtMs < horizonMs {
+			old.memory.Expire(old.at(p), horizonMs)
 		}
-		expired = expired || p.heardAtMs < horizonMs
+		expired = expired || spent(p)
 	}
 	if expired {
-		s.dropPeers(sw, func(p *peer) bool { return p.heardAtMs < horizonMs })
+		s.dropPeers(sw, spent)
 	}
+}
+
+// needless reports whether p can be forgotten before the horizon: its client has ended, and
+// it has no byte that a replay could count again. Most of a seedbox's restarts leave such records.
+func (s *Shard) needless(p *peer) bool {
+	if s.counters.v1 != nil || p.role != roleGone || p.flags&flagSnatched != 0 {
+		return false
+	}
+	var r count.Record
+	s.counters.read(p, &r)
+	return r.Blank() && (r.Stopped() || p.flags&flagReplaced != 0)
 }
 
 // dropPeers forgets the unlisted records that drop selects, from a released swarm.
@@ -102,7 +115,7 @@ func (s *Shard) dropPeers(sw *swarm, drop func(*peer) bool) {
 	sw.compact(func(p *peer) bool {
 		dropped := drop(p)
 		if dropped {
-			s.memory.Release(&p.counted)
+			s.counters.release(p)
 		}
 		return dropped
 	})

@@ -39,6 +39,34 @@ func (s *Shard) queueUsage(sw *swarm, p *peer, a *model.Announce, out count.Outc
 	s.outbox.AddUsage(&usage)
 }
 
+// snatches reports whether an announce of p finishes a download. The event is no proof:
+// clients say completed after a recheck too, and some say it early or never.
+func (s *Shard) snatches(sw *swarm, p *peer, a *model.Announce, before, after count.Summary) bool {
+	finished := before.Left() > 0 && after.Left() == 0
+	if !s.policy.Has(model.Level2) {
+		return (a.Event == model.EventCompleted || finished && after.Downloaded() > 0) && p.flags&flagSnatched == 0
+	}
+	return finished && before.Downloaded()|after.Downloaded() > 0 && !sw.snatchedBy(a.Member)
+}
+
+// snatchesAtFirst is snatches for a peer's first announce. before is the member's previous peer's.
+func (s *Shard) snatchesAtFirst(sw *swarm, a *model.Announce, before count.Summary) bool {
+	completed := a.Event == model.EventCompleted
+	if !s.policy.Has(model.Level2) {
+		return completed
+	}
+	downloaded := completed && a.Downloaded > sw.size/2 || before.Left() > 0 && before.Downloaded() > 0
+	return a.Left == 0 && downloaded && !sw.snatchedBy(a.Member)
+}
+
+func (sw *swarm) snatchedBy(member model.MemberID) bool {
+	i := sw.newestOf(member)
+	for i != noPeer && sw.peers[i].flags&flagSnatched == 0 {
+		i = sw.peers[i].older
+	}
+	return i != noPeer
+}
+
 // seedsElsewhere reports whether an older peer of p's member seeds too. A member
 // earns seeding time once, however many clients it runs.
 func (s *Shard) seedsElsewhere(sw *swarm, p *peer) bool {

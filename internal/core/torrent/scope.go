@@ -1,0 +1,51 @@
+package torrent
+
+import (
+	"net/netip"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// scope is how far an address can be reached from.
+type scope uint8
+
+const (
+	scopeHost scope = iota
+	scopeSite
+	scopeGlobal
+)
+
+// sharedSpace is RFC 6598's range, which carriers' NATs and some VPNs use.
+var sharedSpace = netip.MustParsePrefix("100.64.0.0/10")
+
+func scopeOf(ip netip.Addr) scope {
+	switch ip = ip.Unmap(); {
+	case ip.IsLoopback() || ip.IsUnspecified():
+		return scopeHost
+	case ip.IsPrivate() || ip.IsLinkLocalUnicast() || sharedSpace.Contains(ip):
+		return scopeSite
+	}
+	return scopeGlobal
+}
+
+// scopeOf returns the narrowest scope whose peers are listed in the reply to a.
+func (s *Shard) scopeOf(a *model.Announce) scope {
+	if !s.policy.Has(model.Level2) {
+		return scopeHost
+	}
+	return scopeOf(a.Addr.Addr())
+}
+
+// narrow drops the endpoints that a peer of the given scope cannot reach, and should
+// not learn of. So a cluster that is all on one host or LAN still lists every peer.
+func (e *endpoints) narrow(asker scope) {
+	if asker == scopeHost {
+		return
+	}
+	if scopeOf(netip.AddrFrom4([4]byte(e.v4[:]))) < asker {
+		e.v4 = [6]byte{}
+	}
+	if e.listens6() && scopeOf(netip.AddrFrom16([16]byte(e.v6[:]))) < asker {
+		e.v6 = [18]byte{}
+	}
+}
