@@ -7,6 +7,7 @@
 package directory
 
 import (
+	"iter"
 	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -94,6 +95,10 @@ func (d *Directory) Query(query []byte) []byte { return operations.Query(d, quer
 // Snapshot implements machine.Machine.
 func (d *Directory) Snapshot(dst []byte) []byte { return codec.Append(dst, &d.state) }
 
+// Freeze implements machine.Freezer. Every copy is frozen at once for a checksum, so
+// a pause would hold up all barriers.
+func (d *Directory) Freeze() iter.Seq[[]byte] { return codec.Freeze(&d.state) }
+
 // Restore implements machine.Machine.
 func (d *Directory) Restore(snapshot []byte) error {
 	var restored state
@@ -121,8 +126,8 @@ func (s *state) Code(c *codec.Coder) {
 	c.SetLevel(codec.VersionUpTo(c, "directory snapshot", uint8(s.policy.FeatureLevel()), uint8(model.LevelMax)))
 	s.policy.Code(c)
 	s.settings.Code(c)
-	codec.Slice(c, &s.members)
-	codec.Slice(c, &s.torrents)
+	codec.Bulk(c, &s.members)
+	codec.Bulk(c, &s.torrents)
 	codec.MapFunc(c, &s.deletionReasons, model.InfoHash.Compare, codeValue[model.InfoHash], codec.String[string])
 	codec.MapFunc(c, &s.hybrids, model.InfoHash.Compare, codeValue[model.InfoHash], codeValue[model.InfoHash])
 	codec.Uint(c, &s.files)
