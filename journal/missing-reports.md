@@ -31,8 +31,9 @@ for a predecessor. A witness that numbers on and stamps its first report after i
 and marks every window. A leaky bucket lets a host shield a fixed share of windows for ever. So the book counts windows that were *sealed* without the host's
 reports, and forgets only after 48 clean intervals. In `TestSilenceShieldsNobodyForLong`, three kinds of owing host each mark at most 24 of 60 claims.
 
-A wrong guess on the way: that any report shows a witness to be alive. Reports about long ago kept a session open that covered no current window, so liveness now goes
-by the end of the period reported.
+A wrong turn on the way: reports about long ago keep a session open that covers no current window, so liveness was made to go by the end of the period
+reported. The fault simulator (seed 1381) then gave up a live witness that was catching up after a power cut, and a window did not wait for it. Liveness goes
+by arrival again, and the count of sealed windows alone bounds a host that lags.
 
 ## Grants beside sessions
 

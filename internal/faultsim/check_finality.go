@@ -70,11 +70,7 @@ func (s *stay) owes(in *evidence.Inputs) bool {
 		case missing || event.loggedAtMs >= heardAtMs+in.Policy.DeadlineAfterMs():
 			return false
 		}
-		signOfLifeMs := event.loggedAtMs
-		if in.Policy.Has(model.Level2) {
-			signOfLifeMs = min(signOfLifeMs, report.ToMs) // silence counts from the end of what is reported
-		}
-		heardAtMs = max(heardAtMs, signOfLifeMs)
+		heardAtMs = max(heardAtMs, event.loggedAtMs)
 	}
 	return false
 }

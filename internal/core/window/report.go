@@ -37,12 +37,7 @@ func (b *Book) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clock
 		b.waitedAtMs = clock.NowMs
 	}
 	wasOpen := s.open()
-	heardAtMs := clock.NowMs
-	if policy.Has(model.Level2) {
-		// Reports of long ago must not keep a session open that covers no recent window.
-		heardAtMs = max(s.heardAtMs, min(heardAtMs, report.ToMs))
-	}
-	s.lastSeq, s.heardAtMs = max(s.lastSeq, report.Seq), heardAtMs
+	s.lastSeq, s.heardAtMs = max(s.lastSeq, report.Seq), clock.NowMs
 	s.final = s.final || report.Final && report.ToMs == s.coveredToMs()
 	if report.ToMs > s.closedAtMs && !b.InArrears(s.machine, clock.NowMs, policy) {
 		s.closedAtMs = 0
