@@ -26,6 +26,20 @@ func (c call) changeRules(change *directory.RulesChange) (Rules, error) {
 	return c.rules(), err
 }
 
+// ChangedRules is the rules after a change. They need the scope read.
+type ChangedRules struct {
+	Done
+	*Rules
+}
+
+func (c call) changedRules(err error) (ChangedRules, error) {
+	changed := ChangedRules{Done: Done{OK: err == nil}}
+	if c.who.Can(ScopeRead) {
+		changed.Rules = new(c.rules())
+	}
+	return changed, err
+}
+
 // SettingsChange sets the fields that are given.
 type SettingsChange struct {
 	MovingIn *bool `json:"moving_in" help:"While set, unknown passkeys and torrents get \"try again\"."`
@@ -37,16 +51,16 @@ type SettingsChange struct {
 // ChangeSettings changes what the site decides.
 var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", ScopeManage,
 	"Change moving-in mode, the sitewide multipliers, the client allow list or the peer limit.",
-	func(c call, r *SettingsChange) (Rules, error) {
+	func(c call, r *SettingsChange) (ChangedRules, error) {
 		if r.Clients != nil {
 			// The space in "-qB5, -TR4" would lock every Transmission out.
 			for i, prefix := range *r.Clients {
 				(*r.Clients)[i] = strings.TrimSpace(prefix)
 			}
 		}
-		return c.changeRules(&directory.RulesChange{
+		return c.changedRules(do(c, directory.ChangeRules, &directory.RulesChange{
 			MovingIn: r.MovingIn, MultiplierChange: directory.MultiplierChange(r.Percentages), Clients: r.Clients, PeersPerMember: r.PeersPerMember,
-		})
+		}))
 	})
 
 // PolicyChange sets the fields that are given.
@@ -81,10 +95,7 @@ type Pause struct {
 
 // PauseConvictions throws the switch.
 var PauseConvictions = operation("rules.pause", "PUT /v1/convictions", ScopeModerate, "Pause or resume convictions. Evidence still accumulates.",
-	func(c call, r *Pause) (Rules, error) {
-		err := c.pause(r.Paused)
-		return c.rules(), err
-	})
+	func(c call, r *Pause) (ChangedRules, error) { return c.changedRules(c.pause(r.Paused)) })
 
 // pause tells the member shards at once, where other changes wait for their housekeeping.
 func (c call) pause(paused bool) error {

@@ -110,6 +110,7 @@ func TestLogsAreMergedByTime(t *testing.T) {
 func TestUnusableLogs(t *testing.T) {
 	for log, want := range map[string]string{
 		`{"remote_addr":"10.0.0.9"}`:       "request_uri",
+		edit("\n", "") + logLine:           "carriage return",
 		"<html>":                           "combined",
 		logLine + edit("04/Jan", "03/Jan"): "line 2: time goes back",
 		edit("10.0.0.9", "host.test"):      "remote_addr",

@@ -38,6 +38,9 @@ var (
 type parser struct{ json fastjson.Parser }
 
 func (p *parser) parse(text []byte) (entry, error) {
+	if bytes.IndexByte(text, '\r') >= 0 {
+		return entry{}, errors.New("has a carriage return inside; lines must end in LF or CRLF")
+	}
 	if text[0] == '{' {
 		return p.parseJSON(text)
 	}
@@ -112,7 +115,7 @@ func clientOf(remote, forwarded string) (netip.Addr, error) {
 const unixSecMax = 1e11
 
 func parseTime(text string) (atMs int64, _ error) {
-	for _, layout := range []string{"02/Jan/2006:15:04:05 -0700", time.RFC3339} {
+	for _, layout := range []string{"02/Jan/2006:15:04:05 -0700", time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02 15:04:05Z07:00"} {
 		if at, err := time.Parse(layout, text); err == nil && at.Unix() > 0 {
 			return at.UnixMilli(), nil
 		}
