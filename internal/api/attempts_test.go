@@ -136,3 +136,14 @@ func TestAWriteWithoutAKeyIsDroppedOnceItsClientHasLeft(t *testing.T) {
 	}
 	s.want("GET /v1/members/1", "", 200, `"disabled":false`)
 }
+
+func TestASecondAttemptAtADecisionSucceedsAndChangesNothing(t *testing.T) {
+	s := start(t)
+	s.makeSuspect(2)
+	ban := s.keyed("POST /v1/members/2/ban", `{"reason":"fakes","on_judgment":true}`)
+	first, _ := ban()
+	s.want("POST /v1/members/2/pardon", `{"reason":"a mistake"}`, 200, "")
+	if late, reply := ban(); first != 200 || late != 200 || s.refused(api.MemberRef{ID: 2}) {
+		t.Errorf("got %d, and then %d %s", first, late, reply)
+	}
+}

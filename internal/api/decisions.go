@@ -70,7 +70,8 @@ func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string) (le
 		kind = ledger.StepBan
 	}
 	d := ledger.Decision{ID: c.act.ID, Member: id, Kind: kind, Actor: c.act.Actor, Reason: reason}
-	if err := cmp.Or(directory.CheckText("reason", reason, 1, directory.ReasonBytesMax), d.Check(&account)); err != nil {
+	// An earlier attempt may have made the decision, which the ledger knows by its id.
+	if err := cmp.Or(directory.CheckText("reason", reason, 1, directory.ReasonBytesMax), d.Check(&account)); err != nil && !c.repeated() {
 		return account, err
 	}
 	if err := c.note(); err != nil {

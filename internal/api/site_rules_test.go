@@ -10,6 +10,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/torrentfile"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/machine/machinetest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -76,5 +78,38 @@ func (s site) storeWithoutPrivacy(content string) {
 	s.want("GET /v1/torrents/"+file.InfoHash.String(), "", 200, `"private":null`)
 	if err := s.Service.ReadStoredPrivacy(s.Context()); err != nil {
 		s.Fatal(err)
+	}
+}
+
+// directoryOnly is a cluster of which only the directory is used.
+type directoryOnly struct {
+	api.Cluster
+	twins *machinetest.Twins
+}
+
+func (directoryOnly) Barrier(machine.Group) error { return nil }
+
+func (c directoryOnly) Propose(group machine.Group, command []byte) ([]byte, error) {
+	return c.twins.Propose(group, command)
+}
+
+func TestBelowLevel2AnImportDropsNoRuleSilently(t *testing.T) {
+	twins := machinetest.New(func(archive machine.Archive) machine.Machine {
+		return directory.New(model.FirstLevelPolicy(60_000, 60_000), archive)
+	})
+	local := twins.Leader.(*directory.Directory)
+	service := api.New(api.Config{Cluster: directoryOnly{twins: twins}, Directory: local, OperatorToken: "t"})
+	operator, err := service.Authenticate(directory.HashSecret("t"), false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		fields             string
+		refused, freeleech bool
+	}{{`,"freeleech":true`, false, true}, {"", false, true}, {`,"freeleech":false,"neutral":true`, true, true}, {`,"freeleech":false`, false, false}} {
+		_, err := api.Import.Run(service, operator, &api.Lines{Body: []byte(torrentLineWith(c.fields))})
+		if got, _, _ := local.Torrent(hash); (err != nil) != c.refused || got.Freeleech != c.freeleech {
+			t.Errorf("%s: got %+v, %v", c.fields, got, err)
+		}
 	}
 }

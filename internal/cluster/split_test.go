@@ -121,6 +121,7 @@ func TestALargeCommandDoesNotStopOtherShards(t *testing.T) {
 	}
 	took := time.Since(began)
 	writers.Wait()
+	t.Logf("the command took %v, and the slowest of the others %v", took, slowest)
 	if elections := electionsSoFar() - before; err != nil || refused > 0 || slowest > time.Second || elections > 0 {
 		t.Errorf("the command gave %v after %v; other shards refused %d, and took up to %v; %d elections", err, took, refused, slowest, elections)
 	}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -89,7 +90,7 @@ func Run(ctx context.Context, settings *config.Node) (err error) {
 	}
 	n.cluster.SplitLargeCommands(func(group machine.Group) bool {
 		// The commands of the other groups are small.
-		return new(n.directory.Policy()).Has(model.Level2) && group == machine.Directory
+		return new(n.directory.Policy()).Has(model.Level2) && (group == machine.Directory || slices.Contains(n.layout.TorrentGroups(), group))
 	})
 	n.service = n.newService(token)
 	// Closing the cluster fails the workers' calls, so they end at once after it.

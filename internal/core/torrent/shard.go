@@ -33,6 +33,7 @@ type Shard struct {
 	counters      *counters
 	traffic       traffic
 	announces     int64
+	fragments     machine.Assembler
 	hosts         []hostConduct // in order of id
 	assignedAtMs  int64         // when it last took an assignment
 	lastUnlisting model.UnlistingNumber
@@ -64,6 +65,10 @@ func (s *Shard) Apply(at machine.Stamp, command []byte, wantReply bool) []byte {
 	if len(command) > 0 && command[0] == announceCode {
 		s.advance(at.AtMs, false)
 		return s.applyAnnounce(command[1:], wantReply)
+	}
+	command, reply := s.fragments.Add(s, at, command)
+	if reply != nil {
+		return reply
 	}
 	if len(command) > 0 && command[0] != tickCode {
 		s.advance(at.AtMs, false)

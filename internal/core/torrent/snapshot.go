@@ -62,6 +62,9 @@ func (s *Shard) codeHead(c *codec.Coder) {
 	s.history.Code(c)
 	s.traffic.Code(c)
 	codec.Int(c, &s.announces)
+	if c.AtLevel(2) {
+		s.fragments.Code(c)
+	}
 	codec.MapFunc(c, &s.dormant, model.InfoHash.Compare,
 		func(c *codec.Coder, hash *model.InfoHash) { hash.Code(c) }, func(c *codec.Coder, t *totals) { t.code(c) })
 	if c.AtLevel(2) {

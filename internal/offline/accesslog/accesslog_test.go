@@ -75,7 +75,7 @@ func TestEveryFormOfALineGivesTheSameAnnounce(t *testing.T) {
 		"after copytruncate":  strings.Repeat("\x00", trace.LineBytesMax+1) + logLine,
 		"after an error":      "2027/01/04 23:00:09 [error] 7#7: *1 connect() failed, client: 10.0.0.9\n" + logLine,
 		"before a cut line":   logLine + logLine[:170],
-		"after a joined line": logLine[:strings.Index(logLine, " HTTP")] + logLine + logLine,
+		"after a joined line": strings.Split(logLine, " HTTP")[0] + logLine + logLine,
 		"nginx's JSON":        `{"remote_addr":"10.0.0.9","time_iso8601":"2027-01-04T23:00:10+01:00","request":"GET ` + target + ` HTTP/1.1"}`,
 		"its other variables": `{"remote_addr":"10.0.0.9","msec":"1799100010.000","request_uri":"` + target + `"}`,
 		"Caddy's JSON":        `{"ts":1799100010.0001,"request":{"client_ip":"10.0.0.9","uri":"` + target + `"}}`,
