@@ -45,10 +45,12 @@ const (
 	inferred
 	// over: the start that armed the counter cannot have been a replay.
 	over
-	// onDisk: that start's downloaded may be what the client has on its disk.
+	// fromZero: that start had no download, though the run before had.
+	fromZero
+	// onDisk: a start had one, so the client's downloaded may be what it has on its disk.
 	onDisk
 
-	lasting = periodic | manyKeys
+	lasting = periodic | manyKeys | onDisk
 )
 
 func (c *counter) is(f flags) bool { return c.flags&f != 0 }
@@ -73,6 +75,7 @@ type reading struct {
 func newCounter(x *report) counter {
 	c := counter{marks: x.amounts, left: x.left, wanted: x.wanted(), changedAtMs: x.nowMs, key: x.key}
 	c.set(stopped, x.event == model.EventStopped)
+	c.noteStart(x)
 	return c
 }
 
@@ -98,6 +101,19 @@ func (c *counter) lacksLess(x *report) bool {
 	return c.marks.down > 0 && x.wanted() <= c.wanted-c.marks.down/2
 }
 
+// noteStart learns from a start what the client means by downloaded.
+func (c *counter) noteStart(x *report) {
+	switch {
+	case x.knownOnDisk:
+		c.flags |= onDisk
+	case !mayStart(x.event) || x.up > 0:
+	case x.down == 0 && c.marks.down > 0:
+		c.flags |= fromZero
+	case x.event == model.EventStarted && c.keepsDownloaded(x):
+		c.flags |= onDisk
+	}
+}
+
 // trusts reports whether x's key ties it to the current run or a later one.
 func (c *counter) trusts(x *report) bool { return c.flags&(keyed|manyKeys) == keyed && x.key == c.key }
 
@@ -112,6 +128,7 @@ func (c *counter) observe(x *report) reading {
 		seen = x.seenWithKey || x.seen && c.is(shared)
 	}
 	newKey := c.asksAboutKey(x) && !x.keyKnown
+	c.noteStart(x)
 	if c.startsAfresh(x) {
 		read := c.start(x, seen, newKey)
 		read.novel = newKey || !x.seenWithKey
@@ -120,14 +137,12 @@ func (c *counter) observe(x *report) reading {
 	if newKey {
 		c.flags = c.flags&^keyed | manyKeys
 	}
-	if x.event == model.EventStarted && x.amounts == c.marks {
-		c.flags &^= stopped | over // a client that resumes or moves with its totals
-		if !seen {
-			c.disarm()
-		}
-	}
 	if seen {
 		return reading{age: c.ageOfRepeat(x)}
+	}
+	if x.event == model.EventStarted && x.amounts == c.marks {
+		c.flags &^= stopped // a client that resumes or moves with its totals
+		c.disarm()
 	}
 	read := c.advance(x)
 	read.novel = true
@@ -154,7 +169,6 @@ func (c *counter) start(x *report, seen, newKey bool) reading {
 	certain := newKey && (!straggler || x.event == model.EventStarted && !x.moved && !c.is(manyKeys))
 	if certain && !c.is(manyKeys) {
 		twin := c.is(armed) && x.nowMs-c.armedAtMs <= x.graceMs
-		c.set(onDisk, x.down > 0)
 		c.open(x)
 		c.flags |= keyed
 		c.set(shared, twin)
@@ -172,11 +186,8 @@ func (c *counter) start(x *report, seen, newKey bool) reading {
 		c.flags |= over
 	}
 	read := reading{age: Doubtful}
-	if x.down > 0 {
-		c.flags |= onDisk
-		if x.down > c.marks.down && !seen {
-			read.rise.down, c.marks.down, c.left = x.down-c.marks.down, x.down, x.left
-		}
+	if x.down > c.marks.down && !seen {
+		read.rise.down, c.marks.down, c.left = x.down-c.marks.down, x.down, x.left
 	}
 	return read
 }
@@ -200,7 +211,7 @@ func (c *counter) startIdle(x *report, seen, newKey bool) reading {
 
 func (c *counter) arm(x *report) { c.flags, c.armedAtMs = c.flags|armed, x.nowMs }
 
-func (c *counter) disarm() { c.flags, c.armedAtMs = c.flags&^(armed|over|onDisk), 0 }
+func (c *counter) disarm() { c.flags, c.armedAtMs = c.flags&^(armed|over|fromZero), 0 }
 
 // advance takes an announce that was never seen before, and is no fresh start.
 func (c *counter) advance(x *report) reading {
@@ -208,6 +219,10 @@ func (c *counter) advance(x *report) reading {
 		return read
 	}
 	lower, final := x.below(c.marks), x.event == model.EventStopped
+	if c.is(armed) && x.down < c.marks.down {
+		// More than a dip explains, so it is of another run.
+		lower = lower || c.lacksLess(x) || x.wanted() > model.Add(c.left, c.marks.down)
+	}
 	straggler := c.mayStraggle(x)
 	switch {
 	case x.amounts == amounts{} && lower && !c.is(periodic):
@@ -221,7 +236,6 @@ func (c *counter) advance(x *report) reading {
 		return c.restart(x, straggler)
 	case lower && mayStart(x.event) && !straggler:
 		c.arm(x) // the start itself was lost, or is repeated with the bytes since
-		c.set(onDisk, c.keepsDownloaded(x))
 		return reading{age: Doubtful, impossible: true}
 	}
 	if !lower && x.nowMs-c.armedAtMs > x.graceMs {
@@ -238,12 +252,12 @@ func (c *counter) restart(x *report, straggler bool) reading {
 	switch {
 	case straggler && !final:
 		return reading{age: Doubtful}
-	case straggler && !c.is(stopped):
+	case final && !c.is(stopped) && (straggler || x.nowMs-c.changedAtMs <= x.graceMs && x.down > 0 && x.wanted() > c.wanted):
 		// x ends a run of its own, but that may be an older one. So this run stays open.
 		c.changedAtMs = x.nowMs
 		return reading{rise: x.over(c.baseOfNext(x)), age: Doubtful, afterReset: true}
 	}
-	keepsArmed := c.flags & (armed | onDisk)
+	keepsArmed := c.flags & armed
 	c.open(x)
 	c.flags |= inferred
 	if final && keepsArmed != 0 {
@@ -258,7 +272,7 @@ func (c *counter) restart(x *report, straggler bool) reading {
 // baseOfNext returns the counters from which the run that x belongs to began.
 func (c *counter) baseOfNext(x *report) amounts {
 	straggler := x.wanted() == c.wanted && x.down > 0 && x.nowMs-c.changedAtMs <= x.graceMs
-	if (c.is(onDisk) || x.knownOnDisk) && (straggler || c.keepsDownloaded(x)) {
+	if c.is(onDisk) && straggler || c.keepsDownloaded(x) && (c.is(onDisk) || !c.is(fromZero)) {
 		return amounts{down: c.marks.down}
 	}
 	return amounts{}

@@ -81,20 +81,13 @@ func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) r
 		return one
 	}
 	self := s.clientOf(x, hashEndpoint(addr), at)
-	moved := x.moved
-	x.moved = false
+	self.hear(hashEndpoint(addr), x.nowMs)
 	read := self.observe(x)
-	x.moved = moved
 	s.unsure = s.unsure && self != &s.clients[0]
 	if one.impossible && !read.impossible && s.refutations < refutationsMin {
 		s.refutations++
 	}
 	s.surplusOfOne, s.surplusOfMany = s.surplusOfOne.plus(one.rise), s.surplusOfMany.plus(read.rise)
-	if read.impossible && s.refutations < refutationsMin && !one.impossible {
-		r.split = nil // it is the second reading that does not fit
-		one.rise = s.surplusOfOne
-		return one
-	}
 	read.novel = read.novel || one.novel
 	read.rise = s.settle()
 	if s.agrees(self, x) {
@@ -167,23 +160,32 @@ func (r *Record) prune(x *report, at *Arrival) {
 		r.split = nil
 		return
 	}
-	newest := slices.MaxFunc(s.clients, func(a, b client) int { return int(min(max(a.heardAtMs-b.heardAtMs, -1), 1)) })
-	s.clients = slices.DeleteFunc(s.clients, func(c client) bool {
-		return c.heardAtMs < at.HorizonAtMs || c.is(stopped) && !c.is(armed) && x.nowMs-c.heardAtMs > x.graceMs
-	})
+	if stalest := s.stalest(); len(s.clients) > 1 && s.clients[stalest].heardAtMs < at.HorizonAtMs {
+		s.clients = slices.Delete(s.clients, stalest, stalest+1)
+	}
 	for i := range s.clients {
 		s.clients[i].forget(x, at.HorizonAtMs)
 	}
-	if len(s.clients) > 1 {
-		return
-	}
 	if len(s.clients) == 1 {
-		newest = s.clients[0]
+		r.counter, r.split = s.clients[0].counter, nil
 	}
-	if s.refutations >= refutationsMin || s.surplusOfOne != (amounts{}) {
-		r.counter = newest.counter
+}
+
+func (s *split) stalest() (stalest int) {
+	for i := range s.clients {
+		if s.clients[i].heardAtMs < s.clients[stalest].heardAtMs {
+			stalest = i
+		}
 	}
-	r.split = nil
+	return stalest
+}
+
+// fits reports whether c may have sent x.
+func (c *client) fits(x *report) bool {
+	if c.startsAfresh(x) {
+		return c.is(stopped) || c.marks == amounts{}
+	}
+	return !x.below(c.marks) || c.is(armed) || c.mayStraggle(x)
 }
 
 // clientOf returns the client that x is taken to come from. An unknown endpoint goes to
@@ -192,25 +194,26 @@ func (s *split) clientOf(x *report, endpoint uint32, at *Arrival) *client {
 	var best *client
 	for i := range s.clients {
 		c := &s.clients[i]
-		if slices.Contains(c.endpoints[:], endpoint) {
-			best = c
-			break
+		if known := slices.Index(c.endpoints[:], endpoint); known >= 0 {
+			if x.seen || mayStart(x.event) || c.fits(x) || s.refutations >= refutationsMin {
+				return c
+			}
+			c.endpoints[known] = 0 // a client that has moved is back
 		}
 		live := x.nowMs-c.heardAtMs <= max(at.SinceMs, at.Policy.DueAfterMs())
-		if live && (!x.below(c.marks) || c.mayStraggle(x) && !c.startsAfresh(x)) &&
-			(best == nil || x.over(c.marks).volume() < x.over(best.marks).volume()) {
+		if live && c.fits(x) && (best == nil || x.over(c.marks).volume() < x.over(best.marks).volume()) {
 			best = c
 		}
 	}
 	switch {
 	case best != nil:
+		return best
 	case len(s.clients) < clientsMax:
-		s.clients = append(s.clients, client{counter: newCounter(x)})
+		s.clients = append(s.clients, client{})
 		best = &s.clients[len(s.clients)-1]
 	default:
-		best = &s.clients[clientsMax-1]
-		*best = client{counter: newCounter(x)}
+		best = &s.clients[s.stalest()]
 	}
-	best.hear(endpoint, x.nowMs)
+	*best = client{counter: newCounter(x)}
 	return best
 }

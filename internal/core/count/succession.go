@@ -26,9 +26,16 @@ func (r *Record) Continues(a *model.Announce) bool {
 // Settle says that no announce of r's peer was sent before its first.
 func (r *Record) Settle() { r.counter.floor = r.counter.marks }
 
-// AwaitStopped says that r's peer has just replaced the one of previous, and may
-// still send that one's stopped under its own id.
-func (r *Record) AwaitStopped(previous *Record, graceMs int64) {
+// Supersede says that r's client has gone on under another peer id. Its stopped may
+// still come, under either.
+func (r *Record) Supersede(nowMs, graceMs int64) {
+	if !r.Stopped() {
+		r.counter.cutOff.cover(r.counter.span(nowMs+graceMs), nowMs)
+	}
+}
+
+// Succeed is the other half of Supersede, for the record of the new peer id.
+func (r *Record) Succeed(previous *Record, graceMs int64) {
 	if !previous.Stopped() {
 		r.counter.cutOff = previous.counter.span(r.counter.changedAtMs + graceMs)
 	}

@@ -72,10 +72,11 @@ func (s *Shard) predecessor(sw *swarm, a *model.Announce, r *count.Record) int32
 			continue
 		}
 		s.counters.read(&sw.peers[at], r)
-		// Replays do not move this time. A record without bytes may be of an overtaken start.
+		// Replays do not move this time, but can bring back a record without bytes. So a run
+		// that has some and has not stopped goes first.
 		atMs := r.Summary().ChangedAtMs()
 		if !r.Blank() && !r.Stopped() {
-			atMs += s.policy.GraceMs()
+			atMs += s.policy.HorizonMs()
 		}
 		if r.HasKey(id, a) && (best == noPeer || atMs > bestAtMs) {
 			best, bestAtMs = at, atMs
@@ -112,7 +113,8 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 	}
 	self := s.admit(sw, a, sw.latestOf(a.Member))
 	if previous != noPeer && previous != self && isTransmission(&a.PeerID) && a.Event != model.EventStopped {
-		s.editCounter(sw.edit(self), func(r *count.Record) { r.AwaitStopped(&earlier, s.policy.GraceMs()) })
+		s.editCounter(sw.edit(self), func(r *count.Record) { r.Succeed(&earlier, s.policy.GraceMs()) })
+		s.editCounter(sw.edit(previous), func(r *count.Record) { r.Supersede(s.clock.NowMs, s.policy.GraceMs()) })
 	}
 	return self
 }
