@@ -190,6 +190,7 @@ func (in *intake) apply(act directory.Act) error {
 			return err
 		}
 	}
+	unlisted := in.Directory.LastUnlisting()
 	if err := directory.Import(in.Cluster, act, &in.rows); err != nil {
 		return err
 	}
@@ -199,6 +200,7 @@ func (in *intake) apply(act directory.Act) error {
 	if err := in.Cluster.Barrier(machine.Directory); err != nil {
 		return err
 	}
+	in.unlistSince(unlisted)
 	for _, peers := range in.peers {
 		for i := range peers {
 			var err error

@@ -146,6 +146,7 @@ func (op *Operation[Req, Resp]) Fetch(ctx context.Context, c *client.Client, req
 // do makes a change in the directory and logs the call. When it returns, this
 // node's copy shows the change.
 func do[T any, P codec.Pointer[T]](c call, action directory.Action[T, P], change *T) error {
+	defer c.unlistSince(c.Directory.LastUnlisting())
 	if err := action.Do(c.Cluster, c.act, change); err != nil {
 		return err
 	}

@@ -95,9 +95,19 @@ func (r *request) settle(barrier error) {
 		r.proceed()
 	case errors.Is(err, directory.ErrMovingIn):
 		r.tryAgain(outcomeUnavailable)
-	case errors.Is(err, directory.ErrUnregistered):
-		r.unregistered(err)
+	case r.announce.CountOnly:
+		r.denial = err
+		r.proceed()
 	default:
-		r.fail(outcomeRefused, http.StatusOK, err.Error())
+		r.deny(err)
 	}
+}
+
+// deny shows the client why the directory refuses it.
+func (r *request) deny(err error) {
+	if errors.Is(err, directory.ErrUnregistered) {
+		r.unregistered(err)
+		return
+	}
+	r.fail(outcomeRefused, http.StatusOK, err.Error())
 }

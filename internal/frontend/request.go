@@ -33,6 +33,7 @@ type request struct {
 	compact  bool
 	command  []byte
 	result   model.AnnounceReply
+	denial   error               // to be shown once the announce is counted
 	onReply  func([]byte, error) // acknowledge, bound once
 
 	hashes []model.InfoHash // a scrape's
@@ -136,6 +137,10 @@ func (r *request) acknowledge(answer []byte, err error) {
 		r.refuse(err)
 		return
 	}
+	if r.denial != nil {
+		r.deny(r.denial)
+		return
+	}
 	r.exchange.Body = reply.Announce(r.exchange.Body, &r.result, r.compact)
 	r.result = model.AnnounceReply{} // it points into the cluster's buffer
 	wait := time.Since(r.exchange.Arrived)
@@ -182,7 +187,7 @@ func (s *Server) retrySec() int64 {
 func (r *request) finish(why outcome, status int) {
 	s, x := r.server, r.exchange
 	s.metrics.requests[r.target.Action][why].Inc()
-	r.exchange, r.hashes = nil, nil
+	r.exchange, r.hashes, r.denial = nil, nil, nil
 	s.pool.Put(r)
 	x.Finish(status)
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -13,10 +15,14 @@ import (
 func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, shard machine.Group) {
 	due, queued := make(signal, 1), make(signal, 1)
 	running.Go(func() {
+		var unlisted model.UnlistingNumber
 		n.whileLeading(ctx, shard, "tick", n.period(), func() error {
 			work, err := torrent.Tick.Call(n.cluster, shard, &torrent.TickRequest{})
 			if err == nil {
 				err = n.spreadPolicy(shard, &work.PolicyRevision)
+			}
+			if err == nil {
+				err = pipeline.Unlist(n.cluster, n.directory, shard, &unlisted)
 			}
 			due.raiseIf(work.Due || work.Sealed)
 			queued.raiseIf(work.Outbox)

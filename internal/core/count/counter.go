@@ -216,7 +216,7 @@ func (c *counter) disarm() { c.flags, c.armedAtMs = c.flags&^(armed|over|fromZer
 // advance takes an announce that was never seen before, and is no fresh start.
 func (c *counter) advance(x *report) reading {
 	if read, earlier := c.earlierRun(x); earlier {
-		return read
+		return c.shareDownload(x, read)
 	}
 	lower, final := x.below(c.marks), x.event == model.EventStopped
 	if c.is(armed) && x.down < c.marks.down {
@@ -255,7 +255,7 @@ func (c *counter) restart(x *report, straggler bool) reading {
 	case final && !c.is(stopped) && (straggler || x.nowMs-c.changedAtMs <= x.graceMs && x.down > 0 && x.wanted() > c.wanted):
 		// x ends a run of its own, but that may be an older one. So this run stays open.
 		c.changedAtMs = x.nowMs
-		return reading{rise: x.over(c.baseOfNext(x)), age: Doubtful, afterReset: true}
+		return c.shareDownload(x, reading{rise: x.over(c.baseOfNext(x)), age: Doubtful, afterReset: true})
 	}
 	keepsArmed := c.flags & armed
 	c.open(x)
@@ -266,6 +266,16 @@ func (c *counter) restart(x *report, straggler bool) reading {
 	}
 	read := c.raise(x)
 	read.opened = true
+	return read
+}
+
+// shareDownload corrects the reading of another run's announce. If downloaded is what
+// is on the disk, all runs share one counter for it.
+func (c *counter) shareDownload(x *report, read reading) reading {
+	if c.is(onDisk) && x.wanted() == c.wanted && read.rise.down > 0 {
+		read.rise.down = x.over(c.marks).down
+		c.marks.down += read.rise.down
+	}
 	return read
 }
 

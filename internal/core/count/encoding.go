@@ -159,6 +159,7 @@ func (k *client) Code(c *codec.Coder) {
 	}
 	codec.Uint(c, &k.key)
 	codec.Uint(c, &k.flags)
+	codec.Uint(c, &k.port)
 	k.ended.code(c)
 	k.cutOff.code(c)
 	for i := range k.endpoints {

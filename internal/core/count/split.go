@@ -40,6 +40,7 @@ type split struct {
 type client struct {
 	counter
 	endpoints [endpointsMax]uint32 // hashed, newest first
+	port      uint16
 	heardAtMs int64
 }
 
@@ -49,8 +50,10 @@ func hashEndpoint(addr netip.AddrPort) uint32 {
 	return max(1, uint32(model.Mix(h+binary.LittleEndian.Uint64(ip[8:]))))
 }
 
-func (c *client) hear(endpoint uint32, nowMs int64) {
-	if c.heardAtMs = nowMs; !slices.Contains(c.endpoints[:], endpoint) {
+func (c *client) hear(addr netip.AddrPort, nowMs int64) {
+	endpoint := hashEndpoint(addr)
+	c.port, c.heardAtMs = addr.Port(), nowMs
+	if !slices.Contains(c.endpoints[:], endpoint) {
 		copy(c.endpoints[1:], c.endpoints[:])
 		c.endpoints[0] = endpoint
 	}
@@ -80,8 +83,8 @@ func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) r
 	if s == nil {
 		return one
 	}
-	self := s.clientOf(x, hashEndpoint(addr), at)
-	self.hear(hashEndpoint(addr), x.nowMs)
+	self := s.clientOf(x, addr, at)
+	self.hear(addr, x.nowMs)
 	read := self.observe(x)
 	s.unsure = s.unsure && self != &s.clients[0]
 	if one.impossible && !read.impossible && s.refutations < refutationsMin {
@@ -145,9 +148,9 @@ func (r *Record) fork(x *report, addr netip.AddrPort, at *Arrival) {
 	}
 	first, second := client{counter: *c}, client{counter: newCounter(x)}
 	for _, endpoint := range at.Endpoints {
-		first.hear(hashEndpoint(endpoint), x.nowMs-at.SinceMs)
+		first.hear(endpoint, x.nowMs-at.SinceMs)
 	}
-	second.hear(hashEndpoint(addr), x.nowMs)
+	second.hear(addr, x.nowMs)
 	r.split = &split{clients: []client{first, second}, unsure: unsure}
 }
 
@@ -188,10 +191,23 @@ func (c *client) fits(x *report) bool {
 	return !x.below(c.marks) || c.is(armed) || c.mayStraggle(x)
 }
 
+// distance orders the clients that may have sent x from addr, the likeliest first.
+func (c *client) distance(x *report, addr netip.AddrPort) []int64 {
+	var otherPort, otherRun int64
+	if c.port != addr.Port() {
+		otherPort = 1
+	}
+	if x.below(c.marks) || c.is(stopped) || x.wanted() != c.wanted {
+		otherRun = 1
+	}
+	return []int64{otherPort, otherRun, x.over(c.marks).volume()}
+}
+
 // clientOf returns the client that x is taken to come from. An unknown endpoint goes to
 // the live client whose marks it follows most closely, or else to a new one.
-func (s *split) clientOf(x *report, endpoint uint32, at *Arrival) *client {
+func (s *split) clientOf(x *report, addr netip.AddrPort, at *Arrival) *client {
 	var best *client
+	endpoint := hashEndpoint(addr)
 	for i := range s.clients {
 		c := &s.clients[i]
 		if known := slices.Index(c.endpoints[:], endpoint); known >= 0 {
@@ -201,7 +217,7 @@ func (s *split) clientOf(x *report, endpoint uint32, at *Arrival) *client {
 			c.endpoints[known] = 0 // a client that has moved is back
 		}
 		live := x.nowMs-c.heardAtMs <= max(at.SinceMs, at.Policy.DueAfterMs())
-		if live && c.fits(x) && (best == nil || x.over(c.marks).volume() < x.over(best.marks).volume()) {
+		if live && c.fits(x) && (best == nil || slices.Compare(c.distance(x, addr), best.distance(x, addr)) < 0) {
 			best = c
 		}
 	}

@@ -26,10 +26,20 @@ var (
 	ErrHybrid = errors.New("this hybrid torrent is tracked by its v1 hash; all is well")
 )
 
-// Authorize fills in an announce's Member and Terms, or says why it is refused.
+// Authorize fills in an announce's Member and Terms, or says why it is refused. A
+// refused one that is marked CountOnly must go to its shard before the client is told.
 func (d *Directory) Authorize(a *model.Announce, passkey model.Passkey) error {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
+	a.CountOnly, a.OldPasskey = false, false
+	err := d.authorize(a, passkey)
+	if err != nil && !errors.Is(err, ErrMovingIn) {
+		d.countOnly(a, passkey)
+	}
+	return err
+}
+
+func (d *Directory) authorize(a *model.Announce, passkey model.Passkey) error {
 	member, err := d.memberOf(passkey)
 	if err != nil {
 		return err

@@ -51,6 +51,7 @@ type state struct {
 	lastOrder   uint64
 
 	log       actLog
+	access    accessLog
 	fragments machine.Assembler
 }
 
@@ -140,6 +141,7 @@ func (s *state) Code(c *codec.Coder) {
 	s.log.Code(c)
 	if c.AtLevel(2) {
 		s.fragments.Code(c)
+		s.access.Code(c)
 		codec.Map(c, &s.standings, codec.Uint[model.MemberID], codeValue[Standing])
 	}
 }

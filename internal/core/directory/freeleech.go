@@ -59,11 +59,12 @@ var SetFreeleechToken = action(7, func(d *Directory, at machine.Stamp, t *Freele
 	return nil
 })
 
-// Expire drops the freeleech tokens and audit orders whose time is up. It has
+// Expire drops the freeleech tokens, audit orders and old passkeys whose time is up. It has
 // to be a command, because Authorize has no clock.
 var Expire = machine.Command(17, func(d *Directory, at machine.Stamp, _ *codec.Empty) (codec.Empty, error) {
 	maps.DeleteFunc(d.freeleechTokens, func(_ tokenKey, expiresAtMs int64) bool { return expired(expiresAtMs, at.AtMs) })
 	d.orders = slices.DeleteFunc(d.orders, func(o Order) bool { return expired(o.ToMs, at.AtMs) })
+	d.access.expire(at.AtMs - d.policy.HorizonMs())
 	return codec.Empty{}, nil
 })
 
@@ -76,7 +77,7 @@ func (d *Directory) HasExpired(nowMs int64) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(d.orders, func(o Order) bool { return expired(o.ToMs, nowMs) })
+	return d.access.hasExpired(nowMs-d.policy.HorizonMs()) || slices.ContainsFunc(d.orders, func(o Order) bool { return expired(o.ToMs, nowMs) })
 }
 
 func expired(expiresAtMs, nowMs int64) bool { return expiresAtMs != 0 && expiresAtMs <= nowMs }

@@ -207,7 +207,7 @@ var importRows = machine.Command(1, func(d *Directory, at machine.Stamp, r *impo
 		return codec.Empty{}, err
 	}
 	for i := range r.rows.Members {
-		d.importMember(&r.rows.Members[i])
+		d.importMember(at, &r.rows.Members[i])
 	}
 	for i := range r.rows.Torrents {
 		d.importTorrent(at, &r.rows.Torrents[i])
@@ -219,7 +219,8 @@ var importRows = machine.Command(1, func(d *Directory, at machine.Stamp, r *impo
 	return codec.Empty{}, nil
 })
 
-func (s *state) importMember(row *MemberRow) {
+func (s *state) importMember(at machine.Stamp, row *MemberRow) {
+	defer s.watchAccess(row.ID, at.AtMs)()
 	s.setPasskey(row.ID, row.Passkey)
 	if s.policy.Has(model.Level2) {
 		member, _ := s.member(row.ID) // it was just added

@@ -81,7 +81,8 @@ func (m *MemberChange) Code(c *codec.Coder) {
 }
 
 // ChangeMember adds or changes an account.
-var ChangeMember = action(2, func(d *Directory, _ machine.Stamp, r *MemberChange) error {
+var ChangeMember = action(2, func(d *Directory, at machine.Stamp, r *MemberChange) error {
+	defer d.watchAccess(r.ID, at.AtMs)()
 	if err := r.check(); err != nil {
 		return err
 	}
@@ -114,6 +115,7 @@ var EraseMember = action(3, func(d *Directory, _ machine.Stamp, id *model.Member
 	row, _ := d.rowOfID(*id)
 	d.byPasskey.remove(hashOf(member.Passkey[:]), row)
 	member.Passkey, member.Erased = model.Passkey{}, true
+	d.access.erase(*id)
 	maps.DeleteFunc(d.freeleechTokens, func(key tokenKey, _ int64) bool { return key.member == *id })
 	return nil
 })

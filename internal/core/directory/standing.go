@@ -30,7 +30,8 @@ func (s *Standing) Code(c *codec.Coder) {
 }
 
 // CopyStanding replaces a member's copy, unless that was read later.
-var CopyStanding = action(80, func(d *Directory, _ machine.Stamp, r *Standing) error {
+var CopyStanding = action(80, func(d *Directory, at machine.Stamp, r *Standing) error {
+	defer d.watchAccess(r.Member, at.AtMs)()
 	member, err := d.member(r.Member)
 	if kept := d.standings[r.Member]; err != nil || kept.Epoch == r.Epoch && kept.Steps > r.Steps {
 		return err

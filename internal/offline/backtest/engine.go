@@ -37,7 +37,8 @@ type Engine struct {
 	sources   []source
 	histories []machine.MemoryArchive // of each member shard, since OnStep last saw it
 
-	declared       directory.Rows // not yet imported
+	declared       directory.Rows    // not yet imported
+	hybrids        directory.Hybrids // among those
 	policyRevision uint64
 	witnesses      witnesses
 	command        []byte
@@ -112,7 +113,10 @@ func (e *Engine) sync() error {
 		if err := directory.Import(&e.host, directory.Act{}, &e.declared); err != nil {
 			return err
 		}
-		e.declared = directory.Rows{}
+		if _, err := directory.NameHybrids.Call(&e.host, machine.Directory, &e.hybrids); err != nil {
+			return err
+		}
+		e.declared, e.hybrids = directory.Rows{}, nil
 	}
 	policy := e.directory.Policy()
 	if policy.Revision == e.policyRevision {

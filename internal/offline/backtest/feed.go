@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -43,7 +44,11 @@ func (e *Engine) declare(line trace.Line) error {
 	// Announces name their member, so a trace whose passkeys were blanked or
 	// reused is as good as any. The directory wants them distinct.
 	copy(line.Member.Passkey[:], fmt.Sprintf("%032d", line.Member.ID))
-	if line.AddTo(&e.declared); len(e.declared.Members)+len(e.declared.Torrents) >= declarationsMax {
+	if t := &line.Torrent; line.Type == trace.TypeTorrent && t.V2Hash != (model.InfoHash{}) {
+		e.hybrids = append(e.hybrids, directory.Hybrid{V1: t.InfoHash, V2: t.V2Hash})
+	}
+	line.AddTo(&e.declared)
+	if len(e.declared.Members)+len(e.declared.Torrents) >= declarationsMax {
 		return e.sync()
 	}
 	return nil
@@ -61,10 +66,7 @@ func (e *Engine) Announce(line *trace.Line, reply *model.AnnounceReply) (err err
 	}
 	announce := line.Announce
 	if announce.Terms, err = e.directory.Terms(announce.Member, announce.InfoHash); err != nil {
-		if e.directory.Serves(announce.InfoHash) != nil {
-			return undeclaredTorrent(line, announce.InfoHash)
-		}
-		return line.Errorf("member", "%d is not declared before its first use", announce.Member)
+		return e.unknown(line, reply != nil)
 	}
 	e.command = torrent.AppendAnnounce(e.command[:0], &announce)
 	shard := e.host.find(Layout.TorrentGroup(announce.InfoHash))
@@ -74,6 +76,22 @@ func (e *Engine) Announce(line *trace.Line, reply *model.AnnounceReply) (err err
 	}
 	shard.catchUp()
 	return torrent.DecodeAnnounceReply(shard.apply(line.AtMs, e.command, true), reply)
+}
+
+// unknown answers an announce whose member or torrent the directory lacks. One for a
+// hybrid's second hash repeats the first's counters, so a cluster refuses it and counts nothing.
+func (e *Engine) unknown(line *trace.Line, wantReply bool) error {
+	a := &line.Announce
+	_, noMember := e.directory.Member(a.Member)
+	switch unserved := e.directory.Serves(a.InfoHash); {
+	case unserved != nil && !errors.Is(unserved, directory.ErrHybrid):
+		return undeclaredTorrent(line, a.InfoHash)
+	case noMember != nil:
+		return line.Errorf("member", "%d is not declared before its first use", a.Member)
+	case wantReply:
+		return machine.Refuse(machine.Forbidden, "%v", unserved)
+	}
+	return nil
 }
 
 func (e *Engine) witness(line *trace.Line) error {
