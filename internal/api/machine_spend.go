@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/audit"
@@ -77,7 +76,7 @@ func workOn(machines []directory.WitnessMachine, startMs int64) (sum model.Work)
 
 // Budget reads the sums that the audit planner goes by.
 func (s *Service) Budget() (budget Budget, _ error) {
-	shards, err := callEach(s, s.Layout.TorrentGroups(), torrent.Survey, &torrent.SurveyRequest{FreshSinceMs: math.MaxInt64})
+	shards, err := callEach(s, s.Layout.TorrentGroups(), torrent.ReadSpend, &torrent.SpendRequest{})
 	for i := range shards {
 		budget.MemberBytes = model.Add(budget.MemberBytes, shards[i].Spend.MemberBytes)
 		budget.WitnessBytes = model.Add(budget.WitnessBytes, shards[i].Spend.WitnessBytes)

@@ -1,172 +1,157 @@
 package audit
 
 import (
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
-	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 const (
-	// The chance that a closed audit has a witness. A faker that claims only when
-	// shown one gives away p*ln(1/p) of evidence a trial, which is highest near 37%.
-	// A client that multiplies its count gives itself away by the size of the take,
-	// so for it, and for a first look, more witnesses are better.
-	shownPercentFaker = 40
-	shownPercent      = 70
-	// enclosedSeedersMin is how many seeders a swarm needs to spare one.
-	enclosedSeedersMin = 4
-	// takeStepBytesMin puts the smallest take above the tolerance of a closed audit.
-	takeStepBytesMin = 256 << 10
-	// A closed audit draws its take from as many levels as a slow line can serve in
-	// an interval. Each doubling of them doubles what a multiplied claim gives away.
-	takeLevelsProbe = 4
-	takeLevelsMin   = 8
-	takeLevelsMax   = 32
-	slowBytesPerSec = 40 << 10
+	// A serving audit takes whole pieces, and at least this much. In an idle swarm that is ten
+	// times what an honest client can have in flight (measured). In a busy one it shows the rate.
+	idleTakeBytes = 2 << 20
+	busyTakeBytes = 4 << 20
 
-	servingPieces  = 4
-	watchPieces    = 128
-	watchIntervals = 2
+	// coveragePercent of a fresh swarm's leechers are witnesses. Each takes watchPieces, but at
+	// most one part in watchShareOneIn of the torrent unless staff have sent it.
+	coveragePercent = 1
+	watchPieces     = 128
+	watchShareOneIn = 4
+	watchIntervals  = 2
 
-	// staysPerWitnessMax bounds the swarms that one witness is sent into at a time.
-	staysPerWitnessMax = 32
+	// randomPercent of the budget goes, evenly over time, to members drawn at random.
+	randomPercent = 5
 )
 
-// job is an assignment before its witness is chosen and its treatment drawn.
+// job is an assignment of whole pieces, before its witness is chosen.
 type job struct {
-	kind         model.AuditKind
-	infoHash     model.InfoHash
-	member       model.MemberID
-	untilMs      int64
-	stepBytes    int64
-	levels       int64 // the take is from one to this many steps
-	shownPercent int64
-	enclosed     bool
-	priority     priority
-	ordered      bool // by staff
+	kind      model.AuditKind
+	purpose   purpose
+	infoHash  model.InfoHash
+	member    model.MemberID
+	endpoints []netip.AddrPort
+	untilMs   int64
+	takeBytes int64 // positive
+	// stakeBytes is the credit that the job may decide.
+	stakeBytes int64
 }
 
-func (j *job) expectedBytes() int64 {
-	if j.kind != model.AuditClosed {
-		return j.stepBytes
+// wholePieces rounds bytes up to whole pieces of a torrent.
+func wholePieces(t *directory.Torrent, bytes int64) int64 {
+	return min(t.Size, model.Scale(t.PieceLength, max(0, bytes-1)/t.PieceLength+1, 1))
+}
+
+// auditJob has the witness there for the member's next announce, so that one which cannot
+// be dialled learns of it, and gone before the announce after that.
+func (r *round) auditJob(kind model.AuditKind, why purpose, c *torrent.Candidate, bytes int64) job {
+	return job{
+		kind: kind, purpose: why, infoHash: c.InfoHash, member: c.Member, endpoints: c.Addrs,
+		takeBytes: wholePieces(r.torrents[c.InfoHash], bytes),
+		untilMs:   max(r.nowMs, c.HeardAtMs+r.policy.LongestIntervalMs()) + r.policy.IntervalMs/2,
 	}
-	return model.Scale(j.stepBytes, (j.levels+1)*j.shownPercent, 2*100)
 }
 
-func pieces(t *directory.Torrent, count int64) int64 {
-	return min(t.Size, model.Scale(t.PieceLength, count, 1))
-}
-
-func (r *round) watchJob(hash model.InfoHash) (job, bool) {
-	t := r.torrents[hash]
-	if t == nil {
-		return job{}, false
+func (r *round) servingJob(why purpose, c *torrent.Candidate) job {
+	if c.Contested {
+		return r.auditJob(model.AuditServing, why, c, busyTakeBytes)
 	}
-	return job{kind: model.AuditWatch, infoHash: hash, untilMs: r.nowMs + watchIntervals*r.policy.IntervalMs, stepBytes: pieces(t, watchPieces)}, true
+	return r.auditJob(model.AuditServing, why, c, idleTakeBytes)
 }
 
-// approach is how a member's closed audits are set up.
-type approach struct {
-	levelsMax, shownPercent int64
-	// enclose closes fresh swarms around the member, which costs it uploads.
-	enclose bool
-}
-
-// probe is a first look. A small take shows an excess as well as a large one.
-var probe = approach{levelsMax: takeLevelsProbe, shownPercent: shownPercent}
-
-// auditJob picks the audit that fits a prospect, if any does.
-func (r *round) auditJob(p *torrent.Prospect, how approach) (job, bool) {
-	t := r.torrents[p.InfoHash]
-	if t == nil || p.Audited {
-		return job{}, false
-	}
-	// The witness is there for the member's next announce, so that one which cannot
-	// be dialled learns of it, and gone before the announce after that.
-	intervalMs := r.policy.IntervalMs
-	j := job{infoHash: p.InfoHash, member: p.Member, untilMs: max(r.nowMs, p.HeardAtMs+r.policy.LongestIntervalMs()) + intervalMs/2}
-	j.enclosed = how.enclose && p.Complete && p.SwarmAtMs > r.freshSinceMs() && p.Matched <= p.Excessive &&
-		p.Swarm.Seeders >= enclosedSeedersMin && (p.Enclosed || p.Swarm.Leechers <= window.EnclosedLeechersMax)
-	switch active := p.RoseAtMs == p.HeardAtMs; {
-	case j.enclosed || p.Complete && !p.Contested:
-		j.kind, j.shownPercent, j.stepBytes = model.AuditClosed, how.shownPercent, pieces(t, (takeStepBytesMin-1)/t.PieceLength+1)
-		j.levels = min(max(takeLevelsMin, slowBytesPerSec*intervalMs/1000/j.stepBytes), how.levelsMax, t.Size/j.stepBytes)
-		if p.Contested {
-			j.levels = 1 // it only keeps the enclosure up
-		}
-	case active && p.Uploaded > 0:
-		j.kind, j.stepBytes = model.AuditServing, pieces(t, servingPieces)
-	case active && p.Downloaded >= t.PieceLength:
-		j.kind, j.stepBytes = model.AuditPossession, pieces(t, 1)
+func (r *round) proposeServing(t *target, c *torrent.Candidate) {
+	var j job
+	switch {
+	case t.ordered:
+		j = r.servingJob(byOrder, c)
+	case t.Held > 0:
+		j = r.servingJob(forHeldBytes, c)
+		j.stakeBytes = t.Held / (1 + c.Audits.Idle + c.Audits.Busy)
 	default:
-		return job{}, false
+		j = r.servingJob(forRoutine, c)
+		j.stakeBytes = c.Uploaded
 	}
-	return j, true
+	r.jobs = append(r.jobs, j)
 }
 
-// worker is a live witness machine and its load.
-type worker struct {
-	*directory.WitnessMachine
-	stays         int64
-	reservedBytes int64
-}
-
-// hasRoom allows a machine what its bandwidth budget can fetch in an interval.
-func (w *worker) hasRoom(policy *model.Policy) bool {
-	return w.stays < staysPerWitnessMax*int64(len(w.Witnesses)) &&
-		(w.BytesPerSec <= 0 || w.reservedBytes < model.Scale(w.BytesPerSec, policy.IntervalMs, 1000))
-}
-
-// posting is a witness in a swarm, or with no witness a member under audit there.
-type posting struct {
-	infoHash model.InfoHash
-	member   model.MemberID
-	machine  model.MachineID
-	witness  string
-}
-
-// assign gives a job to a random witness, since a conviction needs several
-// machines, and only then draws its treatment.
-func (r *round) assign(j *job) {
-	audited := posting{infoHash: j.infoHash, member: j.member}
-	w, post, ok := r.choosePost(j.infoHash)
-	if !ok || len(r.assignments) == assignmentsMax || j.member != 0 && r.posted[audited] {
-		return
+// proposeOthers proposes the jobs that no target calls for.
+func (r *round) proposeOthers() {
+	for i := range r.free {
+		c := &r.free[i]
+		// A smaller download may hold no whole piece.
+		if t := r.torrents[c.InfoHash]; t != nil && t.Size-c.Left >= min(t.Size, t.PieceLength) {
+			j := r.auditJob(model.AuditPossession, forPossession, c, 1)
+			j.stakeBytes = t.Size
+			r.jobs = append(r.jobs, j)
+		}
 	}
-	r.posted[audited] = true
-	r.posted[posting{infoHash: j.infoHash, machine: w.ID, witness: post.Name}] = true
-	const idsMax = 1<<53 - 1 // what JSON readers hold exactly
-	a := model.Assignment{
-		ID: 1 + r.random.Uint64N(idsMax), Kind: j.kind, InfoHash: j.infoHash, Member: j.member,
-		Machine: w.ID, Witness: post.Name, Addr: post.Addr, Period: model.Period{FromMs: r.nowMs, ToMs: j.untilMs},
-		Enclosed: j.enclosed, Shown: true, ShownPercent: 100, TakeBytes: j.stepBytes, Seed: r.random.Uint64N(idsMax),
-	}
-	if j.kind == model.AuditClosed {
-		a.Shown, a.ShownPercent = r.random.Int64N(100) < j.shownPercent, uint8(j.shownPercent)
-		a.TakeStepBytes, a.TakeLevels, a.TakeBytes = j.stepBytes, uint8(j.levels), j.stepBytes*(1+r.random.Int64N(j.levels))
-	}
-	if a.Shown {
-		w.stays++
-		w.reservedBytes, r.spentBytes = model.Add(w.reservedBytes, a.TakeBytes), model.Add(r.spentBytes, a.TakeBytes)
-	}
-	r.assignments = append(r.assignments, a)
-}
-
-func (r *round) choosePost(hash model.InfoHash) (*worker, model.Post, bool) {
-	firstWorker := r.random.IntN(len(r.crew))
-	for i := range r.crew {
-		w := r.crew[(firstWorker+i)%len(r.crew)]
-		if !w.hasRoom(r.policy) {
+	share := paced{model.Scale(r.bytes(), randomPercent, 100*roundsPerBudget)}
+	shuffle(r.Random, r.drawn)
+	for i := range r.drawn {
+		c := &r.drawn[i]
+		if c.Audited || !r.wantsServing(c) {
 			continue
 		}
-		firstPost := r.random.IntN(len(w.Witnesses))
-		for k := range w.Witnesses {
-			post := w.Witnesses[(firstPost+k)%len(w.Witnesses)]
-			if !r.posted[posting{infoHash: hash, machine: w.ID, witness: post.Name}] {
-				return w, post, true
-			}
+		j := r.servingJob(atRandom, c)
+		if allowed := share.spend(j.takeBytes, r); allowed {
+			r.jobs = append(r.jobs, j)
 		}
 	}
-	return nil, model.Post{}, false
+	for i := range r.crowds {
+		r.proposeWatches(&r.crowds[i])
+	}
+}
+
+// proposeWatches sends a witness after every hundredth leecher. The count starts
+// at a place that follows from the hash, so small swarms get their share too.
+func (r *round) proposeWatches(crowd *torrent.Crowd) {
+	t := r.torrents[crowd.InfoHash]
+	if t == nil {
+		return
+	}
+	j := job{kind: model.AuditWatch, infoHash: t.InfoHash, untilMs: r.nowMs + watchIntervals*r.policy.IntervalMs}
+	shareBytes := min(t.Size, model.Scale(t.PieceLength, watchPieces, 1))
+	if i := slices.IndexFunc(r.orders, func(o directory.Order) bool { return o.Member == 0 && o.InfoHash == t.InfoHash }); i >= 0 {
+		// Each ordered watcher takes its share once. One that leaves with less, as before the
+		// release, is replaced for the rest.
+		leftBytes := model.Scale(shareBytes, r.orders[i].Witnesses, 1) - crowd.TakenBytes
+		for wanted := r.orders[i].Witnesses - crowd.Watchers; wanted > 0 && leftBytes >= wholePieces(t, 1); wanted-- {
+			j.purpose, j.takeBytes = byOrder, min(shareBytes, leftBytes)
+			r.jobs, leftBytes = append(r.jobs, j), leftBytes-j.takeBytes
+		}
+		return
+	}
+	j.purpose, j.takeBytes = forCoverage, min(shareBytes, wholePieces(t, t.Size/watchShareOneIn))
+	start := int64(model.Mix(binary.LittleEndian.Uint64(crowd.InfoHash[:])) % 100)
+	for range (start+crowd.Leechers*coveragePercent)/100 - crowd.Watches {
+		r.jobs = append(r.jobs, j)
+	}
+}
+
+// assign gives a job to a random witness, and reports whether it found one.
+func (r *round) assign(j *job) bool {
+	audited := posting{infoHash: j.infoHash, member: j.member}
+	if j.member != 0 && r.posted[audited] {
+		return false
+	}
+	h, post, ok := r.chooseWitness(j)
+	if !ok {
+		return false
+	}
+	r.posted[audited] = true
+	r.posted[posting{infoHash: j.infoHash, host: h.ID, witness: post.Name}] = true
+	a := r.newAssignment(j.kind, j.infoHash, j.member, h, post)
+	a.ToMs, a.TakeBytes = j.untilMs, j.takeBytes
+	h.sessions++
+	h.reservedBytes, r.spentBytes = model.Add(h.reservedBytes, a.TakeBytes), model.Add(r.spentBytes, a.TakeBytes)
+	r.assignments = append(r.assignments, a)
+	return true
+}
+
+func shuffle[T any](random *rand.Rand, items []T) {
+	random.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
 }

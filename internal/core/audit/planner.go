@@ -1,17 +1,23 @@
 // Package audit decides where witnesses go.
 //
-// Each round reads the suspects from the ledger, the witness machines from the
-// directory and the swarms from the torrent shards, and spends what the budget
-// allows: on staff's orders, on suspects, on members drawn at random and on
-// fresh torrents. The planner keeps nothing between rounds, so a new leader
-// carries on where the old one stopped.
+// Each round reads the witness hosts and staff's orders from the directory, the members
+// worth auditing from the member shards, and their swarms from the torrent shards. It then
+// assigns two sorts of work.
 //
-// Where an audit goes is settled before its treatment is drawn. That is what
-// lets the judge bet on the draw.
+// Closed audits (trial.go) take at most one block each, so they are outside the budget of
+// bytes, and nothing can starve them. Each is numbered by the member's shard, and only then
+// is its length drawn. That is what lets the judge bet on the draw.
+//
+// Everything else takes whole pieces, and shares the budget (budget.go): possession audits
+// of free downloads, watches of fresh torrents, serving audits by the bytes at stake, and
+// serving audits at random.
+//
+// The planner keeps nothing between rounds, so a new leader carries on where the old one stopped.
 package audit
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -26,12 +32,16 @@ import (
 
 const (
 	roundsPerInterval = 4
-	// suspectsPerShard is how many members of one member shard a round considers.
-	suspectsPerShard = 128
+	// targetsMax is how many members of each kind a round considers. Derived: trying 400,000
+	// members twice a day takes 4,200 a round, and 2% of them are 8,000.
+	targetsMax = 8192
 	// drawnPerShard is how many peers of one torrent shard a round can audit at random.
 	drawnPerShard = 32
 	// freshIntervals is how long a swarm counts as fresh.
 	freshIntervals = 48
+	// pageItems bounds the members, torrents or assignments of one call, which keeps
+	// announces from waiting long behind it.
+	pageItems = 1024
 )
 
 // PeriodMs is how often a Planner must run to spend its budget as intended.
@@ -47,123 +57,236 @@ type Planner struct {
 	Random *rand.Rand
 }
 
-// Run plans one round, and returns the assignments that the shards recorded. A
-// shard that does not answer is left out, and its error is returned with them.
+// round is one run of the planner.
+type round struct {
+	*Planner
+	nowMs  int64
+	policy *model.Policy
+	orders []directory.Order
+	hosts  []*host
+	budget
+
+	promising []model.MemberID
+	targets   []*target // in order of member
+	drawn     []torrent.Candidate
+	free      []torrent.Candidate
+	crowds    []torrent.Crowd
+	// torrents holds those whose pieces a witness can check.
+	torrents map[model.InfoHash]*directory.Torrent
+	// surveyed lists the torrent shards that answer.
+	surveyed []machine.Group
+
+	trials      []trial
+	jobs        []job
+	assignments []model.Assignment
+	posted      map[posting]bool
+}
+
+// Run plans one round, and returns the assignments that it sent to the shards. A shard that
+// does not answer is left out, and its error is returned with them. Below feature level 2
+// it plans nothing, since that level's closed audits can convict honest members.
 func (p *Planner) Run(nowMs int64) ([]model.Assignment, error) {
 	plan, err := directory.Planning.Call(p.Caller, machine.Directory, &codec.Empty{})
-	if err != nil {
+	if err != nil || !plan.Policy.Has(model.Level2) {
 		return nil, err
 	}
-	r := &round{random: p.Random, nowMs: nowMs, policy: &plan.Policy}
+	r := &round{Planner: p, nowMs: nowMs, policy: &plan.Policy, posted: map[posting]bool{}}
 	for i := range plan.Machines {
-		if m := &plan.Machines[i]; m.Live(r.policy, nowMs) {
-			r.crew = append(r.crew, &worker{WitnessMachine: m})
+		if m := &plan.Machines[i]; m.Live(r.policy, nowMs) && !m.Host.Status.Capped() {
+			r.hosts = append(r.hosts, &host{WitnessMachine: m})
 		}
 	}
-	if len(r.crew) == 0 {
-		return nil, nil
+	if len(r.hosts) == 0 {
+		return nil, r.numberTrials() // which brings the member shards their keys
 	}
 	r.orders = slices.DeleteFunc(plan.Orders, func(o directory.Order) bool { return o.ToMs <= nowMs })
-	missed := errors.Join(p.findSuspects(r), p.survey(r))
-	if err := p.lookUpTorrents(r); err != nil {
+	missed := errors.Join(r.survey(), r.findTargets(), r.findCandidates())
+	if err := cmp.Or(r.lookUpPasskeys(), r.lookUpTorrents()); err != nil {
 		return nil, err
 	}
-	r.place()
-	recorded, err := p.record(r.assignments)
-	return recorded, errors.Join(missed, err)
+	for _, t := range r.targets {
+		r.proposeAudits(t)
+	}
+	r.proposeOthers()
+	missed = errors.Join(missed, r.numberTrials())
+	r.assignTrials()
+	r.assignJobs()
+	sent, err := r.send()
+	return sent, errors.Join(missed, err)
 }
 
-func (p *Planner) findSuspects(r *round) error {
+func (r *round) freshSinceMs() int64 { return r.nowMs - freshIntervals*r.policy.IntervalMs }
+
+func (r *round) survey() (missed error) {
+	for _, group := range r.Layout.TorrentGroups() {
+		request := torrent.SurveyRequest{Draw: drawnPerShard, Seed: r.Random.Uint64(), FreshSinceMs: r.freshSinceMs()}
+		for _, order := range r.orders {
+			if order.Member == 0 && r.Layout.TorrentGroup(order.InfoHash) == group {
+				request.Ordered = append(request.Ordered, torrent.WatchOrder{InfoHash: order.InfoHash, SinceMs: order.FromMs - r.policy.GraceMs()})
+			}
+		}
+		reply, err := torrent.Survey.Call(r.Caller, group, &request)
+		if err != nil {
+			missed = errors.Join(missed, err)
+			continue
+		}
+		r.surveyed = append(r.surveyed, group)
+		r.account(&reply)
+		r.promising = append(r.promising, reply.Promising...)
+		r.drawn, r.free, r.crowds = append(r.drawn, reply.Drawn...), append(r.free, reply.Free...), append(r.crowds, reply.Crowds...)
+	}
+	slices.Sort(r.promising)
+	r.promising = slices.Compact(r.promising)
+	return missed
+}
+
+func (r *round) findTargets() (missed error) {
+	ordered := map[model.MemberID]bool{}
+	also := slices.Clone(r.promising)
 	for _, order := range r.orders {
 		if order.Member != 0 {
-			r.suspects = append(r.suspects, &suspect{member: order.Member, suspicion: certain, ordered: true})
+			ordered[order.Member], also = true, append(also, order.Member)
 		}
 	}
-	ordered := r.suspects
-	var missed error
-	for _, group := range p.Layout.MemberGroups() {
-		accounts, err := ledger.Suspects.Call(p.Caller, group, &ledger.SuspectsRequest{Limit: suspectsPerShard})
+	for _, group := range r.Layout.MemberGroups() {
+		found, err := ledger.AuditTargets.Call(r.Caller, group, &ledger.TargetsRequest{
+			NowMs: r.nowMs, Limit: max(1, targetsMax/r.Layout.MemberShards), Seed: r.Random.Uint64(),
+			Also: slices.DeleteFunc(slices.Clone(also), func(m model.MemberID) bool { return r.Layout.MemberGroup(m) != group }),
+		})
 		missed = errors.Join(missed, err)
-		for i := range accounts {
-			a := &accounts[i]
-			if !slices.ContainsFunc(ordered, func(s *suspect) bool { return s.member == a.Member }) {
-				r.suspects = append(r.suspects, &suspect{member: a.Member, suspicion: suspicionOf(a)})
+		for _, t := range found {
+			_, promising := slices.BinarySearch(r.promising, t.Member)
+			t.Usable = t.Usable || promising
+			if target := (&target{Target: t, ordered: ordered[t.Member]}); target.open() {
+				r.targets = append(r.targets, target)
 			}
 		}
 	}
+	slices.SortFunc(r.targets, func(a, b *target) int { return cmp.Compare(a.Member, b.Member) })
 	return missed
 }
 
-func (p *Planner) survey(r *round) error {
-	request := torrent.SurveyRequest{Draw: drawnPerShard, FreshSinceMs: r.freshSinceMs()}
-	byMember := make(map[model.MemberID]*suspect, len(r.suspects))
-	for _, s := range r.suspects {
-		request.Suspects, byMember[s.member] = append(request.Suspects, s.member), s
+func (r *round) findCandidates() (missed error) {
+	byMember := make(map[model.MemberID]*target, len(r.targets))
+	var suspects, others []model.MemberID
+	for _, t := range r.targets {
+		byMember[t.Member] = t
+		if t.suspected() {
+			suspects = append(suspects, t.Member)
+		} else {
+			others = append(others, t.Member)
+		}
 	}
-	var missed error
-	for _, group := range p.Layout.TorrentGroups() {
-		request.Seed, request.Ordered = p.Random.Uint64(), nil
-		for _, order := range r.orders {
-			if order.Member == 0 && p.Layout.TorrentGroup(order.InfoHash) == group {
-				request.Ordered = append(request.Ordered, order.InfoHash)
+	find := func(group machine.Group, members []model.MemberID, limit int) error {
+		for page := range slices.Chunk(members, pageItems) {
+			found, err := torrent.FindCandidates.Call(r.Caller, group, &torrent.CandidatesRequest{Members: page, Limit: limit, FreshSinceMs: r.freshSinceMs()})
+			if err != nil {
+				return err
+			}
+			for _, c := range found {
+				byMember[c.Member].candidates = append(byMember[c.Member].candidates, c)
 			}
 		}
-		reply, err := torrent.Survey.Call(p.Caller, group, &request)
-		missed = errors.Join(missed, err)
-		r.account(&reply)
-		r.drawn, r.crowds = append(r.drawn, reply.Drawn...), append(r.crowds, reply.Crowds...)
-		for _, prospect := range reply.Suspects {
-			byMember[prospect.Member].prospects = append(byMember[prospect.Member].prospects, prospect)
-		}
+		return nil
 	}
+	for _, group := range r.surveyed {
+		missed = errors.Join(missed, find(group, suspects, auditsMax), find(group, others, 2))
+	}
+	r.targets = slices.DeleteFunc(r.targets, func(t *target) bool { return len(t.candidates) == 0 })
 	return missed
 }
 
-// lookUpTorrents finds those of the round's torrents whose pieces a witness can check.
-func (p *Planner) lookUpTorrents(r *round) error {
+func (r *round) lookUpPasskeys() error {
+	for page := range slices.Chunk(r.targets, pageItems) {
+		members := make(ledger.MemberIDs, len(page))
+		for i, t := range page {
+			members[i] = t.Member
+		}
+		tags, err := directory.LookupPasskeyTags.Call(r.Caller, machine.Directory, &members)
+		if err != nil {
+			return err
+		}
+		for i, tag := range tags {
+			page[i].passkey = tag
+		}
+	}
+	return nil
+}
+
+func (r *round) lookUpTorrents() error {
 	var hashes directory.Hashes
-	for _, s := range r.suspects {
-		for i := range s.prospects {
-			hashes = append(hashes, s.prospects[i].InfoHash)
+	add := func(candidates []torrent.Candidate) {
+		for i := range candidates {
+			hashes = append(hashes, candidates[i].InfoHash)
 		}
 	}
-	for i := range r.drawn {
-		hashes = append(hashes, r.drawn[i].InfoHash)
+	for _, t := range r.targets {
+		add(t.candidates)
 	}
+	add(r.drawn)
+	add(r.free)
 	for i := range r.crowds {
 		hashes = append(hashes, r.crowds[i].InfoHash)
 	}
 	slices.SortFunc(hashes, model.InfoHash.Compare)
-	torrents, err := directory.LookupTorrents.Call(p.Caller, machine.Directory, new(slices.Compact(hashes)))
-	r.torrents = make(map[model.InfoHash]*directory.Torrent, len(torrents))
-	for i := range torrents {
-		if t := &torrents[i]; t.HasPieces() && t.Size > 0 && t.PieceLength > 0 {
-			r.torrents[t.InfoHash] = t
+	r.torrents = map[model.InfoHash]*directory.Torrent{}
+	for page := range slices.Chunk(slices.Compact(hashes), pageItems) {
+		torrents, err := directory.LookupTorrents.Call(r.Caller, machine.Directory, &page)
+		if err != nil {
+			return err
 		}
-	}
-	return err
-}
-
-func (p *Planner) record(assignments []model.Assignment) ([]model.Assignment, error) {
-	byShard := make([]torrent.Assignments, p.Layout.TorrentShards)
-	for _, a := range assignments {
-		i := p.Layout.TorrentGroup(a.InfoHash).Index()
-		byShard[i] = append(byShard[i], a)
-	}
-	var recorded []model.Assignment
-	var missed error
-	for i, group := range p.Layout.TorrentGroups() {
-		if len(byShard[i]) == 0 {
-			continue
-		}
-		held, err := torrent.Assign.Call(p.Caller, group, &byShard[i])
-		missed = cmp.Or(missed, err)
-		slices.Sort(held)
-		for _, a := range byShard[i] {
-			if _, ok := slices.BinarySearch(held, a.ID); ok {
-				recorded = append(recorded, a)
+		for i := range torrents {
+			if t := &torrents[i]; t.HasPieces() && t.Size > 0 && t.PieceLength > 0 {
+				r.torrents[t.InfoHash] = t
 			}
 		}
 	}
-	return recorded, missed
+	return nil
+}
+
+// numberTrials leaves the number zero where the member's shard does not answer.
+func (r *round) numberTrials() (missed error) {
+	for _, group := range r.Layout.MemberGroups() {
+		var request ledger.NumberRequest
+		binary.BigEndian.PutUint64(request.Key[:], r.Random.Uint64())
+		binary.BigEndian.PutUint64(request.Key[8:], r.Random.Uint64())
+		var own []*trial
+		for i := range r.trials {
+			if t := &r.trials[i]; r.Layout.MemberGroup(t.Member) == group {
+				own, request.Members = append(own, t), append(request.Members, t.Member)
+			}
+		}
+		numbers, err := ledger.NumberTrials.Call(r.Caller, group, &request)
+		missed = errors.Join(missed, err)
+		for i, number := range numbers {
+			own[i].number = number
+		}
+	}
+	return missed
+}
+
+// send leaves out of its result the audits that a shard declined. A declined trial stays
+// in, since it is discarded there and its number is used up.
+func (r *round) send() (sent []model.Assignment, missed error) {
+	byShard := make([]torrent.Assignments, r.Layout.TorrentShards)
+	for _, a := range r.assignments {
+		i := r.Layout.TorrentGroup(a.InfoHash).Index()
+		byShard[i] = append(byShard[i], a)
+	}
+	for i, group := range r.Layout.TorrentGroups() {
+		for page := range slices.Chunk(byShard[i], pageItems) {
+			held, err := torrent.Assign.Call(r.Caller, group, &page)
+			if err != nil {
+				missed = cmp.Or(missed, err)
+				break
+			}
+			slices.Sort(held)
+			for _, a := range page {
+				if _, ok := slices.BinarySearch(held, a.ID); ok || a.Kind == model.AuditTrial {
+					sent = append(sent, a)
+				}
+			}
+		}
+	}
+	return sent, missed
 }

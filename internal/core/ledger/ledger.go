@@ -57,7 +57,7 @@ func New(group machine.Group, layout machine.Layout, policy model.Policy, archiv
 
 var operations = machine.NewTable[*Shard](
 	Deliver, SetPolicy, Decide, SetBalances, housekeep,
-	Priors, GetMember, ListMembers, Suspects, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,
+	Priors, GetMember, ListMembers, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,
 	Snatchers, Stretches, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,
 )
 

@@ -1,9 +1,6 @@
 package ledger
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
@@ -14,40 +11,6 @@ import (
 // a stranger's is empty.
 var GetMember = machine.Query(2, func(s *Shard, member *model.MemberID) (Account, error) {
 	return s.accounts.get(*member), nil
-})
-
-// SuspectsRequest asks for up to Limit members, or PageRowsMax if it is zero.
-type SuspectsRequest struct{ Limit int }
-
-// Code implements codec.Value.
-func (r *SuspectsRequest) Code(c *codec.Coder) { codec.Int(c, &r.Limit) }
-
-// Accounts is a list of accounts.
-type Accounts = codec.List[Account, *Account]
-
-// Suspects lists the members most worth auditing: first the suspect ones, then
-// others with doubted bytes, each by those bytes. The convicted are left out.
-var Suspects = machine.Query(4, func(s *Shard, r *SuspectsRequest) (Accounts, error) {
-	limit := pageSize(r.Limit)
-	first := func(a, b *row) int {
-		return cmp.Or(cmp.Compare(b.standing, a.standing), cmp.Compare(b.doubted, a.doubted), cmp.Compare(a.member, b.member))
-	}
-	var best []*row
-	for i := range s.accounts.rows {
-		row := &s.accounts.rows[i]
-		if row.standing == judge.Convicted || (row.standing == judge.Good && row.doubted == 0) {
-			continue
-		}
-		if len(best) < limit || first(row, best[limit-1]) < 0 {
-			at, _ := slices.BinarySearchFunc(best, row, first)
-			best = slices.Insert(best[:min(len(best), limit-1)], at, row)
-		}
-	}
-	accounts := make(Accounts, len(best))
-	for i, row := range best {
-		accounts[i] = row.account()
-	}
-	return accounts, nil
 })
 
 // StatsRequest says from when convictions count as recent.

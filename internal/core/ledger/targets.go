@@ -54,7 +54,9 @@ type Target struct {
 	// Usable is set if it has lately had a usable trial, and Due if it has claimed upload
 	// since its last trial and that is long ago.
 	Usable, Due bool
-	Bets        conviction.Status
+	// TriedAtMs is when its last trial was assigned, or zero.
+	TriedAtMs int64
+	Bets      conviction.Status
 	// Stopped is the passkey that must be replaced, while Bets is conviction.AtBar.
 	Stopped model.PasskeyTag
 }
@@ -66,6 +68,7 @@ func (t *Target) Code(c *codec.Coder) {
 	codec.Int(c, &t.Held)
 	codec.Int(c, &t.Judged)
 	codec.Flags(c, &t.Usable, &t.Due)
+	codec.Int(c, &t.TriedAtMs)
 	codec.Uint(c, &t.Bets)
 	codec.Uint(c, &t.Stopped)
 }
@@ -120,7 +123,7 @@ func (s *Shard) auditTargets(r *TargetsRequest) func() Targets {
 		}
 		slices.SortFunc(chosen, func(a, b weighted) int { return cmp.Compare(a.member, b.member) })
 		for _, w := range slices.CompactFunc(chosen, func(a, b weighted) bool { return a.member == b.member }) {
-			target := Target{Member: w.member, Usable: usable(&w.custody), Due: due(&w.custody)}
+			target := Target{Member: w.member, Usable: usable(&w.custody), Due: due(&w.custody), TriedAtMs: w.custody.triedAtMs}
 			if w.row.encoded != nil {
 				account := w.row.account()
 				target.Standing, target.Held, target.Judged = account.Standing, account.Doubted(), account.Judged

@@ -119,12 +119,13 @@ func BenchmarkSnapshot(b *testing.B) {
 		}
 	})
 	b.Run("survey", func(b *testing.B) {
-		request := torrent.SurveyRequest{Draw: 32}
+		request := torrent.CandidatesRequest{Limit: 16}
 		for member := range model.MemberID(512) {
-			request.Suspects = append(request.Suspects, 1+100*member)
+			request.Members = append(request.Members, 1+100*member)
 		}
 		for b.Loop() {
-			call(r, torrent.Survey, request)
+			call(r, torrent.Survey, torrent.SurveyRequest{Draw: 32})
+			call(r, torrent.FindCandidates, request)
 		}
 	})
 }

@@ -141,7 +141,8 @@ func TestReplicasAgree(t *testing.T) {
 				}
 				call(follower, torrent.ReadStats, codec.Empty{})
 				follower.restart()
-				call(follower, torrent.Survey, torrent.SurveyRequest{Suspects: []model.MemberID{1, 2}, Draw: 3})
+				call(follower, torrent.Survey, torrent.SurveyRequest{Draw: 3})
+				call(follower, torrent.FindCandidates, torrent.CandidatesRequest{Members: []model.MemberID{1, 2}, Limit: 3})
 				pieces, frozen = follower.shard.Freeze(), follower.shard.Snapshot(nil)
 			}
 			for range 2 {
@@ -190,7 +191,7 @@ func FuzzApply(f *testing.F) {
 	call(r, torrent.Keep, torrent.WindowIDs{{StartMs: epochMs}})
 	call(r, torrent.EraseMember, 3)
 	call(r, torrent.DeleteTorrent, hashOf(2))
-	f.Add(torrent.Survey.Encode(&torrent.SurveyRequest{Suspects: []model.MemberID{1}, Draw: 1}), torrent.Recorded.Encode(&torrent.RecordedRequest{}), uint32(0))
+	f.Add(torrent.Survey.Encode(&torrent.SurveyRequest{Draw: 1}), torrent.Recorded.Encode(&torrent.RecordedRequest{}), uint32(0))
 	f.Add(torrent.Peers.Encode(&torrent.PeersRequest{Member: 1}), torrent.Errands.Encode(&torrent.ErrandsRequest{Machine: 2}), uint32(0))
 	start, startMs := r.shard.Snapshot(nil), r.nowMs
 

@@ -2,6 +2,7 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // The codes that the shard also looks at outside the table.
@@ -64,7 +65,9 @@ var (
 	// Peers lists live peers. Witnesses are never among them.
 	Peers = machine.Query(6, (*Shard).peers)
 	// Survey lists where audits could go, and what witnesses have spent.
-	Survey = machine.Query(8, (*Shard).survey)
+	Survey = machine.Query(40, (*Shard).survey).Since(model.Level2)
+	// FindCandidates lists where some members could be audited, in order of member.
+	FindCandidates = machine.LongQuery(41, (*Shard).findCandidates).Since(model.Level2)
 	// WitnessMachines describes, in order of id, each machine's work in this shard.
 	WitnessMachines = machine.Query(9, (*Shard).witnessMachines)
 	// ReadStats describes the shard for operators.
@@ -79,6 +82,6 @@ var table = machine.NewTable[*Shard](
 	Witness, Tick, Seal, Accept, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
 	Spill, Unspill, ReadGauges,
 	Scrape, Due, machine.LongQuery(sealedCode, (*Shard).sealedEncoded), Errands, machine.Query(recordedCode, (*Shard).recorded),
-	Peers, ReadStats, Survey, WitnessMachines,
+	Peers, ReadStats, Survey, FindCandidates, ReadSpend, WitnessMachines,
 	Unlist, ReadBacklog, WitnessFromTrace, RefusedHosts,
 )

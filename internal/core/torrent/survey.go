@@ -4,209 +4,194 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
-// The bounds of one Survey. A member's freshest torrents and the largest crowds
-// are kept.
+// The bounds of one Survey. The largest crowds are kept.
 const (
-	surveyProspectsPerMember = 16
-	surveyDrawnMax           = 256
-	surveyCrowdsMax          = 256
+	surveyDrawnMax     = 256
+	surveyCrowdsMax    = 256
+	surveyPromisingMax = 4096
+	surveyFreeMax      = 1024
+	// freePerSwarmMax bounds the downloaders of one swarm, so that a storm leaves room for others.
+	freePerSwarmMax = 32
 )
-
-// SurveyRequest is Survey's request.
-type SurveyRequest struct {
-	Suspects []model.MemberID
-	// Draw is how many peers to draw at random, by Seed.
-	Draw int
-	Seed uint64
-	// Crowds are the swarms with leechers that began after FreshSinceMs, and Ordered.
-	FreshSinceMs int64
-	Ordered      []model.InfoHash
-}
-
-// Code implements codec.Value.
-func (r *SurveyRequest) Code(c *codec.Coder) {
-	codec.Slice(c, &r.Suspects)
-	codec.Int(c, &r.Draw)
-	codec.Uint(c, &r.Seed)
-	codec.Int(c, &r.FreshSinceMs)
-	codec.Slice(c, &r.Ordered)
-}
-
-// SurveyReply is what the audit planner learns from one shard.
-type SurveyReply struct {
-	Spend    Spend
-	Machines MachinesWork
-	Suspects []Prospect
-	Drawn    []Prospect
-	Crowds   []Crowd
-}
-
-// Code implements codec.Value.
-func (r *SurveyReply) Code(c *codec.Coder) {
-	r.Spend.Code(c)
-	r.Machines.Code(c)
-	codec.Slice(c, &r.Suspects)
-	codec.Slice(c, &r.Drawn)
-	codec.Slice(c, &r.Crowds)
-}
-
-// Prospect is a member's presence in a swarm, as a place for an audit.
-type Prospect struct {
-	Member     model.MemberID
-	InfoHash   model.InfoHash
-	SwarmAtMs  int64 // when the swarm began
-	HeardAtMs  int64
-	RoseAtMs   int64 // when its counters last changed
-	Uploaded   int64
-	Downloaded int64
-	Complete   bool
-	// Contested is set when the member has someone other than an auditor to upload to.
-	Contested bool
-	Audited   bool
-	Enclosed  bool
-	// Swarm is the size of the swarm, without witnesses.
-	Swarm model.Counts
-	window.Outcomes
-}
-
-// Code implements codec.Value.
-func (p *Prospect) Code(c *codec.Coder) {
-	p.Member.Code(c)
-	p.InfoHash.Code(c)
-	for _, n := range []*int64{&p.SwarmAtMs, &p.HeardAtMs, &p.RoseAtMs, &p.Uploaded, &p.Downloaded} {
-		codec.Int(c, n)
-	}
-	codec.Bool(c, &p.Complete)
-	codec.Bool(c, &p.Contested)
-	codec.Bool(c, &p.Audited)
-	codec.Bool(c, &p.Enclosed)
-	p.Swarm.Code(c)
-	p.Outcomes.Code(c)
-}
-
-// Crowd is a swarm that a witness could watch.
-type Crowd struct {
-	InfoHash model.InfoHash
-	// Leechers and Watches count those that ever came, and Watchers those that are there.
-	Leechers int64
-	Watches  int64
-	Watchers int64
-}
-
-// Code implements codec.Value.
-func (cr *Crowd) Code(c *codec.Coder) {
-	cr.InfoHash.Code(c)
-	codec.Int(c, &cr.Leechers)
-	codec.Int(c, &cr.Watches)
-	codec.Int(c, &cr.Watchers)
-}
 
 func (s *Shard) survey(request *SurveyRequest) (SurveyReply, error) {
 	machines, err := s.witnessMachines(nil)
-	reply := SurveyReply{Spend: s.traffic.Spend, Machines: machines, Suspects: s.prospectsOf(request.Suspects), Drawn: s.drawProspects(request)}
-	for _, sw := range s.sweepQueue {
-		if sw.firstAtMs > request.FreshSinceMs && len(sw.lists[roleLeecher]) > 0 && !slices.Contains(request.Ordered, sw.hash) {
-			reply.Crowds = append(reply.Crowds, sw.crowd())
-		}
+	random := draws(request.Seed)
+	reply := SurveyReply{
+		SpendReply: SpendReply{s.traffic.Spend, machines}, Trials: map[model.MachineID]int64{},
+		Drawn: s.drawCandidates(request.Draw, &random), Crowds: s.crowds(request),
 	}
-	slices.SortStableFunc(reply.Crowds, func(a, b Crowd) int { return cmp.Compare(b.Leechers, a.Leechers) })
-	reply.Crowds = reply.Crowds[:min(len(reply.Crowds), surveyCrowdsMax)]
-	for _, hash := range request.Ordered {
-		crowd := Crowd{InfoHash: hash}
-		if sw := s.swarms[hash]; sw != nil {
-			crowd = sw.crowd()
+	// The walk starts anywhere, so that the bounds cut off other swarms each time.
+	for i, first := 0, random.below(len(s.sweepQueue)); i < len(s.sweepQueue); i++ {
+		sw := s.sweepQueue[(first+i)%len(s.sweepQueue)]
+		if sw.book == nil {
+			continue
 		}
-		reply.Crowds = append(reply.Crowds, crowd)
+		for host := range sw.book.OpenTrials() {
+			reply.Trials[host]++
+		}
+		if len(reply.Promising) < surveyPromisingMax {
+			reply.Promising = slices.AppendSeq(reply.Promising, sw.book.Promising())
+		}
+		if len(reply.Free) < surveyFreeMax {
+			reply.Free = append(reply.Free, s.freeDownloaders(sw, random.below(1<<30))...)
+		}
 	}
 	return reply, err
 }
 
-func (sw *swarm) crowd() Crowd {
-	crowd := Crowd{InfoHash: sw.hash, Leechers: sw.newLeechers, Watches: sw.watches}
-	if sw.watched {
-		for a, toTake := range sw.book.Assignments() {
-			if a.Kind == model.AuditWatch && toTake > 0 {
-				crowd.Watchers++
-			}
+func (s *Shard) crowds(request *SurveyRequest) []Crowd {
+	var crowds []Crowd
+	for _, sw := range s.sweepQueue {
+		if sw.firstAtMs > request.FreshSinceMs && len(sw.lists[roleLeecher]) > 0 &&
+			!slices.ContainsFunc(request.Ordered, func(o WatchOrder) bool { return o.InfoHash == sw.hash }) {
+			crowds = append(crowds, sw.crowd(s.clock.NowMs))
 		}
+	}
+	slices.SortStableFunc(crowds, func(a, b Crowd) int { return cmp.Compare(b.Leechers, a.Leechers) })
+	crowds = crowds[:min(len(crowds), surveyCrowdsMax)]
+	for _, order := range request.Ordered {
+		crowd := Crowd{InfoHash: order.InfoHash}
+		if sw := s.swarms[order.InfoHash]; sw != nil {
+			crowd = sw.crowd(order.SinceMs)
+		}
+		crowds = append(crowds, crowd)
+	}
+	return crowds
+}
+
+func (sw *swarm) crowd(sinceMs int64) Crowd {
+	crowd := Crowd{InfoHash: sw.hash, Leechers: sw.newLeechers, Watches: sw.watches}
+	if sw.book != nil {
+		crowd.Watchers, crowd.TakenBytes = sw.book.Watches(sinceMs)
 	}
 	return crowd
 }
 
-// prospectsOf finds the members' swarms. No index leads from a member to them,
+func (s *Shard) freeDownloaders(sw *swarm, start int) (free []Candidate) {
+	for member := range sw.book.FreeDownloaders(start) {
+		if slices.ContainsFunc(free, func(c Candidate) bool { return c.Member == member }) {
+			continue
+		}
+		if candidate, ok := s.candidate(sw, member); ok && !candidate.Audited {
+			free = append(free, candidate)
+		}
+		if len(free) == freePerSwarmMax {
+			break
+		}
+	}
+	return free
+}
+
+// findCandidates finds the members' swarms. No index leads from a member to them,
 // since it would cost every peer memory; one pass serves all the members.
-func (s *Shard) prospectsOf(members []model.MemberID) []Prospect {
-	if len(members) == 0 {
-		return nil
+func (s *Shard) findCandidates(request *CandidatesRequest) func() Candidates {
+	wanted := make(map[model.MemberID]bool, len(request.Members))
+	var sieve tagSet // spares most records the lookup
+	for _, member := range request.Members {
+		wanted[member] = true
+		sieve.add(tag(member))
 	}
-	found := make(map[model.MemberID][]Prospect, len(members))
-	for _, member := range members {
-		found[member] = nil
-	}
+	var found Candidates
 	look := func(sw *swarm, member model.MemberID) {
-		if prospect, ok := s.prospect(sw, member); ok {
-			found[member] = append(found[member], prospect)
+		if candidate, ok := s.candidate(sw, member); ok {
+			found = append(found, candidate)
 		}
 	}
 	for _, sw := range s.sweepQueue {
-		if len(sw.peers) > len(members) {
-			for _, member := range members {
+		if len(sw.peers) > 4*len(request.Members) {
+			for member := range slices.Values(request.Members) {
 				look(sw, member)
 			}
 			continue
 		}
 		for i := range sw.peers {
-			member := sw.peers[i].member
-			if _, wanted := found[member]; wanted && sw.newestOf(member) == int32(i) {
+			if member := sw.peers[i].member; sieve.has(tag(member)) && wanted[member] && sw.newestOf(member) == int32(i) {
 				look(sw, member)
 			}
 		}
 	}
-	var all []Prospect
-	for _, member := range members {
-		slices.SortStableFunc(found[member], func(a, b Prospect) int { return cmp.Compare(b.SwarmAtMs, a.SwarmAtMs) })
-		all = append(all, found[member][:min(len(found[member]), surveyProspectsPerMember)]...)
+	return func() Candidates {
+		slices.SortStableFunc(found, func(a, b Candidate) int {
+			return cmp.Or(cmp.Compare(a.Member, b.Member), CompareCandidates(&a, &b, request.FreshSinceMs))
+		})
+		var best Candidates
+		for i := range found {
+			if i < request.Limit || found[i-max(0, request.Limit)].Member != found[i].Member {
+				best = append(best, found[i])
+			}
+		}
+		return best
 	}
-	return all
 }
 
-// drawProspects favours the peers of small swarms, which is where closed audits fit.
-func (s *Shard) drawProspects(request *SurveyRequest) []Prospect {
-	var drawn []Prospect
-	random := draws(request.Seed)
-	for range min(request.Draw, surveyDrawnMax, len(s.sweepQueue)) {
+// CompareCandidates orders one member's candidates, the most telling first. Lying pays best
+// on fresh torrents, and some cheats lie nowhere else. Those under audit come first of all,
+// so that a limit never hides them from the planner's count.
+func CompareCandidates(a, b *Candidate, freshSinceMs int64) int {
+	rank := func(c *Candidate) (rank int) {
+		for _, good := range [...]bool{
+			c.Audited, c.Trials.Promising(), !c.Trials.Settled() || c.Audits.Idle == 0, c.Seeds && !c.Contested,
+			c.SwarmAtMs > freshSinceMs, c.Uploaded > 2*model.TrialBytesMax,
+		} {
+			rank *= 2
+			if good {
+				rank++
+			}
+		}
+		return rank
+	}
+	return cmp.Or(cmp.Compare(rank(b), rank(a)), cmp.Compare(b.RoseAtMs, a.RoseAtMs))
+}
+
+// drawCandidates favours the peers of small swarms, which are the likeliest to be idle.
+func (s *Shard) drawCandidates(count int, random *draws) []Candidate {
+	var drawn []Candidate
+	for range min(count, surveyDrawnMax, len(s.sweepQueue)) {
 		sw := s.sweepQueue[random.below(len(s.sweepQueue))]
 		if seeders := sw.lists[roleSeeder]; len(seeders) > 0 {
-			if prospect, ok := s.prospect(sw, sw.peers[seeders[random.below(len(seeders))]].member); ok {
-				drawn = append(drawn, prospect)
+			if candidate, ok := s.candidate(sw, sw.peers[seeders[random.below(len(seeders))]].member); ok {
+				drawn = append(drawn, candidate)
 			}
 		}
 	}
 	return drawn
 }
 
-func (s *Shard) prospect(sw *swarm, member model.MemberID) (Prospect, bool) {
-	var latest *peer
+// latestPeer returns the member's listed peer that was heard last, or nil.
+func (sw *swarm) latestPeer(member model.MemberID) (latest *peer) {
 	for p := range sw.listedPeers(member) {
 		if latest == nil || p.heardAtMs > latest.heardAtMs {
 			latest = p
 		}
 	}
-	if latest == nil || member == 0 || latest.heardAtMs < s.clock.Ago(window.ListedMs(&s.policy)) {
-		return Prospect{}, false
+	return latest
+}
+
+func (s *Shard) candidate(sw *swarm, member model.MemberID) (Candidate, bool) {
+	if member == 0 {
+		return Candidate{}, false
+	}
+	latest := sw.latestPeer(member)
+	if latest == nil || latest.heardAtMs < s.clock.Ago(window.ListedMs(&s.policy)) {
+		return Candidate{}, false
 	}
 	counted := s.counted(latest)
-	uploaded, downloaded := counted.Marks()
-	book := cmp.Or(sw.book, &window.Book{})
-	return Prospect{
-		Member: member, InfoHash: sw.hash, SwarmAtMs: sw.firstAtMs, HeardAtMs: latest.heardAtMs, RoseAtMs: counted.ChangedAtMs(),
-		Uploaded: uploaded, Downloaded: downloaded, Complete: counted.Left() == 0,
+	uploaded, _ := counted.Marks()
+	book := cmp.Or(sw.book, &noBook)
+	return Candidate{
+		Member: member, InfoHash: sw.hash, Addrs: sw.appendAddrs(nil, latest),
+		SwarmAtMs: sw.firstAtMs, HeardAtMs: latest.heardAtMs, RoseAtMs: counted.ChangedAtMs(),
+		Uploaded: uploaded, Left: counted.Left(), Seeds: latest.role == roleSeeder,
 		Swarm: sw.counts(), Contested: book.Contested(member, s.scene(sw, member)),
-		Audited: book.Audited(member), Enclosed: book.Encloses(member), Outcomes: book.Outcomes(member),
+		Audited: book.Audited(member) || book.OnTrial(member), Enclosed: book.Encloses(member), Watched: book.Watched(),
+		Trials: book.TrialHistory(member), Audits: book.AuditHistory(member),
 	}, true
 }
+
+// noBook is only ever read.
+var noBook window.Book

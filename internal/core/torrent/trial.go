@@ -38,12 +38,7 @@ func checkTrialReport(report *model.TrialReport) error {
 // assignTrial records a closed audit, and reports whether it stands.
 func (s *Shard) assignTrial(a *model.Assignment) bool {
 	sw := s.swarmOf(a.InfoHash)
-	var latest *peer
-	for p := range sw.listedPeers(a.Member) {
-		if latest == nil || p.heardAtMs > latest.heardAtMs {
-			latest = p
-		}
-	}
+	latest := sw.latestPeer(a.Member)
 	var seeder window.TrialPeer
 	if latest != nil && latest.role == roleSeeder && !s.refusesHost(sw, a.Machine) {
 		seeder = trialPeer{shard: s, swarm: sw, peer: latest}
@@ -72,6 +67,7 @@ func (s *Shard) reportTrial(event *model.WitnessEvent) {
 // adds to its reply.
 func (s *Shard) hear(sw *swarm, self int32, a *model.Announce, heard window.Heard) {
 	s.scratch.trial = window.TrialReply{}
+	heard.Stopped = a.Event == model.EventStopped
 	if sw.watched {
 		sw.book.Hear(heard, s.clock.NowMs)
 	}

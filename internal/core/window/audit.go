@@ -28,6 +28,9 @@ type audit struct {
 	// who sees that upload on the site knows the draw, and could download from the
 	// member unannounced. So later claims are left out, which can only lower an excess.
 	counted bool
+	// lingerMs, from feature level 2, keeps a serving audit of an idle swarm open for one more
+	// announce, at least that much later. A proxy may add its share an announce late.
+	lingerMs, lingersUntilMs int64
 }
 
 func (a *audit) Code(c *codec.Coder) {
@@ -35,6 +38,10 @@ func (a *audit) Code(c *codec.Coder) {
 	a.trial.Code(c)
 	codec.Uint(c, &a.stay)
 	codec.Flags(c, &a.strayed, &a.counted)
+	if c.AtLevel(2) {
+		codec.Int(c, &a.lingerMs)
+		codec.Int(c, &a.lingersUntilMs)
+	}
 }
 
 func (b *Book) stayOf(a *audit) *stay {
@@ -79,6 +86,9 @@ func (b *Book) Assign(assignment *model.Assignment, scene *Scene, clock *Clock, 
 		Period:    model.Period{FromMs: scene.AnnouncedAtMs},
 		Disturbed: b.Contested(assignment.Member, scene),
 	}}
+	if policy.Has(model.Level2) && a.Kind == model.AuditServing && !a.trial.Disturbed {
+		a.lingerMs = policy.IntervalMs / 2
+	}
 	if a.Shown {
 		s := b.openStay(a.Machine, a.Witness, clock.NowMs, clock.NowMs)
 		s.join, s.public = model.WitnessJoin{Addr: a.Addr, Assignment: a.ID}, a.Kind == model.AuditWatch
@@ -148,6 +158,7 @@ type Heard struct {
 	Leecher bool
 	// Current is set when the counters are the peer's latest, so can end a trial.
 	Current bool
+	Stopped bool
 }
 
 // Hear follows an announce in the open audits.
@@ -159,11 +170,28 @@ func (b *Book) Hear(heard Heard, nowMs int64) {
 	if a == nil || a.trial.ToMs != 0 {
 		return
 	}
+	if a.lingerMs > 0 {
+		b.hearLingering(a, heard, nowMs)
+		return
+	}
 	if !a.counted {
 		a.trial.Claimed = model.Add(a.trial.Claimed, heard.Uploaded)
 		a.counted = heard.Current && b.witnessLeft(a)
 	}
 	if heard.Current && (nowMs >= a.ToMs || a.Kind != model.AuditClosed && a.counted) {
+		a.trial.ToMs = nowMs
+	}
+}
+
+func (b *Book) hearLingering(a *audit, heard Heard, nowMs int64) {
+	a.trial.Claimed = model.Add(a.trial.Claimed, heard.Uploaded)
+	if !heard.Current {
+		return
+	}
+	if a.lingersUntilMs == 0 && (b.witnessLeft(a) || nowMs >= a.ToMs) {
+		a.lingersUntilMs = nowMs + a.lingerMs
+	}
+	if a.lingersUntilMs != 0 && (nowMs >= a.lingersUntilMs || a.trial.Disturbed || heard.Stopped) {
 		a.trial.ToMs = nowMs
 	}
 }
@@ -208,6 +236,12 @@ func (b *Book) endAudits(clock *Clock, policy *model.Policy) {
 		if s != nil && !s.joined && len(s.spans) == 0 && s.open() {
 			s.closedAtMs = clock.NowMs // the witness never came
 		}
+		if a.Kind == model.AuditWatch && policy.Has(model.Level2) {
+			if s != nil && s.open() {
+				return false // it may stay on to finish a piece
+			}
+			b.endWatch(a, s)
+		}
 		if a.Kind == model.AuditWatch || a.strayed {
 			return true
 		}
@@ -216,7 +250,7 @@ func (b *Book) endAudits(clock *Clock, policy *model.Policy) {
 		}
 		b.noteEvidence(a.trial.FromMs, clock, policy)
 		b.trials = append(b.trials, a.trial)
-		b.countOutcome(&a.trial)
+		b.countOutcome(&a.trial, policy)
 		return true
 	})
 	if len(b.audits)+len(b.enclosures) == 0 {

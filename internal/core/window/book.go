@@ -42,6 +42,7 @@ type Book struct {
 	enclosures []enclosure
 	outcomes   []memberOutcomes // in order of member
 	closed     closedAudits
+	watchTakes []watchTake
 	index      *index // or nil; no part of a snapshot
 }
 
@@ -66,6 +67,7 @@ func (b *Book) Code(c *codec.Coder) {
 		codec.Slice(c, &b.grants)
 		codec.Slice(c, &b.arrears)
 		b.closed.Code(c)
+		codec.Slice(c, &b.watchTakes)
 	}
 	if c.Decoding() && c.Err() == nil {
 		b.shelve()
@@ -240,6 +242,7 @@ func (b *Book) Expire(cutoffMs int64, policy *model.Policy) (empty bool) {
 	b.shelf.expire(cutoffMs)
 	b.dropGrants()
 	b.outcomes = snug(slices.DeleteFunc(b.outcomes, func(o memberOutcomes) bool { return o.atMs < cutoffMs }))
+	b.watchTakes = snug(slices.DeleteFunc(b.watchTakes, func(w watchTake) bool { return w.assignedAtMs < cutoffMs-watchTakesKeptMs }))
 	_, pending := b.PendingAtMs()
-	return !pending && len(b.stays)+len(b.shelf.entries)+len(b.audits)+len(b.closed.subjects) == 0 && b.lastEndMs < stateCutoffMs
+	return !pending && len(b.stays)+len(b.shelf.entries)+len(b.audits)+len(b.closed.subjects)+len(b.watchTakes) == 0 && b.lastEndMs < stateCutoffMs
 }

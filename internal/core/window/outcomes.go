@@ -2,6 +2,7 @@ package window
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -10,30 +11,56 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score"
 )
 
-// Outcomes counts how a member's closed audits in one swarm went, among those
-// that had a witness and no disturbance. It steers later audits, and is no evidence.
-type Outcomes struct {
-	Matched   int64
-	Excessive int64
-	// Unserved counts the excessive ones in which the witness got nothing.
-	Unserved int64
+// AuditHistory counts a member's recent serving and possession audits in one swarm. It
+// steers later audits, and is no evidence.
+type AuditHistory struct {
+	// Idle counts the serving audits in which the witness was the only leecher, and Excessive
+	// those of them in which the member claimed more than it served. Busy counts the others.
+	Idle, Excessive, Busy int64
+	// Sampled counts the possession audits, and Verified all audits that checked a piece.
+	Sampled, Verified int64
 }
 
 // Code implements codec.Value.
-func (o *Outcomes) Code(c *codec.Coder) {
-	codec.Int(c, &o.Matched)
-	codec.Int(c, &o.Excessive)
-	codec.Int(c, &o.Unserved)
+func (h *AuditHistory) Code(c *codec.Coder) {
+	for _, n := range [...]*int64{&h.Idle, &h.Excessive, &h.Busy, &h.Sampled, &h.Verified} {
+		codec.Int(c, n)
+	}
 }
 
+func (h *AuditHistory) count(t *evidence.Trial) {
+	if t.Verified > 0 {
+		h.Verified++
+	}
+	switch {
+	case t.Kind == model.AuditPossession:
+		h.Sampled++
+	case t.Disturbed:
+		h.Busy++
+	case score.Excessive(t):
+		h.Idle, h.Excessive = h.Idle+1, h.Excessive+1
+	default:
+		h.Idle++
+	}
+}
+
+// samplesMax is how often a downloader that shows no piece is asked for one. An honest
+// leecher may choke the witness, or leave before its next announce.
+const samplesMax = 2
+
 type memberOutcomes struct {
-	Outcomes
+	AuditHistory
+	closed closedOutcomes
 	member model.MemberID
 	atMs   int64 // of the latest; they expire at the horizon
 }
 
 func (o *memberOutcomes) Code(c *codec.Coder) {
-	o.Outcomes.Code(c)
+	if c.AtLevel(2) {
+		o.AuditHistory.Code(c)
+	} else {
+		o.closed.Code(c)
+	}
 	o.member.Code(c)
 	codec.Int(c, &o.atMs)
 }
@@ -42,16 +69,17 @@ func (b *Book) findOutcomes(member model.MemberID) (int, bool) {
 	return slices.BinarySearchFunc(b.outcomes, member, func(o memberOutcomes, m model.MemberID) int { return cmp.Compare(o.member, m) })
 }
 
-// Outcomes returns a member's.
-func (b *Book) Outcomes(member model.MemberID) Outcomes {
+// AuditHistory returns a member's.
+func (b *Book) AuditHistory(member model.MemberID) AuditHistory {
 	if i, ok := b.findOutcomes(member); ok {
-		return b.outcomes[i].Outcomes
+		return b.outcomes[i].AuditHistory
 	}
-	return Outcomes{}
+	return AuditHistory{}
 }
 
-func (b *Book) countOutcome(t *evidence.Trial) {
-	if t.Kind != model.AuditClosed || !t.Shown || t.Disturbed {
+func (b *Book) countOutcome(t *evidence.Trial, policy *model.Policy) {
+	level2 := policy.Has(model.Level2)
+	if !t.Shown || !level2 && (t.Kind != model.AuditClosed || t.Disturbed) {
 		return
 	}
 	i, ok := b.findOutcomes(t.Member)
@@ -60,13 +88,81 @@ func (b *Book) countOutcome(t *evidence.Trial) {
 	}
 	o := &b.outcomes[i]
 	o.atMs = t.ToMs
-	switch {
-	case !score.Excessive(t):
-		o.Matched++
-	case t.Received == 0:
-		o.Excessive++
-		o.Unserved++
-	default:
-		o.Excessive++
+	if level2 {
+		o.count(t)
+	} else {
+		o.closed.count(t)
 	}
+}
+
+// FreeDownloaders yields, perhaps more than once, the members whose unsealed claims download
+// at no cost, unless they have shown a piece or failed to. It starts at any claim.
+func (b *Book) FreeDownloaders(start int) iter.Seq[model.MemberID] {
+	return func(yield func(model.MemberID) bool) {
+		for i := range b.claims {
+			claim := &b.claims[(start+i)%len(b.claims)]
+			if claim.DownPercent > 0 || claim.Downloaded == 0 && claim.LeftAfter >= claim.LeftBefore {
+				continue
+			}
+			if h := b.AuditHistory(claim.Member); h.Verified == 0 && h.Sampled < samplesMax && !yield(claim.Member) {
+				return
+			}
+		}
+	}
+}
+
+// The bounds on the takes of watches that a book remembers: as long as staff's order can
+// stand, and several times as many as it can have watchers.
+const (
+	watchTakesKeptMs = 30 * model.DayMs
+	watchTakesMax    = 256
+)
+
+// watchTake is what a watch that has ended took.
+type watchTake struct{ assignedAtMs, bytes int64 }
+
+func (w *watchTake) Code(c *codec.Coder) {
+	codec.Int(c, &w.assignedAtMs)
+	codec.Int(c, &w.bytes)
+}
+
+// endWatch remembers a watch's take. One that came and lacks a report may have taken it all.
+func (b *Book) endWatch(a *audit, s *stay) {
+	bytes := min(a.trial.Received, a.TakeBytes)
+	if s != nil && s.joined && !s.complete() {
+		bytes = a.TakeBytes
+	}
+	if bytes == 0 {
+		return
+	}
+	if len(b.watchTakes) == watchTakesMax {
+		b.watchTakes[1].bytes = model.Add(b.watchTakes[1].bytes, b.watchTakes[0].bytes)
+		b.watchTakes = slices.Delete(b.watchTakes, 0, 1)
+	}
+	b.watchTakes = append(b.watchTakes, watchTake{a.FromMs, bytes})
+}
+
+// Watches returns how many watchers are in the swarm, and what those that were assigned
+// since a time have taken or still may.
+func (b *Book) Watches(sinceMs int64) (watchers, takenBytes int64) {
+	for _, w := range b.watchTakes {
+		if w.assignedAtMs >= sinceMs {
+			takenBytes = model.Add(takenBytes, w.bytes)
+		}
+	}
+	for _, a := range b.audits {
+		if a.Kind != model.AuditWatch {
+			continue
+		}
+		bytes := a.TakeBytes
+		if s := b.stayOf(a); s != nil && s.open() {
+			watchers++
+		} else {
+			bytes = min(bytes, a.trial.Received)
+		}
+		if a.FromMs >= sinceMs {
+			takenBytes = model.Add(takenBytes, bytes)
+		}
+	}
+	return watchers, takenBytes
 }

@@ -128,8 +128,9 @@ func (t *trial) result(end evidence.TrialEnd, nowMs int64, policy *model.Policy)
 // TrialHistory is how a member's recent trials in one swarm went. It steers later
 // trials, and is no evidence.
 type TrialHistory struct {
-	// Passed counts the trials with no excess, and Usable those with one that a proxy could have.
-	Passed, Usable int64
+	// Usable counts the trials with an excess that a proxy could have, and Passed those since
+	// the last of them that had none.
+	Usable, Passed int64
 	// Fruitless counts the latest trials in a row that were neither, other leechers' doing apart.
 	Fruitless int64
 	// Shown lists the latest witness addresses that replies have named to the member.
@@ -147,10 +148,22 @@ func (h *TrialHistory) Code(c *codec.Coder) {
 	codec.SliceOf(c, &h.Shown, codec.Addr)
 }
 
+// fruitlessMax is how many trials in a row may tell nothing before a swarm is left alone.
+const fruitlessMax = 3
+
+// Settled reports whether more trials here would tell nothing for now. One pass settles it,
+// or two after a usable trial.
+func (h *TrialHistory) Settled() bool {
+	return h.Passed > min(h.Usable, 1) || h.Fruitless >= fruitlessMax
+}
+
+// Promising reports whether trials here have shown an excess, and may go on to.
+func (h *TrialHistory) Promising() bool { return h.Usable > 0 && !h.Settled() }
+
 func (h *TrialHistory) count(result *evidence.Trial) {
 	switch _, usable := result.Multiple(); {
 	case usable:
-		h.Usable, h.Fruitless = h.Usable+1, 0
+		h.Usable, h.Passed, h.Fruitless = h.Usable+1, 0, 0
 	case result.Passed():
 		h.Passed++
 	case !result.Disturbed:

@@ -99,6 +99,17 @@ func (b *Book) TrialHistory(member model.MemberID) TrialHistory {
 	return TrialHistory{}
 }
 
+// Promising yields the members whose TrialHistory is.
+func (b *Book) Promising() iter.Seq[model.MemberID] {
+	return func(yield func(model.MemberID) bool) {
+		for _, s := range b.closed.subjects {
+			if s.Promising() && !yield(s.member) {
+				return
+			}
+		}
+	}
+}
+
 // AssignTrial records a trial on the member's seeder that was heard last, which is nil if
 // there is none or the trial cannot be run. Every number gets exactly one result, so a
 // declined trial is discarded at once. It reports whether the trial stands.

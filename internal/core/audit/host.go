@@ -1,0 +1,67 @@
+package audit
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// sessionsPerWitnessMax bounds the swarms that one witness is sent into at a time.
+const sessionsPerWitnessMax = 32
+
+// host is a live witness host and its load.
+type host struct {
+	*directory.WitnessMachine
+	sessions      int64
+	reservedBytes int64
+	// trials counts its open trials, and proposed those of this round that it could take.
+	trials, proposed int64
+}
+
+// runs reports whether the host knows a kind of task, and can reach one of some endpoints, if any are given.
+func (h *host) runs(kind model.AuditKind, endpoints []netip.AddrPort) bool {
+	return h.Runs(kind) && (len(endpoints) == 0 || slices.ContainsFunc(endpoints, func(e netip.AddrPort) bool { return h.Reaches(e.Addr()) }))
+}
+
+// hasRoom allows a host what its bandwidth budget can fetch in an interval.
+func (h *host) hasRoom(policy *model.Policy) bool {
+	return h.sessions < sessionsPerWitnessMax*int64(len(h.Witnesses)) &&
+		(h.BytesPerSec <= 0 || h.reservedBytes < model.Scale(h.BytesPerSec, policy.IntervalMs, 1000))
+}
+
+// posting is a witness in a swarm, or with no witness a member under audit there.
+type posting struct {
+	infoHash model.InfoHash
+	member   model.MemberID
+	host     model.MachineID
+	witness  string
+}
+
+// chooseWitness draws one that can do a job, and that this round has not sent to its swarm.
+func (r *round) chooseWitness(j *job) (*host, model.Post, bool) {
+	firstHost := r.Random.IntN(len(r.hosts))
+	for i := range r.hosts {
+		h := r.hosts[(firstHost+i)%len(r.hosts)]
+		if !h.hasRoom(r.policy) || !h.runs(j.kind, j.endpoints) {
+			continue
+		}
+		firstPost := r.Random.IntN(len(h.Witnesses))
+		for k := range h.Witnesses {
+			post := h.Witnesses[(firstPost+k)%len(h.Witnesses)]
+			if !r.posted[posting{infoHash: j.infoHash, host: h.ID, witness: post.Name}] {
+				return h, post, true
+			}
+		}
+	}
+	return nil, model.Post{}, false
+}
+
+func (r *round) newAssignment(kind model.AuditKind, hash model.InfoHash, member model.MemberID, h *host, post model.Post) model.Assignment {
+	return model.Assignment{
+		ID: 1 + r.Random.Uint64N(model.AssignmentIDMax), Kind: kind, InfoHash: hash, Member: member,
+		Machine: h.ID, Witness: post.Name, Addr: post.Addr, Period: model.Period{FromMs: r.nowMs},
+		Shown: true, ShownPercent: 100, Seed: r.Random.Uint64N(model.AssignmentIDMax),
+	}
+}

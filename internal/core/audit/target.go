@@ -1,0 +1,120 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/core/window"
+)
+
+const (
+	// auditsMax bounds one member's audits at a time. Derived: that many bets can reach the bar.
+	auditsMax = 24
+	// A member that the judge does not yet suspect is tried like a suspect if one part in
+	// suspectedOneIn of its claims is held, and enclosed if one in enclosedOneIn is. Waiting
+	// for the judge would take most of a day. Both are fitted in simulation.
+	suspectedOneIn = 40
+	enclosedOneIn  = 5
+	// restIntervals is the time between the trials of a member with less held than that.
+	restIntervals = 4
+	// enclosedSeedersMin is how many seeders a swarm needs to spare one.
+	enclosedSeedersMin = 4
+	// servingJobsMax bounds one suspect's serving audits in a round.
+	servingJobsMax = 2
+	// A swarm in which a member claimed more than it served gets idleAuditsMax serving audits
+	// before the horizon, and any other one. Where others leech too it gets busyAuditsMax.
+	idleAuditsMax = 4
+	busyAuditsMax = 2
+)
+
+// target is a member that may be worth auditing.
+type target struct {
+	ledger.Target
+	ordered    bool // by staff
+	passkey    model.PasskeyTag
+	candidates []torrent.Candidate
+}
+
+// open reports whether audits can still change anything.
+func (t *target) open() bool { return t.ordered || t.Standing != judge.Convicted }
+
+// accused reports whether more than held bytes speak against the member.
+func (t *target) accused() bool { return t.ordered || t.Usable || t.Standing == judge.Suspect }
+
+// suspected reports whether the member is tried in all its swarms at once.
+func (t *target) suspected() bool { return t.accused() || t.Held > t.Judged/suspectedOneIn }
+
+// trialsWanted returns how many trials may be open.
+func (r *round) trialsWanted(t *target) int {
+	switch {
+	case t.Bets == conviction.AtBar && t.passkey == t.Stopped:
+		return 0 // no bet under this passkey can add anything
+	case t.suspected() && t.Bets != conviction.Proven:
+		return auditsMax
+	case t.Due || t.Held > 0 && r.nowMs-t.TriedAtMs >= restIntervals*r.policy.IntervalMs:
+		return 1
+	}
+	return 0
+}
+
+// proposeAudits proposes at most one audit in each of a member's swarms.
+func (r *round) proposeAudits(t *target) {
+	slices.SortStableFunc(t.candidates, func(a, b torrent.Candidate) int { return torrent.CompareCandidates(&a, &b, r.freshSinceMs()) })
+	trials, servings, room := r.trialsWanted(t), 1, auditsMax
+	if t.suspected() {
+		servings = servingJobsMax
+	}
+	// Honest members in a ring's swarms have bytes held too. One pass in a fresh swarm ends their enclosure.
+	cleared := slices.ContainsFunc(t.candidates, func(c torrent.Candidate) bool {
+		return c.SwarmAtMs > r.freshSinceMs() && c.Trials.Passed > 0 && c.Trials.Usable == 0
+	})
+	enclose := t.accused() || t.Held > t.Judged/enclosedOneIn && !cleared
+	for i := 0; i < len(t.candidates) && room > 0; i++ {
+		c := &t.candidates[i]
+		enclosed := enclose && r.canEnclose(c)
+		// A serving audit comes once trials have nothing more to tell.
+		servingFirst := c.Trials.Settled() && r.wantsServing(c)
+		switch {
+		case c.Audited:
+			room--
+		case trials > 0 && !servingFirst && r.wantsTrial(t, c, enclosed):
+			r.proposeTrial(t, c, enclosed)
+			trials, room = trials-1, room-1
+		case servings > 0 && !c.Trials.Promising() && r.wantsServing(c):
+			r.proposeServing(t, c)
+			servings, room = servings-1, room-1
+		}
+	}
+}
+
+func (r *round) canEnclose(c *torrent.Candidate) bool {
+	return c.SwarmAtMs > r.freshSinceMs() && c.Left == 0 && c.Swarm.Seeders >= enclosedSeedersMin &&
+		(c.Enclosed || c.Swarm.Leechers <= window.EnclosedLeechersMax)
+}
+
+func (r *round) wantsTrial(t *target, c *torrent.Candidate, enclosed bool) bool {
+	// Without the private flag, peers that the tracker never sees find the member by DHT.
+	file := r.torrents[c.InfoHash]
+	if file == nil || !file.IsPrivate() || min(file.Size, file.PieceLength) < model.TrialBytesMax || !c.Seeds || c.Watched {
+		return false
+	}
+	// A trial is how the member's shard learns of a new passkey, so any swarm will do.
+	if t.Bets == conviction.AtBar && !c.Trials.Promising() {
+		return r.nowMs-t.TriedAtMs >= restIntervals*r.policy.IntervalMs
+	}
+	return (enclosed || !c.Contested) && (t.ordered || t.Due && !t.suspected() || !c.Trials.Settled())
+}
+
+func (r *round) wantsServing(c *torrent.Candidate) bool {
+	switch {
+	case r.torrents[c.InfoHash] == nil:
+		return false
+	case c.Seeds && !c.Contested:
+		return c.Audits.Idle <= c.Audits.Excessive && c.Audits.Idle < idleAuditsMax
+	}
+	return c.RoseAtMs == c.HeardAtMs && c.Uploaded > 0 && c.Audits.Busy < busyAuditsMax
+}

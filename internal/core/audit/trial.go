@@ -1,0 +1,66 @@
+package audit
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+// trialsPerHostMax bounds a witness host's open trials, at half the tasks that it accepts.
+const trialsPerHostMax = 2048
+
+// trial is a closed audit before it has its number, its host and its draw.
+type trial struct {
+	*torrent.Candidate
+	passkey           model.PasskeyTag
+	enclosed, routine bool
+	number            uint64
+}
+
+func (r *round) proposeTrial(t *target, c *torrent.Candidate, enclosed bool) {
+	// A number that no host takes would count as a missing trial.
+	i := slices.IndexFunc(r.hosts, func(h *host) bool { return h.trials+h.proposed < trialsPerHostMax && h.runs(model.AuditTrial, c.Addrs) })
+	if i < 0 {
+		return
+	}
+	r.hosts[i].proposed++
+	r.posted[posting{infoHash: c.InfoHash, member: c.Member}] = true
+	r.trials = append(r.trials, trial{Candidate: c, passkey: t.passkey, enclosed: enclosed, routine: !t.suspected() && t.Held == 0})
+}
+
+func (r *round) assignTrials() {
+	for i := range r.trials {
+		t := &r.trials[i]
+		if t.number == 0 {
+			continue
+		}
+		h := r.trialHost(t)
+		h.trials++
+		a := r.newAssignment(model.AuditTrial, t.InfoHash, t.Member, h, h.Witnesses[r.Random.IntN(len(h.Witnesses))])
+		a.ToMs = r.nowMs + r.policy.TrialIntervalMs()
+		a.Number, a.Passkey, a.Enclosed, a.Routine = t.number, t.passkey, t.enclosed, t.routine
+		a.TakeBytes = model.TrialBytesMin << r.Random.IntN(model.TrialSizes)
+		r.assignments = append(r.assignments, a)
+	}
+}
+
+// trialHost gives a member's trials to the hosts in turn, since the bar leaves out the two
+// with the most wins. It passes over a host that is full or that this peer has been shown,
+// while there is another: Transmission dials no new port at an address that it knows.
+func (r *round) trialHost(t *trial) *host {
+	able := slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return !h.runs(model.AuditTrial, t.Addrs) })
+	turn := int((model.Mix(uint64(t.Member))>>1 + t.number) % uint64(len(able)))
+	able = slices.Concat(able[turn:], able[:turn])
+	drawback := func(h *host) (drawback int) {
+		if h.trials >= trialsPerHostMax {
+			drawback += 2
+		}
+		if slices.ContainsFunc(h.Addrs(), func(addr netip.Addr) bool { return slices.Contains(t.Trials.Shown, addr) }) {
+			drawback++
+		}
+		return drawback
+	}
+	return slices.MinFunc(able, func(a, b *host) int { return drawback(a) - drawback(b) })
+}

@@ -1,0 +1,137 @@
+package torrent
+
+import (
+	"net/netip"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/window"
+)
+
+// SurveyRequest is Survey's request.
+type SurveyRequest struct {
+	// Draw is how many peers to draw at random, by Seed.
+	Draw int
+	Seed uint64
+	// Crowds are the swarms with leechers that began after FreshSinceMs, and Ordered.
+	FreshSinceMs int64
+	Ordered      []WatchOrder
+}
+
+// Code implements codec.Value.
+func (r *SurveyRequest) Code(c *codec.Coder) {
+	codec.Int(c, &r.Draw)
+	codec.Uint(c, &r.Seed)
+	codec.Int(c, &r.FreshSinceMs)
+	codec.Slice(c, &r.Ordered)
+}
+
+// WatchOrder names a torrent that staff have had watched since a time.
+type WatchOrder struct {
+	InfoHash model.InfoHash
+	SinceMs  int64
+}
+
+// Code implements codec.Value.
+func (o *WatchOrder) Code(c *codec.Coder) {
+	o.InfoHash.Code(c)
+	codec.Int(c, &o.SinceMs)
+}
+
+// SurveyReply is what the audit planner learns from one shard, before it asks for any member.
+type SurveyReply struct {
+	SpendReply
+	// Trials counts each witness host's open trials.
+	Trials map[model.MachineID]int64
+	// Promising lists members whose trials in some swarm lately had a usable excess. Their
+	// own shard hears of that only when the window is final.
+	Promising []model.MemberID
+	// Drawn holds seeders drawn at random, and Free members whose recent downloads cost them
+	// nothing and that have not shown that they hold the data.
+	Drawn, Free []Candidate
+	Crowds      []Crowd
+}
+
+// Code implements codec.Value.
+func (r *SurveyReply) Code(c *codec.Coder) {
+	r.SpendReply.Code(c)
+	codec.Map(c, &r.Trials, codec.Uint[model.MachineID], codec.Int[int64])
+	codec.Slice(c, &r.Promising)
+	codec.Slice(c, &r.Drawn)
+	codec.Slice(c, &r.Free)
+	codec.Slice(c, &r.Crowds)
+}
+
+// CandidatesRequest is FindCandidates' request.
+type CandidatesRequest struct {
+	Members []model.MemberID
+	// Limit bounds the candidates of one member.
+	Limit        int
+	FreshSinceMs int64
+}
+
+// Code implements codec.Value.
+func (r *CandidatesRequest) Code(c *codec.Coder) {
+	codec.Slice(c, &r.Members)
+	codec.Int(c, &r.Limit)
+	codec.Int(c, &r.FreshSinceMs)
+}
+
+// Candidates is FindCandidates' reply.
+type Candidates = codec.List[Candidate, *Candidate]
+
+// Candidate is a member's presence in a swarm, as a place for an audit.
+type Candidate struct {
+	Member    model.MemberID
+	InfoHash  model.InfoHash
+	Addrs     []netip.AddrPort
+	SwarmAtMs int64 // when the swarm began
+	HeardAtMs int64
+	RoseAtMs  int64 // when its counters last changed
+	Uploaded  int64
+	Left      int64
+	// Seeds is set if it wants nothing more.
+	Seeds bool
+	// Contested is set when the member has someone other than an auditor to upload to.
+	Contested bool
+	Audited   bool
+	Enclosed  bool
+	Watched   bool
+	// Swarm is the size of the swarm, without witnesses.
+	Swarm  model.Counts
+	Trials window.TrialHistory
+	Audits window.AuditHistory
+}
+
+// Code implements codec.Value.
+func (p *Candidate) Code(c *codec.Coder) {
+	p.Member.Code(c)
+	p.InfoHash.Code(c)
+	codec.SliceOf(c, &p.Addrs, codec.AddrPort)
+	for _, n := range [...]*int64{&p.SwarmAtMs, &p.HeardAtMs, &p.RoseAtMs, &p.Uploaded, &p.Left} {
+		codec.Int(c, n)
+	}
+	codec.Flags(c, &p.Seeds, &p.Contested, &p.Audited, &p.Enclosed, &p.Watched)
+	p.Swarm.Code(c)
+	p.Trials.Code(c)
+	p.Audits.Code(c)
+}
+
+// Crowd is a swarm that a witness could watch.
+type Crowd struct {
+	InfoHash model.InfoHash
+	// Leechers and Watches count those that ever came, and Watchers those that are there.
+	Leechers int64
+	Watches  int64
+	Watchers int64
+	// TakenBytes is what watchers have taken since the order, if there is one, or still may.
+	TakenBytes int64
+}
+
+// Code implements codec.Value.
+func (cr *Crowd) Code(c *codec.Coder) {
+	cr.InfoHash.Code(c)
+	for _, n := range [...]*int64{&cr.Leechers, &cr.Watches, &cr.Watchers, &cr.TakenBytes} {
+		codec.Int(c, n)
+	}
+}
