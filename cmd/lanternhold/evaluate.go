@@ -21,10 +21,11 @@ type evaluateCommand struct {
 	Subjects []string `arg:"" optional:"" help:"Scenarios, or traces (*.jsonl, *.jsonl.gz) with their truth beside them."`
 	Targets  string   `placeholder:"DIR" help:"Measure every target instead, on all scenarios and on the recorded traces in DIR."`
 	scenarioFlags
-	Seeds    uint64        `default:"1" help:"How many seeds to play, from --seed up."`
-	Window   time.Duration `default:"30m" help:"Length of a scoring window, for traces."`
-	Interval time.Duration `default:"30m" help:"Announce interval, for traces."`
-	Plots    string        `placeholder:"DIR" help:"Draw scores, credit and time to detection into DIR."`
+	Seeds      uint64        `default:"1" help:"How many seeds to play, from --seed up."`
+	BarMembers int64         `help:"Set the bar for conviction as on a site of this many members."`
+	Window     time.Duration `default:"30m" help:"Length of a scoring window, for traces."`
+	Interval   time.Duration `default:"30m" help:"Announce interval, for traces."`
+	Plots      string        `placeholder:"DIR" help:"Draw scores, credit and time to detection into DIR."`
 }
 
 func (c *evaluateCommand) Run(ctx context.Context) error {
@@ -67,21 +68,21 @@ func (c *evaluateCommand) jobs() ([]evaluate.Job, error) {
 	case (c.Targets == "") == (len(c.Subjects) == 0):
 		return nil, errors.New("name either some traces or scenarios, or --targets; `lanternhold simulate` lists the scenarios")
 	case c.Targets != "" && c.scenarioFlags != scenarioFlags{Seed: c.Seed}:
-		return nil, errors.New("targets: are measured on the scenarios as they are, without --members, --duration or --audits")
+		return nil, errors.New("targets: are measured on the scenarios as they are, without --members, --duration, --witness-hosts or --audits")
 	case c.Targets != "":
 		return evaluate.TargetJobs(c.Targets, seeds)
 	}
 	var jobs []evaluate.Job
 	for _, subject := range c.Subjects {
 		if strings.Contains(subject, ".") {
-			jobs = append(jobs, evaluate.Job{Trace: subject, WindowMs: c.Window.Milliseconds(), IntervalMs: c.Interval.Milliseconds()})
+			jobs = append(jobs, evaluate.Job{Trace: subject, WindowMs: c.Window.Milliseconds(), IntervalMs: c.Interval.Milliseconds(), BarMembers: c.BarMembers})
 			continue
 		}
 		scenario, err := c.find(subject)
 		if err != nil {
 			return nil, err
 		}
-		jobs = append(jobs, seeds.Jobs(evaluate.Job{Scenario: scenario, Audits: c.Audits})...)
+		jobs = append(jobs, seeds.Jobs(evaluate.Job{Scenario: scenario, Audits: c.Audits, BarMembers: c.BarMembers})...)
 	}
 	return jobs, nil
 }

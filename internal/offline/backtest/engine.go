@@ -18,6 +18,8 @@ var Layout = machine.Layout{TorrentShards: 4, MemberShards: 4}
 // Options configures an Engine.
 type Options struct {
 	WindowMs, IntervalMs int64
+	// BarMembers sets the bar for conviction as on a site of that many members, if the trace has fewer.
+	BarMembers int64
 	// Parallel works on the shards side by side, with the same result. The hooks
 	// are then called concurrently.
 	Parallel bool
@@ -63,6 +65,7 @@ func New(options Options) (*Engine, error) {
 		return nil, err
 	}
 	policy := model.DefaultPolicy(options.WindowMs, options.IntervalMs)
+	policy.Members = max(policy.Members, options.BarMembers)
 	policy.CompactHistory = options.Archives != nil // packing changes no result, and would keep steps from OnStep
 	e := &Engine{
 		options:        options,

@@ -23,6 +23,8 @@ func (e *Engine) Feed(line *trace.Line) error {
 		return e.Announce(line, nil)
 	case trace.TypeWitnessJoin, trace.TypeWitnessReport:
 		return e.witness(line)
+	case trace.TypeTrialReport:
+		return e.trialReport(line)
 	case trace.TypeAssignment:
 		if err := e.arrive(line, line.Assignment.InfoHash); err != nil {
 			return err
@@ -114,6 +116,17 @@ func (e *Engine) witness(line *trace.Line) error {
 	if refusal, ok := errors.AsType[*machine.Refusal](err); ok && refusal.Kind == machine.Conflict {
 		return nil // past its host's quota, as it would have been on a cluster
 	}
+	return blame(line, err)
+}
+
+func (e *Engine) trialReport(line *trace.Line) error {
+	if err := e.arrive(line, line.Witness.InfoHash); err != nil {
+		return err
+	}
+	if line.Witness.Machine == 0 {
+		return line.Errorf("machine", "is missing")
+	}
+	_, err := torrent.Witness.Call(&e.host, Layout.TorrentGroup(line.Witness.InfoHash), &torrent.WitnessEvents{line.Witness})
 	return blame(line, err)
 }
 

@@ -17,8 +17,11 @@ var (
 	}
 	// nuisances hold up everyone's credit, and framings are out to convict their victims.
 	nuisances = []string{"spoilers", "deniers"}
-	framings  = []string{"probed", "stalked", "slandered", "besieged", "besieged-new"}
-	attacks   = slices.Concat(framings, exploits, nuisances, []string{flaky})
+	framings  = []string{
+		"besieged", "besieged-new", "censored", "stolen", "stolen-proxy", "stolen-neighbour", "impostor", "guessed", "queued",
+		"split-route", "stalled", "stalked", "probed", "slandered", "slandered-2",
+	}
+	attacks = slices.Concat(framings, exploits, nuisances, []string{flaky})
 )
 
 // flaky has cheats being convicted while reports go missing, which no storm has.

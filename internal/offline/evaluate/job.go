@@ -24,6 +24,8 @@ type Job struct {
 	Seed     uint64
 	// Audits puts the audit planner in the loop.
 	Audits bool
+	// BarMembers sets the bar for conviction as on a site of that many members.
+	BarMembers int64
 	// truthful plays the scenario with the lies left out, for comparison.
 	truthful bool
 }
@@ -49,7 +51,7 @@ func (j *Job) Do(ctx context.Context, progress func(float64)) (*Run, error) {
 		run:     &Run{Job: *j, baselines: map[windowKey]baseline{}},
 		members: map[model.MemberID]*Member{},
 	}
-	options := backtest.Options{WindowMs: j.WindowMs, IntervalMs: j.IntervalMs, OnWindow: c.window, OnStep: c.step}
+	options := backtest.Options{WindowMs: j.WindowMs, IntervalMs: j.IntervalMs, BarMembers: j.BarMembers, OnWindow: c.window, OnStep: c.step}
 	play := c.readFile
 	if j.Trace == "" {
 		play = c.simulate
@@ -127,6 +129,10 @@ func (c *collector) simulate(
 		return nil, nil, fmt.Errorf("seed %d: %w", job.Seed, err)
 	}
 	c.run.Period, c.run.MovedBytes, c.run.WitnessBytes = outcome.Period, outcome.MovedBytes, outcome.WitnessBytes
+	c.run.Trials = outcome.Trials
+	for id, atMs := range outcome.BarAtMs {
+		c.member(id).BarAtMs = atMs
+	}
 	results, err := engine.Finish()
 	return outcome.Members, results, err
 }

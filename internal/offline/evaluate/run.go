@@ -32,6 +32,8 @@ type Run struct {
 	Period model.Period
 	// MovedBytes is all payload, and WitnessBytes the part that witnesses took.
 	MovedBytes, WitnessBytes int64
+	// Trials counts the closed audits.
+	Trials int64
 	// WindowsMissingReports were sealed without an expected witness report, and
 	// GuiltyMissingReports counts the guilty verdicts in them.
 	WindowsMissingReports, GuiltyMissingReports int64
@@ -51,7 +53,9 @@ type Member struct {
 	Claimed, Verdicts int64
 	// Confidence is the highest that any of its verdicts stated.
 	Confidence float64
-	By         [ruleCount]Result
+	// BarAtMs is when its bets first reached the bar, or zero.
+	BarAtMs int64
+	By      [ruleCount]Result
 }
 
 // Result is one rule's conclusion.

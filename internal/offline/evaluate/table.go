@@ -58,7 +58,8 @@ func WriteTables(w io.Writer, runs []*Run) error {
 	var rules table
 	rules.row("trace", "rule", "honest convicted", "honest credited", "liars flagged", "fake credited")
 	for _, set := range bySubject(runs) {
-		title := fmt.Sprintf("%s (runs: %d, witnesses took %s of the bytes)", set[0].subject(), len(set), witnessShare(set))
+		title := fmt.Sprintf("%s (runs: %d, witnesses took %s of the bytes, %.1f trials a member and day)",
+			set[0].subject(), len(set), witnessShare(set), trialsPerMemberDay(set))
 		if err := roleTable(set).write(w, title); err != nil {
 			return err
 		}
@@ -79,11 +80,11 @@ func roleTable(runs []*Run) table {
 	}
 	var t table
 	t.row("role", "members", "convicted", "suspect", "real credited", "fake credited",
-		"convicted after", "in time", "verdicts", "past 0.1", "0.01", "0.001")
+		"convicted after", "in time", "at the bar", "in time", "verdicts", "past 0.1", "0.01", "0.001")
 	for _, group := range slices.Sorted(maps.Keys(groups)) {
 		sum := tallyOf(runs, Product, func(m *Member) bool { return m.group() == group })
 		t.row(printable(group), sum.members, sum.convicted, sum.suspect, sum.real, sum.fake,
-			sum.medianDetection(), sum.inTime, sum.verdicts, sum.passed[0], sum.passed[1], sum.passed[2])
+			sum.medianDetection(), sum.inTime, sum.atBar, sum.barInTime, sum.verdicts, sum.passed[0], sum.passed[1], sum.passed[2])
 	}
 	return t
 }

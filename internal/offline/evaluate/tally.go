@@ -35,7 +35,7 @@ func (s share) percent() float64 { return 100 * s.part / s.whole }
 
 // tally sums up what one rule did to some members.
 type tally struct {
-	members, convicted, suspect, verdicts int64
+	members, convicted, atBar, suspect, verdicts int64
 	// real and fake are the credited shares of those bytes. A cheat's credit counts
 	// as fake only where it exceeds what the cheat really sent.
 	real, fake share
@@ -43,7 +43,9 @@ type tally struct {
 	flagged share
 	// inTime is the share of liars convicted within a day or ten swarms, whichever
 	// is later, among those for whom that time came before the run ended.
-	inTime      share
+	inTime share
+	// barInTime is the same for reaching the bar.
+	barInTime   share
 	detectionMs []float64
 	// passed is, for each alpha, the share whose confidence ever reached 1-alpha.
 	passed [len(alphas)]share
@@ -72,6 +74,9 @@ func (t *tally) add(run *Run, m *Member, rule Rule) {
 	} else if result.Standing == judge.Suspect {
 		t.suspect++
 	}
+	if m.BarAtMs != 0 || convicted {
+		t.atBar++
+	}
 	if m.Verdicts > 0 {
 		for i, alpha := range alphas {
 			t.passed[i].count(m.Confidence >= 1-alpha)
@@ -88,7 +93,9 @@ func (t *tally) add(run *Run, m *Member, rule Rule) {
 		t.detectionMs = append(t.detectionMs, float64(run.detectionMs(m, rule)))
 	}
 	if dueMs := max(m.FirstLieAtMs+model.DayMs, m.TenthSwarmAtMs); m.TenthSwarmAtMs != 0 && dueMs <= run.Period.ToMs {
-		t.inTime.count(convicted && result.ConvictedAtMs <= dueMs)
+		inTime := convicted && result.ConvictedAtMs <= dueMs
+		t.inTime.count(inTime)
+		t.barInTime.count(inTime || m.BarAtMs != 0 && m.BarAtMs <= dueMs)
 	}
 }
 
@@ -120,4 +127,12 @@ func witnessShare(runs []*Run) share {
 		taken.add(run.WitnessBytes, run.MovedBytes)
 	}
 	return taken
+}
+
+func trialsPerMemberDay(runs []*Run) float64 {
+	var trials share
+	for _, run := range runs {
+		trials.add(run.Trials*model.DayMs, int64(len(run.Members))*run.Period.LengthMs())
+	}
+	return trials.part / max(1, trials.whole)
 }

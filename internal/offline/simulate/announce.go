@@ -117,7 +117,7 @@ func (w *world) compose(p *peer, event model.Event) *request {
 	r.composed = r.real
 	claimed := r.real.uploaded + r.invented
 	if p.client.countsBlockHeads {
-		claimed += r.real.uploaded / blockBytes * 13
+		claimed += r.real.uploaded / blockBytes * blockHeadBytes
 	}
 	req := &request{peer: p, run: r, timer: r.timer, claim: claim{claimed, r.real.uploaded, r.invented}}
 	req.announce = model.Announce{
@@ -153,6 +153,9 @@ func (w *world) send(req *request) {
 
 func (w *world) arrive(req *request) {
 	p := req.peer
+	if w.lockedOut(p.member) {
+		return
+	}
 	line := trace.Line{Type: trace.TypeAnnounce, AtMs: w.nowMs, Announce: req.announce}
 	if p.addr6.IsValid() {
 		line.Announce.Addr, line.Announce.NumWant = p.addr6, 0

@@ -35,6 +35,9 @@ type auditor struct {
 	plansAtMs int64
 	// begun holds the stays of the errands that the latest poll listed.
 	begun map[uint64]*peer
+	// trials holds those that it listed, in order of first listing.
+	trials   []*trial
+	assigned bool
 }
 
 func newAuditor(w *world, engine *backtest.Engine) *auditor {
@@ -70,10 +73,27 @@ func (a *auditor) place() error {
 			return fmt.Errorf("planner: %w", err)
 		}
 		for i := range assignments {
-			w.write(&trace.Line{Type: trace.TypeAssignment, AtMs: w.nowMs, Assignment: &assignments[i]})
+			a.noteAssignment(&assignments[i])
+		}
+		if err := a.attendToCases(); err != nil {
+			return err
 		}
 	}
 	return a.fetchErrands()
+}
+
+func (a *auditor) noteAssignment(assignment *model.Assignment) {
+	w := a.world
+	line := trace.Line{Type: trace.TypeAssignment, AtMs: w.nowMs, Assignment: assignment}
+	w.write(&line)
+	if !a.assigned {
+		// The shard has it already. The engine learns from it that this trace has assignments.
+		a.assigned = true
+		w.fail(a.engine.Feed(&line))
+	}
+	if assignment.Kind == model.AuditTrial {
+		w.trials++
+	}
 }
 
 // uploadFiles does what a site does, since witnesses go only where they can check pieces.
@@ -81,7 +101,7 @@ func (a *auditor) uploadFiles() error {
 	for ; a.filed < len(a.world.swarms); a.filed++ {
 		s := a.world.swarms[a.filed]
 		a.swarms[s.InfoHash] = s
-		file := directory.File{InfoHash: s.InfoHash, Size: s.Size, PieceLength: s.PieceLength}
+		file := directory.File{InfoHash: s.InfoHash, Size: s.Size, PieceLength: s.PieceLength, Privacy: directory.Private}
 		if err := directory.PutFile.Do(a.engine.Caller(), directory.Act{}, &file); err != nil {
 			return err
 		}
@@ -103,7 +123,8 @@ func (a *auditor) offerMachines() error {
 				return err
 			}
 		}
-		if _, err := directory.Heartbeat.Call(a.engine.Caller(), machine.Directory, &beat); err != nil {
+		lease := directory.LeaseRequest{Beat: beat, Status: model.HostStatus{Process: "simulated", Level: model.LevelMax}}
+		if _, err := directory.RenewLease.Call(a.engine.Caller(), machine.Directory, &lease); err != nil {
 			return err
 		}
 	}
@@ -112,6 +133,10 @@ func (a *auditor) offerMachines() error {
 
 func (a *auditor) fetchErrands() error {
 	begun := make(map[uint64]*peer, len(a.begun))
+	running := make(map[uint64]*trial, len(a.trials))
+	for _, t := range a.trials {
+		running[t.task.ID], t.withdrawn = t, true
+	}
 	for crew := range slices.Chunk(a.world.witnesses, witnessesPerMachine) {
 		for _, group := range backtest.Layout.TorrentGroups() {
 			errands, err := torrent.Errands.Call(a.engine.Caller(), group, &torrent.ErrandsRequest{Machine: crew[0].machine})
@@ -119,26 +144,49 @@ func (a *auditor) fetchErrands() error {
 				return err
 			}
 			for i := range errands {
-				begun[errands[i].ID] = a.carryOut(crew, &errands[i])
+				switch errand := &errands[i]; {
+				case errand.Kind != model.AuditTrial:
+					begun[errand.ID] = a.carryOut(witnessOf(crew, errand), errand)
+				case running[errand.ID] != nil:
+					running[errand.ID].withdrawn = false
+				default:
+					a.beginTrial(witnessOf(crew, errand), errand)
+				}
 			}
 		}
 	}
 	a.begun = begun
+	a.trials = slices.DeleteFunc(a.trials, func(t *trial) bool {
+		if t.withdrawn {
+			a.world.endIfIdle(t)
+		}
+		return t.withdrawn
+	})
 	return nil
+}
+
+func witnessOf(crew []*witness, errand *model.Errand) *witness {
+	return crew[slices.IndexFunc(crew, func(v *witness) bool { return v.name == errand.Witness })]
+}
+
+func (a *auditor) beginTrial(v *witness, errand *model.Errand) {
+	t := a.world.beginTrial(v, a.swarms[errand.InfoHash], errand)
+	a.trials = append(a.trials, t)
+	for _, tell := range a.world.onTrial {
+		tell(t)
+	}
 }
 
 // carryOut begins an errand if it is new, and dials its endpoints. It returns nil
 // while the witness is still in that swarm on another errand.
-func (a *auditor) carryOut(crew []*witness, errand *model.Errand) *peer {
+func (a *auditor) carryOut(v *witness, errand *model.Errand) *peer {
 	w, p := a.world, a.begun[errand.ID]
 	if p == nil {
-		v := crew[slices.IndexFunc(crew, func(v *witness) bool { return v.name == errand.Witness })]
 		p = w.visit(v, a.swarms[errand.InfoHash], errand.ToMs, errand.TakeBytes, errand.ID)
 	}
 	if p == nil {
 		return nil
 	}
-	p.stay.closed, p.stay.audited = errand.Kind == model.AuditClosed, errand.Dial
 	for _, addr := range errand.Dial {
 		w.dial(p, addr)
 	}

@@ -20,3 +20,10 @@ func vouchedFakers(w *world) {
 		})
 	}
 }
+
+// silentHost would shield cheats by never reporting its trials.
+func silentHost(w *world) {
+	for _, v := range w.witnesses[:witnessesPerMachine] {
+		v.silent = true
+	}
+}

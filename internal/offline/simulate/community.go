@@ -1,6 +1,9 @@
 package simulate
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 // The community keeps Lanternhold's proportions at any size.
 const (
@@ -16,7 +19,7 @@ const (
 // draw a crowd, and home computers that are switched off at night.
 func community(w *world) {
 	w.enrol()
-	w.hire(max(witnessMachinesMin, w.Members/membersPerWitnessMachine))
+	w.hire(cmp.Or(w.WitnessHosts, max(witnessMachinesMin, w.Members/membersPerWitnessMachine)))
 	members := float64(w.Members)
 	for range int(oldTorrentsPerMember * members) {
 		w.catalogue = append(w.catalogue, w.newSwarm(w.torrentBytes(), false))

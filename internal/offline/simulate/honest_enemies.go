@@ -6,12 +6,15 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// victimTorrents is how many more old torrents a victim seeds. A conviction needs several.
-const victimTorrents = 12
+const (
+	// victimTorrents is how many more old torrents a victim seeds, in each of which it can be tried.
+	victimTorrents = 12
+	victimPercent  = 5
+)
 
 // victims recruits honest seeders whom someone wants convicted.
 func (w *world) victims(name string) []*member {
-	victims := w.hardCases(name, w.percent(1))
+	victims := w.hardCases(name, w.percent(victimPercent))
 	for _, m := range victims {
 		m.reachable = true
 		for range victimTorrents {
@@ -35,29 +38,61 @@ func (w *world) pesterAtFirst(m *member) {
 	}
 }
 
-// probedSeeders have an enemy who knows every witness, and offers each a
-// handshake for the victim's torrents. If one answers, an audit has drawn a
-// witness, and the enemy downloads from the victim at once.
+// probedSeeders have an enemy who knows when and where each trial runs, and downloads from
+// the victim at once: a block, or much more.
 func probedSeeders(w *world) {
-	victims := w.victims("probed")
+	w.onTrialOf(w.victims("probed"), func(p *peer) { w.pester(p, anyOf(w, []int64{blockBytes, blockBytes, 20 * mB})) })
+}
+
+// guessedSeeders have the same enemy, who takes twice a guess at the length of the request.
+// That keeps every trial usable, and is the best that anyone can do without the draw.
+func guessedSeeders(w *world) {
+	w.onTrialOf(w.victims("guessed"), func(p *peer) { w.pester(p, 2*model.TrialBytesMin<<w.between(0, model.TrialSizes)) })
+}
+
+// onTrialOf has the victims audited, and tells of each of their peers that a trial begins on.
+func (w *world) onTrialOf(victims []*member, tell func(*peer)) {
 	for _, m := range victims {
 		w.pesterAtFirst(m)
 	}
-	enemy := w.newHost()
-	w.onErrand = append(w.onErrand, func(visitor *peer) {
-		if visitor.refuses(visitor, &peer{member: enemy}) {
-			return
-		}
-		for _, m := range victims {
-			if p := m.peerIn(visitor.swarm); p != nil {
-				w.pester(p, 20*mB)
-			}
+	w.onTrial = append(w.onTrial, func(t *trial) {
+		if m := w.members[t.task.Member-1]; slices.Contains(victims, m) && m.peerIn(t.visitor.swarm) != nil {
+			tell(m.peerIn(t.visitor.swarm))
 		}
 	})
 }
 
+// censoredSeeders have a day of peace. Then an enemy takes a little, unannounced, before every
+// other announce. If the victim's upload on the site shows less than a large request besides,
+// the enemy announces as a leecher for a second, in the hope that the trial is discarded.
+func censoredSeeders(w *world) {
+	for _, m := range w.victims("censored") {
+		enemy := w.hardCases("censor", 1)[0]
+		enemy.abstains, enemy.refuses = true, always
+		w.after(day, func() {
+			w.pesterAtFirst(m)
+			seen, baited := map[*run]int64{}, map[*run]bool{}
+			m.hears = func(p *peer) {
+				rise := p.run.composed.toWitnesses - seen[p.run]
+				seen[p.run] += rise
+				baited[p.run] = !baited[p.run]
+				switch {
+				case !p.complete():
+				case baited[p.run]:
+					w.pester(p, 2*model.TrialBytesMax)
+				case rise < model.TrialBytesMax:
+					w.download(enemy, p.swarm, 0)
+					if visit := enemy.peerIn(p.swarm); visit != nil {
+						w.after(second, func() { w.leave(visit) })
+					}
+				}
+			}
+		})
+	}
+}
+
 // stalkedSeeders have an enemy who reads their upload on the site's peer lists. A
-// rise that it did not cause shows an audit's draw, and it downloads as much again.
+// rise that it did not cause shows an audit's draw, and it downloads twice as much.
 func stalkedSeeders(w *world) {
 	for _, m := range w.victims("stalked") {
 		w.pesterAtFirst(m)
@@ -89,18 +124,34 @@ func besiegedSeeders(name string, peaceShare float64) func(*world) {
 	}
 }
 
-// slanderedSeeders have an enemy who runs one of the witness machines. It reports
-// that they sent it nothing, and downloads from them now and then, unannounced.
-func slanderedSeeders(w *world) {
-	victims := w.victims("slandered")
-	for _, m := range victims {
-		w.pesterAtFirst(m)
-		w.after(hour, func() { w.repeat(10*minute, func() { w.pester(anyOf(w, m.peers), mB) }) })
-	}
-	for _, v := range w.witnesses[:witnessesPerMachine] {
-		v.edits = func(seen *model.Sighting) {
-			if slices.ContainsFunc(victims, func(m *member) bool { return m.addr.Addr() == seen.Addr.Addr() }) {
-				seen.Received, seen.Pieces, seen.UnchokedMs = 0, nil, 0
+// slanderedSeeders have an enemy who runs some of the witness hosts. In a trial those ask for
+// three times the drawn length, which wins every bet, and otherwise they report that the victim
+// sent nothing. The enemy also guesses at the other hosts' draws, to keep the victim on trial.
+func slanderedSeeders(name string, hosts int) func(*world) {
+	return func(w *world) {
+		victims := w.victims(name)
+		liars := w.witnesses[:hosts*witnessesPerMachine]
+		for _, m := range victims {
+			w.pesterAtFirst(m)
+			w.after(hour, func() { w.repeat(2*hour, func() { w.pester(anyOf(w, m.peers), mB) }) })
+		}
+		w.onTrial = append(w.onTrial, func(t *trial) {
+			m := w.members[t.task.Member-1]
+			if p := m.peerIn(t.visitor.swarm); p != nil && slices.Contains(victims, m) && !slices.Contains(liars, t.visitor.witness) {
+				w.pester(p, 2*model.TrialBytesMin<<w.between(0, model.TrialSizes))
+			}
+		})
+		for _, v := range liars {
+			v.asks = func(p *peer, drawn int64) int64 {
+				if slices.Contains(victims, p.member) {
+					return 3 * drawn
+				}
+				return drawn
+			}
+			v.edits = func(seen *model.Sighting) {
+				if slices.ContainsFunc(victims, func(m *member) bool { return m.addr.Addr() == seen.Addr.Addr() }) {
+					seen.Received, seen.Pieces, seen.UnchokedMs = 0, nil, 0
+				}
 			}
 		}
 	}

@@ -36,6 +36,8 @@ type link struct {
 func (w *world) dial(p *peer, addr netip.AddrPort) {
 	if remote := p.swarm.listening[addr]; remote != nil {
 		w.connect(p, remote)
+	} else if t := w.trialPorts[addr]; t != nil {
+		w.callTrial(t, p)
 	}
 }
 

@@ -22,6 +22,7 @@ type member struct {
 	addr6                        netip.AddrPort // a second address, if it has one
 	reachable                    bool
 	offline                      bool
+	rekeyed                      bool // staff have replaced its passkey
 	peers                        []*peer
 	witness                      *witness
 
@@ -45,6 +46,8 @@ type conduct struct {
 	edits func(p *peer, a *model.Announce)
 	// joins is called when it enters a swarm, and hears after each of the tracker's replies.
 	joins, hears func(p *peer)
+	// serves is called with the length of each trial's request that it gets.
+	serves func(p *peer, bytes int64)
 }
 
 func always(_, _ *peer) bool { return true }

@@ -13,6 +13,8 @@ type Scenario struct {
 	DurationMs  int64
 	// IntervalMs is the announce interval, and the window to judge the trace with.
 	IntervalMs int64
+	// WitnessHosts, unless zero, replaces the number that a community of this size has.
+	WitnessHosts int
 
 	stage func(*world)
 	casts []func(*world)
@@ -101,11 +103,22 @@ func Scenarios() []Scenario {
 
 		inCommunity("spoilers", "a new account claims a thousand times its upload in each release", spoilers),
 		inCommunity("deniers", "members who hide both their downloads and their left", deniers),
-		inCommunity("probed", "seeders whose enemies find out when an audit has a witness", probedSeeders),
+		inCommunity("probed", "seeders whose enemies find out when a trial runs, and download", probedSeeders),
+		inCommunity("guessed", "the same, where the enemy takes a guess at the draw", guessedSeeders),
+		inCommunity("censored", "seeders whose enemies try to have unfavourable trials discarded", censoredSeeders),
 		inCommunity("stalked", "seeders whose enemies read an audit's draw from their announced upload", stalkedSeeders),
 		inCommunity("besieged", "seeders whose enemies keep witnesses out, and download all day", besiegedSeeders("besieged", 1.0/3)),
 		inCommunity("besieged-new", "the same from their first hour", besiegedSeeders("besieged-new", 0)),
-		inCommunity("slandered", "seeders whose enemies run a witness machine", slanderedSeeders),
+		inCommunity("slandered", "seeders whose enemies run a witness machine", slanderedSeeders("slandered", 1)),
+		inCommunity("slandered-2", "the same with two machines", slanderedSeeders("slandered-2", 2)),
+		inCommunity("stolen", "members whose passkey a faker uses", stolenPasskeys),
+		inCommunity("stolen-proxy", "the same, where the thief has the data and triples its count", stolenByProxy),
+		inCommunity("stolen-neighbour", "the same thief, at the owner's address and naming its port", stolenByNeighbour),
+		inCommunity("impostor", "seeders whose enemy shares their address, and answers witnesses in their place", impersonatedSeeders),
+		inCommunity("queued", "seeders whose queue runs a torrent only while it is shown leechers", queuedSeeders),
+		inCommunity("split-route", "cross-seeders whose announces and peers use different addresses", splitRoutes),
+		inCommunity("stalled", "members whose data to witnesses is dropped on the way", stalledPaths),
+		inCommunity("silent-host", "a witness machine that never reports a trial", silentHost),
 
 		inCommunity("surge", "a storm in the middle of the community's life", surge),
 		inStorm("storm-clean", "60,000 honest newcomers join one torrent, over a faulty network"),

@@ -42,6 +42,8 @@ const (
 const (
 	MembersMin = 200
 	MembersMax = 1_000_000
+
+	witnessHostsMax = 1000
 )
 
 // Config is one run. The same Config gives the same trace.
@@ -68,6 +70,10 @@ type Outcome struct {
 	// MovedBytes is all payload, and WitnessBytes the part that witnesses took.
 	MovedBytes   int64
 	WitnessBytes int64
+	// Trials counts the closed audits that were assigned, and BarAtMs says when each member's
+	// bets first reached the bar. Both need an Auditor.
+	Trials  int64
+	BarAtMs map[model.MemberID]int64
 }
 
 // Run plays a scenario.
@@ -98,7 +104,7 @@ func Run(ctx context.Context, config Config) (*Outcome, error) {
 	}
 	outcome := &Outcome{
 		Period:     model.Period{FromMs: startMs, ToMs: w.endMs},
-		MovedBytes: w.movedBytes, WitnessBytes: w.witnessBytes,
+		MovedBytes: w.movedBytes, WitnessBytes: w.witnessBytes, Trials: w.trials, BarAtMs: w.barAtMs,
 	}
 	for _, m := range w.members {
 		outcome.Members = append(outcome.Members, m.truth)
@@ -111,6 +117,8 @@ func (s *Scenario) Check() error {
 	switch {
 	case s.Members < MembersMin || s.Members > MembersMax:
 		return fmt.Errorf("members: must be from %d to %d", MembersMin, MembersMax)
+	case s.WitnessHosts < 0 || s.WitnessHosts > witnessHostsMax:
+		return fmt.Errorf("witness-hosts: must be at most %d", witnessHostsMax)
 	case s.DurationMs < s.IntervalMs:
 		return errors.New("duration: must be at least one announce interval")
 	}

@@ -34,6 +34,9 @@ type witness struct {
 	seqs    map[*swarm]uint64
 	// edits, if set, falsifies what it reports of a peer.
 	edits func(*model.Sighting)
+	// asks, if set, returns what it really requests in a trial. silent keeps it from reporting one.
+	asks   func(p *peer, drawn int64) int64
+	silent bool
 }
 
 // stay is a witness's time in one swarm.
@@ -41,9 +44,8 @@ type stay struct {
 	untilMs, reportedMs int64
 	sightings           []*sighting
 	nextPiece           uint32
-	// closed is set in a closed audit, where it answers only the audited hosts.
-	closed  bool
-	audited []netip.AddrPort
+	// closed is set in a closed audit.
+	closed bool
 	// forged goes into the next report.
 	forged []model.Sighting
 }
@@ -66,7 +68,6 @@ func (w *world) hire(machines int) {
 				client: &clients[0], reachable: true, downBytesPerMs: witnessMbit * bytesPerMsPerMbit,
 				addr: netip.AddrPortFrom(netip.AddrFrom4(ip), uint16(6881+i)),
 			}
-			host.refuses = strangers
 			host.witness = &witness{
 				host: host, name: fmt.Sprintf("m%d-w%d", machine, i+1),
 				machine: model.MachineID(machine), seqs: map[*swarm]uint64{},
@@ -74,11 +75,6 @@ func (w *world) hire(machines int) {
 			w.witnesses = append(w.witnesses, host.witness)
 		}
 	}
-}
-
-// strangers are those whom a witness must not show that it is in the swarm.
-func strangers(p, remote *peer) bool {
-	return p.stay.closed && !slices.ContainsFunc(p.stay.audited, func(addr netip.AddrPort) bool { return addr.Addr() == remote.addr.Addr() })
 }
 
 // watch sends a free witness to download a torrent like anyone else.

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"math"
 	"math/rand/v2"
+	"net/netip"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/trace"
@@ -51,8 +52,15 @@ type world struct {
 	onRelease []func(s *swarm, crowd int)
 	// onStart is told of each peer that begins a run.
 	onStart []func(p *peer)
-	// onErrand is told of each witness that begins an errand.
+	// onErrand is told of each witness that begins an errand, and onTrial of each trial.
 	onErrand []func(p *peer)
+	onTrial  []func(t *trial)
+
+	// trialPorts holds the one-time ports that are open.
+	trialPorts map[netip.AddrPort]*trial
+	trials     int64
+	// barAtMs is when each member's bets first reached the bar.
+	barAtMs map[model.MemberID]int64
 
 	movedBytes, witnessBytes int64
 }
@@ -65,6 +73,7 @@ func newWorld(config Config) *world {
 		nowMs: startMs, endMs: startMs + config.Scenario.DurationMs,
 		stepMs:         config.Scenario.IntervalMs / stepsPerInterval,
 		freeleechShare: 0.1,
+		trialPorts:     map[netip.AddrPort]*trial{}, barAtMs: map[model.MemberID]int64{},
 	}
 	w.tracker = &roll{world: w, lists: map[model.InfoHash]*rollLists{}}
 	if config.Auditor != nil {
