@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/audit"
@@ -35,9 +36,23 @@ type site struct {
 	members  int
 	torrents int
 	machines []model.MachineID // those that send heartbeats
+	// edit, if set, changes each announce.
+	edit func(*model.Announce)
+}
+
+func addrOf(id model.MemberID) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(id)}), 1)
 }
 
 func hashOf(n int) model.InfoHash { return model.InfoHash{byte(n), 1} }
+
+// privacyOf leaves the private flag out of the second torrent.
+func privacyOf(n int) directory.Privacy {
+	if n == 1 {
+		return directory.Public
+	}
+	return directory.Private
+}
 
 // newSite uploads the file of every torrent but the first.
 func newSite(t *testing.T, members, torrents int) *site {
@@ -55,7 +70,7 @@ func newSite(t *testing.T, members, torrents int) *site {
 	}
 	s.must(directory.Import(s, directory.Act{}, &rows))
 	for n := 1; n < torrents; n++ {
-		s.must(directory.PutFile.Do(s, directory.Act{}, &directory.File{InfoHash: hashOf(n), Size: 1 << 30, PieceLength: pieceLength}))
+		s.must(directory.PutFile.Do(s, directory.Act{}, &directory.File{InfoHash: hashOf(n), Size: 1 << 30, PieceLength: pieceLength, Privacy: privacyOf(n)}))
 	}
 	for id := model.MachineID(1); id <= 3; id++ {
 		s.must(directory.AddMachine.Do(s, directory.Act{}, &directory.Credential{Name: fmt.Sprint("m", id), Hash: directory.SecretHash{byte(id)}}))
@@ -100,28 +115,34 @@ func (s *site) round() ([]model.Assignment, error) {
 			addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, byte(id)}), 7000+i)
 			beat.Offer.Witnesses = append(beat.Offer.Witnesses, model.Post{Name: fmt.Sprint("w", i), Addr: addr})
 		}
-		_, err := directory.Heartbeat.Call(s, machine.Directory, &beat)
+		_, err := directory.RenewLease.Call(s, machine.Directory, &directory.LeaseRequest{Beat: beat, Status: model.HostStatus{Process: "p", Level: model.Level2}})
 		s.must(err)
 	}
 	for n := range s.torrents {
 		for id := 1; id <= s.members; id++ {
-			a := model.Announce{Member: model.MemberID(id), InfoHash: hashOf(n), Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(id)}), 1)}
+			a := model.Announce{Member: model.MemberID(id), InfoHash: hashOf(n), Addr: addrOf(model.MemberID(id)), Terms: model.Terms{DownPercent: 100}}
+			if s.edit != nil {
+				s.edit(&a)
+			}
 			_, _ = s.Propose(layout.TorrentGroup(a.InfoHash), torrent.AppendAnnounce(nil, &a))
 		}
+	}
+	for _, group := range layout.TorrentGroups() {
+		s.must((&pipeline.Courier{Caller: s, Shard: group}).Drain())
 	}
 	return s.planner.Run(s.nowMs)
 }
 
-// rounds also plays the witnesses, each of which takes all that it may at once.
+// rounds also plays the witnesses, each of which takes all that it may at once. Trials go missing.
 func (s *site) rounds(count int) (all []model.Assignment) {
 	for range count {
 		assignments, err := s.round()
 		s.must(err)
 		for _, a := range assignments {
-			if !a.Shown {
+			if a.Kind == model.AuditTrial {
 				continue
 			}
-			seen := model.Sighting{Addr: netip.MustParseAddrPort("10.9.9.9:1"), Received: a.TakeBytes}
+			seen := model.Sighting{Addr: addrOf(max(1, a.Member)), Received: a.TakeBytes}
 			join := model.WitnessEvent{Machine: a.Machine, Witness: a.Witness, InfoHash: a.InfoHash}
 			report := join
 			join.Join = &model.WitnessJoin{PeerID: model.PeerID(fmt.Appendf(nil, "%020d", a.ID)), Addr: a.Addr, Assignment: a.ID}
@@ -134,42 +155,104 @@ func (s *site) rounds(count int) (all []model.Assignment) {
 	return all
 }
 
-// The judge's odds are fair only if the draws are what the assignments say.
-func TestDrawsAreAsRecorded(t *testing.T) {
-	s := newSite(t, 2, 21)
+// The judge's odds are fair only if the draw is uniform, and the bar is low only if hosts take turns.
+func TestTrialsAreNumberedDrawnEvenlyAndOnlyOnPrivateTorrents(t *testing.T) {
+	s := newSite(t, 1, 22)
 	s.order(directory.Order{Member: 1})
-	var audits, shown, shownPercents float64
-	levels, machines := map[int64]float64{}, map[model.MachineID]bool{}
-	for _, a := range s.rounds(1000) {
-		if a.Kind != model.AuditClosed || a.InfoHash == hashOf(0) || a.TakeBytes%pieceLength != 0 || a.TakeLevels != 4 {
+	var numbers []uint64
+	sizes, hosts := map[int64]int{}, map[model.MachineID]int{}
+	for _, a := range s.rounds(1500) {
+		if a.Kind != model.AuditTrial {
+			continue
+		}
+		if a.InfoHash == hashOf(0) || a.InfoHash == hashOf(1) || a.Passkey != new(model.Passkey(fmt.Appendf(nil, "%032d", 1))).Tag() {
 			t.Fatalf("assigned %+v", a)
 		}
-		if audits, shownPercents = audits+1, shownPercents+float64(a.ShownPercent); a.Shown {
-			shown++
-		}
-		levels[a.TakeBytes/a.TakeStepBytes]++
-		machines[a.Machine] = true
+		numbers = append(numbers, a.Number)
+		sizes[a.TakeBytes]++
+		hosts[a.Machine]++
 	}
-	if percent, want := 100*shown/audits, shownPercents/audits; audits < 2000 || percent < want-3 || percent > want+3 || len(machines) != 3 {
-		t.Errorf("%.1f%% of %.0f audits were shown, against %.1f%%, on %d machines", percent, audits, want, len(machines))
+	slices.Sort(numbers)
+	trials := len(numbers)
+	if trials < 2000 || len(slices.Compact(numbers)) != trials || numbers[trials-1] != uint64(trials) || hosts[1] > trials/3+1 || hosts[1] < trials/3 {
+		t.Fatalf("%d trials are numbered up to %d, on hosts %v", trials, numbers[trials-1], hosts)
 	}
-	for level := int64(1); level <= 4; level++ {
-		if share := levels[level] / audits; share < 0.22 || share > 0.28 {
-			t.Errorf("level %d was drawn in %.3f of the audits", level, share)
+	for size := int64(32); size <= 16384; size *= 2 {
+		if share := float64(sizes[size]) / float64(trials); share < 0.08 || share > 0.12 {
+			t.Errorf("%d bytes were drawn in %.3f of the trials", size, share)
 		}
+	}
+}
+
+func TestMembersWhoClaimUploadAreTriedTwiceADay(t *testing.T) {
+	const days = 5
+	s := newSite(t, 2, 8)
+	s.edit = func(a *model.Announce) {
+		if a.Member == 1 && a.InfoHash == hashOf(0) {
+			a.Uploaded = s.nowMs / 10
+		}
+	}
+	trials := map[model.MemberID]int{}
+	for _, a := range s.rounds(days * 48 * 4) {
+		if a.Kind == model.AuditTrial {
+			trials[a.Member]++
+		}
+	}
+	if trials[1] != 2*days || trials[2] != 0 {
+		t.Errorf("trials by member: %v", trials)
+	}
+}
+
+func TestEachFreeDownloaderIsAskedForOnePiece(t *testing.T) {
+	s := newSite(t, 6, 3)
+	var done int64
+	s.edit = func(a *model.Announce) {
+		if a.InfoHash == hashOf(2) && a.Member <= 4 {
+			done += pieceLength
+			a.Left, a.Terms.DownPercent = 1<<30-done, uint16(a.Member%2*100)
+		}
+	}
+	var sampled []model.MemberID
+	for _, a := range s.rounds(40) {
+		if a.Kind == model.AuditPossession && a.TakeBytes == pieceLength {
+			sampled = append(sampled, a.Member)
+		}
+	}
+	if slices.Sort(sampled); !slices.Equal(sampled, []model.MemberID{2, 4}) {
+		t.Errorf("sampled %v", sampled)
+	}
+}
+
+// Version 1 replaced each watcher that had finished, for as long as the order stood, and counted
+// all of that against the other audits.
+func TestAnOrderedWatcherTakesItsShareOnceAndStarvesNothing(t *testing.T) {
+	const watchers, shareBytes = 40, 128 * pieceLength // more than twice the budget
+	s := newSite(t, 10, 6)
+	s.order(directory.Order{InfoHash: hashOf(1), Witnesses: watchers})
+	var watchedBytes, others int64
+	for round := range 6 * 48 * 4 {
+		for _, a := range s.rounds(1) {
+			if a.Kind == model.AuditWatch {
+				watchedBytes += a.TakeBytes
+			} else if round > 0 && round < 48*4/2 {
+				others++
+			}
+		}
+	}
+	if watchedBytes != watchers*shareBytes || others < 10 {
+		t.Errorf("watchers took %d shares, and %d other audits ran in the half day after", watchedBytes/shareBytes, others)
 	}
 }
 
 // With no downloads at all the budget is its floor, of which random audits get 5%.
 func TestRandomAuditsReachEveryoneWithinTheirShare(t *testing.T) {
 	const days, shareBytesPerDay = 10, (2 << 30) / 20
-	s := newSite(t, 10, 6)
+	s := newSite(t, 20, 30)
 	var takenBytes int64
 	audited := map[model.MemberID]bool{}
 	for _, a := range s.rounds(days * 48 * 4) {
-		if audited[a.Member] = true; a.Shown {
-			takenBytes += a.TakeBytes
-		}
+		audited[a.Member] = true
+		takenBytes += a.TakeBytes
 	}
 	if takenBytes < days*shareBytesPerDay*3/4 || takenBytes > days*shareBytesPerDay*5/4 || len(audited) != s.members {
 		t.Errorf("%d members were audited with %d bytes a day", len(audited), takenBytes/days)

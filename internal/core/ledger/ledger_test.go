@@ -259,17 +259,6 @@ func TestReadsIgnoreAnArchiveThatIsAhead(t *testing.T) {
 	}
 }
 
-func TestSuspectsComeByDoubtedBytes(t *testing.T) {
-	f := start(t)
-	for _, member := range []model.MemberID{3, 1, 5, 2, 4} {
-		f.claim(member, int64(member)*100*mebibyte, 0)
-	}
-	f.convict(5)
-	if got := call(f, Suspects, SuspectsRequest{Limit: 2}); len(got) != 2 || got[0].Member != 4 || got[1].Member != 3 {
-		t.Errorf("got %+v", got)
-	}
-}
-
 func FuzzApply(f *testing.F) {
 	f.Add(Deliver.Encode(&outbox.Batch{Source: source, Seq: 2, Usage: []outbox.Usage{{Member: 1, Uploaded: 9}}, Findings: []evidence.Finding{
 		{Member: 1, Claimed: 9, Weighted: 9, Backed: 3, Samples: []evidence.Sample{{Test: evidence.TestClosed, Machine: 1, ShownPercent: 40}}},

@@ -237,8 +237,11 @@ func (b *Book) endAudits(clock *Clock, policy *model.Policy) {
 			s.closedAtMs = clock.NowMs // the witness never came
 		}
 		if a.Kind == model.AuditWatch && policy.Has(model.Level2) {
-			if s != nil && s.open() {
-				return false // it may stay on to finish a piece
+			if s != nil && s.open() && a.ToMs > clock.Ago(2*policy.IntervalMs) {
+				return false // it may stay on that long to finish a piece
+			}
+			if s != nil {
+				s.public = false // so a host that never leaves blocks no trial
 			}
 			b.endWatch(a, s)
 		}

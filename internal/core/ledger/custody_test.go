@@ -1,0 +1,93 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+)
+
+const homeEndpoint, thiefEndpoint = 0x1111_1111_1111_1111, 0x2222_2222_2222_2223
+
+func (f *fixture) announceFrom(endpoint uint64) {
+	f.deliver(outbox.Batch{Usage: []outbox.Usage{{Member: 1, Endpoint: endpoint}}})
+}
+
+// tripleTrials has member 1 claim three times each of 30 requests, which witnesses dialled.
+func (f *fixture) tripleTrials(passkey model.PasskeyTag) *Account {
+	for range 30 {
+		number := call(f, NumberTrials, NumberRequest{Members: MemberIDs{1}, Key: [16]byte{byte(f.seq)}})[0]
+		f.deliver(outbox.Batch{
+			Usage: []outbox.Usage{{Member: 1, Uploaded: 3072}},
+			Findings: []evidence.Finding{{Version: evidence.Version2, Member: 1, WindowStartMs: f.NowMs, Claimed: 3072, Trials: []evidence.Trial{{
+				Kind: model.AuditTrial, Member: 1, Machine: model.MachineID(1 + number%12), TakeBytes: 1024, Claimed: 3072,
+				Period:      model.Period{FromMs: f.NowMs, ToMs: f.NowMs + windowMs},
+				TrialResult: evidence.TrialResult{Number: number, Passkey: passkey, Dialled: true},
+			}}}},
+		})
+	}
+	return new(call(f, GetMember, 1))
+}
+
+// Version 1 convicted the owner of a stolen passkey.
+func TestASecondEndpointInNinetyDaysAsksForANewPasskey(t *testing.T) {
+	for _, c := range []struct {
+		daysAgo int64
+		want    conviction.Status
+	}{{0, conviction.AtBar}, {90, conviction.AtBar}, {92, conviction.Proven}} {
+		f := start(t)
+		f.announceFrom(homeEndpoint)
+		f.announceFrom(thiefEndpoint)
+		f.NowMs += c.daysAgo * model.DayMs
+		f.announceFrom(thiefEndpoint)
+		if a := f.tripleTrials(1); a.Conviction().Status() != c.want || (a.Standing == judge.Convicted) != (c.want == conviction.Proven) {
+			t.Errorf("with the owner seen %d days ago: status %d, and %v", c.daysAgo, a.Conviction().Status(), a.Standing)
+		}
+		if a := f.tripleTrials(2); a.Standing != judge.Convicted {
+			t.Errorf("under a new passkey: %v", a.Standing)
+		}
+	}
+}
+
+func TestAnEndpointIsKeptAsAKeyedHash(t *testing.T) {
+	shard := New(group, layout, model.DefaultPolicy(windowMs, windowMs), new(machine.MemoryArchive))
+	shard.custody.seeEndpoint(1, homeEndpoint, 1)
+	for key := range byte(2) {
+		shard.Apply(machine.Stamp{AtMs: 2}, NumberTrials.Encode(&NumberRequest{Key: [16]byte{1, key}}), false)
+		shard.custody.seeEndpoint(1, homeEndpoint, 3)
+	}
+	if bare := bytes.Contains(shard.Snapshot(nil), binary.AppendUvarint(nil, homeEndpoint)); bare || !shard.custody.custody(1, 4).Sole {
+		t.Errorf("the digest is in the snapshot: %v; custody %+v", bare, shard.custody.custody(1, 4))
+	}
+}
+
+// Version 1 listed the first 128 suspects, and never any other.
+func TestTargetsTakeTurnsByBytesAtStake(t *testing.T) {
+	f := start(t)
+	for member := range model.MemberID(20) {
+		claimed := int64(1+member/10*9) * 100 * mebibyte
+		f.deliver(outbox.Batch{
+			Usage:    []outbox.Usage{{Member: 1 + member, Uploaded: claimed}},
+			Findings: []evidence.Finding{{Version: evidence.Version2, Member: 1 + member, WindowStartMs: f.NowMs, Claimed: claimed}},
+		})
+		call(f, NumberTrials, NumberRequest{Members: MemberIDs{1 + member}})
+	}
+	turns, small := map[model.MemberID]int{}, 0
+	for seed := range uint64(500) {
+		for _, target := range call(f, AuditTargets, TargetsRequest{NowMs: f.NowMs, Limit: 2, Seed: seed}) {
+			turns[target.Member]++
+			if target.Member <= 10 {
+				small++
+			}
+		}
+	}
+	if len(turns) != 20 || small < 60 || small > 130 {
+		t.Errorf("those with a tenth at stake had %d of 1000 turns: %v", small, turns)
+	}
+}
