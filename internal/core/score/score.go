@@ -13,7 +13,12 @@ import (
 )
 
 // Version returns the scorer that a policy has new windows sealed for.
-func Version(*model.Policy) uint8 { return 1 }
+func Version(policy *model.Policy) uint8 {
+	if policy.Has(model.Level2) {
+		return evidence.Version2
+	}
+	return 1
+}
 
 // Window scores one sealed window. It fails only for a version that this build
 // does not have, or a Carry that no scorer wrote.

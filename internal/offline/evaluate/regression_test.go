@@ -34,11 +34,12 @@ func (f floor) check(t *testing.T, job Job) *Run {
 
 func TestRecordedTraces(t *testing.T) {
 	for edit, limits := range map[string]floor{
-		"honest":      {honestCredited: 97},
-		"underreport": {honestCredited: 97},
+		"honest": {honestCredited: 97},
+		// Three leechers in ten report no download, and a bare fall in left backs nothing.
+		"underreport": {honestCredited: 70},
 		"inflate":     {honestCredited: 80, fakeCreditedMax: 7},
 		"ring":        {honestCredited: 85, fakeCreditedMax: 7},
-		"phantom":     {honestCredited: 80, fakeCreditedMax: 100},
+		"phantom":     {honestCredited: 80, fakeCreditedMax: 50},
 	} {
 		for _, set := range []string{"a", "c"} {
 			name := fmt.Sprintf("real-%s-%s", set, edit)
@@ -62,7 +63,9 @@ func TestScenarios(t *testing.T) {
 		floor
 	}{
 		{"ordinary", false, floor{honestCredited: 99.5}},
-		{"hard+outage", false, floor{honestCredited: 98}},
+		{"seedbox+first-seeder+racers+friends+addresses+crashes+web-seeds+blocklists+outage", false, floor{honestCredited: 98}},
+		// This adds hidden downloads, which only the allowance pays for.
+		{"hard+outage", false, floor{honestCredited: 95}},
 		{"storm-clean", false, floor{honestCredited: 95}},
 		{"ring", false, floor{honestCredited: 95, fakeCreditedMax: 15, liarsFlagged: 50}},
 		{"ring-booking", false, floor{honestCredited: 95, fakeCreditedMax: 15, liarsFlagged: 50}},
