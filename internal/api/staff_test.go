@@ -3,6 +3,7 @@ package api_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -197,7 +198,9 @@ func TestASpikeDuringARoundBansNobody(t *testing.T) {
 	call(s, api.ChangePolicy, api.PolicyChange{SpikeConvictions: new(int64(2)), AutomaticBans: new(true)})
 	s.Service.Cluster = &lateSpike{Cluster: s.Service.Cluster}
 	s.round()
-	if banned, paused := len(s.Engine.Directory().Standings()), s.Engine.Directory().Policy().ConvictionsPaused; banned > 0 || !paused {
+	standings := s.Engine.Directory().Standings()
+	maps.DeleteFunc(standings, func(_ model.MemberID, standing directory.Standing) bool { return !standing.Banned })
+	if banned, paused := len(standings), s.Engine.Directory().Policy().ConvictionsPaused; banned > 0 || !paused {
 		t.Errorf("%d members are banned, and paused is %t", banned, paused)
 	}
 }

@@ -247,7 +247,7 @@ func (r *round) lookUpTorrents() error {
 // numberTrials leaves the number zero where the member's shard does not answer.
 func (r *round) numberTrials() (missed error) {
 	for _, group := range r.Layout.MemberGroups() {
-		var request ledger.NumberRequest
+		request := ledger.NumberRequest{ID: r.Random.Uint64()}
 		binary.BigEndian.PutUint64(request.Key[:], r.Random.Uint64())
 		binary.BigEndian.PutUint64(request.Key[8:], r.Random.Uint64())
 		var own []*trial

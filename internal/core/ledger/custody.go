@@ -52,10 +52,15 @@ type custodyTable struct {
 	key  hashKey
 	rows []custodyRow
 	byID map[model.MemberID]uint32
+	// requests are the recent calls of NumberTrials that numbered any, and numbers the reply to the last.
+	requests machine.RecentIDs
+	numbers TrialNumbers
 }
 
 func (t *custodyTable) Code(c *codec.Coder) {
 	codec.Fixed(c, t.key[:])
+	t.requests.Code(c)
+	t.numbers.Code(c)
 	codec.Bulk(c, &t.rows)
 	if !c.Decoding() {
 		return
@@ -117,6 +122,8 @@ func (t *custodyTable) noteTrials(member model.MemberID, trials []evidence.Trial
 
 // NumberRequest asks for the numbers of new trials.
 type NumberRequest struct {
+	// ID is random, and stays the same when the request is sent again.
+	ID uint64
 	// Members has one entry for each trial.
 	Members MemberIDs
 	// Key is random. The shard keeps the first that it gets, as the secret of its endpoints' hashes.
@@ -125,6 +132,7 @@ type NumberRequest struct {
 
 // Code implements codec.Value.
 func (r *NumberRequest) Code(c *codec.Coder) {
+	codec.Uint(c, &r.ID)
 	r.Members.Code(c)
 	codec.Fixed(c, r.Key[:])
 }
@@ -136,7 +144,7 @@ type TrialNumbers []uint64
 func (n *TrialNumbers) Code(c *codec.Coder) { codec.SliceOf(c, (*[]uint64)(n), codec.Uint[uint64]) }
 
 // NumberTrials gives each trial its number for life, before its length is drawn. A number
-// that no trial gets counts as a missing trial, so a repeated call can only favour the member.
+// that no trial gets counts as a missing trial.
 var NumberTrials = machine.Command(40, func(s *Shard, at machine.Stamp, r *NumberRequest) (TrialNumbers, error) {
 	for _, member := range r.Members {
 		if err := s.checkOwner(member); err != nil {
@@ -150,11 +158,22 @@ var NumberTrials = machine.Command(40, func(s *Shard, at machine.Stamp, r *Numbe
 			t.rows[i].endpoint = t.hash(t.rows[i].member, t.rows[i].endpoint)
 		}
 	}
+	switch {
+	case len(r.Members) == 0:
+		return nil, nil
+	case !t.requests.Has(r.ID):
+		t.requests.Add(r.ID)
+	case t.requests[len(t.requests)-1] == r.ID:
+		return t.numbers, nil
+	default:
+		return nil, machine.Refuse(machine.Conflict, "these trials were numbered before a later request")
+	}
 	numbers := make(TrialNumbers, len(r.Members))
 	for i, member := range r.Members {
 		row := t.row(member)
 		row.numbered, row.triedAtMs = row.numbered+1, at.AtMs
 		numbers[i] = row.numbered
 	}
+	t.numbers = numbers
 	return numbers, nil
 }).Since(model.Level2)

@@ -22,7 +22,7 @@ func (f *fixture) announceFrom(endpoint uint64) {
 // tripleTrials has member 1 claim three times each of 30 requests, which witnesses dialled.
 func (f *fixture) tripleTrials(passkey model.PasskeyTag) *Account {
 	for range 30 {
-		number := call(f, NumberTrials, NumberRequest{Members: MemberIDs{1}, Key: [16]byte{byte(f.seq)}})[0]
+		number := call(f, NumberTrials, NumberRequest{ID: f.seq, Members: MemberIDs{1}, Key: [16]byte{byte(f.seq)}})[0]
 		f.deliver(outbox.Batch{
 			Usage: []outbox.Usage{{Member: 1, Uploaded: 3072}},
 			Findings: []evidence.Finding{{Version: evidence.Version2, Member: 1, WindowStartMs: f.NowMs, Claimed: 3072, Trials: []evidence.Trial{{
@@ -76,7 +76,7 @@ func TestTargetsTakeTurnsByBytesAtStake(t *testing.T) {
 			Usage:    []outbox.Usage{{Member: 1 + member, Uploaded: claimed}},
 			Findings: []evidence.Finding{{Version: evidence.Version2, Member: 1 + member, WindowStartMs: f.NowMs, Claimed: claimed}},
 		})
-		call(f, NumberTrials, NumberRequest{Members: MemberIDs{1 + member}})
+		call(f, NumberTrials, NumberRequest{ID: f.seq, Members: MemberIDs{1 + member}})
 	}
 	turns, small := map[model.MemberID]int{}, 0
 	for seed := range uint64(500) {

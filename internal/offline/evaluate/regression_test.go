@@ -70,8 +70,9 @@ func TestScenarios(t *testing.T) {
 		{"ring", false, floor{honestCredited: 95, fakeCreditedMax: 15, liarsFlagged: 50}},
 		{"ring-booking", false, floor{honestCredited: 95, fakeCreditedMax: 15, liarsFlagged: 50}},
 		{"framed+blocklists+outside-peers", true, floor{honestCredited: 75}},
-		{"fakers", true, floor{honestCredited: 98, fakeCreditedMax: 3, liarsFlagged: 70, liarsConvicted: 70}},
-		{"flaky+fakers", true, floor{honestCredited: 98, fakeCreditedMax: 3, liarsFlagged: 70, liarsConvicted: 70}},
+		// A faker that serves nothing cannot be convicted. Proxies can: see conviction_test.go.
+		{"fakers", true, floor{honestCredited: 98, fakeCreditedMax: 1, liarsFlagged: 90}},
+		{"flaky+fakers", true, floor{honestCredited: 98, fakeCreditedMax: 1, liarsFlagged: 70}},
 		{"racers+ring-everywhere", true, floor{honestCredited: 95, fakeCreditedMax: 5, liarsFlagged: 65, liarsConvicted: 40}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -85,21 +86,6 @@ func TestScenarios(t *testing.T) {
 			if taken := witnessShare([]*Run{run}); c.audits && taken.percent() > 1.2 {
 				t.Errorf("witnesses took %v of the bytes", taken)
 			}
-		})
-	}
-}
-
-// Each of these enemies once got most of its victims convicted.
-func TestEnemiesGetNobodyConvicted(t *testing.T) {
-	for _, name := range []string{"stalked", "slandered"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			scenario, err := simulate.Find(name)
-			if err != nil {
-				t.Fatal(err)
-			}
-			scenario.Members, scenario.DurationMs = simulate.MembersMin, 4*model.DayMs
-			floor{}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
 		})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
@@ -44,7 +43,6 @@ func TestTheProductCountsWhatTheTruthSays(t *testing.T) {
 
 func TestBacktestOfAnAuditedTraceEndsWhereTheLoopDid(t *testing.T) {
 	s := small(scenario(t, "fakers+ring+outage+addresses"))
-	s.DurationMs *= 2
 	engine, err := backtest.New(backtest.Options{WindowMs: s.IntervalMs, IntervalMs: s.IntervalMs})
 	if err != nil {
 		t.Fatal(err)
@@ -54,12 +52,6 @@ func TestBacktestOfAnAuditedTraceEndsWhereTheLoopDid(t *testing.T) {
 	_, err = simulate.Run(t.Context(), simulate.Config{Scenario: s, Seed: 5, Auditor: engine, Emit: func(line *trace.Line) error {
 		if written = trace.Append(written, line); line.Assignment != nil {
 			assigned[line.Assignment.Kind]++
-		}
-		// Serving audits come last in the budget, which so small a community uses up.
-		// Staff's orders are exempt from it, so downloaders get one until a few have run.
-		if a := &line.Announce; a.Left > 0 && a.Event == model.EventStarted && assigned[model.AuditServing] < 5 {
-			order := directory.Order{Member: a.Member, Period: model.Period{ToMs: 2 * s.IntervalMs}}
-			return directory.OrderAudit.Do(engine.Caller(), directory.Act{}, &order)
 		}
 		return nil
 	}})
@@ -79,7 +71,7 @@ func TestBacktestOfAnAuditedTraceEndsWhereTheLoopDid(t *testing.T) {
 			convicted++
 		}
 	}
-	if assigned[model.AuditClosed] == 0 || assigned[model.AuditServing] == 0 || convicted == 0 {
+	if assigned[model.AuditTrial] == 0 || assigned[model.AuditServing] == 0 || convicted == 0 {
 		t.Errorf("the run shows too little: assignments %v, %d convicted", assigned, convicted)
 	}
 }

@@ -1,0 +1,65 @@
+package evaluate
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/offline/simulate"
+)
+
+// audited plays a scenario in the smallest community, with twelve witness hosts.
+func audited(t *testing.T, name string, days, barMembers int64) []*Run {
+	t.Helper()
+	scenario, err := simulate.Find(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	scenario.Members, scenario.DurationMs, scenario.WitnessHosts = simulate.MembersMin, days*model.DayMs, 12
+	run, err := (&Job{Scenario: scenario, Seed: 1, Audits: true, BarMembers: barMembers}).Do(t.Context(), func(float64) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if run.GuiltyMissingReports > 0 {
+		t.Errorf("%d guilty verdicts without their reports", run.GuiltyMissingReports)
+	}
+	return []*Run{run}
+}
+
+// An earlier design convicted most victims of each kind. The bar here is that of 200 members,
+// which is lower than any large site's.
+func TestEnemiesGetNobodyConvicted(t *testing.T) {
+	for _, name := range []string{
+		"besieged+besieged-new+split-route+stalled+queued", "censored+stalked+probed+guessed+impostor",
+		"stolen+stolen-proxy+stolen-neighbour+slandered-2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runs := audited(t, name, 2, 0)
+			if honest := honestOf(runs); honest.convicted > 0 {
+				t.Errorf("%d honest members are convicted", honest.convicted)
+			}
+			for kind := range strings.SplitSeq(name, "+") {
+				victims := tallyOf(runs, Product, func(m *Member) bool { return m.Case == kind })
+				// Only a thief with the data can take the passkey to the bar, and it must, or nothing is tested.
+				thiefServes := kind == "stolen-proxy" || kind == "stolen-neighbour"
+				if victims.members != 10 || thiefServes != (victims.atBar > 0) {
+					t.Errorf("%s: %d of %d victims reach the bar", kind, victims.atBar, victims.members)
+				}
+			}
+		})
+	}
+}
+
+func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
+	for _, name := range []string{"triplers+ghosts+ring-everywhere", "triplers+ring-everywhere+flaky+silent-host"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runs := audited(t, name, 2, 400_000)
+			liars := liarsOf(runs)
+			if honest := honestOf(runs); honest.atBar > 0 || liars.members < 20 || 10*liars.convicted < 7*liars.members {
+				t.Errorf("%d of %d liars are convicted, and %d honest members reach the bar", liars.convicted, liars.members, honest.atBar)
+			}
+		})
+	}
+}
