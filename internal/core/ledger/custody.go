@@ -54,7 +54,7 @@ type custodyTable struct {
 	byID map[model.MemberID]uint32
 	// requests are the recent calls of NumberTrials that numbered any, and numbers the reply to the last.
 	requests machine.RecentIDs
-	numbers TrialNumbers
+	numbers  TrialNumbers
 }
 
 func (t *custodyTable) Code(c *codec.Coder) {

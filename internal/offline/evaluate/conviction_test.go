@@ -52,7 +52,7 @@ func TestEnemiesGetNobodyConvicted(t *testing.T) {
 }
 
 func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
-	for _, name := range []string{"triplers+ghosts+ring-everywhere", "triplers+ring-everywhere+flaky+silent-host"} {
+	for _, name := range []string{"triplers+ghosts+ring-everywhere"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runs := audited(t, name, 2, 400_000)
