@@ -177,14 +177,18 @@ func (v *visit) witnesses() (err error) {
 	var page struct {
 		api.MachineList
 		api.OrderList
-		Stats               api.Stats
-		Live, Posts         int
-		Spend, LargestSpend int64
+		Stats        api.Stats
+		Spend        api.Spend
+		Live, Posts  int
+		LargestSpend int64
 	}
 	if page.MachineList, err = ask(v, api.ListMachines); err != nil {
 		return err
 	}
 	if page.OrderList, err = ask(v, api.ListOrders); err != nil {
+		return err
+	}
+	if page.Spend, err = ask(v, api.GetSpend); err != nil {
 		return err
 	}
 	if page.Stats, err = ask(v, api.GetStats); err != nil {
@@ -194,7 +198,7 @@ func (v *visit) witnesses() (err error) {
 		if m.State == api.MachineLive {
 			page.Live, page.Posts = page.Live+1, page.Posts+m.Witnesses
 		}
-		page.Spend, page.LargestSpend = model.Add(page.Spend, m.Received), max(page.LargestSpend, m.Received)
+		page.LargestSpend = max(page.LargestSpend, m.Received)
 	}
 	return v.show("witnesses", page)
 }

@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -53,6 +54,7 @@ type Machine struct {
 	spool     *spool.Spool
 	budget    *rate.Limiter
 	meter     meter
+	turns     dialTurns
 	clock     clock
 	// process names this run to the cluster, and replaces the run before it.
 	process, replaces string
@@ -70,6 +72,7 @@ func Open(config Config) (_ *Machine, err error) {
 	}
 	m := &Machine{
 		config: config, log: config.Log, clock: clock{origin: time.Now()}, errands: map[place]*errand{}, process: rand.Text(),
+		turns: dialTurns{busy: map[netip.AddrPort]*turn{}},
 		// A burst of a twentieth of a second covers the scheduler's delays.
 		budget: rate.NewLimiter(rate.Limit(config.BudgetBytesPerSec), max(wire.BlockBytes, int(config.BudgetBytesPerSec/20))),
 	}

@@ -132,6 +132,9 @@ func (s *stay) run(ctx context.Context) error {
 	if err == nil && s.errand.Kind != model.AuditClosed && s.probe == nil {
 		err = s.watch(ctx, overtimeIntervals*s.machine.interval())
 	}
+	if s.probe != nil && ctx.Err() == nil {
+		drain = probeDrain
+	}
 	s.leave(drain)
 	s.machine.meter.ended(s.errand.Kind, len(s.errand.Dial) > 0 && ctx.Err() == nil, s.reached)
 	if err != nil {
@@ -173,6 +176,14 @@ func (s *stay) watch(ctx context.Context, length time.Duration) error {
 	}
 }
 
+// longestDrain is how long a connection that has ended is given to deliver what is on its way.
+func (s *stay) longestDrain() time.Duration {
+	if s.probe != nil {
+		return probeDrain
+	}
+	return drainMax
+}
+
 // beginNothing lets the stay start no more pieces or connections.
 func (s *stay) beginNothing() {
 	s.needs.Stop()
@@ -189,7 +200,7 @@ func (s *stay) leave(drain time.Duration) {
 	select {
 	case <-s.needs.Done():
 	case <-s.probe.over():
-	case <-time.After(drain / 2):
+	case <-time.After(min(drain, drainMax) / 2):
 	}
 	s.stopAsking()
 	s.talks.Wait()

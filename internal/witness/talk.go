@@ -146,7 +146,7 @@ func (s *stay) release(addr netip.Addr) {
 
 func (s *stay) dial(self wire.Identity, addr netip.AddrPort, e *endpoint) {
 	defer s.release(addr.Addr())
-	conn, err := wire.Dial(s.asking, self, addr)
+	conn, err := s.machine.turns.dial(s.asking, patience, wire.Dial, self, addr)
 	if first := self.PeerID == s.self.PeerID; first && s.asking.Err() == nil {
 		s.machine.meter.dialled(addr.Addr(), err == nil)
 		if err == nil && s.probe != nil {
@@ -220,7 +220,7 @@ func (s *stay) talk(conn *wire.Conn) error {
 	fetch.End()
 	tally.wait(wire.WaitNothing)
 	conn.HangUp()
-	defer time.AfterFunc(drainMax, conn.Close).Stop()
+	defer time.AfterFunc(s.longestDrain(), conn.Close).Stop()
 	blocksLeft := 2 * fetch.PipelineMax()
 	for message := range messages {
 		if message.Type == pp.Piece {

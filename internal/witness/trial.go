@@ -107,9 +107,7 @@ func (t *trial) connect(asking context.Context) *wire.Conn {
 	for _, to := range endpoints {
 		self := t.self
 		self.Listen = netip.AddrPortFrom(own[familyOf(to.Addr())].local, 0)
-		dialling, cancel := context.WithTimeout(asking, t.connectTime()*3/5/time.Duration(len(endpoints)))
-		conn, err := wire.DialSmall(dialling, self, to)
-		cancel()
+		conn, err := t.machine.turns.dial(asking, t.connectTime()*3/5/time.Duration(len(endpoints)), wire.DialSmall, self, to)
 		t.machine.meter.dialled(to.Addr(), err == nil)
 		if err == nil {
 			return conn
