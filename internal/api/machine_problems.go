@@ -23,11 +23,9 @@ const ProblemReachesNobody = "reaches_nobody"
 
 // Problem is something that keeps a witness machine from doing its work.
 type Problem struct {
-	Kind   string `json:"kind" help:"reaches_nobody, no_ipv4_answers, no_ipv6_answers, no_calls, no_address, private_address, shared_token, outdated or owes_reports."`
+	Kind   string `json:"kind" help:"reaches_nobody, no_ipv4_answers, no_ipv6_answers, no_calls, no_address, private_address, shared_token or outdated."`
 	Advice string `json:"advice"`
 }
-
-var owesReports = Problem{"owes_reports", "It was refused new tasks because it keeps owing reports. Check its log and its spool."}
 
 func problemsOf(m *directory.WitnessMachine, policy *model.Policy, nowMs int64) (problems []Problem) {
 	if m.Revoked || m.Host.Retired || !m.SeenLately(policy, nowMs) {

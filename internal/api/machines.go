@@ -135,16 +135,7 @@ func (s *Service) Machines() (machines []Machine, _ error) {
 			Flag: m.Flag, Problems: problemsOf(&m, &policy, nowMs),
 		})
 	}
-	if err := s.addWork(machines); err != nil || !policy.Has(model.Level2) {
-		return machines, err
-	}
-	refused, err := callEach(s, s.Layout.TorrentGroups(), torrent.RefusedHosts, &codec.Empty{})
-	for i := range machines {
-		if m := &machines[i]; m.State == MachineLive && slices.Contains(slices.Concat(refused...), m.ID) {
-			m.Problems = append(m.Problems, owesReports)
-		}
-	}
-	return machines, err
+	return machines, s.addWork(machines)
 }
 
 func (s *Service) addWork(machines []Machine) error {

@@ -28,7 +28,7 @@ var (
 	hostBytes    = describeHost("taken_bytes_total", "Payload taken.", "kind")
 
 	fleetUnreaching = prometheus.NewDesc("lanternhold_witness_machines_reaching_nobody", "Witness machines whose recent tasks all reached nobody.", nil, nil)
-	fleetUnwell     = prometheus.NewDesc("lanternhold_witness_machines_unwell", "Witness machines that are silent or have a problem.", nil, nil)
+	fleetUnwell     = prometheus.NewDesc("lanternhold_witness_machines_unwell", "Witness machines that are silent, are flagged or have a problem.", nil, nil)
 	fleetSpent      = prometheus.NewDesc("lanternhold_witness_spent_bytes", "What witnesses took in about the last 48 intervals.", nil, nil)
 	fleetBudget     = prometheus.NewDesc("lanternhold_witness_budget_bytes", "What witnesses may take in that time.", nil, nil)
 )
@@ -59,7 +59,7 @@ func (c witnessCollector) Collect(metrics chan<- prometheus.Metric) {
 		if slices.ContainsFunc(m.Problems, func(p api.Problem) bool { return p.Kind == api.ProblemReachesNobody }) {
 			unreaching++
 		}
-		if m.State == api.MachineSilent || len(m.Problems) > 0 {
+		if m.State == api.MachineSilent || len(m.Problems) > 0 || m.State == api.MachineLive && m.Flag != "" {
 			unwell++
 		}
 	}
