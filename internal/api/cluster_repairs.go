@@ -18,7 +18,7 @@ func (s *Service) repairsFor(status *replica.Status) []Repair {
 	var urgent, others []Repair
 	if lost := lostShards(status); len(lost) > 0 {
 		urgent = append(urgent, Repair{Problem: fmt.Sprintf("%d shards, %s among them, have lost most of their copies, and what is left may lack "+
-			"acknowledged writes. If this lasts and the disks cannot be put back, restore a backup into a new cluster (docs/backup.md).", len(lost), lost[0])})
+			"acknowledged writes. If this lasts and the disks cannot be put back, salvage what is left or restore a backup, into a new cluster (docs/dead-disk.md).", len(lost), lost[0])})
 	}
 	for i := range status.Groups {
 		urgent = append(urgent, shardRepairs(&status.Groups[i])...)
@@ -71,6 +71,8 @@ func upkeepOf(status *replica.Status, node *replica.NodeStatus) Repair {
 	case node.Draining && node.Replicas == 0:
 		return Repair{"is drained. Remove it, and then stop it.", fmt.Sprintf("lanternhold cluster remove %d", node.ID)}
 	case !node.Reachable:
+	case hasDamagedReplica(status, node.ID):
+		return Repair{Problem: "has found damaged data, and is fetching it again while it goes on voting. Check its disk, and keep the other nodes' until that is done."}
 	case node.BadClock:
 		return Repair{fmt.Sprintf("has a clock that is %d ms off, so it leads no shard. Set it on that machine.", node.ClockOffsetMs), "timedatectl set-ntp true"}
 	case node.SlowDisk:
@@ -79,6 +81,12 @@ func upkeepOf(status *replica.Status, node *replica.NodeStatus) Repair {
 		return Repair{Problem: fmt.Sprintf("runs an earlier release. The cluster switches to feature level %d once every node has it (docs/upgrade.md).", newest)}
 	}
 	return Repair{}
+}
+
+func hasDamagedReplica(status *replica.Status, node roster.NodeID) bool {
+	return slices.ContainsFunc(status.Groups, func(group replica.GroupStatus) bool {
+		return slices.ContainsFunc(group.Replicas, func(r replica.MemberStatus) bool { return r.Node == node && r.Damaged })
+	})
 }
 
 // configFileOf returns a node's configuration file as a word for a shell, if this node can tell it.

@@ -70,6 +70,7 @@ func TestRepairsNameWhatIsWrong(t *testing.T) {
 		"torrent-0 has stopped on node 2 (panic: boom)": func(s *replica.Status) {
 			s.Groups[0].Replicas[1].Trust, s.Groups[0].Replicas[1].StopReason = replica.Stopped, "panic: boom"
 		},
+		"has found damaged data":       func(s *replica.Status) { s.Groups[0].Replicas[2].Damaged = true },
 		"torrent-0 differs on node 3":  func(s *replica.Status) { s.Groups[0].Replicas[2].Differs = true },
 		"Node 2 () has a duplicate":    func(s *replica.Status) { s.Nodes[1].Refused = &replica.Refused{Addr: "192.0.2.7"} },
 		"Node 2 () is refused at":      func(s *replica.Status) { s.Nodes[1].Refused = &replica.Refused{Outdated: true} },

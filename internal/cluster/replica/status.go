@@ -58,7 +58,7 @@ func (h *Host) groupStatus(g *group) GroupStatus {
 	for _, id := range g.members.all() {
 		member := MemberStatus{Node: id.Node(), Voter: g.members.votes(id), Differs: g.differs(id), StopReason: h.stoppedOn(id.Node(), g)}
 		if report := h.reportOf(id.Node(), g); report.ID == id {
-			member.Trust, member.Applied = report.Trust, report.Applied
+			member.Trust, member.Applied, member.Damaged = report.Trust, report.Applied, report.Damaged
 		}
 		if member.StopReason != "" {
 			member.Trust = Stopped

@@ -118,6 +118,9 @@ type MemberStatus struct {
 	// Lag is how many entries it had applied fewer than the leader, as last reported.
 	// It is zero if that is not known.
 	Lag uint64 `json:"lag"`
+	// Damaged is true while it votes, but cannot rebuild another replica: it is fetching
+	// its history again, or its snapshot is spoilt.
+	Damaged bool `json:"damaged"`
 	// Differs is true if its last checksum was not that of a majority of the replicas.
 	Differs bool `json:"differs"`
 	// StopReason says why it is Stopped.
