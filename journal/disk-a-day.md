@@ -18,7 +18,7 @@ total by 6%, mostly because an info hash repeats less often within a block.
 | Snatches, by member and by torrent | 0.7 million | 40 | 32 | 34 |
 | | | 2,219 | 2,099 | 896 |
 
-[Storage](../docs/storage.md#how-much-history-takes) has today's figures from `benchmarks/disk`, which forces no compaction.
+[Storage](../docs/performance.md#disk-and-memory) has today's figures from `benchmarks/disk`, which forces no compaction.
 
 ## What was tried
 
@@ -91,3 +91,12 @@ The same runs show what the state comes to after days, which no load test does. 
 
 A horizon of one day would give the first column, which still misses 1 GiB, and would lose the bytes of a client that sleeps over a weekend.
 [Packing them](steady-memory.md) later took a third off the total.
+
+## The two versions side by side
+
+| | version 1 | version 2 |
+| --- | --- | --- |
+| A member's steps (verdicts and credit entries) | One key each. Every 32nd holds the member's whole record, and each a CRC-32 of it. | One key for eight, bit-packed. Up to seven wait beside the account, in the snapshot. Every 128th holds the record, and each 8 bits of its CRC. |
+| A recorded window | Complete, with 16 bytes of its result's SHA-256. | Bit-packed, with 8 bytes. It [lacks the books](../docs/windows.md#what-is-kept) that the window before it left. |
+| Seeding time | Sent with any other usage, and every 24 intervals. | Sent every 48 intervals, and when the peer stops. |
+| Findings for a member shard that is down | Wait in memory. | [Move to the archive](../docs/windows.md#the-outbox). |

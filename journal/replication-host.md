@@ -55,3 +55,18 @@ seconds to be sure that a disk is slow.
 A snapshot paused its replica's machine for about 50 ms with 2 million peers. [Snapshot stalls](snapshot-stalls.md) has how that ended.
 A node that cannot reach a leader does not relay through a third node; leadership moves instead, which takes 1.7 s.
 [One slow disk](slow-disk.md) has what the first run on separate machines corrected.
+
+## What the layer costs
+
+Measured before feature levels, on a busy 32-core AMD EPYC virtual machine. The replication layer alone, with 100-byte commands, 330-byte replies and machines that do nothing. CPU is for all three nodes
+together. It is one run of `GOMAXPROCS=6 go test -run - -bench Submit -benchtime 1x ./internal/cluster`.
+
+| commands a second | CPU for each | p50 | p99 |
+| --- | --- | --- | --- |
+| 1,100 | 866 µs | 1.0 ms | 5.0 ms |
+| 20,000 | 64 µs | 4.8 ms | 12.6 ms |
+| 100,000 | 13 µs | 7.0 ms | 15.2 ms |
+| 400,000 | 5 µs | 7.5 ms | 18.1 ms |
+
+The cost is in rounds of messages and syncs, and hardly in commands: about one core for the whole cluster when it is quiet, and
+1.3 from 20,000 to 100,000 a second.
