@@ -53,7 +53,10 @@ const (
 
 // Store is one node's archives. Its methods are safe for concurrent use.
 type Store struct {
-	db *pebble.DB
+	db    *pebble.DB
+	files vfs.FS
+	dir   string
+	mode  Mode
 
 	failOnce  sync.Once
 	failed    chan struct{}
@@ -90,7 +93,10 @@ func Open(files vfs.FS, dir string, logger *slog.Logger, mode Mode) (*Store, err
 			return nil, err
 		}
 	}
-	s := &Store{failed: make(chan struct{}), wedged: make(chan struct{}), groups: map[machine.Group]*Group{}}
+	s := &Store{
+		files: files, dir: dir, mode: mode,
+		failed: make(chan struct{}), wedged: make(chan struct{}), groups: map[machine.Group]*Group{},
+	}
 	opened := make(chan error, 1)
 	go func() { // apart, since a fatal error inside Open never returns
 		var err error
@@ -102,9 +108,7 @@ func Open(files vfs.FS, dir string, logger *slog.Logger, mode Mode) (*Store, err
 		if err != nil {
 			return nil, cmp.Or(s.Err(), classify(err))
 		}
-		if mode == Stepped {
-			s.db.TestOnlyWaitForCleaning()
-		}
+		s.awaitDeletions()
 		return s, nil
 	case <-s.wedged:
 		return nil, s.failure
@@ -196,6 +200,7 @@ func (s *Store) Flush() error {
 	select {
 	case <-done:
 		s.flushed = covered
+		s.awaitDeletions()
 	case <-s.failed: // Pebble itself would retry for ever
 	}
 	return s.Err()
@@ -206,8 +211,19 @@ func (s *Store) Compact() error {
 	if err := s.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false); err != nil {
 		s.fail(err)
 	}
-	s.db.TestOnlyWaitForCleaning()
+	s.awaitDeletions()
 	return s.Err()
+}
+
+// awaitDeletions waits, if the Store is Stepped, until what Pebble deletes in the background is durably gone.
+func (s *Store) awaitDeletions() {
+	if s.mode != Stepped {
+		return
+	}
+	s.db.TestOnlyWaitForCleaning()
+	if err := disk.SyncDir(s.files, s.dir); err != nil {
+		s.fail(err)
+	}
 }
 
 // Failed is closed once a write has failed or a read has met damage. The Store then
