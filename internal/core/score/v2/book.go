@@ -240,10 +240,10 @@ func (s *scorer) addUpload(b *booked, a *account, u *upload, f *evidence.Finding
 	earlier := s.history.Since(u.FromMs)
 	others := max(0, b.timeline.Most(u.Period)-u.own) + float64(earlier.Received)
 	fromMs := u.FromMs
-	if u.ended && b.timeline.Most(u.Period) == 0 && earlier.Received == 0 {
+	if older := s.history.Since(0).Spare - earlier.Spare; u.ended && older > 0 && float64(u.possible) > balance.Slack*others {
 		// Some clients send their counters only with events. Such a claim may have what
 		// nobody else has claimed, however old.
-		others, fromMs = float64(s.history.Since(0).Spare), s.in.Window.ToMs-s.in.Policy.HorizonMs()
+		others, fromMs = others+float64(older), s.in.Window.ToMs-s.in.Policy.HorizonMs()
 	}
 	if d := bymember.Find(s.downloads.Active, a.Member); d != nil {
 		if d.ToMs <= s.in.Window.FromMs && d.ToMs > fromMs {

@@ -27,6 +27,8 @@ type Belief struct {
 	sums evidence.Habit
 	// hosts has a bit, by id modulo 64, for each witness host that sums.Witness rests on.
 	hosts uint64
+	// audits is kept apart from sums.Witness, because its errors do not persist.
+	audits audits
 }
 
 // FromV1 converts version 1's belief, which did not record every host that it rested on.
@@ -49,6 +51,7 @@ func FromPrior(prior *evidence.Prior, sent evidence.Likelihoods) Belief {
 func (b *Belief) Code(c *codec.Coder) {
 	b.sums.Code(c)
 	codec.Uint(c, &b.hosts)
+	b.audits.Code(c)
 }
 
 // Fill sets a prior's Habit, rounded so that it compresses well. Set Convicted first.
@@ -60,7 +63,7 @@ func (b *Belief) Fill(prior *evidence.Prior) {
 	)
 	round := func(value exact.Fixed) exact.Fixed { return (value + step/2) &^ (step - 1) }
 	h := b.sums
-	h.Settled, h.Pending = h.Settled.Plus(h.Pending), evidence.Likelihoods{}
+	h.Settled, h.Pending = h.Settled.Plus(h.Pending).Plus(b.audits.evidence()), evidence.Likelihoods{}
 	for i := range h.Settled {
 		h.Settled[i], h.Witness[i] = round(h.Settled[i]), round(h.Witness[i])
 		if prior.Convicted {
@@ -97,6 +100,7 @@ func (b *Belief) Learn(f *evidence.Finding) {
 	if f.Closed > 0 {
 		b.learnSize(f.Closed)
 	}
+	b.audits.learn(f)
 }
 
 func hostsOf(f *evidence.Finding) (hosts uint64) {
@@ -144,11 +148,14 @@ func (b *Belief) learnSize(claimed int64) {
 // Void drops the witness evidence if a host had a part in it, and reports whether it
 // had. That evidence is a sum over hosts, and cheap to gather again.
 func (b *Belief) Void(host model.MachineID) bool {
-	if b.hosts&hostBit(host) == 0 {
-		return false
+	observed, audited := b.hosts&hostBit(host) != 0, b.audits.hosts&hostBit(host) != 0
+	if observed {
+		b.sums.Witness, b.hosts = evidence.Likelihoods{}, 0
 	}
-	b.sums.Witness, b.hosts = evidence.Likelihoods{}, 0
-	return true
+	if audited {
+		b.audits = audits{}
+	}
+	return observed || audited
 }
 
 // TypicalClaim returns the bytes that the member claims in one swarm, weighted toward

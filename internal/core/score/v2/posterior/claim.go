@@ -66,7 +66,7 @@ func (c *Claim) NearlyReceived() bool {
 // bounds returns how well each level agrees with Least and Most, given the chance of a
 // leecher unknown to the tracker.
 func (c *Claim) bounds(copyBytes, unknownChance float64) belief.Weights {
-	const refuted = 0.002 // fitted
+	const refuted, duplicatesChance = 0.002, 0.1 // fitted
 	if c.Least == 0 && c.Most == c.Claimed {
 		return belief.Even
 	}
@@ -76,6 +76,9 @@ func (c *Claim) bounds(copyBytes, unknownChance float64) belief.Weights {
 	token := float64(belief.TrueShares[belief.Faker-1].Low * c.Claimed)
 	if c.Most > token {
 		unseen = float64(unseen * ((c.Most-c.Least)/c.Claimed + refuted))
+	}
+	if c.NearlyReceived() {
+		unseen = max(unseen, duplicatesChance)
 	}
 	return belief.Each(func(level int) float64 {
 		low, high := float64(belief.TrueShares[level].Low*c.Claimed), float64(belief.TrueShares[level].High*c.Claimed)

@@ -1,0 +1,87 @@
+package belief
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// audits is what a member claimed for bytes that one witness alone took from it.
+//
+// A proxy that inflates only in crowds has clean books almost everywhere, but claims a
+// multiple of an audit's take too. One excess says nothing, since a peer from another
+// tracker makes one. The same multiple twice running is what only a proxy does. A pass says
+// nothing either, since a cheat can switch its tool off, so this evidence is never in favour.
+type audits struct {
+	// logOdds is the evidence for the level that the latest multiple belongs to.
+	logOdds exact.Fixed
+	// logMultiple is the log of the latest claim over its take, or zero.
+	logMultiple exact.Fixed
+	// hosts is as in Belief.
+	hosts uint64
+}
+
+func (a *audits) Code(c *codec.Coder) {
+	if codec.Uint(c, &a.hosts); a.hosts != 0 {
+		codec.Int(c, &a.logOdds)
+		codec.Int(c, &a.logMultiple)
+	}
+}
+
+// The log odds that each observation adds. Fitted.
+const (
+	steadyExcess, unsteadyExcess = 3 * exact.One, -3 * exact.One / 2
+	// cleanClaim lets a member recover, by uploads to members that the books confirm.
+	cleanClaim   = -exact.One / 16
+	auditOddsMax = 15 * exact.One
+)
+
+func (a *audits) learn(f *evidence.Finding) {
+	if f.Closed > 0 && f.Lesson.Settled[Faker-1] < -exact.One {
+		a.logOdds = max(0, a.logOdds+cleanClaim)
+	}
+	for i := range f.Trials {
+		multiple, excessive := claimOverTake(&f.Trials[i])
+		if !excessive {
+			continue
+		}
+		// Derived: the public ratio tools vary their multiple by less than this factor's log.
+		const steadyWithin = exact.One / 2
+		newest, change := exact.Fix(exact.Log(multiple)), unsteadyExcess
+		if a.logMultiple != 0 && max(newest-a.logMultiple, a.logMultiple-newest) <= min(steadyWithin, newest/2) {
+			change = steadyExcess
+		}
+		a.logOdds, a.logMultiple = max(0, min(a.logOdds+change, auditOddsMax)), newest
+		a.hosts |= hostBit(f.Trials[i].Machine)
+	}
+}
+
+// claimOverTake returns the multiple that an audit showed, and whether a proxy could have it.
+func claimOverTake(t *evidence.Trial) (multiple float64, excessive bool) {
+	if t.Kind == model.AuditTrial {
+		_, usable := t.Multiple()
+		return float64(t.Claimed) / float64(max(1, t.TakeBytes)), usable
+	}
+	// Whole pieces also show proxies that round their claims, or inflate them late. Measured:
+	// an honest client claims up to inFlightBytes more than a witness read.
+	const inFlightBytes, multipleMin, multipleMax = 256 << 10, 1.25, 100
+	multiple = float64(t.Claimed) / float64(max(1, t.Received))
+	alone := t.Kind == model.AuditServing && !t.Disturbed
+	return multiple, alone && t.Claimed > max(t.Received, t.TakeBytes)+inFlightBytes && multiple >= multipleMin && multiple <= multipleMax
+}
+
+// evidence favours every level of inflation, and most the one that the multiple is in.
+func (a *audits) evidence() (logs evidence.Likelihoods) {
+	const otherLevel = 2 * exact.One // fitted
+	if a.logOdds == 0 {
+		return logs
+	}
+	share := exact.Exp(-a.logMultiple.Float())
+	for level := Honest + 1; level < Faker; level++ {
+		if logs[level-1] = a.logOdds; share < TrueShares[level].Low || share > TrueShares[level].High {
+			logs[level-1] = max(0, a.logOdds-otherLevel)
+		}
+	}
+	return logs
+}
