@@ -80,7 +80,11 @@ func (s *scorer) enter(b *booked, t balance.Transfer) {
 		return
 	}
 	b.transfers, b.entered = append(b.transfers, t), model.Add(b.entered, exact.Amount(t.Bytes))
-	s.funds = signed(float64(s.funds) + float64(balance.Slack*t.Bytes))
+	slack := balance.Slack
+	if t.Member == 0 {
+		slack = 1 // a witness's word backs no more than its take
+	}
+	s.funds = signed(float64(s.funds) + float64(slack*t.Bytes))
 	rest, dueMs := t.Bytes, s.in.Policy.DueAfterMs()
 	if t.FromMs < s.in.Window.FromMs && (t.Member == 0 || t.LengthMs() > dueMs) {
 		s.open.late = model.Add(s.open.late, exact.Amount(t.Bytes))

@@ -18,7 +18,7 @@ func TestRecordedHabitsOfClients(t *testing.T) {
 	}{
 		"magnet-left-16k":               {1, 1_000_000_000},
 		"download-finished-next-day":    {1, 400_000_000},
-		"leecher-threw-away-17-percent": {1, 1_122_000_000},
+		"leecher-threw-away-17-percent": {1, 1_121_000_000},
 		"duplicate-blocks":              {20, 4_400_000},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,0 +1,303 @@
+package v2
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	v1 "github.com/lanternhold/lanternhold/internal/core/score/v1"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
+)
+
+const (
+	windowMs = 30 * 60 * 1000
+	firstMs  = 1_000_000 * windowMs
+)
+
+// history is one swarm whose members and witnesses say anything at all. It uses integers
+// only, so that it is the same on every CPU.
+type history struct {
+	random    *rand.Rand
+	size      int64
+	freeleech bool
+	claims    []evidence.Claim
+	reports   []evidence.Encounter
+	takes     int64
+	beliefs   map[model.MemberID]*belief.Belief
+	backed    map[model.MemberID]int64
+}
+
+func newHistory(seed uint64, wild bool) *history {
+	random := rand.New(rand.NewPCG(seed, 1))
+	h := &history{
+		random: random, size: 1 << (16 + random.IntN(20)), freeleech: random.IntN(3) == 0,
+		beliefs: map[model.MemberID]*belief.Belief{}, backed: map[model.MemberID]int64{},
+	}
+	members, windows := 2+random.Int64N(20), 1+random.Int64N(20)
+	amount := func() int64 {
+		if wild && random.IntN(20) == 0 {
+			return math.MaxInt64 - random.Int64N(2)
+		}
+		return []int64{0, h.size, random.Int64N(h.size), random.Int64N(h.size) >> random.IntN(12)}[random.IntN(4)]
+	}
+	period := func() model.Period {
+		toMs := firstMs + 1 + random.Int64N(windows*windowMs)
+		return model.Period{FromMs: toMs - random.Int64N(windowMs)<<random.IntN(4)>>random.IntN(2), ToMs: toMs}
+	}
+	for range random.IntN(80) {
+		c := evidence.Claim{Member: model.MemberID(1 + random.Int64N(members)), Period: period(), Uploaded: amount(), UpPercent: 100, Stopped: random.IntN(5) == 0}
+		if random.IntN(2) == 0 {
+			c.Downloaded, c.LeftBefore, c.LeftAfter, c.Corrupt, c.Joined = amount(), amount(), amount(), amount()/8, random.IntN(5) == 0
+		}
+		if !h.freeleech {
+			c.DownPercent = 100
+		}
+		h.claims = append(h.claims, c)
+	}
+	slices.SortStableFunc(h.claims, func(a, b evidence.Claim) int { return cmp.Compare(a.ToMs, b.ToMs) })
+	for session := range random.Uint64N(5) {
+		take := random.Int64N(h.size) * random.Int64N(2)
+		h.takes += take
+		for range random.IntN(12) {
+			h.reports = append(h.reports, evidence.Encounter{
+				Stay: 1 + session, Machine: model.MachineID(1 + session), Member: model.MemberID(random.Int64N(members + 1)), Period: period(),
+				Received: amount(), Verified: amount(), WantedMs: random.Int64N(windowMs), UnchokedMs: random.Int64N(60_000), TakeBytes: take,
+			})
+		}
+	}
+	return h
+}
+
+// inputs returns the nth window.
+func (h *history) inputs(n int64, carry []byte) *evidence.Inputs {
+	in := &evidence.Inputs{
+		Version: evidence.Version2, Policy: model.DefaultPolicy(windowMs, windowMs), Size: h.size, PieceLength: 1 << 14, Carry: carry,
+		Window: model.Period{FromMs: firstMs + n*windowMs, ToMs: firstMs + (n+1)*windowMs},
+	}
+	for _, c := range h.claims {
+		if c.ToMs > in.Window.ToMs && c.ToMs <= in.Window.ToMs+in.Policy.DueAfterMs() {
+			in.Later = append(in.Later, c)
+		} else if c.ToMs > in.Window.FromMs && c.ToMs <= in.Window.ToMs {
+			in.Claims = append(in.Claims, c)
+		}
+	}
+	for _, e := range h.reports {
+		if e.ToMs > in.Window.FromMs && e.ToMs <= in.Window.ToMs {
+			in.Encounters = append(in.Encounters, e)
+		}
+	}
+	return in
+}
+
+// play scores every window, the first few with version 1, and returns a digest of the results.
+func (h *history) play(t *testing.T, oldWindows int64) []byte {
+	t.Helper()
+	digest := sha256.New()
+	var result evidence.Result
+	for n := int64(0); n < 22 || result.RevisitAtMs != 0; n++ {
+		in, members, window := h.inputs(n, result.Carry), Members, Window
+		if n > 600 {
+			t.Fatal("the swarm still asks to be revisited")
+		} else if n < oldWindows {
+			in.Version, members, window = 1, v1.Members, v1.Window
+		} else if n >= 22 && result.RevisitAtMs > in.Window.ToMs {
+			continue
+		}
+		for _, member := range members(in) {
+			h.beliefs[member] = cmp.Or(h.beliefs[member], new(belief.Belief))
+			prior := evidence.Prior{Version: evidence.Version2, Member: member, EverVerified: member%2 == 0}
+			h.beliefs[member].Fill(&prior)
+			in.Priors = append(in.Priors, prior)
+		}
+		var err error
+		if result, err = window(in); err != nil {
+			t.Fatal(err)
+		}
+		digest.Write(codec.Encode(&result))
+		h.learn(t, in, result.Findings)
+	}
+	return digest.Sum(nil)
+}
+
+func (h *history) learn(t *testing.T, in *evidence.Inputs, findings []evidence.Finding) {
+	t.Helper()
+	unjudged := map[model.MemberID]int64{}
+	for _, c := range in.Claims {
+		unjudged[c.Member] = model.Add(unjudged[c.Member], c.Uploaded)
+	}
+	for i := range findings {
+		f := &findings[i]
+		if f.Claimed != unjudged[f.Member] || f.Backed < 0 || f.Backed > f.Claimed || f.Released < 0 || h.beliefs[f.Member] == nil {
+			t.Fatalf("claims of %d gave %+v", unjudged[f.Member], f)
+		}
+		delete(unjudged, f.Member)
+		h.beliefs[f.Member].Learn(f)
+		h.backed[f.Member] = model.Add(h.backed[f.Member], model.Add(f.Backed, f.Released))
+	}
+	for member, bytes := range unjudged {
+		if bytes > 0 {
+			t.Fatalf("member %d has no finding on %d bytes", member, bytes)
+		}
+	}
+}
+
+// check compares what was backed with the most that the rules allow, worked out from the claims alone.
+func (h *history) check(t *testing.T, seed uint64, minting bool) (backed int64) {
+	t.Helper()
+	uploaded, downloaded := map[model.MemberID]int64{}, map[model.MemberID]int64{}
+	for _, c := range h.claims {
+		uploaded[c.Member], downloaded[c.Member] = model.Add(uploaded[c.Member], c.Uploaded), model.Add(downloaded[c.Member], c.Downloaded)
+	}
+	copies, allowed := 2*h.size, h.takes
+	if h.freeleech {
+		copies = h.size * 117 / 100
+	}
+	for member, bytes := range uploaded {
+		if h.backed[member] > bytes {
+			t.Fatalf("seed %d: member %d claimed %d, and %d is backed", seed, member, bytes, h.backed[member])
+		}
+		backed, allowed = model.Add(backed, h.backed[member]), allowed+min(downloaded[member], copies)*102/100+2
+	}
+	if minting && backed > allowed {
+		t.Fatalf("seed %d: %d is backed, and downloads and takes allow %d", seed, backed, allowed)
+	}
+	return backed
+}
+
+func TestNothingIsBackedBeyondDownloadsAndTakes(t *testing.T) {
+	var backed int64
+	for seed := range uint64(400) {
+		h := newHistory(seed, seed%4 == 0)
+		h.play(t, 0)
+		backed += min(1, h.check(t, seed, true))
+	}
+	if backed < 300 {
+		t.Errorf("only %d histories backed anything", backed)
+	}
+}
+
+func TestAStateOfVersion1IsConverted(t *testing.T) {
+	var unswitched, switched float64
+	for seed := range uint64(100) {
+		h, twin := newHistory(seed, false), newHistory(seed, false)
+		h.play(t, 1+int64(seed%12))
+		twin.play(t, 0)
+		switched += float64(h.check(t, seed, false)) / float64(h.size)
+		unswitched += float64(twin.check(t, seed, true)) / float64(h.size)
+	}
+	if switched < 0.95*unswitched {
+		t.Errorf("%.0f copies are backed across the switch, and %.0f without it", switched, unswitched)
+	}
+}
+
+// A change to this digest changes what recorded windows replay to. After a release it takes a new version.
+func TestGolden(t *testing.T) {
+	digest := sha256.New()
+	for seed := range uint64(60) {
+		digest.Write(newHistory(seed, seed%4 == 0).play(t, int64(seed%3)))
+	}
+	digest.Write(codec.Encode(new(mustScore(t, crowd(300, 120, 11)))))
+	const want = "59d9c12d7ad6aa7251675eee"
+	if got := hex.EncodeToString(digest.Sum(nil)[:12]); got != want {
+		t.Errorf("the digest is %s, want %s", got, want)
+	}
+}
+
+// crowd returns a window in which every peer downloads a copy, and the first cheats claim
+// factor times their upload. One witness meets each hundred.
+func crowd(peers, cheats int, factor int64) *evidence.Inputs {
+	h := &history{size: 1 << 30}
+	in := h.inputs(0, nil)
+	speed := func(i int) int64 { return 1 << (i * 7 % 8) }
+	var total int64
+	for i := range peers {
+		total += speed(i)
+	}
+	for i := range peers {
+		member, sent := model.MemberID(i+1), model.Scale(int64(peers)*h.size, speed(i), total)
+		in.Claims = append(in.Claims, evidence.Claim{
+			Member: member, Period: model.Period{FromMs: firstMs + int64(i%997), ToMs: in.Window.ToMs - int64(peers-i)},
+			Uploaded: sent, Downloaded: h.size, LeftBefore: h.size, UpPercent: 100, DownPercent: 100,
+		})
+		if i < cheats {
+			in.Claims[i].Uploaded *= factor
+		}
+		in.Priors = append(in.Priors, evidence.Prior{Member: member})
+		in.Encounters = append(in.Encounters, evidence.Encounter{
+			Stay: uint64(i / 100), Machine: 1, Member: member, Period: in.Window, TakeBytes: h.size,
+			Received: sent / 1000, Verified: sent / 1000, WantedMs: windowMs, UnchokedMs: 10_000,
+		})
+	}
+	return in
+}
+
+func mustScore(t testing.TB, in *evidence.Inputs) evidence.Result {
+	t.Helper()
+	result, err := Window(in)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func TestARingDoesNotMoveTheBaseline(t *testing.T) {
+	honest, colluding := mustScore(t, crowd(50, 0, 1)), mustScore(t, crowd(50, 20, 11))
+	if moved := float64(colluding.BaselineBytesPerSec) / float64(honest.BaselineBytesPerSec); !(moved > 0.95 && moved < 1.05) {
+		t.Errorf("the baseline moved %.2f times", moved)
+	}
+}
+
+func TestADamagedStateIsAnError(t *testing.T) {
+	in := crowd(10, 4, 11)
+	carry := mustScore(t, in).Carry
+	for cut := 1; cut < len(carry); cut++ {
+		in.Carry = carry[:cut]
+		if _, err := Window(in); !errors.Is(err, codec.ErrMalformed) {
+			t.Fatalf("a state cut to %d bytes gave %v", cut, err)
+		}
+	}
+	in.Carry = append([]byte{3}, carry[1:]...)
+	if _, err := Window(in); !errors.Is(err, codec.ErrTooNew) {
+		t.Errorf("a state of a later version gave %v", err)
+	}
+}
+
+func TestAPardonedClaimIsNotReleasedAgain(t *testing.T) {
+	for forgivenMs, want := range map[int64]int64{0: 1 << 30, firstMs: 0} {
+		h := &history{size: 1 << 30}
+		h.claims = []evidence.Claim{
+			{Member: 1, Period: model.Period{FromMs: firstMs, ToMs: firstMs + 1000}, Uploaded: h.size, UpPercent: 100},
+			{Member: 2, Period: model.Period{FromMs: firstMs, ToMs: firstMs + 4*windowMs}, Downloaded: h.size, DownPercent: 100},
+		}
+		var released int64
+		var result evidence.Result
+		for n := range int64(8) {
+			in := h.inputs(n, result.Carry)
+			if n > 0 {
+				in.Priors = []evidence.Prior{{Member: 1, ForgivenMs: forgivenMs}}
+			}
+			result = mustScore(t, in)
+			for _, f := range result.Findings {
+				released += f.Released
+			}
+		}
+		if released != want {
+			t.Errorf("with a pardon through %d, %d is released", forgivenMs, released)
+		}
+	}
+}
+
+func BenchmarkStorm(b *testing.B) {
+	in := crowd(60_000, 24_000, 11)
+	for b.Loop() {
+		mustScore(b, in)
+	}
+}
