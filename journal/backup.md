@@ -41,3 +41,24 @@ On 15 machines a backup took over 100 s, and its snapshots came near the five mi
 One goroutine fetched 76 snapshots in turn, unpacked each and packed it again. Now the holder's own zstd frame goes into the file, and
 four shards are cut at once. The order that matters is only members before torrents. The frame begins with the last entry's stamp, so
 the format went to version 2; repacking in parallel would have kept version 1, but on the cores that serve announces.
+
+## Salvaging one disk
+
+etcd's `--force-new-cluster` has one log to deal with. Here a disk has one for each shard, they end at different moments, and no outbox was told to keep its batches.
+Writing each shard out as it stands has two silent failures. A member shard that is behind waits for ever for a batch that the outbox has dropped. One that is ahead
+takes the next new batches for repeats.
+
+The first idea was to replay each torrent shard under a hold. That is wrong: a held outbox offers an old batch where a free one freezes a new one, so the numbering
+departs from what the member shards really took. Instead the replay is left alone, and every batch that passes through is copied. Member shards then skip deliveries past the
+torrent shard's last committed batch, since an uncommitted one may have had other contents under the same number. Stopping a member shard's log at the first such delivery
+would lose other shards' later batches, which may no longer be offered.
+
+Entries past the commit index are applied, unlike in etcd. A follower learns of a commit one message late, so its last entries are usually acknowledged ones.
+
+That is exact whenever no snapshot is past the end of another shard's log: 20 of 20 seeded disks with logs that end at random. Otherwise the cursors are forced to agree, and
+the backup names the shards. Refusing was the alternative, and is no help to someone with one disk.
+
+## A restored cluster is moving in
+
+Its directory lacks the newest torrents and passkeys, and members' tools delete a torrent that is called unregistered. The flag is set in the founding snapshot and not by a first command,
+so there is no moment without it. Founders restored by different releases would then differ in silence, so their digest of origin differs too.

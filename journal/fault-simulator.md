@@ -46,8 +46,22 @@ have done the same to a real cluster, so the host now drops those rejections.
 
 One failure was the simulator's own: its operator drained a node whose addition had not committed, and was rightly refused (672).
 
+## The real data directory
+
+Snapshot files, archives and transfers were models at first, and three serious faults lay in just that code ([damage](damage.md)). Now each node has the real store on a
+file system in memory, and transfers run as coroutines over pipes that can be cut. A seed costs about 0.9 CPU-seconds, against about 0.45 before.
+
+Pebble has goroutines, and a seed must repeat exactly. Its automatic compactions and statistics are turned off, and the simulator compacts every 32 snapshots.
+That was not enough: two runs of a seed still differed, in how many empty log files Pebble found after a power cut. Waiting for its background deletions did not mend it,
+because they raced with a sync of the directory. Syncing again after the wait did, and 60 seeds then told the same story twice.
+
+An unreadable sector is a marker written into the file, on which reads fail. So it follows renames and copies of the disk with no bookkeeping.
+
+The first 1,500 seeds found nothing in storage, and one fault in the new rule for silent witnesses (1381): a witness that was catching up after a power cut was given up, and a window
+did not wait for it. The first response was to teach the checker that rule, which was wrong. The rule was mended and the checker put back.
+
 ## Limits
 
-The simulated operator loses one disk at a time, as the promises assume. Snapshot files and archives are models, and the
-runtime's goroutines are not run at all. Simulated machines take no time unless a fault slows them, so overload is covered by
+The simulated operator loses one node's log at a time, as the promises assume. The
+runtime's goroutines are not run at all, so the simulator has its own short loops for what they do. Simulated machines take no time unless a fault slows them, so overload is covered by
 the unit tests of package `replica` and by `lanternhold bench`.
