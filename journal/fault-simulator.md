@@ -49,7 +49,7 @@ One failure was the simulator's own: its operator drained a node whose addition 
 ## The real data directory
 
 Snapshot files, archives and transfers were models at first, and three serious faults lay in just that code ([damage](damage.md)). Now each node has the real store on a
-file system in memory, and transfers run as coroutines over pipes that can be cut. A seed costs about 0.9 CPU-seconds, against about 0.45 before.
+file system in memory, and transfers run as coroutines over pipes that can be cut. A seed costs about 0.9 CPU-seconds, against about 0.5 before this and the replicas' checksums.
 
 Pebble has goroutines, and a seed must repeat exactly. Its automatic compactions and statistics are turned off, and the simulator compacts every 32 snapshots.
 That was not enough: two runs of a seed still differed, in how many empty log files Pebble found after a power cut. Waiting for its background deletions did not mend it,
