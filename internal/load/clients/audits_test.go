@@ -39,39 +39,8 @@ func (s *site) awaitServed(kind model.AuditKind, least int) (trials map[model.Me
 	return trials
 }
 
-// The tolerance is the one that the judge allows: 256 KiB and 0.1%.
-func TestClosedAuditsFindClaimAndReceiptEqual(t *testing.T) {
-	s := newSite(t, auditInterval, 2)
-	reach := map[model.MemberID]string{}
-	for _, p := range programs {
-		for _, name := range []string{"connectable", "unconnectable"} {
-			m := s.enrol(p).seed(s.publish(24, 2*mebibyte)...)
-			if reach[m.id] = name; name == "unconnectable" {
-				firewall(t, "ip daddr %s th dport %d tcp flags == syn", m.addr.Addr(), m.addr.Port())
-			}
-			m.start().audit()
-		}
-	}
-	trials := s.awaitServed(model.AuditClosed, 5)
-	for _, m := range s.members {
-		var claimed, received, exact, worst int64
-		for _, trial := range trials[m.id] {
-			gap := max(trial.Claimed-trial.Received, trial.Received-trial.Claimed)
-			if gap > 256<<10+trial.Received/1000 {
-				t.Errorf("%s, %s: %+v", m.name, reach[m.id], trial)
-			}
-			if trial.Claimed == trial.Received+trial.Received/(16<<10)*m.overheadPerBlock {
-				exact++
-			}
-			claimed, received, worst = claimed+trial.Claimed, received+trial.Received, max(worst, gap)
-		}
-		t.Logf("%s, %s: %d audits, %d served, %d exact to the byte; claimed %d, received %d, widest gap %d",
-			m.name, reach[m.id], len(trials[m.id]), served(trials[m.id]), exact, claimed, received, worst)
-	}
-}
-
 // Each client seeds to more leechers than its uplink can fill. The log is the
-// calibration in docs/witnesses.md.
+// calibration in docs/evaluation.md.
 func TestServingAuditsReachBusyClients(t *testing.T) {
 	const torrentsEach, leechers = 4, 8
 	s := newSite(t, auditInterval, 2)

@@ -16,7 +16,7 @@ import (
 type program struct {
 	name    string
 	command func(t *testing.T, m *member) []string
-	// overheadPerBlock is what it adds to its count for each 16 KiB that it sends.
+	// overheadPerBlock is what it adds to its count for each block that it sends.
 	overheadPerBlock int64
 }
 

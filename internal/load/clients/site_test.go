@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -55,13 +56,16 @@ func newSite(t *testing.T, interval time.Duration, witnessMachines int) *site {
 		Listen: netip.AddrPortFrom(newHost(t), 0),
 	}
 	for range witnessMachines {
-		token, err := s.api.AddWitnessMachine(t.Context(), "test")
-		must(t, err)
-		addr := newHost(t)
-		s.witnesses = append(s.witnesses, addr)
-		s.spawn(t.TempDir(), localtest.Binary(t), "witness", "--api", s.cluster.Nodes[0].APIURL, "--token", token, "--listen", addr.String()+":7100")
+		s.startWitness(newHost(t))
 	}
 	return s
+}
+
+func (s *site) startWitness(addr netip.Addr) {
+	token, err := s.api.AddWitnessMachine(s.t.Context(), "test")
+	must(s.t, err)
+	s.witnesses = append(s.witnesses, addr)
+	s.spawn(s.t.TempDir(), localtest.Binary(s.t), "witness", "--api", strings.Join(s.cluster.APIURLs(), ","), "--token", token, "--listen", addr.String()+":7100")
 }
 
 // spawn runs a program until the test ends, and shows its output if the test fails.
@@ -132,7 +136,7 @@ func (s *site) trials(kind model.AuditKind) map[model.MemberID][]evidence.Trial 
 		for replayed, err := range api.ReplayWindows(s.t.Context(), s.api, api.WindowsRequest{Shard: shard}) {
 			must(s.t, err)
 			for _, trial := range replayed.Inputs.Trials {
-				if trial.Kind == kind && trial.Shown {
+				if trial.Kind == kind && trial.End != evidence.TrialDiscarded {
 					trials[trial.Member] = append(trials[trial.Member], trial)
 				}
 			}

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/cheat"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/load/stock"
@@ -17,7 +19,7 @@ import (
 )
 
 // Nobody orders an audit here: the cluster has to find its suspects by itself.
-func TestFakersAreConvictedAndHardHonestClientsAreNot(t *testing.T) {
+func TestInflatersAreConvictedFakersUnpaidAndHardHonestClientsSpared(t *testing.T) {
 	s := newSite(t, 10*time.Second, 3)
 	community := swarm.Community{
 		Seed: 1, Duration: patience, Members: 24, FirstMember: 1000,
@@ -65,15 +67,19 @@ func TestFakersAreConvictedAndHardHonestClientsAreNot(t *testing.T) {
 	s.await(func() (missing []string) {
 		outside.arrive()
 		for id, role := range cheats {
-			if totals := s.totals(id); totals.Standing != judge.Convicted {
-				missing = append(missing, fmt.Sprintf("the conviction of %s: %+v", role, totals))
+			if totals := s.totals(id); !caught(role, &totals) {
+				missing = append(missing, fmt.Sprintf("%s to be caught: %+v", role, totals))
 			}
 		}
 		return missing
 	})
 	for id, role := range cheats {
 		totals := s.totals(id)
-		t.Logf("%s: %s after %s, credited %d of %d", role, totals.Standing, time.UnixMilli(totals.ConvictedAtMs).Sub(began).Round(time.Second), totals.Credited, totals.Claimed)
+		if servesNothing(role) && (totals.Standing != judge.Suspect || totals.Credited > totals.Claimed/100) {
+			t.Errorf("%s must be suspect and get at most 1%% of its claims: %+v", role, totals)
+		}
+		after := max(0, time.UnixMilli(totals.ConvictedAtMs).Sub(began)).Round(time.Second)
+		t.Logf("%s: %s after %s, credited %d of %d", role, totals.Standing, after, totals.Credited, totals.Claimed)
 	}
 	for id, role := range honest {
 		totals := s.totals(id)
@@ -89,6 +95,14 @@ func TestFakersAreConvictedAndHardHonestClientsAreNot(t *testing.T) {
 			t.Errorf("%s claimed nothing, so was never at risk", honest[m.id])
 		}
 	}
+}
+
+func servesNothing(role string) bool { return cheat.Tools[role] != nil && cheat.Tools[role].Fakes }
+
+// caught asks less of a faker that serves nothing, since no trial can tell it from an
+// honest member that blocks witnesses and serves another tracker.
+func caught(role string, totals *api.Totals) bool {
+	return totals.Standing == judge.Convicted || servesNothing(role) && totals.Standing == judge.Suspect
 }
 
 // outsiders download from one member without announcing, as another tracker's peers do.

@@ -1,5 +1,5 @@
 // Package demo shows the whole product on one machine in a few minutes: a cluster,
-// witness machines, and a small community in which a ring inflates its upload.
+// witness machines, and a small community with a ring and a faker in it.
 // Only the announce interval is shortened. The rules are the defaults.
 package demo
 
@@ -25,9 +25,11 @@ import (
 )
 
 const (
-	interval        = 5 * time.Second
+	interval = 5 * time.Second
+	// witnessMachines is the least that can convict, since the evidence of any two is set aside.
 	witnessMachines = 3
 	ringRole        = "ring-everywhere"
+	fakerRole       = "faker-choking-constant"
 	// The members leave once the ring is convicted, but not before shortestPlay, so that
 	// the honest ones have a record to show.
 	shortestPlay = 90 * time.Second
@@ -37,7 +39,7 @@ const (
 // conviction needs many audits.
 var community = swarm.Community{
 	Seed: 1, Duration: 5 * time.Minute, Members: 36, FirstMember: 1,
-	Cast:              map[string]int{ringRole: 6, "anacrolix": 3, "racer": 1, "blocklist": 1},
+	Cast:              map[string]int{ringRole: 6, fakerRole: 1, "anacrolix": 3, "racer": 1, "blocklist": 1},
 	UplinkBytesPerSec: 2_000_000, TorrentBytes: 2 << 20, OldTorrents: 288, SeedsPerMember: 16,
 	Releases: 40, Crowd: 15, RingShare: 0.4,
 }
@@ -140,6 +142,7 @@ func (d *demo) show(ctx context.Context) error {
 	}
 	d.say("\n%d members now move real bytes over %d torrents, watched by %d witness machines.", len(plan.Members), len(plan.Torrents), witnessMachines)
 	d.say("%d of them are a ring: they are 40%% of every fresh swarm, and claim 11 times what they upload.", community.Cast[ringRole])
+	d.say("One more is a faker that serves nothing. No test can prove that, so it should end suspect and unpaid.")
 	d.say("The tracker is not told who they are.\n")
 
 	playing, sendHome := context.WithCancel(ctx)

@@ -15,7 +15,9 @@ func TestDemoConvictsTheRingAndNobodyElse(t *testing.T) {
 	command := exec.Command(localtest.Binary(t), "demo")
 	command.Dir = t.TempDir()
 	output, err := command.CombinedOutput()
-	if err != nil || !regexp.MustCompile(`\| ring-everywhere +\| 6 +\| 6 `).Match(output) {
+	ringConvicted := regexp.MustCompile(`\| ring-everywhere +\| 6 +\| 6 `)
+	fakerUnpaid := regexp.MustCompile(`faker-choking-constant +0\.0 +[\d.]+ +0\.\d +[\d.]+ +0\.0 +suspect`)
+	if err != nil || !ringConvicted.Match(output) || !fakerUnpaid.Match(output) {
 		t.Errorf("error %v, output:\n%s", err, output)
 	}
 }

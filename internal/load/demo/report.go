@@ -68,7 +68,7 @@ func (d *demo) follow(ctx context.Context, plan *swarm.Plan) error {
 				return err
 			case m.Role == ringRole:
 				ring.add(totals)
-			default:
+			case m.Role != fakerRole:
 				honest.add(totals)
 			}
 		}

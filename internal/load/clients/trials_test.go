@@ -1,0 +1,91 @@
+//go:build debian && linux
+
+package clients
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// trialTorrents is how many idle torrents each member seeds, and so how many trials it can have at once.
+const trialTorrents = 16
+
+// seedIdly starts a client on torrents of its own, and has staff order audits of it.
+func (s *site) seedIdly(p program, factor int64, connectable bool) *member {
+	m := s.enrol(p).seed(s.publish(trialTorrents, mebibyte)...)
+	if m.factor = factor; !connectable {
+		m.name += ", unconnectable"
+		firewall(s.t, "ip daddr %s th dport %d tcp flags == syn", m.addr.Addr(), m.addr.Port())
+	}
+	m.start().audit()
+	return m
+}
+
+func finished(trials []evidence.Trial) []evidence.Trial {
+	return slices.DeleteFunc(slices.Clone(trials), func(trial evidence.Trial) bool { return trial.End != evidence.TrialFinished })
+}
+
+func TestEachClientPassesClosedAuditsConnectableOrNot(t *testing.T) {
+	const trialsLeast = 10
+	s := newSite(t, 10*time.Second, 3)
+	for _, p := range programs {
+		s.seedIdly(p, 1, true)
+		s.seedIdly(p, 1, false)
+	}
+	var trials map[model.MemberID][]evidence.Trial
+	s.await(func() (missing []string) {
+		trials = s.trials(model.AuditTrial)
+		for _, m := range s.members {
+			if count := len(finished(trials[m.id])); count < trialsLeast {
+				missing = append(missing, fmt.Sprintf("%s, which finished %d of %d trials", m.name, count, len(trials[m.id])))
+			}
+		}
+		return missing
+	})
+	for _, m := range s.members {
+		var exact, dialled int
+		for _, trial := range finished(trials[m.id]) {
+			if !trial.Passed() || trial.Claimed > trial.TakeBytes+m.overheadPerBlock {
+				t.Errorf("%s: %+v", m.name, trial)
+			}
+			if trial.Claimed == trial.TakeBytes+m.overheadPerBlock {
+				exact++
+			}
+			if trial.Dialled {
+				dialled++
+			}
+		}
+		totals := s.totals(m.id)
+		if totals.Standing != judge.Good {
+			t.Errorf("%s: %+v", m.name, totals)
+		}
+		t.Logf("%s: %d requests, %d finished, %d dialled, %d exact to the byte; credited %d of %d, with %d pending",
+			m.name, len(trials[m.id]), len(finished(trials[m.id])), dialled, exact, totals.Credited, totals.Claimed, totals.Pending)
+	}
+}
+
+func TestEachClientIsConvictedBehindATriplingProxy(t *testing.T) {
+	s := newSite(t, 10*time.Second, 6)
+	for _, p := range programs {
+		s.seedIdly(p, 3, true)
+	}
+	began := time.Now()
+	s.await(func() (missing []string) {
+		for _, m := range s.members {
+			if totals := s.totals(m.id); totals.Standing != judge.Convicted {
+				missing = append(missing, fmt.Sprintf("the conviction of %s: %+v", m.name, totals))
+			}
+		}
+		return missing
+	})
+	trials := s.trials(model.AuditTrial)
+	for _, m := range s.members {
+		t.Logf("%s: convicted after %s, and %d trials in all", m.name, time.UnixMilli(s.totals(m.id).ConvictedAtMs).Sub(began).Round(time.Second), len(trials[m.id]))
+	}
+}
