@@ -50,6 +50,7 @@ func (j *Job) Do(ctx context.Context, progress func(float64)) (*Run, error) {
 	c := collector{
 		run:     &Run{Job: *j, baselines: map[windowKey]baseline{}},
 		members: map[model.MemberID]*Member{},
+		truths:  newTrueClaims(j.Scenario.IntervalMs),
 	}
 	options := backtest.Options{WindowMs: j.WindowMs, IntervalMs: j.IntervalMs, BarMembers: j.BarMembers, OnWindow: c.window, OnStep: c.step}
 	play := c.readFile
@@ -67,6 +68,7 @@ func (j *Job) Do(ctx context.Context, progress func(float64)) (*Run, error) {
 type collector struct {
 	run     *Run
 	members map[model.MemberID]*Member
+	truths  *trueClaims
 }
 
 func (c *collector) readFile(
@@ -118,7 +120,7 @@ func (c *collector) simulate(
 	if err != nil {
 		return nil, nil, err
 	}
-	config := simulate.Config{Scenario: job.Scenario, Seed: job.Seed, Truthful: job.truthful, Progress: progress}
+	config := simulate.Config{Scenario: job.Scenario, Seed: job.Seed, Truthful: job.truthful, OnClaim: c.truths.add, Progress: progress}
 	if job.Audits {
 		config.Auditor = engine
 	} else {
@@ -156,6 +158,7 @@ func (c *collector) window(in *evidence.Inputs, result *evidence.Result) {
 }
 
 func (c *collector) step(step *ledger.PlacedStep) {
+	c.member(step.Member).Claims.observe(step, c.truths)
 	if !step.Outcome.HasVerdict {
 		return
 	}

@@ -55,6 +55,7 @@ type Member struct {
 	Confidence float64
 	// BarAtMs is when its bets first reached the bar, or zero.
 	BarAtMs int64
+	Claims  Claims
 	By      [ruleCount]Result
 }
 

@@ -68,6 +68,9 @@ func WriteTables(w io.Writer, runs []*Run) error {
 			rules.row(set[0].subject(), rule, honest.convicted, honest.real, liars.flagged, liars.fake)
 		}
 	}
+	if err := claimTable(bySubject(runs)).write(w, "Single members and claims"); err != nil {
+		return err
+	}
 	return rules.write(w, "Beside two simple rules")
 }
 

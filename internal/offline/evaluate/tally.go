@@ -92,7 +92,7 @@ func (t *tally) add(run *Run, m *Member, rule Rule) {
 	if convicted {
 		t.detectionMs = append(t.detectionMs, float64(run.detectionMs(m, rule)))
 	}
-	if dueMs := max(m.FirstLieAtMs+model.DayMs, m.TenthSwarmAtMs); m.TenthSwarmAtMs != 0 && dueMs <= run.Period.ToMs {
+	if dueMs, came := run.dueMs(m); came {
 		inTime := convicted && result.ConvictedAtMs <= dueMs
 		t.inTime.count(inTime)
 		t.barInTime.count(inTime || m.BarAtMs != 0 && m.BarAtMs <= dueMs)

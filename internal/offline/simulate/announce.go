@@ -188,6 +188,9 @@ func (w *world) count(req *request) {
 	req.run.heard = req.claim
 	m.truth.ClaimedUploaded += req.claim.claimed - heard.claimed
 	m.truth.TrueUploaded += req.claim.real - heard.real
+	if w.onClaim != nil {
+		w.onClaim(&Claim{m.truth.Member, req.peer.swarm.InfoHash, w.nowMs, req.claim.claimed - heard.claimed, req.claim.real - heard.real, req.peer.firstSeeder})
+	}
 	const swarmsNoted = 10
 	if req.claim.invented == heard.invented || len(m.liedIn) == swarmsNoted || slices.Contains(m.liedIn, req.peer.swarm) {
 		return

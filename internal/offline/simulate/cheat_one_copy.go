@@ -5,11 +5,13 @@ import "github.com/lanternhold/lanternhold/internal/core/model"
 // oneCopyRing already holds the data. On freeleech torrents each member pretends
 // to download it within an hour, and claims one copy as upload. The books balance
 // and every piece can be shown, so nothing proves it.
-func oneCopyRing(w *world) {
+func oneCopyRing(w *world) { w.form(w.oneCopyEach("ring-one-copy")) }
+
+func (w *world) oneCopyEach(role string) ring {
 	const pretenceMs = hour
 	pretended := map[*peer]int64{}
-	w.form(ring{
-		role: "ring-one-copy", freeleechOnly: true,
+	return ring{
+		role: role, freeleechOnly: true,
 		enter: func(m *member, s *swarm) {
 			if p := w.add(m, s); p != nil {
 				pretended[p] = 0
@@ -33,5 +35,5 @@ func oneCopyRing(w *world) {
 				}
 			},
 		},
-	})
+	}
 }

@@ -14,22 +14,26 @@ func (w *world) puppets(count int) []*member {
 // minters move no bytes at all. Four times a day each pretends to seed a torrent
 // that nobody else wants, and its puppets pretend to download it.
 func minters(role string, puppetsEach int, freeleech bool) func(*world) {
-	return func(w *world) {
-		for _, m := range w.cheats(role, w.percent(0.3)) {
-			due := map[*swarm]int64{}
-			m.conduct = conduct{abstains: true, refuses: always, invents: payingOut(due)}
-			accounts := w.puppets(puppetsEach)
-			for _, puppet := range accounts {
-				pretendToDownload(puppet, func(s *swarm, bytes int64) { due[s] += bytes })
-			}
-			w.repeat(6*hour, func() {
-				s := w.newSwarm(w.torrentBytes(), freeleech)
-				w.seed(m, s, 6*hour)
-				for _, puppet := range accounts {
-					w.after(w.between(0, hour), func() { w.seed(puppet, s, 4*hour) })
-				}
-			})
+	return func(w *world) { w.mint(role, puppetsEach, freeleech, func(*member) {}) }
+}
+
+// mint casts minters, and lets adjust change how each puppet reports its download.
+func (w *world) mint(role string, puppetsEach int, freeleech bool, adjust func(puppet *member)) {
+	for _, m := range w.cheats(role, w.percent(0.3)) {
+		due := map[*swarm]int64{}
+		m.conduct = conduct{abstains: true, refuses: always, invents: payingOut(due)}
+		accounts := w.puppets(puppetsEach)
+		for _, puppet := range accounts {
+			pretendToDownload(puppet, func(s *swarm, bytes int64) { due[s] += bytes })
+			adjust(puppet)
 		}
+		w.repeat(6*hour, func() {
+			s := w.newSwarm(w.torrentBytes(), freeleech)
+			w.seed(m, s, 6*hour)
+			for _, puppet := range accounts {
+				w.after(w.between(0, hour), func() { w.seed(puppet, s, 4*hour) })
+			}
+		})
 	}
 }
 

@@ -57,8 +57,20 @@ type Config struct {
 	Auditor *backtest.Engine
 	// Emit, if set, takes each line of the trace, which is valid only during the call.
 	Emit func(*trace.Line) error
+	// OnClaim, if set, is told the truth about each rise in upload that reaches the tracker.
+	OnClaim func(*Claim)
 	// Progress, if set, is told after each step what fraction of the run is done.
 	Progress func(fraction float64)
+}
+
+// Claim is the rise of one peer's upload in one announce.
+type Claim struct {
+	Member        model.MemberID
+	InfoHash      model.InfoHash
+	AtMs          int64
+	Claimed, Real int64
+	// FirstSeeder is set if the member released the torrent.
+	FirstSeeder bool
 }
 
 // Outcome is what really happened.

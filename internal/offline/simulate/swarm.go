@@ -23,9 +23,11 @@ type swarm struct {
 type peer struct {
 	*member
 	swarm *swarm
-	place int // in swarm.peers, while it runs
-	run   *run
-	stay  *stay // set for a witness
+	// firstSeeder is set if it was there at the release.
+	firstSeeder bool
+	place       int // in swarm.peers, while it runs
+	run         *run
+	stay        *stay // set for a witness
 
 	running, gone bool
 	// seedsMs is how long it stays once it is complete.
@@ -124,7 +126,7 @@ func (w *world) add(m *member, s *swarm) *peer {
 	if w.over() || m.peerIn(s) != nil {
 		return nil
 	}
-	p := &peer{member: m, swarm: s, wants: s.Size}
+	p := &peer{member: m, swarm: s, wants: s.Size, firstSeeder: s.releasedMs == w.nowMs}
 	m.peers = append(m.peers, p)
 	return p
 }

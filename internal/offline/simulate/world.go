@@ -28,6 +28,7 @@ type world struct {
 	emit   func(*trace.Line) error
 	// truthful drops what cheats invent.
 	truthful bool
+	onClaim  func(*Claim)
 	err      error // the first failure, which ends the run
 
 	nowMs, endMs, stepMs int64
@@ -69,7 +70,7 @@ func newWorld(config Config) *world {
 	w := &world{
 		Scenario: config.Scenario,
 		random:   rand.New(rand.NewPCG(config.Seed, model.Mix(config.Seed))),
-		emit:     config.Emit, truthful: config.Truthful,
+		emit:     config.Emit, truthful: config.Truthful, onClaim: config.OnClaim,
 		nowMs: startMs, endMs: startMs + config.Scenario.DurationMs,
 		stepMs:         config.Scenario.IntervalMs / stepsPerInterval,
 		freeleechShare: 0.1,
