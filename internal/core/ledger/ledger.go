@@ -135,7 +135,7 @@ var errLevelNotReached = errors.New("this member shard has not reached feature l
 
 // SetPolicy replaces the policy, unless its revision is not newer. Tend then
 // voids the evidence of newly revoked machines.
-var SetPolicy = machine.Command(2, func(s *Shard, _ machine.Stamp, policy *model.Policy) (codec.Empty, error) {
+var SetPolicy = machine.Command(2, func(s *Shard, at machine.Stamp, policy *model.Policy) (codec.Empty, error) {
 	if policy.Revision <= s.policy().Revision {
 		return codec.Empty{}, nil
 	}
@@ -145,9 +145,26 @@ var SetPolicy = machine.Command(2, func(s *Shard, _ machine.Stamp, policy *model
 			s.sweep = sweep{voiding: append(s.sweep.voiding, id)}
 		}
 	}
+	switches := policy.Has(model.Level2) && !s.policy().Has(model.Level2)
 	s.policies = append(s.policies, *policy)
+	if switches {
+		s.reopenConvictions(at.AtMs)
+	}
 	return codec.Empty{}, nil
 })
+
+// reopenConvictions turns version 1's convictions into suspects' cases. All other records
+// are converted by their next step.
+func (s *Shard) reopenConvictions(atMs int64) {
+	for i := range s.accounts.rows {
+		if s.accounts.rows[i].standing != judge.Convicted {
+			continue
+		}
+		account := s.accounts.rows[i].account()
+		s.take(&account, &Step{Kind: StepNewRules, AtMs: atMs})
+		s.save(atMs, &account)
+	}
+}
 
 // The first bytes of the archive's keys.
 const (

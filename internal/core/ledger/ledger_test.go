@@ -31,12 +31,22 @@ type fixture struct {
 	*machinetest.Twins
 	policy model.Policy
 	seq    uint64
+	trials map[model.MemberID]uint64
 }
 
 func start(t *testing.T) *fixture { return startWith(t, model.DefaultPolicy(windowMs, windowMs)) }
 
 func startWith(t *testing.T, policy model.Policy) *fixture {
-	return &fixture{T: t, policy: policy, Twins: machinetest.New(func(a machine.Archive) machine.Machine { return New(group, layout, policy, a) })}
+	return &fixture{
+		T: t, policy: policy, trials: map[model.MemberID]uint64{},
+		Twins: machinetest.New(func(a machine.Archive) machine.Machine { return New(group, layout, policy, a) }),
+	}
+}
+
+// atEachLevel runs a test under each version of the judge.
+func atEachLevel(t *testing.T, test func(*testing.T, *fixture)) {
+	t.Run("level 1", func(t *testing.T) { test(t, startWith(t, model.FirstLevelPolicy(windowMs, windowMs))) })
+	t.Run("level 2", func(t *testing.T) { test(t, start(t)) })
 }
 
 func call[Req, Resp any](f *fixture, op *machine.Op[*Shard, Req, Resp], request Req) Resp {
@@ -57,29 +67,59 @@ func (f *fixture) deliver(batch outbox.Batch) {
 }
 
 // claim delivers a claim on a new torrent, and its finding.
-func (f *fixture) claim(member model.MemberID, claimed, backed int64, samples ...evidence.Sample) {
+func (f *fixture) claim(member model.MemberID, claimed, backed int64) {
 	f.Helper()
-	var hash model.InfoHash
-	binary.BigEndian.PutUint64(hash[:], model.Mix(f.seq+1))
+	f.deliverFinding(f.finding(member, claimed, backed))
+}
+
+// finding is of the scorer that goes with the shard's level.
+func (f *fixture) finding(member model.MemberID, claimed, backed int64) evidence.Finding {
+	finding := evidence.Finding{Member: member, WindowStartMs: f.NowMs, Claimed: claimed, Weighted: 2 * claimed, Backed: backed}
+	binary.BigEndian.PutUint64(finding.InfoHash[:], model.Mix(f.seq+1))
+	if f.policy.Has(model.Level2) {
+		finding.Version = evidence.Version2
+	}
+	return finding
+}
+
+func (f *fixture) deliverFinding(finding evidence.Finding) {
+	f.Helper()
 	f.deliver(outbox.Batch{
-		Usage: []outbox.Usage{{Member: member, InfoHash: hash, Uploaded: claimed, UpPercent: 200}},
-		Findings: []evidence.Finding{{
-			Member: member, InfoHash: hash, WindowStartMs: f.NowMs, Claimed: claimed, Weighted: 2 * claimed, Backed: backed, Samples: samples,
-		}},
+		Usage:    []outbox.Usage{{Member: finding.Member, InfoHash: finding.InfoHash, Uploaded: finding.Claimed, UpPercent: 200}},
+		Findings: []evidence.Finding{finding},
 	})
 }
 
-// convict has a member fail closed audits by machines 1 and 2 in turn.
+// failedSample is a closed audit of level 1, by machine 1 or 2.
+func failedSample(trial int) []evidence.Sample {
+	return []evidence.Sample{{
+		Test: evidence.TestClosed, Adverse: true, Machine: model.MachineID(1 + trial%2), Shown: true, ShownPercent: 25,
+		TakeLevel: 1, TakeLevels: 1, TakeStepBytes: mebibyte, Excess: 7 * mebibyte,
+	}}
+}
+
+// convict has a member fail closed audits by the fewest machines that can convict.
 func (f *fixture) convict(member model.MemberID) {
 	f.Helper()
+	if f.policy.Has(model.Level2) {
+		f.deliver(outbox.Batch{Usage: []outbox.Usage{{Member: member, Endpoint: 1}}})
+	}
 	for trial := range 200 {
 		if call(f, GetMember, member).Standing == judge.Convicted {
 			return
 		}
-		f.claim(member, 8*mebibyte, 0, evidence.Sample{
-			Test: evidence.TestClosed, Adverse: true, Machine: model.MachineID(1 + trial%2), Shown: true, ShownPercent: 25,
-			TakeLevel: 1, TakeLevels: 1, TakeStepBytes: mebibyte, Excess: 7 * mebibyte,
-		})
+		finding := f.finding(member, 8*mebibyte, 0)
+		if f.policy.Has(model.Level2) {
+			f.trials[member]++
+			finding.InfoHash, finding.Trials = model.InfoHash{1}, []evidence.Trial{{
+				Kind: model.AuditTrial, Member: member, Machine: model.MachineID(1 + trial%3), TakeBytes: 1024, Claimed: 3072,
+				Period:      model.Period{FromMs: f.NowMs, ToMs: f.NowMs},
+				TrialResult: evidence.TrialResult{Number: f.trials[member], Passkey: 1, Dialled: true},
+			}}
+		} else {
+			finding.Samples = failedSample(trial)
+		}
+		f.deliverFinding(finding)
 	}
 	f.Fatal("200 failed audits did not convict")
 }
@@ -159,8 +199,9 @@ func TestChargesDoNotDependOnBatchingAndSaturate(t *testing.T) {
 	}
 }
 
-func TestConvictionBanAndPardon(t *testing.T) {
-	f := start(t)
+func TestConvictionBanAndPardon(t *testing.T) { atEachLevel(t, checkConvictionBanAndPardon) }
+
+func checkConvictionBanAndPardon(t *testing.T, f *fixture) {
 	for range 2*checkpointSteps + 3 {
 		f.claim(1, mebibyte, mebibyte)
 	}
@@ -185,8 +226,9 @@ func TestConvictionBanAndPardon(t *testing.T) {
 	f.checkHistory()
 }
 
-func TestRevocationDoesWhatItsPreviewSaid(t *testing.T) {
-	f := start(t)
+func TestRevocationDoesWhatItsPreviewSaid(t *testing.T) { atEachLevel(t, checkRevocationDoesWhatItsPreviewSaid) }
+
+func checkRevocationDoesWhatItsPreviewSaid(t *testing.T, f *fixture) {
 	f.claim(1, mebibyte, mebibyte)
 	f.convict(2)
 	before := call(f, Decide, Decision{ID: 1, Member: 2, Kind: StepBan, Actor: "ada"})
@@ -198,13 +240,14 @@ func TestRevocationDoesWhatItsPreviewSaid(t *testing.T) {
 		t.Errorf("previewed %+v, and got %+v", preview, want)
 	}
 	if after.Standing == judge.Convicted || after.Banned {
-		t.Errorf("a conviction stands on one machine: %+v", after)
+		t.Errorf("a conviction stands on too few machines: %+v", after)
 	}
 	f.checkHistory()
 }
 
-func TestHeldBytesExpireOnlyByPolicy(t *testing.T) {
-	f := start(t)
+func TestHeldBytesExpireOnlyByPolicy(t *testing.T) { atEachLevel(t, checkHeldBytesExpireOnlyByPolicy) }
+
+func checkHeldBytesExpireOnlyByPolicy(t *testing.T, f *fixture) {
 	f.claim(1, 100*mebibyte, 0)
 	f.NowMs += 10 * model.DayMs
 	f.tend()
@@ -217,8 +260,9 @@ func TestHeldBytesExpireOnlyByPolicy(t *testing.T) {
 	f.checkHistory()
 }
 
-func TestReplayFindsAnAlteredOrMissingStep(t *testing.T) {
-	f := start(t)
+func TestReplayFindsAnAlteredOrMissingStep(t *testing.T) { atEachLevel(t, checkReplayFindsAnAlteredOrMissingStep) }
+
+func checkReplayFindsAnAlteredOrMissingStep(t *testing.T, f *fixture) {
 	for range checkpointSteps + 5 {
 		f.claim(1, 100*mebibyte, 100*mebibyte)
 	}

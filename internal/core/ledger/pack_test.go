@@ -38,11 +38,19 @@ func told(f *fixture, request HistoryRequest) []byte {
 }
 
 func TestPackingChangesNoHistory(t *testing.T) {
-	first := model.FirstLevelPolicy(windowMs, windowMs)
+	t.Run("level 1", func(t *testing.T) { checkPacking(t, 0, 0) })
+	t.Run("level 2", func(t *testing.T) { checkPacking(t, model.Level2, model.Level2) })
+	t.Run("across the switch", func(t *testing.T) { checkPacking(t, 0, model.Level2) })
+}
+
+func checkPacking(t *testing.T, firstLevel, laterLevel model.Level) {
+	compact := model.DefaultPolicy(windowMs, windowMs)
+	compact.Level = firstLevel
+	first := compact
 	first.CompactHistory = false
-	plain, upgraded, packed := startWith(t, first), startWith(t, first), start(t)
+	plain, upgraded, packed := startWith(t, first), startWith(t, first), startWith(t, compact)
 	for f, compact := range map[*fixture]bool{plain: false, upgraded: true, packed: true} {
-		story(f, func() { f.revise(func(p *model.Policy) { p.CompactHistory = compact }) })
+		story(f, func() { f.revise(func(p *model.Policy) { p.CompactHistory, p.Level = compact, laterLevel }) })
 		f.checkHistory()
 	}
 	for _, step := range call(plain, History, HistoryRequest{Onward: true}).Steps {

@@ -21,6 +21,7 @@ var Priors = machine.Query(1, func(s *Shard, members *MemberIDs) (PriorList, err
 	for _, member := range *members {
 		if i, known := s.accounts.byID[member]; known {
 			account := s.accounts.rows[i].account()
+			account.Upgrade(s.policy())
 			priors = append(priors, account.Prior(member))
 		}
 	}

@@ -137,8 +137,7 @@ func (s *Step) codeCustody(c *codec.Coder) {
 // judge runs the step on a record. The ledger and replay both go through here.
 func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 	// Sweeps visit every record, and must not give each a step for its conversion alone.
-	// Conversion drops all that witnesses said, so a voiding has nothing to add to it.
-	if s.Kind != StepExpiry && s.Kind != StepVoid && s.Finding.Version >= evidence.Version2 {
+	if s.Kind != StepExpiry && s.Kind != StepVoid {
 		record.Upgrade(policy)
 	}
 	var outcome judge.Outcome
