@@ -22,7 +22,10 @@ func verdictsFor(s *Shard, first int) []byte {
 		member := model.MemberID(first + i + 1)
 		bytes := int64(model.Mix(uint64(member)) >> 30)
 		batch.Usage = append(batch.Usage, outbox.Usage{Member: member, Uploaded: bytes, Downloaded: bytes, DownPercent: 100})
-		batch.Findings = append(batch.Findings, evidence.Finding{Member: member, WindowStartMs: 1.8e12, Claimed: bytes, Weighted: bytes, Backed: bytes, Closed: bytes})
+		batch.Findings = append(batch.Findings, evidence.Finding{
+			Version: evidence.Version2, Member: member, WindowStartMs: 1.8e12, Claimed: bytes, Weighted: bytes, Backed: bytes, Closed: bytes,
+			Takers: []evidence.Part{{Member: model.MemberID(batch.Seq), Bytes: bytes}},
+		})
 	}
 	return Deliver.Encode(&batch)
 }
