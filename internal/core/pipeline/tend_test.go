@@ -46,7 +46,7 @@ func TestTendIsShortAfterAConviction(t *testing.T) {
 	const windows, callsMax = 20_000, 50
 	shard := layout.MemberGroups()[0]
 	k := &keeper{
-		ledger: ledger.New(shard, layout, model.DefaultPolicy(60_000, 60_000), new(machine.MemoryArchive)),
+		ledger: ledger.New(shard, layout, model.FirstLevelPolicy(60_000, 60_000), new(machine.MemoryArchive)),
 		kept:   map[model.InfoHash]machine.Group{},
 	}
 	batch := outbox.Batch{Seq: 1, Usage: []outbox.Usage{{Member: 1, Uploaded: windows << 23}}}
