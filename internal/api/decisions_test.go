@@ -1,11 +1,13 @@
 package api_test
 
 import (
+	"math"
 	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -154,5 +156,14 @@ func TestACircleIsClosedOnlyIfItsTakersDependOnIt(t *testing.T) {
 			t.Errorf("with %d bytes downloaded in all: %+v", downloaded, list)
 		}
 		s.want("GET /v1/members/1", "", 200, `"standing":"good","claimed":4294967296,"credited":4294967296`)
+	}
+}
+
+func TestAVerdictGivesItsClaimsScore(t *testing.T) {
+	s := start(t)
+	s.deliverFindings(1, 1, func(f *evidence.Finding) { f.ClaimScore = evidence.ClaimScore(exact.Fix(math.Log(200))) })
+	v := call(s, api.Verdicts, api.MemberListing{MemberRef: api.MemberRef{ID: 1}}).Verdicts[0]
+	if v.Score != 0 || *v.ClaimScore != 2.3 || math.Abs(*v.ClaimConfidence-0.995) > 1e-4 {
+		t.Errorf("got a score of %v, and for the claim %v with confidence %v", v.Score, *v.ClaimScore, *v.ClaimConfidence)
 	}
 }

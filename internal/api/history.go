@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -22,8 +23,8 @@ type Verdict struct {
 	Verdict         judge.Kind      `json:"verdict" help:"verified, plausible, insufficient_evidence or guilty."`
 	Score           float64         `json:"score" help:"The weight of evidence that the member is guilty, in factors of ten."`
 	Confidence      float64         `json:"confidence" help:"One less the chance that an honest member ever gets this score."`
-	ClaimScore      float64         `json:"claim_score" help:"The three checks' weight of evidence that this claim is too high, in factors of ten. It is 0 in verdicts of the first rules."`
-	ClaimConfidence float64         `json:"claim_confidence" help:"From 0 to 1: how sure it is that this claim is too high."`
+	ClaimScore      *float64        `json:"claim_score,omitempty" help:"The three checks' weight of evidence that this claim is too high, in factors of ten. Verdicts from before feature level 2 lack it and the next."`
+	ClaimConfidence *float64        `json:"claim_confidence,omitempty" help:"From 0 to 1: how sure it is that this claim is too high."`
 	Residuals       judge.Residuals `json:"residuals"`
 	Claimed         int64           `json:"claimed"`
 	Credited        int64           `json:"credited"`
@@ -33,11 +34,15 @@ type Verdict struct {
 
 func verdictOf(step *ledger.PlacedStep) Verdict {
 	v := &step.Outcome.Verdict
-	return Verdict{
+	verdict := Verdict{
 		N: step.Place.Verdicts(), InfoHash: v.InfoHash, WindowStartMs: v.WindowStartMs, Verdict: v.Kind, Score: v.Score(),
 		Confidence: v.Confidence(), Residuals: v.Residuals(), Claimed: v.Claimed, Credited: v.Credited, Reason: judge.Explain(v), AtMs: step.AtMs,
-		ClaimScore: v.ClaimScore.Decimal(), ClaimConfidence: v.ClaimScore.Confidence(),
 	}
+	// An earlier verdict must read as it did when it was given.
+	if v.Version >= ruling.Version2 {
+		verdict.ClaimScore, verdict.ClaimConfidence = new(v.ClaimScore.Decimal()), new(v.ClaimScore.Confidence())
+	}
+	return verdict
 }
 
 // VerdictList is a page of verdicts.

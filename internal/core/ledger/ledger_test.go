@@ -226,7 +226,9 @@ func checkConvictionBanAndPardon(t *testing.T, f *fixture) {
 	f.checkHistory()
 }
 
-func TestRevocationDoesWhatItsPreviewSaid(t *testing.T) { atEachLevel(t, checkRevocationDoesWhatItsPreviewSaid) }
+func TestRevocationDoesWhatItsPreviewSaid(t *testing.T) {
+	atEachLevel(t, checkRevocationDoesWhatItsPreviewSaid)
+}
 
 func checkRevocationDoesWhatItsPreviewSaid(t *testing.T, f *fixture) {
 	f.claim(1, mebibyte, mebibyte)
@@ -260,7 +262,9 @@ func checkHeldBytesExpireOnlyByPolicy(t *testing.T, f *fixture) {
 	f.checkHistory()
 }
 
-func TestReplayFindsAnAlteredOrMissingStep(t *testing.T) { atEachLevel(t, checkReplayFindsAnAlteredOrMissingStep) }
+func TestReplayFindsAnAlteredOrMissingStep(t *testing.T) {
+	atEachLevel(t, checkReplayFindsAnAlteredOrMissingStep)
+}
 
 func checkReplayFindsAnAlteredOrMissingStep(t *testing.T, f *fixture) {
 	for range checkpointSteps + 5 {
