@@ -42,6 +42,8 @@ one block holds several groups; a real block holds one group's, so the share sho
 
 The engine is restarted to swap the archive, which costs what a restart of the process does. That showed a trap: the directory's machine outlives the engine, and a
 founder's first snapshot is empty, so its log would have been applied twice. It is now reset.
+Reading the front end showed a second: for 4 s after a barrier it trusts that machine, which loading a snapshot sets back by up to 15 minutes, so a revoked passkey or an old
+multiplier could have applied. The directory's snapshot is now loaded only once that lease has run out. Its replica votes meanwhile.
 
 A damaged log is replaced alone in the same way, and the archive stays, so the rebuild sends only newer history.
 

@@ -155,14 +155,8 @@ func TestScrubFindsDamageAndTheNodeCarriesOn(t *testing.T) {
 	l.stop()
 	node := r.node(2)
 	damaged := node.engine.Load()
-	must(t, damaged.store.Archive.Flush())
-	tables, _ := filepath.Glob(filepath.Join(r.configs[2].DataDir, "store", "archive", "*.sst"))
-	for _, path := range tables {
-		if err := spoil(path); !errors.Is(err, fs.ErrNotExist) { // a compaction may have taken it
-			must(t, err)
-		}
-	}
-	damaged.tasks.Go(damaged.scrub)
+	r.spoilTables(2)
+	damaged.scrubSoon()
 	r.await("a new store", func() bool { return node.engine.Load() != damaged })
 	r.awaitWhole()
 	l.check(2)

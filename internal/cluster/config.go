@@ -49,6 +49,10 @@ type Config struct {
 	CompareEvery       time.Duration
 	Version            string
 
+	// DirectoryLease is how long after a Barrier began callers go on trusting this node's
+	// copy of the directory. The node never sets that copy back within such a time.
+	DirectoryLease time.Duration
+
 	// Logger is optional.
 	Logger *slog.Logger
 	// Metrics is optional.

@@ -30,6 +30,15 @@ func (r *rig) tables(i int) []string {
 	return tables
 }
 
+// spoilTables spoils every table, since the node may have some blocks in its cache.
+func (r *rig) spoilTables(i int) {
+	for _, path := range r.tables(i) {
+		if err := spoil(path); !errors.Is(err, fs.ErrNotExist) { // a compaction may have taken it
+			must(r.t, err)
+		}
+	}
+}
+
 func (r *rig) loadAndStop() *load {
 	l := r.found().startLoad()
 	l.advance(150)
@@ -61,23 +70,29 @@ func (r *rig) badSector(i int, period int64) (strike func()) {
 		}
 		return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
 	}))
-	return func() {
-		r.tables(i)
-		r.kill(i) // which empties the block cache
-		r.start(i)
-		r.awaitWhole()
-		bad.Store(new(r.tables(i)))
-	}
+	return func() { bad.Store(new(r.tables(i))) }
 }
+
+// forgetBlocks restarts a node, so that it has to read its tables from the disk.
+func (r *rig) forgetBlocks(i int) {
+	r.tables(i)
+	r.kill(i)
+	r.start(i)
+	r.awaitWhole()
+}
+
+// scrubSoon does nothing if a compaction has met the damage first, and stopped the engine.
+func (e *engine) scrubSoon() { e.inbox.post(func() { e.tasks.Go(e.scrub) }) }
 
 func TestScrubNoticesAnUnreadableSector(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	strike := r.badSector(2, 1)
 	l := r.loadAndStop()
-	strike()
+	r.forgetBlocks(2)
 	e := r.node(2).engine.Load()
-	e.tasks.Go(e.scrub)
+	strike()
+	e.scrubSoon()
 	r.await("a new archive", func() bool { return r.node(2).engine.Load() != e })
 	if last := r.node(2).engine.Load().store.LastScrub(); last.Unix() != 0 {
 		t.Errorf("a scrub that met damage counts as finished at %v", last)
@@ -91,6 +106,7 @@ func TestAPassingReadErrorIsNoDamageAndTheScrubIsRecorded(t *testing.T) {
 	r := newRig(t)
 	strike := r.badSector(2, 1000)
 	r.loadAndStop()
+	r.forgetBlocks(2)
 	strike()
 	began := time.Now().Truncate(time.Millisecond)
 	r.node(2).engine.Load().scrub()
@@ -107,20 +123,20 @@ func TestDamageFoundDuringARebuildCostsNoVote(t *testing.T) {
 	t.Parallel()
 	for name, prepare := range map[string]func(*rig) (strike func()){
 		"unreadable sector": func(r *rig) func() { return r.badSector(0, 1) },
-		"bad block":         func(r *rig) func() { return func() { must(r.t, spoil(slices.Max(r.tables(0)))) } },
+		"bad block":         func(r *rig) func() { return func() { r.spoilTables(0) } },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t)
 			strike := prepare(r)
 			l := r.loadAndStop()
-			r.awaitLeading(0)
-			strike()
+			r.forgetBlocks(0)
 			r.awaitLeading(0)
 			damaged := r.node(0).engine.Load()
 			r.kill(2)
+			strike()
 			r.wipeAndStart(2)
-			damaged.tasks.Go(damaged.scrub) // in case the bad block is of a shard that another node leads
+			damaged.scrubSoon() // in case the bad block is of a shard that another node leads
 			r.await("a new archive", func() bool { return r.node(0).engine.Load() != damaged })
 			r.awaitWhole()
 			if l.check(0, 1, 2); r.counter(0, "snapshots_installed") > 0 {
@@ -128,6 +144,46 @@ func TestDamageFoundDuringARebuildCostsNoVote(t *testing.T) {
 			}
 		})
 	}
+}
+
+// restoreWatcher is a tally that tells when its state is replaced.
+type restoreWatcher struct {
+	machine.Machine
+	restoredAt *atomic.Pointer[time.Time]
+}
+
+func (m restoreWatcher) Restore(snapshot []byte) error {
+	m.restoredAt.Store(new(time.Now()))
+	return m.Machine.Restore(snapshot)
+}
+
+// A front end would otherwise accept a passkey that was revoked since the last snapshot.
+func TestTheDirectoryIsNotSetBackUnderALease(t *testing.T) {
+	t.Parallel()
+	const lease = 2 * time.Second
+	var restoredAt atomic.Pointer[time.Time]
+	r := newRig(t)
+	r.factory = func(group machine.Group, archive machine.Archive) machine.Machine {
+		if group == machine.Directory {
+			return restoreWatcher{newTally(group, archive), &restoredAt}
+		}
+		return newTally(group, archive)
+	}
+	r.configs[2].DirectoryLease = lease
+	strike := r.badSector(2, 1)
+	l := r.loadAndStop()
+	r.forgetBlocks(2)
+	began, e := time.Now(), r.node(2).engine.Load()
+	must(t, r.node(2).Barrier(machine.Directory))
+	restoredAt.Store(nil)
+	strike()
+	e.scrubSoon()
+	r.await("the directory loaded again", func() bool { return restoredAt.Load() != nil })
+	if after := restoredAt.Load().Sub(began); after < lease {
+		t.Errorf("the directory was set back %v after a barrier", after)
+	}
+	r.awaitWhole()
+	l.check(2)
 }
 
 // The other node that runs can commit only with this one's vote.

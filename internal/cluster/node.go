@@ -47,6 +47,9 @@ type Node struct {
 
 	// emptyDirectory is the snapshot of the directory before its first entry.
 	emptyDirectory []byte
+	// leasesEnd is when no caller relies on an earlier engine's directory any more.
+	// It changes only while no engine runs.
+	leasesEnd time.Time
 
 	closing context.Context
 	close   context.CancelFunc
@@ -128,6 +131,7 @@ func (n *Node) supervise() error {
 		if err := e.store.SetAsideArchive(e.store.Archive.Err()); err != nil || errors.Is(closeErr, errStuck) {
 			return errors.Join(cause, closeErr, err)
 		}
+		n.leasesEnd = time.Now().Add(n.config.DirectoryLease)
 		if err := n.startEngine(); err != nil {
 			return err
 		}

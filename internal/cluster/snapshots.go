@@ -15,6 +15,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
 // Further saves and sends wait their turn. Each takes a core while it runs, and
@@ -72,6 +73,10 @@ func (s *snapshots) check(group machine.Group, err error) bool {
 }
 
 func (s *snapshots) Load(group machine.Group, index uint64, restore func([]byte) error) error {
+	// The snapshot may be older than what the machine holds. The replica votes meanwhile.
+	if wait := time.Until(s.node.leasesEnd); group == machine.Directory && wait > 0 && !sleep.For(s.ctx, wait) {
+		return errStopped
+	}
 	if lanes := s.groups[group]; !lanes.restoring {
 		if err := s.restores.Acquire(s.ctx, 1); err != nil {
 			return err

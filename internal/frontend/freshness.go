@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// leaseTime is how long after a barrier began the copy of the directory may say
+	// LeaseTime is how long after a barrier began the copy of the directory may say
 	// yes. It outlasts an election, and bounds how long
 	// a node that is cut off from the directory honours an old passkey.
-	leaseTime = 4 * time.Second
+	LeaseTime = 4 * time.Second
 	// graceFloor keeps a very short interval from refusing requests for ordinary
 	// scheduling delays.
 	graceFloor = time.Second
@@ -47,7 +47,7 @@ func (f *freshness) follow(policy model.Policy) {
 
 func (f *freshness) offset(t time.Time) int64 { return int64(t.Sub(f.origin)) }
 
-func (f *freshness) renew(began time.Time) { f.leasedUntil.Store(f.offset(began.Add(leaseTime))) }
+func (f *freshness) renew(began time.Time) { f.leasedUntil.Store(f.offset(began.Add(LeaseTime))) }
 
 func (f *freshness) leased(now time.Time) bool { return f.offset(now) < f.leasedUntil.Load() }
 

@@ -172,7 +172,7 @@ func TestALaggingCopyNeverSaysNo(t *testing.T) {
 	f.expectTryAgain("/scrape/" + passkey + "?info_hash=" + hashB)
 	f.expect(announce, 200, "8:intervali") // the lease still holds
 
-	f.server.fresh.renew(time.Now().Add(-leaseTime))
+	f.server.fresh.renew(time.Now().Add(-LeaseTime))
 	f.expectTryAgain(announce)
 	f.down.Store(false)
 	f.expect(fresh, 200, "d8:complete")

@@ -25,6 +25,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/frontend"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
@@ -130,7 +131,7 @@ func (n *node) join() error {
 	if c.Listener, err = net.Listen("tcp", n.settings.Peer.Listen); err != nil {
 		return fmt.Errorf("peer.listen: %w", err)
 	}
-	c.Logger, c.Metrics = n.logger, n.metrics
+	c.Logger, c.Metrics, c.DirectoryLease = n.logger, n.metrics, frontend.LeaseTime
 	newMachine := pipeline.Machines(n.layout, n.settings.Cluster.Policy())
 	n.cluster, err = cluster.Start(c, func(group machine.Group, archive machine.Archive) machine.Machine {
 		m := newMachine(group, archive)
