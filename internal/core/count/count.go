@@ -196,8 +196,8 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 		x.recollection = r.history.recall(&x, a, r.counter.asksAboutKey(&x))
 		x.moved = moved(a.Addr, at.Endpoints)
 		read = r.observeEitherWay(&x, a.Addr, at)
-		if read.novel || x.amounts == r.counter.marks {
-			r.history.add(&x, read.novel)
+		if read.novel || x.fading {
+			r.history.add(&x)
 		}
 	}
 	if r.rounds < roundsEstablished && at.SinceMs >= at.Policy.IntervalMs/2 {

@@ -134,7 +134,7 @@ func (c *counter) observe(x *report) reading {
 		read.novel = newKey || !x.seenWithKey
 		return read
 	}
-	if newKey {
+	if newKey && (!seen || x.amounts == c.marks) {
 		c.flags = c.flags&^keyed | manyKeys
 	}
 	if seen {
@@ -153,7 +153,7 @@ func (c *counter) ageOfRepeat(x *report) Age {
 	switch {
 	case x.amounts == c.marks:
 		return Repeated
-	case c.is(armed):
+	case c.is(armed) && x.up == 0:
 		return Doubtful
 	}
 	return Stale
@@ -176,10 +176,11 @@ func (c *counter) start(x *report, seen, newKey bool) reading {
 		read.opened = true
 		return read
 	}
-	c.arm(x)
-	if c.is(keyed) && x.key != c.key {
+	if c.is(keyed) && x.key != c.key && !newKey {
 		c.flags |= shared
+		return reading{age: Stale}
 	}
+	c.arm(x)
 	// A leecher's run has one start, which lacks more than any later one.
 	progressed := x.down == 0 && c.lacksLess(x) && (x.left == c.left || !straggler)
 	if certain || !seen && progressed {
@@ -195,6 +196,9 @@ func (c *counter) start(x *report, seen, newKey bool) reading {
 // startIdle takes a start that comes before the run has counted anything. No new run
 // is needed then, unless the start has overtaken a stopped with bytes.
 func (c *counter) startIdle(x *report, seen, newKey bool) reading {
+	if x.seenWithKey && c.is(keyed) && x.key != c.key {
+		return reading{age: Repeated}
+	}
 	if newKey && !c.is(manyKeys) {
 		c.key, c.flags = x.key, c.flags|keyed|shared
 	}
@@ -282,7 +286,7 @@ func (c *counter) shareDownload(x *report, read reading) reading {
 // baseOfNext returns the counters from which the run that x belongs to began.
 func (c *counter) baseOfNext(x *report) amounts {
 	straggler := x.wanted() == c.wanted && x.down > 0 && x.nowMs-c.changedAtMs <= x.graceMs
-	if c.is(onDisk) && straggler || c.keepsDownloaded(x) && (c.is(onDisk) || !c.is(fromZero)) {
+	if (straggler || c.keepsDownloaded(x)) && (c.is(onDisk) || !c.is(fromZero)) {
 		return amounts{down: c.marks.down}
 	}
 	return amounts{}

@@ -18,6 +18,7 @@ func FromV1(old *v1.Export, id *model.PeerID, nowMs, graceMs int64) Record {
 	c := &r.counter
 	c.changedAtMs = old.ChangedAtMs
 	c.set(periodic, x.amounts != amounts{})
+	c.set(keyed|shared, old.Keyed && !old.Rotates)
 	c.set(manyKeys, old.Rotates)
 	c.set(inferred, old.Inferred)
 	if old.Armed {

@@ -9,6 +9,9 @@ import (
 
 const (
 	hourMs = 60 * 60 * 1000
+	// refreshHours is the age from which an entry is added again when its announce is repeated.
+	// Entries are kept that much longer than the horizon. It is chosen, and trades space alone.
+	refreshHours = 4
 	// historyBytesMax bounds one peer's history. It is chosen: at the measured 6 to 10 bytes
 	// an entry, it holds a different announce every 20 s for three days.
 	historyBytesMax = 128 << 10
@@ -106,12 +109,8 @@ func (h *history) entries() []byte { return h.bytes[h.legacyBytes:] }
 
 func (h *history) begin(x *report) { h.last, h.ceiling = entryOf(x), x.volume() }
 
-// add remembers x. A repeat is added again only to keep it from expiring.
-func (h *history) add(x *report, novel bool) {
+func (h *history) add(x *report) {
 	e := entryOf(x)
-	if !novel && (e.matches(&h.last) || e.hour == h.last.hour) {
-		return
-	}
 	if len(h.bytes) == 0 {
 		h.expiresHour = e.hour
 	}
@@ -124,7 +123,7 @@ func (h *history) add(x *report, novel bool) {
 
 // expire forgets the announces that were last heard before horizonAtMs.
 func (h *history) expire(horizonAtMs int64) {
-	hour := horizonAtMs / hourMs
+	hour := horizonAtMs/hourMs - refreshHours
 	if h.forgottenHour < hour {
 		h.forgotten, h.forgottenHour = 0, 0
 	}
@@ -159,6 +158,7 @@ type recollection struct {
 	seen        bool // its event, counters and left
 	seenWithKey bool // those, under its key
 	keyKnown    bool // only if asked for
+	fading      bool // it was seen, but so long ago that it must be added again
 }
 
 func (h *history) recall(x *report, a *model.Announce, askKey bool) (known recollection) {
@@ -168,6 +168,7 @@ func (h *history) recall(x *report, a *model.Announce, askKey bool) (known recol
 			sameKey := e.key == want.key
 			known.keyKnown = known.keyKnown || sameKey
 			if e.matches(&want) {
+				known.fading = known.fading || !known.seen && len(rest) < len(h.entries()) && want.hour-e.hour > refreshHours
 				known.seen, known.seenWithKey = true, sameKey
 			}
 			if len(rest) == 0 || known.seenWithKey {

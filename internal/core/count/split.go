@@ -75,6 +75,13 @@ func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) r
 	if r.split != nil {
 		r.prune(x, at)
 	}
+	if r.replaysOldKey(x) {
+		read := r.counter.observe(x)
+		if x.moved {
+			read.age = Stale
+		}
+		return read
+	}
 	if r.split == nil && x.moved {
 		r.fork(x, addr, at)
 	}
@@ -90,16 +97,27 @@ func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) r
 	if one.impossible && !read.impossible && s.refutations < refutationsMin {
 		s.refutations++
 	}
+	agreed := s.agrees(self, x)
+	if agreed {
+		read.rise = amounts{} // the other client has counted it
+	}
 	s.surplusOfOne, s.surplusOfMany = s.surplusOfOne.plus(one.rise), s.surplusOfMany.plus(read.rise)
 	read.novel = read.novel || one.novel
 	read.rise = s.settle()
-	if s.agrees(self, x) {
+	if agreed {
 		if s.refutations >= refutationsMin || s.surplusOfOne != (amounts{}) {
 			r.counter = self.counter
 		}
 		r.split = nil
 	}
 	return read
+}
+
+// replaysOldKey reports whether x repeats an announce of a key that no client has any more.
+// Its endpoint is of the past too.
+func (r *Record) replaysOldKey(x *report) bool {
+	return x.seen && x.keyKnown && r.counter.is(keyed) && x.key != r.counter.key &&
+		(r.split == nil || !slices.ContainsFunc(r.split.clients, func(c client) bool { return c.key == x.key }))
 }
 
 // settle returns what both readings agree is not yet counted.

@@ -72,9 +72,6 @@ func (c *counter) earlierRun(x *report) (read reading, taken bool) {
 		if !c.is(stopped) && !x.below(c.marks) {
 			read.rise = read.rise.lower(x.over(c.marks))
 		}
-		if c.cutOff.key == c.key && c.cutOff.marks == c.marks {
-			c.marks = c.marks.higher(x.amounts) // they are one run, which was superseded
-		}
 		c.cutOff.marks, c.cutOff.untilMs = c.cutOff.marks.higher(x.amounts), x.nowMs+x.graceMs
 		return read, true
 	case c.cutOff.admits(x), !final && c.ended.holds(x):

@@ -26,20 +26,17 @@ func (r *Record) Continues(a *model.Announce) bool {
 // Settle says that no announce of r's peer was sent before its first.
 func (r *Record) Settle() { r.counter.floor = r.counter.marks }
 
-// Supersede says that r's client has gone on under another peer id. Its stopped may
-// still come, under either.
-func (r *Record) Supersede(nowMs, graceMs int64) {
-	if !r.Stopped() {
-		r.counter.cutOff.cover(r.counter.span(nowMs+graceMs), nowMs)
-	}
+// Precedes reports whether a, a stopped under next's peer id, is best read as the end of
+// r's run: next has only just begun, and that reading counts less.
+func (r *Record) Precedes(next *Record, a *model.Announce) bool {
+	x := newReport(a, 0)
+	own := next.counter.marks
+	return next.rounds == 0 && x.volume() > 0 && !r.Stopped() && !x.below(r.counter.marks) &&
+		(own.volume() <= r.counter.marks.volume() || next.Stopped() || x.below(own)) && !next.history.recall(&x, a, false).seen
 }
 
-// Succeed is the other half of Supersede, for the record of the new peer id.
-func (r *Record) Succeed(previous *Record, graceMs int64) {
-	if !previous.Stopped() {
-		r.counter.cutOff = previous.counter.span(r.counter.changedAtMs + graceMs)
-	}
-}
+// Remember makes a count nothing if it comes again.
+func (r *Record) Remember(a *model.Announce, nowMs int64) { r.history.add(new(newReport(a, nowMs))) }
 
 // Remembers reports whether r has held the peer that sent a, and whether it has seen a itself.
 func (r *Record) Remembers(a *model.Announce) (peer, announce bool) {
@@ -54,6 +51,6 @@ func (r *Record) Reassign(a *model.Announce, nowMs int64) {
 	history, x := r.history, newReport(a, nowMs)
 	r.Begin(a, nowMs)
 	r.history = history
-	r.history.add(&x, true)
+	r.history.add(&x)
 	r.counter.flags |= keyed
 }

@@ -64,8 +64,9 @@ func (s *Shard) announce(sw *swarm, a *model.Announce) int32 {
 	if self == noPeer {
 		return s.meet(sw, a)
 	}
-	if self = s.resolve(sw, self); s.accepts(sw, &sw.peers[self], a) {
-		s.update(sw, self, a)
+	self = s.resolve(sw, self)
+	if s.accepts(sw, &sw.peers[self], a) {
+		s.update(sw, s.overtakenRun(sw, self, a), a)
 	}
 	return self
 }

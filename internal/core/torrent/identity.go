@@ -59,7 +59,7 @@ func (sw *swarm) listensAt(p *peer, addr netip.AddrPort) bool {
 // new id before it sends stopped. It draws its key at each launch, so no copy shares that.
 func isTransmission(id *model.PeerID) bool { return bytes.HasPrefix(id[:], []byte("-TR")) }
 
-// predecessor returns the latest record of the client that sends a under an unknown peer
+// predecessor returns the latest record of the client that sends a, under another peer
 // id, and decodes it into r. The key alone is no proof, since copies of one session share it.
 func (s *Shard) predecessor(sw *swarm, a *model.Announce, r *count.Record) int32 {
 	best, bestAtMs := int32(noPeer), int64(0)
@@ -68,7 +68,7 @@ func (s *Shard) predecessor(sw *swarm, a *model.Announce, r *count.Record) int32
 		if sw.peers[i].role == roleAlias {
 			at = sw.peers[i].place
 		}
-		if !sw.listensAt(&sw.peers[at], a.Addr) && (!isTransmission(id) || !isTransmission(&a.PeerID)) {
+		if *id == a.PeerID || !sw.listensAt(&sw.peers[at], a.Addr) && (!isTransmission(id) || !isTransmission(&a.PeerID)) {
 			continue
 		}
 		s.counters.read(&sw.peers[at], r)
@@ -111,12 +111,23 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 	case a.CountOnly:
 		return noPeer
 	}
-	self := s.admit(sw, a, sw.latestOf(a.Member))
-	if previous != noPeer && previous != self && isTransmission(&a.PeerID) && a.Event != model.EventStopped {
-		s.editCounter(sw.edit(self), func(r *count.Record) { r.Succeed(&earlier, s.policy.GraceMs()) })
-		s.editCounter(sw.edit(previous), func(r *count.Record) { r.Supersede(s.clock.NowMs, s.policy.GraceMs()) })
+	return s.admit(sw, a, sw.latestOf(a.Member))
+}
+
+// overtakenRun returns the record whose run a ends, if a is a stopped that the started
+// under the same new peer id has overtaken. Otherwise it returns self.
+func (s *Shard) overtakenRun(sw *swarm, self int32, a *model.Announce) int32 {
+	if a.Event != model.EventStopped || !isTransmission(&a.PeerID) || a.Seq != 0 {
+		return self
 	}
-	return self
+	var earlier, own count.Record
+	previous := s.predecessor(sw, a, &earlier)
+	s.counters.read(&sw.peers[self], &own)
+	if previous == noPeer || !earlier.Precedes(&own, a) {
+		return self
+	}
+	s.editCounter(sw.edit(self), func(r *count.Record) { r.Remember(a, s.clock.NowMs) })
+	return previous
 }
 
 func (s *Shard) editCounter(p *peer, change func(*count.Record)) {

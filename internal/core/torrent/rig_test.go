@@ -181,3 +181,12 @@ func (r *rig) totals() (sum totals) {
 func (t totals) plus(o totals) totals {
 	return totals{t.uploaded + o.uploaded, t.downloaded + o.downloaded, t.snatches + o.snatches}
 }
+
+// newFirstLevelRig hosts a shard of feature level 1.
+func newFirstLevelRig(tb testing.TB, intervalMs int64) *rig {
+	r := newRig(tb, intervalMs)
+	r.policy = model.FirstLevelPolicy(intervalMs, intervalMs)
+	r.shard = torrent.New(group, layout, r.policy, &r.archive)
+	r.pass(0)
+	return r
+}

@@ -34,6 +34,7 @@ func (s *Shard) queueUsage(sw *swarm, p *peer, a *model.Announce, out count.Outc
 	if snatch {
 		p.flags, usage.Snatches = p.flags|flagSnatched, 1
 		sw.snatches++
+		s.closeDownloads(sw, a.Member)
 	}
 	s.traffic.countDownload(out.Downloaded, sw.size)
 	s.outbox.AddUsage(&usage)
@@ -57,6 +58,15 @@ func (s *Shard) snatchesAtFirst(sw *swarm, a *model.Announce, before count.Summa
 	}
 	downloaded := completed && a.Downloaded > sw.size/2 || before.Left() > 0 && before.Downloaded() > 0
 	return a.Left == 0 && downloaded && !sw.snatchedBy(a.Member)
+}
+
+// closeDownloads marks a member's unfinished records too, since they may outlast the one that snatched.
+func (s *Shard) closeDownloads(sw *swarm, member model.MemberID) {
+	for i := sw.newestOf(member); i != noPeer && s.policy.Has(model.Level2); i = sw.peers[i].older {
+		if s.counted(&sw.peers[i]).Downloaded() > 0 {
+			sw.edit(i).flags |= flagSnatched
+		}
+	}
 }
 
 func (sw *swarm) snatchedBy(member model.MemberID) bool {

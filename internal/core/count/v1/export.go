@@ -18,6 +18,8 @@ type Export struct {
 	Gaps    *sequence.Gaps
 	// Armed, Ended and Inferred are as in run.go. Rotates says that the key has changed within a run.
 	Armed, Ended, Inferred, Rotates bool
+	// Keyed says that a new key opened the run.
+	Keyed bool
 	// Quiet says that requests of the run before may arrive for a grace after ChangedAtMs.
 	Quiet bool
 	// Previous is the run that the last new key ended, if there is one.
@@ -43,6 +45,7 @@ func (m *Memory) Export(p *Packed) Export {
 		Run:  Run{r.uploaded, r.downloaded, r.changedAtMs, r.lastKey, r.state == stateStopped},
 		Left: r.left, Ceiling: r.seen.ceiling.amount(), Corrupt: r.corrupt.amount(), Seq: r.seq, Gaps: m.gaps(&r),
 		Armed: r.armed(), Ended: r.state == stateEnded, Inferred: r.flags&flagInferred != 0,
+		Keyed:   r.flags&flagKeyed != 0 && r.firstKey == r.lastKey,
 		Rotates: r.flags&flagRotates != 0, Quiet: r.flags&flagQuiet != 0,
 	}
 	prints := append(r.seen.recent[:], keyPrint(r.firstKey), keyPrint(r.lastKey))

@@ -1,0 +1,131 @@
+package torrent_test
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+var (
+	histories      = flag.Int("histories", 1100, "how many histories to generate for each kind of network")
+	historyLongest = flag.Int("history-announces", 150, "the most announces in one history")
+	historyFirst   = flag.Uint64("history-seed", 0, "the seed of the first history")
+	historyLevel1  = flag.Bool("history-level-1", false, "use the counter of feature level 1, for comparison")
+	historyShown   = flag.Bool("history-show", false, "print each announce and what it counted")
+)
+
+// play applies requests at their times, with a restart of the shard before the one at restartAt.
+func (r *rig) play(requests []request, restartAt int) (sum totals) {
+	var command []byte
+	for i := range requests {
+		if q := &requests[i]; epochMs+q.atMs-r.nowMs > torrent.OutageGapMs {
+			r.pass(epochMs + q.atMs - r.nowMs)
+		}
+		if r.nowMs = epochMs + requests[i].atMs; i == restartAt {
+			r.restart()
+		}
+		command = torrent.AppendAnnounce(command[:0], &requests[i].Announce)
+		r.shard.Apply(machine.Stamp{AtMs: r.nowMs}, command, false)
+		if q := &requests[i]; *historyShown {
+			sum = sum.plus(r.totals())
+			fmt.Printf("%9.1f s run %d %x key %03x %v %-9v up %d down %d left %d seq %d: off by %d and %d\n",
+				float64(q.atMs)/1000, q.run, q.PeerID[18:], q.Key%4096, q.Addr, q.Event, q.Uploaded, q.Downloaded, q.Left, q.Seq,
+				sum.uploaded-reported(requests[:i+1]).uploaded, sum.downloaded-reported(requests[:i+1]).downloaded)
+		}
+	}
+	return sum.plus(r.totals())
+}
+
+// outcomes counts histories by how they came out.
+type outcomes struct {
+	exact, low, high int
+	bytes, lostBytes float64
+}
+
+func (o *outcomes) add(want, got totals) {
+	o.bytes, o.lostBytes = o.bytes+float64(want.uploaded), o.lostBytes+float64(max(0, want.uploaded-got.uploaded))
+	switch {
+	case got.exceeds(want):
+		o.high++
+	case want.exceeds(got):
+		o.low++
+	default:
+		o.exact++
+	}
+}
+
+func (o *outcomes) String() string {
+	return fmt.Sprintf("%6d exact, %5d low, %d high, %.3f%% of bytes lost", o.exact, o.low, o.high, 100*o.lostBytes/max(1, o.bytes))
+}
+
+func (t totals) exceeds(o totals) bool { return t.uploaded > o.uploaded || t.downloaded > o.downloaded }
+
+// When nothing is lost or delayed no total may be too high, and each must be exact unless its
+// history has a restart that a replay could imitate. Delays can count too much in the few
+// tangles that docs/counting.md names. The full campaign is
+//
+//	go test ./internal/core/torrent -run GeneratedHistories -v -timeout 0 -histories 110000 -history-announces 5000
+func TestGeneratedHistories(t *testing.T) {
+	const historiesPerHigh = 200
+	for _, n := range networks {
+		t.Run(n.name, func(t *testing.T) {
+			t.Parallel()
+			var all, patient outcomes
+			byClient := make([]outcomes, len(clients))
+			for seed := *historyFirst; seed < *historyFirst+uint64(*histories); seed++ {
+				i := seed % uint64(len(clients))
+				// With a replayed start and without its own, such a client is a stock one that has resumed.
+				if clients[i].keepsTotals && !n.orderly() {
+					continue
+				}
+				want, got, periodMs := checkHistory(t, clients[i], n, seed)
+				all.add(want, got)
+				byClient[i].add(want, got)
+				if periodMs == usualIntervalMs {
+					patient.add(want, got)
+				}
+			}
+			for i := range byClient {
+				t.Logf("%-36s %v", clients[i].name, &byClient[i])
+			}
+			t.Logf("%-36s %v", "those that keep the interval", &patient)
+			t.Logf("%-36s %v", "all", &all)
+			if all.high > *histories/historiesPerHigh {
+				t.Errorf("%d histories counted too much", all.high)
+			}
+		})
+	}
+}
+
+func checkHistory(t *testing.T, h habits, n network, seed uint64) (want, got totals, periodMs int64) {
+	random := rand.New(rand.NewPCG(seed, 18))
+	announces := int(4 * math.Pow(float64(*historyLongest)/4, random.Float64()))
+	// Some clients are impatient, and so have whole runs within one grace.
+	periodMs = []int64{usualIntervalMs, usualIntervalMs, 600_000, 20_000}[random.IntN(4)]
+	sent, ambiguous := h.history(random, announces, periodMs, random.IntN(4) > 0)
+	arrived := n.carry(random, sent, periodMs)
+	r := newRig(t, usualIntervalMs)
+	if *historyLevel1 {
+		r = newFirstLevelRig(t, usualIntervalMs)
+	}
+	want, got = reported(arrived), r.play(arrived, random.IntN(len(sent)))
+	if h.reportsDisk && !n.orderly() {
+		// A later run tells of the download that a lost announce had.
+		want.downloaded = max(want.downloaded, min(got.downloaded, reported(sent).downloaded))
+	}
+	const wrong = "%s seed %d, %s, %d requests, period %d: counted %v, want %v"
+	switch {
+	case got.exceeds(want) && !n.orderly():
+		t.Logf(wrong, "HIGH", seed, h.name, len(arrived), periodMs, got, want)
+	case got.exceeds(want) || got.snatches > 1:
+		t.Errorf(wrong, "HIGH", seed, h.name, len(arrived), periodMs, got, want)
+	case want.exceeds(got) && n.orderly() && !ambiguous:
+		t.Errorf(wrong, "LOW", seed, h.name, len(arrived), periodMs, got, want)
+	}
+	return want, got, periodMs
+}
