@@ -17,6 +17,8 @@ const (
 	muchUnbacked, mostUnbacked = 0.35, 0.8
 	// However long the record, a few typical claims that are almost surely false count too.
 	surelyFalse, largeClaims = 1e-3, 3
+	// So does any doubt, once that belief rests on the gaps of this many swarms.
+	manySwarms = 3
 	// Whatever is believed, so does having nearly everything held for window after window.
 	nearlyAllPercent                    = 90
 	newcomerWindows, establishedWindows = 8, 24
@@ -79,7 +81,8 @@ func (r *Record) ground() ground {
 func (r *Record) gapsFollow(doubt float64) bool {
 	honest, share := r.belief.Honest(), doubt/float64(max(1, r.backing.judged-r.backing.dismissed))
 	recurring := honest < likelyFalse && share >= muchUnbacked || honest < surelyFalse && doubt >= largeClaims*r.belief.TypicalClaim()
-	return recurring && r.gaps.Swarms() >= severalSwarms || honest < likelyFalse && share >= mostUnbacked
+	persistent := honest < surelyFalse && r.gaps.Swarms() >= manySwarms
+	return persistent || recurring && r.gaps.Swarms() >= severalSwarms || honest < likelyFalse && share >= mostUnbacked
 }
 
 func (r *Record) hasRecord() bool {

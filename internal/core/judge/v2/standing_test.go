@@ -206,3 +206,15 @@ func TestTakersInTwoSwarmsOrAmongManyFormNoCircle(t *testing.T) {
 		}
 	}
 }
+
+func TestAProxyThatIsMostlyPaidIsSuspectOnceThreeSwarmsBlameIt(t *testing.T) {
+	m := newMember(t)
+	m.claim(evidence.Finding{Claimed: 100 * giB, Backed: 100 * giB, Closed: 100 * giB})
+	for swarm := range byte(3) {
+		m.wantStanding(judge.Good, "")
+		f := evidence.Finding{InfoHash: model.InfoHash{swarm}, Claimed: 30 * miB, Backed: 10 * miB, Partners: []model.MemberID{1}}
+		f.Lesson.Revised[2] = 8 * exact.One
+		m.claim(f)
+	}
+	m.wantStanding(judge.Suspect, "gaps follow")
+}
