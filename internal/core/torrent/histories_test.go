@@ -122,7 +122,7 @@ func checkHistory(t *testing.T, h habits, n network, seed uint64) (want, got tot
 	switch {
 	case got.exceeds(want) && !n.orderly():
 		t.Logf(wrong, "HIGH", seed, h.name, len(arrived), periodMs, got, want)
-	case got.exceeds(want) || got.snatches > 1:
+	case got.exceeds(want) || n.orderly() && got.snatches > int64(1+h.copies):
 		t.Errorf(wrong, "HIGH", seed, h.name, len(arrived), periodMs, got, want)
 	case want.exceeds(got) && n.orderly() && !ambiguous:
 		t.Errorf(wrong, "LOW", seed, h.name, len(arrived), periodMs, got, want)

@@ -51,7 +51,8 @@ func TestASnatchNeedsADownload(t *testing.T) {
 		"no event":                 {1, []step{{1, started, 0, size}, {1, model.EventNone, size, 0}}},
 		"finished before a crash":  {1, []step{{1, started, 0, size}, {1, model.EventNone, size - 9, 9}, {2, started, 0, 0}}},
 		"first heard at the end":   {1, []step{{1, completed, size, 0}}},
-		"again after a recheck":    {1, []step{{1, started, 0, size}, {1, completed, size, 0}, {2, started, 0, 9}, {2, completed, 9, 0}}},
+		"on two machines":          {2, []step{{1, started, 0, size}, {1, completed, size, 0}, {2, started, 0, 9}, {2, completed, 9, 0}}},
+		"again after a recheck":    {1, []step{{1, started, 0, size}, {1, completed, size, 0}, {1, started, 0, 9}, {1, completed, 9, 0}}},
 	} {
 		r, a := newRig(t, usualIntervalMs), seeder(1, 1)
 		for _, s := range test.steps {

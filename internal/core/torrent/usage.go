@@ -47,10 +47,11 @@ func (s *Shard) snatches(sw *swarm, p *peer, a *model.Announce, before, after co
 	if !s.policy.Has(model.Level2) {
 		return (a.Event == model.EventCompleted || finished && after.Downloaded() > 0) && p.flags&flagSnatched == 0
 	}
-	return finished && before.Downloaded()|after.Downloaded() > 0 && !sw.snatchedBy(a.Member)
+	return finished && before.Downloaded()|after.Downloaded() > 0 && p.flags&flagSnatched == 0
 }
 
-// snatchesAtFirst is snatches for a peer's first announce. before is the member's previous peer's.
+// snatchesAtFirst is snatches for a peer's first announce, given the member's previous peer.
+// The evidence is weaker, so it counts only if the member has no other snatch.
 func (s *Shard) snatchesAtFirst(sw *swarm, a *model.Announce, before count.Summary) bool {
 	completed := a.Event == model.EventCompleted
 	if !s.policy.Has(model.Level2) {
@@ -60,10 +61,10 @@ func (s *Shard) snatchesAtFirst(sw *swarm, a *model.Announce, before count.Summa
 	return a.Left == 0 && downloaded && !sw.snatchedBy(a.Member)
 }
 
-// closeDownloads marks a member's unfinished records too, since they may outlast the one that snatched.
+// closeDownloads marks a member's earlier peers too, since they may outlast the one that snatched.
 func (s *Shard) closeDownloads(sw *swarm, member model.MemberID) {
 	for i := sw.newestOf(member); i != noPeer && s.policy.Has(model.Level2); i = sw.peers[i].older {
-		if s.counted(&sw.peers[i]).Downloaded() > 0 {
+		if p := &sw.peers[i]; p.role == roleGone && s.counted(p).Downloaded() > 0 {
 			sw.edit(i).flags |= flagSnatched
 		}
 	}
