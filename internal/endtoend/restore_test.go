@@ -22,7 +22,11 @@ import (
 
 var backupCount = flag.Int("backups", 4, "how many backups to take while nodes are killed")
 
-const runners = 6
+const (
+	runners = 6
+	// Runs take turns on this many torrents, since one member may use only 4,096 peer ids on each.
+	runTorrents = 16
+)
 
 // runs is a load in which each member's peers start, upload a sum of their own, and stop,
 // one after another. So a total says exactly which of them were counted.
@@ -34,8 +38,8 @@ type runs struct {
 func startRuns(s *site) *runs {
 	r := new(runs)
 	var hashes []string
-	for member := 1; member <= runners; member++ {
-		hashes = append(hashes, id20(member))
+	for torrent := range runTorrents {
+		hashes = append(hashes, id20(torrent))
 	}
 	s.register(runners, hashes...)
 	for member := 1; member <= runners; member++ {
@@ -51,7 +55,7 @@ func startRuns(s *site) *runs {
 }
 
 func (l *load) play(s *site, member, run int) {
-	p := peer{member: member, hash: id20(member), run: run, event: "started", seq: member % 2}
+	p := peer{member: member, hash: id20(run % runTorrents), run: run, event: "started", seq: member % 2}
 	l.send(s.t.Context(), s, p)
 	p.uploaded, p.event, p.seq = int64(1000+run), "stopped", 2*p.seq
 	l.send(s.t.Context(), s, p)
@@ -70,7 +74,7 @@ func (r *runs) stop() {
 }
 
 // requireExact restores a backup that must hold the runs up to held. It plays the later
-// ones again, past any that it can hold, and then each must have been counted once.
+// ones again, past any that it can hold and once more on each torrent, and then each must have been counted once.
 func requireExact(t *testing.T, file string, held, atMost [runners + 1]int) *site {
 	dir := filepath.Join(t.TempDir(), "restored")
 	restoreAlone(t, file, dir)
@@ -78,14 +82,14 @@ func requireExact(t *testing.T, file string, held, atMost [runners + 1]int) *sit
 	var again sync.WaitGroup
 	for member := 1; member <= runners; member++ {
 		again.Go(func() {
-			for run := held[member] + 1; run <= atMost[member]+2; run++ {
+			for run := held[member] + 1; run <= atMost[member]+1+runTorrents; run++ {
 				new(load).play(s, member, run)
 			}
 		})
 	}
 	again.Wait()
 	for member := 1; member <= runners; member++ {
-		last := int64(atMost[member] + 2)
+		last := int64(atMost[member] + 1 + runTorrents)
 		s.awaitMember(member, func(m api.Member) bool { return m.Claimed == 1000*last+last*(last+1)/2 })
 	}
 	return s
@@ -164,7 +168,7 @@ func TestOneSurvivingDiskIsSalvaged(t *testing.T) {
 	s.awaitMember(1, func(m api.Member) bool { return s.judged(m) == m.Claimed })
 	s.replay()
 
-	for _, newer := range []peer{{member: runners + 1, hash: id20(1)}, {member: 1, hash: id20(runners + 1)}} {
+	for _, newer := range []peer{{member: runners + 1, hash: id20(1)}, {member: 1, hash: id20(runTorrents)}} {
 		if status, body := get(t.Context(), s.Nodes[0].AnnounceURL+newer.target()); status != http.StatusServiceUnavailable {
 			t.Errorf("a restored cluster answers what it does not know with %d %q", status, body)
 		}
