@@ -26,6 +26,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: 'The replicas of a shard hold different states. "lanternhold cluster status" names the node.'}
 
+      - alert: LanternholdNodeSick
+        expr: max by (node, symptom) (lanternhold_cluster_sick_node) == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: 'Node {{ $labels.node }} is slowed by {{ $labels.symptom }}, and leads no shard. "lanternhold cluster status" has the figures.'}
+
       - alert: LanternholdNodeRefused
         expr: max(lanternhold_cluster_refused_nodes) > 0
         for: 1m

@@ -52,6 +52,10 @@ func (s *Service) outageOf(status *replica.Status, node *replica.NodeStatus) Rep
 		return Repair{"restarted while another replica was away, and cannot prove that its disk is current. " +
 			"Bring the missing node back or, if this disk was not restored from a copy, vouch for it on that machine.",
 			"lanternhold cluster vouch --config " + file}
+	case node.Sickness != nil && node.Sickness.Symptom != "":
+		return Repair{Problem: describeSickness(node.Sickness)}
+	case node.HeardByOthers:
+		return Repair{Problem: fmt.Sprintf("runs, but its link with node %d is down. Check the network and firewalls between the two.", status.Self)}
 	case node.Reachable || node.Draining && node.Replicas == 0:
 		return Repair{}
 	case diskIsNeeded(status, node.ID):
@@ -59,6 +63,17 @@ func (s *Service) outageOf(status *replica.Status, node *replica.NodeStatus) Rep
 			"since it may hold acknowledged writes that no running node has.", start}
 	}
 	return Repair{"does not answer. Start it on its machine; if its disk is lost, it recovers from the others.", start}
+}
+
+func describeSickness(s *replica.Sickness) string {
+	switch s.Symptom {
+	case replica.Delay:
+		return fmt.Sprintf("is slow, so it leads no shard: a round trip to it takes %d ms or more. Check whether its link is saturated or rerouted.", s.RoundTripMs)
+	case replica.Loss:
+		return fmt.Sprintf("is slow, so it leads no shard: its links lose %.1f%% of their packets. Check its network interface and provider.", s.LossPercent)
+	default:
+		return fmt.Sprintf("is slow, so it leads no shard: it stalls for up to %d ms. Check what else uses its processors, memory and link.", s.RoundTripMs)
+	}
 }
 
 // upkeepOf says what a node needs that can wait.
@@ -77,6 +92,8 @@ func upkeepOf(status *replica.Status, node *replica.NodeStatus) Repair {
 		return Repair{fmt.Sprintf("has a clock that is %d ms off, so it leads no shard. Set it on that machine.", node.ClockOffsetMs), "timedatectl set-ntp true"}
 	case node.SlowDisk:
 		return Repair{Problem: "has a slow disk, so it leads no shard. Check the disk and what else uses it."}
+	case node.Sickness != nil && node.Sickness.Symptom == "":
+		return Repair{Problem: "was slow, and is well again. It leads shards once it has stayed so for a while."}
 	case node.Level < newest:
 		return Repair{Problem: fmt.Sprintf("runs an earlier release. The cluster switches to feature level %d once every node has it (docs/upgrade.md).", newest)}
 	}

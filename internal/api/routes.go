@@ -40,10 +40,13 @@ func endpoints() []endpoint {
 			func(c call, _ *profileRequest) (http.Handler, error) { return c.Profiles, nil }, offline, replies(typeBinary)),
 		operation("health.live", "GET /healthz", scopePublic, "Succeed while the process runs.",
 			func(call, *None) (Done, error) { return done(nil) }),
-		operation("health.ready", "GET /readyz", scopePublic, "Succeed if this node can get announces acknowledged.",
+		operation("health.ready", "GET /readyz", scopePublic, "Succeed if this node should be sent announces.",
 			func(c call, _ *None) (Done, error) {
 				if !c.Cluster.Ready() {
 					return done(fmt.Errorf("%w: this node cannot get announces acknowledged", machine.ErrUnavailable))
+				}
+				if !c.Cluster.InService() {
+					return done(fmt.Errorf("%w: this node is slow or catching up, and others can take its announces", machine.ErrUnavailable))
 				}
 				return done(nil)
 			}),

@@ -23,6 +23,7 @@ type Cluster interface {
 	Barrier(machine.Group) error
 	Leads(machine.Group) bool
 	Ready() bool
+	InService() bool
 	Epoch() uint64
 	Status() (replica.Status, error)
 	Vouch() error

@@ -36,13 +36,13 @@ var errStuck = errors.New("a write to the disk did not return")
 
 // engine is one Host with its store, links and goroutines.
 type engine struct {
-	node   *Node
-	logger *slog.Logger
-	store  *datadir.Store
-	mesh   *link.Mesh
-	groups map[machine.Group]*groupLanes // the whole layout; never changed
-	inbox  inbox
-	ready  atomic.Bool
+	node             *Node
+	logger           *slog.Logger
+	store            *datadir.Store
+	mesh             *link.Mesh
+	groups           map[machine.Group]*groupLanes // the whole layout; never changed
+	inbox            inbox
+	ready, inService atomic.Bool
 	// restores has a place for each core. More at once would only add memory.
 	restores *semaphore.Weighted
 
@@ -162,6 +162,7 @@ func (e *engine) turn(now replica.Time, taken *mail) replica.Wake {
 func (e *engine) publish() {
 	running := e.ctx.Err() == nil
 	e.ready.Store(running && e.host.Ready())
+	e.inService.Store(running && e.host.InService())
 	for group, lanes := range e.groups {
 		lanes.leads.Store(running && e.host.Leads(group))
 	}

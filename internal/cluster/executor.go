@@ -55,8 +55,8 @@ func (e *engine) startGroups() error {
 }
 
 func (e *engine) runJobs(lanes *groupLanes, jobs []job) {
-	// A node that is not ready has nothing better to do.
-	atLeisure := func() bool { return lanes.awaited.Load() == 0 && e.ready.Load() }
+	// A node that is out of service has nothing better to do.
+	atLeisure := func() bool { return lanes.awaited.Load() == 0 && e.inService.Load() }
 	pause := !jobs[len(jobs)-1].leisureEnd.IsZero()
 	for len(jobs) > 0 && e.ctx.Err() == nil {
 		e.node.spare.Run(func() bool { return atLeisure() && time.Now().Before(jobs[0].leisureEnd) }, func() {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"github.com/prometheus/client_golang/prometheus"
 	"slices"
 
@@ -68,6 +69,13 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(describe(name, help), prometheus.GaugeValue, float64(value))
 	}
 	summarize(&status, gauge)
+	sick := describe("sick_node", "1 if a majority finds that node slow, with that symptom.", "node", "symptom")
+	for _, node := range status.Nodes {
+		for _, symptom := range []replica.Symptom{replica.Delay, replica.Loss, replica.Stalls} {
+			found := one(node.Sickness != nil && node.Sickness.Symptom == symptom)
+			out <- prometheus.MustNewConstMetric(sick, prometheus.GaugeValue, float64(found), fmt.Sprint(node.ID), string(symptom))
+		}
+	}
 	gauge("feature_level", "The feature level of this node's data directory.", uint64(e.mesh.Level()))
 	gauge("linked_nodes", "Other nodes that this one is connected to.", uint64(e.mesh.Connected()))
 	e.measureUpkeep(gauge)

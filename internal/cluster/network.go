@@ -32,6 +32,10 @@ func (n *network) Jammed(to roster.NodeID, comingBytes int) bool {
 	return n.mesh.Jammed(uint64(to), comingBytes)
 }
 
+func (n *network) Segments(to roster.NodeID) (sent, resent uint64) {
+	return n.mesh.Segments(uint64(to))
+}
+
 // Meet keeps dialling the configured addresses too, as the roster's may be out of date.
 func (n *network) Meet(plan *roster.Plan) {
 	for _, id := range plan.Removed {

@@ -15,7 +15,7 @@ type fault func(t *task, victim *node)
 // a mix of everything at once keeps a cluster too sick to reach deep states.
 var faults = []fault{
 	crash, crash, powerLoss, powerLoss, powerLossOfAll, restartGracefully, pause, pause,
-	isolate, isolate, cutOneLink, garbleNetwork, slowDisk, slowApply, jumpClock, vouch,
+	isolate, isolate, cutOneLink, garbleNetwork, slowDisk, slowApply, sicken, sicken, jumpClock, vouch,
 	wipe, rollBack, rollBack, rollBackUnseen, destroy, addNode, replaceNode,
 	damageFile, damageFile, damageDuringRebuild, failDuringRebuild, flakyReads, cutStreams,
 	ambush, ambush, ambush,

@@ -16,6 +16,8 @@ type link struct{ from, to roster.NodeID }
 type network struct {
 	cut      map[link]bool
 	arrivals map[link]time.Duration // of the last frame that kept its order
+	distance map[link]time.Duration
+	segments map[link]segments
 
 	lossPercent, duplicatePercent, reorderPercent int
 	// streamCutPercent of transfers end early.
@@ -60,7 +62,7 @@ func (p *process) Send(to roster.NodeID, frame []byte) {
 		w.after(w.strayDelay(), arrive)
 		return
 	}
-	net.arrivals[l] = max(net.arrivals[l], w.now+w.between(100*time.Microsecond, time.Millisecond))
+	net.arrivals[l] = max(net.arrivals[l], w.now+w.between(100*time.Microsecond, time.Millisecond)+w.transit(l, len(frame)))
 	w.after(net.arrivals[l]-w.now, arrive)
 }
 

@@ -35,6 +35,7 @@ type node struct {
 	clockOffsetMs int64
 	syncDelay     time.Duration
 	applyDelay    time.Duration
+	sickness      sickness
 }
 
 // proof is the memory-backed file.

@@ -64,7 +64,8 @@ type world struct {
 func newWorld(random *rand.Rand, shape shape, options Options) *world {
 	w := &world{
 		shape: shape, policy: model.DefaultPolicy(2000, 2000), random: random, options: options,
-		network: network{cut: map[link]bool{}, arrivals: map[link]time.Duration{}}, counts: map[string]uint64{},
+		counts:  map[string]uint64{},
+		network: network{cut: map[link]bool{}, arrivals: map[link]time.Duration{}, distance: map[link]time.Duration{}, segments: map[link]segments{}},
 	}
 	if shape.upgrades {
 		w.policy = model.FirstLevelPolicy(w.policy.WindowMs, w.policy.IntervalMs)

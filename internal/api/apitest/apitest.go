@@ -144,6 +144,7 @@ func (n node) Query(group machine.Group, query []byte) ([]byte, error) {
 }
 
 func (n node) Leads(machine.Group) bool { return n.Ready() }
+func (n node) InService() bool          { return n.Ready() }
 func (n node) Ready() bool              { return !n.CutOff.Load() }
 func (n node) Epoch() uint64            { return n.Restores.Load() }
 

@@ -14,6 +14,8 @@ const (
 type tcpState struct {
 	ackedBytes  uint64
 	unsentBytes int
+	// segments counts those that carried data, and resent those of them that were repeats.
+	segments, resent uint64
 }
 
 // lag notices that the network is not carrying what is written to a link.

@@ -273,5 +273,15 @@ func (m *Mesh) Flush() {
 	}
 }
 
+// Segments returns how many TCP segments the link to a node has sent, and how many were repeats.
+func (m *Mesh) Segments(node uint64) (sent, resent uint64) {
+	p := m.pipe(node)
+	if p == nil {
+		return 0, 0
+	}
+	state := readTCP(p.socket.Conn)
+	return state.segments, state.resent
+}
+
 // Connected returns how many nodes have a link.
 func (m *Mesh) Connected() int { return len(*m.pipes.Load()) }

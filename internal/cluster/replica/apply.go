@@ -33,8 +33,9 @@ func putEntryHeader(data []byte, level model.Level, atMs int64) {
 type contents struct {
 	level    model.Level
 	checksum bool
-	atMs     int64
-	commands packed
+	// atMs is the stamp. That of a checksum command is in askedAtMs, as it must not move the group's time.
+	atMs, askedAtMs int64
+	commands        packed
 }
 
 func openEntry(entry *raftpb.Entry) contents {
@@ -42,10 +43,14 @@ func openEntry(entry *raftpb.Entry) contents {
 	if entry.GetType() != raftpb.EntryNormal || len(data) < entryHeaderBytes {
 		return contents{}
 	}
-	return contents{
+	in := contents{
 		level: model.Level(data[0] &^ checksumFlag), checksum: data[0]&checksumFlag != 0,
 		atMs: int64(binary.LittleEndian.Uint64(data[1:])), commands: data[entryHeaderBytes:],
 	}
+	if in.checksum {
+		in.atMs, in.askedAtMs = 0, in.atMs
+	}
+	return in
 }
 
 // unreadable reports an entry that no build makes.
@@ -155,10 +160,9 @@ func (r *replica) apply(m *raftpb.Message) {
 	for i, entry := range m.GetEntries() {
 		in := openEntry(entry)
 		r.handed.position = positionOf(entry)
+		r.handed.AtMs = max(r.handed.AtMs, in.atMs)
 		if in.checksum {
-			in.checksum = r.acceptChecksum(in.atMs)
-		} else {
-			r.handed.AtMs = max(r.handed.AtMs, in.atMs)
+			in.checksum = r.acceptChecksum(in.askedAtMs)
 		}
 		r.snapshots.loggedBytes += entryBytes(entry)
 		tasks[i] = task{stamp: machine.Stamp{AtMs: r.handed.AtMs, Index: r.handed.Index}, contents: in, proposal: r.claimProposal()}

@@ -99,6 +99,7 @@ func (h *Host) sendBeacons() {
 		}
 	}
 	for _, g := range h.groups {
+		h.compareChecksums(g)
 		if g.replica != nil {
 			out.Reports = append(out.Reports, g.replica.report())
 		}

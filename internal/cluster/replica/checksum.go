@@ -21,6 +21,8 @@ const (
 	defaultCompareEvery = 10 * time.Minute
 	// recheckDivisor shortens the wait after a difference, so that a repair shows soon.
 	recheckDivisor = 10
+	// recheckMin lets all results of one comparison go round before the next replaces them.
+	recheckMin = 4 * beaconInterval
 	// staleChecksumMs is the age at which a checksum command is skipped. A replica
 	// that is catching up would be slowed, and the others' results are gone or going.
 	staleChecksumMs = 30_000
@@ -59,12 +61,11 @@ func (r *replica) maybeProposeChecksum() {
 	h := r.host
 	period := h.config.CompareEvery
 	if len(r.group.comparison.differing) > 0 {
-		period /= recheckDivisor
+		period = max(period/recheckDivisor, recheckMin)
 	}
 	if !h.has(model.Level2) || h.awake-r.checks.loggedAt < period {
 		return
 	}
-	// The stamp says only how old the command is. It does not move the group's time.
 	atMs, _ := h.trustedClock()
 	entry := make([]byte, entryHeaderBytes)
 	putEntryHeader(entry, h.config.Level, atMs)

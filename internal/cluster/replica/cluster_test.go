@@ -139,6 +139,8 @@ func (n *testNode) Consume(group machine.Group, pieces iter.Seq[[]byte], use fun
 func (n *testNode) RunAside(work, done func()) { n.Run(0, work, done) }
 func (*testNode) Deliver(callbacks func())     { callbacks() }
 
+func (*testNode) Segments(roster.NodeID) (sent, resent uint64) { return 0, 0 }
+
 func (n *testNode) Jammed(to roster.NodeID, _ int) bool { return slices.Contains(n.jams, to) }
 
 func (n *testNode) Send(to roster.NodeID, frame []byte) {

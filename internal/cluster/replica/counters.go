@@ -42,6 +42,8 @@ const (
 	votersDemoted
 	votersRemoved
 	nodesMarked
+	nodesFoundSick
+	leadersDeposed
 	checksumsTaken
 	counterCount
 )
@@ -85,6 +87,8 @@ var counterNames = [counterCount]string{
 	checksumsTaken:      "checksums_taken",
 	votersDemoted:       "voters_demoted",
 	votersRemoved:       "voters_removed",
+	nodesFoundSick:      "nodes_found_sick",
+	leadersDeposed:      "leaders_deposed",
 	nodesMarked:         "nodes_marked",
 }
 

@@ -34,7 +34,8 @@ type electionTimer struct {
 	leader     ID // as Raft sees it
 	heardAt    time.Duration
 	campaignAt time.Duration
-	fruitless  int // terms since there last was a leader
+	deposeAt   time.Duration // zero unless the leader is sick
+	fruitless  int           // terms since there last was a leader
 }
 
 // hearLeader notes a message that only a leader sends, after Raft has seen it.
@@ -49,24 +50,32 @@ func (r *replica) hearLeader(m *raftpb.Message) {
 func (r *replica) noteNewTerm() {
 	wait := campaignRetry << min(r.timer.fruitless, campaignDoublingsMax)
 	r.timer.fruitless++
+	if r.host.distrusted(r.host.config.Self) {
+		wait += (roster.Voters - 1) * campaignStagger // It often has the longest log.
+	}
 	r.timer.campaignAt = r.host.awake + wait + r.host.jitter(wait)
 }
 
 // scheduleCampaign sets the time to campaign if no leader is heard by then.
 func (r *replica) scheduleCampaign(wait time.Duration) {
+	r.timer.campaignAt = r.host.awake + wait + r.campaignDelay() + r.host.jitter(tickInterval)
+}
+
+// campaignDelay lets the voters that would make better leaders go first.
+func (r *replica) campaignDelay() (wait time.Duration) {
 	h := r.host
 	for _, node := range h.plan.Placement[r.group.name] {
 		if node == h.config.Self {
 			break
 		}
-		if node != r.timer.leader.Node() && h.reachable(node) {
+		if node != r.timer.leader.Node() && h.reachable(node) && !h.distrusted(node) {
 			wait += campaignStagger
 		}
 	}
-	if h.slowDisk() || !slices.Contains(h.plan.Placement[r.group.name], h.config.Self) {
+	if h.slowDisk() || h.distrusted(h.config.Self) || !slices.Contains(h.plan.Placement[r.group.name], h.config.Self) {
 		wait += (roster.Voters - 1) * campaignStagger
 	}
-	r.timer.campaignAt = h.awake + wait + h.jitter(tickInterval)
+	return wait
 }
 
 func (r *replica) tickFollower() {
@@ -77,6 +86,7 @@ func (r *replica) tickFollower() {
 			limit = lostLeaderSilenceMax
 		}
 		if h.awake-timer.heardAt < limit {
+			r.maybeDepose()
 			return
 		}
 		// The other follower refuses to vote until its own timer has run out too.

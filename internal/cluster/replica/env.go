@@ -71,6 +71,9 @@ type Network interface {
 	// Jammed reports whether the way to a node is falling behind, and would be full with
 	// comingBytes more. Send takes frames all the same.
 	Jammed(to roster.NodeID, comingBytes int) bool
+	// Segments returns how many segments the link to a node has sent, and how many of those
+	// were sent again. The counts start anew with each connection, and may always be zero.
+	Segments(to roster.NodeID) (sent, resent uint64)
 	// Meet gives the roster whenever it changes, for its addresses and removed nodes.
 	Meet(plan *roster.Plan)
 }

@@ -18,6 +18,9 @@ type ending struct {
 func (h *Host) finish(b *batch, replies packed, err error) {
 	h.forgetAttempt(b)
 	dones := b.dones
+	if b.kind == Bulk {
+		h.readiness.noteAnnounces(len(dones), err != nil || h.now.Elapsed-(b.deadline-requestTimeout) > lateAnnounce)
+	}
 	h.router.keepSpareBody(b.body)
 	b.dones, b.body = nil, nil
 	b.group.route.queued[b.kind] -= len(dones)

@@ -39,6 +39,7 @@ const (
 	tagQuestion
 	tagAnswer
 	tagNodeInfo
+	tagProbe
 )
 
 type item interface {
@@ -201,6 +202,11 @@ func (h *Host) receiveItem(from *peer, c *codec.Coder) {
 		var in nodeInfo
 		if in.Code(c); c.Err() == nil {
 			from.receiveInfo(&in)
+		}
+	case tagProbe:
+		var in probe
+		if in.Code(c); c.Err() == nil {
+			h.receiveProbe(from, &in)
 		}
 	default:
 		c.Fail("item with tag %d", kind)

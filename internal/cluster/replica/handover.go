@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
@@ -12,8 +15,11 @@ const (
 	// made leader. Reports lag, and a handover holds commands back for a moment.
 	handoverPatience = 1500 * time.Millisecond
 	// linkPatience replaces it while the leader misses a node that the other voter
-	// reaches, since that node's requests wait. It covers the lag of one beacon.
+	// reaches, or is sick, since requests then wait. It covers the lag of one beacon.
 	linkPatience = beaconInterval + 3*tickInterval
+	// deposeAfter is how long followers give a sick leader to hand over. It may not
+	// hear that it should, or may never see a follower catch up.
+	deposeAfter = 2 * time.Second
 	// handoverRetry is the pause after one that failed, which held them for a second.
 	handoverRetry = 5 * time.Second
 )
@@ -33,14 +39,14 @@ func (h *Host) Resign() {
 }
 
 // drawbacks ranks a voter as leader: the lower the better, by the first difference.
-func (r *replica) drawbacks(id ID) [4]int {
+func (r *replica) drawbacks(id ID) [6]int {
 	h := r.host
 	node := h.beaconOf(id.Node())
 	rank := slices.Index(h.plan.Placement[r.group.name], id.Node())
 	if rank < 0 {
 		rank = roster.Voters
 	}
-	var leaving, unfit int
+	var leaving, sick, unfit, doubtful int
 	if node.Resigned || h.reportOf(id.Node(), r.group).Damaged || r.group.differs(id) {
 		leaving = 1
 	}
@@ -51,8 +57,25 @@ func (r *replica) drawbacks(id ID) [4]int {
 	if node.BadClock || node.SlowDisk {
 		unfit, rank = 1, 0 // Nothing is gained by a move from one such node to another.
 	}
-	// If the link between two nodes is down, a third can serve them both.
-	return [...]int{leaving, unfit, -node.Links, rank}
+	if h.sick(id.Node()) {
+		sick = 1
+	}
+	if h.distrusted(id.Node()) || node.info.CatchingUp {
+		doubtful, rank = 1, 0
+	}
+	return [...]int{leaving, sick, unfit, h.compareLinks(id.Node()), doubtful, rank}
+}
+
+// compareLinks is negative if a node reaches more of the others than this one, and positive
+// if fewer. If the link between two nodes is down, a third can serve them both. Only a prompt
+// link to a trusted node is a gain, or leaders would follow whoever last heard a choked one.
+func (h *Host) compareLinks(node roster.NodeID) int {
+	theirs, ours := h.beaconOf(node), h.beacons.last.Links
+	gained := theirs.Links
+	if h.has(model.Level2) {
+		gained = min(gained, theirs.info.PromptLinks)
+	}
+	return max(ours-theirs.Links, 0) - max(gained-ours, 0)
 }
 
 func (r *replica) maybeHandOver() {
@@ -78,12 +101,31 @@ func (r *replica) maybeHandOver() {
 	r.drain()
 }
 
+// maybeDepose has a follower start an election against a sick leader. It uses the
+// library's step for a handover, which the other follower may vote for at once.
+func (r *replica) maybeDepose() {
+	h, timer := r.host, &r.timer
+	if !h.sick(timer.leader.Node()) || h.distrusted(h.config.Self) || r.trust() != Current || r.lagging() || !r.handed.Members.votes(r.state.ID) {
+		timer.deposeAt = 0
+		return
+	}
+	if timer.deposeAt == 0 {
+		timer.deposeAt = h.awake + deposeAfter + 2*r.campaignDelay()
+	}
+	if h.awake < timer.deposeAt {
+		return
+	}
+	timer.deposeAt = h.awake + handoverRetry
+	h.counters[leadersDeposed]++
+	r.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(timer.leader)), To: new(uint64(r.state.ID)), Term: new(r.state.Term)})
+}
+
 // patienceWith returns how long another voter must look better than this leader.
 func (h *Host) patienceWith(node roster.NodeID) time.Duration {
 	switch {
 	case h.resigned:
 		return 0
-	case h.beaconOf(node).Links > h.beacons.last.Links:
+	case h.compareLinks(node) < 0 || h.sick(h.config.Self):
 		return linkPatience
 	}
 	return handoverPatience

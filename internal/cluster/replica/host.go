@@ -11,7 +11,8 @@
 // leader, retry), serve (pack into an entry), ready and persist (Raft's output),
 // apply, finish. Reads leave that way at read. The rest keeps the groups alive: beacon,
 // election, doubt, snapshot, reconcile and handover. In checksum replicas are compared,
-// and in stop one that cannot go on is taken out of its group.
+// and in stop one that cannot go on is taken out of its group. In probe, health and
+// readiness, nodes find the one that is sick but not dead.
 package replica
 
 import (
@@ -56,14 +57,15 @@ type Host struct {
 	peers       []*peer // ordered by id
 	plan        *roster.Plan
 
-	router   router
-	pacer    pacer
-	writer   writer
-	beacons  beacons
-	counters counters
+	router    router
+	pacer     pacer
+	writer    writer
+	beacons   beacons
+	health    health
+	readiness readiness
+	counters  counters
 
 	snapshotting bool
-	nextCompared int           // One group's checksums are compared in each tick.
 	sending      int           // snapshots being streamed
 	markAt       time.Duration // when the next command of its own may go to the roster
 	space        DiskSpace
@@ -170,12 +172,12 @@ func (h *Host) tick() {
 		h.tend(g)
 		h.tickRoute(g)
 	}
-	h.nextCompared = (h.nextCompared + 1) % len(h.groups)
-	h.compareChecksums(h.groups[h.nextCompared])
 	h.tickRequests()
 	h.maybeSnapshot()
 	h.maybeMarkDead()
 	h.maybePinStore()
+	h.tickHealth()
+	h.tickReadiness()
 	h.tickBeacon()
 }
 

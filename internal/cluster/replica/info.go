@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -20,6 +21,11 @@ type nodeInfo struct {
 	// Stopped says why each stopped replica is so.
 	Stopped   map[machine.Group]string
 	Checksums map[machine.Group]checksum
+
+	OutOfService, CatchingUp bool
+	// PromptLinks counts its links to trusted nodes that are answering in time.
+	PromptLinks int
+	Findings    map[roster.NodeID]finding
 }
 
 func (*nodeInfo) tag() tag { return tagNodeInfo }
@@ -49,12 +55,22 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	codec.Uint(c, &n.Store)
 	codec.Map(c, &n.Stopped, codec.Uint[machine.Group], codec.String[string])
 	codec.Map(c, &n.Checksums, codec.Uint[machine.Group], func(c *codec.Coder, sum *checksum) { sum.Code(c) })
+	codec.Bool(c, &n.OutOfService)
+	codec.Bool(c, &n.CatchingUp)
+	codec.Int(c, &n.PromptLinks)
+	codec.Map(c, &n.Findings, codec.Uint[roster.NodeID], func(c *codec.Coder, f *finding) { f.Code(c) })
 }
 
 func (h *Host) describeSelf(sequence uint64) nodeInfo {
 	info := nodeInfo{
 		Sequence: sequence, Level: model.LevelMax, Version: h.config.Version, Store: h.config.Store,
 		Stopped: map[machine.Group]string{}, Checksums: map[machine.Group]checksum{},
+		OutOfService: !h.InService(), CatchingUp: !h.readiness.caughtUp, Findings: h.health.findings,
+	}
+	for _, p := range h.peers {
+		if h.prompt(p) && !h.distrusted(p.id) {
+			info.PromptLinks++
+		}
 	}
 	for _, g := range h.groups {
 		if g.stopped != "" {

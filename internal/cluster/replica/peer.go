@@ -7,6 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
@@ -29,6 +30,10 @@ type peer struct {
 	// node's own wall clock shows against it at once.
 	clockBaseMs int64
 	clockReadAt time.Duration
+	// frameUnixMs is its wall clock when it began the frame that is being read.
+	frameUnixMs int64
+	meter       meter
+	probation   probation
 	beacon      beacon
 	reports     map[machine.Group]report
 	attempts    []lastAttempt
@@ -53,6 +58,7 @@ func (h *Host) hear(p *peer, head *header) {
 	first := p.boot == 0
 	if head.Boot != p.boot {
 		p.boot, p.beacon, p.lost, p.lostAt = head.Boot, beacon{}, true, h.awake
+		p.meter, p.probation.until = meter{}, min(p.probation.until, h.now.Elapsed) // A restart may well have been the cure.
 		clear(p.reports)
 	}
 	if p.lost && !first {
@@ -61,13 +67,20 @@ func (h *Host) hear(p *peer, head *header) {
 	if !h.hears(p) {
 		h.beacons.urgent = true
 	}
-	// A frame that was delayed looks like a clock that went back. So that is
-	// believed only once no frame has said otherwise for a while.
-	baseMs := head.UnixMs - h.now.Elapsed.Milliseconds()
-	if first || baseMs > p.clockBaseMs-clockToleranceMs/4 || h.awake-p.clockReadAt > leaderSilenceMax {
+	h.readClock(p, head.UnixMs, first)
+	p.heardAt, p.lost = h.awake, false
+}
+
+// readClock takes the time from a frame. One that was delayed looks like a clock that went
+// back, so only an echo can show that: see receiveProbe. At feature level 1 there are none,
+// and it is believed once no frame has said otherwise for a while.
+func (h *Host) readClock(p *peer, unixMs int64, first bool) {
+	p.frameUnixMs = unixMs
+	baseMs := unixMs - h.now.Elapsed.Milliseconds()
+	credible := baseMs > p.clockBaseMs-clockToleranceMs/4 || h.awake-p.clockReadAt > leaderSilenceMax
+	if first || baseMs > p.clockBaseMs || credible && !h.has(model.Level2) {
 		p.clockBaseMs, p.clockReadAt = baseMs, h.awake
 	}
-	p.heardAt, p.lost = h.awake, false
 }
 
 // PeerLost says that a node's connection has broken. It is only a hint, which

@@ -57,6 +57,8 @@ type replica struct {
 	// damaged is set if its files failed a check although it still runs from memory.
 	damaged bool
 	retired bool
+	// caughtUp is set once it has been level with its leader. See Host.catchUp.
+	caughtUp bool
 }
 
 func (h *Host) newReplica(g *group, saved state) *replica {

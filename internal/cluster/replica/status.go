@@ -4,23 +4,8 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
-
-// Ready reports whether this node can get announces acknowledged: it has a
-// current copy of the directory, and reaches the leaders of that and of every
-// torrent shard. A shard that has stopped does not count, as no node could serve it.
-func (h *Host) Ready() bool {
-	directory := h.groupByName[machine.Directory].replica
-	if directory == nil || directory.trust() != Current || directory.lagging() {
-		return false
-	}
-	return !slices.ContainsFunc(h.groups, func(g *group) bool {
-		needed := g.name == machine.Directory || g.name.Kind() == machine.KindTorrent && !h.halted(g)
-		return needed && !h.served(g)
-	})
-}
 
 // SetDiskSpace gives the figures that every node's Status shows for this one.
 func (h *Host) SetDiskSpace(freeBytes, totalBytes uint64) {
@@ -75,16 +60,24 @@ func (h *Host) groupStatus(g *group) GroupStatus {
 }
 
 func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
-	status := NodeStatus{Node: node, Reachable: h.reachable(node.ID)}
+	status := NodeStatus{Node: node, Reachable: h.reachable(node.ID), Sickness: h.sicknessOf(node.ID)}
 	beacon := h.beaconOf(node.ID)
 	if beacon.Sequence > 0 {
 		status.Version, status.Level = beacon.info.Version, max(beacon.info.Level, model.Level1)
 	}
 	if status.Reachable {
 		status.BadClock, status.SlowDisk, status.DiskSpace = beacon.BadClock, beacon.SlowDisk, beacon.Space
+		status.InService, status.CatchingUp = !beacon.info.OutOfService, beacon.info.CatchingUp
+		clock := h.now.UnixMs
 		if node.ID != h.config.Self {
-			status.ClockOffsetMs = h.clockOf(h.peer(node.ID)) - h.now.UnixMs
+			clock = h.clockOf(h.peer(node.ID))
 		}
+		trusted, _ := h.trustedClock()
+		status.ClockOffsetMs = clock - trusted
+	} else {
+		status.HeardByOthers = slices.ContainsFunc(h.peers, func(p *peer) bool {
+			return h.reachable(p.id) && slices.Contains(p.beacon.Hears, node.ID)
+		})
 	}
 	for _, group := range groups {
 		if group.Leader == node.ID {

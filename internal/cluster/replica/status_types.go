@@ -67,7 +67,14 @@ type NodeStatus struct {
 	Level   model.Level `json:"feature_level"`
 	// Refused is set while a process that claims to be this node is being turned away.
 	Refused *Refused `json:"refused,omitempty"`
-	// ClockOffsetMs is how far its clock is ahead of this node's.
+	// HeardByOthers is true if it is not Reachable from here, but another node hears it.
+	HeardByOthers bool `json:"heard_by_others"`
+	// InService is true if its /readyz passes, and CatchingUp if that fails as it has only just started.
+	InService  bool `json:"in_service"`
+	CatchingUp bool `json:"catching_up"`
+	// Sickness is set while the other nodes keep leaders away from it.
+	Sickness *Sickness `json:"sickness,omitempty"`
+	// ClockOffsetMs is how far its clock is ahead of this node's or, if that is bad, of the median.
 	ClockOffsetMs int64 `json:"clock_offset_ms"`
 	// BadClock and SlowDisk are its reasons, if any, for not leading.
 	BadClock bool `json:"bad_clock"`
@@ -80,6 +87,15 @@ type NodeStatus struct {
 	// NeedsVouch is true if a group has no leader while this node's replica waits
 	// for one that is missing. The operator can end the wait.
 	NeedsVouch bool `json:"needs_vouch"`
+}
+
+// Sickness is what a majority has found wrong with a node.
+type Sickness struct {
+	// Symptom is empty if it is well again, and on probation.
+	Symptom Symptom `json:"symptom"`
+	// RoundTripMs is the fastest round trip for Delay, and otherwise the slowest.
+	RoundTripMs int64   `json:"round_trip_ms"`
+	LossPercent float64 `json:"loss_percent"`
 }
 
 // Refused is a process whose connections are refused.

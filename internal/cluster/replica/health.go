@@ -1,0 +1,248 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+)
+
+// Nodes judge each other by their probes, since a sick node is a poor judge of itself.
+//
+// Once a second each node compares its links, and finds a peer slow if the link to it is
+// much worse than its median link. So it finds nothing if its own side is at fault, or if
+// all suffer alike, and it never finds half its peers slow. Findings go out with the
+// beacons. A node that a majority finds slow is sick: it leads nothing, and is on probation
+// until it has been well for a while. All this only places leaders and steers a load
+// balancer. No promise depends on it.
+
+const (
+	// lastingSeconds is in how many of the measured seconds a symptom must show.
+	lastingSeconds = 3
+	// A link is slow if this share of its round trips stall, or of its segments are sent again.
+	// Measured: 2% of loss triples a leader's p99. The share of stalls is chosen above the 1% that p99 allows.
+	stallShareMin = 0.03
+	lossShareMin  = 0.008
+	// outlierFactor is how many times the median link's share that must also be. It is chosen.
+	outlierFactor = 4
+	// A peer is distant if its fastest round trip exceeds distanceMin and distanceFactor times the
+	// median peer's. They are chosen so that no site of three stands out, at 10 to 100 ms from each other.
+	distanceMin    = 25 * time.Millisecond
+	distanceFactor = 8
+
+	// Probation lasts from probationMin to probationMax. It doubles with each relapse within
+	// relapseWithin, since a node may be well only for as long as it leads nothing.
+	probationMin  = time.Minute
+	probationMax  = 16 * time.Minute
+	relapseWithin = 5 * time.Minute
+	// findingMemory is how long a silent node's findings count.
+	findingMemory = 3 * time.Second
+)
+
+// Symptom is what makes a node slow.
+type Symptom string
+
+// The symptoms, in the order in which they are looked for.
+const (
+	// Delay is a link on which even the fastest round trip is slow: it is distant or saturated.
+	Delay Symptom = "delay"
+	// Loss is a link on which TCP has to send segments again.
+	Loss Symptom = "loss"
+	// Stalls is a node that answers late now and then, as one does that is paused or short of CPU.
+	Stalls Symptom = "stalls"
+)
+
+// finding is what one node says of another.
+type finding struct {
+	// Symptom is empty unless it finds the other slow now.
+	Symptom Symptom
+	// Severe is set if announces through the other would be far too late.
+	Severe bool
+	// Distrusted is set from when a majority found the other slow until its probation ends.
+	Distrusted bool
+	// RoundTripMs is the fastest for Delay, and otherwise the slowest.
+	RoundTripMs int64
+	// LossPerMille is the share of the sender's segments to the other that were sent again, if that lasts.
+	LossPerMille int64
+}
+
+func (f *finding) Code(c *codec.Coder) {
+	codec.String(c, &f.Symptom)
+	codec.Bool(c, &f.Severe)
+	codec.Bool(c, &f.Distrusted)
+	codec.Int(c, &f.RoundTripMs)
+	codec.Int(c, &f.LossPerMille)
+}
+
+// health is a node's part in the judging.
+type health struct {
+	probeAt, judgeAt time.Duration
+	findings         map[roster.NodeID]finding
+}
+
+// probation is how long one node goes on distrusting another.
+type probation struct{ until, length time.Duration }
+
+// linkQuality is a meter's summary.
+type linkQuality struct {
+	peer               *peer
+	fastest, slowest   time.Duration
+	stallShare, loss   float64
+	stallsLast, severe bool
+}
+
+func (h *Host) tickHealth() {
+	h.sendProbes()
+	if h.now.Elapsed < h.health.judgeAt {
+		return
+	}
+	h.health.judgeAt = h.now.Elapsed + time.Second
+	findings := map[roster.NodeID]finding{}
+	var links []linkQuality
+	for _, p := range h.peers {
+		h.closeSample(p)
+		link, sentLoss, measured := h.qualityOf(p)
+		if sentLoss > 0 {
+			findings[p.id] = finding{LossPerMille: sentLoss}
+		}
+		if measured {
+			links = append(links, link)
+		}
+		p.meter.openSample()
+	}
+	findSlow(links, findings)
+	h.health.findings = findings
+	for _, p := range h.peers {
+		h.updateProbation(p)
+	}
+	h.readiness.openSecond()
+}
+
+func (h *Host) qualityOf(p *peer) (link linkQuality, sentLossPerMille int64, measured bool) {
+	sum, seconds, stalled, lossy := p.meter.total()
+	if lossy >= lastingSeconds {
+		sentLossPerMille = int64(1000 * sum.resent / max(sum.segments, 1))
+	}
+	// Only a sender sees its losses, so each end tells the other.
+	loss := max(sentLossPerMille, p.beacon.info.Findings[h.config.Self].LossPerMille)
+	link = linkQuality{
+		peer: p, fastest: p.meter.fastest(lastingSeconds), slowest: sum.slowest, loss: float64(loss) / 1000,
+		stallShare: float64(sum.stalls) / float64(max(sum.echoes, 1)), stallsLast: stalled >= lastingSeconds,
+	}
+	link.severe = sum.severe*100 > sum.echoes || link.fastest > severeExcess
+	return link, sentLossPerMille, seconds >= lastingSeconds && h.awake-p.heardAt < findingMemory
+}
+
+// findSlow adds the links that stand out from the median one to the findings.
+func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
+	if len(links) < 2 {
+		return
+	}
+	usualTrip := lowMedian(links, func(l linkQuality) time.Duration { return l.fastest })
+	usualLoss := lowMedian(links, func(l linkQuality) float64 { return l.loss })
+	usualStalls := lowMedian(links, func(l linkQuality) float64 { return l.stallShare })
+	slow := map[roster.NodeID]finding{}
+	for _, link := range links {
+		f := findings[link.peer.id]
+		f.Severe, f.RoundTripMs = link.severe, link.slowest.Milliseconds()
+		switch {
+		case link.fastest > distanceMin+distanceFactor*usualTrip:
+			f.Symptom, f.RoundTripMs = Delay, link.fastest.Milliseconds()
+		case link.loss >= lossShareMin && link.loss > outlierFactor*usualLoss:
+			f.Symptom = Loss
+		case link.stallsLast && link.stallShare >= stallShareMin && link.stallShare > outlierFactor*usualStalls:
+			f.Symptom = Stalls
+		default:
+			continue
+		}
+		slow[link.peer.id] = f
+	}
+	if 2*len(slow) <= len(links) {
+		for id, f := range slow {
+			findings[id] = f
+		}
+	}
+}
+
+func lowMedian[T cmp.Ordered](links []linkQuality, value func(linkQuality) T) T {
+	values := make([]T, len(links))
+	for i, link := range links {
+		values[i] = value(link)
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+func (h *Host) updateProbation(p *peer) {
+	now, last, f := h.now.Elapsed, p.probation, h.health.findings[p.id]
+	switch serving := now < last.until; {
+	case serving && f.Symptom != "":
+		p.probation.until = now + last.length
+	case !serving && h.sick(p.id):
+		length := probationMin
+		if last.length > 0 && now-last.until < relapseWithin {
+			length = min(2*last.length, probationMax)
+		}
+		p.probation = probation{until: now + length, length: length}
+		h.counters[nodesFoundSick]++
+		h.env.Logger.Warn("a majority finds a node slow, so it will lead no shard", "node", p.id, "symptom", f.Symptom, "probation", length)
+	}
+	if now < p.probation.until {
+		f.Distrusted = true
+		h.health.findings[p.id] = f
+	}
+}
+
+// majorityFinds reports whether a majority of the living nodes says something of one.
+func (h *Host) majorityFinds(node roster.NodeID, says func(finding) bool) bool {
+	living, agreeing := 0, 0
+	for _, judge := range h.plan.Nodes {
+		if !judge.Dead {
+			living++
+		}
+		if says(h.findingOf(judge.ID, node)) {
+			agreeing++
+		}
+	}
+	return agreeing > 1 && 2*agreeing > living
+}
+
+func (h *Host) findingOf(judge, node roster.NodeID) finding {
+	if judge == h.config.Self {
+		return h.health.findings[node]
+	}
+	if p := h.peer(judge); h.awake-p.heardAt < findingMemory {
+		return p.beacon.info.Findings[node]
+	}
+	return finding{}
+}
+
+// sick reports whether a majority finds a node slow now.
+func (h *Host) sick(node roster.NodeID) bool {
+	return h.majorityFinds(node, func(f finding) bool { return f.Symptom != "" })
+}
+
+// distrusted reports whether a node is sick or on probation.
+func (h *Host) distrusted(node roster.NodeID) bool {
+	return h.majorityFinds(node, func(f finding) bool { return f.Symptom != "" || f.Distrusted })
+}
+
+// sicknessOf describes a distrusted node for the status, and is nil for any other.
+func (h *Host) sicknessOf(node roster.NodeID) *Sickness {
+	if !h.distrusted(node) {
+		return nil
+	}
+	sickness := new(Sickness)
+	if !h.sick(node) {
+		return sickness
+	}
+	for _, judge := range h.plan.Nodes {
+		if f := h.findingOf(judge.ID, node); f.Symptom != "" {
+			loss := max(f.LossPerMille, h.findingOf(node, judge.ID).LossPerMille)
+			*sickness = Sickness{Symptom: f.Symptom, RoundTripMs: f.RoundTripMs, LossPercent: float64(loss) / 10}
+		}
+	}
+	return sickness
+}

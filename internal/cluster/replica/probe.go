@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Every node probes every other. A probe and its echo travel in the same frames as
+// requests and pass through both Hosts, so a round trip meets whatever an announce
+// would: a slow or lossy link, a queue, and a process that is paused or starved.
+
+const (
+	// probesPerTick bounds the cost in a large cluster, where peers take turns.
+	probesPerTick = 8
+	// meterSeconds is how far back measurements count. It is chosen to hold three
+	// stalls that come 2 s apart.
+	meterSeconds = 7
+	// A round trip stalls if it takes stallExcess longer than the link's fastest, and
+	// severely so at severeExcess. They are derived from the 50 ms in which announces
+	// should be acknowledged, and the 200 ms at which a node should get none.
+	stallExcess  = 40 * time.Millisecond
+	severeExcess = 150 * time.Millisecond
+)
+
+// probe asks for its own echo.
+type probe struct {
+	Echo bool
+	// Boot and SentAt are the asker's.
+	Boot   uint64
+	SentAt time.Duration
+}
+
+func (*probe) tag() tag { return tagProbe }
+
+func (p *probe) Code(c *codec.Coder) {
+	codec.Bool(c, &p.Echo)
+	codec.Uint(c, &p.Boot)
+	codec.Int(c, &p.SentAt)
+}
+
+// sample is one second's measurements of a link. An echo counts in the second in which
+// it arrives, so one outage, however long, spoils one or two.
+type sample struct {
+	echoes, stalls, severe int
+	fastest, slowest       time.Duration
+	segments, resent       uint64
+}
+
+// meter measures the link to one peer.
+type meter struct {
+	samples [meterSeconds]sample // the newest first; that one is still open
+	// answeredAt is when the latest probe to be answered was sent.
+	answeredAt time.Duration
+	// segments and resent are the Network's counts when the last sample was closed.
+	segments, resent uint64
+}
+
+func (h *Host) probeInterval() time.Duration {
+	return tickInterval * time.Duration(1+(len(h.peers)-1)/probesPerTick)
+}
+
+func (h *Host) sendProbes() {
+	if !h.has(model.Level2) || h.now.Elapsed < h.health.probeAt {
+		return
+	}
+	h.health.probeAt = h.now.Elapsed + h.probeInterval()
+	for _, p := range h.peers {
+		if !p.lost {
+			h.post(p.id, &probe{Boot: h.boot, SentAt: h.now.Elapsed})
+		}
+	}
+}
+
+func (h *Host) receiveProbe(from *peer, in *probe) {
+	if !in.Echo {
+		in.Echo = true
+		h.post(from.id, in)
+		return
+	}
+	trip := h.now.Elapsed - in.SentAt
+	if in.Boot != h.boot || trip < 0 {
+		return
+	}
+	from.meter.add(in.SentAt, trip)
+	// Its clock was read within this round trip, which bounds how far behind it can really be.
+	from.clockBaseMs = min(from.clockBaseMs, from.frameUnixMs-in.SentAt.Milliseconds())
+}
+
+func (m *meter) add(sentAt, trip time.Duration) {
+	s := &m.samples[0]
+	if s.echoes == 0 || trip < s.fastest {
+		s.fastest = trip
+	}
+	s.echoes++
+	s.slowest, m.answeredAt = max(s.slowest, trip), max(m.answeredAt, sentAt)
+	excess := trip - m.fastest(2) // so that a new route's longer trip is soon no stall
+	if excess > stallExcess {
+		s.stalls++
+	}
+	if excess > severeExcess {
+		s.severe++
+	}
+}
+
+// fastest returns the shortest round trip of the last seconds, or zero if there was none.
+func (m *meter) fastest(seconds int) (least time.Duration) {
+	found := false
+	for _, s := range m.samples[:seconds] {
+		if s.echoes > 0 && (!found || s.fastest < least) {
+			least, found = s.fastest, true
+		}
+	}
+	return least
+}
+
+// closeSample ends a second. A peer that is heard but answers nothing has stalled throughout.
+func (h *Host) closeSample(p *peer) {
+	m, s := &p.meter, &p.meter.samples[0]
+	if waited := h.now.Elapsed - m.answeredAt; s.echoes == 0 && h.hears(p) && m.answeredAt > 0 {
+		missed := int(time.Second / h.probeInterval())
+		*s = sample{echoes: missed, stalls: missed, severe: missed, fastest: waited, slowest: waited}
+	}
+	segments, resent := h.env.Network.Segments(p.id)
+	if segments >= m.segments && resent >= m.resent { // A new connection counts from zero.
+		s.segments, s.resent = segments-m.segments, resent-m.resent
+	}
+	m.segments, m.resent = segments, resent
+}
+
+func (m *meter) openSample() {
+	copy(m.samples[1:], m.samples[:])
+	m.samples[0] = sample{}
+}
+
+// total sums the samples. It also counts those that had echoes, stalls and retransmissions.
+func (m *meter) total() (sum sample, measured, stalled, lossy int) {
+	for _, s := range m.samples {
+		sum.echoes, sum.stalls, sum.severe = sum.echoes+s.echoes, sum.stalls+s.stalls, sum.severe+s.severe
+		sum.segments, sum.resent, sum.slowest = sum.segments+s.segments, sum.resent+s.resent, max(sum.slowest, s.slowest)
+		measured, stalled, lossy = measured+min(s.echoes, 1), stalled+min(s.stalls, 1), lossy+int(min(s.resent, 1))
+	}
+	return sum, measured, stalled, lossy
+}
+
+// prompt reports whether a link is answering about as fast as it can.
+func (h *Host) prompt(p *peer) bool {
+	return h.reachable(p.id) && h.now.Elapsed-p.meter.answeredAt < p.meter.fastest(meterSeconds)+severeExcess+h.probeInterval()
+}

@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+)
+
+const (
+	// catchUpMax bounds how long a node that has started is kept from announces. A
+	// rebuild can take hours, and its work is by then spread thin.
+	catchUpMax = time.Minute
+	// lateAnnounce is the p99 at which a sick node should be sent no more announces.
+	lateAnnounce = 200 * time.Millisecond
+	// withdrawalMin keeps a load balancer from swinging with each measurement.
+	withdrawalMin = 10 * time.Second
+)
+
+// readiness decides whether a node that can serve would rather not.
+type readiness struct {
+	// caughtUp is set once, when the replicas have made up for the time that the node was down.
+	caughtUp       bool
+	withdrawnUntil time.Duration
+	// announces counts those of the last seconds, the newest first.
+	announces [meterSeconds]struct{ all, late int }
+}
+
+func (r *readiness) openSecond() {
+	copy(r.announces[1:], r.announces[:])
+	r.announces[0].all, r.announces[0].late = 0, 0
+}
+
+func (r *readiness) noteAnnounces(count int, late bool) {
+	r.announces[0].all += count
+	if late {
+		r.announces[0].late += count
+	}
+}
+
+func (r *readiness) tailIsLate() bool {
+	all, late := 0, 0
+	for _, second := range r.announces {
+		all, late = all+second.all, late+second.late
+	}
+	return late*100 > all
+}
+
+// Ready reports whether this node can get announces acknowledged: it has a
+// current copy of the directory, and reaches the leaders of that and of every
+// torrent shard. A shard that has stopped does not count, as no node could serve it.
+func (h *Host) Ready() bool {
+	directory := h.groupByName[machine.Directory].replica
+	if directory == nil || directory.trust() != Current || directory.lagging() {
+		return false
+	}
+	return !slices.ContainsFunc(h.groups, func(g *group) bool {
+		needed := g.name == machine.Directory || g.name.Kind() == machine.KindTorrent && !h.halted(g)
+		return needed && !h.served(g)
+	})
+}
+
+// InService reports whether this node should be sent announces. It is Ready, and
+// is neither catching up nor sick with a slow tail while another node could take them.
+func (h *Host) InService() bool {
+	return h.Ready() && h.readiness.caughtUp && h.awake >= h.readiness.withdrawnUntil
+}
+
+func (h *Host) tickReadiness() {
+	r, self := &h.readiness, h.config.Self
+	// A node of level 1 does not say, and is in service whenever it can be.
+	relieved := slices.ContainsFunc(h.peers, func(p *peer) bool { return h.reachable(p.id) && !p.beacon.info.OutOfService })
+	if !r.caughtUp && (h.catchUp() || !relieved || h.awake > catchUpMax) {
+		r.caughtUp, h.beacons.urgent = h.Ready(), h.beacons.urgent || h.Ready()
+	}
+	switch {
+	case !relieved:
+		r.withdrawnUntil = 0
+	case h.sick(self) && (r.tailIsLate() || h.majorityFinds(self, func(f finding) bool { return f.Severe })):
+		r.withdrawnUntil = h.awake + withdrawalMin
+	}
+}
+
+// catchUp reports whether each replica has by now reached what its leader last said that it
+// had applied. A group without a leader does not count, since there is nothing to catch up with.
+func (h *Host) catchUp() bool {
+	all := true
+	for _, g := range h.groups {
+		r := g.replica
+		if r == nil || !h.served(g) {
+			continue
+		}
+		leader := h.reportOf(g.route.leader, g)
+		r.caughtUp = r.caughtUp || r.trust() == Current && leader.Leads && r.applied >= leader.Applied
+		all = all && r.caughtUp
+	}
+	return all
+}
