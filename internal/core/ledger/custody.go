@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
 // soleEndpointMs is how long a passkey must have been used from one endpoint alone for
@@ -95,9 +96,9 @@ func (t *custodyTable) hash(member model.MemberID, digest uint64) uint64 {
 	return binary.BigEndian.Uint64(sum[:]) | 1
 }
 
-func (t *custodyTable) seeEndpoint(member model.MemberID, digest uint64, atMs int64) {
-	row, hash := t.row(member), t.hash(member, digest)
-	if row.endpoint != 0 && row.endpoint != hash {
+func (t *custodyTable) seeEndpoint(u *outbox.Usage, atMs int64) {
+	row, hash := t.row(u.Member), t.hash(u.Member, u.Endpoint)
+	if u.Moved || row.endpoint != 0 && row.endpoint != hash {
 		row.otherAtMs = max(row.otherAtMs, atMs, 1)
 	}
 	row.endpoint = hash

@@ -77,7 +77,7 @@ func (s *Shard) checkOwner(member model.MemberID) error {
 
 func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 	if u.Endpoint != 0 {
-		s.custody.seeEndpoint(u.Member, u.Endpoint, events.atMs)
+		s.custody.seeEndpoint(u, events.atMs)
 		return
 	}
 	if u.Uploaded > uploadedBytesMin && s.policy().Has(model.Level2) {

@@ -44,8 +44,10 @@ type Usage struct {
 	UpPercent   uint16
 	DownPercent uint16
 	// Endpoint, unless zero, is a digest of an address and port that the member announced.
-	// Such a Usage says nothing else. Feature level 1 has none.
+	// Such a Usage says nothing else, but for Moved if it has announced another just before.
+	// Feature level 1 has none.
 	Endpoint uint64
+	Moved    bool
 }
 
 // Code implements codec.Value.
@@ -59,6 +61,7 @@ func (u *Usage) Code(c *codec.Coder) {
 	if first == 0 {
 		u.Member.Code(c)
 		codec.Uint(c, &u.Endpoint)
+		codec.Bool(c, &u.Moved)
 		return
 	}
 	if c.Decoding() {

@@ -29,11 +29,11 @@ type usageKey struct {
 	member                 model.MemberID
 	infoHash               model.InfoHash
 	upPercent, downPercent uint16
-	endpoint               uint64
+	endpoint               bool
 }
 
 func (u *Usage) key() usageKey {
-	return usageKey{u.Member, u.InfoHash, u.UpPercent, u.DownPercent, u.Endpoint}
+	return usageKey{u.Member, u.InfoHash, u.UpPercent, u.DownPercent, u.Endpoint != 0}
 }
 
 type queuedFinding struct {
@@ -74,6 +74,7 @@ func (q *queue) addUsage(u *Usage) {
 		sum.Downloaded = model.Add(sum.Downloaded, u.Downloaded)
 		sum.Snatches = model.Add(sum.Snatches, u.Snatches)
 		sum.SeededMs = model.Add(sum.SeededMs, u.SeededMs)
+		sum.Endpoint, sum.Moved = u.Endpoint, sum.Moved || sum.Endpoint != u.Endpoint
 		return
 	}
 	if q.places == nil {

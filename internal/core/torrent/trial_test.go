@@ -300,7 +300,7 @@ func TestEndpointsAreSentWhenNewAndThenDaily(t *testing.T) {
 	for _, u := range h.endpoints {
 		digests = append(digests, u.Endpoint)
 	}
-	if len(digests) != 6 || len(slices.Compact(digests)) != 3 {
+	if len(digests) != 5 || len(slices.Compact(digests)) != 2 || h.endpoints[3].Moved || !h.endpoints[4].Moved {
 		t.Errorf("got %+v", h.endpoints)
 	}
 }

@@ -52,7 +52,7 @@ func TestEnemiesGetNobodyConvicted(t *testing.T) {
 }
 
 func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
-	for _, name := range []string{"triplers+ghosts+ring-everywhere"} {
+	for _, name := range []string{"triplers+ghosts+ring-everywhere", "triplers+ring-everywhere+silent-host"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runs := audited(t, name, 2, 400_000)
@@ -61,5 +61,14 @@ func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
 				t.Errorf("%d of %d liars are convicted, and %d honest members reach the bar", liars.convicted, liars.members, honest.atBar)
 			}
 		})
+	}
+}
+
+// A fifth of the trials go missing here, and each is a lost bet, so convictions take longer.
+func TestConvictionsLandOnlyWhereNoReportIsMissing(t *testing.T) {
+	t.Parallel()
+	runs := audited(t, "ring-everywhere+flaky", 2, 0)
+	if liars := liarsOf(runs); honestOf(runs).atBar > 0 || 2*liars.convicted < liars.members || runs[0].WindowsMissingReports == 0 {
+		t.Errorf("%d of %d liars are convicted, with %d windows missing reports", liars.convicted, liars.members, runs[0].WindowsMissingReports)
 	}
 }

@@ -148,7 +148,9 @@ func (r *Record) judge(t *queued, policy *model.Policy) {
 		r.place(bet{host: t.Machine, passkey: t.Passkey, won: won, sole: won && t.Dialled && t.custody.Sole, voided: policy.Revokes(t.Machine)}, policy)
 	}
 	if t.End == evidence.TrialFinished {
-		r.learn(t.swarm, multiple, usable, t.ToMs)
+		if forgot := r.learn(t.swarm, multiple, usable, t.ToMs); forgot {
+			r.place(bet{passkey: t.Passkey}, policy)
+		}
 	}
 	if t.Passed() {
 		r.passed++
@@ -163,15 +165,6 @@ func (r *Record) StoppedPasskey() model.PasskeyTag { return r.stopped }
 
 // Passed returns how many trials have finished with no excess.
 func (r *Record) Passed() int64 { return r.passed }
-
-// Promising reports whether the member's latest trial in some swarm was usable, so that
-// the next one there is a bet.
-func (r *Record) Promising() bool {
-	return len(r.armed) > 0 || slices.ContainsFunc(r.waiting, func(t queued) bool {
-		_, usable := t.Multiple()
-		return usable
-	})
-}
 
 // Reset forgets the evidence, for a pardon. Trials and bets keep their numbers, so that the
 // member's risk over its whole life stays within α.

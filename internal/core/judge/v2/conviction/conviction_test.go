@@ -203,7 +203,7 @@ func TestWhatIsABetAndWhatLoses(t *testing.T) {
 		"just over √2 times":         {func(t *evidence.Trial) { t.TakeBytes, t.Claimed = 1000, 1066+2835 }, 1, 1},
 		"just over a √2nd":           {func(t *evidence.Trial) { t.TakeBytes, t.Claimed = 1000, 1066+1420 }, 2, 0},
 		"just under a √2nd":          {func(t *evidence.Trial) { t.TakeBytes, t.Claimed = 1000, 1066+1405 }, 1, 1},
-		"opened before the last end": {func(t *evidence.Trial) { t.FromMs -= 10 * intervalMs }, 1, 0},
+		"opened before the last end": {func(t *evidence.Trial) { t.FromMs -= 10 * intervalMs }, 1, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMember(1)
@@ -226,6 +226,14 @@ func TestTheFirstTrialInEachSwarmIsNoBet(t *testing.T) {
 		m.Observe(model.InfoHash{swarm}, []evidence.Trial{m.next(steady)}, m.custody, &m.policy, m.nowMs)
 	}
 	m.want(t, conviction.Below, 0, 0)
+}
+
+func TestASwarmThatIsForgottenLosesItsBet(t *testing.T) {
+	m := newMember(1)
+	for swarm := range 260 {
+		m.Observe(model.InfoHash{byte(swarm), byte(swarm >> 8)}, []evidence.Trial{m.next(steady)}, m.custody, &m.policy, m.nowMs)
+	}
+	m.want(t, conviction.Below, 0, 4)
 }
 
 func TestTrialsAreJudgedInTheOrderOfTheirNumbers(t *testing.T) {

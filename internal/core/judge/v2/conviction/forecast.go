@@ -14,9 +14,9 @@ const (
 	medianTrials = 5
 	// multiplesMax bounds those that are kept. It is chosen so that medianTrials remain
 	// when all of a member's trials at one time ended after the next to be judged opened.
-	multiplesMax = 64
-	// armedMax bounds the swarms in which the next trial is a bet. The oldest is forgotten.
-	armedMax = 64
+	multiplesMax = 128
+	// armedMax bounds the swarms in which the next trial is a bet.
+	armedMax = 256
 	// perMillion is the unit of a stored multiple.
 	perMillion = 1e6
 )
@@ -26,8 +26,10 @@ type swarmKey uint64
 
 func keyOf(hash model.InfoHash) swarmKey { return swarmKey(binary.BigEndian.Uint64(hash[:])) }
 
-// forecast says whether a trial is a bet, and on which multiple. It knows only trials
-// that were judged before, so neither answer can depend on the trial's own draw.
+// forecast says whether a trial is a bet, and on which multiple. Both answers rest on trials
+// that ended before it opened, so neither can depend on its draw. A trial with a lower number
+// may end later, and an enemy could use that to have something forgotten. So where a bound
+// makes the forecast forget what a bet might need, that bet is lost.
 type forecast struct {
 	multiples []multiple // of usable trials, in order of their end
 	armed     []swarmKey // where the last finished trial was usable, oldest first
@@ -50,10 +52,14 @@ func (f *forecast) endedBy(atMs int64) int {
 	return n
 }
 
+// expect returns zero, which nothing matches, for a bet whose multiple is forgotten.
 func (f *forecast) expect(swarm swarmKey, openedAtMs int64) (expected float64, isBet bool) {
 	n := f.endedBy(openedAtMs)
-	if n == 0 || !slices.Contains(f.armed, swarm) {
+	if !slices.Contains(f.armed, swarm) {
 		return 0, false
+	}
+	if n == 0 || n < medianTrials && len(f.multiples) == multiplesMax {
+		return 0, true
 	}
 	last := slices.SortedFunc(slices.Values(f.multiples[max(0, n-medianTrials):n]), func(a, b multiple) int {
 		return cmp.Compare(a.millionths, b.millionths)
@@ -61,15 +67,17 @@ func (f *forecast) expect(swarm swarmKey, openedAtMs int64) (expected float64, i
 	return float64(last[(len(last)-1)/2].millionths+last[len(last)/2].millionths) / (2 * perMillion), true
 }
 
-// learn follows a finished trial.
-func (f *forecast) learn(swarm swarmKey, value float64, usable bool, endedAtMs int64) {
+// learn follows a finished trial, and reports whether it forgot a swarm in which a bet was due.
+func (f *forecast) learn(swarm swarmKey, value float64, usable bool, endedAtMs int64) (forgot bool) {
 	f.armed = slices.DeleteFunc(slices.Clone(f.armed), func(key swarmKey) bool { return key == swarm })
 	if !usable {
-		return
+		return false
 	}
+	forgot = len(f.armed) == armedMax
 	f.armed = newest(append(f.armed, swarm), armedMax)
 	added := multiple{int64(value * perMillion), endedAtMs}
 	f.multiples = newest(slices.Insert(slices.Clip(f.multiples), f.endedBy(endedAtMs), added), multiplesMax)
+	return forgot
 }
 
 func newest[T any](items []T, most int) []T { return items[max(0, len(items)-most):] }

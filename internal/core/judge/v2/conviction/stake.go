@@ -107,7 +107,7 @@ func (s *stake) place(b bet, policy *model.Policy) {
 	if s.status == AtBar {
 		return
 	}
-	value := s.eValue()
+	value := s.eValue(policy)
 	s.logValue = exact.Fix(exact.Log(max(1, value)))
 	switch {
 	case value < inverseAlpha(policy):
@@ -119,13 +119,14 @@ func (s *stake) place(b bet, policy *model.Policy) {
 }
 
 // eValue returns the largest 4^(N-a-b)/(s(s+1)) over the starts s.
-func (s *stake) eValue() (best float64) {
+func (s *stake) eValue(policy *model.Policy) (best float64) {
 	var hosts hostTotals
 	total := 0
 	for i := len(s.bets) - 1; i >= 0 && s.dropped+uint64(i) >= s.retestFrom; i-- {
 		b := &s.bets[i]
 		points := b.points()
-		if s.status != Below && b.passkey == s.stopped {
+		// A revocation counts at once, though Void may come later.
+		if s.status != Below && b.passkey == s.stopped || policy.Revokes(b.host) {
 			points = min(0, points)
 		}
 		total += points

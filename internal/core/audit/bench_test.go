@@ -1,0 +1,190 @@
+package audit_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/audit"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+// The size of a large site. Every member claims upload, and one in cheatOneIn triples it.
+const (
+	largeMembers, largeTorrents, peersPerMember, largeHosts = 400_000, 150_000, 5, 50
+	cheatOneIn                                              = 50
+)
+
+var largeLayout = machine.Layout{TorrentShards: 12, MemberShards: 4}
+
+// cost is what the calls of one operation took on their state machines' loops.
+type cost struct {
+	calls, bytes   int
+	total, longest time.Duration
+}
+
+// largeSite is a machine.Caller that times each call by its kind of shard and its code.
+type largeSite struct {
+	*testing.B
+	groups   map[machine.Group]machine.Machine
+	nowMs    int64
+	costs    map[string]*cost
+	uploaded map[model.MemberID][peersPerMember]int64
+}
+
+func (s *largeSite) note(sort string, group machine.Group, request []byte, began time.Time) {
+	took, kind := time.Since(began), map[machine.Kind]string{machine.KindTorrent: "torrent", machine.KindMember: "member"}[group.Kind()]
+	name := fmt.Sprintf("%9s %7s %2d", kind, sort, request[0])
+	if s.costs[name] == nil {
+		s.costs[name] = new(cost)
+	}
+	c := s.costs[name]
+	c.calls, c.bytes, c.total, c.longest = c.calls+1, c.bytes+len(request), c.total+took, max(c.longest, took)
+}
+
+func (s *largeSite) Propose(group machine.Group, command []byte) ([]byte, error) {
+	defer s.note("command", group, command, time.Now())
+	return slices.Clone(s.groups[group].Apply(machine.Stamp{AtMs: s.nowMs}, command, true)), nil
+}
+
+func (s *largeSite) Query(group machine.Group, query []byte) ([]byte, error) {
+	began := time.Now()
+	if long, ok := s.groups[group].(machine.LongQuerier); ok {
+		if finish := long.BeginQuery(query); finish != nil {
+			s.note("query", group, query, began)
+			return finish(), nil
+		}
+	}
+	defer s.note("query", group, query, began)
+	return s.groups[group].Query(query), nil
+}
+
+func (s *largeSite) must(_ any, err error) {
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+func largeHash(member model.MemberID, slot int) (hash model.InfoHash) {
+	copy(hash[:], fmt.Sprint(model.Mix(1+model.Mix(uint64(member)*peersPerMember+uint64(slot))%largeTorrents)))
+	return hash
+}
+
+func newLargeSite(b *testing.B, policy model.Policy) *largeSite {
+	s := &largeSite{
+		B: b, groups: map[machine.Group]machine.Machine{}, nowMs: 20_000 * model.DayMs, costs: map[string]*cost{},
+		uploaded: map[model.MemberID][peersPerMember]int64{},
+	}
+	for _, group := range largeLayout.Groups()[1:] {
+		s.groups[group] = pipeline.Machines(largeLayout, policy)(group, new(machine.MemoryArchive))
+	}
+	var rows directory.Rows
+	files := map[model.InfoHash]bool{}
+	for id := model.MemberID(1); id <= largeMembers; id++ {
+		rows.Members = append(rows.Members, directory.MemberRow{ID: id, Passkey: model.Passkey(fmt.Appendf(nil, "%032d", id))})
+		for slot := range peersPerMember {
+			files[largeHash(id, slot)] = true
+		}
+	}
+	s.must(nil, directory.Import(s, directory.Act{}, &rows))
+	for hash := range files {
+		s.must(nil, directory.PutFile.Do(s, directory.Act{}, &directory.File{InfoHash: hash, Size: 1 << 30, PieceLength: pieceLength, Privacy: directory.Private}))
+	}
+	for id := range byte(largeHosts) {
+		s.must(nil, directory.AddMachine.Do(s, directory.Act{}, &directory.Credential{Name: "m", Hash: directory.SecretHash{1, id}}))
+	}
+	return s
+}
+
+// announce lets a quarter of the members announce.
+func (s *largeSite) announce(round int) {
+	for id := model.MemberID(1 + round%4); id <= largeMembers; id += 4 {
+		for slot, uploaded := range s.uploaded[id] {
+			a := model.Announce{
+				Member: id, InfoHash: largeHash(id, slot), Uploaded: uploaded,
+				Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(id >> 16), byte(id >> 8), byte(id)}), 1),
+			}
+			if slot == 0 && round >= 4 {
+				a.Uploaded += 1 << 20
+			}
+			s.groups[largeLayout.TorrentGroup(a.InfoHash)].Apply(machine.Stamp{AtMs: s.nowMs}, torrent.AppendAnnounce(nil, &a), false)
+		}
+	}
+}
+
+// runHost polls for a host's tasks, and does each trial at once.
+func (s *largeSite) runHost(id model.MachineID) {
+	post := model.Post{Name: "w", Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, byte(id)}), 7000)}
+	s.must(directory.RenewLease.Call(s, machine.Directory, &directory.LeaseRequest{
+		Beat: directory.Beat{Machine: id, Offer: model.Offer{Witnesses: []model.Post{post}}}, Status: model.HostStatus{Process: "p", Level: model.Level2},
+	}))
+	for _, group := range largeLayout.TorrentGroups() {
+		tasks, err := torrent.Errands.Call(s, group, &torrent.ErrandsRequest{Machine: id})
+		s.must(nil, err)
+		for _, task := range slices.DeleteFunc(tasks, func(task model.Errand) bool { return task.Kind != model.AuditTrial }) {
+			uploaded, factor := s.uploaded[task.Member], int64(1)
+			if task.Member%cheatOneIn == 0 {
+				factor = 3
+			}
+			for slot := range uploaded {
+				if largeHash(task.Member, slot) == task.InfoHash {
+					uploaded[slot] += factor * task.TakeBytes
+				}
+			}
+			s.uploaded[task.Member] = uploaded
+			report := model.TrialReport{Assignment: task.ID, Final: true, Requested: true, Dialled: true}
+			s.must(torrent.Witness.Call(s, group, &torrent.WitnessEvents{{Machine: id, Witness: "w", InfoHash: task.InfoHash, Trial: &report}}))
+		}
+	}
+}
+
+// BenchmarkLargeSite prints what each operation of planning and running trials costs in a round,
+// once they are under way. It scores no window. Run it with -benchtime 8x.
+func BenchmarkLargeSite(b *testing.B) {
+	const warmUpRounds = 20
+	policy := model.DefaultPolicy(intervalMs, intervalMs)
+	s := newLargeSite(b, policy)
+	planner := audit.Planner{Caller: s, Layout: largeLayout, Random: rand.New(rand.NewPCG(1, 2))}
+	round, trials := 0, 0
+	play := func() {
+		s.nowMs += audit.PeriodMs(&policy)
+		for _, group := range largeLayout.TorrentGroups() {
+			s.must(torrent.Tick.Call(s, group, &torrent.TickRequest{Served: true}))
+		}
+		s.announce(round)
+		for _, group := range largeLayout.TorrentGroups() {
+			s.must(nil, (&pipeline.Courier{Caller: s, Shard: group}).Drain())
+			s.must(torrent.Tick.Call(s, group, &torrent.TickRequest{}))
+		}
+		for id := range model.MachineID(largeHosts) {
+			s.runHost(1 + id)
+		}
+		assignments, err := planner.Run(s.nowMs)
+		s.must(nil, err)
+		round++
+		trials += len(slices.DeleteFunc(assignments, func(a model.Assignment) bool { return a.Kind != model.AuditTrial }))
+	}
+	for range warmUpRounds {
+		play()
+	}
+	trials = 0
+	clear(s.costs)
+	for b.Loop() {
+		play()
+	}
+	rounds := round - warmUpRounds
+	b.ReportMetric(float64(trials)/float64(rounds), "trials/round")
+	for _, name := range slices.Sorted(maps.Keys(s.costs)) {
+		c := s.costs[name]
+		fmt.Printf("%s: %6d calls a round, %8v each, at most %8v, %7d bytes asked a round\n", name, c.calls/rounds,
+			(c.total / time.Duration(c.calls)).Round(time.Microsecond), c.longest.Round(time.Microsecond), c.bytes/rounds)
+	}
+}
