@@ -64,7 +64,8 @@ func (r *round) account(survey *torrent.SurveyReply) {
 		}
 	}
 	for _, h := range r.hosts {
-		h.trials += survey.Trials[h.ID]
+		load := survey.Hosts[h.ID]
+		h.trials, h.assigned, h.silent = h.trials+load.Trials, h.assigned+load.Assigned, h.silent+load.Silent
 	}
 }
 

@@ -18,7 +18,17 @@ type host struct {
 	reservedBytes int64
 	// trials counts its open trials, and proposed those of this round that it could take.
 	trials, proposed int64
+	// assigned counts its recent tasks, and silent those of them that it never reported.
+	assigned, silent int64
 }
+
+// A host is unreliable if it has left silentMin tasks unreported, and one in silentOneIn.
+// Chosen: a crash costs a busy host far less than that share of a day's.
+const silentMin, silentOneIn = 8, 5
+
+// unreliable reports whether the host should be spared trials, since each that goes missing
+// is a lost bet and holds up the member's later ones.
+func (h *host) unreliable() bool { return h.silent >= silentMin && h.silent*silentOneIn > h.assigned }
 
 // runs reports whether the host knows a kind of task, and can reach one of some endpoints, if any are given.
 func (h *host) runs(kind model.AuditKind, endpoints []netip.AddrPort) bool {

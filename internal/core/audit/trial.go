@@ -8,8 +8,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-// trialsPerHostMax bounds a witness host's open trials, at half the tasks that it accepts.
-const trialsPerHostMax = 2048
+const (
+	// trialsPerHostMax bounds a witness host's open trials, at half the tasks that it accepts.
+	trialsPerHostMax = 2048
+	// hostsToConvict is the fewest whose bets can reach the bar.
+	hostsToConvict = 3
+)
 
 // trial is a closed audit before it has its number, its host and its draw.
 type trial struct {
@@ -51,6 +55,9 @@ func (r *round) assignTrials() {
 // while there is another: Transmission dials no new port at an address that it knows.
 func (r *round) trialHost(t *trial) *host {
 	able := slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return !h.runs(model.AuditTrial, t.Addrs) })
+	if reliable := slices.DeleteFunc(slices.Clone(able), (*host).unreliable); len(reliable) >= hostsToConvict {
+		able = reliable
+	}
 	turn := int((model.Mix(uint64(t.Member))>>1 + t.number) % uint64(len(able)))
 	able = slices.Concat(able[turn:], able[:turn])
 	drawback := func(h *host) (drawback int) {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
@@ -81,12 +80,10 @@ type Targets = codec.List[Target, *Target]
 // The convicted are left out, unless they are asked for.
 var AuditTargets = machine.LongQuery(40, (*Shard).auditTargets).Since(model.Level2)
 
-// weighted is a member in a draw.
-type weighted struct {
-	member model.MemberID
-	weight float64
-	row    row
-	// custody is zero for a member that has none.
+// picked holds what a target is made from, so that the rest can be done off the shard's loop.
+type picked struct {
+	member  model.MemberID
+	row     row
 	custody custodyRow
 }
 
@@ -96,36 +93,24 @@ func (s *Shard) auditTargets(r *TargetsRequest) func() Targets {
 	due := func(c *custodyRow) bool {
 		return c.uploadedAtMs > max(c.triedAtMs, r.NowMs-recentIntervals*intervalMs) && r.NowMs-c.triedAtMs >= routineIntervals*intervalMs
 	}
-	var promising, held, routine, chosen []weighted
-	for i := range s.accounts.rows {
-		switch row := &s.accounts.rows[i]; {
-		case row.standing == judge.Suspect:
-			held = append(held, s.weigh(row.member, max(row.doubted, suspectBytesMin)))
-		case row.standing == judge.Good && row.doubted > uploadedBytesMin:
-			held = append(held, s.weigh(row.member, row.doubted))
+	random := rand.New(rand.NewPCG(r.Seed, 0))
+	var chosen []picked
+	for _, member := range slices.Concat(r.Also, s.takeTurns(usable, r.Limit, random), s.takeTurns(due, r.Limit, random), s.drawByHeld(r.Limit, random)) {
+		p := picked{member: member}
+		if i, known := s.accounts.byID[member]; known {
+			p.row = s.accounts.rows[i]
 		}
-	}
-	for i := range s.custody.rows {
-		if c := &s.custody.rows[i]; usable(c) {
-			promising = append(promising, s.weigh(c.member, 1))
-		} else if due(c) {
-			routine = append(routine, s.weigh(c.member, 1))
+		if i, known := s.custody.byID[member]; known {
+			p.custody = s.custody.rows[i]
 		}
-	}
-	for _, member := range r.Also {
-		chosen = append(chosen, s.weigh(member, 1))
+		chosen = append(chosen, p)
 	}
 	return func() (targets Targets) {
-		random := rand.New(rand.NewPCG(r.Seed, 0))
-		for _, kind := range [][]weighted{promising, held, routine} {
-			kind = slices.DeleteFunc(kind, func(w weighted) bool { return w.row.standing == judge.Convicted })
-			chosen = append(chosen, sample(kind, r.Limit, random)...)
-		}
-		slices.SortFunc(chosen, func(a, b weighted) int { return cmp.Compare(a.member, b.member) })
-		for _, w := range slices.CompactFunc(chosen, func(a, b weighted) bool { return a.member == b.member }) {
-			target := Target{Member: w.member, Usable: usable(&w.custody), Due: due(&w.custody), TriedAtMs: w.custody.triedAtMs}
-			if w.row.encoded != nil {
-				account := w.row.account()
+		slices.SortFunc(chosen, func(a, b picked) int { return cmp.Compare(a.member, b.member) })
+		for _, p := range slices.CompactFunc(chosen, func(a, b picked) bool { return a.member == b.member }) {
+			target := Target{Member: p.member, Usable: usable(&p.custody), Due: due(&p.custody), TriedAtMs: p.custody.triedAtMs}
+			if p.row.encoded != nil {
+				account := p.row.account()
 				target.Standing, target.Held, target.Judged = account.Standing, account.Doubted(), account.Judged
 				target.Bets, target.Stopped = account.Conviction().Status(), account.Conviction().StoppedPasskey()
 			}
@@ -135,27 +120,44 @@ func (s *Shard) auditTargets(r *TargetsRequest) func() Targets {
 	}
 }
 
-// weigh copies what a target is made from, so that the rest can be done off the shard's loop.
-func (s *Shard) weigh(member model.MemberID, weight int64) weighted {
-	w := weighted{member: member, weight: float64(weight)}
-	if i, known := s.accounts.byID[member]; known {
-		w.row = s.accounts.rows[i]
+// takeTurns returns up to limit members that qualify and are not convicted, from any row on.
+func (s *Shard) takeTurns(qualifies func(*custodyRow) bool, limit int, random *rand.Rand) (members MemberIDs) {
+	rows := s.custody.rows
+	for i, first := 0, random.IntN(max(1, len(rows))); i < len(rows) && len(members) < limit; i++ {
+		c := &rows[(first+i)%len(rows)]
+		if !qualifies(c) {
+			continue
+		}
+		if j, known := s.accounts.byID[c.member]; !known || s.accounts.rows[j].standing != judge.Convicted {
+			members = append(members, c.member)
+		}
 	}
-	if i, known := s.custody.byID[member]; known {
-		w.custody = s.custody.rows[i]
-	}
-	return w
+	return members
 }
 
-// sample draws up to limit of the items by weight, without replacement: it gives each an
-// exponential time at the rate of its weight, and takes the first (Efraimidis and Spirakis).
-func sample(items []weighted, limit int, random *rand.Rand) []weighted {
-	if len(items) <= limit {
-		return items
+// drawByHeld draws up to limit members by their held bytes, without replacement. It takes the
+// largest of those bytes over a uniform draw, which is priority sampling (Duffield, Lund and Thorup).
+func (s *Shard) drawByHeld(limit int, random *rand.Rand) (members MemberIDs) {
+	type entry struct {
+		member   model.MemberID
+		priority float64
 	}
-	for i := range items {
-		items[i].weight = -exact.Log(1-random.Float64()) / items[i].weight
+	var entries []entry
+	for i := range s.accounts.rows {
+		row := &s.accounts.rows[i]
+		bytes := row.doubted
+		if row.standing == judge.Suspect {
+			bytes = max(bytes, suspectBytesMin)
+		}
+		if row.standing != judge.Convicted && bytes > uploadedBytesMin {
+			entries = append(entries, entry{row.member, float64(bytes) / (1 - random.Float64())})
+		}
 	}
-	slices.SortFunc(items, func(a, b weighted) int { return cmp.Compare(a.weight, b.weight) })
-	return items[:max(0, limit)]
+	if len(entries) > limit {
+		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(b.priority, a.priority) })
+	}
+	for _, e := range entries[:max(0, min(limit, len(entries)))] {
+		members = append(members, e.member)
+	}
+	return members
 }

@@ -93,9 +93,8 @@ func (s *Shard) scene(sw *swarm, member model.MemberID) *window.Scene {
 }
 
 func (s *Shard) errands(request *ErrandsRequest) (ErrandList, error) {
-	var errands ErrandList
+	errands := s.trialTasks(request.Machine)
 	for _, sw := range s.watched {
-		errands = sw.book.AppendTrialTasks(errands, request.Machine, &s.policy)
 		for a := range sw.book.Errands(s.clock.NowMs) {
 			if a.Machine == request.Machine {
 				errands = append(errands, model.Errand{Assignment: *a, Dial: sw.dial(a, s.clock.NowMs)})

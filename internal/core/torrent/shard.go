@@ -44,8 +44,9 @@ type Shard struct {
 
 	// The rest follows from the above, and is no part of a snapshot.
 	swarms       map[model.InfoHash]*swarm
-	open, frozen schedule               // swarms whose oldest window is unsealed, and sealed
-	watched      []*swarm               // those with an open stay or audit
+	open, frozen schedule // swarms whose oldest window is unsealed, and sealed
+	watched      []*swarm // those with an open stay or audit
+	trials       []listedTrial
 	spares       map[model.MemberID]int // towards SpareRecordsMax
 	listedPeers  int64
 	scratch      scratch

@@ -22,6 +22,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 		s.listedPeers += sw.listed()
 		s.countSpares(sw, +1)
 		s.reschedule(sw)
+		s.listTrials(sw)
 		if sw.watched {
 			s.watched = append(s.watched, sw)
 		}

@@ -22,7 +22,7 @@ func (s *Shard) survey(request *SurveyRequest) (SurveyReply, error) {
 	machines, err := s.witnessMachines(nil)
 	random := draws(request.Seed)
 	reply := SurveyReply{
-		SpendReply: SpendReply{s.traffic.Spend, machines}, Trials: map[model.MachineID]int64{},
+		SpendReply: SpendReply{s.traffic.Spend, machines}, Hosts: s.hostLoads(),
 		Drawn: s.drawCandidates(request.Draw, &random), Crowds: s.crowds(request),
 	}
 	// The walk starts anywhere, so that the bounds cut off other swarms each time.
@@ -30,9 +30,6 @@ func (s *Shard) survey(request *SurveyRequest) (SurveyReply, error) {
 		sw := s.sweepQueue[(first+i)%len(s.sweepQueue)]
 		if sw.book == nil {
 			continue
-		}
-		for host := range sw.book.OpenTrials() {
-			reply.Trials[host]++
 		}
 		if len(reply.Promising) < surveyPromisingMax {
 			reply.Promising = slices.AppendSeq(reply.Promising, sw.book.Promising())
@@ -42,6 +39,22 @@ func (s *Shard) survey(request *SurveyRequest) (SurveyReply, error) {
 		}
 	}
 	return reply, err
+}
+
+func (s *Shard) hostLoads() map[model.MachineID]HostLoad {
+	loads := map[model.MachineID]HostLoad{}
+	for _, h := range s.hosts {
+		halvings := max(0, s.clock.NowMs-h.halvedAtMs) / window.ArrearsMs(&s.policy)
+		loads[h.host] = HostLoad{Assigned: h.opened >> halvings, Silent: h.silent >> halvings}
+	}
+	for i := range s.trials {
+		if _, open := s.trialDueAtMs(&s.trials[i]); open {
+			load := loads[s.trials[i].Host]
+			load.Trials++
+			loads[s.trials[i].Host] = load
+		}
+	}
+	return loads
 }
 
 func (s *Shard) crowds(request *SurveyRequest) []Crowd {

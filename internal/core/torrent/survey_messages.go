@@ -41,8 +41,7 @@ func (o *WatchOrder) Code(c *codec.Coder) {
 // SurveyReply is what the audit planner learns from one shard, before it asks for any member.
 type SurveyReply struct {
 	SpendReply
-	// Trials counts each witness host's open trials.
-	Trials map[model.MachineID]int64
+	Hosts map[model.MachineID]HostLoad
 	// Promising lists members whose trials in some swarm lately had a usable excess. Their
 	// own shard hears of that only when the window is final.
 	Promising []model.MemberID
@@ -55,11 +54,22 @@ type SurveyReply struct {
 // Code implements codec.Value.
 func (r *SurveyReply) Code(c *codec.Coder) {
 	r.SpendReply.Code(c)
-	codec.Map(c, &r.Trials, codec.Uint[model.MachineID], codec.Int[int64])
+	codec.Map(c, &r.Hosts, codec.Uint[model.MachineID], func(c *codec.Coder, load *HostLoad) { load.Code(c) })
 	codec.Slice(c, &r.Promising)
 	codec.Slice(c, &r.Drawn)
 	codec.Slice(c, &r.Free)
 	codec.Slice(c, &r.Crowds)
+}
+
+// HostLoad counts a witness host's open trials, the tasks that it was lately assigned, and
+// those of them that it never reported.
+type HostLoad struct{ Trials, Assigned, Silent int64 }
+
+// Code implements codec.Value.
+func (l *HostLoad) Code(c *codec.Coder) {
+	codec.Int(c, &l.Trials)
+	codec.Int(c, &l.Assigned)
+	codec.Int(c, &l.Silent)
 }
 
 // CandidatesRequest is FindCandidates' request.

@@ -23,6 +23,7 @@ func (s *Shard) tick(at machine.Stamp, request *TickRequest) (Work, error) {
 		}
 		return !sw.watched
 	})
+	trying := s.settleLateTrials()
 	s.traffic.fade(s.clock.NowMs, &s.policy)
 	s.sweep(request.Served)
 	if s.policy.InputsKeptMs > 0 {
@@ -32,6 +33,9 @@ func (s *Shard) tick(at machine.Stamp, request *TickRequest) (Work, error) {
 	work := Work{
 		NowMs: s.clock.NowMs, PolicyRevision: s.policy.Revision, Sealed: len(s.frozen) > 0, Outbox: s.outbox.Items() > 0,
 		Open: len(s.open) + len(s.frozen),
+	}
+	if trying {
+		work.Open++
 	}
 	for _, sw := range s.watched {
 		if sw.schedule == nil {

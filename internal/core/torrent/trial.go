@@ -1,6 +1,7 @@
 package torrent
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"net/netip"
@@ -43,12 +44,83 @@ func (s *Shard) assignTrial(a *model.Assignment) bool {
 	if latest != nil && latest.role == roleSeeder && !s.refusesHost(sw, a.Machine) {
 		seeder = trialPeer{shard: s, swarm: sw, peer: latest}
 	}
-	stands := sw.openBook().AssignTrial(a, seeder, s.scene(sw, a.Member), &s.clock, &s.policy)
-	if stands {
+	stands, added := sw.openBook().AssignTrial(a, seeder, s.scene(sw, a.Member), &s.clock, &s.policy)
+	if added {
 		s.noteAssigned(a.Machine)
+		s.trials = append(s.trials, listedTrial{OpenTrial: window.OpenTrial{Member: a.Member, ID: a.ID, Host: a.Machine}, swarm: sw})
 	}
-	s.watch(sw)
+	if added && a.Enclosed {
+		s.watch(sw)
+	}
+	s.reschedule(sw)
 	return stands
+}
+
+// listedTrial is an entry of the shard's list of trials, which spares ticks and witnesses'
+// polls a visit to thousands of swarms. An entry may outlast its trial until dueAtMs.
+type listedTrial struct {
+	window.OpenTrial
+	swarm   *swarm
+	dueAtMs int64 // the trial is not late before
+}
+
+// listTrials lists a restored swarm's.
+func (s *Shard) listTrials(sw *swarm) {
+	if sw.book == nil {
+		return
+	}
+	for open := range sw.book.OpenTrials() {
+		s.trials = append(s.trials, listedTrial{OpenTrial: open, swarm: sw})
+	}
+}
+
+func (s *Shard) trialDueAtMs(t *listedTrial) (atMs int64, stillOpen bool) {
+	return cmp.Or(t.swarm.book, &noBook).TrialDueAtMs(t.OpenTrial, &s.policy)
+}
+
+// settleLateTrials also reports whether any trial is still open.
+func (s *Shard) settleLateTrials() (anyOpen bool) {
+	var late []listedTrial
+	kept := s.trials[:0]
+	for _, t := range s.trials {
+		open := true
+		if t.dueAtMs <= s.clock.NowMs {
+			t.dueAtMs, open = s.trialDueAtMs(&t)
+		}
+		if open {
+			kept = append(kept, t)
+		}
+		if open && t.dueAtMs <= s.clock.NowMs {
+			late = append(late, t)
+		}
+	}
+	clear(s.trials[len(kept):])
+	s.trials = kept
+	// The list's order differs after a restore, and a swarm's results must not.
+	slices.SortFunc(late, func(a, b listedTrial) int { return cmp.Compare(a.Member, b.Member) })
+	for _, t := range late {
+		t.swarm.preserve()
+		if unreported := t.swarm.book.SettleLateTrial(t.Member, &s.clock, &s.policy); unreported {
+			s.noteSilent(t.Host)
+		}
+		s.reschedule(t.swarm)
+	}
+	return slices.ContainsFunc(s.trials, func(t listedTrial) bool {
+		_, open := s.trialDueAtMs(&t)
+		return open
+	})
+}
+
+// trialTasks returns those of a witness host.
+func (s *Shard) trialTasks(host model.MachineID) (tasks ErrandList) {
+	for i := range s.trials {
+		if t := &s.trials[i]; t.Host == host && t.swarm.book != nil {
+			if task, running := t.swarm.book.TrialTask(t.OpenTrial, &s.policy); running {
+				tasks = append(tasks, task)
+			}
+		}
+	}
+	return tasks
 }
 
 func (s *Shard) reportTrial(event *model.WitnessEvent) {
@@ -103,14 +175,21 @@ func (t trialPeer) Endpoints() []netip.AddrPort {
 	return endpoints
 }
 
+// taggedFrom is the size from which a swarm's tags are worth their memory to a trial.
+const taggedFrom = 1024
+
 func (t trialPeer) Shares(endpoints []netip.AddrPort) bool {
 	sw, sinceMs := t.swarm, t.shard.clock.Ago(2*window.ListedMs(&t.shard.policy))
+	var sieve []tags
+	if len(sw.peers) >= taggedFrom {
+		sieve = sw.tagged()
+	}
 	var others [2]netip.AddrPort
 	for _, endpoint := range endpoints {
 		raw := endpoint.Addr().As16()
 		wanted := tagOf(raw[:])
-		for i, tags := range sw.tagged() {
-			if tags.v4 != wanted && tags.v6 != wanted {
+		for i := range sw.peers {
+			if sieve != nil && sieve[i].v4 != wanted && sieve[i].v6 != wanted {
 				continue
 			}
 			p := &sw.peers[i]

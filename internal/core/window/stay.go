@@ -287,8 +287,7 @@ func (b *Book) Advance(clock *Clock, policy *model.Policy, silent func(model.Mac
 		watched = watched || s.open()
 	}
 	b.endAudits(clock, policy)
-	trying := b.advanceTrials(clock, policy, silent)
 	b.shelve()
 	b.dropGrants()
-	return watched || trying || len(b.audits)+len(b.enclosures) > 0
+	return watched || len(b.audits)+len(b.enclosures) > 0
 }

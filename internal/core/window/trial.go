@@ -80,18 +80,29 @@ func (t *trial) hearReport(report *model.TrialReport) {
 	}
 }
 
+// limit returns how long the shard must have served since a time for the trial to be late.
+// Opening it never brings that forward.
+func (t *trial) limit(policy *model.Policy) (sinceMs, limitMs int64) {
+	if t.openedAtMs == 0 {
+		return t.FromMs, policy.TrialIntervalMs() + policy.GraceMs()
+	}
+	return t.openedAtMs, 2*policy.TrialIntervalMs() + policy.GraceMs()
+}
+
 // end returns how the trial ends, if that is settled.
 func (t *trial) end(clock *Clock, policy *model.Policy) (end evidence.TrialEnd, settled bool) {
+	sinceMs, limitMs := t.limit(policy)
+	late := sinceMs <= clock.Ago(limitMs)
 	switch {
 	case t.openedAtMs == 0:
 		// No witness was told of it, so no request was sent.
-		return evidence.TrialDiscarded, t.FromMs <= clock.Ago(policy.TrialIntervalMs()+policy.GraceMs())
+		return evidence.TrialDiscarded, late
 	case t.report.Final && !t.report.Requested:
 		return evidence.TrialDiscarded, true
 	case t.report.Final && t.endedAtMs != 0:
 		return evidence.TrialFinished, true
 	}
-	return evidence.TrialMissing, t.openedAtMs <= clock.Ago(2*policy.TrialIntervalMs()+policy.GraceMs())
+	return evidence.TrialMissing, late
 }
 
 // reachedTheMember reports whether the request can only have gone to the member: over

@@ -112,22 +112,22 @@ func (b *Book) Promising() iter.Seq[model.MemberID] {
 
 // AssignTrial records a trial on the member's seeder that was heard last, which is nil if
 // there is none or the trial cannot be run. Every number gets exactly one result, so a
-// declined trial is discarded at once. It reports whether the trial stands.
-func (b *Book) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, clock *Clock, policy *model.Policy) bool {
+// declined trial is discarded at once. It reports whether the trial stands, and whether it is new.
+func (b *Book) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, clock *Clock, policy *model.Policy) (stands, added bool) {
 	i, known := b.closed.find(a.Member)
 	if !known {
 		b.closed.subjects = slices.Insert(b.closed.subjects, i, &subject{member: a.Member})
 	}
 	s := b.closed.subjects[i]
 	if a.Number <= s.number {
-		return s.trial != nil && s.trial.ID == a.ID
+		return s.trial != nil && s.trial.ID == a.ID, false
 	}
 	t := &trial{Assignment: *a}
 	s.number, t.FromMs = a.Number, clock.NowMs
 	s.keptUntilMs = max(s.keptUntilMs, clock.NowMs+2*policy.TrialIntervalMs())
 	if peer == nil || s.trial != nil || len(b.closed.open) >= trialsMax || b.Audited(a.Member) || b.Watched() {
 		b.addTrial(new(t.result(evidence.TrialDiscarded, clock.NowMs, policy)), clock, policy)
-		return false
+		return false, false
 	}
 	if a.Enclosed {
 		b.enclose(a, scene, policy)
@@ -137,7 +137,7 @@ func (b *Book) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, cl
 	if s.countedAtMs == peer.HeardAtMs() && clock.NowMs-s.countedAtMs < policy.TrialIntervalMs()/2 {
 		b.openTrial(s, peer, clock, policy)
 	}
-	return true
+	return true, true
 }
 
 func (b *Book) openTrial(s *subject, peer TrialPeer, clock *Clock, policy *model.Policy) {
@@ -239,24 +239,36 @@ func (b *Book) addTrial(result *evidence.Trial, clock *Clock, policy *model.Poli
 	b.trials = append(b.trials, *result)
 }
 
-// advanceTrials settles the trials that are out of time, calling silent for each that lacks
-// its report, and reports whether any is left.
-func (b *Book) advanceTrials(clock *Clock, policy *model.Policy, silent func(model.MachineID)) bool {
-	var late []*subject
-	for _, s := range b.closed.open {
-		if _, settled := s.trial.end(clock, policy); settled {
-			late = append(late, s)
-		}
+// OpenTrial names a trial that is not settled.
+type OpenTrial struct {
+	Member model.MemberID
+	ID     uint64
+	Host   model.MachineID
+}
+
+func (b *Book) trialOf(open OpenTrial) *trial {
+	if s := b.closed.subject(open.Member); s != nil && s.trial != nil && s.trial.ID == open.ID {
+		return s.trial
 	}
-	// The order of open differs after a restore.
-	slices.SortFunc(late, func(a, b *subject) int { return cmp.Compare(a.member, b.member) })
-	for _, s := range late {
-		if s.trial.unreported() {
-			silent(s.trial.Machine)
-		}
-		b.settleTrial(s, clock, policy)
+	return nil
+}
+
+// TrialDueAtMs returns a time before which a trial is not late, if it is still open.
+func (b *Book) TrialDueAtMs(open OpenTrial, policy *model.Policy) (atMs int64, stillOpen bool) {
+	if t := b.trialOf(open); t != nil {
+		sinceMs, limitMs := t.limit(policy)
+		return sinceMs + limitMs, true
 	}
-	return len(b.closed.open) > 0
+	return 0, false
+}
+
+// SettleLateTrial settles a member's open trial if it is out of time, and reports whether it
+// then went missing for lack of its report.
+func (b *Book) SettleLateTrial(member model.MemberID, clock *Clock, policy *model.Policy) (unreported bool) {
+	s := b.closed.subject(member)
+	unreported = s.trial.unreported()
+	b.settleTrial(s, clock, policy)
+	return unreported && s.trial == nil
 }
 
 // ExpireTrials forgets the members that were last tried long ago, and the reports that were
@@ -275,28 +287,27 @@ func (b *Book) ForgetEndpoints(member model.MemberID) {
 	}
 }
 
-// OpenTrials yields the host of each trial that is not settled, in no order.
-func (b *Book) OpenTrials() iter.Seq[model.MachineID] {
-	return func(yield func(model.MachineID) bool) {
+// OpenTrials yields the trials that are not settled, in no order.
+func (b *Book) OpenTrials() iter.Seq[OpenTrial] {
+	return func(yield func(OpenTrial) bool) {
 		for _, s := range b.closed.open {
-			if !yield(s.trial.Machine) {
+			if !yield(OpenTrial{s.member, s.trial.ID, s.trial.Machine}) {
 				return
 			}
 		}
 	}
 }
 
-// AppendTrialTasks appends, in no order, the tasks of a host's trials that are running.
-func (b *Book) AppendTrialTasks(tasks []model.Errand, host model.MachineID, policy *model.Policy) []model.Errand {
-	for _, s := range b.closed.open {
-		if t := s.trial; t.Machine == host && t.running() {
-			task := model.Errand{Assignment: t.Assignment, Dial: t.dial, ConnectMs: policy.TrialConnectMs()}
-			task.Period = model.Period{FromMs: t.openedAtMs, ToMs: t.namesUntilMs(policy) + task.ConnectMs}
-			task.Number, task.Passkey, task.Routine = 0, 0, false
-			tasks = append(tasks, task)
-		}
+// TrialTask returns what the witness is told of a trial, while that is running.
+func (b *Book) TrialTask(open OpenTrial, policy *model.Policy) (model.Errand, bool) {
+	t := b.trialOf(open)
+	if t == nil || !t.running() {
+		return model.Errand{}, false
 	}
-	return tasks
+	task := model.Errand{Assignment: t.Assignment, Dial: t.dial, ConnectMs: policy.TrialConnectMs()}
+	task.Period = model.Period{FromMs: t.openedAtMs, ToMs: t.namesUntilMs(policy) + task.ConnectMs}
+	task.Number, task.Passkey, task.Routine = 0, 0, false
+	return task, true
 }
 
 // missingReport gives the largest request for the take, since the trial may still be running.
