@@ -119,7 +119,10 @@ func (m *Machine) Run(ctx context.Context) error {
 	var background sync.WaitGroup
 	background.Go(func() { m.keepLocating(ctx) })
 	background.Go(func() { m.keepSending(sending) })
-	work.Go(func() error { return m.keepPolling(ctx, work) })
+	work.Go(func() error {
+		defer m.withdraw()
+		return m.keepPolling(ctx, work)
+	})
 	err := work.Wait()
 
 	stopSending()

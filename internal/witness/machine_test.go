@@ -93,6 +93,7 @@ func TestStoppingDrainsAndReports(t *testing.T) {
 	if got := c.finished(errand).peers[member.addr]; got.Received != member.sent() || got.Received == content.Size {
 		t.Errorf("the client sent %d bytes, and the witness saw %+v", member.sent(), got)
 	}
+	c.await("the offer's withdrawal", func() bool { return len(c.offer.Witnesses) == 0 })
 }
 
 func TestFailsOverAndKeepsTheClustersTime(t *testing.T) {

@@ -64,6 +64,17 @@ func (m *Machine) keepPolling(ctx context.Context, work *errgroup.Group) error {
 	}
 }
 
+// withdraw tells the cluster that the machine is stopping. Otherwise it would be given
+// tasks for as long as it seems live, and each would leave a report missing.
+func (m *Machine) withdraw() {
+	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
+	defer cancel()
+	if request, err := m.describe(); err == nil {
+		request.Witnesses = nil
+		_, _ = m.poll(ctx, &request) // if this fails, the machine's silence says the same a little later
+	}
+}
+
 func (m *Machine) logChange(status int, err error) {
 	switch status {
 	case http.StatusOK:

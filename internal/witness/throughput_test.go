@@ -20,9 +20,15 @@ func BenchmarkMachine(b *testing.B) {
 			var verifiedBits float64
 			for b.Loop() {
 				c.with(func() { c.events = nil })
-				var errands []model.Errand
+				b.StopTimer()
+				var seeders []seeder
 				for range 16 {
-					errands = append(errands, c.assign(model.AuditServing, content, content.Size/8*7, time.Hour, seed(b, content, content, change).addr))
+					seeders = append(seeders, seed(b, content, content, change))
+				}
+				b.StartTimer()
+				var errands []model.Errand
+				for _, s := range seeders {
+					errands = append(errands, c.assign(model.AuditServing, content, content.Size/8*7, time.Hour, s.addr))
 				}
 				for _, errand := range errands {
 					verifiedBits += 8 * float64(len(c.finished(errand).peers[errand.Dial[0]].Pieces)) * float64(content.Torrent().PieceLength)

@@ -6,19 +6,21 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
 )
 
 // awaitMachine waits until the list shows the last machine in a state, with some addresses.
 func (s *site) awaitMachine(state string, addrs ...netip.Addr) {
 	s.t.Helper()
 	s.await(func() []string {
-		list, err := api.ListMachines.Call(s.t.Context(), s.api, &api.None{})
-		must(s.t, err)
-		if m := list.Machines[len(list.Machines)-1]; m.State != state || fmt.Sprint(m.Addrs) != fmt.Sprint(addrs) {
+		machines := s.machines()
+		if m := machines[len(machines)-1]; m.State != state || fmt.Sprint(m.Addrs) != fmt.Sprint(addrs) {
 			return []string{fmt.Sprintf("a %s machine at %v, and not %+v", state, addrs, m)}
 		}
 		return nil
@@ -42,4 +44,61 @@ func TestAWitnessFollowsItsAddress(t *testing.T) {
 	s.awaitMachine(api.MachineSilent)
 	must(t, run("ip", "address", "add", fixed.String()+"/32", "dev", "lo"))
 	s.awaitMachine(api.MachineLive, fixed)
+}
+
+func (s *site) machines() []api.Machine {
+	list, err := api.ListMachines.Call(s.t.Context(), s.api, &api.None{})
+	must(s.t, err)
+	return list.Machines
+}
+
+// A piece takes this seeder two intervals. One machine crashes three times, one shares
+// its token with a second process, and the token of one is rotated.
+func TestASlowSeederIsPaidWhateverBefallsItsWitnesses(t *testing.T) {
+	s := newSite(t, 10*time.Second, 0)
+	crashing, shared, rotated := s.startWitness(newHost(t)), s.startWitness(newHost(t)), s.startWitness(newHost(t))
+	m := s.enrol(libtorrent).seed(s.publish(8, 48*mebibyte)...)
+	m.uplinkKiB = 100 // for each torrent
+	m.start().audit()
+	s.awaitMachine(api.MachineLive, rotated.addr)
+	twin := (&witnessHost{site: s, token: shared.token, home: t.TempDir(), addr: newHost(t)}).start()
+	s.await(func() []string {
+		if s.totals(m.id).Claimed < mebibyte {
+			return []string{"the first serving audits"}
+		}
+		return nil
+	})
+	for range 3 {
+		crashing.stop(os.Kill)
+		crashing.start()
+		time.Sleep(s.interval)
+	}
+	if problems := s.machines()[1].Problems; !slices.ContainsFunc(problems, func(p api.Problem) bool { return p.Kind == "shared_token" }) {
+		t.Errorf("the machine with two processes has the problems %+v", problems)
+	}
+	token, err := api.RotateMachineToken.Call(t.Context(), s.api, &api.MachineRef{ID: 3})
+	must(t, err)
+	_, err = rotated.process.Wait() // it exits when its token is refused
+	must(t, err)
+	rotated.token = token.Token
+	rotated.start()
+	time.Sleep(s.interval)
+	for _, w := range []*witnessHost{twin, crashing, shared, rotated} {
+		w.stop(os.Interrupt)
+	}
+	time.Sleep(2 * s.interval) // for the last announces
+	var totals api.Totals
+	s.await(func() []string {
+		if totals = s.totals(m.id); totals.Pending > 0 {
+			return []string{fmt.Sprintf("the last verdicts: %+v", totals)}
+		}
+		return nil
+	})
+	if totals.Standing != judge.Good || totals.Credited < totals.Claimed*95/100 {
+		t.Errorf("the seeder has %+v", totals)
+	}
+	for _, w := range s.machines() {
+		t.Logf("machine %d received %d and verified %d, and lost %d stays", w.ID, w.Received, w.Verified, w.SilentStays)
+	}
+	t.Logf("the seeder is credited %d of %d", totals.Credited, totals.Claimed)
 }

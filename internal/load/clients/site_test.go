@@ -53,7 +53,7 @@ func newSite(t *testing.T, interval time.Duration, witnessMachines int) *site {
 	must(t, err)
 	s.venue = swarm.Venue{
 		Token: s.cluster.Token, AnnounceURLs: s.cluster.AnnounceURLs(), Machines: 1, Log: slog.New(slog.DiscardHandler),
-		Listen: netip.AddrPortFrom(newHost(t), 0),
+		Listen: netip.AddrPortFrom(newHost(t), 0), Replaced: new(sync.Map),
 	}
 	for range witnessMachines {
 		s.startWitness(newHost(t))
@@ -61,15 +61,35 @@ func newSite(t *testing.T, interval time.Duration, witnessMachines int) *site {
 	return s
 }
 
-func (s *site) startWitness(addr netip.Addr) {
+// witnessHost is a witness machine's token and home, and its latest process.
+type witnessHost struct {
+	site        *site
+	token, home string
+	addr        netip.Addr
+	process     *os.Process
+}
+
+func (s *site) startWitness(addr netip.Addr) *witnessHost {
 	token, err := s.api.AddWitnessMachine(s.t.Context(), "test")
 	must(s.t, err)
 	s.witnesses = append(s.witnesses, addr)
-	s.spawn(s.t.TempDir(), localtest.Binary(s.t), "witness", "--api", strings.Join(s.cluster.APIURLs(), ","), "--token", token, "--listen", addr.String()+":7100")
+	return (&witnessHost{site: s, token: token, home: s.t.TempDir(), addr: addr}).start()
+}
+
+func (w *witnessHost) start() *witnessHost {
+	s := w.site
+	w.process = s.spawn(w.home, localtest.Binary(s.t), "witness", "--api", strings.Join(s.cluster.APIURLs(), ","), "--token", w.token, "--listen", w.addr.String()+":7100")
+	return w
+}
+
+func (w *witnessHost) stop(signal os.Signal) {
+	must(w.site.t, w.process.Signal(signal))
+	_, err := w.process.Wait()
+	must(w.site.t, err)
 }
 
 // spawn runs a program until the test ends, and shows its output if the test fails.
-func (s *site) spawn(home string, command ...string) {
+func (s *site) spawn(home string, command ...string) *os.Process {
 	const tailBytes = 1500
 	log, err := os.Create(filepath.Join(home, "log"))
 	must(s.t, err)
@@ -82,6 +102,7 @@ func (s *site) spawn(home string, command ...string) {
 			s.t.Logf("%s:\n%s", command[0], text[max(0, len(text)-tailBytes):])
 		}
 	})
+	return process.Process
 }
 
 // publish registers some torrents.

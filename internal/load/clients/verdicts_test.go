@@ -13,6 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/cheat"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/load/stock"
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
@@ -67,7 +68,12 @@ func TestInflatersAreConvictedFakersUnpaidAndHardHonestClientsSpared(t *testing.
 	s.await(func() (missing []string) {
 		outside.arrive()
 		for id, role := range cheats {
-			if totals := s.totals(id); !caught(role, &totals) {
+			totals := s.totals(id)
+			if totals.Referral == ruling.ReferralNewPasskey && id >= community.FirstMember {
+				_, err := s.venue.ReplacePasskey(t.Context(), s.api, id)
+				must(t, err)
+			}
+			if !caught(role, &totals) {
 				missing = append(missing, fmt.Sprintf("%s to be caught: %+v", role, totals))
 			}
 		}

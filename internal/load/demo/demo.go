@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -135,7 +136,7 @@ func (d *demo) show(ctx context.Context) error {
 	}
 	venue := swarm.Venue{
 		Token: d.cluster.Token, AnnounceURLs: d.cluster.AnnounceURLs(), Machines: 1, Log: d.log,
-		Listen: netip.AddrPortFrom(swarm.Loopback(0), 0),
+		Listen: netip.AddrPortFrom(swarm.Loopback(0), 0), Replaced: new(sync.Map),
 	}
 	if err := swarm.Register(ctx, d.api, plan, venue); err != nil {
 		return err
@@ -153,7 +154,7 @@ func (d *demo) show(ctx context.Context) error {
 		record, err = swarm.Play(playing, plan, venue)
 		return err
 	})
-	err = d.follow(playing, plan)
+	err = d.follow(playing, plan, &venue)
 	sendHome()
 	if err := errors.Join(err, peers.Wait(), ctx.Err()); err != nil {
 		return err

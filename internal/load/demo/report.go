@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
 	"github.com/lanternhold/lanternhold/internal/offline/truth"
@@ -50,7 +51,7 @@ func (d *demo) totals(ctx context.Context, id model.MemberID) (*api.Totals, erro
 }
 
 // follow prints progress until the whole ring is convicted or ctx ends.
-func (d *demo) follow(ctx context.Context, plan *swarm.Plan) error {
+func (d *demo) follow(ctx context.Context, plan *swarm.Plan, venue *swarm.Venue) error {
 	start, ticks := time.Now(), time.Tick(progressEvery)
 	for {
 		select {
@@ -61,6 +62,9 @@ func (d *demo) follow(ctx context.Context, plan *swarm.Plan) error {
 		var honest, ring side
 		for _, m := range plan.Members {
 			totals, err := d.totals(ctx, m.ID)
+			if err == nil {
+				err = d.actAsStaff(ctx, totals, venue)
+			}
 			switch {
 			case ctx.Err() != nil:
 				return nil
@@ -77,6 +81,18 @@ func (d *demo) follow(ctx context.Context, plan *swarm.Plan) error {
 			return nil
 		}
 	}
+}
+
+// actAsStaff replaces a member's passkey if the cluster asks for that.
+func (d *demo) actAsStaff(ctx context.Context, totals *api.Totals, venue *swarm.Venue) error {
+	if totals.Referral != ruling.ReferralNewPasskey {
+		return nil
+	}
+	replaced, err := venue.ReplacePasskey(ctx, d.api, totals.Member)
+	if replaced {
+		d.say("       Member %d has failed its audits, but could not be dialled, so its passkey may be stolen. Staff give it a new one.", totals.Member)
+	}
+	return err
 }
 
 // conclude prints the verdicts beside the truth, and fails if they are wrong.

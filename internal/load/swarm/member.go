@@ -46,7 +46,7 @@ type member struct {
 	*Member
 	role
 	engine  engine
-	passkey model.Passkey
+	passkey func() model.Passkey
 	http    *http.Client
 
 	mu    sync.Mutex
@@ -57,7 +57,7 @@ type member struct {
 	counts map[*Content]cheat.Counts
 }
 
-func newMember(planned *Member, passkey model.Passkey, addr netip.AddrPort, retry retryRule) (m *member, err error) {
+func newMember(planned *Member, passkey func() model.Passkey, addr netip.AddrPort, retry retryRule) (m *member, err error) {
 	m = &member{
 		Member: planned, role: roles[planned.Role], passkey: passkey, http: httpFrom(addr.Addr(), retry.timeout),
 		truth: truth.Member{Member: planned.ID, Role: planned.Role, Ring: planned.Ring},

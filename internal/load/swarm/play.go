@@ -3,9 +3,7 @@ package swarm
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -52,6 +50,8 @@ type Venue struct {
 	// Retry is RetryEager if empty.
 	Retry Retry
 	Log   *slog.Logger
+	// Replaced, if set, lets ReplacePasskey change passkeys during the run. Copies of a Venue share it.
+	Replaced *sync.Map
 }
 
 func (v *Venue) check() error {
@@ -71,13 +71,6 @@ func (v *Venue) check() error {
 		}
 	}
 	return nil
-}
-
-// Passkey returns a member's passkey, which only a holder of the token can work out.
-func (v *Venue) Passkey(id model.MemberID) (passkey model.Passkey) {
-	sum := sha256.Sum256(fmt.Appendf(nil, "swarm passkey %d %s", id, v.Token))
-	hex.Encode(passkey[:], sum[:len(passkey)/2])
-	return passkey
 }
 
 func (v *Venue) retryRule() retryRule { return retryRules[cmp.Or(v.Retry, RetryEager)] }
@@ -158,7 +151,7 @@ func (s *stage) seat() (members []*member, err error) {
 				return members, errors.New("listen: too few ports follow it for this machine's members")
 			}
 		}
-		m, err := newMember(planned, s.Passkey(planned.ID), netip.AddrPortFrom(host, uint16(port)), s.retryRule())
+		m, err := newMember(planned, func() model.Passkey { return s.Passkey(planned.ID) }, netip.AddrPortFrom(host, uint16(port)), s.retryRule())
 		if err != nil {
 			return members, err
 		}

@@ -74,9 +74,9 @@ func announcePath(passkey model.Passkey, a *model.Announce) string {
 // announce repeats one announce, from node to node, until it is acknowledged or
 // ctx ends. The latency that it records runs from the first attempt.
 func (t *tracker) announce(ctx context.Context, m *member, a *model.Announce, latency *Latency) (*trackerReply, error) {
-	path, began, pause := announcePath(m.passkey, a), time.Now(), t.retry.firstPause
+	began, pause := time.Now(), t.retry.firstPause
 	for node, sincePause := rand.IntN(len(t.urls)), 1; ; node, sincePause = (node+1)%len(t.urls), sincePause+1 {
-		reply, err := get(ctx, m.http, t.urls[node]+path)
+		reply, err := get(ctx, m.http, t.urls[node]+announcePath(m.passkey(), a))
 		if err == nil {
 			took := time.Since(began)
 			latency.acknowledge(took)

@@ -30,7 +30,7 @@ func TestOnlyEagerPeersGoToTheNextNodeAfterARefusal(t *testing.T) {
 		rule.firstPause = map[bool]time.Duration{true: pause, false: time.Hour}[pauses]
 		tracker := tracker{urls: []string{node.URL, node.URL}, retry: rule, start: time.Now(), timeline: new(Timeline), log: slog.New(slog.DiscardHandler)}
 		m := &member{http: httpFrom(netip.MustParseAddr("127.0.0.1"), rule.timeout)}
-		copy(m.passkey[:], strings.Repeat("k", len(m.passkey)))
+		m.passkey = func() model.Passkey { return new(Venue).Passkey(1) }
 		if _, err := tracker.announce(t.Context(), m, new(model.Announce), newLatency()); err != nil {
 			t.Fatal(err)
 		}
