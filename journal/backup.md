@@ -58,6 +58,11 @@ Entries past the commit index are applied, unlike in etcd. A follower learns of 
 That is exact whenever no snapshot is past the end of another shard's log: 20 of 20 seeded disks with logs that end at random. Otherwise the cursors are forced to agree, and
 the backup names the shards. Refusing was the alternative, and is no help to someone with one disk.
 
+## Backups under kills
+
+Of 200 backups with a random node killed during each, 146 were whole and restored exactly, and 54 failed openly. The first try hung after 152, through a fault of
+its own: its load ran into the limit of 4,096 peer ids for a member on one torrent. It now uses 16 torrents.
+
 ## A restored cluster is moving in
 
 Its directory lacks the newest torrents and passkeys, and members' tools delete a torrent that is called unregistered. The flag is set in the founding snapshot and not by a first command,

@@ -59,6 +59,7 @@ An unreadable sector is a marker written into the file, on which reads fail. So 
 
 The first 1,500 seeds found nothing in storage, and one fault in the new rule for silent witnesses (1381): a witness that was catching up after a power cut was given up, and a window
 did not wait for it. The first response was to teach the checker that rule, which was wrong. The rule was mended and the checker put back.
+Seeds 1 to 10,000 then passed, with 720 archives replaced while their node ran, 1,138 histories salvaged and 2,218 fetched.
 
 ## Limits
 
