@@ -25,6 +25,9 @@ const (
 	TypeAssignment Type = "assignment"
 	// TypeOutage says that the tracker served nobody from Outage.FromMs until AtMs.
 	TypeOutage Type = "outage"
+	// TypeNeighbours, before the first announce, says that Lanternhold wrote the peer lists,
+	// so that the members of a storm knew only their neighbours.
+	TypeNeighbours Type = "neighbours"
 	// TypeBalance is a member's opening balance, for moving in.
 	TypeBalance Type = "balance"
 	// TypePeer is a live peer with its counters, for moving in. It fills Announce.

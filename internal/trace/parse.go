@@ -55,6 +55,8 @@ func (p *parser) parse(text []byte, line *Line) error {
 		line.Witness.Trial = p.trialReport(text)
 	case TypeAssignment:
 		line.Type, line.Assignment = TypeAssignment, p.assignment(text)
+	case TypeNeighbours:
+		line.Type = TypeNeighbours
 	case TypeOutage:
 		line.Type = TypeOutage
 		line.Outage = model.Period{FromMs: p.integer("from", 0, line.AtMs), ToMs: p.time("at")}

@@ -39,6 +39,7 @@ func Append(dst []byte, line *Line) []byte {
 		o.witness(&line.Witness)
 	case TypeAssignment:
 		o.inline(line.Assignment)
+	case TypeNeighbours:
 	case TypeOutage:
 		o.integer("from", line.Outage.FromMs)
 	case TypeBalance:

@@ -29,6 +29,7 @@ type purpose uint8
 const (
 	byOrder purpose = iota
 	forPossession
+	forProbe
 	forCoverage
 	atRandom
 	forHeldBytes
@@ -38,7 +39,7 @@ const (
 // ceilingPercent is how much of the budget may be spent for a purpose to get more. The first
 // few bound their own appetite. The last two would take all, so they leave those some room.
 func (p purpose) ceilingPercent() int64 {
-	return [...]int64{byOrder: 0, forPossession: 100, forCoverage: 100, atRandom: 100, forHeldBytes: 95, forRoutine: 85}[p]
+	return [...]int64{byOrder: 0, forPossession: 100, forProbe: 90, forCoverage: 100, atRandom: 100, forHeldBytes: 95, forRoutine: 85}[p]
 }
 
 // BudgetBytes returns what witnesses may take while members download memberBytes.

@@ -9,7 +9,7 @@
 // is its length drawn. That is what lets the judge bet on the draw.
 //
 // Everything else takes whole pieces, and shares the budget (budget.go): possession audits
-// of free downloads, watches of fresh torrents, serving audits by the bytes at stake, and
+// of free downloads, probes of storms, watches of fresh torrents, serving audits by the bytes at stake, and
 // serving audits at random.
 //
 // The planner keeps nothing between rounds, so a new leader carries on where the old one stopped.
@@ -19,6 +19,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -71,6 +72,8 @@ type round struct {
 	drawn     []torrent.Candidate
 	free      []torrent.Candidate
 	crowds    []torrent.Crowd
+	unprobed  []torrent.Candidate
+	untried   map[model.MemberID]bool
 	// torrents holds those whose pieces a witness can check.
 	torrents map[model.InfoHash]*directory.Torrent
 	// surveyed lists the torrent shards that answer.
@@ -90,7 +93,7 @@ func (p *Planner) Run(nowMs int64) ([]model.Assignment, error) {
 	if err != nil || !plan.Policy.Has(model.Level2) {
 		return nil, err
 	}
-	r := &round{Planner: p, nowMs: nowMs, policy: &plan.Policy, posted: map[posting]bool{}}
+	r := &round{Planner: p, nowMs: nowMs, policy: &plan.Policy, posted: map[posting]bool{}, untried: map[model.MemberID]bool{}}
 	for i := range plan.Machines {
 		if m := &plan.Machines[i]; m.Live(r.policy, nowMs) && !m.Host.Status.Capped() {
 			r.hosts = append(r.hosts, &host{WitnessMachine: m})
@@ -108,6 +111,7 @@ func (p *Planner) Run(nowMs int64) ([]model.Assignment, error) {
 		r.proposeAudits(t)
 	}
 	r.proposeOthers()
+	r.proposeProbes()
 	missed = errors.Join(missed, r.numberTrials())
 	r.assignTrials()
 	r.assignJobs()
@@ -119,7 +123,7 @@ func (r *round) freshSinceMs() int64 { return r.nowMs - freshIntervals*r.policy.
 
 func (r *round) survey() (missed error) {
 	for _, group := range r.Layout.TorrentGroups() {
-		request := torrent.SurveyRequest{Draw: drawnPerShard, Seed: r.Random.Uint64(), FreshSinceMs: r.freshSinceMs()}
+		request := torrent.SurveyRequest{Draw: drawnPerShard, Seed: r.Random.Uint64(), FreshSinceMs: r.freshSinceMs(), Witnesses: r.witnesses()}
 		for _, order := range r.orders {
 			if order.Member == 0 && r.Layout.TorrentGroup(order.InfoHash) == group {
 				request.Ordered = append(request.Ordered, torrent.WatchOrder{InfoHash: order.InfoHash, SinceMs: order.FromMs - r.policy.GraceMs()})
@@ -132,7 +136,10 @@ func (r *round) survey() (missed error) {
 		}
 		r.surveyed = append(r.surveyed, group)
 		r.account(&reply)
-		r.promising = append(r.promising, reply.Promising...)
+		r.promising, r.unprobed = append(r.promising, reply.Promising...), append(r.unprobed, reply.Unprobed...)
+		for _, member := range reply.Untried {
+			r.untried[member] = true
+		}
 		r.drawn, r.free, r.crowds = append(r.drawn, reply.Drawn...), append(r.free, reply.Free...), append(r.crowds, reply.Crowds...)
 	}
 	slices.Sort(r.promising)
@@ -142,7 +149,7 @@ func (r *round) survey() (missed error) {
 
 func (r *round) findTargets() (missed error) {
 	ordered := map[model.MemberID]bool{}
-	also := slices.Clone(r.promising)
+	also := slices.Concat(r.promising, slices.Sorted(maps.Keys(r.untried)))
 	for _, order := range r.orders {
 		if order.Member != 0 {
 			ordered[order.Member], also = true, append(also, order.Member)
@@ -156,7 +163,7 @@ func (r *round) findTargets() (missed error) {
 		missed = errors.Join(missed, err)
 		for _, t := range found {
 			_, promising := slices.BinarySearch(r.promising, t.Member)
-			t.Usable = t.Usable || promising
+			t.Usable, t.Due = t.Usable || promising, t.Due || r.untried[t.Member]
 			if target := (&target{Target: t, ordered: ordered[t.Member]}); target.open() {
 				r.targets = append(r.targets, target)
 			}
@@ -225,6 +232,7 @@ func (r *round) lookUpTorrents() error {
 	}
 	add(r.drawn)
 	add(r.free)
+	add(r.unprobed)
 	for i := range r.crowds {
 		hashes = append(hashes, r.crowds[i].InfoHash)
 	}

@@ -111,8 +111,8 @@ func (r *round) wantsTrial(t *target, c *torrent.Candidate, enclosed bool) bool 
 
 func (r *round) wantsServing(c *torrent.Candidate) bool {
 	switch {
-	case r.torrents[c.InfoHash] == nil:
-		return false
+	case r.torrents[c.InfoHash] == nil, c.InStorm:
+		return false // a storm's witnesses are needed for probes
 	case c.Seeds && !c.Contested:
 		return c.Audits.Idle <= c.Audits.Excessive && c.Audits.Idle < idleAuditsMax
 	}

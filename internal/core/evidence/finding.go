@@ -173,6 +173,7 @@ const (
 	HoldUncharged       // the downloads that would back it were not charged, or were a third copy
 	HoldUnproved        // the free downloads that would back it await a possession audit, or failed one
 	HoldImpossible      // no line is that fast
+	HoldStorm           // the swarm is a storm, whose evidence is not yet in
 )
 
 // Residual is a check's result in units of its scale, where the check had data.

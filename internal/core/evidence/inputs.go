@@ -24,6 +24,8 @@ type Inputs struct {
 	Missing []MissingReport
 	// Audited is set when the shard has lately had assignments. Version 1 lacks it.
 	Audited bool
+	// Storm is set if the swarm has fixed neighbours. Version 1 lacks it.
+	Storm *Storm
 
 	// Claims arrived during the window and Later after it, each in arrival order.
 	Claims []Claim
@@ -67,6 +69,7 @@ func (in *Inputs) Code(c *codec.Coder) {
 	if in.Version >= 2 {
 		codec.Slice(c, &in.Missing)
 		codec.Bool(c, &in.Audited)
+		codec.Optional(c, &in.Storm)
 	}
 }
 

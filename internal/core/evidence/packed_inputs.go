@@ -13,6 +13,9 @@ func (in *Inputs) pack(c *codec.Coder) {
 	b.Flag(&in.ReportsMissing)
 	if in.Version >= 2 {
 		b.Flag(&in.Audited)
+		if b.Is(in.Storm != nil) {
+			codec.Optional(c, &in.Storm)
+		}
 		codec.Few(b, &in.Missing, 0, func(m *MissingReport) { m.Code(c) })
 	}
 	codec.Few(b, &in.Silent, 0, func(s *Silent) { s.Code(c) })

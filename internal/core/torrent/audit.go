@@ -64,6 +64,7 @@ func (s *Shard) assign(_ machine.Stamp, assignments *Assignments) (AssignmentIDs
 				continue
 			}
 			s.noteAssigned(a.Machine)
+			sw.noteStormAudit(a)
 			if s.watch(sw); a.Kind == model.AuditWatch {
 				sw.watches++
 			}
@@ -80,6 +81,10 @@ func (s *Shard) scene(sw *swarm, member model.MemberID) *window.Scene {
 	}
 	for p := range sw.listedPeers(member) {
 		scene.AnnouncedAtMs = min(scene.AnnouncedAtMs, p.settledAtMs())
+	}
+	if sw.storm != nil {
+		s.stormScene(sw, member, scene)
+		return scene
 	}
 	for _, i := range sw.lists[roleLeecher] {
 		if len(scene.Leechers) > window.EnclosedLeechersMax {

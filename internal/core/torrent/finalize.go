@@ -71,6 +71,9 @@ func (s *Shard) seal(_ machine.Stamp, request *SealRequest) (codec.Empty, error)
 		in.InfoHash, in.Size, in.PieceLength = sw.hash, sw.size, sw.pieceLength
 		in.Silent = s.silentLeechers(sw, model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: period.ToMs})
 		in.Priors, in.Audited = priors, s.audited()
+		if sw.storm != nil {
+			in.Storm = sw.storm.Deliver(period, s.clock.NowMs)
+		}
 		if witnessed := sw.book.Seal(in); witnessed {
 			s.traffic.witnessedWindows++
 		}

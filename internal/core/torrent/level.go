@@ -12,6 +12,7 @@ func (s *Shard) codeLevel2(c *codec.Coder) {
 // codeLevel2 codes the swarm's fields that feature level 1 lacks. A book and its
 // parts ask c.AtLevel themselves.
 func (sw *swarm) codeLevel2(c *codec.Coder) {
+	codec.Optional(c, &sw.storm)
 }
 
 // raiseToLevel2 converts the state of level 1. The policy is already the new one.

@@ -19,7 +19,7 @@ func TestPeerListsAreFairAndIntervalsJittered(t *testing.T) {
 	var a *model.Announce
 	for member := 1; member <= leechers; member++ {
 		a = seeder(1, member)
-		a.Left = 1
+		a.Left, a.Terms.Size = 1, 0 // a torrent of unknown size keeps plain lists
 		r.mustAnnounce(a)
 	}
 	shown := map[netip.AddrPort]int{}

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/neighbours"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -21,6 +22,7 @@ type scratch struct {
 	witnesses  []window.Witness
 	trial      window.TrialReply
 	picks      []int32
+	members    []model.MemberID
 	v4, v6     []byte
 	ids4, ids6 []byte
 	encoded    []byte
@@ -54,6 +56,9 @@ func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 	// Jitter of a tenth either way keeps a storm from coming back all at once.
 	spreadMs := s.policy.LongestIntervalMs() - s.policy.IntervalMs
 	intervalMs := s.policy.IntervalMs - spreadMs + int64(random.below(int(2*spreadMs+1)))
+	if s.busyInStorm(sw, a.Member) {
+		intervalMs = neighbours.ShortIntervalMs(intervalMs)
+	}
 	t.ids4 = append(t.ids4, t.ids6...)
 	reply := model.AnnounceReply{
 		Counts: sw.counts(), IntervalSec: max(1, min(intervalMs+500, s.policy.LongestIntervalMs())/1000),
@@ -79,6 +84,10 @@ func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 // which repeats nobody and takes O(want) at any swarm size. The picks are then
 // shuffled, so that their order does not give the witnesses away.
 func (t *scratch) pick(sw *swarm, p *peer, want int, random *draws) {
+	if sw.storm != nil && p.member != 0 {
+		t.pickNeighbours(sw, p, want, random)
+		return
+	}
 	leechers, seeders := sw.lists[roleLeecher], sw.lists[roleSeeder]
 	if p.role == roleSeeder {
 		seeders = nil

@@ -50,6 +50,7 @@ type Shard struct {
 	spares       map[model.MemberID]int // towards SpareRecordsMax
 	listedPeers  int64
 	scratch      scratch
+	plainLists   bool // see AssumePlainLists
 }
 
 // New returns an empty shard. policy is the cluster's founding one.

@@ -34,6 +34,9 @@ func (s *Shard) survey(request *SurveyRequest) (SurveyReply, error) {
 		if len(reply.Promising) < surveyPromisingMax {
 			reply.Promising = slices.AppendSeq(reply.Promising, sw.book.Promising())
 		}
+		if sw.storm != nil {
+			s.surveyStorm(sw, request.Witnesses, &reply)
+		}
 		if len(reply.Free) < surveyFreeMax {
 			reply.Free = append(reply.Free, s.freeDownloaders(sw, random.below(1<<30))...)
 		}
@@ -60,7 +63,7 @@ func (s *Shard) hostLoads() map[model.MachineID]HostLoad {
 func (s *Shard) crowds(request *SurveyRequest) []Crowd {
 	var crowds []Crowd
 	for _, sw := range s.sweepQueue {
-		if sw.firstAtMs > request.FreshSinceMs && len(sw.lists[roleLeecher]) > 0 &&
+		if sw.firstAtMs > request.FreshSinceMs && len(sw.lists[roleLeecher]) > 0 && sw.storm == nil &&
 			!slices.ContainsFunc(request.Ordered, func(o WatchOrder) bool { return o.InfoHash == sw.hash }) {
 			crowds = append(crowds, sw.crowd(s.clock.NowMs))
 		}
@@ -202,7 +205,8 @@ func (s *Shard) candidate(sw *swarm, member model.MemberID) (Candidate, bool) {
 		Uploaded: uploaded, Left: counted.Left(), Seeds: latest.role == roleSeeder,
 		Swarm: sw.counts(), Contested: book.Contested(member, s.scene(sw, member)),
 		Audited: book.Audited(member) || book.OnTrial(member), Enclosed: book.Encloses(member), Watched: book.Watched(),
-		Trials: book.TrialHistory(member), Audits: book.AuditHistory(member),
+		InStorm: sw.storm != nil,
+		Trials:  book.TrialHistory(member), Audits: book.AuditHistory(member),
 	}, true
 }
 

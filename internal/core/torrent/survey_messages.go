@@ -16,6 +16,8 @@ type SurveyRequest struct {
 	// Crowds are the swarms with leechers that began after FreshSinceMs, and Ordered.
 	FreshSinceMs int64
 	Ordered      []WatchOrder
+	// Witnesses is how many there are, which bounds the probes of one storm.
+	Witnesses int
 }
 
 // Code implements codec.Value.
@@ -24,6 +26,7 @@ func (r *SurveyRequest) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Seed)
 	codec.Int(c, &r.FreshSinceMs)
 	codec.Slice(c, &r.Ordered)
+	codec.Int(c, &r.Witnesses)
 }
 
 // WatchOrder names a torrent that staff have had watched since a time.
@@ -49,6 +52,9 @@ type SurveyReply struct {
 	// nothing and that have not shown that they hold the data.
 	Drawn, Free []Candidate
 	Crowds      []Crowd
+	// Unprobed and Untried hold the members of storms that await a probe, and a closed audit.
+	Unprobed []Candidate
+	Untried  []model.MemberID
 }
 
 // Code implements codec.Value.
@@ -59,6 +65,8 @@ func (r *SurveyReply) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Drawn)
 	codec.Slice(c, &r.Free)
 	codec.Slice(c, &r.Crowds)
+	codec.Slice(c, &r.Unprobed)
+	codec.Slice(c, &r.Untried)
 }
 
 // HostLoad counts a witness host's open trials, the tasks that it was lately assigned, and
@@ -107,6 +115,8 @@ type Candidate struct {
 	Audited   bool
 	Enclosed  bool
 	Watched   bool
+	// InStorm is set while the swarm has fixed neighbours.
+	InStorm bool
 	// Swarm is the size of the swarm, without witnesses.
 	Swarm  model.Counts
 	Trials window.TrialHistory
@@ -121,7 +131,7 @@ func (p *Candidate) Code(c *codec.Coder) {
 	for _, n := range [...]*int64{&p.SwarmAtMs, &p.HeardAtMs, &p.RoseAtMs, &p.Uploaded, &p.Left} {
 		codec.Int(c, n)
 	}
-	codec.Flags(c, &p.Seeds, &p.Contested, &p.Audited, &p.Enclosed, &p.Watched)
+	codec.Flags(c, &p.Seeds, &p.Contested, &p.Audited, &p.Enclosed, &p.Watched, &p.InStorm)
 	p.Swarm.Code(c)
 	p.Trials.Code(c)
 	p.Audits.Code(c)

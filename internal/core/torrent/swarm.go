@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/neighbours"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -51,7 +52,8 @@ type swarm struct {
 	// tags belong to the first records, as many as there were at the last report.
 	tags []tags
 
-	book    *window.Book // nil until something is claimed or witnessed
+	book    *window.Book      // nil until something is claimed or witnessed
+	storm   *neighbours.Graph // or nil
 	watched bool
 	frozen  *frozenSwarm // while a snapshot still needs the swarm as it was
 	// The swarm's entry in one of the shard's schedules, if any.

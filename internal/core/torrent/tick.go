@@ -64,6 +64,9 @@ func (s *Shard) sweep(unbounded bool) {
 		budget -= len(sw.peers) + 1
 		sw.release()
 		s.expirePeers(sw, listedSinceMs, horizonMs)
+		if sw.storm != nil && sw.storm.Over(s.clock.NowMs) {
+			sw.storm = nil
+		}
 		if sw.book != nil {
 			sw.book.ExpireTrials(s.clock.NowMs, horizonMs)
 		}

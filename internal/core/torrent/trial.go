@@ -48,6 +48,7 @@ func (s *Shard) assignTrial(a *model.Assignment) bool {
 	if added {
 		s.noteAssigned(a.Machine)
 		s.trials = append(s.trials, listedTrial{OpenTrial: window.OpenTrial{Member: a.Member, ID: a.ID, Host: a.Machine}, swarm: sw})
+		sw.noteStormAudit(a)
 	}
 	if added && a.Enclosed {
 		s.watch(sw)
@@ -140,6 +141,7 @@ func (s *Shard) reportTrial(event *model.WitnessEvent) {
 func (s *Shard) hear(sw *swarm, self int32, a *model.Announce, heard window.Heard) {
 	s.scratch.trial = window.TrialReply{}
 	heard.Stopped = a.Event == model.EventStopped
+	s.followStorm(sw, self, heard.Uploaded)
 	if sw.watched {
 		sw.book.Hear(heard, s.clock.NowMs)
 	}

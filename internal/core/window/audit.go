@@ -229,6 +229,9 @@ func (b *Book) endAudits(clock *Clock, policy *model.Policy) {
 	voidBeforeMs := clock.Ago(max(ListedMs(policy), policy.DueAfterMs()+policy.DeadlineAfterMs()))
 	b.enclosures = slices.DeleteFunc(b.enclosures, func(e enclosure) bool { return e.untilMs <= clock.NowMs })
 	b.audits = slices.DeleteFunc(b.audits, func(a *audit) bool {
+		if a.Kind == model.AuditProbe && b.witnessLeft(a) {
+			a.ToMs, a.trial.ToMs = min(a.ToMs, clock.NowMs), clock.NowMs // it needs no announce, and frees its witness
+		}
 		if a.ToMs > clock.NowMs {
 			return false // until then a repeated assignment must be recognized
 		}

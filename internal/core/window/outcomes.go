@@ -33,6 +33,7 @@ func (h *AuditHistory) count(t *evidence.Trial) {
 		h.Verified++
 	}
 	switch {
+	case t.Kind == model.AuditProbe:
 	case t.Kind == model.AuditPossession:
 		h.Sampled++
 	case t.Disturbed:

@@ -42,7 +42,7 @@ const itemBytes = 36
 
 // Bytes estimates the size of the encoded inputs.
 func (d *Draft) Bytes() int {
-	return itemBytes*(len(d.Claims)+len(d.Later)+len(d.encounters)) + len(d.Carry)
+	return itemBytes*(len(d.Claims)+len(d.Later)+len(d.encounters)) + len(d.Carry) + d.Storm.Bytes()
 }
 
 // Members returns, in rising order, the members whose priors the scorer can use.

@@ -36,6 +36,7 @@ type Engine struct {
 	options   Options
 	host      host
 	directory *directory.Directory
+	shards    []*torrent.Shard
 	sources   []source
 	histories []machine.MemoryArchive // of each member shard, since OnStep last saw it
 
@@ -81,7 +82,10 @@ func New(options Options) (*Engine, error) {
 		if options.Archives != nil {
 			archive = options.Archives(group)
 		}
-		e.host.add(group, newMachine(group, archive))
+		shard := torrent.New(group, Layout, policy, archive)
+		shard.AssumePlainLists(true)
+		e.host.add(group, shard)
+		e.shards = append(e.shards, shard)
 		e.sources = append(e.sources, source{
 			finalizer: pipeline.Finalizer{Caller: &e.host, Layout: Layout, Shard: group, OnScored: options.OnWindow},
 			courier:   pipeline.Courier{Caller: &e.host, Shard: group},

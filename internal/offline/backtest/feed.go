@@ -32,6 +32,14 @@ func (e *Engine) Feed(line *trace.Line) error {
 		e.witnesses.assigned = true
 		_, err := torrent.Assign.Call(&e.host, Layout.TorrentGroup(line.Assignment.InfoHash), &torrent.Assignments{*line.Assignment})
 		return blame(line, err)
+	case trace.TypeNeighbours:
+		if e.tickedMs != 0 {
+			return line.Errorf("type", "a neighbours line must come before the first line with a time")
+		}
+		for _, shard := range e.shards {
+			shard.AssumePlainLists(false)
+		}
+		return nil
 	case trace.TypeOutage:
 		if err := errors.Join(e.checkTime(line), e.Advance(line.Outage.FromMs)); err != nil {
 			return err

@@ -187,6 +187,7 @@ func (a *auditor) carryOut(v *witness, errand *model.Errand) *peer {
 	if p == nil {
 		return nil
 	}
+	p.stay.probe = errand.Kind == model.AuditProbe
 	for _, addr := range errand.Dial {
 		w.dial(p, addr)
 	}

@@ -84,7 +84,7 @@ func (l *link) waste() {
 
 // servable reports whether bytes would flow if the link had a slot.
 func (l *link) servable() bool {
-	return !l.closed && l.to.wantsFrom(l.from) && (l.from.chokes == nil || !l.from.chokes(l.from, l.to))
+	return !l.closed && !l.to.probes() && l.to.wantsFrom(l.from) && (l.from.chokes == nil || !l.from.chokes(l.from, l.to))
 }
 
 // rechoke decides whom the peer serves in the coming step.

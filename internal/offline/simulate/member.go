@@ -18,13 +18,15 @@ type member struct {
 	line   *line
 
 	upBytesPerMs, downBytesPerMs float64
-	addr                         netip.AddrPort
-	addr6                        netip.AddrPort // a second address, if it has one
-	reachable                    bool
-	offline                      bool
-	rekeyed                      bool // staff have replaced its passkey
-	peers                        []*peer
-	witness                      *witness
+	// unthrottledBytesPerMs, if set, is the uplink that it shows a probe.
+	unthrottledBytesPerMs float64
+	addr                  netip.AddrPort
+	addr6                 netip.AddrPort // a second address, if it has one
+	reachable             bool
+	offline               bool
+	rekeyed               bool // staff have replaced its passkey
+	peers                 []*peer
+	witness               *witness
 
 	// The totals of the step that ends at talliedMs, over all its torrents.
 	talliedMs           int64

@@ -127,6 +127,10 @@ func Scenarios() []Scenario {
 		inCommunity("surge", "a storm in the middle of the community's life", surge),
 		inStorm("storm-clean", "60,000 honest newcomers join one torrent, over a faulty network"),
 		inStorm("storm", "the same with inflaters and fakers among them", stormCheats),
+		inStorm("storm-harsh", "the same, where 45% are unconnectable and a quarter leave on finishing", harsh, stormCheats),
+		inStorm("storm-unwatched", "the harsh storm with no witness online", harsh, stormCheats, unwatched),
+		inStorm("storm-small", "the harsh storm, with cheats who inflate 1.5 to 3 times", harsh, smallInflaters),
+		inStorm("storm-throttled", "the harsh storm, with cheats who throttle a fast line and claim three copies", harsh, throttlers),
 		{
 			Name: "real-bytes", About: "the recipe of `lanternhold swarm`, 360 times slower",
 			Members: 1000, DurationMs: 3 * day, IntervalMs: 30 * minute, stage: realBytes, alone: true,

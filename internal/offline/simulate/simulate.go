@@ -55,6 +55,8 @@ type Config struct {
 	// Auditor, if set, is a new engine that serves as the tracker: it is fed the
 	// trace, writes the peer lists, and places every witness with its planner.
 	Auditor *backtest.Engine
+	// PlainLists keeps the Auditor from giving a storm fixed neighbours, for comparison.
+	PlainLists bool
 	// Emit, if set, takes each line of the trace, which is valid only during the call.
 	Emit func(*trace.Line) error
 	// OnClaim, if set, is told the truth about each rise in upload that reaches the tracker.
@@ -86,6 +88,8 @@ type Outcome struct {
 	// bets first reached the bar. Both need an Auditor.
 	Trials  int64
 	BarAtMs map[model.MemberID]int64
+	// DownloadMs holds how long each member's finished download took, in no order.
+	DownloadMs []int64
 }
 
 // Run plays a scenario.
@@ -94,6 +98,9 @@ func Run(ctx context.Context, config Config) (*Outcome, error) {
 		return nil, err
 	}
 	w := newWorld(config)
+	if config.Auditor != nil && !config.PlainLists {
+		w.record(&trace.Line{Type: trace.TypeNeighbours})
+	}
 	config.Scenario.stage(w)
 	for _, cast := range config.Scenario.casts {
 		cast(w)
@@ -116,7 +123,7 @@ func Run(ctx context.Context, config Config) (*Outcome, error) {
 	}
 	outcome := &Outcome{
 		Period:     model.Period{FromMs: startMs, ToMs: w.endMs},
-		MovedBytes: w.movedBytes, WitnessBytes: w.witnessBytes, Trials: w.trials, BarAtMs: w.barAtMs,
+		MovedBytes: w.movedBytes, WitnessBytes: w.witnessBytes, Trials: w.trials, BarAtMs: w.barAtMs, DownloadMs: w.downloadMs,
 	}
 	for _, m := range w.members {
 		outcome.Members = append(outcome.Members, m.truth)

@@ -1,5 +1,7 @@
 package simulate
 
+import "math"
+
 // stormMs is how long a storm lasts.
 const stormMs = 2 * hour
 
@@ -50,5 +52,42 @@ func stormCheats(w *world) {
 	}
 	for _, m := range w.cheats("storm-faker", w.percent(1)) {
 		w.equipFaker(m, faker{lie: whenShownLeechers})
+	}
+}
+
+// harsh makes 45% of the members unconnectable, and has a quarter leave on finishing.
+func harsh(w *world) {
+	for _, m := range w.uncast {
+		m.reachable = m.reachable && !w.chance(0.2)
+	}
+	w.onStart = append(w.onStart, func(p *peer) {
+		if w.chance(0.25) {
+			p.seedsMs = w.between(5*second, 2*minute)
+		}
+	})
+}
+
+// unwatched takes every witness offline.
+func unwatched(w *world) { w.witnesses = nil }
+
+// smallInflaters multiply by 1.5 to 3 all but what they send to witnesses.
+func smallInflaters(w *world) {
+	for _, m := range w.cheats("storm-small-inflater", w.percent(5)) {
+		extra := 1.5*math.Pow(2, w.random.Float64()) - 1
+		m.invents = func(_ *peer, since span) int64 { return int64(extra * float64(since.uploaded-since.toWitnesses)) }
+	}
+}
+
+// throttlers send at 5 to 40 Mbit/s to all but a probe, which gets a gigabit line. They claim
+// three times their download, and at least 1.5 times their upload.
+func throttlers(w *world) {
+	for _, m := range w.cheats("storm-throttler", w.percent(5)) {
+		w.connectBy(m, &lines[1+w.random.IntN(2)])
+		m.unthrottledBytesPerMs = 750 * bytesPerMsPerMbit
+		m.invents = func(p *peer, _ span) int64 {
+			done := p.run.real
+			toMembers := done.uploaded - done.toWitnesses
+			return max(0, max(3*done.downloaded-toMembers, toMembers/2)-p.run.invented)
+		}
 	}
 }

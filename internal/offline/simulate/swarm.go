@@ -32,6 +32,7 @@ type peer struct {
 	running, gone bool
 	// seedsMs is how long it stays once it is complete.
 	seedsMs int64
+	addedMs int64
 
 	have partSet
 	got  int64 // have's bytes, and those of the part in progress
@@ -126,7 +127,7 @@ func (w *world) add(m *member, s *swarm) *peer {
 	if w.over() || m.peerIn(s) != nil {
 		return nil
 	}
-	p := &peer{member: m, swarm: s, wants: s.Size, firstSeeder: s.releasedMs == w.nowMs}
+	p := &peer{member: m, swarm: s, wants: s.Size, addedMs: w.nowMs, firstSeeder: s.releasedMs == w.nowMs}
 	m.peers = append(m.peers, p)
 	return p
 }
@@ -218,6 +219,7 @@ func (w *world) finish(p *peer) {
 	if p.stay != nil {
 		return
 	}
+	w.downloadMs = append(w.downloadMs, w.nowMs-p.addedMs)
 	w.announceCompletion(p)
 	w.after(p.seedsMs, func() { w.leave(p) })
 }

@@ -46,6 +46,7 @@ type stay struct {
 	nextPiece           uint32
 	// closed is set in a closed audit.
 	closed bool
+	probe  bool
 	// forged goes into the next report.
 	forged []model.Sighting
 }
@@ -79,7 +80,7 @@ func (w *world) hire(machines int) {
 
 // watch sends a free witness to download a torrent like anyone else.
 func (w *world) watch(s *swarm) {
-	first := w.random.IntN(len(w.witnesses))
+	first := w.random.IntN(max(1, len(w.witnesses)))
 	for i := range w.witnesses {
 		p := w.visit(w.witnesses[(first+i)%len(w.witnesses)], s, w.nowMs+watchMs, s.Size, 0)
 		if p == nil {
@@ -137,13 +138,16 @@ func (w *world) sight(l *link, dialed bool) {
 		l.sighting.Addr = netip.AddrPortFrom(remote.addr.Addr(), 0)
 	}
 	l.to.stay.sightings = append(l.to.stay.sightings, l.sighting)
+	if l.to.probes() {
+		w.awaitProbe(l)
+	}
 }
 
 // observe times the witness's connections over one step, and uses their allowances.
 func (w *world) observe(p *peer) {
 	for _, own := range p.links {
 		l := own.back
-		if !p.wantsFrom(l.from) {
+		if p.probes() || !p.wantsFrom(l.from) {
 			continue
 		}
 		l.sighting.WantedMs += w.openMs(l)

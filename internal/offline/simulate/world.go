@@ -64,6 +64,7 @@ type world struct {
 	barAtMs map[model.MemberID]int64
 
 	movedBytes, witnessBytes int64
+	downloadMs               []int64
 }
 
 func newWorld(config Config) *world {

@@ -28,6 +28,8 @@ func holdReason(hold evidence.Hold) string {
 		return "it rests on free downloads by accounts that have not shown that they hold the data"
 	case evidence.HoldImpossible:
 		return "this account's claims add up to a speed that no line has"
+	case evidence.HoldStorm:
+		return "this release drew a crowd, whose claims are judged together once its downloads and the checks on it have ended"
 	case evidence.HoldNone:
 	}
 	return "nothing backs it yet"

@@ -1,0 +1,65 @@
+package neighbours
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// auditedOneIn is chosen: a claim under that part of a copy is not worth an audit in bulk.
+const auditedOneIn = 20
+
+func (g *Graph) worthAuditing(n *node) bool {
+	return n.left == 0 && !n.stopped && n.uploaded > g.size/auditedOneIn
+}
+
+// Busy reports whether a member gets the short interval: it or a neighbour downloads, or
+// witnesses are about and it still awaits one. Those who cannot be dialled meet a witness
+// only through a reply.
+func (g *Graph) Busy(member model.MemberID, nowMs int64, witnesses bool) bool {
+	self, known := g.byMember[member]
+	if !known {
+		return false
+	}
+	n, atMs := &g.nodes[self], g.sinceStart(nowMs)
+	return n.left > 0 || witnesses && g.worthAuditing(n) && (!n.probed || !n.tried) || g.leechedMs(self, atMs) == atMs
+}
+
+// NoteAudit records that a member has had its probe or its closed audit assigned.
+func (g *Graph) NoteAudit(member model.MemberID, kind model.AuditKind) {
+	if self, known := g.byMember[member]; known {
+		n := &g.nodes[self]
+		n.probed, n.tried = n.probed || kind == model.AuditProbe, n.tried || kind == model.AuditTrial
+	}
+}
+
+// Unaudited returns up to so many finished members that await a probe, and others that await
+// a closed audit, the largest claims first. A probe needs an idle line, so both wait until the
+// traffic has died down. A closed audit also waits for the member's neighbours to finish.
+func (g *Graph) Unaudited(probesMax, trialsMax int, nowMs int64) (probes, trials []model.MemberID) {
+	if g.traffic.calmMs == 0 {
+		return nil, nil
+	}
+	atMs := g.sinceStart(nowMs)
+	type claim struct {
+		bytes int64
+		node  uint32
+	}
+	var waiting []claim
+	for i := range g.nodes {
+		if n := &g.nodes[i]; g.worthAuditing(n) && g.present(n, atMs) && (!n.probed || !n.tried) {
+			waiting = append(waiting, claim{n.uploaded, uint32(i)})
+		}
+	}
+	slices.SortFunc(waiting, func(a, b claim) int { return cmp.Or(cmp.Compare(b.bytes, a.bytes), cmp.Compare(a.node, b.node)) })
+	for _, c := range waiting {
+		switch n := &g.nodes[c.node]; {
+		case !n.probed && len(probes) < probesMax:
+			probes = append(probes, g.record.Members[c.node])
+		case !n.tried && len(trials) < trialsMax && g.leechedMs(c.node, atMs) < n.heardMs:
+			trials = append(trials, g.record.Members[c.node])
+		}
+	}
+	return probes, trials
+}

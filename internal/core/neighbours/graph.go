@@ -1,0 +1,273 @@
+// Package neighbours gives each member of a storm a fixed, random set of neighbours, and
+// keeps the record from which the scorer judges the storm.
+//
+// With plain peer lists anyone may have sent to anyone, so a swarm's gap says little of
+// whose claim is false. With fixed neighbours, a member can have sent only what a few
+// known members fetched.
+//
+// A newcomer is paired with 12 members, each the less connected of two drawn at random
+// (Mitzenmacher's power of two choices, which keeps the degrees close). Pairs are mutual,
+// so a member has 24 neighbours on average. A leecher that stalls gets more.
+//
+// Invariants:
+//
+//   - Whoever a list shows is paired with its reader in the record.
+//   - Members are keyed by id, so a new peer id draws nothing.
+//   - The record's lists only grow at their ends, so it can be read on another goroutine.
+//   - No array holds a pointer, and every draw follows from the caller's seed.
+package neighbours
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const (
+	// draws is fitted: fewer slow the downloads, and more blur who sent what.
+	draws = 12
+	// listedMax is how many of a member's neighbours are listed, the latest first. It is
+	// chosen to be more than draws alone ever give.
+	listedMax = 64
+	// triesMax bounds the search for one neighbour.
+	triesMax = 200
+
+	// A leecher that gains under one part in stalledOneIn in a tenth of an interval gets
+	// rescueDraws more neighbours. After promptRescues the wait doubles each time. Fitted.
+	stalledOneIn, rescueDraws, promptRescues = 100, 2, 8
+)
+
+// Graph is one storm's neighbours and record.
+type Graph struct {
+	record evidence.Storm
+	// size and intervalMs are the torrent's and the policy's at the start.
+	size, intervalMs int64
+	nodes            []node // in the order of record.Members
+	traffic          traffic
+	// delivered is set once a window has had the record.
+	delivered bool
+
+	// The rest follows from the above, and is no part of a snapshot.
+	byMember map[model.MemberID]uint32
+	// links is a ring of each node's latest neighbours.
+	links [][listedMax]uint32
+}
+
+// node is one member. Its times count from the storm's start.
+type node struct {
+	// downloaded is how far lacks has fallen in all, so a download counts even if it is hidden.
+	uploaded, downloaded int64
+	// left is what it still wants, which for a partial seed is less than it lacks.
+	left, lacks int64
+	heardMs     uint32
+	// leechedMs is when it last announced as a leecher, or as one that had just ended.
+	leechedMs uint32
+	// checkedLeft and checkedMs are from the last check for a stall.
+	checkedLeft int64
+	checkedMs   uint32
+	// sampledMs is when it last went into the record, and changed is set if it has since.
+	sampledMs        uint32
+	changed, stopped bool
+	probed, tried    bool
+	samples, rescues uint16
+	degree           uint32 // no part of a snapshot
+}
+
+func (n *node) Code(c *codec.Coder) {
+	for _, bytes := range [...]*int64{&n.uploaded, &n.downloaded, &n.left} {
+		codec.Int(c, bytes)
+	}
+	codec.Near(c, &n.lacks, n.left)
+	codec.Near(c, &n.checkedLeft, n.left)
+	for _, ms := range [...]*uint32{&n.heardMs, &n.leechedMs, &n.checkedMs, &n.sampledMs} {
+		codec.Uint(c, ms)
+	}
+	codec.Flags(c, &n.changed, &n.stopped, &n.probed, &n.tried)
+	codec.Uint(c, &n.samples)
+	codec.Uint(c, &n.rescues)
+}
+
+// Code implements codec.Value.
+func (g *Graph) Code(c *codec.Coder) {
+	g.record.Code(c)
+	codec.Int(c, &g.size)
+	codec.Int(c, &g.intervalMs)
+	codec.Bulk(c, &g.nodes)
+	g.traffic.Code(c)
+	codec.Bool(c, &g.delivered)
+	if !c.Decoding() || c.Err() != nil {
+		return
+	}
+	if !g.record.Consistent() || len(g.nodes) != len(g.record.Members) || g.size <= 0 || g.intervalMs < bucketsPerInterval {
+		c.Fail("a storm's neighbours are inconsistent")
+		return
+	}
+	g.byMember, g.links = make(map[model.MemberID]uint32, len(g.nodes)), make([][listedMax]uint32, len(g.nodes))
+	for i, member := range g.record.Members {
+		g.byMember[member] = uint32(i)
+	}
+	for _, pair := range g.record.Pairs {
+		g.link(pair)
+	}
+}
+
+// Announce is what the graph needs of one.
+type Announce struct {
+	Member model.MemberID
+	// Uploaded is what it newly claims.
+	Uploaded, Left int64
+	// Seeds is set if it wants nothing, whatever is left.
+	Seeds, Stopped bool
+}
+
+// wants returns what a member still means to download.
+func (g *Graph) wants(a *Announce) int64 {
+	if a.Seeds {
+		return 0
+	}
+	return min(a.Left, g.size)
+}
+
+// New starts a graph among the members that are there, oldest first. The torrent's size must be positive.
+func New(founders []Announce, size, intervalMs, nowMs int64, seed uint64) *Graph {
+	g := &Graph{size: size, intervalMs: intervalMs, byMember: map[model.MemberID]uint32{}}
+	g.record.StartMs = nowMs
+	for i := range founders {
+		if _, known := g.byMember[founders[i].Member]; !known {
+			g.add(&founders[i], 0)
+		}
+	}
+	g.record.Founders = len(g.nodes)
+	random := rand.New(rand.NewPCG(seed, 0))
+	for i := range uint32(len(g.nodes)) {
+		g.drawFor(i, 0, random)
+	}
+	return g
+}
+
+// Hear follows an announce. A newcomer or a stalled leecher draws neighbours by the seed.
+func (g *Graph) Hear(a *Announce, nowMs int64, seed uint64) {
+	atMs := g.sinceStart(nowMs)
+	g.advance(atMs)
+	self, known := g.byMember[a.Member]
+	switch {
+	case known:
+		g.update(self, a, atMs)
+		if stalled := g.checkStall(&g.nodes[self], atMs); stalled {
+			left := g.nodes[self].left
+			g.draw(self, rescueDraws, atMs, rand.New(rand.NewPCG(seed, 0)), func(other *node) bool { return other.left < left })
+		}
+	case !a.Stopped:
+		g.drawFor(g.add(a, atMs), atMs, rand.New(rand.NewPCG(seed, 0)))
+	}
+}
+
+// sinceStart saturates after 49 days, which is longer than a graph lasts at any interval.
+func (g *Graph) sinceStart(nowMs int64) uint32 {
+	return uint32(min(max(0, nowMs-g.record.StartMs), 1<<32-1))
+}
+
+func (g *Graph) add(a *Announce, atMs uint32) uint32 {
+	self, left := uint32(len(g.nodes)), g.wants(a)
+	g.byMember[a.Member], g.record.Members = self, append(g.record.Members, a.Member)
+	g.nodes = append(g.nodes, node{left: left, lacks: min(a.Left, g.size), heardMs: atMs, checkedLeft: left, checkedMs: atMs})
+	g.links = append(g.links, [listedMax]uint32{})
+	g.sample(self, atMs)
+	return self
+}
+
+// checkStall reports whether a leecher is due more neighbours, and starts the next wait.
+func (g *Graph) checkStall(n *node, atMs uint32) bool {
+	waitMs := g.intervalMs / 10 << min(max(n.rescues, promptRescues)-promptRescues, 16)
+	if n.left == 0 || n.stopped || int64(atMs-n.checkedMs) < waitMs {
+		return false
+	}
+	stalled := n.checkedLeft-n.left <= g.size/stalledOneIn
+	n.checkedLeft, n.checkedMs = n.left, atMs
+	if stalled {
+		n.rescues++
+	}
+	return stalled
+}
+
+// drawFor never pairs two seeders.
+func (g *Graph) drawFor(self, atMs uint32, random *rand.Rand) {
+	leeches := g.nodes[self].left > 0
+	g.draw(self, draws, atMs, random, func(other *node) bool { return leeches || other.left > 0 })
+}
+
+func (g *Graph) draw(self uint32, count int, atMs uint32, random *rand.Rand, fits func(*node) bool) {
+	for range count {
+		var best uint32
+		found := 0
+		for try := 0; try < triesMax && found < 2; try++ {
+			i := random.Uint32N(uint32(len(g.nodes)))
+			other := &g.nodes[i]
+			if i == self || !g.present(other, atMs) || !fits(other) || slices.Contains(g.listed(self), i) {
+				continue
+			}
+			if found++; found == 1 || other.degree < g.nodes[best].degree {
+				best = i
+			}
+		}
+		if found == 0 {
+			return
+		}
+		g.record.Pairs = append(g.record.Pairs, evidence.Pair{self, best})
+		g.link(evidence.Pair{self, best})
+	}
+}
+
+// present allows a member to miss one announce at the full interval.
+func (g *Graph) present(n *node, atMs uint32) bool {
+	return !n.stopped && int64(atMs)-int64(n.heardMs) < 5*g.intervalMs/2
+}
+
+func (g *Graph) link(pair evidence.Pair) {
+	for end, self := range pair {
+		n := &g.nodes[self]
+		g.links[self][n.degree%listedMax] = pair[1-end]
+		n.degree++
+	}
+}
+
+func (g *Graph) listed(self uint32) []uint32 {
+	return g.links[self][:min(g.nodes[self].degree, listedMax)]
+}
+
+// AppendListed appends the neighbours that a member is shown: all of them, or those that leech.
+func (g *Graph) AppendListed(dst []model.MemberID, member model.MemberID, leechersOnly bool) []model.MemberID {
+	self, known := g.byMember[member]
+	if !known {
+		return dst
+	}
+	for _, i := range g.listed(self) {
+		if !leechersOnly || g.nodes[i].left > 0 {
+			dst = append(dst, g.record.Members[i])
+		}
+	}
+	return dst
+}
+
+// LeechedAtMs returns when one of a member's neighbours last leeched, which is now while one does.
+func (g *Graph) LeechedAtMs(member model.MemberID, nowMs int64) int64 {
+	self, known := g.byMember[member]
+	if !known {
+		return g.record.StartMs
+	}
+	return g.record.StartMs + int64(g.leechedMs(self, g.sinceStart(nowMs)))
+}
+
+func (g *Graph) leechedMs(self, atMs uint32) (latestMs uint32) {
+	for _, i := range g.listed(self) {
+		other := &g.nodes[i]
+		if other.left > 0 && g.present(other, atMs) {
+			return atMs
+		}
+		latestMs = max(latestMs, other.leechedMs)
+	}
+	return latestMs
+}

@@ -1,0 +1,115 @@
+package neighbours
+
+import (
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// The life of a graph, in announce intervals. All are chosen.
+const (
+	// Downloads are summed in buckets as long as the short interval. The storm has peaked
+	// once a bucket has under one part in calmOneIn of the largest.
+	bucketsPerInterval, calmOneIn = 6, 10
+	// busyIntervalsMax ends a storm that has no peak, since credit waits for its end.
+	busyIntervalsMax = 24
+	// auditIntervals is how long after the peak its members are audited in bulk.
+	auditIntervals = 8
+)
+
+// traffic finds the time at which a storm's downloads have died down.
+type traffic struct {
+	bucket           int64 // the number of the one being filled
+	bytes, peakBytes int64
+	// calmMs is when the latest run of calm buckets began, or zero.
+	calmMs int64
+}
+
+func (t *traffic) Code(c *codec.Coder) {
+	for _, n := range [...]*int64{&t.bucket, &t.bytes, &t.peakBytes, &t.calmMs} {
+		codec.Int(c, n)
+	}
+}
+
+// advance leaves the time of the calm alone once the record has been delivered.
+func (g *Graph) advance(atMs uint32) {
+	if !g.delivered {
+		g.traffic.advance(atMs, g.intervalMs)
+	}
+}
+
+func (t *traffic) advance(atMs uint32, intervalMs int64) {
+	bucketMs, lastMs := intervalMs/bucketsPerInterval, busyIntervalsMax*intervalMs
+	for ; t.bucket < min(int64(atMs), lastMs)/bucketMs; t.bucket, t.bytes = t.bucket+1, 0 {
+		t.peakBytes = max(t.peakBytes, t.bytes)
+		if t.bytes >= t.peakBytes/calmOneIn {
+			t.calmMs = 0
+		} else if t.calmMs == 0 {
+			t.calmMs = (t.bucket + 1) * bucketMs
+		}
+	}
+	if t.calmMs == 0 && int64(atMs) >= lastMs {
+		t.calmMs = lastMs
+	}
+}
+
+// ShortIntervalMs is the interval for members who are busy in a storm.
+func ShortIntervalMs(intervalMs int64) int64 { return intervalMs / bucketsPerInterval }
+
+// update counts at most two copies of one member's downloads, as the scorer does.
+func (g *Graph) update(self uint32, a *Announce, atMs uint32) {
+	n, left, lacks := &g.nodes[self], g.wants(a), min(a.Left, g.size)
+	fell := min(max(0, n.lacks-lacks), model.Add(g.size, g.size)-n.downloaded)
+	ended := a.Stopped != n.stopped || n.left > 0 && left == 0
+	if n.left > 0 || left > 0 {
+		n.leechedMs = atMs
+	}
+	n.changed = n.changed || ended || a.Uploaded > 0 || lacks != n.lacks
+	n.uploaded, n.downloaded = model.Add(n.uploaded, a.Uploaded), n.downloaded+fell
+	n.left, n.lacks, n.stopped, n.heardMs = left, lacks, a.Stopped, atMs
+	g.traffic.bytes = model.Add(g.traffic.bytes, fell)
+
+	// Samples grow further apart, which bounds their number however often a member announces.
+	const perInterval, promptSamples = 16, 8 // chosen
+	gapMs := g.intervalMs / perInterval * (1 + int64(n.samples)/promptSamples)
+	if !g.delivered && n.changed && (ended && n.samples < 4*promptSamples || int64(atMs-n.sampledMs) >= gapMs) {
+		g.sample(self, atMs)
+	}
+}
+
+func (g *Graph) sample(self, atMs uint32) {
+	n := &g.nodes[self]
+	parts := func(bytes int64) uint32 {
+		return uint32(min(model.Scale(bytes, evidence.WholeCopy, g.size), math.MaxUint32))
+	}
+	g.record.Progress = append(g.record.Progress, evidence.Progress{
+		Member: self, AfterMs: atMs, Uploaded: parts(n.uploaded), Downloaded: parts(n.downloaded),
+		Left: uint16(evidence.WholeCopy - parts(g.size-n.left)), Stopped: n.stopped,
+	})
+	n.sampledMs, n.changed = atMs, false
+	n.samples++
+}
+
+// Deliver returns what goes into the inputs of a window that is being sealed: the record if the
+// window ends an interval after the traffic died down, a pending one before that, and otherwise nil.
+func (g *Graph) Deliver(window model.Period, nowMs int64) *evidence.Storm {
+	g.advance(g.sinceStart(nowMs))
+	switch {
+	case g.delivered || window.ToMs < g.record.StartMs:
+		return nil
+	case g.traffic.calmMs == 0 || window.ToMs < g.record.StartMs+g.traffic.calmMs+g.intervalMs:
+		return &evidence.Storm{StartMs: g.record.StartMs}
+	}
+	record := g.record
+	g.delivered, g.record.Progress = true, nil
+	return &record
+}
+
+// Over reports whether the swarm can go back to plain lists. A storm that no window
+// asked about, because nothing was claimed, ends too.
+func (g *Graph) Over(nowMs int64) bool {
+	ageMs := nowMs - g.record.StartMs
+	return g.delivered && ageMs >= g.traffic.calmMs+auditIntervals*g.intervalMs || ageMs >= 2*busyIntervalsMax*g.intervalMs
+}

@@ -1,0 +1,118 @@
+package torrent
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/neighbours"
+	"github.com/lanternhold/lanternhold/internal/core/window"
+)
+
+const (
+	// A swarm is a storm from the moment at which it has stormLeechers at once, and no more
+	// seeders than leechers. Fitted: in smaller swarms everyone knows everyone anyway.
+	stormLeechers = 128
+	// foundersMax is chosen. A swarm with more peers at that moment, as after an upgrade, has
+	// too many connections that nobody recorded.
+	foundersMax = 4 * stormLeechers
+	// stormTrialsMax is chosen: the closed audits of one storm in one round of the planner.
+	stormTrialsMax = 4096
+)
+
+// AssumePlainLists is for a backtest of announces that another tracker answered, whose
+// clients never saw this shard's neighbours. It is no part of the replicated state, and
+// must be called before the first announce.
+func (s *Shard) AssumePlainLists(plain bool) { s.plainLists = plain }
+
+// followStorm gives an announce to the swarm's neighbours, and starts them if it makes a storm.
+func (s *Shard) followStorm(sw *swarm, self int32, uploaded int64) {
+	leechers, seeders := len(sw.lists[roleLeecher]), len(sw.lists[roleSeeder])
+	starts := sw.storm == nil && leechers >= stormLeechers && seeders <= leechers && leechers+seeders <= foundersMax &&
+		sw.size > 0 && s.policy.Has(model.Level2) && !s.plainLists
+	if sw.storm == nil && !starts {
+		return
+	}
+	// No client can choose the shard's count of announces, or knows it.
+	seed := model.Mix(uint64(s.clock.NowMs) + model.Mix(uint64(s.announces)))
+	if !starts {
+		p := &sw.peers[self]
+		heard := s.standing(p)
+		heard.Uploaded, heard.Stopped = uploaded, !p.listed() && sw.latestPeer(p.member) == nil
+		sw.storm.Hear(&heard, s.clock.NowMs, seed)
+		return
+	}
+	var founders []neighbours.Announce
+	for p := range sw.listedPeers(0) {
+		founders = append(founders, s.standing(p))
+	}
+	sw.storm = neighbours.New(founders, sw.size, s.policy.IntervalMs, s.clock.NowMs, seed)
+}
+
+func (s *Shard) standing(p *peer) neighbours.Announce {
+	return neighbours.Announce{Member: p.member, Left: s.counted(p).Left(), Seeds: p.role == roleSeeder}
+}
+
+// pickNeighbours is pick in a storm. Beside its neighbours, a member is shown its auditor,
+// or else one of the watchers.
+func (t *scratch) pickNeighbours(sw *swarm, p *peer, want int, random *draws) {
+	t.picks, t.members = t.picks[:0], sw.storm.AppendListed(t.members[:0], p.member, p.role == roleSeeder)
+	if sw.encloses(p.member) {
+		t.members = t.members[:0]
+	}
+	for _, member := range t.members {
+		for i := sw.newestOf(member); i != noPeer; i = sw.peers[i].older {
+			if other := sw.peers[i].role; (other == roleLeecher || other == roleSeeder && p.role != roleSeeder) && !sw.encloses(member) {
+				t.picks = append(t.picks, i)
+				break
+			}
+		}
+	}
+	shuffle := func() {
+		for i := range t.picks {
+			other := random.below(i + 1)
+			t.picks[i], t.picks[other] = t.picks[other], t.picks[i]
+		}
+	}
+	shuffle()
+	if len(t.witnesses) == 0 || want == 0 {
+		t.picks = t.picks[:min(want, len(t.picks))]
+		return
+	}
+	witness := len(t.witnesses) - 1
+	if !sw.book.UnderAudit(p.member) {
+		witness = random.below(len(t.witnesses))
+	}
+	t.picks = append(t.picks[:min(want-1, len(t.picks))], ^int32(witness))
+	shuffle()
+}
+
+// busyInStorm reports whether a member gets the short interval.
+func (s *Shard) busyInStorm(sw *swarm, member model.MemberID) bool {
+	return sw.storm != nil && (sw.storm.Busy(member, s.clock.NowMs, s.audited()) ||
+		sw.watched && (sw.book.UnderAudit(member) || sw.book.OnTrial(member)))
+}
+
+// stormScene completes a scene in which a member has only its neighbours to upload to.
+func (s *Shard) stormScene(sw *swarm, member model.MemberID, scene *window.Scene) {
+	scene.Leechers = slices.DeleteFunc(sw.storm.AppendListed(nil, member, true), func(other model.MemberID) bool {
+		return sw.latestPeer(other) == nil
+	})
+	scene.LeechedAtMs = sw.storm.LeechedAtMs(member, s.clock.NowMs)
+}
+
+// surveyStorm adds the members of a storm that await a probe or a closed audit.
+func (s *Shard) surveyStorm(sw *swarm, probesMax int, reply *SurveyReply) {
+	probes, trials := sw.storm.Unaudited(probesMax, stormTrialsMax, s.clock.NowMs)
+	reply.Untried = append(reply.Untried, trials...)
+	for _, member := range probes {
+		if candidate, ok := s.candidate(sw, member); ok && !candidate.Audited {
+			reply.Unprobed = append(reply.Unprobed, candidate)
+		}
+	}
+}
+
+func (sw *swarm) noteStormAudit(a *model.Assignment) {
+	if sw.storm != nil {
+		sw.storm.NoteAudit(a.Member, a.Kind)
+	}
+}
