@@ -51,7 +51,11 @@ func (s site) convicted() (members []api.MemberRef) {
 }
 
 func (s site) refused(member api.MemberRef) bool {
-	_, err := s.Engine.Directory().MemberOf(model.Passkey([]byte(fmt.Sprintf("%032d", member.ID))))
+	// A member that reached the bar may have been given a new passkey.
+	current, err := s.Engine.Directory().Member(member.ID)
+	if err == nil {
+		_, err = s.Engine.Directory().MemberOf(current.Passkey)
+	}
 	return errors.Is(err, directory.ErrDisabled)
 }
 

@@ -65,7 +65,7 @@ func (r *Record) ground() ground {
 		return groundReferral
 	case b.unbacked-b.dismissed < doubtBytesMin:
 		return noGround
-	case doubt >= doubtBytesMin && r.auditsSuspicious():
+	case doubt >= doubtBytesMin && (r.auditsSuspicious() || r.belief.InflatesSteadily()):
 		return groundAudits
 	case doubt >= doubtBytesMin && b.overSpeed > b.dismissed:
 		return groundSpeed

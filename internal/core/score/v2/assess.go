@@ -28,8 +28,10 @@ type assessment struct {
 	payment.Input
 	period   *period
 	entries  []entry
-	free     freeShares
+	sources  sourceShares
 	baseline evidence.Baseline
+	// backing is the downloads that may be paid out.
+	backing float64
 	// short is by how much the claims exceed the backing, whether downloads reach them or not.
 	short float64
 }
@@ -49,12 +51,13 @@ type entry struct {
 // assess decides how much of each of a period's accounts is backed, and adds the payments
 // and the evidence to the findings. age is zero for the open period.
 func (s *scorer) assess(p *period, gap balance.Gap, age int64) *assessment {
-	a := &assessment{period: p, free: s.weighFree(p, age)}
+	a := &assessment{period: p, sources: s.weighSources(p, age)}
 	if len(p.accounts) == 0 {
 		return a
 	}
-	waiting, refuted := float64(a.free.waiting*gap.Received), float64(a.free.refuted*gap.Received)
-	gap.Bytes, gap.Received, gap.Excuse = gap.Bytes+waiting+refuted, max(0, gap.Received-waiting-refuted), gap.Excuse+waiting
+	doubted, refuted := float64(a.sources.doubted*gap.Received), float64(a.sources.refuted*gap.Received)
+	a.backing = float64(max(0, 1+a.sources.charged-a.sources.doubted-a.sources.refuted) * gap.Received)
+	gap.Bytes, gap.Received, gap.Excuse = gap.Bytes+doubted+refuted, max(0, gap.Received-doubted-refuted), gap.Excuse+doubted
 	a.Gap, a.Age, a.short = &gap, age, max(0, p.pooled()-gap.Received)
 
 	s.gather(a)
@@ -155,22 +158,29 @@ func (s *scorer) pay(a *assessment) {
 			drawn += payee.Paid
 		}
 	}
-	a.Budget = min(float64(balance.Slack*a.Gap.Received), drawn+max(0, s.spendable))
+	own, reserve := max(drawn, float64(balance.Slack*a.backing)), float64(s.reserve)
+	if a.Gap.Bytes > reserve+a.Gap.Excuse+a.Gap.Tolerance() {
+		reserve = 0 // it would go to whoever made so large a gap
+	}
+	a.Budget = min(own+reserve, drawn+max(0, s.spendable))
 	for i, share := range payment.Pay(&a.Input) {
 		e := &a.entries[i]
 		more := max(0, min(exact.Amount(share.Backed), e.pooled())-e.drawn)
 		if share.Backed >= float64(e.pooled()) {
 			more = max(0, e.pooled()-e.drawn) // exactly, however large
 		}
-		if e.drawn += more; !e.prior.Convicted {
+		e.drawn += more
+		if !e.prior.Convicted {
 			s.funds, s.spendable = signed(float64(s.funds)-float64(more)), s.spendable-float64(more)
+			drawn += float64(more)
 		}
 		if more > 0 {
-			e.finding.Free = append(e.finding.Free, a.free.parts(more, s.size)...)
+			e.finding.Free = append(e.finding.Free, a.sources.parts(more, s.size)...)
 		}
 		e.credit(a.Age == 0)
 		e.excuse(share, a)
 	}
+	s.reserve = max(0, s.reserve-exact.Amount(drawn-own))
 }
 
 // sendsGoodData reports whether the member's unverified bytes can be taken for real.

@@ -107,10 +107,10 @@ func (s *scorer) backfill(p *period, bytes float64, from model.MemberID) float64
 	}
 	late := period{received: given}
 	if d := bymember.Find(s.downloads.Active, from); d != nil && d.Free > 0 {
-		late.free = []freeSource{{d.Key, model.Scale(wholePPM, d.Free, d.Backing)}}
+		late.sources = []source{{d.Key, model.Scale(wholePPM, d.Free, d.Backing), true}}
 	}
 	if from != 0 {
-		p.free = mergeFree(p, &late)
+		p.sources = mergeSources(p, &late)
 	}
 	p.received, p.excuse = model.Add(p.received, given), max(0, p.excuse-given)
 	s.revisitSoon(p)

@@ -174,7 +174,7 @@ func (a *assessment) hold(i int, b *booked, receivable float64) evidence.Hold {
 		return evidence.HoldUnreceived
 	case blamed && gap.Balanced():
 		return evidence.HoldRecord
-	case float64(2*(a.free.waiting+a.free.refuted)*(gap.Received+gap.Bytes)) > max(0, gap.Bytes):
+	case float64(2*(a.sources.doubted+a.sources.refuted)*(gap.Received+gap.Bytes)) > max(0, gap.Bytes):
 		return evidence.HoldUnproved
 	case gap.Bytes <= gap.Excuse+gap.Timing+gap.Tolerance() && 2*b.unbacked > gap.Bytes && b.unbacked > 0:
 		return evidence.HoldUncharged

@@ -59,9 +59,9 @@ func (s *state) periodFromV1(old *v1.Chapter) period {
 	p.received = signed(received)
 	s.funds = signed(float64(s.funds) + max(0, float64(balance.Slack*received)-drawn))
 	for _, part := range old.Free {
-		p.free = append(p.free, freeSource{bymember.Key{Member: part.Member}, exact.Amount(wholePPM * min(1, float64(part.Bytes)/max(1, received)))})
+		p.sources = append(p.sources, source{bymember.Key{Member: part.Member}, exact.Amount(wholePPM * min(1, float64(part.Bytes)/max(1, received))), true})
 	}
-	slices.SortFunc(p.free, func(a, b freeSource) int { return cmp.Compare(a.Member, b.Member) })
+	slices.SortFunc(p.sources, func(a, b source) int { return cmp.Compare(a.Member, b.Member) })
 	return p
 }
 

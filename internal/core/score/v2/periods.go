@@ -17,6 +17,9 @@ const (
 	closingError, openAgeMax = 0.03, 6
 	// A closed period is forgotten at closedAgeMax, or at believedAgeMax if it only waits for downloads.
 	closedAgeMax, believedAgeMax = 256, 8
+	// An error in one period's estimate comes back with the other sign in a later one. So
+	// within driftAge, one's surplus covers another's gap, unless that is beyond driftShareMax.
+	driftAge, driftShareMax = 12, 0.5
 	// closedMax bounds the closed periods. Beyond it, neighbours merge.
 	closedMax = 6
 )
@@ -25,6 +28,8 @@ const (
 func (s *scorer) scoreOpen(b *booked) {
 	p := &s.open
 	claimed, earlier := p.reached(), s.history.Since(p.reachesMs)
+	spareFromMs := min(p.reachesMs, p.FromMs-driftAge*s.stepMs)
+	earlier.Spare = s.history.Since(spareFromMs).Spare
 	if len(p.accounts) == 0 {
 		earlier = balance.Bucket{}
 	}
@@ -41,9 +46,9 @@ func (s *scorer) scoreOpen(b *booked) {
 	sources := model.Period{FromMs: p.reachesMs, ToMs: p.ToMs + s.in.Policy.GraceMs()}
 	if drawn > gap.Tolerance() {
 		// Spare bytes may have been passed on from the window before their bucket.
-		sources.FromMs = min(sources.FromMs, s.history.SpareSince()-s.stepMs)
+		sources.FromMs = min(sources.FromMs, s.history.SpareSince(spareFromMs)-s.stepMs)
 	}
-	p.free = freeSourcesOf(b.Ahead, sources)
+	p.sources = s.sourcesOf(b.Ahead, sources)
 
 	a := s.assess(p, gap, 0)
 	s.describe(a, b, estimate.Most+spare)
@@ -81,7 +86,7 @@ func (s *scorer) estimate(b *booked, claimed float64) balance.Estimate {
 		toWitnesses += float64(s.unclaimed[i].Total())
 	}
 	for i := range s.in.LaterEncounters {
-		toWitnesses += float64(s.in.LaterEncounters[i].Received) / 2
+		toWitnesses += float64(float64(s.in.LaterEncounters[i].Received) / 2) // about half is within the later claims
 	}
 	for _, t := range uploads {
 		t.Bytes = float64(t.Bytes * max(0, 1-toWitnesses/total))
@@ -100,25 +105,37 @@ func (s *scorer) closeOpen(gap *balance.Gap, sent float64) (surplus float64) {
 	}
 	s.open = period{received: signed(float64(done.received) - sent)}
 	for i := range slices.Backward(s.closed) {
-		if p := &s.closed[i]; done.late > 0 && p.late > 0 || p.timing > 0 && p.ToMs == done.FromMs {
+		p := &s.closed[i]
+		switch {
+		case p.timing > 0 && done.FromMs-p.ToMs < driftAge*s.stepMs && p.short() < driftShareMax*float64(p.received):
+			surplus -= s.backfill(p, surplus, 0)
+		case done.late > 0 && p.late > 0 || p.timing > 0 && p.ToMs == done.FromMs:
 			surplus -= s.backfill(p, min(surplus, float64(max(p.late, p.timing))), 0)
 		}
 	}
+	done.received, done.timing, done.excuse = exact.Amount(gap.Received), exact.Amount(gap.Timing), exact.Amount(gap.Excuse)
 	if !done.holds() {
 		s.finish(&done)
 		return surplus
 	}
-	done.received, done.timing, done.excuse = exact.Amount(gap.Received), exact.Amount(gap.Timing), exact.Amount(gap.Excuse)
 	done.revisitAtMs = done.ToMs + 1
 	s.closed = append(s.closed, done)
 	return surplus
 }
 
-// finish forgets a period's accounts, which makes their evidence final.
+// finish forgets a period's accounts, which makes their evidence final. The slack that it
+// did not need goes to the reserve.
 func (s *scorer) finish(p *period) {
 	for i := range p.accounts {
 		update := &s.finding(p.accounts[i].Member).Lesson
 		update.Settled = update.Settled.Plus(p.accounts[i].sent)
+	}
+	if !p.holds() {
+		left := float64(balance.Slack * float64(p.received))
+		for i := range p.accounts {
+			left -= float64(p.accounts[i].drawn)
+		}
+		s.reserve = model.Add(s.reserve, exact.Amount(min(left, (balance.Slack-1)*float64(p.received))))
 	}
 	p.accounts, p.pooledSum = nil, 0
 }
@@ -143,7 +160,7 @@ func (s *scorer) revisit(p *period) {
 	if !falls {
 		nextAge = closedAgeMax
 	}
-	if a.free.waiting > 0 {
+	if a.sources.awaitsAudits {
 		nextAge = min(nextAge, possessionWaitAge)
 	}
 	p.revisitAtMs = min((s.in.Window.ToMs/stepMs+2)*stepMs-1, p.ToMs+nextAge*s.stepMs)
@@ -167,7 +184,7 @@ func (s *scorer) forget() {
 	if len(s.open.accounts) > 0 {
 		neededMs = min(neededMs, s.open.reachesMs)
 	}
-	s.downloads.Retire(s.in, neededMs, s.history.SpareSince()-s.stepMs)
+	s.downloads.Retire(s.in, neededMs, s.history.SpareSince(0)-s.stepMs)
 }
 
 // noteDenials names, for this window's unpaid claims, the hosts that were assigned to take

@@ -18,7 +18,9 @@ type state struct {
 	closed []period // oldest first
 	// funds is the backing that was entered, with its slack, less what was paid from it. It is
 	// below zero only by downloads that are foreseen.
-	funds     int64
+	funds int64
+	// reserve is the part of funds that is slack which fully paid periods did not need.
+	reserve   int64
 	history   balance.History
 	downloads downloads.State
 	witnesses witness.State
@@ -31,6 +33,7 @@ func (s *state) Code(c *codec.Coder) {
 	s.open.Code(c)
 	codec.Slice(c, &s.closed)
 	codec.Int(c, &s.funds)
+	codec.Int(c, &s.reserve)
 	codec.Slice(c, (*[]balance.Bucket)(&s.history))
 	s.downloads.Code(c)
 	s.witnesses.Code(c)
@@ -71,8 +74,8 @@ type period struct {
 	late int64
 	// timing and excuse are as in balance.Gap.
 	timing, excuse int64
-	// free says how much of received each member's free downloads make up.
-	free []freeSource
+	// sources names the downloaders whose part in received is in doubt.
+	sources []source
 	// reachesMs is the earliest time at which its claims may have been sent.
 	reachesMs int64
 	// revisitAtMs is when a closed period is next scored.
@@ -87,7 +90,7 @@ func (p *period) Code(c *codec.Coder) {
 	for _, bytes := range []*int64{&p.received, &p.late, &p.timing, &p.excuse} {
 		codec.Int(c, bytes)
 	}
-	codec.Slice(c, &p.free)
+	codec.Slice(c, &p.sources)
 	codec.Near(c, &p.reachesMs, p.FromMs)
 	codec.Near(c, &p.revisitAtMs, p.ToMs)
 }
@@ -127,7 +130,7 @@ func (p *period) doubts() bool {
 
 // absorb merges the period after p into it.
 func (p *period) absorb(next *period) {
-	p.free = mergeFree(p, next)
+	p.sources = mergeSources(p, next)
 	p.ToMs, p.revisitAtMs, p.timing = next.ToMs, min(p.revisitAtMs, next.revisitAtMs), max(p.timing, next.timing)
 	p.received, p.late, p.excuse = model.Add(p.received, next.received), model.Add(p.late, next.late), model.Add(p.excuse, next.excuse)
 	p.accounts = bymember.Insert(p.accounts, next.members(nil))

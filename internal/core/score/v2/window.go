@@ -82,12 +82,12 @@ func Members(in *evidence.Inputs) []model.MemberID {
 func (s *state) members(in *evidence.Inputs) []model.MemberID {
 	members := s.open.members(make([]model.MemberID, 0, len(in.Claims)+len(s.open.accounts)))
 	for i := range in.Claims {
-		if c := &in.Claims[i]; c.Uploaded > 0 || isFree(c) {
+		if c := &in.Claims[i]; c.Uploaded > 0 || c.Downloaded > 0 {
 			members = append(members, c.Member)
 		}
 	}
 	for i := range in.Later {
-		if c := &in.Later[i]; isFree(c) {
+		if c := &in.Later[i]; c.Downloaded > 0 {
 			members = append(members, c.Member)
 		}
 	}
@@ -98,14 +98,14 @@ func (s *state) members(in *evidence.Inputs) []model.MemberID {
 		members = append(members, in.Trials[i].Member)
 	}
 	for i := range s.downloads.Active {
-		if d := &s.downloads.Active[i]; d.Free > 0 {
+		if d := &s.downloads.Active[i]; d.Backing > 0 {
 			members = append(members, d.Member)
 		}
 	}
 	for _, i := range s.due(in.Window) {
 		members = s.closed[i].members(members)
-		for _, source := range s.closed[i].free {
-			members = append(members, source.Member)
+		for _, src := range s.closed[i].sources {
+			members = append(members, src.Member)
 		}
 	}
 	return bymember.Sorted(slices.DeleteFunc(members, func(member model.MemberID) bool { return member == 0 }))

@@ -82,9 +82,9 @@ func MergeAt(n int, nowMs int64, period func(i int) model.Period) (best int) {
 	return best
 }
 
-// SpareSince returns the start of the oldest bucket with spare bytes, or the end of time.
-func (h History) SpareSince() int64 {
-	if i := slices.IndexFunc(h, func(b Bucket) bool { return b.Spare > 0 }); i >= 0 {
+// SpareSince returns the start of the oldest bucket after a time that has spare bytes, or the end of time.
+func (h History) SpareSince(afterMs int64) int64 {
+	if i := slices.IndexFunc(h, func(b Bucket) bool { return b.Spare > 0 && b.ToMs > afterMs }); i >= 0 {
 		return h[i].FromMs
 	}
 	return math.MaxInt64

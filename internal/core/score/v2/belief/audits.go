@@ -10,7 +10,7 @@ import (
 // audits is what a member claimed for bytes that one witness alone took from it.
 //
 // A proxy that inflates only in crowds has clean books almost everywhere, but claims a
-// multiple of an audit's take too. One excess says nothing, since a peer from another
+// multiple of an audit's take too. One excess says little, since a peer from another
 // tracker makes one. The same multiple twice running is what only a proxy does. A pass says
 // nothing either, since a cheat can switch its tool off, so this evidence is never in favour.
 type audits struct {
@@ -31,7 +31,7 @@ func (a *audits) Code(c *codec.Coder) {
 
 // The log odds that each observation adds. Fitted.
 const (
-	steadyExcess, unsteadyExcess = 3 * exact.One, -3 * exact.One / 2
+	firstExcess, steadyExcess, unsteadyExcess = 2 * exact.One, 3 * exact.One, -3 * exact.One / 2
 	// cleanClaim lets a member recover, by uploads to members that the books confirm.
 	cleanClaim   = -exact.One / 16
 	auditOddsMax = 15 * exact.One
@@ -52,7 +52,7 @@ func (a *audits) learn(f *evidence.Finding) {
 		if a.logMultiple != 0 && max(newest-a.logMultiple, a.logMultiple-newest) <= min(steadyWithin, newest/2) {
 			change = steadyExcess
 		}
-		a.logOdds, a.logMultiple = max(0, min(a.logOdds+change, auditOddsMax)), newest
+		a.logOdds, a.logMultiple = max(firstExcess, min(a.logOdds+change, auditOddsMax)), newest
 		a.hosts |= hostBit(f.Trials[i].Machine)
 	}
 }
@@ -85,3 +85,7 @@ func (a *audits) evidence() (logs evidence.Likelihoods) {
 	}
 	return logs
 }
+
+// InflatesSteadily reports whether the member's latest audits have shown one multiple three
+// times or more.
+func (b *Belief) InflatesSteadily() bool { return b.audits.logOdds >= 2*steadyExcess }

@@ -64,7 +64,7 @@ func TestOnlyASteadyMultipleCounts(t *testing.T) {
 	if proxy.Honest() > 0.1 || proxy.BackedRatio() > 0.3 || proxy.after(t, 100, trials(1000)).Honest() > 0.1 {
 		t.Errorf("a proxy is honest with probability %v", proxy.Honest())
 	}
-	if b := trusted().after(t, 20, trials(2000, 90_000, 7000, 1_000_000, 1000, 30_000)); b.Honest() != trusted().Honest() {
+	if b := trusted().after(t, 20, trials(2000, 90_000, 7000, 1_000_000, 1000, 30_000)); b.Honest() < 0.99 || b.InflatesSteadily() || !proxy.InflatesSteadily() {
 		t.Errorf("outside traffic leaves a probability of %v", b.Honest())
 	}
 	if !proxy.Void(5) || *proxy != *trusted() {
