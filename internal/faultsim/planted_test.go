@@ -31,8 +31,8 @@ var bugs = []bug{
 		"r.host.afterSync(func() { r.send(response) })", "r.send(response)",
 	},
 	{
-		"a skipped duplicate check on announces", durability, "core/count/sequence.go",
-		"case !waiting && a.Seq <= r.seq:\n\t\treturn out\n\tcase !waiting && a.Seq == r.seq+1:", "case !waiting:",
+		"a skipped duplicate check on announces", durability, "core/count/sequence/sequence.go",
+		"if next.First <= tally.Seq {\n\t\t\treturn Result{}, false\n\t\t}\n\t\tif next.First == tally.Seq+1 {", "{",
 	},
 	{
 		"a skipped duplicate check on deliveries", durability, "core/ledger/deliver.go",
