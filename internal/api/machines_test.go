@@ -85,7 +85,7 @@ func TestOneProcessHoldsAHostsLease(t *testing.T) {
 	}
 }
 
-func TestAnOldProcessYieldsToItsUpgrade(t *testing.T) {
+func TestAnOldProcessGetsNoNewKindOfTaskAndYieldsToItsUpgrade(t *testing.T) {
 	s := start(t)
 	token := s.addHost()
 	s.wantAs(token, levelOneRoute, levelOneOffer, 200, "")
@@ -93,7 +93,9 @@ func TestAnOldProcessYieldsToItsUpgrade(t *testing.T) {
 	if m, _ := s.Engine.Directory().Machine(1); m.Runs("any later kind") || !m.Runs(model.AuditServing) {
 		t.Errorf("the planner would misjudge %+v", m)
 	}
-	s.wantAs(token, tasksRoute, poll("198.51.100.1", model.HostStatus{Process: "a"}), 200, "")
+	s.assignHost(7, model.AuditProbe, 1)
+	s.wantAs(token, levelOneRoute, levelOneOffer, 200, `"assignments":[]`)
+	s.wantAs(token, tasksRoute, poll("198.51.100.1", model.HostStatus{Process: "a"}), 200, `"kind":"probe"`)
 	s.wantProblems()
 }
 

@@ -174,7 +174,7 @@ func TestAOneTimePortTakesLittleByUTP(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer socket.CloseNow()
+	t.Cleanup(func() { _ = socket.CloseNow() })
 	stream, err := socket.Dial(c.awaitTrial(errand, false)[0].Ports[0].String())
 	if err != nil {
 		t.Fatal(err)

@@ -113,7 +113,7 @@ func (f *Fetch) RemoteComplete() bool { return f.has.All() }
 
 // Handle takes one message from the remote. An error ends the connection.
 func (f *Fetch) Handle(message *pp.Message, now time.Time) error {
-	f.remoteState.handle(message)
+	f.handle(message)
 	switch message.Type {
 	case pp.Choke:
 		if !f.conn.Fast() { // with the extension, each request gets its own reject
