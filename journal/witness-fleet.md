@@ -14,8 +14,8 @@ Both ran every task, and the cluster counted 91 MB of the 132 that they reported
 | **The same as the second, or a process that names the holder as the last to open its spool** | A restart is instant, and a clone wins once and stays. | One more field. |
 
 A new holder gets no task that is older than its lease, because a closed audit must never be asked twice. A restart with the same spool
-keeps its sessions' tasks, since each one left undone is a missing report. For the same reason a stopping process withdraws its offer. Before it did, a test that
-stopped three machines in good order still lost five sessions.
+keeps its sessions' tasks, since each one left undone is a missing report. For the same reason a stopping process withdraws its offer. In one run before it did,
+a machine that was stopped in good order lost three sessions, and in one run after, none.
 
 The spool is named after the token, so rotating the token would have stranded unsent reports. A rotated token ends in the name of the first one's spool.
 
