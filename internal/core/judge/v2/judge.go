@@ -70,7 +70,9 @@ func (r *Record) back(f *evidence.Finding, policy *model.Policy) grant {
 	r.freeCopies.limit(f, &g)
 	innocentBefore := r.backing.innocent()
 	repaid := r.backing.add(f, &g)
-	r.streak.add(f.WindowStartMs, &g, r.backing.innocent()-innocentBefore)
+	if f.Hold != evidence.HoldStorm { // which befalls everyone in the storm
+		r.streak.add(f.WindowStartMs, &g, r.backing.innocent()-innocentBefore)
+	}
 	r.hosts.deny(f, r.backing.unbacked)
 	if f.Version >= evidence.Version2 {
 		r.allowance.earned = model.Add(r.allowance.earned, g.backed+g.released)

@@ -30,6 +30,7 @@ type assessment struct {
 	entries  []entry
 	sources  sourceShares
 	baseline evidence.Baseline
+	storm    *stormAssessment // or nil
 	// backing is the downloads that may be paid out.
 	backing float64
 	// short is by how much the claims exceed the backing, whether downloads reach them or not.
@@ -61,11 +62,16 @@ func (s *scorer) assess(p *period, gap balance.Gap, age int64) *assessment {
 	a.Gap, a.Age, a.short = &gap, age, max(0, p.pooled()-gap.Received)
 
 	s.gather(a)
-	a.Results = posterior.Solve(a.Claims, a.Gap)
+	s.assessStorm(a)
+	if a.storm == nil {
+		a.Results = posterior.Solve(a.Claims, a.Gap)
+	}
 	s.pay(a)
 	s.updateBeliefs(a)
-	s.weighAttendance(a)
-	linkPartners(a)
+	if a.storm == nil { // everyone attends a storm, and its cheats need not know each other
+		s.weighAttendance(a)
+		linkPartners(a)
+	}
 	return a
 }
 
@@ -163,7 +169,7 @@ func (s *scorer) pay(a *assessment) {
 		reserve = 0 // it would go to whoever made so large a gap
 	}
 	a.Budget = min(own+reserve, drawn+max(0, s.spendable))
-	for i, share := range payment.Pay(&a.Input) {
+	for i, share := range a.shares() {
 		e := &a.entries[i]
 		more := max(0, min(exact.Amount(share.Backed), e.pooled())-e.drawn)
 		if share.Backed >= float64(e.pooled()) {

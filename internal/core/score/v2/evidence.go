@@ -170,6 +170,8 @@ func (a *assessment) hold(i int, b *booked, receivable float64) evidence.Hold {
 	switch {
 	case b.uploads[i].impossible:
 		return evidence.HoldImpossible
+	case a.storm != nil && a.storm.waits:
+		return evidence.HoldStorm
 	case c.Claimed > 2*min(c.Most, c.Least+receivable+gap.Excuse):
 		return evidence.HoldUnreceived
 	case blamed && gap.Balanced():

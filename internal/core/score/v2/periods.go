@@ -54,7 +54,7 @@ func (s *scorer) scoreOpen(b *booked) {
 	s.describe(a, b, estimate.Most+spare)
 	s.noteDenials(b)
 	newest := balance.Bucket{Period: s.in.Window, Received: b.entered}
-	if closing {
+	if p.closes(closing) {
 		s.conclude(a)
 		// The gap uses up the period's own excuses first.
 		unexcused := exact.Amount(gap.Bytes)
@@ -171,7 +171,7 @@ func (s *scorer) forget() {
 	const reportedWithinAge = 4 // chosen: a sender announces within an interval of a report, or soon after
 	s.closed = slices.DeleteFunc(s.closed, func(p period) bool { return len(p.accounts) == 0 })
 	if len(s.closed) > closedMax {
-		i := balance.MergeAt(len(s.closed), s.in.Window.ToMs, func(i int) model.Period { return s.closed[i].Period })
+		i := s.mergeAt()
 		s.closed[i].absorb(&s.closed[i+1])
 		s.closed = slices.Delete(s.closed, i+1, i+2)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/storm"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/witness"
 )
 
@@ -80,6 +81,8 @@ type period struct {
 	reachesMs int64
 	// revisitAtMs is when a closed period is next scored.
 	revisitAtMs int64
+	// storm is set if the swarm had fixed neighbours.
+	storm *storm.State
 
 	pooledSum float64 // caches pooled in a closed period, since every late download asks
 }
@@ -93,6 +96,7 @@ func (p *period) Code(c *codec.Coder) {
 	codec.Slice(c, &p.sources)
 	codec.Near(c, &p.reachesMs, p.FromMs)
 	codec.Near(c, &p.revisitAtMs, p.ToMs)
+	codec.Optional(c, &p.storm)
 }
 
 // pooled sums the claims that downloads must back.

@@ -61,6 +61,7 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 	due := st.due(in.Window)
 
 	booked := s.book()
+	s.followStorm()
 	for _, i := range due {
 		s.revisit(&s.closed[i])
 	}
@@ -176,6 +177,10 @@ func (s *scorer) result() evidence.Result {
 		if atMs := s.closed[i].revisitAtMs; i == 0 || atMs < result.RevisitAtMs {
 			result.RevisitAtMs = atMs
 		}
+	}
+	if s.open.storm != nil { // its record comes with a later window, even if nobody claims anything
+		nextMs := s.in.Window.ToMs + s.stepMs
+		result.RevisitAtMs = min(nextMs, cmp.Or(result.RevisitAtMs, nextMs))
 	}
 	return result
 }

@@ -1,0 +1,143 @@
+package v2
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/payment"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/posterior"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/storm"
+)
+
+// A storm is one accounting period, which stays open until a window brings its record.
+// While it has a gap, package storm takes the place of stages 4 and 5.
+
+// stormAuditedAge is derived: the storm's audits in bulk have by then reached the largest claims.
+const stormAuditedAge = 4
+
+// followStorm gives the window's record to the open period, and its audits to every storm.
+func (s *scorer) followStorm() {
+	record := s.in.Storm
+	switch {
+	case record == nil || !record.Consistent():
+		s.open.storm = nil
+	case s.open.storm == nil:
+		s.open.storm = new(storm.State)
+	}
+	if st := s.open.storm; st != nil {
+		st.Observe(s.in.Trials, &s.in.Policy)
+		if !record.Pending() {
+			st.Enter(record, s.in.Policy.IntervalMs, func(member model.MemberID) bool { return bymember.Index(s.open.accounts, member) >= 0 })
+		}
+	}
+	for i := range s.closed {
+		if st := s.closed[i].storm; st != nil {
+			st.Observe(s.in.Trials, &s.in.Policy)
+		}
+	}
+}
+
+// closes reports whether an open period ends with this window, given whether an ordinary one would.
+func (p *period) closes(ordinary bool) bool {
+	if p.storm == nil {
+		return ordinary
+	}
+	return p.storm.Recorded
+}
+
+// stormAssessment is the storm's part of an assessment.
+type stormAssessment struct {
+	// payees is in the order of the accounts, and is nil while the record is to come.
+	payees []storm.Payee
+	bar    float64
+	// waits is set while more evidence is expected.
+	waits bool
+}
+
+// assessStorm sets a.Results and a.storm, unless the period is to be assessed like any other.
+func (s *scorer) assessStorm(a *assessment) {
+	st := a.period.storm
+	switch {
+	case st == nil:
+	case !st.Recorded:
+		// Half-way through, the timing error could hide a gap.
+		if a.Gap.Bytes+a.Gap.Timing > a.Gap.Tolerance() {
+			a.storm, a.Results = &stormAssessment{waits: true}, make([]posterior.Result, len(a.Claims))
+			for i := range a.Results {
+				a.Results[i] = posterior.Result{Likelihood: belief.Even, Posterior: belief.Expected(a.entries[i].belief.Usual())}
+			}
+		}
+	case !a.Gap.Balanced():
+		s.solveStorm(a)
+	}
+}
+
+func (s *scorer) solveStorm(a *assessment) {
+	// All fitted. Credit cannot be taken back, so the bar is high until the audits are in.
+	const earlyBar, auditedBar, unauditedBar = 100, 3, 2.33
+	size, newcomer := float64(s.size), belief.Expected(new(belief.Belief).Usual())
+	claims, priors, audited := make([]storm.Claim, len(a.entries)), make([]belief.Weights, len(a.entries)), false
+	for i := range a.entries {
+		e := &a.entries[i]
+		priors[i] = belief.Expected(e.belief.Usual())
+		c := &claims[i]
+		*c = storm.Claim{Member: bymember.Find(a.period.storm.Members, e.Member), Copies: float64(e.pooled()) / size, Served: e.sendsGoodData()}
+		c.Record = belief.Each(func(level int) float64 { return priors[i][level] / newcomer[level] })
+		if e.overbooked {
+			c.Record = c.Record.Times(overbooking)
+		}
+		if c.Member != nil {
+			audited = audited || c.ProbeHost != 0
+		}
+	}
+	innocent, _ := a.Gap.Innocent()
+	posteriors := storm.Solve(claims, (a.short-innocent)/size)
+	if posteriors == nil {
+		return
+	}
+	a.storm = &stormAssessment{payees: make([]storm.Payee, len(claims)), bar: unauditedBar, waits: s.in.Audited && a.Age < stormAuditedAge}
+	if a.storm.waits {
+		a.storm.bar = earlyBar
+	} else if audited {
+		a.storm.bar = auditedBar
+	}
+	a.Results = make([]posterior.Result, len(claims))
+	for i := range claims {
+		levels, c := posteriors[i].Levels(), &a.Claims[i]
+		a.Results[i] = posterior.Result{Posterior: levels, Likelihood: belief.Each(func(level int) float64 { return (levels[level] + 1e-12) / priors[i][level] })}
+		a.storm.payees[i] = storm.Payee{
+			Posterior: &posteriors[i], Claimed: c.Claimed - c.Least, Most: c.Most - c.Least, Paid: a.Payees[i].Paid,
+			Source: claims[i].Member != nil && claims[i].Source, Convicted: a.Payees[i].Convicted,
+		}
+	}
+}
+
+// shares divides the period's Budget.
+func (a *assessment) shares() []payment.Share {
+	if a.storm == nil {
+		return payment.Pay(&a.Input)
+	}
+	shares := make([]payment.Share, len(a.Claims))
+	backed, believed := storm.Pay(a.storm.payees, a.storm.bar, a.Budget)
+	for i := range backed {
+		shares[i] = payment.Share{Backed: backed[i], Believed: believed[i]}
+	}
+	return shares
+}
+
+// mergeAt is balance.MergeAt for the closed periods. A storm's predictors say nothing of other
+// periods' claims, so the latest storm is never merged, and an earlier one becomes an ordinary period.
+func (s *scorer) mergeAt() int {
+	latest := len(s.closed) - 1
+	for latest >= 0 && s.closed[latest].storm == nil {
+		latest--
+	}
+	from, side := latest+1, s.closed[latest+1:]
+	if latest > len(side) {
+		from, side = 0, s.closed[:latest]
+	}
+	i := from + balance.MergeAt(len(side), s.in.Window.ToMs, func(i int) model.Period { return side[i].Period })
+	s.closed[i].storm = nil
+	return i
+}

@@ -1,0 +1,72 @@
+package storm
+
+import "math"
+
+// Payee is one claim, in bytes.
+type Payee struct {
+	Posterior *Weights
+	// Claimed is what downloads must back, Most the part of it that they can, and Paid what they have.
+	Claimed, Most, Paid float64
+	// Source is as in Predictors.
+	Source bool
+	// Convicted members are credited nothing, so they take nothing from the others.
+	Convicted bool
+}
+
+// believed returns the layers of a claim that reach a bar. A layer is the bytes that are true at one
+// factor and at no higher one. Its odds are those of an honest member against the layer being
+// false, so a cheat's own true bytes count for nothing: paying them would pay some false ones.
+func (p *Payee) believed(bar float64) float64 {
+	var worse float64
+	for f := factors - 1; f > 0; f-- {
+		worse += p.Posterior[f]
+		trusted := p.Posterior[0]
+		if p.Source {
+			trusted = 1 - worse
+		}
+		if trusted < float64(bar*worse) {
+			if f == factors-1 || !p.Source && trusted < worse/100 {
+				return 0
+			}
+			return min(p.Most, p.Claimed/factorValues[f])
+		}
+	}
+	return p.Most
+}
+
+// Pay returns what is backed of each claim, which is at least Paid, and what is believed. It raises
+// the bar as far as it must for all that is backed to fit in the budget.
+func Pay(payees []Payee, bar, budget float64) (backed, believed []float64) {
+	const rounds, barMax = 20, 1e12
+	backed, believed = make([]float64, len(payees)), make([]float64, len(payees))
+	fits := func(bar float64) bool {
+		var spent float64
+		for i := range payees {
+			backed[i] = max(payees[i].Paid, payees[i].believed(bar))
+			if !payees[i].Convicted {
+				spent += backed[i]
+			}
+		}
+		return spent <= budget
+	}
+	for i := range payees {
+		believed[i] = payees[i].believed(bar)
+	}
+	if fits(bar) {
+		return backed, believed
+	}
+	low, high := bar, barMax
+	for range rounds {
+		if middle := math.Sqrt(low * high); fits(middle) {
+			high = middle
+		} else {
+			low = middle
+		}
+	}
+	if !fits(high) {
+		for i := range payees {
+			backed[i] = payees[i].Paid
+		}
+	}
+	return backed, believed
+}

@@ -1,0 +1,258 @@
+package storm
+
+import (
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
+)
+
+const factors = 10
+
+// Weights gives each factor by which a claim may exceed the truth a probability or a likelihood.
+type Weights [factors]float64
+
+// The factors are chosen. The last stands for a faker, and levelOf gives the level of each.
+var (
+	factorValues = Weights{1, 1.5, 2, 3, 5, 8, 12, 20, 40, 1000}
+	levelOf      = [factors]int{belief.Honest, 1, 2, 3, 3, 4, 4, 4, belief.Faker, belief.Faker}
+	logFactors   = each(func(f int) float64 { return exact.Log(factorValues[f]) })
+	falseShares  = each(func(f int) float64 { return 1 - 1/factorValues[f] })
+	// startPrior is chosen: one member in twenty lies, by any factor alike.
+	startPrior = each(func(f int) float64 {
+		if f == 0 {
+			return 0.95
+		}
+		return 0.05 / (factors - 1)
+	})
+)
+
+func each(weight func(f int) float64) (w Weights) {
+	for f := range w {
+		w[f] = weight(f)
+	}
+	return w
+}
+
+func (w *Weights) dot(other *Weights) (sum float64) {
+	for f := range w {
+		sum += float64(w[f] * other[f])
+	}
+	return sum
+}
+
+// lying sums all weights but the honest one.
+func (w *Weights) lying() (sum float64) {
+	for _, weight := range w[1:] {
+		sum += weight
+	}
+	return sum
+}
+
+// Levels returns the probability of each of a belief's levels.
+func (w *Weights) Levels() (levels belief.Weights) {
+	for f, weight := range w {
+		levels[levelOf[f]] += weight
+	}
+	return levels
+}
+
+// Claim is one member's, with all else that is known of it.
+type Claim struct {
+	// Member is nil for one that claimed only before the neighbours were drawn.
+	*Member
+	// Copies is the part of the claim that downloads must back.
+	Copies float64
+	// Record is the likelihood of each level by the member's other swarms, and is even for a newcomer.
+	Record belief.Weights
+	// Served is set if the member has ever sent a witness a good piece.
+	Served bool
+}
+
+// row is a claim while it is being solved.
+type row struct {
+	*Claim
+	logClaim float64
+	x        vector
+	// fixed is the likelihood by the fixed rules, the audits and the record, and likelihood that by the regression.
+	fixed, likelihood Weights
+	posterior         *Weights
+	// group says which audits it has had. Each group learns its own prior, since cheats may
+	// dodge or pass. It is ruled for a claim that the fixed rules settle.
+	group int
+}
+
+const (
+	groups, ruled = 5, 4
+	// crowdMin is fitted: with fewer claims than that, the regression holds too many honest ones.
+	crowdMin = 300
+)
+
+// Solve returns each claim's posterior, given by how many copies all claims exceed what can have
+// been sent. It returns nil if the crowd is too small to learn from.
+func Solve(claims []Claim, gapCopies float64) []Weights {
+	const rounds, roundsUnsettled = 30, 10 // fitted
+	posteriors, rows := make([]Weights, len(claims)), make([]row, len(claims))
+	var probed, unprobed []*row
+	for i := range claims {
+		r := &rows[i]
+		*r = newRow(&claims[i], &posteriors[i])
+		switch {
+		case r.group == ruled:
+		case r.ProbeHost != 0:
+			probed = append(probed, r)
+		default:
+			unprobed = append(unprobed, r)
+		}
+	}
+	if len(probed)+len(unprobed) < crowdMin {
+		return nil
+	}
+	bands := bandsOf(probed, func(r *row) exact.Fixed { return r.Reading })
+	for _, r := range probed {
+		if len(bands) > 0 {
+			r.x[columns-1] = r.Reading.Float() - usualLogRate
+		} else {
+			unprobed = append(unprobed, r)
+		}
+	}
+	bands = append(bands, bandsOf(unprobed, func(r *row) exact.Fixed { return r.Peak })...)
+
+	priors := [groups]Weights{startPrior, startPrior, startPrior, startPrior, startPrior}
+	for round := range rounds {
+		for _, b := range bands {
+			b.fit()
+			b.weigh(round >= roundsUnsettled)
+		}
+		update(rows, &priors, gapCopies)
+	}
+	return posteriors
+}
+
+// usualLogRate centres a probe's reading, which keeps the regression well conditioned. Chosen.
+const usualLogRate = 15
+
+func newRow(c *Claim, posterior *Weights) row {
+	r := row{Claim: c, posterior: posterior, logClaim: exact.Log(c.Copies), likelihood: each(func(int) float64 { return 1 })}
+	if c.Member == nil {
+		r.group, r.fixed = ruled, each(func(f int) float64 { return c.Record[levelOf[f]] })
+		return r
+	}
+	r.x = vector{1, c.Room.Float(), c.Share.Float(), c.Peak.Float()}
+	if c.ProbeHost == 0 {
+		r.x[4], r.x[5] = c.Burst.Float(), c.Follow.Float()
+	}
+	if c.Founder {
+		r.x[6] = 1
+	}
+	if c.ProbeHost != 0 {
+		r.group++
+	}
+	if c.TrialHost != 0 {
+		r.group += 2
+	}
+	r.fixed = each(func(f int) float64 { return float64(c.bounded(f) * c.audited(f)) })
+	first := 0
+	for f := range factors {
+		if r.fixed[f] > 2*r.fixed[first] {
+			first = f
+		}
+	}
+	posterior[first] = 1
+
+	const unlikely = 1e-4 // chosen
+	switch {
+	case c.Source || c.Copies < floorCopies:
+		// Every piece came from a source, so it sent whatever fits.
+		r.group, r.fixed = ruled, each(func(f int) float64 { return unlikely })
+		r.fixed[first] = 1
+		return r
+	case !c.Downloaded && !c.Served && c.ProbeHost == 0 && c.TrialHost == 0:
+		// It came after the release, downloaded nothing and served no witness.
+		r.group, r.fixed = ruled, each(func(f int) float64 { return unlikely })
+		r.fixed[factors-1] = 1
+	}
+	for f := range factors {
+		r.fixed[f] = float64(r.fixed[f] * c.Record[levelOf[f]])
+	}
+	return r
+}
+
+// bounded is the likelihood of a factor by the bound on what the neighbours fetched. Peers
+// that the tracker did not introduce can break that bound.
+func (c *Claim) bounded(f int) float64 {
+	const strangers = 1e-4 // fitted
+	if f < factors-1 && logFactors[f] < c.Least.Float() {
+		return strangers
+	}
+	return 1
+}
+
+// audited is the likelihood of a factor by the closed audits. A pass favours none.
+func (c *Claim) audited(f int) float64 {
+	// Fitted: how often an honest member shows an excess, and shows the same again.
+	const strayChance, within = 0.002, 0.5
+	if c.Steady == 0 || f > 0 && math.Abs(logFactors[f]-c.Factor.Float()) <= within {
+		return 1
+	}
+	return exact.Exp(float64(float64(c.Steady) * exact.Log(strayChance)))
+}
+
+// update sets the posteriors, and then learns each group's prior from them.
+func update(rows []row, priors *[groups]Weights, gapCopies float64) {
+	const priorWeight = 20 // fitted: the start prior counts as so many members
+	terms := make([]tiltTerm, len(rows))
+	for i := range rows {
+		r, prior := &rows[i], &priors[rows[i].group]
+		for f := range factors {
+			r.posterior[f] = float64(prior[f]*r.likelihood[f]) * r.fixed[f]
+		}
+		terms[i] = tiltTerm{r.posterior[0], r.posterior.lying(), r.Copies * r.posterior.dot(&falseShares)}
+	}
+	tilt := tiltToFit(terms, gapCopies)
+	var sums [groups]Weights
+	var counts [groups]float64
+	for i := range rows {
+		r := &rows[i]
+		r.posterior[0] /= tilt
+		total := r.posterior[0] + terms[i].lying
+		for f := range factors {
+			r.posterior[f] /= total
+			sums[r.group][f] += r.posterior[f]
+		}
+		counts[r.group]++
+	}
+	for g := range ruled {
+		priors[g] = each(func(f int) float64 {
+			return (sums[g][f] + float64(priorWeight*startPrior[f])) / (counts[g] + priorWeight)
+		})
+	}
+}
+
+// tiltTerm holds one claim's weights of being honest and of lying, and its false copies times the latter.
+type tiltTerm struct{ honest, lying, lost float64 }
+
+// tiltToFit returns the factor by which all odds of lying must be lowered for the expected
+// false copies to fit in the gap. It never raises them, since that feeds on itself.
+func tiltToFit(terms []tiltTerm, gapCopies float64) float64 {
+	const rounds, tiltMin = 12, 1e-6
+	fits := func(tilt float64) bool {
+		var lost float64
+		for _, t := range terms {
+			lost += float64(tilt*t.lost) / (t.honest + float64(tilt*t.lying))
+		}
+		return lost <= gapCopies
+	}
+	if fits(1) {
+		return 1
+	}
+	low, high := tiltMin, 1.0
+	for range rounds {
+		if middle := math.Sqrt(low * high); fits(middle) {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return low
+}

@@ -1,0 +1,122 @@
+// Package storm judges a crowd of newcomers who had fixed neighbours. Nobody in it need
+// have a record, so each claim is compared with the claims of members who were placed alike.
+//
+//  1. State.Enter turns the storm's record into predictors of each member's upload, none of
+//     which grows when a member multiplies its own claims, and into a bound on that upload.
+//  2. State.Observe adds what probes and closed audits showed.
+//  3. Solve fits a Huber regression of the log claims on the predictors, in turn with a
+//     posterior over the factor by which each claim is inflated (expectation maximization).
+//  4. Pay pays a layer of a claim when it is much likelier to be an honest member's than false.
+//
+// The regression assumes that most of the crowd is honest. It decides credit and suspicion,
+// and never a conviction. Every result has the same bits on every CPU: see package exact.
+package storm
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
+)
+
+// State is what an accounting period remembers of its storm.
+type State struct {
+	// Recorded is set once Enter has had the record.
+	Recorded bool
+	Members  []Member // in order of member
+}
+
+// Code implements codec.Value.
+func (s *State) Code(c *codec.Coder) {
+	codec.Bool(c, &s.Recorded)
+	codec.Slice(c, &s.Members)
+}
+
+// Member is all that is known of one member's upload, apart from its claim.
+type Member struct {
+	bymember.Key
+	Predictors
+	Audits
+}
+
+// Code implements codec.Value.
+func (m *Member) Code(c *codec.Coder) {
+	m.Member.Code(c)
+	for _, value := range [...]*exact.Fixed{&m.Room, &m.Share, &m.Peak, &m.Burst, &m.Follow, &m.Least} {
+		codec.Int(c, value)
+	}
+	probed, tried := m.ProbeHost != 0, m.TrialHost != 0
+	codec.Flags(c, &m.Source, &m.Downloaded, &m.Founder, &probed, &tried)
+	if probed {
+		codec.Uint(c, &m.ProbeHost)
+		codec.Int(c, &m.Reading)
+	}
+	if tried {
+		codec.Uint(c, &m.TrialHost)
+		codec.Int(c, &m.Factor)
+		codec.Uint(c, &m.Steady)
+	}
+}
+
+// Audits is what witnesses found. Its zero value says that none reached the member.
+type Audits struct {
+	// Reading is the log of the bytes a second that a probe by ProbeHost got.
+	ProbeHost model.MachineID
+	Reading   exact.Fixed
+	// TrialHost ran the latest closed audit that told anything. Factor is the log of the multiple
+	// that the last Steady of them showed, and both are zero if the member passed.
+	TrialHost model.MachineID
+	Factor    exact.Fixed
+	Steady    uint8
+}
+
+// Observe adds a window's probes and closed audits, and forgets those of revoked hosts.
+func (s *State) Observe(trials []evidence.Trial, policy *model.Policy) {
+	if !s.Recorded {
+		var members []model.MemberID
+		for i := range trials {
+			members = append(members, trials[i].Member)
+		}
+		s.Members = bymember.Insert(s.Members, members)
+	}
+	for i := range trials {
+		if m := bymember.Find(s.Members, trials[i].Member); m != nil {
+			m.observe(&trials[i])
+		}
+	}
+	for i := 0; i < len(s.Members) && len(policy.RevokedMachines) > 0; i++ {
+		a := &s.Members[i].Audits
+		if policy.Revokes(a.ProbeHost) {
+			a.ProbeHost, a.Reading = 0, 0
+		}
+		if policy.Revokes(a.TrialHost) {
+			a.TrialHost, a.Factor, a.Steady = 0, 0, 0
+		}
+	}
+}
+
+func (a *Audits) observe(t *evidence.Trial) {
+	const (
+		// startMs is measured: what a connection takes to reach its rate.
+		startMs = 300
+		// steadyWithin is derived: the public ratio tools vary their multiple by less than this factor's log.
+		steadyWithin = exact.One / 2
+		steadyMax    = 3
+	)
+	excess, usable := t.Multiple()
+	switch {
+	case t.Kind == model.AuditProbe && t.Received > 0 && t.Failed == 0:
+		rate := float64(t.Received) * 1000 / (float64(max(0, t.UnchokedMs)) + startMs)
+		a.ProbeHost, a.Reading = t.Machine, max(a.Reading, exact.Fix(exact.Log(rate)))
+	case usable && !t.Disturbed && !t.Spoiled:
+		factor := exact.Fix(exact.Log(1 + excess))
+		if max(factor-a.Factor, a.Factor-factor) > steadyWithin {
+			a.Steady = 0
+		}
+		a.TrialHost, a.Factor, a.Steady = t.Machine, factor, min(a.Steady+1, steadyMax)
+	case t.Passed() && a.Steady < 2:
+		// One excess may be a stray peer's. A steady one stands, since a cheat can switch its tool off.
+		a.TrialHost, a.Factor, a.Steady = t.Machine, 0, 0
+	}
+}
