@@ -73,7 +73,7 @@ func TargetJobs(recordingsDir string, seeds Seeds) ([]Job, error) {
 		return nil, fmt.Errorf("targets: there is no real-*.jsonl.gz in %s", recordingsDir)
 	}
 	var jobs []Job
-	for _, name := range slices.Concat(storms, []string{month}, attacks, judgedScenarios, []string{unprovable}) {
+	for _, name := range slices.Concat(storms, []string{month}, attacks, judgedScenarios, auditedOnly, []string{unprovable}) {
 		scenario, err := simulate.Find(name)
 		if err != nil {
 			return nil, err
@@ -91,7 +91,7 @@ func (s Seeds) targetJobs(scenario simulate.Scenario) []Job {
 	switch scenario.Name {
 	case month:
 		scenario.Members, scenario.DurationMs = monthMembers, monthDurationMs
-		return s.Jobs(Job{Scenario: scenario, Audits: true})
+		return s.audited(scenario)
 	case surge:
 		scenario.Members, scenario.DurationMs = surgeMembers, surgeDurationMs
 	case baselineScenario:
@@ -103,9 +103,19 @@ func (s Seeds) targetJobs(scenario simulate.Scenario) []Job {
 	if slices.Contains(framings, scenario.Name) {
 		scenario.DurationMs = framingMs
 	}
+	if slices.Contains(auditedOnly, scenario.Name) {
+		return s.audited(scenario)
+	}
 	passive := s
 	if !slices.Contains(attacks, scenario.Name) {
 		passive.Count *= passiveSeedsFactor
 	}
-	return slices.Concat(jobs, passive.Jobs(Job{Scenario: scenario}), s.Jobs(Job{Scenario: scenario, Audits: true}))
+	return slices.Concat(jobs, passive.Jobs(Job{Scenario: scenario}), s.audited(scenario))
+}
+
+// audited has the fleet and the bar for conviction of a large site.
+func (s Seeds) audited(scenario simulate.Scenario) []Job {
+	const witnessHosts, barMembers = 12, 400_000
+	scenario.WitnessHosts = witnessHosts
+	return s.Jobs(Job{Scenario: scenario, Audits: true, BarMembers: barMembers})
 }

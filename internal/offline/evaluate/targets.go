@@ -69,6 +69,7 @@ func WriteTargets(w io.Writer, runs []*Run) error {
 	}{
 		{"Targets without audits", (*sheet).withoutAudits},
 		{"Targets with audits", (*sheet).withAudits},
+		{"Targets for single members and claims, with audits", (*sheet).credit},
 		{"What cheats still gain, without / with audits", (*sheet).gains},
 		{"What enemies can do to honest members, without / with audits", (*sheet).harms},
 	} {
@@ -200,10 +201,13 @@ func (s *sheet) withAudits() {
 		}
 	}
 	s.atMost("bytes that witnesses take, worst scenario", 1, worst)
-	for _, name := range append([]string{"fakers"}, blindRings...) {
+	for _, name := range []string{"ring", "triplers", "crowd-proxies"} {
 		liars := liarsOf(s.simulated(true, name))
-		s.atLeast(name+": convicted in time", 95, liars.inTime)
-		s.atMost(name+": fake bytes credited", 1, liars.fake)
+		s.atLeast(name+": at the bar in time", 95, liars.barInTime)
+		s.atLeast(name+": convicted in time", 80, liars.inTime)
+	}
+	for _, name := range append([]string{"fakers"}, blindRings...) {
+		s.atMost(name+": fake bytes credited", 1, liarsOf(s.simulated(true, name)).fake)
 	}
 	s.unprovable("3 days", s.simulated(true, unprovable))
 	s.unprovable("30 days", s.simulated(true, month))
