@@ -15,6 +15,8 @@ const (
 	AuditWatch AuditKind = "watch"
 	// AuditTrial is a closed audit: one request, of a secret length, to one member.
 	AuditTrial AuditKind = "trial"
+	// AuditEnclosure sends no witness. Its Seed draws, for each interval, whether a seeder is shown the leechers.
+	AuditEnclosure AuditKind = "enclosure"
 	// AuditProbe is a serving audit that measures how fast the member can send.
 	AuditProbe AuditKind = "probe"
 	// AuditClosed is the closed audit of feature level 1, which takes whole pieces.

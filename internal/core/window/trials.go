@@ -27,6 +27,7 @@ type closedAudits struct {
 	subjects []*subject // in order of member
 	// unreported lists the trials that went missing for lack of a report, until the horizon.
 	unreported []evidence.MissingReport
+	drawn      []*drawn
 
 	open []*subject // those with a trial, in no order; no part of a snapshot
 }
@@ -34,6 +35,7 @@ type closedAudits struct {
 func (ca *closedAudits) Code(c *codec.Coder) {
 	codePointers(c, &ca.subjects)
 	codec.Slice(c, &ca.unreported)
+	codePointers(c, &ca.drawn)
 	if c.Decoding() && c.Err() == nil {
 		ca.open = slices.DeleteFunc(slices.Clone(ca.subjects), func(s *subject) bool { return s.trial == nil })
 	}
@@ -125,7 +127,7 @@ func (b *Book) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, cl
 	t := &trial{Assignment: *a}
 	s.number, t.FromMs = a.Number, clock.NowMs
 	s.keptUntilMs = max(s.keptUntilMs, clock.NowMs+2*policy.TrialIntervalMs())
-	if peer == nil || s.trial != nil || len(b.closed.open) >= trialsMax || b.Audited(a.Member) || b.Watched() {
+	if peer == nil || s.trial != nil || len(b.closed.open) >= trialsMax || b.Audited(a.Member) || b.Draws(a.Member) || b.Watched() {
 		b.addTrial(new(t.result(evidence.TrialDiscarded, clock.NowMs, policy)), clock, policy)
 		return false, false
 	}
@@ -277,6 +279,7 @@ func (b *Book) ExpireTrials(nowMs, cutoffMs int64) {
 	ca := &b.closed
 	ca.subjects = snug(slices.DeleteFunc(ca.subjects, func(s *subject) bool { return s.trial == nil && s.keptUntilMs <= nowMs }))
 	ca.unreported = snug(slices.DeleteFunc(ca.unreported, func(m evidence.MissingReport) bool { return m.ToMs < cutoffMs }))
+	ca.drawn = snug(slices.DeleteFunc(ca.drawn, func(d *drawn) bool { return d.ToMs < cutoffMs }))
 	ca.open = snug(ca.open)
 }
 

@@ -136,6 +136,9 @@ func (c *collector) simulate(
 		c.member(id).BarAtMs = atMs
 	}
 	results, err := engine.Finish()
+	if err == nil {
+		err = c.readEnclosures(engine)
+	}
 	return outcome.Members, results, err
 }
 

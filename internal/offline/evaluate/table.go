@@ -71,6 +71,9 @@ func WriteTables(w io.Writer, runs []*Run) error {
 	if err := claimTable(bySubject(runs)).write(w, "Single members and claims"); err != nil {
 		return err
 	}
+	if err := writeEnclosures(w, bySubject(runs)); err != nil {
+		return err
+	}
 	return rules.write(w, "Beside two simple rules")
 }
 

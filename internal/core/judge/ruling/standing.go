@@ -3,6 +3,8 @@
 // Version 1 replays through this code, so its behaviour is as frozen as that version's.
 package ruling
 
+import "github.com/lanternhold/lanternhold/internal/core/model"
+
 // Standing is where a member stands. Its text form is its name.
 type Standing uint8
 
@@ -36,4 +38,14 @@ type Evidence struct {
 	Wins   int   `json:"wins"`
 	Losses int   `json:"losses"`
 	Passed int64 `json:"passed"`
+	// Enclosures is nil until a drawn enclosure has shown an excess.
+	Enclosures *Enclosures `json:"drawn_enclosures,omitempty"`
+}
+
+// Enclosures sums up a member's drawn enclosures.
+type Enclosures struct {
+	Confidence float64          `json:"confidence" help:"One less the chance that an honest member ever gets this far, if none of the leechers is its enemy and its client serves no outside peer because it is shown leechers. It never convicts."`
+	Open       int64            `json:"open" help:"Intervals in which it was shown leechers, and claimed more than all that they lacked."`
+	Closed     int64            `json:"closed" help:"Intervals in which it was kept from them, and claimed much all the same."`
+	Leechers   []model.MemberID `json:"leechers" help:"The accounts that could see those draws."`
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
+	"github.com/lanternhold/lanternhold/internal/core/judge/v2/enclosure"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
 )
@@ -49,6 +50,7 @@ type State struct {
 	hosts      hosts
 	freeCopies freeCopies
 	takers     takers
+	enclosures enclosure.Record
 	referral   ruling.Referral
 }
 
@@ -59,6 +61,7 @@ func (r *Record) Code(c *codec.Coder) {
 	r.speed.Code(c)
 	r.allowance.code(c, r.Judged)
 	r.guilt.Code(c)
+	r.enclosures.Code(c)
 	codec.Int(c, &r.forgivenMs)
 	r.backing.code(c, r.Judged)
 	r.streak.Code(c)

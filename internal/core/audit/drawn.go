@@ -1,0 +1,26 @@
+package audit
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+// drawnIntervals is the length of a series of drawn enclosures. Other audits of the member in
+// that swarm wait for it.
+const drawnIntervals = 8
+
+// wantsDrawn reports whether real leechers should take the witness's place: the member is suspect,
+// and its trials in a swarm that still draws leechers have shown nothing.
+func (r *round) wantsDrawn(t *target, c *torrent.Candidate) bool {
+	file := r.torrents[c.InfoHash]
+	return t.Standing == judge.Suspect && !t.Usable && file != nil && file.IsPrivate() && c.Trials.Settled() && r.canEnclose(c)
+}
+
+func (r *round) assignDrawn(c *torrent.Candidate) {
+	r.posted[posting{infoHash: c.InfoHash, member: c.Member}] = true
+	r.assignments = append(r.assignments, model.Assignment{
+		ID: 1 + r.Random.Uint64N(model.AssignmentIDMax), Kind: model.AuditEnclosure, InfoHash: c.InfoHash, Member: c.Member,
+		Period: model.Period{FromMs: r.nowMs, ToMs: r.nowMs + drawnIntervals*r.policy.IntervalMs}, Seed: r.Random.Uint64N(model.AssignmentIDMax),
+	})
+}
