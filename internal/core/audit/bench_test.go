@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -23,7 +24,10 @@ const (
 	cheatOneIn                                              = 50
 )
 
-var largeLayout = machine.Layout{TorrentShards: 12, MemberShards: 4}
+var (
+	largeLayout  = machine.Layout{TorrentShards: 12, MemberShards: 4}
+	sweepingTick = torrent.Tick.Encode(&torrent.TickRequest{Served: true})
+)
 
 // cost is what the calls of one operation took on their state machines' loops.
 type cost struct {
@@ -43,6 +47,9 @@ type largeSite struct {
 func (s *largeSite) note(sort string, group machine.Group, request []byte, began time.Time) {
 	took, kind := time.Since(began), map[machine.Kind]string{machine.KindTorrent: "torrent", machine.KindMember: "member"}[group.Kind()]
 	name := fmt.Sprintf("%9s %7s %2d", kind, sort, request[0])
+	if bytes.Equal(request, sweepingTick) {
+		name += ", a round's sweep at once"
+	}
 	if s.costs[name] == nil {
 		s.costs[name] = new(cost)
 	}
@@ -120,7 +127,7 @@ func (s *largeSite) announce(round int) {
 	}
 }
 
-// runHost polls for a host's tasks, and does each trial at once.
+// runHost polls for a host's tasks, and does each at once.
 func (s *largeSite) runHost(id model.MachineID) {
 	post := model.Post{Name: "w", Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, byte(id)}), 7000)}
 	s.must(directory.RenewLease.Call(s, machine.Directory, &directory.LeaseRequest{
@@ -129,7 +136,13 @@ func (s *largeSite) runHost(id model.MachineID) {
 	for _, group := range largeLayout.TorrentGroups() {
 		tasks, err := torrent.Errands.Call(s, group, &torrent.ErrandsRequest{Machine: id})
 		s.must(nil, err)
-		for _, task := range slices.DeleteFunc(tasks, func(task model.Errand) bool { return task.Kind != model.AuditTrial }) {
+		for _, task := range tasks {
+			if task.Kind != model.AuditTrial {
+				report := model.WitnessReport{Seq: 1, Period: model.Period{FromMs: task.FromMs, ToMs: s.nowMs}, Final: true}
+				report.Peers = []model.Sighting{{Addr: post.Addr, Received: task.TakeBytes}}
+				s.must(torrent.Witness.Call(s, group, &torrent.WitnessEvents{{Machine: id, Witness: "w", InfoHash: task.InfoHash, Report: &report}}))
+				continue
+			}
 			uploaded, factor := s.uploaded[task.Member], int64(1)
 			if task.Member%cheatOneIn == 0 {
 				factor = 3

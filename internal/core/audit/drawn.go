@@ -14,7 +14,7 @@ const drawnIntervals = 8
 // and its trials in a swarm that still draws leechers have shown nothing.
 func (r *round) wantsDrawn(t *target, c *torrent.Candidate) bool {
 	file := r.torrents[c.InfoHash]
-	return t.Standing == judge.Suspect && !t.Usable && file != nil && file.IsPrivate() && c.Trials.Settled() && r.canEnclose(c)
+	return t.Standing == judge.Suspect && !t.Usable && file != nil && file.IsPrivate() && c.Trials.Settled() && !c.InStorm && r.canEnclose(c)
 }
 
 func (r *round) assignDrawn(c *torrent.Candidate) {

@@ -81,6 +81,9 @@ func (r *round) proposeAudits(t *target) {
 		switch {
 		case c.Audited:
 			room--
+		case !servingFirst && r.wantsDrawn(t, c):
+			r.assignDrawn(c)
+			room--
 		case trials > 0 && !servingFirst && r.wantsTrial(t, c, enclosed):
 			r.proposeTrial(t, c, enclosed)
 			trials, room = trials-1, room-1

@@ -205,14 +205,15 @@ type Trial struct {
 	// Disturbed is set when another leecher was in the swarm during Period.
 	Disturbed bool
 	TrialResult
+	// Leechers belongs to a drawn enclosure.
+	Leechers []model.MemberID
 }
 
 // Code implements codec.Value.
 func (t *Trial) Code(c *codec.Coder) {
 	codec.Uint(c, &t.Assignment)
 	codec.String(c, &t.Kind)
-	if t.Kind == model.AuditTrial {
-		t.codeResult(c)
+	if coded := t.codeShort(c); coded {
 		return
 	}
 	t.Member.Code(c)

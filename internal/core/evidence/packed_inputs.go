@@ -154,8 +154,7 @@ func (t *Trial) pack(b *codec.Bits, windowStartMs int64) {
 	if !codec.Guess(b, &t.Kind, model.AuditClosed) {
 		codec.String(b.Coder, &t.Kind)
 	}
-	if t.Kind == model.AuditTrial {
-		t.codeResult(b.Coder)
+	if coded := t.codeShort(b.Coder); coded {
 		return
 	}
 	codec.Small(b, &t.Member, memberOrder)

@@ -16,7 +16,7 @@ const dialMax = 50
 func checkAssignment(a *model.Assignment, nowMs int64, policy *model.Policy) error {
 	kinds := []model.AuditKind{model.AuditWatch, model.AuditClosed, model.AuditServing, model.AuditPossession}
 	if policy.Has(model.Level2) {
-		kinds = append(kinds, model.AuditTrial, model.AuditProbe)
+		kinds = append(kinds, model.AuditTrial, model.AuditEnclosure, model.AuditProbe)
 	}
 	switch {
 	case a.ID == 0:
@@ -25,6 +25,8 @@ func checkAssignment(a *model.Assignment, nowMs int64, policy *model.Policy) err
 		return machine.Refuse(machine.Invalid, "kind must be one of %v", kinds)
 	case (a.Member == 0) != (a.Kind == model.AuditWatch):
 		return machine.Refuse(machine.Invalid, "member must be set, unless kind is watch")
+	case a.Kind == model.AuditEnclosure && a.ToMs <= nowMs+model.DayMs*7:
+		return nil
 	case a.Witness == "" || len(a.Witness) > model.WitnessNameBytesMax:
 		return machine.Refuse(machine.Invalid, "witness must be a name of 1 to %d bytes", model.WitnessNameBytesMax)
 	case a.ToMs > nowMs+7*model.DayMs:
@@ -52,8 +54,8 @@ func (s *Shard) assign(_ machine.Stamp, assignments *Assignments) (AssignmentIDs
 	var held AssignmentIDs
 	for i := range *assignments {
 		a := &(*assignments)[i]
-		if a.Kind == model.AuditTrial {
-			if stands := s.assignTrial(a); stands {
+		if assign := s.sessionless(a.Kind); assign != nil {
+			if stands := assign(a); stands {
 				held = append(held, a.ID)
 			}
 			continue
@@ -72,6 +74,17 @@ func (s *Shard) assign(_ machine.Stamp, assignments *Assignments) (AssignmentIDs
 		held = append(held, a.ID)
 	}
 	return held, nil
+}
+
+// sessionless returns how to record an audit that opens no witness session, or nil.
+func (s *Shard) sessionless(kind model.AuditKind) func(*model.Assignment) bool {
+	if kind == model.AuditTrial {
+		return s.assignTrial
+	}
+	if kind == model.AuditEnclosure {
+		return s.assignDrawn
+	}
+	return nil
 }
 
 func (s *Shard) scene(sw *swarm, member model.MemberID) *window.Scene {

@@ -204,7 +204,7 @@ func (s *Shard) candidate(sw *swarm, member model.MemberID) (Candidate, bool) {
 		SwarmAtMs: sw.firstAtMs, HeardAtMs: latest.heardAtMs, RoseAtMs: counted.ChangedAtMs(),
 		Uploaded: uploaded, Left: counted.Left(), Seeds: latest.role == roleSeeder,
 		Swarm: sw.counts(), Contested: book.Contested(member, s.scene(sw, member)),
-		Audited: book.Audited(member) || book.OnTrial(member), Enclosed: book.Encloses(member), Watched: book.Watched(),
+		Audited: book.Audited(member) || book.OnTrial(member) || book.Draws(member), Enclosed: book.Encloses(member), Watched: book.Watched(),
 		InStorm: sw.storm != nil,
 		Trials:  book.TrialHistory(member), Audits: book.AuditHistory(member),
 	}, true

@@ -145,6 +145,9 @@ func (s *Shard) hear(sw *swarm, self int32, a *model.Announce, heard window.Hear
 	if sw.watched {
 		sw.book.Hear(heard, s.clock.NowMs)
 	}
+	if sw.book != nil {
+		s.hearDrawn(sw, self, a, heard)
+	}
 	if sw.book == nil || !sw.book.Tries(a.Member, s.clock.NowMs) {
 		return
 	}
