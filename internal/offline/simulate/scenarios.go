@@ -45,7 +45,7 @@ func likeRecording(name, about string, slots ...int) Scenario {
 
 // Scenarios lists every named scenario.
 func Scenarios() []Scenario {
-	return []Scenario{
+	return slices.Concat([]Scenario{
 		inCommunity("ordinary", "honest members with stock clients"),
 
 		inCommunity("seedbox", "10 Gbit/s seeders among slow peers", seedboxes),
@@ -107,6 +107,26 @@ func Scenarios() []Scenario {
 
 		inCommunity("spoilers", "a new account claims a thousand times its upload in each release", spoilers),
 		inCommunity("deniers", "members who hide both their downloads and their left", deniers),
+	}, victimScenarios(), []Scenario{
+		inCommunity("surge", "a storm in the middle of the community's life", surge),
+		inStorm("storm-clean", "60,000 honest newcomers join one torrent, over a faulty network"),
+		inStorm("storm", "the same with inflaters and fakers among them", stormCheats),
+		inStorm("storm-harsh", "the same, where 45% are unconnectable and a quarter leave on finishing", harsh, stormCheats),
+		inStorm("storm-unwatched", "the harsh storm with no witness online", harsh, stormCheats, unwatched),
+		inStorm("storm-small", "the harsh storm, with cheats who inflate 1.5 to 3 times", harsh, smallInflaters),
+		inStorm("storm-throttled", "the harsh storm, with cheats who throttle a fast line and claim three copies", harsh, throttlers),
+		{
+			Name: "real-bytes", About: "the recipe of `lanternhold swarm`, 360 times slower",
+			Members: 1000, DurationMs: 3 * day, IntervalMs: 30 * minute, stage: realBytes, alone: true,
+		},
+		likeRecording("recorded-a", "the swarms of recorded set a, with 2 to 8 slots", 2, 4, 4, 8),
+		likeRecording("recorded-c", "the swarms of recorded set c, with 4 slots or more", 4, 8, 20, linksMax),
+	})
+}
+
+// victimScenarios test the closed audit, nearly all by trying to have honest members convicted.
+func victimScenarios() []Scenario {
+	return []Scenario{
 		inCommunity("probed", "seeders whose enemies find out when a trial runs, and download", probedSeeders),
 		inCommunity("guessed", "the same, where the enemy takes a guess at the draw", guessedSeeders),
 		inCommunity("censored", "seeders whose enemies try to have unfavourable trials discarded", censoredSeeders),
@@ -123,20 +143,6 @@ func Scenarios() []Scenario {
 		inCommunity("split-route", "cross-seeders whose announces and peers use different addresses", splitRoutes),
 		inCommunity("stalled", "members whose data to witnesses is dropped on the way", stalledPaths),
 		inCommunity("silent-host", "a witness machine that never reports a trial", silentHost),
-
-		inCommunity("surge", "a storm in the middle of the community's life", surge),
-		inStorm("storm-clean", "60,000 honest newcomers join one torrent, over a faulty network"),
-		inStorm("storm", "the same with inflaters and fakers among them", stormCheats),
-		inStorm("storm-harsh", "the same, where 45% are unconnectable and a quarter leave on finishing", harsh, stormCheats),
-		inStorm("storm-unwatched", "the harsh storm with no witness online", harsh, stormCheats, unwatched),
-		inStorm("storm-small", "the harsh storm, with cheats who inflate 1.5 to 3 times", harsh, smallInflaters),
-		inStorm("storm-throttled", "the harsh storm, with cheats who throttle a fast line and claim three copies", harsh, throttlers),
-		{
-			Name: "real-bytes", About: "the recipe of `lanternhold swarm`, 360 times slower",
-			Members: 1000, DurationMs: 3 * day, IntervalMs: 30 * minute, stage: realBytes, alone: true,
-		},
-		likeRecording("recorded-a", "the swarms of recorded set a, with 2 to 8 slots", 2, 4, 4, 8),
-		likeRecording("recorded-c", "the swarms of recorded set c, with 4 slots or more", 4, 8, 20, linksMax),
 	}
 }
 

@@ -105,7 +105,7 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Slice(c, &r.waiting)
 	codec.Slice(c, &r.multiples)
 	codec.SliceOf(c, &r.armed, codec.Uint[swarmKey])
-	r.stake.code(c)
+	r.codeBets(c)
 	codec.Int(c, &r.otherAtMs)
 }
 

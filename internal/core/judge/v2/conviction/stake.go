@@ -62,7 +62,7 @@ type stake struct {
 	logValue exact.Fixed
 }
 
-func (s *stake) code(c *codec.Coder) {
+func (s *stake) codeBets(c *codec.Coder) {
 	codec.Slice(c, &s.bets)
 	codec.Uint(c, &s.dropped)
 	codec.Uint(c, &s.status)
