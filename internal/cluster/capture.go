@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
@@ -15,6 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 type stampValue machine.Stamp
@@ -37,8 +39,12 @@ func (n *Node) State(group machine.Group, w io.Writer) (last machine.Stamp, err 
 
 // PackState writes what State does.
 func PackState(w io.Writer, last machine.Stamp, snapshot []byte) error {
+	return packState(w, last, func(w io.Writer) error { return disk.WriteRecord(w, snapshot) })
+}
+
+func packState(w io.Writer, last machine.Stamp, writeSnapshot func(io.Writer) error) error {
 	return disk.Pack(w, func(w io.Writer) error {
-		return errors.Join(disk.WriteRecord(w, codec.Encode((*stampValue)(&last))), disk.WriteRecord(w, snapshot))
+		return errors.Join(disk.WriteRecord(w, codec.Encode((*stampValue)(&last))), writeSnapshot(w))
 	})
 }
 
@@ -112,10 +118,10 @@ func (e *engine) writePart(request *transfer.Request, w io.Writer) error {
 		return transfer.WriteHistory(w, request, e.groups[group].archive)
 	}
 	var last machine.Stamp
-	var snapshot []byte
+	var pieces iter.Seq[[]byte]
 	inspected := make(chan struct{})
 	e.inbox.post(func() {
-		e.host.Inspect(group, func(m machine.Machine, stamp machine.Stamp) { last, snapshot = stamp, m.Snapshot(nil) })
+		e.host.Inspect(group, func(m machine.Machine, stamp machine.Stamp) { last, pieces = stamp, machine.Freeze(m) })
 		e.groups[group].jobs.push(job{work: func() { close(inspected) }})
 	})
 	select {
@@ -126,5 +132,13 @@ func (e *engine) writePart(request *transfer.Request, w io.Writer) error {
 	if last.Index == 0 {
 		return errors.New("this node no longer holds the group")
 	}
-	return PackState(w, last, snapshot)
+	// The record begins with its length, so the pieces are gathered. That comes before the
+	// first write, because a slow reader would keep the machine frozen.
+	var snapshot disk.Gathered
+	var encoding yield.Job
+	for piece := range e.groups[group].interleave(pieces) {
+		snapshot.Add(piece)
+		encoding.Yield()
+	}
+	return packState(w, last, snapshot.WriteRecord)
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/cluster"
+	"github.com/lanternhold/lanternhold/internal/cluster/pagefile"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -133,10 +134,14 @@ func (n *node) join() error {
 	}
 	c.Logger, c.Metrics, c.DirectoryLease = n.logger, n.metrics, frontend.LeaseTime
 	newMachine := pipeline.Machines(n.layout, n.settings.Cluster.Policy())
+	pages := pagefile.New(n.settings.DataDir, n.logger)
 	n.cluster, err = cluster.Start(c, func(group machine.Group, archive machine.Archive) machine.Machine {
 		m := newMachine(group, archive)
 		if local, ok := m.(*directory.Directory); ok {
 			n.directory = local
+		}
+		if paged, ok := m.(machine.Paged); ok {
+			paged.UsePages(pages)
 		}
 		return m
 	})

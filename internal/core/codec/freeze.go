@@ -113,3 +113,15 @@ func SettledBytes(c *Coder, v *[]byte) {
 	bytes := *v
 	c.putOff(len(bytes), pieceBytesMax, func(c *Coder, from, to int) { Fixed(c, bytes[from:to]) })
 }
+
+// Lazy encodes a number of large items that never change, each of which a Freezer makes
+// a piece of its own. To decode them, read their Len and then each.
+func Lazy(c *Coder, items int, encode func(c *Coder, item int)) {
+	if c.later != nil {
+		c.putOff(items, 1, func(c *Coder, item, _ int) { encode(c, item) })
+		return
+	}
+	for item := range Len(c, items) {
+		encode(c, item)
+	}
+}

@@ -68,6 +68,9 @@ func (s Summary) Left() int64 { return s.left }
 // Stopped reports whether the current run has sent its stopped.
 func (r *Record) Stopped() bool { return r.counter.is(stopped) }
 
+// HoldsEndpoints reports whether r remembers where announces came from.
+func (r *Record) HoldsEndpoints() bool { return r.split != nil }
+
 // Blank reports whether no announce that the record remembers had a byte, so that
 // forgetting it can count nothing twice.
 func (r *Record) Blank() bool {
@@ -138,6 +141,8 @@ type report struct {
 	key   uint32
 	// moved says that it comes from another address or port than the peer's last.
 	moved bool
+	// elsewhere is moved, or from a further address family.
+	elsewhere bool
 	// knownOnDisk says that its client is one whose downloaded is what it has on the disk.
 	knownOnDisk bool
 	recollection
@@ -194,7 +199,7 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 		r.gaps = nil // the marks are about to move without them
 		r.history.expire(at.HorizonAtMs)
 		x.recollection = r.history.recall(&x, a, r.counter.asksAboutKey(&x))
-		x.moved = moved(a.Addr, at.Endpoints)
+		x.moved, x.elsewhere = moved(a.Addr, at.Endpoints)
 		read = r.observeEitherWay(&x, a.Addr, at)
 		if read.novel || x.fading {
 			r.history.add(&x)

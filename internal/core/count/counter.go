@@ -166,7 +166,7 @@ func (c *counter) start(x *report, seen, newKey bool) reading {
 	}
 	// A client with a key for each address may be late with the start of one of them.
 	straggler := c.mayStraggle(x)
-	certain := newKey && (!straggler || x.event == model.EventStarted && !x.moved && !c.is(manyKeys))
+	certain := newKey && (!straggler || x.event == model.EventStarted && !x.elsewhere && !c.is(manyKeys))
 	if certain && !c.is(manyKeys) {
 		twin := c.is(armed) && x.nowMs-c.armedAtMs <= x.graceMs
 		c.open(x)

@@ -59,15 +59,16 @@ func (c *client) hear(addr netip.AddrPort, nowMs int64) {
 	}
 }
 
-// moved reports whether addr is none of the known endpoints, nor a second address family for them.
-func moved(addr netip.AddrPort, known []netip.AddrPort) bool {
+// moved compares addr with the known endpoints, for the fields of report.
+func moved(addr netip.AddrPort, known []netip.AddrPort) (moved, elsewhere bool) {
 	ip := addr.Addr().Unmap()
 	for _, other := range known {
 		if other.Addr().Is4() == ip.Is4() {
-			return other.Addr() != ip || other.Port() != addr.Port()
+			moved = other.Addr() != ip || other.Port() != addr.Port()
+			return moved, moved
 		}
 	}
-	return len(known) > 0 && known[0].Port() != addr.Port()
+	return len(known) > 0 && known[0].Port() != addr.Port(), len(known) > 0
 }
 
 // observeEitherWay reads x as one client's and, if there is cause, as one of several.
@@ -87,7 +88,7 @@ func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) r
 	}
 	one := r.counter.observe(x)
 	s := r.split
-	if s == nil {
+	if s == nil || one.age != Repeated && x.seen && !s.knows(addr) && !r.counter.startsAfresh(x) {
 		return one
 	}
 	self := s.clientOf(x, addr, at)
@@ -105,10 +106,7 @@ func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) r
 	read.novel = read.novel || one.novel
 	read.rise = s.settle()
 	if agreed {
-		if s.refutations >= refutationsMin || s.surplusOfOne != (amounts{}) {
-			r.counter = self.counter
-		}
-		r.split = nil
+		r.join(self)
 	}
 	return read
 }
@@ -118,6 +116,14 @@ func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) r
 func (r *Record) replaysOldKey(x *report) bool {
 	return x.seen && x.keyKnown && r.counter.is(keyed) && x.key != r.counter.key &&
 		(r.split == nil || !slices.ContainsFunc(r.split.clients, func(c client) bool { return c.key == x.key }))
+}
+
+// join ends the second reading, which has come down to one client. The reading that was counted goes on.
+func (r *Record) join(last *client) {
+	if r.split.refutations >= refutationsMin || r.split.surplusOfOne != (amounts{}) {
+		r.counter = last.counter
+	}
+	r.split = nil
 }
 
 // settle returns what both readings agree is not yet counted.
@@ -134,7 +140,7 @@ func (s *split) settle() amounts {
 // as one client with two addresses does.
 func (s *split) agrees(self *client, x *report) bool {
 	for i := range s.clients {
-		if other := &s.clients[i]; other != self && x.up > 0 && x.amounts == other.marks && x.left == other.left {
+		if other := &s.clients[i]; other != self && x.up > 0 && !x.below(self.marks) && x.amounts == other.marks && x.left == other.left {
 			self.marks = x.amounts
 			return true
 		}
@@ -146,7 +152,7 @@ func (s *split) agrees(self *client, x *report) bool {
 func (r *Record) fork(x *report, addr netip.AddrPort, at *Arrival) {
 	c := &r.counter
 	fresh := c.startsAfresh(x)
-	if c.is(stopped) || x.seen && !fresh {
+	if c.is(stopped) && !c.is(armed) || !fresh && (x.seen || c.is(stopped) || c.is(armed) && x.below(c.marks)) {
 		return
 	}
 	var unsure bool
@@ -188,8 +194,13 @@ func (r *Record) prune(x *report, at *Arrival) {
 		s.clients[i].forget(x, at.HorizonAtMs)
 	}
 	if len(s.clients) == 1 {
-		r.counter, r.split = s.clients[0].counter, nil
+		r.join(&s.clients[0])
 	}
+}
+
+func (s *split) knows(addr netip.AddrPort) bool {
+	endpoint := hashEndpoint(addr)
+	return slices.ContainsFunc(s.clients, func(c client) bool { return slices.Contains(c.endpoints[:], endpoint) })
 }
 
 func (s *split) stalest() (stalest int) {

@@ -23,8 +23,11 @@ func (r *Record) Continues(a *model.Announce) bool {
 	return a.Event == model.EventStopped || !r.Stopped() && !counters.below(r.counter.marks)
 }
 
-// Settle says that no announce of r's peer was sent before its first.
-func (r *Record) Settle() { r.counter.floor = r.counter.marks }
+// Settle says that the first announce of r's peer ended another record's run. So none was
+// sent before it, and r is the later of the two.
+func (r *Record) Settle() {
+	r.counter.floor, r.counter.changedAtMs = r.counter.marks, r.counter.changedAtMs+1
+}
 
 // Precedes reports whether a, a stopped under next's peer id, is best read as the end of
 // r's run: next has only just begun, and that reading counts less.

@@ -65,9 +65,7 @@ func (s *Shard) announce(sw *swarm, a *model.Announce) int32 {
 		return s.meet(sw, a)
 	}
 	self = s.resolve(sw, self)
-	if s.accepts(sw, &sw.peers[self], a) {
-		s.update(sw, s.overtakenRun(sw, self, a), a)
-	}
+	s.continueWith(sw, self, a)
 	return self
 }
 
@@ -103,17 +101,18 @@ func (s *Shard) admit(sw *swarm, a *model.Announce, latest int32) int32 {
 	if latest != noPeer {
 		before = s.counted(&sw.peers[latest])
 	}
+	snatch := s.snatchesAtFirst(sw, a, latest)
 	self := s.recordFor(sw, a)
 	if a.Left > 0 && latest == noPeer && !a.CountOnly && (a.Event != model.EventStopped || !s.policy.Has(model.Level2)) {
 		sw.newLeechers++
 	}
-	s.join(sw, self, a, before)
+	s.join(sw, self, a, before, snatch)
 	return self
 }
 
 // join applies a peer's first announce, which counts nothing. before is where the member's
 // previous peer stood.
-func (s *Shard) join(sw *swarm, self int32, a *model.Announce, before count.Summary) {
+func (s *Shard) join(sw *swarm, self int32, a *model.Announce, before count.Summary, snatch bool) {
 	nowMs, p := s.clock.NowMs, sw.edit(self)
 	s.noteEndpoint(sw, nil, a)
 	sw.hear(self, a.Addr, 0, window.ListedMs(&s.policy))
@@ -123,7 +122,7 @@ func (s *Shard) join(sw *swarm, self int32, a *model.Announce, before count.Summ
 		claim.Joined, claim.LeftBefore = true, cmp.Or(before.Left(), a.Left)
 		s.book(sw, p, &claim)
 	}
-	if s.snatchesAtFirst(sw, a, before) {
+	if snatch {
 		s.queueUsage(sw, p, a, count.Outcome{}, true)
 	}
 	s.hear(sw, self, a, window.Heard{Member: a.Member, Leecher: p.role == roleLeecher})

@@ -92,7 +92,10 @@ func (s *Shard) convertCounters() {
 		for i := range sw.peers {
 			p := &sw.peers[i]
 			export := old.memory.Export(old.at(p))
-			if p.counted = 0; p.role != roleAlias {
+			p.counted = 0
+			if p.role == roleAlias {
+				sw.peers[p.place].flags |= flagAliased
+			} else {
 				s.counters.write(p, new(count.FromV1(&export, &p.id, s.clock.NowMs, s.policy.GraceMs())))
 			}
 		}

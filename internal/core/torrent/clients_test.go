@@ -205,6 +205,8 @@ func (c *client) live(announces int) {
 
 // move changes the client's address, and returns the event with which it says so.
 func (c *client) move() model.Event {
+	// A new key from a new address, so soon after bytes, may be that address's own key.
+	c.ambiguous = c.ambiguous || c.keyPerRun && c.periodMs < usualGraceMs
 	ip := c.addr.Addr().As4()
 	binary.BigEndian.PutUint16(ip[2:], uint16(c.random.Uint32()))
 	if c.addr = netip.AddrPortFrom(netip.AddrFrom4(ip), c.addr.Port()); !c.announcesMoves {

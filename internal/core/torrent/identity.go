@@ -91,8 +91,13 @@ func (s *Shard) predecessor(sw *swarm, a *model.Announce, r *count.Record) int32
 // meet applies the announce of an unknown peer id, and returns the index of its record.
 // It returns noPeer for one that is refused and continues no run.
 func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
-	if former := s.formerRecord(sw, a); former != noPeer && !a.CountOnly {
-		return s.returnTo(sw, former, a)
+	if former := s.formerRecord(sw, a); former != noPeer {
+		s.returnTo(sw, former, a)
+		return former
+	}
+	if self := s.recall(sw, a); self != noPeer {
+		s.continueWith(sw, self, a)
+		return self
 	}
 	var earlier count.Record
 	previous := s.predecessor(sw, a, &earlier)
@@ -106,12 +111,20 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 		return self
 	case continues && s.hasRoom(sw, a.Member):
 		s.resolve(sw, s.addAlias(sw, a, previous))
+		sw.edit(previous).flags |= flagAliased
 		s.update(sw, previous, a)
 		return previous
 	case a.CountOnly:
 		return noPeer
 	}
 	return s.admit(sw, a, sw.latestOf(a.Member))
+}
+
+// continueWith applies the announce of a known peer, if it may speak for it.
+func (s *Shard) continueWith(sw *swarm, self int32, a *model.Announce) {
+	if s.accepts(sw, &sw.peers[self], a) {
+		s.update(sw, s.overtakenRun(sw, self, a), a)
+	}
 }
 
 // overtakenRun returns the record whose run a ends, if a is a stopped that the started

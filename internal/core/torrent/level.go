@@ -7,6 +7,7 @@ func (s *Shard) codeLevel2(c *codec.Coder) {
 	codec.Slice(c, &s.hosts)
 	codec.Int(c, &s.assignedAtMs)
 	s.lastUnlisting.Code(c)
+	s.retired.Code(c)
 }
 
 // codeLevel2 codes the swarm's fields that feature level 1 lacks. A book and its

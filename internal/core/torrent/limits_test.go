@@ -239,12 +239,12 @@ func TestASeedboxPastItsQuotaIsStillCounted(t *testing.T) {
 			r.mustAnnounce(&sent[i])
 		}
 	}
-	for i := range sent {
-		r.mustAnnounce(&sent[i])
-	}
 	stats := call(r, torrent.ReadStats, codec.Empty{})
 	if stats.PeerRecords > torrents+torrent.SpareRecordsMax/10 || stats.Seeders != torrents {
 		t.Errorf("%d records, of which %d are listed", stats.PeerRecords, stats.Seeders)
+	}
+	for i := range sent {
+		r.mustAnnounce(&sent[i])
 	}
 	if uploaded := r.totals().uploaded; uploaded != 1000*torrents*restarts {
 		t.Errorf("counted %d bytes, want %d", uploaded, 1000*torrents*restarts)

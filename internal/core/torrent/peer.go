@@ -48,6 +48,8 @@ const (
 	flagReplaced             // was unlisted by another peer of its member at the same endpoint
 	flagCutOff               // was unlisted because its member lost its access
 	flagReassigned           // has held other peer ids
+	flagRecalled             // has come back from the cold log
+	flagAliased              // has an alias, from feature level 2
 )
 
 const noPeer = -1

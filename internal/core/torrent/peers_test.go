@@ -1,12 +1,14 @@
 package torrent_test
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -76,7 +78,7 @@ func (r *rig) shownTo(addr netip.AddrPort) ([]netip.AddrPort, model.Counts) {
 	return slices.SortedFunc(slices.Values(listed(&reply)), netip.AddrPort.Compare), reply.Counts
 }
 
-func TestARestartedClientIsListedOnceAndLeavesNoRecordsBehind(t *testing.T) {
+func TestARestartedClientIsListedOnce(t *testing.T) {
 	r, a := newRig(t, usualIntervalMs), seeder(1, 1)
 	for id := range 5 {
 		a.PeerID[19] = byte(id)
@@ -84,12 +86,6 @@ func TestARestartedClientIsListedOnceAndLeavesNoRecordsBehind(t *testing.T) {
 	}
 	if shown, counts := r.shownTo(addrOf(9)); len(shown) != 1 || counts.Seeders != 1 {
 		t.Errorf("listed as %v, with %d seeders", shown, counts.Seeders)
-	}
-	for a.Event = model.EventNone; r.nowMs < epochMs+4*usualIntervalMs; r.pass(usualIntervalMs) {
-		r.mustAnnounce(a)
-	}
-	if records := call(r, torrent.ReadStats, codec.Empty{}).PeerRecords; records != 1 {
-		t.Errorf("%d records are left", records)
 	}
 }
 
@@ -152,5 +148,53 @@ func TestTheSwitchToLevel2KeepsTotalsExact(t *testing.T) {
 		if got.exceeds(want) || want.exceeds(got) {
 			t.Errorf("seed %d, %s: counted %v, want %v", seed, h.name, got, want)
 		}
+	}
+}
+
+type countedPages struct{ kept int }
+
+func (c *countedPages) Keep(bytes []byte) machine.Page {
+	c.kept++
+	return machine.MemoryPages{}.Keep(bytes)
+}
+
+// Ended peers leave the heap, hold no address or peer id, and still know their replays.
+func TestRetiredRecordsKeepCountingExact(t *testing.T) {
+	const members, restarts = 300, 12
+	r, pages := newRig(t, usualIntervalMs), new(countedPages)
+	r.shard.UsePages(pages)
+	var sent []model.Announce
+	for restart := range restarts {
+		r.pass(usualIntervalMs)
+		for member := 1; member <= members; member++ {
+			a := seeder(member%3, member)
+			copy(a.PeerID[:], "ended")
+			a.PeerID[19], a.Addr = byte(restart), addrOf(member+1000*(restart/2))
+			sent = append(sent, *a)
+			r.mustAnnounce(a)
+			a.Event, a.Uploaded = []model.Event{model.EventNone, model.EventStopped}[member%2], 1000
+			sent = append(sent, *a)
+			r.mustAnnounce(a)
+		}
+	}
+	r.pass(8 * usualIntervalMs)
+	records := call(r, torrent.ReadStats, codec.Empty{}).PeerRecords
+	if named := bytes.Contains(r.shard.Snapshot(nil), []byte("ended")); pages.kept == 0 || records != members*restarts || named {
+		t.Errorf("%d records in %d pages, of which some have a peer id: %t", records, pages.kept, named)
+	}
+	r.restart()
+	for i := range sent {
+		r.mustAnnounce(&sent[i])
+	}
+	last := sent[len(sent)-1]
+	last.Uploaded++
+	r.mustAnnounce(&last)
+	if got, want := r.totals().uploaded, int64(1000*members*restarts+1); got != want {
+		t.Errorf("counted %d, want %d", got, want)
+	}
+	r.pass(8 * usualIntervalMs)
+	r.pass(r.policy.HorizonMs() + 1)
+	if records := call(r, torrent.ReadStats, codec.Empty{}).PeerRecords; records != 0 {
+		t.Errorf("%d records outlast the horizon", records)
 	}
 }

@@ -13,7 +13,7 @@ import (
 const RecordsPerMemberMax = 4096
 
 // SpareRecordsMax bounds, over all torrents, the records that one member can have
-// besides its first on each. The shards share it equally. It is about 40 MB.
+// besides its first on each. The shards share it equally. In the cold log that is about 25 MB.
 const SpareRecordsMax = 400_000
 
 func (sw *swarm) recordsOf(member model.MemberID) (records int) {
@@ -26,8 +26,11 @@ func (sw *swarm) recordsOf(member model.MemberID) (records int) {
 // hasRoom reports whether a member may have another record on a torrent.
 func (s *Shard) hasRoom(sw *swarm, member model.MemberID) bool {
 	records := sw.recordsOf(member)
-	return records == 0 || records < RecordsPerMemberMax && s.spares[member] < SpareRecordsMax/s.layout.TorrentShards
+	spares := s.spares[member] + s.retired.Owned(uint64(member))
+	return records == 0 || records < RecordsPerMemberMax && spares < s.sparesMax()
 }
+
+func (s *Shard) sparesMax() int { return SpareRecordsMax / s.layout.TorrentShards }
 
 // recordFor returns an unlisted record for the unknown peer that sends a.
 func (s *Shard) recordFor(sw *swarm, a *model.Announce) int32 {
@@ -37,7 +40,10 @@ func (s *Shard) recordFor(sw *swarm, a *model.Announce) int32 {
 			return i
 		}
 	}
-	i := s.addRecord(sw, &peer{member: a.Member, id: a.PeerID, role: roleGone, heardAtMs: s.clock.NowMs})
+	i := s.succeed(sw, a)
+	if i == noPeer {
+		i = s.addRecord(sw, &peer{member: a.Member, id: a.PeerID, role: roleGone, heardAtMs: s.clock.NowMs})
+	}
 	s.counters.begin(&sw.peers[i], a, s.clock.NowMs)
 	return i
 }
@@ -92,14 +98,13 @@ func (s *Shard) formerRecord(sw *swarm, a *model.Announce) int32 {
 
 // returnTo applies the announce of a peer that has lost the record i. One that is no
 // replay shows that the peer lives, and gets the record back.
-func (s *Shard) returnTo(sw *swarm, i int32, a *model.Announce) int32 {
+func (s *Shard) returnTo(sw *swarm, i int32, a *model.Announce) {
 	var r count.Record
 	s.counters.read(&sw.peers[i], &r)
-	if _, replay := r.Remembers(a); !replay && a.Event != model.EventStopped {
+	if _, replay := r.Remembers(a); !replay && !a.CountOnly && a.Event != model.EventStopped {
 		s.reassign(sw, i, a)
-		s.join(sw, i, a, count.Summary{})
+		s.join(sw, i, a, count.Summary{}, false)
 	}
-	return i
 }
 
 // addRecord appends an unlisted record to a swarm, and returns its index.

@@ -9,6 +9,7 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/cold"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
@@ -36,6 +37,7 @@ type Shard struct {
 	fragments     machine.Assembler
 	hosts         []hostConduct // in order of id
 	assignedAtMs  int64         // when it last took an assignment
+	retired       cold.Log
 	lastUnlisting model.UnlistingNumber
 	// sweepQueue holds every swarm, the longest unswept first.
 	sweepQueue []*swarm

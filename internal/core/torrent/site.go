@@ -17,7 +17,7 @@ func (s *Shard) importPeers(_ machine.Stamp, peers *Announces) (codec.Empty, err
 	for i := range *peers {
 		a := &(*peers)[i]
 		sw := s.swarmOf(a.InfoHash)
-		if sw.find(a.Member, &a.PeerID) == noPeer && s.hasRoom(sw, a.Member) {
+		if sw.find(a.Member, &a.PeerID) == noPeer && !s.isRetired(sw, a) && s.hasRoom(sw, a.Member) {
 			sw.learn(&a.Terms)
 			s.admit(sw, a, noPeer)
 		}

@@ -13,6 +13,7 @@ func (s *Shard) Snapshot(dst []byte) []byte { return codec.Append(dst, s) }
 // Restore implements machine.Machine. After an error the shard is unchanged.
 func (s *Shard) Restore(snapshot []byte) error {
 	fresh := New(s.group, s.layout, s.policy, s.archive)
+	fresh.UsePages(s.retired.Pages)
 	if err := codec.Decode(snapshot, fresh); err != nil {
 		return fmt.Errorf("snapshot of %v: %w", s.group, err)
 	}

@@ -1,9 +1,9 @@
 package torrent
 
 import (
+	"math"
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -12,6 +12,9 @@ import (
 // sweepPeersMax bounds the records that one tick looks at, to about a
 // millisecond. The rest wait for the next.
 const sweepPeersMax = 32768
+
+// sweepPagesMax is the same for the pages of the cold log.
+const sweepPagesMax = 4
 
 func (s *Shard) tick(at machine.Stamp, request *TickRequest) (Work, error) {
 	s.advance(at.AtMs, request.Served)
@@ -55,6 +58,11 @@ func (s *Shard) sweep(unbounded bool) {
 	listedMs := window.ListedMs(&s.policy)
 	listedSinceMs, horizonMs := s.clock.Ago(listedMs), s.clock.Ago(s.policy.HorizonMs())
 	s.clock.Forget(horizonMs)
+	if unbounded {
+		s.retired.Expire(horizonMs, math.MaxInt)
+	} else {
+		s.retired.Expire(horizonMs, sweepPagesMax)
+	}
 	for budget := sweepPeersMax; len(s.sweepQueue) > 0 && (budget > 0 || unbounded); {
 		sw := s.sweepQueue[0]
 		if sw.sweptAtMs > s.clock.NowMs-listedMs/4 {
@@ -86,7 +94,7 @@ func (s *Shard) sweep(unbounded bool) {
 }
 
 func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
-	spent := func(p *peer) bool { return p.heardAtMs < horizonMs || p.heardAtMs < listedSinceMs && s.needless(p) }
+	unmatchedAtMs := s.clock.Ago(2 * window.ListedMs(&s.policy))
 	expired := false
 	for i := range sw.peers {
 		p := &sw.peers[i]
@@ -97,22 +105,15 @@ func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
 		if old := s.counters.v1; old != nil && sw.firstAtMs < horizonMs {
 			old.memory.Expire(old.at(p), horizonMs)
 		}
-		expired = expired || spent(p)
+		if p.heardAtMs >= horizonMs && s.idle(sw, p, unmatchedAtMs) {
+			s.retire(sw, p)
+			p.heardAtMs = math.MinInt64
+		}
+		expired = expired || p.heardAtMs < horizonMs
 	}
 	if expired {
-		s.dropPeers(sw, spent)
+		s.dropPeers(sw, func(p *peer) bool { return p.heardAtMs < horizonMs })
 	}
-}
-
-// needless reports whether p can be forgotten before the horizon: its client has ended, and
-// it has no byte that a replay could count again. Most of a seedbox's restarts leave such records.
-func (s *Shard) needless(p *peer) bool {
-	if s.counters.v1 != nil || p.role != roleGone || p.flags&flagSnatched != 0 {
-		return false
-	}
-	var r count.Record
-	s.counters.read(p, &r)
-	return r.Blank() && (r.Stopped() || p.flags&flagReplaced != 0)
 }
 
 // dropPeers forgets the unlisted records that drop selects, from a released swarm.

@@ -34,7 +34,6 @@ func (s *Shard) queueUsage(sw *swarm, p *peer, a *model.Announce, out count.Outc
 	if snatch {
 		p.flags, usage.Snatches = p.flags|flagSnatched, 1
 		sw.snatches++
-		s.closeDownloads(sw, a.Member)
 	}
 	s.traffic.countDownload(out.Downloaded, sw.size)
 	s.outbox.AddUsage(&usage)
@@ -50,32 +49,21 @@ func (s *Shard) snatches(sw *swarm, p *peer, a *model.Announce, before, after co
 	return finished && before.Downloaded()|after.Downloaded() > 0 && p.flags&flagSnatched == 0
 }
 
-// snatchesAtFirst is snatches for a peer's first announce, given the member's previous peer.
-// The evidence is weaker, so it counts only if the member has no other snatch.
-func (s *Shard) snatchesAtFirst(sw *swarm, a *model.Announce, before count.Summary) bool {
+// snatchesAtFirst is snatches for a peer's first announce. latest is the member's record that was
+// heard last, whose client may have finished and restarted before it could say so.
+func (s *Shard) snatchesAtFirst(sw *swarm, a *model.Announce, latest int32) bool {
 	completed := a.Event == model.EventCompleted
-	if !s.policy.Has(model.Level2) {
+	switch {
+	case !s.policy.Has(model.Level2):
 		return completed
+	case a.Left > 0:
+		return false
+	case latest == noPeer:
+		return completed && a.Downloaded > sw.size/2
 	}
-	downloaded := completed && a.Downloaded > sw.size/2 || before.Left() > 0 && before.Downloaded() > 0
-	return a.Left == 0 && downloaded && !sw.snatchedBy(a.Member)
-}
-
-// closeDownloads marks a member's earlier peers too, since they may outlast the one that snatched.
-func (s *Shard) closeDownloads(sw *swarm, member model.MemberID) {
-	for i := sw.newestOf(member); i != noPeer && s.policy.Has(model.Level2); i = sw.peers[i].older {
-		if p := &sw.peers[i]; p.role == roleGone && s.counted(p).Downloaded() > 0 {
-			sw.edit(i).flags |= flagSnatched
-		}
-	}
-}
-
-func (sw *swarm) snatchedBy(member model.MemberID) bool {
-	i := sw.newestOf(member)
-	for i != noPeer && sw.peers[i].flags&flagSnatched == 0 {
-		i = sw.peers[i].older
-	}
-	return i != noPeer
+	p := &sw.peers[latest]
+	before := s.counted(p)
+	return before.Left() > 0 && before.Downloaded() > 0 && p.flags&(flagSnatched|flagRecalled|flagReplaced) == 0 && sw.listensAt(p, a.Addr)
 }
 
 // seedsElsewhere reports whether an older peer of p's member seeds too. A member

@@ -138,10 +138,32 @@ func (b *bench) load(ctx context.Context) (err error) {
 	}
 	b.report.PreloadSec = time.Since(began).Seconds()
 	b.say("preloaded %d peers in %.1f s", b.stormFrom, b.report.PreloadSec)
+	if err = b.age(ctx); err != nil {
+		return fmt.Errorf("restarting clients: %w", err)
+	}
 	if b.api != nil {
 		err = b.seatWitnesses(ctx)
 	}
 	return err
+}
+
+// age has every resident transfer for one interval and then restart, as often as the options ask.
+func (b *bench) age(ctx context.Context) error {
+	for range b.options.Restarts {
+		began := time.Now()
+		for index := range b.stormFrom {
+			b.advance(index, b.workers[0].random)
+		}
+		if err := b.settle(ctx); err != nil {
+			return err
+		}
+		b.restart()
+		if err := b.settle(ctx); err != nil {
+			return err
+		}
+		b.say("restarted %d clients in %.1f s", b.stormFrom, time.Since(began).Seconds())
+	}
+	return nil
 }
 
 // settle uses kept-alive connections unless each member needs its own address.

@@ -21,6 +21,7 @@ type Options struct {
 	Peers      int `default:"2000000" help:"Live peers, over all parts."`
 	Members    int `default:"400000" help:"Members, over all parts."`
 	Torrents   int `default:"150000" help:"Torrents."`
+	Restarts   int `placeholder:"4" help:"First restart every client so many times, under a new peer id, to age the cluster's state."`
 	StormPeers int `placeholder:"60000" help:"This many more peers join one torrent, which takes 90% of the announces."`
 
 	StormJoin time.Duration `placeholder:"1m" help:"The storm's peers all join within this. The default is the whole run."`
@@ -58,8 +59,8 @@ func (o *Options) check() error {
 		return errors.New("--peers, --members and --torrents: each part needs at least one, and the most is 2^31-1")
 	case !(o.Herd >= 0 && o.Herd <= 100) || !(o.Reads >= 0 && o.Reads <= 1e6):
 		return errors.New("--herd must be from 0 to 100, and --reads from 0 to 1,000,000")
-	case min(o.StormPeers, o.Witnesses, o.Workers) < 0 || min(o.ReportDelay, o.StormJoin) < 0:
-		return errors.New("--storm-peers, --storm-join, --witnesses, --workers and --report-delay: must not be negative")
+	case min(o.Restarts, o.StormPeers, o.Witnesses, o.Workers) < 0 || min(o.ReportDelay, o.StormJoin) < 0:
+		return errors.New("--restarts, --storm-peers, --storm-join, --witnesses, --workers and --report-delay: must not be negative")
 	case o.KillAfter < 0 || o.KillAfter >= o.Duration:
 		return errors.New("--kill-after: must be within --duration")
 	}

@@ -26,6 +26,7 @@ const (
 type peer struct {
 	member, torrent      uint32
 	uploaded, downloaded int64 // as last sent
+	pastUp, pastDown     int64 // in the runs before its last restart
 	served               int32 // pieces that witnesses took from it and it has yet to claim; atomic
 	leecher              bool
 	started              bool // its first announce is acknowledged
@@ -40,6 +41,7 @@ type population struct {
 	// peers holds the residents and then, from stormFrom on, the storm's peers.
 	peers     []peer
 	stormFrom int
+	restarts  uint64 // of every client, so far
 	// Claims come out of each swarm's debt, so the books balance and every member is honest.
 	debts []debt
 }
@@ -126,7 +128,7 @@ func (p *population) passkey(member model.MemberID) (key model.Passkey) {
 func (p *population) infoHash(torrent uint32) model.InfoHash { return p.name(1, uint64(torrent)) }
 
 func (p *population) peerID(index int) (id model.PeerID) {
-	name := p.name(2, uint64(index*p.options.Parts+p.options.Part))
+	name := p.name(2, p.restarts<<40+uint64(index*p.options.Parts+p.options.Part))
 	hex.Encode(id[copy(id[:], "-qB4520-"):], name[:6])
 	return id
 }
@@ -138,6 +140,16 @@ func (p *population) loopbackEndpoint(index int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4(addr), uint16(1024+index%60000))
 }
 
+// restart gives every client a new peer id and key. All their bytes must be acknowledged.
+func (p *population) restart() {
+	p.restarts++
+	for i := range p.peers {
+		e := &p.peers[i]
+		e.pastUp, e.pastDown = e.pastUp+e.uploaded, e.pastDown+e.downloaded
+		e.uploaded, e.downloaded, e.started = 0, 0, false
+	}
+}
+
 // advance moves a peer's counters on to its next announce.
 func (p *population) advance(index int, random *rand.Rand) {
 	e := &p.peers[index]
@@ -147,7 +159,7 @@ func (p *population) advance(index int, random *rand.Rand) {
 	}
 	var received int64
 	if e.leecher {
-		received = min(1+random.Int64N(16), (torrentBytes-e.downloaded)/pieceBytes-1)
+		received = min(1+random.Int64N(16), (torrentBytes-e.pastDown-e.downloaded)/pieceBytes-1)
 	}
 	sent := served + p.debts[e.torrent].trade(e.member, received)
 	e.uploaded, e.downloaded = e.uploaded+sent*pieceBytes, e.downloaded+received*pieceBytes

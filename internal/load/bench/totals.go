@@ -46,8 +46,8 @@ func (b *bench) check(ctx context.Context) error {
 	for i := range b.peers {
 		e := &b.peers[i]
 		sum := &expected[int(e.member-1)/b.options.Parts]
-		sum.Claimed += e.uploaded
-		sum.Downloaded += e.downloaded
+		sum.Claimed += e.pastUp + e.uploaded
+		sum.Downloaded += e.pastDown + e.downloaded
 	}
 	sleep.For(ctx, claimLagMax)
 

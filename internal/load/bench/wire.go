@@ -20,7 +20,7 @@ func (p *population) appendRequest(dst []byte, index int, keepAlive bool) []byte
 	dst = strconv.AppendInt(append(dst, "&downloaded="...), e.downloaded, 10)
 	var left int64
 	if e.leecher {
-		left = torrentBytes - e.downloaded
+		left = torrentBytes - e.pastDown - e.downloaded
 	}
 	dst = strconv.AppendInt(append(dst, "&left="...), left, 10)
 	dst = append(append(dst, "&corrupt=0&key="...), id[12:]...)

@@ -1,0 +1,211 @@
+// Package cold keeps the records that are unlikely to be needed again, by key, for about
+// ten bytes of memory each.
+//
+// A Log is a row of pages, oldest first. Records are appended to the last, full pages go
+// to a machine.Pages, and expiry drops whole pages from the front. A record is never
+// changed or removed: a later one with the same key hides it. So the contents are a
+// function of the calls alone, a snapshot is the pages as they are, and a frozen snapshot
+// needs no copy of them. The index (index.go) is derived from the pages.
+package cold
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+)
+
+// Key names a record. It must be a cryptographic hash, since its bits are used as they are.
+type Key [12]byte
+
+// An entry is the key, the number of its owner's bucket, the value's length and the value.
+const (
+	keyBytes    = len(Key{})
+	headerBytes = keyBytes + 2 + 2
+	// ValueBytesMax is the length of the longest value.
+	ValueBytesMax = machine.PageBytesMax - headerBytes
+	// pagesMax follows from the 16 bits that number a page in the index. It is 4 GiB.
+	pagesMax = 1<<16 - 1
+	// pageMs is the longest that one page is written to, so that a quiet Log expires too.
+	pageMs = 60 * 60 * 1000
+	// buckets is how many counts of records a Log keeps. Owners share them.
+	buckets = 1 << 14
+)
+
+// Log holds records. Its zero value is empty, and keeps its pages in memory.
+type Log struct {
+	// Pages, if set, is where full pages go.
+	Pages machine.Pages
+
+	pages []page
+	tail  []byte // the last page, while it has room
+	// tailAtMs is when the tail was last written.
+	tailAtMs int64
+
+	// The rest is no part of a snapshot.
+	first   uint16 // the number of pages[0]; it wraps
+	index   index
+	owned   *[buckets]int32
+	scratch []byte
+}
+
+type page struct {
+	machine.Page
+	bytes       int
+	writtenAtMs int64
+}
+
+// Len returns the number of records, hidden ones included.
+func (l *Log) Len() int { return l.index.used }
+
+// Owned returns at least the number of an owner's records.
+func (l *Log) Owned(owner uint64) int {
+	if l.owned == nil {
+		return 0
+	}
+	return int(l.owned[owner%buckets])
+}
+
+// HasRoom reports whether Put may be called with a value of that length.
+func (l *Log) HasRoom(valueBytes int) bool {
+	return valueBytes <= ValueBytesMax && len(l.pages) < pagesMax-1
+}
+
+// Put adds a record.
+func (l *Log) Put(key Key, owner uint64, value []byte, nowMs int64) {
+	if len(l.tail)+headerBytes+len(value) > machine.PageBytesMax || len(l.tail) > 0 && nowMs/pageMs != l.tailAtMs/pageMs {
+		l.keep(l.tail, l.tailAtMs)
+		l.tail = make([]byte, 0, min(2*len(l.tail), machine.PageBytesMax))
+	}
+	offset := len(l.tail)
+	l.tail = append(l.tail, key[:]...)
+	l.tail = binary.LittleEndian.AppendUint16(l.tail, uint16(owner%buckets))
+	l.tail = binary.LittleEndian.AppendUint16(l.tail, uint16(len(value)))
+	l.tail, l.tailAtMs = append(l.tail, value...), nowMs
+	l.enter(l.tail[offset:], len(l.pages), offset)
+}
+
+func (l *Log) keep(bytes []byte, writtenAtMs int64) {
+	pages := l.Pages
+	if pages == nil {
+		pages = machine.MemoryPages{}
+	}
+	l.pages = append(l.pages, page{pages.Keep(bytes), len(bytes), writtenAtMs})
+}
+
+func (l *Log) place(page, offset int) uint32 {
+	return uint32(l.first+uint16(page))<<16 | uint32(offset)
+}
+
+func bucketOf(entry []byte) uint16 { return binary.LittleEndian.Uint16(entry[keyBytes:]) % buckets }
+
+func valueBytes(entry []byte) int { return int(binary.LittleEndian.Uint16(entry[keyBytes+2:])) }
+
+func (l *Log) enter(entry []byte, page, offset int) {
+	if l.owned == nil {
+		l.owned = new([buckets]int32)
+	}
+	l.owned[bucketOf(entry)]++
+	l.index.add(tagOf(entry), l.place(page, offset))
+}
+
+// Get returns the newest value of a key, valid until the next call.
+func (l *Log) Get(key Key) (value []byte, found bool) {
+	newest := uint32(0)
+	var header [headerBytes]byte
+	length := 0
+	for place := range l.index.places(tagOf(key[:])) {
+		place -= uint32(l.first) << 16
+		if found && place < newest {
+			continue
+		}
+		l.scratch = l.read(l.scratch, int(place>>16), int(place&0xffff), len(header))
+		if Key(l.scratch) == key {
+			newest, length, found = place, valueBytes(l.scratch), true
+		}
+	}
+	if !found {
+		return nil, false
+	}
+	l.scratch = l.read(l.scratch, int(newest>>16), int(newest&0xffff)+headerBytes, length)
+	return l.scratch, true
+}
+
+func (l *Log) read(dst []byte, page, offset, length int) []byte {
+	dst = slices.Grow(dst[:0], length)[:length]
+	if page == len(l.pages) {
+		copy(dst, l.tail[offset:])
+	} else {
+		l.pages[page].Read(dst, offset)
+	}
+	return dst
+}
+
+// entries calls f for each entry of a page, and reports whether they fill it exactly.
+func entries(page []byte, f func(entry []byte, offset int)) bool {
+	offset := 0
+	for offset+headerBytes <= len(page) {
+		end := offset + headerBytes + valueBytes(page[offset:])
+		if end > len(page) {
+			break
+		}
+		f(page[offset:end], offset)
+		offset = end
+	}
+	return offset == len(page)
+}
+
+// Expire drops up to so many pages that were last written before cutoffMs.
+func (l *Log) Expire(cutoffMs int64, pagesMost int) {
+	forget := func(entry []byte, offset int) {
+		l.owned[bucketOf(entry)]--
+		l.index.remove(tagOf(entry), l.place(0, offset))
+	}
+	for ; pagesMost > 0 && len(l.pages) > 0 && l.pages[0].writtenAtMs < cutoffMs; pagesMost-- {
+		l.scratch = l.read(l.scratch, 0, 0, l.pages[0].bytes)
+		entries(l.scratch, forget)
+		l.pages[0] = page{}
+		l.pages, l.first = l.pages[1:], l.first+1
+	}
+	if len(l.pages) == 0 && l.tailAtMs < cutoffMs {
+		*l = Log{Pages: l.Pages}
+	}
+	l.index.shrink()
+}
+
+// Code implements codec.Value. Decoding needs an empty Log.
+func (l *Log) Code(c *codec.Coder) {
+	if c.Decoding() {
+		l.decode(c)
+		return
+	}
+	codec.Len(c, l.Len())
+	pages := append(slices.Clone(l.pages), page{machine.MemoryPages{}.Keep(l.tail), len(l.tail), l.tailAtMs})
+	var buffer []byte
+	codec.Lazy(c, len(pages), func(c *codec.Coder, i int) {
+		buffer = slices.Grow(buffer[:0], pages[i].bytes)[:pages[i].bytes]
+		pages[i].Read(buffer, 0)
+		codec.Int(c, &pages[i].writtenAtMs)
+		codec.Borrowed(c, &buffer)
+	})
+}
+
+func (l *Log) decode(c *codec.Coder) {
+	l.index.reserve(codec.Len(c, 0))
+	pages := codec.Len(c, 0)
+	for i := 0; i < pages && c.Err() == nil; i++ {
+		if i > 0 {
+			l.keep(l.tail, l.tailAtMs)
+		}
+		codec.Int(c, &l.tailAtMs)
+		codec.Bytes(c, &l.tail)
+		if len(l.tail) > machine.PageBytesMax || i >= pagesMax {
+			c.Fail("page %d of cold records is out of bounds", i)
+			return
+		}
+		if whole := entries(l.tail, func(entry []byte, offset int) { l.enter(entry, i, offset) }); !whole {
+			c.Fail("page %d of cold records is cut short", i)
+		}
+	}
+}
