@@ -2,19 +2,22 @@
 # Measures one server on pinned cores. docs/performance.md explains the figures.
 #
 #   benchmarks/run.sh ratios                   Lanternhold, PostgreSQL and the bare handler in turn
+#   benchmarks/run.sh https                    Lanternhold and nginx in turn, with full handshakes
 #   benchmarks/run.sh cluster [BENCH FLAGS]    three nodes
 #   benchmarks/run.sh degraded [BENCH FLAGS]   three nodes, one of them dead
 #   benchmarks/run.sh tls [BENCH FLAGS]        three nodes that serve announces over TLS
 #   benchmarks/run.sh upkeep [BENCH FLAGS]     three nodes; then times replay, backup and a restart
 #   benchmarks/run.sh postgres [BENCH FLAGS]   a primary, a synchronous standby and a front end
+#   benchmarks/run.sh nginx [BENCH FLAGS]      a fixed string over TLS, on all the servers' cores
 #   benchmarks/run.sh fasthttp|nethttp|port [BENCH FLAGS]   a bare handler on one node's cores
 #
-# Needs Linux, taskset, openssl and, for PostgreSQL, Debian's postgresql. The servers take
-# 3 x CORES cores from FIRST_CORE on, and the generator takes the rest.
+# Needs Linux, taskset, openssl and, for the baselines, Debian's postgresql and nginx. The servers take
+# 3 x CORES cores from FIRST_CORE on, and the generator takes the rest. KEY=rsa gives TLS an RSA-2048
+# certificate in place of P-256. SERVER names another build of lanternhold to run as the nodes.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-: "${CORES:=4}" "${FIRST_CORE:=0}" "${KILL_NODE:=1}"
+: "${CORES:=4}" "${FIRST_CORE:=0}" "${KILL_NODE:=1}" "${KEY:=ecdsa}"
 # Short periods make windows finalize during a benchmark of a few minutes.
 : "${UP_FLAGS:=--window 15s --interval 30s}"
 : "${LOAD_CORES:=$((FIRST_CORE + 3 * CORES))-$(($(nproc) - 1))}"
@@ -44,7 +47,7 @@ await() {
 
 start_cluster() {
 	# shellcheck disable=SC2086 # UP_FLAGS is a list of words
-	GOMAXPROCS=$CORES "$work/lanternhold" up --dir "$work/cluster" $UP_FLAGS >&2 &
+	GOMAXPROCS=$CORES "${SERVER:-$work/lanternhold}" up --dir "$work/cluster" $UP_FLAGS >&2 &
 	started+=($!)
 	await test -f "$work/cluster/cluster.json"
 	mapfile -t pids < <(described pid)
@@ -97,7 +100,40 @@ start_postgres() {
 	start_baseline "$all_server_cores" postgres -database "host=$work/pg port=5501 user=bench dbname=postgres pool_max_conns=128"
 }
 
-bench_baseline() { bench --announce "http://$baseline_addr" --pid "$(IFS=,; echo "${started[*]}")" "$@"; }
+make_certificate() {
+	local key=(ec -pkeyopt ec_paramgen_curve:P-256)
+	[[ $KEY != rsa ]] || key=(rsa:2048)
+	openssl req -x509 -newkey "${key[@]}" -nodes -subj /CN=bench -addext subjectAltName=IP:127.0.0.1 \
+		-keyout "$work/key.pem" -out "$work/cert.pem" 2>/dev/null
+	export SSL_CERT_FILE=$work/cert.pem
+}
+
+start_nginx() {
+	cat >"$work/nginx.conf" <<-CONF
+		daemon off;
+		pid $work/nginx.pid;
+		worker_processes $((3 * CORES));
+		worker_rlimit_nofile $(ulimit -Hn);
+		events { worker_connections 8192; }
+		http {
+			access_log off;
+			server {
+				listen $baseline_addr ssl reuseport deferred backlog=4096;
+				ssl_protocols TLSv1.3;
+				ssl_certificate $work/cert.pem;
+				ssl_certificate_key $work/key.pem;
+				return 200 "d8:completei0e10:incompletei0e8:intervali1800e5:peers282:$(printf 'peer06%.0s' {1..47})e";
+			}
+		}
+	CONF
+	PATH=$PATH:/usr/sbin taskset -c "$all_server_cores" nginx -e /dev/null -p "$work" -c nginx.conf &
+	started+=($!)
+	await bash -c ": </dev/tcp/${baseline_addr/://}"
+}
+
+sustained() { sed -nE 's|^sustained ([0-9]+)/s.*|\1|p' "$1"; }
+
+bench_baseline() { bench --announce "${scheme:-http}://$baseline_addr" --pid "$(IFS=,; echo "${started[*]}")" "$@"; }
 
 mode=${1:-ratios}
 shift || true
@@ -107,13 +143,20 @@ ratios)
 	benchmarks/run.sh cluster --search --rate 80000 --warm-up 90s --herd 1.3 "$@" | tee "$work/ours"
 	benchmarks/run.sh postgres --search --rate 20000 "$@" | tee "$work/theirs"
 	read -r ours ours_cpu < <(sed -nE 's|^sustained ([0-9]+)/s.*; ([0-9]+) µs.*|\1 \2|p' "$work/ours")
-	theirs=$(sed -nE 's|^sustained ([0-9]+)/s.*|\1|p' "$work/theirs")
+	theirs=$(sustained "$work/theirs")
 	# CPU per announce falls with load, so the bare handler gets one node's share.
 	benchmarks/run.sh fasthttp --peers 100000 --rate $((ours / 3)) | tee "$work/bare"
 	bare_cpu=$(sed -nE 's|.*; ([0-9]+) µs.*|\1|p' "$work/bare")
 	awk -v a="$ours" -v b="$theirs" -v c="$ours_cpu" -v d="$bare_cpu" 'BEGIN {
 		printf "rate: %d/s against %d/s, %.2f times PostgreSQL\n", a, b, a / b
 		printf "CPU: %d µs against %d µs, %.2f times the bare handler\n", c, d, c / d }'
+	;;
+https)
+	full=(--search --rate 8000 --no-resume --no-hybrid --no-resend --herd 4 "$@")
+	benchmarks/run.sh tls --warm-up 60s "${full[@]}" | tee "$work/ours"
+	benchmarks/run.sh nginx "${full[@]}" | tee "$work/theirs"
+	awk -v a="$(sustained "$work/ours")" -v b="$(sustained "$work/theirs")" 'BEGIN {
+		printf "rate: %d/s against %d/s, %.2f times nginx\n", a, b, a / b }'
 	;;
 cluster)
 	start_cluster
@@ -125,13 +168,12 @@ degraded)
 	bench --cluster "$work/cluster/cluster.json" "$@"
 	;;
 tls)
-	openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=bench -addext subjectAltName=IP:127.0.0.1 \
-		-keyout "$work/key.pem" -out "$work/cert.pem" 2>/dev/null
+	make_certificate
 	start_cluster
 	stop_cluster
 	find "$work/cluster" -name '*.toml' -exec sed -i -E "/^\[announce\]/,/^\[api\]/ s#^tls_(cert|key)_file.*#tls_\1_file = '$work/\1.pem'#" {} +
 	start_cluster
-	SSL_CERT_FILE=$work/cert.pem bench --cluster "$work/cluster/cluster.json" --announce "$(described announce_url | sed 's/^http:/https:/' | paste -sd,)" "$@"
+	bench --cluster "$work/cluster/cluster.json" --announce "$(described announce_url | sed 's/^http:/https:/' | paste -sd,)" "$@"
 	;;
 upkeep)
 	start_cluster
@@ -149,12 +191,17 @@ postgres)
 	start_postgres
 	bench_baseline "$@"
 	;;
+nginx)
+	make_certificate
+	start_nginx
+	scheme=https bench_baseline --peers 100000 "$@"
+	;;
 fasthttp | nethttp | port)
 	start_baseline "$(node_cores 0)" "$mode"
 	bench_baseline "$@"
 	;;
 *)
-	sed -n '2,13s/^# \?//p' "$0" >&2
+	sed -n '2,16s/^# \?//p' "$0" >&2
 	exit 2
 	;;
 esac

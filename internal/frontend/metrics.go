@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -59,7 +60,16 @@ func (s *Server) register(registry prometheus.Registerer) error {
 		return registry.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},
 			func() float64 { return float64(read()) }))
 	}
+	handshakes := s.port.Handshakes()
+	ended := func(outcome string, count *atomic.Int64) error {
+		return registry.Register(prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "lanternhold_tls_handshakes_total", Help: "Connections to the HTTPS announce port, by how their handshake ended.",
+			ConstLabels: prometheus.Labels{"outcome": outcome},
+		}, func() float64 { return float64(count.Load()) }))
+	}
 	return errors.Join(
+		ended("completed", &handshakes.Completed), ended("failed", &handshakes.Failed), ended("refused", &handshakes.Refused),
+		gauge("lanternhold_tls_handshakes_queued", "Connections that wait for a handshake.", func() int { return int(handshakes.Queued.Load()) }),
 		registry.Register(s.metrics.byLabel),
 		registry.Register(s.metrics.latency),
 		registry.Register(s.metrics.proxyFaults),

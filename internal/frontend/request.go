@@ -58,7 +58,7 @@ func (s *Server) serve(x *port.Exchange) {
 		r.fail(outcomeMalformed, http.StatusOK, err.Error())
 	case r.target.Action == query.ActionNone:
 		r.fail(outcomeMalformed, http.StatusNotFound, "path: must be /PASSKEY/announce or /announce/PASSKEY")
-	case s.fresh.tooOld(x.Arrived, x.Arrived):
+	case s.fresh.tooOld(r.composed(), r.composed()):
 		r.tryAgain(outcomeTooOld)
 	case s.fresh.leased(x.Arrived) && r.known():
 		r.proceed()
@@ -66,6 +66,9 @@ func (s *Server) serve(x *port.Exchange) {
 		s.confirmLater(r)
 	}
 }
+
+// composed is the latest time at which the client may be taken to have read its counters.
+func (r *request) composed() time.Time { return r.exchange.Arrived.Add(-r.exchange.Handshake) }
 
 func (r *request) parse() (err error) {
 	if r.target, err = query.ParseTarget(r.exchange.Target); err != nil {
@@ -114,7 +117,7 @@ func (r *request) proceed() {
 		r.startScrape()
 		return
 	}
-	if s.fresh.tooOld(r.exchange.Arrived, time.Now()) {
+	if s.fresh.tooOld(r.composed(), time.Now()) {
 		r.tryAgain(outcomeTooOld)
 		return
 	}

@@ -25,6 +25,10 @@ const (
 	ticketKeyLife = 24 * time.Hour
 )
 
+// keyExchanges leaves out P-384 and P-521, which cost 6 and 20 times as much as X25519. A client
+// that opens with one is asked for another. The post-quantum hybrid stays, since passkeys are long-lived.
+var keyExchanges = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
+
 // Load reads a PEM certificate chain and its key. Handshakes pick up new files
 // within a few seconds; while those are unusable, expired or without their chain, the
 // old pair keeps serving.
@@ -101,8 +105,8 @@ func (s *source) read() error {
 	}
 	s.certPEM, s.keyPEM = certPEM, keyPEM
 	s.chained, s.expires = len(pair.Certificate) > 1, pair.Leaf.NotAfter
-	s.modern = &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair}}
-	s.legacy = &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{pair}}
+	s.modern = &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair}, CurvePreferences: keyExchanges}
+	s.legacy = &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{pair}, CurvePreferences: keyExchanges}
 	return nil
 }
 

@@ -26,6 +26,8 @@ func newConnections(limit int) *connections { return &connections{limit: int32(l
 
 func (c *connections) count() int { return int(c.open.Load()) }
 
+func (c *connections) full() bool { return c.open.Load() > c.limit }
+
 // add makes room for one more connection, or reports that there is none.
 func (c *connections) add() bool {
 	open := c.open.Add(1)

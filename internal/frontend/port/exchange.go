@@ -19,6 +19,8 @@ type Exchange struct {
 	From    netip.Addr // the client, behind any trusted proxy
 	Arrived time.Time  // when the first byte was read
 	Body    []byte     // empty; the handler appends the reply's body
+	// Handshake is how long the client had to hold the request back for TLS, the queue included.
+	Handshake time.Duration
 	// ProxyFault says why From may be a proxy's address and not the client's.
 	ProxyFault ProxyFault
 
@@ -34,6 +36,10 @@ type Exchange struct {
 	finished chan *Exchange
 	own      chan *Exchange
 	socket   int // a one-shot's descriptor
+	// sealer encrypts a one-shot's reply. It is nil on a plain port.
+	sealer interface {
+		seal(out, reply []byte) []byte
+	}
 }
 
 var exchanges = sync.Pool{New: func() any {
@@ -43,6 +49,7 @@ var exchanges = sync.Pool{New: func() any {
 func newExchange(remote netip.Addr) *Exchange {
 	x, _ := exchanges.Get().(*Exchange)
 	x.remote, x.in, x.Body = remote.Unmap().WithZone(""), x.in[:0], x.Body[:0]
+	x.Handshake = 0
 	return x
 }
 

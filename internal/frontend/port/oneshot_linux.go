@@ -1,11 +1,11 @@
 package port
 
 import (
+	"context"
 	"errors"
 	"net"
 	"os"
 	"runtime"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,24 +24,28 @@ const (
 	coresPerWriter   = 2
 )
 
-// servePlain takes the listening socket away from Go's poller, which would wake a
+// serve takes the listening socket away from Go's poller, which would wake a
 // thread for every connection, and runs the acceptors and writers on it.
-func (s *Server) servePlain(listener net.Listener) error {
+func (s *Server) serve(listener net.Listener) error {
 	fd, err := detach(listener)
 	if err != nil {
 		return err
 	}
-	var stopped atomic.Bool
+	ctx, stop := context.WithCancel(context.Background())
 	s.finished = make(chan *Exchange, s.config.ConnectionsMax+evictionsMax)
 	s.stopAccepting = func() {
-		stopped.Store(true)
+		stop()
 		_ = unix.Shutdown(fd, unix.SHUT_RD) // wakes the acceptors
 		s.acceptors.Wait()
 		_ = unix.Close(fd)
 	}
 	cores := runtime.GOMAXPROCS(0)
-	for range max(1, cores/coresPerAcceptor) {
-		s.acceptors.Go(func() { s.accept(fd, &stopped) })
+	if s.config.TLS == nil {
+		for range max(1, cores/coresPerAcceptor) {
+			s.acceptors.Go(func() { s.accept(ctx, fd) })
+		}
+	} else {
+		err = s.serveTLS(ctx, fd)
 	}
 	for range max(1, cores/coresPerWriter) {
 		s.writers.Go(func() {
@@ -50,7 +54,10 @@ func (s *Server) servePlain(listener net.Listener) error {
 			}
 		})
 	}
-	return nil
+	if err != nil {
+		s.Close()
+	}
+	return err
 }
 
 // detach closes a listener and returns a duplicate of its socket.
@@ -79,9 +86,9 @@ func detach(listener net.Listener) (fd int, err error) {
 	return fd, errors.Join(controlErr, err)
 }
 
-func (s *Server) accept(listener int, stopped *atomic.Bool) {
+func (s *Server) accept(ctx context.Context, listener int) {
 	found := false
-	for !stopped.Load() {
+	for ctx.Err() == nil {
 		fd, remote, errno := socket.Accept(listener)
 		switch {
 		case errno == 0:
@@ -94,13 +101,16 @@ func (s *Server) accept(listener int, stopped *atomic.Bool) {
 			found = false
 			time.Sleep(gatherTime)
 		default:
-			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}, -1) // the next accept tells
+			awaitConnection(listener)
 		}
 	}
 }
 
-// receive reads a new connection once. Unless that gave a whole, lone, good request
-// that asks to close, the connection becomes a stream.
+func awaitConnection(listener int) {
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}, -1) // the next accept tells
+}
+
+// receive reads a new connection once. Unless that gave a one-shot request, it becomes a stream.
 func (s *Server) receive(fd int, x *Exchange) {
 	if !s.connections.add() {
 		socket.Close(fd)
@@ -108,10 +118,7 @@ func (s *Server) receive(fd int, x *Exchange) {
 	}
 	n, _ := socket.Read(fd, x.in[:cap(x.in)]) // a stream meets any error again
 	x.in, x.Arrived = x.in[:n], time.Now()
-	if complete, bad := s.parse(x); !complete || bad != nil || x.keepAlive || x.headBytes != n {
-		if !complete { // The client may be waiting for an acknowledgement to send the rest.
-			_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
-		}
+	if !s.isOneShot(fd, x) {
 		go s.adopt(fd, x).serve()
 		return
 	}
@@ -119,8 +126,24 @@ func (s *Server) receive(fd int, x *Exchange) {
 	s.handler(x)
 }
 
+// isOneShot reports whether x holds a whole, lone, good request that asks to close.
+func (s *Server) isOneShot(fd int, x *Exchange) bool {
+	complete, bad := s.parse(x)
+	if !complete {
+		acknowledgeNow(fd)
+	}
+	return complete && bad == nil && !x.keepAlive && x.headBytes == len(x.in)
+}
+
+// acknowledgeNow is for a client that may be waiting for an acknowledgement to send the rest.
+func acknowledgeNow(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) }
+
 func (s *Server) sendOneShot(x *Exchange) {
 	response := x.response()
+	if x.sealer != nil {
+		x.Body, x.sealer = x.sealer.seal(x.Body[:0], response), nil
+		response = x.Body
+	}
 	n, errno := socket.SendLast(x.socket, response)
 	if n < len(response) && (errno == 0 || errno == unix.EAGAIN) {
 		c := s.adopt(x.socket, x)
@@ -130,16 +153,22 @@ func (s *Server) sendOneShot(x *Exchange) {
 		}()
 		return
 	}
-	socket.Close(x.socket)
+	s.release(x.socket, x)
+}
+
+func (s *Server) release(fd int, x *Exchange) {
+	socket.Close(fd)
 	exchanges.Put(x)
 	s.connections.remove()
 }
 
 // adopt hands a socket to Go's poller.
 func (s *Server) adopt(fd int, x *Exchange) *stream {
-	file := os.NewFile(uintptr(fd), "announce connection")
+	file := socketFile(fd)
 	return &stream{server: s, wire: file, socket: file, exchange: x}
 }
+
+func socketFile(fd int) *os.File { return os.NewFile(uintptr(fd), "announce connection") }
 
 func descriptorLimit() int {
 	limit := unix.Rlimit{Cur: 1024}

@@ -4,7 +4,7 @@ package port
 
 import "net"
 
-func (s *Server) servePlain(listener net.Listener) error {
+func (s *Server) serve(listener net.Listener) error {
 	s.serveStreams(listener)
 	return nil
 }

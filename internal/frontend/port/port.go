@@ -7,7 +7,8 @@
 //
 //   - On Linux a plain request that arrives whole and asks to close takes four
 //     system calls (accept, read, send, close) and no goroutine: see oneshot_linux.go.
-//   - Everything else (keep-alive, TLS, slow clients, other systems) gets a
+//     Over TLS it first waits in a queue for a handshake: see tls_loop_linux.go.
+//   - Everything else (keep-alive, slow clients, other systems) gets a
 //     goroutine: see stream.go.
 package port
 
@@ -19,6 +20,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -58,6 +60,7 @@ type Server struct {
 	handler     Handler
 	addr        net.Addr
 	connections *connections
+	handshakes  Handshakes
 
 	stopAccepting func()
 	acceptors     sync.WaitGroup
@@ -65,6 +68,14 @@ type Server struct {
 	// for every connection, so Finish never blocks.
 	finished chan *Exchange
 	writers  sync.WaitGroup
+}
+
+// Handshakes counts a TLS port's connections, on Linux.
+type Handshakes struct {
+	Queued    atomic.Int64 // now waiting for a handshake
+	Completed atomic.Int64
+	Failed    atomic.Int64 // begun, and then broken off or too slow
+	Refused   atomic.Int64 // reset under overload, before any cryptography
 }
 
 // DefaultConnectionsMax leaves a quarter of the descriptors to the rest of the process.
@@ -82,9 +93,7 @@ func Listen(config Config, handler Handler) (*Server, error) {
 		return nil, fmt.Errorf("announce port: %w", err)
 	}
 	s := &Server{config: config, handler: handler, addr: listener.Addr(), connections: newConnections(config.ConnectionsMax)}
-	if config.TLS != nil {
-		s.serveStreams(listener)
-	} else if err := s.servePlain(listener); err != nil {
+	if err := s.serve(listener); err != nil {
 		return nil, fmt.Errorf("announce port: %w", err)
 	}
 	return s, nil
@@ -95,6 +104,9 @@ func (s *Server) Addr() net.Addr { return s.addr }
 
 // Connections returns how many are open.
 func (s *Server) Connections() int { return s.connections.count() }
+
+// Handshakes returns the port's live counts.
+func (s *Server) Handshakes() *Handshakes { return &s.handshakes }
 
 // Close stops accepting, and returns once every request that was read is answered.
 func (s *Server) Close() {

@@ -51,7 +51,7 @@ func (c *stream) serve() {
 			return
 		}
 		// A pipelined request keeps the arrival time of the one before it.
-		x.in, x.Body = x.in[:copy(x.in, x.in[x.headBytes:])], x.Body[:0]
+		x.in, x.Body, x.Handshake = x.in[:copy(x.in, x.in[x.headBytes:])], x.Body[:0], 0
 	}
 }
 

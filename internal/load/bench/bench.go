@@ -96,6 +96,9 @@ func (b *bench) resolve() (err error) {
 		spread = spread && node.Addr().Is4() && node.Addr().IsLoopback()
 		if parsed.Scheme == "https" {
 			b.tls = &tls.Config{ServerName: parsed.Hostname()}
+			if !b.options.Hybrid {
+				b.tls.CurvePreferences = []tls.CurveID{tls.X25519}
+			}
 		}
 	}
 	if len(b.nodes) == 0 {

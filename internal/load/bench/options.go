@@ -17,6 +17,8 @@ type Options struct {
 
 	Connection string `enum:"new,keep-alive" default:"new" help:"A new connection for each announce, or keep-alive."`
 	Resume     bool   `default:"true" negatable:"" help:"Resume TLS sessions, where the announce URL is https."`
+	Hybrid     bool   `default:"true" negatable:"" help:"Offer the post-quantum key exchange X25519MLKEM768, and not X25519 alone."`
+	NoResend   bool   `help:"Do not send an announce whose connection failed once more, to another node."`
 
 	Peers      int `default:"2000000" help:"Live peers, over all parts."`
 	Members    int `default:"400000" help:"Members, over all parts."`

@@ -63,7 +63,7 @@ func (w *worker) send(s shot) {
 func (w *worker) collect(report func(shot, answer)) {
 	w.driver.collect(func(s shot, result answer) {
 		w.inFlight--
-		if now := time.Now(); result == lost && !s.resent && now.Sub(s.scheduled) < replyTimeout {
+		if now := time.Now(); result == lost && !s.resent && !w.options.NoResend && now.Sub(s.scheduled) < replyTimeout {
 			w.shunnedUntil[s.node], s.resent = now.Add(shunTime), true
 			w.send(s)
 			return

@@ -1,0 +1,145 @@
+package port
+
+import (
+	"bufio"
+	"crypto/tls"
+	"crypto/x509"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// tlsPort is a port under test. Its clients trust its certificate.
+type tlsPort struct {
+	*Server
+	roots *x509.CertPool
+}
+
+// listenTLS calls onHello before each handshake's cryptography.
+func listenTLS(t *testing.T, config Config, handler Handler, onHello func()) tlsPort {
+	t.Helper()
+	donor := httptest.NewTLSServer(nil)
+	donor.Close()
+	roots := x509.NewCertPool()
+	roots.AddCert(donor.Certificate())
+	config.TLS = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		onHello()
+		return &donor.TLS.Certificates[0], nil
+	}}
+	return tlsPort{listen(t, config, handler), roots}
+}
+
+func (p tlsPort) connect(t *testing.T, version uint16) *tls.Conn {
+	t.Helper()
+	return tls.Client(dial(t, p.Server).Conn, &tls.Config{RootCAs: p.roots, ServerName: "example.com", MaxVersion: version})
+}
+
+// send writes each part as a record of its own.
+func (p tlsPort) send(t *testing.T, version uint16, parts ...string) client {
+	t.Helper()
+	conn := p.connect(t, version)
+	for _, part := range parts {
+		if _, err := io.WriteString(conn, part); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return client{conn, bufio.NewReader(conn)}
+}
+
+func TestEveryKindOfRequestIsAnsweredOverTLS(t *testing.T) {
+	large := strings.Repeat("x", 8<<20)
+	p := listenTLS(t, Config{}, func(x *Exchange) {
+		if string(x.Target) == "/large" {
+			x.Body = append(x.Body, large...)
+		}
+		echo(x)
+	}, func() {})
+	long := "/" + strings.Repeat("y", 4*bufferBytes)
+	for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+		p.send(t, version, "GET /a HTTP/1.0\r\n\r\n").expect(t, http.StatusOK, "127.0.0.1 /a")
+		p.send(t, version, "GET "+long+" HTTP/1.0\r\n\r\n").expect(t, http.StatusOK, long)
+		p.send(t, version, "GET /large HTTP/1.0\r\n\r\n").expect(t, http.StatusOK, large)
+		p.send(t, version, "POST /a HTTP/1.0\r\n\r\n").expect(t, http.StatusMethodNotAllowed, "method")
+		kept := p.send(t, version, "GET /1 HT", "TP/1.1\r\nHost: a\r\n\r\nGET /2 HTTP/1.0\r\n\r\n")
+		kept.expect(t, http.StatusOK, "/1")
+		kept.expect(t, http.StatusOK, "/2")
+		kept.expectClosed(t)
+	}
+	dial(t, p.Server, "GET /plain HTTP/1.0\r\n\r\n").expectClosed(t)
+	if h := p.Handshakes(); h.Completed.Load() != 10 || h.Failed.Load() != 1 || h.Refused.Load() != 0 || h.Queued.Load() != 0 {
+		t.Errorf("completed %d, failed %d, refused %d, queued %d", h.Completed.Load(), h.Failed.Load(), h.Refused.Load(), h.Queued.Load())
+	}
+}
+
+func TestStalledHandshakesLockNobodyOut(t *testing.T) {
+	p := listenTLS(t, Config{ConnectionsMax: 40}, echo, func() {})
+	for range 2 * evictionsMax {
+		dial(t, p.Server, "\x16\x03\x01")
+	}
+	p.send(t, tls.VersionTLS13, "GET /a HTTP/1.0\r\n\r\n").expect(t, http.StatusOK, "/a")
+}
+
+func TestOverloadIsRefusedBeforeAnyCryptography(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	const clients = 100
+	var hellos, running, tooMany atomic.Int64
+	p := listenTLS(t, Config{ConnectionsMax: 80}, echo, func() {
+		hellos.Add(1)
+		if running.Add(1) > 2 {
+			tooMany.Add(1)
+		}
+		time.Sleep(30 * time.Millisecond) // a costly signature
+		running.Add(-1)
+	})
+	var conns []*tls.Conn
+	for range clients {
+		conns = append(conns, p.connect(t, tls.VersionTLS13))
+	}
+	replies := make(chan bool)
+	for _, conn := range conns {
+		go func() {
+			_, _ = io.WriteString(conn, "GET /a HTTP/1.0\r\n\r\n") // the read fails too
+			reply, _ := io.ReadAll(conn)
+			replies <- strings.HasSuffix(string(reply), "/a")
+		}()
+	}
+	var answered int64
+	for range clients {
+		if <-replies {
+			answered++
+		}
+	}
+	if answered == 0 || answered == clients || hellos.Load() != answered || tooMany.Load() > 0 {
+		t.Errorf("%d of %d were answered after %d handshakes, %d of them beyond one for each core", answered, clients, hellos.Load(), tooMany.Load())
+	}
+	if refused := p.Handshakes().Refused.Load(); refused != clients-answered {
+		t.Errorf("%d counted as refused, want %d", refused, clients-answered)
+	}
+}
+
+func TestTheQueueServesTheNewestFirstOnlyWhenItIsBehind(t *testing.T) {
+	var served, refused []int
+	q := &handshakeQueue{lengthMax: 5, refuse: func(c accepted) { refused = append(refused, c.fd) }}
+	start := time.Now()
+	for fd := range 6 {
+		q.push(accepted{fd: fd, at: start})
+	}
+	for _, waited := range []time.Duration{0, newestFirstAfter - 1, newestFirstAfter} {
+		c, _ := q.pop(start.Add(waited))
+		served = append(served, c.fd)
+	}
+	q.trim(start.Add(queueWaitMax - 1))
+	if !slices.Equal(served, []int{1, 2, 5}) || !slices.Equal(refused, []int{0}) {
+		t.Fatalf("served %v and refused %v", served, refused)
+	}
+	q.trim(start.Add(queueWaitMax))
+	if _, found := q.pop(start); found || !slices.Equal(refused, []int{0, 3, 4}) {
+		t.Errorf("after the longest wait, refused %v", refused)
+	}
+}

@@ -1,0 +1,258 @@
+package port
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"iter"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/socket"
+)
+
+const (
+	// sliceTime is how long a loop starts handshakes before the rest of the node has a turn.
+	sliceTime = 2 * time.Millisecond
+	// submitEvery gathers requests, since replication costs mostly by the batch. It follows
+	// the wall clock, so that all loops on all nodes submit together.
+	submitEvery = 8 * time.Millisecond
+	// acceptsMax bounds one turn's accepting, so that a flood leaves time for handshakes.
+	acceptsMax = 512
+	// sparesMax bounds the coroutines that a loop keeps for their grown stacks.
+	sparesMax = 128
+)
+
+// handshakeLoop takes connections from the queue through crypto/tls's handshake, up to their
+// first request. Each handshake is a coroutine that returns to the loop instead of blocking,
+// so no thread is woken for it, and at most one goroutine for each core ever competes with
+// replication. Each turn finishes what was begun before it begins more, so under overload no
+// cryptography is spent on a connection that is then refused.
+//
+// There is a loop for each core. The first watches the listener. The others sleep until
+// some loop leaves a backlog, and stay awake while they find work.
+type handshakeLoop struct {
+	server   *Server
+	queue    *handshakeQueue
+	backlog  chan struct{} // wakes a sleeping loop
+	listener int
+	watches  bool // this is the first loop
+	share    int  // how many handshakes it may hold while the port is full
+	epoll    int
+	timer    *socket.Timer
+
+	suspended map[int32]*list.Element // by descriptor
+	byAge     list.List               // of *handshake, oldest first
+	spares    []*handshake
+	gathered  []*Exchange
+	period    time.Time // of submitEvery, in which they were gathered
+}
+
+// handshake is a coroutine, and the connection that it serves now.
+type handshake struct {
+	accepted
+	began     time.Time
+	abandoned bool
+	resume    func() (finished, ok bool)
+	stop      func()
+}
+
+// serveTLS runs the loops until ctx ends.
+func (s *Server) serveTLS(ctx context.Context, listener int) error {
+	queue, backlog := s.newHandshakeQueue(), make(chan struct{})
+	loops := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+	for i := range loops {
+		timer, err := socket.NewTimer()
+		if err != nil {
+			return err
+		}
+		epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+		if err != nil {
+			timer.Close()
+			return fmt.Errorf("epoll: %w", err)
+		}
+		l := &handshakeLoop{
+			server: s, queue: queue, backlog: backlog, listener: listener, watches: i == 0, share: queue.lengthMax / loops,
+			epoll: epoll, timer: timer, suspended: map[int32]*list.Element{},
+		}
+		s.acceptors.Go(func() { l.run(ctx) })
+	}
+	return nil
+}
+
+func (l *handshakeLoop) run(ctx context.Context) {
+	defer l.close()
+	events := make([]unix.EpollEvent, 256)
+	for ctx.Err() == nil {
+		turnEnd := time.Now().Add(gatherTime)
+		ready, _ := unix.EpollWait(l.epoll, events, 0)
+		for _, event := range events[:max(ready, 0)] {
+			if place := l.suspended[event.Fd]; place != nil {
+				l.advance(place)
+			}
+		}
+		now := time.Now()
+		l.abandon(now.Add(-HeadTimeout))
+		l.accept(now)
+		if period := now.Truncate(submitEvery); !period.Equal(l.period) {
+			l.period = period
+			l.submit()
+		}
+		backlogged := l.begin()
+		switch {
+		case backlogged:
+			select {
+			case l.backlog <- struct{}{}:
+			default:
+			}
+			l.timer.Sleep(0)
+		case len(l.suspended)+len(l.gathered) > 0:
+			l.timer.Sleep(time.Until(turnEnd))
+		case l.watches:
+			awaitConnection(l.listener)
+		default:
+			select {
+			case <-l.backlog:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+func (l *handshakeLoop) accept(now time.Time) {
+	l.queue.trim(now)
+	for range acceptsMax {
+		fd, remote, errno := socket.Accept(l.listener)
+		switch {
+		case errno == unix.EAGAIN:
+			return
+		case errno == unix.ECONNABORTED:
+		case errno != 0:
+			time.Sleep(acceptRetryAfter)
+			return
+		case l.server.connections.add():
+			l.server.handshakes.Queued.Add(1)
+			l.queue.push(accepted{fd: fd, remote: remote, at: now})
+		default:
+			l.server.handshakes.Refused.Add(1)
+			socket.Close(fd)
+		}
+	}
+}
+
+// begin starts handshakes for one slice, and reports whether that was too short.
+func (l *handshakeLoop) begin() (backlogged bool) {
+	start := time.Now()
+	for now := start; now.Sub(start) < sliceTime; now = time.Now() {
+		next, found := l.queue.pop(now)
+		if !found {
+			return false
+		}
+		l.server.handshakes.Queued.Add(-1)
+		h := l.spare()
+		h.accepted, h.began, h.abandoned = next, now, false
+		l.suspended[int32(next.fd)] = l.byAge.PushBack(h)
+		l.advance(l.byAge.Back())
+	}
+	return true
+}
+
+func (l *handshakeLoop) spare() (h *handshake) {
+	if last := len(l.spares) - 1; last >= 0 {
+		h, l.spares = l.spares[last], l.spares[:last]
+		return h
+	}
+	h = new(handshake)
+	h.resume, h.stop = iter.Pull(func(yield func(finished bool) bool) {
+		for more := true; more; more = yield(true) {
+			l.serve(h, yield)
+		}
+	})
+	return h
+}
+
+// advance runs a handshake until it must wait or is over.
+func (l *handshakeLoop) advance(place *list.Element) {
+	h, _ := place.Value.(*handshake)
+	finished, _ := h.resume()
+	if !finished {
+		return
+	}
+	delete(l.suspended, int32(h.fd))
+	l.byAge.Remove(place)
+	if len(l.spares) < sparesMax {
+		l.spares = append(l.spares, h)
+	} else {
+		h.stop()
+	}
+}
+
+// serve runs in the coroutine. As on a plain port, anything but a one-shot request becomes a stream.
+func (l *handshakeLoop) serve(h *handshake, yield func(finished bool) bool) {
+	s, change := l.server, unix.EPOLL_CTL_ADD
+	c := &tlsSocket{fd: h.fd, await: func(events uint32) bool {
+		if h.abandoned {
+			return false
+		}
+		err := unix.EpollCtl(l.epoll, change, h.fd, &unix.EpollEvent{Events: events | unix.EPOLLONESHOT, Fd: int32(h.fd)})
+		change = unix.EPOLL_CTL_MOD
+		return err == nil && yield(false) && !h.abandoned
+	}}
+	c.conn = tls.Server(c, s.config.TLS)
+	x, n := newExchange(h.remote), 0
+	if err := c.conn.Handshake(); err == nil {
+		s.handshakes.Completed.Add(1)
+		x.Handshake = time.Since(h.at)
+		n, _ = c.conn.Read(x.in[:cap(x.in)]) // a stream meets any error again
+	} else {
+		s.handshakes.Failed.Add(1)
+	}
+	c.await, x.in, x.Arrived = nil, x.in[:n], time.Now()
+	switch {
+	case n == 0:
+		s.release(h.fd, x)
+	case s.isOneShot(h.fd, x):
+		x.socket, x.finished, x.sealer = h.fd, s.finished, c
+		l.gathered = append(l.gathered, x)
+	default:
+		c.file = socketFile(h.fd)
+		go (&stream{server: s, wire: c.conn, socket: c.file, exchange: x}).serve()
+	}
+}
+
+// abandon ends the handshakes that began before the cutoff. While the port is full it
+// also ends the oldest of those beyond this loop's share, so stalled ones lock nobody out.
+func (l *handshakeLoop) abandon(cutoff time.Time) {
+	for l.byAge.Len() > 0 {
+		h, _ := l.byAge.Front().Value.(*handshake)
+		if h.began.After(cutoff) && (!l.server.connections.full() || l.byAge.Len() <= l.share) {
+			return
+		}
+		h.abandoned = true
+		l.advance(l.byAge.Front())
+	}
+}
+
+func (l *handshakeLoop) submit() {
+	for _, x := range l.gathered {
+		l.server.handler(x)
+	}
+	clear(l.gathered)
+	l.gathered = l.gathered[:0]
+}
+
+// close refuses every connection whose request is unread, and submits the others.
+func (l *handshakeLoop) close() {
+	afterAll := time.Now().Add(queueWaitMax)
+	l.queue.trim(afterAll)
+	l.abandon(afterAll)
+	l.submit()
+	for _, h := range l.spares {
+		h.stop()
+	}
+	socket.Close(l.epoll)
+	l.timer.Close()
+}

@@ -1,0 +1,89 @@
+package port
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/socket"
+)
+
+// tlsSocket is the net.Conn beneath crypto/tls. While await is set it belongs to a
+// handshake loop. After that it either seals one reply, or reads and writes a stream's file.
+type tlsSocket struct {
+	fd   int
+	conn *tls.Conn
+
+	// await suspends the handshake until one of the epoll events. False means give up.
+	await func(events uint32) bool
+	// wrote is whether the last call was a write, after which a read would find nothing yet.
+	wrote  bool
+	file   *os.File
+	sealed []byte
+}
+
+// seal appends to out the encrypted reply and close_notify, so that they share a packet with the FIN.
+func (c *tlsSocket) seal(out, reply []byte) []byte {
+	c.sealed = out
+	_, _ = c.conn.Write(reply) // to memory
+	_ = c.conn.CloseWrite()
+	return c.sealed
+}
+
+func (c *tlsSocket) Read(p []byte) (int, error) {
+	if c.file != nil {
+		return c.file.Read(p)
+	}
+	for empty := c.wrote; !empty || c.await(unix.EPOLLIN); empty = true {
+		c.wrote = false
+		n, errno := socket.Read(c.fd, p)
+		if n > 0 {
+			return n, nil
+		}
+		if errno != unix.EAGAIN {
+			break
+		}
+		acknowledgeNow(c.fd)
+	}
+	return 0, io.EOF
+}
+
+func (c *tlsSocket) Write(p []byte) (sent int, err error) {
+	switch {
+	case c.file != nil:
+		return c.file.Write(p)
+	case c.await == nil:
+		c.sealed = append(c.sealed, p...)
+		return len(p), nil
+	}
+	for c.wrote = true; sent < len(p); {
+		n, errno := socket.Send(c.fd, p[sent:])
+		sent += n
+		if errno == 0 {
+			continue
+		}
+		if errno != unix.EAGAIN || !c.await(unix.EPOLLOUT) {
+			return sent, io.ErrClosedPipe
+		}
+	}
+	return sent, nil
+}
+
+func (c *tlsSocket) SetWriteDeadline(t time.Time) error {
+	if c.file == nil {
+		return nil
+	}
+	return c.file.SetWriteDeadline(t)
+}
+
+// Only a stream calls the rest.
+
+func (c *tlsSocket) Close() error                      { return c.file.Close() }
+func (c *tlsSocket) SetDeadline(t time.Time) error     { return c.file.SetDeadline(t) }
+func (c *tlsSocket) SetReadDeadline(t time.Time) error { return c.file.SetReadDeadline(t) }
+func (c *tlsSocket) LocalAddr() net.Addr               { return &net.TCPAddr{} }
+func (c *tlsSocket) RemoteAddr() net.Addr              { return &net.TCPAddr{} }
