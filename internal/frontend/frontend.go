@@ -22,6 +22,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/frontend/admit"
+	"github.com/lanternhold/lanternhold/internal/frontend/limit"
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
 )
 
@@ -47,6 +48,8 @@ type Cluster interface {
 	// Barrier returns once this node's copy of the group is current.
 	Barrier(group machine.Group) error
 	Ready() bool
+	// Distance is the round trip to the farthest node, without any queueing.
+	Distance() time.Duration
 }
 
 // Config describes a front end.
@@ -70,6 +73,7 @@ type Server struct {
 	port    *port.Server
 	gate    *admit.Gate
 	scrapes *admit.Gate
+	limits  *limit.Members
 	fresh   freshness
 	misses  chan *request
 	metrics *metrics
@@ -87,7 +91,7 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 	s := &Server{
 		directory: local, cluster: cluster, layout: config.Layout, logger: config.Logger,
 		gate: admit.NewGate(announcesInFlightMax, electionRoom()), scrapes: admit.NewGate(scrapesInFlightMax, 0),
-		misses: make(chan *request, missesMax), metrics: newMetrics(), knows: local.Knows,
+		limits: limit.New(), misses: make(chan *request, missesMax), metrics: newMetrics(), knows: local.Knows,
 		proxyWarning: rate.Sometimes{Interval: proxyWarningEvery},
 	}
 	if s.logger == nil {
@@ -107,6 +111,7 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 	s.stop = stop
 	s.background.Go(func() { s.keepTime(ctx) })
 	s.background.Go(func() { s.keepCurrent(ctx) })
+	s.background.Go(func() { s.followDistance(ctx) })
 	if config.Metrics != nil {
 		if err := s.register(config.Metrics); err != nil {
 			_ = s.Close()

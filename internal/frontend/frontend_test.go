@@ -73,6 +73,8 @@ func (c *fakeCluster) Barrier(group machine.Group) error {
 
 func (c *fakeCluster) Ready() bool { return !c.down.Load() }
 
+func (*fakeCluster) Distance() time.Duration { return 0 }
+
 type fixture struct {
 	*testing.T
 	*fakeCluster

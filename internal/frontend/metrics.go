@@ -9,7 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/frontend/query"
 )
 
-// outcome is how a request ended. The last three are answered with 503.
+// outcome is how a request ended. The last four are answered with 503.
 type outcome uint8
 
 const (
@@ -19,10 +19,11 @@ const (
 	outcomeUnavailable
 	outcomeShed
 	outcomeTooOld
+	outcomeLimited
 )
 
 var (
-	outcomeNames = [...]string{"ok", "malformed", "refused", "unavailable", "shed", "too_old"}
+	outcomeNames = [...]string{"ok", "malformed", "refused", "unavailable", "shed", "too_old", "limited"}
 	actionNames  = [...]string{query.ActionNone: "other", query.ActionAnnounce: "announce", query.ActionScrape: "scrape"}
 )
 

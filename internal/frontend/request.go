@@ -49,7 +49,17 @@ func newRequest(s *Server) *request {
 func (s *Server) serve(x *port.Exchange) {
 	r, _ := s.pool.Get().(*request)
 	r.exchange = x
-	err := r.parse()
+	var err error
+	r.target, err = query.ParseTarget(x.Target)
+	if err == nil && r.target.Action == query.ActionScrape {
+		if within := r.chargeScrape(); !within {
+			r.limited()
+			return
+		}
+	}
+	if err == nil {
+		err = r.parseQuery()
+	}
 	if x.ProxyFault != port.NoProxyFault && err == nil && r.target.Action == query.ActionAnnounce {
 		s.reportProxyFault(x)
 	}
@@ -70,10 +80,7 @@ func (s *Server) serve(x *port.Exchange) {
 // composed is the latest time at which the client may be taken to have read its counters.
 func (r *request) composed() time.Time { return r.exchange.Arrived.Add(-r.exchange.Handshake) }
 
-func (r *request) parse() (err error) {
-	if r.target, err = query.ParseTarget(r.exchange.Target); err != nil {
-		return err
-	}
+func (r *request) parseQuery() (err error) {
 	switch r.target.Action {
 	case query.ActionAnnounce:
 		r.compact, err = query.Announce(r.target.Query, r.exchange.From, &r.announce)
@@ -119,6 +126,10 @@ func (r *request) proceed() {
 	}
 	if s.fresh.tooOld(r.composed(), time.Now()) {
 		r.tryAgain(outcomeTooOld)
+		return
+	}
+	if within := s.limits.Announce(&r.announce, r.exchange.Arrived); !within {
+		r.limited()
 		return
 	}
 	group := s.layout.TorrentGroup(r.announce.InfoHash)
@@ -170,8 +181,12 @@ func (r *request) fail(why outcome, status int, reason string) {
 // such as "unregistered" and "not found".
 func (r *request) tryAgain(why outcome) {
 	reason := "tracker is unavailable, try again"
-	if why == outcomeShed {
+	switch why {
+	case outcomeShed:
 		reason = "tracker is busy, try again"
+	case outcomeLimited:
+		reason = "too many requests with this passkey, try again"
+	default:
 	}
 	r.exchange.Body = reply.TryAgain(r.exchange.Body, reason, r.server.retrySec())
 	r.finish(why, http.StatusServiceUnavailable)

@@ -28,9 +28,13 @@ import (
 const buckets = 4096
 
 const (
-	// slowAfter is the mean wait above which the room shrinks.
+	// slowAfter is the mean wait, beyond what distance explains, above which the room shrinks.
 	slowAfter = 80 * time.Millisecond
-	// shrinkMax bounds that, so that a distant or slow cluster still gets its peak through.
+	// An announce takes one round trip to its leader and one from there to a majority.
+	tripsPerAnnounce = 2
+	// distanceMax is a trip halfway round the world. A longer one is a queue.
+	distanceMax = 300 * time.Millisecond
+	// shrinkMax bounds that, so that a slow cluster still gets its peak through.
 	shrinkMax = 6
 )
 
@@ -62,6 +66,7 @@ type Gate struct {
 	seed     maphash.Seed
 	// The waits since the last Adapt.
 	waits, waited atomic.Int64
+	travel        atomic.Int64 // how much of a wait is due to distance
 	// behind is whether the last acknowledgements that Adapt saw were slow. A starved
 	// node sends them in bursts, and the silence between two is no lost leader.
 	behind bool
@@ -92,12 +97,18 @@ func (g *Gate) Observe(wait time.Duration) {
 	g.waited.Add(int64(wait))
 }
 
+// SetDistance tells the gate the round trip to the farthest node, so that it does not
+// take the time that announces spend travelling for overload.
+func (g *Gate) SetDistance(roundTrip time.Duration) {
+	g.travel.Store(tripsPerAnnounce * int64(min(roundTrip, distanceMax)))
+}
+
 // Adapt resizes the room. One goroutine calls it about ten times a second, so it
 // takes half a second of slow replies to reach the smallest size.
 func (g *Gate) Adapt() {
 	capacity, patience := g.capacity.Load(), g.patience.Load()
 	waits := g.waits.Swap(0)
-	slow := g.waited.Swap(0) > waits*int64(slowAfter)
+	slow := g.waited.Swap(0) > waits*(int64(slowAfter)+g.travel.Load())
 	if waits > 0 {
 		g.behind = slow
 	}

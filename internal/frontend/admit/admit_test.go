@@ -84,3 +84,20 @@ func TestTheRoomShrinksOnlyWhileRepliesAreSlow(t *testing.T) {
 		t.Fatalf("room for %d while quick, %d while slow, %d stopped while slow, and %d with no replies", quick, slow, final, silent)
 	}
 }
+
+func TestDistanceIsNoOverload(t *testing.T) {
+	// A storm's 7,500 a second on one of two nodes, 80 ms apart, keep 1,300 in flight.
+	const inFlight = 1300
+	for wait, wantShed := range map[time.Duration]bool{175 * time.Millisecond: false, 300 * time.Millisecond: true} {
+		g := NewGate(12288, 32768)
+		g.SetDistance(80 * time.Millisecond)
+		for range 20 {
+			g.Observe(wait)
+			g.Adapt()
+		}
+		storm := offer(g, inFlight, func(i int) (int, *model.Announce) { return 0, announce(i, 0, model.EventNone) })
+		if shed := len(storm) < inFlight; shed != wantShed {
+			t.Errorf("with waits of %v, %d of %d got in", wait, len(storm), inFlight)
+		}
+	}
+}

@@ -25,6 +25,7 @@ type Exchange struct {
 	ProxyFault ProxyFault
 
 	remote    netip.Addr
+	floods    *floods
 	in        []byte // bytes read and not yet answered
 	headBytes int    // how many of them are this request's
 	keepAlive bool
@@ -46,10 +47,10 @@ var exchanges = sync.Pool{New: func() any {
 	return &Exchange{in: make([]byte, 0, bufferBytes), own: make(chan *Exchange, 1)}
 }}
 
-func newExchange(remote netip.Addr) *Exchange {
+func (s *Server) newExchange(remote netip.Addr) *Exchange {
 	x, _ := exchanges.Get().(*Exchange)
 	x.remote, x.in, x.Body = remote.Unmap().WithZone(""), x.in[:0], x.Body[:0]
-	x.Handshake = 0
+	x.Handshake, x.floods = 0, s.floods
 	return x
 }
 

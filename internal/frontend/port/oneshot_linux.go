@@ -93,7 +93,7 @@ func (s *Server) accept(ctx context.Context, listener int) {
 		switch {
 		case errno == 0:
 			found = true
-			s.receive(fd, newExchange(remote))
+			s.receive(fd, s.newExchange(remote))
 		case errno == unix.ECONNABORTED:
 		case errno != unix.EAGAIN:
 			time.Sleep(acceptRetryAfter)

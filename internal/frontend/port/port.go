@@ -60,6 +60,7 @@ type Server struct {
 	handler     Handler
 	addr        net.Addr
 	connections *connections
+	floods      *floods
 	handshakes  Handshakes
 
 	stopAccepting func()
@@ -92,7 +93,7 @@ func Listen(config Config, handler Handler) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("announce port: %w", err)
 	}
-	s := &Server{config: config, handler: handler, addr: listener.Addr(), connections: newConnections(config.ConnectionsMax)}
+	s := &Server{config: config, handler: handler, addr: listener.Addr(), floods: newFloods(), connections: newConnections(config.ConnectionsMax)}
 	if err := s.serve(listener); err != nil {
 		return nil, fmt.Errorf("announce port: %w", err)
 	}
@@ -144,7 +145,7 @@ func (s *Server) serveConn(conn net.Conn) {
 	if addr, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
 		remote = addr.AddrPort().Addr()
 	}
-	c := &stream{server: s, wire: conn, socket: conn, exchange: newExchange(remote)}
+	c := &stream{server: s, wire: conn, socket: conn, exchange: s.newExchange(remote)}
 	if s.config.TLS != nil {
 		c.wire = tls.Server(conn, s.config.TLS)
 	}

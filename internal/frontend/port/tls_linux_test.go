@@ -5,8 +5,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"runtime"
 	"slices"
 	"strings"
@@ -141,5 +143,48 @@ func TestTheQueueServesTheNewestFirstOnlyWhenItIsBehind(t *testing.T) {
 	q.trim(start.Add(queueWaitMax))
 	if _, found := q.pop(start); found || !slices.Equal(refused, []int{0, 3, 4}) {
 		t.Errorf("after the longest wait, refused %v", refused)
+	}
+}
+
+func TestALimitedAddressWaitsBehindOthers(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const flood = 20
+	var hellos atomic.Int64
+	p := listenTLS(t, Config{}, func(x *Exchange) {
+		if string(x.Target) == "/limited" {
+			x.Limited()
+		}
+		echo(x)
+	}, func() {
+		hellos.Add(1)
+		time.Sleep(10 * time.Millisecond)
+	})
+	p.send(t, tls.VersionTLS13, "GET /limited HTTP/1.0\r\n\r\n").expect(t, http.StatusOK, "/limited")
+	other := netip.MustParseAddr("127.0.0.2")
+	if p.floods.has(other, time.Now()) {
+		t.Skip("the two addresses share a cell, as one run in 4,096 has it")
+	}
+	// The other client is in the middle, where neither end of one queue would serve it early.
+	served := make(chan int64, 1)
+	for i := range flood + 1 {
+		dialer := net.Dialer{}
+		if i == flood/2 {
+			dialer.LocalAddr = &net.TCPAddr{IP: other.AsSlice()}
+		}
+		conn, err := dialer.Dial("tcp", p.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = conn.Close() })
+		go func() {
+			before := hellos.Load()
+			_ = tls.Client(conn, &tls.Config{RootCAs: p.roots, ServerName: "example.com"}).Handshake() // the count tells
+			if i == flood/2 {
+				served <- hellos.Load() - before
+			}
+		}()
+	}
+	if ahead := <-served; ahead > flood/4 || ahead == 0 {
+		t.Errorf("it was handshake %d after its arrival", ahead)
 	}
 }

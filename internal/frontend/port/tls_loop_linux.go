@@ -37,7 +37,8 @@ const (
 type handshakeLoop struct {
 	server   *Server
 	queue    *handshakeQueue
-	backlog  chan struct{} // wakes a sleeping loop
+	flooding *handshakeQueue // of addresses in floods; served when queue is empty
+	backlog  chan struct{}   // wakes a sleeping loop
 	listener int
 	watches  bool // this is the first loop
 	share    int  // how many handshakes it may hold while the port is full
@@ -62,7 +63,7 @@ type handshake struct {
 
 // serveTLS runs the loops until ctx ends.
 func (s *Server) serveTLS(ctx context.Context, listener int) error {
-	queue, backlog := s.newHandshakeQueue(), make(chan struct{})
+	queue, flooding, backlog := s.newHandshakeQueue(), s.newHandshakeQueue(), make(chan struct{})
 	loops := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	for i := range loops {
 		timer, err := socket.NewTimer()
@@ -75,7 +76,7 @@ func (s *Server) serveTLS(ctx context.Context, listener int) error {
 			return fmt.Errorf("epoll: %w", err)
 		}
 		l := &handshakeLoop{
-			server: s, queue: queue, backlog: backlog, listener: listener, watches: i == 0, share: queue.lengthMax / loops,
+			server: s, queue: queue, flooding: flooding, backlog: backlog, listener: listener, watches: i == 0, share: queue.lengthMax / loops,
 			epoll: epoll, timer: timer, suspended: map[int32]*list.Element{},
 		}
 		s.acceptors.Go(func() { l.run(ctx) })
@@ -124,6 +125,7 @@ func (l *handshakeLoop) run(ctx context.Context) {
 
 func (l *handshakeLoop) accept(now time.Time) {
 	l.queue.trim(now)
+	l.flooding.trim(now)
 	for range acceptsMax {
 		fd, remote, errno := socket.Accept(l.listener)
 		switch {
@@ -135,7 +137,11 @@ func (l *handshakeLoop) accept(now time.Time) {
 			return
 		case l.server.connections.add():
 			l.server.handshakes.Queued.Add(1)
-			l.queue.push(accepted{fd: fd, remote: remote, at: now})
+			queue := l.queue
+			if l.server.floods.has(remote, now) {
+				queue = l.flooding
+			}
+			queue.push(accepted{fd: fd, remote: remote, at: now})
 		default:
 			l.server.handshakes.Refused.Add(1)
 			socket.Close(fd)
@@ -148,6 +154,9 @@ func (l *handshakeLoop) begin() (backlogged bool) {
 	start := time.Now()
 	for now := start; now.Sub(start) < sliceTime; now = time.Now() {
 		next, found := l.queue.pop(now)
+		if !found {
+			next, found = l.flooding.pop(now)
+		}
 		if !found {
 			return false
 		}
@@ -202,7 +211,7 @@ func (l *handshakeLoop) serve(h *handshake, yield func(finished bool) bool) {
 		return err == nil && yield(false) && !h.abandoned
 	}}
 	c.conn = tls.Server(c, s.config.TLS)
-	x, n := newExchange(h.remote), 0
+	x, n := s.newExchange(h.remote), 0
 	if err := c.conn.Handshake(); err == nil {
 		s.handshakes.Completed.Add(1)
 		x.Handshake = time.Since(h.at)
@@ -248,6 +257,7 @@ func (l *handshakeLoop) submit() {
 func (l *handshakeLoop) close() {
 	afterAll := time.Now().Add(queueWaitMax)
 	l.queue.trim(afterAll)
+	l.flooding.trim(afterAll)
 	l.abandon(afterAll)
 	l.submit()
 	for _, h := range l.spares {

@@ -14,8 +14,8 @@ const (
 	// newestFirstAfter is the wait of the oldest from which the newest is served first, so
 	// that an overload makes some announces late and not all of them.
 	newestFirstAfter = 100 * time.Millisecond
-	// queueShare is the divisor of the port's connections that may be queued. As many
-	// again may be in a handshake once the port is full.
+	// queueShare is the divisor of the port's connections that may wait in one queue. As
+	// many may be in a handshake once the port is full.
 	queueShare = 4
 )
 

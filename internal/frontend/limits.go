@@ -1,0 +1,36 @@
+package frontend
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/query"
+	"github.com/lanternhold/lanternhold/internal/sleep"
+)
+
+// distanceEvery is how often the gate is told how far the other nodes are.
+const distanceEvery = time.Second
+
+// followDistance has a goroutine of its own, since asking waits for the cluster's loop.
+func (s *Server) followDistance(ctx context.Context) {
+	for sleep.For(ctx, distanceEvery) {
+		s.gate.SetDistance(s.cluster.Distance())
+	}
+}
+
+// chargeScrape reports whether a scrape is within its member's limit. It comes before the
+// query is parsed, which for a large scrape is most of what a refusal would cost.
+func (r *request) chargeScrape() bool {
+	member, err := r.server.directory.MemberOf(r.target.Passkey)
+	if err != nil {
+		return true // it is refused later, by a current copy
+	}
+	torrents := min(bytes.Count(r.target.Query, []byte("&"))+1, query.ScrapeHashesMax)
+	return r.server.limits.Scrape(member, torrents, r.exchange.Arrived)
+}
+
+func (r *request) limited() {
+	r.exchange.Limited()
+	r.tryAgain(outcomeLimited)
+}
