@@ -87,7 +87,7 @@ func (s *scorer) gather(a *assessment) {
 		witnessed += float64(acc.witnessed.Total())
 	}
 	reached := a.Gap.Received + a.Gap.Bytes
-	a.baseline = uplink.Baseline(uploads, min(a.Gap.Received, reached)+witnessed)
+	a.baseline = uplink.Baseline(uploads, min(a.Gap.Received+a.Gap.Excuse, reached)+witnessed)
 	witnesses := witness.Fit(sums, s.in.PieceLength, reached/(a.Gap.Received+1))
 	crowd := float64(n)
 	if a.Gap.Bytes <= a.Gap.Tolerance()/5 {
@@ -107,7 +107,7 @@ func (s *scorer) gather(a *assessment) {
 		speed := uplink.Residual(uploads[i], a.baseline, e.prior)
 		e.uplink = evidence.NewResidual(speed)
 		a.Claims[i] = e.claim(p, uplink.Likelihood(speed, a.baseline, crowd))
-		a.Payees[i] = payment.Payee{Paid: float64(e.drawn), Convicted: e.prior.Convicted}
+		a.Payees[i] = payment.Payee{Paid: float64(e.drawn), Convicted: e.prior.Convicted, HoldsData: e.sendsGoodData()}
 	}
 }
 
@@ -181,7 +181,7 @@ func (s *scorer) pay(a *assessment) {
 			drawn += float64(more)
 		}
 		if more > 0 {
-			e.finding.Free = append(e.finding.Free, a.sources.parts(more, s.size)...)
+			e.finding.Free = append(e.finding.Free, a.sources.parts(more, s.in.Size)...)
 		}
 		e.credit(a.Age == 0)
 		e.excuse(share, a)

@@ -23,7 +23,7 @@ type booked struct {
 	entered int64
 	// unbacked sums the downloads that only excuse.
 	unbacked float64
-	// unsettled is the excuses that are not in the books: silent leechers', and foreseen ones.
+	// unsettled is the excuses that are not in the books: silent leechers', audits' and foreseen ones.
 	unsettled int64
 	// uploads is in the order of the open accounts.
 	uploads []upload
@@ -122,7 +122,7 @@ func (s *scorer) revisitSoon(p *period) { p.revisitAtMs = min(p.revisitAtMs, s.i
 // foresee lists the downloads that a later window will enter.
 func (s *scorer) foresee(b *booked) {
 	entered := len(b.transfers)
-	s.spendable, b.unsettled = float64(s.funds), s.downloads.Silence()
+	s.spendable, b.unsettled = float64(s.funds), model.Add(s.downloads.Silence(), s.witnesses.Unreported())
 	for _, d := range b.Foreseen {
 		if d.Backing > 0 {
 			b.transfers = append(b.transfers, balance.Transfer{Member: d.Member, Period: d.Period, Bytes: float64(d.Backing)})

@@ -211,3 +211,22 @@ func TestTheScoreFollowsTheResiduals(t *testing.T) {
 	}
 	s.wantCredit(seeder, 100, 100)
 }
+
+// What the judge pays if the host is revoked is the sum of its denials.
+func TestAHostThatDeniesItsTakesIsNamed(t *testing.T) {
+	s := newSite(t)
+	for round := range int64(18) {
+		sw := s.swarm(gB, false)
+		sw.upload(seeder, round*hour, 32*mB)
+		sw.assign(7, seeder, round*hour+minute, 32*mB).report(true, sent(seeder, 0))
+	}
+	s.play()
+	if denied := s.denied[7]; denied != 18*32*mB || s.results[seeder].Held != denied {
+		t.Errorf("the host denied %d of %+v", denied, s.results[seeder])
+	}
+	for _, v := range s.verdicts[seeder] {
+		if v.ClaimScore.Confidence() > 0.9 {
+			t.Errorf("its word alone gave a confidence of %v", v.ClaimScore.Confidence())
+		}
+	}
+}

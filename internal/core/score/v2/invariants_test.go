@@ -205,7 +205,7 @@ func TestGolden(t *testing.T) {
 		digest.Write(newHistory(seed, seed%4 == 0).play(t, int64(seed%3)))
 	}
 	digest.Write(codec.Encode(new(mustScore(t, crowd(300, 120, 11)))))
-	const want = "8cd6f994efee27129f2eda66"
+	const want = "a47b65258daaae31e1ed335a"
 	if got := hex.EncodeToString(digest.Sum(nil)[:12]); got != want {
 		t.Errorf("the digest is %s, want %s", got, want)
 	}

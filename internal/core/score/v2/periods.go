@@ -177,7 +177,11 @@ func (s *scorer) forget() {
 	}
 	oldMs := s.in.Window.ToMs - max(reportedWithinAge*s.stepMs, downloads.SlowestAnnounceMs)
 	s.unclaimed = slices.DeleteFunc(s.unclaimed, func(u unclaimed) bool { return u.Total() == 0 || u.atMs < oldMs })
-	s.witnesses.Forget(s.in, oldMs)
+	heldSinceMs := oldMs
+	if len(s.closed) > 0 {
+		heldSinceMs = s.closed[0].reachesMs
+	}
+	s.witnesses.Forget(s.in, oldMs, heldSinceMs)
 
 	// A downloader stays while its download may still back a claim, so that it can be named.
 	neededMs := s.in.Window.FromMs - s.stepMs

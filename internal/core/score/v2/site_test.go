@@ -36,11 +36,12 @@ type site struct {
 	serial   uint64
 	results  map[model.MemberID]backtest.Result
 	verdicts map[model.MemberID][]judge.Verdict
+	denied   map[model.MachineID]int64
 }
 
 func newSite(t *testing.T) *site {
 	t.Parallel()
-	return &site{t: t, members: map[model.MemberID]bool{}}
+	return &site{t: t, members: map[model.MemberID]bool{}, denied: map[model.MachineID]int64{}}
 }
 
 type swarm struct {
@@ -153,6 +154,9 @@ func (s *site) play() {
 	s.t.Helper()
 	s.results, s.verdicts = map[model.MemberID]backtest.Result{}, map[model.MemberID][]judge.Verdict{}
 	engine, err := backtest.New(backtest.Options{WindowMs: 30 * minute, IntervalMs: 30 * minute, OnStep: func(step *ledger.PlacedStep) {
+		for _, host := range step.Finding.Hosts {
+			s.denied[host.Machine] += host.Denied
+		}
 		if step.Outcome.HasVerdict {
 			s.verdicts[step.Member] = append(s.verdicts[step.Member], step.Outcome.Verdict)
 		}

@@ -162,6 +162,9 @@ func (f *sourceShares) sample() {
 
 // parts returns how much of a payment rests on each capped source.
 func (f *sourceShares) parts(paid, size int64) (parts []evidence.Part) {
+	if size <= 0 {
+		size = 10 << 30 // chosen: a large torrent stands in for one of unknown size
+	}
 	backing := max(1e-9, 1+f.charged-f.doubted-f.refuted)
 	for _, src := range f.capped {
 		bytes := float64(paid) * min(1, float64(src.ppm)/wholePPM/backing)

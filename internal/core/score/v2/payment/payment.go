@@ -33,6 +33,8 @@ type Payee struct {
 	Paid float64
 	// Convicted members are credited nothing, so they take nothing from the others.
 	Convicted bool
+	// HoldsData is set if it has sent a witness good data.
+	HoldsData bool
 }
 
 // Share is what a claim gets beyond its Least.
@@ -141,9 +143,15 @@ func Pay(in *Input) []Share {
 	// Bytes that nobody can have received are believed only of a member with a good record.
 	const unreceivedOddsMin = 10 // fitted
 	shares, all, bar := make([]Share, len(in.Claims)), make([]layers, len(in.Claims)), in.Bar()
+	favoured := in.favoured()
 	for i := range in.Claims {
 		c, s := &in.Claims[i], &shares[i]
 		all[i] = layersOf(c, &in.Results[i].Posterior, in.Gap)
+		if favoured(i, all[i][belief.Honest].odds) {
+			for level := range all[i] {
+				all[i][level].odds = sureOdds
+			}
+		}
 		s.Backed = all[i].reaching(bar)
 		s.Believed = s.Backed
 		if odds := all[i][belief.Honest].odds; odds >= bar {

@@ -37,6 +37,7 @@ const usualSpread, spreadMin, spreadMax = 1.4, 0.3, 1.5
 // Baseline describes the honest rates among uploads that really sent a number of bytes together.
 func Baseline(uploads []Upload, sent float64) evidence.Baseline {
 	const ownSpreadFrom = 100 // fitted: the members that it takes to trust their spread by half
+	const logRateMin = 8      // chosen: 3 kB/s is plausible for anyone, in any swarm
 	total, logs := Upload{Bytes: sent}, make([]float64, len(uploads))
 	for i, u := range uploads {
 		total.Ms, logs[i] = total.Ms+u.Ms, u.LogRate()
@@ -45,7 +46,7 @@ func Baseline(uploads []Upload, sent float64) evidence.Baseline {
 	// A log-normal's median lies below its mean, though less so in a small sample.
 	skew := float64(usualSpread*usualSpread/2*max(0, members-1)) / (members + 3)
 	return evidence.Baseline{
-		LogRate: exact.Fix(total.LogRate() - skew),
+		LogRate: exact.Fix(max(logRateMin, total.LogRate()-skew)),
 		Spread:  exact.Fix((float64(members*own) + ownSpreadFrom*spreadMax) / (members + ownSpreadFrom)),
 	}
 }

@@ -29,6 +29,8 @@ type Session struct {
 	Used, Unused int64
 	// Final is set by its last report, and Missing once one of them was overdue.
 	Final, Missing bool
+	// Audit is set if it was sent to one member, even if it never met that member.
+	Audit bool
 }
 
 // Code implements codec.Value.
@@ -39,7 +41,7 @@ func (s *Session) Code(c *codec.Coder) {
 	s.Period.Code(c)
 	codec.Int(c, &s.Used)
 	codec.Int(c, &s.Unused)
-	codec.Flags(c, &s.Final, &s.Missing)
+	codec.Flags(c, &s.Final, &s.Missing, &s.Audit)
 }
 
 // Possession is the latest result of asking a member for a piece of this torrent.
@@ -174,7 +176,7 @@ func (s *Session) use(bytes, take int64) int64 {
 
 func (s *State) receive(e *evidence.Encounter, size int64) Receipt {
 	session, r := s.session(e.Stay, e.Machine, e.Period), Receipt{Member: e.Member, Period: e.Period}
-	session.Final = session.Final || e.Final
+	session.Final, session.Audit = session.Final || e.Final, e.Audit
 	good := e.Received
 	if e.Failed > 0 {
 		good = min(good, e.Verified)
@@ -224,11 +226,22 @@ func (s *State) notePossession(t *evidence.Trial) (refuted bool) {
 }
 
 // Forget drops complete sessions that ended before doneMs, and whatever is older than
-// any report that the shard still accepts.
-func (s *State) Forget(in *evidence.Inputs, doneMs int64) {
+// any report that the shard still accepts. It keeps possession audits from neededMs on.
+func (s *State) Forget(in *evidence.Inputs, doneMs, neededMs int64) {
 	oldMs := in.Window.ToMs - in.Policy.HorizonMs()
 	s.Sessions = slices.DeleteFunc(s.Sessions, func(s Session) bool {
 		return s.ToMs < oldMs || s.Final && !s.Missing && s.ToMs < doneMs
 	})
-	s.Possessions = slices.DeleteFunc(s.Possessions, func(p Possession) bool { return p.AtMs < oldMs || in.Policy.Revokes(p.Host) })
+	s.Possessions = slices.DeleteFunc(s.Possessions, func(p Possession) bool { return p.AtMs < min(oldMs, neededMs) || in.Policy.Revokes(p.Host) })
+}
+
+// Unreported returns what finished audits asked for and say that they did not get. Their
+// hosts may be lying, so that much excuses a gap.
+func (s *State) Unreported() (bytes int64) {
+	for i := range s.Sessions {
+		if session := &s.Sessions[i]; session.Audit && session.Final {
+			bytes = model.Add(bytes, max(0, session.Unused))
+		}
+	}
+	return bytes
 }

@@ -1,0 +1,45 @@
+package payment
+
+import "slices"
+
+// All of these are fitted.
+const (
+	// No claim is favoured below likelyOdds. One has a good record from trustedOdds, which is above a newcomer's.
+	likelyOdds, trustedOdds = 1.5, 12
+	// A gap is shared up to this part of what was received.
+	sharedGapMax = 0.25
+	// smallShare of what was received goes to the smallest claims first.
+	smallShare = 0.02
+)
+
+// favoured returns a test for the claims that are paid as if they were sure, given their odds.
+//
+// Paying strictly the likeliest first puts every shortfall on the members of whom least is
+// known, who have the least allowance too. So a modest gap with an innocent cause is shared
+// by all who are known to be real. And the smallest claims, which no books can confirm, do
+// not wait: a cheat can gain no more from that than from the slack.
+func (in *Input) favoured() func(i int, odds float64) bool {
+	gap, small := in.Gap, in.smallClaim()
+	shared := gap.Bytes <= min(gap.Excuse+gap.Tolerance()+gap.Timing, sharedGapMax*gap.Received)
+	return func(i int, odds float64) bool {
+		c, real := &in.Claims[i], odds >= trustedOdds || in.Payees[i].HoldsData
+		return odds >= likelyOdds && (shared && real || c.Most-c.Least <= small)
+	}
+}
+
+// smallClaim returns the size up to which all claims together are within smallShare.
+func (in *Input) smallClaim() (limit float64) {
+	sizes := make([]float64, len(in.Claims))
+	for i := range sizes {
+		sizes[i] = in.Claims[i].Most - in.Claims[i].Least
+	}
+	slices.Sort(sizes)
+	rest := float64(smallShare * in.Gap.Received)
+	for i, size := range sizes {
+		rest -= size
+		if rest >= 0 && (i+1 == len(sizes) || sizes[i+1] > size) {
+			limit = size
+		}
+	}
+	return limit
+}

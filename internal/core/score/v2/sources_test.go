@@ -1,0 +1,64 @@
+package v2
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Member 1 claims three copies, which members 2 to 4 say that they downloaded.
+func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
+	possession := func(member model.MemberID, verified int64) evidence.Trial {
+		return evidence.Trial{Kind: model.AuditPossession, Member: member, Machine: 1, Period: model.Period{ToMs: firstMs}, Received: verified, Verified: verified}
+	}
+	faker := evidence.Prior{Habit: evidence.Habit{Settled: evidence.Likelihoods{4: 9 * exact.One}}}
+	for name, c := range map[string]struct {
+		downPercent uint16
+		audited     bool
+		uploader    evidence.Prior
+		downloader  evidence.Prior
+		audits      []evidence.Trial
+		// paidAt is the window by which all is backed, or -1 if next to nothing ever is.
+		paidAt int64
+		capped bool
+	}{
+		"a site without witnesses":   {paidAt: 0, capped: true},
+		"known to send good data":    {audited: true, downloader: evidence.Prior{EverVerified: true}, paidAt: 0, capped: true},
+		"seen to by two hosts":       {audited: true, downloader: evidence.Prior{EverVerified: true, Possession: evidence.PossessionProved}, paidAt: 0},
+		"a sample that passes":       {audited: true, audits: []evidence.Trial{possession(2, 1)}, paidAt: 1, capped: true},
+		"no sample in time":          {audited: true, paidAt: possessionWaitAge, capped: true},
+		"a sample that fails":        {audited: true, audits: []evidence.Trial{possession(2, 0)}, paidAt: -1},
+		"refuted elsewhere":          {downloader: evidence.Prior{Possession: evidence.PossessionRefuted}, paidAt: -1},
+		"charged, from one":          {downPercent: 100, audited: true, downloader: evidence.Prior{Possession: evidence.PossessionRefuted}, paidAt: 0},
+		"charged, among known fakes": {downPercent: 100, audited: true, uploader: faker, downloader: faker, paidAt: -1},
+	} {
+		h, span := &history{size: 1 << 30}, model.Period{FromMs: firstMs, ToMs: firstMs + windowMs/2}
+		h.claims = []evidence.Claim{{Member: 1, Period: span, Uploaded: 3 * h.size, UpPercent: 100}}
+		c.uploader.Member = 1
+		priors := []evidence.Prior{c.uploader}
+		for c.downloader.Member = 2; c.downloader.Member <= 4; c.downloader.Member++ {
+			priors = append(priors, c.downloader)
+			h.claims = append(h.claims, evidence.Claim{Member: c.downloader.Member, Period: span, Downloaded: h.size, LeftBefore: h.size, DownPercent: c.downPercent})
+		}
+		var result evidence.Result
+		backed, paidAt, capped := int64(0), int64(-1), false
+		for n := range int64(closedAgeMax + 1) {
+			in := h.inputs(n, result.Carry)
+			if in.Audited, in.Priors = c.audited, priors; n == 1 {
+				in.Trials = c.audits
+			}
+			result = mustScore(t, in)
+			for _, f := range result.Findings {
+				backed, capped = backed+f.Backed+f.Released, capped || len(f.Free) > 0
+			}
+			if backed == 3*h.size && paidAt < 0 {
+				paidAt = n
+			}
+		}
+		if paidAt != c.paidAt || paidAt < 0 && backed > h.size/100 || paidAt >= 0 && capped != c.capped {
+			t.Errorf("%s: %d is backed, all by window %d; named for the cap: %v", name, backed, paidAt, capped)
+		}
+	}
+}
