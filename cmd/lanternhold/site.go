@@ -25,6 +25,8 @@ type memberCommand struct {
 	GrantFreeleech  api.FreeleechGrant `cmd:"" help:"Make one torrent free for this member."`
 	RemoveFreeleech api.FreeleechRef   `cmd:"" help:"End such a token."`
 	Evidence        api.MemberRef      `cmd:"" help:"What the standing rests on: the deciding claims and audits."`
+	Holds           api.MemberRef      `cmd:"" help:"By torrent, what is pending, in doubt, released and forfeited, and why."`
+	Find            api.SearchRequest  `cmd:"" help:"Find members and torrents by name or id."`
 	Export          api.MemberListing  `cmd:"" help:"The record as the member may see it, without witnesses."`
 	Replay          api.MemberRef      `cmd:"" help:"Recompute the member's verdicts on a node."`
 	Audit           api.AuditOrder     `cmd:"" help:"Have the member audited ahead of everyone else."`
@@ -41,6 +43,7 @@ func (c *memberCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		"snatches": send(api.Snatches, &c.Snatches), "seeding": send(api.MemberSeeding, &c.Seeding), "peers": send(api.MemberPeers, &c.Peers),
 		"grant-freeleech": send(api.GrantFreeleech, &c.GrantFreeleech), "remove-freeleech": send(api.RemoveFreeleech, &c.RemoveFreeleech),
 		"evidence": send(api.GetEvidence, &c.Evidence), "export": send(api.ExportMember, &c.Export),
+		"holds": send(api.Holds, &c.Holds), "find": send(api.Search, &c.Find),
 		"replay": send(api.ReplayMember, &c.Replay), "audit": send(api.OrderAudit, &c.Audit),
 		"dismiss": send(api.Dismiss, &c.Dismiss), "ban": send(api.Ban, &c.Ban), "pardon": send(api.Pardon, &c.Pardon),
 	})

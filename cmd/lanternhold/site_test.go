@@ -56,6 +56,8 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 		{"cases circles", "count: 0"}, {"cases --referred", "referred: 0"},
 		{"member dismiss 7 --reason r1", "member: 7"}, {"member pardon 7 --reason r2", "member: 7"}, {"member ban 7 --reason r3", "not convicted"},
 		{"member evidence 7", "operator r2"}, {"member export 7", "pardon"}, {"member replay 7", "differences: 0"}, {"feed", "members: member"},
+		{"member holds 7", "partial"},
+		{"member find 7", "7"},
 		{"member erase 7", "ok: true"},
 		{"torrent set " + hash + " --freeleech", "freeleech: true"}, {"torrent show " + hash, "seeders: 0"}, {"torrent list", hash},
 		{"torrent peers " + hash, "peers: -"}, {"torrent swarm " + hash, "windows: -"}, {"torrent watch " + hash, "upload its file first"},

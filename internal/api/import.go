@@ -63,7 +63,7 @@ var Import = operation("import", "POST /v1/import", ScopeManage,
 		in := intake{
 			Service: c.Service, members: map[model.MemberID]bool{}, torrents: map[model.InfoHash]bool{},
 			opening: map[model.MemberID]trace.Balance{}, balances: byGroup[ledger.Balance]{}, peers: byGroup[model.Announce]{},
-			hybrids: byGroup[directory.Hybrid]{},
+			hybrids: byGroup[directory.Hybrid]{}, names: byGroup[directory.Name]{},
 		}
 		if err := r.read(in.take); err != nil {
 			return Imported{}, err
@@ -84,6 +84,7 @@ type intake struct {
 	balances byGroup[ledger.Balance]
 	peers    byGroup[model.Announce]
 	hybrids  byGroup[directory.Hybrid]
+	names    byGroup[directory.Name]
 }
 
 func (in *intake) take(line *trace.Line) error {
@@ -92,6 +93,7 @@ func (in *intake) take(line *trace.Line) error {
 		in.counts.Members++
 		in.members[line.Member.ID] = true
 		line.AddTo(&in.rows)
+		return in.takeName(line)
 	case trace.TypeTorrent:
 		if in.staysDeleted(line.Torrent.InfoHash) && !line.Torrent.Rules.Revive {
 			in.counts.LeftDeleted++
@@ -103,6 +105,7 @@ func (in *intake) take(line *trace.Line) error {
 		if t := &line.Torrent; t.V2Hash != (model.InfoHash{}) {
 			in.hybrids.add(machine.Directory, directory.Hybrid{V1: t.InfoHash, V2: t.V2Hash})
 		}
+		return in.takeName(line)
 	case trace.TypeBalance:
 		in.counts.Balances++
 		if earlier, seen := in.opening[line.Balance.Member]; !seen {
@@ -127,6 +130,17 @@ func (in *intake) take(line *trace.Line) error {
 	default:
 		return CheckImportType(line)
 	}
+}
+
+// takeName passes over a name at level 1, as it would any unknown field.
+func (in *intake) takeName(line *trace.Line) error {
+	if line.Name == "" || !in.atLevel2() {
+		return nil
+	}
+	if err := in.checkName(&line.Name); err != nil {
+		return line.Errorf("", "%v", err)
+	}
+	in.names.add(machine.Directory, directory.Name{Member: line.Member.ID, InfoHash: line.Torrent.InfoHash, Text: line.Name})
 	return nil
 }
 
@@ -156,7 +170,7 @@ func (in *intake) checkMember(line *trace.Line, id model.MemberID) error {
 // importOnce keeps a late attempt from setting opening balances again. The directory
 // knows the act before the shards have their rows, so their end is noted as an act of its own.
 func (c call) importOnce(in *intake) error {
-	if c.key == nil || len(in.balances)+len(in.peers) == 0 {
+	if c.key == nil || len(in.balances)+len(in.peers)+len(in.names) == 0 {
 		return in.apply(c.act)
 	}
 	end := c
@@ -195,6 +209,9 @@ func (in *intake) apply(act directory.Act) error {
 		return err
 	}
 	if err := scatter(in.Service, directory.NameHybrids, in.hybrids); err != nil {
+		return err
+	}
+	if err := scatter(in.Service, directory.SetNames, in.names); err != nil {
 		return err
 	}
 	if err := in.Cluster.Barrier(machine.Directory); err != nil {

@@ -26,6 +26,7 @@ type Totals struct {
 	ConvictedAtMs     int64          `json:"convicted_at,omitempty"`
 	Downloaded        int64          `json:"downloaded" help:"Download as announced."`
 	Pending           int64          `json:"pending" help:"The part of held that only waits for its verdict."`
+	Compensated       int64          `json:"compensated,omitempty" help:"The part of forfeited that a pardon or a revocation made up for."`
 	Awarded           int64          `json:"awarded" help:"What the site pays: credited upload with multipliers, and compensation."`
 	Charged           int64          `json:"charged" help:"What the site charges: download with multipliers."`
 	Snatches          int64          `json:"snatches"`
@@ -43,6 +44,7 @@ func totalsOf(a *ledger.Account) Totals {
 		GuiltyVerdicts: a.GuiltyVerdicts, ConvictedAtMs: a.ConvictedAtMs, Downloaded: a.Downloaded, Awarded: a.Awarded,
 		Charged: a.Charged, Snatches: a.Snatches, SeededMs: a.SeededMs, Verdicts: a.Last.Verdicts(),
 		OpeningUploaded: a.OpeningUploaded, OpeningDownloaded: a.OpeningDownloaded, Banned: a.Banned, Pending: a.Pending(), Referral: a.Referral(),
+		Compensated: a.Doubted() + a.Forfeited - a.Withheld(),
 	}
 }
 
@@ -55,9 +57,10 @@ type Member struct {
 // MemberSettings is what the site has set for a member.
 type MemberSettings struct {
 	directory.Multipliers
-	CanLeech bool `json:"can_leech"`
-	Disabled bool `json:"disabled"`
-	Erased   bool `json:"erased"`
+	CanLeech bool   `json:"can_leech"`
+	Disabled bool   `json:"disabled"`
+	Erased   bool   `json:"erased"`
+	Name     string `json:"name,omitempty"`
 }
 
 // GetMember reads a member.
@@ -70,7 +73,7 @@ func (s *Service) member(id model.MemberID) (Member, error) {
 		return Member{}, err
 	}
 	account, err := ledger.GetMember.Call(s.Cluster, s.Layout.MemberGroup(id), &id)
-	return Member{totalsOf(&account), MemberSettings{m.Multipliers, m.CanLeech, m.Disabled, m.Erased}}, err
+	return Member{totalsOf(&account), MemberSettings{m.Multipliers, m.CanLeech, m.Disabled, m.Erased, s.Directory.MemberName(id)}}, err
 }
 
 // askLedger runs an operation on the shard of a member who must be known.
@@ -111,8 +114,9 @@ type MemberChange struct {
 	MemberRef
 	Passkey *model.Passkey `json:"passkey" secret:"" help:"32 letters or digits. The old one stops working."`
 	Percentages
-	CanLeech *bool `json:"can_leech" help:"Whether the member may download."`
-	Disabled *bool `json:"disabled" help:"Whether all the member's announces are refused."`
+	CanLeech *bool   `json:"can_leech" help:"Whether the member may download."`
+	Disabled *bool   `json:"disabled" help:"Whether all the member's announces are refused."`
+	Name     *string `json:"name" secret:"" help:"What the site calls the member."`
 }
 
 // ChangedMember is a member after a change. Its totals need the scope read.
@@ -125,8 +129,10 @@ type ChangedMember struct {
 // ChangeMember adds or changes a member.
 var ChangeMember = operation("members.change", "PATCH /v1/members/{id}", ScopeManage, "Change a member or, given a passkey, add one.",
 	func(c call, r *MemberChange) (ChangedMember, error) {
-		err := do(c, directory.ChangeMember, &directory.MemberChange{
-			ID: r.ID, Passkey: r.Passkey, MultiplierChange: directory.MultiplierChange(r.Percentages), CanLeech: r.CanLeech, Disabled: r.Disabled,
+		err := c.changeNamed(directory.Name{Member: r.ID}, r.Name, func() error {
+			return do(c, directory.ChangeMember, &directory.MemberChange{
+				ID: r.ID, Passkey: r.Passkey, MultiplierChange: directory.MultiplierChange(r.Percentages), CanLeech: r.CanLeech, Disabled: r.Disabled,
+			})
 		})
 		if err != nil {
 			return ChangedMember{}, err
@@ -141,7 +147,7 @@ var ChangeMember = operation("members.change", "PATCH /v1/members/{id}", ScopeMa
 
 // EraseMember erases personal data.
 var EraseMember = operation("members.erase", "DELETE /v1/members/{id}", ScopeManage,
-	"Erase a member's passkey, addresses and peer ids for good. History stays, under the id alone.",
+	"Erase a member's passkey, name, addresses and peer ids for good. History stays, under the id alone.",
 	func(c call, r *MemberRef) (Done, error) {
 		// The passkey goes first, so that no new announce brings an address back.
 		if err := do(c, directory.EraseMember, &r.ID); err != nil {

@@ -18,11 +18,11 @@ type profileRequest struct {
 // endpoints lists everything that the API port serves.
 func endpoints() []endpoint {
 	all := []endpoint{
-		Import, Feed,
+		Import, Feed, Search,
 		ListMembers, GetMember, ChangeMember, EraseMember, Verdicts, Entries, Snatches, MemberSeeding, MemberPeers, GrantFreeleech, RemoveFreeleech,
 		ListTorrents, GetTorrent, PutTorrent, ChangeTorrent, DeleteTorrent, TorrentPeers, Snatchers,
 		GetRules, ChangeSettings, ChangePolicy, PauseConvictions,
-		ListCases, GetCase, ListCircles, GetEvidence, ExportMember, ReplayMember, GetSwarm,
+		ListCases, GetCase, ListCircles, GetEvidence, Holds, ExportMember, ReplayMember, GetSwarm,
 		Pardon, Dismiss, Ban, OrderAudit, OrderWatch, ListOrders,
 		ListMachines, AddMachine, PreviewRevocation, RevokeMachine, RotateMachineToken, RetireMachine, GetSpend,
 		witnessEvents, witnessTasks, witnessAssignments, witnessTorrent,

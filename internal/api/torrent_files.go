@@ -35,7 +35,7 @@ var PutTorrent = operation("torrents.put", "PUT /v1/torrents/{info_hash}", Scope
 		}
 		t, reason, err := c.Directory.Torrent(r.InfoHash)
 		t.Privacy = file.Privacy // which the directory does not keep below level 2
-		return describeTorrent(&t, reason), err
+		return c.describeTorrent(&t, reason), err
 	}, bodyUpTo(torrentfile.BytesMax))
 
 func (c call) storeFile(r *TorrentUpload, file directory.File) error {

@@ -15,6 +15,7 @@ type TorrentRef struct {
 // Torrent is a torrent as registered.
 type Torrent struct {
 	directory.Torrent
+	Name           string `json:"name,omitempty"`
 	HasFile        bool   `json:"has_file" help:"Whether witnesses have its piece hashes."`
 	Private        *bool  `json:"private" help:"Whether its file has the private flag, or null if that is not known."`
 	Warning        string `json:"warning,omitempty"`
@@ -24,8 +25,8 @@ type Torrent struct {
 // WarningNotPrivate is said of a torrent whose file lacks the flag of BEP 27.
 const WarningNotPrivate = "the file lacks private=1, so clients share it with outsiders by DHT and peer exchange, and its audits convict nobody"
 
-func describeTorrent(t *directory.Torrent, deletionReason string) Torrent {
-	described := Torrent{Torrent: *t, HasFile: t.HasPieces(), DeletionReason: deletionReason}
+func (s *Service) describeTorrent(t *directory.Torrent, deletionReason string) Torrent {
+	described := Torrent{Torrent: *t, Name: s.Directory.TorrentName(t.InfoHash), HasFile: t.HasPieces(), DeletionReason: deletionReason}
 	if t.Privacy != directory.PrivacyUnknown {
 		described.Private = new(t.IsPrivate())
 	}
@@ -37,7 +38,7 @@ func describeTorrent(t *directory.Torrent, deletionReason string) Torrent {
 
 func (s *Service) torrent(hash model.InfoHash) (Torrent, error) {
 	t, reason, err := s.Directory.Torrent(hash)
-	return describeTorrent(&t, reason), err
+	return s.describeTorrent(&t, reason), err
 }
 
 // CountedTorrent is a torrent and the size of its swarm, witnesses apart.
@@ -73,7 +74,7 @@ var ListTorrents = operation("torrents.list", "GET /v1/torrents", ScopeRead, "To
 		list := TorrentList{Next: r.After + uint64(len(page))}
 		for _, t := range page {
 			_, reason, _ := c.Directory.Torrent(t.InfoHash) // one that this copy lacks yet has no reason either
-			list.Torrents = append(list.Torrents, describeTorrent(&t, reason))
+			list.Torrents = append(list.Torrents, c.describeTorrent(&t, reason))
 		}
 		return list, err
 	})
@@ -82,16 +83,19 @@ var ListTorrents = operation("torrents.list", "GET /v1/torrents", ScopeRead, "To
 type TorrentChange struct {
 	TorrentRef
 	SiteID *uint64 `json:"site_id" help:"The site's own number for the torrent."`
+	Name   *string `json:"name" help:"What the site calls the torrent."`
 	Percentages
 	Freeleech *bool `json:"freeleech" help:"Whether download is free."`
 	Neutral   *bool `json:"neutral" help:"Whether neither upload nor download counts."`
 }
 
 // ChangeTorrent changes a torrent.
-var ChangeTorrent = operation("torrents.change", "PATCH /v1/torrents/{info_hash}", ScopeManage, "Change a torrent's multipliers or its id on the site.",
+var ChangeTorrent = operation("torrents.change", "PATCH /v1/torrents/{info_hash}", ScopeManage, "Change a torrent's multipliers, or its name or id on the site.",
 	func(c call, r *TorrentChange) (Torrent, error) {
-		err := do(c, directory.ChangeTorrent, &directory.TorrentChange{
-			InfoHash: r.InfoHash, SiteID: r.SiteID, MultiplierChange: directory.MultiplierChange(r.Percentages), Freeleech: r.Freeleech, Neutral: r.Neutral,
+		err := c.changeNamed(directory.Name{InfoHash: r.InfoHash}, r.Name, func() error {
+			return do(c, directory.ChangeTorrent, &directory.TorrentChange{
+				InfoHash: r.InfoHash, SiteID: r.SiteID, MultiplierChange: directory.MultiplierChange(r.Percentages), Freeleech: r.Freeleech, Neutral: r.Neutral,
+			})
 		})
 		if err != nil {
 			return Torrent{}, err

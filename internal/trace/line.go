@@ -44,6 +44,8 @@ type Line struct {
 	AtMs   int64
 	AtZero bool
 
+	// Name is what the site calls the member or torrent, if the line says so.
+	Name    string
 	Member  Member
 	Torrent Torrent
 	// Announce has no Terms, since those follow from the torrent's line.

@@ -40,9 +40,9 @@ func (p *parser) parse(text []byte, line *Line) error {
 	case TypeMember:
 		line.Type, line.Member.ID = TypeMember, p.member("id")
 		p.parsed("passkey", line.Member.Passkey.UnmarshalText)
-		line.Member.Rules = p.memberRules()
+		line.Member.Rules, line.Name = p.memberRules(), string(p.textOrEmpty("name"))
 	case TypeTorrent:
-		line.Type = TypeTorrent
+		line.Type, line.Name = TypeTorrent, string(p.textOrEmpty("name"))
 		p.torrent(&line.Torrent)
 	case TypeWitnessJoin:
 		line.Type, line.Witness = TypeWitnessJoin, p.witness()

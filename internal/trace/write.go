@@ -18,6 +18,9 @@ func Append(dst []byte, line *Line) []byte {
 	if line.AtMs != 0 || line.AtZero {
 		o.integer("at", line.AtMs)
 	}
+	if line.Name != "" {
+		o.quoted("name", line.Name)
+	}
 	switch line.Type {
 	case TypeMember:
 		o.integer("id", int64(line.Member.ID))
@@ -96,6 +99,12 @@ func (o *object) text(name string, v encoding.TextMarshaler) {
 	*o = append(append(append(*o, '"'), text...), '"')
 }
 
+func (o *object) quoted(name, v string) {
+	text, _ := json.Marshal(v) // a string never fails
+	o.name(name)
+	*o = append(*o, text...)
+}
+
 func (o *object) endpoint(addr netip.AddrPort) {
 	o.text("ip", addr.Addr().WithZone(""))
 	o.integer("port", int64(addr.Port()))
@@ -122,9 +131,7 @@ func (o *object) announce(a *model.Announce) {
 }
 
 func (o *object) witness(event *model.WitnessEvent) {
-	name, _ := json.Marshal(event.Witness) // a string never fails
-	o.name("witness")
-	*o = append(*o, name...)
+	o.quoted("witness", event.Witness)
 	o.nonZero("machine", int64(event.Machine))
 	o.text("info_hash", event.InfoHash)
 	if event.Trial != nil {

@@ -37,12 +37,13 @@ type state struct {
 	banned    map[model.MemberID]bool
 	standings map[model.MemberID]Standing // of those that staff have decided on, or were asked to
 
-	torrents        []Torrent // in order of arrival
-	byHash          rowIndex
-	deletionReasons map[model.InfoHash]string
-	hybrids         map[model.InfoHash]model.InfoHash // the v1 hash, by the v2 hash
-	files           uint64                            // how many info dictionaries were ever stored
-	freeleechTokens map[tokenKey]int64
+	torrents                  []Torrent // in order of arrival
+	byHash                    rowIndex
+	deletionReasons           map[model.InfoHash]string
+	memberNames, torrentNames nameTable                         // by row
+	hybrids                   map[model.InfoHash]model.InfoHash // the v1 hash, by the v2 hash
+	files                     uint64                            // how many info dictionaries were ever stored
+	freeleechTokens           map[tokenKey]int64
 
 	credentials map[SecretHash]Credential
 	signOuts    map[string]uint64 // by account
@@ -72,7 +73,7 @@ func New(policy model.Policy, archive machine.Archive) *Directory {
 var operations = machine.NewTable[*Directory](
 	importRows, ChangeMember.op, EraseMember.op, ChangeTorrent.op, DeleteTorrent.op, PutFile.op,
 	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, PutCredential.op, DeleteCredential.op, AddMachine.op,
-	RevokeMachine.op, FlagMachine.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, Heartbeat, Expire,
+	RevokeMachine.op, FlagMachine.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, SetNames, Heartbeat, Expire,
 	SetPrivacy, getFilePart, RecordRefusal,
 	RenewLease, RotateToken.op, RetireMachine.op, CopyStanding.op,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
@@ -142,6 +143,8 @@ func (s *state) Code(c *codec.Coder) {
 	if c.AtLevel(2) {
 		s.fragments.Code(c)
 		s.access.Code(c)
+		s.memberNames.Code(c)
+		s.torrentNames.Code(c)
 		codec.Map(c, &s.standings, codec.Uint[model.MemberID], codeValue[Standing])
 	}
 }

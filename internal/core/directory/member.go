@@ -116,6 +116,8 @@ var EraseMember = action(3, func(d *Directory, _ machine.Stamp, id *model.Member
 	d.byPasskey.remove(hashOf(member.Passkey[:]), row)
 	member.Passkey, member.Erased = model.Passkey{}, true
 	d.access.erase(*id)
+	d.memberNames.set(row, "")
+	d.memberNames.compact()
 	maps.DeleteFunc(d.freeleechTokens, func(key tokenKey, _ int64) bool { return key.member == *id })
 	return nil
 })

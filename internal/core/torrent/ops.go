@@ -83,5 +83,5 @@ var table = machine.NewTable[*Shard](
 	Spill, Unspill, ReadGauges,
 	Scrape, Due, machine.LongQuery(sealedCode, (*Shard).sealedEncoded), Errands, machine.Query(recordedCode, (*Shard).recorded),
 	Peers, ReadStats, Survey, FindCandidates, ReadSpend, WitnessMachines,
-	Unlist, ReadBacklog, WitnessFromTrace, RefusedHosts,
+	Unlist, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadOutlooks,
 )

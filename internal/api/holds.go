@@ -1,0 +1,122 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+const (
+	holdVerdictsSearched = 20_000
+	holdsListedMax       = 200
+)
+
+// Hold is what became of a member's upload on one torrent that was not credited at once.
+type Hold struct {
+	InfoHash    model.InfoHash `json:"info_hash"`
+	Pending     int64          `json:"pending" help:"Claimed, and waiting for its window."`
+	InDoubt     int64          `json:"in_doubt" help:"Held after its verdict."`
+	Released    int64          `json:"released" help:"Held at first, and credited since."`
+	Forfeited   int64          `json:"forfeited"`
+	Compensated int64          `json:"compensated" help:"The part of forfeited that a pardon made up for."`
+	Reason      string         `json:"reason,omitempty" help:"That of the latest verdict that did not credit everything, as it read then."`
+	NextLookMs  int64          `json:"next_look_at,omitempty" help:"When the torrent's next window falls due. Without it, the swarm's next traffic brings one."`
+}
+
+// HoldList is a member's holds.
+type HoldList struct {
+	Holds []Hold `json:"holds" help:"Up to 200, by bytes in doubt and then pending."`
+	// Partial is set if older verdicts or further torrents are left out.
+	Partial bool `json:"partial" help:"Whether older verdicts or further torrents are left out."`
+}
+
+// Holds tells a moderator why a member's upload is held.
+var Holds = operation("members.holds", "GET /v1/members/{id}/holds", ScopeReview,
+	"By torrent, what is pending, in doubt, released and forfeited, why, and when it is next looked at. It covers the latest 20,000 verdicts.",
+	func(c call, r *MemberRef) (list HoldList, _ error) {
+		account, err := askLedger(c.Service, r.ID, ledger.GetMember, &r.ID)
+		if err != nil {
+			return list, err
+		}
+		holds := holdBook{positions: map[model.InfoHash]int{}}
+		err = c.walk(r.ID, verdictsBefore(account.Last, holdVerdictsSearched), func(step *ledger.PlacedStep) bool {
+			holds.add(step)
+			return step.Place < account.Last
+		})
+		if err == nil {
+			err = holds.addOutlooks(c.Service, r.ID)
+		}
+		slices.SortStableFunc(holds.rows, func(a, b Hold) int {
+			return cmp.Or(cmp.Compare(b.InDoubt, a.InDoubt), cmp.Compare(b.Pending, a.Pending), cmp.Compare(b.Forfeited, a.Forfeited), a.InfoHash.Compare(b.InfoHash))
+		})
+		list.Holds = holds.rows[:min(len(holds.rows), holdsListedMax)]
+		list.Partial = len(holds.rows) > holdsListedMax || account.Last.Verdicts() > holdVerdictsSearched
+		return list, err
+	})
+
+// holdBook sorts a member's history by torrent. The ledger keeps one balance, so bytes that
+// move without a finding about their torrent are taken from the torrents held longest.
+type holdBook struct {
+	rows      []Hold // in order of their first hold
+	positions map[model.InfoHash]int
+}
+
+func (b *holdBook) row(hash model.InfoHash) *Hold {
+	i, known := b.positions[hash]
+	if !known {
+		i, b.positions[hash], b.rows = len(b.rows), len(b.rows), append(b.rows, Hold{InfoHash: hash})
+	}
+	return &b.rows[i]
+}
+
+func (b *holdBook) add(step *ledger.PlacedStep) {
+	later := step.Outcome.Later
+	if i, known := b.positions[step.Finding.InfoHash]; known {
+		later.Credited -= b.rows[i].release(min(later.Credited, max(0, step.Finding.Released)))
+	}
+	if v := &step.Outcome.Verdict; v.Credited < v.Claimed {
+		row, forfeited := b.row(v.InfoHash), step.Outcome.Credit.Forfeited
+		row.InDoubt, row.Forfeited, row.Reason = row.InDoubt+v.Claimed-v.Credited-forfeited, row.Forfeited+forfeited, judge.Explain(v)
+	}
+	for i := 0; i < len(b.rows) && later.Credited+later.Forfeited > 0; i++ {
+		row := &b.rows[i]
+		later.Credited -= row.release(later.Credited)
+		forfeited := min(later.Forfeited, row.InDoubt)
+		row.InDoubt, row.Forfeited, later.Forfeited = row.InDoubt-forfeited, row.Forfeited+forfeited, later.Forfeited-forfeited
+	}
+	for i := 0; step.Kind == ledger.StepPardon && i < len(b.rows); i++ {
+		b.rows[i].Compensated = b.rows[i].Forfeited
+	}
+}
+
+// release moves up to so many bytes out of doubt, and returns how many it did.
+func (h *Hold) release(bytes int64) int64 {
+	bytes = min(bytes, h.InDoubt)
+	h.InDoubt, h.Released = h.InDoubt-bytes, h.Released+bytes
+	return bytes
+}
+
+func (b *holdBook) addOutlooks(s *Service, member model.MemberID) error {
+	if !s.atLevel2() {
+		return nil
+	}
+	doubted := byGroup[model.InfoHash]{}
+	for _, row := range b.rows {
+		if row.InDoubt > 0 {
+			doubted.add(s.Layout.TorrentGroup(row.InfoHash), row.InfoHash)
+		}
+	}
+	parts, err := each(s.Layout.TorrentGroups(), func(group machine.Group) (torrent.Outlooks, error) {
+		return torrent.ReadOutlooks.Call(s.Cluster, group, &torrent.OutlookRequest{Member: member, Hashes: doubted[group]})
+	})
+	for _, outlook := range slices.Concat(parts...) {
+		row := b.row(outlook.InfoHash)
+		row.Pending, row.NextLookMs = outlook.Unsealed, outlook.NextDueMs
+	}
+	return err
+}

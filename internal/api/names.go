@@ -1,0 +1,77 @@
+package api
+
+import (
+	"strings"
+
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const searchResultsMax = 50
+
+// SearchRequest is what to look for.
+type SearchRequest struct {
+	Text string `query:"q" arg:"" help:"Part of a name, a member's id, a torrent's id on the site, or the first 6 or more digits of an info hash."`
+}
+
+// NamedMember is a member and what the site calls it.
+type NamedMember struct {
+	Member model.MemberID `json:"member"`
+	Name   string         `json:"name"`
+}
+
+// SearchResults lists exact matches first.
+type SearchResults struct {
+	Members  []NamedMember `json:"members"`
+	Torrents []Torrent     `json:"torrents"`
+}
+
+// Search finds members and torrents.
+var Search = operation("search", "GET /v1/search", ScopeRead, "Find up to 50 members and 50 torrents by name, id or the start of an info hash.",
+	func(c call, r *SearchRequest) (results SearchResults, _ error) {
+		text := strings.TrimSpace(r.Text)
+		if err := directory.CheckText("q", text, 1, directory.SiteNameBytesMax); err != nil {
+			return results, err
+		}
+		members, torrents := c.Directory.Search(text, searchResultsMax)
+		for _, id := range members {
+			results.Members = append(results.Members, NamedMember{id, c.Directory.MemberName(id)})
+		}
+		for _, hash := range torrents {
+			t, _ := c.torrent(hash) // rows are never dropped
+			results.Torrents = append(results.Torrents, t)
+		}
+		return results, nil
+	})
+
+// checkName refuses a name, if one is given, that could not be set.
+func (s *Service) checkName(name *string) error {
+	switch {
+	case name == nil:
+		return nil
+	case !s.atLevel2():
+		return machine.Refuse(machine.Conflict, "name: can be set once every node is upgraded")
+	}
+	return directory.CheckText("name", *name, 0, directory.SiteNameBytesMax)
+}
+
+// changeNamed makes a change to a member or torrent, and gives it a name if there is one.
+func (c call) changeNamed(named directory.Name, name *string, change func() error) error {
+	if err := c.checkName(name); err != nil {
+		return err
+	}
+	late := c.repeated()
+	if err := change(); err != nil || name == nil {
+		return err
+	}
+	// An earlier attempt may have ended before the name, but a late one must not undo a newer name.
+	if late && c.Directory.MemberName(named.Member)+c.Directory.TorrentName(named.InfoHash) != "" {
+		return nil
+	}
+	named.Text = *name
+	if _, err := directory.SetNames.Call(c.Cluster, machine.Directory, &directory.Names{named}); err != nil {
+		return err
+	}
+	return c.Cluster.Barrier(machine.Directory)
+}

@@ -1,0 +1,68 @@
+package torrent
+
+import (
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// OutlookRequest asks about some torrents, and about all in which a member, unless that
+// is zero, has claims that wait for their window.
+type OutlookRequest struct {
+	Member model.MemberID
+	Hashes Hashes
+}
+
+// Code implements codec.Value.
+func (r *OutlookRequest) Code(c *codec.Coder) {
+	r.Member.Code(c)
+	r.Hashes.Code(c)
+}
+
+// Outlook is how far a torrent's windows have come.
+type Outlook struct {
+	InfoHash model.InfoHash
+	// Unsealed is the member's claimed upload that waits for its window.
+	Unsealed int64
+	// NextDueMs and SealedThroughMs are zero if there is no such window.
+	NextDueMs, SealedThroughMs int64
+}
+
+// Code implements codec.Value.
+func (o *Outlook) Code(c *codec.Coder) {
+	o.InfoHash.Code(c)
+	codec.Int(c, &o.Unsealed)
+	codec.Int(c, &o.NextDueMs)
+	codec.Int(c, &o.SealedThroughMs)
+}
+
+// Outlooks is ReadOutlooks' reply, in no order.
+type Outlooks = codec.List[Outlook, *Outlook]
+
+// ReadOutlooks tells staff when torrents are next scored.
+var ReadOutlooks = machine.Query(31, func(s *Shard, r *OutlookRequest) (outlooks Outlooks, _ error) {
+	listed := map[*swarm]bool{}
+	add := func(sw *swarm, asked bool) {
+		if sw == nil || sw.book == nil || listed[sw] {
+			return
+		}
+		if unsealed := sw.book.Unsealed(r.Member); asked || unsealed > 0 {
+			listed[sw] = true
+			outlooks = append(outlooks, Outlook{sw.hash, unsealed, sw.book.NextDueMs(&s.policy), sw.book.SealedThroughMs()})
+		}
+	}
+	for _, hash := range r.Hashes {
+		add(s.swarms[hash], true)
+	}
+	if r.Member != 0 {
+		for _, scheduled := range []*schedule{&s.open, &s.frozen} {
+			scheduled.visit(math.MaxInt64, func(sw *swarm) bool {
+				add(sw, false)
+				return true
+			})
+		}
+	}
+	return outlooks, nil
+}).Since(model.Level2)

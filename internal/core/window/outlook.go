@@ -1,0 +1,26 @@
+package window
+
+import "github.com/lanternhold/lanternhold/internal/core/model"
+
+// Unsealed returns a member's claimed upload that no window has been sealed with yet.
+func (b *Book) Unsealed(member model.MemberID) (bytes int64) {
+	for i := range b.claims {
+		if b.claims[i].Member == member {
+			bytes = model.Add(bytes, b.claims[i].Uploaded)
+		}
+	}
+	return bytes
+}
+
+// NextDueMs returns when the next window falls due if the shard serves until then, or
+// zero if nothing waits to be scored.
+func (b *Book) NextDueMs(policy *model.Policy) int64 {
+	atMs, pending := b.PendingAtMs()
+	if !pending {
+		return 0
+	}
+	return endOfWindow(atMs, policy) + policy.DueAfterMs()
+}
+
+// SealedThroughMs returns the end of the last window that was sealed, or zero.
+func (b *Book) SealedThroughMs() int64 { return b.lastEndMs }
