@@ -174,6 +174,7 @@ const (
 	HoldUnproved        // the free downloads that would back it await a possession audit, or failed one
 	HoldImpossible      // no line is that fast
 	HoldStorm           // the swarm is a storm, whose evidence is not yet in
+	HoldUnverified      // witnesses asked for the bytes, which made no piece that they could check
 )
 
 // Residual is a check's result in units of its scale, where the check had data.

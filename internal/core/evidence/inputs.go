@@ -160,6 +160,14 @@ type Encounter struct {
 	TakeBytes int64
 }
 
+// Good returns the bytes that may be real: after a failed piece, only the verified ones.
+func (e *Encounter) Good() int64 {
+	if e.Failed > 0 {
+		return min(e.Received, e.Verified)
+	}
+	return e.Received
+}
+
 // Code implements codec.Value.
 func (e *Encounter) Code(c *codec.Coder) {
 	codec.Uint(c, &e.Stay)

@@ -18,6 +18,8 @@ type grant struct {
 	takeBytes int64
 	// listedToMs is when the witness leaves peer lists, whatever it reports.
 	listedToMs int64
+	// usedBytes is the part of the take that its reports have spent.
+	usedBytes int64
 }
 
 func (g *grant) Code(c *codec.Coder) {
@@ -25,6 +27,7 @@ func (g *grant) Code(c *codec.Coder) {
 	g.member.Code(c)
 	codec.Int(c, &g.takeBytes)
 	codec.Int(c, &g.listedToMs)
+	codec.Int(c, &g.usedBytes)
 }
 
 // mark tells the scorer, in each encounter of one report, what the session was assigned.
@@ -35,6 +38,22 @@ func (g grant) mark(encounters []evidence.Encounter) {
 		if g.member == 0 || e.Member == 0 || e.Member == g.member {
 			e.TakeBytes = g.takeBytes
 		}
+	}
+}
+
+// spendTake cuts a report's marked encounters down to what is left of its session's take. The
+// scorer counts that too, but goes by the report's own times in forgetting a session.
+func (b *Book) spendTake(session uint64, encounters []evidence.Encounter) {
+	at, found := b.findGrant(session)
+	for i := 0; i < len(encounters) && found; i++ {
+		e, g := &encounters[i], &b.grants[at]
+		if e.TakeBytes == 0 {
+			continue
+		}
+		if e.Good() > g.takeBytes-g.usedBytes {
+			e.Received = g.takeBytes - g.usedBytes
+		}
+		g.usedBytes += e.Good()
 	}
 }
 
@@ -53,7 +72,7 @@ func (b *Book) grantOf(session uint64) grant {
 // grant records that the session numbered so serves an assignment.
 func (b *Book) grant(session uint64, a *model.Assignment) {
 	if i, found := b.findGrant(session); !found {
-		b.grants = slices.Insert(b.grants, i, grant{session, a.Member, a.TakeBytes, a.ToMs})
+		b.grants = slices.Insert(b.grants, i, grant{session: session, member: a.Member, takeBytes: a.TakeBytes, listedToMs: a.ToMs})
 	}
 }
 

@@ -58,6 +58,7 @@ func (b *Book) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clock
 			a.observe(b.encounters[first:], fromWitnesses)
 		}
 	}
+	b.spendTake(s.id, b.encounters[first:])
 	return b.encounters[first:], nil
 }
 

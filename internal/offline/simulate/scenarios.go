@@ -104,6 +104,8 @@ func Scenarios() []Scenario {
 		inCommunity("minters-paid", "fakers whose one puppet pretends to download, and is charged", minters("minter-paid", 1, false)),
 		inCommunity("minters-quiet", "the same with puppets that report none or 76% of it", quietMinters("minter-0", 0), quietMinters("minter-76", 76)),
 		inCommunity("vouched", "fakers who run a witness machine, and have it vouch for them", vouchedFakers),
+		inCommunity("fakers-excused", "fakers in releases, each with a puppet whose hidden download excuses the gap", excusedFakers("faker-excused", 0)),
+		inCommunity("fakers-excused-known", "the same after some charged trades, which give them a record", excusedFakers("faker-known", 8)),
 
 		inCommunity("spoilers", "a new account claims a thousand times its upload in each release", spoilers),
 		inCommunity("deniers", "members who hide both their downloads and their left", deniers),

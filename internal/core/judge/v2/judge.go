@@ -70,7 +70,11 @@ func (r *Record) back(f *evidence.Finding, policy *model.Policy) grant {
 	r.freeCopies.limit(f, &g)
 	innocentBefore := r.backing.innocent()
 	repaid := r.backing.add(f, &g)
-	if f.Hold != evidence.HoldStorm { // which befalls everyone in the storm
+	switch f.Hold {
+	case evidence.HoldStorm: // which befalls everyone in the storm
+	case evidence.HoldUnproved, evidence.HoldUnverified: // which nobody has without audits
+		r.streak.release(g.released)
+	default:
 		r.streak.add(f.WindowStartMs, &g, r.backing.innocent()-innocentBefore)
 	}
 	r.hosts.deny(f, r.backing.unbacked)

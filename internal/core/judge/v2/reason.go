@@ -30,6 +30,8 @@ func holdReason(hold evidence.Hold) string {
 		return "this account's claims add up to a speed that no line has"
 	case evidence.HoldStorm:
 		return "this release drew a crowd, whose claims are judged together once its downloads and the checks on it have ended"
+	case evidence.HoldUnverified:
+		return "no download accounts for it, and this account has not yet been seen to send a whole good piece"
 	case evidence.HoldNone:
 	}
 	return "nothing backs it yet"

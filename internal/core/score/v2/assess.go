@@ -219,6 +219,7 @@ func (e *entry) excuse(share payment.Share, a *assessment) {
 	excused := min(unpaid, undrawn, exact.Amount(share.Believed-float64(e.drawn)+0.5))
 	innocent := min(1, (a.Gap.Excuse+a.Gap.Tolerance())/max(1, a.short))
 	explained := max(0, unpaid-undrawn) + min(unpaid, exact.Amount(innocent*float64(undrawn)))
+	explained = max(explained, min(unpaid, e.witnessed.Unassigned))
 	f := e.finding
 	f.Excused, e.excused = signed(float64(f.Excused)+float64(excused-e.excused)), excused
 	f.Explained, e.explained = signed(float64(f.Explained)+float64(explained-e.explained)), explained

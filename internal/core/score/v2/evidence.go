@@ -172,6 +172,8 @@ func (a *assessment) hold(i int, b *booked, receivable float64) evidence.Hold {
 		return evidence.HoldImpossible
 	case a.storm != nil && a.storm.waits:
 		return evidence.HoldStorm
+	case a.entries[i].mostlyUnverified():
+		return evidence.HoldUnverified
 	case c.Claimed > 2*min(c.Most, c.Least+receivable+gap.Excuse):
 		return evidence.HoldUnreceived
 	case blamed && gap.Balanced():
@@ -186,6 +188,11 @@ func (a *assessment) hold(i int, b *booked, receivable float64) evidence.Hold {
 		return evidence.HoldBlamed
 	}
 	return evidence.HoldGap
+}
+
+// mostlyUnverified reports whether most of what is unpaid went to witnesses that asked for it.
+func (e *entry) mostlyUnverified() bool {
+	return !e.sendsGoodData() && e.witnessed.Unverified > (e.claimed-e.paid)/2
 }
 
 // takersOf returns what each downloader took in a span, charged or not, or nil for a crowd.

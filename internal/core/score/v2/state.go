@@ -198,8 +198,12 @@ func (a *account) Code(c *codec.Coder) {
 	codec.Flags(c, &a.overbooked, &a.linked, &a.repeat, &a.joined, &a.pardoned, &a.firstSeeder)
 }
 
-// pooled returns the part of the claim that downloads must back.
-func (a *account) pooled() int64 { return max(0, a.claimed-a.witnessed.Total()) }
+// pooled returns the part of the claim that downloads must back. A session that nobody assigned
+// accounts only for what no download reaches, or its word could pass a member's backing to another.
+func (a *account) pooled() int64 {
+	rest := max(0, a.claimed-model.Add(a.witnessed.Verified, a.witnessed.Unverified))
+	return max(min(rest, a.reach), rest-a.witnessed.Unassigned)
+}
 
 func (a *account) reached(p *period) float64 {
 	return min(float64(a.pooled()), float64(a.reach)+float64(p.late))

@@ -177,10 +177,7 @@ func (s *Session) use(bytes, take int64) int64 {
 func (s *State) receive(e *evidence.Encounter, size int64) Receipt {
 	session, r := s.session(e.Stay, e.Machine, e.Period), Receipt{Member: e.Member, Period: e.Period}
 	session.Final, session.Audit = session.Final || e.Final, e.Audit
-	good := e.Received
-	if e.Failed > 0 {
-		good = min(good, e.Verified)
-	}
+	good := e.Good()
 	if e.TakeBytes <= 0 {
 		// An audit's witness may meet other members than its own, and this must not use up its take.
 		if r.Unassigned = max(0, min(good, size)); !e.Audit {

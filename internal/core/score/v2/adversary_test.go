@@ -1,0 +1,74 @@
+package v2_test
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/trace"
+)
+
+func TestAnUnassignedSessionHoldsNothingThatDownloadsBack(t *testing.T) {
+	s := newSite(t)
+	s.swarm(gB, false).assign(2, 0, 0, mB).report(true) // so that the trace has assignments
+	sw := s.trade(seeder, hour, gB)
+	sw.assign(1, 0, hour+minute, 0).report(true, vouched(seeder, gB/2))
+	s.play()
+	s.wantCredit(seeder, 100, 100)
+	if kind := s.verdicts[seeder][0].Kind; kind != judge.Plausible {
+		t.Errorf("the verdict is %s", kind)
+	}
+}
+
+func TestAnUnassignedSessionPassesNobodysBackingToAnother(t *testing.T) {
+	s := newSite(t)
+	s.swarm(gB, false).assign(2, 0, 0, mB).report(true)
+	for i := range int64(10) {
+		honest := model.MemberID(100 + i)
+		sw := s.trade(honest, (1+i)*hour, gB)
+		sw.upload(cheat, (1+i)*hour, gB)
+		sw.assign(1, 0, (1+i)*hour+minute, 0).report(true, vouched(honest, gB))
+	}
+	s.play()
+	s.wantCredit(cheat, 0, 1)
+}
+
+// backdate sends a final report on a millisecond of the past.
+func (v *visit) backdate(atMs, pastMs int64, peers ...model.Sighting) {
+	v.seq++
+	event := v.event
+	event.Report = &model.WitnessReport{Seq: v.seq, Period: model.Period{FromMs: startMs + pastMs, ToMs: startMs + pastMs + 1}, Final: true, Peers: peers}
+	v.lines = append(v.lines, trace.Line{Type: trace.TypeWitnessReport, AtMs: startMs + atMs, Witness: event})
+}
+
+// The scorer forgets a session that has ended, and a hole long ago keeps it open in the shard.
+func TestBackdatedReportsDoNotRenewATake(t *testing.T) {
+	const take, rounds = 256 * mB, 20
+	s := newSite(t)
+	sw := s.swarm(gB, false)
+	v := sw.assign(1, 0, 2*day, take)
+	for range 24 {
+		v.report(false)
+	}
+	v.backdate(2*day+2*hour+minute, hour)
+	v.report(true)
+	c := sw.start(cheat, 2*day+2*hour, 0)
+	for i := range int64(rounds) {
+		atMs := 2*day + (5+i)*hour
+		v.backdate(atMs, 20*hour+i*minute, vouched(cheat, take))
+		c.announce(atMs+minute, model.EventNone, (1+i)*take, 0, 0)
+	}
+	s.play()
+	s.wantNothingMinted(take)
+}
+
+func TestUnfinishedPiecesMakeNobodySuspect(t *testing.T) {
+	s := newSite(t)
+	for i := range int64(12) {
+		sw := s.swarm(gB, false)
+		sw.upload(seeder, i*hour, 4*mB)
+		sw.assign(model.MachineID(1+i%3), seeder, i*hour+minute, 16*mB).report(true, sent(seeder, 4*mB))
+	}
+	s.play()
+	s.wantStanding(seeder, judge.Good)
+}
