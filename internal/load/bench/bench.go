@@ -35,7 +35,8 @@ type Report struct {
 }
 
 type bench struct {
-	killNext bool // the next run is the one that kills a node
+	killNext    bool   // the next run is the one that kills a node
+	disturbNext string // and what disturbs it
 	*population
 	target   Target
 	progress io.Writer
@@ -58,6 +59,9 @@ func Measure(ctx context.Context, options *Options, target Target, progress io.W
 	}
 	if options.KillAfter > 0 && len(target.NodePIDs) == 0 {
 		return nil, errors.New("--kill-after: needs --cluster")
+	}
+	if len(options.Disturb) > 0 && len(target.APIURLs) == 0 {
+		return nil, errors.New("--disturb: needs --cluster or --api")
 	}
 	b := &bench{population: newPopulation(options), target: target, progress: progress}
 	if err := b.resolve(); err != nil {

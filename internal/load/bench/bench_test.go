@@ -81,7 +81,7 @@ func (tr *toyTracker) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case err != nil:
 			http.Error(w, err.Error(), http.StatusBadRequest)
-		case line.Type == trace.TypeMember:
+		case line.Type == trace.TypeMember && tr.members[line.Member.Passkey] == 0:
 			tr.members[line.Member.Passkey], tr.marks[line.Member.ID] = line.Member.ID, map[model.PeerID]account{}
 		case line.Type == trace.TypeWitnessReport:
 			tr.reports++
@@ -134,6 +134,21 @@ func TestRefusalsCountAgainstTheRunAndAreSettled(t *testing.T) {
 				t.Errorf("a second benchmark on one cluster: %v", err)
 			}
 		})
+	}
+}
+
+func TestDisturbancesReachTheTrackerAndLeaveTheTotalsExact(t *testing.T) {
+	t.Parallel()
+	tracker, options := new(toyTracker), small()
+	options.Rates, options.Disturb, options.Duration = []float64{100, 100}, []string{"announces", "import"}, 200*time.Millisecond
+	target := tracker.start(t)
+	if _, err := Measure(t.Context(), options, target, io.Discard); err != nil {
+		t.Fatal(err)
+	}
+	tracker.mu.Lock()
+	defer tracker.mu.Unlock()
+	if len(tracker.members) != importFactor*options.Members || len(tracker.marks[21]) == 0 {
+		t.Errorf("%d members, and %d peers of the one that flooded", len(tracker.members), len(tracker.marks[21]))
 	}
 }
 

@@ -14,6 +14,7 @@ type Options struct {
 	WarmUp   time.Duration `placeholder:"90s" help:"First offer the first rate for about this long, so that windows are falling due. These runs do not count."`
 	Search   bool          `help:"Starting from --rate, find the highest that keeps p99 at or under 50 ms for three runs in a row."`
 	Herd     float64       `placeholder:"1.3" help:"Finally offer this multiple of the highest rate."`
+	Disturb  []string      `enum:"none,announces,scrapes,import" placeholder:"KIND" help:"For each rate in turn, what happens beside it: none, one member's flood of announces or scrapes at 20,000 a second, or an import of ten times the community."`
 
 	Connection string `enum:"new,keep-alive" default:"new" help:"A new connection for each announce, or keep-alive."`
 	Resume     bool   `default:"true" negatable:"" help:"Resume TLS sessions, where the announce URL is https."`
@@ -55,6 +56,8 @@ func (o *Options) check() error {
 		return errors.New("--warm-up: must not be negative")
 	case o.Parts < 1 || o.Part < 0 || o.Part >= o.Parts:
 		return errors.New("--part: must be from 0 to --parts less one")
+	case len(o.Disturb) > len(o.Rates) || len(o.Disturb) > 0 && o.Search:
+		return errors.New("--disturb: needs a rate for each kind, and no --search")
 	case o.Search && o.Parts > 1:
 		return errors.New("--search: needs a single part; give several generators a list of rates")
 	case min(o.Peers, o.Members) < o.Parts || o.Torrents < 1 || max(o.Peers, o.Members, o.Torrents, o.StormPeers) > math.MaxInt32:

@@ -38,6 +38,8 @@ type Run struct {
 	ResidentMiB int `json:"resident_mib"`
 	// FinalizationLagSec is the longest that a due window was seen waiting.
 	FinalizationLagSec float64 `json:"finalization_lag_sec"`
+	// Disturbance says what happened beside the run.
+	Disturbance string `json:"disturbance,omitempty"`
 }
 
 // Met reports whether p99 was at or under 50 ms, for the storm and the rest
@@ -83,6 +85,9 @@ func (r *Run) String() string {
 			fmt.Fprintf(&text, "; %s p99 %.1f ms", name, calls.P99)
 		}
 	}
+	if r.Disturbance != "" {
+		fmt.Fprintf(&text, "; %s", r.Disturbance)
+	}
 	return text.String()
 }
 
@@ -104,6 +109,9 @@ func (b *bench) runAll(ctx context.Context) error {
 			start := time.Now().Add(rest * time.Duration(min(i, 1)))
 			if o.StartAt != 0 {
 				start = time.Unix(o.StartAt, 0).Add(time.Duration(i) * (o.Duration + rest))
+			}
+			if i < len(o.Disturb) {
+				b.disturbNext = o.Disturb[i]
 			}
 			if _, err := b.run(ctx, rate, start); err != nil {
 				return err
@@ -200,7 +208,10 @@ func (b *bench) run(ctx context.Context, rate float64, start time.Time) (*Run, e
 		watchers.Go(func() { run.Calls = b.callAlongside(ctx, start.Add(o.Duration)) })
 	}
 	var killedCPUSec float64
-	var unkilled error
+	var unkilled, undisturbed error
+	disturbance := b.disturbNext
+	b.disturbNext = ""
+	watchers.Go(func() { run.Disturbance, undisturbed = b.disturb(ctx, disturbance, start.Add(o.Duration)) })
 	if !killAt.IsZero() {
 		watchers.Go(func() { killedCPUSec, unkilled = b.killStormLeader(watching, killAt) })
 	}
@@ -211,7 +222,7 @@ func (b *bench) run(ctx context.Context, rate float64, start time.Time) (*Run, e
 	cpuSec := readUsage(b.target.PIDs).cpuSec - before.cpuSec
 	stop()
 	watchers.Wait()
-	if err = cmp.Or(err, unkilled); err != nil {
+	if err = cmp.Or(err, unkilled, undisturbed); err != nil {
 		return nil, err
 	}
 	run.summarize(tallies, cpuSec+killedCPUSec)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -45,9 +46,13 @@ func (b *bench) importAll(ctx context.Context) error {
 	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status != http.StatusNotFound {
 		return cmp.Or(err, errors.New("the cluster already has members; a benchmark needs a new one"))
 	}
+	return b.importLines(ctx, b.declarations)
+}
+
+func (b *bench) importLines(ctx context.Context, all iter.Seq[*trace.Line]) error {
 	var body []byte
 	lines := 0
-	for line := range b.declarations {
+	for line := range all {
 		if lines == importLinesMax {
 			if err := b.api.pick().Import(ctx, body); err != nil {
 				return err
