@@ -71,8 +71,7 @@ func (r *Record) Stopped() bool { return r.counter.is(stopped) }
 // HoldsEndpoints reports whether r remembers where announces came from.
 func (r *Record) HoldsEndpoints() bool { return r.split != nil }
 
-// Blank reports whether no announce that the record remembers had a byte, so that
-// forgetting it can count nothing twice.
+// Blank reports whether no announce that the record remembers had a byte.
 func (r *Record) Blank() bool {
 	return r.history.ceiling == 0 && r.counter.marks == amounts{} && r.seq == 0
 }

@@ -221,19 +221,22 @@ func (c *client) fits(x *report) bool {
 }
 
 // distance orders the clients that may have sent x from addr, the likeliest first.
-func (c *client) distance(x *report, addr netip.AddrPort) []int64 {
-	var otherPort, otherRun int64
+func (c *client) distance(x *report, addr netip.AddrPort, at *Arrival) []int64 {
+	var silent, otherPort, otherRun int64
+	if x.nowMs-c.heardAtMs > max(at.SinceMs, at.Policy.DueAfterMs()) {
+		silent = 1
+	}
 	if c.port != addr.Port() {
 		otherPort = 1
 	}
 	if x.below(c.marks) || c.is(stopped) || x.wanted() != c.wanted {
 		otherRun = 1
 	}
-	return []int64{otherPort, otherRun, x.over(c.marks).volume()}
+	return []int64{silent, otherPort, otherRun, x.over(c.marks).volume()}
 }
 
 // clientOf returns the client that x is taken to come from. An unknown endpoint goes to
-// the live client whose marks it follows most closely, or else to a new one.
+// the client whose marks it follows most closely, or else to a new one.
 func (s *split) clientOf(x *report, addr netip.AddrPort, at *Arrival) *client {
 	var best *client
 	endpoint := hashEndpoint(addr)
@@ -245,8 +248,7 @@ func (s *split) clientOf(x *report, addr netip.AddrPort, at *Arrival) *client {
 			}
 			c.endpoints[known] = 0 // a client that has moved is back
 		}
-		live := x.nowMs-c.heardAtMs <= max(at.SinceMs, at.Policy.DueAfterMs())
-		if live && c.fits(x) && (best == nil || slices.Compare(c.distance(x, addr), best.distance(x, addr)) < 0) {
+		if c.fits(x) && (best == nil || slices.Compare(c.distance(x, addr, at), best.distance(x, addr, at)) < 0) {
 			best = c
 		}
 	}

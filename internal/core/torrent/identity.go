@@ -13,7 +13,7 @@ import (
 
 // predecessorsMax is how many of a member's newest records may be the predecessor of a
 // new peer id. It bounds the cost of a client that draws one for each announce.
-const predecessorsMax = 8
+const predecessorsMax = 128
 
 // find returns the record or alias of a peer id, or noPeer.
 func (sw *swarm) find(member model.MemberID, id *model.PeerID) int32 {
@@ -72,8 +72,7 @@ func (s *Shard) predecessor(sw *swarm, a *model.Announce, r *count.Record) int32
 			continue
 		}
 		s.counters.read(&sw.peers[at], r)
-		// Replays do not move this time, but can bring back a record without bytes. So a run
-		// that has some and has not stopped goes first.
+		// Replays do not move this time. A run that has bytes and has not stopped goes first.
 		atMs := r.Summary().ChangedAtMs()
 		if !r.Blank() && !r.Stopped() {
 			atMs += s.policy.HorizonMs()

@@ -56,13 +56,8 @@ func (s *Shard) mayRetire(p *peer) bool {
 	return !r.HoldsEndpoints() && s.retired.HasRoom(len(s.counters.arena.get(p.counted))+retiredBytesMore)
 }
 
-// retire copies the unlisted record p to the cold log. One that has stopped without a byte
-// is of no use there, since no replay can count anything of it again.
+// retire copies the unlisted record p to the cold log.
 func (s *Shard) retire(sw *swarm, p *peer) {
-	var counted count.Record
-	if s.counters.read(p, &counted); counted.Blank() && counted.Stopped() {
-		return
-	}
 	r := retiredPeer{p.flags & (flagSnatched | flagCutOff), p.heardAtMs, p.unsettledMs, s.counters.arena.get(p.counted)}
 	c := codec.Encoder(s.scratch.encoded[:0])
 	r.code(&c)
