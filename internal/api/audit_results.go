@@ -16,6 +16,7 @@ type Test struct {
 	Shown         bool            `json:"shown" help:"Whether a witness was sent. Under the first rules a closed audit without one was a control."`
 	Excess        int64           `json:"excess" help:"In a closed audit, the claim beyond what the witness asked for."`
 	Machine       model.MachineID `json:"machine,omitempty"`
+	Void          bool            `json:"void,omitempty" help:"Whether its machine has been revoked, so that it counts for nothing."`
 	Result        string          `json:"result" help:"What happened, in a sentence."`
 }
 

@@ -26,7 +26,8 @@ type Case struct {
 	// ID is the lowest member id. Any member's id finds the case.
 	ID        model.MemberID   `json:"id"`
 	Standing  judge.Standing   `json:"standing" help:"The worst of its members'."`
-	Withheld  int64            `json:"withheld" help:"Bytes held after their verdict, or forfeited."`
+	Withheld  int64            `json:"withheld" help:"Bytes held after their verdict, or forfeited, and not paid for since."`
+	Undecided int64            `json:"undecided" help:"The part of withheld whose members are not banned, or wait for staff."`
 	Claimed   int64            `json:"claimed"`
 	Convicted int              `json:"convicted"`
 	Banned    int              `json:"banned"`
@@ -39,6 +40,7 @@ type Case struct {
 type CaseList struct {
 	Open     int    `json:"open"`
 	Closed   int    `json:"closed" help:"Cases whose members are all banned."`
+	WithBans int    `json:"with_bans" help:"Cases, open or closed, that have a banned member."`
 	Referred int    `json:"referred" help:"Open cases that wait for staff: earlier convictions, and members that need a new passkey."`
 	Cases    []Case `json:"cases" help:"Up to 200 open ones, by withheld bytes."`
 }
@@ -47,6 +49,7 @@ type CaseList struct {
 type CaseListing struct {
 	After    uint32 `query:"after" help:"How many cases to skip."`
 	Referred bool   `query:"referred" help:"List only the cases that wait for staff."`
+	Banned   bool   `query:"banned" help:"List only the cases with a banned member, closed ones too."`
 }
 
 // ListCases ranks the cases.
@@ -56,19 +59,23 @@ var ListCases = operation("cases.list", "GET /v1/cases", ScopeReview, "Open case
 		policy := c.Directory.Policy()
 		for _, group := range groups {
 			summary, referred := caseOf(group, &policy), slices.ContainsFunc(group, waitsForStaff)
-			if summary.Banned == len(group) && !referred {
+			closed := summary.Banned == len(group) && !referred
+			if closed {
 				list.Closed++
-				continue
+			} else {
+				list.Open++
 			}
-			list.Open++
+			if summary.Banned > 0 {
+				list.WithBans++
+			}
 			if referred {
 				list.Referred++
 			}
-			if referred || !r.Referred {
+			if (referred || !r.Referred) && (r.Banned && summary.Banned > 0 || !r.Banned && !closed) {
 				list.Cases = append(list.Cases, summary)
 			}
 		}
-		slices.SortStableFunc(list.Cases, func(a, b Case) int { return cmp.Compare(b.Withheld, a.Withheld) })
+		slices.SortStableFunc(list.Cases, func(a, b Case) int { return cmp.Compare(b.Undecided, a.Undecided) })
 		list.Cases = pageAfter(list.Cases, r.After)
 		return list, err
 	})
@@ -100,19 +107,23 @@ func (s *Service) caseGroups() ([][]*ledger.Account, error) {
 	return groups, err
 }
 
-func withheld(a *ledger.Account) int64 { return a.Doubted() + a.Forfeited }
+// HasEarlierConviction reports whether staff have yet to decide on a conviction under the earlier rules.
+func (t *Totals) HasEarlierConviction() bool { return t.Referral == ruling.ReferralEarlierConviction }
 
 func caseOf(group []*ledger.Account, policy *model.Policy) Case {
 	summary := Case{ID: group[0].Member, Reason: group[0].Reason(policy)}
 	for _, a := range group {
 		summary.Members = append(summary.Members, a.Member)
 		summary.Standing, summary.Referral = max(summary.Standing, a.Standing), max(summary.Referral, a.Referral())
-		summary.Withheld, summary.Claimed = model.Add(summary.Withheld, withheld(a)), model.Add(summary.Claimed, a.Claimed)
+		summary.Withheld, summary.Claimed = model.Add(summary.Withheld, a.Withheld()), model.Add(summary.Claimed, a.Claimed)
 		if a.Standing == judge.Convicted {
 			summary.Convicted++
 		}
 		if a.Banned {
 			summary.Banned++
+		}
+		if !a.Banned || waitsForStaff(a) {
+			summary.Undecided = model.Add(summary.Undecided, a.Withheld())
 		}
 	}
 	if len(group) > 1 {
@@ -125,13 +136,14 @@ func caseOf(group []*ledger.Account, policy *model.Policy) Case {
 // Dossier is a member's totals and the case against it.
 type Dossier struct {
 	Totals
-	Withheld int64          `json:"withheld" help:"Bytes held after their verdict, or forfeited."`
-	Reason   string         `json:"reason"`
-	Evidence judge.Evidence `json:"evidence"`
+	Withheld int64            `json:"withheld" help:"Bytes held after their verdict, or forfeited, and not paid for since."`
+	Reason   string           `json:"reason"`
+	Evidence judge.Evidence   `json:"evidence"`
+	Partners []model.MemberID `json:"partners" help:"Members whom the same gaps have followed."`
 }
 
 func dossierOf(a *ledger.Account, policy *model.Policy) Dossier {
-	return Dossier{totalsOf(a), withheld(a), a.Reason(policy), a.Evidence(policy)}
+	return Dossier{totalsOf(a), a.Withheld(), a.Reason(policy), a.Evidence(policy), a.Partners()}
 }
 
 // SharedSwarm is a torrent in which members of a case had bytes held.
@@ -163,7 +175,7 @@ var GetCase = operation("cases.get", "GET /v1/cases/{id}", ScopeReview, "The cas
 		}
 		group, policy := groups[i], c.Directory.Policy()
 		file.Case = caseOf(group, &policy)
-		slices.SortStableFunc(group, func(a, b *ledger.Account) int { return cmp.Compare(withheld(b), withheld(a)) })
+		slices.SortStableFunc(group, func(a, b *ledger.Account) int { return cmp.Compare(b.Withheld(), a.Withheld()) })
 		for _, a := range group {
 			file.Standings = append(file.Standings, dossierOf(a, &policy))
 		}
@@ -174,11 +186,11 @@ var GetCase = operation("cases.get", "GET /v1/cases/{id}", ScopeReview, "The cas
 func (s *Service) sharedSwarms(group []*ledger.Account) ([]SharedSwarm, error) {
 	heldBy, err := each(group, func(a *ledger.Account) (map[model.InfoHash]int64, error) {
 		held := map[model.InfoHash]int64{}
-		return held, s.walk(a.Member, verdictsBefore(a.Decisive(), ringVerdictsSearched), func(step *ledger.PlacedStep) bool {
+		return held, s.walk(a.Member, verdictsBefore(a.Last, ringVerdictsSearched), func(step *ledger.PlacedStep) bool {
 			if v := &step.Outcome.Verdict; v.Credited < v.Claimed {
 				held[v.InfoHash] = model.Add(held[v.InfoHash], v.Claimed-v.Credited)
 			}
-			return step.Place < a.Decisive()
+			return step.Place < a.Last
 		})
 	})
 	swarms := map[model.InfoHash]SharedSwarm{}

@@ -29,11 +29,11 @@ type Moment struct {
 // it is not for the member's eyes.
 type Evidence struct {
 	Dossier
-	Partners  []model.MemberID `json:"partners" help:"Members whom the same gaps have followed."`
-	Timeline  []Moment         `json:"timeline"`
-	Claims    []Verdict        `json:"deciding_claims" help:"The claims of which the most was not credited."`
-	Tests     []Test           `json:"tests" help:"The latest audits, up to any conviction."`
-	Decisions []Entry          `json:"decisions" help:"Recent pardons, dismissals, bans, expiries and voidings."`
+	PardonPays int64     `json:"pardon_pays" help:"What a pardon would add to awarded."`
+	Timeline   []Moment  `json:"timeline"`
+	Claims     []Verdict `json:"deciding_claims" help:"The claims of which the most was not credited."`
+	Tests      []Test    `json:"tests" help:"The latest audits, up to any conviction."`
+	Decisions  []Entry   `json:"decisions" help:"Recent pardons, dismissals, bans, expiries and voidings."`
 }
 
 // GetEvidence gathers what staff need for a case or an appeal.
@@ -44,7 +44,8 @@ var GetEvidence = operation("members.evidence", "GET /v1/members/{id}/evidence",
 		if err != nil {
 			return e, err
 		}
-		e.Dossier, e.Partners = dossierOf(&account, new(c.Directory.Policy())), account.Partners()
+		e.Dossier = dossierOf(&account, new(c.Directory.Policy()))
+		e.PardonPays = new(account).Pardon(c.NowMs()).Awarded
 		moments, err := askLedger(c.Service, r.ID, ledger.Timeline, &r.ID)
 		if err != nil {
 			return e, err
@@ -79,6 +80,10 @@ func (e *Evidence) findDeciding(s *Service, account *ledger.Account) error {
 	})
 	slices.SortStableFunc(e.Claims, func(a, b Verdict) int { return cmp.Compare(b.Claimed-b.Credited, a.Claimed-a.Credited) })
 	e.Claims, e.Tests = e.Claims[:min(len(e.Claims), evidenceClaimsMax)], e.Tests[max(0, len(e.Tests)-evidenceTestsMax):]
+	policy := s.Directory.Policy()
+	for i := range e.Tests {
+		e.Tests[i].Void = policy.Revokes(e.Tests[i].Machine)
+	}
 	return err
 }
 
@@ -90,7 +95,7 @@ type ExportedClaim struct {
 	WindowStartMs int64          `json:"window_start"`
 	Claimed       int64          `json:"claimed"`
 	Credited      int64          `json:"credited"`
-	Outcome       string         `json:"outcome" help:"credited, held or forfeited."`
+	Outcome       string         `json:"outcome" help:"credited, held or forfeited when its verdict was given, or pardoned if a pardon has paid for it since."`
 }
 
 // Export is a member's record as the member may see it.
@@ -135,6 +140,11 @@ func (e *Export) add(step *ledger.PlacedStep) {
 			outcome = "held"
 		}
 		e.Claims = append(e.Claims, ExportedClaim{step.Place.Verdicts(), v.InfoHash, v.WindowStartMs, v.Claimed, v.Credited, outcome})
+	}
+	for i := len(e.Claims) - 1; step.Kind == ledger.StepPardon && i >= 0 && e.Claims[i].Outcome != "pardoned"; i-- {
+		if e.Claims[i].Outcome != "credited" {
+			e.Claims[i].Outcome = "pardoned"
+		}
 	}
 	for _, entry := range entriesOf(step, false) {
 		// A voiding that moved nothing would only say that a witness had met the member.

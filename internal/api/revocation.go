@@ -2,7 +2,9 @@ package api
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
@@ -18,11 +20,35 @@ type MachineRef struct {
 
 // Revocation is what voiding a machine's evidence does.
 type Revocation struct {
-	Machine           model.MachineID     `json:"machine"`
-	Name              string              `json:"name"`
-	ConvictionsUndone int                 `json:"convictions_undone"`
-	Awarded           int64               `json:"awarded" help:"The credit given back in all."`
-	Members           []ledger.VoidEffect `json:"members" help:"The members affected, those whose standing changes first."`
+	Machine           model.MachineID    `json:"machine"`
+	Name              string             `json:"name"`
+	AlreadyRevoked    bool               `json:"already_revoked"`
+	ConvictionsUndone int                `json:"convictions_undone"`
+	BansLifted        int                `json:"bans_lifted"`
+	Awarded           int64              `json:"awarded" help:"The credit given back in all."`
+	Members           []RevocationEffect `json:"members" help:"The members whose standing changes, and then those who are only paid."`
+	Unchanged         int                `json:"unchanged" help:"The members who lose some evidence, and whose standing and credit stay as they are."`
+}
+
+// RevocationEffect is what a revocation does for one member.
+type RevocationEffect struct {
+	ledger.VoidEffect
+	Unbanned bool `json:"unbanned"`
+}
+
+// Summary puts the effect in a sentence.
+func (e *RevocationEffect) Summary() string {
+	var parts []string
+	if e.Before != e.After {
+		parts = append(parts, fmt.Sprintf("was %v and is %v", e.Before, e.After))
+	}
+	if e.Unbanned {
+		parts = append(parts, "its ban is lifted")
+	}
+	if e.Awarded > 0 {
+		parts = append(parts, "is paid "+model.FormatBytes(e.Awarded))
+	}
+	return strings.Join(parts, ", ") + "."
 }
 
 // PreviewRevocation changes nothing.
@@ -40,14 +66,25 @@ func (s *Service) previewRevocation(id model.MachineID) (Revocation, error) {
 			return ledger.PreviewVoid.Call(s.Cluster, group, &ledger.VoidRequest{Machine: id, From: from})
 		})
 	})
-	result := Revocation{Machine: id, Name: m.Name, Members: slices.Concat(parts...)}
-	for _, effect := range result.Members {
+	result := Revocation{Machine: id, Name: m.Name, AlreadyRevoked: m.Revoked}
+	for _, effect := range slices.Concat(parts...) {
+		if effect.Before == effect.After && effect.Awarded == 0 {
+			result.Unchanged++
+			continue
+		}
+		member, _ := s.Directory.Member(effect.Member) // rows are never dropped
+		undone := effect.Before == judge.Convicted && effect.After != judge.Convicted
+		unbanned := undone && member.Banned
+		result.Members = append(result.Members, RevocationEffect{effect, unbanned})
 		result.Awarded = model.Add(result.Awarded, effect.Awarded)
-		if effect.Before == judge.Convicted && effect.After != judge.Convicted {
+		if undone {
 			result.ConvictionsUndone++
 		}
+		if unbanned {
+			result.BansLifted++
+		}
 	}
-	slices.SortFunc(result.Members, func(a, b ledger.VoidEffect) int {
+	slices.SortFunc(result.Members, func(a, b RevocationEffect) int {
 		return cmp.Or(cmp.Compare(int(b.Before)-int(b.After), int(a.Before)-int(a.After)), cmp.Compare(a.Member, b.Member))
 	})
 	return result, err
@@ -64,8 +101,23 @@ var RevokeMachine = operation("machines.revoke", "POST /v1/witness-machines/{id}
 	"End a machine's token and void its evidence by new entries. It cannot be undone.",
 	func(c call, r *MachineRevocation) (Revocation, error) {
 		affected, err := c.previewRevocation(r.ID)
-		if err != nil {
+		if err != nil || affected.AlreadyRevoked {
 			return affected, err
 		}
-		return affected, do(c, directory.RevokeMachine, &directory.MachineNote{Machine: r.ID, Reason: r.Reason})
+		if err := do(c, directory.RevokeMachine, &directory.MachineNote{Machine: r.ID, Reason: r.Reason}); err != nil {
+			return affected, err
+		}
+		return affected, c.logEffects(affected.Members)
 	})
+
+// effectsLoggedMax bounds the entries of one revocation. Each member's own history has the rest.
+const effectsLoggedMax = 200
+
+// logEffects keeps, in the audit log, who was lifted, unbanned or paid.
+func (c call) logEffects(effects []RevocationEffect) error {
+	_, err := each(effects[:min(len(effects), effectsLoggedMax)], func(effect RevocationEffect) (None, error) {
+		noted := call{Service: c.Service, act: newAct(c.act.Actor, "members.void_evidence", fmt.Sprintf("/v1/members/%d", effect.Member), effect.Summary())}
+		return None{}, noted.note()
+	})
+	return err
+}

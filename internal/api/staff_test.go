@@ -21,7 +21,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
-	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/offline/replay"
 )
@@ -219,12 +218,7 @@ func checkRevocation(s site) {
 		ref := api.MachineRef{ID: m.ID}
 		undone += call(s, api.PreviewRevocation, ref).ConvictionsUndone
 		paid += call(s, api.RevokeMachine, api.MachineRevocation{MachineRef: ref, Reason: "stolen"}).Awarded
-		for _, group := range backtest.Layout.MemberGroups() {
-			err := pipeline.SetPolicy(s.Engine.Caller(), group, new(s.Engine.Directory().Policy()))
-			if err = errors.Join(err, pipeline.Tend(s.Engine.Caller(), backtest.Layout, group)); err != nil {
-				s.Fatal(err)
-			}
-		}
+		s.VoidRevoked(s)
 	}
 	s.round()
 	if left := s.convicted(); undone != len(before) || len(left) > 0 || slices.ContainsFunc(before, s.refused) {

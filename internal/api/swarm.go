@@ -20,7 +20,8 @@ const (
 // SwarmRequest asks for a stretch of a torrent's history.
 type SwarmRequest struct {
 	TorrentRef
-	From int64 `query:"from" help:"Start at this time, in Unix milliseconds. The default is the first recorded window."`
+	From   int64 `query:"from" help:"Start at this time, in Unix milliseconds. The default is the first recorded window."`
+	Latest bool  `query:"latest" help:"Show the latest windows instead."`
 }
 
 // SwarmWindow is one finalized window's books.
@@ -52,6 +53,7 @@ type Swarm struct {
 	CountedTorrent
 	Windows []SwarmWindow `json:"windows"`
 	Members []SwarmMember `json:"members" help:"Up to 200, by upload that is not backed."`
+	From    int64         `json:"from" help:"Where these windows were looked for."`
 	Next    int64         `json:"next,omitempty" help:"The from that shows later windows, if there may be any."`
 }
 
@@ -62,8 +64,14 @@ var GetSwarm = operation("torrents.swarm", "GET /v1/torrents/{info_hash}/swarm",
 		if swarm.CountedTorrent, err = c.countedTorrent(r.InfoHash); err != nil {
 			return swarm, err
 		}
+		swarm.From = r.From
+		if r.Latest && c.atLevel2() {
+			if swarm.From, err = c.latestWindowsFrom(r.InfoHash); err != nil {
+				return swarm, err
+			}
+		}
 		members, claims := map[model.MemberID]SwarmMember{}, 0
-		request := torrent.RecordedRequest{InfoHash: &r.InfoHash, FromMs: r.From, Limit: swarmWindowsMax}
+		request := torrent.RecordedRequest{InfoHash: &r.InfoHash, FromMs: swarm.From, Limit: swarmWindowsMax}
 		for replayed, err := range torrent.Replay(c.Cluster, c.Layout.TorrentGroup(r.InfoHash), request) {
 			if err != nil {
 				return swarm, err
@@ -80,6 +88,15 @@ var GetSwarm = operation("torrents.swarm", "GET /v1/torrents/{info_hash}/swarm",
 		swarm.Members = swarm.Members[:min(len(members), swarmMembersListedMax)]
 		return swarm, nil
 	})
+
+// latestWindowsFrom returns zero for a torrent that has been idle for a month.
+func (s *Service) latestWindowsFrom(hash model.InfoHash) (int64, error) {
+	outlooks, err := torrent.ReadOutlooks.Call(s.Cluster, s.Layout.TorrentGroup(hash), &torrent.OutlookRequest{Hashes: torrent.Hashes{hash}})
+	if len(outlooks) == 0 {
+		return 0, err
+	}
+	return max(0, outlooks[0].SealedThroughMs-(swarmWindowsMax-1)*s.Directory.Policy().WindowMs), nil
+}
 
 // booksOf sums a window up, and adds it to each member's row.
 func booksOf(in *evidence.Inputs, result *evidence.Result, members map[model.MemberID]SwarmMember) SwarmWindow {

@@ -100,6 +100,7 @@ func TestAnAppealInChromium(t *testing.T) {
 		t.Error("Enter confirmed the ban")
 	}
 	c.visit("banned", "The ban is confirmed", click(`button[value="ban"]`))
+	c.visit("pardon", "The site will be paid", click("#pardon"))
 	c.visit("pardoned", "<b>Appeal</b> upheld", enter(reason, "<b>Appeal</b> upheld"), click(`button[value="pardon"]`))
 	c.visit("replay", "Identical", click("#replay"))
 	if m := apitest.Call(t, site, api.GetMember, api.MemberRef{ID: member}); m.Banned || m.Standing != judge.Good {
@@ -109,7 +110,7 @@ func TestAnAppealInChromium(t *testing.T) {
 	c.visit("witnesses", "Coverage", click(`nav a[href="/console/witnesses"]`))
 	c.visit("revocation", "Nothing has changed yet", click(`a[href="/console/witnesses/1"]`))
 	c.visit("revoked", "The machine is revoked", enter(reason, "Stolen"), click("#revoke"))
-	c.visit("log", "members.pardon", click(`nav a[href="/console/log"]`))
+	c.visit("log", "members: pardon", click(`nav a[href="/console/log"]`))
 	c.visit("cluster", "Hot torrents", click(`nav a[href="/console/cluster"]`))
 	site.CutOff.Store(true)
 	c.visit("cut-off", "lanternhold cluster vouch", chromedp.Reload())
@@ -120,4 +121,52 @@ func TestAnAppealInChromium(t *testing.T) {
 	c.visit("phone-cases", "Open cases", click(".brand"))
 	c.visit("paused", "Convictions are paused", click("#pause"))
 	c.visit("signed-out", "Your staff token", click("#sign-out"))
+}
+
+func TestRevokingALyingHostInChromium(t *testing.T) {
+	site, members := apitest.StartWithCheats(t)
+	for _, m := range members {
+		apitest.Call(t, site, api.ChangeMember, api.MemberChange{MemberRef: api.MemberRef{ID: m.Member}, Name: new(fmt.Sprintf("user%dx", m.Member))})
+	}
+	// Whether it lied makes no difference to the console, so this takes a host that some conviction needs.
+	var host api.Revocation
+	for _, m := range apitest.Call(t, site, api.ListMachines, api.None{}).Machines {
+		if preview := apitest.Call(t, site, api.PreviewRevocation, api.MachineRef{ID: m.ID}); preview.ConvictionsUndone > host.ConvictionsUndone {
+			host = preview
+		}
+	}
+	if host.ConvictionsUndone == 0 {
+		t.Fatal("no conviction rests on one host")
+	}
+	victim := api.MemberRef{ID: host.Members[0].Member}
+	name, hostPage := fmt.Sprintf("user%dx", victim.ID), fmt.Sprintf("%s/console/witnesses/%d", site.URL, host.Machine)
+	const reason = `input[name="reason"]`
+
+	c := startChromium(t)
+	do(c, chromedp.EmulateViewport(1280, 1600))
+	c.visit("asked-to-sign-in", "Your staff token", chromedp.Navigate(fmt.Sprintf("%s/console/members/%d", site.URL, victim.ID)))
+	c.visit("victim", "Upload by torrent", enter("#token", addStaff(t, site, "admin")+"\r"))
+	c.visit("victim-banned", "The ban is confirmed for "+name, enter(reason, "Convicted"), click(`button[value="ban"]`))
+	c.visit("cases-left", "Cases with a banned member: 1", click(".brand"))
+	c.visit("banned-list", "have a banned member", click("#banned"))
+	c.visit("preview", "and unbanned", chromedp.Navigate(hostPage))
+	c.visit("lifted", "its ban is lifted", enter(reason, "It lies"), click("#revoke"))
+	logged := apitest.Call(t, site, api.AuditLog, api.LogListing{}).Length
+	c.visit("reloaded", "The machine is revoked", chromedp.Reload())
+	apitest.Call(t, site, api.RevokeMachine, api.MachineRevocation{MachineRef: api.MachineRef{ID: host.Machine}, Reason: "Again"})
+	if again := apitest.Call(t, site, api.AuditLog, api.LogListing{}).Length; again != logged {
+		t.Errorf("a reload and a second revocation were logged %d times", again-logged)
+	}
+
+	site.VoidRevoked(t)
+	if err := site.Service.Round(); err != nil {
+		t.Fatal(err)
+	}
+	c.visit("search", "Members", enter(`input[name="q"]`, "USER1\r"))
+	c.visit("void", "Its machine is revoked", enter(`input[name="q"]`, name+"\r"))
+	c.visit("effects", "its ban is lifted", click(`nav a[href="/console/log"]`))
+	c.visit("revoked-host", "revoked already", chromedp.Navigate(hostPage))
+	if m := apitest.Call(t, site, api.GetMember, victim); m.Banned || m.Standing == judge.Convicted {
+		t.Errorf("after the revocation: %+v", m)
+	}
 }

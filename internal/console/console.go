@@ -32,13 +32,15 @@ type console struct {
 
 // New returns the handler of everything under /console/.
 func New(service *api.Service) http.Handler {
-	c := &console{service: service, seals: newSealer(service.OperatorToken), templates: parsePages()}
+	c := &console{service: service, seals: newSealer(service.OperatorToken)}
+	c.templates = c.parsePages()
 	mux := http.NewServeMux()
 	for pattern, handle := range map[string]func(*visit) error{
 		"GET /console/{$}":                  (*visit).cases,
 		"GET /console/cases/{id}":           (*visit).caseFile,
 		"GET /console/circles":              (*visit).circles,
 		"GET /console/members/{id}":         (*visit).member,
+		"GET /console/members/{id}/pardon":  (*visit).pardon,
 		"GET /console/members/{id}/replay":  (*visit).replay,
 		"GET /console/members/{id}/export":  (*visit).export,
 		"GET /console/torrents/{info_hash}": (*visit).swarm,
@@ -76,8 +78,9 @@ func New(service *api.Service) http.Handler {
 }
 
 // parsePages joins each page with the shared parts, whose names start with "part_".
-func parsePages() map[string]*template.Template {
-	shared := template.Must(template.New("").Funcs(formats).ParseFS(files, "pages/part_*.html"))
+func (c *console) parsePages() map[string]*template.Template {
+	labels := template.FuncMap{"memberLabel": c.memberLabel, "torrentLabel": c.torrentLabel}
+	shared := template.Must(template.New("").Funcs(formats).Funcs(labels).ParseFS(files, "pages/part_*.html"))
 	names, _ := fs.Glob(files, "pages/*.html") // the pattern is well formed
 	pages := map[string]*template.Template{}
 	for _, path := range names {
@@ -98,13 +101,15 @@ type visit struct {
 	CSRF   string
 	Path   string
 	Notice string
-	Rules  api.Rules
-	Data   any
+	// Next is the page that a visitor wanted before signing in.
+	Next  string
+	Rules api.Rules
+	Data  any
 }
 
 func (c *console) signedIn(handle func(*visit) error, offline bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		v := &visit{console: c, w: w, r: r, Path: r.URL.Path, Notice: notices[r.URL.Query().Get("done")]}
+		v := &visit{console: c, w: w, r: r, Path: r.URL.Path, Notice: c.noticeOf(r)}
 		err := v.resume(offline)
 		if err == nil {
 			v.Rules, err = run(v, api.GetRules, &api.None{})
@@ -113,7 +118,7 @@ func (c *console) signedIn(handle func(*visit) error, offline bool) http.Handler
 			err = handle(v)
 		}
 		if errors.Is(err, api.ErrUnknownToken) {
-			http.Redirect(w, r, signInPath, http.StatusSeeOther)
+			http.Redirect(w, r, signInFor(r), http.StatusSeeOther)
 		} else if err != nil {
 			v.fail(err)
 		}

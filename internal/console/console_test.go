@@ -13,6 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/console"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
 )
 
 // browser is enough of one to follow redirects and keep a cookie.
@@ -138,7 +139,7 @@ func TestSigningOutEndsEverySessionOfTheAccount(t *testing.T) {
 	operator.signIn(apitest.Token)
 	b.want(b.open("/console/sign-out", url.Values{"csrf": {b.signIn(token)}}), 200, "Your staff token")
 	laptop.want(laptop.open("/console/", nil), 200, "Your staff token")
-	operator.want(operator.open("/console/log", nil), 200, "console.sign_out")
+	operator.want(operator.open("/console/log", nil), 200, "console: sign out")
 
 	csrf := b.signIn(token)
 	site.CutOff.Store(true)
@@ -160,7 +161,9 @@ func TestEveryLinkLeadsToAPageAndTextStaysText(t *testing.T) {
 	b := newBrowser(t, site)
 	csrf := b.signIn(apitest.Token)
 	apitest.Call(t, site, api.AddMachine, api.NewMachine{Name: hostile})
-	first := fmt.Sprint(apitest.Call(t, site, api.ListCases, api.CaseListing{}).Cases[0].ID)
+	cheat := api.MemberRef{ID: apitest.Call(t, site, api.ListCases, api.CaseListing{}).Cases[0].ID}
+	apitest.Call(t, site, api.ChangeMember, api.MemberChange{MemberRef: cheat, Name: new(hostile)})
+	first := fmt.Sprint(cheat.ID)
 	for _, action := range []string{"audit", "pardon"} {
 		form := url.Values{"csrf": {csrf}, "member": {first}, "action": {action}, "reason": {hostile}, "next": {"/console/members/" + first}}
 		b.want(b.open("/console/decide", form), 200, `role="status"`)
@@ -184,9 +187,38 @@ func TestEveryLinkLeadsToAPageAndTextStaysText(t *testing.T) {
 			queue = append(queue, match[1])
 		}
 	}
-	for _, kind := range []string{"cases/N", "members/N", "members/N/replay", "members/N/export", "torrents/N", "witnesses/N", "cluster", "log", "log/all"} {
+	for _, kind := range []string{"cases/N", "members/N", "members/N/replay", "members/N/pardon", "members/N/export", "torrents/N", "witnesses/N", "cluster", "log", "log/all"} {
 		if kinds["/console/"+kind] == 0 {
 			t.Errorf("no link led to %s", kind)
 		}
+	}
+}
+
+func TestBanningARingGivesAPlainAccountOnce(t *testing.T) {
+	site, _ := apitest.StartWithCheats(t)
+	b := newBrowser(t, site)
+	form := url.Values{"csrf": {b.signIn(apitest.Token)}, "action": {"ban"}, "reason": {"A ring"}}
+	var convicted, suspect string
+	for _, c := range apitest.Call(t, site, api.ListCases, api.CaseListing{}).Cases {
+		for _, id := range c.Members {
+			if apitest.Call(t, site, api.GetMember, api.MemberRef{ID: id}).Standing == judge.Convicted {
+				convicted = fmt.Sprint(id)
+			} else {
+				suspect = fmt.Sprint(id)
+			}
+		}
+	}
+	form["member"] = []string{convicted, suspect}
+	done := b.open("/console/decide", form)
+	b.want(done, 200, "The ban is confirmed for #"+convicted+".")
+	b.want(done, 200, "Left as they were: member "+suspect+" is not convicted")
+	logged := apitest.Call(t, site, api.AuditLog, api.LogListing{}).Length
+	b.want(b.open("/console/decide", form), 409, "banned already")
+	if again := apitest.Call(t, site, api.AuditLog, api.LogListing{}).Length; again != logged {
+		t.Error("the same form was logged again")
+	}
+	b.want(b.open("/console/members/"+suspect, nil), 200, "What an honest member could change")
+	if forged := b.open("/console/?done=Forged&seal=x", nil); strings.Contains(forged.text, "Forged") {
+		t.Error("a link made the console say something")
 	}
 }

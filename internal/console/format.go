@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
 	"html/template"
 	"math"
@@ -20,8 +21,11 @@ var formats = template.FuncMap{
 	"share":    func(part, whole any) string { return fmt.Sprintf("%.2f%%", share(part, whole)) },
 	"time":     func(ms int64) string { return time.UnixMilli(ms).UTC().Format("2 Jan 2006 15:04:05") },
 	"duration": duration,
-	"short":    func(hash model.InfoHash) string { return hash.String()[:10] },
-	"words":    func(name any) string { return strings.ReplaceAll(fmt.Sprint(name), "_", " ") },
+	"short":    short,
+	"words":    words,
+	"target":   targetOf,
+	"detail":   detailOf,
+	"less":     func(a, b int64) int64 { return a - b },
 	"name":     fmt.Sprint,
 	"sum":      model.Add,
 	"under":    strings.HasPrefix,
@@ -32,6 +36,22 @@ var formats = template.FuncMap{
 	// leadUp is where a swarm's page starts, to show what led up to a window.
 	"leadUp": func(startMs int64) int64 { return startMs - model.DayMs/2 },
 	"pair":   func(a, b any) [2]any { return [2]any{a, b} },
+}
+
+func words(name any) string {
+	return strings.NewReplacer("_", " ", ".", ": ").Replace(fmt.Sprint(name))
+}
+
+func short(hash model.InfoHash) string { return hash.String()[:10] }
+
+// memberLabel is a member's name, if it has one, and its id.
+func (c *console) memberLabel(id model.MemberID) string {
+	return strings.TrimSpace(fmt.Sprintf("%s #%d", c.service.Directory.MemberName(id), id))
+}
+
+// torrentLabel is a torrent's name, or else the start of its hash.
+func (c *console) torrentLabel(hash model.InfoHash) string {
+	return cmp.Or(c.service.Directory.TorrentName(hash), short(hash))
 }
 
 func number(n any) float64 { return reflect.ValueOf(n).Convert(reflect.TypeFor[float64]()).Float() }

@@ -3,8 +3,6 @@ package console
 import (
 	"errors"
 	"fmt"
-	"net/http"
-	"regexp"
 	"strconv"
 	"strings"
 
@@ -13,32 +11,13 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// notices is what a page says after a form. The URL carries only the key, so a
-// link cannot make the console say anything else.
-var notices = map[string]string{
-	"audit":   "The audit is ordered. It starts when a witness is free.",
-	"dismiss": "Dismissed. Any ban is lifted, held bytes stay held, and new evidence opens the case again.",
-	"ban":     "The ban is confirmed. Announces are refused from now on.",
-	"judge":   "Banned on your own judgment, and recorded as that. Announces are refused from now on.",
-	"pardon":  "Pardoned. Standing and evidence are reset, and withheld credit is made up.",
-	"watch":   "Witnesses are ordered for this torrent.",
-	"revoke":  "The machine is revoked. Its evidence is being voided.",
-	"rules":   "The rules are changed.",
-}
-
-var consolePath = regexp.MustCompile(`^/console/[a-z0-9/]*$`)
-
-// finish sends the browser on to the page that the form names, with a notice.
-func (v *visit) finish(notice string, err error) error {
-	if err != nil {
-		return err
-	}
-	next := v.r.PostFormValue("next")
-	if !consolePath.MatchString(next) {
-		next = home
-	}
-	http.Redirect(v.w, v.r, next+"?done="+notice, http.StatusSeeOther)
-	return nil
+// outcomes has the account of each decision, for a list of members.
+var outcomes = map[string]string{
+	"audit":   "An audit is ordered for %s. It starts when a witness is free.",
+	"dismiss": "Dismissed: %s. Any ban is lifted, held bytes stay held, and new evidence opens the case again.",
+	"ban":     "The ban is confirmed for %s. Announces are refused from now on.",
+	"judge":   "Banned on your own judgment, and recorded as that: %s. Announces are refused from now on.",
+	"pardon":  "Pardoned: %s. Standing and evidence are reset, and withheld credit is made up.",
 }
 
 // decide acts on exactly the members that the form lists, and not on whoever is
@@ -49,24 +28,31 @@ func (v *visit) decide() error {
 	if len(members) == 0 {
 		return machine.Refuse(machine.Invalid, "Choose at least one member.")
 	}
-	var skipped []string
+	var decided, skipped []string
 	for _, text := range members {
 		id, err := strconv.ParseUint(text, 10, 64)
 		if err != nil {
 			return machine.Refuse(machine.Invalid, "member: must be a member's id")
 		}
 		err = v.act(action, api.Decision{MemberRef: api.MemberRef{ID: model.MemberID(id)}, Reason: reason})
-		if refusal, ok := errors.AsType[*machine.Refusal](err); ok && refusal.Kind == machine.Conflict {
-			skipped = append(skipped, refusal.Message)
-		} else if err != nil {
+		refusal, refused := errors.AsType[*machine.Refusal](err)
+		switch {
+		case err == nil:
+			decided = append(decided, v.memberLabel(model.MemberID(id)))
+		case refused && refusal.Kind == machine.Conflict:
+			skipped = append(skipped, strings.TrimSuffix(refusal.Message, ", with on_judgment"))
+		default:
 			return err
 		}
 	}
-	if len(skipped) > 0 {
-		summary := fmt.Sprintf("Done for %d of %d", len(members)-len(skipped), len(members))
-		return machine.Refuse(machine.Conflict, "%s: %s.", summary, strings.Join(skipped, "; "))
+	if len(decided) == 0 {
+		return machine.Refuse(machine.Conflict, "Nothing changed: %s.", strings.Join(skipped, "; "))
 	}
-	return v.finish(action, nil)
+	notice := fmt.Sprintf(outcomes[action], strings.Join(decided, ", "))
+	if len(skipped) > 0 {
+		notice = fmt.Sprintf("Left as they were: %s. %s", strings.Join(skipped, "; "), notice)
+	}
+	return v.finish(notice, nil)
 }
 
 func (v *visit) act(action string, decision api.Decision) (err error) {
@@ -78,10 +64,23 @@ func (v *visit) act(action string, decision api.Decision) (err error) {
 	case "pardon":
 		_, err = run(v, api.Pardon, &decision)
 	case "ban", "judge":
-		_, err = run(v, api.Ban, &api.BanDecision{Decision: decision, OnJudgment: action == "judge"})
+		err = v.ban(&api.BanDecision{Decision: decision, OnJudgment: action == "judge"})
 	default:
 		err = machine.Refuse(machine.Invalid, "Choose an action.")
 	}
+	return err
+}
+
+// ban passes over a member whose ban is settled already, so that it is logged once.
+func (v *visit) ban(decision *api.BanDecision) error {
+	member, err := run(v, api.GetMember, &decision.MemberRef)
+	if err != nil {
+		return err
+	}
+	if member.Banned && !member.HasEarlierConviction() {
+		return machine.Refuse(machine.Conflict, "member %d is banned already", member.Member)
+	}
+	_, err = run(v, api.Ban, decision)
 	return err
 }
 
@@ -91,24 +90,33 @@ func (v *visit) watch() error {
 	if err == nil {
 		_, err = run(v, api.OrderWatch, &order)
 	}
-	return v.finish("watch", err)
+	return v.finish("Witnesses are ordered for this torrent.", err)
 }
 
 func (v *visit) revoke() error {
 	revocation := api.MachineRevocation{Reason: strings.TrimSpace(v.r.PostFormValue("reason"))}
-	err := v.bind(&revocation.MachineRef)
-	if err == nil {
-		_, err = run(v, api.RevokeMachine, &revocation)
+	if err := v.bind(&revocation.MachineRef); err != nil {
+		return err
 	}
-	return v.finish("revoke", err)
+	revoked, err := run(v, api.RevokeMachine, &revocation)
+	if revoked.AlreadyRevoked {
+		return v.finish("The machine was revoked already, so nothing changed.", err)
+	}
+	notice := []string{"The machine is revoked, and its evidence is void."}
+	for _, effect := range revoked.Members {
+		notice = append(notice, v.memberLabel(effect.Member)+": "+effect.Summary())
+	}
+	return v.finish(strings.Join(notice, " "), err)
 }
+
+const rulesChanged = "The rules are changed."
 
 func (v *visit) pause() error {
 	_, err := run(v, api.PauseConvictions, &api.Pause{Paused: v.r.PostFormValue("paused") != "false"})
-	return v.finish("rules", err)
+	return v.finish(rulesChanged, err)
 }
 
 func (v *visit) enforce() error {
 	_, err := run(v, api.ChangePolicy, &api.PolicyChange{Enforcement: new(model.Enforcement(v.r.PostFormValue("enforcement")))})
-	return v.finish("rules", err)
+	return v.finish(rulesChanged, err)
 }

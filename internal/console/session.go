@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -96,8 +97,16 @@ func (c *console) signOuts(who *api.Principal) uint64 {
 	return c.service.Directory.SignOuts(directory.Account(who.Name))
 }
 
+// signInFor returns the sign-in page that leads back to the page that r asked for.
+func signInFor(r *http.Request) string {
+	if wanted := r.URL.RequestURI(); r.Method == http.MethodGet && consolePathOr(wanted) != home {
+		return signInPath + "?next=" + url.QueryEscape(wanted)
+	}
+	return signInPath
+}
+
 func (c *console) signInPage(w http.ResponseWriter, r *http.Request) {
-	v := &visit{console: c, w: w, r: r}
+	v := &visit{console: c, w: w, r: r, Next: r.FormValue("next")}
 	ticket := r.URL.Query().Get("ticket")
 	if link, ok := c.seals.open("ticket", ticket); ok {
 		v.admit(link.Token)
@@ -109,7 +118,7 @@ func (c *console) signInPage(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c *console) signIn(w http.ResponseWriter, r *http.Request) {
-	v := &visit{console: c, w: w, r: r}
+	v := &visit{console: c, w: w, r: r, Next: r.FormValue("next")}
 	v.admit(directory.HashSecret(strings.TrimSpace(r.PostFormValue("token"))))
 }
 
@@ -127,7 +136,7 @@ func (v *visit) admit(token directory.SecretHash) {
 		v.service.Logger.Info("signed in to the console", "actor", who.Name)
 		session := pass{Token: token, UntilUnix: time.Now().Add(sessionLifetime).Unix(), SignOuts: v.signOuts(who)}
 		v.setCookie(v.seals.seal("session", session), int(sessionLifetime.Seconds()))
-		first := home
+		first := consolePathOr(v.Next)
 		if !v.service.Cluster.Ready() {
 			first = "/console/cluster"
 		}

@@ -3,17 +3,14 @@ package console
 import (
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/rest"
 	"github.com/lanternhold/lanternhold/internal/console/plot"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
@@ -33,7 +30,8 @@ func ask[Req, Resp any](v *visit, op *api.Operation[Req, Resp]) (response Resp, 
 func (v *visit) bind(request any) error {
 	r := v.r.Clone(v.r.Context())
 	query := r.URL.Query()
-	query.Del("done")
+	query.Del(noticeParameter)
+	query.Del(noticeSealParameter)
 	r.URL.RawQuery = query.Encode()
 	return rest.Bind(r, nil, request)
 }
@@ -48,6 +46,7 @@ func showAnswer[Req, Resp any](v *visit, page string, op *api.Operation[Req, Res
 
 func (v *visit) caseFile() error   { return showAnswer(v, "case", api.GetCase) }
 func (v *visit) revocation() error { return showAnswer(v, "revocation", api.PreviewRevocation) }
+func (v *visit) pardon() error     { return showAnswer(v, "pardon", api.GetEvidence) }
 func (v *visit) notFound() error   { return machine.Refuse(machine.NotFound, "There is no such page.") }
 
 func (v *visit) cases() (err error) {
@@ -57,6 +56,8 @@ func (v *visit) cases() (err error) {
 		Stats        api.Stats
 		Next         int
 		OnlyReferred bool
+		OnlyBanned   bool
+		Alarms       []alarm
 	}
 	if err := v.bind(&request); err != nil {
 		return err
@@ -68,7 +69,13 @@ func (v *visit) cases() (err error) {
 	if request.Referred {
 		page.Next = nextPage(request.After, len(page.Cases), page.Referred)
 	}
+	if request.Banned {
+		page.OnlyBanned, page.Next = true, nextPage(request.After, len(page.Cases), page.WithBans)
+	}
 	if page.Stats, err = run(v, api.GetStats, &api.None{}); err != nil {
+		return err
+	}
+	if page.Alarms, err = v.alarms(); err != nil {
 		return err
 	}
 	return v.show("cases", page)
@@ -101,6 +108,8 @@ func (v *visit) member() (err error) {
 	var request api.MemberListing
 	var page struct {
 		api.Evidence
+		api.HoldList
+		Settings     api.MemberSettings
 		Credit       *plot.Chart
 		Shown        []api.Verdict
 		Older, Newer string
@@ -111,6 +120,14 @@ func (v *visit) member() (err error) {
 	if page.Evidence, err = run(v, api.GetEvidence, &request.MemberRef); err != nil {
 		return err
 	}
+	if page.HoldList, err = run(v, api.Holds, &request.MemberRef); err != nil {
+		return err
+	}
+	member, err := run(v, api.GetMember, &request.MemberRef)
+	if err != nil {
+		return err
+	}
+	page.Settings = member.MemberSettings
 	total := uint64(page.Verdicts)
 	if !v.r.URL.Query().Has("after") {
 		request.After = total - min(total, verdictsShown)
@@ -163,7 +180,12 @@ func (v *visit) export() error {
 }
 
 func (v *visit) swarm() error {
-	swarm, err := ask(v, api.GetSwarm)
+	var request api.SwarmRequest
+	if err := v.bind(&request); err != nil {
+		return err
+	}
+	request.Latest = !v.r.URL.Query().Has("from")
+	swarm, err := run(v, api.GetSwarm, &request)
 	if err != nil {
 		return err
 	}
@@ -248,19 +270,4 @@ func (v *visit) auditLog() (err error) {
 		return err
 	}
 	return v.show("log", page)
-}
-
-func (v *visit) find() error {
-	text := strings.TrimSpace(v.r.URL.Query().Get("q"))
-	var hash model.InfoHash
-	if hash.UnmarshalText([]byte(text)) == nil {
-		http.Redirect(v.w, v.r, "/console/torrents/"+hash.String(), http.StatusSeeOther)
-		return nil
-	}
-	id, err := strconv.ParseUint(strings.TrimPrefix(text, "#"), 10, 64)
-	if err != nil {
-		return machine.Refuse(machine.Invalid, "Search takes a member's id, or an info hash in 40 hex digits.")
-	}
-	http.Redirect(v.w, v.r, fmt.Sprintf("/console/members/%d", id), http.StatusSeeOther)
-	return nil
 }

@@ -3,6 +3,7 @@
 package apitest
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/console"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 	"github.com/lanternhold/lanternhold/internal/offline/truth"
@@ -100,6 +102,17 @@ func (s *Site) ClientOf(t testing.TB, token string) *client.Client {
 	c.Patience = 0
 	t.Cleanup(c.Close)
 	return c
+}
+
+// VoidRevoked does the member shards' housekeeping, which voids revoked hosts' evidence.
+func (s *Site) VoidRevoked(t testing.TB) {
+	t.Helper()
+	for _, group := range backtest.Layout.MemberGroups() {
+		err := pipeline.SetPolicy(s.Engine.Caller(), group, new(s.Engine.Directory().Policy()))
+		if err = errors.Join(err, pipeline.Tend(s.Engine.Caller(), backtest.Layout, group)); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 // Call runs an operation that must succeed, as the operator.

@@ -1,0 +1,38 @@
+package console
+
+import (
+	"fmt"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+)
+
+// alarm is a banner for something that weakens the verdicts, and the page that explains it.
+type alarm struct{ Text, Link string }
+
+func (v *visit) alarms() (alarms []alarm, _ error) {
+	cluster, err := run(v, api.GetCluster, &api.None{})
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range cluster.Nodes {
+		if !node.Reachable {
+			alarms = append(alarms, alarm{fmt.Sprintf("Node %d does not answer.", node.ID), "/console/cluster"})
+		}
+	}
+	hosts, err := run(v, api.ListMachines, &api.None{})
+	var silent, flagged int
+	for _, host := range hosts.Machines {
+		if host.State == api.MachineSilent {
+			silent++
+		} else if host.State == api.MachineLive && (host.Flag != "" || len(host.Problems) > 0) {
+			flagged++
+		}
+	}
+	if silent > 0 {
+		alarms = append(alarms, alarm{fmt.Sprintf("Witness machines that are silent: %d.", silent), "/console/witnesses"})
+	}
+	if flagged > 0 {
+		alarms = append(alarms, alarm{fmt.Sprintf("Witness machines that are flagged: %d.", flagged), "/console/witnesses"})
+	}
+	return alarms, err
+}
