@@ -185,6 +185,8 @@ func BenchmarkLargeSite(b *testing.B) {
 		round++
 		trials += len(slices.DeleteFunc(assignments, func(a model.Assignment) bool { return a.Kind != model.AuditTrial }))
 	}
+	s.announce(0)
+	s.nowMs += 2 * model.DayMs // so that the swarms are old, like most
 	for range warmUpRounds {
 		play()
 	}

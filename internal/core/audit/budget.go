@@ -21,6 +21,9 @@ const (
 	overdrawnPercent = 125
 	// jobsMax bounds one round. The rest wait for the next.
 	jobsMax = 8192
+	// routineJobsMax is where those of members with nothing held stop. Each leaves a session in
+	// memory for the horizon, and this allows about 100,000 a day.
+	routineJobsMax = 512
 )
 
 // purpose says what a job is for. Jobs are done in this order.
@@ -86,6 +89,9 @@ func (r *round) assignJobs() {
 	assigned := 0
 	for i := 0; i < len(r.jobs) && assigned < jobsMax; i++ {
 		j := &r.jobs[i]
+		if j.purpose == forRoutine && assigned >= routineJobsMax {
+			break
+		}
 		allowed := j.purpose == byOrder || model.Add(r.spentBytes, j.takeBytes/2) <= model.Scale(r.bytes(), j.purpose.ceilingPercent(), 100)
 		if !allowed && r.spentBytes >= model.Scale(r.bytes(), forHeldBytes.ceilingPercent(), 100) {
 			allowed = pace.spend(j.takeBytes, r)

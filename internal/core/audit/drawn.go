@@ -11,10 +11,17 @@ import (
 const drawnIntervals = 8
 
 // wantsDrawn reports whether real leechers should take the witness's place: the member is suspect,
-// and its trials in a swarm that still draws leechers have shown nothing.
-func (r *round) wantsDrawn(t *target, c *torrent.Candidate) bool {
+// and trials have shown nothing, here or, if it is cleared, in another fresh swarm. Enclosures
+// cost an honest member uploads, so old swarms are used only if most of its claims are held.
+func (r *round) wantsDrawn(t *target, c *torrent.Candidate, cleared bool) bool {
 	file := r.torrents[c.InfoHash]
-	return t.Standing == judge.Suspect && !t.Usable && file != nil && file.IsPrivate() && c.Trials.Settled() && !c.InStorm && r.canEnclose(c)
+	if t.Standing != judge.Suspect || t.Usable || file == nil || !file.IsPrivate() || c.InStorm || !canSpare(c) {
+		return false
+	}
+	if c.SwarmAtMs > r.freshSinceMs() {
+		return cleared || c.Trials.Settled()
+	}
+	return c.Trials.Settled() && t.Held > t.Judged/2
 }
 
 func (r *round) assignDrawn(c *torrent.Candidate) {

@@ -75,13 +75,13 @@ func (r *round) proposeAudits(t *target) {
 	enclose := t.accused() || t.Held > t.Judged/enclosedOneIn && !cleared
 	for i := 0; i < len(t.candidates) && room > 0; i++ {
 		c := &t.candidates[i]
-		enclosed := enclose && r.canEnclose(c)
+		enclosed := enclose && c.SwarmAtMs > r.freshSinceMs() && canSpare(c)
 		// A serving audit comes once trials have nothing more to tell.
 		servingFirst := c.Trials.Settled() && r.wantsServing(c)
 		switch {
 		case c.Audited:
 			room--
-		case !servingFirst && r.wantsDrawn(t, c):
+		case !servingFirst && r.wantsDrawn(t, c, cleared):
 			r.assignDrawn(c)
 			room--
 		case trials > 0 && !servingFirst && r.wantsTrial(t, c, enclosed):
@@ -94,8 +94,9 @@ func (r *round) proposeAudits(t *target) {
 	}
 }
 
-func (r *round) canEnclose(c *torrent.Candidate) bool {
-	return c.SwarmAtMs > r.freshSinceMs() && c.Left == 0 && c.Swarm.Seeders >= enclosedSeedersMin &&
+// canSpare reports whether a swarm can do without a seeder, so that it may be enclosed.
+func canSpare(c *torrent.Candidate) bool {
+	return c.Left == 0 && c.Swarm.Seeders >= enclosedSeedersMin &&
 		(c.Enclosed || c.Swarm.Leechers <= window.EnclosedLeechersMax)
 }
 

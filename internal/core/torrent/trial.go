@@ -87,6 +87,8 @@ func (s *Shard) settleLateTrials() (anyOpen bool) {
 		open := true
 		if t.dueAtMs <= s.clock.NowMs {
 			t.dueAtMs, open = s.trialDueAtMs(&t)
+			// Most are settled long before they are late.
+			t.dueAtMs = min(t.dueAtMs, s.clock.NowMs+s.policy.TrialIntervalMs()/4)
 		}
 		if open {
 			kept = append(kept, t)
@@ -106,10 +108,10 @@ func (s *Shard) settleLateTrials() (anyOpen bool) {
 		}
 		s.reschedule(t.swarm)
 	}
-	return slices.ContainsFunc(s.trials, func(t listedTrial) bool {
-		_, open := s.trialDueAtMs(&t)
-		return open
-	})
+	for i := len(s.trials) - 1; i >= 0 && !anyOpen; i-- {
+		_, anyOpen = s.trialDueAtMs(&s.trials[i])
+	}
+	return anyOpen
 }
 
 // trialTasks returns those of a witness host.
