@@ -25,6 +25,8 @@ type booked struct {
 	unbacked float64
 	// unsettled is the excuses that are not in the books: silent leechers', audits' and foreseen ones.
 	unsettled int64
+	// receipts holds the window's, as they came.
+	receipts []witness.Receipt
 	// uploads is in the order of the open accounts.
 	uploads []upload
 }
@@ -135,55 +137,6 @@ func (s *scorer) foresee(b *booked) {
 	b.foreseen, b.timeline = b.transfers[entered:], balance.NewTimeline(b.transfers)
 }
 
-// bookWitnesses gives each receipt to the claim that it accounts for, or keeps it for that claim.
-func (s *scorer) bookWitnesses(b *booked) {
-	receipts, observations := s.witnesses.Book(s.in, s.size)
-	var senders []model.MemberID
-	for i := range receipts {
-		r := &receipts[i]
-		if r.Member == 0 {
-			// Its sender shares an address with another member, or is none.
-			s.enter(b, balance.Transfer{Period: r.Period, Bytes: float64(r.Verified)})
-			s.open.excuse = model.Add(s.open.excuse, r.Unverified)
-			continue
-		}
-		s.witnessClosed(r)
-		senders = append(senders, r.Member)
-	}
-	s.unclaimed = bymember.Insert(s.unclaimed, senders)
-	for i := range receipts {
-		if u := bymember.Find(s.unclaimed, receipts[i].Member); u != nil {
-			u.Take(&receipts[i].Bytes, math.MaxInt64)
-			u.atMs = s.in.Window.ToMs
-		}
-	}
-	for _, seen := range observations {
-		f := s.finding(seen.Member)
-		host := hostOf(f, seen.Machine)
-		host.Verified, host.Failed = model.Add(host.Verified, seen.Verified), model.Add(host.Failed, seen.Failed)
-		host.Refuted, f.Seen = host.Refuted || seen.Refuted, f.Seen || seen.Verified > 0
-	}
-	for _, trial := range s.in.Trials {
-		f := s.finding(trial.Member)
-		f.Trials = append(f.Trials, trial)
-	}
-}
-
-// witnessClosed gives a late report to the closed periods that it may concern.
-func (s *scorer) witnessClosed(r *witness.Receipt) {
-	for i := range s.closed {
-		p := &s.closed[i]
-		a := bymember.Find(p.accounts, r.Member)
-		if a == nil || r.ToMs > p.ToMs || r.ToMs <= p.reachesMs {
-			continue
-		}
-		if taken := a.witnessed.Take(&r.Bytes, min(a.pooled(), a.claimed-a.paid)); taken > 0 {
-			p.pooledSum = 0
-			s.revisitSoon(p)
-		}
-	}
-}
-
 // bookUploads enters the window's uploads, and how far the downloads reach each.
 func (s *scorer) bookUploads(b *booked) {
 	var uploaders []model.MemberID
@@ -207,10 +160,8 @@ func (s *scorer) bookUploads(b *booked) {
 			s.notePardon(&s.open, a)
 			s.addUpload(b, a, u, f)
 		}
-		if waiting := bymember.Find(s.unclaimed, a.Member); waiting != nil {
-			a.witnessed.Take(&waiting.Bytes, a.pooled()-a.drawn)
-		}
 	}
+	s.claimReceipts(b)
 }
 
 // sumUploads adds the window's uploads to the findings, and returns them in the order of the open accounts.

@@ -163,6 +163,18 @@ func TestBytesThatWitnessesAskedForArePaid(t *testing.T) {
 	}
 }
 
+func TestAnAuditAfterAnAnnounceBacksTheNextClaim(t *testing.T) {
+	s := newSite(t)
+	sw := s.swarm(gB, false)
+	sw.download(leecher, 0, gB)
+	sw.start(seeder, 0, 0).announce(21*minute, model.EventNone, gB, 0, 0).announce(51*minute, model.EventNone, gB+16*mB, 0, 0)
+	sw.assign(1, seeder, 22*minute, 16*mB).report(true, sent(seeder, 16*mB, 0))
+	s.play()
+	if v := s.verdicts[seeder][1]; v.Credited != v.Claimed || v.ClaimScore > 0 {
+		t.Errorf("the score is %v: %s", v.ClaimScore.Decimal(), judge.Explain(&v))
+	}
+}
+
 func TestSilentLeechersAreCoveredUpToTheAllowance(t *testing.T) {
 	s := newSite(t)
 	s.trade(seeder, 0, 50*gB)

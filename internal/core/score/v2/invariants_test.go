@@ -205,7 +205,7 @@ func TestGolden(t *testing.T) {
 		digest.Write(newHistory(seed, seed%4 == 0).play(t, int64(seed%3)))
 	}
 	digest.Write(codec.Encode(new(mustScore(t, crowd(300, 120, 11)))))
-	const want = "67ea6d9f2a27ccd3ccc2c0a7"
+	const want = "56c5fe2d654bcb8d7cf795fb"
 	if got := hex.EncodeToString(digest.Sum(nil)[:12]); got != want {
 		t.Errorf("the digest is %s, want %s", got, want)
 	}

@@ -32,6 +32,8 @@ type Downloader struct {
 	NextBytes int64
 	// Silent is set while it is overdue, and Uploading once it has claimed upload.
 	Silent, Uploading bool
+	// Exact is set if its left began at the torrent's size, as it does where a client keeps it well.
+	Exact bool
 }
 
 // Code implements codec.Value.
@@ -47,7 +49,7 @@ func (d *Downloader) Code(c *codec.Coder) {
 	codec.Int(c, &d.Free)
 	codec.Int(c, &d.Left)
 	codec.Near(c, &d.NextBytes, d.Left)
-	codec.Flags(c, &d.Silent, &d.Uploading)
+	codec.Flags(c, &d.Silent, &d.Uploading, &d.Exact)
 }
 
 const (
@@ -80,9 +82,13 @@ func torrentOf(in *evidence.Inputs) torrent {
 	return torrent{size: size, oneCopy: size + waste, policy: &in.Policy}
 }
 
-// overbooked reports whether the member says that it downloaded far more than it ever lacked.
+// overbooked reports whether the member says that it downloaded far more than it ever lacked,
+// or than its left has fallen where that can be trusted.
 func (t *torrent) overbooked(d *Downloader) bool {
 	lacked := max(d.Fell, model.Scale(t.size, max(1, d.Starts), 1))
+	if d.Exact && d.Fell > 0 {
+		lacked = min(lacked, model.Add(model.Add(d.Fell, d.Fell/2), t.oneCopy-t.size))
+	}
 	return d.Reported > model.Add(lacked, lacked/2)
 }
 
@@ -92,7 +98,7 @@ func (t *torrent) take(d *Downloader, claim *evidence.Claim) Download {
 	fell, shownBefore := max(0, min(claim.LeftBefore, t.size)-left), max(d.Counted, d.Fell)
 	download := Download{Member: d.Member, Period: t.span(d, claim, fell)}
 	if claim.Joined && left > 0 && d.Left == 0 {
-		d.Starts++
+		d.Starts, d.Exact = d.Starts+1, claim.LeftAfter == t.size && d.Starts == 0
 	}
 	if d.FromMs == 0 {
 		d.FromMs = download.FromMs

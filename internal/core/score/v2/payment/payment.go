@@ -105,11 +105,16 @@ type layers [belief.Faker]layer
 func layersOf(c *posterior.Claim, weights *belief.Weights, gap *balance.Gap) (l layers) {
 	// A cheat's true part is taken low in its level's range, which leaves room for the honest.
 	const caution = 0.15 // fitted
+	// Whatever the others sent, this member sent what their claims leave over. A known cheat
+	// does not get the benefit of the books' noise.
+	leftOver := c.Most - gap.Bytes
+	if c.Doubted {
+		leftOver -= gap.Tolerance() + gap.Timing
+	}
 	below, worse := c.Least, 0.0
 	for level := belief.Faker - 1; level >= belief.Honest; level-- {
-		// Whatever the others sent, this member sent what their claims leave over.
 		sent := c.Sent(level)
-		upTo := max(below, exact.Clamp(c.Most-gap.Bytes, sent.Low+float64(caution*(sent.High-sent.Low)), sent.High))
+		upTo := max(below, exact.Clamp(leftOver, sent.Low+float64(caution*(sent.High-sent.Low)), sent.High))
 		worse += weights[level+1]
 		l[level], below = layer{upTo - below, (1 - worse) / (worse + 1e-9)}, upTo
 	}
