@@ -17,16 +17,16 @@ const TakersMax = 16
 // codeVersionAndMember opens a Prior or a Finding. Those of version 1 begin with
 // their member, which is never zero, so a zero announces a version.
 func codeVersionAndMember(c *codec.Coder, format string, version *uint8, member *model.MemberID) {
-	if c.Decoding() {
-		if member.Code(c); *member != 0 {
-			*version = 0
-			return
-		}
-	} else if *version < Version2 {
-		member.Code(c)
+	first := *member
+	if *version >= Version2 {
+		first = 0
+	}
+	first.Code(c)
+	if c.Decoding() && first != 0 {
+		*version, *member = 0, first
+	}
+	if first != 0 || !c.Decoding() && *version < Version2 {
 		return
-	} else {
-		new(model.MemberID).Code(c)
 	}
 	written := codec.Version(c, format, Version2)
 	if written < Version2 {

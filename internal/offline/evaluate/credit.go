@@ -54,9 +54,9 @@ func (t *trueClaims) add(claim *simulate.Claim) {
 		t.firstSeeders[key] = true
 	}
 	key.startMs = (claim.AtMs - 1) / t.windowMs * t.windowMs
-	real := t.real[key]
-	real.add(claim.Real, claim.Claimed)
-	t.real[key] = real
+	sent := t.real[key]
+	sent.add(claim.Real, claim.Claimed)
+	t.real[key] = sent
 }
 
 // observe counts one step of a member's history.
@@ -86,7 +86,7 @@ func (c *Claims) observe(step *ledger.PlacedStep, truths *trueClaims) {
 	}
 	c.all.add(caught, v.Claimed)
 	key.startMs = v.WindowStartMs
-	if real, known := truths.real[key]; known && real.whole >= grossFactor*real.part {
+	if sent, known := truths.real[key]; known && sent.whole >= grossFactor*sent.part {
 		c.gross.add(caught, v.Claimed)
 	}
 	delete(truths.real, key)

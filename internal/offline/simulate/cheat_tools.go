@@ -10,7 +10,7 @@ func (w *world) telling(lie cheat.Lie, bytesPerMs float64) func(*peer, span) int
 	return func(p *peer, since span) int64 {
 		return lie(&cheat.Span{
 			Ms: since.ms, Uploaded: since.uploaded, Downloaded: since.downloaded, ToWitnesses: since.toWitnesses,
-			Size: p.swarm.Size, PieceLength: p.swarm.PieceLength, Fresh: w.fresh(p.swarm), Counts: p.counts(), Library: p.member.library,
+			Size: p.swarm.Size, PieceLength: p.swarm.PieceLength, Fresh: w.fresh(p.swarm), Counts: p.counts(), Library: p.library,
 			BytesPerMs: bytesPerMs, Memory: &p.run.memory, Random: w.random,
 		})
 	}

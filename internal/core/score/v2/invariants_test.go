@@ -104,11 +104,12 @@ func (h *history) play(t *testing.T, oldWindows int64) []byte {
 	var result evidence.Result
 	for n := int64(0); n < 22 || result.RevisitAtMs != 0; n++ {
 		in, members, window := h.inputs(n, result.Carry), Members, Window
-		if n > 600 {
+		switch {
+		case n > 600:
 			t.Fatal("the swarm still asks to be revisited")
-		} else if n < oldWindows {
+		case n < oldWindows:
 			in.Version, members, window = 1, v1.Members, v1.Window
-		} else if n >= 22 && result.RevisitAtMs > in.Window.ToMs {
+		case n >= 22 && result.RevisitAtMs > in.Window.ToMs:
 			continue
 		}
 		for _, member := range members(in) {

@@ -22,8 +22,8 @@ func (in *Input) favoured() func(i int, odds float64) bool {
 	gap, small := in.Gap, in.smallClaim()
 	shared := gap.Bytes <= min(gap.Excuse+gap.Tolerance()+gap.Timing, sharedGapMax*gap.Received)
 	return func(i int, odds float64) bool {
-		c, real := &in.Claims[i], odds >= trustedOdds || in.Payees[i].HoldsData
-		return odds >= likelyOdds && (shared && real || c.Most-c.Least <= small)
+		c, known := &in.Claims[i], odds >= trustedOdds || in.Payees[i].HoldsData
+		return odds >= likelyOdds && (shared && known || c.Most-c.Least <= small)
 	}
 }
 
