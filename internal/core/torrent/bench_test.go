@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -166,5 +167,72 @@ func BenchmarkStorm(b *testing.B) {
 	}
 	for name, took := range longest {
 		b.ReportMetric(took.Seconds()*1000, name+"-ms")
+	}
+}
+
+// BenchmarkHotTorrent has 200,000 leechers announce to one torrent, and reports what an
+// announce costs the leader and the longest that any one step holds up the shard.
+func BenchmarkHotTorrent(b *testing.B) {
+	const peers, intervalMs = 200_000, 15_000
+	for name, plain := range map[string]bool{"neighbours": false, "plain": true} {
+		b.Run(name, func(b *testing.B) {
+			r, random := newRig(b, intervalMs), rand.New(rand.NewPCG(3, 5))
+			r.shard.AssumePlainLists(plain)
+			longest, moved := map[string]time.Duration{}, make([]int64, peers+1)
+			var announcing time.Duration
+			var command []byte
+			a := seeder(1, 1)
+			for i := 0; b.Loop(); i++ {
+				member := 1 + i
+				if a.Event = model.EventStarted; i >= peers {
+					member, a.Event = 1+random.IntN(peers), model.EventNone
+					moved[member] += 1 << 20
+				}
+				a.Member, a.PeerID, a.Addr = model.MemberID(member), model.PeerID(hashOf(member)), addrOf(member)
+				a.Uploaded, a.Downloaded, a.Left = moved[member], moved[member], terms.Size-moved[member]
+				command = torrent.AppendAnnounce(command[:0], a)
+				announcing += timeStep(longest, "announce", func() { r.shard.Apply(machine.Stamp{AtMs: r.nowMs}, command, true) })
+				if i%50_000 == 0 {
+					timeUpkeep(r, longest, 1000)
+				}
+			}
+			b.ReportMetric(float64(announcing)/float64(b.N), "ns/op")
+			for name, took := range longest {
+				b.ReportMetric(took.Seconds()*1000, name+"-ms")
+			}
+		})
+	}
+}
+
+func timeStep(longest map[string]time.Duration, name string, step func()) time.Duration {
+	start := time.Now()
+	step()
+	took := time.Since(start)
+	longest[name] = max(longest[name], took)
+	return took
+}
+
+// timeUpkeep lets time pass, and does what the pipeline would but for the scoring.
+func timeUpkeep(r *rig, longest map[string]time.Duration, ms int64) {
+	apply := func(name string, command []byte) {
+		timeStep(longest, name, func() { r.shard.Apply(machine.Stamp{AtMs: r.nowMs}, command, true) })
+	}
+	var work torrent.Work
+	timeStep(longest, "tick", func() { work = r.pass(ms) })
+	apply("cut", torrent.Cut.Encode(&r.cursors))
+	if r.deliver(); !work.Due {
+		return
+	}
+	timeStep(longest, "due", func() { r.shard.BeginQuery(torrent.Due.Encode(&codec.Empty{})) })
+	due := call(r, torrent.Due, codec.Empty{})[0]
+	request := torrent.SealRequest{Windows: []window.ID{due.ID}}
+	for _, member := range due.Members {
+		request.Priors = append(request.Priors, evidence.Prior{Version: 2, Member: member})
+	}
+	apply("seal", torrent.Seal.Encode(&request))
+	timeStep(longest, "freeze", func() { r.shard.Freeze()(func([]byte) bool { return false }) })
+	in := &call(r, torrent.Sealed, torrent.SealedRequest{})[0]
+	for _, chunk := range window.Chunks(in, findingsOf(in)) {
+		apply("accept", torrent.Accept.Encode(&torrent.Chunks{chunk}))
 	}
 }
