@@ -25,6 +25,8 @@ const (
 	snapshotHaste = 30 * time.Second
 	// sendingMax bounds the snapshots that a node streams at once.
 	sendingMax = 2
+	// These two are chosen: the peak then snapshots an aged shard about once a minute.
+	snapshotCalm, calmDivisor = time.Minute, 8
 	// sendRetry is the pause after a stream that failed.
 	sendRetry = 500 * time.Millisecond
 	// Behind a snapshot, these shares of Config.SnapshotAfterBytes stay in memory:
@@ -34,19 +36,23 @@ const (
 )
 
 // snapshotSchedule decides when a replica takes its next snapshot: when it has
-// logged about as much as the last one held. That bounds both the bytes written
-// for each command and the time of a restart.
+// logged about as much as the last one held. That bounds the bytes written for each command.
+// A large state would then keep a long log in memory and replay it at a restart, so
+// unless it is that busy, a replica takes one at a share of that.
 type snapshotSchedule struct {
 	loggedBytes, dueBytes int
+	calmDueBytes          int // takes the place of dueBytes after snapshotCalm
 	takenAt               time.Duration
 	wanted, saving        bool
 }
 
 func (r *replica) rescheduleSnapshot(lastBytes int) {
 	// The jitter keeps the replicas of a group from pausing together.
-	due := max(r.host.config.SnapshotAfterBytes, lastBytes)
+	least := r.host.config.SnapshotAfterBytes
+	due := max(least, lastBytes)
 	due -= r.host.random.IntN(due/4 + 1)
 	r.snapshots.dueBytes, r.snapshots.takenAt = due, r.host.awake
+	r.snapshots.calmDueBytes = min(due, max(least*3/4, due/calmDivisor))
 }
 
 // urgency is positive if a snapshot is due, and the higher the sooner. One that a follower
@@ -60,6 +66,8 @@ func (s *snapshotSchedule) urgency(awake time.Duration) int {
 		return math.MaxInt - 1
 	case age < snapshotHaste:
 		return s.loggedBytes - 2*s.dueBytes
+	case age > snapshotCalm:
+		return s.loggedBytes - s.calmDueBytes
 	}
 	return s.loggedBytes - s.dueBytes
 }

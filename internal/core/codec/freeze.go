@@ -114,14 +114,17 @@ func SettledBytes(c *Coder, v *[]byte) {
 	c.putOff(len(bytes), pieceBytesMax, func(c *Coder, from, to int) { Fixed(c, bytes[from:to]) })
 }
 
-// Lazy encodes a number of large items that never change, each of which a Freezer makes
-// a piece of its own. To decode them, read their Len and then each.
-func Lazy(c *Coder, items int, encode func(c *Coder, item int)) {
-	if c.later != nil {
-		c.putOff(items, 1, func(c *Coder, item, _ int) { encode(c, item) })
-		return
+// Lazy encodes a number of items that never change, of which a Freezer puts step in a piece.
+// To decode them, read their Len and then each.
+func Lazy(c *Coder, items, step int, encode func(c *Coder, item int)) {
+	encodeRange := func(c *Coder, from, to int) {
+		for item := from; item < to; item++ {
+			encode(c, item)
+		}
 	}
-	for item := range Len(c, items) {
-		encode(c, item)
+	if c.later != nil {
+		c.putOff(items, step, encodeRange)
+	} else {
+		encodeRange(c, 0, Len(c, items))
 	}
 }

@@ -183,7 +183,7 @@ func (l *Log) Code(c *codec.Coder) {
 	codec.Len(c, l.Len())
 	pages := append(slices.Clone(l.pages), page{machine.MemoryPages{}.Keep(l.tail), len(l.tail), l.tailAtMs})
 	var buffer []byte
-	codec.Lazy(c, len(pages), func(c *codec.Coder, i int) {
+	codec.Lazy(c, len(pages), 1, func(c *codec.Coder, i int) {
 		buffer = slices.Grow(buffer[:0], pages[i].bytes)[:pages[i].bytes]
 		pages[i].Read(buffer, 0)
 		codec.Int(c, &pages[i].writtenAtMs)

@@ -230,8 +230,8 @@ func timeUpkeep(r *rig, longest map[string]time.Duration, ms int64) {
 		request.Priors = append(request.Priors, evidence.Prior{Version: 2, Member: member})
 	}
 	apply("seal", torrent.Seal.Encode(&request))
-	timeStep(longest, "freeze", func() { r.shard.Freeze()(func([]byte) bool { return false }) })
 	in := &call(r, torrent.Sealed, torrent.SealedRequest{})[0]
+	longest["freeze"] = max(longest["freeze"], longestPiece(r.shard))
 	for _, chunk := range window.Chunks(in, findingsOf(in)) {
 		apply("accept", torrent.Accept.Encode(&torrent.Chunks{chunk}))
 	}

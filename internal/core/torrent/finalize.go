@@ -1,7 +1,6 @@
 package torrent
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -55,10 +54,24 @@ func (s *Shard) due(*codec.Empty) func() DueWindows {
 	}
 }
 
-func (s *Shard) seal(_ machine.Stamp, request *SealRequest) (codec.Empty, error) {
-	priors := request.Priors
-	slices.SortStableFunc(priors, func(a, b evidence.Prior) int { return cmp.Compare(a.Member, b.Member) })
-	for _, id := range request.Windows {
+// encodedSeal is a SealRequest whose priors are left as they came, since a storm's take
+// longer to decode than announces should wait.
+type encodedSeal struct {
+	windows []window.ID
+	priors  []byte
+}
+
+func (r *encodedSeal) Code(c *codec.Coder) {
+	codec.Slice(c, &r.windows)
+	if c.Decoding() {
+		r.priors = make([]byte, len(c.Buffer()))
+	}
+	codec.Fixed(c, r.priors)
+}
+
+func (s *Shard) seal(_ machine.Stamp, request *encodedSeal) (codec.Empty, error) {
+	priors := window.SortedPriors(request.priors)
+	for _, id := range request.windows {
 		sw := s.changing(id.InfoHash)
 		if sw == nil || sw.book == nil {
 			continue
@@ -70,7 +83,7 @@ func (s *Shard) seal(_ machine.Stamp, request *SealRequest) (codec.Empty, error)
 		in := sw.book.Draft(period, &s.clock, &s.policy)
 		in.InfoHash, in.Size, in.PieceLength = sw.hash, sw.size, sw.pieceLength
 		in.Silent = s.silentLeechers(sw, model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: period.ToMs})
-		in.Priors, in.Audited = priors, s.audited()
+		in.AllPriors, in.Audited = priors, s.audited()
 		if sw.storm != nil {
 			in.Storm = sw.storm.Deliver(period, s.clock.NowMs)
 		}
@@ -85,8 +98,8 @@ func (s *Shard) seal(_ machine.Stamp, request *SealRequest) (codec.Empty, error)
 // silentLeechers lists the leechers whose counters were last known in period.
 func (s *Shard) silentLeechers(sw *swarm, period model.Period) []evidence.Silent {
 	var silent []evidence.Silent
-	for _, i := range sw.lists[roleLeecher] {
-		if p := &sw.peers[i]; p.heardAtMs >= period.FromMs && p.settledAtMs() <= period.ToMs {
+	for p := range sw.leechers() {
+		if p.heardAtMs >= period.FromMs && p.settledAtMs() <= period.ToMs {
 			silent = append(silent, evidence.Silent{Member: p.member, LastAtMs: p.settledAtMs(), Left: s.counted(p).Left()})
 		}
 	}

@@ -1,6 +1,7 @@
 package torrent
 
 import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -9,6 +10,7 @@ import (
 const (
 	announceCode = 1 // see AppendAnnounce
 	tickCode     = 3
+	sealCode     = 4
 	sealedCode   = 3
 	recordedCode = 5
 )
@@ -22,7 +24,7 @@ var (
 	// stamps of more than OutageGapMs is an outage.
 	Tick = machine.Command(tickCode, (*Shard).tick)
 	// Seal freezes the inputs of those of the named windows that are still due.
-	Seal = machine.Command(4, (*Shard).seal)
+	Seal = machine.Command[*Shard, SealRequest, codec.Empty](sealCode, nil)
 	// Accept takes findings. A chunk that is not the next of a sealed window is ignored.
 	Accept = machine.Command(5, (*Shard).accept)
 	// Cut returns the next batch for each member shard that has one.
@@ -79,7 +81,7 @@ var (
 )
 
 var table = machine.NewTable[*Shard](
-	Witness, Tick, Seal, Accept, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
+	Witness, Tick, machine.Command(sealCode, (*Shard).seal), Accept, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
 	Spill, Unspill, ReadGauges,
 	Scrape, Due, machine.LongQuery(sealedCode, (*Shard).sealedEncoded), Errands, machine.Query(recordedCode, (*Shard).recorded),
 	Peers, ReadStats, Survey, FindCandidates, ReadSpend, WitnessMachines,

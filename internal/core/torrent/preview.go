@@ -16,6 +16,7 @@ func (s *Shard) Preview(commands [][]byte) (sum int64) {
 		member model.MemberID
 		hash   model.InfoHash
 		swarm  *swarm
+		peer   *peer
 	}
 	ahead := room[:0]
 	for _, command := range commands {
@@ -37,9 +38,37 @@ func (s *Shard) Preview(commands [][]byte) (sum int64) {
 	for i := range ahead {
 		if a := &ahead[i]; a.swarm != nil {
 			if record := a.swarm.newestOf(a.member); record != noPeer {
-				sum += a.swarm.peers[record].heardAtMs
+				a.peer = &a.swarm.peers[record]
+				sum += a.peer.heardAtMs
 			}
 		}
 	}
+	for i := range ahead {
+		if p := ahead[i].peer; p != nil && s.counters.v1 == nil {
+			sum += int64(len(s.counters.arena.get(p.counted)))
+		}
+	}
 	return sum
+}
+
+// prefetchPicks is the same for the records of one peer list. In a large swarm each is a
+// cache miss, and the loop that spells them is too long for the processor to look ahead in.
+func (t *scratch) prefetchPicks(sw *swarm) {
+	sum := t.prefetched
+	for _, i := range t.picks {
+		sum += uint64(sw.peers[max(0, i)].flags)
+	}
+	t.prefetched = sum
+}
+
+// prefetchMembers does so for the neighbours in t.members, and uses t.picks for it.
+func (t *scratch) prefetchMembers(sw *swarm) {
+	if sw.index == nil {
+		return
+	}
+	for _, member := range t.members {
+		t.picks = append(t.picks, sw.index[sw.homeOf(member)])
+	}
+	t.prefetchPicks(sw)
+	t.picks = t.picks[:0]
 }

@@ -26,6 +26,8 @@ type scratch struct {
 	v4, v6     []byte
 	ids4, ids6 []byte
 	encoded    []byte
+	// prefetched only keeps the compiler from dropping reads.
+	prefetched uint64
 }
 
 // draws is a SplitMix64 sequence. It is seeded from the log, so a backtest hands
@@ -111,16 +113,20 @@ func (t *scratch) pick(sw *swarm, p *peer, want int, random *draws) {
 		if from = to; n >= own {
 			n++
 		}
-		switch {
-		case n < len(leechers):
-			t.picks = append(t.picks, leechers[n])
-		case n < len(leechers)+len(seeders):
-			t.picks = append(t.picks, seeders[n-len(leechers)])
-		default:
-			t.picks = append(t.picks, ^int32(n-len(leechers)-len(seeders)))
-		}
+		t.picks = append(t.picks, int32(n))
 		other := random.below(stretch)
 		t.picks[other], t.picks[stretch-1] = t.picks[stretch-1], t.picks[other]
+	}
+	// The lists are read in a loop of their own, so that its cache misses overlap.
+	for i, pick := range t.picks {
+		switch n := int(pick); {
+		case n < len(leechers):
+			t.picks[i] = leechers[n]
+		case n < len(leechers)+len(seeders):
+			t.picks[i] = seeders[n-len(leechers)]
+		default:
+			t.picks[i] = ^int32(n - len(leechers) - len(seeders))
+		}
 	}
 	if sw.watched && sw.book.EnclosesAnyone() {
 		t.picks = slices.DeleteFunc(t.picks, func(i int32) bool { return i >= 0 && sw.encloses(sw.peers[i].member) })
@@ -141,6 +147,7 @@ func (sw *swarm) encloses(member model.MemberID) bool { return sw.watched && sw.
 
 // spell writes the picks as compact lists.
 func (t *scratch) spell(sw *swarm, asker scope, withIDs bool) {
+	t.prefetchPicks(sw)
 	for _, i := range t.picks {
 		var e endpoints
 		var id *model.PeerID

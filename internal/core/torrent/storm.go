@@ -59,6 +59,7 @@ func (t *scratch) pickNeighbours(sw *swarm, p *peer, want int, random *draws) {
 	if sw.encloses(p.member) {
 		t.members = t.members[:0]
 	}
+	t.prefetchMembers(sw)
 	for _, member := range t.members {
 		for i := sw.newestOf(member); i != noPeer; i = sw.peers[i].older {
 			if other := sw.peers[i].role; (other == roleLeecher || other == roleSeeder && p.role != roleSeeder) && !sw.encloses(member) {

@@ -93,15 +93,38 @@ func (sw *swarm) listedPeers(member model.MemberID) iter.Seq[*peer] {
 	}
 }
 
+// leechers yields them in no order. Where they are most of a swarm it reads the records in
+// their order in memory, which is many times quicker.
+func (sw *swarm) leechers() iter.Seq[*peer] {
+	return func(yield func(*peer) bool) {
+		list := sw.lists[roleLeecher]
+		if 8*len(list) < len(sw.peers) {
+			for n := 0; n < len(list) && yield(&sw.peers[list[n]]); n++ {
+			}
+			return
+		}
+		for i := range sw.peers {
+			if sw.peers[i].role == roleLeecher && !yield(&sw.peers[i]) {
+				return
+			}
+		}
+	}
+}
+
 // slotOf returns the slot of the index that holds member, or else a free one.
 func (sw *swarm) slotOf(member model.MemberID) *int32 {
-	slot, _ := bits.Mul64(model.Mix(uint64(member)), uint64(len(sw.index)))
+	slot := sw.homeOf(member)
 	for sw.index[slot] != noPeer && sw.peers[sw.index[slot]].member != member {
 		if slot++; slot == uint64(len(sw.index)) {
 			slot = 0
 		}
 	}
 	return &sw.index[slot]
+}
+
+func (sw *swarm) homeOf(member model.MemberID) uint64 {
+	slot, _ := bits.Mul64(model.Mix(uint64(member)), uint64(len(sw.index)))
+	return slot
 }
 
 // add appends an unlisted record.

@@ -70,7 +70,7 @@ func (s *Shard) sweep(unbounded bool) {
 		}
 		s.sweepQueue[0], s.sweepQueue = nil, s.sweepQueue[1:]
 		budget -= len(sw.peers) + 1
-		sw.release()
+		sw.preserve()
 		s.expirePeers(sw, listedSinceMs, horizonMs)
 		if sw.storm != nil && sw.storm.Over(s.clock.NowMs) {
 			sw.storm = nil
@@ -103,15 +103,16 @@ func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
 		}
 		// A younger swarm remembers nothing so old, and a storm's fingerprints are slow to walk.
 		if old := s.counters.v1; old != nil && sw.firstAtMs < horizonMs {
-			old.memory.Expire(old.at(p), horizonMs)
+			old.memory.Expire(old.at(sw.edit(int32(i))), horizonMs)
 		}
 		if p.heardAtMs >= horizonMs && s.idle(sw, p, unmatchedAtMs) {
 			s.retire(sw, p)
-			p.heardAtMs = math.MinInt64
+			sw.edit(int32(i)).heardAtMs = math.MinInt64
 		}
 		expired = expired || p.heardAtMs < horizonMs
 	}
 	if expired {
+		sw.release()
 		s.dropPeers(sw, func(p *peer) bool { return p.heardAtMs < horizonMs })
 	}
 }

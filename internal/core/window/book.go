@@ -21,8 +21,8 @@ import (
 
 // Book is all that one torrent has on the way to its verdicts. Its zero value is empty.
 type Book struct {
-	claims      []evidence.Claim // in order of first arrival
-	claimsTaken ClaimID          // the last that was sealed
+	claims      claimList // in order of first arrival
+	claimsTaken ClaimID   // the last that was sealed
 	encounters  []evidence.Encounter
 	trials      []evidence.Trial
 	// evidenceAtMs is the oldest time that encounters and trials speak of.
@@ -48,7 +48,7 @@ type Book struct {
 
 // Code implements codec.Value.
 func (b *Book) Code(c *codec.Coder) {
-	codec.Bulk(c, &b.claims)
+	b.claims.Code(c)
 	codec.Uint(c, &b.claimsTaken)
 	codec.Settled(c, &b.encounters)
 	codec.Slice(c, &b.trials)
@@ -91,8 +91,9 @@ type ClaimID uint32
 // An impatient peer's claims are merged until they span most of an interval, so
 // a window's size follows the number of peers and not how often they announce.
 func (b *Book) AddClaim(claim *evidence.Claim, previous ClaimID, policy *model.Policy) ClaimID {
-	if i := previous - b.claimsTaken - 1; previous != 0 && uint64(i) < uint64(len(b.claims)) {
-		if last := &b.claims[i]; mergeable(last, claim, len(b.claims) >= floodClaims, policy) {
+	if i := previous - b.claimsTaken - 1; previous != 0 && uint64(i) < uint64(b.claims.len()) {
+		if mergeable(b.claims.at(int(i)), claim, b.claims.len() >= floodClaims, policy) {
+			last := b.claims.edit(int(i))
 			last.ToMs, last.LeftAfter, last.Stopped = claim.ToMs, claim.LeftAfter, claim.Stopped
 			last.AfterReset = last.AfterReset || claim.AfterReset
 			last.Uploaded = model.Add(last.Uploaded, claim.Uploaded)
@@ -101,8 +102,8 @@ func (b *Book) AddClaim(claim *evidence.Claim, previous ClaimID, policy *model.P
 			return previous
 		}
 	}
-	b.claims = append(b.claims, *claim)
-	return b.claimsTaken + ClaimID(len(b.claims))
+	b.claims.add(claim)
+	return b.claimsTaken + ClaimID(b.claims.len())
 }
 
 // floodClaims is more than a storm leaves unsealed. Past it, claims in quick
@@ -143,8 +144,8 @@ func (b *Book) PendingAtMs() (atMs int64, ok bool) {
 		return b.sealed.window.ToMs, true
 	}
 	atMs = math.MaxInt64
-	if len(b.claims) > 0 {
-		atMs = b.claims[0].ToMs
+	if b.claims.len() > 0 {
+		atMs = b.claims.at(0).ToMs
 	}
 	if len(b.encounters)+len(b.trials) > 0 {
 		atMs = min(atMs, b.evidenceAtMs)

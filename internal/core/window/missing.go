@@ -59,9 +59,12 @@ func (b *Book) missing(window model.Period, policy *model.Policy) iter.Seq2[*sta
 // claimedSinceMs returns the earliest time at which a window's claimed upload may have moved.
 func (b *Book) claimedSinceMs(window model.Period) int64 {
 	sinceMs := window.FromMs
-	for i := 0; i < len(b.claims) && b.claims[i].ToMs <= window.ToMs; i++ {
-		if b.claims[i].Uploaded > 0 {
-			sinceMs = min(sinceMs, b.claims[i].FromMs)
+	for claim := range b.claims.all() {
+		if claim.ToMs > window.ToMs {
+			break
+		}
+		if claim.Uploaded > 0 {
+			sinceMs = min(sinceMs, claim.FromMs)
 		}
 	}
 	return sinceMs

@@ -100,8 +100,8 @@ func (b *Book) countOutcome(t *evidence.Trial, policy *model.Policy) {
 // at no cost, unless they have shown a piece or failed to. It starts at any claim.
 func (b *Book) FreeDownloaders(start int) iter.Seq[model.MemberID] {
 	return func(yield func(model.MemberID) bool) {
-		for i := range b.claims {
-			claim := &b.claims[(start+i)%len(b.claims)]
+		for i := range b.claims.len() {
+			claim := b.claims.at((start + i) % b.claims.len())
 			if claim.DownPercent > 0 || claim.Downloaded == 0 && claim.LeftAfter >= claim.LeftBefore {
 				continue
 			}

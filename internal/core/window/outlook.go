@@ -4,9 +4,9 @@ import "github.com/lanternhold/lanternhold/internal/core/model"
 
 // Unsealed returns a member's claimed upload that no window has been sealed with yet.
 func (b *Book) Unsealed(member model.MemberID) (bytes int64) {
-	for i := range b.claims {
-		if b.claims[i].Member == member {
-			bytes = model.Add(bytes, b.claims[i].Uploaded)
+	for claim := range b.claims.all() {
+		if claim.Member == member {
+			bytes = model.Add(bytes, claim.Uploaded)
 		}
 	}
 	return bytes

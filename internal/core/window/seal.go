@@ -15,9 +15,12 @@ import (
 // takes a tenth of a second, so it is left to methods that may run on any goroutine,
 // whatever happens to the Book meanwhile.
 type Draft struct {
-	// Inputs lacks its encounters. Silent may be in any order, and Priors, in order
-	// of member, may have more than the window needs.
+	// Inputs lacks its claims, encounters and priors. Silent may be in any order.
 	evidence.Inputs
+	// AllPriors, if set, returns priors in order of member, perhaps more than the window needs.
+	AllPriors   func() []evidence.Prior
+	claims      claimList
+	ownClaims   int // the first so many are the window's
 	encounters  []evidence.Encounter
 	laterTrials []evidence.Trial
 }
@@ -25,16 +28,32 @@ type Draft struct {
 // Draft returns what the book knows of the inputs of its Sealable window.
 func (b *Book) Draft(window model.Period, clock *Clock, policy *model.Policy) *Draft {
 	own, sinceMs := 0, window.FromMs
-	for ; own < len(b.claims) && b.claims[own].ToMs <= window.ToMs; own++ {
-		sinceMs = min(sinceMs, b.claims[own].FromMs)
+	for claim := range b.claims.all() {
+		if claim.ToMs > window.ToMs {
+			break
+		}
+		own, sinceMs = own+1, min(sinceMs, claim.FromMs)
 	}
 	trials, laterTrials := b.splitTrials(window)
-	return &Draft{encounters: b.encounters, laterTrials: laterTrials, Inputs: evidence.Inputs{
+	return &Draft{claims: b.claims.view(), ownClaims: own, encounters: b.encounters, laterTrials: laterTrials, Inputs: evidence.Inputs{
 		Version: score.Version(policy), Policy: *policy, Window: window, SealedAtMs: clock.NowMs,
 		ReportsMissing: b.reportsMissing(window, policy), Missing: b.missingReports(window, policy),
-		Claims: b.claims[:own], Later: b.claims[own:], Trials: trials,
+		Trials:  trials,
 		Outages: slices.Clone(clock.OutagesAfter(sinceMs)), Carry: b.carry, PreviousMs: b.lastEndMs,
 	}}
+}
+
+// SortedPriors returns an AllPriors that decodes and sorts a list of priors at its first call.
+// A list that cannot be decoded leaves every member neutral.
+func SortedPriors(encoded []byte) func() []evidence.Prior {
+	return sync.OnceValue(func() []evidence.Prior {
+		var priors codec.List[evidence.Prior, *evidence.Prior]
+		if codec.Decode(encoded, &priors) != nil {
+			return nil
+		}
+		slices.SortStableFunc(priors, func(a, b evidence.Prior) int { return cmp.Compare(a.Member, b.Member) })
+		return priors
+	})
 }
 
 // itemBytes is about what an encoded claim or encounter takes.
@@ -42,12 +61,13 @@ const itemBytes = 36
 
 // Bytes estimates the size of the encoded inputs.
 func (d *Draft) Bytes() int {
-	return itemBytes*(len(d.Claims)+len(d.Later)+len(d.encounters)) + len(d.Carry) + d.Storm.Bytes()
+	return itemBytes*(d.claims.len()+len(d.encounters)) + len(d.Carry) + d.Storm.Bytes()
 }
 
 // Members returns, in rising order, the members whose priors the scorer can use.
-// Of a claim it reads only the member, which merging leaves alone.
 func (d *Draft) Members() []model.MemberID {
+	claims := d.claims.joined()
+	d.Claims, d.Later = claims[:d.ownClaims], claims[d.ownClaims:]
 	d.dealEncounters()
 	return score.Members(&d.Inputs)
 }
@@ -72,7 +92,10 @@ func (d *Draft) dealEncounters() {
 
 func (d *Draft) encode() []byte {
 	room := make([]byte, 0, d.Bytes())
-	d.Priors = priorsOf(d.Members(), d.Priors)
+	members := d.Members()
+	if d.AllPriors != nil {
+		d.Priors = priorsOf(members, d.AllPriors())
+	}
 	slices.SortFunc(d.Silent, func(a, b evidence.Silent) int {
 		return cmp.Or(cmp.Compare(a.Member, b.Member), cmp.Compare(a.LastAtMs, b.LastAtMs), cmp.Compare(a.Left, b.Left))
 	})
@@ -122,8 +145,8 @@ func (s *Sealed) Code(c *codec.Coder) {
 func (b *Book) Seal(d *Draft) (witnessed bool) {
 	b.sealed = &Sealed{window: d.Window, Inputs: sync.OnceValue(d.encode), Bytes: d.Bytes()}
 	b.noteArrears(&d.Inputs)
-	b.claimsTaken += ClaimID(len(d.Claims))
-	b.claims = append(roomFor[evidence.Claim](len(d.Later), len(b.claims)), d.Later...)
+	b.claimsTaken += ClaimID(d.ownClaims)
+	b.claims.drop(d.ownClaims)
 	b.trials, b.carry, b.evidenceAtMs, b.revisitAtMs, b.lastEndMs = nil, nil, 0, 0, d.Window.ToMs
 
 	later := 0

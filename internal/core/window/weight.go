@@ -13,7 +13,7 @@ const (
 func Weight(in *evidence.Inputs) int64 { return weight(len(in.Claims)+len(in.Later), in.Carry) }
 
 // Weight is what the function of that name would say of the next window, if it were sealed now.
-func (b *Book) Weight() int64 { return weight(len(b.claims), b.carry) }
+func (b *Book) Weight() int64 { return weight(b.claims.len(), b.carry) }
 
 func weight(claims int, carry []byte) int64 {
 	return int64(windowWeight + claims + len(carry)/carryBytesPerWeight)
