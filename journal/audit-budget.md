@@ -31,3 +31,11 @@ three days. Repeating those would spend the rest, and pay members for bytes that
 ## Below level 2
 
 The planner does nothing until the cluster switches. Keeping the old one would have kept its survey and its closed audits, whose convictions become suspects' cases at the switch anyway.
+
+## Drawn enclosures
+
+A series of eight draws is one assignment with a secret seed. One draw for each assignment would have left every other interval idle, since the planner hears of an end only in its next round.
+
+I first drew enclosures only in fresh swarms, to spare honest suspects their uploads. Over 14 days the owners of 71% of `ring-informed`'s fake bytes passed a confidence of 0.99, and none of ten
+`fakers-informed` did. Old swarms are now used too when most of a member's claims are held, which gave 68% and 82% on two tuning seeds. The ring stays short of 75%. I did not find out why; the
+rule that skips a bet with a leecher from an earlier one probably costs much in a community of 1,000.
