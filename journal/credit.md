@@ -1,5 +1,7 @@
 # Who gets paid when the books do not balance
 
+This is version 1's entry. [Version 2](scorer-version-2.md) keeps its model.
+
 ## Problem
 
 A swarm's members claim five times what was downloaded. Credit cannot be taken back, the gap does not say whose it is, and a witness meets few of them.
