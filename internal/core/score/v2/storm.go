@@ -75,7 +75,7 @@ func (s *scorer) assessStorm(a *assessment) {
 
 func (s *scorer) solveStorm(a *assessment) {
 	// All fitted. Credit cannot be taken back, so the bar is high until the audits are in.
-	const earlyBar, auditedBar, unauditedBar = 100, 3, 2.33
+	const earlyBar, auditedBar, unauditedBar = 1000, 8, 2.5
 	size, newcomer := float64(s.size), belief.Expected(new(belief.Belief).Usual())
 	claims, priors, audited := make([]storm.Claim, len(a.entries)), make([]belief.Weights, len(a.entries)), false
 	for i := range a.entries {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	columns = 8
+	columns = 6
 	// fittedMax is chosen: a band is fitted on about that many of its claims, evenly spaced.
 	fittedMax = 2048
 	// The residuals' density is a histogram of cells from cellsLow up. Chosen.
@@ -25,22 +25,33 @@ func (v *vector) dot(other *vector) (sum float64) {
 	return sum
 }
 
+// design is a choice of predictors.
+type design int
+
+const (
+	// Every claim helps to fit withoutProbe, since the probes went to the largest. It judges only the unprobed.
+	withoutProbe design = iota
+	withProbe
+	designs
+)
+
 // band is claims of members with similar lines, which share one regression.
 type band struct {
 	rows   []*row
 	fitted []*row
+	design design
 	// coefficients and scale are the latest fit.
 	coefficients vector
 	scale        float64
 }
 
 // bandsOf cuts rows into up to four bands by the quantiles of a key.
-func bandsOf(rows []*row, key func(*row) exact.Fixed) (bands []*band) {
+func bandsOf(rows []*row, d design, key func(*row) exact.Fixed) (bands []*band) {
 	const bandsMax, rowsMin = 4, 50 // fitted
 	slices.SortStableFunc(rows, func(a, b *row) int { return int(key(a)) - int(key(b)) })
 	n := min(bandsMax, len(rows)/rowsMin)
 	for i := range n {
-		b := &band{rows: rows[i*len(rows)/n : (i+1)*len(rows)/n]}
+		b := &band{rows: rows[i*len(rows)/n : (i+1)*len(rows)/n], design: d}
 		for k := 0; k < len(b.rows); k += 1 + len(b.rows)/fittedMax {
 			b.fitted = append(b.fitted, b.rows[k])
 		}
@@ -61,11 +72,11 @@ func (b *band) fit() {
 		var normal [columns]vector
 		var moments vector
 		for i, r := range b.fitted {
-			for j, x := range &r.x {
+			for j, x := range &r.x[b.design] {
 				weighted := float64(weights[i] * x)
 				moments[j] += float64(weighted * believed[i])
 				for k := j; k < columns; k++ {
-					normal[j][k] += float64(weighted * r.x[k])
+					normal[j][k] += float64(weighted * r.x[b.design][k])
 				}
 			}
 		}
@@ -74,7 +85,7 @@ func (b *band) fit() {
 		}
 		b.coefficients = solveSymmetric(normal, moments)
 		for i, r := range b.fitted {
-			distances[i] = math.Abs(believed[i] - b.coefficients.dot(&r.x))
+			distances[i] = math.Abs(believed[i] - b.coefficients.dot(&r.x[b.design]))
 		}
 		b.scale = float64(1.48*robust.Sort(slices.Clone(distances)).Median()) + scaleMin
 		for i, distance := range distances {
@@ -115,7 +126,7 @@ func (b *band) weigh(settled bool) {
 	residuals := make([]float64, len(b.rows))
 	var counts, density [cells]float64
 	for i, r := range b.rows {
-		residuals[i] = r.logClaim - b.coefficients.dot(&r.x)
+		residuals[i] = r.logClaim - b.coefficients.dot(&r.x[b.design])
 		for f := 0; settled && f < factors; f++ {
 			counts[cellOf(residuals[i]-logFactors[f])] += r.posterior[f]
 		}
@@ -131,7 +142,7 @@ func (b *band) weigh(settled bool) {
 		density[cell] += outlier / (1 + float64(residual*residual))
 	}
 	for i, r := range b.rows {
-		for f := range factors {
+		for f := 0; f < factors && r.design == b.design; f++ {
 			r.likelihood[f] = density[cellOf(residuals[i]-logFactors[f])]
 		}
 	}

@@ -2,6 +2,7 @@ package storm
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
@@ -73,17 +74,18 @@ type Claim struct {
 type row struct {
 	*Claim
 	logClaim float64
-	x        vector
+	x        [designs]vector
+	design   design
 	// fixed is the likelihood by the fixed rules, the audits and the record, and likelihood that by the regression.
 	fixed, likelihood Weights
 	posterior         *Weights
 	// group says which audits it has had. Each group learns its own prior, since cheats may
-	// dodge or pass. It is ruled for a claim that the fixed rules settle.
+	// dodge or pass. It is exposed after an excess, and ruled for a claim that the fixed rules settle.
 	group int
 }
 
 const (
-	groups, ruled = 5, 4
+	exposed, ruled, groups = 4, 5, 6
 	// crowdMin is fitted: with fewer claims than that, the regression holds too many honest ones.
 	crowdMin = 300
 )
@@ -93,32 +95,26 @@ const (
 func Solve(claims []Claim, gapCopies float64) []Weights {
 	const rounds, roundsUnsettled = 30, 10 // fitted
 	posteriors, rows := make([]Weights, len(claims)), make([]row, len(claims))
-	var probed, unprobed []*row
+	var crowd, probed []*row
 	for i := range claims {
 		r := &rows[i]
-		*r = newRow(&claims[i], &posteriors[i])
-		switch {
-		case r.group == ruled:
-		case r.ProbeHost != 0:
+		if *r = newRow(&claims[i], &posteriors[i]); r.group == ruled {
+			continue
+		}
+		if crowd = append(crowd, r); r.ProbeHost != 0 {
 			probed = append(probed, r)
-		default:
-			unprobed = append(unprobed, r)
 		}
 	}
-	if len(probed)+len(unprobed) < crowdMin {
+	if len(crowd) < crowdMin {
 		return nil
 	}
-	bands := bandsOf(probed, func(r *row) exact.Fixed { return r.Reading })
-	for _, r := range probed {
-		if len(bands) > 0 {
-			r.x[columns-1] = r.Reading.Float() - usualLogRate
-		} else {
-			unprobed = append(unprobed, r)
-		}
+	bands := bandsOf(probed, withProbe, func(r *row) exact.Fixed { return r.Reading })
+	for i := 0; i < len(probed) && len(bands) > 0; i++ {
+		probed[i].design = withProbe
 	}
-	bands = append(bands, bandsOf(unprobed, func(r *row) exact.Fixed { return r.Peak })...)
+	bands = append(bands, bandsOf(crowd, withoutProbe, func(r *row) exact.Fixed { return r.Peak })...)
 
-	priors := [groups]Weights{startPrior, startPrior, startPrior, startPrior, startPrior}
+	priors := [groups]Weights(slices.Repeat([]Weights{startPrior}, groups))
 	for round := range rounds {
 		for _, b := range bands {
 			b.fit()
@@ -138,18 +134,16 @@ func newRow(c *Claim, posterior *Weights) row {
 		r.group, r.fixed = ruled, each(func(f int) float64 { return c.Record[levelOf[f]] })
 		return r
 	}
-	r.x = vector{1, c.Room.Float(), c.Share.Float(), c.Peak.Float()}
-	if c.ProbeHost == 0 {
-		r.x[4], r.x[5] = c.Burst.Float(), c.Follow.Float()
-	}
-	if c.Founder {
-		r.x[6] = 1
-	}
+	r.x[withoutProbe] = vector{1, c.Room.Float(), c.Share.Float(), c.Peak.Float(), c.Burst.Float(), c.Follow.Float()}
+	r.x[withProbe] = vector{1, c.Room.Float(), c.Share.Float(), c.Peak.Float(), c.Reading.Float() - usualLogRate}
 	if c.ProbeHost != 0 {
 		r.group++
 	}
 	if c.TrialHost != 0 {
 		r.group += 2
+	}
+	if c.Steady > 0 {
+		r.group = exposed
 	}
 	r.fixed = each(func(f int) float64 { return float64(c.bounded(f) * c.audited(f)) })
 	first := 0
