@@ -20,6 +20,7 @@ const seedsMax = 1000
 type evaluateCommand struct {
 	Subjects []string `arg:"" optional:"" help:"Scenarios, or traces (*.jsonl, *.jsonl.gz) with their truth beside them."`
 	Targets  string   `placeholder:"DIR" help:"Measure every target instead, on all scenarios and on the recorded traces in DIR."`
+	Storms   bool     `help:"Measure the targets in storms instead, at their own size or at --members."`
 	scenarioFlags
 	Seeds      uint64        `default:"1" help:"How many seeds to play, from --seed up."`
 	BarMembers int64         `help:"Set the bar for conviction as on a site of this many members."`
@@ -39,6 +40,11 @@ func (c *evaluateCommand) Run(ctx context.Context) error {
 	}
 	if err := evaluate.WriteTables(os.Stdout, runs); err != nil {
 		return err
+	}
+	if c.Storms {
+		if err := evaluate.WriteStormTargets(os.Stdout, runs); err != nil {
+			return err
+		}
 	}
 	if c.Targets != "" {
 		if err := cmp.Or(evaluate.WriteTargets(os.Stdout, runs), evaluate.WriteCost(ctx, os.Stdout, c.Seed)); err != nil {
@@ -65,6 +71,10 @@ func (c *evaluateCommand) jobs() ([]evaluate.Job, error) {
 	switch {
 	case c.Seeds < 1 || c.Seeds > seedsMax:
 		return nil, fmt.Errorf("seeds: must be from 1 to %d", seedsMax)
+	case c.Storms && (c.Targets != "" || len(c.Subjects) > 0 || c.scenarioFlags != scenarioFlags{Seed: c.Seed, Members: c.Members}):
+		return nil, errors.New("storms: take only --members, --seed, --seeds and --plots")
+	case c.Storms:
+		return evaluate.StormJobs(c.Members, seeds)
 	case (c.Targets == "") == (len(c.Subjects) == 0):
 		return nil, errors.New("name either some traces or scenarios, or --targets; `lanternhold simulate` lists the scenarios")
 	case c.Targets != "" && c.scenarioFlags != scenarioFlags{Seed: c.Seed}:

@@ -5,9 +5,9 @@
 // whose claim is false. With fixed neighbours, a member can have sent only what a few
 // known members fetched.
 //
-// A newcomer is paired with 12 members, each the less connected of two drawn at random
+// A newcomer is paired with 11 members, each the less connected of two drawn at random
 // (Mitzenmacher's power of two choices, which keeps the degrees close). Pairs are mutual,
-// so a member has 24 neighbours on average. A leecher that stalls gets more.
+// so a member has 22 neighbours on average. A leecher that stalls gets more.
 //
 // Invariants:
 //
@@ -28,7 +28,7 @@ import (
 
 const (
 	// draws is fitted: fewer slow the downloads, and more blur who sent what.
-	draws = 12
+	draws = 11
 	// listedMax is how many of a member's neighbours are listed, the latest first. It is
 	// chosen to be more than draws alone ever give.
 	listedMax = 64

@@ -74,12 +74,15 @@ func (g *Graph) update(self uint32, a *Announce, atMs uint32) {
 	// Samples grow further apart, which bounds their number however often a member announces.
 	const perInterval, promptSamples = 16, 8 // chosen
 	gapMs := g.intervalMs / perInterval * (1 + int64(n.samples)/promptSamples)
-	if !g.delivered && n.changed && (ended && n.samples < 4*promptSamples || int64(atMs-n.sampledMs) >= gapMs) {
+	if n.changed && (ended && n.samples < 4*promptSamples || int64(atMs-n.sampledMs) >= gapMs) {
 		g.sample(self, atMs)
 	}
 }
 
 func (g *Graph) sample(self, atMs uint32) {
+	if g.delivered {
+		return
+	}
 	n := &g.nodes[self]
 	parts := func(bytes int64) uint32 {
 		return uint32(min(model.Scale(bytes, evidence.WholeCopy, g.size), math.MaxUint32))

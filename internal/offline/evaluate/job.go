@@ -28,6 +28,8 @@ type Job struct {
 	BarMembers int64
 	// truthful plays the scenario with the lies left out, for comparison.
 	truthful bool
+	// plainLists keeps a storm from getting fixed neighbours, for comparison.
+	plainLists bool
 }
 
 // subject names the job, apart from its seed.
@@ -35,6 +37,8 @@ func (j *Job) subject() string {
 	switch {
 	case j.Trace != "":
 		return printable(j.Trace)
+	case j.plainLists:
+		return j.Scenario.Name + " with audits and plain lists"
 	case j.Audits:
 		return j.Scenario.Name + " with audits"
 	case j.truthful:
@@ -120,7 +124,8 @@ func (c *collector) simulate(
 	if err != nil {
 		return nil, nil, err
 	}
-	config := simulate.Config{Scenario: job.Scenario, Seed: job.Seed, Truthful: job.truthful, OnClaim: c.truths.add, Progress: progress}
+	config := simulate.Config{Scenario: job.Scenario, Seed: job.Seed, Truthful: job.truthful, PlainLists: job.plainLists,
+		OnClaim: c.truths.add, Progress: progress}
 	if job.Audits {
 		config.Auditor = engine
 	} else {
@@ -131,7 +136,7 @@ func (c *collector) simulate(
 		return nil, nil, fmt.Errorf("seed %d: %w", job.Seed, err)
 	}
 	c.run.Period, c.run.MovedBytes, c.run.WitnessBytes = outcome.Period, outcome.MovedBytes, outcome.WitnessBytes
-	c.run.Trials = outcome.Trials
+	c.run.Trials, c.run.downloadMs = outcome.Trials, outcome.DownloadMs
 	for id, atMs := range outcome.BarAtMs {
 		c.member(id).BarAtMs = atMs
 	}

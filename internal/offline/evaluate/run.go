@@ -38,7 +38,8 @@ type Run struct {
 	// GuiltyMissingReports counts the guilty verdicts in them.
 	WindowsMissingReports, GuiltyMissingReports int64
 
-	baselines map[windowKey]baseline
+	downloadMs []int64
+	baselines  map[windowKey]baseline
 }
 
 type windowKey struct {

@@ -21,7 +21,13 @@ func (w *world) awaitProbe(l *link) {
 		if l.closed || visitor.got > 0 || from.got < visitor.wants || w.over() {
 			return
 		}
-		line := max(from.upBytesPerMs, from.unthrottledBytesPerMs) / float64(1+len(from.unchoked))
+		// It gets what the member's leechers leave of the line, and at least an equal share.
+		line := max(from.upBytesPerMs, from.unthrottledBytesPerMs)
+		spare := line
+		for _, slot := range from.unchoked {
+			spare -= float64(slot.lastBytes) / float64(w.stepMs)
+		}
+		line = max(spare, line/float64(1+len(from.unchoked)))
 		bytesPerMs := min(machineBytesPerSec/second, line*math.Exp(-math.Abs(probeNoise*w.random.NormFloat64())))
 		bytes := min(visitor.wants, (int64(probeMs*bytesPerMs)/blockBytes+1)*blockBytes)
 		l.sighting.receive(bytes, true)

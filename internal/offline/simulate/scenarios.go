@@ -115,6 +115,7 @@ func Scenarios() []Scenario {
 		inStorm("storm", "the same with inflaters and fakers among them", stormCheats),
 		inStorm("storm-harsh", "the same, where 45% are unconnectable and a quarter leave on finishing", harsh, stormCheats),
 		inStorm("storm-unwatched", "the harsh storm with no witness online", harsh, stormCheats, unwatched),
+		inStorm("storm-informed", "the harsh storm, with inflaters who are true to witnesses", harsh, informedInflaters),
 		inStorm("storm-small", "the harsh storm, with cheats who inflate 1.5 to 3 times", harsh, smallInflaters),
 		inStorm("storm-throttled", "the harsh storm, with cheats who throttle a fast line and claim three copies", harsh, throttlers),
 		{

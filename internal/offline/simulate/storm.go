@@ -70,11 +70,17 @@ func harsh(w *world) {
 // unwatched takes every witness offline.
 func unwatched(w *world) { w.witnesses = nil }
 
+// informedInflaters multiply by 11 all but what they send to witnesses.
+func informedInflaters(w *world) {
+	for _, m := range w.cheats("storm-informed-inflater", w.percent(5)) {
+		m.invents = inflatingToMembers(ringFactor)
+	}
+}
+
 // smallInflaters multiply by 1.5 to 3 all but what they send to witnesses.
 func smallInflaters(w *world) {
 	for _, m := range w.cheats("storm-small-inflater", w.percent(5)) {
-		extra := 1.5*math.Pow(2, w.random.Float64()) - 1
-		m.invents = func(_ *peer, since span) int64 { return int64(extra * float64(since.uploaded-since.toWitnesses)) }
+		m.invents = inflatingToMembers(1.5 * math.Pow(2, w.random.Float64()))
 	}
 }
 

@@ -26,14 +26,14 @@ func (s *scorer) followStorm() {
 		s.open.storm = new(storm.State)
 	}
 	if st := s.open.storm; st != nil {
-		st.Observe(s.in.Trials, &s.in.Policy)
+		st.Observe(s.in.Trials, s.size, &s.in.Policy)
 		if !record.Pending() {
 			st.Enter(record, s.in.Policy.IntervalMs, func(member model.MemberID) bool { return bymember.Index(s.open.accounts, member) >= 0 })
 		}
 	}
 	for i := range s.closed {
 		if st := s.closed[i].storm; st != nil {
-			st.Observe(s.in.Trials, &s.in.Policy)
+			st.Observe(s.in.Trials, s.size, &s.in.Policy)
 		}
 	}
 }

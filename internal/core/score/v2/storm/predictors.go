@@ -22,6 +22,8 @@ type Predictors struct {
 	// Burst is its highest upload rate over its whole claim, and Follow how closely its upload
 	// followed the demand. A full line sends evenly, and a fast one when it is asked.
 	Burst, Follow exact.Fixed
+	// Rate is the most copies a second that it claimed to send for any length of time.
+	Rate exact.Fixed
 	// Least is the factor by which its claims exceed what its neighbours can have fetched, or zero.
 	Least exact.Fixed
 	// Source is set if it had the data before anyone had downloaded any, and Founder if it
@@ -267,19 +269,42 @@ func (r *record) predictors(i int) Predictors {
 	log := func(amount float64) exact.Fixed { return exact.Fix(exact.Log(amount + floorCopies)) }
 	return Predictors{
 		Room: log(room), Share: log(share), Peak: log(peak), Burst: log(burst / claimed), Follow: log(follow / claimed / (demandMax + 1e-18)),
-		Least: exact.Fix(exact.Log(r.least(i, &around.fetchable))), Downloaded: last.Downloaded > 0, Founder: i < r.Founders,
+		Rate: exact.Fix(exact.Log(r.rate(own[min(len(own)-1, r.skipped(i)):]) + 1e-12)), Least: exact.Fix(exact.Log(r.least(i, &around.fetchable))),
+		Downloaded: last.Downloaded > 0, Founder: i < r.Founders,
 	}
+}
+
+// lateMs is derived: more than an announce may be delayed.
+func (r *record) lateMs() float64 { return r.intervalMs / 5 }
+
+// skipped is 1 for a founder, whose first claim reaches back before the record.
+func (r *record) skipped(i int) int {
+	if i < r.Founders {
+		return 1
+	}
+	return 0
+}
+
+// rate returns the least copies a second that a line must carry for some claims to be true.
+func (r *record) rate(own []evidence.Progress) (rate float64) {
+	const samplesMax = 8 // chosen: it bounds the work, and longer spans have lower rates
+	for k, from := range own {
+		for _, to := range own[k:min(len(own), k+samplesMax)] {
+			ms := max(0, float64(to.AfterMs)-float64(from.AfterMs)) + r.lateMs()
+			rate = max(rate, 1000*(copies(to.Uploaded)-copies(from.Uploaded))/ms)
+		}
+	}
+	return rate
 }
 
 // least applies the fixed rule: from any announce on, a member sent at most what its
 // neighbours fetched. It returns the largest factor by which the claims break that, or 1.
 func (r *record) least(i int, fetchable *series) float64 {
-	lateMs := r.intervalMs / 5 // derived: more than an announce may be delayed
 	own, least := r.progress[i], 1.0
 	for k, p := range own {
-		most := float64(balance.Slack*float64(fetchable[r.binOf(float64(p.AfterMs)-lateMs)])) + spareCopies
-		if k == 0 && i < r.Founders {
-			most += float64(r.Founders) // its first claim reaches back before the record
+		most := float64(balance.Slack*float64(fetchable[r.binOf(float64(p.AfterMs)-r.lateMs())])) + spareCopies
+		if k < r.skipped(i) {
+			most += float64(r.Founders)
 		}
 		least = max(least, (copies(own[len(own)-1].Uploaded)-copies(p.Uploaded))/most)
 	}

@@ -10,8 +10,6 @@ import (
 
 const (
 	columns = 6
-	// fittedMax is chosen: a band is fitted on about that many of its claims, evenly spaced.
-	fittedMax = 2048
 	// The residuals' density is a histogram of cells from cellsLow up. Chosen.
 	cells, cellsLow, cellsPerUnit = 400, -12.0, 20
 )
@@ -38,23 +36,29 @@ const (
 // band is claims of members with similar lines, which share one regression.
 type band struct {
 	rows   []*row
-	fitted []*row
+	fitted []*row // those that are sampled
 	design design
 	// coefficients and scale are the latest fit.
 	coefficients vector
 	scale        float64
+	// density is that of the residuals, by cell.
+	density [cells]float64
 }
 
 // bandsOf cuts rows into up to four bands by the quantiles of a key.
 func bandsOf(rows []*row, d design, key func(*row) exact.Fixed) (bands []*band) {
 	const bandsMax, rowsMin = 4, 50 // fitted
 	slices.SortStableFunc(rows, func(a, b *row) int { return int(key(a)) - int(key(b)) })
-	n := min(bandsMax, len(rows)/rowsMin)
+	sampled := 0
+	for _, r := range rows {
+		if r.sampled {
+			sampled++
+		}
+	}
+	n := min(bandsMax, sampled/rowsMin)
 	for i := range n {
 		b := &band{rows: rows[i*len(rows)/n : (i+1)*len(rows)/n], design: d}
-		for k := 0; k < len(b.rows); k += 1 + len(b.rows)/fittedMax {
-			b.fitted = append(b.fitted, b.rows[k])
-		}
+		b.fitted = slices.DeleteFunc(slices.Clone(b.rows), func(r *row) bool { return !r.sampled })
 		bands = append(bands, b)
 	}
 	return bands
@@ -118,32 +122,40 @@ func cellOf(residual float64) int {
 	return int(exact.Clamp((residual-cellsLow)*cellsPerUnit, 0, cells-1))
 }
 
-// weigh sets each row's likelihood under each factor. The residuals are taken to be normal
-// until the fit has settled. After that their density is learned, since it is lopsided: a
-// member can send far less than its place allows, and not far more.
-func (b *band) weigh(settled bool) {
+func (b *band) residual(r *row) float64 { return r.logClaim - b.coefficients.dot(&r.x[b.design]) }
+
+// learnDensity takes the residuals to be normal until the fit has settled. After that their density
+// is learned, since it is lopsided: a member can send far less than its place allows, and not far more.
+func (b *band) learnDensity(settled bool) {
 	const outlier, kernelScale = 1e-6, 0.2 // fitted
-	residuals := make([]float64, len(b.rows))
-	var counts, density [cells]float64
-	for i, r := range b.rows {
-		residuals[i] = r.logClaim - b.coefficients.dot(&r.x[b.design])
-		for f := 0; settled && f < factors; f++ {
-			counts[cellOf(residuals[i]-logFactors[f])] += r.posterior[f]
-		}
-	}
 	if settled {
-		density = smoothed(&counts, float64(kernelScale*b.scale)*cellsPerUnit, float64(len(b.rows)))
+		var counts [cells]float64
+		for _, r := range b.fitted {
+			residual := b.residual(r)
+			for f := range factors {
+				counts[cellOf(residual-logFactors[f])] += r.posterior[f]
+			}
+		}
+		b.density = smoothed(&counts, float64(kernelScale*b.scale)*cellsPerUnit, float64(max(1, len(b.fitted))))
 	}
-	for cell := range density {
+	for cell := range b.density {
 		residual := cellsLow + (float64(cell)+0.5)/cellsPerUnit
 		if !settled {
-			density[cell] = normalShape(residual / b.scale)
+			b.density[cell] = normalShape(residual / b.scale)
 		}
-		density[cell] += outlier / (1 + float64(residual*residual))
+		b.density[cell] += outlier / (1 + float64(residual*residual))
 	}
-	for i, r := range b.rows {
-		for f := 0; f < factors && r.design == b.design; f++ {
-			r.likelihood[f] = density[cellOf(residuals[i]-logFactors[f])]
+}
+
+// weigh sets the likelihood under each factor of those rows that the band judges.
+func (b *band) weigh(rows []*row) {
+	for _, r := range rows {
+		if r.design != b.design {
+			continue
+		}
+		residual := b.residual(r)
+		for f := range factors {
+			r.likelihood[f] = b.density[cellOf(residual-logFactors[f])]
 		}
 	}
 }

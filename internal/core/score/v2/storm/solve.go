@@ -82,12 +82,16 @@ type row struct {
 	// group says which audits it has had. Each group learns its own prior, since cheats may
 	// dodge or pass. It is exposed after an excess, and ruled for a claim that the fixed rules settle.
 	group int
+	// sampled is set if it is among those that the model is learned from.
+	sampled bool
 }
 
 const (
 	exposed, ruled, groups = 4, 5, 6
 	// crowdMin is fitted: with fewer claims than that, the regression holds too many honest ones.
 	crowdMin = 300
+	// sampleMax is chosen: the most claims that the model is learned from, which bounds the time.
+	sampleMax = 16_384
 )
 
 // Solve returns each claim's posterior, given by how many copies all claims exceed what can have
@@ -95,10 +99,15 @@ const (
 func Solve(claims []Claim, gapCopies float64) []Weights {
 	const rounds, roundsUnsettled = 30, 10 // fitted
 	posteriors, rows := make([]Weights, len(claims)), make([]row, len(claims))
-	var crowd, probed []*row
+	var all, sample, crowd, probed []*row
+	stride := 1 + len(claims)/sampleMax
 	for i := range claims {
 		r := &rows[i]
-		if *r = newRow(&claims[i], &posteriors[i]); r.group == ruled {
+		*r = newRow(&claims[i], &posteriors[i])
+		if all, r.sampled = append(all, r), i%stride == 0; r.sampled {
+			sample = append(sample, r)
+		}
+		if r.group == ruled {
 			continue
 		}
 		if crowd = append(crowd, r); r.ProbeHost != 0 {
@@ -118,15 +127,17 @@ func Solve(claims []Claim, gapCopies float64) []Weights {
 	for round := range rounds {
 		for _, b := range bands {
 			b.fit()
-			b.weigh(round >= roundsUnsettled)
+			b.learnDensity(round >= roundsUnsettled)
+			b.weigh(b.fitted)
 		}
-		update(rows, &priors, gapCopies)
+		update(sample, &priors, gapCopies/float64(stride))
 	}
+	for _, b := range bands {
+		b.weigh(b.rows)
+	}
+	update(all, &priors, gapCopies)
 	return posteriors
 }
-
-// usualLogRate centres a probe's reading, which keeps the regression well conditioned. Chosen.
-const usualLogRate = 15
 
 func newRow(c *Claim, posterior *Weights) row {
 	r := row{Claim: c, posterior: posterior, logClaim: exact.Log(c.Copies), likelihood: each(func(int) float64 { return 1 })}
@@ -135,7 +146,7 @@ func newRow(c *Claim, posterior *Weights) row {
 		return r
 	}
 	r.x[withoutProbe] = vector{1, c.Room.Float(), c.Share.Float(), c.Peak.Float(), c.Burst.Float(), c.Follow.Float()}
-	r.x[withProbe] = vector{1, c.Room.Float(), c.Share.Float(), c.Peak.Float(), c.Reading.Float() - usualLogRate}
+	r.x[withProbe] = vector{1, c.Room.Float(), c.Share.Float(), c.Peak.Float(), c.Reading.Float()}
 	if c.ProbeHost != 0 {
 		r.group++
 	}
@@ -145,7 +156,7 @@ func newRow(c *Claim, posterior *Weights) row {
 	if c.Steady > 0 {
 		r.group = exposed
 	}
-	r.fixed = each(func(f int) float64 { return float64(c.bounded(f) * c.audited(f)) })
+	r.fixed = each(func(f int) float64 { return float64(c.bounded(f) * c.carried(f) * c.audited(f)) })
 	first := 0
 	for f := range factors {
 		if r.fixed[f] > 2*r.fixed[first] {
@@ -182,6 +193,17 @@ func (c *Claim) bounded(f int) float64 {
 	return 1
 }
 
+// carried is the likelihood of a factor by whether the probed line can carry the true rate.
+// The regression alone cannot tell, since the slow lines that were probed are mostly cheats'.
+func (c *Claim) carried(f int) float64 {
+	// Fitted: the log deviation of a probe's shortfall, and how often the line was busy or has changed.
+	const shortfall, misread = 0.5, 0.01
+	if c.ProbeHost == 0 {
+		return 1
+	}
+	return max(misread, normalShape(max(0, c.Rate.Float()-logFactors[f]-c.Reading.Float())/shortfall))
+}
+
 // audited is the likelihood of a factor by the closed audits. A pass favours none.
 func (c *Claim) audited(f int) float64 {
 	// Fitted: how often an honest member shows an excess, and shows the same again.
@@ -193,11 +215,11 @@ func (c *Claim) audited(f int) float64 {
 }
 
 // update sets the posteriors, and then learns each group's prior from them.
-func update(rows []row, priors *[groups]Weights, gapCopies float64) {
+func update(rows []*row, priors *[groups]Weights, gapCopies float64) {
 	const priorWeight = 20 // fitted: the start prior counts as so many members
 	terms := make([]tiltTerm, len(rows))
-	for i := range rows {
-		r, prior := &rows[i], &priors[rows[i].group]
+	for i, r := range rows {
+		prior := &priors[r.group]
 		for f := range factors {
 			r.posterior[f] = float64(prior[f]*r.likelihood[f]) * r.fixed[f]
 		}
@@ -206,8 +228,7 @@ func update(rows []row, priors *[groups]Weights, gapCopies float64) {
 	tilt := tiltToFit(terms, gapCopies)
 	var sums [groups]Weights
 	var counts [groups]float64
-	for i := range rows {
-		r := &rows[i]
+	for i, r := range rows {
 		r.posterior[0] /= tilt
 		total := r.posterior[0] + terms[i].lying
 		for f := range factors {

@@ -43,7 +43,7 @@ type Member struct {
 // Code implements codec.Value.
 func (m *Member) Code(c *codec.Coder) {
 	m.Member.Code(c)
-	for _, value := range [...]*exact.Fixed{&m.Room, &m.Share, &m.Peak, &m.Burst, &m.Follow, &m.Least} {
+	for _, value := range [...]*exact.Fixed{&m.Room, &m.Share, &m.Peak, &m.Burst, &m.Follow, &m.Rate, &m.Least} {
 		codec.Int(c, value)
 	}
 	probed, tried := m.ProbeHost != 0, m.TrialHost != 0
@@ -61,7 +61,7 @@ func (m *Member) Code(c *codec.Coder) {
 
 // Audits is what witnesses found. Its zero value says that none reached the member.
 type Audits struct {
-	// Reading is the log of the bytes a second that a probe by ProbeHost got.
+	// Reading is the log of the copies a second that a probe by ProbeHost got.
 	ProbeHost model.MachineID
 	Reading   exact.Fixed
 	// TrialHost ran the latest closed audit that told anything. Factor is the log of the multiple
@@ -72,7 +72,7 @@ type Audits struct {
 }
 
 // Observe adds a window's probes and closed audits, and forgets those of revoked hosts.
-func (s *State) Observe(trials []evidence.Trial, policy *model.Policy) {
+func (s *State) Observe(trials []evidence.Trial, size int64, policy *model.Policy) {
 	if !s.Recorded {
 		var members []model.MemberID
 		for i := range trials {
@@ -82,7 +82,7 @@ func (s *State) Observe(trials []evidence.Trial, policy *model.Policy) {
 	}
 	for i := range trials {
 		if m := bymember.Find(s.Members, trials[i].Member); m != nil {
-			m.observe(&trials[i])
+			m.observe(&trials[i], size)
 		}
 	}
 	for i := 0; i < len(s.Members) && len(policy.RevokedMachines) > 0; i++ {
@@ -96,7 +96,7 @@ func (s *State) Observe(trials []evidence.Trial, policy *model.Policy) {
 	}
 }
 
-func (a *Audits) observe(t *evidence.Trial) {
+func (a *Audits) observe(t *evidence.Trial, size int64) {
 	const (
 		// startMs is measured: what a connection takes to reach its rate.
 		startMs = 300
@@ -108,7 +108,7 @@ func (a *Audits) observe(t *evidence.Trial) {
 	switch {
 	case t.Kind == model.AuditProbe && t.Received > 0 && t.Failed == 0:
 		rate := float64(t.Received) * 1000 / (float64(max(0, t.UnchokedMs)) + startMs)
-		a.ProbeHost, a.Reading = t.Machine, max(a.Reading, exact.Fix(exact.Log(rate)))
+		a.ProbeHost, a.Reading = t.Machine, exact.Fix(exact.Log(rate/float64(size)))
 	case usable && !t.Disturbed && !t.Spoiled:
 		factor := exact.Fix(exact.Log(1 + excess))
 		if max(factor-a.Factor, a.Factor-factor) > steadyWithin {

@@ -1,0 +1,83 @@
+package neighbours
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const size, intervalMs = 1 << 30, 1800_000
+
+func crowd(members int) *Graph {
+	g := New([]Announce{{Member: 1, Seeds: true}, {Member: 2, Left: size}}, size, intervalMs, 0, 1)
+	for member := 3; member <= members; member++ {
+		g.Hear(&Announce{Member: model.MemberID(member), Left: size}, 0, uint64(member))
+	}
+	return g
+}
+
+func TestDrawsAloneLeaveEveryNeighbourListed(t *testing.T) {
+	for i, n := range crowd(20_000).nodes {
+		if n.degree < draws || n.degree >= listedMax {
+			t.Fatalf("member %d has %d neighbours", i+1, n.degree)
+		}
+	}
+}
+
+func TestTheRecordIsBoundedHoweverOftenAMemberAnnounces(t *testing.T) {
+	g := crowd(200)
+	pairs, samples := len(g.record.Pairs), len(g.record.Progress)
+	for member := model.MemberID(3); member <= 200; member++ {
+		g.Hear(&Announce{Member: member, Seeds: true}, 0, 0)
+	}
+	for nowMs := int64(0); nowMs < busyIntervalsMax*intervalMs; nowMs += 1000 {
+		g.Hear(&Announce{Member: 2, Uploaded: math.MaxInt64, Left: size, Stopped: nowMs%2000 == 0}, nowMs, uint64(nowMs))
+	}
+	if pairs, samples = len(g.record.Pairs)-pairs, len(g.record.Progress)-samples-198; pairs < 2*promptRescues || pairs > 32 || samples > 100 {
+		t.Errorf("one member added %d pairs and %d samples", pairs, samples)
+	}
+}
+
+func TestAStormWithoutAPeakStillDeliversItsRecord(t *testing.T) {
+	g, left := crowd(10), int64(size)
+	for nowMs := int64(0); ; nowMs += intervalMs / bucketsPerInterval {
+		left -= 1000
+		g.Hear(&Announce{Member: 2, Left: left}, nowMs, 0)
+		if record := g.Deliver(model.Period{ToMs: nowMs}, nowMs); !record.Pending() {
+			if nowMs != (busyIntervalsMax+1)*intervalMs || g.Deliver(model.Period{ToMs: nowMs + 1}, nowMs) != nil {
+				t.Errorf("it came after %d ms, or twice", nowMs)
+			}
+			return
+		}
+	}
+}
+
+func TestADecodedGraphGoesOnAlike(t *testing.T) {
+	random, steady, decoded := rand.New(rand.NewPCG(1, 2)), crowd(20), crowd(20)
+	for step := range int64(3000) {
+		a := Announce{Member: model.MemberID(1 + random.IntN(150)), Uploaded: random.Int64N(size), Left: size - random.Int64N(2), Stopped: random.IntN(9) == 0}
+		if a.Seeds = random.IntN(3) == 0; a.Seeds {
+			a.Left = 0
+		}
+		if step%50 == 0 {
+			encoded := codec.Encode(decoded)
+			if decoded = new(Graph); codec.Decode(encoded, decoded) != nil {
+				t.Fatal("it does not decode")
+			}
+		}
+		for _, g := range []*Graph{steady, decoded} {
+			g.Hear(&a, step*10_000, uint64(step))
+		}
+		if !slices.Equal(steady.AppendListed(nil, a.Member, false), decoded.AppendListed(nil, a.Member, false)) {
+			t.Fatalf("the lists differ at step %d", step)
+		}
+	}
+	if !bytes.Equal(codec.Encode(steady), codec.Encode(decoded)) {
+		t.Error("the states differ")
+	}
+}
