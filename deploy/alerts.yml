@@ -26,6 +26,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: 'The replicas of a shard hold different states. "lanternhold cluster status" names the node.'}
 
+      - alert: LanternholdDiskFull
+        expr: lanternhold_cluster_disk_full == 1
+        labels: {severity: page}
+        annotations: {summary: '{{ $labels.instance }} has a full disk, and holds no current copy until it has room.'}
+
       - alert: LanternholdNodeSick
         expr: max by (node, symptom) (lanternhold_cluster_sick_node) == 1
         for: 1m
@@ -71,7 +76,7 @@ groups:
         expr: lanternhold_cluster_disk_free_bytes < 10 * 2^30
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: '{{ $labels.instance }} has under 10 GiB left, and stops when it has none.'}
+        annotations: {summary: '{{ $labels.instance }} has under 10 GiB left, and stores nothing when it has none.'}
 
       - alert: LanternholdDamagedDisk
         # The last term catches damage that was found at a start and mended before the first scrape.

@@ -52,6 +52,8 @@ func (s *Service) outageOf(status *replica.Status, node *replica.NodeStatus) Rep
 		return Repair{"restarted while another replica was away, and cannot prove that its disk is current. " +
 			"Bring the missing node back or, if this disk was not restored from a copy, vouch for it on that machine.",
 			"lanternhold cluster vouch --config " + file}
+	case node.DiskFull:
+		return Repair{Problem: "has a full disk, so it stores nothing and passes announces on to the others. Make room, but keep its data directory; it then recovers by itself."}
 	case node.Sickness != nil && node.Sickness.Symptom != "":
 		return Repair{Problem: describeSickness(node.Sickness)}
 	case node.HeardByOthers:
@@ -177,7 +179,7 @@ func diskIsNeeded(status *replica.Status, node roster.NodeID) bool {
 func lostShards(status *replica.Status) (names []string) {
 	for _, group := range status.Groups {
 		voters, possible := votersOf(&group, func(r replica.MemberStatus) bool {
-			answers := slices.ContainsFunc(status.Nodes, func(n replica.NodeStatus) bool { return n.ID == r.Node && n.Reachable })
+			answers := slices.ContainsFunc(status.Nodes, func(n replica.NodeStatus) bool { return n.ID == r.Node && n.Reachable && !n.DiskFull })
 			return !answers || r.Trust != replica.Missing && r.Trust != replica.Empty
 		})
 		if group.Leader == 0 && voters > 0 && 2*possible <= voters {

@@ -12,11 +12,9 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
@@ -200,38 +198,6 @@ func TestDamageIsRebuiltUnasked(t *testing.T) {
 			r.awaitWhole()
 			l.advance(20)
 			l.check(2)
-		})
-	}
-}
-
-func TestFullDiskStopsTheNodeUntilThereIsRoom(t *testing.T) {
-	t.Parallel()
-	for _, part := range []string{".log", ".snap", ".sst"} {
-		t.Run(part, func(t *testing.T) {
-			t.Parallel()
-			var full atomic.Bool
-			r := newRig(t)
-			r.configs[0].files = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				writes := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
-				if full.Load() && writes && strings.Contains(filepath.Base(op.Path), part) {
-					return syscall.ENOSPC
-				}
-				return nil
-			}))
-			l := r.found().startLoad()
-			l.advance(20)
-			full.Store(true)
-			r.await("the node stop", func() bool { return r.node(0).Err() != nil })
-			if err := r.node(0).Err(); !errors.Is(err, syscall.ENOSPC) || r.node(0).Ready() {
-				t.Fatalf("the node stopped with %v", err)
-			}
-			l.advance(20)
-			full.Store(false)
-			r.start(0)
-			r.awaitWhole()
-			if l.check(0, 1, 2); r.node(0).dir.HasSetAside() {
-				t.Fatal("a full disk was taken for damage")
-			}
 		})
 	}
 }

@@ -43,6 +43,7 @@ type engine struct {
 	groups           map[machine.Group]*groupLanes // the whole layout; never changed
 	inbox            inbox
 	ready, inService atomic.Bool
+	diskFull         atomic.Bool
 	// restores has a place for each core. More at once would only add memory.
 	restores *semaphore.Weighted
 

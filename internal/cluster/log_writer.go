@@ -17,14 +17,19 @@ type logWriter struct{ *lane[logWrite] }
 
 func startLogWriter(e *engine) logWriter {
 	var records []replica.Record
+	failed := false
 	return logWriter{startLane(e, func(writes []logWrite) {
+		if failed {
+			return // Nothing may follow a write that was lost.
+		}
 		callbacks := make([]func(), len(writes))
 		for i, write := range writes {
 			records, callbacks[i] = append(records, write.records...), write.done
 		}
 		began := time.Now()
 		if err := e.store.Append(records); err != nil {
-			e.stop(fmt.Errorf("raft log: %w", err))
+			failed, records = true, nil
+			e.writeFailed(fmt.Errorf("raft log: %w", err))
 			return
 		}
 		e.inbox.post(func() {

@@ -77,6 +77,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		}
 	}
 	gauge("feature_level", "The feature level of this node's data directory.", uint64(e.mesh.Level()))
+	gauge("disk_full", "1 while this node stores nothing, since its disk is full.", one(e.diskFull.Load()))
 	gauge("linked_nodes", "Other nodes that this one is connected to.", uint64(e.mesh.Connected()))
 	e.measureUpkeep(gauge)
 	gauge("archive_bytes", "Disk taken by recorded inputs and history.", e.store.Archive.DiskBytes())

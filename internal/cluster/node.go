@@ -9,7 +9,8 @@
 //	                    └──────┴────▶ snapshot files and transfers
 //
 // A failed write or an unknown format stops the node. Damage does not: the node sets
-// the damaged part aside, and carries on with an empty one that the others fill.
+// the damaged part aside, and carries on with an empty one that the others fill. With a full
+// disk it goes on passing requests to the others.
 package cluster
 
 import (
@@ -43,7 +44,7 @@ type Node struct {
 	directory *hosted
 	metrics   *metrics
 	spare     *yield.Line
-	engine    atomic.Pointer[engine] // replaced when a damaged archive is
+	engine    atomic.Pointer[engine] // replaced when a damaged archive is, and after a full disk
 
 	// emptyDirectory is the snapshot of the directory before its first entry.
 	emptyDirectory []byte
@@ -111,29 +112,39 @@ func (n *Node) startEngine() error {
 func (n *Node) supervise() error {
 	for {
 		e := n.engine.Load()
-		select {
-		case <-n.closing.Done():
-			e.resign()
-			e.stop(errStopped)
-		case <-e.store.Archive.Failed():
-			e.resign()
-			e.stop(e.store.Archive.Err())
-		case <-e.ctx.Done():
-		}
+		n.awaitStop(e)
 		cause, closeErr := context.Cause(e.ctx), e.close()
 		switch {
 		case errors.Is(cause, errStopped):
 			return closeErr
+		case errors.Is(cause, errRoomAgain) && !errors.Is(closeErr, errStuck):
+			n.dir.Logger.Info("the disk has room again, so this node takes part again")
 		case !errors.Is(e.store.Archive.Err(), disk.ErrDamaged):
 			n.dir.Logger.Error("stopping, since the data directory cannot be used; start this node again once that is mended", "error", cause)
 			return cause
-		}
-		if err := e.store.SetAsideArchive(e.store.Archive.Err()); err != nil || errors.Is(closeErr, errStuck) {
-			return errors.Join(cause, closeErr, err)
+		default:
+			if err := e.store.SetAsideArchive(e.store.Archive.Err()); err != nil || errors.Is(closeErr, errStuck) {
+				return errors.Join(cause, closeErr, err)
+			}
 		}
 		n.leasesEnd = time.Now().Add(n.config.DirectoryLease)
 		if err := n.startEngine(); err != nil {
 			return err
+		}
+	}
+}
+
+func (n *Node) awaitStop(e *engine) {
+	for failed := e.store.Archive.Failed(); e.ctx.Err() == nil; {
+		select {
+		case <-n.closing.Done():
+			e.resign()
+			e.stop(errStopped)
+		case <-failed:
+			failed = nil
+			e.resign()
+			e.writeFailed(e.store.Archive.Err())
+		case <-e.ctx.Done():
 		}
 	}
 }

@@ -64,10 +64,10 @@ func (s *snapshots) save(group machine.Group, index uint64, pieces iter.Seq[[]by
 	return true
 }
 
-// check stops the engine if a change to the disk failed.
+// check tells the engine if a change to the disk failed.
 func (s *snapshots) check(group machine.Group, err error) bool {
 	if err != nil {
-		s.stop(fmt.Errorf("snapshots of %v: %w", group, err))
+		s.writeFailed(fmt.Errorf("snapshots of %v: %w", group, err))
 	}
 	return err == nil
 }
@@ -150,6 +150,9 @@ func (s *snapshots) receive(from roster.NodeID, request *transfer.Request, conn 
 		return errors.New("another transfer of this group is under way")
 	}
 	defer lanes.receiving.Store(false)
+	if s.diskFull.Load() {
+		return errors.New("this node's disk is full")
+	}
 	return conn.ReceiveSnapshot(lanes.archive, func(data []byte) error {
 		if !s.inFileOrder(group, func() bool { return s.save(group, request.Index, machine.Whole(data)) }) {
 			return errStopped

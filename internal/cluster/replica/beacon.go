@@ -181,7 +181,8 @@ func (h *Host) reportOf(node roster.NodeID, g *group) report {
 // those that its leader finds behind.
 func (h *Host) keepsUp(g *group, id ID, behind []ID) bool {
 	report := h.reportOf(id.Node(), g)
-	return report.ID == id && report.Trust == Current && !report.Lagging && !slices.Contains(behind, id)
+	return report.ID == id && report.Trust == Current && !report.Lagging && !slices.Contains(behind, id) &&
+		!h.beaconOf(id.Node()).info.DiskFull
 }
 
 // whole reports whether a group has a leader and exactly the voters that the

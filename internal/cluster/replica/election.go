@@ -98,11 +98,15 @@ func (r *replica) tickFollower() {
 	if r.learnCommit() {
 		return
 	}
-	if h.awake >= timer.campaignAt && r.trust() == Current && r.handed.Members.votes(r.state.ID) {
+	if h.awake >= timer.campaignAt && r.mayLead() {
 		timer.campaignAt = h.awake + campaignRetry + h.jitter(campaignRetry)
 		_ = r.node.Campaign() // It cannot fail.
 		r.drain()
 	}
+}
+
+func (r *replica) mayLead() bool {
+	return r.trust() == Current && r.handed.Members.votes(r.state.ID) && !r.host.diskFull
 }
 
 // learnCommit takes the word of other nodes that a change of membership in this

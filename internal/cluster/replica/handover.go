@@ -63,6 +63,9 @@ func (r *replica) drawbacks(id ID) [6]int {
 	if h.distrusted(id.Node()) || node.info.CatchingUp {
 		doubtful, rank = 1, 0
 	}
+	if planned := h.plan.Placement[r.group.name]; len(planned) > 0 && h.distrusted(planned[0]) && id == r.state.ID {
+		rank = 0 // Whoever took over from a sick node keeps the group until that is back.
+	}
 	return [...]int{leaving, sick, unfit, h.compareLinks(id.Node()), doubtful, rank}
 }
 
@@ -105,7 +108,7 @@ func (r *replica) maybeHandOver() {
 // library's step for a handover, which the other follower may vote for at once.
 func (r *replica) maybeDepose() {
 	h, timer := r.host, &r.timer
-	if !h.sick(timer.leader.Node()) || h.distrusted(h.config.Self) || r.trust() != Current || r.lagging() || !r.handed.Members.votes(r.state.ID) {
+	if !h.sick(timer.leader.Node()) || h.distrusted(h.config.Self) || r.lagging() || !r.mayLead() {
 		timer.deposeAt = 0
 		return
 	}

@@ -70,6 +70,8 @@ type Host struct {
 	markAt       time.Duration // when the next command of its own may go to the roster
 	space        DiskSpace
 	resigned     bool
+	diskFull     bool
+	diskFullAt   time.Duration
 }
 
 // group is what a node knows of one group, whether or not it has a replica.
@@ -186,6 +188,8 @@ func (h *Host) tick() {
 func (h *Host) tend(g *group) {
 	wanted := roster.KeptEverywhere(g.name) || h.plan.Holds(h.config.Self, g.name)
 	switch r := g.replica; {
+	case h.diskFull:
+		h.setAside(g)
 	case r != nil:
 		if !wanted && r.trust() == Empty {
 			r.retire("it is no longer planned here")

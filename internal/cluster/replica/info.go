@@ -22,7 +22,7 @@ type nodeInfo struct {
 	Stopped   map[machine.Group]string
 	Checksums map[machine.Group]checksum
 
-	OutOfService, CatchingUp bool
+	OutOfService, CatchingUp, DiskFull bool
 	// PromptLinks counts its links to trusted nodes that are answering in time.
 	PromptLinks int
 	Findings    map[roster.NodeID]finding
@@ -59,13 +59,14 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	codec.Bool(c, &n.CatchingUp)
 	codec.Int(c, &n.PromptLinks)
 	codec.Map(c, &n.Findings, codec.Uint[roster.NodeID], func(c *codec.Coder, f *finding) { f.Code(c) })
+	codec.Bool(c, &n.DiskFull)
 }
 
 func (h *Host) describeSelf(sequence uint64) nodeInfo {
 	info := nodeInfo{
 		Sequence: sequence, Level: model.LevelMax, Version: h.config.Version, Store: h.config.Store,
 		Stopped: map[machine.Group]string{}, Checksums: map[machine.Group]checksum{},
-		OutOfService: !h.InService(), CatchingUp: !h.readiness.caughtUp, Findings: h.health.findings,
+		OutOfService: !h.InService(), CatchingUp: !h.readiness.caughtUp, Findings: h.health.findings, DiskFull: h.diskFull,
 	}
 	for _, p := range h.peers {
 		if h.prompt(p) && !h.distrusted(p.id) {

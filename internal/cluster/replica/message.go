@@ -133,7 +133,7 @@ func (r *replica) screen(m *message) bool {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		return r.mayVoteFor(position{m.GetLogTerm(), m.GetIndex()})
 	case raftpb.MsgTimeoutNow:
-		return r.trust() == Current
+		return r.trust() == Current && !r.host.diskFull
 	case raftpb.MsgHeartbeat:
 		return r.screenHeartbeat(m.Message)
 	case raftpb.MsgApp:

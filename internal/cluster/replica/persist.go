@@ -50,6 +50,9 @@ func (h *Host) afterSync(action func()) {
 
 func (h *Host) flushWrites() {
 	w := &h.writer
+	if h.diskFull {
+		w.open = write{} // and all that waits for it never happens
+	}
 	for len(w.open.records) > 0 || len(w.open.waiting) > 0 {
 		next := w.open
 		w.open = write{}
@@ -98,5 +101,5 @@ func (w *write) release() {
 
 func (h *Host) slowDisk() bool {
 	w := &h.writer
-	return h.awake < w.slowUntil || len(w.underWay) > 0 && h.awake-w.underWay[0].startedAt > stuckSync
+	return !h.diskFull && (h.awake < w.slowUntil || len(w.underWay) > 0 && h.awake-w.underWay[0].startedAt > stuckSync)
 }

@@ -185,7 +185,8 @@ func (h *Host) maybeMarkDead() {
 	}
 	for _, node := range h.plan.Nodes {
 		silent := node.ID != h.config.Self && h.awake-h.peer(node.ID).heardAt > h.config.DeadAfter
-		if !node.Dead && silent || node.Dead && h.reachable(node.ID) {
+		full := h.beaconOf(node.ID).info.DiskFull
+		if !node.Dead && (silent || full) || node.Dead && h.reachable(node.ID) && !full {
 			node.Dead = !node.Dead
 			h.env.Logger.Warn("planning replicas anew", "node", node.ID, "dead", node.Dead)
 			h.counters[nodesMarked]++

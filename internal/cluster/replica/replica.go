@@ -16,7 +16,7 @@ import (
 // Raft's flow control, for each follower of each group.
 const (
 	appendBytesMax      = 1 << 20
-	inflightMessagesMax = 4096
+	inflightMessagesMax = 1 << 16 // so that a copy of the directory follows for hours with a full disk
 	inflightBytesMax    = 16 << 20
 	// applyingBytesMax bounds the entries queued on a group's Executor.
 	applyingBytesMax = 4 << 20

@@ -67,7 +67,7 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 	}
 	if status.Reachable {
 		status.BadClock, status.SlowDisk, status.DiskSpace = beacon.BadClock, beacon.SlowDisk, beacon.Space
-		status.InService, status.CatchingUp = !beacon.info.OutOfService, beacon.info.CatchingUp
+		status.InService, status.CatchingUp, status.DiskFull = !beacon.info.OutOfService, beacon.info.CatchingUp, beacon.info.DiskFull
 		clock := h.now.UnixMs
 		if node.ID != h.config.Self {
 			clock = h.clockOf(h.peer(node.ID))

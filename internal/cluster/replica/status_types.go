@@ -79,6 +79,8 @@ type NodeStatus struct {
 	// BadClock and SlowDisk are its reasons, if any, for not leading.
 	BadClock bool `json:"bad_clock"`
 	SlowDisk bool `json:"slow_disk"`
+	// DiskFull is true while it stores nothing, and only passes requests on.
+	DiskFull bool `json:"disk_full"`
 	DiskSpace
 	// Replicas counts the shards that it votes in or is catching up on. A
 	// draining node can be removed once this is zero.
