@@ -73,6 +73,8 @@ func describeSickness(s *replica.Sickness) string {
 		return fmt.Sprintf("is slow, so it leads no shard: a round trip to it takes %d ms or more. Check whether its link is saturated or rerouted.", s.RoundTripMs)
 	case replica.Loss:
 		return fmt.Sprintf("is slow, so it leads no shard: its links lose %.1f%% of their packets. Check its network interface and provider.", s.LossPercent)
+	case replica.Starvation:
+		return fmt.Sprintf("is slow, so it leads no shard: its threads wait for a processor %d%% as long as they run. Check what else runs there.", s.CPUWaitPercent)
 	default:
 		return fmt.Sprintf("is slow, so it leads no shard: it stalls for up to %d ms. Check what else uses its processors, memory and link.", s.RoundTripMs)
 	}

@@ -86,6 +86,7 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 	e.tasks.Go(e.loop)
 	e.tasks.Go(e.awaitUpgrade)
 	e.tasks.Go(e.tendDisk)
+	e.tasks.Go(e.watchCPU)
 	e.tasks.Go(e.keepScrubbing)
 	e.tasks.Go(e.keepHistoryComplete)
 	return e, nil

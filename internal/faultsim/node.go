@@ -253,7 +253,7 @@ func (p *process) resume() {
 // Run implements replica.Executor.
 func (p *process) Run(group machine.Group, work, done func()) {
 	w := p.world
-	p.busyUntil[group] = max(p.busyUntil[group], w.now) + w.between(0, 100*time.Microsecond+p.applyDelay)
+	p.busyUntil[group] = max(p.busyUntil[group], w.now) + w.between(0, 100*time.Microsecond+p.applyDelay+p.sickness.busy)
 	p.later(p.busyUntil[group]-w.now, func() {
 		work()
 		p.history(group).Settle()

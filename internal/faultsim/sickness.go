@@ -23,6 +23,8 @@ type ailment struct {
 	pause, pauseEvery time.Duration
 	// irregular makes those the longest times, as for a process that waits for a processor.
 	irregular bool
+	// busy delays each job of its state machines by up to this, but not its Host, and the kernel says so.
+	busy time.Duration
 }
 
 // sickness is a node's ailment, and the state of its queues.
@@ -81,14 +83,26 @@ func (t *task) afflict(n *node, a ailment, length time.Duration) {
 		}
 		t.sleep(every)
 	}
-	t.sleep(end - t.now)
+	for a.busy > 0 && t.now < end {
+		n.reportCPUWait(2 * time.Second)
+		t.sleep(time.Second)
+	}
+	t.sleep(max(0, end-t.now))
+	n.reportCPUWait(0)
 	n.sickness = sickness{}
+}
+
+func (n *node) reportCPUWait(waited time.Duration) {
+	if p := n.process; p != nil {
+		p.post(func() { p.host.SetCPUTime(time.Second, waited) })
+	}
 }
 
 // sicken lasts long enough for the others to notice, and to move leaders away.
 func sicken(t *task, n *node) {
 	a := pick(t.world, []ailment{
 		{delay: t.between(50*time.Millisecond, 900*time.Millisecond)},
+		{busy: t.between(10*time.Millisecond, 100*time.Millisecond)},
 		{lossPercent: 1 + t.random.IntN(15)},
 		{bytesPerSec: 5_000 + t.random.IntN(40_000)},
 		{pause: t.between(100*time.Millisecond, 700*time.Millisecond), pauseEvery: t.between(time.Second, 2*time.Second)},

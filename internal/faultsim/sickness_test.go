@@ -37,6 +37,7 @@ var ailments = []struct {
 	{"5% loss", ailment{lossPercent: 5}, []replica.Symptom{replica.Loss}, true},
 	{"2% loss", ailment{lossPercent: 2}, []replica.Symptom{replica.Loss}, false},
 	{"pauses", ailment{pause: 300 * time.Millisecond, pauseEvery: 2 * time.Second}, []replica.Symptom{replica.Stalls}, true},
+	{"busy", ailment{busy: 80 * time.Millisecond}, []replica.Symptom{replica.Starvation}, false},
 	{"starved", starved, []replica.Symptom{replica.Stalls}, false},
 }
 
@@ -105,6 +106,7 @@ func TestWhatAllShareIsNoSickness(t *testing.T) {
 		"three sites":          func(s *task) { s.placeApart([3]time.Duration{20, 50, 80}) },
 		"two sites near":       func(s *task) { s.placeApart([3]time.Duration{10, 90, 100}) },
 		"all short of CPU":     afflictAll(starved),
+		"all busy":             afflictAll(ailment{busy: 20 * time.Millisecond}),
 		"all on a lossy trunk": afflictAll(ailment{lossPercent: 3}),
 	} {
 		t.Run(name, func(t *testing.T) {

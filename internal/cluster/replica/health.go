@@ -25,6 +25,10 @@ const (
 	// Measured: 2% of loss triples a leader's p99. The share of stalls is chosen above the 1% that p99 allows.
 	stallShareMin = 0.03
 	lossShareMin  = 0.008
+	// A node starves if its threads wait this share of the time that they run. Measured: a well
+	// node's wait 12 to 20% in a storm. Below cpuTimeMin a second, a node counts as running that long.
+	cpuWaitPercentMin = 75
+	cpuTimeMin        = 200 * time.Millisecond
 	// outlierFactor is how many times the median link's share that must also be. It is chosen.
 	outlierFactor = 4
 	// A peer is distant if its fastest round trip exceeds distanceMin and distanceFactor times the
@@ -50,7 +54,10 @@ const (
 	Delay Symptom = "delay"
 	// Loss is a link on which TCP has to send segments again.
 	Loss Symptom = "loss"
-	// Stalls is a node that answers late now and then, as one does that is paused or short of CPU.
+	// Starvation is a node whose threads wait long for a processor. Its echoes may still be
+	// prompt, since the kernel favours short tasks, so the node reports this itself.
+	Starvation Symptom = "starvation"
+	// Stalls is a node that answers late now and then, as one does that is paused.
 	Stalls Symptom = "stalls"
 )
 
@@ -80,6 +87,16 @@ func (f *finding) Code(c *codec.Coder) {
 type health struct {
 	probeAt, judgeAt time.Duration
 	findings         map[roster.NodeID]finding
+	// cpuWaits has the last seconds' waits for a processor, in percent of the time run.
+	cpuWaits [lastingSeconds]int64
+}
+
+// SetCPUTime gives the time that this node's threads ran in the last second, and the
+// time that they waited for a processor.
+func (h *Host) SetCPUTime(ran, waited time.Duration) {
+	waits := &h.health.cpuWaits
+	copy(waits[1:], waits[:])
+	waits[0] = int64(100 * waited / max(ran, cpuTimeMin))
 }
 
 // probation is how long one node goes on distrusting another.
@@ -90,6 +107,7 @@ type linkQuality struct {
 	peer               *peer
 	fastest, slowest   time.Duration
 	stallShare, loss   float64
+	cpuWaitPercent     int64
 	stallsLast, severe bool
 }
 
@@ -130,6 +148,7 @@ func (h *Host) qualityOf(p *peer) (link linkQuality, sentLossPerMille int64, mea
 	link = linkQuality{
 		peer: p, fastest: p.meter.fastest(lastingSeconds), slowest: sum.slowest, loss: float64(loss) / 1000,
 		stallShare: float64(sum.stalls) / float64(max(sum.echoes, 1)), stallsLast: stalled >= lastingSeconds,
+		cpuWaitPercent: p.beacon.info.CPUWaitPercent,
 	}
 	link.severe = sum.severe*100 > sum.echoes || link.fastest > severeExcess
 	return link, sentLossPerMille, seconds >= lastingSeconds && h.awake-p.heardAt < findingMemory
@@ -143,6 +162,7 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
 	usualTrip := lowMedian(links, func(l linkQuality) time.Duration { return l.fastest })
 	usualLoss := lowMedian(links, func(l linkQuality) float64 { return l.loss })
 	usualStalls := lowMedian(links, func(l linkQuality) float64 { return l.stallShare })
+	usualWait := lowMedian(links, func(l linkQuality) int64 { return l.cpuWaitPercent })
 	slow := map[roster.NodeID]finding{}
 	for _, link := range links {
 		f := findings[link.peer.id]
@@ -152,6 +172,8 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
 			f.Symptom, f.RoundTripMs = Delay, link.fastest.Milliseconds()
 		case link.loss >= lossShareMin && link.loss > outlierFactor*usualLoss:
 			f.Symptom = Loss
+		case link.cpuWaitPercent >= cpuWaitPercentMin && link.cpuWaitPercent > outlierFactor*usualWait:
+			f.Symptom = Starvation
 		case link.stallsLast && link.stallShare >= stallShareMin && link.stallShare > outlierFactor*usualStalls:
 			f.Symptom = Stalls
 		default:
@@ -242,6 +264,7 @@ func (h *Host) sicknessOf(node roster.NodeID) *Sickness {
 		if f := h.findingOf(judge.ID, node); f.Symptom != "" {
 			loss := max(f.LossPerMille, h.findingOf(node, judge.ID).LossPerMille)
 			*sickness = Sickness{Symptom: f.Symptom, RoundTripMs: f.RoundTripMs, LossPercent: float64(loss) / 10}
+			sickness.CPUWaitPercent = h.beaconOf(node).info.CPUWaitPercent
 		}
 	}
 	return sickness

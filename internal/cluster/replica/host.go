@@ -150,6 +150,7 @@ func (h *Host) Flush() Wake {
 		h.nextTick = h.now.Elapsed + tickInterval
 		h.tick()
 	}
+	next := h.serveThrottled()
 	due := h.pacer.due(h.now.Elapsed)
 	h.dispatch(due)
 	if due {
@@ -160,7 +161,7 @@ func (h *Host) Flush() Wake {
 	h.flushFrames(due)
 	h.deliverEndings()
 	if h.pacer.due(h.now.Elapsed) {
-		return Wake{At: h.nextTick}
+		return Wake{At: next}
 	}
 	return Wake{At: min(h.nextTick, h.pacer.next), Gathering: true}
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"slices"
 )
 
 // nodeInfo follows each beacon, and holds what a node of feature level 1 does not
@@ -25,7 +26,9 @@ type nodeInfo struct {
 	OutOfService, CatchingUp, DiskFull bool
 	// PromptLinks counts its links to trusted nodes that are answering in time.
 	PromptLinks int
-	Findings    map[roster.NodeID]finding
+	// CPUWaitPercent is how long its threads keep waiting for a processor, against the time that they run.
+	CPUWaitPercent int64
+	Findings       map[roster.NodeID]finding
 }
 
 func (*nodeInfo) tag() tag { return tagNodeInfo }
@@ -60,6 +63,7 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	codec.Int(c, &n.PromptLinks)
 	codec.Map(c, &n.Findings, codec.Uint[roster.NodeID], func(c *codec.Coder, f *finding) { f.Code(c) })
 	codec.Bool(c, &n.DiskFull)
+	codec.Int(c, &n.CPUWaitPercent)
 }
 
 func (h *Host) describeSelf(sequence uint64) nodeInfo {
@@ -67,6 +71,7 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		Sequence: sequence, Level: model.LevelMax, Version: h.config.Version, Store: h.config.Store,
 		Stopped: map[machine.Group]string{}, Checksums: map[machine.Group]checksum{},
 		OutOfService: !h.InService(), CatchingUp: !h.readiness.caughtUp, Findings: h.health.findings, DiskFull: h.diskFull,
+		CPUWaitPercent: slices.Min(h.health.cpuWaits[:]),
 	}
 	for _, p := range h.peers {
 		if h.prompt(p) && !h.distrusted(p.id) {

@@ -32,6 +32,7 @@ type peer struct {
 	clockReadAt time.Duration
 	// frameUnixMs is its wall clock when it began the frame that is being read.
 	frameUnixMs int64
+	throttle    throttle
 	meter       meter
 	probation   probation
 	beacon      beacon

@@ -93,6 +93,9 @@ func (h *Host) receiveRequest(from *peer, boot uint64, in *request) {
 	case !from.takeAttempt(boot, in.Attempt):
 		h.counters[attemptsFenced]++
 		h.respond(c, response{Outcome: tryAgain})
+	case h.throttles(from, in):
+		h.pacer.commands += c.count
+		h.enqueueThrottled(&from.throttle, c, in)
 	default:
 		h.pacer.commands += c.count
 		h.serve(c, in)

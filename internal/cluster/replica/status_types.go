@@ -98,6 +98,8 @@ type Sickness struct {
 	// RoundTripMs is the fastest round trip for Delay, and otherwise the slowest.
 	RoundTripMs int64   `json:"round_trip_ms"`
 	LossPercent float64 `json:"loss_percent"`
+	// CPUWaitPercent is how long its threads wait for a processor, against the time that they run.
+	CPUWaitPercent int64 `json:"cpu_wait_percent"`
 }
 
 // Refused is a process whose connections are refused.
