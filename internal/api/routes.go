@@ -42,13 +42,13 @@ func endpoints() []endpoint {
 			func(call, *None) (Done, error) { return done(nil) }),
 		operation("health.ready", "GET /readyz", scopePublic, "Succeed if this node should be sent announces.",
 			func(c call, _ *None) (Done, error) {
-				if !c.Cluster.Ready() {
-					return done(fmt.Errorf("%w: this node cannot get announces acknowledged", machine.ErrUnavailable))
-				}
-				if !c.Cluster.InService() {
+				switch {
+				case c.Cluster.InService():
+					return done(nil)
+				case c.Cluster.Ready():
 					return done(fmt.Errorf("%w: this node is slow or catching up, and others can take its announces", machine.ErrUnavailable))
 				}
-				return done(nil)
+				return done(fmt.Errorf("%w: this node cannot get announces acknowledged", machine.ErrUnavailable))
 			}),
 	}
 	var routes []*rest.Route

@@ -36,7 +36,7 @@ func (n *Node) Leads(group machine.Group) bool {
 // Ready reports whether this node can get announces acknowledged.
 func (n *Node) Ready() bool { return n.engine.Load().ready.Load() }
 
-// InService reports whether this node is Ready and should be sent announces.
+// InService reports whether this node should be sent announces.
 func (n *Node) InService() bool { return n.engine.Load().inService.Load() }
 
 // Status describes the cluster. It fails only if this node has stopped.

@@ -73,7 +73,9 @@ func TestASickNodeCostsTheOthersNothing(t *testing.T) {
 				s.spawn(func(t *task) { t.afflict(sick, c.ailment, episode) })
 				s.spawn(func(t *task) { t.offer(episode, sick) })
 				s.spawn(func(t *task) { t.offer(diagnosisMax, healthy...) })
-				s.sleep(diagnosisMax)
+				for end := s.now + diagnosisMax; s.now < end; s.sleep(50 * time.Millisecond) {
+					s.expect(healthy[0].process.host.InService() && healthy[1].process.host.InService(), "a healthy node is out of service")
+				}
 				found, inService := healthy[0].statusOf(sick), sick.process.host.InService()
 				reads := s.readThrough(episode-diagnosisMax-time.Second, healthy)
 				announces := s.offer(episode-diagnosisMax, healthy...)

@@ -40,7 +40,7 @@ const (
 	// relapseWithin, since a node may be well only for as long as it leads nothing.
 	probationMin  = time.Minute
 	probationMax  = 16 * time.Minute
-	relapseWithin = 5 * time.Minute
+	relapseWithin = time.Minute
 	// findingMemory is how long a silent node's findings count.
 	findingMemory = 3 * time.Second
 )
@@ -131,6 +131,12 @@ func (h *Host) tickHealth() {
 		p.meter.openSample()
 	}
 	findSlow(links, findings)
+	for _, p := range h.peers {
+		// A choked link keeps breaking, which leaves too little to measure and is no recovery.
+		if last := h.health.findings[p.id]; last.Distrusted && last.Symptom != "" && findings[p.id].Symptom == "" && !h.prompt(p) {
+			findings[p.id] = last
+		}
+	}
 	h.health.findings = findings
 	for _, p := range h.peers {
 		h.updateProbation(p)

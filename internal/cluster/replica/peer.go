@@ -59,7 +59,8 @@ func (h *Host) hear(p *peer, head *header) {
 	first := p.boot == 0
 	if head.Boot != p.boot {
 		p.boot, p.beacon, p.lost, p.lostAt = head.Boot, beacon{}, true, h.awake
-		p.meter, p.probation.until = meter{}, min(p.probation.until, h.now.Elapsed) // A restart may well have been the cure.
+		delete(h.health.findings, p.id)
+		p.meter, p.probation = meter{}, probation{} // A restart may well have been the cure.
 		clear(p.reports)
 	}
 	if p.lost && !first {

@@ -15,6 +15,9 @@ const (
 	lateAnnounce = 200 * time.Millisecond
 	// withdrawalMin keeps a load balancer from swinging with each measurement.
 	withdrawalMin = 10 * time.Second
+	// readyGrace outlasts a change of leader, during which no node is Ready and announces
+	// wait. A load balancer would otherwise drop them all at once.
+	readyGrace = 5 * time.Second
 )
 
 // readiness decides whether a node that can serve would rather not.
@@ -22,6 +25,8 @@ type readiness struct {
 	// caughtUp is set once, when the replicas have made up for the time that the node was down.
 	caughtUp       bool
 	withdrawnUntil time.Duration
+	// graceUntil is when a node that is in touch with a majority stops counting as Ready.
+	graceUntil time.Duration
 	// announces counts those of the last seconds, the newest first.
 	announces [meterSeconds]struct{ all, late int }
 }
@@ -60,14 +65,20 @@ func (h *Host) Ready() bool {
 	})
 }
 
-// InService reports whether this node should be sent announces. It is Ready, and
-// is neither catching up nor sick with a slow tail while another node could take them.
+// InService reports whether this node should be sent announces. It is Ready or
+// was a moment ago, and is neither catching up nor sick with a slow tail while another node
+// could take them.
 func (h *Host) InService() bool {
-	return h.Ready() && h.readiness.caughtUp && h.awake >= h.readiness.withdrawnUntil
+	r := &h.readiness
+	inGrace := h.awake < r.graceUntil && 2*(h.beacons.last.Links+1) > len(h.plan.Nodes)
+	return r.caughtUp && h.awake >= r.withdrawnUntil && (inGrace || h.Ready())
 }
 
 func (h *Host) tickReadiness() {
 	r, self := &h.readiness, h.config.Self
+	if h.Ready() {
+		r.graceUntil = h.awake + readyGrace
+	}
 	// A node of level 1 does not say, and is in service whenever it can be.
 	relieved := slices.ContainsFunc(h.peers, func(p *peer) bool { return h.reachable(p.id) && !p.beacon.info.OutOfService })
 	if !r.caughtUp && (h.catchUp() || !relieved || h.awake > catchUpMax) {
