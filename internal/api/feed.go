@@ -1,8 +1,7 @@
 package api
 
 import (
-	"encoding/base64"
-	"errors"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
@@ -23,35 +22,45 @@ type Activity struct {
 	SiteID uint64 `json:"site_id,omitempty" help:"The site's own number for the torrent."`
 }
 
+// Transfer is one rise of a member's totals.
+type Transfer struct {
+	ledger.Transfer
+	SiteID uint64 `json:"site_id,omitempty" help:"The site's own number for the torrent."`
+}
+
 // FeedPage is what has changed.
 type FeedPage struct {
-	Members  []Totals       `json:"members" help:"The running totals of each member that changed."`
-	Activity []Activity     `json:"activity"`
-	Outages  []model.Period `json:"outages" help:"Times in which some announces were refused. They may overlap."`
-	Next     string         `json:"next"`
-	More     bool           `json:"more" help:"Whether more is waiting now."`
-	Gap      bool           `json:"gap" help:"Whether activity or outages older than 30 days were skipped. Totals never are."`
-	Restored bool           `json:"restored" help:"Whether the cursor came from before a restore. Every member is then sent again, and totals may be lower."`
+	Members   []Totals       `json:"members" help:"The running totals of each member that changed."`
+	Activity  []Activity     `json:"activity"`
+	Outages   []model.Period `json:"outages" help:"Times in which some announces were refused. They may overlap."`
+	Transfers []Transfer     `json:"transfers" help:"Each rise of a member's totals with its torrent, once, while the setting transfer_feed is on."`
+	Next      string         `json:"next"`
+	More      bool           `json:"more" help:"Whether more is waiting now."`
+	Gap       bool           `json:"gap" help:"Whether activity or outages older than 30 days, or transfers older than 7, were skipped. Totals never are."`
+	Restored  bool           `json:"restored" help:"Whether the cursor came from before a restore. Every member is then sent again, and totals may be lower."`
 }
 
 type feedCursor struct {
-	epoch  uint64 // of the cluster that handed it out
-	shards []ledger.FeedCursor
+	epoch     uint64 // of the cluster that handed it out
+	shards    []ledger.FeedCursor
+	transfers []ledger.TransferCursor
 }
 
 func (f *feedCursor) Code(c *codec.Coder) {
 	codec.Version(c, "feed cursor", feedCursorVersion)
 	codec.Uint(c, &f.epoch)
 	codec.Slice(c, &f.shards)
+	if codec.Tail(c, slices.ContainsFunc(f.transfers, func(t ledger.TransferCursor) bool { return t != 0 })) {
+		codec.Slice(c, &f.transfers)
+	}
 }
 
 func (s *Service) openCursor(text string) (cursor feedCursor, restored bool, _ error) {
-	cursor = feedCursor{s.Cluster.Epoch(), make([]ledger.FeedCursor, s.Layout.MemberShards)}
+	cursor = feedCursor{s.Cluster.Epoch(), make([]ledger.FeedCursor, s.Layout.MemberShards), make([]ledger.TransferCursor, s.Layout.MemberShards)}
 	if text == "" {
 		return cursor, false, nil
 	}
-	raw, err := base64.RawURLEncoding.DecodeString(text)
-	if errors.Join(err, codec.Decode(raw, &cursor)) != nil || len(cursor.shards) != s.Layout.MemberShards {
+	if decodeCursor(text, &cursor) != nil || len(cursor.shards) != s.Layout.MemberShards || len(cursor.transfers) != len(cursor.shards) {
 		return cursor, false, invalid("after", "is not a cursor of this cluster's feed")
 	}
 	if cursor.epoch == s.Cluster.Epoch() {
@@ -60,6 +69,7 @@ func (s *Service) openCursor(text string) (cursor feedCursor, restored bool, _ e
 	cursor.epoch = s.Cluster.Epoch()
 	for i := range cursor.shards {
 		cursor.shards[i].RewindForRestore()
+		cursor.transfers[i].RewindForRestore()
 	}
 	return cursor, true, nil
 }
@@ -82,12 +92,36 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 				feed.Members = append(feed.Members, totalsOf(&page.Accounts[j]))
 			}
 			for _, activity := range page.Activity {
-				t, _ := c.torrent(activity.InfoHash) // rows are never dropped, and a newer torrent only lacks its id
-				feed.Activity = append(feed.Activity, Activity{activity, t.SiteID})
+				feed.Activity = append(feed.Activity, Activity{activity, c.siteID(activity.InfoHash)})
 			}
 			feed.Outages = append(feed.Outages, page.Outages...)
 			cursor.shards[i], feed.More, feed.Gap = page.Next, feed.More || page.More, feed.Gap || page.Gap
 		}
-		feed.Next = base64.RawURLEncoding.EncodeToString(codec.Encode(&cursor))
-		return feed, nil
+		if c.Directory.Policy().TransferFeed {
+			err = c.addTransfers(&feed, cursor.transfers)
+		}
+		feed.Next = encodeCursor(&cursor)
+		return feed, err
 	})
+
+// addTransfers moves the cursors on.
+func (s *Service) addTransfers(feed *FeedPage, cursors []ledger.TransferCursor) error {
+	pages, err := each(s.Layout.MemberGroups(), func(group machine.Group) (ledger.TransferPage, error) {
+		return ledger.ReadTransfers.Call(s.Cluster, group, &cursors[group.Index()])
+	})
+	if err != nil {
+		return err
+	}
+	for i, page := range pages {
+		for _, transfer := range page.Transfers {
+			feed.Transfers = append(feed.Transfers, Transfer{transfer, s.siteID(transfer.InfoHash)})
+		}
+		cursors[i], feed.More, feed.Gap = page.Next, feed.More || page.More, feed.Gap || page.Gap
+	}
+	return nil
+}
+
+func (s *Service) siteID(hash model.InfoHash) uint64 {
+	t, _, _ := s.Directory.Torrent(hash) // rows are never dropped, and a newer torrent only lacks its id
+	return t.SiteID
+}

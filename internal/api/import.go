@@ -63,7 +63,7 @@ var Import = operation("import", "POST /v1/import", ScopeManage,
 		in := intake{
 			Service: c.Service, members: map[model.MemberID]bool{}, torrents: map[model.InfoHash]bool{},
 			opening: map[model.MemberID]trace.Balance{}, balances: byGroup[ledger.Balance]{}, peers: byGroup[model.Announce]{},
-			hybrids: byGroup[directory.Hybrid]{}, names: byGroup[directory.Name]{},
+			hybrids: byGroup[directory.Hybrid]{}, names: byGroup[directory.Name]{}, snatches: byGroup[torrent.SwarmCounts]{},
 		}
 		if err := r.read(in.take); err != nil {
 			return Imported{}, err
@@ -85,6 +85,7 @@ type intake struct {
 	peers    byGroup[model.Announce]
 	hybrids  byGroup[directory.Hybrid]
 	names    byGroup[directory.Name]
+	snatches byGroup[torrent.SwarmCounts]
 }
 
 func (in *intake) take(line *trace.Line) error {
@@ -105,6 +106,9 @@ func (in *intake) take(line *trace.Line) error {
 		if t := &line.Torrent; t.V2Hash != (model.InfoHash{}) {
 			in.hybrids.add(machine.Directory, directory.Hybrid{V1: t.InfoHash, V2: t.V2Hash})
 		}
+		if t := &line.Torrent; t.Snatches > 0 && in.atLevel2() {
+			in.snatches.add(in.Layout.TorrentGroup(t.InfoHash), torrent.SwarmCounts{InfoHash: t.InfoHash, Counts: model.Counts{Snatches: t.Snatches}})
+		}
 		return in.takeName(line)
 	case trace.TypeBalance:
 		in.counts.Balances++
@@ -121,7 +125,7 @@ func (in *intake) take(line *trace.Line) error {
 			in.counts.LeftDeleted++
 			return nil
 		}
-		if !in.torrents[peer.InfoHash] && in.Directory.Serves(peer.InfoHash) != nil {
+		if _, _, unknown := in.Directory.Torrent(peer.InfoHash); unknown != nil && !in.torrents[peer.InfoHash] {
 			return line.Errorf("info_hash", "torrent %s is not registered; its torrent line must come first", peer.InfoHash)
 		}
 		in.counts.Peers++
@@ -227,6 +231,9 @@ func (in *intake) apply(act directory.Act) error {
 		}
 	}
 	if err := scatter(in.Service, ledger.SetBalances, in.balances); err != nil {
+		return err
+	}
+	if err := scatter(in.Service, torrent.ImportSnatches, in.snatches); err != nil {
 		return err
 	}
 	return scatter(in.Service, torrent.ImportPeers, in.peers)

@@ -61,6 +61,7 @@ type MemberSettings struct {
 	Disabled bool   `json:"disabled"`
 	Erased   bool   `json:"erased"`
 	Name     string `json:"name,omitempty"`
+	directory.Limits
 }
 
 // GetMember reads a member.
@@ -73,8 +74,23 @@ func (s *Service) member(id model.MemberID) (Member, error) {
 		return Member{}, err
 	}
 	account, err := ledger.GetMember.Call(s.Cluster, s.Layout.MemberGroup(id), &id)
-	return Member{totalsOf(&account), MemberSettings{m.Multipliers, m.CanLeech, m.Disabled, m.Erased, s.Directory.MemberName(id)}}, err
+	return Member{totalsOf(&account), MemberSettings{m.Multipliers, m.CanLeech, m.Disabled, m.Erased, s.Directory.MemberName(id), m.Limits}}, err
 }
+
+// PasskeyRef names a member by its passkey.
+type PasskeyRef struct {
+	Passkey model.Passkey `path:"passkey" arg:"" help:"32 letters or digits."`
+}
+
+// LookupPasskey finds the owner of a passkey.
+var LookupPasskey = operation("members.lookup", "GET /v1/passkeys/{passkey}", ScopeManage, "The member that has a passkey, without totals.",
+	func(c call, r *PasskeyRef) (directory.Member, error) {
+		member, known := c.Directory.MemberByPasskey(r.Passkey)
+		if !known {
+			return member, machine.Refuse(machine.NotFound, "unknown passkey")
+		}
+		return member, nil
+	})
 
 // askLedger runs an operation on the shard of a member who must be known.
 func askLedger[Req, Resp any](s *Service, id model.MemberID, op *machine.Op[*ledger.Shard, Req, Resp], request *Req) (Resp, error) {
@@ -114,9 +130,11 @@ type MemberChange struct {
 	MemberRef
 	Passkey *model.Passkey `json:"passkey" secret:"" help:"32 letters or digits. The old one stops working."`
 	Percentages
-	CanLeech *bool   `json:"can_leech" help:"Whether the member may download."`
-	Disabled *bool   `json:"disabled" help:"Whether all the member's announces are refused."`
-	Name     *string `json:"name" secret:"" help:"What the site calls the member."`
+	CanLeech      *bool   `json:"can_leech" help:"Whether the member may download."`
+	Disabled      *bool   `json:"disabled" help:"Whether all the member's announces are refused."`
+	DownloadSlots *int32  `json:"download_slots" help:"How many torrents the member may download at once, or -1 for any number."`
+	HideAddress   *bool   `json:"hide_address" help:"Whether the member's addresses are left out of the peer changes."`
+	Name          *string `json:"name" secret:"" help:"What the site calls the member."`
 }
 
 // ChangedMember is a member after a change. Its totals need the scope read.
@@ -129,9 +147,14 @@ type ChangedMember struct {
 // ChangeMember adds or changes a member.
 var ChangeMember = operation("members.change", "PATCH /v1/members/{id}", ScopeManage, "Change a member or, given a passkey, add one.",
 	func(c call, r *MemberChange) (ChangedMember, error) {
+		limits := directory.LimitsChange{DownloadSlots: r.DownloadSlots, HideAddress: r.HideAddress}
+		if err := c.needLevel2(limits != directory.LimitsChange{}, "download_slots and hide_address"); err != nil {
+			return ChangedMember{}, err
+		}
 		err := c.changeNamed(directory.Name{Member: r.ID}, r.Name, func() error {
 			return do(c, directory.ChangeMember, &directory.MemberChange{
 				ID: r.ID, Passkey: r.Passkey, MultiplierChange: directory.MultiplierChange(r.Percentages), CanLeech: r.CanLeech, Disabled: r.Disabled,
+				LimitsChange: limits,
 			})
 		})
 		if err != nil {
@@ -156,27 +179,3 @@ var EraseMember = operation("members.erase", "DELETE /v1/members/{id}", ScopeMan
 		_, err := callEach(c.Service, c.Layout.TorrentGroups(), torrent.EraseMember, &r.ID)
 		return done(err)
 	})
-
-// FreeleechRef names one member's freeleech token for one torrent.
-type FreeleechRef struct {
-	MemberRef
-	TorrentRef
-}
-
-// FreeleechGrant is a token and when it ends.
-type FreeleechGrant struct {
-	FreeleechRef
-	ExpiresAt int64 `json:"expires_at" help:"When the token ends, in Unix milliseconds. By default it lasts until removed."`
-}
-
-// The operations on freeleech tokens.
-var (
-	GrantFreeleech = operation("members.grant_freeleech", "PUT /v1/members/{id}/freeleech/{info_hash}", ScopeManage,
-		"Make one torrent's download free for one member.", func(c call, r *FreeleechGrant) (Done, error) {
-			return done(do(c, directory.SetFreeleechToken, &directory.FreeleechToken{Member: r.ID, InfoHash: r.InfoHash, ExpiresAtMs: r.ExpiresAt}))
-		})
-	RemoveFreeleech = operation("members.remove_freeleech", "DELETE /v1/members/{id}/freeleech/{info_hash}", ScopeManage,
-		"End a member's freeleech token.", func(c call, r *FreeleechRef) (Done, error) {
-			return done(do(c, directory.SetFreeleechToken, &directory.FreeleechToken{Member: r.ID, InfoHash: r.InfoHash, Remove: true}))
-		})
-)

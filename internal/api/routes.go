@@ -18,7 +18,7 @@ type profileRequest struct {
 // endpoints lists everything that the API port serves.
 func endpoints() []endpoint {
 	all := []endpoint{
-		Import, Feed, Search,
+		Import, Feed, PeerChanges, Search, LookupPasskey, ListFreeleech, ChangeFreeleech,
 		ListMembers, GetMember, ChangeMember, EraseMember, Verdicts, Entries, Snatches, MemberSeeding, MemberPeers, GrantFreeleech, RemoveFreeleech,
 		ListTorrents, GetTorrent, PutTorrent, ChangeTorrent, DeleteTorrent, TorrentPeers, Snatchers,
 		GetRules, ChangeSettings, ChangePolicy, PauseConvictions,

@@ -13,13 +13,28 @@ import (
 type Rules struct {
 	model.Policy
 	directory.Settings
+	MultiplierRule     string `json:"multipliers" help:"product or best."`
+	AnnounceIntervalMs int64  `json:"announce_interval_ms" help:"What clients are told. When it falls, interval_ms follows once they have all heard it."`
 }
 
 // GetRules reads the rules.
 var GetRules = operation("rules.get", "GET /v1/policy", ScopeRead, "The policy and the site's settings.",
 	func(c call, _ *None) (Rules, error) { return c.rules(), nil })
 
-func (s *Service) rules() Rules { return Rules{s.Directory.Policy(), s.Directory.Settings()} }
+// The ways to combine the multipliers of the site, the member and the torrent.
+const (
+	MultipliersProduct = "product"
+	MultipliersBest    = "best"
+)
+
+func (s *Service) rules() Rules {
+	rules := Rules{Policy: s.Directory.Policy(), Settings: s.Directory.Settings(), MultiplierRule: MultipliersProduct}
+	rules.AnnounceIntervalMs = rules.Policy.AnnounceIntervalMs()
+	if rules.BestMultiplier {
+		rules.MultiplierRule = MultipliersBest
+	}
+	return rules
+}
 
 func (c call) changeRules(change *directory.RulesChange) (Rules, error) {
 	err := do(c, directory.ChangeRules, change)
@@ -44,23 +59,46 @@ func (c call) changedRules(err error) (ChangedRules, error) {
 type SettingsChange struct {
 	MovingIn *bool `json:"moving_in" help:"While set, unknown passkeys and torrents get \"try again\"."`
 	Percentages
-	Clients        *[]string `json:"clients" help:"The allowed peer id prefixes, such as -qB5,-TR4. An empty list allows every client."`
-	PeersPerMember *int64    `json:"peers_per_member" help:"The most listed peers of one member on one torrent. One more takes the place of the stalest."`
+	Clients            *[]string `json:"clients" help:"The allowed peer id prefixes, such as -qB5,-TR4. An empty list allows every client."`
+	PeersPerMember     *int64    `json:"peers_per_member" help:"The most listed peers of one member on one torrent. One more takes the place of the stalest."`
+	DeniedClients      *[]string `json:"denied_clients" help:"The peer id prefixes that are refused, even if they are allowed."`
+	Multipliers        *string   `json:"multipliers" help:"product multiplies the site's, the member's and the torrent's. best takes the largest for upload and the smallest for download."`
+	AnnounceIntervalMs *int64    `json:"announce_interval_ms" help:"How often clients announce, from 1,000 to 86,400,000."`
+	TransferFeed       *bool     `json:"transfer_feed" help:"Whether the feed has transfers, which give totals by member and torrent."`
+}
+
+// trimPrefixes is there because the space in "-qB5, -TR4" would lock every Transmission out.
+func trimPrefixes(prefixes *[]string) *[]string {
+	if prefixes != nil {
+		for i, prefix := range *prefixes {
+			(*prefixes)[i] = strings.TrimSpace(prefix)
+		}
+	}
+	return prefixes
 }
 
 // ChangeSettings changes what the site decides.
 var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", ScopeManage,
-	"Change moving-in mode, the sitewide multipliers, the client allow list or the peer limit.",
+	"Change moving-in mode, the sitewide multipliers, the client lists, the peer limit, the interval or the feed.",
 	func(c call, r *SettingsChange) (ChangedRules, error) {
-		if r.Clients != nil {
-			// The space in "-qB5, -TR4" would lock every Transmission out.
-			for i, prefix := range *r.Clients {
-				(*r.Clients)[i] = strings.TrimSpace(prefix)
+		later := directory.Level2Rules{DeniedClients: trimPrefixes(r.DeniedClients), IntervalMs: r.AnnounceIntervalMs, TransferFeed: r.TransferFeed}
+		if r.Multipliers != nil {
+			if *r.Multipliers != MultipliersProduct && *r.Multipliers != MultipliersBest {
+				return ChangedRules{}, invalid("multipliers", "must be product or best")
 			}
+			later.BestMultiplier = new(*r.Multipliers == MultipliersBest)
 		}
-		return c.changedRules(do(c, directory.ChangeRules, &directory.RulesChange{
-			MovingIn: r.MovingIn, MultiplierChange: directory.MultiplierChange(r.Percentages), Clients: r.Clients, PeersPerMember: r.PeersPerMember,
-		}))
+		if err := c.needLevel2(later != directory.Level2Rules{}, "denied_clients, multipliers, announce_interval_ms and transfer_feed"); err != nil {
+			return ChangedRules{}, err
+		}
+		err := do(c, directory.ChangeRules, &directory.RulesChange{
+			MovingIn: r.MovingIn, MultiplierChange: directory.MultiplierChange(r.Percentages), Clients: trimPrefixes(r.Clients),
+			PeersPerMember: r.PeersPerMember, Level2Rules: later,
+		})
+		if err == nil && r.TransferFeed != nil {
+			err = c.tellLedgers() // or the first transfers would be missed
+		}
+		return c.changedRules(err)
 	})
 
 // PolicyChange sets the fields that are given.
@@ -97,11 +135,15 @@ type Pause struct {
 var PauseConvictions = operation("rules.pause", "PUT /v1/convictions", ScopeModerate, "Pause or resume convictions. Evidence still accumulates.",
 	func(c call, r *Pause) (ChangedRules, error) { return c.changedRules(c.pause(r.Paused)) })
 
-// pause tells the member shards at once, where other changes wait for their housekeeping.
 func (c call) pause(paused bool) error {
 	if err := do(c, directory.ChangeRules, &directory.RulesChange{ConvictionsPaused: &paused}); err != nil {
 		return err
 	}
-	_, err := callEach(c.Service, c.Layout.MemberGroups(), ledger.SetPolicy, new(c.Directory.Policy()))
+	return c.tellLedgers()
+}
+
+// tellLedgers gives the member shards the policy at once, where it would wait for their housekeeping.
+func (s *Service) tellLedgers() error {
+	_, err := callEach(s, s.Layout.MemberGroups(), ledger.SetPolicy, new(s.Directory.Policy()))
 	return err
 }

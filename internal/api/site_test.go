@@ -181,7 +181,8 @@ func TestAHybridsSecondHashIsNeitherCountedNorCalledUnregistered(t *testing.T) {
 	hybrid := strings.Replace(info, "4:name", "12:meta versioni2e4:name", 1)
 	authorize := func(info string) error {
 		v2 := sha256.Sum256([]byte(info))
-		return s.Engine.Directory().Authorize(&model.Announce{InfoHash: model.InfoHash(v2[:])}, model.Passkey([]byte(fmt.Sprintf("%032d", 1))))
+		_, err := s.Engine.Directory().Authorize(&model.Announce{InfoHash: model.InfoHash(v2[:])}, model.Passkey([]byte(fmt.Sprintf("%032d", 1))))
+		return err
 	}
 	path := fmt.Sprintf("/v1/torrents/%x", sha1.Sum([]byte(hybrid)))
 	s.want("PUT "+path, "d4:info"+hybrid+"e", 200, "")

@@ -85,16 +85,21 @@ type TorrentChange struct {
 	SiteID *uint64 `json:"site_id" help:"The site's own number for the torrent."`
 	Name   *string `json:"name" help:"What the site calls the torrent."`
 	Percentages
-	Freeleech *bool `json:"freeleech" help:"Whether download is free."`
-	Neutral   *bool `json:"neutral" help:"Whether neither upload nor download counts."`
+	Freeleech *bool             `json:"freeleech" help:"Whether download is free."`
+	Neutral   *bool             `json:"neutral" help:"Whether neither upload nor download counts."`
+	Status    *directory.Status `json:"status" help:"approved, pending, rejected or postponed. Only an approved torrent is served."`
 }
 
 // ChangeTorrent changes a torrent.
-var ChangeTorrent = operation("torrents.change", "PATCH /v1/torrents/{info_hash}", ScopeManage, "Change a torrent's multipliers, or its name or id on the site.",
+var ChangeTorrent = operation("torrents.change", "PATCH /v1/torrents/{info_hash}", ScopeManage, "Change a torrent's multipliers or status, or its name or id on the site.",
 	func(c call, r *TorrentChange) (Torrent, error) {
+		if err := c.needLevel2(r.Status != nil, "status"); err != nil {
+			return Torrent{}, err
+		}
 		err := c.changeNamed(directory.Name{InfoHash: r.InfoHash}, r.Name, func() error {
 			return do(c, directory.ChangeTorrent, &directory.TorrentChange{
 				InfoHash: r.InfoHash, SiteID: r.SiteID, MultiplierChange: directory.MultiplierChange(r.Percentages), Freeleech: r.Freeleech, Neutral: r.Neutral,
+				Status: r.Status,
 			})
 		})
 		if err != nil {

@@ -105,7 +105,7 @@ func (r *request) settle(barrier error) {
 
 // deny shows the client why the directory refuses it.
 func (r *request) deny(err error) {
-	if errors.Is(err, directory.ErrUnregistered) {
+	if errors.Is(err, directory.ErrUnregistered) || errors.Is(err, directory.ErrNotApproved) || errors.Is(err, errNoSlot) {
 		r.unregistered(err)
 		return
 	}

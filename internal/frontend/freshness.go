@@ -42,7 +42,7 @@ func (f *freshness) start(policy model.Policy) {
 
 func (f *freshness) follow(policy model.Policy) {
 	f.grace.Store(int64(max(graceFloor, time.Duration(policy.GraceMs())*time.Millisecond)))
-	f.intervalSec.Store(max(1, policy.IntervalMs/1000))
+	f.intervalSec.Store(max(1, policy.AnnounceIntervalMs()/1000))
 }
 
 func (f *freshness) offset(t time.Time) int64 { return int64(t.Sub(f.origin)) }

@@ -2,8 +2,8 @@
 // against this node's copy of the directory, sheds it if the cluster is behind,
 // submits it to the torrent's shard, and replies once it is committed and applied.
 //
-// Nothing on the way of an announce blocks or starts a goroutine. No request is
-// ever logged, since its path holds a passkey.
+// Nothing on the way of an announce blocks or starts a goroutine, unless its member has
+// download slots to count. No request is ever logged, since its path holds a passkey.
 package frontend
 
 import (
@@ -70,15 +70,16 @@ type Server struct {
 	layout    machine.Layout
 	logger    *slog.Logger
 
-	port    *port.Server
-	gate    *admit.Gate
-	scrapes *admit.Gate
-	limits  *limit.Members
-	fresh   freshness
-	misses  chan *request
-	metrics *metrics
-	pool    sync.Pool
-	knows   func(model.InfoHash) bool // the directory's, bound once
+	port      *port.Server
+	gate      *admit.Gate
+	scrapes   *admit.Gate
+	limits    *limit.Members
+	fresh     freshness
+	misses    chan *request
+	slotTurns slotTurns
+	metrics   *metrics
+	pool      sync.Pool
+	knows     func(model.InfoHash) bool // the directory's, bound once
 
 	proxyWarning rate.Sometimes
 
@@ -91,7 +92,7 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 	s := &Server{
 		directory: local, cluster: cluster, layout: config.Layout, logger: config.Logger,
 		gate: admit.NewGate(announcesInFlightMax, electionRoom()), scrapes: admit.NewGate(scrapesInFlightMax, 0),
-		limits: limit.New(), misses: make(chan *request, missesMax), metrics: newMetrics(), knows: local.Knows,
+		limits: limit.New(), slotTurns: newSlotTurns(), misses: make(chan *request, missesMax), metrics: newMetrics(), knows: local.Knows,
 		proxyWarning: rate.Sometimes{Interval: proxyWarningEvery},
 	}
 	if s.logger == nil {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -29,12 +30,13 @@ type request struct {
 	target   query.Target
 	ticket   admit.Ticket
 
-	announce model.Announce
-	compact  bool
-	command  []byte
-	result   model.AnnounceReply
-	denial   error               // to be shown once the announce is counted
-	onReply  func([]byte, error) // acknowledge, bound once
+	announce   model.Announce
+	conditions directory.Conditions
+	compact    bool
+	command    []byte
+	result     model.AnnounceReply
+	denial     error               // to be shown once the announce is counted
+	onReply    func([]byte, error) // acknowledge, bound once
 
 	hashes []model.InfoHash // a scrape's
 }
@@ -84,6 +86,9 @@ func (r *request) parseQuery() (err error) {
 	switch r.target.Action {
 	case query.ActionAnnounce:
 		r.compact, err = query.Announce(r.target.Query, r.exchange.From, &r.announce)
+		if err == nil {
+			err = query.UserAgent(r.exchange.UserAgent, &r.announce)
+		}
 	case query.ActionScrape:
 		r.hashes, err = query.Scrape(r.target.Query)
 	case query.ActionNone:
@@ -95,7 +100,8 @@ func (r *request) parseQuery() (err error) {
 func (r *request) authorize() (err error) {
 	if r.target.Action == query.ActionAnnounce {
 		query.ResolveAnnounce(r.target.Query, &r.announce, r.server.knows)
-		return r.server.directory.Authorize(&r.announce, r.target.Passkey)
+		r.conditions, err = r.server.directory.Authorize(&r.announce, r.target.Passkey)
+		return err
 	}
 	query.ResolveScrape(r.target.Query, r.hashes, r.server.knows)
 	r.announce = model.Announce{InfoHash: r.hashes[0]} // what a scrape is shed by
@@ -138,8 +144,16 @@ func (r *request) proceed() {
 		r.tryAgain(outcomeShed)
 		return
 	}
+	if r.conditions.DownloadSlots != directory.Unlimited {
+		go r.submitWithinSlots(group)
+		return
+	}
+	r.submit(group, r.onReply)
+}
+
+func (r *request) submit(group machine.Group, done func([]byte, error)) {
 	r.command = torrent.AppendAnnounce(r.command[:0], &r.announce)
-	s.cluster.Submit(group, r.command, r.onReply)
+	r.server.cluster.Submit(group, r.command, done)
 }
 
 func (r *request) acknowledge(answer []byte, err error) {
@@ -156,6 +170,12 @@ func (r *request) acknowledge(answer []byte, err error) {
 		return
 	}
 	r.exchange.Body = reply.Announce(r.exchange.Body, &r.result, r.compact)
+	if model.IsServicePort(r.announce.Addr.Port()) {
+		r.exchange.Body = reply.AddWarning(r.exchange.Body, "nobody is told of a port below 1024, other than 80 and 443")
+	}
+	if r.conditions.EndsToken {
+		r.endToken()
+	}
 	r.result = model.AnnounceReply{} // it points into the cluster's buffer
 	wait := time.Since(r.exchange.Arrived)
 	r.server.gate.Observe(wait)

@@ -72,6 +72,8 @@ type Torrent struct {
 	Freeleech   bool
 	// SiteID is the site's own number for the torrent, or zero.
 	SiteID int64
+	// Snatches is how many completed downloads the previous tracker counted.
+	Snatches int64
 	// V2Hash is a hybrid torrent's second hash, cut to the 20 bytes that clients announce, or zero.
 	V2Hash model.InfoHash
 	Rules  directory.TorrentRules

@@ -44,6 +44,7 @@ func (p *parser) parse(text []byte, line *Line) error {
 	case TypeTorrent:
 		line.Type, line.Name = TypeTorrent, string(p.textOrEmpty("name"))
 		p.torrent(&line.Torrent)
+		line.Torrent.Snatches = p.amountOrZero("snatches")
 	case TypeWitnessJoin:
 		line.Type, line.Witness = TypeWitnessJoin, p.witness()
 		line.Witness.Join = p.join()

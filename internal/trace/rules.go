@@ -9,7 +9,11 @@ import (
 // A site's rules on member and torrent lines. A rule that a line leaves out stays as it is.
 
 func (f *fields) memberRules() directory.MemberRules {
-	return directory.MemberRules{MultiplierChange: f.multipliers(), CanLeech: f.flagOrNil("can_leech"), Disabled: f.flagOrNil("disabled")}
+	rules := directory.MemberRules{MultiplierChange: f.multipliers(), CanLeech: f.flagOrNil("can_leech"), Disabled: f.flagOrNil("disabled")}
+	if rules.HideAddress = f.flagOrNil("hide_address"); f.has("download_slots") {
+		rules.DownloadSlots = new(int32(f.integer("download_slots", directory.Unlimited, directory.DownloadSlotsMax)))
+	}
+	return rules
 }
 
 func (f *fields) torrentRules() directory.TorrentRules {
@@ -17,9 +21,18 @@ func (f *fields) torrentRules() directory.TorrentRules {
 		f.fail("deleted", "may only be false, which registers a deleted torrent again; leave the lines of deleted torrents out")
 	}
 	return directory.TorrentRules{
-		MultiplierChange: f.multipliers(), Neutral: f.flagOrNil("neutral"),
+		MultiplierChange: f.multipliers(), Neutral: f.flagOrNil("neutral"), Status: f.statusOrNil(),
 		EndFreeleech: f.has("freeleech") && !f.flag("freeleech"), Revive: f.has("deleted"),
 	}
+}
+
+func (f *fields) statusOrNil() *directory.Status {
+	if !f.has("status") {
+		return nil
+	}
+	status := new(directory.Status)
+	f.parsed("status", status.UnmarshalText)
+	return status
 }
 
 func (f *fields) multipliers() directory.MultiplierChange {
@@ -44,11 +57,18 @@ func (o *object) memberRules(r *directory.MemberRules) {
 	o.multipliers(r.MultiplierChange)
 	o.flagIfGiven("can_leech", r.CanLeech)
 	o.flagIfGiven("disabled", r.Disabled)
+	o.flagIfGiven("hide_address", r.HideAddress)
+	if r.DownloadSlots != nil {
+		o.integer("download_slots", int64(*r.DownloadSlots))
+	}
 }
 
 func (o *object) torrentRules(r *directory.TorrentRules) {
 	o.multipliers(r.MultiplierChange)
 	o.flagIfGiven("neutral", r.Neutral)
+	if r.Status != nil {
+		o.text("status", *r.Status)
+	}
 	if r.EndFreeleech {
 		o.flagIfGiven("freeleech", new(false))
 	}

@@ -33,6 +33,7 @@ func Append(dst []byte, line *Line) []byte {
 		o.flag("freeleech", line.Torrent.Freeleech)
 		o.torrentRules(&line.Torrent.Rules)
 		o.nonZero("site_id", line.Torrent.SiteID)
+		o.nonZero("snatches", line.Torrent.Snatches)
 		if line.Torrent.V2Hash != (model.InfoHash{}) {
 			o.text("info_hash_v2", line.Torrent.V2Hash)
 		}

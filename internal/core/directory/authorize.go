@@ -21,25 +21,42 @@ var (
 	ErrDisabled       = errors.New("this account is disabled")
 	ErrMayNotLeech    = errors.New("this account may seed but not download")
 	ErrClient         = errors.New("this client is not on the allow list")
+	ErrDeniedClient   = errors.New("this client is on the deny list")
+	// ErrNotApproved is followed by the torrent's status.
+	ErrNotApproved = errors.New("the site's moderators have not approved this torrent")
 	// ErrHybrid answers the second announce that a client makes for a hybrid torrent.
 	// It carries the same counters as the first, so it must not be counted.
 	ErrHybrid = errors.New("this hybrid torrent is tracked by its v1 hash; all is well")
 )
 
+// Conditions is what the announce port has left to do for an authorized announce.
+type Conditions struct {
+	// DownloadSlots limits the torrents that the member leeches, if the announce is a leecher's.
+	// Otherwise it is Unlimited.
+	DownloadSlots int32
+	// EndsToken asks for EndTokenAtSnatch once the announce is acknowledged. Each of the peer's
+	// announces asks until that is done, so the command may be lost.
+	EndsToken bool
+}
+
 // Authorize fills in an announce's Member and Terms, or says why it is refused. A
 // refused one that is marked CountOnly must go to its shard before the client is told.
-func (d *Directory) Authorize(a *model.Announce, passkey model.Passkey) error {
+func (d *Directory) Authorize(a *model.Announce, passkey model.Passkey) (Conditions, error) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	a.CountOnly, a.OldPasskey = false, false
-	err := d.authorize(a, passkey)
+	conditions := Conditions{DownloadSlots: Unlimited}
+	if !d.policy.Has(model.Level2) {
+		a.UserAgent = model.UserAgent{} // a node of level 1 could not decode it
+	}
+	err := d.authorize(&conditions, a, passkey)
 	if err != nil && !errors.Is(err, ErrMovingIn) {
 		d.countOnly(a, passkey)
 	}
-	return err
+	return conditions, err
 }
 
-func (d *Directory) authorize(a *model.Announce, passkey model.Passkey) error {
+func (d *Directory) authorize(conditions *Conditions, a *model.Announce, passkey model.Passkey) error {
 	member, err := d.memberOf(passkey)
 	if err != nil {
 		return err
@@ -50,14 +67,20 @@ func (d *Directory) authorize(a *model.Announce, passkey model.Passkey) error {
 	}
 	// A last announce is let through, since it carries bytes that nothing else will.
 	if a.Event != model.EventStopped {
-		if !d.settings.allowsClient(&a.PeerID) {
+		leeches := a.Left > 0 && a.Event != model.EventPaused
+		switch {
+		case len(d.settings.Clients) > 0 && !hasPrefix(&a.PeerID, d.settings.Clients):
 			return ErrClient
-		}
-		if !member.CanLeech && a.Left > 0 && a.Event != model.EventPaused {
+		case hasPrefix(&a.PeerID, d.settings.DeniedClients):
+			return ErrDeniedClient
+		case leeches && !member.CanLeech:
 			return ErrMayNotLeech
+		case leeches:
+			conditions.DownloadSlots = member.DownloadSlots
 		}
 	}
 	a.Member, a.Terms = member.ID, d.terms(member, torrent)
+	conditions.EndsToken = a.Left == 0 && a.Downloaded > 0 && a.Terms.DownPercent == 0 && d.freeleechTokens[tokenKey{member.ID, a.InfoHash}].endsAtSnatch
 	return nil
 }
 
@@ -123,6 +146,8 @@ func (s *state) servedTorrent(hash model.InfoHash) (*Torrent, error) {
 		return nil, ErrMovingIn
 	case !known:
 		return nil, ErrUnregistered
+	case !s.torrents[row].Deleted && s.torrents[row].Status != Approved:
+		return nil, fmt.Errorf("%w: it is %s", ErrNotApproved, s.torrents[row].Status)
 	case !s.torrents[row].Deleted:
 		return &s.torrents[row], nil
 	case s.deletionReasons[hash] == "":
@@ -136,9 +161,15 @@ func (s *state) terms(member *Member, torrent *Torrent) model.Terms {
 	if torrent.Neutral {
 		return terms
 	}
-	terms.UpPercent = product(s.settings.UpPercent, member.UpPercent, torrent.UpPercent)
-	if _, token := s.freeleechTokens[tokenKey{member.ID, torrent.InfoHash}]; !token && !torrent.Freeleech {
-		terms.DownPercent = product(s.settings.DownPercent, member.DownPercent, torrent.DownPercent)
+	if site := &s.settings; site.BestMultiplier {
+		terms.UpPercent = max(site.UpPercent, member.UpPercent, torrent.UpPercent)
+		terms.DownPercent = min(site.DownPercent, member.DownPercent, torrent.DownPercent)
+	} else {
+		terms.UpPercent = product(site.UpPercent, member.UpPercent, torrent.UpPercent)
+		terms.DownPercent = product(site.DownPercent, member.DownPercent, torrent.DownPercent)
+	}
+	if _, token := s.freeleechTokens[tokenKey{member.ID, torrent.InfoHash}]; token || torrent.Freeleech {
+		terms.DownPercent = 0
 	}
 	return terms
 }
@@ -148,11 +179,11 @@ func product(a, b, c uint16) uint16 {
 	return uint16(min(uint64(a)*uint64(b)*uint64(c)/(plainPercent*plainPercent), math.MaxUint16))
 }
 
-func (s *Settings) allowsClient(peer *model.PeerID) bool {
-	for _, prefix := range s.Clients {
+func hasPrefix(peer *model.PeerID, prefixes []string) bool {
+	for _, prefix := range prefixes {
 		if strings.HasPrefix(string(peer[:]), prefix) {
 			return true
 		}
 	}
-	return len(s.Clients) == 0
+	return false
 }

@@ -30,7 +30,7 @@ func checkShape(size, pieceLength int64) error {
 	return cmp.Or(checkRange("size", &size, 0, math.MaxInt64), checkRange("piece_length", &pieceLength, 0, math.MaxInt64))
 }
 
-func checkRange[T uint16 | int64](field string, value *T, least, most T) error {
+func checkRange[T uint16 | int32 | int64](field string, value *T, least, most T) error {
 	if value != nil && (*value < least || *value > most) {
 		return machine.Refuse(machine.Invalid, "%s: must be from %d to %d", field, least, most)
 	}

@@ -43,7 +43,7 @@ type state struct {
 	memberNames, torrentNames nameTable                         // by row
 	hybrids                   map[model.InfoHash]model.InfoHash // the v1 hash, by the v2 hash
 	files                     uint64                            // how many info dictionaries were ever stored
-	freeleechTokens           map[tokenKey]int64
+	freeleechTokens           map[tokenKey]tokenTerms
 
 	credentials map[SecretHash]Credential
 	signOuts    map[string]uint64 // by account
@@ -63,7 +63,7 @@ func New(policy model.Policy, archive machine.Archive) *Directory {
 	d.settings = defaultSettings()
 	d.deletionReasons = map[model.InfoHash]string{}
 	d.hybrids = map[model.InfoHash]model.InfoHash{}
-	d.freeleechTokens = map[tokenKey]int64{}
+	d.freeleechTokens = map[tokenKey]tokenTerms{}
 	d.credentials = map[SecretHash]Credential{}
 	d.signOuts = map[string]uint64{}
 	d.index()
@@ -74,6 +74,7 @@ var operations = machine.NewTable[*Directory](
 	importRows, ChangeMember.op, EraseMember.op, ChangeTorrent.op, DeleteTorrent.op, PutFile.op,
 	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, PutCredential.op, DeleteCredential.op, AddMachine.op,
 	RevokeMachine.op, FlagMachine.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, SetNames, Heartbeat, Expire,
+	SetFreeleechTokens.op, EndTokenAtSnatch,
 	SetPrivacy, getFilePart, RecordRefusal,
 	RenewLease, RotateToken.op, RetireMachine.op, CopyStanding.op,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
@@ -133,7 +134,7 @@ func (s *state) Code(c *codec.Coder) {
 	codec.MapFunc(c, &s.deletionReasons, model.InfoHash.Compare, codeValue[model.InfoHash], codec.String[string])
 	codec.MapFunc(c, &s.hybrids, model.InfoHash.Compare, codeValue[model.InfoHash], codeValue[model.InfoHash])
 	codec.Uint(c, &s.files)
-	codec.MapFunc(c, &s.freeleechTokens, tokenKey.compare, codeValue[tokenKey], codec.Int[int64])
+	codec.MapFunc(c, &s.freeleechTokens, tokenKey.compare, codeValue[tokenKey], codeValue[tokenTerms])
 	codec.MapFunc(c, &s.credentials, SecretHash.compare, codeValue[SecretHash], codeValue[Credential])
 	codec.Map(c, &s.signOuts, codec.String[string], codec.Uint[uint64])
 	codec.Slice(c, &s.machines)

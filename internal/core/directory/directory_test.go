@@ -62,7 +62,7 @@ func (f *fixture) announce(key int, edit func(*model.Announce)) (model.Terms, er
 	if edit != nil {
 		edit(&a)
 	}
-	err := f.Authorize(&a, passkey(key))
+	_, err := f.Authorize(&a, passkey(key))
 	return a.Terms, err
 }
 
@@ -183,7 +183,7 @@ func TestPolicyCoversTheMembersInFewRevisions(t *testing.T) {
 	}
 	a := model.Announce{InfoHash: d.register(machine.Stamp{}, hash).InfoHash}
 	key := passkey(7)
-	if allocations := testing.AllocsPerRun(10, func() { _ = d.Authorize(&a, key) }); allocations > 0 || a.Member != 7 {
+	if allocations := testing.AllocsPerRun(10, func() { _, _ = d.Authorize(&a, key) }); allocations > 0 || a.Member != 7 {
 		t.Errorf("Authorize found member %d with %v allocations", a.Member, allocations)
 	}
 }

@@ -24,46 +24,108 @@ func (k tokenKey) compare(other tokenKey) int {
 	return cmp.Or(cmp.Compare(k.member, other.member), k.hash.Compare(other.hash))
 }
 
+type tokenTerms struct {
+	expiresAtMs  int64
+	endsAtSnatch bool
+}
+
+func (t *tokenTerms) Code(c *codec.Coder) {
+	if codec.Int(c, &t.expiresAtMs); c.AtLevel(2) {
+		codec.Bool(c, &t.endsAtSnatch)
+	}
+}
+
 // FreeleechToken makes one torrent free for one member.
 type FreeleechToken struct {
-	Member      model.MemberID
-	InfoHash    model.InfoHash
-	ExpiresAtMs int64 // zero for never
-	Remove      bool
+	Member       model.MemberID `json:"member"`
+	InfoHash     model.InfoHash `json:"info_hash"`
+	ExpiresAtMs  int64          `json:"expires_at" help:"When the token ends, or 0 for never."`
+	EndsAtSnatch bool           `json:"ends_at_snatch" help:"Whether the token ends when the download is complete."`
+	Remove       bool           `json:"remove,omitempty" help:"In a change, ends the token."`
 }
+
+func (t *FreeleechToken) key() tokenKey { return tokenKey{t.Member, t.InfoHash} }
 
 // Code implements codec.Value.
 func (t *FreeleechToken) Code(c *codec.Coder) {
 	t.Member.Code(c)
 	t.InfoHash.Code(c)
 	codec.Int(c, &t.ExpiresAtMs)
-	codec.Bool(c, &t.Remove)
+	codec.Flags(c, &t.Remove, &t.EndsAtSnatch)
 }
 
 // SetFreeleechToken grants or removes a token.
-var SetFreeleechToken = action(7, func(d *Directory, at machine.Stamp, t *FreeleechToken) error {
-	_, noMember := d.member(t.Member)
-	_, noTorrent := d.torrent(t.InfoHash)
-	if err := cmp.Or(noMember, noTorrent); err != nil {
-		return err
-	}
-	key := tokenKey{t.Member, t.InfoHash}
-	switch {
-	case t.Remove:
-		delete(d.freeleechTokens, key)
-	case t.ExpiresAtMs != 0 && t.ExpiresAtMs <= at.AtMs:
-		return machine.Refuse(machine.Invalid, "expires_at: is in the past (times are Unix milliseconds)")
-	default:
-		d.freeleechTokens[key] = t.ExpiresAtMs
+var SetFreeleechToken = action(7, func(d *Directory, at machine.Stamp, t *FreeleechToken) error { return d.setToken(t, at.AtMs) })
+
+// FreeleechTokens is a list of tokens.
+type FreeleechTokens = codec.List[FreeleechToken, *FreeleechToken]
+
+// SetFreeleechTokens is SetFreeleechToken for many, from feature level 2. It passes over those that would be refused.
+var SetFreeleechTokens = action(140, func(d *Directory, at machine.Stamp, tokens *FreeleechTokens) error {
+	for i := range *tokens {
+		_ = d.setToken(&(*tokens)[i], at.AtMs) // the caller has counted them with CheckToken
 	}
 	return nil
 })
 
-// Expire drops the freeleech tokens, audit orders and old passkeys whose time is up. It has
-// to be a command, because Authorize has no clock.
+// CheckToken says why the local copy would refuse a token.
+func (d *Directory) CheckToken(t *FreeleechToken, nowMs int64) error {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.checkToken(t, nowMs)
+}
+
+func (s *state) checkToken(t *FreeleechToken, nowMs int64) error {
+	_, noMember := s.member(t.Member)
+	_, noTorrent := s.torrent(t.InfoHash)
+	if err := cmp.Or(noMember, noTorrent); err != nil {
+		return err
+	}
+	if !t.Remove && expired(t.ExpiresAtMs, nowMs) {
+		return machine.Refuse(machine.Invalid, "expires_at: is in the past (times are Unix milliseconds)")
+	}
+	return nil
+}
+
+func (s *state) setToken(t *FreeleechToken, nowMs int64) error {
+	if err := s.checkToken(t, nowMs); err != nil {
+		return err
+	}
+	if t.Remove {
+		delete(s.freeleechTokens, t.key())
+	} else {
+		s.freeleechTokens[t.key()] = tokenTerms{t.ExpiresAtMs, t.EndsAtSnatch}
+	}
+	return nil
+}
+
+// EndTokenAtSnatch removes a token if it is one that ends at the snatch. See Conditions.EndsToken.
+var EndTokenAtSnatch = machine.Command(141, func(d *Directory, _ machine.Stamp, t *FreeleechToken) (codec.Empty, error) {
+	if d.freeleechTokens[t.key()].endsAtSnatch {
+		delete(d.freeleechTokens, t.key())
+	}
+	return codec.Empty{}, nil
+}).Since(model.Level2)
+
+// TokensAfter returns the local copy's first tokens after a given one, by member and then torrent.
+func (d *Directory) TokensAfter(after *FreeleechToken, limit int) (tokens []FreeleechToken) {
+	d.mu.RLock()
+	for key, terms := range d.freeleechTokens {
+		if key.compare(after.key()) > 0 {
+			tokens = append(tokens, FreeleechToken{Member: key.member, InfoHash: key.hash, ExpiresAtMs: terms.expiresAtMs, EndsAtSnatch: terms.endsAtSnatch})
+		}
+	}
+	d.mu.RUnlock()
+	slices.SortFunc(tokens, func(a, b FreeleechToken) int { return a.key().compare(b.key()) })
+	return tokens[:min(len(tokens), limit)]
+}
+
+// Expire drops the freeleech tokens, audit orders and old passkeys whose time is up, and ends the
+// wait for a shorter interval. It has to be a command, because Authorize has no clock.
 var Expire = machine.Command(17, func(d *Directory, at machine.Stamp, _ *codec.Empty) (codec.Empty, error) {
-	maps.DeleteFunc(d.freeleechTokens, func(_ tokenKey, expiresAtMs int64) bool { return expired(expiresAtMs, at.AtMs) })
+	maps.DeleteFunc(d.freeleechTokens, func(_ tokenKey, t tokenTerms) bool { return expired(t.expiresAtMs, at.AtMs) })
 	d.orders = slices.DeleteFunc(d.orders, func(o Order) bool { return expired(o.ToMs, at.AtMs) })
+	d.finishShortening(at.AtMs)
 	d.access.expire(at.AtMs - d.policy.HorizonMs())
 	return codec.Empty{}, nil
 })
@@ -72,8 +134,11 @@ var Expire = machine.Command(17, func(d *Directory, at machine.Stamp, _ *codec.E
 func (d *Directory) HasExpired(nowMs int64) bool {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	for _, expiresAtMs := range d.freeleechTokens {
-		if expired(expiresAtMs, nowMs) {
+	if expired(d.settings.intervalFallsAtMs, nowMs) {
+		return true
+	}
+	for _, token := range d.freeleechTokens {
+		if expired(token.expiresAtMs, nowMs) {
 			return true
 		}
 	}

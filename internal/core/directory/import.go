@@ -25,6 +25,7 @@ type MemberRow struct {
 type MemberRules struct {
 	MultiplierChange
 	CanLeech, Disabled *bool
+	LimitsChange
 }
 
 // Code implements codec.Value.
@@ -32,6 +33,7 @@ func (r *MemberRules) Code(c *codec.Coder) {
 	r.MultiplierChange.Code(c)
 	codeChange(c, &r.CanLeech, codec.Bool)
 	codeChange(c, &r.Disabled, codec.Bool)
+	r.LimitsChange.Code(c)
 }
 
 // Code implements codec.Value.
@@ -57,6 +59,7 @@ type TorrentRow struct {
 type TorrentRules struct {
 	MultiplierChange
 	Neutral      *bool
+	Status       *Status
 	EndFreeleech bool
 	// Revive registers a deleted torrent again. Without it the row of one is passed over.
 	Revive bool
@@ -66,6 +69,7 @@ type TorrentRules struct {
 func (r *TorrentRules) Code(c *codec.Coder) {
 	r.MultiplierChange.Code(c)
 	codeChange(c, &r.Neutral, codec.Bool)
+	codeChange(c, &r.Status, codec.Uint[Status])
 	codec.Flags(c, &r.EndFreeleech, &r.Revive)
 }
 
@@ -167,7 +171,7 @@ var checkRows = machine.Query(8, func(d *Directory, rows *Rows) (codec.Empty, er
 
 func (s *state) check(rows *Rows) error {
 	for _, row := range rows.Members {
-		if err := cmp.Or(s.checkPasskey(row.ID, row.Passkey), row.Rules.check()); err != nil {
+		if err := cmp.Or(s.checkPasskey(row.ID, row.Passkey), row.Rules.check(), row.Rules.checkLimits()); err != nil {
 			return machine.Refuse(machine.Invalid, "line %d: %v", row.Line, err)
 		}
 	}
@@ -225,6 +229,7 @@ func (s *state) importMember(at machine.Stamp, row *MemberRow) {
 	if s.policy.Has(model.Level2) {
 		member, _ := s.member(row.ID) // it was just added
 		row.Rules.applyTo(&member.Multipliers)
+		row.Rules.applyLimits(&member.Limits)
 		change(&member.CanLeech, row.Rules.CanLeech)
 		change(&member.Disabled, row.Rules.Disabled)
 	}
@@ -243,6 +248,7 @@ func (s *state) importTorrent(at machine.Stamp, row *TorrentRow) {
 	torrent.Freeleech = row.Freeleech || torrent.Freeleech && !rules.EndFreeleech
 	rules.applyTo(&torrent.Multipliers)
 	change(&torrent.Neutral, rules.Neutral)
+	change(&torrent.Status, rules.Status)
 	if !torrent.HasPieces() {
 		torrent.Size, torrent.PieceLength = row.Size, row.PieceLength
 	}

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"math/bits"
@@ -19,6 +20,7 @@ type Member struct {
 	Disabled bool `json:"disabled"` // by the site
 	Banned   bool `json:"banned"`   // by staff
 	Erased   bool `json:"erased"`
+	Limits
 }
 
 // Code implements codec.Value.
@@ -29,7 +31,7 @@ func (m *Member) Code(c *codec.Coder) {
 	codec.Bool(c, &m.CanLeech)
 	codec.Bool(c, &m.Disabled)
 	codec.Bool(c, &m.Banned)
-	codec.Bool(c, &m.Erased)
+	m.codeWithFlag(c, &m.Erased)
 }
 
 // Member returns an account from the local copy.
@@ -68,6 +70,7 @@ type MemberChange struct {
 	CanLeech *bool
 	Disabled *bool
 	Banned   *bool
+	LimitsChange
 }
 
 // Code implements codec.Value.
@@ -78,12 +81,15 @@ func (m *MemberChange) Code(c *codec.Coder) {
 	codeChange(c, &m.CanLeech, codec.Bool)
 	codeChange(c, &m.Disabled, codec.Bool)
 	codeChange(c, &m.Banned, codec.Bool)
+	if codec.Tail(c, m.LimitsChange != LimitsChange{}) {
+		m.LimitsChange.Code(c)
+	}
 }
 
 // ChangeMember adds or changes an account.
 var ChangeMember = action(2, func(d *Directory, at machine.Stamp, r *MemberChange) error {
 	defer d.watchAccess(r.ID, at.AtMs)()
-	if err := r.check(); err != nil {
+	if err := cmp.Or(r.check(), r.checkLimits()); err != nil {
 		return err
 	}
 	if r.Passkey != nil {
@@ -97,6 +103,7 @@ var ChangeMember = action(2, func(d *Directory, at machine.Stamp, r *MemberChang
 		return err
 	}
 	r.applyTo(&member.Multipliers)
+	r.applyLimits(&member.Limits)
 	change(&member.CanLeech, r.CanLeech)
 	change(&member.Disabled, r.Disabled)
 	if r.Banned != nil {
@@ -118,7 +125,7 @@ var EraseMember = action(3, func(d *Directory, _ machine.Stamp, id *model.Member
 	d.access.erase(*id)
 	d.memberNames.set(row, "")
 	d.memberNames.compact()
-	maps.DeleteFunc(d.freeleechTokens, func(key tokenKey, _ int64) bool { return key.member == *id })
+	maps.DeleteFunc(d.freeleechTokens, func(key tokenKey, _ tokenTerms) bool { return key.member == *id })
 	return nil
 })
 
@@ -142,7 +149,7 @@ func (s *state) setPasskey(id model.MemberID, passkey model.Passkey) {
 		s.byPasskey.remove(hashOf(s.members[row].Passkey[:]), row)
 	} else {
 		row = uint32(len(s.members))
-		s.members = append(s.members, Member{ID: id, Multipliers: plain(), CanLeech: true})
+		s.members = append(s.members, Member{ID: id, Multipliers: plain(), CanLeech: true, Limits: Limits{DownloadSlots: Unlimited}})
 		s.byID.add(hashOfID(id), row)
 		s.countMembers()
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// ClientsMax limits the client allow list, which every announce walks.
+	// ClientsMax limits each list of clients, which every announce walks.
 	ClientsMax = 1000
 
 	peersPerMemberMax       = 10_000
@@ -26,6 +26,12 @@ type Settings struct {
 	Multipliers
 	// Clients lists the allowed peer id prefixes. An empty list allows all.
 	Clients []string `json:"clients"`
+	// DeniedClients lists the prefixes that are refused, even if they are allowed.
+	DeniedClients []string `json:"denied_clients"`
+	// BestMultiplier has the largest upload and the smallest download percentage win, where they would be multiplied.
+	BestMultiplier bool `json:"-"`
+	// intervalFallsAtMs is when model.Policy.ShorterIntervalMs takes the place of the interval, or zero.
+	intervalFallsAtMs int64
 	// SpikeConvictions is how many convictions in a day pause further ones.
 	SpikeConvictions int64 `json:"spike_convictions"`
 	// ResumedAtMs is when convictions were last resumed. Staff have seen the
@@ -44,6 +50,11 @@ func (s *Settings) Code(c *codec.Coder) {
 	codeStrings(c, &s.Clients)
 	codec.Int(c, &s.SpikeConvictions)
 	codec.Int(c, &s.ResumedAtMs)
+	if c.AtLevel(2) {
+		codeStrings(c, &s.DeniedClients)
+		codec.Bool(c, &s.BestMultiplier)
+		codec.Int(c, &s.intervalFallsAtMs)
+	}
 }
 
 func codeStrings(c *codec.Coder, v *[]string) { codec.SliceOf(c, v, codec.String[string]) }
@@ -74,6 +85,15 @@ type RulesChange struct {
 	MultiplierChange
 	Clients          *[]string
 	SpikeConvictions *int64
+	Level2Rules
+}
+
+// Level2Rules is the part of a RulesChange that needs feature level 2.
+type Level2Rules struct {
+	DeniedClients  *[]string
+	BestMultiplier *bool
+	IntervalMs     *int64
+	TransferFeed   *bool
 }
 
 // Code implements codec.Value.
@@ -88,6 +108,27 @@ func (r *RulesChange) Code(c *codec.Coder) {
 	r.MultiplierChange.Code(c)
 	codeChange(c, &r.Clients, codeStrings)
 	codeChange(c, &r.SpikeConvictions, codec.Int[int64])
+	if codec.Tail(c, r.Level2Rules != Level2Rules{}) {
+		codeChange(c, &r.DeniedClients, codeStrings)
+		codeChange(c, &r.BestMultiplier, codec.Bool)
+		codeChange(c, &r.IntervalMs, codec.Int[int64])
+		codeChange(c, &r.TransferFeed, codec.Bool)
+	}
+}
+
+func checkPrefixes(field string, prefixes *[]string) error {
+	if prefixes == nil {
+		return nil
+	}
+	if len(*prefixes) > ClientsMax {
+		return machine.Refuse(machine.Invalid, "%s: has more than %d prefixes", field, ClientsMax)
+	}
+	for _, prefix := range *prefixes {
+		if prefix == "" || len(prefix) > len(model.PeerID{}) {
+			return machine.Refuse(machine.Invalid, "%s: each prefix must have 1 to 20 bytes", field)
+		}
+	}
+	return nil
 }
 
 func (r *RulesChange) check(policy *model.Policy) error {
@@ -95,15 +136,8 @@ func (r *RulesChange) check(policy *model.Policy) error {
 	if r.Enforcement != nil && !slices.Contains(stages, *r.Enforcement) {
 		return machine.Refuse(machine.Invalid, "enforcement: must be observe, hold or convict")
 	}
-	if r.Clients != nil {
-		if len(*r.Clients) > ClientsMax {
-			return machine.Refuse(machine.Invalid, "clients: has more than %d prefixes", ClientsMax)
-		}
-		for _, prefix := range *r.Clients {
-			if prefix == "" || len(prefix) > len(model.PeerID{}) {
-				return machine.Refuse(machine.Invalid, "clients: each prefix must have 1 to 20 bytes")
-			}
-		}
+	if err := cmp.Or(checkPrefixes("clients", r.Clients), checkPrefixes("denied_clients", r.DeniedClients)); err != nil {
+		return err
 	}
 	// Anything shorter than a window is surely seconds or days mistaken for milliseconds.
 	if r.HeldExpiryMs != nil && *r.HeldExpiryMs != 0 {
@@ -113,6 +147,7 @@ func (r *RulesChange) check(policy *model.Policy) error {
 	}
 	return cmp.Or(
 		r.MultiplierChange.check(),
+		checkRange("announce_interval_ms", r.IntervalMs, 1000, model.DayMs),
 		checkRange("peers_per_member", r.PeersPerMember, 1, peersPerMemberMax),
 		checkRange("inputs_kept_ms", r.InputsKeptMs, policy.WindowMs, periodMsMax),
 		checkRange("spike_convictions", r.SpikeConvictions, 1, math.MaxInt32),
@@ -131,6 +166,10 @@ var ChangeRules = action(8, func(d *Directory, at machine.Stamp, r *RulesChange)
 	change(&d.policy.PeersPerMember, r.PeersPerMember)
 	change(&d.policy.HeldExpiryMs, r.HeldExpiryMs)
 	change(&d.policy.InputsKeptMs, r.InputsKeptMs)
+	change(&d.policy.TransferFeed, r.TransferFeed)
+	if r.IntervalMs != nil {
+		d.setInterval(*r.IntervalMs, at.AtMs)
+	}
 	if !slices.Equal(codec.Encode(&before), codec.Encode(&d.policy)) {
 		d.policy.Revision++
 	}
@@ -140,6 +179,8 @@ var ChangeRules = action(8, func(d *Directory, at machine.Stamp, r *RulesChange)
 	change(&d.settings.MovingIn, r.MovingIn)
 	r.applyTo(&d.settings.Multipliers)
 	change(&d.settings.Clients, r.Clients)
+	change(&d.settings.DeniedClients, r.DeniedClients)
+	change(&d.settings.BestMultiplier, r.BestMultiplier)
 	change(&d.settings.SpikeConvictions, r.SpikeConvictions)
 	return nil
 })

@@ -19,9 +19,10 @@ type Torrent struct {
 	AddedAtMs   int64          `json:"added_at"`
 	File        uint64         `json:"-"` // numbers its info dictionary in the archive, or is zero
 	Multipliers
-	Freeleech bool `json:"freeleech"`
-	Neutral   bool `json:"neutral"`
-	Deleted   bool `json:"deleted"`
+	Freeleech bool   `json:"freeleech"`
+	Neutral   bool   `json:"neutral"`
+	Deleted   bool   `json:"deleted"`
+	Status    Status `json:"status" help:"approved, pending, rejected or postponed. Only an approved torrent is served."`
 	// Privacy is what its file says. It is unknown without a file, and below level 2.
 	Privacy Privacy `json:"-"`
 }
@@ -36,7 +37,7 @@ func (t *Torrent) Code(c *codec.Coder) {
 	codec.Uint(c, &t.File)
 	t.Multipliers.Code(c)
 	codec.Bool(c, &t.Freeleech)
-	codec.Bool(c, &t.Neutral)
+	t.Status.codeWithFlag(c, &t.Neutral)
 	codeFlagAndPrivacy(c, &t.Deleted, &t.Privacy)
 }
 
@@ -94,7 +95,7 @@ func (s *state) register(at machine.Stamp, hash model.InfoHash) *Torrent {
 	if s.torrents[row].Deleted && s.policy.Has(model.Level2) {
 		// To the site a second upload is a new torrent, with a new id and none of the old rules.
 		s.torrents[row] = Torrent{InfoHash: hash, AddedAtMs: at.AtMs, Multipliers: plain()}
-		maps.DeleteFunc(s.freeleechTokens, func(key tokenKey, _ int64) bool { return key.hash == hash })
+		maps.DeleteFunc(s.freeleechTokens, func(key tokenKey, _ tokenTerms) bool { return key.hash == hash })
 	}
 	s.torrents[row].Deleted = false
 	delete(s.deletionReasons, hash)
@@ -130,6 +131,7 @@ type TorrentChange struct {
 	MultiplierChange
 	Freeleech *bool
 	Neutral   *bool
+	Status    *Status
 }
 
 // Code implements codec.Value.
@@ -139,6 +141,9 @@ func (t *TorrentChange) Code(c *codec.Coder) {
 	t.MultiplierChange.Code(c)
 	codeChange(c, &t.Freeleech, codec.Bool)
 	codeChange(c, &t.Neutral, codec.Bool)
+	if codec.Tail(c, t.Status != nil) {
+		codeChange(c, &t.Status, codec.Uint[Status])
+	}
 }
 
 // ChangeTorrent changes a registered torrent.
@@ -151,6 +156,7 @@ var ChangeTorrent = action(4, func(d *Directory, _ machine.Stamp, r *TorrentChan
 	change(&torrent.SiteID, r.SiteID)
 	change(&torrent.Freeleech, r.Freeleech)
 	change(&torrent.Neutral, r.Neutral)
+	change(&torrent.Status, r.Status)
 	return nil
 })
 

@@ -84,12 +84,14 @@ func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 		s.custody.row(u.Member).uploadedAtMs = events.atMs
 	}
 	account := s.accounts.get(u.Member)
+	before := account.amounts()
 	account.Claim(u.Uploaded)
 	account.download(u.Downloaded, u.DownPercent)
 	account.Snatches = model.Add(account.Snatches, u.Snatches)
 	account.SeededMs = model.Add(account.SeededMs, u.SeededMs)
 	s.save(events.atMs, &account)
 	s.recordActivity(events.atMs, &account, u)
+	s.noteUsage(events.atMs, &account, before, u)
 	if u.Snatches > 0 || u.SeededMs > 0 {
 		events.activity = append(events.activity, Activity{
 			Member: u.Member, InfoHash: u.InfoHash, Snatched: u.Snatches > 0, SeededMs: u.SeededMs, MemberSeededMs: account.SeededMs,

@@ -49,6 +49,9 @@ func (s *Shard) trimFeed() {
 		through := s.feed.position - EventsKeptMs*positionsPerMs
 		s.archive.DeleteRange(machine.Key(eventsPrefix, s.feed.trimmed), machine.Key(eventsPrefix, through+1))
 		s.feed.trimmed = through
+		if s.policy().Has(model.Level2) {
+			s.archive.DeleteRange(machine.Key(transfersPrefix, 0), machine.Key(transfersPrefix, s.feed.transfersTrimmed()+1))
+		}
 	}
 }
 

@@ -25,7 +25,8 @@ type Shard struct {
 	layout  machine.Layout
 	archive machine.Archive
 	state
-	scratch []byte
+	scratch   []byte
+	transfers transferBlock // of the command that is being applied
 }
 
 type state struct {
@@ -58,11 +59,12 @@ func New(group machine.Group, layout machine.Layout, policy model.Policy, archiv
 var operations = machine.NewTable[*Shard](
 	Deliver, SetPolicy, Decide, SetBalances, housekeep,
 	Priors, GetMember, ListMembers, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,
-	Snatchers, Stretches, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,
+	Snatchers, Stretches, ReadTransfers, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,
 )
 
 // Apply implements machine.Machine.
 func (s *Shard) Apply(at machine.Stamp, command []byte, wantReply bool) []byte {
+	defer s.publishTransfers(at.AtMs)
 	return operations.Apply(s, at, command, wantReply)
 }
 
@@ -168,11 +170,12 @@ func (s *Shard) reopenConvictions(atMs int64) {
 
 // The first bytes of the archive's keys.
 const (
-	historyPrefix  = 'h'
-	eventsPrefix   = 'e'
-	snatchPrefix   = 's'
-	snatcherPrefix = 'n'
-	stretchPrefix  = 't'
+	historyPrefix   = 'h'
+	eventsPrefix    = 'e'
+	snatchPrefix    = 's'
+	snatcherPrefix  = 'n'
+	stretchPrefix   = 't'
+	transfersPrefix = 'x'
 )
 
 func (s *Shard) put(key []byte, value codec.Value) {

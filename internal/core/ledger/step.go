@@ -179,6 +179,7 @@ func (s *Shard) take(account *Account, step *Step) bool {
 		s.verdicts++
 	}
 	s.record(account, step, totalsOf(&before))
+	s.noteStep(account, &before, step)
 
 	convicted := account.Standing == judge.Convicted
 	account.Banned = account.KeepsBan() && (account.Banned || step.Kind == StepBan || step.Kind == StepBanOnJudgment)

@@ -69,6 +69,10 @@ func (t *Terms) Code(c *codec.Coder) {
 	codec.Uint(c, &t.DownPercent)
 }
 
+// IsServicePort reports whether a peer on this port is left out of peer lists. Those are the
+// system ports, but for the two on which members get through firewalls.
+func IsServicePort(port uint16) bool { return port != 0 && port < 1024 && port != 80 && port != 443 }
+
 // NumWantMax bounds the peers in one reply.
 const NumWantMax = 200
 
@@ -92,6 +96,9 @@ type Announce struct {
 	// a passkey that has been replaced.
 	CountOnly, OldPasskey bool
 
+	// UserAgent is sent from feature level 2.
+	UserAgent UserAgent
+
 	// NumWant and WantPeerIDs shape the reply and never the state.
 	NumWant     uint16
 	WantPeerIDs bool
@@ -112,7 +119,10 @@ func (a *Announce) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Seq)
 	a.Terms.Code(c)
 	codec.Uint(c, &a.NumWant)
-	codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey)
+	named := !a.UserAgent.Empty()
+	if codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey, &named); named {
+		a.UserAgent.Code(c)
+	}
 }
 
 // Counts is a swarm's size as a scrape shows it.

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -23,6 +24,9 @@ type Policy struct {
 	Revision   uint64 `json:"revision"`
 	WindowMs   int64  `json:"window_ms"`
 	IntervalMs int64  `json:"interval_ms"`
+	// ShorterIntervalMs, unless zero, is what clients are told while IntervalMs, by which windows
+	// fall due and peers lapse, waits for all of them to have heard it.
+	ShorterIntervalMs int64 `json:"-"`
 	// Members is at least the size of the community, among which the risk of a
 	// wrong conviction is divided.
 	Members           int64       `json:"members"`
@@ -41,6 +45,8 @@ type Policy struct {
 	// seeding time less often. The first release lacks it, so a cluster of that
 	// release turns it on once every node is upgraded. It is never turned off.
 	CompactHistory bool `json:"compact_history"`
+	// TransferFeed has the member shards keep transfers for the feed.
+	TransferFeed bool `json:"transfer_feed"`
 	// Level is the feature level, or zero for Level1. See Has.
 	Level Level `json:"feature_level,omitempty"`
 }
@@ -65,8 +71,12 @@ func (p *Policy) Code(c *codec.Coder) {
 	codec.String(c, &p.Enforcement)
 	codec.Bool(c, &p.ConvictionsPaused)
 	// A policy of Level1 keeps its first encoding, from which a cluster's identity is derived.
-	leveled := p.Has(Level2)
-	codec.Flags(c, &p.AutomaticBans, &p.CompactHistory, &leveled)
+	leveled, shortening := p.Has(Level2), p.ShorterIntervalMs != 0
+	if codec.Flags(c, &p.AutomaticBans, &p.CompactHistory, &leveled, &p.TransferFeed, &shortening); shortening {
+		codec.Int(c, &p.ShorterIntervalMs)
+	} else if c.Decoding() {
+		p.ShorterIntervalMs = 0
+	}
 	codec.Int(c, &p.PeersPerMember)
 	codec.Int(c, &p.HeldExpiryMs)
 	codec.Int(c, &p.InputsKeptMs)
@@ -85,6 +95,9 @@ func (p *Policy) Code(c *codec.Coder) {
 
 // Revokes reports whether a witness machine's evidence is void.
 func (p *Policy) Revokes(machine MachineID) bool { return slices.Contains(p.RevokedMachines, machine) }
+
+// AnnounceIntervalMs is the interval that clients are told, before jitter.
+func (p *Policy) AnnounceIntervalMs() int64 { return cmp.Or(p.ShorterIntervalMs, p.IntervalMs) }
 
 // LongestIntervalMs is the most that jitter makes of the interval.
 func (p *Policy) LongestIntervalMs() int64 { return p.IntervalMs + p.IntervalMs/10 }

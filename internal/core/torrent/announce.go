@@ -59,7 +59,7 @@ func checkAnnounce(a *model.Announce) error {
 // if a is CountOnly.
 func (s *Shard) announce(sw *swarm, a *model.Announce) int32 {
 	s.countAnnounce(sw, a)
-	s.scratch.trial = window.TrialReply{}
+	s.scratch.trial, s.scratch.listDebt = window.TrialReply{}, s.chargeList(sw, a)
 	self := sw.find(a.Member, &a.PeerID)
 	if self == noPeer {
 		return s.meet(sw, a)
@@ -115,6 +115,7 @@ func (s *Shard) admit(sw *swarm, a *model.Announce, latest int32) int32 {
 func (s *Shard) join(sw *swarm, self int32, a *model.Announce, before count.Summary, snatch bool) {
 	nowMs, p := s.clock.NowMs, sw.edit(self)
 	s.noteEndpoint(sw, nil, a)
+	s.noteAnnounce(sw, p, a, true)
 	sw.hear(self, a.Addr, 0, window.ListedMs(&s.policy))
 	s.list(sw, self, a)
 	if a.Left > 0 || before.Left() > 0 {
@@ -145,6 +146,7 @@ func (s *Shard) update(sw *swarm, self int32, a *model.Announce) {
 	// for the counters only if it comes about when one is expected.
 	current := out.Age == count.Newest || out.Age == count.Repeated && sinceMs >= s.policy.IntervalMs/2
 	p.heardAtMs, p.unsettledMs = nowMs, clampMs(int64(p.unsettledMs)+sinceMs)
+	s.noteAnnounce(sw, p, a, a.Event == model.EventStarted && out.Age != count.Stale && (was == roleGone || out.AfterReset))
 	if current {
 		p.unsettledMs = 0
 	}

@@ -8,12 +8,15 @@ func (s *Shard) codeLevel2(c *codec.Coder) {
 	codec.Int(c, &s.assignedAtMs)
 	s.lastUnlisting.Code(c)
 	s.retired.Code(c)
+	s.agents.Code(c)
+	s.tombstones.Code(c)
 }
 
 // codeLevel2 codes the swarm's fields that feature level 1 lacks. A book and its
 // parts ask c.AtLevel themselves.
 func (sw *swarm) codeLevel2(c *codec.Coder) {
 	codec.Optional(c, &sw.storm)
+	codec.Int(c, &sw.changedAtMs)
 }
 
 // raiseToLevel2 converts the state of level 1. The policy is already the new one.

@@ -73,14 +73,20 @@ func (s *Shard) unlist(sw *swarm, i int32) {
 	s.setRole(sw, i, roleGone)
 	p := sw.edit(i)
 	sw.setPartial(p, false)
+	s.noteUnlisted(sw, p)
 	if p.seededMs > 0 {
 		s.outbox.AddUsage(&outbox.Usage{Member: p.member, InfoHash: sw.hash, SeededMs: sw.takeSeededMs(p)})
 	}
 }
 
 func (s *Shard) setRole(sw *swarm, i int32, to role) {
+	if sw.peers[i].role == to {
+		return
+	}
 	s.listedPeers -= sw.listed()
+	s.countLeecher(&sw.peers[i], -1)
 	sw.setRole(i, to)
+	s.countLeecher(&sw.peers[i], +1)
 	s.listedPeers += sw.listed()
 }
 

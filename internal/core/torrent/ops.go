@@ -85,5 +85,6 @@ var table = machine.NewTable[*Shard](
 	Spill, Unspill, ReadGauges,
 	Scrape, Due, machine.LongQuery(sealedCode, (*Shard).sealedEncoded), Errands, machine.Query(recordedCode, (*Shard).recorded),
 	Peers, ReadStats, Survey, FindCandidates, ReadSpend, WitnessMachines,
+	ReadChanges, ReadLeeching, ImportSnatches,
 	Unlist, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadOutlooks,
 )

@@ -36,6 +36,7 @@ type peer struct {
 	seededMs    uint32 // not yet in the outbox
 	claim       window.ClaimID
 	counted     handle // in Shard.counters
+	activity    activity
 	heardAtMs   int64
 }
 

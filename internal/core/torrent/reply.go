@@ -28,6 +28,7 @@ type scratch struct {
 	encoded    []byte
 	// prefetched only keeps the compiler from dropping reads.
 	prefetched uint64
+	listDebt   uint16 // of the announce that is being applied
 }
 
 // draws is a SplitMix64 sequence. It is seeded from the log, so a backtest hands
@@ -50,20 +51,26 @@ func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 	random := draws(model.Mix(uint64(s.clock.NowMs)+model.Mix(uint64(a.Member))) ^
 		binary.LittleEndian.Uint64(a.PeerID[12:]) ^ model.Mix(binary.LittleEndian.Uint64(a.InfoHash[:])))
 	if a.Event != model.EventStopped {
-		t.pick(sw, &sw.peers[self], min(int(a.NumWant), model.NumWantMax), &random)
+		want, sample := min(int(a.NumWant), model.NumWantMax), &random
+		if s.rationed(sw, a.Member) {
+			want, sample = min(want, rationedPeers), new(draws(model.Mix(uint64(a.Member)+model.Mix(uint64(s.clock.NowMs/s.policy.IntervalMs)))))
+		}
+		t.pick(sw, &sw.peers[self], want, sample)
+		t.picks = slices.DeleteFunc(t.picks, func(i int32) bool { return i >= 0 && sw.peers[i].member == a.Member })
 		t.nameTrialPort(a.WantPeerIDs)
 		t.spell(sw, s.scopeOf(a), a.WantPeerIDs)
 	}
 
 	// Jitter of a tenth either way keeps a storm from coming back all at once.
-	spreadMs := s.policy.LongestIntervalMs() - s.policy.IntervalMs
-	intervalMs := s.policy.IntervalMs - spreadMs + int64(random.below(int(2*spreadMs+1)))
+	toldMs := s.policy.AnnounceIntervalMs()
+	spreadMs := toldMs / 10
+	intervalMs := toldMs - spreadMs + int64(random.below(int(2*spreadMs+1)))
 	if s.busyInStorm(sw, a.Member) {
 		intervalMs = neighbours.ShortIntervalMs(intervalMs)
 	}
 	t.ids4 = append(t.ids4, t.ids6...)
 	reply := model.AnnounceReply{
-		Counts: sw.counts(), IntervalSec: max(1, min(intervalMs+500, s.policy.LongestIntervalMs())/1000),
+		Counts: sw.counts(), IntervalSec: max(1, min(intervalMs+500, toldMs+spreadMs)/1000),
 		Peers4: t.v4, Peers6: t.v6, PeerIDs: t.ids4,
 	}
 	if sw.encloses(a.Member) {
@@ -154,6 +161,7 @@ func (t *scratch) spell(sw *swarm, asker scope, withIDs bool) {
 		if i >= 0 {
 			e, id = sw.endpointsOf(&sw.peers[i]), &sw.peers[i].id
 			e.narrow(asker)
+			e.dropServicePorts()
 		} else {
 			e.hear(t.witnesses[^i].Addr, 0, 0)
 			id = &t.witnesses[^i].PeerID

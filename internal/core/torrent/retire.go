@@ -108,6 +108,7 @@ func (s *Shard) succeed(sw *swarm, a *model.Announce) int32 {
 			s.unlist(sw, i)
 		}
 		p := sw.edit(i)
+		s.noteForgotten(sw, p)
 		s.retire(sw, p)
 		sw.setEndpoints(p, endpoints{})
 		p.id, p.flags, p.heardAtMs, p.unsettledMs = a.PeerID, p.flags&flagWide, s.clock.NowMs, 0

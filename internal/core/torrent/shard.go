@@ -38,6 +38,8 @@ type Shard struct {
 	hosts         []hostConduct // in order of id
 	assignedAtMs  int64         // when it last took an assignment
 	retired       cold.Log
+	agents        agentTable
+	tombstones    tombstones
 	lastUnlisting model.UnlistingNumber
 	// sweepQueue holds every swarm, the longest unswept first.
 	sweepQueue []*swarm
@@ -49,7 +51,8 @@ type Shard struct {
 	open, frozen schedule // swarms whose oldest window is unsealed, and sealed
 	watched      []*swarm // those with an open stay or audit
 	trials       []listedTrial
-	spares       map[model.MemberID]int // towards SpareRecordsMax
+	spares       map[model.MemberID]int   // towards SpareRecordsMax
+	leechers     map[model.MemberID]int32 // the listed ones
 	listedPeers  int64
 	scratch      scratch
 	plainLists   bool // see AssumePlainLists
@@ -61,6 +64,7 @@ func New(group machine.Group, layout machine.Layout, policy model.Policy, archiv
 		group: group, layout: layout, archive: archive, policy: policy,
 		outbox: outbox.New(group, layout), history: window.NewHistory(archive), counters: newCounters(&policy),
 		dormant: map[model.InfoHash]totals{}, swarms: map[model.InfoHash]*swarm{}, spares: map[model.MemberID]int{},
+		leechers: map[model.MemberID]int32{},
 	}
 }
 

@@ -19,7 +19,9 @@ func (s *Shard) importPeers(_ machine.Stamp, peers *Announces) (codec.Empty, err
 		sw := s.swarmOf(a.InfoHash)
 		if sw.find(a.Member, &a.PeerID) == noPeer && !s.isRetired(sw, a) && s.hasRoom(sw, a.Member) {
 			sw.learn(&a.Terms)
-			s.admit(sw, a, noPeer)
+			s.scratch.listDebt = 0
+			self := s.admit(sw, a, noPeer)
+			sw.edit(self).activity.announces = 0
 		}
 	}
 	return codec.Empty{}, nil
@@ -38,7 +40,9 @@ func (s *Shard) deleteTorrent(_ machine.Stamp, hash *model.InfoHash) (codec.Empt
 			s.unlist(sw, int32(i))
 		}
 	}
-	sw.totals = totals{}
+	if sw.totals = (totals{}); s.policy.Has(model.Level2) {
+		sw.changedAtMs = s.clock.NowMs
+	}
 	if sw.book != nil {
 		sw.book.CancelAudits()
 	}
@@ -46,6 +50,7 @@ func (s *Shard) deleteTorrent(_ machine.Stamp, hash *model.InfoHash) (codec.Empt
 }
 
 func (s *Shard) eraseMember(_ machine.Stamp, member *model.MemberID) (codec.Empty, error) {
+	s.tombstones.erase(*member)
 	for _, sw := range s.sweepQueue {
 		newest := sw.newestOf(*member)
 		if newest == noPeer {
@@ -111,12 +116,9 @@ func (s *Shard) peers(request *PeersRequest) (PeersPage, error) {
 			if page.More = len(page.Peers) == limit; page.More {
 				return page, nil
 			}
-			counted := s.counted(p)
-			uploaded, downloaded := counted.Marks()
-			page.Peers = append(page.Peers, Peer{
-				Member: p.member, InfoHash: sw.hash, PeerID: p.id, Addrs: sw.appendAddrs(nil, p),
-				Uploaded: uploaded, Downloaded: downloaded, Left: counted.Left(), LastAtMs: p.heardAtMs,
-			})
+			described := s.describe(sw, p)
+			described.Addrs = sw.appendAddrs(nil, p)
+			page.Peers = append(page.Peers, described)
 		}
 	}
 	return page, nil

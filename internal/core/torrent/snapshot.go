@@ -22,6 +22,9 @@ func (s *Shard) Restore(snapshot []byte) error {
 		s.swarms[sw.hash] = sw
 		s.listedPeers += sw.listed()
 		s.countSpares(sw, +1)
+		for _, i := range sw.lists[roleLeecher] {
+			s.countLeecher(&sw.peers[i], +1)
+		}
 		s.reschedule(sw)
 		s.listTrials(sw)
 		if sw.watched {
@@ -101,5 +104,8 @@ func (p *peer) code(c *codec.Coder, counters *counters) {
 	codec.Uint(c, &p.seededMs)
 	codec.Uint(c, &p.claim)
 	codec.Int(c, &p.heardAtMs)
+	if c.AtLevel(2) {
+		p.activity.code(c)
+	}
 	counters.code(c, p)
 }

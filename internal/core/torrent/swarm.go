@@ -33,9 +33,10 @@ type swarm struct {
 	hash              model.InfoHash
 	size, pieceLength int64
 	totals
-	firstAtMs int64
-	sweptAtMs int64
-	rate      rate
+	firstAtMs   int64
+	sweptAtMs   int64
+	changedAtMs int64 // of its counts, or any of its records
+	rate        rate
 	// leechedAtMs is when a leecher last finished or stopped.
 	leechedAtMs int64
 	// newLeechers and watches count those that ever came, for the witnesses' coverage.

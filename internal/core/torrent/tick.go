@@ -58,6 +58,7 @@ func (s *Shard) sweep(unbounded bool) {
 	listedMs := window.ListedMs(&s.policy)
 	listedSinceMs, horizonMs := s.clock.Ago(listedMs), s.clock.Ago(s.policy.HorizonMs())
 	s.clock.Forget(horizonMs)
+	s.tombstones.trim(s.clock.NowMs - tombstoneKeptMs)
 	if unbounded {
 		s.retired.Expire(horizonMs, math.MaxInt)
 	} else {
@@ -106,8 +107,11 @@ func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
 			old.memory.Expire(old.at(sw.edit(int32(i))), horizonMs)
 		}
 		if p.heardAtMs >= horizonMs && s.idle(sw, p, unmatchedAtMs) {
+			s.noteForgotten(sw, p)
 			s.retire(sw, p)
 			sw.edit(int32(i)).heardAtMs = math.MinInt64
+		} else if p.heardAtMs < horizonMs && !p.listed() {
+			s.noteForgotten(sw, p)
 		}
 		expired = expired || p.heardAtMs < horizonMs
 	}

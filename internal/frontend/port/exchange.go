@@ -15,10 +15,11 @@ const bufferBytes = 1024
 
 // Exchange is one request and its reply. It is reused after Finish.
 type Exchange struct {
-	Target  []byte     // the path and query
-	From    netip.Addr // the client, behind any trusted proxy
-	Arrived time.Time  // when the first byte was read
-	Body    []byte     // empty; the handler appends the reply's body
+	Target    []byte     // the path and query
+	UserAgent []byte     // the header's value, or nil
+	From      netip.Addr // the client, behind any trusted proxy
+	Arrived   time.Time  // when the first byte was read
+	Body      []byte     // empty; the handler appends the reply's body
 	// Handshake is how long the client had to hold the request back for TLS, the queue included.
 	Handshake time.Duration
 	// ProxyFault says why From may be a proxy's address and not the client's.

@@ -31,7 +31,7 @@ type head struct {
 // line has arrived, or once it is known to be bad.
 func (s *Server) parse(x *Exchange) (complete bool, bad *headError) {
 	h := head{forwarding: forwarding{server: s, proxied: s.trusts(x.remote)}}
-	x.headOnly = false
+	x.headOnly, x.UserAgent = false, nil
 	// RFC 9112 section 2.2 lets empty lines precede a request.
 	line, rest, found := cutLine(bytes.TrimLeft(x.in, "\r\n"))
 	if found {
@@ -110,6 +110,8 @@ func (h *head) parseHeader(x *Exchange, line []byte) *headError {
 				x.keepAlive = true
 			}
 		}
+	case is(name, "User-Agent"):
+		x.UserAgent = bytes.TrimSpace(value)
 	case is(name, "Host"):
 		h.hosts++
 	default:

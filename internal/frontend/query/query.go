@@ -45,12 +45,13 @@ const (
 	fieldNumWant
 	fieldCompact
 	fieldNoPeerID
+	fieldCryptoPort
 	fieldCount
 )
 
 var fieldNames = [fieldCount]string{
 	"info_hash", "peer_id", "port", "uploaded", "downloaded", "left", "event", "seq",
-	"key", "corrupt", "numwant", "compact", "no_peer_id",
+	"key", "corrupt", "numwant", "compact", "no_peer_id", "cryptoport",
 }
 
 // fieldNamed returns fieldCount for a parameter that the tracker ignores.
@@ -127,6 +128,16 @@ func Announce(raw []byte, from netip.Addr, a *model.Announce) (compact bool, err
 	return compact, nil
 }
 
+// UserAgent gives a its client's name. It refuses a browser, which has followed a link that
+// should have stayed in the torrent file, or was sent there by another site's page.
+func UserAgent(header []byte, a *model.Announce) error {
+	if bytes.HasPrefix(header, []byte("Mozilla/")) || bytes.HasPrefix(header, []byte("Opera/")) {
+		return &FieldError{Field: "User-Agent", Problem: "is a browser's, and this address is for BitTorrent clients"}
+	}
+	a.UserAgent.Set(header)
+	return nil
+}
+
 func (v *values) identity(from netip.Addr, a *model.Announce) (err error) {
 	if a.InfoHash, err = twentyBytes(fieldInfoHash, v[fieldInfoHash]); err != nil {
 		return err
@@ -138,6 +149,10 @@ func (v *values) identity(from netip.Addr, a *model.Announce) (err error) {
 	port, err := v.required(fieldPort, math.MaxUint16, "must be a whole number from 0 to 65535")
 	if err != nil {
 		return err
+	}
+	// BiglyBT moves its port there when it requires encryption.
+	if cryptoPort := decimalOr(v[fieldCryptoPort], 0); port == 0 && cryptoPort <= math.MaxUint16 {
+		port = cryptoPort
 	}
 	a.Addr = netip.AddrPortFrom(from.Unmap().WithZone(""), uint16(port))
 

@@ -23,32 +23,47 @@ type Target struct {
 	Query   []byte // points into the input
 }
 
-// ParseTarget reads /PASSKEY/announce?QUERY or /announce/PASSKEY?QUERY, or the
-// same for scrape. Any other path has ActionNone and no error. The error, a
-// *FieldError, is for an action whose passkey is absent or malformed.
+// ParseTarget reads /PASSKEY/announce?QUERY, /announce/PASSKEY?QUERY or /announce?passkey=PASSKEY&QUERY,
+// or the same for scrape. Any prefix may come first, and the action may end in .php. Any other path has
+// ActionNone and no error. The error, a *FieldError, is for an action whose passkey is absent or malformed.
 func ParseTarget(target []byte) (Target, error) {
 	var t Target
 	path, rawQuery, _ := bytes.Cut(target, []byte("?"))
-	first, second, _ := bytes.Cut(bytes.Trim(path, "/"), []byte("/"))
-	passkey := first
-	if t.Action = actionNamed(second); t.Action == ActionNone {
-		t.Action, passkey = actionNamed(first), second
+	path, last := cutLast(bytes.TrimRight(path, "/"))
+	_, passkey := cutLast(path)
+	if t.Action = actionNamed(last); t.Action == ActionNone {
+		t.Action, passkey = actionNamed(passkey), last
 	}
 	if t.Action == ActionNone {
 		return t, nil
 	}
 	t.Query = rawQuery
-	if err := t.Passkey.UnmarshalText(passkey); err != nil {
+	err := t.Passkey.UnmarshalText(passkey)
+	if err == nil {
+		return t, nil
+	}
+	for pair := range bytes.SplitSeq(rawQuery, []byte("&")) {
+		if value, found := bytes.CutPrefix(pair, []byte("passkey=")); found {
+			err = t.Passkey.UnmarshalText(value)
+			break
+		}
+	}
+	if err != nil {
 		return t, &FieldError{Field: "passkey", Problem: err.Error()}
 	}
 	return t, nil
 }
 
+func cutLast(path []byte) (before, segment []byte) {
+	slash := bytes.LastIndexByte(path, '/')
+	return path[:max(0, slash)], path[slash+1:]
+}
+
 func actionNamed(segment []byte) Action {
 	switch string(segment) {
-	case "announce":
+	case "announce", "announce.php":
 		return ActionAnnounce
-	case "scrape":
+	case "scrape", "scrape.php":
 		return ActionScrape
 	}
 	return ActionNone

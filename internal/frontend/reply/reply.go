@@ -42,6 +42,11 @@ func Announce(dst []byte, r *model.AnnounceReply, compact bool) []byte {
 	return append(dst, 'e')
 }
 
+// AddWarning adds a message to the acknowledgement that ends dst.
+func AddWarning(dst []byte, message string) []byte {
+	return append(appendString(append(dst[:len(dst)-1], "15:warning message"...), message), 'e')
+}
+
 // appendPeers writes one dictionary for each compact peer, and returns the ids
 // that it did not use.
 func appendPeers(dst, peers []byte, size int, ids []byte) (out, idsLeft []byte) {

@@ -1,0 +1,17 @@
+package api
+
+import (
+	"encoding/base64"
+	"errors"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+)
+
+func encodeCursor(cursor codec.Value) string {
+	return base64.RawURLEncoding.EncodeToString(codec.Encode(cursor))
+}
+
+func decodeCursor(text string, cursor codec.Value) error {
+	raw, err := base64.RawURLEncoding.DecodeString(text)
+	return errors.Join(err, codec.Decode(raw, cursor))
+}

@@ -1,0 +1,110 @@
+package api
+
+import (
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+const (
+	peerCursorVersion = 1
+	// peerChangesPageRows is shared among the torrent shards.
+	peerChangesPageRows = 20_000
+)
+
+// PeerChangesRequest asks for the peers that changed after a cursor.
+type PeerChangesRequest struct {
+	After string `query:"after" help:"The previous page's next. Without it, every live peer is sent."`
+}
+
+// PeerChange is the present state of a peer that has changed.
+type PeerChange struct {
+	torrent.PeerState
+	SiteID uint64 `json:"site_id,omitempty" help:"The site's own number for the torrent."`
+}
+
+// SwarmChange is the present size of a swarm that has changed.
+type SwarmChange struct {
+	torrent.SwarmCounts
+	SiteID uint64 `json:"site_id,omitempty" help:"The site's own number for the torrent."`
+}
+
+// PeerChangePage is rows to store in order, each in place of the last with its key. A row may come twice.
+type PeerChangePage struct {
+	Peers       []PeerChange  `json:"peers"`
+	Torrents    []SwarmChange `json:"torrents"`
+	LiveSinceMs int64         `json:"live_since" help:"Once more is false, a peer whose last_at is earlier has ended, even if no row has said so."`
+	Next        string        `json:"next"`
+	More        bool          `json:"more" help:"Whether more is waiting now."`
+	Gap         bool          `json:"gap" help:"Whether peers may have ended without a row, after a long absence or a restore. No live peer is ever skipped."`
+}
+
+type peerCursor struct {
+	epoch  uint64 // of the cluster that handed it out
+	shards []torrent.ChangeCursor
+}
+
+func (p *peerCursor) Code(c *codec.Coder) {
+	codec.Version(c, "peer cursor", peerCursorVersion)
+	codec.Uint(c, &p.epoch)
+	codec.Slice(c, &p.shards)
+}
+
+// openPeerCursor starts again from nothing after a restore.
+func (s *Service) openPeerCursor(text string) (_ peerCursor, restored bool, _ error) {
+	start := peerCursor{s.Cluster.Epoch(), make([]torrent.ChangeCursor, s.Layout.TorrentShards)}
+	var given peerCursor
+	switch {
+	case text == "":
+		return start, false, nil
+	case decodeCursor(text, &given) != nil || len(given.shards) != len(start.shards):
+		return start, false, invalid("after", "is not a cursor of this cluster's peer changes")
+	case given.epoch != start.epoch:
+		return start, true, nil
+	}
+	return given, false, nil
+}
+
+// PeerChanges is the stream from which a site keeps its table of peers.
+var PeerChanges = operation("peer_changes", "GET /v1/peer-changes", ScopePeers,
+	"The present state of each peer and swarm that has changed. Every announce is a change.",
+	func(c call, r *PeerChangesRequest) (PeerChangePage, error) {
+		if err := c.needLevel2(true, "peer changes"); err != nil {
+			return PeerChangePage{}, err
+		}
+		cursor, restored, err := c.openPeerCursor(r.After)
+		if err != nil {
+			return PeerChangePage{}, err
+		}
+		parts, err := each(c.Layout.TorrentGroups(), func(group machine.Group) (torrent.Changes, error) {
+			return torrent.ReadChanges.Call(c.Cluster, group, &torrent.ChangesRequest{
+				After: cursor.shards[group.Index()], Limit: peerChangesPageRows / len(cursor.shards),
+			})
+		})
+		if err != nil {
+			return PeerChangePage{}, err
+		}
+		page := PeerChangePage{LiveSinceMs: math.MaxInt64, Gap: restored}
+		for i := range parts {
+			c.addChanges(&page, &parts[i])
+			cursor.shards[i] = parts[i].Next
+		}
+		page.Next = encodeCursor(&cursor)
+		return page, nil
+	})
+
+func (s *Service) addChanges(page *PeerChangePage, part *torrent.Changes) {
+	for _, peer := range part.Peers {
+		if s.Directory.HidesAddress(peer.Member) {
+			peer.Addrs = nil
+		}
+		page.Peers = append(page.Peers, PeerChange{peer, s.siteID(peer.InfoHash)})
+	}
+	for _, swarm := range part.Swarms {
+		page.Torrents = append(page.Torrents, SwarmChange{swarm, s.siteID(swarm.InfoHash)})
+	}
+	page.LiveSinceMs = min(page.LiveSinceMs, part.LiveSinceMs)
+	page.More, page.Gap = page.More || part.Next.More(), page.Gap || part.Gap
+}

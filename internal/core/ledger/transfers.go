@@ -1,0 +1,158 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+)
+
+// Transfers are the feed's third stream: every rise of a member's totals, with its torrent.
+// They are archived one block a command, and only under model.Policy.TransferFeed.
+
+const (
+	// TransfersKeptMs is how long transfers stay in the feed, give or take a day.
+	TransfersKeptMs = 7 * model.DayMs
+
+	transferBlockVersion = 1
+)
+
+// Amounts are the totals that a site keeps by member and torrent.
+type Amounts struct {
+	Claimed    int64 `json:"claimed" help:"Upload as announced."`
+	Downloaded int64 `json:"downloaded" help:"Download as announced."`
+	Charged    int64 `json:"charged" help:"Download with multipliers."`
+	Credited   int64 `json:"credited" help:"Upload that was credited."`
+	Awarded    int64 `json:"awarded" help:"The same with multipliers, and compensation."`
+	SeededMs   int64 `json:"seeded_ms"`
+}
+
+// Code implements codec.Value.
+func (a *Amounts) Code(c *codec.Coder) {
+	codec.Int(c, &a.Claimed)
+	codec.Int(c, &a.Downloaded)
+	codec.Near(c, &a.Charged, a.Downloaded)
+	codec.Int(c, &a.Credited)
+	codec.Near(c, &a.Awarded, a.Credited)
+	codec.Int(c, &a.SeededMs)
+}
+
+func (a *Account) amounts() Amounts {
+	return Amounts{a.Claimed, a.Downloaded, a.Charged, a.Credited, a.Awarded, a.SeededMs}
+}
+
+// Transfer is one rise of a member's totals.
+type Transfer struct {
+	Member   model.MemberID `json:"member"`
+	InfoHash model.InfoHash `json:"info_hash,omitzero" help:"Absent from a later release, pardon or forfeit, which belongs to no one torrent."`
+	AtMs     int64          `json:"at"`
+	Amounts
+	Doubted      int64   `json:"doubted" help:"The bytes that a verdict left held. It is negative where such bytes are released or forfeited."`
+	Snatched     bool    `json:"snatched"`
+	MemberTotals Amounts `json:"member_totals" help:"The member's running totals with this transfer. They tell a consumer how much of it is new after a restore."`
+}
+
+// Code implements codec.Value.
+func (t *Transfer) Code(c *codec.Coder) {
+	t.Member.Code(c)
+	t.InfoHash.Code(c)
+	codec.Int(c, &t.AtMs)
+	t.Amounts.Code(c)
+	codec.Int(c, &t.Doubted)
+	codec.Bool(c, &t.Snatched)
+	t.MemberTotals.Code(c)
+}
+
+type transferBlock []Transfer
+
+func (b *transferBlock) Code(c *codec.Coder) {
+	codec.Version(c, "feed transfers", transferBlockVersion)
+	codec.Slice(c, (*[]Transfer)(b))
+}
+
+func (s *Shard) noteTransfer(t *Transfer) {
+	if s.policy().TransferFeed && (t.Amounts != Amounts{} || t.Doubted != 0 || t.Snatched) {
+		s.transfers = append(s.transfers, *t)
+	}
+}
+
+// noteUsage follows a usage, which has taken the account from the totals before.
+func (s *Shard) noteUsage(atMs int64, account *Account, before Amounts, u *outbox.Usage) {
+	after := account.amounts()
+	s.noteTransfer(&Transfer{
+		Member: u.Member, InfoHash: u.InfoHash, AtMs: atMs, Snatched: u.Snatches > 0, MemberTotals: after,
+		Amounts: Amounts{
+			Claimed: after.Claimed - before.Claimed, Downloaded: after.Downloaded - before.Downloaded,
+			Charged: after.Charged - before.Charged, SeededMs: after.SeededMs - before.SeededMs,
+		},
+	})
+}
+
+// noteStep follows a step. What its verdict did not move belongs to no one torrent.
+func (s *Shard) noteStep(account *Account, before *judge.Record, step *Step) {
+	after, credit := account.amounts(), &step.Outcome.Credit
+	verdict := Transfer{
+		Member: account.Member, InfoHash: step.Finding.InfoHash, AtMs: step.AtMs, MemberTotals: after,
+		Amounts: Amounts{Credited: credit.Credited, Awarded: credit.Awarded},
+		Doubted: account.Judged - before.Judged - credit.Credited - credit.Forfeited,
+	}
+	verdict.MemberTotals.Credited, verdict.MemberTotals.Awarded = before.Credited+credit.Credited, before.Awarded+credit.Awarded
+	s.noteTransfer(&verdict)
+	s.noteTransfer(&Transfer{
+		Member: account.Member, AtMs: step.AtMs, MemberTotals: after, Doubted: account.Doubted() - before.Doubted() - verdict.Doubted,
+		Amounts: Amounts{Credited: after.Credited - verdict.MemberTotals.Credited, Awarded: after.Awarded - verdict.MemberTotals.Awarded},
+	})
+}
+
+// publishTransfers ends every command.
+func (s *Shard) publishTransfers(atMs int64) {
+	if len(s.transfers) > 0 {
+		s.put(machine.Key(transfersPrefix, s.feed.advance(atMs)), &s.transfers)
+		s.transfers = s.transfers[:0]
+	}
+}
+
+// transfersTrimmed returns the position up to which transfers are gone. They are trimmed with the events.
+func (f *feedState) transfersTrimmed() uint64 {
+	return f.trimmed + (EventsKeptMs-TransfersKeptMs)*positionsPerMs
+}
+
+// TransferCursor is a reader's position in one shard's transfers. Zero is the start.
+type TransferCursor uint64
+
+// Code implements codec.Value.
+func (t *TransferCursor) Code(c *codec.Coder) { codec.Uint(c, t) }
+
+// RewindForRestore is FeedCursor's.
+func (t *TransferCursor) RewindForRestore() { *t -= min(*t, model.DayMs*positionsPerMs) }
+
+// TransferPage is the transfers after a cursor.
+type TransferPage struct {
+	Transfers []Transfer
+	Next      TransferCursor
+	More, Gap bool
+}
+
+// Code implements codec.Value.
+func (p *TransferPage) Code(c *codec.Coder) {
+	codec.Slice(c, &p.Transfers)
+	p.Next.Code(c)
+	codec.Flags(c, &p.More, &p.Gap)
+}
+
+// ReadTransfers returns the transfers after a cursor.
+var ReadTransfers = machine.Query(140, func(s *Shard, after *TransferCursor) (TransferPage, error) {
+	head, from := s.feed.position, uint64(*after)
+	page := TransferPage{Next: TransferCursor(head), Gap: from != 0 && from < s.feed.transfersTrimmed()}
+	err := machine.Scan(s.archive, machine.Key(transfersPrefix, min(from, head)), machine.Key(transfersPrefix, head), func(key []byte, block *transferBlock) bool {
+		page.Transfers = append(page.Transfers, *block...)
+		if len(page.Transfers) >= PageRowsMax {
+			page.Next, page.More = TransferCursor(binary.BigEndian.Uint64(key[1:])), true
+		}
+		return !page.More
+	})
+	return page, err
+}).Since(model.Level2)

@@ -1,0 +1,120 @@
+package torrent
+
+import (
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// This file keeps what ReadChanges needs, from feature level 2: when each record and swarm
+// last changed, and what sites show of a peer besides its counters.
+
+// activity is a record's share of that. It describes the client's present run.
+type activity struct {
+	startedAtSec uint32
+	// unlistedSec is how long after its last announce the peer was taken off the lists, rounded up, or zero.
+	unlistedSec uint16
+	listDebt    uint16 // see harvest.go
+	announces   uint16 // it stays at its largest value, which takes years to reach
+	agent       agentID
+}
+
+func (a *activity) code(c *codec.Coder) {
+	codec.Uint(c, &a.startedAtSec)
+	codec.Uint(c, &a.unlistedSec)
+	codec.Uint(c, &a.listDebt)
+	codec.Uint(c, &a.announces)
+	codec.Uint(c, &a.agent)
+}
+
+func (p *peer) changedAtMs() int64 { return p.heardAtMs + 1000*int64(p.activity.unlistedSec) }
+
+// noteAnnounce follows the setting of p.heardAtMs. begins says that a starts a run.
+func (s *Shard) noteAnnounce(sw *swarm, p *peer, a *model.Announce, begins bool) {
+	if !s.policy.Has(model.Level2) {
+		return
+	}
+	run := &p.activity
+	if begins || run.startedAtSec == 0 {
+		*run = activity{startedAtSec: uint32(s.clock.NowMs / 1000)}
+	}
+	if run.agent == 0 && !a.UserAgent.Empty() {
+		run.agent = s.agents.intern(&a.UserAgent, s.clock.Ago(s.policy.HorizonMs()))
+	}
+	s.agents.use(run.agent, s.clock.NowMs)
+	run.announces, run.unlistedSec, run.listDebt = min(run.announces, math.MaxUint16-1)+1, 0, s.scratch.listDebt
+	sw.changedAtMs = s.clock.NowMs
+}
+
+// noteUnlisted is for a peer that leaves the lists without an announce.
+func (s *Shard) noteUnlisted(sw *swarm, p *peer) {
+	if !s.policy.Has(model.Level2) {
+		return
+	}
+	p.activity.unlistedSec, sw.changedAtMs = uint16(min((s.clock.NowMs-p.heardAtMs+999)/1000, math.MaxUint16)), s.clock.NowMs
+	if p.changedAtMs() < s.clock.NowMs {
+		s.tombstones.forgottenAtMs = s.clock.NowMs // the change is too late to be dated
+	}
+}
+
+// The bounds of a shard's tombstones. A reader that misses one is told of a gap.
+const (
+	tombstoneKeptMs = 30 * 60 * 1000
+	tombstonesMax   = 8192
+)
+
+// tombstones holds the last state of the peers whose records went soon after they changed,
+// as when a client restarts under a new peer id. Readers would otherwise never see them end.
+type tombstones struct {
+	kept    []tombstone
+	dropped uint64 // how many came before kept
+	// forgottenAtMs is the latest change of which nothing is left.
+	forgottenAtMs int64
+}
+
+type tombstone struct {
+	PeerState   // without addresses, and all zero once its member is erased
+	changedAtMs int64
+}
+
+func (t *tombstone) Code(c *codec.Coder) {
+	t.PeerState.Code(c)
+	codec.Int(c, &t.changedAtMs)
+}
+
+func (t *tombstones) Code(c *codec.Coder) {
+	codec.Slice(c, &t.kept)
+	codec.Uint(c, &t.dropped)
+	codec.Int(c, &t.forgottenAtMs)
+}
+
+// trim drops the oldest, while they are too many or changed before cutoffMs.
+func (t *tombstones) trim(cutoffMs int64) {
+	for len(t.kept) > tombstonesMax || len(t.kept) > 0 && t.kept[0].changedAtMs < cutoffMs {
+		t.forgottenAtMs = max(t.forgottenAtMs, t.kept[0].changedAtMs)
+		t.kept, t.dropped = t.kept[1:], t.dropped+1
+	}
+}
+
+func (t *tombstones) erase(member model.MemberID) {
+	for i := range t.kept {
+		if t.kept[i].Member == member {
+			t.kept[i] = tombstone{}
+		}
+	}
+}
+
+// noteForgotten comes before the unlisted record p is dropped, or given to another peer id.
+func (s *Shard) noteForgotten(sw *swarm, p *peer) {
+	if !s.policy.Has(model.Level2) || p.role == roleAlias {
+		return
+	}
+	cutoffMs := s.clock.NowMs - tombstoneKeptMs
+	if p.changedAtMs() < cutoffMs {
+		s.tombstones.forgottenAtMs = max(s.tombstones.forgottenAtMs, p.changedAtMs())
+		return
+	}
+	s.tombstones.kept = append(s.tombstones.kept, tombstone{s.stateOf(sw, p), p.changedAtMs()})
+	s.tombstones.trim(cutoffMs)
+}

@@ -1,0 +1,94 @@
+package torrent
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const (
+	// agentsMax bounds a shard's different user agents. Past it a new one is left blank.
+	agentsMax = 8192
+	// agentProbes is how many entries a new user agent tries to take over in a full table.
+	agentProbes = 8
+)
+
+// agentID is a place in an agentTable, counted from one. Zero is no user agent.
+type agentID uint16
+
+// agentTable holds each user agent once. An entry can be taken over once it has been
+// unused for longer than a record lives, so records need no reference counts.
+type agentTable struct {
+	entries []agentEntry
+	hand    uint32 // where the search for an unused entry goes on
+	byText  map[model.UserAgent]agentID
+}
+
+type agentEntry struct {
+	text     model.UserAgent
+	usedAtMs int64
+}
+
+func (e *agentEntry) Code(c *codec.Coder) {
+	e.text.Code(c)
+	codec.Int(c, &e.usedAtMs)
+}
+
+func (t *agentTable) Code(c *codec.Coder) {
+	codec.Slice(c, &t.entries)
+	codec.Uint(c, &t.hand)
+	if c.Decoding() {
+		t.byText = make(map[model.UserAgent]agentID, len(t.entries))
+		for i := range t.entries {
+			t.byText[t.entries[i].text] = agentID(i + 1)
+		}
+	}
+}
+
+// intern returns the id of a user agent, which may take an entry last used before horizonMs.
+// The caller must then use it.
+func (t *agentTable) intern(text *model.UserAgent, horizonMs int64) agentID {
+	if text.Empty() {
+		return 0
+	}
+	if id, known := t.byText[*text]; known {
+		return id
+	}
+	id := t.vacancy(horizonMs)
+	if id != 0 {
+		if t.byText == nil {
+			t.byText = map[model.UserAgent]agentID{}
+		}
+		t.entries[id-1].text, t.byText[*text] = *text, id
+	}
+	return id
+}
+
+func (t *agentTable) vacancy(horizonMs int64) agentID {
+	if len(t.entries) < agentsMax {
+		t.entries = append(t.entries, agentEntry{})
+		return agentID(len(t.entries))
+	}
+	for range agentProbes {
+		t.hand = (t.hand + 1) % agentsMax
+		if entry := &t.entries[t.hand]; entry.usedAtMs < horizonMs {
+			delete(t.byText, entry.text)
+			return agentID(t.hand + 1)
+		}
+	}
+	return 0
+}
+
+func (t *agentTable) holds(id agentID) bool { return id != 0 && int(id) <= len(t.entries) }
+
+func (t *agentTable) use(id agentID, nowMs int64) {
+	if t.holds(id) {
+		t.entries[id-1].usedAtMs = nowMs
+	}
+}
+
+func (t *agentTable) text(id agentID) string {
+	if !t.holds(id) {
+		return ""
+	}
+	return t.entries[id-1].text.String()
+}

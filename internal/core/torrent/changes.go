@@ -1,0 +1,219 @@
+package torrent
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/window"
+)
+
+// The stream of peer changes is read from the peer table itself, so it has no log to overflow.
+//
+// A reader makes passes over the shard. Each sends the records that changed since the
+// previous pass began, by info hash and then from a swarm's last record to its first. A record
+// only ever moves towards the first, so none can slip behind the reader. One that changes
+// during a pass is sent by the next. Times are the log's, and the same on every replica.
+
+// ReadChanges returns the present state of the peers and swarms that changed after a cursor.
+var ReadChanges = machine.Query(140, (*Shard).changes).Since(model.Level2)
+
+// ChangeCursor is a reader's place in one shard. The zero value asks for all live peers.
+type ChangeCursor struct {
+	sinceMs    int64  // when the previous pass began
+	tombstones uint64 // how many have been looked at
+	// The rest describes a pass under way.
+	begunAtMs int64
+	hash      model.InfoHash // of the swarm to go on with
+	unread    int            // its records still to look at, or zero for all
+}
+
+// Code implements codec.Value.
+func (k *ChangeCursor) Code(c *codec.Coder) {
+	codec.Int(c, &k.sinceMs)
+	codec.Uint(c, &k.tombstones)
+	if codec.Int(c, &k.begunAtMs); k.begunAtMs != 0 {
+		k.hash.Code(c)
+		codec.Int(c, &k.unread)
+	}
+}
+
+// More reports whether the cursor is in the middle of a pass.
+func (k *ChangeCursor) More() bool { return k.begunAtMs != 0 }
+
+// ChangesRequest asks for about Limit peers.
+type ChangesRequest struct {
+	After ChangeCursor
+	Limit int
+}
+
+// Code implements codec.Value.
+func (r *ChangesRequest) Code(c *codec.Coder) {
+	r.After.Code(c)
+	codec.Int(c, &r.Limit)
+}
+
+// PeerState is a peer as it stands, live or not.
+type PeerState struct {
+	Peer
+	UserAgent     string `json:"user_agent"`
+	StartedAtMs   int64  `json:"started_at" help:"When the client's present run began."`
+	Announces     int    `json:"announces" help:"The announces of that run, which are none for a peer that was only imported."`
+	Active        bool   `json:"active" help:"False once the peer has stopped, lapsed or been refused."`
+	MemberActive  bool   `json:"member_active" help:"Whether any peer of the member is active on this torrent."`
+	MemberSeeding bool   `json:"member_seeding" help:"Whether any of those has the whole torrent."`
+}
+
+// Code implements codec.Value.
+func (p *PeerState) Code(c *codec.Coder) {
+	p.Peer.Code(c)
+	codec.String(c, &p.UserAgent)
+	codec.Int(c, &p.StartedAtMs)
+	codec.Int(c, &p.Announces)
+	codec.Flags(c, &p.Active, &p.MemberActive, &p.MemberSeeding)
+}
+
+// SwarmCounts is the size of one torrent's swarm, witnesses apart.
+type SwarmCounts struct {
+	InfoHash model.InfoHash `json:"info_hash"`
+	model.Counts
+}
+
+// Code implements codec.Value.
+func (s *SwarmCounts) Code(c *codec.Coder) {
+	s.InfoHash.Code(c)
+	s.Counts.Code(c)
+}
+
+// Changes is ReadChanges' reply.
+type Changes struct {
+	Peers  []PeerState
+	Swarms []SwarmCounts
+	Next   ChangeCursor
+	// LiveSinceMs is earlier than the last announce of every listed peer that the sweep has seen to.
+	LiveSinceMs int64
+	// Gap is set if a peer may have ended and been forgotten before the reader saw that.
+	Gap bool
+}
+
+// Code implements codec.Value.
+func (p *Changes) Code(c *codec.Coder) {
+	codec.Slice(c, &p.Peers)
+	codec.Slice(c, &p.Swarms)
+	p.Next.Code(c)
+	codec.Int(c, &p.LiveSinceMs)
+	codec.Bool(c, &p.Gap)
+}
+
+func (s *Shard) changes(r *ChangesRequest) (Changes, error) {
+	limit := min(max(1, r.Limit), PeersPageMax)
+	page := Changes{Next: r.After, LiveSinceMs: s.clock.Ago(window.ListedMs(&s.policy))}
+	next := &page.Next
+	if next.begunAtMs == 0 {
+		next.begunAtMs = s.clock.NowMs
+	}
+	page.Gap = next.sinceMs != 0 && next.sinceMs <= s.tombstones.forgottenAtMs
+	// A new reader is spared the peers that ended long ago.
+	endedSinceMs := next.sinceMs
+	if endedSinceMs == 0 {
+		endedSinceMs = page.LiveSinceMs
+	}
+	s.addTombstones(&page, endedSinceMs)
+
+	swarms := s.changedSwarms(next.sinceMs, next.hash, limit+1)
+	for n, sw := range swarms {
+		if sw.hash != next.hash || next.unread <= 0 {
+			next.hash, next.unread = sw.hash, len(sw.peers)
+		}
+		if n == limit {
+			return page, nil
+		}
+		page.Swarms = append(page.Swarms, SwarmCounts{sw.hash, sw.counts()})
+		for next.unread = min(next.unread, len(sw.peers)); next.unread > 0; next.unread-- {
+			p := &sw.peers[next.unread-1]
+			if p.role == roleAlias || p.changedAtMs() < next.sinceMs || !p.listed() && p.changedAtMs() < endedSinceMs {
+				continue
+			}
+			if len(page.Peers) >= limit {
+				return page, nil
+			}
+			state := s.stateOf(sw, p)
+			state.Addrs = sw.appendAddrs(nil, p)
+			state.MemberActive, state.MemberSeeding = sw.presenceOf(p.member)
+			page.Peers = append(page.Peers, state)
+		}
+	}
+	*next = ChangeCursor{sinceMs: next.begunAtMs, tombstones: next.tombstones}
+	return page, nil
+}
+
+// addTombstones goes first on a page, since a peer may have come back since.
+func (s *Shard) addTombstones(page *Changes, sinceMs int64) {
+	t := &s.tombstones
+	end := t.dropped + uint64(len(t.kept))
+	for _, stone := range t.kept[min(max(page.Next.tombstones, t.dropped), end)-t.dropped:] {
+		if stone.Member == 0 || stone.changedAtMs < sinceMs {
+			continue
+		}
+		if sw := s.swarms[stone.InfoHash]; sw != nil {
+			stone.MemberActive, stone.MemberSeeding = sw.presenceOf(stone.Member)
+		} else {
+			page.Swarms = append(page.Swarms, SwarmCounts{stone.InfoHash, model.Counts{Snatches: s.dormant[stone.InfoHash].snatches}})
+		}
+		page.Peers = append(page.Peers, stone.PeerState)
+	}
+	page.Next.tombstones = end
+}
+
+// changedSwarms returns, in order, the first most swarms from a hash on that changed since a time.
+func (s *Shard) changedSwarms(sinceMs int64, from model.InfoHash, most int) (found []*swarm) {
+	var last *swarm // nothing after it can be among the first
+	keepFirst := func() {
+		slices.SortFunc(found, func(a, b *swarm) int { return a.hash.Compare(b.hash) })
+		if len(found) >= most {
+			found, last = found[:most], found[most-1]
+		}
+	}
+	for _, sw := range s.sweepQueue {
+		if sw.changedAtMs < sinceMs || sw.hash.Compare(from) < 0 || last != nil && sw.hash.Compare(last.hash) > 0 {
+			continue
+		}
+		if found = append(found, sw); len(found) == 2*most {
+			keepFirst()
+		}
+	}
+	keepFirst()
+	return found
+}
+
+// describe returns what the API shows of a record, but for its addresses.
+func (s *Shard) describe(sw *swarm, p *peer) Peer {
+	counted := s.counted(p)
+	uploaded, downloaded := counted.Marks()
+	return Peer{
+		Member: p.member, InfoHash: sw.hash, PeerID: p.id, Uploaded: uploaded, Downloaded: downloaded, Left: counted.Left(), LastAtMs: p.heardAtMs,
+	}
+}
+
+func (s *Shard) stateOf(sw *swarm, p *peer) PeerState {
+	state := PeerState{
+		Peer: s.describe(sw, p), UserAgent: s.agents.text(p.activity.agent), StartedAtMs: int64(p.activity.startedAtSec) * 1000,
+		Announces: int(p.activity.announces), Active: p.listed(),
+	}
+	if state.StartedAtMs == 0 {
+		state.StartedAtMs = p.heardAtMs // it has not announced since the upgrade
+	}
+	return state
+}
+
+// presenceOf reports whether a member has a listed peer, and one with the whole torrent.
+func (sw *swarm) presenceOf(member model.MemberID) (active, seeding bool) {
+	for p := range sw.listedPeers(member) {
+		if p.role == roleSeeder && p.flags&flagPartial == 0 {
+			return true, true
+		}
+		active = true
+	}
+	return active, false
+}

@@ -1,0 +1,27 @@
+package torrent
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// SwarmCountsList is ImportSnatches' request.
+type SwarmCountsList = codec.List[SwarmCounts, *SwarmCounts]
+
+// ImportSnatches raises torrents' snatches to those that another tracker counted.
+var ImportSnatches = machine.Command(140, (*Shard).importSnatches).Since(model.Level2)
+
+func (s *Shard) importSnatches(_ machine.Stamp, list *SwarmCountsList) (codec.Empty, error) {
+	for _, row := range *list {
+		sw, past := s.changing(row.InfoHash), s.dormant[row.InfoHash]
+		switch {
+		case sw != nil && row.Snatches > sw.snatches:
+			sw.snatches, sw.changedAtMs = row.Snatches, s.clock.NowMs
+		case sw == nil && row.Snatches > past.snatches:
+			past.snatches = row.Snatches
+			s.dormant[row.InfoHash] = past
+		}
+	}
+	return codec.Empty{}, nil
+}
