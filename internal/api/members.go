@@ -148,7 +148,7 @@ type ChangedMember struct {
 var ChangeMember = operation("members.change", "PATCH /v1/members/{id}", ScopeManage, "Change a member or, given a passkey, add one.",
 	func(c call, r *MemberChange) (ChangedMember, error) {
 		limits := directory.LimitsChange{DownloadSlots: r.DownloadSlots, HideAddress: r.HideAddress}
-		if err := c.needLevel2(limits != directory.LimitsChange{}, "download_slots and hide_address"); err != nil {
+		if err := c.needLevel2For(limits != directory.LimitsChange{}, "download_slots and hide_address"); err != nil {
 			return ChangedMember{}, err
 		}
 		err := c.changeNamed(directory.Name{Member: r.ID}, r.Name, func() error {

@@ -71,7 +71,7 @@ func (s *Service) openPeerCursor(text string) (_ peerCursor, restored bool, _ er
 var PeerChanges = operation("peer_changes", "GET /v1/peer-changes", ScopePeers,
 	"The present state of each peer and swarm that has changed. Every announce is a change.",
 	func(c call, r *PeerChangesRequest) (PeerChangePage, error) {
-		if err := c.needLevel2(true, "peer changes"); err != nil {
+		if err := c.needLevel2(); err != nil {
 			return PeerChangePage{}, err
 		}
 		cursor, restored, err := c.openPeerCursor(r.After)

@@ -6,6 +6,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -67,6 +68,14 @@ type SettingsChange struct {
 	TransferFeed       *bool     `json:"transfer_feed" help:"Whether the feed has transfers, which give totals by member and torrent."`
 }
 
+// needLevel2For refuses fields that are given before the cluster has feature level 2.
+func (s *Service) needLevel2For(given bool, fields string) error {
+	if err := s.needLevel2(); given && err != nil {
+		return machine.Refuse(machine.Conflict, "%s: %v", fields, err)
+	}
+	return nil
+}
+
 // trimPrefixes is there because the space in "-qB5, -TR4" would lock every Transmission out.
 func trimPrefixes(prefixes *[]string) *[]string {
 	if prefixes != nil {
@@ -88,7 +97,7 @@ var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", Sc
 			}
 			later.BestMultiplier = new(*r.Multipliers == MultipliersBest)
 		}
-		if err := c.needLevel2(later != directory.Level2Rules{}, "denied_clients, multipliers, announce_interval_ms and transfer_feed"); err != nil {
+		if err := c.needLevel2For(later != directory.Level2Rules{}, "denied_clients, multipliers, announce_interval_ms and transfer_feed"); err != nil {
 			return ChangedRules{}, err
 		}
 		err := do(c, directory.ChangeRules, &directory.RulesChange{

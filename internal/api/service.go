@@ -61,14 +61,6 @@ func New(config Config) *Service {
 	return &Service{Config: config, operator: directory.HashSecret(config.OperatorToken)}
 }
 
-// needLevel2 refuses what, if it is wanted before the cluster has feature level 2.
-func (s *Service) needLevel2(wanted bool, what string) error {
-	if wanted && !s.atLevel2() {
-		return machine.Refuse(machine.Conflict, "%s: can be used once every node is upgraded", what)
-	}
-	return nil
-}
-
 // fanOutMax bounds the calls that one request has in flight.
 const fanOutMax = 64
 

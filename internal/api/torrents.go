@@ -93,7 +93,7 @@ type TorrentChange struct {
 // ChangeTorrent changes a torrent.
 var ChangeTorrent = operation("torrents.change", "PATCH /v1/torrents/{info_hash}", ScopeManage, "Change a torrent's multipliers or status, or its name or id on the site.",
 	func(c call, r *TorrentChange) (Torrent, error) {
-		if err := c.needLevel2(r.Status != nil, "status"); err != nil {
+		if err := c.needLevel2For(r.Status != nil, "status"); err != nil {
 			return Torrent{}, err
 		}
 		err := c.changeNamed(directory.Name{InfoHash: r.InfoHash}, r.Name, func() error {

@@ -21,6 +21,7 @@ import (
 
 const (
 	passkey  = "0123456789abcdef0123456789abcdef"
+	otherKey = "fedcba9876543210fedcba9876543210"
 	hashA    = "aaaaaaaaaaaaaaaaaaa+"
 	hashB    = "bbbbbbbbbbbbbbbbbbbb"
 	peer     = "&peer_id=-LT2080-000000000001&port=6881&uploaded=0&downloaded=0&left=5"
@@ -82,7 +83,7 @@ type fixture struct {
 	registry *prometheus.Registry
 }
 
-// start serves a directory that holds one member and torrent A.
+// start serves a directory that holds two members and torrent A.
 func start(t *testing.T) *fixture {
 	policy, layout := model.DefaultPolicy(1_800_000, 1_800_000), machine.Layout{TorrentShards: 4, MemberShards: 1}
 	f := &fixture{T: t, registry: prometheus.NewRegistry(), fakeCluster: &fakeCluster{
@@ -104,7 +105,7 @@ func start(t *testing.T) *fixture {
 
 func (f *fixture) register(hash string) {
 	err := directory.Import(f.fakeCluster, directory.Act{}, &directory.Rows{
-		Members:  []directory.MemberRow{{ID: 1, Passkey: model.Passkey([]byte(passkey))}},
+		Members:  []directory.MemberRow{{ID: 1, Passkey: model.Passkey([]byte(passkey))}, {ID: 2, Passkey: model.Passkey([]byte(otherKey))}},
 		Torrents: []directory.TorrentRow{{InfoHash: model.InfoHash([]byte(hash)), Size: 1 << 20, PieceLength: 1 << 14}},
 	})
 	if err != nil {
@@ -138,7 +139,7 @@ func (f *fixture) expectTryAgain(target string) {
 func TestAnnounceAndScrapeUnderBothPaths(t *testing.T) {
 	f := start(t)
 	f.expect(announce, 200, "10:incompletei1e8:intervali", "5:peers0:")
-	second := "/announce/" + passkey + "?info_hash=" + hashA + strings.NewReplacer("001", "002", "6881", "6882", "left=5", "left=0").Replace(peer)
+	second := "/announce/" + otherKey + "?info_hash=" + hashA + strings.NewReplacer("001", "002", "6881", "6882", "left=5", "left=0").Replace(peer)
 	f.expect(second, 200, "d8:completei1e", "5:peers6:\x7f\x00\x00\x01\x1a\xe1e")
 	f.expect(second+"&compact=0", 200, "5:peersld2:ip9:127.0.0.17:peer id20:-LT2080-0000000000014:porti6881eee")
 	f.expect(second+"&compact=0&no_peer_id=1", 200, "5:peersld2:ip9:127.0.0.14:porti6881eee")

@@ -69,10 +69,6 @@ func (t *Terms) Code(c *codec.Coder) {
 	codec.Uint(c, &t.DownPercent)
 }
 
-// IsServicePort reports whether a peer on this port is left out of peer lists. Those are the
-// system ports, but for the two on which members get through firewalls.
-func IsServicePort(port uint16) bool { return port != 0 && port < 1024 && port != 80 && port != 443 }
-
 // NumWantMax bounds the peers in one reply.
 const NumWantMax = 200
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 // This file keeps what ReadChanges needs, from feature level 2: when each record and swarm
@@ -111,7 +112,8 @@ func (s *Shard) noteForgotten(sw *swarm, p *peer) {
 		return
 	}
 	cutoffMs := s.clock.NowMs - tombstoneKeptMs
-	if p.changedAtMs() < cutoffMs {
+	// One that lapsed long ago needs no tombstone, since Changes.LiveSinceMs has told of its end.
+	if p.changedAtMs() < cutoffMs || p.heardAtMs < min(cutoffMs, s.clock.Ago(2*window.ListedMs(&s.policy))) {
 		s.tombstones.forgottenAtMs = max(s.tombstones.forgottenAtMs, p.changedAtMs())
 		return
 	}

@@ -5,7 +5,6 @@ import (
 	"net/netip"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // endpoints is where a peer listens, as compact peer lists spell it. A dual-stack
@@ -49,15 +48,6 @@ func (e *endpoints) hear(addr netip.AddrPort, sinceMs, listedMs int64) {
 // A client that cannot be dialled announces port zero.
 func (e *endpoints) listens4() bool { return e.v4[4]|e.v4[5] != 0 }
 func (e *endpoints) listens6() bool { return e.v6[16]|e.v6[17] != 0 }
-
-// dropServicePorts keeps members' clients from being pointed at a machine's other services.
-func (e *endpoints) dropServicePorts() {
-	for _, port := range [...][]byte{e.v4[4:], e.v6[16:]} {
-		if model.IsServicePort(binary.BigEndian.Uint16(port)) {
-			clear(port)
-		}
-	}
-}
 
 // endpointsOf returns where p listens. Most peers have IPv4 alone, so only the
 // others get room for both families.

@@ -25,7 +25,7 @@ func TestPeerListsAreFairAndIntervalsJittered(t *testing.T) {
 	shown := map[netip.AddrPort]int{}
 	shortest, longest := int64(math.MaxInt64), int64(0)
 	for range rounds {
-		r.nowMs++
+		r.nowMs += 120_001 // any sooner, and its lists would be rationed
 		reply := r.mustAnnounce(a)
 		addrs := listed(&reply)
 		for i, addr := range addrs {

@@ -161,7 +161,6 @@ func (t *scratch) spell(sw *swarm, asker scope, withIDs bool) {
 		if i >= 0 {
 			e, id = sw.endpointsOf(&sw.peers[i]), &sw.peers[i].id
 			e.narrow(asker)
-			e.dropServicePorts()
 		} else {
 			e.hear(t.witnesses[^i].Addr, 0, 0)
 			id = &t.witnesses[^i].PeerID
