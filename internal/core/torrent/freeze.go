@@ -93,6 +93,7 @@ func (sw *swarm) preserve() {
 
 // edit returns a record that is about to change.
 func (sw *swarm) edit(i int32) *peer {
+	sw.contacts.forget(i)
 	if sw.frozen != nil {
 		sw.frozen.preserveRecord(i)
 	}

@@ -198,3 +198,39 @@ func TestRetiredRecordsKeepCountingExact(t *testing.T) {
 		t.Errorf("%d records outlast the horizon", records)
 	}
 }
+
+// A restored shard has no copies of contacts, so its replies show any that went stale.
+func TestACrowdedSwarmsListsFollowEveryChange(t *testing.T) {
+	const members = 4500
+	for _, plain := range []bool{false, true} {
+		r, random := newRig(t, usualIntervalMs), rand.New(rand.NewPCG(1, 12))
+		r.shard.AssumePlainLists(plain)
+		next := func(member int) *model.Announce {
+			a := seeder(1, member)
+			a.PeerID[19], a.Event, a.Left = byte(random.IntN(2)), model.Event(random.IntN(4)), int64(random.IntN(4))<<30
+			if a.Addr = addrOf(member + members*random.IntN(2)); random.IntN(20) == 0 {
+				a.Addr = netip.AddrPortFrom(netip.AddrFrom16([16]byte{0x20, 15: byte(member)}), uint16(random.IntN(2)))
+			}
+			return a
+		}
+		for member := 1; member <= members; member++ {
+			r.mustAnnounce(next(member))
+		}
+		for round := range 6 {
+			for range 3000 {
+				r.mustAnnounce(next(1 + random.IntN(members)))
+			}
+			r.pass(usualIntervalMs)
+			call(r, torrent.Unlist, model.Unlistings{{Number: model.UnlistingNumber(round + 1), Member: model.MemberID(round + 1)}})
+			twin := *r
+			twin.restart()
+			twin.shard.AssumePlainLists(plain)
+			for range 300 {
+				a := next(1 + random.IntN(members))
+				if got, want := r.mustAnnounce(a), twin.mustAnnounce(a); !slices.Equal(listed(&got), listed(&want)) {
+					t.Fatalf("plain %t, round %d: shown %v, want %v", plain, round, listed(&got), listed(&want))
+				}
+			}
+		}
+	}
+}

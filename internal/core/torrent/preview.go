@@ -50,25 +50,3 @@ func (s *Shard) Preview(commands [][]byte) (sum int64) {
 	}
 	return sum
 }
-
-// prefetchPicks is the same for the records of one peer list. In a large swarm each is a
-// cache miss, and the loop that spells them is too long for the processor to look ahead in.
-func (t *scratch) prefetchPicks(sw *swarm) {
-	sum := t.prefetched
-	for _, i := range t.picks {
-		sum += uint64(sw.peers[max(0, i)].flags)
-	}
-	t.prefetched = sum
-}
-
-// prefetchMembers does so for the neighbours in t.members, and uses t.picks for it.
-func (t *scratch) prefetchMembers(sw *swarm) {
-	if sw.index == nil {
-		return
-	}
-	for _, member := range t.members {
-		t.picks = append(t.picks, sw.index[sw.homeOf(member)])
-	}
-	t.prefetchPicks(sw)
-	t.picks = t.picks[:0]
-}

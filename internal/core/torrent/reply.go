@@ -22,12 +22,9 @@ type scratch struct {
 	witnesses  []window.Witness
 	trial      window.TrialReply
 	picks      []int32
-	members    []model.MemberID
 	v4, v6     []byte
 	ids4, ids6 []byte
 	encoded    []byte
-	// prefetched only keeps the compiler from dropping reads.
-	prefetched uint64
 	listDebt   uint16 // of the announce that is being applied
 }
 
@@ -51,12 +48,18 @@ func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 	random := draws(model.Mix(uint64(s.clock.NowMs)+model.Mix(uint64(a.Member))) ^
 		binary.LittleEndian.Uint64(a.PeerID[12:]) ^ model.Mix(binary.LittleEndian.Uint64(a.InfoHash[:])))
 	if a.Event != model.EventStopped {
+		sw.readyContacts(self)
 		want, sample := min(int(a.NumWant), model.NumWantMax), &random
 		if s.rationed(sw, a.Member) {
 			want, sample = min(want, rationedPeers), new(draws(model.Mix(uint64(a.Member)+model.Mix(uint64(s.clock.NowMs/s.policy.IntervalMs)))))
 		}
 		t.pick(sw, &sw.peers[self], want, sample)
-		t.picks = slices.DeleteFunc(t.picks, func(i int32) bool { return i >= 0 && sw.peers[i].member == a.Member })
+		// The member's own records are looked up, since reading those of the picks would be slow.
+		for own := sw.newestOf(a.Member); own != noPeer; own = sw.peers[own].older {
+			if sw.peers[own].listed() {
+				t.picks = slices.DeleteFunc(t.picks, func(i int32) bool { return i == own })
+			}
+		}
 		t.nameTrialPort(a.WantPeerIDs)
 		t.spell(sw, s.scopeOf(a), a.WantPeerIDs)
 	}
@@ -154,8 +157,15 @@ func (sw *swarm) encloses(member model.MemberID) bool { return sw.watched && sw.
 
 // spell writes the picks as compact lists.
 func (t *scratch) spell(sw *swarm, asker scope, withIDs bool) {
-	t.prefetchPicks(sw)
 	for _, i := range t.picks {
+		if i >= 0 && !withIDs {
+			if c := sw.contact(i); c.kind&contactWide == 0 {
+				if port := c.address[4] | c.address[5]; port != 0 && reaches4(asker, c.address) {
+					t.v4 = append(t.v4, c.address[:]...)
+				}
+				continue
+			}
+		}
 		var e endpoints
 		var id *model.PeerID
 		if i >= 0 {

@@ -36,13 +36,21 @@ func (s *Shard) scopeOf(a *model.Announce) scope {
 	return scopeOf(a.Addr.Addr())
 }
 
+func reaches4(asker scope, endpoint [6]byte) bool {
+	switch endpoint[0] {
+	case 0, 10, 100, 127, 169, 172, 192: // no other address is below scopeGlobal
+		return asker == scopeHost || scopeOf(netip.AddrFrom4([4]byte(endpoint[:]))) >= asker
+	}
+	return true
+}
+
 // narrow drops the endpoints that a peer of the given scope cannot reach, and should
 // not learn of. So a cluster that is all on one host or LAN still lists every peer.
 func (e *endpoints) narrow(asker scope) {
 	if asker == scopeHost {
 		return
 	}
-	if scopeOf(netip.AddrFrom4([4]byte(e.v4[:]))) < asker {
+	if !reaches4(asker, e.v4) {
 		e.v4 = [6]byte{}
 	}
 	if e.listens6() && scopeOf(netip.AddrFrom16([16]byte(e.v6[:]))) < asker {

@@ -55,19 +55,19 @@ func (s *Shard) standing(p *peer) neighbours.Announce {
 // pickNeighbours is pick in a storm. Beside its neighbours, a member is shown its auditor,
 // or else one of the watchers.
 func (t *scratch) pickNeighbours(sw *swarm, p *peer, want int, random *draws) {
-	t.picks, t.members = t.picks[:0], sw.storm.AppendListed(t.members[:0], p.member, p.role == roleSeeder)
-	if sw.encloses(p.member) {
-		t.members = t.members[:0]
-	}
-	t.prefetchMembers(sw)
-	for _, member := range t.members {
-		for i := sw.newestOf(member); i != noPeer; i = sw.peers[i].older {
-			if other := sw.peers[i].role; (other == roleLeecher || other == roleSeeder && p.role != roleSeeder) && !sw.encloses(member) {
-				t.picks = append(t.picks, i)
-				break
-			}
+	t.picks = t.picks[:0]
+	if !sw.encloses(p.member) {
+		for _, number := range sw.storm.Listed(p.member) {
+			t.picks = append(t.picks, sw.newestInStorm(number))
 		}
 	}
+	enclosures, shown := sw.watched && sw.book.EnclosesAnyone(), t.picks[:0]
+	for _, i := range t.picks {
+		if i = sw.shownTo(p, i); i != noPeer && (!enclosures || !sw.encloses(sw.peers[i].member)) {
+			shown = append(shown, i)
+		}
+	}
+	t.picks = shown
 	shuffle := func() {
 		for i := range t.picks {
 			other := random.below(i + 1)
@@ -85,6 +85,19 @@ func (t *scratch) pickNeighbours(sw *swarm, p *peer, want int, random *draws) {
 	}
 	t.picks = append(t.picks[:min(want-1, len(t.picks))], ^int32(witness))
 	shuffle()
+}
+
+// shownTo returns the first record that p has a use for, in the chain from i.
+func (sw *swarm) shownTo(p *peer, i int32) int32 {
+	for ; i != noPeer; i = sw.peers[i].older {
+		switch c := sw.contact(i); {
+		case c.role == roleLeecher || c.role == roleSeeder && p.role != roleSeeder:
+			return i
+		case c.kind&contactHasOlder == 0:
+			return noPeer
+		}
+	}
+	return noPeer
 }
 
 // busyInStorm reports whether a member gets the short interval.

@@ -51,7 +51,8 @@ type swarm struct {
 	// the swarm is small. A map would take four times the memory.
 	index []int32
 	// tags belong to the first records, as many as there were at the last report.
-	tags []tags
+	tags     []tags
+	contacts *contacts // nil unless the swarm is crowded
 
 	book    *window.Book      // nil until something is claimed or witnessed
 	storm   *neighbours.Graph // or nil
@@ -114,7 +115,7 @@ func (sw *swarm) leechers() iter.Seq[*peer] {
 
 // slotOf returns the slot of the index that holds member, or else a free one.
 func (sw *swarm) slotOf(member model.MemberID) *int32 {
-	slot := sw.homeOf(member)
+	slot, _ := bits.Mul64(model.Mix(uint64(member)), uint64(len(sw.index)))
 	for sw.index[slot] != noPeer && sw.peers[sw.index[slot]].member != member {
 		if slot++; slot == uint64(len(sw.index)) {
 			slot = 0
@@ -123,15 +124,11 @@ func (sw *swarm) slotOf(member model.MemberID) *int32 {
 	return &sw.index[slot]
 }
 
-func (sw *swarm) homeOf(member model.MemberID) uint64 {
-	slot, _ := bits.Mul64(model.Mix(uint64(member)), uint64(len(sw.index)))
-	return slot
-}
-
 // add appends an unlisted record.
 func (sw *swarm) add(p *peer) int32 {
 	n := len(sw.peers)
 	p.older = sw.newestOf(p.member)
+	sw.contacts.forgetNewest(p)
 	if n == cap(sw.peers) {
 		// Growing by a sixteenth, where append would double, bounds the waste.
 		sw.peers = append(slices.Grow([]peer(nil), n+n/16+1), sw.peers...)
@@ -183,7 +180,7 @@ func (sw *swarm) setRole(i int32, to role) {
 func (sw *swarm) compact(drop func(*peer) bool) {
 	moved := make([]int32, len(sw.peers))
 	kept, before := sw.peers[:0], swarm{wide: sw.wide}
-	sw.wide, sw.tags = nil, nil
+	sw.wide, sw.tags, sw.contacts = nil, nil, nil
 	for i := range sw.peers {
 		p := sw.peers[i]
 		if p.role == roleAlias {

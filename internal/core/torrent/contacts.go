@@ -1,0 +1,112 @@
+package torrent
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/neighbours"
+)
+
+// A peer list reads a few bytes of each of 50 records. In a crowded swarm each is a cache
+// miss, which would be most of an announce's cost. So the leader copies those bytes into
+// arrays that are small enough to stay in the processor's cache. They are filled as they are
+// read, and are no part of the state.
+
+// crowdedFrom is the number of records from which that pays. It is chosen: 300 kB of them.
+const crowdedFrom = 4096
+
+// contact is what a peer list needs of a record. Its zero value is not yet filled.
+type contact struct {
+	address [6]byte
+	role    role
+	kind    contactKind
+}
+
+type contactKind uint8
+
+const (
+	contactFilled contactKind = 1 << iota
+	contactWide
+	contactHasOlder
+)
+
+type contacts struct {
+	byRecord []contact
+	// newest has, by a member's number in storm, its newest record plus one.
+	newest []int32
+	storm  *neighbours.Graph
+}
+
+func contactOf(p *peer) contact {
+	c := contact{p.address, p.role, contactFilled}
+	if p.flags&flagWide != 0 {
+		c.kind |= contactWide
+	}
+	if p.older != noPeer {
+		c.kind |= contactHasOlder
+	}
+	return c
+}
+
+// readyContacts readies a crowded swarm's contacts for the reply to its record self.
+func (sw *swarm) readyContacts(self int32) {
+	if len(sw.peers) < crowdedFrom {
+		return
+	}
+	if sw.contacts == nil {
+		sw.contacts = new(contacts)
+	}
+	c := sw.contacts
+	c.byRecord = grown(c.byRecord, len(sw.peers))
+	c.byRecord[self] = contactOf(&sw.peers[self]) // its announce has just emptied that
+}
+
+func grown[T any](items []T, length int) []T {
+	if len(items) >= length {
+		return items
+	}
+	return slices.Grow(items, length-len(items))[:length]
+}
+
+func (sw *swarm) contact(i int32) contact {
+	if sw.contacts == nil || int(i) >= len(sw.contacts.byRecord) {
+		return contactOf(&sw.peers[i])
+	}
+	c := &sw.contacts.byRecord[i]
+	if c.kind == 0 {
+		*c = contactOf(&sw.peers[i])
+	}
+	return *c
+}
+
+// newestInStorm is newestOf, by the member's number.
+func (sw *swarm) newestInStorm(number uint32) int32 {
+	c := sw.contacts
+	if c == nil {
+		return sw.newestOf(sw.storm.Member(number))
+	}
+	if c.storm != sw.storm {
+		c.newest, c.storm = nil, sw.storm
+	}
+	c.newest = grown(c.newest, int(number)+1)
+	if c.newest[number] == 0 {
+		c.newest[number] = sw.newestOf(sw.storm.Member(number)) + 1
+	}
+	return c.newest[number] - 1
+}
+
+// forget comes before a change to the record i.
+func (c *contacts) forget(i int32) {
+	if c != nil && int(i) < len(c.byRecord) {
+		c.byRecord[i] = contact{}
+	}
+}
+
+// forgetNewest comes with a new record.
+func (c *contacts) forgetNewest(p *peer) {
+	if c == nil || c.storm == nil || p.older == noPeer {
+		return
+	}
+	if number, known := c.storm.Number(p.member); known && int(number) < len(c.newest) {
+		c.newest[number] = 0
+	}
+}
