@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	// garbage comes fast, at the price of more memory. An announce needs several
 	// nodes, so it is best that they collect at once.
 	collectionBeat = 3 * time.Second
+	// So much free heap goes back to the system once it has lain unused for so many beats.
+	// The runtime would keep up to the live heap's size after a restore or a burst. Both are chosen.
+	surplusBytes, surplusBeats = 96 << 20, 10
 )
 
 // garbageAllowed spaces out the collections of a larger heap. Those take longer, and
@@ -39,10 +43,23 @@ func collectEarly(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	heap := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}
+	unusedBeats := 0
 	for sleep.For(ctx, time.Until(time.Now().Truncate(collectionBeat).Add(collectionBeat))) {
 		metrics.Read(heap)
-		if live := heap[0].Value.Uint64(); heap[1].Value.Uint64() > live+garbageAllowed(live) {
+		live, objects, free := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
+		limit := live + garbageAllowed(live)
+		// What garbage may yet fill before the next collection is no surplus.
+		if unusedBeats++; objects+free < max(objects, limit)+surplusBytes {
+			unusedBeats = 0
+		}
+		switch {
+		case unusedBeats >= surplusBeats:
+			debug.FreeOSMemory()
+			unusedBeats = 0
+		case objects > limit:
 			runtime.GC()
 		}
 	}

@@ -32,6 +32,7 @@ const (
 	// listedMax is how many of a member's neighbours are listed, the latest first. It is
 	// chosen to be more than draws alone ever give.
 	listedMax = 64
+	pageRings = 128
 	// triesMax bounds the search for one neighbour.
 	triesMax = 200
 
@@ -52,8 +53,9 @@ type Graph struct {
 
 	// The rest follows from the above, and is no part of a snapshot.
 	byMember map[model.MemberID]uint32
-	// links is a ring of each node's latest neighbours.
-	links [][listedMax]uint32
+	// links is a ring of each node's latest neighbours. It is in pages, since growing a
+	// storm's in one array would hold up its shard.
+	links []*[pageRings][listedMax]uint32
 }
 
 // node is one member. Its times count from the storm's start.
@@ -105,9 +107,10 @@ func (g *Graph) Code(c *codec.Coder) {
 		c.Fail("a storm's neighbours are inconsistent")
 		return
 	}
-	g.byMember, g.links = make(map[model.MemberID]uint32, len(g.nodes)), make([][listedMax]uint32, len(g.nodes))
+	g.byMember = make(map[model.MemberID]uint32, len(g.nodes))
 	for i, member := range g.record.Members {
 		g.byMember[member] = uint32(i)
+		g.addRing(uint32(i))
 	}
 	for _, pair := range g.record.Pairs {
 		g.link(pair)
@@ -174,7 +177,7 @@ func (g *Graph) add(a *Announce, atMs uint32) uint32 {
 	self, left := uint32(len(g.nodes)), g.wants(a)
 	g.byMember[a.Member], g.record.Members = self, append(g.record.Members, a.Member)
 	g.nodes = append(g.nodes, node{left: left, lacks: min(a.Left, g.size), heardMs: atMs, checkedLeft: left, checkedMs: atMs})
-	g.links = append(g.links, [listedMax]uint32{})
+	g.addRing(self)
 	g.sample(self, atMs)
 	return self
 }
@@ -200,11 +203,12 @@ func (g *Graph) drawFor(self, atMs uint32, random *rand.Rand) {
 }
 
 func (g *Graph) draw(self uint32, count int, atMs uint32, random *rand.Rand, fits func(*node) bool) {
+	var ahead candidates
 	for range count {
 		var best uint32
 		found := 0
 		for try := 0; try < triesMax && found < 2; try++ {
-			i := random.Uint32N(uint32(len(g.nodes)))
+			i := ahead.next(g, random)
 			other := &g.nodes[i]
 			if i == self || !g.present(other, atMs) || !fits(other) || slices.Contains(g.listed(self), i) {
 				continue
@@ -226,16 +230,24 @@ func (g *Graph) present(n *node, atMs uint32) bool {
 	return !n.stopped && int64(atMs)-int64(n.heardMs) < 5*g.intervalMs/2
 }
 
+func (g *Graph) addRing(self uint32) {
+	if self%pageRings == 0 {
+		g.links = append(g.links, new([pageRings][listedMax]uint32))
+	}
+}
+
+func (g *Graph) ring(self uint32) *[listedMax]uint32 { return &g.links[self/pageRings][self%pageRings] }
+
 func (g *Graph) link(pair evidence.Pair) {
 	for end, self := range pair {
 		n := &g.nodes[self]
-		g.links[self][n.degree%listedMax] = pair[1-end]
+		g.ring(self)[n.degree%listedMax] = pair[1-end]
 		n.degree++
 	}
 }
 
 func (g *Graph) listed(self uint32) []uint32 {
-	return g.links[self][:min(g.nodes[self].degree, listedMax)]
+	return g.ring(self)[:min(g.nodes[self].degree, listedMax)]
 }
 
 // AppendListed appends the neighbours that a member is shown: all of them, or those that leech.

@@ -1,6 +1,10 @@
 package neighbours
 
-import "github.com/lanternhold/lanternhold/internal/core/model"
+import (
+	"math/rand/v2"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
 
 // Members are numbered from zero as they join, so that a caller can keep an array about them.
 
@@ -20,4 +24,26 @@ func (g *Graph) Listed(member model.MemberID) []uint32 {
 		return nil
 	}
 	return g.listed(self)
+}
+
+// candidates draws members some at a time, so that the cache misses on their nodes overlap.
+type candidates struct {
+	drawn [12]uint32
+	left  int
+	// fetched only keeps the compiler from dropping the reads.
+	fetched int64
+}
+
+func (c *candidates) next(g *Graph, random *rand.Rand) uint32 {
+	if c.left == 0 {
+		for i := range c.drawn {
+			c.drawn[i] = random.Uint32N(uint32(len(g.nodes)))
+		}
+		for _, i := range c.drawn {
+			c.fetched += g.nodes[i].left + int64(g.nodes[i].degree)
+		}
+		c.left = len(c.drawn)
+	}
+	c.left--
+	return c.drawn[len(c.drawn)-1-c.left]
 }
