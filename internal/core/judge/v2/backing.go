@@ -10,12 +10,14 @@ import (
 // whatever was paid for them.
 type backing struct {
 	judged int64
-	// unbacked is the part of judged that nothing backs. The next six are parts of it.
+	// unbacked is the part of judged that nothing backs. The next seven are parts of it.
 	unbacked int64
 	// excused is believed all the same, and advanced is what the allowance paid of that.
 	excused, advanced int64
 	// explained has an innocent cause, believed or not.
 	explained int64
+	// unproved rests on free downloads whose members have not shown that they hold the data.
+	unproved int64
 	// overCap and overSpeed were withdrawn by a limit, so no swarm can release them.
 	overCap, overSpeed int64
 	// dismissed is what staff have looked at.
@@ -26,7 +28,7 @@ type backing struct {
 
 func (b *backing) code(c *codec.Coder, lifetimeJudged int64) {
 	codec.Near(c, &b.judged, lifetimeJudged)
-	for _, amount := range [...]*int64{&b.unbacked, &b.excused, &b.advanced, &b.explained, &b.overCap, &b.overSpeed, &b.dismissed, &b.owed} {
+	for _, amount := range [...]*int64{&b.unbacked, &b.excused, &b.advanced, &b.explained, &b.unproved, &b.overCap, &b.overSpeed, &b.dismissed, &b.owed} {
 		codec.Int(c, amount)
 	}
 }
@@ -54,6 +56,10 @@ func (b *backing) add(f *evidence.Finding, g *grant) (repaid int64) {
 	b.unbacked += g.claimed - g.backed - g.released
 	b.overCap, b.overSpeed = b.overCap+g.overCap, b.overSpeed+g.overSpeed
 	b.excused, b.explained = shifted(b.excused, f.Excused), shifted(b.explained, f.Explained)
+	b.unproved = max(0, b.unproved-g.released)
+	if f.Hold == evidence.HoldUnproved {
+		b.unproved += g.claimed - g.backed
+	}
 	b.bound()
 	repaid = within(b.advanced-b.payable(), g.released)
 	b.advanced -= repaid
@@ -64,6 +70,7 @@ func (b *backing) add(f *evidence.Finding, g *grant) (repaid int64) {
 func (b *backing) bound() {
 	open := b.unbacked - b.overCap - b.overSpeed
 	b.excused, b.explained, b.dismissed = min(b.excused, open), min(b.explained, open), min(b.dismissed, b.unbacked)
+	b.unproved = min(b.unproved, open)
 }
 
 // payable is the most that the allowance may have paid.

@@ -60,6 +60,10 @@ func (r *Record) reviewStanding() {
 func (r *Record) ground() ground {
 	b := &r.backing
 	doubt := b.unbacked - max(b.innocent(), b.dismissed)
+	if r.hasRecord() {
+		// Its downloaders may refuse strangers, and so fail possession audits.
+		doubt = min(doubt, b.unbacked-b.unproved)
+	}
 	switch {
 	case r.Referral() != ruling.ReferralNone:
 		return groundReferral

@@ -1,6 +1,7 @@
 package v2_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/judge"
@@ -70,5 +71,58 @@ func TestUnfinishedPiecesMakeNobodySuspect(t *testing.T) {
 		sw.assign(model.MachineID(1+i%3), seeder, i*hour+minute, 16*mB).report(true, sent(seeder, 4*mB))
 	}
 	s.play()
+	s.wantStanding(seeder, judge.Good)
+}
+
+// The faker is as well known as each honest seeder, so only the gaps that follow it tell them apart.
+func TestAPuppetsExcuseEarnsAFakerNoShare(t *testing.T) {
+	const puppet, swarms = 7, 40
+	for name, excuse := range map[string]func(sw *swarm, atMs int64){
+		"silence":           func(sw *swarm, atMs int64) { sw.start(puppet, atMs+minute, gB) },
+		"a hidden download": func(sw *swarm, atMs int64) { sw.download(puppet, atMs, 0) },
+	} {
+		for record, mostGiB := range map[int64]int64{0: 0, 10: 3} {
+			t.Run(fmt.Sprintf("%s after %d trades", name, record), func(t *testing.T) {
+				s := newSite(t)
+				for i := range record {
+					s.trade(cheat, i*hour, gB)
+				}
+				for i := range int64(swarms) {
+					honest, atMs := model.MemberID(100+i), (20+i)*hour
+					for k := range record {
+						s.trade(honest, k*hour, gB)
+					}
+					sw := s.trade(honest, atMs, gB)
+					sw.upload(cheat, atMs, gB)
+					excuse(sw, atMs)
+				}
+				s.play()
+				if gained := s.results[cheat].Credited - record*gB; gained > mostGiB*gB+gB/2 {
+					t.Errorf("the faker has gained %d MiB", gained/mB)
+				}
+				s.wantCredit(100+swarms-1, 100, 100)
+				s.wantStanding(100+swarms-1, judge.Good)
+			})
+		}
+	}
+}
+
+// Friends who refuse strangers fail possession audits just as accounts without data do.
+func TestFailedPossessionAuditsMakeNoUploaderWithARecordSuspect(t *testing.T) {
+	s := newSite(t)
+	for i := range int64(3) {
+		s.trade(seeder, 2*day+i*hour, gB)
+	}
+	for i := range int64(12) {
+		sw, atMs := s.swarm(gB, true), i*3*hour
+		sw.upload(seeder, atMs, gB)
+		c := sw.start(leecher, atMs+minute, gB).announce(atMs+20*minute, model.EventCompleted, 0, gB, 0)
+		first := len(s.lines)
+		sw.assign(model.MachineID(1+i%3), leecher, atMs+21*minute, 16*mB).report(true)
+		s.lines[first].Assignment.Kind = model.AuditPossession
+		c.announce(atMs+50*minute, model.EventStopped, 0, gB, 0)
+	}
+	s.play()
+	s.wantCredit(seeder, 20, 23)
 	s.wantStanding(seeder, judge.Good)
 }

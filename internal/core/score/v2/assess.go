@@ -35,6 +35,8 @@ type assessment struct {
 	backing float64
 	// short is by how much the claims exceed the backing, whether downloads reach them or not.
 	short float64
+	// doubted is the part of the gap's excuse that is downloads which back nothing for now.
+	doubted float64
 }
 
 // entry is what is known of one account apart from the books.
@@ -59,7 +61,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, age int64) *assessment {
 	doubted, refuted := float64(a.sources.doubted*gap.Received), float64(a.sources.refuted*gap.Received)
 	a.backing = float64(max(0, 1+a.sources.charged-a.sources.doubted-a.sources.refuted) * gap.Received)
 	gap.Bytes, gap.Received, gap.Excuse = gap.Bytes+doubted+refuted, max(0, gap.Received-doubted-refuted), gap.Excuse+doubted
-	a.Gap, a.Age, a.short = &gap, age, max(0, p.pooled()-gap.Received)
+	a.Gap, a.Age, a.short, a.doubted = &gap, age, max(0, p.pooled()-gap.Received), doubted
 
 	s.gather(a)
 	s.assessStorm(a)

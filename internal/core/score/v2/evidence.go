@@ -10,14 +10,19 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/posterior"
 )
 
 // updateBeliefs sends the change in what each account says of its member.
 func (s *scorer) updateBeliefs(a *assessment) {
 	const slight = exact.One / 8 // chosen: a smaller change is not worth a finding
 	first, repeat := s.accusingShares(a)
+	unexcused := s.solveWithoutLeechersExcuses(a)
 	for i := range a.entries {
 		e, likelihood, share := &a.entries[i], a.Results[i].Likelihood, first
+		if unexcused != nil && !e.repeat && !e.sendsGoodData() {
+			likelihood, share = unexcused[i].Likelihood, feignedShare
+		}
 		if e.overbooked {
 			likelihood, share = likelihood.Times(overbooking), 1
 		}
@@ -34,6 +39,27 @@ func (s *scorer) updateBeliefs(a *assessment) {
 			e.finding.Lesson.Revised, e.sent = e.finding.Lesson.Revised.Plus(change), update
 		}
 	}
+}
+
+// An excused gap of more than one part in feignedOneIn of the downloads, which duplicate blocks
+// never reach, counts with feignedShare of its weight. Both fitted.
+const feignedOneIn, feignedShare = 3, 0.25
+
+// solveWithoutLeechersExcuses weighs a large excused gap as if no leecher had gone silent or
+// hidden a download, and returns nil for any other. An accomplice can feign either in every
+// swarm, and a faker would then share the others' backing for good. The bytes still count as
+// explained, so this evidence only moves credit to those whom such gaps do not follow.
+func (s *scorer) solveWithoutLeechersExcuses(a *assessment) []posterior.Result {
+	gap := *a.Gap
+	if a.storm != nil || len(a.entries) < 2 || gap.Received <= balance.InFlightBytes || !a.excused() {
+		return nil
+	}
+	silence := s.witnesses.Silence(model.Period{FromMs: a.period.reachesMs, ToMs: a.period.ToMs})
+	gap.Excuse = min(gap.Excuse, a.doubted+float64(silence)+float64(s.witnesses.Unreported()))
+	if gap.Bytes-gap.Excuse-gap.Timing <= gap.Received/feignedOneIn {
+		return nil
+	}
+	return posterior.Solve(a.Claims, &gap)
 }
 
 // accusingShares returns how much of a period's evidence against a member counts, if this

@@ -27,6 +27,8 @@ type Session struct {
 	// Used is the part of its take that has backed or excused bytes, and Unused the part
 	// that has neither been reported nor been denied to a member.
 	Used, Unused int64
+	// Excused is what a watch's silence has excused.
+	Excused int64
 	// Final is set by its last report, and Missing once one of them was overdue.
 	Final, Missing bool
 	// Audit is set if it was sent to one member, even if it never met that member.
@@ -41,6 +43,7 @@ func (s *Session) Code(c *codec.Coder) {
 	s.Period.Code(c)
 	codec.Int(c, &s.Used)
 	codec.Int(c, &s.Unused)
+	codec.Int(c, &s.Excused)
 	codec.Flags(c, &s.Final, &s.Missing, &s.Audit)
 }
 
@@ -204,6 +207,7 @@ func (s *State) excuse(m *evidence.MissingReport, size int64) Receipt {
 	case !session.Missing:
 		// Nobody is paid for a watch's silence, so its late reports may still use the take.
 		r.Unverified = max(0, min(m.TakeBytes, size)-session.Used)
+		session.Excused = r.Unverified
 	}
 	session.Missing = true
 	return r
@@ -238,6 +242,16 @@ func (s *State) Unreported() (bytes int64) {
 	for i := range s.Sessions {
 		if session := &s.Sessions[i]; session.Audit && session.Final {
 			bytes = model.Add(bytes, max(0, session.Unused))
+		}
+	}
+	return bytes
+}
+
+// Silence returns what the missing reports of watches have excused during a period.
+func (s *State) Silence(period model.Period) (bytes int64) {
+	for i := range s.Sessions {
+		if session := &s.Sessions[i]; session.OverlapMs(period) > 0 {
+			bytes = model.Add(bytes, session.Excused)
 		}
 	}
 	return bytes
