@@ -13,6 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/trace"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 const (
@@ -33,7 +34,9 @@ type Lines struct {
 // read passes each line to take, which must not keep it.
 func (l *Lines) read(take func(*trace.Line) error) error {
 	count := 0
+	var job yield.Job
 	for line, err := range trace.Lines(bytes.NewReader(l.Body)) {
+		job.Yield()
 		if err != nil {
 			return err
 		}

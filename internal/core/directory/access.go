@@ -44,9 +44,9 @@ func (s *state) watchAccess(id model.MemberID, atMs int64) (changed func()) {
 	if !known || !s.policy.Has(model.Level2) {
 		return func() {}
 	}
-	was := s.members[row]
+	was := *s.members.at(row)
 	return func() {
-		now, l := &s.members[row], &s.access
+		now, l := s.members.at(row), &s.access
 		if was.Passkey != now.Passkey {
 			if l.oldPasskeys == nil {
 				l.oldPasskeys = map[model.Passkey]oldPasskey{}
@@ -106,7 +106,7 @@ func (s *state) countOnly(a *model.Announce, passkey model.Passkey) {
 	}
 	torrent, registered := s.rowOfHash(a.InfoHash)
 	if known && registered && s.policy.Has(model.Level2) {
-		member := &s.members[row]
-		a.Member, a.Terms, a.CountOnly, a.OldPasskey = member.ID, s.terms(member, &s.torrents[torrent]), true, !current
+		member := s.members.at(row)
+		a.Member, a.Terms, a.CountOnly, a.OldPasskey = member.ID, s.terms(member, s.torrents.at(torrent)), true, !current
 	}
 }

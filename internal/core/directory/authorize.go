@@ -127,10 +127,10 @@ func (s *state) memberOf(passkey model.Passkey) (*Member, error) {
 		return nil, ErrMovingIn
 	case !known:
 		return nil, ErrUnknownPasskey
-	case s.members[row].Disabled || s.members[row].Banned:
+	case s.members.at(row).Disabled || s.members.at(row).Banned:
 		return nil, ErrDisabled
 	}
-	return &s.members[row], nil
+	return s.members.at(row), nil
 }
 
 func (s *state) servedTorrent(hash model.InfoHash) (*Torrent, error) {
@@ -146,10 +146,10 @@ func (s *state) servedTorrent(hash model.InfoHash) (*Torrent, error) {
 		return nil, ErrMovingIn
 	case !known:
 		return nil, ErrUnregistered
-	case !s.torrents[row].Deleted && s.torrents[row].Status != Approved:
-		return nil, fmt.Errorf("%w: it is %s", ErrNotApproved, s.torrents[row].Status)
-	case !s.torrents[row].Deleted:
-		return &s.torrents[row], nil
+	case !s.torrents.at(row).Deleted && s.torrents.at(row).Status != Approved:
+		return nil, fmt.Errorf("%w: it is %s", ErrNotApproved, s.torrents.at(row).Status)
+	case !s.torrents.at(row).Deleted:
+		return s.torrents.at(row), nil
 	case s.deletionReasons[hash] == "":
 		return nil, ErrUnregistered
 	}

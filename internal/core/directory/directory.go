@@ -31,13 +31,13 @@ type state struct {
 	policy   model.Policy
 	settings Settings
 
-	members   []Member // in order of arrival
+	members   table[Member, *Member]
 	byID      rowIndex
 	byPasskey rowIndex
 	banned    map[model.MemberID]bool
 	standings map[model.MemberID]Standing // of those that staff have decided on, or were asked to
 
-	torrents                  []Torrent // in order of arrival
+	torrents                  table[Torrent, *Torrent]
 	byHash                    rowIndex
 	deletionReasons           map[model.InfoHash]string
 	memberNames, torrentNames nameTable                         // by row
@@ -85,12 +85,16 @@ func (d *Directory) Apply(at machine.Stamp, command []byte, wantReply bool) []by
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.changes++
+	d.setWriting(true)
+	defer d.setWriting(false)
 	command, reply := d.fragments.Add(d, at, command)
 	if reply != nil {
 		return reply
 	}
 	return operations.Apply(d, at, command, wantReply)
 }
+
+func (s *state) setWriting(writing bool) { s.members.writing, s.torrents.writing = writing, writing }
 
 // Query implements machine.Machine.
 func (d *Directory) Query(query []byte) []byte { return operations.Query(d, query) }
@@ -129,8 +133,8 @@ func (s *state) Code(c *codec.Coder) {
 	c.SetLevel(codec.VersionUpTo(c, "directory snapshot", uint8(s.policy.FeatureLevel()), uint8(model.LevelMax)))
 	s.policy.Code(c)
 	s.settings.Code(c)
-	codec.Bulk(c, &s.members)
-	codec.Bulk(c, &s.torrents)
+	s.members.Code(c)
+	s.torrents.Code(c)
 	codec.MapFunc(c, &s.deletionReasons, model.InfoHash.Compare, codeValue[model.InfoHash], codec.String[string])
 	codec.MapFunc(c, &s.hybrids, model.InfoHash.Compare, codeValue[model.InfoHash], codeValue[model.InfoHash])
 	codec.Uint(c, &s.files)
@@ -186,9 +190,4 @@ type Page struct {
 func (p *Page) Code(c *codec.Coder) {
 	codec.Uint(c, &p.After)
 	codec.Uint(c, &p.Limit)
-}
-
-func pageOf[T any](rows []T, page *Page) []T {
-	rows = rows[min(page.After, uint64(len(rows))):]
-	return rows[:min(len(rows), int(min(page.Limit, PageRowsMax)))]
 }

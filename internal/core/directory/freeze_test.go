@@ -18,7 +18,9 @@ func TestAFrozenDirectoryIgnoresLaterChanges(t *testing.T) {
 	f.must(Import(f.Twins, f.act(), &rows))
 	want, pieces := f.Directory.Snapshot(nil), machine.Freeze(f.Directory)
 
-	f.must(Import(f.Twins, f.act(), &Rows{Members: []MemberRow{{ID: 4000, Passkey: passkey(9999)}}}))
+	f.must(Import(f.Twins, f.act(), &Rows{Members: []MemberRow{{ID: 4000, Passkey: passkey(9999)}, {ID: 9000, Passkey: passkey(9000)}, {ID: 4999, Passkey: passkey(9998)}}}))
+	rows.Members, rows.Torrents[4999].Size = nil, 200
+	f.must(Import(f.Twins, f.act(), &rows))
 	var got []byte
 	count := 0
 	for piece := range pieces {

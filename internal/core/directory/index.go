@@ -10,9 +10,19 @@ const indexSlotsMin = 16
 
 // rowIndex finds a table's rows by a key that only the rows hold. Every node has
 // all members and torrents, and maps that repeat the keys took twice as much
-// memory as the tables. It probes linearly and is at most three quarters full. The
-// zero value is empty.
-type rowIndex struct {
+// memory as the tables. It is split by the hash's first byte, so that no command has
+// to grow all of it. The zero value is empty.
+type rowIndex [256]indexPart
+
+func (x *rowIndex) find(hash uint32, holdsKey func(row uint32) bool) (row uint32, found bool) {
+	return x[hash>>24].find(hash, holdsKey)
+}
+
+func (x *rowIndex) add(hash, row uint32)    { x[hash>>24].add(hash, row) }
+func (x *rowIndex) remove(hash, row uint32) { x[hash>>24].remove(hash, row) }
+
+// indexPart probes linearly and is at most three quarters full.
+type indexPart struct {
 	slots []slot // a power of two of them
 	used  int
 }
@@ -22,10 +32,10 @@ type slot struct {
 	next uint32 // one more than the row, or zero if the slot is free
 }
 
-func (x *rowIndex) wrap(i uint32) uint32 { return i & uint32(len(x.slots)-1) }
+func (x *indexPart) wrap(i uint32) uint32 { return i & uint32(len(x.slots)-1) }
 
 // find returns the row with that hash for which holdsKey is true.
-func (x *rowIndex) find(hash uint32, holdsKey func(row uint32) bool) (row uint32, found bool) {
+func (x *indexPart) find(hash uint32, holdsKey func(row uint32) bool) (row uint32, found bool) {
 	if x.used == 0 {
 		return 0, false
 	}
@@ -38,7 +48,7 @@ func (x *rowIndex) find(hash uint32, holdsKey func(row uint32) bool) (row uint32
 }
 
 // add takes a row that the index does not have.
-func (x *rowIndex) add(hash, row uint32) {
+func (x *indexPart) add(hash, row uint32) {
 	if x.used++; x.used > len(x.slots)/4*3 {
 		old := x.slots
 		x.slots = make([]slot, max(indexSlotsMin, 2*len(old)))
@@ -51,7 +61,7 @@ func (x *rowIndex) add(hash, row uint32) {
 	x.place(slot{hash, row + 1})
 }
 
-func (x *rowIndex) place(s slot) {
+func (x *indexPart) place(s slot) {
 	i := x.wrap(s.hash)
 	for x.slots[i].next != 0 {
 		i = x.wrap(i + 1)
@@ -61,7 +71,7 @@ func (x *rowIndex) place(s slot) {
 
 // remove takes a row that the index has. It places the slots around that row's
 // again, so that no search ends at the gap.
-func (x *rowIndex) remove(hash, row uint32) {
+func (x *indexPart) remove(hash, row uint32) {
 	x.used--
 	for i := x.wrap(hash); x.slots[i].next != 0; i = x.wrap(i + 1) {
 		s := x.slots[i]
@@ -83,31 +93,31 @@ func hashOf(key []byte) uint32 {
 func hashOfID(id model.MemberID) uint32 { return uint32(model.Mix(uint64(id))) }
 
 func (s *state) rowOfID(id model.MemberID) (row uint32, known bool) {
-	return s.byID.find(hashOfID(id), func(row uint32) bool { return s.members[row].ID == id })
+	return s.byID.find(hashOfID(id), func(row uint32) bool { return s.members.at(row).ID == id })
 }
 
 func (s *state) rowOfPasskey(passkey model.Passkey) (row uint32, known bool) {
-	return s.byPasskey.find(hashOf(passkey[:]), func(row uint32) bool { return s.members[row].Passkey == passkey })
+	return s.byPasskey.find(hashOf(passkey[:]), func(row uint32) bool { return s.members.at(row).Passkey == passkey })
 }
 
 func (s *state) rowOfHash(hash model.InfoHash) (row uint32, known bool) {
-	return s.byHash.find(hashOf(hash[:]), func(row uint32) bool { return s.torrents[row].InfoHash == hash })
+	return s.byHash.find(hashOf(hash[:]), func(row uint32) bool { return s.torrents.at(row).InfoHash == hash })
 }
 
 // index builds the lookup tables, which snapshots leave out.
 func (s *state) index() {
 	s.banned = map[model.MemberID]bool{}
-	for row := range s.members {
-		member := &s.members[row]
-		s.byID.add(hashOfID(member.ID), uint32(row))
+	for row := range uint32(s.members.rows) {
+		member := s.members.at(row)
+		s.byID.add(hashOfID(member.ID), row)
 		if member.Banned {
 			s.banned[member.ID] = true
 		}
 		if !member.Erased {
-			s.byPasskey.add(hashOf(member.Passkey[:]), uint32(row))
+			s.byPasskey.add(hashOf(member.Passkey[:]), row)
 		}
 	}
-	for row := range s.torrents {
-		s.byHash.add(hashOf(s.torrents[row].InfoHash[:]), uint32(row))
+	for row := range uint32(s.torrents.rows) {
+		s.byHash.add(hashOf(s.torrents.at(row).InfoHash[:]), row)
 	}
 }

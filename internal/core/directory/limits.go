@@ -60,7 +60,7 @@ func (d *Directory) MemberByPasskey(passkey model.Passkey) (_ Member, known bool
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	if row, known := d.rowOfPasskey(passkey); known {
-		return d.members[row], true
+		return *d.members.at(row), true
 	}
 	return Member{}, false
 }

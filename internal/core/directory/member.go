@@ -50,7 +50,7 @@ func (s *state) member(id model.MemberID) (*Member, error) {
 	if !known {
 		return nil, machine.Refuse(machine.NotFound, "unknown member %d", id)
 	}
-	return &s.members[row], nil
+	return s.members.at(row), nil
 }
 
 // Members is a page of accounts.
@@ -58,7 +58,7 @@ type Members = codec.List[Member, *Member]
 
 // ListMembers pages through the accounts in order of arrival.
 var ListMembers = machine.Query(3, func(d *Directory, page *Page) (Members, error) {
-	return pageOf(d.members, page), nil
+	return d.members.list(page), nil
 })
 
 // MemberChange sets the fields that are not nil. With a passkey it also adds an
@@ -133,10 +133,10 @@ func (s *state) checkPasskey(id model.MemberID, passkey model.Passkey) error {
 	if id == 0 || id > math.MaxInt64 {
 		return machine.Refuse(machine.Invalid, "id: must be from 1 to %d", int64(math.MaxInt64))
 	}
-	if row, taken := s.rowOfPasskey(passkey); taken && s.members[row].ID != id {
-		return machine.Refuse(machine.Invalid, "passkey: already belongs to member %d", s.members[row].ID)
+	if row, taken := s.rowOfPasskey(passkey); taken && s.members.at(row).ID != id {
+		return machine.Refuse(machine.Invalid, "passkey: already belongs to member %d", s.members.at(row).ID)
 	}
-	if row, known := s.rowOfID(id); known && s.members[row].Erased {
+	if row, known := s.rowOfID(id); known && s.members.at(row).Erased {
 		return machine.Refuse(machine.Invalid, "id: member %d was erased, and its id cannot be used again", id)
 	}
 	return nil
@@ -146,21 +146,20 @@ func (s *state) checkPasskey(id model.MemberID, passkey model.Passkey) error {
 func (s *state) setPasskey(id model.MemberID, passkey model.Passkey) {
 	row, known := s.rowOfID(id)
 	if known {
-		s.byPasskey.remove(hashOf(s.members[row].Passkey[:]), row)
+		s.byPasskey.remove(hashOf(s.members.at(row).Passkey[:]), row)
 	} else {
-		row = uint32(len(s.members))
-		s.members = append(s.members, Member{ID: id, Multipliers: plain(), CanLeech: true, Limits: Limits{DownloadSlots: Unlimited}})
+		row = s.members.add(Member{ID: id, Multipliers: plain(), CanLeech: true, Limits: Limits{DownloadSlots: Unlimited}})
 		s.byID.add(hashOfID(id), row)
 		s.countMembers()
 	}
-	s.members[row].Passkey = passkey
+	s.members.at(row).Passkey = passkey
 	s.byPasskey.add(hashOf(passkey[:]), row)
 }
 
 // countMembers keeps Policy.Members at or above the number of members. Every
 // revision is copied to every shard, so it rises in steps of up to a quarter.
 func (s *state) countMembers() {
-	count := uint64(len(s.members))
+	count := uint64(s.members.rows)
 	if int64(count) <= s.policy.Members {
 		return
 	}

@@ -98,7 +98,7 @@ var SetNames = machine.Command(31, func(d *Directory, _ machine.Stamp, names *Na
 		}
 	}
 	for _, name := range *names {
-		if row, known := d.rowOfID(name.Member); known && !d.members[row].Erased {
+		if row, known := d.rowOfID(name.Member); known && !d.members.at(row).Erased {
 			d.memberNames.set(row, name.Text)
 		} else if row, known := d.rowOfHash(name.InfoHash); known && name.Member == 0 {
 			d.torrentNames.set(row, name.Text)
@@ -157,19 +157,21 @@ func (d *Directory) Search(text string, limit int) (members []model.MemberID, to
 	return members, torrents
 }
 
-func searchRows[Row, Key any](d *Directory, limit int, rows *[]Row, match func(uint32, *Row) (key Key, exact, partly bool)) []Key {
+func searchRows[Row, Key any, P codec.Pointer[Row]](
+	d *Directory, limit int, rows *table[Row, P], match func(uint32, *Row) (key Key, exact, partly bool),
+) []Key {
 	var exacts, partials []Key
 	for row, more := 0, true; more; {
 		d.mu.RLock()
-		for end := min(len(*rows), row+searchRowsMax); row < end; row++ {
-			switch key, exact, partly := match(uint32(row), &(*rows)[row]); {
+		for end := min(rows.rows, row+searchRowsMax); row < end; row++ {
+			switch key, exact, partly := match(uint32(row), rows.at(uint32(row))); {
 			case exact && len(exacts) < limit:
 				exacts = append(exacts, key)
 			case partly && len(partials) < limit:
 				partials = append(partials, key)
 			}
 		}
-		more = row < len(*rows)
+		more = row < rows.rows
 		d.mu.RUnlock()
 	}
 	found := append(exacts, partials...) //nolint:gocritic // exacts is not used again

@@ -94,5 +94,5 @@ func (p *Plan) Code(c *codec.Coder) {
 
 // Planning reads the Plan.
 var Planning = machine.Query(2, func(d *Directory, _ *codec.Empty) (Plan, error) {
-	return Plan{Policy: d.policy, Machines: d.machines, Orders: d.orders, Torrents: uint64(len(d.torrents))}, nil
+	return Plan{Policy: d.policy, Machines: d.machines, Orders: d.orders, Torrents: uint64(d.torrents.rows)}, nil
 })

@@ -20,7 +20,7 @@ var LookupPasskeyTags = machine.Query(40, func(d *Directory, ids *codec.List[mod
 	tags := make(PasskeyTags, len(*ids))
 	for i, id := range *ids {
 		if row, known := d.rowOfID(id); known {
-			tags[i] = d.members[row].Passkey.Tag()
+			tags[i] = d.members.at(row).Passkey.Tag()
 		}
 	}
 	return tags, nil

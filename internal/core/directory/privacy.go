@@ -38,8 +38,8 @@ func (t *Torrent) IsPrivate() bool { return t.Privacy == Private }
 func (d *Directory) FilesOfUnknownPrivacy(limit int) (hashes []model.InfoHash) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	for i := 0; i < len(d.torrents) && len(hashes) < limit; i++ {
-		if t := &d.torrents[i]; t.HasPieces() && t.Privacy == PrivacyUnknown {
+	for i := 0; i < d.torrents.rows && len(hashes) < limit; i++ {
+		if t := d.torrents.at(uint32(i)); t.HasPieces() && t.Privacy == PrivacyUnknown {
 			hashes = append(hashes, t.InfoHash)
 		}
 	}

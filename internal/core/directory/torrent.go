@@ -68,7 +68,7 @@ func (d *Directory) Knows(hash model.InfoHash) bool {
 func (d *Directory) Size() (members, torrents int) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return len(d.members), len(d.torrents)
+	return d.members.rows, d.torrents.rows
 }
 
 func (s *state) torrent(hash model.InfoHash) (*Torrent, error) {
@@ -76,30 +76,29 @@ func (s *state) torrent(hash model.InfoHash) (*Torrent, error) {
 	if !known {
 		return nil, machine.Refuse(machine.NotFound, "unknown torrent %s", hash)
 	}
-	return &s.torrents[row], nil
+	return s.torrents.at(row), nil
 }
 
 func (s *state) deleted(hash model.InfoHash) bool {
 	row, known := s.rowOfHash(hash)
-	return known && s.torrents[row].Deleted
+	return known && s.torrents.at(row).Deleted
 }
 
 // register returns a torrent's row, after adding it or undoing its deletion.
 func (s *state) register(at machine.Stamp, hash model.InfoHash) *Torrent {
 	row, known := s.rowOfHash(hash)
 	if !known {
-		row = uint32(len(s.torrents))
-		s.torrents = append(s.torrents, Torrent{InfoHash: hash, AddedAtMs: at.AtMs, Multipliers: plain()})
+		row = s.torrents.add(Torrent{InfoHash: hash, AddedAtMs: at.AtMs, Multipliers: plain()})
 		s.byHash.add(hashOf(hash[:]), row)
 	}
-	if s.torrents[row].Deleted && s.policy.Has(model.Level2) {
+	if s.torrents.at(row).Deleted && s.policy.Has(model.Level2) {
 		// To the site a second upload is a new torrent, with a new id and none of the old rules.
-		s.torrents[row] = Torrent{InfoHash: hash, AddedAtMs: at.AtMs, Multipliers: plain()}
+		*s.torrents.at(row) = Torrent{InfoHash: hash, AddedAtMs: at.AtMs, Multipliers: plain()}
 		maps.DeleteFunc(s.freeleechTokens, func(key tokenKey, _ tokenTerms) bool { return key.hash == hash })
 	}
-	s.torrents[row].Deleted = false
+	s.torrents.at(row).Deleted = false
 	delete(s.deletionReasons, hash)
-	return &s.torrents[row]
+	return s.torrents.at(row)
 }
 
 // Torrents is a list of torrents.
@@ -112,8 +111,8 @@ type Hashes = codec.List[model.InfoHash, *model.InfoHash]
 var LookupTorrents = machine.Query(4, func(d *Directory, hashes *Hashes) (Torrents, error) {
 	var found Torrents
 	for _, hash := range *hashes {
-		if row, known := d.rowOfHash(hash); known && !d.torrents[row].Deleted {
-			found = append(found, d.torrents[row])
+		if row, known := d.rowOfHash(hash); known && !d.torrents.at(row).Deleted {
+			found = append(found, *d.torrents.at(row))
 		}
 	}
 	return found, nil
@@ -121,7 +120,7 @@ var LookupTorrents = machine.Query(4, func(d *Directory, hashes *Hashes) (Torren
 
 // ListTorrents pages through all torrents, deleted ones too, in order of arrival.
 var ListTorrents = machine.Query(5, func(d *Directory, page *Page) (Torrents, error) {
-	return pageOf(d.torrents, page), nil
+	return d.torrents.list(page), nil
 })
 
 // TorrentChange sets the fields that are not nil.
