@@ -83,6 +83,25 @@ func BenchmarkAnnounce(b *testing.B) {
 	}
 }
 
+// BenchmarkCollection times a garbage collection beside a node's peers. Run it with -cpu 1.
+func BenchmarkCollection(b *testing.B) {
+	r := newRig(b, 1800_000)
+	newCrowd(2_000_000, 150_000).load(r)
+	r.deliver()
+	for _, name := range []string{"loose", "packed"} {
+		heap := heapBytes()
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				runtime.GC()
+			}
+			b.ReportMetric(heap/(1<<20), "heap-MiB")
+		})
+		for range 200 {
+			r.pass(1)
+		}
+	}
+}
+
 // longestPiece returns the longest that a snapshot holds up the shard.
 func longestPiece(shard *torrent.Shard) (longest time.Duration) {
 	began := time.Now()

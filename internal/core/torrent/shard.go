@@ -54,6 +54,7 @@ type Shard struct {
 	spares       map[model.MemberID]int   // towards SpareRecordsMax
 	leechers     map[model.MemberID]int32 // the listed ones
 	listedPeers  int64
+	packing      packing
 	scratch      scratch
 	plainLists   bool // see AssumePlainLists
 }

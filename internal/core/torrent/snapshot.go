@@ -18,6 +18,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 		return fmt.Errorf("snapshot of %v: %w", s.group, err)
 	}
 	*s = *fresh
+	s.packing.loose = len(s.sweepQueue)
 	for _, sw := range s.sweepQueue {
 		s.swarms[sw.hash] = sw
 		s.listedPeers += sw.listed()

@@ -29,6 +29,7 @@ func (s *Shard) tick(at machine.Stamp, request *TickRequest) (Work, error) {
 	trying := s.settleLateTrials()
 	s.traffic.fade(s.clock.NowMs, &s.policy)
 	s.sweep(request.Served)
+	s.pack()
 	if s.policy.InputsKeptMs > 0 {
 		s.history.Expire(s.clock.NowMs-s.policy.InputsKeptMs, &s.policy)
 	}
@@ -71,6 +72,7 @@ func (s *Shard) sweep(unbounded bool) {
 		}
 		s.sweepQueue[0], s.sweepQueue = nil, s.sweepQueue[1:]
 		budget -= len(sw.peers) + 1
+		s.packing.leaveQueue(sw)
 		sw.preserve()
 		s.expirePeers(sw, listedSinceMs, horizonMs)
 		if sw.storm != nil && sw.storm.Over(s.clock.NowMs) {
@@ -123,6 +125,7 @@ func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
 
 // dropPeers forgets the unlisted records that drop selects, from a released swarm.
 func (s *Shard) dropPeers(sw *swarm, drop func(*peer) bool) {
+	s.packing.loose++
 	s.countSpares(sw, -1)
 	defer s.countSpares(sw, +1)
 	sw.compact(func(p *peer) bool {
