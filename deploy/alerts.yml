@@ -10,6 +10,34 @@ groups:
         labels: {severity: page}
         annotations: {summary: 'More than 1% of announces get "try again".'}
 
+      - alert: LanternholdRefusalsSurge
+        # Final refusals, as after a bad import or client list. A site always has some, so this compares with the last day.
+        expr: >
+          sum(rate(lanternhold_tracker_requests_total{action="announce",outcome=~"refused|malformed"}[10m]))
+          > 3 * sum(rate(lanternhold_tracker_requests_total{action="announce",outcome=~"refused|malformed"}[1d]))
+          + 0.05 * sum(rate(lanternhold_tracker_requests_total{action="announce"}[10m]))
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: 'Far more announces than usual are refused for good. Check the last changes in the audit log.'}
+
+      - alert: LanternholdConsumerStalled
+        expr: time() - (max by (stream) (max_over_time(lanternhold_consumer_position_timestamp_seconds[7d])) > 0) > 600
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: 'The site is over ten minutes behind on {{ $labels.stream }}. Check the bridge and its database.'}
+
+      - alert: LanternholdBackupStale
+        expr: time() - max(max_over_time(lanternhold_backup_finished_timestamp_seconds[2d])) > 26 * 3600
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: 'No backup has been taken for over a day.'}
+
+      - alert: LanternholdCertificateExpiring
+        expr: (lanternhold_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: 'The {{ $labels.port }} certificate of {{ $labels.instance }} expires within a week. If it was renewed, the log says why that was refused.'}
+
       - alert: LanternholdShardWithoutLeader
         expr: min(lanternhold_cluster_leaderless_shards) > 0
         for: 30s

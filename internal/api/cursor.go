@@ -7,6 +7,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
+// The streams that sites follow by a cursor.
+const (
+	StreamFeed  = "feed"
+	StreamPeers = "peer_changes"
+)
+
 func encodeCursor(cursor codec.Value) string {
 	return base64.RawURLEncoding.EncodeToString(codec.Encode(cursor))
 }

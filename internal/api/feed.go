@@ -55,6 +55,18 @@ func (f *feedCursor) Code(c *codec.Coder) {
 	}
 }
 
+// readThroughMs is about how far the cursor's holder has come, given what it had yet to read.
+// The latest position counts, since that of a quiet shard is old without anyone being late.
+func (f *feedCursor) readThroughMs(unread []ledger.FeedPage, nowMs int64) (atMs int64) {
+	if !slices.ContainsFunc(unread, func(page ledger.FeedPage) bool { return len(page.Accounts) > 0 }) {
+		return nowMs
+	}
+	for i := range f.shards {
+		atMs = max(atMs, f.shards[i].AtMs())
+	}
+	return atMs
+}
+
 func (s *Service) openCursor(text string) (cursor feedCursor, restored bool, _ error) {
 	cursor = feedCursor{s.Cluster.Epoch(), make([]ledger.FeedCursor, s.Layout.MemberShards), make([]ledger.TransferCursor, s.Layout.MemberShards)}
 	if text == "" {
@@ -87,6 +99,7 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 		if err != nil {
 			return feed, err
 		}
+		c.NoteConsumer(StreamFeed, cursor.readThroughMs(pages, c.NowMs()))
 		for i, page := range pages {
 			for j := range page.Accounts {
 				feed.Members = append(feed.Members, totalsOf(&page.Accounts[j]))

@@ -87,10 +87,13 @@ var PeerChanges = operation("peer_changes", "GET /v1/peer-changes", ScopePeers,
 			return PeerChangePage{}, err
 		}
 		page := PeerChangePage{LiveSinceMs: math.MaxInt64, Gap: restored}
+		readThroughMs := c.NowMs()
 		for i := range parts {
+			readThroughMs = min(readThroughMs, cursor.shards[i].AtMs())
 			c.addChanges(&page, &parts[i])
 			cursor.shards[i] = parts[i].Next
 		}
+		c.NoteConsumer(StreamPeers, readThroughMs)
 		page.Next = encodeCursor(&cursor)
 		return page, nil
 	})

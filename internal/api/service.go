@@ -43,6 +43,8 @@ type Config struct {
 	// These serve GET /metrics, /v1/backup and /debug/pprof/.
 	Metrics, Backup, Profiles http.Handler
 	Logger                    *slog.Logger
+	// NoteConsumer, if set, is told the time up to which a reader of a stream had read.
+	NoteConsumer func(stream string, atMs int64)
 	// NowMs tells the time. The default is the system clock.
 	NowMs func() int64
 }
@@ -57,6 +59,9 @@ type Service struct {
 func New(config Config) *Service {
 	if config.NowMs == nil {
 		config.NowMs = func() int64 { return time.Now().UnixMilli() }
+	}
+	if config.NoteConsumer == nil {
+		config.NoteConsumer = func(string, int64) {}
 	}
 	return &Service{Config: config, operator: directory.HashSecret(config.OperatorToken)}
 }

@@ -322,7 +322,7 @@ func TestDownloadStartsAgainAndLeavesOnlyAWholeFile(t *testing.T) {
 		}
 		return nil
 	}
-	server := httptest.NewServer(Handler(b, slog.New(slog.DiscardHandler)))
+	server := httptest.NewServer(Handler(b, slog.New(slog.DiscardHandler), func() {}))
 	defer server.Close()
 	api, err := client.New(slices.Repeat([]string{server.URL}, 18), "token")
 	must(t, err)

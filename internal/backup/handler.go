@@ -13,8 +13,8 @@ import (
 const stallMax = time.Minute
 
 // Handler streams a backup, one at a time. It checks no credential, and what it
-// sends holds every passkey.
-func Handler(cluster Cluster, logger *slog.Logger) http.Handler {
+// sends holds every passkey. It calls finished after each whole one.
+func Handler(cluster Cluster, logger *slog.Logger, finished func()) http.Handler {
 	var running sync.Mutex
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		if !running.TryLock() {
@@ -27,6 +27,7 @@ func Handler(cluster Cluster, logger *slog.Logger) http.Handler {
 		body := &download{w: w}
 		err := Take(cluster, body)
 		if err == nil {
+			finished()
 			return
 		}
 		logger.Warn("a backup failed", "error", err)

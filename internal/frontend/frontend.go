@@ -56,6 +56,8 @@ type Cluster interface {
 type Config struct {
 	Listen string
 	TLS    *tls.Config // nil for plain HTTP
+	// PlainListen, if set, is a second address, which serves plain HTTP.
+	PlainListen string
 	// TrustedProxies are the only sources whose forwarding headers are believed.
 	TrustedProxies []netip.Prefix
 	Layout         machine.Layout
@@ -102,8 +104,14 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 	s.fresh.start(local.Policy())
 
 	var err error
+	var plain *port.Server
+	if config.PlainListen != "" {
+		if plain, err = port.Listen(port.Config{Listen: config.PlainListen, TrustedProxies: config.TrustedProxies}, s.serve); err != nil {
+			return nil, err
+		}
+	}
 	s.port, err = port.Listen(port.Config{
-		Listen: config.Listen, TLS: config.TLS, TrustedProxies: config.TrustedProxies,
+		Listen: config.Listen, TLS: config.TLS, TrustedProxies: config.TrustedProxies, Beside: plain,
 	}, s.serve)
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -27,22 +28,32 @@ func (n *node) newService(token string) *api.Service {
 	profiles.HandleFunc("/debug/pprof/", pprof.Index)
 	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	backedUp := prometheus.NewGauge(prometheus.GaugeOpts{
+		Name: "lanternhold_backup_finished_timestamp_seconds", Help: "When this process last sent a whole backup, or 0.",
+	})
+	consumers := prometheus.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "lanternhold_consumer_position_timestamp_seconds", Help: "How far the last reader that asked this process had read, or 0.",
+	}, []string{"stream"})
+	consumers.WithLabelValues(api.StreamFeed).Set(0)
+	n.metrics.MustRegister(backedUp, consumers)
 	return api.New(api.Config{
 		Cluster: n.cluster, Directory: n.directory, Layout: n.layout, OperatorToken: token, ConfigFile: n.settings.Path,
-		Metrics: promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}), Backup: backup.Handler(n.cluster, n.logger),
+		Metrics: promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}), Backup: backup.Handler(n.cluster, n.logger, backedUp.SetToCurrentTime),
 		Profiles: profiles, Logger: n.logger,
+		NoteConsumer: func(stream string, atMs int64) { consumers.WithLabelValues(stream).Set(float64(atMs) / 1000) },
 	})
 }
 
 // openPorts opens the announce port and the API port.
 func (n *node) openPorts() (closePorts func(), err error) {
-	secure, err := n.loadTLS(n.settings.Announce.Port)
+	secure, err := n.loadTLS("announce", n.settings.Announce.Port)
 	if err != nil {
 		return nil, fmt.Errorf("announce: %w", err)
 	}
 	announces, err := frontend.Start(frontend.Config{
-		Listen: n.settings.Announce.Listen, TLS: secure, TrustedProxies: n.settings.Announce.TrustedProxies,
-		Layout: n.layout, Logger: n.logger, Metrics: n.metrics,
+		Listen: n.settings.Announce.Listen, TLS: secure, PlainListen: n.settings.Announce.PlainListen,
+		TrustedProxies: n.settings.Announce.TrustedProxies,
+		Layout:         n.layout, Logger: n.logger, Metrics: n.metrics,
 	}, n.directory, n.cluster)
 	if err != nil {
 		return nil, fmt.Errorf("announce.listen: %w", err)
@@ -61,7 +72,7 @@ func (n *node) openPorts() (closePorts func(), err error) {
 }
 
 func (n *node) serveAPI() (*http.Server, error) {
-	secure, err := n.loadTLS(n.settings.API)
+	secure, err := n.loadTLS("api", n.settings.API)
 	if err != nil {
 		return nil, fmt.Errorf("api: %w", err)
 	}
@@ -82,9 +93,19 @@ func (n *node) serveAPI() (*http.Server, error) {
 }
 
 // loadTLS returns nil for a plain port.
-func (n *node) loadTLS(port config.Port) (*tls.Config, error) {
-	if port.TLSCertFile == "" {
-		return nil, nil
+func (n *node) loadTLS(name string, port config.Port) (secure *tls.Config, err error) {
+	if port.TLSCertFile != "" {
+		if secure, err = certs.Load(port.TLSCertFile, port.TLSKeyFile, n.logger); err != nil {
+			return nil, err
+		}
 	}
-	return certs.Load(port.TLSCertFile, port.TLSKeyFile, n.logger)
+	return secure, n.metrics.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "lanternhold_certificate_expiry_timestamp_seconds", Help: "When the certificate in use expires, or 0 on a plain port.",
+		ConstLabels: prometheus.Labels{"port": name},
+	}, func() float64 {
+		if secure == nil {
+			return 0
+		}
+		return float64(certs.Expiry(secure).Unix())
+	}))
 }

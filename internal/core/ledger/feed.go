@@ -108,6 +108,9 @@ func (f *FeedCursor) Code(c *codec.Coder) {
 	codec.Uint(c, &f.Events)
 }
 
+// AtMs returns the time of the last change of an account that the reader has seen.
+func (f *FeedCursor) AtMs() int64 { return int64(f.Accounts / positionsPerMs) }
+
 // RewindForRestore adapts a cursor from the cluster that this one was restored
 // from. Every account is sent again, since any may have gone back. Events start a
 // day earlier, in case the new machines' clocks are behind the old ones'.

@@ -42,6 +42,9 @@ func (k *ChangeCursor) Code(c *codec.Coder) {
 // More reports whether the cursor is in the middle of a pass.
 func (k *ChangeCursor) More() bool { return k.begunAtMs != 0 }
 
+// AtMs returns the time before which the reader has seen every change.
+func (k *ChangeCursor) AtMs() int64 { return k.sinceMs }
+
 // ChangesRequest asks for about Limit peers.
 type ChangesRequest struct {
 	After ChangeCursor
@@ -119,7 +122,8 @@ func (s *Shard) changes(r *ChangesRequest) (Changes, error) {
 	if endedSinceMs == 0 {
 		endedSinceMs = page.LiveSinceMs
 	}
-	s.addTombstones(&page, endedSinceMs)
+	present := presences{}
+	s.addTombstones(&page, endedSinceMs, present)
 
 	swarms := s.changedSwarms(next.sinceMs, next.hash, limit+1)
 	for n, sw := range swarms {
@@ -140,7 +144,7 @@ func (s *Shard) changes(r *ChangesRequest) (Changes, error) {
 			}
 			state := s.stateOf(sw, p)
 			state.Addrs = sw.appendAddrs(nil, p)
-			state.MemberActive, state.MemberSeeding = sw.presenceOf(p.member)
+			present.fill(sw, &state)
 			page.Peers = append(page.Peers, state)
 		}
 	}
@@ -149,7 +153,7 @@ func (s *Shard) changes(r *ChangesRequest) (Changes, error) {
 }
 
 // addTombstones goes first on a page, since a peer may have come back since.
-func (s *Shard) addTombstones(page *Changes, sinceMs int64) {
+func (s *Shard) addTombstones(page *Changes, sinceMs int64, present presences) {
 	t := &s.tombstones
 	end := t.dropped + uint64(len(t.kept))
 	for _, stone := range t.kept[min(max(page.Next.tombstones, t.dropped), end)-t.dropped:] {
@@ -157,7 +161,7 @@ func (s *Shard) addTombstones(page *Changes, sinceMs int64) {
 			continue
 		}
 		if sw := s.swarms[stone.InfoHash]; sw != nil {
-			stone.MemberActive, stone.MemberSeeding = sw.presenceOf(stone.Member)
+			present.fill(sw, &stone.PeerState)
 		} else {
 			page.Swarms = append(page.Swarms, SwarmCounts{stone.InfoHash, model.Counts{Snatches: s.dormant[stone.InfoHash].snatches}})
 		}
@@ -207,13 +211,28 @@ func (s *Shard) stateOf(sw *swarm, p *peer) PeerState {
 	return state
 }
 
-// presenceOf reports whether a member has a listed peer, and one with the whole torrent.
-func (sw *swarm) presenceOf(member model.MemberID) (active, seeding bool) {
-	for p := range sw.listedPeers(member) {
-		if p.role == roleSeeder && p.flags&flagPartial == 0 {
-			return true, true
+// presences remembers, for one page, what was found of members with several records in a
+// swarm. Walking a member's thousands of records once for each would stall the shard.
+type presences map[presenceKey]presence
+
+type presenceKey struct {
+	swarm  *swarm
+	member model.MemberID
+}
+
+type presence struct{ active, seeding bool }
+
+// fill says whether the member has a listed peer in the swarm, and one with the whole torrent.
+func (known presences) fill(sw *swarm, state *PeerState) {
+	key := presenceKey{sw, state.Member}
+	found, ok := known[key]
+	if !ok {
+		for p := range sw.listedPeers(state.Member) {
+			found = presence{true, found.seeding || p.role == roleSeeder && p.flags&flagPartial == 0}
 		}
-		active = true
+		if newest := sw.newestOf(state.Member); newest != noPeer && sw.peers[newest].older != noPeer {
+			known[key] = found
+		}
 	}
-	return active, false
+	state.MemberActive, state.MemberSeeding = found.active, found.seeding
 }

@@ -49,6 +49,12 @@ func load(certFile, keyFile string, logger *slog.Logger, now func() time.Time) (
 	return &tls.Config{MinVersion: tls.VersionTLS12, GetConfigForClient: s.configFor}, nil
 }
 
+// Expiry returns when the certificate that a configuration from Load now serves expires.
+func Expiry(loaded *tls.Config) time.Time {
+	serving, _ := loaded.GetConfigForClient(new(tls.ClientHelloInfo)) // configFor never fails
+	return serving.Certificates[0].Leaf.NotAfter
+}
+
 type source struct {
 	certFile, keyFile string
 	logger            *slog.Logger

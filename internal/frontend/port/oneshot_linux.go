@@ -29,6 +29,8 @@ const (
 func (s *Server) serve(listener net.Listener) error {
 	fd, err := detach(listener)
 	if err != nil {
+		s.stopAccepting = func() {}
+		s.Close()
 		return err
 	}
 	ctx, stop := context.WithCancel(context.Background())

@@ -48,6 +48,9 @@ type Config struct {
 	// ConnectionsMax defaults to three quarters of the descriptor limit, up to
 	// 65,536. When full, the connection that has kept us waiting longest is closed.
 	ConnectionsMax int
+	// Beside, if set, is an open port with the same ConnectionsMax, which the two then share.
+	// It is closed with this one, or at once if this one cannot be opened.
+	Beside *Server
 }
 
 // Handler answers a request by calling its Finish once, now or later and from any
@@ -91,9 +94,15 @@ func Listen(config Config, handler Handler) (*Server, error) {
 	listening.SetMultipathTCP(false)
 	listener, err := listening.Listen(context.Background(), "tcp", config.Listen)
 	if err != nil {
+		if config.Beside != nil {
+			config.Beside.Close()
+		}
 		return nil, fmt.Errorf("announce port: %w", err)
 	}
 	s := &Server{config: config, handler: handler, addr: listener.Addr(), floods: newFloods(), connections: newConnections(config.ConnectionsMax)}
+	if config.Beside != nil {
+		s.connections, s.floods = config.Beside.connections, config.Beside.floods
+	}
 	if err := s.serve(listener); err != nil {
 		return nil, fmt.Errorf("announce port: %w", err)
 	}
@@ -109,15 +118,20 @@ func (s *Server) Connections() int { return s.connections.count() }
 // Handshakes returns the port's live counts.
 func (s *Server) Handshakes() *Handshakes { return &s.handshakes }
 
-// Close stops accepting, and returns once every request that was read is answered.
+// Close stops accepting, here and on the port that this one is beside, and returns once every
+// request that was read is answered.
 func (s *Server) Close() {
-	s.stopAccepting()
-	s.acceptors.Wait()
-	s.connections.drain()
-	if s.finished != nil {
-		close(s.finished)
+	for each := s; each != nil; each = each.config.Beside {
+		each.stopAccepting()
+		each.acceptors.Wait()
 	}
-	s.writers.Wait()
+	s.connections.drain()
+	for each := s; each != nil; each = each.config.Beside {
+		if each.finished != nil {
+			close(each.finished)
+		}
+		each.writers.Wait()
+	}
 }
 
 // serveStreams gives every connection a goroutine.

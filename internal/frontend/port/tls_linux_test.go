@@ -188,3 +188,22 @@ func TestALimitedAddressWaitsBehindOthers(t *testing.T) {
 		t.Errorf("it was handshake %d after its arrival", ahead)
 	}
 }
+
+func TestAPlainPortBesideATLSOneSharesItsConnectionsAndItsEnd(t *testing.T) {
+	plain, err := Listen(Config{Listen: "127.0.0.1:0"}, echo)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Run("open", func(t *testing.T) {
+		p := listenTLS(t, Config{Beside: plain}, echo, func() {})
+		kept := dial(t, plain, "GET /plain HTTP/1.1\r\nHost: a\r\n\r\n")
+		if kept.expect(t, http.StatusOK, "/plain"); p.Connections() != 1 {
+			t.Errorf("%d connections", p.Connections())
+		}
+		p.send(t, tls.VersionTLS13, "GET /secure HTTP/1.0\r\n\r\n").expect(t, http.StatusOK, "/secure")
+	})
+	if conn, err := net.Dial("tcp", plain.Addr().String()); err == nil {
+		_ = conn.Close()
+		t.Error("the plain port is still open")
+	}
+}

@@ -83,6 +83,7 @@ type Port struct {
 // Announce is the announce port.
 type Announce struct {
 	Port
+	PlainListen    string         `toml:"plain_listen,omitempty" comment:"A second address that serves plain HTTP, where listen serves TLS."`
 	TrustedProxies []netip.Prefix `toml:"trusted_proxies" comment:"Networks, such as \"10.0.0.5/32\", whose connections may name the client in X-Forwarded-For."`
 }
 
