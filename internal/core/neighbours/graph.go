@@ -124,6 +124,8 @@ type Announce struct {
 	Uploaded, Left int64
 	// Seeds is set if it wants nothing, whatever is left.
 	Seeds, Stopped bool
+	// Downloaded is set if it has downloaded here before. Only a member's first announce is asked.
+	Downloaded bool
 }
 
 // wants returns what a member still means to download.
@@ -177,6 +179,9 @@ func (g *Graph) add(a *Announce, atMs uint32) uint32 {
 	self, left := uint32(len(g.nodes)), g.wants(a)
 	g.byMember[a.Member], g.record.Members = self, append(g.record.Members, a.Member)
 	g.nodes = append(g.nodes, node{left: left, lacks: min(a.Left, g.size), heardMs: atMs, checkedLeft: left, checkedMs: atMs})
+	if a.Downloaded {
+		g.nodes[self].downloaded = g.size/evidence.WholeCopy + 1 // the least that the record shows
+	}
 	g.addRing(self)
 	g.sample(self, atMs)
 	return self

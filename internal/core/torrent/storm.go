@@ -49,7 +49,8 @@ func (s *Shard) followStorm(sw *swarm, self int32, uploaded int64) {
 }
 
 func (s *Shard) standing(p *peer) neighbours.Announce {
-	return neighbours.Announce{Member: p.member, Left: s.counted(p).Left(), Seeds: p.role == roleSeeder}
+	counted := s.counted(p)
+	return neighbours.Announce{Member: p.member, Left: counted.Left(), Seeds: p.role == roleSeeder, Downloaded: counted.Downloaded() > 0 && p.role == roleSeeder}
 }
 
 // pickNeighbours is pick in a storm. Beside its neighbours, a member is shown its auditor,

@@ -77,7 +77,7 @@ func (s *scorer) solveStorm(a *assessment) {
 	// All fitted. Credit cannot be taken back, so the bar is high until the audits are in.
 	const earlyBar, auditedBar, unauditedBar = 1000, 8, 2.5
 	size, newcomer := float64(s.size), belief.Expected(new(belief.Belief).Usual())
-	claims, priors, audited := make([]storm.Claim, len(a.entries)), make([]belief.Weights, len(a.entries)), false
+	claims, priors := make([]storm.Claim, len(a.entries)), make([]belief.Weights, len(a.entries))
 	for i := range a.entries {
 		e := &a.entries[i]
 		priors[i] = belief.Expected(e.belief.Usual())
@@ -87,9 +87,6 @@ func (s *scorer) solveStorm(a *assessment) {
 		if e.overbooked {
 			c.Record = c.Record.Times(overbooking)
 		}
-		if c.Member != nil {
-			audited = audited || c.ProbeHost != 0
-		}
 	}
 	innocent, _ := a.Gap.Innocent()
 	posteriors := storm.Solve(claims, (a.short-innocent)/size)
@@ -97,9 +94,10 @@ func (s *scorer) solveStorm(a *assessment) {
 		return
 	}
 	a.storm = &stormAssessment{payees: make([]storm.Payee, len(claims)), bar: unauditedBar, waits: s.in.Audited && a.Age < stormAuditedAge}
+	witnessed := storm.Witnessed(claims)
 	if a.storm.waits {
 		a.storm.bar = earlyBar
-	} else if audited {
+	} else if witnessed {
 		a.storm.bar = auditedBar
 	}
 	a.Results = make([]posterior.Result, len(claims))
@@ -108,7 +106,7 @@ func (s *scorer) solveStorm(a *assessment) {
 		a.Results[i] = posterior.Result{Posterior: levels, Likelihood: belief.Each(func(level int) float64 { return (levels[level] + 1e-12) / priors[i][level] })}
 		a.storm.payees[i] = storm.Payee{
 			Posterior: &posteriors[i], Claimed: c.Claimed - c.Least, Most: c.Most - c.Least, Paid: a.Payees[i].Paid,
-			Source: claims[i].Member != nil && claims[i].Source, Convicted: a.Payees[i].Convicted,
+			Source: claims[i].Releases(witnessed), Convicted: a.Payees[i].Convicted,
 		}
 	}
 }

@@ -7,7 +7,7 @@ type Payee struct {
 	Posterior *Weights
 	// Claimed is what downloads must back, Most the part of it that they can, and Paid what they have.
 	Claimed, Most, Paid float64
-	// Source is as in Predictors.
+	// Source is set for a first seeder, which is paid what fits.
 	Source bool
 	// Convicted members are credited nothing, so they take nothing from the others.
 	Convicted bool

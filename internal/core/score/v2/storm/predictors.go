@@ -26,9 +26,9 @@ type Predictors struct {
 	Rate exact.Fixed
 	// Least is the factor by which its claims exceed what its neighbours can have fetched, or zero.
 	Least exact.Fixed
-	// Source is set if it had the data before anyone had downloaded any, and Founder if it
-	// came before the neighbours were drawn.
-	Source, Downloaded, Founder bool
+	// Source is set if it had the data before anyone had downloaded any, and First if it is
+	// the earliest such member.
+	Source, First, Downloaded bool
 }
 
 const (
@@ -86,7 +86,8 @@ func (s *State) Enter(storm *evidence.Storm, intervalMs int64, wanted func(model
 	for i, member := range storm.Members {
 		if m := bymember.Find(s.Members, member); m != nil && len(r.progress[i]) > 0 {
 			m.Predictors = r.predictors(i)
-			m.Source = slices.Contains(sources, uint32(i))
+			at := slices.Index(sources, uint32(i))
+			m.Source, m.First = at >= 0, at == 0
 		}
 	}
 }
@@ -228,11 +229,12 @@ func (r *record) fillTimelines() {
 
 // sources returns the first members who came complete before anyone had reported a download.
 func (r *record) sources() (sources []uint32) {
-	for _, p := range r.Progress {
-		if p.Downloaded > 0 || len(sources) == sourcesMax {
+	for i, p := range r.Progress {
+		// The founders' first entries say who had downloaded by then, and not who came after that.
+		if p.Downloaded > 0 && i >= r.Founders || len(sources) == sourcesMax {
 			break
 		}
-		if p.Left == 0 && !slices.Contains(sources, p.Member) {
+		if p.Left == 0 && p.Downloaded == 0 && !slices.Contains(sources, p.Member) {
 			sources = append(sources, p.Member)
 		}
 	}
@@ -270,7 +272,7 @@ func (r *record) predictors(i int) Predictors {
 	return Predictors{
 		Room: log(room), Share: log(share), Peak: log(peak), Burst: log(burst / claimed), Follow: log(follow / claimed / (demandMax + 1e-18)),
 		Rate: exact.Fix(exact.Log(r.rate(own[min(len(own)-1, r.skipped(i)):]) + 1e-12)), Least: exact.Fix(exact.Log(r.least(i, &around.fetchable))),
-		Downloaded: last.Downloaded > 0, Founder: i < r.Founders,
+		Downloaded: last.Downloaded > 0,
 	}
 }
 

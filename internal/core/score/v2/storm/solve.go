@@ -70,6 +70,19 @@ type Claim struct {
 	Served bool
 }
 
+func (c *Claim) served() bool { return c.Served || c.ProbeHost != 0 || c.TrialHost != 0 }
+
+// Releases reports whether the member is taken for a first seeder. A faker can come early
+// too, so where witnesses probe, all sources but the first must have served one.
+func (c *Claim) Releases(witnessed bool) bool {
+	return c.Member != nil && c.Source && (c.First || !witnessed || c.served())
+}
+
+// Witnessed reports whether a probe reached any member.
+func Witnessed(claims []Claim) bool {
+	return slices.ContainsFunc(claims, func(c Claim) bool { return c.Member != nil && c.ProbeHost != 0 })
+}
+
 // row is a claim while it is being solved.
 type row struct {
 	*Claim
@@ -100,10 +113,11 @@ func Solve(claims []Claim, gapCopies float64) []Weights {
 	const rounds, roundsUnsettled = 30, 10 // fitted
 	posteriors, rows := make([]Weights, len(claims)), make([]row, len(claims))
 	var all, sample, crowd, probed []*row
+	witnessed := Witnessed(claims)
 	stride := 1 + len(claims)/sampleMax
 	for i := range claims {
 		r := &rows[i]
-		*r = newRow(&claims[i], &posteriors[i])
+		*r = newRow(&claims[i], &posteriors[i], witnessed)
 		if all, r.sampled = append(all, r), i%stride == 0; r.sampled {
 			sample = append(sample, r)
 		}
@@ -139,7 +153,7 @@ func Solve(claims []Claim, gapCopies float64) []Weights {
 	return posteriors
 }
 
-func newRow(c *Claim, posterior *Weights) row {
+func newRow(c *Claim, posterior *Weights, witnessed bool) row {
 	r := row{Claim: c, posterior: posterior, logClaim: exact.Log(c.Copies), likelihood: each(func(int) float64 { return 1 })}
 	if c.Member == nil {
 		r.group, r.fixed = ruled, each(func(f int) float64 { return c.Record[levelOf[f]] })
@@ -167,13 +181,12 @@ func newRow(c *Claim, posterior *Weights) row {
 
 	const unlikely = 1e-4 // chosen
 	switch {
-	case c.Source || c.Copies < floorCopies:
+	case c.Releases(witnessed) || c.Copies < floorCopies:
 		// Every piece came from a source, so it sent whatever fits.
 		r.group, r.fixed = ruled, each(func(f int) float64 { return unlikely })
 		r.fixed[first] = 1
 		return r
-	case !c.Downloaded && !c.Served && c.ProbeHost == 0 && c.TrialHost == 0:
-		// It came after the release, downloaded nothing and served no witness.
+	case !c.Downloaded && !c.served():
 		r.group, r.fixed = ruled, each(func(f int) float64 { return unlikely })
 		r.fixed[factors-1] = 1
 	}
@@ -198,7 +211,7 @@ func (c *Claim) bounded(f int) float64 {
 func (c *Claim) carried(f int) float64 {
 	// Fitted: the log deviation of a probe's shortfall, and how often the line was busy or has changed.
 	const shortfall, misread = 0.5, 0.01
-	if c.ProbeHost == 0 {
+	if c.ProbeHost == 0 || c.Fast || c.Source {
 		return 1
 	}
 	return max(misread, normalShape(max(0, c.Rate.Float()-logFactors[f]-c.Reading.Float())/shortfall))

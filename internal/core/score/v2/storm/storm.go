@@ -47,7 +47,7 @@ func (m *Member) Code(c *codec.Coder) {
 		codec.Int(c, value)
 	}
 	probed, tried := m.ProbeHost != 0, m.TrialHost != 0
-	codec.Flags(c, &m.Source, &m.Downloaded, &m.Founder, &probed, &tried)
+	codec.Flags(c, &m.Source, &m.First, &m.Downloaded, &m.Fast, &probed, &tried)
 	if probed {
 		codec.Uint(c, &m.ProbeHost)
 		codec.Int(c, &m.Reading)
@@ -64,6 +64,8 @@ type Audits struct {
 	// Reading is the log of the copies a second that a probe by ProbeHost got.
 	ProbeHost model.MachineID
 	Reading   exact.Fixed
+	// Fast is set if the probe was over so soon that the line may be much faster.
+	Fast bool
 	// TrialHost ran the latest closed audit that told anything. Factor is the log of the multiple
 	// that the last Steady of them showed, and both are zero if the member passed.
 	TrialHost model.MachineID
@@ -88,7 +90,7 @@ func (s *State) Observe(trials []evidence.Trial, size int64, policy *model.Polic
 	for i := 0; i < len(s.Members) && len(policy.RevokedMachines) > 0; i++ {
 		a := &s.Members[i].Audits
 		if policy.Revokes(a.ProbeHost) {
-			a.ProbeHost, a.Reading = 0, 0
+			a.ProbeHost, a.Reading, a.Fast = 0, 0, false
 		}
 		if policy.Revokes(a.TrialHost) {
 			a.TrialHost, a.Factor, a.Steady = 0, 0, 0
@@ -108,7 +110,7 @@ func (a *Audits) observe(t *evidence.Trial, size int64) {
 	switch {
 	case t.Kind == model.AuditProbe && t.Received > 0 && t.Failed == 0:
 		rate := float64(t.Received) * 1000 / (float64(max(0, t.UnchokedMs)) + startMs)
-		a.ProbeHost, a.Reading = t.Machine, exact.Fix(exact.Log(rate/float64(size)))
+		a.ProbeHost, a.Reading, a.Fast = t.Machine, exact.Fix(exact.Log(rate/float64(size))), t.UnchokedMs < 4*startMs
 	case usable && !t.Disturbed && !t.Spoiled:
 		factor := exact.Fix(exact.Log(1 + excess))
 		if max(factor-a.Factor, a.Factor-factor) > steadyWithin {

@@ -59,6 +59,16 @@ func TestPredictorsIgnoreTheSizeOfAClaimAndBoundIt(t *testing.T) {
 	}
 }
 
+func TestAFounderThatHadDownloadedIsNoSource(t *testing.T) {
+	r := ringRecord(40, 2, func(int) float64 { return 1 })
+	r.Founders = 10
+	r.Progress[1].Left, r.Progress[1].Downloaded, r.Progress[2].Left = 0, 1, 0
+	var s State
+	if s.Enter(r, intervalMs, everyone); !s.Members[0].First || s.Members[1].Source || !s.Members[2].Source || s.Members[2].First {
+		t.Errorf("the first members are %+v", s.Members[:3])
+	}
+}
+
 func TestClaimsAfterTheNeighboursFinishedBreakTheBoundUnlessOneIsSilent(t *testing.T) {
 	for _, silent := range []bool{false, true} {
 		r := ringRecord(40, 2, func(int) float64 { return 0 })
@@ -151,14 +161,16 @@ func TestNobodyIsHeldWithoutAGap(t *testing.T) {
 func TestTheFixedRules(t *testing.T) {
 	claims, gap := madeUp(2000, 11)
 	source, liar, seeder, served, slow := &claims[1], &claims[2], &claims[3], &claims[4], &claims[5]
-	source.Source, source.Downloaded, source.Copies = true, false, 60
-	liar.Source, liar.Downloaded, liar.Copies, liar.Least = true, false, 600, exact.Fix(math.Log(10))
+	source.Source, source.First, source.Downloaded, source.Copies = true, true, false, 60
+	early := &claims[6]
+	early.Source, early.Downloaded = true, false
+	liar.Source, liar.Served, liar.Downloaded, liar.Copies, liar.Least = true, true, false, 600, exact.Fix(math.Log(10))
 	seeder.Downloaded = false
 	served.Downloaded, served.Served = false, true
 	slow.ProbeHost, slow.Reading, slow.Rate, slow.Copies = 1, 0, 5*exact.One/2, 11*slow.Copies
 	got := paid(claims, gap+600)
-	if got[1] != 60 || got[2] != 50 || got[3] != 0 || got[4] != served.Copies || got[5] > slow.Copies/11 {
-		t.Errorf("they got %.2f", got[1:6])
+	if got[1] != 60 || got[2] != 50 || got[3] != 0 || got[4] != served.Copies || got[5] > slow.Copies/11 || got[6] != 0 {
+		t.Errorf("they got %.2f", got[1:7])
 	}
 	if Solve(claims[:crowdMin-1], gap) != nil {
 		t.Error("a small crowd was judged")
@@ -197,7 +209,7 @@ func TestGolden(t *testing.T) {
 		claims[i].ProbeHost, claims[i].Reading = 1, exact.Fixed(i%50)
 	}
 	digest := fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(codec.Encode(&s), "%x", Solve(claims, gap))))
-	if want := "4ae17abae0f3d954cf33c703"; digest != want {
+	if want := "4c1cde62d5b96a540025d377"; digest != want {
 		t.Errorf("the digest is %s, want %s", digest, want)
 	}
 }
