@@ -25,6 +25,8 @@ const (
 	// A member has a record when more than one of its bytes in recordOneIn is backed, not
 	// counting those with an innocent gap behind them.
 	recordOneIn = 10
+	// Gaps do not count against such a member if this much of them awaits proof of possession.
+	mostlyUnprovedPercent = 75
 )
 
 // streakBytesMin is derived: twice the largest request of a closed audit.
@@ -60,10 +62,8 @@ func (r *Record) reviewStanding() {
 func (r *Record) ground() ground {
 	b := &r.backing
 	doubt := b.unbacked - max(b.innocent(), b.dismissed)
-	if r.hasRecord() {
-		// Its downloaders may refuse strangers, and so fail possession audits.
-		doubt = min(doubt, b.unbacked-b.unproved)
-	}
+	// Downloaders that refuse strangers fail possession audits, and their uploaders then have gaps.
+	onlyUnproved := r.hasRecord() && b.unproved > model.Scale(b.unbacked, mostlyUnprovedPercent, 100)
 	switch {
 	case r.Referral() != ruling.ReferralNone:
 		return groundReferral
@@ -73,7 +73,7 @@ func (r *Record) ground() ground {
 		return groundAudits
 	case doubt >= doubtBytesMin && b.overSpeed > b.dismissed:
 		return groundSpeed
-	case doubt >= doubtBytesMin && r.gapsFollow(float64(doubt)):
+	case doubt >= doubtBytesMin && !onlyUnproved && r.gapsFollow(float64(doubt)):
 		return groundGaps
 	case r.streak.lasts(r.hasRecord() || r.hosts.served()):
 		return groundStreak
