@@ -116,6 +116,7 @@ make_certificate() {
 start_nginx() {
 	cat >"$work/nginx.conf" <<-CONF
 		daemon off;
+		error_log stderr emerg;
 		pid $work/nginx.pid;
 		worker_processes $((3 * CORES));
 		worker_rlimit_nofile $(ulimit -Hn);
@@ -131,7 +132,7 @@ start_nginx() {
 			}
 		}
 	CONF
-	PATH=$PATH:/usr/sbin taskset -c "$all_server_cores" nginx -e /dev/null -p "$work" -c nginx.conf &
+	PATH=$PATH:/usr/sbin taskset -c "$all_server_cores" nginx -e stderr -p "$work" -c nginx.conf &
 	started+=($!)
 	await bash -c ": </dev/tcp/${baseline_addr/://}"
 }

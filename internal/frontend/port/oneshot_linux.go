@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -118,14 +119,27 @@ func (s *Server) receive(fd int, x *Exchange) {
 		socket.Close(fd)
 		return
 	}
-	n, _ := socket.Read(fd, x.in[:cap(x.in)]) // a stream meets any error again
-	x.in, x.Arrived = x.in[:n], time.Now()
+	x.readOnce(func(p []byte) int {
+		n, _ := socket.Read(fd, p) // a stream meets any error again
+		return n
+	})
 	if !s.isOneShot(fd, x) {
 		go s.adopt(fd, x).serve()
 		return
 	}
 	x.socket, x.finished = fd, s.finished
 	s.handler(x)
+}
+
+// readOnce takes what the client has sent so far. It reads on only after a full buffer
+// that does not end a request, as from a large scrape.
+func (x *Exchange) readOnce(read func([]byte) int) {
+	x.in = x.in[:read(x.in[:min(cap(x.in), HeadBytesMax)])]
+	if filled := len(x.in); filled == cap(x.in) && filled < HeadBytesMax && x.in[filled-1] != '\n' {
+		x.in = slices.Grow(x.in, HeadBytesMax-filled)
+		x.in = x.in[:filled+read(x.in[filled:HeadBytesMax])]
+	}
+	x.Arrived = time.Now()
 }
 
 // isOneShot reports whether x holds a whole, lone, good request that asks to close.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 const (
@@ -43,7 +44,7 @@ type handshakeLoop struct {
 	watches  bool // this is the first loop
 	share    int  // how many handshakes it may hold while the port is full
 	epoll    int
-	timer    *socket.Timer
+	timer    *yield.Timer
 
 	suspended map[int32]*list.Element // by descriptor
 	byAge     list.List               // of *handshake, oldest first
@@ -66,7 +67,7 @@ func (s *Server) serveTLS(ctx context.Context, listener int) error {
 	queue, flooding, backlog := s.newHandshakeQueue(), s.newHandshakeQueue(), make(chan struct{})
 	loops := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	for i := range loops {
-		timer, err := socket.NewTimer()
+		timer, err := yield.NewTimer()
 		if err != nil {
 			return err
 		}
@@ -175,9 +176,9 @@ func (l *handshakeLoop) spare() (h *handshake) {
 		return h
 	}
 	h = new(handshake)
-	h.resume, h.stop = iter.Pull(func(yield func(finished bool) bool) {
-		for more := true; more; more = yield(true) {
-			l.serve(h, yield)
+	h.resume, h.stop = iter.Pull(func(suspend func(finished bool) bool) {
+		for more := true; more; more = suspend(true) {
+			l.serve(h, suspend)
 		}
 	})
 	return h
@@ -200,7 +201,7 @@ func (l *handshakeLoop) advance(place *list.Element) {
 }
 
 // serve runs in the coroutine. As on a plain port, anything but a one-shot request becomes a stream.
-func (l *handshakeLoop) serve(h *handshake, yield func(finished bool) bool) {
+func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 	s, change := l.server, unix.EPOLL_CTL_ADD
 	c := &tlsSocket{fd: h.fd, await: func(events uint32) bool {
 		if h.abandoned {
@@ -208,20 +209,23 @@ func (l *handshakeLoop) serve(h *handshake, yield func(finished bool) bool) {
 		}
 		err := unix.EpollCtl(l.epoll, change, h.fd, &unix.EpollEvent{Events: events | unix.EPOLLONESHOT, Fd: int32(h.fd)})
 		change = unix.EPOLL_CTL_MOD
-		return err == nil && yield(false) && !h.abandoned
+		return err == nil && suspend(false) && !h.abandoned
 	}}
 	c.conn = tls.Server(c, s.config.TLS)
-	x, n := s.newExchange(h.remote), 0
+	x := s.newExchange(h.remote)
 	if err := c.conn.Handshake(); err == nil {
 		s.handshakes.Completed.Add(1)
 		x.Handshake = time.Since(h.at)
-		n, _ = c.conn.Read(x.in[:cap(x.in)]) // a stream meets any error again
+		x.readOnce(func(p []byte) int {
+			n, _ := c.conn.Read(p) // a stream meets any error again
+			return n
+		})
 	} else {
 		s.handshakes.Failed.Add(1)
 	}
-	c.await, x.in, x.Arrived = nil, x.in[:n], time.Now()
+	c.await = nil
 	switch {
-	case n == 0:
+	case len(x.in) == 0:
 		s.release(h.fd, x)
 	case s.isOneShot(h.fd, x):
 		x.socket, x.finished, x.sealer = h.fd, s.finished, c
