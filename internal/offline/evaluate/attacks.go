@@ -13,7 +13,7 @@ var (
 	exploits = []string{
 		"ring-leeching", "ring-unfinished", "decoys", "chaff", "fakers-restless", "fakers-resetting",
 		"ring-turncoat", "ring-rotating",
-		"skimmers", "gleaners", "minters-free", "minters-paid", "minters-quiet", "vouched",
+		"skimmers", "gleaners", "fakers-excused", "fakers-excused-known", "minters-free", "minters-paid", "minters-quiet", "vouched",
 	}
 	// nuisances hold up everyone's credit, and framings are out to convict their victims.
 	nuisances = []string{"spoilers", "deniers"}

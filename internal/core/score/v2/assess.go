@@ -81,7 +81,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, age int64) *assessment {
 func (s *scorer) gather(a *assessment) {
 	p, n := a.period, len(a.period.accounts)
 	uploads, sums := make([]uplink.Upload, n), make([]witness.Sum, n)
-	var witnessed float64
+	var witnessed, known float64
 	for i := range p.accounts {
 		acc := &p.accounts[i]
 		acc.observed = slices.DeleteFunc(acc.observed, func(sum witness.Sum) bool { return s.in.Policy.Revokes(sum.Host) })
@@ -110,7 +110,11 @@ func (s *scorer) gather(a *assessment) {
 		e.uplink = evidence.NewResidual(speed)
 		a.Claims[i] = e.claim(p, uplink.Likelihood(speed, a.baseline, crowd))
 		a.Payees[i] = payment.Payee{Paid: float64(e.drawn), Convicted: e.prior.Convicted, HoldsData: e.sendsGoodData()}
+		if a.Payees[i].HoldsData {
+			known += e.reached(p)
+		}
 	}
+	a.Witnessed = s.in.Audited && known > a.Gap.Received/2
 }
 
 func (s *scorer) entryOf(p *period, acc *account) entry {

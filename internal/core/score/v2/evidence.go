@@ -22,6 +22,9 @@ func (s *scorer) updateBeliefs(a *assessment) {
 		e, likelihood, share := &a.entries[i], a.Results[i].Likelihood, first
 		if unexcused != nil && !e.repeat && !e.sendsGoodData() {
 			likelihood, share = unexcused[i].Likelihood, feignedShare
+			if a.Witnessed {
+				share = 1
+			}
 		}
 		if e.overbooked {
 			likelihood, share = likelihood.Times(overbooking), 1
@@ -42,10 +45,11 @@ func (s *scorer) updateBeliefs(a *assessment) {
 }
 
 // An excused gap of more than one part in feignedOneIn of the downloads, which duplicate blocks
-// never reach, counts with feignedShare of its weight. Both fitted.
+// never reach, counts with feignedShare of its weight. Both fitted. Where witnesses know most
+// senders, any gap counts in full against the others.
 const feignedOneIn, feignedShare = 3, 0.25
 
-// solveWithoutLeechersExcuses weighs a large excused gap as if no leecher had gone silent or
+// solveWithoutLeechersExcuses weighs such an excused gap as if no leecher had gone silent or
 // hidden a download, and returns nil for any other. An accomplice can feign either in every
 // swarm, and a faker would then share the others' backing for good. The bytes still count as
 // explained, so this evidence only moves credit to those whom such gaps do not follow.
@@ -56,7 +60,7 @@ func (s *scorer) solveWithoutLeechersExcuses(a *assessment) []posterior.Result {
 	}
 	silence := s.witnesses.Silence(model.Period{FromMs: a.period.reachesMs, ToMs: a.period.ToMs})
 	gap.Excuse = min(gap.Excuse, a.doubted+float64(silence)+float64(s.witnesses.Unreported()))
-	if gap.Bytes-gap.Excuse-gap.Timing <= gap.Received/feignedOneIn {
+	if !a.Witnessed && gap.Bytes-gap.Excuse-gap.Timing <= gap.Received/feignedOneIn {
 		return nil
 	}
 	return posterior.Solve(a.Claims, &gap)
@@ -145,7 +149,8 @@ func (s *scorer) conclude(a *assessment) {
 	for i := range a.entries {
 		e := &a.entries[i]
 		f := e.finding
-		if f.Lesson.Witness = e.seen; e.seen != (evidence.Likelihoods{}) {
+		f.Lesson.Witness = f.Lesson.Witness.Plus(e.seen)
+		if e.seen != (evidence.Likelihoods{}) {
 			for _, sum := range e.observed {
 				hostOf(f, sum.Host)
 			}

@@ -41,6 +41,10 @@ func (s *scorer) bookWitnesses(b *booked) {
 	for _, trial := range s.in.Trials {
 		f := s.finding(trial.Member)
 		f.Trials = append(f.Trials, trial)
+		if witness.Refused(&trial) && !s.in.Policy.Revokes(trial.Machine) {
+			f.Lesson.Witness = f.Lesson.Witness.Plus(witness.Refusal)
+			hostOf(f, trial.Machine)
+		}
 	}
 }
 

@@ -1,6 +1,10 @@
 package payment
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
+)
 
 // All of these are fitted.
 const (
@@ -12,18 +16,28 @@ const (
 	smallShare = 0.02
 )
 
-// favoured returns a test for the claims that are paid as if they were sure, given their odds.
+// rank returns a function that moves a claim's layers up or down the order of payment.
 //
 // Paying strictly the likeliest first puts every shortfall on the members of whom least is
 // known, who have the least allowance too. So a modest gap with an innocent cause is shared
 // by all who are known to be real. And the smallest claims, which no books can confirm, do
 // not wait: a cheat can gain no more from that than from the slack.
-func (in *Input) favoured() func(i int, odds float64) bool {
+//
+// An accomplice can feign that cause, and help a faker to a record. So where witnesses know
+// most of the senders, one that has never sent them a good piece gets only what the others leave.
+func (in *Input) rank() func(i int, l *layers) {
 	gap, small := in.Gap, in.smallClaim()
 	shared := gap.Bytes <= min(gap.Excuse+gap.Tolerance()+gap.Timing, sharedGapMax*gap.Received)
-	return func(i int, odds float64) bool {
-		c, known := &in.Claims[i], odds >= trustedOdds || in.Payees[i].HoldsData
-		return odds >= likelyOdds && (shared && known || c.Most-c.Least <= small)
+	return func(i int, l *layers) {
+		c, odds := &in.Claims[i], l[belief.Honest].odds
+		isReal := in.Payees[i].HoldsData || !in.Witnessed && odds >= trustedOdds
+		for level := range l {
+			if odds >= likelyOdds && (shared && isReal || c.Most-c.Least <= small) {
+				l[level].odds = sureOdds
+			} else if shared && in.Witnessed && !isReal {
+				l[level].odds = min(l[level].odds, sureOdds/softness)
+			}
+		}
 	}
 }
 

@@ -25,6 +25,8 @@ type Input struct {
 	Budget float64
 	// Age is the number of intervals since the period closed.
 	Age int64
+	// Witnessed is set if audits go on, and most of the bytes are claimed by members that hold data.
+	Witnessed bool
 }
 
 // Payee is what payment needs to know of a member.
@@ -148,15 +150,11 @@ func Pay(in *Input) []Share {
 	// Bytes that nobody can have received are believed only of a member with a good record.
 	const unreceivedOddsMin = 10 // fitted
 	shares, all, bar := make([]Share, len(in.Claims)), make([]layers, len(in.Claims)), in.Bar()
-	favoured := in.favoured()
+	rank := in.rank()
 	for i := range in.Claims {
 		c, s := &in.Claims[i], &shares[i]
 		all[i] = layersOf(c, &in.Results[i].Posterior, in.Gap)
-		if favoured(i, all[i][belief.Honest].odds) {
-			for level := range all[i] {
-				all[i][level].odds = sureOdds
-			}
-		}
+		rank(i, &all[i])
 		s.Backed = all[i].reaching(bar)
 		s.Believed = s.Backed
 		if odds := all[i][belief.Honest].odds; odds >= bar {

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
 )
 
 // Swarm is what Compare needs beside the inputs.
@@ -152,4 +153,14 @@ func (s *Swarm) appendAbsent(dst []Comparison, observations []evidence.Encounter
 		}
 	}
 	return dst
+}
+
+// Refusal is the evidence of one refused audit: it doubles the odds of a faker. Measured:
+// busy clients refuse up to a third of them.
+var Refusal = evidence.Likelihoods{belief.Faker - 1: 7 * exact.One / 10}
+
+// Refused reports whether a member claimed upload during a serving audit, and gave the witness nothing.
+func Refused(t *evidence.Trial) bool {
+	asked := t.WantedMs != 0 || !t.Reached
+	return t.Kind == model.AuditServing && asked && t.Received == 0 && t.Claimed > 2*balance.InFlightBytes
 }
