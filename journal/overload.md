@@ -60,6 +60,17 @@ and of two and a half times what the nodes could take, the second room never ope
 The price is that an overload which begins with an election is shed up to 3 s later. A node that was already overloaded still refuses during one. The room also stays under the port's limit on
 connections, so its full size takes 46,000 descriptors. The runs above had 20,000, which gives 14,532 places.
 
+## Distance
+
+With nodes 20, 50 and 80 ms apart and the middle one down, an announce takes up to two trips of 80 ms. That read as overload, so the room shrank to 896 places for
+one torrent, while a storm of 7,500 a second on a node needs 1,300. Between 23 and 34% of it was shed for as long as the node stayed down.
+
+| option | verdict |
+| --- | --- |
+| Measure waits against the least recent one, as CoDel does | Not built. Under a lasting overload the least wait is the standing queue, so the room would creep back to its full size. |
+| A threshold in the configuration | Not built. It is wrong by default, and the right value changes with who is down. |
+| **Allow two of the fastest round trips to the farthest node** | Chosen. The nodes probe each other anyway, and the fastest of seven seconds has no queue in it. |
+
 ## Requests that waited in the kernel
 
 Counting without `seq` assumes that no request first arrives later than the grace. A paused process breaks that: on waking it

@@ -32,6 +32,13 @@ is easy to make loud: see below. Swarms are reached for writing through two func
 The first version of the third design (commit `2ecdad3`) still joined the pieces in one buffer. In a storm each snapshot outgrew the
 last, and growing the buffer held a processor for 39 ms. The file's second record lost its length so that it can be streamed.
 
+## The directory
+
+An import of ten times the community took p99 to 1.1 s. We suspected the snapshot alone, which copied 5.5 million rows at once. Reading the code showed two more
+copies of that size, both under the lock that every announce takes: `append` growing a table, and an index doubling. The tables are now pages that are copied on
+write, and each index is 256 small ones. Any row that a command reaches counts as written, so there is no barrier to miss. Reserving room before an import would have
+been less code, but it only moves the copy.
+
 ## What guards it
 
 `TestAFrozenShardIgnoresEachCommand` freezes the shard before every command of a log that has all kinds of change, and requires the

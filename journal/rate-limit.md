@@ -1,0 +1,31 @@
+# One member's rate
+
+## Problem
+
+One passkey that announced 20,000 times a second under new peer ids took the others' p99 from 10 to 957 ms, and 5,000 large scrapes a second took it to 232 ms.
+[Admission](overload.md) bounds what a member has in flight, but only once the node is already behind. A limit has to spare a seedbox of 50,000 torrents,
+which on a restart sends up to 400,000 announces as fast as it can, and never resends a `stopped`.
+
+## Options
+
+These were weighed by calculation, and only the last was built.
+
+| option | verdict |
+| --- | --- |
+| One token bucket with a burst that holds a restart | A flood spread over three nodes would pass whole for a minute. It would also use up the tokens for the member's own stops. |
+| Delay what is over the rate, and refuse nothing | libtorrent gives up on its stops 5 s after it is told to quit, so a delay loses bytes too. |
+| A bucket for each member and torrent | That is state for 2 million peers on every node, or a sketch that ordinary traffic saturates. |
+| **A small everyday bucket, and behind it a large reserve of which one torrent may use little** | Chosen. Repeats are counted only for members who have emptied the first, which is almost nobody. |
+
+Stops and completions have a reserve of their own. The buckets are a count-min sketch of two rows, so they need no lock, eviction or pointer.
+
+A flood that names 200,000 different torrents passes until its reserve is empty, because nothing tells it from a restart. It costs what as many ordinary announces do.
+
+Over TLS the handshake is the cost, and it comes before the passkey. So a refusal marks the address, whose connections then wait behind all others. They are
+not refused, since a proxy or a carrier's NAT puts honest members at the same address.
+
+## Wrong guess
+
+We expected a refused scrape to cost as little as a refused announce. In the first trial, on nodes of 2 cores, floods of announces and of scrapes took the others' p99
+from about 100 ms to 187 and 525. A scrape of 100 torrents is 7 kB, the first read took 1 kB, and so each got a goroutine and a place in the poller. The
+port now reads on after a full buffer.
