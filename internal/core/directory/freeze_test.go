@@ -16,7 +16,7 @@ func TestAFrozenDirectoryIgnoresLaterChanges(t *testing.T) {
 		rows.Torrents = append(rows.Torrents, TorrentRow{InfoHash: model.InfoHash{2, byte(i), byte(i >> 8)}, Size: 100, PieceLength: 10})
 	}
 	f.must(Import(f.Twins, f.act(), &rows))
-	want, pieces := f.Directory.Snapshot(nil), machine.Freeze(f.Directory)
+	want, pieces := f.Snapshot(nil), machine.Freeze(f.Directory)
 
 	f.must(Import(f.Twins, f.act(), &Rows{Members: []MemberRow{{ID: 4000, Passkey: passkey(9999)}, {ID: 9000, Passkey: passkey(9000)}, {ID: 4999, Passkey: passkey(9998)}}}))
 	rows.Members, rows.Torrents[4999].Size = nil, 200
@@ -26,7 +26,7 @@ func TestAFrozenDirectoryIgnoresLaterChanges(t *testing.T) {
 	for piece := range pieces {
 		got, count = slices.Concat(got, piece), count+1
 	}
-	if !bytes.Equal(got, want) || bytes.Equal(want, f.Directory.Snapshot(nil)) || count < 4 {
+	if !bytes.Equal(got, want) || bytes.Equal(want, f.Snapshot(nil)) || count < 4 {
 		t.Errorf("%d pieces gave %d bytes that are not the %d of the frozen state", count, len(got), len(want))
 	}
 }

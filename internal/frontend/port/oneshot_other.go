@@ -2,11 +2,45 @@
 
 package port
 
-import "net"
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/netip"
+	"time"
+)
 
+// serve gives every connection a goroutine.
 func (s *Server) serve(listener net.Listener) error {
-	s.serveStreams(listener)
+	s.stopAccepting = func() { _ = listener.Close() }
+	s.acceptors.Go(func() {
+		for {
+			conn, err := listener.Accept()
+			switch {
+			case errors.Is(err, net.ErrClosed):
+				return
+			case err != nil:
+				time.Sleep(acceptRetryAfter)
+			case !s.connections.add():
+				_ = conn.Close()
+			default:
+				go s.serveConn(conn)
+			}
+		}
+	})
 	return nil
+}
+
+func (s *Server) serveConn(conn net.Conn) {
+	var remote netip.Addr
+	if addr, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
+		remote = addr.AddrPort().Addr()
+	}
+	c := &stream{server: s, wire: conn, socket: conn, exchange: s.newExchange(remote)}
+	if s.config.TLS != nil {
+		c.wire = tls.Server(conn, s.config.TLS)
+	}
+	c.serve()
 }
 
 // descriptorLimit is a guess that suits the usual hard limits of other systems.

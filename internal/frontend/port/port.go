@@ -15,7 +15,6 @@ package port
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -132,36 +131,4 @@ func (s *Server) Close() {
 		}
 		each.writers.Wait()
 	}
-}
-
-// serveStreams gives every connection a goroutine.
-func (s *Server) serveStreams(listener net.Listener) {
-	s.stopAccepting = func() { _ = listener.Close() }
-	s.acceptors.Go(func() {
-		for {
-			conn, err := listener.Accept()
-			switch {
-			case errors.Is(err, net.ErrClosed):
-				return
-			case err != nil:
-				time.Sleep(acceptRetryAfter)
-			case !s.connections.add():
-				_ = conn.Close()
-			default:
-				go s.serveConn(conn)
-			}
-		}
-	})
-}
-
-func (s *Server) serveConn(conn net.Conn) {
-	var remote netip.Addr
-	if addr, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
-		remote = addr.AddrPort().Addr()
-	}
-	c := &stream{server: s, wire: conn, socket: conn, exchange: s.newExchange(remote)}
-	if s.config.TLS != nil {
-		c.wire = tls.Server(conn, s.config.TLS)
-	}
-	c.serve()
 }
