@@ -18,6 +18,7 @@ CPU for one full handshake (X25519, P-256) and a fixed reply, on two cores of an
 | Kept goroutines, raw accepts, and one closing packet | 318 | |
 | **Handshakes as coroutines of one loop for each core** | 287 | Chosen |
 | The same without session tickets | 277 | No: clients on a new curl resume. |
+| Deterministic signatures (RFC 6979), timed alone | 6 less | No: too little to leave the library's default for. |
 | The same with another X25519 | 253 | No: it means patching the standard library. Go 1.28 brings most of it. |
 | Refusing the post-quantum hybrid | 302 against 374 | No: a recorded passkey stays valid for years. |
 | **Asking a client that opens with P-384 for X25519** | 427 against 1,142 | Chosen, at the price of one more round trip. |
