@@ -63,9 +63,9 @@ func (s *scorer) assessStorm(a *assessment) {
 	case !st.Recorded:
 		// Half-way through, the timing error could hide a gap.
 		if a.Gap.Bytes+a.Gap.Timing > a.Gap.Tolerance() {
-			a.storm, a.Results = &stormAssessment{waits: true}, make([]posterior.Result, len(a.Claims))
+			a.storm, a.Results = &stormAssessment{waits: true}, posterior.Solve(a.Claims, a.Gap)
 			for i := range a.Results {
-				a.Results[i] = posterior.Result{Likelihood: belief.Even, Posterior: belief.Expected(a.entries[i].belief.Usual())}
+				a.Results[i].Likelihood = belief.Even // the verdict states the score so far, and the member's record waits
 			}
 		}
 	case !a.Gap.Balanced():

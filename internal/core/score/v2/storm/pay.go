@@ -35,14 +35,18 @@ func (p *Payee) believed(bar float64) float64 {
 }
 
 // Pay returns what is backed of each claim, which is at least Paid, and what is believed. It raises
-// the bar as far as it must for all that is backed to fit in the budget.
+// the bar as far as it must for all that is backed to fit in the budget, and the first seeders' last.
 func Pay(payees []Payee, bar, budget float64) (backed, believed []float64) {
-	const rounds, barMax = 20, 1e12
+	const rounds, barMax, sourceFavour = 20, 1e15, 1e6 // chosen
 	backed, believed = make([]float64, len(payees)), make([]float64, len(payees))
-	fits := func(bar float64) bool {
+	fits := func(raised float64) bool {
 		var spent float64
 		for i := range payees {
-			backed[i] = max(payees[i].Paid, payees[i].believed(bar))
+			own := raised
+			if payees[i].Source {
+				own = max(bar, raised/sourceFavour)
+			}
+			backed[i] = max(payees[i].Paid, payees[i].believed(own))
 			if !payees[i].Convicted {
 				spent += backed[i]
 			}
