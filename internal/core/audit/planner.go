@@ -73,6 +73,7 @@ type round struct {
 	free      []torrent.Candidate
 	crowds    []torrent.Crowd
 	unprobed  []torrent.Candidate
+	reserved  map[posting]bool
 	untried   map[model.MemberID]bool
 	// torrents holds those whose pieces a witness can check.
 	torrents map[model.InfoHash]*directory.Torrent
@@ -107,6 +108,7 @@ func (p *Planner) Run(nowMs int64) ([]model.Assignment, error) {
 	if err := cmp.Or(r.lookUpPasskeys(), r.lookUpTorrents()); err != nil {
 		return nil, err
 	}
+	r.reserved = r.reserveForProbes()
 	for _, t := range r.targets {
 		r.proposeAudits(t)
 	}

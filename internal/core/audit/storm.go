@@ -26,6 +26,19 @@ func (r *round) proposeProbes() {
 	}
 }
 
+// reserveForProbes keeps other audits from the members that await a probe, or repeated trials
+// would leave it no turn. It does so in every other round, since the budget may deny the probe.
+func (r *round) reserveForProbes() map[posting]bool {
+	if len(r.unprobed) == 0 || r.Random.IntN(2) == 0 {
+		return nil
+	}
+	reserved := make(map[posting]bool, len(r.unprobed))
+	for i := range r.unprobed {
+		reserved[posting{infoHash: r.unprobed[i].InfoHash, member: r.unprobed[i].Member}] = true
+	}
+	return reserved
+}
+
 // witnesses counts those of all live hosts.
 func (r *round) witnesses() (count int) {
 	for _, h := range r.hosts {

@@ -79,7 +79,7 @@ func (r *round) proposeAudits(t *target) {
 		// A serving audit comes once trials have nothing more to tell.
 		servingFirst := c.Trials.Settled() && r.wantsServing(c)
 		switch {
-		case c.Audited:
+		case c.Audited, r.reserved[posting{infoHash: c.InfoHash, member: c.Member}]:
 			room--
 		case !servingFirst && r.wantsDrawn(t, c, cleared):
 			r.assignDrawn(c)
