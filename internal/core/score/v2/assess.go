@@ -224,6 +224,9 @@ func (e *entry) excuse(share payment.Share, a *assessment) {
 	unpaid, undrawn := max(0, e.claimed-e.paid-e.prepaid), max(0, e.pooled()-e.drawn)
 	excused := min(unpaid, undrawn, exact.Amount(share.Believed-float64(e.drawn)+0.5))
 	innocent := min(1, (a.Gap.Excuse+a.Gap.Tolerance())/max(1, a.short))
+	if a.storm.solved() {
+		innocent = 0
+	}
 	explained := max(0, unpaid-undrawn) + min(unpaid, exact.Amount(innocent*float64(undrawn)))
 	explained = max(explained, min(unpaid, e.witnessed.Unassigned))
 	f := e.finding

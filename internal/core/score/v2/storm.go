@@ -88,8 +88,8 @@ func (s *scorer) solveStorm(a *assessment) {
 			c.Record = c.Record.Times(overbooking)
 		}
 	}
-	innocent, _ := a.Gap.Innocent()
-	posteriors := storm.Solve(claims, (a.short-innocent)/size)
+	// The excuses are only bounds, so the whole gap may be false.
+	posteriors := storm.Solve(claims, a.short/size)
 	if posteriors == nil {
 		return
 	}
@@ -110,6 +110,10 @@ func (s *scorer) solveStorm(a *assessment) {
 		}
 	}
 }
+
+// solved reports whether each member's own neighbours have been weighed, their silence included.
+// The excuses of the rest of the swarm then explain nothing.
+func (a *stormAssessment) solved() bool { return a != nil && a.payees != nil }
 
 // shares divides the period's Budget.
 func (a *assessment) shares() []payment.Share {
