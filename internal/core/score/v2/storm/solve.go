@@ -183,11 +183,11 @@ func newRow(c *Claim, posterior *Weights, witnessed bool) row {
 	switch {
 	case c.Releases(witnessed) || c.Copies < floorCopies:
 		// Every piece came from a source, so it sent whatever fits.
-		r.group, r.fixed = ruled, each(func(f int) float64 { return unlikely })
+		r.group, r.fixed = ruled, each(func(int) float64 { return unlikely })
 		r.fixed[first] = 1
 		return r
 	case !c.Downloaded && !c.served():
-		r.group, r.fixed = ruled, each(func(f int) float64 { return unlikely })
+		r.group, r.fixed = ruled, each(func(int) float64 { return unlikely })
 		r.fixed[factors-1] = 1
 	}
 	for f := range factors {
