@@ -77,9 +77,11 @@ type peer struct {
 	run, seq                   int
 }
 
+func escapeHash(raw string) string { return strings.ReplaceAll(url.QueryEscape(raw), "+", "%20") }
+
 func (p peer) target() string {
 	target := fmt.Sprintf("/%s/announce?info_hash=%s&peer_id=%s&port=%d&uploaded=%d&downloaded=%d&left=%d&event=%s",
-		passkey(p.member), url.PathEscape(p.hash), id20(p.member+1000*p.run), 1000+p.member, p.uploaded, p.downloaded, p.left, p.event)
+		passkey(p.member), escapeHash(p.hash), id20(p.member+1000*p.run), 1000+p.member, p.uploaded, p.downloaded, p.left, p.event)
 	if p.seq > 0 {
 		target += fmt.Sprint("&seq=", p.seq)
 	}
@@ -88,11 +90,15 @@ func (p peer) target() string {
 
 // get returns status zero when no answer came.
 func get(ctx context.Context, url string) (status int, body string) {
+	return getWith(ctx, http.DefaultClient, url)
+}
+
+func getWith(ctx context.Context, c *http.Client, url string) (status int, body string) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return 0, err.Error()
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := c.Do(request)
 	if err != nil {
 		return 0, err.Error()
 	}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/bridge"
+	"github.com/lanternhold/lanternhold/internal/bridge/gazelle"
+	"github.com/lanternhold/lanternhold/internal/bridge/unit3d"
+)
+
+type bridgeCommand struct {
+	Gazelle gazelleCommand `cmd:"" help:"Take the place of Ocelot."`
+	Unit3d  unit3dCommand  `cmd:"" name:"unit3d" help:"Take the place of UNIT3D-Announce."`
+}
+
+type bridgeFlags struct {
+	API            []string      `name:"api" required:"" env:"LANTERNHOLD_API" placeholder:"URL" help:"The API of one or more nodes."`
+	Token          string        `required:"" env:"LANTERNHOLD_TOKEN" help:"A token with the scopes read, peers, manage and feed."`
+	Database       string        `required:"" env:"LANTERNHOLD_DATABASE" placeholder:"DSN" help:"The site's database, as in user:password@tcp(db:3306)/site."`
+	Torrents       string        `required:"" type:"existingdir" placeholder:"DIR" help:"The site's folder of torrent files."`
+	Listen         string        `required:"" placeholder:"IP:PORT" help:"Where the site calls its tracker. A path is a Unix socket."`
+	SiteKey        string        `required:"" env:"LANTERNHOLD_SITE_KEY" placeholder:"KEY" help:"The secret in the site's calls."`
+	ReconcileEvery time.Duration `default:"1m" help:"How often the site's tables are compared with the tracker."`
+	DryRun         bool          `help:"Say what would change in the tracker, and change nothing."`
+}
+
+type gazelleCommand struct {
+	bridgeFlags
+	ReportKey string `required:"" env:"LANTERNHOLD_REPORT_KEY" placeholder:"KEY" help:"The secret in the site's requests for reports."`
+}
+
+func (c *gazelleCommand) Run(ctx context.Context) error {
+	if c.ReportKey == "" {
+		return errors.New("report-key: must not be empty")
+	}
+	return c.run(ctx, func(b *bridge.Bridge) bridge.Site {
+		return &gazelle.Site{Bridge: b, SiteKey: c.SiteKey, ReportKey: c.ReportKey}
+	})
+}
+
+type unit3dCommand struct{ bridgeFlags }
+
+func (c *unit3dCommand) Run(ctx context.Context) error {
+	return c.run(ctx, func(b *bridge.Bridge) bridge.Site { return &unit3d.Site{Bridge: b, Key: c.SiteKey} })
+}
+
+func (f *bridgeFlags) run(ctx context.Context, newSite func(*bridge.Bridge) bridge.Site) error {
+	if f.SiteKey == "" || f.ReconcileEvery < time.Second {
+		return errors.New("site-key must not be empty, and reconcile-every must be at least 1s")
+	}
+	api, err := client.New(f.API, f.Token)
+	if err != nil {
+		return err
+	}
+	defer api.Close()
+	b, err := bridge.Open(api, f.Database, f.Torrents, slog.New(slog.NewTextHandler(os.Stderr, nil)), newSite)
+	if err != nil {
+		return err
+	}
+	defer b.DB.Close()
+	b.ReconcileEvery = f.ReconcileEvery
+	if f.DryRun {
+		plan, err := b.DryRun(ctx)
+		if err == nil {
+			fmt.Print(plan)
+		}
+		return err
+	}
+	network := "tcp"
+	if strings.Contains(f.Listen, "/") {
+		network = "unix"
+		if info, err := os.Lstat(f.Listen); err == nil && info.Mode().Type() == os.ModeSocket {
+			_ = os.Remove(f.Listen) // left by a bridge that was killed; Listen reports a failure
+		}
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, network, f.Listen)
+	if err != nil {
+		return fmt.Errorf("listen: %w", err)
+	}
+	return b.Run(ctx, listener)
+}

@@ -1,0 +1,138 @@
+// Package bridge makes a cluster the tracker of a site that was written for another one.
+// It uses only the public API and the site's MySQL or MariaDB database. What differs
+// between sites is behind the interface Site.
+//
+// Three things run side by side:
+//
+//   - The site's calls are answered (calls.go), and change the tracker at once.
+//   - The reconciler (reconcile.go) makes the tracker agree with the site's tables, since
+//     sites drop calls that fail. It leaves alone what a recent call named, because sites
+//     call before they commit.
+//   - The exporter (export.go) writes peers and credit to the site's tables. Each page is
+//     written in one transaction with its cursor, and only if the stored cursor is still the
+//     one that it was fetched with. So a page takes effect exactly once, whatever is killed
+//     and however many bridges run.
+package bridge
+
+import (
+	"context"
+	"database/sql"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/sleep"
+)
+
+// DefaultReconcileEvery is how often the reconciler reads the site's tables.
+const DefaultReconcileEvery = time.Minute
+
+// Bridge joins one site to one cluster.
+type Bridge struct {
+	API *client.Client
+	DB  *sql.DB
+	Log *slog.Logger
+	// Torrents is the folder of the site's torrent files.
+	Torrents       string
+	ReconcileEvery time.Duration
+	// Announces estimates how many peers change a second.
+	Announces Rates
+
+	site      Site
+	reconcile reconciler
+	wake      chan struct{}
+	// restored is set when the cluster was restored from a backup, and may lack what it was sent.
+	restored atomic.Bool
+}
+
+// Open prepares a bridge to the site's database. newSite may keep the bridge.
+func Open(api *client.Client, dsn, torrents string, log *slog.Logger, newSite func(*Bridge) Site) (*Bridge, error) {
+	config, err := mysql.ParseDSN(dsn)
+	if err != nil {
+		return nil, fmt.Errorf("database: %w", err)
+	}
+	// The driver escapes values itself, which saves a round trip for each statement.
+	config.InterpolateParams, config.ParseTime = true, false
+	connector, err := mysql.NewConnector(config)
+	if err != nil {
+		return nil, fmt.Errorf("database: %w", err)
+	}
+	b := &Bridge{API: api, DB: sql.OpenDB(connector), Log: log, Torrents: torrents, ReconcileEvery: DefaultReconcileEvery, wake: make(chan struct{}, 1)}
+	b.DB.SetConnMaxLifetime(time.Minute)
+	b.site, b.Announces.Since = newSite(b), time.Now()
+	b.reconcile = reconciler{Bridge: b, sent: map[uint64]Member{}, warned: map[string]bool{}}
+	return b, nil
+}
+
+// Run moves the site in if that is still to do, and then serves until ctx ends. Calls
+// that arrive meanwhile wait in the listener's queue.
+func (b *Bridge) Run(ctx context.Context, listener net.Listener) error {
+	defer listener.Close()
+	for {
+		err := b.moveIn(ctx)
+		if err == nil {
+			break
+		}
+		if !passing(err) {
+			return fmt.Errorf("moving in: %w", err)
+		}
+		b.warn(ctx, "the database or the cluster is away; trying again", err)
+		if !sleep.For(ctx, exportEvery) {
+			return nil
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return b.serveCalls(ctx, listener) })
+	group.Go(func() error {
+		for ctx.Err() == nil {
+			more, err := b.export(ctx)
+			b.warn(ctx, "the site's tables could not be written; trying again", err)
+			if !more || err != nil {
+				sleep.For(ctx, exportEvery)
+			}
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for ctx.Err() == nil {
+			_, err := b.reconcile.run(ctx)
+			b.warn(ctx, "the tracker could not be reconciled with the site; trying again", err)
+			select {
+			case <-ctx.Done():
+			case <-b.wake:
+			case <-time.After(b.ReconcileEvery):
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// passing reports whether an error says that the database or the cluster is away for now.
+func passing(err error) bool {
+	_, network := errors.AsType[net.Error](err)
+	return network || errors.Is(err, client.ErrUnavailable) || errors.Is(err, mysql.ErrInvalidConn) || errors.Is(err, driver.ErrBadConn) ||
+		errors.Is(err, context.Canceled)
+}
+
+// ReconcileSoon has the reconciler run without waiting for its turn.
+func (b *Bridge) ReconcileSoon() {
+	select {
+	case b.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (b *Bridge) warn(ctx context.Context, message string, err error) {
+	if err != nil && ctx.Err() == nil {
+		b.Log.Warn(message, "error", err)
+	}
+}

@@ -1,0 +1,123 @@
+package bridge
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/sleep"
+)
+
+const (
+	// callBytesMax allows for Gazelle's lists of passkeys and hashes, which it sends in the URL.
+	callBytesMax    = 4 << 20
+	callsMax        = 1024
+	callReadTimeout = 10 * time.Second
+	// callTimeout holds a call through an election. UNIT3D gives up after 30 s.
+	callTimeout = 25 * time.Second
+	// callGraceMs is how long a call outranks the site's tables, whose commit may follow it.
+	callGraceMs = 2 * 60 * 1000
+)
+
+// Reply is the answer to a call.
+type Reply struct {
+	Status int
+	Body   []byte
+}
+
+// BadCall says what is wrong with a call.
+func BadCall(format string, args ...any) error {
+	return &client.Error{Status: http.StatusBadRequest, Message: fmt.Sprintf(format, args...)}
+}
+
+// ErrNotFound answers a call for something that there is not, or one with a wrong key.
+var ErrNotFound = &client.Error{Status: http.StatusNotFound, Message: "not found"}
+
+// KeyMatches compares a call's secret in constant time.
+func KeyMatches(given, key string) bool {
+	return subtle.ConstantTimeCompare([]byte(given), []byte(key)) == 1
+}
+
+// Called notes, for every bridge's reconciler, that a call is about the subject at an API
+// path, and then makes the change. The change is made even if the database is away.
+func (b *Bridge) Called(ctx context.Context, subject string, change func() error) error {
+	_, err := b.DB.ExecContext(ctx, "REPLACE INTO lanternhold_calls VALUES (?, "+nowMs+")", subject)
+	b.warn(ctx, "a call could not be noted, so it may be undone until the site has saved its change", err)
+	return change()
+}
+
+// recentCalls returns the subjects that the reconciler must leave alone.
+func (b *Bridge) recentCalls(ctx context.Context) (map[string]bool, error) {
+	if _, err := b.DB.ExecContext(ctx, "DELETE FROM lanternhold_calls WHERE at < "+nowMs+" - ?", max(callGraceMs, 2*b.ReconcileEvery.Milliseconds())); err != nil {
+		return nil, err
+	}
+	subjects, err := Strings(ctx, b.DB, "SELECT subject FROM lanternhold_calls")
+	recent := map[string]bool{}
+	for _, subject := range subjects {
+		recent[subject] = true
+	}
+	return recent, err
+}
+
+// serveCalls answers one request on each connection. An http.Server will not do, since
+// Gazelle may send no Host header, and reads neither chunks nor a connection that stays open.
+func (b *Bridge) serveCalls(ctx context.Context, listener net.Listener) error {
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	slots := make(chan struct{}, callsMax)
+	for {
+		conn, err := listener.Accept()
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			b.warn(ctx, "a call could not be accepted", err)
+			sleep.For(ctx, time.Second)
+			continue
+		}
+		slots <- struct{}{}
+		calls.Go(func() {
+			defer func() { <-slots }()
+			b.serveCall(context.WithoutCancel(ctx), conn)
+		})
+	}
+}
+
+func (b *Bridge) serveCall(ctx context.Context, conn net.Conn) {
+	defer conn.Close()
+	_ = conn.SetReadDeadline(time.Now().Add(callReadTimeout)) // a failure shows in the read
+	_ = conn.SetWriteDeadline(time.Now().Add(callReadTimeout + 2*callTimeout))
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var reply Reply
+	request, err := http.ReadRequest(bufio.NewReader(io.LimitReader(conn, callBytesMax)))
+	if err == nil {
+		reply, err = b.site.Answer(request.WithContext(ctx))
+		_ = request.Body.Close() // reads the rest, without which closing would reset the connection
+	} else {
+		err = BadCall("this is no HTTP request of at most %d bytes", callBytesMax)
+	}
+	if refusal, refused := errors.AsType[*client.Error](err); refused {
+		reply = Reply{refusal.Status, []byte(refusal.Message)}
+	} else if err != nil {
+		reply = Reply{http.StatusServiceUnavailable, []byte("try again")}
+	}
+	if !errors.Is(err, ErrNotFound) {
+		b.warn(context.WithoutCancel(ctx), "a call of the site failed", err)
+	}
+	response := http.Response{
+		StatusCode: reply.Status, ProtoMajor: 1, ProtoMinor: 1, Close: true,
+		ContentLength: int64(len(reply.Body)), Body: io.NopCloser(bytes.NewReader(reply.Body)),
+	}
+	_ = response.Write(conn) // a site that has gone needs no answer
+}

@@ -1,0 +1,137 @@
+// Package gazelle is the bridge's part for a Gazelle site, in place of Ocelot. It follows
+// the tables and calls of OPSnet's Gazelle.
+package gazelle
+
+import (
+	"context"
+	"database/sql"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/bridge"
+)
+
+// Site implements bridge.Site.
+type Site struct {
+	*bridge.Bridge
+	// SiteKey and ReportKey are the site's TRACKER_SECRET and TRACKER_REPORTKEY.
+	SiteKey, ReportKey string
+}
+
+// Members implements bridge.Site. The enums are compared as text, since a number would select by position.
+func (s *Site) Members(ctx context.Context, id uint64) ([]bridge.Member, error) {
+	return bridge.All(ctx, s.DB, `SELECT ID, COALESCE(torrent_pass, ''), Username, Enabled <> '1', can_leech <> 0, Visible = '0'
+		FROM users_main WHERE ? IN (0, ID)`, func(m *bridge.Member) []any {
+		m.DownloadSlots, m.Percentages = bridge.UnlimitedSlots, bridge.Plain
+		return []any{&m.ID, &m.Passkey, &m.Name, &m.Disabled, &m.CanLeech, &m.HideAddress}
+	}, id)
+}
+
+// Torrents implements bridge.Site.
+func (s *Site) Torrents(ctx context.Context, id uint64) ([]bridge.Torrent, error) {
+	name, err := s.ColumnOrEmpty(ctx, "torrents", "FilePath")
+	if err != nil {
+		return nil, err
+	}
+	torrents, err := bridge.All(ctx, s.DB, `SELECT ID, info_hash, Size, FreeTorrent = '1', FreeTorrent = '2', COALESCE(Snatched, 0), `+name+`
+		FROM torrents LEFT JOIN (SELECT TorrentID, Snatched FROM torrents_leech_stats) stats ON TorrentID = ID WHERE ? = 0 OR ID = ? ORDER BY ID`,
+		func(t *bridge.Torrent) []any {
+			t.Status, t.Percentages = bridge.Approved, bridge.Plain
+			return []any{&t.SiteID, bridge.Binary(t.InfoHash[:]), &t.Size, &t.Freeleech, &t.Neutral, &t.Snatches, &t.Name}
+		}, id, id)
+	for i := range torrents {
+		torrents[i].File = FileOf(torrents[i].SiteID)
+	}
+	return torrents, err
+}
+
+// FileOf returns where the site keeps a torrent's file: under the last four digits of its id, reversed.
+func FileOf(id uint64) string {
+	digits := fmt.Appendf(nil, "%04d", id)
+	slices.Reverse(digits)
+	return fmt.Sprintf("%s/%s/%d.torrent", digits[:2], digits[2:4], id)
+}
+
+// Tokens implements bridge.Site.
+func (s *Site) Tokens(ctx context.Context) ([]bridge.Token, error) {
+	return bridge.All(ctx, s.DB, `SELECT f.UserID, t.info_hash FROM users_freeleeches f JOIN torrents t ON t.ID = f.TorrentID
+		JOIN users_main u ON u.ID = f.UserID WHERE NOT f.Expired AND u.Enabled = '1'`, func(token *bridge.Token) []any {
+		token.EndsAtSnatch = true
+		return []any{&token.Member, bridge.Binary(token.InfoHash[:])}
+	})
+}
+
+// Settings implements bridge.Site.
+func (s *Site) Settings(ctx context.Context) (bridge.Settings, error) {
+	clients, err := bridge.Strings(ctx, s.DB, "SELECT peer_id FROM xbt_client_whitelist WHERE peer_id <> '' ORDER BY peer_id")
+	return bridge.Settings{Clients: clients, DeniedClients: []string{}, Multipliers: "product"}, err
+}
+
+// LivePeers implements bridge.Site. No table holds a port, so each peer is listed once it has announced again.
+func (s *Site) LivePeers(ctx context.Context, yield func(*bridge.LivePeer) error) error {
+	return bridge.Each(ctx, s.DB, `SELECT uid, info_hash, peer_id, ip, GREATEST(uploaded, 0), GREATEST(downloaded, 0), GREATEST(remaining, 0)
+		FROM xbt_files_users JOIN (SELECT ID, info_hash FROM torrents) t ON t.ID = fid WHERE active`, func(rows *sql.Rows) error {
+		var p bridge.LivePeer
+		var ip string
+		if err := rows.Scan(&p.Member, bridge.Binary(p.InfoHash[:]), bridge.Binary(p.PeerID[:]), &ip, &p.Uploaded, &p.Downloaded, &p.Left); err != nil {
+			return err
+		}
+		p.IP, _ = netip.ParseAddr(ip) // it is empty for a hidden member
+		return yield(&p)
+	})
+}
+
+// Totals implements bridge.Site.
+func (*Site) Totals() (table, key string) { return "users_leech_stats", "UserID" }
+
+// ForgetCounts implements bridge.Site.
+func (*Site) ForgetCounts(tx *bridge.Tx) {
+	tx.Exec("UPDATE torrents_leech_stats SET Seeders = 0, Leechers = 0 WHERE Seeders <> 0 OR Leechers <> 0")
+}
+
+const userAgentBytesMax = 51
+
+// WritePeers implements bridge.Site. The site makes the rows of torrents_leech_stats, so they are only updated.
+func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange, swarms []bridge.SwarmChange) {
+	bridge.Stage(tx, "lanternhold_peers", `torrent BIGINT UNSIGNED, member_id BIGINT UNSIGNED, peer BINARY(20), live BOOL, up BIGINT, down BIGINT,
+		lacking BIGINT, seconds INT, announces INT, at BIGINT, address VARCHAR(15), agent VARCHAR(51)`, peers, func(p *bridge.PeerChange) []any {
+		ip := ""
+		if addr := p.Addr().Addr(); addr.Is4() && addr.String() != "127.0.0.1" { // an IPv6 address would not fit
+			ip = addr.String()
+		}
+		return []any{
+			p.SiteID, p.Member, p.PeerID[:], p.Active, p.Uploaded, p.Downloaded, p.Left, max(0, p.LastAtMs-p.StartedAtMs) / 1000,
+			p.Announces, p.LastAtMs / 1000, ip, p.UserAgent[:min(len(p.UserAgent), userAgentBytesMax)],
+		}
+	})
+	speed := func(column, now, before string) string {
+		return fmt.Sprintf("%[1]s = IF(p.at > mtime, LEAST(GREATEST(CAST(%[2]s AS DECIMAL(30)) - %[3]s, 0) DIV (p.at - mtime), 2147483647), %[1]s)", column, now, before)
+	}
+	// The assignments run from left to right, so the speeds see the old counters.
+	tx.Exec(`INSERT INTO xbt_files_users (fid, uid, peer_id, active, uploaded, downloaded, remaining, timespent, announced, mtime, ip, useragent, upspeed, downspeed, corrupt)
+		SELECT p.*, 0, 0, 0 FROM lanternhold_peers p WHERE p.announces > 0
+		ON DUPLICATE KEY UPDATE ` + speed("upspeed", "p.up", "uploaded") + ", " + speed("downspeed", "p.down", "downloaded") + `,
+			active = p.live, uploaded = p.up, downloaded = p.down, remaining = p.lacking, timespent = p.seconds, announced = p.announces, mtime = p.at,
+			ip = IF(p.live, p.address, ip), useragent = IF(p.agent = '', useragent, p.agent)`)
+	tx.Exec(`UPDATE lanternhold_peers p STRAIGHT_JOIN xbt_files_users x ON x.fid = p.torrent AND x.uid = p.member_id AND x.peer_id = p.peer
+		SET x.active = 0 WHERE p.announces = 0`)
+	// The reaper deletes a torrent whose last_action is old.
+	tx.Exec(`UPDATE (SELECT torrent, FROM_UNIXTIME(MAX(at)) AS seeded FROM lanternhold_peers WHERE lacking = 0 AND announces > 0 GROUP BY torrent) p
+		STRAIGHT_JOIN torrents_leech_stats t ON t.TorrentID = p.torrent SET t.last_action = p.seeded WHERE t.last_action IS NULL OR t.last_action < p.seeded`)
+	bridge.StageCounts(tx, swarms)
+	tx.Exec(`UPDATE lanternhold_counts c STRAIGHT_JOIN torrents_leech_stats t ON t.TorrentID = c.torrent
+		SET t.Seeders = c.seeders, t.Leechers = c.leechers, t.Snatched = GREATEST(t.Snatched, c.snatches)`)
+}
+
+// WriteTransfers implements bridge.Site. Ocelot asks the site to end a token at the snatch,
+// from an address that the site knows. Ending it in the table needs no such address.
+func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
+	bridge.StageTransfers(tx, transfers)
+	tx.Exec(`UPDATE ` + bridge.Balances + ` b STRAIGHT_JOIN torrents_leech_stats t ON t.TorrentID = b.torrent SET t.Balance = ` + bridge.Sum("t.Balance", "b.rise"))
+	tx.Exec(`UPDATE lanternhold_transfers x STRAIGHT_JOIN users_freeleeches f ON f.UserID = x.member_id AND f.TorrentID = x.torrent
+		SET f.Downloaded = ` + bridge.Sum("f.Downloaded", "GREATEST(x.downloaded - x.charged, 0)") + `, f.Expired = x.snatched_at IS NOT NULL WHERE NOT f.Expired`)
+	tx.Exec(`INSERT INTO xbt_snatched (uid, fid, tstamp, IP)
+		SELECT member_id, torrent, snatched_at, COALESCE((SELECT ip FROM xbt_files_users WHERE fid = x.torrent AND uid = x.member_id ORDER BY mtime DESC LIMIT 1), '')
+		FROM lanternhold_transfers x WHERE snatched_at IS NOT NULL`)
+}

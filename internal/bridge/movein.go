@@ -1,0 +1,180 @@
+package bridge
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/go-sql-driver/mysql"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/sleep"
+)
+
+// settingsSpreadTime is twice what a new setting takes to reach the shards.
+const settingsSpreadTime = 2 * time.Second
+
+// moveIn loads the site into the cluster, once. Every step can be repeated, so a bridge
+// that is killed midway starts again. A lock in the database makes a second bridge wait.
+func (b *Bridge) moveIn(ctx context.Context) error {
+	conn, err := b.DB.Conn(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	const lock = "CONCAT('lanternhold ', MD5(DATABASE()))"
+	if _, err := conn.ExecContext(ctx, "DO GET_LOCK("+lock+", 31536000)"); err != nil {
+		return err
+	}
+	defer func() { _, _ = conn.ExecContext(ctx, "DO RELEASE_LOCK("+lock+")") }() // or the connection's end releases it
+	for _, statement := range schema {
+		if _, err := b.DB.ExecContext(ctx, statement); err != nil {
+			return err
+		}
+	}
+	var version int
+	var movedIn bool
+	var feed sql.NullString
+	if err := b.DB.QueryRowContext(ctx, "SELECT version, moved_in, feed FROM lanternhold_state").Scan(&version, &movedIn, &feed); err != nil {
+		return err
+	}
+	if version > schemaVersion {
+		return fmt.Errorf("the bridge's tables have version %d, and this build reads up to %d", version, schemaVersion)
+	}
+	if !movedIn {
+		if err := b.load(ctx, !feed.Valid); err != nil {
+			return err
+		}
+	}
+	// A restored cluster is moving in too, until it has the site's rows again.
+	if _, err := b.reconcile.run(ctx); err != nil {
+		return err
+	}
+	return b.Patch(ctx, SettingsPath, map[string]bool{"moving_in": false, "transfer_feed": true})
+}
+
+func (b *Bridge) load(ctx context.Context, firstTry bool) error {
+	began := time.Now()
+	if err := b.Patch(ctx, SettingsPath, map[string]bool{"moving_in": true, "transfer_feed": true}); err != nil {
+		return err
+	}
+	if firstTry {
+		if err := b.skipEarlierCredit(ctx); err != nil {
+			return err
+		}
+	}
+	sleep.For(ctx, time.Until(began.Add(settingsSpreadTime)))
+	plan, err := b.reconcile.run(ctx)
+	if err != nil {
+		return err
+	}
+	peers, err := b.loadCounters(ctx)
+	if err != nil {
+		return err
+	}
+	b.Log.Info("the site has moved in", "members", len(plan.Members), "torrents", len(plan.Torrents), "peers", peers, "took", time.Since(began).Round(time.Second))
+	return b.transact(ctx, func(tx *Tx) {
+		b.site.ForgetCounts(tx)
+		tx.Exec("UPDATE lanternhold_state SET moved_in = 1")
+	})
+}
+
+// skipEarlierCredit takes what the cluster counted before the move for paid, since the old
+// tracker paid it during a trial. After the example consumer of earlier releases, its
+// table says what was paid.
+func (b *Bridge) skipEarlierCredit(ctx context.Context) error {
+	var earlier []memberTotals
+	page := feedPage{More: true}
+	for page.More {
+		after := page.Next
+		page = feedPage{}
+		if err := b.Get(ctx, "/v1/feed"+afterCursor(after), &page); err != nil {
+			return err
+		}
+		earlier = append(earlier, page.Members...)
+	}
+	return b.transact(ctx, func(tx *Tx) {
+		noteTotals(tx, earlier)
+		if tx.err != nil {
+			return
+		}
+		tx.Exec("UPDATE lanternhold_totals t JOIN lanternhold_members m USING (id) SET t.awarded = m.awarded, t.charged = m.charged")
+		const noSuchTable = 1146
+		if failure, failed := errors.AsType[*mysql.MySQLError](tx.err); failed && failure.Number == noSuchTable {
+			tx.err = nil
+			tx.Exec("UPDATE lanternhold_totals SET awarded = ledger_awarded, charged = ledger_charged")
+		}
+		tx.Exec("UPDATE lanternhold_state SET feed = ?", page.Next)
+	})
+}
+
+// loadCounters imports opening balances and live peers, whose counters are their base.
+func (b *Bridge) loadCounters(ctx context.Context) (peers int, _ error) {
+	known, err := b.servedRows(ctx)
+	if err != nil {
+		return 0, err
+	}
+	const importsAtOnce = 3
+	imports, importing := errgroup.WithContext(ctx)
+	imports.SetLimit(importsAtOnce)
+	var lines [][]byte
+	flush := func() {
+		batch := lines
+		lines = nil
+		imports.Go(func() error { return b.importLines(importing, batch) })
+	}
+	add := func(kind string, member uint64, row any) error {
+		if known.members[member] {
+			lines = append(lines, line(kind, row, ""))
+		}
+		if len(lines) == importLinesMax {
+			flush()
+		}
+		return importing.Err()
+	}
+	table, key := b.site.Totals()
+	err = Each(ctx, b.DB, fmt.Sprintf("SELECT %s, GREATEST(uploaded, 0), GREATEST(downloaded, 0) FROM %s", key, table), func(rows *sql.Rows) error {
+		var member, uploaded, downloaded uint64
+		if err := rows.Scan(&member, &uploaded, &downloaded); err != nil {
+			return err
+		}
+		return add("balance", member, map[string]uint64{"member": member, "uploaded": uploaded, "downloaded": downloaded})
+	})
+	if err == nil {
+		err = b.site.LivePeers(ctx, func(p *LivePeer) error {
+			if !known.torrents[p.InfoHash] {
+				return nil
+			}
+			if !p.IP.IsValid() { // hidden by the site; port zero keeps the peer out of lists
+				p.IP, p.Port = netip.AddrFrom4([4]byte{127, 0, 0, 1}), 0
+			}
+			peers++
+			return add("peer", p.Member, p)
+		})
+	}
+	flush()
+	return peers, errors.Join(imports.Wait(), err)
+}
+
+type served struct {
+	members  map[uint64]bool
+	torrents map[model.InfoHash]bool
+}
+
+// servedRows returns the members and torrents that the tracker serves.
+func (b *Bridge) servedRows(ctx context.Context) (served, error) {
+	known := served{map[uint64]bool{}, map[model.InfoHash]bool{}}
+	members, err := list[Member](ctx, b, "/v1/members", "members")
+	for _, m := range members {
+		known.members[m.ID] = !m.Disabled
+	}
+	torrents, unlisted := list[Torrent](ctx, b, "/v1/torrents", "torrents")
+	for _, t := range torrents {
+		known.torrents[t.InfoHash] = t.Status == "" || t.Status == Approved
+	}
+	return known, errors.Join(err, unlisted)
+}

@@ -1,0 +1,164 @@
+package bridge
+
+import (
+	"context"
+	"net/http"
+	"net/netip"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Site is one family of sites: its tables and its calls.
+type Site interface {
+	// Members and Torrents read all rows, or the one with an id that is not zero. Of
+	// torrents with one info hash, the one that is to be served comes first.
+	Members(ctx context.Context, id uint64) ([]Member, error)
+	Torrents(ctx context.Context, id uint64) ([]Torrent, error)
+	Tokens(ctx context.Context) ([]Token, error)
+	Settings(ctx context.Context) (Settings, error)
+	// LivePeers yields the peers that the old tracker last knew.
+	LivePeers(ctx context.Context, yield func(*LivePeer) error) error
+	// Totals names the table with the columns uploaded and downloaded, and its key.
+	Totals() (table, key string)
+
+	// ForgetCounts zeroes every torrent's seeders and leechers.
+	ForgetCounts(tx *Tx)
+	WritePeers(tx *Tx, peers []PeerChange, swarms []SwarmChange)
+	WriteTransfers(tx *Tx, transfers []Transfer)
+
+	// Answer serves one call of the site.
+	Answer(r *http.Request) (Reply, error)
+}
+
+// Member is an account with its group's rules applied, as a line of an import spells it.
+type Member struct {
+	ID      uint64 `json:"id"`
+	Passkey string `json:"passkey"`
+	Name    string `json:"name,omitempty"`
+	MemberRules
+}
+
+// MemberRules is what the tracker lists of a member.
+type MemberRules struct {
+	Disabled    bool `json:"disabled"`
+	CanLeech    bool `json:"can_leech"`
+	HideAddress bool `json:"hide_address"`
+	// DownloadSlots is UnlimitedSlots, or how many torrents it may leech at once.
+	DownloadSlots int `json:"download_slots"`
+	Percentages
+}
+
+// UnlimitedSlots is a member's DownloadSlots when there is no limit.
+const UnlimitedSlots = -1
+
+// Percentages are multipliers.
+type Percentages struct {
+	UpPercent   int `json:"up_percent"`
+	DownPercent int `json:"down_percent"`
+}
+
+// Plain counts every byte once.
+var Plain = Percentages{100, 100}
+
+// Torrent is a torrent of the site, as a line of an import spells it.
+type Torrent struct {
+	InfoHash model.InfoHash `json:"info_hash"`
+	TorrentRules
+	Size     int64 `json:"size"`
+	Snatches int64 `json:"snatches,omitempty"`
+	// File is the path of its torrent file inside Bridge.Torrents.
+	File string `json:"-"`
+}
+
+// TorrentRules is what the tracker lists of a torrent.
+type TorrentRules struct {
+	SiteID    uint64 `json:"site_id"`
+	Name      string `json:"name,omitempty"`
+	Status    string `json:"status"`
+	Freeleech bool   `json:"freeleech"`
+	Neutral   bool   `json:"neutral"`
+	Percentages
+}
+
+// Approved is the Status of a torrent that is served.
+const Approved = "approved"
+
+// Token makes one torrent's download free for one member.
+type Token struct {
+	Member       uint64         `json:"member"`
+	InfoHash     model.InfoHash `json:"info_hash"`
+	EndsAtSnatch bool           `json:"ends_at_snatch"`
+	Remove       bool           `json:"remove,omitempty"`
+}
+
+// Settings is the rules of the whole site that it keeps in its tables.
+type Settings struct {
+	Clients       []string `json:"clients"`
+	DeniedClients []string `json:"denied_clients"`
+	Multipliers   string   `json:"multipliers"`
+}
+
+// LivePeer is a peer with its client's counters, as a line of an import spells it.
+type LivePeer struct {
+	Member     uint64         `json:"member"`
+	InfoHash   model.InfoHash `json:"info_hash"`
+	PeerID     model.PeerID   `json:"peer_id"`
+	IP         netip.Addr     `json:"ip"`
+	Port       uint16         `json:"port"`
+	Uploaded   int64          `json:"uploaded"`
+	Downloaded int64          `json:"downloaded"`
+	Left       int64          `json:"left"`
+}
+
+// PeerChange is a row of GET /v1/peer-changes. A list of peers has its first fields too.
+type PeerChange struct {
+	Member     uint64           `json:"member"`
+	PeerID     model.PeerID     `json:"peer_id"`
+	Addrs      []netip.AddrPort `json:"addrs"`
+	Uploaded   int64            `json:"uploaded"`
+	Downloaded int64            `json:"downloaded"`
+	Left       int64            `json:"left"`
+	LastAtMs   int64            `json:"last_at"`
+
+	SiteID        uint64 `json:"site_id"`
+	UserAgent     string `json:"user_agent"`
+	StartedAtMs   int64  `json:"started_at"`
+	Announces     int    `json:"announces"`
+	Active        bool   `json:"active"`
+	MemberActive  bool   `json:"member_active"`
+	MemberSeeding bool   `json:"member_seeding"`
+}
+
+// Addr returns the peer's IPv4 endpoint if it has one, and none if it is hidden.
+func (p *PeerChange) Addr() (addr netip.AddrPort) {
+	if len(p.Addrs) > 0 {
+		addr = p.Addrs[0]
+	}
+	return addr
+}
+
+// SwarmChange is a torrent's present counts.
+type SwarmChange struct {
+	SiteID uint64 `json:"site_id"`
+	model.Counts
+}
+
+// Transfer is what one member has moved on one torrent since the last page.
+type Transfer struct {
+	Member   uint64 `json:"member"`
+	SiteID   uint64 `json:"site_id"`
+	AtMs     int64  `json:"at"`
+	Snatched bool   `json:"snatched"`
+	Amounts
+	// Doubted is the change in the bytes that verdicts left held.
+	Doubted      int64   `json:"doubted"`
+	MemberTotals Amounts `json:"member_totals"`
+}
+
+// Amounts are upload and download, as announced and as the site is to count them.
+type Amounts struct {
+	Claimed    int64 `json:"claimed"`
+	Downloaded int64 `json:"downloaded"`
+	Awarded    int64 `json:"awarded"`
+	Charged    int64 `json:"charged"`
+}

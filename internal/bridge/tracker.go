@@ -1,0 +1,209 @@
+package bridge
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const (
+	importLinesMax = 50_000
+	// tokensMax keeps a request inside the limit on a JSON body.
+	tokensMax = 2000
+	// unknownPieceLength stands in a torrent's line until its file, which outranks it, is uploaded.
+	unknownPieceLength = 1 << 20
+)
+
+// Get reads a route of the API.
+func (b *Bridge) Get(ctx context.Context, path string, reply any) error {
+	return b.API.JSON(ctx, http.MethodGet, path, nil, reply)
+}
+
+// Patch sets some fields of a member, a torrent or the settings.
+func (b *Bridge) Patch(ctx context.Context, path string, fields any) error {
+	return b.API.JSON(ctx, http.MethodPatch, path, fields, nil)
+}
+
+// MemberPath and TorrentPath name a row in the API, and the subject of a call.
+func MemberPath(id uint64) string { return fmt.Sprintf("/v1/members/%d", id) }
+
+// TorrentPath is MemberPath for a torrent.
+func TorrentPath(hash model.InfoHash) string { return "/v1/torrents/" + hash.String() }
+
+// SettingsPath is MemberPath for the site's settings.
+const SettingsPath = "/v1/settings"
+
+// Path is MemberPath for a token.
+func (t *Token) Path() string { return MemberPath(t.Member) + "/freeleech/" + t.InfoHash.String() }
+
+// HasStatus reports whether err is the API's refusal with that status.
+func HasStatus(err error, status int) bool {
+	refusal, refused := errors.AsType[*client.Error](err)
+	return refused && refusal.Status == status
+}
+
+// list reads a listing, whose rows lie under a key, until its empty page.
+func list[T any](ctx context.Context, b *Bridge, path, key string) (all []T, _ error) {
+	for after := ""; ; {
+		var page map[string]json.RawMessage
+		var rows []T
+		if err := b.Get(ctx, path+after, &page); err != nil {
+			return nil, err
+		}
+		if err := json.Unmarshal(page[key], &rows); err != nil || len(rows) == 0 {
+			return all, err
+		}
+		all, after = append(all, rows...), "?after="+url.QueryEscape(strings.Trim(string(page["next"]), `"`))
+	}
+}
+
+// line returns the import line of a type with the fields of row, and any more that follow a comma.
+func line(kind string, row any, more string) []byte {
+	fields, _ := json.Marshal(row) // these types never fail
+	return fmt.Appendf(nil, "{\"type\":%q%s,%s\n", kind, more, fields[1:])
+}
+
+// importLines sends lines. A request with a bad one changes nothing, so it is halved until
+// that line is found, which is then logged and passed over.
+func (b *Bridge) importLines(ctx context.Context, lines [][]byte) error {
+	for chunk := range slices.Chunk(lines, importLinesMax) {
+		err := b.API.Import(ctx, bytes.Join(chunk, nil))
+		switch {
+		case !HasStatus(err, http.StatusBadRequest):
+		case len(chunk) == 1:
+			row, _, _ := bytes.Cut(chunk[0], []byte(`,"passkey"`))
+			b.Log.Warn("the tracker refused a row of the site", "row", fmt.Sprintf("%.120s", row), "error", err)
+			err = nil
+		default:
+			err = errors.Join(b.importLines(ctx, chunk[:len(chunk)/2]), b.importLines(ctx, chunk[len(chunk)/2:]))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// oneLine makes a site's name for something into one that the tracker takes.
+func oneLine(name string) string {
+	const runesMax = 255
+	return fmt.Sprintf("%.*s", runesMax, strings.Join(strings.FieldsFunc(strings.ToValidUTF8(name, "?"), unicode.IsControl), " "))
+}
+
+func (m Member) line() []byte {
+	m.Name = oneLine(m.Name)
+	return line("member", m, "")
+}
+
+func (t Torrent) line() []byte {
+	t.Name, t.Size = oneLine(t.Name), max(1, t.Size)
+	return line("torrent", t, fmt.Sprintf(`,"piece_length":%d,"deleted":false`, unknownPieceLength))
+}
+
+// PutMember adds or changes a member for a call of the site.
+func (b *Bridge) PutMember(ctx context.Context, m *Member) error {
+	return b.Called(ctx, MemberPath(m.ID), func() error { return b.API.Import(ctx, m.line()) })
+}
+
+// PutTorrent adds or changes a torrent for a call of the site. A file that cannot be read
+// yet is left to the reconciler.
+func (b *Bridge) PutTorrent(ctx context.Context, t *Torrent) error {
+	return b.Called(ctx, TorrentPath(t.InfoHash), func() error {
+		if err := b.API.Import(ctx, t.line()); err != nil {
+			return err
+		}
+		b.warn(ctx, "a torrent's file was not uploaded", b.uploadFile(ctx, t))
+		return nil
+	})
+}
+
+// Change sets some fields of a member, a torrent or the settings for a call of the site.
+// Like the sites' own trackers it passes over one that is unknown.
+func (b *Bridge) Change(ctx context.Context, path string, fields any) error {
+	return ignoreUnknown(b.Called(ctx, path, func() error { return b.Patch(ctx, path, fields) }))
+}
+
+// DeleteTorrent unregisters a torrent for a call of the site.
+func (b *Bridge) DeleteTorrent(ctx context.Context, hash model.InfoHash, reason string) error {
+	return b.Called(ctx, TorrentPath(hash), func() error { return b.deleteTorrent(ctx, hash, reason) })
+}
+
+func (b *Bridge) deleteTorrent(ctx context.Context, hash model.InfoHash, reason string) error {
+	return ignoreUnknown(b.API.JSON(ctx, http.MethodDelete, TorrentPath(hash), map[string]string{"reason": reason}, nil))
+}
+
+// PutToken grants or removes a token for a call of the site.
+func (b *Bridge) PutToken(ctx context.Context, token Token) error {
+	return b.Called(ctx, token.Path(), func() error { return b.putTokens(ctx, []Token{token}) })
+}
+
+func (b *Bridge) putTokens(ctx context.Context, tokens []Token) error {
+	for chunk := range slices.Chunk(tokens, tokensMax) {
+		if err := b.API.JSON(ctx, http.MethodPost, "/v1/freeleech-tokens", map[string]any{"tokens": chunk}, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// TrackerTokens lists the tracker's tokens.
+func (b *Bridge) TrackerTokens(ctx context.Context) ([]Token, error) {
+	return list[Token](ctx, b, "/v1/freeleech-tokens", "tokens")
+}
+
+func ignoreUnknown(err error) error {
+	if HasStatus(err, http.StatusNotFound) {
+		return nil
+	}
+	return err
+}
+
+// uploadFile reads only inside the folder, whatever name the site's table gives.
+func (b *Bridge) uploadFile(ctx context.Context, t *Torrent) error {
+	file, err := os.OpenInRoot(b.Torrents, t.File)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	if err == nil {
+		_, err = b.API.Do(ctx, http.MethodPut, TorrentPath(t.InfoHash)+"?keep_deleted=true", client.TypeTorrent, content)
+	}
+	return err
+}
+
+// Rules is the part of GET /v1/policy that a bridge reads.
+type Rules struct {
+	Settings
+	WindowMs           int64 `json:"window_ms"`
+	IntervalMs         int64 `json:"interval_ms"`
+	AnnounceIntervalMs int64 `json:"announce_interval_ms"`
+}
+
+// Rules reads the tracker's. AnnounceIntervalMs is never zero.
+func (b *Bridge) Rules(ctx context.Context) (rules Rules, _ error) {
+	err := b.Get(ctx, "/v1/policy", &rules)
+	if rules.AnnounceIntervalMs == 0 {
+		rules.AnnounceIntervalMs = rules.IntervalMs
+	}
+	return rules, err
+}
+
+// PeerList is the live peers of a member or a torrent.
+type PeerList struct {
+	Seeding  int          `json:"seeding"`
+	Leeching int          `json:"leeching"`
+	Peers    []PeerChange `json:"peers"`
+}

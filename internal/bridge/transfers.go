@@ -1,0 +1,135 @@
+package bridge
+
+import (
+	"database/sql"
+	"maps"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// stageMembers fills the table lanternhold_ids with the members that have a transfer.
+func stageMembers(tx *Tx, transfers []Transfer) {
+	ids := map[uint64]bool{}
+	for i := range transfers {
+		ids[transfers[i].Member] = true
+	}
+	Stage(tx, "lanternhold_ids", "id BIGINT UNSIGNED PRIMARY KEY", slices.Sorted(maps.Keys(ids)), func(id *uint64) []any { return []any{*id} })
+}
+
+// unrepeated cuts from each transfer what the site was given before a restore: it may add
+// no more than its member's total has risen above the highest seen.
+func unrepeated(tx *Tx, transfers []Transfer) []Transfer {
+	if len(transfers) == 0 {
+		return nil
+	}
+	stageMembers(tx, transfers)
+	highest := map[uint64]Amounts{}
+	tx.each("SELECT t.* FROM lanternhold_ids STRAIGHT_JOIN lanternhold_transferred t ON t.id = lanternhold_ids.id", func(rows *sql.Rows) error {
+		var id uint64
+		var a Amounts
+		err := rows.Scan(&id, &a.Claimed, &a.Downloaded, &a.Awarded, &a.Charged)
+		highest[id] = a
+		return err
+	})
+	capAt := func(amount, highest *int64, total int64) {
+		*amount, *highest = min(*amount, max(0, total-*highest)), max(*highest, total)
+	}
+	for i := range transfers {
+		t := &transfers[i]
+		seen := highest[t.Member]
+		capAt(&t.Claimed, &seen.Claimed, t.MemberTotals.Claimed)
+		capAt(&t.Downloaded, &seen.Downloaded, t.MemberTotals.Downloaded)
+		capAt(&t.Awarded, &seen.Awarded, t.MemberTotals.Awarded)
+		capAt(&t.Charged, &seen.Charged, t.MemberTotals.Charged)
+		highest[t.Member] = seen
+	}
+	Stage(tx, "lanternhold_highest", "id BIGINT UNSIGNED PRIMARY KEY, claimed BIGINT, downloaded BIGINT, awarded BIGINT, charged BIGINT",
+		slices.Collect(maps.Keys(highest)), func(id *uint64) []any {
+			a := highest[*id]
+			return []any{*id, a.Claimed, a.Downloaded, a.Awarded, a.Charged}
+		})
+	tx.Exec("REPLACE INTO lanternhold_transferred SELECT * FROM lanternhold_highest")
+	return transfers
+}
+
+// doubt is a member's bytes on one torrent that verdicts left held.
+type doubt struct {
+	member, torrent uint64
+	bytes           int64
+}
+
+// attribute gives each transfer a torrent, and returns them. A later release belongs to no
+// one torrent, so it is spread over the member's torrents with held bytes. It needs the
+// table of stageMembers.
+func attribute(tx *Tx, transfers []Transfer) (attributed []Transfer) {
+	if !slices.ContainsFunc(transfers, func(t Transfer) bool { return t.Doubted != 0 }) {
+		return slices.DeleteFunc(transfers, func(t Transfer) bool { return t.SiteID == 0 })
+	}
+	doubts, changed := map[uint64][]*doubt{}, map[*doubt]bool{}
+	tx.each(`SELECT d.* FROM lanternhold_ids STRAIGHT_JOIN lanternhold_doubted d ON d.member_id = lanternhold_ids.id ORDER BY torrent_id`,
+		func(rows *sql.Rows) error {
+			d := new(doubt)
+			err := rows.Scan(&d.member, &d.torrent, &d.bytes)
+			doubts[d.member] = append(doubts[d.member], d)
+			return err
+		})
+	for _, t := range transfers {
+		if t.SiteID != 0 {
+			attributed = append(attributed, t)
+		}
+		if t.Doubted > 0 {
+			i := slices.IndexFunc(doubts[t.Member], func(d *doubt) bool { return d.torrent == t.SiteID })
+			if i < 0 {
+				i, doubts[t.Member] = len(doubts[t.Member]), append(doubts[t.Member], &doubt{member: t.Member, torrent: t.SiteID})
+			}
+			d := doubts[t.Member][i]
+			d.bytes, changed[d] = model.Add(d.bytes, t.Doubted), true
+		}
+		for _, d := range doubts[t.Member] {
+			bytes := min(d.bytes, -t.Doubted)
+			if bytes <= 0 {
+				continue
+			}
+			awarded := model.Scale(t.Awarded, bytes, -t.Doubted)
+			d.bytes, t.Doubted, t.Awarded, changed[d] = d.bytes-bytes, t.Doubted+bytes, t.Awarded-awarded, true
+			if t.SiteID == 0 && d.torrent != 0 {
+				attributed = append(attributed, Transfer{Member: t.Member, SiteID: d.torrent, AtMs: t.AtMs, Amounts: Amounts{Awarded: awarded}})
+			}
+		}
+	}
+	Stage(tx, "lanternhold_doubts", "member_id BIGINT UNSIGNED, torrent_id BIGINT UNSIGNED, bytes BIGINT", slices.Collect(maps.Keys(changed)),
+		func(d **doubt) []any { return []any{(*d).member, (*d).torrent, (*d).bytes} })
+	tx.Exec("REPLACE INTO lanternhold_doubted SELECT * FROM lanternhold_doubts")
+	tx.Exec("DELETE d FROM lanternhold_doubts STRAIGHT_JOIN lanternhold_doubted d USING (member_id, torrent_id) WHERE d.bytes = 0")
+	return attributed
+}
+
+// StageTransfers fills the table lanternhold_transfers with one row for each member and
+// torrent. Its time at is in Unix seconds, and snatched_at is null without a snatch.
+func StageTransfers(tx *Tx, transfers []Transfer) {
+	type key struct{ member, torrent uint64 }
+	var sums []Transfer
+	positions, snatchedAt := map[key]int{}, map[key]any{}
+	for _, t := range transfers {
+		k := key{t.Member, t.SiteID}
+		if t.Snatched {
+			snatchedAt[k] = t.AtMs / 1000
+		}
+		i, seen := positions[k]
+		if !seen {
+			positions[k], sums = len(sums), append(sums, t)
+			continue
+		}
+		s := &sums[i]
+		s.Amounts = Amounts{model.Add(s.Claimed, t.Claimed), model.Add(s.Downloaded, t.Downloaded), model.Add(s.Awarded, t.Awarded), model.Add(s.Charged, t.Charged)}
+	}
+	Stage(tx, "lanternhold_transfers", `member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, at BIGINT, snatched_at BIGINT,
+		claimed BIGINT, downloaded BIGINT, awarded BIGINT, charged BIGINT`, sums, func(t *Transfer) []any {
+		return []any{t.Member, t.SiteID, t.AtMs / 1000, snatchedAt[key{t.Member, t.SiteID}], t.Claimed, t.Downloaded, t.Awarded, t.Charged}
+	})
+}
+
+// Balances is a query of the change in each torrent's upload less its download, over the
+// table of StageTransfers.
+const Balances = "(SELECT torrent, SUM(claimed) - SUM(downloaded) AS rise FROM lanternhold_transfers GROUP BY torrent HAVING rise <> 0)"

@@ -1,0 +1,186 @@
+package unit3d
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/lanternhold/lanternhold/internal/bridge"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Answer implements bridge.Site.
+func (s *Site) Answer(r *http.Request) (bridge.Reply, error) {
+	if r.URL.Path == "/announce/health/ping" {
+		return bridge.Reply{Status: http.StatusOK, Body: []byte("PONG")}, nil
+	}
+	key, resource, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/announce/"), "/")
+	if !bridge.KeyMatches(key, s.Key) {
+		return bridge.Reply{}, bridge.ErrNotFound
+	}
+	c := &call{Site: s, ctx: r.Context(), put: r.Method == http.MethodPut}
+	if r.Method == http.MethodGet {
+		return c.report(resource)
+	}
+	update, known := updates[resource]
+	if !known || !c.put && r.Method != http.MethodDelete && resource != "config/reload" {
+		return bridge.Reply{}, bridge.ErrNotFound
+	}
+	body, err := io.ReadAll(r.Body)
+	if err == nil && len(body) > 0 {
+		err = json.Unmarshal(body, &c.fields)
+	}
+	if err != nil {
+		return bridge.Reply{}, bridge.BadCall("body: %v", err)
+	}
+	return bridge.Reply{Status: http.StatusOK}, update(c)
+}
+
+// call is one request of the site. A write is a PUT or a DELETE.
+type call struct {
+	*Site
+	ctx    context.Context
+	put    bool
+	fields struct {
+		user
+		NewPasskey     string         `json:"new_passkey"`
+		UserID         uint64         `json:"user_id"`
+		TorrentID      uint64         `json:"torrent_id"`
+		InfoHash       model.InfoHash `json:"info_hash"`
+		Status         int            `json:"status"`
+		IsDeleted      bool           `json:"is_deleted"`
+		TimesCompleted int64          `json:"times_completed"`
+		UploadFactor   int            `json:"upload_factor"`
+		DownloadFactor int            `json:"download_factor"`
+	}
+}
+
+var updates = map[string]func(*call) error{
+	"users": (*call).putUser, "personal-freeleech": (*call).personalFreeleech,
+	"torrents": (*call).putTorrent, "featured-torrents": (*call).feature, "freeleech-tokens": (*call).putToken,
+	// A group's rules reach all its members, and a blacklist call carries the client's name
+	// where its prefix is meant. So both are read from the tables.
+	"groups": (*call).readTables, "blacklisted-agents": (*call).readTables, "config/reload": (*call).readTables,
+}
+
+func (c *call) readTables() error {
+	c.ReconcileSoon()
+	return nil
+}
+
+// changeUser sends a member as its row, if there is one yet, stands after a change.
+func (c *call) changeUser(id uint64, change func(*user)) error {
+	if id == 0 {
+		return bridge.BadCall("the member's id is missing")
+	}
+	users, err := c.users(c.ctx, id)
+	if err != nil {
+		return err
+	}
+	users = append(users, user{ID: id})[:1]
+	change(&users[0])
+	members, err := c.members(c.ctx, users)
+	if err != nil {
+		return err
+	}
+	return c.PutMember(c.ctx, &members[0])
+}
+
+func (c *call) putUser() error {
+	f := &c.fields
+	if !c.put {
+		return c.Change(c.ctx, bridge.MemberPath(f.ID), map[string]bool{"disabled": true})
+	}
+	return c.changeUser(f.ID, func(u *user) {
+		u.GroupID, u.Passkey, u.CanDownload, u.deleted = f.GroupID, f.Passkey, f.CanDownload, false
+		if f.NewPasskey != "" {
+			u.Passkey = f.NewPasskey
+		}
+	})
+}
+
+// personalFreeleech changes only the multiplier, since a passkey reset may not be saved yet.
+func (c *call) personalFreeleech() error {
+	users, err := c.users(c.ctx, max(1, c.fields.UserID))
+	if err != nil || len(users) == 0 || users[0].ID != c.fields.UserID {
+		return err
+	}
+	users[0].freeleech = c.put
+	members, err := c.members(c.ctx, users)
+	if err != nil {
+		return err
+	}
+	return c.Change(c.ctx, bridge.MemberPath(users[0].ID), members[0].Percentages)
+}
+
+// torrentByID returns bridge.ErrNotFound if the site has no such row, or has not committed it yet.
+func (c *call) torrentByID(id uint64) (torrent, error) {
+	if id == 0 {
+		return torrent{}, bridge.BadCall("the torrent's id is missing")
+	}
+	rows, err := c.torrents(c.ctx, id)
+	if err == nil && len(rows) == 0 {
+		err = bridge.ErrNotFound
+	}
+	if err != nil {
+		return torrent{}, err
+	}
+	return rows[0], nil
+}
+
+func (c *call) putTorrent() error {
+	f := &c.fields
+	if f.InfoHash == (model.InfoHash{}) {
+		return bridge.BadCall("info_hash: is missing")
+	}
+	if !c.put || f.IsDeleted {
+		return c.deleteTorrent()
+	}
+	t, err := c.torrentByID(f.ID)
+	if err != nil && !errors.Is(err, bridge.ErrNotFound) {
+		return err
+	}
+	t.SiteID, t.InfoHash, t.status, t.Snatches = f.ID, f.InfoHash, f.Status, f.TimesCompleted
+	t.Percentages = bridge.Percentages{UpPercent: f.UploadFactor, DownPercent: f.DownloadFactor}
+	return c.PutTorrent(c.ctx, new(t.tracked()))
+}
+
+// deleteTorrent spares a torrent that is served under another row with the same info hash.
+func (c *call) deleteTorrent() error {
+	var tracked bridge.Torrent
+	err := c.Get(c.ctx, bridge.TorrentPath(c.fields.InfoHash), &tracked)
+	if bridge.HasStatus(err, http.StatusNotFound) || err == nil && tracked.SiteID != c.fields.ID {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return c.DeleteTorrent(c.ctx, c.fields.InfoHash, "")
+}
+
+func (c *call) feature() error {
+	t, err := c.torrentByID(c.fields.TorrentID)
+	if err != nil {
+		return passOverUnknown(err)
+	}
+	t.featured = c.put
+	return c.Change(c.ctx, bridge.TorrentPath(t.InfoHash), t.tracked().Percentages)
+}
+
+func (c *call) putToken() error {
+	t, err := c.torrentByID(c.fields.TorrentID)
+	if err != nil {
+		return passOverUnknown(err)
+	}
+	return c.PutToken(c.ctx, bridge.Token{Member: c.fields.UserID, InfoHash: t.InfoHash, Remove: !c.put})
+}
+
+func passOverUnknown(err error) error {
+	if errors.Is(err, bridge.ErrNotFound) {
+		return nil
+	}
+	return err
+}

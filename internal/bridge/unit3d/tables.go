@@ -1,0 +1,165 @@
+// Package unit3d is the bridge's part for a UNIT3D site, in place of UNIT3D-Announce.
+package unit3d
+
+import (
+	"context"
+	"database/sql"
+	"fmt"
+	"net/netip"
+
+	"github.com/lanternhold/lanternhold/internal/bridge"
+)
+
+// Site implements bridge.Site.
+type Site struct {
+	*bridge.Bridge
+	// Key is the site's TRACKER_KEY.
+	Key string
+}
+
+// user is a row of the table users, with what its rules depend on.
+type user struct {
+	ID          uint64 `json:"id"`
+	GroupID     uint64 `json:"group_id"`
+	Passkey     string `json:"passkey"`
+	CanDownload bool   `json:"can_download"`
+	IsDonor     bool   `json:"is_donor"`
+	IsLifetime  bool   `json:"is_lifetime"`
+
+	name               string
+	deleted, freeleech bool
+}
+
+type group struct {
+	id                               uint64
+	blocked, freeleech, doubleUpload bool
+	downloadSlots                    int
+}
+
+func (s *Site) users(ctx context.Context, id uint64) ([]user, error) {
+	return bridge.All(ctx, s.DB, `SELECT id, group_id, passkey, can_download <> 0, is_donor <> 0, is_lifetime <> 0, username, deleted_at IS NOT NULL,
+		id IN (SELECT user_id FROM personal_freeleeches) FROM users WHERE ? = 0 OR id = ?`, func(u *user) []any {
+		return []any{&u.ID, &u.GroupID, &u.Passkey, &u.CanDownload, &u.IsDonor, &u.IsLifetime, &u.name, &u.deleted, &u.freeleech}
+	}, id, id)
+}
+
+// members applies each user's group to it. A user without a group may not announce.
+func (s *Site) members(ctx context.Context, users []user) (members []bridge.Member, _ error) {
+	rows, err := bridge.All(ctx, s.DB, "SELECT id, slug IN ('banned', 'validating', 'disabled'), is_freeleech <> 0, is_double_upload <> 0, "+
+		"COALESCE(download_slots, ?) FROM `groups`", func(g *group) []any {
+		return []any{&g.id, &g.blocked, &g.freeleech, &g.doubleUpload, &g.downloadSlots}
+	}, bridge.UnlimitedSlots)
+	groups := map[uint64]group{}
+	for _, g := range rows {
+		groups[g.id] = g
+	}
+	for _, u := range users {
+		g, grouped := groups[u.GroupID]
+		members = append(members, bridge.Member{ID: u.ID, Passkey: u.Passkey, Name: u.name, MemberRules: bridge.MemberRules{
+			Disabled: u.deleted || g.blocked || !grouped, CanLeech: u.CanDownload, DownloadSlots: g.downloadSlots,
+			Percentages: boosted(bridge.Plain, g.doubleUpload, g.freeleech || u.freeleech),
+		}})
+	}
+	return members, err
+}
+
+func boosted(p bridge.Percentages, doubleUpload, free bool) bridge.Percentages {
+	if doubleUpload {
+		p.UpPercent = max(p.UpPercent, 200)
+	}
+	if free {
+		p.DownPercent = 0
+	}
+	return p
+}
+
+// Members implements bridge.Site.
+func (s *Site) Members(ctx context.Context, id uint64) ([]bridge.Member, error) {
+	users, err := s.users(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return s.members(ctx, users)
+}
+
+// statuses is by the site's number.
+var statuses = []string{"pending", bridge.Approved, "rejected", "postponed"}
+
+func statusOf(number int) string {
+	if number < 0 || number >= len(statuses) {
+		return statuses[0]
+	}
+	return statuses[number]
+}
+
+// torrent is a row of the table torrents, before featuring is applied to it.
+type torrent struct {
+	bridge.Torrent
+	status   int
+	featured bool
+}
+
+func (t *torrent) tracked() bridge.Torrent {
+	tracked := t.Torrent
+	tracked.Status, tracked.Percentages = statusOf(t.status), boosted(t.Percentages, t.featured, t.featured)
+	return tracked
+}
+
+// torrents puts an approved row before others with its info hash, which is not unique.
+func (s *Site) torrents(ctx context.Context, id uint64) ([]torrent, error) {
+	name, err := s.ColumnOrEmpty(ctx, "torrents", "name")
+	if err != nil {
+		return nil, err
+	}
+	return bridge.All(ctx, s.DB, `SELECT id, info_hash, CAST(size AS SIGNED), file_name, status, IF(doubleup, 200, 100),
+		LEAST(GREATEST(100 - CAST(free AS SIGNED), 0), 100), times_completed, id IN (SELECT torrent_id FROM featured_torrents), `+name+`
+		FROM torrents WHERE deleted_at IS NULL AND (? = 0 OR id = ?) ORDER BY status <> 1, id`, func(t *torrent) []any {
+		return []any{&t.SiteID, bridge.Binary(t.InfoHash[:]), &t.Size, &t.File, &t.status, &t.UpPercent, &t.DownPercent, &t.Snatches, &t.featured, &t.Name}
+	}, id, id)
+}
+
+// Torrents implements bridge.Site.
+func (s *Site) Torrents(ctx context.Context, id uint64) (torrents []bridge.Torrent, _ error) {
+	rows, err := s.torrents(ctx, id)
+	for i := range rows {
+		torrents = append(torrents, rows[i].tracked())
+	}
+	return torrents, err
+}
+
+// Tokens implements bridge.Site. They last for good.
+func (s *Site) Tokens(ctx context.Context) ([]bridge.Token, error) {
+	return bridge.All(ctx, s.DB, `SELECT DISTINCT f.user_id, t.info_hash FROM freeleech_tokens f JOIN torrents t ON t.id = f.torrent_id
+		JOIN users u ON u.id = f.user_id WHERE t.deleted_at IS NULL AND u.deleted_at IS NULL`, func(token *bridge.Token) []any {
+		return []any{&token.Member, bridge.Binary(token.InfoHash[:])}
+	})
+}
+
+// Settings implements bridge.Site. The largest upload factor and the smallest download factor win.
+func (s *Site) Settings(ctx context.Context) (bridge.Settings, error) {
+	denied, err := bridge.Strings(ctx, s.DB, "SELECT peer_id_prefix FROM blacklist_clients WHERE LENGTH(peer_id_prefix) > 0 ORDER BY peer_id_prefix")
+	return bridge.Settings{Clients: []string{}, DeniedClients: denied, Multipliers: "best"}, err
+}
+
+// LivePeers implements bridge.Site.
+func (s *Site) LivePeers(ctx context.Context, yield func(*bridge.LivePeer) error) error {
+	const most = "LEAST(p.%s, 9223372036854775807)"
+	return bridge.Each(ctx, s.DB, fmt.Sprintf("SELECT p.user_id, t.info_hash, p.peer_id, p.ip, p.port, "+most+", "+most+", "+most+
+		" FROM peers p JOIN torrents t ON t.id = p.torrent_id WHERE p.active", "uploaded", "downloaded", "`left`"), func(rows *sql.Rows) error {
+		var p bridge.LivePeer
+		var ip []byte
+		if err := rows.Scan(&p.Member, bridge.Binary(p.InfoHash[:]), bridge.Binary(p.PeerID[:]), &ip, &p.Port, &p.Uploaded, &p.Downloaded, &p.Left); err != nil {
+			return err
+		}
+		p.IP, _ = netip.AddrFromSlice(ip) // one of another length counts as hidden
+		return yield(&p)
+	})
+}
+
+// Totals implements bridge.Site.
+func (*Site) Totals() (table, key string) { return "users", "id" }
+
+// ForgetCounts implements bridge.Site.
+func (*Site) ForgetCounts(tx *bridge.Tx) {
+	tx.Exec("UPDATE torrents SET seeders = 0, leechers = 0 WHERE seeders <> 0 OR leechers <> 0")
+}

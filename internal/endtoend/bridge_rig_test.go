@@ -1,0 +1,265 @@
+//go:build debian
+
+package endtoend_test
+
+import (
+	"bufio"
+	"bytes"
+	"database/sql"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	_ "github.com/go-sql-driver/mysql"
+
+	"github.com/lanternhold/lanternhold/internal/bridge/gazelle"
+	"github.com/lanternhold/lanternhold/internal/load/swarm"
+	"github.com/lanternhold/lanternhold/internal/local"
+	"github.com/lanternhold/lanternhold/internal/local/localtest"
+)
+
+const siteKey, reportKey = "ssssssssssssssssssssssssssssssss", "rrrrrrrrrrrrrrrrrrrrrrrrrrrrrrrr"
+
+// family is a kind of site, as the tests drive it. Its tables have the columns, types and
+// keys that its tracker and its jobs use.
+type family struct {
+	name, schema string
+	// addMember takes an id and a passkey. addTorrent takes an id, an info hash in hex and a size.
+	addMember, addTorrent string
+	fileOf                func(id uint64) string
+	// totals yields id, uploaded and downloaded.
+	totals string
+}
+
+var gazelleSite = family{
+	name: "gazelle", fileOf: gazelle.FileOf, totals: "SELECT UserID AS id, Uploaded AS uploaded, Downloaded AS downloaded FROM users_leech_stats",
+	addMember:  "INSERT INTO users_main (ID, Username, torrent_pass) VALUES (%[1]d, 'user%[1]d', '%[2]s'); INSERT INTO users_leech_stats (UserID) VALUES (%[1]d);",
+	addTorrent: "INSERT INTO torrents (ID, info_hash, Size) VALUES (%[1]d, x'%[2]s', %[3]d); INSERT INTO torrents_leech_stats (TorrentID) VALUES (%[1]d);",
+	schema: `
+CREATE TABLE users_main (ID INT PRIMARY KEY, Username VARCHAR(20) NOT NULL, torrent_pass CHAR(32) NOT NULL, Enabled ENUM('0','1','2') NOT NULL DEFAULT '1',
+	can_leech TINYINT NOT NULL DEFAULT 1, Visible ENUM('1','0') NOT NULL DEFAULT '1');
+CREATE TABLE users_leech_stats (UserID INT PRIMARY KEY REFERENCES users_main (ID), Uploaded BIGINT NOT NULL DEFAULT 0, Downloaded BIGINT NOT NULL DEFAULT 0);
+CREATE TABLE torrents (ID INT PRIMARY KEY, info_hash BINARY(20) NOT NULL UNIQUE, Size BIGINT NOT NULL, FreeTorrent ENUM('0','1','2') NOT NULL DEFAULT '0');
+CREATE TABLE torrents_leech_stats (TorrentID INT PRIMARY KEY REFERENCES torrents (ID) ON DELETE CASCADE, Seeders INT NOT NULL DEFAULT 0,
+	Leechers INT NOT NULL DEFAULT 0, Snatched INT NOT NULL DEFAULT 0, Balance BIGINT NOT NULL DEFAULT 0, last_action DATETIME);
+CREATE TABLE xbt_client_whitelist (peer_id VARCHAR(20));
+CREATE TABLE xbt_files_users (fid INT, uid INT, peer_id BINARY(20), active BOOL NOT NULL, uploaded BIGINT NOT NULL DEFAULT 0, downloaded BIGINT NOT NULL DEFAULT 0,
+	remaining BIGINT NOT NULL DEFAULT 0, corrupt BIGINT NOT NULL DEFAULT 0, upspeed INT NOT NULL DEFAULT 0, downspeed INT NOT NULL DEFAULT 0,
+	timespent INT NOT NULL DEFAULT 0, announced INT NOT NULL DEFAULT 0, mtime INT NOT NULL DEFAULT 0, ip VARCHAR(15) NOT NULL DEFAULT '',
+	useragent VARCHAR(51) NOT NULL DEFAULT '', PRIMARY KEY (fid, uid, peer_id), KEY (uid), KEY (mtime));
+CREATE TABLE xbt_snatched (xbt_snatched_id INT AUTO_INCREMENT PRIMARY KEY, uid INT NOT NULL, fid INT NOT NULL, tstamp INT NOT NULL, IP VARCHAR(15) NOT NULL);
+CREATE TABLE users_freeleeches (UserID INT, TorrentID INT, Time DATETIME NOT NULL, Expired BOOL NOT NULL DEFAULT 0, Downloaded BIGINT NOT NULL DEFAULT 0,
+	PRIMARY KEY (UserID, TorrentID));`,
+}
+
+var unit3dSite = family{
+	name: "unit3d", fileOf: func(id uint64) string { return fmt.Sprint("f", id) }, totals: "SELECT id, uploaded, downloaded FROM users",
+	addMember:  "INSERT INTO users (id, username, passkey) VALUES (%[1]d, 'user%[1]d', '%[2]s');",
+	addTorrent: "INSERT INTO torrents (id, info_hash, size, name, file_name) VALUES (%[1]d, x'%[2]s', %[3]d, 'Torrent %[1]d', 'f%[1]d');",
+	schema: "CREATE TABLE `groups`" + ` (id INT PRIMARY KEY, slug VARCHAR(255) NOT NULL, download_slots INT, is_immune BOOL NOT NULL DEFAULT 0,
+	is_freeleech BOOL NOT NULL DEFAULT 0, is_double_upload BOOL NOT NULL DEFAULT 0);
+INSERT INTO ` + "`groups`" + ` VALUES (1, 'user', NULL, 0, 0, 0), (2, 'banned', NULL, 0, 0, 0), (3, 'vip', 5, 1, 1, 1);
+CREATE TABLE users (id INT UNSIGNED PRIMARY KEY, username VARCHAR(255) NOT NULL, passkey VARCHAR(255) NOT NULL, group_id INT NOT NULL DEFAULT 1,
+	can_download BOOL NOT NULL DEFAULT 1, is_donor BOOL NOT NULL DEFAULT 0, is_lifetime BOOL NOT NULL DEFAULT 0,
+	uploaded BIGINT UNSIGNED NOT NULL DEFAULT 0, downloaded BIGINT UNSIGNED NOT NULL DEFAULT 0, deleted_at TIMESTAMP NULL);
+CREATE TABLE torrents (id INT UNSIGNED PRIMARY KEY, name VARCHAR(255) NOT NULL, info_hash BINARY(20) NOT NULL, size DOUBLE NOT NULL, file_name VARCHAR(255) NOT NULL,
+	status SMALLINT NOT NULL DEFAULT 1, free SMALLINT NOT NULL DEFAULT 0, doubleup BOOL NOT NULL DEFAULT 0, seeders INT NOT NULL DEFAULT 0,
+	leechers INT NOT NULL DEFAULT 0, times_completed INT NOT NULL DEFAULT 0, balance BIGINT NOT NULL DEFAULT 0, created_at TIMESTAMP NULL, updated_at TIMESTAMP NULL,
+	deleted_at TIMESTAMP NULL);
+CREATE TABLE freeleech_tokens (user_id INT UNSIGNED, torrent_id INT UNSIGNED);
+CREATE TABLE personal_freeleeches (user_id INT UNSIGNED, KEY (user_id));
+CREATE TABLE featured_torrents (torrent_id INT UNSIGNED, KEY (torrent_id));
+CREATE TABLE blacklist_clients (peer_id_prefix VARBINARY(20));
+CREATE TABLE peers (user_id INT UNSIGNED REFERENCES users (id), torrent_id INT UNSIGNED REFERENCES torrents (id) ON DELETE CASCADE, peer_id BINARY(20),
+	ip VARBINARY(16) NOT NULL, port SMALLINT UNSIGNED NOT NULL, agent VARCHAR(64) NOT NULL, uploaded BIGINT UNSIGNED NOT NULL, downloaded BIGINT UNSIGNED NOT NULL,
+	` + "`left`" + ` BIGINT UNSIGNED NOT NULL, seeder BOOL NOT NULL, active BOOL NOT NULL, visible BOOL NOT NULL, created_at TIMESTAMP NULL, updated_at TIMESTAMP NULL,
+	PRIMARY KEY (user_id, torrent_id, peer_id), KEY (seeder, user_id), KEY (active));
+CREATE TABLE history (user_id INT UNSIGNED REFERENCES users (id), torrent_id INT UNSIGNED REFERENCES torrents (id) ON DELETE CASCADE, agent VARCHAR(64) NOT NULL,
+	uploaded BIGINT UNSIGNED NOT NULL DEFAULT 0, actual_uploaded BIGINT UNSIGNED NOT NULL DEFAULT 0, client_uploaded BIGINT UNSIGNED NOT NULL,
+	downloaded BIGINT UNSIGNED NOT NULL DEFAULT 0, actual_downloaded BIGINT UNSIGNED NOT NULL DEFAULT 0, client_downloaded BIGINT UNSIGNED NOT NULL,
+	seeder BOOL NOT NULL, active BOOL NOT NULL DEFAULT 1, seedtime BIGINT UNSIGNED NOT NULL DEFAULT 0, immune BOOL NOT NULL, created_at TIMESTAMP NULL,
+	updated_at TIMESTAMP NULL, completed_at DATETIME, PRIMARY KEY (user_id, torrent_id));`,
+}
+
+// process is a program that a test may kill and start again.
+type process struct {
+	t       *testing.T
+	args    []string
+	command *exec.Cmd
+}
+
+func startProcess(t *testing.T, args ...string) *process {
+	p := &process{t: t, args: args}
+	p.start()
+	t.Cleanup(p.kill)
+	return p
+}
+
+func (p *process) start() {
+	p.command = exec.Command(p.args[0], p.args[1:]...)
+	p.command.Stderr = p.t.Output()
+	must(p.t, p.command.Start())
+}
+
+func (p *process) kill() {
+	_ = p.command.Process.Kill() // it may have ended
+	_ = p.command.Wait()
+}
+
+// bridged is a site's database and torrent folder, and the cluster that is to serve it.
+type bridged struct {
+	*site
+	family
+	cluster      *local.Cluster
+	db           *sql.DB
+	database     *process
+	dsn, folder  string
+	calls        string // where the latest bridge listens
+	bridgeOption []string
+}
+
+func newBridged(t *testing.T, f family, options local.Options, databaseFlags ...string) *bridged {
+	t.Helper()
+	dir, err := os.MkdirTemp("", "db") // a socket's path must be short
+	must(t, err)
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	flags := append([]string{"--no-defaults", "--datadir=" + dir, "--tmpdir=" + t.TempDir(), "--user=root", "--log-warnings=0"}, databaseFlags...)
+	if output, err := exec.Command("mariadb-install-db", flags...).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	socket := filepath.Join(dir, "s")
+	b := &bridged{family: f, dsn: "root@unix(" + socket + ")/test", folder: t.TempDir(), cluster: localtest.Start(t, options)}
+	b.site, b.bridgeOption = newSite(t, &b.cluster.Description), []string{"--reconcile-every", "1s"}
+	b.database = startProcess(t, append(append([]string{"/usr/sbin/mariadbd"}, flags...), "--skip-networking", "--socket="+socket, "--log-error=log")...)
+	b.db, err = sql.Open("mysql", b.dsn+"?multiStatements=true")
+	must(t, err)
+	t.Cleanup(func() { b.db.Close() })
+	eventually(t, b.db.Ping)
+	b.exec("%s", f.schema)
+	return b
+}
+
+func (b *bridged) exec(format string, values ...any) {
+	b.t.Helper()
+	_, err := b.db.Exec(fmt.Sprintf(format, values...))
+	must(b.t, err)
+}
+
+func (b *bridged) addMembers(count int) {
+	for id := 1; id <= count; id++ {
+		b.exec(b.addMember, id, passkey(id))
+	}
+}
+
+// publish adds a torrent's row and its file, and returns its raw info hash.
+func (b *bridged) publish(id uint64, content *swarm.Content) string {
+	path := filepath.Join(b.folder, b.fileOf(id))
+	must(b.t, os.MkdirAll(filepath.Dir(path), 0o700))
+	must(b.t, os.WriteFile(path, content.File("http://tracker.invalid/announce"), 0o600))
+	hash := content.Torrent().InfoHash
+	b.exec(b.addTorrent, id, hash, content.Size)
+	return string(hash[:])
+}
+
+func (b *bridged) bridgeArgs() []string {
+	addrs, err := local.FreeAddrs("127.0.0.1", 1)
+	must(b.t, err)
+	b.calls = addrs[0]
+	args := []string{
+		"bridge", b.name, "--api", strings.Join(b.APIURLs(), ","), "--token", b.Token, "--database", b.dsn, "--torrents", b.folder,
+		"--listen", b.calls, "--site-key", siteKey,
+	}
+	if b.name == "gazelle" {
+		args = append(args, "--report-key", reportKey)
+	}
+	return append(args, b.bridgeOption...)
+}
+
+func (b *bridged) startBridge() *process {
+	return startProcess(b.t, append([]string{localtest.Binary(b.t)}, b.bridgeArgs()...)...)
+}
+
+func (b *bridged) awaitMoveIn() {
+	b.t.Helper()
+	b.await("SELECT moved_in FROM lanternhold_state", "1")
+	b.awaitAPI("/v1/policy", `"moving_in":false`)
+}
+
+// rows returns a query's result, with spaces between columns and commas between rows.
+func (b *bridged) rows(query string) (string, error) {
+	rows, err := b.db.Query(query)
+	if err != nil {
+		return "", err
+	}
+	defer rows.Close()
+	names, _ := rows.Columns()
+	var all []string
+	for rows.Next() {
+		columns, targets := make([]string, len(names)), make([]any, len(names))
+		for i := range columns {
+			targets[i] = &columns[i]
+		}
+		if err := rows.Scan(targets...); err != nil {
+			return "", err
+		}
+		all = append(all, strings.Join(columns, " "))
+	}
+	return strings.Join(all, ", "), rows.Err()
+}
+
+func (b *bridged) await(query, want string) {
+	b.t.Helper()
+	eventually(b.t, func() error {
+		got, err := b.rows(query)
+		if err == nil && got != want {
+			err = fmt.Errorf("%s: got %q, want %q", query, got, want)
+		}
+		return err
+	})
+}
+
+func (b *bridged) shows(path, part string) error {
+	got, err := b.api.Do(b.t.Context(), http.MethodGet, path, "", nil)
+	if !bytes.Contains(got, []byte(part)) {
+		return fmt.Errorf("%s: got %s, %v, want %s", path, got, err, part) //nolint:errorlint // it may be nil
+	}
+	return nil
+}
+
+func (b *bridged) awaitAPI(path, part string) {
+	b.t.Helper()
+	eventually(b.t, func() error { return b.shows(path, part) })
+}
+
+// call writes a request to a socket with no Host header and reads until that closes, as Gazelle does.
+func (b *bridged) call(method, target, body string) (status int, reply string) {
+	b.t.Helper()
+	conn, err := net.Dial("tcp", b.calls)
+	must(b.t, err)
+	defer conn.Close()
+	_, err = fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nConnection: Close\r\nContent-Length: %d\r\n\r\n%s", method, target, len(body), body)
+	must(b.t, err)
+	raw, err := io.ReadAll(conn)
+	must(b.t, err)
+	response, err := http.ReadResponse(bufio.NewReader(bytes.NewReader(raw)), nil)
+	must(b.t, err)
+	defer response.Body.Close()
+	_, reply, _ = strings.Cut(string(raw), "\r\n\r\n")
+	return response.StatusCode, reply
+}
+
+func forBothSites(t *testing.T, test func(*testing.T, family)) {
+	t.Parallel()
+	for _, f := range []family{gazelleSite, unit3dSite} {
+		t.Run(f.name, func(t *testing.T) {
+			t.Parallel()
+			test(t, f)
+		})
+	}
+}
