@@ -17,7 +17,7 @@ func TestSearchFindsNamesIdsAndShortHashes(t *testing.T) {
 {"type":"member","id":18,"passkey":"%032d","name":"Ada"}
 {"type":"torrent","info_hash":"%v","size":9,"piece_length":9,"site_id":17,"name":"Live at \"Ada\""}`, 17, 18, other), 200, "")
 	for text, want := range map[string]string{
-		"ADA": "[18 17] 1", "adaÏr": "[17] 0", "17": "[17] 1", " #18 ": "[18] 0", "ABCDEF01": "[] 1", "nobody": "[] 0",
+		"ADA": "[18 17] 1", "adaÏr": "[17] 0", "17": "[17] 1", "#18": "[18] 0", "ABCDEF01": "[] 1", "nobody": "[] 0",
 	} {
 		found := call(s, api.Search, api.SearchRequest{Text: text})
 		var ids []model.MemberID

@@ -49,7 +49,7 @@ type Bridge struct {
 	site      Site
 	reconcile reconciler
 	wake      chan struct{}
-	// restored is set when the cluster was restored from a backup, and may lack what it was sent.
+	// restored is set when the cluster may have been restored from a backup, and so may lack what it was sent.
 	restored atomic.Bool
 }
 
@@ -89,6 +89,7 @@ func (b *Bridge) Run(ctx context.Context, listener net.Listener) error {
 			return nil
 		}
 	}
+	b.restored.Store(true) // it may have been, while no bridge ran
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return b.serveCalls(ctx, listener) })
 	group.Go(func() error {
@@ -103,7 +104,7 @@ func (b *Bridge) Run(ctx context.Context, listener net.Listener) error {
 	})
 	group.Go(func() error {
 		for ctx.Err() == nil {
-			_, err := b.reconcile.run(ctx)
+			err := b.catchUp(ctx)
 			b.warn(ctx, "the tracker could not be reconciled with the site; trying again", err)
 			select {
 			case <-ctx.Done():
@@ -114,6 +115,23 @@ func (b *Bridge) Run(ctx context.Context, listener net.Listener) error {
 		return nil
 	})
 	return group.Wait()
+}
+
+// catchUp reconciles. A cluster that may have been restored is sent every member again, and
+// is moving in until it has them.
+func (b *Bridge) catchUp(ctx context.Context) error {
+	restored := b.restored.Swap(false)
+	if restored {
+		clear(b.reconcile.sent)
+	}
+	_, err := b.reconcile.run(ctx)
+	if restored && err == nil {
+		err = b.Patch(ctx, SettingsPath, map[string]bool{"moving_in": false, "transfer_feed": true})
+	}
+	if restored && err != nil {
+		b.restored.Store(true)
+	}
+	return err
 }
 
 // passing reports whether an error says that the database or the cluster is away for now.

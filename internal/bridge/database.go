@@ -64,9 +64,9 @@ func (tx *Tx) Exec(statement string, values ...any) {
 	}
 }
 
-func (tx *Tx) each(query string, scan func(*sql.Rows) error, values ...any) {
+func (tx *Tx) each(query string, scan func(*sql.Rows) error) {
 	if tx.err == nil {
-		tx.err = Each(tx.ctx, tx.tx, query, scan, values...)
+		tx.err = Each(tx.ctx, tx.tx, query, scan)
 	}
 }
 

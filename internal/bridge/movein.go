@@ -45,16 +45,10 @@ func (b *Bridge) moveIn(ctx context.Context) error {
 	if version > schemaVersion {
 		return fmt.Errorf("the bridge's tables have version %d, and this build reads up to %d", version, schemaVersion)
 	}
-	if !movedIn {
-		if err := b.load(ctx, !feed.Valid); err != nil {
-			return err
-		}
+	if movedIn {
+		return nil
 	}
-	// A restored cluster is moving in too, until it has the site's rows again.
-	if _, err := b.reconcile.run(ctx); err != nil {
-		return err
-	}
-	return b.Patch(ctx, SettingsPath, map[string]bool{"moving_in": false, "transfer_feed": true})
+	return b.load(ctx, !feed.Valid)
 }
 
 func (b *Bridge) load(ctx context.Context, firstTry bool) error {

@@ -53,9 +53,6 @@ type reconciler struct {
 
 // run makes one pass.
 func (r *reconciler) run(ctx context.Context) (*Plan, error) {
-	if r.restored.Swap(false) {
-		clear(r.sent)
-	}
 	plan, err := r.plan(ctx)
 	if err != nil {
 		return nil, err
