@@ -161,7 +161,7 @@ func (s *Shard) update(sw *swarm, self int32, a *model.Announce) {
 		claim.FromMs, claim.Joined = nowMs, true
 		s.book(sw, p, &claim)
 	}
-	s.queueUsage(sw, p, a, out, s.snatches(sw, p, a, before, after))
+	s.queueUsage(sw, p, a, out, s.snatches(p, a, before, after))
 	s.hear(sw, self, a, window.Heard{
 		Member: a.Member, Uploaded: out.Uploaded, Leecher: p.role == roleLeecher || was == roleLeecher,
 		Current: out.Age >= count.Repeated,

@@ -41,7 +41,7 @@ func (s *Shard) queueUsage(sw *swarm, p *peer, a *model.Announce, out count.Outc
 
 // snatches reports whether an announce of p finishes a download. The event is no proof:
 // clients say completed after a recheck too, and some say it early or never.
-func (s *Shard) snatches(sw *swarm, p *peer, a *model.Announce, before, after count.Summary) bool {
+func (s *Shard) snatches(p *peer, a *model.Announce, before, after count.Summary) bool {
 	finished := before.Left() > 0 && after.Left() == 0
 	if !s.policy.Has(model.Level2) {
 		return (a.Event == model.EventCompleted || finished && after.Downloaded() > 0) && p.flags&flagSnatched == 0
