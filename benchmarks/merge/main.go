@@ -26,7 +26,7 @@ func main() {
 	}
 	for i := range runs {
 		run, all := &runs[i], &runs[i].Announces
-		fmt.Printf("%.0f/s: p50 %.1f ms, p99 %.1f ms, %d of %d not acknowledged; windows waited %.1f s\n",
-			run.Rate, all.P50, all.P99, all.Count-all.Acknowledged, all.Count, run.FinalizationLagSec)
+		fmt.Printf("%.0f/s: p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, %d of %d not acknowledged; windows waited %.1f s\n",
+			run.Rate, all.P50, all.P99, all.P999, all.Count-all.Acknowledged, all.Count, run.FinalizationLagSec)
 	}
 }

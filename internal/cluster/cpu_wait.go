@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -38,6 +39,6 @@ func (e *engine) watchCPU() {
 			}
 		}
 		last = next
-		e.inbox.post(func() { e.host.SetCPUTime(ran, waited) })
+		e.inbox.post(func() { e.host.SetCPUTime(ran, waited, runtime.GOMAXPROCS(0)) })
 	}
 }

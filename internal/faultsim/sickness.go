@@ -94,7 +94,7 @@ func (t *task) afflict(n *node, a ailment, length time.Duration) {
 
 func (n *node) reportCPUWait(waited time.Duration) {
 	if p := n.process; p != nil {
-		p.post(func() { p.host.SetCPUTime(time.Second, waited) })
+		p.post(func() { p.host.SetCPUTime(time.Second, waited, 4) })
 	}
 }
 

@@ -105,10 +105,16 @@ func (w *world) placeApart(roundTripsMs [3]time.Duration) {
 func TestWhatAllShareIsNoSickness(t *testing.T) {
 	t.Parallel()
 	for name, arrange := range map[string]func(*task){
-		"three sites":          func(s *task) { s.placeApart([3]time.Duration{20, 50, 80}) },
-		"two sites near":       func(s *task) { s.placeApart([3]time.Duration{10, 90, 100}) },
-		"all short of CPU":     afflictAll(starved),
-		"all busy":             afflictAll(ailment{busy: 20 * time.Millisecond}),
+		"three sites":      func(s *task) { s.placeApart([3]time.Duration{20, 50, 80}) },
+		"two sites near":   func(s *task) { s.placeApart([3]time.Duration{10, 90, 100}) },
+		"all short of CPU": afflictAll(starved),
+		"all busy":         afflictAll(ailment{busy: 20 * time.Millisecond}),
+		"one busy with its own work": func(s *task) {
+			for range 5 {
+				s.nodes[0].process.host.SetCPUTime(3*time.Second, 4*time.Second, 4)
+			}
+		},
+		"one busy spell":       func(s *task) { s.spawn(func(t *task) { t.afflict(t.nodes[0], starved, 5*time.Second) }) },
 		"all on a lossy trunk": afflictAll(ailment{lossPercent: 3}),
 	} {
 		t.Run(name, func(t *testing.T) {

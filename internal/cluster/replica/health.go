@@ -19,7 +19,7 @@ import (
 // balancer. No promise depends on it.
 
 const (
-	// lastingSeconds is in how many of the measured seconds a symptom must show.
+	// lastingSeconds is in how many of the measured seconds any symptom but Stalls must show.
 	lastingSeconds = 3
 	// A link is slow if this share of its round trips stall, or of its segments are sent again.
 	// Measured: 2% of loss triples a leader's p99. The share of stalls is chosen above the 1% that p99 allows.
@@ -41,6 +41,8 @@ const (
 	probationMin  = time.Minute
 	probationMax  = 16 * time.Minute
 	relapseWithin = time.Minute
+	// Stalls put at most one in distrustedDivisor of the nodes on probation, or two. It is chosen.
+	distrustedDivisor = 6
 	// findingMemory is how long a silent node's findings count.
 	findingMemory = 3 * time.Second
 )
@@ -89,11 +91,14 @@ type health struct {
 	findings         map[roster.NodeID]finding
 	// cpuWaits has the last seconds' waits for a processor, in percent of the time run.
 	cpuWaits [lastingSeconds]int64
+	// saturated is set if it uses most of its cores itself. Its threads then wait for each other.
+	saturated bool
 }
 
 // SetCPUTime gives the time that this node's threads ran in the last second, and the
 // time that they waited for a processor.
-func (h *Host) SetCPUTime(ran, waited time.Duration) {
+func (h *Host) SetCPUTime(ran, waited time.Duration, cores int) {
+	h.health.saturated = 2*ran > time.Duration(cores)*time.Second
 	waits := &h.health.cpuWaits
 	copy(waits[1:], waits[:])
 	waits[0] = int64(100 * waited / max(ran, cpuTimeMin))
@@ -119,12 +124,14 @@ func (h *Host) tickHealth() {
 	h.health.judgeAt = h.now.Elapsed + time.Second
 	findings := map[roster.NodeID]finding{}
 	var links []linkQuality
+	shared := h.troubleIsShared()
 	for _, p := range h.peers {
 		h.closeSample(p)
 		link, sentLoss, measured := h.qualityOf(p)
 		if sentLoss > 0 {
 			findings[p.id] = finding{LossPerMille: sentLoss}
 		}
+		link.stallsLast = link.stallsLast && (!shared || h.health.findings[p.id].Distrusted)
 		if measured {
 			links = append(links, link)
 		}
@@ -144,8 +151,20 @@ func (h *Host) tickHealth() {
 	h.readiness.openSecond()
 }
 
+// troubleIsShared reports whether so many nodes are on probation that stalls say little about any one.
+// Their shards weigh on the rest, so finding more would spread an overload.
+func (h *Host) troubleIsShared() bool {
+	distrusted := 0
+	for _, f := range h.health.findings {
+		if f.Distrusted {
+			distrusted++
+		}
+	}
+	return distrusted >= max(2, len(h.plan.Nodes)/distrustedDivisor)
+}
+
 func (h *Host) qualityOf(p *peer) (link linkQuality, sentLossPerMille int64, measured bool) {
-	sum, seconds, stalled, lossy := p.meter.total()
+	sum, seconds, lossy := p.meter.total()
 	if lossy >= lastingSeconds {
 		sentLossPerMille = int64(1000 * sum.resent / max(sum.segments, 1))
 	}
@@ -153,7 +172,7 @@ func (h *Host) qualityOf(p *peer) (link linkQuality, sentLossPerMille int64, mea
 	loss := max(sentLossPerMille, p.beacon.info.Findings[h.config.Self].LossPerMille)
 	link = linkQuality{
 		peer: p, fastest: p.meter.fastest(lastingSeconds), slowest: sum.slowest, loss: float64(loss) / 1000,
-		stallShare: float64(sum.stalls) / float64(max(sum.echoes, 1)), stallsLast: stalled >= lastingSeconds,
+		stallShare: float64(sum.stalls) / float64(max(sum.echoes, 1)), stallsLast: p.meter.keepsStalling(),
 		cpuWaitPercent: p.beacon.info.CPUWaitPercent,
 	}
 	link.severe = sum.severe*100 > sum.echoes || link.fastest > severeExcess
@@ -178,7 +197,7 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
 			f.Symptom, f.RoundTripMs = Delay, link.fastest.Milliseconds()
 		case link.loss >= lossShareMin && link.loss > outlierFactor*usualLoss:
 			f.Symptom = Loss
-		case link.cpuWaitPercent >= cpuWaitPercentMin && link.cpuWaitPercent > outlierFactor*usualWait:
+		case link.cpuWaitPercent >= cpuWaitPercentMin && link.cpuWaitPercent > outlierFactor*usualWait && !link.peer.beacon.info.Saturated:
 			f.Symptom = Starvation
 		case link.stallsLast && link.stallShare >= stallShareMin && link.stallShare > outlierFactor*usualStalls:
 			f.Symptom = Stalls

@@ -28,7 +28,9 @@ type nodeInfo struct {
 	PromptLinks int
 	// CPUWaitPercent is how long its threads keep waiting for a processor, against the time that they run.
 	CPUWaitPercent int64
-	Findings       map[roster.NodeID]finding
+	// Saturated is set if its own work explains that.
+	Saturated bool
+	Findings  map[roster.NodeID]finding
 }
 
 func (*nodeInfo) tag() tag { return tagNodeInfo }
@@ -64,6 +66,7 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	codec.Map(c, &n.Findings, codec.Uint[roster.NodeID], func(c *codec.Coder, f *finding) { f.Code(c) })
 	codec.Bool(c, &n.DiskFull)
 	codec.Int(c, &n.CPUWaitPercent)
+	codec.Bool(c, &n.Saturated)
 }
 
 func (h *Host) describeSelf(sequence uint64) nodeInfo {
@@ -71,7 +74,7 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		Sequence: sequence, Level: model.LevelMax, Version: h.config.Version, Store: h.config.Store,
 		Stopped: map[machine.Group]string{}, Checksums: map[machine.Group]checksum{},
 		OutOfService: !h.InService(), CatchingUp: !h.readiness.caughtUp, Findings: h.health.findings, DiskFull: h.diskFull,
-		CPUWaitPercent: slices.Min(h.health.cpuWaits[:]),
+		CPUWaitPercent: slices.Min(h.health.cpuWaits[:]), Saturated: h.health.saturated,
 	}
 	for _, p := range h.peers {
 		if h.prompt(p) && !h.distrusted(p.id) {

@@ -14,9 +14,13 @@ import (
 const (
 	// probesPerTick bounds the cost in a large cluster, where peers take turns.
 	probesPerTick = 8
-	// meterSeconds is how far back measurements count. It is chosen to hold three
+	// meterSeconds is how far back measurements count. It is chosen to hold four
 	// stalls that come 2 s apart.
-	meterSeconds = 7
+	meterSeconds = 8
+	// Stalls must show in this many of those seconds, the first and last this far apart. That
+	// is chosen as the most that still moves leaders within 10 s.
+	stalledSecondsMin = 4
+	stalledSpanMin    = 6
 	// A round trip stalls if it takes stallExcess longer than the link's fastest, and
 	// severely so at severeExcess. They are derived from the 50 ms in which announces
 	// should be acknowledged, and the 200 ms at which a node should get none.
@@ -134,14 +138,25 @@ func (m *meter) openSample() {
 	m.samples[0] = sample{}
 }
 
-// total sums the samples. It also counts those that had echoes, stalls and retransmissions.
-func (m *meter) total() (sum sample, measured, stalled, lossy int) {
+// total sums the samples. It also counts those that had echoes, and retransmissions.
+func (m *meter) total() (sum sample, measured, lossy int) {
 	for _, s := range m.samples {
 		sum.echoes, sum.stalls, sum.severe = sum.echoes+s.echoes, sum.stalls+s.stalls, sum.severe+s.severe
 		sum.segments, sum.resent, sum.slowest = sum.segments+s.segments, sum.resent+s.resent, max(sum.slowest, s.slowest)
-		measured, stalled, lossy = measured+min(s.echoes, 1), stalled+min(s.stalls, 1), lossy+int(min(s.resent, 1))
+		measured, lossy = measured+min(s.echoes, 1), lossy+int(min(s.resent, 1))
 	}
-	return sum, measured, stalled, lossy
+	return sum, measured, lossy
+}
+
+// keepsStalling tells recurring stalls from one busy spell, such as a well node has when windows fall due.
+func (m *meter) keepsStalling() bool {
+	var ages []int
+	for age, s := range m.samples {
+		if s.stalls > 0 {
+			ages = append(ages, age)
+		}
+	}
+	return len(ages) >= stalledSecondsMin && ages[len(ages)-1]-ages[0] >= stalledSpanMin
 }
 
 // prompt reports whether a link is answering about as fast as it can.

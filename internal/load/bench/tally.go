@@ -14,6 +14,7 @@ type Latency struct {
 	Count int64   `json:"count"`
 	P50   float64 `json:"p50_ms"`
 	P99   float64 `json:"p99_ms"`
+	P999  float64 `json:"p999_ms"`
 	Max   float64 `json:"max_ms"`
 }
 
@@ -28,7 +29,7 @@ func (t timings) add(d time.Duration) {
 
 func (t timings) summary() Latency {
 	ms := func(percentile float64) float64 { return float64(t.ValueAtPercentile(percentile)) / 1000 }
-	return Latency{Count: t.TotalCount(), P50: ms(50), P99: ms(99), Max: ms(100)}
+	return Latency{Count: t.TotalCount(), P50: ms(50), P99: ms(99), P999: ms(99.9), Max: ms(100)}
 }
 
 // Traffic is what happened to one class of announces.
