@@ -26,8 +26,9 @@ const (
 	stallShareMin = 0.03
 	lossShareMin  = 0.008
 	// A node starves if its threads wait this share of the time that they run. Measured: a well
-	// node's wait 12 to 20% in a storm. Below cpuTimeMin a second, a node counts as running that long.
-	cpuWaitPercentMin = 75
+	// node's wait 12 to 20% in a storm on 8 cores, and up to 105% at the tenfold peak on 4.
+	// Below cpuTimeMin a second, a node counts as running that long.
+	cpuWaitPercentMin = 125
 	cpuTimeMin        = 200 * time.Millisecond
 	// outlierFactor is how many times the median link's share that must also be. It is chosen.
 	outlierFactor = 4
@@ -41,7 +42,7 @@ const (
 	probationMin  = time.Minute
 	probationMax  = 16 * time.Minute
 	relapseWithin = time.Minute
-	// Stalls put at most one in distrustedDivisor of the nodes on probation, or two. It is chosen.
+	// Stalls and starvation put at most one in distrustedDivisor of the nodes on probation, or two. It is chosen.
 	distrustedDivisor = 6
 	// findingMemory is how long a silent node's findings count.
 	findingMemory = 3 * time.Second
@@ -109,9 +110,11 @@ type probation struct{ until, length time.Duration }
 
 // linkQuality is a meter's summary.
 type linkQuality struct {
-	peer               *peer
-	fastest, slowest   time.Duration
-	stallShare, loss   float64
+	peer             *peer
+	fastest, slowest time.Duration
+	stallShare, loss float64
+	// excused is set if only its network may count against the peer. See troubleIsShared.
+	excused            bool
 	cpuWaitPercent     int64
 	stallsLast, severe bool
 }
@@ -131,7 +134,7 @@ func (h *Host) tickHealth() {
 		if sentLoss > 0 {
 			findings[p.id] = finding{LossPerMille: sentLoss}
 		}
-		link.stallsLast = link.stallsLast && (!shared || h.health.findings[p.id].Distrusted)
+		link.excused = shared && !h.health.findings[p.id].Distrusted
 		if measured {
 			links = append(links, link)
 		}
@@ -151,7 +154,7 @@ func (h *Host) tickHealth() {
 	h.readiness.openSecond()
 }
 
-// troubleIsShared reports whether so many nodes are on probation that stalls say little about any one.
+// troubleIsShared reports whether so many nodes are on probation that stalls and starvation say little about any one.
 // Their shards weigh on the rest, so finding more would spread an overload.
 func (h *Host) troubleIsShared() bool {
 	distrusted := 0
@@ -197,6 +200,8 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
 			f.Symptom, f.RoundTripMs = Delay, link.fastest.Milliseconds()
 		case link.loss >= lossShareMin && link.loss > outlierFactor*usualLoss:
 			f.Symptom = Loss
+		case link.excused:
+			continue
 		case link.cpuWaitPercent >= cpuWaitPercentMin && link.cpuWaitPercent > outlierFactor*usualWait && !link.peer.beacon.info.Saturated:
 			f.Symptom = Starvation
 		case link.stallsLast && link.stallShare >= stallShareMin && link.stallShare > outlierFactor*usualStalls:
