@@ -46,7 +46,7 @@ func (r *replica) drawbacks(id ID) [6]int {
 	if rank < 0 {
 		rank = roster.Voters
 	}
-	var leaving, slower, unfit, doubtful int
+	var leaving, sick, unfit, doubtful int
 	if node.Resigned || h.reportOf(id.Node(), r.group).Damaged || r.group.differs(id) {
 		leaving = 1
 	}
@@ -57,20 +57,16 @@ func (r *replica) drawbacks(id ID) [6]int {
 	if node.BadClock || node.SlowDisk {
 		unfit, rank = 1, 0 // Nothing is gained by a move from one such node to another.
 	}
-	// Nobody is judged. A voter gives way to any other that would commit much faster.
-	for _, other := range r.handed.Members.Voters {
-		theirs := h.beaconOf(other.Node()).info.CommitTime
-		if h.reachable(other.Node()) && theirs > 0 && node.info.CommitTime > 2*theirs+10*time.Millisecond {
-			slower = 1
-		}
+	if h.sick(id.Node()) {
+		sick = 1
 	}
-	if node.info.CatchingUp {
+	if h.distrusted(id.Node()) || node.info.CatchingUp {
 		doubtful, rank = 1, 0
 	}
 	if planned := h.plan.Placement[r.group.name]; len(planned) > 0 && h.distrusted(planned[0]) && id == r.state.ID {
 		rank = 0 // Whoever took over from a sick node keeps the group until that is back.
 	}
-	return [...]int{leaving, slower, unfit, h.compareLinks(id.Node()), doubtful, rank}
+	return [...]int{leaving, sick, unfit, h.compareLinks(id.Node()), doubtful, rank}
 }
 
 // compareLinks is negative if a node reaches more of the others than this one, and positive

@@ -140,7 +140,7 @@ func (h *Host) tickHealth() {
 		}
 		p.meter.openSample()
 	}
-	_ = links
+	findSlow(links, findings)
 	for _, p := range h.peers {
 		// A choked link keeps breaking, which leaves too little to measure and is no recovery.
 		if last := h.health.findings[p.id]; last.Distrusted && last.Symptom != "" && findings[p.id].Symptom == "" && !h.prompt(p) {

@@ -6,7 +6,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"slices"
-	"time"
 )
 
 // nodeInfo follows each beacon, and holds what a node of feature level 1 does not
@@ -27,8 +26,6 @@ type nodeInfo struct {
 	OutOfService, CatchingUp, DiskFull bool
 	// PromptLinks counts its links to trusted nodes that are answering in time.
 	PromptLinks int
-	// CommitTime is the slow end of the round trips to its nearest peer.
-	CommitTime time.Duration
 	// CPUWaitPercent is how long its threads keep waiting for a processor, against the time that they run.
 	CPUWaitPercent int64
 	// Saturated is set if its own work explains that.
@@ -66,7 +63,6 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	codec.Bool(c, &n.OutOfService)
 	codec.Bool(c, &n.CatchingUp)
 	codec.Int(c, &n.PromptLinks)
-	codec.Int(c, &n.CommitTime)
 	codec.Map(c, &n.Findings, codec.Uint[roster.NodeID], func(c *codec.Coder, f *finding) { f.Code(c) })
 	codec.Bool(c, &n.DiskFull)
 	codec.Int(c, &n.CPUWaitPercent)
@@ -81,14 +77,6 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		CPUWaitPercent: slices.Min(h.health.cpuWaits[:]), Saturated: h.health.saturated,
 	}
 	for _, p := range h.peers {
-		var slowest []time.Duration
-		for _, s := range p.meter.samples {
-			slowest = append(slowest, s.slowest)
-		}
-		slices.Sort(slowest)
-		if trip := slowest[len(slowest)-lastingSeconds]; trip > 0 && (info.CommitTime == 0 || trip < info.CommitTime) {
-			info.CommitTime = trip
-		}
 		if h.prompt(p) && !h.distrusted(p.id) {
 			info.PromptLinks++
 		}
