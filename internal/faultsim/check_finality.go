@@ -22,6 +22,13 @@ type finalityCheck struct {
 	byCommand map[uint64]*owed
 	// incomplete holds the windows that were sealed without a report that they were owed.
 	incomplete map[window.ID]bool
+	// incompleteClaims holds the claims whose span lacks a report from before their window.
+	incompleteClaims map[claimant]bool
+}
+
+type claimant struct {
+	window window.ID
+	member model.MemberID
 }
 
 type stay struct {
@@ -36,7 +43,7 @@ type owed struct {
 }
 
 func newFinalityCheck(w *world) finalityCheck {
-	return finalityCheck{world: w, byCommand: map[uint64]*owed{}, incomplete: map[window.ID]bool{}}
+	return finalityCheck{world: w, byCommand: map[uint64]*owed{}, incomplete: map[window.ID]bool{}, incompleteClaims: map[claimant]bool{}}
 }
 
 func (c *finalityCheck) newStay(torrent model.InfoHash) *stay {
@@ -58,9 +65,9 @@ func (c *finalityCheck) noteApplied(m *watched, at machine.Stamp, command []byte
 	}
 }
 
-// owes reports whether the window was surely sealed without one of this stay's
-// reports on it. A witness that may have been given up for silent owes nothing.
-func (s *stay) owes(in *evidence.Inputs) bool {
+// owesAtLevel1 reports whether the window was surely sealed without one of this stay's
+// reports on it. At that level a witness that may have been given up owes nothing.
+func (s *stay) owesAtLevel1(in *evidence.Inputs) bool {
 	heardAtMs := s.events[0].loggedAtMs
 	for i, event := range s.events[1:] {
 		report, missing := event.report, event.loggedAtMs == 0 || event.loggedAtMs > in.SealedAtMs
@@ -75,22 +82,75 @@ func (s *stay) owes(in *evidence.Inputs) bool {
 	return false
 }
 
+func (e *owed) loggedBy(atMs int64) bool { return e.loggedAtMs != 0 && e.loggedAtMs <= atMs }
+
+// owedUntilMs returns the earliest time at which the stay can have been closed for good, as of
+// a seal. A silence of a deadline's length allows that, and any report from later undoes it.
+func (s *stay) owedUntilMs(in *evidence.Inputs) int64 {
+	var heardAtMs []int64
+	var reportedToMs int64
+	for _, event := range s.events {
+		if !event.loggedBy(in.SealedAtMs) {
+			continue
+		}
+		if heardAtMs = append(heardAtMs, event.loggedAtMs); event.report != nil {
+			reportedToMs = max(reportedToMs, event.report.ToMs)
+		}
+	}
+	slices.Sort(heardAtMs)
+	closedAtMs := heardAtMs[0] + in.Policy.DeadlineAfterMs()
+	for _, atMs := range heardAtMs[1:] {
+		if atMs < closedAtMs {
+			closedAtMs = atMs + in.Policy.DeadlineAfterMs()
+		}
+	}
+	return max(closedAtMs, reportedToMs)
+}
+
+// owes reports whether a window was sealed without one of this stay's reports on any part of a span.
+func (s *stay) owes(in *evidence.Inputs, span model.Period) bool {
+	if !in.Policy.Has(model.Level2) {
+		return s.owesAtLevel1(in)
+	}
+	join := s.events[0]
+	if !join.loggedBy(in.SealedAtMs) {
+		return false
+	}
+	span = model.Period{FromMs: max(span.FromMs, join.loggedAtMs), ToMs: min(span.ToMs, s.owedUntilMs(in))}
+	return span.LengthMs() > 0 && slices.ContainsFunc(s.events[1:], func(event *owed) bool {
+		return !event.loggedBy(in.SealedAtMs) && event.report.OverlapMs(span) > 0
+	})
+}
+
+func (c *finalityCheck) lacksReport(in *evidence.Inputs, span model.Period) bool {
+	return slices.ContainsFunc(c.stays, func(s *stay) bool { return s.torrent == in.InfoHash && s.owes(in, span) })
+}
+
 func (c *finalityCheck) checkWindow(in *evidence.Inputs) {
 	w, id := c.world, window.ID{InfoHash: in.InfoHash, StartMs: in.Window.FromMs}
-	earliestMs := in.Window.ToMs + in.Policy.DueAfterMs()
-	if slices.ContainsFunc(c.stays, func(s *stay) bool { return s.torrent == in.InfoHash && s.owes(in) }) {
+	lacking := c.lacksReport(in, in.Window)
+	if lacking {
 		w.counts["windows_without_reports"]++
 		c.incomplete[id] = true
+	}
+	for i := range in.Claims {
+		if claim := &in.Claims[i]; !c.incomplete[id] && claim.Uploaded > 0 && c.lacksReport(in, claim.Period) {
+			w.counts["claims_without_earlier_reports"]++
+			lacking, c.incompleteClaims[claimant{id, claim.Member}] = true, true
+		}
+	}
+	earliestMs := in.Window.ToMs + in.Policy.DueAfterMs()
+	if lacking {
 		earliestMs += in.Policy.DeadlineAfterMs()
 	}
 	if in.SealedAtMs < earliestMs {
-		w.fail(finality, "window %v was sealed %d ms early (a report is owed: %t)", id, earliestMs-in.SealedAtMs, c.incomplete[id])
+		w.fail(finality, "window %v was sealed %d ms early (a report is owed: %t)", id, earliestMs-in.SealedAtMs, lacking)
 	}
 }
 
 func (c *finalityCheck) checkVerdict(member model.MemberID, verdict *judge.Verdict) {
 	id := window.ID{InfoHash: verdict.InfoHash, StartMs: verdict.WindowStartMs}
-	if c.incomplete[id] && verdict.Kind != judge.InsufficientEvidence {
+	if (c.incomplete[id] || c.incompleteClaims[claimant{id, member}]) && verdict.Kind != judge.InsufficientEvidence {
 		c.world.fail(finality, "member %d is %v in window %v, which lacks a report", member, verdict.Kind, id)
 	}
 }

@@ -33,6 +33,8 @@ type TrialResult struct {
 	Spoiled bool
 	// Unreported is set if the witness's report never came.
 	Unreported bool
+	// ReportLagMs is how long after the ending announce the witness's report came, if it came later.
+	ReportLagMs int64
 }
 
 func (t *Trial) codeResult(c *codec.Coder) {
@@ -46,6 +48,7 @@ func (t *Trial) codeResult(c *codec.Coder) {
 	codec.Int(c, &t.TakeBytes)
 	codec.Near(c, &t.Claimed, t.TakeBytes)
 	codec.Flags(c, &t.Dialled, &t.Spoiled, &t.Unreported, &t.Disturbed)
+	codec.Int(c, &t.ReportLagMs)
 }
 
 // An honest client counts the request, at most 13 bytes of framing, and perhaps a

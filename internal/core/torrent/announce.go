@@ -74,8 +74,8 @@ func (s *Shard) countOnly(a *model.Announce) error {
 	if !s.policy.Has(model.Level2) {
 		return machine.ErrUnavailable // the shard follows the directory within moments
 	}
-	if sw := s.changing(a.InfoHash); sw != nil {
-		s.announce(sw, a)
+	if sw := s.changing(a.InfoHash); sw == nil || s.announce(sw, a) == noPeer {
+		s.noteEndpoint(sw, nil, a) // a refused owner is active all the same
 	}
 	return nil
 }

@@ -126,6 +126,7 @@ func (t *trial) result(end evidence.TrialEnd, nowMs int64, policy *model.Policy)
 	if end == evidence.TrialFinished {
 		result.Spoiled = t.shared || !t.reachedTheMember(policy)
 		result.Dialled = t.report.Dialled && !result.Spoiled
+		result.ReportLagMs = nowMs - t.endedAtMs // the later of the two finishes it at once
 	}
 	if t.endedAtMs == 0 {
 		result.ToMs = nowMs

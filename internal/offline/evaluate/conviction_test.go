@@ -31,7 +31,7 @@ func audited(t *testing.T, name string, days, barMembers int64) []*Run {
 func TestEnemiesGetNobodyConvicted(t *testing.T) {
 	for _, name := range []string{
 		"besieged+besieged-new+split-route+stalled+queued", "censored+stalked+probed+guessed+impostor",
-		"stolen+stolen-proxy+stolen-neighbour+slandered-2",
+		"stolen+stolen-proxy+stolen-neighbour+slandered-2", "steered+selective+forged+padded+lagging+rounded+twinned+stolen-absent",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -42,7 +42,7 @@ func TestEnemiesGetNobodyConvicted(t *testing.T) {
 			for kind := range strings.SplitSeq(name, "+") {
 				victims := tallyOf(runs, Product, func(m *Member) bool { return m.Case == kind })
 				// Only a thief with the data can take the passkey to the bar, and it must, or nothing is tested.
-				thiefServes := kind == "stolen-proxy" || kind == "stolen-neighbour"
+				thiefServes := kind == "stolen-proxy" || kind == "stolen-neighbour" || kind == "stolen-absent"
 				if victims.members != 10 || thiefServes != (victims.atBar > 0) {
 					t.Errorf("%s: %d of %d victims reach the bar", kind, victims.atBar, victims.members)
 				}

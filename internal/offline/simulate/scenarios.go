@@ -145,6 +145,14 @@ func victimScenarios() []Scenario {
 		inCommunity("queued", "seeders whose queue runs a torrent only while it is shown leechers", queuedSeeders),
 		inCommunity("split-route", "cross-seeders whose announces and peers use different addresses", splitRoutes),
 		inCommunity("stalled", "members whose data to witnesses is dropped on the way", stalledPaths),
+		inCommunity("steered", "seeders whose enemy's two machines choose what to report after seeing another's draw", steeredSeeders),
+		inCommunity("selective", "the same machines win their own bets, and lose, delay or discard the rest", selectiveHosts),
+		inCommunity("forged", "the same machines report on other machines' trials, and repeat their own reports", forgedReports),
+		inCommunity("padded", "clients whose counter adds a constant to each upload", paddedCounters),
+		inCommunity("lagging", "clients that count half of each upload one announce late", laggingCounters),
+		inCommunity("rounded", "clients that count whole blocks", roundedCounters),
+		inCommunity("twinned", "members who seed the same torrents from two machines", twinnedSeeders),
+		inCommunity("stolen-absent", "a thief who triples its count, while the owner is online one hour a day", stolenWhileAbsent),
 		inCommunity("silent-host", "a witness machine that never reports a trial", silentHost),
 	}
 }

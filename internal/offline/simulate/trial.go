@@ -116,7 +116,13 @@ func (w *world) endTrial(t *trial) {
 func (w *world) sendTrialReport(t *trial, report *model.TrialReport) {
 	event := t.visitor.witnessEvent()
 	event.Trial = report
-	if !t.visitor.witness.silent {
+	v := t.visitor.witness
+	for _, withholds := range v.withholds {
+		if report.Final && withholds(t, event) {
+			return
+		}
+	}
+	if !v.silent {
 		w.spool(event, w.network.reports)
 	}
 }

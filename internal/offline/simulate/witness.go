@@ -37,6 +37,8 @@ type witness struct {
 	// asks, if set, returns what it really requests in a trial. silent keeps it from reporting one.
 	asks   func(p *peer, drawn int64) int64
 	silent bool
+	// Each of withholds may keep back a trial's final report, to be spooled later or never.
+	withholds []func(*trial, model.WitnessEvent) bool
 }
 
 // stay is a witness's time in one swarm.

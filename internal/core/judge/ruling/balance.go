@@ -153,6 +153,25 @@ func (b *Balance) Restore(entry *Entry, bytes int64) {
 	b.lost, b.lostWeighted = b.lost-lost, b.lostWeighted-weighted
 }
 
+// RestoreAt is Restore for bytes whose worth with their multipliers is known.
+func (b *Balance) RestoreAt(entry *Entry, bytes, weighted int64) {
+	before, lost := b.Awarded, max(0, min(bytes-b.Doubted(), b.lost))
+	b.Release(entry, bytes, weighted)
+	if lost > 0 {
+		weighted = max(0, min(weighted-(b.Awarded-before), b.lostWeighted))
+		if lost == b.lost {
+			weighted = b.lostWeighted
+		}
+		b.Pay(entry, 0, weighted)
+		b.lost, b.lostWeighted = b.lost-lost, b.lostWeighted-weighted
+	}
+}
+
+// AverageWorth returns what some bytes are worth at the average multiplier of those withheld.
+func (b *Balance) AverageWorth(bytes int64) int64 {
+	return model.Scale(model.Add(b.doubtedWeighted, b.lostWeighted), bytes, b.Withheld())
+}
+
 // ExpiresAtMs returns when Expire next has something to forfeit, or zero for never.
 func (b *Balance) ExpiresAtMs(policy *model.Policy) int64 {
 	if policy.HeldExpiryMs <= 0 || len(b.ages) == 0 {

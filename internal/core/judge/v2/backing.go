@@ -22,8 +22,8 @@ type backing struct {
 	overCap, overSpeed int64
 	// dismissed is what staff have looked at.
 	dismissed int64
-	// owed is backed, but was not paid because credit was stopped.
-	owed int64
+	// owed is backed, but was not paid because credit was stopped. owedWeighted is its worth.
+	owed, owedWeighted int64
 }
 
 func (b *backing) code(c *codec.Coder, lifetimeJudged int64) {
@@ -31,6 +31,13 @@ func (b *backing) code(c *codec.Coder, lifetimeJudged int64) {
 	for _, amount := range [...]*int64{&b.unbacked, &b.excused, &b.advanced, &b.explained, &b.unproved, &b.overCap, &b.overSpeed, &b.dismissed, &b.owed} {
 		codec.Int(c, amount)
 	}
+	if b.owed != 0 {
+		codec.Int(c, &b.owedWeighted)
+	}
+}
+
+func (b *backing) owe(bytes, weighted int64) {
+	b.owed, b.owedWeighted = model.Add(b.owed, bytes), model.Add(b.owedWeighted, weighted)
 }
 
 // grant is a finding's bytes once the member's record has been applied.

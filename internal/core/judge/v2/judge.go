@@ -93,7 +93,7 @@ func (r *Record) creditStopped(policy *model.Policy) bool {
 // pay credits what is backed and what the allowance covers, and holds the rest.
 func (r *Record) pay(out *ruling.Outcome, f *evidence.Finding, g *grant, policy *model.Policy, nowMs int64) {
 	r.payOwed(&out.Later)
-	r.Release(&out.Later, g.released, model.Scale(max(0, f.ReleasedWeighted), g.released, max(0, f.Released)))
+	r.Release(&out.Later, g.released, releasedWorth(f, g.released))
 	r.Judged += g.claimed
 	advanced := r.advance(g.claimed-g.backed, nowMs)
 	believed := g.backed + advanced
@@ -128,6 +128,11 @@ func worth(f *evidence.Finding, bytes int64) int64 {
 	return model.Scale(max(0, f.Weighted), bytes, max(0, f.Claimed))
 }
 
+// releasedWorth does the same for a part of what the finding releases.
+func releasedWorth(f *evidence.Finding, bytes int64) int64 {
+	return model.Scale(max(0, f.ReleasedWeighted), bytes, max(0, f.Released))
+}
+
 // advance returns how many excused bytes the allowance pays now, up to most, and books them.
 func (r *Record) advance(most, nowMs int64) int64 {
 	bytes := r.allowance.spend(min(most, r.backing.payable()-r.backing.advanced), nowMs)
@@ -137,8 +142,8 @@ func (r *Record) advance(most, nowMs int64) int64 {
 
 // payOwed pays for the backed bytes that were withheld while credit was stopped.
 func (r *Record) payOwed(entry *ruling.Entry) {
-	r.Restore(entry, r.backing.owed)
-	r.backing.owed = 0
+	r.RestoreAt(entry, r.backing.owed, r.backing.owedWeighted)
+	r.backing.owed, r.backing.owedWeighted = 0, 0
 }
 
 // withhold credits nothing. It forfeits all that a convicted member has held, once a
@@ -147,7 +152,7 @@ func (r *Record) withhold(out *ruling.Outcome, f *evidence.Finding, g *grant, ma
 	v := &out.Verdict
 	v.Convicted, v.AtBar = r.Standing == ruling.Convicted, r.Standing != ruling.Convicted
 	guilty := v.Convicted && mayConvict
-	r.backing.owed = model.Add(r.backing.owed, g.backed+g.released)
+	r.backing.owe(g.backed+g.released, model.Add(worth(f, g.backed), releasedWorth(f, g.released)))
 	if guilty {
 		out.Later.Cause = ruling.CauseConviction
 		r.Forfeit(&out.Later, r.Doubted())

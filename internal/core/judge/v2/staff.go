@@ -72,7 +72,8 @@ func (r *Record) believe(entry *ruling.Entry, denied int64, policy *model.Policy
 	b.unbacked -= denied
 	b.bound()
 	repaid := within(b.advanced-b.payable(), denied)
-	b.advanced, b.owed = b.advanced-repaid, model.Add(b.owed, denied-repaid)
+	b.advanced -= repaid
+	b.owe(denied-repaid, r.AverageWorth(denied-repaid))
 	r.allowance.refund(repaid)
 	r.streak.release(denied)
 	if !r.creditStopped(policy) {

@@ -7,8 +7,9 @@
 // A trial's excess is X = C - 1.05 t - 16, where C is what the member then claimed, and
 // the trial is usable if X/t lies between 0.1 and 100. A trial is a bet if the member's
 // previous trial in the same swarm, missing ones apart, was usable. The bet is that X/t
-// lies within a factor of √2 of m, the median of the last five usable trials that ended
-// before this one opened. A win multiplies the e-value by 4, and a loss divides it by 4.
+// lies within a factor of √2 of m, the median of the last five usable trials that had ended
+// and been reported when this one opened. A win multiplies the e-value by 4, and a loss
+// divides it by 4.
 //
 // The null hypothesis is that, given earlier trials, the sizes split into two groups,
 // within each of which X does not rise with t. The ten ranges of X that win do not overlap
@@ -104,7 +105,7 @@ func (r *Record) Code(c *codec.Coder) {
 	}
 	codec.Slice(c, &r.waiting)
 	codec.Slice(c, &r.multiples)
-	codec.SliceOf(c, &r.armed, codec.Uint[swarmKey])
+	codec.Slice(c, &r.armed)
 	r.codeBets(c)
 	codec.Int(c, &r.otherAtMs)
 }
@@ -113,7 +114,7 @@ func (r *Record) Code(c *codec.Coder) {
 func (r *Record) Observe(hash model.InfoHash, trials []evidence.Trial, custody Custody, policy *model.Policy, nowMs int64) {
 	for i := range trials {
 		if trials[i].Kind == model.AuditTrial {
-			r.enqueue(&trials[i], keyOf(hash), custody, nowMs)
+			r.enqueue(&trials[i], hash, custody, nowMs)
 		}
 	}
 	for {
@@ -148,7 +149,7 @@ func (r *Record) judge(t *queued, policy *model.Policy) {
 		r.place(bet{host: t.Machine, passkey: t.Passkey, won: won, sole: won && t.Dialled && t.custody.Sole, voided: policy.Revokes(t.Machine)}, policy)
 	}
 	if t.End == evidence.TrialFinished {
-		if forgot := r.learn(t.swarm, multiple, usable, t.ToMs); forgot {
+		if forgot := r.learn(t.swarm, multiple, usable, t.ToMs+t.ReportLagMs); forgot {
 			r.place(bet{passkey: t.Passkey}, policy)
 		}
 	}

@@ -2,7 +2,6 @@ package conviction
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -21,18 +20,14 @@ const (
 	perMillion = 1e6
 )
 
-// swarmKey is the start of an info hash.
-type swarmKey uint64
-
-func keyOf(hash model.InfoHash) swarmKey { return swarmKey(binary.BigEndian.Uint64(hash[:])) }
-
 // forecast says whether a trial is a bet, and on which multiple. Both answers rest on trials
-// that ended before it opened, so neither can depend on its draw. A trial with a lower number
-// may end later, and an enemy could use that to have something forgotten. So where a bound
-// makes the forecast forget what a bet might need, that bet is lost.
+// that ended before it opened, so neither can depend on its draw. A trial has ended only once
+// its report has come too: until then a lying host can choose whether it counts. A trial with a
+// lower number may end later, and an enemy could use that to have something forgotten. So where
+// a bound makes the forecast forget what a bet might need, that bet is lost.
 type forecast struct {
-	multiples []multiple // of usable trials, in order of their end
-	armed     []swarmKey // where the last finished trial was usable, oldest first
+	multiples []multiple       // of usable trials, in order of their end
+	armed     []model.InfoHash // where the last finished trial was usable, oldest first
 }
 
 type multiple struct {
@@ -53,13 +48,15 @@ func (f *forecast) endedBy(atMs int64) int {
 }
 
 // expect returns zero, which nothing matches, for a bet whose multiple is forgotten.
-func (f *forecast) expect(swarm swarmKey, openedAtMs int64) (expected float64, isBet bool) {
+func (f *forecast) expect(swarm model.InfoHash, openedAtMs int64) (expected float64, isBet bool) {
 	n := f.endedBy(openedAtMs)
-	if !slices.Contains(f.armed, swarm) {
+	switch {
+	case !slices.Contains(f.armed, swarm):
 		return 0, false
-	}
-	if n == 0 || n < medianTrials && len(f.multiples) == multiplesMax {
+	case n < medianTrials && len(f.multiples) == multiplesMax:
 		return 0, true
+	case n == 0:
+		return 0, false
 	}
 	last := slices.SortedFunc(slices.Values(f.multiples[max(0, n-medianTrials):n]), func(a, b multiple) int {
 		return cmp.Compare(a.millionths, b.millionths)
@@ -68,8 +65,8 @@ func (f *forecast) expect(swarm swarmKey, openedAtMs int64) (expected float64, i
 }
 
 // learn follows a finished trial, and reports whether it forgot a swarm in which a bet was due.
-func (f *forecast) learn(swarm swarmKey, value float64, usable bool, endedAtMs int64) (forgot bool) {
-	f.armed = slices.DeleteFunc(slices.Clone(f.armed), func(key swarmKey) bool { return key == swarm })
+func (f *forecast) learn(swarm model.InfoHash, value float64, usable bool, endedAtMs int64) (forgot bool) {
+	f.armed = slices.DeleteFunc(slices.Clone(f.armed), func(key model.InfoHash) bool { return key == swarm })
 	if !usable {
 		return false
 	}

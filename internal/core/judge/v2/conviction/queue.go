@@ -21,20 +21,20 @@ type queue struct {
 
 type queued struct {
 	evidence.Trial
-	swarm       swarmKey
+	swarm       model.InfoHash
 	custody     Custody
 	arrivedAtMs int64
 }
 
 func (t *queued) Code(c *codec.Coder) {
 	t.Trial.Code(c)
-	codec.Uint(c, &t.swarm)
+	t.swarm.Code(c)
 	t.custody.Code(c)
 	codec.Near(c, &t.arrivedAtMs, t.ToMs)
 }
 
 // enqueue ignores a repeat, and a trial that was given up for missing.
-func (q *queue) enqueue(t *evidence.Trial, swarm swarmKey, custody Custody, nowMs int64) {
+func (q *queue) enqueue(t *evidence.Trial, swarm model.InfoHash, custody Custody, nowMs int64) {
 	i, repeat := slices.BinarySearchFunc(q.waiting, t.Number, func(w queued, number uint64) int { return cmp.Compare(w.Number, number) })
 	if !repeat && t.Number > q.judged {
 		q.waiting = slices.Insert(slices.Clip(q.waiting), i, queued{*t, swarm, custody, nowMs})

@@ -1,0 +1,51 @@
+package v2_test
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+func (m *member) claimAt(percent int64, f evidence.Finding) {
+	m.t.Helper()
+	m.nowMs += windowMs
+	f.Version, f.Member, f.WindowStartMs, f.Weighted = evidence.Version2, 1, m.nowMs, f.Claimed*percent/100
+	m.judge(&f)
+}
+
+// Paying them at the average of all that is held would lend them the multiplier of fake bytes.
+func TestBytesWithheldAtTheBarKeepTheirOwnMultiplier(t *testing.T) {
+	for name, c := range map[string]struct {
+		sole                    bool
+		realPercent, liePercent int64
+	}{
+		"neutral bytes, until a new passkey": {false, 0, 200},
+		"double bytes, until a new passkey":  {false, 200, 0},
+		"neutral bytes, until a revocation":  {true, 0, 200},
+		"double bytes, until a revocation":   {true, 200, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMember(t)
+			for m.custody.Sole = c.sole; m.Conviction().Status() == conviction.Below; {
+				m.claim(m.audited(4))
+			}
+			before := m.Awarded
+			m.claimAt(c.realPercent, backed(10*giB))
+			m.claimAt(c.liePercent, unbacked(100*giB))
+			if c.sole {
+				for host := model.MachineID(1); m.Standing == judge.Convicted; host++ {
+					m.revoke(host)
+				}
+			} else {
+				m.passkey++
+				m.claim(m.audited(1))
+			}
+			if got, want := (m.Awarded-before)/miB, 10*1024*c.realPercent/100; got != want {
+				t.Errorf("%d MiB are awarded, want %d", got, want)
+			}
+		})
+	}
+}
