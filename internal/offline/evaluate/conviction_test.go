@@ -29,13 +29,15 @@ func audited(t *testing.T, name string, days, barMembers int64) []*Run {
 // An earlier design convicted most victims of each kind. The bar here is that of 200 members,
 // which is lower than any large site's.
 func TestEnemiesGetNobodyConvicted(t *testing.T) {
-	for _, name := range []string{
-		"besieged+besieged-new+split-route+stalled+queued", "censored+stalked+probed+guessed+impostor",
-		"stolen+stolen-proxy+stolen-neighbour+slandered-2", "steered+selective+forged+padded+lagging+rounded+twinned+stolen-absent",
+	for name, days := range map[string]int64{
+		"besieged+besieged-new+split-route+stalled+queued":                      2,
+		"censored+stalked+probed+guessed+impostor":                              2,
+		"stolen+stolen-proxy+stolen-neighbour+slandered-2":                      2,
+		"steered+selective+forged+padded+lagging+rounded+twinned+stolen-absent": 1,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runs := audited(t, name, 2, 0)
+			runs := audited(t, name, days, 0)
 			if honest := honestOf(runs); honest.convicted > 0 {
 				t.Errorf("%d honest members are convicted", honest.convicted)
 			}

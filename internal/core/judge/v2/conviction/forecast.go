@@ -50,13 +50,11 @@ func (f *forecast) endedBy(atMs int64) int {
 // expect returns zero, which nothing matches, for a bet whose multiple is forgotten.
 func (f *forecast) expect(swarm model.InfoHash, openedAtMs int64) (expected float64, isBet bool) {
 	n := f.endedBy(openedAtMs)
-	switch {
-	case !slices.Contains(f.armed, swarm):
+	if !slices.Contains(f.armed, swarm) {
 		return 0, false
-	case n < medianTrials && len(f.multiples) == multiplesMax:
+	}
+	if n == 0 || n < medianTrials && len(f.multiples) == multiplesMax {
 		return 0, true
-	case n == 0:
-		return 0, false
 	}
 	last := slices.SortedFunc(slices.Values(f.multiples[max(0, n-medianTrials):n]), func(a, b multiple) int {
 		return cmp.Compare(a.millionths, b.millionths)

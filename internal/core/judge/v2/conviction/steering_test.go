@@ -68,13 +68,13 @@ func TestReportsThatFollowABetCannotMoveItsMultiple(t *testing.T) {
 	}
 }
 
-func TestATrialIsNoBetUntilAMultipleHasBeenReported(t *testing.T) {
+func TestABetIsLostIfNoMultipleHadBeenReported(t *testing.T) {
 	m := newMember(1)
 	late := m.next(steady)
 	late.ReportLagMs = 1
 	m.observe(late)
 	m.try(steady, 2)
-	m.want(t, conviction.Below, 1, 0)
+	m.want(t, conviction.Below, 1, 1)
 }
 
 // An uploader can make two info hashes begin alike. A liar's late report in one swarm would
