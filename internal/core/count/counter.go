@@ -21,6 +21,7 @@ type counter struct {
 	changedAtMs  int64 // the last rise, stop or restart
 	armedAtMs    int64
 	key          uint32 // that the run began with
+	twinKey      uint32 // a second key that has sent a start in this run, or zero
 	flags        flags
 	// ended covers the runs that sent their stopped lately, and cutOff those that sent none.
 	ended, cutOff span
@@ -37,9 +38,11 @@ const (
 	armed
 	// keyed: a new key opened the run, so announces under it belong to no earlier one.
 	keyed
+	// first: the run is the first that the counter has seen.
+	first
 	// shared: an earlier key has sent a start too, so it may be a second key for this run.
 	shared
-	// manyKeys: the client has used two keys in one run.
+	// manyKeys: the client has changed its key within a run, so a new key proves less.
 	manyKeys
 	// inferred: two signs opened the run, and it has not risen since.
 	inferred
@@ -73,7 +76,7 @@ type reading struct {
 }
 
 func newCounter(x *report) counter {
-	c := counter{marks: x.amounts, left: x.left, wanted: x.wanted(), changedAtMs: x.nowMs, key: x.key}
+	c := counter{marks: x.amounts, left: x.left, wanted: x.wanted(), changedAtMs: x.nowMs, key: x.key, flags: first}
 	c.set(stopped, x.event == model.EventStopped)
 	c.noteStart(x)
 	return c
@@ -115,11 +118,13 @@ func (c *counter) noteStart(x *report) {
 }
 
 // trusts reports whether x's key ties it to the current run or a later one.
-func (c *counter) trusts(x *report) bool { return c.flags&(keyed|manyKeys) == keyed && x.key == c.key }
+func (c *counter) trusts(x *report) bool { return c.flags&(keyed|manyKeys) == keyed && c.owns(x.key) }
+
+func (c *counter) owns(key uint32) bool { return key == c.key || key == c.twinKey }
 
 // asksAboutKey reports whether observe will need to know if x's key was seen before.
 func (c *counter) asksAboutKey(x *report) bool {
-	return x.key != c.key && (!c.is(manyKeys) || c.startsAfresh(x))
+	return !c.owns(x.key) && (!c.is(manyKeys) || c.startsAfresh(x))
 }
 
 func (c *counter) observe(x *report) reading {
@@ -134,7 +139,11 @@ func (c *counter) observe(x *report) reading {
 		read.novel = newKey || !x.seenWithKey
 		return read
 	}
-	if newKey && (!seen || x.amounts == c.marks) {
+	switch {
+	case !newKey:
+	case !x.below(c.marks) && (x.event == model.EventStarted || seen && (x.event == model.EventStopped || x.event == model.EventCompleted)):
+		c.twinKey, c.flags = x.key, c.flags|shared // a further address or URL joins with the running totals, or copies an event
+	case !seen || x.amounts == c.marks:
 		c.flags = c.flags&^keyed | manyKeys
 	}
 	if seen {
@@ -176,7 +185,7 @@ func (c *counter) start(x *report, seen, newKey bool) reading {
 		read.opened = true
 		return read
 	}
-	if c.is(keyed) && x.key != c.key && !newKey {
+	if c.is(keyed) && !c.owns(x.key) && !newKey {
 		c.flags |= shared
 		return reading{age: Stale}
 	}
@@ -196,10 +205,15 @@ func (c *counter) start(x *report, seen, newKey bool) reading {
 // startIdle takes a start that comes before the run has counted anything. No new run
 // is needed then, unless the start has overtaken a stopped with bytes.
 func (c *counter) startIdle(x *report, seen, newKey bool) reading {
-	if x.seenWithKey && c.is(keyed) && x.key != c.key {
+	if x.seenWithKey && c.is(keyed) && !c.owns(x.key) {
 		return reading{age: Repeated}
 	}
 	if newKey && !c.is(manyKeys) {
+		// The key so far is trusted on only if no earlier run has used it.
+		c.twinKey = 0
+		if c.is(keyed | first) {
+			c.twinKey = c.key
+		}
 		c.key, c.flags = x.key, c.flags|keyed|shared
 	}
 	if x.event == model.EventStarted || newKey {

@@ -107,6 +107,7 @@ func (r *Record) codeRare(f *fields) {
 		codec.Uint(&f.Coder, &r.seq)
 	}
 	f.near(&r.corrupt, 0)
+	f.key(&c.twinKey, 0)
 	if f.has(c.ended.untilMs != 0) {
 		c.ended.code(&f.Coder)
 	}
@@ -158,6 +159,7 @@ func (k *client) Code(c *codec.Coder) {
 		codec.Int(c, n)
 	}
 	codec.Uint(c, &k.key)
+	codec.Uint(c, &k.twinKey)
 	codec.Uint(c, &k.flags)
 	codec.Uint(c, &k.port)
 	k.ended.code(c)

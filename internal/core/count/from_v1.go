@@ -16,7 +16,7 @@ func FromV1(old *v1.Export, id *model.PeerID, nowMs, graceMs int64) Record {
 	}
 	r := Record{counter: newCounter(&x), corrupt: old.Corrupt, rounds: roundsEstablished, seq: old.Seq, gaps: old.Gaps}
 	c := &r.counter
-	c.changedAtMs = old.ChangedAtMs
+	c.changedAtMs, c.flags = old.ChangedAtMs, c.flags&^first
 	c.set(periodic, x.amounts != amounts{})
 	c.set(keyed|shared, old.Keyed && !old.Rotates)
 	c.set(manyKeys, old.Rotates)

@@ -114,8 +114,8 @@ func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) r
 // replaysOldKey reports whether x repeats an announce of a key that no client has any more.
 // Its endpoint is of the past too.
 func (r *Record) replaysOldKey(x *report) bool {
-	return x.seen && x.keyKnown && r.counter.is(keyed) && x.key != r.counter.key &&
-		(r.split == nil || !slices.ContainsFunc(r.split.clients, func(c client) bool { return c.key == x.key }))
+	return x.seen && x.keyKnown && r.counter.is(keyed) && !r.counter.owns(x.key) &&
+		(r.split == nil || !slices.ContainsFunc(r.split.clients, func(c client) bool { return c.owns(x.key) }))
 }
 
 // join ends the second reading, which has come down to one client. The reading that was counted goes on.
@@ -222,7 +222,10 @@ func (c *client) fits(x *report) bool {
 
 // distance orders the clients that may have sent x from addr, the likeliest first.
 func (c *client) distance(x *report, addr netip.AddrPort, at *Arrival) []int64 {
-	var silent, otherPort, otherRun int64
+	var otherKey, silent, otherPort, otherRun int64
+	if !c.owns(x.key) {
+		otherKey = 1
+	}
 	if x.nowMs-c.heardAtMs > max(at.SinceMs, at.Policy.DueAfterMs()) {
 		silent = 1
 	}
@@ -232,7 +235,7 @@ func (c *client) distance(x *report, addr netip.AddrPort, at *Arrival) []int64 {
 	if x.below(c.marks) || c.is(stopped) || x.wanted() != c.wanted {
 		otherRun = 1
 	}
-	return []int64{silent, otherPort, otherRun, x.over(c.marks).volume()}
+	return []int64{otherKey, silent, otherPort, otherRun, x.over(c.marks).volume()}
 }
 
 // clientOf returns the client that x is taken to come from. An unknown endpoint goes to

@@ -55,6 +55,7 @@ var clients = []habits{
 	{name: "aria2"},
 	{name: "a key that rotates", rotatesKey: true},
 	{name: "one id, a key for each run", idKept: true, keyPerRun: true},
+	{name: "one id, two keys for each run", idKept: true, keyPerRun: true, addresses: 1, keyPerURL: true},
 	{name: "WebTorrent", prefix: "-WW0200-", noKey: true, reportsDisk: true},
 	{name: "another that reports its disk", reportsDisk: true},
 	{name: "resumes with stopped", resumesAsStopped: true},
@@ -230,6 +231,7 @@ func (c *client) end() {
 		stops, c.ambiguous = c.plain, c.ambiguous || !c.plain
 	}
 	c.resumed, c.pausedAtMs = sameName, c.nowMs
+	c.secondKnown = c.secondKnown && !c.keyPerRun
 	if how == recheck && c.stopsUnderNewID {
 		c.drawID()
 	}

@@ -63,7 +63,15 @@ func (s *Shard) snatchesAtFirst(sw *swarm, a *model.Announce, latest int32) bool
 	}
 	p := &sw.peers[latest]
 	before := s.counted(p)
-	return before.Left() > 0 && before.Downloaded() > 0 && p.flags&(flagSnatched|flagRecalled|flagReplaced) == 0 && sw.listensAt(p, a.Addr)
+	if before.Left() == 0 || before.Downloaded() == 0 || p.flags&(flagSnatched|flagRecalled|flagReplaced) != 0 || !sw.listensAt(p, a.Addr) {
+		return false
+	}
+	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
+		if s.counted(&sw.peers[i]).ChangedAtMs() > before.ChangedAtMs() {
+			return false // only a replay has made p the latest
+		}
+	}
+	return true
 }
 
 // seedsElsewhere reports whether an older peer of p's member seeds too. A member
