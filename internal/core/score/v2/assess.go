@@ -129,8 +129,8 @@ func (s *scorer) entryOf(p *period, acc *account) entry {
 
 // notePardon is called before an account changes. A pardon has paid all that was held, and reset the record.
 func (s *scorer) notePardon(p *period, a *account) {
-	if prior, _ := s.prior(a.Member); !a.pardoned && p.FromMs <= prior.ForgivenMs {
-		a.pardoned, a.linked, a.prepaid = true, true, a.claimed-a.paid
+	if prior, _ := s.prior(a.Member); a.forgivenMs < prior.ForgivenMs && p.FromMs <= prior.ForgivenMs {
+		a.forgivenMs, a.linked, a.prepaid = prior.ForgivenMs, true, a.claimed-a.paid
 		a.sent, a.excused, a.explained = evidence.Likelihoods{}, 0, 0
 	}
 }

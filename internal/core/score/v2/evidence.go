@@ -38,7 +38,7 @@ func (s *scorer) updateBeliefs(a *assessment) {
 			update[level] = min(value, exact.Fix(value.Float()*share))
 		}
 		change := update.Minus(e.sent)
-		if max(slices.Max(change[:]), -slices.Min(change[:])) > slight && !e.pardoned {
+		if max(slices.Max(change[:]), -slices.Min(change[:])) > slight && !e.pardoned() {
 			e.finding.Lesson.Revised, e.sent = e.finding.Lesson.Revised.Plus(change), update
 		}
 	}
@@ -107,7 +107,7 @@ func (s *scorer) weighAttendance(a *assessment) {
 	}
 	discriminant, fitted := belief.FitAttendance(beliefs)
 	for i := 0; i < len(beliefs) && fitted; i++ {
-		if e := &a.entries[i]; !e.repeat && !e.pardoned {
+		if e := &a.entries[i]; !e.repeat && !e.pardoned() {
 			e.finding.Lesson.Regular = cmp.Or(discriminant.Opinion(&beliefs[i]), e.finding.Lesson.Regular)
 		}
 	}
@@ -156,7 +156,7 @@ func (s *scorer) conclude(a *assessment) {
 			}
 		}
 		e.observed = nil
-		if len(a.entries) >= crowdMin && !e.repeat && !e.pardoned {
+		if len(a.entries) >= crowdMin && !e.repeat && !e.pardoned() {
 			f.Lesson.Raid = a.largeGap()
 			f.Lesson.Calm = e.joined && a.Gap.Bytes-a.Gap.Excuse < a.Gap.Received/4
 		}

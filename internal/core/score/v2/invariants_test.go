@@ -206,7 +206,7 @@ func TestGolden(t *testing.T) {
 		digest.Write(newHistory(seed, seed%4 == 0).play(t, int64(seed%3)))
 	}
 	digest.Write(codec.Encode(new(mustScore(t, crowd(300, 120, 11)))))
-	const want = "43492e6a07f81ff6d097c26b"
+	const want = "b1218fe8c0154d10fa158a6b"
 	if got := hex.EncodeToString(digest.Sum(nil)[:12]); got != want {
 		t.Errorf("the digest is %s, want %s", got, want)
 	}

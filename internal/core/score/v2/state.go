@@ -139,7 +139,12 @@ func (p *period) absorb(next *period) {
 	p.received, p.late, p.excuse = model.Add(p.received, next.received), model.Add(p.late, next.late), model.Add(p.excuse, next.excuse)
 	p.accounts = bymember.Insert(p.accounts, next.members(nil))
 	for i := range next.accounts {
-		bymember.Find(p.accounts, next.accounts[i].Member).absorb(&next.accounts[i])
+		a, later := bymember.Find(p.accounts, next.accounts[i].Member), &next.accounts[i]
+		// A pardon that covers the later claims must be noted again unless both accounts have.
+		if a.claimed == 0 || a.forgivenMs >= next.FromMs {
+			a.forgivenMs = later.forgivenMs
+		}
+		a.absorb(later)
 	}
 }
 
@@ -163,6 +168,8 @@ type account struct {
 	paid, drawn int64
 	// prepaid is what a pardon has paid, which must not be released again.
 	prepaid int64
+	// forgivenMs is the Prior.ForgivenMs of the last pardon that prepaid accounts for, or zero.
+	forgivenMs int64
 	// excused, explained and sent are what the member's record has had from this account.
 	excused, explained int64
 	sent               evidence.Likelihoods
@@ -176,8 +183,6 @@ type account struct {
 	repeat bool
 	// joined is set in the period in which a downloader first uploads.
 	joined bool
-	// pardoned is set once the member's record was reset, so that this account sends no more evidence.
-	pardoned bool
 	// firstSeeder is set for the only member who had the data when the swarm began.
 	firstSeeder bool
 }
@@ -189,14 +194,17 @@ func (a *account) Code(c *codec.Coder) {
 		codec.Near(c, bytes, a.claimed)
 	}
 	codec.Near(c, &a.drawn, a.paid)
-	for _, amount := range []*int64{&a.activeMs, &a.prepaid, &a.excused, &a.explained} {
+	for _, amount := range []*int64{&a.activeMs, &a.prepaid, &a.forgivenMs, &a.excused, &a.explained} {
 		codec.Int(c, amount)
 	}
 	a.witnessed.Code(c)
 	a.sent.Code(c)
 	codec.Slice(c, (*[]witness.Sum)(&a.observed))
-	codec.Flags(c, &a.overbooked, &a.linked, &a.repeat, &a.joined, &a.pardoned, &a.firstSeeder)
+	codec.Flags(c, &a.overbooked, &a.linked, &a.repeat, &a.joined, &a.firstSeeder)
 }
+
+// pardoned reports whether the member's record was reset, so that this account sends no more evidence.
+func (a *account) pardoned() bool { return a.forgivenMs != 0 }
 
 // pooled returns the part of the claim that downloads must back. A session that nobody assigned
 // accounts only for what no download reaches, or its word could pass a member's backing to another.
@@ -221,5 +229,5 @@ func (a *account) absorb(next *account) {
 	a.witnessed.Take(&next.witnessed, next.claimed)
 	a.sent = a.sent.Plus(next.sent)
 	a.overbooked, a.linked = a.overbooked || next.overbooked, a.linked || next.linked
-	a.pardoned, a.firstSeeder = a.pardoned || next.pardoned, a.firstSeeder || next.firstSeeder
+	a.firstSeeder = a.firstSeeder || next.firstSeeder
 }
