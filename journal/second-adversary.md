@@ -81,3 +81,55 @@ None makes a conviction easier, but for the two seconds.
 - An endpoint must be the only one for 91 days, over all of the member's passkeys, and in every kept win, also those before s.
 - Bets under a new passkey keep their lifelong numbers, so their bar is higher.
 - Trials need a private torrent with pieces of a block or more, and a swarm with no watch. Suspects get at most 24 at a time, and three that tell nothing settle a swarm.
+
+## A second pass, with scenarios
+
+The reading above missed a way to convict. This pass wrote each idea as a test or a scenario.
+
+| fault | before | after |
+| --- | --- | --- |
+| Two hosts keep eight reports back until another host's trial has ended, and then report the one that moves the median onto it | 82% of bets won, 20 of 20 honest members convicted, among 200 and among 400,000 | 9%, none |
+| The same with four reports, which is two hosts' share of 24 trials among twelve | 48% won, none convicted in 50 rounds | 11%, none |
+| Two info hashes with the same first eight bytes | a trial in one swarm made a bet of the next in the other | kept apart |
+| An owner whose announces are all refused, for its client or its right to download | its endpoint was not counted, so a thief's was the only one | counted |
+| 10 GiB on a neutral torrent and 100 GiB of lies at double credit, withheld at the bar until a new passkey or a revocation | 18 GiB awarded | none |
+| The same with the multipliers exchanged | 1.8 GiB for 20 | 20 GiB |
+
+**The steered median.** The multiple came from trials whose *announce* preceded the bet's opening. A host's report could follow an interval later, when the site's
+count of the victim's upload had shown the bet's result, and "no request was sent" costs a liar nothing. The wins went to honest hosts, so leaving out two hosts did not help.
+A trial now counts toward the median only if its report also preceded the opening. The lesson is that a bet must be fixed by all that an enemy controls, and not only by what the victim does.
+Making a bet with no reported multiple no bet at all would be sound too. It stays a loss, as the design has it.
+The first attack used random multiples and won only 28%. Two high and two low ones, reported at once, make the next one the median. The figures are from
+`conviction/steering_test.go`, which needs a victim with hundreds of swarms. The simulator's `steered` has the cruder attack and twelve swarms, and convicted none of 20 even before the fix.
+
+| scenario | what it tries | convicted, 12 hosts, bar for 400,000 | 4 hosts, 200 members |
+| --- | --- | --- | --- |
+| `steered` | the above | 0 of 100 | 0 of 40 |
+| `selective` | two hosts win their own bets, and delay, lose or discard reports | 0 of 100 | 0 of 40 |
+| `forged` | they report on other hosts' trials, and repeat reports | 0 of 100 | 0 of 40 |
+| `padded`, `lagging`, `rounded` | counters with a constant excess, half of each rise late, or whole blocks | 0 of 300 | 0 of 120 |
+| `twinned` | two machines in the same swarms | 0 of 100 | 0 of 40 |
+| `stolen-absent` | a tripling thief, and an owner online one hour a day | 0 of 100 | 0 of 40 |
+
+All eight shared one community for three days, on four seeds from 9200 and from 9300. Only the stolen passkeys reached the bar, and all of them did. Of the other victims
+20 to 83% ended suspect, since each also has an enemy's 12 unannounced downloads. By reading, the length of a request leaves a shard only in its own host's task and in finished results.
+
+**Storms** (3,000 members, audits, seed 9400, one run each). These were found and not mended here.
+
+| attack | fake bytes paid | honest bytes paid | honest suspects |
+| --- | --- | --- | --- |
+| `storm-informed`, for comparison | 7% | 99.0% | 0 |
+| 20 slow accounts with the data seed from the first second, and claim eight copies in half an hour | 80% | 96.8% | 0 |
+| the same without the data | 0% | 99.9% | 0 |
+| one host reads honest members as slow, and asks them for 11 times the draw | 15% | 87.2% | 96 |
+| 30% of the crowd triples its count | 40% | 80.9% | 0 |
+| 140 idle seeders join first | 7% | 98.9% | 0 |
+
+**Pardons.** A second pardon within the life of a swarm's periods paid twice: of 30 GiB that pardons had paid, late downloads released 13 again, because a merged period kept only a flag.
+
+**Promise 2.** The fault simulator's check now covers every claim's whole span, and a witness that was given up, until the earliest time at which its session can have been closed.
+It passed 300 seeds, with 2,664 windows that lacked a report and 310 claims that lacked an earlier one. Two planted bugs, one for each case, are caught.
+
+**Left, from reading.** Trials are judged by number and not by time, so an enemy can see a later number's result before it lets an earlier one run. Each product over fixed numbers keeps a mean of one,
+but Ville's inequality does not strictly cover the best end within one batch of 24. Announces for an unregistered torrent, and scrapes, are not counted as endpoints.
+Late backing for bytes that expired or that version 1 forfeited can pay other held bytes, at those bytes' multiplier. The switch of level was only read.

@@ -51,6 +51,14 @@ var bugs = []bug{
 		"|| !b.reportsMissing(window, policy)", "|| true",
 	},
 	{
+		"a missing report from before the window overlooked", finality, "core/window/missing.go",
+		"sinceMs, claimsRead = b.claimedSinceMs(window), true", "claimsRead = true",
+	},
+	{
+		"a witness that was given up owing nothing", finality, "core/window/missing.go",
+		"return s.closedAtMs", "return s.coveredToMs()",
+	},
+	{
 		"a stamp from a bad clock", finality, "cluster/replica/serve.go",
 		"putEntryHeader(lead.entry, h.config.Level, atMs)", "putEntryHeader(lead.entry, h.config.Level, h.now.UnixMs)",
 	},
