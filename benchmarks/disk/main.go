@@ -3,7 +3,7 @@
 // and reports the size of the archive's files after each simulated day, and
 // the memory that the state has come to.
 //
-// The first day starts from nothing, so read the later ones. docs/storage.md has the figures.
+// The first day starts from nothing, so read the later ones. docs/architecture.md has the figures.
 package main
 
 import (

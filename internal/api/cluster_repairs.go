@@ -18,7 +18,7 @@ func (s *Service) repairsFor(status *replica.Status) []Repair {
 	var urgent, others []Repair
 	if lost := lostShards(status); len(lost) > 0 {
 		urgent = append(urgent, Repair{Problem: fmt.Sprintf("%d shards, %s among them, have lost most of their copies, and what is left may lack "+
-			"acknowledged writes. If this lasts and the disks cannot be put back, salvage what is left or restore a backup, into a new cluster (docs/dead-disk.md).", len(lost), lost[0])})
+			"acknowledged writes. If this lasts and the disks cannot be put back, salvage what is left or restore a backup, into a new cluster (docs/operations.md).", len(lost), lost[0])})
 	}
 	for i := range status.Groups {
 		urgent = append(urgent, shardRepairs(&status.Groups[i])...)
@@ -99,7 +99,7 @@ func upkeepOf(status *replica.Status, node *replica.NodeStatus) Repair {
 	case node.Sickness != nil && node.Sickness.Symptom == "":
 		return Repair{Problem: "was slow, and is well again. It leads shards once it has stayed so for a while."}
 	case node.Level < newest:
-		return Repair{Problem: fmt.Sprintf("runs an earlier release. The cluster switches to feature level %d once every node has it (docs/upgrade.md).", newest)}
+		return Repair{Problem: fmt.Sprintf("runs an earlier release. The cluster switches to feature level %d once every node has it (docs/operations.md).", newest)}
 	}
 	return Repair{}
 }

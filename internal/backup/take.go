@@ -1,12 +1,3 @@
-// Package backup copies a serving cluster to one file, checks such a file, and
-// founds a new cluster from it.
-//
-// Shards cannot be stopped at one instant, so a backup is made consistent by
-// its order. First every torrent shard is told to keep the batches that it
-// delivers. Then come the member shards, the torrent shards, and the directory.
-// So whatever a member shard's copy lacks is still in an outbox's copy, and
-// whatever it has is refused by its cursor when the outbox offers it again.
-// Archives are copied afterwards, each up to its snapshot's entry, with nothing held.
 package backup
 
 import (

@@ -13,7 +13,7 @@ const proxyWarningEvery = 10 * time.Minute
 func (s *Server) reportProxyFault(x *port.Exchange) {
 	s.metrics.proxyFaults.Inc()
 	s.proxyWarning.Do(func() {
-		s.logger.Warn("peers may be getting a proxy's address; see \"Behind a proxy\" in docs/announce.md",
+		s.logger.Warn("peers may be getting a proxy's address; see \"TLS and proxies\" in docs/install.md",
 			"cause", string(x.ProxyFault), "address", x.From.String())
 	})
 }

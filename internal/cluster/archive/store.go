@@ -1,17 +1,3 @@
-// Package archive keeps every group's machine.Archive in one Pebble database.
-//
-// The Raft log is the archive's write-ahead log, so Pebble's own is off. Each
-// group's writes are committed in log order, a whole number of entries at a
-// time, with a mark: the last entry that wrote. Pebble flushes commits in
-// order, so after a crash a group's archive is exactly as it was at its mark,
-// and entries up to the mark are skipped when the log is applied again.
-//
-// Every key ends with the entry that wrote it, and every range delete is
-// journalled. A replica can therefore be sent just what happened after its own
-// mark, and the sender reads only the blocks that hold such keys.
-//
-// Machines only write while they apply, so a replica can go on without its older
-// history. That is a gap, which Group.Require opens and Group.Fill closes.
 package archive
 
 import (

@@ -1,5 +1,3 @@
-// Package disk holds what every stored format shares: the definition of damage,
-// atomic replacement, and one checksummed, compressed container.
 package disk
 
 import (

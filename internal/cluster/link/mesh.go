@@ -1,11 +1,3 @@
-// Package link connects a node to its peers over mutually authenticated TLS.
-//
-// Each pair of nodes shares one connection, on which each side writes whatever
-// has queued as one batch. Messages arrive in order or not at all; nothing is
-// kept for a peer that is down. Bulk transfers open connections of their own.
-//
-// Both ends of a connection have the same feature level, and a node has a link to at most
-// one of the processes that claim to be another. See admission.go.
 package link
 
 import (

@@ -1,10 +1,3 @@
-// Package proof keeps a small record that outlives a process but not the
-// machine's memory, in a file mapped from a memory-backed file system.
-//
-// A node stores there how far its disk has been written. Restoring or rolling
-// back the disk does not touch the record, so a restarted node that finds the
-// two in step knows that its disk is current. Losing a record is always safe:
-// the node then asks its peers.
 package proof
 
 import (

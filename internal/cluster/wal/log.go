@@ -1,9 +1,3 @@
-// Package wal is the Raft log that all of a node's groups share.
-//
-// The log is a run of checksummed frames in recycled segment files. One frame
-// holds the records of many groups and costs one write and one sync. It is read
-// only at start, since the live entries are in memory too. The package starts
-// no goroutine and reads no clock, so a simulator can run it and crash it.
 package wal
 
 import (

@@ -1,18 +1,3 @@
-// Package audit decides where witnesses go.
-//
-// Each round reads the witness hosts and staff's orders from the directory, the members
-// worth auditing from the member shards, and their swarms from the torrent shards. It then
-// assigns two sorts of work.
-//
-// Closed audits (trial.go) take at most one block each, so they are outside the budget of
-// bytes, and nothing can starve them. Each is numbered by the member's shard, and only then
-// is its length drawn. That is what lets the judge bet on the draw.
-//
-// Everything else takes whole pieces, and shares the budget (budget.go): possession audits
-// of free downloads, probes of storms, watches of fresh torrents, serving audits by the bytes at stake, and
-// serving audits at random.
-//
-// The planner keeps nothing between rounds, so a new leader carries on where the old one stopped.
 package audit
 
 import (

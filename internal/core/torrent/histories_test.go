@@ -67,7 +67,7 @@ func (t totals) exceeds(o totals) bool { return t.uploaded > o.uploaded || t.dow
 
 // When nothing is lost or delayed no total may be too high, and each must be exact unless its
 // history has a restart that a replay could imitate. Delays can count too much in the few
-// tangles that docs/counting.md names. The full campaign is
+// tangles that docs/announce.md names. The full campaign is
 //
 //	go test ./internal/core/torrent -run GeneratedHistories -v -timeout 0 -histories 110000 -history-announces 5000
 func TestGeneratedHistories(t *testing.T) {

@@ -1,9 +1,3 @@
-// Package swarm plays a community of light BitTorrent peers against a real
-// cluster. They announce over HTTP and move real bytes over TCP under uplink caps,
-// some of them cheat, and all of them record the truth.
-//
-// The whole plan follows from a seed. Each machine computes it and plays its own
-// share of the members, so machines need no coordinator.
 package swarm
 
 import (

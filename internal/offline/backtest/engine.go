@@ -1,5 +1,3 @@
-// Package backtest runs the product's own state machines and pipeline over a
-// trace, in memory and on the trace's clock.
 package backtest
 
 import (

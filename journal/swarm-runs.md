@@ -1,67 +1,7 @@
-# The swarm and the demo
+# Runs of the real-byte swarm under feature level 1
 
-`lanternhold swarm` plays a community against a real cluster. Its peers announce over HTTP, and move real bytes over TCP under
-uplink caps. Some cheat, and all record the truth. It adds members and torrents, so use a test cluster.
-
-```sh
-lanternhold up --dir test --window 5s --interval 5s     # prints each node's two URLs
-export LANTERNHOLD_TOKEN=...                            # from test/cluster.json
-# Start three or more witness machines (witnesses.md), for example on 127.0.9.1:0 to 127.0.9.3:0. Then:
-lanternhold swarm --api "$API" --announce "$ANNOUNCE" --cast ring=16,faker-proxy=2
-lanternhold swarm compare --api "$API"                  # four intervals later
-```
-
-`swarm` leaves a truth file and a record of announce latencies in `--dir`. `swarm compare` merges every record under that folder,
-and prints the verdicts beside the truth. It fails if an honest member is convicted, or if a total differs from what was announced.
-An announce that was given up may still have been counted, so a run that reports any can fail that way.
-`--timeline` adds the rate, the share later than 50 ms and the failed attempts of every 5 s.
-To play again on the same cluster, give another `--first-member`.
-
-## The plan
-
-Everything follows from `--seed` and the sizes that `lanternhold swarm play --help` lists.
-
-- Uplinks are log-normal around `--uplink-bytes-per-sec`, with the spread of recorded swarms. A fifth of the members cannot be dialled.
-- Each member seeds `--seeds-per-member` of the `--old-torrents`, which nobody downloads.
-- `--releases` come out during the first 60% of the run, and each draws a `--crowd`. If the cast has rings, one of them is
-  `--ring-share` of every crowd. Nobody leaves before the end.
-- `--storm-peers` join one torrent during the middle third, and announce every `--storm-announce-every` from then on.
-
-| `--cast` role | conduct |
-| --- | --- |
-| `anacrolix` | Honest. Its bytes are moved by anacrolix/torrent. |
-| `seedbox`, `racer` | Honest, with 20 times the median uplink. A racer joins every release. |
-| `blocklist` | Honest. It refuses every witness. |
-| `crashes`, `hidden-downloads`, `outside-peers` | Honest uploaders that vanish from releases, report no downloads, or also serve peers who never announce. |
-| `ring`, `ring-everywhere`, `ring-subtle` | Claims 11 times its upload on a release for 48 intervals; the same everywhere; or 1.3 times on releases. |
-| `ring-booking`, `ring-freeleech` | As `ring`, and books the invented bytes as downloads. The second does so on freeleech torrents. |
-| `ring-hiding`, `ring-serving-witnesses`, `ring-informed` | Refuses witnesses; serves only them on releases; or inflates all but what it sends them. |
-| `faker-unreachable-constant`, `faker-choking-constant` | Claims a steady rate, and never serves. The second answers handshakes. |
-| `faker-unreachable-shown`, `faker-choking-shown` | The same, only while the tracker shows it a leecher. |
-| `faker-proxy`, `jump` | Triples its count; or adds twenty copies to one announce in fifty. |
-
-The peers are lighter than stock clients. Each dials 4 others, accepts 16, has 4 upload slots with turns of 5 s, and picks pieces at
-random. Every announce, an anacrolix member's too, opens a new connection, and is repeated from node to node until it is
-acknowledged. Its latency runs from the first attempt. A process needs a file descriptor for each member, and about eight for each
-running download.
-
-| `--retry` | timeout | after a refusal or a timeout |
-| --- | --- | --- |
-| `eager`, the default | 10 s | Tries every other node at once, then pauses for 0.1 s, doubling up to 3 s. No stock client presses this hard. |
-| `stock` | 30 s | Pauses for 5 s, doubling up to 5 min, as rTorrent does. The other stock clients wait longer. |
-
-## Many machines
-
-Start the same command on up to 1,000 machines, with `--machines N`, each one's own `--index`, and one `--start` time that
-leaves all of them a minute to register their members. They never talk to each other except as peers. `--listen 0.0.0.0:10000` puts the members on consecutive ports.
-Afterwards copy all the `--dir` folders under one, and run `swarm compare` there.
-
-## The demo
-
-`lanternhold demo` starts three nodes, three witness machines and 36 such members on 328 torrents of 2 MiB, in a temporary folder.
-Six are a ring, and one is a faker that serves nothing and so stays suspect. The interval is 5 s, and every rule is the default. When the
-cluster asks for a new passkey, the demo gives one, as staff would. It ends once the ring is convicted, after about three minutes, prints
-the verdicts beside the truth, and on a terminal keeps the console open.
+These runs used the first scorer and the first kind of closed audit, so their verdict figures no longer describe the product.
+They are kept for what they showed about storms, retries and saturated links.
 
 ## Real bytes against the simulator
 
@@ -128,7 +68,7 @@ The target allows 1% of announces to be later than 50 ms. The peers' retries wer
 | 12:05 | Recovered, with the storm still on. | 21,000 | 0.28% | 0 |
 
 **The power loss cost 30 s of most announces, and 90 s in all, against a target of 2 s.** A few seconds after it the nodes began to shed the storm's
-announces, most likely because they took the election's late replies for overload. They now [wait it out](announce.md#overload), which was tested on one machine;
+announces, most likely because they took the election's late replies for overload. They now [wait it out](../docs/announce.md#limits), which was tested on one machine;
 this run was not repeated. Each refused peer tried all nine nodes, which made up to 57,000 attempts a second and filled the tunnels.
 The same recipe on 54 machines, where fewer senders make the tunnels cheaper, lost its leader with no node refusing anything.
 
@@ -143,7 +83,7 @@ or the old torrents, among 42,000 members with ten witness machines and a 5 s in
 | Honest bytes credited | 83.3% | 89.6% | 89.6% | 98.9% | 98.9% |
 
 Nothing was forfeited. So where nobody has a record and every release is raided, about a tenth of honest credit comes one to two days late at the default interval,
-and 99% is just missed. [Evaluation](evaluation.md) has communities whose members have records.
+and 99% is just missed. [Evaluation](../docs/evaluation.md) has communities whose members have records.
 
 ## A saturated network
 
@@ -160,5 +100,5 @@ The eager rows with shared links are three runs each, and the others one.
 | | unbounded | stock | 2,200 | 5 s | 9.7 s |
 | | | eager | 300 to 1,000 | **not within 40 s**, at half the rate | 27 to 37 s |
 
-Every total was exact. On a shared link that loses packets, announces [wait](replication.md#limits) so that Raft's messages get through. Behind a queue
+Every total was exact. On a shared link that loses packets, announces [wait](../docs/replication.md#limits) so that Raft's messages get through. Behind a queue
 that is seconds deep no leader can be kept, and eager peers keep it that deep. Give the nodes a private network if their public one can fill.

@@ -1,0 +1,17 @@
+// Package backup copies a serving cluster to one file, checks such a file, and
+// founds a new cluster from it.
+//
+// Shards cannot be stopped at one instant, so a backup is made consistent by
+// its order. First every torrent shard is told to keep the batches that it
+// delivers. Then come the member shards, the torrent shards, and the directory.
+// So whatever a member shard's copy lacks is still in an outbox's copy, and
+// whatever it has is refused by its cursor when the outbox offers it again.
+// Archives are copied afterwards, each up to its snapshot's entry, with nothing held.
+//
+// # The file
+//
+// It is a zip file. manifest.json gives the format version, the cluster id, the time, the shard counts
+// and each shard's last entry. Each group has GROUP.snapshot.zst and GROUP.history.zst, which are zstd
+// frames with checksums. Version 3 adds the feature level, and is written from level 2 on, so earlier
+// releases refuse it. Versions 1 and 2 are still read.
+package backup

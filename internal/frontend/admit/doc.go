@@ -1,0 +1,30 @@
+// Package admit decides which requests to shed when the cluster falls behind.
+//
+// It uses the dynamic thresholds of Choudhury and Hahne (1998), which switches
+// use to share packet buffers: one shard, torrent or member may have in flight
+// only a multiple of the room that is still free. A lone heavy user is never
+// held to a fixed quota, yet it always leaves room, so a quiet torrent is
+// admitted however hot its neighbour is. Nothing is shed while replies keep up.
+//
+// Under plain overload waiting would only make every reply late, so the room shrinks
+// for as long as acknowledgements are slow. A leader's loss needs the opposite: a storm
+// must wait whole, and its late acknowledgements, and those that queue behind them, are
+// no sign of overload. So when a shard falls silent on a node that was keeping up, the
+// gate turns patient for that time and a while after. It then admits to a second room,
+// which is larger, does not shrink, and is nearly all open to one torrent.
+//
+// # Sizes
+//
+// A node queues up to 12,288 announces for the cluster. One shard may hold at most twice the places
+// that are still free, one torrent as many, and one member half as many, so a flood or a stuck shard
+// is shed while others get in. The last eighth is kept for stopped and completed, which most clients
+// never resend. While acknowledgements take on average over 80 ms more than two round trips to the
+// farthest node, the queue for other announces shrinks, down to a sixth.
+//
+// If a shard stops answering for 0.2 s, a node that is not overloaded assumes an election and queues
+// up to 32,768 more, nine tenths of them for one torrent at most. That lasts three times as long as
+// the silence, and at most 3 s after it.
+//
+// Scrapes have a queue of their own (2,048), and so do requests with an unknown passkey or torrent
+// (4,096).
+package admit
