@@ -227,11 +227,16 @@ func (r *record) fillTimelines() {
 	}
 }
 
-// sources returns the first members who came complete before anyone had reported a download.
+// sources returns the first members who came complete before anyone had reported a download, or
+// so soon after that their announce may have been delayed.
 func (r *record) sources() (sources []uint32) {
+	untilMs := math.Inf(1)
 	for i, p := range r.Progress {
 		// The founders' first entries say who had downloaded by then, and not who came after that.
-		if p.Downloaded > 0 && i >= r.Founders || len(sources) == sourcesMax {
+		if p.Downloaded > 0 && i >= r.Founders {
+			untilMs = min(untilMs, float64(p.AfterMs)+r.lateMs())
+		}
+		if float64(p.AfterMs) > untilMs || len(sources) == sourcesMax {
 			break
 		}
 		if p.Left == 0 && p.Downloaded == 0 && !slices.Contains(sources, p.Member) {

@@ -211,7 +211,7 @@ func (c *Claim) bounded(f int) float64 {
 func (c *Claim) carried(f int) float64 {
 	// Fitted: the log deviation of a probe's shortfall, and how often the line was busy or has changed.
 	const shortfall, misread = 0.5, 0.01
-	if c.ProbeHost == 0 || c.Fast || c.Source {
+	if c.ProbeHost == 0 || c.Fast || c.First {
 		return 1
 	}
 	return max(misread, normalShape(max(0, c.Rate.Float()-logFactors[f]-c.Reading.Float())/shortfall))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -66,6 +67,27 @@ func TestAFounderThatHadDownloadedIsNoSource(t *testing.T) {
 	var s State
 	if s.Enter(r, intervalMs, everyone); !s.Members[0].First || s.Members[1].Source || !s.Members[2].Source || s.Members[2].First {
 		t.Errorf("the first members are %+v", s.Members[:3])
+	}
+}
+
+func TestAFirstSeedersAnnounceMayBeLate(t *testing.T) {
+	r := ringRecord(40, 2, func(int) float64 { return 1 })
+	r.Members = append(r.Members, 41, 42)
+	r.Progress = slices.Insert(r.Progress, 120, evidence.Progress{Member: 40, AfterMs: 10 * minuteMs}, evidence.Progress{Member: 41, AfterMs: 12 * minuteMs})
+	var s State
+	if s.Enter(r, intervalMs, everyone); !s.Members[40].Source || s.Members[41].Source {
+		t.Errorf("five and seven minutes after the first download came %+v", s.Members[40:])
+	}
+}
+
+func TestOnlyTheEarliestSourceMayOutrunItsProbe(t *testing.T) {
+	claims, gap := madeUp(2000, 11)
+	for _, c := range claims[1:3] {
+		c.Source, c.Downloaded, c.ProbeHost, c.Rate = true, false, 1, 3*exact.One
+	}
+	claims[1].First = true
+	if got := paid(claims, gap); got[1] != claims[1].Copies || got[2] > claims[2].Copies/8 {
+		t.Errorf("of %.2f and %.2f they got %.2f", claims[1].Copies, claims[2].Copies, got[1:3])
 	}
 }
 
