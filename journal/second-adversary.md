@@ -127,9 +127,12 @@ All eight shared one community for three days, on four seeds from 9200 and from 
 
 **Pardons.** A second pardon within the life of a swarm's periods paid twice: of 30 GiB that pardons had paid, late downloads released 13 again, because a merged period kept only a flag.
 
+**The switch.** Ten puppets whose `left` fell with no download under version 1 backed 10 GiB of a claim that came up to eight windows after the switch, where version 2 alone backs nothing.
+That is exactly what version 1 would have paid, and it happens once. No mix of versions backed more than version 1 did.
+
 **Promise 2.** The fault simulator's check now covers every claim's whole span, and a witness that was given up, until the earliest time at which its session can have been closed.
 It passed 300 seeds, with 2,664 windows that lacked a report and 310 claims that lacked an earlier one. Two planted bugs, one for each case, are caught.
 
 **Left, from reading.** Trials are judged by number and not by time, so an enemy can see a later number's result before it lets an earlier one run. Each product over fixed numbers keeps a mean of one,
 but Ville's inequality does not strictly cover the best end within one batch of 24. Announces for an unregistered torrent, and scrapes, are not counted as endpoints.
-Late backing for bytes that expired or that version 1 forfeited can pay other held bytes, at those bytes' multiplier. The switch of level was only read.
+Late backing for bytes that expired or that version 1 forfeited can pay other held bytes, at those bytes' multiplier.
