@@ -79,6 +79,7 @@ step() {
 	kill) end KILL && sleep 1.5 && start ;;
 	term) end TERM && start ;;
 	pause) signal STOP && sleep 2.5 && signal CONT ;;
+	stutter) for _ in {1..8}; do signal STOP && sleep 0.3 && signal CONT && sleep 1.7; done ;;
 	keep-disk) end KILL && keep_disk && start ;;
 	old-disk) end KILL && old_disk && start ;;
 	old-disk-reboot) end KILL && old_disk && forget_proof && start ;;
@@ -105,7 +106,7 @@ for name in "$@"; do
 		step "$name"
 		to=$(now)
 		down=$NODE
-		[[ $name != clock-* ]] || down=
+		[[ $name != clock-* && $name != stutter ]] || down=
 		echo "{\"kind\":\"$name\",\"from\":$from,\"to\":$to,\"down\":[$down]}" >>"$LOGS/faults.jsonl"
 		await_replicated
 		echo "$name: fully replicated $((($(now) - to) / 1000)) ms after its end"

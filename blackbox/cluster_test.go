@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/x509"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -27,6 +28,7 @@ type cluster struct {
 		DataDir     string `json:"data_dir"`
 		PID         int
 		Command     []string
+		authorities *x509.CertPool
 	}
 }
 
@@ -88,7 +90,7 @@ func (c *cluster) await(what string, done func() bool) {
 
 func (c *cluster) addresses() (nodes []client.Node) {
 	for _, node := range c.Nodes {
-		nodes = append(nodes, client.Node{
+		nodes = append(nodes, client.Node{Authorities: node.authorities,
 			Announce: strings.TrimPrefix(node.AnnounceURL, "http://"), API: strings.TrimPrefix(node.APIURL, "http://")})
 	}
 	return nodes

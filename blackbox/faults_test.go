@@ -36,6 +36,18 @@ func (n *nemesis) pause(node int) {
 	})
 }
 
+// stutter makes a node sick but not dead, by short pauses.
+func (n *nemesis) stutter(node int) {
+	n.during(record.Fault{Kind: "stutter"}, func() {
+		for range 3 {
+			n.signal(node, syscall.SIGSTOP)
+			time.Sleep(300 * time.Millisecond)
+			n.signal(node, syscall.SIGCONT)
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
 func (n *nemesis) restart(kind string, whileDown func(), nodes ...int) {
 	n.during(record.Fault{Kind: kind, Down: nodes}, func() {
 		for _, node := range nodes {
@@ -112,6 +124,7 @@ func (n *nemesis) breakEveryWay() {
 	var oldDisks [2]string
 	n.restart("kill", func() { oldDisks[0] = n.copyDisk(0); time.Sleep(time.Second) }, 0)
 	n.pause(2)
+	n.stutter(1)
 	n.restart("kill all", func() { oldDisks[1] = n.copyDisk(1) }, 0, 1, 2)
 	n.restart("empty disk", func() { n.swapDisk(2, n.t.TempDir()) }, 2)
 	n.forget("old disk of A", 0, 1, 2, oldDisks[0])
@@ -122,5 +135,6 @@ func (n *nemesis) breakEveryWay() {
 
 func TestPromisesHoldThroughFaults(t *testing.T) {
 	n := &nemesis{cluster: newCluster(t, build(t))}
+	n.serveHTTPS(1)
 	n.judge(small, n.breakEveryWay)
 }

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -21,16 +22,17 @@ import (
 )
 
 type runCommand struct {
-	Record   string        `arg:"" help:"File to write."`
-	Announce []string      `required:"" placeholder:"HOST:PORT" help:"Each node's announce port."`
-	API      []string      `required:"" placeholder:"HOST:PORT" help:"Each node's API port, in the same order."`
-	Token    string        `required:"" env:"LANTERNHOLD_TOKEN" help:"The operator's token."`
-	Binary   string        `default:"lanternhold" help:"The lanternhold that replays."`
-	Members  int           `default:"400000" help:"Members to import."`
-	Torrents int           `default:"150000" help:"Torrents to import."`
-	Peers    int           `default:"2000000" help:"Seeders to import."`
-	Rate     int           `default:"20000" help:"Announces a second."`
-	Settle   time.Duration `default:"10m" help:"Time allowed for the import, and for the cluster to settle after the load."`
+	Record    string        `arg:"" help:"File to write."`
+	Announce  []string      `required:"" placeholder:"HOST:PORT" help:"Each node's announce port."`
+	API       []string      `required:"" placeholder:"HOST:PORT" help:"Each node's API port, in the same order."`
+	Token     string        `required:"" env:"LANTERNHOLD_TOKEN" help:"The operator's token."`
+	Authority string        `type:"existingfile" placeholder:"PEM" help:"Announce over HTTPS, and trust this certificate."`
+	Binary    string        `default:"lanternhold" help:"The lanternhold that replays."`
+	Members   int           `default:"400000" help:"Members to import."`
+	Torrents  int           `default:"150000" help:"Torrents to import."`
+	Peers     int           `default:"2000000" help:"Seeders to import."`
+	Rate      int           `default:"20000" help:"Announces a second."`
+	Settle    time.Duration `default:"10m" help:"Time allowed for the import, and for the cluster to settle after the load."`
 }
 
 // populationMin leaves room for the probes and the polled members.
@@ -45,8 +47,15 @@ func (c *runCommand) Run() error {
 	}
 	config := workload.Config{Token: c.Token, Binary: c.Binary, Members: c.Members, Torrents: c.Torrents, Peers: c.Peers,
 		AnnouncesPerSec: c.Rate, Settle: c.Settle}
+	var authorities *x509.CertPool
+	if c.Authority != "" {
+		var err error
+		if authorities, err = readAuthorities(c.Authority); err != nil {
+			return err
+		}
+	}
 	for i := range c.API {
-		config.Nodes = append(config.Nodes, client.Node{Announce: c.Announce[i], API: c.API[i]})
+		config.Nodes = append(config.Nodes, client.Node{Announce: c.Announce[i], API: c.API[i], Authorities: authorities})
 	}
 	w, err := workload.Prepare(context.Background(), config)
 	if err != nil {
@@ -56,6 +65,18 @@ func (c *runCommand) Run() error {
 	context.AfterFunc(load, stop) // a second signal ends the process
 	slog.Info("offering the load; interrupt once when the faults are over")
 	return w.Run(load).Save(c.Record)
+}
+
+func readAuthorities(path string) (*x509.CertPool, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no certificate", path)
+	}
+	return authorities, nil
 }
 
 type checkCommand struct {

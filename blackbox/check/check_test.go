@@ -47,6 +47,20 @@ func sound() *record.Record {
 		Statements: []record.Statement{
 			{Span: span(20, 21), Member: 1, Credited: 60, Digests: []uint32{1}},
 			{Span: span(50, 51), Member: 1, Credited: 70, Digests: []uint32{1, 2}},
+			{Span: span(310, 311), Member: 1, Credited: 70, Digests: []uint32{1, 2, 3, 4}, Decisions: 2},
+		},
+		Decisions: []record.Decision{
+			{Span: span(60, 61), Member: 1, Blocks: true, InHistory: true},
+			{Span: span(70, 71), Member: 1, InHistory: true},
+		},
+		Accesses: []record.Access{
+			{Span: span(61, 61.1), Member: 1},
+			{Span: span(62, 62.1), Member: 1, Refused: true},
+			{Span: span(63, 63.1), Member: 1, Node: 1},
+			{Span: span(66, 66.1), Member: 1, Node: 2, Refused: true},
+			{Span: span(69.9, 70.1), Member: 1},
+			{Span: span(70.9, 71.1), Member: 1, Refused: true},
+			{Span: span(71.1, 72), Member: 1},
 		},
 		Trials: []record.Trial{{Member: 1, Torrent: 1, Joined: span(2, 3)}},
 		Snatches: []record.Snatch{
@@ -119,6 +133,15 @@ var doctorings = []struct {
 	{"credit has no entry", "entries add up", func(r *record.Record) { r.Statements[1].Credited-- }},
 	{"an entry is never paid", "entries add up", func(r *record.Record) { r.Statements[1].Credited++ }},
 	{"the feed omits a member", "feed ends level", func(r *record.Record) { r.Reads = r.Reads[:4] }},
+	{"a late attempt bans again", "is one entry", func(r *record.Record) { r.Statements[2].Decisions++ }},
+	{"a pardon has no entry", "is one entry", func(r *record.Record) { r.Statements[2].Decisions-- }},
+	{"a ban is slow", "ban holds", func(r *record.Record) { r.Accesses[3].Refused = false }},
+	{"a ban is undone for a moment", "ban holds", func(r *record.Record) { r.Accesses[2].Node = 0 }},
+	{"a pardon is undone for a moment", "pardon holds", func(r *record.Record) { r.Accesses[6].Refused = true }},
+	{"a given-up witness is not missed", "give insufficient", func(r *record.Record) {
+		r.Trials[0].Joined = span(-100, -99)
+		editVerdict(r, 2, func(v *record.Verdict) { v.Kind = "plausible" })
+	}},
 	{"a minority acknowledges", "minority", func(r *record.Record) { r.Attempts[1].Outcome = record.Served }},
 	{"a minority stays ready", "unready", func(r *record.Record) { r.Readiness[1].Outcome = record.Served }},
 	{"a node is never ready", "unready", func(r *record.Record) { r.Readiness[0].Outcome = record.TryAgain }},

@@ -74,11 +74,12 @@ func printCoverage(out io.Writer, r *record.Record) {
 	for _, trial := range r.Trials {
 		for _, verdict := range history[trial.Member] {
 			if verdict.Torrent == trial.Torrent {
-				kinds[fmt.Sprintf("cheat=%t,reported=%t,%s", trial.Cheat, trial.Reported != 0 && trial.Reported <= verdict.at, verdict.Kind)]++
+				kinds[fmt.Sprintf("%s,cheat=%t,reported=%t,%s", trial.Witness, trial.Cheat, trial.Reported != 0 && trial.Reported <= verdict.at, verdict.Kind)]++
 			}
 		}
 	}
 	fmt.Fprintln(out, "verdicts of witnessed swarms:", kinds)
+	fmt.Fprintln(out, "decisions about access:", len(r.Decisions))
 	for _, replay := range r.Replays {
 		fmt.Fprintf(out, "replayed %d windows and %d verdicts in %v\n", replay.Windows, replay.Verdicts, rounded(replay.Length()))
 	}

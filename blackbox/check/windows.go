@@ -18,12 +18,12 @@ func (x *run) notBeforeDue(result *Result) {
 }
 
 // unreported calls visit with each trial's verdict that was seen before the
-// witness's reports were complete, unless the witness may have been given up
-// for its silence before that window began.
+// witness's reports were complete. The claim spans the missing report, however old that is.
+// Only at feature level 1 is a witness excused that may have been given up before the window began.
 func (x *run) unreported(visit func(trial record.Trial, verdict sighting)) {
 	for _, trial := range x.Trials {
 		for _, verdict := range x.history[trial.Member] {
-			expected := verdict.WindowStart.Add(x.clockSlack) < trial.Joined.From.Add(x.Deadline())
+			expected := !trial.Level1 || verdict.WindowStart.Add(x.clockSlack) < trial.Joined.From.Add(x.Deadline())
 			if verdict.Torrent == trial.Torrent && expected && (trial.Reported == 0 || verdict.at < trial.Reported) {
 				visit(trial, verdict)
 			}

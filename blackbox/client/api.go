@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/json"
 	"hash/crc32"
 	"net/http"
@@ -11,10 +12,12 @@ import (
 	"github.com/lanternhold/lanternhold/blackbox/record"
 )
 
-// Call is one request to the API port: a POST if it has a body, and otherwise a GET.
+// Call is one request to the API port. Without a Method it is a POST if it has a body, and otherwise a GET.
 type Call struct {
-	Token, Path string
-	Body        []byte
+	Token, Method, Path string
+	Body                []byte
+	// Key, unless it is empty, is the idempotency key.
+	Key string
 	// Reply, unless it is nil, takes the JSON answer.
 	Reply any
 }
@@ -36,8 +39,11 @@ func (call Call) exchange(node int) exchange {
 			if call.Token != "" {
 				request.Header.Set("Authorization", "Bearer "+call.Token)
 			}
+			if call.Key != "" {
+				request.Header.Set("Idempotency-Key", call.Key)
+			}
 			if call.Body != nil {
-				request.Header.SetMethod(http.MethodPost)
+				request.Header.SetMethod(cmp.Or(call.Method, http.MethodPost))
 				request.Header.SetContentType("application/json")
 				request.SetBodyRaw(call.Body)
 			}
@@ -76,6 +82,7 @@ func (v *Verdict) UnmarshalJSON(raw []byte) error {
 
 // Entry reads a credit entry from JSON.
 type Entry struct {
+	Cause               string
 	Credited, Forfeited int64
 	Digest              uint32 `json:"-"`
 }

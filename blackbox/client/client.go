@@ -3,6 +3,8 @@
 package client
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -26,7 +28,11 @@ func connectionsMax(nodes int) int {
 }
 
 // Node is the HOST:PORT of one node's two ports.
-type Node struct{ Announce, API string }
+type Node struct {
+	Announce, API string
+	// Authorities, unless it is nil, says that the announce port speaks HTTPS, and whom to trust.
+	Authorities *x509.CertPool
+}
 
 // Client is safe for concurrent use.
 type Client struct {
@@ -41,7 +47,11 @@ type Client struct {
 func New(nodes []Node) *Client {
 	c, connections := new(Client), connectionsMax(len(nodes))
 	for _, node := range nodes {
-		c.announce = append(c.announce, newPort(node.Announce, connections))
+		announce := newPort(node.Announce, connections)
+		if node.Authorities != nil {
+			announce.IsTLS, announce.TLSConfig = true, &tls.Config{RootCAs: node.Authorities}
+		}
+		c.announce = append(c.announce, announce)
 		c.api = append(c.api, newPort(node.API, connections/len(nodes)))
 	}
 	return c
@@ -81,6 +91,9 @@ func (c *Client) try(port *fasthttp.HostClient, e exchange) record.Attempt {
 	defer fasthttp.ReleaseResponse(response)
 	e.prepare(request)
 	request.SetHost(port.Addr)
+	if port.IsTLS {
+		request.URI().SetScheme("https")
+	}
 
 	err := port.DoTimeout(request, response, patience)
 	attempt := record.Attempt{Span: record.Span{From: e.from, To: record.Now()}, Torrent: e.torrent, Node: uint8(e.node)}

@@ -53,6 +53,21 @@ func (c *Client) Announce(node int, a Announce, due record.Time) record.Attempt 
 		}})
 }
 
+// TryAccess sends an announce of a member who may be banned or disabled to a node once.
+// That refusal is then a proper answer too.
+func (c *Client) TryAccess(node int, a Announce) (refused bool, attempt record.Attempt) {
+	attempt = c.do(c.announce[node], exchange{node: node, torrent: a.Torrent, from: record.Now(),
+		prepare: func(request *fasthttp.Request) { request.SetRequestURIBytes(a.uri()) },
+		judge: func(status int, body []byte) record.Outcome {
+			refused = status == http.StatusOK && bytes.Contains(body, []byte("this account is disabled"))
+			if refused {
+				return record.Served
+			}
+			return trackerOutcome(status, body, bytes.Contains(body, []byte("8:intervali")))
+		}})
+	return refused, attempt
+}
+
 var scrapedSnatches = regexp.MustCompile(`10:downloadedi(\d+)e`)
 
 // Scrape asks a node once how often a torrent was snatched.

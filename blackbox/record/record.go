@@ -122,6 +122,8 @@ type Statement struct {
 	Span
 	Member              int32
 	Credited, Forfeited int64
+	// Decisions is how many of the entries are bans and pardons.
+	Decisions int
 	// Digests has one for each entry, of every byte as it was served.
 	Digests []uint32
 }
@@ -135,6 +137,28 @@ type Trial struct {
 	Reported Time
 	// Cheat is set if the member did not send what it claimed.
 	Cheat bool
+	// Witness names the witness's habit, such as a wrong clock.
+	Witness string
+	// Level1 is set if the trial began before the cluster had feature level 2.
+	Level1 bool
+}
+
+// Decision withdraws a member's access or gives it back. Its span runs from its first
+// sending until its first acknowledgement. Each member's decisions follow one another.
+type Decision struct {
+	Span
+	Member int32
+	Blocks bool
+	// InHistory is set for a ban or pardon, which is a credit entry. A site's disabling is none.
+	InHistory bool
+}
+
+// Access is an announce, by a member about whom there are decisions, that was acknowledged or refused for good.
+type Access struct {
+	Span
+	Member  int32
+	Node    uint8
+	Refused bool
 }
 
 // Snatch is a completed download, retried until acknowledged, or a scrape that saw Count of them.
@@ -172,6 +196,8 @@ type Record struct {
 	Pages      []Page
 	Statements []Statement
 	Trials     []Trial
+	Decisions  []Decision
+	Accesses   []Access
 	Snatches   []Snatch
 	Replays    []Replay
 	Surprises  []Surprise

@@ -12,11 +12,15 @@ import (
 	"github.com/lanternhold/lanternhold/blackbox/record"
 )
 
-// Of every mixPeriod announces, probeShare go to the probes and traderShare come from traders. The rest are idle seeders'.
+// Of every mixPeriod announces, probeShare go to the probes, traderShare come from traders and
+// longLivedShare from long-lived ones. The rest are idle seeders'.
 const (
-	mixPeriod   = 10
-	probeShare  = 1
-	traderShare = 2
+	mixPeriod      = 10
+	probeShare     = 1
+	traderShare    = 2
+	longLivedShare = 1
+	// longLivedRate is how many announces a second each long-lived trader makes.
+	longLivedRate = 20
 	// peersPerTrader sets how many traders there are beside the seeders.
 	peersPerTrader = 20
 	// One in so many announces is a replay of an old one, goes to two nodes at once, or ends its connection.
@@ -30,7 +34,12 @@ const (
 func (w *Workload) openLoop(load context.Context) {
 	traders := make(chan *trader, w.Peers/peersPerTrader)
 	for i := range cap(traders) {
-		traders <- &trader{style: style(i) % styles, last: w.seeder(w.Peers + i)}
+		traders <- &trader{style: style(i) % manyRuns, last: w.seeder(w.Peers + i)}
+	}
+
+	longLived := make(chan *trader, max(2, w.AnnouncesPerSec*longLivedShare/mixPeriod/longLivedRate))
+	for i := range cap(longLived) {
+		longLived <- &trader{style: manyRuns + style(i%2), last: w.seeder(w.Peers + cap(traders) + i)}
 	}
 
 	var sending sync.WaitGroup
@@ -42,36 +51,42 @@ func (w *Workload) openLoop(load context.Context) {
 				break
 			}
 			slot := i
-			sending.Go(func() { w.fill(slot, due, traders) })
+			sending.Go(func() { w.fill(slot, due, traders, longLived) })
 		}
 	}
 	w.record.Load = record.Span{From: start, To: record.Now()}
 	sending.Wait()
 
-	close(traders)
 	var finishing errgroup.Group
 	finishing.SetLimit(workers)
-	for t := range traders {
-		finishing.Go(func() error { w.finish(t); return nil })
+	for _, idle := range []chan *trader{traders, longLived} {
+		close(idle)
+		for t := range idle {
+			finishing.Go(func() error { w.finish(t); return nil })
+		}
 	}
 	_ = finishing.Wait() // nothing returns an error
 }
 
 // fill sends the announce of one slot of the schedule.
-func (w *Workload) fill(slot int, due record.Time, traders chan *trader) {
+func (w *Workload) fill(slot int, due record.Time, traders, longLived chan *trader) {
 	round := slot / mixPeriod
+	var idle chan *trader
 	switch place := slot % mixPeriod; {
 	case place < probeShare:
 		w.client.Announce((round/probes+round%probes)%len(w.Nodes), w.seeder(round%probes), due)
 		return
 	case place < probeShare+traderShare:
-		select {
-		case t := <-traders:
-			w.trade(t, due)
-			traders <- t
-			return
-		default: // all traders wait for answers, so a seeder takes the slot
-		}
+		idle = traders
+	case place < probeShare+traderShare+longLivedShare && w.level2.Load():
+		idle = longLived
+	}
+	select {
+	case t := <-idle:
+		w.trade(t, due)
+		idle <- t
+		return
+	default: // the slot is a seeder's, or all traders wait for answers
 	}
 	a := w.seeder(rand.IntN(w.Peers))
 	a.Hangup = rand.IntN(hangupOdds) == 0

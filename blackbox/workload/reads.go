@@ -68,6 +68,9 @@ func (w *Workload) readStatement(member int32) {
 		for _, entry := range page.Entries {
 			statement.Credited += entry.Credited
 			statement.Forfeited += entry.Forfeited
+			if entry.Cause == "pardon" || entry.Cause == "ban" || entry.Cause == "ban_on_judgment" {
+				statement.Decisions++
+			}
 			statement.Digests = append(statement.Digests, entry.Digest)
 		}
 		after = page.Next

@@ -15,12 +15,16 @@ const (
 	shuffled               // sends seq, and each run after its first in any order
 	freshKeys              // sends no seq, and draws a key for each run
 	endless                // sends no seq, and never restarts
-	styles
+	// The long-lived styles send no seq, and keep one peer id through any number of runs.
+	manyRuns // draws a key for each run, and ends half of them by a crash
+	twoKeys  // does too, and sends each announce again under a second key
 )
 
 const (
-	// runsMax keeps a peer id under the 64 restarts that are told by key.
+	// runsMax is how many runs the other styles make under one peer id.
 	runsMax = 32
+	// longRun is the mean number of announces in a long-lived style's run.
+	longRun = 20
 	// rememberedMax is how many old announces a trader may replay.
 	rememberedMax = 4
 	riseBytesMax  = 8 << 20
@@ -34,6 +38,8 @@ type trader struct {
 	// last is the newest announce that was made up, which need not have been sent.
 	last client.Announce
 	runs int
+	// ended is set between runs, and secondStarted once this run's second key has been used.
+	ended, secondStarted bool
 	// unacknowledged holds the announces that make up claim.
 	unacknowledged []client.Announce
 	claim          record.Claim
@@ -43,21 +49,26 @@ type trader struct {
 // next makes up the announce that follows last, and adds its rise to the claim.
 func (t *trader) next(newPeer func() int64) client.Announce {
 	a := &t.last
-	if t.runs == 0 || a.Event == "stopped" {
-		if t.runs%runsMax == 0 {
+	if t.runs == 0 || t.ended {
+		if t.runs == 0 || t.runs%runsMax == 0 && t.style < manyRuns {
 			a.Peer, a.Seq = newPeer(), 0
 		}
-		t.runs++
+		t.runs, t.ended, t.secondStarted = t.runs+1, false, false
 		a.Event, a.Uploaded, a.Downloaded = "started", 0, 0
-		if t.style == freshKeys {
-			a.Key++
+		if t.style == freshKeys || t.style >= manyRuns {
+			a.Key += 2
 		}
 	} else {
 		up, down := 1+rand.Int64N(riseBytesMax), 1+rand.Int64N(riseBytesMax)
 		a.Event, a.Uploaded, a.Downloaded = "", a.Uploaded+up, a.Downloaded+down
 		t.claim.Uploaded += up
 		t.claim.Downloaded += down
-		if t.style != endless && rand.IntN(3) > 0 {
+		if t.style >= manyRuns {
+			t.ended = rand.IntN(longRun) == 0
+		} else {
+			t.ended = t.style != endless && rand.IntN(3) > 0
+		}
+		if t.ended && (t.style < manyRuns || rand.IntN(2) == 0) {
 			a.Event = "stopped"
 		}
 	}
@@ -77,6 +88,15 @@ func (t *trader) begin(newPeer func() int64) {
 		run = append(run, t.next(newPeer))
 	}
 	rand.Shuffle(len(run), func(i, j int) { run[i], run[j] = run[j], run[i] })
+	// The second key may come into use late, and then starts with the counters of that time.
+	if t.style == twoKeys && (t.secondStarted || rand.IntN(2) == 0) {
+		second := t.last
+		second.Key++
+		if !t.secondStarted && second.Event == "" {
+			second.Event = "started"
+		}
+		run, t.secondStarted = append(run, second), true
+	}
 	t.unacknowledged = run
 }
 

@@ -24,8 +24,23 @@ const (
 	reportings
 )
 
+// The habits of witnesses.
 const (
-	// cheats claim in trial after trial and send nothing, so that there is someone to find guilty.
+	steady      = "steady"
+	rejoins     = "rejoins" // after a session of one report, and numbers from 1 again
+	clockAhead  = "clock ahead"
+	clockBehind = "clock behind"
+)
+
+var (
+	habits      = []string{steady, steady, rejoins, rejoins, clockAhead, clockBehind}
+	clockErrors = map[string]time.Duration{clockAhead: time.Hour, clockBehind: -time.Hour}
+)
+
+const (
+	// One in so many seeders claims only long after the witness's session.
+	longSpanOdds = 3
+	// cheats claim in trial after trial and send nothing.
 	cheats          = 3
 	witnessMachines = 4
 	trialPause      = 250 * time.Millisecond
@@ -51,8 +66,10 @@ func (w *Workload) addWitnessMachines() bool {
 type trial struct {
 	*Workload
 	record.Trial
-	machine int
-	seeder  client.Announce
+	machine         int
+	seeder, leecher client.Announce
+	// began is when the session that the trial is about began, by the witness's account.
+	began record.Time
 	// seederIP is this machine's address as the tracker sees it.
 	seederIP string
 }
@@ -67,9 +84,12 @@ func (w *Workload) holdTrials(load context.Context) {
 	var trials sync.WaitGroup
 	every(load, trialPause, func() {
 		t := &trial{Workload: w, machine: rand.IntN(witnessMachines), seederIP: ip}
+		t.Level1, t.Witness = !w.level2.Load(), steady
+		if !t.Level1 {
+			t.Witness = habits[rand.IntN(len(habits))]
+		}
 		trials.Go(func() {
-			if t.trade() {
-				t.report(reporting(rand.IntN(int(reportings))))
+			if t.open() && t.play(load, reporting(rand.IntN(int(reportings))), rand.IntN(longSpanOdds) == 0 && !t.Level1) {
 				w.trials.Add(t.Trial)
 			}
 		})
@@ -77,8 +97,8 @@ func (w *Workload) holdTrials(load context.Context) {
 	trials.Wait()
 }
 
-// trade imports the trial's members and torrent, uses them at once through any node, and makes the claims.
-func (t *trial) trade() bool {
+// open imports the trial's members and torrent, uses them at once through any node, and sends the witness in.
+func (t *trial) open() bool {
 	leecherID := t.lastMember.Add(2)
 	t.Member, t.Torrent = leecherID-1, t.lastTorrent.Add(1)
 	if !t.importLines(torrentLine(memberLine(memberLine(nil, t.Member), leecherID), t.Torrent)) {
@@ -87,55 +107,79 @@ func (t *trial) trade() bool {
 	if t.Cheat = rand.IntN(2) == 0; t.Cheat {
 		t.Member = int32(t.Members + 1 + rand.IntN(cheats))
 	}
-	leecher, leeching := t.start(leecherID, t.Torrent, seederPort+1, torrentBytes)
-	seeder, seeding := t.start(t.Member, t.Torrent, seederPort, 0)
-	t.Joined.From = record.Now()
+	var leeching, seeding bool
+	t.leecher, leeching = t.start(leecherID, t.Torrent, seederPort+1, torrentBytes)
+	t.seeder, seeding = t.start(t.Member, t.Torrent, seederPort, 0)
+	joined := t.join()
+	if t.Witness == rejoins {
+		t.postReport(1, t.began, record.Now().Add(time.Millisecond), true)
+		joined = joined && sleep(t.ctx, t.record.Interval/20) && t.join()
+		// A report from before the join would read as the first of a witness that numbers on.
+		t.began = t.Joined.To
+	}
+	return leeching && seeding && joined && sleep(t.ctx, t.record.Interval/2)
+}
+
+func (t *trial) join() bool {
+	t.began = record.Now()
 	joined := t.post("witness_join", fmt.Sprintf(`"peer_id":%q,"ip":"192.0.2.%d","port":6881`,
 		client.Hex(client.PeerID(t.lastPeer.Add(1))), 1+t.machine))
-	t.Joined.To = record.Now()
-	if !leeching || !seeding || !joined || !sleep(t.ctx, t.record.Interval/2) {
-		return false
-	}
+	t.Joined = record.Span{From: t.began, To: record.Now()}
+	return joined
+}
 
-	seeder.Event, seeder.Uploaded = "stopped", trialBytes
-	if leecher.Event = "stopped"; !t.Cheat {
-		leecher.Downloaded, leecher.Left = trialBytes/2, torrentBytes-trialBytes/2
+// claim ends the seeder and the leecher. The seeder's claim spans all of the witness's time so far.
+func (t *trial) claim() bool {
+	t.seeder.Event, t.seeder.Uploaded, t.leecher.Event = "stopped", trialBytes, "stopped"
+	if !t.Cheat {
+		t.leecher.Downloaded, t.leecher.Left = trialBytes/2, torrentBytes-trialBytes/2
 	}
-	t.seeder = seeder
-	_, seeding = t.announce(seeder)
-	_, leeching = t.announce(leecher)
+	_, seeding := t.announce(t.seeder)
+	_, leeching := t.announce(t.leecher)
 	return seeding && leeching
 }
 
-// report covers the stay with two reports, in the given way, and waits for the verdict.
-func (t *trial) report(way reporting) {
+// play makes the claims, covers the session with two reports in the given way, and waits for the verdict.
+// With longSpan the claims come only once the session is old, and a silent witness has been given up.
+func (t *trial) play(load context.Context, way reporting, longSpan bool) bool {
+	if !longSpan && !t.claim() {
+		return false
+	}
 	end := record.Now()
-	middle := (t.Joined.From + end) / 2
+	middle := (t.began + end) / 2
 	if way != missing {
-		t.postReport(2, middle, end)
+		t.postReport(2, middle, end, true)
 	}
 	complete := func() {
 		t.Reported = record.Now()
-		t.postReport(1, t.Joined.From, middle)
-		t.postReport(2, middle, end)
+		t.postReport(1, t.began, middle, false)
+		t.postReport(2, middle, end, true)
+	}
+	if way == prompt {
+		complete()
+	}
+	if longSpan {
+		sleep(load, t.record.Deadline()+t.record.Due())
+		if !t.claim() {
+			return false
+		}
 	}
 	var reporter sync.WaitGroup
 	switch way {
-	case prompt:
-		complete()
 	case late:
 		reporter.Go(func() {
 			sleep(t.ctx, t.record.Due()+t.record.Deadline()/4)
 			complete()
 		})
-	default:
+	case missing, holed:
 		defer complete()
 	}
 	t.awaitVerdict()
 	reporter.Wait()
+	return true
 }
 
-func (t *trial) postReport(seq int, from, to record.Time) {
+func (t *trial) postReport(seq int, from, to record.Time, final bool) {
 	received, wantedMs := trialBytes/4, to.Millis()-from.Millis()
 	unchokedMs := wantedMs
 	if t.Cheat {
@@ -143,7 +187,7 @@ func (t *trial) postReport(seq int, from, to record.Time) {
 	}
 	t.post("witness_report", fmt.Sprintf(`"seq":%d,"from":%d,"to":%d,"final":%t,`+
 		`"peers":[{"peer_id":%q,"ip":%q,"port":%d,"received":%d,"wanted_ms":%d,"unchoked_ms":%d}]`,
-		seq, from.Millis(), to.Millis(), seq == 2,
+		seq, from.Add(clockErrors[t.Witness]).Millis(), to.Add(clockErrors[t.Witness]).Millis(), final,
 		client.Hex(client.PeerID(t.seeder.Peer)), t.seederIP, seederPort, received, wantedMs, unchokedMs))
 }
 

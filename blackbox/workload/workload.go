@@ -15,8 +15,12 @@ import (
 	"github.com/lanternhold/lanternhold/blackbox/record"
 )
 
-// retryPause lies between the attempts of a client that insists.
-const retryPause = 50 * time.Millisecond
+const (
+	// retryPause lies between the attempts of a client that insists.
+	retryPause = 50 * time.Millisecond
+	// switchLag is the time that shards are given to follow the directory to a new feature level.
+	switchLag = 10 * time.Second
+)
 
 // Config sizes a run.
 type Config struct {
@@ -39,6 +43,9 @@ type Workload struct {
 	ctx       context.Context
 	giveUp    context.CancelFunc
 	witnesses []string
+	// level2 is set once the cluster follows the rules of feature level 2. The clients
+	// that level 1 is known to get wrong wait for it.
+	level2 atomic.Bool
 
 	// The last numbers that were given out.
 	lastMember, lastTorrent atomic.Int32
@@ -50,6 +57,8 @@ type Workload struct {
 	statements record.Log[record.Statement]
 	trials     record.Log[record.Trial]
 	snatches   record.Log[record.Snatch]
+	decisions  record.Log[record.Decision]
+	accesses   record.Log[record.Access]
 }
 
 // Prepare loads the population into a new cluster. Ending ctx abandons the whole run.
@@ -60,6 +69,7 @@ func Prepare(ctx context.Context, config Config) (*Workload, error) {
 	if !w.readPolicy() || !w.populate() || !w.addWitnessMachines() {
 		return nil, fmt.Errorf("the cluster did not take the population; unexpected answers: %v", w.client.Surprises.All())
 	}
+	w.level2.Store(w.hasLevel2())
 	return w, nil
 }
 
@@ -76,6 +86,11 @@ func (w *Workload) Run(load context.Context) *record.Record {
 	clients.Go(func() { every(load, statementPause, func() { w.readStatement(1 + rand.Int32N(statementMembers)) }) })
 	clients.Go(func() { w.countSnatches(load) })
 	clients.Go(func() { w.holdTrials(load) })
+	clients.Go(func() {
+		if w.awaitLevel2(load) {
+			w.moderate(load)
+		}
+	})
 	clients.Go(func() { every(load, feedPause, feed.catchUp) })
 	for node := range w.Nodes {
 		clients.Go(func() { every(load, readyPause, func() { w.client.AskReady(node) }) })
@@ -110,7 +125,24 @@ func (w *Workload) collect() *record.Record {
 	r.Attempts, r.Readiness, r.Surprises = w.client.Attempts.All(), w.client.Readiness.All(), w.client.Surprises.All()
 	r.Claims, r.Reads, r.Pages = w.claims.All(), w.reads.All(), w.pages.All()
 	r.Statements, r.Trials, r.Snatches = w.statements.All(), w.trials.All(), w.snatches.All()
+	r.Decisions, r.Accesses = w.decisions.All(), w.accesses.All()
 	return r
+}
+
+func (w *Workload) hasLevel2() bool {
+	var status struct {
+		FeatureLevel int `json:"feature_level"`
+	}
+	w.call(client.Call{Token: w.Token, Path: "/v1/cluster", Reply: &status})
+	return status.FeatureLevel >= 2
+}
+
+// awaitLevel2 reports whether the cluster had level 2 before the load ended.
+func (w *Workload) awaitLevel2(load context.Context) bool {
+	for !w.level2.Load() && sleep(load, settlePause) {
+		w.level2.Store(w.hasLevel2() && sleep(load, switchLag))
+	}
+	return w.level2.Load()
 }
 
 func (w *Workload) anyNode() int { return rand.IntN(len(w.Nodes)) }

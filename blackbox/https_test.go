@@ -1,0 +1,51 @@
+package main
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// serveHTTPS restarts a node with a certificate on its announce port.
+func (c *cluster) serveHTTPS(node int) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	c.must(err)
+	template := &x509.Certificate{NotAfter: time.Now().Add(24 * time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	c.must(err)
+	secret, err := x509.MarshalPKCS8PrivateKey(key)
+	c.must(err)
+	certificateFile := c.writePEM("CERTIFICATE", certificate)
+	c.Nodes[node].authorities, err = readAuthorities(certificateFile)
+	c.must(err)
+
+	command := c.Nodes[node].Command
+	configFile := command[slices.Index(command, "--config")+1]
+	text, err := os.ReadFile(configFile)
+	c.must(err)
+	var config map[string]any
+	c.must(toml.Unmarshal(text, &config))
+	announce := config["announce"].(map[string]any)
+	announce["tls_cert_file"], announce["tls_key_file"] = certificateFile, c.writePEM("PRIVATE KEY", secret)
+	text, err = toml.Marshal(config)
+	c.must(err)
+	c.must(os.WriteFile(configFile, text, 0o600))
+	c.kill(node)
+	c.start(node)
+	c.awaitReplicated()
+}
+
+func (c *cluster) writePEM(kind string, content []byte) string {
+	path := filepath.Join(c.t.TempDir(), "tls.pem")
+	c.must(os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: content}), 0o600))
+	return path
+}
