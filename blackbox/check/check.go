@@ -69,6 +69,7 @@ var checks = []check{
 	{"2 no verdict before its window is due", (*run).notBeforeDue},
 	{"2 a window waits for reports or its deadline", (*run).waitsForReports},
 	{"2 missing reports give insufficient evidence", (*run).insufficientWithoutReports},
+	{"2 complete reports give other verdicts", (*run).sufficientWithReports},
 	{"2 no honest member is guilty", (*run).honestNotGuilty},
 	{"3 replay is identical and complete", (*run).identicalReplay},
 	{"3 verdicts add up to the claims", (*run).verdictsAddUp},

@@ -62,7 +62,7 @@ func sound() *record.Record {
 			{Span: span(70.9, 71.1), Member: 1, Refused: true},
 			{Span: span(71.1, 72), Member: 1},
 		},
-		Trials: []record.Trial{{Member: 1, Torrent: 1, Joined: span(2, 3)}},
+		Trials: []record.Trial{{Member: 1, Torrent: 1, Joined: span(2, 3)}, {Member: 1, Torrent: 0, Joined: span(0, 1), Reported: at(3)}},
 		Snatches: []record.Snatch{
 			{Span: span(1, 4)},
 			{Span: span(2, 3), Scrape: true, Count: 1},
@@ -112,6 +112,9 @@ var doctorings = []struct {
 	{"guilty without reports", "give insufficient", func(r *record.Record) {
 		r.Trials[0].Cheat = true
 		editVerdict(r, 2, func(v *record.Verdict) { v.Kind = record.Guilty })
+	}},
+	{"no report is enough", "complete reports", func(r *record.Record) {
+		editVerdict(r, 1, func(v *record.Verdict) { v.Kind = record.Insufficient })
 	}},
 	{"an honest member is guilty", "no honest member", func(r *record.Record) {
 		editVerdict(r, 1, func(v *record.Verdict) { v.Kind = record.Guilty })
@@ -198,7 +201,7 @@ func TestCostOfAFault(t *testing.T) {
 
 func TestFinalizationLag(t *testing.T) {
 	r := sound()
-	r.Pages[0].Span = span(18, 19)
+	r.Trials, r.Pages[0].Span = r.Trials[:1], span(18, 19)
 	// The second page lacks only the verdict that waits for a report.
 	r.Pages = append(r.Pages, record.Page{Span: span(16.6, 17), Member: 1}, record.Page{Span: span(24, 25), Member: 1, After: 1})
 	if lag, pages := FinalizationLag(r, faults); lag != 3*time.Second || pages != 1 {

@@ -48,6 +48,21 @@ func (x *run) insufficientWithoutReports(result *Result) {
 	})
 }
 
+// sufficientWithReports is the control of insufficientWithoutReports, which would
+// show nothing if the trials at level 2 read insufficient evidence anyway.
+func (x *run) sufficientWithReports(result *Result) {
+	for _, trial := range x.Trials {
+		for _, verdict := range x.history[trial.Member] {
+			if verdict.Torrent == trial.Torrent && !trial.Level1 && verdict.Kind != record.Insufficient {
+				result.Cases++
+			}
+		}
+	}
+	if result.Cases == 0 {
+		result.expect(false, func() string { return "every witnessed swarm's verdict reads insufficient evidence" })
+	}
+}
+
 func (x *run) honestNotGuilty(result *Result) {
 	cheats := map[int32]bool{}
 	for _, trial := range x.Trials {

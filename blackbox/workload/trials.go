@@ -131,8 +131,9 @@ func (t *trial) join() bool {
 // claim ends the seeder and the leecher. The seeder's claim spans all of the witness's time so far.
 func (t *trial) claim() bool {
 	t.seeder.Event, t.seeder.Uploaded, t.leecher.Event = "stopped", trialBytes, "stopped"
+	// A witness that nobody assigned backs nothing, so the leecher backs all. Only a missing report can then mark the verdict.
 	if !t.Cheat {
-		t.leecher.Downloaded, t.leecher.Left = trialBytes/2, torrentBytes-trialBytes/2
+		t.leecher.Downloaded, t.leecher.Left = trialBytes, torrentBytes-trialBytes
 	}
 	_, seeding := t.announce(t.seeder)
 	_, leeching := t.announce(t.leecher)

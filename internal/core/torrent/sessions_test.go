@@ -96,6 +96,23 @@ func (w *witnessed) isListed() bool {
 	return slices.Contains(listed(&reply), addrOf(1000))
 }
 
+func TestALostReportIsMissedThoughTheWitnessClockIsBehind(t *testing.T) {
+	for _, lost := range []bool{true, false} {
+		w := newWitnessed(t)
+		w.must(w.join(1, 0))
+		w.wait(10)
+		atMs, clockMs := w.claim(), w.nowMs-3_600_000
+		if !lost {
+			w.report(1, clockMs-10_000, clockMs-5000, false)
+		}
+		w.report(2, clockMs-5000, clockMs, true)
+		w.wait(6 * shortIntervalMs / 1000)
+		if got := w.lacksReports(atMs); got != lost {
+			t.Errorf("a report is lost: %t; the claim lacks one: %t", lost, got)
+		}
+	}
+}
+
 func TestALostFirstReportIsMissedAfterAnEarlierSession(t *testing.T) {
 	for name, test := range map[string]struct {
 		lostMs int64

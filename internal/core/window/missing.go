@@ -11,9 +11,15 @@ import (
 
 // gaps yields, in order, the parts of a session that no report covers. An open
 // session's last gap has no end.
-func (s *stay) gaps() iter.Seq[model.Period] {
+//
+// A witness whose clock is behind puts its gaps too early. So an incomplete session
+// that seems to have ended over graceMs before it was last heard also lacks the time between.
+func (s *stay) gaps(graceMs int64) iter.Seq[model.Period] {
 	return func(yield func(model.Period) bool) {
 		fromMs, endMs := s.startMs, s.expectedToMs()
+		if s.final && !s.complete() && endMs < s.heardAtMs-graceMs {
+			endMs = s.heardAtMs
+		}
 		for _, span := range s.spans {
 			if gap := (model.Period{FromMs: fromMs, ToMs: min(span.FromMs, endMs)}); gap.FromMs < gap.ToMs && !yield(gap) {
 				return
@@ -43,7 +49,7 @@ func (b *Book) missing(window model.Period, policy *model.Policy) iter.Seq2[*sta
 	return func(yield func(*stay, model.Period) bool) {
 		sinceMs, claimsRead := window.FromMs, false
 		for _, s := range b.stays {
-			for gap := range s.gaps() {
+			for gap := range s.gaps(policy.GraceMs()) {
 				if gap.ToMs <= sinceMs && !claimsRead {
 					sinceMs, claimsRead = b.claimedSinceMs(window), true
 				}
