@@ -100,9 +100,11 @@ func (c *cluster) signal(node int, signal syscall.Signal) {
 	c.must(syscall.Kill(c.Nodes[node].PID, signal))
 }
 
-func (c *cluster) kill(node int) {
-	c.signal(node, syscall.SIGKILL)
-	c.await("a node to die", func() bool { return syscall.Kill(c.Nodes[node].PID, 0) != nil })
+func (c *cluster) kill(node int) { c.killProcess(c.Nodes[node].PID) }
+
+func (c *cluster) killProcess(pid int) {
+	c.must(syscall.Kill(pid, syscall.SIGKILL))
+	c.await("a process to die", func() bool { return syscall.Kill(pid, 0) != nil })
 }
 
 func (c *cluster) start(node int) {

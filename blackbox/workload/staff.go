@@ -58,7 +58,7 @@ func (s *subject) run(load context.Context) {
 	// The first ban is seen through however short the load is, so that the checks have cases.
 	for until := s.ctx; until.Err() == nil && s.claimTooMuch(); until = load {
 		for s.standing() != "suspect" {
-			if !sleep(until, s.record.Window/verdictPolls) || until == load && !s.blockAndFree(load, disable, enable) {
+			if !sleep(until, s.record.Window/verdictPolls) || until == load && !s.Bridged && !s.blockAndFree(load, disable, enable) {
 				return
 			}
 		}

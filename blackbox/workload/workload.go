@@ -30,6 +30,8 @@ type Config struct {
 	Binary                   string
 	Members, Torrents, Peers int
 	AnnouncesPerSec          int
+	// Bridged says that a bridge keeps the members as a site has them, so the workload disables none.
+	Bridged bool
 	// Settle is how long the cluster may take, after the load, to answer everything and finalize every window.
 	Settle time.Duration
 }

@@ -1,0 +1,125 @@
+//go:build debian
+
+package main
+
+import (
+	"database/sql"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	_ "github.com/go-sql-driver/mysql"
+
+	"github.com/lanternhold/lanternhold/blackbox/client"
+)
+
+// siteRows is how many members and torrents the site has. A bridge removes any
+// others from the tracker, so it exceeds what the workload comes to import.
+const siteRows = 3000
+
+// site is a UNIT3D database in MariaDB, with two bridges.
+type site struct {
+	*cluster
+	db *sql.DB
+	// The database is the first of the processes.
+	commands [3][]string
+	pids     [3]int
+}
+
+func newSite(c *cluster) *site {
+	dir, err := os.MkdirTemp("", "db") // a socket's path must be short
+	c.must(err)
+	c.t.Cleanup(func() { os.RemoveAll(dir) })
+	flags := []string{"--no-defaults", "--datadir=" + dir, "--tmpdir=" + c.t.TempDir(), "--user=root"}
+	execute(c.t, append([]string{"mariadb-install-db"}, flags...)...)
+	socket := filepath.Join(dir, "s")
+	dsn := "root@unix(" + socket + ")/test"
+
+	s := &site{cluster: c}
+	s.commands[0] = append(append([]string{"/usr/sbin/mariadbd"}, flags...), "--skip-networking", "--socket="+socket)
+	s.pids[0] = c.spawn(syscall.SIGKILL, s.commands[0]...)
+	s.db, err = sql.Open("mysql", dsn+"?multiStatements=true")
+	c.must(err)
+	c.t.Cleanup(func() { s.db.Close() })
+	c.await("the database", func() bool { return s.db.Ping() == nil })
+	s.populate()
+
+	apis := strings.Join([]string{c.Nodes[0].APIURL, c.Nodes[1].APIURL, c.Nodes[2].APIURL}, ",")
+	for i := 1; i < len(s.pids); i++ {
+		s.commands[i] = []string{c.binary, "bridge", "unit3d", "--api", apis, "--token", c.Token, "--database", dsn,
+			"--torrents", c.t.TempDir(), "--listen", "127.0.0.1:0", "--site-key", strings.Repeat("k", 32)}
+		s.pids[i] = c.spawn(syscall.SIGKILL, s.commands[i]...)
+	}
+	c.await("the move", func() bool {
+		var movedIn bool
+		return s.db.QueryRow("SELECT moved_in FROM lanternhold_state").Scan(&movedIn) == nil && movedIn
+	})
+	return s
+}
+
+func (s *site) populate() {
+	statements, err := os.ReadFile("../internal/endtoend/testdata/unit3d.sql")
+	s.must(err)
+	statements = append(statements, "BEGIN;"...)
+	for id := int32(1); id <= siteRows; id++ {
+		statements = fmt.Appendf(statements, "INSERT INTO users (id, username, passkey) VALUES (%[1]d, 'user%[1]d', '%[2]s');"+
+			"INSERT INTO torrents (id, name, file_name, info_hash, size) VALUES (%[1]d, 't%[1]d', 't%[1]d', x'%[3]s', 10 << 30);",
+			id, client.Passkey(id), client.Hex(client.InfoHash(id-1)))
+	}
+	_, err = s.db.Exec(string(statements) + "COMMIT")
+	s.must(err)
+}
+
+// crash kills the database or a bridge, and starts it again.
+func (s *site) crash(process int) {
+	s.killProcess(s.pids[process])
+	s.pids[process] = s.spawn(syscall.SIGKILL, s.commands[process]...)
+}
+
+// compare returns how many members the site has paid, and its first difference from the ledger.
+func (s *site) compare() (paid int, difference string) {
+	type totals struct{ Awarded, Charged int64 }
+	for id := 1; id <= siteRows; id++ {
+		var ledger, table totals
+		s.must(json.Unmarshal(s.api(0, http.MethodGet, fmt.Sprint("/v1/members/", id), ""), &ledger))
+		s.must(s.db.QueryRow("SELECT uploaded, downloaded FROM users WHERE id = ?", id).Scan(&table.Awarded, &table.Charged))
+		if table != ledger {
+			return paid, fmt.Sprintf("member %d has %+v on the site, and %+v in the ledger", id, table, ledger)
+		}
+		if table.Awarded > 0 {
+			paid++
+		}
+	}
+	return paid, ""
+}
+
+func TestABridgedSiteIsPaidOnceThroughFaults(t *testing.T) {
+	n := &nemesis{cluster: newCluster(t, build(t))}
+	s := newSite(n.cluster)
+	size := small
+	size.Bridged = true
+	n.record(size, func() {
+		for round := range 2 * len(s.pids) {
+			node := round % len(n.Nodes)
+			n.restart("kill", func() { s.crash(round % len(s.pids)) }, node)
+			time.Sleep(2 * time.Second)
+			s.crash(1 + round%2)
+		}
+		n.forget("empty disk of A", 2, 0, 1, t.TempDir())
+	})
+	paid, difference := s.compare()
+	for deadline := time.Now().Add(time.Minute); difference != "" && time.Now().Before(deadline); {
+		time.Sleep(time.Second)
+		paid, difference = s.compare()
+	}
+	t.Logf("the site paid %d members", paid)
+	if difference != "" || paid < small.Members/2 {
+		t.Errorf("the site does not end level with the ledger: %s", difference)
+	}
+}
