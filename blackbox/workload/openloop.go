@@ -25,9 +25,11 @@ const (
 	peersPerTrader = 20
 	// One in so many announces is a replay of an old one, goes to two nodes at once, or ends its connection.
 	replayOdds, twinOdds, hangupOdds = 20, 20, 10
-	// workers is how many requests wait at a time once the load is over.
-	workers = 256
+	// Once the load is over, a request waits at a time for every so many announces a second, and at least workersMin.
+	ratePerWorker, workersMin = 10, 256
 )
+
+func (w *Workload) workers() int { return max(workersMin, w.AnnouncesPerSec/ratePerWorker) }
 
 // openLoop sends each announce when it is due, however many are unanswered.
 // Afterwards it insists on every claim that is still open.
@@ -58,7 +60,7 @@ func (w *Workload) openLoop(load context.Context) {
 	sending.Wait()
 
 	var finishing errgroup.Group
-	finishing.SetLimit(workers)
+	finishing.SetLimit(w.workers())
 	for _, idle := range []chan *trader{traders, longLived} {
 		close(idle)
 		for t := range idle {

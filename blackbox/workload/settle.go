@@ -24,7 +24,7 @@ func (w *Workload) settle() {
 	sleep(w.ctx, claimedLag)
 	var last atomic.Int32
 	var readers sync.WaitGroup
-	for range workers {
+	for range w.workers() {
 		readers.Go(func() {
 			for member := last.Add(1); member <= w.lastMember.Load(); member = last.Add(1) {
 				w.settleMember(member)
