@@ -54,7 +54,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		fmt.Println(sentence)
 	}
 	fmt.Println(`The cluster starts as moving in, so unknown passkeys and torrents get "try again". Once the site has added
-its newer ones again, run: lanternhold policy set --moving-in=false`)
+its newer ones again, run: lanternhold policy site --moving-in=false`)
 	return nil
 }
 
