@@ -10,6 +10,7 @@ import (
 // Every node probes every other. A probe and its echo travel in the same frames as
 // requests and pass through both Hosts, so a round trip meets whatever an announce
 // would: a slow or lossy link, a queue, and a process that is paused or starved.
+// Like announces they wait for the beat, so they add no frames to a busy node's.
 
 const (
 	// probesPerTick bounds the cost in a large cluster, where peers take turns.
@@ -72,7 +73,7 @@ func (h *Host) sendProbes() {
 	h.health.probeAt = h.now.Elapsed + h.probeInterval()
 	for _, p := range h.peers {
 		if !p.lost {
-			h.post(p.id, &probe{Boot: h.boot, SentAt: h.now.Elapsed})
+			h.hold(p, &probe{Boot: h.boot, SentAt: h.now.Elapsed})
 		}
 	}
 }
@@ -80,7 +81,7 @@ func (h *Host) sendProbes() {
 func (h *Host) receiveProbe(from *peer, in *probe) {
 	if !in.Echo {
 		in.Echo = true
-		h.post(from.id, in)
+		h.hold(from, in)
 		return
 	}
 	trip := h.now.Elapsed - in.SentAt
