@@ -35,7 +35,7 @@ var ailments = []struct {
 	{"a choked link", ailment{bytesPerSec: 20_000}, []replica.Symptom{replica.Delay, replica.Stalls}, true},
 	{"10% loss", ailment{lossPercent: 10}, []replica.Symptom{replica.Loss}, true},
 	{"5% loss", ailment{lossPercent: 5}, []replica.Symptom{replica.Loss}, true},
-	{"2% loss", ailment{lossPercent: 2}, []replica.Symptom{replica.Loss}, false},
+	{"2% loss", ailment{lossPercent: 2}, []replica.Symptom{replica.Loss}, true},
 	{"pauses", ailment{pause: 300 * time.Millisecond, pauseEvery: 2 * time.Second}, []replica.Symptom{replica.Stalls}, true},
 	{"busy", ailment{busy: 80 * time.Millisecond}, []replica.Symptom{replica.Starvation}, false},
 	{"starved", starved, []replica.Symptom{replica.Stalls}, false},

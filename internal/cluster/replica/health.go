@@ -30,6 +30,8 @@ const (
 	// Below cpuTimeMin a second, a node counts as running that long.
 	cpuWaitPercentMin = 125
 	cpuTimeMin        = 200 * time.Millisecond
+	// severeLossShare is derived: a client whose reply is lost waits 200 ms for TCP's timer, and p99 allows 1%.
+	severeLossShare = 0.01
 	// outlierFactor is how many times the median link's share that must also be. It is chosen.
 	outlierFactor = 4
 	// A peer is distant if its fastest round trip exceeds distanceMin and distanceFactor times the
@@ -178,7 +180,7 @@ func (h *Host) qualityOf(p *peer) (link linkQuality, sentLossPerMille int64, mea
 		stallShare: float64(sum.stalls) / float64(max(sum.echoes, 1)), stallsLast: p.meter.keepsStalling(),
 		cpuWaitPercent: p.beacon.info.CPUWaitPercent,
 	}
-	link.severe = sum.severe*100 > sum.echoes || link.fastest > severeExcess
+	link.severe = sum.severe*100 > sum.echoes || link.fastest > severeExcess || link.loss >= severeLossShare
 	return link, sentLossPerMille, seconds >= lastingSeconds && h.awake-p.heardAt < findingMemory
 }
 
