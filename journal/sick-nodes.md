@@ -22,7 +22,7 @@ Both used the same probes. Cells are p99 in ms through the healthy nodes with th
 | 2% loss | 7 | 7 | 42 | 172 |
 | Pauses | 7 | 253 | 38 | 421 |
 | A choked link | 8 | 4,048, and refusals | 823 | 435 |
-| Changes of leader, all faults together | | | about 120 | about 190 |
+| Changes of leader, all faults and restarts together | | | about 120 | about 190 |
 
 A paused node sends no probe while it is paused, so by its own measure it is fast. A choked leader never sees a follower catch up, so it cannot hand over.
 Both can be mended, by taking the others' measurements and letting them vote the leader out, but that is the first design. Placement also has no cause to name,
@@ -35,7 +35,7 @@ and nothing for `/readyz`. Judging stays.
 | 32 busy loops went unnoticed, with a p99 of 110 ms and more | The kernel runs a thread that wakes for microseconds at once, so echoes were prompt while the shard's thread crawled. The simulator had modelled starvation as pauses. | A node reports how long its threads wait for a processor: about 220% of their running time, against 12 to 20%. | 29 ms |
 | 81 ms at 10% loss, with every leader gone | The sick node's announces came in a burst after each timeout, and held the hot shard. | Leaders pace a distrusted node's announces. | 29 ms |
 | Three sites were found sick, in the simulator | A step to a longer route looked like stalls for as long as the old minimum was remembered. | Stalls count from the last two seconds' minimum. | none |
-| Two verdicts in 10 minutes on three real sites, and over 20 among fifteen nodes on noisy hosts | An import makes a node's threads wait for each other, and one busy spell gave three stalled seconds. | A node that uses half its cores is not starved. Stalls must last 7 s. | 3 among fifteen, all while loading; three sites were not run again |
+| Two verdicts in 10 minutes on three real sites, and about 20 among fifteen nodes on noisy hosts | An import makes a node's threads wait for each other, and one busy spell gave three stalled seconds. | A node that uses half its cores is not starved. Stalls must last 7 s. | 3 among fifteen, all while loading; three sites were not run again |
 | With five of fifteen on probation, two nodes led 15 groups each and not 5 | Each verdict loads the rest. | Stalls and starvation add nobody once a sixth are on probation. | no worse than without judging |
 | Healthy nodes' `/readyz` failed together for 3 s | No node is ready while a shard changes its leader. | A node that reaches a majority stays in service for 5 s. | |
 | At 2% loss the sick node's p99 was 240 ms, and its `/readyz` passed for over 30 s | Its clients' losses are not in its own timings. | 1% of loss withdraws it. | simulated only |

@@ -95,9 +95,9 @@ func TestASickNodeCostsTheOthersNothing(t *testing.T) {
 	}
 }
 
-func (w *world) placeApart(roundTripsMs [3]time.Duration) {
+func (w *world) placeApart(roundTripsMs [3]int) {
 	for i, pair := range [3][2]roster.NodeID{{1, 2}, {1, 3}, {2, 3}} {
-		oneWay := roundTripsMs[i] * time.Millisecond / 2
+		oneWay := time.Duration(roundTripsMs[i]) * time.Millisecond / 2
 		w.network.distance[link{pair[0], pair[1]}], w.network.distance[link{pair[1], pair[0]}] = oneWay, oneWay
 	}
 }
@@ -105,8 +105,8 @@ func (w *world) placeApart(roundTripsMs [3]time.Duration) {
 func TestWhatAllShareIsNoSickness(t *testing.T) {
 	t.Parallel()
 	for name, arrange := range map[string]func(*task){
-		"three sites":      func(s *task) { s.placeApart([3]time.Duration{20, 50, 80}) },
-		"two sites near":   func(s *task) { s.placeApart([3]time.Duration{10, 90, 100}) },
+		"three sites":      func(s *task) { s.placeApart([3]int{20, 50, 80}) },
+		"two sites near":   func(s *task) { s.placeApart([3]int{10, 90, 100}) },
 		"all short of CPU": afflictAll(starved),
 		"all busy":         afflictAll(ailment{busy: 20 * time.Millisecond}),
 		"one busy with its own work": func(s *task) {

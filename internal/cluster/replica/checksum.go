@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // Replicas are compared while they run. Now and then a leader logs a checksum
@@ -21,8 +20,8 @@ const (
 	defaultCompareEvery = 10 * time.Minute
 	// recheckDivisor shortens the wait after a difference, so that a repair shows soon.
 	recheckDivisor = 10
-	// recheckMin lets all results of one comparison go round before the next replaces them.
-	recheckMin = 4 * beaconInterval
+	// shortestRecheck lets all results of one comparison go round before the next replaces them.
+	shortestRecheck = 4 * beaconInterval
 	// staleChecksumMs is the age at which a checksum command is skipped. A replica
 	// that is catching up would be slowed, and the others' results are gone or going.
 	staleChecksumMs = 30_000
@@ -61,9 +60,9 @@ func (r *replica) maybeProposeChecksum() {
 	h := r.host
 	period := h.config.CompareEvery
 	if len(r.group.comparison.differing) > 0 {
-		period = max(period/recheckDivisor, recheckMin)
+		period = max(period/recheckDivisor, shortestRecheck)
 	}
-	if !h.has(model.Level2) || h.awake-r.checks.loggedAt < period {
+	if !h.atLevel2() || h.awake-r.checks.loggedAt < period {
 		return
 	}
 	atMs, _ := h.trustedClock()

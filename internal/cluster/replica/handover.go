@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
@@ -75,7 +74,7 @@ func (r *replica) drawbacks(id ID) [6]int {
 func (h *Host) compareLinks(node roster.NodeID) int {
 	theirs, ours := h.beaconOf(node), h.beacons.last.Links
 	gained := theirs.Links
-	if h.has(model.Level2) {
+	if h.atLevel2() {
 		gained = min(gained, theirs.info.PromptLinks)
 	}
 	return max(ours-theirs.Links, 0) - max(gained-ours, 0)

@@ -27,23 +27,23 @@ const (
 	lossShareMin  = 0.008
 	// A node starves if its threads wait this share of the time that they run. Measured: a well
 	// node's wait 12 to 20% in a storm on 8 cores, and up to 105% at the tenfold peak on 4.
-	// Below cpuTimeMin a second, a node counts as running that long.
+	// Below cpuTimeFloor a second, a node counts as running that long.
 	cpuWaitPercentMin = 125
-	cpuTimeMin        = 200 * time.Millisecond
+	cpuTimeFloor      = 200 * time.Millisecond
 	// severeLossShare is derived: a client whose reply is lost waits 200 ms for TCP's timer, and p99 allows 1%.
 	severeLossShare = 0.01
 	// outlierFactor is how many times the median link's share that must also be. It is chosen.
 	outlierFactor = 4
-	// A peer is distant if its fastest round trip exceeds distanceMin and distanceFactor times the
+	// A peer is distant if its fastest round trip exceeds distanceFloor and distanceFactor times the
 	// median peer's. They are chosen so that no site of three stands out, at 10 to 100 ms from each other.
-	distanceMin    = 25 * time.Millisecond
+	distanceFloor  = 25 * time.Millisecond
 	distanceFactor = 8
 
-	// Probation lasts from probationMin to probationMax. It doubles with each relapse within
+	// Probation lasts from firstProbation to probationMax. It doubles with each relapse within
 	// relapseWithin, since a node may be well only for as long as it leads nothing.
-	probationMin  = time.Minute
-	probationMax  = 16 * time.Minute
-	relapseWithin = time.Minute
+	firstProbation = time.Minute
+	probationMax   = 16 * time.Minute
+	relapseWithin  = time.Minute
 	// Stalls and starvation put at most one in distrustedDivisor of the nodes on probation, or two. It is chosen.
 	distrustedDivisor = 6
 	// findingMemory is how long a silent node's findings count.
@@ -104,7 +104,7 @@ func (h *Host) SetCPUTime(ran, waited time.Duration, cores int) {
 	h.health.saturated = 2*ran > time.Duration(cores)*time.Second
 	waits := &h.health.cpuWaits
 	copy(waits[1:], waits[:])
-	waits[0] = int64(100 * waited / max(ran, cpuTimeMin))
+	waits[0] = int64(100 * waited / max(ran, cpuTimeFloor))
 }
 
 // probation is how long one node goes on distrusting another.
@@ -198,7 +198,7 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
 		f := findings[link.peer.id]
 		f.Severe, f.RoundTripMs = link.severe, link.slowest.Milliseconds()
 		switch {
-		case link.fastest > distanceMin+distanceFactor*usualTrip:
+		case link.fastest > distanceFloor+distanceFactor*usualTrip:
 			f.Symptom, f.RoundTripMs = Delay, link.fastest.Milliseconds()
 		case link.loss >= lossShareMin && link.loss > outlierFactor*usualLoss:
 			f.Symptom = Loss
@@ -235,7 +235,7 @@ func (h *Host) updateProbation(p *peer) {
 	case serving && f.Symptom != "":
 		p.probation.until = now + last.length
 	case !serving && h.sick(p.id):
-		length := probationMin
+		length := firstProbation
 		if last.length > 0 && now-last.until < relapseWithin {
 			length = min(2*last.length, probationMax)
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
@@ -80,7 +79,7 @@ func (h *Host) readClock(p *peer, unixMs int64, first bool) {
 	p.frameUnixMs = unixMs
 	baseMs := unixMs - h.now.Elapsed.Milliseconds()
 	credible := baseMs > p.clockBaseMs-clockToleranceMs/4 || h.awake-p.clockReadAt > leaderSilenceMax
-	if first || baseMs > p.clockBaseMs || credible && !h.has(model.Level2) {
+	if first || baseMs > p.clockBaseMs || credible && !h.atLevel2() {
 		p.clockBaseMs, p.clockReadAt = baseMs, h.awake
 	}
 }

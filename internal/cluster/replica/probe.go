@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // Every node probes every other. A probe and its echo travel in the same frames as
@@ -67,7 +66,7 @@ func (h *Host) probeInterval() time.Duration {
 }
 
 func (h *Host) sendProbes() {
-	if !h.has(model.Level2) || h.now.Elapsed < h.health.probeAt {
+	if !h.atLevel2() || h.now.Elapsed < h.health.probeAt {
 		return
 	}
 	h.health.probeAt = h.now.Elapsed + h.probeInterval()

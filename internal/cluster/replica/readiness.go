@@ -13,8 +13,8 @@ const (
 	catchUpMax = time.Minute
 	// lateAnnounce is the p99 at which a sick node should be sent no more announces.
 	lateAnnounce = 200 * time.Millisecond
-	// withdrawalMin keeps a load balancer from swinging with each measurement.
-	withdrawalMin = 10 * time.Second
+	// shortestWithdrawal keeps a load balancer from swinging with each measurement.
+	shortestWithdrawal = 10 * time.Second
 	// readyGrace outlasts a change of leader, during which no node is Ready and announces
 	// wait. A load balancer would otherwise drop them all at once.
 	readyGrace = 5 * time.Second
@@ -88,7 +88,7 @@ func (h *Host) tickReadiness() {
 	case !relieved:
 		r.withdrawnUntil = 0
 	case h.sick(self) && (r.tailIsLate() || h.majorityFinds(self, func(f finding) bool { return f.Severe })):
-		r.withdrawnUntil = h.awake + withdrawalMin
+		r.withdrawnUntil = h.awake + shortestWithdrawal
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/machine"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // reconcile takes one step from the group's membership toward the roster's plan,
@@ -110,7 +109,7 @@ func (r *replica) maybePromote() bool {
 	if learner == 0 || len(voters) > roster.Voters {
 		return false
 	}
-	if len(voters) < roster.Voters || !r.host.has(model.Level2) {
+	if len(voters) < roster.Voters || !r.host.atLevel2() {
 		return r.changeMembers(raftpb.ConfChangeAddNode, learner, learnersPromoted)
 	}
 	spare := r.spareVoter(append(slices.Clone(voters), learner))
@@ -165,7 +164,7 @@ func (r *replica) maybeAddLearner() bool {
 
 // maybePinStore tells the roster, on its leader, which data directory a node runs on.
 func (h *Host) maybePinStore() {
-	if h.awake < h.markAt || !h.has(model.Level2) || !h.Leads(machine.Roster) {
+	if h.awake < h.markAt || !h.atLevel2() || !h.Leads(machine.Roster) {
 		return
 	}
 	for _, node := range h.plan.Nodes {
