@@ -114,7 +114,7 @@ The first attack used random multiples and won only 28%. Two high and two low on
 All eight shared one community for three days, on four seeds from 9200 and from 9300. Only the stolen passkeys reached the bar, and all of them did. Of the other victims
 20 to 83% ended suspect, since each also has an enemy's 12 unannounced downloads. By reading, the length of a request leaves a shard only in its own host's task and in finished results.
 
-**Storms** (3,000 members, audits, seed 9400, one run each). These were found and not mended here.
+**Storms** (3,000 members, audits, seed 9400, one run each). Later sources are now bounded by their probed rate, which takes the second row to 30% and 99.6%. The lying host and the crowd are not mended.
 
 | attack | fake bytes paid | honest bytes paid | honest suspects |
 | --- | --- | --- | --- |
@@ -125,7 +125,7 @@ All eight shared one community for three days, on four seeds from 9200 and from 
 | 30% of the crowd triples its count | 40% | 80.9% | 0 |
 | 140 idle seeders join first | 7% | 98.9% | 0 |
 
-**Pardons.** A second pardon within the life of a swarm's periods paid twice: of 30 GiB that pardons had paid, late downloads released 13 again, because a merged period kept only a flag.
+**Pardons.** A second pardon within the life of a swarm's periods paid twice: of 30 GiB that pardons had paid, late downloads released 13 again, because a merged period kept only a flag. Every pardon is now noted, and none is released.
 
 **The switch.** Ten puppets whose `left` fell with no download under version 1 backed 10 GiB of a claim that came up to eight windows after the switch, where version 2 alone backs nothing.
 That is exactly what version 1 would have paid, and it happens once. No mix of versions backed more than version 1 did.
