@@ -20,6 +20,7 @@ type crowd struct {
 	torrents []int32
 	uploaded []int64
 	template model.Announce
+	restarts int
 	command  []byte
 }
 
@@ -37,7 +38,7 @@ func newCrowd(peers, torrents int) *crowd {
 func (c *crowd) next(peer int, event model.Event) []byte {
 	a, member := c.template, 1+peer%400_000
 	a.InfoHash, a.Member, a.Addr = hashOf(int(c.torrents[peer])), model.MemberID(member), addrOf(member)
-	a.PeerID, a.Key, a.Event = model.PeerID(hashOf(peer)), uint64(2*peer+1), event
+	a.PeerID, a.Key, a.Event = model.PeerID(hashOf(c.restarts<<32+peer)), uint64(2*peer+1), event
 	if peer%10 == 0 {
 		a.Uploaded, a.Downloaded, a.Left = c.uploaded[peer], c.uploaded[peer], 1<<40-c.uploaded[peer]
 		c.uploaded[peer] += 1<<20 + int64(peer)
@@ -254,4 +255,29 @@ func timeUpkeep(r *rig, longest map[string]time.Duration, ms int64) {
 	for _, chunk := range window.Chunks(in, findingsOf(in)) {
 		apply("accept", torrent.Accept.Encode(&torrent.Chunks{chunk}))
 	}
+}
+
+// BenchmarkAgedShard uses one of twelve shards whose clients have each restarted four times.
+func BenchmarkAgedShard(b *testing.B) {
+	const peers = 2_000_000 / 12
+	r, c := newRig(b, 1800_000), newCrowd(peers, 150_000/12)
+	for restart := range 5 {
+		c.restarts = restart
+		c.load(r)
+	}
+	r.deliver()
+	snapshot := r.shard.Snapshot(nil)
+	b.Run("write", func(b *testing.B) {
+		for b.Loop() {
+			snapshot = r.shard.Snapshot(snapshot[:0])
+		}
+		b.ReportMetric(float64(len(snapshot))/(1<<20), "MiB")
+	})
+	b.Run("restore", func(b *testing.B) {
+		for b.Loop() {
+			if err := r.shard.Restore(snapshot); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
 }
