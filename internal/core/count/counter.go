@@ -1,6 +1,10 @@
 package count
 
-import "github.com/lanternhold/lanternhold/internal/core/model"
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
 
 // counter follows one client's counters through its runs, without seq.
 //
@@ -20,8 +24,8 @@ type counter struct {
 	left, wanted int64 // as of the newest announce
 	changedAtMs  int64 // the last rise, stop or restart
 	armedAtMs    int64
-	key          uint32 // that the run began with
-	twinKey      uint32 // a second key that has sent a start in this run, or zero
+	key          uint32   // that the run began with
+	twinKeys     []uint32 // further keys that have joined this run, oldest first; never changed in place
 	flags        flags
 	// ended covers the runs that sent their stopped lately, and cutOff those that sent none.
 	ended, cutOff span
@@ -120,7 +124,15 @@ func (c *counter) noteStart(x *report) {
 // trusts reports whether x's key ties it to the current run or a later one.
 func (c *counter) trusts(x *report) bool { return c.flags&(keyed|manyKeys) == keyed && c.owns(x.key) }
 
-func (c *counter) owns(key uint32) bool { return key == c.key || key == c.twinKey }
+func (c *counter) owns(key uint32) bool { return key == c.key || slices.Contains(c.twinKeys, key) }
+
+// twinKeysMax is chosen, above the 14 addresses of the largest host that was captured.
+const twinKeysMax = 16
+
+func (c *counter) addTwinKey(key uint32) {
+	c.twinKeys = append(slices.Clone(c.twinKeys[max(0, len(c.twinKeys)-twinKeysMax+1):]), key)
+	c.flags |= shared
+}
 
 // asksAboutKey reports whether observe will need to know if x's key was seen before.
 func (c *counter) asksAboutKey(x *report) bool {
@@ -142,7 +154,7 @@ func (c *counter) observe(x *report) reading {
 	switch {
 	case !newKey:
 	case !x.below(c.marks) && (x.event == model.EventStarted || seen && (x.event == model.EventStopped || x.event == model.EventCompleted)):
-		c.twinKey, c.flags = x.key, c.flags|shared // a further address or URL joins with the running totals, or copies an event
+		c.addTwinKey(x.key) // a further address or URL joins with the running totals, or copies an event
 	case !seen || x.amounts == c.marks:
 		c.flags = c.flags&^keyed | manyKeys
 	}
@@ -210,9 +222,10 @@ func (c *counter) startIdle(x *report, seen, newKey bool) reading {
 	}
 	if newKey && !c.is(manyKeys) {
 		// The key so far is trusted on only if no earlier run has used it.
-		c.twinKey = 0
 		if c.is(keyed | first) {
-			c.twinKey = c.key
+			c.addTwinKey(c.key)
+		} else {
+			c.twinKeys = nil
 		}
 		c.key, c.flags = x.key, c.flags|keyed|shared
 	}

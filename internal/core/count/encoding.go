@@ -107,7 +107,6 @@ func (r *Record) codeRare(f *fields) {
 		codec.Uint(&f.Coder, &r.seq)
 	}
 	f.near(&r.corrupt, 0)
-	f.key(&c.twinKey, 0)
 	if f.has(c.ended.untilMs != 0) {
 		c.ended.code(&f.Coder)
 	}
@@ -117,12 +116,13 @@ func (r *Record) codeRare(f *fields) {
 	f.near(&h.legacyBytes, 0)
 	f.near(&h.forgotten, 0)
 	f.near(&h.forgottenHour, 0)
-	if f.has(r.gaps != nil || r.split != nil) {
+	if f.has(r.gaps != nil || r.split != nil || len(c.twinKeys) > 0) {
 		// The copies keep the Record and its coder off the heap in the common case.
-		coder, gaps, split := f.Coder, r.gaps, r.split
+		coder, gaps, split, keys := f.Coder, r.gaps, r.split, c.twinKeys
+		codec.SliceOf(&coder, &keys, codec.Uint[uint32])
 		codec.Optional(&coder, &gaps)
 		codec.Optional(&coder, &split)
-		f.Coder, r.gaps, r.split = coder, gaps, split
+		f.Coder, r.gaps, r.split, c.twinKeys = coder, gaps, split, keys
 	}
 }
 
@@ -159,7 +159,7 @@ func (k *client) Code(c *codec.Coder) {
 		codec.Int(c, n)
 	}
 	codec.Uint(c, &k.key)
-	codec.Uint(c, &k.twinKey)
+	codec.SliceOf(c, &k.twinKeys, codec.Uint[uint32])
 	codec.Uint(c, &k.flags)
 	codec.Uint(c, &k.port)
 	k.ended.code(c)

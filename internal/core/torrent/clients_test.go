@@ -55,7 +55,7 @@ var clients = []habits{
 	{name: "aria2"},
 	{name: "a key that rotates", rotatesKey: true},
 	{name: "one id, a key for each run", idKept: true, keyPerRun: true},
-	{name: "one id, two keys for each run", idKept: true, keyPerRun: true, addresses: 1, keyPerURL: true},
+	{name: "one id, three keys for each run", idKept: true, keyPerRun: true, addresses: 2, keyPerURL: true},
 	{name: "WebTorrent", prefix: "-WW0200-", noKey: true, reportsDisk: true},
 	{name: "another that reports its disk", reportsDisk: true},
 	{name: "resumes with stopped", resumesAsStopped: true},
@@ -221,7 +221,7 @@ func (c *client) move() model.Event {
 func (c *client) end() {
 	const pause, recheck, exit, kill = 0, 1, 2, 3
 	how := c.random.IntN(4)
-	stops := how != kill && (how != exit || !c.silentExit) && !(how == pause && c.dropsStopped && c.oneIn(3))
+	stops := how != kill && (how != exit || !c.silentExit) && (how != pause || !c.dropsStopped || !c.oneIn(3))
 	sameName := !c.idPerRun && !c.keyPerRun && (how < exit || c.idKept && c.keyKept)
 	if !stops && sameName && !c.numbers {
 		stops, c.ambiguous = c.plain, c.ambiguous || !c.plain

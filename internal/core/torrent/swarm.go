@@ -101,7 +101,10 @@ func (sw *swarm) leechers() iter.Seq[*peer] {
 	return func(yield func(*peer) bool) {
 		list := sw.lists[roleLeecher]
 		if 8*len(list) < len(sw.peers) {
-			for n := 0; n < len(list) && yield(&sw.peers[list[n]]); n++ {
+			for _, i := range list {
+				if !yield(&sw.peers[i]) {
+					break
+				}
 			}
 			return
 		}
