@@ -1,5 +1,5 @@
 // Blackbox checks a running Lanternhold cluster against its promises, from outside.
-// It shares no code with the product. docs/blackbox.md describes the method.
+// It shares no code with the product. docs/testing.md describes the method.
 package main
 
 import (

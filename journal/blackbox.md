@@ -37,7 +37,7 @@ Separate machines are three nodes of 4 cores and a client of 8, all AMD EPYC vir
 | aeaafb1 | one machine | 3 runs | The quick test, the upgrade and the spill passed, each with its restore. |
 | aeaafb1 | separate machines | 203 in 25 min | All held, on the first try, over 25.9 million acknowledged announces. |
 | abee788 | one machine | 4 runs | The quick test, the spill, and upgrades from d12384b and 90e4cfb passed, each with its restore. |
-| abee788 | separate machines | 227 in 25 min | All held, on the first try, with a new check of `/readyz`. [The manual](../docs/blackbox.md) has the figures. |
+| abee788 | separate machines | 227 in 25 min | All held, on the first try, with a new check of `/readyz`. [The manual](../docs/testing.md#the-black-box-check) has the figures. |
 
 The four runs on separate machines took 35 core-hours.
 
@@ -54,7 +54,7 @@ The four runs on separate machines took 35 core-hours.
 | With no fault, p99 rose from 25 ms to 150 to 330 ms for 5 s after each window was due. | Windows are finalized together, on nodes that were 70 to 85% busy. | Not settled here. [Performance](../docs/performance.md) measures it. |
 | Against controls one window long, a slow disk raised p99 in all three trials: from 44, 35 and 31 ms to 90, 45 and 83. | Not traced. Commits then wait for both other disks, and two nodes lead all shards. | At abee788 the rise was 1 to 4 ms. Those nodes were 70% busy and the earlier ones 80%, so the code may not be the cause. |
 | At aeaafb1 a power cut of all nodes cost 4.6 to 8.8 s, where the longest at c518de5 was 4.4 s. | Not traced. The run was longer, with twice the history, and on other machines. | It was 3.8 to 6.1 s at abee788. The target for a restart is 10 s. |
-| At abee788 one cheat was `guilty` with a report unsent. It would have covered the start of the claim's span, and ended 23 s before the window. | A window waits only for reports of itself and the interval before it. The claim spanned 47 s, since its trial had waited 37 s for a join. | As [windows](../docs/windows.md) states. The check left the case out for another reason, that the witness might have been given up. It showed in the printed counts of verdicts. |
+| At abee788 one cheat was `guilty` with a report unsent. It would have covered the start of the claim's span, and ended 23 s before the window. | A window waits only for reports of itself and the interval before it. The claim spanned 47 s, since its trial had waited 37 s for a join. | As [windows](../docs/method.md#windows) states. The check left the case out for another reason, that the witness might have been given up. It showed in the printed counts of verdicts. |
 | Twice a node refused about 3,000 announces at once when another was paused. | Not traced. Its own pause had ended a second before, so its room may still have been shrunken. | Open. The other 31 pauses had no refusal. |
 | With A's old disk, the last shard served again 9 s after B's return. With an empty one it took 5 s. | Not traced. Snapshots were arriving throughout. | Open. No target covers it. |
 

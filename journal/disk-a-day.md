@@ -97,6 +97,6 @@ A horizon of one day would give the first column, which still misses 1 GiB, and 
 | | version 1 | version 2 |
 | --- | --- | --- |
 | A member's steps (verdicts and credit entries) | One key each. Every 32nd holds the member's whole record, and each a CRC-32 of it. | One key for eight, bit-packed. Up to seven wait beside the account, in the snapshot. Every 128th holds the record, and each 8 bits of its CRC. |
-| A recorded window | Complete, with 16 bytes of its result's SHA-256. | Bit-packed, with 8 bytes. It [lacks the books](../docs/windows.md#what-is-kept) that the window before it left. |
+| A recorded window | Complete, with 16 bytes of its result's SHA-256. | Bit-packed, with 8 bytes. It [lacks the books](../docs/method.md#windows) that the window before it left. |
 | Seeding time | Sent with any other usage, and every 24 intervals. | Sent every 48 intervals, and when the peer stops. |
-| Findings for a member shard that is down | Wait in memory. | [Move to the archive](../docs/windows.md#the-outbox). |
+| Findings for a member shard that is down | Wait in memory. | [Move to the archive](../docs/method.md#windows). |

@@ -100,5 +100,5 @@ The eager rows with shared links are three runs each, and the others one.
 | | unbounded | stock | 2,200 | 5 s | 9.7 s |
 | | | eager | 300 to 1,000 | **not within 40 s**, at half the rate | 27 to 37 s |
 
-Every total was exact. On a shared link that loses packets, announces [wait](../docs/replication.md#limits) so that Raft's messages get through. Behind a queue
+Every total was exact. On a shared link that loses packets, announces [wait](../docs/architecture.md#replication) so that Raft's messages get through. Behind a queue
 that is seconds deep no leader can be kept, and eager peers keep it that deep. Give the nodes a private network if their public one can fill.

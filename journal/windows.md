@@ -43,3 +43,20 @@ shard offers its oldest batch. A new leader and a restored backup then take the 
 The guess had been that claims dominate. The books do, and they could be recomputed by replaying the day's earlier windows. That
 was rejected although it misses the aim of 1 GB a day with verdicts: one difference in a replay would then spoil every later
 window, and a disputed verdict could no longer be checked from its own record.
+
+## The cost of each step in a storm, at feature level 1
+
+`go test -run '^$' -bench Storm -count 3 ./internal/core/torrent` has 60,000 peers announce to one torrent every 30 s. On 4
+threads of a busy shared AMD EPYC host, each step holds the shard for:
+
+| step | ms |
+| --- | --- |
+| list the due window's members | 0.5 to 1.2 |
+| seal | 4 to 17 |
+| hand over the inputs | under 0.1 |
+| the slowest chunk of findings | 2 to 3 |
+| the longest piece of a snapshot | 2.3 to 2.4 |
+| the slowest of 8 million announces | 34 to 62 |
+
+The leader encodes and scores the sealed inputs outside the shard. A follower encodes them when the last findings arrive, and falls
+behind for about a quarter of a second, which no announce waits for. [Performance](../docs/performance.md) has the latency that clients see.

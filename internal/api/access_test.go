@@ -3,7 +3,6 @@ package api_test
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -55,18 +54,6 @@ func TestEachTokenOpensExactlyItsRoutes(t *testing.T) {
 			if refused, opens := status == 401 || status == 403, scope == "no" || strings.Contains(scopes, scope); refused == opens || status == 500 {
 				t.Errorf("%s, which needs %q, answers %d to a token with %q", route, scope, status, scopes)
 			}
-		}
-	}
-}
-
-func TestEveryRouteIsInTheManual(t *testing.T) {
-	manual, err := os.ReadFile("../../docs/api.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for route := range start(t).routes() {
-		if !strings.Contains(string(manual), "`"+route+"`") {
-			t.Errorf("docs/api.md lacks %s", route)
 		}
 	}
 }

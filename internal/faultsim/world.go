@@ -1,11 +1,3 @@
-// Package faultsim runs a whole cluster through faults, on one thread and from
-// one seed, and checks the promises of docs/promises.md.
-//
-// The replication host, the data directory with its log, snapshots and archive, the
-// transfers, the state machines, the scorer and the pipeline are the server's own.
-// Time, the network, the disks and the
-// clients are simulated. A run has three phases: faults under load, healing,
-// and a quiet phase in which the cluster must catch up and every total must be exact.
 package faultsim
 
 import (

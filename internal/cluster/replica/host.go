@@ -1,18 +1,3 @@
-// Package replica hosts one node's replicas of every Raft group.
-//
-// A Host is an event machine with no clock, goroutine or I/O of its own, so the
-// server and the fault simulator run the same code. Its driver repeats one turn:
-//
-//	host.Begin(now)
-//	host.Submit(...), host.Receive(...), callbacks from the Env
-//	wake := host.Flush()
-//
-// A request goes through the files in this order: route (gather, find the
-// leader, retry), serve (pack into an entry), ready and persist (Raft's output),
-// apply, finish. Reads leave that way at read. The rest keeps the groups alive: beacon,
-// election, doubt, snapshot, reconcile and handover. In checksum replicas are compared,
-// and in stop one that cannot go on is taken out of its group. In probe, health and
-// readiness, nodes find the one that is sick but not dead.
 package replica
 
 import (

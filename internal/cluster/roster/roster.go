@@ -1,9 +1,3 @@
-// Package roster is the replicated list of a cluster's nodes, and the plan of
-// which nodes should hold each group.
-//
-// The roster only states intent. Who really votes in a group is in that group's
-// own log, and its leader moves it toward the plan one safe step at a time. So a
-// stale copy of the roster can waste a move but cannot lose a write.
 package roster
 
 import (

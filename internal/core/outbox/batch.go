@@ -1,5 +1,3 @@
-// Package outbox carries claims and findings from torrent shards to member
-// shards exactly once.
 package outbox
 
 import (

@@ -1,12 +1,3 @@
-// Package window gathers one torrent's claims and witness evidence into
-// windows, says when each can be sealed, and keeps the finalized ones.
-//
-// A window is open, then due, then sealed, then final. It is due once its
-// counterparties have had time to announce, and can be sealed when every
-// expected witness report is in, or at its deadline. Sealing freezes a
-// evidence.Inputs; accepting the result moves those inputs to the History.
-// A torrent's windows go through this one at a time, oldest first, and those in
-// which nothing happened are skipped.
 package window
 
 import (

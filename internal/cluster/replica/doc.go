@@ -1,0 +1,148 @@
+// Package replica hosts one node's replicas of every Raft group.
+//
+// A Host is an event machine with no clock, goroutine or I/O of its own, so the
+// server and the fault simulator run the same code. Its driver repeats one turn:
+//
+//	host.Begin(now)
+//	host.Submit(...), host.Receive(...), callbacks from the Env
+//	wake := host.Flush()
+//
+// A request goes through the files in this order: route (gather, find the
+// leader, retry), serve (pack into an entry), ready and persist (Raft's output),
+// apply, finish. Reads leave that way at read. The rest keeps the groups alive: beacon,
+// election, doubt, snapshot, reconcile and handover. In checksum replicas are compared,
+// and in stop one that cannot go on is taken out of its group. In probe, health and
+// readiness, nodes find the one that is sick but not dead.
+//
+// # The way of a command
+//
+//  1. Any node gathers the commands for one group into a batch, and sends it to the leader.
+//  2. The leader packs the batches of all nodes into one entry, and stamps it with the time.
+//  3. The entries of all groups share one frame to each peer, and one sync on each node.
+//  4. Once two replicas have synced the entry, the leader applies it on that group's executor and
+//     answers.
+//
+// The leader need not be one of those two, so its own disk is not on the path while both followers are
+// well. No client waits for a follower of a shard, so that applies entries every 20 ms, or up to 0.3 s
+// late on a busy node.
+//
+// An idle node acts at once. Under load it forwards, proposes and replies on one beat for all groups,
+// at most 4 ms apart, or 7 ms with 15 nodes, since a frame costs more than the commands in it. Reads
+// and Raft's own messages do not wait for a beat.
+//
+// A batch is sent again when the leader changes or has been silent for 1.5 s, and fails after 4 s. So
+// a command can be applied twice, and every command is idempotent. It is never applied after its
+// caller has been told that it succeeded.
+//
+// Reads go to the leader too. It confirms with a majority that it still leads, once for all the reads
+// that wait, and then runs them behind the entries committed so far. No lease or clock is trusted. A
+// barrier does the same, and then waits until the asking node's own copy has caught up. Front ends use
+// it on the directory. A copy applies committed entries before its own disk has them, so a barrier
+// does not wait for that disk. A read of a member's totals or history runs alongside its barrier, and
+// is made again if the directory changed meanwhile.
+//
+// # Limits
+//
+// Each limit is followed by its value, and by what happens past it.
+//
+//   - One command or query: 16 MiB; refused for good.
+//   - Unanswered requests on a node, for announces, other commands, queries and barriers each: 32,768
+//     a group, and 64 MiB in all; try again.
+//   - A leader's commands that are not yet applied: 4 MiB for announces, 64 MiB for others; try again.
+//   - A leader's unanswered reads: 4,096 batches or 32 MiB; try again.
+//   - Bytes waiting for a link whose last half second is unacknowledged (Linux): 32 KiB; announces
+//     wait, and fail after 4 s; all else is sent.
+//   - Entries waiting for a node's disk: 128 MiB; its leaders say try again.
+//   - Committed entries waiting for a follower's machine: 96 MiB; it takes no more, and catches up
+//     later.
+//   - Snapshots that a node takes, and sends: 1 and 2 at a time; the rest wait.
+//   - Nodes: 64; refused.
+//
+// # Leaders
+//
+// A leader sends heartbeats every 100 ms, and steps down after one to two seconds without a majority.
+// Followers give it up after 1 s of silence, or 300 ms if its connection has broken. They count only
+// time in which they ran themselves, so a node that was starved or paused accuses nobody. They then
+// campaign in the roster's order of preference, 200 ms apart, with a trial vote first.
+//
+// Four times a second every node tells every other which replicas it has, which it leads and whom it
+// hears. A leader hands its group over when another voter has been better for 1.5 s, or for 0.4 s if
+// that reaches more nodes or the leader is sick. The first of these that differs decides:
+//
+//  1. It is not stopping, being replaced, damaged or different from the others.
+//  2. It is not sick.
+//  3. Its clock is within 2 s of the median, and in the last 10 s its disk has not had three syncs in
+//     a row over 150 ms, or one over 2 s.
+//  4. It has working links to more nodes.
+//  5. It is neither on probation nor catching up after a start.
+//  6. It comes earlier in the roster's order.
+//
+// # Sick nodes
+//
+// Every node probes every other 20 times a second. It finds a peer slow if the link to it is much
+// worse than its median link, so distance or overload that all share counts against nobody. A node
+// that a majority finds slow is sick, and the status names the symptom.
+//
+//   - delay: For 3 s no round trip is under 25 ms plus 8 times the median link's.
+//   - loss: TCP sends 0.8% of its segments again, and 4 times the median (Linux).
+//   - starvation: For 3 s its threads wait for a processor 1.25 times as long as they run, and 4 times
+//     the median, though it uses under half its cores (Linux).
+//   - stalls: For 7 s, 3% of round trips are 40 ms late, and 4 times the median.
+//
+// A sick leader that has not handed over after 2 s is voted out. The node is then on probation until
+// it has been well for a minute, which doubles with each quick relapse, up to 16 minutes. A restart
+// ends it. Meanwhile each leader takes at most 20,000 of its announces a second, since they come in
+// bursts. Once a sixth of the nodes, and at least two, are on probation, only delay and loss add more.
+// With two nodes left nobody new is found sick.
+//
+// /readyz fails on a sick node whose p99 is over 200 ms, and for up to a minute on one that is
+// catching up after a start. It does so only while another node's passes. None of this bears on a
+// promise.
+//
+// # A node that comes back
+//
+// Raft assumes that a voter remembers what it acknowledged. An empty or restored disk does not, and
+// would let a majority elect a leader that lacks acknowledged writes.
+//
+// So a restarted replica takes no Raft message until one of three things clears it.
+//
+//   - The proof: The process restarted and the machine did not; A file in memory, outside the data
+//     directory, holds the log's last position and the replicas that were current. If the disk ends
+//     there, they still are. If it is behind, all its replicas are given up.
+//   - Its peers: After a reboot, or a power cut of the whole cluster; It asks every node. It needs all
+//     the other voters' answers, or that of a leader which a majority has since confirmed. If the
+//     leader has an acknowledgement that the log lacks, the replica is given up. Otherwise it takes
+//     their highest term with its vote spent, and the end of the longest voter's log as its floor.
+//   - The operator: A machine rebooted while another replica is missing, and the node's status has
+//     needs_vouch; lanternhold cluster vouch, on that machine. If the disk was in fact restored, this
+//     can lose acknowledged writes.
+//
+// A replica that is given up starts again as an empty one. Its files stay until a snapshot replaces
+// them.
+//
+// A new cluster's replicas start in doubt too, so it first serves when all its founders are up. To put
+// copies of all data directories back, reboot the machines first. Otherwise every node knows its disk
+// to be old, and waits for the others for good. A backup is the better way.
+//
+// A replica below its floor follows a leader, but does not campaign, and refuses candidates whose logs
+// end below that floor.
+//
+// # Replicas that stop or differ
+//
+// A replica stops if its state machine panics, or on a committed command of a later feature level. It
+// keeps its files, takes no part in its group, and tries again when its node restarts. The node's
+// other replicas go on, and so does /readyz. A panic in a query or in scoring fails only that call.
+//
+// Every ten announce intervals, and at least every 10 minutes, each leader logs a checksum command.
+// Every replica hashes its snapshot as of that entry, between later commands. One whose hash is not
+// the majority's is marked differs in the status, and gives up the lead. It is not rebuilt unasked,
+// since its files are the evidence. The archive is not compared; its own checksums guard it.
+//
+// # Snapshots
+//
+// A replica takes a snapshot when it has logged about as many bytes as its last one held, at least 8
+// MiB, and after 15 minutes at the latest. Within 30 s of the last it takes twice as many bytes. A
+// shard goes on applying meanwhile: it is encoded a piece at a time, and a command first sets aside
+// the old form of what it changes. Writing and sending happen apart from the machine and from Raft's
+// traffic. A leader keeps up to 64 MiB of older entries for a follower that it can still reach.
+package replica

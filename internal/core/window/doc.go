@@ -1,0 +1,72 @@
+// Package window gathers one torrent's claims and witness evidence into
+// windows, says when each can be sealed, and keeps the finalized ones.
+//
+// A window is open, then due, then sealed, then final. It is due once its
+// counterparties have had time to announce, and can be sealed when every
+// expected witness report is in, or at its deadline. Sealing freezes a
+// evidence.Inputs; accepting the result moves those inputs to the History.
+// A torrent's windows go through this one at a time, oldest first, and those in
+// which nothing happened are skipped.
+//
+// # Timing
+//
+// A torrent's windows go through this in order, since each is given the books that the last one left.
+// So one that is due can stand behind an earlier one that waits for its deadline. The reported lag
+// counts from the end of that wait.
+//
+// All torrents' windows fall due at the same moment. A shard's leader weighs what is due, and spreads
+// the work evenly over 7.5 s from that moment, or half a window if that is shorter. A small backlog
+// takes less, and one that is already late is not paced.
+//
+// # Claims
+//
+// A claim is the rise of one peer's counters, or the change in its left, since its previous announce.
+// The claims of a peer that announces early are merged until they span 7/8 of an interval, so a
+// window's size follows the number of peers and not their impatience. The inputs also hold the claims
+// that arrived after the window, and the leechers not heard since.
+//
+// # Witness reports
+//
+// A session (a "stay" in the API) is one witness's time in one swarm. An assignment, a join or a
+// report opens it, whichever is logged first, and a final report ends it. A gap is a part of a session
+// that no report covers.
+//
+//   - Reports arrive out of order, before their join, or twice: They are put in place by their
+//     periods. A repeat changes nothing.
+//   - The earliest report of a session has a seq above 1: An earlier report is missing, unless this
+//     one continues the numbering of the witness's last session and begins at that session's end or at
+//     the join.
+//   - A gap overlaps the window, or the span of a claim in it, however old: The window waits until its
+//     deadline. The verdicts that the gap touches are insufficient_evidence, and never guilty.
+//   - A report arrives after its window was sealed: It goes to a later window. One older than the
+//     horizon is ignored.
+//   - A session with a gap says that it ended over a grace before its last report arrived: The
+//     witness's clock may be behind, so the time between is a gap too.
+//   - A witness is silent for as long as the deadline: A log entry closes its session, and the time
+//     until then is a gap. A newer report reopens it.
+//   - Nobody assigned the session: It is waited for and weighed, but it is never listed and backs no
+//     credit.
+//   - The witness's host is revoked: Its sessions are dropped, and their reports are no longer
+//     expected.
+//
+// Each sighting is matched to a member when its report is logged: by address and port, or by address
+// alone if the witness did not learn the port. One that fits several members, or none, counts as a
+// stranger's. Other witnesses are left out. So recorded inputs name members by id, and hold no
+// address, peer id or passkey.
+//
+// A session can have 256 gaps, and a report that would make another is dropped.
+//
+// A torrent with 60,000 members who all upload, 40% of them inflating, reached 18 MiB of inputs after
+// 20 windows. Only the shard's leader can hand out a window above 62 MiB, so replay then needs that
+// node among its URLs. One seal carries the priors of all the window's members, up to 15 MiB or about
+// 300,000 of them. Further members are scored as neutral, and those with a conviction, a pardon or a
+// failed possession audit are the last to be left out.
+//
+// # What is kept
+//
+// A record leaves out the books that the torrent's previous window left, since scoring that window
+// gives them again. So a window is replayed from the start of its run: 48 windows within one UTC day,
+// which by default is the day. Books above 1 MiB are stored every sixth window. A window that is kept
+// for good keeps the earlier ones of its run, and a window that replays differently makes the rest of
+// its run differ too.
+package window
