@@ -16,8 +16,8 @@ const (
 	freshKeys              // sends no seq, and draws a key for each run
 	endless                // sends no seq, and never restarts
 	// The long-lived styles send no seq, and keep one peer id through any number of runs.
-	manyRuns // draws a key for each run, and ends half of them by a crash
-	twoKeys  // does too, and sends each announce again under a second key
+	manyRuns    // draws a key for each run, and ends half of them by a crash
+	severalKeys // does too, and sends each announce again under further keys
 )
 
 const (
@@ -25,6 +25,7 @@ const (
 	runsMax = 32
 	// longRun is the mean number of announces in a long-lived style's run.
 	longRun = 20
+	keysMax = 3
 	// rememberedMax is how many old announces a trader may replay.
 	rememberedMax = 4
 	riseBytesMax  = 8 << 20
@@ -38,8 +39,9 @@ type trader struct {
 	// last is the newest announce that was made up, which need not have been sent.
 	last client.Announce
 	runs int
-	// ended is set between runs, and secondStarted once this run's second key has been used.
-	ended, secondStarted bool
+	// ended is set between runs.
+	ended    bool
+	keysUsed [keysMax]bool
 	// unacknowledged holds the announces that make up claim.
 	unacknowledged []client.Announce
 	claim          record.Claim
@@ -53,10 +55,10 @@ func (t *trader) next(newPeer func() int64) client.Announce {
 		if t.runs == 0 || t.runs%runsMax == 0 && t.style < manyRuns {
 			a.Peer, a.Seq = newPeer(), 0
 		}
-		t.runs, t.ended, t.secondStarted = t.runs+1, false, false
+		t.runs, t.ended, t.keysUsed = t.runs+1, false, [keysMax]bool{}
 		a.Event, a.Uploaded, a.Downloaded = "started", 0, 0
 		if t.style == freshKeys || t.style >= manyRuns {
-			a.Key += 2
+			a.Key += keysMax
 		}
 	} else {
 		up, down := 1+rand.Int64N(riseBytesMax), 1+rand.Int64N(riseBytesMax)
@@ -88,14 +90,16 @@ func (t *trader) begin(newPeer func() int64) {
 		run = append(run, t.next(newPeer))
 	}
 	rand.Shuffle(len(run), func(i, j int) { run[i], run[j] = run[j], run[i] })
-	// The second key may come into use late, and then starts with the counters of that time.
-	if t.style == twoKeys && (t.secondStarted || rand.IntN(2) == 0) {
-		second := t.last
-		second.Key++
-		if !t.secondStarted && second.Event == "" {
-			second.Event = "started"
+	for i := 1; t.style == severalKeys && i < keysMax; i++ {
+		// A further key may come into use late, and then starts with the counters of that time.
+		if t.keysUsed[i] || rand.IntN(2) == 0 {
+			again := t.last
+			again.Key += i
+			if !t.keysUsed[i] && again.Event == "" {
+				again.Event = "started"
+			}
+			run, t.keysUsed[i] = append(run, again), true
 		}
-		run, t.secondStarted = append(run, second), true
 	}
 	t.unacknowledged = run
 }
