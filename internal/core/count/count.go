@@ -197,7 +197,7 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 	} else {
 		r.gaps = nil // the marks are about to move without them
 		r.history.expire(at.HorizonAtMs)
-		x.recollection = r.history.recall(&x, a, r.counter.asksAboutKey(&x))
+		x.recollection = r.history.recall(&x, a, r.asksAboutKey(&x))
 		x.moved, x.elsewhere = moved(a.Addr, at.Endpoints)
 		read = r.observeEitherWay(&x, a.Addr, at)
 		if read.novel || x.fading {

@@ -111,6 +111,12 @@ func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) r
 	return read
 }
 
+// asksAboutKey reports whether either reading will need to know if x's key was seen before.
+func (r *Record) asksAboutKey(x *report) bool {
+	return r.counter.asksAboutKey(x) ||
+		r.split != nil && slices.ContainsFunc(r.split.clients, func(c client) bool { return c.asksAboutKey(x) })
+}
+
 // replaysOldKey reports whether x repeats an announce of a key that no client has any more.
 // Its endpoint is of the past too.
 func (r *Record) replaysOldKey(x *report) bool {

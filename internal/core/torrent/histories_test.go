@@ -102,6 +102,11 @@ func TestGeneratedHistories(t *testing.T) {
 	}
 }
 
+// A replay from an old address begins a second reading, which must not take the run's other keys for new ones.
+func TestAKnownKeyIsKnownToBothReadings(t *testing.T) {
+	checkHistory(t, habits{idKept: true, keyPerRun: true, addresses: 2, keyPerURL: true}, networks[1], 5055066)
+}
+
 func checkHistory(t *testing.T, h habits, n network, seed uint64) (want, got totals, periodMs int64) {
 	random := rand.New(rand.NewPCG(seed, 18))
 	announces := int(4 * math.Pow(float64(*historyLongest)/4, random.Float64()))
