@@ -130,6 +130,19 @@ func (b *Balance) Release(entry *Entry, bytes, weighted int64) {
 	b.Pay(entry, bytes, b.settle(bytes, weighted))
 }
 
+// ReleaseAt is Release at exactly the worth of the backing. Forfeit can only take bytes at the
+// average multiplier, so this first moves the difference between the doubted and the lost ones.
+func (b *Balance) ReleaseAt(entry *Entry, bytes, weighted int64) {
+	if paid := min(bytes, b.Doubted()); paid > 0 && b.lost > 0 {
+		withheld := model.Add(b.doubtedWeighted, b.lostWeighted)
+		weighted = min(model.Scale(weighted, paid, bytes), withheld)
+		if paid == b.Doubted() || weighted > b.doubtedWeighted {
+			b.doubtedWeighted, b.lostWeighted = weighted, withheld-weighted
+		}
+	}
+	b.Release(entry, bytes, weighted)
+}
+
 // Pay credits bytes that are not yet held, and awards weighted for them.
 func (b *Balance) Pay(entry *Entry, bytes, weighted int64) {
 	weighted = model.Add(b.Awarded, weighted) - b.Awarded

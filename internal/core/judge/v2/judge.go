@@ -93,7 +93,7 @@ func (r *Record) creditStopped(policy *model.Policy) bool {
 // pay credits what is backed and what the allowance covers, and holds the rest.
 func (r *Record) pay(out *ruling.Outcome, f *evidence.Finding, g *grant, policy *model.Policy, nowMs int64) {
 	r.payOwed(&out.Later)
-	r.Release(&out.Later, g.released, releasedWorth(f, g.released))
+	r.ReleaseAt(&out.Later, g.released, releasedWorth(f, g.released))
 	r.Judged += g.claimed
 	advanced := r.advance(g.claimed-g.backed, nowMs)
 	believed := g.backed + advanced

@@ -49,3 +49,36 @@ func TestBytesWithheldAtTheBarKeepTheirOwnMultiplier(t *testing.T) {
 		})
 	}
 }
+
+// Bytes are forfeited at the average multiplier of all that are held, which must not pass to the rest.
+func TestLateBackingPaysItsOwnMultiplierAfterAForfeit(t *testing.T) {
+	for name, c := range map[string]struct {
+		expiredPercent, heldPercent, backedPercent int64
+		heldBeforeExpiry                           bool
+	}{
+		"expired neutral bytes are backed beside double lies": {0, 200, 0, false},
+		"neutral bytes are backed after double lies expired":  {200, 0, 0, true},
+		"double bytes are backed after neutral ones expired":  {0, 200, 200, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMember(t)
+			m.policy.HeldExpiryMs = 8 * model.DayMs
+			m.claimAt(c.expiredPercent, unbacked(10*giB))
+			if m.nowMs += m.policy.HeldExpiryMs - windowMs; c.heldBeforeExpiry {
+				m.claimAt(c.heldPercent, unbacked(10*giB))
+			}
+			m.step(func() []judge.Entry { return []judge.Entry{m.Expire(&m.policy, m.nowMs+windowMs)} })
+			if !c.heldBeforeExpiry {
+				m.claimAt(c.heldPercent, unbacked(10*giB))
+			}
+			if m.Forfeited != 10*giB {
+				t.Fatalf("%d bytes are forfeited", m.Forfeited)
+			}
+			worth := 10 * giB * c.backedPercent / 100
+			m.claimAt(0, evidence.Finding{Released: 10 * giB, ReleasedWeighted: worth})
+			m.wantAwarded(worth)
+			m.pardon()
+			m.wantAwarded(20 * giB)
+		})
+	}
+}
