@@ -136,3 +136,45 @@ It passed 300 seeds, with 2,664 windows that lacked a report and 310 claims that
 **Left, from reading.** Trials are judged by number and not by time, so an enemy can see a later number's result before it lets an earlier one run. Each product over fixed numbers keeps a mean of one,
 but Ville's inequality does not strictly cover the best end within one batch of 24. Announces for an unregistered torrent, and scrapes, are not counted as endpoints.
 Late backing for bytes that expired or that version 1 forfeited can pay other held bytes, at those bytes' multiplier.
+
+## A third pass, over the second's changes and open points
+
+**The median holds**, by reading. The shard stamps a report's arrival itself, so a host cannot choose a time earlier than the truth. A swarm runs one trial of a member at a time, so whether the
+next is a bet is settled before its draw. A late report that pushes multiples out of memory can only lose a bet. Two things were not in the manual: only trials with lower numbers enter the median,
+and a report's time is compared with an opening on another shard, so clocks must differ by less than a trial lasts.
+
+**Order within a batch is a real gap, and is not mended.** If every trial runs, order gives nothing: each wins with a chance of at most 1/5 given the past in time, and reaching the bar only gets easier with
+more wins. Discards break that. An enemy lets the highest number run first and works downward. Its losses then lie after the end of the winning stretch, and cost nothing. Once it is far enough ahead it has the rest discarded,
+perhaps by filling the victim's upload slots. The table is an exact calculation on that model, not a run of the code. It gives the chance of a net k wins from the first bet within one batch, as a multiple of Ville's 4^−k,
+with every bet won at 1/5.
+
+| k | 8 trials | 12 | 24 |
+| --- | --- | --- | --- |
+| 4 | 2.1 | 3.9 | 9.3 |
+| 8, the bar for 200 members | 0.2 | 1.2 | 6.3 |
+| 14, the bar for 400,000 | 0 | 0.2 | 2.2 |
+
+That is 1.9 α among 200 members and 0.3 α among 400,000, from one batch alone. The model favours the enemy. It needs a client with the worst on/off reaction, 24 swarms, two lying hosts whose own wins take up a and b,
+and each result before the next request. Real trials last an interval and overlap, and a constant excess wins only one bet in ten. Two mends were thought through, and neither was built:
+
+- Counting a win as lost if a lower number was discarded after it ended removes the choice, but one lying host could then shield every cheat.
+- Raising the bar by a factor of 16 costs every conviction two or three more wins. It covers the table, but it is no proof.
+
+The manual now states the assumption. Judging bets in the order of their results would be the mend to try.
+
+**Endpoints.** Announces for deleted and unapproved torrents already reach a shard, and count. Only scrapes and hashes that were never registered do not. So a thief at one endpoint can convict an owner who did nothing else
+for 91 days, as it can an absent one. That is not mended. Counting those hashes is one line in `countOnly`, but makes each such refusal a write to the log, which `TestRefusalsReachNoShard` forbids.
+
+**Late backing minted and lost credit**, and needed no backing for the forfeited bytes themselves. Bytes are forfeited at the average multiplier of all that are held, and the last held bytes were paid whatever worth was left.
+
+| 10 GiB each | awarded before | after |
+| --- | --- | --- |
+| Neutral bytes expire, and are backed while lies at double credit are held | 20 GiB | none |
+| Lies at double credit expire, and held neutral bytes are backed | 10 GiB | none |
+| Neutral bytes expire, and held bytes at double credit are backed | 10 GiB | 20 GiB |
+
+Version 2 now pays the backing's own worth, and moves the difference between the held and the forfeited bytes, so a pardon still pays the right total. A finding does not say which bytes it releases. So backing for forfeited bytes
+still uses up other held bytes, and if those are backed later they get nothing. That needs an expiry shorter than the horizon, or bytes that version 1 forfeited just before the switch. The allowance and a revocation still pay at the average.
+
+**The check of promise 2** is 36a7eba's at level 1. At level 2 both rules were run on every window of 200 seeds: of 16,674, both found a report owed in 1,174, only the new one in 506, and only the old one in none.
+By reading, the new rule alone ignores time before the join's stamp. That differs only if the stamp is over a second ahead, and the window ends within that lead.

@@ -34,9 +34,10 @@
 // # Invariants
 //
 // Trials are judged in the order of their numbers, whatever order they arrive in, so nobody
-// can choose the order after seeing a result. Whatever a bound on memory drops, and whatever
-// is late, can only lower the e-value. No method writes to a slice in place, so a plain copy
-// of a Record is a snapshot.
+// can choose the order after seeing a result. The bound still assumes that no trial is
+// discarded because of the result of one with a higher number. Whatever a bound on memory
+// drops, and whatever is late, can only lower the e-value. No method writes to a slice in
+// place, so a plain copy of a Record is a snapshot.
 package conviction
 
 import (
