@@ -87,7 +87,7 @@ func TestANodeWithAFullDiskPassesRequestsOnAndRecovers(t *testing.T) {
 
 		// It must not count toward a majority.
 		l.kill(2)
-		if _, err := add.Call(full, machine.Directory, &numbered{writer: 1000, number: 2}); err == nil {
+		if _, err := add.Call(full, machine.Directory, &numbered{writer: 1001, number: 1}); err == nil {
 			t.Fatal("a command was acknowledged that only one disk holds")
 		}
 		l.start(2)

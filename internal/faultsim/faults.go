@@ -195,6 +195,7 @@ func vouch(t *task, n *node) {
 // fault at a random time would seldom hit.
 var delicate = []string{
 	"elections_won", "handovers", "learners_added", "learners_promoted", "swaps_ended", "removed_replicas",
+	"voters_removed", "voters_demoted",
 	"snapshots_taken", "snapshots_installed", "cleared_by_peers", "floors_set", "old_by_match", "old_by_proof",
 }
 

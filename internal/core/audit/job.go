@@ -93,7 +93,7 @@ func (r *round) proposeOthers() {
 	shuffle(r.Random, r.drawn)
 	for i := range r.drawn {
 		c := &r.drawn[i]
-		if c.Audited || !r.wantsServing(c) {
+		if c.Audited || !r.wantsServing(c, false) {
 			continue
 		}
 		j := r.servingJob(atRandom, c)

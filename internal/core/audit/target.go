@@ -29,6 +29,9 @@ const (
 	// before the horizon, and any other one. Where others leech too it gets busyAuditsMax.
 	idleAuditsMax = 4
 	busyAuditsMax = 2
+	// orderedAuditsMax takes its place under staff's order. Measured: a busy honest client often
+	// leaves a witness choked, so two audits may show staff nothing.
+	orderedAuditsMax = 12
 )
 
 // target is a member that may be worth auditing.
@@ -77,7 +80,7 @@ func (r *round) proposeAudits(t *target) {
 		c := &t.candidates[i]
 		enclosed := enclose && c.SwarmAtMs > r.freshSinceMs() && canSpare(c)
 		// A serving audit comes once trials have nothing more to tell.
-		servingFirst := c.Trials.Settled() && r.wantsServing(c)
+		servingFirst := c.Trials.Settled() && r.wantsServing(c, t.ordered)
 		switch {
 		case c.Audited, r.reserved[posting{infoHash: c.InfoHash, member: c.Member}]:
 			room--
@@ -87,7 +90,7 @@ func (r *round) proposeAudits(t *target) {
 		case trials > 0 && !servingFirst && r.wantsTrial(t, c, enclosed):
 			r.proposeTrial(t, c, enclosed)
 			trials, room = trials-1, room-1
-		case servings > 0 && !c.Trials.Promising() && r.wantsServing(c):
+		case servings > 0 && !c.Trials.Promising() && r.wantsServing(c, t.ordered):
 			r.proposeServing(t, c)
 			servings, room = servings-1, room-1
 		}
@@ -113,12 +116,12 @@ func (r *round) wantsTrial(t *target, c *torrent.Candidate, enclosed bool) bool 
 	return (enclosed || !c.Contested) && (t.ordered || t.Due && !t.suspected() || !c.Trials.Settled())
 }
 
-func (r *round) wantsServing(c *torrent.Candidate) bool {
+func (r *round) wantsServing(c *torrent.Candidate, ordered bool) bool {
 	switch {
 	case r.torrents[c.InfoHash] == nil, c.InStorm:
 		return false // a storm's witnesses are needed for probes
 	case c.Seeds && !c.Contested:
 		return c.Audits.Idle <= c.Audits.Excessive && c.Audits.Idle < idleAuditsMax
 	}
-	return c.RoseAtMs == c.HeardAtMs && c.Uploaded > 0 && c.Audits.Busy < busyAuditsMax
+	return c.RoseAtMs == c.HeardAtMs && c.Uploaded > 0 && (c.Audits.Busy < busyAuditsMax || ordered && c.Audits.Busy < orderedAuditsMax)
 }
