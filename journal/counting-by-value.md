@@ -10,7 +10,7 @@ and lost their bytes. WebTorrent's `downloaded` is what is on its disk, and was 
 merged into a claim of 85 GB.
 
 Our own generator had missed all of it, because its three clients were written from the rule. The new one (`torrent/clients_test.go`)
-has 22, each written from a capture, a bug report or a client's source, and drives the whole shard.
+has 23, each written from a capture, a bug report or a client's source, and drives the whole shard.
 
 ## Remembering announces
 
@@ -33,6 +33,8 @@ Level 1 kept a live counter for each old key, which is what counted twins twice.
 only if it has not sent a start since. A new key opens a run at once from the same endpoint, as the design asks. From another endpoint,
 within a grace of the last bytes, it only arms the counter.
 
+An independent check then lost bytes with three keys, all renewed at each restart, which the generator lacked. A run now trusts up to 16 keys.
+
 ## Two machines under one peer id
 
 | option | flaw |
@@ -47,22 +49,20 @@ high. Replays from an old address made phantom clients that swallowed the real o
 
 ## Results
 
-11,000 histories of up to 300 announces for each network, the same for both counters. A quarter have a period of 20 s, so whole runs
+About 11,000 histories of up to 300 announces for each network. Level 2's are the same and 500 more, of a client added later. A quarter have a period of 20 s, so whole runs
 fall within one grace. A quarter of all may have restarts that a replay could imitate.
 
 | network | level 1: low, high | level 2: low, high |
 | --- | --- | --- |
-| perfect | 1,485, 1,617 | L2PERFECT |
-| 20% copied, 30% replayed | 1,490, 1,644 | L2REPLAYS |
-| also 20% delayed within the grace | 2,113, 1,707 | L2DELAYS |
-| also 10% lost | 3,485, 1,588 | L2LOSSES |
-
-CAMPAIGN
+| perfect | 1,485, 1,617 | 171, 0 |
+| 20% copied, 30% replayed | 1,490, 1,644 | 173, 0 |
+| also 20% delayed within the grace | 2,113, 1,707 | 1,233, 20 |
+| also 10% lost | 3,485, 1,588 | 3,351, 14 |
 
 **"Never too high" is missed under delays.** The largest cause is a conflict in the requirements. `started` under key A, bytes, `started` at
 zero under key B, bytes: that must count both if B is a restart, and once if B is a second URL whose first request was late. Holding B back for a
 grace would be safe, and would lose the bytes of every client that restarts quickly under a new key and is then killed. The design asks
-for the first reading, so it stays. The rest need three runs' requests to cross within five minutes.
+for the first reading, so it stays. The rest need three runs' requests to cross within five minutes. Among clients that keep the usual interval, one history in about 5,500 was too high.
 
 ## Other decisions
 

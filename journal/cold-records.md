@@ -1,0 +1,49 @@
+# Cold records, and one hot torrent
+
+This follows [memory after three days](steady-memory.md), which could change only the form in memory. Feature level 2 allowed a new snapshot too.
+The figures for whole clusters are in [performance](../docs/performance.md#aged-state). Those here are from a busy 32-core AMD EPYC machine.
+
+## Problem
+
+A peer that has ended is kept for three days, so that its replays count nothing. With 9.4 million records a node held 3.4 GiB, and a backup
+raised p99 to 530 ms. The aim is 1 GiB, and few pointers, since the collector's marking sets the tail under TLS.
+
+## Where ended peers live
+
+| option | verdict |
+| --- | --- |
+| Forget the ones that stopped without bytes | Tried, and wrong. Some clients resume with `stopped`, and a forgotten key looks like a restart. |
+| Encoded records in an arena | Built, for live peers. It removes the pointers, but every record still takes memory. |
+| Put them in the archive | Every new peer id would need a lookup on disk from the shard's loop. Not built. |
+| **A log of pages in an unnamed file, with an index in memory** | Chosen. About ten bytes of memory for a record. |
+
+The way round the bottleneck is that such a record is almost never read and never changed. So pages are written once, expire from the front, and
+go into a snapshot as they are. The file is never synced, and a restart fills a new one from the snapshots, so it adds no
+new way to lose data. Its pages take the operating system's cache, which resident memory does not show.
+
+| | before | after |
+| --- | --- | --- |
+| CPU for one collection with 2 million peers | 121 ms | 68 ms |
+| One aged shard's snapshot | | 38 MiB, written in 55 ms and restored in 152 ms |
+| Live heap of a single node with 10 million records | 963 MB at the first try | 710 MB |
+
+Of those 963 MB the live peers were only 164, and the cold index 76. The Raft log was 278, because a
+shard waits for a log in proportion to its snapshot, and the snapshots had grown. Now a shard that has had no snapshot for a minute takes one at an eighth of that.
+
+A backup freezes a shard on its loop and encodes it elsewhere, in pieces. The pieces are still gathered before they are sent, and a restore still reads a whole snapshot.
+
+## One torrent of 200,000 peers
+
+    go test ./internal/core/torrent -run - -bench HotTorrent
+
+| on the leader | before | fetching the drawn peers in passes | **an array of contacts for each crowded swarm** |
+| --- | --- | --- | --- |
+| An announce with a random list | 13.3 µs | 9.1 µs | 7.1 µs |
+| The same with fixed neighbours | 17.4 µs | no gain | 11.7 µs |
+
+The cost was cache misses, several for each peer listed. Sealing a window fell from 122 to 147 ms to 4 or 5, by handing over the claims' pages without a copy and looking up priors later.
+The slowest announce still takes 12 to 62 ms, when an array grows.
+
+**The target is missed**, which was 70% of the rate with spread traffic. Lists are now a third of an announce's time on the leader's loop. As much again goes to
+keeping each peer's [fixed neighbours](storm-neighbours.md), which every replica must do, and which moving the lists off the loop would not save. That is where to look next, and then
+at the member shards, which spend more than a third as much as the torrent shards.
