@@ -38,3 +38,12 @@ what holds when the ring is the majority of those whom a witness timed.
 ## How often members attend swarms with a large gap
 
 The three tied, within 0.1 points of bytes. Huber is used, since the samples are as small as three and it wastes the least of them.
+
+## What each is worth in version 2
+
+[Evaluation](../docs/evaluation.md#what-each-part-adds) has the table. Each row is a build of commit 55a4f9e with one function changed: a check's `Likelihood` returns `Even`,
+`posterior.Solve` returns the priors, the audits' or attendance's evidence is zero, `applySwarmEffect` is skipped, or an estimator returns the mean or the standard deviation.
+
+I expected all the robust estimators to matter. The baseline from the books and the biweight do, and only where members have no record. The median absolute deviation changes nothing,
+because it is clamped and shrunk toward a constant in any swarm under a hundred, and neither does Huber's estimate of attendance. Both stay as cheap guards, with no measured gain.
+The swarm effect is a trade: without it more honest members are paid in full, and twice the fake bytes.

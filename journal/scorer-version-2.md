@@ -78,6 +78,22 @@ evidence, which could not outweigh that trust. A pass counts for nothing, and ne
 A known tripler was still paid 38% of its claims in any large swarm, the top of its level, because balanced books seemed to leave that over. Taking the books' noise off first cut the fake bytes
 of late proxies from 4.1% to 2.5%. What proxies still get is paid in their first large swarm, before any audit.
 
+## A feigned excuse
+
+I first let an excused gap accuse nobody, so that silent leechers would make nobody suspect. An independent attack then gave a faker a puppet that hides its download in each release, and it kept 86 to 100%.
+With audits, in `fakers-excused`:
+
+| change | fake bytes paid | `vanishing`: paid |
+| --- | --- | --- |
+| none | 90% | 97.7% |
+| members that never sent a good piece get only what the others leave | 76% | 97.7% |
+| and the gap counts against them as if it had no excuse | 69% | 97.7% |
+| and a refused serving audit doubles the odds of a faker | 67% | 97.7% |
+
+The last also took `gleaners` from 84% to 59%. Without audits the first cost `hard` 4.6 points of members and gained nothing, so it applies only where audits know most senders.
+The rest is the swarm's slack: one copy in a release of fifty is 2%, and less than the timing error, so no books show it. Denying the slack to all who refuse witnesses would stop it, and would
+make members with a blocklist bear every swarm's honest excess alone. I did not build that.
+
 ## What failed
 
 The recorded phantoms are absent from the reports of witnesses that met 526 of the 527 honest uploaders, so I weighed an absence by how few others were missed. Their pay stayed at 48 to 52%.
