@@ -69,6 +69,8 @@ are also unknown. Friends who refuse all strangers fail every audit, and 8 of 40
 
 I had not expected charged downloads to matter. But RatioMaster.NET also pretends to download, so its users proved each other's claims in idle swarms, and kept 45%. Voiding a known
 faker's downloads cut that to 0.3%, and the honest members paid from 99.7% to 92.9%. Letting those downloads pay claims that are believed on other grounds, without being evidence for any, gave 0.4% and 99.8%.
+New seeds then paid 7%. I guessed that pairs of them earned each other a record, and doubting every account that refuses audits changed nothing. The cause was the last bar, which falls when a gap dwarfs
+the downloads, because the budget is then small. Here the budget was not. With those downloads counted, three further seeds paid 0.4%.
 
 ## Proxies
 

@@ -60,6 +60,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, age int64) *assessment {
 	}
 	doubted, refuted := float64(a.sources.doubted*gap.Received), float64(a.sources.refuted*gap.Received)
 	a.backing = float64(max(0, 1+a.sources.charged-a.sources.doubted-a.sources.refuted) * gap.Received)
+	a.Doubtful = float64(a.sources.charged * gap.Received)
 	gap.Bytes, gap.Received, gap.Excuse = gap.Bytes+doubted+refuted, max(0, gap.Received-doubted-refuted), gap.Excuse+doubted
 	a.Gap, a.Age, a.short, a.doubted = &gap, age, max(0, p.pooled()-gap.Received), doubted
 

@@ -32,23 +32,27 @@ func TestTheLikeliestBytesArePaidFirst(t *testing.T) {
 	// A member with a record has never served a witness, unlike the others.
 	unseen := inputOf(2.7e8, 0, 0.999, 0.999, 0.9999)
 	unseen.Gap.Excuse, unseen.Witnessed, unseen.Payees[0].HoldsData, unseen.Payees[1].HoldsData = 1e8, true, true, true
+	// The only download is a known faker's.
+	doubtful := inputOf(0, 200, 0.15)
+	doubtful.Budget, doubtful.Doubtful = 1e8, 1e8
 	small := inputOf(1.01e8, 0, 0.999, 0.1, 0.7)
 	small.Claims[2] = posterior.Claim{Claimed: 1e6, Most: 1e6}
 	for name, c := range map[string]struct {
 		in               *Input
 		backed, believed []float64
 	}{
-		"balanced books":                     {inputOf(2e8, 0, 0.6, 0.4), []float64{100, 0}, []float64{100, 0}},
-		"an excused gap is shared":           {vanished(true), []float64{90, 90, 90}, []float64{100, 100, 100}},
-		"but not with a stranger":            {vanished(false), []float64{100, 100, 0}, []float64{100, 100, 0}},
-		"a small claim does not wait":        {small, []float64{100, 0, 1}, []float64{100, 0, 1}},
-		"nor with one who serves no witness": {unseen, []float64{100, 100, 70}, []float64{100, 100, 100}},
-		"a gap waits":                        {inputOf(1e8, 0, 0.9, 0.1), []float64{0, 0}, []float64{0, 0}},
-		"and then pays":                      {inputOf(1e8, 30, 0.9, 0.1), []float64{100, 0}, []float64{100, 0}},
-		"sooner on a conviction":             {convicted, []float64{100, 0}, []float64{100, 0}},
-		"a tie never":                        {inputOf(1e8, 200, 0.5, 0.5), []float64{0, 0}, []float64{0, 0}},
-		"the trusted go first":               {inputOf(1.5e8, 30, 0.999, 0.9), []float64{100, 50}, []float64{100, 100}},
-		"equals share a shortfall":           {inputOf(1.5e8, 0, 0.9999, 0.99999), []float64{75, 75}, []float64{100, 100}},
+		"balanced books":                       {inputOf(2e8, 0, 0.6, 0.4), []float64{100, 0}, []float64{100, 0}},
+		"an excused gap is shared":             {vanished(true), []float64{90, 90, 90}, []float64{100, 100, 100}},
+		"but not with a stranger":              {vanished(false), []float64{100, 100, 0}, []float64{100, 100, 0}},
+		"a small claim does not wait":          {small, []float64{100, 0, 1}, []float64{100, 0, 1}},
+		"nor with one who serves no witness":   {unseen, []float64{100, 100, 70}, []float64{100, 100, 100}},
+		"a faker gets no benefit of the doubt": {doubtful, []float64{0}, []float64{0}},
+		"a gap waits":                          {inputOf(1e8, 0, 0.9, 0.1), []float64{0, 0}, []float64{0, 0}},
+		"and then pays":                        {inputOf(1e8, 30, 0.9, 0.1), []float64{100, 0}, []float64{100, 0}},
+		"sooner on a conviction":               {convicted, []float64{100, 0}, []float64{100, 0}},
+		"a tie never":                          {inputOf(1e8, 200, 0.5, 0.5), []float64{0, 0}, []float64{0, 0}},
+		"the trusted go first":                 {inputOf(1.5e8, 30, 0.999, 0.9), []float64{100, 50}, []float64{100, 100}},
+		"equals share a shortfall":             {inputOf(1.5e8, 0, 0.9999, 0.99999), []float64{75, 75}, []float64{100, 100}},
 	} {
 		for i, share := range Pay(c.in) {
 			if math.Abs(share.Backed/1e6-c.backed[i]) > 0.01 || math.Abs(share.Believed/1e6-c.believed[i]) > 0.01 {
