@@ -77,7 +77,12 @@ func (c *counter) earlierRun(x *report) (read reading, taken bool) {
 	case c.cutOff.admits(x), !final && c.ended.holds(x):
 		return reading{age: Doubtful}, true
 	}
-	if c.is(keyed) {
+	idle := c.marks == amounts{} && !c.is(stopped)
+	settled := x.nowMs > max(c.ended.untilMs, c.cutOff.untilMs)
+	switch {
+	case c.is(keyed) && c.is(shared) && x.keyKnown && !final && idle && settled:
+		c.addTwinKey(x.key) // its start only armed the run before, and the next key's opened this one
+	case c.is(keyed):
 		c.flags = c.flags&^keyed | manyKeys
 	}
 	return reading{}, false

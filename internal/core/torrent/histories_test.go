@@ -83,7 +83,7 @@ func TestGeneratedHistories(t *testing.T) {
 				if clients[i].keepsTotals && !n.orderly() {
 					continue
 				}
-				want, got, periodMs := checkHistory(t, clients[i], n, seed)
+				want, got, periodMs := checkHistory(t, clients[i], n, seed, *historyLongest)
 				all.add(want, got)
 				byClient[i].add(want, got)
 				if periodMs == usualIntervalMs {
@@ -102,14 +102,16 @@ func TestGeneratedHistories(t *testing.T) {
 	}
 }
 
-// A replay from an old address begins a second reading, which must not take the run's other keys for new ones.
-func TestAKnownKeyIsKnownToBothReadings(t *testing.T) {
-	checkHistory(t, habits{idKept: true, keyPerRun: true, addresses: 2, keyPerURL: true}, networks[1], 5055066)
+// A replay from an old address must not make a run's other keys look like keys that rotate.
+func TestAReplayFromElsewhereLeavesTwinKeysTrusted(t *testing.T) {
+	threeKeys := habits{idKept: true, keyPerRun: true, addresses: 2, keyPerURL: true}
+	checkHistory(t, threeKeys, networks[1], 5055066, 5000)
+	checkHistory(t, threeKeys, networks[1], 5065094, 5000)
 }
 
-func checkHistory(t *testing.T, h habits, n network, seed uint64) (want, got totals, periodMs int64) {
+func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (want, got totals, periodMs int64) {
 	random := rand.New(rand.NewPCG(seed, 18))
-	announces := int(4 * math.Pow(float64(*historyLongest)/4, random.Float64()))
+	announces := int(4 * math.Pow(float64(longest)/4, random.Float64()))
 	// Some clients are impatient, and so have whole runs within one grace.
 	periodMs = []int64{usualIntervalMs, usualIntervalMs, 600_000, 20_000}[random.IntN(4)]
 	sent, ambiguous := h.history(random, announces, periodMs, random.IntN(4) > 0)
