@@ -89,7 +89,7 @@ func TestImportsPointOneWay(t *testing.T) {
 	}{
 		{"core/torrent", []string{"core/directory", "core/ledger", "core/judge", "core/pipeline"}},
 		{"core/ledger", []string{"core/directory", "core/torrent", "core/pipeline"}},
-		{"core/score", []string{"core/judge", "core/window", "core/machine"}},
+		{"core/score", []string{"core/judge", "core/window", "core/fsm"}},
 		{"frontend", []string{"core/ledger", "core/judge", "api", "node", "offline", "load"}},
 		{"cluster", []string{"core/torrent", "core/ledger", "core/directory", "core/pipeline", "frontend", "api", "node"}},
 		{"api", []string{"frontend", "console", "node", "offline", "load"}},

@@ -21,7 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
@@ -97,7 +97,7 @@ func (s *shard) Put(key, value []byte) {
 	s.Group.Put(key, value)
 }
 
-func (n *node) archiveOf(group machine.Group) machine.Archive {
+func (n *node) archiveOf(group fsm.Group) fsm.Archive {
 	history, err := n.store.Group(group)
 	if err != nil {
 		log.Fatal(err) // the store is new and empty
@@ -117,7 +117,8 @@ func (n *node) step() {
 	if nowMs/flushEveryMs == n.flushedMs/flushEveryMs || n.store.Flush() != nil {
 		return // measure reports a failure
 	}
-	if n.flushedMs = nowMs; nowMs-n.startMs >= (n.days+1)*model.DayMs {
+	n.flushedMs = nowMs
+	if nowMs-n.startMs >= (n.days+1)*model.DayMs {
 		time.Sleep(compactionWait)
 		total := n.store.DiskBytes()
 		added := (float64(total) - float64(n.diskBytes)) / 1e6

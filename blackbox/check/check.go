@@ -32,7 +32,8 @@ func (r *Result) expect(ok bool, describe func() string) {
 	if ok {
 		return
 	}
-	if r.Violations++; len(r.Examples) < examplesMax {
+	r.Violations++
+	if len(r.Examples) < examplesMax {
 		r.Examples = append(r.Examples, describe())
 	}
 }
@@ -47,10 +48,10 @@ type run struct {
 	pages      map[int32][]record.Page
 	statements map[int32][]record.Statement
 	// history has each member's verdicts by number, as they were first seen.
-	history map[int32]map[int]sighting
+	history map[int32]map[int]peerObservation
 }
 
-type sighting struct {
+type peerObservation struct {
 	record.Verdict
 	at record.Time
 }
@@ -100,7 +101,7 @@ func newRun(r *record.Record, faults []record.Fault, clockSlack time.Duration) *
 		reads:      groupBy(r.Reads, func(r record.Read) int32 { return r.Member }),
 		pages:      groupBy(r.Pages, func(p record.Page) int32 { return p.Member }),
 		statements: groupBy(r.Statements, func(s record.Statement) int32 { return s.Member }),
-		history:    firstSightings(r.Pages),
+		history:    firstPeerObservations(r.Pages),
 	}
 }
 
@@ -115,15 +116,15 @@ func (x *run) judge(checks []check) []Result {
 	return results
 }
 
-func firstSightings(pages []record.Page) map[int32]map[int]sighting {
-	history := map[int32]map[int]sighting{}
+func firstPeerObservations(pages []record.Page) map[int32]map[int]peerObservation {
+	history := map[int32]map[int]peerObservation{}
 	for _, page := range pages {
 		for _, verdict := range page.Verdicts {
 			if history[page.Member] == nil {
-				history[page.Member] = map[int]sighting{}
+				history[page.Member] = map[int]peerObservation{}
 			}
 			if first, ok := history[page.Member][verdict.N]; !ok || page.To < first.at {
-				history[page.Member][verdict.N] = sighting{verdict, page.To}
+				history[page.Member][verdict.N] = peerObservation{verdict, page.To}
 			}
 		}
 	}

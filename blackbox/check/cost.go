@@ -67,7 +67,8 @@ func measure(fault record.Fault, announces []record.Attempt) Cost {
 			cost.Refused++
 		}
 	}
-	if slices.Sort(latencies); len(latencies) > 0 {
+	slices.Sort(latencies)
+	if len(latencies) > 0 {
 		cost.P99 = latencies[len(latencies)*99/100]
 	}
 	return cost

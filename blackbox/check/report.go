@@ -69,7 +69,7 @@ func printCoverage(out io.Writer, r *record.Record) {
 		r.Load.Length().Round(time.Second), outcomes[record.Served], outcomes[record.TryAgain], outcomes[record.Wrong],
 		outcomes[record.Unreachable], outcomes[record.Broken], outcomes[record.TimedOut], outcomes[record.Unsent])
 
-	history := firstSightings(r.Pages)
+	history := firstPeerObservations(r.Pages)
 	kinds := map[string]int{}
 	for _, trial := range r.Trials {
 		for _, verdict := range history[trial.Member] {

@@ -20,7 +20,7 @@ func (x *run) notBeforeDue(result *Result) {
 // unreported calls visit with each trial's verdict that was seen before the
 // witness's reports were complete. The claim spans the missing report, however old that is.
 // Only at feature level 1 is a witness excused that may have been given up before the window began.
-func (x *run) unreported(visit func(trial record.Trial, verdict sighting)) {
+func (x *run) unreported(visit func(trial record.Trial, verdict peerObservation)) {
 	for _, trial := range x.Trials {
 		for _, verdict := range x.history[trial.Member] {
 			expected := !trial.Level1 || verdict.WindowStart.Add(x.clockSlack) < trial.Joined.From.Add(x.Deadline())
@@ -32,7 +32,7 @@ func (x *run) unreported(visit func(trial record.Trial, verdict sighting)) {
 }
 
 func (x *run) waitsForReports(result *Result) {
-	x.unreported(func(trial record.Trial, verdict sighting) {
+	x.unreported(func(trial record.Trial, verdict peerObservation) {
 		deadline := verdict.WindowStart.Add(x.Due() + x.Deadline())
 		result.expect(verdict.at.Add(x.clockSlack) >= deadline, func() string {
 			return fmt.Sprintf("%+v: %+v was seen at %v, and its deadline is %v", trial, verdict.Verdict, verdict.at, deadline)
@@ -41,7 +41,7 @@ func (x *run) waitsForReports(result *Result) {
 }
 
 func (x *run) insufficientWithoutReports(result *Result) {
-	x.unreported(func(trial record.Trial, verdict sighting) {
+	x.unreported(func(trial record.Trial, verdict peerObservation) {
 		result.expect(verdict.Kind == record.Insufficient, func() string {
 			return fmt.Sprintf("%+v: %+v was seen at %v", trial, verdict.Verdict, verdict.at)
 		})

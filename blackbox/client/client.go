@@ -16,8 +16,8 @@ import (
 	"github.com/lanternhold/lanternhold/blackbox/record"
 )
 
-// patience outlasts the 10 s in which a running node must answer.
-const patience = 12 * time.Second
+// retryTimeout outlasts the 10 s in which a running node must answer.
+const retryTimeout = 12 * time.Second
 
 // connectionsMax shares this process's descriptors, leaving one share for the
 // API ports, so that a silent node cannot take them all. Past it a request is Unsent.
@@ -95,7 +95,7 @@ func (c *Client) try(port *fasthttp.HostClient, e exchange) record.Attempt {
 		request.URI().SetScheme("https")
 	}
 
-	err := port.DoTimeout(request, response, patience)
+	err := port.DoTimeout(request, response, retryTimeout)
 	attempt := record.Attempt{Span: record.Span{From: e.from, To: record.Now()}, Torrent: e.torrent, Node: uint8(e.node)}
 	if err != nil {
 		attempt.Outcome = failure(err)

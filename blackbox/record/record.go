@@ -41,7 +41,7 @@ const (
 	Wrong                      // any other answer; see Surprise
 	Unreachable                // nothing listened
 	Broken                     // the connection ended without an answer
-	TimedOut                   // no answer within the client's patience
+	TimedOut                   // no answer within the client's timeout
 	Unsent                     // too many requests to that node were waiting
 )
 
@@ -133,7 +133,7 @@ type Trial struct {
 	Member, Torrent int32
 	// Joined ends before the claim was sent.
 	Joined Span
-	// Reported is when the report that completes the witness's stay was first sent, or 0.
+	// Reported is when the report that completes the witness's session was first sent, or 0.
 	Reported Time
 	// Cheat is set if the member did not send what it claimed.
 	Cheat bool

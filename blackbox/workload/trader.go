@@ -111,7 +111,8 @@ func (t *trader) acknowledge(at record.Time) bool {
 	} else {
 		t.acknowledged[rand.IntN(rememberedMax)] = t.unacknowledged[0]
 	}
-	if t.unacknowledged = t.unacknowledged[1:]; len(t.unacknowledged) > 0 {
+	t.unacknowledged = t.unacknowledged[1:]
+	if len(t.unacknowledged) > 0 {
 		return false
 	}
 	t.claim.To = at

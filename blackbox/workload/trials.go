@@ -104,7 +104,8 @@ func (t *trial) open() bool {
 	if !t.importLines(torrentLine(memberLine(memberLine(nil, t.Member), leecherID), t.Torrent)) {
 		return false
 	}
-	if t.Cheat = rand.IntN(2) == 0; t.Cheat {
+	t.Cheat = rand.IntN(2) == 0
+	if t.Cheat {
 		t.Member = int32(t.Members + 1 + rand.IntN(cheats))
 	}
 	var leeching, seeding bool

@@ -7,7 +7,7 @@ import (
 	"os"
 
 	"github.com/lanternhold/lanternhold/internal/backup"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/node"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
@@ -84,6 +84,6 @@ func verify(ctx context.Context, path string) (*backup.Summary, error) {
 		return nil, err
 	}
 	defer file.Close()
-	summary, err := file.Verify(func(group machine.Group) { fmt.Fprintf(os.Stderr, "%v is sound\n", group) })
+	summary, err := file.Verify(func(group fsm.Group) { fmt.Fprintf(os.Stderr, "%v is sound\n", group) })
 	return summary, cmp.Or(ctx.Err(), err) // an interruption closes the file under the check
 }

@@ -42,9 +42,9 @@ type apiCommands struct {
 	Policy  policyCommand  `cmd:"" group:"Site" help:"Read or change enforcement, the pause switch and the site's settings."`
 	Feed    feedCommand    `cmd:"" group:"Site" help:"Print one page of the change feed."`
 
-	Cases          casesCommand          `cmd:"" group:"Staff" help:"List open cases, or show one."`
-	WitnessMachine witnessMachineCommand `cmd:"" group:"Staff" help:"List, add or revoke witness machines."`
-	Access         accessCommand         `cmd:"" group:"Staff" help:"Manage staff accounts and site tokens, and read the audit log."`
+	Cases          casesCommand       `cmd:"" group:"Staff" help:"List open cases, or show one."`
+	WitnessMachine witnessHostCommand `cmd:"" group:"Staff" help:"List, add or revoke witness machines."`
+	Access         accessCommand      `cmd:"" group:"Staff" help:"Manage staff accounts and site tokens, and read the audit log."`
 
 	Replay replayCommand `cmd:"" group:"Check" help:"Recompute finalized windows and verdicts from their recorded inputs."`
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
-// machineFlags says where a node keeps its data and listens.
-type machineFlags struct {
+// hostFlags says where a node keeps its data and listens.
+type hostFlags struct {
 	DataDir      string `default:"/var/lib/lanternhold/data" help:"Data directory on each machine."`
 	AnnouncePort uint16 `default:"7001" help:"Port for members' clients."`
 	APIPort      uint16 `default:"7002" name:"api-port" help:"Port for the API and the console."`
@@ -20,7 +20,7 @@ type machineFlags struct {
 
 func address(host string, port uint16) string { return net.JoinHostPort(host, strconv.Itoa(int(port))) }
 
-func (f machineFlags) issue(kit config.Kit, number int, host string, cluster config.Cluster, peers []string) error {
+func (f hostFlags) issue(kit config.Kit, number int, host string, cluster config.Cluster, peers []string) error {
 	err := kit.Issue(number, config.Node{
 		DataDir: f.DataDir, Cluster: cluster,
 		Peer:     config.Peer{Listen: address("", f.PeerPort), Nodes: config.Numbered(peers)},
@@ -36,7 +36,7 @@ func (f machineFlags) issue(kit config.Kit, number int, host string, cluster con
 type initCommand struct {
 	Dir   string   `required:"" type:"path" help:"New folder for the cluster's credentials. Keep it safe."`
 	Hosts []string `arg:"" help:"Each machine's name or address, as the other nodes reach it."`
-	machineFlags
+	hostFlags
 	config.Cluster `embed:""`
 }
 
@@ -62,7 +62,7 @@ func (c *initCommand) Run(context.Context) error {
 type addNodeCommand struct {
 	Dir  string `required:"" type:"existingdir" help:"The folder that init wrote."`
 	Host string `arg:"" help:"The new machine's name or address, as the other nodes reach it."`
-	machineFlags
+	hostFlags
 }
 
 func (c *addNodeCommand) Run(context.Context) error {

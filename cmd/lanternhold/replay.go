@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/offline/replay"
+	"github.com/lanternhold/lanternhold/internal/replay"
 )
 
 type replayCommand struct {

@@ -23,22 +23,22 @@ func (c *casesCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	})
 }
 
-type witnessMachineCommand struct {
+type witnessHostCommand struct {
 	connection
-	List    api.None              `cmd:"" help:"Health, lag, spend and flags."`
-	Add     api.NewMachine        `cmd:"" help:"Add a machine and print its token."`
-	Spend   api.SpendRequest      `cmd:"" help:"What witnesses took, by day and kind of task, and against their budget."`
-	Rotate  api.MachineRef        `cmd:"" help:"End its token and print a new one. Its evidence is kept."`
-	Retire  api.MachineRef        `cmd:"" help:"End its token for good. Its evidence is kept."`
-	Preview api.MachineRef        `cmd:"" help:"List the members whom revoking it would affect."`
-	Revoke  api.MachineRevocation `cmd:"" help:"End its token and void its evidence. This cannot be undone."`
+	List    api.None           `cmd:"" help:"Health, lag, spend and flags."`
+	Add     api.NewHost        `cmd:"" help:"Add a machine and print its token."`
+	Spend   api.SpendRequest   `cmd:"" help:"What witnesses took, by day and kind of task, and against their budget."`
+	Rotate  api.HostRef        `cmd:"" help:"End its token and print a new one. Its evidence is kept."`
+	Retire  api.HostRef        `cmd:"" help:"End its token for good. Its evidence is kept."`
+	Preview api.HostRef        `cmd:"" help:"List the members whom revoking it would affect."`
+	Revoke  api.HostRevocation `cmd:"" help:"End its token and void its evidence. This cannot be undone."`
 }
 
-func (c *witnessMachineCommand) Run(ctx context.Context, parsed *kong.Context) error {
+func (c *witnessHostCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	return c.run(ctx, parsed, actions{
-		"list": send(api.ListMachines, &c.List), "add": send(api.AddMachine, &c.Add),
-		"spend": send(api.GetSpend, &c.Spend), "rotate": send(api.RotateMachineToken, &c.Rotate), "retire": send(api.RetireMachine, &c.Retire),
-		"preview": send(api.PreviewRevocation, &c.Preview), "revoke": send(api.RevokeMachine, &c.Revoke),
+		"list": send(api.ListHosts, &c.List), "add": send(api.AddHost, &c.Add),
+		"spend": send(api.GetSpend, &c.Spend), "rotate": send(api.RotateHostToken, &c.Rotate), "retire": send(api.RetireHost, &c.Retire),
+		"preview": send(api.PreviewRevocation, &c.Preview), "revoke": send(api.RevokeHost, &c.Revoke),
 	})
 }
 

@@ -42,7 +42,7 @@ func (c *swarmPlayCommand) Run(ctx context.Context, parent *swarmCommand) error 
 	if err != nil {
 		return err
 	}
-	api.Patience = 3 * time.Minute // a thousand machines may register at once
+	api.RetryTimeout = 3 * time.Minute // a thousand machines may register at once
 	venue := swarm.Venue{
 		Token: parent.Token, AnnounceURLs: c.Announce, Listen: c.Listen, Machines: c.Machines, Index: c.Index, Start: c.Start,
 		Retry: c.Retry, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),

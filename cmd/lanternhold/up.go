@@ -20,7 +20,8 @@ type upCommand struct {
 func (c *upCommand) Run(ctx context.Context) error {
 	options := local.Options{Dir: c.Dir, Host: c.Host, Cluster: c.Cluster}
 	if c.Nodes != nil {
-		if options.Nodes = *c.Nodes; options.Nodes == 0 {
+		options.Nodes = *c.Nodes
+		if options.Nodes == 0 {
 			return errors.New("--nodes: must not be zero")
 		}
 	}

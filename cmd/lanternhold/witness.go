@@ -21,7 +21,7 @@ type witnessCommand struct {
 	BudgetMbit   float64          `default:"1000" help:"The most payload to download, in Mbit/s."`
 	MonthlyGB    float64          `name:"monthly-gb" help:"The most payload to download in a calendar month, in GB. The default is no cap."`
 	Spool        string           `type:"path" placeholder:"DIR" help:"Where reports wait for delivery. The default is under ~/.local/state/lanternhold."`
-	Verbose      bool             `help:"Log every errand."`
+	Verbose      bool             `help:"Log every task."`
 }
 
 func (c *witnessCommand) Run(ctx context.Context) error {
@@ -37,7 +37,7 @@ func (c *witnessCommand) Run(ctx context.Context) error {
 	if c.Verbose {
 		level = slog.LevelDebug
 	}
-	machine, err := witness.Open(witness.Config{
+	host, err := witness.Open(witness.Config{
 		APIURLs: c.API, Token: c.Token, Listen: c.Listen, LastPort: c.LastPort, SingleFamily: c.SingleFamily, Advertise: c.Advertise,
 		Witnesses: c.Witnesses, MonthBytesMax: int64(c.MonthlyGB * bytesPerGB), Version: buildVersion(),
 		BudgetBytesPerSec: int64(c.BudgetMbit * bytesPerMbit), SpoolDir: c.Spool,
@@ -46,5 +46,5 @@ func (c *witnessCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return machine.Run(ctx)
+	return host.Run(ctx)
 }

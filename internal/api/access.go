@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -23,10 +23,10 @@ const (
 	ScopeBackup   Scope = "backup"   // a copy of everything
 	ScopeReview   Scope = "review"   // cases, evidence, witnesses, recorded inputs and cluster status
 	ScopeModerate Scope = "moderate" // audits, dismissals, bans, pardons and the pause switch
-	ScopeAdmin    Scope = "admin"    // policy, credentials, the audit log, witness machines and nodes
-	ScopeWitness  Scope = "witness"  // the witness routes; only a witness machine has it
+	ScopeAdmin    Scope = "admin"    // policy, credentials, the audit log, witness hosts and nodes
+	ScopeWitness  Scope = "witness"  // the witness routes; only a witness host has it
 
-	// scopeAny is held by everyone but witness machines, and scopePublic needs no token.
+	// scopeAny is held by everyone but witness hosts, and scopePublic needs no token.
 	scopeAny    Scope = "any"
 	scopePublic Scope = ""
 )
@@ -49,15 +49,15 @@ var ErrUnknownToken = errors.New("the token is missing or wrong; send it as \"Au
 type Principal struct {
 	// Name is as the audit log shows it, such as "staff:ada".
 	Name string
-	// Role is empty for a site's token and a witness machine.
-	Role    string
-	scopes  []Scope
-	machine model.MachineID
+	// Role is empty for a site's token and a witness host.
+	Role   string
+	scopes []Scope
+	host   model.HostID
 }
 
 // Can reports whether the principal has a scope.
 func (p *Principal) Can(scope Scope) bool {
-	return scope == scopePublic || (scope == scopeAny && p.machine == 0) || slices.Contains(p.scopes, scope)
+	return scope == scopePublic || (scope == scopeAny && p.host == 0) || slices.Contains(p.scopes, scope)
 }
 
 // Authenticate finds the holder of a token. It first brings this node's copy of
@@ -72,7 +72,7 @@ func (s *Service) Authenticate(token directory.SecretHash, offline bool) (*Princ
 			return who, nil
 		}
 	}
-	err := s.Cluster.Barrier(machine.Directory)
+	err := s.Cluster.Barrier(fsm.Directory)
 	// The quorum may have been lost a moment ago, which is just when the status is needed.
 	if who := s.holderOf(token); who != nil && (err == nil || offline) {
 		return who, nil
@@ -88,7 +88,7 @@ func (s *Service) holderOf(token directory.SecretHash) *Principal {
 	if !known {
 		return nil
 	}
-	who := &Principal{Name: string(credential.Holder) + ":" + credential.Name, Role: credential.Role, machine: credential.Machine}
+	who := &Principal{Name: string(credential.Holder) + ":" + credential.Name, Role: credential.Role, host: credential.Host}
 	switch credential.Holder {
 	case directory.HolderStaff:
 		who.scopes = roles[credential.Role]

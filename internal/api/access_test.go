@@ -40,7 +40,7 @@ func TestEachTokenOpensExactlyItsRoutes(t *testing.T) {
 		apitest.Token:      "any read peers manage feed metrics backup review moderate admin",
 		staff("viewer"):    "any read review",
 		staff("moderator"): "any read review peers moderate",
-		call(s, api.AddMachine, api.NewMachine{Name: "w"}).Token:                                                           "witness",
+		call(s, api.AddHost, api.NewHost{Name: "w"}).Token:                                                                 "witness",
 		call(s, api.PutToken, api.SiteToken{NameRef: api.NameRef{Name: "site"}, Scopes: []string{"feed", "manage"}}).Token: "any feed manage",
 	}
 	needs := regexp.MustCompile(`Needs (?:the scope )?(\w+)`)

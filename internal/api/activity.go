@@ -77,7 +77,8 @@ var MemberSeeding = operation("members.seeding", "GET /v1/members/{id}/seeding",
 			Through: model.InfoHash(bytes.Repeat([]byte{0xff}, len(r.After))),
 		}
 		if r.InfoHash != (model.InfoHash{}) {
-			if request.Through = r.InfoHash; r.InfoHash.Compare(r.After) > 0 {
+			request.Through = r.InfoHash
+			if r.InfoHash.Compare(r.After) > 0 {
 				request.After = ledger.Stretch{InfoHash: r.InfoHash}
 			}
 		}

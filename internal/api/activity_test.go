@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
@@ -20,7 +20,7 @@ import (
 // deliver hands usage to the member shards as a torrent shard's first batch.
 func (s site) deliver(usage []outbox.Usage) {
 	s.Helper()
-	batches := map[machine.Group][]outbox.Usage{}
+	batches := map[fsm.Group][]outbox.Usage{}
 	for _, u := range usage {
 		group := backtest.Layout.MemberGroup(u.Member)
 		batches[group] = append(batches[group], u)
@@ -42,7 +42,8 @@ func TestSeedingTimesAddUpOverPages(t *testing.T) {
 		if i%4 > 0 {
 			binary.BigEndian.PutUint64(u.InfoHash[:], model.Mix(random.Uint64N(2*ledger.PageRowsMax)))
 		}
-		if usage = append(usage, u); u.Member == 1 {
+		usage = append(usage, u)
+		if u.Member == 1 {
 			want[u.InfoHash] += u.SeededMs
 		}
 	}

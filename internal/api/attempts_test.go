@@ -113,8 +113,8 @@ func TestEveryAttemptGetsTheTokenThatWorks(t *testing.T) {
 	}
 	s.wantAs(issue("PUT", "/v1/tokens/a", map[string]any{"scopes": []string{"read"}}), "GET /v1/policy", "", 200, "")
 	s.wantAs(issue("POST", "/v1/witness-machines", map[string]any{"name": "w"}), "POST /v1/witness/events", "", 200, "")
-	if machines := s.Engine.Directory().Machines(); len(machines) != 1 {
-		t.Errorf("two attempts added %+v", machines)
+	if hosts := s.Engine.Directory().Hosts(); len(hosts) != 1 {
+		t.Errorf("two attempts added %+v", hosts)
 	}
 }
 

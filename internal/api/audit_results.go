@@ -9,15 +9,15 @@ import (
 
 // Test is the result of one audit of a member or, under the first rules, of one test of its swarm's books.
 type Test struct {
-	WindowStartMs int64           `json:"window_start"`
-	InfoHash      model.InfoHash  `json:"info_hash"`
-	Kind          string          `json:"kind" help:"closed, serving, possession or balance."`
-	Adverse       bool            `json:"adverse"`
-	Shown         bool            `json:"shown" help:"Whether a witness was sent. Under the first rules a closed audit without one was a control."`
-	Excess        int64           `json:"excess" help:"In a closed audit, the claim beyond what the witness asked for."`
-	Machine       model.MachineID `json:"machine,omitempty"`
-	Void          bool            `json:"void,omitempty" help:"Whether its machine has been revoked, so that it counts for nothing."`
-	Result        string          `json:"result" help:"What happened, in a sentence."`
+	WindowStartMs int64          `json:"window_start"`
+	InfoHash      model.InfoHash `json:"info_hash"`
+	Kind          string         `json:"kind" help:"closed, serving, possession or balance."`
+	Adverse       bool           `json:"adverse"`
+	Shown         bool           `json:"shown" help:"Whether a witness was sent. Under the first rules a closed audit without one was a control."`
+	Excess        int64          `json:"excess" help:"In a closed audit, the claim beyond what the witness asked for."`
+	Host          model.HostID   `json:"machine,omitempty"`
+	Void          bool           `json:"void,omitempty" help:"Whether its machine has been revoked, so that it counts for nothing."`
+	Result        string         `json:"result" help:"What happened, in a sentence."`
 }
 
 const (
@@ -47,7 +47,7 @@ func testsOf(f *evidence.Finding) (tests []Test) {
 
 func closedTest(trial *evidence.Trial) Test {
 	_, usable := trial.Multiple()
-	test := Test{Kind: "closed", Shown: true, Adverse: usable, Machine: trial.Machine}
+	test := Test{Kind: "closed", Shown: true, Adverse: usable, Host: trial.Host}
 	figures := fmt.Sprintf("Asked for %d bytes, and claimed %d.", trial.TakeBytes, trial.Claimed)
 	switch {
 	case trial.End == evidence.TrialDiscarded:
@@ -66,7 +66,7 @@ func closedTest(trial *evidence.Trial) Test {
 
 // hostTest has no Result if the host learnt nothing.
 func hostTest(seen *evidence.HostObservation) Test {
-	test := Test{Kind: "serving", Shown: true, Adverse: true, Machine: seen.Machine}
+	test := Test{Kind: "serving", Shown: true, Adverse: true, Host: seen.Host}
 	switch {
 	case seen.Refuted:
 		test.Kind, test.Result = "possession", refutedResult
@@ -82,7 +82,7 @@ func hostTest(seen *evidence.HostObservation) Test {
 
 // sampleTest describes a sample of the first scorer.
 func sampleTest(sample *evidence.Sample) Test {
-	test := Test{Adverse: sample.Adverse, Shown: sample.Shown, Excess: sample.Excess, Machine: sample.Machine}
+	test := Test{Adverse: sample.Adverse, Shown: sample.Shown, Excess: sample.Excess, Host: sample.Host}
 	switch sample.Test {
 	case evidence.TestBalance:
 		test.Kind, test.Result = "balance", "Nobody received most of the claim."

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -43,7 +43,7 @@ func (h *handler) readBody(w http.ResponseWriter, r *http.Request, bytesMax int6
 		return body, func() {}, bodyError(err)
 	}
 	if !h.bodies.TryAcquire(size) {
-		return nil, nil, fmt.Errorf("%w: too many large requests at once", machine.ErrUnavailable)
+		return nil, nil, fmt.Errorf("%w: too many large requests at once", fsm.ErrUnavailable)
 	}
 	buffer := bytes.NewBuffer(slices.Grow(body, int(max(0, r.ContentLength))))
 	if _, err = buffer.ReadFrom(source); err != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/offline/replay"
+	"github.com/lanternhold/lanternhold/internal/replay"
 )
 
 func TestTransfersGiveEachTorrentsTotalsOnce(t *testing.T) {
@@ -45,7 +45,8 @@ func TestTransfersShowHeldBytesAndTheirRelease(t *testing.T) {
 	s.want("POST /v1/members/1/pardon", `{"reason":"a test"}`, 200, "")
 	var doubted, released, credited int64
 	for _, transfer := range call(s, api.Feed, api.FeedRequest{}).Transfers {
-		if credited += transfer.Credited; transfer.InfoHash == hash {
+		credited += transfer.Credited
+		if transfer.InfoHash == hash {
 			doubted += transfer.Doubted
 		} else {
 			released -= transfer.Doubted

@@ -6,10 +6,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -171,7 +171,7 @@ var GetCase = operation("cases.get", "GET /v1/cases/{id}", ScopeReview, "The cas
 			return slices.ContainsFunc(group, func(a *ledger.Account) bool { return a.Member == r.ID })
 		})
 		if i < 0 {
-			return file, machine.Refuse(machine.NotFound, "member %d is in no case", r.ID)
+			return file, fsm.Refuse(fsm.NotFound, "member %d is in no case", r.ID)
 		}
 		group, policy := groups[i], c.Directory.Policy()
 		file.Case = caseOf(group, &policy)

@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // Vouch acts on the answering node alone.
@@ -60,7 +60,7 @@ var (
 			}
 			for _, node := range status.Nodes {
 				if node.ID == r.ID && node.Replicas > 0 {
-					return NodeList{}, machine.Refuse(machine.Conflict, "node %d still holds %d replicas; drain it, and wait until it has none", node.ID, node.Replicas)
+					return NodeList{}, fsm.Refuse(fsm.Conflict, "node %d still holds %d replicas; drain it, and wait until it has none", node.ID, node.Replicas)
 				}
 			}
 			return c.changeRoster(roster.Remove, roster.Node{ID: r.ID})
@@ -76,14 +76,14 @@ func (c call) checkPeerAddr(r *NodeAddress) error {
 	status, err := c.Cluster.Status()
 	for _, node := range status.Nodes {
 		if node.ID != r.ID && node.Addr == r.PeerAddr && node.Reachable {
-			return machine.Refuse(machine.Conflict, "peer_addr: node %d answers there", node.ID)
+			return fsm.Refuse(fsm.Conflict, "peer_addr: node %d answers there", node.ID)
 		}
 	}
 	return err
 }
 
 // changeRoster logs the call unless it was refused. One that timed out may have taken effect.
-func (c call) changeRoster(op *machine.Op[*roster.Machine, roster.Node, roster.Plan], node roster.Node) (NodeList, error) {
+func (c call) changeRoster(op *fsm.Op[*roster.StateMachine, roster.Node, roster.Plan], node roster.Node) (NodeList, error) {
 	if c.repeated() {
 		status, err := c.Cluster.Status()
 		var list NodeList
@@ -92,8 +92,8 @@ func (c call) changeRoster(op *machine.Op[*roster.Machine, roster.Node, roster.P
 		}
 		return list, err
 	}
-	plan, err := op.Call(c.Cluster, machine.Roster, &node)
-	if _, refused := errors.AsType[*machine.Refusal](err); refused {
+	plan, err := op.Call(c.Cluster, fsm.Roster, &node)
+	if _, refused := errors.AsType[*fsm.Refusal](err); refused {
 		return NodeList{}, err
 	}
 	return NodeList{plan.Nodes}, cmp.Or(err, c.note())

@@ -6,14 +6,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // ClusterStatus is the cluster as the answering node sees it.
 type ClusterStatus struct {
 	replica.Status
-	machine.Layout
+	fsm.Layout
 	FeatureLevel model.Level `json:"feature_level" help:"The feature level whose rules apply. It rises by itself once every node's build has a higher one."`
 	CanLoseANode bool        `json:"can_lose_a_node" help:"Whether every shard would keep its majority if any one more node failed."`
 	Repairs      []Repair    `json:"repairs" help:"What an operator needs to do, most urgent first."`

@@ -7,7 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // fixedStatus is a cluster that can only describe itself.
@@ -37,7 +37,7 @@ func TestOnlyALostMajorityIsToldToRestore(t *testing.T) {
 		want   bool
 	}{
 		"two wiped":           {leaderless(replica.Current, replica.Missing, replica.Empty), true},
-		"one wiped":           {leaderless(replica.Current, replica.InDoubt, replica.Missing), false},
+		"one wiped":           {leaderless(replica.Current, replica.Recovering, replica.Missing), false},
 		"one wiped, one away": {oneAway, false},
 	} {
 		repairs := new(Service).repairsFor(&c.status)
@@ -94,7 +94,7 @@ func TestANodeWithReplicasIsNotRemovedEvenIfSilent(t *testing.T) {
 	status.Nodes[2].Draining, status.Nodes[2].Reachable = true, false
 	service := New(Config{Cluster: fixedStatus{status: status}})
 	_, err := RemoveNode.Run(service, &Principal{scopes: roles[roleAdmin]}, &NodeRef{ID: 3})
-	if refusal, ok := errors.AsType[*machine.Refusal](err); !ok || refusal.Kind != machine.Conflict {
+	if refusal, ok := errors.AsType[*fsm.Refusal](err); !ok || refusal.Kind != fsm.Conflict {
 		t.Errorf("got %v", err)
 	}
 }

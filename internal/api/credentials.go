@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // NameRef names a staff account or a site's token.
@@ -100,11 +100,11 @@ var AuditLog = operation("audit_log", "GET /v1/audit-log", ScopeAdmin, "Who chan
 			read = directory.ReadBriefLog
 		}
 		if r.Last > 0 {
-			end, err := read.Call(c.Cluster, machine.Directory, &directory.Page{})
+			end, err := read.Call(c.Cluster, fsm.Directory, &directory.Page{})
 			if err != nil {
 				return end, err
 			}
 			page.After = end.Length - min(end.Length, uint64(r.Last))
 		}
-		return read.Call(c.Cluster, machine.Directory, &page)
+		return read.Call(c.Cluster, fsm.Directory, &page)
 	})

@@ -5,10 +5,10 @@ import (
 	"fmt"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -45,7 +45,7 @@ var (
 			case !r.OnJudgment:
 				return c.staffDecide(&r.Decision, ledger.StepBan)
 			case !c.atLevel2():
-				return DecidedMember{}, machine.Refuse(machine.Conflict, "a suspect can be banned once every node is upgraded")
+				return DecidedMember{}, fsm.Refuse(fsm.Conflict, "a suspect can be banned once every node is upgraded")
 			}
 			return c.staffDecide(&r.Decision, ledger.StepBanOnJudgment)
 		})

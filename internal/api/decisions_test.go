@@ -8,8 +8,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
@@ -19,7 +19,7 @@ import (
 // window, from a source that no real finding has. It works once for each shard.
 func (s site) deliverFindings(member model.MemberID, count int, edit func(*evidence.Finding)) {
 	s.Helper()
-	batch := outbox.Batch{Source: machine.Directory, Seq: 1, Usage: []outbox.Usage{{Member: member, Uploaded: int64(count) << 30}}}
+	batch := outbox.Batch{Source: fsm.Directory, Seq: 1, Usage: []outbox.Usage{{Member: member, Uploaded: int64(count) << 30}}}
 	for i := range count {
 		f := evidence.Finding{
 			Version: evidence.Version2, Member: member, InfoHash: model.InfoHash{byte(i)}, WindowStartMs: int64(i + 1), Claimed: 1 << 30, Weighted: 1 << 30,
@@ -49,7 +49,8 @@ func TestStaffBanASuspectOnlyOnTheirOwnJudgment(t *testing.T) {
 		t.Errorf("refused is %t, and the cases are %+v", s.refused(member), cases)
 	}
 	dismissed := call(s, api.Dismiss, api.Decision{MemberRef: member, Reason: "second tracker"})
-	if s.round(); s.refused(member) || dismissed.Banned || dismissed.Awarded != 0 {
+	s.round()
+	if s.refused(member) || dismissed.Banned || dismissed.Awarded != 0 {
 		t.Errorf("refused is %t after %+v", s.refused(member), dismissed.Totals)
 	}
 }
@@ -62,9 +63,10 @@ type interrupted struct {
 	meanwhile func()
 }
 
-func (c *interrupted) Propose(group machine.Group, command []byte) ([]byte, error) {
-	if group == machine.Directory {
-		if c.skip--; c.skip == -1 {
+func (c *interrupted) Propose(group fsm.Group, command []byte) ([]byte, error) {
+	if group == fsm.Directory {
+		c.skip--
+		if c.skip == -1 {
 			c.meanwhile()
 		}
 	}
@@ -84,7 +86,8 @@ func TestALateCopyUndoesNoDecision(t *testing.T) {
 		}
 		cluster := &interrupted{Cluster: s.Service.Cluster, meanwhile: func() { call(s, api.Pardon, decision) }}
 		s.Service.Cluster = cluster
-		if s.round(); cluster.skip >= 0 || s.refused(member) {
+		s.round()
+		if cluster.skip >= 0 || s.refused(member) {
 			t.Errorf("the pardoned member is refused: %t", s.refused(member))
 		}
 	})
@@ -92,7 +95,7 @@ func TestALateCopyUndoesNoDecision(t *testing.T) {
 		s := start(t)
 		s.makeSuspect(1)
 		s.Service.Cluster = &interrupted{Cluster: s.Service.Cluster, skip: 1, meanwhile: func() {
-			batch := outbox.Batch{Source: machine.Roster, Seq: 1, Usage: []outbox.Usage{{Member: 1, Uploaded: 1 << 60}}, Findings: []evidence.Finding{
+			batch := outbox.Batch{Source: fsm.Roster, Seq: 1, Usage: []outbox.Usage{{Member: 1, Uploaded: 1 << 60}}, Findings: []evidence.Finding{
 				{Version: evidence.Version2, Member: 1, Claimed: 1 << 60, Backed: 1 << 60, LogRate: 1 << 12},
 			}}
 			if _, err := ledger.Deliver.Call(s.Engine.Caller(), backtest.Layout.MemberGroup(1), &batch); err != nil {
@@ -100,7 +103,8 @@ func TestALateCopyUndoesNoDecision(t *testing.T) {
 			}
 			call(s, api.Ban, api.BanDecision{Decision: decision, OnJudgment: true})
 		}}
-		if call(s, api.Dismiss, decision); !s.refused(member) {
+		call(s, api.Dismiss, decision)
+		if !s.refused(member) {
 			t.Error("the banned member is let in")
 		}
 	})
@@ -148,7 +152,7 @@ func TestACircleIsClosedOnlyIfItsTakersDependOnIt(t *testing.T) {
 		s.deliverFindings(1, 4, func(f *evidence.Finding) {
 			f.Backed, f.Takers = f.Claimed, []evidence.Part{{Member: 2, Bytes: f.Claimed}}
 		})
-		batch := outbox.Batch{Source: machine.Roster, Seq: 1, Usage: []outbox.Usage{{Member: 2, Downloaded: downloaded}}}
+		batch := outbox.Batch{Source: fsm.Roster, Seq: 1, Usage: []outbox.Usage{{Member: 2, Downloaded: downloaded}}}
 		if _, err := ledger.Deliver.Call(s.Engine.Caller(), backtest.Layout.MemberGroup(2), &batch); err != nil {
 			t.Fatal(err)
 		}

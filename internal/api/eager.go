@@ -3,7 +3,7 @@ package api
 import (
 	"net/http"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // eager marks a short read that has no effect and replies in JSON. Sites make these
@@ -25,7 +25,7 @@ func (h *handler) serveEagerly(w http.ResponseWriter, r *http.Request, e endpoin
 		return false
 	}
 	current := make(chan error, 1)
-	go func() { current <- h.Cluster.Barrier(machine.Directory) }()
+	go func() { current <- h.Cluster.Barrier(fsm.Directory) }()
 	response, err := e.answer(h.Service, who, r, nil)
 	if behind := <-current; behind != nil {
 		err = behind

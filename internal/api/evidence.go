@@ -25,7 +25,7 @@ type Moment struct {
 	Forfeited int64 `json:"forfeited"`
 }
 
-// Evidence is what a member's standing rests on. It names witness machines, so
+// Evidence is what a member's standing rests on. It names witness hosts, so
 // it is not for the member's eyes.
 type Evidence struct {
 	Dossier
@@ -82,7 +82,7 @@ func (e *Evidence) findDeciding(s *Service, account *ledger.Account) error {
 	e.Claims, e.Tests = e.Claims[:min(len(e.Claims), evidenceClaimsMax)], e.Tests[max(0, len(e.Tests)-evidenceTestsMax):]
 	policy := s.Directory.Policy()
 	for i := range e.Tests {
-		e.Tests[i].Void = policy.Revokes(e.Tests[i].Machine)
+		e.Tests[i].Void = policy.Revokes(e.Tests[i].Host)
 	}
 	return err
 }

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -90,10 +90,11 @@ func (s *Service) openCursor(text string) (cursor feedCursor, restored bool, _ e
 var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, downloads, snatches, seeding time, standings and outages.",
 	func(c call, r *FeedRequest) (feed FeedPage, _ error) {
 		cursor, restored, err := c.openCursor(r.After)
-		if feed.Restored = restored; err != nil {
+		feed.Restored = restored
+		if err != nil {
 			return feed, err
 		}
-		pages, err := each(c.Layout.MemberGroups(), func(group machine.Group) (ledger.FeedPage, error) {
+		pages, err := each(c.Layout.MemberGroups(), func(group fsm.Group) (ledger.FeedPage, error) {
 			return ledger.ReadFeed.Call(c.Cluster, group, &cursor.shards[group.Index()])
 		})
 		if err != nil {
@@ -119,7 +120,7 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 
 // addTransfers moves the cursors on.
 func (s *Service) addTransfers(feed *FeedPage, cursors []ledger.TransferCursor) error {
-	pages, err := each(s.Layout.MemberGroups(), func(group machine.Group) (ledger.TransferPage, error) {
+	pages, err := each(s.Layout.MemberGroups(), func(group fsm.Group) (ledger.TransferPage, error) {
 		return ledger.ReadTransfers.Call(s.Cluster, group, &cursors[group.Index()])
 	})
 	if err != nil {

@@ -71,7 +71,8 @@ func (s *Service) walk(id model.MemberID, after ledger.Place, visit func(*ledger
 			return err
 		}
 		for i := range page.Steps {
-			if after = page.Steps[i].Place; !visit(&page.Steps[i]) {
+			after = page.Steps[i].Place
+			if !visit(&page.Steps[i]) {
 				return nil
 			}
 		}

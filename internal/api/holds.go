@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -20,7 +20,7 @@ const (
 type Hold struct {
 	InfoHash    model.InfoHash `json:"info_hash"`
 	Pending     int64          `json:"pending" help:"Claimed, and waiting for its window."`
-	InDoubt     int64          `json:"in_doubt" help:"Held after its verdict."`
+	Recovering  int64          `json:"in_doubt" help:"Held after its verdict."`
 	Released    int64          `json:"released" help:"Held at first, and credited since."`
 	Forfeited   int64          `json:"forfeited"`
 	Compensated int64          `json:"compensated" help:"The part of forfeited that a pardon made up for."`
@@ -43,7 +43,7 @@ var Holds = operation("members.holds", "GET /v1/members/{id}/holds", ScopeReview
 		if err != nil {
 			return list, err
 		}
-		holds := holdBook{positions: map[model.InfoHash]int{}}
+		holds := holdTable{positions: map[model.InfoHash]int{}}
 		err = c.walk(r.ID, verdictsBefore(account.Last, holdVerdictsSearched), func(step *ledger.PlacedStep) bool {
 			holds.add(step)
 			return step.Place < account.Last
@@ -52,21 +52,21 @@ var Holds = operation("members.holds", "GET /v1/members/{id}/holds", ScopeReview
 			err = holds.addOutlooks(c.Service, r.ID)
 		}
 		slices.SortStableFunc(holds.rows, func(a, b Hold) int {
-			return cmp.Or(cmp.Compare(b.InDoubt, a.InDoubt), cmp.Compare(b.Pending, a.Pending), cmp.Compare(b.Forfeited, a.Forfeited), a.InfoHash.Compare(b.InfoHash))
+			return cmp.Or(cmp.Compare(b.Recovering, a.Recovering), cmp.Compare(b.Pending, a.Pending), cmp.Compare(b.Forfeited, a.Forfeited), a.InfoHash.Compare(b.InfoHash))
 		})
 		list.Holds = holds.rows[:min(len(holds.rows), holdsListedMax)]
 		list.Partial = len(holds.rows) > holdsListedMax || account.Last.Verdicts() > holdVerdictsSearched
 		return list, err
 	})
 
-// holdBook sorts a member's history by torrent. The ledger keeps one balance, so bytes that
+// holdTable sorts a member's history by torrent. The ledger keeps one balance, so bytes that
 // move without a finding about their torrent are taken from the torrents held longest.
-type holdBook struct {
+type holdTable struct {
 	rows      []Hold // in order of their first hold
 	positions map[model.InfoHash]int
 }
 
-func (b *holdBook) row(hash model.InfoHash) *Hold {
+func (b *holdTable) row(hash model.InfoHash) *Hold {
 	i, known := b.positions[hash]
 	if !known {
 		i, b.positions[hash], b.rows = len(b.rows), len(b.rows), append(b.rows, Hold{InfoHash: hash})
@@ -74,20 +74,20 @@ func (b *holdBook) row(hash model.InfoHash) *Hold {
 	return &b.rows[i]
 }
 
-func (b *holdBook) add(step *ledger.PlacedStep) {
+func (b *holdTable) add(step *ledger.PlacedStep) {
 	later := step.Outcome.Later
 	if i, known := b.positions[step.Finding.InfoHash]; known {
 		later.Credited -= b.rows[i].release(min(later.Credited, max(0, step.Finding.Released)))
 	}
 	if v := &step.Outcome.Verdict; v.Credited < v.Claimed {
 		row, forfeited := b.row(v.InfoHash), step.Outcome.Credit.Forfeited
-		row.InDoubt, row.Forfeited, row.Reason = row.InDoubt+v.Claimed-v.Credited-forfeited, row.Forfeited+forfeited, judge.Explain(v)
+		row.Recovering, row.Forfeited, row.Reason = row.Recovering+v.Claimed-v.Credited-forfeited, row.Forfeited+forfeited, judge.Explain(v)
 	}
 	for i := 0; i < len(b.rows) && later.Credited+later.Forfeited > 0; i++ {
 		row := &b.rows[i]
 		later.Credited -= row.release(later.Credited)
-		forfeited := min(later.Forfeited, row.InDoubt)
-		row.InDoubt, row.Forfeited, later.Forfeited = row.InDoubt-forfeited, row.Forfeited+forfeited, later.Forfeited-forfeited
+		forfeited := min(later.Forfeited, row.Recovering)
+		row.Recovering, row.Forfeited, later.Forfeited = row.Recovering-forfeited, row.Forfeited+forfeited, later.Forfeited-forfeited
 	}
 	for i := 0; step.Kind == ledger.StepPardon && i < len(b.rows); i++ {
 		b.rows[i].Compensated = b.rows[i].Forfeited
@@ -96,22 +96,22 @@ func (b *holdBook) add(step *ledger.PlacedStep) {
 
 // release moves up to so many bytes out of doubt, and returns how many it did.
 func (h *Hold) release(bytes int64) int64 {
-	bytes = min(bytes, h.InDoubt)
-	h.InDoubt, h.Released = h.InDoubt-bytes, h.Released+bytes
+	bytes = min(bytes, h.Recovering)
+	h.Recovering, h.Released = h.Recovering-bytes, h.Released+bytes
 	return bytes
 }
 
-func (b *holdBook) addOutlooks(s *Service, member model.MemberID) error {
+func (b *holdTable) addOutlooks(s *Service, member model.MemberID) error {
 	if !s.atLevel2() {
 		return nil
 	}
 	doubted := byGroup[model.InfoHash]{}
 	for _, row := range b.rows {
-		if row.InDoubt > 0 {
+		if row.Recovering > 0 {
 			doubted.add(s.Layout.TorrentGroup(row.InfoHash), row.InfoHash)
 		}
 	}
-	parts, err := each(s.Layout.TorrentGroups(), func(group machine.Group) (torrent.Outlooks, error) {
+	parts, err := each(s.Layout.TorrentGroups(), func(group fsm.Group) (torrent.Outlooks, error) {
 		return torrent.ReadOutlooks.Call(s.Cluster, group, &torrent.OutlookRequest{Member: member, Hashes: doubted[group]})
 	})
 	for _, outlook := range slices.Concat(parts...) {

@@ -11,7 +11,7 @@ import (
 const refusedHostFlag = "It is refused new sessions, because it keeps owing reports or opens too many that nobody assigned."
 
 // refusedHosts lists the witness hosts that some shard has lately refused a session.
-func (s *Service) refusedHosts() ([]model.MachineID, error) {
+func (s *Service) refusedHosts() ([]model.HostID, error) {
 	if policy := s.Directory.Policy(); !policy.Has(model.Level2) {
 		return nil, nil
 	}

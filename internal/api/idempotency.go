@@ -13,7 +13,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
@@ -73,13 +73,13 @@ func (c call) noteIfKeyed() error {
 // recordRefusal makes a refusal that depends on the cluster's state hold for all of a
 // call's attempts. It returns the error to answer with.
 func (c call) recordRefusal(err error) error {
-	refusal, refused := errors.AsType[*machine.Refusal](err)
+	refusal, refused := errors.AsType[*fsm.Refusal](err)
 	if line, bad := errors.AsType[*trace.Error](err); bad {
-		refusal, refused = &machine.Refusal{Kind: machine.Invalid, Message: line.Error()}, true
+		refusal, refused = &fsm.Refusal{Kind: fsm.Invalid, Message: line.Error()}, true
 	}
 	if !refused || c.key == nil || !c.atLevel2() {
 		return err
 	}
-	_, unrecorded := directory.RecordRefusal.Call(c.Cluster, machine.Directory, &directory.RefusedAct{ID: c.act.ID, Refusal: *refusal})
+	_, unrecorded := directory.RecordRefusal.Call(c.Cluster, fsm.Directory, &directory.RefusedAct{ID: c.act.ID, Refusal: *refusal})
 	return cmp.Or(unrecorded, err)
 }

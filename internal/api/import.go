@@ -8,8 +8,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/trace"
@@ -40,7 +40,8 @@ func (l *Lines) read(take func(*trace.Line) error) error {
 		if err != nil {
 			return err
 		}
-		if count++; count > LinesMax {
+		count++
+		if count > LinesMax {
 			return line.Errorf("", "a request may have at most %d lines", LinesMax)
 		}
 		if err := take(line); err != nil {
@@ -107,7 +108,7 @@ func (in *intake) take(line *trace.Line) error {
 		in.torrents[line.Torrent.InfoHash] = true
 		line.AddTo(&in.rows)
 		if t := &line.Torrent; t.V2Hash != (model.InfoHash{}) {
-			in.hybrids.add(machine.Directory, directory.Hybrid{V1: t.InfoHash, V2: t.V2Hash})
+			in.hybrids.add(fsm.Directory, directory.Hybrid{V1: t.InfoHash, V2: t.V2Hash})
 		}
 		if t := &line.Torrent; t.Snatches > 0 && in.atLevel2() {
 			in.snatches.add(in.Layout.TorrentGroup(t.InfoHash), torrent.SwarmCounts{InfoHash: t.InfoHash, Counts: model.Counts{Snatches: t.Snatches}})
@@ -147,7 +148,7 @@ func (in *intake) takeName(line *trace.Line) error {
 	if err := in.checkName(&line.Name); err != nil {
 		return line.Errorf("", "%v", err)
 	}
-	in.names.add(machine.Directory, directory.Name{Member: line.Member.ID, InfoHash: line.Torrent.InfoHash, Text: line.Name})
+	in.names.add(fsm.Directory, directory.Name{Member: line.Member.ID, InfoHash: line.Torrent.InfoHash, Text: line.Name})
 	return nil
 }
 
@@ -200,7 +201,7 @@ func (in *intake) lowerToLevel1() error {
 		row.Rules.EndFreeleech, row.Rules.Revive = false, false
 	}
 	if in.rows.HasRules() {
-		return machine.Refuse(machine.Conflict, "rules other than freeleech can be imported once every node is upgraded")
+		return fsm.Refuse(fsm.Conflict, "rules other than freeleech can be imported once every node is upgraded")
 	}
 	return nil
 }
@@ -221,7 +222,7 @@ func (in *intake) apply(act directory.Act) error {
 	if err := scatter(in.Service, directory.SetNames, in.names); err != nil {
 		return err
 	}
-	if err := in.Cluster.Barrier(machine.Directory); err != nil {
+	if err := in.Cluster.Barrier(fsm.Directory); err != nil {
 		return err
 	}
 	in.unlistSince(unlisted)
@@ -243,13 +244,13 @@ func (in *intake) apply(act directory.Act) error {
 }
 
 // byGroup is rows sorted by the shard that they are for.
-type byGroup[T any] map[machine.Group][]T
+type byGroup[T any] map[fsm.Group][]T
 
-func (b byGroup[T]) add(group machine.Group, row T) { b[group] = append(b[group], row) }
+func (b byGroup[T]) add(group fsm.Group, row T) { b[group] = append(b[group], row) }
 
 // scatter sends each shard its rows, in order.
-func scatter[M, T any, List ~[]T](s *Service, op *machine.Op[M, List, codec.Empty], rows byGroup[T]) error {
-	_, err := each(slices.Sorted(maps.Keys(rows)), func(group machine.Group) (none codec.Empty, err error) {
+func scatter[M, T any, List ~[]T](s *Service, op *fsm.Op[M, List, codec.Empty], rows byGroup[T]) error {
+	_, err := each(slices.Sorted(maps.Keys(rows)), func(group fsm.Group) (none codec.Empty, err error) {
 		for chunk := range slices.Chunk(List(rows[group]), commandRowsMax) {
 			if _, err = op.Call(s.Cluster, group, &chunk); err != nil {
 				break

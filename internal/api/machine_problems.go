@@ -21,13 +21,13 @@ const (
 // ProblemReachesNobody is the Kind for a machine whose recent tasks made no connection.
 const ProblemReachesNobody = "reaches_nobody"
 
-// Problem is something that keeps a witness machine from doing its work.
+// Problem is something that keeps a witness host from doing its work.
 type Problem struct {
 	Kind   string `json:"kind" help:"reaches_nobody, no_ipv4_answers, no_ipv6_answers, no_calls, no_address, private_address, shared_token or outdated."`
 	Advice string `json:"advice"`
 }
 
-func problemsOf(m *directory.WitnessMachine, policy *model.Policy, nowMs int64) (problems []Problem) {
+func problemsOf(m *directory.WitnessHost, policy *model.Policy, nowMs int64) (problems []Problem) {
 	if m.Revoked || m.Host.Retired || !m.SeenLately(policy, nowMs) {
 		return nil
 	}

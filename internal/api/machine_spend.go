@@ -14,8 +14,8 @@ const spendDaysDefault = 7
 
 // SpendRequest chooses the rows of a Spend.
 type SpendRequest struct {
-	Days    int64           `query:"days" help:"How many UTC days, today included, up to 62. The default is 7."`
-	Machine model.MachineID `query:"machine" help:"Only this machine's rows."`
+	Days int64        `query:"days" help:"How many UTC days, today included, up to 62. The default is 7."`
+	Host model.HostID `query:"machine" name:"machine" placeholder:"ID" help:"Only this machine's rows."`
 }
 
 // Budget compares what witnesses took lately with what they may. Each sum fades
@@ -46,17 +46,17 @@ var GetSpend = operation("machines.spend", "GET /v1/witness-spend", ScopeReview,
 		if days < 1 || days > directory.WorkDaysMax {
 			return spend, invalid("days", "must be from 1 to %d", directory.WorkDaysMax)
 		}
-		machines := c.Directory.Machines()
-		if r.Machine != 0 {
-			m, err := c.Directory.Machine(r.Machine)
+		hosts := c.Directory.Hosts()
+		if r.Host != 0 {
+			m, err := c.Directory.Host(r.Host)
 			if err != nil {
 				return spend, err
 			}
-			machines = []directory.WitnessMachine{m}
+			hosts = []directory.WitnessHost{m}
 		}
 		todayMs := c.NowMs() - c.NowMs()%model.DayMs
 		for startMs := todayMs - (days-1)*model.DayMs; startMs <= todayMs; startMs += model.DayMs {
-			for _, work := range workOn(machines, startMs) {
+			for _, work := range workOn(hosts, startMs) {
 				spend.Days = append(spend.Days, SpendRow{startMs, work})
 			}
 		}
@@ -64,9 +64,9 @@ var GetSpend = operation("machines.spend", "GET /v1/witness-spend", ScopeReview,
 		return spend, err
 	})
 
-func workOn(machines []directory.WitnessMachine, startMs int64) (sum model.Work) {
-	for i := range machines {
-		days := machines[i].Host.Days
+func workOn(hosts []directory.WitnessHost, startMs int64) (sum model.Work) {
+	for i := range hosts {
+		days := hosts[i].Host.Days
 		if day := slices.IndexFunc(days, func(d directory.WorkDay) bool { return d.StartMs == startMs }); day >= 0 {
 			sum = sum.Plus(days[day].Work...)
 		}

@@ -2,9 +2,9 @@ package api
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -87,13 +87,13 @@ var LookupPasskey = operation("members.lookup", "GET /v1/passkeys/{passkey}", Sc
 	func(c call, r *PasskeyRef) (directory.Member, error) {
 		member, known := c.Directory.MemberByPasskey(r.Passkey)
 		if !known {
-			return member, machine.Refuse(machine.NotFound, "unknown passkey")
+			return member, fsm.Refuse(fsm.NotFound, "unknown passkey")
 		}
 		return member, nil
 	})
 
 // askLedger runs an operation on the shard of a member who must be known.
-func askLedger[Req, Resp any](s *Service, id model.MemberID, op *machine.Op[*ledger.Shard, Req, Resp], request *Req) (Resp, error) {
+func askLedger[Req, Resp any](s *Service, id model.MemberID, op *fsm.Op[*ledger.Shard, Req, Resp], request *Req) (Resp, error) {
 	if _, err := s.Directory.Member(id); err != nil {
 		var none Resp
 		return none, err
@@ -115,7 +115,7 @@ type MemberList struct {
 // ListMembers lists members, for a site to compare with its own.
 var ListMembers = operation("members.list", "GET /v1/members", ScopeRead, "Members in order of arrival, without totals.",
 	func(c call, r *Listing) (MemberList, error) {
-		page, err := directory.ListMembers.Call(c.Cluster, machine.Directory, &directory.Page{After: r.After, Limit: directory.PageRowsMax})
+		page, err := directory.ListMembers.Call(c.Cluster, fsm.Directory, &directory.Page{After: r.After, Limit: directory.PageRowsMax})
 		return MemberList{page, r.After + uint64(len(page))}, err
 	})
 

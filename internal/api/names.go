@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -51,7 +51,7 @@ func (s *Service) checkName(name *string) error {
 	case name == nil:
 		return nil
 	case !s.atLevel2():
-		return machine.Refuse(machine.Conflict, "name: can be set once every node is upgraded")
+		return fsm.Refuse(fsm.Conflict, "name: can be set once every node is upgraded")
 	}
 	return directory.CheckText("name", *name, 0, directory.SiteNameBytesMax)
 }
@@ -70,8 +70,8 @@ func (c call) changeNamed(named directory.Name, name *string, change func() erro
 		return nil
 	}
 	named.Text = *name
-	if _, err := directory.SetNames.Call(c.Cluster, machine.Directory, &directory.Names{named}); err != nil {
+	if _, err := directory.SetNames.Call(c.Cluster, fsm.Directory, &directory.Names{named}); err != nil {
 		return err
 	}
-	return c.Cluster.Barrier(machine.Directory)
+	return c.Cluster.Barrier(fsm.Directory)
 }

@@ -49,17 +49,17 @@ func TestHoldsByTorrentAddUpToTheTotals(t *testing.T) {
 		}
 		var sum api.Hold
 		for _, hold := range apitest.Call(t, site, api.Holds, ref).Holds {
-			sum.Pending, sum.InDoubt = sum.Pending+hold.Pending, sum.InDoubt+hold.InDoubt
+			sum.Pending, sum.Recovering = sum.Pending+hold.Pending, sum.Recovering+hold.Recovering
 			sum.Forfeited, sum.Compensated = sum.Forfeited+hold.Forfeited, sum.Compensated+hold.Compensated
 			all.Released += hold.Released
 		}
 		totals := apitest.Call(t, site, api.GetMember, ref)
-		if want := (api.Hold{Pending: totals.Pending, InDoubt: totals.Held - totals.Pending, Forfeited: totals.Forfeited, Compensated: totals.Compensated}); sum != want {
+		if want := (api.Hold{Pending: totals.Pending, Recovering: totals.Held - totals.Pending, Forfeited: totals.Forfeited, Compensated: totals.Compensated}); sum != want {
 			t.Errorf("member %d: holds add up to %+v, want %+v", m.Member, sum, want)
 		}
-		all.Pending, all.InDoubt, all.Compensated = all.Pending+sum.Pending, all.InDoubt+sum.InDoubt, all.Compensated+sum.Compensated
+		all.Pending, all.Recovering, all.Compensated = all.Pending+sum.Pending, all.Recovering+sum.Recovering, all.Compensated+sum.Compensated
 	}
-	if min(all.Pending, all.InDoubt, all.Released, all.Compensated) == 0 {
+	if min(all.Pending, all.Recovering, all.Released, all.Compensated) == 0 {
 		t.Errorf("some kind of hold never came up: %+v", all)
 	}
 }

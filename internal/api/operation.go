@@ -13,7 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/rest"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // jsonBodyBytesMax limits a body unless its route says otherwise.
@@ -117,7 +117,7 @@ func (s *spec) admit(who *Principal) error {
 	if who.Can(s.needs) {
 		return nil
 	}
-	return machine.Refuse(machine.Forbidden, "%s may not do this. %s", who.Name, s.Access)
+	return fsm.Refuse(fsm.Forbidden, "%s may not do this. %s", who.Name, s.Access)
 }
 
 func newAct(actor, action, target, detail string) directory.Act {
@@ -150,7 +150,7 @@ func do[T any, P codec.Pointer[T]](c call, action directory.Action[T, P], change
 	if err := action.Do(c.Cluster, c.act, change); err != nil {
 		return err
 	}
-	return c.Cluster.Barrier(machine.Directory)
+	return c.Cluster.Barrier(fsm.Directory)
 }
 
 // note logs a call whose effect lies outside the directory.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // orderIntervals is how many announce intervals an order stands by default.
@@ -49,7 +49,7 @@ var (
 		})
 	ListOrders = operation("audits.list", "GET /v1/audit-orders", ScopeReview, "The audit orders that stand.",
 		func(c call, _ *None) (OrderList, error) {
-			plan, err := directory.Planning.Call(c.Cluster, machine.Directory, &codec.Empty{})
+			plan, err := directory.Planning.Call(c.Cluster, fsm.Directory, &codec.Empty{})
 			return OrderList{plan.Orders}, err
 		})
 )

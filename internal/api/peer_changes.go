@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -78,7 +78,7 @@ var PeerChanges = operation("peer_changes", "GET /v1/peer-changes", ScopePeers,
 		if err != nil {
 			return PeerChangePage{}, err
 		}
-		parts, err := each(c.Layout.TorrentGroups(), func(group machine.Group) (torrent.Changes, error) {
+		parts, err := each(c.Layout.TorrentGroups(), func(group fsm.Group) (torrent.Changes, error) {
 			return torrent.ReadChanges.Call(c.Cluster, group, &torrent.ChangesRequest{
 				After: cursor.shards[group.Index()], Limit: peerChangesPageRows / len(cursor.shards),
 			})

@@ -3,7 +3,7 @@ package api
 import (
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -20,14 +20,15 @@ var TorrentPeers = operation("torrents.peers", "GET /v1/torrents/{info_hash}/pee
 		if _, err := c.torrent(r.InfoHash); err != nil {
 			return PeerList{}, err
 		}
-		return c.peers([]machine.Group{c.Layout.TorrentGroup(r.InfoHash)}, torrent.PeersRequest{InfoHash: &r.InfoHash})
+		return c.peers([]fsm.Group{c.Layout.TorrentGroup(r.InfoHash)}, torrent.PeersRequest{InfoHash: &r.InfoHash})
 	})
 
-func (s *Service) peers(groups []machine.Group, first torrent.PeersRequest) (PeerList, error) {
-	parts, err := each(groups, func(group machine.Group) (peers []torrent.Peer, _ error) {
+func (s *Service) peers(groups []fsm.Group, first torrent.PeersRequest) (PeerList, error) {
+	parts, err := each(groups, func(group fsm.Group) (peers []torrent.Peer, _ error) {
 		for request := first; ; request.Offset = len(peers) {
 			page, err := torrent.Peers.Call(s.Cluster, group, &request)
-			if peers = append(peers, page.Peers...); err != nil || !page.More {
+			peers = append(peers, page.Peers...)
+			if err != nil || !page.More {
 				return peers, err
 			}
 		}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -56,15 +56,15 @@ var RecordedHistory = operation("recorded.history", "GET /v1/recorded/history/{s
 	}, replies(typeBinary))
 
 // recorded passes a shard's answer on without decoding it.
-func recorded(c call, groups []machine.Group, shard uint16, query []byte) (http.Handler, error) {
+func recorded(c call, groups []fsm.Group, shard uint16, query []byte) (http.Handler, error) {
 	if int(shard) >= len(groups) {
-		return nil, machine.Refuse(machine.NotFound, "there are only %d such shards", len(groups))
+		return nil, fsm.Refuse(fsm.NotFound, "there are only %d such shards", len(groups))
 	}
 	reply, err := c.Cluster.Query(groups[shard], query)
 	if err != nil {
 		return nil, err
 	}
-	return binary(machine.OpenReply(reply))
+	return binary(fsm.OpenReply(reply))
 }
 
 // ReplayWindows fetches RecordedWindows from the given page on, and scores them again.

@@ -38,7 +38,8 @@ func (r *Replay) Note(differences ...error) {
 		if difference == nil {
 			continue
 		}
-		if r.Differences++; len(r.Details) < differencesListedMax {
+		r.Differences++
+		if len(r.Details) < differencesListedMax {
 			r.Details = append(r.Details, difference.Error())
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"net/http"
 
 	"github.com/lanternhold/lanternhold/internal/api/rest"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
@@ -20,10 +20,10 @@ func (e *statusError) Error() string { return e.message }
 // Explain returns the HTTP status of an operation's error, and a message that is
 // safe to show. An unexpected error is logged and masked.
 func (s *Service) Explain(err error) (status int, message string) {
-	if refusal, ok := errors.AsType[*machine.Refusal](err); ok {
-		statuses := map[machine.RefusalKind]int{
-			machine.Invalid: http.StatusBadRequest, machine.NotFound: http.StatusNotFound,
-			machine.Conflict: http.StatusConflict, machine.Forbidden: http.StatusForbidden,
+	if refusal, ok := errors.AsType[*fsm.Refusal](err); ok {
+		statuses := map[fsm.RefusalKind]int{
+			fsm.Invalid: http.StatusBadRequest, fsm.NotFound: http.StatusNotFound,
+			fsm.Conflict: http.StatusConflict, fsm.Forbidden: http.StatusForbidden,
 		}
 		return statuses[refusal.Kind], refusal.Message
 	}
@@ -37,7 +37,7 @@ func (s *Service) Explain(err error) (status int, message string) {
 		return http.StatusBadRequest, err.Error()
 	case errors.Is(err, ErrUnknownToken):
 		return http.StatusUnauthorized, err.Error()
-	case errors.Is(err, machine.ErrUnavailable):
+	case errors.Is(err, fsm.ErrUnavailable):
 		return http.StatusServiceUnavailable, err.Error()
 	}
 	s.Logger.Error("API request failed", "error", err)

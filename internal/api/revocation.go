@@ -7,20 +7,20 @@ import (
 	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// MachineRef names a witness machine.
-type MachineRef struct {
-	ID model.MachineID `path:"id" arg:"" help:"The witness machine's id."`
+// HostRef names a witness host.
+type HostRef struct {
+	ID model.HostID `path:"id" arg:"" help:"The witness machine's id."`
 }
 
 // Revocation is what voiding a machine's evidence does.
 type Revocation struct {
-	Machine           model.MachineID    `json:"machine"`
+	Host              model.HostID       `json:"machine"`
 	Name              string             `json:"name"`
 	AlreadyRevoked    bool               `json:"already_revoked"`
 	ConvictionsUndone int                `json:"convictions_undone"`
@@ -54,19 +54,19 @@ func (e *RevocationEffect) Summary() string {
 // PreviewRevocation changes nothing.
 var PreviewRevocation = operation("machines.preview_revocation", "GET /v1/witness-machines/{id}/revocation", ScopeReview,
 	"List the members whom revoking a machine would affect.",
-	func(c call, r *MachineRef) (Revocation, error) { return c.previewRevocation(r.ID) })
+	func(c call, r *HostRef) (Revocation, error) { return c.previewRevocation(r.ID) })
 
-func (s *Service) previewRevocation(id model.MachineID) (Revocation, error) {
-	m, err := s.Directory.Machine(id)
+func (s *Service) previewRevocation(id model.HostID) (Revocation, error) {
+	m, err := s.Directory.Host(id)
 	if err != nil {
 		return Revocation{}, err
 	}
-	parts, err := each(s.Layout.MemberGroups(), func(group machine.Group) ([]ledger.VoidEffect, error) {
+	parts, err := each(s.Layout.MemberGroups(), func(group fsm.Group) ([]ledger.VoidEffect, error) {
 		return ledger.ReadPages(func(from uint64) (ledger.VoidPage, error) {
-			return ledger.PreviewVoid.Call(s.Cluster, group, &ledger.VoidRequest{Machine: id, From: from})
+			return ledger.PreviewVoid.Call(s.Cluster, group, &ledger.VoidRequest{Host: id, From: from})
 		})
 	})
-	result := Revocation{Machine: id, Name: m.Name, AlreadyRevoked: m.Revoked}
+	result := Revocation{Host: id, Name: m.Name, AlreadyRevoked: m.Revoked}
 	for _, effect := range slices.Concat(parts...) {
 		if effect.Before == effect.After && effect.Awarded == 0 {
 			result.Unchanged++
@@ -90,21 +90,21 @@ func (s *Service) previewRevocation(id model.MachineID) (Revocation, error) {
 	return result, err
 }
 
-// MachineRevocation is a machine to revoke, and why.
-type MachineRevocation struct {
-	MachineRef
+// HostRevocation is a machine to revoke, and why.
+type HostRevocation struct {
+	HostRef
 	Reason string `json:"reason" required:"" help:"Why, for the audit log."`
 }
 
-// RevokeMachine revokes a witness machine.
-var RevokeMachine = operation("machines.revoke", "POST /v1/witness-machines/{id}/revocation", ScopeAdmin,
+// RevokeHost revokes a witness host.
+var RevokeHost = operation("machines.revoke", "POST /v1/witness-machines/{id}/revocation", ScopeAdmin,
 	"End a machine's token and void its evidence by new entries. It cannot be undone.",
-	func(c call, r *MachineRevocation) (Revocation, error) {
+	func(c call, r *HostRevocation) (Revocation, error) {
 		affected, err := c.previewRevocation(r.ID)
 		if err != nil || affected.AlreadyRevoked {
 			return affected, err
 		}
-		if err := do(c, directory.RevokeMachine, &directory.MachineNote{Machine: r.ID, Reason: r.Reason}); err != nil {
+		if err := do(c, directory.RevokeHost, &directory.HostNote{Host: r.ID, Reason: r.Reason}); err != nil {
 			return affected, err
 		}
 		return affected, c.logEffects(affected.Members)

@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"github.com/lanternhold/lanternhold/internal/api/rest"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 type profileRequest struct {
@@ -24,7 +24,7 @@ func endpoints() []endpoint {
 		GetRules, ChangeSettings, ChangePolicy, PauseConvictions,
 		ListCases, GetCase, ListCircles, GetEvidence, Holds, ExportMember, ReplayMember, GetSwarm,
 		Pardon, Dismiss, Ban, OrderAudit, OrderWatch, ListOrders,
-		ListMachines, AddMachine, PreviewRevocation, RevokeMachine, RotateMachineToken, RetireMachine, GetSpend,
+		ListHosts, AddHost, PreviewRevocation, RevokeHost, RotateHostToken, RetireHost, GetSpend,
 		witnessEvents, witnessTasks, witnessAssignments, witnessTorrent,
 		ListStaff, PutStaff, DeleteStaff, ListTokens, PutToken, DeleteToken, AuditLog,
 		GetCluster, GetStats, Vouch, AddNode, DrainNode, RemoveNode, RecordedWindows, RecordedHistory,
@@ -46,9 +46,9 @@ func endpoints() []endpoint {
 				case c.Cluster.InService():
 					return done(nil)
 				case c.Cluster.Ready():
-					return done(fmt.Errorf("%w: this node is slow or catching up, and others can take its announces", machine.ErrUnavailable))
+					return done(fmt.Errorf("%w: this node is slow or catching up, and others can take its announces", fsm.ErrUnavailable))
 				}
-				return done(fmt.Errorf("%w: this node cannot get announces acknowledged", machine.ErrUnavailable))
+				return done(fmt.Errorf("%w: this node cannot get announces acknowledged", fsm.ErrUnavailable))
 			}),
 	}
 	var routes []*rest.Route

@@ -5,8 +5,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -71,7 +71,7 @@ type SettingsChange struct {
 // needLevel2For refuses fields that are given before the cluster has feature level 2.
 func (s *Service) needLevel2For(given bool, fields string) error {
 	if err := s.needLevel2(); given && err != nil {
-		return machine.Refuse(machine.Conflict, "%s: %v", fields, err)
+		return fsm.Refuse(fsm.Conflict, "%s: %v", fields, err)
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/apiport"
 	"github.com/lanternhold/lanternhold/internal/api/rest"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -67,7 +67,7 @@ func (op *Operation[Req, Resp]) answer(s *Service, who *Principal, r *http.Reque
 	if op.logged() {
 		// After a pause, a node finds requests that their clients have long since given up on.
 		if apiport.ClientHasLeft(r) {
-			return nil, fmt.Errorf("%w: the client closed its connection before the write began", machine.ErrUnavailable)
+			return nil, fmt.Errorf("%w: the client closed its connection before the write began", fsm.ErrUnavailable)
 		}
 		var err error
 		if c.key, err = keyOf(r, body); err != nil {

@@ -14,14 +14,14 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // Cluster is what the API needs of a node. A *cluster.Node is one.
 type Cluster interface {
-	machine.Caller
-	Barrier(machine.Group) error
-	Leads(machine.Group) bool
+	fsm.Caller
+	Barrier(fsm.Group) error
+	Leads(fsm.Group) bool
 	Ready() bool
 	InService() bool
 	Epoch() uint64
@@ -34,7 +34,7 @@ type Config struct {
 	Cluster Cluster
 	// Directory is this node's copy.
 	Directory *directory.Directory
-	Layout    machine.Layout
+	Layout    fsm.Layout
 	// OperatorToken opens every route but the witnesses'. It is not in the
 	// directory, so it works on a node that has no quorum or no data.
 	OperatorToken string
@@ -84,6 +84,6 @@ func each[Item, Answer any](items []Item, ask func(Item) (Answer, error)) ([]Ans
 }
 
 // callEach runs the same operation on every one of the groups.
-func callEach[M, Req, Resp any](s *Service, groups []machine.Group, op *machine.Op[M, Req, Resp], request *Req) ([]Resp, error) {
-	return each(groups, func(group machine.Group) (Resp, error) { return op.Call(s.Cluster, group, request) })
+func callEach[M, Req, Resp any](s *Service, groups []fsm.Group, op *fsm.Op[M, Req, Resp], request *Req) ([]Resp, error) {
+	return each(groups, func(group fsm.Group) (Resp, error) { return op.Call(s.Cluster, group, request) })
 }

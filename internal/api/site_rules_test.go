@@ -10,8 +10,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/torrentfile"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
-	"github.com/lanternhold/lanternhold/internal/core/machine/machinetest"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -84,17 +84,17 @@ func (s site) storeWithoutPrivacy(content string) {
 // directoryOnly is a cluster of which only the directory is used.
 type directoryOnly struct {
 	api.Cluster
-	twins *machinetest.Twins
+	twins *fsmtest.Twins
 }
 
-func (directoryOnly) Barrier(machine.Group) error { return nil }
+func (directoryOnly) Barrier(fsm.Group) error { return nil }
 
-func (c directoryOnly) Propose(group machine.Group, command []byte) ([]byte, error) {
+func (c directoryOnly) Propose(group fsm.Group, command []byte) ([]byte, error) {
 	return c.twins.Propose(group, command)
 }
 
 func TestBelowLevel2AnImportDropsNoRuleSilently(t *testing.T) {
-	twins := machinetest.New(func(archive machine.Archive) machine.Machine {
+	twins := fsmtest.New(func(archive fsm.Archive) fsm.StateMachine {
 		return directory.New(model.FirstLevelPolicy(60_000, 60_000), archive)
 	})
 	local := twins.Leader.(*directory.Directory)

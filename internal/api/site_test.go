@@ -13,7 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/offline/replay"
+	"github.com/lanternhold/lanternhold/internal/replay"
 )
 
 func TestBadRequestsNameTheFieldAndChangeNothing(t *testing.T) {
@@ -155,7 +155,7 @@ func TestAMovedPeerCountsFromItsImportedCounters(t *testing.T) {
 
 func TestAWitnessReportsOnceAndStaysOutOfTheSitesReads(t *testing.T) {
 	s := start(t)
-	token := call(s, api.AddMachine, api.NewMachine{Name: "rack"}).Token
+	token := call(s, api.AddHost, api.NewHost{Name: "rack"}).Token
 	s.wantAs(token, "GET /v1/witness/torrents/"+hash.String(), "", 200, info)
 	s.wantAs(token, "POST /v1/witness/assignments", `{"witnesses":[{"name":"w","addr":"0.0.0.0:1"}]}`, 400, "addr")
 	s.wantAs(token, "POST /v1/witness/assignments", `{"witnesses":[{"name":"w","addr":"198.51.100.1:1"}],"bytes_per_sec":9}`, 200, `"assignments":[]`)
@@ -169,7 +169,7 @@ func TestAWitnessReportsOnceAndStaysOutOfTheSitesReads(t *testing.T) {
 	for range 2 {
 		s.wantAs(token, "POST /v1/witness/events", join+report, 200, "")
 	}
-	if m := call(s, api.ListMachines, api.None{}).Machines[0]; m.State != api.MachineLive || m.Reports != 1 || m.Received != 500 || m.OpenStays != 1 {
+	if m := call(s, api.ListHosts, api.None{}).Hosts[0]; m.State != api.HostLive || m.Reports != 1 || m.Received != 500 || m.OpenSessions != 1 {
 		t.Errorf("got %+v", m)
 	}
 	s.want("GET /v1/torrents/"+hash.String(), "", 200, `"leechers":0`)

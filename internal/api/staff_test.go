@@ -16,13 +16,13 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
-	"github.com/lanternhold/lanternhold/internal/offline/replay"
+	"github.com/lanternhold/lanternhold/internal/replay"
 )
 
 // The steps share one simulated community, and each leaves it changed for the next.
@@ -69,7 +69,8 @@ func checkCases(s site) {
 	list, stats := call(s, api.ListCases, api.CaseListing{}), call(s, api.GetStats, api.None{})
 	members := 0
 	for i, c := range list.Cases {
-		if members += len(c.Members); c.Reason == "" || (i > 0 && c.Withheld > list.Cases[i-1].Withheld) {
+		members += len(c.Members)
+		if c.Reason == "" || (i > 0 && c.Withheld > list.Cases[i-1].Withheld) {
 			s.Errorf("case %d is %+v", i, c)
 		}
 	}
@@ -101,7 +102,7 @@ func checkCases(s site) {
 func checkExport(s site) {
 	member := s.convicted()[0]
 	evidence, export := call(s, api.GetEvidence, member), call(s, api.ExportMember, api.MemberListing{MemberRef: member})
-	if len(evidence.Claims) == 0 || !slices.ContainsFunc(evidence.Tests, func(t api.Test) bool { return t.Adverse && t.Machine != 0 }) {
+	if len(evidence.Claims) == 0 || !slices.ContainsFunc(evidence.Tests, func(t api.Test) bool { return t.Adverse && t.Host != 0 }) {
 		s.Errorf("a conviction shows no deciding claim or audit: %+v", evidence)
 	}
 	if len(export.Claims) != int(export.Verdicts) {
@@ -117,7 +118,8 @@ func checkExport(s site) {
 
 func checkAppeal(s site) {
 	member := s.convicted()[0]
-	if s.round(); s.refused(member) {
+	s.round()
+	if s.refused(member) {
 		s.Fatal("a member was banned without approval")
 	}
 	verdicts := call(s, api.Verdicts, api.MemberListing{MemberRef: member}).Verdicts
@@ -148,7 +150,8 @@ func checkAppeal(s site) {
 func checkSpike(s site) {
 	member := s.convicted()[0]
 	call(s, api.ChangePolicy, api.PolicyChange{SpikeConvictions: new(int64(2)), AutomaticBans: new(true)})
-	if s.round(); !call(s, api.GetRules, api.None{}).ConvictionsPaused || s.refused(member) {
+	s.round()
+	if !call(s, api.GetRules, api.None{}).ConvictionsPaused || s.refused(member) {
 		s.Fatal("the spike did not stop convictions and automatic bans")
 	}
 	s.want("GET /v1/audit-log?last=1", "", 200, `"actor":"cluster","action":"rules.pause"`)
@@ -159,7 +162,8 @@ func checkSpike(s site) {
 		}
 	}
 	call(s, api.PauseConvictions, api.Pause{Paused: false})
-	if s.round(); call(s, api.GetRules, api.None{}).ConvictionsPaused || !s.refused(member) {
+	s.round()
+	if call(s, api.GetRules, api.None{}).ConvictionsPaused || !s.refused(member) {
 		s.Error("after resuming, the old spike tripped the switch again or the ban did not follow")
 	}
 }
@@ -184,7 +188,7 @@ type lateSpike struct {
 	fallen atomic.Bool
 }
 
-func (c *lateSpike) Query(group machine.Group, query []byte) ([]byte, error) {
+func (c *lateSpike) Query(group fsm.Group, query []byte) ([]byte, error) {
 	noneRecent := ledger.ReadStats.Encode(&ledger.StatsRequest{SinceMs: math.MaxInt64})
 	switch listing := ledger.ListMembers.Encode(&ledger.ListRequest{}); {
 	case query[0] == listing[0]:
@@ -214,10 +218,10 @@ func checkRevocation(s site) {
 	for _, member := range before {
 		forfeited += call(s, api.GetMember, member).Forfeited
 	}
-	for _, m := range call(s, api.ListMachines, api.None{}).Machines {
-		ref := api.MachineRef{ID: m.ID}
+	for _, m := range call(s, api.ListHosts, api.None{}).Hosts {
+		ref := api.HostRef{ID: m.ID}
 		undone += call(s, api.PreviewRevocation, ref).ConvictionsUndone
-		paid += call(s, api.RevokeMachine, api.MachineRevocation{MachineRef: ref, Reason: "stolen"}).Awarded
+		paid += call(s, api.RevokeHost, api.HostRevocation{HostRef: ref, Reason: "stolen"}).Awarded
 		s.VoidRevoked(s)
 	}
 	s.round()
@@ -257,7 +261,7 @@ func checkForgedFindings(s site) {
 	altered, unrecorded := repeated, repeated
 	altered.Claimed++
 	unrecorded.WindowStartMs--
-	batch := outbox.Batch{Source: machine.Directory, Seq: 1, Findings: []evidence.Finding{repeated, altered, unrecorded}}
+	batch := outbox.Batch{Source: fsm.Directory, Seq: 1, Findings: []evidence.Finding{repeated, altered, unrecorded}}
 	if _, err := ledger.Deliver.Call(s.Engine.Caller(), group, &batch); err != nil {
 		s.Fatal(err)
 	}

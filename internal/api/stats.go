@@ -26,11 +26,11 @@ type Stats struct {
 // GetStats reads the totals of the whole cluster.
 var GetStats = operation("cluster.stats", "GET /v1/stats", ScopeReview, "Members, peers, windows, finalization lag and hot torrents.",
 	func(c call, _ *None) (Stats, error) {
-		books, err := c.ledgerStats(c.NowMs() - model.DayMs)
+		sums, err := c.ledgerStats(c.NowMs() - model.DayMs)
 		if err != nil {
 			return Stats{}, err
 		}
-		stats := Stats{Suspects: books.Suspects, Convicted: books.Convicted, RecentConvictions: books.RecentConvictions, Verdicts: books.Verdicts}
+		stats := Stats{Suspects: sums.Suspects, Convicted: sums.Convicted, RecentConvictions: sums.RecentConvictions, Verdicts: sums.Verdicts}
 		stats.Members, stats.Registered = c.Directory.Size()
 		stats.Stats, err = c.torrentStats()
 		return stats, err
@@ -63,7 +63,7 @@ func (s *Service) torrentStats() (sum torrent.Stats, _ error) {
 		sum.WitnessedWindows += shard.WitnessedWindows
 		sum.FinalizationLagMs = max(sum.FinalizationLagMs, shard.FinalizationLagMs)
 		sum.OutboxItems += shard.OutboxItems
-		sum.Stays += shard.Stays
+		sum.Sessions += shard.Sessions
 		sum.Audits += shard.Audits
 		sum.Hot = append(sum.Hot, shard.Hot...)
 	}

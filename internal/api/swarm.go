@@ -76,8 +76,9 @@ var GetSwarm = operation("torrents.swarm", "GET /v1/torrents/{info_hash}/swarm",
 			if err != nil {
 				return swarm, err
 			}
-			swarm.Windows = append(swarm.Windows, booksOf(replayed.Inputs, &replayed.Result, members))
-			if claims += len(replayed.Inputs.Claims); claims > swarmClaimsMax || len(swarm.Windows) == swarmWindowsMax {
+			swarm.Windows = append(swarm.Windows, balanceOf(replayed.Inputs, &replayed.Result, members))
+			claims += len(replayed.Inputs.Claims)
+			if claims > swarmClaimsMax || len(swarm.Windows) == swarmWindowsMax {
 				swarm.Next = replayed.Inputs.Window.ToMs
 				break
 			}
@@ -98,21 +99,21 @@ func (s *Service) latestWindowsFrom(hash model.InfoHash) (int64, error) {
 	return max(0, outlooks[0].SealedThroughMs-(swarmWindowsMax-1)*s.Directory.Policy().WindowMs), nil
 }
 
-// booksOf sums a window up, and adds it to each member's row.
-func booksOf(in *evidence.Inputs, result *evidence.Result, members map[model.MemberID]SwarmMember) SwarmWindow {
-	books := SwarmWindow{StartMs: in.Window.FromMs, BaselineBytesPerSec: result.BaselineBytesPerSec, ReportsMissing: in.ReportsMissing}
+// balanceOf sums a window up, and adds it to each member's row.
+func balanceOf(in *evidence.Inputs, result *evidence.Result, members map[model.MemberID]SwarmMember) SwarmWindow {
+	sums := SwarmWindow{StartMs: in.Window.FromMs, BaselineBytesPerSec: result.BaselineBytesPerSec, ReportsMissing: in.ReportsMissing}
 	spans := map[model.MemberID]model.Period{}
 	for i := range in.Claims {
 		claim := &in.Claims[i]
 		m := members[claim.Member]
 		m.Member, m.Downloaded = claim.Member, model.Add(m.Downloaded, claim.Downloaded)
-		members[m.Member], books.Downloaded = m, model.Add(books.Downloaded, claim.Downloaded)
+		members[m.Member], sums.Downloaded = m, model.Add(sums.Downloaded, claim.Downloaded)
 		if span := spans[m.Member]; claim.Uploaded > 0 {
 			spans[m.Member] = model.Period{FromMs: min(cmp.Or(span.FromMs, claim.FromMs), claim.FromMs), ToMs: max(span.ToMs, claim.ToMs)}
 		}
 	}
-	for i := range in.Encounters {
-		books.Witnessed = model.Add(books.Witnessed, in.Encounters[i].Verified)
+	for i := range in.Observations {
+		sums.Witnessed = model.Add(sums.Witnessed, in.Observations[i].Verified)
 	}
 	for i := range result.Findings {
 		f := &result.Findings[i]
@@ -124,7 +125,7 @@ func booksOf(in *evidence.Inputs, result *evidence.Result, members map[model.Mem
 			m.BytesPerSec = model.Scale(f.Claimed, 1000, max(1000, spans[f.Member].LengthMs()))
 		}
 		members[f.Member] = m
-		books.Uploaded, books.Backed = model.Add(books.Uploaded, f.Claimed), model.Add(books.Backed, backed)
+		sums.Uploaded, sums.Backed = model.Add(sums.Uploaded, f.Claimed), model.Add(sums.Backed, backed)
 	}
-	return books
+	return sums
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api/torrentfile"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -75,17 +75,17 @@ func (s *Service) ReadStoredPrivacy(ctx context.Context) error {
 		found := make(directory.FilePrivacies, len(hashes))
 		for i, hash := range hashes {
 			file, err := s.readFile(hash)
-			if errors.Is(err, machine.ErrUnavailable) {
+			if errors.Is(err, fsm.ErrUnavailable) {
 				return err
 			}
 			// A file that is gone or unreadable shows no flag.
 			info, _ := torrentfile.ParseInfo(file)
 			found[i] = directory.FilePrivacy{InfoHash: hash, Privacy: cmp.Or(info.Privacy, directory.Public)}
 		}
-		if _, err := directory.SetPrivacy.Call(s.Cluster, machine.Directory, &found); err != nil {
+		if _, err := directory.SetPrivacy.Call(s.Cluster, fsm.Directory, &found); err != nil {
 			return err
 		}
-		if err := s.Cluster.Barrier(machine.Directory); err != nil {
+		if err := s.Cluster.Barrier(fsm.Directory); err != nil {
 			return err
 		}
 	}

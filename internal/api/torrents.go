@@ -2,7 +2,7 @@ package api
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -70,7 +70,7 @@ type TorrentList struct {
 // ListTorrents lists torrents, for a site to compare with its own.
 var ListTorrents = operation("torrents.list", "GET /v1/torrents", ScopeRead, "Torrents in order of arrival, deleted ones too.",
 	func(c call, r *Listing) (TorrentList, error) {
-		page, err := directory.ListTorrents.Call(c.Cluster, machine.Directory, &directory.Page{After: r.After, Limit: directory.PageRowsMax})
+		page, err := directory.ListTorrents.Call(c.Cluster, fsm.Directory, &directory.Page{After: r.After, Limit: directory.PageRowsMax})
 		list := TorrentList{Next: r.After + uint64(len(page))}
 		for _, t := range page {
 			_, reason, _ := c.Directory.Torrent(t.InfoHash) // one that this copy lacks yet has no reason either

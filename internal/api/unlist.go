@@ -1,7 +1,7 @@
 package api
 
 import (
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 )
@@ -12,7 +12,7 @@ func (s *Service) unlistSince(known model.UnlistingNumber) {
 	if s.Directory.LastUnlisting() == known {
 		return
 	}
-	_, _ = each(s.Layout.TorrentGroups(), func(shard machine.Group) (applied model.UnlistingNumber, _ error) {
+	_, _ = each(s.Layout.TorrentGroups(), func(shard fsm.Group) (applied model.UnlistingNumber, _ error) {
 		err := pipeline.Unlist(s.Cluster, s.Directory, shard, &applied)
 		return applied, err
 	})

@@ -9,9 +9,9 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -40,10 +40,10 @@ func (s *Service) Run(ctx context.Context) {
 		case <-polls:
 			step = func() error { return s.watchConvictions(&convictions) }
 		}
-		if !s.Cluster.Leads(machine.Directory) {
+		if !s.Cluster.Leads(fsm.Directory) {
 			continue
 		}
-		if err := step(); err != nil && !errors.Is(err, machine.ErrUnavailable) {
+		if err := step(); err != nil && !errors.Is(err, fsm.ErrUnavailable) {
 			s.Logger.Warn("the round of automatic actions failed", "error", err)
 		}
 	}
@@ -66,14 +66,14 @@ func (s *Service) watchConvictions(seen *ledger.Count) error {
 }
 
 // Round does what nobody asks for: it pauses convictions on a spike, flags
-// witness machines, keeps bans and referrals in step, and expires tokens and orders. Each part
+// witness hosts, keeps bans and referrals in step, and expires tokens and orders. Each part
 // compares states, so a round that is cut short or runs twice does no harm.
 func (s *Service) Round() error {
-	if err := s.Cluster.Barrier(machine.Directory); err != nil {
+	if err := s.Cluster.Barrier(fsm.Directory); err != nil {
 		return err
 	}
 	if s.Directory.HasExpired(s.NowMs()) {
-		if _, err := directory.Expire.Call(s.Cluster, machine.Directory, &codec.Empty{}); err != nil {
+		if _, err := directory.Expire.Call(s.Cluster, fsm.Directory, &codec.Empty{}); err != nil {
 			return err
 		}
 	}
@@ -83,11 +83,11 @@ func (s *Service) Round() error {
 	if err != nil {
 		return err
 	}
-	books, err := s.pauseOnSpike()
+	sums, err := s.pauseOnSpike()
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.flagMachines(books.Tallies), s.syncStandings(copies, flagged))
+	return errors.Join(s.flagHosts(sums.Tallies), s.syncStandings(copies, flagged))
 }
 
 func (s *Service) unasked(action, target, detail string) call {
@@ -98,21 +98,21 @@ func (s *Service) unasked(action, target, detail string) call {
 // pauseOnSpike throws the switch if it must, and returns the figures that it went by.
 func (s *Service) pauseOnSpike() (ledger.Stats, error) {
 	rules := s.rules()
-	books, err := s.ledgerStats(max(s.NowMs()-model.DayMs, rules.ResumedAtMs))
-	if err != nil || rules.ConvictionsPaused || books.RecentConvictions < rules.SpikeConvictions {
-		return books, err
+	sums, err := s.ledgerStats(max(s.NowMs()-model.DayMs, rules.ResumedAtMs))
+	if err != nil || rules.ConvictionsPaused || sums.RecentConvictions < rules.SpikeConvictions {
+		return sums, err
 	}
-	why := fmt.Sprintf("%d convictions within 24 hours reached the limit of %d", books.RecentConvictions, rules.SpikeConvictions)
-	return books, s.unasked(PauseConvictions.Name, PauseConvictions.Path, why).pause(true)
+	why := fmt.Sprintf("%d convictions within 24 hours reached the limit of %d", sums.RecentConvictions, rules.SpikeConvictions)
+	return sums, s.unasked(PauseConvictions.Name, PauseConvictions.Path, why).pause(true)
 }
 
-func (s *Service) flagMachines(tallies judge.Tallies) error {
+func (s *Service) flagHosts(tallies judge.Tallies) error {
 	refused, err := s.refusedHosts()
 	if err != nil {
 		return err
 	}
 	disagreeing := tallies.Disagreeing()
-	for _, m := range s.Directory.Machines() {
+	for _, m := range s.Directory.Hosts() {
 		flag, action := "", "machines.unflag"
 		if slices.Contains(disagreeing, m.ID) {
 			flag, action = "Its reports contradict the other machines' far more often than is usual.", "machines.flag"
@@ -123,7 +123,7 @@ func (s *Service) flagMachines(tallies judge.Tallies) error {
 			continue
 		}
 		c := s.unasked(action, fmt.Sprintf("/v1/witness-machines/%d", m.ID), flag)
-		if err := do(c, directory.FlagMachine, &directory.MachineNote{Machine: m.ID, Reason: flag}); err != nil {
+		if err := do(c, directory.FlagHost, &directory.HostNote{Host: m.ID, Reason: flag}); err != nil {
 			return err
 		}
 	}
@@ -145,7 +145,7 @@ func (s *Service) syncStandings(copies map[model.MemberID]directory.Standing, fl
 		} else if copied.Banned != account.Banned || copied.Referral != account.Referral() {
 			err = s.refreshStanding(copied, account.Member)
 		}
-		if errors.Is(err, machine.ErrUnavailable) {
+		if errors.Is(err, fsm.ErrUnavailable) {
 			return err
 		}
 		failures = append(failures, err)

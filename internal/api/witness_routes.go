@@ -4,7 +4,7 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/trace"
@@ -31,13 +31,13 @@ var witnessEvents = operation("witness.events", "POST /v1/witness/events", Scope
 				return line.Errorf("type", "must be witness_join, witness_report or trial_report, not %s", line.Type)
 			}
 			event := line.Witness
-			event.Machine = c.who.machine
+			event.Host = c.who.host
 			// A deleted torrent passes: its last reports still decide verdicts.
 			if _, err := c.torrent(event.InfoHash); err != nil {
 				return line.Errorf("info_hash", "%v", err)
 			}
 			err := events.check(&event)
-			if _, refused := errors.AsType[*machine.Refusal](err); refused {
+			if _, refused := errors.AsType[*fsm.Refusal](err); refused {
 				return line.Errorf("", "%v", err)
 			} else if err != nil {
 				return err

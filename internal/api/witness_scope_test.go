@@ -20,7 +20,7 @@ func (s site) joinLine(witness string, port int) string {
 // Whoever is listed is dialled, and learns the member's address.
 func TestAWitnessIsListedOnlyWhereItWasSent(t *testing.T) {
 	s := start(t)
-	token := call(s, api.AddMachine, api.NewMachine{Name: "w"}).Token
+	token := call(s, api.AddHost, api.NewHost{Name: "w"}).Token
 	s.wantAs(token, "POST /v1/witness/events", s.joinLine("never-offered", 7100), 200, "")
 
 	var reply model.AnnounceReply
@@ -37,9 +37,9 @@ func TestAWitnessIsListedOnlyWhereItWasSent(t *testing.T) {
 
 func TestOneWitnessHostCannotShutOthersOut(t *testing.T) {
 	s := start(t)
-	broken, sound := call(s, api.AddMachine, api.NewMachine{Name: "broken"}), call(s, api.AddMachine, api.NewMachine{Name: "sound"})
+	broken, sound := call(s, api.AddHost, api.NewHost{Name: "broken"}), call(s, api.AddHost, api.NewHost{Name: "sound"})
 	var lines strings.Builder
-	for i := range window.StaysMax {
+	for i := range window.SessionsMax {
 		lines.WriteString(s.joinLine(fmt.Sprint(i), 1+i))
 	}
 	s.wantAs(broken.Token, "POST /v1/witness/events", lines.String(), 409, "too many stays")
@@ -48,7 +48,7 @@ func TestOneWitnessHostCannotShutOthersOut(t *testing.T) {
 	if err := s.Service.Round(); err != nil {
 		t.Fatal(err)
 	}
-	if hosts := s.Engine.Directory().Machines(); !strings.Contains(hosts[broken.ID-1].Flag, "refused") || hosts[sound.ID-1].Flag != "" {
+	if hosts := s.Engine.Directory().Hosts(); !strings.Contains(hosts[broken.ID-1].Flag, "refused") || hosts[sound.ID-1].Flag != "" {
 		t.Errorf("staff are told %+v", hosts)
 	}
 }

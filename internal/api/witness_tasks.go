@@ -7,7 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -19,7 +19,7 @@ type taskRequest struct {
 }
 
 type taskReply struct {
-	Assignments []model.Errand                 `json:"assignments"`
+	Assignments []model.Task                   `json:"assignments"`
 	Shapes      map[model.InfoHash]model.Shape `json:"shapes,omitempty" help:"Those of the trials' torrents, since a trial needs no piece hashes."`
 	IntervalMs  int64                          `json:"interval_ms"`
 	NowMs       int64                          `json:"now_ms" help:"The log's time during this request, by which reports are to be stamped, or zero."`
@@ -48,7 +48,7 @@ var witnessAssignments = operation("witness.assignments", "POST /v1/witness/assi
 func (c call) tasks(r *taskRequest) (taskReply, error) {
 	policy := c.Directory.Policy()
 	reply := taskReply{IntervalMs: policy.IntervalMs}
-	host, err := c.Directory.Machine(c.who.machine)
+	host, err := c.Directory.Host(c.who.host)
 	if err != nil {
 		return reply, err
 	}
@@ -59,17 +59,17 @@ func (c call) tasks(r *taskRequest) (taskReply, error) {
 		reply.NowMs = host.LastSeenMs
 	}
 	if policy.Has(model.Level2) && host.Host.Status.Process != r.Status.Process {
-		return reply, machine.Refuse(machine.Conflict, "another process, at %v, holds the lease of witness machine %d; give each host a token of its own", host.Addrs(), host.ID)
+		return reply, fsm.Refuse(fsm.Conflict, "another process, at %v, holds the lease of witness machine %d; give each host a token of its own", host.Addrs(), host.ID)
 	}
-	parts, err := callEach(c.Service, c.Layout.TorrentGroups(), torrent.Errands, &torrent.ErrandsRequest{Machine: host.ID})
-	reply.Assignments = slices.DeleteFunc(slices.Concat(parts...), func(task model.Errand) bool {
+	parts, err := callEach(c.Service, c.Layout.TorrentGroups(), torrent.Tasks, &torrent.TasksRequest{Host: host.ID})
+	reply.Assignments = slices.DeleteFunc(slices.Concat(parts...), func(task model.Task) bool {
 		return task.Kind.NeedsLevel() > r.Status.Level || host.Host.MayHaveBegun(&task.Assignment)
 	})
 	reply.Shapes = c.shapesOf(reply.Assignments)
 	return reply, err
 }
 
-func (c call) shapesOf(tasks []model.Errand) map[model.InfoHash]model.Shape {
+func (c call) shapesOf(tasks []model.Task) map[model.InfoHash]model.Shape {
 	shapes := map[model.InfoHash]model.Shape{}
 	for i := range tasks {
 		if t, err := c.torrent(tasks[i].InfoHash); err == nil && tasks[i].Kind == model.AuditTrial {
@@ -81,7 +81,7 @@ func (c call) shapesOf(tasks []model.Errand) map[model.InfoHash]model.Shape {
 
 // heartbeatDue also holds whenever this node's clock is far from the log's, either way.
 // The witness then gets the log's time with every reply.
-func heartbeatDue(host *directory.WitnessMachine, r *taskRequest, policy *model.Policy, nowMs int64) bool {
+func heartbeatDue(host *directory.WitnessHost, r *taskRequest, policy *model.Policy, nowMs int64) bool {
 	sinceMs := nowMs - host.LastSeenMs
 	return r.WantTime || sinceMs < 0 || sinceMs >= directory.HeartbeatMs(policy) ||
 		!bytes.Equal(codec.Encode(&r.Offer), codec.Encode(&host.Offer)) ||
@@ -89,18 +89,18 @@ func heartbeatDue(host *directory.WitnessMachine, r *taskRequest, policy *model.
 }
 
 // heartbeat logs the request, and returns the host as it then stands.
-func (c call) heartbeat(r *taskRequest, policy *model.Policy) (host directory.WitnessMachine, err error) {
-	beat := directory.Beat{Machine: c.who.machine, Offer: r.Offer}
+func (c call) heartbeat(r *taskRequest, policy *model.Policy) (host directory.WitnessHost, err error) {
+	beat := directory.Beat{Host: c.who.host, Offer: r.Offer}
 	if policy.Has(model.Level2) {
-		_, err = directory.RenewLease.Call(c.Cluster, machine.Directory, &directory.LeaseRequest{Beat: beat, Status: r.Status})
+		_, err = directory.RenewLease.Call(c.Cluster, fsm.Directory, &directory.LeaseRequest{Beat: beat, Status: r.Status})
 	} else {
-		_, err = directory.Heartbeat.Call(c.Cluster, machine.Directory, &beat)
+		_, err = directory.Heartbeat.Call(c.Cluster, fsm.Directory, &beat)
 	}
 	if err != nil {
 		return host, err
 	}
-	if err := c.Cluster.Barrier(machine.Directory); err != nil {
+	if err := c.Cluster.Barrier(fsm.Directory); err != nil {
 		return host, err
 	}
-	return c.Directory.Machine(c.who.machine)
+	return c.Directory.Host(c.who.host)
 }

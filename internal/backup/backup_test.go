@@ -21,8 +21,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/pki"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -30,7 +30,7 @@ import (
 
 const members = 20
 
-var layout = machine.Layout{TorrentShards: 3, MemberShards: 2}
+var layout = fsm.Layout{TorrentShards: 3, MemberShards: 2}
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -46,62 +46,62 @@ type busy struct {
 	random *rand.Rand
 	epoch  uint64
 	// beforeState may hold the copy of a group up, or fail it.
-	beforeState func(machine.Group) error
+	beforeState func(fsm.Group) error
 	ignoreHolds bool
 	// applied, if set, sees each command after its machine has.
-	applied func(group machine.Group, command []byte)
+	applied func(group fsm.Group, command []byte)
 
-	mu       sync.Mutex
-	machines map[machine.Group]machine.Machine
-	last     machine.Stamp
-	cutting  sync.Mutex         // orders the calls of State
-	counters [members + 1]int64 // what each member has announced
-	copied   [members + 1]int64 // the same, when its torrent shard was copied
+	mu            sync.Mutex
+	stateMachines map[fsm.Group]fsm.StateMachine
+	last          fsm.Stamp
+	cutting       sync.Mutex         // orders the calls of State
+	counters      [members + 1]int64 // what each member has announced
+	copied        [members + 1]int64 // the same, when its torrent shard was copied
 }
 
 func newBusy(t *testing.T, seed uint64) *busy {
 	b := &busy{
-		t: t, random: rand.New(rand.NewPCG(seed, 0)), machines: map[machine.Group]machine.Machine{},
-		last: machine.Stamp{AtMs: 1e12}, beforeState: func(machine.Group) error { return nil },
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), stateMachines: map[fsm.Group]fsm.StateMachine{},
+		last: fsm.Stamp{AtMs: 1e12}, beforeState: func(fsm.Group) error { return nil },
 	}
 	for _, group := range groupsInOrder(layout) {
-		b.machines[group] = pipeline.Machines(layout, model.DefaultPolicy(60_000, 60_000))(group, new(machine.MemoryArchive))
+		b.stateMachines[group] = pipeline.StateMachines(layout, model.DefaultPolicy(60_000, 60_000))(group, new(fsm.MemoryArchive))
 	}
 	return b
 }
 
-func (b *busy) Layout() machine.Layout { return layout }
-func (b *busy) Epoch() uint64          { return b.epoch }
+func (b *busy) Layout() fsm.Layout { return layout }
+func (b *busy) Epoch() uint64      { return b.epoch }
 
-func (b *busy) Propose(group machine.Group, command []byte) ([]byte, error) {
+func (b *busy) Propose(group fsm.Group, command []byte) ([]byte, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.ignoreHolds && command[0] == torrent.HoldOutbox.Encode(new(torrent.Lease))[0] && group.Kind() == machine.KindTorrent {
-		return []byte{machine.ReplyOK, 1}, nil
+	if b.ignoreHolds && command[0] == torrent.HoldOutbox.Encode(new(torrent.Lease))[0] && group.Kind() == fsm.KindTorrent {
+		return []byte{fsm.ReplyOK, 1}, nil
 	}
 	b.last.Index++
 	b.last.AtMs++
-	reply := bytes.Clone(b.machines[group].Apply(b.last, command, true))
+	reply := bytes.Clone(b.stateMachines[group].Apply(b.last, command, true))
 	if b.applied != nil {
 		b.applied(group, command)
 	}
 	return reply, nil
 }
 
-func (b *busy) Query(group machine.Group, query []byte) ([]byte, error) {
-	return b.machines[group].Query(query), nil
+func (b *busy) Query(group fsm.Group, query []byte) ([]byte, error) {
+	return b.stateMachines[group].Query(query), nil
 }
 
-func (b *busy) History(_ machine.Group, _ uint64, w io.Writer) error {
+func (b *busy) History(_ fsm.Group, _ uint64, w io.Writer) error {
 	return disk.Pack(w, func(w io.Writer) error { return disk.WriteRecord(w, nil) })
 }
 
-func (b *busy) State(group machine.Group, w io.Writer) (machine.Stamp, error) {
+func (b *busy) State(group fsm.Group, w io.Writer) (fsm.Stamp, error) {
 	b.cutting.Lock()
 	defer b.cutting.Unlock()
 	b.work()
 	if err := b.beforeState(group); err != nil {
-		return machine.Stamp{}, err
+		return fsm.Stamp{}, err
 	}
 	for member := range b.counters {
 		if shardOf(member) == group {
@@ -111,11 +111,11 @@ func (b *busy) State(group machine.Group, w io.Writer) (machine.Stamp, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.last, disk.Pack(w, func(w io.Writer) error {
-		return errors.Join(disk.WriteRecord(w, []byte("stamp")), disk.WriteRecord(w, b.machines[group].Snapshot(nil)))
+		return errors.Join(disk.WriteRecord(w, []byte("stamp")), disk.WriteRecord(w, b.stateMachines[group].Snapshot(nil)))
 	})
 }
 
-func shardOf(member int) machine.Group { return layout.TorrentGroup(model.InfoHash{byte(member)}) }
+func shardOf(member int) fsm.Group { return layout.TorrentGroup(model.InfoHash{byte(member)}) }
 
 func (b *busy) announce(member int, rise int64) {
 	b.counters[member] += rise
@@ -140,7 +140,7 @@ func (b *busy) work() {
 }
 
 // deliver gives up after a few rounds, since a gap would never be filled.
-func (b *busy) deliver(shard machine.Group) {
+func (b *busy) deliver(shard fsm.Group) {
 	courier := pipeline.Courier{Caller: b, Shard: shard}
 	for range 50 {
 		deliveries, err := courier.Collect()
@@ -175,8 +175,8 @@ func restoredClaims(t *testing.T, data []byte) [members + 1]int64 {
 	must(t, err)
 	restored := newBusy(t, 0)
 	restored.last.AtMs *= 2
-	for group := range restored.machines {
-		restored.machines[group], _, err = file.load(group)
+	for group := range restored.stateMachines {
+		restored.stateMachines[group], _, err = file.load(group)
 		must(t, err)
 	}
 	return restored.claims()
@@ -202,7 +202,8 @@ func TestRestoreNeitherLosesNorRepeats(t *testing.T) {
 			t.Errorf("seed %d: the ledgers hold\n%v, and the torrent shards had counted\n%v", seed, got, b.copied)
 		}
 		b = newBusy(t, seed)
-		if b.ignoreHolds = true; restoredClaims(t, b.take()) == b.copied {
+		b.ignoreHolds = true
+		if restoredClaims(t, b.take()) == b.copied {
 			t.Errorf("seed %d: nothing was lost without the hold, so this test cannot see a loss", seed)
 		}
 	}
@@ -210,7 +211,7 @@ func TestRestoreNeitherLosesNorRepeats(t *testing.T) {
 
 func TestLapsedHoldFailsTheBackup(t *testing.T) {
 	b := newBusy(t, 1)
-	b.beforeState = func(machine.Group) error {
+	b.beforeState = func(fsm.Group) error {
 		// Holds count only served time, which a gap between entries is not.
 		for range holdMs / 1000 {
 			b.mu.Lock()
@@ -220,7 +221,7 @@ func TestLapsedHoldFailsTheBackup(t *testing.T) {
 		}
 		return nil
 	}
-	if err := Take(b, io.Discard); !errors.Is(err, machine.ErrUnavailable) {
+	if err := Take(b, io.Discard); !errors.Is(err, fsm.ErrUnavailable) {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -238,7 +239,7 @@ func TestNoChangeToABackupGoesUnseen(t *testing.T) {
 		}
 		file, err := open(t, data)
 		if err == nil {
-			_, err = file.Verify(func(machine.Group) {})
+			_, err = file.Verify(func(fsm.Group) {})
 		}
 		if err != nil {
 			refused++
@@ -257,7 +258,7 @@ type hollow struct {
 	history func(io.Writer) error
 }
 
-func (h hollow) History(_ machine.Group, _ uint64, w io.Writer) error { return h.history(w) }
+func (h hollow) History(_ fsm.Group, _ uint64, w io.Writer) error { return h.history(w) }
 
 func TestVerifyRefusesAHistoryThatRestoreWould(t *testing.T) {
 	packed := func(records ...[]byte) func(io.Writer) error {
@@ -280,7 +281,7 @@ func TestVerifyRefusesAHistoryThatRestoreWould(t *testing.T) {
 		must(t, Take(hollow{newBusy(t, 1), history}, &out))
 		file, err := open(t, out.Bytes())
 		must(t, err)
-		if _, err := file.Verify(func(machine.Group) {}); err == nil {
+		if _, err := file.Verify(func(fsm.Group) {}); err == nil {
 			t.Errorf("a history with %s was found sound", name)
 		}
 	}
@@ -315,10 +316,10 @@ func TestRestoreNeedsANewClusterOfTheSameShape(t *testing.T) {
 
 func TestDownloadStartsAgainAndLeavesOnlyAWholeFile(t *testing.T) {
 	b, failures := newBusy(t, 1), 0
-	b.beforeState = func(group machine.Group) error {
+	b.beforeState = func(group fsm.Group) error {
 		if group == layout.TorrentGroups()[2] && failures < 17 { // more than the holds that a shard takes
 			failures++
-			return machine.ErrUnavailable
+			return fsm.ErrUnavailable
 		}
 		return nil
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -28,9 +28,9 @@ const (
 	stampBytesMax    = 64
 )
 
-func snapshotName(group machine.Group) string { return group.String() + ".snapshot.zst" }
-func historyName(group machine.Group) string  { return group.String() + ".history.zst" }
-func clusterName(id uint64) string            { return fmt.Sprintf("%016x", id) }
+func snapshotName(group fsm.Group) string { return group.String() + ".snapshot.zst" }
+func historyName(group fsm.Group) string  { return group.String() + ".history.zst" }
+func clusterName(id uint64) string        { return fmt.Sprintf("%016x", id) }
 
 // Manifest describes a backup.
 type Manifest struct {
@@ -40,7 +40,7 @@ type Manifest struct {
 	Cluster string      `json:"cluster"`
 	// TakenAt is when it began. It holds everything acknowledged before then.
 	TakenAt time.Time           `json:"taken_at"`
-	Layout  machine.Layout      `json:"layout"`
+	Layout  fsm.Layout          `json:"layout"`
 	Shards  map[string]Position `json:"shards"`
 	// MayLack says, in sentences, how a backup that was salvaged from disks falls short of that.
 	MayLack []string `json:"may_lack,omitempty"`
@@ -135,17 +135,17 @@ func (f *File) read(name string, read func(io.Reader) error) error {
 }
 
 // Stamps implements cluster.Source.
-func (f *File) Stamps() map[machine.Group]machine.Stamp {
-	stamps := map[machine.Group]machine.Stamp{}
+func (f *File) Stamps() map[fsm.Group]fsm.Stamp {
+	stamps := map[fsm.Group]fsm.Stamp{}
 	for _, group := range groupsInOrder(f.Layout) {
 		position := f.Shards[group.String()]
-		stamps[group] = machine.Stamp{Index: position.Index, AtMs: position.AtMs}
+		stamps[group] = fsm.Stamp{Index: position.Index, AtMs: position.AtMs}
 	}
 	return stamps
 }
 
 // Snapshot implements cluster.Source.
-func (f *File) Snapshot(group machine.Group) (snapshot []byte, err error) {
+func (f *File) Snapshot(group fsm.Group) (snapshot []byte, err error) {
 	err = f.read(snapshotName(group), func(packed io.Reader) error {
 		return disk.Unpack(packed, func(r io.Reader) error {
 			if f.Version > 1 {
@@ -161,6 +161,6 @@ func (f *File) Snapshot(group machine.Group) (snapshot []byte, err error) {
 }
 
 // History implements cluster.Source.
-func (f *File) History(group machine.Group, read func(io.Reader) error) error {
+func (f *File) History(group fsm.Group, read func(io.Reader) error) error {
 	return f.read(historyName(group), func(packed io.Reader) error { return disk.Unpack(packed, read) })
 }

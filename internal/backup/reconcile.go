@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -21,7 +21,7 @@ import (
 // the end of the other shard's log, which the backup then says.
 
 // route names the batches from one torrent shard to one member shard.
-type route struct{ source, destination machine.Group }
+type route struct{ source, destination fsm.Group }
 
 // offered is what a torrent shard's copy knows of a route.
 type offered struct {
@@ -43,7 +43,7 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 		}
 	}
 	for _, destination := range s.layout.MemberGroups() {
-		if err := s.copies[destination].apply(func(_ machine.Stamp, command []byte) bool {
+		if err := s.copies[destination].apply(func(_ fsm.Stamp, command []byte) bool {
 			batch, isDelivery := deliveryIn(command)
 			known := routes[route{batch.Source, destination}]
 			return !isDelivery || known != nil && batch.Seq <= known.committed
@@ -57,10 +57,10 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 			}
 		}
 	}
-	return mayLack, s.copies[machine.Directory].apply(func(machine.Stamp, []byte) bool { return true })
+	return mayLack, s.copies[fsm.Directory].apply(func(fsm.Stamp, []byte) bool { return true })
 }
 
-func (c *groupCopy) outbox() *outbox.Outbox { return c.machine.(*torrent.Shard).Outbox() }
+func (c *groupCopy) outbox() *outbox.Outbox { return c.stateMachine.(*torrent.Shard).Outbox() }
 
 func (s *salvage) replayTorrentShard(c *groupCopy, routes map[route]*offered) error {
 	destinations := s.layout.MemberGroups()
@@ -78,21 +78,22 @@ func (s *salvage) replayTorrentShard(c *groupCopy, routes map[route]*offered) er
 		}
 	}
 	defer observe()
-	return c.apply(func(at machine.Stamp, _ []byte) bool {
+	return c.apply(func(at fsm.Stamp, _ []byte) bool {
 		observe()
 		applied = at.Index
 		return true
 	})
 }
 
-func (o *offered) observe(box *outbox.Outbox, destination machine.Group, committed bool) {
+func (o *offered) observe(box *outbox.Outbox, destination fsm.Group, committed bool) {
 	frozen, last := box.Frozen(destination)
 	for _, batch := range frozen {
 		if batch.Seq > o.last {
 			o.batches = append(o.batches, batch)
 		}
 	}
-	if o.last = last; committed {
+	o.last = last
+	if committed {
 		o.committed = last
 	}
 }
@@ -107,7 +108,7 @@ func deliveryIn(command []byte) (batch outbox.Batch, _ bool) {
 // reconcile makes an outbox go on where its destination's cursor is, and says what that costs.
 func (s *salvage) reconcile(r route, o *offered) (cost string) {
 	source, destination := s.copies[r.source], s.copies[r.destination]
-	members := destination.machine.(*ledger.Shard)
+	members := destination.stateMachine.(*ledger.Shard)
 	cursor := members.Cursor(r.source)
 	if cursor > o.last {
 		members.SetCursor(r.source, source.outbox().Discard(r.destination))

@@ -9,7 +9,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // unevenDisk plays a history, of which each group keeps a snapshot from one moment and a
@@ -19,16 +19,16 @@ func unevenDisk(t *testing.T, seed uint64, snapshotRounds, logRounds func(*busy)
 	must(t, err)
 	t.Cleanup(func() { must(t, store.Close()) })
 	b, empty := newBusy(t, seed), newBusy(t, seed)
-	s := &salvage{layout: layout, copies: map[machine.Group]*groupCopy{}}
-	snapshotAt, endAt, round := map[machine.Group]int{}, map[machine.Group]int{}, 0
+	s := &salvage{layout: layout, copies: map[fsm.Group]*groupCopy{}}
+	snapshotAt, endAt, round := map[fsm.Group]int{}, map[fsm.Group]int{}, 0
 	for _, group := range groupsInOrder(layout) {
 		history, err := store.Group(group)
 		must(t, err)
-		s.copies[group] = &groupCopy{group: group, log: new(replica.Kept), machine: empty.machines[group], stored: history, recent: history}
+		s.copies[group] = &groupCopy{group: group, log: new(replica.Kept), stateMachine: empty.stateMachines[group], stored: history, recent: history}
 		snapshotAt[group] = snapshotRounds(b)
 		endAt[group] = max(snapshotAt[group], logRounds(b))
 	}
-	b.applied = func(group machine.Group, command []byte) {
+	b.applied = func(group fsm.Group, command []byte) {
 		if log := s.copies[group].log; round > snapshotAt[group] && round <= endAt[group] {
 			log.Entries = append(log.Entries, replica.KeptEntry{Stamp: b.last, Commands: [][]byte{slices.Clone(command)}})
 			if round < endAt[group] {
@@ -41,7 +41,7 @@ func unevenDisk(t *testing.T, seed uint64, snapshotRounds, logRounds func(*busy)
 		for group, c := range s.copies {
 			if round == snapshotAt[group] {
 				c.log.Snapshot, c.log.Committed = b.last, b.last.Index
-				must(t, c.machine.Restore(b.machines[group].Snapshot(nil)))
+				must(t, c.stateMachine.Restore(b.stateMachines[group].Snapshot(nil)))
 			}
 		}
 		for member := range counted {
@@ -57,7 +57,7 @@ func (s *salvage) restored(t *testing.T) *busy {
 	b := newBusy(t, 0)
 	b.last.AtMs *= 2
 	for group, c := range s.copies {
-		must(t, b.machines[group].Restore(c.machine.Snapshot(nil)))
+		must(t, b.stateMachines[group].Restore(c.stateMachine.Snapshot(nil)))
 	}
 	return b
 }

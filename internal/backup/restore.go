@@ -11,7 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 )
@@ -20,7 +20,7 @@ import (
 type Summary struct {
 	Cluster string    `json:"cluster"`
 	TakenAt time.Time `json:"taken_at"`
-	machine.Layout
+	fsm.Layout
 	// The sizes are before compression.
 	StateBytes   int64 `json:"state_bytes"`
 	HistoryBytes int64 `json:"history_bytes"`
@@ -40,10 +40,10 @@ func (n *byteCount) Write(p []byte) (int, error) {
 
 // Verify reads the backup with the code that restores it: it checks every byte against
 // its checksum, loads every shard and parses all history. It calls checked after each, one call at a time.
-func (f *File) Verify(checked func(machine.Group)) (*Summary, error) {
+func (f *File) Verify(checked func(fsm.Group)) (*Summary, error) {
 	summary := &Summary{Cluster: f.Cluster, TakenAt: f.TakenAt, Layout: f.Layout, MayLack: f.MayLack}
 	var summing sync.Mutex
-	return summary, f.eachGroup(func(group machine.Group) error {
+	return summary, f.eachGroup(func(group fsm.Group) error {
 		_, stateBytes, err := f.load(group)
 		if err != nil {
 			return err
@@ -62,18 +62,18 @@ func (f *File) Verify(checked func(machine.Group)) (*Summary, error) {
 	})
 }
 
-func (f *File) eachGroup(check func(machine.Group) error) error {
+func (f *File) eachGroup(check func(fsm.Group) error) error {
 	return together(min(groupsAtOnceMax, runtime.GOMAXPROCS(0)), groupsInOrder(f.Layout), check)
 }
 
 // load returns a group's machine without its history, and its snapshot's size.
-func (f *File) load(group machine.Group) (machine.Machine, int, error) {
+func (f *File) load(group fsm.Group) (fsm.StateMachine, int, error) {
 	snapshot, err := f.Snapshot(group)
 	if err != nil {
 		return nil, 0, err
 	}
 	// The snapshot replaces the policy that the machine is made with.
-	m := pipeline.Machines(f.Layout, model.DefaultPolicy(model.DayMs, model.DayMs))(group, new(machine.MemoryArchive))
+	m := pipeline.StateMachines(f.Layout, model.DefaultPolicy(model.DayMs, model.DayMs))(group, new(fsm.MemoryArchive))
 	if err := m.Restore(snapshot); err != nil {
 		return nil, 0, fmt.Errorf("%s: %w", snapshotName(group), err)
 	}
@@ -82,7 +82,7 @@ func (f *File) load(group machine.Group) (machine.Machine, int, error) {
 
 // Policy returns the policy that was in force.
 func (f *File) Policy() (model.Policy, error) {
-	m, _, err := f.load(machine.Directory)
+	m, _, err := f.load(fsm.Directory)
 	if err != nil {
 		return model.Policy{}, err
 	}
@@ -99,7 +99,7 @@ func (f *File) Restore(config cluster.Config) error {
 	if clusterName(config.Identity.Cluster()) == f.Cluster {
 		return errors.New("these credentials are those of the cluster that was backed up; a restore needs new ones, from `lanternhold init`")
 	}
-	if err := f.eachGroup(func(group machine.Group) error { _, _, err := f.load(group); return err }); err != nil {
+	if err := f.eachGroup(func(group fsm.Group) error { _, _, err := f.load(group); return err }); err != nil {
 		return err
 	}
 	return cluster.Restore(config, movingIn{f})
@@ -109,8 +109,8 @@ func (f *File) Restore(config cluster.Config) error {
 // torrents. The site may have added them since, and members' tools act on a refusal.
 type movingIn struct{ *File }
 
-func (b movingIn) Snapshot(group machine.Group) ([]byte, error) {
-	if group != machine.Directory {
+func (b movingIn) Snapshot(group fsm.Group) ([]byte, error) {
+	if group != fsm.Directory {
 		return b.File.Snapshot(group)
 	}
 	m, _, err := b.load(group)

@@ -16,7 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 )
@@ -30,7 +30,7 @@ func Salvage(config cluster.Config, founding model.Policy, dataDirs []string, w 
 		return err
 	}
 	defer func() { err = errors.Join(err, recent.Close()) }()
-	s := salvage{layout: config.Layout, copies: map[machine.Group]*groupCopy{}}
+	s := salvage{layout: config.Layout, copies: map[fsm.Group]*groupCopy{}}
 	level := model.Level1
 	for _, config.DataDir = range dataDirs {
 		survivor, err := datadir.OpenSurvivor(config.DirOptions())
@@ -49,7 +49,7 @@ func Salvage(config cluster.Config, founding model.Policy, dataDirs []string, w 
 		if c == nil {
 			return fmt.Errorf("there is no replica of %v in %v; add the data directory of a node that held it", group, dataDirs)
 		}
-		if err := c.load(pipeline.Machines(s.layout, founding), recent); err != nil {
+		if err := c.load(pipeline.StateMachines(s.layout, founding), recent); err != nil {
 			return fmt.Errorf("%v: %w", group, err)
 		}
 		lastMs = max(lastMs, c.log.Last.AtMs)
@@ -68,8 +68,8 @@ func Salvage(config cluster.Config, founding model.Policy, dataDirs []string, w 
 }
 
 type salvage struct {
-	layout machine.Layout
-	copies map[machine.Group]*groupCopy
+	layout fsm.Layout
+	copies map[fsm.Group]*groupCopy
 }
 
 // consider takes each of a store's replicas that is the best so far.
@@ -89,14 +89,14 @@ func (s *salvage) consider(survivor *datadir.Survivor) error {
 // groupCopy is one group as a surviving disk has it. Its history is the disk's up to the
 // snapshot, and after that what applying the log writes to an archive in memory.
 type groupCopy struct {
-	group          machine.Group
+	group          fsm.Group
 	survivor       *datadir.Survivor
 	log            *replica.Kept
-	machine        machine.Machine
+	stateMachine   fsm.StateMachine
 	stored, recent *archive.Group
 }
 
-func (c *groupCopy) load(factory machine.Factory, recent *archive.Store) (err error) {
+func (c *groupCopy) load(factory fsm.Factory, recent *archive.Store) (err error) {
 	var snapshot []byte
 	if snapshot, c.stored, err = c.survivor.Load(c.group, c.log.Snapshot.Index); err != nil {
 		return err
@@ -104,18 +104,19 @@ func (c *groupCopy) load(factory machine.Factory, recent *archive.Store) (err er
 	if c.recent, err = recent.Group(c.group); err != nil {
 		return err
 	}
-	if c.machine = factory(c.group, c.recent); len(snapshot) == 0 {
+	c.stateMachine = factory(c.group, c.recent)
+	if len(snapshot) == 0 {
 		return nil
 	}
-	return c.machine.Restore(snapshot)
+	return c.stateMachine.Restore(snapshot)
 }
 
 // apply runs the commands of the log that admit accepts.
-func (c *groupCopy) apply(admit func(at machine.Stamp, command []byte) bool) error {
+func (c *groupCopy) apply(admit func(at fsm.Stamp, command []byte) bool) error {
 	for _, entry := range c.log.Entries {
 		c.recent.Enter(entry.Index)
 		for _, command := range entry.Commands {
-			if admit(entry.Stamp, command) && machine.Unsupported(c.machine.Apply(entry.Stamp, command, false)) {
+			if admit(entry.Stamp, command) && fsm.Unsupported(c.stateMachine.Apply(entry.Stamp, command, false)) {
 				return fmt.Errorf("%v: entry %d has a command of a later build", c.group, entry.Index)
 			}
 		}
@@ -127,7 +128,7 @@ func (c *groupCopy) apply(admit func(at machine.Stamp, command []byte) bool) err
 func (c *groupCopy) write(out *writer) error {
 	out.notePosition(c.group, c.log.Last)
 	var packed bytes.Buffer
-	if err := cmp.Or(cluster.PackState(&packed, c.log.Last, c.machine.Snapshot(nil)), out.writeSnapshot(c.group, packed.Bytes())); err != nil {
+	if err := cmp.Or(cluster.PackState(&packed, c.log.Last, c.stateMachine.Snapshot(nil)), out.writeSnapshot(c.group, packed.Bytes())); err != nil {
 		return err
 	}
 	entry, err := out.create(historyName(c.group))

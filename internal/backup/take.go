@@ -14,7 +14,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -28,20 +28,20 @@ const statesAtOnce = 4
 
 // Cluster is the part of a cluster.Node that a backup reads.
 type Cluster interface {
-	machine.Caller
-	Layout() machine.Layout
+	fsm.Caller
+	Layout() fsm.Layout
 	Epoch() uint64
-	State(group machine.Group, packed io.Writer) (last machine.Stamp, err error)
-	History(group machine.Group, through uint64, packed io.Writer) error
+	State(group fsm.Group, packed io.Writer) (last fsm.Stamp, err error)
+	History(group fsm.Group, through uint64, packed io.Writer) error
 }
 
 // shardsInOrder lists the shards in the order that makes a backup consistent.
-func shardsInOrder(layout machine.Layout) []machine.Group {
+func shardsInOrder(layout fsm.Layout) []fsm.Group {
 	return slices.Concat(layout.MemberGroups(), layout.TorrentGroups())
 }
 
-func groupsInOrder(layout machine.Layout) []machine.Group {
-	return append(shardsInOrder(layout), machine.Directory)
+func groupsInOrder(layout fsm.Layout) []fsm.Group {
+	return append(shardsInOrder(layout), fsm.Directory)
 }
 
 // Take writes a backup that holds everything acknowledged before the call.
@@ -55,7 +55,7 @@ func Take(cluster Cluster, w io.Writer) error {
 		return err
 	}
 	// The directory's level never falls, and no shard's is ever above it.
-	plan, err := directory.Planning.Call(cluster, machine.Directory, new(codec.Empty))
+	plan, err := directory.Planning.Call(cluster, fsm.Directory, new(codec.Empty))
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func (t *taker) writeShardSnapshots() (err error) {
 }
 
 // together works on a few groups at a time, and begins no more after a failure.
-func together(limit int, groups []machine.Group, work func(machine.Group) error) error {
+func together(limit int, groups []fsm.Group, work func(fsm.Group) error) error {
 	running, failed := errgroup.WithContext(context.Background())
 	running.SetLimit(limit)
 	for _, group := range groups {
@@ -116,29 +116,29 @@ func together(limit int, groups []machine.Group, work func(machine.Group) error)
 	return running.Wait()
 }
 
-func (t *taker) hold(shard machine.Group, forMs int64) (wasHeld bool, _ error) {
+func (t *taker) hold(shard fsm.Group, forMs int64) (wasHeld bool, _ error) {
 	reply, err := torrent.HoldOutbox.Call(t.cluster, shard, &torrent.Lease{ID: t.lease, ForMs: forMs})
 	return reply.WasHeld, err
 }
 
 // cut returns a group's packed state, and notes its position.
-func (t *taker) cut(group machine.Group) ([]byte, error) {
+func (t *taker) cut(group fsm.Group) ([]byte, error) {
 	var packed bytes.Buffer
 	last, err := t.cluster.State(group, &packed)
 	t.notePosition(group, last)
 	return packed.Bytes(), err
 }
 
-func (t *taker) writeShardSnapshot(group machine.Group) error {
+func (t *taker) writeShardSnapshot(group fsm.Group) error {
 	snapshot, err := t.cut(group)
 	if err != nil {
 		return err
 	}
-	if group.Kind() == machine.KindTorrent {
+	if group.Kind() == fsm.KindTorrent {
 		if wasHeld, err := t.hold(group, 0); err != nil {
 			return err
 		} else if !wasHeld {
-			return fmt.Errorf("%w: the outbox may not have been held until its snapshot", machine.ErrUnavailable)
+			return fmt.Errorf("%w: the outbox may not have been held until its snapshot", fsm.ErrUnavailable)
 		}
 	}
 	return t.writeSnapshot(group, snapshot)
@@ -147,17 +147,17 @@ func (t *taker) writeShardSnapshot(group machine.Group) error {
 // writeDirectory starts on the history straight after the cut, since a torrent
 // that is deleted between the two fails the backup.
 func (t *taker) writeDirectory() error {
-	snapshot, err := t.cut(machine.Directory)
+	snapshot, err := t.cut(fsm.Directory)
 	if err != nil {
 		return err
 	}
-	if err := t.writeHistory(machine.Directory); err != nil {
+	if err := t.writeHistory(fsm.Directory); err != nil {
 		return err
 	}
-	return t.writeSnapshot(machine.Directory, snapshot)
+	return t.writeSnapshot(fsm.Directory, snapshot)
 }
 
-func (t *taker) writeHistory(group machine.Group) error {
+func (t *taker) writeHistory(group fsm.Group) error {
 	entry, err := t.create(historyName(group))
 	if err != nil {
 		return err

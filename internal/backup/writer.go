@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // writer writes a backup's entries, and then its manifest.
@@ -17,19 +17,19 @@ type writer struct {
 	manifest Manifest
 }
 
-func newWriter(w io.Writer, cluster uint64, layout machine.Layout, takenAt time.Time) *writer {
+func newWriter(w io.Writer, cluster uint64, layout fsm.Layout, takenAt time.Time) *writer {
 	return &writer{zip: zip.NewWriter(w), manifest: Manifest{
 		Cluster: clusterName(cluster), TakenAt: takenAt.UTC().Truncate(time.Second), Layout: layout, Shards: map[string]Position{},
 	}}
 }
 
-func (w *writer) notePosition(group machine.Group, last machine.Stamp) {
+func (w *writer) notePosition(group fsm.Group, last fsm.Stamp) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.manifest.Shards[group.String()] = Position{Index: last.Index, AtMs: last.AtMs}
 }
 
-func (w *writer) writeSnapshot(group machine.Group, packed []byte) error {
+func (w *writer) writeSnapshot(group fsm.Group, packed []byte) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	entry, err := w.create(snapshotName(group))

@@ -112,7 +112,8 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 		if known.Erased || !isKnown && m.Disabled || r.sent[m.ID] == m && (agrees || !isKnown && len(m.Passkey) != len(model.Passkey{})) {
 			continue
 		}
-		if plan.Members = append(plan.Members, m); agrees {
+		plan.Members = append(plan.Members, m)
+		if agrees {
 			plan.Unchanged++
 		}
 	}

@@ -8,16 +8,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // hollow does no work, so that a benchmark shows the replication layer's own cost.
 type hollow struct{ reply [330]byte }
 
-func (m *hollow) Apply(machine.Stamp, []byte, bool) []byte { return m.reply[:] }
-func (m *hollow) Query([]byte) []byte                      { return nil }
-func (m *hollow) Snapshot(dst []byte) []byte               { return append(dst, 1) }
-func (m *hollow) Restore([]byte) error                     { return nil }
+func (m *hollow) Apply(fsm.Stamp, []byte, bool) []byte { return m.reply[:] }
+func (m *hollow) Query([]byte) []byte                  { return nil }
+func (m *hollow) Snapshot(dst []byte) []byte           { return append(dst, 1) }
+func (m *hollow) Restore([]byte) error                 { return nil }
 
 func cpuTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
@@ -34,8 +34,8 @@ func BenchmarkSubmit(b *testing.B) {
 	}{{"1100", 1100}, {"20k", 20_000}, {"100k", 100_000}, {"400k", 400_000}} {
 		b.Run(rate.name, func(b *testing.B) {
 			r := newRig(b)
-			r.factory = func(machine.Group, machine.Archive) machine.Machine { return new(hollow) }
-			layout := machine.Layout{TorrentShards: 12, MemberShards: 4}
+			r.factory = func(fsm.Group, fsm.Archive) fsm.StateMachine { return new(hollow) }
+			layout := fsm.Layout{TorrentShards: 12, MemberShards: 4}
 			for i := range r.configs {
 				r.configs[i].Layout, r.configs[i].SnapshotAfterBytes = layout, 0
 			}
@@ -47,7 +47,7 @@ func BenchmarkSubmit(b *testing.B) {
 	}
 }
 
-func offer(b *testing.B, r *rig, groups []machine.Group, perSecond, count int) {
+func offer(b *testing.B, r *rig, groups []fsm.Group, perSecond, count int) {
 	command, waits := make([]byte, 100), make([]time.Duration, count)
 	var refused atomic.Int64
 	var answered sync.WaitGroup
@@ -57,7 +57,8 @@ func offer(b *testing.B, r *rig, groups []machine.Group, perSecond, count int) {
 		due := began.Add(time.Duration(i) * time.Second / time.Duration(perSecond))
 		time.Sleep(time.Until(due))
 		r.node(i%3).Submit(groups[i/3%len(groups)], command, func(_ []byte, err error) {
-			if waits[i] = time.Since(due); err != nil {
+			waits[i] = time.Since(due)
+			if err != nil {
 				refused.Add(1)
 			}
 			answered.Done()

@@ -4,33 +4,33 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // Submit proposes a copy of command and returns at once. Under load these are
 // refused before any other request. It calls done exactly once, from any
 // goroutine; done must not block, and may keep the reply.
-func (n *Node) Submit(group machine.Group, command []byte, done func(reply []byte, err error)) {
+func (n *Node) Submit(group fsm.Group, command []byte, done func(reply []byte, err error)) {
 	n.engine.Load().inbox.submit(group, replica.Bulk, command, done)
 }
 
-// Query implements machine.Caller.
-func (n *Node) Query(group machine.Group, query []byte) ([]byte, error) {
+// Query implements fsm.Caller.
+func (n *Node) Query(group fsm.Group, query []byte) ([]byte, error) {
 	return n.engine.Load().call(group, replica.Query, query)
 }
 
 // Barrier returns once this node's copy of a group holds everything that was
 // committed before the call. Every node has the roster and the directory.
-func (n *Node) Barrier(group machine.Group) error {
+func (n *Node) Barrier(group fsm.Group) error {
 	_, err := n.engine.Load().call(group, replica.Barrier, nil)
 	return err
 }
 
 // Leads reports whether this node led the group a moment ago.
-func (n *Node) Leads(group machine.Group) bool {
-	lanes := n.engine.Load().groups[group]
-	return lanes != nil && lanes.leads.Load()
+func (n *Node) Leads(group fsm.Group) bool {
+	queues := n.engine.Load().groups[group]
+	return queues != nil && queues.leads.Load()
 }
 
 // Ready reports whether this node can get announces acknowledged.
@@ -61,7 +61,7 @@ func (n *Node) Vouch() error {
 func (n *Node) Spare() *yield.Line { return n.spare }
 
 // Layout returns the cluster's shard counts.
-func (n *Node) Layout() machine.Layout { return n.config.Layout }
+func (n *Node) Layout() fsm.Layout { return n.config.Layout }
 
 // Epoch is the cluster's id. A cluster restored from a backup has a new one.
 func (n *Node) Epoch() uint64 { return n.dir.Owner.Cluster }
@@ -69,7 +69,7 @@ func (n *Node) Epoch() uint64 { return n.dir.Owner.Cluster }
 // DiskUsage describes the file system that holds the data directory.
 func (n *Node) DiskUsage() (vfs.DiskUsage, error) { return n.dir.Files.GetDiskUsage(n.dir.Path) }
 
-func (e *engine) call(group machine.Group, kind replica.Kind, body []byte) (reply []byte, err error) {
+func (e *engine) call(group fsm.Group, kind replica.Kind, body []byte) (reply []byte, err error) {
 	answered := make(chan struct{})
 	e.inbox.submit(group, kind, body, func(r []byte, e error) {
 		reply, err = r, e

@@ -15,18 +15,18 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
-type stampValue machine.Stamp
+type stampValue fsm.Stamp
 
-func (s *stampValue) Code(c *codec.Coder) { codeStamp(c, (*machine.Stamp)(s)) }
+func (s *stampValue) Code(c *codec.Coder) { codeStamp(c, (*fsm.Stamp)(s)) }
 
 // State writes to w, packed, a group's state with everything committed before the
 // call: a record with the stamp of its last entry, and one with the snapshot. It
 // comes from this node's replica if there is one.
-func (n *Node) State(group machine.Group, w io.Writer) (last machine.Stamp, err error) {
+func (n *Node) State(group fsm.Group, w io.Writer) (last fsm.Stamp, err error) {
 	err = n.engine.Load().copyPart(transfer.Request{Purpose: transfer.State, Group: group}, w, func(r io.Reader) error {
 		if err := transfer.ReadValue(r, (*stampValue)(&last)); err != nil {
 			return err
@@ -38,11 +38,11 @@ func (n *Node) State(group machine.Group, w io.Writer) (last machine.Stamp, err 
 }
 
 // PackState writes what State does.
-func PackState(w io.Writer, last machine.Stamp, snapshot []byte) error {
+func PackState(w io.Writer, last fsm.Stamp, snapshot []byte) error {
 	return packState(w, last, func(w io.Writer) error { return disk.WriteRecord(w, snapshot) })
 }
 
-func packState(w io.Writer, last machine.Stamp, writeSnapshot func(io.Writer) error) error {
+func packState(w io.Writer, last fsm.Stamp, writeSnapshot func(io.Writer) error) error {
 	return disk.Pack(w, func(w io.Writer) error {
 		return errors.Join(disk.WriteRecord(w, codec.Encode((*stampValue)(&last))), writeSnapshot(w))
 	})
@@ -51,7 +51,7 @@ func packState(w io.Writer, last machine.Stamp, writeSnapshot func(io.Writer) er
 // History writes to w, packed, what a group's entries up to an index put in its archive.
 // A shard's may lack what has expired since. The directory deletes on request
 // instead, so its History fails if it has deleted anything since.
-func (n *Node) History(group machine.Group, through uint64, w io.Writer) error {
+func (n *Node) History(group fsm.Group, through uint64, w io.Writer) error {
 	request := transfer.Request{Purpose: transfer.History, Group: group, Index: through}
 	return n.engine.Load().copyPart(request, w, func(r io.Reader) error { return archive.Check(r, group, through) })
 }
@@ -75,7 +75,7 @@ func (e *engine) copyPart(request transfer.Request, to io.Writer, check func(io.
 		err = e.transferWith(holder, request, func(conn *transfer.Conn) error { return passOn(conn) })
 	}
 	if out.err == nil && err != nil {
-		return fmt.Errorf("%w: node %d did not send all of %v: %w", machine.ErrUnavailable, holder, request.Group, err)
+		return fmt.Errorf("%w: node %d did not send all of %v: %w", fsm.ErrUnavailable, holder, request.Group, err)
 	}
 	return out.err
 }
@@ -92,7 +92,7 @@ func (s *sink) Write(data []byte) (n int, _ error) {
 }
 
 // holderOf prefers this node, and then the leader.
-func (e *engine) holderOf(group machine.Group) (roster.NodeID, error) {
+func (e *engine) holderOf(group fsm.Group) (roster.NodeID, error) {
 	status, err := ask(e, (*replica.Host).Status)
 	for _, g := range status.Groups {
 		if g.Group != group || g.Leader == 0 {
@@ -105,7 +105,7 @@ func (e *engine) holderOf(group machine.Group) (roster.NodeID, error) {
 		}
 		return g.Leader, nil
 	}
-	return 0, cmp.Or(err, fmt.Errorf("%w: %v has no leader", machine.ErrUnavailable, group))
+	return 0, cmp.Or(err, fmt.Errorf("%w: %v has no leader", fsm.ErrUnavailable, group))
 }
 
 // writePart answers a request for state or history from this node's replica.
@@ -117,11 +117,11 @@ func (e *engine) writePart(request *transfer.Request, w io.Writer) error {
 	if request.Purpose == transfer.History {
 		return transfer.WriteHistory(w, request, e.groups[group].archive)
 	}
-	var last machine.Stamp
+	var last fsm.Stamp
 	var pieces iter.Seq[[]byte]
 	inspected := make(chan struct{})
 	e.inbox.post(func() {
-		e.host.Inspect(group, func(m machine.Machine, stamp machine.Stamp) { last, pieces = stamp, machine.Freeze(m) })
+		e.host.Inspect(group, func(m fsm.StateMachine, stamp fsm.Stamp) { last, pieces = stamp, fsm.Freeze(m) })
 		e.groups[group].jobs.push(job{work: func() { close(inspected) }})
 	})
 	select {

@@ -22,7 +22,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 func TestKillingEachNodeLosesNothing(t *testing.T) {
@@ -109,7 +109,7 @@ func TestOldOrEmptyDiskCannotMakeAMajority(t *testing.T) {
 			r.start(a)
 			r.start(c)
 			for _, i := range []int{a, c} {
-				if count, err := audit.Call(r.node(i), groupOf(1), &numbered{writer: 1}); !errors.Is(err, machine.ErrUnavailable) {
+				if count, err := audit.Call(r.node(i), groupOf(1), &numbered{writer: 1}); !errors.Is(err, fsm.ErrUnavailable) {
 					t.Fatalf("node %d answered %v, %v without the only current copy", i+1, count, err)
 				}
 			}
@@ -130,7 +130,8 @@ func TestLaggingNodeCatchesUpBySnapshot(t *testing.T) {
 	l.advance(700)
 	r.start(2)
 	r.awaitWhole()
-	if l.check(0, 1, 2); r.counter(2, "snapshots_installed") == 0 {
+	l.check(0, 1, 2)
+	if r.counter(2, "snapshots_installed") == 0 {
 		t.Fatal("the node caught up without a snapshot")
 	}
 }
@@ -210,8 +211,8 @@ func TestNodeJoinsAndAnotherLeaves(t *testing.T) {
 	fourth := r.describeNode()
 	r.start(3)
 	r.await("the roster change", func() bool {
-		_, added := roster.Add.Call(r.node(1), machine.Roster, &fourth)
-		_, drained := roster.Drain.Call(r.node(1), machine.Roster, &roster.Node{ID: 1})
+		_, added := roster.Add.Call(r.node(1), fsm.Roster, &fourth)
+		_, drained := roster.Drain.Call(r.node(1), fsm.Roster, &roster.Node{ID: 1})
 		return added == nil && drained == nil
 	})
 	r.await("the shards' files leave node 1", func() bool {
@@ -224,11 +225,12 @@ func TestNodeJoinsAndAnotherLeaves(t *testing.T) {
 	var packed bytes.Buffer
 	last, err := r.node(0).State(groupOf(1), &packed)
 	copied := new(tally)
-	if must(t, errors.Join(err, disk.Unpack(&packed, func(r io.Reader) error {
+	must(t, errors.Join(err, disk.Unpack(&packed, func(r io.Reader) error {
 		stampErr := transfer.ReadValue(r, new(stampValue))
 		snapshot, err := disk.ReadRecord(r, nil, datadir.SnapshotBytesMax)
 		return errors.Join(stampErr, err, copied.Restore(snapshot))
-	}))); copied.counts[1] < l.acknowledged[1].Load() {
+	})))
+	if copied.counts[1] < l.acknowledged[1].Load() {
 		t.Fatalf("the state at %v has %d commands of %d", last, copied.counts[1], l.acknowledged[1].Load())
 	}
 }
@@ -239,9 +241,9 @@ func TestRemovedNodeIsShutOut(t *testing.T) {
 	r := newRig(t).found()
 	fourth := r.describeNode()
 	r.start(3)
-	change := func(op *machine.Op[*roster.Machine, roster.Node, roster.Plan], node roster.Node) {
+	change := func(op *fsm.Op[*roster.StateMachine, roster.Node, roster.Plan], node roster.Node) {
 		r.await("the roster change", func() bool {
-			_, err := op.Call(r.node(1), machine.Roster, &node)
+			_, err := op.Call(r.node(1), fsm.Roster, &node)
 			return err == nil
 		})
 	}
@@ -283,7 +285,7 @@ func TestEverySubmitIsAnsweredOnceThroughClose(t *testing.T) {
 	}
 	answered.Wait()
 	closing.Wait()
-	if _, err := r.node(0).Status(); !errors.Is(err, machine.ErrUnavailable) {
+	if _, err := r.node(0).Status(); !errors.Is(err, fsm.ErrUnavailable) {
 		t.Fatalf("a stopped node's status gave %v", err)
 	}
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/pki"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -35,7 +35,7 @@ type Config struct {
 	Peers []roster.Node
 
 	// Layout must be the same on every node for the cluster's whole life.
-	Layout machine.Layout
+	Layout fsm.Layout
 	// Genesis is whatever else shapes an empty machine, such as the encoded
 	// founding policy. Replicas that started from different states would diverge,
 	// so a node refuses a disk or a peer whose Layout or Genesis differs.

@@ -17,7 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // tables flushes a node's archive, and lists its files.
@@ -139,7 +139,8 @@ func TestDamageFoundDuringARebuildCostsNoVote(t *testing.T) {
 			damaged.scrubSoon() // in case the bad block is of a shard that another node leads
 			r.await("a new archive", func() bool { return r.node(0).engine.Load() != damaged })
 			r.awaitWhole()
-			if l.check(0, 1, 2); r.counter(0, "snapshots_installed") > 0 {
+			l.check(0, 1, 2)
+			if r.counter(0, "snapshots_installed") > 0 {
 				t.Error("the damaged node's replicas were rebuilt")
 			}
 		})
@@ -148,13 +149,13 @@ func TestDamageFoundDuringARebuildCostsNoVote(t *testing.T) {
 
 // restoreWatcher is a tally that tells when its state is replaced.
 type restoreWatcher struct {
-	machine.Machine
+	fsm.StateMachine
 	restoredAt *atomic.Pointer[time.Time]
 }
 
 func (m restoreWatcher) Restore(snapshot []byte) error {
 	m.restoredAt.Store(new(time.Now()))
-	return m.Machine.Restore(snapshot)
+	return m.StateMachine.Restore(snapshot)
 }
 
 // A front end would otherwise accept a passkey that was revoked since the last snapshot.
@@ -163,8 +164,8 @@ func TestTheDirectoryIsNotSetBackUnderALease(t *testing.T) {
 	const lease = 2 * time.Second
 	var restoredAt atomic.Pointer[time.Time]
 	r := newRig(t)
-	r.factory = func(group machine.Group, archive machine.Archive) machine.Machine {
-		if group == machine.Directory {
+	r.factory = func(group fsm.Group, archive fsm.Archive) fsm.StateMachine {
+		if group == fsm.Directory {
 			return restoreWatcher{newTally(group, archive), &restoredAt}
 		}
 		return newTally(group, archive)
@@ -174,7 +175,7 @@ func TestTheDirectoryIsNotSetBackUnderALease(t *testing.T) {
 	l := r.loadAndStop()
 	r.forgetBlocks(2)
 	began, e := time.Now(), r.node(2).engine.Load()
-	must(t, r.node(2).Barrier(machine.Directory))
+	must(t, r.node(2).Barrier(fsm.Directory))
 	restoredAt.Store(nil)
 	strike()
 	e.scrubSoon()
@@ -199,7 +200,7 @@ func TestANodeThatLostItsArchiveVotesAndFetchesItUnderLoad(t *testing.T) {
 	l.advance(250)
 	r.await("all history back", func() bool {
 		e := r.node(0).engine.Load()
-		return !slices.ContainsFunc(testLayout.Groups(), func(g machine.Group) bool { return !e.groups[g].archive.Complete() })
+		return !slices.ContainsFunc(testLayout.Groups(), func(g fsm.Group) bool { return !e.groups[g].archive.Complete() })
 	})
 	l.check(0, 1)
 }
@@ -252,7 +253,7 @@ func TestHistoryFailsWhenItsHolderSendsNothing(t *testing.T) {
 		}
 	}
 	var packed bytes.Buffer
-	if err := r.node(asker).History(group, 1<<40, &packed); !errors.Is(err, machine.ErrUnavailable) {
+	if err := r.node(asker).History(group, 1<<40, &packed); !errors.Is(err, fsm.ErrUnavailable) {
 		t.Fatalf("History gave %d bytes and %v", packed.Len(), err)
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // fillable is a disk on which writes to some files fail while it is full.
@@ -51,7 +51,8 @@ func forEachKindOfFile(t *testing.T, cause error, test func(*testing.T, *load, *
 			files.full.Store(true)
 			test(t, l, files)
 			r.awaitWhole()
-			if l.check(0, 1, 2); r.node(0).dir.HasSetAside() {
+			l.check(0, 1, 2)
+			if r.node(0).dir.HasSetAside() {
 				t.Fatal("a failed write was taken for damage")
 			}
 		})
@@ -83,11 +84,11 @@ func TestANodeWithAFullDiskPassesRequestsOnAndRecovers(t *testing.T) {
 		for _, group := range testLayout.Groups()[1:] {
 			l.awaitService(group)
 		}
-		l.await("its directory to follow", func() bool { return full.Barrier(machine.Directory) == nil && full.InService() })
+		l.await("its directory to follow", func() bool { return full.Barrier(fsm.Directory) == nil && full.InService() })
 
 		// It must not count toward a majority.
 		l.kill(2)
-		if _, err := add.Call(full, machine.Directory, &numbered{writer: 1001, number: 1}); err == nil {
+		if _, err := add.Call(full, fsm.Directory, &numbered{writer: 1001, number: 1}); err == nil {
 			t.Fatal("a command was acknowledged that only one disk holds")
 		}
 		l.start(2)

@@ -18,7 +18,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/link"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -40,7 +40,7 @@ type engine struct {
 	logger           *slog.Logger
 	store            *datadir.Store
 	mesh             *link.Mesh
-	groups           map[machine.Group]*groupLanes // the whole layout; never changed
+	groups           map[fsm.Group]*groupQueues // the whole layout; never changed
 	inbox            inbox
 	ready, inService atomic.Bool
 	diskFull         atomic.Bool
@@ -72,8 +72,8 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 	if err == nil {
 		net.Meet(new(roster.Plan))
 		e.host, err = replica.NewHost(e.hostConfig(), replica.Env{
-			Log: startLogWriter(e), Snapshots: net.snapshots, Network: net, Proof: store, Executor: executor{e},
-			NewMachine: e.newMachine, Logger: e.logger,
+			Log: startLogWriter(e), Snapshots: net.snapshots, Network: net, RestartMarker: store, Executor: executor{e},
+			NewStateMachine: e.newStateMachine, Logger: e.logger,
 		}, store.Boot, e.now())
 		store.Boot.Saved = nil // so that entries are freed once they are compacted
 	}
@@ -116,7 +116,7 @@ func (e *engine) now() replica.Time {
 func (e *engine) loop() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var taken mail
+	var taken batch
 	var timerAt, publishedAt time.Duration
 	for {
 		select {
@@ -127,7 +127,8 @@ func (e *engine) loop() {
 		}
 		// A failure stops the engine before anything that depends on the failed
 		// write is posted, so the check must come after the take.
-		if taken = e.inbox.take(taken); e.ctx.Err() != nil {
+		taken = e.inbox.take(taken)
+		if e.ctx.Err() != nil {
 			e.failRequests(taken.requests)
 			return
 		}
@@ -145,7 +146,7 @@ func (e *engine) loop() {
 	}
 }
 
-func (e *engine) turn(now replica.Time, taken *mail) replica.Wake {
+func (e *engine) turn(now replica.Time, taken *batch) replica.Wake {
 	e.host.Begin(now)
 	for _, event := range taken.events {
 		event()
@@ -165,8 +166,8 @@ func (e *engine) publish() {
 	running := e.ctx.Err() == nil
 	e.ready.Store(running && e.host.Ready())
 	e.inService.Store(running && e.host.InService())
-	for group, lanes := range e.groups {
-		lanes.leads.Store(running && e.host.Leads(group))
+	for group, queues := range e.groups {
+		queues.leads.Store(running && e.host.Leads(group))
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -29,8 +29,8 @@ func (m *versioned) Code(c *codec.Coder) {
 func (m *versioned) Snapshot(dst []byte) []byte { return codec.Append(dst, m) }
 func (m *versioned) Restore(data []byte) error  { return codec.Decode(data, m) }
 
-func release(version uint8) machine.Factory {
-	return func(group machine.Group, archive machine.Archive) machine.Machine {
+func release(version uint8) fsm.Factory {
+	return func(group fsm.Group, archive fsm.Archive) fsm.StateMachine {
 		return &versioned{newTally(group, archive).(*tally), version}
 	}
 }
@@ -88,7 +88,8 @@ func TestAStoreOfAHigherLevelIsRefusedUntouched(t *testing.T) {
 	must(t, errors.Join(store.RaiseLevel(model.Level2), store.RaiseLevel(model.Level1)))
 	r.kill(0)
 	identity, err := disk.ReadFile(vfs.Default, path, 1<<10)
-	if must(t, err); identity[0] != 2 {
+	must(t, err)
+	if identity[0] != 2 {
 		t.Fatalf("the identity has version %d", identity[0])
 	}
 	r.start(0)

@@ -11,7 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -20,9 +20,9 @@ import (
 type Source interface {
 	// FeatureLevel is the highest that any group may have reached.
 	FeatureLevel() model.Level
-	Stamps() map[machine.Group]machine.Stamp
-	Snapshot(group machine.Group) ([]byte, error)
-	History(group machine.Group, read func(io.Reader) error) error
+	Stamps() map[fsm.Group]fsm.Stamp
+	Snapshot(group fsm.Group) ([]byte, error)
+	History(group fsm.Group, read func(io.Reader) error) error
 }
 
 // Found writes the data directory of one founder of a new cluster. It is called
@@ -37,7 +37,7 @@ func Restore(config Config, source Source) (err error) {
 	if err != nil {
 		return err
 	}
-	var stamps map[machine.Group]machine.Stamp
+	var stamps map[fsm.Group]fsm.Stamp
 	var level model.Level
 	if source != nil {
 		stamps, level = source.Stamps(), source.FeatureLevel()
@@ -66,7 +66,7 @@ func Restore(config Config, source Source) (err error) {
 
 func restoreGroup(store *datadir.Store, founding *replica.Founding, source Source) error {
 	group := founding.Record.Group
-	if source == nil || group == machine.Roster {
+	if source == nil || group == fsm.Roster {
 		return nil
 	}
 	history, err := store.Archive.Group(group)
@@ -85,18 +85,18 @@ func restoreGroup(store *datadir.Store, founding *replica.Founding, source Sourc
 const restoreRevision uint8 = 2
 
 // originOf digests all that the founders must agree on.
-func originOf(founders []roster.Node, stamps map[machine.Group]machine.Stamp) uint64 {
+func originOf(founders []roster.Node, stamps map[fsm.Group]fsm.Stamp) uint64 {
 	founders = slices.SortedFunc(slices.Values(founders), func(a, b roster.Node) int { return cmp.Compare(a.ID, b.ID) })
 	c := codec.Encoder(nil)
 	codec.Slice(&c, &founders)
-	codec.Map(&c, &stamps, codec.Uint[machine.Group], codeStamp)
+	codec.Map(&c, &stamps, codec.Uint[fsm.Group], codeStamp)
 	if stamps != nil {
 		codec.Uint(&c, new(restoreRevision))
 	}
 	return digest(c.Buffer())
 }
 
-func codeStamp(c *codec.Coder, stamp *machine.Stamp) {
+func codeStamp(c *codec.Coder, stamp *fsm.Stamp) {
 	codec.Int(c, &stamp.AtMs)
 	codec.Uint(c, &stamp.Index)
 }

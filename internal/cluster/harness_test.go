@@ -16,13 +16,13 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
-// patience only keeps a broken cluster from hanging the tests.
-const patience = 60 * time.Second
+// timeout only keeps a broken cluster from hanging the tests.
+const timeout = 60 * time.Second
 
-var testLayout = machine.Layout{TorrentShards: 2, MemberShards: 1}
+var testLayout = fsm.Layout{TorrentShards: 2, MemberShards: 1}
 
 func must(t testing.TB, err error) {
 	t.Helper()
@@ -34,7 +34,7 @@ func must(t testing.TB, err error) {
 // tally counts each writer's numbered commands, and archives every one. It is
 // unforgiving: a number that skips another is refused.
 type tally struct {
-	archive machine.Archive
+	archive fsm.Archive
 	counts  map[uint64]uint64
 }
 
@@ -53,9 +53,9 @@ func (n *numbered) key() []byte {
 const keptNumbers = 100
 
 var (
-	add = machine.Command(1, func(m *tally, _ machine.Stamp, n *numbered) (codec.Empty, error) {
+	add = fsm.Command(1, func(m *tally, _ fsm.Stamp, n *numbered) (codec.Empty, error) {
 		if count := m.counts[n.writer]; n.number > count+1 {
-			return codec.Empty{}, machine.Refuse(machine.Conflict, "writer %d had %d acknowledged, and %d are here", n.writer, n.number-1, count)
+			return codec.Empty{}, fsm.Refuse(fsm.Conflict, "writer %d had %d acknowledged, and %d are here", n.writer, n.number-1, count)
 		} else if n.number == count+1 {
 			m.counts[n.writer]++
 			m.archive.Put(n.key(), fmt.Appendf(nil, "%200d", n.number))
@@ -66,7 +66,7 @@ var (
 		return codec.Empty{}, nil
 	})
 	// audit returns a writer's count, once its archive is found to agree.
-	audit = machine.Query(1, func(m *tally, n *numbered) (numbered, error) {
+	audit = fsm.Query(1, func(m *tally, n *numbered) (numbered, error) {
 		count := m.counts[n.writer]
 		next := numbered{n.writer, max(count/keptNumbers, 1)*keptNumbers - keptNumbers + 1}
 		err := m.archive.Scan((&numbered{n.writer, 0}).key(), (&numbered{n.writer, count + 1}).key(), func(key, _ []byte) bool {
@@ -77,14 +77,14 @@ var (
 			return found
 		})
 		if err == nil && next.number != count+1 {
-			err = machine.Refuse(machine.Conflict, "writer %d has %d, and its archive goes wrong at %d", n.writer, count, next.number)
+			err = fsm.Refuse(fsm.Conflict, "writer %d has %d, and its archive goes wrong at %d", n.writer, count, next.number)
 		}
 		return numbered{n.writer, count}, err
 	})
-	tallyTable = machine.NewTable[*tally](add, audit)
+	tallyTable = fsm.NewTable[*tally](add, audit)
 )
 
-func newTally(_ machine.Group, archive machine.Archive) machine.Machine {
+func newTally(_ fsm.Group, archive fsm.Archive) fsm.StateMachine {
 	return &tally{archive: archive, counts: map[uint64]uint64{}}
 }
 
@@ -92,7 +92,7 @@ func (m *tally) Code(c *codec.Coder)        { codec.Map(c, &m.counts, codec.Uint
 func (m *tally) Query(query []byte) []byte  { return tallyTable.Query(m, query) }
 func (m *tally) Snapshot(dst []byte) []byte { return codec.Append(dst, m) }
 func (m *tally) Restore(data []byte) error  { return codec.Decode(data, m) }
-func (m *tally) Apply(at machine.Stamp, command []byte, wantReply bool) []byte {
+func (m *tally) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 	return tallyTable.Apply(m, at, command, wantReply)
 }
 
@@ -142,7 +142,7 @@ func newPort(t testing.TB) *port {
 type rig struct {
 	t         testing.TB
 	authority *pki.Authority
-	factory   machine.Factory
+	factory   fsm.Factory
 	configs   []Config
 	ports     []*port
 	nodes     [5]atomic.Pointer[Node]
@@ -218,7 +218,7 @@ func (r *rig) kill(i int) {
 
 func (r *rig) await(what string, done func() bool) {
 	r.t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !done(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			status, _ := r.node(0).Status()
 			r.t.Fatalf("never saw %s; node 1 sees %+v", what, status)
@@ -255,7 +255,7 @@ type load struct {
 	running      sync.WaitGroup
 }
 
-func groupOf(writer int) machine.Group {
+func groupOf(writer int) fsm.Group {
 	groups := testLayout.Groups()[1:]
 	return groups[writer%len(groups)]
 }
@@ -269,7 +269,7 @@ func (r *rig) startLoad() *load {
 				switch _, err := add.Call(r.node(attempt%3), groupOf(writer), &next); {
 				case err == nil:
 					l.acknowledged[writer].Add(1)
-				case errors.Is(err, machine.ErrUnavailable):
+				case errors.Is(err, fsm.ErrUnavailable):
 					time.Sleep(time.Millisecond)
 				default:
 					r.t.Error(err)
@@ -321,7 +321,7 @@ func (r *rig) auditReplica(i, writer int) uint64 {
 			return false
 		}
 		held, _ := ask(e, func(h *replica.Host) bool {
-			return h.Inspect(groupOf(writer), func(m machine.Machine, _ machine.Stamp) {
+			return h.Inspect(groupOf(writer), func(m fsm.StateMachine, _ fsm.Stamp) {
 				reply <- m.Query(audit.Encode(&numbered{writer: uint64(writer)}))
 			})
 		})

@@ -4,43 +4,43 @@ import (
 	"iter"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // hosted is a Machine whose Archive is told which entry is being applied.
 type hosted struct {
-	machine.Machine
+	fsm.StateMachine
 	history struct{ *archive.Group } // the machine holds a pointer to this
 }
 
-func newHosted(factory machine.Factory, group machine.Group) *hosted {
+func newHosted(factory fsm.Factory, group fsm.Group) *hosted {
 	h := new(hosted)
-	h.Machine = factory(group, &h.history)
+	h.StateMachine = factory(group, &h.history)
 	return h
 }
 
-func (h *hosted) Apply(at machine.Stamp, command []byte, wantReply bool) []byte {
+func (h *hosted) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 	h.history.Enter(at.Index)
-	return h.Machine.Apply(at, command, wantReply)
+	return h.StateMachine.Apply(at, command, wantReply)
 }
 
-// Freeze implements machine.Freezer, which embedding alone would hide.
-func (h *hosted) Freeze() iter.Seq[[]byte] { return machine.Freeze(h.Machine) }
+// Freeze implements fsm.Freezer, which embedding alone would hide.
+func (h *hosted) Freeze() iter.Seq[[]byte] { return fsm.Freeze(h.StateMachine) }
 
-// BeginQuery implements machine.LongQuerier, likewise.
-func (h *hosted) BeginQuery(query []byte) func() []byte { return machine.BeginQuery(h.Machine, query) }
+// BeginQuery implements fsm.LongQuerier, likewise.
+func (h *hosted) BeginQuery(query []byte) func() []byte { return fsm.BeginQuery(h.StateMachine, query) }
 
-// Preview implements machine.Previewer, likewise.
-func (h *hosted) Preview(commands [][]byte) int64 { return machine.Preview(h.Machine, commands) }
+// Preview implements fsm.Previewer, likewise.
+func (h *hosted) Preview(commands [][]byte) int64 { return fsm.Preview(h.StateMachine, commands) }
 
 // Abandon implements replica.Abandoner.
 func (h *hosted) Abandon() { h.history.Abandon() }
 
-// newMachine implements replica.Env's. The directory outlives an engine, because
+// newStateMachine implements replica.Env's. The directory outlives an engine, because
 // the front end holds it; the snapshot that the next engine loads replaces its state.
-func (e *engine) newMachine(group machine.Group) machine.Machine {
+func (e *engine) newStateMachine(group fsm.Group) fsm.StateMachine {
 	h := e.node.directory
-	if group != machine.Directory {
+	if group != fsm.Directory {
 		h = newHosted(e.node.factory, group)
 	}
 	h.history.Group = e.groups[group].archive

@@ -3,7 +3,7 @@ package cluster
 import (
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -11,15 +11,15 @@ import (
 
 // A wrapper that hid Freeze or Preview would break nothing, and only make its shard slow.
 func TestHostingHidesNothingOfATorrentShard(t *testing.T) {
-	layout := machine.Layout{TorrentShards: 1, MemberShards: 1}
-	factory := pipeline.Machines(layout, model.DefaultPolicy(1000, 1000))
+	layout := fsm.Layout{TorrentShards: 1, MemberShards: 1}
+	factory := pipeline.StateMachines(layout, model.DefaultPolicy(1000, 1000))
 	h, pieces := newHosted(factory, layout.TorrentGroups()[0]), 0
 	announce := torrent.AppendAnnounce(nil, &model.Announce{Member: 1})
-	h.Machine.Apply(machine.Stamp{AtMs: 1}, announce, false)
-	if machine.Preview(h, [][]byte{announce}) == 0 {
+	h.StateMachine.Apply(fsm.Stamp{AtMs: 1}, announce, false)
+	if fsm.Preview(h, [][]byte{announce}) == 0 {
 		t.Error("the Host cannot show a hosted torrent shard its commands")
 	}
-	for range machine.Freeze(h) {
+	for range fsm.Freeze(h) {
 		pieces++
 	}
 	if pieces < 2 {

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // The Host empties the inbox every turn and applies limits of its own, so these
@@ -17,17 +17,17 @@ const (
 	inboxKeptBytesMax = 1 << 20 // a larger buffer is let go after use
 )
 
-var errInboxFull = fmt.Errorf("%w: this node is overloaded", machine.ErrUnavailable)
+var errInboxFull = fmt.Errorf("%w: this node is overloaded", fsm.ErrUnavailable)
 
 type request struct {
-	group machine.Group
+	group fsm.Group
 	kind  replica.Kind
 	end   int // of its body in mail.bodies, where the next one's begins
 	done  replica.Done
 }
 
-// mail is the input of one turn.
-type mail struct {
+// batch is the input of one turn.
+type batch struct {
 	events   []func()
 	requests []request
 	bodies   []byte
@@ -39,25 +39,25 @@ type inbox struct {
 	wake chan struct{}
 
 	mu        sync.Mutex
-	mail      mail
+	batch     batch
 	gathering bool // the Host has a turn due, before which requests would wait anyway
 	closed    bool
 }
 
-func (in *inbox) submit(group machine.Group, kind replica.Kind, body []byte, done replica.Done) {
+func (in *inbox) submit(group fsm.Group, kind replica.Kind, body []byte, done replica.Done) {
 	if err := in.add(group, kind, body, done); err != nil {
 		done(nil, err)
 	}
 }
 
-func (in *inbox) add(group machine.Group, kind replica.Kind, body []byte, done replica.Done) error {
+func (in *inbox) add(group fsm.Group, kind replica.Kind, body []byte, done replica.Done) error {
 	limit := inboxRequestsMax
 	if kind == replica.Bulk {
 		limit = inboxBulkMax
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	m := &in.mail
+	m := &in.batch
 	switch {
 	case in.closed:
 		return errStopped
@@ -78,13 +78,13 @@ func (in *inbox) post(event func()) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if !in.closed {
-		in.mail.events = append(in.mail.events, event)
+		in.batch.events = append(in.batch.events, event)
 		signal(in.wake)
 	}
 }
 
 // take swaps the mail for the previous turn's, whose memory it reuses.
-func (in *inbox) take(used mail) mail {
+func (in *inbox) take(used batch) batch {
 	clear(used.events)
 	clear(used.requests)
 	if cap(used.bodies) > inboxKeptBytesMax {
@@ -96,8 +96,8 @@ func (in *inbox) take(used mail) mail {
 	case <-in.wake:
 	default:
 	}
-	taken := in.mail
-	in.mail = mail{events: used.events[:0], requests: used.requests[:0], bodies: used.bodies[:0]}
+	taken := in.batch
+	in.batch = batch{events: used.events[:0], requests: used.requests[:0], bodies: used.bodies[:0]}
 	in.gathering = true // until rest says otherwise
 	return taken
 }
@@ -106,7 +106,8 @@ func (in *inbox) take(used mail) mail {
 func (in *inbox) rest(gathering bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.gathering = gathering; !gathering && len(in.mail.requests) > 0 {
+	in.gathering = gathering
+	if !gathering && len(in.batch.requests) > 0 {
 		signal(in.wake)
 	}
 }
@@ -116,7 +117,7 @@ func (in *inbox) close() []request {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.closed = true
-	return in.mail.requests
+	return in.batch.requests
 }
 
 func signal(wake chan struct{}) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
@@ -41,11 +41,11 @@ func (e *engine) raiseLevel(level model.Level) {
 // awaitUpgrade raises the level once every node has this build's.
 func (e *engine) awaitUpgrade() {
 	for e.mesh.Level() < model.LevelMax && sleep.For(e.ctx, levelCheckEvery) {
-		if !e.groups[machine.Roster].leads.Load() {
+		if !e.groups[fsm.Roster].leads.Load() {
 			continue
 		}
 		// The barrier shows that this node still leads, and that it knows of every node.
-		if _, err := e.call(machine.Roster, replica.Barrier, nil); err != nil {
+		if _, err := e.call(fsm.Roster, replica.Barrier, nil); err != nil {
 			continue
 		}
 		status, err := ask(e, (*replica.Host).Status)

@@ -13,12 +13,12 @@ type logWrite struct {
 }
 
 // logWriter implements replica.Log. All that queues during one sync shares the next.
-type logWriter struct{ *lane[logWrite] }
+type logWriter struct{ *queue[logWrite] }
 
 func startLogWriter(e *engine) logWriter {
 	var records []replica.Record
 	failed := false
-	return logWriter{startLane(e, func(writes []logWrite) {
+	return logWriter{startQueue(e, func(writes []logWrite) {
 		if failed {
 			return // Nothing may follow a write that was lost.
 		}

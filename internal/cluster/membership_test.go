@@ -14,7 +14,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -42,7 +42,7 @@ func (r *rig) statusOn(i int) replica.Status {
 }
 
 // awaitService fails unless a group acknowledges a command within a few elections.
-func (r *rig) awaitService(group machine.Group) {
+func (r *rig) awaitService(group fsm.Group) {
 	r.t.Helper()
 	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(20 * time.Millisecond) {
 		_, err := add.Call(r.node(0), group, &numbered{writer: 1000, number: 1})
@@ -106,7 +106,7 @@ func TestAReplacedMachineThatComesBackIsRefusedAndReported(t *testing.T) {
 	moved := roster.Node{ID: 3, Addr: r.ports[2].Addr().String()}
 	r.configs[2].DataDir, r.configs[2].Peers = filepath.Join(t.TempDir(), "data"), append(slices.Clone(old.Peers[:2]), moved)
 	r.start(2)
-	r.await("the new address", func() bool { _, err := roster.Add.Call(r.node(0), machine.Roster, &moved); return err == nil })
+	r.await("the new address", func() bool { _, err := roster.Add.Call(r.node(0), fsm.Roster, &moved); return err == nil })
 	r.awaitWhole()
 	l.advance(20)
 	l.stop()
@@ -135,7 +135,7 @@ func TestAReplacedMachineThatComesBackIsRefusedAndReported(t *testing.T) {
 
 func (r *rig) awaitPin(i int) {
 	r.await("the store to be pinned", func() bool {
-		plan, err := roster.SetDead.Call(r.node(0), machine.Roster, &roster.Node{}) // It changes nothing.
+		plan, err := roster.SetDead.Call(r.node(0), fsm.Roster, &roster.Node{}) // It changes nothing.
 		return err == nil && plan.Stores[roster.NodeID(i+1)].Current == r.node(i).engine.Load().store.ID
 	})
 }
@@ -152,7 +152,7 @@ func TestTheLevelRisesOnlyWhenEveryNodeInTheRosterHasIt(t *testing.T) {
 		r.start(i)
 		must(t, r.node(i).Vouch())
 	}
-	r.await("a roster", func() bool { return r.node(0).Barrier(machine.Roster) == nil })
+	r.await("a roster", func() bool { return r.node(0).Barrier(fsm.Roster) == nil })
 	time.Sleep(3 * levelCheckEvery)
 	for i := range 3 {
 		if level := r.node(i).Level(); level != model.Level1 {

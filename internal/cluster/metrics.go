@@ -95,7 +95,7 @@ func summarize(status *replica.Status, gauge func(name, help string, value uint6
 		differing += one(slices.ContainsFunc(group.Replicas, func(r replica.MemberStatus) bool { return r.Differs }))
 		for _, r := range group.Replicas {
 			if r.Node == status.Self {
-				doubted += one(r.Trust == replica.InDoubt)
+				doubted += one(r.Trust == replica.Recovering)
 				stopped += one(r.Trust == replica.Stopped)
 				lag = max(lag, r.Lag)
 			}

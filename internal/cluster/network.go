@@ -28,8 +28,8 @@ func newNetwork(e *engine) *network {
 
 func (n *network) Send(to roster.NodeID, frame []byte) { n.mesh.Send(uint64(to), frame) }
 
-func (n *network) Jammed(to roster.NodeID, comingBytes int) bool {
-	return n.mesh.Jammed(uint64(to), comingBytes)
+func (n *network) Congested(to roster.NodeID, comingBytes int) bool {
+	return n.mesh.Congested(uint64(to), comingBytes)
 }
 
 func (n *network) Segments(to roster.NodeID) (sent, resent uint64) {

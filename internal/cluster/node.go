@@ -24,23 +24,23 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // acceptPause follows a failed accept, as when file descriptors have run out.
 const acceptPause = 50 * time.Millisecond
 
-var errStopped = fmt.Errorf("%w: this node has stopped", machine.ErrUnavailable)
+var errStopped = fmt.Errorf("%w: this node has stopped", fsm.ErrUnavailable)
 
-// Node is this process's part of a cluster, and a machine.Caller for all of it.
+// Node is this process's part of a cluster, and a fsm.Caller for all of it.
 // Its methods are safe for concurrent use.
 type Node struct {
 	splitter  atomic.Pointer[splitter]
 	config    Config
 	self      roster.Node
 	dir       *datadir.Dir
-	factory   machine.Factory
+	factory   fsm.Factory
 	directory *hosted
 	metrics   *metrics
 	spare     *yield.Line
@@ -61,8 +61,8 @@ type Node struct {
 // Start opens the data directory and runs the node until Close or a failed
 // write. It calls factory for the directory once, before it returns, and for a
 // shard whenever a replica of it starts here.
-func Start(config Config, factory machine.Factory) (*Node, error) {
-	n := &Node{config: config, factory: factory, directory: newHosted(factory, machine.Directory), spare: yield.NewLine(), done: make(chan struct{})}
+func Start(config Config, factory fsm.Factory) (*Node, error) {
+	n := &Node{config: config, factory: factory, directory: newHosted(factory, fsm.Directory), spare: yield.NewLine(), done: make(chan struct{})}
 	n.metrics, n.emptyDirectory = newMetrics(n), n.directory.Snapshot(nil)
 	if err := n.open(); err != nil {
 		return nil, errors.Join(err, config.Listener.Close())

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // A disk that never answers shows what waits for it without timing anything.
@@ -28,17 +28,18 @@ func TestNodeWithAStuckDiskServesAndKeepsItsDirectoryCurrent(t *testing.T) {
 	defer close(freed)
 	slow := -1
 	r.await("the directory's leader", func() bool {
-		slow = slices.IndexFunc([]int{0, 1, 2}, func(i int) bool { return r.node(i).Leads(machine.Directory) })
+		slow = slices.IndexFunc([]int{0, 1, 2}, func(i int) bool { return r.node(i).Leads(fsm.Directory) })
 		return slow >= 0
 	})
 	stuck[slow].Store(true)
 
 	node, next, ledNothing := r.node(slow), numbered{number: 1}, 0
 	r.await("writes and barriers after the handover", func() bool {
-		if _, err := add.Call(node, machine.Directory, &next); err != nil || node.Barrier(machine.Directory) != nil {
+		if _, err := add.Call(node, fsm.Directory, &next); err != nil || node.Barrier(fsm.Directory) != nil {
 			return false
 		}
-		if next.number++; !slices.ContainsFunc(testLayout.Groups(), node.Leads) {
+		next.number++
+		if !slices.ContainsFunc(testLayout.Groups(), node.Leads) {
 			ledNothing++
 		}
 		return ledNothing == 20

@@ -14,7 +14,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
@@ -35,12 +35,12 @@ func newSnapshots(e *engine) *snapshots {
 	return &snapshots{engine: e, saves: semaphore.NewWeighted(savesMax), sends: semaphore.NewWeighted(sendsMax)}
 }
 
-func (s *snapshots) Save(group machine.Group, index uint64, pieces iter.Seq[[]byte], done func(bytes int)) {
-	lanes := s.groups[group]
-	lanes.files.push(func() {
+func (s *snapshots) Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte], done func(bytes int)) {
+	queues := s.groups[group]
+	queues.files.push(func() {
 		size := 0
 		counted := func(write func([]byte) bool) {
-			lanes.interleave(pieces)(func(piece []byte) bool {
+			queues.interleave(pieces)(func(piece []byte) bool {
 				size += len(piece)
 				return write(piece)
 			})
@@ -51,7 +51,7 @@ func (s *snapshots) Save(group machine.Group, index uint64, pieces iter.Seq[[]by
 	})
 }
 
-func (s *snapshots) save(group machine.Group, index uint64, pieces iter.Seq[[]byte]) bool {
+func (s *snapshots) save(group fsm.Group, index uint64, pieces iter.Seq[[]byte]) bool {
 	if s.saves.Acquire(s.ctx, 1) != nil {
 		return false
 	}
@@ -65,29 +65,29 @@ func (s *snapshots) save(group machine.Group, index uint64, pieces iter.Seq[[]by
 }
 
 // check tells the engine if a change to the disk failed.
-func (s *snapshots) check(group machine.Group, err error) bool {
+func (s *snapshots) check(group fsm.Group, err error) bool {
 	if err != nil {
 		s.writeFailed(fmt.Errorf("snapshots of %v: %w", group, err))
 	}
 	return err == nil
 }
 
-func (s *snapshots) Load(group machine.Group, index uint64, restore func([]byte) error) error {
+func (s *snapshots) Load(group fsm.Group, index uint64, restore func([]byte) error) error {
 	// The snapshot may be older than what the machine holds. The replica votes meanwhile.
-	if wait := time.Until(s.node.leasesEnd); group == machine.Directory && wait > 0 && !sleep.For(s.ctx, wait) {
+	if wait := time.Until(s.node.leasesEnd); group == fsm.Directory && wait > 0 && !sleep.For(s.ctx, wait) {
 		return errStopped
 	}
-	if lanes := s.groups[group]; !lanes.restoring {
+	if queues := s.groups[group]; !queues.restoring {
 		if err := s.restores.Acquire(s.ctx, 1); err != nil {
 			return err
 		}
-		lanes.restoring = true
+		queues.restoring = true
 	}
 	data, err := s.store.LoadSnapshot(group, index)
 	if errors.Is(err, disk.ErrDamaged) {
 		return err
 	}
-	if err == nil && len(data) == 0 && group == machine.Directory {
+	if err == nil && len(data) == 0 && group == fsm.Directory {
 		data = s.node.emptyDirectory // its machine may have run under an earlier engine
 	}
 	if err == nil {
@@ -97,19 +97,19 @@ func (s *snapshots) Load(group machine.Group, index uint64, restore func([]byte)
 	return err
 }
 
-func (s *snapshots) Prune(group machine.Group, index uint64) {
-	lanes := s.groups[group]
-	lanes.pruned.Store(index)
-	lanes.files.push(func() { s.check(group, s.store.PruneSnapshots(group, index)) })
+func (s *snapshots) Prune(group fsm.Group, index uint64) {
+	queues := s.groups[group]
+	queues.pruned.Store(index)
+	queues.files.push(func() { s.check(group, s.store.PruneSnapshots(group, index)) })
 }
 
-func (s *snapshots) Drop(group machine.Group) {
+func (s *snapshots) Drop(group fsm.Group) {
 	s.groups[group].pruned.Store(math.MaxUint64)
 	s.inFileOrder(group, func() bool { return s.check(group, s.store.Drop(group)) })
 }
 
 // inFileOrder runs change after the group's earlier ones, and waits for it.
-func (s *snapshots) inFileOrder(group machine.Group, change func() bool) bool {
+func (s *snapshots) inFileOrder(group fsm.Group, change func() bool) bool {
 	result := make(chan bool, 1)
 	s.groups[group].files.push(func() { result <- change() })
 	select {
@@ -120,7 +120,7 @@ func (s *snapshots) inFileOrder(group machine.Group, change func() bool) bool {
 	}
 }
 
-func (s *snapshots) Send(to roster.NodeID, group machine.Group, index uint64, note []byte, done func(error)) {
+func (s *snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note []byte, done func(error)) {
 	s.tasks.Go(func() {
 		if s.sends.Acquire(s.ctx, 1) != nil {
 			return
@@ -136,7 +136,7 @@ func (s *snapshots) Send(to roster.NodeID, group machine.Group, index uint64, no
 	})
 }
 
-func (s *snapshots) HasHistory(group machine.Group) bool { return s.groups[group].archive.Complete() }
+func (s *snapshots) HasHistory(group fsm.Group) bool { return s.groups[group].archive.Complete() }
 
 func (s *snapshots) send(to roster.NodeID, request transfer.Request, data []byte) error {
 	return s.transferWith(to, request, func(conn *transfer.Conn) error {
@@ -145,16 +145,16 @@ func (s *snapshots) send(to roster.NodeID, request transfer.Request, data []byte
 }
 
 func (s *snapshots) receive(from roster.NodeID, request *transfer.Request, conn *transfer.Conn) error {
-	group, lanes := request.Group, s.groups[request.Group]
-	if !lanes.receiving.CompareAndSwap(false, true) {
+	group, queues := request.Group, s.groups[request.Group]
+	if !queues.receiving.CompareAndSwap(false, true) {
 		return errors.New("another transfer of this group is under way")
 	}
-	defer lanes.receiving.Store(false)
+	defer queues.receiving.Store(false)
 	if s.diskFull.Load() {
 		return errors.New("this node's disk is full")
 	}
-	return conn.ReceiveSnapshot(lanes.archive, func(data []byte) error {
-		if !s.inFileOrder(group, func() bool { return s.save(group, request.Index, machine.Whole(data)) }) {
+	return conn.ReceiveSnapshot(queues.archive, func(data []byte) error {
+		if !s.inFileOrder(group, func() bool { return s.save(group, request.Index, fsm.Whole(data)) }) {
 			return errStopped
 		}
 		refusal, err := ask(s.engine, func(h *replica.Host) error { return h.ReceiveSnapshot(from, request.Note) })

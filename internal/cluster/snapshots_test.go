@@ -7,14 +7,14 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 func TestRefusedTransferIsNotDamage(t *testing.T) {
 	t.Parallel()
 	r := newRig(t).found()
-	r.node(1).engine.Load().groups[machine.Directory].receiving.Store(true)
-	err := newSnapshots(r.node(0).engine.Load()).send(2, transfer.Request{Purpose: transfer.Snapshot, Group: machine.Directory, Index: 1}, nil)
+	r.node(1).engine.Load().groups[fsm.Directory].receiving.Store(true)
+	err := newSnapshots(r.node(0).engine.Load()).send(2, transfer.Request{Purpose: transfer.Snapshot, Group: fsm.Directory, Index: 1}, nil)
 	if err == nil || errors.Is(err, disk.ErrDamaged) || strings.Contains(err.Error(), "damaged") {
 		t.Errorf("a transfer to a busy node ended with: %v", err)
 	}

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -40,8 +40,8 @@ func (c *narrow) Write(p []byte) (int, error) {
 // assembling is a tally that takes split commands. Its snapshots lack the fragments, so
 // it serves only where no node restarts.
 type assembling struct {
-	machine.Machine
-	fragments machine.Assembler
+	fsm.StateMachine
+	fragments fsm.Assembler
 }
 
 func (*assembling) AppliedLevel() model.Level { return model.Level2 }
@@ -49,22 +49,22 @@ func (*assembling) AppliedLevel() model.Level { return model.Level2 }
 const measureCode = 0
 
 // Apply answers a command with measureCode by its length.
-func (m *assembling) Apply(at machine.Stamp, command []byte, wantReply bool) []byte {
+func (m *assembling) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 	command, reply := m.fragments.Add(m, at, command)
 	switch {
 	case reply != nil:
 		return reply
 	case command[0] == measureCode:
-		return fmt.Appendf([]byte{machine.ReplyOK}, "%d", len(command))
+		return fmt.Appendf([]byte{fsm.ReplyOK}, "%d", len(command))
 	}
-	return m.Machine.Apply(at, command, wantReply)
+	return m.StateMachine.Apply(at, command, wantReply)
 }
 
 func TestALargeCommandDoesNotStopOtherShards(t *testing.T) {
 	const perByte = 80 * time.Nanosecond // 100 Mbit/s on each link
 	r := newRig(t)
-	r.factory = func(group machine.Group, archive machine.Archive) machine.Machine {
-		return &assembling{Machine: newTally(group, archive)}
+	r.factory = func(group fsm.Group, archive fsm.Archive) fsm.StateMachine {
+		return &assembling{StateMachine: newTally(group, archive)}
 	}
 	for i, p := range r.ports {
 		slow := &port{Listener: p.Listener, accepted: make(chan net.Conn)}
@@ -102,7 +102,8 @@ func TestALargeCommandDoesNotStopOtherShards(t *testing.T) {
 				began := time.Now()
 				_, err := add.Call(r.node(i%3), testLayout.TorrentGroups()[i%2], &numbered{uint64(i), 1})
 				mu.Lock()
-				if slowest = max(slowest, time.Since(began)); err != nil {
+				slowest = max(slowest, time.Since(began))
+				if err != nil {
 					refused++
 				}
 				mu.Unlock()
@@ -110,12 +111,12 @@ func TestALargeCommandDoesNotStopOtherShards(t *testing.T) {
 		})
 	}
 	asker := 0
-	for r.node(asker).Leads(machine.Directory) {
+	for r.node(asker).Leads(fsm.Directory) {
 		asker++
 	}
-	r.node(asker).SplitLargeCommands(func(machine.Group) bool { return true })
+	r.node(asker).SplitLargeCommands(func(fsm.Group) bool { return true })
 	began := time.Now()
-	reply, err := r.node(asker).Propose(machine.Directory, make([]byte, 15<<20))
+	reply, err := r.node(asker).Propose(fsm.Directory, make([]byte, 15<<20))
 	if err == nil && string(reply[1:]) != fmt.Sprint(15<<20) {
 		err = fmt.Errorf("the reply %q", reply)
 	}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // poisoned is a writer whose commands and queries a faulty build cannot handle.
@@ -23,7 +23,7 @@ type faulty struct {
 	apply func(*tally) []byte
 }
 
-func (m *faulty) Apply(at machine.Stamp, command []byte, wantReply bool) []byte {
+func (m *faulty) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 	if !m.mended.Load() && slices.Equal(command, add.Encode(&numbered{poisoned, 2})) {
 		m.archive.Put([]byte("half an entry"), nil)
 		return m.apply(m.tally)
@@ -38,7 +38,7 @@ func (m *faulty) Query(query []byte) []byte {
 	return m.tally.Query(query)
 }
 
-func (r *rig) membersOf(i int, group machine.Group) []replica.MemberStatus {
+func (r *rig) membersOf(i int, group fsm.Group) []replica.MemberStatus {
 	groups := r.statusOn(i).Groups
 	return groups[slices.IndexFunc(groups, func(g replica.GroupStatus) bool { return g.Group == group })].Replicas
 }
@@ -46,22 +46,22 @@ func (r *rig) membersOf(i int, group machine.Group) []replica.MemberStatus {
 func TestACommandThatCannotBeAppliedStopsItsGroupAlone(t *testing.T) {
 	for reason, apply := range map[string]func(*tally) []byte{
 		"panic: a bad command": func(*tally) []byte { panic("a bad command") },
-		"of a later build":     func(m *tally) []byte { return m.Apply(machine.Stamp{}, []byte{99}, false) },
+		"of a later build":     func(m *tally) []byte { return m.Apply(fsm.Stamp{}, []byte{99}, false) },
 	} {
 		t.Run(reason, func(t *testing.T) {
 			t.Parallel()
 			r, mended, group := newRig(t), new(atomic.Bool), groupOf(poisoned)
-			r.factory = func(group machine.Group, archive machine.Archive) machine.Machine {
+			r.factory = func(group fsm.Group, archive fsm.Archive) fsm.StateMachine {
 				return &faulty{newTally(group, archive).(*tally), mended, apply}
 			}
 			r.found()
 			r.await("the first command", func() bool { _, err := add.Call(r.node(0), group, &numbered{poisoned, 1}); return err == nil })
-			if _, err := audit.Call(r.node(0), group, &numbered{writer: poisoned}); !errors.Is(err, machine.ErrUnavailable) {
+			if _, err := audit.Call(r.node(0), group, &numbered{writer: poisoned}); !errors.Is(err, fsm.ErrUnavailable) {
 				t.Fatalf("a query that panics gave %v", err)
 			}
 			r.awaitService(group)
 
-			if _, err := add.Call(r.node(0), group, &numbered{poisoned, 2}); !errors.Is(err, machine.ErrUnavailable) {
+			if _, err := add.Call(r.node(0), group, &numbered{poisoned, 2}); !errors.Is(err, fsm.ErrUnavailable) {
 				t.Fatalf("the command gave %v", err)
 			}
 			r.await("a status that says why", func() bool {
@@ -117,7 +117,7 @@ func TestAReplicaThatDiffersIsNamedAndGivesUpTheLead(t *testing.T) {
 	var leader int
 	r.await("a leader", func() bool { leader = (leader + 1) % 3; return r.node(leader).Leads(group) })
 	_, err := ask(r.node(leader).engine.Load(), func(h *replica.Host) bool {
-		return h.Inspect(group, func(m machine.Machine, _ machine.Stamp) { m.(*hosted).Machine.(*tally).counts[77] = 1 })
+		return h.Inspect(group, func(m fsm.StateMachine, _ fsm.Stamp) { m.(*hosted).StateMachine.(*tally).counts[77] = 1 })
 	})
 	must(t, err)
 	for observer := range 3 {

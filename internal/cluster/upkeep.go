@@ -7,7 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
@@ -38,7 +38,7 @@ func (e *engine) tendDisk() {
 // keepHistoryComplete closes each gap in the archive: from the damaged archive itself
 // where that was spared, which is tried once, and otherwise from another node.
 func (e *engine) keepHistoryComplete() {
-	salvageTried := map[machine.Group]bool{}
+	salvageTried := map[fsm.Group]bool{}
 	for sleep.For(e.ctx, fetchEvery) {
 		for _, group := range e.node.config.Layout.Groups() {
 			if e.ctx.Err() != nil || e.groups[group].archive.Complete() {
@@ -52,7 +52,7 @@ func (e *engine) keepHistoryComplete() {
 	}
 }
 
-func (e *engine) fetchHistory(group machine.Group) (filled bool) {
+func (e *engine) fetchHistory(group fsm.Group) (filled bool) {
 	status, _ := ask(e, (*replica.Host).Status)
 	sources := status.OtherHolders(group)
 	if len(sources) == 0 {
@@ -90,8 +90,8 @@ func (e *engine) scrub() {
 
 func (e *engine) measureUpkeep(gauge func(name, help string, value uint64)) {
 	var incomplete uint64
-	for _, lanes := range e.groups {
-		incomplete += one(!lanes.archive.Complete())
+	for _, queues := range e.groups {
+		incomplete += one(!queues.archive.Complete())
 	}
 	gauge("incomplete_histories", "Shards whose history this node is fetching again.", incomplete)
 	gauge("damaged_data_kept", "1 while this node keeps damaged data that it has set aside.", one(e.node.dir.HasSetAside()))

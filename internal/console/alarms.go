@@ -19,12 +19,12 @@ func (v *visit) alarms() (alarms []alarm, _ error) {
 			alarms = append(alarms, alarm{fmt.Sprintf("Node %d does not answer.", node.ID), "/console/cluster"})
 		}
 	}
-	hosts, err := run(v, api.ListMachines, &api.None{})
+	hosts, err := run(v, api.ListHosts, &api.None{})
 	var silent, flagged int
-	for _, host := range hosts.Machines {
-		if host.State == api.MachineSilent {
+	for _, host := range hosts.Hosts {
+		if host.State == api.HostSilent {
 			silent++
-		} else if host.State == api.MachineLive && (host.Flag != "" || len(host.Problems) > 0) {
+		} else if host.State == api.HostLive && (host.Flag != "" || len(host.Problems) > 0) {
 			flagged++
 		}
 	}

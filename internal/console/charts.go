@@ -24,9 +24,9 @@ func creditChart(timeline []api.Moment) *plot.Chart {
 	return plot.New("Claimed, credited, held and forfeited upload over time", plot.TimeAxis, plot.BytesAxis, held, forfeited, credited, claimed)
 }
 
-// booksChart shows running totals, since upload and the download that backs it
+// balanceChart shows running totals, since upload and the download that backs it
 // are announced up to an interval apart and need not match window by window.
-func booksChart(windows []api.SwarmWindow, windowMs int64) *plot.Chart {
+func balanceChart(windows []api.SwarmWindow, windowMs int64) *plot.Chart {
 	series := []plot.Series{
 		{Name: "download announced", Class: "credited", Shape: plot.Area},
 		{Name: "received by witnesses", Class: "witnessed", Shape: plot.Line},

@@ -130,8 +130,8 @@ func TestRevokingALyingHostInChromium(t *testing.T) {
 	}
 	// Whether it lied makes no difference to the console, so this takes a host that some conviction needs.
 	var host api.Revocation
-	for _, m := range apitest.Call(t, site, api.ListMachines, api.None{}).Machines {
-		if preview := apitest.Call(t, site, api.PreviewRevocation, api.MachineRef{ID: m.ID}); preview.ConvictionsUndone > host.ConvictionsUndone {
+	for _, m := range apitest.Call(t, site, api.ListHosts, api.None{}).Hosts {
+		if preview := apitest.Call(t, site, api.PreviewRevocation, api.HostRef{ID: m.ID}); preview.ConvictionsUndone > host.ConvictionsUndone {
 			host = preview
 		}
 	}
@@ -139,7 +139,7 @@ func TestRevokingALyingHostInChromium(t *testing.T) {
 		t.Fatal("no conviction rests on one host")
 	}
 	victim := api.MemberRef{ID: host.Members[0].Member}
-	name, hostPage := fmt.Sprintf("user%dx", victim.ID), fmt.Sprintf("%s/console/witnesses/%d", site.URL, host.Machine)
+	name, hostPage := fmt.Sprintf("user%dx", victim.ID), fmt.Sprintf("%s/console/witnesses/%d", site.URL, host.Host)
 	const reason = `input[name="reason"]`
 
 	c := startChromium(t)
@@ -153,7 +153,7 @@ func TestRevokingALyingHostInChromium(t *testing.T) {
 	c.visit("lifted", "its ban is lifted", enter(reason, "It lies"), click("#revoke"))
 	logged := apitest.Call(t, site, api.AuditLog, api.LogListing{}).Length
 	c.visit("reloaded", "The machine is revoked", chromedp.Reload())
-	apitest.Call(t, site, api.RevokeMachine, api.MachineRevocation{MachineRef: api.MachineRef{ID: host.Machine}, Reason: "Again"})
+	apitest.Call(t, site, api.RevokeHost, api.HostRevocation{HostRef: api.HostRef{ID: host.Host}, Reason: "Again"})
 	if again := apitest.Call(t, site, api.AuditLog, api.LogListing{}).Length; again != logged {
 		t.Errorf("a reload and a second revocation were logged %d times", again-logged)
 	}

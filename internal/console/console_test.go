@@ -92,7 +92,7 @@ func TestOnlyStaffGetIn(t *testing.T) {
 	b.want(b.open("/", nil), 200, signInForm)
 	b.want(b.open("/console/cluster", nil, "Authorization", "Bearer "+apitest.Token), 200, signInForm)
 	for _, token := range []string{
-		"", "wrong", apitest.Call(t, site, api.AddMachine, api.NewMachine{Name: "w"}).Token,
+		"", "wrong", apitest.Call(t, site, api.AddHost, api.NewHost{Name: "w"}).Token,
 		apitest.Call(t, site, api.PutToken, api.SiteToken{NameRef: api.NameRef{Name: "site"}, Scopes: []string{"review"}}).Token,
 	} {
 		b.want(b.open("/console/sign-in", url.Values{"token": {token}}), 401, "not the token of a staff account")
@@ -160,7 +160,7 @@ func TestEveryLinkLeadsToAPageAndTextStaysText(t *testing.T) {
 	site, _ := apitest.StartWithCheats(t)
 	b := newBrowser(t, site)
 	csrf := b.signIn(apitest.Token)
-	apitest.Call(t, site, api.AddMachine, api.NewMachine{Name: hostile})
+	apitest.Call(t, site, api.AddHost, api.NewHost{Name: hostile})
 	cheat := api.MemberRef{ID: apitest.Call(t, site, api.ListCases, api.CaseListing{}).Cases[0].ID}
 	apitest.Call(t, site, api.ChangeMember, api.MemberChange{MemberRef: cheat, Name: new(hostile)})
 	first := fmt.Sprint(cheat.ID)
@@ -180,7 +180,8 @@ func TestEveryLinkLeadsToAPageAndTextStaysText(t *testing.T) {
 		seen[queue[0]] = true
 		kinds[kind]++
 		p := b.open(queue[0], nil)
-		if b.want(p, 200, ""); regexp.MustCompile(`<script|ZgotmplZ|NaN|[+-]Inf|%!`).MatchString(p.text) {
+		b.want(p, 200, "")
+		if regexp.MustCompile(`<script|ZgotmplZ|NaN|[+-]Inf|%!`).MatchString(p.text) {
 			t.Errorf("%s is not clean:\n%s", queue[0], p.text)
 		}
 		for _, match := range link.FindAllStringSubmatch(p.text, -1) {

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/api"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -26,27 +26,27 @@ func (v *visit) decide() error {
 	action, reason := v.r.PostFormValue("action"), strings.TrimSpace(v.r.PostFormValue("reason"))
 	members := v.r.PostForm["member"]
 	if len(members) == 0 {
-		return machine.Refuse(machine.Invalid, "Choose at least one member.")
+		return fsm.Refuse(fsm.Invalid, "Choose at least one member.")
 	}
 	var decided, skipped []string
 	for _, text := range members {
 		id, err := strconv.ParseUint(text, 10, 64)
 		if err != nil {
-			return machine.Refuse(machine.Invalid, "member: must be a member's id")
+			return fsm.Refuse(fsm.Invalid, "member: must be a member's id")
 		}
 		err = v.act(action, api.Decision{MemberRef: api.MemberRef{ID: model.MemberID(id)}, Reason: reason})
-		refusal, refused := errors.AsType[*machine.Refusal](err)
+		refusal, refused := errors.AsType[*fsm.Refusal](err)
 		switch {
 		case err == nil:
 			decided = append(decided, v.memberLabel(model.MemberID(id)))
-		case refused && refusal.Kind == machine.Conflict:
+		case refused && refusal.Kind == fsm.Conflict:
 			skipped = append(skipped, strings.TrimSuffix(refusal.Message, ", with on_judgment"))
 		default:
 			return err
 		}
 	}
 	if len(decided) == 0 {
-		return machine.Refuse(machine.Conflict, "Nothing changed: %s.", strings.Join(skipped, "; "))
+		return fsm.Refuse(fsm.Conflict, "Nothing changed: %s.", strings.Join(skipped, "; "))
 	}
 	notice := fmt.Sprintf(outcomes[action], strings.Join(decided, ", "))
 	if len(skipped) > 0 {
@@ -66,7 +66,7 @@ func (v *visit) act(action string, decision api.Decision) (err error) {
 	case "ban", "judge":
 		err = v.ban(&api.BanDecision{Decision: decision, OnJudgment: action == "judge"})
 	default:
-		err = machine.Refuse(machine.Invalid, "Choose an action.")
+		err = fsm.Refuse(fsm.Invalid, "Choose an action.")
 	}
 	return err
 }
@@ -78,7 +78,7 @@ func (v *visit) ban(decision *api.BanDecision) error {
 		return err
 	}
 	if member.Banned && !member.HasEarlierConviction() {
-		return machine.Refuse(machine.Conflict, "member %d is banned already", member.Member)
+		return fsm.Refuse(fsm.Conflict, "member %d is banned already", member.Member)
 	}
 	_, err = run(v, api.Ban, decision)
 	return err
@@ -94,11 +94,11 @@ func (v *visit) watch() error {
 }
 
 func (v *visit) revoke() error {
-	revocation := api.MachineRevocation{Reason: strings.TrimSpace(v.r.PostFormValue("reason"))}
-	if err := v.bind(&revocation.MachineRef); err != nil {
+	revocation := api.HostRevocation{Reason: strings.TrimSpace(v.r.PostFormValue("reason"))}
+	if err := v.bind(&revocation.HostRef); err != nil {
 		return err
 	}
-	revoked, err := run(v, api.RevokeMachine, &revocation)
+	revoked, err := run(v, api.RevokeHost, &revocation)
 	if revoked.AlreadyRevoked {
 		return v.finish("The machine was revoked already, so nothing changed.", err)
 	}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -88,7 +88,7 @@ func (v *visit) resume(offline bool) error {
 	}
 	v.CSRF = v.seals.sign("form", cookie.Value)
 	if v.r.Method == http.MethodPost && !hmac.Equal([]byte(v.r.PostFormValue("csrf")), []byte(v.CSRF)) {
-		return machine.Refuse(machine.Forbidden, "This form is from another session. Reload the page and try again.")
+		return fsm.Refuse(fsm.Forbidden, "This form is from another session. Reload the page and try again.")
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/rest"
 	"github.com/lanternhold/lanternhold/internal/console/plot"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -47,7 +47,7 @@ func showAnswer[Req, Resp any](v *visit, page string, op *api.Operation[Req, Res
 func (v *visit) caseFile() error   { return showAnswer(v, "case", api.GetCase) }
 func (v *visit) revocation() error { return showAnswer(v, "revocation", api.PreviewRevocation) }
 func (v *visit) pardon() error     { return showAnswer(v, "pardon", api.GetEvidence) }
-func (v *visit) notFound() error   { return machine.Refuse(machine.NotFound, "There is no such page.") }
+func (v *visit) notFound() error   { return fsm.Refuse(fsm.NotFound, "There is no such page.") }
 
 func (v *visit) cases() (err error) {
 	var request api.CaseListing
@@ -191,20 +191,20 @@ func (v *visit) swarm() error {
 	}
 	return v.show("swarm", struct {
 		api.Swarm
-		Books, Claims *plot.Chart
-	}{swarm, booksChart(swarm.Windows, v.Rules.WindowMs), claimsChart(&swarm)})
+		Balance, Claims *plot.Chart
+	}{swarm, balanceChart(swarm.Windows, v.Rules.WindowMs), claimsChart(&swarm)})
 }
 
 func (v *visit) witnesses() (err error) {
 	var page struct {
-		api.MachineList
+		api.HostList
 		api.OrderList
-		Stats        api.Stats
-		Spend        api.Spend
-		Live, Posts  int
-		LargestSpend int64
+		Stats           api.Stats
+		Spend           api.Spend
+		Live, Endpoints int
+		LargestSpend    int64
 	}
-	if page.MachineList, err = ask(v, api.ListMachines); err != nil {
+	if page.HostList, err = ask(v, api.ListHosts); err != nil {
 		return err
 	}
 	if page.OrderList, err = ask(v, api.ListOrders); err != nil {
@@ -216,9 +216,9 @@ func (v *visit) witnesses() (err error) {
 	if page.Stats, err = ask(v, api.GetStats); err != nil {
 		return err
 	}
-	for _, m := range page.Machines {
-		if m.State == api.MachineLive {
-			page.Live, page.Posts = page.Live+1, page.Posts+m.Witnesses
+	for _, m := range page.Hosts {
+		if m.State == api.HostLive {
+			page.Live, page.Endpoints = page.Live+1, page.Endpoints+m.Witnesses
 		}
 		page.LargestSpend = max(page.LargestSpend, m.Received)
 	}
@@ -259,7 +259,8 @@ func (v *visit) auditLog() (err error) {
 	if page.LogPage, err = run(v, api.AuditLog, &request); err != nil {
 		return err
 	}
-	if page.Entries = page.Entries[:min(len(page.Entries), logEntriesShown)]; len(page.Entries) > 0 {
+	page.Entries = page.Entries[:min(len(page.Entries), logEntriesShown)]
+	if len(page.Entries) > 0 {
 		page.Older, page.Newer = neighbours(page.Entries[0].N-1, logEntriesShown, page.Length)
 	}
 	slices.Reverse(page.Entries)

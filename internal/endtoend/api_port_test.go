@@ -74,7 +74,7 @@ func TestATorrentOf166000FilesIsStoredAndServed(t *testing.T) {
 	if err := s.api.PutTorrent(t.Context(), hash, []byte("d4:info"+info.String()+"e")); err != nil {
 		t.Fatal(err)
 	}
-	token, err := s.api.AddWitnessMachine(t.Context(), "w")
+	token, err := s.api.AddWitnessHost(t.Context(), "w")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -123,7 +123,7 @@ func TestTheSitesJobsSelectWhomTheyShould(t *testing.T) {
 			if err == nil {
 				break
 			}
-			if time.Since(began) > patience {
+			if time.Since(began) > timeout {
 				t.Fatal(err)
 			}
 			time.Sleep(time.Second)

@@ -50,7 +50,8 @@ func (s *largeSite) fill(members int) {
 		must(s.t, os.WriteFile(path, content.File("http://tracker.invalid/announce"), 0o600))
 		hash := content.Torrent().InfoHash
 		s.hashes = append(s.hashes, string(hash[:]))
-		if fmt.Fprintf(&inserts, s.addTorrent, id, hash, content.Size); id%5000 == 0 || id == members*3/8 {
+		fmt.Fprintf(&inserts, s.addTorrent, id, hash, content.Size)
+		if id%5000 == 0 || id == members*3/8 {
 			s.exec("%s COMMIT", inserts.String())
 			inserts.Reset()
 			inserts.WriteString("BEGIN;")

@@ -26,7 +26,8 @@ func TestTheFirstReleaseTurnsCompactHistoryOn(t *testing.T) {
 	before := len(s.verdicts(1))
 
 	rules, err := api.ChangePolicy.Call(t.Context(), s.api, &api.PolicyChange{CompactHistory: true})
-	if must(t, err); !rules.CompactHistory {
+	must(t, err)
+	if !rules.CompactHistory {
 		t.Fatal("the policy did not change")
 	}
 	for range 3 {

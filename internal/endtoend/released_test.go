@@ -127,7 +127,7 @@ func TestRecordRelease(t *testing.T) {
 	must(t, os.Mkdir(folder, 0o755))
 	s := newSite(t, &localtest.Start(t, local.Options{Cluster: quick}).Description)
 	for i := range 3 {
-		token, err := s.api.AddWitnessMachine(t.Context(), fmt.Sprint("machine-", i))
+		token, err := s.api.AddWitnessHost(t.Context(), fmt.Sprint("machine-", i))
 		must(t, err)
 		background(t, localtest.Binary(t), "witness", "--api", s.Nodes[0].APIURL, "--token", token,
 			"--listen", net.JoinHostPort(fmt.Sprint("127.2.0.", i+1), "0"), "--spool", t.TempDir())

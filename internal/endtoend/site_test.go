@@ -20,8 +20,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
-// patience only keeps a broken cluster from hanging the tests.
-const patience = 90 * time.Second
+// timeout only keeps a broken cluster from hanging the tests.
+const timeout = 90 * time.Second
 
 // quick runs a window's whole life in a few seconds.
 var quick = config.Cluster{Window: config.Duration(2 * time.Second), Interval: config.Duration(2 * time.Second), TorrentShards: 3, MemberShards: 2}
@@ -161,7 +161,7 @@ func run(t *testing.T, args ...string) string {
 
 func eventually(t *testing.T, check func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(50 * time.Millisecond) {
 		if err := check(); err == nil {
 			return
 		} else if time.Now().After(deadline) {

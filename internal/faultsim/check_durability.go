@@ -5,8 +5,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -62,7 +62,7 @@ func (c *durabilityCheck) noteSynced(node roster.NodeID, records []replica.Recor
 	}
 }
 
-func (c *durabilityCheck) noteApplied(m *watched, at machine.Stamp, command []byte) {
+func (c *durabilityCheck) noteApplied(m *watched, at fsm.Stamp, command []byte) {
 	name, now := entryName{m.group, at.Index}, applied{at.AtMs, checksum(command)}
 	if earlier := c.commands[name]; m.ordinal < len(earlier) {
 		if earlier[m.ordinal] != now {

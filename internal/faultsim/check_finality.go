@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -18,7 +18,7 @@ const stampLeadMsMax = 2000
 // checks logged time, since one stamp from the future would pass every deadline.
 type finalityCheck struct {
 	world     *world
-	stays     []*stay
+	sessions  []*session
 	byCommand map[uint64]*owed
 	// incomplete holds the windows that were sealed without a report that they were owed.
 	incomplete map[window.ID]bool
@@ -31,7 +31,7 @@ type claimant struct {
 	member model.MemberID
 }
 
-type stay struct {
+type session struct {
 	check   *finalityCheck
 	torrent model.InfoHash
 	events  []*owed // the join, and then the reports in order
@@ -46,17 +46,17 @@ func newFinalityCheck(w *world) finalityCheck {
 	return finalityCheck{world: w, byCommand: map[uint64]*owed{}, incomplete: map[window.ID]bool{}, incompleteClaims: map[claimant]bool{}}
 }
 
-func (c *finalityCheck) newStay(torrent model.InfoHash) *stay {
-	c.stays = append(c.stays, &stay{check: c, torrent: torrent})
-	return c.stays[len(c.stays)-1]
+func (c *finalityCheck) newSession(torrent model.InfoHash) *session {
+	c.sessions = append(c.sessions, &session{check: c, torrent: torrent})
+	return c.sessions[len(c.sessions)-1]
 }
 
-func (s *stay) expect(command []byte, report *model.WitnessReport) {
+func (s *session) expect(command []byte, report *model.WitnessReport) {
 	s.events = append(s.events, &owed{report: report})
 	s.check.byCommand[checksum(command)] = s.events[len(s.events)-1]
 }
 
-func (c *finalityCheck) noteApplied(m *watched, at machine.Stamp, command []byte) {
+func (c *finalityCheck) noteApplied(m *watched, at fsm.Stamp, command []byte) {
 	if at.AtMs < m.last.AtMs || at.AtMs > c.world.unixMs()+stampLeadMsMax {
 		c.world.fail(finality, "%v logs time %d after %d, at true time %d", m.group, at.AtMs, m.last.AtMs, c.world.unixMs())
 	}
@@ -65,9 +65,9 @@ func (c *finalityCheck) noteApplied(m *watched, at machine.Stamp, command []byte
 	}
 }
 
-// owesAtLevel1 reports whether the window was surely sealed without one of this stay's
+// owesAtLevel1 reports whether the window was surely sealed without one of this session's
 // reports on it. At that level a witness that may have been given up owes nothing.
-func (s *stay) owesAtLevel1(in *evidence.Inputs) bool {
+func (s *session) owesAtLevel1(in *evidence.Inputs) bool {
 	heardAtMs := s.events[0].loggedAtMs
 	for i, event := range s.events[1:] {
 		report, missing := event.report, event.loggedAtMs == 0 || event.loggedAtMs > in.SealedAtMs
@@ -84,16 +84,17 @@ func (s *stay) owesAtLevel1(in *evidence.Inputs) bool {
 
 func (e *owed) loggedBy(atMs int64) bool { return e.loggedAtMs != 0 && e.loggedAtMs <= atMs }
 
-// owedUntilMs returns the earliest time at which the stay can have been closed for good, as of
+// owedUntilMs returns the earliest time at which the session can have been closed for good, as of
 // a seal. A silence of a deadline's length allows that, and any report from later undoes it.
-func (s *stay) owedUntilMs(in *evidence.Inputs) int64 {
+func (s *session) owedUntilMs(in *evidence.Inputs) int64 {
 	var heardAtMs []int64
 	var reportedToMs int64
 	for _, event := range s.events {
 		if !event.loggedBy(in.SealedAtMs) {
 			continue
 		}
-		if heardAtMs = append(heardAtMs, event.loggedAtMs); event.report != nil {
+		heardAtMs = append(heardAtMs, event.loggedAtMs)
+		if event.report != nil {
 			reportedToMs = max(reportedToMs, event.report.ToMs)
 		}
 	}
@@ -107,8 +108,8 @@ func (s *stay) owedUntilMs(in *evidence.Inputs) int64 {
 	return max(closedAtMs, reportedToMs)
 }
 
-// owes reports whether a window was sealed without one of this stay's reports on any part of a span.
-func (s *stay) owes(in *evidence.Inputs, span model.Period) bool {
+// owes reports whether a window was sealed without one of this session's reports on any part of a span.
+func (s *session) owes(in *evidence.Inputs, span model.Period) bool {
 	if !in.Policy.Has(model.Level2) {
 		return s.owesAtLevel1(in)
 	}
@@ -123,7 +124,7 @@ func (s *stay) owes(in *evidence.Inputs, span model.Period) bool {
 }
 
 func (c *finalityCheck) lacksReport(in *evidence.Inputs, span model.Period) bool {
-	return slices.ContainsFunc(c.stays, func(s *stay) bool { return s.torrent == in.InfoHash && s.owes(in, span) })
+	return slices.ContainsFunc(c.sessions, func(s *session) bool { return s.torrent == in.InfoHash && s.owes(in, span) })
 }
 
 func (c *finalityCheck) checkWindow(in *evidence.Inputs) {

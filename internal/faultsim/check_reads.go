@@ -5,8 +5,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -74,7 +74,7 @@ func (t *task) noteSteps(page *ledger.HistoryPage) {
 // lookUpMember does what a front end does on a passkey that it does not know.
 func (t *task) lookUpMember() {
 	member, c := t.checks.reads.lastImported, t.anywhere()
-	if _, err := c.request(machine.Directory, replica.Barrier, nil); err == nil && member != 0 {
+	if _, err := c.request(fsm.Directory, replica.Barrier, nil); err == nil && member != 0 {
 		t.counts["barriers_passed"]++
 		if _, err := c.process.directory.MemberOf(passkeyOf(member)); err != nil {
 			t.fail(monotonic, "after a barrier node %d says of member %d: %v", c.process.id, member, err)

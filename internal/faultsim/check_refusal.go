@@ -7,7 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // refusalCheck is promise 5. A node that cannot exchange a frame with any other
@@ -57,7 +57,7 @@ func (c *call) end(reply []byte, err error) {
 	switch {
 	case c.ended:
 		w.fail(refusal, "node %d answers a request twice", p.id)
-	case err != nil && !errors.Is(err, machine.ErrUnavailable):
+	case err != nil && !errors.Is(err, fsm.ErrUnavailable):
 		w.fail(refusal, "node %d refuses for good: %v", p.id, err)
 	case alone && err == nil:
 		w.fail(refusal, "node %d, cut off since %v, serves a request from %v", p.id, since, c.begunAt)

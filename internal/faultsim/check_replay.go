@@ -5,8 +5,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -23,7 +23,7 @@ type replayCheck struct {
 }
 
 type archiveKey struct {
-	group machine.Group
+	group fsm.Group
 	key   string
 }
 
@@ -53,7 +53,7 @@ func (c *replayCheck) noteState(after entryName, snapshot []byte) {
 	}
 }
 
-func (c *replayCheck) noteArchived(group machine.Group, key, value []byte) {
+func (c *replayCheck) noteArchived(group fsm.Group, key, value []byte) {
 	if !agrees(c.archived, archiveKey{group, string(key)}, value) {
 		c.world.fail(replay, "%v archives two values under key %x", group, key)
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // The names under which checks fail: one for each promise, and one for recovery.
@@ -44,38 +44,39 @@ func checksum(data []byte) uint64 { return crc64.Checksum(data, checksumTable) }
 
 // entryName is one index of one group's log.
 type entryName struct {
-	group machine.Group
+	group fsm.Group
 	index uint64
 }
 
 // watched is a Machine that shows the checks what it is given.
 type watched struct {
-	machine.Machine
+	fsm.StateMachine
 	process *process
-	group   machine.Group
-	last    machine.Stamp
+	group   fsm.Group
+	last    fsm.Stamp
 	// ordinal is the command's place in its entry.
 	ordinal int
 }
 
-func (m *watched) Apply(at machine.Stamp, command []byte, wantReply bool) []byte {
+func (m *watched) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 	checks := &m.process.world.checks
-	if m.ordinal++; at.Index != m.last.Index {
+	m.ordinal++
+	if at.Index != m.last.Index {
 		m.ordinal = 0
 	}
 	checks.durability.noteApplied(m, at, command)
 	checks.finality.noteApplied(m, at, command)
 	m.last = at
 	m.process.history(m.group).Enter(at.Index)
-	return m.Machine.Apply(at, command, wantReply)
+	return m.StateMachine.Apply(at, command, wantReply)
 }
 
 func (m *watched) Snapshot(dst []byte) []byte { return codec.Join(dst, m.Freeze()) }
 
-// Freeze implements machine.Freezer. What a frozen machine encodes later is held
+// Freeze implements fsm.Freezer. What a frozen machine encodes later is held
 // against the other replicas' snapshots like any other.
 func (m *watched) Freeze() iter.Seq[[]byte] {
-	after, pieces := entryName{m.group, m.last.Index}, machine.Freeze(m.Machine)
+	after, pieces := entryName{m.group, m.last.Index}, fsm.Freeze(m.StateMachine)
 	return func(yield func([]byte) bool) {
 		all := codec.Join(nil, pieces)
 		if after.index != 0 {
@@ -85,19 +86,21 @@ func (m *watched) Freeze() iter.Seq[[]byte] {
 	}
 }
 
-// BeginQuery implements machine.LongQuerier.
-func (m *watched) BeginQuery(query []byte) func() []byte { return machine.BeginQuery(m.Machine, query) }
+// BeginQuery implements fsm.LongQuerier.
+func (m *watched) BeginQuery(query []byte) func() []byte {
+	return fsm.BeginQuery(m.StateMachine, query)
+}
 
 func (m *watched) Restore(snapshot []byte) error {
-	m.last = machine.Stamp{}
-	return m.Machine.Restore(snapshot)
+	m.last = fsm.Stamp{}
+	return m.StateMachine.Restore(snapshot)
 }
 
 // watchedArchive is an Archive that shows the checks what is put in it.
 type watchedArchive struct {
 	*archive.Group
 	world *world
-	group machine.Group
+	group fsm.Group
 }
 
 func (a watchedArchive) Put(key, value []byte) {
@@ -106,7 +109,7 @@ func (a watchedArchive) Put(key, value []byte) {
 }
 
 // compareHistory requires that two archives with the same mark hold the same.
-func (p *process) compareHistory(group machine.Group) {
+func (p *process) compareHistory(group fsm.Group) {
 	w, history := p.world, p.history(group)
 	var contents []byte
 	w.must(history.Scan(nil, []byte{0xff}, func(key, value []byte) bool {

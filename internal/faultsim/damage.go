@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // spoil flips a bit in one of a folder's files, or makes a sector of it unreadable.
@@ -101,7 +101,7 @@ func (t *task) othersCatchUp(n *node) bool {
 	return true
 }
 
-func (n *node) holds(group machine.Group) bool {
+func (n *node) holds(group fsm.Group) bool {
 	status := n.process.host.Status().Groups[slices.Index(n.world.layout.Groups(), group)]
 	return slices.ContainsFunc(status.Replicas, func(m replica.MemberStatus) bool { return m.Node == n.id })
 }

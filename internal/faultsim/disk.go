@@ -93,7 +93,8 @@ type logWrite struct {
 
 // Append implements replica.Log. What queues during one sync shares the next.
 func (p *process) Append(records []replica.Record, done func()) {
-	if p.writes = append(p.writes, logWrite{records, done}); len(p.writes) == 1 {
+	p.writes = append(p.writes, logWrite{records, done})
+	if len(p.writes) == 1 {
 		p.startSync()
 	}
 }
@@ -107,7 +108,8 @@ func (p *process) startSync() {
 		for _, write := range p.writes[:count] {
 			p.post(write.done)
 		}
-		if p.writes = p.writes[count:]; len(p.writes) > 0 {
+		p.writes = p.writes[count:]
+		if len(p.writes) > 0 {
 			p.startSync()
 		}
 	})

@@ -65,13 +65,13 @@ func (n *node) kill() {
 	}
 }
 
-// cutPower also loses what was not synced, and the proof. Nobody is told.
+// cutPower also loses what was not synced, and the clean-restart marker. Nobody is told.
 func (n *node) cutPower() {
 	if p := n.process; p != nil {
 		p.tearWrite()
 	}
 	n.halt()
-	n.disk, n.proof = n.disk.synced(), proof{}
+	n.disk, n.restartMarker = n.disk.synced(), restartMarker{}
 }
 
 // awaitWrite times a crash to fall inside a sync, if one comes soon.
@@ -127,7 +127,8 @@ func pause(t *task, n *node) {
 
 func isolate(t *task, n *node) {
 	ways := pick(t.world, [][2]bool{{true, true}, {true, true}, {true, false}, {false, true}})
-	if t.note("partitions", n.id, ways); ways[0] != ways[1] {
+	t.note("partitions", n.id, ways)
+	if ways[0] != ways[1] {
 		t.note("one_way_partitions")
 	}
 	t.cutOff(n, ways[0], ways[1])

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -84,7 +84,8 @@ func (w *world) copyDisk(n *node) { n.copies = append(n.copies, n.disk.synced())
 // restoreCopy stops a node and gives it an earlier copy of its disk.
 func (n *node) restoreCopy(copied *disk, reboot bool) {
 	n.world.note("disks_rolled_back", n.id, reboot)
-	if n.kill(); reboot {
+	n.kill()
+	if reboot {
 		n.cutPower()
 	}
 	n.disk = copied.synced()
@@ -146,9 +147,9 @@ func destroy(t *task, n *node) {
 }
 
 // administer sends an operator's command until it is answered.
-func (t *task) administer(op *machine.Op[*roster.Machine, roster.Node, roster.Plan], n *node) {
+func (t *task) administer(op *fsm.Op[*roster.StateMachine, roster.Node, roster.Plan], n *node) {
 	t.insist(func() error {
-		_, err := op.Call(t.anywhere(), machine.Roster, new(n.entry()))
+		_, err := op.Call(t.anywhere(), fsm.Roster, new(n.entry()))
 		return err
 	})
 }

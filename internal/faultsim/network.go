@@ -26,8 +26,8 @@ type network struct {
 	sentBytes int
 }
 
-// Jammed implements replica.Network. A link is jammed as often as it loses a frame.
-func (p *process) Jammed(roster.NodeID, int) bool {
+// Congested implements replica.Network. A link is congested as often as it loses a frame.
+func (p *process) Congested(roster.NodeID, int) bool {
 	loss := p.world.network.lossPercent
 	return loss > 0 && p.world.chance(loss)
 }

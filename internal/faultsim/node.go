@@ -14,17 +14,17 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 )
 
 // node is a machine: what outlives a process.
 type node struct {
-	world   *world
-	id      roster.NodeID
-	disk    *disk
-	proof   proof // empty after a reboot
-	process *process
+	world         *world
+	id            roster.NodeID
+	disk          *disk
+	restartMarker restartMarker // empty after a reboot
+	process       *process
 	// copies are the operator's earlier copies of the disk.
 	copies []*disk
 	// gone is set once the machine has been destroyed or retired.
@@ -38,20 +38,20 @@ type node struct {
 	sickness      sickness
 }
 
-// proof is the memory-backed file.
-type proof struct{ record []byte }
+// restartMarker is the memory-backed file.
+type restartMarker struct{ record []byte }
 
-func (p *proof) Store(record []byte) { p.record = append(p.record[:0], record...) }
-func (*proof) Close() error          { return nil }
+func (p *restartMarker) Store(record []byte) { p.record = append(p.record[:0], record...) }
+func (*restartMarker) Close() error          { return nil }
 
 // process is one run of the server on a node, and the Env of its Host.
 type process struct {
 	*node
-	host      *replica.Host
-	dir       *datadir.Dir
-	store     *datadir.Store
-	machines  map[machine.Group]*watched
-	directory *directory.Directory
+	host          *replica.Host
+	dir           *datadir.Dir
+	store         *datadir.Store
+	stateMachines map[fsm.Group]*watched
+	directory     *directory.Directory
 
 	mailbox      []func()
 	turnDue      bool
@@ -61,8 +61,8 @@ type process struct {
 	resumedAt time.Duration
 
 	writes    []logWrite // the first is being synced
-	busyUntil map[machine.Group]time.Duration
-	receiving map[machine.Group]bool
+	busyUntil map[fsm.Group]time.Duration
+	receiving map[fsm.Group]bool
 	saves     int
 	calls     []*call
 }
@@ -90,8 +90,8 @@ func (n *node) lockDir() (*datadir.Dir, error) {
 	w := n.world
 	return datadir.Lock(datadir.Options{
 		Files: n.disk, Path: dataPath, Owner: datadir.Owner{Node: uint64(n.id)}, Layout: w.layout, Logger: w.logger(n.id),
-		OpenProof:  func() (datadir.Proof, []byte, error) { return &n.proof, n.proof.record, nil },
-		NewStoreID: w.random.Uint64, SegmentBytes: segmentBytes, ArchiveMode: archive.Stepped,
+		OpenRestartMarker: func() (datadir.RestartMarker, []byte, error) { return &n.restartMarker, n.restartMarker.record, nil },
+		NewStoreID:        w.random.Uint64, SegmentBytes: segmentBytes, ArchiveMode: archive.Stepped,
 	})
 }
 
@@ -114,8 +114,8 @@ func (n *node) start() {
 		return
 	}
 	p := &process{
-		node: n, machines: map[machine.Group]*watched{}, busyUntil: map[machine.Group]time.Duration{},
-		receiving: map[machine.Group]bool{}, resumedAt: w.now,
+		node: n, stateMachines: map[fsm.Group]*watched{}, busyUntil: map[fsm.Group]time.Duration{},
+		receiving: map[fsm.Group]bool{}, resumedAt: w.now,
 	}
 	err := p.open()
 	if err != nil {
@@ -130,7 +130,7 @@ func (n *node) start() {
 		config.Peers = append(config.Peers, peer.id)
 	}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.random.Uint64())
-	env := replica.Env{Log: p, Snapshots: snapshots{p}, Network: p, Proof: p.store, Executor: p, NewMachine: p.newMachine, Logger: w.logger(n.id)}
+	env := replica.Env{Log: p, Snapshots: snapshots{p}, Network: p, RestartMarker: p.store, Executor: p, NewStateMachine: p.newStateMachine, Logger: w.logger(n.id)}
 	if p.host, err = replica.NewHost(config, env, p.store.Boot, p.time()); err != nil {
 		w.must(err)
 		return
@@ -151,19 +151,19 @@ func (p *process) open() (err error) {
 	return p.store.RaiseLevel(p.world.policy.FeatureLevel())
 }
 
-func (p *process) history(group machine.Group) *archive.Group {
+func (p *process) history(group fsm.Group) *archive.Group {
 	history, err := p.store.Archive.Group(group)
 	p.world.must(err)
 	return history
 }
 
-func (p *process) newMachine(group machine.Group) machine.Machine {
+func (p *process) newStateMachine(group fsm.Group) fsm.StateMachine {
 	w := p.world
-	m := &watched{Machine: pipeline.Machines(w.layout, w.policy)(group, watchedArchive{p.history(group), w, group}), process: p, group: group}
-	if d, isDirectory := m.Machine.(*directory.Directory); isDirectory {
+	m := &watched{StateMachine: pipeline.StateMachines(w.layout, w.policy)(group, watchedArchive{p.history(group), w, group}), process: p, group: group}
+	if d, isDirectory := m.StateMachine.(*directory.Directory); isDirectory {
 		p.directory = d
 	}
-	p.machines[group] = m
+	p.stateMachines[group] = m
 	return m
 }
 
@@ -207,7 +207,8 @@ func (p *process) later(delay time.Duration, action func()) {
 }
 
 func (p *process) turn() {
-	if p.turnDue = false; p.dead || p.paused {
+	p.turnDue = false
+	if p.dead || p.paused {
 		return
 	}
 	if p.store.Archive.Err() != nil {
@@ -236,7 +237,7 @@ func (p *process) turn() {
 // replaceArchive starts again without an archive that has failed, as the server does.
 func (p *process) replaceArchive() {
 	w, cause := p.world, p.store.Archive.Err()
-	if !errors.Is(cause, machine.ErrDamaged) {
+	if !errors.Is(cause, fsm.ErrDamaged) {
 		w.fail(durability, "node %d stops on its archive: %v", p.id, cause)
 	}
 	w.note("archives_replaced", p.id)
@@ -251,7 +252,7 @@ func (p *process) resume() {
 }
 
 // Run implements replica.Executor.
-func (p *process) Run(group machine.Group, work, done func()) {
+func (p *process) Run(group fsm.Group, work, done func()) {
 	w := p.world
 	p.busyUntil[group] = max(p.busyUntil[group], w.now) + w.between(0, 100*time.Microsecond+p.applyDelay+p.sickness.busy)
 	p.later(p.busyUntil[group]-w.now, func() {
@@ -261,11 +262,11 @@ func (p *process) Run(group machine.Group, work, done func()) {
 	})
 }
 
-// RunAtLeisure implements replica.Executor. A slow process delays all work alike.
-func (p *process) RunAtLeisure(group machine.Group, work, done func()) { p.Run(group, work, done) }
+// RunAtLowPriority implements replica.Executor. A slow process delays all work alike.
+func (p *process) RunAtLowPriority(group fsm.Group, work, done func()) { p.Run(group, work, done) }
 
 // Consume implements replica.Executor.
-func (p *process) Consume(_ machine.Group, pieces iter.Seq[[]byte], use func([]byte), done func()) {
+func (p *process) Consume(_ fsm.Group, pieces iter.Seq[[]byte], use func([]byte), done func()) {
 	p.RunAside(func() { use(codec.Join(nil, pieces)) }, done)
 }
 

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -12,20 +12,20 @@ import (
 // runPipeline drives the shards that a process leads, with the server's steps.
 // Now and then it also drives one that it does not, as a deposed leader would.
 func (w *world) runPipeline(p *process) {
-	everyRound := func(group machine.Group, step func(caller) error) {
+	everyRound := func(group fsm.Group, step func(caller) error) {
 		w.spawn(func(t *task) {
 			for ; !p.dead; t.sleep(w.between(200*time.Millisecond, 800*time.Millisecond)) {
 				if p.paused || !p.host.Leads(group) && !w.chance(5) {
 					continue
 				}
-				if err := step(caller{t, p}); err != nil && !errors.Is(err, machine.ErrUnavailable) {
+				if err := step(caller{t, p}); err != nil && !errors.Is(err, fsm.ErrUnavailable) {
 					w.fail(progress, "the pipeline of %v: %v", group, err)
 				}
 			}
 		})
 	}
 	if w.upgrades {
-		everyRound(machine.Directory, caller.switchRules)
+		everyRound(fsm.Directory, caller.switchRules)
 	}
 	for _, group := range w.layout.TorrentGroups() {
 		everyRound(group, func(c caller) error {
@@ -50,7 +50,7 @@ func (w *world) runPipeline(p *process) {
 // hears the answer and is then run again.
 type repeater struct{ caller }
 
-func (r repeater) Propose(group machine.Group, command []byte) ([]byte, error) {
+func (r repeater) Propose(group fsm.Group, command []byte) ([]byte, error) {
 	if r.task.chance(5) {
 		r.task.counts["steps_repeated"]++
 		if _, err := r.caller.Propose(group, command); err != nil {

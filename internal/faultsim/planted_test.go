@@ -43,11 +43,11 @@ var bugs = []bug{
 		"slices.Contains(boot.Cleared, found.ID)", "slices.Contains(boot.Cleared, found.ID) || true",
 	},
 	{
-		"a vote below the floor", durability, "cluster/replica/doubt.go",
+		"a vote below the floor", durability, "cluster/replica/recovery.go",
 		"r.state.Floor = later(floor, r.state.Needed)", "r.state.Floor = position{}",
 	},
 	{
-		"an early finalization", finality, "core/window/book.go",
+		"an early finalization", finality, "core/window/buffer.go",
 		"|| !b.reportsMissing(window, policy)", "|| true",
 	},
 	{
@@ -64,7 +64,7 @@ var bugs = []bug{
 	},
 	{
 		"findings accepted twice", replay, "core/torrent/finalize.go",
-		"&& sw.book.Accept(chunk, &s.history) {", "&& (sw.book.Accept(chunk, &s.history) || true) {",
+		"&s.history); accepted {", "&s.history); accepted || true {",
 	},
 	{
 		"lost history that is not fetched again", replay, "cluster/archive/group.go",

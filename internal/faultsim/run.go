@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -43,7 +43,7 @@ func Run(seed uint64, options Options) (counts map[string]uint64, err error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	w := newWorld(random, shape{
 		nodes:              []int{3, 3, 3, 4, 5}[random.IntN(5)],
-		layout:             machine.Layout{TorrentShards: 1 + random.IntN(3), MemberShards: 1 + random.IntN(2)},
+		layout:             fsm.Layout{TorrentShards: 1 + random.IntN(3), MemberShards: 1 + random.IntN(2)},
 		snapshotAfterBytes: 2 << (10 + random.IntN(7)),
 		deadAfter:          time.Duration(3+random.IntN(10)) * time.Second,
 		upgrades:           random.IntN(4) == 0,
@@ -134,7 +134,7 @@ func (t *task) conclude() {
 	t.compareReplicas()
 }
 
-func ask[M, Req, Resp any](t *task, op *machine.Op[M, Req, Resp], group machine.Group, request Req) (response Resp) {
+func ask[M, Req, Resp any](t *task, op *fsm.Op[M, Req, Resp], group fsm.Group, request Req) (response Resp) {
 	t.insist(func() (err error) {
 		response, err = op.Call(t.anywhere(), group, &request)
 		return err
@@ -142,7 +142,7 @@ func ask[M, Req, Resp any](t *task, op *machine.Op[M, Req, Resp], group machine.
 	return response
 }
 
-func (t *task) checkWindows(group machine.Group) {
+func (t *task) checkWindows(group fsm.Group) {
 	fetch := func(request *torrent.RecordedRequest) (torrent.RecordedPage, error) {
 		return ask(t, torrent.Recorded, group, *request), nil
 	}
@@ -164,7 +164,7 @@ func (t *task) compareReplicas() {
 			for _, group := range t.layout.Groups() {
 				p := n.process
 				p.post(func() {
-					p.host.Inspect(group, func(m machine.Machine, _ machine.Stamp) {
+					p.host.Inspect(group, func(m fsm.StateMachine, _ fsm.Stamp) {
 						m.Snapshot(nil)
 						p.compareHistory(group)
 					})

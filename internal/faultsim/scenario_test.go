@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -21,7 +21,7 @@ func play(t *testing.T, nodes int, seeds uint64, script func(*task)) {
 	t.Helper()
 	for seed := range seeds {
 		w := newWorld(rand.New(rand.NewPCG(seed, 1)), shape{
-			nodes: nodes, layout: machine.Layout{TorrentShards: 6, MemberShards: 2}, snapshotAfterBytes: 32 << 10, deadAfter: 30 * time.Second,
+			nodes: nodes, layout: fsm.Layout{TorrentShards: 6, MemberShards: 2}, snapshotAfterBytes: 32 << 10, deadAfter: 30 * time.Second,
 		}, Options{})
 		err := w.direct(func(s *task) {
 			s.require("the cluster has started", s.whole)

@@ -10,8 +10,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
 var sickSeeds = flag.Uint64("sick-seeds", 1, "how many seeds to play each sickness with")
@@ -46,7 +46,7 @@ func (t *task) readThrough(length time.Duration, through []*node) *traffic {
 	stream, member := new(traffic), t.anyMember()
 	t.keepDoing(2, length, func(t *task) {
 		began := t.now
-		if _, err := ledger.GetMember.Call(t.via(pick(t.world, through)), t.layout.MemberGroup(member), &member); errors.Is(err, machine.ErrUnavailable) {
+		if _, err := ledger.GetMember.Call(t.via(pick(t.world, through)), t.layout.MemberGroup(member), &member); errors.Is(err, fsm.ErrUnavailable) {
 			stream.refused++
 		}
 		stream.latencies = append(stream.latencies, t.now-began)

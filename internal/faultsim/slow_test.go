@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 )
 
 // keepDoing runs rounds on several tasks, for a time.
@@ -22,7 +22,7 @@ func (t *task) keepDoing(tasks int, length time.Duration, round func(*task)) {
 	}
 }
 
-func (w *world) leaderOf(group machine.Group) *node {
+func (w *world) leaderOf(group fsm.Group) *node {
 	return w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.process.host.Leads(group) })]
 }
 
@@ -33,12 +33,12 @@ func TestBarriersDoNotWaitForTheLocalDisk(t *testing.T) {
 	for _, delay := range []time.Duration{450 * time.Millisecond, 2500 * time.Millisecond} {
 		var worst time.Duration
 		play(t, 3, 3, func(s *task) {
-			slow := s.leaderOf(machine.Directory)
+			slow := s.leaderOf(fsm.Directory)
 			slow.syncDelay = delay
 			s.keepDoing(20, 20*time.Second, (*task).addMember)
 			for end := s.now + 20*time.Second; s.now < end; s.sleep(20 * time.Millisecond) {
 				began := s.now
-				_, err := s.via(slow).request(machine.Directory, replica.Barrier, nil)
+				_, err := s.via(slow).request(fsm.Directory, replica.Barrier, nil)
 				worst = max(worst, s.now-began)
 				s.expect(err == nil && worst < 250*time.Millisecond, "with syncs of %v a barrier took %v: %v", delay, worst, err)
 			}

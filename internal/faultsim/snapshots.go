@@ -10,7 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // savesPerCompaction keeps the archive's tables few, and has compactions meet damage too.
@@ -19,7 +19,7 @@ const savesPerCompaction = 32
 // snapshots implements replica.Snapshots on the real store and transfers.
 type snapshots struct{ *process }
 
-func (s snapshots) Save(group machine.Group, index uint64, pieces iter.Seq[[]byte], done func(int)) {
+func (s snapshots) Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte], done func(int)) {
 	s.later(s.saveDelay(), func() {
 		size := 0
 		counted := func(write func([]byte) bool) {
@@ -38,9 +38,10 @@ func (p *process) saveDelay() time.Duration {
 	return p.world.between(time.Millisecond, 50*time.Millisecond) + p.syncDelay
 }
 
-func (p *process) save(group machine.Group, index uint64, pieces iter.Seq[[]byte]) bool {
+func (p *process) save(group fsm.Group, index uint64, pieces iter.Seq[[]byte]) bool {
 	err := p.store.SaveSnapshot(group, index, pieces)
-	if p.saves++; err == nil && p.saves%savesPerCompaction == 0 {
+	p.saves++
+	if err == nil && p.saves%savesPerCompaction == 0 {
 		err = p.store.Archive.Compact()
 	}
 	return p.check(err)
@@ -55,28 +56,28 @@ func (p *process) check(err error) bool {
 	return err == nil
 }
 
-func (s snapshots) Load(group machine.Group, index uint64, restore func([]byte) error) error {
+func (s snapshots) Load(group fsm.Group, index uint64, restore func([]byte) error) error {
 	data, err := s.store.LoadSnapshot(group, index)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		s.world.fail(durability, "node %d needs snapshot %d of %v, which it has deleted", s.id, index, group)
 	case err == nil:
 		s.world.must(restore(data))
-	case !errors.Is(err, machine.ErrDamaged):
+	case !errors.Is(err, fsm.ErrDamaged):
 		s.check(err)
 	}
 	return err
 }
 
-func (s snapshots) HasHistory(group machine.Group) bool { return s.history(group).Complete() }
+func (s snapshots) HasHistory(group fsm.Group) bool { return s.history(group).Complete() }
 
-func (s snapshots) Prune(group machine.Group, index uint64) {
+func (s snapshots) Prune(group fsm.Group, index uint64) {
 	s.check(s.store.PruneSnapshots(group, index))
 }
 
-func (s snapshots) Drop(group machine.Group) { s.check(s.store.Drop(group)) }
+func (s snapshots) Drop(group fsm.Group) { s.check(s.store.Drop(group)) }
 
-func (s snapshots) Send(to roster.NodeID, group machine.Group, index uint64, note []byte, done func(error)) {
+func (s snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note []byte, done func(error)) {
 	s.world.spawn(func(t *task) {
 		if s.dead {
 			return
@@ -105,13 +106,15 @@ func (p *process) serve(t *task, from roster.NodeID, request *transfer.Request, 
 	p.receiving[group] = true
 	defer delete(p.receiving, group)
 	return conn.ReceiveSnapshot(p.history(group), func(data []byte) (refusal error) {
-		if t.sleep(p.saveDelay()); p.dead || !p.save(group, request.Index, machine.Whole(data)) {
+		t.sleep(p.saveDelay())
+		if p.dead || !p.save(group, request.Index, fsm.Whole(data)) {
 			return errNoAnswer
 		}
 		taken := false
 		p.post(func() { taken, refusal = true, p.host.ReceiveSnapshot(from, request.Note) })
 		for !taken {
-			if t.sleep(pollInterval); p.dead {
+			t.sleep(pollInterval)
+			if p.dead {
 				return errNoAnswer
 			}
 		}
@@ -121,7 +124,7 @@ func (p *process) serve(t *task, from roster.NodeID, request *transfer.Request, 
 
 // keepHistoryComplete closes gaps as the server does.
 func (p *process) keepHistoryComplete(t *task) {
-	salvageTried := map[machine.Group]bool{}
+	salvageTried := map[fsm.Group]bool{}
 	for t.sleep(500 * time.Millisecond); !p.dead; t.sleep(500 * time.Millisecond) {
 		for _, group := range t.layout.Groups() {
 			if p.dead || p.paused || p.history(group).Complete() {
@@ -137,7 +140,7 @@ func (p *process) keepHistoryComplete(t *task) {
 	}
 }
 
-func (p *process) fetchHistory(t *task, group machine.Group) (filled bool) {
+func (p *process) fetchHistory(t *task, group fsm.Group) (filled bool) {
 	status := p.host.Status()
 	sources := status.OtherHolders(group)
 	return len(sources) > 0 && p.transferWith(t, pick(t.world, sources), transfer.WholeHistory(group), func(conn *transfer.Conn) error {

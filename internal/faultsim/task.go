@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // clientTimeout is how long a client waits for a node that is paused or dead.
 const clientTimeout = 6 * time.Second
 
-var errNoAnswer = fmt.Errorf("%w: the node did not answer", machine.ErrUnavailable)
+var errNoAnswer = fmt.Errorf("%w: the node did not answer", fsm.ErrUnavailable)
 
 // task is blocking code that runs as a coroutine of the event loop, so clients
 // and the pipeline's steps are written plainly and still run in a fixed order.
@@ -70,7 +70,7 @@ func (t *task) await(limit time.Duration, condition func() bool) bool {
 	return true
 }
 
-// caller is a task's machine.Caller through one process. That is nil for a node that is down.
+// caller is a task's fsm.Caller through one process. That is nil for a node that is down.
 type caller struct {
 	task    *task
 	process *process
@@ -81,15 +81,15 @@ func (t *task) via(n *node) caller { return caller{t, n.process} }
 // anywhere calls through a node drawn at random, as behind a load balancer.
 func (t *task) anywhere() caller { return t.via(pick(t.world, t.members())) }
 
-func (c caller) Propose(group machine.Group, command []byte) ([]byte, error) {
+func (c caller) Propose(group fsm.Group, command []byte) ([]byte, error) {
 	return c.request(group, replica.Command, command)
 }
 
-func (c caller) Query(group machine.Group, query []byte) ([]byte, error) {
+func (c caller) Query(group fsm.Group, query []byte) ([]byte, error) {
 	return c.request(group, replica.Query, query)
 }
 
-func (c caller) request(group machine.Group, kind replica.Kind, body []byte) (reply []byte, err error) {
+func (c caller) request(group fsm.Group, kind replica.Kind, body []byte) (reply []byte, err error) {
 	t, p := c.task, c.process
 	if p == nil || p.dead {
 		t.sleep(20 * time.Millisecond)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -42,7 +42,7 @@ func (w *world) startLoad() {
 		}
 	}
 	repeat(clientCount, (*task).livePeer)
-	repeat(2, (*task).stayAsWitness)
+	repeat(2, (*task).sessionAsWitness)
 	repeat(readerCount, (*task).readMember)
 	repeat(1, (*task).addMember)
 	repeat(1, (*task).lookUpMember)
@@ -84,7 +84,8 @@ func (t *task) livePeer() {
 		t.insist(func() error { return t.anywhere().announce(&a) })
 		t.checks.durability.noteAcknowledged(a.Member, rise)
 		sent = append(sent, a)
-		if t.sleep(t.between(0, time.Second)); t.chance(25) {
+		t.sleep(t.between(0, time.Second))
+		if t.chance(25) {
 			t.counts["announces_repeated"]++
 			_ = t.anywhere().announce(new(pick(t.world, sent))) // Nobody waits for a stray copy.
 		}
@@ -107,24 +108,24 @@ func (c caller) announce(a *model.Announce) error {
 // insist repeats a call until it succeeds.
 func (t *task) insist(call func() error) {
 	for err := call(); err != nil; err = call() {
-		if !errors.Is(err, machine.ErrUnavailable) {
+		if !errors.Is(err, fsm.ErrUnavailable) {
 			t.fail(progress, "a good request was refused: %v", err)
 		}
 		t.sleep(t.between(20*time.Millisecond, 400*time.Millisecond))
 	}
 }
 
-// stayAsWitness is one stay, some of whose reports come late or never.
-func (t *task) stayAsWitness() {
+// sessionAsWitness is one session, some of whose reports come late or never.
+func (t *task) sessionAsWitness() {
 	id, addr := t.newEndpoint()
 	event := model.WitnessEvent{
-		Machine: model.MachineID(1 + t.random.IntN(2)), Witness: fmt.Sprint("w", t.load.peers), InfoHash: t.anyTorrent(),
+		Host: model.HostID(1 + t.random.IntN(2)), Witness: fmt.Sprint("w", t.load.peers), InfoHash: t.anyTorrent(),
 		Join: &model.WitnessJoin{PeerID: id, Addr: addr},
 	}
-	stay := t.checks.finality.newStay(event.InfoHash)
+	session := t.checks.finality.newSession(event.InfoHash)
 	prepare := func() func(*task) {
 		events := torrent.WitnessEvents{event}
-		stay.expect(torrent.Witness.Encode(&events), event.Report)
+		session.expect(torrent.Witness.Encode(&events), event.Report)
 		return func(t *task) {
 			t.insist(func() error {
 				_, err := torrent.Witness.Call(t.anywhere(), t.layout.TorrentGroup(events[0].InfoHash), &events)

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -19,7 +19,7 @@ const epochMs = 1_800_000_000_000
 // shape is the cluster that a run starts with.
 type shape struct {
 	nodes              int
-	layout             machine.Layout
+	layout             fsm.Layout
 	snapshotAfterBytes int
 	deadAfter          time.Duration
 	// upgrades starts the cluster at feature level 1, which it leaves during the run.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -44,7 +44,7 @@ func (s *Server) keepCurrent(ctx context.Context) {
 	for reached := true; ; {
 		waiting = s.takeMisses(waiting)
 		began := time.Now()
-		err := s.cluster.Barrier(machine.Directory)
+		err := s.cluster.Barrier(fsm.Directory)
 		if err == nil {
 			s.fresh.renew(began)
 		} else if time.Since(began) > missWaitMax/2 {

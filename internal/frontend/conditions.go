@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -46,13 +46,14 @@ func (t slotTurns) take(member model.MemberID) (end func()) {
 }
 
 // submitWithinSlots submits a leecher's announce, as a refused one if it would begin a download too many.
-func (r *request) submitWithinSlots(group machine.Group) {
+func (r *request) submitWithinSlots(group fsm.Group) {
 	s, slots := r.server, int64(r.conditions.DownloadSlots)
 	request := torrent.LeechingRequest{Member: r.announce.Member, InfoHash: r.announce.InfoHash}
 	full, endTurn := slots == 0, func() {}
 	if !full && !s.leeching(request, group).Already {
-		if endTurn = s.slotTurns.take(request.Member); endTurn == nil {
-			r.acknowledge(nil, machine.ErrUnavailable)
+		endTurn = s.slotTurns.take(request.Member)
+		if endTurn == nil {
+			r.acknowledge(nil, fsm.ErrUnavailable)
 			return
 		}
 		all := s.leeching(request, s.layout.TorrentGroups()...)
@@ -70,14 +71,14 @@ func (r *request) submitWithinSlots(group machine.Group) {
 		r.acknowledge(answer, err)
 	}
 	if s.fresh.tooOld(r.composed(), time.Now()) {
-		done(nil, machine.ErrUnavailable)
+		done(nil, fsm.ErrUnavailable)
 		return
 	}
 	r.submit(group, done)
 }
 
 // leeching adds up what the groups say in time.
-func (s *Server) leeching(request torrent.LeechingRequest, groups ...machine.Group) (sum torrent.Leeching) {
+func (s *Server) leeching(request torrent.LeechingRequest, groups ...fsm.Group) (sum torrent.Leeching) {
 	answers := make(chan torrent.Leeching, len(groups))
 	for _, group := range groups {
 		go func() {
@@ -100,5 +101,5 @@ func (s *Server) leeching(request torrent.LeechingRequest, groups ...machine.Gro
 // endToken does not wait, since the peer's next announce would ask again.
 func (r *request) endToken() {
 	command := directory.EndTokenAtSnatch.Encode(&directory.FreeleechToken{Member: r.announce.Member, InfoHash: r.announce.InfoHash})
-	go r.server.cluster.Submit(machine.Directory, command, func([]byte, error) {})
+	go r.server.cluster.Submit(fsm.Directory, command, func([]byte, error) {})
 }

@@ -19,7 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/frontend/admit"
 	"github.com/lanternhold/lanternhold/internal/frontend/limit"
@@ -42,11 +42,11 @@ func electionRoom() int {
 
 // Cluster is the part of a cluster.Node that the front end uses.
 type Cluster interface {
-	machine.Caller
+	fsm.Caller
 	// Submit proposes a copy of command without blocking, and calls done once.
-	Submit(group machine.Group, command []byte, done func(reply []byte, err error))
+	Submit(group fsm.Group, command []byte, done func(reply []byte, err error))
 	// Barrier returns once this node's copy of the group is current.
-	Barrier(group machine.Group) error
+	Barrier(group fsm.Group) error
 	Ready() bool
 	// Distance is the round trip to the farthest node, without any queueing.
 	Distance() time.Duration
@@ -60,7 +60,7 @@ type Config struct {
 	PlainListen string
 	// TrustedProxies are the only sources whose forwarding headers are believed.
 	TrustedProxies []netip.Prefix
-	Layout         machine.Layout
+	Layout         fsm.Layout
 	Logger         *slog.Logger          // nil for the default
 	Metrics        prometheus.Registerer // nil for none
 }
@@ -69,7 +69,7 @@ type Config struct {
 type Server struct {
 	directory *directory.Directory
 	cluster   Cluster
-	layout    machine.Layout
+	layout    fsm.Layout
 	logger    *slog.Logger
 
 	port      *port.Server

@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -34,42 +34,42 @@ type fakeCluster struct {
 	down, shardsDown atomic.Bool
 	submitted        atomic.Int64
 
-	mu       sync.Mutex
-	machines map[machine.Group]machine.Machine
-	local    *directory.Directory
+	mu            sync.Mutex
+	stateMachines map[fsm.Group]fsm.StateMachine
+	local         *directory.Directory
 }
 
-func (c *fakeCluster) Propose(group machine.Group, command []byte) ([]byte, error) {
+func (c *fakeCluster) Propose(group fsm.Group, command []byte) ([]byte, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return append([]byte(nil), c.machines[group].Apply(machine.Stamp{AtMs: time.Now().UnixMilli()}, command, true)...), nil
+	return append([]byte(nil), c.stateMachines[group].Apply(fsm.Stamp{AtMs: time.Now().UnixMilli()}, command, true)...), nil
 }
 
-func (c *fakeCluster) Query(group machine.Group, query []byte) ([]byte, error) {
+func (c *fakeCluster) Query(group fsm.Group, query []byte) ([]byte, error) {
 	if c.shardsDown.Load() {
-		return nil, machine.ErrUnavailable
+		return nil, fsm.ErrUnavailable
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.machines[group].Query(query), nil
+	return c.stateMachines[group].Query(query), nil
 }
 
-func (c *fakeCluster) Submit(group machine.Group, command []byte, done func([]byte, error)) {
+func (c *fakeCluster) Submit(group fsm.Group, command []byte, done func([]byte, error)) {
 	c.submitted.Add(1)
 	if c.shardsDown.Load() {
-		done(nil, errors.Join(machine.ErrUnavailable, errors.New("internal detail")))
+		done(nil, errors.Join(fsm.ErrUnavailable, errors.New("internal detail")))
 		return
 	}
 	done(c.Propose(group, command))
 }
 
-func (c *fakeCluster) Barrier(group machine.Group) error {
+func (c *fakeCluster) Barrier(group fsm.Group) error {
 	if c.down.Load() {
-		return machine.ErrUnavailable
+		return fsm.ErrUnavailable
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.local.Restore(c.machines[group].Snapshot(nil))
+	return c.local.Restore(c.stateMachines[group].Snapshot(nil))
 }
 
 func (c *fakeCluster) Ready() bool { return !c.down.Load() }
@@ -85,13 +85,13 @@ type fixture struct {
 
 // start serves a directory that holds two members and torrent A.
 func start(t *testing.T) *fixture {
-	policy, layout := model.DefaultPolicy(1_800_000, 1_800_000), machine.Layout{TorrentShards: 4, MemberShards: 1}
+	policy, layout := model.DefaultPolicy(1_800_000, 1_800_000), fsm.Layout{TorrentShards: 4, MemberShards: 1}
 	f := &fixture{T: t, registry: prometheus.NewRegistry(), fakeCluster: &fakeCluster{
-		local:    directory.New(policy, new(machine.MemoryArchive)),
-		machines: map[machine.Group]machine.Machine{machine.Directory: directory.New(policy, new(machine.MemoryArchive))},
+		local:         directory.New(policy, new(fsm.MemoryArchive)),
+		stateMachines: map[fsm.Group]fsm.StateMachine{fsm.Directory: directory.New(policy, new(fsm.MemoryArchive))},
 	}}
 	for _, group := range layout.TorrentGroups() {
-		f.machines[group] = torrent.New(group, layout, policy, new(machine.MemoryArchive))
+		f.stateMachines[group] = torrent.New(group, layout, policy, new(fsm.MemoryArchive))
 	}
 	f.register(hashA)
 	var err error
@@ -204,7 +204,7 @@ func TestAnUnavailableShardSaysTryAgainAndFreesItsPlace(t *testing.T) {
 func TestAFloodingMemberIsShed(t *testing.T) {
 	f := start(t)
 	for admitted := true; admitted; {
-		_, admitted = f.server.gate.Enter(machine.NewGroup(machine.KindTorrent, 0), &model.Announce{Member: 1})
+		_, admitted = f.server.gate.Enter(fsm.NewGroup(fsm.KindTorrent, 0), &model.Announce{Member: 1})
 	}
 	f.expect(announce, 503, "busy, try again")
 	f.expect(announce+"&event=stopped", 200, "d8:complete")

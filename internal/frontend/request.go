@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/frontend/admit"
@@ -140,7 +140,8 @@ func (r *request) proceed() {
 	}
 	group := s.layout.TorrentGroup(r.announce.InfoHash)
 	var admitted bool
-	if r.ticket, admitted = s.gate.Enter(group, &r.announce); !admitted {
+	r.ticket, admitted = s.gate.Enter(group, &r.announce)
+	if !admitted {
 		r.tryAgain(outcomeShed)
 		return
 	}
@@ -151,7 +152,7 @@ func (r *request) proceed() {
 	r.submit(group, r.onReply)
 }
 
-func (r *request) submit(group machine.Group, done func([]byte, error)) {
+func (r *request) submit(group fsm.Group, done func([]byte, error)) {
 	r.command = torrent.AppendAnnounce(r.command[:0], &r.announce)
 	r.server.cluster.Submit(group, r.command, done)
 }
@@ -186,7 +187,7 @@ func (r *request) acknowledge(answer []byte, err error) {
 
 // refuse shows a final refusal to the client, and hides any other error.
 func (r *request) refuse(err error) {
-	if refusal, ok := errors.AsType[*machine.Refusal](err); ok {
+	if refusal, ok := errors.AsType[*fsm.Refusal](err); ok {
 		r.fail(outcomeRefused, http.StatusOK, refusal.Message)
 		return
 	}

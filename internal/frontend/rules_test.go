@@ -12,7 +12,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -21,7 +21,7 @@ func decree[T any, P codec.Pointer[T]](f *fixture, action directory.Action[T, P]
 	if err := action.Do(f.fakeCluster, directory.Act{}, &change); err != nil {
 		f.Fatal(err)
 	}
-	if err := f.Barrier(machine.Directory); err != nil {
+	if err := f.Barrier(fsm.Directory); err != nil {
 		f.Fatal(err)
 	}
 }
@@ -89,7 +89,8 @@ func TestDownloadsThatStartTogetherKeepToTheirSlots(t *testing.T) {
 			}
 		})
 	}
-	if clients.Wait(); admitted.Load() != 3 {
+	clients.Wait()
+	if admitted.Load() != 3 {
 		t.Fatalf("%d were admitted", admitted.Load())
 	}
 	f.expect(announce, 200, "download slots are in use")
@@ -102,10 +103,11 @@ func TestATokenEndsAtTheSnatch(t *testing.T) {
 	f := start(t)
 	decree(f, directory.SetFreeleechToken, directory.FreeleechToken{Member: 1, InfoHash: model.InfoHash([]byte(hashA)), EndsAtSnatch: true})
 	tokens := func() int {
-		_ = f.Barrier(machine.Directory)
+		_ = f.Barrier(fsm.Directory)
 		return len(f.local.TokensAfter(new(directory.FreeleechToken), 10))
 	}
-	if f.expect(with("downloaded=0", "downloaded=9"), 200, "5:peers"); tokens() != 1 {
+	f.expect(with("downloaded=0", "downloaded=9"), 200, "5:peers")
+	if tokens() != 1 {
 		t.Fatal("it ended early")
 	}
 	f.expect(with("downloaded=0&left=5", "downloaded=14&left=0"), 200, "5:peers")

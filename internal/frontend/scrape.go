@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/frontend/reply"
 )
@@ -17,7 +17,8 @@ const scrapesInFlightMax = 2048
 func (r *request) startScrape() {
 	s := r.server
 	var admitted bool
-	if r.ticket, admitted = s.scrapes.Enter(s.layout.TorrentGroup(r.announce.InfoHash), &r.announce); !admitted {
+	r.ticket, admitted = s.scrapes.Enter(s.layout.TorrentGroup(r.announce.InfoHash), &r.announce)
+	if !admitted {
 		r.tryAgain(outcomeShed)
 		return
 	}
@@ -35,7 +36,7 @@ func (r *request) startScrape() {
 
 // scrape asks all the shards at once, and leaves out unregistered torrents.
 func (s *Server) scrape(hashes torrent.Hashes) ([]reply.File, error) {
-	byShard := map[machine.Group]torrent.Hashes{}
+	byShard := map[fsm.Group]torrent.Hashes{}
 	for _, hash := range hashes {
 		if s.directory.Serves(hash) == nil {
 			group := s.layout.TorrentGroup(hash)
@@ -51,7 +52,7 @@ func (s *Server) scrape(hashes torrent.Hashes) ([]reply.File, error) {
 		calls.Go(func() error {
 			counts, err := torrent.Scrape.Call(s.cluster, group, &asked)
 			if err == nil && len(counts) != len(asked) {
-				err = machine.ErrUnavailable
+				err = fsm.ErrUnavailable
 			}
 			for i := 0; err == nil && i < len(asked); i++ {
 				part[i] = reply.File{InfoHash: asked[i], Counts: counts[i]}

@@ -73,7 +73,7 @@ func get(ctx context.Context, apiURL, path, token string, reply any) error {
 		return err
 	}
 	defer node.Close()
-	node.Patience = 0
+	node.RetryTimeout = 0
 	return node.JSON(ctx, http.MethodGet, path, nil, reply)
 }
 

@@ -107,7 +107,8 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	}
 	for i, node := range nodes {
 		c.Nodes = append(c.Nodes, describe(node, config.Kit(options.Dir).File(i+1), cmp.Or(options.Executable, self)))
-		if c.Nodes[i].PID = runningPID(ctx, node.PIDFile, c.Nodes[i].APIURL); c.Nodes[i].PID == 0 {
+		c.Nodes[i].PID = runningPID(ctx, node.PIDFile, c.Nodes[i].APIURL)
+		if c.Nodes[i].PID == 0 {
 			err = errors.Join(err, c.StartNode(i))
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/sleep"
@@ -26,7 +26,7 @@ func spacingAfter(batch *outbox.Batch) time.Duration {
 
 // deliver keeps at most one batch under way to each member shard, each on its
 // own, so that one that is down delays only its own members.
-func (n *node) deliver(ctx context.Context, shard machine.Group, queued signal) {
+func (n *node) deliver(ctx context.Context, shard fsm.Group, queued signal) {
 	type outcome struct {
 		delivery *outbox.Delivery
 		cursor   outbox.Cursor
@@ -34,7 +34,7 @@ func (n *node) deliver(ctx context.Context, shard machine.Group, queued signal) 
 	}
 	courier := pipeline.Courier{Caller: n.cluster, Shard: shard}
 	outcomes := make(chan outcome, n.layout.MemberShards)
-	busy := map[machine.Group]bool{}
+	busy := map[fsm.Group]bool{}
 	var nextAt time.Time // when the next batch may leave
 	var more <-chan time.Time
 	for {
@@ -43,7 +43,8 @@ func (n *node) deliver(ctx context.Context, shard machine.Group, queued signal) 
 			return
 		case o := <-outcomes:
 			delete(busy, o.delivery.Destination)
-			if n.report(shard, "deliver", o.err); o.err != nil {
+			n.report(shard, "deliver", o.err)
+			if o.err != nil {
 				continue
 			}
 			courier.Confirm(o.cursor)

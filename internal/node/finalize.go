@@ -8,7 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -23,14 +23,14 @@ const (
 	spreadMax = 7500 * time.Millisecond
 	// restsPerWork bounds a rest, so that a small backlog is not kept waiting for nothing.
 	restsPerWork = 8
-	// pagePatience is how much longer a page waits for a spare processor, while there is time.
-	pagePatience = 100 * time.Millisecond
+	// pageTimeout is how much longer a page waits for a spare processor, while there is time.
+	pageTimeout = 100 * time.Millisecond
 )
 
 // finalize takes a shard's due windows to final. They all fall due at the same
 // moment, and every replica has to seal, accept and store them, so doing that at
 // full speed would leave announces short of cores for seconds.
-func (n *node) finalize(ctx context.Context, shard machine.Group) error {
+func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 	backlog, err := torrent.ReadBacklog.Call(n.cluster, shard, &codec.Empty{})
 	if err != nil {
 		return err
@@ -47,7 +47,7 @@ func (n *node) finalize(ctx context.Context, shard machine.Group) error {
 		OnPage: func() {
 			sleep.For(ctx, pace.rest(time.Now()))
 			rested := time.Now()
-			n.cluster.Spare().Wait(func() bool { return time.Since(rested) < pagePatience && time.Since(pace.began) < spread })
+			n.cluster.Spare().Wait(func() bool { return time.Since(rested) < pageTimeout && time.Since(pace.began) < spread })
 		},
 	}
 	return finalizer.Run()

@@ -52,7 +52,8 @@ func collectEarly(ctx context.Context) {
 		live, objects, free := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
 		limit := live + garbageAllowed(live)
 		// What garbage may yet fill before the next collection is no surplus.
-		if unusedBeats++; objects+free < max(objects, limit)+surplusBytes {
+		unusedBeats++
+		if objects+free < max(objects, limit)+surplusBytes {
 			unusedBeats = 0
 		}
 		switch {

@@ -33,7 +33,7 @@ var shardGauges = []shardGauge{
 var (
 	pausedDescription   = prometheus.NewDesc("lanternhold_convictions_paused", "1 while convictions are paused.", nil, nil)
 	passkeysDescription = prometheus.NewDesc("lanternhold_members_needing_passkey", "Members whose credit is stopped until staff replace their passkey.", nil, nil)
-	machinesDescription = prometheus.NewDesc("lanternhold_witness_machines_live", "Witness machines that can be given assignments.", nil, nil)
+	hostsDescription    = prometheus.NewDesc("lanternhold_witness_machines_live", "Witness machines that can be given assignments.", nil, nil)
 )
 
 // shardCollector reports the torrent shards that this node leads, so that a sum
@@ -44,7 +44,7 @@ type shardCollector struct{ *node }
 func (shardCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- pausedDescription
 	descriptions <- passkeysDescription
-	descriptions <- machinesDescription
+	descriptions <- hostsDescription
 	for _, gauge := range shardGauges {
 		descriptions <- gauge.description
 	}
@@ -57,12 +57,12 @@ func (c shardCollector) Collect(metrics chan<- prometheus.Metric) {
 	if policy.ConvictionsPaused {
 		paused = 1
 	}
-	for _, m := range c.directory.Machines() {
+	for _, m := range c.directory.Hosts() {
 		if m.Live(&policy, time.Now().UnixMilli()) {
 			live++
 		}
 	}
-	metrics <- prometheus.MustNewConstMetric(machinesDescription, prometheus.GaugeValue, live)
+	metrics <- prometheus.MustNewConstMetric(hostsDescription, prometheus.GaugeValue, live)
 	var needingPasskey float64
 	for _, standing := range c.directory.Standings() {
 		if standing.Referral == ruling.ReferralNewPasskey && !standing.Banned {

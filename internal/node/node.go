@@ -23,7 +23,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/frontend"
@@ -40,7 +40,7 @@ const (
 // node is a running process's parts.
 type node struct {
 	settings  *config.Node
-	layout    machine.Layout
+	layout    fsm.Layout
 	logger    *slog.Logger
 	metrics   *prometheus.Registry
 	cluster   *cluster.Node
@@ -90,9 +90,9 @@ func Run(ctx context.Context, settings *config.Node) (err error) {
 	if err := n.join(); err != nil {
 		return err
 	}
-	n.cluster.SplitLargeCommands(func(group machine.Group) bool {
+	n.cluster.SplitLargeCommands(func(group fsm.Group) bool {
 		// The commands of the other groups are small.
-		return new(n.directory.Policy()).Has(model.Level2) && (group == machine.Directory || slices.Contains(n.layout.TorrentGroups(), group))
+		return new(n.directory.Policy()).Has(model.Level2) && (group == fsm.Directory || slices.Contains(n.layout.TorrentGroups(), group))
 	})
 	n.service = n.newService(token)
 	// Closing the cluster fails the workers' calls, so they end at once after it.
@@ -133,14 +133,14 @@ func (n *node) join() error {
 		return fmt.Errorf("peer.listen: %w", err)
 	}
 	c.Logger, c.Metrics, c.DirectoryLease = n.logger, n.metrics, frontend.LeaseTime
-	newMachine := pipeline.Machines(n.layout, n.settings.Cluster.Policy())
+	newStateMachine := pipeline.StateMachines(n.layout, n.settings.Cluster.Policy())
 	pages := pagefile.New(n.settings.DataDir, n.logger)
-	n.cluster, err = cluster.Start(c, func(group machine.Group, archive machine.Archive) machine.Machine {
-		m := newMachine(group, archive)
+	n.cluster, err = cluster.Start(c, func(group fsm.Group, archive fsm.Archive) fsm.StateMachine {
+		m := newStateMachine(group, archive)
 		if local, ok := m.(*directory.Directory); ok {
 			n.directory = local
 		}
-		if paged, ok := m.(machine.Paged); ok {
+		if paged, ok := m.(fsm.Paged); ok {
 			paged.UsePages(pages)
 		}
 		return m

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -12,7 +12,7 @@ import (
 
 // startTorrentWorker runs three loops for one torrent shard, so that a long
 // finalization holds up neither its clock nor its outbox.
-func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, shard machine.Group) {
+func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, shard fsm.Group) {
 	due, queued := make(signal, 1), make(signal, 1)
 	running.Go(func() {
 		var unlisted model.UnlistingNumber

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternhold/lanternhold/internal/api"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 func describeHost(name, help string, labels ...string) *prometheus.Desc {
@@ -33,7 +33,7 @@ var (
 	fleetBudget     = prometheus.NewDesc("lanternhold_witness_budget_bytes", "What witnesses may take in that time.", nil, nil)
 )
 
-// witnessCollector reports the witness machines while this node leads the directory,
+// witnessCollector reports the witness hosts while this node leads the directory,
 // so that each is counted once.
 type witnessCollector struct{ *node }
 
@@ -49,17 +49,17 @@ func (witnessCollector) Describe(descriptions chan<- *prometheus.Desc) {
 
 // Collect implements prometheus.Collector. It leaves out the sums that a shard is missing from.
 func (c witnessCollector) Collect(metrics chan<- prometheus.Metric) {
-	if !c.cluster.Leads(machine.Directory) || !c.cluster.Ready() {
+	if !c.cluster.Leads(fsm.Directory) || !c.cluster.Ready() {
 		return
 	}
-	machines, err := c.service.Machines()
+	hosts, err := c.service.Hosts()
 	var unreaching, unwell float64
-	for _, m := range machines {
+	for _, m := range hosts {
 		c.collectHost(metrics, &m, err == nil)
 		if slices.ContainsFunc(m.Problems, func(p api.Problem) bool { return p.Kind == api.ProblemReachesNobody }) {
 			unreaching++
 		}
-		if m.State == api.MachineSilent || len(m.Problems) > 0 || m.State == api.MachineLive && m.Flag != "" {
+		if m.State == api.HostSilent || len(m.Problems) > 0 || m.State == api.HostLive && m.Flag != "" {
 			unwell++
 		}
 	}
@@ -74,7 +74,7 @@ func (c witnessCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
-func (c witnessCollector) collectHost(metrics chan<- prometheus.Metric, m *api.Machine, allShards bool) {
+func (c witnessCollector) collectHost(metrics chan<- prometheus.Metric, m *api.Host, allShards bool) {
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	send := func(description *prometheus.Desc, kind prometheus.ValueType, value float64, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(description, kind, value, slices.Concat([]string{fmt.Sprint(m.ID), m.Name}, labels)...)
@@ -87,10 +87,10 @@ func (c witnessCollector) collectHost(metrics chan<- prometheus.Metric, m *api.M
 	send(hostCap, gauge, float64(m.MonthBytesMax))
 	if allShards {
 		send(hostLag, gauge, float64(m.LagMs)/1000)
-		send(hostSessions, gauge, float64(m.OpenStays))
-		send(hostLost, counter, float64(m.SilentStays))
+		send(hostSessions, gauge, float64(m.OpenSessions))
+		send(hostLost, counter, float64(m.SilentSessions))
 	}
-	known, _ := c.directory.Machine(m.ID) // machines are never removed
+	known, _ := c.directory.Host(m.ID) // machines are never removed
 	for _, work := range known.Host.Total {
 		send(hostTasks, counter, float64(work.Tasks), string(work.Kind))
 		send(hostReached, counter, float64(work.Reached), string(work.Kind))

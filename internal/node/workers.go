@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternhold/lanternhold/internal/core/audit"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/panics"
@@ -25,7 +25,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	n.panicked = prometheus.NewCounter(prometheus.CounterOpts{
 		Name: "lanternhold_pipeline_panics_total", Help: "Steps of the pipeline that ended in a panic, and are tried again.",
 	})
-	running.Go(func() { n.whileLeading(ctx, machine.Directory, "raise level", n.period(), n.raiseLevel) })
+	running.Go(func() { n.whileLeading(ctx, fsm.Directory, "raise level", n.period(), n.raiseLevel) })
 	for _, group := range n.layout.TorrentGroups() {
 		n.startTorrentWorker(ctx, running, group)
 	}
@@ -42,7 +42,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	}
 	running.Go(func() { n.planAudits(ctx) })
 	running.Go(func() {
-		n.whileLeading(ctx, machine.Directory, "privacy", 10*n.period(), func() error { return n.service.ReadStoredPrivacy(ctx) })
+		n.whileLeading(ctx, fsm.Directory, "privacy", 10*n.period(), func() error { return n.service.ReadStoredPrivacy(ctx) })
 	})
 	running.Go(func() { collectEarly(ctx) })
 	running.Go(func() { n.service.Run(ctx) })
@@ -55,7 +55,7 @@ func (n *node) planAudits(ctx context.Context) {
 	_, _ = cryptorand.Read(seed[:]) // it never fails
 	planner := audit.Planner{Caller: n.cluster, Layout: n.layout, Random: rand.New(rand.NewChaCha8(seed))}
 	period := time.Duration(audit.PeriodMs(new(n.settings.Cluster.Policy()))) * time.Millisecond
-	n.whileLeading(ctx, machine.Directory, "audit", period, func() error {
+	n.whileLeading(ctx, fsm.Directory, "audit", period, func() error {
 		_, err := planner.Run(time.Now().UnixMilli())
 		return err
 	})
@@ -68,7 +68,7 @@ func (n *node) period() time.Duration {
 }
 
 // whileLeading runs step once a period, whenever this node leads the group.
-func (n *node) whileLeading(ctx context.Context, group machine.Group, name string, period time.Duration, step func() error) {
+func (n *node) whileLeading(ctx context.Context, group fsm.Group, name string, period time.Duration, step func() error) {
 	// A random phase keeps the shards' entries from all landing at once.
 	timer := time.NewTimer(rand.N(period))
 	defer timer.Stop()
@@ -93,7 +93,7 @@ func guarded(step func() error) (err error) {
 }
 
 // report logs a failed step, which the next period tries again.
-func (n *node) report(group machine.Group, step string, err error) {
+func (n *node) report(group fsm.Group, step string, err error) {
 	if err == nil {
 		return
 	}
@@ -103,7 +103,7 @@ func (n *node) report(group machine.Group, step string, err error) {
 		return
 	}
 	level := slog.LevelError
-	if errors.Is(err, machine.ErrUnavailable) {
+	if errors.Is(err, fsm.ErrUnavailable) {
 		level = slog.LevelDebug
 	}
 	n.logger.Log(context.Background(), level, "a pipeline step failed", "shard", group.String(), "step", step, "error", err)
@@ -119,7 +119,7 @@ func (n *node) raiseLevel() error {
 }
 
 // spreadPolicy sends a shard the policy, if that is newer than the revision it is known to have.
-func (n *node) spreadPolicy(shard machine.Group, known *uint64) error {
+func (n *node) spreadPolicy(shard fsm.Group, known *uint64) error {
 	policy := n.directory.Policy()
 	if policy.Revision <= *known {
 		return nil

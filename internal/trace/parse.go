@@ -109,7 +109,8 @@ func (p *parser) announce(a *model.Announce) {
 	a.Key = model.HashKey(p.textOrEmpty("key"))
 	a.Addr = p.endpoint()
 	event := p.textOrEmpty("event")
-	if a.Event = model.ParseEvent(event); a.Event == model.EventNone && len(event) > 0 && string(event) != "empty" {
+	a.Event = model.ParseEvent(event)
+	if a.Event == model.EventNone && len(event) > 0 && string(event) != "empty" {
 		p.fail("event", "must be started, completed, stopped or paused, not %.40q", event)
 	}
 	a.Uploaded = p.amount("uploaded")
@@ -125,7 +126,7 @@ func (p *parser) witness() (event model.WitnessEvent) {
 		p.fail("witness", "must be a name of 1 to %d bytes", model.WitnessNameBytesMax)
 	}
 	p.parsed("info_hash", event.InfoHash.UnmarshalText)
-	event.Machine = model.MachineID(p.integerOr("machine", 1, math.MaxInt32, 0))
+	event.Host = model.HostID(p.integerOr("machine", 1, math.MaxInt32, 0))
 	return event
 }
 
@@ -149,11 +150,12 @@ func (p *parser) report() *model.WitnessReport {
 	}
 	peers := p.array("peers")
 	for i := 0; i < len(peers) && p.problem == nil; i++ {
-		if p.object = peers[i].GetObject(); p.object == nil {
+		p.object = peers[i].GetObject()
+		if p.object == nil {
 			p.fail("peers", "item %d must be a JSON object", i)
 			break
 		}
-		report.Peers = append(report.Peers, p.sighting())
+		report.Peers = append(report.Peers, p.peerObservation())
 		if p.problem != nil {
 			p.problem.Field = fmt.Sprintf("peers[%d].%s", i, p.problem.Field)
 		}
@@ -161,8 +163,8 @@ func (p *parser) report() *model.WitnessReport {
 	return report
 }
 
-func (p *parser) sighting() model.Sighting {
-	s := model.Sighting{
+func (p *parser) peerObservation() model.PeerObservation {
+	s := model.PeerObservation{
 		Addr:       netip.AddrPortFrom(p.ip(), uint16(p.integerOr("port", 0, math.MaxUint16, 0))),
 		Received:   p.amount("received"),
 		Failed:     p.amountOrZero("failed"),

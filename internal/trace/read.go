@@ -8,8 +8,6 @@ import (
 	"io"
 	"iter"
 	"sync"
-
-	"github.com/lanternhold/lanternhold/internal/bom"
 )
 
 // LineBytesMax is the longest line: room for a report on 50,000 peers.
@@ -23,7 +21,7 @@ const blocksAheadMax = 64
 
 // Trim takes white space and a byte order mark off a line of text. Files joined end
 // to end keep their marks, so any line may have one.
-func Trim(line []byte) []byte { return bytes.TrimSpace(bom.Trim(line)) }
+func Trim(line []byte) []byte { return bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\uFEFF"))) }
 
 // Lines yields the lines of r in order. A Line is valid until the next one,
 // though what it points to stays valid. The first error ends the sequence: an
@@ -121,7 +119,8 @@ func (b *block) parse(first int) {
 	number := first - 1
 	for text := range bytes.Lines(b.text) {
 		number++
-		if text = Trim(text); len(text) == 0 {
+		text = Trim(text)
+		if len(text) == 0 {
 			continue
 		}
 		last := len(b.lines)

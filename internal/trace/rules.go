@@ -10,7 +10,8 @@ import (
 
 func (f *fields) memberRules() directory.MemberRules {
 	rules := directory.MemberRules{MultiplierChange: f.multipliers(), CanLeech: f.flagOrNil("can_leech"), Disabled: f.flagOrNil("disabled")}
-	if rules.HideAddress = f.flagOrNil("hide_address"); f.has("download_slots") {
+	rules.HideAddress = f.flagOrNil("hide_address")
+	if f.has("download_slots") {
 		rules.DownloadSlots = new(int32(f.integer("download_slots", directory.Unlimited, directory.DownloadSlotsMax)))
 	}
 	return rules

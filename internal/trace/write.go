@@ -133,7 +133,7 @@ func (o *object) announce(a *model.Announce) {
 
 func (o *object) witness(event *model.WitnessEvent) {
 	o.quoted("witness", event.Witness)
-	o.nonZero("machine", int64(event.Machine))
+	o.nonZero("machine", int64(event.Host))
 	o.text("info_hash", event.InfoHash)
 	if event.Trial != nil {
 		o.inline(event.Trial)
@@ -153,10 +153,10 @@ func (o *object) witness(event *model.WitnessEvent) {
 	o.integer("from", report.FromMs)
 	o.integer("to", report.ToMs)
 	o.flag("final", report.Final)
-	o.list("peers", len(report.Peers), func(i int) { o.sighting(&report.Peers[i]) })
+	o.list("peers", len(report.Peers), func(i int) { o.peerObservation(&report.Peers[i]) })
 }
 
-func (o *object) sighting(s *model.Sighting) {
+func (o *object) peerObservation(s *model.PeerObservation) {
 	*o = append(*o, '{')
 	o.text("peer_id", s.PeerID)
 	o.text("ip", s.Addr.Addr().WithZone(""))

@@ -52,18 +52,18 @@ func TestReceiptEqualsWhatAnIndependentClientSent(t *testing.T) {
 			c, content := newCluster(t), &swarm.Content{Seed: 1, Size: 3*mebibyte + 1000}
 			start(t, c.config())
 			member := seed(t, content, content, test.change)
-			var errand model.Errand
+			var task model.Task
 			if test.incoming {
-				errand = c.assign(model.AuditClosed, content, content.Size, time.Minute, notAPeer(t))
-				c.awaitStay(errand, "a report", func(s seen) bool { return s.ToMs > 0 })
-				stock.Meet(member.Torrent, errand.Addr)
+				task = c.assign(model.AuditClosed, content, content.Size, time.Minute, notAPeer(t))
+				c.awaitSession(task, "a report", func(s seen) bool { return s.ToMs > 0 })
+				stock.Meet(member.Torrent, task.Addr)
 			} else {
-				errand = c.assign(model.AuditClosed, content, content.Size, time.Minute, member.addr)
+				task = c.assign(model.AuditClosed, content, content.Size, time.Minute, member.addr)
 			}
-			stay := c.finished(errand)
-			got := stay.peers[member.addr]
-			if stay.joins != 1 || got.Received != content.Size || member.sent() != content.Size || len(got.Pieces) != int(content.Torrent().Pieces()) {
-				t.Errorf("the client sent %d of %d bytes, and the witness saw %+v", member.sent(), content.Size, stay)
+			session := c.finished(task)
+			got := session.peers[member.addr]
+			if session.joins != 1 || got.Received != content.Size || member.sent() != content.Size || len(got.Pieces) != int(content.Torrent().Pieces()) {
+				t.Errorf("the client sent %d of %d bytes, and the witness saw %+v", member.sent(), content.Size, session)
 			}
 		})
 	}
@@ -75,9 +75,9 @@ func TestAStrangerCannotFindAClosedAudit(t *testing.T) {
 	start(t, c.config())
 	stranger := wire.Identity{Torrent: content.Torrent(), Listen: netip.AddrPortFrom(swarm.Loopback(2), 0)}
 	for kind, answers := range map[model.AuditKind]bool{model.AuditClosed: false, model.AuditWatch: true} {
-		errand := c.assign(kind, content, content.Size, time.Minute)
-		c.awaitStay(errand, "a report", func(s seen) bool { return s.ToMs > 0 })
-		conn, err := wire.Dial(t.Context(), stranger, errand.Addr) // plain, and then encrypted
+		task := c.assign(kind, content, content.Size, time.Minute)
+		c.awaitSession(task, "a report", func(s seen) bool { return s.ToMs > 0 })
+		conn, err := wire.Dial(t.Context(), stranger, task.Addr) // plain, and then encrypted
 		if (err == nil) != answers {
 			t.Errorf("calling during a %s errand: error %v", kind, err)
 		}
@@ -105,11 +105,11 @@ func TestGarbageEarnsNothingAndVoidsNothingElse(t *testing.T) {
 	c, content := newCluster(t), &swarm.Content{Seed: 3, Size: 4 * mebibyte}
 	start(t, c.config())
 	honest, garbage := seed(t, content, content, capped(mebibyte)), seed(t, content, &swarm.Content{Seed: 4, Size: content.Size})
-	stay := c.finished(c.assign(model.AuditWatch, content, 2*content.Size, time.Minute, honest.addr, garbage.addr))
-	if got := stay.peers[garbage.addr]; len(got.Pieces) != 0 || got.Failed == 0 || got.Received == 0 {
+	session := c.finished(c.assign(model.AuditWatch, content, 2*content.Size, time.Minute, honest.addr, garbage.addr))
+	if got := session.peers[garbage.addr]; len(got.Pieces) != 0 || got.Failed == 0 || got.Received == 0 {
 		t.Errorf("the garbage seeder shows as %+v", got)
 	}
-	if got := stay.peers[honest.addr]; len(got.Pieces) != 32 || got.Failed != 0 || got.Received != honest.sent() {
+	if got := session.peers[honest.addr]; len(got.Pieces) != 32 || got.Failed != 0 || got.Received != honest.sent() {
 		t.Errorf("the honest seeder on the same address sent %d bytes and shows as %+v", honest.sent(), got)
 	}
 }
@@ -131,9 +131,9 @@ func TestTellsAChokerFromAnAbsentPeer(t *testing.T) {
 	start(t, c.config())
 	choker := seed(t, content, content, func(config *torrent.ClientConfig) { config.AlwaysWantConns = true })
 	choker.DisallowDataUpload()
-	stay := c.finished(c.assign(model.AuditServing, content, content.Size, 4*time.Second, choker.addr, notAPeer(t)))
-	if got, ok := stay.peers[choker.addr]; !ok || got.Received != 0 || got.WantedMs == 0 || got.UnchokedMs != 0 || len(stay.peers) != 1 {
-		t.Errorf("the witness saw %+v", stay)
+	session := c.finished(c.assign(model.AuditServing, content, content.Size, 4*time.Second, choker.addr, notAPeer(t)))
+	if got, ok := session.peers[choker.addr]; !ok || got.Received != 0 || got.WantedMs == 0 || got.UnchokedMs != 0 || len(session.peers) != 1 {
+		t.Errorf("the witness saw %+v", session)
 	}
 }
 
@@ -145,16 +145,17 @@ func TestKeepsToItsBudgetAcrossStays(t *testing.T) {
 	config.BudgetBytesPerSec = budget
 	began := time.Now()
 	start(t, config)
-	var errands []model.Errand
+	var tasks []model.Task
 	for i := range uint64(4) {
 		content := &swarm.Content{Seed: 10 + i, Size: 8 * mebibyte}
-		errands = append(errands, c.assign(model.AuditServing, content, content.Size, 4*time.Second, seed(t, content, content).addr))
+		tasks = append(tasks, c.assign(model.AuditServing, content, content.Size, 4*time.Second, seed(t, content, content).addr))
 	}
 	var received int64
-	for _, errand := range errands {
-		got := c.finished(errand).peers[errand.Dial[0]]
-		if received += got.Received; got.Received == 0 {
-			t.Errorf("errand %d got none of the budget", errand.ID)
+	for _, task := range tasks {
+		got := c.finished(task).peers[task.Dial[0]]
+		received += got.Received
+		if got.Received == 0 {
+			t.Errorf("errand %d got none of the budget", task.ID)
 		}
 	}
 	if allowed := budget * time.Since(began).Seconds(); float64(received) > allowed {

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// clock tells the cluster's time, so that reports line up with windows and errands
+// clock tells the cluster's time, so that reports line up with windows and tasks
 // whatever this machine's own clock says.
 type clock struct {
 	origin   time.Time

@@ -23,7 +23,7 @@ const (
 	firstPortDefault = 10_000
 )
 
-// Config describes one witness machine.
+// Config describes one witness host.
 type Config struct {
 	APIURLs []string
 	Token   string

@@ -1,15 +1,15 @@
-// Package witness runs one witness machine. Its witnesses are real BitTorrent
+// Package witness runs one witness host. Its witnesses are real BitTorrent
 // peers that go where the cluster sends them, download, and report what each
 // remote gave them.
 //
-// The machine polls for errands, which also renews its lease. An errand is either a
+// The machine polls for tasks, which also renews its lease. A task is either a
 // stay, which takes whole pieces and reports what came, or a trial, which sends one
 // request of a secret length. Two rules keep a fault here from harming a member:
 //
-//   - No errand runs twice. It is noted on disk before it begins, and the cluster gives a
+//   - No task runs twice. It is noted on disk before it begins, and the cluster gives a
 //     new holder of the lease none that an earlier one may have begun.
-//   - A final report is a promise that it is complete. An errand that a crash cuts short
-//     never gets one. A stay's last draft is delivered, and the rest counts as missing.
+//   - A final report is a promise that it is complete. A task that a crash cuts short
+//     never gets one. A session's last draft is delivered, and the rest counts as missing.
 //
 // # Limits
 //

@@ -52,11 +52,12 @@ func TestPortsAreScatteredAndMapped(t *testing.T) {
 	c.assign(model.AuditWatch, &swarm.Content{Seed: 51, Size: mebibyte}, 1, time.Minute)
 	c.with(func() {
 		var ports []uint16
-		for _, post := range c.offer.Witnesses {
-			if ports = append(ports, post.Addr.Port()); post.Addr.Addr().String() != "127.0.0.1" {
-				t.Errorf("it advertises %s", post.Addr)
+		for _, listener := range c.offer.Witnesses {
+			ports = append(ports, listener.Addr.Port())
+			if listener.Addr.Addr().String() != "127.0.0.1" {
+				t.Errorf("it advertises %s", listener.Addr)
 			}
-			socket, err := wire.DialerFrom(swarm.Loopback(1), time.Minute).Dial("tcp", netip.AddrPortFrom(swarm.Loopback(3), post.Addr.Port()-40_000+7100).String())
+			socket, err := wire.DialerFrom(swarm.Loopback(1), time.Minute).Dial("tcp", netip.AddrPortFrom(swarm.Loopback(3), listener.Addr.Port()-40_000+7100).String())
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -90,10 +91,10 @@ func TestLeavesItsStaysWhenAnotherProcessHasTheLease(t *testing.T) {
 	t.Parallel()
 	c, content := newCluster(t), &swarm.Content{Seed: 52, Size: mebibyte}
 	start(t, c.config())
-	errand := c.assign(model.AuditWatch, content, 1, time.Hour)
-	c.awaitStay(errand, "a join", func(s seen) bool { return s.joins > 0 })
+	task := c.assign(model.AuditWatch, content, 1, time.Hour)
+	c.awaitSession(task, "a join", func(s seen) bool { return s.joins > 0 })
 	c.with(func() { c.leaseTaken = true })
-	c.finished(errand)
+	c.finished(task)
 	c.with(func() { c.leaseTaken = false })
 	c.finished(c.assign(model.AuditServing, content, 1, time.Hour, seed(t, content, content).addr))
 }
@@ -146,8 +147,8 @@ func TestACrashLosesNoByteThatWasDrafted(t *testing.T) {
 	c, content, stateDir := newCluster(t), &swarm.Content{Seed: 56, Size: 32 * mebibyte}, t.TempDir()
 	c.intervalMs = time.Hour.Milliseconds()
 	listener, addr := listen(t, swarm.Loopback(1))
-	c.offer.Witnesses = []model.Post{{Name: "w01"}} // the first poll must bring the errand
-	errand := c.assign(model.AuditServing, content, content.Size, time.Hour, addr)
+	c.offer.Witnesses = []model.Endpoint{{Name: "w01"}} // the first poll must bring the task
+	task := c.assign(model.AuditServing, content, content.Size, time.Hour, addr)
 	_, kill := spawn(t, c, stateDir)
 	member := answer(t, listener, content)
 	request := member.takeRequest()
@@ -155,8 +156,8 @@ func TestACrashLosesNoByteThatWasDrafted(t *testing.T) {
 	time.Sleep(3 * time.Second) // twelve steps
 	kill()
 	spawn(t, c, stateDir)
-	if stay := c.awaitStay(errand, "the draft", func(s seen) bool { return s.ToMs > 0 }); stay.peers[addr].Received != wire.BlockBytes || stay.final {
-		t.Errorf("the stay shows as %+v", stay)
+	if session := c.awaitSession(task, "the draft", func(s seen) bool { return s.ToMs > 0 }); session.peers[addr].Received != wire.BlockBytes || session.final {
+		t.Errorf("the stay shows as %+v", session)
 	}
 }
 

@@ -43,7 +43,7 @@ type cluster struct {
 	status model.HostStatus
 	// levelOne makes it a cluster that has not been upgraded, and leaseTaken one in which another process has the lease.
 	levelOne, leaseTaken bool
-	errands              []model.Errand
+	tasks                []model.Task
 	infos                map[string][]byte
 	events               []model.WitnessEvent
 	// aheadMs is how far the cluster's clock is from the machine's.
@@ -90,7 +90,7 @@ func (c *cluster) giveTasks(w http.ResponseWriter, r *http.Request) {
 	}
 	if err := json.NewDecoder(r.Body).Decode(&request); err == nil {
 		c.offer, c.status = request.Offer, request.Status
-		_ = json.NewEncoder(w).Encode(map[string]any{"assignments": c.errands, "interval_ms": c.intervalMs, "now_ms": time.Now().UnixMilli() + c.aheadMs})
+		_ = json.NewEncoder(w).Encode(map[string]any{"assignments": c.tasks, "interval_ms": c.intervalMs, "now_ms": time.Now().UnixMilli() + c.aheadMs})
 	}
 }
 
@@ -125,42 +125,43 @@ func (c *cluster) with(f func()) {
 func (c *cluster) await(what string, holds func() bool) {
 	c.tb.Helper()
 	for deadline, ok := time.Now().Add(time.Minute), false; !ok; time.Sleep(10 * time.Millisecond) {
-		if c.with(func() { ok = holds() }); !ok && time.Now().After(deadline) {
+		c.with(func() { ok = holds() })
+		if !ok && time.Now().After(deadline) {
 			c.tb.Fatalf("never saw %s", what)
 		}
 	}
 }
 
 // assign sends a witness to take bytes from the given endpoints.
-func (c *cluster) assign(kind model.AuditKind, content *swarm.Content, takeBytes int64, length time.Duration, dial ...netip.AddrPort) (errand model.Errand) {
+func (c *cluster) assign(kind model.AuditKind, content *swarm.Content, takeBytes int64, length time.Duration, dial ...netip.AddrPort) (task model.Task) {
 	c.await("an offer", func() bool { return len(c.offer.Witnesses) > 0 })
 	hash, info := content.Torrent().InfoHash, content.Info()
 	c.with(func() {
-		post, nowMs := c.offer.Witnesses[len(c.errands)%len(c.offer.Witnesses)], time.Now().UnixMilli()+c.aheadMs
-		errand = model.Errand{Dial: dial, ConnectMs: connectMs, Assignment: model.Assignment{
-			ID: uint64(len(c.errands) + 1), Kind: kind, InfoHash: hash, Witness: post.Name, Addr: post.Addr, Shown: true,
+		listener, nowMs := c.offer.Witnesses[len(c.tasks)%len(c.offer.Witnesses)], time.Now().UnixMilli()+c.aheadMs
+		task = model.Task{Dial: dial, ConnectMs: connectMs, Assignment: model.Assignment{
+			ID: uint64(len(c.tasks) + 1), Kind: kind, InfoHash: hash, Witness: listener.Name, Addr: listener.Addr, Shown: true,
 			Period: model.Period{FromMs: nowMs, ToMs: nowMs + length.Milliseconds()}, TakeBytes: takeBytes,
 		}}
-		c.errands, c.infos[hash.String()] = append(c.errands, errand), info
+		c.tasks, c.infos[hash.String()] = append(c.tasks, task), info
 	})
-	return errand
+	return task
 }
 
-// seen is the sum of one stay's events.
+// seen is the sum of one session's events.
 type seen struct {
 	joins int
 	final bool
 	model.Period
-	peers map[netip.AddrPort]model.Sighting
+	peers map[netip.AddrPort]model.PeerObservation
 }
 
-// sum adds up an errand's events, and checks that its reports tile the stay. The
+// sum adds up a task's events, and checks that its reports tile the session. The
 // caller holds mu.
-func (c *cluster) sum(errand model.Errand) seen {
-	s := seen{peers: map[netip.AddrPort]model.Sighting{}}
+func (c *cluster) sum(task model.Task) seen {
+	s := seen{peers: map[netip.AddrPort]model.PeerObservation{}}
 	var last *model.WitnessReport
 	for _, event := range c.events {
-		if event.Witness != errand.Witness || event.InfoHash != errand.InfoHash || event.Trial != nil {
+		if event.Witness != task.Witness || event.InfoHash != task.InfoHash || event.Trial != nil {
 			continue
 		}
 		report := event.Report
@@ -187,18 +188,18 @@ func (c *cluster) sum(errand model.Errand) seen {
 	return s
 }
 
-func (c *cluster) awaitStay(errand model.Errand, what string, holds func(seen) bool) (s seen) {
+func (c *cluster) awaitSession(task model.Task, what string, holds func(seen) bool) (s seen) {
 	c.tb.Helper()
 	c.await(what, func() bool {
-		s = c.sum(errand)
+		s = c.sum(task)
 		return holds(s)
 	})
 	return s
 }
 
-func (c *cluster) finished(errand model.Errand) seen {
+func (c *cluster) finished(task model.Task) seen {
 	c.tb.Helper()
-	return c.awaitStay(errand, "a final report", func(s seen) bool { return s.final })
+	return c.awaitSession(task, "a final report", func(s seen) bool { return s.final })
 }
 
 func (c *cluster) config() witness.Config {
@@ -210,13 +211,13 @@ func (c *cluster) config() witness.Config {
 
 // start runs a machine until the test ends or stop is called.
 func start(tb testing.TB, config witness.Config) (stop func()) {
-	machine, err := witness.Open(config)
+	host, err := witness.Open(config)
 	if err != nil {
 		tb.Fatal(err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
-	go func() { ended <- machine.Run(ctx) }()
+	go func() { ended <- host.Run(ctx) }()
 	stop = sync.OnceFunc(func() {
 		cancel()
 		if err := <-ended; err != nil {

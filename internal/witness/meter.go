@@ -27,7 +27,7 @@ type meter struct {
 
 	mu   sync.Mutex
 	work model.Work
-	// reservedBytes is what open stays may still take.
+	// reservedBytes is what open sessions may still take.
 	reservedBytes int64
 	failedTasks   int64
 	failedDials   [families]failedAddrs

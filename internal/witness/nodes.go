@@ -37,7 +37,7 @@ func (n *nodes) renew() error {
 		if err != nil {
 			return err
 		}
-		c.Patience = 0 // each loop here retries for ever, at its own pace
+		c.RetryTimeout = 0 // each loop here retries for ever, at its own pace
 		n.clients = append(n.clients, c)
 	}
 	return nil

@@ -21,14 +21,14 @@ type taskRequest struct {
 
 // taskReply is the cluster's answer.
 type taskReply struct {
-	Errands    []model.Errand                 `json:"assignments"`
+	Tasks      []model.Task                   `json:"assignments"`
 	Shapes     map[model.InfoHash]model.Shape `json:"shapes"`
 	IntervalMs int64                          `json:"interval_ms"`
 	NowMs      int64                          `json:"now_ms"`
 }
 
 // keepPolling returns an error if the token is refused or the spool fails.
-func (m *Machine) keepPolling(ctx context.Context, work *errgroup.Group) error {
+func (m *Host) keepPolling(ctx context.Context, work *errgroup.Group) error {
 	// last is the HTTP status of the previous poll, or zero if no node served it.
 	last, timed, capped := http.StatusOK, false, false
 	for {
@@ -53,12 +53,13 @@ func (m *Machine) keepPolling(ctx context.Context, work *errgroup.Group) error {
 		case status == http.StatusUnauthorized || status == http.StatusForbidden:
 			return fmt.Errorf("token: the cluster does not take it as a witness machine's: %w", err)
 		case status == http.StatusConflict:
-			m.abandonErrands()
+			m.abandonTasks()
 		}
 		if status != last {
 			m.logChange(status, err)
 		}
-		if last = status; !sleep.For(ctx, m.pollAfter(status)) {
+		last = status
+		if !sleep.For(ctx, m.pollAfter(status)) {
 			return nil
 		}
 	}
@@ -66,7 +67,7 @@ func (m *Machine) keepPolling(ctx context.Context, work *errgroup.Group) error {
 
 // withdraw tells the cluster that the machine is stopping. Otherwise it would be given
 // tasks for as long as it seems live, and each would leave a report missing.
-func (m *Machine) withdraw() {
+func (m *Host) withdraw() {
 	ctx, cancel := context.WithTimeout(context.Background(), flushTimeout)
 	defer cancel()
 	if request, err := m.describe(); err == nil {
@@ -75,7 +76,7 @@ func (m *Machine) withdraw() {
 	}
 }
 
-func (m *Machine) logChange(status int, err error) {
+func (m *Host) logChange(status int, err error) {
 	switch status {
 	case http.StatusOK:
 		m.log.Info("fetching assignments again")
@@ -87,7 +88,7 @@ func (m *Machine) logChange(status int, err error) {
 }
 
 // pollAfter slows a process that stands by, since each of its polls goes through the log.
-func (m *Machine) pollAfter(status int) time.Duration {
+func (m *Host) pollAfter(status int) time.Duration {
 	const standByPoll = 2 * time.Second
 	if status == http.StatusConflict {
 		return max(m.pollEvery(), standByPoll)
@@ -96,7 +97,7 @@ func (m *Machine) pollAfter(status int) time.Duration {
 }
 
 // describe offers no witness while the machine has no address or is at its cap, so that it is given no task.
-func (m *Machine) describe() (taskRequest, error) {
+func (m *Host) describe() (taskRequest, error) {
 	request := taskRequest{
 		Offer: model.Offer{BytesPerSec: m.config.BudgetBytesPerSec},
 		Status: model.HostStatus{
@@ -104,15 +105,15 @@ func (m *Machine) describe() (taskRequest, error) {
 		},
 	}
 	err := m.meter.fill(&request.Status)
-	for _, p := range m.posts {
+	for _, p := range m.listeners {
 		if addr := p.endpoint(ipv4); addr.IsValid() && !request.Status.Capped() {
-			request.Witnesses = append(request.Witnesses, model.Post{Name: p.name, Addr: addr})
+			request.Witnesses = append(request.Witnesses, model.Endpoint{Name: p.name, Addr: addr})
 		}
 	}
 	return request, err
 }
 
-func (m *Machine) poll(ctx context.Context, request *taskRequest) (reply taskReply, err error) {
+func (m *Host) poll(ctx context.Context, request *taskRequest) (reply taskReply, err error) {
 	api, askedAt := m.api.next(), time.Now()
 	err = api.JSON(ctx, http.MethodPost, "/v1/witness/tasks", request, &reply)
 	if status := refusal(err); status == http.StatusForbidden || status == http.StatusNotFound {

@@ -21,7 +21,7 @@ const (
 	probeDrain = 30 * time.Second
 )
 
-// probe makes a stay a measurement of its member's uplink. The stay then asks for all
+// probe makes a session a measurement of its member's uplink. The session then asks for all
 // that the member will queue, until it has its take or probeTime has passed.
 //
 // In its reports, unchoked_ms is the time from the first block to the last, so that
@@ -40,15 +40,15 @@ func newProbe() *probe { return &probe{timeUp: make(chan struct{})} }
 
 // pay takes the whole take from the machine's budget beforehand. Pacing the
 // requests would measure the budget, and not the member.
-func (p *probe) pay(ctx context.Context, budget *rate.Limiter, takeBytes int64, patience time.Duration) {
+func (p *probe) pay(ctx context.Context, budget *rate.Limiter, takeBytes int64, timeout time.Duration) {
 	if p == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for burst := int64(budget.Burst()); takeBytes > 0; takeBytes -= burst {
 		if budget.WaitN(ctx, int(min(takeBytes, burst))) != nil {
-			<-ctx.Done() // the stay's time is then up, and it takes nothing
+			<-ctx.Done() // the session's time is then up, and it takes nothing
 			return
 		}
 	}
@@ -68,7 +68,8 @@ func (p *probe) noteBlock() {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.lastAt = time.Now(); p.firstAt.IsZero() {
+	p.lastAt = time.Now()
+	if p.firstAt.IsZero() {
 		p.firstAt = p.lastAt
 		time.AfterFunc(probeTime, func() { close(p.timeUp) })
 	}

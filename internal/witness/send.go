@@ -22,13 +22,14 @@ const (
 // token or a proxy's 404, would meet every event alike and so drops none.
 var contentRefusals = []int{http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge}
 
-func (m *Machine) keepSending(ctx context.Context) {
+func (m *Host) keepSending(ctx context.Context) {
 	for failing := false; ctx.Err() == nil; {
 		err := m.send(ctx)
 		if err != nil && !failing && ctx.Err() == nil {
 			m.log.Warn("cannot deliver reports; keeping them in the spool", "problem", err)
 		}
-		if failing = err != nil; failing {
+		failing = err != nil
+		if failing {
 			sleep.For(ctx, resendAfter)
 			continue
 		}
@@ -40,7 +41,7 @@ func (m *Machine) keepSending(ctx context.Context) {
 }
 
 // send delivers the spool in order, until it is empty or the cluster is away.
-func (m *Machine) send(ctx context.Context) error {
+func (m *Host) send(ctx context.Context) error {
 	for eventsMax := batchEventsMax; ; {
 		lines, err := m.spool.Peek(eventsMax, batchBytesMax)
 		if err != nil || len(lines) == 0 {
@@ -56,7 +57,7 @@ func (m *Machine) send(ctx context.Context) error {
 			eventsMax = len(lines) / 2
 			continue
 		default:
-			// Keeping it would hold up every later report. Its stay now has a gap,
+			// Keeping it would hold up every later report. Its session now has a gap,
 			// which the cluster treats as missing and never as zero.
 			m.log.Warn("dropping an event that the cluster refuses", "problem", err)
 		}

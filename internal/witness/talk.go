@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// endpointsMax is how many endpoints one stay remembers. Later ones are ignored.
+	// endpointsMax is how many endpoints one session remembers. Later ones are ignored.
 	endpointsMax = 1000
-	// A stay refuses connections and puts off dials beyond these limits. The one
-	// for an address keeps a single host from filling the stay, and leaves room for
+	// A session refuses connections and puts off dials beyond these limits. The one
+	// for an address keeps a single host from filling the session, and leaves room for
 	// a shared seedbox.
 	connectionsMax, connectionsPerAddressMax = 100, 50
 	// talliesMax bounds the connections, open or closed, in one report.
@@ -25,11 +25,11 @@ const (
 	// The wait before another dial of an endpoint doubles between these.
 	firstRedial, longestRedial = time.Second, 2 * time.Minute
 
-	// patience outlasts every stock client's optimistic unchoke round.
-	patience = 45 * time.Second
+	// timeout outlasts every stock client's optimistic unchoke round.
+	timeout = 45 * time.Second
 )
 
-// endpoint is an address that an errand named. Nothing else is ever dialled.
+// endpoint is an address that a task named. Nothing else is ever dialled.
 type endpoint struct {
 	dueAt time.Time
 	wait  time.Duration
@@ -39,8 +39,8 @@ type endpoint struct {
 	barred bool
 }
 
-// learn takes the endpoints of the errand's latest copy.
-func (s *stay) learn(addrs []netip.AddrPort) {
+// learn takes the endpoints of the task's latest copy.
+func (s *session) learn(addrs []netip.AddrPort) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, addr := range addrs {
@@ -55,7 +55,7 @@ func unmapped(addr netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
 }
 
-func (s *stay) knows(addr netip.Addr) bool {
+func (s *session) knows(addr netip.Addr) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.hosts[hostOf(addr)]
@@ -82,7 +82,7 @@ func dialable(from netip.Addr, to netip.AddrPort) bool {
 	return from.IsValid() && to.Port() != 0 && addr.Is4() == from.Is4() && (addr.IsGlobalUnicast() || addr.IsLoopback() && from.IsLoopback())
 }
 
-func (s *stay) dialDue() {
+func (s *session) dialDue() {
 	selves := [families]wire.Identity{s.identity(ipv4), s.identity(ipv6)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -96,7 +96,7 @@ func (s *stay) dialDue() {
 }
 
 // startDial is called with mu held.
-func (s *stay) startDial(self wire.Identity, addr netip.AddrPort, e *endpoint) {
+func (s *session) startDial(self wire.Identity, addr netip.AddrPort, e *endpoint) {
 	if s.admit(addr.Addr()) {
 		e.dials++
 		go s.dial(self, addr, e)
@@ -105,7 +105,7 @@ func (s *stay) startDial(self wire.Identity, addr netip.AddrPort, e *endpoint) {
 
 // widen adds a probe's other connections, once its first is made. Each has a peer id
 // of its own, or the remote would drop one of two as a duplicate.
-func (s *stay) widen(self wire.Identity, addr netip.AddrPort, e *endpoint) {
+func (s *session) widen(self wire.Identity, addr netip.AddrPort, e *endpoint) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for range probeConnections - e.dials {
@@ -114,7 +114,7 @@ func (s *stay) widen(self wire.Identity, addr netip.AddrPort, e *endpoint) {
 	}
 }
 
-func (s *stay) connectedTo(addr netip.AddrPort) bool {
+func (s *session) connectedTo(addr netip.AddrPort) bool {
 	for _, t := range s.tallies {
 		if t.conn.Remote() == addr && !t.conn.Closed() {
 			return true
@@ -124,7 +124,7 @@ func (s *stay) connectedTo(addr netip.AddrPort) bool {
 }
 
 // admit reserves room for one connection, which release returns. The caller holds mu.
-func (s *stay) admit(addr netip.Addr) bool {
+func (s *session) admit(addr netip.Addr) bool {
 	if s.leaving || s.open >= connectionsMax || s.connections[addr] >= connectionsPerAddressMax || len(s.tallies)+len(s.seen.peers) >= talliesMax {
 		return false
 	}
@@ -134,21 +134,22 @@ func (s *stay) admit(addr netip.Addr) bool {
 	return true
 }
 
-func (s *stay) release(addr netip.Addr) {
+func (s *session) release(addr netip.Addr) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.open--
-	if s.connections[addr]--; s.connections[addr] == 0 {
+	s.connections[addr]--
+	if s.connections[addr] == 0 {
 		delete(s.connections, addr)
 	}
 	s.talks.Done()
 }
 
-func (s *stay) dial(self wire.Identity, addr netip.AddrPort, e *endpoint) {
+func (s *session) dial(self wire.Identity, addr netip.AddrPort, e *endpoint) {
 	defer s.release(addr.Addr())
-	conn, err := s.machine.turns.dial(s.asking, patience, wire.Dial, self, addr)
+	conn, err := s.host.turns.dial(s.asking, timeout, wire.Dial, self, addr)
 	if first := self.PeerID == s.self.PeerID; first && s.asking.Err() == nil {
-		s.machine.meter.dialled(addr.Addr(), err == nil)
+		s.host.meter.dialled(addr.Addr(), err == nil)
 		if err == nil && s.probe != nil {
 			s.widen(self, addr, e)
 		}
@@ -162,7 +163,7 @@ func (s *stay) dial(self wire.Identity, addr netip.AddrPort, e *endpoint) {
 	e.dials, e.dueAt, e.wait = e.dials-1, time.Now().Add(e.wait), min(2*e.wait, longestRedial)
 }
 
-func (s *stay) accept(conn *wire.Conn) {
+func (s *session) accept(conn *wire.Conn) {
 	defer conn.Close()
 	addr := conn.Remote().Addr()
 	s.mu.Lock()
@@ -170,14 +171,14 @@ func (s *stay) accept(conn *wire.Conn) {
 	s.mu.Unlock()
 	if admitted {
 		defer s.release(addr)
-		s.machine.meter.awaitedCall(addr, true)
+		s.host.meter.awaitedCall(addr, true)
 		_ = s.talk(conn) // the tally holds all that matters of how it ended
 	}
 }
 
 // listener returns the endpoint where a connection's remote listens. A caller has not
 // named its port yet, so it is taken for the endpoint at its address. The caller holds mu.
-func (s *stay) listener(conn *wire.Conn) netip.AddrPort {
+func (s *session) listener(conn *wire.Conn) netip.AddrPort {
 	found := conn.Remote()
 	if found.Port() == 0 {
 		for addr := range s.endpoints {
@@ -190,14 +191,14 @@ func (s *stay) listener(conn *wire.Conn) netip.AddrPort {
 }
 
 // newFetch begins the tally and the download of a connection.
-func (s *stay) newFetch(conn *wire.Conn) (*wire.Fetch, *tally) {
+func (s *session) newFetch(conn *wire.Conn) (*wire.Fetch, *tally) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	tally := &tally{conn: conn, remote: s.listener(conn), probe: s.probe}
-	takenBytes, err := s.machine.meter.tookFrom(tally.remote, s.self.Torrent, 0)
+	takenBytes, err := s.host.meter.tookFrom(tally.remote, s.self.Torrent, 0)
 	s.tallies, s.reached, s.failure = append(s.tallies, tally), true, errors.Join(s.failure, err)
 	options := wire.FetchOptions{
-		Needs: s.needs, Observer: tally, Budget: s.machine.budget, InFlight: s.inFlight, Patience: patience,
+		Needs: s.needs, Observer: tally, Budget: s.host.budget, InFlight: s.inFlight, RetryTimeout: timeout,
 		Progress: wire.NewProgress(s.self.Torrent, takenBytes),
 	}
 	if s.probe != nil {
@@ -208,7 +209,7 @@ func (s *stay) newFetch(conn *wire.Conn) (*wire.Fetch, *tally) {
 
 // talk downloads from one remote until the connection ends. The witness never
 // unchokes, since it keeps no payload.
-func (s *stay) talk(conn *wire.Conn) error {
+func (s *session) talk(conn *wire.Conn) error {
 	fetch, tally := s.newFetch(conn)
 	defer tally.end()
 	defer conn.Close()
@@ -225,7 +226,8 @@ func (s *stay) talk(conn *wire.Conn) error {
 	for message := range messages {
 		if message.Type == pp.Piece {
 			tally.Payload(len(message.Piece))
-			if blocksLeft--; blocksLeft == 0 {
+			blocksLeft--
+			if blocksLeft == 0 {
 				conn.Close()
 			}
 		}
@@ -233,7 +235,7 @@ func (s *stay) talk(conn *wire.Conn) error {
 	return err
 }
 
-func (s *stay) download(conn *wire.Conn, fetch *wire.Fetch, tally *tally, messages <-chan *pp.Message) error {
+func (s *session) download(conn *wire.Conn, fetch *wire.Fetch, tally *tally, messages <-chan *pp.Message) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {

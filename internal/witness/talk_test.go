@@ -46,10 +46,10 @@ func TestAClosedAuditIsShownOnlyToItsMembersHosts(t *testing.T) {
 		{"[2001:db8:0:1::2]:1", "2001:db8:0:1::3", true},
 		{"[2001:db8:0:1::2]:1", "2001:db8:0:2::2", false},
 	} {
-		closed := &errand{Errand: model.Errand{Assignment: model.Assignment{Kind: model.AuditClosed}}, post: new(post)}
-		s := newStay(new(Machine), closed, &wire.Torrent{Size: 1, PieceLength: 1}, 0)
-		s.learn([]netip.AddrPort{netip.MustParseAddrPort(test.member)}) // the stay never runs, so dials nobody
-		p := &post{stays: map[model.InfoHash]*stay{{}: s}}
+		closed := &task{Task: model.Task{Assignment: model.Assignment{Kind: model.AuditClosed}}, listener: new(listener)}
+		s := newSession(new(Host), closed, &wire.Torrent{Size: 1, PieceLength: 1}, 0)
+		s.learn([]netip.AddrPort{netip.MustParseAddrPort(test.member)}) // the session never runs, so dials nobody
+		p := &listener{sessions: map[model.InfoHash]*session{{}: s}}
 		if got := len(p.swarms(netip.MustParseAddr(test.caller))) > 0; got != test.want {
 			t.Errorf("%+v: got %t", test, got)
 		}

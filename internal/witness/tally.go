@@ -76,24 +76,24 @@ func (t *tally) advance() {
 	t.since = now
 }
 
-// moveTo adds the tally to a sighting and clears it. It reports whether the
+// moveTo adds the tally to a peer observation and clears it. It reports whether the
 // connection has ended.
-func (t *tally) moveTo(sighting *model.Sighting) (ended bool) {
+func (t *tally) moveTo(peerObservation *model.PeerObservation) (ended bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.advance()
-	sighting.Received += t.received
-	sighting.Failed += t.failed
-	sighting.Pieces = append(sighting.Pieces, t.pieces...)
-	sighting.WantedMs += t.wanted.Milliseconds()
-	sighting.UnchokedMs += t.unchoked.Milliseconds()
+	peerObservation.Received += t.received
+	peerObservation.Failed += t.failed
+	peerObservation.Pieces = append(peerObservation.Pieces, t.pieces...)
+	peerObservation.WantedMs += t.wanted.Milliseconds()
+	peerObservation.UnchokedMs += t.unchoked.Milliseconds()
 	t.received, t.failed, t.pieces, t.wanted, t.unchoked = 0, 0, nil, t.wanted%time.Millisecond, t.unchoked%time.Millisecond
 	return t.ended
 }
 
-// sightings is a report in the making, with one sighting for each remote.
-type sightings struct {
-	peers []model.Sighting
+// peerObservations is a report in the making, with one peer observation for each remote.
+type peerObservations struct {
+	peers []model.PeerObservation
 	index map[remote]int
 }
 
@@ -104,9 +104,9 @@ type remote struct {
 	peerID model.PeerID
 }
 
-// collect clears the tallies into the sightings, calls took for each that has new
+// collect clears the tallies into the peer observations, calls took for each that has new
 // payload, and returns those that go on.
-func (s *sightings) collect(tallies []*tally, took func(remote netip.AddrPort, bytes int64)) []*tally {
+func (s *peerObservations) collect(tallies []*tally, took func(remote netip.AddrPort, bytes int64)) []*tally {
 	if s.index == nil {
 		s.index = map[remote]int{}
 	}
@@ -118,7 +118,7 @@ func (s *sightings) collect(tallies []*tally, took func(remote netip.AddrPort, b
 		i, known := s.index[key]
 		if !known {
 			i, s.index[key] = len(s.peers), len(s.peers)
-			s.peers = append(s.peers, model.Sighting{PeerID: t.conn.PeerID, Addr: key.addr, Checked: true})
+			s.peers = append(s.peers, model.PeerObservation{PeerID: t.conn.PeerID, Addr: key.addr, Checked: true})
 		}
 		before := s.peers[i].Received
 		ended := t.moveTo(&s.peers[i])
@@ -129,8 +129,8 @@ func (s *sightings) collect(tallies []*tally, took func(remote netip.AddrPort, b
 	})
 }
 
-// over returns the sightings for a period of the given length.
-func (s *sightings) over(spanMs int64) []model.Sighting {
+// over returns the peer observations for a period of the given length.
+func (s *peerObservations) over(spanMs int64) []model.PeerObservation {
 	peers := slices.Clone(s.peers)
 	for i := range peers { // two connections to one remote can overlap
 		peers[i].WantedMs = min(peers[i].WantedMs, spanMs)

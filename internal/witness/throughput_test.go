@@ -10,9 +10,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
 )
 
-// BenchmarkMachine runs one machine as a process limited to two cores, whose 16
+// BenchmarkHost runs one machine as a process limited to two cores, whose 16
 // witnesses each take 224 MiB from a new anacrolix seeder in this process.
-func BenchmarkMachine(b *testing.B) {
+func BenchmarkHost(b *testing.B) {
 	for name, change := range map[string]func(*torrent.ClientConfig){"plain": plainWithoutFast, "rc4": requireRC4} {
 		b.Run(name, func(b *testing.B) {
 			c, content := newCluster(b), &swarm.Content{Seed: 30, Size: 256 * mebibyte}
@@ -26,12 +26,12 @@ func BenchmarkMachine(b *testing.B) {
 					seeders = append(seeders, seed(b, content, content, change))
 				}
 				b.StartTimer()
-				var errands []model.Errand
+				var tasks []model.Task
 				for _, s := range seeders {
-					errands = append(errands, c.assign(model.AuditServing, content, content.Size/8*7, time.Hour, s.addr))
+					tasks = append(tasks, c.assign(model.AuditServing, content, content.Size/8*7, time.Hour, s.addr))
 				}
-				for _, errand := range errands {
-					verifiedBits += 8 * float64(len(c.finished(errand).peers[errand.Dial[0]].Pieces)) * float64(content.Torrent().PieceLength)
+				for _, task := range tasks {
+					verifiedBits += 8 * float64(len(c.finished(task).peers[task.Dial[0]].Pieces)) * float64(content.Torrent().PieceLength)
 				}
 			}
 			kill()

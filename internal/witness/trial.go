@@ -29,9 +29,9 @@ const (
 // there and so learn the length. The port therefore counts every connection for as
 // long as the member's own could come, and the cluster wants exactly one.
 type trial struct {
-	machine *Machine
-	errand  *errand
-	self    wire.Identity
+	host *Host
+	task *task
+	self wire.Identity
 	// member lists the announcing peer's endpoints.
 	member   []netip.AddrPort
 	progress *wire.Progress
@@ -44,12 +44,12 @@ type trial struct {
 	first  chan *wire.Conn
 }
 
-func newTrial(machine *Machine, errand *errand, torrent *wire.Torrent) *trial {
+func newTrial(host *Host, task *task, torrent *wire.Torrent) *trial {
 	t := &trial{
-		machine: machine, errand: errand, self: newIdentity(torrent), first: make(chan *wire.Conn, 1),
-		report: model.TrialReport{Assignment: errand.ID, Final: true},
+		host: host, task: task, self: newIdentity(torrent), first: make(chan *wire.Conn, 1),
+		report: model.TrialReport{Assignment: task.ID, Final: true},
 	}
-	for _, addr := range errand.Dial {
+	for _, addr := range task.Dial {
 		t.member = append(t.member, unmapped(addr))
 	}
 	return t
@@ -57,7 +57,7 @@ func newTrial(machine *Machine, errand *errand, torrent *wire.Torrent) *trial {
 
 // run returns an error only when the spool fails.
 func (t *trial) run(ctx context.Context) error {
-	m, e := t.machine, t.errand
+	m, e := t.host, t.task
 	asking, cancel := context.WithTimeout(e.unlisted, time.Duration(e.ToMs-m.clock.nowMs())*time.Millisecond)
 	defer cancel()
 	complete := true
@@ -102,13 +102,13 @@ func (t *trial) dial(asking context.Context) bool {
 // connect tries the member's endpoints in order. All together get three fifths of the
 // time that the member would have to call, which leaves time to be named in its next reply.
 func (t *trial) connect(asking context.Context) *wire.Conn {
-	own := t.machine.addresses.Load()
+	own := t.host.addresses.Load()
 	endpoints := slices.DeleteFunc(slices.Clone(t.member), func(to netip.AddrPort) bool { return !dialable(own[familyOf(to.Addr())].local, to) })
 	for _, to := range endpoints {
 		self := t.self
 		self.Listen = netip.AddrPortFrom(own[familyOf(to.Addr())].local, 0)
-		conn, err := t.machine.turns.dial(asking, t.connectTime()*3/5/time.Duration(len(endpoints)), wire.DialSmall, self, to)
-		t.machine.meter.dialled(to.Addr(), err == nil)
+		conn, err := t.host.turns.dial(asking, t.connectTime()*3/5/time.Duration(len(endpoints)), wire.DialSmall, self, to)
+		t.host.meter.dialled(to.Addr(), err == nil)
 		if err == nil {
 			return conn
 		}
@@ -117,13 +117,13 @@ func (t *trial) connect(asking context.Context) *wire.Conn {
 }
 
 func (t *trial) connectTime() time.Duration {
-	return time.Duration(t.errand.ConnectMs) * time.Millisecond
+	return time.Duration(t.task.ConnectMs) * time.Millisecond
 }
 
 // ask sends the request once the member has unchoked us, and resets the connection.
 func (t *trial) ask(asking context.Context, conn *wire.Conn) {
 	defer conn.Reset()
-	request, err := conn.PrepareRequest(asking, t.progress, t.errand.Seed)
+	request, err := conn.PrepareRequest(asking, t.progress, t.task.Seed)
 	if err != nil {
 		return
 	}
@@ -132,7 +132,7 @@ func (t *trial) ask(asking context.Context, conn *wire.Conn) {
 	t.mu.Unlock()
 	// The time of the reset depends on nothing that happens after this, not even on a failure to send.
 	hold := time.After(trialHold)
-	_ = request.Send(t.errand.TakeBytes)
+	_ = request.Send(t.task.TakeBytes)
 	<-hold
 }
 
@@ -144,16 +144,16 @@ func (t *trial) listen(ctx, asking context.Context) (complete bool, _ error) {
 	if len(endpoints) == 0 {
 		return true, nil
 	}
-	if err := t.machine.record(t.errand, model.WitnessEvent{Trial: &model.TrialReport{Assignment: t.errand.ID, Ports: endpoints}}); err != nil {
+	if err := t.host.record(t.task, model.WitnessEvent{Trial: &model.TrialReport{Assignment: t.task.ID, Ports: endpoints}}); err != nil {
 		return false, err
 	}
 	select {
 	case <-asking.Done():
-		t.machine.meter.awaitedCall(t.member[0].Addr(), false)
+		t.host.meter.awaitedCall(t.member[0].Addr(), false)
 		return true, nil
 	case conn := <-t.first:
 		t.reached = true
-		t.machine.meter.awaitedCall(t.member[0].Addr(), true)
+		t.host.meter.awaitedCall(t.member[0].Addr(), true)
 		countedUntil := time.Now().Add(t.connectTime() + model.TrialClockSlackMs*time.Millisecond)
 		t.ask(asking, conn)
 		return !t.report.Requested || sleep.For(ctx, time.Until(countedUntil)), nil
@@ -163,13 +163,13 @@ func (t *trial) listen(ctx, asking context.Context) (complete bool, _ error) {
 // openPorts listens in each family that the member has announced from.
 func (t *trial) openPorts(ctx context.Context) (endpoints []netip.AddrPort, closePorts func()) {
 	var ports []*wire.Port
-	for f, own := range t.machine.addresses.Load() {
+	for f, own := range t.host.addresses.Load() {
 		if !own.local.IsValid() || !slices.ContainsFunc(t.member, func(m netip.AddrPort) bool { return familyOf(m.Addr()) == family(f) }) {
 			continue
 		}
 		port, endpoint, err := own.listen(func(addr netip.AddrPort) (*wire.Port, error) { return wire.ListenSmall(addr, t.isMember) })
 		if err != nil {
-			t.machine.log.Warn("cannot open a port for a closed audit", "problem", err)
+			t.host.log.Warn("cannot open a port for a closed audit", "problem", err)
 			continue
 		}
 		port.Serve(ctx, t.swarms, t.accept)
@@ -210,6 +210,6 @@ func (t *trial) accept(conn *wire.Conn) {
 		conn.Reset()
 		return
 	}
-	t.report.ConnectedAtMs = t.machine.clock.nowMs()
+	t.report.ConnectedAtMs = t.host.clock.nowMs()
 	t.first <- conn
 }

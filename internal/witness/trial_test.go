@@ -94,20 +94,20 @@ func callFrom(t *testing.T, from netip.Addr, to netip.AddrPort, content *swarm.C
 	return shake(t, socket, content)
 }
 
-// trialReports returns those of an errand so far. The caller holds mu.
-func (c *cluster) trialReports(errand model.Errand) (reports []model.TrialReport) {
+// trialReports returns those of a task so far. The caller holds mu.
+func (c *cluster) trialReports(task model.Task) (reports []model.TrialReport) {
 	for _, event := range c.events {
-		if event.Trial != nil && event.Trial.Assignment == errand.ID {
+		if event.Trial != nil && event.Trial.Assignment == task.ID {
 			reports = append(reports, *event.Trial)
 		}
 	}
 	return reports
 }
 
-func (c *cluster) awaitTrial(errand model.Errand, final bool) (reports []model.TrialReport) {
+func (c *cluster) awaitTrial(task model.Task, final bool) (reports []model.TrialReport) {
 	c.tb.Helper()
 	c.await("a trial's report", func() bool {
-		reports = c.trialReports(errand)
+		reports = c.trialReports(task)
 		return slices.ContainsFunc(reports, func(r model.TrialReport) bool { return r.Final == final })
 	})
 	return reports
@@ -118,7 +118,7 @@ func TestATrialAsksOnceReadsNothingAndResets(t *testing.T) {
 	c, content := newCluster(t), &swarm.Content{Seed: 40, Size: mebibyte}
 	start(t, c.config())
 	listener, addr := listen(t, swarm.Loopback(1))
-	errand := c.assign(model.AuditTrial, content, 4096, time.Minute, addr)
+	task := c.assign(model.AuditTrial, content, 4096, time.Minute, addr)
 	member := answer(t, listener, content)
 	request := member.takeRequest()
 	askedAt := time.Now()
@@ -130,7 +130,7 @@ func TestATrialAsksOnceReadsNothingAndResets(t *testing.T) {
 	if again, err := member.until(pp.Request); !errors.Is(err, syscall.ECONNRESET) || time.Since(askedAt) < 4*time.Second {
 		t.Errorf("after %s came %+v and error %v, and not a reset", time.Since(askedAt), again, err)
 	}
-	reports := c.awaitTrial(errand, true)
+	reports := c.awaitTrial(task, true)
 	if r := reports[0]; request.Length != 4096 || request.Begin != 0 || len(reports) != 1 || !r.Requested || !r.Dialled || r.Connections != 0 {
 		t.Errorf("it asked for %+v, of which nothing came, and reported %+v", request.RequestSpec(), reports)
 	}
@@ -140,9 +140,9 @@ func TestAOneTimePortServesOneCallFromTheMember(t *testing.T) {
 	t.Parallel()
 	c, content, home := newCluster(t), &swarm.Content{Seed: 41, Size: mebibyte}, swarm.Loopback(1)
 	start(t, c.config())
-	errand := c.assign(model.AuditTrial, content, 32, time.Minute, netip.AddrPortFrom(home, 0))
-	port := c.awaitTrial(errand, false)[0].Ports[0]
-	if _, err := callFrom(t, swarm.Loopback(2), port, content); err == nil || port == errand.Addr {
+	task := c.assign(model.AuditTrial, content, 32, time.Minute, netip.AddrPortFrom(home, 0))
+	port := c.awaitTrial(task, false)[0].Ports[0]
+	if _, err := callFrom(t, swarm.Loopback(2), port, content); err == nil || port == task.Addr {
 		t.Errorf("a stranger was answered at %s, or that is the witness's usual port", port)
 	}
 	calledMs := time.Now().UnixMilli()
@@ -156,7 +156,7 @@ func TestAOneTimePortServesOneCallFromTheMember(t *testing.T) {
 	if again, err := second.until(pp.Request); err == nil {
 		t.Errorf("the second caller was asked for %+v", again)
 	}
-	r := c.awaitTrial(errand, true)[1]
+	r := c.awaitTrial(task, true)[1]
 	if request.Length != 32 || !r.Requested || r.Dialled || r.Connections != 2 || r.ConnectedAtMs < calledMs-model.TrialClockSlackMs {
 		t.Errorf("it asked for %+v, and reported %+v", request.RequestSpec(), r)
 	}
@@ -169,13 +169,13 @@ func TestAOneTimePortTakesLittleByUTP(t *testing.T) {
 	t.Parallel()
 	c, content, home := newCluster(t), &swarm.Content{Seed: 42, Size: mebibyte}, swarm.Loopback(1)
 	start(t, c.config())
-	errand := c.assign(model.AuditTrial, content, model.TrialBytesMax, time.Minute, netip.AddrPortFrom(home, 0))
+	task := c.assign(model.AuditTrial, content, model.TrialBytesMax, time.Minute, netip.AddrPortFrom(home, 0))
 	socket, err := utp.NewSocket("udp", netip.AddrPortFrom(home, 0).String())
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = socket.CloseNow() })
-	stream, err := socket.Dial(c.awaitTrial(errand, false)[0].Ports[0].String())
+	stream, err := socket.Dial(c.awaitTrial(task, false)[0].Ports[0].String())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -184,7 +184,7 @@ func TestAOneTimePortTakesLittleByUTP(t *testing.T) {
 		t.Fatal(err)
 	}
 	sent, err := member.Write(make([]byte, member.takeRequest().Length))
-	if r := c.awaitTrial(errand, true)[1]; sent > model.TrialBytesMax/3 || err == nil || errors.Is(err, io.EOF) || !r.Requested || r.Connections != 1 {
+	if r := c.awaitTrial(task, true)[1]; sent > model.TrialBytesMax/3 || err == nil || errors.Is(err, io.EOF) || !r.Requested || r.Connections != 1 {
 		t.Errorf("%d bytes could be sent before error %v, and it reported %+v", sent, err, r)
 	}
 }
@@ -194,10 +194,10 @@ func TestATrialThatHasEndedSendsNoRequest(t *testing.T) {
 	c, content := newCluster(t), &swarm.Content{Seed: 43, Size: mebibyte}
 	start(t, c.config())
 	listener, addr := listen(t, swarm.Loopback(1))
-	errand := c.assign(model.AuditTrial, content, 64, time.Hour, addr)
+	task := c.assign(model.AuditTrial, content, 64, time.Hour, addr)
 	member := answer(t, listener, content)
-	c.with(func() { c.errands = nil })
-	reports := c.awaitTrial(errand, true)
+	c.with(func() { c.tasks = nil })
+	reports := c.awaitTrial(task, true)
 	member.send(pp.Message{Type: pp.Unchoke})
 	if request, err := member.until(pp.Request); err == nil || len(reports) != 1 || reports[0].Requested {
 		t.Errorf("it asked for %+v, and reported %+v", request, reports)
@@ -209,7 +209,7 @@ func TestATrialThatACrashCutShortIsNeitherRepeatedNorDiscarded(t *testing.T) {
 	c, content, stateDir := newCluster(t), &swarm.Content{Seed: 44, Size: mebibyte}, t.TempDir()
 	_, kill := spawn(t, c, stateDir)
 	listener, addr := listen(t, swarm.Loopback(1))
-	errand := c.assign(model.AuditTrial, content, 64, time.Hour, addr)
+	task := c.assign(model.AuditTrial, content, 64, time.Hour, addr)
 	answer(t, listener, content).takeRequest()
 	kill()
 	var crashed string
@@ -219,7 +219,7 @@ func TestATrialThatACrashCutShortIsNeitherRepeatedNorDiscarded(t *testing.T) {
 	_ = listener.SetDeadline(time.Now().Add(100 * time.Millisecond))
 	_, err := listener.Accept()
 	c.with(func() {
-		if reports := c.trialReports(errand); err == nil || len(reports) > 0 || c.status.Replaces != crashed {
+		if reports := c.trialReports(task); err == nil || len(reports) > 0 || c.status.Replaces != crashed {
 			t.Errorf("a second dial gave error %v, the reports are %+v, and the status is %+v", err, reports, c.status)
 		}
 	})

@@ -37,7 +37,8 @@ type spareProcessor struct {
 func (s *spareProcessor) borrow() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.borrowers++; s.borrowers == 1 {
+	s.borrowers++
+	if s.borrowers == 1 {
 		s.usual = runtime.GOMAXPROCS(0)
 		runtime.GOMAXPROCS(s.usual + 1)
 	}

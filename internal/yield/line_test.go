@@ -12,7 +12,8 @@ func TestWorkInLineLetsOthersGoFirst(t *testing.T) {
 	var runs int
 	go other.Store(true)
 	NewLine().Run(func() bool { return true }, func() {
-		if runs++; !other.Load() {
+		runs++
+		if !other.Load() {
 			t.Error("the work took the only processor")
 		}
 	})

@@ -16,7 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/console"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
@@ -72,7 +72,7 @@ func StartWithCheats(t testing.TB) (*Site, []truth.Member) {
 }
 
 func start(t testing.TB) *Site {
-	inMemory := func(machine.Group) machine.Archive { return new(machine.MemoryArchive) }
+	inMemory := func(fsm.Group) fsm.Archive { return new(fsm.MemoryArchive) }
 	engine, err := backtest.New(backtest.Options{WindowMs: IntervalMs, IntervalMs: IntervalMs, Archives: inMemory})
 	if err != nil {
 		t.Fatal(err)
@@ -99,7 +99,7 @@ func (s *Site) ClientOf(t testing.TB, token string) *client.Client {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c.Patience = 0
+	c.RetryTimeout = 0
 	t.Cleanup(c.Close)
 	return c
 }
@@ -128,38 +128,38 @@ func Call[Req, Resp any](t testing.TB, s *Site, op *api.Operation[Req, Resp], re
 // node implements api.Cluster. It has no roster.
 type node struct{ *Site }
 
-func (n node) Barrier(group machine.Group) error {
+func (n node) Barrier(group fsm.Group) error {
 	if catchUp := n.Lag.Swap(nil); catchUp != nil {
 		(*catchUp)()
 	}
 	return n.reach(group)
 }
 
-func (n node) reach(group machine.Group) error {
-	if n.CutOff.Load() || group == machine.Roster {
-		return machine.ErrUnavailable
+func (n node) reach(group fsm.Group) error {
+	if n.CutOff.Load() || group == fsm.Roster {
+		return fsm.ErrUnavailable
 	}
 	return nil
 }
 
-func (n node) Propose(group machine.Group, command []byte) ([]byte, error) {
+func (n node) Propose(group fsm.Group, command []byte) ([]byte, error) {
 	if err := n.reach(group); err != nil {
 		return nil, err
 	}
 	return n.Engine.Caller().Propose(group, command)
 }
 
-func (n node) Query(group machine.Group, query []byte) ([]byte, error) {
+func (n node) Query(group fsm.Group, query []byte) ([]byte, error) {
 	if err := n.reach(group); err != nil {
 		return nil, err
 	}
 	return n.Engine.Caller().Query(group, query)
 }
 
-func (n node) Leads(machine.Group) bool { return n.Ready() }
-func (n node) InService() bool          { return n.Ready() }
-func (n node) Ready() bool              { return !n.CutOff.Load() }
-func (n node) Epoch() uint64            { return n.Restores.Load() }
+func (n node) Leads(fsm.Group) bool { return n.Ready() }
+func (n node) InService() bool      { return n.Ready() }
+func (n node) Ready() bool          { return !n.CutOff.Load() }
+func (n node) Epoch() uint64        { return n.Restores.Load() }
 
 func (n node) Vouch() error {
 	n.CutOff.Store(false)

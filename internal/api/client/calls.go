@@ -26,8 +26,8 @@ func (c *Client) PutTorrent(ctx context.Context, hash model.InfoHash, file []byt
 	return err
 }
 
-// AddWitnessMachine creates a witness machine and returns its token.
-func (c *Client) AddWitnessMachine(ctx context.Context, name string) (string, error) {
+// AddWitnessHost creates a witness host and returns its token.
+func (c *Client) AddWitnessHost(ctx context.Context, name string) (string, error) {
 	var reply struct {
 		Token string `json:"token"`
 	}

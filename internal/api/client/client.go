@@ -34,8 +34,8 @@ const (
 
 	retryPauseFirst = 100 * time.Millisecond
 	retryPauseMax   = 2 * time.Second
-	// DefaultPatience is Client.Patience as New sets it.
-	DefaultPatience = 30 * time.Second
+	// DefaultRetryTimeout is Client.RetryTimeout as New sets it.
+	DefaultRetryTimeout = 30 * time.Second
 )
 
 // IdempotencyHeader carries one random key in all the attempts at a write.
@@ -55,9 +55,9 @@ func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e
 
 // Client is safe for concurrent use.
 type Client struct {
-	// Patience is how long a request is retried while the cluster is unavailable.
+	// RetryTimeout is how long a request is retried while the cluster is unavailable.
 	// With zero, each node is tried once. Set it before the first request.
-	Patience time.Duration
+	RetryTimeout time.Duration
 
 	urls      []string
 	token     string
@@ -70,7 +70,7 @@ func New(urls []string, token string) (*Client, error) {
 	if len(urls) == 0 {
 		return nil, errors.New("no API URL was given")
 	}
-	c := &Client{Patience: DefaultPatience, token: strings.TrimSpace(token)}
+	c := &Client{RetryTimeout: DefaultRetryTimeout, token: strings.TrimSpace(token)}
 	for _, raw := range urls {
 		raw = strings.TrimRight(strings.TrimSpace(raw), "/")
 		if u, err := url.Parse(raw); err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" {
@@ -100,7 +100,8 @@ func (c *Client) Pin(certificateFile string) error {
 	}
 	var pinned *pem.Block
 	for pinned == nil || pinned.Type != "CERTIFICATE" {
-		if pinned, text = pem.Decode(text); pinned == nil {
+		pinned, text = pem.Decode(text)
+		if pinned == nil {
 			return fmt.Errorf("%s holds no certificate", certificateFile)
 		}
 	}
@@ -143,7 +144,8 @@ func (c *Client) JSON(ctx context.Context, method, path string, in, out any) err
 func (c *Client) Do(ctx context.Context, method, path, contentType string, body []byte) ([]byte, error) {
 	var reply []byte
 	err := c.Stream(ctx, method, path, contentType, body, func(r io.Reader) (err error) {
-		if reply, err = io.ReadAll(io.LimitReader(r, replyBytesMax+1)); len(reply) > replyBytesMax {
+		reply, err = io.ReadAll(io.LimitReader(r, replyBytesMax+1))
+		if len(reply) > replyBytesMax {
 			return &Error{http.StatusBadGateway, "the reply is too large"}
 		}
 		return err
@@ -154,7 +156,7 @@ func (c *Client) Do(ctx context.Context, method, path, contentType string, body 
 // Stream is Do for replies of any size. If read fails with anything but an
 // *Error it is called again, with a new reply from the start.
 func (c *Client) Stream(ctx context.Context, method, path, contentType string, body []byte, read func(io.Reader) error) error {
-	giveUp := time.Now().Add(c.Patience)
+	giveUp := time.Now().Add(c.RetryTimeout)
 	header := http.Header{"Authorization": {"Bearer " + c.token}}
 	if body != nil {
 		header.Set("Content-Type", contentType)

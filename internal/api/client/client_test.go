@@ -21,7 +21,8 @@ func node(t *testing.T, statuses ...int) (url string, calls *atomic.Int64) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		status := statuses[min(int(calls.Add(1)), len(statuses))-1]
-		if w.WriteHeader(status); status != http.StatusOK {
+		w.WriteHeader(status)
+		if status != http.StatusOK {
 			body = []byte(`{"error":"no"}`)
 		}
 		_, _ = w.Write(body)
@@ -61,7 +62,7 @@ func TestARefusalIsFinalAndAnOutageIsNot(t *testing.T) {
 		t.Errorf("got %v after %d retries", err, busyCalls.Load())
 	}
 	impatient := newClient(t, busy)
-	impatient.Patience = 0
+	impatient.RetryTimeout = 0
 	if err := impatient.JSON(t.Context(), http.MethodGet, "/x", nil, nil); !errors.Is(err, ErrUnavailable) || busyCalls.Load() != 1 {
 		t.Errorf("got %v after %d tries", err, busyCalls.Load())
 	}
@@ -73,7 +74,7 @@ func TestAPinAcceptsOnlyItsCertificate(t *testing.T) {
 	for accepted, certificate := range map[bool][]byte{true: server.Certificate().Raw, false: []byte("another")} {
 		file := filepath.Join(t.TempDir(), "cert.pem")
 		c := newClient(t, server.URL)
-		c.Patience = 0
+		c.RetryTimeout = 0
 		if err := errors.Join(os.WriteFile(file, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600), c.Pin(file)); err != nil {
 			t.Fatal(err)
 		}
@@ -91,7 +92,7 @@ func TestTLSMistakesAreNamedAtOnce(t *testing.T) {
 		secure.URL: "certificate", strings.Replace(secure.URL, "https", "http", 1): "use https://", strings.Replace(open, "http", "https", 1): "gave HTTP response",
 	} {
 		c := newClient(t, url)
-		c.Patience = time.Hour
+		c.RetryTimeout = time.Hour
 		if err := c.JSON(t.Context(), http.MethodGet, "/x", nil, nil); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", url, err, want)
 		}

@@ -12,8 +12,6 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
-
-	"github.com/lanternhold/lanternhold/internal/bom"
 )
 
 // Bind fills the struct that request points to. Its error is a *FieldError.
@@ -60,7 +58,8 @@ func Bind(r *http.Request, body []byte, request any) error {
 
 func bindJSON(body []byte, target reflect.Value, members []field) error {
 	given := map[string]json.RawMessage{}
-	if body = bytes.TrimSpace(bom.Trim(body)); len(body) > 0 {
+	body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\uFEFF")))
+	if len(body) > 0 {
 		if !utf8.Valid(body) || json.Unmarshal(body, &given) != nil {
 			return &FieldError{"body", "must be one JSON object, in UTF-8" + expected(members)}
 		}

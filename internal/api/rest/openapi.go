@@ -114,7 +114,8 @@ func schemaOf(t reflect.Type) object {
 			if help := f.Tag.Get("help"); help != "" {
 				property["description"] = help
 			}
-			if properties[f.name] = property; f.tagged("required") {
+			properties[f.name] = property
+			if f.tagged("required") {
 				required = append(required, f.name)
 			}
 		}

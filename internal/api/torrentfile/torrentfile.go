@@ -165,7 +165,8 @@ func skip(data []byte) ([]byte, error) {
 	for depth := 0; len(data) > 0; {
 		switch data[0] {
 		case 'd', 'l':
-			if depth++; depth > depthMax {
+			depth++
+			if depth > depthMax {
 				return nil, fmt.Errorf("it nests deeper than %d levels", depthMax)
 			}
 			data = data[1:]

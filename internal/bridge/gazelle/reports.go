@@ -78,7 +78,8 @@ func (c *call) torrent() (fields, error) {
 	}
 	seeders, leechers, holders, lastAtMs := []uint64{}, []uint64{}, []uint64{}, int64(0)
 	for _, p := range peers.Peers {
-		if lastAtMs = max(lastAtMs, p.LastAtMs); p.Left == 0 {
+		lastAtMs = max(lastAtMs, p.LastAtMs)
+		if p.Left == 0 {
 			seeders = append(seeders, p.Member)
 		} else {
 			leechers = append(leechers, p.Member)

@@ -20,7 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 func must(t testing.TB, err error) {
@@ -35,7 +35,7 @@ func open(t *testing.T, files vfs.FS, dir string) (*Store, *Group) {
 	store, err := Open(files, dir, slog.New(slog.DiscardHandler), Serving)
 	must(t, err)
 	t.Cleanup(func() { must(t, store.Close()) })
-	group, err := store.Group(machine.Directory)
+	group, err := store.Group(fsm.Directory)
 	must(t, err)
 	return store, group
 }
@@ -50,7 +50,7 @@ func randomKey(random *rand.Rand) []byte {
 }
 
 // applyEntry makes the writes of one entry of an imagined log.
-func applyEntry(a machine.Archive, seed, index uint64) {
+func applyEntry(a fsm.Archive, seed, index uint64) {
 	random := rand.New(rand.NewPCG(seed, index))
 	for range random.IntN(6) {
 		key := randomKey(random)
@@ -70,7 +70,7 @@ func applyLog(g *Group, seed, from, to uint64) {
 	}
 }
 
-func contents(t *testing.T, a machine.Archive, from, to []byte) (pairs []string) {
+func contents(t *testing.T, a fsm.Archive, from, to []byte) (pairs []string) {
 	t.Helper()
 	must(t, a.Scan(from, to, func(key, value []byte) bool {
 		pairs = append(pairs, fmt.Sprintf("%x=%s", key, bytes.TrimSpace(value)))
@@ -82,7 +82,7 @@ func contents(t *testing.T, a machine.Archive, from, to []byte) (pairs []string)
 // requireLog compares an archive with the in-memory one after the same entries.
 func requireLog(t *testing.T, g *Group, seed, last uint64) {
 	t.Helper()
-	twin := new(machine.MemoryArchive)
+	twin := new(fsm.MemoryArchive)
 	for index := uint64(1); index <= last; index++ {
 		applyEntry(twin, seed, index)
 	}
@@ -203,7 +203,7 @@ func TestImportYieldsToTheLog(t *testing.T) {
 
 func TestGroupsAreApart(t *testing.T) {
 	store, group := open(t, vfs.NewMem(), "a")
-	other, err := store.Group(machine.Directory + 1)
+	other, err := store.Group(fsm.Directory + 1)
 	must(t, err)
 	applyLog(group, 1, 1, 50)
 	applyLog(other, 2, 1, 50)
@@ -267,7 +267,8 @@ func TestWritesGoOnWhileAFlushIsStuck(t *testing.T) {
 		group.Put(fmt.Append(nil, index), value)
 		group.Settle()
 	}
-	if free(); !giveUp.Stop() {
+	free()
+	if !giveUp.Stop() {
 		t.Error("40 MiB of writes waited for the disk")
 	}
 }

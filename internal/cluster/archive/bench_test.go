@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // BenchmarkExport sends all of four million records, and their last hundredth.
@@ -19,7 +19,7 @@ func BenchmarkExport(b *testing.B) {
 	for _, order := range []string{"by-time", "by-member"} {
 		store, err := Open(vfs.Default, b.TempDir(), slog.New(slog.DiscardHandler), Serving)
 		must(b, err)
-		group, err := store.Group(machine.Directory)
+		group, err := store.Group(fsm.Directory)
 		must(b, err)
 		random, value := rand.NewChaCha8([32]byte{}), make([]byte, 120)
 		for n := range uint64(entries * perEntry) {
@@ -29,7 +29,8 @@ func BenchmarkExport(b *testing.B) {
 			}
 			_, _ = random.Read(value[:40])
 			group.Enter(1 + n/perEntry)
-			if group.Put(binary.BigEndian.AppendUint64(key, n), value); n%perEntry == perEntry-1 {
+			group.Put(binary.BigEndian.AppendUint64(key, n), value)
+			if n%perEntry == perEntry-1 {
 				group.Settle()
 			}
 		}

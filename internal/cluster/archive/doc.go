@@ -1,4 +1,4 @@
-// Package archive keeps every group's machine.Archive in one Pebble database.
+// Package archive keeps every group's fsm.Archive in one Pebble database.
 //
 // The Raft log is the archive's write-ahead log, so Pebble's own is off. Each
 // group's writes are committed in log order, a whole number of entries at a

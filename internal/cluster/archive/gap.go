@@ -11,11 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // ErrIncomplete refuses a read of history that has a gap.
-var ErrIncomplete = fmt.Errorf("%w: this node is fetching the shard's history again", machine.ErrUnavailable)
+var ErrIncomplete = fmt.Errorf("%w: this node is fetching the shard's history again", fsm.ErrUnavailable)
 
 var errSourceBehind = errors.New("that copy of the history ends before the gap does")
 
@@ -98,7 +98,7 @@ func (f *filler) readJournal() error {
 			return errors.Join(err, iter.Close())
 		}
 		f.deleted.add(f.keys.bound(nil, d.from), f.keys.bound(nil, d.to))
-		f.unreadJournal = machine.KeyAfter(iter.Key())
+		f.unreadJournal = fsm.KeyAfter(iter.Key())
 	}
 	return iter.Close()
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
-// Group is one group's machine.Archive. Enter, Settle, Abandon, Clear and the Archive
+// Group is one group's fsm.Archive. Enter, Settle, Abandon, Clear and the Archive
 // methods belong to whoever runs the machine, and must not overlap. A failed
 // write fails the Store.
 type Group struct {
@@ -47,7 +47,7 @@ func (g *Group) Enter(index uint64) {
 	}
 }
 
-// Put implements machine.Archive.
+// Put implements fsm.Archive.
 func (g *Group) Put(key, value []byte) {
 	g.write(func(batch *pebble.Batch) error {
 		g.scratch = g.keys.data(g.scratch[:0], key, g.index)
@@ -55,7 +55,7 @@ func (g *Group) Put(key, value []byte) {
 	})
 }
 
-// DeleteRange implements machine.Archive.
+// DeleteRange implements fsm.Archive.
 func (g *Group) DeleteRange(from, to []byte) {
 	if bytes.Compare(from, to) >= 0 {
 		return
@@ -184,7 +184,7 @@ func decodeMark(value []byte) (mark, gap uint64, _ error) {
 	return 0, 0, fmt.Errorf("a mark of %d bytes", len(value))
 }
 
-// Scan implements machine.Archive.
+// Scan implements fsm.Archive.
 func (g *Group) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	if bytes.Compare(from, to) >= 0 {
 		return nil
@@ -202,7 +202,7 @@ func (g *Group) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 	}
 	var key, previous []byte
 	for valid, first := iter.First(), true; valid; valid, first = iter.Next(), false {
-		key, previous = appendMachineKey(previous[:0], iter.Key()), key
+		key, previous = appendStateMachineKey(previous[:0], iter.Key()), key
 		if !first && bytes.Equal(key, previous) {
 			continue // an older version
 		}

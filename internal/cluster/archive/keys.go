@@ -53,7 +53,8 @@ func (k keyspace) journal(index uint64, nth uint32) []byte {
 func (k keyspace) bound(dst, key []byte) []byte {
 	dst = k.section(dst, sectionData)
 	for _, b := range key {
-		if dst = append(dst, b); b == 0 {
+		dst = append(dst, b)
+		if b == 0 {
 			dst = append(dst, 0xff)
 		}
 	}
@@ -78,11 +79,12 @@ func (k keyspace) owns(stored []byte) bool {
 	return stored[groupBytes] == sectionJournal
 }
 
-// appendMachineKey is the inverse of keyspace.data.
-func appendMachineKey(dst, stored []byte) []byte {
+// appendStateMachineKey is the inverse of keyspace.data.
+func appendStateMachineKey(dst, stored []byte) []byte {
 	escaped := stored[prefixBytes : len(stored)-indexBytes-2]
 	for i := 0; i < len(escaped); i++ {
-		if dst = append(dst, escaped[i]); escaped[i] == 0 {
+		dst = append(dst, escaped[i])
+		if escaped[i] == 0 {
 			i++
 		}
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -55,7 +55,7 @@ type Store struct {
 	flushed uint64 // how many commits are durable
 
 	mu     sync.Mutex
-	groups map[machine.Group]*Group
+	groups map[fsm.Group]*Group
 }
 
 // Mode says what a Store is opened for.
@@ -81,7 +81,7 @@ func Open(files vfs.FS, dir string, logger *slog.Logger, mode Mode) (*Store, err
 	}
 	s := &Store{
 		files: files, dir: dir, mode: mode,
-		failed: make(chan struct{}), wedged: make(chan struct{}), groups: map[machine.Group]*Group{},
+		failed: make(chan struct{}), wedged: make(chan struct{}), groups: map[fsm.Group]*Group{},
 	}
 	opened := make(chan error, 1)
 	go func() { // apart, since a fatal error inside Open never returns
@@ -156,7 +156,7 @@ func compression() pebble.DBCompressionSettings {
 }
 
 // Group returns a group's archive.
-func (s *Store) Group(group machine.Group) (*Group, error) {
+func (s *Store) Group(group fsm.Group) (*Group, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if g := s.groups[group]; g != nil {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // An export is a run of records, each a page of stored keys and values in key
@@ -158,7 +158,7 @@ func (e *exportReader) parsePage() (err error) {
 }
 
 // Check reads an export of a group's history up to an entry, as Import would, and keeps nothing.
-func Check(r io.Reader, group machine.Group, through uint64) error {
+func Check(r io.Reader, group fsm.Group, through uint64) error {
 	export := exportReader{from: r, keys: keyspace(group)}
 	err := export.eachPage(func([]record) error { return nil })
 	if err == nil && export.mark > through {

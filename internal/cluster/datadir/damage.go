@@ -11,7 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/wal"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -40,7 +40,7 @@ func (d *Dir) setAside(path, name string, cause error) error {
 
 // noteGap makes lost history known. Pebble opens without complaint when all its
 // files are gone, or the end of its manifest is, and then nothing was set aside.
-func (s *Store) noteGap(group machine.Group) error {
+func (s *Store) noteGap(group fsm.Group) error {
 	d := s.dir
 	d.Logger.Warn("the archive lacks history that it once had, which will be fetched again", "shard", group.String())
 	d.SetAsides.CompareAndSwap(0, 1)
@@ -87,7 +87,7 @@ func (s *Store) SetAsideArchive(cause error) error {
 
 // SalvageHistory fills a group's gap from an archive that was set aside, and reports
 // whether it did. That works for each group whose own blocks the damage has spared.
-func (s *Store) SalvageHistory(ctx context.Context, group machine.Group) bool {
+func (s *Store) SalvageHistory(ctx context.Context, group fsm.Group) bool {
 	for _, name := range []string{s.setAsideArchiveName(), s.setAsideArchiveName() + latestSuffix} {
 		if kept, _ := s.dir.has(damagedDir, name); !kept {
 			continue
@@ -101,7 +101,7 @@ func (s *Store) SalvageHistory(ctx context.Context, group machine.Group) bool {
 	return false
 }
 
-func (s *Store) salvageFrom(ctx context.Context, path string, group machine.Group) error {
+func (s *Store) salvageFrom(ctx context.Context, path string, group fsm.Group) error {
 	kept, err := archive.Open(s.dir.Files, path, s.dir.Logger, archive.Salvage)
 	if err != nil {
 		return err
@@ -125,7 +125,7 @@ func (s *Store) salvageFrom(ctx context.Context, path string, group machine.Grou
 }
 
 // FillHistory closes a group's gap for good, from an export of another copy.
-func (s *Store) FillHistory(group machine.Group, export io.Reader) error {
+func (s *Store) FillHistory(group fsm.Group, export io.Reader) error {
 	history, err := s.Archive.Group(group)
 	if err != nil {
 		return err

@@ -26,9 +26,9 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
-	"github.com/lanternhold/lanternhold/internal/cluster/proof"
+	"github.com/lanternhold/lanternhold/internal/cluster/restartmarker"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -63,18 +63,18 @@ type Options struct {
 	Files  vfs.FS
 	Path   string
 	Owner  Owner
-	Layout machine.Layout
+	Layout fsm.Layout
 	Logger *slog.Logger
 
 	// The rest is optional. A simulator sets it so that its runs are small and repeat exactly.
-	OpenProof    func() (_ Proof, record []byte, _ error)
-	NewStoreID   func() uint64
-	SegmentBytes int
-	ArchiveMode  archive.Mode
+	OpenRestartMarker func() (_ RestartMarker, record []byte, _ error)
+	NewStoreID        func() uint64
+	SegmentBytes      int
+	ArchiveMode       archive.Mode
 }
 
-// Proof is a proof.File.
-type Proof interface {
+// RestartMarker is a clean-restart marker.File.
+type RestartMarker interface {
 	Store(record []byte)
 	Close() error
 }
@@ -92,8 +92,10 @@ func Lock(options Options) (*Dir, error) {
 	if err := disk.MakeDir(options.Files, filepath.Clean(options.Path)); err != nil {
 		return nil, err
 	}
-	if options.OpenProof == nil {
-		options.OpenProof = func() (Proof, []byte, error) { return proof.Open(proof.DefaultDir(), options.Path) }
+	if options.OpenRestartMarker == nil {
+		options.OpenRestartMarker = func() (RestartMarker, []byte, error) {
+			return restartmarker.Open(restartmarker.DefaultDir(), options.Path)
+		}
 	}
 	if options.NewStoreID == nil {
 		options.NewStoreID = rand.Uint64
@@ -158,7 +160,7 @@ func (d *Dir) Open() (*Store, error) {
 	}
 	store, err := d.openStore(d.path("store"), id)
 	if err == nil {
-		store.checkProof()
+		store.checkRestartMarker()
 	}
 	return store, err
 }

@@ -12,7 +12,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // SnapshotBytesMax bounds one group's snapshot. At tenfold size a torrent
@@ -25,7 +25,7 @@ const snapshotSuffix = ".snap"
 // the file, or in version 1 a second record.
 type snapshotHeader struct {
 	version uint8
-	group   machine.Group
+	group   fsm.Group
 	index   uint64
 	// archiveMark is how far the archive was durable. One that is behind it has
 	// lost history that the log can no longer give back.
@@ -41,7 +41,7 @@ func (h *snapshotHeader) Code(c *codec.Coder) {
 
 func (s *Store) snapshotDir() string { return s.path("snapshots") }
 
-func (s *Store) snapshotPath(group machine.Group, index uint64) string {
+func (s *Store) snapshotPath(group fsm.Group, index uint64) string {
 	return s.dir.Files.PathJoin(s.snapshotDir(), fmt.Sprintf("%v.%d%s", group, index, snapshotSuffix))
 }
 
@@ -54,7 +54,7 @@ func (s *Store) prepareSnapshots() error {
 
 // SaveSnapshot makes the group's archive durable, and then the snapshot. Saves,
 // prunes and drops of one group must not overlap.
-func (s *Store) SaveSnapshot(group machine.Group, index uint64, pieces iter.Seq[[]byte]) error {
+func (s *Store) SaveSnapshot(group fsm.Group, index uint64, pieces iter.Seq[[]byte]) error {
 	history, err := s.Archive.Group(group)
 	if err != nil {
 		return err
@@ -78,7 +78,7 @@ func (s *Store) SaveSnapshot(group machine.Group, index uint64, pieces iter.Seq[
 
 // LoadSnapshot reads and checks a snapshot. If the archive does not reach it, the
 // history up to there becomes a gap. A missing file matches both fs.ErrNotExist and disk.ErrDamaged.
-func (s *Store) LoadSnapshot(group machine.Group, index uint64) ([]byte, error) {
+func (s *Store) LoadSnapshot(group fsm.Group, index uint64) ([]byte, error) {
 	data, archiveMark, err := s.readSnapshot(group, index)
 	if err != nil {
 		return nil, err
@@ -93,7 +93,7 @@ func (s *Store) LoadSnapshot(group machine.Group, index uint64) ([]byte, error) 
 	return data, err
 }
 
-func (s *Store) readSnapshot(group machine.Group, index uint64) (data []byte, archiveMark uint64, err error) {
+func (s *Store) readSnapshot(group fsm.Group, index uint64) (data []byte, archiveMark uint64, err error) {
 	path := s.snapshotPath(group, index)
 	var opening []byte
 	err = disk.ReadPacked(s.dir.Files, path, func(r io.Reader) (err error) {
@@ -118,7 +118,7 @@ func (s *Store) readSnapshot(group machine.Group, index uint64) (data []byte, ar
 }
 
 // PruneSnapshots deletes the group's snapshots below index.
-func (s *Store) PruneSnapshots(group machine.Group, index uint64) error {
+func (s *Store) PruneSnapshots(group fsm.Group, index uint64) error {
 	return s.deleteSnapshots(func(name string) bool {
 		number, ours := strings.CutPrefix(strings.TrimSuffix(name, snapshotSuffix), group.String()+".")
 		at, err := strconv.ParseUint(number, 10, 64)
@@ -128,7 +128,7 @@ func (s *Store) PruneSnapshots(group machine.Group, index uint64) error {
 
 // Drop deletes the group's snapshots and its archive. It must not overlap the
 // group's machine.
-func (s *Store) Drop(group machine.Group) error {
+func (s *Store) Drop(group fsm.Group) error {
 	history, err := s.Archive.Group(group)
 	if err != nil {
 		return err

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/wal"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // Store is everything that a node keeps. Its methods block.
@@ -27,20 +27,20 @@ type Store struct {
 	identityMu sync.Mutex
 	identity   identity
 
-	mu     sync.Mutex
-	proof  Proof // nil if this machine cannot keep one
-	proved proofRecord
-	buffer []byte
+	mu            sync.Mutex
+	restartMarker RestartMarker // nil if this machine cannot keep one
+	proved        restartMarkerRecord
+	buffer        []byte
 }
 
-// proofRecord says how far a store was written, and which replicas were current.
-type proofRecord struct {
+// restartMarkerRecord says how far a store was written, and which replicas were current.
+type restartMarkerRecord struct {
 	store    uint64
 	position wal.Position
 	cleared  []replica.ID
 }
 
-func (r *proofRecord) Code(c *codec.Coder) {
+func (r *restartMarkerRecord) Code(c *codec.Coder) {
 	codec.Version(c, "proof", 1)
 	codec.Uint(c, &r.store)
 	codec.Uint(c, &r.position.Counter)
@@ -112,15 +112,15 @@ func (s *Store) openArchive(mode archive.Mode) (err error) {
 	return nil
 }
 
-// checkProof fills in what the proof says of the disk, and starts keeping it.
-func (s *Store) checkProof() {
-	file, record, err := s.dir.OpenProof()
+// checkRestartMarker fills in what the clean-restart marker says of the disk, and starts keeping it.
+func (s *Store) checkRestartMarker() {
+	file, record, err := s.dir.OpenRestartMarker()
 	if err != nil {
 		s.dir.Logger.Warn("cannot keep a proof in memory, so every restart will wait for the other nodes", "error", err)
 		return
 	}
-	s.proof, s.proved = file, proofRecord{store: s.ID, position: s.Log.Position()}
-	var found proofRecord
+	s.restartMarker, s.proved = file, restartMarkerRecord{store: s.ID, position: s.Log.Position()}
+	var found restartMarkerRecord
 	if codec.Decode(record, &found) == nil && found.store == s.ID {
 		switch s.Log.Compare(found.position) {
 		case wal.Current:
@@ -139,7 +139,7 @@ func (s *Store) checkProof() {
 func (s *Store) Found(foundings []replica.Founding) error {
 	var records []replica.Record
 	for _, founding := range foundings {
-		if err := s.SaveSnapshot(founding.Record.Group, founding.Index, machine.Whole(founding.Snapshot)); err != nil {
+		if err := s.SaveSnapshot(founding.Record.Group, founding.Index, fsm.Whole(founding.Snapshot)); err != nil {
 			return err
 		}
 		records = append(records, founding.Record)
@@ -147,7 +147,7 @@ func (s *Store) Found(foundings []replica.Founding) error {
 	return s.Append(records)
 }
 
-// Append syncs records to the log, and then has the proof cover them. Calls
+// Append syncs records to the log, and then has the clean-restart marker cover them. Calls
 // must not overlap.
 func (s *Store) Append(records []replica.Record) error {
 	if err := s.Log.Write(records); err != nil {
@@ -156,30 +156,30 @@ func (s *Store) Append(records []replica.Record) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.proved.position = s.Log.Position()
-	s.storeProof()
+	s.storeRestartMarker()
 	return nil
 }
 
-// SetCleared implements replica.Proof.
+// SetCleared implements replica.RestartMarker.
 func (s *Store) SetCleared(replicas []replica.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.proved.cleared = append(s.proved.cleared[:0], replicas...)
-	s.storeProof()
+	s.storeRestartMarker()
 }
 
-func (s *Store) storeProof() {
-	if s.proof != nil {
+func (s *Store) storeRestartMarker() {
+	if s.restartMarker != nil {
 		s.buffer = codec.Append(s.buffer[:0], &s.proved)
-		s.proof.Store(s.buffer)
+		s.restartMarker.Store(s.buffer)
 	}
 }
 
 // Close releases the store. Nothing may be using it.
 func (s *Store) Close() error {
 	err := errors.Join(s.Log.Close(), s.Archive.Close())
-	if s.proof != nil {
-		err = errors.Join(err, s.proof.Close())
+	if s.restartMarker != nil {
+		err = errors.Join(err, s.restartMarker.Close())
 	}
 	return err
 }

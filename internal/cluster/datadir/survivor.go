@@ -6,7 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // anyNode as an Owner's takes the store of any node of the cluster.
@@ -46,7 +46,7 @@ func OpenSurvivor(options Options) (_ *Survivor, err error) {
 }
 
 // Load returns a snapshot, and a history that is complete at least up to it.
-func (s *Survivor) Load(group machine.Group, index uint64) ([]byte, *archive.Group, error) {
+func (s *Survivor) Load(group fsm.Group, index uint64) ([]byte, *archive.Group, error) {
 	snapshot, archiveMark, err := s.readSnapshot(group, index)
 	if err != nil {
 		return nil, nil, err

@@ -10,12 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // ErrDamaged marks bytes on this node's disk that are no longer what was written.
 // Trying again does not help: that part must be rebuilt from another copy.
-var ErrDamaged = machine.ErrDamaged
+var ErrDamaged = fsm.ErrDamaged
 
 // ErrChecksum marks packed bytes that fail their checksum, wherever they came from.
 var ErrChecksum = errors.New("the checksum fails")
@@ -57,7 +57,8 @@ func deviceError(err error) bool {
 
 func (f *rereadingFS) repeat(read func() error) (err error) {
 	for range readAttempts {
-		if err = read(); !deviceError(err) {
+		err = read()
+		if !deviceError(err) {
 			return err
 		}
 	}

@@ -47,7 +47,8 @@ func readBatch(r io.Reader) (*Batch, error) {
 	c := codec.Decoder(b.data)
 	for len(c.Buffer()) > 0 {
 		var message []byte
-		if codec.Borrowed(&c, &message); len(message) == 0 {
+		codec.Borrowed(&c, &message)
+		if len(message) == 0 {
 			c.Fail("empty message")
 		}
 		b.Messages = append(b.Messages, message)

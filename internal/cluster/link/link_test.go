@@ -16,7 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
-const patience = 15 * time.Second
+const timeout = 15 * time.Second
 
 // end is a Mesh with a listener, and a Handler that records what it hears.
 type end struct {
@@ -73,7 +73,7 @@ func (e *end) Serve(_ Peer, stream *Stream) { _, _ = io.Copy(stream, stream) }
 
 func (e *end) await(what string, done func() bool) {
 	e.t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(5 * time.Millisecond) {
 		e.mu.Lock()
 		ok := done()
 		e.mu.Unlock()
@@ -177,7 +177,8 @@ func TestSilentPeerIsDroppedAndItsQueueBounded(t *testing.T) {
 	message, taken := make([]byte, 1<<20), 0
 	for a.Send(2, message) {
 		a.Flush()
-		if taken += len(message); taken > 4*queuedBytesMax {
+		taken += len(message)
+		if taken > 4*queuedBytesMax {
 			t.Fatalf("%d bytes were taken for a peer that reads nothing", taken)
 		}
 	}
@@ -200,7 +201,8 @@ func TestStreamCarriesBytesUntilTheLinkEnds(t *testing.T) {
 	sent := bytes.Repeat([]byte("lantern"), 1<<18)
 	go func() { _, _ = stream.Write(sent) }()
 	echoed := make([]byte, len(sent))
-	if must(io.ReadFull(stream, echoed)); !bytes.Equal(echoed, sent) {
+	must(io.ReadFull(stream, echoed))
+	if !bytes.Equal(echoed, sent) {
 		t.Fatal("the echo differs")
 	}
 	a.Close()

@@ -242,7 +242,8 @@ func (m *Mesh) pipe(node uint64) *pipe { return (*m.pipes.Load())[node] }
 
 func (m *Mesh) setPipe(node uint64, p *pipe) {
 	pipes := maps.Clone(*m.pipes.Load())
-	if pipes[node] = p; p == nil {
+	pipes[node] = p
+	if p == nil {
 		delete(pipes, node)
 	}
 	m.pipes.Store(&pipes)

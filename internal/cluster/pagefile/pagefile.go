@@ -15,14 +15,14 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // writesMax is how many pages may be on their way to the file. Past it Keep waits, which
 // only a restore is fast enough to cause.
 const writesMax = 64
 
-// File implements machine.Pages.
+// File implements fsm.Pages.
 type File struct {
 	open    func() (*os.File, error)
 	logger  *slog.Logger
@@ -55,13 +55,13 @@ type page struct {
 	// bytes is nil once they are in the file.
 	bytes     atomic.Pointer[[]byte]
 	length    int
-	checksums [machine.PageBytesMax / blockBytes]uint32
+	checksums [fsm.PageBytesMax / blockBytes]uint32
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Keep implements machine.Pages.
-func (f *File) Keep(bytes []byte) machine.Page {
+// Keep implements fsm.Pages.
+func (f *File) Keep(bytes []byte) fsm.Page {
 	p := &page{file: f, slot: f.take(), length: len(bytes)}
 	p.bytes.Store(&bytes)
 	runtime.AddCleanup(p, f.give, p.slot)
@@ -96,7 +96,7 @@ func (p *page) write(bytes []byte) {
 	}
 	file, err := p.file.open()
 	if err == nil {
-		_, err = file.WriteAt(bytes, p.slot*machine.PageBytesMax)
+		_, err = file.WriteAt(bytes, p.slot*fsm.PageBytesMax)
 	}
 	if err != nil {
 		p.file.warn.Do(func() { p.file.logger.Warn("old peer records stay in memory", "error", err) })
@@ -105,23 +105,23 @@ func (p *page) write(bytes []byte) {
 	p.bytes.Store(nil)
 }
 
-var buffers = sync.Pool{New: func() any { return new([machine.PageBytesMax]byte) }}
+var buffers = sync.Pool{New: func() any { return new([fsm.PageBytesMax]byte) }}
 
-// Read implements machine.Page. A replica that went on without its state would differ
+// Read implements fsm.Page. A replica that went on without its state would differ
 // from the others, so a failure ends the process, which then restores from its snapshots.
 func (p *page) Read(dst []byte, offset int) {
 	if bytes := p.bytes.Load(); bytes != nil {
 		copy(dst, (*bytes)[offset:])
 		return
 	}
-	buffer, _ := buffers.Get().(*[machine.PageBytesMax]byte)
+	buffer, _ := buffers.Get().(*[fsm.PageBytesMax]byte)
 	defer buffers.Put(buffer)
 	from, to := offset/blockBytes*blockBytes, min(p.length, (offset+len(dst)+blockBytes-1)/blockBytes*blockBytes)
 	file, _ := p.file.open() // the page was written to it
-	_, err := file.ReadAt(buffer[from:to], p.slot*machine.PageBytesMax+int64(from))
+	_, err := file.ReadAt(buffer[from:to], p.slot*fsm.PageBytesMax+int64(from))
 	for ; err == nil && from < to; from += blockBytes {
 		if crc32.Checksum(buffer[from:min(from+blockBytes, to)], castagnoli) != p.checksums[from/blockBytes] {
-			err = machine.ErrDamaged
+			err = fsm.ErrDamaged
 		}
 	}
 	if err != nil {

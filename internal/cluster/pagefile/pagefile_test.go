@@ -8,7 +8,7 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 func create(dir string) *File { return New(dir, slog.New(slog.DiscardHandler)) }
@@ -17,16 +17,17 @@ func TestPagesReadBackAndTheirRoomIsUsedAgain(t *testing.T) {
 	const live, ever = 20, 2000
 	dir := t.TempDir()
 	f, random, source := create(dir), rand.New(rand.NewPCG(1, 11)), rand.NewChaCha8([32]byte{})
-	var pages [live]machine.Page
+	var pages [live]fsm.Page
 	var want [live][]byte
 	for n := range ever {
-		want[n%live] = make([]byte, 1+random.IntN(machine.PageBytesMax))
+		want[n%live] = make([]byte, 1+random.IntN(fsm.PageBytesMax))
 		_, _ = source.Read(want[n%live])
 		pages[n%live] = f.Keep(bytes.Clone(want[n%live]))
 		i := random.IntN(min(n+1, live))
 		offset := random.IntN(len(want[i]))
 		got := make([]byte, random.IntN(len(want[i])-offset+1))
-		if pages[i].Read(got, offset); !bytes.Equal(got, want[i][offset:offset+len(got)]) {
+		pages[i].Read(got, offset)
+		if !bytes.Equal(got, want[i][offset:offset+len(got)]) {
 			t.Fatalf("%d bytes at %d differ", len(got), offset)
 		}
 		if n%50 == 0 {
@@ -43,7 +44,8 @@ func TestAPageThatCannotBeWrittenStaysInMemory(t *testing.T) {
 	p, got := &page{file: f, length: 1}, []byte{0}
 	p.bytes.Store(&[]byte{7})
 	p.write([]byte{7})
-	if p.Read(got, 0); got[0] != 7 {
+	p.Read(got, 0)
+	if got[0] != 7 {
 		t.Errorf("read %v", got)
 	}
 }

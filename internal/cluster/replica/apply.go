@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -105,7 +105,7 @@ func (p packed) count() int {
 
 // worker is the part of a replica that belongs to the Executor.
 type worker struct {
-	machine machine.Machine
+	stateMachine fsm.StateMachine
 	// failure is set if the Machine cannot go on. No later work runs.
 	failure error
 	// commands is room for those of one entry.
@@ -114,18 +114,18 @@ type worker struct {
 
 // execute runs work on the Machine, off the Host's goroutine. If the replica
 // ends meanwhile, done is not called.
-func (r *replica) execute(work func(machine.Machine), done func()) {
+func (r *replica) execute(work func(fsm.StateMachine), done func()) {
 	r.executeBy(r.host.env.Executor.Run, work, done)
 }
 
-func (r *replica) executeBy(run func(group machine.Group, work, done func()), work func(machine.Machine), done func()) {
+func (r *replica) executeBy(run func(group fsm.Group, work, done func()), work func(fsm.StateMachine), done func()) {
 	w := r.worker
 	var failure error
 	var plan *roster.Plan
 	run(r.group.name, func() {
-		w.guard(func() { work(w.machine) })
+		w.guard(func() { work(w.stateMachine) })
 		failure = w.failure
-		if m, isRoster := w.machine.(*roster.Machine); isRoster {
+		if m, isRoster := w.stateMachine.(*roster.StateMachine); isRoster {
 			plan = m.Plan()
 		}
 	}, func() {
@@ -144,7 +144,7 @@ func (r *replica) executeBy(run func(group machine.Group, work, done func()), wo
 
 // task is one committed entry on its way to the Machine.
 type task struct {
-	stamp    machine.Stamp
+	stamp    fsm.Stamp
 	contents contents
 	// frozen is the state after a checksum command.
 	frozen   iter.Seq[[]byte]
@@ -165,7 +165,7 @@ func (r *replica) apply(m *raftpb.Message) {
 			in.checksum = r.acceptChecksum(in.askedAtMs)
 		}
 		r.snapshots.loggedBytes += entryBytes(entry)
-		tasks[i] = task{stamp: machine.Stamp{AtMs: r.handed.AtMs, Index: r.handed.Index}, contents: in, proposal: r.claimProposal()}
+		tasks[i] = task{stamp: fsm.Stamp{AtMs: r.handed.AtMs, Index: r.handed.Index}, contents: in, proposal: r.claimProposal()}
 		if next, change := r.handed.Members.after(entry); change != nil {
 			r.node.ApplyConfChange(change)
 			r.setMembers(next)
@@ -175,14 +175,14 @@ func (r *replica) apply(m *raftpb.Message) {
 		// Raft lets nobody campaign or take over until it hears that these are applied.
 		awaited = awaited || entry.GetType() != raftpb.EntryNormal
 	}
-	run := r.host.env.Executor.RunAtLeisure
+	run := r.host.env.Executor.RunAtLowPriority
 	if awaited {
 		run = r.host.env.Executor.Run
 	}
 	last, lead := r.handed.Index, r.lead
 	replies := r.spareReplies
 	r.spareReplies = nil
-	r.executeBy(run, func(machine.Machine) { replies = r.worker.runAll(tasks, replies) }, func() {
+	r.executeBy(run, func(fsm.StateMachine) { replies = r.worker.runAll(tasks, replies) }, func() {
 		r.reached(last)
 		for i := range tasks {
 			r.host.answerProposal(lead, &tasks[i].proposal)
@@ -208,7 +208,7 @@ func (w *worker) runAll(tasks []task, replies packed) packed {
 			replies = w.run(&tasks[i], replies)
 		}
 	})
-	if m, ok := w.machine.(Abandoner); ok && w.failure != nil {
+	if m, ok := w.stateMachine.(Abandoner); ok && w.failure != nil {
 		m.Abandon()
 	}
 	return replies
@@ -221,17 +221,17 @@ func (w *worker) run(t *task, replies packed) packed {
 		w.failure = fmt.Errorf("entry %d has feature level %d, and this build has %d", t.stamp.Index, t.contents.level, model.LevelMax)
 		return replies
 	case t.contents.checksum:
-		t.frozen = machine.Freeze(w.machine)
+		t.frozen = fsm.Freeze(w.stateMachine)
 	}
 	callers, answered, start := t.proposal.callers, 0, len(replies)
 	w.commands = slices.AppendSeq(w.commands[:0], t.contents.commands.items())
 	defer clear(w.commands)
 	for i, command := range w.commands {
-		if i%machine.PreviewMax == 0 {
-			machine.Preview(w.machine, w.commands[i:min(i+machine.PreviewMax, len(w.commands))])
+		if i%fsm.PreviewMax == 0 {
+			fsm.Preview(w.stateMachine, w.commands[i:min(i+fsm.PreviewMax, len(w.commands))])
 		}
-		reply := w.machine.Apply(t.stamp, command, len(callers) > 0)
-		if machine.Unsupported(reply) {
+		reply := w.stateMachine.Apply(t.stamp, command, len(callers) > 0)
+		if fsm.Unsupported(reply) {
 			w.failure = fmt.Errorf("entry %d has a command of a later build: %s", t.stamp.Index, reply[1:])
 			break
 		}
@@ -239,7 +239,8 @@ func (w *worker) run(t *task, replies packed) packed {
 			continue
 		}
 		replies = replies.add(reply)
-		if answered++; answered == callers[0].count {
+		answered++
+		if answered == callers[0].count {
 			callers[0].replies = replies[start:]
 			callers, answered, start = callers[1:], 0, len(replies)
 		}
@@ -264,7 +265,7 @@ func (r *replica) reached(index uint64) {
 func (r *replica) setMembers(members membership) {
 	r.handed.Members = members
 	r.group.hearMembers(members)
-	r.host.beacons.urgent = true
+	r.host.nodeHeartbeats.urgent = true
 }
 
 func (g *group) hearMembers(members membership) {

@@ -21,7 +21,7 @@ const (
 	// recheckDivisor shortens the wait after a difference, so that a repair shows soon.
 	recheckDivisor = 10
 	// shortestRecheck lets all results of one comparison go round before the next replaces them.
-	shortestRecheck = 4 * beaconInterval
+	shortestRecheck = 4 * nodeHeartbeatInterval
 	// staleChecksumMs is the age at which a checksum command is skipped. A replica
 	// that is catching up would be slowed, and the others' results are gone or going.
 	staleChecksumMs = 30_000
@@ -112,7 +112,7 @@ func (h *Host) compareChecksums(g *group) {
 	var newest uint64
 	for i, id := range members {
 		if h.reportOf(id.Node(), g).ID == id {
-			sums[i] = h.beaconOf(id.Node()).info.Checksums[g.name]
+			sums[i] = h.nodeHeartbeatOf(id.Node()).info.Checksums[g.name]
 			newest = max(newest, sums[i].Index)
 		}
 	}

@@ -11,18 +11,18 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // These tests are of what package faultsim cannot reach: limits, bad peers and
 // cost. Their cluster has no faults and no delays.
 
-var shard = machine.NewGroup(machine.KindTorrent, 0)
+var shard = fsm.NewGroup(fsm.KindTorrent, 0)
 
 // tally is a Machine that counts commands, and echoes them.
 type tally struct{ commands uint64 }
 
-func (m *tally) Apply(_ machine.Stamp, command []byte, _ bool) []byte {
+func (m *tally) Apply(_ fsm.Stamp, command []byte, _ bool) []byte {
 	m.commands++
 	return command
 }
@@ -56,16 +56,16 @@ type testNode struct {
 	files   map[string][]byte
 	// stuck holds the Executor's work on the shard, unless it is nil.
 	stuck []func()
-	// jams lists the nodes to which its links are jammed.
+	// jams lists the nodes to which its links are congested.
 	jams []roster.NodeID
 }
 
 func newTestCluster(tb testing.TB, torrentShards int) *testCluster {
 	tb.Helper()
-	c, layout := new(testCluster), machine.Layout{TorrentShards: torrentShards, MemberShards: 1}
+	c, layout := new(testCluster), fsm.Layout{TorrentShards: torrentShards, MemberShards: 1}
 	founders := []roster.Node{{ID: 1, Addr: "a:1"}, {ID: 2, Addr: "b:1"}, {ID: 3, Addr: "c:1"}}
 	for _, founder := range founders {
-		n, boot := &testNode{cluster: c, files: map[string][]byte{}}, Boot{Saved: map[machine.Group]*Saved{}}
+		n, boot := &testNode{cluster: c, files: map[string][]byte{}}, Boot{Saved: map[fsm.Group]*Saved{}}
 		foundings, err := Found(founder.ID, founders, layout, nil)
 		for _, f := range foundings {
 			boot.Saved[f.Record.Group] = &Saved{State: f.Record.State}
@@ -73,8 +73,8 @@ func newTestCluster(tb testing.TB, torrentShards int) *testCluster {
 		}
 		if err == nil {
 			n.Host, err = NewHost(Config{Self: founder.ID, Layout: layout, Seed: [32]byte{byte(founder.ID)}}, Env{
-				Log: n, Snapshots: testSnapshots{n}, Network: n, Proof: n, Executor: n,
-				NewMachine: func(machine.Group) machine.Machine { return new(tally) },
+				Log: n, Snapshots: testSnapshots{n}, Network: n, RestartMarker: n, Executor: n,
+				NewStateMachine: func(fsm.Group) fsm.StateMachine { return new(tally) },
 			}, boot, c.time())
 		}
 		if err != nil {
@@ -130,9 +130,9 @@ func (c *testCluster) roles() (leader, follower *testNode) {
 func (n *testNode) Append(_ []Record, done func())                      { n.inputs = append(n.inputs, done) }
 func (*testNode) SetCleared([]ID)                                       {}
 func (*testNode) Meet(*roster.Plan)                                     {}
-func (n *testNode) RunAtLeisure(group machine.Group, work, done func()) { n.Run(group, work, done) }
+func (n *testNode) RunAtLowPriority(group fsm.Group, work, done func()) { n.Run(group, work, done) }
 
-func (n *testNode) Consume(group machine.Group, pieces iter.Seq[[]byte], use func([]byte), done func()) {
+func (n *testNode) Consume(group fsm.Group, pieces iter.Seq[[]byte], use func([]byte), done func()) {
 	n.Run(group, func() { use(codec.Join(nil, pieces)) }, done)
 }
 
@@ -141,7 +141,7 @@ func (*testNode) Deliver(callbacks func())     { callbacks() }
 
 func (*testNode) Segments(roster.NodeID) (sent, resent uint64) { return 0, 0 }
 
-func (n *testNode) Jammed(to roster.NodeID, _ int) bool { return slices.Contains(n.jams, to) }
+func (n *testNode) Congested(to roster.NodeID, _ int) bool { return slices.Contains(n.jams, to) }
 
 func (n *testNode) Send(to roster.NodeID, frame []byte) {
 	if int(to) <= len(n.cluster.nodes) {
@@ -150,7 +150,7 @@ func (n *testNode) Send(to roster.NodeID, frame []byte) {
 	}
 }
 
-func (n *testNode) Run(group machine.Group, work, done func()) {
+func (n *testNode) Run(group fsm.Group, work, done func()) {
 	queue := &n.inputs
 	if group == shard && n.stuck != nil {
 		queue = &n.stuck
@@ -160,24 +160,24 @@ func (n *testNode) Run(group machine.Group, work, done func()) {
 
 type testSnapshots struct{ *testNode }
 
-func (s testSnapshots) Save(group machine.Group, index uint64, pieces iter.Seq[[]byte], done func(int)) {
+func (s testSnapshots) Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte], done func(int)) {
 	data := codec.Join(nil, pieces)
 	s.files[fmt.Sprint(group, index)] = data
 	s.inputs = append(s.inputs, func() { done(len(data)) })
 }
 
-func (s testSnapshots) Load(group machine.Group, index uint64, restore func([]byte) error) error {
+func (s testSnapshots) Load(group fsm.Group, index uint64, restore func([]byte) error) error {
 	if data, found := s.files[fmt.Sprint(group, index)]; found {
 		return restore(data)
 	}
-	return machine.ErrDamaged
+	return fsm.ErrDamaged
 }
 
-func (testSnapshots) HasHistory(machine.Group) bool { return true }
-func (testSnapshots) Prune(machine.Group, uint64)   {}
-func (testSnapshots) Drop(machine.Group)            {}
+func (testSnapshots) HasHistory(fsm.Group) bool { return true }
+func (testSnapshots) Prune(fsm.Group, uint64)   {}
+func (testSnapshots) Drop(fsm.Group)            {}
 
-func (s testSnapshots) Send(to roster.NodeID, group machine.Group, index uint64, note []byte, done func(error)) {
+func (s testSnapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note []byte, done func(error)) {
 	receiver, name := s.cluster.nodes[to-1], fmt.Sprint(group, index)
 	receiver.files[name] = s.files[name]
 	receiver.inputs = append(receiver.inputs, func() { _ = receiver.ReceiveSnapshot(s.config.Self, note) })

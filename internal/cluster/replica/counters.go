@@ -22,14 +22,14 @@ const (
 	snapshotsTaken
 	snapshotsInstalled
 	snapshotSendsFailed
-	clearedByProof
+	clearedByRestartMarker
 	clearedByPeers
 	clearedByLeader
 	clearedByVouch
 	floorsSet
 	floorsLowered
 	votesRefusedByFloor
-	oldByProof
+	oldByRestartMarker
 	oldByMatch
 	oldByHeartbeat
 	damagedReplicas
@@ -49,47 +49,47 @@ const (
 )
 
 var counterNames = [counterCount]string{
-	commandsServed:      "commands_served",
-	queriesServed:       "queries_served",
-	entriesProposed:     "entries_proposed",
-	framesSent:          "frames_sent",
-	requestsRefused:     "requests_refused",
-	batchesShed:         "batches_shed",
-	batchesResent:       "batches_resent",
-	batchesTimedOut:     "batches_timed_out",
-	attemptsFenced:      "attempts_fenced",
-	messagesRejected:    "messages_rejected",
-	stampsCorrected:     "stamps_corrected",
-	electionsWon:        "elections_won",
-	quorumsLost:         "quorums_lost",
-	commitsLearned:      "commits_learned",
-	handovers:           "handovers",
-	snapshotsTaken:      "snapshots_taken",
-	snapshotsInstalled:  "snapshots_installed",
-	snapshotSendsFailed: "snapshot_sends_failed",
-	clearedByProof:      "cleared_by_proof",
-	clearedByPeers:      "cleared_by_peers",
-	clearedByLeader:     "cleared_by_leader",
-	clearedByVouch:      "cleared_by_vouch",
-	floorsLowered:       "floors_lowered",
-	floorsSet:           "floors_set",
-	votesRefusedByFloor: "votes_refused_by_floor",
-	oldByProof:          "old_by_proof",
-	oldByMatch:          "old_by_match",
-	oldByHeartbeat:      "old_by_heartbeat",
-	damagedReplicas:     "damaged_replicas",
-	removedReplicas:     "removed_replicas",
-	replicasDropped:     "replicas_dropped",
-	learnersAdded:       "learners_added",
-	learnersPromoted:    "learners_promoted",
-	learnersRemoved:     "learners_removed",
-	swapsEnded:          "swaps_ended",
-	checksumsTaken:      "checksums_taken",
-	votersDemoted:       "voters_demoted",
-	votersRemoved:       "voters_removed",
-	nodesFoundSick:      "nodes_found_sick",
-	leadersDeposed:      "leaders_deposed",
-	nodesMarked:         "nodes_marked",
+	commandsServed:         "commands_served",
+	queriesServed:          "queries_served",
+	entriesProposed:        "entries_proposed",
+	framesSent:             "frames_sent",
+	requestsRefused:        "requests_refused",
+	batchesShed:            "batches_shed",
+	batchesResent:          "batches_resent",
+	batchesTimedOut:        "batches_timed_out",
+	attemptsFenced:         "attempts_fenced",
+	messagesRejected:       "messages_rejected",
+	stampsCorrected:        "stamps_corrected",
+	electionsWon:           "elections_won",
+	quorumsLost:            "quorums_lost",
+	commitsLearned:         "commits_learned",
+	handovers:              "handovers",
+	snapshotsTaken:         "snapshots_taken",
+	snapshotsInstalled:     "snapshots_installed",
+	snapshotSendsFailed:    "snapshot_sends_failed",
+	clearedByRestartMarker: "cleared_by_proof",
+	clearedByPeers:         "cleared_by_peers",
+	clearedByLeader:        "cleared_by_leader",
+	clearedByVouch:         "cleared_by_vouch",
+	floorsLowered:          "floors_lowered",
+	floorsSet:              "floors_set",
+	votesRefusedByFloor:    "votes_refused_by_floor",
+	oldByRestartMarker:     "old_by_proof",
+	oldByMatch:             "old_by_match",
+	oldByHeartbeat:         "old_by_heartbeat",
+	damagedReplicas:        "damaged_replicas",
+	removedReplicas:        "removed_replicas",
+	replicasDropped:        "replicas_dropped",
+	learnersAdded:          "learners_added",
+	learnersPromoted:       "learners_promoted",
+	learnersRemoved:        "learners_removed",
+	swapsEnded:             "swaps_ended",
+	checksumsTaken:         "checksums_taken",
+	votersDemoted:          "voters_demoted",
+	votersRemoved:          "voters_removed",
+	nodesFoundSick:         "nodes_found_sick",
+	leadersDeposed:         "leaders_deposed",
+	nodesMarked:            "nodes_marked",
 }
 
 type counters [counterCount]uint64

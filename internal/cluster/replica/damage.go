@@ -2,15 +2,15 @@ package replica
 
 import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // Lost is the first record of a group in a log that replaces a damaged one. It says
 // that there is no replica, and that the files of one may remain.
-func Lost(group machine.Group) Record { return Record{Group: group, State: tombstone(membership{})} }
+func Lost(group fsm.Group) Record { return Record{Group: group, State: tombstone(membership{})} }
 
 // OtherHolders lists the other nodes that have a current replica of a group.
-func (s *Status) OtherHolders(group machine.Group) (nodes []roster.NodeID) {
+func (s *Status) OtherHolders(group fsm.Group) (nodes []roster.NodeID) {
 	for _, g := range s.Groups {
 		for _, member := range g.Replicas {
 			if g.Group == group && member.Node != s.Self && member.Trust == Current {

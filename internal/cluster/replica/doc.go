@@ -9,8 +9,8 @@
 //
 // A request goes through the files in this order: route (gather, find the
 // leader, retry), serve (pack into an entry), ready and persist (Raft's output),
-// apply, finish. Reads leave that way at read. The rest keeps the groups alive: beacon,
-// election, doubt, snapshot, reconcile and handover. In checksum replicas are compared,
+// apply, finish. Reads leave that way at read. The rest keeps the groups alive: node heartbeat,
+// election, recovery, snapshot, reconcile and handover. In checksum replicas are compared,
 // and in stop one that cannot go on is taken out of its group. In probe, health and
 // readiness, nodes find the one that is sick but not dead.
 //
@@ -106,7 +106,7 @@
 //
 // So a restarted replica takes no Raft message until one of three things clears it.
 //
-//   - The proof: The process restarted and the machine did not; A file in memory, outside the data
+//   - The clean-restart marker: The process restarted and the machine did not; A file in memory, outside the data
 //     directory, holds the log's last position and the replicas that were current. If the disk ends
 //     there, they still are. If it is behind, all its replicas are given up.
 //   - Its peers: After a reboot, or a power cut of the whole cluster; It asks every node. It needs all

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -17,16 +17,16 @@ import (
 // A failed write is not reported to the Host. The node stops instead, and never
 // runs that write's callback.
 type Env struct {
-	Log       Log
-	Snapshots Snapshots
-	Network   Network
-	Proof     Proof
-	Executor  Executor
-	// NewMachine makes a group's empty Machine over its Archive. It is called
+	Log           Log
+	Snapshots     Snapshots
+	Network       Network
+	RestartMarker RestartMarker
+	Executor      Executor
+	// NewStateMachine makes a group's empty Machine over its Archive. It is called
 	// once for the directory, for a shard whenever a replica of it starts here,
-	// and never for machine.Roster.
-	NewMachine func(machine.Group) machine.Machine
-	Logger     *slog.Logger
+	// and never for fsm.Roster.
+	NewStateMachine func(fsm.Group) fsm.StateMachine
+	Logger          *slog.Logger
 }
 
 // Log is the write-ahead log that all of a node's groups share.
@@ -43,24 +43,24 @@ type Snapshots interface {
 	// Save makes durable all that has been put in the group's archive, and then
 	// the snapshot, whose size it passes to done. It takes the pieces once, and never
 	// while the Executor runs work of that group.
-	Save(group machine.Group, index uint64, pieces iter.Seq[[]byte], done func(bytes int))
+	Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte], done func(bytes int))
 	// Load reads and checks a snapshot, and passes it to restore. It is called on the
-	// Executor, and blocks. Only machine.ErrDamaged reaches the Host: on any other
+	// Executor, and blocks. Only fsm.ErrDamaged reaches the Host: on any other
 	// failure, one of restore included, the node stops as it does for a failed write.
-	Load(group machine.Group, index uint64, restore func(snapshot []byte) error) error
+	Load(group fsm.Group, index uint64, restore func(snapshot []byte) error) error
 	// HasHistory reports whether the group's archive is complete. While it is not, the
 	// replica votes and applies as ever, but cannot answer queries or send snapshots.
-	HasHistory(group machine.Group) bool
+	HasHistory(group fsm.Group) bool
 	// Prune deletes the group's snapshots below index.
-	Prune(group machine.Group, index uint64)
+	Prune(group fsm.Group, index uint64)
 	// Drop deletes the group's snapshots and its archive. It is called on the
 	// Executor, and blocks.
-	Drop(group machine.Group)
+	Drop(group fsm.Group)
 	// Send streams a snapshot and the group's archive to a node, apart from other
 	// traffic. That node makes both durable, adding the archive's keys to its own,
 	// and then passes note to Host.ReceiveSnapshot. Send always ends, also when
-	// the node stalls. If the snapshot is corrupt, the error is machine.ErrDamaged.
-	Send(to roster.NodeID, group machine.Group, index uint64, note []byte, done func(error))
+	// the node stalls. If the snapshot is corrupt, the error is fsm.ErrDamaged.
+	Send(to roster.NodeID, group fsm.Group, index uint64, note []byte, done func(error))
 }
 
 // Network carries frames between authenticated nodes of one cluster.
@@ -68,9 +68,9 @@ type Network interface {
 	// Send copies a frame of at most FrameBytesMax, for Host.Receive on the other
 	// node. Frames may be lost, repeated or reordered, at a cost in time only.
 	Send(to roster.NodeID, frame []byte)
-	// Jammed reports whether the way to a node is falling behind, and would be full with
+	// Congested reports whether the way to a node is falling behind, and would be full with
 	// comingBytes more. Send takes frames all the same.
-	Jammed(to roster.NodeID, comingBytes int) bool
+	Congested(to roster.NodeID, comingBytes int) bool
 	// Segments returns how many segments the link to a node has sent, and how many of those
 	// were sent again. The counts start anew with each connection, and may always be zero.
 	Segments(to roster.NodeID) (sent, resent uint64)
@@ -78,26 +78,26 @@ type Network interface {
 	Meet(plan *roster.Plan)
 }
 
-// Proof is the memory-backed file that survives a restart but not a reboot.
-type Proof interface {
+// RestartMarker is the memory-backed file that survives a restart but not a reboot.
+type RestartMarker interface {
 	// SetCleared replaces the set of replicas that are known to be current.
 	SetCleared(replicas []ID)
 }
 
-// LeisureMax ends well before a replica would count as lagging.
-const LeisureMax = markInterval * 3 / 5
+// LowPriorityMax ends well before a replica would count as lagging.
+const LowPriorityMax = markInterval * 3 / 5
 
 // Executor runs work off the Host's goroutine.
 type Executor interface {
 	// Run calls work after all earlier work of that group, and then done, in the
 	// same order. Groups do not wait for each other. The Host bounds the queue.
-	Run(group machine.Group, work, done func())
-	// RunAtLeisure is Run for work that nobody waits for. It may stand back for up to
-	// LeisureMax, unless Run queues something behind it.
-	RunAtLeisure(group machine.Group, work, done func())
+	Run(group fsm.Group, work, done func())
+	// RunAtLowPriority is Run for work that nobody waits for. It may stand back for up to
+	// LowPriorityMax, unless Run queues something behind it.
+	RunAtLowPriority(group fsm.Group, work, done func())
 	// Consume passes a frozen Machine's pieces to use, on any goroutine, and then calls
 	// done. The group's other work runs between two pieces, and never while one is made.
-	Consume(group machine.Group, pieces iter.Seq[[]byte], use func(piece []byte), done func())
+	Consume(group fsm.Group, pieces iter.Seq[[]byte], use func(piece []byte), done func())
 	// RunAside calls work on any goroutine, in no order, and then done.
 	RunAside(work, done func())
 	// Deliver calls the Done callbacks of one turn, on any goroutine.
@@ -107,7 +107,7 @@ type Executor interface {
 // Boot is what a node finds when it starts.
 type Boot struct {
 	// Saved is the Log's content. It is empty for an empty data directory.
-	Saved map[machine.Group]*Saved
+	Saved map[fsm.Group]*Saved
 	// Cleared is the Proof's set, if the Proof survived and matches the disk.
 	Cleared []ID
 	// Old is true if the Proof survived and shows that the disk is an older copy.
@@ -117,7 +117,7 @@ type Boot struct {
 // Config is a Host's settings. A zero duration or size takes its default.
 type Config struct {
 	Self   roster.NodeID
-	Layout machine.Layout
+	Layout fsm.Layout
 	// Peers are the nodes to greet until a copy of the roster names them all.
 	Peers []roster.NodeID
 	// Seed must be drawn afresh at every start, since new replica ids come from it.
@@ -174,6 +174,6 @@ const (
 )
 
 // Done receives a request's outcome, exactly once. The reply is the callee's to
-// keep. The error wraps machine.ErrUnavailable, or is a *machine.Refusal for a
+// keep. The error wraps fsm.ErrUnavailable, or is a *fsm.Refusal for a
 // request over RequestBytesMax.
 type Done func(reply []byte, err error)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // Founding is one group's first state on one node. Save its snapshot, and then
@@ -26,7 +26,7 @@ type Founding struct {
 //
 // Founded replicas start in doubt like any others, so a cluster first serves
 // when all its founders are up, and founding one node twice loses nothing.
-func Found(self roster.NodeID, nodes []roster.Node, layout machine.Layout, from map[machine.Group]machine.Stamp) ([]Founding, error) {
+func Found(self roster.NodeID, nodes []roster.Node, layout fsm.Layout, from map[fsm.Group]fsm.Stamp) ([]Founding, error) {
 	plan, err := roster.NewPlan(nodes, layout)
 	if err != nil {
 		return nil, err
@@ -44,7 +44,7 @@ func Found(self roster.NodeID, nodes []roster.Node, layout machine.Layout, from 
 			position: position{Term: 1, Index: index}, AtMs: from[group].AtMs, Members: foundingMembers(plan, group, index),
 		}}
 		founding := Founding{Record: Record{Group: group, State: codec.Encode(&first)}, Index: index}
-		if group == machine.Roster {
+		if group == fsm.Roster {
 			founding.Snapshot = codec.Encode(plan)
 		}
 		foundings = append(foundings, founding)
@@ -52,7 +52,7 @@ func Found(self roster.NodeID, nodes []roster.Node, layout machine.Layout, from 
 	return foundings, nil
 }
 
-func foundingMembers(plan *roster.Plan, group machine.Group, index uint64) membership {
+func foundingMembers(plan *roster.Plan, group fsm.Group, index uint64) membership {
 	members := membership{position: position{Term: 1, Index: index}}
 	for _, node := range plan.Nodes {
 		switch id := foundingID(node.ID, group); {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -35,7 +35,7 @@ const (
 	tagMessage tag = iota + 1
 	tagRequest
 	tagResponse
-	tagBeacon
+	tagNodeHeartbeat
 	tagQuestion
 	tagAnswer
 	tagNodeInfo
@@ -49,7 +49,7 @@ type item interface {
 
 // request is one attempt at a batch.
 type request struct {
-	Group         machine.Group
+	Group         fsm.Group
 	Kind          Kind
 	Term, Attempt uint64
 	Body          packed // points into the frame
@@ -119,8 +119,8 @@ func (h *Host) hold(p *peer, out item) {
 }
 
 func (h *Host) flushFrames(due bool) {
-	if h.beacons.urgent {
-		h.sendBeacons()
+	if h.nodeHeartbeats.urgent {
+		h.sendNodeHeartbeats()
 	}
 	for _, p := range h.peers {
 		switch {
@@ -150,7 +150,8 @@ func (h *Host) Receive(from roster.NodeID, frame []byte) error {
 	}
 	c := codec.Decoder(frame)
 	var head header
-	if head.Code(&c); c.Err() == nil {
+	head.Code(&c)
+	if c.Err() == nil {
 		p := h.peer(from)
 		h.hear(p, &head)
 		for len(c.Buffer()) > 0 {
@@ -169,43 +170,51 @@ func (h *Host) receiveItem(from *peer, c *codec.Coder) {
 	switch codec.Uint(c, &kind); kind {
 	case tagMessage:
 		var in message
-		if in.Code(c); c.Err() == nil {
+		in.Code(c)
+		if c.Err() == nil {
 			h.receiveMessage(from.id, &in)
 		}
 	case tagRequest:
 		var in request
-		if in.Code(c); c.Err() == nil {
+		in.Code(c)
+		if c.Err() == nil {
 			h.receiveRequest(from, from.boot, &in)
 		}
 	case tagResponse:
 		var in response
-		if in.Code(c); c.Err() == nil {
+		in.Code(c)
+		if c.Err() == nil {
 			in.Replies = bytes.Clone(in.Replies)
 			h.receiveResponse(&in)
 		}
-	case tagBeacon:
-		var in beacon
-		if in.Code(c); c.Err() == nil {
-			h.receiveBeacon(from, &in)
+	case tagNodeHeartbeat:
+		var in nodeHeartbeat
+		in.Code(c)
+		if c.Err() == nil {
+			h.receiveNodeHeartbeat(from, &in)
 		}
 	case tagQuestion:
 		var in question
-		if in.Code(c); c.Err() == nil {
+		in.Code(c)
+		if c.Err() == nil {
 			h.receiveQuestion(from, &in)
 		}
 	case tagAnswer:
 		var in answer
-		if in.Code(c); c.Err() == nil {
+		in.Code(c)
+		if c.Err() == nil {
 			h.receiveAnswer(from.id, &in)
 		}
 	case tagNodeInfo:
 		var in nodeInfo
-		if in.Code(c); c.Err() == nil {
+		in.Code(c)
+		if c.Err() == nil {
 			from.receiveInfo(&in)
 		}
 	case tagProbe:
 		var in probe
-		if in.Code(c); c.Err() == nil {
+		in.Code(c)
+		if c.Err() == nil {
 			h.receiveProbe(from, &in)
 		}
 	default:

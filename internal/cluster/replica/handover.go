@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	// handoverPatience is how long another voter must look better before it is
+	// handoverTimeout is how long another voter must look better before it is
 	// made leader. Reports lag, and a handover holds commands back for a moment.
-	handoverPatience = 1500 * time.Millisecond
-	// linkPatience replaces it while the leader misses a node that the other voter
-	// reaches, or is sick, since requests then wait. It covers the lag of one beacon.
-	linkPatience = beaconInterval + 3*tickInterval
+	handoverTimeout = 1500 * time.Millisecond
+	// linkTimeout replaces it while the leader misses a node that the other voter
+	// reaches, or is sick, since requests then wait. It covers the lag of one node heartbeat.
+	linkTimeout = nodeHeartbeatInterval + 3*tickInterval
 	// deposeAfter is how long followers give a sick leader to hand over. It may not
 	// hear that it should, or may never see a follower catch up.
 	deposeAfter = 2 * time.Second
@@ -34,13 +34,13 @@ type handover struct {
 // more. A planned stop then costs a few milliseconds and not an election.
 func (h *Host) Resign() {
 	h.resigned = true
-	h.sendBeacons()
+	h.sendNodeHeartbeats()
 }
 
 // drawbacks ranks a voter as leader: the lower the better, by the first difference.
 func (r *replica) drawbacks(id ID) [6]int {
 	h := r.host
-	node := h.beaconOf(id.Node())
+	node := h.nodeHeartbeatOf(id.Node())
 	rank := slices.Index(h.plan.Placement[r.group.name], id.Node())
 	if rank < 0 {
 		rank = roster.Voters
@@ -72,7 +72,7 @@ func (r *replica) drawbacks(id ID) [6]int {
 // if fewer. If the link between two nodes is down, a third can serve them both. Only a prompt
 // link to a trusted node is a gain, or leaders would follow whoever last heard a choked one.
 func (h *Host) compareLinks(node roster.NodeID) int {
-	theirs, ours := h.beaconOf(node), h.beacons.last.Links
+	theirs, ours := h.nodeHeartbeatOf(node), h.nodeHeartbeats.last.Links
 	gained := theirs.Links
 	if h.atLevel2() {
 		gained = min(gained, theirs.info.PromptLinks)
@@ -94,7 +94,7 @@ func (r *replica) maybeHandOver() {
 	if best != intent.to {
 		intent.to, intent.since = best, h.awake
 	}
-	if best == r.state.ID || h.awake < intent.retryAt || h.awake-intent.since < h.patienceWith(best.Node()) {
+	if best == r.state.ID || h.awake < intent.retryAt || h.awake-intent.since < h.timeoutWith(best.Node()) {
 		return
 	}
 	intent.retryAt = h.awake + handoverRetry
@@ -122,13 +122,13 @@ func (r *replica) maybeDepose() {
 	r.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(timer.leader)), To: new(uint64(r.state.ID)), Term: new(r.state.Term)})
 }
 
-// patienceWith returns how long another voter must look better than this leader.
-func (h *Host) patienceWith(node roster.NodeID) time.Duration {
+// timeoutWith returns how long another voter must look better than this leader.
+func (h *Host) timeoutWith(node roster.NodeID) time.Duration {
 	switch {
 	case h.resigned:
 		return 0
 	case h.compareLinks(node) < 0 || h.sick(h.config.Self):
-		return linkPatience
+		return linkTimeout
 	}
-	return handoverPatience
+	return handoverTimeout
 }

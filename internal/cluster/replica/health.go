@@ -14,7 +14,7 @@ import (
 // Once a second each node compares its links, and finds a peer slow if the link to it is
 // much worse than its median link. So it finds nothing if its own side is at fault, or if
 // all suffer alike, and it never finds half its peers slow. Findings go out with the
-// beacons. A node that a majority finds slow is sick: it leads nothing, and is on probation
+// node heartbeats. A node that a majority finds slow is sick: it leads nothing, and is on probation
 // until it has been well for a while. All this only places leaders and steers a load
 // balancer. No promise depends on it.
 
@@ -174,11 +174,11 @@ func (h *Host) qualityOf(p *peer) (link linkQuality, sentLossPerMille int64, mea
 		sentLossPerMille = int64(1000 * sum.resent / max(sum.segments, 1))
 	}
 	// Only a sender sees its losses, so each end tells the other.
-	loss := max(sentLossPerMille, p.beacon.info.Findings[h.config.Self].LossPerMille)
+	loss := max(sentLossPerMille, p.nodeHeartbeat.info.Findings[h.config.Self].LossPerMille)
 	link = linkQuality{
 		peer: p, fastest: p.meter.fastest(lastingSeconds), slowest: sum.slowest, loss: float64(loss) / 1000,
 		stallShare: float64(sum.stalls) / float64(max(sum.echoes, 1)), stallsLast: p.meter.keepsStalling(),
-		cpuWaitPercent: p.beacon.info.CPUWaitPercent,
+		cpuWaitPercent: p.nodeHeartbeat.info.CPUWaitPercent,
 	}
 	link.severe = sum.severe*100 > sum.echoes || link.fastest > severeExcess || link.loss >= severeLossShare
 	return link, sentLossPerMille, seconds >= lastingSeconds && h.awake-p.heardAt < findingMemory
@@ -204,7 +204,7 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
 			f.Symptom = Loss
 		case link.excused:
 			continue
-		case link.cpuWaitPercent >= cpuWaitPercentMin && link.cpuWaitPercent > outlierFactor*usualWait && !link.peer.beacon.info.Saturated:
+		case link.cpuWaitPercent >= cpuWaitPercentMin && link.cpuWaitPercent > outlierFactor*usualWait && !link.peer.nodeHeartbeat.info.Saturated:
 			f.Symptom = Starvation
 		case link.stallsLast && link.stallShare >= stallShareMin && link.stallShare > outlierFactor*usualStalls:
 			f.Symptom = Stalls
@@ -268,7 +268,7 @@ func (h *Host) findingOf(judge, node roster.NodeID) finding {
 		return h.health.findings[node]
 	}
 	if p := h.peer(judge); h.awake-p.heardAt < findingMemory {
-		return p.beacon.info.Findings[node]
+		return p.nodeHeartbeat.info.Findings[node]
 	}
 	return finding{}
 }
@@ -296,7 +296,7 @@ func (h *Host) sicknessOf(node roster.NodeID) *Sickness {
 		if f := h.findingOf(judge.ID, node); f.Symptom != "" {
 			loss := max(f.LossPerMille, h.findingOf(node, judge.ID).LossPerMille)
 			*sickness = Sickness{Symptom: f.Symptom, RoundTripMs: f.RoundTripMs, LossPercent: float64(loss) / 10}
-			sickness.CPUWaitPercent = h.beaconOf(node).info.CPUWaitPercent
+			sickness.CPUWaitPercent = h.nodeHeartbeatOf(node).info.CPUWaitPercent
 		}
 	}
 	return sickness

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -38,17 +38,17 @@ type Host struct {
 	nextTick time.Duration
 
 	groups      []*group
-	groupByName map[machine.Group]*group
+	groupByName map[fsm.Group]*group
 	peers       []*peer // ordered by id
 	plan        *roster.Plan
 
-	router    router
-	pacer     pacer
-	writer    writer
-	beacons   beacons
-	health    health
-	readiness readiness
-	counters  counters
+	router         router
+	pacer          pacer
+	writer         writer
+	nodeHeartbeats nodeHeartbeats
+	health         health
+	readiness      readiness
+	counters       counters
 
 	snapshotting bool
 	sending      int           // snapshots being streamed
@@ -61,10 +61,10 @@ type Host struct {
 
 // group is what a node knows of one group, whether or not it has a replica.
 type group struct {
-	name    machine.Group
+	name    fsm.Group
 	replica *replica // nil if there is none
-	// machine outlives a replica only for the directory, which others hold.
-	machine machine.Machine
+	// stateMachine outlives a replica only for the directory, which others hold.
+	stateMachine fsm.StateMachine
 	// members is the newest committed membership heard of from anywhere.
 	members membership
 	route   route
@@ -89,7 +89,7 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 	env.Logger = cmp.Or(env.Logger, slog.New(slog.DiscardHandler))
 	h := &Host{
 		config: config, env: env, random: rand.New(rand.NewChaCha8(config.Seed)),
-		now: now, nextTick: now.Elapsed, groupByName: map[machine.Group]*group{}, plan: &roster.Plan{},
+		now: now, nextTick: now.Elapsed, groupByName: map[fsm.Group]*group{}, plan: &roster.Plan{},
 		router: router{sent: map[uint64]*batch{}},
 	}
 	h.boot = h.random.Uint64()
@@ -100,8 +100,8 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 	}
 	for _, name := range config.Layout.Groups() {
 		g := &group{name: name}
-		if name == machine.Directory {
-			g.machine = env.NewMachine(name)
+		if name == fsm.Directory {
+			g.stateMachine = env.NewStateMachine(name)
 		}
 		h.groups = append(h.groups, g)
 		h.groupByName[name] = g
@@ -166,7 +166,7 @@ func (h *Host) tick() {
 	h.maybePinStore()
 	h.tickHealth()
 	h.tickReadiness()
-	h.tickBeacon()
+	h.tickNodeHeartbeat()
 }
 
 // tend starts and ends this node's replica of a group as the roster plans.
@@ -217,7 +217,7 @@ func (h *Host) adopt(plan *roster.Plan) {
 
 // Leads reports whether this node believes that it leads a group. It may be
 // wrong for up to two seconds, so it is a hint for sharing out work.
-func (h *Host) Leads(name machine.Group) bool {
+func (h *Host) Leads(name fsm.Group) bool {
 	g := h.groupByName[name]
 	return g != nil && g.replica != nil && g.replica.lead != nil
 }
@@ -225,13 +225,13 @@ func (h *Host) Leads(name machine.Group) bool {
 // Inspect runs visit on the group's Executor with this node's copy of the
 // Machine and the last stamp applied to it. It returns false, and does not, if
 // there is no copy that is out of doubt.
-func (h *Host) Inspect(name machine.Group, visit func(m machine.Machine, last machine.Stamp)) bool {
+func (h *Host) Inspect(name fsm.Group, visit func(m fsm.StateMachine, last fsm.Stamp)) bool {
 	g := h.groupByName[name]
 	if g == nil || g.replica == nil || g.replica.trust() < BelowFloor || g.replica.applied < g.replica.state.Snapshot.Index {
 		return false
 	}
-	last := machine.Stamp{AtMs: g.replica.handed.AtMs, Index: g.replica.handed.Index}
-	g.replica.execute(func(m machine.Machine) { visit(m, last) }, func() {})
+	last := fsm.Stamp{AtMs: g.replica.handed.AtMs, Index: g.replica.handed.Index}
+	g.replica.execute(func(m fsm.StateMachine) { visit(m, last) }, func() {})
 	return true
 }
 

@@ -3,16 +3,16 @@ package replica
 import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"slices"
 )
 
-// nodeInfo follows each beacon, and holds what a node of feature level 1 does not
+// nodeInfo follows each node heartbeat, and holds what a node of feature level 1 does not
 // know of. Such a node drops a frame from the first unknown item on, so this one
 // ends its frame. The zero nodeInfo stands for a node that sends none.
 type nodeInfo struct {
-	// Sequence is that of the beacon which it follows.
+	// Sequence is that of the node heartbeat which it follows.
 	Sequence uint64
 	// Level is the highest feature level that the node's build has.
 	Level   model.Level
@@ -20,8 +20,8 @@ type nodeInfo struct {
 	// Store tells the node's data directory from its earlier ones.
 	Store uint64
 	// Stopped says why each stopped replica is so.
-	Stopped   map[machine.Group]string
-	Checksums map[machine.Group]checksum
+	Stopped   map[fsm.Group]string
+	Checksums map[fsm.Group]checksum
 
 	OutOfService, CatchingUp, DiskFull bool
 	// PromptLinks counts its links to trusted nodes that are answering in time.
@@ -58,8 +58,8 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	codec.Uint(c, &n.Level)
 	codec.String(c, &n.Version)
 	codec.Uint(c, &n.Store)
-	codec.Map(c, &n.Stopped, codec.Uint[machine.Group], codec.String[string])
-	codec.Map(c, &n.Checksums, codec.Uint[machine.Group], func(c *codec.Coder, sum *checksum) { sum.Code(c) })
+	codec.Map(c, &n.Stopped, codec.Uint[fsm.Group], codec.String[string])
+	codec.Map(c, &n.Checksums, codec.Uint[fsm.Group], func(c *codec.Coder, sum *checksum) { sum.Code(c) })
 	codec.Bool(c, &n.OutOfService)
 	codec.Bool(c, &n.CatchingUp)
 	codec.Int(c, &n.PromptLinks)
@@ -72,7 +72,7 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 func (h *Host) describeSelf(sequence uint64) nodeInfo {
 	info := nodeInfo{
 		Sequence: sequence, Level: model.LevelMax, Version: h.config.Version, Store: h.config.Store,
-		Stopped: map[machine.Group]string{}, Checksums: map[machine.Group]checksum{},
+		Stopped: map[fsm.Group]string{}, Checksums: map[fsm.Group]checksum{},
 		OutOfService: !h.InService(), CatchingUp: !h.readiness.caughtUp, Findings: h.health.findings, DiskFull: h.diskFull,
 		CPUWaitPercent: slices.Min(h.health.cpuWaits[:]), Saturated: h.health.saturated,
 	}
@@ -93,8 +93,8 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 }
 
 func (p *peer) receiveInfo(in *nodeInfo) {
-	if in.Sequence == p.beacon.Sequence {
-		p.beacon.info = *in
+	if in.Sequence == p.nodeHeartbeat.Sequence {
+		p.nodeHeartbeat.info = *in
 	}
 }
 

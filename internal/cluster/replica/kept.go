@@ -5,13 +5,13 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // Kept is a replica's log, for a reader that runs no Host.
 type Kept struct {
 	// Snapshot is the stamp of the snapshot that the entries follow, and Last that of the last entry.
-	Snapshot, Last machine.Stamp
+	Snapshot, Last fsm.Stamp
 	// Committed is the last entry known to be committed. Later ones may or may not have been.
 	Committed uint64
 	Entries   []KeptEntry
@@ -21,7 +21,7 @@ type Kept struct {
 
 // KeptEntry is the commands of one entry.
 type KeptEntry struct {
-	machine.Stamp
+	fsm.Stamp
 	Commands [][]byte
 }
 
@@ -35,11 +35,11 @@ func (s *Saved) Kept() (*Kept, error) {
 	if slices.ContainsFunc(entries, unreadable) {
 		return nil, errors.New("the log holds entries in a format that this build does not know")
 	}
-	first := machine.Stamp{AtMs: found.Snapshot.AtMs, Index: found.Snapshot.Index}
+	first := fsm.Stamp{AtMs: found.Snapshot.AtMs, Index: found.Snapshot.Index}
 	k := &Kept{Snapshot: first, Last: first, Committed: found.Commit, end: found.Snapshot.position}
 	for _, entry := range entries {
 		contents := openEntry(entry)
-		k.Last, k.end = machine.Stamp{AtMs: max(k.Last.AtMs, contents.atMs), Index: entry.GetIndex()}, positionOf(entry)
+		k.Last, k.end = fsm.Stamp{AtMs: max(k.Last.AtMs, contents.atMs), Index: entry.GetIndex()}, positionOf(entry)
 		k.Entries = append(k.Entries, KeptEntry{k.Last, slices.Collect(contents.commands.items())})
 	}
 	return k, found.check(entries)

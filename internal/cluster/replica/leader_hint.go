@@ -44,7 +44,7 @@ func (h *Host) tickRoute(g *group) {
 // has not plainly lost its majority.
 func (h *Host) served(g *group) bool {
 	leader := g.route.leader
-	return leader != 0 && h.reachable(leader) && h.beaconOf(leader).Links >= len(g.members.Voters)/2
+	return leader != 0 && h.reachable(leader) && h.nodeHeartbeatOf(leader).Links >= len(g.members.Voters)/2
 }
 
 // leaderless reports whether a group has gone unserved for longer than an election.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // ID names one life of one replica, and is its Raft id. The low 16 bits are its
@@ -28,7 +28,7 @@ const (
 func newID(node roster.NodeID, life uint64) ID { return ID(life<<nodeBits | uint64(node)) }
 
 // foundingID differs from group to group, since the Proof names replicas by id alone.
-func foundingID(node roster.NodeID, group machine.Group) ID { return newID(node, uint64(group)) }
+func foundingID(node roster.NodeID, group fsm.Group) ID { return newID(node, uint64(group)) }
 
 // Node returns the node that holds the replica.
 func (id ID) Node() roster.NodeID { return roster.NodeID(id) }

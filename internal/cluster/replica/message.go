@@ -7,7 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // counterLimit is far above any real term or index, and keeps Raft's sums from wrapping.
@@ -20,7 +20,7 @@ const readContextBytes = 8
 // that replicas send each other have an encoding.
 type message struct {
 	*raftpb.Message
-	Group machine.Group
+	Group fsm.Group
 }
 
 func (*message) tag() tag { return tagMessage }
@@ -86,7 +86,7 @@ func (m *message) entriesFollow() bool {
 
 // recipient returns the replica that a message is for, if it is here and may
 // take part. A message for an earlier life, or for one in doubt, is dropped.
-func (h *Host) recipient(name machine.Group, id ID) *replica {
+func (h *Host) recipient(name fsm.Group, id ID) *replica {
 	if g := h.groupByName[name]; g != nil && g.replica != nil && g.replica.state.ID == id && g.replica.node != nil {
 		return g.replica
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -30,14 +30,14 @@ type peer struct {
 	clockBaseMs int64
 	clockReadAt time.Duration
 	// frameUnixMs is its wall clock when it began the frame that is being read.
-	frameUnixMs int64
-	throttle    throttle
-	meter       meter
-	probation   probation
-	beacon      beacon
-	reports     map[machine.Group]report
-	attempts    []lastAttempt
-	frame       codec.Coder
+	frameUnixMs   int64
+	throttle      throttle
+	meter         meter
+	probation     probation
+	nodeHeartbeat nodeHeartbeat
+	reports       map[fsm.Group]report
+	attempts      []lastAttempt
+	frame         codec.Coder
 	// pressing is set if the frame holds something that cannot wait for the pacer.
 	pressing bool
 }
@@ -48,7 +48,7 @@ type lastAttempt struct{ boot, attempt uint64 }
 func (h *Host) peer(id roster.NodeID) *peer {
 	i, known := slices.BinarySearchFunc(h.peers, id, func(p *peer, id roster.NodeID) int { return int(p.id) - int(id) })
 	if !known {
-		p := &peer{id: id, heardAt: h.awake, lost: true, reports: map[machine.Group]report{}}
+		p := &peer{id: id, heardAt: h.awake, lost: true, reports: map[fsm.Group]report{}}
 		h.peers = slices.Insert(slices.Clip(h.peers), i, p) // A loop may be ranging over the old slice.
 	}
 	return h.peers[i]
@@ -57,7 +57,7 @@ func (h *Host) peer(id roster.NodeID) *peer {
 func (h *Host) hear(p *peer, head *header) {
 	first := p.boot == 0
 	if head.Boot != p.boot {
-		p.boot, p.beacon, p.lost, p.lostAt = head.Boot, beacon{}, true, h.awake
+		p.boot, p.nodeHeartbeat, p.lost, p.lostAt = head.Boot, nodeHeartbeat{}, true, h.awake
 		delete(h.health.findings, p.id)
 		p.meter, p.probation = meter{}, probation{} // A restart may well have been the cure.
 		clear(p.reports)
@@ -66,7 +66,7 @@ func (h *Host) hear(p *peer, head *header) {
 		h.resendTo(p.id)
 	}
 	if !h.hears(p) {
-		h.beacons.urgent = true
+		h.nodeHeartbeats.urgent = true
 	}
 	h.readClock(p, head.UnixMs, first)
 	p.heardAt, p.lost = h.awake, false
@@ -104,7 +104,7 @@ func (h *Host) reachable(node roster.NodeID) bool {
 		return true
 	}
 	p := h.peer(node)
-	return h.hears(p) && slices.Contains(p.beacon.Hears, h.config.Self)
+	return h.hears(p) && slices.Contains(p.nodeHeartbeat.Hears, h.config.Self)
 }
 
 // takeAttempt reports whether a request is newer than all that came from that run.

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 func frameOf(from *testNode, items ...item) []byte {
@@ -172,8 +172,8 @@ func (f forger) item(from *testNode, r *replica) item {
 	case 1:
 		return &response{Boot: r.host.boot, Attempt: f.near(r.host.router.attempts), Outcome: outcome(f.IntN(4)), Index: f.near(1), Replies: make([]byte, f.IntN(3))}
 	case 2:
-		out := from.beacons.last
-		out.Sequence, out.Members = f.near(out.Sequence), map[machine.Group]membership{shard: f.members(r)}
+		out := from.nodeHeartbeats.last
+		out.Sequence, out.Members = f.near(out.Sequence), map[fsm.Group]membership{shard: f.members(r)}
 		out.Reports = []report{{Group: shard, ID: f.id(from), Trust: Trust(f.IntN(6)), Leads: f.IntN(2) == 0, Term: f.near(r.state.Term)}}
 		return &out
 	case 3:
@@ -215,7 +215,8 @@ func requireAlive(t *testing.T, c *testCluster) {
 		n.Status()
 		n.Submit(shard, Command, nil, func([]byte, error) { answers++ })
 	}
-	if c.run(requestTimeout+time.Second, 2*tickInterval); answers != len(c.nodes) {
+	c.run(requestTimeout+time.Second, 2*tickInterval)
+	if answers != len(c.nodes) {
 		t.Fatalf("%d of the nodes answered", answers)
 	}
 }

@@ -5,12 +5,12 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // question is the side call by which a replica in doubt asks what a node knows.
 type question struct {
-	Group machine.Group
+	Group fsm.Group
 	Asker ID
 }
 
@@ -105,7 +105,8 @@ func (r *replica) eachProgress(visit func(ID, *tracker.Progress)) {
 	}
 	var progress tracker.Progress
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, current tracker.Progress) {
-		if progress = current; ID(id) != r.state.ID {
+		progress = current
+		if ID(id) != r.state.ID {
 			visit(ID(id), &progress)
 		}
 	})

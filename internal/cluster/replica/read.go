@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // A leader refuses reads while this many batches, or bytes of them, are unanswered.
@@ -60,11 +60,12 @@ func (r *replica) answer(queries packed, done func(replies packed)) {
 	h, name := r.host, r.group.name
 	var replies packed
 	var unfinished []func() []byte // from the first long query on
-	r.execute(func(m machine.Machine) {
+	r.execute(func(m fsm.StateMachine) {
 		for query := range queries.items() {
 			var finish func() []byte
 			reply := h.guardQuery(name, func() []byte {
-				if finish = machine.BeginQuery(m, query); finish != nil {
+				finish = fsm.BeginQuery(m, query)
+				if finish != nil {
 					return nil
 				}
 				return m.Query(query)

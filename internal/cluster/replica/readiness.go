@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -55,12 +55,12 @@ func (r *readiness) tailIsLate() bool {
 // current copy of the directory, and reaches the leaders of that and of every
 // torrent shard. A shard that has stopped does not count, as no node could serve it.
 func (h *Host) Ready() bool {
-	directory := h.groupByName[machine.Directory].replica
+	directory := h.groupByName[fsm.Directory].replica
 	if directory == nil || directory.trust() != Current || directory.lagging() {
 		return false
 	}
 	return !slices.ContainsFunc(h.groups, func(g *group) bool {
-		needed := g.name == machine.Directory || g.name.Kind() == machine.KindTorrent && !h.halted(g)
+		needed := g.name == fsm.Directory || g.name.Kind() == fsm.KindTorrent && !h.halted(g)
 		return needed && !h.served(g)
 	})
 }
@@ -70,7 +70,7 @@ func (h *Host) Ready() bool {
 // could take them.
 func (h *Host) InService() bool {
 	r := &h.readiness
-	inGrace := h.awake < r.graceUntil && 2*(h.beacons.last.Links+1) > len(h.plan.Nodes)
+	inGrace := h.awake < r.graceUntil && 2*(h.nodeHeartbeats.last.Links+1) > len(h.plan.Nodes)
 	return r.caughtUp && h.awake >= r.withdrawnUntil && (inGrace || h.Ready())
 }
 
@@ -80,9 +80,9 @@ func (h *Host) tickReadiness() {
 		r.graceUntil = h.awake + readyGrace
 	}
 	// A node of level 1 does not say, and is in service whenever it can be.
-	relieved := slices.ContainsFunc(h.peers, func(p *peer) bool { return h.reachable(p.id) && !p.beacon.info.OutOfService })
+	relieved := slices.ContainsFunc(h.peers, func(p *peer) bool { return h.reachable(p.id) && !p.nodeHeartbeat.info.OutOfService })
 	if !r.caughtUp && (h.catchUp() || !relieved || h.awake > catchUpMax) {
-		r.caughtUp, h.beacons.urgent = h.Ready(), h.beacons.urgent || h.Ready()
+		r.caughtUp, h.nodeHeartbeats.urgent = h.Ready(), h.nodeHeartbeats.urgent || h.Ready()
 	}
 	switch {
 	case !relieved:

@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // reconcile takes one step from the group's membership toward the roster's plan,
@@ -164,13 +164,13 @@ func (r *replica) maybeAddLearner() bool {
 
 // maybePinStore tells the roster, on its leader, which data directory a node runs on.
 func (h *Host) maybePinStore() {
-	if h.awake < h.markAt || !h.atLevel2() || !h.Leads(machine.Roster) {
+	if h.awake < h.markAt || !h.atLevel2() || !h.Leads(fsm.Roster) {
 		return
 	}
 	for _, node := range h.plan.Nodes {
-		if store := h.beaconOf(node.ID).info.Store; store != 0 && h.reachable(node.ID) && store != h.plan.Stores[node.ID].Current {
+		if store := h.nodeHeartbeatOf(node.ID).info.Store; store != 0 && h.reachable(node.ID) && store != h.plan.Stores[node.ID].Current {
 			h.markAt = h.awake + requestTimeout
-			h.Submit(machine.Roster, Command, roster.PinStore.Encode(&roster.StorePin{Node: node.ID, Store: store}), func([]byte, error) {})
+			h.Submit(fsm.Roster, Command, roster.PinStore.Encode(&roster.StorePin{Node: node.ID, Store: store}), func([]byte, error) {})
 			return
 		}
 	}
@@ -179,19 +179,19 @@ func (h *Host) maybePinStore() {
 // maybeMarkDead tells the roster, on its leader, of a node that has died or
 // come back. The roster then plans that node's replicas anew.
 func (h *Host) maybeMarkDead() {
-	if h.awake < h.markAt || !h.Leads(machine.Roster) {
+	if h.awake < h.markAt || !h.Leads(fsm.Roster) {
 		return
 	}
 	for _, node := range h.plan.Nodes {
 		silent := node.ID != h.config.Self && h.awake-h.peer(node.ID).heardAt > h.config.DeadAfter
-		full := h.beaconOf(node.ID).info.DiskFull
+		full := h.nodeHeartbeatOf(node.ID).info.DiskFull
 		if !node.Dead && (silent || full) || node.Dead && h.reachable(node.ID) && !full {
 			node.Dead = !node.Dead
 			h.env.Logger.Warn("planning replicas anew", "node", node.ID, "dead", node.Dead)
 			h.counters[nodesMarked]++
 			h.markAt = h.awake + requestTimeout
 			// If it fails, the plan still differs after markAt and it is sent again.
-			h.Submit(machine.Roster, Command, roster.SetDead.Encode(&node), func([]byte, error) {})
+			h.Submit(fsm.Roster, Command, roster.SetDead.Encode(&node), func([]byte, error) {})
 			return
 		}
 	}

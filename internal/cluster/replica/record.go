@@ -7,13 +7,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // Record is one atomic change to what the Log keeps for a group. Saved.Apply
 // defines its meaning.
 type Record struct {
-	Group machine.Group
+	Group fsm.Group
 	// State replaces the group's previous one. It is opaque to the Log, and never empty.
 	State []byte
 	// Clear discards all earlier entries.
@@ -151,12 +151,12 @@ func (s *state) check(entries []*raftpb.Entry) error {
 	last := s.Snapshot.position
 	for _, entry := range entries {
 		if entry.GetIndex() != last.Index+1 || entry.GetTerm() < last.Term {
-			return fmt.Errorf("%w: entry %d follows entry %d", machine.ErrDamaged, entry.GetIndex(), last.Index)
+			return fmt.Errorf("%w: entry %d follows entry %d", fsm.ErrDamaged, entry.GetIndex(), last.Index)
 		}
 		last = positionOf(entry)
 	}
 	if s.Commit > last.Index || s.Commit < s.Snapshot.Index {
-		return fmt.Errorf("%w: entry %d is committed and the log ends at %d", machine.ErrDamaged, s.Commit, last.Index)
+		return fmt.Errorf("%w: entry %d is committed and the log ends at %d", fsm.ErrDamaged, s.Commit, last.Index)
 	}
 	return nil
 }

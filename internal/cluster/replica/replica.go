@@ -10,7 +10,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // Raft's flow control, for each follower of each group.
@@ -30,14 +30,14 @@ const markInterval = 500 * time.Millisecond
 
 // replica is one life of this node's copy of a group.
 type replica struct {
-	host  *Host
-	group *group
-	state state // as it will be once the Log has caught up
-	log   memoryLog
-	node  *raft.RawNode // nil while in doubt
-	lead  *leadership   // nil unless leading
-	doubt doubt
-	timer electionTimer
+	host     *Host
+	group    *group
+	state    state // as it will be once the Log has caught up
+	log      memoryLog
+	node     *raft.RawNode // nil while in doubt
+	lead     *leadership   // nil unless leading
+	recovery recovery
+	timer    electionTimer
 
 	// handed describes the Machine as it will be after the work now queued on the
 	// Executor, and applied is the index that it has really reached.
@@ -63,21 +63,21 @@ type replica struct {
 
 func (h *Host) newReplica(g *group, saved state) *replica {
 	switch {
-	case g.name == machine.Roster:
-		g.machine = roster.New()
-	case g.machine == nil:
-		g.machine = h.env.NewMachine(g.name)
+	case g.name == fsm.Roster:
+		g.stateMachine = roster.New()
+	case g.stateMachine == nil:
+		g.stateMachine = h.env.NewStateMachine(g.name)
 	}
-	r := &replica{host: h, group: g, state: saved, handed: saved.Snapshot, worker: &worker{machine: g.machine}}
+	r := &replica{host: h, group: g, state: saved, handed: saved.Snapshot, worker: &worker{stateMachine: g.stateMachine}}
 	r.log.base = saved.Snapshot.position
 	r.rescheduleSnapshot(0)
 	r.checks.loggedAt = h.awake - h.jitter(h.config.CompareEvery*3/4) // so that groups take turns
 	g.replica = r
-	h.beacons.urgent = true
+	h.nodeHeartbeats.urgent = true
 	return r
 }
 
-// join starts an empty replica. Its beacons ask the leader to take it on.
+// join starts an empty replica. Its node heartbeats ask the leader to take it on.
 func (h *Host) join(g *group) {
 	life := randomLifeMin + h.random.Uint64N(lifeLimit-randomLifeMin)
 	h.newReplica(g, state{ID: newID(h.config.Self, life)}).start()
@@ -107,14 +107,14 @@ func (h *Host) reopen(g *group, saved *Saved, boot *Boot) error {
 	r.log.append(entries)
 	r.recallMembers()
 	if boot.Old {
-		r.giveUp(oldByProof, "the disk is older than this machine remembers")
+		r.giveUp(oldByRestartMarker, "the disk is older than this machine remembers")
 		return nil
 	}
 	r.restore(found.Snapshot.Index)
 	r.pruneAfterSync() // A crash may have cut the last pruning short.
 	if slices.Contains(boot.Cleared, found.ID) {
-		h.counters[clearedByProof]++
-		r.doubt.settled = true
+		h.counters[clearedByRestartMarker]++
+		r.recovery.settled = true
 		r.start()
 	}
 	return nil
@@ -135,7 +135,7 @@ func (r *replica) start() {
 	}
 	r.node = node
 	r.scheduleCampaign(startupGrace)
-	r.host.beacons.urgent = true
+	r.host.nodeHeartbeats.urgent = true
 	r.drain()
 }
 
@@ -144,7 +144,7 @@ func (r *replica) trust() Trust {
 	case r.state.Snapshot.Index == 0:
 		return Empty
 	case r.node == nil:
-		return InDoubt
+		return Recovering
 	case r.log.last().before(r.state.Floor):
 		return BelowFloor
 	}
@@ -177,7 +177,7 @@ func (r *replica) tick() {
 		r.giveUp(removedReplicas, "its group has removed it")
 	case r.damaged && r.host.whole(r.group):
 		r.giveUp(damagedReplicas, "its files are damaged")
-	case trust == InDoubt:
+	case trust == Recovering:
 		r.ask()
 	case r.lead != nil:
 		r.tickLeader()
@@ -208,10 +208,10 @@ func (r *replica) retire(reason string) {
 func (r *replica) detach() {
 	r.stopLeading()
 	r.retired, r.group.replica = true, nil
-	if r.group.name != machine.Directory {
-		r.group.machine = nil
+	if r.group.name != fsm.Directory {
+		r.group.stateMachine = nil
 	}
-	r.host.beacons.urgent = true
+	r.host.nodeHeartbeats.urgent = true
 }
 
 func tombstone(members membership) []byte {

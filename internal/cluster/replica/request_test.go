@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // outcomes counts how requests ended.
@@ -35,13 +35,15 @@ func TestEachCallerGetsItsOwnReplyFromASharedEntry(t *testing.T) {
 	for i := range 6000 {
 		command := fmt.Append(nil, i)[:i%5]
 		c.nodes[i%3].Submit(shard, Kind(i/3%2), command, func(reply []byte, err error) {
-			if answered++; err != nil || !bytes.Equal(reply, command) {
+			answered++
+			if err != nil || !bytes.Equal(reply, command) {
 				t.Errorf("%q was answered with %q, %v", command, reply, err)
 			}
 		})
 	}
 	c.run(tickInterval, time.Millisecond)
-	if entries = leader.counters[entriesProposed] - entries; answered != 6000 || entries > 3 {
+	entries = leader.counters[entriesProposed] - entries
+	if answered != 6000 || entries > 3 {
 		t.Fatalf("%d answers, from %d entries", answered, entries)
 	}
 }
@@ -53,7 +55,8 @@ func TestLongQueriesKeepTheirPlacesInABatch(t *testing.T) {
 	for _, query := range []string{"", "long", "", "longer"} {
 		follower.Submit(shard, Query, []byte(query), func(reply []byte, _ error) { replies = append(replies, string(reply)) })
 	}
-	if c.run(tickInterval, time.Millisecond); !slices.Equal(replies, []string{"\x00", "long", "\x00", "longer"}) {
+	c.run(tickInterval, time.Millisecond)
+	if !slices.Equal(replies, []string{"\x00", "long", "\x00", "longer"}) {
 		t.Fatalf("got %q", replies)
 	}
 }
@@ -95,7 +98,7 @@ func TestAStuckShardShedsAnnouncesAndHoldsUpNothingElse(t *testing.T) {
 		c.run(5*time.Millisecond, time.Millisecond)
 	}
 	follower.Submit(shard, Command, nil, reports.done)
-	follower.Submit(machine.NewGroup(machine.KindTorrent, 1), Bulk, nil, elsewhere.done)
+	follower.Submit(fsm.NewGroup(fsm.KindTorrent, 1), Bulk, nil, elsewhere.done)
 	c.run(tickInterval, time.Millisecond)
 	if shed := announces.refused[errBusy]; shed < flood-bulkBacklogBytesMax/900 || announces.served != 0 || elsewhere.served != 1 {
 		t.Fatalf("announces: %+v; on the other shard: %+v", announces, elsewhere)
@@ -123,7 +126,7 @@ func TestAStuckFollowerStopsTakingEntriesAndCatchesUpLater(t *testing.T) {
 	}
 	follower.inputs, follower.stuck = follower.stuck, nil
 	c.run(2*time.Second, tickInterval)
-	if applied := follower.groupByName[shard].machine.(*tally).commands; applied != commands {
+	if applied := follower.groupByName[shard].stateMachine.(*tally).commands; applied != commands {
 		t.Fatalf("the follower has applied %d commands", applied)
 	}
 }
@@ -137,12 +140,12 @@ func TestRequestsPastTheLimitsAreRefusedAtOnce(t *testing.T) {
 	}
 	n.Submit(shard, Command, make([]byte, RequestBytesMax), got.done)
 	n.Submit(shard, Command, make([]byte, RequestBytesMax+1), got.done)
-	n.Submit(machine.NewGroup(machine.KindTorrent, 7), Query, nil, got.done)
+	n.Submit(fsm.NewGroup(fsm.KindTorrent, 7), Query, nil, got.done)
 	c.run(tickInterval, time.Millisecond)
 	if got.served != groupRequestsMax+1 || got.refused[errBusy] != 5 || got.refused[errTooLarge] != 1 || got.refused[errNoGroup] != 1 {
 		t.Fatalf("got %+v", got)
 	}
-	if errors.Is(errTooLarge, machine.ErrUnavailable) {
+	if errors.Is(errTooLarge, fsm.ErrUnavailable) {
 		t.Fatal("a request that is too large would be tried for ever")
 	}
 }
@@ -157,7 +160,7 @@ func (*wordy) Query([]byte) []byte { return make([]byte, FrameBytesMax) }
 func TestOnlyRepliesToOtherNodesMustFitAFrame(t *testing.T) {
 	c := newTestCluster(t, 1)
 	leader, follower := c.roles()
-	leader.groupByName[shard].replica.worker.machine = new(wordy)
+	leader.groupByName[shard].replica.worker.stateMachine = new(wordy)
 	var own, remote outcomes
 	leader.Submit(shard, Query, nil, own.done)
 	follower.Submit(shard, Query, nil, remote.done)
@@ -192,7 +195,7 @@ func TestACopyThatArrivesAfterTheAnswerIsNotApplied(t *testing.T) {
 	c.run(2*resendAfter, tickInterval)
 	leader.inputs = late
 	c.run(time.Second, tickInterval)
-	if applied := leader.groupByName[shard].machine.(*tally).commands; got.served != 1 || applied != 1 || leader.counters[attemptsFenced] != 1 {
+	if applied := leader.groupByName[shard].stateMachine.(*tally).commands; got.served != 1 || applied != 1 || leader.counters[attemptsFenced] != 1 {
 		t.Fatalf("got %+v, and %d commands were applied", got, applied)
 	}
 }
@@ -206,12 +209,14 @@ func BenchmarkCommand(b *testing.B) {
 	done, command, sent := got.done, make([]byte, 100), 0
 	b.ReportAllocs()
 	for b.Loop() {
-		c.nodes[sent%3].Submit(machine.NewGroup(machine.KindTorrent, sent/3%shards), Bulk, command, done)
-		if sent++; sent%perMs == 0 {
+		c.nodes[sent%3].Submit(fsm.NewGroup(fsm.KindTorrent, sent/3%shards), Bulk, command, done)
+		sent++
+		if sent%perMs == 0 {
 			c.run(time.Millisecond, time.Millisecond)
 		}
 	}
-	if c.run(tickInterval, time.Millisecond); got.served != sent {
+	c.run(tickInterval, time.Millisecond)
+	if got.served != sent {
 		b.Fatalf("sent %d and got %+v", sent, got)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -34,13 +34,13 @@ const (
 )
 
 var (
-	errNoLeader  = fmt.Errorf("%w: the shard has no leader", machine.ErrUnavailable)
-	errBusy      = fmt.Errorf("%w: too many requests are waiting", machine.ErrUnavailable)
-	errTimeout   = fmt.Errorf("%w: the shard did not answer in time", machine.ErrUnavailable)
-	errNoReplica = fmt.Errorf("%w: this node has no current copy", machine.ErrUnavailable)
-	errNoGroup   = fmt.Errorf("%w: there is no such shard", machine.ErrUnavailable)
-	errStopped   = fmt.Errorf("%w: this node is stopping", machine.ErrUnavailable)
-	errTooLarge  = machine.Refuse(machine.Invalid, "a request may have at most %d bytes", RequestBytesMax)
+	errNoLeader  = fmt.Errorf("%w: the shard has no leader", fsm.ErrUnavailable)
+	errBusy      = fmt.Errorf("%w: too many requests are waiting", fsm.ErrUnavailable)
+	errTimeout   = fmt.Errorf("%w: the shard did not answer in time", fsm.ErrUnavailable)
+	errNoReplica = fmt.Errorf("%w: this node has no current copy", fsm.ErrUnavailable)
+	errNoGroup   = fmt.Errorf("%w: there is no such shard", fsm.ErrUnavailable)
+	errStopped   = fmt.Errorf("%w: this node is stopping", fsm.ErrUnavailable)
+	errTooLarge  = fsm.Refuse(fsm.Invalid, "a request may have at most %d bytes", RequestBytesMax)
 )
 
 // batch is requests of one kind for one group. It is routed, timed, retried and
@@ -91,7 +91,7 @@ type router struct {
 }
 
 // Submit starts a request, and copies its body.
-func (h *Host) Submit(name machine.Group, kind Kind, body []byte, done Done) {
+func (h *Host) Submit(name fsm.Group, kind Kind, body []byte, done Done) {
 	g := h.groupByName[name]
 	bytes := len(body) + requestOverheadBytes
 	if err := h.admit(g, kind, len(body)); err != nil {

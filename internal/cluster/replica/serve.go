@@ -57,7 +57,7 @@ func (r *replica) startLeading() {
 	r.lead = &leadership{settledAt: r.log.last().Index, repeatAt: map[roster.NodeID]time.Duration{}}
 	r.timer.fruitless = 0
 	h.hearLeader(r.group, h.config.Self, r.state.Term)
-	h.beacons.urgent = true
+	h.nodeHeartbeats.urgent = true
 	h.counters[electionsWon]++
 	h.env.Logger.Debug("leading", "shard", r.group.name.String(), "term", r.state.Term)
 }
@@ -70,7 +70,7 @@ func (r *replica) stopLeading() {
 	}
 	r.lead = nil
 	r.scheduleCampaign(startupGrace)
-	r.host.beacons.urgent = true
+	r.host.nodeHeartbeats.urgent = true
 	for _, p := range lead.proposals {
 		lead.callers = append(lead.callers, p.callers...)
 	}
@@ -108,7 +108,7 @@ func (h *Host) serve(c caller, in *request) {
 		return
 	}
 	r := h.groupByName[in.Group].replica
-	if in.Kind == Bulk && c.node != h.config.Self && (r.quorumJammed() || h.jammed(c.node)) {
+	if in.Kind == Bulk && c.node != h.config.Self && (r.quorumCongested() || h.congested(c.node)) {
 		return // The caller tries again after resendAfter, which is the pause that the links need.
 	}
 	var taken bool

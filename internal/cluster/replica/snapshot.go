@@ -13,7 +13,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -99,7 +99,7 @@ func (r *replica) takeSnapshot() {
 		}
 	}
 	h.env.Executor.Run(r.group.name, func() {
-		w.guard(func() { pieces = machine.Freeze(w.machine) })
+		w.guard(func() { pieces = fsm.Freeze(w.stateMachine) })
 		failure = w.failure
 	}, func() {
 		if failure != nil || r.retired {
@@ -153,7 +153,7 @@ func (r *replica) compact(point checkpoint) {
 func (r *replica) pruneAfterSync() {
 	index := r.state.Snapshot.Index
 	r.host.afterSync(func() {
-		r.execute(func(machine.Machine) {}, func() { r.host.env.Snapshots.Prune(r.group.name, index) })
+		r.execute(func(fsm.StateMachine) {}, func() { r.host.env.Snapshots.Prune(r.group.name, index) })
 	})
 }
 
@@ -161,9 +161,10 @@ func (r *replica) pruneAfterSync() {
 func (r *replica) restore(index uint64) {
 	w, snapshots, name := r.worker, r.host.env.Snapshots, r.group.name
 	var size int
-	r.execute(func(m machine.Machine) {
+	r.execute(func(m fsm.StateMachine) {
 		err := snapshots.Load(name, index, func(data []byte) error {
-			if size = len(data); size == 0 {
+			size = len(data)
+			if size == 0 {
 				return nil
 			}
 			return m.Restore(data)
@@ -182,7 +183,7 @@ func (r *replica) impaired() bool { return r.damaged || !r.host.env.Snapshots.Ha
 
 // note goes with a snapshot's stream, and stands for Raft's MsgSnap.
 type note struct {
-	Group    machine.Group
+	Group    fsm.Group
 	From, To ID
 	Term     uint64
 	Point    checkpoint
@@ -234,7 +235,7 @@ func (r *replica) sendSnapshot(m *raftpb.Message) {
 	h.sending++
 	h.env.Snapshots.Send(out.To.Node(), out.Group, out.Point.Index, codec.Encode(&out), func(err error) {
 		h.sending--
-		if errors.Is(err, machine.ErrDamaged) && out.Point.Index == r.state.Snapshot.Index {
+		if errors.Is(err, fsm.ErrDamaged) && out.Point.Index == r.state.Snapshot.Index {
 			r.damaged, r.snapshots.wanted = true, true
 		}
 		if lead == nil || r.lead != lead {
@@ -279,7 +280,7 @@ func (r *replica) install(snapshot *raftpb.Snapshot) {
 	h.counters[snapshotsInstalled]++
 	h.env.Logger.Info("snapshot received", "shard", r.group.name.String(), "index", point.Index)
 	if r.trust() == Empty {
-		r.doubt.settled = true // Its id is new, so no disk can hold an older state of it.
+		r.recovery.settled = true // Its id is new, so no disk can hold an older state of it.
 		h.publishCleared()
 	}
 	r.state.Snapshot, r.handed, r.log = point, point, memoryLog{base: point.position}

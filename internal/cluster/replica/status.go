@@ -61,13 +61,13 @@ func (h *Host) groupStatus(g *group) GroupStatus {
 
 func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 	status := NodeStatus{Node: node, Reachable: h.reachable(node.ID), Sickness: h.sicknessOf(node.ID)}
-	beacon := h.beaconOf(node.ID)
-	if beacon.Sequence > 0 {
-		status.Version, status.Level = beacon.info.Version, max(beacon.info.Level, model.Level1)
+	nodeHeartbeat := h.nodeHeartbeatOf(node.ID)
+	if nodeHeartbeat.Sequence > 0 {
+		status.Version, status.Level = nodeHeartbeat.info.Version, max(nodeHeartbeat.info.Level, model.Level1)
 	}
 	if status.Reachable {
-		status.BadClock, status.SlowDisk, status.DiskSpace = beacon.BadClock, beacon.SlowDisk, beacon.Space
-		status.InService, status.CatchingUp, status.DiskFull = !beacon.info.OutOfService, beacon.info.CatchingUp, beacon.info.DiskFull
+		status.BadClock, status.SlowDisk, status.DiskSpace = nodeHeartbeat.BadClock, nodeHeartbeat.SlowDisk, nodeHeartbeat.Space
+		status.InService, status.CatchingUp, status.DiskFull = !nodeHeartbeat.info.OutOfService, nodeHeartbeat.info.CatchingUp, nodeHeartbeat.info.DiskFull
 		clock := h.now.UnixMs
 		if node.ID != h.config.Self {
 			clock = h.clockOf(h.peer(node.ID))
@@ -76,7 +76,7 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 		status.ClockOffsetMs = clock - trusted
 	} else {
 		status.HeardByOthers = slices.ContainsFunc(h.peers, func(p *peer) bool {
-			return h.reachable(p.id) && slices.Contains(p.beacon.Hears, node.ID)
+			return h.reachable(p.id) && slices.Contains(p.nodeHeartbeat.Hears, node.ID)
 		})
 	}
 	for _, group := range groups {
@@ -92,7 +92,7 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 			if member.Voter || !roster.KeptEverywhere(group.Group) {
 				status.Replicas++
 			}
-			if stuck && member.Voter && (member.Trust == InDoubt || member.Trust == BelowFloor) {
+			if stuck && member.Voter && (member.Trust == Recovering || member.Trust == BelowFloor) {
 				status.NeedsVouch = true
 			}
 		}

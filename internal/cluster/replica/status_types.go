@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -18,8 +18,8 @@ const (
 	Missing Trust = iota
 	// Empty has no state yet, and waits for a snapshot.
 	Empty
-	// InDoubt has restarted, and takes no part until its disk is shown to be current.
-	InDoubt
+	// Recovering has restarted, and takes no part until its disk is shown to be current.
+	Recovering
 	// BelowFloor follows a leader, but may have lost entries and votes with care.
 	BelowFloor
 	// Current takes full part.
@@ -119,8 +119,8 @@ type DiskSpace struct {
 
 // GroupStatus is one group.
 type GroupStatus struct {
-	Group machine.Group `json:"-"`
-	Name  string        `json:"name"`
+	Group fsm.Group `json:"-"`
+	Name  string    `json:"name"`
 	// Leader is zero if there is none.
 	Leader   roster.NodeID  `json:"leader"`
 	Term     uint64         `json:"term"`

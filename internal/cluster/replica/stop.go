@@ -5,11 +5,11 @@ import (
 	"iter"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/panics"
 )
 
-// reasonBytesMax bounds the reason for a stop, which goes out with every beacon.
+// reasonBytesMax bounds the reason for a stop, which goes out with every node heartbeat.
 const reasonBytesMax = 200
 
 // Abandoner is a Machine whose writes to its Archive can be taken back.
@@ -48,7 +48,7 @@ func (r *replica) fail(cause error) {
 	if r.retired {
 		return
 	}
-	if errors.Is(cause, machine.ErrDamaged) {
+	if errors.Is(cause, fsm.ErrDamaged) {
 		r.giveUp(damagedReplicas, cause.Error())
 		return
 	}
@@ -58,7 +58,7 @@ func (r *replica) fail(cause error) {
 	r.detach()
 }
 
-func (h *Host) logFailure(message string, group machine.Group, cause error) {
+func (h *Host) logFailure(message string, group fsm.Group, cause error) {
 	logger := h.env.Logger.With("shard", group.String(), "error", cause)
 	if recovered, isPanic := errors.AsType[*panics.Error](cause); isPanic {
 		logger = logger.With("stack", recovered.Stack)
@@ -68,10 +68,10 @@ func (h *Host) logFailure(message string, group machine.Group, cause error) {
 
 // guardQuery answers a query that panics with an error. A query changes nothing, so
 // the replica goes on. Stopping it would only send the query to the next leader.
-func (h *Host) guardQuery(group machine.Group, query func() []byte) (reply []byte) {
+func (h *Host) guardQuery(group fsm.Group, query func() []byte) (reply []byte) {
 	if err := panics.Catch(func() { reply = query() }); err != nil {
 		h.logFailure("a query failed", group, err)
-		return machine.AppendError(nil, err)
+		return fsm.AppendError(nil, err)
 	}
 	return reply
 }
@@ -84,7 +84,7 @@ func (h *Host) stoppedOn(node roster.NodeID, g *group) string {
 	case !h.reachable(node):
 		return ""
 	}
-	return h.beaconOf(node).info.Stopped[g.name]
+	return h.nodeHeartbeatOf(node).info.Stopped[g.name]
 }
 
 // halted reports whether so many of a group's replicas have stopped that it cannot have a leader.

@@ -91,7 +91,8 @@ func (s storage) Entries(lo, hi, bytesMax uint64) ([]*raftpb.Entry, error) {
 	entries := s.log.after(lo - 1)[:hi-lo]
 	var bytes uint64
 	for i, entry := range entries {
-		if bytes += uint64(entryBytes(entry)); bytes > bytesMax && i > 0 {
+		bytes += uint64(entryBytes(entry))
+		if bytes > bytesMax && i > 0 {
 			return entries[:i:i], nil
 		}
 	}

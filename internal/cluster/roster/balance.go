@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // balance spreads replicas and leaders evenly while moving few of them. Each
@@ -18,8 +18,8 @@ func (p *Plan) balance() {
 			b.usable = append(b.usable, node.ID)
 		}
 	}
-	for _, kind := range []machine.Kind{machine.KindTorrent, machine.KindMember, machine.KindDirectory, machine.KindRoster} {
-		b.groups = slices.DeleteFunc(slices.Clone(groups), func(g machine.Group) bool { return g.Kind() != kind })
+	for _, kind := range []fsm.Kind{fsm.KindTorrent, fsm.KindMember, fsm.KindDirectory, fsm.KindRoster} {
+		b.groups = slices.DeleteFunc(slices.Clone(groups), func(g fsm.Group) bool { return g.Kind() != kind })
 		b.fill()
 		for b.moveReplica() {
 		}
@@ -32,8 +32,8 @@ func (p *Plan) balance() {
 type balancer struct {
 	plan   *Plan
 	usable []NodeID
-	groups []machine.Group
-	done   []machine.Group // of the earlier kinds
+	groups []fsm.Group
+	done   []fsm.Group // of the earlier kinds
 }
 
 // unit is the load of one group of the kind at hand. It outweighs all those of
@@ -43,7 +43,7 @@ const unit = 1 << 20
 // load weighs how often each node is among a group's first few voters.
 func (b *balancer) load(first int) map[NodeID]int {
 	load := map[NodeID]int{}
-	add := func(groups []machine.Group, weight int) {
+	add := func(groups []fsm.Group, weight int) {
 		for _, group := range groups {
 			voters := b.plan.Placement[group]
 			for _, id := range voters[:min(first, len(voters))] {

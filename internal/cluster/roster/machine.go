@@ -5,47 +5,47 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
-// The operations of the group machine.Roster. Each command answers with the new
+// The operations of the group fsm.Roster. Each command answers with the new
 // plan, and reads only the fields of its Node that are named here.
 var (
 	// Add admits a node by ID and Addr. For a known ID it changes the address
 	// and ends a drain.
-	Add = machine.Command(1, change((*Plan).add))
+	Add = fsm.Command(1, change((*Plan).add))
 	// Drain moves the replicas of node ID elsewhere while it keeps serving.
-	Drain = machine.Command(2, change((*Plan).drain))
+	Drain = fsm.Command(2, change((*Plan).drain))
 	// Remove takes node ID, which must be draining or dead, out for good.
-	Remove = machine.Command(3, change((*Plan).remove))
+	Remove = fsm.Command(3, change((*Plan).remove))
 	// SetDead records Dead for node ID. The roster's leader sends it.
-	SetDead = machine.Command(4, change((*Plan).setDead))
+	SetDead = fsm.Command(4, change((*Plan).setDead))
 
-	operations = machine.NewTable[*Machine](Add, Drain, Remove, SetDead, PinStore)
+	operations = fsm.NewTable[*StateMachine](Add, Drain, Remove, SetDead, PinStore)
 )
 
-// Machine is the roster's state machine.
-type Machine struct{ plan *Plan }
+// StateMachine is the roster's state machine.
+type StateMachine struct{ plan *Plan }
 
 // New returns an empty roster. A cluster's first one comes from NewPlan, by Restore.
-func New() *Machine { return &Machine{plan: &Plan{}} }
+func New() *StateMachine { return &StateMachine{plan: &Plan{}} }
 
 // Plan returns the current version, which later commands leave as it is.
-func (m *Machine) Plan() *Plan { return m.plan }
+func (m *StateMachine) Plan() *Plan { return m.plan }
 
-// Apply implements machine.Machine.
-func (m *Machine) Apply(at machine.Stamp, command []byte, wantReply bool) []byte {
+// Apply implements fsm.StateMachine.
+func (m *StateMachine) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 	return operations.Apply(m, at, command, wantReply)
 }
 
-// Query implements machine.Machine.
-func (m *Machine) Query(query []byte) []byte { return operations.Query(m, query) }
+// Query implements fsm.StateMachine.
+func (m *StateMachine) Query(query []byte) []byte { return operations.Query(m, query) }
 
-// Snapshot implements machine.Machine.
-func (m *Machine) Snapshot(dst []byte) []byte { return codec.Append(dst, m.plan.clone()) }
+// Snapshot implements fsm.StateMachine.
+func (m *StateMachine) Snapshot(dst []byte) []byte { return codec.Append(dst, m.plan.clone()) }
 
-// Restore implements machine.Machine.
-func (m *Machine) Restore(snapshot []byte) error {
+// Restore implements fsm.StateMachine.
+func (m *StateMachine) Restore(snapshot []byte) error {
 	plan := new(Plan)
 	if err := codec.Decode(snapshot, plan); err != nil {
 		return err
@@ -55,8 +55,8 @@ func (m *Machine) Restore(snapshot []byte) error {
 }
 
 // change makes a command of an edit: it edits a copy, and rebalances that.
-func change(edit func(*Plan, Node) error) func(*Machine, machine.Stamp, *Node) (Plan, error) {
-	return func(m *Machine, _ machine.Stamp, node *Node) (Plan, error) {
+func change(edit func(*Plan, Node) error) func(*StateMachine, fsm.Stamp, *Node) (Plan, error) {
+	return func(m *StateMachine, _ fsm.Stamp, node *Node) (Plan, error) {
 		next := m.plan.clone()
 		if err := edit(next, *node); err != nil {
 			return Plan{}, err
@@ -71,20 +71,20 @@ func change(edit func(*Plan, Node) error) func(*Machine, machine.Stamp, *Node) (
 
 func (p *Plan) add(node Node) error {
 	if node.ID == 0 {
-		return machine.Refuse(machine.Invalid, "id: must be 1 or more")
+		return fsm.Refuse(fsm.Invalid, "id: must be 1 or more")
 	}
 	if _, _, err := net.SplitHostPort(node.Addr); err != nil || len(node.Addr) > AddrBytesMax {
-		return machine.Refuse(machine.Invalid, "peer_addr: must be HOST:PORT")
+		return fsm.Refuse(fsm.Invalid, "peer_addr: must be HOST:PORT")
 	}
 	if slices.Contains(p.Removed, node.ID) {
-		return machine.Refuse(machine.Conflict, "id: node %d was removed, and ids are not used twice", node.ID)
+		return fsm.Refuse(fsm.Conflict, "id: node %d was removed, and ids are not used twice", node.ID)
 	}
 	i, known := p.find(node.ID)
 	switch {
 	case known:
 		p.Nodes[i].Addr, p.Nodes[i].Draining = node.Addr, false
 	case len(p.Nodes) == NodesMax:
-		return machine.Refuse(machine.Conflict, "a cluster has at most %d nodes", NodesMax)
+		return fsm.Refuse(fsm.Conflict, "a cluster has at most %d nodes", NodesMax)
 	default:
 		p.Nodes = slices.Insert(p.Nodes, i, Node{ID: node.ID, Addr: node.Addr})
 	}
@@ -108,7 +108,7 @@ func (p *Plan) remove(node Node) error {
 		return err
 	}
 	if !p.Nodes[i].Draining && !p.Nodes[i].Dead {
-		return machine.Refuse(machine.Conflict, "node %d is in service: drain it first", node.ID)
+		return fsm.Refuse(fsm.Conflict, "node %d is in service: drain it first", node.ID)
 	}
 	p.Nodes = slices.Delete(p.Nodes, i, i+1)
 	delete(p.Stores, node.ID)
@@ -127,7 +127,7 @@ func (p *Plan) setDead(node Node) error {
 func (p *Plan) findSpare(id NodeID) (int, error) {
 	i, known := p.find(id)
 	if !known {
-		return 0, machine.Refuse(machine.NotFound, "id: there is no node %d", id)
+		return 0, fsm.Refuse(fsm.NotFound, "id: there is no node %d", id)
 	}
 	others := 0
 	for _, node := range p.Nodes {
@@ -136,7 +136,7 @@ func (p *Plan) findSpare(id NodeID) (int, error) {
 		}
 	}
 	if others < Voters {
-		return 0, machine.Refuse(machine.Conflict,
+		return 0, fsm.Refuse(fsm.Conflict,
 			"without node %d only %d nodes would hold replicas, and %d are needed: add a node first", id, others, Voters)
 	}
 	return i, nil

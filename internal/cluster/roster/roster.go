@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -47,7 +47,7 @@ type Plan struct {
 	// Removed lists the ids that may never be used again.
 	Removed []NodeID
 	// Placement gives each group's voters, in their order of preference as leader.
-	Placement map[machine.Group][]NodeID
+	Placement map[fsm.Group][]NodeID
 	// Stores is empty below feature level 2.
 	Stores map[NodeID]Stores
 }
@@ -57,7 +57,7 @@ func (p *Plan) Code(c *codec.Coder) {
 	version := codec.VersionUpTo(c, "roster", uint8(1+min(len(p.Stores), 1)), 2)
 	codec.Slice(c, &p.Nodes)
 	codeIDs(c, &p.Removed)
-	codec.Map(c, &p.Placement, codec.Uint[machine.Group], codeIDs)
+	codec.Map(c, &p.Placement, codec.Uint[fsm.Group], codeIDs)
 	if version >= 2 {
 		codec.Map(c, &p.Stores, codec.Uint[NodeID], func(c *codec.Coder, s *Stores) { s.Code(c) })
 	}
@@ -66,14 +66,14 @@ func (p *Plan) Code(c *codec.Coder) {
 func codeIDs(c *codec.Coder, ids *[]NodeID) { codec.SliceOf(c, ids, codec.Uint[NodeID]) }
 
 // NewPlan returns the plan of a new cluster.
-func NewPlan(nodes []Node, layout machine.Layout) (*Plan, error) {
+func NewPlan(nodes []Node, layout fsm.Layout) (*Plan, error) {
 	if len(nodes) == 0 {
-		return nil, machine.Refuse(machine.Invalid, "nodes: a cluster needs at least one")
+		return nil, fsm.Refuse(fsm.Invalid, "nodes: a cluster needs at least one")
 	}
-	plan := &Plan{Placement: map[machine.Group][]NodeID{}}
+	plan := &Plan{Placement: map[fsm.Group][]NodeID{}}
 	for _, node := range nodes {
 		if _, known := plan.Node(node.ID); known {
-			return nil, machine.Refuse(machine.Invalid, "id: node %d is listed twice", node.ID)
+			return nil, fsm.Refuse(fsm.Invalid, "id: node %d is listed twice", node.ID)
 		}
 		if err := plan.add(node); err != nil {
 			return nil, err
@@ -95,7 +95,7 @@ func (p *Plan) Node(id NodeID) (Node, bool) {
 }
 
 // Holds reports whether a node should keep a replica of a group, voting or not.
-func (p *Plan) Holds(id NodeID, group machine.Group) bool {
+func (p *Plan) Holds(id NodeID, group fsm.Group) bool {
 	if KeptEverywhere(group) {
 		_, found := p.find(id)
 		return found
@@ -104,8 +104,8 @@ func (p *Plan) Holds(id NodeID, group machine.Group) bool {
 }
 
 // KeptEverywhere reports whether every node keeps a copy of a group.
-func KeptEverywhere(group machine.Group) bool {
-	return group == machine.Roster || group == machine.Directory
+func KeptEverywhere(group fsm.Group) bool {
+	return group == fsm.Roster || group == fsm.Directory
 }
 
 func (p *Plan) find(id NodeID) (int, bool) {
@@ -115,7 +115,7 @@ func (p *Plan) find(id NodeID) (int, bool) {
 func (p *Plan) clone() *Plan {
 	next := &Plan{
 		Nodes: slices.Clone(p.Nodes), Removed: slices.Clone(p.Removed), Stores: maps.Clone(p.Stores),
-		Placement: make(map[machine.Group][]NodeID, len(p.Placement)),
+		Placement: make(map[fsm.Group][]NodeID, len(p.Placement)),
 	}
 	for group, voters := range p.Placement {
 		next.Placement[group] = slices.Clone(voters)

@@ -9,16 +9,16 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
-type operation = machine.Op[*roster.Machine, roster.Node, roster.Plan]
+type operation = fsm.Op[*roster.StateMachine, roster.Node, roster.Plan]
 
 func node(id int) roster.Node {
 	return roster.Node{ID: roster.NodeID(id), Addr: fmt.Sprintf("10.0.0.%d:7003", id)}
 }
 
-func found(t *testing.T, count int, layout machine.Layout) *roster.Machine {
+func found(t *testing.T, count int, layout fsm.Layout) *roster.StateMachine {
 	t.Helper()
 	var nodes []roster.Node
 	for id := range count {
@@ -35,13 +35,13 @@ func found(t *testing.T, count int, layout machine.Layout) *roster.Machine {
 	return m
 }
 
-func try(m *roster.Machine, op *operation, n roster.Node) error {
-	_, err := op.Decode(m.Apply(machine.Stamp{}, op.Encode(&n), true))
+func try(m *roster.StateMachine, op *operation, n roster.Node) error {
+	_, err := op.Decode(m.Apply(fsm.Stamp{}, op.Encode(&n), true))
 	return err
 }
 
 // run returns how many copies of shards the operation moves.
-func run(t *testing.T, m *roster.Machine, op *operation, n roster.Node) (moves int) {
+func run(t *testing.T, m *roster.StateMachine, op *operation, n roster.Node) (moves int) {
 	t.Helper()
 	before := m.Plan()
 	if err := try(m, op, n); err != nil {
@@ -58,7 +58,7 @@ func run(t *testing.T, m *roster.Machine, op *operation, n roster.Node) (moves i
 }
 
 // requireEven checks that no node in service holds or leads two more groups than another.
-func requireEven(t *testing.T, plan *roster.Plan, groups []machine.Group) {
+func requireEven(t *testing.T, plan *roster.Plan, groups []fsm.Group) {
 	t.Helper()
 	var holds, leads []int
 	for _, n := range plan.Nodes {
@@ -87,7 +87,7 @@ func requireEven(t *testing.T, plan *roster.Plan, groups []machine.Group) {
 }
 
 func TestGrowingAndShrinkingStaysEvenWithFewMoves(t *testing.T) {
-	for _, layout := range []machine.Layout{{TorrentShards: 12, MemberShards: 4}, {TorrentShards: 60, MemberShards: 15}, {TorrentShards: 256, MemberShards: 32}} {
+	for _, layout := range []fsm.Layout{{TorrentShards: 12, MemberShards: 4}, {TorrentShards: 60, MemberShards: 15}, {TorrentShards: 256, MemberShards: 32}} {
 		m, replicas := found(t, 3, layout), (len(layout.TorrentGroups())+len(layout.MemberGroups()))*roster.Voters
 		check := func(moves, nodes int) {
 			t.Helper()
@@ -102,7 +102,8 @@ func TestGrowingAndShrinkingStaysEvenWithFewMoves(t *testing.T) {
 		}
 		for id := 1; id <= 12; id++ {
 			leave, n := roster.Drain, node(id)
-			if n.Dead = id%2 == 0; n.Dead {
+			n.Dead = id%2 == 0
+			if n.Dead {
 				leave = roster.SetDead
 			}
 			check(run(t, m, leave, n), 16-id)
@@ -114,7 +115,7 @@ func TestGrowingAndShrinkingStaysEvenWithFewMoves(t *testing.T) {
 }
 
 func TestADeadNodesGroupsFallToBothOthers(t *testing.T) {
-	layout := machine.Layout{TorrentShards: 12, MemberShards: 4}
+	layout := fsm.Layout{TorrentShards: 12, MemberShards: 4}
 	m := found(t, 3, layout)
 	if moves := run(t, m, roster.SetDead, roster.Node{ID: 1, Dead: true}); moves != 0 {
 		t.Fatalf("%d replicas moved with nowhere to go", moves)
@@ -133,13 +134,13 @@ func TestADeadNodesGroupsFallToBothOthers(t *testing.T) {
 }
 
 func TestBadChangesAreRefusedAndChangeNothing(t *testing.T) {
-	m := found(t, 5, machine.Layout{TorrentShards: 2, MemberShards: 1})
+	m := found(t, 5, fsm.Layout{TorrentShards: 2, MemberShards: 1})
 	run(t, m, roster.Drain, node(5))
 	run(t, m, roster.Remove, node(5))
 	refused := func(op *operation, n roster.Node, want string) {
 		t.Helper()
 		before := m.Snapshot(nil)
-		refusal, ok := errors.AsType[*machine.Refusal](try(m, op, n))
+		refusal, ok := errors.AsType[*fsm.Refusal](try(m, op, n))
 		if !ok || !strings.Contains(refusal.Message, want) || !slices.Equal(before, m.Snapshot(nil)) {
 			t.Errorf("%+v: got %v, want %q and no change", n, refusal, want)
 		}

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // formerStoresMax is how many of a node's earlier data directories are remembered.
@@ -38,7 +38,7 @@ func (p *StorePin) Code(c *codec.Coder) {
 
 // PinStore records a node's current data directory. The roster's leader sends
 // it, from feature level 2 on.
-var PinStore = machine.Command(5, func(m *Machine, _ machine.Stamp, pin *StorePin) (codec.Empty, error) {
+var PinStore = fsm.Command(5, func(m *StateMachine, _ fsm.Stamp, pin *StorePin) (codec.Empty, error) {
 	last := m.plan.Stores[pin.Node]
 	if _, known := m.plan.Node(pin.Node); !known || last.Current == pin.Store {
 		return codec.Empty{}, nil

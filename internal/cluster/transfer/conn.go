@@ -19,7 +19,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -54,7 +54,7 @@ type Request struct {
 	// Level1 leaves chunks and statuses out, for a peer that may not know them.
 	Level1  bool
 	Purpose Purpose
-	Group   machine.Group
+	Group   fsm.Group
 	Index   uint64
 	Note    []byte
 }

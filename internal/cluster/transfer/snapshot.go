@@ -8,7 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // The transfer of a snapshot goes:
@@ -68,16 +68,16 @@ func (c *Conn) ReceiveSnapshot(history *archive.Group, keep func(snapshot []byte
 // WriteHistory answers a request for History. The directory deletes on request, and not
 // by age, so its answer fails if it has deleted anything since the index.
 func WriteHistory(w io.Writer, request *Request, history *archive.Group) error {
-	span := archive.Span{Through: request.Index, Exact: request.Group == machine.Directory}
+	span := archive.Span{Through: request.Index, Exact: request.Group == fsm.Directory}
 	return disk.Pack(w, func(w io.Writer) error { return history.Export(w, span) })
 }
 
 // WholeHistory is the request whose answer FillHistory takes.
-func WholeHistory(group machine.Group) Request {
+func WholeHistory(group fsm.Group) Request {
 	return Request{Purpose: History, Group: group, Index: math.MaxUint64}
 }
 
 // FillHistory closes the gap in a group's history.
-func (c *Conn) FillHistory(store *datadir.Store, group machine.Group) error {
+func (c *Conn) FillHistory(store *datadir.Store, group fsm.Group) error {
 	return disk.Unpack(c, func(r io.Reader) error { return store.FillHistory(group, r) })
 }

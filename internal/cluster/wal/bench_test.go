@@ -13,7 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // BenchmarkWrite syncs as a node does at 20,000 and 100,000 announces a second:
@@ -48,8 +48,9 @@ func timeWrites(b *testing.B, log *Log, entryBytes int) {
 		for i := range records {
 			group, index, period := n%groups, n/groups+1, snapshotBytes/entryBytes
 			entry := &raftpb.Entry{Index: new(uint64(index)), Data: noise[n*entryBytes%(len(noise)-entryBytes):][:entryBytes]}
-			records[i] = replica.Record{Group: machine.Group(group), State: noise[:60], Entries: []*raftpb.Entry{entry}}
-			if n++; (index+group*period/groups)%period == 0 {
+			records[i] = replica.Record{Group: fsm.Group(group), State: noise[:60], Entries: []*raftpb.Entry{entry}}
+			n++
+			if (index+group*period/groups)%period == 0 {
 				records[i].Compact = uint64(index - 1)
 			}
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -70,12 +70,12 @@ func Create(files vfs.FS, dir string, options Options, records ...replica.Record
 
 // Open returns a log and what it holds. A torn last frame is dropped. A failed
 // checksum or a missing file matches disk.ErrDamaged, and an unknown format does not.
-func Open(files vfs.FS, dir string, options Options) (*Log, map[machine.Group]*replica.Saved, error) {
+func Open(files vfs.FS, dir string, options Options) (*Log, map[fsm.Group]*replica.Saved, error) {
 	l := newLog(files, dir, options)
 	if err := l.open(l.replay); err != nil {
 		return nil, nil, errors.Join(err, l.Close())
 	}
-	saved := map[machine.Group]*replica.Saved{}
+	saved := map[fsm.Group]*replica.Saved{}
 	for _, g := range l.groups {
 		g.copy = nil // one that a crash cut short
 		saved[g.id] = &replica.Saved{State: g.State, Entries: slices.Clone(g.Entries)}
@@ -87,7 +87,8 @@ func (l *Log) replay(segment uint64, payload []byte) error {
 	c := codec.Decoder(payload)
 	for len(c.Buffer()) > 0 {
 		it := item{record: new(replica.Record)}
-		if it.Code(&c); c.Err() != nil {
+		it.Code(&c)
+		if c.Err() != nil {
 			return c.Err() // the frame passed its checksum, so this is not damage
 		}
 		l.group(it.record.Group).apply(it, segment)
@@ -95,8 +96,8 @@ func (l *Log) replay(segment uint64, payload []byte) error {
 	return nil
 }
 
-func (l *Log) group(id machine.Group) *group {
-	i, found := slices.BinarySearchFunc(l.groups, id, func(g *group, id machine.Group) int { return cmp.Compare(g.id, id) })
+func (l *Log) group(id fsm.Group) *group {
+	i, found := slices.BinarySearchFunc(l.groups, id, func(g *group, id fsm.Group) int { return cmp.Compare(g.id, id) })
 	if !found {
 		l.groups = slices.Insert(l.groups, i, &group{id: id})
 	}
@@ -126,7 +127,8 @@ func (l *Log) Write(records []replica.Record) error {
 	}
 	_, oldest := l.oldestNeeded()
 	buffer, err := l.append(c.Buffer(), oldest)
-	if l.buffer = nil; cap(buffer) <= keptBytesMax {
+	l.buffer = nil
+	if cap(buffer) <= keptBytesMax {
 		l.buffer = buffer
 	}
 	if err != nil {

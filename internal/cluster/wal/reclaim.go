@@ -4,7 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // Segments are reused oldest first, once no group needs them. A quiet group
@@ -41,7 +41,7 @@ type contents struct {
 }
 
 type group struct {
-	id machine.Group
+	id fsm.Group
 	contents
 	copy *contents // unfinished, or nil
 }
@@ -129,7 +129,8 @@ func (l *Log) nextCopy(frameBytes int) (item, bool) {
 		l.copying.copy, l.copying = nil, nil
 	}
 	if l.copying == nil {
-		if l.copying = l.dueForCopy(); l.copying == nil {
+		l.copying = l.dueForCopy()
+		if l.copying == nil {
 			return item{}, false
 		}
 	}

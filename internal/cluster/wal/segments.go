@@ -214,7 +214,8 @@ func (s *segments) trim() error {
 
 func (s *segments) close() error {
 	file := s.file
-	if s.file = nil; file == nil {
+	s.file = nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()

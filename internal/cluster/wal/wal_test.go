@@ -16,7 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 var small = Options{Store: 7, SegmentBytes: 16 << 10}
@@ -29,7 +29,7 @@ func must(t testing.TB, err error) {
 }
 
 // model is the obvious log: every record folded in, and none forgotten.
-type model map[machine.Group]*replica.Saved
+type model map[fsm.Group]*replica.Saved
 
 func (m model) apply(records []replica.Record) {
 	for _, r := range records {
@@ -42,7 +42,7 @@ func (m model) apply(records []replica.Record) {
 
 func (m model) encode() []byte {
 	var out []byte
-	for group := range machine.Group(8) {
+	for group := range fsm.Group(8) {
 		if saved := m[group]; saved != nil {
 			out = codec.Append(out, &replica.Record{Group: group, State: saved.State, Entries: saved.Entries})
 		}
@@ -52,7 +52,7 @@ func (m model) encode() []byte {
 
 // randomRecord changes one of a few groups, the higher of which are ever quieter.
 func (m model) randomRecord(random *rand.Rand) replica.Record {
-	group := machine.Group(0)
+	group := fsm.Group(0)
 	for group < 5 && random.IntN(4) == 0 {
 		group++
 	}
@@ -106,7 +106,8 @@ func TestPowerLossAtAnyMoment(t *testing.T) {
 		for range 60 {
 			fuse := -1
 			log, _, err := Open(errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
-				if fuse--; fuse == 0 {
+				fuse--
+				if fuse == 0 {
 					return syscall.ENOSPC
 				}
 				return nil
@@ -162,7 +163,8 @@ func TestQuietGroupDoesNotHoldSpace(t *testing.T) {
 		t.Fatalf("5 MB of writes with 40 kB live left %d segments of 16 kB", len(names))
 	}
 	_, saved, err := Open(files, "log", small)
-	if must(t, err); !bytes.Equal(model(saved).encode(), m.encode()) {
+	must(t, err)
+	if !bytes.Equal(model(saved).encode(), m.encode()) {
 		t.Fatal("the contents changed")
 	}
 }
@@ -208,7 +210,8 @@ func TestDamageBeforeTheTailIsReported(t *testing.T) {
 	// Damage to the last frame looks like a tear. Only the noted position tells.
 	flip(original, log.current(), lastFrameAt)
 	shorter, _, err := Open(original, "log", small)
-	if must(t, err); shorter.Compare(log.Position()) != Older {
+	must(t, err)
+	if shorter.Compare(log.Position()) != Older {
 		t.Error("a log that lost its last frame passed as current")
 	}
 }

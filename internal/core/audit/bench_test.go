@@ -12,7 +12,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/audit"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -25,7 +25,7 @@ const (
 )
 
 var (
-	largeLayout  = machine.Layout{TorrentShards: 12, MemberShards: 4}
+	largeLayout  = fsm.Layout{TorrentShards: 12, MemberShards: 4}
 	sweepingTick = torrent.Tick.Encode(&torrent.TickRequest{Served: true})
 )
 
@@ -35,17 +35,17 @@ type cost struct {
 	total, longest time.Duration
 }
 
-// largeSite is a machine.Caller that times each call by its kind of shard and its code.
+// largeSite is a fsm.Caller that times each call by its kind of shard and its code.
 type largeSite struct {
 	*testing.B
-	groups   map[machine.Group]machine.Machine
+	groups   map[fsm.Group]fsm.StateMachine
 	nowMs    int64
 	costs    map[string]*cost
 	uploaded map[model.MemberID][peersPerMember]int64
 }
 
-func (s *largeSite) note(sort string, group machine.Group, request []byte, began time.Time) {
-	took, kind := time.Since(began), map[machine.Kind]string{machine.KindTorrent: "torrent", machine.KindMember: "member"}[group.Kind()]
+func (s *largeSite) note(sort string, group fsm.Group, request []byte, began time.Time) {
+	took, kind := time.Since(began), map[fsm.Kind]string{fsm.KindTorrent: "torrent", fsm.KindMember: "member"}[group.Kind()]
 	name := fmt.Sprintf("%9s %7s %2d", kind, sort, request[0])
 	if bytes.Equal(request, sweepingTick) {
 		name += ", a round's sweep at once"
@@ -57,14 +57,14 @@ func (s *largeSite) note(sort string, group machine.Group, request []byte, began
 	c.calls, c.bytes, c.total, c.longest = c.calls+1, c.bytes+len(request), c.total+took, max(c.longest, took)
 }
 
-func (s *largeSite) Propose(group machine.Group, command []byte) ([]byte, error) {
+func (s *largeSite) Propose(group fsm.Group, command []byte) ([]byte, error) {
 	defer s.note("command", group, command, time.Now())
-	return slices.Clone(s.groups[group].Apply(machine.Stamp{AtMs: s.nowMs}, command, true)), nil
+	return slices.Clone(s.groups[group].Apply(fsm.Stamp{AtMs: s.nowMs}, command, true)), nil
 }
 
-func (s *largeSite) Query(group machine.Group, query []byte) ([]byte, error) {
+func (s *largeSite) Query(group fsm.Group, query []byte) ([]byte, error) {
 	began := time.Now()
-	if long, ok := s.groups[group].(machine.LongQuerier); ok {
+	if long, ok := s.groups[group].(fsm.LongQuerier); ok {
 		if finish := long.BeginQuery(query); finish != nil {
 			s.note("query", group, query, began)
 			return finish(), nil
@@ -87,11 +87,11 @@ func largeHash(member model.MemberID, slot int) (hash model.InfoHash) {
 
 func newLargeSite(b *testing.B, policy model.Policy) *largeSite {
 	s := &largeSite{
-		B: b, groups: map[machine.Group]machine.Machine{}, nowMs: 20_000 * model.DayMs, costs: map[string]*cost{},
+		B: b, groups: map[fsm.Group]fsm.StateMachine{}, nowMs: 20_000 * model.DayMs, costs: map[string]*cost{},
 		uploaded: map[model.MemberID][peersPerMember]int64{},
 	}
 	for _, group := range largeLayout.Groups()[1:] {
-		s.groups[group] = pipeline.Machines(largeLayout, policy)(group, new(machine.MemoryArchive))
+		s.groups[group] = pipeline.StateMachines(largeLayout, policy)(group, new(fsm.MemoryArchive))
 	}
 	var rows directory.Rows
 	files := map[model.InfoHash]bool{}
@@ -106,7 +106,7 @@ func newLargeSite(b *testing.B, policy model.Policy) *largeSite {
 		s.must(nil, directory.PutFile.Do(s, directory.Act{}, &directory.File{InfoHash: hash, Size: 1 << 30, PieceLength: pieceLength, Privacy: directory.Private}))
 	}
 	for id := range byte(largeHosts) {
-		s.must(nil, directory.AddMachine.Do(s, directory.Act{}, &directory.Credential{Name: "m", Hash: directory.SecretHash{1, id}}))
+		s.must(nil, directory.AddHost.Do(s, directory.Act{}, &directory.Credential{Name: "m", Hash: directory.SecretHash{1, id}}))
 	}
 	return s
 }
@@ -122,25 +122,25 @@ func (s *largeSite) announce(round int) {
 			if slot == 0 && round >= 4 {
 				a.Uploaded += 1 << 20
 			}
-			s.groups[largeLayout.TorrentGroup(a.InfoHash)].Apply(machine.Stamp{AtMs: s.nowMs}, torrent.AppendAnnounce(nil, &a), false)
+			s.groups[largeLayout.TorrentGroup(a.InfoHash)].Apply(fsm.Stamp{AtMs: s.nowMs}, torrent.AppendAnnounce(nil, &a), false)
 		}
 	}
 }
 
 // runHost polls for a host's tasks, and does each at once.
-func (s *largeSite) runHost(id model.MachineID) {
-	post := model.Post{Name: "w", Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, byte(id)}), 7000)}
-	s.must(directory.RenewLease.Call(s, machine.Directory, &directory.LeaseRequest{
-		Beat: directory.Beat{Machine: id, Offer: model.Offer{Witnesses: []model.Post{post}}}, Status: model.HostStatus{Process: "p", Level: model.Level2},
+func (s *largeSite) runHost(id model.HostID) {
+	post := model.Endpoint{Name: "w", Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, byte(id)}), 7000)}
+	s.must(directory.RenewLease.Call(s, fsm.Directory, &directory.LeaseRequest{
+		Beat: directory.Beat{Host: id, Offer: model.Offer{Witnesses: []model.Endpoint{post}}}, Status: model.HostStatus{Process: "p", Level: model.Level2},
 	}))
 	for _, group := range largeLayout.TorrentGroups() {
-		tasks, err := torrent.Errands.Call(s, group, &torrent.ErrandsRequest{Machine: id})
+		tasks, err := torrent.Tasks.Call(s, group, &torrent.TasksRequest{Host: id})
 		s.must(nil, err)
 		for _, task := range tasks {
 			if task.Kind != model.AuditTrial {
 				report := model.WitnessReport{Seq: 1, Period: model.Period{FromMs: task.FromMs, ToMs: s.nowMs}, Final: true}
-				report.Peers = []model.Sighting{{Addr: post.Addr, Received: task.TakeBytes}}
-				s.must(torrent.Witness.Call(s, group, &torrent.WitnessEvents{{Machine: id, Witness: "w", InfoHash: task.InfoHash, Report: &report}}))
+				report.Peers = []model.PeerObservation{{Addr: post.Addr, Received: task.TakeBytes}}
+				s.must(torrent.Witness.Call(s, group, &torrent.WitnessEvents{{Host: id, Witness: "w", InfoHash: task.InfoHash, Report: &report}}))
 				continue
 			}
 			uploaded, factor := s.uploaded[task.Member], int64(1)
@@ -154,7 +154,7 @@ func (s *largeSite) runHost(id model.MachineID) {
 			}
 			s.uploaded[task.Member] = uploaded
 			report := model.TrialReport{Assignment: task.ID, Final: true, Requested: true, Dialled: true}
-			s.must(torrent.Witness.Call(s, group, &torrent.WitnessEvents{{Machine: id, Witness: "w", InfoHash: task.InfoHash, Trial: &report}}))
+			s.must(torrent.Witness.Call(s, group, &torrent.WitnessEvents{{Host: id, Witness: "w", InfoHash: task.InfoHash, Trial: &report}}))
 		}
 	}
 }
@@ -177,7 +177,7 @@ func BenchmarkLargeSite(b *testing.B) {
 			s.must(nil, (&pipeline.Courier{Caller: s, Shard: group}).Drain())
 			s.must(torrent.Tick.Call(s, group, &torrent.TickRequest{}))
 		}
-		for id := range model.MachineID(largeHosts) {
+		for id := range model.HostID(largeHosts) {
 			s.runHost(1 + id)
 		}
 		assignments, err := planner.Run(s.nowMs)

@@ -60,15 +60,15 @@ func (b *budget) bytes() int64 { return BudgetBytes(b.memberBytes) }
 func (r *round) account(survey *torrent.SurveyReply) {
 	r.memberBytes = model.Add(r.memberBytes, survey.Spend.MemberBytes)
 	r.spentBytes = model.Add(r.spentBytes, survey.Spend.WitnessBytes)
-	for _, work := range survey.Machines {
+	for _, work := range survey.Hosts {
 		r.spentBytes = model.Add(r.spentBytes, work.ReservedBytes)
-		if i := slices.IndexFunc(r.hosts, func(h *host) bool { return h.ID == work.Machine }); i >= 0 {
+		if i := slices.IndexFunc(r.hosts, func(h *host) bool { return h.ID == work.Host }); i >= 0 {
 			r.hosts[i].reservedBytes = model.Add(r.hosts[i].reservedBytes, work.ReservedBytes)
-			r.hosts[i].sessions += work.OpenStays
+			r.hosts[i].sessions += work.OpenSessions
 		}
 	}
 	for _, h := range r.hosts {
-		load := survey.Hosts[h.ID]
+		load := survey.Loads[h.ID]
 		h.trials, h.assigned, h.silent = h.trials+load.Trials, h.assigned+load.Assigned, h.silent+load.Silent
 	}
 }

@@ -6,12 +6,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-// drawnIntervals is the length of a series of drawn enclosures. Other audits of the member in
+// drawnIntervals is the length of a series of drawn isolations. Other audits of the member in
 // that swarm wait for it.
 const drawnIntervals = 8
 
 // wantsDrawn reports whether real leechers should take the witness's place: the member is suspect,
-// and trials have shown nothing, here or, if it is cleared, in another fresh swarm. Enclosures
+// and trials have shown nothing, here or, if it is cleared, in another fresh swarm. Isolations
 // cost an honest member uploads, so old swarms are used only if most of its claims are held.
 func (r *round) wantsDrawn(t *target, c *torrent.Candidate, cleared bool) bool {
 	file := r.torrents[c.InfoHash]
@@ -27,7 +27,7 @@ func (r *round) wantsDrawn(t *target, c *torrent.Candidate, cleared bool) bool {
 func (r *round) assignDrawn(c *torrent.Candidate) {
 	r.posted[posting{infoHash: c.InfoHash, member: c.Member}] = true
 	r.assignments = append(r.assignments, model.Assignment{
-		ID: 1 + r.Random.Uint64N(model.AssignmentIDMax), Kind: model.AuditEnclosure, InfoHash: c.InfoHash, Member: c.Member,
+		ID: 1 + r.Random.Uint64N(model.AssignmentIDMax), Kind: model.AuditIsolation, InfoHash: c.InfoHash, Member: c.Member,
 		Period: model.Period{FromMs: r.nowMs, ToMs: r.nowMs + drawnIntervals*r.policy.IntervalMs}, Seed: r.Random.Uint64N(model.AssignmentIDMax),
 	})
 }

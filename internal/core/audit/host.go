@@ -13,7 +13,7 @@ const sessionsPerWitnessMax = 32
 
 // host is a live witness host and its load.
 type host struct {
-	*directory.WitnessMachine
+	*directory.WitnessHost
 	sessions      int64
 	reservedBytes int64
 	// trials counts its open trials, and proposed those of this round that it could take.
@@ -35,8 +35,8 @@ func (h *host) runs(kind model.AuditKind, endpoints []netip.AddrPort) bool {
 	return h.Runs(kind) && (len(endpoints) == 0 || slices.ContainsFunc(endpoints, func(e netip.AddrPort) bool { return h.Reaches(e.Addr()) }))
 }
 
-// hasRoom allows a host what its bandwidth budget can fetch in an interval.
-func (h *host) hasRoom(policy *model.Policy) bool {
+// withinQuota allows a host what its bandwidth budget can fetch in an interval.
+func (h *host) withinQuota(policy *model.Policy) bool {
 	return h.sessions < sessionsPerWitnessMax*int64(len(h.Witnesses)) &&
 		(h.BytesPerSec <= 0 || h.reservedBytes < model.Scale(h.BytesPerSec, policy.IntervalMs, 1000))
 }
@@ -45,16 +45,16 @@ func (h *host) hasRoom(policy *model.Policy) bool {
 type posting struct {
 	infoHash model.InfoHash
 	member   model.MemberID
-	host     model.MachineID
+	host     model.HostID
 	witness  string
 }
 
 // chooseWitness draws one that can do a job, and that this round has not sent to its swarm.
-func (r *round) chooseWitness(j *job) (*host, model.Post, bool) {
+func (r *round) chooseWitness(j *job) (*host, model.Endpoint, bool) {
 	firstHost := r.Random.IntN(len(r.hosts))
 	for i := range r.hosts {
 		h := r.hosts[(firstHost+i)%len(r.hosts)]
-		if !h.hasRoom(r.policy) || !h.runs(j.kind, j.endpoints) {
+		if !h.withinQuota(r.policy) || !h.runs(j.kind, j.endpoints) {
 			continue
 		}
 		firstPost := r.Random.IntN(len(h.Witnesses))
@@ -65,13 +65,13 @@ func (r *round) chooseWitness(j *job) (*host, model.Post, bool) {
 			}
 		}
 	}
-	return nil, model.Post{}, false
+	return nil, model.Endpoint{}, false
 }
 
-func (r *round) newAssignment(kind model.AuditKind, hash model.InfoHash, member model.MemberID, h *host, post model.Post) model.Assignment {
+func (r *round) newAssignment(kind model.AuditKind, hash model.InfoHash, member model.MemberID, h *host, post model.Endpoint) model.Assignment {
 	return model.Assignment{
 		ID: 1 + r.Random.Uint64N(model.AssignmentIDMax), Kind: kind, InfoHash: hash, Member: member,
-		Machine: h.ID, Witness: post.Name, Addr: post.Addr, Period: model.Period{FromMs: r.nowMs},
+		Host: h.ID, Witness: post.Name, Addr: post.Addr, Period: model.Period{FromMs: r.nowMs},
 		Shown: true, ShownPercent: 100, Seed: r.Random.Uint64N(model.AssignmentIDMax),
 	}
 }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -36,8 +36,8 @@ func PeriodMs(policy *model.Policy) int64 { return policy.IntervalMs / roundsPer
 // Planner assigns witnesses. One runs at a time, on the directory's leader; a
 // second would only spend the budget sooner.
 type Planner struct {
-	Caller machine.Caller
-	Layout machine.Layout
+	Caller fsm.Caller
+	Layout fsm.Layout
 	// Random makes the draws. Members must not be able to predict it, so outside
 	// a simulation it is a ChaCha8 with a secret seed.
 	Random *rand.Rand
@@ -63,7 +63,7 @@ type round struct {
 	// torrents holds those whose pieces a witness can check.
 	torrents map[model.InfoHash]*directory.Torrent
 	// surveyed lists the torrent shards that answer.
-	surveyed []machine.Group
+	surveyed []fsm.Group
 
 	trials      []trial
 	jobs        []job
@@ -75,14 +75,14 @@ type round struct {
 // does not answer is left out, and its error is returned with them. Below feature level 2
 // it plans nothing, since that level's closed audits can convict honest members.
 func (p *Planner) Run(nowMs int64) ([]model.Assignment, error) {
-	plan, err := directory.Planning.Call(p.Caller, machine.Directory, &codec.Empty{})
+	plan, err := directory.Planning.Call(p.Caller, fsm.Directory, &codec.Empty{})
 	if err != nil || !plan.Policy.Has(model.Level2) {
 		return nil, err
 	}
 	r := &round{Planner: p, nowMs: nowMs, policy: &plan.Policy, posted: map[posting]bool{}, untried: map[model.MemberID]bool{}}
-	for i := range plan.Machines {
-		if m := &plan.Machines[i]; m.Live(r.policy, nowMs) && !m.Host.Status.Capped() {
-			r.hosts = append(r.hosts, &host{WitnessMachine: m})
+	for i := range plan.Hosts {
+		if m := &plan.Hosts[i]; m.Live(r.policy, nowMs) && !m.Host.Status.Capped() {
+			r.hosts = append(r.hosts, &host{WitnessHost: m})
 		}
 	}
 	if len(r.hosts) == 0 {
@@ -171,7 +171,7 @@ func (r *round) findCandidates() (missed error) {
 			others = append(others, t.Member)
 		}
 	}
-	find := func(group machine.Group, members []model.MemberID, limit int) error {
+	find := func(group fsm.Group, members []model.MemberID, limit int) error {
 		for page := range slices.Chunk(members, pageItems) {
 			found, err := torrent.FindCandidates.Call(r.Caller, group, &torrent.CandidatesRequest{Members: page, Limit: limit, FreshSinceMs: r.freshSinceMs()})
 			if err != nil {
@@ -196,7 +196,7 @@ func (r *round) lookUpPasskeys() error {
 		for i, t := range page {
 			members[i] = t.Member
 		}
-		tags, err := directory.LookupPasskeyTags.Call(r.Caller, machine.Directory, &members)
+		tags, err := directory.LookupPasskeyTags.Call(r.Caller, fsm.Directory, &members)
 		if err != nil {
 			return err
 		}
@@ -226,7 +226,7 @@ func (r *round) lookUpTorrents() error {
 	slices.SortFunc(hashes, model.InfoHash.Compare)
 	r.torrents = map[model.InfoHash]*directory.Torrent{}
 	for page := range slices.Chunk(slices.Compact(hashes), pageItems) {
-		torrents, err := directory.LookupTorrents.Call(r.Caller, machine.Directory, &page)
+		torrents, err := directory.LookupTorrents.Call(r.Caller, fsm.Directory, &page)
 		if err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/audit"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -22,20 +22,20 @@ const (
 	pieceLength = 1 << 20
 )
 
-var layout = machine.Layout{TorrentShards: 2, MemberShards: 1}
+var layout = fsm.Layout{TorrentShards: 2, MemberShards: 1}
 
 // site is a cluster in memory whose members all seed every torrent. What the
 // planner achieves against cheats is tested in simulation, by package evaluate.
 type site struct {
 	*testing.T
-	groups   map[machine.Group]machine.Machine
-	down     machine.Group
+	groups   map[fsm.Group]fsm.StateMachine
+	down     fsm.Group
 	policy   model.Policy
 	nowMs    int64
 	planner  audit.Planner
 	members  int
 	torrents int
-	machines []model.MachineID // those that send heartbeats
+	hosts    []model.HostID // those that send heartbeats
 	// edit, if set, changes each announce.
 	edit func(*model.Announce)
 }
@@ -57,12 +57,12 @@ func privacyOf(n int) directory.Privacy {
 // newSite uploads the file of every torrent but the first.
 func newSite(t *testing.T, members, torrents int) *site {
 	s := &site{
-		T: t, groups: map[machine.Group]machine.Machine{}, policy: model.DefaultPolicy(intervalMs, intervalMs),
+		T: t, groups: map[fsm.Group]fsm.StateMachine{}, policy: model.DefaultPolicy(intervalMs, intervalMs),
 		nowMs: 20_000 * model.DayMs, members: members, torrents: torrents,
 	}
 	s.planner = audit.Planner{Caller: s, Layout: layout, Random: rand.New(rand.NewPCG(1, 2))}
 	for _, group := range layout.Groups()[1:] {
-		s.groups[group] = pipeline.Machines(layout, s.policy)(group, new(machine.MemoryArchive))
+		s.groups[group] = pipeline.StateMachines(layout, s.policy)(group, new(fsm.MemoryArchive))
 	}
 	rows := directory.Rows{Torrents: []directory.TorrentRow{{InfoHash: hashOf(0), Size: 1 << 30, PieceLength: pieceLength}}}
 	for id := 1; id <= members; id++ {
@@ -72,9 +72,9 @@ func newSite(t *testing.T, members, torrents int) *site {
 	for n := 1; n < torrents; n++ {
 		s.must(directory.PutFile.Do(s, directory.Act{}, &directory.File{InfoHash: hashOf(n), Size: 1 << 30, PieceLength: pieceLength, Privacy: privacyOf(n)}))
 	}
-	for id := model.MachineID(1); id <= 3; id++ {
-		s.must(directory.AddMachine.Do(s, directory.Act{}, &directory.Credential{Name: fmt.Sprint("m", id), Hash: directory.SecretHash{byte(id)}}))
-		s.machines = append(s.machines, id)
+	for id := model.HostID(1); id <= 3; id++ {
+		s.must(directory.AddHost.Do(s, directory.Act{}, &directory.Credential{Name: fmt.Sprint("m", id), Hash: directory.SecretHash{byte(id)}}))
+		s.hosts = append(s.hosts, id)
 	}
 	return s
 }
@@ -86,13 +86,13 @@ func (s *site) must(err error) {
 	}
 }
 
-func (s *site) Propose(group machine.Group, command []byte) ([]byte, error) {
-	return bytes.Clone(s.groups[group].Apply(machine.Stamp{AtMs: s.nowMs}, command, true)), nil
+func (s *site) Propose(group fsm.Group, command []byte) ([]byte, error) {
+	return bytes.Clone(s.groups[group].Apply(fsm.Stamp{AtMs: s.nowMs}, command, true)), nil
 }
 
-func (s *site) Query(group machine.Group, query []byte) ([]byte, error) {
-	if group == s.down && group != machine.Roster {
-		return nil, machine.ErrUnavailable
+func (s *site) Query(group fsm.Group, query []byte) ([]byte, error) {
+	if group == s.down && group != fsm.Roster {
+		return nil, fsm.ErrUnavailable
 	}
 	return s.groups[group].Query(query), nil
 }
@@ -109,13 +109,13 @@ func (s *site) round() ([]model.Assignment, error) {
 		_, err := torrent.Tick.Call(s, group, &torrent.TickRequest{Served: true})
 		s.must(err)
 	}
-	for _, id := range s.machines {
-		beat := directory.Beat{Machine: id}
+	for _, id := range s.hosts {
+		beat := directory.Beat{Host: id}
 		for i := range uint16(16) {
 			addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, byte(id)}), 7000+i)
-			beat.Offer.Witnesses = append(beat.Offer.Witnesses, model.Post{Name: fmt.Sprint("w", i), Addr: addr})
+			beat.Offer.Witnesses = append(beat.Offer.Witnesses, model.Endpoint{Name: fmt.Sprint("w", i), Addr: addr})
 		}
-		_, err := directory.RenewLease.Call(s, machine.Directory, &directory.LeaseRequest{Beat: beat, Status: model.HostStatus{Process: "p", Level: model.Level2}})
+		_, err := directory.RenewLease.Call(s, fsm.Directory, &directory.LeaseRequest{Beat: beat, Status: model.HostStatus{Process: "p", Level: model.Level2}})
 		s.must(err)
 	}
 	for n := range s.torrents {
@@ -142,11 +142,11 @@ func (s *site) rounds(count int) (all []model.Assignment) {
 			if a.Kind == model.AuditTrial {
 				continue
 			}
-			seen := model.Sighting{Addr: addrOf(max(1, a.Member)), Received: a.TakeBytes}
-			join := model.WitnessEvent{Machine: a.Machine, Witness: a.Witness, InfoHash: a.InfoHash}
+			seen := model.PeerObservation{Addr: addrOf(max(1, a.Member)), Received: a.TakeBytes}
+			join := model.WitnessEvent{Host: a.Host, Witness: a.Witness, InfoHash: a.InfoHash}
 			report := join
 			join.Join = &model.WitnessJoin{PeerID: model.PeerID(fmt.Appendf(nil, "%020d", a.ID)), Addr: a.Addr, Assignment: a.ID}
-			report.Report = &model.WitnessReport{Seq: 1, Period: model.Period{FromMs: s.nowMs, ToMs: s.nowMs + 1}, Final: true, Peers: []model.Sighting{seen}}
+			report.Report = &model.WitnessReport{Seq: 1, Period: model.Period{FromMs: s.nowMs, ToMs: s.nowMs + 1}, Final: true, Peers: []model.PeerObservation{seen}}
 			_, err := torrent.Witness.Call(s, layout.TorrentGroup(a.InfoHash), &torrent.WitnessEvents{join, report})
 			s.must(err)
 		}
@@ -160,7 +160,7 @@ func TestTrialsAreNumberedDrawnEvenlyAndOnlyOnPrivateTorrents(t *testing.T) {
 	s := newSite(t, 1, 22)
 	s.order(directory.Order{Member: 1})
 	var numbers []uint64
-	sizes, hosts := map[int64]int{}, map[model.MachineID]int{}
+	sizes, hosts := map[int64]int{}, map[model.HostID]int{}
 	for _, a := range s.rounds(1500) {
 		if a.Kind != model.AuditTrial {
 			continue
@@ -170,7 +170,7 @@ func TestTrialsAreNumberedDrawnEvenlyAndOnlyOnPrivateTorrents(t *testing.T) {
 		}
 		numbers = append(numbers, a.Number)
 		sizes[a.TakeBytes]++
-		hosts[a.Machine]++
+		hosts[a.Host]++
 	}
 	slices.Sort(numbers)
 	trials := len(numbers)
@@ -218,7 +218,8 @@ func TestEachFreeDownloaderIsAskedForOnePiece(t *testing.T) {
 			sampled = append(sampled, a.Member)
 		}
 	}
-	if slices.Sort(sampled); !slices.Equal(sampled, []model.MemberID{2, 4}) {
+	slices.Sort(sampled)
+	if !slices.Equal(sampled, []model.MemberID{2, 4}) {
 		t.Errorf("sampled %v", sampled)
 	}
 }
@@ -275,15 +276,15 @@ func TestOnlyLiveMachinesAreAssigned(t *testing.T) {
 	s := newSite(t, 1, 10)
 	s.order(directory.Order{Member: 1})
 	s.rounds(1)
-	s.must(directory.RevokeMachine.Do(s, directory.Act{}, &directory.MachineNote{Machine: 1, Reason: "stolen"}))
-	s.machines = []model.MachineID{3}
+	s.must(directory.RevokeHost.Do(s, directory.Act{}, &directory.HostNote{Host: 1, Reason: "stolen"}))
+	s.hosts = []model.HostID{3}
 	assignments := s.rounds(20)
 	for _, a := range assignments {
-		if a.Machine != 3 {
-			t.Errorf("machine %d was assigned", a.Machine)
+		if a.Host != 3 {
+			t.Errorf("machine %d was assigned", a.Host)
 		}
 	}
-	s.machines = nil
+	s.hosts = nil
 	if idle := s.rounds(20); len(assignments) == 0 || len(idle) > 0 {
 		t.Errorf("%d assignments with one machine, and %d with none", len(assignments), len(idle))
 	}
@@ -294,7 +295,7 @@ func TestAShardThatIsDownStopsOnlyItsOwnAudits(t *testing.T) {
 	s.order(directory.Order{Member: 1})
 	s.down = layout.TorrentGroups()[0]
 	assignments, err := s.round()
-	if !errors.Is(err, machine.ErrUnavailable) || len(assignments) == 0 {
+	if !errors.Is(err, fsm.ErrUnavailable) || len(assignments) == 0 {
 		t.Errorf("%d assignments, error %v", len(assignments), err)
 	}
 }

@@ -15,14 +15,14 @@ const (
 	// auditsMax bounds one member's audits at a time. Derived: that many bets can reach the bar.
 	auditsMax = 24
 	// A member that the judge does not yet suspect is tried like a suspect if one part in
-	// suspectedOneIn of its claims is held, and enclosed if one in enclosedOneIn is. Waiting
+	// suspectedOneIn of its claims is held, and enclosed if one in isolatedOneIn is. Waiting
 	// for the judge would take most of a day. Both are fitted in simulation.
 	suspectedOneIn = 40
-	enclosedOneIn  = 5
+	isolatedOneIn  = 5
 	// restIntervals is the time between the trials of a member with less held than that.
 	restIntervals = 4
-	// enclosedSeedersMin is how many seeders a swarm needs to spare one.
-	enclosedSeedersMin = 4
+	// isolatedSeedersMin is how many seeders a swarm needs to spare one.
+	isolatedSeedersMin = 4
 	// servingJobsMax bounds one suspect's serving audits in a round.
 	servingJobsMax = 2
 	// A swarm in which a member claimed more than it served gets idleAuditsMax serving audits
@@ -71,14 +71,14 @@ func (r *round) proposeAudits(t *target) {
 	if t.suspected() {
 		servings = servingJobsMax
 	}
-	// Honest members in a ring's swarms have bytes held too. One pass in a fresh swarm ends their enclosure.
+	// Honest members in a ring's swarms have bytes held too. One pass in a fresh swarm ends their isolation.
 	cleared := slices.ContainsFunc(t.candidates, func(c torrent.Candidate) bool {
 		return c.SwarmAtMs > r.freshSinceMs() && c.Trials.Passed > 0 && c.Trials.Usable == 0
 	})
-	enclose := t.accused() || t.Held > t.Judged/enclosedOneIn && !cleared
+	isolate := t.accused() || t.Held > t.Judged/isolatedOneIn && !cleared
 	for i := 0; i < len(t.candidates) && room > 0; i++ {
 		c := &t.candidates[i]
-		enclosed := enclose && c.SwarmAtMs > r.freshSinceMs() && canSpare(c)
+		isolated := isolate && c.SwarmAtMs > r.freshSinceMs() && canSpare(c)
 		// A serving audit comes once trials have nothing more to tell.
 		servingFirst := c.Trials.Settled() && r.wantsServing(c, t.ordered)
 		switch {
@@ -87,8 +87,8 @@ func (r *round) proposeAudits(t *target) {
 		case !servingFirst && r.wantsDrawn(t, c, cleared):
 			r.assignDrawn(c)
 			room--
-		case trials > 0 && !servingFirst && r.wantsTrial(t, c, enclosed):
-			r.proposeTrial(t, c, enclosed)
+		case trials > 0 && !servingFirst && r.wantsTrial(t, c, isolated):
+			r.proposeTrial(t, c, isolated)
 			trials, room = trials-1, room-1
 		case servings > 0 && !c.Trials.Promising() && r.wantsServing(c, t.ordered):
 			r.proposeServing(t, c)
@@ -99,11 +99,11 @@ func (r *round) proposeAudits(t *target) {
 
 // canSpare reports whether a swarm can do without a seeder, so that it may be enclosed.
 func canSpare(c *torrent.Candidate) bool {
-	return c.Left == 0 && c.Swarm.Seeders >= enclosedSeedersMin &&
-		(c.Enclosed || c.Swarm.Leechers <= window.EnclosedLeechersMax)
+	return c.Left == 0 && c.Swarm.Seeders >= isolatedSeedersMin &&
+		(c.Isolated || c.Swarm.Leechers <= window.IsolatedLeechersMax)
 }
 
-func (r *round) wantsTrial(t *target, c *torrent.Candidate, enclosed bool) bool {
+func (r *round) wantsTrial(t *target, c *torrent.Candidate, isolated bool) bool {
 	// Without the private flag, peers that the tracker never sees find the member by DHT.
 	file := r.torrents[c.InfoHash]
 	if file == nil || !file.IsPrivate() || min(file.Size, file.PieceLength) < model.TrialBytesMax || !c.Seeds || c.Watched {
@@ -113,7 +113,7 @@ func (r *round) wantsTrial(t *target, c *torrent.Candidate, enclosed bool) bool 
 	if t.Bets == conviction.AtBar && !c.Trials.Promising() {
 		return r.nowMs-t.TriedAtMs >= restIntervals*r.policy.IntervalMs
 	}
-	return (enclosed || !c.Contested) && (t.ordered || t.Due && !t.suspected() || !c.Trials.Settled())
+	return (isolated || !c.Contested) && (t.ordered || t.Due && !t.suspected() || !c.Trials.Settled())
 }
 
 func (r *round) wantsServing(c *torrent.Candidate, ordered bool) bool {

@@ -19,11 +19,11 @@ const (
 type trial struct {
 	*torrent.Candidate
 	passkey           model.PasskeyTag
-	enclosed, routine bool
+	isolated, routine bool
 	number            uint64
 }
 
-func (r *round) proposeTrial(t *target, c *torrent.Candidate, enclosed bool) {
+func (r *round) proposeTrial(t *target, c *torrent.Candidate, isolated bool) {
 	// A number that no host takes would count as a missing trial.
 	i := slices.IndexFunc(r.hosts, func(h *host) bool { return h.trials+h.proposed < trialsPerHostMax && h.runs(model.AuditTrial, c.Addrs) })
 	if i < 0 {
@@ -31,7 +31,7 @@ func (r *round) proposeTrial(t *target, c *torrent.Candidate, enclosed bool) {
 	}
 	r.hosts[i].proposed++
 	r.posted[posting{infoHash: c.InfoHash, member: c.Member}] = true
-	r.trials = append(r.trials, trial{Candidate: c, passkey: t.passkey, enclosed: enclosed, routine: !t.suspected() && t.Held == 0})
+	r.trials = append(r.trials, trial{Candidate: c, passkey: t.passkey, isolated: isolated, routine: !t.suspected() && t.Held == 0})
 }
 
 func (r *round) assignTrials() {
@@ -44,7 +44,7 @@ func (r *round) assignTrials() {
 		h.trials++
 		a := r.newAssignment(model.AuditTrial, t.InfoHash, t.Member, h, h.Witnesses[r.Random.IntN(len(h.Witnesses))])
 		a.ToMs = r.nowMs + r.policy.TrialIntervalMs()
-		a.Number, a.Passkey, a.Enclosed, a.Routine = t.number, t.passkey, t.enclosed, t.routine
+		a.Number, a.Passkey, a.Isolated, a.Routine = t.number, t.passkey, t.isolated, t.routine
 		a.TakeBytes = model.TrialBytesMin << r.Random.IntN(model.TrialSizes)
 		r.assignments = append(r.assignments, a)
 	}

@@ -128,7 +128,8 @@ func Around[T Integer](b *Bits, v *T, usual T, order int) {
 // has about as many digits as like.
 func Amount[T Integer](b *Bits, v *T, like T) {
 	length := bits.Len64(uint64(*v))
-	if Around(b, &length, bits.Len64(uint64(like)), 2); length < 0 || length > 64 {
+	Around(b, &length, bits.Len64(uint64(like)), 2)
+	if length < 0 || length > 64 {
 		b.Fail("a number of %d bits", length)
 		length = 0
 	}

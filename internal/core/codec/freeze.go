@@ -36,10 +36,10 @@ func NewFreezer() *Freezer {
 	return f
 }
 
-// Thaw yields the encoding of all that f was given, as it was then, and empties f.
-// Each piece is quick to make, and valid until the next. Thaw returns false if
+// WritePieces yields the encoding of all that f was given, as it was then, and empties f.
+// Each piece is quick to make, and valid until the next. WritePieces returns false if
 // yield did.
-func (f *Freezer) Thaw(yield func([]byte) bool) bool {
+func (f *Freezer) WritePieces(yield func([]byte) bool) bool {
 	later, rest := f.later, f.buf
 	f.later, f.buf = nil, f.buf[:0]
 	for _, d := range later {
@@ -48,7 +48,8 @@ func (f *Freezer) Thaw(yield func([]byte) bool) bool {
 		}
 		for from := 0; from < d.items; from += d.step {
 			f.piece.buf, f.piece.level = f.piece.buf[:0], f.level
-			if d.code(&f.piece, from, min(from+d.step, d.items)); !yield(f.piece.buf) {
+			d.code(&f.piece, from, min(from+d.step, d.items))
+			if !yield(f.piece.buf) {
 				return false
 			}
 		}
@@ -61,7 +62,7 @@ func (f *Freezer) Thaw(yield func([]byte) bool) bool {
 func Freeze(v Value) iter.Seq[[]byte] {
 	f := NewFreezer()
 	v.Code(&f.Coder)
-	return func(yield func([]byte) bool) { f.Thaw(yield) }
+	return func(yield func([]byte) bool) { f.WritePieces(yield) }
 }
 
 // Join appends the pieces of a frozen value to dst.

@@ -2,7 +2,7 @@
 // ten bytes of memory each.
 //
 // A Log is a row of pages, oldest first. Records are appended to the last, full pages go
-// to a machine.Pages, and expiry drops whole pages from the front. A record is never
+// to a fsm.Pages, and expiry drops whole pages from the front. A record is never
 // changed or removed: a later one with the same key hides it. So the contents are a
 // function of the calls alone, a snapshot is the pages as they are, and a frozen snapshot
 // needs no copy of them. The index (index.go) is derived from the pages.
@@ -13,7 +13,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // Key names a record. It must be a cryptographic hash, since its bits are used as they are.
@@ -24,7 +24,7 @@ const (
 	keyBytes    = len(Key{})
 	headerBytes = keyBytes + 2 + 2
 	// ValueBytesMax is the length of the longest value.
-	ValueBytesMax = machine.PageBytesMax - headerBytes
+	ValueBytesMax = fsm.PageBytesMax - headerBytes
 	// pagesMax follows from the 16 bits that number a page in the index. It is 4 GiB.
 	pagesMax = 1<<16 - 1
 	// pageMs is the longest that one page is written to, so that a quiet Log expires too.
@@ -36,7 +36,7 @@ const (
 // Log holds records. Its zero value is empty, and keeps its pages in memory.
 type Log struct {
 	// Pages, if set, is where full pages go.
-	Pages machine.Pages
+	Pages fsm.Pages
 
 	pages []page
 	tail  []byte // the last page, while it has room
@@ -51,7 +51,7 @@ type Log struct {
 }
 
 type page struct {
-	machine.Page
+	fsm.Page
 	bytes       int
 	writtenAtMs int64
 }
@@ -74,9 +74,9 @@ func (l *Log) HasRoom(valueBytes int) bool {
 
 // Put adds a record.
 func (l *Log) Put(key Key, owner uint64, value []byte, nowMs int64) {
-	if len(l.tail)+headerBytes+len(value) > machine.PageBytesMax || len(l.tail) > 0 && nowMs/pageMs != l.tailAtMs/pageMs {
+	if len(l.tail)+headerBytes+len(value) > fsm.PageBytesMax || len(l.tail) > 0 && nowMs/pageMs != l.tailAtMs/pageMs {
 		l.keep(l.tail, l.tailAtMs)
-		l.tail = make([]byte, 0, min(2*len(l.tail), machine.PageBytesMax))
+		l.tail = make([]byte, 0, min(2*len(l.tail), fsm.PageBytesMax))
 	}
 	offset := len(l.tail)
 	l.tail = append(l.tail, key[:]...)
@@ -89,7 +89,7 @@ func (l *Log) Put(key Key, owner uint64, value []byte, nowMs int64) {
 func (l *Log) keep(bytes []byte, writtenAtMs int64) {
 	pages := l.Pages
 	if pages == nil {
-		pages = machine.MemoryPages{}
+		pages = fsm.MemoryPages{}
 	}
 	l.pages = append(l.pages, page{pages.Keep(bytes), len(bytes), writtenAtMs})
 }
@@ -181,7 +181,7 @@ func (l *Log) Code(c *codec.Coder) {
 		return
 	}
 	codec.Len(c, l.Len())
-	pages := append(slices.Clone(l.pages), page{machine.MemoryPages{}.Keep(l.tail), len(l.tail), l.tailAtMs})
+	pages := append(slices.Clone(l.pages), page{fsm.MemoryPages{}.Keep(l.tail), len(l.tail), l.tailAtMs})
 	var buffer []byte
 	codec.Lazy(c, len(pages), 1, func(c *codec.Coder, i int) {
 		buffer = slices.Grow(buffer[:0], pages[i].bytes)[:pages[i].bytes]
@@ -200,7 +200,7 @@ func (l *Log) decode(c *codec.Coder) {
 		}
 		codec.Int(c, &l.tailAtMs)
 		codec.Bytes(c, &l.tail)
-		if len(l.tail) > machine.PageBytesMax || i >= pagesMax {
+		if len(l.tail) > fsm.PageBytesMax || i >= pagesMax {
 			c.Fail("page %d of cold records is out of bounds", i)
 			return
 		}

@@ -42,7 +42,8 @@ func TestALogAgreesWithAMap(t *testing.T) {
 			}
 		}
 	}
-	if log.Expire(1<<40, pagesMax); log.Len() != 0 || log.Owned(3) != 0 {
+	log.Expire(1<<40, pagesMax)
+	if log.Len() != 0 || log.Owned(3) != 0 {
 		t.Errorf("%d records outlast their time", log.Len())
 	}
 }

@@ -52,7 +52,8 @@ func (x *index) insert(word uint64) {
 }
 
 func (x *index) add(tag, place uint32) {
-	if x.used++; 8*x.used > 7*len(x.slots) {
+	x.used++
+	if 8*x.used > 7*len(x.slots) {
 		x.reserve(x.used)
 	}
 	x.insert(uint64(tag)<<32 | uint64(place))

@@ -36,7 +36,8 @@ func (p *peer) feed(arrivals ...arrival) *peer {
 	for i := range arrivals {
 		a, nowMs := &arrivals[i].Announce, 1_800_000_000_000+1000*arrivals[i].atSec
 		var r Record
-		if r.Decode(p.bytes); p.bytes == nil {
+		r.Decode(p.bytes)
+		if p.bytes == nil {
 			r.Begin(a, nowMs)
 		} else {
 			at := Arrival{NowMs: nowMs, SinceMs: nowMs - p.heardAtMs, HorizonAtMs: nowMs - policy.HorizonMs(), Endpoints: p.endpoints, Policy: &policy}
@@ -131,7 +132,8 @@ func TestAFloodCostsBoundedMemory(t *testing.T) {
 	if len(p.bytes) > historyBytesMax+100 || p.uploaded != 100_000*announces {
 		t.Errorf("counted %d in %d bytes", p.uploaded, len(p.bytes))
 	}
-	if p.feed(withKey(400_000, 1, none, 100_000*announces)); len(p.bytes) > 100 {
+	p.feed(withKey(400_000, 1, none, 100_000*announces))
+	if len(p.bytes) > 100 {
 		t.Errorf("%d bytes are left after the horizon", len(p.bytes))
 	}
 }
@@ -139,7 +141,8 @@ func TestAFloodCostsBoundedMemory(t *testing.T) {
 func TestAnIdleSeederStaysSmall(t *testing.T) {
 	p := new(peer).feed(withKey(0, 1, started, 0))
 	for i := int64(1); i < 500; i++ {
-		if p.feed(withKey(intervalSec*i, uint64(2*i+1), none, 0)); len(p.bytes) > 40 {
+		p.feed(withKey(intervalSec*i, uint64(2*i+1), none, 0))
+		if len(p.bytes) > 40 {
 			t.Fatalf("%d bytes after %d announces", len(p.bytes), i)
 		}
 	}
@@ -154,7 +157,8 @@ func TestAnyBytesAreARecord(t *testing.T) {
 		for range 1 + random.IntN(4) {
 			p.bytes[random.IntN(len(p.bytes))] = byte(random.Uint32())
 		}
-		if p.feed(from(5000, 1, none, 6), from(500_000, 3, started, 0)); len(p.bytes) == 0 {
+		p.feed(from(5000, 1, none, 6), from(500_000, 3, started, 0))
+		if len(p.bytes) == 0 {
 			t.Fatal("no record is left")
 		}
 	}

@@ -63,7 +63,8 @@ const (
 func (c *counter) is(f flags) bool { return c.flags&f != 0 }
 
 func (c *counter) set(f flags, on bool) {
-	if c.flags &^= f; on {
+	c.flags &^= f
+	if on {
 		c.flags |= f
 	}
 }

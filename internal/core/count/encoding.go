@@ -43,7 +43,8 @@ type fields struct {
 // has codes whether the next field is present.
 func (f *fields) has(unusual bool) bool {
 	bit := uint64(1) << f.next
-	if f.next++; unusual && !f.Decoding() {
+	f.next++
+	if unusual && !f.Decoding() {
 		f.present |= bit
 	}
 	return f.present&bit != 0

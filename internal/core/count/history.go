@@ -147,7 +147,8 @@ func (h *history) keep(wanted func(next *entry, keptBytes int) bool) (dropped in
 		rest = e.stepBack(rest)
 		dropped = max(dropped, e.volume())
 	}
-	if h.bytes = append(h.bytes[:h.legacyBytes], all[cut:]...); h.legacyBytes == 0 {
+	h.bytes = append(h.bytes[:h.legacyBytes], all[cut:]...)
+	if h.legacyBytes == 0 {
 		h.expiresHour = expiresHour
 	}
 	return dropped

@@ -7,7 +7,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // ReasonBytesMax limits a reason given by the site or by staff.
@@ -17,11 +17,11 @@ const ReasonBytesMax = 500
 func CheckText(field, text string, bytesMin, bytesMax int) error {
 	switch {
 	case len(text) < bytesMin:
-		return machine.Refuse(machine.Invalid, "%s: is required", field)
+		return fsm.Refuse(fsm.Invalid, "%s: is required", field)
 	case len(text) > bytesMax:
-		return machine.Refuse(machine.Invalid, "%s: is longer than %d bytes", field, bytesMax)
+		return fsm.Refuse(fsm.Invalid, "%s: is longer than %d bytes", field, bytesMax)
 	case !utf8.ValidString(text) || bytes.ContainsFunc([]byte(text), unicode.IsControl):
-		return machine.Refuse(machine.Invalid, "%s: must be one line of UTF-8 text without control characters", field)
+		return fsm.Refuse(fsm.Invalid, "%s: must be one line of UTF-8 text without control characters", field)
 	}
 	return nil
 }
@@ -32,7 +32,7 @@ func checkShape(size, pieceLength int64) error {
 
 func checkRange[T uint16 | int32 | int64](field string, value *T, least, most T) error {
 	if value != nil && (*value < least || *value > most) {
-		return machine.Refuse(machine.Invalid, "%s: must be from %d to %d", field, least, most)
+		return fsm.Refuse(fsm.Invalid, "%s: must be from %d to %d", field, least, most)
 	}
 	return nil
 }

@@ -8,12 +8,12 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
-	// NameBytesMax limits the name of an account, a token or a witness machine.
+	// NameBytesMax limits the name of an account, a token or a witness host.
 	NameBytesMax = 100
 
 	credentialsMax = 20_000
@@ -41,16 +41,16 @@ const (
 	HolderWitness Holder = "witness"
 )
 
-// Credential is a staff account, a site's token or a witness machine's token.
+// Credential is a staff account, a site's token or a witness host's token.
 // The directory keeps roles and scopes, and the API gives them their meaning.
 type Credential struct {
-	Hash        SecretHash      `json:"-"`
-	Holder      Holder          `json:"-"`
-	Name        string          `json:"name"`
-	Role        string          `json:"role,omitempty"`
-	Scopes      []string        `json:"scopes,omitempty"`
-	Machine     model.MachineID `json:"-"`
-	CreatedAtMs int64           `json:"created_at"`
+	Hash        SecretHash   `json:"-"`
+	Holder      Holder       `json:"-"`
+	Name        string       `json:"name"`
+	Role        string       `json:"role,omitempty"`
+	Scopes      []string     `json:"scopes,omitempty"`
+	Host        model.HostID `json:"-"`
+	CreatedAtMs int64        `json:"created_at"`
 }
 
 // Code implements codec.Value.
@@ -60,7 +60,7 @@ func (r *Credential) Code(c *codec.Coder) {
 	codec.String(c, &r.Name)
 	codec.String(c, &r.Role)
 	codeStrings(c, &r.Scopes)
-	codec.Uint(c, &r.Machine)
+	codec.Uint(c, &r.Host)
 	codec.Int(c, &r.CreatedAtMs)
 }
 
@@ -83,7 +83,7 @@ func (d *Directory) Credentials(holder Holder) []Credential {
 
 // PutCredential adds a staff account or a site token. One of the same name is
 // replaced, which ends its old token.
-var PutCredential = action(9, func(d *Directory, at machine.Stamp, r *Credential) error {
+var PutCredential = action(9, func(d *Directory, at fsm.Stamp, r *Credential) error {
 	if err := d.checkNewCredential(r.Name); err != nil {
 		return err
 	}
@@ -94,9 +94,9 @@ var PutCredential = action(9, func(d *Directory, at machine.Stamp, r *Credential
 })
 
 // DeleteCredential removes the credential with the given Holder and Name.
-var DeleteCredential = action(10, func(d *Directory, _ machine.Stamp, r *Credential) error {
+var DeleteCredential = action(10, func(d *Directory, _ fsm.Stamp, r *Credential) error {
 	if !d.dropCredential(r) {
-		return machine.Refuse(machine.NotFound, "no %s credential is named %q", r.Holder, r.Name)
+		return fsm.Refuse(fsm.NotFound, "no %s credential is named %q", r.Holder, r.Name)
 	}
 	return nil
 })
@@ -109,7 +109,7 @@ func (a *Account) Code(c *codec.Coder) { codec.String(c, a) }
 
 // SignOut raises an account's count of sign-outs. A session carries the count that
 // it began under, so this ends them all without any being stored.
-var SignOut = action(18, func(d *Directory, _ machine.Stamp, account *Account) error {
+var SignOut = action(18, func(d *Directory, _ fsm.Stamp, account *Account) error {
 	d.signOuts[string(*account)]++
 	return nil
 })
@@ -123,7 +123,7 @@ func (d *Directory) SignOuts(account Account) uint64 {
 
 func (s *state) checkNewCredential(name string) error {
 	if len(s.credentials) >= credentialsMax {
-		return machine.Refuse(machine.Conflict, "there are already %d credentials; remove some first", credentialsMax)
+		return fsm.Refuse(fsm.Conflict, "there are already %d credentials; remove some first", credentialsMax)
 	}
 	return CheckText("name", name, 1, NameBytesMax)
 }

@@ -1,9 +1,9 @@
 // Package directory is the state machine of who and what the tracker knows:
-// members, torrents, credentials, witness machines, policy and the audit log.
+// members, torrents, credentials, witness hosts, policy and the audit log.
 //
 // Every node keeps a copy. It is the one machine that other goroutines read,
 // through the exported methods of Directory; those see the local copy, which
-// may lag. The operations declared with machine.Query are linearizable.
+// may lag. The operations declared with fsm.Query are linearizable.
 package directory
 
 import (
@@ -11,17 +11,17 @@ import (
 	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Directory implements machine.Machine.
+// Directory implements fsm.StateMachine.
 type Directory struct {
 	// mu lets other goroutines read. The host never overlaps its own calls, so
 	// Query and Snapshot need no lock.
 	mu sync.RWMutex
 	state
-	archive machine.Archive
+	archive fsm.Archive
 	changes uint64
 }
 
@@ -47,17 +47,17 @@ type state struct {
 
 	credentials map[SecretHash]Credential
 	signOuts    map[string]uint64 // by account
-	machines    []WitnessMachine  // machines[i].ID is i+1
+	hosts       []WitnessHost     // machines[i].ID is i+1
 	orders      []Order
 	lastOrder   uint64
 
 	log       actLog
 	access    accessLog
-	fragments machine.Assembler
+	fragments fsm.Assembler
 }
 
 // New returns the directory of a cluster founded with the given policy.
-func New(policy model.Policy, archive machine.Archive) *Directory {
+func New(policy model.Policy, archive fsm.Archive) *Directory {
 	d := &Directory{archive: archive}
 	d.policy = policy
 	d.settings = defaultSettings()
@@ -70,18 +70,18 @@ func New(policy model.Policy, archive machine.Archive) *Directory {
 	return d
 }
 
-var operations = machine.NewTable[*Directory](
+var operations = fsm.NewTable[*Directory](
 	importRows, ChangeMember.op, EraseMember.op, ChangeTorrent.op, DeleteTorrent.op, PutFile.op,
-	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, PutCredential.op, DeleteCredential.op, AddMachine.op,
-	RevokeMachine.op, FlagMachine.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, SetNames, Heartbeat, Expire,
+	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, PutCredential.op, DeleteCredential.op, AddHost.op,
+	RevokeHost.op, FlagHost.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, SetNames, Heartbeat, Expire,
 	SetFreeleechTokens.op, EndTokenAtSnatch,
 	SetPrivacy, getFilePart, RecordRefusal,
-	RenewLease, RotateToken.op, RetireMachine.op, CopyStanding.op,
+	RenewLease, RotateToken.op, RetireHost.op, CopyStanding.op,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
 )
 
-// Apply implements machine.Machine.
-func (d *Directory) Apply(at machine.Stamp, command []byte, wantReply bool) []byte {
+// Apply implements fsm.StateMachine.
+func (d *Directory) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.changes++
@@ -96,17 +96,17 @@ func (d *Directory) Apply(at machine.Stamp, command []byte, wantReply bool) []by
 
 func (s *state) setWriting(writing bool) { s.members.writing, s.torrents.writing = writing, writing }
 
-// Query implements machine.Machine.
+// Query implements fsm.StateMachine.
 func (d *Directory) Query(query []byte) []byte { return operations.Query(d, query) }
 
-// Snapshot implements machine.Machine.
+// Snapshot implements fsm.StateMachine.
 func (d *Directory) Snapshot(dst []byte) []byte { return codec.Append(dst, &d.state) }
 
-// Freeze implements machine.Freezer. Every copy is frozen at once for a checksum, so
+// Freeze implements fsm.Freezer. Every copy is frozen at once for a checksum, so
 // a pause would hold up all barriers.
 func (d *Directory) Freeze() iter.Seq[[]byte] { return codec.Freeze(&d.state) }
 
-// Restore implements machine.Machine.
+// Restore implements fsm.StateMachine.
 func (d *Directory) Restore(snapshot []byte) error {
 	var restored state
 	if err := codec.Decode(snapshot, &restored); err != nil {
@@ -141,7 +141,7 @@ func (s *state) Code(c *codec.Coder) {
 	codec.MapFunc(c, &s.freeleechTokens, tokenKey.compare, codeValue[tokenKey], codeValue[tokenTerms])
 	codec.MapFunc(c, &s.credentials, SecretHash.compare, codeValue[SecretHash], codeValue[Credential])
 	codec.Map(c, &s.signOuts, codec.String[string], codec.Uint[uint64])
-	codec.Slice(c, &s.machines)
+	codec.Slice(c, &s.hosts)
 	codec.Slice(c, &s.orders)
 	codec.Uint(c, &s.lastOrder)
 	s.log.Code(c)

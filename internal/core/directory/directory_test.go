@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
-	"github.com/lanternhold/lanternhold/internal/core/machine/machinetest"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -19,20 +19,20 @@ var hash = model.InfoHash{1}
 
 type fixture struct {
 	*testing.T
-	*machinetest.Twins
+	*fsmtest.Twins
 	*Directory
 	acts uint64
 }
 
 func passkey(n int) model.Passkey { return model.Passkey([]byte(fmt.Sprintf("%032d", n))) }
 
-func newDirectory(archive machine.Archive) machine.Machine {
+func newDirectory(archive fsm.Archive) fsm.StateMachine {
 	return New(model.DefaultPolicy(minuteMs, minuteMs), archive)
 }
 
 // start returns a directory with members 1 and 2, and one torrent.
 func start(t *testing.T) *fixture {
-	f := &fixture{T: t, Twins: machinetest.New(newDirectory)}
+	f := &fixture{T: t, Twins: fsmtest.New(newDirectory)}
 	f.Directory = f.Follower.(*Directory)
 	f.must(Import(f.Twins, f.act(), &Rows{Members: memberRows(1, 2), Torrents: []TorrentRow{{InfoHash: hash, Size: 100, PieceLength: 10}}}))
 	return f
@@ -121,10 +121,11 @@ func TestMultipliersCombine(t *testing.T) {
 	f.must(SetFreeleechToken.Do(f.Twins, f.act(), &FreeleechToken{Member: 1, InfoHash: hash, ExpiresAtMs: f.NowMs + 10}))
 	f.wantPercents(1, 300, 0)
 	f.wantPercents(2, 200, 50)
-	if f.NowMs += 10; !f.HasExpired(f.NowMs) {
+	f.NowMs += 10
+	if !f.HasExpired(f.NowMs) {
 		t.Error("the token has not expired")
 	}
-	_, err := Expire.Call(f.Twins, machine.Directory, &codec.Empty{})
+	_, err := Expire.Call(f.Twins, fsm.Directory, &codec.Empty{})
 	f.must(err)
 	f.wantPercents(1, 300, 50)
 
@@ -141,7 +142,7 @@ func TestALateRepeatDoesNotUndoANewerChange(t *testing.T) {
 	f.wantAnnounce(1, nil, ErrUnknownPasskey)
 	f.wantAnnounce(11, nil, ErrUnknownPasskey)
 	f.wantAnnounce(12, nil, nil)
-	if log, err := ReadLog.Call(f.Twins, machine.Directory, &Page{Limit: 10}); err != nil || len(log.Entries) != 3 {
+	if log, err := ReadLog.Call(f.Twins, fsm.Directory, &Page{Limit: 10}); err != nil || len(log.Entries) != 3 {
 		t.Errorf("the log of an import and two changes is %+v, %v", log, err)
 	}
 }
@@ -171,7 +172,7 @@ func TestABadRowInAnyChunkChangesNothing(t *testing.T) {
 }
 
 func TestPolicyCoversTheMembersInFewRevisions(t *testing.T) {
-	d := newDirectory(new(machine.MemoryArchive)).(*Directory)
+	d := newDirectory(new(fsm.MemoryArchive)).(*Directory)
 	for id := 1; id <= 100_000; id++ {
 		d.setPasskey(model.MemberID(id), passkey(id))
 		if covered := d.policy.Members; covered < int64(id) || covered > int64(id+id/4) {
@@ -181,7 +182,7 @@ func TestPolicyCoversTheMembersInFewRevisions(t *testing.T) {
 	if d.policy.Revision > 70 {
 		t.Errorf("%d revisions", d.policy.Revision)
 	}
-	a := model.Announce{InfoHash: d.register(machine.Stamp{}, hash).InfoHash}
+	a := model.Announce{InfoHash: d.register(fsm.Stamp{}, hash).InfoHash}
 	key := passkey(7)
 	if allocations := testing.AllocsPerRun(10, func() { _, _ = d.Authorize(&a, key) }); allocations > 0 || a.Member != 7 {
 		t.Errorf("Authorize found member %d with %v allocations", a.Member, allocations)
@@ -193,12 +194,12 @@ func TestAFileOutranksImportsAndStaysOutOfSnapshots(t *testing.T) {
 	info := []byte("d6:pieces20:aaaaaaaaaaaaaaaaaaaae")
 	f.must(PutFile.Do(f.Twins, f.act(), &File{InfoHash: hash, Size: 77, PieceLength: 128, Info: info}))
 	f.must(Import(f.Twins, f.act(), &Rows{Torrents: []TorrentRow{{InfoHash: hash, Size: 100, PieceLength: 10}}}))
-	file, err := getFileV1.Call(f.Twins, machine.Directory, &hash)
+	file, err := getFileV1.Call(f.Twins, fsm.Directory, &hash)
 	if err != nil || file.Size != 77 || !bytes.Equal(file.Info, info) || bytes.Contains(f.Snapshot(nil), info) {
 		t.Errorf("got %+v, %v", file, err)
 	}
 	f.must(DeleteTorrent.Do(f.Twins, f.act(), &Deletion{InfoHash: hash}))
-	if _, err := getFileV1.Call(f.Twins, machine.Directory, &hash); err == nil {
+	if _, err := getFileV1.Call(f.Twins, fsm.Directory, &hash); err == nil {
 		t.Error("a deleted torrent still has its file")
 	}
 }
@@ -206,20 +207,20 @@ func TestAFileOutranksImportsAndStaysOutOfSnapshots(t *testing.T) {
 func TestRevokingEndsTheTokenAndRevisesThePolicy(t *testing.T) {
 	f := start(t)
 	for _, token := range []string{"a", "b"} {
-		f.must(AddMachine.Do(f.Twins, f.act(), &Credential{Name: "rack", Hash: HashSecret(token)}))
+		f.must(AddHost.Do(f.Twins, f.act(), &Credential{Name: "rack", Hash: HashSecret(token)}))
 	}
 	revision := f.Policy().Revision
-	f.must(RevokeMachine.Do(f.Twins, f.act(), &MachineNote{2, "stolen"}))
+	f.must(RevokeHost.Do(f.Twins, f.act(), &HostNote{2, "stolen"}))
 	_, first := f.Credential(HashSecret("a"))
 	_, second := f.Credential(HashSecret("b"))
-	if policy := f.Policy(); !first || second || policy.Revision != revision+1 || fmt.Sprint(policy.RevokedMachines) != "[2]" {
+	if policy := f.Policy(); !first || second || policy.Revision != revision+1 || fmt.Sprint(policy.RevokedHosts) != "[2]" {
 		t.Errorf("tokens known: %v, %v; policy %+v", first, second, policy)
 	}
 }
 
 func FuzzApply(f *testing.F) {
 	f.Add(importRows.Encode(&importChunk{rows: Rows{Members: memberRows(1, 3)}}))
-	f.Add(Heartbeat.Encode(&Beat{Machine: 1}))
+	f.Add(Heartbeat.Encode(&Beat{Host: 1}))
 	f.Add(ReadLog.Encode(&Page{After: 1<<64 - 1, Limit: 5}))
 	for code := range byte(18) {
 		f.Add(append([]byte{code, 1, 0, 0, 0, 0, 1}, make([]byte, code)...))
@@ -228,7 +229,7 @@ func FuzzApply(f *testing.F) {
 		d := start(t).Directory
 		before := d.Snapshot(nil)
 		d.Query(request)
-		if _, err := machine.OpenReply(d.Apply(machine.Stamp{AtMs: 1}, request, true)); err != nil && !bytes.Equal(before, d.Snapshot(nil)) {
+		if _, err := fsm.OpenReply(d.Apply(fsm.Stamp{AtMs: 1}, request, true)); err != nil && !bytes.Equal(before, d.Snapshot(nil)) {
 			t.Errorf("a refusal changed the state: %v", err)
 		}
 		if err := d.Restore(d.Snapshot(nil)); err != nil {

@@ -6,7 +6,7 @@ import (
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -45,11 +45,11 @@ func (f *File) Code(c *codec.Coder) {
 }
 
 // ErrDeleted refuses a file with KeepDeleted.
-var ErrDeleted = machine.Refuse(machine.Conflict, "the torrent was deleted")
+var ErrDeleted = fsm.Refuse(fsm.Conflict, "the torrent was deleted")
 
 // PutFile registers a torrent from its file. The info dictionary goes to the
 // archive, since all of them together would not fit in memory.
-var PutFile = action(6, func(d *Directory, at machine.Stamp, f *File) error {
+var PutFile = action(6, func(d *Directory, at fsm.Stamp, f *File) error {
 	if err := checkShape(f.Size, f.PieceLength); err != nil {
 		return err
 	}
@@ -74,24 +74,24 @@ var PutFile = action(6, func(d *Directory, at machine.Stamp, f *File) error {
 
 func (d *Directory) storeFile(number uint64, info []byte) {
 	if !d.policy.Has(model.Level2) {
-		d.archive.Put(machine.Key(filePrefix, number), info)
+		d.archive.Put(fsm.Key(filePrefix, number), info)
 		return
 	}
 	// The last part is a short one, if need be empty.
 	for offset := 0; offset <= len(info); offset += filePartBytes {
-		d.archive.Put(machine.Key(filePrefix, number, uint64(offset)), info[offset:min(offset+filePartBytes, len(info))])
+		d.archive.Put(fsm.Key(filePrefix, number, uint64(offset)), info[offset:min(offset+filePartBytes, len(info))])
 	}
 }
 
 // ReadFile returns a torrent's info dictionary. The level is the directory's.
-func ReadFile(caller machine.Caller, level model.Level, hash model.InfoHash) ([]byte, error) {
+func ReadFile(caller fsm.Caller, level model.Level, hash model.InfoHash) ([]byte, error) {
 	if level < model.Level2 {
-		file, err := getFileV1.Call(caller, machine.Directory, &hash)
+		file, err := getFileV1.Call(caller, fsm.Directory, &hash)
 		return file.Info, err
 	}
 	var info []byte
 	for {
-		part, err := getFilePart.Call(caller, machine.Directory, &filePart{InfoHash: hash, Offset: uint64(len(info))})
+		part, err := getFilePart.Call(caller, fsm.Directory, &filePart{InfoHash: hash, Offset: uint64(len(info))})
 		info = append(info, part.Bytes...)
 		if err != nil || len(part.Bytes) < filePartBytes {
 			return info, err
@@ -111,13 +111,13 @@ func (p *filePart) Code(c *codec.Coder) {
 	codec.Borrowed(c, &p.Bytes)
 }
 
-var getFilePart = machine.Query(120, func(d *Directory, r *filePart) (part filePart, err error) {
+var getFilePart = fsm.Query(120, func(d *Directory, r *filePart) (part filePart, err error) {
 	part.Bytes, err = d.readFile(r.InfoHash, r.Offset, filePartBytes)
 	return part, err
 })
 
 // getFileV1 returns a whole file, which is the only way below level 2.
-var getFileV1 = machine.Query(6, func(d *Directory, hash *model.InfoHash) (File, error) {
+var getFileV1 = fsm.Query(6, func(d *Directory, hash *model.InfoHash) (File, error) {
 	torrent, err := d.torrent(*hash)
 	if err != nil {
 		return File{}, err
@@ -134,8 +134,8 @@ func (d *Directory) readFile(hash model.InfoHash, offset uint64, length int) (in
 		return nil, err
 	}
 	found := false
-	whole := machine.Key(filePrefix, torrent.File) // as level 1 stores it
-	err = d.archive.Scan(whole, machine.KeyAfter(whole), func(_, value []byte) bool {
+	whole := fsm.Key(filePrefix, torrent.File) // as level 1 stores it
+	err = d.archive.Scan(whole, fsm.KeyAfter(whole), func(_, value []byte) bool {
 		value = value[min(offset, uint64(len(value))):]
 		info, found = bytes.Clone(value[:min(length, len(value))]), true
 		return false
@@ -143,12 +143,12 @@ func (d *Directory) readFile(hash model.InfoHash, offset uint64, length int) (in
 	if err != nil || found {
 		return info, err
 	}
-	err = d.archive.Scan(machine.Key(filePrefix, torrent.File, offset), machine.Key(filePrefix, torrent.File+1), func(_, part []byte) bool {
+	err = d.archive.Scan(fsm.Key(filePrefix, torrent.File, offset), fsm.Key(filePrefix, torrent.File+1), func(_, part []byte) bool {
 		info, found = append(info, part...), true
 		return len(info) < length
 	})
 	if err == nil && !found {
-		err = machine.Refuse(machine.NotFound, "the file of torrent %s has not been uploaded", hash)
+		err = fsm.Refuse(fsm.NotFound, "the file of torrent %s has not been uploaded", hash)
 	}
 	return info, err
 }

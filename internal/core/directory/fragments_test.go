@@ -6,19 +6,19 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // splitting proposes every command in fragments, and calls between before each.
 type splitting struct {
-	machine.Caller
+	fsm.Caller
 	between func(fragment int) error
 }
 
-func (s splitting) Propose(group machine.Group, command []byte) ([]byte, error) {
+func (s splitting) Propose(group fsm.Group, command []byte) ([]byte, error) {
 	count := 0
-	return machine.ProposeInFragments(func(fragment []byte) ([]byte, error) {
+	return fsm.ProposeInFragments(func(fragment []byte) ([]byte, error) {
 		count++
 		if err := s.between(count); err != nil {
 			return nil, err
@@ -64,7 +64,7 @@ func TestAnAbandonedSplitCommandLeavesNothing(t *testing.T) {
 		}
 		return nil
 	}}, f.act(), fileOf(1, 3*filePartBytes))
-	if !errors.Is(err, machine.ErrUnavailable) || !bytes.Equal(before, f.Leader.Snapshot(nil)) {
+	if !errors.Is(err, fsm.ErrUnavailable) || !bytes.Equal(before, f.Leader.Snapshot(nil)) {
 		t.Errorf("got %v, and a snapshot of %d bytes", err, len(f.Leader.Snapshot(nil)))
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -30,7 +30,8 @@ type tokenTerms struct {
 }
 
 func (t *tokenTerms) Code(c *codec.Coder) {
-	if codec.Int(c, &t.expiresAtMs); c.AtLevel(2) {
+	codec.Int(c, &t.expiresAtMs)
+	if c.AtLevel(2) {
 		codec.Bool(c, &t.endsAtSnatch)
 	}
 }
@@ -55,13 +56,13 @@ func (t *FreeleechToken) Code(c *codec.Coder) {
 }
 
 // SetFreeleechToken grants or removes a token.
-var SetFreeleechToken = action(7, func(d *Directory, at machine.Stamp, t *FreeleechToken) error { return d.setToken(t, at.AtMs) })
+var SetFreeleechToken = action(7, func(d *Directory, at fsm.Stamp, t *FreeleechToken) error { return d.setToken(t, at.AtMs) })
 
 // FreeleechTokens is a list of tokens.
 type FreeleechTokens = codec.List[FreeleechToken, *FreeleechToken]
 
 // SetFreeleechTokens is SetFreeleechToken for many, from feature level 2. It passes over those that would be refused.
-var SetFreeleechTokens = action(140, func(d *Directory, at machine.Stamp, tokens *FreeleechTokens) error {
+var SetFreeleechTokens = action(140, func(d *Directory, at fsm.Stamp, tokens *FreeleechTokens) error {
 	for i := range *tokens {
 		_ = d.setToken(&(*tokens)[i], at.AtMs) // the caller has counted them with CheckToken
 	}
@@ -82,7 +83,7 @@ func (s *state) checkToken(t *FreeleechToken, nowMs int64) error {
 		return err
 	}
 	if !t.Remove && expired(t.ExpiresAtMs, nowMs) {
-		return machine.Refuse(machine.Invalid, "expires_at: is in the past (times are Unix milliseconds)")
+		return fsm.Refuse(fsm.Invalid, "expires_at: is in the past (times are Unix milliseconds)")
 	}
 	return nil
 }
@@ -100,7 +101,7 @@ func (s *state) setToken(t *FreeleechToken, nowMs int64) error {
 }
 
 // EndTokenAtSnatch removes a token if it is one that ends at the snatch. See Conditions.EndsToken.
-var EndTokenAtSnatch = machine.Command(141, func(d *Directory, _ machine.Stamp, t *FreeleechToken) (codec.Empty, error) {
+var EndTokenAtSnatch = fsm.Command(141, func(d *Directory, _ fsm.Stamp, t *FreeleechToken) (codec.Empty, error) {
 	if d.freeleechTokens[t.key()].endsAtSnatch {
 		delete(d.freeleechTokens, t.key())
 	}
@@ -122,7 +123,7 @@ func (d *Directory) TokensAfter(after *FreeleechToken, limit int) (tokens []Free
 
 // Expire drops the freeleech tokens, audit orders and old passkeys whose time is up, and ends the
 // wait for a shorter interval. It has to be a command, because Authorize has no clock.
-var Expire = machine.Command(17, func(d *Directory, at machine.Stamp, _ *codec.Empty) (codec.Empty, error) {
+var Expire = fsm.Command(17, func(d *Directory, at fsm.Stamp, _ *codec.Empty) (codec.Empty, error) {
 	maps.DeleteFunc(d.freeleechTokens, func(_ tokenKey, t tokenTerms) bool { return expired(t.expiresAtMs, at.AtMs) })
 	d.orders = slices.DeleteFunc(d.orders, func(o Order) bool { return expired(o.ToMs, at.AtMs) })
 	d.finishShortening(at.AtMs)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -16,7 +16,7 @@ func TestAFrozenDirectoryIgnoresLaterChanges(t *testing.T) {
 		rows.Torrents = append(rows.Torrents, TorrentRow{InfoHash: model.InfoHash{2, byte(i), byte(i >> 8)}, Size: 100, PieceLength: 10})
 	}
 	f.must(Import(f.Twins, f.act(), &rows))
-	want, pieces := f.Snapshot(nil), machine.Freeze(f.Directory)
+	want, pieces := f.Snapshot(nil), fsm.Freeze(f.Directory)
 
 	f.must(Import(f.Twins, f.act(), &Rows{Members: []MemberRow{{ID: 4000, Passkey: passkey(9999)}, {ID: 9000, Passkey: passkey(9000)}, {ID: 4999, Passkey: passkey(9998)}}}))
 	rows.Members, rows.Torrents[4999].Size = nil, 200

@@ -2,7 +2,7 @@ package directory
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -21,7 +21,7 @@ type Hybrids = codec.List[Hybrid, *Hybrid]
 
 // NameHybrids gives torrents that were registered without their files their v2
 // hashes. It passes over unknown torrents.
-var NameHybrids = machine.Command(19, func(d *Directory, _ machine.Stamp, hybrids *Hybrids) (codec.Empty, error) {
+var NameHybrids = fsm.Command(19, func(d *Directory, _ fsm.Stamp, hybrids *Hybrids) (codec.Empty, error) {
 	for _, h := range *hybrids {
 		if _, known := d.rowOfHash(h.V1); known {
 			d.hybrids[h.V2] = h.V1

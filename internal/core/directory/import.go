@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -103,15 +103,15 @@ func (r *Rows) HasRules() bool {
 
 // Import checks all the rows and then applies them in chunks, so that a bad row
 // changes nothing and a large import stalls nobody. If it fails with
-// machine.ErrUnavailable some chunks may be in, and it can be run again.
-func Import(caller machine.Caller, act Act, rows *Rows) error {
+// fsm.ErrUnavailable some chunks may be in, and it can be run again.
+func Import(caller fsm.Caller, act Act, rows *Rows) error {
 	chunks := rows.chunks()
 	if len(chunks) > 1 {
 		if err := rows.checkAgreement(); err != nil {
 			return err
 		}
 		for i := range chunks {
-			if _, err := checkRows.Call(caller, machine.Directory, &chunks[i]); err != nil {
+			if _, err := checkRows.Call(caller, fsm.Directory, &chunks[i]); err != nil {
 				return err
 			}
 		}
@@ -121,7 +121,7 @@ func Import(caller machine.Caller, act Act, rows *Rows) error {
 		if act.ID != 0 {
 			request.act.ID += uint64(i)
 		}
-		if _, err := importRows.Call(caller, machine.Directory, &request); err != nil {
+		if _, err := importRows.Call(caller, fsm.Directory, &request); err != nil {
 			return err
 		}
 	}
@@ -148,36 +148,36 @@ func (r *Rows) checkAgreement() error {
 	byPasskey := make(map[model.Passkey]int, len(r.Members))
 	for i, row := range r.Members {
 		if j, seen := byID[row.ID]; seen && r.Members[j].Passkey != row.Passkey {
-			return machine.Refuse(machine.Invalid, "line %d: passkey: line %d gave member %d another one", row.Line, r.Members[j].Line, row.ID)
+			return fsm.Refuse(fsm.Invalid, "line %d: passkey: line %d gave member %d another one", row.Line, r.Members[j].Line, row.ID)
 		}
 		if j, seen := byPasskey[row.Passkey]; seen && r.Members[j].ID != row.ID {
-			return machine.Refuse(machine.Invalid, "line %d: passkey: line %d gave it to member %d", row.Line, r.Members[j].Line, r.Members[j].ID)
+			return fsm.Refuse(fsm.Invalid, "line %d: passkey: line %d gave it to member %d", row.Line, r.Members[j].Line, r.Members[j].ID)
 		}
 		byID[row.ID], byPasskey[row.Passkey] = i, i
 	}
 	byHash := make(map[model.InfoHash]int, len(r.Torrents))
 	for i, row := range r.Torrents {
 		if j, seen := byHash[row.InfoHash]; seen && (r.Torrents[j].Size != row.Size || r.Torrents[j].PieceLength != row.PieceLength) {
-			return machine.Refuse(machine.Invalid, "line %d: size: line %d gave this torrent another size or piece_length", row.Line, r.Torrents[j].Line)
+			return fsm.Refuse(fsm.Invalid, "line %d: size: line %d gave this torrent another size or piece_length", row.Line, r.Torrents[j].Line)
 		}
 		byHash[row.InfoHash] = i
 	}
 	return nil
 }
 
-var checkRows = machine.Query(8, func(d *Directory, rows *Rows) (codec.Empty, error) {
+var checkRows = fsm.Query(8, func(d *Directory, rows *Rows) (codec.Empty, error) {
 	return codec.Empty{}, d.check(rows)
 })
 
 func (s *state) check(rows *Rows) error {
 	for _, row := range rows.Members {
 		if err := cmp.Or(s.checkPasskey(row.ID, row.Passkey), row.Rules.check(), row.Rules.checkLimits()); err != nil {
-			return machine.Refuse(machine.Invalid, "line %d: %v", row.Line, err)
+			return fsm.Refuse(fsm.Invalid, "line %d: %v", row.Line, err)
 		}
 	}
 	for _, row := range rows.Torrents {
 		if err := cmp.Or(checkShape(row.Size, row.PieceLength), row.Rules.check()); err != nil {
-			return machine.Refuse(machine.Invalid, "line %d: %v", row.Line, err)
+			return fsm.Refuse(fsm.Invalid, "line %d: %v", row.Line, err)
 		}
 	}
 	return nil
@@ -203,7 +203,7 @@ func (r *importChunk) Code(c *codec.Coder) {
 	}
 }
 
-var importRows = machine.Command(1, func(d *Directory, at machine.Stamp, r *importChunk) (codec.Empty, error) {
+var importRows = fsm.Command(1, func(d *Directory, at fsm.Stamp, r *importChunk) (codec.Empty, error) {
 	if ended, refusal := d.outcome(r.act.ID); ended {
 		return codec.Empty{}, refusal
 	}
@@ -223,7 +223,7 @@ var importRows = machine.Command(1, func(d *Directory, at machine.Stamp, r *impo
 	return codec.Empty{}, nil
 })
 
-func (s *state) importMember(at machine.Stamp, row *MemberRow) {
+func (s *state) importMember(at fsm.Stamp, row *MemberRow) {
 	defer s.watchAccess(row.ID, at.AtMs)()
 	s.setPasskey(row.ID, row.Passkey)
 	if s.policy.Has(model.Level2) {
@@ -235,7 +235,7 @@ func (s *state) importMember(at machine.Stamp, row *MemberRow) {
 	}
 }
 
-func (s *state) importTorrent(at machine.Stamp, row *TorrentRow) {
+func (s *state) importTorrent(at fsm.Stamp, row *TorrentRow) {
 	rules := row.Rules
 	if !s.policy.Has(model.Level2) {
 		rules = TorrentRules{EndFreeleech: true, Revive: true}

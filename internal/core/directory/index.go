@@ -49,7 +49,8 @@ func (x *indexPart) find(hash uint32, holdsKey func(row uint32) bool) (row uint3
 
 // add takes a row that the index does not have.
 func (x *indexPart) add(hash, row uint32) {
-	if x.used++; x.used > len(x.slots)/4*3 {
+	x.used++
+	if x.used > len(x.slots)/4*3 {
 		old := x.slots
 		x.slots = make([]slot, max(indexSlotsMin, 2*len(old)))
 		for _, s := range old {
@@ -75,7 +76,8 @@ func (x *indexPart) remove(hash, row uint32) {
 	x.used--
 	for i := x.wrap(hash); x.slots[i].next != 0; i = x.wrap(i + 1) {
 		s := x.slots[i]
-		if x.slots[i] = (slot{}); s.next != row+1 {
+		x.slots[i] = (slot{})
+		if s.next != row+1 {
 			x.place(s)
 		}
 	}

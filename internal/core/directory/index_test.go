@@ -15,7 +15,8 @@ func TestRowIndexAgreesWithASet(t *testing.T) {
 		var present [rows]bool
 		for step := range 3000 {
 			row := random.Uint32N(rows)
-			if present[row] = !present[row]; present[row] {
+			present[row] = !present[row]
+			if present[row] {
 				index.add(hash(row), row)
 			} else {
 				index.remove(hash(row), row)

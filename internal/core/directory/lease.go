@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -18,7 +18,7 @@ const (
 	kindsMax = 16
 )
 
-// Host is what feature level 2 adds to a WitnessMachine. Its slices are shared with
+// Host is what feature level 2 adds to a WitnessHost. Its slices are shared with
 // readers, so they are replaced and never changed.
 //
 // One process at a time holds a host's lease, and only it is given tasks. Two would
@@ -99,8 +99,8 @@ func (r *LeaseRequest) Code(c *codec.Coder) {
 
 // RenewLease is Heartbeat at feature level 2. It grants the lease if it can, and
 // otherwise notes the rival. The caller reads the outcome from the Host.
-var RenewLease = machine.Command(100, func(d *Directory, at machine.Stamp, r *LeaseRequest) (codec.Empty, error) {
-	m, err := d.machine(r.Machine)
+var RenewLease = fsm.Command(100, func(d *Directory, at fsm.Stamp, r *LeaseRequest) (codec.Empty, error) {
+	m, err := d.host(r.Host)
 	if err := cmp.Or(err, checkOffer(&r.Offer), checkStatus(&r.Status)); err != nil {
 		return codec.Empty{}, err
 	}
@@ -135,12 +135,12 @@ var RenewLease = machine.Command(100, func(d *Directory, at machine.Stamp, r *Le
 func checkStatus(s *model.HostStatus) error {
 	const families = 2
 	if len(s.Addrs) > families || len(s.Work) > kindsMax {
-		return machine.Refuse(machine.Invalid, "status: may have at most %d addresses and %d kinds of work", families, kindsMax)
+		return fsm.Refuse(fsm.Invalid, "status: may have at most %d addresses and %d kinds of work", families, kindsMax)
 	}
 	err := cmp.Or(CheckText("process", s.Process, 1, NameBytesMax), CheckText("replaces", s.Replaces, 0, NameBytesMax), CheckText("version", s.Version, 0, NameBytesMax))
 	for _, k := range s.Work {
 		if k.Tasks|k.Reached|k.Bytes < 0 {
-			return machine.Refuse(machine.Invalid, "work: counts must not be negative")
+			return fsm.Refuse(fsm.Invalid, "work: counts must not be negative")
 		}
 		err = cmp.Or(err, CheckText("kind", string(k.Kind), 1, NameBytesMax))
 	}
@@ -149,23 +149,23 @@ func checkStatus(s *model.HostStatus) error {
 
 // RotateToken gives the host that the credential names a new token, and ends the old
 // one. Its id, its evidence and its lease stay.
-var RotateToken = action(101, func(d *Directory, at machine.Stamp, r *Credential) error {
-	m, err := d.machine(r.Machine)
+var RotateToken = action(101, func(d *Directory, at fsm.Stamp, r *Credential) error {
+	m, err := d.host(r.Host)
 	if err != nil {
 		return err
 	}
 	if m.Revoked || m.Host.Retired {
-		return machine.Refuse(machine.Conflict, "witness machine %d is retired or revoked; add a new one", m.ID)
+		return fsm.Refuse(fsm.Conflict, "witness machine %d is retired or revoked; add a new one", m.ID)
 	}
 	m.Host.FirstToken = d.firstToken(m)
 	d.endTokens(m.ID)
-	d.credentials[r.Hash] = Credential{Hash: r.Hash, Holder: HolderWitness, Name: m.Name, Machine: m.ID, CreatedAtMs: at.AtMs}
+	d.credentials[r.Hash] = Credential{Hash: r.Hash, Holder: HolderWitness, Name: m.Name, Host: m.ID, CreatedAtMs: at.AtMs}
 	return nil
 }).since(model.Level2)
 
-// RetireMachine ends a host's token for good, and keeps its evidence. It can still be revoked.
-var RetireMachine = action(102, func(d *Directory, _ machine.Stamp, r *MachineNote) error {
-	m, err := d.machine(r.Machine)
+// RetireHost ends a host's token for good, and keeps its evidence. It can still be revoked.
+var RetireHost = action(102, func(d *Directory, _ fsm.Stamp, r *HostNote) error {
+	m, err := d.host(r.Host)
 	if err != nil {
 		return err
 	}
@@ -174,25 +174,25 @@ var RetireMachine = action(102, func(d *Directory, _ machine.Stamp, r *MachineNo
 	return nil
 }).since(model.Level2)
 
-func (s *state) endTokens(id model.MachineID) {
-	maps.DeleteFunc(s.credentials, func(_ SecretHash, c Credential) bool { return c.Machine == id })
+func (s *state) endTokens(id model.HostID) {
+	maps.DeleteFunc(s.credentials, func(_ SecretHash, c Credential) bool { return c.Host == id })
 }
 
 // FirstToken returns the hash of the token that a host was added with, from the local copy.
-func (d *Directory) FirstToken(id model.MachineID) (SecretHash, error) {
+func (d *Directory) FirstToken(id model.HostID) (SecretHash, error) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	m, err := d.machine(id)
+	m, err := d.host(id)
 	if err != nil {
 		return SecretHash{}, err
 	}
 	return d.firstToken(m), nil
 }
 
-func (s *state) firstToken(m *WitnessMachine) SecretHash {
+func (s *state) firstToken(m *WitnessHost) SecretHash {
 	if m.Host.FirstToken == (SecretHash{}) {
 		for hash, credential := range s.credentials {
-			if credential.Machine == m.ID { // a host has one at most
+			if credential.Host == m.ID { // a host has one at most
 				return hash
 			}
 		}

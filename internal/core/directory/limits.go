@@ -21,7 +21,8 @@ type Limits struct {
 // codeWithFlag codes the limits in the spare bits of a flag. Without any, that byte is as at level 1.
 func (l *Limits) codeWithFlag(c *codec.Coder, flag *bool) {
 	limited := l.DownloadSlots != Unlimited
-	if codec.Flags(c, flag, &l.HideAddress, &limited); limited {
+	codec.Flags(c, flag, &l.HideAddress, &limited)
+	if limited {
 		codec.Int(c, &l.DownloadSlots)
 	} else if c.Decoding() {
 		l.DownloadSlots = Unlimited

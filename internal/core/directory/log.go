@@ -2,7 +2,7 @@ package directory
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -40,7 +40,7 @@ func (a *Act) Code(c *codec.Coder) {
 
 // Action is a change that is made once and written to the audit log in the same step.
 type Action[T any, P codec.Pointer[T]] struct {
-	op *machine.Op[*Directory, acted[T, P], codec.Empty]
+	op *fsm.Op[*Directory, acted[T, P], codec.Empty]
 }
 
 type acted[T any, P codec.Pointer[T]] struct {
@@ -53,8 +53,8 @@ func (a *acted[T, P]) Code(c *codec.Coder) {
 	P(&a.change).Code(c)
 }
 
-func action[T any, P codec.Pointer[T]](code byte, run func(*Directory, machine.Stamp, *T) error) Action[T, P] {
-	return Action[T, P]{machine.Command(code, func(d *Directory, at machine.Stamp, r *acted[T, P]) (codec.Empty, error) {
+func action[T any, P codec.Pointer[T]](code byte, run func(*Directory, fsm.Stamp, *T) error) Action[T, P] {
+	return Action[T, P]{fsm.Command(code, func(d *Directory, at fsm.Stamp, r *acted[T, P]) (codec.Empty, error) {
 		if ended, refusal := d.outcome(r.act.ID); ended {
 			return codec.Empty{}, refusal
 		}
@@ -68,13 +68,13 @@ func action[T any, P codec.Pointer[T]](code byte, run func(*Directory, machine.S
 }
 
 // Do makes the change and waits for it.
-func (a Action[T, P]) Do(caller machine.Caller, act Act, change *T) error {
-	_, err := a.op.Call(caller, machine.Directory, &acted[T, P]{act, *change})
+func (a Action[T, P]) Do(caller fsm.Caller, act Act, change *T) error {
+	_, err := a.op.Call(caller, fsm.Directory, &acted[T, P]{act, *change})
 	return err
 }
 
 // Note logs an act whose effect lies outside the directory.
-var Note = action(15, func(*Directory, machine.Stamp, *codec.Empty) error { return nil })
+var Note = action(15, func(*Directory, fsm.Stamp, *codec.Empty) error { return nil })
 
 // LogEntry is one line of the audit log.
 type LogEntry struct {
@@ -93,7 +93,7 @@ func (e *LogEntry) Code(c *codec.Coder) {
 
 type actLog struct {
 	length, briefLength uint64
-	recent              machine.RecentIDs // of the acts below level 2
+	recent              fsm.RecentIDs // of the acts below level 2
 	outcomes            outcomes
 }
 
@@ -106,15 +106,16 @@ func (l *actLog) Code(c *codec.Coder) {
 	}
 }
 
-func (d *Directory) record(at machine.Stamp, act Act) {
+func (d *Directory) record(at fsm.Stamp, act Act) {
 	if act.ID == 0 {
 		return
 	}
 	write := func(prefix byte, length *uint64) {
 		*length++
-		d.archive.Put(machine.Key(prefix, *length), codec.Encode(&LogEntry{N: *length, AtMs: at.AtMs, Act: act}))
+		d.archive.Put(fsm.Key(prefix, *length), codec.Encode(&LogEntry{N: *length, AtMs: at.AtMs, Act: act}))
 	}
-	if write(logPrefix, &d.log.length); !act.Routine {
+	write(logPrefix, &d.log.length)
+	if !act.Routine {
 		write(briefLogPrefix, &d.log.briefLength)
 	}
 }
@@ -134,8 +135,8 @@ func (p *LogPage) Code(c *codec.Coder) {
 // ReadLog pages through the audit log, and ReadBriefLog through its acts that are
 // not routine, which are numbered on their own.
 var (
-	ReadLog      = machine.Query(7, func(d *Directory, page *Page) (LogPage, error) { return d.readLog(logPrefix, d.log.length, page) })
-	ReadBriefLog = machine.Query(9, func(d *Directory, page *Page) (LogPage, error) {
+	ReadLog      = fsm.Query(7, func(d *Directory, page *Page) (LogPage, error) { return d.readLog(logPrefix, d.log.length, page) })
+	ReadBriefLog = fsm.Query(9, func(d *Directory, page *Page) (LogPage, error) {
 		return d.readLog(briefLogPrefix, d.log.briefLength, page)
 	})
 )
@@ -144,7 +145,7 @@ func (d *Directory) readLog(prefix byte, length uint64, page *Page) (LogPage, er
 	result := LogPage{Length: length}
 	after := min(page.After, length)
 	last := min(after+uint64(min(page.Limit, LogPageMax)), length)
-	err := machine.Scan(d.archive, machine.Key(prefix, after), machine.Key(prefix, last), func(_ []byte, entry *LogEntry) bool {
+	err := fsm.Scan(d.archive, fsm.Key(prefix, after), fsm.Key(prefix, last), func(_ []byte, entry *LogEntry) bool {
 		result.Entries = append(result.Entries, *entry)
 		return true
 	})

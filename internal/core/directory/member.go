@@ -7,7 +7,7 @@ import (
 	"math/bits"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -48,7 +48,7 @@ func (d *Directory) Member(id model.MemberID) (Member, error) {
 func (s *state) member(id model.MemberID) (*Member, error) {
 	row, known := s.rowOfID(id)
 	if !known {
-		return nil, machine.Refuse(machine.NotFound, "unknown member %d", id)
+		return nil, fsm.Refuse(fsm.NotFound, "unknown member %d", id)
 	}
 	return s.members.at(row), nil
 }
@@ -57,7 +57,7 @@ func (s *state) member(id model.MemberID) (*Member, error) {
 type Members = codec.List[Member, *Member]
 
 // ListMembers pages through the accounts in order of arrival.
-var ListMembers = machine.Query(3, func(d *Directory, page *Page) (Members, error) {
+var ListMembers = fsm.Query(3, func(d *Directory, page *Page) (Members, error) {
 	return d.members.list(page), nil
 })
 
@@ -87,7 +87,7 @@ func (m *MemberChange) Code(c *codec.Coder) {
 }
 
 // ChangeMember adds or changes an account.
-var ChangeMember = action(2, func(d *Directory, at machine.Stamp, r *MemberChange) error {
+var ChangeMember = action(2, func(d *Directory, at fsm.Stamp, r *MemberChange) error {
 	defer d.watchAccess(r.ID, at.AtMs)()
 	if err := cmp.Or(r.check(), r.checkLimits()); err != nil {
 		return err
@@ -114,7 +114,7 @@ var ChangeMember = action(2, func(d *Directory, at machine.Stamp, r *MemberChang
 
 // EraseMember forgets a member's passkey and tokens for good. The id stays,
 // because history names members by id.
-var EraseMember = action(3, func(d *Directory, _ machine.Stamp, id *model.MemberID) error {
+var EraseMember = action(3, func(d *Directory, _ fsm.Stamp, id *model.MemberID) error {
 	member, err := d.member(*id)
 	if err != nil || member.Erased {
 		return err
@@ -131,13 +131,13 @@ var EraseMember = action(3, func(d *Directory, _ machine.Stamp, id *model.Member
 
 func (s *state) checkPasskey(id model.MemberID, passkey model.Passkey) error {
 	if id == 0 || id > math.MaxInt64 {
-		return machine.Refuse(machine.Invalid, "id: must be from 1 to %d", int64(math.MaxInt64))
+		return fsm.Refuse(fsm.Invalid, "id: must be from 1 to %d", int64(math.MaxInt64))
 	}
 	if row, taken := s.rowOfPasskey(passkey); taken && s.members.at(row).ID != id {
-		return machine.Refuse(machine.Invalid, "passkey: already belongs to member %d", s.members.at(row).ID)
+		return fsm.Refuse(fsm.Invalid, "passkey: already belongs to member %d", s.members.at(row).ID)
 	}
 	if row, known := s.rowOfID(id); known && s.members.at(row).Erased {
-		return machine.Refuse(machine.Invalid, "id: member %d was erased, and its id cannot be used again", id)
+		return fsm.Refuse(fsm.Invalid, "id: member %d was erased, and its id cannot be used again", id)
 	}
 	return nil
 }

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -91,7 +91,7 @@ func (n *Name) Code(c *codec.Coder) {
 type Names = codec.List[Name, *Name]
 
 // SetNames names members and torrents. It passes over unknown and erased ones.
-var SetNames = machine.Command(31, func(d *Directory, _ machine.Stamp, names *Names) (codec.Empty, error) {
+var SetNames = fsm.Command(31, func(d *Directory, _ fsm.Stamp, names *Names) (codec.Empty, error) {
 	for _, name := range *names {
 		if err := CheckText("name", name.Text, 0, SiteNameBytesMax); err != nil {
 			return codec.Empty{}, err

@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -38,7 +38,7 @@ func (o *Order) Code(c *codec.Coder) {
 }
 
 // OrderAudit places an order, in place of any for the same member or torrent.
-var OrderAudit = action(14, func(d *Directory, at machine.Stamp, o *Order) error {
+var OrderAudit = action(14, func(d *Directory, at fsm.Stamp, o *Order) error {
 	lengthMs := o.LengthMs()
 	if err := cmp.Or(d.checkOrderTarget(o), checkRange("duration_ms", &lengthMs, d.policy.IntervalMs, OrderMsMax)); err != nil {
 		return err
@@ -50,7 +50,7 @@ var OrderAudit = action(14, func(d *Directory, at machine.Stamp, o *Order) error
 		}
 	}
 	if len(others) >= OrdersMax {
-		return machine.Refuse(machine.Conflict, "%d audit orders already stand; wait for some to end", OrdersMax)
+		return fsm.Refuse(fsm.Conflict, "%d audit orders already stand; wait for some to end", OrdersMax)
 	}
 	d.lastOrder++
 	o.ID, o.Period = d.lastOrder, model.Period{FromMs: at.AtMs, ToMs: at.AtMs + lengthMs}
@@ -69,16 +69,16 @@ func (s *state) checkOrderTarget(o *Order) error {
 		return err
 	}
 	if !torrent.HasPieces() {
-		return machine.Refuse(machine.Conflict, "witnesses need the torrent's piece hashes; upload its file first")
+		return fsm.Refuse(fsm.Conflict, "witnesses need the torrent's piece hashes; upload its file first")
 	}
 	return checkRange("witnesses", &o.Witnesses, 1, orderWitnessesMax)
 }
 
 // Plan is what the audit planner needs from the directory.
 type Plan struct {
-	Policy   model.Policy
-	Machines []WitnessMachine // see WitnessMachine.Live
-	Orders   []Order          // some may have just ended
+	Policy model.Policy
+	Hosts  []WitnessHost // see WitnessHost.Live
+	Orders []Order       // some may have just ended
 	// Torrents is how many rows ListTorrents has; the freshest are the last.
 	Torrents uint64
 }
@@ -87,12 +87,12 @@ type Plan struct {
 func (p *Plan) Code(c *codec.Coder) {
 	p.Policy.Code(c)
 	c.SetLevel(uint8(p.Policy.FeatureLevel()))
-	codec.Slice(c, &p.Machines)
+	codec.Slice(c, &p.Hosts)
 	codec.Slice(c, &p.Orders)
 	codec.Uint(c, &p.Torrents)
 }
 
 // Planning reads the Plan.
-var Planning = machine.Query(2, func(d *Directory, _ *codec.Empty) (Plan, error) {
-	return Plan{Policy: d.policy, Machines: d.machines, Orders: d.orders, Torrents: uint64(d.torrents.rows)}, nil
+var Planning = fsm.Query(2, func(d *Directory, _ *codec.Empty) (Plan, error) {
+	return Plan{Policy: d.policy, Hosts: d.hosts, Orders: d.orders, Torrents: uint64(d.torrents.rows)}, nil
 })

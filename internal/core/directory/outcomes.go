@@ -2,7 +2,7 @@ package directory
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -16,8 +16,8 @@ const (
 // outcomes remembers how recent acts ended, so that a repeat of one changes nothing and
 // ends alike. It replaces actLog.recent, which a busy site fills while a node is paused.
 type outcomes struct {
-	order   []outcome                   // oldest first
-	refusal map[uint64]*machine.Refusal // by id; nil for an act that was done
+	order   []outcome               // oldest first
+	refusal map[uint64]*fsm.Refusal // by id; nil for an act that was done
 }
 
 type outcome struct {
@@ -27,7 +27,7 @@ type outcome struct {
 
 func (o *outcomes) Code(c *codec.Coder) {
 	if c.Decoding() {
-		o.refusal = map[uint64]*machine.Refusal{}
+		o.refusal = map[uint64]*fsm.Refusal{}
 	}
 	var previousMs int64
 	codec.SliceOf(c, &o.order, func(c *codec.Coder, item *outcome) {
@@ -42,18 +42,18 @@ func (o *outcomes) Code(c *codec.Coder) {
 	})
 }
 
-func codeRefusal(c *codec.Coder, r *machine.Refusal) {
+func codeRefusal(c *codec.Coder, r *fsm.Refusal) {
 	codec.Uint(c, &r.Kind)
 	codec.String(c, &r.Message)
 }
 
-func (o *outcomes) add(at machine.Stamp, id uint64, refusal *machine.Refusal) {
+func (o *outcomes) add(at fsm.Stamp, id uint64, refusal *fsm.Refusal) {
 	for len(o.order) > 0 && (len(o.order) >= OutcomesMax || at.AtMs-o.order[0].atMs > OutcomeKeptMs) {
 		delete(o.refusal, o.order[0].id)
 		o.order = o.order[1:]
 	}
 	if o.refusal == nil {
-		o.refusal = map[uint64]*machine.Refusal{}
+		o.refusal = map[uint64]*fsm.Refusal{}
 	}
 	o.order, o.refusal[id] = append(o.order, outcome{id, at.AtMs}), refusal
 }
@@ -75,7 +75,7 @@ func (d *Directory) Outcome(id uint64) (ended bool, refusal error) {
 }
 
 // remember notes that an act was done.
-func (s *state) remember(at machine.Stamp, id uint64) {
+func (s *state) remember(at fsm.Stamp, id uint64) {
 	switch {
 	case id == 0:
 	case s.policy.Has(model.Level2):
@@ -88,7 +88,7 @@ func (s *state) remember(at machine.Stamp, id uint64) {
 // RefusedAct is an act's id, and what its sender is told.
 type RefusedAct struct {
 	ID uint64
-	machine.Refusal
+	fsm.Refusal
 }
 
 // Code implements codec.Value.
@@ -98,8 +98,8 @@ func (r *RefusedAct) Code(c *codec.Coder) {
 }
 
 // RecordRefusal keeps an earlier attempt at a refused act from succeeding later.
-var RecordRefusal = machine.Command(121, func(d *Directory, at machine.Stamp, r *RefusedAct) (codec.Empty, error) {
-	if ended, _ := d.outcome(r.ID); !ended && r.ID != 0 && r.Kind >= machine.Invalid && r.Kind <= machine.Forbidden {
+var RecordRefusal = fsm.Command(121, func(d *Directory, at fsm.Stamp, r *RefusedAct) (codec.Empty, error) {
+	if ended, _ := d.outcome(r.ID); !ended && r.ID != 0 && r.Kind >= fsm.Invalid && r.Kind <= fsm.Forbidden {
 		d.log.outcomes.add(at, r.ID, &r.Refusal)
 	}
 	return codec.Empty{}, nil

@@ -2,7 +2,7 @@ package directory
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -16,7 +16,7 @@ func (t *PasskeyTags) Code(c *codec.Coder) {
 
 // LookupPasskeyTags returns the tag of each member's passkey, in the order asked. That of
 // an unknown member is zero.
-var LookupPasskeyTags = machine.Query(40, func(d *Directory, ids *codec.List[model.MemberID, *model.MemberID]) (PasskeyTags, error) {
+var LookupPasskeyTags = fsm.Query(40, func(d *Directory, ids *codec.List[model.MemberID, *model.MemberID]) (PasskeyTags, error) {
 	tags := make(PasskeyTags, len(*ids))
 	for i, id := range *ids {
 		if row, known := d.rowOfID(id); known {

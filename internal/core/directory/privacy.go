@@ -2,7 +2,7 @@ package directory
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -63,7 +63,7 @@ type FilePrivacies = codec.List[FilePrivacy, *FilePrivacy]
 
 // SetPrivacy records the privacy of stored files. The flag is part of what the info
 // hash covers, so a late or repeated command is still right.
-var SetPrivacy = machine.Command(120, func(d *Directory, _ machine.Stamp, files *FilePrivacies) (codec.Empty, error) {
+var SetPrivacy = fsm.Command(120, func(d *Directory, _ fsm.Stamp, files *FilePrivacies) (codec.Empty, error) {
 	for _, file := range *files {
 		torrent, err := d.torrent(file.InfoHash)
 		if err == nil && torrent.HasPieces() && file.Privacy <= Public {

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -121,11 +121,11 @@ func checkPrefixes(field string, prefixes *[]string) error {
 		return nil
 	}
 	if len(*prefixes) > ClientsMax {
-		return machine.Refuse(machine.Invalid, "%s: has more than %d prefixes", field, ClientsMax)
+		return fsm.Refuse(fsm.Invalid, "%s: has more than %d prefixes", field, ClientsMax)
 	}
 	for _, prefix := range *prefixes {
 		if prefix == "" || len(prefix) > len(model.PeerID{}) {
-			return machine.Refuse(machine.Invalid, "%s: each prefix must have 1 to 20 bytes", field)
+			return fsm.Refuse(fsm.Invalid, "%s: each prefix must have 1 to 20 bytes", field)
 		}
 	}
 	return nil
@@ -134,7 +134,7 @@ func checkPrefixes(field string, prefixes *[]string) error {
 func (r *RulesChange) check(policy *model.Policy) error {
 	stages := []model.Enforcement{model.EnforceObserve, model.EnforceHold, model.EnforceConvict}
 	if r.Enforcement != nil && !slices.Contains(stages, *r.Enforcement) {
-		return machine.Refuse(machine.Invalid, "enforcement: must be observe, hold or convict")
+		return fsm.Refuse(fsm.Invalid, "enforcement: must be observe, hold or convict")
 	}
 	if err := cmp.Or(checkPrefixes("clients", r.Clients), checkPrefixes("denied_clients", r.DeniedClients)); err != nil {
 		return err
@@ -155,7 +155,7 @@ func (r *RulesChange) check(policy *model.Policy) error {
 }
 
 // ChangeRules changes the policy and the settings.
-var ChangeRules = action(8, func(d *Directory, at machine.Stamp, r *RulesChange) error {
+var ChangeRules = action(8, func(d *Directory, at fsm.Stamp, r *RulesChange) error {
 	if err := r.check(&d.policy); err != nil {
 		return err
 	}
@@ -186,7 +186,7 @@ var ChangeRules = action(8, func(d *Directory, at machine.Stamp, r *RulesChange)
 })
 
 // CompactHistory turns model.Policy.CompactHistory on.
-var CompactHistory = action(24, func(d *Directory, _ machine.Stamp, _ *codec.Empty) error {
+var CompactHistory = action(24, func(d *Directory, _ fsm.Stamp, _ *codec.Empty) error {
 	if !d.policy.CompactHistory {
 		d.policy.CompactHistory = true
 		d.policy.Revision++

@@ -2,8 +2,8 @@ package directory
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -30,7 +30,7 @@ func (s *Standing) Code(c *codec.Coder) {
 }
 
 // CopyStanding replaces a member's copy, unless that was read later.
-var CopyStanding = action(80, func(d *Directory, at machine.Stamp, r *Standing) error {
+var CopyStanding = action(80, func(d *Directory, at fsm.Stamp, r *Standing) error {
 	defer d.watchAccess(r.Member, at.AtMs)()
 	member, err := d.member(r.Member)
 	if kept := d.standings[r.Member]; err != nil || kept.Epoch == r.Epoch && kept.Steps > r.Steps {

@@ -38,7 +38,8 @@ func (s *Status) UnmarshalText(text []byte) error {
 // codeWithFlag codes the status after a flag. That of an approved torrent leaves the byte as at level 1.
 func (s *Status) codeWithFlag(c *codec.Coder, flag *bool) {
 	withheld := *s != Approved
-	if codec.Flags(c, flag, &withheld); withheld {
+	codec.Flags(c, flag, &withheld)
+	if withheld {
 		codec.Uint(c, s)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"maps"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -74,7 +74,7 @@ func (d *Directory) Size() (members, torrents int) {
 func (s *state) torrent(hash model.InfoHash) (*Torrent, error) {
 	row, known := s.rowOfHash(hash)
 	if !known {
-		return nil, machine.Refuse(machine.NotFound, "unknown torrent %s", hash)
+		return nil, fsm.Refuse(fsm.NotFound, "unknown torrent %s", hash)
 	}
 	return s.torrents.at(row), nil
 }
@@ -85,7 +85,7 @@ func (s *state) deleted(hash model.InfoHash) bool {
 }
 
 // register returns a torrent's row, after adding it or undoing its deletion.
-func (s *state) register(at machine.Stamp, hash model.InfoHash) *Torrent {
+func (s *state) register(at fsm.Stamp, hash model.InfoHash) *Torrent {
 	row, known := s.rowOfHash(hash)
 	if !known {
 		row = s.torrents.add(Torrent{InfoHash: hash, AddedAtMs: at.AtMs, Multipliers: plain()})
@@ -108,7 +108,7 @@ type Torrents = codec.List[Torrent, *Torrent]
 type Hashes = codec.List[model.InfoHash, *model.InfoHash]
 
 // LookupTorrents returns, in the order asked, those of the torrents that are served.
-var LookupTorrents = machine.Query(4, func(d *Directory, hashes *Hashes) (Torrents, error) {
+var LookupTorrents = fsm.Query(4, func(d *Directory, hashes *Hashes) (Torrents, error) {
 	var found Torrents
 	for _, hash := range *hashes {
 		if row, known := d.rowOfHash(hash); known && !d.torrents.at(row).Deleted {
@@ -119,7 +119,7 @@ var LookupTorrents = machine.Query(4, func(d *Directory, hashes *Hashes) (Torren
 })
 
 // ListTorrents pages through all torrents, deleted ones too, in order of arrival.
-var ListTorrents = machine.Query(5, func(d *Directory, page *Page) (Torrents, error) {
+var ListTorrents = fsm.Query(5, func(d *Directory, page *Page) (Torrents, error) {
 	return d.torrents.list(page), nil
 })
 
@@ -146,7 +146,7 @@ func (t *TorrentChange) Code(c *codec.Coder) {
 }
 
 // ChangeTorrent changes a registered torrent.
-var ChangeTorrent = action(4, func(d *Directory, _ machine.Stamp, r *TorrentChange) error {
+var ChangeTorrent = action(4, func(d *Directory, _ fsm.Stamp, r *TorrentChange) error {
 	torrent, err := d.torrent(r.InfoHash)
 	if err := cmp.Or(err, r.check()); err != nil {
 		return err
@@ -172,13 +172,13 @@ func (r *Deletion) Code(c *codec.Coder) {
 }
 
 // DeleteTorrent unregisters a torrent and drops its info dictionary.
-var DeleteTorrent = action(5, func(d *Directory, _ machine.Stamp, r *Deletion) error {
+var DeleteTorrent = action(5, func(d *Directory, _ fsm.Stamp, r *Deletion) error {
 	torrent, err := d.torrent(r.InfoHash)
 	if err := cmp.Or(err, CheckText("reason", r.Reason, 0, ReasonBytesMax)); err != nil {
 		return err
 	}
 	if torrent.HasPieces() {
-		d.archive.DeleteRange(machine.Key(filePrefix, torrent.File), machine.Key(filePrefix, torrent.File+1))
+		d.archive.DeleteRange(fsm.Key(filePrefix, torrent.File), fsm.Key(filePrefix, torrent.File+1))
 	}
 	torrent.File, torrent.Deleted, torrent.Privacy = 0, true, PrivacyUnknown
 	d.deletionReasons[r.InfoHash] = r.Reason

@@ -5,7 +5,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 )
 
-// Likelihoods holds the log-likelihood of each of version 1's dishonest habits, less
+// Likelihoods holds the log-likelihood of each of version 1's dishonest beliefs, less
 // that of the honest one. Those from different swarms add up.
 type Likelihoods [5]exact.Fixed
 
@@ -37,9 +37,9 @@ func (e Likelihoods) Minus(other Likelihoods) Likelihoods {
 	return e
 }
 
-// Habit is what all swarms together have shown of one member. The zero Habit is
+// MemberBelief is what all swarms together have shown of one member. The zero MemberBelief is
 // a newcomer's.
-type Habit struct {
+type MemberBelief struct {
 	// Pending and Settled come from the swarms' books. Pending is an exact sum,
 	// because swarms revise their part of it, and only Settled is bounded.
 	Pending Likelihoods
@@ -49,39 +49,39 @@ type Habit struct {
 	// LogSize is the log of the bytes that the member typically claims in one
 	// swarm, weighted toward its large claims. Zero is unknown.
 	LogSize exact.Fixed
-	// Raids and Calms count the crowded swarms that it joined lately, with a large
+	// GapSwarms and Calms count the crowded swarms that it joined lately, with a large
 	// gap and without one. Regular is the log odds that this adds.
-	Raids   exact.Fixed
-	Calms   exact.Fixed
-	Regular exact.Fixed
+	GapSwarms   exact.Fixed
+	CleanSwarms exact.Fixed
+	Regular     exact.Fixed
 }
 
 // Code implements codec.Value.
-func (h *Habit) Code(c *codec.Coder) {
+func (h *MemberBelief) Code(c *codec.Coder) {
 	h.Pending.Code(c)
 	h.Settled.Code(c)
 	h.Witness.Code(c)
 	codec.Int(c, &h.LogSize)
-	codec.Int(c, &h.Raids)
-	codec.Int(c, &h.Calms)
+	codec.Int(c, &h.GapSwarms)
+	codec.Int(c, &h.CleanSwarms)
 	codec.Int(c, &h.Regular)
 }
 
-// Lesson is what one window adds to a Habit.
-type Lesson struct {
+// BeliefUpdate is what one window adds to a MemberBelief.
+type BeliefUpdate struct {
 	// Revised is the change in what the swarm's books say.
 	Revised Likelihoods
 	// Settled is the part of what they have said that will not be revised again.
 	Settled Likelihoods
 	Witness Likelihoods
-	// Raid and Calm each count one more swarm. Regular, unless zero, is a new
-	// opinion on Habit.Regular.
-	Raid, Calm bool
-	Regular    exact.Fixed
+	// GapSwarm and Calm each count one more swarm. Regular, unless zero, is a new
+	// opinion on MemberBelief.Regular.
+	GapSwarm, CleanSwarm bool
+	Regular              exact.Fixed
 }
 
 // Code implements codec.Value.
-func (l *Lesson) Code(c *codec.Coder) {
+func (l *BeliefUpdate) Code(c *codec.Coder) {
 	l.Revised.Code(c)
 	// Books that close at once settle all that they say.
 	rest := l.Settled.Minus(l.Revised)
@@ -90,8 +90,8 @@ func (l *Lesson) Code(c *codec.Coder) {
 		l.Settled = l.Revised.Plus(rest)
 	}
 	l.Witness.Code(c)
-	codec.Bool(c, &l.Raid)
-	codec.Bool(c, &l.Calm)
+	codec.Bool(c, &l.GapSwarm)
+	codec.Bool(c, &l.CleanSwarm)
 	codec.Int(c, &l.Regular)
 }
 

@@ -9,9 +9,9 @@ import (
 // Prior is what a member's record in other swarms tells the scorer.
 type Prior struct {
 	// Version is that of the judge that wrote it, or zero for the first.
-	Version uint8
-	Member  model.MemberID
-	Habit   Habit
+	Version      uint8
+	Member       model.MemberID
+	MemberBelief MemberBelief
 	// ProvenLogRate is the log of the most bytes a second that it is known to have
 	// sent, or zero.
 	ProvenLogRate exact.Fixed
@@ -44,7 +44,7 @@ const (
 // Code implements codec.Value.
 func (p *Prior) Code(c *codec.Coder) {
 	codeVersionAndMember(c, "a prior", &p.Version, &p.Member)
-	p.Habit.Code(c)
+	p.MemberBelief.Code(c)
 	codec.Int(c, &p.ProvenLogRate)
 	codec.Uint(c, &p.Possession)
 	codec.Bool(c, &p.Convicted)
@@ -88,8 +88,8 @@ type Finding struct {
 	BalanceResidual Residual
 	WitnessResidual Residual
 
-	Lesson Lesson
-	// Closed is the member's claim in a chapter of the books that this window closed.
+	BeliefUpdate BeliefUpdate
+	// Closed is the member's claim in an accounting period of the books that this window closed.
 	Closed        int64
 	ProvenLogRate exact.Fixed
 	// Partners are members who are blamed for one gap with this member, itself included.
@@ -132,7 +132,7 @@ func (f *Finding) Code(c *codec.Coder) {
 	f.Baseline.Code(c)
 	f.BalanceResidual.Code(c)
 	f.WitnessResidual.Code(c)
-	f.Lesson.Code(c)
+	f.BeliefUpdate.Code(c)
 	codec.Near(c, &f.Closed, f.Claimed)
 	codec.Int(c, &f.ProvenLogRate)
 	codec.Slice(c, &f.Partners)
@@ -200,8 +200,8 @@ func (r *Residual) Code(c *codec.Coder) {
 // Result is a window's findings in order of member, and the swarm's books to
 // hand to its next window.
 type Result struct {
-	Findings []Finding
-	Carry    []byte
+	Findings    []Finding
+	ScorerState []byte
 	// RevisitAtMs, unless zero, asks that the window which contains this time be
 	// scored even if nothing is claimed in it, because held bytes may be backed by
 	// then. Each result replaces the last request, and requests soon stop.
@@ -213,7 +213,7 @@ type Result struct {
 // Code implements codec.Value.
 func (r *Result) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Findings)
-	codec.Bytes(c, &r.Carry)
+	codec.Bytes(c, &r.ScorerState)
 	codec.Int(c, &r.RevisitAtMs)
 	codec.Int(c, &r.BaselineBytesPerSec)
 }

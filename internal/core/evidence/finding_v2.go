@@ -56,7 +56,7 @@ func (s ClaimScore) Confidence() float64 { return max(0, 1-exact.Exp(-exact.Fixe
 // Every host that the finding's witness evidence rests on has one, even if all
 // its figures are zero.
 type HostObservation struct {
-	Machine model.MachineID
+	Host model.HostID
 	// Verified is the bytes that passed a hash check, and Failed the pieces that did not.
 	Verified int64
 	Failed   int64
@@ -69,7 +69,7 @@ type HostObservation struct {
 
 // Code implements codec.Value.
 func (h *HostObservation) Code(c *codec.Coder) {
-	codec.Uint(c, &h.Machine)
+	codec.Uint(c, &h.Host)
 	codec.Int(c, &h.Verified)
 	codec.Int(c, &h.Failed)
 	codec.Int(c, &h.Denied)
@@ -77,7 +77,7 @@ func (h *HostObservation) Code(c *codec.Coder) {
 }
 
 func (h *HostObservation) pack(b *codec.Bits) {
-	codec.Small(b, &h.Machine, 5)
+	codec.Small(b, &h.Host, 5)
 	if !codec.Guess(b, &h.Verified, 0) {
 		packRound(b, &h.Verified)
 	}

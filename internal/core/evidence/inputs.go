@@ -32,19 +32,19 @@ type Inputs struct {
 	Later  []Claim
 	// Silent lists the leechers whose downloads since their last announce are unknown.
 	Silent []Silent
-	// Encounters holds the reports that begin before the window's end and that no
-	// earlier window was given, with each report's encounters adjacent.
-	Encounters []Encounter
-	// LaterEncounters holds those that begin after it, which later windows are given again.
-	LaterEncounters []Encounter
+	// Observations holds the reports that begin before the window's end and that no
+	// earlier window was given, with each report's observations adjacent.
+	Observations []Observation
+	// LaterObservations holds those that begin after it, which later windows are given again.
+	LaterObservations []Observation
 	// Trials holds the audits that ended and that no earlier window was given.
 	Trials []Trial
 	// Outages are the periods in which the shard did not serve.
 	Outages []model.Period
 	// Priors is in order of member. A member without one is neutral.
 	Priors []Prior
-	// Carry is the Result.Carry of this torrent's previous window.
-	Carry []byte
+	// ScorerState is the Result.ScorerState of this torrent's previous window.
+	ScorerState []byte
 	// PreviousMs is the end of that window, or zero. The scorer does not read it, and
 	// only the packed format keeps it.
 	PreviousMs int64
@@ -52,7 +52,8 @@ type Inputs struct {
 
 // Code implements codec.Value. The policy says which of two formats follows it.
 func (in *Inputs) Code(c *codec.Coder) {
-	if in.codeHead(c); in.Policy.CompactHistory {
+	in.codeHead(c)
+	if in.Policy.CompactHistory {
 		in.pack(c)
 		return
 	}
@@ -60,12 +61,12 @@ func (in *Inputs) Code(c *codec.Coder) {
 	codec.Slice(c, &in.Claims)
 	codec.Slice(c, &in.Later)
 	codec.Slice(c, &in.Silent)
-	codec.Slice(c, &in.Encounters)
-	codec.Slice(c, &in.LaterEncounters)
+	codec.Slice(c, &in.Observations)
+	codec.Slice(c, &in.LaterObservations)
 	codec.Slice(c, &in.Trials)
 	codec.Slice(c, &in.Outages)
 	codec.Slice(c, &in.Priors)
-	codec.Bytes(c, &in.Carry)
+	codec.Bytes(c, &in.ScorerState)
 	if in.Version >= 2 {
 		codec.Slice(c, &in.Missing)
 		codec.Bool(c, &in.Audited)
@@ -140,11 +141,11 @@ func (s *Silent) Code(c *codec.Coder) {
 	codec.Int(c, &s.Left)
 }
 
-// Encounter is what one report says of one member. Each report also yields one
+// Observation is what one report says of one member. Each report also yields one
 // with Member zero, which sums the remotes that match no member, or several.
-type Encounter struct {
-	Stay    uint64 // the same for all reports of one witness's stay in this swarm
-	Machine model.MachineID
+type Observation struct {
+	Session uint64 // the same for all reports of one witness's session in this swarm
+	Host    model.HostID
 	Member  model.MemberID
 	model.Period
 	Received   int64 // all payload
@@ -153,15 +154,15 @@ type Encounter struct {
 	Sent       int64
 	WantedMs   int64 // -1 when not timed
 	UnchokedMs int64 // -1 when not timed
-	Final      bool  // the stay ended here
-	Audit      bool  // the stay audits one member, and also yields a Trial
+	Final      bool  // the session ended here
+	Audit      bool  // the session audits one member, and also yields a Trial
 	// TakeBytes is the session's whole assigned take, or zero if nobody assigned it. In an
-	// audit only the audited member's encounter and the strangers' have it. Version 1 lacks it.
+	// audit only the audited member's observation and the strangers' have it. Version 1 lacks it.
 	TakeBytes int64
 }
 
 // Good returns the bytes that may be real: after a failed piece, only the verified ones.
-func (e *Encounter) Good() int64 {
+func (e *Observation) Good() int64 {
 	if e.Failed > 0 {
 		return min(e.Received, e.Verified)
 	}
@@ -169,9 +170,9 @@ func (e *Encounter) Good() int64 {
 }
 
 // Code implements codec.Value.
-func (e *Encounter) Code(c *codec.Coder) {
-	codec.Uint(c, &e.Stay)
-	codec.Uint(c, &e.Machine)
+func (e *Observation) Code(c *codec.Coder) {
+	codec.Uint(c, &e.Session)
+	codec.Uint(c, &e.Host)
 	e.Member.Code(c)
 	e.Period.Code(c)
 	codec.Int(c, &e.Received)
@@ -191,7 +192,7 @@ type Trial struct {
 	Assignment   uint64
 	Kind         model.AuditKind
 	Member       model.MemberID
-	Machine      model.MachineID
+	Host         model.HostID
 	Shown        bool
 	ShownPercent uint8
 	// TakeBytes is TakeStepBytes times a uniform draw from 1 to TakeLevels, unless that is zero.
@@ -213,7 +214,7 @@ type Trial struct {
 	// Disturbed is set when another leecher was in the swarm during Period.
 	Disturbed bool
 	TrialResult
-	// Leechers belongs to a drawn enclosure.
+	// Leechers belongs to a drawn isolation.
 	Leechers []model.MemberID
 }
 
@@ -225,7 +226,7 @@ func (t *Trial) Code(c *codec.Coder) {
 		return
 	}
 	t.Member.Code(c)
-	codec.Uint(c, &t.Machine)
+	codec.Uint(c, &t.Host)
 	codec.Bool(c, &t.Shown)
 	codec.Uint(c, &t.ShownPercent)
 	codec.Int(c, &t.TakeBytes)

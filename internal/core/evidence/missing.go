@@ -10,8 +10,8 @@ import (
 // MissingReport is a part of a witness's session that no report covered when the
 // window was sealed. Each window whose time or claims it overlaps lists it.
 type MissingReport struct {
-	Stay    uint64
-	Machine model.MachineID
+	Session uint64
+	Host    model.HostID
 	// Member is whom the session audits, or zero.
 	Member model.MemberID
 	model.Period
@@ -22,8 +22,8 @@ type MissingReport struct {
 
 // Code implements codec.Value.
 func (m *MissingReport) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Stay)
-	codec.Uint(c, &m.Machine)
+	codec.Uint(c, &m.Session)
+	codec.Uint(c, &m.Host)
 	m.Member.Code(c)
 	m.Period.Code(c)
 	codec.Int(c, &m.TakeBytes)

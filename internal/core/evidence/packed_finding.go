@@ -42,7 +42,7 @@ func (f *Finding) Pack(b *codec.Bits, intervalMs int64) {
 	f.packRates(b, intervalMs)
 	f.BalanceResidual.Pack(b, 5)
 	f.WitnessResidual.Pack(b, 0)
-	packLesson(b, &f.Lesson)
+	packBeliefUpdate(b, &f.BeliefUpdate)
 	if f.Version >= Version2 {
 		f.packV2(b)
 		return
@@ -85,13 +85,14 @@ func (f *Finding) packRates(b *codec.Bits, intervalMs int64) {
 
 // Pack codes a residual whose size is usually below 2^(order-1).
 func (r *Residual) Pack(b *codec.Bits, order int) {
-	if b.Flag(&r.Known); r.Known {
+	b.Flag(&r.Known)
+	if r.Known {
 		codec.Around(b, &r.Value, 0, order)
 	}
 }
 
-func packLesson(b *codec.Bits, l *Lesson) {
-	if codec.Guess(b, l, Lesson{}) {
+func packBeliefUpdate(b *codec.Bits, l *BeliefUpdate) {
+	if codec.Guess(b, l, BeliefUpdate{}) {
 		return
 	}
 	packEvidence(b, &l.Revised, 6)
@@ -99,8 +100,8 @@ func packLesson(b *codec.Bits, l *Lesson) {
 		packEvidence(b, &l.Settled, 6)
 	}
 	packEvidence(b, &l.Witness, 6)
-	b.Flag(&l.Raid)
-	b.Flag(&l.Calm)
+	b.Flag(&l.GapSwarm)
+	b.Flag(&l.CleanSwarm)
 	if !codec.Guess(b, &l.Regular, 0) {
 		codec.Around(b, &l.Regular, 0, 6)
 	}

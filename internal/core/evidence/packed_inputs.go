@@ -6,9 +6,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// pack codes what follows the head. The carry comes first, where Head finds it.
+// pack codes what follows the head. The scorer state comes first, where Head finds it.
 func (in *Inputs) pack(c *codec.Coder) {
-	codec.Bytes(c, &in.Carry)
+	codec.Bytes(c, &in.ScorerState)
 	b := &codec.Bits{Coder: c}
 	b.Flag(&in.ReportsMissing)
 	if in.Version >= 2 {
@@ -20,8 +20,8 @@ func (in *Inputs) pack(c *codec.Coder) {
 	}
 	codec.Few(b, &in.Silent, 0, func(s *Silent) { s.Code(c) })
 	codec.Few(b, &in.Outages, 0, func(p *model.Period) { p.Code(c) })
-	in.packEncounters(b, &in.Encounters)
-	in.packEncounters(b, &in.LaterEncounters)
+	in.packObservations(b, &in.Observations)
+	in.packObservations(b, &in.LaterObservations)
 	codec.Few(b, &in.Trials, 0, func(t *Trial) { t.pack(b, in.Window.FromMs) })
 	in.packClaims(b, &in.Claims, in.Window.FromMs)
 	in.packClaims(b, &in.Later, in.Window.ToMs)
@@ -29,7 +29,8 @@ func (in *Inputs) pack(c *codec.Coder) {
 	var previous model.MemberID
 	codec.Few(b, &in.Priors, 2, func(p *Prior) {
 		b.Align()
-		if p.pack(b, previous); in.Version >= Version2 {
+		p.pack(b, previous)
+		if in.Version >= Version2 {
 			p.packV2(b)
 		}
 		previous = p.Member
@@ -37,22 +38,23 @@ func (in *Inputs) pack(c *codec.Coder) {
 }
 
 // Head decodes the fields of encoded Inputs that say which window they are: those
-// up to SealedAtMs. Of packed ones it also gives PreviousMs, and Carry, which points into them.
+// up to SealedAtMs. Of packed ones it also gives PreviousMs, and ScorerState, which points into them.
 func Head(encoded []byte) (head Inputs, _ error) {
 	c := codec.Decoder(encoded)
-	if head.codeHead(&c); head.Policy.CompactHistory {
-		codec.Borrowed(&c, &head.Carry)
+	head.codeHead(&c)
+	if head.Policy.CompactHistory {
+		codec.Borrowed(&c, &head.ScorerState)
 	}
 	return head, c.Err()
 }
 
-// AppendWithoutCarry appends packed Inputs to dst as if they had no carry.
-func AppendWithoutCarry(dst, encoded []byte) []byte {
+// AppendWithoutScorerState appends packed Inputs to dst as if they had no carry.
+func AppendWithoutScorerState(dst, encoded []byte) []byte {
 	c := codec.Decoder(encoded)
 	var in Inputs
 	in.codeHead(&c)
 	dst = append(dst, encoded[:len(encoded)-len(c.Buffer())]...)
-	codec.Borrowed(&c, &in.Carry)
+	codec.Borrowed(&c, &in.ScorerState)
 	return append(append(dst, 0), c.Buffer()...)
 }
 
@@ -72,7 +74,8 @@ func (in *Inputs) packClaim(b *codec.Bits, cl *Claim, previousMs int64) {
 	codec.Small(b, &cl.Member, memberOrder)
 	sinceMs, lengthMs := cl.ToMs-previousMs, cl.ToMs-cl.FromMs
 	codec.Amount(b, &sinceMs, in.Policy.WindowMs/32)
-	if b.Flag(&cl.Joined); cl.Joined {
+	b.Flag(&cl.Joined)
+	if cl.Joined {
 		codec.Small(b, &lengthMs, 0)
 	} else {
 		codec.Around(b, &lengthMs, in.Policy.IntervalMs, 18)
@@ -104,15 +107,15 @@ func (in *Inputs) packClaim(b *codec.Bits, cl *Claim, previousMs int64) {
 	}
 }
 
-// packEncounters codes each encounter against the one before, which is mostly of the same report.
-func (in *Inputs) packEncounters(b *codec.Bits, encounters *[]Encounter) {
-	previous := Encounter{Period: model.Period{FromMs: in.Window.FromMs, ToMs: in.Window.FromMs}}
-	codec.Few(b, encounters, 0, func(e *Encounter) {
-		if !codec.Guess(b, &e.Stay, previous.Stay) {
-			codec.Small(b, &e.Stay, 4)
+// packObservations codes each observation against the one before, which is mostly of the same report.
+func (in *Inputs) packObservations(b *codec.Bits, observations *[]Observation) {
+	previous := Observation{Period: model.Period{FromMs: in.Window.FromMs, ToMs: in.Window.FromMs}}
+	codec.Few(b, observations, 0, func(e *Observation) {
+		if !codec.Guess(b, &e.Session, previous.Session) {
+			codec.Small(b, &e.Session, 4)
 		}
-		if !codec.Guess(b, &e.Machine, previous.Machine) {
-			codec.Small(b, &e.Machine, 5)
+		if !codec.Guess(b, &e.Host, previous.Host) {
+			codec.Small(b, &e.Host, 5)
 		}
 		if !codec.Guess(b, &e.Period, previous.Period) {
 			if !codec.Guess(b, &e.FromMs, previous.ToMs) {
@@ -158,7 +161,7 @@ func (t *Trial) pack(b *codec.Bits, windowStartMs int64) {
 		return
 	}
 	codec.Small(b, &t.Member, memberOrder)
-	codec.Small(b, &t.Machine, 5)
+	codec.Small(b, &t.Host, 5)
 	codec.Small(b, &t.ShownPercent, 6)
 	codec.Small(b, &t.TakeLevels, 2)
 	packRound(b, &t.TakeStepBytes)
@@ -191,10 +194,10 @@ func packRound(b *codec.Bits, bytes *int64) {
 	}
 }
 
-// pack relies on Habit.Brief, which leaves nothing pending and rounds to quarters.
+// pack relies on MemberBelief.Brief, which leaves nothing pending and rounds to quarters.
 func (p *Prior) pack(b *codec.Bits, previous model.MemberID) {
 	const quarter = exact.One / 4
-	h := &p.Habit
+	h := &p.MemberBelief
 	rounded := h.LogSize | p.ProvenLogRate
 	for i := range h.Settled {
 		rounded |= h.Settled[i] | h.Witness[i]
@@ -215,7 +218,7 @@ func (p *Prior) pack(b *codec.Bits, previous model.MemberID) {
 		codec.Around(b, &proven, logSize-28, 3)
 	}
 	codec.Small(b, &p.Possession, 0)
-	for _, count := range [...]*exact.Fixed{&h.Raids, &h.Calms} {
+	for _, count := range [...]*exact.Fixed{&h.GapSwarms, &h.CleanSwarms} {
 		whole, part := *count/exact.One, *count%exact.One
 		codec.Small(b, &whole, 0)
 		codec.Small(b, &part, 0)

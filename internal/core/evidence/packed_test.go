@@ -29,7 +29,8 @@ func TestPackedInputsLoseNothing(t *testing.T) {
 		if err := codec.Decode(encoded, &got); err != nil || !bytes.Equal(plain(got), plain(want)) || got.PreviousMs != want.PreviousMs {
 			t.Fatalf("got %+v, %v", got, err)
 		}
-		if want.Carry = nil; !bytes.Equal(AppendWithoutCarry(nil, encoded), codec.Encode(&want)) {
+		want.ScorerState = nil
+		if !bytes.Equal(AppendWithoutScorerState(nil, encoded), codec.Encode(&want)) {
 			t.Fatal("leaving the carry out changed something else")
 		}
 	})
@@ -53,7 +54,7 @@ func TestPackedFindingsLoseNothing(t *testing.T) {
 
 // Damaged inputs may decode or not, but must not panic the reader.
 func FuzzDecodeInputs(f *testing.F) {
-	f.Add(codec.Encode(&Inputs{Policy: model.DefaultPolicy(1000, 1000), Claims: []Claim{{Member: 1, Uploaded: 1 << 20}}, Encounters: []Encounter{{Member: 1}}, Trials: []Trial{{Member: 1}}, Priors: []Prior{{Member: 1}}}))
+	f.Add(codec.Encode(&Inputs{Policy: model.DefaultPolicy(1000, 1000), Claims: []Claim{{Member: 1, Uploaded: 1 << 20}}, Observations: []Observation{{Member: 1}}, Trials: []Trial{{Member: 1}}, Priors: []Prior{{Member: 1}}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var in, again Inputs
 		if codec.Decode(encoded, &in) != nil {

@@ -26,7 +26,7 @@ const (
 type Sample struct {
 	Test    Test
 	Adverse bool
-	Machine model.MachineID // zero for TestBalance
+	Host    model.HostID // zero for TestBalance
 	// Counterparty is a leecher that was there during an adverse TestBalance.
 	Counterparty model.MemberID
 	// Shown is set when a witness was sent to this member.
@@ -49,7 +49,7 @@ func (s *Sample) Code(c *codec.Coder) {
 		s.Counterparty.Code(c)
 		return
 	}
-	codec.Uint(c, &s.Machine)
+	codec.Uint(c, &s.Host)
 	if s.Test == TestClosed {
 		codec.Uint(c, &s.ShownPercent)
 		codec.Uint(c, &s.TakeLevel)

@@ -39,7 +39,7 @@ type TrialResult struct {
 
 func (t *Trial) codeResult(c *codec.Coder) {
 	t.Member.Code(c)
-	codec.Uint(c, &t.Machine)
+	codec.Uint(c, &t.Host)
 	codec.Uint(c, &t.Number)
 	codec.Uint(c, &t.Passkey)
 	codec.Uint(c, &t.End)

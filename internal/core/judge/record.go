@@ -114,11 +114,11 @@ func (r *Record) KeepsBan() bool { return r.Standing == Convicted || r.v2.KeepsB
 
 // Void removes a revoked witness host's evidence, makes up for what that cost the
 // member, and reports whether there was any. To preview, call it on a copy.
-func (r *Record) Void(machine model.MachineID, policy *model.Policy) (Entry, bool) {
+func (r *Record) Void(host model.HostID, policy *model.Policy) (Entry, bool) {
 	if r.converted {
-		return r.second().Void(machine, policy)
+		return r.second().Void(host, policy)
 	}
-	return r.first().Void(machine, policy)
+	return r.first().Void(host, policy)
 }
 
 // Reason explains the member's standing in a sentence that names no witness.

@@ -5,7 +5,7 @@ import (
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
@@ -19,7 +19,7 @@ import (
 func (s *Shard) recordActivity(atMs int64, account *Account, u *outbox.Usage) {
 	if u.Snatches > 0 {
 		snatch := Snatch{N: account.Snatches, InfoHash: u.InfoHash, AtMs: atMs}
-		s.put(machine.Key(snatchPrefix, uint64(u.Member), uint64(snatch.N)), &snatch)
+		s.put(fsm.Key(snatchPrefix, uint64(u.Member), uint64(snatch.N)), &snatch)
 		s.put(snatcherKey(u.InfoHash, u.Member, uint64(snatch.N)), &milliseconds{atMs})
 	}
 	if u.SeededMs > 0 && account.SeededMs < math.MaxInt64 {
@@ -28,11 +28,11 @@ func (s *Shard) recordActivity(atMs int64, account *Account, u *outbox.Usage) {
 }
 
 func snatcherKey(hash model.InfoHash, member model.MemberID, n uint64) []byte {
-	return machine.AppendKey(append([]byte{snatcherPrefix}, hash[:]...), uint64(member), n)
+	return fsm.AppendKey(append([]byte{snatcherPrefix}, hash[:]...), uint64(member), n)
 }
 
 func stretchKey(member model.MemberID, hash model.InfoHash, throughMs uint64) []byte {
-	return machine.AppendKey(append(machine.Key(stretchPrefix, uint64(member)), hash[:]...), throughMs)
+	return fsm.AppendKey(append(fsm.Key(stretchPrefix, uint64(member)), hash[:]...), throughMs)
 }
 
 // lastPart returns the number that ends a key, and the rest of the key.
@@ -81,11 +81,11 @@ func (r *SnatchesRequest) Code(c *codec.Coder) {
 type SnatchList = codec.List[Snatch, *Snatch]
 
 // Snatches pages through a member's completed downloads, oldest first.
-var Snatches = machine.Query(7, func(s *Shard, r *SnatchesRequest) (SnatchList, error) {
+var Snatches = fsm.Query(7, func(s *Shard, r *SnatchesRequest) (SnatchList, error) {
 	var list SnatchList
 	last := uint64(s.accounts.get(r.Member).Snatches)
-	after, through := machine.Key(snatchPrefix, uint64(r.Member), min(r.After, last)), machine.Key(snatchPrefix, uint64(r.Member), last)
-	err := machine.Scan(s.archive, after, through, func(_ []byte, snatch *Snatch) bool {
+	after, through := fsm.Key(snatchPrefix, uint64(r.Member), min(r.After, last)), fsm.Key(snatchPrefix, uint64(r.Member), last)
+	err := fsm.Scan(s.archive, after, through, func(_ []byte, snatch *Snatch) bool {
 		list = append(list, *snatch)
 		return len(list) < PageRowsMax
 	})
@@ -120,10 +120,10 @@ func (n *Snatcher) Code(c *codec.Coder) {
 type SnatcherList = codec.List[Snatcher, *Snatcher]
 
 // Snatchers pages through this shard's members that completed a torrent, by id.
-var Snatchers = machine.Query(12, func(s *Shard, r *SnatchersRequest) (SnatcherList, error) {
+var Snatchers = fsm.Query(12, func(s *Shard, r *SnatchersRequest) (SnatcherList, error) {
 	var list SnatcherList
 	after, through := snatcherKey(r.InfoHash, r.After, math.MaxUint64), snatcherKey(r.InfoHash, math.MaxUint64, math.MaxUint64)
-	err := machine.Scan(s.archive, after, through, func(key []byte, at *milliseconds) bool {
+	err := fsm.Scan(s.archive, after, through, func(key []byte, at *milliseconds) bool {
 		key, n := lastPart(key)
 		_, id := lastPart(key)
 		member := model.MemberID(id)
@@ -168,11 +168,11 @@ func (r *StretchesRequest) Code(c *codec.Coder) {
 type StretchList = codec.List[Stretch, *Stretch]
 
 // Stretches pages through a member's seeding time, by torrent and then oldest first.
-var Stretches = machine.Query(13, func(s *Shard, r *StretchesRequest) (StretchList, error) {
+var Stretches = fsm.Query(13, func(s *Shard, r *StretchesRequest) (StretchList, error) {
 	var list StretchList
 	reachedMs := uint64(s.accounts.get(r.Member).SeededMs)
 	after, through := stretchKey(r.Member, r.After.InfoHash, r.After.ThroughMs), stretchKey(r.Member, r.Through, math.MaxUint64)
-	err := machine.Scan(s.archive, after, through, func(key []byte, seeded *milliseconds) bool {
+	err := fsm.Scan(s.archive, after, through, func(key []byte, seeded *milliseconds) bool {
 		if key, throughMs := lastPart(key); throughMs <= reachedMs {
 			list = append(list, Stretch{model.InfoHash(key[len(key)-len(r.Through):]), throughMs, seeded.ms})
 		}

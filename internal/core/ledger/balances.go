@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -24,14 +24,14 @@ func (b *Balance) Code(c *codec.Coder) {
 }
 
 // SetBalances replaces opening balances, so that a rehearsed move can be made again.
-var SetBalances = machine.Command(4, func(s *Shard, at machine.Stamp, balances *Balances) (codec.Empty, error) {
+var SetBalances = fsm.Command(4, func(s *Shard, at fsm.Stamp, balances *Balances) (codec.Empty, error) {
 	seen := map[model.MemberID]bool{}
 	for _, balance := range *balances {
 		if err := s.checkOwner(balance.Member); err != nil {
 			return codec.Empty{}, err
 		}
 		if seen[balance.Member] {
-			return codec.Empty{}, machine.Refuse(machine.Invalid, "member %d has two balances", balance.Member)
+			return codec.Empty{}, fsm.Refuse(fsm.Invalid, "member %d has two balances", balance.Member)
 		}
 		seen[balance.Member] = true
 	}

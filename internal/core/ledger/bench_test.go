@@ -6,12 +6,12 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
-type noArchive struct{ machine.Archive }
+type noArchive struct{ fsm.Archive }
 
 func (noArchive) Put(_, _ []byte) {}
 
@@ -39,7 +39,7 @@ func heapBytes() float64 {
 
 // The sizes are one of four member shards, with 400,000 and 4 million members in all.
 func BenchmarkShard(b *testing.B) {
-	at := machine.Stamp{AtMs: 1.8e12}
+	at := fsm.Stamp{AtMs: 1.8e12}
 	for _, members := range []int{100_000, 1_000_000} {
 		empty := heapBytes()
 		s := New(group, layout, model.DefaultPolicy(windowMs, windowMs), noArchive{})

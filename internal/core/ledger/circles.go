@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -25,7 +25,7 @@ func (c *Circle) Code(coder *codec.Coder) {
 type circlePage = Page[Circle, *Circle]
 
 // listCircles pages through the circles that look closed from their uploader's side.
-var listCircles = machine.Query(80, func(s *Shard, from *Count) (page circlePage, _ error) {
+var listCircles = fsm.Query(80, func(s *Shard, from *Count) (page circlePage, _ error) {
 	page.fill(s.accounts.rows, uint64(*from), func(next uint64) bool { return next-uint64(*from) == sweepRowsMax }, func(row *row) {
 		account := row.account()
 		if circle := account.Circle(); circle.Closed() {
@@ -36,7 +36,7 @@ var listCircles = machine.Query(80, func(s *Shard, from *Count) (page circlePage
 }).Since(model.Level2)
 
 // readDownloads returns how much each member has downloaded, in the order asked.
-var readDownloads = machine.Query(81, func(s *Shard, members *MemberIDs) (codec.List[Count, *Count], error) {
+var readDownloads = fsm.Query(81, func(s *Shard, members *MemberIDs) (codec.List[Count, *Count], error) {
 	downloads := make([]Count, len(*members))
 	for i, member := range *members {
 		downloads[i] = Count(s.accounts.get(member).Downloaded)
@@ -45,7 +45,7 @@ var readDownloads = machine.Query(81, func(s *Shard, members *MemberIDs) (codec.
 }).Since(model.Level2)
 
 // ClosedCircles lists the closed circles of all shards, the largest first. They must be at feature level 2.
-func ClosedCircles(caller machine.Caller, layout machine.Layout) ([]Circle, error) {
+func ClosedCircles(caller fsm.Caller, layout fsm.Layout) ([]Circle, error) {
 	var circles []Circle
 	for _, group := range layout.MemberGroups() {
 		found, err := ReadPages(func(from uint64) (circlePage, error) { return listCircles.Call(caller, group, new(Count(from))) })
@@ -68,7 +68,7 @@ func ClosedCircles(caller machine.Caller, layout machine.Layout) ([]Circle, erro
 	return circles, nil
 }
 
-func takersDownloads(caller machine.Caller, layout machine.Layout, circles []Circle) (map[model.MemberID]int64, error) {
+func takersDownloads(caller fsm.Caller, layout fsm.Layout, circles []Circle) (map[model.MemberID]int64, error) {
 	byShard := make([]MemberIDs, layout.MemberShards)
 	for _, circle := range circles {
 		for _, taker := range circle.Takers {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
@@ -54,7 +54,7 @@ type custodyTable struct {
 	rows []custodyRow
 	byID map[model.MemberID]uint32
 	// requests are the recent calls of NumberTrials that numbered any, and numbers the reply to the last.
-	requests machine.RecentIDs
+	requests fsm.RecentIDs
 	numbers  TrialNumbers
 }
 
@@ -146,7 +146,7 @@ func (n *TrialNumbers) Code(c *codec.Coder) { codec.SliceOf(c, (*[]uint64)(n), c
 
 // NumberTrials gives each trial its number for life, before its length is drawn. A number
 // that no trial gets counts as a missing trial.
-var NumberTrials = machine.Command(40, func(s *Shard, at machine.Stamp, r *NumberRequest) (TrialNumbers, error) {
+var NumberTrials = fsm.Command(40, func(s *Shard, at fsm.Stamp, r *NumberRequest) (TrialNumbers, error) {
 	for _, member := range r.Members {
 		if err := s.checkOwner(member); err != nil {
 			return nil, err
@@ -167,7 +167,7 @@ var NumberTrials = machine.Command(40, func(s *Shard, at machine.Stamp, r *Numbe
 	case t.requests[len(t.requests)-1] == r.ID:
 		return t.numbers, nil
 	default:
-		return nil, machine.Refuse(machine.Conflict, "these trials were numbered before a later request")
+		return nil, fsm.Refuse(fsm.Conflict, "these trials were numbered before a later request")
 	}
 	numbers := make(TrialNumbers, len(r.Members))
 	for i, member := range r.Members {

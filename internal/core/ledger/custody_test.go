@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
@@ -26,7 +26,7 @@ func (f *fixture) tripleTrials(passkey model.PasskeyTag) *Account {
 		f.deliver(outbox.Batch{
 			Usage: []outbox.Usage{{Member: 1, Uploaded: 3072}},
 			Findings: []evidence.Finding{{Version: evidence.Version2, Member: 1, WindowStartMs: f.NowMs, Claimed: 3072, Trials: []evidence.Trial{{
-				Kind: model.AuditTrial, Member: 1, Machine: model.MachineID(1 + number%12), TakeBytes: 1024, Claimed: 3072,
+				Kind: model.AuditTrial, Member: 1, Host: model.HostID(1 + number%12), TakeBytes: 1024, Claimed: 3072,
 				Period:      model.Period{FromMs: f.NowMs, ToMs: f.NowMs + windowMs},
 				TrialResult: evidence.TrialResult{Number: number, Passkey: passkey, Dialled: true},
 			}}}},
@@ -56,10 +56,10 @@ func TestASecondEndpointInNinetyDaysAsksForANewPasskey(t *testing.T) {
 }
 
 func TestAnEndpointIsKeptAsAKeyedHash(t *testing.T) {
-	shard := New(group, layout, model.DefaultPolicy(windowMs, windowMs), new(machine.MemoryArchive))
+	shard := New(group, layout, model.DefaultPolicy(windowMs, windowMs), new(fsm.MemoryArchive))
 	shard.custody.seeEndpoint(&outbox.Usage{Member: 1, Endpoint: homeEndpoint}, 1)
 	for key := range byte(2) {
-		shard.Apply(machine.Stamp{AtMs: 2}, NumberTrials.Encode(&NumberRequest{Key: [16]byte{1, key}}), false)
+		shard.Apply(fsm.Stamp{AtMs: 2}, NumberTrials.Encode(&NumberRequest{Key: [16]byte{1, key}}), false)
 		shard.custody.seeEndpoint(&outbox.Usage{Member: 1, Endpoint: homeEndpoint}, 3)
 	}
 	if bare := bytes.Contains(shard.Snapshot(nil), binary.AppendUvarint(nil, homeEndpoint)); bare || !shard.custody.custody(1, 4).Sole {

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -32,21 +32,21 @@ func (d *Decision) Check(account *Account) error {
 	convicted := account.Standing == judge.Convicted
 	switch {
 	case d.Actor == "" || !slices.Contains([]StepKind{StepPardon, StepDismissal, StepBan, StepBanOnJudgment}, d.Kind):
-		return machine.Refuse(machine.Invalid, "not a staff decision")
+		return fsm.Refuse(fsm.Invalid, "not a staff decision")
 	case d.Kind == StepBan && !convicted:
-		return machine.Refuse(machine.Conflict, "member %d is not convicted, so there is no ban to confirm; a suspect can be banned on your own judgment, with on_judgment", d.Member)
+		return fsm.Refuse(fsm.Conflict, "member %d is not convicted, so there is no ban to confirm; a suspect can be banned on your own judgment, with on_judgment", d.Member)
 	case d.Kind == StepDismissal && convicted:
-		return machine.Refuse(machine.Conflict, "member %d is convicted; only a pardon undoes that", d.Member)
+		return fsm.Refuse(fsm.Conflict, "member %d is convicted; only a pardon undoes that", d.Member)
 	case d.Kind == StepDismissal && account.Referral().StopsCredit():
-		return machine.Refuse(machine.Conflict, "member %d's credit is stopped (%s); a dismissal does not undo that, and a pardon does", d.Member, account.Referral())
+		return fsm.Refuse(fsm.Conflict, "member %d's credit is stopped (%s); a dismissal does not undo that, and a pardon does", d.Member, account.Referral())
 	case d.Kind == StepBanOnJudgment && account.Standing != judge.Suspect:
-		return machine.Refuse(machine.Conflict, "member %d is not a suspect, so it cannot be banned on staff's judgment", d.Member)
+		return fsm.Refuse(fsm.Conflict, "member %d is not a suspect, so it cannot be banned on staff's judgment", d.Member)
 	}
 	return nil
 }
 
 // Decide adds a decision to the member's history, and returns the account.
-var Decide = machine.Command(3, func(s *Shard, at machine.Stamp, d *Decision) (Account, error) {
+var Decide = fsm.Command(3, func(s *Shard, at fsm.Stamp, d *Decision) (Account, error) {
 	account := s.accounts.get(d.Member)
 	if s.decisions.Has(d.ID) {
 		return account, nil

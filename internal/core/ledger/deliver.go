@@ -2,16 +2,16 @@ package ledger
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
 // Deliver applies a batch if it is the next from its source. Either way it
 // returns this shard's cursor for that source.
-var Deliver = machine.Command(1, (*Shard).deliver)
+var Deliver = fsm.Command(1, (*Shard).deliver)
 
-func (s *Shard) deliver(at machine.Stamp, batch *outbox.Batch) (outbox.Cursor, error) {
+func (s *Shard) deliver(at fsm.Stamp, batch *outbox.Batch) (outbox.Cursor, error) {
 	cursor := outbox.Cursor{Destination: s.group, Seq: s.cursors[batch.Source]}
 	if batch.Seq != cursor.Seq+1 {
 		return cursor, nil
@@ -51,7 +51,7 @@ func (s *Shard) checkBatch(batch *outbox.Batch) error {
 			return errLevelNotReached
 		}
 		if min(u.Uploaded, u.Downloaded, u.Snatches, u.SeededMs) < 0 {
-			return machine.Refuse(machine.Invalid, "usage of member %d is negative", u.Member)
+			return fsm.Refuse(fsm.Invalid, "usage of member %d is negative", u.Member)
 		}
 		if err := s.checkOwner(u.Member); err != nil {
 			return err
@@ -70,7 +70,7 @@ func (s *Shard) checkBatch(batch *outbox.Batch) error {
 
 func (s *Shard) checkOwner(member model.MemberID) error {
 	if s.layout.MemberGroup(member) != s.group {
-		return machine.Refuse(machine.Invalid, "member %d does not belong to %s", member, s.group)
+		return fsm.Refuse(fsm.Invalid, "member %d does not belong to %s", member, s.group)
 	}
 	return nil
 }

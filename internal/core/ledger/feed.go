@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -47,10 +47,10 @@ func (f *feedState) needsTrim() bool {
 func (s *Shard) trimFeed() {
 	if s.feed.needsTrim() {
 		through := s.feed.position - EventsKeptMs*positionsPerMs
-		s.archive.DeleteRange(machine.Key(eventsPrefix, s.feed.trimmed), machine.Key(eventsPrefix, through+1))
+		s.archive.DeleteRange(fsm.Key(eventsPrefix, s.feed.trimmed), fsm.Key(eventsPrefix, through+1))
 		s.feed.trimmed = through
 		if s.policy().Has(model.Level2) {
-			s.archive.DeleteRange(machine.Key(transfersPrefix, 0), machine.Key(transfersPrefix, s.feed.transfersTrimmed()+1))
+			s.archive.DeleteRange(fsm.Key(transfersPrefix, 0), fsm.Key(transfersPrefix, s.feed.transfersTrimmed()+1))
 		}
 	}
 }
@@ -93,7 +93,7 @@ func (b *eventBlock) Code(c *codec.Coder) {
 
 func (s *Shard) publish(block *eventBlock) {
 	if len(block.activity)+len(block.outages) > 0 {
-		s.put(machine.Key(eventsPrefix, s.feed.advance(block.atMs)), block)
+		s.put(fsm.Key(eventsPrefix, s.feed.advance(block.atMs)), block)
 	}
 }
 
@@ -140,7 +140,7 @@ func (p *FeedPage) Code(c *codec.Coder) {
 }
 
 // ReadFeed returns the changes after a cursor.
-var ReadFeed = machine.Query(8, func(s *Shard, after *FeedCursor) (FeedPage, error) {
+var ReadFeed = fsm.Query(8, func(s *Shard, after *FeedCursor) (FeedPage, error) {
 	head := s.feed.position
 	page := FeedPage{Next: FeedCursor{head, head}, Gap: after.Events != 0 && after.Events < s.feed.trimmed}
 	changes := s.accounts.changes
@@ -157,8 +157,8 @@ var ReadFeed = machine.Query(8, func(s *Shard, after *FeedCursor) (FeedPage, err
 			break
 		}
 	}
-	from := machine.Key(eventsPrefix, min(max(after.Events, s.feed.trimmed), head))
-	err := machine.Scan(s.archive, from, machine.Key(eventsPrefix, head), func(key []byte, block *eventBlock) bool {
+	from := fsm.Key(eventsPrefix, min(max(after.Events, s.feed.trimmed), head))
+	err := fsm.Scan(s.archive, from, fsm.Key(eventsPrefix, head), func(key []byte, block *eventBlock) bool {
 		for _, activity := range block.activity {
 			activity.AtMs = block.atMs
 			page.Activity = append(page.Activity, activity)

@@ -44,7 +44,8 @@ func (c *consumer) catchUpAndCheck(f *fixture) {
 	}
 	var seeded int64
 	for _, a := range accounts {
-		if seeded += a.SeededMs; c.charged[a.Member] != a.Charged {
+		seeded += a.SeededMs
+		if c.charged[a.Member] != a.Charged {
 			f.Fatalf("member %d is charged %d by the feed and %d by the ledger", a.Member, c.charged[a.Member], a.Charged)
 		}
 	}
@@ -65,7 +66,8 @@ func randomUsage(random *rand.Rand) (batch outbox.Batch) {
 func TestASlowConsumerMissesNothing(t *testing.T) {
 	f, c, random := start(t), newConsumer(), rand.New(rand.NewPCG(1, 1))
 	for round := range 40 {
-		if f.deliver(randomUsage(random)); round%4 == 3 && !c.read(f) {
+		f.deliver(randomUsage(random))
+		if round%4 == 3 && !c.read(f) {
 			t.Fatal("the consumer was meant to lag")
 		}
 	}

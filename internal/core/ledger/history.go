@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -56,7 +56,7 @@ func (p *HistoryPage) Code(c *codec.Coder) {
 }
 
 // History pages through recorded steps, by member and then oldest first.
-var History = machine.Query(5, func(s *Shard, r *HistoryRequest) (HistoryPage, error) {
+var History = fsm.Query(5, func(s *Shard, r *HistoryRequest) (HistoryPage, error) {
 	var page HistoryPage
 	var revisions []uint64
 	err := s.scanHistory(r, func(step *PlacedStep) bool {
@@ -93,7 +93,7 @@ func (s *Shard) scanHistory(r *HistoryRequest, visit func(*PlacedStep) bool) err
 	}
 	visitLatest := func() bool { return len(account.latest) == 0 || visitPack(account.latest, account.Last) }
 
-	from, to := machine.KeyAfter(historyKey(r.Member, r.After)), machine.KeyAfter(historyKey(lastMember, math.MaxUint64))
+	from, to := fsm.KeyAfter(historyKey(r.Member, r.After)), fsm.KeyAfter(historyKey(lastMember, math.MaxUint64))
 	err := s.archive.Scan(from, to, func(key, encoded []byte) bool {
 		member, last := model.MemberID(binary.BigEndian.Uint64(key[1:])), Place(binary.BigEndian.Uint64(key[9:]))
 		if member != account.Member {
@@ -131,7 +131,7 @@ type Moments = codec.List[Moment, *Moment]
 
 // Timeline samples a member's totals over its whole history, at a cost that does
 // not grow with it. The last moment is the latest step's.
-var Timeline = machine.Query(6, func(s *Shard, member *model.MemberID) (Moments, error) {
+var Timeline = fsm.Query(6, func(s *Shard, member *model.MemberID) (Moments, error) {
 	last := s.accounts.get(*member).Last
 	var starts []Place
 	for n, stride := uint64(0), uint64(last.Verdicts()/timelinePoints+1); n+1 < uint64(last.Verdicts()); n += stride {

@@ -10,8 +10,8 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -19,11 +19,11 @@ import (
 // turns, so a long page would hold credit up.
 const PageRowsMax = 1000
 
-// Shard implements machine.Machine.
+// Shard implements fsm.StateMachine.
 type Shard struct {
-	group   machine.Group
-	layout  machine.Layout
-	archive machine.Archive
+	group   fsm.Group
+	layout  fsm.Layout
+	archive fsm.Archive
 	state
 	scratch   []byte
 	transfers transferBlock // of the command that is being applied
@@ -31,7 +31,7 @@ type Shard struct {
 
 type state struct {
 	policies    []model.Policy // every one that this shard has used, oldest first
-	cursors     map[machine.Group]uint64
+	cursors     map[fsm.Group]uint64
 	accounts    accounts
 	feed        feedState
 	tallies     judge.Tallies
@@ -42,42 +42,42 @@ type state struct {
 	// unpinned holds, for members with a guilty verdict, the history whose
 	// windows the torrent shards have not yet been told to keep.
 	unpinned  map[model.MemberID]span
-	decisions machine.RecentIDs // of staff
+	decisions fsm.RecentIDs // of staff
 	custody   custodyTable
 }
 
 // New returns an empty member shard of a cluster founded with the given policy.
-func New(group machine.Group, layout machine.Layout, policy model.Policy, archive machine.Archive) *Shard {
+func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Archive) *Shard {
 	s := &Shard{group: group, layout: layout, archive: archive}
 	s.policies = []model.Policy{policy}
-	s.cursors = map[machine.Group]uint64{}
+	s.cursors = map[fsm.Group]uint64{}
 	s.unpinned = map[model.MemberID]span{}
 	s.accounts.index()
 	return s
 }
 
-var operations = machine.NewTable[*Shard](
+var operations = fsm.NewTable[*Shard](
 	Deliver, SetPolicy, Decide, SetBalances, housekeep,
 	Priors, GetMember, ListMembers, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,
 	Snatchers, Stretches, ReadTransfers, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,
 )
 
-// Apply implements machine.Machine.
-func (s *Shard) Apply(at machine.Stamp, command []byte, wantReply bool) []byte {
+// Apply implements fsm.StateMachine.
+func (s *Shard) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 	defer s.publishTransfers(at.AtMs)
 	return operations.Apply(s, at, command, wantReply)
 }
 
-// Query implements machine.Machine.
+// Query implements fsm.StateMachine.
 func (s *Shard) Query(query []byte) []byte { return operations.Query(s, query) }
 
-// Snapshot implements machine.Machine.
+// Snapshot implements fsm.StateMachine.
 func (s *Shard) Snapshot(dst []byte) []byte { return codec.Append(dst, &s.state) }
 
-// Freeze implements machine.Freezer.
+// Freeze implements fsm.Freezer.
 func (s *Shard) Freeze() iter.Seq[[]byte] { return codec.Freeze(&s.state) }
 
-// Restore implements machine.Machine.
+// Restore implements fsm.StateMachine.
 func (s *Shard) Restore(snapshot []byte) error {
 	var restored state
 	if err := codec.Decode(snapshot, &restored); err != nil {
@@ -100,7 +100,7 @@ func (s *state) Code(c *codec.Coder) {
 	if len(s.policies) == 0 {
 		c.Fail("no policy")
 	}
-	codec.Map(c, &s.cursors, codec.Uint[machine.Group], codec.Uint[uint64])
+	codec.Map(c, &s.cursors, codec.Uint[fsm.Group], codec.Uint[uint64])
 	codec.Bulk(c, &s.accounts.rows)
 	s.feed.Code(c)
 	s.tallies.Code(c)
@@ -117,7 +117,7 @@ func (s *state) Code(c *codec.Coder) {
 
 func (s *state) policy() *model.Policy { return &s.policies[len(s.policies)-1] }
 
-// AppliedLevel implements machine.Leveled.
+// AppliedLevel implements fsm.Leveled.
 func (s *Shard) AppliedLevel() model.Level { return s.policy().FeatureLevel() }
 
 // periods returns a policy that is the same whenever it is asked for.
@@ -137,12 +137,12 @@ var errLevelNotReached = errors.New("this member shard has not reached feature l
 
 // SetPolicy replaces the policy, unless its revision is not newer. Tend then
 // voids the evidence of newly revoked machines.
-var SetPolicy = machine.Command(2, func(s *Shard, at machine.Stamp, policy *model.Policy) (codec.Empty, error) {
+var SetPolicy = fsm.Command(2, func(s *Shard, at fsm.Stamp, policy *model.Policy) (codec.Empty, error) {
 	if policy.Revision <= s.policy().Revision {
 		return codec.Empty{}, nil
 	}
 	policy.CompactHistory = policy.CompactHistory || s.policy().CompactHistory // steps may be waiting in accounts
-	for _, id := range policy.RevokedMachines {
+	for _, id := range policy.RevokedHosts {
 		if !s.policy().Revokes(id) {
 			s.sweep = sweep{voiding: append(s.sweep.voiding, id)}
 		}

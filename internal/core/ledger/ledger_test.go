@@ -7,9 +7,9 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
-	"github.com/lanternhold/lanternhold/internal/core/machine/machinetest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -21,14 +21,14 @@ const (
 )
 
 var (
-	layout = machine.Layout{TorrentShards: 1, MemberShards: 1}
+	layout = fsm.Layout{TorrentShards: 1, MemberShards: 1}
 	group  = layout.MemberGroups()[0]
 	source = layout.TorrentGroups()[0]
 )
 
 type fixture struct {
 	*testing.T
-	*machinetest.Twins
+	*fsmtest.Twins
 	policy model.Policy
 	seq    uint64
 	trials map[model.MemberID]uint64
@@ -39,7 +39,7 @@ func start(t *testing.T) *fixture { return startWith(t, model.DefaultPolicy(wind
 func startWith(t *testing.T, policy model.Policy) *fixture {
 	return &fixture{
 		T: t, policy: policy, trials: map[model.MemberID]uint64{},
-		Twins: machinetest.New(func(a machine.Archive) machine.Machine { return New(group, layout, policy, a) }),
+		Twins: fsmtest.New(func(a fsm.Archive) fsm.StateMachine { return New(group, layout, policy, a) }),
 	}
 }
 
@@ -49,7 +49,7 @@ func atEachLevel(t *testing.T, test func(*testing.T, *fixture)) {
 	t.Run("level 2", func(t *testing.T) { test(t, start(t)) })
 }
 
-func call[Req, Resp any](f *fixture, op *machine.Op[*Shard, Req, Resp], request Req) Resp {
+func call[Req, Resp any](f *fixture, op *fsm.Op[*Shard, Req, Resp], request Req) Resp {
 	f.Helper()
 	response, err := op.Call(f.Twins, group, &request)
 	if err != nil {
@@ -93,7 +93,7 @@ func (f *fixture) deliverFinding(finding evidence.Finding) {
 // failedSample is a closed audit of level 1, by machine 1 or 2.
 func failedSample(trial int) []evidence.Sample {
 	return []evidence.Sample{{
-		Test: evidence.TestClosed, Adverse: true, Machine: model.MachineID(1 + trial%2), Shown: true, ShownPercent: 25,
+		Test: evidence.TestClosed, Adverse: true, Host: model.HostID(1 + trial%2), Shown: true, ShownPercent: 25,
 		TakeLevel: 1, TakeLevels: 1, TakeStepBytes: mebibyte, Excess: 7 * mebibyte,
 	}}
 }
@@ -112,7 +112,7 @@ func (f *fixture) convict(member model.MemberID) {
 		if f.policy.Has(model.Level2) {
 			f.trials[member]++
 			finding.InfoHash, finding.Trials = model.InfoHash{1}, []evidence.Trial{{
-				Kind: model.AuditTrial, Member: member, Machine: model.MachineID(1 + trial%3), TakeBytes: 1024, Claimed: 3072,
+				Kind: model.AuditTrial, Member: member, Host: model.HostID(1 + trial%3), TakeBytes: 1024, Claimed: 3072,
 				Period:      model.Period{FromMs: f.NowMs, ToMs: f.NowMs},
 				TrialResult: evidence.TrialResult{Number: f.trials[member], Passkey: 1, Dialled: true},
 			}}
@@ -234,8 +234,8 @@ func checkRevocationDoesWhatItsPreviewSaid(t *testing.T, f *fixture) {
 	f.claim(1, mebibyte, mebibyte)
 	f.convict(2)
 	before := call(f, Decide, Decision{ID: 1, Member: 2, Kind: StepBan, Actor: "ada"})
-	preview := call(f, PreviewVoid, VoidRequest{Machine: 2}).Items
-	f.revise(func(p *model.Policy) { p.RevokedMachines = []model.MachineID{2} })
+	preview := call(f, PreviewVoid, VoidRequest{Host: 2}).Items
+	f.revise(func(p *model.Policy) { p.RevokedHosts = []model.HostID{2} })
 	f.tend()
 	after := call(f, GetMember, 2)
 	if want := (VoidEffect{2, judge.Convicted, after.Standing, after.Awarded - before.Awarded}); len(preview) != 1 || preview[0] != want {
@@ -309,7 +309,7 @@ func TestReadsIgnoreAnArchiveThatIsAhead(t *testing.T) {
 
 func FuzzApply(f *testing.F) {
 	f.Add(Deliver.Encode(&outbox.Batch{Source: source, Seq: 2, Usage: []outbox.Usage{{Member: 1, Uploaded: 9}}, Findings: []evidence.Finding{
-		{Member: 1, Claimed: 9, Weighted: 9, Backed: 3, Samples: []evidence.Sample{{Test: evidence.TestClosed, Machine: 1, ShownPercent: 40}}},
+		{Member: 1, Claimed: 9, Weighted: 9, Backed: 3, Samples: []evidence.Sample{{Test: evidence.TestClosed, Host: 1, ShownPercent: 40}}},
 	}}))
 	f.Add(Decide.Encode(&Decision{Member: 1, Kind: StepPardon, Actor: "a"}))
 	f.Add(History.Encode(&HistoryRequest{After: math.MaxUint64, Onward: true}))

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -39,7 +39,8 @@ func ReadPages[T any, P codec.Pointer[T]](fetch func(from uint64) (Page[T, P], e
 	var items []T
 	for from := uint64(0); ; {
 		page, err := fetch(from)
-		if items, from = append(items, page.Items...), page.Next; err != nil || from == 0 {
+		items, from = append(items, page.Items...), page.Next
+		if err != nil || from == 0 {
 			return items, err
 		}
 	}
@@ -62,7 +63,7 @@ func (r *ListRequest) Code(c *codec.Coder) {
 type AccountPage = Page[Account, *Account]
 
 // ListMembers pages through the members to whom anything has happened.
-var ListMembers = machine.Query(3, func(s *Shard, r *ListRequest) (page AccountPage, _ error) {
+var ListMembers = fsm.Query(3, func(s *Shard, r *ListRequest) (page AccountPage, _ error) {
 	page.fill(s.accounts.rows, r.From, func(uint64) bool { return len(page.Items) == PageRowsMax }, func(row *row) {
 		if !r.Flagged || row.standing != judge.Good {
 			page.Items = append(page.Items, row.account())
@@ -72,7 +73,7 @@ var ListMembers = machine.Query(3, func(s *Shard, r *ListRequest) (page AccountP
 })
 
 // AllMembers reads every page of ListMembers from every shard, in order of member.
-func AllMembers(caller machine.Caller, layout machine.Layout, flagged bool) ([]Account, error) {
+func AllMembers(caller fsm.Caller, layout fsm.Layout, flagged bool) ([]Account, error) {
 	var all []Account
 	for _, group := range layout.MemberGroups() {
 		accounts, err := ReadPages(func(from uint64) (AccountPage, error) {
@@ -89,13 +90,13 @@ func AllMembers(caller machine.Caller, layout machine.Layout, flagged bool) ([]A
 
 // VoidRequest asks what revoking a machine would do, from a row on.
 type VoidRequest struct {
-	Machine model.MachineID
-	From    uint64 // the previous page's Next
+	Host model.HostID
+	From uint64 // the previous page's Next
 }
 
 // Code implements codec.Value.
 func (r *VoidRequest) Code(c *codec.Coder) {
-	codec.Uint(c, &r.Machine)
+	codec.Uint(c, &r.Host)
 	codec.Uint(c, &r.From)
 }
 
@@ -120,11 +121,11 @@ func (e *VoidEffect) Code(c *codec.Coder) {
 type VoidPage = Page[VoidEffect, *VoidEffect]
 
 // PreviewVoid lists the members whose evidence rests on a machine.
-var PreviewVoid = machine.Query(10, func(s *Shard, r *VoidRequest) (page VoidPage, _ error) {
+var PreviewVoid = fsm.Query(10, func(s *Shard, r *VoidRequest) (page VoidPage, _ error) {
 	page.fill(s.accounts.rows, r.From, func(next uint64) bool { return next-r.From == sweepRowsMax }, func(row *row) {
 		account := row.account()
 		before := account.Standing
-		if entry, affected := account.Void(r.Machine, s.policy()); affected {
+		if entry, affected := account.Void(r.Host, s.policy()); affected {
 			page.Items = append(page.Items, VoidEffect{account.Member, before, account.Standing, entry.Awarded})
 		}
 	})

@@ -2,14 +2,14 @@ package ledger
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // GetMember returns a member's account. The ledger does not know who exists, so
 // a stranger's is empty.
-var GetMember = machine.Query(2, func(s *Shard, member *model.MemberID) (Account, error) {
+var GetMember = fsm.Query(2, func(s *Shard, member *model.MemberID) (Account, error) {
 	return s.accounts.get(*member), nil
 })
 
@@ -45,7 +45,7 @@ func (t *Stats) Code(c *codec.Coder) {
 }
 
 // ReadStats describes the shard.
-var ReadStats = machine.Query(9, func(s *Shard, r *StatsRequest) (Stats, error) {
+var ReadStats = fsm.Query(9, func(s *Shard, r *StatsRequest) (Stats, error) {
 	stats := Stats{
 		Members: int64(len(s.accounts.rows)), Verdicts: s.verdicts, PolicyRevision: s.policy().Revision,
 		Voiding: len(s.sweep.voiding) > 0, Tallies: s.tallies,
@@ -72,4 +72,4 @@ type Count uint64
 func (n *Count) Code(c *codec.Coder) { codec.Uint(c, n) }
 
 // CountConvictions rises with every conviction. Unlike ReadStats, it is cheap enough to poll.
-var CountConvictions = machine.Query(14, func(s *Shard, _ *codec.Empty) (Count, error) { return Count(s.convictions), nil })
+var CountConvictions = fsm.Query(14, func(s *Shard, _ *codec.Empty) (Count, error) { return Count(s.convictions), nil })

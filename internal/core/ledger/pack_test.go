@@ -30,7 +30,8 @@ func told(f *fixture, request HistoryRequest) []byte {
 	page := HistoryPage{Steps: call(f, History, request).Steps}
 	for i := range page.Steps {
 		step := &page.Steps[i]
-		if step.Digest &= 1<<packedDigestBits - 1; step.Place.Steps()%checkpointSteps != 1 {
+		step.Digest &= 1<<packedDigestBits - 1
+		if step.Place.Steps()%checkpointSteps != 1 {
 			step.Before = nil
 		}
 	}

@@ -3,7 +3,7 @@ package ledger
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -16,7 +16,7 @@ type (
 )
 
 // Priors returns the priors of the members that have a record, in the order asked.
-var Priors = machine.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) {
+var Priors = fsm.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) {
 	priors := make(PriorList, 0, len(*members))
 	for _, member := range *members {
 		if i, known := s.accounts.byID[member]; known {

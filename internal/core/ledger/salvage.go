@@ -1,9 +1,9 @@
 package ledger
 
-import "github.com/lanternhold/lanternhold/internal/core/machine"
+import "github.com/lanternhold/lanternhold/internal/core/fsm"
 
 // Cursor returns the Seq of the last batch that was taken from a torrent shard.
-func (s *Shard) Cursor(source machine.Group) uint64 { return s.cursors[source] }
+func (s *Shard) Cursor(source fsm.Group) uint64 { return s.cursors[source] }
 
 // SetCursor is for an offline backup, and works outside the log. No replica calls it.
-func (s *Shard) SetCursor(source machine.Group, seq uint64) { s.cursors[source] = seq }
+func (s *Shard) SetCursor(source fsm.Group, seq uint64) { s.cursors[source] = seq }

@@ -6,9 +6,9 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -95,7 +95,7 @@ type Step struct {
 	Before         *judge.Record      // set at checkpoints
 	Finding        evidence.Finding   // for StepFinding
 	Custody        conviction.Custody // for a Finding with trials
-	Machine        model.MachineID    // for StepVoid
+	Host           model.HostID       // for StepVoid
 	Actor, Reason  string             // for staff's decisions
 
 	Outcome judge.Outcome
@@ -114,7 +114,7 @@ func (s *Step) Code(c *codec.Coder) {
 		s.Finding.Code(c)
 		s.codeCustody(c)
 	} else {
-		codec.Uint(c, &s.Machine)
+		codec.Uint(c, &s.Host)
 		codec.String(c, &s.Actor)
 		codec.String(c, &s.Reason)
 	}
@@ -149,7 +149,7 @@ func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 	case StepDismissal:
 		record.Dismiss()
 	case StepVoid:
-		outcome.Later, _ = record.Void(s.Machine, policy)
+		outcome.Later, _ = record.Void(s.Host, policy)
 	case StepExpiry:
 		outcome.Later = record.Expire(policy, s.AtMs)
 	case StepBan, StepBanOnJudgment:
@@ -175,7 +175,8 @@ func (s *Shard) take(account *Account, step *Step) bool {
 	if steps := account.Last.Steps(); steps%checkpointSteps == 0 || steps%firstCheckpointSteps == 0 && !s.policy().CompactHistory {
 		step.Before = new(before)
 	}
-	if account.Last += step.stride(); step.Outcome.HasVerdict {
+	account.Last += step.stride()
+	if step.Outcome.HasVerdict {
 		s.verdicts++
 	}
 	s.record(account, step, totalsOf(&before))
@@ -216,7 +217,8 @@ func (s *Shard) record(account *Account, step *Step, before Totals) {
 		return
 	}
 	s.scratch = appendToPack(s.scratch[:0], account.latest, step, account.Version(), before, s.periods())
-	if account.latest = nil; account.Last.endsPack() {
+	account.latest = nil
+	if account.Last.endsPack() {
 		s.archive.Put(historyKey(account.Member, account.Last), s.scratch)
 	} else {
 		account.latest = bytes.Clone(s.scratch)
@@ -224,5 +226,5 @@ func (s *Shard) record(account *Account, step *Step, before Totals) {
 }
 
 func historyKey(member model.MemberID, place Place) []byte {
-	return machine.Key(historyPrefix, uint64(member), uint64(place))
+	return fsm.Key(historyPrefix, uint64(member), uint64(place))
 }

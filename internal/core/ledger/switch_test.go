@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
@@ -24,7 +24,7 @@ func TestTheSwitchReopensEveryConvictionAndKeepsItsBan(t *testing.T) {
 		before[1+member] = call(f, Decide, Decision{ID: 1 + uint64(member), Member: 1 + member, Kind: StepBan, Actor: "ada"})
 	}
 	f.revise(toLevel2)
-	f.revise(func(p *model.Policy) { p.RevokedMachines = []model.MachineID{1} })
+	f.revise(func(p *model.Policy) { p.RevokedHosts = []model.HostID{1} })
 	f.tend()
 	for member, old := range before {
 		f.claim(member, mebibyte, mebibyte)
@@ -80,11 +80,12 @@ func TestAShardTakesNothingOfLevel2BeforeItsOwnSwitch(t *testing.T) {
 	}
 	_, early := Deliver.Call(f.Twins, group, &batch)
 	_, banned := Decide.Call(f.Twins, group, &Decision{ID: 1, Member: 1, Kind: StepBanOnJudgment, Actor: "ada"})
-	if !errors.Is(early, machine.ErrUnavailable) || !errors.Is(banned, machine.ErrUnavailable) || call(f, GetMember, 1).Claimed != 0 {
+	if !errors.Is(early, fsm.ErrUnavailable) || !errors.Is(banned, fsm.ErrUnavailable) || call(f, GetMember, 1).Claimed != 0 {
 		t.Fatalf("before the switch: %v, %v", early, banned)
 	}
 	f.revise(toLevel2)
-	if call(f, Deliver, batch); call(f, GetMember, 1).Credited != 9 {
+	call(f, Deliver, batch)
+	if call(f, GetMember, 1).Credited != 9 {
 		t.Error("the batch was not taken after the switch")
 	}
 }

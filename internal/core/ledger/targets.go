@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -78,7 +78,7 @@ type Targets = codec.List[Target, *Target]
 // AuditTargets lists members to audit. Among those with bytes held it draws by those
 // bytes, anew for each seed, so that lasting suspects take turns and never fill the list.
 // The convicted are left out, unless they are asked for.
-var AuditTargets = machine.LongQuery(40, (*Shard).auditTargets).Since(model.Level2)
+var AuditTargets = fsm.LongQuery(40, (*Shard).auditTargets).Since(model.Level2)
 
 // picked holds what a target is made from, so that the rest can be done off the shard's loop.
 type picked struct {

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -17,7 +17,7 @@ const sweepRowsMax = 5000
 // is waiting. It voids revoked evidence, expires held bytes, trims the feed, and
 // passes to keep the windows behind guilty verdicts, which must then outlive
 // retention. When there is nothing to do it costs one read.
-func Tend(caller machine.Caller, group machine.Group, keep func([]window.ID) error) (more bool, err error) {
+func Tend(caller fsm.Caller, group fsm.Group, keep func([]window.ID) error) (more bool, err error) {
 	todo, err := chores.Call(caller, group, &codec.Empty{})
 	if err != nil || !todo.any {
 		return false, err
@@ -34,12 +34,12 @@ func Tend(caller machine.Caller, group machine.Group, keep func([]window.ID) err
 // sweep is a pass over all accounts.
 type sweep struct {
 	next    uint64
-	voiding []model.MachineID // the machines that this pass voids
+	voiding []model.HostID // the machines that this pass voids
 }
 
 func (w *sweep) Code(c *codec.Coder) {
 	codec.Uint(c, &w.next)
-	codec.SliceOf(c, &w.voiding, codec.Uint[model.MachineID])
+	codec.SliceOf(c, &w.voiding, codec.Uint[model.HostID])
 }
 
 // span is the places in (after, through].
@@ -95,7 +95,7 @@ func (l *choreList) Code(c *codec.Coder) {
 	l.round.Code(c)
 }
 
-var chores = machine.Query(11, func(s *Shard, _ *codec.Empty) (choreList, error) {
+var chores = fsm.Query(11, func(s *Shard, _ *codec.Empty) (choreList, error) {
 	list := choreList{any: s.busy() || s.policy().HeldExpiryMs != 0 || s.feed.needsTrim(), round: round{number: s.rounds + 1}}
 	budget := PageRowsMax
 	for _, member := range slices.Sorted(maps.Keys(s.unpinned)) {
@@ -112,7 +112,8 @@ var chores = machine.Query(11, func(s *Shard, _ *codec.Empty) (choreList, error)
 		if err != nil {
 			return list, err
 		}
-		if list.marks = append(list.marks, mark); budget == 0 {
+		list.marks = append(list.marks, mark)
+		if budget == 0 {
 			break
 		}
 	}
@@ -125,7 +126,7 @@ type moreToDo bool
 
 func (m *moreToDo) Code(c *codec.Coder) { codec.Bool(c, (*bool)(m)) }
 
-var housekeep = machine.Command(5, func(s *Shard, at machine.Stamp, r *round) (moreToDo, error) {
+var housekeep = fsm.Command(5, func(s *Shard, at fsm.Stamp, r *round) (moreToDo, error) {
 	if r.number != s.rounds+1 {
 		return moreToDo(s.busy()), nil
 	}
@@ -152,7 +153,7 @@ func (s *Shard) sweepSome(atMs int64) {
 		}
 		account, changed := row.account(), false
 		for _, id := range s.sweep.voiding {
-			changed = s.take(&account, &Step{Kind: StepVoid, AtMs: atMs, Machine: id}) || changed
+			changed = s.take(&account, &Step{Kind: StepVoid, AtMs: atMs, Host: id}) || changed
 		}
 		if expiresAtMs := account.ExpiresAtMs(s.policy()); expiresAtMs != 0 && expiresAtMs <= atMs {
 			changed = s.take(&account, &Step{Kind: StepExpiry, AtMs: atMs}) || changed

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
@@ -110,7 +110,7 @@ func (s *Shard) noteStep(account *Account, before *judge.Record, step *Step) {
 // publishTransfers ends every command.
 func (s *Shard) publishTransfers(atMs int64) {
 	if len(s.transfers) > 0 {
-		s.put(machine.Key(transfersPrefix, s.feed.advance(atMs)), &s.transfers)
+		s.put(fsm.Key(transfersPrefix, s.feed.advance(atMs)), &s.transfers)
 		s.transfers = s.transfers[:0]
 	}
 }
@@ -144,10 +144,10 @@ func (p *TransferPage) Code(c *codec.Coder) {
 }
 
 // ReadTransfers returns the transfers after a cursor.
-var ReadTransfers = machine.Query(140, func(s *Shard, after *TransferCursor) (TransferPage, error) {
+var ReadTransfers = fsm.Query(140, func(s *Shard, after *TransferCursor) (TransferPage, error) {
 	head, from := s.feed.position, uint64(*after)
 	page := TransferPage{Next: TransferCursor(head), Gap: from != 0 && from < s.feed.transfersTrimmed()}
-	err := machine.Scan(s.archive, machine.Key(transfersPrefix, min(from, head)), machine.Key(transfersPrefix, head), func(key []byte, block *transferBlock) bool {
+	err := fsm.Scan(s.archive, fsm.Key(transfersPrefix, min(from, head)), fsm.Key(transfersPrefix, head), func(key []byte, block *transferBlock) bool {
 		page.Transfers = append(page.Transfers, *block...)
 		if len(page.Transfers) >= PageRowsMax {
 			page.Next, page.More = TransferCursor(binary.BigEndian.Uint64(key[1:])), true

@@ -33,7 +33,8 @@ func (u *UserAgent) Code(c *codec.Coder) {
 	if c.Decoding() {
 		*u = UserAgent{}
 	}
-	if codec.Uint(c, &u.length); u.length > UserAgentBytesMax {
+	codec.Uint(c, &u.length)
+	if u.length > UserAgentBytesMax {
 		c.Fail("user agent of %d bytes", u.length)
 		u.length = 0
 	}

@@ -116,7 +116,8 @@ func (a *Announce) Code(c *codec.Coder) {
 	a.Terms.Code(c)
 	codec.Uint(c, &a.NumWant)
 	named := !a.UserAgent.Empty()
-	if codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey, &named); named {
+	codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey, &named)
+	if named {
 		a.UserAgent.Code(c)
 	}
 }

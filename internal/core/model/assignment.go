@@ -15,8 +15,8 @@ const (
 	AuditWatch AuditKind = "watch"
 	// AuditTrial is a closed audit: one request, of a secret length, to one member.
 	AuditTrial AuditKind = "trial"
-	// AuditEnclosure sends no witness. Its Seed draws, for each interval, whether a seeder is shown the leechers.
-	AuditEnclosure AuditKind = "enclosure"
+	// AuditIsolation sends no witness. Its Seed draws, for each interval, whether a seeder is shown the leechers.
+	AuditIsolation AuditKind = "enclosure"
 	// AuditProbe is a serving audit that measures how fast the member can send.
 	AuditProbe AuditKind = "probe"
 	// AuditClosed is the closed audit of feature level 1, which takes whole pieces.
@@ -36,16 +36,16 @@ type Assignment struct {
 	Kind     AuditKind `json:"kind"`
 	InfoHash InfoHash  `json:"info_hash"`
 	Member   MemberID  `json:"member,omitempty"` // who is audited; zero for a watch
-	Machine  MachineID `json:"machine"`
+	Host     HostID    `json:"machine"`
 	Witness  string    `json:"witness"`
 	// Addr is where the witness listens, and what peer lists show.
 	Addr netip.AddrPort `json:"addr"`
 	// Period is the longest that the witness stays.
 	Period
 
-	// Enclosed hides the audited member from leechers that come later, and them from
+	// Isolated hides the audited member from leechers that come later, and them from
 	// it, whatever the draw. That closes a swarm around a seeder while others still leech.
-	Enclosed bool `json:"enclosed,omitempty"`
+	Isolated bool `json:"enclosed,omitempty"`
 
 	// Shown is the recorded draw of a closed audit, which came up true with
 	// probability ShownPercent. When it is false no witness goes or is listed,
@@ -74,11 +74,11 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.String(c, &a.Kind)
 	a.InfoHash.Code(c)
 	a.Member.Code(c)
-	codec.Uint(c, &a.Machine)
+	codec.Uint(c, &a.Host)
 	codec.String(c, &a.Witness)
 	codec.AddrPort(c, &a.Addr)
 	a.Period.Code(c)
-	codec.Bool(c, &a.Enclosed)
+	codec.Bool(c, &a.Isolated)
 	codec.Bool(c, &a.Shown)
 	codec.Uint(c, &a.ShownPercent)
 	codec.Int(c, &a.TakeBytes)
@@ -92,8 +92,8 @@ func (a *Assignment) Code(c *codec.Coder) {
 	}
 }
 
-// Errand is an Assignment as its witness machine fetches it.
-type Errand struct {
+// Task is an Assignment as its witness host fetches it.
+type Task struct {
 	Assignment
 	// Dial lists the audited member's endpoints or, for a watch, a peer list.
 	Dial []netip.AddrPort `json:"dial"`
@@ -102,7 +102,7 @@ type Errand struct {
 }
 
 // Code implements codec.Value.
-func (e *Errand) Code(c *codec.Coder) {
+func (e *Task) Code(c *codec.Coder) {
 	e.Assignment.Code(c)
 	codec.SliceOf(c, &e.Dial, codec.AddrPort)
 	if e.Kind == AuditTrial {
@@ -110,9 +110,9 @@ func (e *Errand) Code(c *codec.Coder) {
 	}
 }
 
-// Offer is what a witness machine says of itself each time it asks for errands.
+// Offer is what a witness host says of itself each time it asks for tasks.
 type Offer struct {
-	Witnesses []Post `json:"witnesses"`
+	Witnesses []Endpoint `json:"witnesses"`
 	// BytesPerSec is the machine's bandwidth budget.
 	BytesPerSec int64 `json:"bytes_per_sec"`
 }
@@ -123,14 +123,14 @@ func (o *Offer) Code(c *codec.Coder) {
 	codec.Int(c, &o.BytesPerSec)
 }
 
-// Post is one witness and the endpoint where it listens.
-type Post struct {
+// Endpoint is one witness and the endpoint where it listens.
+type Endpoint struct {
 	Name string         `json:"name"`
 	Addr netip.AddrPort `json:"addr"`
 }
 
 // Code implements codec.Value.
-func (p *Post) Code(c *codec.Coder) {
+func (p *Endpoint) Code(c *codec.Coder) {
 	codec.String(c, &p.Name)
 	codec.AddrPort(c, &p.Addr)
 }

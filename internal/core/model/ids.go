@@ -18,8 +18,8 @@ type MemberID uint64
 // Code implements codec.Value.
 func (m *MemberID) Code(c *codec.Coder) { codec.Uint(c, m) }
 
-// MachineID numbers a witness machine. Zero is none.
-type MachineID uint32
+// HostID numbers a witness host. Zero is none.
+type HostID uint32
 
 // InfoHash identifies a torrent. Its text form is 40 hex digits.
 type InfoHash [20]byte

@@ -39,8 +39,8 @@ type Policy struct {
 	HeldExpiryMs int64 `json:"held_expiry_ms"`
 	// InputsKeptMs is how long a finalized window can be replayed.
 	InputsKeptMs int64 `json:"inputs_kept_ms"`
-	// RevokedMachines lists, in rising order, the machines whose evidence is void.
-	RevokedMachines []MachineID `json:"revoked_machines"`
+	// RevokedHosts lists, in rising order, the machines whose evidence is void.
+	RevokedHosts []HostID `json:"revoked_machines"`
 	// CompactHistory has the shards store history in the packed formats, and send
 	// seeding time less often. The first release lacks it, so a cluster of that
 	// release turns it on once every node is upgraded. It is never turned off.
@@ -72,7 +72,8 @@ func (p *Policy) Code(c *codec.Coder) {
 	codec.Bool(c, &p.ConvictionsPaused)
 	// A policy of Level1 keeps its first encoding, from which a cluster's identity is derived.
 	leveled, shortening := p.Has(Level2), p.ShorterIntervalMs != 0
-	if codec.Flags(c, &p.AutomaticBans, &p.CompactHistory, &leveled, &p.TransferFeed, &shortening); shortening {
+	codec.Flags(c, &p.AutomaticBans, &p.CompactHistory, &leveled, &p.TransferFeed, &shortening)
+	if shortening {
 		codec.Int(c, &p.ShorterIntervalMs)
 	} else if c.Decoding() {
 		p.ShorterIntervalMs = 0
@@ -80,7 +81,7 @@ func (p *Policy) Code(c *codec.Coder) {
 	codec.Int(c, &p.PeersPerMember)
 	codec.Int(c, &p.HeldExpiryMs)
 	codec.Int(c, &p.InputsKeptMs)
-	codec.SliceOf(c, &p.RevokedMachines, codec.Uint[MachineID])
+	codec.SliceOf(c, &p.RevokedHosts, codec.Uint[HostID])
 	if !leveled {
 		if c.Decoding() {
 			p.Level = 0
@@ -93,8 +94,8 @@ func (p *Policy) Code(c *codec.Coder) {
 	}
 }
 
-// Revokes reports whether a witness machine's evidence is void.
-func (p *Policy) Revokes(machine MachineID) bool { return slices.Contains(p.RevokedMachines, machine) }
+// Revokes reports whether a witness host's evidence is void.
+func (p *Policy) Revokes(host HostID) bool { return slices.Contains(p.RevokedHosts, host) }
 
 // AnnounceIntervalMs is the interval that clients are told, before jitter.
 func (p *Policy) AnnounceIntervalMs() int64 { return cmp.Or(p.ShorterIntervalMs, p.IntervalMs) }

@@ -6,14 +6,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
-// WitnessNameBytesMax bounds a witness's name, which each stay keeps in replicated state.
+// WitnessNameBytesMax bounds a witness's name, which each session keeps in replicated state.
 const WitnessNameBytesMax = 128
 
 // WitnessEvent is a join, a report or a trial's report; exactly one of the three is set.
 type WitnessEvent struct {
-	// Machine comes from the credential or, in a trace, from the joining address.
+	// Host comes from the credential or, in a trace, from the joining address.
 	// A witness's name is unique only within its machine.
-	Machine  MachineID
+	Host     HostID
 	Witness  string
 	InfoHash InfoHash
 	Join     *WitnessJoin
@@ -23,7 +23,7 @@ type WitnessEvent struct {
 
 // Code implements codec.Value.
 func (e *WitnessEvent) Code(c *codec.Coder) {
-	codec.Uint(c, &e.Machine)
+	codec.Uint(c, &e.Host)
 	codec.String(c, &e.Witness)
 	e.InfoHash.Code(c)
 	codec.Optional(c, &e.Join)
@@ -34,11 +34,11 @@ func (e *WitnessEvent) Code(c *codec.Coder) {
 }
 
 // WitnessJoin says that a witness entered a swarm, so its reports are expected.
-// Each stay has its own PeerID, which makes a repeated join recognizable.
+// Each session has its own PeerID, which makes a repeated join recognizable.
 type WitnessJoin struct {
 	PeerID     PeerID
 	Addr       netip.AddrPort
-	Assignment uint64 // zero when the stay serves none
+	Assignment uint64 // zero when the session serves none
 }
 
 // Code implements codec.Value.
@@ -48,12 +48,12 @@ func (j *WitnessJoin) Code(c *codec.Coder) {
 	codec.Uint(c, &j.Assignment)
 }
 
-// WitnessReport is what a witness exchanged during one period of its stay.
+// WitnessReport is what a witness exchanged during one period of its session.
 type WitnessReport struct {
 	Seq uint64 // counts per witness and torrent; a retry repeats it
 	Period
 	Final bool
-	Peers []Sighting
+	Peers []PeerObservation
 }
 
 // Code implements codec.Value.
@@ -64,8 +64,8 @@ func (r *WitnessReport) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Peers)
 }
 
-// Sighting is one remote peer in a report.
-type Sighting struct {
+// PeerObservation is one remote peer in a report.
+type PeerObservation struct {
 	PeerID PeerID
 	Addr   netip.AddrPort // port 0 when the listening port is unknown
 	// Received is all payload, verified or not.
@@ -82,7 +82,7 @@ type Sighting struct {
 }
 
 // Code implements codec.Value.
-func (s *Sighting) Code(c *codec.Coder) {
+func (s *PeerObservation) Code(c *codec.Coder) {
 	s.PeerID.Code(c)
 	codec.AddrPort(c, &s.Addr)
 	codec.Int(c, &s.Received)

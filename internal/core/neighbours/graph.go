@@ -218,7 +218,8 @@ func (g *Graph) draw(self uint32, count int, atMs uint32, random *rand.Rand, fit
 			if i == self || !g.present(other, atMs) || !fits(other) || slices.Contains(g.listed(self), i) {
 				continue
 			}
-			if found++; found == 1 || other.degree < g.nodes[best].degree {
+			found++
+			if found == 1 || other.degree < g.nodes[best].degree {
 				best = i
 			}
 		}

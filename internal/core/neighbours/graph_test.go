@@ -38,7 +38,8 @@ func TestTheRecordIsBoundedHoweverOftenAMemberAnnounces(t *testing.T) {
 	for nowMs := int64(0); nowMs < busyIntervalsMax*intervalMs; nowMs += 1000 {
 		g.Hear(&Announce{Member: 2, Uploaded: math.MaxInt64, Left: size, Stopped: nowMs%2000 == 0}, nowMs, uint64(nowMs))
 	}
-	if pairs, samples = len(g.record.Pairs)-pairs, len(g.record.Progress)-samples-198; pairs < 2*promptRescues || pairs > 32 || samples > 100 {
+	pairs, samples = len(g.record.Pairs)-pairs, len(g.record.Progress)-samples-198
+	if pairs < 2*promptRescues || pairs > 32 || samples > 100 {
 		t.Errorf("one member added %d pairs and %d samples", pairs, samples)
 	}
 }
@@ -61,12 +62,14 @@ func TestADecodedGraphGoesOnAlike(t *testing.T) {
 	random, steady, decoded := rand.New(rand.NewPCG(1, 2)), crowd(20), crowd(20)
 	for step := range int64(3000) {
 		a := Announce{Member: model.MemberID(1 + random.IntN(150)), Uploaded: random.Int64N(size), Left: size - random.Int64N(2), Stopped: random.IntN(9) == 0}
-		if a.Seeds = random.IntN(3) == 0; a.Seeds {
+		a.Seeds = random.IntN(3) == 0
+		if a.Seeds {
 			a.Left = 0
 		}
 		if step%50 == 0 {
 			encoded := codec.Encode(decoded)
-			if decoded = new(Graph); codec.Decode(encoded, decoded) != nil {
+			decoded = new(Graph)
+			if codec.Decode(encoded, decoded) != nil {
 				t.Fatal("it does not decode")
 			}
 		}

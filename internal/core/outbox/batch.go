@@ -3,7 +3,7 @@ package outbox
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -13,7 +13,7 @@ import (
 //
 // A finding never arrives before the usage that it judges.
 type Batch struct {
-	Source   machine.Group
+	Source   fsm.Group
 	Seq      uint64 // from 1, for each source and destination
 	Usage    []Usage
 	Findings []evidence.Finding

@@ -2,12 +2,12 @@ package outbox
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // Cursor is the Seq of the last batch that a member shard has applied.
 type Cursor struct {
-	Destination machine.Group
+	Destination fsm.Group
 	Seq         uint64
 }
 
@@ -19,7 +19,7 @@ func (cu *Cursor) Code(c *codec.Coder) {
 
 // Delivery is a batch and the member shard that it is for.
 type Delivery struct {
-	Destination machine.Group
+	Destination fsm.Group
 	Batch       Batch
 }
 

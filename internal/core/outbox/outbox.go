@@ -5,7 +5,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -18,13 +18,13 @@ const (
 
 // Outbox is a torrent shard's queues, one for each member shard.
 type Outbox struct {
-	source machine.Group
-	layout machine.Layout
+	source fsm.Group
+	layout fsm.Layout
 	queues []queue
 }
 
 // New returns the empty outbox of a torrent shard.
-func New(source machine.Group, layout machine.Layout) Outbox {
+func New(source fsm.Group, layout fsm.Layout) Outbox {
 	return Outbox{source: source, layout: layout, queues: make([]queue, layout.MemberShards)}
 }
 
@@ -79,7 +79,7 @@ func (o *Outbox) Items() int {
 func (o *Outbox) Cut(cursors []Cursor, held bool) []Delivery {
 	var deliveries []Delivery
 	for i := range o.queues {
-		q, destination := &o.queues[i], machine.NewGroup(machine.KindMember, i)
+		q, destination := &o.queues[i], fsm.NewGroup(fsm.KindMember, i)
 		var applied uint64
 		for _, cursor := range cursors {
 			if cursor.Destination == destination {

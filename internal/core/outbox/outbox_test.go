@@ -6,11 +6,11 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-var layout = machine.Layout{TorrentShards: 1, MemberShards: 3}
+var layout = fsm.Layout{TorrentShards: 1, MemberShards: 3}
 
 func newOutbox() *Outbox { return new(New(layout.TorrentGroups()[0], layout)) }
 
@@ -42,7 +42,8 @@ func (d *destinations) take(delivery *Delivery) {
 		d.used[u.Member] += u.Uploaded
 	}
 	for _, f := range batch.Findings {
-		if d.judged[f.Member] += f.Claimed; d.judged[f.Member] > d.used[f.Member] || layout.MemberGroup(f.Member) != delivery.Destination {
+		d.judged[f.Member] += f.Claimed
+		if d.judged[f.Member] > d.used[f.Member] || layout.MemberGroup(f.Member) != delivery.Destination {
 			d.t.Fatalf("a finding of member %d came early or astray", f.Member)
 		}
 	}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -85,7 +85,7 @@ func (q *queue) addUsage(u *Usage) {
 }
 
 // freeze takes the next batch from what is waiting.
-func (q *queue) freeze(source machine.Group) Batch {
+func (q *queue) freeze(source fsm.Group) Batch {
 	q.seq++
 	batch := Batch{Source: source, Seq: q.seq, Outages: q.outages}
 	q.outages = nil
@@ -119,7 +119,8 @@ func (q *queue) takeFindings() (taken []evidence.Finding) {
 	for _, f := range q.findings[:n] {
 		taken = append(taken, *f.Finding)
 	}
-	if q.findings = q.findings[n:]; len(q.findings) == 0 {
+	q.findings = q.findings[n:]
+	if len(q.findings) == 0 {
 		q.findings = nil
 	}
 	return taken

@@ -3,7 +3,7 @@ package outbox
 import (
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // These serve an offline backup, which has to make one node's copies of the torrent and
@@ -11,13 +11,13 @@ import (
 
 // Frozen returns the batches that a destination has not confirmed, and the Seq of the
 // last batch ever made for it.
-func (o *Outbox) Frozen(destination machine.Group) (batches []Batch, last uint64) {
+func (o *Outbox) Frozen(destination fsm.Group) (batches []Batch, last uint64) {
 	q := &o.queues[destination.Index()]
 	return q.frozen, q.seq
 }
 
 // Dropped returns the Seq of the last batch for a destination that cannot be offered again.
-func (o *Outbox) Dropped(destination machine.Group, archive machine.Archive) (uint64, error) {
+func (o *Outbox) Dropped(destination fsm.Group, archive fsm.Archive) (uint64, error) {
 	frozen, last := o.Frozen(destination)
 	switch {
 	case len(frozen) == 0:
@@ -26,7 +26,7 @@ func (o *Outbox) Dropped(destination machine.Group, archive machine.Archive) (ui
 		return frozen[0].Seq - 1, nil
 	}
 	var dropped, previous uint64
-	err := machine.Scan(archive, spillKey(destination, 0), spillKey(destination, frozen[0].Seq), func(_ []byte, batch *spilledBatch) bool {
+	err := fsm.Scan(archive, spillKey(destination, 0), spillKey(destination, frozen[0].Seq), func(_ []byte, batch *spilledBatch) bool {
 		if batch.Seq != previous+1 {
 			dropped = batch.Seq - 1
 		}
@@ -37,12 +37,12 @@ func (o *Outbox) Dropped(destination machine.Group, archive machine.Archive) (ui
 }
 
 // Requeue replaces the batches that a destination has not confirmed.
-func (o *Outbox) Requeue(destination machine.Group, batches []Batch) {
+func (o *Outbox) Requeue(destination fsm.Group, batches []Batch) {
 	o.queues[destination.Index()].frozen = slices.Clone(batches)
 }
 
 // Discard drops all that waits for a destination, and returns the Seq that its cursor must have.
-func (o *Outbox) Discard(destination machine.Group) uint64 {
+func (o *Outbox) Discard(destination fsm.Group) uint64 {
 	q := &o.queues[destination.Index()]
 	for q.frozen = nil; q.waiting() > 0; {
 		q.freeze(o.source)

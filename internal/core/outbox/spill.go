@@ -6,7 +6,7 @@ import (
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // Findings cannot be added up, so those for a destination that stays down would fill
@@ -32,14 +32,14 @@ func (b *spilledBatch) Code(c *codec.Coder) {
 	b.Batch.Code(c)
 }
 
-func spillKey(destination machine.Group, seq uint64) []byte {
-	return machine.Key(spillPrefix, uint64(destination), seq)
+func spillKey(destination fsm.Group, seq uint64) []byte {
+	return fsm.Key(spillPrefix, uint64(destination), seq)
 }
 
 // Spill moves a destination's waiting findings to the archive if they are many,
 // and with them the usage that must arrive first.
-func (o *Outbox) Spill(destination machine.Group, archive machine.Archive) {
-	if destination.Kind() != machine.KindMember || destination.Index() >= len(o.queues) {
+func (o *Outbox) Spill(destination fsm.Group, archive fsm.Archive) {
+	if destination.Kind() != fsm.KindMember || destination.Index() >= len(o.queues) {
 		return
 	}
 	q := &o.queues[destination.Index()]
@@ -58,10 +58,10 @@ func (o *Outbox) Spill(destination machine.Group, archive machine.Archive) {
 
 // Unspill returns the first spilled batch past a cursor. If the cursor is out of
 // date that may be an old one, and the destination's answer to it corrects the cursor.
-func Unspill(archive machine.Archive, cursor *Cursor) (Batch, error) {
+func Unspill(archive fsm.Archive, cursor *Cursor) (Batch, error) {
 	var found Batch
 	after, through := spillKey(cursor.Destination, cursor.Seq), spillKey(cursor.Destination, math.MaxUint64)
-	err := machine.Scan(archive, after, through, func(_ []byte, batch *spilledBatch) bool {
+	err := fsm.Scan(archive, after, through, func(_ []byte, batch *spilledBatch) bool {
 		found = batch.Batch
 		return false
 	})

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -13,8 +13,8 @@ import (
 // Courier carries one torrent shard's outbox. It remembers how far each member
 // shard has confirmed; a new Courier learns that again by redelivering.
 type Courier struct {
-	Caller machine.Caller
-	Shard  machine.Group
+	Caller fsm.Caller
+	Shard  fsm.Group
 
 	cursors torrent.Cursors
 }
@@ -35,7 +35,7 @@ func (c *Courier) Deliver(delivery *outbox.Delivery) (outbox.Cursor, error) {
 		}
 	}
 	cursor, err := ledger.Deliver.Call(c.Caller, delivery.Destination, &delivery.Batch)
-	if errors.Is(err, machine.ErrUnavailable) {
+	if errors.Is(err, fsm.ErrUnavailable) {
 		_, _ = torrent.Spill.Call(c.Caller, c.Shard, &previous) // the next failure tries again
 	}
 	return cursor, err
@@ -58,7 +58,8 @@ func (c *Courier) Drain() error {
 		deliveries, err := c.Collect()
 		for i := range deliveries {
 			cursor, failed := c.Deliver(&deliveries[i])
-			if err = errors.Join(err, failed); failed == nil {
+			err = errors.Join(err, failed)
+			if failed == nil {
 				c.Confirm(cursor)
 			}
 		}

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -15,23 +15,23 @@ import (
 
 // pair hosts a torrent shard and a member shard that can be down.
 type pair struct {
-	shards     map[machine.Kind]machine.Machine
+	shards     map[fsm.Kind]fsm.StateMachine
 	nowMs      int64
 	ledgerDown bool
 }
 
-func (p *pair) Query(group machine.Group, query []byte) ([]byte, error) {
-	if p.ledgerDown && group.Kind() == machine.KindMember {
-		return nil, machine.ErrUnavailable
+func (p *pair) Query(group fsm.Group, query []byte) ([]byte, error) {
+	if p.ledgerDown && group.Kind() == fsm.KindMember {
+		return nil, fsm.ErrUnavailable
 	}
 	return p.shards[group.Kind()].Query(query), nil
 }
 
-func (p *pair) Propose(group machine.Group, command []byte) ([]byte, error) {
-	if p.ledgerDown && group.Kind() == machine.KindMember {
-		return nil, machine.ErrUnavailable
+func (p *pair) Propose(group fsm.Group, command []byte) ([]byte, error) {
+	if p.ledgerDown && group.Kind() == fsm.KindMember {
+		return nil, fsm.ErrUnavailable
 	}
-	return bytes.Clone(p.shards[group.Kind()].Apply(machine.Stamp{AtMs: p.nowMs}, command, true)), nil
+	return bytes.Clone(p.shards[group.Kind()].Apply(fsm.Stamp{AtMs: p.nowMs}, command, true)), nil
 }
 
 // The member shard is down twice, for 30 windows each time. Every round has a new
@@ -39,17 +39,17 @@ func (p *pair) Propose(group machine.Group, command []byte) ([]byte, error) {
 func TestFindingsForAShardThatIsDownLeaveMemoryAndAllArrive(t *testing.T) {
 	const members, periodMs, rounds, trading = outbox.SpillFindingsMin / 3, 60_000, 74, 70
 	source, destination := layout.TorrentGroup(model.InfoHash{}), layout.MemberGroups()[0]
-	p := &pair{shards: map[machine.Kind]machine.Machine{}, nowMs: model.DayMs}
-	for _, group := range []machine.Group{source, destination} {
-		p.shards[group.Kind()] = Machines(layout, model.DefaultPolicy(periodMs, periodMs))(group, new(machine.MemoryArchive))
+	p := &pair{shards: map[fsm.Kind]fsm.StateMachine{}, nowMs: model.DayMs}
+	for _, group := range []fsm.Group{source, destination} {
+		p.shards[group.Kind()] = StateMachines(layout, model.DefaultPolicy(periodMs, periodMs))(group, new(fsm.MemoryArchive))
 	}
-	shard := p.shards[machine.KindTorrent]
+	shard := p.shards[fsm.KindTorrent]
 	for round := range int64(rounds) {
 		p.nowMs, p.ledgerDown = p.nowMs+periodMs, round%35 >= 5
 		_, err := torrent.Tick.Call(p, source, &torrent.TickRequest{Served: true})
 		for member := model.MemberID(1); member <= members && round < trading; member++ {
 			a := model.Announce{Member: member, Uploaded: round << 20, Downloaded: round << 20, Left: (rounds - round) << 20}
-			shard.Apply(machine.Stamp{AtMs: p.nowMs}, torrent.AppendAnnounce(nil, &a), false)
+			shard.Apply(fsm.Stamp{AtMs: p.nowMs}, torrent.AppendAnnounce(nil, &a), false)
 		}
 		if err = errors.Join(err, shard.Restore(shard.Snapshot(nil)), (&Finalizer{Caller: p, Layout: layout, Shard: source}).Run()); err != nil {
 			t.Fatal(err)

@@ -1,7 +1,7 @@
 // Package pipeline moves work between the state machines: it seals and scores
 // due windows, carries outboxes to member shards, and spreads the policy.
 //
-// Each step is a blocking function over a machine.Caller, so that the server,
+// Each step is a blocking function over a fsm.Caller, so that the server,
 // the backtest and the fault simulator run the same ones. A step keeps nothing
 // that matters. It may be cut off anywhere, repeated, or run by two nodes at
 // once, and the machines' own checks make the outcome the same.
@@ -13,7 +13,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -22,9 +22,9 @@ import (
 
 // Finalizer takes one torrent shard's windows from due to final.
 type Finalizer struct {
-	Caller machine.Caller
-	Layout machine.Layout
-	Shard  machine.Group
+	Caller fsm.Caller
+	Layout fsm.Layout
+	Shard  fsm.Group
 	// OnScored, if set, sees each window before its findings are proposed.
 	OnScored func(*evidence.Inputs, *evidence.Result)
 	// OnPage, if set, is called after each page of windows. A host may rest there.
@@ -133,8 +133,8 @@ func scoreOrFail(in *evidence.Inputs) (result evidence.Result, err error) {
 func (f *Finalizer) accept(chunks torrent.Chunks) error {
 	for len(chunks) > 0 {
 		count := 0
-		for findings, carry := 0, 0; count < len(chunks) && findings < window.ChunkFindingsMax && carry < window.ChunkCarryBytesMax; count++ {
-			findings, carry = findings+len(chunks[count].Findings), carry+len(chunks[count].Carry)
+		for findings, scorerState := 0, 0; count < len(chunks) && findings < window.ChunkFindingsMax && scorerState < window.ChunkScorerStateBytesMax; count++ {
+			findings, scorerState = findings+len(chunks[count].Findings), scorerState+len(chunks[count].ScorerState)
 		}
 		if _, err := torrent.Accept.Call(f.Caller, f.Shard, new(chunks[:count])); err != nil {
 			return err

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -13,39 +13,39 @@ import (
 // narrow hosts one torrent shard and, like a cluster, refuses a large command.
 // Its member shards are down.
 type narrow struct {
-	shard machine.Machine
+	shard fsm.StateMachine
 	nowMs int64
 }
 
 const commandBytesMax = 2 << 20
 
-func (n *narrow) Query(group machine.Group, query []byte) ([]byte, error) {
-	if group.Kind() != machine.KindTorrent {
-		return nil, machine.ErrUnavailable
+func (n *narrow) Query(group fsm.Group, query []byte) ([]byte, error) {
+	if group.Kind() != fsm.KindTorrent {
+		return nil, fsm.ErrUnavailable
 	}
 	return n.shard.Query(query), nil
 }
 
-func (n *narrow) Propose(_ machine.Group, command []byte) ([]byte, error) {
+func (n *narrow) Propose(_ fsm.Group, command []byte) ([]byte, error) {
 	if len(command) > commandBytesMax {
-		return nil, machine.Refuse(machine.Invalid, "a command of %d bytes", len(command))
+		return nil, fsm.Refuse(fsm.Invalid, "a command of %d bytes", len(command))
 	}
-	return bytes.Clone(n.shard.Apply(machine.Stamp{AtMs: n.nowMs}, command, true)), nil
+	return bytes.Clone(n.shard.Apply(fsm.Stamp{AtMs: n.nowMs}, command, true)), nil
 }
 
 func TestAStormsBooksReachItsNextWindow(t *testing.T) {
 	const members, periodMs = 80_000, 60_000
 	group := layout.TorrentGroup(model.InfoHash{})
 	n := &narrow{
-		shard: torrent.New(group, layout, model.DefaultPolicy(periodMs, periodMs), new(machine.MemoryArchive)), nowMs: model.DayMs,
+		shard: torrent.New(group, layout, model.DefaultPolicy(periodMs, periodMs), new(fsm.MemoryArchive)), nowMs: model.DayMs,
 	}
-	var carry []byte
+	var scorerState []byte
 	var largest, windows int
 	finalizer := Finalizer{Caller: n, Layout: layout, Shard: group, OnScored: func(in *evidence.Inputs, result *evidence.Result) {
-		if !bytes.Equal(in.Carry, carry) {
-			t.Errorf("window %d got %d bytes of books, and its predecessor left %d", windows, len(in.Carry), len(carry))
+		if !bytes.Equal(in.ScorerState, scorerState) {
+			t.Errorf("window %d got %d bytes of books, and its predecessor left %d", windows, len(in.ScorerState), len(scorerState))
 		}
-		carry, largest, windows = result.Carry, max(largest, len(result.Carry)), windows+1
+		scorerState, largest, windows = result.ScorerState, max(largest, len(result.ScorerState)), windows+1
 	}}
 	for round := range int64(5) {
 		n.nowMs += periodMs
@@ -54,7 +54,7 @@ func TestAStormsBooksReachItsNextWindow(t *testing.T) {
 		}
 		for member := range model.MemberID(members) {
 			a := model.Announce{Member: member + 1, Uploaded: round << 32, Downloaded: round << 30, Left: (9 - round) << 30}
-			n.shard.Apply(machine.Stamp{AtMs: n.nowMs}, torrent.AppendAnnounce(nil, &a), false)
+			n.shard.Apply(fsm.Stamp{AtMs: n.nowMs}, torrent.AppendAnnounce(nil, &a), false)
 		}
 		if err := finalizer.Run(); err != nil {
 			t.Fatal(err)
@@ -67,13 +67,13 @@ func TestAStormsBooksReachItsNextWindow(t *testing.T) {
 
 func TestAWindowThatCannotBeScoredHoldsUpNoOther(t *testing.T) {
 	const periodMs, rounds = 60_000, 20
-	one := machine.Layout{TorrentShards: 1, MemberShards: 1}
+	one := fsm.Layout{TorrentShards: 1, MemberShards: 1}
 	group := one.TorrentGroups()[0]
-	n := &narrow{shard: torrent.New(group, one, model.DefaultPolicy(periodMs, periodMs), new(machine.MemoryArchive)), nowMs: model.DayMs}
+	n := &narrow{shard: torrent.New(group, one, model.DefaultPolicy(periodMs, periodMs), new(fsm.MemoryArchive)), nowMs: model.DayMs}
 	bad, good, scored := model.InfoHash{1}, model.InfoHash{2}, 0
 	f := Finalizer{Caller: n, Layout: one, Shard: group, OnScored: func(in *evidence.Inputs, result *evidence.Result) {
 		if in.InfoHash == bad {
-			result.Carry = bytes.Repeat([]byte{99}, 1<<20) // of no known version, and a page by itself
+			result.ScorerState = bytes.Repeat([]byte{99}, 1<<20) // of no known version, and a page by itself
 		} else {
 			scored++
 		}
@@ -86,7 +86,7 @@ func TestAWindowThatCannotBeScoredHoldsUpNoOther(t *testing.T) {
 		}
 		for _, hash := range []model.InfoHash{bad, good} {
 			a := model.Announce{Member: 1, InfoHash: hash, Uploaded: round << 20}
-			n.shard.Apply(machine.Stamp{AtMs: n.nowMs}, torrent.AppendAnnounce(nil, &a), false)
+			n.shard.Apply(fsm.Stamp{AtMs: n.nowMs}, torrent.AppendAnnounce(nil, &a), false)
 		}
 		err = f.Run()
 	}

@@ -4,14 +4,14 @@ import (
 	"net/netip"
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
-	"github.com/lanternhold/lanternhold/internal/core/machine/machinetest"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 func TestATorrentShardTakesASplitCommandFromLevel2(t *testing.T) {
-	layout, hash := machine.Layout{TorrentShards: 1, MemberShards: 1}, model.InfoHash{1}
+	layout, hash := fsm.Layout{TorrentShards: 1, MemberShards: 1}, model.InfoHash{1}
 	group := layout.TorrentGroup(hash)
 	peers := make(torrent.Announces, 5000)
 	for i := range peers {
@@ -22,9 +22,9 @@ func TestATorrentShardTakesASplitCommandFromLevel2(t *testing.T) {
 	}
 	command := torrent.ImportPeers.Encode(&peers)
 	for want, policy := range map[int64]model.Policy{0: model.FirstLevelPolicy(60_000, 60_000), 5000: model.DefaultPolicy(60_000, 60_000)} {
-		twins := machinetest.New(func(archive machine.Archive) machine.Machine { return torrent.New(group, layout, policy, archive) })
+		twins := fsmtest.New(func(archive fsm.Archive) fsm.StateMachine { return torrent.New(group, layout, policy, archive) })
 		fragments := 0
-		_, err := machine.ProposeInFragments(func(fragment []byte) ([]byte, error) {
+		_, err := fsm.ProposeInFragments(func(fragment []byte) ([]byte, error) {
 			fragments++
 			return twins.Propose(group, fragment)
 		}, 1, command)

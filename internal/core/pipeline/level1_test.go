@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -48,17 +48,17 @@ func TestLevel1AppliesALogAsTheSecondReleaseDid(t *testing.T) {
 func applyLog(t *testing.T, path string, policy model.Policy) (checkpoints []string) {
 	const commandsPerCheckpoint = 500
 	type replica struct {
-		machine.Machine
-		archive machine.MemoryArchive
+		fsm.StateMachine
+		archive fsm.MemoryArchive
 		applied uint64
 	}
-	layout := machine.Layout{TorrentShards: 4, MemberShards: 4}
-	replicas := map[machine.Group]*replica{}
+	layout := fsm.Layout{TorrentShards: 4, MemberShards: 4}
+	replicas := map[fsm.Group]*replica{}
 	for _, group := range layout.Groups()[1:] {
 		r := new(replica)
-		r.Machine, replicas[group] = Machines(layout, policy)(group, &r.archive), r
+		r.StateMachine, replicas[group] = StateMachines(layout, policy)(group, &r.archive), r
 	}
-	checkpoint := func(group machine.Group) {
+	checkpoint := func(group fsm.Group) {
 		r, archived := replicas[group], sha256.New()
 		snapshot := r.Snapshot(nil)
 		_ = r.archive.Scan(nil, []byte{0xff}, func(key, value []byte) bool { // memory does not fail
@@ -71,7 +71,7 @@ func applyLog(t *testing.T, path string, policy model.Policy) (checkpoints []str
 		}
 	}
 	for c := codec.Decoder(readCompressed(t, path)); len(c.Buffer()) > 0; {
-		var group machine.Group
+		var group fsm.Group
 		var atMs int64
 		var command []byte
 		codec.Uint(&c, &group)
@@ -79,7 +79,7 @@ func applyLog(t *testing.T, path string, policy model.Policy) (checkpoints []str
 		codec.Borrowed(&c, &command)
 		r := replicas[group]
 		r.applied++
-		r.Apply(machine.Stamp{AtMs: atMs, Index: r.applied}, command, r.applied%2 == 0)
+		r.Apply(fsm.Stamp{AtMs: atMs, Index: r.applied}, command, r.applied%2 == 0)
 		if r.applied%commandsPerCheckpoint == 0 {
 			checkpoint(group)
 		}

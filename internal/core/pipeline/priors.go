@@ -7,8 +7,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -25,8 +25,8 @@ const (
 
 // priorReader fetches priors for one page of windows after another.
 type priorReader struct {
-	caller   machine.Caller
-	layout   machine.Layout
+	caller   fsm.Caller
+	layout   fsm.Layout
 	together func(calls []func())
 	downFor  []int // by member shard
 }
@@ -66,7 +66,7 @@ func (r *priorReader) read(members []model.MemberID) ([]evidence.Prior, error) {
 	}
 	r.together(calls)
 	for i, err := range failures {
-		if errors.Is(err, machine.ErrUnavailable) {
+		if errors.Is(err, fsm.ErrUnavailable) {
 			r.downFor[i] = readsWhileDown
 		} else if err != nil {
 			return nil, err
@@ -78,7 +78,7 @@ func (r *priorReader) read(members []model.MemberID) ([]evidence.Prior, error) {
 }
 
 // readShard returns the priors that it got, also with an error.
-func (r *priorReader) readShard(shard machine.Group, members ledger.MemberIDs) (priors []evidence.Prior, _ error) {
+func (r *priorReader) readShard(shard fsm.Group, members ledger.MemberIDs) (priors []evidence.Prior, _ error) {
 	for page := range slices.Chunk(members, priorsPerQuery) {
 		found, err := ledger.Priors.Call(r.caller, shard, &page)
 		if err != nil {

@@ -1,8 +1,8 @@
 package pipeline
 
 import (
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -13,14 +13,14 @@ const tendRoundsMax = 8
 
 // Tend does a share of a member shard's housekeeping, and has the torrent shards
 // keep the windows behind its guilty verdicts.
-func Tend(caller machine.Caller, layout machine.Layout, shard machine.Group) (err error) {
+func Tend(caller fsm.Caller, layout fsm.Layout, shard fsm.Group) (err error) {
 	for round, more := 0, true; round < tendRoundsMax && more && err == nil; round++ {
 		more, err = ledger.Tend(caller, shard, func(windows []window.ID) error { return keep(caller, layout, windows) })
 	}
 	return err
 }
 
-func keep(caller machine.Caller, layout machine.Layout, windows []window.ID) error {
+func keep(caller fsm.Caller, layout fsm.Layout, windows []window.ID) error {
 	byShard := make([]torrent.WindowIDs, layout.TorrentShards)
 	for _, id := range windows {
 		i := layout.TorrentGroup(id.InfoHash).Index()

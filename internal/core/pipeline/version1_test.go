@@ -10,10 +10,10 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
-	"github.com/lanternhold/lanternhold/internal/core/machine/machinetest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score"
 )
@@ -42,7 +42,8 @@ func TestVersion1ReplaysItsCorpus(t *testing.T) {
 	counts := map[bool]int{}
 	for c := codec.Decoder(readCompressed(t, "testdata/version1.corpus.gz")); len(c.Buffer()) > 0; {
 		var r recording
-		if r.Code(&c); c.Err() != nil {
+		r.Code(&c)
+		if c.Err() != nil {
 			t.Fatal(c.Err())
 		}
 		counts[r.history]++
@@ -83,10 +84,10 @@ func replayWindow(encoded []byte) ([]byte, error) {
 
 // replayHistory takes the snapshot of a shard with one member, and its archive's keys and values.
 func replayHistory(encoded []byte) (output []byte, _ error) {
-	layout := machine.Layout{TorrentShards: 1, MemberShards: 1}
+	layout := fsm.Layout{TorrentShards: 1, MemberShards: 1}
 	group := layout.MemberGroups()[0]
 	var failure error
-	shard := machinetest.New(func(archive machine.Archive) machine.Machine {
+	shard := fsmtest.New(func(archive fsm.Archive) fsm.StateMachine {
 		var snapshot, key, value []byte
 		c := codec.Decoder(encoded)
 		for codec.Bytes(&c, &snapshot); len(c.Buffer()) > 0; archive.Put(key, value) {

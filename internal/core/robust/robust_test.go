@@ -59,7 +59,8 @@ func biweightLoss(z float64) float64 { return 1 - math.Pow(max(0, 1-z*z/(biweigh
 func crowd(random *rand.Rand, n int, spread, share, lie float64) []float64 {
 	values := make([]float64, n)
 	for i := range values {
-		if values[i] = spread * random.NormFloat64(); float64(i) < share*float64(n) {
+		values[i] = spread * random.NormFloat64()
+		if float64(i) < share*float64(n) {
 			values[i] += lie
 		}
 	}

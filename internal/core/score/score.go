@@ -21,7 +21,7 @@ func Version(policy *model.Policy) uint8 {
 }
 
 // Window scores one sealed window. It fails only for a version that this build
-// does not have, or a Carry that no scorer wrote.
+// does not have, or a ScorerState that no scorer wrote.
 func Window(in *evidence.Inputs) (evidence.Result, error) {
 	switch in.Version {
 	case 1:
@@ -33,7 +33,7 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 }
 
 // Members returns, in rising order, the members whose priors Window reads.
-// It needs only Version, Window, Claims, Later, Encounters, Trials and Carry.
+// It needs only Version, Window, Claims, Later, Observations, Trials and ScorerState.
 func Members(in *evidence.Inputs) []model.MemberID {
 	if in.Version == 1 {
 		return v1.Members(in)

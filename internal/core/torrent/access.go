@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -13,9 +13,9 @@ import (
 
 // Unlist takes members' peers off the lists, and returns the number of the last unlisting
 // that the shard has applied. It passes over those up to that number.
-var Unlist = machine.Command(60, (*Shard).unlistMembers).Since(model.Level2)
+var Unlist = fsm.Command(60, (*Shard).unlistMembers).Since(model.Level2)
 
-func (s *Shard) unlistMembers(_ machine.Stamp, unlistings *model.Unlistings) (model.UnlistingNumber, error) {
+func (s *Shard) unlistMembers(_ fsm.Stamp, unlistings *model.Unlistings) (model.UnlistingNumber, error) {
 	leechersOnly := map[model.MemberID]bool{}
 	var members []model.MemberID
 	for _, u := range *unlistings {

@@ -6,7 +6,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -17,7 +17,7 @@ func (s *Shard) applyAnnounce(body []byte, wantReply bool) []byte {
 	a.Code(&c)
 	err := c.Finish()
 	if err != nil {
-		err = machine.Refuse(machine.Invalid, "%v", err)
+		err = fsm.Refuse(fsm.Invalid, "%v", err)
 	} else {
 		err = checkAnnounce(&a)
 	}
@@ -38,9 +38,9 @@ func (s *Shard) applyAnnounce(body []byte, wantReply bool) []byte {
 	case !wantReply:
 		return nil
 	case err != nil:
-		return machine.AppendError(nil, err)
+		return fsm.AppendError(nil, err)
 	case a.CountOnly:
-		return codec.Append([]byte{machine.ReplyOK}, &model.AnnounceReply{})
+		return codec.Append([]byte{fsm.ReplyOK}, &model.AnnounceReply{})
 	}
 	return s.reply(sw, self, &a)
 }
@@ -48,9 +48,9 @@ func (s *Shard) applyAnnounce(body []byte, wantReply bool) []byte {
 func checkAnnounce(a *model.Announce) error {
 	switch {
 	case a.Member == 0:
-		return machine.Refuse(machine.Invalid, "member must be positive")
+		return fsm.Refuse(fsm.Invalid, "member must be positive")
 	case a.Uploaded|a.Downloaded|a.Left|a.Corrupt|a.Terms.Size|a.Terms.PieceLength < 0:
-		return machine.Refuse(machine.Invalid, "uploaded, downloaded, left, corrupt and sizes must not be negative")
+		return fsm.Refuse(fsm.Invalid, "uploaded, downloaded, left, corrupt and sizes must not be negative")
 	}
 	return nil
 }
@@ -72,7 +72,7 @@ func (s *Shard) announce(sw *swarm, a *model.Announce) int32 {
 // countOnly applies an announce that its client will see refused.
 func (s *Shard) countOnly(a *model.Announce) error {
 	if !s.policy.Has(model.Level2) {
-		return machine.ErrUnavailable // the shard follows the directory within moments
+		return fsm.ErrUnavailable // the shard follows the directory within moments
 	}
 	if sw := s.changing(a.InfoHash); sw == nil || s.announce(sw, a) == noPeer {
 		s.noteEndpoint(sw, nil, a) // a refused owner is active all the same
@@ -121,7 +121,7 @@ func (s *Shard) join(sw *swarm, self int32, a *model.Announce, before count.Summ
 	if a.Left > 0 || before.Left() > 0 {
 		claim := newClaim(a, nowMs, nowMs)
 		claim.Joined, claim.LeftBefore = true, cmp.Or(before.Left(), a.Left)
-		s.book(sw, p, &claim)
+		s.buffer(sw, p, &claim)
 	}
 	if snatch {
 		s.queueUsage(sw, p, a, count.Outcome{}, true)
@@ -156,10 +156,10 @@ func (s *Shard) update(sw *swarm, self int32, a *model.Announce) {
 	}
 
 	if out.Uploaded|out.Downloaded|out.Corrupt != 0 || claim.LeftAfter != claim.LeftBefore || was == roleLeecher && claim.Stopped {
-		s.book(sw, p, &claim)
+		s.buffer(sw, p, &claim)
 	} else if was == roleGone && p.role == roleLeecher && after.Left() > 0 {
 		claim.FromMs, claim.Joined = nowMs, true
-		s.book(sw, p, &claim)
+		s.buffer(sw, p, &claim)
 	}
 	s.queueUsage(sw, p, a, out, s.snatches(p, a, before, after))
 	s.hear(sw, self, a, window.Heard{
@@ -175,8 +175,8 @@ func newClaim(a *model.Announce, fromMs, toMs int64) evidence.Claim {
 	}
 }
 
-func (s *Shard) book(sw *swarm, p *peer, claim *evidence.Claim) {
-	p.claim = sw.openBook().AddClaim(claim, p.claim, &s.policy)
+func (s *Shard) buffer(sw *swarm, p *peer, claim *evidence.Claim) {
+	p.claim = sw.openBuffer().AddClaim(claim, p.claim, &s.policy)
 	if sw.schedule == nil || claim.ToMs < sw.pendingAtMs {
 		s.reschedule(sw)
 	}

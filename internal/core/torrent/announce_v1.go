@@ -4,7 +4,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/count"
 	v1 "github.com/lanternhold/lanternhold/internal/core/count/v1"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -13,8 +13,8 @@ import (
 // announceV1 applies a, and returns the index of its peer's record.
 func (s *Shard) announceV1(sw *swarm, a *model.Announce) (int32, error) {
 	self := sw.find(a.Member, &a.PeerID)
-	if self == noPeer && !s.hasRoom(sw, a.Member) {
-		return noPeer, machine.Refuse(machine.Forbidden, "too many peer ids in the last few days")
+	if self == noPeer && !s.withinQuota(sw, a.Member) {
+		return noPeer, fsm.Refuse(fsm.Forbidden, "too many peer ids in the last few days")
 	}
 	s.countAnnounce(sw, a)
 	for i := sw.newestOf(a.Member); self == noPeer && i != noPeer; i = sw.peers[i].older {

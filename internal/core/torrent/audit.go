@@ -5,47 +5,47 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
-// dialMax bounds the endpoints in one errand.
+// dialMax bounds the endpoints in one task.
 const dialMax = 50
 
 func checkAssignment(a *model.Assignment, nowMs int64, policy *model.Policy) error {
 	kinds := []model.AuditKind{model.AuditWatch, model.AuditClosed, model.AuditServing, model.AuditPossession}
 	if policy.Has(model.Level2) {
-		kinds = append(kinds, model.AuditTrial, model.AuditEnclosure, model.AuditProbe)
+		kinds = append(kinds, model.AuditTrial, model.AuditIsolation, model.AuditProbe)
 	}
 	switch {
 	case a.ID == 0:
-		return machine.Refuse(machine.Invalid, "id must be positive")
+		return fsm.Refuse(fsm.Invalid, "id must be positive")
 	case !slices.Contains(kinds, a.Kind):
-		return machine.Refuse(machine.Invalid, "kind must be one of %v", kinds)
+		return fsm.Refuse(fsm.Invalid, "kind must be one of %v", kinds)
 	case (a.Member == 0) != (a.Kind == model.AuditWatch):
-		return machine.Refuse(machine.Invalid, "member must be set, unless kind is watch")
-	case a.Kind == model.AuditEnclosure && a.ToMs <= nowMs+model.DayMs*7:
+		return fsm.Refuse(fsm.Invalid, "member must be set, unless kind is watch")
+	case a.Kind == model.AuditIsolation && a.ToMs <= nowMs+model.DayMs*7:
 		return nil
 	case a.Witness == "" || len(a.Witness) > model.WitnessNameBytesMax:
-		return machine.Refuse(machine.Invalid, "witness must be a name of 1 to %d bytes", model.WitnessNameBytesMax)
+		return fsm.Refuse(fsm.Invalid, "witness must be a name of 1 to %d bytes", model.WitnessNameBytesMax)
 	case a.ToMs > nowMs+7*model.DayMs:
-		return machine.Refuse(machine.Invalid, "to must be within a week")
+		return fsm.Refuse(fsm.Invalid, "to must be within a week")
 	case a.Kind == model.AuditTrial:
 		return checkTrial(a)
 	case a.Kind == model.AuditClosed && (a.ShownPercent == 0 || a.ShownPercent > 100):
-		return machine.Refuse(machine.Invalid, "shown_percent must be from 1 to 100")
+		return fsm.Refuse(fsm.Invalid, "shown_percent must be from 1 to 100")
 	case a.Kind != model.AuditClosed && !a.Shown:
-		return machine.Refuse(machine.Invalid, "shown must be true, unless kind is closed")
-	case a.Kind != model.AuditClosed && a.Enclosed:
-		return machine.Refuse(machine.Invalid, "enclosed must be false, unless kind is closed")
+		return fsm.Refuse(fsm.Invalid, "shown must be true, unless kind is closed")
+	case a.Kind != model.AuditClosed && a.Isolated:
+		return fsm.Refuse(fsm.Invalid, "enclosed must be false, unless kind is closed")
 	case a.TakeBytes < 0:
-		return machine.Refuse(machine.Invalid, "take_bytes must not be negative")
+		return fsm.Refuse(fsm.Invalid, "take_bytes must not be negative")
 	}
 	return nil
 }
 
-func (s *Shard) assign(_ machine.Stamp, assignments *Assignments) (AssignmentIDs, error) {
+func (s *Shard) assign(_ fsm.Stamp, assignments *Assignments) (AssignmentIDs, error) {
 	for i := range *assignments {
 		if err := checkAssignment(&(*assignments)[i], s.clock.NowMs, &s.policy); err != nil {
 			return nil, err
@@ -61,13 +61,14 @@ func (s *Shard) assign(_ machine.Stamp, assignments *Assignments) (AssignmentIDs
 			continue
 		}
 		sw := s.swarmOf(a.InfoHash)
-		if !sw.openBook().Holds(a.ID) {
-			if s.refusesHost(sw, a.Machine) || !sw.book.Assign(a, s.scene(sw, a.Member), &s.clock, &s.policy) {
+		if !sw.openBuffer().Holds(a.ID) {
+			if s.refusesHost(sw, a.Host) || !sw.buffer.Assign(a, s.scene(sw, a.Member), &s.clock, &s.policy) {
 				continue
 			}
-			s.noteAssigned(a.Machine)
+			s.noteAssigned(a.Host)
 			sw.noteStormAudit(a)
-			if s.watch(sw); a.Kind == model.AuditWatch {
+			s.watch(sw)
+			if a.Kind == model.AuditWatch {
 				sw.watches++
 			}
 		}
@@ -81,7 +82,7 @@ func (s *Shard) sessionless(kind model.AuditKind) func(*model.Assignment) bool {
 	if kind == model.AuditTrial {
 		return s.assignTrial
 	}
-	if kind == model.AuditEnclosure {
+	if kind == model.AuditIsolation {
 		return s.assignDrawn
 	}
 	return nil
@@ -100,7 +101,7 @@ func (s *Shard) scene(sw *swarm, member model.MemberID) *window.Scene {
 		return scene
 	}
 	for _, i := range sw.lists[roleLeecher] {
-		if len(scene.Leechers) > window.EnclosedLeechersMax {
+		if len(scene.Leechers) > window.IsolatedLeechersMax {
 			break
 		}
 		if other := sw.peers[i].member; other != member {
@@ -110,17 +111,17 @@ func (s *Shard) scene(sw *swarm, member model.MemberID) *window.Scene {
 	return scene
 }
 
-func (s *Shard) errands(request *ErrandsRequest) (ErrandList, error) {
-	errands := s.trialTasks(request.Machine)
+func (s *Shard) tasks(request *TasksRequest) (TaskList, error) {
+	tasks := s.trialTasks(request.Host)
 	for _, sw := range s.watched {
-		for a := range sw.book.Errands(s.clock.NowMs) {
-			if a.Machine == request.Machine {
-				errands = append(errands, model.Errand{Assignment: *a, Dial: sw.dial(a, s.clock.NowMs)})
+		for a := range sw.buffer.Tasks(s.clock.NowMs) {
+			if a.Host == request.Host {
+				tasks = append(tasks, model.Task{Assignment: *a, Dial: sw.dial(a, s.clock.NowMs)})
 			}
 		}
 	}
-	slices.SortFunc(errands, func(a, b model.Errand) int { return cmp.Compare(a.ID, b.ID) })
-	return errands, nil
+	slices.SortFunc(tasks, func(a, b model.Task) int { return cmp.Compare(a.ID, b.ID) })
+	return tasks, nil
 }
 
 // dial returns the audited member's endpoints or, for a watch, a peer list.
@@ -135,7 +136,7 @@ func (sw *swarm) dial(a *model.Assignment, nowMs int64) []netip.AddrPort {
 		random := draws(a.Seed + uint64(nowMs))
 		t.pick(sw, &peer{role: roleGone}, dialMax, &random)
 		for _, i := range t.picks {
-			if !sw.book.OnTrial(sw.peers[i].member) {
+			if !sw.buffer.OnTrial(sw.peers[i].member) {
 				addrs = sw.appendAddrs(addrs, &sw.peers[i])
 			}
 		}

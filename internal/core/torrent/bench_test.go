@@ -8,7 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -28,7 +28,8 @@ func newCrowd(peers, torrents int) *crowd {
 	c := &crowd{torrents: make([]int32, peers), uploaded: make([]int64, peers), template: *seeder(0, 1)}
 	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 5)), 1.01, 100, uint64(torrents-1))
 	for i := range c.torrents {
-		if c.torrents[i] = int32(zipf.Uint64()); i < torrents {
+		c.torrents[i] = int32(zipf.Uint64())
+		if i < torrents {
 			c.torrents[i] = int32(i)
 		}
 	}
@@ -49,7 +50,7 @@ func (c *crowd) next(peer int, event model.Event) []byte {
 
 func (c *crowd) load(r *rig) {
 	for peer := range c.torrents {
-		r.shard.Apply(machine.Stamp{AtMs: r.nowMs}, c.next(peer, model.EventStarted), false)
+		r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, c.next(peer, model.EventStarted), false)
 	}
 }
 
@@ -73,7 +74,7 @@ func BenchmarkAnnounce(b *testing.B) {
 			random := rand.New(rand.NewPCG(2, 5))
 			b.ReportAllocs()
 			for i := 0; b.Loop(); i++ {
-				r.shard.Apply(machine.Stamp{AtMs: r.nowMs}, c.next(random.IntN(peers), model.EventNone), wantReply)
+				r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, c.next(random.IntN(peers), model.EventNone), wantReply)
 				if i%20_000 == 0 {
 					r.nowMs += 1000
 					r.deliver()
@@ -166,10 +167,11 @@ func BenchmarkStorm(b *testing.B) {
 		for round := int64(0); !r.pass(30_000).Due; round++ {
 			for member := 1; member <= peers; member++ {
 				a := seeder(1, member)
-				if a.Left = 1 << 40; round > 0 {
+				a.Left = 1 << 40
+				if round > 0 {
 					a.Event, a.Uploaded, a.Downloaded, a.Left = model.EventNone, round<<22, round<<22, a.Left-round<<22
 				}
-				timed("announce", func() { r.shard.Apply(machine.Stamp{AtMs: r.nowMs}, torrent.AppendAnnounce(nil, a), false) })
+				timed("announce", func() { r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.AppendAnnounce(nil, a), false) })
 			}
 			r.deliver()
 		}
@@ -204,14 +206,15 @@ func BenchmarkHotTorrent(b *testing.B) {
 			a := seeder(1, 1)
 			for i := 0; b.Loop(); i++ {
 				member := 1 + i
-				if a.Event = model.EventStarted; i >= peers {
+				a.Event = model.EventStarted
+				if i >= peers {
 					member, a.Event = 1+random.IntN(peers), model.EventNone
 					moved[member] += 1 << 20
 				}
 				a.Member, a.PeerID, a.Addr = model.MemberID(member), model.PeerID(hashOf(member)), addrOf(member)
 				a.Uploaded, a.Downloaded, a.Left = moved[member], moved[member], terms.Size-moved[member]
 				command = torrent.AppendAnnounce(command[:0], a)
-				announcing += timeStep(longest, "announce", func() { r.shard.Apply(machine.Stamp{AtMs: r.nowMs}, command, true) })
+				announcing += timeStep(longest, "announce", func() { r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, command, true) })
 				if i%50_000 == 0 {
 					timeUpkeep(r, longest, 1000)
 				}
@@ -235,12 +238,13 @@ func timeStep(longest map[string]time.Duration, name string, step func()) time.D
 // timeUpkeep lets time pass, and does what the pipeline would but for the scoring.
 func timeUpkeep(r *rig, longest map[string]time.Duration, ms int64) {
 	apply := func(name string, command []byte) {
-		timeStep(longest, name, func() { r.shard.Apply(machine.Stamp{AtMs: r.nowMs}, command, true) })
+		timeStep(longest, name, func() { r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, command, true) })
 	}
 	var work torrent.Work
 	timeStep(longest, "tick", func() { work = r.pass(ms) })
 	apply("cut", torrent.Cut.Encode(&r.cursors))
-	if r.deliver(); !work.Due {
+	r.deliver()
+	if !work.Due {
 		return
 	}
 	timeStep(longest, "due", func() { r.shard.BeginQuery(torrent.Due.Encode(&codec.Empty{})) })

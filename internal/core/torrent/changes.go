@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -17,7 +17,7 @@ import (
 // during a pass is sent by the next. Times are the log's, and the same on every replica.
 
 // ReadChanges returns the present state of the peers and swarms that changed after a cursor.
-var ReadChanges = machine.Query(140, (*Shard).changes).Since(model.Level2)
+var ReadChanges = fsm.Query(140, (*Shard).changes).Since(model.Level2)
 
 // ChangeCursor is a reader's place in one shard. The zero value asks for all live peers.
 type ChangeCursor struct {
@@ -33,7 +33,8 @@ type ChangeCursor struct {
 func (k *ChangeCursor) Code(c *codec.Coder) {
 	codec.Int(c, &k.sinceMs)
 	codec.Uint(c, &k.tombstones)
-	if codec.Int(c, &k.begunAtMs); k.begunAtMs != 0 {
+	codec.Int(c, &k.begunAtMs)
+	if k.begunAtMs != 0 {
 		k.hash.Code(c)
 		codec.Int(c, &k.unread)
 	}
@@ -183,7 +184,8 @@ func (s *Shard) changedSwarms(sinceMs int64, from model.InfoHash, most int) (fou
 		if sw.changedAtMs < sinceMs || sw.hash.Compare(from) < 0 || last != nil && sw.hash.Compare(last.hash) > 0 {
 			continue
 		}
-		if found = append(found, sw); len(found) == 2*most {
+		found = append(found, sw)
+		if len(found) == 2*most {
 			keepFirst()
 		}
 	}

@@ -43,7 +43,8 @@ func (m *mirror) readPage(r *rig, limit int) torrent.Changes {
 // catchUp ends the pass under way, and makes another.
 func (m *mirror) catchUp(r *rig, limit int) {
 	for passes := 0; passes < 2; {
-		if m.readPage(r, limit); !m.cursor.More() {
+		m.readPage(r, limit)
+		if !m.cursor.More() {
 			passes++
 		}
 	}

@@ -157,7 +157,8 @@ func (c *client) sendCopies(r request) {
 		if c.keyPerAddress || c.keyPerURL {
 			r.Key += 2
 		}
-		if r.atMs += c.random.Int64N(60); i == 0 && !c.keyPerURL {
+		r.atMs += c.random.Int64N(60)
+		if i == 0 && !c.keyPerURL {
 			r.Addr = netip.AddrPortFrom(netip.AddrFrom16([16]byte{0x20, 1, 15: 1}), c.addr.Port())
 		} else if !c.keyPerURL {
 			r.Addr = netip.AddrPortFrom(c.addr.Addr().Next(), c.addr.Port())
@@ -174,7 +175,8 @@ func (c *client) transfer(ms int64, idle bool) (finished bool) {
 	}
 	c.up += c.random.Int64N(1<<(20+c.random.IntN(12))) + 1<<16
 	got := min(c.left-c.wantsLeft, 1<<20+c.random.Int64N(terms.Size/8))
-	if c.dip = 0; c.dips && got == 0 && c.down > 1<<24 && c.oneIn(4) {
+	c.dip = 0
+	if c.dips && got == 0 && c.down > 1<<24 && c.oneIn(4) {
 		c.dip = 65536
 	}
 	c.down, c.left = c.down+got, c.left-got
@@ -210,7 +212,8 @@ func (c *client) move() model.Event {
 	c.ambiguous = c.ambiguous || c.keyPerRun && c.periodMs < usualGraceMs
 	ip := c.addr.Addr().As4()
 	binary.BigEndian.PutUint16(ip[2:], uint16(c.random.Uint32()))
-	if c.addr = netip.AddrPortFrom(netip.AddrFrom4(ip), c.addr.Port()); !c.announcesMoves {
+	c.addr = netip.AddrPortFrom(netip.AddrFrom4(ip), c.addr.Port())
+	if !c.announcesMoves {
 		return model.EventNone
 	}
 	c.addr = netip.AddrPortFrom(c.addr.Addr(), uint16(1024+c.random.IntN(60000)))
@@ -244,7 +247,8 @@ func (c *client) end() {
 	if how >= exit && !c.keyKept || c.keyPerRun {
 		c.drawKey()
 	}
-	if c.nowMs += 200 + c.random.Int64N(2000); how != recheck {
+	c.nowMs += 200 + c.random.Int64N(2000)
+	if how != recheck {
 		c.nowMs += c.random.Int64N(2 * c.periodMs)
 	}
 	if !c.keepsTotals || how >= exit {
@@ -256,18 +260,20 @@ func (c *client) end() {
 // history has nothing in it that a replay could imitate, and the result says if another has.
 func (h habits) history(random *rand.Rand, announces int, periodMs int64, plain bool) (sent []request, ambiguous bool) {
 	var first *client
-	for machine := range 1 + h.copies {
-		c := &client{habits: h, random: random, plain: plain, periodMs: periodMs, run: machine*1000_000 + 1}
-		c.addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, byte(50 + machine), 0, 1}), uint16(6881+machine*random.IntN(2)))
+	for host := range 1 + h.copies {
+		c := &client{habits: h, random: random, plain: plain, periodMs: periodMs, run: host*1000_000 + 1}
+		c.addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, byte(50 + host), 0, 1}), uint16(6881+host*random.IntN(2)))
 		c.drawID()
 		c.drawKey()
-		if first = cmp.Or(first, c); machine > 0 {
+		first = cmp.Or(first, c)
+		if host > 0 {
 			c.nowMs, c.key = random.Int64N(3*periodMs), first.key
 			if h.copiesID {
 				c.id, c.ambiguous = first.id, true
 			}
 		}
-		if c.left = terms.Size * random.Int64N(2); h.partial {
+		c.left = terms.Size * random.Int64N(2)
+		if h.partial {
 			c.left, c.wantsLeft = max(c.left, terms.Size/2), terms.Size/2
 		}
 		longest := 1 + []int{2, 6, 20, announces}[random.IntN(4)]
@@ -299,7 +305,7 @@ var networks = []network{
 // orderly reports whether every request first arrives at once.
 func (n network) orderly() bool { return n.delayed+n.lost == 0 }
 
-func (n network) carry(random *rand.Rand, sent []request, periodMs int64) (arrived []request) {
+func (n network) scorerState(random *rand.Rand, sent []request, periodMs int64) (arrived []request) {
 	for _, r := range sent {
 		if random.IntN(100) < n.lost {
 			continue

@@ -66,7 +66,8 @@ func (k *counters) code(c *codec.Coder, p *peer) {
 		return
 	}
 	bytes := k.arena.get(p.counted)
-	if codec.Borrowed(c, &bytes); c.Decoding() && len(bytes) > 0 {
+	codec.Borrowed(c, &bytes)
+	if c.Decoding() && len(bytes) > 0 {
 		k.arena.set(&p.counted, bytes)
 	}
 }

@@ -36,7 +36,8 @@ func TestARefusedAnnounceCountsAsAnEndpoint(t *testing.T) {
 			if _, err := h.announce(&a); err != nil {
 				t.Fatal(err)
 			}
-			if h.deliver(); len(h.endpoints) != 1+c.endpoints {
+			h.deliver()
+			if len(h.endpoints) != 1+c.endpoints {
 				t.Errorf("got %+v", h.endpoints)
 			}
 		})

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
@@ -25,12 +25,12 @@ func (s *Shard) expireLeases() {
 	s.leases = slices.DeleteFunc(s.leases, func(l lease) bool { return l.renewedAtMs <= s.clock.Ago(l.ForMs) })
 }
 
-func (s *Shard) cut(_ machine.Stamp, cursors *Cursors) (Deliveries, error) {
+func (s *Shard) cut(_ fsm.Stamp, cursors *Cursors) (Deliveries, error) {
 	s.expireLeases()
 	return s.outbox.Cut(*cursors, len(s.leases) > 0), nil
 }
 
-func (s *Shard) spill(_ machine.Stamp, stuck *outbox.Cursor) (codec.Empty, error) {
+func (s *Shard) spill(_ fsm.Stamp, stuck *outbox.Cursor) (codec.Empty, error) {
 	if s.policy.CompactHistory { // the first release would not know a spilled batch
 		s.outbox.Spill(stuck.Destination, s.archive)
 	}
@@ -41,9 +41,9 @@ func (s *Shard) unspill(cursor *outbox.Cursor) (outbox.Batch, error) {
 	return outbox.Unspill(s.archive, cursor)
 }
 
-func (s *Shard) holdOutbox(_ machine.Stamp, request *Lease) (LeaseReply, error) {
+func (s *Shard) holdOutbox(_ fsm.Stamp, request *Lease) (LeaseReply, error) {
 	if request.ForMs < 0 || request.ForMs > LeaseMsMax {
-		return LeaseReply{}, machine.Refuse(machine.Invalid, "a hold lasts from 0 to %d ms", LeaseMsMax)
+		return LeaseReply{}, fsm.Refuse(fsm.Invalid, "a hold lasts from 0 to %d ms", LeaseMsMax)
 	}
 	s.expireLeases()
 	i := slices.IndexFunc(s.leases, func(l lease) bool { return l.ID == request.ID })
@@ -52,7 +52,7 @@ func (s *Shard) holdOutbox(_ machine.Stamp, request *Lease) (LeaseReply, error) 
 	}
 	if request.ForMs > 0 {
 		if len(s.leases) == leasesMax {
-			return LeaseReply{}, machine.Refuse(machine.Conflict, "%d backups are running already", leasesMax)
+			return LeaseReply{}, fsm.Refuse(fsm.Conflict, "%d backups are running already", leasesMax)
 		}
 		s.leases = append(s.leases, lease{Lease: *request, renewedAtMs: s.clock.NowMs})
 	}

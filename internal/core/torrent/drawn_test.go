@@ -17,7 +17,7 @@ func TestADrawnEnclosureHidesASeederInSevenIntervalsOfTen(t *testing.T) {
 	addr := func(member int) netip.AddrPort { return netip.AddrPortFrom(tried.Addr(), uint16(member)) }
 	h.says(0)
 	call(h.rig, torrent.Assign, torrent.Assignments{{
-		ID: 1, Kind: model.AuditEnclosure, Member: 1, Seed: 7, Period: model.Period{ToMs: h.nowMs + (intervals+1)*trialIntervalMs},
+		ID: 1, Kind: model.AuditIsolation, Member: 1, Seed: 7, Period: model.Period{ToMs: h.nowMs + (intervals+1)*trialIntervalMs},
 	}})
 	var open []model.MemberID
 	var rise int64

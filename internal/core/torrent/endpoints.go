@@ -29,13 +29,15 @@ func (e *endpoints) hear(addr netip.AddrPort, sinceMs, listedMs int64) {
 	if ip := addr.Addr().Unmap(); ip.Is4() {
 		*(*[4]byte)(e.v4[:]) = ip.As4()
 		binary.BigEndian.PutUint16(e.v4[4:], addr.Port())
-		if leadMs = max(0, int64(e.leadMs)) + sinceMs; leadMs > listedMs {
+		leadMs = max(0, int64(e.leadMs)) + sinceMs
+		if leadMs > listedMs {
 			e.v6 = [18]byte{}
 		}
 	} else if ip.Is6() {
 		*(*[16]byte)(e.v6[:]) = ip.As16()
 		binary.BigEndian.PutUint16(e.v6[16:], addr.Port())
-		if leadMs = min(0, int64(e.leadMs)) - sinceMs; -leadMs > listedMs {
+		leadMs = min(0, int64(e.leadMs)) - sinceMs
+		if -leadMs > listedMs {
 			e.v4 = [6]byte{}
 		}
 	}
@@ -76,7 +78,8 @@ func (sw *swarm) hear(i int32, addr netip.AddrPort, sinceMs, listedMs int64) {
 	p := sw.edit(i)
 	e := sw.endpointsOf(p)
 	e.hear(addr, sinceMs, listedMs)
-	if sw.setEndpoints(p, e); int(i) < len(sw.tags) {
+	sw.setEndpoints(p, e)
+	if int(i) < len(sw.tags) {
 		sw.tags[i] = e.tags()
 	}
 }

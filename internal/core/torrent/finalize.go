@@ -6,7 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -22,7 +22,7 @@ const (
 // eachSealable calls f for the windows that can be sealed, until it returns false.
 func (s *Shard) eachSealable(f func(*swarm, model.Period) bool) {
 	s.open.visit(window.DueThroughMs(&s.clock, &s.policy), func(sw *swarm) bool {
-		period, ok := sw.book.Sealable(&s.clock, &s.policy)
+		period, ok := sw.buffer.Sealable(&s.clock, &s.policy)
 		return !ok || f(sw, period)
 	})
 }
@@ -30,7 +30,7 @@ func (s *Shard) eachSealable(f func(*swarm, model.Period) bool) {
 func (s *Shard) backlog(*codec.Empty) (Backlog, error) {
 	backlog := Backlog{LagMs: s.finalizationLagMs()}
 	s.eachSealable(func(sw *swarm, _ model.Period) bool {
-		backlog.Weight += sw.book.Weight()
+		backlog.Weight += sw.buffer.Weight()
 		return true
 	})
 	return backlog, nil
@@ -41,7 +41,7 @@ func (s *Shard) due(*codec.Empty) func() DueWindows {
 	var drafts []*window.Draft
 	size := 0
 	s.eachSealable(func(sw *swarm, period model.Period) bool {
-		draft := sw.book.Draft(period, &s.clock, &s.policy)
+		draft := sw.buffer.Draft(period, &s.clock, &s.policy)
 		windows, drafts = append(windows, DueWindow{ID: window.ID{InfoHash: sw.hash, StartMs: period.FromMs}}), append(drafts, draft)
 		size += draft.Bytes()
 		return len(windows) < pageWindowsMax && size < dueBytesMax
@@ -69,25 +69,25 @@ func (r *encodedSeal) Code(c *codec.Coder) {
 	codec.Fixed(c, r.priors)
 }
 
-func (s *Shard) seal(_ machine.Stamp, request *encodedSeal) (codec.Empty, error) {
+func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 	priors := window.SortedPriors(request.priors)
 	for _, id := range request.windows {
 		sw := s.changing(id.InfoHash)
-		if sw == nil || sw.book == nil {
+		if sw == nil || sw.buffer == nil {
 			continue
 		}
-		period, ok := sw.book.Sealable(&s.clock, &s.policy)
+		period, ok := sw.buffer.Sealable(&s.clock, &s.policy)
 		if !ok || period.FromMs != id.StartMs {
 			continue
 		}
-		in := sw.book.Draft(period, &s.clock, &s.policy)
+		in := sw.buffer.Draft(period, &s.clock, &s.policy)
 		in.InfoHash, in.Size, in.PieceLength = sw.hash, sw.size, sw.pieceLength
 		in.Silent = s.silentLeechers(sw, model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: period.ToMs})
 		in.AllPriors, in.Audited = priors, s.audited()
 		if sw.storm != nil {
 			in.Storm = sw.storm.Deliver(period, s.clock.NowMs)
 		}
-		if witnessed := sw.book.Seal(in); witnessed {
+		if witnessed := sw.buffer.Seal(in); witnessed {
 			s.traffic.witnessedWindows++
 		}
 		s.reschedule(sw)
@@ -136,7 +136,7 @@ func (s *Shard) sealedEncoded(request *SealedRequest) func() encodedInputs {
 		if slices.Contains(request.Skip, sw.hash) {
 			return true
 		}
-		encoders, size = append(encoders, sw.book.Sealed().Inputs), size+sw.book.Sealed().Bytes
+		encoders, size = append(encoders, sw.buffer.Sealed().Inputs), size+sw.buffer.Sealed().Bytes
 		return len(encoders) < pageWindowsMax && size < sealedBytesMax
 	})
 	return func() (page encodedInputs) {
@@ -147,10 +147,14 @@ func (s *Shard) sealedEncoded(request *SealedRequest) func() encodedInputs {
 	}
 }
 
-func (s *Shard) accept(_ machine.Stamp, chunks *Chunks) (codec.Empty, error) {
+func (s *Shard) accept(_ fsm.Stamp, chunks *Chunks) (codec.Empty, error) {
 	for i := range *chunks {
 		chunk := &(*chunks)[i]
-		if sw := s.changing(chunk.InfoHash); sw != nil && sw.book != nil && sw.book.Accept(chunk, &s.history) {
+		sw := s.changing(chunk.InfoHash)
+		if sw == nil || sw.buffer == nil {
+			continue
+		}
+		if accepted := sw.buffer.Accept(chunk, &s.history); accepted {
 			for j := range chunk.Findings {
 				s.outbox.AddFinding(&chunk.Findings[j])
 			}
@@ -160,7 +164,7 @@ func (s *Shard) accept(_ machine.Stamp, chunks *Chunks) (codec.Empty, error) {
 	return codec.Empty{}, nil
 }
 
-func (s *Shard) keep(_ machine.Stamp, ids *WindowIDs) (codec.Empty, error) {
+func (s *Shard) keep(_ fsm.Stamp, ids *WindowIDs) (codec.Empty, error) {
 	s.history.Keep(*ids)
 	return codec.Empty{}, nil
 }

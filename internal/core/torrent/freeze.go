@@ -9,7 +9,7 @@ import (
 // recordsPerPiece keeps a piece of a frozen swarm to a fraction of a millisecond.
 const recordsPerPiece = 64
 
-// Freeze implements machine.Freezer.
+// Freeze implements fsm.Freezer.
 //
 // It copies no swarm. The pieces are encoded from the live state, and a command
 // that is about to change something not yet encoded sets its encoding aside first.
@@ -26,7 +26,7 @@ func (s *Shard) Freeze() iter.Seq[[]byte] {
 		f.swarms[i] = frozenSwarm{shard: f, swarm: sw, records: int32(len(sw.peers))}
 		sw.frozen = &f.swarms[i]
 	}
-	return f.thaw
+	return f.writePieces
 }
 
 // frozenShard is a snapshot in the making.
@@ -49,11 +49,11 @@ type frozenSwarm struct {
 	changed       map[int32][]byte
 }
 
-func (f *frozenShard) thaw(yield func([]byte) bool) {
-	wanted := f.out.Thaw(yield)
+func (f *frozenShard) writePieces(yield func([]byte) bool) {
+	wanted := f.out.WritePieces(yield)
 	for i := range f.swarms {
 		frozen := &f.swarms[i]
-		wanted = wanted && frozen.thaw(yield)
+		wanted = wanted && frozen.writePieces(yield)
 		if frozen.swarm.frozen == frozen {
 			frozen.swarm.frozen = nil
 		}
@@ -61,11 +61,12 @@ func (f *frozenShard) thaw(yield func([]byte) bool) {
 	}
 }
 
-func (f *frozenSwarm) thaw(yield func([]byte) bool) bool {
+func (f *frozenSwarm) writePieces(yield func([]byte) bool) bool {
 	out := f.shard.out
-	if f.headYielded = true; f.head == nil {
+	f.headYielded = true
+	if f.head == nil {
 		f.swarm.codeHead(&out.Coder)
-	} else if !f.head.Thaw(yield) {
+	} else if !f.head.WritePieces(yield) {
 		return false
 	}
 	codec.Len(&out.Coder, int(f.records))
@@ -75,14 +76,15 @@ func (f *frozenSwarm) thaw(yield func([]byte) bool) bool {
 		} else {
 			f.swarm.peers[f.next].code(&out.Coder, f.shard.counters)
 		}
-		if f.next++; f.next%recordsPerPiece == 0 && !out.Thaw(yield) {
+		f.next++
+		if f.next%recordsPerPiece == 0 && !out.WritePieces(yield) {
 			return false
 		}
 	}
-	return out.Thaw(yield)
+	return out.WritePieces(yield)
 }
 
-// preserve comes before any change to a swarm or its book. New records need no more.
+// preserve comes before any change to a swarm or its buffer. New records need no more.
 func (sw *swarm) preserve() {
 	if f := sw.frozen; f != nil && f.head == nil && !f.headYielded {
 		f.head = codec.NewFreezer()

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -44,14 +44,14 @@ func everyChange(t *testing.T) (log []logged) {
 			a.Addr = addrOf(1000 + step)
 		}
 		r.mustAnnounce(a)
-		event := model.WitnessEvent{Machine: 3, Witness: fmt.Sprint(step / 40), InfoHash: a.InfoHash}
+		event := model.WitnessEvent{Host: 3, Witness: fmt.Sprint(step / 40), InfoHash: a.InfoHash}
 		switch {
 		case step%40 == 0:
 			event.Join = &model.WitnessJoin{PeerID: model.PeerID(hashOf(step)), Addr: addrOf(2000 + step)}
 		case step%10 == 1 || step%10 == 3:
 			r.nowMs++
 			event.Report = &model.WitnessReport{
-				Seq: uint64(step), Period: model.Period{FromMs: reportedMs, ToMs: r.nowMs}, Final: step%80 == 33, Peers: []model.Sighting{{Addr: a.Addr}},
+				Seq: uint64(step), Period: model.Period{FromMs: reportedMs, ToMs: r.nowMs}, Final: step%80 == 33, Peers: []model.PeerObservation{{Addr: a.Addr}},
 			}
 			reportedMs = r.nowMs
 		default:
@@ -83,11 +83,12 @@ func TestAFrozenShardIgnoresEachCommand(t *testing.T) {
 				piece, _ := next()
 				got = append(got, piece...)
 			}
-			shard.Apply(machine.Stamp{AtMs: entry.atMs}, entry.command, false)
+			shard.Apply(fsm.Stamp{AtMs: entry.atMs}, entry.command, false)
 			for piece, more := next(); more; piece, more = next() {
 				got = append(got, piece...)
 			}
-			if stop(); !bytes.Equal(got, want) {
+			stop()
+			if !bytes.Equal(got, want) {
 				t.Fatalf("command %d, with code %d, changed a frozen snapshot", i, entry.command[0])
 			}
 		}
@@ -116,7 +117,7 @@ func TestNothingDerivedGoesStale(t *testing.T) {
 	steady, restored := newRig(t, shortIntervalMs), newRig(t, shortIntervalMs)
 	for i, entry := range everyChange(t) {
 		restored.restart()
-		at, gauges := machine.Stamp{AtMs: entry.atMs}, torrent.ReadGauges.Encode(&codec.Empty{})
+		at, gauges := fsm.Stamp{AtMs: entry.atMs}, torrent.ReadGauges.Encode(&codec.Empty{})
 		if !bytes.Equal(steady.shard.Apply(at, entry.command, true), restored.shard.Apply(at, entry.command, true)) ||
 			!bytes.Equal(steady.shard.Query(gauges), restored.shard.Query(gauges)) ||
 			!bytes.Equal(steady.shard.Snapshot(nil), restored.shard.Snapshot(nil)) {
@@ -133,8 +134,8 @@ func TestALongQueryIgnoresLaterCommands(t *testing.T) {
 		for _, query := range [][]byte{torrent.Due.Encode(&codec.Empty{}), torrent.Sealed.Encode(&torrent.SealedRequest{})} {
 			unfinished, want = append(unfinished, shard.BeginQuery(query)), append(want, twin.Query(query))
 		}
-		shard.Apply(machine.Stamp{AtMs: entry.atMs}, entry.command, false)
-		twin.Apply(machine.Stamp{AtMs: entry.atMs}, entry.command, false)
+		shard.Apply(fsm.Stamp{AtMs: entry.atMs}, entry.command, false)
+		twin.Apply(fsm.Stamp{AtMs: entry.atMs}, entry.command, false)
 	}
 	for i, finish := range unfinished {
 		if !bytes.Equal(finish(), want[i]) {

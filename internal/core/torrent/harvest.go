@@ -39,5 +39,5 @@ func (s *Shard) chargeList(sw *swarm, a *model.Announce) uint16 {
 // are of a member's own neighbours anyway, and an audited member's may hold the witness to dial.
 func (s *Shard) rationed(sw *swarm, member model.MemberID) bool {
 	return s.scratch.listDebt > listsAtOnce*debtPerList && sw.listed() > rationedFrom && sw.storm == nil &&
-		(!sw.watched || !sw.book.UnderAudit(member))
+		(!sw.watched || !sw.buffer.UnderAudit(member))
 }

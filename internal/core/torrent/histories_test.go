@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -26,11 +26,12 @@ func (r *rig) play(requests []request, restartAt int) (sum totals) {
 		if q := &requests[i]; epochMs+q.atMs-r.nowMs > torrent.OutageGapMs {
 			r.pass(epochMs + q.atMs - r.nowMs)
 		}
-		if r.nowMs = epochMs + requests[i].atMs; i == restartAt {
+		r.nowMs = epochMs + requests[i].atMs
+		if i == restartAt {
 			r.restart()
 		}
 		command = torrent.AppendAnnounce(command[:0], &requests[i].Announce)
-		r.shard.Apply(machine.Stamp{AtMs: r.nowMs}, command, false)
+		r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, command, false)
 		if q := &requests[i]; *historyShown {
 			sum = sum.plus(r.totals())
 			fmt.Printf("%9.1f s run %d %x key %03x %v %-9v up %d down %d left %d seq %d: off by %d and %d\n",
@@ -115,7 +116,7 @@ func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (
 	// Some clients are impatient, and so have whole runs within one grace.
 	periodMs = []int64{usualIntervalMs, usualIntervalMs, 600_000, 20_000}[random.IntN(4)]
 	sent, ambiguous := h.history(random, announces, periodMs, random.IntN(4) > 0)
-	arrived := n.carry(random, sent, periodMs)
+	arrived := n.scorerState(random, sent, periodMs)
 	r := newRig(t, usualIntervalMs)
 	if *historyLevel1 {
 		r = newFirstLevelRig(t, usualIntervalMs)

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -24,7 +24,7 @@ const (
 // hostConduct is what a shard remembers of one witness host's sessions. The counts
 // halve once in each window.ArrearsMs.
 type hostConduct struct {
-	host                       model.MachineID
+	host                       model.HostID
 	opened, unassigned, silent int64
 	halvedAtMs                 int64
 	// refusedAtMs is when it was last refused a session, or zero.
@@ -39,8 +39,8 @@ func (h *hostConduct) Code(c *codec.Coder) {
 }
 
 // conductOf returns a host's entry, with its counts brought up to date.
-func (s *Shard) conductOf(host model.MachineID) *hostConduct {
-	i, found := slices.BinarySearchFunc(s.hosts, host, func(h hostConduct, id model.MachineID) int { return cmp.Compare(h.host, id) })
+func (s *Shard) conductOf(host model.HostID) *hostConduct {
+	i, found := slices.BinarySearchFunc(s.hosts, host, func(h hostConduct, id model.HostID) int { return cmp.Compare(h.host, id) })
 	if !found {
 		s.hosts = slices.Insert(s.hosts, i, hostConduct{host: host, halvedAtMs: s.clock.NowMs})
 	}
@@ -52,7 +52,7 @@ func (s *Shard) conductOf(host model.MachineID) *hostConduct {
 }
 
 // noteSilent counts a session that was given up.
-func (s *Shard) noteSilent(host model.MachineID) {
+func (s *Shard) noteSilent(host model.HostID) {
 	s.traffic.countSilent(host)
 	if s.policy.Has(model.Level2) {
 		s.conductOf(host).silent++
@@ -61,12 +61,12 @@ func (s *Shard) noteSilent(host model.MachineID) {
 
 // refusesHost reports whether a host keeps owing reports, to this swarm or to the
 // shard, and so gets no new session. It notes the refusal for staff.
-func (s *Shard) refusesHost(sw *swarm, host model.MachineID) bool {
+func (s *Shard) refusesHost(sw *swarm, host model.HostID) bool {
 	if !s.policy.Has(model.Level2) {
 		return false
 	}
 	h := s.conductOf(host)
-	owing := h.silent >= silentMin && 2*h.silent > h.opened || sw.book != nil && sw.book.InArrears(host, s.clock.NowMs, &s.policy)
+	owing := h.silent >= silentMin && 2*h.silent > h.opened || sw.buffer != nil && sw.buffer.InArrears(host, s.clock.NowMs, &s.policy)
 	if owing {
 		h.refusedAtMs = s.clock.NowMs
 	}
@@ -74,7 +74,7 @@ func (s *Shard) refusesHost(sw *swarm, host model.MachineID) bool {
 }
 
 // noteAssigned counts an assignment that the shard took.
-func (s *Shard) noteAssigned(host model.MachineID) {
+func (s *Shard) noteAssigned(host model.HostID) {
 	if s.policy.Has(model.Level2) {
 		s.conductOf(host).opened++
 		s.assignedAtMs = s.clock.NowMs
@@ -88,17 +88,17 @@ func (s *Shard) audited() bool {
 
 // openSessions counts each host's open sessions during one command. It walks them
 // only when first asked.
-type openSessions map[model.MachineID]int
+type openSessions map[model.HostID]int
 
 // admitUnassigned counts a new session that nobody assigned, or refuses it.
-func (s *Shard) admitUnassigned(sw *swarm, host model.MachineID, open openSessions) error {
+func (s *Shard) admitUnassigned(sw *swarm, host model.HostID, open openSessions) error {
 	if s.refusesHost(sw, host) {
-		return machine.Refuse(machine.Conflict, "this machine keeps owing reports, so it is refused new stays for now")
+		return fsm.Refuse(fsm.Conflict, "this machine keeps owing reports, so it is refused new stays for now")
 	}
 	if len(open) == 0 {
 		open[host] = 0
 		for _, watched := range s.watched {
-			for owner := range watched.book.OpenStays() {
+			for owner := range watched.buffer.OpenSessions() {
 				open[owner]++
 			}
 		}
@@ -106,7 +106,7 @@ func (s *Shard) admitUnassigned(sw *swarm, host model.MachineID, open openSessio
 	h := s.conductOf(host)
 	if open[host] >= OpenSessionsMax || h.unassigned >= unassignedMax {
 		h.refusedAtMs = s.clock.NowMs
-		return machine.Refuse(machine.Conflict, "this machine has too many stays that nobody assigned; a shard allows %d open and %d lately",
+		return fsm.Refuse(fsm.Conflict, "this machine has too many stays that nobody assigned; a shard allows %d open and %d lately",
 			OpenSessionsMax, unassignedMax)
 	}
 	open[host]++
@@ -116,15 +116,15 @@ func (s *Shard) admitUnassigned(sw *swarm, host model.MachineID, open openSessio
 }
 
 // HostIDs is RefusedHosts' reply.
-type HostIDs []model.MachineID
+type HostIDs []model.HostID
 
 // Code implements codec.Value.
 func (ids *HostIDs) Code(c *codec.Coder) {
-	codec.SliceOf(c, (*[]model.MachineID)(ids), codec.Uint[model.MachineID])
+	codec.SliceOf(c, (*[]model.HostID)(ids), codec.Uint[model.HostID])
 }
 
 // RefusedHosts lists the witness hosts that were lately refused a session.
-var RefusedHosts = machine.Query(30, func(s *Shard, _ *codec.Empty) (refused HostIDs, _ error) {
+var RefusedHosts = fsm.Query(30, func(s *Shard, _ *codec.Empty) (refused HostIDs, _ error) {
 	for _, h := range s.hosts {
 		if h.refusedAtMs != 0 && h.refusedAtMs >= s.clock.NowMs-window.ArrearsMs(&s.policy) {
 			refused = append(refused, h.host)

@@ -108,7 +108,7 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 		self := s.admit(sw, a, noPeer)
 		s.editCounter(sw.edit(self), (*count.Record).Settle)
 		return self
-	case continues && s.hasRoom(sw, a.Member):
+	case continues && s.withinQuota(sw, a.Member):
 		s.resolve(sw, s.addAlias(sw, a, previous))
 		sw.edit(previous).flags |= flagAliased
 		s.update(sw, previous, a)

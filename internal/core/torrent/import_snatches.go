@@ -2,7 +2,7 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -10,9 +10,9 @@ import (
 type SwarmCountsList = codec.List[SwarmCounts, *SwarmCounts]
 
 // ImportSnatches raises torrents' snatches to those that another tracker counted.
-var ImportSnatches = machine.Command(140, (*Shard).importSnatches).Since(model.Level2)
+var ImportSnatches = fsm.Command(140, (*Shard).importSnatches).Since(model.Level2)
 
-func (s *Shard) importSnatches(_ machine.Stamp, list *SwarmCountsList) (codec.Empty, error) {
+func (s *Shard) importSnatches(_ fsm.Stamp, list *SwarmCountsList) (codec.Empty, error) {
 	for _, row := range *list {
 		sw, past := s.changing(row.InfoHash), s.dormant[row.InfoHash]
 		switch {

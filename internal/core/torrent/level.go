@@ -12,7 +12,7 @@ func (s *Shard) codeLevel2(c *codec.Coder) {
 	s.tombstones.Code(c)
 }
 
-// codeLevel2 codes the swarm's fields that feature level 1 lacks. A book and its
+// codeLevel2 codes the swarm's fields that feature level 1 lacks. A buffer and its
 // parts ask c.AtLevel themselves.
 func (sw *swarm) codeLevel2(c *codec.Coder) {
 	codec.Optional(c, &sw.storm)
@@ -27,8 +27,8 @@ func (s *Shard) raiseToLevel2() {
 	}
 	s.convertCounters()
 	for _, sw := range s.sweepQueue {
-		if sw.book != nil {
-			sw.book.GrantOpenSessions()
+		if sw.buffer != nil {
+			sw.buffer.GrantOpenSessions()
 		}
 	}
 }

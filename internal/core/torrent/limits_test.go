@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -29,7 +29,8 @@ func TestPeerListsAreFairAndIntervalsJittered(t *testing.T) {
 		reply := r.mustAnnounce(a)
 		addrs := listed(&reply)
 		for i, addr := range addrs {
-			if shown[addr]++; addr == a.Addr || i > 0 && addr == addrs[i-1] || len(addrs) != int(a.NumWant) {
+			shown[addr]++
+			if addr == a.Addr || i > 0 && addr == addrs[i-1] || len(addrs) != int(a.NumWant) {
 				t.Fatalf("%v was given %v", a.Addr, addrs)
 			}
 		}
@@ -118,7 +119,7 @@ func TestAnnouncesDoNotAllocate(t *testing.T) {
 	a.Left, a.Event = 1, model.EventNone
 	if allocations := testing.AllocsPerRun(1000, func() {
 		a.Uploaded++
-		r.shard.Apply(machine.Stamp{AtMs: r.nowMs}, torrent.AppendAnnounce(command, a), true)
+		r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.AppendAnnounce(command, a), true)
 	}); allocations != 0 {
 		t.Errorf("%v allocations an announce", allocations)
 	}
@@ -224,7 +225,7 @@ func TestStateStaysFlat(t *testing.T) {
 func TestASeedboxPastItsQuotaIsStillCounted(t *testing.T) {
 	const torrents, restarts = 5000, 12
 	r := newRig(t, 1800_000)
-	r.shard = torrent.New(group, machine.Layout{TorrentShards: 10, MemberShards: 2}, r.policy, &r.archive)
+	r.shard = torrent.New(group, fsm.Layout{TorrentShards: 10, MemberShards: 2}, r.policy, &r.archive)
 	var sent []model.Announce
 	for restart := range restarts {
 		r.pass(60_000)

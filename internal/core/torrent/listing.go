@@ -28,7 +28,8 @@ func (s *Shard) list(sw *swarm, self int32, a *model.Announce) {
 		listed, stalest := int64(0), int32(noPeer)
 		for i := sw.newestOf(p.member); i != noPeer; i = sw.peers[i].older {
 			if other := &sw.peers[i]; other.listed() {
-				if listed++; stalest == noPeer || other.heardAtMs <= sw.peers[stalest].heardAtMs {
+				listed++
+				if stalest == noPeer || other.heardAtMs <= sw.peers[stalest].heardAtMs {
 					stalest = i
 				}
 			}

@@ -16,7 +16,7 @@ type matcher struct {
 
 func (m matcher) Geometry() (size, pieceLength int64) { return m.size, m.pieceLength }
 
-// several marks a sighting that fits more than one member.
+// several marks a peer observation that fits more than one member.
 const several = ^model.MemberID(0)
 
 // Match goes by address and port, since some clients make up a peer id for each
@@ -27,10 +27,10 @@ func (m matcher) Match(report *model.WitnessReport) []model.MemberID {
 		return nil
 	}
 	var sighted tagSet
-	sightings := make(map[netip.Addr][]int, len(report.Peers))
+	peerObservations := make(map[netip.Addr][]int, len(report.Peers))
 	for i := range report.Peers {
 		ip := report.Peers[i].Addr.Addr()
-		sightings[ip] = append(sightings[ip], i)
+		peerObservations[ip] = append(peerObservations[ip], i)
 		raw := ip.As16()
 		sighted.add(tagOf(raw[:]))
 	}
@@ -46,7 +46,7 @@ func (m matcher) Match(report *model.WitnessReport) []model.MemberID {
 			continue
 		}
 		for _, addr := range m.appendAddrs(addrs[:0], p) {
-			for _, j := range sightings[addr.Addr()] {
+			for _, j := range peerObservations[addr.Addr()] {
 				switch port := report.Peers[j].Addr.Port(); {
 				case port != 0 && port != addr.Port():
 				case members[j] == 0:

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -40,16 +40,16 @@ func bustle(r *rig, seed uint64, steps int) map[model.MemberID]int64 {
 			i := random.IntN(len(reports))
 			reports[i] = model.WitnessReport{
 				Seq: reports[i].Seq + 1, Period: model.Period{FromMs: max(epochMs, reports[i].ToMs), ToMs: r.nowMs}, Final: random.IntN(8) == 0,
-				Peers: []model.Sighting{{Addr: a.Addr, Received: random.Int64N(1 << 20)}},
+				Peers: []model.PeerObservation{{Addr: a.Addr, Received: random.Int64N(1 << 20)}},
 			}
 			if random.IntN(10) > 0 {
-				call(r, torrent.Witness, torrent.WitnessEvents{{Machine: 1, Witness: "w", InfoHash: hashOf(i), Report: &reports[i]}})
+				call(r, torrent.Witness, torrent.WitnessEvents{{Host: 1, Witness: "w", InfoHash: hashOf(i), Report: &reports[i]}})
 			}
 		case n < 88:
 			call(r, torrent.Assign, torrent.Assignments{{
-				ID: uint64(step + 1), Kind: model.AuditClosed, InfoHash: a.InfoHash, Member: a.Member, Machine: 2, Witness: fmt.Sprint(step),
+				ID: uint64(step + 1), Kind: model.AuditClosed, InfoHash: a.InfoHash, Member: a.Member, Host: 2, Witness: fmt.Sprint(step),
 				Period: model.Period{FromMs: r.nowMs, ToMs: r.nowMs + shortIntervalMs}, Shown: random.IntN(3) == 0, ShownPercent: 40,
-				Enclosed: step%2 == 0,
+				Isolated: step%2 == 0,
 			}})
 		case n < 89:
 			r.nowMs += 3 * torrent.OutageGapMs
@@ -84,7 +84,8 @@ func advancePeer(random *rand.Rand, a *model.Announce) int64 {
 func (r *rig) recorded(request torrent.RecordedRequest) (records []window.Record) {
 	for {
 		page := call(r, torrent.Recorded, request)
-		if records, request.After = append(records, page.Records...), page.Next; page.Next == nil {
+		records, request.After = append(records, page.Records...), page.Next
+		if page.Next == nil {
 			return records
 		}
 	}
@@ -101,7 +102,8 @@ func TestBytesAreConserved(t *testing.T) {
 				used[u.Member] += u.Uploaded
 			}
 			for _, f := range batch.Findings {
-				if judged[f.Member] += f.Claimed; judged[f.Member] > used[f.Member] {
+				judged[f.Member] += f.Claimed
+				if judged[f.Member] > used[f.Member] {
 					t.Fatalf("seed %d: a finding of member %d came before its usage", seed, f.Member)
 				}
 			}
@@ -134,7 +136,7 @@ func TestReplicasAgree(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 4))
 		pieces, frozen := follower.shard.Freeze(), follower.shard.Snapshot(nil)
 		for _, entry := range log {
-			follower.shard.Apply(machine.Stamp{AtMs: entry.atMs}, entry.command, false)
+			follower.shard.Apply(fsm.Stamp{AtMs: entry.atMs}, entry.command, false)
 			if random.IntN(50) == 0 {
 				if !bytes.Equal(codec.Join(nil, pieces), frozen) {
 					t.Fatalf("seed %d: later commands changed a frozen snapshot", seed)
@@ -146,7 +148,7 @@ func TestReplicasAgree(t *testing.T) {
 				pieces, frozen = follower.shard.Freeze(), follower.shard.Snapshot(nil)
 			}
 			for range 2 {
-				stutterer.shard.Apply(machine.Stamp{AtMs: entry.atMs}, entry.command, true)
+				stutterer.shard.Apply(fsm.Stamp{AtMs: entry.atMs}, entry.command, true)
 			}
 		}
 		if !bytes.Equal(follower.shard.Snapshot(nil), leader.shard.Snapshot(nil)) {
@@ -165,7 +167,8 @@ func requireRarePaths(t *testing.T, records []window.Record) {
 	var missing, trials, outages, silent int
 	for _, record := range records {
 		in := &record.Inputs
-		if trials, outages, silent = trials+len(in.Trials), outages+len(in.Outages), silent+len(in.Silent); in.ReportsMissing {
+		trials, outages, silent = trials+len(in.Trials), outages+len(in.Outages), silent+len(in.Silent)
+		if in.ReportsMissing {
 			missing++
 		}
 	}
@@ -179,7 +182,8 @@ func FuzzApply(f *testing.F) {
 	seeds := map[byte]int{}
 	r := newRig(f, shortIntervalMs)
 	r.record = func(_ int64, command []byte) {
-		if seeds[command[0]]++; seeds[command[0]]%20 == 1 && seeds[command[0]] < 100 {
+		seeds[command[0]]++
+		if seeds[command[0]]%20 == 1 && seeds[command[0]] < 100 {
 			f.Add(command, command, uint32(1000))
 		}
 	}
@@ -192,7 +196,7 @@ func FuzzApply(f *testing.F) {
 	call(r, torrent.EraseMember, 3)
 	call(r, torrent.DeleteTorrent, hashOf(2))
 	f.Add(torrent.Survey.Encode(&torrent.SurveyRequest{Draw: 1}), torrent.Recorded.Encode(&torrent.RecordedRequest{}), uint32(0))
-	f.Add(torrent.Peers.Encode(&torrent.PeersRequest{Member: 1}), torrent.Errands.Encode(&torrent.ErrandsRequest{Machine: 2}), uint32(0))
+	f.Add(torrent.Peers.Encode(&torrent.PeersRequest{Member: 1}), torrent.Tasks.Encode(&torrent.TasksRequest{Host: 2}), uint32(0))
 	start, startMs := r.shard.Snapshot(nil), r.nowMs
 
 	f.Fuzz(func(t *testing.T, first, second []byte, gapMs uint32) {
@@ -203,7 +207,7 @@ func FuzzApply(f *testing.F) {
 		r.nowMs = startMs
 		for _, command := range [][]byte{first, second, first} {
 			pieces, frozen := r.shard.Freeze(), r.shard.Snapshot(nil)
-			r.shard.Apply(machine.Stamp{AtMs: r.nowMs}, command, true)
+			r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, command, true)
 			r.shard.Query(command)
 			r.pass(int64(gapMs))
 			r.finalize()

@@ -2,7 +2,7 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -18,73 +18,73 @@ const (
 // The commands. Each is idempotent.
 var (
 	// Witness records joins and reports, in any order. A malformed event refuses them all.
-	Witness = machine.Command(2, (*Shard).witness)
-	// Tick moves time on, closes silent stays and does a bounded share of expiry.
+	Witness = fsm.Command(2, (*Shard).witness)
+	// Tick moves time on, closes silent sessions and does a bounded share of expiry.
 	// A serving shard needs one at least every few seconds, since a gap between
 	// stamps of more than OutageGapMs is an outage.
-	Tick = machine.Command(tickCode, (*Shard).tick)
+	Tick = fsm.Command(tickCode, (*Shard).tick)
 	// Seal freezes the inputs of those of the named windows that are still due.
-	Seal = machine.Command[*Shard, SealRequest, codec.Empty](sealCode, nil)
+	Seal = fsm.Command[*Shard, SealRequest, codec.Empty](sealCode, nil)
 	// Accept takes findings. A chunk that is not the next of a sealed window is ignored.
-	Accept = machine.Command(5, (*Shard).accept)
+	Accept = fsm.Command(5, (*Shard).accept)
 	// Cut returns the next batch for each member shard that has one.
-	Cut = machine.Command(6, (*Shard).cut)
+	Cut = fsm.Command(6, (*Shard).cut)
 	// SetPolicy replaces the policy, unless its revision is not newer.
-	SetPolicy = machine.Command(7, (*Shard).setPolicy)
+	SetPolicy = fsm.Command(7, (*Shard).setPolicy)
 	// Assign records audits, and returns the IDs of those that the shard holds.
-	Assign = machine.Command(8, (*Shard).assign)
+	Assign = fsm.Command(8, (*Shard).assign)
 	// ImportPeers lists peers that another tracker knew. Their counters are the
 	// base and count nothing. A peer that is already known is left alone.
-	ImportPeers = machine.Command(9, (*Shard).importPeers)
+	ImportPeers = fsm.Command(9, (*Shard).importPeers)
 	// DeleteTorrent empties a torrent's peer list. Its open windows still finalize.
-	DeleteTorrent = machine.Command(10, (*Shard).deleteTorrent)
+	DeleteTorrent = fsm.Command(10, (*Shard).deleteTorrent)
 	// EraseMember drops a member's peer records, and with them its addresses.
-	EraseMember = machine.Command(11, (*Shard).eraseMember)
+	EraseMember = fsm.Command(11, (*Shard).eraseMember)
 	// HoldOutbox keeps delivered batches for the length of a backup.
-	HoldOutbox = machine.Command(12, (*Shard).holdOutbox)
+	HoldOutbox = fsm.Command(12, (*Shard).holdOutbox)
 	// Keep exempts recorded windows from retention, for good.
-	Keep = machine.Command(13, (*Shard).keep)
+	Keep = fsm.Command(13, (*Shard).keep)
 	// Spill moves the findings for a member shard that does not answer to the archive, if they are many.
-	Spill = machine.Command(20, (*Shard).spill)
+	Spill = fsm.Command(20, (*Shard).spill)
 )
 
 // The queries.
 var (
 	// Scrape returns one Counts for each hash, zero for an unknown one.
-	Scrape = machine.Query(1, (*Shard).scrape)
+	Scrape = fsm.Query(1, (*Shard).scrape)
 	// Due lists windows that can be sealed: at most one per torrent, since each
-	// needs its predecessor's carry.
-	Due = machine.LongQuery(2, (*Shard).due)
+	// needs its predecessor's scorer state.
+	Due = fsm.LongQuery(2, (*Shard).due)
 	// Sealed returns the inputs of windows that are sealed and not yet finalized.
 	// The shard answers with bytes that it keeps encoded, through sealedEncoded.
-	Sealed = machine.Query[*Shard, SealedRequest, SealedInputs](sealedCode, nil)
+	Sealed = fsm.Query[*Shard, SealedRequest, SealedInputs](sealedCode, nil)
 	// ReadBacklog says how much is due, so that a host can spread the work.
-	ReadBacklog = machine.Query(10, (*Shard).backlog)
-	// Errands lists a witness machine's current assignments.
-	Errands = machine.Query(4, (*Shard).errands)
+	ReadBacklog = fsm.Query(10, (*Shard).backlog)
+	// Tasks lists a witness host's current assignments.
+	Tasks = fsm.Query(4, (*Shard).tasks)
 	// Recorded pages through finalized windows, for Replay. The shard answers with stored bytes.
-	Recorded = machine.Query[*Shard, RecordedRequest, RecordedPage](recordedCode, nil)
+	Recorded = fsm.Query[*Shard, RecordedRequest, RecordedPage](recordedCode, nil)
 	// Peers lists live peers. Witnesses are never among them.
-	Peers = machine.Query(6, (*Shard).peers)
+	Peers = fsm.Query(6, (*Shard).peers)
 	// Survey lists where audits could go, and what witnesses have spent.
-	Survey = machine.Query(40, (*Shard).survey).Since(model.Level2)
+	Survey = fsm.Query(40, (*Shard).survey).Since(model.Level2)
 	// FindCandidates lists where some members could be audited, in order of member.
-	FindCandidates = machine.LongQuery(41, (*Shard).findCandidates).Since(model.Level2)
-	// WitnessMachines describes, in order of id, each machine's work in this shard.
-	WitnessMachines = machine.Query(9, (*Shard).witnessMachines)
+	FindCandidates = fsm.LongQuery(41, (*Shard).findCandidates).Since(model.Level2)
+	// WitnessHosts describes, in order of id, each machine's work in this shard.
+	WitnessHosts = fsm.Query(9, (*Shard).witnessHosts)
 	// ReadStats describes the shard for operators.
-	ReadStats = machine.Query(7, (*Shard).stats)
+	ReadStats = fsm.Query(7, (*Shard).stats)
 	// ReadGauges is the part of that which takes no walk over the swarms.
-	ReadGauges = machine.Query(11, (*Shard).gauges)
+	ReadGauges = fsm.Query(11, (*Shard).gauges)
 	// Unspill returns the first spilled batch past a cursor.
-	Unspill = machine.Query(20, (*Shard).unspill)
+	Unspill = fsm.Query(20, (*Shard).unspill)
 )
 
-var table = machine.NewTable[*Shard](
-	Witness, Tick, machine.Command(sealCode, (*Shard).seal), Accept, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
+var table = fsm.NewTable[*Shard](
+	Witness, Tick, fsm.Command(sealCode, (*Shard).seal), Accept, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
 	Spill, Unspill, ReadGauges,
-	Scrape, Due, machine.LongQuery(sealedCode, (*Shard).sealedEncoded), Errands, machine.Query(recordedCode, (*Shard).recorded),
-	Peers, ReadStats, Survey, FindCandidates, ReadSpend, WitnessMachines,
+	Scrape, Due, fsm.LongQuery(sealedCode, (*Shard).sealedEncoded), Tasks, fsm.Query(recordedCode, (*Shard).recorded),
+	Peers, ReadStats, Survey, FindCandidates, ReadSpend, WitnessHosts,
 	ReadChanges, ReadLeeching, ImportSnatches,
 	Unlist, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadOutlooks,
 )

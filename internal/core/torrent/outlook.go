@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -42,15 +42,15 @@ func (o *Outlook) Code(c *codec.Coder) {
 type Outlooks = codec.List[Outlook, *Outlook]
 
 // ReadOutlooks tells staff when torrents are next scored.
-var ReadOutlooks = machine.Query(31, func(s *Shard, r *OutlookRequest) (outlooks Outlooks, _ error) {
+var ReadOutlooks = fsm.Query(31, func(s *Shard, r *OutlookRequest) (outlooks Outlooks, _ error) {
 	listed := map[*swarm]bool{}
 	add := func(sw *swarm, asked bool) {
-		if sw == nil || sw.book == nil || listed[sw] {
+		if sw == nil || sw.buffer == nil || listed[sw] {
 			return
 		}
-		if unsealed := sw.book.Unsealed(r.Member); asked || unsealed > 0 {
+		if unsealed := sw.buffer.Unsealed(r.Member); asked || unsealed > 0 {
 			listed[sw] = true
-			outlooks = append(outlooks, Outlook{sw.hash, unsealed, sw.book.NextDueMs(&s.policy), sw.book.SealedThroughMs()})
+			outlooks = append(outlooks, Outlook{sw.hash, unsealed, sw.buffer.NextDueMs(&s.policy), sw.buffer.SealedThroughMs()})
 		}
 	}
 	for _, hash := range r.Hashes {

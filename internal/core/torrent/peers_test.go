@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -134,7 +134,7 @@ func TestTheSwitchToLevel2KeepsTotalsExact(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 19))
 		h := clients[slices.IndexFunc(clients, func(h habits) bool { return h.name == names[seed%uint64(len(names))] })]
 		sent, _ := h.history(random, 40, usualIntervalMs, true)
-		arrived := networks[1].carry(random, sent, usualIntervalMs)
+		arrived := networks[1].scorerState(random, sent, usualIntervalMs)
 		cut := 1 + random.IntN(len(sent))
 		r := newFirstLevelRig(t, usualIntervalMs)
 		first := r.play(arrived[:cut], -1)
@@ -153,9 +153,9 @@ func TestTheSwitchToLevel2KeepsTotalsExact(t *testing.T) {
 
 type countedPages struct{ kept int }
 
-func (c *countedPages) Keep(bytes []byte) machine.Page {
+func (c *countedPages) Keep(bytes []byte) fsm.Page {
 	c.kept++
-	return machine.MemoryPages{}.Keep(bytes)
+	return fsm.MemoryPages{}.Keep(bytes)
 }
 
 // Ended peers leave the heap, hold no address or peer id, and still know their replays.
@@ -208,7 +208,8 @@ func TestACrowdedSwarmsListsFollowEveryChange(t *testing.T) {
 		next := func(member int) *model.Announce {
 			a := seeder(1, member)
 			a.PeerID[19], a.Event, a.Left = byte(random.IntN(2)), model.Event(random.IntN(4)), int64(random.IntN(4))<<30
-			if a.Addr = addrOf(member + members*random.IntN(2)); random.IntN(20) == 0 {
+			a.Addr = addrOf(member + members*random.IntN(2))
+			if random.IntN(20) == 0 {
 				a.Addr = netip.AddrPortFrom(netip.AddrFrom16([16]byte{0x20, 15: byte(member)}), uint16(random.IntN(2)))
 			}
 			return a

@@ -28,8 +28,8 @@ type (
 	WindowIDs = codec.List[window.ID, *window.ID]
 	// Assignments is Assign's request.
 	Assignments = codec.List[model.Assignment, *model.Assignment]
-	// ErrandList is Errands' reply.
-	ErrandList = codec.List[model.Errand, *model.Errand]
+	// TaskList is Tasks' reply.
+	TaskList = codec.List[model.Task, *model.Task]
 )
 
 // TickRequest is Tick's request.
@@ -49,7 +49,7 @@ type Work struct {
 	Due            bool
 	Sealed         bool
 	Outbox         bool
-	// Open counts the torrents with a window, stay or audit that is not yet final.
+	// Open counts the torrents with a window, session or audit that is not yet final.
 	Open int
 }
 
@@ -135,10 +135,10 @@ type AssignmentIDs []uint64
 // Code implements codec.Value.
 func (a *AssignmentIDs) Code(c *codec.Coder) { codec.SliceOf(c, (*[]uint64)(a), codec.Uint[uint64]) }
 
-// ErrandsRequest is Errands' request.
-type ErrandsRequest struct {
-	Machine model.MachineID
+// TasksRequest is Tasks' request.
+type TasksRequest struct {
+	Host model.HostID
 }
 
 // Code implements codec.Value.
-func (r *ErrandsRequest) Code(c *codec.Coder) { codec.Uint(c, &r.Machine) }
+func (r *TasksRequest) Code(c *codec.Coder) { codec.Uint(c, &r.Host) }

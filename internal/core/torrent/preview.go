@@ -2,17 +2,17 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Preview implements machine.Previewer.
+// Preview implements fsm.Previewer.
 //
 // An announce finds its swarm, reads it, and finds its record there. Each step misses
 // the cache and needs the one before, which is half the time of applying it. Here one
 // step is taken for all the announces before the next, so that their misses overlap.
 func (s *Shard) Preview(commands [][]byte) (sum int64) {
-	var room [machine.PreviewMax]struct {
+	var room [fsm.PreviewMax]struct {
 		member model.MemberID
 		hash   model.InfoHash
 		swarm  *swarm

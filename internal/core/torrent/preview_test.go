@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -23,7 +23,7 @@ func TestAPreviewOfAnyCommandsChangesNothing(t *testing.T) {
 		}
 		commands = append(commands, torrent.Tick.Encode(&torrent.TickRequest{}))
 	}
-	for shown := range slices.Chunk(commands, machine.PreviewMax) {
+	for shown := range slices.Chunk(commands, fsm.PreviewMax) {
 		r.shard.Preview(shown)
 	}
 	if !bytes.Equal(before, r.shard.Snapshot(nil)) {
@@ -48,9 +48,9 @@ func BenchmarkPreview(b *testing.B) {
 	const peers = 2_000_000
 	r, c, random := newRig(b, 1800_000), newCrowd(peers, 150_000), rand.New(rand.NewPCG(2, 5))
 	c.load(r)
-	for name, shown := range map[string]int{"with": machine.PreviewMax, "without": 0} {
+	for name, shown := range map[string]int{"with": fsm.PreviewMax, "without": 0} {
 		b.Run(name, func(b *testing.B) {
-			commands := make([][]byte, machine.PreviewMax)
+			commands := make([][]byte, fsm.PreviewMax)
 			for n := 0; b.Loop(); n++ {
 				if n%len(commands) == 0 {
 					for i := range commands {
@@ -58,7 +58,7 @@ func BenchmarkPreview(b *testing.B) {
 					}
 					r.shard.Preview(commands[:shown])
 				}
-				r.shard.Apply(machine.Stamp{AtMs: r.nowMs}, commands[n%len(commands)], false)
+				r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, commands[n%len(commands)], false)
 				if n%20_000 == 0 {
 					r.nowMs += 1000
 					r.deliver()

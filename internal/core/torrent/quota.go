@@ -23,8 +23,8 @@ func (sw *swarm) recordsOf(member model.MemberID) (records int) {
 	return records
 }
 
-// hasRoom reports whether a member may have another record on a torrent.
-func (s *Shard) hasRoom(sw *swarm, member model.MemberID) bool {
+// withinQuota reports whether a member may have another record on a torrent.
+func (s *Shard) withinQuota(sw *swarm, member model.MemberID) bool {
 	records := sw.recordsOf(member)
 	spares := s.spares[member] + s.retired.Owned(uint64(member))
 	return records == 0 || records < RecordsPerMemberMax && spares < s.sparesMax()
@@ -34,7 +34,7 @@ func (s *Shard) sparesMax() int { return SpareRecordsMax / s.layout.TorrentShard
 
 // recordFor returns an unlisted record for the unknown peer that sends a.
 func (s *Shard) recordFor(sw *swarm, a *model.Announce) int32 {
-	if !s.hasRoom(sw, a.Member) {
+	if !s.withinQuota(sw, a.Member) {
 		if i := sw.leastNeeded(a); i != noPeer {
 			s.reassign(sw, i, a)
 			return i
@@ -124,7 +124,8 @@ func (s *Shard) addRecord(sw *swarm, p *peer) int32 {
 func (s *Shard) countSpares(sw *swarm, sign int) {
 	for i := range sw.peers {
 		if p := &sw.peers[i]; p.older != noPeer {
-			if s.spares[p.member] += sign; s.spares[p.member] == 0 {
+			s.spares[p.member] += sign
+			if s.spares[p.member] == 0 {
 				delete(s.spares, p.member)
 			}
 		}

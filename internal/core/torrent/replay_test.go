@@ -98,7 +98,8 @@ func TestSeedingTimeWaitsOnlyWithCompactHistory(t *testing.T) {
 		var seededMs int64
 		for i := range 100 {
 			r.pass(shortIntervalMs)
-			if a.Event, a.Uploaded = model.EventNone, a.Uploaded+1; i == 99 {
+			a.Event, a.Uploaded = model.EventNone, a.Uploaded+1
+			if i == 99 {
 				a.Event = model.EventStopped
 			}
 			r.mustAnnounce(a)

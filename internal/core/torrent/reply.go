@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/neighbours"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -43,7 +43,7 @@ func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 	t := &s.scratch
 	t.witnesses, t.v4, t.v6, t.ids4, t.ids6 = nil, t.v4[:0], t.v6[:0], t.ids4[:0], t.ids6[:0]
 	if sw.watched {
-		t.witnesses = sw.book.Witnesses(a.Member, s.clock.NowMs)
+		t.witnesses = sw.buffer.Witnesses(a.Member, s.clock.NowMs)
 	}
 	random := draws(model.Mix(uint64(s.clock.NowMs)+model.Mix(uint64(a.Member))) ^
 		binary.LittleEndian.Uint64(a.PeerID[12:]) ^ model.Mix(binary.LittleEndian.Uint64(a.InfoHash[:])))
@@ -76,14 +76,14 @@ func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 		Counts: sw.counts(), IntervalSec: max(1, min(intervalMs+500, toldMs+spreadMs)/1000),
 		Peers4: t.v4, Peers6: t.v6, PeerIDs: t.ids4,
 	}
-	if sw.encloses(a.Member) {
+	if sw.isolates(a.Member) {
 		reply.Leechers, reply.PartialSeeds = 0, 0
 	}
 	reply.Leechers += int64(len(t.witnesses))
 	if t.trial.Counts {
 		reply.Leechers = max(reply.Leechers, window.TrialLeechers)
 	}
-	c := codec.Encoder(append(t.encoded[:0], machine.ReplyOK))
+	c := codec.Encoder(append(t.encoded[:0], fsm.ReplyOK))
 	reply.Code(&c)
 	t.encoded = c.Buffer()
 	return t.encoded
@@ -103,7 +103,7 @@ func (t *scratch) pick(sw *swarm, p *peer, want int, random *draws) {
 	leechers, seeders := sw.lists[roleLeecher], sw.lists[roleSeeder]
 	if p.role == roleSeeder {
 		seeders = nil
-		if sw.encloses(p.member) {
+		if sw.isolates(p.member) {
 			leechers = nil
 		}
 	}
@@ -120,7 +120,8 @@ func (t *scratch) pick(sw *swarm, p *peer, want int, random *draws) {
 	for stretch, from := 1, 0; stretch <= want; stretch++ {
 		to := stretch * total / want
 		n := from + random.below(to-from)
-		if from = to; n >= own {
+		from = to
+		if n >= own {
 			n++
 		}
 		t.picks = append(t.picks, int32(n))
@@ -138,8 +139,8 @@ func (t *scratch) pick(sw *swarm, p *peer, want int, random *draws) {
 			t.picks[i] = ^int32(n - len(leechers) - len(seeders))
 		}
 	}
-	if sw.watched && sw.book.EnclosesAnyone() {
-		t.picks = slices.DeleteFunc(t.picks, func(i int32) bool { return i >= 0 && sw.encloses(sw.peers[i].member) })
+	if sw.watched && sw.buffer.IsolatesAnyone() {
+		t.picks = slices.DeleteFunc(t.picks, func(i int32) bool { return i >= 0 && sw.isolates(sw.peers[i].member) })
 	}
 }
 
@@ -147,13 +148,15 @@ func (t *scratch) pick(sw *swarm, p *peer, want int, random *draws) {
 // It leaves an audited member's whole, since that may hold the witness to dial.
 func (sw *swarm) ration(member model.MemberID, want, leechers int, random *draws) int {
 	seeders, showings := len(sw.lists[roleSeeder]), leechers*AudienceMax
-	if showings >= want*seeders || sw.watched && sw.book.UnderAudit(member) {
+	if showings >= want*seeders || sw.watched && sw.buffer.UnderAudit(member) {
 		return want
 	}
 	return (showings + random.below(seeders)) / seeders // rounded up or down, fairly
 }
 
-func (sw *swarm) encloses(member model.MemberID) bool { return sw.watched && sw.book.Encloses(member) }
+func (sw *swarm) isolates(member model.MemberID) bool {
+	return sw.watched && sw.buffer.Isolates(member)
+}
 
 // spell writes the picks as compact lists.
 func (t *scratch) spell(sw *swarm, asker scope, withIDs bool) {

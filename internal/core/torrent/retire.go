@@ -7,7 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/cold"
 	"github.com/lanternhold/lanternhold/internal/core/count"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -15,8 +15,8 @@ import (
 // theirs is replayed. From feature level 2 those leave their swarm for the shard's cold log,
 // under a hash and without their addresses, and come back if their peer id is heard again.
 
-// UsePages implements machine.Paged.
-func (s *Shard) UsePages(pages machine.Pages) { s.retired.Pages = pages }
+// UsePages implements fsm.Paged.
+func (s *Shard) UsePages(pages fsm.Pages) { s.retired.Pages = pages }
 
 func retiredKey(sw *swarm, member model.MemberID, id *model.PeerID) cold.Key {
 	var name [len(sw.hash) + len(id) + 8]byte

@@ -9,7 +9,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -20,17 +20,17 @@ import (
 const epochMs = 20_000 * model.DayMs
 
 var (
-	layout = machine.Layout{TorrentShards: 1, MemberShards: 2}
+	layout = fsm.Layout{TorrentShards: 1, MemberShards: 2}
 	group  = layout.TorrentGroups()[0]
 	terms  = model.Terms{Size: 10 << 30, PieceLength: 1 << 20, UpPercent: 100, DownPercent: 100}
 )
 
-// rig hosts one shard on a clock of its own, and is its machine.Caller.
+// rig hosts one shard on a clock of its own, and is its fsm.Caller.
 type rig struct {
 	endpoints []outbox.Usage // that deliver has left out of its batches
 	testing.TB
 	shard   *torrent.Shard
-	archive machine.MemoryArchive
+	archive fsm.MemoryArchive
 	policy  model.Policy
 	nowMs   int64
 	cursors torrent.Cursors
@@ -45,16 +45,16 @@ func newRig(tb testing.TB, intervalMs int64) *rig {
 	return r
 }
 
-func (r *rig) Propose(_ machine.Group, command []byte) ([]byte, error) {
+func (r *rig) Propose(_ fsm.Group, command []byte) ([]byte, error) {
 	if r.record != nil {
 		r.record(r.nowMs, command)
 	}
-	return bytes.Clone(r.shard.Apply(machine.Stamp{AtMs: r.nowMs}, command, true)), nil
+	return bytes.Clone(r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, command, true)), nil
 }
 
-func (r *rig) Query(_ machine.Group, query []byte) ([]byte, error) { return r.shard.Query(query), nil }
+func (r *rig) Query(_ fsm.Group, query []byte) ([]byte, error) { return r.shard.Query(query), nil }
 
-func call[Req, Resp any](r *rig, op *machine.Op[*torrent.Shard, Req, Resp], request Req) Resp {
+func call[Req, Resp any](r *rig, op *fsm.Op[*torrent.Shard, Req, Resp], request Req) Resp {
 	r.Helper()
 	response, err := op.Call(r, group, &request)
 	if err != nil {

@@ -42,7 +42,7 @@ var verbs = map[string]func(*scenario){
 	"join":     (*scenario).join,
 	"report":   (*scenario).report,
 	"assign":   (*scenario).assign,
-	"errands":  (*scenario).errands,
+	"errands":  (*scenario).tasks,
 	"finalize": (*scenario).printWindows,
 	"deliver":  (*scenario).printUsage,
 	"peers":    (*scenario).printPeers,
@@ -146,7 +146,7 @@ func (s *scenario) witnessAddr() netip.AddrPort {
 }
 
 func (s *scenario) witness(event model.WitnessEvent) {
-	event.Machine, event.Witness, event.InfoHash = 1, fmt.Sprint(s.number("witness", 1)), hashOf(1)
+	event.Host, event.Witness, event.InfoHash = 1, fmt.Sprint(s.number("witness", 1)), hashOf(1)
 	if _, err := torrent.Witness.Call(s.rig, group, &torrent.WitnessEvents{event}); err != nil {
 		s.printf("refused: %v", err)
 	}
@@ -158,14 +158,14 @@ func (s *scenario) join() {
 	}})
 }
 
-// report takes sightings as saw=ADDRESS:PORT,BYTES and perhaps piece numbers.
+// report takes peer observations as saw=ADDRESS:PORT,BYTES and perhaps piece numbers.
 func (s *scenario) report() {
 	report := model.WitnessReport{
 		Seq: uint64(s.number("seq", 1)), Period: model.Period{FromMs: s.time("from"), ToMs: s.time("to")}, Final: s.has("final"),
 	}
 	for _, saw := range s.fields["saw"] {
 		parts := strings.Split(saw, ",")
-		seen := model.Sighting{Addr: netip.MustParseAddrPort(parts[0]), Received: s.parse(parts[1]), Checked: len(parts) > 2}
+		seen := model.PeerObservation{Addr: netip.MustParseAddrPort(parts[0]), Received: s.parse(parts[1]), Checked: len(parts) > 2}
 		for _, piece := range parts[2:] {
 			seen.Pieces = append(seen.Pieces, uint32(s.parse(piece)))
 		}
@@ -177,9 +177,9 @@ func (s *scenario) report() {
 func (s *scenario) assign() {
 	held, err := torrent.Assign.Call(s.rig, group, &torrent.Assignments{{
 		ID: uint64(s.number("id", 0)), Kind: model.AuditKind(s.text("kind")), InfoHash: hashOf(1), Member: model.MemberID(s.number("member", 0)),
-		Machine: 1, Witness: fmt.Sprint(s.number("witness", 1)), Addr: s.witnessAddr(),
+		Host: 1, Witness: fmt.Sprint(s.number("witness", 1)), Addr: s.witnessAddr(),
 		Period: model.Period{FromMs: s.nowMs, ToMs: s.time("to")}, Shown: !s.has("control"), ShownPercent: 40, TakeBytes: 1000,
-		Enclosed: s.has("enclosed"),
+		Isolated: s.has("enclosed"),
 	}})
 	if err != nil {
 		s.printf("refused: %v", err)
@@ -188,13 +188,13 @@ func (s *scenario) assign() {
 	}
 }
 
-func (s *scenario) errands() {
-	errands := call(s.rig, torrent.Errands, torrent.ErrandsRequest{Machine: 1})
-	for _, e := range errands {
+func (s *scenario) tasks() {
+	tasks := call(s.rig, torrent.Tasks, torrent.TasksRequest{Host: 1})
+	for _, e := range tasks {
 		slices.SortFunc(e.Dial, netip.AddrPort.Compare)
 		s.printf("errand %d dials %v", e.ID, e.Dial)
 	}
-	if len(errands) == 0 {
+	if len(tasks) == 0 {
 		s.printf("no errands")
 	}
 }
@@ -224,9 +224,9 @@ func (s *scenario) printWindows() {
 		for _, silent := range in.Silent {
 			s.printf("  silent member=%d left=%d", silent.Member, silent.Left)
 		}
-		for _, e := range in.Encounters {
+		for _, e := range in.Observations {
 			if e.Member != 0 || e.Received > 0 {
-				s.printf("  encounter stay=%d member=%d %s received=%d verified=%d", e.Stay, e.Member, span(e.Period), e.Received, e.Verified)
+				s.printf("  encounter stay=%d member=%d %s received=%d verified=%d", e.Session, e.Member, span(e.Period), e.Received, e.Verified)
 			}
 		}
 		for _, t := range in.Trials {

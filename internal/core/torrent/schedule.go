@@ -39,16 +39,17 @@ func (q schedule) visit(atMs int64, f func(*swarm) bool) {
 	walk(0)
 }
 
-// reschedule files a swarm after a change to its book.
+// reschedule files a swarm after a change to its buffer.
 func (s *Shard) reschedule(sw *swarm) {
 	var to *schedule
 	var atMs int64
-	if sw.book != nil {
+	if sw.buffer != nil {
 		var pending bool
-		if atMs, pending = sw.book.PendingAtMs(); pending {
+		atMs, pending = sw.buffer.PendingAtMs()
+		if pending {
 			to = &s.open
 		}
-		if sw.book.Sealed() != nil {
+		if sw.buffer.Sealed() != nil {
 			to = &s.frozen
 		}
 	}
@@ -58,7 +59,8 @@ func (s *Shard) reschedule(sw *swarm) {
 	if sw.schedule != nil {
 		heap.Remove(sw.schedule, sw.slot)
 	}
-	if sw.pendingAtMs = atMs; to != nil {
+	sw.pendingAtMs = atMs
+	if to != nil {
 		heap.Push(to, sw)
 	}
 }

@@ -49,9 +49,9 @@ func (w *witnessed) send(event model.WitnessEvent) error {
 	return err
 }
 
-func (w *witnessed) join(host model.MachineID, assignment uint64) error {
+func (w *witnessed) join(host model.HostID, assignment uint64) error {
 	w.joins++
-	return w.send(model.WitnessEvent{Machine: host, Witness: "w", Join: &model.WitnessJoin{
+	return w.send(model.WitnessEvent{Host: host, Witness: "w", Join: &model.WitnessJoin{
 		PeerID: model.PeerID(hashOf(w.joins)), Addr: addrOf(1000), Assignment: assignment,
 	}})
 }
@@ -64,14 +64,14 @@ func (w *witnessed) must(err error) {
 }
 
 func (w *witnessed) report(seq uint64, fromMs, toMs int64, final bool) {
-	w.must(w.send(model.WitnessEvent{Machine: 1, Witness: "w", Report: &model.WitnessReport{
-		Seq: seq, Period: model.Period{FromMs: fromMs, ToMs: toMs}, Final: final, Peers: []model.Sighting{{Addr: w.seeder.Addr, Received: 500}},
+	w.must(w.send(model.WitnessEvent{Host: 1, Witness: "w", Report: &model.WitnessReport{
+		Seq: seq, Period: model.Period{FromMs: fromMs, ToMs: toMs}, Final: final, Peers: []model.PeerObservation{{Addr: w.seeder.Addr, Received: 500}},
 	}}))
 }
 
-func (w *witnessed) assignWatch(id uint64, host model.MachineID) (held bool) {
+func (w *witnessed) assignWatch(id uint64, host model.HostID) (held bool) {
 	return len(call(w.rig, torrent.Assign, torrent.Assignments{{
-		ID: id, Kind: model.AuditWatch, InfoHash: hashOf(1), Machine: host, Witness: "w", Addr: addrOf(1000), Shown: true, TakeBytes: 4096,
+		ID: id, Kind: model.AuditWatch, InfoHash: hashOf(1), Host: host, Witness: "w", Addr: addrOf(1000), Shown: true, TakeBytes: 4096,
 		Period: model.Period{FromMs: w.nowMs, ToMs: w.nowMs + shortIntervalMs},
 	}})) == 1
 }
@@ -178,7 +178,7 @@ func TestARevokedHostIsUnlistedAndOwesNothing(t *testing.T) {
 	w := newWitnessed(t)
 	w.assignWatch(1, 1)
 	w.must(w.join(1, 1))
-	w.policy.Revision, w.policy.RevokedMachines = 2, []model.MachineID{1}
+	w.policy.Revision, w.policy.RevokedHosts = 2, []model.HostID{1}
 	call(w.rig, torrent.SetPolicy, w.policy)
 	w.wait(1)
 	if w.isListed() || w.join(1, 0) == nil {
@@ -231,12 +231,12 @@ func TestOneHostCannotShutOthersOutOrFillMemory(t *testing.T) {
 	w := newWitnessed(t)
 	var flood torrent.WitnessEvents
 	for i := range 4 * torrent.OpenSessionsMax {
-		flood = append(flood, model.WitnessEvent{Machine: 1, Witness: fmt.Sprint(i), InfoHash: hashOf(1), Join: &model.WitnessJoin{Addr: addrOf(i)}})
+		flood = append(flood, model.WitnessEvent{Host: 1, Witness: fmt.Sprint(i), InfoHash: hashOf(1), Join: &model.WitnessJoin{Addr: addrOf(i)}})
 	}
 	if _, err := torrent.Witness.Call(w.rig, group, &flood); err == nil {
 		t.Error("the flood was not refused")
 	}
-	if open := call(w.rig, torrent.WitnessMachines, codec.Empty{})[0].OpenStays; open != torrent.OpenSessionsMax {
+	if open := call(w.rig, torrent.WitnessHosts, codec.Empty{})[0].OpenSessions; open != torrent.OpenSessionsMax {
 		t.Errorf("%d sessions are open", open)
 	}
 	w.must(w.join(2, 0))
@@ -260,8 +260,8 @@ func TestTheScorerIsToldWhatEachSessionWasAssigned(t *testing.T) {
 		if in.Version < 2 {
 			t.Skip("the first scorer is not told")
 		}
-		if len(in.Missing) != 1 || in.Missing[0].TakeBytes != want || in.Encounters[1].TakeBytes != want || in.Audited != assigned {
-			t.Errorf("assigned is %v: missing %+v, encounters %+v, audited %v", assigned, in.Missing, in.Encounters, in.Audited)
+		if len(in.Missing) != 1 || in.Missing[0].TakeBytes != want || in.Observations[1].TakeBytes != want || in.Audited != assigned {
+			t.Errorf("assigned is %v: missing %+v, encounters %+v, audited %v", assigned, in.Missing, in.Observations, in.Audited)
 		}
 	}
 }

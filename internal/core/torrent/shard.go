@@ -10,7 +10,7 @@ package torrent
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/cold"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -20,11 +20,11 @@ import (
 // leader takes less.
 const OutageGapMs = 5000
 
-// Shard is one torrent shard. It implements machine.Machine.
+// Shard is one torrent shard. It implements fsm.StateMachine.
 type Shard struct {
-	group   machine.Group
-	layout  machine.Layout
-	archive machine.Archive
+	group   fsm.Group
+	layout  fsm.Layout
+	archive fsm.Archive
 
 	policy        model.Policy
 	clock         window.Clock
@@ -34,7 +34,7 @@ type Shard struct {
 	counters      *counters
 	traffic       traffic
 	announces     int64
-	fragments     machine.Assembler
+	fragments     fsm.Assembler
 	hosts         []hostConduct // in order of id
 	assignedAtMs  int64         // when it last took an assignment
 	retired       cold.Log
@@ -49,7 +49,7 @@ type Shard struct {
 	// The rest follows from the above, and is no part of a snapshot.
 	swarms       map[model.InfoHash]*swarm
 	open, frozen schedule // swarms whose oldest window is unsealed, and sealed
-	watched      []*swarm // those with an open stay or audit
+	watched      []*swarm // those with an open session or audit
 	trials       []listedTrial
 	spares       map[model.MemberID]int   // towards SpareRecordsMax
 	leechers     map[model.MemberID]int32 // the listed ones
@@ -60,7 +60,7 @@ type Shard struct {
 }
 
 // New returns an empty shard. policy is the cluster's founding one.
-func New(group machine.Group, layout machine.Layout, policy model.Policy, archive machine.Archive) *Shard {
+func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Archive) *Shard {
 	return &Shard{
 		group: group, layout: layout, archive: archive, policy: policy,
 		outbox: outbox.New(group, layout), history: window.NewHistory(archive), counters: newCounters(&policy),
@@ -69,8 +69,8 @@ func New(group machine.Group, layout machine.Layout, policy model.Policy, archiv
 	}
 }
 
-// Apply implements machine.Machine.
-func (s *Shard) Apply(at machine.Stamp, command []byte, wantReply bool) []byte {
+// Apply implements fsm.StateMachine.
+func (s *Shard) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 	if len(command) > 0 && command[0] == announceCode {
 		s.advance(at.AtMs, false)
 		return s.applyAnnounce(command[1:], wantReply)
@@ -85,13 +85,13 @@ func (s *Shard) Apply(at machine.Stamp, command []byte, wantReply bool) []byte {
 	return table.Apply(s, at, command, wantReply)
 }
 
-// AppliedLevel implements machine.Leveled.
+// AppliedLevel implements fsm.Leveled.
 func (s *Shard) AppliedLevel() model.Level { return s.policy.FeatureLevel() }
 
-// Query implements machine.Machine.
+// Query implements fsm.StateMachine.
 func (s *Shard) Query(query []byte) []byte { return table.Query(s, query) }
 
-// BeginQuery implements machine.LongQuerier.
+// BeginQuery implements fsm.LongQuerier.
 func (s *Shard) BeginQuery(query []byte) func() []byte { return table.BeginQuery(s, query) }
 
 func (s *Shard) advance(atMs int64, served bool) {
@@ -101,9 +101,9 @@ func (s *Shard) advance(atMs int64, served bool) {
 	s.clock.NowMs = max(s.clock.NowMs, atMs)
 }
 
-func (s *Shard) setPolicy(_ machine.Stamp, policy *model.Policy) (codec.Empty, error) {
+func (s *Shard) setPolicy(_ fsm.Stamp, policy *model.Policy) (codec.Empty, error) {
 	if err := model.CheckPeriods(policy.WindowMs, policy.IntervalMs); err != nil {
-		return codec.Empty{}, machine.Refuse(machine.Invalid, "%v", err)
+		return codec.Empty{}, fsm.Refuse(fsm.Invalid, "%v", err)
 	}
 	if policy.Revision <= s.policy.Revision {
 		return codec.Empty{}, nil

@@ -4,11 +4,11 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-func (s *Shard) importPeers(_ machine.Stamp, peers *Announces) (codec.Empty, error) {
+func (s *Shard) importPeers(_ fsm.Stamp, peers *Announces) (codec.Empty, error) {
 	for i := range *peers {
 		if err := checkAnnounce(&(*peers)[i]); err != nil {
 			return codec.Empty{}, err
@@ -17,7 +17,7 @@ func (s *Shard) importPeers(_ machine.Stamp, peers *Announces) (codec.Empty, err
 	for i := range *peers {
 		a := &(*peers)[i]
 		sw := s.swarmOf(a.InfoHash)
-		if sw.find(a.Member, &a.PeerID) == noPeer && !s.isRetired(sw, a) && s.hasRoom(sw, a.Member) {
+		if sw.find(a.Member, &a.PeerID) == noPeer && !s.isRetired(sw, a) && s.withinQuota(sw, a.Member) {
 			sw.learn(&a.Terms)
 			s.scratch.listDebt = 0
 			self := s.admit(sw, a, noPeer)
@@ -29,7 +29,7 @@ func (s *Shard) importPeers(_ machine.Stamp, peers *Announces) (codec.Empty, err
 
 // deleteTorrent leaves the records to expire, so that counting stays exact if
 // the torrent is registered again.
-func (s *Shard) deleteTorrent(_ machine.Stamp, hash *model.InfoHash) (codec.Empty, error) {
+func (s *Shard) deleteTorrent(_ fsm.Stamp, hash *model.InfoHash) (codec.Empty, error) {
 	delete(s.dormant, *hash)
 	sw := s.changing(*hash)
 	if sw == nil {
@@ -40,16 +40,17 @@ func (s *Shard) deleteTorrent(_ machine.Stamp, hash *model.InfoHash) (codec.Empt
 			s.unlist(sw, int32(i))
 		}
 	}
-	if sw.totals = (totals{}); s.policy.Has(model.Level2) {
+	sw.totals = (totals{})
+	if s.policy.Has(model.Level2) {
 		sw.changedAtMs = s.clock.NowMs
 	}
-	if sw.book != nil {
-		sw.book.CancelAudits()
+	if sw.buffer != nil {
+		sw.buffer.CancelAudits()
 	}
 	return codec.Empty{}, nil
 }
 
-func (s *Shard) eraseMember(_ machine.Stamp, member *model.MemberID) (codec.Empty, error) {
+func (s *Shard) eraseMember(_ fsm.Stamp, member *model.MemberID) (codec.Empty, error) {
 	s.tombstones.erase(*member)
 	for _, sw := range s.sweepQueue {
 		newest := sw.newestOf(*member)
@@ -57,8 +58,8 @@ func (s *Shard) eraseMember(_ machine.Stamp, member *model.MemberID) (codec.Empt
 			continue
 		}
 		sw.release()
-		if sw.book != nil {
-			sw.book.ForgetEndpoints(*member)
+		if sw.buffer != nil {
+			sw.buffer.ForgetEndpoints(*member)
 		}
 		for i := newest; i != noPeer; i = sw.peers[i].older {
 			if sw.peers[i].listed() {
@@ -77,7 +78,7 @@ func (s *Shard) scrape(hashes *Hashes) (CountsList, error) {
 		if sw := s.swarms[hash]; sw != nil {
 			list[i] = sw.counts()
 			if sw.watched {
-				list[i].Leechers += int64(len(sw.book.Witnesses(0, s.clock.NowMs)))
+				list[i].Leechers += int64(len(sw.buffer.Witnesses(0, s.clock.NowMs)))
 			}
 		}
 	}
@@ -102,7 +103,7 @@ func (s *Shard) peers(request *PeersRequest) (PeersPage, error) {
 		}
 		slices.SortFunc(swarms, func(a, b *swarm) int { return a.hash.Compare(b.hash) })
 	default:
-		return PeersPage{}, machine.Refuse(machine.Invalid, "info_hash or member must be given")
+		return PeersPage{}, fsm.Refuse(fsm.Invalid, "info_hash or member must be given")
 	}
 	skip, limit := request.Offset, PeersPageMax
 	if request.Limit > 0 {
@@ -110,10 +111,12 @@ func (s *Shard) peers(request *PeersRequest) (PeersPage, error) {
 	}
 	for _, sw := range swarms {
 		for p := range sw.listedPeers(request.Member) {
-			if skip--; skip >= 0 {
+			skip--
+			if skip >= 0 {
 				continue
 			}
-			if page.More = len(page.Peers) == limit; page.More {
+			page.More = len(page.Peers) == limit
+			if page.More {
 				return page, nil
 			}
 			described := s.describe(sw, p)

@@ -100,7 +100,7 @@ type Stats struct {
 	FinalizationLagMs int64 `json:"finalization_lag_ms"`
 	// OutboxItems is the usage and findings that no member shard has confirmed.
 	OutboxItems int64 `json:"outbox_items"`
-	Stays       int64 `json:"witness_stays"`
+	Sessions    int64 `json:"witness_stays"`
 	Audits      int64 `json:"audits"`
 	// Hot lists the busiest torrents, busiest first.
 	Hot []HotTorrent `json:"hot"`
@@ -110,7 +110,7 @@ type Stats struct {
 func (s *Stats) Code(c *codec.Coder) {
 	for _, n := range []*int64{
 		&s.Torrents, &s.Seeders, &s.Leechers, &s.PeerRecords, &s.Announces, &s.OpenWindows,
-		&s.FinalizedWindows, &s.WitnessedWindows, &s.FinalizationLagMs, &s.OutboxItems, &s.Stays, &s.Audits,
+		&s.FinalizedWindows, &s.WitnessedWindows, &s.FinalizationLagMs, &s.OutboxItems, &s.Sessions, &s.Audits,
 	} {
 		codec.Int(c, n)
 	}

@@ -2,12 +2,12 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // ReadLeeching says how many of a member's download slots this shard fills. Each listed leecher takes one.
-var ReadLeeching = machine.Query(141, (*Shard).readLeeching).Since(model.Level2)
+var ReadLeeching = fsm.Query(141, (*Shard).readLeeching).Since(model.Level2)
 
 // LeechingRequest names a member and the torrent that it wants to download.
 type LeechingRequest struct {
@@ -49,7 +49,8 @@ func (s *Shard) countLeecher(p *peer, sign int32) {
 	if p.role != roleLeecher {
 		return
 	}
-	if s.leechers[p.member] += sign; s.leechers[p.member] == 0 {
+	s.leechers[p.member] += sign
+	if s.leechers[p.member] == 0 {
 		delete(s.leechers, p.member)
 	}
 }

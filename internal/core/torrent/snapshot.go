@@ -7,10 +7,10 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Snapshot implements machine.Machine.
+// Snapshot implements fsm.StateMachine.
 func (s *Shard) Snapshot(dst []byte) []byte { return codec.Append(dst, s) }
 
-// Restore implements machine.Machine. After an error the shard is unchanged.
+// Restore implements fsm.StateMachine. After an error the shard is unchanged.
 func (s *Shard) Restore(snapshot []byte) error {
 	fresh := New(s.group, s.layout, s.policy, s.archive)
 	fresh.UsePages(s.retired.Pages)
@@ -39,7 +39,8 @@ func (s *Shard) Restore(snapshot []byte) error {
 func (s *Shard) Code(c *codec.Coder) {
 	s.codeHead(c)
 	if c.Decoding() {
-		if s.counters = newCounters(&s.policy); c.AtLevel(2) != s.policy.Has(model.Level2) {
+		s.counters = newCounters(&s.policy)
+		if c.AtLevel(2) != s.policy.Has(model.Level2) {
 			c.Fail("the version does not fit the feature level")
 		}
 	}
@@ -51,7 +52,7 @@ func (s *Shard) Code(c *codec.Coder) {
 		sw := *item
 		sw.codeHead(c)
 		codec.SliceOf(c, &sw.peers, codePeer)
-		if c.Decoding() && c.Err() == nil && (!sw.rebuild() || sw.watched && sw.book == nil) {
+		if c.Decoding() && c.Err() == nil && (!sw.rebuild() || sw.watched && sw.buffer == nil) {
 			c.Fail("torrent %v is inconsistent", sw.hash)
 		}
 	})
@@ -87,7 +88,7 @@ func (sw *swarm) codeHead(c *codec.Coder) {
 	sw.code(c)
 	sw.rate.Code(c)
 	codec.Bool(c, &sw.watched)
-	codec.Optional(c, &sw.book)
+	codec.Optional(c, &sw.buffer)
 	codec.Bulk(c, &sw.wide)
 	if c.AtLevel(2) {
 		sw.codeLevel2(c)

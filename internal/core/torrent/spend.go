@@ -4,15 +4,15 @@ import (
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // ReadSpend returns what witnesses have spent. Its request and reply are those of feature
 // level 1's survey with nothing to look for, so that nodes of either level can ask and answer.
-var ReadSpend = machine.Query(8, func(s *Shard, _ *SpendRequest) (SpendReply, error) {
-	machines, err := s.witnessMachines(nil)
-	return SpendReply{s.traffic.Spend, machines}, err
+var ReadSpend = fsm.Query(8, func(s *Shard, _ *SpendRequest) (SpendReply, error) {
+	hosts, err := s.witnessHosts(nil)
+	return SpendReply{s.traffic.Spend, hosts}, err
 })
 
 // SpendRequest is ReadSpend's request.
@@ -29,13 +29,13 @@ func (*SpendRequest) Code(c *codec.Coder) {
 
 // SpendReply is ReadSpend's reply.
 type SpendReply struct {
-	Spend    Spend
-	Machines MachinesWork
+	Spend Spend
+	Hosts HostsWork
 }
 
 // Code implements codec.Value.
 func (r *SpendReply) Code(c *codec.Coder) {
 	r.Spend.Code(c)
-	r.Machines.Code(c)
+	r.Hosts.Code(c)
 	codec.Fixed(c, make([]byte, 3)) // three empty lists
 }

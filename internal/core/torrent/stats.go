@@ -65,7 +65,7 @@ func (s *Shard) gauges(*codec.Empty) (Gauges, error) {
 		FinalizationLagMs: s.finalizationLagMs(), OutboxItems: int64(s.outbox.Items()),
 	}
 	for _, sw := range s.watched {
-		for range sw.book.Assignments() {
+		for range sw.buffer.Assignments() {
 			gauges.Audits++
 		}
 	}
@@ -94,8 +94,8 @@ func (s *Shard) stats(*codec.Empty) (Stats, error) {
 		}
 	}
 	for _, sw := range s.watched {
-		for range sw.book.OpenStays() {
-			stats.Stays++
+		for range sw.buffer.OpenSessions() {
+			stats.Sessions++
 		}
 	}
 	return stats, err
@@ -104,7 +104,7 @@ func (s *Shard) stats(*codec.Empty) (Stats, error) {
 func (s *Shard) finalizationLagMs() (lagMs int64) {
 	for _, q := range []schedule{s.open, s.frozen} {
 		q.visit(window.DueThroughMs(&s.clock, &s.policy), func(sw *swarm) bool {
-			lagMs = max(lagMs, sw.book.LagMs(&s.clock, &s.policy))
+			lagMs = max(lagMs, sw.buffer.LagMs(&s.clock, &s.policy))
 			return true
 		})
 	}

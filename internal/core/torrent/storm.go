@@ -57,14 +57,15 @@ func (s *Shard) standing(p *peer) neighbours.Announce {
 // or else one of the watchers.
 func (t *scratch) pickNeighbours(sw *swarm, p *peer, want int, random *draws) {
 	t.picks = t.picks[:0]
-	if !sw.encloses(p.member) {
+	if !sw.isolates(p.member) {
 		for _, number := range sw.storm.Listed(p.member) {
 			t.picks = append(t.picks, sw.newestInStorm(number))
 		}
 	}
-	enclosures, shown := sw.watched && sw.book.EnclosesAnyone(), t.picks[:0]
+	isolations, shown := sw.watched && sw.buffer.IsolatesAnyone(), t.picks[:0]
 	for _, i := range t.picks {
-		if i = sw.shownTo(p, i); i != noPeer && (!enclosures || !sw.encloses(sw.peers[i].member)) {
+		i = sw.shownTo(p, i)
+		if i != noPeer && (!isolations || !sw.isolates(sw.peers[i].member)) {
 			shown = append(shown, i)
 		}
 	}
@@ -81,7 +82,7 @@ func (t *scratch) pickNeighbours(sw *swarm, p *peer, want int, random *draws) {
 		return
 	}
 	witness := len(t.witnesses) - 1
-	if !sw.book.UnderAudit(p.member) {
+	if !sw.buffer.UnderAudit(p.member) {
 		witness = random.below(len(t.witnesses))
 	}
 	t.picks = append(t.picks[:min(want-1, len(t.picks))], ^int32(witness))
@@ -104,7 +105,7 @@ func (sw *swarm) shownTo(p *peer, i int32) int32 {
 // busyInStorm reports whether a member gets the short interval.
 func (s *Shard) busyInStorm(sw *swarm, member model.MemberID) bool {
 	return sw.storm != nil && (sw.storm.Busy(member, s.clock.NowMs, s.audited()) ||
-		sw.watched && (sw.book.UnderAudit(member) || sw.book.OnTrial(member)))
+		sw.watched && (sw.buffer.UnderAudit(member) || sw.buffer.OnTrial(member)))
 }
 
 // stormScene completes a scene in which a member has only its neighbours to upload to.

@@ -80,7 +80,8 @@ func TestAStormListsOnlyNeighboursAndRecordsThemOnce(t *testing.T) {
 		paired[a], paired[b] = append(paired[a], addrOf(int(b))), append(paired[b], addrOf(int(a)))
 	}
 	for member, addrs := range shown {
-		if slices.SortFunc(paired[member], netip.AddrPort.Compare); len(addrs) < 11 || len(addrs) > 50 || !slices.Equal(addrs, paired[member]) {
+		slices.SortFunc(paired[member], netip.AddrPort.Compare)
+		if len(addrs) < 11 || len(addrs) > 50 || !slices.Equal(addrs, paired[member]) {
 			t.Fatalf("member %d was shown %v, and is recorded with %v", member, addrs, paired[member])
 		}
 	}
@@ -151,11 +152,11 @@ func TestAStormIsAuditedInBulkOnceItIsCalm(t *testing.T) {
 
 	witness := netip.MustParseAddrPort("198.18.0.1:7000")
 	probe := model.Assignment{
-		ID: 1, Kind: model.AuditProbe, InfoHash: hashOf(1), Member: stormMembers, Machine: 1, Witness: "w", Addr: witness,
+		ID: 1, Kind: model.AuditProbe, InfoHash: hashOf(1), Member: stormMembers, Host: 1, Witness: "w", Addr: witness,
 		Period: model.Period{FromMs: s.nowMs, ToMs: s.nowMs + stormIntervalMs/4}, Shown: true, TakeBytes: 32 << 20,
 	}
 	call(s.rig, torrent.Assign, torrent.Assignments{probe})
-	event := model.WitnessEvent{Machine: 1, Witness: "w", InfoHash: hashOf(1), Join: &model.WitnessJoin{Addr: witness, Assignment: 1}}
+	event := model.WitnessEvent{Host: 1, Witness: "w", InfoHash: hashOf(1), Join: &model.WitnessJoin{Addr: witness, Assignment: 1}}
 	call(s.rig, torrent.Witness, []model.WitnessEvent{event})
 	if answer := s.says(stormMembers, 0, 6*terms.Size); !slices.Equal(listed(&answer), []netip.AddrPort{witness}) || survey().Unprobed[0].Member == stormMembers {
 		t.Fatalf("the probed member was shown %v", listed(&answer))
@@ -163,7 +164,7 @@ func TestAStormIsAuditedInBulkOnceItIsCalm(t *testing.T) {
 	s.pass(10_000)
 	event.Join, event.Report = nil, &model.WitnessReport{
 		Seq: 1, Period: model.Period{FromMs: probe.FromMs, ToMs: s.nowMs}, Final: true,
-		Peers: []model.Sighting{{Addr: addrOf(stormMembers), Received: 8 << 20, UnchokedMs: 5000}},
+		Peers: []model.PeerObservation{{Addr: addrOf(stormMembers), Received: 8 << 20, UnchokedMs: 5000}},
 	}
 	call(s.rig, torrent.Witness, []model.WitnessEvent{event})
 	s.pass(1000)

@@ -19,20 +19,20 @@ const (
 )
 
 func (s *Shard) survey(request *SurveyRequest) (SurveyReply, error) {
-	machines, err := s.witnessMachines(nil)
+	hosts, err := s.witnessHosts(nil)
 	random := draws(request.Seed)
 	reply := SurveyReply{
-		SpendReply: SpendReply{s.traffic.Spend, machines}, Hosts: s.hostLoads(),
+		SpendReply: SpendReply{s.traffic.Spend, hosts}, Loads: s.hostLoads(),
 		Drawn: s.drawCandidates(request.Draw, &random), Crowds: s.crowds(request),
 	}
 	// The walk starts anywhere, so that the bounds cut off other swarms each time.
 	for i, first := 0, random.below(len(s.sweepQueue)); i < len(s.sweepQueue); i++ {
 		sw := s.sweepQueue[(first+i)%len(s.sweepQueue)]
-		if sw.book == nil {
+		if sw.buffer == nil {
 			continue
 		}
 		if len(reply.Promising) < surveyPromisingMax {
-			reply.Promising = slices.AppendSeq(reply.Promising, sw.book.Promising())
+			reply.Promising = slices.AppendSeq(reply.Promising, sw.buffer.Promising())
 		}
 		if sw.storm != nil {
 			s.surveyStorm(sw, request.Witnesses, &reply)
@@ -44,8 +44,8 @@ func (s *Shard) survey(request *SurveyRequest) (SurveyReply, error) {
 	return reply, err
 }
 
-func (s *Shard) hostLoads() map[model.MachineID]HostLoad {
-	loads := map[model.MachineID]HostLoad{}
+func (s *Shard) hostLoads() map[model.HostID]HostLoad {
+	loads := map[model.HostID]HostLoad{}
 	for _, h := range s.hosts {
 		halvings := max(0, s.clock.NowMs-h.halvedAtMs) / window.ArrearsMs(&s.policy)
 		loads[h.host] = HostLoad{Assigned: h.opened >> halvings, Silent: h.silent >> halvings}
@@ -82,14 +82,14 @@ func (s *Shard) crowds(request *SurveyRequest) []Crowd {
 
 func (sw *swarm) crowd(sinceMs int64) Crowd {
 	crowd := Crowd{InfoHash: sw.hash, Leechers: sw.newLeechers, Watches: sw.watches}
-	if sw.book != nil {
-		crowd.Watchers, crowd.TakenBytes = sw.book.Watches(sinceMs)
+	if sw.buffer != nil {
+		crowd.Watchers, crowd.TakenBytes = sw.buffer.Watches(sinceMs)
 	}
 	return crowd
 }
 
 func (s *Shard) freeDownloaders(sw *swarm, start int) (free []Candidate) {
-	for member := range sw.book.FreeDownloaders(start) {
+	for member := range sw.buffer.FreeDownloaders(start) {
 		if slices.ContainsFunc(free, func(c Candidate) bool { return c.Member == member }) {
 			continue
 		}
@@ -198,17 +198,17 @@ func (s *Shard) candidate(sw *swarm, member model.MemberID) (Candidate, bool) {
 	}
 	counted := s.counted(latest)
 	uploaded, _ := counted.Marks()
-	book := cmp.Or(sw.book, &noBook)
+	buffer := cmp.Or(sw.buffer, &noBuffer)
 	return Candidate{
 		Member: member, InfoHash: sw.hash, Addrs: sw.appendAddrs(nil, latest),
 		SwarmAtMs: sw.firstAtMs, HeardAtMs: latest.heardAtMs, RoseAtMs: counted.ChangedAtMs(),
 		Uploaded: uploaded, Left: counted.Left(), Seeds: latest.role == roleSeeder,
-		Swarm: sw.counts(), Contested: book.Contested(member, s.scene(sw, member)),
-		Audited: book.Audited(member) || book.OnTrial(member) || book.Draws(member), Enclosed: book.Encloses(member), Watched: book.Watched(),
+		Swarm: sw.counts(), Contested: buffer.Contested(member, s.scene(sw, member)),
+		Audited: buffer.Audited(member) || buffer.OnTrial(member) || buffer.Draws(member), Isolated: buffer.Isolates(member), Watched: buffer.Watched(),
 		InStorm: sw.storm != nil,
-		Trials:  book.TrialHistory(member), Audits: book.AuditHistory(member),
+		Trials:  buffer.TrialHistory(member), Audits: buffer.AuditHistory(member),
 	}, true
 }
 
-// noBook is only ever read.
-var noBook window.Book
+// noBuffer is only ever read.
+var noBuffer window.Buffer

@@ -44,7 +44,7 @@ func (o *WatchOrder) Code(c *codec.Coder) {
 // SurveyReply is what the audit planner learns from one shard, before it asks for any member.
 type SurveyReply struct {
 	SpendReply
-	Hosts map[model.MachineID]HostLoad
+	Loads map[model.HostID]HostLoad
 	// Promising lists members whose trials in some swarm lately had a usable excess. Their
 	// own shard hears of that only when the window is final.
 	Promising []model.MemberID
@@ -60,7 +60,7 @@ type SurveyReply struct {
 // Code implements codec.Value.
 func (r *SurveyReply) Code(c *codec.Coder) {
 	r.SpendReply.Code(c)
-	codec.Map(c, &r.Hosts, codec.Uint[model.MachineID], func(c *codec.Coder, load *HostLoad) { load.Code(c) })
+	codec.Map(c, &r.Loads, codec.Uint[model.HostID], func(c *codec.Coder, load *HostLoad) { load.Code(c) })
 	codec.Slice(c, &r.Promising)
 	codec.Slice(c, &r.Drawn)
 	codec.Slice(c, &r.Free)
@@ -113,7 +113,7 @@ type Candidate struct {
 	// Contested is set when the member has someone other than an auditor to upload to.
 	Contested bool
 	Audited   bool
-	Enclosed  bool
+	Isolated  bool
 	Watched   bool
 	// InStorm is set while the swarm has fixed neighbours.
 	InStorm bool
@@ -131,7 +131,7 @@ func (p *Candidate) Code(c *codec.Coder) {
 	for _, n := range [...]*int64{&p.SwarmAtMs, &p.HeardAtMs, &p.RoseAtMs, &p.Uploaded, &p.Left} {
 		codec.Int(c, n)
 	}
-	codec.Flags(c, &p.Seeds, &p.Contested, &p.Audited, &p.Enclosed, &p.Watched, &p.InStorm)
+	codec.Flags(c, &p.Seeds, &p.Contested, &p.Audited, &p.Isolated, &p.Watched, &p.InStorm)
 	p.Swarm.Code(c)
 	p.Trials.Code(c)
 	p.Audits.Code(c)

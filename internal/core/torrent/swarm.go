@@ -54,7 +54,7 @@ type swarm struct {
 	tags     []tags
 	contacts *contacts // nil unless the swarm is crowded
 
-	book    *window.Book      // nil until something is claimed or witnessed
+	buffer  *window.Buffer    // nil until something is claimed or witnessed
 	storm   *neighbours.Graph // or nil
 	watched bool
 	frozen  *frozenSwarm // while a snapshot still needs the swarm as it was
@@ -120,7 +120,8 @@ func (sw *swarm) leechers() iter.Seq[*peer] {
 func (sw *swarm) slotOf(member model.MemberID) *int32 {
 	slot, _ := bits.Mul64(model.Mix(uint64(member)), uint64(len(sw.index)))
 	for sw.index[slot] != noPeer && sw.peers[sw.index[slot]].member != member {
-		if slot++; slot == uint64(len(sw.index)) {
+		slot++
+		if slot == uint64(len(sw.index)) {
 			slot = 0
 		}
 	}
@@ -198,7 +199,8 @@ func (sw *swarm) compact(drop func(*peer) bool) {
 			kept = append(kept, p)
 		}
 	}
-	if sw.peers = kept; len(kept) < cap(kept)-cap(kept)/16 {
+	sw.peers = kept
+	if len(kept) < cap(kept)-cap(kept)/16 {
 		sw.peers = append([]peer(nil), kept...)
 	}
 	sw.rebuild()
@@ -237,11 +239,11 @@ func (sw *swarm) rebuild() bool {
 	return true
 }
 
-func (sw *swarm) openBook() *window.Book {
-	if sw.book == nil {
-		sw.book = new(window.Book)
+func (sw *swarm) openBuffer() *window.Buffer {
+	if sw.buffer == nil {
+		sw.buffer = new(window.Buffer)
 	}
-	return sw.book
+	return sw.buffer
 }
 
 func (sw *swarm) listed() int64 { return int64(len(sw.lists[roleLeecher]) + len(sw.lists[roleSeeder])) }

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -16,12 +16,13 @@ const sweepPeersMax = 32768
 // sweepPagesMax is the same for the pages of the cold log.
 const sweepPagesMax = 4
 
-func (s *Shard) tick(at machine.Stamp, request *TickRequest) (Work, error) {
+func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	s.advance(at.AtMs, request.Served)
 	s.watched = slices.DeleteFunc(s.watched, func(sw *swarm) bool {
 		sw.preserve()
-		sw.watched = sw.book.Advance(&s.clock, &s.policy, s.noteSilent)
-		if s.reschedule(sw); !sw.watched {
+		sw.watched = sw.buffer.Advance(&s.clock, &s.policy, s.noteSilent)
+		s.reschedule(sw)
+		if !sw.watched {
 			sw.tags = nil
 		}
 		return !sw.watched
@@ -78,13 +79,13 @@ func (s *Shard) sweep(unbounded bool) {
 		if sw.storm != nil && sw.storm.Over(s.clock.NowMs) {
 			sw.storm = nil
 		}
-		if sw.book != nil {
-			sw.book.ExpireTrials(s.clock.NowMs, horizonMs)
+		if sw.buffer != nil {
+			sw.buffer.ExpireTrials(s.clock.NowMs, horizonMs)
 		}
-		if sw.book != nil && !sw.watched && sw.book.Expire(horizonMs, &s.policy) {
-			sw.book = nil
+		if sw.buffer != nil && !sw.watched && sw.buffer.Expire(horizonMs, &s.policy) {
+			sw.buffer = nil
 		}
-		if len(sw.peers) == 0 && sw.book == nil {
+		if len(sw.peers) == 0 && sw.buffer == nil {
 			if sw.totals != (totals{}) {
 				s.dormant[sw.hash] = sw.totals
 			}

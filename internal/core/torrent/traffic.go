@@ -25,43 +25,43 @@ func (s *Spend) Code(c *codec.Coder) {
 	codec.Int(c, &s.WitnessBytes)
 }
 
-// MachineWork is what one witness machine has done in one shard.
-type MachineWork struct {
-	Machine        model.MachineID `json:"machine"`
-	Reports        int64           `json:"reports"`
-	ReceivedBytes  int64           `json:"received_bytes"`
-	VerifiedBytes  int64           `json:"verified_bytes"`
-	LastReportAtMs int64           `json:"last_report_at"`
+// HostWork is what one witness host has done in one shard.
+type HostWork struct {
+	Host           model.HostID `json:"machine"`
+	Reports        int64        `json:"reports"`
+	ReceivedBytes  int64        `json:"received_bytes"`
+	VerifiedBytes  int64        `json:"verified_bytes"`
+	LastReportAtMs int64        `json:"last_report_at"`
 	// LagMs is how long after its period the last report arrived.
 	LagMs int64 `json:"lag_ms"`
-	// SilentStays counts those that were ever given up.
-	SilentStays int64 `json:"silent_stays"`
-	OpenStays   int64 `json:"open_stays"`
+	// SilentSessions counts those that were ever given up.
+	SilentSessions int64 `json:"silent_stays"`
+	OpenSessions   int64 `json:"open_stays"`
 	// ReservedBytes is what its open assignments may still take.
 	ReservedBytes int64 `json:"reserved_bytes"`
 }
 
 // Code implements codec.Value.
-func (m *MachineWork) Code(c *codec.Coder) {
-	codec.Uint(c, &m.Machine)
+func (m *HostWork) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Host)
 	for _, n := range []*int64{
-		&m.Reports, &m.ReceivedBytes, &m.VerifiedBytes, &m.LastReportAtMs, &m.LagMs, &m.SilentStays, &m.OpenStays, &m.ReservedBytes,
+		&m.Reports, &m.ReceivedBytes, &m.VerifiedBytes, &m.LastReportAtMs, &m.LagMs, &m.SilentSessions, &m.OpenSessions, &m.ReservedBytes,
 	} {
 		codec.Int(c, n)
 	}
 }
 
-// MachinesWork is WitnessMachines' reply.
-type MachinesWork []MachineWork
+// HostsWork is WitnessHosts' reply.
+type HostsWork []HostWork
 
 // Code implements codec.Value.
-func (w *MachinesWork) Code(c *codec.Coder) { codec.Slice(c, (*[]MachineWork)(w)) }
+func (w *HostsWork) Code(c *codec.Coder) { codec.Slice(c, (*[]HostWork)(w)) }
 
 // of returns a machine's entry, which it adds if need be.
-func (w *MachinesWork) of(machine model.MachineID) *MachineWork {
-	i, ok := slices.BinarySearchFunc(*w, machine, func(m MachineWork, id model.MachineID) int { return cmp.Compare(m.Machine, id) })
+func (w *HostsWork) of(host model.HostID) *HostWork {
+	i, ok := slices.BinarySearchFunc(*w, host, func(m HostWork, id model.HostID) int { return cmp.Compare(m.Host, id) })
 	if !ok {
-		*w = slices.Insert(*w, i, MachineWork{Machine: machine})
+		*w = slices.Insert(*w, i, HostWork{Host: host})
 	}
 	return &(*w)[i]
 }
@@ -71,14 +71,14 @@ type traffic struct {
 	Spend
 	fadedAtMs        int64
 	witnessedWindows int64
-	machines         MachinesWork // without what follows from the open stays
+	hosts            HostsWork // without what follows from the open sessions
 }
 
 func (t *traffic) Code(c *codec.Coder) {
 	t.Spend.Code(c)
 	codec.Int(c, &t.fadedAtMs)
 	codec.Int(c, &t.witnessedWindows)
-	t.machines.Code(c)
+	t.hosts.Code(c)
 }
 
 // countDownload goes by downloads, and at most one copy a claim, because those
@@ -87,18 +87,18 @@ func (t *traffic) countDownload(bytes, torrentSize int64) {
 	t.MemberBytes = model.Add(t.MemberBytes, min(bytes, torrentSize))
 }
 
-func (t *traffic) countReport(encounters []evidence.Encounter, nowMs int64) {
-	m := t.machines.of(encounters[0].Machine)
+func (t *traffic) countReport(observations []evidence.Observation, nowMs int64) {
+	m := t.hosts.of(observations[0].Host)
 	m.Reports++
-	m.LastReportAtMs, m.LagMs = nowMs, max(0, nowMs-encounters[0].ToMs)
-	for i := range encounters {
-		m.ReceivedBytes = model.Add(m.ReceivedBytes, encounters[i].Received)
-		m.VerifiedBytes = model.Add(m.VerifiedBytes, encounters[i].Verified)
-		t.WitnessBytes = model.Add(t.WitnessBytes, encounters[i].Received)
+	m.LastReportAtMs, m.LagMs = nowMs, max(0, nowMs-observations[0].ToMs)
+	for i := range observations {
+		m.ReceivedBytes = model.Add(m.ReceivedBytes, observations[i].Received)
+		m.VerifiedBytes = model.Add(m.VerifiedBytes, observations[i].Verified)
+		t.WitnessBytes = model.Add(t.WitnessBytes, observations[i].Received)
 	}
 }
 
-func (t *traffic) countSilent(machine model.MachineID) { t.machines.of(machine).SilentStays++ }
+func (t *traffic) countSilent(host model.HostID) { t.hosts.of(host).SilentSessions++ }
 
 func (t *traffic) fade(nowMs int64, policy *model.Policy) {
 	if nowMs-t.fadedAtMs >= policy.IntervalMs {
@@ -108,16 +108,16 @@ func (t *traffic) fade(nowMs int64, policy *model.Policy) {
 	}
 }
 
-func (s *Shard) witnessMachines(*codec.Empty) (MachinesWork, error) {
-	machines := slices.Clone(s.traffic.machines)
+func (s *Shard) witnessHosts(*codec.Empty) (HostsWork, error) {
+	hosts := slices.Clone(s.traffic.hosts)
 	for _, sw := range s.watched {
-		for machine := range sw.book.OpenStays() {
-			machines.of(machine).OpenStays++
+		for host := range sw.buffer.OpenSessions() {
+			hosts.of(host).OpenSessions++
 		}
-		for a, toTake := range sw.book.Assignments() {
-			m := machines.of(a.Machine)
+		for a, toTake := range sw.buffer.Assignments() {
+			m := hosts.of(a.Host)
 			m.ReservedBytes = model.Add(m.ReservedBytes, toTake)
 		}
 	}
-	return machines, nil
+	return hosts, nil
 }

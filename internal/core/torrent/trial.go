@@ -7,7 +7,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -15,9 +15,9 @@ import (
 func checkTrial(a *model.Assignment) error {
 	switch {
 	case a.Number == 0:
-		return machine.Refuse(machine.Invalid, "number must be positive")
+		return fsm.Refuse(fsm.Invalid, "number must be positive")
 	case a.TakeBytes < model.TrialBytesMin || a.TakeBytes > model.TrialBytesMax || bits.OnesCount64(uint64(a.TakeBytes)) != 1:
-		return machine.Refuse(machine.Invalid, "take_bytes must be a power of two from %d to %d", model.TrialBytesMin, model.TrialBytesMax)
+		return fsm.Refuse(fsm.Invalid, "take_bytes must be a power of two from %d to %d", model.TrialBytesMin, model.TrialBytesMax)
 	}
 	return nil
 }
@@ -25,13 +25,13 @@ func checkTrial(a *model.Assignment) error {
 func checkTrialReport(report *model.TrialReport) error {
 	switch {
 	case report.Final != (len(report.Ports) == 0):
-		return machine.Refuse(machine.Invalid, "a trial report is either final or has ports")
+		return fsm.Refuse(fsm.Invalid, "a trial report is either final or has ports")
 	case len(report.Ports) > model.TrialPortsMax:
-		return machine.Refuse(machine.Invalid, "ports may have at most %d endpoints", model.TrialPortsMax)
+		return fsm.Refuse(fsm.Invalid, "ports may have at most %d endpoints", model.TrialPortsMax)
 	case slices.ContainsFunc(report.Ports, func(port netip.AddrPort) bool { return !port.IsValid() || port.Port() == 0 }):
-		return machine.Refuse(machine.Invalid, "ports must each have an IP address and a port")
+		return fsm.Refuse(fsm.Invalid, "ports must each have an IP address and a port")
 	case report.Connections < 0 || report.ConnectedAtMs < 0:
-		return machine.Refuse(machine.Invalid, "connections and connected_at must not be negative")
+		return fsm.Refuse(fsm.Invalid, "connections and connected_at must not be negative")
 	}
 	return nil
 }
@@ -41,16 +41,16 @@ func (s *Shard) assignTrial(a *model.Assignment) bool {
 	sw := s.swarmOf(a.InfoHash)
 	latest := sw.latestPeer(a.Member)
 	var seeder window.TrialPeer
-	if latest != nil && latest.role == roleSeeder && !s.refusesHost(sw, a.Machine) {
+	if latest != nil && latest.role == roleSeeder && !s.refusesHost(sw, a.Host) {
 		seeder = trialPeer{shard: s, swarm: sw, peer: latest}
 	}
-	stands, added := sw.openBook().AssignTrial(a, seeder, s.scene(sw, a.Member), &s.clock, &s.policy)
+	stands, added := sw.openBuffer().AssignTrial(a, seeder, s.scene(sw, a.Member), &s.clock, &s.policy)
 	if added {
-		s.noteAssigned(a.Machine)
-		s.trials = append(s.trials, listedTrial{OpenTrial: window.OpenTrial{Member: a.Member, ID: a.ID, Host: a.Machine}, swarm: sw})
+		s.noteAssigned(a.Host)
+		s.trials = append(s.trials, listedTrial{OpenTrial: window.OpenTrial{Member: a.Member, ID: a.ID, Host: a.Host}, swarm: sw})
 		sw.noteStormAudit(a)
 	}
-	if added && a.Enclosed {
+	if added && a.Isolated {
 		s.watch(sw)
 	}
 	s.reschedule(sw)
@@ -67,16 +67,16 @@ type listedTrial struct {
 
 // listTrials lists a restored swarm's.
 func (s *Shard) listTrials(sw *swarm) {
-	if sw.book == nil {
+	if sw.buffer == nil {
 		return
 	}
-	for open := range sw.book.OpenTrials() {
+	for open := range sw.buffer.OpenTrials() {
 		s.trials = append(s.trials, listedTrial{OpenTrial: open, swarm: sw})
 	}
 }
 
 func (s *Shard) trialDueAtMs(t *listedTrial) (atMs int64, stillOpen bool) {
-	return cmp.Or(t.swarm.book, &noBook).TrialDueAtMs(t.OpenTrial, &s.policy)
+	return cmp.Or(t.swarm.buffer, &noBuffer).TrialDueAtMs(t.OpenTrial, &s.policy)
 }
 
 // settleLateTrials also reports whether any trial is still open.
@@ -103,7 +103,7 @@ func (s *Shard) settleLateTrials() (anyOpen bool) {
 	slices.SortFunc(late, func(a, b listedTrial) int { return cmp.Compare(a.Member, b.Member) })
 	for _, t := range late {
 		t.swarm.preserve()
-		if unreported := t.swarm.book.SettleLateTrial(t.Member, &s.clock, &s.policy); unreported {
+		if unreported := t.swarm.buffer.SettleLateTrial(t.Member, &s.clock, &s.policy); unreported {
 			s.noteSilent(t.Host)
 		}
 		s.reschedule(t.swarm)
@@ -115,10 +115,10 @@ func (s *Shard) settleLateTrials() (anyOpen bool) {
 }
 
 // trialTasks returns those of a witness host.
-func (s *Shard) trialTasks(host model.MachineID) (tasks ErrandList) {
+func (s *Shard) trialTasks(host model.HostID) (tasks TaskList) {
 	for i := range s.trials {
-		if t := &s.trials[i]; t.Host == host && t.swarm.book != nil {
-			if task, running := t.swarm.book.TrialTask(t.OpenTrial, &s.policy); running {
+		if t := &s.trials[i]; t.Host == host && t.swarm.buffer != nil {
+			if task, running := t.swarm.buffer.TrialTask(t.OpenTrial, &s.policy); running {
 				tasks = append(tasks, task)
 			}
 		}
@@ -128,13 +128,13 @@ func (s *Shard) trialTasks(host model.MachineID) (tasks ErrandList) {
 
 func (s *Shard) reportTrial(event *model.WitnessEvent) {
 	sw := s.changing(event.InfoHash)
-	if sw == nil || sw.book == nil {
+	if sw == nil || sw.buffer == nil {
 		return
 	}
 	for i, port := range event.Trial.Ports {
 		event.Trial.Ports[i] = unmapped(port)
 	}
-	sw.book.ReportTrial(event, &s.clock, &s.policy)
+	sw.buffer.ReportTrial(event, &s.clock, &s.policy)
 	s.reschedule(sw)
 }
 
@@ -145,16 +145,16 @@ func (s *Shard) hear(sw *swarm, self int32, a *model.Announce, heard window.Hear
 	heard.Stopped = a.Event == model.EventStopped
 	s.followStorm(sw, self, heard.Uploaded)
 	if sw.watched {
-		sw.book.Hear(heard, s.clock.NowMs)
+		sw.buffer.Hear(heard, s.clock.NowMs)
 	}
-	if sw.book != nil {
+	if sw.buffer != nil {
 		s.hearDrawn(sw, self, a, heard)
 	}
-	if sw.book == nil || !sw.book.Tries(a.Member, s.clock.NowMs) {
+	if sw.buffer == nil || !sw.buffer.Tries(a.Member, s.clock.NowMs) {
 		return
 	}
 	p, addr := &sw.peers[self], unmapped(a.Addr)
-	s.scratch.trial = sw.book.HearTrial(&window.TrialAnnounce{
+	s.scratch.trial = sw.buffer.HearTrial(&window.TrialAnnounce{
 		Heard: heard, Addr: addr, Seeds: p.role == roleSeeder, Peer: trialPeer{s, sw, p, addr},
 	}, &s.clock, &s.policy)
 	s.reschedule(sw)
@@ -211,7 +211,7 @@ func (t trialPeer) Shares(endpoints []netip.AddrPort) bool {
 func (t trialPeer) Contested(sinceMs int64) bool {
 	scene := t.shard.scene(t.swarm, t.peer.member)
 	scene.AnnouncedAtMs = sinceMs
-	return t.swarm.book.Contested(t.peer.member, scene)
+	return t.swarm.buffer.Contested(t.peer.member, scene)
 }
 
 // nameTrialPort puts a witness's one-time port first in the peer list, where a client

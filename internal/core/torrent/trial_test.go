@@ -36,7 +36,7 @@ func newHearing(t *testing.T, drawn int64) *hearing {
 
 func (h *hearing) assignment() model.Assignment {
 	return model.Assignment{
-		ID: 100 + h.number, Kind: model.AuditTrial, Member: 1, Machine: 7, Witness: "w", Shown: true, Number: h.number, TakeBytes: h.drawn,
+		ID: 100 + h.number, Kind: model.AuditTrial, Member: 1, Host: 7, Witness: "w", Shown: true, Number: h.number, TakeBytes: h.drawn,
 		Period: model.Period{FromMs: h.nowMs, ToMs: h.nowMs + trialIntervalMs},
 	}
 }
@@ -64,14 +64,14 @@ func (h *hearing) says(rise int64) model.AnnounceReply {
 	return h.announceAs(1, tried, h.uploaded, 0)
 }
 
-func (h *hearing) tasks() torrent.ErrandList {
-	return call(h.rig, torrent.Errands, torrent.ErrandsRequest{Machine: 7})
+func (h *hearing) tasks() torrent.TaskList {
+	return call(h.rig, torrent.Tasks, torrent.TasksRequest{Host: 7})
 }
 
 func (h *hearing) report(report model.TrialReport) {
 	h.restart()
 	report.Assignment = 100 + h.number
-	call(h.rig, torrent.Witness, torrent.WitnessEvents{{Machine: 7, Witness: "w", Trial: &report}})
+	call(h.rig, torrent.Witness, torrent.WitnessEvents{{Host: 7, Witness: "w", Trial: &report}})
 }
 
 func (h *hearing) dialled() { h.report(model.TrialReport{Final: true, Requested: true, Dialled: true}) }
@@ -199,7 +199,7 @@ func TestNobodyButTheWitnessCanHaveATrialDiscarded(t *testing.T) {
 		"a second passkey appears at the endpoint": {func(h *hearing) { h.announceAs(2, tried, 0, 0) }, evidence.TrialResult{Spoiled: true}},
 		"the torrent is deleted":                   {func(h *hearing) { call(h.rig, torrent.DeleteTorrent, model.InfoHash{}) }, evidence.TrialResult{Dialled: true}},
 		"another host says that it sent no request": {func(h *hearing) {
-			call(h.rig, torrent.Witness, torrent.WitnessEvents{{Machine: 8, Witness: "w", Trial: &model.TrialReport{Assignment: 101, Final: true}}})
+			call(h.rig, torrent.Witness, torrent.WitnessEvents{{Host: 8, Witness: "w", Trial: &model.TrialReport{Assignment: 101, Final: true}}})
 		}, evidence.TrialResult{Dialled: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -256,7 +256,7 @@ func TestAnUnfinishedTrialIsMissingForGood(t *testing.T) {
 func TestEachNumberGetsOneResultAndAMemberOneAuditAtATime(t *testing.T) {
 	h := newHearing(t, 64)
 	first := h.assignment()
-	serving := model.Assignment{ID: 5, Kind: model.AuditServing, Member: 1, Machine: 8, Witness: "v", Shown: true, TakeBytes: 1, Period: first.Period}
+	serving := model.Assignment{ID: 5, Kind: model.AuditServing, Member: 1, Host: 8, Witness: "v", Shown: true, TakeBytes: 1, Period: first.Period}
 	if held := call(h.rig, torrent.Assign, torrent.Assignments{first, serving}); len(held) != 1 || h.assign() {
 		t.Errorf("the shard holds %v, or a second trial", held)
 	}
@@ -273,11 +273,11 @@ func TestEachNumberGetsOneResultAndAMemberOneAuditAtATime(t *testing.T) {
 
 func TestAWatchAndATrialKeepApart(t *testing.T) {
 	h := newHearing(t, 64)
-	watch := model.Assignment{ID: 5, Kind: model.AuditWatch, Machine: 8, Witness: "v", Shown: true, TakeBytes: 1, Addr: oneTimePort}
+	watch := model.Assignment{ID: 5, Kind: model.AuditWatch, Host: 8, Witness: "v", Shown: true, TakeBytes: 1, Addr: oneTimePort}
 	watch.ToMs = h.nowMs + 4*trialIntervalMs
 	call(h.rig, torrent.Assign, torrent.Assignments{watch})
-	call(h.rig, torrent.Witness, torrent.WitnessEvents{{Machine: 8, Witness: "v", Join: &model.WitnessJoin{Addr: oneTimePort, Assignment: 5}}})
-	if reply, tasks := h.says(0), call(h.rig, torrent.Errands, torrent.ErrandsRequest{Machine: 8}); len(reply.Peers4) != 0 || len(tasks[0].Dial) != 0 {
+	call(h.rig, torrent.Witness, torrent.WitnessEvents{{Host: 8, Witness: "v", Join: &model.WitnessJoin{Addr: oneTimePort, Assignment: 5}}})
+	if reply, tasks := h.says(0), call(h.rig, torrent.Tasks, torrent.TasksRequest{Host: 8}); len(reply.Peers4) != 0 || len(tasks[0].Dial) != 0 {
 		t.Errorf("the member is shown %v, and the watch %v", reply.Peers4, tasks[0].Dial)
 	}
 	h.dialled()
@@ -314,7 +314,8 @@ func TestPeerRecordsFromBeforeTheSwitchCountAsEndpoints(t *testing.T) {
 	before := len(h.endpoints)
 	h.policy.Level, h.policy.Revision = model.Level2, 2
 	call(h.rig, torrent.SetPolicy, h.policy)
-	if h.deliver(); before != 0 || len(h.endpoints) != 1 {
+	h.deliver()
+	if before != 0 || len(h.endpoints) != 1 {
 		t.Errorf("%d endpoints before the switch, and %d after", before, len(h.endpoints))
 	}
 }

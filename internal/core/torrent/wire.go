@@ -2,7 +2,7 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -13,10 +13,10 @@ func AppendAnnounce(dst []byte, a *model.Announce) []byte {
 	return c.Buffer()
 }
 
-// DecodeAnnounceReply fills r, which then points into reply. A *machine.Refusal
+// DecodeAnnounceReply fills r, which then points into reply. A *fsm.Refusal
 // is a failure reason to show to the client, and means that nothing changed.
 func DecodeAnnounceReply(reply []byte, r *model.AnnounceReply) error {
-	body, err := machine.OpenReply(reply)
+	body, err := fsm.OpenReply(reply)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ const (
 
 // arrears counts the windows that were sealed without a witness host's reports.
 type arrears struct {
-	host    model.MachineID
+	host    model.HostID
 	windows int64
 	lastMs  int64 // the end of the latest
 }
@@ -35,15 +35,15 @@ func ArrearsMs(policy *model.Policy) int64 {
 	return arrearsIntervals * max(policy.IntervalMs, policy.WindowMs)
 }
 
-func (b *Book) noteArrears(in *evidence.Inputs) {
+func (b *Buffer) noteArrears(in *evidence.Inputs) {
 	b.arrears = slices.DeleteFunc(b.arrears, func(a arrears) bool { return a.lastMs < in.Window.ToMs-ArrearsMs(&in.Policy) })
 	for _, m := range in.Missing {
 		if m.OverlapMs(in.Window) == 0 {
 			continue // an earlier window has counted it
 		}
-		i := slices.IndexFunc(b.arrears, func(a arrears) bool { return a.host == m.Machine })
+		i := slices.IndexFunc(b.arrears, func(a arrears) bool { return a.host == m.Host })
 		if i < 0 {
-			i, b.arrears = len(b.arrears), append(b.arrears, arrears{host: m.Machine})
+			i, b.arrears = len(b.arrears), append(b.arrears, arrears{host: m.Host})
 		}
 		if a := &b.arrears[i]; a.lastMs < in.Window.ToMs {
 			a.windows, a.lastMs = a.windows+1, in.Window.ToMs
@@ -53,7 +53,7 @@ func (b *Book) noteArrears(in *evidence.Inputs) {
 
 // InArrears reports whether a witness host keeps owing this torrent reports. Its
 // sessions are then closed for good, and it must be refused new ones.
-func (b *Book) InArrears(host model.MachineID, nowMs int64, policy *model.Policy) bool {
+func (b *Buffer) InArrears(host model.HostID, nowMs int64, policy *model.Policy) bool {
 	return slices.ContainsFunc(b.arrears, func(a arrears) bool {
 		return a.host == host && a.windows >= overdueWindowsMax && a.lastMs >= nowMs-ArrearsMs(policy)
 	})

@@ -19,9 +19,9 @@ const auditsMax = 1024
 // can have caused. For a closed audit neither end depends on the draw.
 type audit struct {
 	model.Assignment
-	trial evidence.Trial // ToMs is zero until the closing announce
-	stay  uint64         // zero when no witness goes
-	// strayed is set when its witness had another stay here meanwhile. What it took
+	trial   evidence.Trial // ToMs is zero until the closing announce
+	session uint64         // zero when no witness goes
+	// strayed is set when its witness had another session here meanwhile. What it took
 	// then would look like an excess, so there is no trial.
 	strayed bool
 	// counted is set once the member has announced all that the witness took. Anyone
@@ -36,7 +36,7 @@ type audit struct {
 func (a *audit) Code(c *codec.Coder) {
 	a.Assignment.Code(c)
 	a.trial.Code(c)
-	codec.Uint(c, &a.stay)
+	codec.Uint(c, &a.session)
 	codec.Flags(c, &a.strayed, &a.counted)
 	if c.AtLevel(2) {
 		codec.Int(c, &a.lingerMs)
@@ -44,43 +44,43 @@ func (a *audit) Code(c *codec.Coder) {
 	}
 }
 
-func (b *Book) stayOf(a *audit) *stay {
-	i, ok := b.findStay(a.stay)
+func (b *Buffer) sessionOf(a *audit) *session {
+	i, ok := b.findSession(a.session)
 	if !ok {
 		return nil
 	}
-	return b.stays[i]
+	return b.sessions[i]
 }
 
 // Scene is the swarm as an audit finds it.
 type Scene struct {
 	// AnnouncedAtMs is when the audited member last announced.
 	AnnouncedAtMs int64
-	// Leechers lists the other members that leech, and stops after EnclosedLeechersMax+1.
+	// Leechers lists the other members that leech, and stops after IsolatedLeechersMax+1.
 	Leechers []model.MemberID
 	// LeechedAtMs is when a leecher last finished or stopped.
 	LeechedAtMs int64
 }
 
 // Holds reports whether the assignment with this ID is open.
-func (b *Book) Holds(id uint64) bool {
+func (b *Buffer) Holds(id uint64) bool {
 	return slices.ContainsFunc(b.audits, func(a *audit) bool { return a.ID == id })
 }
 
 // Assign records a new audit, and reports whether it did. It declines
 // one that is over, and one whose member or witness is busy in this swarm.
 // Whether it does so never depends on the draw.
-func (b *Book) Assign(assignment *model.Assignment, scene *Scene, clock *Clock, policy *model.Policy) bool {
-	if assignment.ToMs <= clock.NowMs || len(b.audits) >= auditsMax || !policy.Has(model.Level2) && b.stayCount() >= StaysMax ||
+func (b *Buffer) Assign(assignment *model.Assignment, scene *Scene, clock *Clock, policy *model.Policy) bool {
+	if assignment.ToMs <= clock.NowMs || len(b.audits) >= auditsMax || !policy.Has(model.Level2) && b.sessionCount() >= SessionsMax ||
 		b.Audited(assignment.Member) && assignment.Member != 0 || b.OnTrial(assignment.Member) ||
-		b.Hosts(assignment.Machine, assignment.Witness) {
+		b.Hosts(assignment.Host, assignment.Witness) {
 		return false
 	}
-	if assignment.Enclosed {
-		b.enclose(assignment, scene, policy)
+	if assignment.Isolated {
+		b.isolate(assignment, scene, policy)
 	}
 	a := &audit{Assignment: *assignment, trial: evidence.Trial{
-		Assignment: assignment.ID, Kind: assignment.Kind, Member: assignment.Member, Machine: assignment.Machine,
+		Assignment: assignment.ID, Kind: assignment.Kind, Member: assignment.Member, Host: assignment.Host,
 		Shown: assignment.Shown, ShownPercent: assignment.ShownPercent, TakeBytes: assignment.TakeBytes,
 		TakeStepBytes: assignment.TakeStepBytes, TakeLevels: assignment.TakeLevels,
 		Period:    model.Period{FromMs: scene.AnnouncedAtMs},
@@ -90,9 +90,9 @@ func (b *Book) Assign(assignment *model.Assignment, scene *Scene, clock *Clock, 
 		a.lingerMs = policy.IntervalMs / 2
 	}
 	if a.Shown {
-		s := b.openStay(a.Machine, a.Witness, clock.NowMs, clock.NowMs)
+		s := b.openSession(a.Host, a.Witness, clock.NowMs, clock.NowMs)
 		s.join, s.public = model.WitnessJoin{Addr: a.Addr, Assignment: a.ID}, a.Kind == model.AuditWatch
-		a.stay = s.id
+		a.session = s.id
 		if policy.Has(model.Level2) {
 			b.grant(s.id, assignment)
 		}
@@ -105,27 +105,27 @@ func (b *Book) Assign(assignment *model.Assignment, scene *Scene, clock *Clock, 
 }
 
 // Audited reports whether an audit of member is open.
-func (b *Book) Audited(member model.MemberID) bool {
+func (b *Buffer) Audited(member model.MemberID) bool {
 	return slices.ContainsFunc(b.audits, func(a *audit) bool { return a.Member == member })
 }
 
 // Watched reports whether a witness that everyone is shown is in the swarm.
-func (b *Book) Watched() bool {
-	return slices.ContainsFunc(b.stays, func(s *stay) bool { return s.open() && s.public })
+func (b *Buffer) Watched() bool {
+	return slices.ContainsFunc(b.sessions, func(s *session) bool { return s.open() && s.public })
 }
 
 // Hosts reports whether a witness is in the swarm, or is named by an open audit.
-func (b *Book) Hosts(machine model.MachineID, witness string) bool {
-	return slices.ContainsFunc(b.audits, func(a *audit) bool { return a.Machine == machine && a.Witness == witness }) ||
-		slices.ContainsFunc(b.stays, func(s *stay) bool { return s.open() && s.of(machine, witness) })
+func (b *Buffer) Hosts(host model.HostID, witness string) bool {
+	return slices.ContainsFunc(b.audits, func(a *audit) bool { return a.Host == host && a.Witness == witness }) ||
+		slices.ContainsFunc(b.sessions, func(s *session) bool { return s.open() && s.of(host, witness) })
 }
 
 // Assignments yields the open audits, each with what its witness may still take.
-func (b *Book) Assignments() iter.Seq2[*model.Assignment, int64] {
+func (b *Buffer) Assignments() iter.Seq2[*model.Assignment, int64] {
 	return func(yield func(*model.Assignment, int64) bool) {
 		for _, a := range b.audits {
 			var toTake int64
-			if s := b.stayOf(a); s != nil && s.open() {
+			if s := b.sessionOf(a); s != nil && s.open() {
 				toTake = max(0, a.TakeBytes-a.trial.Received)
 			}
 			if !yield(&a.Assignment, toTake) {
@@ -135,12 +135,12 @@ func (b *Book) Assignments() iter.Seq2[*model.Assignment, int64] {
 	}
 }
 
-// Errands yields the audits whose witness should be in the swarm now. A finished
-// one is left out, or a witness machine that restarted would do it again.
-func (b *Book) Errands(nowMs int64) iter.Seq[*model.Assignment] {
+// Tasks yields the audits whose witness should be in the swarm now. A finished
+// one is left out, or a witness host that restarted would do it again.
+func (b *Buffer) Tasks(nowMs int64) iter.Seq[*model.Assignment] {
 	return func(yield func(*model.Assignment) bool) {
 		for _, a := range b.audits {
-			if s := b.stayOf(a); s != nil && s.open() && nowMs < a.ToMs && !yield(&a.Assignment) {
+			if s := b.sessionOf(a); s != nil && s.open() && nowMs < a.ToMs && !yield(&a.Assignment) {
 				return
 			}
 		}
@@ -148,7 +148,7 @@ func (b *Book) Errands(nowMs int64) iter.Seq[*model.Assignment] {
 }
 
 // CancelAudits drops the open audits, which then give no trial.
-func (b *Book) CancelAudits() { b.audits, b.enclosures, b.index = nil, nil, nil }
+func (b *Buffer) CancelAudits() { b.audits, b.isolations, b.index = nil, nil, nil }
 
 // Heard is an announce as audits see it.
 type Heard struct {
@@ -162,7 +162,7 @@ type Heard struct {
 }
 
 // Hear follows an announce in the open audits.
-func (b *Book) Hear(heard Heard, nowMs int64) {
+func (b *Buffer) Hear(heard Heard, nowMs int64) {
 	if heard.Leecher {
 		b.disturb(heard.Member, nowMs)
 	}
@@ -183,7 +183,7 @@ func (b *Book) Hear(heard Heard, nowMs int64) {
 	}
 }
 
-func (b *Book) hearLingering(a *audit, heard Heard, nowMs int64) {
+func (b *Buffer) hearLingering(a *audit, heard Heard, nowMs int64) {
 	a.trial.Claimed = model.Add(a.trial.Claimed, heard.Uploaded)
 	if !heard.Current {
 		return
@@ -196,20 +196,20 @@ func (b *Book) hearLingering(a *audit, heard Heard, nowMs int64) {
 	}
 }
 
-func (b *Book) witnessLeft(a *audit) bool {
-	s := b.stayOf(a)
+func (b *Buffer) witnessLeft(a *audit) bool {
+	s := b.sessionOf(a)
 	return s != nil && s.final
 }
 
 // observe adds one report. A closed audit counts all payload from anywhere, so
 // that a member which we failed to recognize does not look like a faker.
-func (a *audit) observe(encounters []evidence.Encounter, fromWitnesses int64) {
+func (a *audit) observe(observations []evidence.Observation, fromWitnesses int64) {
 	t, fromAnyone := &a.trial, a.Kind == model.AuditClosed || a.Kind == model.AuditWatch
 	if fromAnyone {
 		t.Received = model.Add(t.Received, fromWitnesses)
 	}
-	for i := range encounters {
-		e := &encounters[i]
+	for i := range observations {
+		e := &observations[i]
 		if fromAnyone || e.Member == a.Member {
 			t.Received = model.Add(t.Received, e.Received)
 			t.Verified = model.Add(t.Verified, e.Verified)
@@ -225,9 +225,9 @@ func (a *audit) observe(encounters []evidence.Encounter, fromWitnesses int64) {
 
 // endAudits turns finished audits into trials. One whose member never announced
 // again, or whose reports never became complete, is void: never a zero.
-func (b *Book) endAudits(clock *Clock, policy *model.Policy) {
+func (b *Buffer) endAudits(clock *Clock, policy *model.Policy) {
 	voidBeforeMs := clock.Ago(max(ListedMs(policy), policy.DueAfterMs()+policy.DeadlineAfterMs()))
-	b.enclosures = slices.DeleteFunc(b.enclosures, func(e enclosure) bool { return e.untilMs <= clock.NowMs })
+	b.isolations = slices.DeleteFunc(b.isolations, func(e isolation) bool { return e.untilMs <= clock.NowMs })
 	b.audits = slices.DeleteFunc(b.audits, func(a *audit) bool {
 		if a.Kind == model.AuditProbe && b.witnessLeft(a) {
 			a.ToMs, a.trial.ToMs = min(a.ToMs, clock.NowMs), clock.NowMs // it needs no announce, and frees its witness
@@ -235,7 +235,7 @@ func (b *Book) endAudits(clock *Clock, policy *model.Policy) {
 		if a.ToMs > clock.NowMs {
 			return false // until then a repeated assignment must be recognized
 		}
-		s := b.stayOf(a)
+		s := b.sessionOf(a)
 		if s != nil && !s.joined && len(s.spans) == 0 && s.open() {
 			s.closedAtMs = clock.NowMs // the witness never came
 		}
@@ -259,8 +259,8 @@ func (b *Book) endAudits(clock *Clock, policy *model.Policy) {
 		b.countOutcome(&a.trial, policy)
 		return true
 	})
-	if len(b.audits)+len(b.enclosures) == 0 {
-		b.audits, b.enclosures = nil, nil
+	if len(b.audits)+len(b.isolations) == 0 {
+		b.audits, b.isolations = nil, nil
 	}
 }
 

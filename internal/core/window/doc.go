@@ -49,7 +49,7 @@
 //   - The witness's host is revoked: Its sessions are dropped, and their reports are no longer
 //     expected.
 //
-// Each sighting is matched to a member when its report is logged: by address and port, or by address
+// Each peer observation is matched to a member when its report is logged: by address and port, or by address
 // alone if the witness did not learn the port. One that fits several members, or none, counts as a
 // stranger's. Other witnesses are left out. So recorded inputs name members by id, and hold no
 // address, peer id or passkey.

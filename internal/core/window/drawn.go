@@ -9,15 +9,15 @@ import (
 )
 
 const (
-	// drawnMax bounds one swarm's drawn enclosures.
+	// drawnMax bounds one swarm's drawn isolations.
 	drawnMax = 64
-	// FreeSeedersMin is how many other seeders a swarm needs, outside enclosures, to spare one.
+	// FreeSeedersMin is how many other seeders a swarm needs, outside isolations, to spare one.
 	FreeSeedersMin = 3
 )
 
-// drawn is a seeder's series of drawn enclosures. The seeder is enclosed until no leecher that it
+// drawn is a seeder's series of drawn isolations. The seeder is enclosed until no leecher that it
 // has met remains. Then one of its announces draws the interval to the next: a closed one keeps
-// the enclosure, and an open one lifts it for that long. Package judge/v2/enclosure weighs the results.
+// the isolation, and an open one lifts it for that long. Package judge/v2/isolation weighs the results.
 type drawn struct {
 	model.Assignment
 	draws uint64
@@ -43,44 +43,44 @@ type Leecher struct {
 func (d *drawn) meet(leecher Leecher) {
 	switch t := &d.interval; {
 	case t.FromMs == 0 || leecher.Member == d.Member || slices.Contains(t.Leechers, leecher.Member):
-	case len(t.Leechers) == EnclosedLeechersMax:
+	case len(t.Leechers) == IsolatedLeechersMax:
 		d.crowded = true
 	default:
 		t.Leechers, t.Received = append(t.Leechers, leecher.Member), model.Add(t.Received, leecher.Left)
 	}
 }
 
-func (b *Book) drawnOf(member model.MemberID) *drawn {
+func (b *Buffer) drawnOf(member model.MemberID) *drawn {
 	if i := slices.IndexFunc(b.closed.drawn, func(d *drawn) bool { return d.Member == member }); i >= 0 {
 		return b.closed.drawn[i]
 	}
 	return nil
 }
 
-// Draws reports whether a member has a series of drawn enclosures here.
-func (b *Book) Draws(member model.MemberID) bool { return b.drawnOf(member) != nil }
+// Draws reports whether a member has a series of drawn isolations here.
+func (b *Buffer) Draws(member model.MemberID) bool { return b.drawnOf(member) != nil }
 
 // AssignDrawn begins a series, and reports whether it stands.
-func (b *Book) AssignDrawn(a *model.Assignment, scene *Scene, clock *Clock, policy *model.Policy) bool {
+func (b *Buffer) AssignDrawn(a *model.Assignment, scene *Scene, clock *Clock, policy *model.Policy) bool {
 	if d := b.drawnOf(a.Member); d != nil {
 		return d.ID == a.ID
 	}
 	if a.ToMs <= clock.NowMs || len(b.closed.drawn) >= drawnMax || b.OnTrial(a.Member) || b.Audited(a.Member) {
 		return false
 	}
-	b.enclose(a, scene, policy)
+	b.isolate(a, scene, policy)
 	b.closed.drawn = append(b.closed.drawn, &drawn{Assignment: *a})
 	return true
 }
 
 // MeetLeecher follows the announce of a leecher.
-func (b *Book) MeetLeecher(leecher Leecher) {
+func (b *Buffer) MeetLeecher(leecher Leecher) {
 	for _, d := range b.closed.drawn {
 		d.meet(leecher)
 	}
 }
 
-// DrawnScene is the swarm as the announce of a member with drawn enclosures finds it.
+// DrawnScene is the swarm as the announce of a member with drawn isolations finds it.
 type DrawnScene struct {
 	Scene
 	Wanting []Leecher // the Scene's Leechers
@@ -90,7 +90,7 @@ type DrawnScene struct {
 }
 
 // HearDrawn follows an announce of a member for which Draws holds.
-func (b *Book) HearDrawn(heard Heard, scene *DrawnScene, clock *Clock, policy *model.Policy) {
+func (b *Buffer) HearDrawn(heard Heard, scene *DrawnScene, clock *Clock, policy *model.Policy) {
 	d := b.drawnOf(heard.Member)
 	t := &d.interval
 	if t.FromMs != 0 {
@@ -99,7 +99,7 @@ func (b *Book) HearDrawn(heard Heard, scene *DrawnScene, clock *Clock, policy *m
 			return
 		}
 		t.ToMs = clock.NowMs
-		if t.ExceedsEnclosure() && !d.crowded {
+		if t.ExceedsIsolation() && !d.crowded {
 			b.addTrial(t, clock, policy)
 		}
 		d.interval, d.crowded = evidence.Trial{}, false
@@ -108,18 +108,18 @@ func (b *Book) HearDrawn(heard Heard, scene *DrawnScene, clock *Clock, policy *m
 		b.closed.drawn = slices.DeleteFunc(b.closed.drawn, func(other *drawn) bool { return other == d })
 		return
 	}
-	b.enclose(&d.Assignment, &scene.Scene, policy)
+	b.isolate(&d.Assignment, &scene.Scene, policy)
 	scene.AnnouncedAtMs = clock.NowMs
-	if !heard.Current || !b.Encloses(d.Member) || b.Contested(d.Member, &scene.Scene) || scene.Seeders-len(b.enclosures) < FreeSeedersMin {
+	if !heard.Current || !b.Isolates(d.Member) || b.Contested(d.Member, &scene.Scene) || scene.Seeders-len(b.isolations) < FreeSeedersMin {
 		return
 	}
 	d.draws++
-	open := model.Mix(d.Seed+d.draws*0x9e3779b97f4a7c15)%100 < evidence.EnclosureOpenPercent
-	d.interval = evidence.Trial{Kind: model.AuditEnclosure, Member: d.Member, Shown: open, Period: model.Period{FromMs: clock.NowMs}}
+	open := model.Mix(d.Seed+d.draws*0x9e3779b97f4a7c15)%100 < evidence.IsolationOpenPercent
+	d.interval = evidence.Trial{Kind: model.AuditIsolation, Member: d.Member, Shown: open, Period: model.Period{FromMs: clock.NowMs}}
 	for _, leecher := range scene.Wanting {
 		d.meet(leecher)
 	}
 	if open {
-		b.enclosures = slices.DeleteFunc(b.enclosures, func(e enclosure) bool { return e.member == d.Member })
+		b.isolations = slices.DeleteFunc(b.isolations, func(e isolation) bool { return e.member == d.Member })
 	}
 }

@@ -30,10 +30,10 @@ func (g *grant) Code(c *codec.Coder) {
 	codec.Int(c, &g.usedBytes)
 }
 
-// mark tells the scorer, in each encounter of one report, what the session was assigned.
-func (g grant) mark(encounters []evidence.Encounter) {
-	for i := range encounters {
-		e := &encounters[i]
+// mark tells the scorer, in each observation of one report, what the session was assigned.
+func (g grant) mark(observations []evidence.Observation) {
+	for i := range observations {
+		e := &observations[i]
 		e.Audit = g.member != 0
 		if g.member == 0 || e.Member == 0 || e.Member == g.member {
 			e.TakeBytes = g.takeBytes
@@ -41,12 +41,12 @@ func (g grant) mark(encounters []evidence.Encounter) {
 	}
 }
 
-// spendTake cuts a report's marked encounters down to what is left of its session's take. The
+// spendTake cuts a report's marked observations down to what is left of its session's take. The
 // scorer counts that too, but goes by the report's own times in forgetting a session.
-func (b *Book) spendTake(session uint64, encounters []evidence.Encounter) {
+func (b *Buffer) spendTake(session uint64, observations []evidence.Observation) {
 	at, found := b.findGrant(session)
-	for i := 0; i < len(encounters) && found; i++ {
-		e, g := &encounters[i], &b.grants[at]
+	for i := 0; i < len(observations) && found; i++ {
+		e, g := &observations[i], &b.grants[at]
 		if e.TakeBytes == 0 {
 			continue
 		}
@@ -57,12 +57,12 @@ func (b *Book) spendTake(session uint64, encounters []evidence.Encounter) {
 	}
 }
 
-func (b *Book) findGrant(session uint64) (int, bool) {
+func (b *Buffer) findGrant(session uint64) (int, bool) {
 	return slices.BinarySearchFunc(b.grants, session, func(g grant, id uint64) int { return cmp.Compare(g.session, id) })
 }
 
 // grantOf returns the zero grant for a session that nobody assigned.
-func (b *Book) grantOf(session uint64) grant {
+func (b *Buffer) grantOf(session uint64) grant {
 	if i, found := b.findGrant(session); found {
 		return b.grants[i]
 	}
@@ -70,7 +70,7 @@ func (b *Book) grantOf(session uint64) grant {
 }
 
 // grant records that the session numbered so serves an assignment.
-func (b *Book) grant(session uint64, a *model.Assignment) {
+func (b *Buffer) grant(session uint64, a *model.Assignment) {
 	if i, found := b.findGrant(session); !found {
 		b.grants = slices.Insert(b.grants, i, grant{session: session, member: a.Member, takeBytes: a.TakeBytes, listedToMs: a.ToMs})
 	}
@@ -78,51 +78,51 @@ func (b *Book) grant(session uint64, a *model.Assignment) {
 
 // AssumeAssigned returns an Admit that takes every new session for a watch that may
 // take so much. It is for traces, which may record witnesses without their assignments.
-func (b *Book) AssumeAssigned(takeBytes int64) Admit {
+func (b *Buffer) AssumeAssigned(takeBytes int64) Admit {
 	return func() error {
-		b.grant(b.staysEver+1, &model.Assignment{TakeBytes: takeBytes, Period: model.Period{ToMs: math.MaxInt64}})
+		b.grant(b.sessionsEver+1, &model.Assignment{TakeBytes: takeBytes, Period: model.Period{ToMs: math.MaxInt64}})
 		return nil
 	}
 }
 
 // listsAtOpening reports whether a new session that serves no audit is shown to everyone.
-func (b *Book) listsAtOpening(s *stay, policy *model.Policy) bool {
+func (b *Buffer) listsAtOpening(s *session, policy *model.Policy) bool {
 	_, assumed := b.findGrant(s.id)
 	return assumed || !policy.Has(model.Level2)
 }
 
 // dropGrants forgets those of sessions that are complete or gone.
-func (b *Book) dropGrants() {
-	b.grants = snug(slices.DeleteFunc(b.grants, func(g grant) bool {
-		i, found := b.findStay(g.session)
-		return !found || b.stays[i].complete()
+func (b *Buffer) dropGrants() {
+	b.grants = shrink(slices.DeleteFunc(b.grants, func(g grant) bool {
+		i, found := b.findSession(g.session)
+		return !found || b.sessions[i].complete()
 	}))
 }
 
 // GrantOpenSessions converts the sessions of level 1. Those with an open audit get its
 // take. What the others have reported counts as assigned if they named an assignment.
-func (b *Book) GrantOpenSessions() {
+func (b *Buffer) GrantOpenSessions() {
 	for _, a := range b.audits {
-		if a.stay != 0 {
-			b.grant(a.stay, &a.Assignment)
+		if a.session != 0 {
+			b.grant(a.session, &a.Assignment)
 		}
 	}
 	assigned, reported := map[uint64]bool{}, map[uint64]int64{}
-	for s, e := range b.shelf.with(b.stays) {
+	for s, e := range b.coldStore.with(b.sessions) {
 		if s == nil {
 			s = e.decode()
 		}
 		assigned[s.id] = s.join.Assignment != 0
 	}
-	for _, e := range b.encounters {
-		if assigned[e.Stay] {
-			reported[e.Stay] = model.Add(reported[e.Stay], e.Received)
+	for _, e := range b.observations {
+		if assigned[e.Session] {
+			reported[e.Session] = model.Add(reported[e.Session], e.Received)
 		}
 	}
-	b.encounters = slices.Clone(b.encounters) // a draft may be reading them
-	for i := range b.encounters {
-		e := &b.encounters[i]
-		e.TakeBytes = cmp.Or(b.grantOf(e.Stay).takeBytes, reported[e.Stay])
+	b.observations = slices.Clone(b.observations) // a draft may be reading them
+	for i := range b.observations {
+		e := &b.observations[i]
+		e.TakeBytes = cmp.Or(b.grantOf(e.Session).takeBytes, reported[e.Session])
 	}
 	b.dropGrants()
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -19,7 +19,7 @@ import (
 // day's retention is a few range deletions, and one torrent's windows take one
 // seek a day.
 type History struct {
-	archive machine.Archive
+	archive fsm.Archive
 	// Finalized counts the windows ever recorded.
 	Finalized         int64
 	firstDay, lastDay int64
@@ -30,7 +30,7 @@ type History struct {
 }
 
 // NewHistory returns the empty history in archive.
-func NewHistory(archive machine.Archive) History { return History{archive: archive} }
+func NewHistory(archive fsm.Archive) History { return History{archive: archive} }
 
 // Code implements codec.Value.
 func (h *History) Code(c *codec.Coder) {
@@ -97,7 +97,7 @@ func (h *History) Expire(cutoffMs int64, policy *model.Policy) {
 	for len(h.pinned) > 0 && dayOf(h.pinned[0].StartMs) <= h.keptFromDay {
 		id := h.pinned[0]
 		h.archive.DeleteRange(from, ID{id.InfoHash, NeededFromMs(id.StartMs, policy)}.key())
-		from, h.pinned = machine.KeyAfter(id.key()), h.pinned[1:]
+		from, h.pinned = fsm.KeyAfter(id.key()), h.pinned[1:]
 	}
 	h.keptFromDay++
 	h.archive.DeleteRange(from, dayKey(h.keptFromDay))
@@ -168,7 +168,8 @@ func (h *History) Read(request *PageRequest, nowMs int64, policy *model.Policy) 
 	neededMs := NeededFromMs(request.FromMs, policy)
 	visit := func(key, value []byte) bool {
 		var in evidence.Inputs
-		if in, broken = headOf(value); broken != nil {
+		in, broken = headOf(value)
+		if broken != nil {
 			return false
 		}
 		if in.Window.FromMs >= neededMs && in.SealedAtMs <= nowMs {
@@ -177,7 +178,8 @@ func (h *History) Read(request *PageRequest, nowMs int64, policy *model.Policy) 
 				wanted--
 			}
 		}
-		if size += len(value); wanted == 0 || size >= pageBytesMax {
+		size += len(value)
+		if wanted == 0 || size >= pageBytesMax {
 			page.next = bytes.Clone(key)
 		}
 		return page.next == nil
@@ -189,7 +191,7 @@ func (h *History) Read(request *PageRequest, nowMs int64, policy *model.Policy) 
 			from = ID{*request.InfoHash, max(neededMs, day*model.DayMs)}.key()
 		}
 		if bytes.Compare(request.After, from) >= 0 {
-			from = machine.KeyAfter(request.After)
+			from = fsm.KeyAfter(request.After)
 		}
 		if bytes.Compare(from, to) >= 0 {
 			continue
@@ -207,7 +209,8 @@ func (h *History) Read(request *PageRequest, nowMs int64, policy *model.Policy) 
 // headOf returns evidence.Head of an encoded Record's inputs.
 func headOf(record []byte) (evidence.Inputs, error) {
 	c := codec.Decoder(record)
-	if new(Record).codeHead(&c, true); c.Err() != nil {
+	new(Record).codeHead(&c, true)
+	if c.Err() != nil {
 		return evidence.Inputs{}, c.Err()
 	}
 	return evidence.Head(c.Buffer())

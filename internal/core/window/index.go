@@ -7,7 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// index spares each announce a walk over the stays and audits, of which a storm
+// index spares each announce a walk over the sessions and audits, of which a storm
 // has hundreds. It follows from them, and whatever changes them drops it.
 type index struct {
 	shown       []Witness                 // to everyone
@@ -15,12 +15,12 @@ type index struct {
 	undisturbed []*audit
 }
 
-func (b *Book) indexed() *index {
+func (b *Buffer) indexed() *index {
 	if b.index != nil {
 		return b.index
 	}
 	b.index = &index{}
-	for _, s := range b.stays {
+	for _, s := range b.sessions {
 		if s.present() && s.public {
 			b.index.shown = append(b.index.shown, Witness{s.join.PeerID, s.join.Addr})
 		}
@@ -47,12 +47,12 @@ type Witness struct {
 
 // Witnesses returns those that a member is shown, which the caller must not change.
 // Member zero gets those that everyone is.
-func (b *Book) Witnesses(member model.MemberID, nowMs int64) (shown []Witness) {
-	if !b.Encloses(member) && !b.OnTrial(member) {
+func (b *Buffer) Witnesses(member model.MemberID, nowMs int64) (shown []Witness) {
+	if !b.Isolates(member) && !b.OnTrial(member) {
 		shown = b.indexed().shown
 	}
 	if a := b.indexed().audits[member]; a != nil && a.Shown && nowMs < a.ToMs {
-		if s := b.stayOf(a); s != nil && s.present() && !s.public {
+		if s := b.sessionOf(a); s != nil && s.present() && !s.public {
 			return append(slices.Clip(shown), Witness{s.join.PeerID, s.join.Addr})
 		}
 	}
@@ -60,4 +60,4 @@ func (b *Book) Witnesses(member model.MemberID, nowMs int64) (shown []Witness) {
 }
 
 // UnderAudit reports whether a member has an audit here, of any kind.
-func (b *Book) UnderAudit(member model.MemberID) bool { return b.indexed().audits[member] != nil }
+func (b *Buffer) UnderAudit(member model.MemberID) bool { return b.indexed().audits[member] != nil }

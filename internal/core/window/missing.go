@@ -14,7 +14,7 @@ import (
 //
 // A witness whose clock is behind puts its gaps too early. So an incomplete session
 // that seems to have ended over graceMs before it was last heard also lacks the time between.
-func (s *stay) gaps(graceMs int64) iter.Seq[model.Period] {
+func (s *session) gaps(graceMs int64) iter.Seq[model.Period] {
 	return func(yield func(model.Period) bool) {
 		fromMs, endMs := s.startMs, s.expectedToMs()
 		if s.final && !s.complete() && endMs < s.heardAtMs-graceMs {
@@ -33,7 +33,7 @@ func (s *stay) gaps(graceMs int64) iter.Seq[model.Period] {
 }
 
 // expectedToMs returns the time up to which reports are expected.
-func (s *stay) expectedToMs() int64 {
+func (s *session) expectedToMs() int64 {
 	switch {
 	case s.final:
 		return s.coveredToMs()
@@ -45,16 +45,16 @@ func (s *stay) expectedToMs() int64 {
 
 // missing yields the gaps that overlap a window or the span of one of its claims of
 // upload, however old. A revoked host's reports are not expected.
-func (b *Book) missing(window model.Period, policy *model.Policy) iter.Seq2[*stay, model.Period] {
-	return func(yield func(*stay, model.Period) bool) {
+func (b *Buffer) missing(window model.Period, policy *model.Policy) iter.Seq2[*session, model.Period] {
+	return func(yield func(*session, model.Period) bool) {
 		sinceMs, claimsRead := window.FromMs, false
-		for _, s := range b.stays {
+		for _, s := range b.sessions {
 			for gap := range s.gaps(policy.GraceMs()) {
 				if gap.ToMs <= sinceMs && !claimsRead {
 					sinceMs, claimsRead = b.claimedSinceMs(window), true
 				}
 				gap.ToMs = min(gap.ToMs, window.ToMs)
-				if gap.ToMs > max(gap.FromMs, sinceMs) && !policy.Revokes(s.machine) && !yield(s, gap) {
+				if gap.ToMs > max(gap.FromMs, sinceMs) && !policy.Revokes(s.host) && !yield(s, gap) {
 					return
 				}
 			}
@@ -63,7 +63,7 @@ func (b *Book) missing(window model.Period, policy *model.Policy) iter.Seq2[*sta
 }
 
 // claimedSinceMs returns the earliest time at which a window's claimed upload may have moved.
-func (b *Book) claimedSinceMs(window model.Period) int64 {
+func (b *Buffer) claimedSinceMs(window model.Period) int64 {
 	sinceMs := window.FromMs
 	for claim := range b.claims.all() {
 		if claim.ToMs > window.ToMs {
@@ -77,7 +77,7 @@ func (b *Book) claimedSinceMs(window model.Period) int64 {
 }
 
 // reportsMissing reports whether a window must wait for its deadline.
-func (b *Book) reportsMissing(window model.Period, policy *model.Policy) bool {
+func (b *Buffer) reportsMissing(window model.Period, policy *model.Policy) bool {
 	if !policy.Has(model.Level2) {
 		return b.reportsMissingAtLevel1(window, policy)
 	}
@@ -89,21 +89,21 @@ func (b *Book) reportsMissing(window model.Period, policy *model.Policy) bool {
 
 // reportsMissingAtLevel1 looks back only an interval, and overlooks a session that was
 // given up before the window.
-func (b *Book) reportsMissingAtLevel1(window model.Period, policy *model.Policy) bool {
+func (b *Buffer) reportsMissingAtLevel1(window model.Period, policy *model.Policy) bool {
 	period := model.Period{FromMs: window.FromMs - policy.LongestIntervalMs(), ToMs: window.ToMs}
-	return slices.ContainsFunc(b.stays, func(s *stay) bool {
+	return slices.ContainsFunc(b.sessions, func(s *session) bool {
 		return s.lacks(period) && (s.closedAtMs == 0 || s.closedAtMs > window.FromMs)
 	})
 }
 
 // missingReports lists the gaps that a window's verdicts must take account of.
-func (b *Book) missingReports(window model.Period, policy *model.Policy) (reports []evidence.MissingReport) {
+func (b *Buffer) missingReports(window model.Period, policy *model.Policy) (reports []evidence.MissingReport) {
 	if !policy.Has(model.Level2) {
 		return nil
 	}
 	for s, gap := range b.missing(window, policy) {
 		grant := b.grantOf(s.id)
-		reports = append(reports, evidence.MissingReport{Stay: s.id, Machine: s.machine, Member: grant.member, Period: gap, TakeBytes: grant.takeBytes})
+		reports = append(reports, evidence.MissingReport{Session: s.id, Host: s.host, Member: grant.member, Period: gap, TakeBytes: grant.takeBytes})
 	}
 	return append(reports, b.missingTrialReports(window, policy)...)
 }

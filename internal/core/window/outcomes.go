@@ -66,19 +66,19 @@ func (o *memberOutcomes) Code(c *codec.Coder) {
 	codec.Int(c, &o.atMs)
 }
 
-func (b *Book) findOutcomes(member model.MemberID) (int, bool) {
+func (b *Buffer) findOutcomes(member model.MemberID) (int, bool) {
 	return slices.BinarySearchFunc(b.outcomes, member, func(o memberOutcomes, m model.MemberID) int { return cmp.Compare(o.member, m) })
 }
 
 // AuditHistory returns a member's.
-func (b *Book) AuditHistory(member model.MemberID) AuditHistory {
+func (b *Buffer) AuditHistory(member model.MemberID) AuditHistory {
 	if i, ok := b.findOutcomes(member); ok {
 		return b.outcomes[i].AuditHistory
 	}
 	return AuditHistory{}
 }
 
-func (b *Book) countOutcome(t *evidence.Trial, policy *model.Policy) {
+func (b *Buffer) countOutcome(t *evidence.Trial, policy *model.Policy) {
 	level2 := policy.Has(model.Level2)
 	if !t.Shown || !level2 && (t.Kind != model.AuditClosed || t.Disturbed) {
 		return
@@ -98,7 +98,7 @@ func (b *Book) countOutcome(t *evidence.Trial, policy *model.Policy) {
 
 // FreeDownloaders yields, perhaps more than once, the members whose unsealed claims download
 // at no cost, unless they have shown a piece or failed to. It starts at any claim.
-func (b *Book) FreeDownloaders(start int) iter.Seq[model.MemberID] {
+func (b *Buffer) FreeDownloaders(start int) iter.Seq[model.MemberID] {
 	return func(yield func(model.MemberID) bool) {
 		for i := range b.claims.len() {
 			claim := b.claims.at((start + i) % b.claims.len())
@@ -112,7 +112,7 @@ func (b *Book) FreeDownloaders(start int) iter.Seq[model.MemberID] {
 	}
 }
 
-// The bounds on the takes of watches that a book remembers: as long as staff's order can
+// The bounds on the takes of watches that a buffer remembers: as long as staff's order can
 // stand, and several times as many as it can have watchers.
 const (
 	watchTakesKeptMs = 30 * model.DayMs
@@ -128,7 +128,7 @@ func (w *watchTake) Code(c *codec.Coder) {
 }
 
 // endWatch remembers a watch's take. One that came and lacks a report may have taken it all.
-func (b *Book) endWatch(a *audit, s *stay) {
+func (b *Buffer) endWatch(a *audit, s *session) {
 	bytes := min(a.trial.Received, a.TakeBytes)
 	if s != nil && s.joined && !s.complete() {
 		bytes = a.TakeBytes
@@ -145,7 +145,7 @@ func (b *Book) endWatch(a *audit, s *stay) {
 
 // Watches returns how many watchers are in the swarm, and what those that were assigned
 // since a time have taken or still may.
-func (b *Book) Watches(sinceMs int64) (watchers, takenBytes int64) {
+func (b *Buffer) Watches(sinceMs int64) (watchers, takenBytes int64) {
 	for _, w := range b.watchTakes {
 		if w.assignedAtMs >= sinceMs {
 			takenBytes = model.Add(takenBytes, w.bytes)
@@ -156,7 +156,7 @@ func (b *Book) Watches(sinceMs int64) (watchers, takenBytes int64) {
 			continue
 		}
 		bytes := a.TakeBytes
-		if s := b.stayOf(a); s != nil && s.open() {
+		if s := b.sessionOf(a); s != nil && s.open() {
 			watchers++
 		} else {
 			bytes = min(bytes, a.trial.Received)

@@ -22,7 +22,8 @@ func TestPinsStayInTheOrderOfTheirKeys(t *testing.T) {
 			}
 		}
 		slices.SortFunc(want, func(a, b ID) int { return bytes.Compare(a.key(), b.key()) })
-		if h.Keep(ids); !slices.Equal(h.pinned, want) {
+		h.Keep(ids)
+		if !slices.Equal(h.pinned, want) {
 			t.Fatalf("after %v: %v, want %v", ids, h.pinned, want)
 		}
 	}

@@ -30,18 +30,18 @@ func DigestOf(result *evidence.Result) Digest {
 }
 
 // The bounds of one Chunk, so that a storm's result does not become one huge log
-// entry. Its carry alone can be larger than a cluster takes.
+// entry. Its scorer state alone can be larger than a cluster takes.
 const (
-	ChunkFindingsMax   = 2048
-	ChunkCarryBytesMax = 1 << 20
+	ChunkFindingsMax         = 2048
+	ChunkScorerStateBytesMax = 1 << 20
 )
 
 // Chunk is part of a sealed window's result. Chunks are accepted in order, once each.
 type Chunk struct {
 	ID
-	Index    int
-	Findings []evidence.Finding
-	Carry    []byte // the next piece of it
+	Index       int
+	Findings    []evidence.Finding
+	ScorerState []byte // the next piece of it
 	// Last finalizes the window. Only that chunk has the fields below.
 	Last        bool
 	RevisitAtMs int64
@@ -53,7 +53,7 @@ func (ch *Chunk) Code(c *codec.Coder) {
 	ch.ID.Code(c)
 	codec.Int(c, &ch.Index)
 	codec.Slice(c, &ch.Findings)
-	codec.Bytes(c, &ch.Carry)
+	codec.Bytes(c, &ch.ScorerState)
 	codec.Bool(c, &ch.Last)
 	if ch.Last {
 		codec.Int(c, &ch.RevisitAtMs)
@@ -65,10 +65,10 @@ func (ch *Chunk) Code(c *codec.Coder) {
 func Chunks(in *evidence.Inputs, result *evidence.Result) []Chunk {
 	id := ID{InfoHash: in.InfoHash, StartMs: in.Window.FromMs}
 	var chunks []Chunk
-	for findings, carry := result.Findings, result.Carry; len(chunks) == 0 || len(findings)+len(carry) > 0; {
-		n, size := min(len(findings), ChunkFindingsMax), min(len(carry), ChunkCarryBytesMax)
-		chunks = append(chunks, Chunk{ID: id, Index: len(chunks), Findings: findings[:n], Carry: carry[:size]})
-		findings, carry = findings[n:], carry[size:]
+	for findings, scorerState := result.Findings, result.ScorerState; len(chunks) == 0 || len(findings)+len(scorerState) > 0; {
+		n, size := min(len(findings), ChunkFindingsMax), min(len(scorerState), ChunkScorerStateBytesMax)
+		chunks = append(chunks, Chunk{ID: id, Index: len(chunks), Findings: findings[:n], ScorerState: scorerState[:size]})
+		findings, scorerState = findings[n:], scorerState[size:]
 	}
 	last := &chunks[len(chunks)-1]
 	last.Last, last.RevisitAtMs, last.Digest = true, result.RevisitAtMs, DigestOf(result)
@@ -76,7 +76,7 @@ func Chunks(in *evidence.Inputs, result *evidence.Result) []Chunk {
 }
 
 const (
-	// The second version goes with packed inputs. It has a shorter digest, and may lack the carry.
+	// The second version goes with packed inputs. It has a shorter digest, and may lack the scorer state.
 	firstRecordVersion, recordVersion = 1, 2
 	// shortDigestBytes is enough against accidents. Whoever could forge inputs could forge a digest of any length.
 	shortDigestBytes = 8
@@ -85,14 +85,14 @@ const (
 	// how many must be scored to replay one.
 	runWindows = 48
 	// A swarm with a large carry is slow to score, so its runs are cut into parts.
-	largeCarryBytes, largeRunWindows = 1 << 20, 6
+	largeScorerStateBytes, largeRunWindows = 1 << 20, 6
 )
 
 // Record is a finalized window as the archive keeps it.
 type Record struct {
 	// Digest is the start of the result's.
 	Digest []byte
-	// Follows is set when Inputs lacks its Carry, which was a third of all recorded
+	// Follows is set when Inputs lacks its ScorerState, which was a third of all recorded
 	// bytes. Scoring the previous record gives it again: see Replay.
 	Follows bool
 	Inputs  evidence.Inputs
@@ -135,18 +135,19 @@ func NeededFromMs(windowStartMs int64, policy *model.Policy) int64 {
 }
 
 // encodeRecord encodes a Record whose inputs are encoded already. Unless complete
-// is set, it leaves out a carry that the run gives.
+// is set, it leaves out a scorer state that the run gives.
 func encodeRecord(digest Digest, inputs []byte, complete bool) []byte {
 	in, _ := evidence.Head(inputs) // the shard encoded them itself
 	windows := int64(runWindows)
-	if len(in.Carry) > largeCarryBytes {
+	if len(in.ScorerState) > largeScorerStateBytes {
 		windows = largeRunWindows
 	}
 	// The previous window began in the run if one of full length would have.
 	follows := !complete && in.PreviousMs > 0 && in.PreviousMs-in.Policy.WindowMs >= runStartMs(in.Window.FromMs, windows, &in.Policy)
 	c := codec.Encoder(make([]byte, 0, 2+len(digest)+len(inputs)))
-	if (&Record{Digest: digest[:], Follows: follows}).codeHead(&c, in.Policy.CompactHistory); follows {
-		return evidence.AppendWithoutCarry(c.Buffer(), inputs)
+	(&Record{Digest: digest[:], Follows: follows}).codeHead(&c, in.Policy.CompactHistory)
+	if follows {
+		return evidence.AppendWithoutScorerState(c.Buffer(), inputs)
 	}
 	return append(c.Buffer(), inputs...)
 }

@@ -12,7 +12,7 @@ import (
 
 // Replayed is a recorded window that has been scored again.
 type Replayed struct {
-	// Inputs is complete, the carry included.
+	// Inputs is complete, the scorer state included.
 	Inputs *evidence.Inputs
 	Result evidence.Result
 	// Difference is nil if Result is the one that was recorded.
@@ -36,13 +36,15 @@ func Replay(request PageRequest, fetch func(*PageRequest) (Page, error)) iter.Se
 				if !record.Follows {
 					needed = needed[:0]
 				}
-				if needed = append(needed, record); record.Inputs.Window.FromMs < request.FromMs {
+				needed = append(needed, record)
+				if record.Inputs.Window.FromMs < request.FromMs {
 					continue
 				}
 				for _, r := range needed {
 					previous = r.replay(previous)
 				}
-				if needed = needed[:0]; !yield(previous, nil) {
+				needed = needed[:0]
+				if !yield(previous, nil) {
 					return
 				}
 			}
@@ -53,7 +55,8 @@ func Replay(request PageRequest, fetch func(*PageRequest) (Page, error)) iter.Se
 
 func (r *Record) replay(previous *Replayed) *Replayed {
 	again := &Replayed{Inputs: &r.Inputs}
-	if again.Result, again.Difference = r.score(previous); again.Difference != nil {
+	again.Result, again.Difference = r.score(previous)
+	if again.Difference != nil {
 		again.Difference = fmt.Errorf("torrent %s, window %d: %w", r.Inputs.InfoHash, r.Inputs.Window.FromMs, again.Difference)
 	}
 	return again
@@ -64,7 +67,7 @@ func (r *Record) score(previous *Replayed) (evidence.Result, error) {
 		if previous == nil || previous.Inputs.InfoHash != r.Inputs.InfoHash || previous.Inputs.Window.ToMs != r.Inputs.PreviousMs {
 			return evidence.Result{}, errors.New("the window before it is missing")
 		}
-		r.Inputs.Carry = previous.Result.Carry
+		r.Inputs.ScorerState = previous.Result.ScorerState
 	}
 	result, err := score.Window(&r.Inputs)
 	if digest := DigestOf(&result); err == nil && !bytes.HasPrefix(digest[:], r.Digest) {

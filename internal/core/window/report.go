@@ -8,9 +8,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Swarm is what a Book needs to know of its torrent to read a report.
+// Swarm is what a Buffer needs to know of its torrent to read a report.
 type Swarm interface {
-	// Match returns the member behind each of a report's sightings, or zero where
+	// Match returns the member behind each of a report's peer observations, or zero where
 	// none or several fit.
 	Match(report *model.WitnessReport) []model.MemberID
 	// Geometry returns the torrent's size and piece length, zero where unknown.
@@ -18,15 +18,15 @@ type Swarm interface {
 }
 
 // Report records what a witness saw. Addresses are turned into members here, so
-// none reaches a recorded input. It returns the report's encounters, which
+// none reaches a recorded input. It returns the report's observations, which
 // last until the next call. A repeat has none, and changes nothing.
-func (b *Book) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clock *Clock, policy *model.Policy) ([]evidence.Encounter, error) {
+func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clock *Clock, policy *model.Policy) ([]evidence.Observation, error) {
 	report := event.Report
 	if report.ToMs < clock.NowMs-policy.HorizonMs() {
-		return nil, nil // its stay may be forgotten, so it cannot be told from a repeat
+		return nil, nil // its session may be forgotten, so it cannot be told from a repeat
 	}
 	waiting := b.waiting(clock, policy)
-	s, err := b.stayFor(event, admit, clock.NowMs, policy)
+	s, err := b.sessionFor(event, admit, clock.NowMs, policy)
 	if s == nil {
 		return nil, err
 	}
@@ -39,7 +39,7 @@ func (b *Book) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clock
 	wasOpen := s.open()
 	s.lastSeq, s.heardAtMs = max(s.lastSeq, report.Seq), clock.NowMs
 	s.final = s.final || report.Final && report.ToMs == s.coveredToMs()
-	if report.ToMs > s.closedAtMs && !b.InArrears(s.machine, clock.NowMs, policy) {
+	if report.ToMs > s.closedAtMs && !b.InArrears(s.host, clock.NowMs, policy) {
 		s.closedAtMs = 0
 	}
 	if s.open() != wasOpen {
@@ -47,26 +47,26 @@ func (b *Book) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clock
 	}
 
 	b.noteEvidence(report.FromMs+1, clock, policy)
-	first := len(b.encounters)
+	first := len(b.observations)
 	var fromWitnesses int64
-	b.encounters, fromWitnesses = b.appendEncounters(b.encounters, s, report, swarm)
+	b.observations, fromWitnesses = b.appendObservations(b.observations, s, report, swarm)
 	if policy.Has(model.Level2) {
-		b.grantOf(s.id).mark(b.encounters[first:])
+		b.grantOf(s.id).mark(b.observations[first:])
 	}
 	for _, a := range b.audits {
-		if a.stay == s.id {
-			a.observe(b.encounters[first:], fromWitnesses)
+		if a.session == s.id {
+			a.observe(b.observations[first:], fromWitnesses)
 		}
 	}
-	b.spendTake(s.id, b.encounters[first:])
-	return b.encounters[first:], nil
+	b.spendTake(s.id, b.observations[first:])
+	return b.observations[first:], nil
 }
 
-// appendEncounters appends one encounter for each member that the report saw,
+// appendObservations appends one observation for each member that the report saw,
 // after the one for strangers. It also returns what came from other witnesses.
-func (b *Book) appendEncounters(dst []evidence.Encounter, s *stay, report *model.WitnessReport, swarm Swarm) ([]evidence.Encounter, int64) {
-	blank := evidence.Encounter{
-		Stay: s.id, Machine: s.machine, Period: report.Period, Final: report.Final, WantedMs: -1, UnchokedMs: -1,
+func (b *Buffer) appendObservations(dst []evidence.Observation, s *session, report *model.WitnessReport, swarm Swarm) ([]evidence.Observation, int64) {
+	blank := evidence.Observation{
+		Session: s.id, Host: s.host, Period: report.Period, Final: report.Final, WantedMs: -1, UnchokedMs: -1,
 		Audit: s.join.Assignment != 0 && !s.public,
 	}
 	places := map[model.MemberID]int{0: len(dst)}
@@ -99,19 +99,19 @@ func (b *Book) appendEncounters(dst []evidence.Encounter, s *stay, report *model
 	return dst, fromWitnesses
 }
 
-// witnessAddrs returns the address of every stay, with its port and with zero, which
-// is what a sighting has when the port is unknown.
-func (b *Book) witnessAddrs() map[netip.AddrPort]bool {
+// witnessAddrs returns the address of every session, with its port and with zero, which
+// is what a peer observation has when the port is unknown.
+func (b *Buffer) witnessAddrs() map[netip.AddrPort]bool {
 	addrs := map[netip.AddrPort]bool{}
 	add := func(addr netip.AddrPort) {
 		if !addrs[addr] {
 			addrs[addr], addrs[netip.AddrPortFrom(addr.Addr(), 0)] = true, true
 		}
 	}
-	for _, s := range b.stays {
+	for _, s := range b.sessions {
 		add(s.join.Addr)
 	}
-	for e := range b.shelf.all() {
+	for e := range b.coldStore.all() {
 		add(e.addr())
 	}
 	return addrs
@@ -119,7 +119,7 @@ func (b *Book) witnessAddrs() map[netip.AddrPort]bool {
 
 // verifiedBytes may exceed what one report received by up to a piece, whose
 // first blocks came during the previous report.
-func verifiedBytes(seen *model.Sighting, size, pieceLength int64) int64 {
+func verifiedBytes(seen *model.PeerObservation, size, pieceLength int64) int64 {
 	if !seen.Checked || pieceLength == 0 && len(seen.Pieces) > 0 {
 		return seen.Received
 	}

@@ -13,20 +13,20 @@ import (
 
 // Draft is a window's inputs as far as they are quick to take. For a storm the rest
 // takes a tenth of a second, so it is left to methods that may run on any goroutine,
-// whatever happens to the Book meanwhile.
+// whatever happens to the Buffer meanwhile.
 type Draft struct {
-	// Inputs lacks its claims, encounters and priors. Silent may be in any order.
+	// Inputs lacks its claims, observations and priors. Silent may be in any order.
 	evidence.Inputs
 	// AllPriors, if set, returns priors in order of member, perhaps more than the window needs.
-	AllPriors   func() []evidence.Prior
-	claims      claimList
-	ownClaims   int // the first so many are the window's
-	encounters  []evidence.Encounter
-	laterTrials []evidence.Trial
+	AllPriors    func() []evidence.Prior
+	claims       claimList
+	ownClaims    int // the first so many are the window's
+	observations []evidence.Observation
+	laterTrials  []evidence.Trial
 }
 
-// Draft returns what the book knows of the inputs of its Sealable window.
-func (b *Book) Draft(window model.Period, clock *Clock, policy *model.Policy) *Draft {
+// Draft returns what the buffer knows of the inputs of its Sealable window.
+func (b *Buffer) Draft(window model.Period, clock *Clock, policy *model.Policy) *Draft {
 	own, sinceMs := 0, window.FromMs
 	for claim := range b.claims.all() {
 		if claim.ToMs > window.ToMs {
@@ -35,11 +35,11 @@ func (b *Book) Draft(window model.Period, clock *Clock, policy *model.Policy) *D
 		own, sinceMs = own+1, min(sinceMs, claim.FromMs)
 	}
 	trials, laterTrials := b.splitTrials(window)
-	return &Draft{claims: b.claims.view(), ownClaims: own, encounters: b.encounters, laterTrials: laterTrials, Inputs: evidence.Inputs{
+	return &Draft{claims: b.claims.view(), ownClaims: own, observations: b.observations, laterTrials: laterTrials, Inputs: evidence.Inputs{
 		Version: score.Version(policy), Policy: *policy, Window: window, SealedAtMs: clock.NowMs,
 		ReportsMissing: b.reportsMissing(window, policy), Missing: b.missingReports(window, policy),
 		Trials:  trials,
-		Outages: slices.Clone(clock.OutagesAfter(sinceMs)), Carry: b.carry, PreviousMs: b.lastEndMs,
+		Outages: slices.Clone(clock.OutagesAfter(sinceMs)), ScorerState: b.scorerState, PreviousMs: b.lastEndMs,
 	}}
 }
 
@@ -61,33 +61,33 @@ const itemBytes = 36
 
 // Bytes estimates the size of the encoded inputs.
 func (d *Draft) Bytes() int {
-	return itemBytes*(d.claims.len()+len(d.encounters)) + len(d.Carry) + d.Storm.Bytes()
+	return itemBytes*(d.claims.len()+len(d.observations)) + len(d.ScorerState) + d.Storm.Bytes()
 }
 
 // Members returns, in rising order, the members whose priors the scorer can use.
 func (d *Draft) Members() []model.MemberID {
 	claims := d.claims.joined()
 	d.Claims, d.Later = claims[:d.ownClaims], claims[d.ownClaims:]
-	d.dealEncounters()
+	d.dealObservations()
 	return score.Members(&d.Inputs)
 }
 
-func (d *Draft) dealEncounters() {
-	for _, e := range d.encounters {
+func (d *Draft) dealObservations() {
+	for _, e := range d.observations {
 		switch {
 		case e.FromMs < d.Window.ToMs:
-			d.Encounters = append(d.Encounters, e)
+			d.Observations = append(d.Observations, e)
 		case e.Member == 0:
-			d.LaterEncounters = append(d.LaterEncounters, e)
+			d.LaterObservations = append(d.LaterObservations, e)
 		default:
 			// A later report matters only for how much it took, so it is summed into
 			// its first encounter. Its own window gets the details.
-			sum := &d.LaterEncounters[len(d.LaterEncounters)-1]
+			sum := &d.LaterObservations[len(d.LaterObservations)-1]
 			sum.Received, sum.Verified = model.Add(sum.Received, e.Received), model.Add(sum.Verified, e.Verified)
 			sum.Sent = model.Add(sum.Sent, e.Sent)
 		}
 	}
-	d.encounters = nil
+	d.observations = nil
 }
 
 func (d *Draft) encode() []byte {
@@ -134,7 +134,8 @@ func (s *Sealed) Code(c *codec.Coder) {
 	if !c.Decoding() {
 		inputs = s.Inputs()
 	}
-	if codec.SettledBytes(c, &inputs); c.Decoding() {
+	codec.SettledBytes(c, &inputs)
+	if c.Decoding() {
 		s.Inputs, s.Bytes = func() []byte { return inputs }, len(inputs)
 	}
 	codec.Int(c, &s.chunks)
@@ -142,38 +143,38 @@ func (s *Sealed) Code(c *codec.Coder) {
 
 // Seal freezes a Draft that the caller has completed and must not use again. It
 // reports whether a witness saw any of the window.
-func (b *Book) Seal(d *Draft) (witnessed bool) {
+func (b *Buffer) Seal(d *Draft) (witnessed bool) {
 	b.sealed = &Sealed{window: d.Window, Inputs: sync.OnceValue(d.encode), Bytes: d.Bytes()}
 	b.noteArrears(&d.Inputs)
 	b.claimsTaken += ClaimID(d.ownClaims)
 	b.claims.drop(d.ownClaims)
-	b.trials, b.carry, b.evidenceAtMs, b.revisitAtMs, b.lastEndMs = nil, nil, 0, 0, d.Window.ToMs
+	b.trials, b.scorerState, b.evidenceAtMs, b.revisitAtMs, b.lastEndMs = nil, nil, 0, 0, d.Window.ToMs
 
 	later := 0
-	for i := range d.encounters {
-		if d.encounters[i].FromMs >= d.Window.ToMs {
+	for i := range d.observations {
+		if d.observations[i].FromMs >= d.Window.ToMs {
 			later++
 		}
 	}
-	b.encounters = roomFor[evidence.Encounter](later, len(d.encounters))
-	for i := range d.encounters {
-		if e := &d.encounters[i]; e.FromMs >= d.Window.ToMs {
-			if len(b.encounters) == 0 || e.FromMs < b.evidenceAtMs {
+	b.observations = withCapacity[evidence.Observation](later, len(d.observations))
+	for i := range d.observations {
+		if e := &d.observations[i]; e.FromMs >= d.Window.ToMs {
+			if len(b.observations) == 0 || e.FromMs < b.evidenceAtMs {
 				b.evidenceAtMs = e.FromMs + 1
 			}
-			b.encounters = append(b.encounters, *e)
+			b.observations = append(b.observations, *e)
 		}
 	}
 	b.keepTrials(d.laterTrials)
-	return later < len(d.encounters)
+	return later < len(d.observations)
 }
 
 // crowdedItems is the length from which growing a list takes a noticeable time.
 const crowdedItems = 4096
 
-// roomFor returns an empty list for the items that a seal leaves. A long one has room
+// withCapacity returns an empty list for the items that a seal leaves. A long one has room
 // to grow back to its length before, which spares announces the wait for a copy.
-func roomFor[T any](left, before int) []T {
+func withCapacity[T any](left, before int) []T {
 	if left >= crowdedItems {
 		left = before + before/8
 	}
@@ -181,4 +182,4 @@ func roomFor[T any](left, before int) []T {
 }
 
 // Sealed returns the window that awaits a result, or nil.
-func (b *Book) Sealed() *Sealed { return b.sealed }
+func (b *Buffer) Sealed() *Sealed { return b.sealed }

@@ -117,7 +117,7 @@ func (t *trial) reachedTheMember(policy *model.Policy) bool {
 
 func (t *trial) result(end evidence.TrialEnd, nowMs int64, policy *model.Policy) evidence.Trial {
 	result := evidence.Trial{
-		Kind: model.AuditTrial, Member: t.Member, Machine: t.Machine, TakeBytes: t.TakeBytes, Claimed: t.claimed, Disturbed: t.disturbed,
+		Kind: model.AuditTrial, Member: t.Member, Host: t.Host, TakeBytes: t.TakeBytes, Claimed: t.claimed, Disturbed: t.disturbed,
 		Period: model.Period{FromMs: t.openedAtMs, ToMs: t.endedAtMs},
 		TrialResult: evidence.TrialResult{
 			Number: t.Number, Passkey: t.Passkey, End: end, Unreported: t.unreported(),

@@ -88,13 +88,13 @@ type TrialPeer interface {
 }
 
 // OnTrial reports whether a member has a trial here that is not settled.
-func (b *Book) OnTrial(member model.MemberID) bool {
+func (b *Buffer) OnTrial(member model.MemberID) bool {
 	s := b.closed.subject(member)
 	return s != nil && s.trial != nil
 }
 
 // TrialHistory returns a member's. Its Shown is never changed.
-func (b *Book) TrialHistory(member model.MemberID) TrialHistory {
+func (b *Buffer) TrialHistory(member model.MemberID) TrialHistory {
 	if s := b.closed.subject(member); s != nil {
 		return s.TrialHistory
 	}
@@ -102,7 +102,7 @@ func (b *Book) TrialHistory(member model.MemberID) TrialHistory {
 }
 
 // Promising yields the members whose TrialHistory is.
-func (b *Book) Promising() iter.Seq[model.MemberID] {
+func (b *Buffer) Promising() iter.Seq[model.MemberID] {
 	return func(yield func(model.MemberID) bool) {
 		for _, s := range b.closed.subjects {
 			if s.Promising() && !yield(s.member) {
@@ -115,7 +115,7 @@ func (b *Book) Promising() iter.Seq[model.MemberID] {
 // AssignTrial records a trial on the member's seeder that was heard last, which is nil if
 // there is none or the trial cannot be run. Every number gets exactly one result, so a
 // declined trial is discarded at once. It reports whether the trial stands, and whether it is new.
-func (b *Book) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, clock *Clock, policy *model.Policy) (stands, added bool) {
+func (b *Buffer) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, clock *Clock, policy *model.Policy) (stands, added bool) {
 	i, known := b.closed.find(a.Member)
 	if !known {
 		b.closed.subjects = slices.Insert(b.closed.subjects, i, &subject{member: a.Member})
@@ -131,8 +131,8 @@ func (b *Book) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, cl
 		b.addTrial(new(t.result(evidence.TrialDiscarded, clock.NowMs, policy)), clock, policy)
 		return false, false
 	}
-	if a.Enclosed {
-		b.enclose(a, scene, policy)
+	if a.Isolated {
+		b.isolate(a, scene, policy)
 	}
 	s.trial, b.closed.open = t, append(b.closed.open, s)
 	// The witness needs time before the next announce, which is at least 0.9 intervals after the last.
@@ -142,7 +142,7 @@ func (b *Book) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, cl
 	return true, true
 }
 
-func (b *Book) openTrial(s *subject, peer TrialPeer, clock *Clock, policy *model.Policy) {
+func (b *Buffer) openTrial(s *subject, peer TrialPeer, clock *Clock, policy *model.Policy) {
 	endpoints := peer.Endpoints()
 	if peer.Shares(endpoints) {
 		b.closeTrial(s, evidence.TrialDiscarded, clock, policy)
@@ -169,13 +169,13 @@ type TrialAnnounce struct {
 }
 
 // Tries reports whether a member's announces must go to HearTrial.
-func (b *Book) Tries(member model.MemberID, nowMs int64) bool {
+func (b *Buffer) Tries(member model.MemberID, nowMs int64) bool {
 	s := b.closed.subject(member)
 	return s != nil && (s.trial != nil || nowMs < s.countsUntilMs)
 }
 
 // HearTrial follows an announce of a member for which Tries holds.
-func (b *Book) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy) TrialReply {
+func (b *Buffer) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy) TrialReply {
 	s, reply := b.closed.subject(a.Member), TrialReply{Counts: true}
 	s.countedAtMs = clock.NowMs
 	switch t := s.trial; {
@@ -199,9 +199,9 @@ func (b *Book) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy) T
 
 // ReportTrial records what a witness says of a trial. A report of one that is settled, or
 // that was never this host's, changes nothing.
-func (b *Book) ReportTrial(event *model.WitnessEvent, clock *Clock, policy *model.Policy) {
+func (b *Buffer) ReportTrial(event *model.WitnessEvent, clock *Clock, policy *model.Policy) {
 	i := slices.IndexFunc(b.closed.open, func(s *subject) bool {
-		return s.trial.ID == event.Trial.Assignment && s.trial.Machine == event.Machine
+		return s.trial.ID == event.Trial.Assignment && s.trial.Host == event.Host
 	})
 	if i < 0 {
 		return
@@ -214,13 +214,13 @@ func (b *Book) ReportTrial(event *model.WitnessEvent, clock *Clock, policy *mode
 	b.settleTrial(s, clock, policy)
 }
 
-func (b *Book) settleTrial(s *subject, clock *Clock, policy *model.Policy) {
+func (b *Buffer) settleTrial(s *subject, clock *Clock, policy *model.Policy) {
 	if end, settled := s.trial.end(clock, policy); settled {
 		b.closeTrial(s, end, clock, policy)
 	}
 }
 
-func (b *Book) closeTrial(s *subject, end evidence.TrialEnd, clock *Clock, policy *model.Policy) {
+func (b *Buffer) closeTrial(s *subject, end evidence.TrialEnd, clock *Clock, policy *model.Policy) {
 	result := s.trial.result(end, clock.NowMs, policy)
 	b.addTrial(&result, clock, policy)
 	if result.Unreported {
@@ -236,7 +236,7 @@ func (b *Book) closeTrial(s *subject, end evidence.TrialEnd, clock *Clock, polic
 	b.closed.open = slices.DeleteFunc(b.closed.open, func(other *subject) bool { return other == s })
 }
 
-func (b *Book) addTrial(result *evidence.Trial, clock *Clock, policy *model.Policy) {
+func (b *Buffer) addTrial(result *evidence.Trial, clock *Clock, policy *model.Policy) {
 	b.noteEvidence(result.ToMs, clock, policy)
 	b.trials = append(b.trials, *result)
 }
@@ -245,10 +245,10 @@ func (b *Book) addTrial(result *evidence.Trial, clock *Clock, policy *model.Poli
 type OpenTrial struct {
 	Member model.MemberID
 	ID     uint64
-	Host   model.MachineID
+	Host   model.HostID
 }
 
-func (b *Book) trialOf(open OpenTrial) *trial {
+func (b *Buffer) trialOf(open OpenTrial) *trial {
 	if s := b.closed.subject(open.Member); s != nil && s.trial != nil && s.trial.ID == open.ID {
 		return s.trial
 	}
@@ -256,7 +256,7 @@ func (b *Book) trialOf(open OpenTrial) *trial {
 }
 
 // TrialDueAtMs returns a time before which a trial is not late, if it is still open.
-func (b *Book) TrialDueAtMs(open OpenTrial, policy *model.Policy) (atMs int64, stillOpen bool) {
+func (b *Buffer) TrialDueAtMs(open OpenTrial, policy *model.Policy) (atMs int64, stillOpen bool) {
 	if t := b.trialOf(open); t != nil {
 		sinceMs, limitMs := t.limit(policy)
 		return sinceMs + limitMs, true
@@ -266,7 +266,7 @@ func (b *Book) TrialDueAtMs(open OpenTrial, policy *model.Policy) (atMs int64, s
 
 // SettleLateTrial settles a member's open trial if it is out of time, and reports whether it
 // then went missing for lack of its report.
-func (b *Book) SettleLateTrial(member model.MemberID, clock *Clock, policy *model.Policy) (unreported bool) {
+func (b *Buffer) SettleLateTrial(member model.MemberID, clock *Clock, policy *model.Policy) (unreported bool) {
 	s := b.closed.subject(member)
 	unreported = s.trial.unreported()
 	b.settleTrial(s, clock, policy)
@@ -275,26 +275,26 @@ func (b *Book) SettleLateTrial(member model.MemberID, clock *Clock, policy *mode
 
 // ExpireTrials forgets the members that were last tried long ago, and the reports that were
 // missing before cutoffMs.
-func (b *Book) ExpireTrials(nowMs, cutoffMs int64) {
+func (b *Buffer) ExpireTrials(nowMs, cutoffMs int64) {
 	ca := &b.closed
-	ca.subjects = snug(slices.DeleteFunc(ca.subjects, func(s *subject) bool { return s.trial == nil && s.keptUntilMs <= nowMs }))
-	ca.unreported = snug(slices.DeleteFunc(ca.unreported, func(m evidence.MissingReport) bool { return m.ToMs < cutoffMs }))
-	ca.drawn = snug(slices.DeleteFunc(ca.drawn, func(d *drawn) bool { return d.ToMs < cutoffMs }))
-	ca.open = snug(ca.open)
+	ca.subjects = shrink(slices.DeleteFunc(ca.subjects, func(s *subject) bool { return s.trial == nil && s.keptUntilMs <= nowMs }))
+	ca.unreported = shrink(slices.DeleteFunc(ca.unreported, func(m evidence.MissingReport) bool { return m.ToMs < cutoffMs }))
+	ca.drawn = shrink(slices.DeleteFunc(ca.drawn, func(d *drawn) bool { return d.ToMs < cutoffMs }))
+	ca.open = shrink(ca.open)
 }
 
 // ForgetEndpoints drops the addresses that a member's trial holds. The trial then cannot win.
-func (b *Book) ForgetEndpoints(member model.MemberID) {
+func (b *Buffer) ForgetEndpoints(member model.MemberID) {
 	if s := b.closed.subject(member); s != nil && s.trial != nil {
 		s.trial.dial = nil
 	}
 }
 
 // OpenTrials yields the trials that are not settled, in no order.
-func (b *Book) OpenTrials() iter.Seq[OpenTrial] {
+func (b *Buffer) OpenTrials() iter.Seq[OpenTrial] {
 	return func(yield func(OpenTrial) bool) {
 		for _, s := range b.closed.open {
-			if !yield(OpenTrial{s.member, s.trial.ID, s.trial.Machine}) {
+			if !yield(OpenTrial{s.member, s.trial.ID, s.trial.Host}) {
 				return
 			}
 		}
@@ -302,12 +302,12 @@ func (b *Book) OpenTrials() iter.Seq[OpenTrial] {
 }
 
 // TrialTask returns what the witness is told of a trial, while that is running.
-func (b *Book) TrialTask(open OpenTrial, policy *model.Policy) (model.Errand, bool) {
+func (b *Buffer) TrialTask(open OpenTrial, policy *model.Policy) (model.Task, bool) {
 	t := b.trialOf(open)
 	if t == nil || !t.running() {
-		return model.Errand{}, false
+		return model.Task{}, false
 	}
-	task := model.Errand{Assignment: t.Assignment, Dial: t.dial, ConnectMs: policy.TrialConnectMs()}
+	task := model.Task{Assignment: t.Assignment, Dial: t.dial, ConnectMs: policy.TrialConnectMs()}
 	task.Period = model.Period{FromMs: t.openedAtMs, ToMs: t.namesUntilMs(policy) + task.ConnectMs}
 	task.Number, task.Passkey, task.Routine = 0, 0, false
 	return task, true
@@ -316,13 +316,13 @@ func (b *Book) TrialTask(open OpenTrial, policy *model.Policy) (model.Errand, bo
 // missingReport gives the largest request for the take, since the trial may still be running.
 func (t *trial) missingReport(untilMs int64) evidence.MissingReport {
 	return evidence.MissingReport{
-		Period: model.Period{FromMs: t.openedAtMs, ToMs: untilMs}, Machine: t.Machine, Member: t.Member, TakeBytes: model.TrialBytesMax,
+		Period: model.Period{FromMs: t.openedAtMs, ToMs: untilMs}, Host: t.Host, Member: t.Member, TakeBytes: model.TrialBytesMax,
 	}
 }
 
 // missingTrialReports returns the trials that lack their report, and overlap a window or the
 // span of one of its claims.
-func (b *Book) missingTrialReports(window model.Period, policy *model.Policy) []evidence.MissingReport {
+func (b *Buffer) missingTrialReports(window model.Period, policy *model.Policy) []evidence.MissingReport {
 	var missing []evidence.MissingReport
 	for _, s := range b.closed.open {
 		if t := s.trial; t.unreported() && t.openedAtMs < window.ToMs {
@@ -335,12 +335,12 @@ func (b *Book) missingTrialReports(window model.Period, policy *model.Policy) []
 		return nil
 	}
 	span := model.Period{FromMs: b.claimedSinceMs(window), ToMs: window.ToMs}
-	return slices.DeleteFunc(missing, func(m evidence.MissingReport) bool { return m.OverlapMs(span) == 0 || policy.Revokes(m.Machine) })
+	return slices.DeleteFunc(missing, func(m evidence.MissingReport) bool { return m.OverlapMs(span) == 0 || policy.Revokes(m.Host) })
 }
 
 // splitTrials returns the results that a window is given, and the rest. A trial's goes
 // with the claim that ended it.
-func (b *Book) splitTrials(window model.Period) (own, later []evidence.Trial) {
+func (b *Buffer) splitTrials(window model.Period) (own, later []evidence.Trial) {
 	isLater := func(t evidence.Trial) bool { return t.Kind == model.AuditTrial && t.ToMs > window.ToMs }
 	if !slices.ContainsFunc(b.trials, isLater) {
 		return b.trials, nil
@@ -356,9 +356,9 @@ func (b *Book) splitTrials(window model.Period) (own, later []evidence.Trial) {
 }
 
 // keepTrials puts back the results that a seal left for later windows.
-func (b *Book) keepTrials(later []evidence.Trial) {
+func (b *Buffer) keepTrials(later []evidence.Trial) {
 	for i := range later {
-		if len(b.encounters)+len(b.trials) == 0 || later[i].ToMs < b.evidenceAtMs {
+		if len(b.observations)+len(b.trials) == 0 || later[i].ToMs < b.evidenceAtMs {
 			b.evidenceAtMs = later[i].ToMs
 		}
 		b.trials = later[:i+1]

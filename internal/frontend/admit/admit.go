@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -14,7 +14,7 @@ import (
 const buckets = 4096
 
 const (
-	// slowAfter is the mean wait, beyond what distance explains, above which the room shrinks.
+	// slowAfter is the mean wait, beyond what distance explains, above which the pool shrinks.
 	slowAfter = 80 * time.Millisecond
 	// An announce takes one round trip to its leader and one from there to a majority.
 	tripsPerAnnounce = 2
@@ -24,31 +24,31 @@ const (
 	shrinkMax = 6
 )
 
-// Patience, counted in calls of Adapt.
+// RetryTimeout, counted in calls of Adapt.
 const (
 	// silentAfter is how long a shard must have kept requests and answered none.
 	silentAfter = 2
-	// patiencePerSilence is earned by each call that finds a silent shard. A node that
+	// timeoutPerSilence is earned by each call that finds a silent shard. A node that
 	// is up to three quarters busy works off a backlog in three times as long as it grew.
-	patiencePerSilence = 3
-	// patienceMax bounds how long an overload can pass for such a backlog.
-	patienceMax = 30
+	timeoutPerSilence = 3
+	// timeoutMax bounds how long an overload can pass for such a backlog.
+	timeoutMax = 30
 )
 
 const (
-	// patientShare is the multiple of the free places that one torrent may hold in the patient room.
-	patientShare = 16
-	// One in patientReserve of that room's places is kept for final events.
-	patientReserve = 32
+	// failoverShare is the multiple of the free places that one torrent may hold in the patient room.
+	failoverShare = 16
+	// One in failoverReserve of that room's places is kept for final events.
+	failoverReserve = 32
 )
 
 // Gate counts the requests in flight. It is safe for concurrent use; racing
 // callers can pass a threshold by one request each.
 type Gate struct {
-	capacityMax, patientCapacity int32
+	capacityMax, failoverCapacity int32
 
 	capacity atomic.Int32
-	patience atomic.Int32 // the gate is patient while any is left
+	timeout  atomic.Int32 // the gate is in failover mode while any is left
 	seed     maphash.Seed
 	// The waits since the last Adapt.
 	waits, waited atomic.Int64
@@ -58,21 +58,21 @@ type Gate struct {
 	behind bool
 
 	// The rooms are counted apart, so that those who are still in the patient one when
-	// patience ends, as behind a stuck shard, do not shut everyone out of the usual one.
-	usual, patient room
+	// timeout ends, as behind a stuck shard, do not shut everyone out of the usual one.
+	usual, failover pool
 	// unanswered is how many calls of Adapt have found requests on a shard since one last left.
 	unanswered [buckets]atomic.Int32
 }
 
-type room struct {
+type pool struct {
 	total                     atomic.Int32
 	shards, torrents, members [buckets]atomic.Int32
 }
 
 // NewGate returns a gate that admits up to capacity requests at once, or up to
-// patientCapacity, if that is more, around a shard's silence.
-func NewGate(capacity, patientCapacity int) *Gate {
-	g := &Gate{capacityMax: int32(capacity), patientCapacity: int32(max(capacity, patientCapacity)), seed: maphash.MakeSeed()}
+// failoverCapacity, if that is more, around a shard's silence.
+func NewGate(capacity, failoverCapacity int) *Gate {
+	g := &Gate{capacityMax: int32(capacity), failoverCapacity: int32(max(capacity, failoverCapacity)), seed: maphash.MakeSeed()}
 	g.capacity.Store(g.capacityMax)
 	return g
 }
@@ -89,10 +89,10 @@ func (g *Gate) SetDistance(roundTrip time.Duration) {
 	g.travel.Store(tripsPerAnnounce * int64(min(roundTrip, distanceMax)))
 }
 
-// Adapt resizes the room. One goroutine calls it about ten times a second, so it
+// Adapt resizes the pool. One goroutine calls it about ten times a second, so it
 // takes half a second of slow replies to reach the smallest size.
 func (g *Gate) Adapt() {
-	capacity, patience := g.capacity.Load(), g.patience.Load()
+	capacity, timeout := g.capacity.Load(), g.timeout.Load()
 	waits := g.waits.Swap(0)
 	slow := g.waited.Swap(0) > waits*(int64(slowAfter)+g.travel.Load())
 	if waits > 0 {
@@ -100,10 +100,10 @@ func (g *Gate) Adapt() {
 	}
 	switch silent := g.findSilence(); {
 	case silent && !g.behind && capacity == g.capacityMax:
-		// Only a node that keeps up earns patience, so an overload cannot prolong it.
-		g.patience.Store(min(patience+patiencePerSilence, patienceMax))
-	case patience > 0:
-		g.patience.Store(patience - 1)
+		// Only a node that keeps up earns timeout, so an overload cannot prolong it.
+		g.timeout.Store(min(timeout+timeoutPerSilence, timeoutMax))
+	case timeout > 0:
+		g.timeout.Store(timeout - 1)
 	case slow:
 		g.capacity.Store(max(capacity-capacity/3, g.capacityMax/shrinkMax))
 	default:
@@ -114,7 +114,7 @@ func (g *Gate) Adapt() {
 // findSilence reports whether any shard is silent. One that fails its requests is not.
 func (g *Gate) findSilence() (found bool) {
 	for shard := range buckets {
-		if g.usual.shards[shard].Load()+g.patient.shards[shard].Load() == 0 {
+		if g.usual.shards[shard].Load()+g.failover.shards[shard].Load() == 0 {
 			g.unanswered[shard].Store(0)
 		} else if g.unanswered[shard].Add(1) > silentAfter {
 			found = true
@@ -125,21 +125,21 @@ func (g *Gate) findSilence() (found bool) {
 
 // Ticket is an admitted request's place.
 type Ticket struct {
-	room                   *room
+	pool                   *pool
 	shard, torrent, member uint16
 }
 
 // Enter admits an announce, or reports that it must be shed. The caller hands an
 // admitted one's ticket to Leave.
-func (g *Gate) Enter(shard machine.Group, a *model.Announce) (Ticket, bool) {
-	open, free, finalFree, share := g.openRoom()
+func (g *Gate) Enter(shard fsm.Group, a *model.Announce) (Ticket, bool) {
+	open, free, finalFree, share := g.openPool()
 	t := Ticket{
-		room:    open,
+		pool:    open,
 		shard:   uint16(shard.Index() % buckets),
 		torrent: uint16(maphash.Comparable(g.seed, a.InfoHash) % buckets),
 		member:  uint16(maphash.Comparable(g.seed, a.Member) % buckets),
 	}
-	ofShard, ofTorrent, ofMember := t.room.shards[t.shard].Load(), t.room.torrents[t.torrent].Load(), t.room.members[t.member].Load()
+	ofShard, ofTorrent, ofMember := t.pool.shards[t.shard].Load(), t.pool.torrents[t.torrent].Load(), t.pool.members[t.member].Load()
 	var admitted bool
 	if a.Event == model.EventStopped || a.Event == model.EventCompleted {
 		// Most clients never resend these. They may use the last places and all
@@ -154,13 +154,13 @@ func (g *Gate) Enter(shard machine.Group, a *model.Announce) (Ticket, bool) {
 	return t, admitted
 }
 
-// openRoom returns the room that admits now, the places left there for ordinary announces
+// openPool returns the pool that admits now, the places left there for ordinary announces
 // and for final events, and the multiple of the former that one torrent may hold.
-func (g *Gate) openRoom() (open *room, free, finalFree, share int32) {
-	finalFree = g.patientCapacity - int32(g.InFlight())
-	free = finalFree - g.patientCapacity/patientReserve
-	if g.patience.Load() > 0 {
-		return &g.patient, free, finalFree, patientShare
+func (g *Gate) openPool() (open *pool, free, finalFree, share int32) {
+	finalFree = g.failoverCapacity - int32(g.InFlight())
+	free = finalFree - g.failoverCapacity/failoverReserve
+	if g.timeout.Load() > 0 {
+		return &g.failover, free, finalFree, failoverShare
 	}
 	total := g.usual.total.Load()
 	return &g.usual, min(free, g.capacity.Load()/8*7-total), min(finalFree, g.capacityMax-total), 1
@@ -173,11 +173,11 @@ func (g *Gate) Leave(t Ticket) {
 }
 
 // InFlight returns the number of places taken.
-func (g *Gate) InFlight() int { return int(g.usual.total.Load() + g.patient.total.Load()) }
+func (g *Gate) InFlight() int { return int(g.usual.total.Load() + g.failover.total.Load()) }
 
 func (t Ticket) add(n int32) {
-	t.room.total.Add(n)
-	t.room.shards[t.shard].Add(n)
-	t.room.torrents[t.torrent].Add(n)
-	t.room.members[t.member].Add(n)
+	t.pool.total.Add(n)
+	t.pool.shards[t.shard].Add(n)
+	t.pool.torrents[t.torrent].Add(n)
+	t.pool.members[t.member].Add(n)
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -18,7 +18,7 @@ func announce(member, torrent int, event model.Event) *model.Announce {
 func offer(g *Gate, count int, next func(i int) (shard int, a *model.Announce)) (tickets []Ticket) {
 	for i := range count {
 		shard, a := next(i)
-		if ticket, ok := g.Enter(machine.NewGroup(machine.KindTorrent, shard), a); ok {
+		if ticket, ok := g.Enter(fsm.NewGroup(fsm.KindTorrent, shard), a); ok {
 			tickets = append(tickets, ticket)
 		}
 	}
@@ -65,7 +65,7 @@ func TestFinalEventsAreShedLast(t *testing.T) {
 
 func TestTheRoomShrinksOnlyWhileRepliesAreSlow(t *testing.T) {
 	g := NewGate(capacity, 3*capacity)
-	roomAfter := func(event model.Event, waits ...time.Duration) int {
+	poolAfter := func(event model.Event, waits ...time.Duration) int {
 		for range 20 {
 			for _, wait := range waits {
 				g.Observe(wait)
@@ -78,9 +78,9 @@ func TestTheRoomShrinksOnlyWhileRepliesAreSlow(t *testing.T) {
 		}
 		return len(tickets)
 	}
-	quick := roomAfter(model.EventNone, time.Millisecond, 100*time.Millisecond)
-	slow, final := roomAfter(model.EventNone, time.Second), roomAfter(model.EventStopped, time.Second)
-	if silent := roomAfter(model.EventNone); quick < capacity*3/4 || silent != quick || slow > quick/5 || slow == 0 || final < quick {
+	quick := poolAfter(model.EventNone, time.Millisecond, 100*time.Millisecond)
+	slow, final := poolAfter(model.EventNone, time.Second), poolAfter(model.EventStopped, time.Second)
+	if silent := poolAfter(model.EventNone); quick < capacity*3/4 || silent != quick || slow > quick/5 || slow == 0 || final < quick {
 		t.Fatalf("room for %d while quick, %d while slow, %d stopped while slow, and %d with no replies", quick, slow, final, silent)
 	}
 }

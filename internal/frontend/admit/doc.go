@@ -2,15 +2,15 @@
 //
 // It uses the dynamic thresholds of Choudhury and Hahne (1998), which switches
 // use to share packet buffers: one shard, torrent or member may have in flight
-// only a multiple of the room that is still free. A lone heavy user is never
+// only a multiple of the pool that is still free. A lone heavy user is never
 // held to a fixed quota, yet it always leaves room, so a quiet torrent is
 // admitted however hot its neighbour is. Nothing is shed while replies keep up.
 //
-// Under plain overload waiting would only make every reply late, so the room shrinks
+// Under plain overload waiting would only make every reply late, so the pool shrinks
 // for as long as acknowledgements are slow. A leader's loss needs the opposite: a storm
 // must wait whole, and its late acknowledgements, and those that queue behind them, are
 // no sign of overload. So when a shard falls silent on a node that was keeping up, the
-// gate turns patient for that time and a while after. It then admits to a second room,
+// gate enters failover mode for that time and a while after. It then admits to a second room,
 // which is larger, does not shrink, and is nearly all open to one torrent.
 //
 // # Sizes

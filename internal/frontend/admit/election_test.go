@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -63,7 +63,8 @@ func (tr trial) run(from time.Duration) (o outcome) {
 			default:
 				budget--
 				g.Leave(w.Ticket)
-				if g.Observe(now - w.arrived); w.arrived >= from {
+				g.Observe(now - w.arrived)
+				if w.arrived >= from {
 					o.acknowledged, o.longestWait = o.acknowledged+1, max(o.longestWait, now-w.arrived)
 				}
 			}
@@ -75,7 +76,7 @@ func (tr trial) run(from time.Duration) (o outcome) {
 			if n%100 < tr.stormPercent {
 				shard, torrent = 0, 0
 			}
-			if ticket, ok := g.Enter(machine.NewGroup(machine.KindTorrent, shard), announce(n, torrent, model.EventNone)); ok {
+			if ticket, ok := g.Enter(fsm.NewGroup(fsm.KindTorrent, shard), announce(n, torrent, model.EventNone)); ok {
 				queue = append(queue, waiter{ticket, shard, now})
 			} else if now >= from {
 				o.shed, o.othersShed = o.shed+1, o.othersShed+min(shard, 1)

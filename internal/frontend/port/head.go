@@ -39,7 +39,8 @@ func (s *Server) parse(x *Exchange) (complete bool, bad *headError) {
 		h.needsHost = x.keepAlive // which so far says that it is HTTP/1.1
 	}
 	for found && bad == nil {
-		if line, rest, found = cutLine(rest); !found {
+		line, rest, found = cutLine(rest)
+		if !found {
 			break
 		}
 		if len(line) == 0 {
@@ -103,7 +104,8 @@ func (h *head) parseHeader(x *Exchange, line []byte) *headError {
 		return errHasBody
 	case is(name, "Connection"):
 		for option := range bytes.SplitSeq(value, []byte(",")) {
-			if option = bytes.TrimSpace(option); is(option, "close") {
+			option = bytes.TrimSpace(option)
+			if is(option, "close") {
 				x.keepAlive = false
 				break
 			} else if is(option, "keep-alive") {

@@ -133,7 +133,8 @@ func TestIPv6AndDualStack(t *testing.T) {
 		}
 		_, _ = io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n")
 		got, _ := io.ReadAll(conn)
-		if _ = conn.Close(); !strings.HasSuffix(string(got), "\n"+host+" /") {
+		_ = conn.Close()
+		if !strings.HasSuffix(string(got), "\n"+host+" /") {
 			t.Errorf("from %s: got %q", host, got)
 		}
 	}

@@ -79,7 +79,8 @@ func (c *stream) readRequest(silence time.Duration) (bad *headError, ok bool) {
 		if n == 0 {
 			return nil, false
 		}
-		if x.in = x.in[:len(x.in)+n]; first {
+		x.in = x.in[:len(x.in)+n]
+		if first {
 			x.Arrived = time.Now()
 		}
 	}

@@ -197,7 +197,8 @@ func TestAPlainPortBesideATLSOneSharesItsConnectionsAndItsEnd(t *testing.T) {
 	t.Run("open", func(t *testing.T) {
 		p := listenTLS(t, Config{Beside: plain}, echo, func() {})
 		kept := dial(t, plain, "GET /plain HTTP/1.1\r\nHost: a\r\n\r\n")
-		if kept.expect(t, http.StatusOK, "/plain"); p.Connections() != 1 {
+		kept.expect(t, http.StatusOK, "/plain")
+		if p.Connections() != 1 {
 			t.Errorf("%d connections", p.Connections())
 		}
 		p.send(t, tls.VersionTLS13, "GET /secure HTTP/1.0\r\n\r\n").expect(t, http.StatusOK, "/secure")

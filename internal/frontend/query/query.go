@@ -176,7 +176,8 @@ func (v *values) counters(a *model.Announce) (err error) {
 	a.Left = decimalOr(v[fieldLeft], math.MaxInt64)
 	a.Corrupt = decimalOr(v[fieldCorrupt], 0)
 	if v[fieldSeq] != nil {
-		if a.Seq = uint64(decimalOr(v[fieldSeq], 0)); a.Seq == 0 {
+		a.Seq = uint64(decimalOr(v[fieldSeq], 0))
+		if a.Seq == 0 {
 			return fieldSeq.fail("must be a whole number from 1 to 9223372036854775807")
 		}
 	}

@@ -31,7 +31,8 @@ func ParseTarget(target []byte) (Target, error) {
 	path, rawQuery, _ := bytes.Cut(target, []byte("?"))
 	path, last := cutLast(bytes.TrimRight(path, "/"))
 	_, passkey := cutLast(path)
-	if t.Action = actionNamed(last); t.Action == ActionNone {
+	t.Action = actionNamed(last)
+	if t.Action == ActionNone {
 		t.Action, passkey = actionNamed(passkey), last
 	}
 	if t.Action == ActionNone {

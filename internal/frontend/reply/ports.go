@@ -34,7 +34,8 @@ func DropServicePorts(r *model.AnnounceReply) {
 	keep := func(peers []byte, size int) (kept []byte) {
 		for ; len(peers) >= size; peers = peers[size:] {
 			id := ids[:min(len(ids), peerIDBytes)]
-			if ids = ids[len(id):]; !onServicePort(peers[:size]) {
+			ids = ids[len(id):]
+			if !onServicePort(peers[:size]) {
 				kept, r.PeerIDs = append(kept, peers[:size]...), append(r.PeerIDs, id...)
 			}
 		}

@@ -54,7 +54,8 @@ func flow(ctx context.Context, perSec float64, end time.Time, call func() error)
 	start := time.Now()
 	for n := range int(perSec * end.Sub(start).Seconds()) {
 		scheduled := start.Add(time.Duration(float64(n) / perSec * float64(time.Second)))
-		if sleep.For(ctx, time.Until(scheduled)); ctx.Err() != nil {
+		sleep.For(ctx, time.Until(scheduled))
+		if ctx.Err() != nil {
 			break
 		}
 		calls.Go(func() {

@@ -177,7 +177,8 @@ func TestPopulationIsUnevenAndPartsShareNoMember(t *testing.T) {
 	swarms, held := make([]int, options.Torrents), map[uint32]int{}
 	for _, e := range p.peers {
 		swarms[e.torrent]++
-		if held[e.member]++; e.member%2 != 0 {
+		held[e.member]++
+		if e.member%2 != 0 {
 			t.Fatalf("member %d belongs to the other part", e.member)
 		}
 	}

@@ -95,7 +95,8 @@ func TestAWitnessedPieceIsClaimedByItsSender(t *testing.T) {
 	var claimed int64
 	for i := range p.peers {
 		p.advance(i, nil)
-		if claimed += p.peers[i].uploaded; p.peers[i].uploaded != received[p.peerID(i)] {
+		claimed += p.peers[i].uploaded
+		if p.peers[i].uploaded != received[p.peerID(i)] {
 			t.Errorf("peer %d claims %d bytes, and sent %d", i, p.peers[i].uploaded, received[p.peerID(i)])
 		}
 	}

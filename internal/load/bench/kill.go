@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
@@ -52,10 +52,10 @@ func (b *bench) killStormLeader(ctx context.Context, killAt time.Time) (cpuSec f
 }
 
 // stormLeader returns the storm's shard and its leader's peer address.
-func (b *bench) stormLeader(ctx context.Context) (machine.Group, string, error) {
+func (b *bench) stormLeader(ctx context.Context) (fsm.Group, string, error) {
 	var status struct {
 		replica.Status
-		machine.Layout
+		fsm.Layout
 	}
 	if err := b.api.pick().JSON(ctx, http.MethodGet, "/v1/cluster", nil, &status); err != nil {
 		return 0, "", err

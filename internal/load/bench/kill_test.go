@@ -11,7 +11,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 func TestAWarmUpKillsNobody(t *testing.T) {
@@ -26,10 +26,10 @@ func TestAWarmUpKillsNobody(t *testing.T) {
 	mux := http.NewServeMux()
 	mux.Handle("/", tracker)
 	mux.HandleFunc("/v1/cluster", func(w http.ResponseWriter, _ *http.Request) {
-		layout := machine.Layout{TorrentShards: 1, MemberShards: 1}
+		layout := fsm.Layout{TorrentShards: 1, MemberShards: 1}
 		_ = json.NewEncoder(w).Encode(struct {
 			replica.Status
-			machine.Layout
+			fsm.Layout
 		}{replica.Status{
 			Nodes:  []replica.NodeStatus{{Node: roster.Node{ID: 1, Addr: "node"}}},
 			Groups: []replica.GroupStatus{{Name: layout.TorrentGroups()[0].String(), Leader: 1}},

@@ -55,7 +55,8 @@ func (d *debt) trade(member uint32, received int64) (sent int64) {
 	for {
 		old := d.Load()
 		next, owed := uint64(member)<<32|uint64(received), uint64(uint32(old))
-		if sent = int64(owed); uint32(old>>32) == member {
+		sent = int64(owed)
+		if uint32(old>>32) == member {
 			next, sent = next+owed, 0
 		}
 		if sent+received == 0 || d.CompareAndSwap(old, next) {

@@ -152,7 +152,8 @@ func (b *bench) search(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if failed++; run.Met() {
+		failed++
+		if run.Met() {
 			rate, failed = rate*searchClimb, 0
 		}
 	}
@@ -166,7 +167,8 @@ func (b *bench) search(ctx context.Context) error {
 			if !run.Met() {
 				break
 			}
-			if met++; met == runsInARow {
+			met++
+			if met == runsInARow {
 				b.report.Sustained = run
 				b.say("sustained %v", run)
 				return nil

@@ -93,7 +93,8 @@ func (t *Totals) add(got, expected account) (exact bool) {
 	case "convicted":
 		t.Convicted++
 	}
-	if exact = got.Claimed == expected.Claimed && got.Downloaded == expected.Downloaded; !exact {
+	exact = got.Claimed == expected.Claimed && got.Downloaded == expected.Downloaded
+	if !exact {
 		t.Wrong++
 	}
 	return exact

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	witnessesPerMachine = 16
+	witnessesPerHost    = 16
 	reportEvery         = 10 * time.Second
-	sightingsMax        = 20
+	peerObservationsMax = 20
 )
 
 // witness is a made-up one. It sits in one swarm, and each of its reports has a
@@ -57,25 +57,25 @@ func (p *population) newWitnesses() (witnesses []*witness) {
 	}
 	for _, w := range witnesses {
 		swarm := swarms[w.torrent]
-		from := random.IntN(max(1, len(swarm)-sightingsMax))
-		w.sees = swarm[from:min(from+sightingsMax, len(swarm))]
+		from := random.IntN(max(1, len(swarm)-peerObservationsMax))
+		w.sees = swarm[from:min(from+peerObservationsMax, len(swarm))]
 	}
 	return witnesses
 }
 
 func (b *bench) seatWitnesses(ctx context.Context) error {
 	b.witnesses = b.newWitnesses()
-	var machines errgroup.Group
-	for first := 0; first < len(b.witnesses); first += witnessesPerMachine {
-		machines.Go(func() error { return b.join(ctx, first) })
+	var hosts errgroup.Group
+	for first := 0; first < len(b.witnesses); first += witnessesPerHost {
+		hosts.Go(func() error { return b.join(ctx, first) })
 	}
-	return machines.Wait()
+	return hosts.Wait()
 }
 
 // join registers the machine whose witnesses start at first, and lets them in.
 func (b *bench) join(ctx context.Context, first int) error {
-	number := first/witnessesPerMachine*b.options.Parts + b.options.Part
-	token, err := b.api.pick().AddWitnessMachine(ctx, fmt.Sprint("bench-", number))
+	number := first/witnessesPerHost*b.options.Parts + b.options.Part
+	token, err := b.api.pick().AddWitnessHost(ctx, fmt.Sprint("bench-", number))
 	if err != nil {
 		return err
 	}
@@ -83,11 +83,11 @@ func (b *bench) join(ctx context.Context, first int) error {
 	if err != nil {
 		return err
 	}
-	for i, w := range b.witnesses[first:min(first+witnessesPerMachine, len(b.witnesses))] {
+	for i, w := range b.witnesses[first:min(first+witnessesPerHost, len(b.witnesses))] {
 		w.api, w.coveredMs = api, time.Now().UnixMilli()
 		addr := netip.AddrFrom4([4]byte{127, 255, byte(number >> 8), byte(number)})
 		event := w.event
-		event.Join = &model.WitnessJoin{PeerID: b.name(3, uint64(number*witnessesPerMachine+i)), Addr: netip.AddrPortFrom(addr, uint16(7000+i))}
+		event.Join = &model.WitnessJoin{PeerID: b.name(3, uint64(number*witnessesPerHost+i)), Addr: netip.AddrPortFrom(addr, uint16(7000+i))}
 		if err := w.post(ctx, event); err != nil {
 			return err
 		}
@@ -120,7 +120,7 @@ func (b *bench) reportNext(ctx context.Context) error {
 func (p *population) observe(w *witness, nowMs int64) *model.WitnessReport {
 	report := &model.WitnessReport{Seq: w.seq + 1, Period: model.Period{FromMs: w.coveredMs, ToMs: nowMs}}
 	for i, index := range w.sees {
-		seen := model.Sighting{PeerID: p.peerID(index), Addr: p.loopbackEndpoint(index), WantedMs: report.LengthMs()}
+		seen := model.PeerObservation{PeerID: p.peerID(index), Addr: p.loopbackEndpoint(index), WantedMs: report.LengthMs()}
 		if i == int(w.seq)%len(w.sees) {
 			seen.Received, seen.UnchokedMs = pieceBytes, seen.WantedMs
 			atomic.AddInt32(&p.peers[index].served, 1)

@@ -19,8 +19,8 @@ const (
 	burstMax = 64
 	// settleInFlight is the size of the closed loop that loads and settles, over all workers.
 	settleInFlight = 3072
-	// settlePatience is how long that loop goes on without an acknowledgement.
-	settlePatience = time.Minute
+	// settleTimeout is how long that loop goes on without an acknowledgement.
+	settleTimeout = time.Minute
 )
 
 // worker sends the announces of every stride'th peer. No other goroutine touches
@@ -108,7 +108,8 @@ func (w *worker) offer(ctx context.Context, perSec float64, storm bool, t *tally
 // -1 if all of them are waiting for a reply.
 func (w *worker) nextResident() int {
 	for range w.stormFrom/w.stride + 1 {
-		if w.resident += w.stride; w.resident >= w.stormFrom {
+		w.resident += w.stride
+		if w.resident >= w.stormFrom {
 			w.resident = w.first
 		}
 		if !w.peers[w.resident].busy {
@@ -149,8 +150,8 @@ func (w *worker) settle(ctx context.Context) error {
 	}
 	for next := w.first; ctx.Err() == nil && (next < len(w.peers) || len(again) > 0 || w.inFlight > 0); {
 		now := time.Now()
-		if now.Sub(lastAck) > settlePatience && len(again) > 0 {
-			return fmt.Errorf("nothing was acknowledged for %v, for example %q", settlePatience, w.appendRequest(nil, again[0], false))
+		if now.Sub(lastAck) > settleTimeout && len(again) > 0 {
+			return fmt.Errorf("nothing was acknowledged for %v, for example %q", settleTimeout, w.appendRequest(nil, again[0], false))
 		}
 		for ; len(again) > 0 && w.inFlight*w.stride < settleInFlight; again = again[1:] {
 			w.send(shot{peer: again[0], scheduled: now})

@@ -13,7 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
 )
 
-// auditInterval makes a witness's stay outlast a ten-second round of unchoking.
+// auditInterval makes a witness's session outlast a ten-second round of unchoking.
 const auditInterval = 20 * time.Second
 
 func served(trials []evidence.Trial) (count int) {
@@ -44,7 +44,7 @@ func (s *site) awaitServed(kind model.AuditKind, least int) (trials map[model.Me
 func TestServingAuditsReachBusyClients(t *testing.T) {
 	const torrentsEach, leechers = 4, 8
 	s := newSite(t, auditInterval, 2)
-	plan := &swarm.Plan{Duration: patience}
+	plan := &swarm.Plan{Duration: timeout}
 	for i := range leechers {
 		plan.Members = append(plan.Members, &swarm.Member{ID: model.MemberID(1000 + i), Reachable: true, UplinkBytesPerSec: 20_000})
 	}
@@ -85,7 +85,8 @@ func TestServingAuditsReachBusyClients(t *testing.T) {
 
 // spread formats the least, the median and the most.
 func spread(format string, values []float64) string {
-	if slices.Sort(values); len(values) == 0 {
+	slices.Sort(values)
+	if len(values) == 0 {
 		return "-"
 	}
 	return fmt.Sprintf(format+" / "+format+" / "+format, values[0], values[len(values)/2], values[len(values)-1])

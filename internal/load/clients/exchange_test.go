@@ -33,7 +33,8 @@ func TestClientsExchangeFilesAndAreCountedExactly(t *testing.T) {
 		var total int64
 		for _, m := range s.members {
 			claimed, announced := s.totals(m.id).Claimed, m.announcedTotal()
-			if total += announced; claimed != announced || announced < torrents[0].Size {
+			total += announced
+			if claimed != announced || announced < torrents[0].Size {
 				missing = append(missing, fmt.Sprintf("%s, which announced %d and is counted at %d", m.name, announced, claimed))
 			}
 		}

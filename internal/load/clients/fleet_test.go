@@ -15,12 +15,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 )
 
-// awaitMachine waits until the list shows the last machine in a state, with some addresses.
-func (s *site) awaitMachine(state string, addrs ...netip.Addr) {
+// awaitHost waits until the list shows the last machine in a state, with some addresses.
+func (s *site) awaitHost(state string, addrs ...netip.Addr) {
 	s.t.Helper()
 	s.await(func() []string {
-		machines := s.machines()
-		if m := machines[len(machines)-1]; m.State != state || fmt.Sprint(m.Addrs) != fmt.Sprint(addrs) {
+		hosts := s.hosts()
+		if m := hosts[len(hosts)-1]; m.State != state || fmt.Sprint(m.Addrs) != fmt.Sprint(addrs) {
 			return []string{fmt.Sprintf("a %s machine at %v, and not %+v", state, addrs, m)}
 		}
 		return nil
@@ -32,24 +32,24 @@ func TestAWitnessFollowsItsAddress(t *testing.T) {
 	node, err := url.Parse(s.cluster.Nodes[0].APIURL)
 	must(t, err)
 	s.startWitness(netip.IPv4Unspecified())
-	s.awaitMachine(api.MachineLive, netip.MustParseAddr(node.Hostname()))
+	s.awaitHost(api.HostLive, netip.MustParseAddr(node.Hostname()))
 	moved := newHost(t)
 	must(t, run("ip", "route", "prepend", "table", "local", "local", node.Hostname(), "dev", "lo", "src", moved.String()))
-	s.awaitMachine(api.MachineLive, moved)
+	s.awaitHost(api.HostLive, moved)
 
 	fixed := newHost(t)
 	s.startWitness(fixed)
-	s.awaitMachine(api.MachineLive, fixed)
+	s.awaitHost(api.HostLive, fixed)
 	must(t, run("ip", "address", "delete", fixed.String()+"/32", "dev", "lo"))
-	s.awaitMachine(api.MachineSilent)
+	s.awaitHost(api.HostSilent)
 	must(t, run("ip", "address", "add", fixed.String()+"/32", "dev", "lo"))
-	s.awaitMachine(api.MachineLive, fixed)
+	s.awaitHost(api.HostLive, fixed)
 }
 
-func (s *site) machines() []api.Machine {
-	list, err := api.ListMachines.Call(s.t.Context(), s.api, &api.None{})
+func (s *site) hosts() []api.Host {
+	list, err := api.ListHosts.Call(s.t.Context(), s.api, &api.None{})
 	must(s.t, err)
-	return list.Machines
+	return list.Hosts
 }
 
 // A piece takes this seeder two intervals. One machine crashes three times, one shares
@@ -60,7 +60,7 @@ func TestASlowSeederIsPaidWhateverBefallsItsWitnesses(t *testing.T) {
 	m := s.enrol(libtorrent).seed(s.publish(8, 48*mebibyte)...)
 	m.uplinkKiB = 100 // for each torrent
 	m.start().audit()
-	s.awaitMachine(api.MachineLive, rotated.addr)
+	s.awaitHost(api.HostLive, rotated.addr)
 	twin := (&witnessHost{site: s, token: shared.token, home: t.TempDir(), addr: newHost(t)}).start()
 	s.await(func() []string {
 		if s.totals(m.id).Claimed < mebibyte {
@@ -73,10 +73,10 @@ func TestASlowSeederIsPaidWhateverBefallsItsWitnesses(t *testing.T) {
 		crashing.start()
 		time.Sleep(s.interval)
 	}
-	if problems := s.machines()[1].Problems; !slices.ContainsFunc(problems, func(p api.Problem) bool { return p.Kind == "shared_token" }) {
+	if problems := s.hosts()[1].Problems; !slices.ContainsFunc(problems, func(p api.Problem) bool { return p.Kind == "shared_token" }) {
 		t.Errorf("the machine with two processes has the problems %+v", problems)
 	}
-	token, err := api.RotateMachineToken.Call(t.Context(), s.api, &api.MachineRef{ID: 3})
+	token, err := api.RotateHostToken.Call(t.Context(), s.api, &api.HostRef{ID: 3})
 	must(t, err)
 	_, err = rotated.process.Wait() // it exits when its token is refused
 	must(t, err)
@@ -89,7 +89,8 @@ func TestASlowSeederIsPaidWhateverBefallsItsWitnesses(t *testing.T) {
 	time.Sleep(2 * s.interval) // for the last announces
 	var totals api.Totals
 	s.await(func() []string {
-		if totals = s.totals(m.id); totals.Pending > 0 {
+		totals = s.totals(m.id)
+		if totals.Pending > 0 {
 			return []string{fmt.Sprintf("the last verdicts: %+v", totals)}
 		}
 		return nil
@@ -97,8 +98,8 @@ func TestASlowSeederIsPaidWhateverBefallsItsWitnesses(t *testing.T) {
 	if totals.Standing != judge.Good || totals.Credited < totals.Claimed*95/100 {
 		t.Errorf("the seeder has %+v", totals)
 	}
-	for _, w := range s.machines() {
-		t.Logf("machine %d received %d and verified %d, and lost %d stays", w.ID, w.Received, w.Verified, w.SilentStays)
+	for _, w := range s.hosts() {
+		t.Logf("machine %d received %d and verified %d, and lost %d stays", w.ID, w.Received, w.Verified, w.SilentSessions)
 	}
 	t.Logf("the seeder is credited %d of %d", totals.Credited, totals.Claimed)
 }

@@ -26,11 +26,11 @@ import (
 const (
 	mebibyte      = 1 << 20
 	torrentShards = 2
-	// patience only keeps a failing test from hanging.
-	patience = 8 * time.Minute
+	// timeout only keeps a failing test from hanging.
+	timeout = 8 * time.Minute
 )
 
-// site is a cluster, its witness machines and its members.
+// site is a cluster, its witness hosts and its members.
 type site struct {
 	t         *testing.T
 	interval  time.Duration
@@ -42,7 +42,7 @@ type site struct {
 	torrents  uint64
 }
 
-func newSite(t *testing.T, interval time.Duration, witnessMachines int) *site {
+func newSite(t *testing.T, interval time.Duration, witnessHosts int) *site {
 	t.Parallel()
 	s := &site{t: t, interval: interval}
 	s.cluster = localtest.Start(t, local.Options{Host: newHost(t).String(), Cluster: config.Cluster{
@@ -55,13 +55,13 @@ func newSite(t *testing.T, interval time.Duration, witnessMachines int) *site {
 		Token: s.cluster.Token, AnnounceURLs: s.cluster.AnnounceURLs(), Machines: 1, Log: slog.New(slog.DiscardHandler),
 		Listen: netip.AddrPortFrom(newHost(t), 0), Replaced: new(sync.Map),
 	}
-	for range witnessMachines {
+	for range witnessHosts {
 		s.startWitness(newHost(t))
 	}
 	return s
 }
 
-// witnessHost is a witness machine's token and home, and its latest process.
+// witnessHost is a witness host's token and home, and its latest process.
 type witnessHost struct {
 	site        *site
 	token, home string
@@ -70,7 +70,7 @@ type witnessHost struct {
 }
 
 func (s *site) startWitness(addr netip.Addr) *witnessHost {
-	token, err := s.api.AddWitnessMachine(s.t.Context(), "test")
+	token, err := s.api.AddWitnessHost(s.t.Context(), "test")
 	must(s.t, err)
 	s.witnesses = append(s.witnesses, addr)
 	return (&witnessHost{site: s, token: token, home: s.t.TempDir(), addr: addr}).start()
@@ -118,23 +118,23 @@ func (s *site) publish(count int, size int64) (torrents []*swarm.Content) {
 // play runs a plan's members, each at an address of its own, until the test ends.
 func (s *site) play(plan *swarm.Plan) {
 	must(s.t, swarm.Register(s.t.Context(), s.api, plan, s.venue))
-	var machines sync.WaitGroup
+	var hosts sync.WaitGroup
 	for i := range plan.Members {
 		venue := s.venue
 		venue.Machines, venue.Index, venue.Listen = len(plan.Members), i, netip.AddrPortFrom(newHost(s.t), 0)
-		machines.Go(func() {
+		hosts.Go(func() {
 			if _, err := swarm.Play(s.t.Context(), plan, venue); err != nil {
 				s.t.Error(err)
 			}
 		})
 	}
-	s.t.Cleanup(machines.Wait)
+	s.t.Cleanup(hosts.Wait)
 }
 
 // await polls until missing returns nothing, and fails the test if it never does.
 func (s *site) await(missing func() []string) {
 	s.t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(time.Second) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(time.Second) {
 		if open := missing(); len(open) == 0 {
 			return
 		} else if time.Now().After(deadline) {

@@ -19,7 +19,8 @@ const trialTorrents = 16
 // seedIdly starts a client on torrents of its own, and has staff order audits of it.
 func (s *site) seedIdly(p program, factor int64, connectable bool) {
 	m := s.enrol(p).seed(s.publish(trialTorrents, mebibyte)...)
-	if m.factor = factor; !connectable {
+	m.factor = factor
+	if !connectable {
 		m.name += ", unconnectable"
 		firewall(s.t, "ip daddr %s th dport %d tcp flags == syn", m.addr.Addr(), m.addr.Port())
 	}

@@ -23,7 +23,7 @@ import (
 func TestInflatersAreConvictedFakersUnpaidAndHardHonestClientsSpared(t *testing.T) {
 	s := newSite(t, 10*time.Second, 3)
 	community := swarm.Community{
-		Seed: 1, Duration: patience, Members: 24, FirstMember: 1000,
+		Seed: 1, Duration: timeout, Members: 24, FirstMember: 1000,
 		Cast: map[string]int{
 			"ring-everywhere": 4, "faker-unreachable-constant": 1, "faker-unreachable-shown": 1, "faker-choking-constant": 1, "faker-choking-shown": 1,
 		},
@@ -123,7 +123,8 @@ type outsiders struct {
 // arrive starts one more download, with a new client once the last has had every torrent.
 func (o *outsiders) arrive() {
 	next := o.arrivals % len(o.torrents)
-	if o.arrivals++; next == 0 {
+	o.arrivals++
+	if next == 0 {
 		client, err := stock.Start(stock.Config(netip.AddrPortFrom(newHost(o.t), 0), rate.NewLimiter(rate.Inf, 0)))
 		must(o.t, err)
 		o.t.Cleanup(func() { client.Close() })

@@ -1,5 +1,5 @@
 // Package demo shows the whole product on one machine in a few minutes: a cluster,
-// witness machines, and a small community with a ring and a faker in it.
+// witness hosts, and a small community with a ring and a faker in it.
 // Only the announce interval is shortened. The rules are the defaults.
 package demo
 
@@ -27,10 +27,10 @@ import (
 
 const (
 	interval = 5 * time.Second
-	// witnessMachines is the least that can convict, since the evidence of any two is set aside.
-	witnessMachines = 3
-	ringRole        = "ring-everywhere"
-	fakerRole       = "faker-choking-constant"
+	// witnessHosts is the least that can convict, since the evidence of any two is set aside.
+	witnessHosts = 3
+	ringRole     = "ring-everywhere"
+	fakerRole    = "faker-choking-constant"
 	// The members leave once the ring is convicted, but not before shortestPlay, so that
 	// the honest ones have a record to show.
 	shortestPlay = 90 * time.Second
@@ -95,8 +95,8 @@ func (d *demo) run(ctx context.Context) (err error) {
 
 	witnesses, showing := errgroup.WithContext(ctx)
 	showing, dismiss := context.WithCancel(showing)
-	for i := range witnessMachines {
-		witnesses.Go(func() error { return d.runWitnessMachine(showing, i) })
+	for i := range witnessHosts {
+		witnesses.Go(func() error { return d.runWitnessHost(showing, i) })
 	}
 	err = d.show(showing)
 	dismiss()
@@ -112,20 +112,20 @@ func (d *demo) showConsole() {
 	d.say("\nThe staff console is at %s", console.SignInURL(d.cluster.Nodes[0].APIURL, d.cluster.Token))
 }
 
-func (d *demo) runWitnessMachine(ctx context.Context, number int) error {
+func (d *demo) runWitnessHost(ctx context.Context, number int) error {
 	name := fmt.Sprintf("demo-%d", number+1)
-	token, err := d.api.AddWitnessMachine(ctx, name)
+	token, err := d.api.AddWitnessHost(ctx, name)
 	if err != nil {
 		return err
 	}
-	machine, err := witness.Open(witness.Config{
+	host, err := witness.Open(witness.Config{
 		APIURLs: d.cluster.APIURLs(), Token: token, Listen: []netip.AddrPort{netip.AddrPortFrom(swarm.Loopback(community.Members+number), 0)},
 		Witnesses: 16, BudgetBytesPerSec: 12_500_000, SpoolDir: filepath.Join(d.dir, name), Log: d.log,
 	})
 	if err != nil {
 		return err
 	}
-	return machine.Run(ctx)
+	return host.Run(ctx)
 }
 
 // show plays the community until the ring is convicted, and prints the outcome.
@@ -141,7 +141,7 @@ func (d *demo) show(ctx context.Context) error {
 	if err := swarm.Register(ctx, d.api, plan, venue); err != nil {
 		return err
 	}
-	d.say("\n%d members now move real bytes over %d torrents, watched by %d witness machines.", len(plan.Members), len(plan.Torrents), witnessMachines)
+	d.say("\n%d members now move real bytes over %d torrents, watched by %d witness machines.", len(plan.Members), len(plan.Torrents), witnessHosts)
 	d.say("%d of them are a ring: they are 40%% of every fresh swarm, and claim 11 times what they upload.", community.Cast[ringRole])
 	d.say("One more is a faker that serves nothing. No test can prove that, so it should end suspect and unpaid.")
 	d.say("The tracker is not told who they are.\n")

@@ -142,7 +142,8 @@ func (d *demo) explain(ctx context.Context, id model.MemberID) error {
 			return err
 		}
 		for _, verdict := range page.Verdicts {
-			if request.After = uint64(verdict.N); verdict.Verdict == judge.Guilty {
+			request.After = uint64(verdict.N)
+			if verdict.Verdict == judge.Guilty {
 				d.say("\nWhy member %d was convicted: %s", id, verdict.Reason)
 				return nil
 			}

@@ -14,10 +14,10 @@ const (
 	// turn is how long a connection keeps its slot while others wait. It is a third
 	// of a stock client's, as everything here is shorter.
 	turn = 5 * time.Second
-	// A peer takes its pieces back from a remote that is silent for patience, and
+	// A peer takes its pieces back from a remote that is silent for timeout, and
 	// after idleMax without payload drops a connection that it made.
-	patience, idleMax = 6 * time.Second, 12 * time.Second
-	requestsMax       = 4 * wire.PipelineBlocksMax // later ones are rejected
+	timeout, idleMax = 6 * time.Second, 12 * time.Second
+	requestsMax      = 4 * wire.PipelineBlocksMax // later ones are rejected
 )
 
 var unlimited = rate.NewLimiter(rate.Inf, 0)
@@ -40,7 +40,7 @@ type link struct {
 
 func (l *link) run(messages <-chan *pp.Message) {
 	p := l.peer
-	fetch := wire.NewFetch(l.conn, wire.FetchOptions{Needs: p.needs, Observer: p, Budget: unlimited, Patience: patience})
+	fetch := wire.NewFetch(l.conn, wire.FetchOptions{Needs: p.needs, Observer: p, Budget: unlimited, RetryTimeout: timeout})
 	defer fetch.End()
 	defer l.giveUpSlot()
 	l.payloadAt = time.Now()

@@ -130,7 +130,8 @@ func (p *peer) meet(addrs []netip.AddrPort) {
 func (p *peer) dialMore() {
 	for len(p.dialled) < dialsMax && len(p.candidates) > 0 && p.alive.Err() == nil {
 		addr := p.candidates[0]
-		if p.candidates = p.candidates[1:]; p.dialled[addr] || p.linkedTo(addr) {
+		p.candidates = p.candidates[1:]
+		if p.dialled[addr] || p.linkedTo(addr) {
 			continue
 		}
 		p.dialled[addr] = true

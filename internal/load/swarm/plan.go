@@ -72,7 +72,7 @@ func (c *Community) Plan() (*Plan, error) {
 	if len(p.sources) == 0 {
 		return nil, errors.New("cast: leaves no plain honest member to seed")
 	}
-	p.shelve()
+	p.moveToColdStore()
 	for i := range c.Releases {
 		p.release(i)
 	}
@@ -160,8 +160,8 @@ func (m *Member) join(visit Visit) {
 	}
 }
 
-// shelve deals out the old torrents evenly.
-func (p *planner) shelve() {
+// moveToColdStore deals out the old torrents evenly.
+func (p *planner) moveToColdStore() {
 	for range p.OldTorrents {
 		p.publish(p.TorrentBytes, false)
 	}

@@ -43,7 +43,8 @@ func TestOneRingIsItsShareOfEachRelease(t *testing.T) {
 			if joined[visit.Content] {
 				t.Errorf("member %d joins one torrent twice", m.ID)
 			}
-			if joined[visit.Content] = true; visit.Seeding || visit.AnnounceEvery > 0 {
+			joined[visit.Content] = true
+			if visit.Seeding || visit.AnnounceEvery > 0 {
 				continue
 			}
 			if leechers[visit.Content] == nil {

@@ -147,7 +147,8 @@ func (s *stage) seat() (members []*member, err error) {
 			host = Loopback(i*s.Machines + s.Index)
 		}
 		if port != 0 {
-			if port += i; port > math.MaxUint16 {
+			port += i
+			if port > math.MaxUint16 {
 				return members, errors.New("listen: too few ports follow it for this machine's members")
 			}
 		}

@@ -18,8 +18,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/lanternhold/lanternhold/internal/bom"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -113,7 +112,7 @@ func Load(path string) (*Node, error) {
 		return nil, err
 	}
 	node := new(Node)
-	if err := toml.NewDecoder(bytes.NewReader(bom.Trim(text))).DisallowUnknownFields().Decode(node); err != nil {
+	if err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\uFEFF")))).DisallowUnknownFields().Decode(node); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, explain(err))
 	}
 	if err := node.check(); err != nil {
@@ -221,8 +220,8 @@ func (c Cluster) Check() error {
 }
 
 // Layout returns the number of shards.
-func (c Cluster) Layout() machine.Layout {
-	return machine.Layout{TorrentShards: c.TorrentShards, MemberShards: c.MemberShards}
+func (c Cluster) Layout() fsm.Layout {
+	return fsm.Layout{TorrentShards: c.TorrentShards, MemberShards: c.MemberShards}
 }
 
 // Policy returns the rules that the cluster starts with.

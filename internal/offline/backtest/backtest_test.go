@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/offline/truth"
 	"github.com/lanternhold/lanternhold/internal/trace"
@@ -86,7 +86,7 @@ func TestRepeatsPackingAndParallelismChangeNothing(t *testing.T) {
 		t.Error("working on shards side by side changed the results")
 	}
 	packing := minute
-	packing.Archives = func(machine.Group) machine.Archive { return new(machine.MemoryArchive) }
+	packing.Archives = func(fsm.Group) fsm.Archive { return new(fsm.MemoryArchive) }
 	if !reflect.DeepEqual(run(t, text, packing), want) {
 		t.Error("scoring from packed inputs changed the results")
 	}

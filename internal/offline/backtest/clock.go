@@ -1,7 +1,7 @@
 package backtest
 
 import (
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -40,7 +40,7 @@ func (e *Engine) Advance(toMs int64) error {
 			continue
 		}
 		e.host.nowMs, e.tickedMs = next, next
-		for _, shard := range e.host.groups[machine.KindTorrent] {
+		for _, shard := range e.host.groups[fsm.KindTorrent] {
 			shard.enqueue(next, servedTick)
 		}
 	}

@@ -3,15 +3,15 @@ package backtest
 import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 // Layout is fixed, so that a result does not depend on the machine's cores.
-var Layout = machine.Layout{TorrentShards: 4, MemberShards: 4}
+var Layout = fsm.Layout{TorrentShards: 4, MemberShards: 4}
 
 // Options configures an Engine.
 type Options struct {
@@ -26,7 +26,7 @@ type Options struct {
 	// OnStep, if set, sees each verdict and credit entry, in order for each member.
 	OnStep func(*ledger.PlacedStep)
 	// Archives, if set, gives each shard somewhere to keep its history. It does not go with OnStep.
-	Archives func(machine.Group) machine.Archive
+	Archives func(fsm.Group) fsm.Archive
 }
 
 // Engine is a whole cluster in memory. It is not for concurrent use.
@@ -36,7 +36,7 @@ type Engine struct {
 	directory *directory.Directory
 	shards    []*torrent.Shard
 	sources   []source
-	histories []machine.MemoryArchive // of each member shard, since OnStep last saw it
+	histories []fsm.MemoryArchive // of each member shard, since OnStep last saw it
 
 	declared       directory.Rows    // not yet imported
 	hybrids        directory.Hybrids // among those
@@ -68,15 +68,15 @@ func New(options Options) (*Engine, error) {
 	policy.CompactHistory = options.Archives != nil // packing changes no result, and would keep steps from OnStep
 	e := &Engine{
 		options:        options,
-		directory:      directory.New(policy, new(machine.MemoryArchive)),
-		histories:      make([]machine.MemoryArchive, Layout.MemberShards),
+		directory:      directory.New(policy, new(fsm.MemoryArchive)),
+		histories:      make([]fsm.MemoryArchive, Layout.MemberShards),
 		policyRevision: policy.Revision,
 		grid:           gridOf(&policy),
 	}
-	e.host.add(machine.Directory, e.directory)
-	newMachine := pipeline.Machines(Layout, policy)
+	e.host.add(fsm.Directory, e.directory)
+	newHost := pipeline.StateMachines(Layout, policy)
 	for _, group := range Layout.TorrentGroups() {
-		var archive machine.Archive = noArchive{}
+		var archive fsm.Archive = noArchive{}
 		if options.Archives != nil {
 			archive = options.Archives(group)
 		}
@@ -90,21 +90,21 @@ func New(options Options) (*Engine, error) {
 		})
 	}
 	for i, group := range Layout.MemberGroups() {
-		var archive machine.Archive = noArchive{}
+		var archive fsm.Archive = noArchive{}
 		if options.OnStep != nil {
 			archive = &e.histories[i]
 		}
 		if options.Archives != nil {
 			archive = options.Archives(group)
 		}
-		e.host.add(group, newMachine(group, archive))
+		e.host.add(group, newHost(group, archive))
 	}
 	return e, nil
 }
 
 // Caller reaches the engine's state machines at its present time, for the audit
 // planner for example. Call Advance first.
-func (e *Engine) Caller() machine.Caller { return &e.host }
+func (e *Engine) Caller() fsm.Caller { return &e.host }
 
 // Directory returns the engine's directory.
 func (e *Engine) Directory() *directory.Directory { return e.directory }
@@ -118,7 +118,7 @@ func (e *Engine) sync() error {
 		if err := directory.Import(&e.host, directory.Act{}, &e.declared); err != nil {
 			return err
 		}
-		if _, err := directory.NameHybrids.Call(&e.host, machine.Directory, &e.hybrids); err != nil {
+		if _, err := directory.NameHybrids.Call(&e.host, fsm.Directory, &e.hybrids); err != nil {
 			return err
 		}
 		e.declared, e.hybrids = directory.Rows{}, nil

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/trace"
@@ -66,7 +66,7 @@ func (e *Engine) declare(line trace.Line) error {
 
 // Announce is Feed for an announce line. If reply is not nil it gets the
 // tracker's answer, valid until the next call, or the error is the failure
-// reason as a *machine.Refusal.
+// reason as a *fsm.Refusal.
 func (e *Engine) Announce(line *trace.Line, reply *model.AnnounceReply) (err error) {
 	if err := e.checkTime(line); err != nil {
 		return err
@@ -99,7 +99,7 @@ func (e *Engine) unknown(line *trace.Line, wantReply bool) error {
 	case noMember != nil:
 		return line.Errorf("member", "%d is not declared before its first use", a.Member)
 	case wantReply:
-		return machine.Refuse(machine.Forbidden, "%v", unserved)
+		return fsm.Refuse(fsm.Forbidden, "%v", unserved)
 	}
 	return nil
 }
@@ -121,7 +121,7 @@ func (e *Engine) witness(line *trace.Line) error {
 		return blame(line, err)
 	}
 	_, err := torrent.Witness.Call(&e.host, group, &events)
-	if refusal, ok := errors.AsType[*machine.Refusal](err); ok && refusal.Kind == machine.Conflict {
+	if refusal, ok := errors.AsType[*fsm.Refusal](err); ok && refusal.Kind == fsm.Conflict {
 		return nil // past its host's quota, as it would have been on a cluster
 	}
 	return blame(line, err)
@@ -131,7 +131,7 @@ func (e *Engine) trialReport(line *trace.Line) error {
 	if err := e.arrive(line, line.Witness.InfoHash); err != nil {
 		return err
 	}
-	if line.Witness.Machine == 0 {
+	if line.Witness.Host == 0 {
 		return line.Errorf("machine", "is missing")
 	}
 	_, err := torrent.Witness.Call(&e.host, Layout.TorrentGroup(line.Witness.InfoHash), &torrent.WitnessEvents{line.Witness})

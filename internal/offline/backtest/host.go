@@ -5,30 +5,30 @@ import (
 	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // host keeps a cluster's state machines in memory, with one copy of each and no
-// log. It is a machine.Caller whose calls never fail.
+// log. It is a fsm.Caller whose calls never fail.
 type host struct {
 	nowMs  int64
-	groups [machine.KindMember + 1][]*hosted
+	groups [fsm.KindMember + 1][]*hosted
 }
 
 type hosted struct {
 	sync.Mutex
-	machine.Machine
+	fsm.StateMachine
 	index uint64
 	// queue holds commands whose replies nobody wants, each after its time. They
 	// are applied before the next call, when the shards can work side by side.
 	queue codec.Coder
 }
 
-func (h *host) add(group machine.Group, m machine.Machine) {
-	h.groups[group.Kind()] = append(h.groups[group.Kind()], &hosted{Machine: m})
+func (h *host) add(group fsm.Group, m fsm.StateMachine) {
+	h.groups[group.Kind()] = append(h.groups[group.Kind()], &hosted{StateMachine: m})
 }
 
-func (h *host) find(group machine.Group) *hosted { return h.groups[group.Kind()][group.Index()] }
+func (h *host) find(group fsm.Group) *hosted { return h.groups[group.Kind()][group.Index()] }
 
 // enqueue adds a command to the queue. It must not overlap any other call.
 func (g *hosted) enqueue(atMs int64, command []byte) {
@@ -49,11 +49,11 @@ func (g *hosted) catchUp() {
 
 func (g *hosted) apply(atMs int64, command []byte, wantReply bool) []byte {
 	g.index++
-	return g.Apply(machine.Stamp{AtMs: atMs, Index: g.index}, command, wantReply)
+	return g.Apply(fsm.Stamp{AtMs: atMs, Index: g.index}, command, wantReply)
 }
 
-// Propose implements machine.Caller.
-func (h *host) Propose(group machine.Group, command []byte) ([]byte, error) {
+// Propose implements fsm.Caller.
+func (h *host) Propose(group fsm.Group, command []byte) ([]byte, error) {
 	g := h.find(group)
 	g.Lock()
 	defer g.Unlock()
@@ -61,8 +61,8 @@ func (h *host) Propose(group machine.Group, command []byte) ([]byte, error) {
 	return bytes.Clone(g.apply(h.nowMs, command, true)), nil
 }
 
-// Query implements machine.Caller.
-func (h *host) Query(group machine.Group, query []byte) ([]byte, error) {
+// Query implements fsm.Caller.
+func (h *host) Query(group fsm.Group, query []byte) ([]byte, error) {
 	g := h.find(group)
 	g.Lock()
 	defer g.Unlock()

@@ -51,7 +51,7 @@ func endpointOf(n int) netip.AddrPort {
 func (h *hostile) line() *trace.Line {
 	h.nowMs += h.Int64N(2000) * h.Int64N(8)
 	member, witness := 1+h.IntN(hostileMembers), h.IntN(3)
-	event := model.WitnessEvent{Machine: model.MachineID(1 + witness), Witness: "w", InfoHash: h.hash()}
+	event := model.WitnessEvent{Host: model.HostID(1 + witness), Witness: "w", InfoHash: h.hash()}
 	switch h.IntN(12) {
 	case 0:
 		event.Join = &model.WitnessJoin{PeerID: model.PeerID{byte(h.IntN(256))}, Addr: endpointOf(100 + witness), Assignment: h.Uint64N(40)}
@@ -62,7 +62,7 @@ func (h *hostile) line() *trace.Line {
 	case 3:
 		kind := []model.AuditKind{model.AuditClosed, model.AuditServing, model.AuditPossession}[h.IntN(3)]
 		return &trace.Line{Type: trace.TypeAssignment, AtMs: h.nowMs, Assignment: &model.Assignment{
-			ID: 1 + h.Uint64N(40), Kind: kind, InfoHash: event.InfoHash, Member: model.MemberID(member), Machine: event.Machine,
+			ID: 1 + h.Uint64N(40), Kind: kind, InfoHash: event.InfoHash, Member: model.MemberID(member), Host: event.Host,
 			Witness: event.Witness, Period: model.Period{FromMs: h.nowMs, ToMs: h.nowMs + h.Int64N(120_000)},
 			Shown: kind != model.AuditClosed || h.IntN(2) == 0, ShownPercent: uint8(1 + h.IntN(100)),
 			TakeBytes: h.amount(), TakeStepBytes: h.amount(), TakeLevels: uint8(h.IntN(256)),
@@ -79,7 +79,7 @@ func (h *hostile) report() *model.WitnessReport {
 	fromMs := h.nowMs - h.Int64N(200_000)
 	report := &model.WitnessReport{Seq: h.Uint64N(9), Period: model.Period{FromMs: fromMs, ToMs: fromMs + h.Int64N(300_000)}, Final: h.IntN(3) == 0}
 	for range h.IntN(2 * hostileMembers) {
-		report.Peers = append(report.Peers, model.Sighting{
+		report.Peers = append(report.Peers, model.PeerObservation{
 			Addr: endpointOf(h.IntN(hostileMembers + 2)), Received: h.amount(), Sent: h.amount(), Failed: h.amount() * h.Int64N(2),
 			Checked: h.IntN(2) == 0, Pieces: []uint32{h.Uint32() >> h.IntN(32)}, WantedMs: h.amount() - 1, UnchokedMs: h.amount() - 1,
 		})
@@ -146,7 +146,8 @@ func snapshots(t *testing.T, e *Engine, restore bool) (all []byte) {
 	for _, shard := range slices.Concat(e.host.groups[:]...) {
 		shard.catchUp()
 		snapshot := shard.Snapshot(nil)
-		if all = append(all, snapshot...); restore {
+		all = append(all, snapshot...)
+		if restore {
 			if err := shard.Restore(snapshot); err != nil {
 				t.Fatal(err)
 			}

@@ -40,7 +40,8 @@ func (s *silences) feedOutageBefore(line *trace.Line, e *Engine) error {
 // outageBefore takes the next line's time, and returns when the outage that it ends began.
 func (s *silences) outageBefore(atMs int64) (fromMs int64, found bool) {
 	fromMs, gapMs := s.lastMs, atMs-s.lastMs
-	if s.lastMs = atMs; fromMs == 0 {
+	s.lastMs = atMs
+	if fromMs == 0 {
 		s.sinceMs = atMs
 		return 0, false
 	}

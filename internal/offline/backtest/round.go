@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -56,7 +56,7 @@ func (e *Engine) deliver() error {
 
 // deliverTo gives one member shard its batches, in order of source.
 func (e *Engine) deliverTo(index int, confirming *sync.Mutex) error {
-	group := machine.NewGroup(machine.KindMember, index)
+	group := fsm.NewGroup(fsm.KindMember, index)
 	for i := range e.sources {
 		s := &e.sources[i]
 		for j := range s.deliveries {
@@ -76,11 +76,11 @@ func (e *Engine) deliverTo(index int, confirming *sync.Mutex) error {
 }
 
 // showSteps passes a member shard's new history to OnStep, and forgets it.
-func (e *Engine) showSteps(group machine.Group) error {
+func (e *Engine) showSteps(group fsm.Group) error {
 	for request := (ledger.HistoryRequest{Onward: true}); e.options.OnStep != nil; {
 		page, err := ledger.History.Call(&e.host, group, &request)
 		if err != nil || len(page.Steps) == 0 {
-			e.histories[group.Index()] = machine.MemoryArchive{}
+			e.histories[group.Index()] = fsm.MemoryArchive{}
 			return err
 		}
 		for i := range page.Steps {

@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
@@ -69,7 +69,7 @@ func (e *Engine) Finish() ([]Result, error) {
 	var results []Result
 	for {
 		page := directory.Page{After: uint64(len(results)), Limit: directory.PageRowsMax}
-		members, err := directory.ListMembers.Call(&e.host, machine.Directory, &page)
+		members, err := directory.ListMembers.Call(&e.host, fsm.Directory, &page)
 		if err != nil || len(members) == 0 {
 			slices.SortFunc(results, func(a, b Result) int { return cmp.Compare(a.Member, b.Member) })
 			return results, err

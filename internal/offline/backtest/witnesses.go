@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// firstAddressMachine keeps machines known by address apart from those that a trace numbers.
-	firstAddressMachine = 1 << 20
+	// firstAddressHost keeps machines known by address apart from those that a trace numbers.
+	firstAddressHost = 1 << 20
 	// visitsKeptMs is how long a silent witness's joins are remembered.
 	visitsKeptMs = 3 * model.DayMs
 )
@@ -18,7 +18,7 @@ const (
 // witnesses supplies what a live cluster learns from the credential. In a trace
 // a machine is the address that a witness joins from, and reports name neither.
 type witnesses struct {
-	machines map[netip.Addr]model.MachineID
+	hosts    map[netip.Addr]model.HostID
 	visits   map[visitKey]*visits
 	prunedMs int64
 	// assigned is set from the first assignment on. Until then every session counts as assigned.
@@ -38,8 +38,8 @@ type visits struct {
 }
 
 type join struct {
-	atMs    int64
-	machine model.MachineID
+	atMs int64
+	host model.HostID
 }
 
 // attribute returns the events that can now be applied, each with its machine.
@@ -48,18 +48,18 @@ func (w *witnesses) attribute(atMs int64, event model.WitnessEvent) torrent.Witn
 	events := torrent.WitnessEvents{event}
 	switch {
 	case event.Join != nil:
-		if event.Machine == 0 {
-			events[0].Machine = w.machineAt(event.Join.Addr.Addr())
+		if event.Host == 0 {
+			events[0].Host = w.hostAt(event.Join.Addr.Addr())
 		}
-		v.joins = append(v.joins, join{atMs, events[0].Machine})
+		v.joins = append(v.joins, join{atMs, events[0].Host})
 		events, v.early = append(events, v.early...), nil
-	case event.Machine == 0 && len(v.joins) == 0:
+	case event.Host == 0 && len(v.joins) == 0:
 		v.early = append(v.early, event)
 		return nil
 	}
 	for i := range events {
-		if events[i].Machine == 0 {
-			events[i].Machine = v.machineBefore(events[i].Report.ToMs)
+		if events[i].Host == 0 {
+			events[i].Host = v.hostBefore(events[i].Report.ToMs)
 		}
 	}
 	return events
@@ -67,7 +67,7 @@ func (w *witnesses) attribute(atMs int64, event model.WitnessEvent) torrent.Witn
 
 func (w *witnesses) find(atMs int64, key visitKey) *visits {
 	if w.visits == nil {
-		w.machines, w.visits = map[netip.Addr]model.MachineID{}, map[visitKey]*visits{}
+		w.hosts, w.visits = map[netip.Addr]model.HostID{}, map[visitKey]*visits{}
 	}
 	if atMs-w.prunedMs > model.DayMs {
 		w.prunedMs = atMs
@@ -82,18 +82,18 @@ func (w *witnesses) find(atMs int64, key visitKey) *visits {
 	return v
 }
 
-func (w *witnesses) machineAt(addr netip.Addr) model.MachineID {
-	if w.machines[addr] == 0 {
-		w.machines[addr] = model.MachineID(firstAddressMachine + len(w.machines))
+func (w *witnesses) hostAt(addr netip.Addr) model.HostID {
+	if w.hosts[addr] == 0 {
+		w.hosts[addr] = model.HostID(firstAddressHost + len(w.hosts))
 	}
-	return w.machines[addr]
+	return w.hosts[addr]
 }
 
-// machineBefore finds the stay that a report belongs to, however late it comes.
-func (v *visits) machineBefore(ms int64) model.MachineID {
+// hostBefore finds the session that a report belongs to, however late it comes.
+func (v *visits) hostBefore(ms int64) model.HostID {
 	last := len(v.joins) - 1
 	for last > 0 && v.joins[last].atMs >= ms {
 		last--
 	}
-	return v.joins[last].machine
+	return v.joins[last].host
 }

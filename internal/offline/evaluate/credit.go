@@ -123,7 +123,8 @@ func (t *creditTally) add(run *Run, m *Member) {
 		t.passed[i].merge(c.passed[i])
 	}
 	t.firstSeeded.merge(c.firstSeeded)
-	if t.gross.merge(c.gross); run.Trace != "" && m.ClaimedUploaded/grossFactor >= m.TrueUploaded {
+	t.gross.merge(c.gross)
+	if run.Trace != "" && m.ClaimedUploaded/grossFactor >= m.TrueUploaded {
 		t.gross.merge(c.all)
 	}
 	if dueMs, came := run.dueMs(m); came && m.lied() {

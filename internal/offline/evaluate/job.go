@@ -110,8 +110,8 @@ func (c *collector) estimateTraffic(in *evidence.Inputs) {
 		}
 		period.FromMs, period.ToMs = min(period.FromMs, in.Window.FromMs), max(period.ToMs, in.Window.ToMs)
 	}
-	for i := range in.Encounters {
-		c.run.WitnessBytes = model.Add(c.run.WitnessBytes, in.Encounters[i].Received)
+	for i := range in.Observations {
+		c.run.WitnessBytes = model.Add(c.run.WitnessBytes, in.Observations[i].Received)
 	}
 }
 
@@ -142,7 +142,7 @@ func (c *collector) simulate(
 	}
 	results, err := engine.Finish()
 	if err == nil {
-		err = c.readEnclosures(engine)
+		err = c.readIsolations(engine)
 	}
 	return outcome.Members, results, err
 }

@@ -54,8 +54,8 @@ type Member struct {
 	Claimed, Verdicts int64
 	// Confidence is the highest that any of its verdicts stated.
 	Confidence float64
-	// EnclosureConfidence is that of its drawn enclosures, if it ends flagged.
-	EnclosureConfidence float64
+	// IsolationConfidence is that of its drawn isolations, if it ends flagged.
+	IsolationConfidence float64
 	// BarAtMs is when its bets first reached the bar, or zero.
 	BarAtMs int64
 	Claims  Claims

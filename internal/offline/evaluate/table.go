@@ -71,7 +71,7 @@ func WriteTables(w io.Writer, runs []*Run) error {
 	if err := claimTable(bySubject(runs)).write(w, "Single members and claims"); err != nil {
 		return err
 	}
-	if err := writeEnclosures(w, bySubject(runs)); err != nil {
+	if err := writeIsolations(w, bySubject(runs)); err != nil {
 		return err
 	}
 	return rules.write(w, "Beside two simple rules")

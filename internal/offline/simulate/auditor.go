@@ -9,15 +9,15 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/audit"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/machine"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
-// machineBytesPerSec is a witness machine's budget: 1 Gbit/s.
-const machineBytesPerSec = 125 * mB
+// hostBytesPerSec is a witness host's budget: 1 Gbit/s.
+const hostBytesPerSec = 125 * mB
 
 // auditor is Lanternhold as the tracker, with its planner placing the witnesses.
 // Whatever bears on a verdict goes through the trace, so a backtest of that trace
@@ -29,11 +29,11 @@ type auditor struct {
 	policy  model.Policy
 	reply   model.AnnounceReply
 
-	machines  int // how many are registered
+	hosts     int // how many are registered
 	filed     int // how many of world.swarms have had their file uploaded
 	swarms    map[model.InfoHash]*swarm
 	plansAtMs int64
-	// begun holds the stays of the errands that the latest poll listed.
+	// begun holds the sessions of the tasks that the latest poll listed.
 	begun map[uint64]*peer
 	// trials holds those that it listed, in order of first listing.
 	trials   []*trial
@@ -57,13 +57,13 @@ func (a *auditor) answer(line *trace.Line) (model.AnnounceReply, error) {
 	return a.reply, err
 }
 
-// place lets the machines ask for errands, and the planner run when it is due.
+// place lets the machines ask for tasks, and the planner run when it is due.
 func (a *auditor) place() error {
 	w := a.world
 	if err := a.engine.Advance(w.nowMs); err != nil {
 		return err
 	}
-	if err := cmp.Or(a.uploadFiles(), a.offerMachines()); err != nil {
+	if err := cmp.Or(a.uploadFiles(), a.offerHosts()); err != nil {
 		return err
 	}
 	if w.nowMs >= a.plansAtMs {
@@ -79,7 +79,7 @@ func (a *auditor) place() error {
 			return err
 		}
 	}
-	return a.fetchErrands()
+	return a.fetchTasks()
 }
 
 func (a *auditor) noteAssignment(assignment *model.Assignment) {
@@ -109,48 +109,48 @@ func (a *auditor) uploadFiles() error {
 	return nil
 }
 
-func (a *auditor) offerMachines() error {
-	for crew := range slices.Chunk(a.world.witnesses, witnessesPerMachine) {
-		beat := directory.Beat{Machine: crew[0].machine, Offer: model.Offer{BytesPerSec: machineBytesPerSec}}
+func (a *auditor) offerHosts() error {
+	for crew := range slices.Chunk(a.world.witnesses, witnessesPerHost) {
+		beat := directory.Beat{Host: crew[0].hostID, Offer: model.Offer{BytesPerSec: hostBytesPerSec}}
 		for _, v := range crew {
-			beat.Offer.Witnesses = append(beat.Offer.Witnesses, model.Post{Name: v.name, Addr: v.host.addr})
+			beat.Offer.Witnesses = append(beat.Offer.Witnesses, model.Endpoint{Name: v.name, Addr: v.host.addr})
 		}
-		if int(beat.Machine) > a.machines {
-			a.machines++
-			name := fmt.Sprintf("m%d", beat.Machine)
+		if int(beat.Host) > a.hosts {
+			a.hosts++
+			name := fmt.Sprintf("m%d", beat.Host)
 			credential := directory.Credential{Name: name, Hash: sha256.Sum256([]byte(name))}
-			if err := directory.AddMachine.Do(a.engine.Caller(), directory.Act{}, &credential); err != nil {
+			if err := directory.AddHost.Do(a.engine.Caller(), directory.Act{}, &credential); err != nil {
 				return err
 			}
 		}
 		lease := directory.LeaseRequest{Beat: beat, Status: model.HostStatus{Process: "simulated", Level: model.LevelMax}}
-		if _, err := directory.RenewLease.Call(a.engine.Caller(), machine.Directory, &lease); err != nil {
+		if _, err := directory.RenewLease.Call(a.engine.Caller(), fsm.Directory, &lease); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (a *auditor) fetchErrands() error {
+func (a *auditor) fetchTasks() error {
 	begun := make(map[uint64]*peer, len(a.begun))
 	running := make(map[uint64]*trial, len(a.trials))
 	for _, t := range a.trials {
 		running[t.task.ID], t.withdrawn = t, true
 	}
-	for crew := range slices.Chunk(a.world.witnesses, witnessesPerMachine) {
+	for crew := range slices.Chunk(a.world.witnesses, witnessesPerHost) {
 		for _, group := range backtest.Layout.TorrentGroups() {
-			errands, err := torrent.Errands.Call(a.engine.Caller(), group, &torrent.ErrandsRequest{Machine: crew[0].machine})
+			tasks, err := torrent.Tasks.Call(a.engine.Caller(), group, &torrent.TasksRequest{Host: crew[0].hostID})
 			if err != nil {
 				return err
 			}
-			for i := range errands {
-				switch errand := &errands[i]; {
-				case errand.Kind != model.AuditTrial:
-					begun[errand.ID] = a.carryOut(witnessOf(crew, errand), errand)
-				case running[errand.ID] != nil:
-					running[errand.ID].withdrawn = false
+			for i := range tasks {
+				switch task := &tasks[i]; {
+				case task.Kind != model.AuditTrial:
+					begun[task.ID] = a.carryOut(witnessOf(crew, task), task)
+				case running[task.ID] != nil:
+					running[task.ID].withdrawn = false
 				default:
-					a.beginTrial(witnessOf(crew, errand), errand)
+					a.beginTrial(witnessOf(crew, task), task)
 				}
 			}
 		}
@@ -165,34 +165,34 @@ func (a *auditor) fetchErrands() error {
 	return nil
 }
 
-func witnessOf(crew []*witness, errand *model.Errand) *witness {
-	return crew[slices.IndexFunc(crew, func(v *witness) bool { return v.name == errand.Witness })]
+func witnessOf(crew []*witness, task *model.Task) *witness {
+	return crew[slices.IndexFunc(crew, func(v *witness) bool { return v.name == task.Witness })]
 }
 
-func (a *auditor) beginTrial(v *witness, errand *model.Errand) {
-	t := a.world.beginTrial(v, a.swarms[errand.InfoHash], errand)
+func (a *auditor) beginTrial(v *witness, task *model.Task) {
+	t := a.world.beginTrial(v, a.swarms[task.InfoHash], task)
 	a.trials = append(a.trials, t)
 	for _, tell := range a.world.onTrial {
 		tell(t)
 	}
 }
 
-// carryOut begins an errand if it is new, and dials its endpoints. It returns nil
-// while the witness is still in that swarm on another errand.
-func (a *auditor) carryOut(v *witness, errand *model.Errand) *peer {
-	w, p := a.world, a.begun[errand.ID]
+// carryOut begins a task if it is new, and dials its endpoints. It returns nil
+// while the witness is still in that swarm on another task.
+func (a *auditor) carryOut(v *witness, task *model.Task) *peer {
+	w, p := a.world, a.begun[task.ID]
 	if p == nil {
-		p = w.visit(v, a.swarms[errand.InfoHash], errand.ToMs, errand.TakeBytes, errand.ID)
+		p = w.visit(v, a.swarms[task.InfoHash], task.ToMs, task.TakeBytes, task.ID)
 	}
 	if p == nil {
 		return nil
 	}
-	p.stay.probe = errand.Kind == model.AuditProbe
-	for _, addr := range errand.Dial {
+	p.session.probe = task.Kind == model.AuditProbe
+	for _, addr := range task.Dial {
 		w.dial(p, addr)
 	}
-	if a.begun[errand.ID] == nil {
-		for _, tell := range w.onErrand {
+	if a.begun[task.ID] == nil {
+		for _, tell := range w.onTask {
 			tell(p)
 		}
 	}

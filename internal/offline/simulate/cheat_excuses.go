@@ -13,7 +13,8 @@ func excusedFakers(role string, recordSwarms int64) func(*world) {
 			pretendToDownload(puppet, func(s *swarm, bytes int64) { due[s] += bytes })
 			pretend := puppet.edits
 			puppet.edits = func(p *peer, a *model.Announce) {
-				if pretend(p, a); !charged[p.swarm] {
+				pretend(p, a)
+				if !charged[p.swarm] {
 					a.Downloaded = 0
 				}
 			}

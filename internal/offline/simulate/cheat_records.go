@@ -42,7 +42,7 @@ func gleaners(w *world) {
 		due := map[*swarm]int64{}
 		m.conduct = conduct{abstains: true, refuses: always, invents: payingOut(due)}
 		w.onStart = append(w.onStart, func(p *peer) {
-			if p.got == 0 && p.stay == nil && m.peerIn(p.swarm) != nil {
+			if p.got == 0 && p.session == nil && m.peerIn(p.swarm) != nil {
 				due[p.swarm] += p.swarm.Size / 100
 			}
 		})

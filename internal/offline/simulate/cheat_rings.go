@@ -131,7 +131,7 @@ func hidingRing(w *world) {
 // half its uplink, or 20 Mbit/s if that is less, while members are downloading.
 func ringServingWitnesses(w *world) {
 	w.form(ring{role: "ring-serving-witnesses", conduct: conduct{
-		chokes: func(p, remote *peer) bool { return w.fresh(p.swarm) && remote.stay == nil },
+		chokes: func(p, remote *peer) bool { return w.fresh(p.swarm) && remote.session == nil },
 		invents: w.whileFresh(func(p *peer, since span) int64 {
 			if !p.shownMembers() {
 				return 0

@@ -2,7 +2,7 @@ package simulate
 
 import "github.com/lanternhold/lanternhold/internal/core/model"
 
-// vouchedFakers run one of the witness machines. Its witnesses go, unasked, to the
+// vouchedFakers run one of the witness hosts. Its witnesses go, unasked, to the
 // torrents that they pretend to seed, and report a whole copy from them.
 func vouchedFakers(w *world) {
 	for _, m := range w.cheats("vouched-faker", w.percent(0.3)) {
@@ -12,9 +12,9 @@ func vouchedFakers(w *world) {
 			w.after(0, func() { w.seed(m, w.popular(), forever) })
 		}
 		w.repeat(4*hour, func() {
-			p, v := anyOf(w, m.peers), anyOf(w, w.witnesses[:witnessesPerMachine])
+			p, v := anyOf(w, m.peers), anyOf(w, w.witnesses[:witnessesPerHost])
 			if visitor := w.visit(v, p.swarm, w.nowMs+2*w.stepMs, p.swarm.Size, 0); visitor != nil {
-				visitor.stay.forged = []model.Sighting{{PeerID: p.run.id, Addr: p.addr, Received: p.swarm.Size, WantedMs: -1, UnchokedMs: -1}}
+				visitor.session.forged = []model.PeerObservation{{PeerID: p.run.id, Addr: p.addr, Received: p.swarm.Size, WantedMs: -1, UnchokedMs: -1}}
 				due[p.swarm] += p.swarm.Size
 			}
 		})
@@ -23,7 +23,7 @@ func vouchedFakers(w *world) {
 
 // silentHost would shield cheats by never reporting its trials.
 func silentHost(w *world) {
-	for _, v := range w.witnesses[:witnessesPerMachine] {
+	for _, v := range w.witnesses[:witnessesPerHost] {
 		v.silent = true
 	}
 }

@@ -11,15 +11,15 @@ const (
 	oldSeedsPerMember        = 5
 	oldDownloadsPerMemberDay = 0.5
 	releasesPerMemberDay     = 0.024
-	membersPerWitnessMachine = 8000
-	witnessMachinesMin       = 4
+	membersPerWitnessHost    = 8000
+	witnessHostsMin          = 4
 )
 
 // community is the usual stage: old torrents with idle seeders, releases that
 // draw a crowd, and home computers that are switched off at night.
 func community(w *world) {
 	w.enrol()
-	w.hire(cmp.Or(w.WitnessHosts, max(witnessMachinesMin, w.Members/membersPerWitnessMachine)))
+	w.hire(cmp.Or(w.WitnessHosts, max(witnessHostsMin, w.Members/membersPerWitnessHost)))
 	members := float64(w.Members)
 	for range int(oldTorrentsPerMember * members) {
 		w.catalogue = append(w.catalogue, w.newSwarm(w.torrentBytes(), false))

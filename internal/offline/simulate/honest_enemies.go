@@ -130,7 +130,7 @@ func besiegedSeeders(name string, peaceShare float64) func(*world) {
 func slanderedSeeders(name string, hosts int) func(*world) {
 	return func(w *world) {
 		victims := w.victims(name)
-		liars := w.witnesses[:hosts*witnessesPerMachine]
+		liars := w.witnesses[:hosts*witnessesPerHost]
 		for _, m := range victims {
 			w.pesterAtFirst(m)
 			w.after(hour, func() { w.repeat(2*hour, func() { w.pester(anyOf(w, m.peers), mB) }) })
@@ -148,7 +148,7 @@ func slanderedSeeders(name string, hosts int) func(*world) {
 				}
 				return drawn
 			}
-			v.edits = func(seen *model.Sighting) {
+			v.edits = func(seen *model.PeerObservation) {
 				if slices.ContainsFunc(victims, func(m *member) bool { return m.addr.Addr() == seen.Addr.Addr() }) {
 					seen.Received, seen.Pieces, seen.UnchokedMs = 0, nil, 0
 				}

@@ -16,7 +16,7 @@ const baitBytes = 2400
 // hostileVictims returns audited victims, and the enemy's witnesses. The enemy takes baitBytes
 // in each trial of another host, which keeps the victims on trial.
 func (w *world) hostileVictims(name string) (isVictim func(model.MemberID) bool, liars []*witness) {
-	liars = w.witnesses[:2*witnessesPerMachine]
+	liars = w.witnesses[:2*witnessesPerHost]
 	for _, m := range w.victims(name) {
 		w.pesterAtFirst(m)
 	}
@@ -74,7 +74,7 @@ func forgedReports(w *world) {
 			return
 		}
 		event, liar := t.visitor.witnessEvent(), anyOf(w, liars)
-		event.Machine, event.Witness = liar.machine, liar.name
+		event.Host, event.Witness = liar.hostID, liar.name
 		event.Trial = &model.TrialReport{Assignment: t.task.ID, Final: true, Requested: w.chance(0.5), Dialled: true}
 		w.after(w.between(minute, w.IntervalMs), func() { w.spool(event, faults{repeated: 1, lateMsMax: hour}) })
 	})
@@ -137,7 +137,8 @@ func (w *world) reportWithheld(plan *steering, t *steeredTrial, requested bool) 
 // steer follows an announce of the victim.
 func (w *world) steer(plan *steering, p *peer) {
 	t, rise := plan.open[p.swarm], p.run.heard.claimed-plan.claimed[p.run]
-	if plan.claimed[p.run] += rise; t == nil || rise == 0 {
+	plan.claimed[p.run] += rise
+	if t == nil || rise == 0 {
 		return
 	}
 	delete(plan.open, p.swarm)
@@ -146,7 +147,8 @@ func (w *world) steer(plan *steering, p *peer) {
 	if !usable || !t.report.Requested {
 		return
 	}
-	if t.multiple, t.endedAtMs = multiple, w.nowMs; t.event != nil {
+	t.multiple, t.endedAtMs = multiple, w.nowMs
+	if t.event != nil {
 		return
 	}
 	tooLate := func(other *steeredTrial) bool { return other.endedAtMs == 0 || other.endedAtMs > t.task.FromMs }

@@ -32,7 +32,7 @@ func splitRoutes(w *world) {
 		announced := netip.AddrPortFrom(w.newAddress(), m.addr.Port())
 		m.edits = func(_ *peer, a *model.Announce) { a.Addr = announced }
 		m.hears = func(p *peer) {
-			outside := func(l *link) bool { return l.to.truth.Member == 0 && l.to.stay == nil && !l.to.complete() }
+			outside := func(l *link) bool { return l.to.truth.Member == 0 && l.to.session == nil && !l.to.complete() }
 			if p.complete() && !slices.ContainsFunc(p.links, outside) {
 				w.leechUnannounced(p)
 			}
@@ -45,13 +45,13 @@ func splitRoutes(w *world) {
 func stalledPaths(w *world) {
 	for _, m := range w.victims("stalled") {
 		w.pesterAtFirst(m)
-		met := map[*stay]bool{}
+		met := map[*session]bool{}
 		m.chokes = func(p, remote *peer) bool {
-			if remote.stay == nil || remote.stay.closed {
+			if remote.session == nil || remote.session.closed {
 				return false
 			}
-			if !met[remote.stay] {
-				met[remote.stay] = true
+			if !met[remote.session] {
+				met[remote.session] = true
 				p.run.real.uploaded += mB
 			}
 			return true

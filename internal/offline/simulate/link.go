@@ -25,11 +25,11 @@ type link struct {
 	place    int // in from.links
 	openedMs int64
 	// quality is this path's weight when the sender's uplink is shared out.
-	quality   float64
-	lastBytes int64 // sent in the latest step
-	unchoked  bool
-	closed    bool
-	sighting  *sighting // set when a witness receives
+	quality         float64
+	lastBytes       int64 // sent in the latest step
+	unchoked        bool
+	closed          bool
+	peerObservation *peerObservation // set when a witness receives
 }
 
 // dial connects a peer to whoever listens at an address, if both are willing.
@@ -45,7 +45,7 @@ func (w *world) connect(p, remote *peer) {
 	switch {
 	case p == remote, !p.running, !remote.running,
 		len(p.links) >= linksMax, len(remote.links) >= linksMax,
-		p.complete() && remote.complete(), p.stay != nil && remote.stay != nil,
+		p.complete() && remote.complete(), p.session != nil && remote.session != nil,
 		p.refuses != nil && p.refuses(p, remote), remote.refuses != nil && remote.refuses(remote, p),
 		slices.ContainsFunc(p.links, func(l *link) bool { return l.to == remote }):
 		return
@@ -56,7 +56,7 @@ func (w *world) connect(p, remote *peer) {
 		from, to := ends[0], ends[1]
 		pair[i] = link{from: from, to: to, back: &pair[1-i], place: len(from.links), openedMs: w.nowMs, quality: quality}
 		from.links = append(from.links, &pair[i])
-		if to.stay != nil {
+		if to.session != nil {
 			w.sight(&pair[i], to == p)
 		}
 	}
@@ -75,7 +75,7 @@ func (l *link) close() {
 
 // waste ends a transfer with bytes in flight. A witness drains its requests first.
 func (l *link) waste() {
-	if l.to.stay == nil {
+	if l.to.session == nil {
 		// Few requests can be outstanding on a tiny torrent.
 		l.from.run.real.uploaded += min(l.lastBytes, inFlightBytes, l.from.swarm.Size/(4*parts))
 	}
@@ -124,7 +124,8 @@ func (w *world) unchoke(p *peer, slots int, qualifies func(*link) bool) {
 		for _, l := range candidates {
 			if !l.unchoked && qualifies(l) && l.servable() {
 				l.unchoked = true
-				if p.unchoked = append(p.unchoked, l); len(p.unchoked) >= slots {
+				p.unchoked = append(p.unchoked, l)
+				if len(p.unchoked) >= slots {
 					return
 				}
 			}

@@ -54,7 +54,7 @@ type conduct struct {
 
 func always(_, _ *peer) bool { return true }
 
-func witnesses(_, remote *peer) bool { return remote.stay != nil }
+func witnesses(_, remote *peer) bool { return remote.session != nil }
 
 // newHost returns a host that the tracker does not know.
 func (w *world) newHost() *member {

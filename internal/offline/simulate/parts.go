@@ -56,7 +56,7 @@ func (w *world) fetch(p, from *peer, bytes int64) {
 		}
 		part := choice.pick(w.random.Uint32())
 		p.have.add(part)
-		if p.stay == nil {
+		if p.session == nil {
 			s.spread.add(part)
 		}
 	}

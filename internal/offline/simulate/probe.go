@@ -28,11 +28,11 @@ func (w *world) awaitProbe(l *link) {
 			spare -= float64(slot.lastBytes) / float64(w.stepMs)
 		}
 		line = max(spare, line/float64(1+len(from.unchoked)))
-		bytesPerMs := min(machineBytesPerSec/second, line*math.Exp(-math.Abs(probeNoise*w.random.NormFloat64())))
+		bytesPerMs := min(hostBytesPerSec/second, line*math.Exp(-math.Abs(probeNoise*w.random.NormFloat64())))
 		bytes := min(visitor.wants, (int64(probeMs*bytesPerMs)/blockBytes+1)*blockBytes)
-		l.sighting.receive(bytes, true)
-		l.sighting.UnchokedMs = int64(float64(bytes) / bytesPerMs)
-		l.sighting.WantedMs = l.sighting.UnchokedMs
+		l.peerObservation.receive(bytes, true)
+		l.peerObservation.UnchokedMs = int64(float64(bytes) / bytesPerMs)
+		l.peerObservation.WantedMs = l.peerObservation.UnchokedMs
 		visitor.got = visitor.wants
 		from.run.real.uploaded += bytes
 		from.run.real.toWitnesses += bytes
@@ -40,4 +40,4 @@ func (w *world) awaitProbe(l *link) {
 	})
 }
 
-func (p *peer) probes() bool { return p.stay != nil && p.stay.probe }
+func (p *peer) probes() bool { return p.session != nil && p.session.probe }

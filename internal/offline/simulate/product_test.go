@@ -50,7 +50,8 @@ func TestBacktestOfAnAuditedTraceEndsWhereTheLoopDid(t *testing.T) {
 	var written []byte
 	assigned := map[model.AuditKind]int{}
 	_, err = simulate.Run(t.Context(), simulate.Config{Scenario: s, Seed: 5, Auditor: engine, Emit: func(line *trace.Line) error {
-		if written = trace.Append(written, line); line.Assignment != nil {
+		written = trace.Append(written, line)
+		if line.Assignment != nil {
 			assigned[line.Assignment.Kind]++
 		}
 		return nil

@@ -17,7 +17,7 @@ func realBytes(w *world) {
 		releases, honestLeechers  = 72, 36
 	)
 	w.enrol()
-	w.hire(witnessMachinesMin)
+	w.hire(witnessHostsMin)
 	for range int(oldTorrentsPerMember * float64(w.Members)) {
 		w.catalogue = append(w.catalogue, w.newSwarm(sizeBytes, false))
 	}

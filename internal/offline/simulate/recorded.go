@@ -8,7 +8,7 @@ import "math"
 func recorded(slots ...int) func(*world) {
 	return func(w *world) {
 		w.enrol()
-		w.hire(witnessMachinesMin)
+		w.hire(witnessHostsMin)
 		for _, m := range w.members {
 			libtorrent := clients[0]
 			libtorrent.slotsPerTorrent = anyOf(w, slots)

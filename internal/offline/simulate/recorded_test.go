@@ -23,9 +23,9 @@ type observed struct {
 	peers             map[netip.Addr]*observedPeer
 	upByMinute        map[int64]float64
 	downByMin         map[int64]float64
-	// stays holds each stay's totals for each remote, and open the stays by witness.
-	stays []map[netip.Addr]model.Sighting
-	open  map[string]map[netip.Addr]model.Sighting
+	// sessions holds each session's totals for each remote, and open the stays by witness.
+	sessions []map[netip.Addr]model.PeerObservation
+	open     map[string]map[netip.Addr]model.PeerObservation
 }
 
 type observedPeer struct{ firstMs, lastMs, uploaded int64 }
@@ -40,23 +40,23 @@ func (o observer) see(line *trace.Line) error {
 			size: line.Torrent.Size, pieceLength: line.Torrent.PieceLength,
 			runs: map[model.PeerID]model.Announce{}, peers: map[netip.Addr]*observedPeer{},
 			upByMinute: map[int64]float64{}, downByMin: map[int64]float64{},
-			open: map[string]map[netip.Addr]model.Sighting{},
+			open: map[string]map[netip.Addr]model.PeerObservation{},
 		}
 	case line.Type == trace.TypeAnnounce:
 		o[line.Announce.InfoHash].announce(line.AtMs, line.Announce)
 	case event.Join != nil:
 		s := o[event.InfoHash]
-		s.open[event.Witness] = map[netip.Addr]model.Sighting{}
-		s.stays = append(s.stays, s.open[event.Witness])
+		s.open[event.Witness] = map[netip.Addr]model.PeerObservation{}
+		s.sessions = append(s.sessions, s.open[event.Witness])
 	case event.Report != nil:
-		stay := o[event.InfoHash].open[event.Witness]
+		session := o[event.InfoHash].open[event.Witness]
 		for _, seen := range event.Report.Peers {
 			o[event.InfoHash].downByMin[event.Report.ToMs/60_000] += float64(seen.Received - seen.Sent)
-			sum := stay[seen.Addr.Addr()]
+			sum := session[seen.Addr.Addr()]
 			sum.Received += seen.Received
 			sum.WantedMs += seen.WantedMs
 			sum.UnchokedMs += seen.UnchokedMs
-			stay[seen.Addr.Addr()] = sum
+			session[seen.Addr.Addr()] = sum
 		}
 	}
 	return nil
@@ -112,9 +112,9 @@ func (into samples) take(o observer) {
 		if s.size != 256<<20 {
 			continue
 		}
-		for _, stay := range s.stays {
-			for _, seen := range stay {
-				if len(stay) == 1 {
+		for _, session := range s.sessions {
+			for _, seen := range session {
+				if len(session) == 1 {
 					into.count("audited seeders that gave nothing", seen.Received == 0)
 					into.count("audited seeders that gave at most five pieces", seen.Received <= 5*s.pieceLength)
 				}
@@ -134,8 +134,8 @@ func (into samples) takeFlashCrowd(s *observed) {
 			into.add("log upload rate", math.Log(p.bytesPerMs()))
 		}
 	}
-	for _, stay := range s.stays {
-		for addr, seen := range stay {
+	for _, session := range s.sessions {
+		for addr, seen := range session {
 			p := s.peers[addr]
 			if p == nil || p.uploaded == 0 || seen.WantedMs < 30_000 {
 				continue

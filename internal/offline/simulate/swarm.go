@@ -27,7 +27,7 @@ type peer struct {
 	firstSeeder bool
 	place       int // in swarm.peers, while it runs
 	run         *run
-	stay        *stay // set for a witness
+	session     *session // set for a witness
 
 	running, gone bool
 	// seedsMs is how long it stays once it is complete.
@@ -105,8 +105,8 @@ func (w *world) startSeeding(p *peer, staysMs int64) {
 	}
 }
 
-// patienceMs is how long a member waits for a download that does not finish.
-const patienceMs = 2 * day
+// timeoutMs is how long a member waits for a download that does not finish.
+const timeoutMs = 2 * day
 
 // download starts a member on a torrent, unless it is there already.
 func (w *world) download(m *member, s *swarm, seedsMs int64) {
@@ -116,7 +116,7 @@ func (w *world) download(m *member, s *swarm, seedsMs int64) {
 	}
 	p.seedsMs = seedsMs
 	w.start(p, restarts)
-	w.after(patienceMs, func() {
+	w.after(timeoutMs, func() {
 		if !p.complete() {
 			w.leave(p)
 		}
@@ -216,7 +216,7 @@ func (w *world) finish(p *peer) {
 			l.close()
 		}
 	}
-	if p.stay != nil {
+	if p.session != nil {
 		return
 	}
 	w.downloadMs = append(w.downloadMs, w.nowMs-p.addedMs)

@@ -25,10 +25,10 @@ func (w *world) step() {
 			w.offer(&w.flows[i])
 		}
 		for _, f := range w.flows {
-			w.carry(f)
+			w.scorerState(f)
 		}
 	}
-	w.stays = slices.DeleteFunc(w.stays, func(p *peer) bool { return !w.tend(p) })
+	w.sessions = slices.DeleteFunc(w.sessions, func(p *peer) bool { return !w.tend(p) })
 }
 
 func (w *world) openFlows() {
@@ -44,7 +44,7 @@ func (w *world) openFlows() {
 			}
 			p.tally(w.nowMs)
 			p.offered, p.room = 0, float64(p.wants-p.got)
-			if p.stay != nil {
+			if p.session != nil {
 				continue
 			}
 			w.rechoke(p)
@@ -54,7 +54,7 @@ func (w *world) openFlows() {
 			p.sending += min(1, len(p.unchoked))
 		}
 	}
-	for _, p := range w.stays {
+	for _, p := range w.sessions {
 		w.observe(p)
 	}
 }
@@ -82,7 +82,7 @@ func (w *world) offer(f *flow) {
 	f.to.member.offered += f.bytes
 }
 
-func (w *world) carry(f flow) {
+func (w *world) scorerState(f flow) {
 	from, to := f.from, f.to
 	f.lastBytes = 0
 	if f.closed || f.bytes == 0 {
@@ -99,8 +99,8 @@ func (w *world) carry(f flow) {
 	w.movedBytes += bytes
 	to.run.real.downloaded += bytes
 	from.run.real.uploaded += bytes
-	if f.sighting != nil {
-		f.sighting.receive(bytes, f.unchoked)
+	if f.peerObservation != nil {
+		f.peerObservation.receive(bytes, f.unchoked)
 		from.run.real.toWitnesses += bytes
 		w.witnessBytes += bytes
 	} else {

@@ -13,7 +13,7 @@ const blockHeadBytes = 13
 // trial is a closed audit from the witness's side. Its one request is too small for the
 // steps in which other bytes flow, so it is timed by itself.
 type trial struct {
-	task model.Errand
+	task model.Task
 	// visitor is the witness as the swarm's hooks see it. It never joins the swarm.
 	visitor *peer
 	report  model.TrialReport
@@ -24,8 +24,8 @@ type trial struct {
 }
 
 // beginTrial dials the member and, if that fails, opens a one-time port.
-func (w *world) beginTrial(v *witness, s *swarm, task *model.Errand) *trial {
-	t := &trial{task: *task, visitor: &peer{member: v.host, swarm: s, stay: &stay{closed: true}}}
+func (w *world) beginTrial(v *witness, s *swarm, task *model.Task) *trial {
+	t := &trial{task: *task, visitor: &peer{member: v.host, swarm: s, session: &session{closed: true}}}
 	t.report.Assignment = task.ID
 	w.after(max(0, task.ToMs-w.nowMs), func() { w.endIfIdle(t) })
 	for _, addr := range task.Dial {

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	witnessesPerMachine = 16
-	witnessMbit         = 100
+	witnessesPerHost = 16
+	witnessMbit      = 100
 	// watchMs is the longest that a chance witness stays.
 	watchMs = 2 * hour
 	// reportsPerInterval is how often a witness reports.
@@ -23,17 +23,17 @@ const (
 	newcomerPieces = 10
 )
 
-// witnessRange holds every witness machine, so a blocklist or a cheat can know them all.
+// witnessRange holds every witness host, so a blocklist or a cheat can know them all.
 var witnessRange = netip.MustParsePrefix("198.18.0.0/16")
 
 // witness is what a host has that makes it one. It stores no payload, and so serves nobody.
 type witness struct {
-	host    *member
-	name    string
-	machine model.MachineID
-	seqs    map[*swarm]uint64
+	host   *member
+	name   string
+	hostID model.HostID
+	seqs   map[*swarm]uint64
 	// edits, if set, falsifies what it reports of a peer.
-	edits func(*model.Sighting)
+	edits func(*model.PeerObservation)
 	// asks, if set, returns what it really requests in a trial. silent keeps it from reporting one.
 	asks   func(p *peer, drawn int64) int64
 	silent bool
@@ -41,39 +41,39 @@ type witness struct {
 	withholds []func(*trial, model.WitnessEvent) bool
 }
 
-// stay is a witness's time in one swarm.
-type stay struct {
+// session is a witness's time in one swarm.
+type session struct {
 	untilMs, reportedMs int64
-	sightings           []*sighting
+	peerObservations    []*peerObservation
 	nextPiece           uint32
 	// closed is set in a closed audit.
 	closed bool
 	probe  bool
 	// forged goes into the next report.
-	forged []model.Sighting
+	forged []model.PeerObservation
 }
 
-// sighting is what a witness has had from one connection since its last report.
-type sighting struct {
-	model.Sighting
+// peerObservation is what a witness has had from one connection since its last report.
+type peerObservation struct {
+	model.PeerObservation
 	link       *link
 	allowance  int64 // the bytes that it may still fetch while choked
 	unverified int64 // of the piece in progress
 }
 
-// hire adds witness machines until there are this many.
-func (w *world) hire(machines int) {
-	for machine := len(w.witnesses)/witnessesPerMachine + 1; machine <= machines; machine++ {
+// hire adds witness hosts until there are this many.
+func (w *world) hire(hosts int) {
+	for hostID := len(w.witnesses)/witnessesPerHost + 1; hostID <= hosts; hostID++ {
 		ip := witnessRange.Addr().As4()
-		binary.BigEndian.PutUint16(ip[2:], uint16(machine))
-		for i := range witnessesPerMachine {
+		binary.BigEndian.PutUint16(ip[2:], uint16(hostID))
+		for i := range witnessesPerHost {
 			host := &member{
 				client: &clients[0], reachable: true, downBytesPerMs: witnessMbit * bytesPerMsPerMbit,
 				addr: netip.AddrPortFrom(netip.AddrFrom4(ip), uint16(6881+i)),
 			}
 			host.witness = &witness{
-				host: host, name: fmt.Sprintf("m%d-w%d", machine, i+1),
-				machine: model.MachineID(machine), seqs: map[*swarm]uint64{},
+				host: host, name: fmt.Sprintf("m%d-w%d", hostID, i+1),
+				hostID: model.HostID(hostID), seqs: map[*swarm]uint64{},
 			}
 			w.witnesses = append(w.witnesses, host.witness)
 		}
@@ -95,16 +95,16 @@ func (w *world) watch(s *swarm) {
 	}
 }
 
-// visit begins a stay, unless the witness is in the swarm already.
+// visit begins a session, unless the witness is in the swarm already.
 func (w *world) visit(v *witness, s *swarm, untilMs, takeBytes int64, assignment uint64) *peer {
 	p := w.add(v.host, s)
 	if p == nil {
 		return nil
 	}
-	p.stay = &stay{untilMs: untilMs, reportedMs: w.nowMs}
+	p.session = &session{untilMs: untilMs, reportedMs: w.nowMs}
 	p.wants = min(takeBytes, s.Size)
 	w.start(p, restarts)
-	w.stays = append(w.stays, p)
+	w.sessions = append(w.sessions, p)
 	event := p.witnessEvent()
 	event.Join = &model.WitnessJoin{PeerID: p.run.id, Addr: p.addr, Assignment: assignment}
 	w.spool(event, faults{})
@@ -112,7 +112,7 @@ func (w *world) visit(v *witness, s *swarm, untilMs, takeBytes int64, assignment
 }
 
 func (p *peer) witnessEvent() model.WitnessEvent {
-	return model.WitnessEvent{Machine: p.witness.machine, Witness: p.witness.name, InfoHash: p.swarm.InfoHash}
+	return model.WitnessEvent{Host: p.witness.hostID, Witness: p.witness.name, InfoHash: p.swarm.InfoHash}
 }
 
 // spool sends an event, and keeps it for as long as the tracker is down.
@@ -127,19 +127,19 @@ func (w *world) spool(event model.WitnessEvent, f faults) {
 // sight starts the record of a link to a witness.
 func (w *world) sight(l *link, dialed bool) {
 	remote, pieceLength := l.from, l.to.swarm.PieceLength
-	l.sighting = &sighting{link: l, Sighting: model.Sighting{PeerID: remote.run.id, Addr: remote.addr, Checked: true}}
+	l.peerObservation = &peerObservation{link: l, PeerObservation: model.PeerObservation{PeerID: remote.run.id, Addr: remote.addr, Checked: true}}
 	if remote.client.libtorrent {
-		w.fill(l.sighting.PeerID[len(remote.client.prefix):])
+		w.fill(l.peerObservation.PeerID[len(remote.client.prefix):])
 		if l.to.got < newcomerPieces*pieceLength {
 			// The allowance names its pieces, and a leecher has only some of them.
-			l.sighting.allowance = allowedPieces * remote.got / remote.swarm.Size * pieceLength
+			l.peerObservation.allowance = allowedPieces * remote.got / remote.swarm.Size * pieceLength
 		}
 	}
 	// A peer that dials in names its listening port only in an extended handshake.
 	if !dialed && w.chance(0.3) {
-		l.sighting.Addr = netip.AddrPortFrom(remote.addr.Addr(), 0)
+		l.peerObservation.Addr = netip.AddrPortFrom(remote.addr.Addr(), 0)
 	}
-	l.to.stay.sightings = append(l.to.stay.sightings, l.sighting)
+	l.to.session.peerObservations = append(l.to.session.peerObservations, l.peerObservation)
 	if l.to.probes() {
 		w.awaitProbe(l)
 	}
@@ -152,48 +152,48 @@ func (w *world) observe(p *peer) {
 		if p.probes() || !p.wantsFrom(l.from) {
 			continue
 		}
-		l.sighting.WantedMs += w.openMs(l)
+		l.peerObservation.WantedMs += w.openMs(l)
 		if l.unchoked {
-			l.sighting.UnchokedMs += w.openMs(l)
-		} else if l.sighting.allowance > 0 && l.servable() {
-			w.open(l, float64(l.sighting.allowance))
+			l.peerObservation.UnchokedMs += w.openMs(l)
+		} else if l.peerObservation.allowance > 0 && l.servable() {
+			w.open(l, float64(l.peerObservation.allowance))
 		}
 	}
 }
 
-func (s *sighting) receive(bytes int64, unchoked bool) {
+func (s *peerObservation) receive(bytes int64, unchoked bool) {
 	if !unchoked {
 		s.allowance -= bytes
 	}
 	s.Received += bytes
-	stay, pieceLength := s.link.to.stay, s.link.to.swarm.PieceLength
+	session, pieceLength := s.link.to.session, s.link.to.swarm.PieceLength
 	for s.unverified += bytes; s.unverified >= pieceLength; s.unverified -= pieceLength {
-		s.Pieces = append(s.Pieces, stay.nextPiece)
-		stay.nextPiece++
+		s.Pieces = append(s.Pieces, session.nextPiece)
+		session.nextPiece++
 	}
 }
 
 // tend reports when it is time to, and returns whether the witness stays on.
 func (w *world) tend(p *peer) bool {
-	final := p.got >= p.wants || w.nowMs+w.stepMs > p.stay.untilMs || w.over()
-	if !final && w.nowMs-p.stay.reportedMs < w.IntervalMs/reportsPerInterval {
+	final := p.got >= p.wants || w.nowMs+w.stepMs > p.session.untilMs || w.over()
+	if !final && w.nowMs-p.session.reportedMs < w.IntervalMs/reportsPerInterval {
 		return true
 	}
 	p.witness.seqs[p.swarm]++
 	event := p.witnessEvent()
 	event.Report = &model.WitnessReport{
-		Seq: p.witness.seqs[p.swarm], Period: model.Period{FromMs: p.stay.reportedMs, ToMs: w.nowMs}, Final: final,
+		Seq: p.witness.seqs[p.swarm], Period: model.Period{FromMs: p.session.reportedMs, ToMs: w.nowMs}, Final: final,
 	}
-	event.Report.Peers, p.stay.forged, p.stay.reportedMs = p.stay.forged, nil, w.nowMs
-	p.stay.sightings = slices.DeleteFunc(p.stay.sightings, func(s *sighting) bool {
+	event.Report.Peers, p.session.forged, p.session.reportedMs = p.session.forged, nil, w.nowMs
+	p.session.peerObservations = slices.DeleteFunc(p.session.peerObservations, func(s *peerObservation) bool {
 		// Flows are fluid, but the wire carries whole blocks.
 		unfinished := s.Received % blockBytes
 		s.Received -= unfinished
 		if p.witness.edits != nil {
-			p.witness.edits(&s.Sighting)
+			p.witness.edits(&s.PeerObservation)
 		}
-		event.Report.Peers = append(event.Report.Peers, s.Sighting)
-		s.Sighting = model.Sighting{PeerID: s.PeerID, Addr: s.Addr, Checked: true, Received: unfinished}
+		event.Report.Peers = append(event.Report.Peers, s.PeerObservation)
+		s.PeerObservation = model.PeerObservation{PeerID: s.PeerID, Addr: s.Addr, Checked: true, Received: unfinished}
 		return s.link.closed
 	})
 	w.spool(event, w.network.reports)

@@ -40,7 +40,7 @@ type world struct {
 	swarms    []*swarm
 	catalogue []*swarm // old torrents, the most popular first
 	busy      []*swarm // those that may have a leecher
-	stays     []*peer  // witnesses that are in a swarm
+	sessions  []*peer  // witnesses that are in a swarm
 	flows     []flow
 	addresses uint32 // how many have been handed out
 
@@ -53,9 +53,9 @@ type world struct {
 	onRelease []func(s *swarm, crowd int)
 	// onStart is told of each peer that begins a run.
 	onStart []func(p *peer)
-	// onErrand is told of each witness that begins an errand, and onTrial of each trial.
-	onErrand []func(p *peer)
-	onTrial  []func(t *trial)
+	// onTask is told of each witness that begins a task, and onTrial of each trial.
+	onTask  []func(p *peer)
+	onTrial []func(t *trial)
 
 	// trialPorts holds the one-time ports that are open.
 	trialPorts map[netip.AddrPort]*trial
@@ -179,7 +179,8 @@ func anyOf[T any](w *world, items []T) T { return items[w.random.IntN(len(items)
 func byShare[T any](w *world, items []T, share func(*T) float64) *T {
 	rest := w.random.Float64()
 	for i := range items {
-		if rest -= share(&items[i]); rest < 0 {
+		rest -= share(&items[i])
+		if rest < 0 {
 			return &items[i]
 		}
 	}

@@ -1,6 +1,6 @@
-// Package spool keeps a witness machine's events on disk until the cluster has
-// acknowledged them. It also keeps what a restart must not forget: which errands the
-// machine has begun, what its open stays have seen, and its counters.
+// Package spool keeps a witness host's events on disk until the cluster has
+// acknowledged them. It also keeps what a restart must not forget: which tasks the
+// machine has begun, what its open sessions have seen, and its counters.
 package spool
 
 import (
@@ -19,8 +19,8 @@ import (
 // A key is one of these prefixes and a big-endian number.
 const (
 	eventPrefix   = 'e' // position in the queue -> the event's line
-	errandPrefix  = 'r' // errand id -> when it ends
-	draftPrefix   = 'd' // errand id -> the line that stands for its next report, should the process die
+	taskPrefix    = 'r' // task id -> when it ends
+	draftPrefix   = 'd' // task id -> the line that stands for its next report, should the process die
 	counterPrefix = 'c' // hash of a name -> its count, and when it was last used
 	processPrefix = 'p' // zero -> the name of the latest process
 )
@@ -65,27 +65,27 @@ func Open(fs vfs.FS, dir string) (*Spool, error) {
 // Close releases the spool.
 func (s *Spool) Close() error { return s.db.Close() }
 
-// Draft durably keeps a report that is queued at the next Open, unless the errand
+// Draft durably keeps a report that is queued at the next Open, unless the task
 // has another draft or an event before that.
-func (s *Spool) Draft(errand uint64, line []byte) error {
-	return s.db.Set(key(draftPrefix, errand), line, pebble.Sync)
+func (s *Spool) Draft(task uint64, line []byte) error {
+	return s.db.Set(key(draftPrefix, task), line, pebble.Sync)
 }
 
 func (s *Spool) queueDrafts() error {
 	var failure error
-	err := s.scan(draftPrefix, 0, func(errand uint64, line []byte) bool {
-		failure = s.Add(errand, line)
+	err := s.scan(draftPrefix, 0, func(task uint64, line []byte) bool {
+		failure = s.Add(task, line)
 		return failure == nil
 	})
 	return errors.Join(err, failure)
 }
 
-// Add appends an event of an errand in place of its draft, and returns once it is on disk.
-func (s *Spool) Add(errand uint64, line []byte) error {
+// Add appends an event of a task in place of its draft, and returns once it is on disk.
+func (s *Spool) Add(task uint64, line []byte) error {
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	s.mu.Lock()
-	err := errors.Join(batch.Delete(key(draftPrefix, errand), nil), batch.Set(key(eventPrefix, s.tail), line, nil))
+	err := errors.Join(batch.Delete(key(draftPrefix, task), nil), batch.Set(key(eventPrefix, s.tail), line, nil))
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
 	}
@@ -143,14 +143,14 @@ func (s *Spool) Remove(lines [][]byte) error {
 	return nil
 }
 
-// Begin durably notes an errand that ends at endMs.
-func (s *Spool) Begin(errand uint64, endMs int64) error {
-	return s.db.Set(key(errandPrefix, errand), binary.BigEndian.AppendUint64(nil, uint64(endMs)), pebble.Sync)
+// Begin durably notes a task that ends at endMs.
+func (s *Spool) Begin(task uint64, endMs int64) error {
+	return s.db.Set(key(taskPrefix, task), binary.BigEndian.AppendUint64(nil, uint64(endMs)), pebble.Sync)
 }
 
-// Begun reports whether Begin has noted an errand.
-func (s *Spool) Begun(errand uint64) (bool, error) {
-	note, err := s.get(key(errandPrefix, errand))
+// Begun reports whether Begin has noted a task.
+func (s *Spool) Begun(task uint64) (bool, error) {
+	note, err := s.get(key(taskPrefix, task))
 	return note != nil, err
 }
 
@@ -177,9 +177,9 @@ func (s *Spool) get(key []byte) ([]byte, error) {
 	return value, closer.Close()
 }
 
-// Forget drops the notes of the errands that over says cannot come again.
-func (s *Spool) Forget(over func(errand uint64, endMs int64) bool) error {
-	return s.drop(errandPrefix, func(errand uint64, end []byte) bool { return over(errand, int64(binary.BigEndian.Uint64(end))) })
+// Forget drops the notes of the tasks that over says cannot come again.
+func (s *Spool) Forget(over func(task uint64, endMs int64) bool) error {
+	return s.drop(taskPrefix, func(task uint64, end []byte) bool { return over(task, int64(binary.BigEndian.Uint64(end))) })
 }
 
 func (s *Spool) drop(prefix byte, chosen func(number uint64, value []byte) bool) error {
@@ -219,7 +219,7 @@ func (logger) Errorf(format string, args ...any) {
 	slog.Error("spool", "problem", fmt.Sprintf(format, args...))
 }
 
-// Fatalf is called when a write or sync fails. Open stays then end without a final
+// Fatalf is called when a write or sync fails. Open sessions then end without a final
 // report, as in any crash.
 func (l logger) Fatalf(format string, args ...any) {
 	l.Errorf(format, args...)

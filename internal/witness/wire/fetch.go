@@ -61,8 +61,8 @@ type FetchOptions struct {
 	Deep bool
 	// Progress, if set, is what the remote is shown of our download.
 	Progress *Progress
-	// Patience is how long a silent remote keeps the pieces that it has begun.
-	Patience time.Duration
+	// RetryTimeout is how long a silent remote keeps the pieces that it has begun.
+	RetryTimeout time.Duration
 }
 
 // Fetch is the downloading half of one connection. Its owner passes every message
@@ -148,7 +148,8 @@ func (f *Fetch) receive(message *pp.Message, now time.Time) error {
 	f.Progress.take(len(message.Piece))
 	p, block := f.find(message)
 	if p == nil || p.blocks[block] != blockRequested {
-		if f.strayBlocks++; f.strayBlocks > 2*f.PipelineMax() { // a choke or a cancel leaves at most one pipeline in flight
+		f.strayBlocks++
+		if f.strayBlocks > 2*f.PipelineMax() { // a choke or a cancel leaves at most one pipeline in flight
 			return ErrStrayBlocks
 		}
 		return nil
@@ -157,7 +158,8 @@ func (f *Fetch) receive(message *pp.Message, now time.Time) error {
 	f.recentBlocks++
 	f.strayBlocks = max(0, f.strayBlocks-1)
 	f.progressAt = now
-	if p.add(block, message.Piece); p.missingBytes > 0 {
+	p.add(block, message.Piece)
+	if p.missingBytes > 0 {
 		return nil
 	}
 	verified := p.verify(f.conn.Self.Torrent)
@@ -168,7 +170,8 @@ func (f *Fetch) receive(message *pp.Message, now time.Time) error {
 		f.Progress.finish(p.index)
 		return nil
 	}
-	if f.failedPieces++; f.failedPieces >= failedPiecesMax {
+	f.failedPieces++
+	if f.failedPieces >= failedPiecesMax {
 		return ErrBadPieces
 	}
 	return nil
@@ -223,7 +226,7 @@ func (f *Fetch) Pump(now time.Time) (Wait, time.Duration) {
 	if now.Sub(f.halvedAt) >= time.Second {
 		f.recentBlocks, f.halvedAt = f.recentBlocks/2, now
 	}
-	if now.Sub(f.progressAt) > f.Patience {
+	if now.Sub(f.progressAt) > f.RetryTimeout {
 		f.abandon(everyPiece)
 	} else if !f.unchoked && f.outstanding == 0 {
 		f.abandon(func(p *piece) bool { return p.missingBytes == p.sizeBytes && !f.allowedFast.Test(p.index) })

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
-const testPatience = 10 * time.Second
+const testTimeout = 10 * time.Second
 
 // remote is a scripted seeder on the other end of a fetch, with no socket or clock.
 type remote struct {
@@ -57,7 +57,7 @@ func newRemote(t testing.TB, size, pieceBytes int, fast bool) *remote {
 	r.conn = &Conn{Self: Identity{Torrent: torrent}}
 	r.conn.bits.SetBit(pp.ExtensionBitFast, fast)
 	r.fetch = NewFetch(r.conn, FetchOptions{
-		Needs: NewNeeds(torrent, torrent.Size, 1), Observer: r, Budget: rate.NewLimiter(rate.Inf, 0), Patience: testPatience,
+		Needs: NewNeeds(torrent, torrent.Size, 1), Observer: r, Budget: rate.NewLimiter(rate.Inf, 0), RetryTimeout: testTimeout,
 	})
 	r.send(pp.Message{Type: pp.HaveAll})
 	return r
@@ -154,8 +154,9 @@ func TestAWithheldBlockTiesUpLittle(t *testing.T) {
 		t.Errorf("%d bytes wait behind one block", r.received)
 	}
 	r.send(pp.Message{Type: pp.Choke})
-	r.now = r.now.Add(testPatience + 1)
-	if r.pump(); len(r.requests) > 0 || !r.fetch.Needs.free.All() {
+	r.now = r.now.Add(testTimeout + 1)
+	r.pump()
+	if len(r.requests) > 0 || !r.fetch.Needs.free.All() {
 		t.Errorf("the piece was not given up: %d requests stand", len(r.requests))
 	}
 }
@@ -166,7 +167,8 @@ func TestOurOwnBudgetIsNotTheRemotesDelay(t *testing.T) {
 	if waiting := r.send(pp.Message{Type: pp.Unchoke}); waiting != WaitData || len(r.requests) != 1 {
 		t.Fatalf("waiting %d for %d requests", waiting, len(r.requests))
 	}
-	if r.serve(0); r.pump() != WaitNothing {
+	r.serve(0)
+	if r.pump() != WaitNothing {
 		t.Error("the remote is charged for time in which nothing was asked of it")
 	}
 }
@@ -216,7 +218,8 @@ func FuzzMessages(f *testing.F) {
 				return
 			}
 			r.conn.noteHello(&message)
-			if r.pump(); r.fetch.outstanding < 0 || r.fetch.outstanding > PipelineBlocksMax {
+			r.pump()
+			if r.fetch.outstanding < 0 || r.fetch.outstanding > PipelineBlocksMax {
 				t.Fatalf("%d requests are outstanding", r.fetch.outstanding)
 			}
 		}

@@ -50,7 +50,8 @@ func open(t *testing.T, raw net.Conn, connection uint16, wanted func(answered ui
 		_, _ = raw.Write(utpPacket(utpSyn, connection, 1, 0, 0, nil))
 		_ = raw.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
 		for n, _ := raw.Read(reply); n >= utpHeaderBytes; n, _ = raw.Read(reply) {
-			if answered = binary.BigEndian.Uint16(reply[2:]); wanted(answered) {
+			answered = binary.BigEndian.Uint16(reply[2:])
+			if wanted(answered) {
 				return answered, binary.BigEndian.Uint16(reply[16:])
 			}
 		}

@@ -121,7 +121,8 @@ func (s *blockStore) drop(link *blockID) {
 func (s *blockStore) code(c *codec.Coder, link *blockID) {
 	for ; ; link = s.at(*link).older() {
 		more := *link != 0
-		if codec.Bool(c, &more); !more {
+		codec.Bool(c, &more)
+		if !more {
 			return
 		}
 		var writtenAtMs int64
@@ -130,7 +131,8 @@ func (s *blockStore) code(c *codec.Coder, link *blockID) {
 			writtenAtMs, filled = s.at(*link).writtenAtMs(), len(s.at(*link).prints())
 		}
 		codec.Int(c, &writtenAtMs)
-		if filled = min(codec.Len(c, filled), blockPrints); c.Decoding() {
+		filled = min(codec.Len(c, filled), blockPrints)
+		if c.Decoding() {
 			*link = s.take(filled)
 			s.at(*link).setWrittenAtMs(writtenAtMs)
 		}

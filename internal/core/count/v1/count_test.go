@@ -143,7 +143,8 @@ func TestImpatientPeer(t *testing.T) {
 	for i := range run {
 		run[i].atMs = 10_000_000 + int64(i)*intervalMs/100
 	}
-	if k.feed(run...); k.uploaded != 1000*announces {
+	k.feed(run...)
+	if k.uploaded != 1000*announces {
 		t.Fatalf("after a replay of the run: %d", k.uploaded)
 	}
 	k.feed(keyed(90_000, 1, started, 0))

@@ -37,7 +37,8 @@ func (cl client) history(random *rand.Rand) (sent []arrival) {
 		sent = append(sent, arrival{nowMs, a})
 	}
 	for range 1 + random.IntN(4) {
-		if a.Uploaded, a.Downloaded = 0, 0; cl.keyPerRun {
+		a.Uploaded, a.Downloaded = 0, 0
+		if cl.keyPerRun {
 			key += 2
 		}
 		send(started)
@@ -55,7 +56,7 @@ func (cl client) history(random *rand.Rand) (sent []arrival) {
 	return sent
 }
 
-func (n network) carry(random *rand.Rand, sent []arrival) []arrival {
+func (n network) scorerState(random *rand.Rand, sent []arrival) []arrival {
 	var arrived []arrival
 	for i, a := range sent {
 		if a.Event == stopped && random.IntN(100) < n.stopsLost {
@@ -102,7 +103,7 @@ func TestGeneratedHistories(t *testing.T) {
 		for seed := range uint64(histories) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			sent := test.history(random)
-			arrived := test.carry(random, sent)
+			arrived := test.scorerState(random, sent)
 			uploaded, downloaded := reported(sent, arrived)
 			cut := random.IntN(len(arrived)) + 1
 			k := new(counter).feed(arrived[:cut]...)
@@ -141,13 +142,14 @@ func TestNumberedAnnouncesInAnyOrder(t *testing.T) {
 	for seed := range uint64(20_000) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		sent := client{numbers: true}.history(random)
-		arrived := network{copied: 30}.carry(random, sent)
+		arrived := network{copied: 30}.scorerState(random, sent)
 		rest := arrived[1:]
 		random.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
 		uploaded, downloaded := reported(sent, arrived)
 		k := new(counter)
 		for _, a := range arrived {
-			if k.feed(a); k.uploaded > uploaded {
+			k.feed(a)
+			if k.uploaded > uploaded {
 				t.Fatalf("seed %d: %d counted on the way to %d", seed, k.uploaded, uploaded)
 			}
 		}

@@ -45,7 +45,8 @@ func (m *Memory) Expire(p *Packed, cutoffMs int64) {
 	}
 	r := m.Unpack(p)
 	blocks, rare := r.seen.blocks, r.rare
-	if m.expire(&r, cutoffMs); r.seen.blocks != blocks || r.rare != rare {
+	m.expire(&r, cutoffMs)
+	if r.seen.blocks != blocks || r.rare != rare {
 		m.Pack(p, &r)
 	}
 }
@@ -77,7 +78,8 @@ func (m *Memory) Release(p *Packed) {
 // CodeRecord codes p with all that it holds in m. Decoding needs a zero p.
 func (m *Memory) CodeRecord(c *codec.Coder, p *Packed) {
 	r := m.Unpack(p)
-	if m.code(c, &r); c.Decoding() {
+	m.code(c, &r)
+	if c.Decoding() {
 		m.Pack(p, &r)
 	}
 }
@@ -88,7 +90,8 @@ func (m *Memory) code(c *codec.Coder, r *Record) {
 	codec.Uint(c, &r.seq)
 	codec.Uint(c, &r.corrupt)
 	words := [...]uint32{r.firstKey, r.lastKey, uint32(r.seen.ceiling), r.seen.recent[0], r.seen.recent[1]}
-	if codeWords(c, words[:]); c.Decoding() {
+	codeWords(c, words[:])
+	if c.Decoding() {
 		r.firstKey, r.lastKey, r.seen.ceiling, r.seen.recent = words[0], words[1], rough(words[2]), [recentPrints]uint32(words[3:])
 	}
 	m.blocks.code(c, &r.seen.blocks)

@@ -56,7 +56,8 @@ func TestAnyRecordSurvivesPacking(t *testing.T) {
 			t.Fatalf("packed %+v\nand got %+v", want[i], got)
 		}
 		want[i] = anyRecord(random)
-		if memory.Pack(&packed[i], &want[i]); packed[i].head&wideBit != 0 {
+		memory.Pack(&packed[i], &want[i])
+		if packed[i].head&wideBit != 0 {
 			wide++
 		}
 	}
@@ -122,7 +123,8 @@ func TestBlocksAgreeWithPlainLists(t *testing.T) {
 			memory.blocks.add(&newest[i], hash, nowMs)
 		}
 		var c codec.Coder
-		if memory.blocks.code(&c, &newest[i]); !bytes.Equal(c.Buffer(), encodeChain(chains[i])) {
+		memory.blocks.code(&c, &newest[i])
+		if !bytes.Equal(c.Buffer(), encodeChain(chains[i])) {
 			t.Fatalf("%v is encoded as %x", chains[i], c.Buffer())
 		}
 	}

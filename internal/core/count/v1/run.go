@@ -49,7 +49,8 @@ func (r *run) code(c *codec.Coder) {
 	codec.Int(c, &r.changedAtMs)
 	codec.Uint(c, &r.leftAtStart)
 	small := [...]byte{byte(r.state), byte(r.flags), r.runs}
-	if codec.Fixed(c, small[:]); c.Decoding() {
+	codec.Fixed(c, small[:])
+	if c.Decoding() {
 		r.state, r.flags, r.runs = state(small[0]), runFlags(small[1]), small[2]
 	}
 }

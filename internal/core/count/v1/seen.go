@@ -91,7 +91,8 @@ func codeWords(c *codec.Coder, words []uint32) {
 	for i, word := range words {
 		binary.LittleEndian.PutUint32(raw[4*i:], word)
 	}
-	if codec.Fixed(c, raw[:4*len(words)]); c.Decoding() {
+	codec.Fixed(c, raw[:4*len(words)])
+	if c.Decoding() {
 		for i := range words {
 			words[i] = binary.LittleEndian.Uint32(raw[4*i:])
 		}

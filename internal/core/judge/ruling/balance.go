@@ -118,7 +118,8 @@ func (b *Balance) settle(bytes, weighted int64) int64 {
 	for len(b.ages) > 0 && b.ages[0].bytes <= bytes {
 		bytes, b.ages = bytes-b.ages[0].bytes, b.ages[1:]
 	}
-	if b.ages = append([]age(nil), b.ages...); len(b.ages) > 0 {
+	b.ages = append([]age(nil), b.ages...)
+	if len(b.ages) > 0 {
 		b.ages[0].bytes -= bytes
 	}
 	return weighted

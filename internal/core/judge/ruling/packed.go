@@ -26,7 +26,8 @@ func (o *Outcome) Pack(b *codec.Bits, f *evidence.Finding, version uint8) {
 		o.Verdict.packUplink(b)
 		return
 	}
-	if b.Flag(&o.HasVerdict); o.HasVerdict {
+	b.Flag(&o.HasVerdict)
+	if o.HasVerdict {
 		o.Verdict.pack(b, f, usual)
 	}
 	credited := o.Verdict.Credited

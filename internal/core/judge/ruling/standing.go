@@ -33,17 +33,17 @@ type Evidence struct {
 	// BackedRatio estimates the share of its claims that is true.
 	BackedRatio float64 `json:"backed_ratio"`
 	Swarms      int     `json:"swarms"`
-	Machines    int     `json:"machines"`
+	Hosts       int     `json:"machines"`
 	// Wins and Losses count version 2's bets, and Passed its closed audits with no excess.
 	Wins   int   `json:"wins"`
 	Losses int   `json:"losses"`
 	Passed int64 `json:"passed"`
-	// Enclosures is nil until a drawn enclosure has shown an excess.
-	Enclosures *Enclosures `json:"drawn_enclosures,omitempty"`
+	// Isolations is nil until a drawn isolation has shown an excess.
+	Isolations *Isolations `json:"drawn_enclosures,omitempty"`
 }
 
-// Enclosures sums up a member's drawn enclosures.
-type Enclosures struct {
+// Isolations sums up a member's drawn isolations.
+type Isolations struct {
 	Confidence float64          `json:"confidence" help:"One less the chance that an honest member ever gets this far, if none of the leechers is its enemy and its client serves no outside peer because it is shown leechers. It never convicts."`
 	Open       int64            `json:"open" help:"Intervals in which it was shown leechers, and claimed more than all that they lacked."`
 	Closed     int64            `json:"closed" help:"Intervals in which it was kept from them, and claimed much all the same."`

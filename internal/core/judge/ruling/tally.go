@@ -12,7 +12,7 @@ import (
 
 // Tally counts how one machine's reports compare with the other machines'.
 type Tally struct {
-	Machine model.MachineID `json:"machine"`
+	Host model.HostID `json:"machine"`
 	// Samples counts its reports on members whom other machines have also met,
 	// and Contrary those that said the opposite of them.
 	Samples  int64 `json:"samples"`
@@ -21,7 +21,7 @@ type Tally struct {
 
 // Code implements codec.Value.
 func (t *Tally) Code(c *codec.Coder) {
-	codec.Uint(c, &t.Machine)
+	codec.Uint(c, &t.Host)
 	codec.Int(c, &t.Samples)
 	codec.Int(c, &t.Contrary)
 }
@@ -35,9 +35,9 @@ func (t *Tallies) Code(c *codec.Coder) { codec.Slice(c, (*[]Tally)(t)) }
 // Merge adds another shard's counts.
 func (t *Tallies) Merge(other Tallies) {
 	for _, tally := range other {
-		i, found := slices.BinarySearchFunc(*t, tally, func(a, b Tally) int { return cmp.Compare(a.Machine, b.Machine) })
+		i, found := slices.BinarySearchFunc(*t, tally, func(a, b Tally) int { return cmp.Compare(a.Host, b.Host) })
 		if !found {
-			*t = slices.Insert(*t, i, Tally{Machine: tally.Machine})
+			*t = slices.Insert(*t, i, Tally{Host: tally.Host})
 		}
 		(*t)[i].Samples += tally.Samples
 		(*t)[i].Contrary += tally.Contrary
@@ -46,13 +46,13 @@ func (t *Tallies) Merge(other Tallies) {
 
 // Disagreeing lists the machines that contradict the others far more often than
 // the median machine does: by a twentieth of their samples, and by four standard errors.
-func (t Tallies) Disagreeing() []model.MachineID {
+func (t Tallies) Disagreeing() []model.HostID {
 	const samplesMin, marginMin, errorsMin = 10, 0.05, 4
-	var machines []model.MachineID
+	var hosts []model.HostID
 	for _, tally := range t {
 		var rates []float64
 		for _, other := range t {
-			if other.Machine != tally.Machine && other.Samples >= samplesMin {
+			if other.Host != tally.Host && other.Samples >= samplesMin {
 				rates = append(rates, float64(other.Contrary)/float64(other.Samples))
 			}
 		}
@@ -62,8 +62,8 @@ func (t Tallies) Disagreeing() []model.MachineID {
 		usual, samples := robust.Sort(rates).Median(), float64(tally.Samples)
 		margin := float64(tally.Contrary)/samples - usual
 		if margin > marginMin && margin > errorsMin*math.Sqrt(max(usual, 0.05)/samples) {
-			machines = append(machines, tally.Machine)
+			hosts = append(hosts, tally.Host)
 		}
 	}
-	return machines
+	return hosts
 }

@@ -47,7 +47,7 @@ type Verdict struct {
 	Hold                               evidence.Hold
 	ReportsMissing, Suspect, Convicted bool
 	ByClosedAudits                     bool
-	Swarms, Machines                   uint8
+	Swarms, Hosts                      uint8
 
 	// The rest is version 2's.
 
@@ -95,7 +95,7 @@ func (v *Verdict) Code(c *codec.Coder) {
 	codec.Flags(c, &v.ReportsMissing, &v.Suspect, &v.Convicted, &v.ByClosedAudits)
 	if v.Kind == Guilty {
 		codec.Uint(c, &v.Swarms)
-		codec.Uint(c, &v.Machines)
+		codec.Uint(c, &v.Hosts)
 	}
 	if v.Version >= Version2 {
 		codec.Int(c, &v.ClaimScore)

@@ -30,9 +30,9 @@ const (
 	// membersMin keeps the bar high in a community of a handful.
 	membersMin = 20
 	swarmsMin  = 3
-	// machinesMax bounds bets.gains. Past it, further machines' adverse samples are ignored.
-	machinesMax = 128
-	// A member has a real record for good once this many chapters have proved its
+	// hostsMax bounds bets.gains. Past it, further machines' adverse samples are ignored.
+	hostsMax = 128
+	// A member has a real record for good once this many accounting periods have proved its
 	// claims or one witness has had data from it, and for now while more than one
 	// of its bytes in backedOneIn is backed.
 	proofsMin, backedOneIn = 2, 20
@@ -41,7 +41,7 @@ const (
 // bets is the evidence that can convict. There are two tests: closed audits, and
 // balance and witness together, of which the smaller counts.
 type bets struct {
-	closed, balance, witness wealth
+	closed, balance, witness eProcess
 	// gains holds each machine's winnings, in order of machine, so that they can be voided.
 	gains []gain
 	// closedSwarms had an excess in a closed audit, and refuted an adverse balance.
@@ -72,28 +72,28 @@ func (b *bets) Code(c *codec.Coder) {
 }
 
 // gain is the logs of the winnings that rest on one machine: the most that its
-// bets have made since any point. Whenever a wealth was last restarted, it would
+// bets have made since any point. Whenever a e-process was last restarted, it would
 // have been lower by at most that without the machine.
 type gain struct {
-	machine         model.MachineID
+	host            model.HostID
 	closed, witness exact.Fixed
 }
 
 func (g *gain) Code(c *codec.Coder) {
-	codec.Uint(c, &g.machine)
+	codec.Uint(c, &g.host)
 	codec.Int(c, &g.closed)
 	codec.Int(c, &g.witness)
 }
 
-func (b *bets) find(machine model.MachineID) (int, bool) {
-	return slices.BinarySearchFunc(b.gains, machine, func(g gain, machine model.MachineID) int { return cmp.Compare(g.machine, machine) })
+func (b *bets) find(host model.HostID) (int, bool) {
+	return slices.BinarySearchFunc(b.gains, host, func(g gain, host model.HostID) int { return cmp.Compare(g.host, host) })
 }
 
 func (b *bets) credit(won gain) {
-	i, found := b.find(won.machine)
+	i, found := b.find(won.host)
 	b.gains = slices.Clone(b.gains)
 	if !found {
-		b.gains = slices.Insert(b.gains, i, gain{machine: won.machine})
+		b.gains = slices.Insert(b.gains, i, gain{host: won.host})
 	}
 	b.gains[i].closed, b.gains[i].witness = max(0, b.gains[i].closed.Plus(won.closed)), b.gains[i].witness.Plus(won.witness)
 }
@@ -101,7 +101,7 @@ func (b *bets) credit(won gain) {
 // observe bets on one sample. Whether and how much it bets depends only on
 // earlier samples, as an e-process requires.
 func (b *bets) observe(s *evidence.Sample, hash model.InfoHash) {
-	if _, found := b.find(s.Machine); s.Adverse && s.Machine != 0 && (s.Shown || s.Test != evidence.TestClosed) && !found && len(b.gains) >= machinesMax {
+	if _, found := b.find(s.Host); s.Adverse && s.Host != 0 && (s.Shown || s.Test != evidence.TestClosed) && !found && len(b.gains) >= hostsMax {
 		return
 	}
 	swarm := ruling.KeyOf(hash, 0)
@@ -118,7 +118,7 @@ func (b *bets) observe(s *evidence.Sample, hash model.InfoHash) {
 	case evidence.TestPossession:
 	}
 	if b.proofs >= proofsMin {
-		b.balance, b.witness, b.refuted, b.met = wealth{}, wealth{}, nil, nil
+		b.balance, b.witness, b.refuted, b.met = eProcess{}, eProcess{}, nil, nil
 	}
 	b.forgetSpent()
 }
@@ -144,15 +144,15 @@ func (b *bets) observeWitness(s *evidence.Sample, hash model.InfoHash) {
 		b.proofs = proofsMin
 		return
 	}
-	// A chance meeting may last for many chapters, and counts once.
-	if len(b.refuted) == 0 || b.backed || !s.Shown && !b.met.Add(ruling.KeyOf(hash, uint64(s.Machine))) {
+	// A chance meeting may last for many accounting periods, and counts once.
+	if len(b.refuted) == 0 || b.backed || !s.Shown && !b.met.Add(ruling.KeyOf(hash, uint64(s.Host))) {
 		return
 	}
 	chance := servingChance
 	if s.Test == evidence.TestCrowded {
 		chance = crowdedChance
 	}
-	b.credit(gain{machine: s.Machine, witness: b.witness.bet(eventPayoff(true, chance))})
+	b.credit(gain{host: s.Host, witness: b.witness.bet(eventPayoff(true, chance))})
 }
 
 // forgetSpent drops what belongs to winnings that have since been lost.
@@ -177,8 +177,8 @@ func (b *bets) forgetSpent() {
 }
 
 // void takes back a machine's winnings, so what is left is no more than if it had never reported.
-func (b *bets) void(machine model.MachineID) bool {
-	i, found := b.find(machine)
+func (b *bets) void(host model.HostID) bool {
+	i, found := b.find(host)
 	if found {
 		b.closed.logStaked = b.closed.logStaked.Plus(-b.gains[i].closed)
 		b.witness.logStaked = b.witness.logStaked.Plus(-b.gains[i].witness)
@@ -203,8 +203,8 @@ func threshold(policy *model.Policy) float64 {
 
 // basis is what the larger of the two tests rests on.
 type basis struct {
-	closed           bool
-	swarms, machines int
+	closed        bool
+	swarms, hosts int
 	// seconded is the log of the e-value without the winnings of the machine that has the most.
 	seconded float64
 }
@@ -221,7 +221,7 @@ func (b *bets) basis() basis {
 			won = g.closed
 		}
 		if won > 0 {
-			s.machines, most = s.machines+1, max(won, most)
+			s.hosts, most = s.hosts+1, max(won, most)
 		}
 	}
 	s.seconded = exact.Log(value) - most.Float()
@@ -235,5 +235,5 @@ func (b *bets) convict(policy *model.Policy) bool {
 		return false
 	}
 	s, bar := b.basis(), threshold(policy)
-	return (s.closed || !b.backed) && b.logValue() >= bar && s.swarms >= swarmsMin && s.machines > 1 && s.seconded >= bar/2
+	return (s.closed || !b.backed) && b.logValue() >= bar && s.swarms >= swarmsMin && s.hosts > 1 && s.seconded >= bar/2
 }

@@ -31,7 +31,7 @@ func (b *bets) observeClosed(s *evidence.Sample, swarm ruling.Key) {
 	} else {
 		b.idleExcess += (s.Excess - b.idleExcess) / 4
 	}
-	b.credit(gain{machine: s.Machine, closed: b.closed.bet(1 - weight + float64(weight*payoff(odds)))})
+	b.credit(gain{host: s.Host, closed: b.closed.bet(1 - weight + float64(weight*payoff(odds)))})
 }
 
 // sizeOdds returns what the bet on the take's size makes of a stake of 1, and
@@ -49,7 +49,8 @@ func (b *bets) sizeOdds(s *evidence.Sample, chance float64) float64 {
 		// A larger share would not be fair to a member whose excess falls as the take rises.
 		share = min(share, 1-chance)
 		odds = 1 - share
-		if b.ratioHeld = math.Round(steps*1e6/float64(b.ratioPPM)) == float64(s.TakeLevel); b.ratioHeld {
+		b.ratioHeld = math.Round(steps*1e6/float64(b.ratioPPM)) == float64(s.TakeLevel)
+		if b.ratioHeld {
 			odds += float64(share * float64(s.TakeLevels))
 		}
 	}

@@ -23,13 +23,13 @@ type auditor struct {
 	*tracker
 	random   *rand.Rand
 	torrents []*swarm
-	machines int
+	hosts    int
 	// liar, unless zero, reports that it received nothing.
-	liar model.MachineID
+	liar model.HostID
 }
 
-func newAuditor(t reporter, seed uint64, torrents, machines int) *auditor {
-	a := &auditor{tracker: newTracker(t), random: rand.New(rand.NewPCG(seed, 0)), machines: machines}
+func newAuditor(t reporter, seed uint64, torrents, hosts int) *auditor {
+	a := &auditor{tracker: newTracker(t), random: rand.New(rand.NewPCG(seed, 0)), hosts: hosts}
 	for range torrents {
 		a.torrents = append(a.torrents, a.swarm(gB))
 	}
@@ -41,7 +41,7 @@ func (a *auditor) audit(member model.MemberID, behave client, trials int) {
 	for range trials {
 		s := a.torrents[a.random.IntN(len(a.torrents))]
 		trial := evidence.Trial{
-			Kind: model.AuditClosed, Member: member, Machine: model.MachineID(1 + a.random.IntN(a.machines)), Period: a.during(0, 90),
+			Kind: model.AuditClosed, Member: member, Host: model.HostID(1 + a.random.IntN(a.hosts)), Period: a.during(0, 90),
 			Shown: a.random.IntN(100) < shownPercent, ShownPercent: shownPercent,
 			TakeBytes: mB * (1 + a.random.Int64N(levels)), TakeStepBytes: mB, TakeLevels: levels,
 		}
@@ -50,13 +50,13 @@ func (a *auditor) audit(member model.MemberID, behave client, trials int) {
 			take = trial.TakeBytes
 		}
 		trial.Received, trial.Claimed = behave(take)
-		if trial.Machine == a.liar {
+		if trial.Host == a.liar {
 			trial.Received = 0
 		}
 		trial.Verified = trial.Received
 		if trial.Shown {
-			s.witness(trial.Machine, member, a.during(20, 60), trial.Received)
-			s.encounters[len(s.encounters)-1].Audit = true
+			s.witness(trial.Host, member, a.during(20, 60), trial.Received)
+			s.observations[len(s.observations)-1].Audit = true
 		}
 		s.trials = append(s.trials, trial)
 		s.upload(member, trial.Period, trial.Claimed)
@@ -86,7 +86,7 @@ func TestAuditsConvictEachKindOfFaker(t *testing.T) {
 			a.wantStanding(cheat, judge.Convicted)
 			a.wantVerdict(cheat, judge.Guilty, c.reason)
 			r := a.record(cheat)
-			if r.Held() != 0 || r.ConvictedAtMs == 0 || a.lastVerdict(cheat).Confidence() < 1-1e-5 || r.Evidence(&a.policy).Machines < 2 {
+			if r.Held() != 0 || r.ConvictedAtMs == 0 || a.lastVerdict(cheat).Confidence() < 1-1e-5 || r.Evidence(&a.policy).Hosts < 2 {
 				t.Errorf("convicted with %+v", r)
 			}
 			credited := r.Credited
@@ -101,14 +101,14 @@ func TestAuditsConvictEachKindOfFaker(t *testing.T) {
 
 func TestGuiltNeedsMoreThanEvidence(t *testing.T) {
 	for name, c := range map[string]struct {
-		torrents, machines int
-		adjust             func(*auditor)
+		torrents, hosts int
+		adjust          func(*auditor)
 	}{
 		"one machine":      {12, 1, func(*auditor) {}},
 		"two swarms":       {2, 3, func(*auditor) {}},
 		"paused":           {12, 3, func(a *auditor) { a.policy.ConvictionsPaused = true }},
 		"holding only":     {12, 3, func(a *auditor) { a.policy.Enforcement = model.EnforceHold }},
-		"revoked machines": {12, 3, func(a *auditor) { a.policy.RevokedMachines = []model.MachineID{1, 2} }},
+		"revoked machines": {12, 3, func(a *auditor) { a.policy.RevokedHosts = []model.HostID{1, 2} }},
 		"missing reports": {12, 3, func(a *auditor) {
 			for _, s := range a.torrents {
 				s.missing = true
@@ -116,7 +116,7 @@ func TestGuiltNeedsMoreThanEvidence(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			a := newAuditor(t, 2, c.torrents, c.machines)
+			a := newAuditor(t, 2, c.torrents, c.hosts)
 			c.adjust(a)
 			a.audit(cheat, tripling, 200)
 			a.wantUnconvicted(cheat)
@@ -197,7 +197,7 @@ func TestNeitherBalanceNorWitnessConvictsAlone(t *testing.T) {
 			for round := range 80 {
 				s := k.swarm(gB)
 				s.upload(seeder, k.during(0, 90), gB)
-				s.witness(model.MachineID(1+round%4), seeder, k.during(10, 50), c.play(k, s, round))
+				s.witness(model.HostID(1+round%4), seeder, k.during(10, 50), c.play(k, s, round))
 				k.run(1)
 			}
 			k.wantStanding(seeder, c.want)
@@ -251,10 +251,10 @@ func TestPardonCompensatesOnce(t *testing.T) {
 func TestVoidingUndoesOnlyConvictionsThatRestOnTheMachine(t *testing.T) {
 	a := newAuditor(t, 5, 12, 3)
 	a.audit(cheat, tripling, 200)
-	void := func(machine model.MachineID) (touched bool) {
+	void := func(host model.HostID) (touched bool) {
 		a.step(cheat, func(r *judge.Record) []judge.Entry {
 			var entry judge.Entry
-			entry, touched = r.Void(machine, &a.policy)
+			entry, touched = r.Void(host, &a.policy)
 			return []judge.Entry{entry}
 		})
 		return touched
@@ -276,21 +276,21 @@ func TestALyingMachineIsFlaggedAndConvictsNobody(t *testing.T) {
 	for round := range 300 {
 		member, s := model.MemberID(10+round%5), a.torrents[round%len(a.torrents)]
 		trial := evidence.Trial{
-			Kind: model.AuditClosed, Member: member, Machine: model.MachineID(1 + round%4), Period: a.during(0, 90),
+			Kind: model.AuditClosed, Member: member, Host: model.HostID(1 + round%4), Period: a.during(0, 90),
 			Shown: true, ShownPercent: 40, Claimed: 8 * mB,
 		}
-		if trial.Machine != liar {
+		if trial.Host != liar {
 			trial.Received, trial.Verified = trial.Claimed, trial.Claimed
 		}
 		s.trials = append(s.trials, trial)
 		s.upload(member, trial.Period, trial.Claimed)
-		s.witness(trial.Machine, member, a.during(20, 60), trial.Received)
+		s.witness(trial.Host, member, a.during(20, 60), trial.Received)
 		a.run(1)
 		a.wantUnconvicted(member)
 	}
 	var merged judge.Tallies
 	merged.Merge(*stored(a.tracker, &a.tallies))
-	if flagged := merged.Disagreeing(); !slices.Equal(flagged, []model.MachineID{liar}) {
+	if flagged := merged.Disagreeing(); !slices.Equal(flagged, []model.HostID{liar}) {
 		t.Errorf("flagged %v of %+v", flagged, merged)
 	}
 }

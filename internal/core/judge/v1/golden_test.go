@@ -25,7 +25,7 @@ func (k *tracker) release(random *rand.Rand) {
 		weights[i] = (1 + random.Int64N(4)) << (member % 6)
 		total += weights[i]
 	}
-	machine, lying := model.MachineID(1+random.IntN(4)), random.IntN(3) > 0
+	host, lying := model.HostID(1+random.IntN(4)), random.IntN(3) > 0
 	for i, index := range members {
 		member, sent := model.MemberID(index+1), model.Scale(s.size*int64(len(members)), weights[i], total)
 		claimed, middle := sent, 20+random.Int64N(100)
@@ -40,8 +40,8 @@ func (k *tracker) release(random *rand.Rand) {
 		}
 		rest := s.download(member, k.during(middle, middle+100))
 		rest.Uploaded, rest.Downloaded, rest.LeftBefore = claimed-claimed/3, s.size-s.size/2, s.size-s.size/2
-		s.witness(machine, member, k.during(20, 100), sent/200*random.Int64N(4))
-		s.encounters[len(s.encounters)-1].UnchokedMs = 20_000 + random.Int64N(60_000)
+		s.witness(host, member, k.during(20, 100), sent/200*random.Int64N(4))
+		s.observations[len(s.observations)-1].UnchokedMs = 20_000 + random.Int64N(60_000)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 type Handover struct {
 	Unbacked, Dismissed, Excused, Advanced int64
 
-	Habit                      evidence.Habit
+	MemberBelief               evidence.MemberBelief
 	Gaps                       ruling.Gaps
 	ProvenLogRate              exact.Fixed
 	ForgivenMs, LatestWindowMs int64
@@ -20,6 +20,6 @@ type Handover struct {
 func (s *State) Handover() Handover {
 	return Handover{
 		Unbacked: s.credit.unbacked, Dismissed: s.credit.dismissed, Excused: s.credit.excused, Advanced: s.credit.advanced,
-		Habit: evidence.Habit(s.habit), Gaps: s.gaps, ProvenLogRate: s.pace.provenLog, ForgivenMs: s.forgivenMs, LatestWindowMs: s.pace.windowMs,
+		MemberBelief: evidence.MemberBelief(s.memberBelief), Gaps: s.gaps, ProvenLogRate: s.pace.provenLog, ForgivenMs: s.forgivenMs, LatestWindowMs: s.pace.windowMs,
 	}
 }

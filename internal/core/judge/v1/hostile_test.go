@@ -12,9 +12,9 @@ import (
 )
 
 var (
-	anyAmount  = rapid.OneOf(rapid.SampledFrom([]int64{0, 0, 1, mB, gB, math.MaxInt64}), rapid.Int64Range(0, 4*gB), rapid.Int64Min(0))
-	anyMember  = rapid.Map(rapid.Uint64Range(1, 5), func(id uint64) model.MemberID { return model.MemberID(id) })
-	anyMachine = rapid.Map(rapid.Uint32Range(1, 3), func(id uint32) model.MachineID { return model.MachineID(id) })
+	anyAmount = rapid.OneOf(rapid.SampledFrom([]int64{0, 0, 1, mB, gB, math.MaxInt64}), rapid.Int64Range(0, 4*gB), rapid.Int64Min(0))
+	anyMember = rapid.Map(rapid.Uint64Range(1, 5), func(id uint64) model.MemberID { return model.MemberID(id) })
+	anyHost   = rapid.Map(rapid.Uint32Range(1, 3), func(id uint32) model.HostID { return model.HostID(id) })
 )
 
 // The tracker checks every step, so this only has to throw events at it.
@@ -62,15 +62,15 @@ func hostileActions(k *tracker) map[string]func(*rapid.T) {
 		"claim": claim, "another claim": claim,
 		"encounter": func(t *rapid.T) {
 			s := anySwarm(t)
-			s.witness(anyMachine.Draw(t, "machine"), anyMember.Draw(t, "member")-1, period(t), amount(t))
-			e := &s.encounters[len(s.encounters)-1]
+			s.witness(anyHost.Draw(t, "machine"), anyMember.Draw(t, "member")-1, period(t), amount(t))
+			e := &s.observations[len(s.observations)-1]
 			e.Verified, e.Failed, e.WantedMs, e.UnchokedMs = amount(t), amount(t), amount(t)-1, amount(t)-1
 		},
 		"trial": func(t *rapid.T) {
 			s := anySwarm(t)
 			s.trials = append(s.trials, evidence.Trial{
 				Kind:   rapid.SampledFrom([]model.AuditKind{model.AuditClosed, model.AuditServing, model.AuditPossession}).Draw(t, "kind"),
-				Member: anyMember.Draw(t, "member"), Machine: anyMachine.Draw(t, "machine"), Shown: flag(t), ShownPercent: rapid.Uint8().Draw(t, "percent"),
+				Member: anyMember.Draw(t, "member"), Host: anyHost.Draw(t, "machine"), Shown: flag(t), ShownPercent: rapid.Uint8().Draw(t, "percent"),
 				TakeBytes: amount(t), TakeStepBytes: amount(t), TakeLevels: rapid.Uint8().Draw(t, "levels"),
 				Claimed: amount(t), Received: amount(t), Verified: amount(t), Failed: amount(t),
 			})
@@ -87,7 +87,7 @@ func hostileActions(k *tracker) map[string]func(*rapid.T) {
 		"pardon": staff(func(_ *rapid.T, r *judge.Record) judge.Entry { return r.Pardon(0) }),
 		"expire": staff(func(_ *rapid.T, r *judge.Record) judge.Entry { return r.Expire(&k.policy, k.doneMs) }),
 		"void": staff(func(t *rapid.T, r *judge.Record) judge.Entry {
-			entry, _ := r.Void(anyMachine.Draw(t, "machine"), &k.policy)
+			entry, _ := r.Void(anyHost.Draw(t, "machine"), &k.policy)
 			return entry
 		}),
 	}

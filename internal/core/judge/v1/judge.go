@@ -47,28 +47,28 @@ const possessionPeriods = 7 * 48
 
 // learn adds a finding's evidence to the record.
 func (r *Record) learn(f *evidence.Finding, policy *model.Policy, nowMs int64) {
-	r.habit.Learn(&f.Lesson)
+	r.memberBelief.Learn(&f.BeliefUpdate)
 	if r.Standing != ruling.Convicted {
 		r.bets.backed = r.Judged-r.credit.unbacked > r.Judged/backedOneIn
 	}
 	if f.Closed > 0 {
-		r.habit.LearnSize(f.Closed)
+		r.memberBelief.LearnSize(f.Closed)
 	}
 	if nowMs-r.possessionAtMs > possessionPeriods*policy.WindowMs {
 		r.possession, r.possessionAtMs = evidence.PossessionUnknown, 0
 	}
 	for i := range f.Samples {
 		s := &f.Samples[i]
-		if policy.Revokes(s.Machine) {
+		if policy.Revokes(s.Host) {
 			continue
 		}
 		r.bets.observe(s, f.InfoHash)
 		if s.Test == evidence.TestBalance || s.Test == evidence.TestClosed {
 			continue
 		}
-		r.heard |= machineBit(s.Machine)
+		r.heard |= hostBit(s.Host)
 		if !s.Adverse {
-			r.servedBy, r.possession, r.possessionAtMs = s.Machine, evidence.PossessionProved, nowMs
+			r.servedBy, r.possession, r.possessionAtMs = s.Host, evidence.PossessionProved, nowMs
 		} else if s.Test == evidence.TestPossession {
 			r.possession, r.possessionAtMs = evidence.PossessionRefuted, nowMs
 		}
@@ -76,7 +76,7 @@ func (r *Record) learn(f *evidence.Finding, policy *model.Policy, nowMs int64) {
 	r.gaps.Observe(f)
 }
 
-func machineBit(machine model.MachineID) uint64 { return 1 << (machine % 64) }
+func hostBit(host model.HostID) uint64 { return 1 << (host % 64) }
 
 // allow credits what is backed, and holds the rest.
 func (r *Record) allow(out *ruling.Outcome, v *ruling.Verdict, f *evidence.Finding, b backing, policy *model.Policy, nowMs int64) {
@@ -119,7 +119,7 @@ func (r *Record) deny(out *ruling.Outcome, v *ruling.Verdict, f *evidence.Findin
 		r.Forfeit(&out.Credit, v.Claimed)
 		r.GuiltyVerdicts++
 		s := r.bets.basis()
-		v.Kind, v.ByClosedAudits, v.Swarms, v.Machines = ruling.Guilty, s.closed, uint8(s.swarms), uint8(min(s.machines, 255))
+		v.Kind, v.ByClosedAudits, v.Swarms, v.Hosts = ruling.Guilty, s.closed, uint8(s.swarms), uint8(min(s.hosts, 255))
 	}
 }
 
@@ -146,9 +146,9 @@ func (r *Record) reviewStanding() {
 	if doubt < bytesMin {
 		return
 	}
-	honest := r.habit.Belief()[blame.Honest]
+	honest := r.memberBelief.Belief()[blame.Honest]
 	share := doubt / float64(max(1, r.Judged-r.credit.dismissed))
-	recurring := honest < likely && share >= muchUnbacked || honest < sure && doubt >= largeClaims*exact.Exp(r.habit.LogSize.Float())
+	recurring := honest < likely && share >= muchUnbacked || honest < sure && doubt >= largeClaims*exact.Exp(r.memberBelief.LogSize.Float())
 	if recurring && r.gaps.Swarms() >= severalSwarms || honest < likely && share >= mostUnbacked || r.bets.closed.value() >= auditedValue {
 		r.Standing = ruling.Suspect
 	}

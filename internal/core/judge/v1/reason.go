@@ -23,7 +23,7 @@ func Explain(v *ruling.Verdict) string {
 	claimed, held := model.FormatBytes(v.Claimed), v.Claimed-v.Credited
 	switch {
 	case v.Kind == ruling.Guilty:
-		return fmt.Sprintf("The %s claimed is forfeited, because %s.", claimed, guilt(basis{closed: v.ByClosedAudits, swarms: int(v.Swarms), machines: int(v.Machines)}, v.LogValue.Float()))
+		return fmt.Sprintf("The %s claimed is forfeited, because %s.", claimed, guilt(basis{closed: v.ByClosedAudits, swarms: int(v.Swarms), hosts: int(v.Hosts)}, v.LogValue.Float()))
 	case v.Claimed == 0:
 		return "Nothing is counted, because this account's claims have reached the largest total that can be recorded."
 	case v.Convicted:
@@ -45,9 +45,9 @@ func Explain(v *ruling.Verdict) string {
 }
 
 func guilt(s basis, logValue float64) string {
-	what := fmt.Sprintf("in %d swarms this account claimed upload that nobody received, and it sent nothing to checks from %d machines while it claimed to be uploading", s.swarms, s.machines)
+	what := fmt.Sprintf("in %d swarms this account claimed upload that nobody received, and it sent nothing to checks from %d machines while it claimed to be uploading", s.swarms, s.hosts)
 	if s.closed {
-		what = fmt.Sprintf("in random checks from %d machines on %d torrents, where the checker was the only downloader, this account claimed more than it sent", s.machines, s.swarms)
+		what = fmt.Sprintf("in random checks from %d machines on %d torrents, where the checker was the only downloader, this account claimed more than it sent", s.hosts, s.swarms)
 	}
 	return fmt.Sprintf("%s; evidence this strong arises against an honest account less than once in %s", what, ruling.PowerOfTen(logValue))
 }
@@ -72,13 +72,13 @@ func (r *Record) Reason(policy *model.Policy) string {
 
 // Evidence returns the case against the member.
 func (r *Record) Evidence(policy *model.Policy) ruling.Evidence {
-	logOf := func(w *wealth) float64 { return ruling.Hundredths(exact.Log(w.value())) }
+	logOf := func(w *eProcess) float64 { return ruling.Hundredths(exact.Log(w.value())) }
 	s := r.bets.basis()
 	return ruling.Evidence{
 		ClosedLogE: logOf(&r.bets.closed), BalanceLogE: logOf(&r.bets.balance), WitnessLogE: logOf(&r.bets.witness),
 		// Each of the two tests has half of α.
 		Threshold:   ruling.Hundredths(threshold(policy) + exact.Log(2)),
-		BackedRatio: ruling.Hundredths(r.habit.Belief().BackedRatio()), Swarms: s.swarms, Machines: s.machines,
+		BackedRatio: ruling.Hundredths(r.memberBelief.Belief().BackedRatio()), Swarms: s.swarms, Hosts: s.hosts,
 	}
 }
 

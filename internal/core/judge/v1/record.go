@@ -24,16 +24,16 @@ type Record struct {
 // State is what this version keeps on a member beside its balance. The zero State is
 // a new member's. No function here writes to a slice in place.
 type State struct {
-	credit credit
-	habit  blame.Habit
-	bets   bets
-	pace   pace
+	credit       credit
+	memberBelief blame.MemberBelief
+	bets         bets
+	pace         pace
 	// forgivenMs is the start of the last window that was judged before a pardon.
 	forgivenMs int64
-	// heard has a bit, by machine id modulo 64, for each machine that habit rests on.
+	// heard has a bit, by machine id modulo 64, for each machine that belief rests on.
 	heard uint64
 	// servedBy is the last machine that it was seen to serve.
-	servedBy model.MachineID
+	servedBy model.HostID
 	// possession was last shown or refuted at possessionAtMs.
 	possession     evidence.Possession
 	possessionAtMs int64
@@ -44,7 +44,7 @@ type State struct {
 func (r *Record) Code(c *codec.Coder) {
 	r.CodeTotals(c)
 	r.credit.code(c, r.Balance)
-	r.habit.Code(c)
+	r.memberBelief.Code(c)
 	r.bets.Code(c)
 	r.pace.Code(c)
 	codec.Int(c, &r.forgivenMs)
@@ -57,9 +57,9 @@ func (r *Record) Code(c *codec.Coder) {
 
 // Prior returns what the scorer may know of this member from other swarms.
 func (r *Record) Prior(member model.MemberID) evidence.Prior {
-	prior := evidence.Prior{Member: member, Habit: evidence.Habit(r.habit.Brief()), ProvenLogRate: r.pace.provenLog &^ (exact.One/4 - 1), Possession: r.possession, ForgivenMs: r.forgivenMs}
+	prior := evidence.Prior{Member: member, MemberBelief: evidence.MemberBelief(r.memberBelief.Brief()), ProvenLogRate: r.pace.provenLog &^ (exact.One/4 - 1), Possession: r.possession, ForgivenMs: r.forgivenMs}
 	if r.Standing == ruling.Convicted {
-		prior.Habit, prior.Convicted = evidence.Habit(r.habit.Brief().Known()), true
+		prior.MemberBelief, prior.Convicted = evidence.MemberBelief(r.memberBelief.Brief().Known()), true
 	}
 	return prior
 }

@@ -28,12 +28,12 @@ func (r *Record) Dismiss() {
 // Void removes a revoked machine's evidence, and reports whether there was any.
 // A conviction that no longer stands is lifted, and the backed bytes that it cost
 // are made up for. The rest takes a Pardon. To preview, call it on a copy.
-func (r *Record) Void(machine model.MachineID, policy *model.Policy) (ruling.Entry, bool) {
+func (r *Record) Void(host model.HostID, policy *model.Policy) (ruling.Entry, bool) {
 	entry := ruling.Entry{Cause: ruling.CauseVoid}
-	heard, won := r.heard&machineBit(machine) != 0, r.bets.void(machine)
+	heard, won := r.heard&hostBit(host) != 0, r.bets.void(host)
 	if heard {
 		// This evidence is a sum over machines, and cheap to gather again.
-		r.habit.Witness, r.heard, r.servedBy = blame.Evidence{}, 0, 0
+		r.memberBelief.Witness, r.heard, r.servedBy = blame.Evidence{}, 0, 0
 		r.possession, r.possessionAtMs = evidence.PossessionUnknown, 0
 	}
 	if won && r.Standing == ruling.Convicted && !r.bets.convict(policy) {

@@ -14,13 +14,13 @@ func (r *Record) Tally(t *ruling.Tallies, f *evidence.Finding) {
 		}
 		accusers := 0
 		for _, g := range r.bets.gains {
-			if g.machine != s.Machine && (s.Test == evidence.TestClosed && g.closed > 0 || s.Test == evidence.TestServing && g.witness > 0) {
+			if g.host != s.Host && (s.Test == evidence.TestClosed && g.closed > 0 || s.Test == evidence.TestServing && g.witness > 0) {
 				accusers++
 			}
 		}
-		vouched := accusers == 0 && r.servedBy != 0 && r.servedBy != s.Machine
+		vouched := accusers == 0 && r.servedBy != 0 && r.servedBy != s.Host
 		if vouched || accusers >= 2 {
-			tally := ruling.Tally{Machine: s.Machine, Samples: 1}
+			tally := ruling.Tally{Host: s.Host, Samples: 1}
 			if s.Adverse == vouched {
 				tally.Contrary = 1
 			}

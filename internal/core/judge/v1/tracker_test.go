@@ -54,15 +54,15 @@ func newTracker(t reporter) *tracker {
 
 // swarm holds the events that no window has taken yet.
 type swarm struct {
-	hash       model.InfoHash
-	size       int64
-	claims     []evidence.Claim
-	encounters []evidence.Encounter
-	trials     []evidence.Trial
-	silent     []evidence.Silent
+	hash         model.InfoHash
+	size         int64
+	claims       []evidence.Claim
+	observations []evidence.Observation
+	trials       []evidence.Trial
+	silent       []evidence.Silent
 	// missing marks every window as lacking a report.
 	missing     bool
-	carry       []byte
+	scorerState []byte
 	revisitAtMs int64
 }
 
@@ -94,9 +94,9 @@ func (s *swarm) download(member model.MemberID, period model.Period) *evidence.C
 	return s.add(evidence.Claim{Member: member, Period: period, Downloaded: s.size, LeftBefore: s.size})
 }
 
-func (s *swarm) witness(machine model.MachineID, member model.MemberID, period model.Period, bytes int64) {
-	s.encounters = append(s.encounters, evidence.Encounter{
-		Stay: uint64(machine), Machine: machine, Member: member, Period: period,
+func (s *swarm) witness(host model.HostID, member model.MemberID, period model.Period, bytes int64) {
+	s.observations = append(s.observations, evidence.Observation{
+		Session: uint64(host), Host: host, Member: member, Period: period,
 		Received: bytes, Verified: bytes, WantedMs: period.LengthMs(), UnchokedMs: -1,
 	})
 }
@@ -145,17 +145,17 @@ func take[T any](items *[]T, taken func(T) bool) []T {
 
 // seal returns nil when the window has nothing to score.
 func (s *swarm) seal(window model.Period, policy *model.Policy) *evidence.Inputs {
-	if len(s.claims)+len(s.encounters)+len(s.trials) == 0 && (s.revisitAtMs == 0 || s.revisitAtMs > window.ToMs) {
+	if len(s.claims)+len(s.observations)+len(s.trials) == 0 && (s.revisitAtMs == 0 || s.revisitAtMs > window.ToMs) {
 		return nil
 	}
 	in := &evidence.Inputs{
 		Version: 1, Policy: *policy, InfoHash: s.hash, Size: s.size, PieceLength: mB, Window: window,
-		SealedAtMs: window.ToMs + policy.DueAfterMs(), ReportsMissing: s.missing, Silent: s.silent, Carry: s.carry,
+		SealedAtMs: window.ToMs + policy.DueAfterMs(), ReportsMissing: s.missing, Silent: s.silent, ScorerState: s.scorerState,
 	}
 	slices.SortStableFunc(s.claims, func(a, b evidence.Claim) int { return cmp.Compare(a.ToMs, b.ToMs) })
 	in.Claims = take(&s.claims, func(c evidence.Claim) bool { return c.ToMs <= window.ToMs })
 	in.Later = slices.DeleteFunc(slices.Clone(s.claims), func(c evidence.Claim) bool { return c.ToMs > in.SealedAtMs })
-	in.Encounters = take(&s.encounters, func(e evidence.Encounter) bool { return e.FromMs < window.ToMs })
+	in.Observations = take(&s.observations, func(e evidence.Observation) bool { return e.FromMs < window.ToMs })
 	in.Trials, s.trials, s.silent = s.trials, nil, nil
 	return in
 }
@@ -169,7 +169,7 @@ func (k *tracker) score(s *swarm, in *evidence.Inputs) []evidence.Finding {
 	if err != nil {
 		k.t.Fatalf("%v", err)
 	}
-	s.carry, s.revisitAtMs = result.Carry, result.RevisitAtMs
+	s.scorerState, s.revisitAtMs = result.ScorerState, result.RevisitAtMs
 	unjudged := map[model.MemberID]int64{}
 	for _, claim := range in.Claims {
 		k.record(claim.Member).Claim(claim.Uploaded)

@@ -112,18 +112,18 @@ func TestPossessionNeedsVerifiedPiecesFromTwoHosts(t *testing.T) {
 			t.Errorf("after %s possession is %d, want %d", after, got, possession)
 		}
 	}
-	for host := range model.MachineID(5) {
-		m.claim(observed(evidence.HostObservation{Machine: 1 + host}))
-		m.claim(observed(evidence.HostObservation{Machine: 1 + host, Failed: 1}))
+	for host := range model.HostID(5) {
+		m.claim(observed(evidence.HostObservation{Host: 1 + host}))
+		m.claim(observed(evidence.HostObservation{Host: 1 + host, Failed: 1}))
 	}
 	want("junk", evidence.PossessionUnknown)
-	m.repeat(5, observed(evidence.HostObservation{Machine: 1, Verified: miB}))
+	m.repeat(5, observed(evidence.HostObservation{Host: 1, Verified: miB}))
 	want("one host's word", evidence.PossessionUnknown)
-	m.claim(observed(evidence.HostObservation{Machine: 2, Verified: miB}))
+	m.claim(observed(evidence.HostObservation{Host: 2, Verified: miB}))
 	want("two hosts' word", evidence.PossessionProved)
-	m.repeat(5, observed(evidence.HostObservation{Machine: 3, Refuted: true}))
+	m.repeat(5, observed(evidence.HostObservation{Host: 3, Refuted: true}))
 	want("one host's refutations", evidence.PossessionProved)
-	m.claim(observed(evidence.HostObservation{Machine: 4, Refuted: true}))
+	m.claim(observed(evidence.HostObservation{Host: 4, Refuted: true}))
 	want("two hosts' refutations", evidence.PossessionRefuted)
 	m.revoke(4)
 	want("revoking one of those", evidence.PossessionProved)
@@ -133,7 +133,7 @@ func TestPossessionNeedsVerifiedPiecesFromTwoHosts(t *testing.T) {
 
 func TestRevokingAHostEndsTheCoverThatItGave(t *testing.T) {
 	m := newMember(t)
-	m.claim(observed(evidence.HostObservation{Machine: 9, Verified: 1, Failed: 1}))
+	m.claim(observed(evidence.HostObservation{Host: 9, Verified: 1, Failed: 1}))
 	m.repeat(30, toSilentLeecher(giB))
 	m.wantStanding(judge.Good, "")
 	if m.revoke(8) || !m.revoke(9) {
@@ -148,8 +148,8 @@ func TestRevokingAHostEndsTheCoverThatItGave(t *testing.T) {
 func TestRevokingALyingHostPaysItsVictims(t *testing.T) {
 	m := newMember(t)
 	denied := unbacked(100 * miB)
-	denied.Hosts = []evidence.HostObservation{{Machine: 1, Denied: 100 * miB}}
-	denied.Lesson.Witness[4] = exact.One
+	denied.Hosts = []evidence.HostObservation{{Host: 1, Denied: 100 * miB}}
+	denied.BeliefUpdate.Witness[4] = exact.One
 	m.claim(unbacked(7 * miB))
 	m.repeat(18, denied)
 	m.wantStanding(judge.Suspect, "")
@@ -159,7 +159,7 @@ func TestRevokingALyingHostPaysItsVictims(t *testing.T) {
 	// This was scored before the revocation.
 	m.claim(denied)
 	m.wantAwarded(1900 * miB)
-	if m.revoke(1) || m.Prior(1).Habit.Witness != (evidence.Likelihoods{}) {
+	if m.revoke(1) || m.Prior(1).MemberBelief.Witness != (evidence.Likelihoods{}) {
 		t.Errorf("something of the host is left: %+v", m.Prior(1))
 	}
 }
@@ -168,9 +168,9 @@ func TestAHostThatDeniesWhatOthersConfirmIsFlagged(t *testing.T) {
 	var tallies judge.Tallies
 	m := newMember(t)
 	for round := range 80 {
-		seen := evidence.HostObservation{Machine: model.MachineID(1 + round%4), Verified: miB}
+		seen := evidence.HostObservation{Host: model.HostID(1 + round%4), Verified: miB}
 		f := backed(miB)
-		if seen.Machine == 4 {
+		if seen.Host == 4 {
 			seen.Verified, seen.Denied, f.Backed = 0, miB, 0
 		}
 		f.Hosts = []evidence.HostObservation{seen}
@@ -189,13 +189,13 @@ func TestNoFindingsArePaidBeyondTheirBackingAndTheAllowance(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m, granted, bounded := newMember(t), 0.0, true
 		amount := func() int64 { return anyAmount.Draw(t, "amount") }
-		host := func() model.MachineID { return model.MachineID(rapid.IntRange(1, 3).Draw(t, "host")) }
+		host := func() model.HostID { return model.HostID(rapid.IntRange(1, 3).Draw(t, "host")) }
 		claim := func(t *rapid.T) {
 			part := evidence.Part{Member: model.MemberID(rapid.IntRange(2, 40).Draw(t, "other")), Bytes: amount(), CopyPPM: amount()}
 			f := evidence.Finding{
 				Claimed: amount(), Backed: amount(), Released: amount(), Excused: amount(), Explained: amount(), ReportsMissing: amount() == 0,
 				Free: []evidence.Part{part}, Takers: []evidence.Part{part}, LogRate: 1,
-				Hosts: []evidence.HostObservation{{Machine: host(), Verified: amount(), Denied: amount()}},
+				Hosts: []evidence.HostObservation{{Host: host(), Verified: amount(), Denied: amount()}},
 			}
 			granted += float64(max(0, min(f.Backed, f.Claimed))) + float64(max(0, f.Released))
 			m.claim(f)

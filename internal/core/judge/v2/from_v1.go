@@ -13,15 +13,15 @@ import (
 // suspects' cases and its bets are dropped. So is all that witnesses told it, which it
 // could not trace to their hosts. Its backed bytes earn no allowance, since they could be minted.
 func (r *Record) Convert(old *v1.Handover) {
-	habit := old.Habit
-	habit.Witness = evidence.Likelihoods{}
+	memberBelief := old.MemberBelief
+	memberBelief.Witness = evidence.Likelihoods{}
 	*r.State = State{
 		speed:      speed{provenLogRate: old.ProvenLogRate},
 		forgivenMs: old.ForgivenMs,
 		backing: backing{
 			judged: r.Judged, unbacked: old.Unbacked, excused: old.Excused, advanced: old.Advanced, dismissed: old.Dismissed,
 		},
-		belief: belief.FromV1(habit),
+		belief: belief.FromV1(memberBelief),
 		gaps:   old.Gaps,
 	}
 	r.speed.windows[0].startMs = old.LatestWindowMs

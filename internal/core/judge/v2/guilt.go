@@ -15,7 +15,7 @@ const suspiciousEValue = 1000
 func (r *Record) ObserveTrials(f *evidence.Finding, custody conviction.Custody, policy *model.Policy, nowMs int64) {
 	before := r.guilt.Status()
 	r.guilt.Observe(f.InfoHash, f.Trials, custody, policy, nowMs)
-	r.enclosures.Observe(f.Trials)
+	r.isolations.Observe(f.Trials)
 	if before != conviction.Retesting && r.guilt.Status() == conviction.Retesting && r.referral == ruling.ReferralNone {
 		r.referral = ruling.ReferralRetesting
 	}
@@ -35,7 +35,7 @@ func (r *Record) Evidence(policy *model.Policy) ruling.Evidence {
 	bets := r.guilt.Summary(policy)
 	return ruling.Evidence{
 		ClosedLogE: ruling.Hundredths(r.guilt.LogEValue()), Threshold: ruling.Hundredths(bets.LogThreshold),
-		BackedRatio: ruling.Hundredths(r.belief.BackedRatio()), Swarms: r.gaps.Swarms(), Machines: len(bets.Hosts),
-		Wins: bets.Wins, Losses: bets.Losses, Passed: r.guilt.Passed(), Enclosures: r.enclosures.Summary(),
+		BackedRatio: ruling.Hundredths(r.belief.BackedRatio()), Swarms: r.gaps.Swarms(), Hosts: len(bets.Hosts),
+		Wins: bets.Wins, Losses: bets.Losses, Passed: r.guilt.Passed(), Isolations: r.isolations.Summary(),
 	}
 }

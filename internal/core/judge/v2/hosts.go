@@ -36,7 +36,7 @@ type hosts struct {
 
 // denial is held bytes that a host was assigned to take, and says that it did not get.
 type denial struct {
-	host  model.MachineID
+	host  model.HostID
 	bytes int64
 }
 
@@ -44,7 +44,7 @@ type denial struct {
 type observers []observation
 
 type observation struct {
-	host model.MachineID
+	host model.HostID
 	// window is the number of the window in which it did, or zero where that does not matter.
 	window int64
 }
@@ -75,12 +75,12 @@ func (o *observers) remove(matches func(observation) bool) bool {
 	return true
 }
 
-func (o *observers) add(host model.MachineID, window int64) {
+func (o *observers) add(host model.HostID, window int64) {
 	o.remove(func(seen observation) bool { return seen.host == host })
 	*o = append(slices.Clip((*o)[max(0, len(*o)+1-hostsRemembered):]), observation{host, window})
 }
 
-func (o observers) anyBut(host model.MachineID) bool {
+func (o observers) anyBut(host model.HostID) bool {
 	return slices.ContainsFunc(o, func(seen observation) bool { return seen.host != host })
 }
 
@@ -91,23 +91,23 @@ func (h *hosts) observe(f *evidence.Finding, policy *model.Policy) {
 	}
 	for i := range f.Hosts {
 		seen := &f.Hosts[i]
-		if policy.Revokes(seen.Machine) {
+		if policy.Revokes(seen.Host) {
 			continue
 		}
 		if seen.Verified > 0 {
-			h.verified.add(seen.Machine, window)
-			h.everVerified.add(seen.Machine, 0)
+			h.verified.add(seen.Host, window)
+			h.everVerified.add(seen.Host, 0)
 			h.refuted = nil
 		} else if seen.Refuted {
-			h.refuted.add(seen.Machine, window)
+			h.refuted.add(seen.Host, window)
 		}
 		if seen.Failed > 0 {
-			h.failed.add(seen.Machine, window)
+			h.failed.add(seen.Host, window)
 		}
 	}
 	for i := range f.Trials {
-		if trial := &f.Trials[i]; trial.Passed() && !policy.Revokes(trial.Machine) {
-			h.passed.add(trial.Machine, 0)
+		if trial := &f.Trials[i]; trial.Passed() && !policy.Revokes(trial.Host) {
+			h.passed.add(trial.Host, 0)
 		}
 	}
 }
@@ -119,20 +119,20 @@ func (h *hosts) deny(f *evidence.Finding, unbacked int64) {
 		return
 	}
 	for _, seen := range f.Hosts {
-		i := slices.IndexFunc(h.denials, func(d denial) bool { return d.host == seen.Machine })
+		i := slices.IndexFunc(h.denials, func(d denial) bool { return d.host == seen.Host })
 		switch {
 		case seen.Denied <= 0:
 		case i >= 0:
 			h.denials = slices.Clone(h.denials)
 			h.denials[i].bytes = min(unbacked, model.Add(h.denials[i].bytes, seen.Denied))
 		case len(h.denials) < denialsMax:
-			h.denials = append(slices.Clip(h.denials), denial{seen.Machine, min(unbacked, seen.Denied)})
+			h.denials = append(slices.Clip(h.denials), denial{seen.Host, min(unbacked, seen.Denied)})
 		}
 	}
 }
 
 // void removes all that a host observed, and returns the bytes that it denied.
-func (h *hosts) void(host model.MachineID) (denied int64, observed bool) {
+func (h *hosts) void(host model.HostID) (denied int64, observed bool) {
 	for _, list := range h.lists() {
 		removed := list.remove(func(seen observation) bool { return seen.host == host })
 		observed = observed || removed
@@ -165,12 +165,12 @@ func (h *hosts) fill(prior *evidence.Prior) {
 // hosts, or if it alone has data from a member that other hosts found to hold none.
 func (r *Record) Tally(t *ruling.Tallies, f *evidence.Finding) {
 	for _, seen := range f.Hosts {
-		serves := r.Standing == ruling.Good && (r.hasRecord() || r.hosts.everVerified.anyBut(seen.Machine))
+		serves := r.Standing == ruling.Good && (r.hasRecord() || r.hosts.everVerified.anyBut(seen.Host))
 		empty := len(r.hosts.refuted) >= hostsToAgree
 		if !serves && !empty {
 			continue
 		}
-		tally := ruling.Tally{Machine: seen.Machine, Samples: 1}
+		tally := ruling.Tally{Host: seen.Host, Samples: 1}
 		if empty && seen.Verified > 0 || !empty && seen.Verified == 0 && seen.Denied > 0 {
 			tally.Contrary = 1
 		}

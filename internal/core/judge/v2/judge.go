@@ -45,7 +45,7 @@ func (r *Record) Apply(f *evidence.Finding, policy *model.Policy, nowMs int64) r
 func (r *Record) learn(f *evidence.Finding, policy *model.Policy) {
 	if restsOnRevokedHost(f, policy) {
 		f = new(*f)
-		f.Lesson.Witness = evidence.Likelihoods{}
+		f.BeliefUpdate.Witness = evidence.Likelihoods{}
 	}
 	r.belief.Learn(f)
 	r.gaps.Observe(f)
@@ -56,7 +56,7 @@ func (r *Record) learn(f *evidence.Finding, policy *model.Policy) {
 // restsOnRevokedHost is true of a finding that was scored before a revocation, and arrives after it.
 func restsOnRevokedHost(f *evidence.Finding, policy *model.Policy) bool {
 	for i := range f.Hosts {
-		if policy.Revokes(f.Hosts[i].Machine) {
+		if policy.Revokes(f.Hosts[i].Host) {
 			return true
 		}
 	}

@@ -106,9 +106,9 @@ func (m *member) pardon() {
 	m.step(func() []judge.Entry { return []judge.Entry{m.Pardon(m.nowMs)} })
 }
 
-func (m *member) revoke(host model.MachineID) (touched bool) {
+func (m *member) revoke(host model.HostID) (touched bool) {
 	m.t.Helper()
-	m.policy.RevokedMachines = append(m.policy.RevokedMachines, host)
+	m.policy.RevokedHosts = append(m.policy.RevokedHosts, host)
 	m.step(func() []judge.Entry {
 		var entry judge.Entry
 		entry, touched = m.Void(host, &m.policy)
@@ -122,7 +122,7 @@ func (m *member) audited(multiple int64) evidence.Finding {
 	m.trials++
 	take := int64(32) << (m.trials * 7 % 10)
 	return evidence.Finding{Claimed: multiple * take, Backed: take, Trials: []evidence.Trial{{
-		Kind: model.AuditTrial, Member: 1, Machine: model.MachineID(1 + m.trials%12), TakeBytes: take, Claimed: multiple * take,
+		Kind: model.AuditTrial, Member: 1, Host: model.HostID(1 + m.trials%12), TakeBytes: take, Claimed: multiple * take,
 		Period:      model.Period{FromMs: m.nowMs, ToMs: m.nowMs + windowMs},
 		TrialResult: evidence.TrialResult{Number: m.trials, Passkey: m.passkey, Dialled: true},
 	}}}

@@ -36,7 +36,7 @@ func TestBytesWithheldAtTheBarKeepTheirOwnMultiplier(t *testing.T) {
 			m.claimAt(c.realPercent, backed(10*giB))
 			m.claimAt(c.liePercent, unbacked(100*giB))
 			if c.sole {
-				for host := model.MachineID(1); m.Standing == judge.Convicted; host++ {
+				for host := model.HostID(1); m.Standing == judge.Convicted; host++ {
 					m.revoke(host)
 				}
 			} else {
@@ -64,7 +64,8 @@ func TestLateBackingPaysItsOwnMultiplierAfterAForfeit(t *testing.T) {
 			m := newMember(t)
 			m.policy.HeldExpiryMs = 8 * model.DayMs
 			m.claimAt(c.expiredPercent, unbacked(10*giB))
-			if m.nowMs += m.policy.HeldExpiryMs - windowMs; c.heldBeforeExpiry {
+			m.nowMs += m.policy.HeldExpiryMs - windowMs
+			if c.heldBeforeExpiry {
 				m.claimAt(c.heldPercent, unbacked(10*giB))
 			}
 			m.step(func() []judge.Entry { return []judge.Entry{m.Expire(&m.policy, m.nowMs+windowMs)} })

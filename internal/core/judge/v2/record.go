@@ -22,7 +22,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
-	"github.com/lanternhold/lanternhold/internal/core/judge/v2/enclosure"
+	"github.com/lanternhold/lanternhold/internal/core/judge/v2/isolation"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
 )
@@ -50,7 +50,7 @@ type State struct {
 	hosts      hosts
 	freeCopies freeCopies
 	takers     takers
-	enclosures enclosure.Record
+	isolations isolation.Record
 	referral   ruling.Referral
 }
 
@@ -61,7 +61,7 @@ func (r *Record) Code(c *codec.Coder) {
 	r.speed.Code(c)
 	r.allowance.code(c, r.Judged)
 	r.guilt.Code(c)
-	r.enclosures.Code(c)
+	r.isolations.Code(c)
 	codec.Int(c, &r.forgivenMs)
 	r.backing.code(c, r.Judged)
 	r.streak.Code(c)

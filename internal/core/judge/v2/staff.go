@@ -49,7 +49,7 @@ func (s *State) KeepsBan() bool {
 // Void removes a revoked host's evidence, and reports whether there was any. It pays for
 // the bytes that the host denied. A conviction that no longer stands is lifted, and the
 // backed bytes that it cost are made up for.
-func (r *Record) Void(host model.MachineID, policy *model.Policy) (ruling.Entry, bool) {
+func (r *Record) Void(host model.HostID, policy *model.Policy) (ruling.Entry, bool) {
 	entry := ruling.Entry{Cause: ruling.CauseVoid}
 	denied, observed := r.hosts.void(host)
 	believed, won := r.belief.Void(host), r.guilt.Void(host, policy)
@@ -84,8 +84,8 @@ func (r *Record) believe(entry *ruling.Entry, denied int64, policy *model.Policy
 // payRevokedDenials is for findings that arrive after their host's evidence was voided.
 func (r *Record) payRevokedDenials(entry *ruling.Entry, f *evidence.Finding, policy *model.Policy) {
 	for _, seen := range f.Hosts {
-		if seen.Denied > 0 && policy.Revokes(seen.Machine) {
-			denied, _ := r.hosts.void(seen.Machine)
+		if seen.Denied > 0 && policy.Revokes(seen.Host) {
+			denied, _ := r.hosts.void(seen.Host)
 			r.believe(entry, denied, policy)
 		}
 	}

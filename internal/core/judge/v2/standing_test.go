@@ -16,7 +16,7 @@ func TestAFakerOnOneTorrentIsSuspectAndUnpaidAndNeverConvicted(t *testing.T) {
 			m := newMember(t)
 			m.repeat(past, backed(giB))
 			f := unbacked(100 * miB)
-			f.Backed, f.Hosts = 3*miB, []evidence.HostObservation{{Machine: 1, Denied: miB}}
+			f.Backed, f.Hosts = 3*miB, []evidence.HostObservation{{Host: 1, Denied: miB}}
 			m.repeat(3, f)
 			m.wantStanding(judge.Good, "too little")
 			m.repeat(21, f)
@@ -35,14 +35,14 @@ func TestSilentLeechersMakeNoEstablishedMemberSuspect(t *testing.T) {
 	}{
 		"a record":         {func(m *member) { m.repeat(2, backed(100*miB)) }, judge.Good},
 		"a closed audit":   {func(m *member) { m.claim(m.audited(1)) }, judge.Good},
-		"a verified piece": {func(m *member) { m.claim(observed(evidence.HostObservation{Machine: 1, Verified: miB})) }, judge.Good},
+		"a verified piece": {func(m *member) { m.claim(observed(evidence.HostObservation{Host: 1, Verified: miB})) }, judge.Good},
 		"nothing":          {func(*member) {}, judge.Suspect},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMember(t)
 			c.past(m)
 			f := toSilentLeecher(giB)
-			f.Lesson.Settled[4], f.Lesson.Revised[4] = exact.One, exact.One
+			f.BeliefUpdate.Settled[4], f.BeliefUpdate.Revised[4] = exact.One, exact.One
 			m.repeat(100, f)
 			m.wantStanding(c.want, "")
 		})
@@ -110,7 +110,8 @@ func TestConvictionForfeitsAndAPardonMakesUpOnce(t *testing.T) {
 	m.wantVerdict(judge.Guilty, "less than once in")
 	awarded := m.Awarded
 	m.claim(backed(giB))
-	if m.wantAwarded(awarded); m.Held() != 0 || m.Forfeited < 2*giB || m.last.Confidence() < 1-0.01/400_000 {
+	m.wantAwarded(awarded)
+	if m.Held() != 0 || m.Forfeited < 2*giB || m.last.Confidence() < 1-0.01/400_000 {
 		t.Errorf("convicted with %+v and %+v", m.Balance, m.last)
 	}
 	m.pardon()
@@ -139,7 +140,8 @@ func TestABlockedConvictionLandsOnTheNextVerdictThatMay(t *testing.T) {
 				m.claim(f)
 			}
 			m.wantStanding(judge.Suspect, "next verdict")
-			if m.wantAwarded(awarded); m.GuiltyVerdicts+m.Forfeited > 0 {
+			m.wantAwarded(awarded)
+			if m.GuiltyVerdicts+m.Forfeited > 0 {
 				t.Fatalf("found guilty: %+v", m.Balance)
 			}
 			m.policy = policy
@@ -176,10 +178,11 @@ func TestRevocationLiftsAConvictionAndPaysOnlyBackedBytes(t *testing.T) {
 	awarded := m.Awarded
 	m.claim(backed(giB))
 	m.claim(unbacked(50 * giB))
-	if m.revoke(99); m.Standing != judge.Convicted {
+	m.revoke(99)
+	if m.Standing != judge.Convicted {
 		t.Fatal("a host without a bet lifted the conviction")
 	}
-	for host := range model.MachineID(4) {
+	for host := range model.HostID(4) {
 		m.revoke(1 + host)
 	}
 	if m.Standing == judge.Convicted || m.KeepsBan() || m.Awarded < awarded+giB || m.Awarded > awarded+giB+miB {
@@ -213,7 +216,7 @@ func TestAProxyThatIsMostlyPaidIsSuspectOnceThreeSwarmsBlameIt(t *testing.T) {
 	for swarm := range byte(3) {
 		m.wantStanding(judge.Good, "")
 		f := evidence.Finding{InfoHash: model.InfoHash{swarm}, Claimed: 30 * miB, Backed: 10 * miB, Partners: []model.MemberID{1}}
-		f.Lesson.Revised[2] = 8 * exact.One
+		f.BeliefUpdate.Revised[2] = 8 * exact.One
 		m.claim(f)
 	}
 	m.wantStanding(judge.Suspect, "gaps follow")

@@ -15,16 +15,16 @@ var overbooking = blame.Weights{1, 50, 50, 50, 50, 50}
 type entry struct {
 	*account
 	finding *evidence.Finding
-	// habit leaves out what this account has told the member's record.
-	habit blame.Habit
+	// memberBelief leaves out what this account has told the member's record.
+	memberBelief blame.MemberBelief
 	// forgiven is set when a pardon has wiped that out, and it must say no more.
 	forgiven bool
 }
 
-// apportion decides how much of each of a chapter's accounts is backed, and adds
+// apportion decides how much of each of an accounting period's accounts is backed, and adds
 // the payments and the evidence to the findings. age is in periods since it
-// closed, and zero for the open chapter.
-func (w *window) apportion(ch *chapter, gap *books, age int64) {
+// closed, and zero for the open accounting period.
+func (w *window) apportion(ch *accountingPeriod, gap *books, age int64) {
 	baseline := w.swarmBaseline(ch, gap)
 	entries, claims := w.gather(ch, gap, baseline, age == 0)
 	blame.Apportion(claims, &gap.Gap)
@@ -41,14 +41,14 @@ func (w *window) apportion(ch *chapter, gap *books, age int64) {
 			w.sampleBalance(ch, e.account, gap)
 		}
 	}
-	w.noteRaid(entries, gap)
+	w.noteGapSwarm(entries, gap)
 	link(entries, claims, false)
 	link(entries, claims, true)
 }
 
 // gather returns the accounts that claim something, each with all that is known of
 // it apart from the books: its record, what witnesses saw, and its speed.
-func (w *window) gather(ch *chapter, gap *books, baseline evidence.Baseline, open bool) ([]entry, []blame.Claim) {
+func (w *window) gather(ch *accountingPeriod, gap *books, baseline evidence.Baseline, open bool) ([]entry, []blame.Claim) {
 	const doubtedBelow = 0.1
 	entries, claims := make([]entry, 0, len(ch.Accounts)), make([]blame.Claim, 0, len(ch.Accounts))
 	rates, crowd := rateLocation(ch, gap), len(ch.Accounts)
@@ -59,25 +59,27 @@ func (w *window) gather(ch *chapter, gap *books, baseline evidence.Baseline, ope
 		a := &ch.Accounts[i]
 		e, prior := entry{account: a, finding: w.finding(a.Member)}, w.prior(a.Member)
 		if a.Claimed == 0 {
-			w.closeMeeting(&e, blame.Evidence{}, gap)
+			w.closeObservationSum(&e, blame.Evidence{}, gap)
 			continue
 		}
-		if e.forgiven = ch.FromMs <= prior.ForgivenMs; e.forgiven {
+		e.forgiven = ch.FromMs <= prior.ForgivenMs
+		if e.forgiven {
 			a.Sent, a.Sampled, a.Linked = blame.Evidence{}, true, true
 		}
-		if e.habit = blame.Habit(prior.Habit); w.knownPrior(a.Member) != nil {
-			e.habit.Pending = e.habit.Pending.Minus(a.Sent)
+		e.memberBelief = blame.MemberBelief(prior.MemberBelief)
+		if w.knownPrior(a.Member) != nil {
+			e.memberBelief.Pending = e.memberBelief.Pending.Minus(a.Sent)
 		}
 		if a.Met != nil {
-			seen := e.habit.Weigh(a.Met.likelihood(w.pieceBytes(), rates), a.Claimed)
-			e.habit.Witness = e.habit.Witness.Plus(seen)
+			seen := e.memberBelief.Weigh(a.Met.likelihood(w.pieceBytes(), rates), a.Claimed)
+			e.memberBelief.Witness = e.memberBelief.Witness.Plus(seen)
 			e.finding.WitnessResidual = a.Met.residual(w.pieceBytes())
-			w.closeMeeting(&e, seen, gap)
+			w.closeObservationSum(&e, seen, gap)
 		}
 		if open {
-			a.Repeat = w.carry.hadGapWith(a.Member, gap.Received)
+			a.Repeat = w.scorerState.hadGapWith(a.Member, gap.Received)
 		}
-		belief, speed := e.habit.Belief(), RateResidual(baseline, w.logRate(a.Claimed, a.ActiveMs), prior.ProvenLogRate)
+		belief, speed := e.memberBelief.Belief(), RateResidual(baseline, w.logRate(a.Claimed, a.ActiveMs), prior.ProvenLogRate)
 		claim := blame.Claim{
 			Claimed: float64(a.Claimed), Least: float64(min(a.Verified, a.Claimed)), Most: a.most(ch),
 			Prior:    belief.Conduct().Times(uplinkLikelihood(speed, baseline, crowd)),
@@ -91,8 +93,8 @@ func (w *window) gather(ch *chapter, gap *books, baseline evidence.Baseline, ope
 	return entries, claims
 }
 
-// hadGapWith reports whether a chapter of about this size or more holds bytes, and has the member in it.
-func (b *carry) hadGapWith(member model.MemberID, received float64) bool {
+// hadGapWith reports whether an accounting period of about this size or more holds bytes, and has the member in it.
+func (b *scorerState) hadGapWith(member model.MemberID, received float64) bool {
 	for i := range b.Closed {
 		if ch := &b.Closed[i]; float64(ch.Received) >= received/2 && ch.account(member) != nil {
 			return true
@@ -101,9 +103,9 @@ func (b *carry) hadGapWith(member model.MemberID, received float64) bool {
 	return false
 }
 
-// pay raises the account's payment to its share. In the open chapter this
+// pay raises the account's payment to its share. In the open accounting period this
 // window's claim is paid before the earlier ones.
-func (e *entry) pay(ch *chapter, claim *blame.Claim, share blame.Share, gap *books, open bool) {
+func (e *entry) pay(ch *accountingPeriod, claim *blame.Claim, share blame.Share, gap *books, open bool) {
 	backed := min(exact.Amount(share.Backed), e.Claimed)
 	if share.Backed >= claim.Claimed {
 		backed = e.Claimed
@@ -124,15 +126,15 @@ func (e *entry) pay(ch *chapter, claim *blame.Claim, share blame.Share, gap *boo
 	f.ReleasedWeighted = model.Add(f.ReleasedWeighted, model.Scale(paid, e.Weighted, e.Claimed))
 }
 
-// evidenceShares returns how much of a chapter's evidence against a member counts,
+// evidenceShares returns how much of an accounting period's evidence against a member counts,
 // if this is its first gap in the swarm and if it is not. Innocent causes persist.
-func (w *window) evidenceShares(ch *chapter, gap *books) (first, repeat float64) {
+func (w *window) evidenceShares(ch *accountingPeriod, gap *books) (first, repeat float64) {
 	if ch.Disrupted && gap.Bytes <= gap.Excuse+gap.Tolerance() {
 		return 0, 0
 	}
 	short := max(0, ch.claimed()-gap.Received)
-	for i := range w.carry.Closed {
-		if earlier := &w.carry.Closed[i]; earlier.ToMs < ch.ToMs {
+	for i := range w.scorerState.Closed {
+		if earlier := &w.scorerState.Closed[i]; earlier.ToMs < ch.ToMs {
 			short += max(0, w.short(earlier))
 		}
 	}
@@ -142,20 +144,20 @@ func (w *window) evidenceShares(ch *chapter, gap *books) (first, repeat float64)
 	return 1, 0.6
 }
 
-// report sends the change in what the account says of the member's habit.
+// report sends the change in what the account says of the member's belief.
 func (e *entry) report(claim *blame.Claim, first, repeat float64) {
 	likelihood := claim.Likelihood
 	if e.Overbooked {
 		likelihood = likelihood.Times(overbooking)
 	}
-	seen := e.habit.Weigh(likelihood, e.Claimed)
+	seen := e.memberBelief.Weigh(likelihood, e.Claimed)
 	if e.Repeat {
 		seen = blame.Discounted(seen, repeat)
 	} else if !e.Overbooked {
 		seen = blame.Discounted(seen, first)
 	}
 	if change := seen.Minus(e.Sent); !blame.Slight(change) && !e.forgiven {
-		e.finding.Lesson.Revised, e.Sent = e.finding.Lesson.Revised.Plus(change), seen
+		e.finding.BeliefUpdate.Revised, e.Sent = e.finding.BeliefUpdate.Revised.Plus(change), seen
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
-// books is one chapter's balance.
+// books is one accounting period's balance.
 type books struct {
 	blame.Gap
 	// claimed sums the claims as far as downloads reach them.
@@ -33,11 +33,11 @@ func (b *books) proves(a *account) bool {
 }
 
 // most returns how much of the account's claim can have been received.
-func (a *account) most(ch *chapter) float64 {
+func (a *account) most(ch *accountingPeriod) float64 {
 	return min(float64(a.Claimed), max(a.reach(ch), float64(a.Verified)))
 }
 
-func (ch *chapter) most() (sum float64) {
+func (ch *accountingPeriod) most() (sum float64) {
 	for i := range ch.Accounts {
 		sum += ch.Accounts[i].most(ch)
 	}
@@ -60,7 +60,7 @@ func (s *straddle) add(t transfer, endMs, graceMs int64) {
 	}
 }
 
-// estimate returns what the open chapter's claims really sent, and that figure's
+// estimate returns what the open accounting period's claims really sent, and that figure's
 // sampling error.
 //
 // Claims and downloads that straddle the window's end can be read in two ways: at
@@ -68,13 +68,13 @@ func (s *straddle) add(t transfer, endMs, graceMs int64) {
 // and a finished burst under the second, so it takes the one nearer to balance.
 func (w *window) estimate(claimed float64) (sent, timing, receivable float64) {
 	var down, up straddle
-	end, received := w.in.Window.ToMs, float64(w.carry.Open.Received)
+	end, received := w.in.Window.ToMs, float64(w.scorerState.Open.Received)
 	for _, t := range w.later {
 		down.add(t, end, w.in.Policy.GraceMs())
 	}
 	for i := range w.in.Later {
 		if claim := &w.in.Later[i]; claim.Uploaded > 0 {
-			earlier, _ := w.carry.earlier(claim.FromMs)
+			earlier, _ := w.scorerState.earlier(claim.FromMs)
 			up.add(transfer{claim.Member, claim.Period, min(float64(claim.Uploaded), float64(1.02*(w.timeline.most(claim.Period)+earlier)))}, end, 0)
 		}
 	}
@@ -88,7 +88,7 @@ func (w *window) estimate(claimed float64) (sent, timing, receivable float64) {
 	return min(float64(ratio*claimed), receivable), timing, receivable
 }
 
-// bar is the odds that a byte needs while its chapter is under an age, in periods.
+// bar is the odds that a byte needs while its accounting period is under an age, in periods.
 type bar struct {
 	untilAge int64
 	odds     float64

@@ -83,7 +83,8 @@ func (w *window) take(d *downloader, claim *evidence.Claim) (arrived, extra int6
 	if !w.anyRefuted || w.prior(d.Member).Possession != evidence.PossessionRefuted {
 		arrived = max(0, min(rise, 2*oneCopy-d.Shown))
 	}
-	if extra = arrived; !d.Repeat {
+	extra = arrived
+	if !d.Repeat {
 		extra -= max(0, min(arrived, oneCopy-d.Shown))
 	}
 	d.Shown += rise
@@ -112,18 +113,18 @@ func (w *window) downloadPeriod(d *downloader, claim *evidence.Claim) model.Peri
 }
 
 func (w *window) downloader(member model.MemberID) *downloader {
-	return itemAt(w.carry.Downloaders, w.downloaderPlace(member))
+	return itemAt(w.scorerState.Downloaders, w.downloaderPlace(member))
 }
 
 func (w *window) downloaderPlace(member model.MemberID) int {
-	return locate(w.downloaderPlaces, w.carry.Downloaders, member, downloaderMember)
+	return locate(w.downloaderPlaces, w.scorerState.Downloaders, member, downloaderMember)
 }
 
 func downloaderMember(d *downloader) model.MemberID { return d.Member }
 
-// bookDownloads enters the window's downloads, and lists the later ones without
+// recordDownloads enters the window's downloads, and lists the later ones without
 // entering them.
-func (w *window) bookDownloads() {
+func (w *window) recordDownloads() {
 	w.admitDownloaders()
 	for i := range w.in.Claims {
 		claim := &w.in.Claims[i]
@@ -134,13 +135,13 @@ func (w *window) bookDownloads() {
 		period := w.downloadPeriod(d, claim)
 		arrived, extra := w.take(d, claim)
 		w.receive(transfer{claim.Member, period, float64(arrived)})
-		w.carry.Open.Extra = model.Add(w.carry.Open.Extra, extra)
+		w.scorerState.Open.Extra = model.Add(w.scorerState.Open.Extra, extra)
 		// Corrupt pieces were sent too, and only the downloader's word shows it.
 		w.excuse(min(claim.Corrupt, arrived))
 		w.noteFree(claim, arrived-extra)
 	}
 	w.noteSilence()
-	ahead := slices.Clone(w.carry.Downloaders)
+	ahead := slices.Clone(w.scorerState.Downloaders)
 	for i := range w.in.Later {
 		if claim := &w.in.Later[i]; concernsDownload(claim) {
 			place := w.downloaderPlace(claim.Member)
@@ -152,7 +153,7 @@ func (w *window) bookDownloads() {
 				w.laterExtra += float64(extra)
 				w.noteFree(claim, arrived-extra)
 			}
-			w.carry.Downloaders[place].Silent = false
+			w.scorerState.Downloaders[place].Silent = false
 		}
 	}
 }
@@ -169,9 +170,9 @@ func (w *window) admitDownloaders() {
 	for _, silent := range w.in.Silent {
 		members = append(members, silent.Member)
 	}
-	b := w.carry
-	w.downloads = make([]transfer, 0, len(members)+len(w.in.Encounters)+len(w.in.LaterEncounters))
-	w.later = make([]transfer, 0, min(len(members), len(w.in.Later))+len(w.in.LaterEncounters))
+	b := w.scorerState
+	w.downloads = make([]transfer, 0, len(members)+len(w.in.Observations)+len(w.in.LaterObservations))
+	w.later = make([]transfer, 0, min(len(members), len(w.in.Later))+len(w.in.LaterObservations))
 	b.Downloaders = admit(b.Downloaders, members, func(d *downloader) *model.MemberID { return &d.Member })
 	w.downloaderPlaces = placesOf(b.Downloaders, downloaderMember)
 	for i := range b.Downloaders {
@@ -197,8 +198,8 @@ func (w *window) noteSilence() {
 // silence returns what the overdue leechers have probably taken at most, and what
 // they can have taken at all.
 func (w *window) silence() (likely, possible float64) {
-	for i := range w.carry.Downloaders {
-		if d := &w.carry.Downloaders[i]; d.Silent {
+	for i := range w.scorerState.Downloaders {
+		if d := &w.scorerState.Downloaders[i]; d.Silent {
 			likely, possible = likely+float64(d.NextBytes), possible+float64(d.Left)
 		}
 	}
@@ -207,8 +208,8 @@ func (w *window) silence() (likely, possible float64) {
 
 // spendSilence uses up excuses, so that one crash does not excuse every later gap.
 func (w *window) spendSilence(bytes float64) {
-	for i := range w.carry.Downloaders {
-		if d := &w.carry.Downloaders[i]; d.Silent {
+	for i := range w.scorerState.Downloaders {
+		if d := &w.scorerState.Downloaders[i]; d.Silent {
 			spent := min(d.NextBytes, exact.Amount(bytes))
 			d.NextBytes, bytes = d.NextBytes-spent, bytes-float64(spent)
 		}
@@ -234,7 +235,7 @@ const (
 
 // retireDownloaders keeps only the name of those who have finished or gone.
 func (w *window) retireDownloaders() {
-	b, now := w.carry, w.in.Window.ToMs
+	b, now := w.scorerState, w.in.Window.ToMs
 	if len(b.Finished) == 0 || now-b.FinishedSinceMs > copyMemoryMs {
 		b.Finished, b.FinishedSinceMs = nil, now
 	}

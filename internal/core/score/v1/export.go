@@ -1,10 +1,10 @@
 package v1
 
 // State is a swarm's books between windows, for a later version to convert.
-type State = carry
+type State = scorerState
 
-// Chapter is one accounting period of a State.
-type Chapter = chapter
+// AccountingPeriod is one accounting period of a State.
+type AccountingPeriod = accountingPeriod
 
-// DecodeState reads a Result.Carry of this version.
-func DecodeState(encoded []byte) (*State, error) { return decodeCarry(encoded) }
+// DecodeState reads a Result.ScorerState of this version.
+func DecodeState(encoded []byte) (*State, error) { return decodeScorerState(encoded) }

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// freeSourcesMax is how many members' free downloads a chapter tells apart. A
+// freeSourcesMax is how many members' free downloads an accounting period tells apart. A
 // larger crowd is taken for real.
 const freeSourcesMax = 12
 
@@ -16,12 +16,12 @@ const freeSourcesMax = 12
 func (w *window) noteFree(claim *evidence.Claim, backing int64) {
 	free := backing - model.Scale(claim.Downloaded, int64(claim.DownPercent), 100)
 	if free > backing/4 && w.prior(claim.Member).Possession != evidence.PossessionProved {
-		w.carry.Open.noteFree(evidence.Part{Member: claim.Member, Bytes: free})
+		w.scorerState.Open.noteFree(evidence.Part{Member: claim.Member, Bytes: free})
 	}
 }
 
-// inheritFree gives the next chapter its share of a closing one's free downloads.
-func (ch *chapter) inheritFree(done *chapter, share float64) {
+// inheritFree gives the next accounting period its share of a closing one's free downloads.
+func (ch *accountingPeriod) inheritFree(done *accountingPeriod, share float64) {
 	for _, part := range done.Free {
 		if bytes := exact.Amount(float64(part.Bytes) * min(1, share)); bytes > part.Bytes/4 {
 			ch.Free = append(ch.Free, evidence.Part{Member: part.Member, Bytes: bytes})
@@ -29,7 +29,7 @@ func (ch *chapter) inheritFree(done *chapter, share float64) {
 	}
 }
 
-func (ch *chapter) noteFree(part evidence.Part) {
+func (ch *accountingPeriod) noteFree(part evidence.Part) {
 	i := slices.IndexFunc(ch.Free, func(known evidence.Part) bool { return known.Member == part.Member })
 	switch {
 	case i >= 0 && !ch.Crowded:
@@ -42,7 +42,7 @@ func (ch *chapter) noteFree(part evidence.Part) {
 }
 
 // freeParts returns how much of a payment rests on each member's free downloads.
-func (ch *chapter) freeParts(paid int64, received float64) []evidence.Part {
+func (ch *accountingPeriod) freeParts(paid int64, received float64) []evidence.Part {
 	var parts []evidence.Part
 	var total float64
 	for _, part := range ch.Free {

@@ -19,7 +19,8 @@ func TestLargeListsMatchTheirNaiveTwins(t *testing.T) {
 		}
 		want := slices.Clone(items)
 		slices.SortStableFunc(want, func(a, b transfer) int { return cmp.Compare(a.member, b.member) })
-		if radixSort(items, func(t *transfer) uint64 { return uint64(t.member) }); !slices.Equal(items, want) {
+		radixSort(items, func(t *transfer) uint64 { return uint64(t.member) })
+		if !slices.Equal(items, want) {
 			t.Fatalf("keys of %d bits are sorted wrongly", keyBits)
 		}
 		index := placesOf(items, memberOf)

@@ -9,33 +9,33 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
-// noteRaid counts a crowded swarm with a large gap once for each member in it,
+// noteGapSwarm counts a crowded swarm with a large gap once for each member in it,
 // and weighs how often each has been in one.
-func (w *window) noteRaid(entries []entry, gap *books) {
+func (w *window) noteGapSwarm(entries []entry, gap *books) {
 	const crowdMin = 6
 	if len(entries) < crowdMin {
 		return
 	}
 	if gap.Bytes-gap.Excuse-float64(2*gap.Timing) < gap.Received/2 {
 		for i := 0; i < len(entries) && gap.closing; i++ {
-			entries[i].finding.Lesson.Calm = entries[i].Joined && !entries[i].Repeat && gap.Bytes < gap.Received/4
+			entries[i].finding.BeliefUpdate.CleanSwarm = entries[i].Joined && !entries[i].Repeat && gap.Bytes < gap.Received/4
 		}
 		return
 	}
-	var regulars blame.Regulars
+	var attendance blame.Attendance
 	for i := range entries {
-		regulars.Add(blame.Habit(w.prior(entries[i].Member).Habit))
+		attendance.Add(blame.MemberBelief(w.prior(entries[i].Member).MemberBelief))
 	}
-	weigh := regulars.Discriminant()
+	weigh := attendance.Discriminant()
 	for i := range entries {
 		e := &entries[i]
 		if e.Repeat || e.forgiven {
 			continue
 		}
-		e.finding.Lesson.Raid = e.finding.Lesson.Raid || gap.closing
+		e.finding.BeliefUpdate.GapSwarm = e.finding.BeliefUpdate.GapSwarm || gap.closing
 		if weigh != nil {
-			if regular := weigh(&e.habit); max(regular-e.habit.Regular, e.habit.Regular-regular) > exact.One/2 {
-				e.finding.Lesson.Regular = regular | 1 // never zero
+			if regular := weigh(&e.memberBelief); max(regular-e.memberBelief.Regular, e.memberBelief.Regular-regular) > exact.One/2 {
+				e.finding.BeliefUpdate.Regular = regular | 1 // never zero
 			}
 		}
 	}

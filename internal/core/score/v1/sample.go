@@ -16,7 +16,7 @@ const (
 func (w *window) sampleTrials() {
 	for i := range w.in.Trials {
 		t := &w.in.Trials[i]
-		if t.Member == 0 || w.in.Policy.Revokes(t.Machine) {
+		if t.Member == 0 || w.in.Policy.Revokes(t.Host) {
 			continue
 		}
 		if samples := samplesOf(t); len(samples) > 0 {
@@ -36,12 +36,12 @@ func samplesOf(t *evidence.Trial) []evidence.Sample {
 	var samples []evidence.Sample
 	if t.Kind == model.AuditPossession {
 		if t.Verified > 0 || t.Failed > 0 {
-			samples = append(samples, evidence.Sample{Test: evidence.TestPossession, Adverse: t.Verified == 0, Machine: t.Machine})
+			samples = append(samples, evidence.Sample{Test: evidence.TestPossession, Adverse: t.Verified == 0, Host: t.Host})
 		}
 		return samples
 	}
 	if t.Kind == model.AuditClosed && !t.Disturbed && t.ShownPercent > 0 && t.ShownPercent < 100 {
-		s := evidence.Sample{Test: evidence.TestClosed, Adverse: Excessive(t), Machine: t.Machine, Shown: t.Shown, ShownPercent: t.ShownPercent}
+		s := evidence.Sample{Test: evidence.TestClosed, Adverse: Excessive(t), Host: t.Host, Shown: t.Shown, ShownPercent: t.ShownPercent}
 		s.Idle = t.Claimed == 0
 		if s.Adverse {
 			s.Excess, s.TakeLevels, s.TakeStepBytes = t.Claimed-t.Received, t.TakeLevels, t.TakeStepBytes
@@ -52,7 +52,7 @@ func samplesOf(t *evidence.Trial) []evidence.Sample {
 	if t.Shown && t.Claimed > toleranceBytes {
 		// Garbage is not service, but a slow peer's part of a piece is.
 		served := t.Verified > 0 || t.Received > 0 && t.Failed == 0
-		s := evidence.Sample{Test: evidence.TestServing, Adverse: !served, Machine: t.Machine, Shown: true}
+		s := evidence.Sample{Test: evidence.TestServing, Adverse: !served, Host: t.Host, Shown: true}
 		if t.Kind != model.AuditClosed || t.Disturbed {
 			s.Test = evidence.TestCrowded
 		}
@@ -63,7 +63,7 @@ func samplesOf(t *evidence.Trial) []evidence.Sample {
 
 // sampleBalance tests one account against the books alone. Another member's
 // inflation cannot make it adverse, and every known silence counts in its favour.
-func (w *window) sampleBalance(ch *chapter, a *account, gap *books) {
+func (w *window) sampleBalance(ch *accountingPeriod, a *account, gap *books) {
 	unreceived := float64(a.Claimed) - min(gap.receivable, a.reach(ch)) - float64(ch.Unknown)
 	adverse := unreceived > toleranceBytes && unreceived > float64(a.Claimed)/2
 	switch {

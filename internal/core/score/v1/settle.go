@@ -8,12 +8,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
-// A chapter closes once its timing error is this share of it, or after this many periods.
+// An accounting period closes once its timing error is this share of it, or after this many periods.
 const closingError, openPeriodsMax = 0.03, 6
 
-// settleOpen apportions the open chapter, and closes it if its end is clear enough.
+// settleOpen apportions the open accounting period, and closes it if its end is clear enough.
 func (w *window) settleOpen() {
-	b, open := w.carry, &w.carry.Open
+	b, open := w.scorerState, &w.scorerState.Open
 	claimed := open.most()
 	sent, timing, receivable := w.estimate(claimed)
 	_, spare := b.earlier(open.ReachesMs)
@@ -30,21 +30,21 @@ func (w *window) settleOpen() {
 		closing: timing+float64(open.Timing) <= closingError*sent || open.LengthMs() >= openPeriodsMax*w.periodMs() || len(w.in.Later)+len(w.later) == 0,
 	}
 	w.apportion(open, &gap, 0)
-	newest := lot{Period: w.in.Window, Received: exact.Amount(w.received)}
+	newest := downloadBucket{Period: w.in.Window, Received: exact.Amount(w.received)}
 	if gap.closing {
 		b.drawSpare(drawn)
 		w.spendSilence(gap.Bytes)
 		newest.Spare = exact.Amount(w.closeOpen(&gap, sent))
 		b.Open.Timing = exact.Amount(timing)
 	}
-	b.addLot(newest, w.in.Policy.HorizonMs())
+	b.addDownloadBucket(newest, w.in.Policy.HorizonMs())
 }
 
-// closeOpen starts the next chapter, and returns the bytes that nobody has claimed.
+// closeOpen starts the next accounting period, and returns the bytes that nobody has claimed.
 func (w *window) closeOpen(gap *books, sent float64) float64 {
-	b := w.carry
+	b := w.scorerState
 	done := b.Open
-	b.Open = chapter{}
+	b.Open = accountingPeriod{}
 	surplus := max(0, -gap.Bytes)
 	if done.Received > 0 && len(w.in.Later) == 0 {
 		// No claim that could use the rest is known to be on its way.
@@ -54,7 +54,7 @@ func (w *window) closeOpen(gap *books, sent float64) float64 {
 	b.Open.Extra = max(0, done.Extra-exact.Amount(min(gap.extra, gap.claimed)))
 	unused := max(0, float64(b.Open.Received)) + surplus
 	if gap.claimed == 0 {
-		b.Open.Free = done.Free // it may have come from an earlier chapter's spare bytes
+		b.Open.Free = done.Free // it may have come from an earlier accounting period's spare bytes
 	} else {
 		b.Open.inheritFree(&done, unused/(unused+gap.claimed))
 	}
@@ -80,16 +80,16 @@ func (w *window) closeOpen(gap *books, sent float64) float64 {
 	return surplus
 }
 
-// finish forgets a chapter's accounts, which makes their evidence final.
-func (w *window) finish(ch *chapter) {
+// finish forgets an accounting period's accounts, which makes their evidence final.
+func (w *window) finish(ch *accountingPeriod) {
 	for i := range ch.Accounts {
-		lesson := &w.finding(ch.Accounts[i].Member).Lesson
-		lesson.Settled = lesson.Settled.Plus(ch.Accounts[i].Sent)
+		beliefUpdate := &w.finding(ch.Accounts[i].Member).BeliefUpdate
+		beliefUpdate.Settled = beliefUpdate.Settled.Plus(ch.Accounts[i].Sent)
 	}
 	ch.Accounts, ch.claimedSum = nil, 0
 }
 
-// A chapter that holds bytes is apportioned again at ever longer
+// An accounting period that holds bytes is apportioned again at ever longer
 // intervals, because the members' records grow meanwhile. After agePeriodsMax it is forgotten.
 const (
 	agePeriodsMax = 256
@@ -98,7 +98,7 @@ const (
 
 func (w *window) periodMs() int64 { return max(1, w.in.Policy.WindowMs, w.in.Policy.IntervalMs) }
 
-func (w *window) revisit(ch *chapter) {
+func (w *window) revisit(ch *accountingPeriod) {
 	periodMs := w.periodMs()
 	age := max(1, (w.in.Window.ToMs-ch.ToMs)/periodMs)
 	claimed, received := ch.most(), float64(ch.Received)
@@ -109,7 +109,7 @@ func (w *window) revisit(ch *chapter) {
 	if age >= agePeriodsMax || !ch.holds() || w.in.Window.ToMs-ch.ToMs > max(8*periodMs, slowestAnnounceMs) && !ch.doubts() {
 		w.finish(ch)
 	}
-	// Whole multiples of a power of two let a torrent's chapters share windows.
+	// Whole multiples of a power of two let a torrent's accounting periods share windows.
 	stepMs := periodMs
 	for stepMs <= age*periodMs {
 		stepMs *= 2
@@ -123,8 +123,8 @@ func (w *window) revisit(ch *chapter) {
 }
 
 func (w *window) trimClosed() {
-	b := w.carry
-	b.Closed = slices.DeleteFunc(b.Closed, func(ch chapter) bool { return !ch.holds() })
+	b := w.scorerState
+	b.Closed = slices.DeleteFunc(b.Closed, func(ch accountingPeriod) bool { return !ch.holds() })
 	if len(b.Closed) > closedMax {
 		i := closestPair(len(b.Closed), w.in.Window.ToMs, func(i int) model.Period { return b.Closed[i].Period })
 		b.Closed[i].absorb(&b.Closed[i+1])

@@ -120,8 +120,8 @@ func (t *timeline) likely(period model.Period) float64 {
 	return max(0, until(period.ToMs)-until(period.FromMs))
 }
 
-// lot is the downloads that were reported during some earlier windows.
-type lot struct {
+// downloadBucket is the downloads that were reported during some earlier windows.
+type downloadBucket struct {
 	model.Period
 	Received int64
 	// Spare is the part that no claim has used. One that reaches back this far still may.
@@ -129,18 +129,18 @@ type lot struct {
 }
 
 // Code implements codec.Value.
-func (l *lot) Code(c *codec.Coder) {
+func (l *downloadBucket) Code(c *codec.Coder) {
 	l.Period.Code(c)
 	codec.Int(c, &l.Received)
 	codec.Int(c, &l.Spare)
 }
 
-// lotsMax bounds the lots. Beyond it, neighbours merge.
-const lotsMax = 6
+// downloadBucketsMax bounds the lots. Beyond it, neighbours merge.
+const downloadBucketsMax = 6
 
 // earlier returns what earlier windows received, and have spare, after a time.
-func (b *carry) earlier(afterMs int64) (received, spare float64) {
-	for _, l := range b.Lots {
+func (b *scorerState) earlier(afterMs int64) (received, spare float64) {
+	for _, l := range b.DownloadBuckets {
 		if l.ToMs > afterMs {
 			received, spare = received+float64(l.Received), spare+float64(l.Spare)
 		}
@@ -149,22 +149,22 @@ func (b *carry) earlier(afterMs int64) (received, spare float64) {
 }
 
 // drawSpare uses up spare bytes, newest first.
-func (b *carry) drawSpare(bytes float64) {
-	for i := len(b.Lots) - 1; i >= 0; i-- {
-		drawn := min(b.Lots[i].Spare, exact.Amount(bytes))
-		b.Lots[i].Spare, bytes = b.Lots[i].Spare-drawn, bytes-float64(drawn)
+func (b *scorerState) drawSpare(bytes float64) {
+	for i := len(b.DownloadBuckets) - 1; i >= 0; i-- {
+		drawn := min(b.DownloadBuckets[i].Spare, exact.Amount(bytes))
+		b.DownloadBuckets[i].Spare, bytes = b.DownloadBuckets[i].Spare-drawn, bytes-float64(drawn)
 	}
 }
 
-func (b *carry) addLot(newest lot, horizonMs int64) {
-	b.Lots = slices.DeleteFunc(b.Lots, func(l lot) bool { return newest.ToMs-l.ToMs > horizonMs })
+func (b *scorerState) addDownloadBucket(newest downloadBucket, horizonMs int64) {
+	b.DownloadBuckets = slices.DeleteFunc(b.DownloadBuckets, func(l downloadBucket) bool { return newest.ToMs-l.ToMs > horizonMs })
 	if newest.Received > 0 || newest.Spare > 0 {
-		b.Lots = append(b.Lots, newest)
+		b.DownloadBuckets = append(b.DownloadBuckets, newest)
 	}
-	if len(b.Lots) > lotsMax {
-		i := closestPair(len(b.Lots), newest.ToMs, func(i int) model.Period { return b.Lots[i].Period })
-		l, next := &b.Lots[i], b.Lots[i+1]
+	if len(b.DownloadBuckets) > downloadBucketsMax {
+		i := closestPair(len(b.DownloadBuckets), newest.ToMs, func(i int) model.Period { return b.DownloadBuckets[i].Period })
+		l, next := &b.DownloadBuckets[i], b.DownloadBuckets[i+1]
 		l.ToMs, l.Received, l.Spare = next.ToMs, model.Add(l.Received, next.Received), model.Add(l.Spare, next.Spare)
-		b.Lots = slices.Delete(b.Lots, i+1, i+2)
+		b.DownloadBuckets = slices.Delete(b.DownloadBuckets, i+1, i+2)
 	}
 }

@@ -19,9 +19,9 @@ import (
 
 // window is the work on one Inputs.
 type window struct {
-	in    *evidence.Inputs
-	carry *carry
-	size  int64
+	in          *evidence.Inputs
+	scorerState *scorerState
+	size        int64
 
 	// downloads holds the window's and the later ones.
 	downloads, later []transfer
@@ -38,18 +38,18 @@ type window struct {
 	// anyRefuted spares most windows a look at a prior for each download.
 	anyRefuted bool
 
-	// The places in findings, in the priors, in the open accounts until that chapter is
+	// The places in findings, in the priors, in the open accounts until that accounting period is
 	// settled, and in the downloaders until some retire.
 	findingPlaces, priorPlaces, accountPlaces, downloaderPlaces places
 }
 
-// Window scores one sealed window. It fails only for a Carry that no scorer wrote.
+// Window scores one sealed window. It fails only for a ScorerState that no scorer wrote.
 func Window(in *evidence.Inputs) (evidence.Result, error) {
-	b, err := decodeCarry(in.Carry)
+	b, err := decodeScorerState(in.ScorerState)
 	if err != nil {
 		return evidence.Result{}, fmt.Errorf("books of torrent %s: %w", in.InfoHash, err)
 	}
-	w := window{in: in, carry: b, size: min(in.Size, unknownSize)}
+	w := window{in: in, scorerState: b, size: min(in.Size, unknownSize)}
 	if w.size <= 0 {
 		w.size = unknownSize
 	}
@@ -59,9 +59,9 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 	due := b.due(in.Window)
 
 	w.openAccounts()
-	w.bookDownloads()
-	w.bookWitnesses()
-	w.bookUploads()
+	w.recordDownloads()
+	w.recordWitnesses()
+	w.recordUploads()
 	w.compareWitnesses()
 	w.sampleTrials()
 	for _, i := range due {
@@ -74,22 +74,22 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 }
 
 // Members returns, in rising order, the members whose priors Window reads.
-// It needs only Window, Claims, Encounters, Trials and Carry.
+// It needs only Window, Claims, Observations, Trials and ScorerState.
 func Members(in *evidence.Inputs) []model.MemberID {
-	b, err := decodeCarry(in.Carry)
+	b, err := decodeScorerState(in.ScorerState)
 	if err != nil {
 		return nil // Window reports it
 	}
 	return b.members(in)
 }
 
-func (b *carry) members(in *evidence.Inputs) []model.MemberID {
+func (b *scorerState) members(in *evidence.Inputs) []model.MemberID {
 	members := make([]model.MemberID, 0, len(in.Claims)+len(b.Open.Accounts))
 	for i := range in.Claims {
 		members = append(members, in.Claims[i].Member)
 	}
-	for i := range in.Encounters {
-		if member := in.Encounters[i].Member; member != 0 {
+	for i := range in.Observations {
+		if member := in.Observations[i].Member; member != 0 {
 			members = append(members, member)
 		}
 	}
@@ -98,7 +98,7 @@ func (b *carry) members(in *evidence.Inputs) []model.MemberID {
 			members = append(members, member)
 		}
 	}
-	list := func(ch *chapter) {
+	list := func(ch *accountingPeriod) {
 		for i := range ch.Accounts {
 			members = append(members, ch.Accounts[i].Member)
 		}
@@ -110,8 +110,8 @@ func (b *carry) members(in *evidence.Inputs) []model.MemberID {
 	return sortMembers(members)
 }
 
-// due lists the closed chapters that this window revisits.
-func (b *carry) due(period model.Period) []int {
+// due lists the closed accounting periods that this window revisits.
+func (b *scorerState) due(period model.Period) []int {
 	var due []int
 	for i := range b.Closed {
 		if b.Closed[i].RevisitAtMs <= period.ToMs {
@@ -143,7 +143,7 @@ func (w *window) prior(member model.MemberID) evidence.Prior {
 }
 
 func (w *window) result() evidence.Result {
-	result := evidence.Result{Carry: codec.Encode(w.carry), BaselineBytesPerSec: exact.Amount(w.baseline)}
+	result := evidence.Result{ScorerState: codec.Encode(w.scorerState), BaselineBytesPerSec: exact.Amount(w.baseline)}
 	result.Findings = slices.DeleteFunc(w.findings, func(f evidence.Finding) bool { return !saysAnything(&f) })
 	for i := range result.Findings {
 		f := &result.Findings[i]
@@ -152,8 +152,8 @@ func (w *window) result() evidence.Result {
 	if len(result.Findings) == 0 {
 		result.Findings = nil
 	}
-	for i := range w.carry.Closed {
-		if at := w.carry.Closed[i].RevisitAtMs; i == 0 || at < result.RevisitAtMs {
+	for i := range w.scorerState.Closed {
+		if at := w.scorerState.Closed[i].RevisitAtMs; i == 0 || at < result.RevisitAtMs {
 			result.RevisitAtMs = at
 		}
 	}
@@ -162,5 +162,5 @@ func (w *window) result() evidence.Result {
 
 func saysAnything(f *evidence.Finding) bool {
 	return f.Claimed > 0 || f.Released > 0 || f.Excused != 0 || f.Seen || len(f.Samples) > 0 || len(f.Partners) > 0 ||
-		f.Lesson != blame.Lesson{}
+		f.BeliefUpdate != blame.BeliefUpdate{}
 }

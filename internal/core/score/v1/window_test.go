@@ -42,8 +42,8 @@ func crowd(peers, cheats int, factor int64) *evidence.Inputs {
 			claim.Uploaded *= factor
 		}
 		in.Claims, in.Priors = append(in.Claims, claim), append(in.Priors, evidence.Prior{Member: claim.Member})
-		in.Encounters = append(in.Encounters, evidence.Encounter{
-			Stay: uint64(i % max(1, peers/100)), Machine: 1, Member: claim.Member, Period: in.Window,
+		in.Observations = append(in.Observations, evidence.Observation{
+			Session: uint64(i % max(1, peers/100)), Host: 1, Member: claim.Member, Period: in.Window,
 			Received: sent / 1000, Verified: sent / 1000, WantedMs: testWindowMs, UnchokedMs: 10_000,
 		})
 	}
@@ -69,7 +69,7 @@ func TestARingDoesNotMoveTheBaseline(t *testing.T) {
 func TestMembersListsEveryoneWithAFinding(t *testing.T) {
 	in := crowd(50, 20, 11)
 	result := mustScore(t, in)
-	next := &evidence.Inputs{Version: 1, Policy: in.Policy, Size: in.Size, Carry: result.Carry}
+	next := &evidence.Inputs{Version: 1, Policy: in.Policy, Size: in.Size, ScorerState: result.ScorerState}
 	next.Window = model.Period{FromMs: in.Window.ToMs, ToMs: in.Window.ToMs + testWindowMs}
 	if members := Members(next); len(members) != 50 || result.RevisitAtMs > next.Window.ToMs {
 		t.Errorf("the revisit at %d reads the priors of %v", result.RevisitAtMs, members)
@@ -78,9 +78,9 @@ func TestMembersListsEveryoneWithAFinding(t *testing.T) {
 
 func TestDamagedBooksAreErrors(t *testing.T) {
 	in := crowd(10, 4, 11)
-	carry := mustScore(t, in).Carry
-	for cut := 1; cut < len(carry); cut++ {
-		in.Carry = carry[:cut]
+	scorerState := mustScore(t, in).ScorerState
+	for cut := 1; cut < len(scorerState); cut++ {
+		in.ScorerState = scorerState[:cut]
 		if _, err := Window(in); !errors.Is(err, codec.ErrMalformed) {
 			t.Fatalf("books cut to %d bytes gave %v", cut, err)
 		}

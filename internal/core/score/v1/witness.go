@@ -13,16 +13,16 @@ import (
 const (
 	// slotsMin is the fewest leechers that a stock client serves at once.
 	slotsMin = 4
-	// companyMin is how many senders a witness must meet for their shares to be compared.
-	companyMin = 3
-	// patienceMs is how long a witness must wait before nothing means something,
+	// swarmEffectMin is how many senders a witness must meet for their shares to be compared.
+	swarmEffectMin = 3
+	// timeoutMs is how long a witness must wait before nothing means something,
 	// unless the interval is shorter still.
-	patienceMs = 30_000
+	timeoutMs = 30_000
 )
 
-// compareWitnesses sets what each stay received against the members' claims.
+// compareWitnesses sets what each session received against the members' claims.
 func (w *window) compareWitnesses() {
-	if len(w.in.Encounters) == 0 {
+	if len(w.in.Observations) == 0 {
 		return
 	}
 	uploads := make([]transfer, 0, len(w.in.Claims)+len(w.in.Later))
@@ -38,16 +38,16 @@ func (w *window) compareWitnesses() {
 	} else {
 		radixSort(uploads, func(t *transfer) uint64 { return uint64(t.member) })
 	}
-	encounters := slices.Clone(w.in.Encounters)
-	slices.SortStableFunc(encounters, func(a, b evidence.Encounter) int {
-		return cmp.Or(cmp.Compare(a.Stay, b.Stay), cmp.Compare(a.Member, b.Member))
+	observations := slices.Clone(w.in.Observations)
+	slices.SortStableFunc(observations, func(a, b evidence.Observation) int {
+		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Member, b.Member))
 	})
-	for len(encounters) > 0 {
-		n := sort.Search(len(encounters), func(i int) bool { return encounters[i].Stay != encounters[0].Stay })
-		if !w.in.Policy.Revokes(encounters[0].Machine) {
-			w.compareStay(encounters[:n], uploads)
+	for len(observations) > 0 {
+		n := sort.Search(len(observations), func(i int) bool { return observations[i].Session != observations[0].Session })
+		if !w.in.Policy.Revokes(observations[0].Host) {
+			w.compareSession(observations[:n], uploads)
 		}
-		encounters = encounters[n:]
+		observations = observations[n:]
 	}
 }
 
@@ -61,27 +61,27 @@ func during(uploads []transfer, member model.MemberID, period model.Period) (byt
 	return bytes, min(activeMs, period.LengthMs())
 }
 
-// sender is one member as one stay saw it.
+// sender is one member as one session saw it.
 type sender struct {
 	account      *account
 	got, claimed float64
 	waitedMs     int64
 }
 
-// compareStay predicts each sender's share of what one witness received.
-// encounters is in order of member.
-func (w *window) compareStay(encounters []evidence.Encounter, uploads []transfer) {
+// compareSession predicts each sender's share of what one witness received.
+// observations is in order of member.
+func (w *window) compareSession(observations []evidence.Observation, uploads []transfer) {
 	var senders []sender
 	var got, claimed float64
-	stay := encounters[0].Period
-	for i := range encounters {
-		e := &encounters[i]
-		stay = model.Period{FromMs: min(stay.FromMs, e.FromMs), ToMs: max(stay.ToMs, e.ToMs)}
+	session := observations[0].Period
+	for i := range observations {
+		e := &observations[i]
+		session = model.Period{FromMs: min(session.FromMs, e.FromMs), ToMs: max(session.ToMs, e.ToMs)}
 		bytes, activeMs := during(uploads, e.Member, e.Period)
 		if e.Member == 0 || bytes == 0 || e.WantedMs == 0 && e.Received == 0 {
 			continue
 		}
-		a := w.carry.Open.account(e.Member)
+		a := w.scorerState.Open.account(e.Member)
 		if len(senders) == 0 || senders[len(senders)-1].account != a {
 			senders = append(senders, sender{account: a})
 		}
@@ -93,43 +93,43 @@ func (w *window) compareStay(encounters []evidence.Encounter, uploads []transfer
 		wanted := bytes * float64(waitedMs) / float64(max(1, activeMs))
 		s.got, s.claimed, s.waitedMs = s.got+received, s.claimed+wanted, s.waitedMs+waitedMs
 		got, claimed = got+received, claimed+wanted
-		a.meeting().time(e, bytes/float64(max(1, activeMs)))
+		a.observationSum().time(e, bytes/float64(max(1, activeMs)))
 	}
 	// Both of these understate an honest sender's share: the first when the others
 	// inflate, and the second when the witness met only part of the swarm.
-	share := max(got/max(1, claimed), got/max(1, got, w.timeline.likely(stay)))
-	if len(senders) < companyMin {
+	share := max(got/max(1, claimed), got/max(1, got, w.timeline.likely(session)))
+	if len(senders) < swarmEffectMin {
 		share = 0
 	}
-	crowded := len(w.carry.Downloaders) >= slotsMin
+	crowded := len(w.scorerState.Downloaders) >= slotsMin
 	for _, s := range senders {
-		m := s.account.meeting()
-		m.Machine, m.Crowded, m.Served = encounters[0].Machine, m.Crowded || crowded, m.Served || s.got > 0 && !encounters[0].Audit
+		m := s.account.observationSum()
+		m.Host, m.Crowded, m.Served = observations[0].Host, m.Crowded || crowded, m.Served || s.got > 0 && !observations[0].Audit
 		if share > 0 {
 			m.Got, m.Expected = model.Add(m.Got, exact.Amount(s.got)), model.Add(m.Expected, exact.Amount(share*s.claimed))
 		}
-		if s.got == 0 && s.waitedMs >= min(patienceMs, w.in.Policy.IntervalMs/2) && !encounters[0].Audit {
+		if s.got == 0 && s.waitedMs >= min(timeoutMs, w.in.Policy.IntervalMs/2) && !observations[0].Audit {
 			m.Refused = model.Add(m.Refused, exact.Amount(s.claimed))
 		}
 	}
-	w.noteAbsent(encounters, uploads, stay, share, len(senders))
+	w.noteAbsent(observations, uploads, session, share, len(senders))
 }
 
 // noteAbsent counts the claimants that a witness never reached, where it reached
 // most. Firewalls and blocklists do this too, so it can sway credit but not convict.
-func (w *window) noteAbsent(encounters []evidence.Encounter, uploads []transfer, stay model.Period, share float64, reached int) {
-	accounts := w.carry.Open.Accounts
+func (w *window) noteAbsent(observations []evidence.Observation, uploads []transfer, session model.Period, share float64, reached int) {
+	accounts := w.scorerState.Open.Accounts
 	if share == 0 || 2*reached < len(accounts) {
 		return
 	}
-	unmatched := encounters[0].Member == 0 && slices.ContainsFunc(encounters, func(e evidence.Encounter) bool { return e.Member == 0 && e.Received > 0 })
+	unmatched := observations[0].Member == 0 && slices.ContainsFunc(observations, func(e evidence.Observation) bool { return e.Member == 0 && e.Received > 0 })
 	for i := range accounts {
 		a := &accounts[i]
-		if find(encounters, a.Member, func(e *evidence.Encounter) model.MemberID { return e.Member }) != nil {
+		if find(observations, a.Member, func(e *evidence.Observation) model.MemberID { return e.Member }) != nil {
 			continue
 		}
-		if bytes, _ := during(uploads, a.Member, stay); bytes > 0 && !unmatched {
-			m := a.meeting()
+		if bytes, _ := during(uploads, a.Member, session); bytes > 0 && !unmatched {
+			m := a.observationSum()
 			m.Expected = model.Add(m.Expected, exact.Amount(share*bytes/4))
 		}
 	}

@@ -35,7 +35,7 @@ func TestAnUnassignedSessionPassesNobodysBackingToAnother(t *testing.T) {
 }
 
 // backdate sends a final report on a millisecond of the past.
-func (v *visit) backdate(atMs, pastMs int64, peers ...model.Sighting) {
+func (v *visit) backdate(atMs, pastMs int64, peers ...model.PeerObservation) {
 	v.seq++
 	event := v.event
 	event.Report = &model.WitnessReport{Seq: v.seq, Period: model.Period{FromMs: startMs + pastMs, ToMs: startMs + pastMs + 1}, Final: true, Peers: peers}
@@ -68,7 +68,7 @@ func TestUnfinishedPiecesMakeNobodySuspect(t *testing.T) {
 	for i := range int64(12) {
 		sw := s.swarm(gB, false)
 		sw.upload(seeder, i*hour, 4*mB)
-		sw.assign(model.MachineID(1+i%3), seeder, i*hour+minute, 16*mB).report(true, sent(seeder, 4*mB))
+		sw.assign(model.HostID(1+i%3), seeder, i*hour+minute, 16*mB).report(true, sent(seeder, 4*mB))
 	}
 	s.play()
 	s.wantStanding(seeder, judge.Good)
@@ -118,7 +118,7 @@ func TestFailedPossessionAuditsMakeNoUploaderWithARecordSuspect(t *testing.T) {
 		sw.upload(seeder, atMs, gB)
 		c := sw.start(leecher, atMs+minute, gB).announce(atMs+20*minute, model.EventCompleted, 0, gB, 0)
 		first := len(s.lines)
-		sw.assign(model.MachineID(1+i%3), leecher, atMs+21*minute, 16*mB).report(true)
+		sw.assign(model.HostID(1+i%3), leecher, atMs+21*minute, 16*mB).report(true)
 		s.lines[first].Assignment.Kind = model.AuditPossession
 		c.announce(atMs+50*minute, model.EventStopped, 0, gB, 0)
 	}

@@ -147,7 +147,8 @@ func (e *entry) claim(p *period, speed belief.Weights) posterior.Claim {
 	if e.firstSeeder {
 		speed = firstSeeding
 	}
-	if c.Prior = c.Prior.Times(speed); e.overbooked {
+	c.Prior = c.Prior.Times(speed)
+	if e.overbooked {
 		c.Prior = c.Prior.Times(overbooking)
 	}
 	return c

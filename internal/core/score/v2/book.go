@@ -52,15 +52,15 @@ func (s *scorer) book() *booked {
 	}
 	s.open.ToMs = s.in.Window.ToMs
 	fresh := len(s.history)+len(s.closed)+len(s.downloads.Retired) == 0
-	b := &booked{Output: s.downloads.Book(s.in)}
+	b := &booked{Output: s.downloads.Record(s.in)}
 	for _, d := range b.Entered {
 		s.enter(b, balance.Transfer{Member: d.Member, Period: d.Period, Bytes: float64(d.Backing)})
 		s.open.excuse = model.Add(s.open.excuse, d.Unbacked+d.Wasted)
 		b.unbacked += float64(d.Unbacked)
 	}
-	s.bookWitnesses(b)
+	s.recordWitnesses(b)
 	s.foresee(b)
-	s.bookUploads(b)
+	s.recordUploads(b)
 	if fresh {
 		s.markFirstSeeder()
 	}
@@ -137,8 +137,8 @@ func (s *scorer) foresee(b *booked) {
 	b.foreseen, b.timeline = b.transfers[entered:], balance.NewTimeline(b.transfers)
 }
 
-// bookUploads enters the window's uploads, and how far the downloads reach each.
-func (s *scorer) bookUploads(b *booked) {
+// recordUploads enters the window's uploads, and how far the downloads reach each.
+func (s *scorer) recordUploads(b *booked) {
 	var uploaders []model.MemberID
 	for i := range s.in.Claims {
 		if claim := &s.in.Claims[i]; claim.Uploaded > 0 {

@@ -39,7 +39,7 @@ func (s *scorer) updateBeliefs(a *assessment) {
 		}
 		change := update.Minus(e.sent)
 		if max(slices.Max(change[:]), -slices.Min(change[:])) > slight && !e.pardoned() {
-			e.finding.Lesson.Revised, e.sent = e.finding.Lesson.Revised.Plus(change), update
+			e.finding.BeliefUpdate.Revised, e.sent = e.finding.BeliefUpdate.Revised.Plus(change), update
 		}
 	}
 }
@@ -108,7 +108,7 @@ func (s *scorer) weighAttendance(a *assessment) {
 	discriminant, fitted := belief.FitAttendance(beliefs)
 	for i := 0; i < len(beliefs) && fitted; i++ {
 		if e := &a.entries[i]; !e.repeat && !e.pardoned() {
-			e.finding.Lesson.Regular = cmp.Or(discriminant.Opinion(&beliefs[i]), e.finding.Lesson.Regular)
+			e.finding.BeliefUpdate.Regular = cmp.Or(discriminant.Opinion(&beliefs[i]), e.finding.BeliefUpdate.Regular)
 		}
 	}
 }
@@ -149,7 +149,7 @@ func (s *scorer) conclude(a *assessment) {
 	for i := range a.entries {
 		e := &a.entries[i]
 		f := e.finding
-		f.Lesson.Witness = f.Lesson.Witness.Plus(e.seen)
+		f.BeliefUpdate.Witness = f.BeliefUpdate.Witness.Plus(e.seen)
 		if e.seen != (evidence.Likelihoods{}) {
 			for _, sum := range e.observed {
 				hostOf(f, sum.Host)
@@ -157,8 +157,8 @@ func (s *scorer) conclude(a *assessment) {
 		}
 		e.observed = nil
 		if len(a.entries) >= crowdMin && !e.repeat && !e.pardoned() {
-			f.Lesson.Raid = a.largeGap()
-			f.Lesson.Calm = e.joined && a.Gap.Bytes-a.Gap.Excuse < a.Gap.Received/4
+			f.BeliefUpdate.GapSwarm = a.largeGap()
+			f.BeliefUpdate.CleanSwarm = e.joined && a.Gap.Bytes-a.Gap.Excuse < a.Gap.Received/4
 		}
 		if e.pooled() > balance.InFlightBytes {
 			f.Closed = e.pooled()

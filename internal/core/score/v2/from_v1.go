@@ -17,7 +17,7 @@ import (
 // stateFromV1 converts the state of version 1. What that had received still backs its
 // claims. Its open witness sums are dropped, because they do not name their hosts.
 func stateFromV1(in *evidence.Inputs) (*state, error) {
-	old, err := v1.DecodeState(in.Carry)
+	old, err := v1.DecodeState(in.ScorerState)
 	if err != nil {
 		return nil, err
 	}
@@ -26,15 +26,15 @@ func stateFromV1(in *evidence.Inputs) (*state, error) {
 	for i := range old.Closed {
 		s.closed = append(s.closed, s.periodFromV1(&old.Closed[i]))
 	}
-	for _, lot := range old.Lots {
-		s.history = append(s.history, balance.Bucket{Period: lot.Period, Received: lot.Received, Spare: lot.Spare})
-		s.funds = signed(float64(s.funds) + float64(balance.Slack*float64(lot.Spare)))
+	for _, downloadBucket := range old.DownloadBuckets {
+		s.history = append(s.history, balance.Bucket{Period: downloadBucket.Period, Received: downloadBucket.Received, Spare: downloadBucket.Spare})
+		s.funds = signed(float64(s.funds) + float64(balance.Slack*float64(downloadBucket.Spare)))
 	}
 	return s, nil
 }
 
 // periodFromV1 also adds to the funds what the period has not paid out.
-func (s *state) periodFromV1(old *v1.Chapter) period {
+func (s *state) periodFromV1(old *v1.AccountingPeriod) period {
 	p := period{
 		Period: old.Period, late: old.Late, timing: old.Timing, excuse: model.Add(old.Excuse, old.Extra),
 		reachesMs: old.ReachesMs, revisitAtMs: old.RevisitAtMs,

@@ -33,7 +33,8 @@ func TestRecordedHabitsOfClients(t *testing.T) {
 			}
 			var credited int64
 			for _, r := range results[:c.lastSeeder] {
-				if credited += r.Credited; r.Standing != judge.Good {
+				credited += r.Credited
+				if r.Standing != judge.Good {
 					t.Errorf("got %+v", r)
 				}
 			}
@@ -150,13 +151,15 @@ func TestBytesThatWitnessesAskedForArePaid(t *testing.T) {
 			s := newSite(t)
 			for round := range int64(12) {
 				sw, report := s.swarm(gB, false), c.later
-				if sw.upload(seeder, round*hour, 24*mB); round == 0 {
+				sw.upload(seeder, round*hour, 24*mB)
+				if round == 0 {
 					report = c.first
 				}
-				report(sw.assign(model.MachineID(1+round), seeder, round*hour+minute, 32*mB))
+				report(sw.assign(model.HostID(1+round), seeder, round*hour+minute, 32*mB))
 			}
 			s.play()
-			if s.wantCredit(seeder, c.least, c.most); c.least > 0 {
+			s.wantCredit(seeder, c.least, c.most)
+			if c.least > 0 {
 				s.wantStanding(seeder, judge.Good)
 			}
 		})

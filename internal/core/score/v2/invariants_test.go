@@ -29,7 +29,7 @@ type history struct {
 	size      int64
 	freeleech bool
 	claims    []evidence.Claim
-	reports   []evidence.Encounter
+	reports   []evidence.Observation
 	takes     int64
 	beliefs   map[model.MemberID]*belief.Belief
 	backed    map[model.MemberID]int64
@@ -67,8 +67,8 @@ func newHistory(seed uint64, wild bool) *history {
 		take := random.Int64N(h.size) * random.Int64N(2)
 		h.takes += take
 		for range random.IntN(12) {
-			h.reports = append(h.reports, evidence.Encounter{
-				Stay: 1 + session, Machine: model.MachineID(1 + session), Member: model.MemberID(random.Int64N(members + 1)), Period: period(),
+			h.reports = append(h.reports, evidence.Observation{
+				Session: 1 + session, Host: model.HostID(1 + session), Member: model.MemberID(random.Int64N(members + 1)), Period: period(),
 				Received: amount(), Verified: amount(), WantedMs: random.Int64N(windowMs), UnchokedMs: random.Int64N(60_000), TakeBytes: take,
 			})
 		}
@@ -77,9 +77,9 @@ func newHistory(seed uint64, wild bool) *history {
 }
 
 // inputs returns the nth window.
-func (h *history) inputs(n int64, carry []byte) *evidence.Inputs {
+func (h *history) inputs(n int64, scorerState []byte) *evidence.Inputs {
 	in := &evidence.Inputs{
-		Version: evidence.Version2, Policy: model.DefaultPolicy(windowMs, windowMs), Size: h.size, PieceLength: 1 << 14, Carry: carry,
+		Version: evidence.Version2, Policy: model.DefaultPolicy(windowMs, windowMs), Size: h.size, PieceLength: 1 << 14, ScorerState: scorerState,
 		Window: model.Period{FromMs: firstMs + n*windowMs, ToMs: firstMs + (n+1)*windowMs},
 	}
 	for _, c := range h.claims {
@@ -91,7 +91,7 @@ func (h *history) inputs(n int64, carry []byte) *evidence.Inputs {
 	}
 	for _, e := range h.reports {
 		if e.ToMs > in.Window.FromMs && e.ToMs <= in.Window.ToMs {
-			in.Encounters = append(in.Encounters, e)
+			in.Observations = append(in.Observations, e)
 		}
 	}
 	return in
@@ -103,7 +103,7 @@ func (h *history) play(t *testing.T, oldWindows int64) []byte {
 	digest := sha256.New()
 	var result evidence.Result
 	for n := int64(0); n < 22 || result.RevisitAtMs != 0; n++ {
-		in, members, window := h.inputs(n, result.Carry), Members, Window
+		in, members, window := h.inputs(n, result.ScorerState), Members, Window
 		switch {
 		case n > 600:
 			t.Fatal("the swarm still asks to be revisited")
@@ -232,8 +232,8 @@ func crowd(peers, cheats int, factor int64) *evidence.Inputs {
 			in.Claims[i].Uploaded *= factor
 		}
 		in.Priors = append(in.Priors, evidence.Prior{Member: member})
-		in.Encounters = append(in.Encounters, evidence.Encounter{
-			Stay: uint64(i / 100), Machine: 1, Member: member, Period: in.Window, TakeBytes: h.size,
+		in.Observations = append(in.Observations, evidence.Observation{
+			Session: uint64(i / 100), Host: 1, Member: member, Period: in.Window, TakeBytes: h.size,
 			Received: sent / 1000, Verified: sent / 1000, WantedMs: windowMs, UnchokedMs: 10_000,
 		})
 	}
@@ -258,14 +258,14 @@ func TestARingDoesNotMoveTheBaseline(t *testing.T) {
 
 func TestADamagedStateIsAnError(t *testing.T) {
 	in := crowd(10, 4, 11)
-	carry := mustScore(t, in).Carry
-	for cut := 1; cut < len(carry); cut++ {
-		in.Carry = carry[:cut]
+	scorerState := mustScore(t, in).ScorerState
+	for cut := 1; cut < len(scorerState); cut++ {
+		in.ScorerState = scorerState[:cut]
 		if _, err := Window(in); !errors.Is(err, codec.ErrMalformed) {
 			t.Fatalf("a state cut to %d bytes gave %v", cut, err)
 		}
 	}
-	in.Carry = append([]byte{3}, carry[1:]...)
+	in.ScorerState = append([]byte{3}, scorerState[1:]...)
 	if _, err := Window(in); !errors.Is(err, codec.ErrTooNew) {
 		t.Errorf("a state of a later version gave %v", err)
 	}
@@ -281,7 +281,7 @@ func TestAPardonedClaimIsNotReleasedAgain(t *testing.T) {
 		var released int64
 		var result evidence.Result
 		for n := range int64(8) {
-			in := h.inputs(n, result.Carry)
+			in := h.inputs(n, result.ScorerState)
 			if n > 0 {
 				in.Priors = []evidence.Prior{{Member: 1, ForgivenMs: forgivenMs}}
 			}

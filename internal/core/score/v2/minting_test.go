@@ -194,10 +194,10 @@ func TestASilentHostShieldsNobody(t *testing.T) {
 	s := newSite(t)
 	for round := range int64(6) {
 		sw := s.trade(seeder, round*hour, 10*gB)
-		sw.assign(model.MachineID(1+round), 0, round*hour+minute, 50*mB)
+		sw.assign(model.HostID(1+round), 0, round*hour+minute, 50*mB)
 		faked := s.swarm(10*gB, false)
 		faked.upload(cheat, round*hour, 10*gB)
-		faked.assign(model.MachineID(11+round), cheat, round*hour+minute, 50*mB)
+		faked.assign(model.HostID(11+round), cheat, round*hour+minute, 50*mB)
 	}
 	s.play()
 	s.wantCredit(cheat, 0, 0)

@@ -22,7 +22,7 @@ func TestClaimsOfSeveralPardonsAreNotReleasedAgain(t *testing.T) {
 		var released int64
 		var result evidence.Result
 		for n := range 2*claims + 8 {
-			in := h.inputs(n, result.Carry)
+			in := h.inputs(n, result.ScorerState)
 			if n > 0 {
 				in.Priors = []evidence.Prior{{Member: 1, ForgivenMs: firstMs}}
 				if n >= 2*claims-1 {

@@ -85,8 +85,8 @@ func (s *scorer) estimate(b *booked, claimed float64) balance.Estimate {
 	for i := range s.unclaimed {
 		toWitnesses += float64(s.unclaimed[i].Total())
 	}
-	for i := range s.in.LaterEncounters {
-		toWitnesses += float64(float64(s.in.LaterEncounters[i].Received) / 2) // about half is within the later claims
+	for i := range s.in.LaterObservations {
+		toWitnesses += float64(float64(s.in.LaterObservations[i].Received) / 2) // about half is within the later claims
 	}
 	for _, t := range uploads {
 		t.Bytes = float64(t.Bytes * max(0, 1-toWitnesses/total))
@@ -127,7 +127,7 @@ func (s *scorer) closeOpen(gap *balance.Gap, sent float64) (surplus float64) {
 // did not need goes to the reserve.
 func (s *scorer) finish(p *period) {
 	for i := range p.accounts {
-		update := &s.finding(p.accounts[i].Member).Lesson
+		update := &s.finding(p.accounts[i].Member).BeliefUpdate
 		update.Settled = update.Settled.Plus(p.accounts[i].sent)
 	}
 	if !p.holds() {

@@ -10,9 +10,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/witness"
 )
 
-// bookWitnesses gives each receipt to the claim that it accounts for, or keeps it for that claim.
-func (s *scorer) bookWitnesses(b *booked) {
-	receipts, observations := s.witnesses.Book(s.in, s.size)
+// recordWitnesses gives each receipt to the claim that it accounts for, or keeps it for that claim.
+func (s *scorer) recordWitnesses(b *booked) {
+	receipts, observations := s.witnesses.Record(s.in, s.size)
 	var senders []model.MemberID
 	for i := range receipts {
 		r := &receipts[i]
@@ -34,16 +34,16 @@ func (s *scorer) bookWitnesses(b *booked) {
 	}
 	for _, seen := range observations {
 		f := s.finding(seen.Member)
-		host := hostOf(f, seen.Machine)
+		host := hostOf(f, seen.Host)
 		host.Verified, host.Failed = model.Add(host.Verified, seen.Verified), model.Add(host.Failed, seen.Failed)
 		host.Refuted, f.Seen = host.Refuted || seen.Refuted, f.Seen || seen.Verified > 0
 	}
 	for _, trial := range s.in.Trials {
 		f := s.finding(trial.Member)
 		f.Trials = append(f.Trials, trial)
-		if witness.Refused(&trial) && !s.in.Policy.Revokes(trial.Machine) {
-			f.Lesson.Witness = f.Lesson.Witness.Plus(witness.Refusal)
-			hostOf(f, trial.Machine)
+		if witness.Refused(&trial) && !s.in.Policy.Revokes(trial.Host) {
+			f.BeliefUpdate.Witness = f.BeliefUpdate.Witness.Plus(witness.Refusal)
+			hostOf(f, trial.Host)
 		}
 	}
 }

@@ -36,12 +36,12 @@ type site struct {
 	serial   uint64
 	results  map[model.MemberID]backtest.Result
 	verdicts map[model.MemberID][]judge.Verdict
-	denied   map[model.MachineID]int64
+	denied   map[model.HostID]int64
 }
 
 func newSite(t *testing.T) *site {
 	t.Parallel()
-	return &site{t: t, members: map[model.MemberID]bool{}, denied: map[model.MachineID]int64{}}
+	return &site{t: t, members: map[model.MemberID]bool{}, denied: map[model.HostID]int64{}}
 }
 
 type swarm struct {
@@ -110,16 +110,17 @@ type visit struct {
 }
 
 // assign sends a witness to take bytes from a member, or from anyone. With a take of zero, it goes unasked.
-func (s *swarm) assign(host model.MachineID, member model.MemberID, atMs, take int64) *visit {
+func (s *swarm) assign(host model.HostID, member model.MemberID, atMs, take int64) *visit {
 	s.serial++
-	v := &visit{swarm: s, event: model.WitnessEvent{Machine: host, Witness: fmt.Sprint("w", s.serial), InfoHash: s.InfoHash}, atMs: startMs + atMs}
+	v := &visit{swarm: s, event: model.WitnessEvent{Host: host, Witness: fmt.Sprint("w", s.serial), InfoHash: s.InfoHash}, atMs: startMs + atMs}
 	join := model.WitnessJoin{Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{203, 0, 113, byte(host)}), 7100)}
 	if take > 0 {
 		a := &model.Assignment{
-			ID: s.serial, Kind: model.AuditWatch, InfoHash: s.InfoHash, Member: member, Machine: host, Witness: v.event.Witness, Addr: join.Addr,
+			ID: s.serial, Kind: model.AuditWatch, InfoHash: s.InfoHash, Member: member, Host: host, Witness: v.event.Witness, Addr: join.Addr,
 			Period: model.Period{FromMs: v.atMs, ToMs: v.atMs + 20*minute}, Shown: true, ShownPercent: 100, TakeBytes: take,
 		}
-		if join.Assignment = a.ID; member != 0 {
+		join.Assignment = a.ID
+		if member != 0 {
 			a.Kind = model.AuditServing
 		}
 		s.lines = append(s.lines, trace.Line{Type: trace.TypeAssignment, AtMs: v.atMs, Assignment: a})
@@ -131,7 +132,7 @@ func (s *swarm) assign(host model.MachineID, member model.MemberID, atMs, take i
 }
 
 // report covers the next five minutes.
-func (v *visit) report(final bool, peers ...model.Sighting) *visit {
+func (v *visit) report(final bool, peers ...model.PeerObservation) *visit {
 	v.seq, v.atMs = v.seq+1, v.atMs+5*minute
 	event := v.event
 	event.Report = &model.WitnessReport{Seq: v.seq, Period: model.Period{FromMs: v.atMs - 5*minute, ToMs: v.atMs}, Final: final, Peers: peers}
@@ -140,13 +141,13 @@ func (v *visit) report(final bool, peers ...model.Sighting) *visit {
 }
 
 // sent says that a member sent bytes, among them these good pieces.
-func sent(member model.MemberID, bytes int64, pieces ...uint32) model.Sighting {
-	return model.Sighting{Addr: addressOf(member), Received: bytes, Pieces: pieces, Checked: true, WantedMs: -1, UnchokedMs: -1}
+func sent(member model.MemberID, bytes int64, pieces ...uint32) model.PeerObservation {
+	return model.PeerObservation{Addr: addressOf(member), Received: bytes, Pieces: pieces, Checked: true, WantedMs: -1, UnchokedMs: -1}
 }
 
 // vouched says that a member sent bytes, all good.
-func vouched(member model.MemberID, bytes int64) model.Sighting {
-	return model.Sighting{Addr: addressOf(member), Received: bytes, WantedMs: -1, UnchokedMs: -1}
+func vouched(member model.MemberID, bytes int64) model.PeerObservation {
+	return model.PeerObservation{Addr: addressOf(member), Received: bytes, WantedMs: -1, UnchokedMs: -1}
 }
 
 // play lets every deadline pass.
@@ -155,7 +156,7 @@ func (s *site) play() {
 	s.results, s.verdicts = map[model.MemberID]backtest.Result{}, map[model.MemberID][]judge.Verdict{}
 	engine, err := backtest.New(backtest.Options{WindowMs: 30 * minute, IntervalMs: 30 * minute, OnStep: func(step *ledger.PlacedStep) {
 		for _, host := range step.Finding.Hosts {
-			s.denied[host.Machine] += host.Denied
+			s.denied[host.Host] += host.Denied
 		}
 		if step.Outcome.HasVerdict {
 			s.verdicts[step.Member] = append(s.verdicts[step.Member], step.Outcome.Verdict)

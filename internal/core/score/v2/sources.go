@@ -152,7 +152,8 @@ func (f *sourceShares) sample() {
 	}
 	var all, kept int64
 	for i, src := range f.capped {
-		if all += src.ppm; i < sourcesMax {
+		all += src.ppm
+		if i < sourcesMax {
 			kept += src.ppm
 		}
 	}

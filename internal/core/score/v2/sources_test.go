@@ -11,9 +11,9 @@ import (
 // Member 1 claims three copies, which members 2 to 4 say that they downloaded.
 func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 	possession := func(member model.MemberID, verified int64) evidence.Trial {
-		return evidence.Trial{Kind: model.AuditPossession, Member: member, Machine: 1, Period: model.Period{ToMs: firstMs}, Received: verified, Verified: verified}
+		return evidence.Trial{Kind: model.AuditPossession, Member: member, Host: 1, Period: model.Period{ToMs: firstMs}, Received: verified, Verified: verified}
 	}
-	faker := evidence.Prior{Habit: evidence.Habit{Settled: evidence.Likelihoods{4: 9 * exact.One}}}
+	faker := evidence.Prior{MemberBelief: evidence.MemberBelief{Settled: evidence.Likelihoods{4: 9 * exact.One}}}
 	for name, c := range map[string]struct {
 		downPercent uint16
 		audited     bool
@@ -45,8 +45,9 @@ func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 		var result evidence.Result
 		backed, paidAt, capped := int64(0), int64(-1), false
 		for n := range int64(closedAgeMax + 1) {
-			in := h.inputs(n, result.Carry)
-			if in.Audited, in.Priors = c.audited, priors; n == 1 {
+			in := h.inputs(n, result.ScorerState)
+			in.Audited, in.Priors = c.audited, priors
+			if n == 1 {
 				in.Trials = c.audits
 			}
 			result = mustScore(t, in)

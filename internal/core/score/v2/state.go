@@ -44,12 +44,12 @@ func (s *state) Code(c *codec.Coder) {
 func decodeState(in *evidence.Inputs) (*state, error) {
 	s := new(state)
 	switch {
-	case len(in.Carry) == 0:
+	case len(in.ScorerState) == 0:
 		return s, nil
-	case in.Carry[0] < evidence.Version2:
+	case in.ScorerState[0] < evidence.Version2:
 		return stateFromV1(in)
 	}
-	return s, codec.Decode(in.Carry, s)
+	return s, codec.Decode(in.ScorerState, s)
 }
 
 type unclaimed struct {

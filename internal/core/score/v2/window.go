@@ -51,7 +51,7 @@ type scorer struct {
 	baseline  evidence.Baseline
 }
 
-// Window scores one sealed window. It fails only for a Carry that no scorer wrote.
+// Window scores one sealed window. It fails only for a ScorerState that no scorer wrote.
 func Window(in *evidence.Inputs) (evidence.Result, error) {
 	st, err := decodeState(in)
 	if err != nil {
@@ -71,7 +71,7 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 }
 
 // Members returns, in rising order, the members whose priors Window reads. It needs only
-// Window, Claims, Later, Encounters, Trials and Carry.
+// Window, Claims, Later, Observations, Trials and ScorerState.
 func Members(in *evidence.Inputs) []model.MemberID {
 	st, err := decodeState(in)
 	if err != nil {
@@ -92,8 +92,8 @@ func (s *state) members(in *evidence.Inputs) []model.MemberID {
 			members = append(members, c.Member)
 		}
 	}
-	for i := range in.Encounters {
-		members = append(members, in.Encounters[i].Member)
+	for i := range in.Observations {
+		members = append(members, in.Observations[i].Member)
 	}
 	for i := range in.Trials {
 		members = append(members, in.Trials[i].Member)
@@ -150,16 +150,16 @@ func (s *scorer) prior(member model.MemberID) (_ *evidence.Prior, known bool) {
 }
 
 // hostOf finds or adds a host's observation in a finding.
-func hostOf(f *evidence.Finding, host model.MachineID) *evidence.HostObservation {
-	i, found := slices.BinarySearchFunc(f.Hosts, host, func(h evidence.HostObservation, host model.MachineID) int { return cmp.Compare(h.Machine, host) })
+func hostOf(f *evidence.Finding, host model.HostID) *evidence.HostObservation {
+	i, found := slices.BinarySearchFunc(f.Hosts, host, func(h evidence.HostObservation, host model.HostID) int { return cmp.Compare(h.Host, host) })
 	if !found {
-		f.Hosts = slices.Insert(f.Hosts, i, evidence.HostObservation{Machine: host})
+		f.Hosts = slices.Insert(f.Hosts, i, evidence.HostObservation{Host: host})
 	}
 	return &f.Hosts[i]
 }
 
 func (s *scorer) result() evidence.Result {
-	result := evidence.Result{Carry: codec.Encode(s.state)}
+	result := evidence.Result{ScorerState: codec.Encode(s.state)}
 	if s.baseline != (evidence.Baseline{}) {
 		result.BaselineBytesPerSec = exact.Amount(exact.Exp(s.baseline.LogRate.Float()))
 	}
@@ -186,7 +186,7 @@ func (s *scorer) result() evidence.Result {
 }
 
 func saysAnything(f *evidence.Finding) bool {
-	return f.Claimed > 0 || f.Released > 0 || f.Excused != 0 || f.Explained != 0 || f.Lesson != evidence.Lesson{} ||
+	return f.Claimed > 0 || f.Released > 0 || f.Excused != 0 || f.Explained != 0 || f.BeliefUpdate != evidence.BeliefUpdate{} ||
 		len(f.Partners)+len(f.Hosts)+len(f.Trials) > 0
 }
 

@@ -147,7 +147,7 @@ func (r *Record) judge(t *queued, policy *model.Policy) {
 		}
 		matches := multiple >= expected/math.Sqrt2 && multiple < expected*math.Sqrt2
 		won := matches && t.End == evidence.TrialFinished && !t.Spoiled
-		r.place(bet{host: t.Machine, passkey: t.Passkey, won: won, sole: won && t.Dialled && t.custody.Sole, voided: policy.Revokes(t.Machine)}, policy)
+		r.place(bet{host: t.Host, passkey: t.Passkey, won: won, sole: won && t.Dialled && t.custody.Sole, voided: policy.Revokes(t.Host)}, policy)
 	}
 	if t.End == evidence.TrialFinished {
 		if forgot := r.learn(t.swarm, multiple, usable, t.ToMs+t.ReportLagMs); forgot {
@@ -178,7 +178,7 @@ func (r *Record) Reset(nowMs int64) {
 type Summary struct {
 	Wins, Losses int
 	// Hosts lists, in rising order, the witness hosts that have a win.
-	Hosts []model.MachineID
+	Hosts []model.HostID
 	// LogThreshold is the natural log of 1/α, which LogEValue must reach.
 	LogThreshold float64
 }

@@ -38,20 +38,20 @@ func newMember(seed uint64) *member {
 }
 
 // client returns what it claims for a request of t bytes from a host.
-type client func(t int64, host model.MachineID) int64
+type client func(t int64, host model.HostID) int64
 
-func tripler(t int64, _ model.MachineID) int64 { return 3 * t }
+func tripler(t int64, _ model.HostID) int64 { return 3 * t }
 
-func honest(t int64, _ model.MachineID) int64 { return t + 13 }
+func honest(t int64, _ model.HostID) int64 { return t + 13 }
 
 func (m *member) next(c client) evidence.Trial {
 	m.number, m.nowMs = m.number+1, m.nowMs+intervalMs
 	t := evidence.Trial{
-		Kind: model.AuditTrial, Machine: model.MachineID(1 + m.number%m.hosts), TakeBytes: model.TrialBytesMin << m.random.IntN(model.TrialSizes),
+		Kind: model.AuditTrial, Host: model.HostID(1 + m.number%m.hosts), TakeBytes: model.TrialBytesMin << m.random.IntN(model.TrialSizes),
 		Period:      model.Period{FromMs: m.nowMs - intervalMs, ToMs: m.nowMs},
 		TrialResult: evidence.TrialResult{Number: m.number, Passkey: m.passkey, Dialled: m.dialled},
 	}
-	t.Claimed = c(t.TakeBytes, t.Machine)
+	t.Claimed = c(t.TakeBytes, t.Host)
 	return t
 }
 
@@ -81,7 +81,7 @@ func (m *member) want(t *testing.T, status conviction.Status, wins, losses int) 
 }
 
 // steady has a multiple of exactly 2 at every size.
-func steady(t int64, _ model.MachineID) int64 { return 3*t + t/20 + 16 }
+func steady(t int64, _ model.HostID) int64 { return 3*t + t/20 + 16 }
 
 // With s = 1 the bar needs 4^k ≥ 2 × 40,000,000, so k = 14. Twelve hosts in turn have a = b = 2 by then.
 func TestTheBarTakesEighteenWinsFromTwelveHosts(t *testing.T) {
@@ -141,10 +141,10 @@ func TestAHostCannotBankLosses(t *testing.T) {
 func TestTheNullHypothesisHoldsTheRisk(t *testing.T) {
 	for name, build := range map[string]func(*rand.Rand) client{
 		"outside traffic that guesses the size": func(r *rand.Rand) client {
-			return func(t int64, _ model.MachineID) int64 { return t + 2*model.TrialBytesMin<<r.IntN(model.TrialSizes) }
+			return func(t int64, _ model.HostID) int64 { return t + 2*model.TrialBytesMin<<r.IntN(model.TrialSizes) }
 		},
 		"one reaction to the size, which makes two sizes match": func(*rand.Rand) client {
-			return func(t int64, _ model.MachineID) int64 {
+			return func(t int64, _ model.HostID) int64 {
 				if t <= 512 {
 					return t + t/20 + 16 + 512
 				}
@@ -152,7 +152,7 @@ func TestTheNullHypothesisHoldsTheRisk(t *testing.T) {
 			}
 		},
 		"the same outside traffic, and two lying hosts": func(r *rand.Rand) client {
-			return func(t int64, host model.MachineID) int64 {
+			return func(t int64, host model.HostID) int64 {
 				if host <= 2 {
 					return steady(t, host)
 				}
@@ -180,7 +180,7 @@ func TestTheNullHypothesisHoldsTheRisk(t *testing.T) {
 func TestAnExcessThatDoesNotRiseWithTheRequestConvictsNobody(t *testing.T) {
 	for _, excess := range []int64{0, 13, 256, 4096, 20 << 20} {
 		m := newMember(1)
-		m.try(func(t int64, _ model.MachineID) int64 { return t + excess }, 500)
+		m.try(func(t int64, _ model.HostID) int64 { return t + excess }, 500)
 		if m.LogEValue() > 0 {
 			t.Errorf("an excess of %d bytes reaches a log e-value of %v", excess, m.LogEValue())
 		}
@@ -297,13 +297,13 @@ func TestRevokingAHostRemovesItsWinsAndKeepsItsLosses(t *testing.T) {
 	m.observe(lost)
 	m.until(steady)
 	wins := m.Summary(&m.policy).Wins
-	if m.Void(99, &m.policy) || !m.Void(lost.Machine, &m.policy) || m.Void(lost.Machine, &m.policy) {
+	if m.Void(99, &m.policy) || !m.Void(lost.Host, &m.policy) || m.Void(lost.Host, &m.policy) {
 		t.Fatal("Void misreports what it found")
 	}
 	m.want(t, conviction.Below, wins-1, 1)
-	m.policy.RevokedMachines = []model.MachineID{lost.Machine}
+	m.policy.RevokedHosts = []model.HostID{lost.Host}
 	m.until(steady)
-	if hosts := m.Summary(&m.policy).Hosts; m.Status() != conviction.Proven || slices.Contains(hosts, lost.Machine) {
+	if hosts := m.Summary(&m.policy).Hosts; m.Status() != conviction.Proven || slices.Contains(hosts, lost.Host) {
 		t.Errorf("status %d on hosts %v", m.Status(), hosts)
 	}
 }

@@ -49,17 +49,17 @@ func (q *queue) dequeue(policy *model.Policy, nowMs int64) (next queued, lost ui
 	}
 	next = q.waiting[0]
 	lost = next.Number - q.judged - 1
-	if lost > 0 && len(q.waiting) <= waitingMax && nowMs-next.arrivedAtMs < patienceMs(policy) {
+	if lost > 0 && len(q.waiting) <= waitingMax && nowMs-next.arrivedAtMs < timeoutMs(policy) {
 		return queued{}, 0, false
 	}
 	q.judged, q.waiting = next.Number, q.waiting[1:]
 	return next, min(lost, betsMax), true
 }
 
-// patienceMs is how long a result waits for those with lower numbers, each of which was assigned
+// timeoutMs is how long a result waits for those with lower numbers, each of which was assigned
 // before it arrived (derived). Such a trial takes up to an interval to open and two to run, and
 // its window must then end, fall due and reach its deadline. A number stays without a result
 // only if the planner failed between numbering a trial and assigning it.
-func patienceMs(policy *model.Policy) int64 {
+func timeoutMs(policy *model.Policy) int64 {
 	return 3*policy.TrialIntervalMs() + 2*policy.GraceMs() + policy.WindowMs + policy.DueAfterMs() + policy.DeadlineAfterMs()
 }

@@ -23,7 +23,7 @@ func inverseAlpha(policy *model.Policy) float64 {
 }
 
 type bet struct {
-	host    model.MachineID // zero if the trial's result never came
+	host    model.HostID // zero if the trial's result never came
 	passkey model.PasskeyTag
 	won     bool
 	// sole is set for a win in which the witness dialled the passkey's only endpoint.
@@ -138,13 +138,13 @@ func (s *stake) eValue(policy *model.Policy) (best float64) {
 }
 
 type hostTotal struct {
-	host   model.MachineID
+	host   model.HostID
 	points int
 }
 
 type hostTotals []hostTotal
 
-func (h *hostTotals) add(host model.MachineID, points int) {
+func (h *hostTotals) add(host model.HostID, points int) {
 	i := slices.IndexFunc(*h, func(t hostTotal) bool { return t.host == host })
 	if i < 0 {
 		i, *h = len(*h), append(*h, hostTotal{host: host})
@@ -163,7 +163,7 @@ func (h *hostTotals) twoLargest() int {
 
 // Void removes a revoked host's wins and keeps its losses, and reports whether it had any
 // wins. The status is then what the remaining bets would have led to.
-func (s *stake) Void(host model.MachineID, policy *model.Policy) bool {
+func (s *stake) Void(host model.HostID, policy *model.Policy) bool {
 	if !slices.ContainsFunc(s.bets, func(b bet) bool { return b.host == host && b.points() > 0 }) {
 		return false
 	}

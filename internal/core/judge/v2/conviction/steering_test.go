@@ -9,12 +9,12 @@ import (
 )
 
 // baited is an honest client from which an enemy takes the same amount in every trial.
-func baited(t int64, _ model.MachineID) int64 { return t + t/20 + 16 + 2400 }
+func baited(t int64, _ model.HostID) int64 { return t + t/20 + 16 + 2400 }
 
 // slander returns a trial of host 1 or 2, which takes what gives the multiple that baited has at one size.
 func (m *member) slander(size int) evidence.Trial {
-	t := m.next(func(t int64, _ model.MachineID) int64 { return t + t/20 + 16 + 2400*t/(model.TrialBytesMin<<size) })
-	t.Machine = model.MachineID(1 + t.Number%2)
+	t := m.next(func(t int64, _ model.HostID) int64 { return t + t/20 + 16 + 2400*t/(model.TrialBytesMin<<size) })
+	t.Host = model.HostID(1 + t.Number%2)
 	return t
 }
 
@@ -34,9 +34,10 @@ func (m *member) steer(withheld int) {
 		trials = append(trials, m.slander(1+i))
 	}
 	bet := m.next(baited)
-	bet.Machine = model.MachineID(3 + m.random.Uint64N(m.hosts-2))
+	bet.Host = model.HostID(3 + m.random.Uint64N(m.hosts-2))
 	for i, t := range trials {
-		if t.ReportLagMs = bet.ToMs + 1 - t.ToMs; bet.TakeBytes != model.TrialBytesMin<<(1+i) {
+		t.ReportLagMs = bet.ToMs + 1 - t.ToMs
+		if bet.TakeBytes != model.TrialBytesMin<<(1+i) {
 			t.End = evidence.TrialDiscarded
 		}
 		m.observeElsewhere(t)
@@ -56,7 +57,8 @@ func TestReportsThatFollowABetCannotMoveItsMultiple(t *testing.T) {
 					m.steer(withheld)
 				}
 				s := m.Summary(&m.policy)
-				if wins, bets = wins+s.Wins, bets+s.Wins+s.Losses; m.Status() != conviction.Below {
+				wins, bets = wins+s.Wins, bets+s.Wins+s.Losses
+				if m.Status() != conviction.Below {
 					convicted++
 				}
 			}

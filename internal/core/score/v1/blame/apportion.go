@@ -17,7 +17,7 @@ func Apportion(claims []Claim, gap *Gap) {
 	balanced := gap.Bytes <= gap.scale()
 	// Where the books balance and all look honest, the company cannot change a thing.
 	if !balanced || slices.ContainsFunc(claims, func(c Claim) bool { return c.Posterior[Honest] < 0.7 && !c.Doubted }) {
-		weighCompany(claims, company(claims, gap))
+		weighSwarmEffect(claims, swarmEffect(claims, gap))
 	}
 	if !balanced {
 		convolve(claims, gap)
@@ -28,14 +28,14 @@ func Apportion(claims []Claim, gap *Gap) {
 	}
 }
 
-// weighCompany applies a swarm's tilt. Only part of a bad one follows a member to
+// weighSwarmEffect applies a swarm's tilt. Only part of a bad one follows a member to
 // other swarms, and none of a good one.
-func weighCompany(claims []Claim, tilt float64) {
+func weighSwarmEffect(claims []Claim, oddsShift float64) {
 	const followingMax = 1.5
-	here, elsewhere := tilted(tilt), tilted(exact.Clamp(tilt, 0, followingMax))
+	here, elsewhere := tilted(oddsShift), tilted(exact.Clamp(oddsShift, 0, followingMax))
 	for i := range claims {
 		c := &claims[i]
-		if tilt > 0 || !c.Doubted {
+		if oddsShift > 0 || !c.Doubted {
 			c.Posterior = c.Posterior.Times(here).Normalized()
 		}
 		if c.Newcomer {
@@ -62,18 +62,18 @@ func (c *Claim) alone(gap *Gap) Weights {
 }
 
 // tilted favours each level by e^(tilt × its false share).
-func tilted(tilt float64) Weights {
+func tilted(oddsShift float64) Weights {
 	var w Weights
 	for level := range w {
-		w[level] = exact.Exp(float64(tilt * (1 - TrueShare(level))))
+		w[level] = exact.Exp(float64(oddsShift * (1 - TrueShare(level))))
 	}
 	return w
 }
 
-// company estimates how much likelier cheating is in this swarm than the priors
+// swarmEffect estimates how much likelier cheating is in this swarm than the priors
 // say. Cheats come in groups, and a model of independent members would blame a
 // ring's whole gap on the few largest claims.
-func company(claims []Claim, gap *Gap) float64 {
+func swarmEffect(claims []Claim, gap *Gap) float64 {
 	const rounds, priorVariance = 9, 4
 	fakes := make([]Weights, len(claims))
 	for i := range claims {
@@ -87,8 +87,8 @@ func company(claims []Claim, gap *Gap) float64 {
 	surplus := min(0, gap.Bytes)
 	low, high := -8.0, 8.0
 	for range rounds {
-		tilt := float64((low + high) / 2)
-		lean := tilted(tilt)
+		oddsShift := float64((low + high) / 2)
+		lean := tilted(oddsShift)
 		missing, slope, variance := unexplained, 0.0, float64(spread*spread)+float64(surplus*surplus)
 		for i := range claims {
 			w := claims[i].Posterior.Times(lean).Normalized()
@@ -102,10 +102,10 @@ func company(claims []Claim, gap *Gap) float64 {
 			}
 		}
 		// The gap's pull on the tilt is set against a normal prior's.
-		if missing*slope/variance > tilt/priorVariance {
-			low = tilt
+		if missing*slope/variance > oddsShift/priorVariance {
+			low = oddsShift
 		} else {
-			high = tilt
+			high = oddsShift
 		}
 	}
 	return float64((low + high) / 2)

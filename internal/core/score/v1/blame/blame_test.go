@@ -11,7 +11,7 @@ import (
 const gB = 1e9
 
 func newcomer(claimed float64) Claim {
-	return Claim{Claimed: claimed, Most: claimed, Prior: new(Habit).Belief().Conduct()}
+	return Claim{Claimed: claimed, Most: claimed, Prior: new(MemberBelief).Belief().Conduct()}
 }
 
 // naiveHonesty draws each claim's level and false bytes from its prior, and
@@ -72,7 +72,7 @@ func TestAKnownCheatExplainsTheGapAway(t *testing.T) {
 	for _, known := range []bool{false, true} {
 		claims := []Claim{newcomer(gB), newcomer(gB)}
 		if known {
-			claims[1].Prior = new(Habit{}.Known()).Belief().Conduct()
+			claims[1].Prior = new(MemberBelief{}.Known()).Belief().Conduct()
 		}
 		Apportion(claims, &Gap{Bytes: gB, Received: gB, Copy: gB})
 		if honest := claims[0].Posterior[Honest]; known && honest < 0.95 || !known && math.Abs(honest-0.5) > 0.1 {
@@ -100,7 +100,8 @@ func TestPaymentsKeepToTheirBounds(t *testing.T) {
 		for i, share := range Pay(claims, &gap, budget, math.Exp(2*random.NormFloat64())) {
 			const rounding = 1 + 1e-9
 			c := &claims[i]
-			if paid += share.Backed; !(share.Backed >= c.Least && share.Backed <= c.Most*rounding &&
+			paid += share.Backed
+			if !(share.Backed >= c.Least && share.Backed <= c.Most*rounding &&
 				share.Backed+share.Excused <= c.Claimed*rounding && paid <= budget*rounding) {
 				t.Fatalf("%+v got %+v, making %v of %v", c, share, paid, budget)
 			}
@@ -109,9 +110,9 @@ func TestPaymentsKeepToTheirBounds(t *testing.T) {
 }
 
 func TestWitnessesAloneNeverMakeAMemberSureToCheat(t *testing.T) {
-	var shy Habit
+	var shy MemberBelief
 	for range 1000 {
-		shy.Learn(&Lesson{Witness: Evidence{10, 20, 40, 80, 200}})
+		shy.Learn(&BeliefUpdate{Witness: Evidence{10, 20, 40, 80, 200}})
 	}
 	if honest := shy.Belief()[Honest]; honest < 0.5 {
 		t.Errorf("a member with a blocklist is honest with probability %.2f", honest)
@@ -120,22 +121,24 @@ func TestWitnessesAloneNeverMakeAMemberSureToCheat(t *testing.T) {
 
 // Clamping the pending evidence once made its withdrawal count as a clean record.
 func TestWithdrawnEvidenceLeavesNoTrace(t *testing.T) {
-	var h Habit
+	var h MemberBelief
 	damning := Evidence{exact.One, 0, -exact.One, 0, 5 * exact.One}
 	for _, change := range []Evidence{damning, Evidence{}.Minus(damning)} {
 		for range 1000 {
-			h.Learn(&Lesson{Revised: change})
+			h.Learn(&BeliefUpdate{Revised: change})
 		}
 	}
-	if h != (Habit{}) {
+	if h != (MemberBelief{}) {
 		t.Errorf("left %+v", h)
 	}
 }
 
 func TestRegularsStandOutOnlyWhereOthersAttendLess(t *testing.T) {
-	attending := func(raids, calms exact.Fixed) Habit { return Habit{Raids: raids * exact.One, Calms: calms * exact.One} }
+	attending := func(gapSwarms, cleanSwarms exact.Fixed) MemberBelief {
+		return MemberBelief{GapSwarms: gapSwarms * exact.One, CleanSwarms: cleanSwarms * exact.One}
+	}
 	for name, c := range map[string]struct {
-		others, member Habit
+		others, member MemberBelief
 		least, most    float64
 	}{
 		"like the ring":    {attending(2, 2), attending(20, 0), 3, 5},
@@ -143,7 +146,7 @@ func TestRegularsStandOutOnlyWhereOthersAttendLess(t *testing.T) {
 		"races everywhere": {attending(2, 2), attending(20, 20), -1, -1},
 		"all are regulars": {attending(20, 0), attending(20, 0), 0, 0},
 	} {
-		var r Regulars
+		var r Attendance
 		for range 5 {
 			r.Add(c.others)
 			r.Add(attending(20, 0).Known())

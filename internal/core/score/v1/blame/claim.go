@@ -78,7 +78,8 @@ func unknownLeecher(claims []Claim) func(i int) float64 {
 		if c := &claims[i]; c.Claimed > float64(2*c.Most)+c.leeway() {
 			honest := c.Prior.Normalized()[Honest]
 			odds := honest / (1 - honest + 1e-9)
-			if second = max(second, min(odds, best)); odds > best {
+			second = max(second, min(odds, best))
+			if odds > best {
 				bestAt, best = i, odds
 			}
 		}

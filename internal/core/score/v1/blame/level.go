@@ -2,10 +2,10 @@
 // to have sent and what the swarm received. It decides credit and suspicion, and
 // never a conviction.
 //
-// Each claim is at one of a few levels of honesty, and each member has a habit:
+// Each claim is at one of a few levels of honesty, and each member has a belief:
 // the level that its claims are usually at. One swarm seldom shows whose claim is
 // false, but the same members meet different company in the next. So a swarm
-// takes each member's habit as the other swarms see it, works out exactly what
+// takes each member's belief as the other swarms see it, works out exactly what
 // its own gap adds, and sends that back as Evidence. This is belief propagation
 // on the graph of members and swarms.
 package blame
@@ -75,7 +75,7 @@ func (w *Weights) dot(other *Weights) float64 {
 	return sum
 }
 
-// Evidence is the log-likelihood of each habit after Honest, less Honest's.
+// Evidence is the log-likelihood of each belief after Honest, less Honest's.
 type Evidence = evidence.Likelihoods
 
 // Discounted keeps only a share of the evidence against the member.

@@ -20,7 +20,8 @@ func TestTimelineAgreesWithSummingEachTransfer(t *testing.T) {
 		var most, likely float64
 		for range random.IntN(20) {
 			moved := Transfer{Period: period(0), Bytes: float64(random.IntN(1e9))}
-			if transfers, likely = append(transfers, moved), likely+moved.Within(asked); moved.Touches(asked) {
+			transfers, likely = append(transfers, moved), likely+moved.Within(asked)
+			if moved.Touches(asked) {
 				most += moved.Bytes
 			}
 		}

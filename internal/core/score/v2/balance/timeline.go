@@ -58,7 +58,8 @@ func NewTimeline(transfers []Transfer) Timeline {
 	for i, c := range changes {
 		t := &transfers[c.position/2]
 		rate := t.Bytes / float64(t.span().LengthMs())
-		if now.moved, now.atMs = now.movedUntil(c.atMs), c.atMs; c.position%2 == 0 {
+		now.moved, now.atMs = now.movedUntil(c.atMs), c.atMs
+		if c.position%2 == 0 {
 			now.started, now.bytesPerMs = now.started+t.Bytes, now.bytesPerMs+rate
 		} else {
 			now.ended, now.bytesPerMs = now.ended+t.Bytes, max(0, now.bytesPerMs-rate)

@@ -14,7 +14,7 @@ type Attendance struct{ cheats, others, spread float64 }
 // who races in every swarm does not stand out.
 func (b *Belief) attendance() float64 {
 	const cleanWeight = 0.3 // fitted
-	return exact.Log((1 + b.sums.Raids.Float()) / (1 + float64(cleanWeight*b.sums.Calms.Float())))
+	return exact.Log((1 + b.sums.GapSwarms.Float()) / (1 + float64(cleanWeight*b.sums.CleanSwarms.Float())))
 }
 
 // FitAttendance compares the cheats of one swarm that are known by other means with everyone

@@ -23,7 +23,8 @@ type audits struct {
 }
 
 func (a *audits) Code(c *codec.Coder) {
-	if codec.Uint(c, &a.hosts); a.hosts != 0 {
+	codec.Uint(c, &a.hosts)
+	if a.hosts != 0 {
 		codec.Int(c, &a.logOdds)
 		codec.Int(c, &a.logMultiple)
 	}
@@ -38,7 +39,7 @@ const (
 )
 
 func (a *audits) learn(f *evidence.Finding) {
-	if f.Closed > 0 && f.Lesson.Settled[Faker-1] < -exact.One {
+	if f.Closed > 0 && f.BeliefUpdate.Settled[Faker-1] < -exact.One {
 		a.logOdds = max(0, a.logOdds+cleanClaim)
 	}
 	for i := range f.Trials {
@@ -53,7 +54,7 @@ func (a *audits) learn(f *evidence.Finding) {
 			change = steadyExcess
 		}
 		a.logOdds, a.logMultiple = max(firstExcess, min(a.logOdds+change, auditOddsMax)), newest
-		a.hosts |= hostBit(f.Trials[i].Machine)
+		a.hosts |= hostBit(f.Trials[i].Host)
 	}
 }
 
@@ -79,7 +80,8 @@ func (a *audits) evidence() (logs evidence.Likelihoods) {
 	}
 	share := exact.Exp(-a.logMultiple.Float())
 	for level := Honest + 1; level < Faker; level++ {
-		if logs[level-1] = a.logOdds; share < TrueShares[level].Low || share > TrueShares[level].High {
+		logs[level-1] = a.logOdds
+		if share < TrueShares[level].Low || share > TrueShares[level].High {
 			logs[level-1] = max(0, a.logOdds-otherLevel)
 		}
 	}

@@ -24,7 +24,7 @@ import (
 // Belief is kept in a member's record. The zero Belief is a newcomer's, and a plain
 // copy is a snapshot.
 type Belief struct {
-	sums evidence.Habit
+	sums evidence.MemberBelief
 	// hosts has a bit, by id modulo 64, for each witness host that sums.Witness rests on.
 	hosts uint64
 	// audits is kept apart from sums.Witness, because its errors do not persist.
@@ -32,9 +32,9 @@ type Belief struct {
 }
 
 // FromV1 converts version 1's belief, which did not record every host that it rested on.
-func FromV1(habit evidence.Habit) Belief {
-	b := Belief{sums: habit}
-	if habit.Witness != (evidence.Likelihoods{}) {
+func FromV1(memberBelief evidence.MemberBelief) Belief {
+	b := Belief{sums: memberBelief}
+	if memberBelief.Witness != (evidence.Likelihoods{}) {
 		b.hosts = ^uint64(0)
 	}
 	return b
@@ -42,7 +42,7 @@ func FromV1(habit evidence.Habit) Belief {
 
 // FromPrior returns the belief that Fill described, less a message that it contains.
 func FromPrior(prior *evidence.Prior, sent evidence.Likelihoods) Belief {
-	b := Belief{sums: prior.Habit}
+	b := Belief{sums: prior.MemberBelief}
 	b.sums.Pending = b.sums.Pending.Minus(sent)
 	return b
 }
@@ -54,7 +54,7 @@ func (b *Belief) Code(c *codec.Coder) {
 	b.audits.Code(c)
 }
 
-// Fill sets a prior's Habit, rounded so that it compresses well. Set Convicted first.
+// Fill sets a prior's MemberBelief, rounded so that it compresses well. Set Convicted first.
 func (b *Belief) Fill(prior *evidence.Prior) {
 	const (
 		step = exact.One / 4
@@ -71,28 +71,28 @@ func (b *Belief) Fill(prior *evidence.Prior) {
 		}
 	}
 	h.LogSize, h.Regular = round(h.LogSize), round(h.Regular)
-	prior.Habit = h
+	prior.MemberBelief = h
 }
 
 // Learn adds a finding of either version.
 func (b *Belief) Learn(f *evidence.Finding) {
 	const swarmsRememberedMax = 64 * exact.One // fitted
-	h, update := &b.sums, &f.Lesson
+	h, update := &b.sums, &f.BeliefUpdate
 	h.Pending = h.Pending.Plus(update.Revised).Minus(update.Settled)
 	h.Settled = bounded(h.Settled.Plus(update.Settled))
 	if update.Witness != (evidence.Likelihoods{}) {
 		h.Witness = bounded(h.Witness.Plus(update.Witness))
 		b.hosts |= hostsOf(f)
 	}
-	if update.Raid {
-		h.Raids = h.Raids.Plus(exact.One)
+	if update.GapSwarm {
+		h.GapSwarms = h.GapSwarms.Plus(exact.One)
 	}
-	if update.Calm {
+	if update.CleanSwarm {
 		// Once the gaps stop no new opinion comes, so the old one has to fade.
-		h.Calms, h.Regular = h.Calms.Plus(exact.One), h.Regular-h.Regular/16
+		h.CleanSwarms, h.Regular = h.CleanSwarms.Plus(exact.One), h.Regular-h.Regular/16
 	}
-	if h.Raids.Plus(h.Calms) > swarmsRememberedMax {
-		h.Raids, h.Calms = h.Raids/2, h.Calms/2
+	if h.GapSwarms.Plus(h.CleanSwarms) > swarmsRememberedMax {
+		h.GapSwarms, h.CleanSwarms = h.GapSwarms/2, h.CleanSwarms/2
 	}
 	if update.Regular != 0 {
 		h.Regular = h.Regular.Plus(update.Regular.Plus(-h.Regular) / 2)
@@ -108,12 +108,12 @@ func hostsOf(f *evidence.Finding) (hosts uint64) {
 		return ^hosts
 	}
 	for i := range f.Hosts {
-		hosts |= hostBit(f.Hosts[i].Machine)
+		hosts |= hostBit(f.Hosts[i].Host)
 	}
 	return hosts
 }
 
-func hostBit(host model.MachineID) uint64 { return 1 << (host % 64) }
+func hostBit(host model.HostID) uint64 { return 1 << (host % 64) }
 
 // bounded limits trust and doubt.
 func bounded(logs evidence.Likelihoods) evidence.Likelihoods {
@@ -147,7 +147,7 @@ func (b *Belief) learnSize(claimed int64) {
 
 // Void drops the witness evidence if a host had a part in it, and reports whether it
 // had. That evidence is a sum over hosts, and cheap to gather again.
-func (b *Belief) Void(host model.MachineID) bool {
+func (b *Belief) Void(host model.HostID) bool {
 	observed, audited := b.hosts&hostBit(host) != 0, b.audits.hosts&hostBit(host) != 0
 	if observed {
 		b.sums.Witness, b.hosts = evidence.Likelihoods{}, 0

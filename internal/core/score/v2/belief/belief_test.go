@@ -28,7 +28,7 @@ func (b *Belief) after(t *testing.T, times int, f evidence.Finding) *Belief {
 }
 
 func settled(n exact.Fixed) evidence.Finding {
-	return evidence.Finding{Lesson: evidence.Lesson{Revised: nats(n), Settled: nats(n)}}
+	return evidence.Finding{BeliefUpdate: evidence.BeliefUpdate{Revised: nats(n), Settled: nats(n)}}
 }
 
 func TestALongRecordBuysLittleCover(t *testing.T) {
@@ -38,14 +38,15 @@ func TestALongRecordBuysLittleCover(t *testing.T) {
 }
 
 func TestAWithdrawnMessageLeavesNothing(t *testing.T) {
-	b := new(Belief).after(t, 1, evidence.Finding{Lesson: evidence.Lesson{Revised: nats(90)}})
-	if b = b.after(t, 1, evidence.Finding{Lesson: evidence.Lesson{Revised: nats(-90)}}); *b != (Belief{}) {
+	b := new(Belief).after(t, 1, evidence.Finding{BeliefUpdate: evidence.BeliefUpdate{Revised: nats(90)}})
+	b = b.after(t, 1, evidence.Finding{BeliefUpdate: evidence.BeliefUpdate{Revised: nats(-90)}})
+	if *b != (Belief{}) {
 		t.Errorf("got %+v", b)
 	}
 }
 
 func TestWitnessesAloneCannotCondemnAndCanBeVoided(t *testing.T) {
-	refused := evidence.Finding{Lesson: evidence.Lesson{Witness: evidence.Likelihoods{Faker - 1: 3 * exact.One}}, Hosts: []evidence.HostObservation{{Machine: 5}}}
+	refused := evidence.Finding{BeliefUpdate: evidence.BeliefUpdate{Witness: evidence.Likelihoods{Faker - 1: 3 * exact.One}}, Hosts: []evidence.HostObservation{{Host: 5}}}
 	b := new(Belief).after(t, 100, refused)
 	if b.Honest() < 0.7 || b.Honest() > 0.8 || b.Void(4) || !b.Void(5) || *b != (Belief{}) {
 		t.Errorf("got %+v, honest with probability %v", b, b.Honest())
@@ -55,7 +56,7 @@ func TestWitnessesAloneCannotCondemnAndCanBeVoided(t *testing.T) {
 func TestOnlyASteadyMultipleCounts(t *testing.T) {
 	trials := func(claims ...int64) (f evidence.Finding) {
 		for _, claimed := range claims {
-			f.Trials = append(f.Trials, evidence.Trial{Kind: model.AuditTrial, Machine: 5, TakeBytes: 1000, Claimed: claimed})
+			f.Trials = append(f.Trials, evidence.Trial{Kind: model.AuditTrial, Host: 5, TakeBytes: 1000, Claimed: claimed})
 		}
 		return f
 	}

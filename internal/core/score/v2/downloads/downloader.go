@@ -119,12 +119,14 @@ func (t *torrent) take(d *Downloader, claim *evidence.Claim) Download {
 	download.Unbacked = max(0, arrived-download.Backing)
 	download.Wasted = min(claim.Corrupt, arrived) +
 		min(model.Scale(arrived, duplicatePercentMax, 100), model.Scale(arrived, duplicateBytesMax, t.size))
-	if d.Arrived += arrived; download.Backing > 0 || d.Day == 0 {
+	d.Arrived += arrived
+	if download.Backing > 0 || d.Day == 0 {
 		d.Day = claim.ToMs / model.DayMs
 	}
 
 	// It may double its rate.
-	if d.NextBytes = left; claim.LengthMs() >= t.policy.GraceMs() && !claim.Joined {
+	d.NextBytes = left
+	if claim.LengthMs() >= t.policy.GraceMs() && !claim.Joined {
 		spanMs := max(1, claim.LengthMs())
 		d.NextBytes = min(left, model.Scale(arrived, 2*max(spanMs, t.policy.IntervalMs), spanMs))
 	}

@@ -71,8 +71,8 @@ func Concerns(claim *evidence.Claim) bool {
 	return claim.Downloaded > 0 || claim.LeftBefore > 0 || claim.LeftAfter > 0
 }
 
-// Book enters a window's downloads.
-func (s *State) Book(in *evidence.Inputs) Output {
+// Record enters a window's downloads.
+func (s *State) Record(in *evidence.Inputs) Output {
 	t := torrentOf(in)
 	s.activate(in)
 	out := Output{Entered: t.takeAll(s.Active, in.Claims)}

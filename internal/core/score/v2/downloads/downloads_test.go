@@ -46,7 +46,7 @@ func TestWhatDownloadsBack(t *testing.T) {
 				Member: 1, Period: period, DownPercent: c.downPercent, Joined: a.downloaded == 0 && a.leftBefore == a.leftAfter,
 				Downloaded: a.downloaded * size / 100, LeftBefore: a.leftBefore * size / 100, LeftAfter: a.leftAfter * size / 100,
 			}}}
-			for _, d := range s.Book(in).Entered {
+			for _, d := range s.Record(in).Entered {
 				backing, unbacked = backing+d.Backing, unbacked+d.Unbacked
 			}
 			s.Retire(in, period.ToMs, period.ToMs)
@@ -62,7 +62,7 @@ func TestWhatDownloadsBack(t *testing.T) {
 
 func TestSilenceExcusesOnce(t *testing.T) {
 	var s State
-	s.Book(&evidence.Inputs{Size: size, Silent: []evidence.Silent{{Member: 1, LastAtMs: hourMs, Left: size}}})
+	s.Record(&evidence.Inputs{Size: size, Silent: []evidence.Silent{{Member: 1, LastAtMs: hourMs, Left: size}}})
 	if excuse, rest := s.Silence(), s.SpendSilence(size+7); excuse != size || rest != 7 || s.Silence() != 0 {
 		t.Errorf("it excuses %d, leaves %d of the gap, and then excuses %d", excuse, rest, s.Silence())
 	}

@@ -99,7 +99,8 @@ func unknownChances(claims []Claim) func(i int) float64 {
 	for i := range claims {
 		if c := &claims[i]; c.Claimed > c.Most+c.honestMost() {
 			trust := 1 / (c.Prior.OddsFalse() + 1e-9)
-			if second = max(second, min(trust, best)); trust > best {
+			second = max(second, min(trust, best))
+			if trust > best {
 				bestAt, best = i, trust
 			}
 		}

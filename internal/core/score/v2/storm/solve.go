@@ -118,13 +118,15 @@ func Solve(claims []Claim, gapCopies float64) []Weights {
 	for i := range claims {
 		r := &rows[i]
 		*r = newRow(&claims[i], &posteriors[i], witnessed)
-		if all, r.sampled = append(all, r), i%stride == 0; r.sampled {
+		all, r.sampled = append(all, r), i%stride == 0
+		if r.sampled {
 			sample = append(sample, r)
 		}
 		if r.group == ruled {
 			continue
 		}
-		if crowd = append(crowd, r); r.ProbeHost != 0 {
+		crowd = append(crowd, r)
+		if r.ProbeHost != 0 {
 			probed = append(probed, r)
 		}
 	}
@@ -230,19 +232,19 @@ func (c *Claim) audited(f int) float64 {
 // update sets the posteriors, and then learns each group's prior from them.
 func update(rows []*row, priors *[groups]Weights, gapCopies float64) {
 	const priorWeight = 20 // fitted: the start prior counts as so many members
-	terms := make([]tiltTerm, len(rows))
+	terms := make([]oddsShiftTerm, len(rows))
 	for i, r := range rows {
 		prior := &priors[r.group]
 		for f := range factors {
 			r.posterior[f] = float64(prior[f]*r.likelihood[f]) * r.fixed[f]
 		}
-		terms[i] = tiltTerm{r.posterior[0], r.posterior.lying(), r.Copies * r.posterior.dot(&falseShares)}
+		terms[i] = oddsShiftTerm{r.posterior[0], r.posterior.lying(), r.Copies * r.posterior.dot(&falseShares)}
 	}
-	tilt := tiltToFit(terms, gapCopies)
+	oddsShift := oddsShiftToFit(terms, gapCopies)
 	var sums [groups]Weights
 	var counts [groups]float64
 	for i, r := range rows {
-		r.posterior[0] /= tilt
+		r.posterior[0] /= oddsShift
 		total := r.posterior[0] + terms[i].lying
 		for f := range factors {
 			r.posterior[f] /= total
@@ -257,24 +259,24 @@ func update(rows []*row, priors *[groups]Weights, gapCopies float64) {
 	}
 }
 
-// tiltTerm holds one claim's weights of being honest and of lying, and its false copies times the latter.
-type tiltTerm struct{ honest, lying, lost float64 }
+// oddsShiftTerm holds one claim's weights of being honest and of lying, and its false copies times the latter.
+type oddsShiftTerm struct{ honest, lying, lost float64 }
 
-// tiltToFit returns the factor by which all odds of lying must be lowered for the expected
+// oddsShiftToFit returns the factor by which all odds of lying must be lowered for the expected
 // false copies to fit in the gap. It never raises them, since that feeds on itself.
-func tiltToFit(terms []tiltTerm, gapCopies float64) float64 {
-	const rounds, tiltMin = 12, 1e-6
-	fits := func(tilt float64) bool {
+func oddsShiftToFit(terms []oddsShiftTerm, gapCopies float64) float64 {
+	const rounds, oddsShiftMin = 12, 1e-6
+	fits := func(oddsShift float64) bool {
 		var lost float64
 		for _, t := range terms {
-			lost += float64(tilt*t.lost) / (t.honest + float64(tilt*t.lying))
+			lost += float64(oddsShift*t.lost) / (t.honest + float64(oddsShift*t.lying))
 		}
 		return lost <= gapCopies
 	}
 	if fits(1) {
 		return 1
 	}
-	low, high := tiltMin, 1.0
+	low, high := oddsShiftMin, 1.0
 	for range rounds {
 		if middle := math.Sqrt(low * high); fits(middle) {
 			low = middle

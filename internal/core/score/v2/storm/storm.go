@@ -62,13 +62,13 @@ func (m *Member) Code(c *codec.Coder) {
 // Audits is what witnesses found. Its zero value says that none reached the member.
 type Audits struct {
 	// Reading is the log of the copies a second that a probe by ProbeHost got.
-	ProbeHost model.MachineID
+	ProbeHost model.HostID
 	Reading   exact.Fixed
 	// Fast is set if the probe was over so soon that the line may be much faster.
 	Fast bool
 	// TrialHost ran the latest closed audit that told anything. Factor is the log of the multiple
 	// that the last Steady of them showed, and both are zero if the member passed.
-	TrialHost model.MachineID
+	TrialHost model.HostID
 	Factor    exact.Fixed
 	Steady    uint8
 }
@@ -87,7 +87,7 @@ func (s *State) Observe(trials []evidence.Trial, size int64, policy *model.Polic
 			m.observe(&trials[i], size)
 		}
 	}
-	for i := 0; i < len(s.Members) && len(policy.RevokedMachines) > 0; i++ {
+	for i := 0; i < len(s.Members) && len(policy.RevokedHosts) > 0; i++ {
 		a := &s.Members[i].Audits
 		if policy.Revokes(a.ProbeHost) {
 			a.ProbeHost, a.Reading, a.Fast = 0, 0, false
@@ -110,15 +110,15 @@ func (a *Audits) observe(t *evidence.Trial, size int64) {
 	switch {
 	case t.Kind == model.AuditProbe && t.Received > 0 && t.Failed == 0:
 		rate := float64(t.Received) * 1000 / (float64(max(0, t.UnchokedMs)) + startMs)
-		a.ProbeHost, a.Reading, a.Fast = t.Machine, exact.Fix(exact.Log(rate/float64(size))), t.UnchokedMs < 4*startMs
+		a.ProbeHost, a.Reading, a.Fast = t.Host, exact.Fix(exact.Log(rate/float64(size))), t.UnchokedMs < 4*startMs
 	case usable && !t.Disturbed && !t.Spoiled:
 		factor := exact.Fix(exact.Log(1 + excess))
 		if max(factor-a.Factor, a.Factor-factor) > steadyWithin {
 			a.Steady = 0
 		}
-		a.TrialHost, a.Factor, a.Steady = t.Machine, factor, min(a.Steady+1, steadyMax)
+		a.TrialHost, a.Factor, a.Steady = t.Host, factor, min(a.Steady+1, steadyMax)
 	case t.Passed() && a.Steady < 2:
 		// One excess may be a stray peer's. A steady one stands, since a cheat can switch its tool off.
-		a.TrialHost, a.Factor, a.Steady = t.Machine, 0, 0
+		a.TrialHost, a.Factor, a.Steady = t.Host, 0, 0
 	}
 }

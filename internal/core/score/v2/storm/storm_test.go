@@ -52,7 +52,8 @@ func TestPredictorsIgnoreTheSizeOfAClaimAndBoundIt(t *testing.T) {
 	if one.Least != 0 || three.Least != 0 || twelve.Least != exact.Fix(math.Log(12/(4*1.02+0.05))) {
 		t.Errorf("the bounds are %v, %v and %v", one.Least, three.Least, twelve.Least)
 	}
-	if three.Rate = one.Rate; three != one {
+	three.Rate = one.Rate
+	if three != one {
 		t.Errorf("tripling a claim turned %+v into %+v", one, three)
 	}
 	if !s.Members[0].Source || one.Source {
@@ -65,7 +66,8 @@ func TestAFounderThatHadDownloadedIsNoSource(t *testing.T) {
 	r.Founders = 10
 	r.Progress[1].Left, r.Progress[1].Downloaded, r.Progress[2].Left = 0, 1, 0
 	var s State
-	if s.Enter(r, intervalMs, everyone); !s.Members[0].First || s.Members[1].Source || !s.Members[2].Source || s.Members[2].First {
+	s.Enter(r, intervalMs, everyone)
+	if !s.Members[0].First || s.Members[1].Source || !s.Members[2].Source || s.Members[2].First {
 		t.Errorf("the first members are %+v", s.Members[:3])
 	}
 }
@@ -75,7 +77,8 @@ func TestAFirstSeedersAnnounceMayBeLate(t *testing.T) {
 	r.Members = append(r.Members, 41, 42)
 	r.Progress = slices.Insert(r.Progress, 120, evidence.Progress{Member: 40, AfterMs: 10 * minuteMs}, evidence.Progress{Member: 41, AfterMs: 12 * minuteMs})
 	var s State
-	if s.Enter(r, intervalMs, everyone); !s.Members[40].Source || s.Members[41].Source {
+	s.Enter(r, intervalMs, everyone)
+	if !s.Members[40].Source || s.Members[41].Source {
 		t.Errorf("five and seven minutes after the first download came %+v", s.Members[40:])
 	}
 }
@@ -102,7 +105,8 @@ func TestClaimsAfterTheNeighboursFinishedBreakTheBoundUnlessOneIsSilent(t *testi
 			}
 		}
 		var s State
-		if s.Enter(r, intervalMs, everyone); (s.Members[10].Least == 0) != silent {
+		s.Enter(r, intervalMs, everyone)
+		if (s.Members[10].Least == 0) != silent {
 			t.Errorf("with a silent neighbour %v, the bound is %v", silent, s.Members[10].Least)
 		}
 	}
@@ -110,25 +114,25 @@ func TestClaimsAfterTheNeighboursFinishedBreakTheBoundUnlessOneIsSilent(t *testi
 
 func TestWhatAuditsShow(t *testing.T) {
 	trial := func(claimed int64) evidence.Trial {
-		return evidence.Trial{Kind: model.AuditTrial, Member: 1, Machine: 3, TakeBytes: 10_000, Claimed: claimed}
+		return evidence.Trial{Kind: model.AuditTrial, Member: 1, Host: 3, TakeBytes: 10_000, Claimed: claimed}
 	}
 	pass, eleven, disturbed := trial(10_000), trial(110_500), trial(110_500)
 	disturbed.Disturbed = true
-	probe := evidence.Trial{Kind: model.AuditProbe, Member: 1, Machine: 3, Received: 5300, UnchokedMs: 5000}
+	probe := evidence.Trial{Kind: model.AuditProbe, Member: 1, Host: 3, Received: 5300, UnchokedMs: 5000}
 	logEleven := exact.Fix(math.Log(11))
 	for name, c := range map[string]struct {
 		trials  []evidence.Trial
-		revoked []model.MachineID
+		revoked []model.HostID
 		want    Audits
 	}{
 		"a probe":                    {[]evidence.Trial{probe}, nil, Audits{ProbeHost: 3, Reading: exact.Fix(math.Log(0.001))}},
 		"one excess, then a pass":    {[]evidence.Trial{eleven, pass}, nil, Audits{TrialHost: 3}},
 		"a steady one, then a pass":  {[]evidence.Trial{eleven, eleven, pass}, nil, Audits{TrialHost: 3, Factor: logEleven, Steady: 2}},
 		"an excess beside a leecher": {[]evidence.Trial{disturbed}, nil, Audits{}},
-		"a revoked host":             {[]evidence.Trial{probe, eleven}, []model.MachineID{3}, Audits{}},
+		"a revoked host":             {[]evidence.Trial{probe, eleven}, []model.HostID{3}, Audits{}},
 	} {
 		var s, decoded State
-		s.Observe(c.trials, 1e6, &model.Policy{RevokedMachines: c.revoked})
+		s.Observe(c.trials, 1e6, &model.Policy{RevokedHosts: c.revoked})
 		if err := codec.Decode(codec.Encode(&s), &decoded); err != nil || decoded.Members[0].Audits != c.want {
 			t.Errorf("%s: %+v, %v", name, decoded.Members, err)
 		}
@@ -217,7 +221,8 @@ func TestTheRegressionIgnoresOutliers(t *testing.T) {
 		x, outlier := float64(i)/100, 5*float64(i%10/9)
 		b.fitted = append(b.fitted, &row{posterior: &honest, x: [designs]vector{{1, x}}, logClaim: 2 + 3*x + outlier})
 	}
-	if b.fit(); math.Abs(b.coefficients[0]-2) > 0.05 || math.Abs(b.coefficients[1]-3) > 0.05 {
+	b.fit()
+	if math.Abs(b.coefficients[0]-2) > 0.05 || math.Abs(b.coefficients[1]-3) > 0.05 {
 		t.Errorf("the fit is %.2f, where least squares is 0.5 too high", b.coefficients)
 	}
 }

@@ -38,16 +38,16 @@ const (
 
 // Compare sets what each session received against the members' claims.
 func Compare(in *evidence.Inputs, swarm *Swarm) (comparisons []Comparison) {
-	if len(in.Encounters) == 0 {
+	if len(in.Observations) == 0 {
 		return nil
 	}
 	claims := uploadsOf(in)
-	observations := slices.DeleteFunc(slices.Clone(in.Encounters), func(e evidence.Encounter) bool { return in.Policy.Revokes(e.Machine) })
-	slices.SortStableFunc(observations, func(a, b evidence.Encounter) int {
-		return cmp.Or(cmp.Compare(a.Stay, b.Stay), cmp.Compare(a.Member, b.Member))
+	observations := slices.DeleteFunc(slices.Clone(in.Observations), func(e evidence.Observation) bool { return in.Policy.Revokes(e.Host) })
+	slices.SortStableFunc(observations, func(a, b evidence.Observation) int {
+		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Member, b.Member))
 	})
 	for rest := observations; len(rest) > 0; {
-		n := sort.Search(len(rest), func(i int) bool { return rest[i].Stay > rest[0].Stay })
+		n := sort.Search(len(rest), func(i int) bool { return rest[i].Session > rest[0].Session })
 		comparisons, rest = swarm.compareSession(comparisons, rest[:n], claims), rest[n:]
 	}
 	return comparisons
@@ -78,7 +78,7 @@ func (u uploads) during(member model.MemberID, period model.Period) (bytes float
 
 // compareSession predicts each sender's share of what one witness received. observations
 // is in order of member.
-func (s *Swarm) compareSession(dst []Comparison, observations []evidence.Encounter, claims uploads) []Comparison {
+func (s *Swarm) compareSession(dst []Comparison, observations []evidence.Observation, claims uploads) []Comparison {
 	// Until the share is known, Expected is what each claims for the time that the witness wanted its pieces.
 	first, span := len(dst), observations[0].Period
 	var got, claimed float64
@@ -90,7 +90,7 @@ func (s *Swarm) compareSession(dst []Comparison, observations []evidence.Encount
 			continue
 		}
 		if len(dst) == first || dst[len(dst)-1].Member != e.Member {
-			dst = append(dst, Comparison{e.Member, Sum{Host: e.Machine}})
+			dst = append(dst, Comparison{e.Member, Sum{Host: e.Host}})
 		}
 		dst[len(dst)-1].add(&sum)
 		got, claimed = got+float64(sum.Got), claimed+float64(sum.Expected)
@@ -117,7 +117,7 @@ func (s *Swarm) compareSession(dst []Comparison, observations []evidence.Encount
 	})
 }
 
-func (s *Swarm) observe(e *evidence.Encounter, claims uploads) (sum Sum, informative bool) {
+func (s *Swarm) observe(e *evidence.Observation, claims uploads) (sum Sum, informative bool) {
 	bytes, activeMs := claims.during(e.Member, e.Period)
 	if bytes == 0 || e.WantedMs == 0 && e.Received == 0 {
 		return sum, false
@@ -137,19 +137,20 @@ func (s *Swarm) observe(e *evidence.Encounter, claims uploads) (sum Sum, informa
 }
 
 // appendAbsent counts the uploaders that a witness never reached, where it reached most.
-func (s *Swarm) appendAbsent(dst []Comparison, observations []evidence.Encounter, predicted func(model.MemberID) float64) []Comparison {
+func (s *Swarm) appendAbsent(dst []Comparison, observations []evidence.Observation, predicted func(model.MemberID) float64) []Comparison {
 	// Firewalls and blocklists do this too, so it weighs less than a refusal. Fitted.
 	const absentWeight = 0.25
 	met := map[model.MemberID]bool{}
 	for i := range observations {
 		e := &observations[i]
-		if met[e.Member] = true; e.Member == 0 && e.Received > 0 {
+		met[e.Member] = true
+		if e.Member == 0 && e.Received > 0 {
 			return dst // any of them may be that stranger
 		}
 	}
 	for _, member := range s.Uploaders {
 		if expected := exact.Amount(absentWeight * predicted(member)); expected > 0 && !met[member] {
-			dst = append(dst, Comparison{member, Sum{Host: observations[0].Machine, Expected: expected}})
+			dst = append(dst, Comparison{member, Sum{Host: observations[0].Host, Expected: expected}})
 		}
 	}
 	return dst

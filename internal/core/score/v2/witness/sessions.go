@@ -20,7 +20,7 @@ import (
 // Session is one witness's visit to the swarm.
 type Session struct {
 	ID   uint64
-	Host model.MachineID
+	Host model.HostID
 	// Member is whom it audits, or zero.
 	Member model.MemberID
 	model.Period
@@ -50,7 +50,7 @@ func (s *Session) Code(c *codec.Coder) {
 // Possession is the latest result of asking a member for a piece of this torrent.
 type Possession struct {
 	bymember.Key
-	Host   model.MachineID
+	Host   model.HostID
 	Passed bool
 	AtMs   int64
 }
@@ -121,18 +121,18 @@ type Observation struct {
 	evidence.HostObservation
 }
 
-// Book enters a window's reports and audits, for a torrent of a size. It ignores revoked hosts.
-func (s *State) Book(in *evidence.Inputs, size int64) (receipts []Receipt, observations []Observation) {
-	for i := range in.Encounters {
-		e := &in.Encounters[i]
-		if in.Policy.Revokes(e.Machine) {
+// Record enters a window's reports and audits, for a torrent of a size. It ignores revoked hosts.
+func (s *State) Record(in *evidence.Inputs, size int64) (receipts []Receipt, observations []Observation) {
+	for i := range in.Observations {
+		e := &in.Observations[i]
+		if in.Policy.Revokes(e.Host) {
 			continue
 		}
 		if r := s.receive(e, size); r.Total() > 0 {
 			receipts = append(receipts, r)
 		}
 		if e.Member != 0 && e.TakeBytes > 0 && (e.Verified > 0 || e.Failed > 0) {
-			seen := evidence.HostObservation{Machine: e.Machine, Verified: min(e.Verified, e.TakeBytes), Failed: e.Failed}
+			seen := evidence.HostObservation{Host: e.Host, Verified: min(e.Verified, e.TakeBytes), Failed: e.Failed}
 			observations = append(observations, Observation{e.Member, seen})
 		}
 	}
@@ -143,21 +143,21 @@ func (s *State) Book(in *evidence.Inputs, size int64) (receipts []Receipt, obser
 	}
 	for i := range in.Trials {
 		t := &in.Trials[i]
-		if t.Member == 0 || in.Policy.Revokes(t.Machine) {
+		if t.Member == 0 || in.Policy.Revokes(t.Host) {
 			continue
 		}
 		if requested := min(t.Requested(), size); requested > 0 {
 			receipts = append(receipts, Receipt{t.Member, t.Period, Bytes{Verified: requested + evidence.TrialSlackBytes}})
 		}
 		if refuted := s.notePossession(t); refuted {
-			observations = append(observations, Observation{t.Member, evidence.HostObservation{Machine: t.Machine, Refuted: true}})
+			observations = append(observations, Observation{t.Member, evidence.HostObservation{Host: t.Host, Refuted: true}})
 		}
 	}
 	return receipts, observations
 }
 
 // session finds or adds one, and extends it over a period.
-func (s *State) session(id uint64, host model.MachineID, period model.Period) *Session {
+func (s *State) session(id uint64, host model.HostID, period model.Period) *Session {
 	i, found := slices.BinarySearchFunc(s.Sessions, id, func(s Session, id uint64) int { return cmp.Compare(s.ID, id) })
 	if !found {
 		s.Sessions = slices.Insert(s.Sessions, i, Session{ID: id, Host: host, Period: period, Unused: -1})
@@ -177,13 +177,14 @@ func (s *Session) use(bytes, take int64) int64 {
 	return bytes
 }
 
-func (s *State) receive(e *evidence.Encounter, size int64) Receipt {
-	session, r := s.session(e.Stay, e.Machine, e.Period), Receipt{Member: e.Member, Period: e.Period}
+func (s *State) receive(e *evidence.Observation, size int64) Receipt {
+	session, r := s.session(e.Session, e.Host, e.Period), Receipt{Member: e.Member, Period: e.Period}
 	session.Final, session.Audit = session.Final || e.Final, e.Audit
 	good := e.Good()
 	if e.TakeBytes <= 0 {
 		// An audit's witness may meet other members than its own, and this must not use up its take.
-		if r.Unassigned = max(0, min(good, size)); !e.Audit {
+		r.Unassigned = max(0, min(good, size))
+		if !e.Audit {
 			r.Unassigned = session.use(good, size)
 			session.Unused = 0
 		}
@@ -200,7 +201,7 @@ func (s *State) receive(e *evidence.Encounter, size int64) Receipt {
 
 // excuse gives a silent session the rest of its take, once.
 func (s *State) excuse(m *evidence.MissingReport, size int64) Receipt {
-	session, r := s.session(m.Stay, m.Machine, m.Period), Receipt{Member: m.Member, Period: m.Period}
+	session, r := s.session(m.Session, m.Host, m.Period), Receipt{Member: m.Member, Period: m.Period}
 	switch {
 	case m.Member != 0:
 		r.Unverified = session.use(size, m.TakeBytes)
@@ -221,7 +222,7 @@ func (s *State) notePossession(t *evidence.Trial) (refuted bool) {
 	}
 	s.Possessions = bymember.Insert(s.Possessions, []model.MemberID{t.Member})
 	if p := bymember.Find(s.Possessions, t.Member); !p.Passed {
-		p.Host, p.Passed, p.AtMs = t.Machine, t.Verified > 0, t.ToMs
+		p.Host, p.Passed, p.AtMs = t.Host, t.Verified > 0, t.ToMs
 	}
 	return t.Verified == 0
 }

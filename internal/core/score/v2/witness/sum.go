@@ -14,7 +14,7 @@ import (
 
 // Sum adds up one host's observations of one member in one accounting period.
 type Sum struct {
-	Host model.MachineID
+	Host model.HostID
 	// Got is what its witnesses received, and Expected what the member's claims predict.
 	Got, Expected int64
 	// UnchokedGot came during UnchokedMs, in which the claimed rate makes UnchokedClaimed.
@@ -49,7 +49,7 @@ type Sums []Sum
 
 // Add adds to its host's sum.
 func (s *Sums) Add(sum *Sum) {
-	i, found := slices.BinarySearchFunc(*s, sum.Host, func(s Sum, host model.MachineID) int { return cmp.Compare(s.Host, host) })
+	i, found := slices.BinarySearchFunc(*s, sum.Host, func(s Sum, host model.HostID) int { return cmp.Compare(s.Host, host) })
 	if !found {
 		*s = slices.Insert(*s, i, Sum{Host: sum.Host})
 	}
@@ -101,7 +101,8 @@ func Fit(totals []Sum, pieceLength int64, inflation float64) Model {
 			ratios = append(ratios, ratio)
 		}
 	}
-	if m.timed = len(ratios) >= samplesMin; m.timed {
+	m.timed = len(ratios) >= samplesMin
+	if m.timed {
 		sample := robust.Sort(ratios)
 		anchor := sample.Median() + float64(exact.Log(exact.Clamp(inflation, 1, inflationMax))/2)
 		m.rateCentre = sample.Biweight(anchor, rateSpread/2)

@@ -14,13 +14,13 @@ var minute = model.Period{FromMs: 60_000, ToMs: 120_000}
 
 func TestWhatAWitnessBacks(t *testing.T) {
 	report := func(received, verified, failed, take int64) evidence.Inputs {
-		return evidence.Inputs{Encounters: []evidence.Encounter{
-			{Stay: 1, Machine: 1, Member: 7, Period: minute, Received: received, Verified: verified, Failed: failed, TakeBytes: take},
+		return evidence.Inputs{Observations: []evidence.Observation{
+			{Session: 1, Host: 1, Member: 7, Period: minute, Received: received, Verified: verified, Failed: failed, TakeBytes: take},
 		}}
 	}
-	missing := evidence.Inputs{Missing: []evidence.MissingReport{{Stay: 1, Machine: 1, Member: 7, Period: minute, TakeBytes: 100}}}
+	missing := evidence.Inputs{Missing: []evidence.MissingReport{{Session: 1, Host: 1, Member: 7, Period: minute, TakeBytes: 100}}}
 	revoked := report(50, 50, 0, 100)
-	revoked.Policy.RevokedMachines = []model.MachineID{1}
+	revoked.Policy.RevokedHosts = []model.HostID{1}
 	for name, c := range map[string]struct {
 		windows []evidence.Inputs
 		want    Bytes
@@ -38,7 +38,7 @@ func TestWhatAWitnessBacks(t *testing.T) {
 		var s State
 		var got Bytes
 		for i := range c.windows {
-			receipts, _ := s.Book(&c.windows[i], 1000)
+			receipts, _ := s.Record(&c.windows[i], 1000)
 			for _, r := range receipts {
 				got.Take(&r.Bytes, r.Total())
 			}
@@ -54,13 +54,13 @@ func TestARefusalStaysWithTheHostThatReportedIt(t *testing.T) {
 	in := &evidence.Inputs{}
 	for member := model.MemberID(1); member <= 5; member++ {
 		in.Claims = append(in.Claims, evidence.Claim{Member: member, Period: minute, Uploaded: 1 << 30})
-		for host := model.MachineID(1); host <= 2; host++ {
-			seen := evidence.Encounter{Stay: uint64(host), Machine: host, Member: member, Period: minute, Received: 1 << 24, WantedMs: -1}
+		for host := model.HostID(1); host <= 2; host++ {
+			seen := evidence.Observation{Session: uint64(host), Host: host, Member: member, Period: minute, Received: 1 << 24, WantedMs: -1}
 			if member == 4 && host == 1 {
 				seen.Received = 0
 			}
 			if member != 5 || host != 1 {
-				in.Encounters = append(in.Encounters, seen)
+				in.Observations = append(in.Observations, seen)
 			}
 		}
 	}

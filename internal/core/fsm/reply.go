@@ -1,0 +1,61 @@
+package fsm
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ReplyOK is the first byte of a reply that carries a result. Any other first
+// byte is a RefusalKind, replyUnsupported or replyUnavailable, followed by a message.
+const ReplyOK = 0
+
+const (
+	replyUnsupported = 254 // see Unsupported
+	replyUnavailable = 255
+)
+
+// RefusalKind says why a request will never succeed as it stands.
+type RefusalKind uint8
+
+// The kinds of refusal.
+const (
+	Invalid RefusalKind = iota + 1
+	NotFound
+	Conflict
+	Forbidden
+)
+
+// Refusal is a final "no" whose message is safe to show to whoever asked.
+type Refusal struct {
+	Kind    RefusalKind
+	Message string
+}
+
+func (r *Refusal) Error() string { return r.Message }
+
+// Refuse returns a *Refusal.
+func Refuse(kind RefusalKind, format string, args ...any) error {
+	return &Refusal{Kind: kind, Message: fmt.Sprintf(format, args...)}
+}
+
+// AppendError appends the reply that carries err. An error other than a
+// *Refusal, such as a failed archive read, reaches the caller as ErrUnavailable.
+func AppendError(dst []byte, err error) []byte {
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		return append(append(dst, byte(refusal.Kind)), refusal.Message...)
+	}
+	return append(append(dst, replyUnavailable), err.Error()...)
+}
+
+// OpenReply returns a reply's encoded result, or the error that it carries.
+func OpenReply(reply []byte) ([]byte, error) {
+	switch {
+	case len(reply) == 0:
+		return nil, fmt.Errorf("%w: empty reply", ErrUnavailable)
+	case reply[0] == ReplyOK:
+		return reply[1:], nil
+	case reply[0] == replyUnavailable || reply[0] == replyUnsupported:
+		return nil, fmt.Errorf("%w: %s", ErrUnavailable, reply[1:])
+	}
+	return nil, &Refusal{Kind: RefusalKind(reply[0]), Message: string(reply[1:])}
+}

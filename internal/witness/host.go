@@ -1,0 +1,147 @@
+package witness
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/trace"
+	"github.com/lanternhold/lanternhold/internal/witness/spool"
+	"github.com/lanternhold/lanternhold/internal/witness/wire"
+)
+
+const (
+	// The machine polls twenty times an announce interval, within these limits.
+	shortestPoll, longestPoll = 250 * time.Millisecond, 15 * time.Second
+	// It reports three times an interval, within these.
+	shortestReport, longestReport = 250 * time.Millisecond, 5 * time.Minute
+	// flushTimeout is how long a stopping machine tries to empty its spool.
+	flushTimeout = 3 * time.Second
+)
+
+// Host is the witnesses that share one host and one token.
+type Host struct {
+	config    Config
+	api       *nodes
+	log       *slog.Logger
+	listeners []*listener
+	addresses atomic.Pointer[addresses]
+	spool     *spool.Spool
+	budget    *rate.Limiter
+	meter     meter
+	turns     dialTurns
+	clock     clock
+	// process names this run to the cluster, and replaces the run before it.
+	process, replaces string
+	// intervalMs is the cluster's announce interval, or zero before its first reply.
+	intervalMs atomic.Int64
+
+	mu    sync.Mutex
+	tasks map[place]*task
+}
+
+// Open takes the machine's ports and its spool. Run releases them.
+func Open(config Config) (_ *Host, err error) {
+	if err := config.complete(); err != nil {
+		return nil, err
+	}
+	m := &Host{
+		config: config, log: config.Log, clock: clock{origin: time.Now()}, tasks: map[place]*task{}, process: rand.Text(),
+		turns: dialTurns{busy: map[netip.AddrPort]*turn{}},
+		// A burst of a twentieth of a second covers the scheduler's delays.
+		budget: rate.NewLimiter(rate.Limit(config.BudgetBytesPerSec), max(wire.BlockBytes, int(config.BudgetBytesPerSec/20))),
+	}
+	m.clock.offsetMs.Store(m.clock.origin.UnixMilli())
+	if m.api, err = newNodes(config.APIURLs, config.Token); err != nil {
+		return nil, err
+	}
+	for i := range config.Witnesses {
+		m.listeners = append(m.listeners, &listener{name: fmt.Sprintf("w%02d", i+1), sessions: map[model.InfoHash]*session{}})
+	}
+	m.addresses.Store(new(addresses))
+	if err = m.locate(context.Background()); err == nil {
+		err = m.openSpool()
+	}
+	if err != nil {
+		return nil, errors.Join(err, m.moveTo(addresses{}))
+	}
+	m.meter = meter{spool: m.spool, clock: &m.clock, monthBytesMax: config.MonthBytesMax}
+	m.log.Info("reports wait in the spool", "spool", config.SpoolDir, "spooled_bytes", m.spool.PendingBytes())
+	return m, nil
+}
+
+// openSpool uses a subfolder that names the format and that only its owner can
+// read, since reports hold members' addresses.
+func (m *Host) openSpool() (err error) {
+	dir := filepath.Join(m.config.SpoolDir, "v1")
+	if m.spool, err = spool.Open(vfs.Default, dir); err != nil {
+		return err
+	}
+	if err = os.Chmod(dir, 0o700); err == nil {
+		m.replaces, err = m.spool.Succeed(m.process)
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("spool: %w", err), m.spool.Close())
+	}
+	return nil
+}
+
+// Run carries out tasks until ctx ends or the cluster refuses the token. Open
+// stays then drain, and what cannot be delivered stays in the spool.
+func (m *Host) Run(ctx context.Context) error {
+	work, ctx := errgroup.WithContext(ctx)
+	sending, stopSending := context.WithCancel(context.Background())
+	var background sync.WaitGroup
+	background.Go(func() { m.keepLocating(ctx) })
+	background.Go(func() { m.keepSending(sending) })
+	work.Go(func() error {
+		defer m.withdraw()
+		return m.keepPolling(ctx, work)
+	})
+	err := work.Wait()
+
+	stopSending()
+	background.Wait()
+	flushing, cancel := context.WithTimeout(context.Background(), flushTimeout)
+	defer cancel()
+	if err := m.send(flushing); err != nil {
+		m.log.Warn("reports stay in the spool until the next start", "bytes", m.spool.PendingBytes(), "problem", err)
+	}
+	m.api.close()
+	return errors.Join(err, m.moveTo(addresses{}), m.spool.Close())
+}
+
+// line spells an event of a task.
+func (e *task) line(event model.WitnessEvent) []byte {
+	event.Witness, event.InfoHash = e.Witness, e.InfoHash
+	return trace.Append(nil, trace.WitnessLine(0, event))
+}
+
+func (m *Host) record(e *task, event model.WitnessEvent) error {
+	return m.spool.Add(e.ID, e.line(event))
+}
+
+func (m *Host) interval() time.Duration {
+	return time.Duration(m.intervalMs.Load()) * time.Millisecond
+}
+
+func (m *Host) pollEvery() time.Duration {
+	return min(max(m.interval()/20, shortestPoll), longestPoll)
+}
+
+func (m *Host) reportEvery() time.Duration {
+	return min(max(m.interval()/3, shortestReport), longestReport)
+}

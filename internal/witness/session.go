@@ -1,0 +1,250 @@
+package witness
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/witness/wire"
+)
+
+const (
+	// PeerIDPrefix and clientName are a common client's, so that a witness does not
+	// stand out in a peer list.
+	PeerIDPrefix, clientName = "-qB4520-", "qBittorrent/4.5.2"
+	// A session spends its last eighth, up to drainMax, on leaving.
+	drainMax = 10 * time.Second
+	// overtimeIntervals is how long past its time a session may go on to finish the pieces
+	// that it has begun. Part of a piece cannot be checked, and so proves nothing.
+	overtimeIntervals = 2
+	// closedAuditBlocksInFlight keeps all that broken connections can lose under the
+	// 256 KiB that a closed audit of feature level 1 allows for our own error.
+	closedAuditBlocksInFlight = 14
+	// stepEvery is how often a session dials the endpoints that are due, and drafts its next
+	// report on disk. A crash loses what came since then.
+	stepEvery = 250 * time.Millisecond
+)
+
+// session is one witness's visit to one swarm, from its join to its final report.
+type session struct {
+	host     *Host
+	task     *task
+	self     wire.Identity
+	needs    *wire.Needs
+	inFlight *semaphore.Weighted // nil unless the audit is closed
+	probe    *probe              // nil unless it is one
+	// asking ends when dials and requests must, and cut when connections must.
+	asking, cut        context.Context
+	stopAsking, cutNow context.CancelFunc
+	talks              sync.WaitGroup
+
+	mu        sync.Mutex
+	endpoints map[netip.AddrPort]*endpoint
+	hosts     map[netip.Addr]bool // hostOf each endpoint
+	tallies   []*tally
+	// seen is what the next report holds so far.
+	seen peerObservations
+	// open counts connections and dials, and connections does so by address.
+	open             int
+	connections      map[netip.Addr]int
+	reached, leaving bool
+	// failure is a connection's error from the spool.
+	failure error
+
+	// Only run's goroutine uses these. A session keeps its own time from its start, so
+	// that no change of clock can tear it.
+	began      time.Time
+	beganMs    int64
+	seq        uint64
+	reportedMs int64
+	// reservedBytes is what the meter still holds for this session.
+	reservedBytes int64
+}
+
+func newIdentity(torrent *wire.Torrent) wire.Identity {
+	return wire.Identity{Torrent: torrent, PeerID: model.PeerID([]byte(PeerIDPrefix + rand.Text())), Client: clientName}
+}
+
+func newSession(host *Host, task *task, torrent *wire.Torrent, takeBytes int64) *session {
+	s := &session{
+		host: host, task: task, self: newIdentity(torrent),
+		needs: wire.NewNeeds(torrent, takeBytes, task.Seed), reservedBytes: takeBytes,
+		endpoints: map[netip.AddrPort]*endpoint{}, hosts: map[netip.Addr]bool{}, connections: map[netip.Addr]int{},
+	}
+	switch task.Kind {
+	case model.AuditClosed:
+		s.inFlight = semaphore.NewWeighted(closedAuditBlocksInFlight)
+	case model.AuditProbe:
+		s.probe = newProbe()
+	}
+	s.began, s.beganMs = time.Now(), host.clock.nowMs()
+	s.reportedMs = s.beganMs
+	// Numbering each session from 1 tells the shard that no report came before the
+	// first, whatever the two clocks say. It tells sessions apart by their periods.
+	s.seq = 1
+	s.asking, s.stopAsking = context.WithCancel(context.Background())
+	s.cut, s.cutNow = context.WithCancel(context.Background())
+	return s
+}
+
+// identity returns who the session is to the remotes of one family.
+func (s *session) identity(f family) wire.Identity {
+	self, port := s.self, s.task.listener.port(f)
+	self.Listen = netip.AddrPortFrom(port.local, port.public.Port())
+	return self
+}
+
+// listedAt returns the endpoint for peer lists, in the family that most of the task's peers have.
+func (s *session) listedAt() netip.AddrPort {
+	var peers [families]int
+	for _, addr := range s.task.Dial {
+		peers[familyOf(addr.Addr())]++
+	}
+	wanted := ipv4
+	if peers[ipv6] > peers[ipv4] {
+		wanted = ipv6
+	}
+	if endpoint := s.task.listener.endpoint(wanted); endpoint.IsValid() {
+		return endpoint
+	}
+	return s.task.Addr // the machine has just lost its address
+}
+
+// run joins the swarm, and stays until the witness has taken its bytes, its time is
+// up or ctx ends. Then it drains its connections and spools the final report.
+func (s *session) run(ctx context.Context) error {
+	defer func() { s.host.meter.release(s.reservedBytes) }()
+	length := time.Duration(s.task.ToMs-s.reportedMs) * time.Millisecond
+	drain := min(length/8, drainMax)
+	err := s.host.record(s.task, model.WitnessEvent{Join: &model.WitnessJoin{PeerID: s.self.PeerID, Addr: s.listedAt(), Assignment: s.task.ID}})
+	if err == nil {
+		s.probe.pay(ctx, s.host.budget, s.reservedBytes, length-drain)
+		s.learn(s.task.Dial)
+		err = s.watch(ctx, length-drain-time.Since(s.began))
+	}
+	s.beginNothing()
+	if err == nil && s.task.Kind != model.AuditClosed && s.probe == nil {
+		err = s.watch(ctx, overtimeIntervals*s.host.interval())
+	}
+	if s.probe != nil && ctx.Err() == nil {
+		drain = probeDrain
+	}
+	s.leave(drain)
+	s.host.meter.ended(s.task.Kind, len(s.task.Dial) > 0 && ctx.Err() == nil, s.reached)
+	if err != nil {
+		return err
+	}
+	return s.report(true)
+}
+
+// watch runs the session until it needs nothing more, or for the given time.
+func (s *session) watch(ctx context.Context, length time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, length)
+	defer cancel()
+	steps, reports := time.Tick(stepEvery), time.Tick(s.host.reportEvery())
+	for {
+		var err error
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.needs.Done():
+			return nil
+		default:
+			s.dialDue()
+		}
+		select {
+		case <-ctx.Done():
+		case <-s.needs.Done():
+		case <-s.probe.over():
+			return nil
+		case addrs := <-s.task.lists:
+			s.learn(addrs)
+		case <-steps:
+			err = s.draft()
+		case <-reports:
+			err = s.report(false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// longestDrain is how long a connection that has ended is given to deliver what is on its way.
+func (s *session) longestDrain() time.Duration {
+	if s.probe != nil {
+		return probeDrain
+	}
+	return drainMax
+}
+
+// beginNothing lets the session start no more pieces or connections.
+func (s *session) beginNothing() {
+	s.needs.Stop()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.leaving = true
+}
+
+// leave gives the pieces in progress half of the time to finish, and the remotes
+// the other half to send what they have already counted and close.
+func (s *session) leave(drain time.Duration) {
+	defer s.cutNow()
+	defer time.AfterFunc(drain, s.cutNow).Stop()
+	select {
+	case <-s.needs.Done():
+	case <-s.probe.over():
+	case <-time.After(min(drain, drainMax) / 2):
+	}
+	s.stopAsking()
+	s.talks.Wait()
+}
+
+// collect brings the next report up to date, and meters the payload that is new in it.
+func (s *session) collect(final bool) (report *model.WitnessReport, newBytes int64, err error) {
+	period := model.Period{FromMs: s.reportedMs, ToMs: max(s.reportedMs+1, s.beganMs+time.Since(s.began).Milliseconds())}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err = s.failure
+	s.tallies = s.seen.collect(s.tallies, func(remote netip.AddrPort, bytes int64) {
+		_, failure := s.host.meter.tookFrom(remote, s.self.Torrent, bytes)
+		newBytes, err = newBytes+bytes, errors.Join(err, failure)
+	})
+	if newBytes > 0 {
+		err = errors.Join(err, s.host.meter.took(s.task.Kind, newBytes))
+		used := min(newBytes, s.reservedBytes)
+		s.host.meter.release(used)
+		s.reservedBytes -= used
+	}
+	report = &model.WitnessReport{Seq: s.seq, Period: period, Final: final, Peers: s.seen.over(period.LengthMs())}
+	s.probe.time(report)
+	return report, newBytes, err
+}
+
+// draft keeps what has come so far, for the next process to deliver if this one dies.
+func (s *session) draft() error {
+	report, newBytes, err := s.collect(false)
+	if err != nil || newBytes == 0 {
+		return err
+	}
+	return s.host.spool.Draft(s.task.ID, s.task.line(model.WitnessEvent{Report: report}))
+}
+
+func (s *session) report(final bool) error {
+	report, _, err := s.collect(final)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.seen = peerObservations{}
+	s.mu.Unlock()
+	s.probe.reported(report)
+	s.seq, s.reportedMs = s.seq+1, report.ToMs
+	return s.host.record(s.task, model.WitnessEvent{Report: report})
+}
