@@ -1,5 +1,26 @@
 // Package workload plays members, witnesses and a site against a new cluster,
 // and records what they see. It knows nothing of the faults.
+//
+// # The clients
+//
+//   - Idle seeders send 60% of announces. Swarm sizes follow Zipf, and one announce in ten ends its
+//     connection.
+//   - Traders send 20%. They move random amounts, with or without seq, retry on any node, replay
+//     old announces, and send some to two nodes at once. Most stop every few announces, so that no
+//     later counter hides a loss.
+//   - Long-lived traders send 10%. They keep one peer id, send no seq, stop or crash, and restart
+//     under a new key. Half send each announce under two keys.
+//   - Probes send 10%, to 64 torrents at even steps, so that a stalled shard shows as a gap.
+//   - Readers poll totals, verdicts, credit entries, the feed, scrapes and /readyz through every
+//     node.
+//   - Four witnesses a second join a new swarm, and report promptly, late, with a hole or never.
+//     Some rejoin and number from 1, or have a clock that is an hour off. A third of the claims
+//     come long after the session.
+//   - Staff ban, pardon, disable and enable members who keep announcing to every node. Each write
+//     is sent twice at once under one key, and again after its opposite.
+//
+// At the end every open announce is retried until it is acknowledged, every member is read, and
+// lanternhold replay --all runs through each node.
 package workload
 
 import (

@@ -4,6 +4,9 @@
 //
 // Nothing on the way of an announce blocks or starts a goroutine, unless its member has
 // download slots to count. No request is ever logged, since its path holds a passkey.
+//
+// A node that is not overloaded takes a shard that has answered nothing for 0.2 s to be holding an
+// election, and queues more announces for it.
 package frontend
 
 import (

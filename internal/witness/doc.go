@@ -2,8 +2,8 @@
 // peers that go where the cluster sends them, download, and report what each
 // remote gave them.
 //
-// The machine polls for tasks, which also renews its lease. A task is either a
-// stay, which takes whole pieces and reports what came, or a trial, which sends one
+// The host polls for tasks, which also renews its lease. A task is either a
+// session, which takes whole pieces and reports what came, or a trial, which sends one
 // request of a secret length. Two rules keep a fault here from harming a member:
 //
 //   - No task runs twice. It is noted on disk before it begins, and the cluster gives a
@@ -22,4 +22,23 @@
 //     per round trip.
 //   - 2 bad pieces, or twice that limit in blocks that nobody asked for: The connection ends, and that
 //     endpoint is not dialled again in this session.
+//
+// # On the wire
+//
+// A session ends when it has its take or its time is up. Pieces that it has begun get up to two
+// more intervals to finish. It reports in the log's time. In a report, received is all payload,
+// pieces is the part that verified, and wanted_ms leaves out the time in which the host's own
+// budget held it back. What a host has taken from an endpoint is forgotten after 32 days without
+// contact.
+//
+// A probe is a session that measures an uplink. It tries four connections with up to 250 requests
+// on each, and stops asking five seconds after the first block. Its unchoked_ms is the time from
+// the first block to the last.
+//
+// A trial never sends a second request, even after a crash. It dials the member first. If that
+// fails it opens a random port that answers only the member's announced addresses, and counts the
+// connections there. It uses the smallest receive buffer, reads nothing after the request, and
+// resets the connection five seconds later. Over uTP the small buffer keeps a client from counting
+// more than about 2 kB, and Transmission calls again after the reset. Neither harms an honest
+// member, but both make a cheat lose bets.
 package witness

@@ -25,4 +25,17 @@
 //
 // A round considers up to 8,192 members with held bytes, drawn anew by those bytes, so lasting
 // suspects take turns.
+//
+// # Who is tried
+//
+// The planner runs on the directory's leader. Suspects, members with a usable trial and members
+// with a fortieth of their claims held are tried in up to 24 swarms at once, until a swarm shows no
+// excess or three trials there tell nothing. That swarm then rests for 48 intervals. Hosts take
+// turns, and one that leaves a fifth of its tasks unreported is passed over.
+//
+// A member is isolated only if it is suspect, has a usable trial or has a fifth of its claims held.
+// An isolation is drawn when a suspect's trials show nothing, and no witness goes to it.
+//
+// In an idle swarm a serving audit counts the member's next two announces, which shows proxies that
+// round their claims or inflate them late. Each watcher that staff ordered takes 128 pieces once.
 package audit

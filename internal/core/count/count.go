@@ -17,6 +17,34 @@
 //
 // At rest a Record is a string of bytes (encoding.go). Package v1 is the counter of
 // feature level 1.
+//
+// # With seq
+//
+// A number seen before is a duplicate. Announces are read in order of number, and again when a
+// missing one arrives. Lower counters open a run if the announce has a starting event, or follows a
+// stopped or a missing number.
+//
+// # Without seq
+//
+// A start is a started, paused or stopped with nothing uploaded, since clients resume with all
+// three. A run opens in one of two ways:
+//
+//   - A start comes under a key that the peer has never used.
+//   - A start is followed by an announce that was never seen and cannot belong to the old run: it
+//     is lower, or that run has stopped.
+//
+// An announce that could be an overtaken request of the old run is held back for the grace, and the
+// next one makes up for it.
+//
+// # Clients' habits
+//
+//   - A client with one key for each address or URL has one counter.
+//   - Where downloaded is what is on the disk, as in WebTorrent and rqbit, a resume resets only
+//     uploaded.
+//   - A new peer id with the old key and totals, as in Transmission's recheck, carries the old
+//     run's last bytes. Other clients must keep their address and port too.
+//   - One peer id at several addresses is read as one client and as up to four. The lower total
+//     counts, until one client is impossible.
 package count
 
 import (

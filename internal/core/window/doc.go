@@ -69,4 +69,13 @@
 // which by default is the day. Books above 1 MiB are stored every sixth window. A window that is kept
 // for good keeps the earlier ones of its run, and a window that replays differently makes the rest of
 // its run differ too.
+//
+// # Hosts that owe reports
+//
+// A host that keeps owing reports could shield a cheat, so it is refused new sessions with status
+// 409 and flagged for staff. That happens on one torrent once 16 of its windows were sealed without
+// the host's reports, until the host has owed none there for 48 intervals. It happens on a whole
+// shard once 64 of the host's recent sessions, and more than half, went silent. A host may also
+// have only 2,048 open sessions in a shard, and 8,192 recent ones that nobody assigned. The other
+// events of a refused request are recorded.
 package window

@@ -5,6 +5,8 @@
 // done. So a member has an everyday allowance, and behind it a large reserve of which
 // each torrent may use only a little. Final events have a reserve of their own, which
 // no other announce can use up.
+//
+// The limits let a seedbox of 50,000 hybrid torrents restart on both address families.
 package limit
 
 import (
