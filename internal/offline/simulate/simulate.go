@@ -3,8 +3,38 @@
 //
 // Bytes flow in fixed steps over explicit connections, under piece availability,
 // choking and line speeds. Announces, arrivals and departures are timed to the
-// millisecond between the steps. A behaviour is a function that recruits members
-// and sets the hooks of their conduct; scenarios.go lists them.
+// millisecond between the steps.
+//
+// # Assumptions
+//
+// The mix of lines and clients and the amount of activity are assumed, not a measured site's.
+//
+//   - Each 1,000 members have 375 old torrents with about 5,000 idle seeders, 500 downloads of
+//     them a day, and 24 releases a day with a median of 40 leechers. The median torrent is
+//     1.5 GB, and a tenth of the releases are freeleech.
+//   - Lines run from 1 Mbit/s to 10 Gbit/s. Three members in ten cannot be dialled, and four in
+//     ten home computers are off for hours at a time.
+//   - Announces follow libtorrent, qBittorrent, Transmission, rTorrent and aria2, with their
+//     restarts, pauses, retries and missing events.
+//   - A ring has 50 members in 1,000, and makes up 40% of about half the releases.
+//   - Without audits, 1% of a fresh swarm's leechers are witnesses by chance.
+//   - In a storm 5% of announces are lost, 20% are up to 4 minutes late, and 10% are repeated.
+//   - There is no latency, slow disk or partial seed.
+//
+// The choking rules were fitted to recorded libtorrent swarms, which "go test -run Resemble -v"
+// compares with the model.
+//
+// # Truth
+//
+// NAME.truth.jsonl lies beside its trace, with one line a member: member, role ("honest" or the
+// name of a cheat), true_uploaded and claimed_uploaded, and optionally ring, case, first_lie_at
+// and tenth_swarm_at. See package truth.
+//
+// # Adding a behaviour
+//
+// A behaviour is a function that recruits members and sets the hooks of their conduct, as in
+// cheat_minting.go. Give it a line in scenarios.go, and name it in package evaluate's attacks.go
+// to have it reported with the targets.
 package simulate
 
 import (
