@@ -203,6 +203,9 @@ func (c *counter) start(x *report, seen, newKey bool) reading {
 		return reading{age: Stale}
 	}
 	c.arm(x)
+	if newKey && c.is(keyed) {
+		c.flags |= shared // or what it sends next would be taken for an earlier run's
+	}
 	// A leecher's run has one start, which lacks more than any later one.
 	progressed := x.down == 0 && c.lacksLess(x) && (x.left == c.left || !straggler)
 	if certain || !seen && progressed {

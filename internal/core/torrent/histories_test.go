@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/netip"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -108,6 +110,31 @@ func TestAReplayFromElsewhereLeavesTwinKeysTrusted(t *testing.T) {
 	threeKeys := habits{idKept: true, keyPerRun: true, addresses: 2, keyPerURL: true}
 	checkHistory(t, threeKeys, networks[1], 5055066, 5000)
 	checkHistory(t, threeKeys, networks[1], 5065094, 5000)
+}
+
+// The replay makes the restart seem to come from elsewhere, so its new key only arms the counter.
+func TestANewKeyThatOnlyArmsIsStillCounted(t *testing.T) {
+	checkHistory(t, habits{idKept: true, keyPerRun: true}, networks[1], 5093084, 5000)
+}
+
+func TestAQuickRestartUnderANewKeyAndAddressIsCounted(t *testing.T) {
+	c := &client{random: rand.New(rand.NewPCG(1, 1))}
+	c.drawID()
+	for run, addr := range []string{"198.50.0.1:6881", "198.50.0.1:6881", "198.50.0.2:6881"} {
+		c.run, c.up, c.addr = run, 0, netip.MustParseAddrPort(addr)
+		c.drawKey()
+		c.send(model.EventStarted)
+		for range run / 2 * 3 { // the earlier runs are short, so a start may seem to be theirs
+			c.transfer(usualIntervalMs, false)
+			c.send(model.EventNone)
+		}
+		c.transfer(usualIntervalMs/2, false)
+		c.send(model.EventStopped)
+		c.nowMs += 60_000
+	}
+	if got, want := newRig(t, usualIntervalMs).play(c.sent, 0), reported(c.sent); got != want {
+		t.Errorf("counted %v, want %v", got, want)
+	}
 }
 
 func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (want, got totals, periodMs int64) {
