@@ -29,3 +29,6 @@ not refused, since a proxy or a carrier's NAT puts honest members at the same ad
 We expected a refused scrape to cost as little as a refused announce. In the first trial, on nodes of 2 cores, floods of announces and of scrapes took the others' p99
 from about 100 ms to 187 and 525. A scrape of 100 torrents is 7 kB, the first read took 1 kB, and so each got a goroutine and a place in the poller. The
 port now reads on after a full buffer.
+
+We also took the announces that pass the limit to be ordinary ones. A first flood of new peer ids on one torrent then left p99 at 18 ms, but a second by the same member, of
+which 28,500 passed, got 5% of the others refused. It was not profiled. The suspect is work on the shard that grows with that member's records.

@@ -37,3 +37,13 @@ A handshake leaves 48 kB of garbage inside `crypto/tls`, so a busy node collects
 family 25) handshakes were 54% of the node, and X25519 alone 23%. Marking 1.1 million live objects took 230 ms a cycle. Go gives marking a quarter of the
 processors whatever else waits, so above three quarters busy a backlog grows for half a second, and one of 50 ms fails the run. The cure is fewer live
 objects. Over half are a swarm's arrays, and a fifth the ledger's rows.
+
+## What failed
+
+- **Starting collections without `runtime.GC`,** whose second sweeper keeps a processor from polling, and waking in the poller while marking. In a small model on two
+  processors that cut the slow requests from 14 to 8 ms. On a real cluster at 7,500 a second, in five alternations on an overloaded host, p99 was 97 to 843 ms
+  without and 651 ms or worse with. Commit `6e5d4ef` has it.
+- **A distant goal for the heap, huge pages, and submitting every 1 or 16 ms** (commit `e268634`). None stood out from the noise. With the collector off, touching new
+  memory in a virtual machine cost more than collecting.
+- **The old release's elections did not recur** in two overloads at 24,000 a second, so that gain rests on the earlier runs. Member reads under overload did fall, from
+  3.6 to 4.9 s at p99 to 0.3 to 0.4.
