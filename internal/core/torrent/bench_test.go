@@ -285,3 +285,21 @@ func BenchmarkAgedShard(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkNewPeerIDs has one member, who is past its quota of records, announce under ever new peer ids.
+func BenchmarkNewPeerIDs(b *testing.B) {
+	r, a := newRig(b, usualIntervalMs), seeder(1, 1)
+	var command []byte
+	announce := func(i int) {
+		a.PeerID = model.PeerID(hashOf(i))
+		command = torrent.AppendAnnounce(command[:0], a)
+		r.shard.Apply(fsm.Stamp{AtMs: r.nowMs + int64(i)}, command, true)
+	}
+	const before = torrent.SpareRecordsMax + 20_000
+	for i := range before {
+		announce(i)
+	}
+	for i := before; b.Loop(); i++ {
+		announce(i)
+	}
+}
