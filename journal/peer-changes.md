@@ -54,3 +54,16 @@ leecher's announce reads its own shard first, and all shards if it is new, one a
 would go unpaid. Clients are told first, and windows follow two old due periods later. Each window records its policy, so replay is unaffected.
 
 **System ports** are dropped from replies and not refused, so that the member's bytes still count and its peers stay apart.
+
+## The run at full size
+
+One run of `lanternhold bench` with 2 million peers, on three nodes that shared the same machine with other work. A reader polled `/v1/peer-changes` and the feed's
+transfers each second, and kept them in memory. One node was killed in the first of three 40 s stages, and stayed down.
+
+| | longest delay of a peer's row |
+| --- | --- |
+| 1,100 announces a second, through the kill | 1.2 s |
+| 20,000 a second | 2.2 s |
+
+The reader ended with the same 2 million rows as a fresh pass, which took 20 s. Each member's transfers added up to its totals, though no window had fallen due.
+Keeping what the stream needs adds 0.3% to the CPU time of an announce, which is within the noise. That compares two clusters side by side, at 8,000 announces a second and without a reader.

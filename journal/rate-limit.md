@@ -32,3 +32,17 @@ port now reads on after a full buffer.
 
 We also took the announces that pass the limit to be ordinary ones. A first flood of new peer ids on one torrent then left p99 at 18 ms, but a second by the same member, of
 which 28,500 passed, got 5% of the others refused. It was not profiled. The suspect is work on the shard that grows with that member's records.
+
+## A flood past the quota
+
+This fault is open. One member's first flood of new peer ids left others' p99 at 18 ms. Its second got 5% of their announces refused, although the limit turned 87% of the flood away.
+
+The first guess was the walk over a member's 4,096 records. The profile of `BenchmarkNewPeerIDs` showed something else. Past its quota, every new peer id takes over one record, whose history grows
+to its bound of 128 KiB. Each further id searches all of that history for its key, which is 70% of the 640 µs that it costs. At the 1,500 announces a second that three nodes allow one member, that is a shard's whole core.
+
+| option | verdict |
+| --- | --- |
+| A smaller history for a record that changes hands | It would cost about 80 µs at 16 KiB. But a forgotten history counts low, so an honest client that restarts thousands of times would lose bytes. A wrong total is worse than a delay. |
+| Forget only entries without bytes | It mends this benchmark, and not a flood that claims a byte. |
+| A rate limit for each member and torrent | It bounds one torrent, but a member can grow a history on ten. |
+| An index of a long history's keys, kept outside the replicated state | It changes no total and no stored byte. It is the one to build. |
