@@ -45,4 +45,4 @@ to its bound of 128 KiB. Each further id searches all of that history for its ke
 | A smaller history for a record that changes hands | It would cost about 80 µs at 16 KiB. But a forgotten history counts low, so an honest client that restarts thousands of times would lose bytes. A wrong total is worse than a delay. |
 | Forget only entries without bytes | It mends this benchmark, and not a flood that claims a byte. |
 | A rate limit for each member and torrent | It bounds one torrent, but a member can grow a history on ten. |
-| An index of a long history's keys, kept outside the replicated state | It changes no total and no stored byte. It is the one to build. |
+| An index of a long history's keys, kept outside the replicated state | It changes no total and no stored byte. The other 190 µs, mostly copying the history, would have to go too, since a burst is 15,000 announces. |
