@@ -1,7 +1,7 @@
 # Cold records, and one hot torrent
 
 This follows [memory after three days](steady-memory.md), which could change only the form in memory. Feature level 2 allowed a new snapshot too.
-The figures for whole clusters are in [performance](../docs/performance.md#aged-state). Those here are from a busy 32-core AMD EPYC machine.
+Unless stated, the figures are from a busy 32-core AMD EPYC machine.
 
 ## Problem
 
@@ -31,6 +31,21 @@ Of those 963 MB the live peers were only 164, and the cold index 76. The Raft lo
 shard waits for a log in proportion to its snapshot, and the snapshots had grown. Now a shard that has had no snapshot for a minute takes one at an eighth of that.
 
 A backup freezes a shard on its loop and encodes it elsewhere, in pieces. The pieces are still gathered before they are sent, and a restore still reads a whole snapshot.
+
+## Whole nodes
+
+Release `36a7eba` and commit `ab839fe` ran side by side on one otherwise idle EPYC (family 25), each as three nodes of 2 cores with 15 s windows. `bench --restarts 4` left 10 million
+records, and 20 s at 20,000/s followed at once. Then each node was killed and started in turn. The newer cluster's run was cut off by a time limit, so it had less rest before that, and its totals were not read.
+
+| | target | `36a7eba` | `ab839fe` |
+| --- | --- | --- | --- |
+| Restart until replicated | 5 s | 9.8, 10.6, 9.0 s | 7.4, 7.1, 5.5 s |
+| Resident before the restart | 1 GiB | 3.7 GiB | 1.7, 1.9, 1.3 GiB |
+| Restarting 2 million clients | | 34 to 41 s | 44 to 55 s |
+| p99 at 20,000/s, in one run | 50 ms | 128 ms | 258 ms, and 0.13% told to try again |
+
+Memory and restart are better and still miss. Churn costs more than it did. In an earlier run with longer stages (`benchmarks/run.sh aged`, commit `e42be7b`, with other benchmarks on the machine)
+p99 was 42 to 63 ms, and 102 ms during a backup, and the totals were exact. Its one restart took 18.9 s, which did not recur and is not explained.
 
 ## One torrent of 200,000 peers
 

@@ -59,6 +59,18 @@ fall within one grace. A quarter of all may have restarts that a replay could im
 | also 20% delayed within the grace | 2,113, 1,707 | 1,233, 20 |
 | also 10% lost | 3,485, 1,588 | 3,351, 14 |
 
+The full campaign, on commit `ab839fe` from seed 5,000,000, had histories of up to 5,000 announces.
+
+| network | histories | low | high |
+| --- | --- | --- | --- |
+| perfect | 110,000 | 3,264, each with a restart that a replay could imitate | 0 |
+| copied and replayed | 110,000 | 3,424, of which **2 fail the test** | 0 |
+| also delayed | 21,043 | 4,508 | 72 |
+| also lost | 21,043 | 9,967 | 49 |
+
+Those two are seeds 5027455 and 5079803, and are not fixed. An idle libtorrent moves, a replay comes from its old port, and its next rise is taken for a second
+machine's first total. Remembering every endpoint that has sent the current totals should tell them apart. Three other seeds found bugs with new keys, and are now plain tests.
+
 **"Never too high" is missed under delays.** The largest cause is a conflict in the requirements. `started` under key A, bytes, `started` at
 zero under key B, bytes: that must count both if B is a restart, and once if B is a second URL whose first request was late. Holding B back for a
 grace would be safe, and would lose the bytes of every client that restarts quickly under a new key and is then killed. The design asks
