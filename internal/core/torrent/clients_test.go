@@ -305,7 +305,7 @@ var networks = []network{
 // orderly reports whether every request first arrives at once.
 func (n network) orderly() bool { return n.delayed+n.lost == 0 }
 
-func (n network) scorerState(random *rand.Rand, sent []request, periodMs int64) (arrived []request) {
+func (n network) deliver(random *rand.Rand, sent []request, periodMs int64) (arrived []request) {
 	for _, r := range sent {
 		if random.IntN(100) < n.lost {
 			continue

@@ -143,7 +143,7 @@ func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (
 	// Some clients are impatient, and so have whole runs within one grace.
 	periodMs = []int64{usualIntervalMs, usualIntervalMs, 600_000, 20_000}[random.IntN(4)]
 	sent, ambiguous := h.history(random, announces, periodMs, random.IntN(4) > 0)
-	arrived := n.scorerState(random, sent, periodMs)
+	arrived := n.deliver(random, sent, periodMs)
 	r := newRig(t, usualIntervalMs)
 	if *historyLevel1 {
 		r = newFirstLevelRig(t, usualIntervalMs)

@@ -134,7 +134,7 @@ func TestTheSwitchToLevel2KeepsTotalsExact(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 19))
 		h := clients[slices.IndexFunc(clients, func(h habits) bool { return h.name == names[seed%uint64(len(names))] })]
 		sent, _ := h.history(random, 40, usualIntervalMs, true)
-		arrived := networks[1].scorerState(random, sent, usualIntervalMs)
+		arrived := networks[1].deliver(random, sent, usualIntervalMs)
 		cut := 1 + random.IntN(len(sent))
 		r := newFirstLevelRig(t, usualIntervalMs)
 		first := r.play(arrived[:cut], -1)

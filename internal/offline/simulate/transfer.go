@@ -25,7 +25,7 @@ func (w *world) step() {
 			w.offer(&w.flows[i])
 		}
 		for _, f := range w.flows {
-			w.scorerState(f)
+			w.applyFlow(f)
 		}
 	}
 	w.sessions = slices.DeleteFunc(w.sessions, func(p *peer) bool { return !w.tend(p) })
@@ -82,7 +82,7 @@ func (w *world) offer(f *flow) {
 	f.to.member.offered += f.bytes
 }
 
-func (w *world) scorerState(f flow) {
+func (w *world) applyFlow(f flow) {
 	from, to := f.from, f.to
 	f.lastBytes = 0
 	if f.closed || f.bytes == 0 {

@@ -56,7 +56,7 @@ func (cl client) history(random *rand.Rand) (sent []arrival) {
 	return sent
 }
 
-func (n network) scorerState(random *rand.Rand, sent []arrival) []arrival {
+func (n network) deliver(random *rand.Rand, sent []arrival) []arrival {
 	var arrived []arrival
 	for i, a := range sent {
 		if a.Event == stopped && random.IntN(100) < n.stopsLost {
@@ -103,7 +103,7 @@ func TestGeneratedHistories(t *testing.T) {
 		for seed := range uint64(histories) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			sent := test.history(random)
-			arrived := test.scorerState(random, sent)
+			arrived := test.deliver(random, sent)
 			uploaded, downloaded := reported(sent, arrived)
 			cut := random.IntN(len(arrived)) + 1
 			k := new(counter).feed(arrived[:cut]...)
@@ -142,7 +142,7 @@ func TestNumberedAnnouncesInAnyOrder(t *testing.T) {
 	for seed := range uint64(20_000) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		sent := client{numbers: true}.history(random)
-		arrived := network{copied: 30}.scorerState(random, sent)
+		arrived := network{copied: 30}.deliver(random, sent)
 		rest := arrived[1:]
 		random.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
 		uploaded, downloaded := reported(sent, arrived)
