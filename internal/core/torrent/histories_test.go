@@ -146,7 +146,7 @@ func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (
 	arrived := n.deliver(random, sent, periodMs)
 	r := newRig(t, usualIntervalMs)
 	if *historyLevel1 {
-		r = newFirstLevelRig(t, usualIntervalMs)
+		r = newFirstLevelRig(t)
 	}
 	want, got = reported(arrived), r.play(arrived, random.IntN(len(sent)))
 	if h.reportsDisk && !n.orderly() {

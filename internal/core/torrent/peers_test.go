@@ -136,7 +136,7 @@ func TestTheSwitchToLevel2KeepsTotalsExact(t *testing.T) {
 		sent, _ := h.history(random, 40, usualIntervalMs, true)
 		arrived := networks[1].deliver(random, sent, usualIntervalMs)
 		cut := 1 + random.IntN(len(sent))
-		r := newFirstLevelRig(t, usualIntervalMs)
+		r := newFirstLevelRig(t)
 		first := r.play(arrived[:cut], -1)
 		r.policy.Revision, r.policy.Level = 2, model.Level2
 		call(r, torrent.SetPolicy, r.policy)

@@ -12,7 +12,7 @@ import (
 // Feature level 1 refuses a member past its quota of records, and must go on doing so beside older nodes.
 
 func TestAtFirstLevelOneMembersPeersAreBounded(t *testing.T) {
-	r := newFirstLevelRig(t, 1800_000)
+	r := newFirstLevelRig(t)
 	a := seeder(1, 1)
 	for i := range torrent.RecordsPerMemberMax {
 		a.PeerID = model.PeerID(hashOf(i))
@@ -33,7 +33,7 @@ func TestAtFirstLevelOneMembersPeersAreBounded(t *testing.T) {
 
 func TestAtFirstLevelOneMembersPeerIDsAreBoundedOverAllTorrents(t *testing.T) {
 	const idsEach = 100
-	r := newFirstLevelRig(t, 1800_000)
+	r := newFirstLevelRig(t)
 	var refused *model.Announce
 	for n := 0; refused == nil; n++ {
 		if n > 2*torrent.SpareRecordsMax {

@@ -183,9 +183,9 @@ func (t totals) plus(o totals) totals {
 }
 
 // newFirstLevelRig hosts a shard of feature level 1.
-func newFirstLevelRig(tb testing.TB, intervalMs int64) *rig {
-	r := newRig(tb, intervalMs)
-	r.policy = model.FirstLevelPolicy(intervalMs, intervalMs)
+func newFirstLevelRig(tb testing.TB) *rig {
+	r := newRig(tb, usualIntervalMs)
+	r.policy = model.FirstLevelPolicy(usualIntervalMs, usualIntervalMs)
 	r.shard = torrent.New(group, layout, r.policy, &r.archive)
 	r.pass(0)
 	return r

@@ -132,7 +132,7 @@ func TestAStormGoesBackToPlainLists(t *testing.T) {
 }
 
 func TestFeatureLevel1HasNoNeighbours(t *testing.T) {
-	if got := len(newStorm(newFirstLevelRig(t, stormIntervalMs)).shown(1, terms.Size)); got != model.NumWantMax {
+	if got := len(newStorm(newFirstLevelRig(t)).shown(1, terms.Size)); got != model.NumWantMax {
 		t.Errorf("a leecher was shown %d peers", got)
 	}
 }
