@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -98,7 +99,7 @@ func (l *handshakeLoop) run(ctx context.Context) {
 		now := time.Now()
 		l.abandon(now.Add(-HeadTimeout))
 		l.accept(now)
-		if period := now.Truncate(submitEvery); !period.Equal(l.period) {
+		if period := now.Truncate(time.Duration(SubmitEvery.Load())); !period.Equal(l.period) {
 			l.period = period
 			l.submit()
 		}
@@ -266,3 +267,6 @@ func (l *handshakeLoop) close() {
 	socket.Close(l.epoll)
 	l.timer.Close()
 }
+
+// SubmitEvery is a switch for comparing periods.
+var SubmitEvery atomic.Int64
