@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 const (
@@ -47,6 +48,7 @@ func collectEarly(ctx context.Context) {
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
 	unusedBeats := 0
+	timer, _ := yield.NewTimer()
 	for sleep.For(ctx, time.Until(time.Now().Truncate(collectionBeat).Add(collectionBeat))) {
 		metrics.Read(heap)
 		live, objects, free := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
@@ -60,7 +62,11 @@ func collectEarly(ctx context.Context) {
 			debug.FreeOSMemory()
 			unusedBeats = 0
 		case objects > limit:
-			runtime.GC()
+			if text, _ := os.ReadFile(os.Getenv("LANTERNHOLD_TRIAL")); len(text) > 0 && text[0] == 'n' {
+				collect(ctx, timer, live, objects)
+			} else {
+				runtime.GC()
+			}
 		}
 	}
 }
