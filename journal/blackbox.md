@@ -97,3 +97,20 @@ seed was eased.
 | The backup test's fake locks around each copy, as four now run at once | Yes. The assertions are the same. |
 | `TestBytes` is gone from the console's plots | Yes. `TestFormatBytes` covers the formatter that remains. |
 | The rest | Yes. They follow renames and new signatures, add cases, or went with the code that they tested. |
+
+## The run at feature level 2
+
+Commit ab839fe ran once, as three nodes in network namespaces on one busy machine, since no separate machines could be had. For 6 min 48 s it was offered 20,000 announces a second
+over HTTPS, with 2 million peers, through 27 faults: kills, pauses, partitions, 10% packet loss, empty and old disks, and simulated reboots. None of the 26 checks was violated, over 6.72 million
+acknowledged announces, 826,762 verdicts and 1,412 decisions by staff. The longest gap in acknowledgements after the loss of one node was 1.49 s.
+
+| what was seen | outcome |
+| --- | --- |
+| In an earlier run, a window did not wait for a lost report when the witness's clock was behind. | Fixed. The time until the session was last heard is a gap too. |
+| In an earlier run, peers that restart with two or three keys lost bytes: 85 of 150 with two. | Fixed. None of 150 ends short. |
+| The check of missing reports proved nothing at level 2, since a half-backed claim reads `insufficient_evidence` anyway. | The leecher now backs the whole claim, and a control guards that. The control is weak, since one other verdict satisfies it. |
+| With 10% loss on one node, 79,286 of 824,910 announces were told to try again. | Not traced. |
+| One node was found sick 8 s after its restart, wrongly. | Open. |
+| p99 was 513 ms before any fault. | The machine was busy, so this run says nothing of speed. |
+
+It had no delay, real power cut, slow or full disk, wrong node clock or closed audit.
