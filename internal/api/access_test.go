@@ -11,17 +11,28 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 )
 
-// routes maps each route of the OpenAPI document to what it says of access.
-func (s site) routes() map[string]string {
+// documented is what the OpenAPI document says of one route.
+type documented struct{ Summary, Description string }
+
+// needs finds the scope in a route's description.
+var needs = regexp.MustCompile(`Needs (?:the scope )?(\w+)`)
+
+// paths returns the routes of the OpenAPI document, by path and then by method.
+func (s site) paths() map[string]map[string]documented {
 	var document struct {
-		Paths map[string]map[string]struct{ Description string }
+		Paths map[string]map[string]documented
 	}
 	_, text := s.send(apitest.Token, "GET /openapi.json", "")
 	if err := json.Unmarshal([]byte(text), &document); err != nil || len(document.Paths) < 30 {
 		s.Fatalf("%v in %.200s", err, text)
 	}
+	return document.Paths
+}
+
+// routes maps each route of the OpenAPI document to what it says of access.
+func (s site) routes() map[string]string {
 	routes := map[string]string{}
-	for path, methods := range document.Paths {
+	for path, methods := range s.paths() {
 		for method, operation := range methods {
 			routes[strings.ToUpper(method)+" "+path] = operation.Description
 		}
@@ -43,7 +54,6 @@ func TestEachTokenOpensExactlyItsRoutes(t *testing.T) {
 		call(s, api.AddHost, api.NewHost{Name: "w"}).Token:                                                                 "witness",
 		call(s, api.PutToken, api.SiteToken{NameRef: api.NameRef{Name: "site"}, Scopes: []string{"feed", "manage"}}).Token: "any feed manage",
 	}
-	needs := regexp.MustCompile(`Needs (?:the scope )?(\w+)`)
 	for route, access := range s.routes() {
 		scope := needs.FindStringSubmatch(access)[1]
 		if public := route == "GET /healthz" || route == "GET /readyz"; public != (scope == "no") {

@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
@@ -10,27 +9,18 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/lanternhold/lanternhold/internal/api/apitest"
 )
 
 var updateManual = flag.Bool("update-manual", false, "rewrite the table of routes in docs/api.md")
 
 // routeTable lists the routes of the OpenAPI document in Markdown, by path.
 func routeTable(t *testing.T) string {
-	var document struct {
-		Paths map[string]map[string]struct{ Summary, Description string }
-	}
-	_, text := start(t).send(apitest.Token, "GET /openapi.json", "")
-	if err := json.Unmarshal([]byte(text), &document); err != nil {
-		t.Fatal(err)
-	}
-	needs := regexp.MustCompile(`Needs (?:the scope )?(\w+)`)
+	paths := start(t).paths()
 	var table strings.Builder
 	table.WriteString("| route | scope | does |\n| --- | --- | --- |\n")
-	for _, path := range slices.Sorted(maps.Keys(document.Paths)) {
-		for _, method := range slices.Sorted(maps.Keys(document.Paths[path])) {
-			operation := document.Paths[path][method]
+	for _, path := range slices.Sorted(maps.Keys(paths)) {
+		for _, method := range slices.Sorted(maps.Keys(paths[path])) {
+			operation := paths[path][method]
 			scope := needs.FindStringSubmatch(operation.Description)[1]
 			if scope == "no" {
 				scope = "none"
