@@ -27,6 +27,14 @@ definition of "missing" for both the wait and the label. We wait. The claims are
 already pins that a first report is missed however short. Learning each witness's habit fails on exactly the second session. So the report must leave no time
 for a predecessor. A witness that numbers on and stamps its first report after its join now gets `insufficient_evidence`, which is the safe error.
 
+The first rule for "at the join" was any time within a grace before it, which is five minutes by default. That left two holes. The shipped witness starts work
+before its join is logged, so a delayed join could come after the whole lost report. And a clock that was behind by less than the grace moved report 2 back to the join.
+Three ways out were weighed. A field in the join that declares the numbering helps only witnesses that we write. Accepting only the exact millisecond has no hole, but
+marks every rejoin of a live witness that numbers on, which the trace format allows, and would in time get its host refused. We took the exact millisecond for assigned sessions,
+which are the only ones that back credit. For the others we use a bound that needs no clock of theirs: a report of length L that arrives now began no later than now − L.
+If that is at most a second after the join, it is the first. What remains is an unassigned witness with a slow clock whose lost reports covered under a second
+in all. Its events are the very same as those of a witness that numbers on and whose report was a second on the way.
+
 **Bounding silence.** The first idea was to count the gaps that a host owes now. A host that fills each gap just after the deadline owes nothing by that count,
 and marks every window. A leaky bucket lets a host shield a fixed share of windows for ever. So the book counts windows that were *sealed* without the host's
 reports, and forgets only after 48 clean intervals. In `TestSilenceShieldsNobodyForLong`, three kinds of owing host each mark at most 24 of 60 claims.

@@ -115,17 +115,26 @@ func TestALostReportIsMissedThoughTheWitnessClockIsBehind(t *testing.T) {
 
 func TestALostFirstReportIsMissedAfterAnEarlierSession(t *testing.T) {
 	for name, test := range map[string]struct {
-		lostMs int64
-		want   bool
-	}{"numbered from 1, and the first is lost": {5000, true}, "numbered on, and none is lost": {0, false}} {
+		assignment uint64
+		// fromMs and toMs are the times of report 2, counted from the join, which was logged 10 s before it.
+		fromMs, toMs int64
+		want         bool
+	}{
+		"numbered from 1, and the first is lost":       {0, 5000, 10_000, true},
+		"the first is lost, and the clock is behind":   {0, -1000, 4000, true},
+		"the first is lost, and the join was delayed":  {7, -1000, 10_000, true},
+		"numbered on, and none is lost":                {0, 0, 10_000, false},
+		"numbered on, and stamped before it was heard": {0, -200, 9900, false},
+	} {
 		w := newWitnessed(t)
 		w.must(w.join(1, 0))
 		w.wait(5)
 		w.report(1, w.nowMs-5000, w.nowMs, true)
 		w.wait(5)
-		w.must(w.join(1, 0))
+		w.must(w.join(1, test.assignment))
+		joinedMs := w.nowMs
 		w.wait(10)
-		w.report(2, w.nowMs-10_000+test.lostMs, w.nowMs, true)
+		w.report(2, joinedMs+test.fromMs, joinedMs+test.toMs, true)
 		atMs := w.claim()
 		w.wait(300)
 		if got := w.lacksReports(atMs); got != test.want {

@@ -16,6 +16,9 @@ const (
 	// spansMax bounds the holes in one session's reports. A report that would make
 	// another is dropped, and so stays missing.
 	spansMax = 256
+	// reportTransitMs is how much longer than its join a prompt report may take to be logged.
+	// It is derived from the time that an election takes.
+	reportTransitMs = 1000
 )
 
 // session is one witness's time in one swarm, from which reports are expected. An
@@ -224,7 +227,7 @@ func (b *Buffer) reporting(event *model.WitnessEvent) (s, before *session, repea
 // session. So the number after that session's last fits both a first report and a later
 // one whose predecessors were lost. Level 1 believes the former. Level 2 does so only if
 // the report leaves no time for another: it begins where that session ended, or at the join.
-func isFirst(report *model.WitnessReport, s, before *session, policy *model.Policy) bool {
+func isFirst(report *model.WitnessReport, s, before *session, nowMs int64, policy *model.Policy) bool {
 	switch {
 	case report.Seq <= 1:
 		return true
@@ -233,7 +236,20 @@ func isFirst(report *model.WitnessReport, s, before *session, policy *model.Poli
 	case !policy.Has(model.Level2) || before.coveredToMs() == report.FromMs:
 		return true
 	}
-	return s != nil && s.joined && report.FromMs <= s.startMs && report.FromMs >= s.startMs-policy.GraceMs()
+	return s != nil && s.joined && s.beginsAtJoin(report.Period, nowMs, policy)
+}
+
+// beginsAtJoin reports whether a period that arrives now leaves none of a session before it.
+//
+// A witness that serves an assignment may be at work before its join is logged, so only
+// the very same time will do. Any other owes reports from the logged join on. Its clock
+// may be behind, but its period cannot have begun later than its length before now.
+func (s *session) beginsAtJoin(period model.Period, nowMs int64, policy *model.Policy) bool {
+	if period.FromMs == s.startMs {
+		return true
+	}
+	stampedInTime := period.FromMs < s.startMs && period.FromMs >= s.startMs-policy.GraceMs()
+	return s.join.Assignment == 0 && stampedInTime && nowMs-period.LengthMs() <= s.startMs+reportTransitMs
 }
 
 // sessionFor returns the session that a report belongs to, or nil for a repeat.
@@ -243,7 +259,7 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 		return nil, nil
 	}
 	report := event.Report
-	first := isFirst(report, s, before, policy)
+	first := isFirst(report, s, before, nowMs, policy)
 	switch {
 	case s == nil:
 		if err := admit(); err != nil {
