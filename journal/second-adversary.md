@@ -163,7 +163,7 @@ and each result before the next request. Real trials last an interval and overla
 The manual now states the assumption. Judging bets in the order of their results would be the mend to try.
 
 **Endpoints.** Announces for deleted and unapproved torrents already reach a shard, and count. Only scrapes and hashes that were never registered do not. So a thief at one endpoint can convict an owner who did nothing else
-for 91 days, as it can an absent one. That is not mended. Counting those hashes is one line in `countOnly`, but makes each such refusal a write to the log, which `TestRefusalsReachNoShard` forbids.
+for 91 days, as it can an absent one. It was [mended later](sightings.md).
 
 **Late backing minted and lost credit**, and needed no backing for the forfeited bytes themselves. Bytes are forfeited at the average multiplier of all that are held, and the last held bytes were paid whatever worth was left.
 

@@ -99,7 +99,7 @@ func (r *request) settle(barrier error) {
 		r.denial = err
 		r.proceed()
 	default:
-		r.deny(err)
+		r.onceSighted(func() { r.deny(err) })
 	}
 }
 

@@ -82,6 +82,7 @@ type Server struct {
 	fresh     freshness
 	misses    chan *request
 	slotTurns slotTurns
+	sightings *sightings
 	metrics   *metrics
 	pool      sync.Pool
 	knows     func(model.InfoHash) bool // the directory's, bound once
@@ -98,7 +99,7 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 		directory: local, cluster: cluster, layout: config.Layout, logger: config.Logger,
 		gate: admit.NewGate(announcesInFlightMax, electionRoom()), scrapes: admit.NewGate(scrapesInFlightMax, 0),
 		limits: limit.New(), slotTurns: newSlotTurns(), misses: make(chan *request, missesMax), metrics: newMetrics(), knows: local.Knows,
-		proxyWarning: rate.Sometimes{Interval: proxyWarningEvery},
+		sightings: newSightings(cluster), proxyWarning: rate.Sometimes{Interval: proxyWarningEvery},
 	}
 	if s.logger == nil {
 		s.logger = slog.Default()

@@ -32,7 +32,8 @@ const (
 // lags behind the leader's until a barrier.
 type fakeCluster struct {
 	down, shardsDown atomic.Bool
-	submitted        atomic.Int64
+	submitted        atomic.Int64 // all but sightings
+	sighted          atomic.Int64
 
 	mu            sync.Mutex
 	stateMachines map[fsm.Group]fsm.StateMachine
@@ -55,7 +56,11 @@ func (c *fakeCluster) Query(group fsm.Group, query []byte) ([]byte, error) {
 }
 
 func (c *fakeCluster) Submit(group fsm.Group, command []byte, done func([]byte, error)) {
-	c.submitted.Add(1)
+	if command[0] == torrent.NoteSighting.Encode(new(torrent.Sighting))[0] {
+		c.sighted.Add(1)
+	} else {
+		c.submitted.Add(1)
+	}
 	if c.shardsDown.Load() {
 		done(nil, errors.Join(fsm.ErrUnavailable, errors.New("internal detail")))
 		return
@@ -148,7 +153,7 @@ func TestAnnounceAndScrapeUnderBothPaths(t *testing.T) {
 	}
 }
 
-func TestRefusalsReachNoShard(t *testing.T) {
+func TestRefusalsReachNoSwarm(t *testing.T) {
 	f := start(t)
 	f.expect(strings.Replace(announce, "uploaded=0", "uploaded=-1", 1), 200, "failure reason", "uploaded: ")
 	f.expect(strings.Replace(announce, "0123", "ffff", 1), 200, "d14:failure reason15:unknown passkeye")
@@ -156,8 +161,9 @@ func TestRefusalsReachNoShard(t *testing.T) {
 	f.expect(strings.Replace(announce, hashA, hashB, 1), 200, "unregistered torrent")
 	f.expect("/announce?info_hash="+hashA+peer, 200, "passkey: ")
 	f.expect("/", 404, "failure reason")
-	if n := f.submitted.Load(); n != 0 {
-		t.Fatalf("%d were submitted", n)
+	// The known passkey's address and port are all that is written.
+	if n, sighted := f.submitted.Load(), f.sighted.Load(); n != 0 || sighted != 2 {
+		t.Fatalf("%d were submitted, and %d sightings", n, sighted)
 	}
 	families, _ := f.registry.Gather()
 	if text := families[len(families)-1].String(); !strings.Contains(text, "malformed") || strings.Contains(text, passkey) {

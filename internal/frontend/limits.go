@@ -30,7 +30,9 @@ func (r *request) chargeScrape() bool {
 	return r.server.limits.Scrape(member, torrents, r.exchange.Arrived)
 }
 
+// limited records the passkey's use too, or a thief's flood would hide the owner.
 func (r *request) limited() {
+	r.sight(r.target.Action == query.ActionAnnounce, nil)
 	r.exchange.Limited()
 	r.tryAgain(outcomeLimited)
 }

@@ -21,9 +21,9 @@ const soleEndpointMs = 91 * model.DayMs
 // part of the member's history: a step records the conviction.Custody that it was judged with.
 type custodyRow struct {
 	member model.MemberID
-	// endpoint is a keyed hash of the last address and port that the member announced, under
-	// any of its passkeys. otherAtMs is when a different one was last seen, or zero.
-	endpoint  uint64
+	// endpoint holds keyed hashes of the last address and port that any of the member's passkeys
+	// was used from. otherAtMs is when a different one was last seen, or zero.
+	endpoint  outbox.Endpoint
 	otherAtMs int64
 	// numbered is the number of its latest trial, which was assigned at triedAtMs.
 	numbered  uint64
@@ -36,7 +36,7 @@ type custodyRow struct {
 
 func (r *custodyRow) Code(c *codec.Coder) {
 	r.member.Code(c)
-	codec.Uint(c, &r.endpoint)
+	r.endpoint.Code(c)
 	codec.Int(c, &r.otherAtMs)
 	codec.Uint(c, &r.numbered)
 	codec.Int(c, &r.triedAtMs)
@@ -47,7 +47,7 @@ func (r *custodyRow) Code(c *codec.Coder) {
 // hashKey is the secret of the endpoints' hashes.
 type hashKey [16]byte
 
-// custodyTable has a row for each member that has announced, in order of arrival.
+// custodyTable has a row for each member whose passkey has been used, in order of arrival.
 type custodyTable struct {
 	// key is zero until the planner brings one. Until then the rows hold the digests as they came.
 	key  hashKey
@@ -86,22 +86,28 @@ func (t *custodyTable) row(member model.MemberID) *custodyRow {
 }
 
 // hash mixes the member in, so that two members' rows do not show a shared endpoint.
-func (t *custodyTable) hash(member model.MemberID, digest uint64) uint64 {
-	if t.key == (hashKey{}) || digest == 0 {
-		return digest
+func (t *custodyTable) hash(member model.MemberID, e outbox.Endpoint) outbox.Endpoint {
+	if t.key == (hashKey{}) || e.Address == 0 {
+		return e
 	}
-	var text [len(t.key) + 16]byte
-	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(text[:0], t.key[:]...), uint64(member)), digest)
-	sum := sha256.Sum256(text[:])
-	return binary.BigEndian.Uint64(sum[:]) | 1
+	var buffer [len(t.key) + 20]byte
+	text := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(buffer[:0], t.key[:]...), uint64(member)), e.Address)
+	sum := sha256.Sum256(text)
+	e.Address = binary.BigEndian.Uint64(sum[:]) | 1
+	if e.Port != 0 {
+		sum = sha256.Sum256(binary.BigEndian.AppendUint32(text, e.Port))
+		e.Port = binary.BigEndian.Uint32(sum[:]) | 1
+	}
+	return e
 }
 
 func (t *custodyTable) seeEndpoint(u *outbox.Usage, atMs int64) {
-	row, hash := t.row(u.Member), t.hash(u.Member, u.Endpoint)
-	if u.Moved || row.endpoint != 0 && row.endpoint != hash {
+	row := t.row(u.Member)
+	latest, moved := row.endpoint.Then(t.hash(u.Member, u.Endpoint))
+	if u.Moved || moved {
 		row.otherAtMs = max(row.otherAtMs, atMs, 1)
 	}
-	row.endpoint = hash
+	row.endpoint = latest
 }
 
 func (t *custodyTable) custody(member model.MemberID, atMs int64) conviction.Custody {
@@ -110,7 +116,7 @@ func (t *custodyTable) custody(member model.MemberID, atMs int64) conviction.Cus
 		return conviction.Custody{}
 	}
 	row := &t.rows[i]
-	return conviction.Custody{Sole: row.endpoint != 0 && (row.otherAtMs == 0 || atMs-row.otherAtMs > soleEndpointMs), OtherAtMs: row.otherAtMs}
+	return conviction.Custody{Sole: row.endpoint.Port != 0 && (row.otherAtMs == 0 || atMs-row.otherAtMs > soleEndpointMs), OtherAtMs: row.otherAtMs}
 }
 
 func (t *custodyTable) noteTrials(member model.MemberID, trials []evidence.Trial, atMs int64) {

@@ -13,9 +13,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
-const homeEndpoint, thiefEndpoint = 0x1111_1111_1111_1111, 0x2222_2222_2222_2223
+var (
+	homeEndpoint  = outbox.Endpoint{Address: 0x1111_1111_1111_1111, Port: 6882}
+	thiefEndpoint = outbox.Endpoint{Address: 0x2222_2222_2222_2223, Port: 6882}
+)
 
-func (f *fixture) announceFrom(endpoint uint64) {
+func (f *fixture) announceFrom(endpoint outbox.Endpoint) {
 	f.deliver(outbox.Batch{Usage: []outbox.Usage{{Member: 1, Endpoint: endpoint}}})
 }
 
@@ -55,6 +58,28 @@ func TestASecondEndpointInNinetyDaysAsksForANewPasskey(t *testing.T) {
 	}
 }
 
+func TestAScrapeIsAnotherEndpointOnlyAtAnotherAddress(t *testing.T) {
+	here, elsewhere := outbox.Endpoint{Address: thiefEndpoint.Address}, outbox.Endpoint{Address: homeEndpoint.Address}
+	otherPort := outbox.Endpoint{Address: here.Address, Port: 7}
+	for _, c := range []struct {
+		seen []outbox.Endpoint
+		want conviction.Status
+	}{
+		{[]outbox.Endpoint{here, thiefEndpoint, here, thiefEndpoint, here}, conviction.Proven},
+		{[]outbox.Endpoint{elsewhere, thiefEndpoint}, conviction.AtBar},
+		{[]outbox.Endpoint{thiefEndpoint, elsewhere, thiefEndpoint}, conviction.AtBar},
+		{[]outbox.Endpoint{otherPort, here, thiefEndpoint}, conviction.AtBar},
+	} {
+		f := start(t)
+		for _, endpoint := range c.seen {
+			f.announceFrom(endpoint)
+		}
+		if got := f.tripleTrials(1).Conviction().Status(); got != c.want {
+			t.Errorf("after %v: status %d", c.seen, got)
+		}
+	}
+}
+
 func TestAnEndpointIsKeptAsAKeyedHash(t *testing.T) {
 	shard := New(group, layout, model.DefaultPolicy(windowMs, windowMs), new(fsm.MemoryArchive))
 	shard.custody.seeEndpoint(&outbox.Usage{Member: 1, Endpoint: homeEndpoint}, 1)
@@ -62,7 +87,7 @@ func TestAnEndpointIsKeptAsAKeyedHash(t *testing.T) {
 		shard.Apply(fsm.Stamp{AtMs: 2}, NumberTrials.Encode(&NumberRequest{Key: [16]byte{1, key}}), false)
 		shard.custody.seeEndpoint(&outbox.Usage{Member: 1, Endpoint: homeEndpoint}, 3)
 	}
-	if bare := bytes.Contains(shard.Snapshot(nil), binary.AppendUvarint(nil, homeEndpoint)); bare || !shard.custody.custody(1, 4).Sole {
+	if bare := bytes.Contains(shard.Snapshot(nil), binary.AppendUvarint(nil, homeEndpoint.Address)); bare || !shard.custody.custody(1, 4).Sole {
 		t.Errorf("the digest is in the snapshot: %v; custody %+v", bare, shard.custody.custody(1, 4))
 	}
 }

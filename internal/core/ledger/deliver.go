@@ -47,7 +47,7 @@ func (s *Shard) deliver(at fsm.Stamp, batch *outbox.Batch) (outbox.Cursor, error
 func (s *Shard) checkBatch(batch *outbox.Batch) error {
 	for i := range batch.Usage {
 		u := &batch.Usage[i]
-		if u.Endpoint != 0 && !s.policy().Has(model.Level2) {
+		if u.Endpoint.Address != 0 && !s.policy().Has(model.Level2) {
 			return errLevelNotReached
 		}
 		if min(u.Uploaded, u.Downloaded, u.Snatches, u.SeededMs) < 0 {
@@ -76,7 +76,7 @@ func (s *Shard) checkOwner(member model.MemberID) error {
 }
 
 func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
-	if u.Endpoint != 0 {
+	if u.Endpoint.Address != 0 {
 		s.custody.seeEndpoint(u, events.atMs)
 		return
 	}

@@ -102,7 +102,7 @@ func failedSample(trial int) []evidence.Sample {
 func (f *fixture) convict(member model.MemberID) {
 	f.Helper()
 	if f.policy.Has(model.Level2) {
-		f.deliver(outbox.Batch{Usage: []outbox.Usage{{Member: member, Endpoint: 1}}})
+		f.deliver(outbox.Batch{Usage: []outbox.Usage{{Member: member, Endpoint: outbox.Endpoint{Address: 1, Port: 1}}}})
 	}
 	for trial := range 200 {
 		if call(f, GetMember, member).Standing == judge.Convicted {

@@ -41,24 +41,23 @@ type Usage struct {
 	SeededMs    int64
 	UpPercent   uint16
 	DownPercent uint16
-	// Endpoint, unless zero, is a digest of an address and port that the member announced.
-	// Such a Usage says nothing else, but for Moved if it has announced another just before.
-	// Feature level 1 has none.
-	Endpoint uint64
+	// Endpoint, unless zero, is where the member's passkey was used. Such a Usage says nothing
+	// else, but for Moved if it was used elsewhere just before. Feature level 1 has none.
 	Moved    bool
+	Endpoint Endpoint
 }
 
 // Code implements codec.Value.
 func (u *Usage) Code(c *codec.Coder) {
 	// Zero is no member's id, so it can mark an endpoint.
 	first := u.Member
-	if u.Endpoint != 0 {
+	if u.Endpoint.Address != 0 {
 		first = 0
 	}
 	first.Code(c)
 	if first == 0 {
 		u.Member.Code(c)
-		codec.Uint(c, &u.Endpoint)
+		u.Endpoint.Code(c)
 		codec.Bool(c, &u.Moved)
 		return
 	}

@@ -33,7 +33,7 @@ type usageKey struct {
 }
 
 func (u *Usage) key() usageKey {
-	return usageKey{u.Member, u.InfoHash, u.UpPercent, u.DownPercent, u.Endpoint != 0}
+	return usageKey{u.Member, u.InfoHash, u.UpPercent, u.DownPercent, u.Endpoint.Address != 0}
 }
 
 type queuedFinding struct {
@@ -74,7 +74,8 @@ func (q *queue) addUsage(u *Usage) {
 		sum.Downloaded = model.Add(sum.Downloaded, u.Downloaded)
 		sum.Snatches = model.Add(sum.Snatches, u.Snatches)
 		sum.SeededMs = model.Add(sum.SeededMs, u.SeededMs)
-		sum.Endpoint, sum.Moved = u.Endpoint, sum.Moved || sum.Endpoint != u.Endpoint
+		latest, moved := sum.Endpoint.Then(u.Endpoint)
+		sum.Endpoint, sum.Moved = latest, sum.Moved || moved
 		return
 	}
 	if q.places == nil {

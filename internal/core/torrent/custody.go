@@ -1,11 +1,11 @@
 package torrent
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"net/netip"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
@@ -46,10 +46,27 @@ func (s *Shard) sendKnownEndpoints() {
 
 func (s *Shard) sendEndpoints(member model.MemberID, endpoints ...netip.AddrPort) {
 	for _, endpoint := range endpoints {
-		var text [18]byte
-		*(*[16]byte)(text[:]) = endpoint.Addr().As16()
-		binary.BigEndian.PutUint16(text[16:], endpoint.Port())
-		digest := sha256.Sum256(text[:])
-		s.outbox.AddUsage(&outbox.Usage{Member: member, Endpoint: binary.BigEndian.Uint64(digest[:]) | 1})
+		s.outbox.AddUsage(&outbox.Usage{Member: member, Endpoint: outbox.EndpointOf(endpoint)})
 	}
 }
+
+// Sighting is a use of a member's passkey that concerns no swarm, such as a scrape.
+type Sighting struct {
+	Member   model.MemberID
+	Endpoint outbox.Endpoint
+}
+
+// Code implements codec.Value.
+func (s *Sighting) Code(c *codec.Coder) {
+	s.Member.Code(c)
+	s.Endpoint.Code(c)
+}
+
+// NoteSighting passes a Sighting on to its member's shard.
+var NoteSighting = fsm.Command(61, func(s *Shard, _ fsm.Stamp, seen *Sighting) (codec.Empty, error) {
+	if seen.Member == 0 || seen.Endpoint.Address == 0 {
+		return codec.Empty{}, fsm.Refuse(fsm.Invalid, "a sighting needs a member and an address")
+	}
+	s.outbox.AddUsage(&outbox.Usage{Member: seen.Member, Endpoint: seen.Endpoint})
+	return codec.Empty{}, nil
+}).Since(model.Level2)

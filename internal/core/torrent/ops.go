@@ -86,5 +86,5 @@ var table = fsm.NewTable[*Shard](
 	Scrape, Due, fsm.LongQuery(sealedCode, (*Shard).sealedEncoded), Tasks, fsm.Query(recordedCode, (*Shard).recorded),
 	Peers, ReadStats, Survey, FindCandidates, ReadSpend, WitnessHosts,
 	ReadChanges, ReadLeeching, ImportSnatches,
-	Unlist, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadOutlooks,
+	Unlist, NoteSighting, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadOutlooks,
 )

@@ -129,10 +129,10 @@ func (r *rig) deliver() (batches []outbox.Batch) {
 		}
 		for _, d := range deliveries {
 			d.Batch.Usage = slices.DeleteFunc(d.Batch.Usage, func(u outbox.Usage) bool {
-				if u.Endpoint != 0 {
+				if u.Endpoint.Address != 0 {
 					r.endpoints = append(r.endpoints, u)
 				}
-				return u.Endpoint != 0
+				return u.Endpoint.Address != 0
 			})
 			batches = append(batches, d.Batch)
 			r.cursors = append(r.cursors, outbox.Cursor{Destination: d.Destination, Seq: d.Batch.Seq})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -296,7 +297,7 @@ func TestEndpointsAreSentWhenNewAndThenDaily(t *testing.T) {
 	h.announceAs(1, netip.AddrPortFrom(tried.Addr(), 6882), 0, 0)
 	call(h.rig, torrent.ImportPeers, torrent.Announces{{Member: 1, InfoHash: model.InfoHash{2}, Addr: oneTimePort}})
 	h.deliver()
-	var digests []uint64
+	var digests []outbox.Endpoint
 	for _, u := range h.endpoints {
 		digests = append(digests, u.Endpoint)
 	}
