@@ -35,6 +35,8 @@ type history struct {
 	// Announces up to the volume of forgotten count as seen until forgottenHour expires.
 	// They stand for the entries that did not fit.
 	forgotten, forgottenHour int64
+
+	index *Index // or nil; it is not encoded
 }
 
 type entry struct {
@@ -148,6 +150,7 @@ func (h *history) keep(wanted func(next *entry, keptBytes int) bool) (dropped in
 		dropped = max(dropped, e.volume())
 	}
 	h.bytes = append(h.bytes[:h.legacyBytes], all[cut:]...)
+	h.index.reset()
 	if h.legacyBytes == 0 {
 		h.expiresHour = expiresHour
 	}
@@ -162,24 +165,24 @@ type recollection struct {
 	fading      bool // it was seen, but so long ago that it must be added again
 }
 
+// note takes in one entry, from the newest back.
+func (known *recollection) note(e, want *entry, last bool) {
+	sameKey := e.key == want.key
+	known.keyKnown = known.keyKnown || sameKey
+	if e.matches(want) {
+		known.fading = known.fading || !known.seen && !last && want.hour-e.hour > refreshHours
+		known.seen, known.seenWithKey = true, sameKey
+	}
+}
+
 func (h *history) recall(x *report, a *model.Announce, askKey bool) (known recollection) {
-	want, e := entryOf(x), h.last
+	want, oldestKey := entryOf(x), h.last.key
 	if x.volume() <= h.ceiling || askKey {
-		for rest := h.entries(); ; rest = e.stepBack(rest) {
-			sameKey := e.key == want.key
-			known.keyKnown = known.keyKnown || sameKey
-			if e.matches(&want) {
-				known.fading = known.fading || !known.seen && len(rest) < len(h.entries()) && want.hour-e.hour > refreshHours
-				known.seen, known.seenWithKey = true, sameKey
-			}
-			if len(rest) == 0 || known.seenWithKey {
-				break
-			}
-		}
+		known, oldestKey = h.search(&want)
 	}
 	if h.forgottenHour != 0 && x.volume() <= h.forgotten {
 		known.seen = true
-		known.seenWithKey = known.seenWithKey || e.key == want.key // e is the oldest entry
+		known.seenWithKey = known.seenWithKey || oldestKey == want.key
 		known.keyKnown = true
 	}
 	if legacy := v1.Fingerprints(h.bytes[:h.legacyBytes]); len(legacy) > 0 {

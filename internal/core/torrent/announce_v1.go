@@ -87,7 +87,7 @@ func (k *countersV1) count(p *peer, a *model.Announce, nowMs, graceMs int64) (ou
 // convertCounters moves every record to the counter of level 2. The swarms must be released.
 func (s *Shard) convertCounters() {
 	old := s.counters.v1
-	s.counters = new(counters)
+	s.counters = newCounters(&s.policy)
 	for _, sw := range s.sweepQueue {
 		for i := range sw.peers {
 			p := &sw.peers[i]

@@ -58,6 +58,8 @@ func (h handle) split() (class, index uint32) {
 	return uint32(h) % (1 << classBits), uint32(h) >> classBits
 }
 
+func (h handle) long() bool { return h%(1<<classBits) == longClass }
+
 func (a *arena) slot(class, index uint32) []byte {
 	size := slotBytes[class]
 	from := index % pageSlots[class] * size

@@ -13,17 +13,27 @@ type counters struct {
 	arena arena       // of encoded count.Records
 	v1    *countersV1 // in its place below feature level 2
 	spare []byte      // in which short records change
+	// indexes belong to the long records. Their seeds come from writes, which clients cannot know.
+	indexes map[handle]*count.Index
+	writes  uint64
 }
 
 func newCounters(policy *model.Policy) *counters {
 	if policy.Has(model.Level2) {
-		return new(counters)
+		return &counters{indexes: map[handle]*count.Index{}}
 	}
 	return &counters{v1: new(countersV1)}
 }
 
 // read decodes p's record, which must then stay as it is.
-func (k *counters) read(p *peer, r *count.Record) { r.Decode(k.arena.get(p.counted)) }
+func (k *counters) read(p *peer, r *count.Record) { k.decode(p, k.arena.get(p.counted), r) }
+
+func (k *counters) decode(p *peer, bytes []byte, r *count.Record) {
+	r.Decode(bytes)
+	if p.counted.long() {
+		r.UseIndex(k.indexes[p.counted])
+	}
+}
 
 // edit decodes p's record for a change that ends with write. Only one may be under way.
 func (k *counters) edit(p *peer, r *count.Record) {
@@ -35,10 +45,23 @@ func (k *counters) edit(p *peer, r *count.Record) {
 		}
 		bytes = append(k.spare, bytes...)
 	}
-	r.Decode(bytes)
+	k.decode(p, bytes, r)
 }
 
-func (k *counters) write(p *peer, r *count.Record) { k.arena.set(&p.counted, r.Encode()) }
+func (k *counters) write(p *peer, r *count.Record) { k.set(p, r.Encode()) }
+
+// set stores the bytes of p's record, which is new or has only been edited.
+func (k *counters) set(p *peer, bytes []byte) {
+	was := p.counted
+	k.writes++
+	k.arena.set(&p.counted, bytes)
+	if was != p.counted && was.long() {
+		delete(k.indexes, was)
+	}
+	if was != p.counted && p.counted.long() {
+		k.indexes[p.counted] = count.NewIndex(model.Mix(k.writes))
+	}
+}
 
 // begin gives p the record of a peer whose first announce is a.
 func (k *counters) begin(p *peer, a *model.Announce, nowMs int64) {
@@ -57,6 +80,7 @@ func (k *counters) release(p *peer) {
 		k.v1.release(p)
 	} else {
 		k.arena.release(p.counted)
+		delete(k.indexes, p.counted)
 	}
 }
 
@@ -68,7 +92,7 @@ func (k *counters) code(c *codec.Coder, p *peer) {
 	bytes := k.arena.get(p.counted)
 	codec.Borrowed(c, &bytes)
 	if c.Decoding() && len(bytes) > 0 {
-		k.arena.set(&p.counted, bytes)
+		k.set(p, bytes)
 	}
 }
 

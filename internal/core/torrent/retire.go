@@ -92,7 +92,7 @@ func (s *Shard) recall(sw *swarm, a *model.Announce) int32 {
 	i := s.addRecord(sw, &peer{
 		member: a.Member, id: a.PeerID, role: roleGone, flags: r.flags&(flagSnatched|flagCutOff) | flagRecalled, heardAtMs: r.heardAtMs, unsettledMs: r.unsettledMs,
 	})
-	s.counters.arena.set(&sw.peers[i].counted, r.counted)
+	s.counters.set(&sw.peers[i], r.counted)
 	return i
 }
 
