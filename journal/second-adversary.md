@@ -173,8 +173,8 @@ for 91 days, as it can an absent one. It was [mended later](sightings.md).
 | Lies at double credit expire, and held neutral bytes are backed | 10 GiB | none |
 | Neutral bytes expire, and held bytes at double credit are backed | 10 GiB | 20 GiB |
 
-Version 2 now pays the backing's own worth, and moves the difference between the held and the forfeited bytes, so a pardon still pays the right total. A finding does not say which bytes it releases. So backing for forfeited bytes
-still uses up other held bytes, and if those are backed later they get nothing. That needs an expiry shorter than the horizon, or bytes that version 1 forfeited just before the switch. The allowance and a revocation still pay at the average.
+Version 2 now pays the backing's own worth, and moves the difference between the held and the forfeited bytes, so a pardon still pays the right total. The allowance and a revocation still pay at the average.
+That backing for forfeited bytes used up other held bytes was [mended later](late-backing.md), and so was the switch.
 
 **The check of promise 2** is 36a7eba's at level 1. At level 2 both rules were run on every window of 200 seeds: of 16,674, both found a report owed in 1,174, only the new one in 506, and only the old one in none.
 By reading, the new rule alone ignores time before the join's stamp. That differs only if the stamp is over a second ahead, and the window ends within that lead.

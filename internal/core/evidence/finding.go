@@ -99,6 +99,8 @@ type Finding struct {
 
 	// The rest is version 2's.
 
+	// Releases divides Released by how long it was held.
+	Releases []Release
 	// Explained is the change in the unbacked bytes for which the swarm knows an innocent
 	// cause, such as a silent leecher. Unlike Excused it does not ask whether they are
 	// believed, so it pays nothing, and the two may cover the same bytes.

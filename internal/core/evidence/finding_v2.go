@@ -86,7 +86,24 @@ func (h *HostObservation) pack(b *codec.Bits) {
 	b.Flag(&h.Refuted)
 }
 
+// Release is the part of a finding's late backing that belongs to one accounting period.
+// Its age tells the judge whether those bytes can still be held.
+type Release struct {
+	// AgeMs is by how much the first window that held some of the bytes precedes the finding's.
+	AgeMs int64
+	// Weighted is Bytes with its multipliers.
+	Bytes, Weighted int64
+}
+
+// Code implements codec.Value.
+func (r *Release) Code(c *codec.Coder) {
+	codec.Int(c, &r.AgeMs)
+	codec.Int(c, &r.Bytes)
+	codec.Near(c, &r.Weighted, r.Bytes)
+}
+
 func (f *Finding) codeV2(c *codec.Coder) {
+	codec.Slice(c, &f.Releases)
 	for i := range f.Free {
 		codec.Int(c, &f.Free[i].CopyPPM)
 	}
@@ -99,6 +116,11 @@ func (f *Finding) codeV2(c *codec.Coder) {
 }
 
 func (f *Finding) packV2(b *codec.Bits) {
+	codec.Few(b, &f.Releases, 0, func(r *Release) {
+		codec.Int(b.Coder, &r.AgeMs)
+		PackShare(b, &r.Bytes, f.Released)
+		PackShare(b, &r.Weighted, r.Bytes)
+	})
 	for i := range f.Free {
 		codec.Amount(b, &f.Free[i].CopyPPM, 100_000)
 	}

@@ -49,7 +49,7 @@ func (r *Record) Upgrade(policy *model.Policy) {
 	if r.converted || !policy.Has(model.Level2) {
 		return
 	}
-	r.second().Convert(new(r.v1.Handover()))
+	r.second().Convert(new(r.v1.Handover()), policy)
 	r.converted, r.v1 = true, v1.State{}
 }
 
@@ -87,6 +87,14 @@ func (r *Record) Pardon(nowMs int64) Entry {
 		return r.second().Pardon(nowMs)
 	}
 	return r.first().Pardon()
+}
+
+// Expire forfeits the held bytes that are older than the policy allows.
+func (r *Record) Expire(policy *model.Policy, nowMs int64) Entry {
+	if r.converted {
+		return r.second().Expire(policy, nowMs)
+	}
+	return r.Balance.Expire(policy, nowMs)
 }
 
 // Dismiss closes a suspect's case until new evidence arrives. Held bytes stay held.

@@ -1,6 +1,7 @@
 package ruling
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -50,6 +51,13 @@ func (b *Balance) CodeWithheld(c *codec.Coder) {
 	codec.Slice(c, &b.ages)
 }
 
+// CodeWindows codes what only version 2 knows of the held bytes, after CodeWithheld.
+func (b *Balance) CodeWindows(c *codec.Coder) {
+	for i := range b.ages {
+		codec.Near(c, &b.ages[i].windowMs, b.ages[i].ToMs)
+	}
+}
+
 // Pending returns the part of Held that only waits for its verdict.
 func (b *Balance) Pending() int64 { return b.Claimed - b.Judged }
 
@@ -70,6 +78,8 @@ func (b *Balance) Doubted() int64 { return b.Judged - b.Credited - b.Forfeited }
 type age struct {
 	model.Period
 	bytes int64
+	// windowMs is the start of the latest window that they are from, or zero if version 1 held them.
+	windowMs int64
 }
 
 func (a *age) Code(c *codec.Coder) {
@@ -82,6 +92,11 @@ const agesMax = 6
 
 // Hold notes when judged bytes were left uncredited, and what they are worth with their multipliers.
 func (b *Balance) Hold(bytes, weighted int64, policy *model.Policy, nowMs int64) {
+	b.HoldFrom(0, bytes, weighted, policy, nowMs)
+}
+
+// HoldFrom is Hold for the bytes of the window that starts at windowMs.
+func (b *Balance) HoldFrom(windowMs, bytes, weighted int64, policy *model.Policy, nowMs int64) {
 	b.doubtedWeighted = model.Add(b.doubtedWeighted, weighted)
 	if bytes == 0 {
 		return
@@ -93,14 +108,34 @@ func (b *Balance) Hold(bytes, weighted int64, policy *model.Policy, nowMs int64)
 	ages := slices.Clone(b.ages)
 	if last := len(ages) - 1; last >= 0 && nowMs-ages[last].FromMs <= widthMs {
 		ages[last].ToMs, ages[last].bytes = max(nowMs, ages[last].ToMs), ages[last].bytes+bytes
+		ages[last].windowMs = max(ages[last].windowMs, windowMs)
 	} else {
-		ages = append(ages, age{model.Period{FromMs: nowMs, ToMs: nowMs}, bytes})
+		ages = append(ages, age{model.Period{FromMs: nowMs, ToMs: nowMs}, bytes, windowMs})
 	}
 	if len(ages) > agesMax {
 		ages[1].FromMs, ages[1].bytes = ages[0].FromMs, ages[0].bytes+ages[1].bytes
+		ages[1].windowMs = max(ages[0].windowMs, ages[1].windowMs)
 		ages = ages[1:]
 	}
 	b.ages = ages
+}
+
+// LatestWindowHeldBy returns a time at or after the start of every window whose bytes were all held by atMs.
+func (b *Balance) LatestWindowHeldBy(atMs int64) (latestMs int64) {
+	for _, a := range b.ages {
+		if a.ToMs <= atMs {
+			latestMs = max(latestMs, cmp.Or(a.windowMs, a.ToMs))
+		}
+	}
+	return latestMs
+}
+
+// HeldSinceMs returns when the oldest held bytes were judged, and false if there are none.
+func (b *Balance) HeldSinceMs() (int64, bool) {
+	if len(b.ages) == 0 {
+		return 0, false
+	}
+	return b.ages[0].FromMs, true
 }
 
 // settle takes the oldest bytes out of Doubted(), and returns them with their
@@ -171,15 +206,30 @@ func (b *Balance) Restore(entry *Entry, bytes int64) {
 func (b *Balance) RestoreAt(entry *Entry, bytes, weighted int64) {
 	before, lost := b.Awarded, max(0, min(bytes-b.Doubted(), b.lost))
 	b.Release(entry, bytes, weighted)
-	if lost > 0 {
-		weighted = max(0, min(weighted-(b.Awarded-before), b.lostWeighted))
-		if lost == b.lost {
-			weighted = b.lostWeighted
-		}
-		b.Pay(entry, 0, weighted)
-		b.lost, b.lostWeighted = b.lost-lost, b.lostWeighted-weighted
-	}
+	b.Compensate(entry, lost, weighted-(b.Awarded-before))
 }
+
+// Compensate awards the worth of forfeited bytes, which stay forfeited.
+func (b *Balance) Compensate(entry *Entry, bytes, weighted int64) {
+	bytes = min(bytes, b.lost)
+	if bytes <= 0 {
+		return
+	}
+	// As in ReleaseAt, the forfeit took them at the average multiplier.
+	withheld := model.Add(b.doubtedWeighted, b.lostWeighted)
+	weighted = max(0, min(weighted, withheld))
+	if bytes == b.Withheld() {
+		weighted = withheld
+	}
+	if bytes == b.lost || weighted > b.lostWeighted {
+		b.doubtedWeighted, b.lostWeighted = withheld-weighted, weighted
+	}
+	b.Pay(entry, 0, weighted)
+	b.lost, b.lostWeighted = b.lost-bytes, b.lostWeighted-weighted
+}
+
+// Lost returns the forfeited bytes that nothing has made up for.
+func (b *Balance) Lost() int64 { return b.lost }
 
 // AverageWorth returns what some bytes are worth at the average multiplier of those withheld.
 func (b *Balance) AverageWorth(bytes int64) int64 {

@@ -46,6 +46,10 @@ type grant struct {
 	claimed int64
 	// backed is the part of claimed to pay, and released is of earlier claims.
 	backed, released int64
+	// unheld is late backing for bytes that are no longer held, and is no part of released.
+	unheld int64
+	// These are what released and unheld are worth.
+	releasedWeighted, unheldWeighted int64
 	// overCap and overSpeed are what the limits withdrew.
 	overCap, overSpeed int64
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	v1 "github.com/lanternhold/lanternhold/internal/core/judge/v1"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
 )
 
@@ -12,7 +13,7 @@ import (
 // That version's tests could convict honest members, so its convictions become
 // suspects' cases and its bets are dropped. So is all that witnesses told it, which it
 // could not trace to their hosts. Its backed bytes earn no allowance, since they could be minted.
-func (r *Record) Convert(old *v1.Handover) {
+func (r *Record) Convert(old *v1.Handover, policy *model.Policy) {
 	memberBelief := old.MemberBelief
 	memberBelief.Witness = evidence.Likelihoods{}
 	*r.State = State{
@@ -28,6 +29,12 @@ func (r *Record) Convert(old *v1.Handover) {
 	if old.ForgivenMs != 0 {
 		r.backing.judged = old.Unbacked // it does not say how much the pardon covered
 	}
+	latestMs := old.LatestWindowMs
+	if sinceMs, holds := r.HeldSinceMs(); holds {
+		// What is still held came later, from the window that fell due then.
+		latestMs = min(latestMs, sinceMs-policy.DueAfterMs()-2*policy.WindowMs)
+	}
+	r.noteForfeit(r.unheldBytes(), latestMs)
 	if r.Standing == ruling.Convicted {
 		r.Standing, r.ConvictedAtMs, r.referral = ruling.Suspect, 0, ruling.ReferralEarlierConviction
 	}

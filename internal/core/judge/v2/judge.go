@@ -1,6 +1,8 @@
 package v2
 
 import (
+	"math"
+
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
@@ -68,7 +70,7 @@ func (r *Record) back(f *evidence.Finding, policy *model.Policy) grant {
 	g := r.backing.grant(f, r.Pending())
 	r.speed.limit(f, &g, policy)
 	r.freeCopies.limit(f, &g)
-	innocentBefore := r.backing.innocent()
+	innocentBefore, unheldBefore := r.backing.innocent(), r.unheldBytes()
 	repaid := r.backing.add(f, &g)
 	switch f.Hold {
 	case evidence.HoldStorm: // which befalls everyone in the storm
@@ -83,6 +85,7 @@ func (r *Record) back(f *evidence.Finding, policy *model.Policy) grant {
 	}
 	r.allowance.refund(repaid)
 	g.released -= repaid
+	r.divideRelease(f, &g, unheldBefore)
 	return g
 }
 
@@ -93,7 +96,7 @@ func (r *Record) creditStopped(policy *model.Policy) bool {
 // pay credits what is backed and what the allowance covers, and holds the rest.
 func (r *Record) pay(out *ruling.Outcome, f *evidence.Finding, g *grant, policy *model.Policy, nowMs int64) {
 	r.payOwed(&out.Later)
-	r.ReleaseAt(&out.Later, g.released, releasedWorth(f, g.released))
+	r.ReleaseAt(&out.Later, g.released, g.releasedWeighted)
 	r.Judged += g.claimed
 	advanced := r.advance(g.claimed-g.backed, nowMs)
 	believed := g.backed + advanced
@@ -103,7 +106,8 @@ func (r *Record) pay(out *ruling.Outcome, f *evidence.Finding, g *grant, policy 
 	}
 	weighted := worth(f, credited)
 	r.Pay(&out.Credit, credited, weighted)
-	r.Hold(g.claimed-credited, worth(f, g.claimed)-weighted, policy, nowMs)
+	r.HoldFrom(f.WindowStartMs, g.claimed-credited, worth(f, g.claimed)-weighted, policy, nowMs)
+	r.noteObserved(f, credited-believed)
 	r.Release(&out.Later, r.advance(r.Doubted(), nowMs), -1)
 
 	v := &out.Verdict
@@ -128,22 +132,20 @@ func worth(f *evidence.Finding, bytes int64) int64 {
 	return model.Scale(max(0, f.Weighted), bytes, max(0, f.Claimed))
 }
 
-// releasedWorth does the same for a part of what the finding releases.
-func releasedWorth(f *evidence.Finding, bytes int64) int64 {
-	return model.Scale(max(0, f.ReleasedWeighted), bytes, max(0, f.Released))
-}
-
 // advance returns how many excused bytes the allowance pays now, up to most, and books them.
 func (r *Record) advance(most, nowMs int64) int64 {
-	bytes := r.allowance.spend(min(most, r.backing.payable()-r.backing.advanced), nowMs)
+	bytes := r.allowance.spend(min(most, r.advanceable()), nowMs)
 	r.backing.advanced += bytes
 	return bytes
 }
 
 // payOwed pays for the backed bytes that were withheld while credit was stopped.
 func (r *Record) payOwed(entry *ruling.Entry) {
-	r.RestoreAt(entry, r.backing.owed, r.backing.owedWeighted)
-	r.backing.owed, r.backing.owedWeighted = 0, 0
+	b, forfeited := &r.backing, min(r.unheld.owed, r.Lost())
+	weighted := model.Scale(b.owedWeighted, forfeited, b.owed)
+	r.Compensate(entry, forfeited, weighted)
+	r.RestoreAt(entry, b.owed-forfeited, b.owedWeighted-weighted)
+	b.owed, b.owedWeighted, r.unheld.owed = 0, 0, 0
 }
 
 // withhold credits nothing. It forfeits all that a convicted member has held, once a
@@ -152,15 +154,21 @@ func (r *Record) withhold(out *ruling.Outcome, f *evidence.Finding, g *grant, ma
 	v := &out.Verdict
 	v.Convicted, v.AtBar = r.Standing == ruling.Convicted, r.Standing != ruling.Convicted
 	guilty := v.Convicted && mayConvict
-	r.backing.owe(g.backed+g.released, model.Add(worth(f, g.backed), releasedWorth(f, g.released)))
+	r.backing.owe(g.backed+g.released, model.Add(worth(f, g.backed), g.releasedWeighted))
+	if forfeited := within(g.unheld, r.Lost()-r.unheld.owed); v.Convicted {
+		r.backing.owe(forfeited, model.Scale(g.unheldWeighted, forfeited, g.unheld))
+		r.unheld.owed += forfeited
+	}
+	heldMs := max(f.WindowStartMs, r.LatestWindowHeldBy(math.MaxInt64))
 	if guilty {
 		out.Later.Cause = ruling.CauseConviction
 		r.Forfeit(&out.Later, r.Doubted())
 	}
 	r.Judged += g.claimed
-	r.Hold(g.claimed, worth(f, g.claimed), policy, nowMs)
+	r.HoldFrom(f.WindowStartMs, g.claimed, worth(f, g.claimed), policy, nowMs)
 	if guilty {
 		r.Forfeit(&out.Credit, g.claimed)
+		r.noteForfeit(out.Later.Forfeited+g.claimed, heldMs)
 		r.GuiltyVerdicts++
 		v.Kind = ruling.Guilty
 	}

@@ -64,9 +64,11 @@ func TestLateBackingPaysItsOwnMultiplierAfterAForfeit(t *testing.T) {
 			m := newMember(t)
 			m.policy.HeldExpiryMs = 8 * model.DayMs
 			m.claimAt(c.expiredPercent, unbacked(10*giB))
+			backedMs := m.nowMs
 			m.nowMs += m.policy.HeldExpiryMs - windowMs
 			if c.heldBeforeExpiry {
 				m.claimAt(c.heldPercent, unbacked(10*giB))
+				backedMs = m.nowMs
 			}
 			m.step(func() []judge.Entry { return []judge.Entry{m.Expire(&m.policy, m.nowMs+windowMs)} })
 			if !c.heldBeforeExpiry {
@@ -75,9 +77,8 @@ func TestLateBackingPaysItsOwnMultiplierAfterAForfeit(t *testing.T) {
 			if m.Forfeited != 10*giB {
 				t.Fatalf("%d bytes are forfeited", m.Forfeited)
 			}
-			worth := 10 * giB * c.backedPercent / 100
-			m.claimAt(0, evidence.Finding{Released: 10 * giB, ReleasedWeighted: worth})
-			m.wantAwarded(worth)
+			m.back(backedMs, 10*giB, c.backedPercent)
+			m.wantAwarded(10 * giB * c.backedPercent / 100)
 			m.pardon()
 			m.wantAwarded(20 * giB)
 		})

@@ -7,7 +7,8 @@
 //  2. Limits (limits.go). Backing that the swarm granted is withdrawn where the record
 //     shows an impossible speed, or too many free copies from one downloader.
 //  3. Payment (judge.go, allowance.go). What is backed is paid, unless credit is stopped.
-//     Bytes with an innocent gap behind them are paid from a bounded allowance.
+//     Bytes with an innocent gap behind them are paid from a bounded allowance. Late backing
+//     for bytes that are no longer held pays no others (unheld.go).
 //  4. Standing (standing.go), which follows from the first three and feeds none of them.
 //
 // Only package conviction can convict, and it sees nothing but closed audits.
@@ -44,6 +45,7 @@ type State struct {
 	forgivenMs int64
 
 	backing    backing
+	unheld     unheld
 	streak     streak
 	belief     belief.Belief
 	gaps       ruling.Gaps
@@ -58,12 +60,14 @@ type State struct {
 func (r *Record) Code(c *codec.Coder) {
 	r.CodeTotals(c)
 	r.CodeWithheld(c)
+	r.CodeWindows(c)
 	r.speed.Code(c)
 	r.allowance.code(c, r.Judged)
 	r.guilt.Code(c)
 	r.isolations.Code(c)
 	codec.Int(c, &r.forgivenMs)
 	r.backing.code(c, r.Judged)
+	r.unheld.Code(c)
 	r.streak.Code(c)
 	r.belief.Code(c)
 	r.gaps.Code(c)

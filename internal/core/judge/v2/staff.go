@@ -67,13 +67,14 @@ func (r *Record) Void(host model.HostID, policy *model.Policy) (ruling.Entry, bo
 // believe takes the member's word against a revoked host's. That can pay a cheat, but no
 // more than the host was assigned to take, which it could have minted anyway.
 func (r *Record) believe(entry *ruling.Entry, denied int64, policy *model.Policy) {
-	b := &r.backing
+	b, forfeited := &r.backing, min(r.unheldBytes(), r.Lost()-r.unheld.owed)
 	denied = within(denied, b.unbacked-b.overCap-b.overSpeed)
 	b.unbacked -= denied
 	b.bound()
 	repaid := within(b.advanced-b.payable(), denied)
 	b.advanced -= repaid
 	b.owe(denied-repaid, r.AverageWorth(denied-repaid))
+	r.unheld.owed += within(denied-repaid, forfeited)
 	r.allowance.refund(repaid)
 	r.streak.release(denied)
 	if !r.creditStopped(policy) {

@@ -191,7 +191,7 @@ func (s *scorer) pay(a *assessment) {
 		if more > 0 {
 			e.finding.Free = append(e.finding.Free, a.sources.parts(more, s.in.Size)...)
 		}
-		e.credit(a.Age == 0)
+		e.credit(a.Age == 0, s.in.Window.FromMs)
 		e.excuse(share, a)
 	}
 	s.reserve = max(0, s.reserve-exact.Amount(drawn-own))
@@ -205,7 +205,7 @@ func (e *entry) sendsGoodData() bool {
 
 // credit reports the rise in what is backed. In the open period this window's claim is paid
 // before the earlier ones.
-func (e *entry) credit(open bool) {
+func (e *entry) credit(open bool, windowMs int64) {
 	backed, f := model.Add(e.drawn, e.witnessed.Verified), e.finding
 	if e.sendsGoodData() {
 		backed = model.Add(backed, e.witnessed.Unverified)
@@ -217,8 +217,11 @@ func (e *entry) credit(open bool) {
 		more -= f.Backed
 	}
 	more, e.prepaid = max(0, more-e.prepaid), max(0, e.prepaid-more)
-	f.Released = model.Add(f.Released, more)
-	f.ReleasedWeighted = model.Add(f.ReleasedWeighted, model.Scale(more, e.weighted, e.claimed))
+	if more > 0 {
+		release := evidence.Release{AgeMs: windowMs - e.heldSinceMs, Bytes: more, Weighted: model.Scale(more, e.weighted, e.claimed)}
+		f.Released, f.ReleasedWeighted = model.Add(f.Released, more), model.Add(f.ReleasedWeighted, release.Weighted)
+		f.Releases = append(f.Releases, release)
+	}
 }
 
 // excuse reports the changes in the unpaid bytes that are believed, and that have an innocent cause.

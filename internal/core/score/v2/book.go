@@ -208,6 +208,9 @@ func (s *scorer) addUpload(b *booked, a *account, u *upload, f *evidence.Finding
 	}
 	excuses := float64(b.unsettled) + float64(s.open.excuse) + float64(earlier.Excuse)
 	a.reach = model.Add(a.reach, min(u.possible, exact.Amount(balance.Slack*(others+excuses))))
+	if a.allPaid() {
+		a.heldSinceMs = s.in.Window.FromMs
+	}
 	a.claimed, a.weighted, a.activeMs = model.Add(a.claimed, f.Claimed), model.Add(a.weighted, f.Weighted), model.Add(a.activeMs, u.activeMs)
 	f.LogRate = exact.Fix(s.uploadOf(f.Claimed, u.activeMs).LogRate())
 	if s.open.reachesMs == 0 || fromMs < s.open.reachesMs {

@@ -14,8 +14,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/witness"
 )
 
-// stateFromV1 converts the state of version 1. What that had received still backs its
-// claims. Its open witness sums are dropped, because they do not name their hosts.
+// stateFromV1 converts the state of version 1. Its open witness sums are dropped,
+// because they do not name their hosts.
 func stateFromV1(in *evidence.Inputs) (*state, error) {
 	old, err := v1.DecodeState(in.ScorerState)
 	if err != nil {
@@ -30,7 +30,43 @@ func stateFromV1(in *evidence.Inputs) (*state, error) {
 		s.history = append(s.history, balance.Bucket{Period: downloadBucket.Period, Received: downloadBucket.Received, Spare: downloadBucket.Spare})
 		s.funds = signed(float64(s.funds) + float64(balance.Slack*float64(downloadBucket.Spare)))
 	}
+	s.excuseUnreported(old)
 	return s, nil
+}
+
+// excuseUnreported turns into an excuse the unclaimed backing that may rest on a bare fall in
+// left, which version 1 took for a download. That version forgets a leecher in the window after
+// it finishes. So what stays is what the leechers that it still knows have reported, less all that
+// was claimed, or else their part in its last window. Claims that version 1 judged keep their backing.
+func (s *state) excuseUnreported(old *v1.State) {
+	var last balance.Bucket
+	if n := len(s.history); n > 0 {
+		last = s.history[n-1]
+	}
+	var reported, reportedLately, unreported int64
+	for _, d := range old.Downloaders {
+		bytes := min(d.Booked, d.Shown)
+		reported, unreported = model.Add(reported, bytes), model.Add(unreported, d.Shown-bytes)
+		if d.LastAtMs >= last.FromMs {
+			reportedLately = model.Add(reportedLately, bytes)
+		}
+	}
+	all := s.history.Since(0)
+	surplus := exact.Amount(float64(s.open.received) - s.open.pooled())
+	unclaimed := model.Add(surplus, all.Spare)
+	proved := max(0, reported-max(0, all.Received-unclaimed))
+	recent := min(reportedLately, last.Received-unreported, model.Add(surplus, last.Spare))
+	kept := max(0, min(unclaimed-unreported, max(proved, recent)))
+	s.funds = signed(float64(s.funds) - float64(balance.Slack*float64(unclaimed-kept)))
+
+	// The newest bytes are kept first.
+	lost := max(0, surplus-kept)
+	s.open.received, s.open.excuse, kept = s.open.received-lost, model.Add(s.open.excuse, lost), kept-(surplus-lost)
+	for i := range slices.Backward(s.history) {
+		b := &s.history[i]
+		spare := min(b.Spare, kept)
+		b.Spare, b.Excuse, kept = spare, b.Spare-spare, kept-spare
+	}
 }
 
 // periodFromV1 also adds to the funds what the period has not paid out.
@@ -47,7 +83,7 @@ func (s *state) periodFromV1(old *v1.AccountingPeriod) period {
 			s.unclaimed = append(s.unclaimed, unclaimed{bymember.Key{Member: a.Member}, witness.Bytes{Verified: early}, old.ToMs})
 		}
 		p.accounts = append(p.accounts, account{
-			Key: bymember.Key{Member: a.Member}, claimed: a.Claimed, weighted: a.Weighted, activeMs: a.ActiveMs,
+			Key: bymember.Key{Member: a.Member}, claimed: a.Claimed, weighted: a.Weighted, activeMs: a.ActiveMs, heldSinceMs: old.FromMs,
 			witnessed: witness.Bytes{Verified: verified}, reach: a.Reach, paid: a.Paid, drawn: max(0, a.Paid-verified),
 			excused: a.Excused, sent: a.Sent, overbooked: a.Overbooked, linked: a.Linked, repeat: a.Repeat, joined: a.Joined,
 		})
@@ -69,14 +105,14 @@ func downloadsFromV1(old *v1.State, in *evidence.Inputs) (s downloads.State) {
 	size := downloads.Size(in)
 	for _, d := range old.Downloaders {
 		shown := min(d.Shown, 2*size)
-		copies := downloads.Copies{Key: bymember.Key{Member: d.Member}, Backed: shown, Day: d.LastAtMs / model.DayMs}
+		counted := min(d.Booked, shown)
+		copies := downloads.Copies{Key: bymember.Key{Member: d.Member}, Backed: counted, Arrived: shown, Day: d.LastAtMs / model.DayMs}
 		if d.Repeat {
-			copies.Backed += size
+			copies.Backed, copies.Arrived = counted+size, shown+size
 		}
-		copies.Arrived = copies.Backed
 		s.Active = append(s.Active, downloads.Downloader{
-			Copies: copies, Period: model.Period{FromMs: d.LastAtMs, ToMs: d.LastAtMs}, Reported: d.Booked, Counted: min(d.Booked, shown),
-			Fell: d.Fell, Starts: 1, Backing: shown, Left: d.Left, NextBytes: d.NextBytes, Silent: d.Silent, Uploading: d.Uploading,
+			Copies: copies, Period: model.Period{FromMs: d.LastAtMs, ToMs: d.LastAtMs}, Reported: d.Booked, Counted: counted,
+			Fell: d.Fell, Starts: 1, Backing: counted, Left: d.Left, NextBytes: d.NextBytes, Silent: d.Silent, Uploading: d.Uploading,
 		})
 	}
 	for _, member := range old.Finished {

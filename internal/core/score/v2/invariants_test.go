@@ -206,7 +206,7 @@ func TestGolden(t *testing.T) {
 		digest.Write(newHistory(seed, seed%4 == 0).play(t, int64(seed%3)))
 	}
 	digest.Write(codec.Encode(new(mustScore(t, crowd(300, 120, 11)))))
-	const want = "b1218fe8c0154d10fa158a6b"
+	const want = "7b32b2416e92ae48e185c98f"
 	if got := hex.EncodeToString(digest.Sum(nil)[:12]); got != want {
 		t.Errorf("the digest is %s, want %s", got, want)
 	}

@@ -166,6 +166,8 @@ type account struct {
 	reach     int64
 	// paid is all that was backed, and drawn the part of it that downloads back.
 	paid, drawn int64
+	// heldSinceMs is the start of the first window whose claims may still be unpaid.
+	heldSinceMs int64
 	// prepaid is what a pardon has paid, which must not be released again.
 	prepaid int64
 	// forgivenMs is the Prior.ForgivenMs of the last pardon that prepaid accounts for, or zero.
@@ -197,6 +199,9 @@ func (a *account) Code(c *codec.Coder) {
 	for _, amount := range []*int64{&a.activeMs, &a.prepaid, &a.forgivenMs, &a.excused, &a.explained} {
 		codec.Int(c, amount)
 	}
+	if !a.allPaid() {
+		codec.Int(c, &a.heldSinceMs)
+	}
 	a.witnessed.Code(c)
 	a.sent.Code(c)
 	codec.Slice(c, (*[]witness.Sum)(&a.observed))
@@ -221,7 +226,13 @@ func (a *account) amounts() [9]*int64 {
 	return [...]*int64{&a.claimed, &a.weighted, &a.activeMs, &a.reach, &a.paid, &a.drawn, &a.prepaid, &a.excused, &a.explained}
 }
 
+// allPaid reports whether the member's record holds nothing of this account.
+func (a *account) allPaid() bool { return a.claimed-a.paid <= a.prepaid }
+
 func (a *account) absorb(next *account) {
+	if a.allPaid() {
+		a.heldSinceMs = next.heldSinceMs
+	}
 	a.repeat = next.repeat && (a.repeat || a.claimed == 0)
 	for i, amount := range a.amounts() {
 		*amount = model.Add(*amount, *next.amounts()[i])
