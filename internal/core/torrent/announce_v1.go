@@ -19,7 +19,7 @@ func (s *Shard) announceV1(sw *swarm, a *model.Announce) (int32, error) {
 	s.countAnnounce(sw, a)
 	for i := sw.newestOf(a.Member); self == noPeer && i != noPeer; i = sw.peers[i].older {
 		if p := &sw.peers[i]; p.role != roleAlias && new(s.counters.v1.record(p)).Adopts(a) {
-			self = s.addAlias(sw, a, i)
+			self = s.addRecord(sw, aliasOf(a, i))
 		}
 	}
 	if self == noPeer {

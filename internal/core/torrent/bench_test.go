@@ -286,20 +286,36 @@ func BenchmarkAgedShard(b *testing.B) {
 	})
 }
 
-// BenchmarkNewPeerIDs has one member, who is past its quota of records, announce under ever new peer ids.
+// BenchmarkNewPeerIDs has one member, who is past its quota of records, flood one torrent.
 func BenchmarkNewPeerIDs(b *testing.B) {
-	r, a := newRig(b, usualIntervalMs), seeder(1, 1)
-	var command []byte
-	announce := func(i int) {
-		a.PeerID = model.PeerID(hashOf(i))
-		command = torrent.AppendAnnounce(command[:0], a)
-		r.shard.Apply(fsm.Stamp{AtMs: r.nowMs + int64(i)}, command, true)
-	}
 	const before = torrent.SpareRecordsMax + 20_000
-	for i := range before {
-		announce(i)
-	}
-	for i := before; b.Loop(); i++ {
-		announce(i)
+	for _, flood := range []struct {
+		name string
+		nth  func(a *model.Announce, i int)
+	}{
+		{"one endpoint", func(*model.Announce, int) {}},
+		{"new endpoints", func(a *model.Announce, i int) { a.Addr = addrOf(i) }},
+		{"aliases", func(a *model.Announce, i int) { a.Event, a.Uploaded = model.EventNone, int64(i) }},
+		{"old ids again", func(a *model.Announce, i int) {
+			a.PeerID, a.Uploaded = model.PeerID(hashOf(i%before)), int64(i/before)
+		}},
+		{"one id and new keys", func(a *model.Announce, i int) { a.PeerID, a.Key = model.PeerID{}, uint64(i) }},
+	} {
+		b.Run(flood.name, func(b *testing.B) {
+			r, a := newRig(b, usualIntervalMs), seeder(1, 1)
+			var command []byte
+			announce := func(i int) {
+				a.PeerID = model.PeerID(hashOf(i))
+				flood.nth(a, i)
+				command = torrent.AppendAnnounce(command[:0], a)
+				r.shard.Apply(fsm.Stamp{AtMs: r.nowMs + int64(i)}, command, true)
+			}
+			for i := range before {
+				announce(i)
+			}
+			for i := before; b.Loop(); i++ {
+				announce(i)
+			}
+		})
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 // predecessorsMax is how many of a member's newest records may be the predecessor of a
 // new peer id. It bounds the cost of a client that draws one for each announce.
-const predecessorsMax = 128
+const predecessorsMax = 256
 
 // find returns the record or alias of a peer id, or noPeer.
 func (sw *swarm) find(member model.MemberID, id *model.PeerID) int32 {
@@ -35,8 +35,8 @@ func (sw *swarm) latestOf(member model.MemberID) int32 {
 	return latest
 }
 
-func (s *Shard) addAlias(sw *swarm, a *model.Announce, of int32) int32 {
-	return s.addRecord(sw, &peer{member: a.Member, id: a.PeerID, role: roleAlias, place: of})
+func aliasOf(a *model.Announce, record int32) *peer {
+	return &peer{member: a.Member, id: a.PeerID, role: roleAlias, place: record}
 }
 
 // resolve returns the record that an announce under the record or alias i goes to.
@@ -94,9 +94,12 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 		s.returnTo(sw, former, a)
 		return former
 	}
-	if self := s.recall(sw, a); self != noPeer {
+	switch self, known := s.recall(sw, a); {
+	case self != noPeer:
 		s.continueWith(sw, self, a)
 		return self
+	case known:
+		return sw.latestOf(a.Member) // without its record it can count nothing
 	}
 	var earlier count.Record
 	previous := s.predecessor(sw, a, &earlier)
@@ -108,11 +111,13 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 		self := s.admit(sw, a, noPeer)
 		s.editCounter(sw.edit(self), (*count.Record).Settle)
 		return self
-	case continues && s.withinQuota(sw, a.Member):
-		s.resolve(sw, s.addAlias(sw, a, previous))
-		sw.edit(previous).flags |= flagAliased
+	case continues:
+		aliased := s.addAlias(sw, a, previous)
 		s.update(sw, previous, a)
-		return previous
+		if aliased || a.CountOnly {
+			return previous
+		}
+		// Past the quota the new id goes on from these totals, in a record that it takes over.
 	case a.CountOnly:
 		return noPeer
 	}

@@ -5,16 +5,47 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// A member's records are bounded. Past the bounds a new peer id takes over one of the
-// member's old records on that torrent. That record keeps its history, so nobody is
-// refused and no replay counts twice.
+// A member's records are bounded, and nobody is refused for it. An announce walks all of its
+// member's records in the swarm, so those are few, and the rest go to the cold log (retire.go).
+// Once the quota is scarce a new peer id takes over an old record instead. That record keeps
+// its history, so no replay counts twice.
 
-// RecordsPerMemberMax bounds the records of one member on one torrent.
+// RecordsPerMemberMax bounds the records of one member in one swarm at feature level 1.
 const RecordsPerMemberMax = 4096
 
-// SpareRecordsMax bounds, over all torrents, the records that one member can have
+// SpareRecordsMax bounds, over all torrents, the peer ids that one member has a record of
 // besides its first on each. The shards share it equally. In the cold log that is about 25 MB.
 const SpareRecordsMax = 400_000
+
+// These are chosen, above what honest clients need.
+const (
+	// UnlistedPerMemberMax is how many records a swarm holds for a member beyond its listed peers.
+	UnlistedPerMemberMax = 64
+	// reassignedMax bounds the records of a member that each of its new peer ids is looked for in.
+	reassignedMax = 4
+)
+
+// quota says how much of SpareRecordsMax a member has left.
+type quota uint8
+
+const (
+	ample quota = iota
+	// scarce is the last quarter. It is kept for further live clients, which would lose their
+	// bytes if they took turns with one record.
+	scarce
+	spent
+)
+
+func (s *Shard) quotaOf(member model.MemberID) quota {
+	share := SpareRecordsMax / s.layout.TorrentShards
+	switch used := s.spares[member] + s.retired.Owned(uint64(member)); {
+	case used >= share:
+		return spent
+	case used >= share-share/4 && s.policy.Has(model.Level2):
+		return scarce
+	}
+	return ample
+}
 
 func (sw *swarm) recordsOf(member model.MemberID) (records int) {
 	for i := sw.newestOf(member); i != noPeer; i = sw.peers[i].older {
@@ -23,45 +54,89 @@ func (sw *swarm) recordsOf(member model.MemberID) (records int) {
 	return records
 }
 
+// recordsMax is how many of a member's records fill its share of a swarm. A known client
+// that needs another, when none can be retired, may go up to twice that.
+func (s *Shard) recordsMax() int {
+	if !s.policy.Has(model.Level2) || s.policy.PeersPerMember == 0 {
+		return RecordsPerMemberMax
+	}
+	return int(min(s.policy.PeersPerMember+UnlistedPerMemberMax, RecordsPerMemberMax))
+}
+
 // withinQuota reports whether a member may have another record on a torrent.
 func (s *Shard) withinQuota(sw *swarm, member model.MemberID) bool {
 	records := sw.recordsOf(member)
-	spares := s.spares[member] + s.retired.Owned(uint64(member))
-	return records == 0 || records < RecordsPerMemberMax && spares < s.sparesMax()
+	return records == 0 || records < s.recordsMax() && s.quotaOf(member) == ample
 }
-
-func (s *Shard) sparesMax() int { return SpareRecordsMax / s.layout.TorrentShards }
 
 // recordFor returns an unlisted record for the unknown peer that sends a.
 func (s *Shard) recordFor(sw *swarm, a *model.Announce) int32 {
-	if !s.withinQuota(sw, a.Member) {
-		if i := sw.leastNeeded(a); i != noPeer {
-			s.reassign(sw, i, a)
-			return i
+	fresh := peer{member: a.Member, id: a.PeerID, role: roleGone, heardAtMs: s.clock.NowMs}
+	i := s.succeed(sw, a)
+	if i == noPeer && !s.withinQuota(sw, a.Member) {
+		full := sw.recordsOf(a.Member) >= s.recordsMax()
+		if full {
+			i = s.evictFor(sw, &fresh)
+		}
+		if i == noPeer {
+			if old := sw.leastNeeded(a, full || s.quotaOf(a.Member) == spent); old != noPeer {
+				s.reassign(sw, old, a)
+				return old
+			}
 		}
 	}
-	i := s.succeed(sw, a)
 	if i == noPeer {
-		i = s.addRecord(sw, &peer{member: a.Member, id: a.PeerID, role: roleGone, heardAtMs: s.clock.NowMs})
+		i = s.addRecord(sw, &fresh)
 	}
 	s.counters.begin(&sw.peers[i], a, s.clock.NowMs)
 	return i
 }
 
+// addAlias makes a's peer id another name of a record, and reports whether the quota allowed it.
+func (s *Shard) addAlias(sw *swarm, a *model.Announce, record int32) bool {
+	if s.quotaOf(a.Member) != ample {
+		return false
+	}
+	alias := s.insert(sw, aliasOf(a, record), true)
+	if alias != noPeer {
+		sw.edit(s.resolve(sw, alias)).flags |= flagAliased
+	}
+	return alias != noPeer
+}
+
+// insert gives p, a further record of a known client, an index in the swarm, or returns
+// noPeer. It goes past recordsMax only if it is urgent.
+func (s *Shard) insert(sw *swarm, p *peer, urgent bool) int32 {
+	records := sw.recordsOf(p.member)
+	if records < s.recordsMax() {
+		return s.addRecord(sw, p)
+	}
+	i := s.evictFor(sw, p)
+	if i == noPeer && urgent && records < 2*s.recordsMax() {
+		return s.addRecord(sw, p)
+	}
+	return i
+}
+
 // leastNeeded returns the member's record that the peer which sends a should take over.
-// It returns noPeer if they are few, and all of clients that are live elsewhere.
-func (sw *swarm) leastNeeded(a *model.Announce) int32 {
+// Unless it is forced it spares the clients that are live elsewhere, and may return noPeer.
+func (sw *swarm) leastNeeded(a *model.Announce, forced bool) int32 {
+	reassigned := 0
+	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
+		if sw.peers[i].flags&flagReassigned != 0 {
+			reassigned++
+		}
+	}
 	best, bestRank := int32(noPeer), 0
-	full := sw.recordsOf(a.Member) >= RecordsPerMemberMax
 	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
 		p, rank := &sw.peers[i], 0
 		switch {
-		case p.role == roleAlias:
+		case p.role == roleAlias, p.flags&flagReassigned == 0 && reassigned >= reassignedMax:
 			continue
 		case !p.listed() || sw.listensAt(p, a.Addr):
 			// One record takes them all, so that few have to be searched for former peers.
 			rank = 2 + int(p.flags&flagReassigned)
-		case full:
+		case forced:
 			rank = 1
 		}
 		if rank > bestRank || rank == bestRank && rank > 0 && p.heardAtMs <= sw.peers[best].heardAtMs {

@@ -1,6 +1,7 @@
 package torrent
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -31,7 +32,8 @@ type retiredPeer struct {
 	flags       peerFlags
 	heardAtMs   int64
 	unsettledMs uint32
-	counted     []byte
+	// counted is the count.Record or, with flagAliased, the retiredKey of an alias's record.
+	counted []byte
 }
 
 func (r *retiredPeer) code(c *codec.Coder) {
@@ -47,8 +49,8 @@ const retiredBytesMore = 32
 // mayRetire reports whether no other record depends on p, and the log has room for it. Erasing
 // a member does not reach the log, so nothing personal may go there.
 func (s *Shard) mayRetire(p *peer) bool {
-	// A record that is recalled and retired again is there twice, which must have an end.
-	if p.role == roleAlias || p.flags&(flagReassigned|flagAliased) != 0 || s.retired.Owned(uint64(p.member)) >= 2*s.sparesMax() {
+	// A record that is recalled and retired again is there twice, and uses the quota twice.
+	if p.flags&(flagReassigned|flagAliased) != 0 || s.quotaOf(p.member) != ample {
 		return false
 	}
 	var r count.Record
@@ -58,7 +60,11 @@ func (s *Shard) mayRetire(p *peer) bool {
 
 // retire copies the unlisted record p to the cold log.
 func (s *Shard) retire(sw *swarm, p *peer) {
+	s.noteForgotten(sw, p)
 	r := retiredPeer{p.flags & (flagSnatched | flagCutOff), p.heardAtMs, p.unsettledMs, s.counters.arena.get(p.counted)}
+	if p.role == roleAlias {
+		r.flags, r.counted = flagAliased, new(retiredKey(sw, p.member, &sw.peers[p.place].id))[:]
+	}
 	c := codec.Encoder(s.scratch.encoded[:0])
 	r.code(&c)
 	s.scratch.encoded = c.Buffer()
@@ -83,17 +89,59 @@ func (s *Shard) isRetired(sw *swarm, a *model.Announce) bool {
 	return found
 }
 
-// recall brings back the record of a's peer id from the cold log, and returns its index or noPeer.
-func (s *Shard) recall(sw *swarm, a *model.Announce) int32 {
+// recall returns the index of the record of a's peer id, which it brings back from the cold log.
+// If the swarm can take no more of the member's records, it returns noPeer and that it is known.
+func (s *Shard) recall(sw *swarm, a *model.Announce) (self int32, known bool) {
 	r, found := s.findRetired(sw, a)
 	if !found {
+		return noPeer, false
+	}
+	if r.flags&flagAliased != 0 {
+		self = sw.aliasedAs(a.Member, r.counted)
+		return self, self != noPeer
+	}
+	var counted count.Record
+	counted.Decode(r.counted)
+	_, replay := counted.Remembers(a)
+	self = s.insert(sw, &peer{
+		member: a.Member, id: a.PeerID, role: roleGone, flags: r.flags&(flagSnatched|flagCutOff) | flagRecalled, heardAtMs: r.heardAtMs, unsettledMs: r.unsettledMs,
+	}, !replay)
+	if self != noPeer {
+		s.counters.set(&sw.peers[self], r.counted)
+	}
+	return self, true
+}
+
+// aliasedAs returns the member's record that has aliases and that retiredKey, or noPeer.
+func (sw *swarm) aliasedAs(member model.MemberID, key []byte) int32 {
+	i := sw.newestOf(member)
+	for i != noPeer && (sw.peers[i].flags&flagAliased == 0 || !bytes.Equal(new(retiredKey(sw, member, &sw.peers[i].id))[:], key)) {
+		i = sw.peers[i].older
+	}
+	return i
+}
+
+// evictFor retires the unlisted record of p's member that was heard longest ago, and puts p
+// at its index. It returns that, or noPeer.
+func (s *Shard) evictFor(sw *swarm, p *peer) int32 {
+	stalest := int32(noPeer)
+	// An alias must come after its record.
+	for i := sw.newestOf(p.member); i != noPeer && (p.role != roleAlias || i > p.place); i = sw.peers[i].older {
+		old := &sw.peers[i]
+		if !old.listed() && (stalest == noPeer || old.heardAtMs < sw.peers[stalest].heardAtMs) && s.mayRetire(old) {
+			stalest = i
+		}
+	}
+	if stalest == noPeer {
 		return noPeer
 	}
-	i := s.addRecord(sw, &peer{
-		member: a.Member, id: a.PeerID, role: roleGone, flags: r.flags&(flagSnatched|flagCutOff) | flagRecalled, heardAtMs: r.heardAtMs, unsettledMs: r.unsettledMs,
-	})
-	s.counters.set(&sw.peers[i], r.counted)
-	return i
+	old := sw.edit(stalest)
+	s.retire(sw, old)
+	s.counters.release(old)
+	sw.setEndpoints(old, endpoints{})
+	p.older, p.address, p.flags = old.older, old.address, p.flags|old.flags&flagWide
+	*old = *p
+	return stalest
 }
 
 // succeed retires the member's record at a's endpoint, and returns its place for the unknown
@@ -108,7 +156,6 @@ func (s *Shard) succeed(sw *swarm, a *model.Announce) int32 {
 			s.unlist(sw, i)
 		}
 		p := sw.edit(i)
-		s.noteForgotten(sw, p)
 		s.retire(sw, p)
 		sw.setEndpoints(p, endpoints{})
 		p.id, p.flags, p.heardAtMs, p.unsettledMs = a.PeerID, p.flags&flagWide, s.clock.NowMs, 0

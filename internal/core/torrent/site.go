@@ -30,7 +30,7 @@ func (s *Shard) importPeers(_ fsm.Stamp, peers *Announces) (codec.Empty, error) 
 // deleteTorrent leaves the records to expire, so that counting stays exact if
 // the torrent is registered again.
 func (s *Shard) deleteTorrent(_ fsm.Stamp, hash *model.InfoHash) (codec.Empty, error) {
-	delete(s.dormant, *hash)
+	s.forgetTotals(*hash)
 	sw := s.changing(*hash)
 	if sw == nil {
 		return codec.Empty{}, nil
@@ -94,6 +94,9 @@ func (s *Shard) peers(request *PeersRequest) (PeersPage, error) {
 		page.Counts.Snatches, page.SeededMs = past.snatches, past.seededMs
 		if sw := s.swarms[*request.InfoHash]; sw != nil {
 			swarms, page.Counts, page.SeededMs = append(swarms, sw), sw.counts(), sw.seededMs
+		}
+		if err := s.addArchivedSeeding(&page.SeededMs, *request.InfoHash); err != nil {
+			return PeersPage{}, err
 		}
 	case request.Member != 0:
 		for _, sw := range s.sweepQueue {

@@ -86,9 +86,7 @@ func (s *Shard) sweep(unbounded bool) {
 			sw.buffer = nil
 		}
 		if len(sw.peers) == 0 && sw.buffer == nil {
-			if sw.totals != (totals{}) {
-				s.dormant[sw.hash] = sw.totals
-			}
+			s.keepTotals(sw)
 			delete(s.swarms, sw.hash)
 			continue
 		}
@@ -110,7 +108,6 @@ func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
 			old.memory.Expire(old.at(sw.edit(int32(i))), horizonMs)
 		}
 		if p.heardAtMs >= horizonMs && s.idle(sw, p, unmatchedAtMs) {
-			s.noteForgotten(sw, p)
 			s.retire(sw, p)
 			sw.edit(int32(i)).heardAtMs = math.MinInt64
 		} else if p.heardAtMs < horizonMs && !p.listed() {

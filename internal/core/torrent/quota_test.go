@@ -1,0 +1,161 @@
+package torrent_test
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+// newQuotaRig hosts one shard of so many that a member's share of the quota is small.
+func newQuotaRig(t *testing.T, share int) *rig {
+	r := newRig(t, usualIntervalMs)
+	r.shard = torrent.New(group, fsm.Layout{TorrentShards: torrent.SpareRecordsMax / share, MemberShards: 2}, r.policy, &r.archive)
+	r.pass(0)
+	return r
+}
+
+func (r *rig) wantRecordsInSwarm(most int64) {
+	r.Helper()
+	if records := r.shard.RecordsInSwarm(hashOf(1), 1); int64(records) > most {
+		r.Errorf("%d records in the swarm, want at most %d", records, most)
+	}
+}
+
+func TestOneMembersPeersAreBounded(t *testing.T) {
+	const share = torrent.RecordsPerMemberMax
+	r, a := newQuotaRig(t, share), seeder(1, 1)
+	for i := range torrent.RecordsPerMemberMax + 100 {
+		a.PeerID, a.Addr = model.PeerID(hashOf(i)), addrOf(i)
+		r.nowMs++
+		if reply := r.mustAnnounce(a); reply.Seeders < min(int64(i+1), r.policy.PeersPerMember) || reply.Seeders > r.policy.PeersPerMember {
+			t.Fatalf("%d seeders after %d peers", reply.Seeders, i+1)
+		}
+	}
+	if records := call(r, torrent.ReadStats, codec.Empty{}).PeerRecords; records > torrent.RecordsPerMemberMax {
+		t.Errorf("%d records", records)
+	}
+	r.wantRecordsInSwarm(r.policy.PeersPerMember + torrent.UnlistedPerMemberMax)
+	a.PeerID, a.Addr, a.Event, a.Uploaded = model.PeerID(hashOf(1000)), addrOf(1000), model.EventNone, 5
+	r.mustAnnounce(a)
+	if uploaded := r.totals().uploaded; uploaded != 5 {
+		t.Errorf("an unlisted peer's claim came out as %d", uploaded)
+	}
+}
+
+func TestListedPeersKeepToTheQuota(t *testing.T) {
+	const share, torrents = 1000, 100
+	r := newQuotaRig(t, share)
+	for client := range 40 {
+		for n := range torrents {
+			a := seeder(n, 1)
+			a.PeerID, a.Addr = model.PeerID(hashOf(client)), addrOf(client)
+			r.mustAnnounce(a)
+		}
+	}
+	if stats := call(r, torrent.ReadStats, codec.Empty{}); stats.PeerRecords != torrents+share || stats.Seeders != torrents+share {
+		t.Errorf("%d records, of which %d are listed", stats.PeerRecords, stats.Seeders)
+	}
+}
+
+// Restarts cannot use up the part of the quota that a second client needs.
+func TestTwoClientsPastTheQuotaLoseNoByte(t *testing.T) {
+	const share, torrents, restarts, rounds = 1000, 125, 20, 3
+	r := newQuotaRig(t, share)
+	announceAll := func(id, client int, event model.Event, uploaded int64) {
+		r.pass(60_000)
+		for n := range torrents {
+			a := seeder(n, 1)
+			a.PeerID, a.Addr, a.Event, a.Uploaded = model.PeerID(hashOf(id)), addrOf(client), event, uploaded
+			r.mustAnnounce(a)
+		}
+	}
+	for id := range restarts + 1 {
+		announceAll(id, 1, model.EventStarted, 0)
+	}
+	announceAll(-1, 2, model.EventStarted, 0)
+	for round := range int64(rounds) {
+		announceAll(restarts, 1, model.EventNone, round+1)
+		announceAll(-1, 2, model.EventNone, round+1)
+	}
+	if uploaded := r.totals().uploaded; uploaded != 2*rounds*torrents {
+		t.Errorf("counted %d bytes, want %d", uploaded, 2*rounds*torrents)
+	}
+}
+
+// Each client has far more peer ids than the swarm holds, and at the smaller share than its quota too.
+func TestThousandsOfPeerIDsAreCountedOnce(t *testing.T) {
+	const ids = 2000
+	for name, life := range map[string]func(a model.Announce, i int) []model.Announce{
+		"restarts on new ports": func(a model.Announce, i int) []model.Announce {
+			a.Addr, a.Key = addrOf(i), uint64(2*i+1)
+			stop := a
+			stop.Event, stop.Uploaded = model.EventStopped, 1000
+			return []model.Announce{a, stop}
+		},
+		"a new id for each announce": func(a model.Announce, i int) []model.Announce {
+			started := a
+			a.Event, a.Uploaded = model.EventNone, int64(i+1)*1000
+			if i == 0 {
+				return []model.Announce{started, a}
+			}
+			return []model.Announce{a}
+		},
+	} {
+		for _, share := range []int{500, 40_000} {
+			t.Run(name, func(t *testing.T) {
+				r := newQuotaRig(t, share)
+				var sent []model.Announce
+				for i := range ids {
+					a := seeder(1, 1)
+					a.PeerID = model.PeerID(hashOf(i))
+					r.pass(1000)
+					for _, a := range life(*a, i) {
+						sent = append(sent, a)
+						r.mustAnnounce(&a)
+					}
+				}
+				first := r.totals().uploaded
+				r.restart()
+				for i := range 2 * len(sent) {
+					r.nowMs++
+					r.mustAnnounce(&sent[i%len(sent)])
+				}
+				if again := r.totals().uploaded; first != 1000*ids || again != 0 {
+					t.Errorf("with a share of %d, counted %d bytes and %d of replays, want %d and none", share, first, again, 1000*ids)
+				}
+				r.wantRecordsInSwarm(2 * (r.policy.PeersPerMember + torrent.UnlistedPerMemberMax))
+				r.restart()
+			})
+		}
+	}
+}
+
+func TestATorrentsTotalsOutlastItsSwarms(t *testing.T) {
+	r, hash := newRig(t, usualIntervalMs), hashOf(1)
+	for swarms := range int64(2) {
+		a := seeder(1, 1)
+		a.Left = 1
+		r.mustAnnounce(a)
+		a.Event, a.Left, a.Downloaded = model.EventCompleted, 0, 1
+		r.mustAnnounce(a)
+		r.pass(60_000)
+		a.Event = model.EventStopped
+		r.mustAnnounce(a)
+		for range 10 {
+			r.pass(model.DayMs)
+			r.finalize()
+		}
+		r.restart()
+		page := call(r, torrent.Peers, torrent.PeersRequest{InfoHash: &hash})
+		if live := call(r, torrent.ReadStats, codec.Empty{}).Torrents; live != 0 || page.SeededMs != (swarms+1)*60_000 || page.Counts.Snatches != swarms+1 {
+			t.Errorf("%d live swarms, and after %d: %+v", live, swarms+1, page)
+		}
+	}
+	call(r, torrent.DeleteTorrent, hash)
+	if page := call(r, torrent.Peers, torrent.PeersRequest{InfoHash: &hash}); page.SeededMs != 0 || page.Counts.Snatches != 0 {
+		t.Errorf("a deleted torrent has %+v", page)
+	}
+}
