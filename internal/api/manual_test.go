@@ -13,21 +13,22 @@ import (
 
 var updateManual = flag.Bool("update-manual", false, "rewrite the table of routes in docs/api.md")
 
-// routeTable lists the routes of the OpenAPI document in Markdown, by path.
+// routeTable lists the routes of the OpenAPI document in Markdown, by scope and path.
 func routeTable(t *testing.T) string {
-	paths := start(t).paths()
-	var table strings.Builder
-	table.WriteString("| route | scope | does |\n| --- | --- | --- |\n")
+	paths, byScope := start(t).paths(), map[string][]string{}
 	for _, path := range slices.Sorted(maps.Keys(paths)) {
 		for _, method := range slices.Sorted(maps.Keys(paths[path])) {
-			operation := paths[path][method]
-			scope := needs.FindStringSubmatch(operation.Description)[1]
+			scope := needs.FindStringSubmatch(paths[path][method].Description)[1]
 			if scope == "no" {
 				scope = "none"
 			}
-			firstSentence, _, _ := strings.Cut(strings.TrimSuffix(operation.Summary, "."), ". ")
-			fmt.Fprintf(&table, "| `%s %s` | %s | %s. |\n", strings.ToUpper(method), path, scope, firstSentence)
+			byScope[scope] = append(byScope[scope], fmt.Sprintf("`%s %s`", strings.ToUpper(method), path))
 		}
+	}
+	var table strings.Builder
+	table.WriteString("| scope | routes |\n| --- | --- |\n")
+	for _, scope := range slices.Sorted(maps.Keys(byScope)) {
+		fmt.Fprintf(&table, "| %s | %s |\n", scope, strings.Join(byScope[scope], ", "))
 	}
 	return table.String()
 }
@@ -38,7 +39,7 @@ func TestEveryRouteIsInTheManual(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	listed, want := regexp.MustCompile(`(?m)^\| route \|.*\n(\|.*\n)*`).FindString(string(manual)), routeTable(t)
+	listed, want := regexp.MustCompile(`(?m)^\| scope \|.*\n(\|.*\n)*`).FindString(string(manual)), routeTable(t)
 	if *updateManual {
 		if err := os.WriteFile(path, []byte(strings.Replace(string(manual), listed, want, 1)), 0o600); err != nil {
 			t.Fatal(err)
