@@ -82,3 +82,9 @@ reports and erasures. `TestTheShelfChangesNothing`, `TestAnyRecordSurvivesPackin
   replies that the simulation held.
 - Carries and claims were expected to have slack. They have about 10 MiB.
 - The shelf at first decoded each stay to expire it, which took 2 ms for a full one, and searched its bytes again for each stranger in a report.
+
+## Why the cold store of sessions stays
+
+A design review asked for its removal, because it read a session's fields by their position in the bytes. Trials are no longer sessions, so we expected few to be left.
+The `ordinary` community with audits still has 19,016 in three days for 2,000 members, which is 3.8 million at full size: about 270 MB there, and 870 as objects.
+So it stays. One function now codes a session's head for both the snapshot and the walks, and expiry decodes whole sessions, which takes 5 ms in place of 0.4 for a torrent with 16,384. A header of its own for each entry would have cost 14% more memory.

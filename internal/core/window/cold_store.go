@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
-	"net/netip"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -17,43 +16,24 @@ import (
 //
 // Whether a session is in the cold store never shows in a result or a snapshot.
 type coldStore struct {
-	entries   []byte // each session's encoding after its length, oldest first
-	heardAtMs int64  // none was heard earlier
+	entries  []byte // each session's encoding after its length, oldest first
+	lastAtMs int64  // no session has an earlier one
 }
 
-// coldSession is the encoding of a session. Walks over the cold store read single fields from
-// the two ends of what session.Code wrote, which is many times quicker than decode.
+// coldSession is the encoding of a session.
 type coldSession []byte
 
+// head decodes what codeHead wrote, which is many times quicker than decode. join may be nil.
+func (e coldSession) head(join *model.WitnessJoin) (id uint64, witness []byte) {
+	var host model.HostID
+	c := codec.Decoder(e)
+	codeHead(&c, &id, &host, &witness, join)
+	return id, witness
+}
+
 func (e coldSession) id() uint64 {
-	id, _ := binary.Uvarint(e)
+	id, _ := e.head(nil)
 	return id
-}
-
-// witness also returns a Coder that is about to read the join.
-func (e coldSession) witness() (name []byte, c codec.Coder) {
-	var id, host uint64
-	c = codec.Decoder(e)
-	codec.Uint(&c, &id)
-	codec.Uint(&c, &host)
-	codec.Borrowed(&c, &name)
-	return name, c
-}
-
-func (e coldSession) addr() netip.AddrPort {
-	var join model.WitnessJoin
-	_, c := e.witness()
-	join.Code(&c)
-	return join.Addr
-}
-
-func (e coldSession) heardAtMs() int64 {
-	start := len(e) - 1
-	for e[start-1] >= 0x80 { // only the last byte of a varint is lower
-		start--
-	}
-	atMs, _ := binary.Varint(e[start:])
-	return atMs
 }
 
 func (e coldSession) decode() *session {
@@ -62,9 +42,9 @@ func (e coldSession) decode() *session {
 	return s
 }
 
-func (sh *coldStore) all() iter.Seq[coldSession] {
+func (cs *coldStore) all() iter.Seq[coldSession] {
 	return func(yield func(coldSession) bool) {
-		for rest := sh.entries; len(rest) > 0; {
+		for rest := cs.entries; len(rest) > 0; {
 			length, n := binary.Uvarint(rest)
 			if !yield(rest[n:][:length]) {
 				return
@@ -74,8 +54,8 @@ func (sh *coldStore) all() iter.Seq[coldSession] {
 	}
 }
 
-func (sh *coldStore) count() (sessions int) {
-	for range sh.all() {
+func (cs *coldStore) count() (sessions int) {
+	for range cs.all() {
 		sessions++
 	}
 	return sessions
@@ -85,11 +65,11 @@ func appendEntry(entries []byte, e coldSession) []byte {
 	return append(binary.AppendUvarint(entries, uint64(len(e))), e...)
 }
 
-// with yields the shelved sessions and some others, oldest first. Of each pair one is nil.
-func (sh *coldStore) with(others []*session) iter.Seq2[*session, coldSession] {
+// with yields the stored sessions and some others, oldest first. Of each pair one is nil.
+func (cs *coldStore) with(others []*session) iter.Seq2[*session, coldSession] {
 	return func(yield func(*session, coldSession) bool) {
 		rest := others
-		for e := range sh.all() {
+		for e := range cs.all() {
 			for ; len(rest) > 0 && rest[0].id < e.id(); rest = rest[1:] {
 				if !yield(rest[0], nil) {
 					return
@@ -108,45 +88,45 @@ func (sh *coldStore) with(others []*session) iter.Seq2[*session, coldSession] {
 }
 
 // add takes sessions that are in order.
-func (sh *coldStore) add(sessions []*session) {
-	if len(sh.entries) == 0 {
-		sh.heardAtMs = math.MaxInt64
+func (cs *coldStore) add(sessions []*session) {
+	if len(cs.entries) == 0 {
+		cs.lastAtMs = math.MaxInt64
 	}
-	entries := make([]byte, 0, len(sh.entries)+len(sessions)*entryBytesUsual)
+	entries := make([]byte, 0, len(cs.entries)+len(sessions)*entryBytesUsual)
 	var encoded []byte
-	for s, e := range sh.with(sessions) {
+	for s, e := range cs.with(sessions) {
 		if s != nil {
 			encoded = codec.Append(encoded[:0], s)
-			e, sh.heardAtMs = encoded, min(sh.heardAtMs, s.heardAtMs)
+			e, cs.lastAtMs = encoded, min(cs.lastAtMs, s.lastAtMs())
 		}
 		entries = appendEntry(entries, e)
 	}
-	sh.entries = shrink(entries)
+	cs.entries = shrink(entries)
 }
 
 // entryBytesUsual is about what a session takes in the cold store.
 const entryBytesUsual = 72
 
-func (sh *coldStore) remove(drop func(coldSession) bool) {
-	kept := sh.entries[:0]
-	for e := range sh.all() {
+func (cs *coldStore) remove(drop func(coldSession) bool) {
+	kept := cs.entries[:0]
+	for e := range cs.all() {
 		if !drop(e) {
 			kept = appendEntry(kept, e)
 		}
 	}
-	sh.entries = shrink(kept)
+	cs.entries = shrink(kept)
 }
 
-func (sh *coldStore) expire(cutoffMs int64) {
-	if sh.heardAtMs >= cutoffMs {
+func (cs *coldStore) expire(cutoffMs int64) {
+	if cs.lastAtMs >= cutoffMs {
 		return
 	}
-	sh.heardAtMs = math.MaxInt64
-	sh.remove(func(e coldSession) bool {
-		if e.heardAtMs() < cutoffMs && e.decode().lastAtMs() < cutoffMs {
-			return true
+	cs.lastAtMs = math.MaxInt64
+	cs.remove(func(e coldSession) bool {
+		atMs := e.decode().lastAtMs()
+		if atMs >= cutoffMs {
+			cs.lastAtMs = min(cs.lastAtMs, atMs)
 		}
-		sh.heardAtMs = min(sh.heardAtMs, e.heardAtMs())
-		return false
+		return atMs < cutoffMs
 	})
 }

@@ -34,7 +34,7 @@ func (b *Buffer) clearColdStore() {
 
 const coldStoreStepMs = 3_600_000
 
-// anyChange returns one of the things that can happen to stays. Its names, addresses
+// anyChange returns one of the things that can happen to sessions. Its names, addresses
 // and times are few, so that repeats and overlaps are common.
 func anyChange(random *rand.Rand, clock *Clock, policy *model.Policy) func(*Buffer) any {
 	anyAddr := func() netip.AddrPort {
@@ -106,13 +106,13 @@ func TestTheColdStoreChangesNothing(t *testing.T) {
 			if step%500 == 499 {
 				*buffer = Buffer{}
 				if err := codec.Decode(codec.Encode(atLevel2{plain}), atLevel2{buffer}); err != nil || len(buffer.coldStore.entries) == 0 {
-					t.Fatalf("seed %d: error %v, and %d stays on the shelf", seed, err, buffer.coldStore.count())
+					t.Fatalf("seed %d: error %v, and %d sessions in the cold store", seed, err, buffer.coldStore.count())
 				}
 			}
 		}
 	}
 	if takenBack < 100 || expired < 100 {
-		t.Errorf("stays were taken back %d times, and expired %d times", takenBack, expired)
+		t.Errorf("sessions were taken back %d times, and expired %d times", takenBack, expired)
 	}
 }
 
@@ -136,7 +136,7 @@ func BenchmarkFullColdStore(b *testing.B) {
 			_, _ = buffer.Report(event, strangers{}, admitAll, clock, &policy)
 		},
 		"stranger": func() { buffer.witnessAddrs() },
-		"expire":   func() { buffer.coldStore.heardAtMs = 0; buffer.Expire(1, &policy) },
+		"expire":   func() { buffer.coldStore.lastAtMs = 0; buffer.Expire(1, &policy) },
 		"encode":   func() { encoded = codec.Append(encoded[:0], buffer) },
 	} {
 		b.Run(name, func(b *testing.B) {

@@ -112,7 +112,9 @@ func (b *Buffer) witnessAddrs() map[netip.AddrPort]bool {
 		add(s.join.Addr)
 	}
 	for e := range b.coldStore.all() {
-		add(e.addr())
+		var join model.WitnessJoin
+		e.head(&join)
+		add(join.Addr)
 	}
 	return addrs
 }

@@ -40,12 +40,22 @@ type session struct {
 	heardAtMs  int64
 }
 
-// Code has an order of fields on which the methods of shelved rely.
+// codeHead codes the start of a session. A decoder stops before the join if that is nil.
+func codeHead(c *codec.Coder, id *uint64, host *model.HostID, witness *[]byte, join *model.WitnessJoin) {
+	codec.Uint(c, id)
+	codec.Uint(c, host)
+	codec.Borrowed(c, witness)
+	if join != nil {
+		join.Code(c)
+	}
+}
+
 func (s *session) Code(c *codec.Coder) {
-	codec.Uint(c, &s.id)
-	codec.Uint(c, &s.host)
-	codec.String(c, &s.witness)
-	s.join.Code(c)
+	witness := []byte(s.witness)
+	codeHead(c, &s.id, &s.host, &witness, &s.join)
+	if c.Decoding() {
+		s.witness = string(witness)
+	}
 	codec.Bool(c, &s.joined)
 	codec.Bool(c, &s.public)
 	codec.Int(c, &s.startMs)

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
-// A buffer's sessions lie partly in its list and partly on its cold store. These methods hide which.
+// A buffer's sessions lie partly in its list and partly in its cold store. These methods hide which.
 
 // moveToColdStore moves to the cold store the sessions that belong there.
 func (b *Buffer) moveToColdStore() {
@@ -30,12 +30,12 @@ func (b *Buffer) moveToColdStore() {
 }
 
 // sessionsNamed yields, oldest first, the sessions of the witnesses with a name. Those from
-// the cold store are copies, so one that is to change must go through unshelve.
+// the cold store are copies, so one that is to change must go through takeFromColdStore.
 func (b *Buffer) sessionsNamed(witness string) iter.Seq[*session] {
 	return func(yield func(*session) bool) {
 		for s, e := range b.coldStore.with(b.sessions) {
 			if s == nil {
-				if name, _ := e.witness(); string(name) != witness {
+				if _, name := e.head(nil); string(name) != witness {
 					continue
 				}
 				s = e.decode()
@@ -61,7 +61,7 @@ func (b *Buffer) findSession(id uint64) (int, bool) {
 
 func (b *Buffer) sessionCount() int { return len(b.sessions) + b.coldStore.count() }
 
-// codeSessions codes all sessions as one list. Decoding shelves none.
+// codeSessions codes all sessions as one list. Decoding leaves the cold store empty.
 func (b *Buffer) codeSessions(c *codec.Coder) {
 	if c.Decoding() {
 		codePointers(c, &b.sessions)
