@@ -2,40 +2,70 @@ package cluster
 
 import (
 	"errors"
-	"syscall"
+	"fmt"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
+// A node whose disk is full goes on serving, since the others can commit its announces. It
+// needs only a current copy of the directory. At first it keeps the one that it has, which
+// follows its leader without acknowledging anything. Raft cannot repair such a copy, so if
+// that falls behind, or the node starts on a full disk, it runs on a store in memory.
+
+// All three are chosen.
 const (
-	// roomCheckEvery is how often a node whose disk is full looks for room.
-	roomCheckEvery = 2 * time.Second
-	// roomWanted holds a few log segments and a snapshot. A small disk needs one part in roomShare.
-	roomWanted = 128 << 20
-	roomShare  = 8
+	// spaceCheckEvery is how often a node whose disk is full looks for free space.
+	spaceCheckEvery = 2 * time.Second
+	// The first look waits twice as long for each time that the disk was full again within
+	// refilledWithin, since trying it interrupts the node's service.
+	refilledWithin    = time.Minute
+	retryDoublingsMax = 4
 )
 
-var errRoomAgain = errors.New("the disk has room again")
+var errSpaceAgain = errors.New("the disk has free space again")
 
-// writeFailed stops the engine, unless the disk is only full. It then goes on without
-// the disk, since the other nodes can commit its announces, until there is room.
+// writeFailed stops the engine, unless the disk is only full.
 func (e *engine) writeFailed(err error) {
-	if !errors.Is(err, syscall.ENOSPC) {
+	if !disk.IsFull(err) {
 		e.stop(err)
 		return
 	}
 	if e.diskFull.CompareAndSwap(false, true) {
-		e.logger.Error("the disk is full, so this node stores nothing and only passes requests on, until there is room", "error", err)
+		e.logger.Error("the disk is full, so this node stores nothing and only passes requests on, until there is space", "error", err)
 		e.inbox.post(e.host.DiskFull)
-		go e.awaitRoom()
+		go e.awaitSpace()
+		go e.watchDirectory(err)
 	}
 }
 
-func (e *engine) awaitRoom() {
-	for sleep.For(e.ctx, roomCheckEvery) {
-		if usage, err := e.node.DiskUsage(); err == nil && usage.AvailBytes >= min(roomWanted, usage.TotalBytes/roomShare) {
-			e.stop(errRoomAgain)
+func (e *engine) awaitSpace() {
+	if time.Since(e.started) > refilledWithin {
+		e.node.diskRetries.Store(0)
+	}
+	wait := spaceCheckEvery << min(e.node.diskRetries.Load(), retryDoublingsMax)
+	for ; sleep.For(e.ctx, wait); wait = spaceCheckEvery {
+		if e.node.dir.HasSpace() {
+			e.node.diskRetries.Add(1)
+			e.stop(errSpaceAgain)
 		}
 	}
+}
+
+// watchDirectory ends the engine with the disk's error once its copy of the directory no longer follows.
+func (e *engine) watchDirectory(cause error) {
+	for sleep.For(e.ctx, time.Second) {
+		if _, err := e.call(fsm.Directory, replica.Barrier, nil); err != nil {
+			e.stop(fmt.Errorf("the copy of the directory is behind: %w", cause))
+		}
+	}
+}
+
+// startInMemory runs the node without its disk, which cause says is full.
+func (n *Node) startInMemory(cause error) error {
+	n.dir.Logger.Error("the disk is full, so this node keeps a copy of the directory in memory and passes requests on, until there is space", "error", cause)
+	return n.startEngineOn(n.dir.OpenInMemory)
 }

@@ -19,6 +19,8 @@ import (
 type fillable struct {
 	vfs.FS
 	full atomic.Bool
+	// showsSpace makes it fail as a quota or a lack of inodes does.
+	showsSpace bool
 }
 
 func newFillable(part string, cause error) *fillable {
@@ -34,18 +36,25 @@ func newFillable(part string, cause error) *fillable {
 }
 
 func (d *fillable) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if d.full.Load() {
+	if d.full.Load() && !d.showsSpace {
 		return vfs.DiskUsage{TotalBytes: 1 << 30}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 29}, nil
 }
 
-func forEachKindOfFile(t *testing.T, cause error, test func(*testing.T, *load, *fillable)) {
-	for _, part := range []string{".log", ".snap", ".sst"} {
+// allFiles is a part of every file's name.
+const allFiles = ""
+
+func forEachKindOfFile(t *testing.T, cause error, showsSpace bool, test func(*testing.T, *load, *fillable)) {
+	forFilesNamed(t, []string{".log", ".snap", ".sst"}, cause, showsSpace, test)
+}
+
+func forFilesNamed(t *testing.T, parts []string, cause error, showsSpace bool, test func(*testing.T, *load, *fillable)) {
+	for _, part := range parts {
 		t.Run(part, func(t *testing.T) {
 			t.Parallel()
 			r, files := newRig(t), newFillable(part, cause)
-			r.configs[0].files = files
+			r.configs[0].files, files.showsSpace = files, showsSpace
 			l := r.found().startLoad()
 			l.advance(20)
 			files.full.Store(true)
@@ -61,7 +70,7 @@ func forEachKindOfFile(t *testing.T, cause error, test func(*testing.T, *load, *
 
 func TestAFailedWriteStopsTheNodeUntilItIsMended(t *testing.T) {
 	t.Parallel()
-	forEachKindOfFile(t, syscall.EROFS, func(t *testing.T, l *load, files *fillable) {
+	forEachKindOfFile(t, syscall.EROFS, false, func(t *testing.T, l *load, files *fillable) {
 		l.await("the node stop", func() bool { return l.node(0).Err() != nil })
 		if err := l.node(0).Err(); !errors.Is(err, syscall.EROFS) || l.node(0).Ready() {
 			t.Fatalf("the node stopped with %v", err)
@@ -74,26 +83,96 @@ func TestAFailedWriteStopsTheNodeUntilItIsMended(t *testing.T) {
 
 func TestANodeWithAFullDiskPassesRequestsOnAndRecovers(t *testing.T) {
 	t.Parallel()
-	forEachKindOfFile(t, syscall.ENOSPC, func(t *testing.T, l *load, files *fillable) {
-		full := l.node(0)
-		l.await("the node to step back", func() bool {
-			status := l.statusOn(1)
-			return status.Nodes[0].DiskFull && !status.FullyReplicated && !slices.ContainsFunc(testLayout.Groups(), full.Leads)
+	forEachKindOfFile(t, syscall.ENOSPC, false, func(_ *testing.T, l *load, files *fillable) {
+		l.awaitPassingOn()
+		l.expectNoVote()
+		l.makeSpace(files)
+	})
+}
+
+// awaitPassingOn waits until the first node serves without its disk.
+func (l *load) awaitPassingOn() {
+	l.t.Helper()
+	full := l.node(0)
+	l.await("the node to step back", func() bool {
+		status := l.statusOn(1)
+		return status.Nodes[0].DiskFull && !status.FullyReplicated && !slices.ContainsFunc(testLayout.Groups(), full.Leads)
+	})
+	l.advance(20)
+	for _, group := range testLayout.Groups()[1:] {
+		l.awaitService(group)
+	}
+	l.await("its directory to follow", func() bool { return full.Barrier(fsm.Directory) == nil && full.InService() })
+}
+
+// expectNoVote checks that the first node does not count toward a majority.
+func (l *load) expectNoVote() {
+	l.t.Helper()
+	l.kill(2)
+	if _, err := add.Call(l.node(0), fsm.Directory, &numbered{writer: 1001, number: 1}); err == nil {
+		l.t.Fatal("a command was acknowledged that only one disk holds")
+	}
+	l.start(2)
+}
+
+func (l *load) makeSpace(files *fillable) {
+	l.t.Helper()
+	files.full.Store(false)
+	l.await("the node to take part again", func() bool { return !l.node(0).engine.Load().diskFull.Load() })
+	must(l.t, l.node(0).Err())
+}
+
+func TestADiskThatShowsSpaceButTakesNoWriteStopsNoNode(t *testing.T) {
+	t.Parallel()
+	forEachKindOfFile(t, syscall.ENOSPC, true, func(t *testing.T, l *load, files *fillable) {
+		l.awaitPassingOn()
+		l.await("another try of the disk", func() bool {
+			must(t, l.node(0).Err())
+			return l.node(0).diskRetries.Load() > 0
 		})
 		l.advance(20)
-		for _, group := range testLayout.Groups()[1:] {
-			l.awaitService(group)
-		}
-		l.await("its directory to follow", func() bool { return full.Barrier(fsm.Directory) == nil && full.InService() })
-
-		// It must not count toward a majority.
-		l.kill(2)
-		if _, err := add.Call(full, fsm.Directory, &numbered{writer: 1001, number: 1}); err == nil {
-			t.Fatal("a command was acknowledged that only one disk holds")
-		}
-		l.start(2)
-		files.full.Store(false)
-		l.await("the node to take part again", func() bool { return !full.engine.Load().diskFull.Load() })
-		must(t, full.Err())
+		l.makeSpace(files)
 	})
+}
+
+func TestANodeRestartsOnceItsFullDiskHasSpace(t *testing.T) {
+	t.Parallel()
+	forEachKindOfFile(t, syscall.ENOSPC, false, func(_ *testing.T, l *load, files *fillable) {
+		l.awaitPassingOn()
+		l.crash(0)
+		l.advance(20)
+		files.full.Store(false)
+		l.start(0)
+	})
+}
+
+func TestANodeStartsOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	forFilesNamed(t, []string{allFiles, "MANIFEST"}, syscall.ENOSPC, false, func(_ *testing.T, l *load, files *fillable) {
+		l.awaitPassingOn()
+		l.crash(0)
+		l.advance(20)
+		l.start(0)
+		l.awaitPassingOn()
+		l.expectNoVote()
+		l.awaitPassingOn()
+		l.makeSpace(files)
+	})
+}
+
+// crash is kill for a node whose store may report the failed write again as it closes.
+func (r *rig) crash(i int) {
+	r.t.Helper()
+	r.await("the node to stop", func() bool {
+		r.node(i).engine.Load().stop(errStopped)
+		select {
+		case <-r.node(i).Done():
+			return true
+		default:
+			return false
+		}
+	})
+	if err := r.node(i).Close(); err != nil && !errors.Is(err, syscall.ENOSPC) {
+		r.t.Fatal(err)
+	}
 }

@@ -83,12 +83,17 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 		e.tasks.Wait()
 		return nil, err
 	}
+	e.diskFull.Store(store.InMemory)
 	e.tasks.Go(e.loop)
 	e.tasks.Go(e.awaitUpgrade)
 	e.tasks.Go(e.tendDisk)
 	e.tasks.Go(e.watchCPU)
-	e.tasks.Go(e.keepScrubbing)
-	e.tasks.Go(e.keepHistoryComplete)
+	if store.InMemory {
+		e.tasks.Go(e.awaitSpace)
+	} else {
+		e.tasks.Go(e.keepScrubbing)
+		e.tasks.Go(e.keepHistoryComplete)
+	}
 	return e, nil
 }
 
@@ -96,7 +101,7 @@ func (e *engine) hostConfig() replica.Config {
 	c := &e.node.config
 	config := replica.Config{
 		Self: e.node.self.ID, Layout: c.Layout, SnapshotAfterBytes: c.SnapshotAfterBytes, CompareEvery: c.CompareEvery,
-		Level: e.mesh.Level(), Version: c.Version, Store: e.store.ID,
+		Level: e.mesh.Level(), Version: c.Version, Store: e.store.ID, InMemory: e.store.InMemory,
 	}
 	for _, peer := range c.Peers {
 		if peer.ID != config.Self {

@@ -45,6 +45,8 @@ type Node struct {
 	metrics   *metrics
 	spare     *yield.Line
 	engine    atomic.Pointer[engine] // replaced when a damaged archive is, and after a full disk
+	// diskRetries counts the recent returns to a disk that had been full.
+	diskRetries atomic.Int32
 
 	// emptyDirectory is the snapshot of the directory before its first entry.
 	emptyDirectory []byte
@@ -96,7 +98,15 @@ func (n *Node) open() (err error) {
 }
 
 func (n *Node) startEngine() error {
-	store, err := n.dir.Open()
+	err := n.startEngineOn(n.dir.Open)
+	if disk.IsFull(err) {
+		return n.startInMemory(err)
+	}
+	return err
+}
+
+func (n *Node) startEngineOn(open func() (*datadir.Store, error)) error {
+	store, err := open()
 	if err != nil {
 		return err
 	}
@@ -114,11 +124,14 @@ func (n *Node) supervise() error {
 		e := n.engine.Load()
 		n.awaitStop(e)
 		cause, closeErr := context.Cause(e.ctx), e.close()
+		start := n.startEngine
 		switch {
 		case errors.Is(cause, errStopped):
 			return closeErr
-		case errors.Is(cause, errRoomAgain) && !errors.Is(closeErr, errStuck):
-			n.dir.Logger.Info("the disk has room again, so this node takes part again")
+		case errors.Is(cause, errSpaceAgain) && !errors.Is(closeErr, errStuck):
+			n.dir.Logger.Info("the disk has free space again, so this node takes part again")
+		case disk.IsFull(cause) && !errors.Is(closeErr, errStuck):
+			start = func() error { return n.startInMemory(cause) }
 		case !errors.Is(e.store.Archive.Err(), disk.ErrDamaged):
 			n.dir.Logger.Error("stopping, since the data directory cannot be used; start this node again once that is mended", "error", cause)
 			return cause
@@ -128,7 +141,7 @@ func (n *Node) supervise() error {
 			}
 		}
 		n.leasesEnd = time.Now().Add(n.config.DirectoryLease)
-		if err := n.startEngine(); err != nil {
+		if err := start(); err != nil {
 			return err
 		}
 	}

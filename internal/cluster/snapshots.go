@@ -136,7 +136,10 @@ func (s *snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note [
 	})
 }
 
-func (s *snapshots) HasHistory(group fsm.Group) bool { return s.groups[group].archive.Complete() }
+// HasHistory finds nothing missing in memory, where no history is wanted.
+func (s *snapshots) HasHistory(group fsm.Group) bool {
+	return s.store.InMemory || s.groups[group].archive.Complete()
+}
 
 func (s *snapshots) send(to roster.NodeID, request transfer.Request, data []byte) error {
 	return s.transferWith(to, request, func(conn *transfer.Conn) error {
@@ -150,7 +153,7 @@ func (s *snapshots) receive(from roster.NodeID, request *transfer.Request, conn 
 		return errors.New("another transfer of this group is under way")
 	}
 	defer queues.receiving.Store(false)
-	if s.diskFull.Load() {
+	if s.diskFull.Load() && !s.store.InMemory {
 		return errors.New("this node's disk is full")
 	}
 	return conn.ReceiveSnapshot(queues.archive, func(data []byte) error {

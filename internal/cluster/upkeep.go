@@ -91,7 +91,7 @@ func (e *engine) scrub() {
 func (e *engine) measureUpkeep(gauge func(name, help string, value uint64)) {
 	var incomplete uint64
 	for _, queues := range e.groups {
-		incomplete += one(!queues.archive.Complete())
+		incomplete += one(!e.store.InMemory && !queues.archive.Complete())
 	}
 	gauge("incomplete_histories", "Shards whose history this node is fetching again.", incomplete)
 	gauge("damaged_data_kept", "1 while this node keeps damaged data that it has set aside.", one(e.node.dir.HasSetAside()))

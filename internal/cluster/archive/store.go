@@ -118,7 +118,7 @@ func deleteOptionsFiles(files vfs.FS, dir string) error {
 
 func (s *Store) options(files vfs.FS, logger *slog.Logger, mode Mode) *pebble.Options {
 	options := &pebble.Options{
-		FS:                          yieldingFiles{disk.Rereading(files, s.fail)},
+		FS:                          yieldingFiles{fencedFiles{disk.Rereading(files, s.fail), s.wedged}},
 		ReadOnly:                    mode == Salvage,
 		DisableConsistencyCheck:     mode == Salvage,
 		DisableAutomaticCompactions: mode != Serving,

@@ -20,6 +20,8 @@ type Store struct {
 	Log     *wal.Log // written only through Append
 	// Boot is what was found when the store was opened.
 	Boot replica.Boot
+	// InMemory is set if it only stands in for the disk. See Dir.OpenInMemory.
+	InMemory bool
 
 	dir  *Dir
 	root string

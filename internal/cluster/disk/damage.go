@@ -41,6 +41,9 @@ func Classify(err error) error {
 	return err
 }
 
+// IsFull reports whether a write failed for lack of space or quota.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
 // Rereading returns a file system that repeats a read which the device fails. If the
 // error lasts, it matches ErrDamaged, and is also passed to report unless that is nil.
 func Rereading(files vfs.FS, report func(error)) vfs.FS { return &rereadingFS{files, report} }

@@ -136,6 +136,9 @@ type Config struct {
 	Version string
 	// Store is the data directory's id, which the roster pins. Zero is none.
 	Store uint64
+	// InMemory says that the disk is full, and the Env's Log and Snapshots are not durable. The Host
+	// then holds only the roster and the directory, as a learner that never gets a vote.
+	InMemory bool
 }
 
 // Time is a reading of the node's two clocks.

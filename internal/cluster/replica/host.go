@@ -90,7 +90,7 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 	h := &Host{
 		config: config, env: env, random: rand.New(rand.NewChaCha8(config.Seed)),
 		now: now, nextTick: now.Elapsed, groupByName: map[fsm.Group]*group{}, plan: &roster.Plan{},
-		router: router{sent: map[uint64]*batch{}},
+		router: router{sent: map[uint64]*batch{}}, diskFull: config.InMemory, resigned: config.InMemory,
 	}
 	h.boot = h.random.Uint64()
 	for _, id := range config.Peers {
@@ -174,7 +174,7 @@ func (h *Host) tick() {
 func (h *Host) tend(g *group) {
 	wanted := roster.KeptEverywhere(g.name) || h.plan.Holds(h.config.Self, g.name)
 	switch r := g.replica; {
-	case h.diskFull:
+	case h.writesNothing() || h.diskFull && !roster.KeptEverywhere(g.name):
 		h.setAside(g)
 	case r != nil:
 		if !wanted && r.trust() == Empty {

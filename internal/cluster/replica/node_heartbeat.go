@@ -129,6 +129,8 @@ func (r *replica) report() report {
 		Group: r.group.name, ID: r.state.ID, Trust: r.trust(), Leads: r.lead != nil, Lagging: r.lagging(),
 		Damaged: r.impaired(), Term: r.state.Term, Applied: r.applied,
 	}
+	// No leader, even of an earlier release, promotes a learner that lags.
+	out.Lagging = out.Lagging || r.host.config.InMemory
 	if r.lead != nil {
 		out.Behind = r.behind()
 	}

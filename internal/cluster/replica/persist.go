@@ -50,7 +50,7 @@ func (h *Host) afterSync(action func()) {
 
 func (h *Host) flushWrites() {
 	w := &h.writer
-	if h.diskFull {
+	if h.writesNothing() {
 		w.open = write{} // and all that waits for it never happens
 	}
 	for len(w.open.records) > 0 || len(w.open.waiting) > 0 {

@@ -61,7 +61,7 @@ func (h *Host) receiveQuestion(from *peer, in *question) {
 		h.counters[messagesRejected]++
 		return
 	}
-	if g.stopped != "" {
+	if g.stopped != "" || h.diskFull {
 		return // It must not pass for a node that has nothing.
 	}
 	blank := answer{question: *in, Boot: from.boot}

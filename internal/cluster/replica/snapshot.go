@@ -81,7 +81,7 @@ func (h *Host) maybeSnapshot() {
 			next, highest = r, r.snapshots.urgency(h.awake)
 		}
 	}
-	if next != nil && !h.snapshotting && !h.diskFull {
+	if next != nil && !h.snapshotting && !h.writesNothing() {
 		next.takeSnapshot()
 	}
 }
