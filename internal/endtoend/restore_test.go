@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
@@ -24,8 +26,10 @@ var backupCount = flag.Int("backups", 4, "how many backups to take while nodes a
 
 const (
 	runners = 6
-	// Runs take turns on this many torrents, since one member may use only 4,096 peer ids on each.
-	runTorrents = 16
+	// recordsMax is how many peer records a member may have on one torrent.
+	recordsMax = 4096
+	// extraBackupsMax more are taken if none was whole. About three in four are.
+	extraBackupsMax = 8
 )
 
 // runs is a load in which each member's peers start, upload a sum of their own, and stop,
@@ -35,16 +39,26 @@ type runs struct {
 	finished [runners + 1]atomic.Int64
 }
 
-func startRuns(s *site) *runs {
+// startRuns first plays headStart runs of two members, of which one sends seq.
+func startRuns(s *site, headStart int) *runs {
 	r := new(runs)
 	var hashes []string
-	for torrent := range runTorrents {
-		hashes = append(hashes, id20(torrent))
+	for member := 1; member <= runners; member++ {
+		hashes = append(hashes, id20(member))
 	}
 	s.register(runners, hashes...)
+	var playing errgroup.Group
+	playing.SetLimit(64)
+	for member := 1; member <= 2; member++ {
+		for run := 1; run <= headStart; run++ {
+			playing.Go(func() error { r.play(s, member, run); return nil })
+		}
+		r.finished[member].Store(int64(headStart))
+	}
+	must(s.t, playing.Wait())
 	for member := 1; member <= runners; member++ {
 		r.running.Go(func() {
-			for run := 1; !r.stopping.Load() && s.t.Context().Err() == nil; run++ {
+			for run := int(r.finished[member].Load()) + 1; !r.stopping.Load() && s.t.Context().Err() == nil; run++ {
 				r.play(s, member, run)
 				r.finished[member].Add(1)
 				time.Sleep(30 * time.Millisecond)
@@ -55,7 +69,7 @@ func startRuns(s *site) *runs {
 }
 
 func (l *load) play(s *site, member, run int) {
-	p := peer{member: member, hash: id20(run % runTorrents), run: run, event: "started", seq: member % 2}
+	p := peer{member: member, hash: id20(member), run: run, event: "started", seq: member % 2}
 	l.send(s.t.Context(), s, p)
 	p.uploaded, p.event, p.seq = int64(1000+run), "stopped", 2*p.seq
 	l.send(s.t.Context(), s, p)
@@ -74,7 +88,7 @@ func (r *runs) stop() {
 }
 
 // requireExact restores a backup that must hold the runs up to held. It plays the later
-// ones again, past any that it can hold and once more on each torrent, and then each must have been counted once.
+// ones again, past any that it can hold, and then each must have been counted once.
 func requireExact(t *testing.T, file string, held, atMost [runners + 1]int) *site {
 	dir := filepath.Join(t.TempDir(), "restored")
 	restoreAlone(t, file, dir)
@@ -82,14 +96,14 @@ func requireExact(t *testing.T, file string, held, atMost [runners + 1]int) *sit
 	var again sync.WaitGroup
 	for member := 1; member <= runners; member++ {
 		again.Go(func() {
-			for run := held[member] + 1; run <= atMost[member]+1+runTorrents; run++ {
+			for run := held[member] + 1; run <= atMost[member]+2; run++ {
 				new(load).play(s, member, run)
 			}
 		})
 	}
 	again.Wait()
 	for member := 1; member <= runners; member++ {
-		last := int64(atMost[member] + 1 + runTorrents)
+		last := int64(atMost[member] + 2)
 		s.awaitMember(member, func(m api.Member) bool { return m.Claimed == 1000*last+last*(last+1)/2 })
 	}
 	return s
@@ -114,14 +128,18 @@ func fetchBackup(s *site, node int, path string) error {
 }
 
 // Of four nodes each lacks some shards, so a backup also reads from the others.
+// Two members begin at their limit of peer records, which the others reach in a long run.
 func TestEachBackupUnderKillsFailsOrRestoresExactly(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Options{Cluster: quick, Nodes: 4})
 	s := newSite(t, &local.Description{Token: cluster.Token, Nodes: slices.Clone(cluster.Nodes)})
-	r, random, dir := startRuns(s), rand.New(rand.NewPCG(1, 1)), t.TempDir()
+	r, random, dir := startRuns(s, recordsMax), rand.New(rand.NewPCG(1, 1)), t.TempDir()
 	defer r.stop()
-	whole := 0
-	for i := range *backupCount {
+	whole, i := 0, 0
+	for ; i < *backupCount || whole == 0; i++ {
+		if i == *backupCount+extraBackupsMax {
+			t.Fatalf("none of %d backups was whole, so no restore was checked", i)
+		}
 		through, victim, file := random.IntN(4), random.IntN(4), filepath.Join(dir, fmt.Sprint(i))
 		// A backup without a kill shows that the cluster serves again, and how long one takes.
 		var began time.Time
@@ -142,14 +160,14 @@ func TestEachBackupUnderKillsFailsOrRestoresExactly(t *testing.T) {
 		}
 		must(t, os.Remove(file))
 	}
-	t.Logf("%d of %d backups were whole, and the others reported their failure", whole, *backupCount)
+	t.Logf("%d of %d backups were whole, and the others reported their failure", whole, i)
 }
 
 func TestOneSurvivingDiskIsSalvaged(t *testing.T) {
 	t.Parallel()
 	lost := localtest.Start(t, local.Options{Cluster: quick})
 	s := newSite(t, &local.Description{Token: lost.Token, Nodes: slices.Clone(lost.Nodes)})
-	r := startRuns(s)
+	r := startRuns(s, 0)
 	s.awaitMember(1, func(m api.Member) bool { return m.Verdicts > 0 })
 	lost.KillNode(2) // from here on the first node has all that is acknowledged
 	r.awaitProgress(t)
@@ -168,7 +186,7 @@ func TestOneSurvivingDiskIsSalvaged(t *testing.T) {
 	s.awaitMember(1, func(m api.Member) bool { return s.judged(m) == m.Claimed })
 	s.replay()
 
-	for _, newer := range []peer{{member: runners + 1, hash: id20(1)}, {member: 1, hash: id20(runTorrents)}} {
+	for _, newer := range []peer{{member: runners + 1, hash: id20(1)}, {member: 1, hash: id20(runners + 1)}} {
 		if status, body := get(t.Context(), s.Nodes[0].AnnounceURL+newer.target()); status != http.StatusServiceUnavailable {
 			t.Errorf("a restored cluster answers what it does not know with %d %q", status, body)
 		}
