@@ -10,8 +10,9 @@
 #   API       its API's URL
 #   NODE      its number, from 0, in the order given to `blackbox run`
 #   LOGS      a folder for faults.jsonl, node.log and the node's pid
+#   LENGTH    how many seconds a sickness or a wrong clock lasts (20)
 set -euo pipefail
-: "${BINARY:?}" "${CONFIG:?}" "${STORE:?}" "${API:?}" "${NODE:?}" "${LOGS:?}"
+: "${BINARY:?}" "${CONFIG:?}" "${STORE:?}" "${API:?}" "${NODE:?}" "${LOGS:?}" "${LENGTH:=20}"
 
 now() { date +%s%6N; }
 
@@ -62,16 +63,26 @@ full_disk() {
 	local filler=$STORE.filler
 	fallocate -l $(($(df --output=avail -B1 "$STORE" | tail -1) - 1048576)) "$filler.1" || true
 	cat /dev/zero >"$filler.2" 2>/dev/null || true
-	# The log reuses its files, so the node may go on for a while.
-	for _ in {1..60}; do running && sleep 0.1; done
+	# The log reuses its files and frees snapshots, so take what comes free too.
+	for _ in $(seq $((LENGTH * 2))); do
+		cat /dev/zero >>"$filler.2" 2>/dev/null || sleep 0.5
+	done
 	rm -f "$filler".*
-	running || start
 }
 
 skew() {
 	date -s "$1 seconds" >/dev/null
-	sleep 3
+	sleep "$LENGTH"
 	date -s "$((-$1)) seconds" >/dev/null
+}
+
+busy() {
+	local loops=()
+	for _ in {1..32}; do
+		timeout "$LENGTH" sh -c 'while :; do :; done' &
+		loops+=($!)
+	done
+	wait "${loops[@]}" || true
 }
 
 step() {
@@ -79,7 +90,8 @@ step() {
 	kill) end KILL && sleep 1.5 && start ;;
 	term) end TERM && start ;;
 	pause) signal STOP && sleep 2.5 && signal CONT ;;
-	stutter) for _ in {1..8}; do signal STOP && sleep 0.3 && signal CONT && sleep 1.7; done ;;
+	stutter) for _ in $(seq $((LENGTH / 2))); do signal STOP && sleep 0.3 && signal CONT && sleep 1.7; done ;;
+	busy) busy ;;
 	keep-disk) end KILL && keep_disk && start ;;
 	old-disk) end KILL && old_disk && start ;;
 	old-disk-reboot) end KILL && old_disk && forget_proof && start ;;
@@ -87,6 +99,7 @@ step() {
 	full-disk) full_disk ;;
 	clock-ahead) skew 3600 ;;
 	clock-behind) skew -3600 ;;
+	clock-fast) skew 15 ;;
 	*) echo "unknown step: $1" >&2 && exit 2 ;;
 	esac
 }
@@ -105,9 +118,11 @@ for name in "$@"; do
 		from=$(now)
 		step "$name"
 		to=$(now)
-		down=$NODE
-		[[ $name != clock-* && $name != stutter ]] || down=
-		echo "{\"kind\":\"$name\",\"from\":$from,\"to\":$to,\"down\":[$down]}" >>"$LOGS/faults.jsonl"
+		case $name in
+		clock-* | stutter | busy | full-disk) state=sick ;;
+		*) state=down ;;
+		esac
+		echo "{\"kind\":\"$name\",\"from\":$from,\"to\":$to,\"$state\":[$NODE]}" >>"$LOGS/faults.jsonl"
 		await_replicated
 		echo "$name: fully replicated $((($(now) - to) / 1000)) ms after its end"
 		;;

@@ -3,10 +3,8 @@
 package main
 
 import (
+	"bytes"
 	"database/sql"
-	"encoding/json"
-	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,9 +12,7 @@ import (
 	"testing"
 	"time"
 
-	_ "github.com/go-sql-driver/mysql"
-
-	"github.com/lanternhold/lanternhold/blackbox/client"
+	"github.com/lanternhold/lanternhold/blackbox/workload"
 )
 
 // siteRows is how many members and torrents the site has. A bridge removes any
@@ -44,7 +40,7 @@ func newSite(c *cluster) *site {
 	s := &site{cluster: c}
 	s.commands[0] = append(append([]string{"/usr/sbin/mariadbd"}, flags...), "--skip-networking", "--socket="+socket)
 	s.pids[0] = c.spawn(syscall.SIGKILL, s.commands[0]...)
-	s.db, err = sql.Open("mysql", dsn+"?multiStatements=true")
+	s.db, err = openSite(dsn + "?multiStatements=true")
 	c.must(err)
 	c.t.Cleanup(func() { s.db.Close() })
 	c.await("the database", func() bool { return s.db.Ping() == nil })
@@ -66,13 +62,9 @@ func newSite(c *cluster) *site {
 func (s *site) populate() {
 	statements, err := os.ReadFile("../internal/endtoend/testdata/unit3d.sql")
 	s.must(err)
-	statements = append(statements, "BEGIN;"...)
-	for id := int32(1); id <= siteRows; id++ {
-		statements = fmt.Appendf(statements, "INSERT INTO users (id, username, passkey) VALUES (%[1]d, 'user%[1]d', '%[2]s');"+
-			"INSERT INTO torrents (id, name, file_name, info_hash, size) VALUES (%[1]d, 't%[1]d', 't%[1]d', x'%[3]s', 10 << 30);",
-			id, client.Passkey(id), client.Hex(client.InfoHash(id-1)))
-	}
-	_, err = s.db.Exec(string(statements) + "COMMIT")
+	script := bytes.NewBuffer(statements)
+	s.must(workload.WriteSiteRows(script, siteRows, siteRows))
+	_, err = s.db.Exec(script.String())
 	s.must(err)
 }
 
@@ -82,28 +74,11 @@ func (s *site) crash(process int) {
 	s.pids[process] = s.spawn(syscall.SIGKILL, s.commands[process]...)
 }
 
-// compare returns how many members the site has paid, and its first difference from the ledger.
-func (s *site) compare() (paid int, difference string) {
-	type totals struct{ Awarded, Charged int64 }
-	for id := 1; id <= siteRows; id++ {
-		var ledger, table totals
-		s.must(json.Unmarshal(s.api(0, http.MethodGet, fmt.Sprint("/v1/members/", id), ""), &ledger))
-		s.must(s.db.QueryRow("SELECT uploaded, downloaded FROM users WHERE id = ?", id).Scan(&table.Awarded, &table.Charged))
-		if table != ledger {
-			return paid, fmt.Sprintf("member %d has %+v on the site, and %+v in the ledger", id, table, ledger)
-		}
-		if table.Awarded > 0 {
-			paid++
-		}
-	}
-	return paid, ""
-}
-
 func TestABridgedSiteIsPaidOnceThroughFaults(t *testing.T) {
 	n := &nemesis{cluster: newCluster(t, build(t))}
 	s := newSite(n.cluster)
 	size := small
-	size.Bridged = true
+	size.Site = s.db
 	n.record(size, func() {
 		for round := range 2 * len(s.pids) {
 			node := round % len(n.Nodes)
@@ -113,13 +88,4 @@ func TestABridgedSiteIsPaidOnceThroughFaults(t *testing.T) {
 		}
 		n.forget("empty disk of A", 2, 0, 1, t.TempDir())
 	})
-	paid, difference := s.compare()
-	for deadline := time.Now().Add(time.Minute); difference != "" && time.Now().Before(deadline); {
-		time.Sleep(time.Second)
-		paid, difference = s.compare()
-	}
-	t.Logf("the site paid %d members", paid)
-	if difference != "" || paid < small.Members/2 {
-		t.Errorf("the site does not end level with the ledger: %s", difference)
-	}
 }

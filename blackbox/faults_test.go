@@ -136,5 +136,7 @@ func (n *nemesis) breakEveryWay() {
 func TestPromisesHoldThroughFaults(t *testing.T) {
 	n := &nemesis{cluster: newCluster(t, build(t))}
 	n.serveHTTPS(1)
-	n.judge(small, n.breakEveryWay)
+	size := small
+	size.Audits = true
+	n.judge(size, n.breakEveryWay)
 }

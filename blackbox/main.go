@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"crypto/x509"
+	"database/sql"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+	_ "github.com/go-sql-driver/mysql"
 
 	"github.com/lanternhold/lanternhold/blackbox/check"
 	"github.com/lanternhold/lanternhold/blackbox/client"
@@ -27,6 +29,7 @@ type runCommand struct {
 	API       []string      `required:"" placeholder:"HOST:PORT" help:"Each node's API port, in the same order."`
 	Token     string        `required:"" env:"LANTERNHOLD_TOKEN" help:"The operator's token."`
 	Authority string        `type:"existingfile" placeholder:"PEM" help:"Announce over HTTPS, and trust this certificate."`
+	Database  string        `placeholder:"DSN" help:"The database of a bridged UNIT3D site, which has the rows that the rows command prints."`
 	Binary    string        `default:"lanternhold" help:"The lanternhold that replays."`
 	Members   int           `default:"400000" help:"Members to import."`
 	Torrents  int           `default:"150000" help:"Torrents to import."`
@@ -46,7 +49,14 @@ func (c *runCommand) Run() error {
 		return fmt.Errorf("--members, --torrents, --peers and --rate must be at least %d", populationMin)
 	}
 	config := workload.Config{Token: c.Token, Binary: c.Binary, Members: c.Members, Torrents: c.Torrents, Peers: c.Peers,
-		AnnouncesPerSec: c.Rate, Settle: c.Settle}
+		AnnouncesPerSec: c.Rate, Settle: c.Settle, Audits: true}
+	if c.Database != "" {
+		var err error
+		if config.Site, err = openSite(c.Database); err != nil {
+			return err
+		}
+		defer config.Site.Close()
+	}
 	var authorities *x509.CertPool
 	if c.Authority != "" {
 		var err error
@@ -79,6 +89,23 @@ func readAuthorities(path string) (*x509.CertPool, error) {
 	return authorities, nil
 }
 
+func openSite(dsn string) (*sql.DB, error) {
+	const connectionsMax = 16
+	db, err := sql.Open("mysql", dsn)
+	if err == nil {
+		db.SetMaxOpenConns(connectionsMax)
+		db.SetMaxIdleConns(connectionsMax)
+	}
+	return db, err
+}
+
+type rowsCommand struct {
+	Members  int32 `default:"420000" help:"More than run imports. It adds 8 a second."`
+	Torrents int32 `default:"160000" help:"More than run imports. It adds 4 a second."`
+}
+
+func (c *rowsCommand) Run() error { return workload.WriteSiteRows(os.Stdout, c.Members, c.Torrents) }
+
 type checkCommand struct {
 	Record     string        `arg:"" type:"existingfile" help:"What run wrote."`
 	Faults     *os.File      `arg:"" help:"The journal of faults."`
@@ -103,6 +130,7 @@ func (c *checkCommand) Run() error {
 func main() {
 	var commands struct {
 		Run   runCommand   `cmd:"" help:"Load a new cluster until interrupted, and record what its clients see."`
+		Rows  rowsCommand  `cmd:"" help:"Print the SQL that fills a UNIT3D site for a run."`
 		Check checkCommand `cmd:"" help:"Check a record against each promise."`
 	}
 	parsed := kong.Parse(&commands)

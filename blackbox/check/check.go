@@ -90,9 +90,19 @@ var checks = []check{
 	{"5 no final refusal or malformed answer", (*run).noSurprises},
 }
 
-// All runs every check. clockSlack is how far the cluster's time may have been ahead of the clients'.
+// All runs every check that the run was set up for. clockSlack is how far the cluster's time may have been ahead of the clients'.
 func All(r *record.Record, faults []record.Fault, clockSlack time.Duration) []Result {
-	return newRun(r, faults, clockSlack).judge(checks)
+	all := slices.Clone(checks)
+	if r.HasAudits {
+		all = append(all, auditChecks...)
+	}
+	if r.HasSite {
+		all = append(all, siteChecks...)
+	}
+	if len(sicknesses(faults)) > 0 {
+		all = append(all, sicknessChecks...)
+	}
+	return newRun(r, faults, clockSlack).judge(all)
 }
 
 func newRun(r *record.Record, faults []record.Fault, clockSlack time.Duration) *run {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,12 +18,43 @@ func span(from, to float64) record.Span { return record.Span{From: at(from), To:
 var faults = []record.Fault{
 	{Kind: "partition", From: at(100), To: at(120), CutOff: []int{0}},
 	{Kind: "kill", From: at(200), To: at(205), Down: []int{0}},
+	{Kind: "delay", From: at(230), To: at(243), Sick: []int{0}},
 }
 
 // sound is a run that keeps every promise. Member 1 claims 70 bytes on torrent
 // 0, and 30 on torrent 1, whose witness never reports. Their window starts at
 // 0, is due at 13.6 s and has its deadline at 25.6 s.
-func sound() *record.Record {
+func sound() *record.Record { return withAudits(withoutAudits()) }
+
+// withAudits adds member 2, which is convicted on torrent 2 and lacks a report on torrent 3,
+// and member 3, whose passkey is stolen. The site has paid member 1.
+func withAudits(r *record.Record) *record.Record {
+	r.Members, r.HasAudits, r.HasSite = 1, true, true
+	r.Audited = []record.Audited{
+		{Member: 2, Role: record.Inflates, Standing: "convicted"},
+		{Member: 3, Role: record.Robbed, Standing: "suspect", Referral: "needs_new_passkey"},
+	}
+	for machine := range 6 { // the bar is at 3.8
+		r.Audits = append(r.Audits, record.Audit{Member: 2, Machine: machine, Took: 32, Reported: true})
+	}
+	r.Claims = append(r.Claims,
+		record.Claim{Span: span(1, 2), Member: 2, Torrent: 2, Uploaded: 500}, record.Claim{Span: span(1, 2), Member: 2, Torrent: 3, Uploaded: 76})
+	r.Trials = append(r.Trials,
+		record.Trial{Member: 2, Torrent: 2, Cheat: true, Claimed: span(1, 2), Reported: span(3, 4)}, record.Trial{Member: 2, Torrent: 3, Cheat: true})
+	r.Pages = append(r.Pages, record.Page{Span: span(26, 27), Member: 2, Verdicts: []record.Verdict{
+		{N: 1, Torrent: 2, Kind: record.Guilty, Claimed: 500}, {N: 2, Torrent: 3, Kind: record.Insufficient, Claimed: 76}}})
+	r.Replays[0].Verdicts += 2
+	final := record.Totals{Claimed: 576, Forfeited: 576}
+	r.Reads = append(r.Reads,
+		record.Read{Span: span(310, 311), Member: 2, Totals: final, Source: record.Settled},
+		record.Read{Span: span(312, 313), Member: 2, Totals: final, Source: record.Feed},
+		record.Read{Span: span(310, 311), Member: 3, Source: record.Settled})
+	paid := record.Balance{Awarded: 70, Charged: 5}
+	r.Payments = []record.Payment{{Member: 1, Ledger: paid, Site: paid, Read: true}, {Member: 2, Read: true}}
+	return r
+}
+
+func withoutAudits() *record.Record {
 	plausible := record.Verdict{N: 1, Torrent: 0, Kind: "plausible", Claimed: 70, Digest: 1}
 	unreported := record.Verdict{N: 2, Torrent: 1, Kind: record.Insufficient, Claimed: 30, Digest: 2}
 	final := record.Totals{Claimed: 100, Credited: 70, Held: 30, Downloaded: 5}
@@ -62,7 +94,7 @@ func sound() *record.Record {
 			{Span: span(70.9, 71.1), Member: 1, Refused: true},
 			{Span: span(71.1, 72), Member: 1},
 		},
-		Trials: []record.Trial{{Member: 1, Torrent: 1, Joined: span(2, 3)}, {Member: 1, Torrent: 0, Joined: span(0, 1), Reported: at(3)}},
+		Trials: []record.Trial{{Member: 1, Torrent: 1, Joined: span(2, 3)}, {Member: 1, Torrent: 0, Joined: span(0, 1), Claimed: span(1, 2), Reported: span(3, 4)}},
 		Snatches: []record.Snatch{
 			{Span: span(1, 4)},
 			{Span: span(2, 3), Scrape: true, Count: 1},
@@ -72,6 +104,7 @@ func sound() *record.Record {
 		Readiness: []record.Attempt{
 			{Span: span(101.9, 102), Outcome: record.Served},
 			{Span: span(102, 102.1), Outcome: record.TryAgain},
+			{Span: span(241, 241.1), Node: 1, Outcome: record.Served},
 		},
 		Attempts: []record.Attempt{
 			{Span: span(99, 100), Outcome: record.Served},
@@ -83,11 +116,11 @@ func sound() *record.Record {
 	}
 }
 
-// editVerdict changes verdict n wherever it was seen.
+// editVerdict changes member 1's verdict n wherever it was seen.
 func editVerdict(r *record.Record, n int, edit func(*record.Verdict)) {
 	for _, page := range r.Pages {
 		for i := range page.Verdicts {
-			if page.Verdicts[i].N == n {
+			if page.Member == 1 && page.Verdicts[i].N == n {
 				edit(&page.Verdicts[i])
 			}
 		}
@@ -116,6 +149,24 @@ var doctorings = []struct {
 	{"no report is enough", "complete reports", func(r *record.Record) {
 		editVerdict(r, 1, func(v *record.Verdict) { v.Kind = record.Insufficient })
 	}},
+	{"one complete report of two is not enough", "other verdicts", func(r *record.Record) {
+		r.Trials[0].Claimed, r.Trials[0].Reported = span(4, 5), span(20, 21)
+	}},
+	{"a convict is guilty without a report", "never guilty", func(r *record.Record) { r.Pages[3].Verdicts[1].Kind = record.Guilty }},
+	{"a convict is spared with all reports", "are guilty", func(r *record.Record) { r.Trials[3].Claimed, r.Trials[3].Reported = span(1, 2), span(3, 4) }},
+	{"an inflater goes free", "is convicted", func(r *record.Record) { r.Audited[0].Standing = "suspect" }},
+	{"one audit too few convicts", "the bar", func(r *record.Record) { r.Audits[0].Reported = false }},
+	{"two machines convict", "the bar", func(r *record.Record) {
+		for i := range r.Audits {
+			r.Audits[i].Machine %= 2
+		}
+	}},
+	{"a framed member is guilty", "no honest member", func(r *record.Record) { r.Audited[0].Role, r.Trials = record.Framed, r.Trials[:2] }},
+	{"a robbed member is convicted", "stolen passkey", func(r *record.Record) { r.Audited[1].Standing = "convicted" }},
+	{"an inflater is paid", "paid only", func(r *record.Record) { r.Reads[5].Credited = 400 }},
+	{"the site pays twice", "site ends level", func(r *record.Record) { r.Payments[0].Site.Awarded *= 2 }},
+	{"neither ledger nor site charges", "site ends level", func(r *record.Record) { r.Payments[0].Site.Charged, r.Payments[0].Ledger.Charged = 0, 0 }},
+	{"a sickness leaves no node ready", "stays ready", func(r *record.Record) { r.Readiness[2].Outcome = record.TryAgain }},
 	{"an honest member is guilty", "no honest member", func(r *record.Record) {
 		editVerdict(r, 1, func(v *record.Verdict) { v.Kind = record.Guilty })
 	}},
@@ -175,7 +226,7 @@ func TestEachCheckRejectsADoctoredRecord(t *testing.T) {
 			t.Errorf("%s, and %q lets it pass", c.fraud, c.caughtBy)
 		}
 	}
-	for _, check := range checks {
+	for _, check := range slices.Concat(checks, auditChecks, siteChecks, sicknessChecks) {
 		if !proven[check.name] {
 			t.Errorf("no doctored record tests %q", check.name)
 		}
@@ -183,7 +234,7 @@ func TestEachCheckRejectsADoctoredRecord(t *testing.T) {
 }
 
 func TestACheckWithoutCasesFails(t *testing.T) {
-	for _, result := range All(&record.Record{}, nil, 0) {
+	for _, result := range All(&record.Record{HasAudits: true, HasSite: true}, nil, 0) {
 		if result.Passed() {
 			t.Errorf("%q passes an empty record", result.Name)
 		}
@@ -200,7 +251,7 @@ func TestCostOfAFault(t *testing.T) {
 }
 
 func TestFinalizationLag(t *testing.T) {
-	r := sound()
+	r := withoutAudits()
 	r.Trials, r.Pages[0].Span = r.Trials[:1], span(18, 19)
 	// The second page lacks only the verdict that waits for a report.
 	r.Pages = append(r.Pages, record.Page{Span: span(16.6, 17), Member: 1}, record.Page{Span: span(24, 25), Member: 1, After: 1})
@@ -218,10 +269,10 @@ func TestRestoreIsJudged(t *testing.T) {
 		"an older verdict changes": func(r *record.Record) { r.Pages[2].Verdicts[0].Digest++ },
 		"replay differs":           func(r *record.Record) { r.Replays[0].Differences = 1 },
 	} {
-		restored := sound()
+		restored := withoutAudits()
 		doctor(restored)
 		restored.Pages = restored.Pages[2:]
-		if ReportRestore(io.Discard, sound(), span(20, 21), restored) != (fraud == "") {
+		if ReportRestore(io.Discard, withoutAudits(), span(20, 21), restored) != (fraud == "") {
 			t.Errorf("%q is misjudged", fraud)
 		}
 	}

@@ -13,7 +13,7 @@ type Cost struct {
 	record.Fault
 	// Gap is the longest time in which no node acknowledged an announce to some probe torrent.
 	Gap time.Duration
-	// Announces, and the Refused among them, went to nodes that were neither down nor cut off.
+	// Announces, and the Refused among them, went to nodes that were not down, cut off or sick.
 	Announces, Refused int
 	// P99 is over those of them that were acknowledged.
 	P99 time.Duration
@@ -56,7 +56,7 @@ func measure(fault record.Fault, announces []record.Attempt) Cost {
 	cost := Cost{Fault: fault}
 	var latencies []time.Duration
 	for _, a := range announces {
-		if slices.Contains(fault.Down, int(a.Node)) || slices.Contains(fault.CutOff, int(a.Node)) {
+		if slices.Contains(fault.Down, int(a.Node)) || slices.Contains(fault.CutOff, int(a.Node)) || slices.Contains(fault.Sick, int(a.Node)) {
 			continue
 		}
 		cost.Announces++

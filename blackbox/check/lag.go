@@ -13,6 +13,7 @@ import (
 func FinalizationLag(r *record.Record, faults []record.Fault) (lag time.Duration, pages int) {
 	x := newRun(r, faults, 0)
 	witnessed := groupBy(r.Trials, func(t record.Trial) int32 { return t.Torrent })
+	audited := groupBy(r.Audited, func(a record.Audited) int32 { return a.Member })
 	const none = record.Time(math.MaxInt64)
 	for member, history := range x.history {
 		// oldest[n] is the start of the oldest window among the verdicts after number n.
@@ -20,7 +21,7 @@ func FinalizationLag(r *record.Record, faults []record.Fault) (lag time.Duration
 		oldest[len(history)] = none
 		for n := len(history) - 1; n >= 0; n-- {
 			oldest[n] = oldest[n+1]
-			if verdict, seen := history[n+1]; seen && witnessed[verdict.Torrent] == nil {
+			if verdict, seen := history[n+1]; seen && witnessed[verdict.Torrent] == nil && audited[member] == nil {
 				oldest[n] = min(oldest[n], verdict.WindowStart)
 			}
 		}

@@ -17,6 +17,7 @@ func Report(out io.Writer, r *record.Record, faults []record.Fault, clockSlack t
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	defer table.Flush()
 	printCosts(table, Costs(r, faults))
+	printSicknesses(table, r, faults)
 	printCoverage(table, r)
 	lag, pages := FinalizationLag(r, faults)
 	fmt.Fprintf(table, "away from faults, a verdict was missing at most %v after it was due, in %d pages\n", rounded(lag), pages)
@@ -73,12 +74,14 @@ func printCoverage(out io.Writer, r *record.Record) {
 	kinds := map[string]int{}
 	for _, trial := range r.Trials {
 		for _, verdict := range history[trial.Member] {
-			if verdict.Torrent == trial.Torrent {
-				kinds[fmt.Sprintf("%s,cheat=%t,reported=%t,%s", trial.Witness, trial.Cheat, trial.Reported != 0 && trial.Reported <= verdict.at, verdict.Kind)]++
+			if verdict.Torrent == trial.Torrent && !trial.Shared {
+				kinds[fmt.Sprintf("%s,cheat=%t,reported=%t,%s", trial.Witness, trial.Cheat, trial.Reported.From != 0 && trial.Reported.From <= verdict.at, verdict.Kind)]++
 			}
 		}
 	}
 	fmt.Fprintln(out, "verdicts of witnessed swarms:", kinds)
+	fmt.Fprintf(out, "closed audits: %d, of %d members; assigned sessions with a lost report: %d\n", len(r.Audits), len(r.Audited),
+		len(groupBy(r.Trials, func(t record.Trial) bool { return t.Shared })[true]))
 	fmt.Fprintln(out, "decisions about access:", len(r.Decisions))
 	for _, replay := range r.Replays {
 		fmt.Fprintf(out, "replayed %d windows and %d verdicts in %v\n", replay.Windows, replay.Verdicts, rounded(replay.Length()))

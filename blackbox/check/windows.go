@@ -17,18 +17,34 @@ func (x *run) notBeforeDue(result *Result) {
 	}
 }
 
-// unreported calls visit with each trial's verdict that was seen before the
-// witness's reports were complete. The claim spans the missing report, however old that is.
-// Only at feature level 1 is a witness excused that may have been given up before the window began.
-func (x *run) unreported(visit func(trial record.Trial, verdict peerObservation)) {
+func describeTrial(trial record.Trial, verdict peerObservation) string {
+	return fmt.Sprintf("%+v: %+v was seen at %v", trial, verdict.Verdict, verdict.at)
+}
+
+func (x *run) inWindow(span record.Span, verdict peerObservation) bool {
+	return verdict.WindowStart <= span.From.Add(-x.clockSlack) && span.To.Add(x.clockSlack) < verdict.WindowStart.Add(x.Window)
+}
+
+func (x *run) trialVerdicts(visit func(trial record.Trial, verdict peerObservation)) {
 	for _, trial := range x.Trials {
 		for _, verdict := range x.history[trial.Member] {
-			expected := !trial.Level1 || verdict.WindowStart.Add(x.clockSlack) < trial.Joined.From.Add(x.Deadline())
-			if verdict.Torrent == trial.Torrent && expected && (trial.Reported == 0 || verdict.at < trial.Reported) {
+			if verdict.Torrent == trial.Torrent && (!trial.Shared || x.inWindow(trial.Claimed, verdict)) {
 				visit(trial, verdict)
 			}
 		}
 	}
+}
+
+// unreported calls visit with each trial's verdict that was seen before the
+// witness's reports were complete. The claim spans the missing report, however old that is.
+// Only at feature level 1 is a witness excused that may have been given up before the window began.
+func (x *run) unreported(visit func(trial record.Trial, verdict peerObservation)) {
+	x.trialVerdicts(func(trial record.Trial, verdict peerObservation) {
+		expected := !trial.Level1 || verdict.WindowStart.Add(x.clockSlack) < trial.Joined.From.Add(x.Deadline())
+		if expected && (trial.Reported.From == 0 || verdict.at < trial.Reported.From) {
+			visit(trial, verdict)
+		}
+	})
 }
 
 func (x *run) waitsForReports(result *Result) {
@@ -42,31 +58,39 @@ func (x *run) waitsForReports(result *Result) {
 
 func (x *run) insufficientWithoutReports(result *Result) {
 	x.unreported(func(trial record.Trial, verdict peerObservation) {
-		result.expect(verdict.Kind == record.Insufficient, func() string {
-			return fmt.Sprintf("%+v: %+v was seen at %v", trial, verdict.Verdict, verdict.at)
-		})
+		result.expect(verdict.Kind == record.Insufficient, func() string { return describeTrial(trial, verdict) })
 	})
 }
 
-// sufficientWithReports is the control of insufficientWithoutReports, which would
-// show nothing if the trials at level 2 read insufficient evidence anyway.
-func (x *run) sufficientWithReports(result *Result) {
-	for _, trial := range x.Trials {
-		for _, verdict := range x.history[trial.Member] {
-			if verdict.Torrent == trial.Torrent && !trial.Level1 && verdict.Kind != record.Insufficient {
-				result.Cases++
-			}
+// reported calls visit with each verdict of a trial at level 2 that nothing can have lacked: both claims arrived in
+// its window, and the reports were acknowledged before the deadline. Those of a witness whose clock is ahead
+// leave the time from its join uncovered, so they are not complete.
+func (x *run) reported(visit func(trial record.Trial, verdict peerObservation)) {
+	x.trialVerdicts(func(trial record.Trial, verdict peerObservation) {
+		inTime := trial.Reported.To != 0 && trial.Reported.To.Add(x.clockSlack) < verdict.WindowStart.Add(x.Due()+x.Deadline())
+		if !trial.Level1 && !trial.Shared && trial.ClockError <= 0 && inTime && x.inWindow(trial.Claimed, verdict) {
+			visit(trial, verdict)
 		}
-	}
-	if result.Cases == 0 {
-		result.expect(false, func() string { return "every witnessed swarm's verdict reads insufficient evidence" })
-	}
+	})
+}
+
+// sufficientWithReports is the control of insufficientWithoutReports, which would show nothing
+// if the same trials read insufficient evidence with their reports too.
+func (x *run) sufficientWithReports(result *Result) {
+	x.reported(func(trial record.Trial, verdict peerObservation) {
+		if !trial.Cheat {
+			result.expect(verdict.Kind != record.Insufficient, func() string { return describeTrial(trial, verdict) })
+		}
+	})
 }
 
 func (x *run) honestNotGuilty(result *Result) {
 	cheats := map[int32]bool{}
 	for _, trial := range x.Trials {
 		cheats[trial.Member] = cheats[trial.Member] || trial.Cheat
+	}
+	for _, a := range x.withRole(record.Inflates) {
+		cheats[a.Member] = true
 	}
 	for member, history := range x.history {
 		for _, verdict := range history {

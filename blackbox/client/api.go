@@ -27,10 +27,13 @@ func (c *Client) API(node int, call Call) record.Attempt {
 	return c.do(c.api[node], call.exchange(node))
 }
 
-// AskReady asks a node once whether it is ready, without a token.
-func (c *Client) AskReady(node int) {
-	c.Readiness.Add(c.try(c.api[node], Call{Path: "/readyz"}.exchange(node)))
+// Ask sends a call that needs no majority to a node once. It is not among the Attempts.
+func (c *Client) Ask(node int, call Call) record.Attempt {
+	return c.try(c.api[node], call.exchange(node))
 }
+
+// AskReady asks a node once whether it is ready, without a token.
+func (c *Client) AskReady(node int) { c.Readiness.Add(c.Ask(node, Call{Path: "/readyz"})) }
 
 func (call Call) exchange(node int) exchange {
 	return exchange{node: node, torrent: record.NoTorrent, from: record.Now(),

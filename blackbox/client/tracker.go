@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"net/url"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/valyala/fasthttp"
 
@@ -26,7 +28,7 @@ type Announce struct {
 
 func (a Announce) uri() []byte {
 	uri := fmt.Appendf(make([]byte, 0, 256), "/%s/announce?info_hash=%s&peer_id=%s&port=%d&uploaded=%d&downloaded=%d&left=%d",
-		Passkey(a.Member), InfoHash(a.Torrent), PeerID(a.Peer), a.Port, a.Uploaded, a.Downloaded, a.Left)
+		Passkey(a.Member), strings.ReplaceAll(url.QueryEscape(InfoHash(a.Torrent)), "+", "%20"), PeerID(a.Peer), a.Port, a.Uploaded, a.Downloaded, a.Left)
 	if a.Event != "" {
 		uri = fmt.Appendf(uri, "&event=%s", a.Event)
 	}

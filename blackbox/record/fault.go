@@ -19,6 +19,8 @@ type Fault struct {
 	Down []int `json:"down"`
 	// CutOff lists the nodes that ran without a majority for the whole span.
 	CutOff []int `json:"cut_off"`
+	// Sick lists the nodes that ran, but slowly.
+	Sick []int `json:"sick"`
 }
 
 // ReadFaults reads a journal of JSON lines.

@@ -133,14 +133,63 @@ type Trial struct {
 	Member, Torrent int32
 	// Joined ends before the claim was sent.
 	Joined Span
-	// Reported is when the report that completes the witness's session was first sent, or 0.
-	Reported Time
+	// Claimed covers the claim and the download that backs it. In a swarm with other claims it begins with the session.
+	Claimed Span
+	// Reported covers the reports that complete the witness's session, from their first sending until their acknowledgement.
+	Reported Span
+	// Shared is set if Member makes other claims in the swarm, so that only the verdict of Claimed's window is the trial's.
+	Shared bool
 	// Cheat is set if the member did not send what it claimed.
 	Cheat bool
-	// Witness names the witness's habit, such as a wrong clock.
-	Witness string
+	// Witness names the witness's habit, and ClockError is how far its clock is ahead.
+	Witness    string
+	ClockError time.Duration
 	// Level1 is set if the trial began before the cluster had feature level 2.
 	Level1 bool
+}
+
+// Role is what an audited member does.
+type Role string
+
+// The roles.
+const (
+	Honest   Role = "honest"
+	Framed   Role = "framed"   // is honest, and two machines take more than they report
+	Inflates Role = "inflates" // claims a steady multiple of what it sends
+	Robbed   Role = "robbed"   // a thief inflates under its passkey, while it is active too
+)
+
+// Audited is a member that gets closed audits. A cheat's Standing and Referral are those that decided its case.
+type Audited struct {
+	Member             int32
+	Role               Role
+	Standing, Referral string
+}
+
+// Audit is a closed audit that a witness carried out.
+type Audit struct {
+	At       Time
+	Member   int32
+	Machine  int
+	Took     int64
+	Reported bool
+}
+
+// Balance is what a member is paid and charged.
+type Balance struct{ Awarded, Charged int64 }
+
+// Payment is a member's last balance in the ledger, and in a bridged site's tables. Read is set if both answered.
+type Payment struct {
+	Member       int32
+	Ledger, Site Balance
+	Read         bool
+}
+
+// Repair is what some node's status said of Node.
+type Repair struct {
+	At      Time
+	Node    int
+	Problem string
 }
 
 // Decision withdraws a member's access or gives it back. Its span runs from its first
@@ -186,6 +235,10 @@ type Surprise struct {
 // Record is one run.
 type Record struct {
 	Window, Interval time.Duration
+	// Members is how many the cluster had before the load.
+	Members int
+	// HasAudits and HasSite say whether the run had closed audits, and a bridge.
+	HasAudits, HasSite bool
 	// Load is when the open loop ran.
 	Load Span
 	// Probes is how many torrents, from number 0, were announced to at short and even steps.
@@ -196,6 +249,10 @@ type Record struct {
 	Pages      []Page
 	Statements []Statement
 	Trials     []Trial
+	Audited    []Audited
+	Audits     []Audit
+	Payments   []Payment
+	Repairs    []Repair
 	Decisions  []Decision
 	Accesses   []Access
 	Snatches   []Snatch

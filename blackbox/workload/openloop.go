@@ -23,11 +23,16 @@ const (
 	longLivedRate = 20
 	// peersPerTrader sets how many traders there are beside the seeders.
 	peersPerTrader = 20
+	// One in so many traders is in the storm.
+	tradersPerStormer = 4
 	// One in so many announces is a replay of an old one, goes to two nodes at once, or ends its connection.
 	replayOdds, twinOdds, hangupOdds = 20, 20, 10
 	// Once the load is over, a request waits at a time for every so many announces a second, and at least workersMin.
 	ratePerWorker, workersMin = 10, 256
 )
+
+// churners is how many traders draw a peer id for each run, beside those that keep theirs.
+func churners(keepers int) int { return min(max(2, keepers/4), 12) }
 
 func (w *Workload) workers() int { return max(workersMin, w.AnnouncesPerSec/ratePerWorker) }
 
@@ -36,12 +41,22 @@ func (w *Workload) workers() int { return max(workersMin, w.AnnouncesPerSec/rate
 func (w *Workload) openLoop(load context.Context) {
 	traders := make(chan *trader, w.Peers/peersPerTrader)
 	for i := range cap(traders) {
-		traders <- &trader{style: style(i) % manyRuns, last: w.seeder(w.Peers + i)}
+		t := &trader{style: style(i) % manyRuns, last: w.seeder(w.Peers + i)}
+		if i/int(manyRuns)%tradersPerStormer == 0 {
+			t.last.Torrent = w.stormTorrent()
+		}
+		traders <- t
 	}
 
-	longLived := make(chan *trader, max(2, w.AnnouncesPerSec*longLivedShare/mixPeriod/longLivedRate))
-	for i := range cap(longLived) {
+	keepers := max(2, w.AnnouncesPerSec*longLivedShare/mixPeriod/longLivedRate)
+	longLived := make(chan *trader, keepers+churners(keepers))
+	for i := range keepers {
 		longLived <- &trader{style: manyRuns + style(i%2), last: w.seeder(w.Peers + cap(traders) + i)}
+	}
+	for i := range churners(keepers) {
+		t := &trader{style: style(i%2) * freshKeys, churns: true, last: w.seeder(w.Peers + cap(traders) + keepers)}
+		t.last.Port += i
+		longLived <- t
 	}
 
 	var sending sync.WaitGroup

@@ -29,6 +29,8 @@ func (w *Workload) seeder(i int) client.Announce {
 	return client.Announce{Member: int32(member), Torrent: int32(torrent), Peer: int64(i), Port: 1024 + i%60_000}
 }
 
+func (w *Workload) stormTorrent() int32 { return int32(w.Torrents + snatchedTorrents) }
+
 func memberLine(lines []byte, member int32) []byte {
 	return fmt.Appendf(lines, `{"type":"member","id":%d,"passkey":%q}`+"\n", member, client.Passkey(member))
 }
@@ -64,11 +66,11 @@ func (w *Workload) importRange(first, last int32, line func([]byte, int32) []byt
 	return true
 }
 
-// populate imports the crowd, and after it the cheats and the torrents whose snatches are counted.
+// populate imports the crowd, and after it the cheats and the torrents whose snatches are counted, and that of the storm.
 func (w *Workload) populate() bool {
 	w.record.Probes = probes
 	w.lastMember.Store(int32(w.Members + cheats))
-	w.lastTorrent.Store(int32(w.Torrents + snatchedTorrents - 1))
+	w.lastTorrent.Store(int32(w.Torrents + snatchedTorrents))
 	w.lastPeer.Store(int64(w.Peers - 1))
 	return w.importRange(1, w.lastMember.Load(), memberLine) &&
 		w.importRange(0, w.lastTorrent.Load(), torrentLine) &&

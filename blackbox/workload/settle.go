@@ -56,6 +56,9 @@ func (w *Workload) settleMember(member int32) {
 	if totals.Claimed > 0 {
 		w.readStatement(member)
 	}
+	if w.Site != nil {
+		w.readSite(member)
+	}
 }
 
 // replay runs the product's own replay through every node at once.

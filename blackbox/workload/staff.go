@@ -57,8 +57,8 @@ func (s *subject) run(load context.Context) {
 	disable, enable := s.write("", `{"disabled":true}`), s.write("", `{"disabled":false}`)
 	// The first ban is seen through however short the load is, so that the checks have cases.
 	for until := s.ctx; until.Err() == nil && s.claimTooMuch(); until = load {
-		for s.standing() != "suspect" {
-			if !sleep(until, s.record.Window/verdictPolls) || until == load && !s.Bridged && !s.blockAndFree(load, disable, enable) {
+		for s.standing(s.member).Standing != "suspect" {
+			if !sleep(until, s.record.Window/verdictPolls) || until == load && s.Site == nil && !s.blockAndFree(load, disable, enable) {
 				return
 			}
 		}
@@ -86,10 +86,11 @@ func (s *subject) claimTooMuch() bool {
 	return ok
 }
 
-func (s *subject) standing() string {
-	var member struct{ Standing string }
-	s.call(client.Call{Token: s.Token, Path: fmt.Sprint("/v1/members/", s.member), Reply: &member})
-	return member.Standing
+type standing struct{ Standing, Referral string }
+
+func (w *Workload) standing(member int32) (s standing) {
+	w.call(client.Call{Token: w.Token, Path: fmt.Sprint("/v1/members/", member), Reply: &s})
+	return s
 }
 
 func (s *subject) blockAndFree(until context.Context, block, free client.Call) bool {

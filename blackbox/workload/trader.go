@@ -36,6 +36,8 @@ const (
 // every few announces, with bytes that nothing later mentions, and start from zero.
 type trader struct {
 	style style
+	// churns draws a peer id for each run, and keeps one announce for very late replays.
+	churns bool
 	// last is the newest announce that was made up, which need not have been sent.
 	last client.Announce
 	runs int
@@ -52,7 +54,7 @@ type trader struct {
 func (t *trader) next(newPeer func() int64) client.Announce {
 	a := &t.last
 	if t.runs == 0 || t.ended {
-		if t.runs == 0 || t.runs%runsMax == 0 && t.style < manyRuns {
+		if t.runs == 0 || t.churns || t.runs%runsMax == 0 && t.style < manyRuns {
 			a.Peer, a.Seq = newPeer(), 0
 		}
 		t.runs, t.ended, t.keysUsed = t.runs+1, false, [keysMax]bool{}
@@ -108,8 +110,8 @@ func (t *trader) begin(newPeer func() int64) {
 func (t *trader) acknowledge(at record.Time) bool {
 	if len(t.acknowledged) < rememberedMax {
 		t.acknowledged = append(t.acknowledged, t.unacknowledged[0])
-	} else {
-		t.acknowledged[rand.IntN(rememberedMax)] = t.unacknowledged[0]
+	} else if slot := rand.IntN(rememberedMax); slot != 1 || !t.churns {
+		t.acknowledged[slot] = t.unacknowledged[0]
 	}
 	t.unacknowledged = t.unacknowledged[1:]
 	if len(t.unacknowledged) > 0 {

@@ -1,10 +1,10 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -30,12 +30,12 @@ const (
 	rejoins     = "rejoins" // after a session of one report, and numbers from 1 again
 	clockAhead  = "clock ahead"
 	clockBehind = "clock behind"
+	// rejoinsBehind has a clock that is behind by less than the grace, and by more than its first report is long.
+	rejoinsBehind = "rejoins, behind"
+	assignedLate  = "assigned, joins late"
 )
 
-var (
-	habits      = []string{steady, steady, rejoins, rejoins, clockAhead, clockBehind}
-	clockErrors = map[string]time.Duration{clockAhead: time.Hour, clockBehind: -time.Hour}
-)
+var habits = []string{steady, steady, rejoins, rejoins, rejoinsBehind, clockAhead, clockBehind}
 
 const (
 	// One in so many seeders claims only long after the witness's session.
@@ -51,7 +51,7 @@ const (
 )
 
 func (w *Workload) addWitnessMachines() bool {
-	for i := range witnessMachines {
+	for i := range witnessMachines + auditMachines {
 		var machine struct{ Token string }
 		body := fmt.Appendf(nil, `{"name":"blackbox-%d"}`, i)
 		if _, ok := w.call(client.Call{Token: w.Token, Path: "/v1/witness-machines", Body: body, Reply: &machine}); !ok {
@@ -70,49 +70,48 @@ type trial struct {
 	seeder, leecher client.Announce
 	// began is when the session that the trial is about began, by the witness's account.
 	began record.Time
-	// seederIP is this machine's address as the tracker sees it.
-	seederIP string
 }
 
 func (w *Workload) holdTrials(load context.Context) {
-	ip := "127.0.0.1"
-	// Connecting a UDP socket sends nothing, and picks the address that leads to the node.
-	if route, err := net.Dial("udp", w.Nodes[0].Announce); err == nil {
-		ip = route.LocalAddr().(*net.UDPAddr).IP.String()
-		route.Close()
-	}
 	var trials sync.WaitGroup
 	every(load, trialPause, func() {
-		t := &trial{Workload: w, machine: rand.IntN(witnessMachines), seederIP: ip}
-		t.Level1, t.Witness = !w.level2.Load(), steady
-		if !t.Level1 {
-			t.Witness = habits[rand.IntN(len(habits))]
-		}
-		trials.Go(func() {
-			if t.open() && t.play(load, reporting(rand.IntN(int(reportings))), rand.IntN(longSpanOdds) == 0 && !t.Level1) {
-				w.trials.Add(t.Trial)
+		var cheat int32
+		if convicts := w.convicts.All(); rand.IntN(2) == 0 {
+			cheat = int32(w.Members + 1 + rand.IntN(cheats))
+			if len(convicts) > 0 && rand.IntN(2) == 0 {
+				cheat = convicts[rand.IntN(len(convicts))]
 			}
-		})
+		}
+		trials.Go(func() { w.holdTrial(load, cheat, reporting(rand.IntN(int(reportings))), rand.IntN(longSpanOdds) == 0) })
 	})
 	trials.Wait()
+}
+
+// holdTrial has a cheat claim what it did not send or, if that is 0, a new member what it did.
+func (w *Workload) holdTrial(load context.Context, cheat int32, way reporting, longSpan bool) {
+	t := &trial{Workload: w, machine: rand.IntN(witnessMachines)}
+	t.Member, t.Cheat, t.Level1, t.Witness = cheat, cheat != 0, !w.level2.Load(), steady
+	if !t.Level1 {
+		t.Witness = habits[rand.IntN(len(habits))]
+	}
+	t.ClockError = map[string]time.Duration{clockAhead: time.Hour, clockBehind: -time.Hour, rejoinsBehind: -w.record.Interval / 7}[t.Witness]
+	if t.open() && t.play(load, way, longSpan && !t.Level1) {
+		w.trials.Add(t.Trial)
+	}
 }
 
 // open imports the trial's members and torrent, uses them at once through any node, and sends the witness in.
 func (t *trial) open() bool {
 	leecherID := t.lastMember.Add(2)
-	t.Member, t.Torrent = leecherID-1, t.lastTorrent.Add(1)
-	if !t.importLines(torrentLine(memberLine(memberLine(nil, t.Member), leecherID), t.Torrent)) {
+	t.Member, t.Torrent = cmp.Or(t.Member, leecherID-1), t.lastTorrent.Add(1)
+	if !t.importLines(torrentLine(memberLine(memberLine(nil, leecherID-1), leecherID), t.Torrent)) {
 		return false
-	}
-	t.Cheat = rand.IntN(2) == 0
-	if t.Cheat {
-		t.Member = int32(t.Members + 1 + rand.IntN(cheats))
 	}
 	var leeching, seeding bool
 	t.leecher, leeching = t.start(leecherID, t.Torrent, seederPort+1, torrentBytes)
-	t.seeder, seeding = t.start(t.Member, t.Torrent, seederPort, 0)
+	t.seeder, seeding = t.start(t.Member, t.Torrent, portOf(t.Member), 0)
 	joined := t.join()
-	if t.Witness == rejoins {
+	if t.Witness == rejoins || t.Witness == rejoinsBehind {
 		t.postReport(1, t.began, record.Now().Add(time.Millisecond), true)
 		joined = joined && sleep(t.ctx, t.record.Interval/20) && t.join()
 		// A report from before the join would read as the first of a witness that numbers on.
@@ -121,11 +120,9 @@ func (t *trial) open() bool {
 	return leeching && seeding && joined && sleep(t.ctx, t.record.Interval/2)
 }
 
-func (t *trial) join() bool {
-	t.began = record.Now()
-	joined := t.post("witness_join", fmt.Sprintf(`"peer_id":%q,"ip":"192.0.2.%d","port":6881`,
-		client.Hex(client.PeerID(t.lastPeer.Add(1))), 1+t.machine))
-	t.Joined = record.Span{From: t.began, To: record.Now()}
+func (t *trial) join() (joined bool) {
+	t.Joined, joined = t.postJoin(t.machine, t.Torrent, "")
+	t.began = t.Joined.From
 	return joined
 }
 
@@ -136,8 +133,9 @@ func (t *trial) claim() bool {
 	if !t.Cheat {
 		t.leecher.Downloaded, t.leecher.Left = trialBytes, torrentBytes-trialBytes
 	}
-	_, seeding := t.announce(t.seeder)
-	_, leeching := t.announce(t.leecher)
+	upload, seeding := t.announce(t.seeder)
+	download, leeching := t.announce(t.leecher)
+	t.Claimed = record.Span{From: upload.From, To: download.To}
 	return seeding && leeching
 }
 
@@ -149,13 +147,18 @@ func (t *trial) play(load context.Context, way reporting, longSpan bool) bool {
 	}
 	end := record.Now()
 	middle := (t.began + end) / 2
+	// The start of a session that numbers on is checked only to within a second, which a shorter report could hide in.
+	if short := t.record.Interval / 10; t.Witness == rejoinsBehind && short > time.Second {
+		middle = t.began.Add(short)
+	}
 	if way != missing {
 		t.postReport(2, middle, end, true)
 	}
 	complete := func() {
-		t.Reported = record.Now()
+		t.Reported.From = record.Now()
 		t.postReport(1, t.began, middle, false)
 		t.postReport(2, middle, end, true)
+		t.Reported.To = record.Now()
 	}
 	if way == prompt {
 		complete()
@@ -176,7 +179,7 @@ func (t *trial) play(load context.Context, way reporting, longSpan bool) bool {
 	case missing, holed:
 		defer complete()
 	}
-	t.awaitVerdict()
+	t.awaitVerdict(t.Member, t.Torrent, 0)
 	reporter.Wait()
 	return true
 }
@@ -187,23 +190,30 @@ func (t *trial) postReport(seq int, from, to record.Time, final bool) {
 	if t.Cheat {
 		received, unchokedMs = 0, 0
 	}
-	t.post("witness_report", fmt.Sprintf(`"seq":%d,"from":%d,"to":%d,"final":%t,`+
+	t.postEvent(t.machine, t.Torrent, "witness_report", fmt.Sprintf(`"seq":%d,"from":%d,"to":%d,"final":%t,`+
 		`"peers":[{"peer_id":%q,"ip":%q,"port":%d,"received":%d,"wanted_ms":%d,"unchoked_ms":%d}]`,
-		seq, from.Add(clockErrors[t.Witness]).Millis(), to.Add(clockErrors[t.Witness]).Millis(), final,
-		client.Hex(client.PeerID(t.seeder.Peer)), t.seederIP, seederPort, received, wantedMs, unchokedMs))
+		seq, from.Add(t.ClockError).Millis(), to.Add(t.ClockError).Millis(), final,
+		client.Hex(client.PeerID(t.seeder.Peer)), t.ip, t.seeder.Port, received, wantedMs, unchokedMs))
 }
 
-func (t *trial) post(kind, fields string) bool {
-	line := fmt.Appendf(nil, `{"type":%q,"witness":"w%d","info_hash":%q,%s}`+"\n",
-		kind, t.machine, client.Hex(client.InfoHash(t.Torrent)), fields)
-	_, ok := t.call(client.Call{Token: t.witnesses[t.machine], Path: "/v1/witness/events", Body: line})
+func (w *Workload) postEvent(machine int, torrent int32, kind, fields string) bool {
+	line := fmt.Appendf(nil, `{"type":%q,"witness":"w%d","info_hash":%q,%s}`+"\n", kind, machine, client.Hex(client.InfoHash(torrent)), fields)
+	_, ok := w.call(client.Call{Token: w.witnesses[machine], Path: "/v1/witness/events", Body: line})
 	return ok
 }
 
-func (t *trial) awaitVerdict() {
-	for after := 0; sleep(t.ctx, t.record.Window/verdictPolls); {
-		verdicts, _ := t.readVerdicts(t.anyNode(), t.Member, after)
-		if slices.ContainsFunc(verdicts, func(v record.Verdict) bool { return v.Torrent == t.Torrent }) {
+func (w *Workload) postJoin(machine int, torrent int32, moreFields string) (record.Span, bool) {
+	from := record.Now()
+	ok := w.postEvent(machine, torrent, "witness_join", fmt.Sprintf(`"peer_id":%q,"ip":"192.0.2.%d","port":6881%s`,
+		client.Hex(client.PeerID(w.lastPeer.Add(1))), 1+machine, moreFields))
+	return record.Span{From: from, To: record.Now()}, ok
+}
+
+// awaitVerdict waits for one on the torrent whose window began after a time.
+func (w *Workload) awaitVerdict(member, torrent int32, since record.Time) {
+	for after := 0; sleep(w.ctx, w.record.Window/verdictPolls); {
+		verdicts, _ := w.readVerdicts(w.anyNode(), member, after)
+		if slices.ContainsFunc(verdicts, func(v record.Verdict) bool { return v.Torrent == torrent && v.WindowStart > since }) {
 			return
 		}
 		after += len(verdicts)

@@ -7,15 +7,18 @@
 //     connection.
 //   - Traders send 20%. They move random amounts, with or without seq, retry on any node, replay
 //     old announces, and send some to two nodes at once. Most stop every few announces, so that no
-//     later counter hides a loss.
+//     later counter hides a loss. A quarter of them join one new torrent, which makes a storm.
 //   - Long-lived traders send 10%. They keep one peer id, send no seq, stop or crash, and restart
-//     under a new key. Half send each announce under two keys.
+//     under a new key. Half send each announce under two keys. A few share one member and torrent,
+//     and draw a peer id for each run, which takes that member past its limit of peer records.
 //   - Probes send 10%, to 64 torrents at even steps, so that a stalled shard shows as a gap.
 //   - Readers poll totals, verdicts, credit entries, the feed, scrapes and /readyz through every
 //     node.
 //   - Four witnesses a second join a new swarm, and report promptly, late, with a hole or never.
-//     Some rejoin and number from 1, or have a clock that is an hour off. A third of the claims
-//     come long after the session.
+//     Some rejoin and number from 1, or have a clock that is seconds or an hour off. A third of the
+//     claims come long after the session. Half are unbacked, and once there are convicts, theirs.
+//   - Eight more witness machines take tasks, and lose some reports. Their closed audits meet members
+//     that are honest, triple their upload, are framed by two machines, or have a stolen passkey.
 //   - Staff ban, pardon, disable and enable members who keep announcing to every node. Each write
 //     is sent twice at once under one key, and again after its opposite.
 //
@@ -25,9 +28,11 @@ package workload
 
 import (
 	"context"
+	"database/sql"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,8 +56,11 @@ type Config struct {
 	Binary                   string
 	Members, Torrents, Peers int
 	AnnouncesPerSec          int
-	// Bridged says that a bridge keeps the members as a site has them, so the workload disables none.
-	Bridged bool
+	// Audits adds closed audits. The run then goes on until the cheats' cases are decided.
+	Audits bool
+	// Site, unless it is nil, is the database of a UNIT3D site with the rows of WriteSiteRows.
+	// A bridge keeps the members as the site has them, so the workload disables none.
+	Site *sql.DB
 	// Settle is how long the cluster may take, after the load, to answer everything and finalize every window.
 	Settle time.Duration
 }
@@ -66,6 +74,8 @@ type Workload struct {
 	ctx       context.Context
 	giveUp    context.CancelFunc
 	witnesses []string
+	// ip is this machine's address as the tracker sees it.
+	ip string
 	// level2 is set once the cluster follows the rules of feature level 2. The clients
 	// that level 1 is known to get wrong wait for it.
 	level2 atomic.Bool
@@ -82,16 +92,22 @@ type Workload struct {
 	snatches   record.Log[record.Snatch]
 	decisions  record.Log[record.Decision]
 	accesses   record.Log[record.Access]
+	audited    record.Log[record.Audited]
+	audits     record.Log[record.Audit]
+	payments   record.Log[record.Payment]
+	repairs    record.Log[record.Repair]
+	convicts   record.Log[int32]
 }
 
 // Prepare loads the population into a new cluster. Ending ctx abandons the whole run.
 func Prepare(ctx context.Context, config Config) (*Workload, error) {
-	w := &Workload{Config: config, client: client.New(config.Nodes)}
+	w := &Workload{Config: config, client: client.New(config.Nodes), ip: addressTowards(config.Nodes[0])}
 	w.ctx, w.giveUp = context.WithCancel(ctx)
 	defer time.AfterFunc(config.Settle, w.giveUp).Stop()
 	if !w.readPolicy() || !w.populate() || !w.addWitnessMachines() {
 		return nil, fmt.Errorf("the cluster did not take the population; unexpected answers: %v", w.client.Surprises.All())
 	}
+	w.record.Members, w.record.HasAudits, w.record.HasSite = w.Members, w.Audits, w.Site != nil
 	w.level2.Store(w.hasLevel2())
 	return w, nil
 }
@@ -110,13 +126,18 @@ func (w *Workload) Run(load context.Context) *record.Record {
 	clients.Go(func() { w.countSnatches(load) })
 	clients.Go(func() { w.holdTrials(load) })
 	clients.Go(func() {
-		if w.awaitLevel2(load) {
-			w.moderate(load)
+		if !w.awaitLevel2(load) {
+			return
 		}
+		if w.Audits {
+			clients.Go(func() { w.holdAudits(load) })
+		}
+		w.moderate(load)
 	})
 	clients.Go(func() { every(load, feedPause, feed.catchUp) })
 	for node := range w.Nodes {
 		clients.Go(func() { every(load, readyPause, func() { w.client.AskReady(node) }) })
+		clients.Go(func() { w.watchStatus(load, node) })
 	}
 	clients.Wait()
 
@@ -132,7 +153,7 @@ func (w *Workload) Run(load context.Context) *record.Record {
 // of this one's, and replays it. The record has no load.
 func (w *Workload) Inspect(ctx context.Context, nodes []client.Node, token string) *record.Record {
 	restored := &Workload{Config: w.Config, client: client.New(nodes)}
-	restored.Nodes, restored.Token = nodes, token
+	restored.Nodes, restored.Token, restored.Site = nodes, token, nil
 	restored.lastMember.Store(w.lastMember.Load())
 	restored.ctx, restored.giveUp = context.WithTimeout(ctx, w.Settle)
 	defer restored.giveUp()
@@ -149,6 +170,7 @@ func (w *Workload) collect() *record.Record {
 	r.Claims, r.Reads, r.Pages = w.claims.All(), w.reads.All(), w.pages.All()
 	r.Statements, r.Trials, r.Snatches = w.statements.All(), w.trials.All(), w.snatches.All()
 	r.Decisions, r.Accesses = w.decisions.All(), w.accesses.All()
+	r.Audited, r.Audits, r.Payments, r.Repairs = w.audited.All(), w.audits.All(), w.payments.All(), w.repairs.All()
 	return r
 }
 
@@ -166,6 +188,16 @@ func (w *Workload) awaitLevel2(load context.Context) bool {
 		w.level2.Store(w.hasLevel2() && sleep(load, switchLag))
 	}
 	return w.level2.Load()
+}
+
+func addressTowards(node client.Node) string {
+	// Connecting a UDP socket sends nothing, and picks the address that leads to the node.
+	route, err := net.Dial("udp", node.Announce)
+	if err != nil {
+		return "127.0.0.1"
+	}
+	defer route.Close()
+	return route.LocalAddr().(*net.UDPAddr).IP.String()
 }
 
 func (w *Workload) anyNode() int { return rand.IntN(len(w.Nodes)) }
@@ -187,7 +219,11 @@ func (w *Workload) call(call client.Call) (record.Attempt, bool) {
 
 // announce insists on an announce whose counters are new since its peer's base, and records its claim.
 func (w *Workload) announce(a client.Announce) (record.Span, bool) {
-	claim := record.Claim{Member: a.Member, Torrent: a.Torrent, Uploaded: a.Uploaded, Downloaded: a.Downloaded}
+	return w.announceRise(a, a.Uploaded, a.Downloaded)
+}
+
+func (w *Workload) announceRise(a client.Announce, uploaded, downloaded int64) (record.Span, bool) {
+	claim := record.Claim{Member: a.Member, Torrent: a.Torrent, Uploaded: uploaded, Downloaded: downloaded}
 	claim.From = record.Now()
 	attempt, ok := w.send(a)
 	if ok {
