@@ -68,6 +68,10 @@ type Record struct {
 	seq    uint64 // the highest so far
 	gaps   *sequence.Gaps
 	split  *split
+	// ports are those that repeated announces have displaced since the last rise, oldest first.
+	ports []uint16
+	// covered bounds the stragglers whose bytes another peer's record may have counted.
+	covered span
 }
 
 // Summary is where a peer's counters stand.
@@ -97,7 +101,7 @@ func (s Summary) Left() int64 { return s.left }
 func (r *Record) Stopped() bool { return r.counter.is(stopped) }
 
 // HoldsEndpoints reports whether r remembers where announces came from.
-func (r *Record) HoldsEndpoints() bool { return r.split != nil }
+func (r *Record) HoldsEndpoints() bool { return r.split != nil || len(r.ports) > 0 }
 
 // Blank reports whether no announce that the record remembers had a byte.
 func (r *Record) Blank() bool {
@@ -139,6 +143,8 @@ type Arrival struct {
 	// Endpoints are where the peer was last heard, one for each address family.
 	Endpoints []netip.AddrPort
 	Policy    *model.Policy
+	// Rivals is set for a stopped that may end any of several peers' runs.
+	Rivals *Rivals
 }
 
 // amounts is a pair of counters, or of their rises.
@@ -219,6 +225,9 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 	x := newReport(a, at.NowMs)
 	x.graceMs = at.Policy.GraceMs()
 	r.counter.forget(&x, at.HorizonAtMs)
+	if at.NowMs > r.covered.untilMs {
+		r.covered = span{}
+	}
 	var read reading
 	if a.Seq != 0 {
 		read = r.observeNumbered(&x, a.Seq)
@@ -227,7 +236,15 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 		r.history.expire(at.HorizonAtMs)
 		x.recollection = r.history.recall(&x, a, r.asksAboutKey(&x))
 		x.moved, x.elsewhere = moved(a.Addr, at.Endpoints)
-		read = r.observeEitherWay(&x, a.Addr, at)
+		switch {
+		case r.covers(&x):
+			read = reading{age: Doubtful, novel: true}
+		case at.Rivals != nil:
+			read = reading{rise: x.over(at.Rivals.marks), age: Doubtful, novel: true}
+		default:
+			read = r.observeEitherWay(&x, a.Addr, at)
+		}
+		r.notePorts(&x, &read, at.Endpoints)
 		if read.novel || x.fading {
 			r.history.add(&x)
 		}

@@ -56,6 +56,10 @@ const (
 	fromZero
 	// onDisk: a start had one, so the client's downloaded may be what it has on its disk.
 	onDisk
+	// keepsTotals: the client has resumed with the totals of its stopped, and has not reset them since.
+	keepsTotals
+	// outrun: the run has risen since the start that armed the counter, which was probably a replay.
+	outrun
 
 	lasting = periodic | manyKeys | onDisk
 )
@@ -154,6 +158,8 @@ func (c *counter) observe(x *report) reading {
 	}
 	switch {
 	case !newKey:
+	case x.event == model.EventStarted && x.amounts != c.marks && (c.ended.holds(x) || c.cutOff.admits(x)):
+		return reading{age: Doubtful, novel: true} // it may have joined an earlier run
 	case !x.below(c.marks) && (x.event == model.EventStarted || seen && (x.event == model.EventStopped || x.event == model.EventCompleted)):
 		c.addTwinKey(x.key) // a further address or URL joins with the running totals, or copies an event
 	case !seen || x.amounts == c.marks:
@@ -163,6 +169,7 @@ func (c *counter) observe(x *report) reading {
 		return reading{age: c.ageOfRepeat(x)}
 	}
 	if x.event == model.EventStarted && x.amounts == c.marks {
+		c.set(keepsTotals, c.is(keepsTotals) || c.is(stopped) && x.up > 0)
 		c.flags &^= stopped // a client that resumes or moves with its totals
 		c.disarm()
 	}
@@ -244,9 +251,9 @@ func (c *counter) startIdle(x *report, seen, newKey bool) reading {
 	return reading{age: Newest}
 }
 
-func (c *counter) arm(x *report) { c.flags, c.armedAtMs = c.flags|armed, x.nowMs }
+func (c *counter) arm(x *report) { c.flags, c.armedAtMs = c.flags&^outrun|armed, x.nowMs }
 
-func (c *counter) disarm() { c.flags, c.armedAtMs = c.flags&^(armed|over|fromZero), 0 }
+func (c *counter) disarm() { c.flags, c.armedAtMs = c.flags&^(armed|over|fromZero|outrun), 0 }
 
 // advance takes an announce that was never seen before, and is no fresh start.
 func (c *counter) advance(x *report) reading {
@@ -263,11 +270,12 @@ func (c *counter) advance(x *report) reading {
 	case x.amounts == amounts{} && lower && !c.is(periodic):
 		return reading{age: Doubtful}
 	case c.marks == amounts{} || final && x.amounts == c.marks:
+	case c.is(keepsTotals|outrun) && (!lower || straggler):
 	case c.is(over) && !lower && !c.is(stopped) && !c.lacksLess(x) && x.nowMs-c.armedAtMs <= x.graceMs:
 		if !final {
 			return reading{age: Doubtful} // the start may have overtaken it
 		}
-	case c.is(armed) && (lower || c.is(stopped|over)), final && lower && c.is(stopped) && !straggler:
+	case c.is(armed) && (lower || c.is(stopped|over)), final && lower && c.is(stopped) && x.nowMs-c.changedAtMs > x.graceMs:
 		return c.restart(x, straggler)
 	case lower && mayStart(x.event) && !straggler:
 		c.arm(x) // the start itself was lost, or is repeated with the bytes since
@@ -278,6 +286,9 @@ func (c *counter) advance(x *report) reading {
 	}
 	read := c.raise(x)
 	read.impossible = lower && !straggler
+	if c.flags&(armed|over) == armed && !final && read.rise != (amounts{}) {
+		c.flags |= outrun
+	}
 	return read
 }
 
@@ -317,7 +328,7 @@ func (c *counter) shareDownload(x *report, read reading) reading {
 // baseOfNext returns the counters from which the run that x belongs to began.
 func (c *counter) baseOfNext(x *report) amounts {
 	straggler := x.wanted() == c.wanted && x.down > 0 && x.nowMs-c.changedAtMs <= x.graceMs
-	if (straggler || c.keepsDownloaded(x)) && (c.is(onDisk) || !c.is(fromZero)) {
+	if (straggler || c.keepsDownloaded(x)) && (c.is(onDisk) || !c.is(fromZero) || x.down == c.marks.down && x.left > 0) {
 		return amounts{down: c.marks.down}
 	}
 	return amounts{}

@@ -125,6 +125,14 @@ func (r *Record) codeRare(f *fields) {
 		codec.Optional(&coder, &split)
 		f.Coder, r.gaps, r.split, c.twinKeys = coder, gaps, split, keys
 	}
+	if f.has(len(r.ports) > 0) {
+		coder, ports := f.Coder, r.ports
+		codec.SliceOf(&coder, &ports, codec.Uint[uint16])
+		f.Coder, r.ports = coder, ports
+	}
+	if f.has(r.covered.untilMs != 0) {
+		r.covered.code(&f.Coder)
+	}
 }
 
 func (a *amounts) code(c *codec.Coder) {

@@ -71,6 +71,24 @@ func moved(addr netip.AddrPort, known []netip.AddrPort) (moved, elsewhere bool) 
 	return len(known) > 0 && known[0].Port() != addr.Port(), len(known) > 0
 }
 
+// portsMax is chosen. That many other ports must be replayed between two announces of
+// a client before its own is forgotten.
+const portsMax = 16
+
+// notePorts remembers the ports that x displaces, if it may be a replay from one that the
+// client has left. Otherwise the client's next rise would seem to be a second client's.
+func (r *Record) notePorts(x *report, read *reading, displaced []netip.AddrPort) {
+	switch {
+	case read.age == Newest && read.rise != amounts{}:
+		r.ports = nil
+	case x.moved && read.age != Stale && (x.seen || x.amounts == r.counter.marks):
+		for _, endpoint := range displaced {
+			r.ports = slices.DeleteFunc(r.ports, func(port uint16) bool { return port == endpoint.Port() })
+			r.ports = append(r.ports[max(0, len(r.ports)-portsMax+1):], endpoint.Port())
+		}
+	}
+}
+
 // observeEitherWay reads x as one client's and, if there is cause, as one of several.
 func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) reading {
 	if r.split != nil {
@@ -158,18 +176,15 @@ func (s *split) agrees(self *client, x *report) bool {
 func (r *Record) fork(x *report, addr netip.AddrPort, at *Arrival) {
 	c := &r.counter
 	fresh := c.startsAfresh(x)
-	if c.is(stopped) && !c.is(armed) || !fresh && (x.seen || c.is(stopped) || c.is(armed) && x.below(c.marks)) {
+	if c.is(stopped) && !c.is(armed) || !fresh && (x.seen || c.is(stopped) || c.flags&(armed|outrun) == armed && x.below(c.marks)) {
 		return
 	}
 	var unsure bool
-	if x.below(c.marks) || fresh {
-		if !fresh && c.mayStraggle(x) {
-			return
-		}
-	} else {
+	if !x.below(c.marks) && !fresh && (x.amounts != c.marks || x.left == c.left) {
 		// A client that moves either says started or keeps its port. A second client that is
 		// first heard in mid-run keeps the port too, but comes within an interval of the first.
-		samePort := slices.ContainsFunc(at.Endpoints, func(e netip.AddrPort) bool { return e.Port() == addr.Port() })
+		samePort := slices.Contains(r.ports, addr.Port()) ||
+			slices.ContainsFunc(at.Endpoints, func(e netip.AddrPort) bool { return e.Port() == addr.Port() })
 		unsure = x.event != model.EventStarted && x.event != model.EventStopped && x.amounts != c.marks &&
 			(!samePort || r.midRun && r.rounds < roundsEstablished)
 		if !unsure {
@@ -251,11 +266,8 @@ func (s *split) clientOf(x *report, addr netip.AddrPort, at *Arrival) *client {
 	endpoint := hashEndpoint(addr)
 	for i := range s.clients {
 		c := &s.clients[i]
-		if known := slices.Index(c.endpoints[:], endpoint); known >= 0 {
-			if x.seen || mayStart(x.event) || c.fits(x) || s.refutations >= refutationsMin {
-				return c
-			}
-			c.endpoints[known] = 0 // a client that has moved is back
+		if slices.Contains(c.endpoints[:], endpoint) {
+			return c
 		}
 		if c.fits(x) && (best == nil || slices.Compare(c.distance(x, addr, at), best.distance(x, addr, at)) < 0) {
 			best = c

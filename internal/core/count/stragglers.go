@@ -62,9 +62,9 @@ func (c *counter) forget(x *report, horizonAtMs int64) {
 func (c *counter) earlierRun(x *report) (read reading, taken bool) {
 	final := x.event == model.EventStopped
 	switch {
-	case c.trusts(x):
+	case c.trusts(x) && !c.continuesCutOff(x):
 		return reading{}, false
-	case c.flags&(keyed|shared) == keyed && x.event != model.EventStarted:
+	case c.flags&(keyed|shared) == keyed && x.event != model.EventStarted && !c.owns(x.key):
 		return c.earlierKey(x), true
 	case final && c.cutOff.admits(x) && !x.below(c.cutOff.marks):
 		// It ends either that run or this one, so the smaller rise is certain.
@@ -86,6 +86,14 @@ func (c *counter) earlierRun(x *report) (read reading, taken bool) {
 		c.flags = c.flags&^keyed | manyKeys
 	}
 	return reading{}, false
+}
+
+// continuesCutOff reports whether x carries on the download of the run that a new key has just
+// cut off, though it has the new key. A client that changes its key in mid-run can send that.
+func (c *counter) continuesCutOff(x *report) bool {
+	previous := &c.cutOff
+	return previous.admits(x) && x.down > previous.marks.down && x.wanted() > c.wanted &&
+		x.wanted() == previous.wanted+previous.marks.down/2
 }
 
 // earlierKey takes an announce under a key that the current run does not use.

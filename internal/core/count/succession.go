@@ -38,6 +38,49 @@ func (r *Record) Precedes(next *Record, a *model.Announce) bool {
 		(own.volume() <= r.counter.marks.volume() || next.Stopped() || x.below(own)) && !next.history.recall(&x, a, false).seen
 }
 
+// Rivals are the runs of which a stopped may end any one. It counts only what it adds to the highest.
+type Rivals struct{ marks amounts }
+
+// Admit adds r's run if a may end it, and reports whether it is the highest so far.
+func (v *Rivals) Admit(r *Record, a *model.Announce) (highest bool) {
+	marks := r.counter.marks
+	if r.Stopped() || (amounts{a.Uploaded, a.Downloaded}).below(marks) {
+		return false
+	}
+	highest = marks.volume() >= v.marks.volume()
+	v.marks = v.marks.higher(marks)
+	return highest
+}
+
+// Running reports whether r's run has bytes and has not stopped.
+func (r *Record) Running() bool { return !r.Stopped() && r.counter.marks != amounts{} }
+
+// Exceeds reports whether r's run has gone past a's counters.
+func (r *Record) Exceeds(a *model.Announce) bool {
+	return r.counter.marks.over(amounts{a.Uploaded, a.Downloaded}) != amounts{}
+}
+
+// Young reports whether r's peer may have begun within the last grace.
+func (r *Record) Young() bool { return r.rounds == 0 }
+
+// Over reports whether r's run stopped before sinceMs, and no other may have followed.
+func (r *Record) Over(sinceMs int64) bool {
+	return r.Stopped() && !r.counter.is(armed) && r.counter.changedAtMs < sinceMs
+}
+
+// Cover says that a, which another record counts, may be the end of r's run. Until
+// untilMs r then holds back what that run may have sent before a.
+func (r *Record) Cover(a *model.Announce, nowMs, untilMs int64) {
+	r.covered.cover(span{marks: amounts{a.Uploaded, a.Downloaded}, untilMs: untilMs}, nowMs)
+}
+
+// Covered reports whether another record may have counted the end of r's run.
+func (r *Record) Covered(nowMs int64) bool { return nowMs <= r.covered.untilMs }
+
+func (r *Record) covers(x *report) bool {
+	return !x.seen && x.amounts != amounts{} && (r.covered.holds(x) || r.Covered(x.nowMs) && x.event == model.EventStopped)
+}
+
 // Remember makes a count nothing if it comes again.
 func (r *Record) Remember(a *model.Announce, nowMs int64) { r.history.add(new(newReport(a, nowMs))) }
 

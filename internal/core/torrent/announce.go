@@ -130,11 +130,14 @@ func (s *Shard) join(sw *swarm, self int32, a *model.Announce, before count.Summ
 }
 
 // update applies the announce of a known peer.
-func (s *Shard) update(sw *swarm, self int32, a *model.Announce) {
+func (s *Shard) update(sw *swarm, self int32, a *model.Announce) { s.updateAmong(sw, self, a, nil) }
+
+// updateAmong is update for an announce that may belong to any of rivals, if those are given.
+func (s *Shard) updateAmong(sw *swarm, self int32, a *model.Announce, rivals *count.Rivals) {
 	p, nowMs := sw.edit(self), s.clock.NowMs
 	s.noteEndpoint(sw, p, a)
 	claim := newClaim(a, p.settledAtMs(), nowMs)
-	out, before, after := s.count(sw, p, a)
+	out, before, after := s.count(sw, p, a, rivals)
 	claim.Uploaded, claim.Downloaded, claim.Corrupt, claim.AfterReset = out.Uploaded, out.Downloaded, out.Corrupt, out.AfterReset
 	claim.LeftBefore, claim.LeftAfter, claim.Stopped = before.Left(), after.Left(), claim.Stopped && out.Age != count.Stale
 

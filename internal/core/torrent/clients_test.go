@@ -73,6 +73,9 @@ var clients = []habits{
 type request struct {
 	model.Announce
 	atMs     int64
+	sentAtMs int64
+	serial   int  // in order of sending
+	again    bool // it has arrived before
 	run      int
 	up, down int64 // moved in the run so far, as far as the announce reports it
 }
@@ -306,7 +309,8 @@ var networks = []network{
 func (n network) orderly() bool { return n.delayed+n.lost == 0 }
 
 func (n network) deliver(random *rand.Rand, sent []request, periodMs int64) (arrived []request) {
-	for _, r := range sent {
+	for i, r := range sent {
+		r.serial, r.sentAtMs = i, r.atMs
 		if random.IntN(100) < n.lost {
 			continue
 		}
@@ -327,15 +331,22 @@ func (n network) deliver(random *rand.Rand, sent []request, periodMs int64) (arr
 	return arrived
 }
 
-// reported sums each run's highest counters among the requests.
-func reported(requests []request) (sum totals) {
+func (t totals) higher(o totals) totals {
+	return totals{uploaded: max(t.uploaded, o.uploaded), downloaded: max(t.downloaded, o.downloaded)}
+}
+
+// reportedByRun returns each run's highest counters among the requests.
+func reportedByRun(requests []request) map[int]totals {
 	runs := map[int]totals{}
-	for _, r := range requests {
-		run := runs[r.run]
-		runs[r.run] = totals{uploaded: max(run.uploaded, r.up), downloaded: max(run.downloaded, r.down)}
+	for i := range requests {
+		runs[requests[i].run] = runs[requests[i].run].higher(requests[i].moved())
 	}
-	for _, run := range runs {
-		sum.uploaded, sum.downloaded = sum.uploaded+run.uploaded, sum.downloaded+run.downloaded
+	return runs
+}
+
+func reported(requests []request) (sum totals) {
+	for _, run := range reportedByRun(requests) {
+		sum = sum.plus(run)
 	}
 	return sum
 }

@@ -107,7 +107,7 @@ func (s *Shard) counted(p *peer) count.Summary {
 }
 
 // count counts an announce of p, and returns where its counters stood before and after.
-func (s *Shard) count(sw *swarm, p *peer, a *model.Announce) (out count.Outcome, before, after count.Summary) {
+func (s *Shard) count(sw *swarm, p *peer, a *model.Announce, rivals *count.Rivals) (out count.Outcome, before, after count.Summary) {
 	nowMs := s.clock.NowMs
 	if s.counters.v1 != nil {
 		return s.counters.v1.count(p, a, nowMs, s.policy.GraceMs())
@@ -118,7 +118,7 @@ func (s *Shard) count(sw *swarm, p *peer, a *model.Announce) (out count.Outcome,
 	before = r.Summary()
 	out = r.Observe(a, &count.Arrival{
 		NowMs: nowMs, SinceMs: nowMs - p.heardAtMs, HorizonAtMs: s.clock.Ago(s.policy.HorizonMs()),
-		Endpoints: sw.appendAddrs(endpoints[:0], p), Policy: &s.policy,
+		Endpoints: sw.appendAddrs(endpoints[:0], p), Policy: &s.policy, Rivals: rivals,
 	})
 	after = r.Summary()
 	s.counters.write(p, &r)

@@ -59,10 +59,9 @@ func (sw *swarm) listensAt(p *peer, addr netip.AddrPort) bool {
 // new id before it sends stopped. It draws its key at each launch, so no copy shares that.
 func isTransmission(id *model.PeerID) bool { return bytes.HasPrefix(id[:], []byte("-TR")) }
 
-// predecessor returns the latest record of the client that sends a, under another peer
-// id, and decodes it into r. The key alone is no proof, since copies of one session share it.
-func (s *Shard) predecessor(sw *swarm, a *model.Announce, r *count.Record) int32 {
-	best, bestAtMs := int32(noPeer), int64(0)
+// namesakes yields the records of the client that sends a under other peer ids, each decoded
+// into r. The key alone is no proof, since copies of one session share it.
+func (s *Shard) namesakes(sw *swarm, a *model.Announce, r *count.Record, yield func(at int32)) {
 	for i, n := sw.newestOf(a.Member), 0; i != noPeer && n < predecessorsMax && a.Key != 0; i, n = sw.peers[i].older, n+1 {
 		id, at := &sw.peers[i].id, i
 		if sw.peers[i].role == roleAlias {
@@ -72,15 +71,25 @@ func (s *Shard) predecessor(sw *swarm, a *model.Announce, r *count.Record) int32
 			continue
 		}
 		s.counters.read(&sw.peers[at], r)
+		if r.HasKey(id, a) {
+			yield(at)
+		}
+	}
+}
+
+// predecessor returns the latest of the namesakes, and decodes it into r.
+func (s *Shard) predecessor(sw *swarm, a *model.Announce, r *count.Record) int32 {
+	best, bestAtMs := int32(noPeer), int64(0)
+	s.namesakes(sw, a, r, func(at int32) {
 		// Replays do not move this time. A run that has bytes and has not stopped goes first.
 		atMs := r.Summary().ChangedAtMs()
 		if !r.Blank() && !r.Stopped() {
 			atMs += s.policy.HorizonMs()
 		}
-		if r.HasKey(id, a) && (best == noPeer || atMs > bestAtMs) {
+		if best == noPeer || atMs > bestAtMs {
 			best, bestAtMs = at, atMs
 		}
-	}
+	})
 	if best != noPeer {
 		s.counters.read(&sw.peers[best], r)
 	}
@@ -107,11 +116,14 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 	switch {
 	case continues && a.Event == model.EventStopped:
 		// These are the last totals of the old run. The new id then begins one of its own.
-		s.update(sw, previous, a)
+		certain := s.endRun(sw, previous, noPeer, a)
 		self := s.admit(sw, a, noPeer)
 		s.editCounter(sw.edit(self), (*count.Record).Settle)
+		if !certain || !isTransmission(&a.PeerID) {
+			s.cover(sw, self, a)
+		}
 		return self
-	case continues:
+	case continues && !isTransmission(&a.PeerID):
 		aliased := s.addAlias(sw, a, previous)
 		s.update(sw, previous, a)
 		if aliased || a.CountOnly {
@@ -126,25 +138,83 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 
 // continueWith applies the announce of a known peer, if it may speak for it.
 func (s *Shard) continueWith(sw *swarm, self int32, a *model.Announce) {
-	if s.accepts(sw, &sw.peers[self], a) {
-		s.update(sw, s.overtakenRun(sw, self, a), a)
+	switch {
+	case !s.accepts(sw, &sw.peers[self], a):
+	case a.Event == model.EventStopped && a.Seq == 0 && isTransmission(&a.PeerID):
+		s.stopTransmission(sw, self, a)
+	default:
+		s.update(sw, self, a)
 	}
 }
 
-// overtakenRun returns the record whose run a ends, if a is a stopped that the started
-// under the same new peer id has overtaken. Otherwise it returns self.
-func (s *Shard) overtakenRun(sw *swarm, self int32, a *model.Announce) int32 {
-	if a.Event != model.EventStopped || !isTransmission(&a.PeerID) || a.Seq != 0 {
-		return self
-	}
+// stopTransmission applies a stopped under a known peer id. It may end the run before that
+// id's own, if the id's started has overtaken it.
+func (s *Shard) stopTransmission(sw *swarm, self int32, a *model.Announce) {
 	var earlier, own count.Record
-	previous := s.predecessor(sw, a, &earlier)
 	s.counters.read(&sw.peers[self], &own)
-	if previous == noPeer || !earlier.Precedes(&own, a) {
-		return self
+	if _, seen := own.Remembers(a); seen || !own.Young() || a.Uploaded|a.Downloaded == 0 {
+		s.update(sw, self, a)
+		return
 	}
-	s.editCounter(sw.edit(self), func(r *count.Record) { r.Remember(a, s.clock.NowMs) })
-	return previous
+	likeliest := s.predecessor(sw, a, &earlier)
+	switch {
+	case likeliest == noPeer:
+		s.update(sw, self, a)
+		return
+	case !earlier.Precedes(&own, a) || earlier.Covered(s.clock.NowMs):
+		likeliest = self
+	}
+	if certain := s.endRun(sw, likeliest, self, a); !certain || likeliest != self {
+		s.editCounter(sw.edit(self), func(r *count.Record) { r.Remember(a, s.clock.NowMs) })
+		s.cover(sw, self, a)
+	}
+}
+
+// endRun applies a stopped that ends the run of one of its client's peer ids. self is the
+// record of its own id, or noPeer. If no request was lost or delayed, every run but that of
+// likeliest has stopped. Otherwise a counts the least that it can add to any of them.
+//
+// Either way the other records hold back their stragglers, whose bytes a may have counted.
+func (s *Shard) endRun(sw *swarm, likeliest, self int32, a *model.Announce) (certain bool) {
+	var r count.Record
+	var rivals count.Rivals
+	var others []int32
+	s.counters.read(&sw.peers[likeliest], &r)
+	certain, highest, changedAtMs := !r.Running() || !r.Exceeds(a), likeliest, r.Summary().ChangedAtMs()
+	admit := func(at int32) {
+		if at != likeliest && (r.Running() || self == noPeer && r.Summary().ChangedAtMs() > changedAtMs) {
+			certain = false
+		}
+		if rivals.Admit(&r, a) {
+			highest = at
+		}
+		if at != self && !r.Over(s.clock.NowMs-s.policy.GraceMs()) {
+			others = append(others, at)
+		}
+	}
+	s.namesakes(sw, a, &r, admit)
+	if self != noPeer {
+		s.counters.read(&sw.peers[self], &r)
+		admit(self)
+		if r.Covered(s.clock.NowMs) {
+			certain, highest = false, self // another stopped under this id may have been the end of any of them
+		}
+	}
+	if certain {
+		s.update(sw, likeliest, a)
+	} else {
+		s.updateAmong(sw, highest, a, &rivals)
+	}
+	for _, at := range others {
+		if at != likeliest || !certain {
+			s.cover(sw, at, a)
+		}
+	}
+	return certain
+}
+
+func (s *Shard) cover(sw *swarm, i int32, a *model.Announce) {
+	s.editCounter(sw.edit(i), func(r *count.Record) { r.Cover(a, s.clock.NowMs, s.clock.NowMs+s.policy.GraceMs()) })
 }
 
 func (s *Shard) editCounter(p *peer, change func(*count.Record)) {

@@ -166,12 +166,12 @@ func (s *Shard) succeed(sw *swarm, a *model.Announce) int32 {
 
 // awaitsStopped reports whether p's stopped may yet come under a's peer id.
 func (s *Shard) awaitsStopped(p *peer, a *model.Announce) bool {
-	if !isTransmission(&a.PeerID) {
+	if !isTransmission(&p.id) {
 		return false
 	}
 	var r count.Record
 	s.counters.read(p, &r)
-	return !r.Stopped() && r.HasKey(&p.id, a)
+	return !r.Stopped() && (r.Running() || p.flags&flagReplaced != 0 || r.HasKey(&p.id, a))
 }
 
 // idle reports whether a sweep retires p. Its address serves witnesses' reports until
