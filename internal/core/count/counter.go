@@ -166,7 +166,7 @@ func (c *counter) observe(x *report) reading {
 		c.flags = c.flags&^keyed | manyKeys
 	}
 	if seen {
-		return reading{age: c.ageOfRepeat(x)}
+		return reading{age: c.ageOfRepeat(x), novel: newKey}
 	}
 	if x.event == model.EventStarted && x.amounts == c.marks {
 		c.set(keepsTotals, c.is(keepsTotals) || c.is(stopped) && x.up > 0)
@@ -270,6 +270,8 @@ func (c *counter) advance(x *report) reading {
 	case x.amounts == amounts{} && lower && !c.is(periodic):
 		return reading{age: Doubtful}
 	case c.marks == amounts{} || final && x.amounts == c.marks:
+	case !lower && x.down < c.marks.down && x.left > c.left && x.up > c.marks.up && x.nowMs-c.changedAtMs <= x.graceMs:
+		return reading{age: Doubtful} // it has uploaded more and downloaded less, so it is of an earlier run
 	case c.is(keepsTotals|outrun) && (!lower || straggler):
 	case c.is(over) && !lower && !c.is(stopped) && !c.lacksLess(x) && x.nowMs-c.armedAtMs <= x.graceMs:
 		if !final {
@@ -280,6 +282,9 @@ func (c *counter) advance(x *report) reading {
 	case lower && mayStart(x.event) && !straggler:
 		c.arm(x) // the start itself was lost, or is repeated with the bytes since
 		return reading{age: Doubtful, impossible: true}
+	}
+	if !lower && c.lacksLess(x) {
+		c.cutOff.cover(c.span(x.nowMs+x.graceMs), x.nowMs) // a later run may have outgrown this one unannounced
 	}
 	if !lower && x.nowMs-c.armedAtMs > x.graceMs {
 		c.disarm()
@@ -301,6 +306,7 @@ func (c *counter) restart(x *report, straggler bool) reading {
 	case final && !c.is(stopped) && (straggler || x.nowMs-c.changedAtMs <= x.graceMs && x.down > 0 && x.wanted() > c.wanted):
 		// x ends a run of its own, but that may be an older one. So this run stays open.
 		c.changedAtMs = x.nowMs
+		c.ended.cover(span{marks: x.amounts, wanted: x.wanted() - x.down/2, untilMs: x.nowMs + x.graceMs}, x.nowMs)
 		return c.shareDownload(x, reading{rise: x.over(c.baseOfNext(x)), age: Doubtful, afterReset: true})
 	}
 	keepsArmed := c.flags & armed

@@ -164,7 +164,7 @@ func (s *split) Code(c *codec.Coder) {
 func (k *client) Code(c *codec.Coder) {
 	k.marks.code(c)
 	k.floor.code(c)
-	for _, n := range [...]*int64{&k.left, &k.wanted, &k.changedAtMs, &k.armedAtMs, &k.heardAtMs} {
+	for _, n := range [...]*int64{&k.left, &k.wanted, &k.changedAtMs, &k.armedAtMs, &k.heardAtMs, &k.movedAtMs} {
 		codec.Int(c, n)
 	}
 	codec.Uint(c, &k.key)

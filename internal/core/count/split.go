@@ -42,6 +42,7 @@ type client struct {
 	endpoints [endpointsMax]uint32 // hashed, newest first
 	port      uint16
 	heardAtMs int64
+	movedAtMs int64 // when the newest endpoint was first heard
 }
 
 func hashEndpoint(addr netip.AddrPort) uint32 {
@@ -55,7 +56,7 @@ func (c *client) hear(addr netip.AddrPort, nowMs int64) {
 	c.port, c.heardAtMs = addr.Port(), nowMs
 	if !slices.Contains(c.endpoints[:], endpoint) {
 		copy(c.endpoints[1:], c.endpoints[:])
-		c.endpoints[0] = endpoint
+		c.endpoints[0], c.movedAtMs = endpoint, nowMs
 	}
 }
 
@@ -113,7 +114,7 @@ func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) r
 	self.hear(addr, x.nowMs)
 	read := self.observe(x)
 	s.unsure = s.unsure && self != &s.clients[0]
-	if one.impossible && !read.impossible && s.refutations < refutationsMin {
+	if one.impossible && !read.impossible && s.refutations < refutationsMin && s.overlaps(self, x) {
 		s.refutations++
 	}
 	agreed := s.agrees(self, x)
@@ -124,7 +125,7 @@ func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) r
 	read.novel = read.novel || one.novel
 	read.rise = s.settle()
 	if agreed {
-		r.join(self)
+		r.join(self, x)
 	}
 	return read
 }
@@ -143,8 +144,8 @@ func (r *Record) replaysOldKey(x *report) bool {
 }
 
 // join ends the second reading, which has come down to one client. The reading that was counted goes on.
-func (r *Record) join(last *client) {
-	if r.split.refutations >= refutationsMin || r.split.surplusOfOne != (amounts{}) {
+func (r *Record) join(last *client, x *report) {
+	if r.split.refutations >= refutationsMin || r.split.surplusOfOne != (amounts{}) && r.counter.marks != x.amounts {
 		r.counter = last.counter
 	}
 	r.split = nil
@@ -158,6 +159,17 @@ func (s *split) settle() amounts {
 	rise := s.surplusOfOne.lower(s.surplusOfMany)
 	s.surplusOfOne, s.surplusOfMany = s.surplusOfOne.over(rise), s.surplusOfMany.over(rise)
 	return rise
+}
+
+// overlaps reports whether self and another client have each been heard more than a grace
+// after the other appeared. The stragglers of one client that has moved cannot do that.
+func (s *split) overlaps(self *client, x *report) bool {
+	for i := range s.clients {
+		if other := &s.clients[i]; other != self && x.nowMs-other.movedAtMs > x.graceMs && other.changedAtMs-self.movedAtMs > x.graceMs {
+			return true
+		}
+	}
+	return false
 }
 
 // agrees reports whether self has just reported the very counters of another client,
@@ -215,7 +227,7 @@ func (r *Record) prune(x *report, at *Arrival) {
 		s.clients[i].forget(x, at.HorizonAtMs)
 	}
 	if len(s.clients) == 1 {
-		r.join(&s.clients[0])
+		r.join(&s.clients[0], x)
 	}
 }
 

@@ -63,10 +63,8 @@ func (r *Record) Exceeds(a *model.Announce) bool {
 // Young reports whether r's peer may have begun within the last grace.
 func (r *Record) Young() bool { return r.rounds == 0 }
 
-// Over reports whether r's run stopped before sinceMs, and no other may have followed.
-func (r *Record) Over(sinceMs int64) bool {
-	return r.Stopped() && !r.counter.is(armed) && r.counter.changedAtMs < sinceMs
-}
+// Ended reports whether r's run has stopped, and no start says that another may have followed.
+func (r *Record) Ended() bool { return r.counter.flags&(stopped|armed) == stopped }
 
 // Cover says that a, which another record counts, may be the end of r's run. Until
 // untilMs r then holds back what that run may have sent before a.

@@ -62,6 +62,7 @@ func isTransmission(id *model.PeerID) bool { return bytes.HasPrefix(id[:], []byt
 // namesakes yields the records of the client that sends a under other peer ids, each decoded
 // into r. The key alone is no proof, since copies of one session share it.
 func (s *Shard) namesakes(sw *swarm, a *model.Announce, r *count.Record, yield func(at int32)) {
+	decoded := int32(noPeer)
 	for i, n := sw.newestOf(a.Member), 0; i != noPeer && n < predecessorsMax && a.Key != 0; i, n = sw.peers[i].older, n+1 {
 		id, at := &sw.peers[i].id, i
 		if sw.peers[i].role == roleAlias {
@@ -70,7 +71,10 @@ func (s *Shard) namesakes(sw *swarm, a *model.Announce, r *count.Record, yield f
 		if *id == a.PeerID || !sw.listensAt(&sw.peers[at], a.Addr) && (!isTransmission(id) || !isTransmission(&a.PeerID)) {
 			continue
 		}
-		s.counters.read(&sw.peers[at], r)
+		if at != decoded {
+			s.counters.read(&sw.peers[at], r)
+			decoded = at
+		}
 		if r.HasKey(id, a) {
 			yield(at)
 		}
@@ -83,7 +87,7 @@ func (s *Shard) predecessor(sw *swarm, a *model.Announce, r *count.Record) int32
 	s.namesakes(sw, a, r, func(at int32) {
 		// Replays do not move this time. A run that has bytes and has not stopped goes first.
 		atMs := r.Summary().ChangedAtMs()
-		if !r.Blank() && !r.Stopped() {
+		if r.Running() {
 			atMs += s.policy.HorizonMs()
 		}
 		if best == noPeer || atMs > bestAtMs {
@@ -188,7 +192,7 @@ func (s *Shard) endRun(sw *swarm, likeliest, self int32, a *model.Announce) (cer
 		if rivals.Admit(&r, a) {
 			highest = at
 		}
-		if at != self && !r.Over(s.clock.NowMs-s.policy.GraceMs()) {
+		if at != self && (!r.Ended() || r.Summary().ChangedAtMs() >= s.clock.NowMs-s.policy.GraceMs()) {
 			others = append(others, at)
 		}
 	}

@@ -111,10 +111,12 @@ func (a allowance) findReplacedResumes(requests []request) {
 		case stopped != nil && started && (r.moved() != highest || r.Event == model.EventNone):
 			a.add(replacedResume, highest)
 			stopped = nil
+		case started && r.Event == model.EventStopped && highest.exceeds(r.moved()):
+			a.add(replacedResume, r.moved())
 		case r.Event != model.EventStopped && r.moved().exceeds(highest):
 			started = false
 		}
-		if !r.again && r.Event == model.EventStopped && !highest.exceeds(r.moved()) {
+		if !r.again && r.Event == model.EventStopped {
 			stopped = r
 		}
 		highest, resumed[r.moved()] = highest.higher(r.moved()), resumed[r.moved()] || r.Event == model.EventStarted
@@ -124,7 +126,7 @@ func (a allowance) findReplacedResumes(requests []request) {
 func (a allowance) findReplacedDiskResumes(requests []request) {
 	var started bool // a start with an empty disk has come after a download
 	var onDisk int64
-	run := requests[0].run
+	run, excused := requests[0].run, requests[0].run
 	for i := range requests {
 		r := &requests[i]
 		switch {
@@ -133,9 +135,9 @@ func (a allowance) findReplacedDiskResumes(requests []request) {
 		case r.again:
 		case r.run > run && r.Event == model.EventStarted && r.Downloaded == onDisk:
 			return // the client has shown its habit
-		case r.run > requests[0].run && started:
+		case r.run > excused && started:
 			a.add(replacedResume, totals{downloaded: onDisk})
-			started = false
+			excused = r.run
 		}
 		run, onDisk = max(run, r.run), max(onDisk, r.Downloaded)
 	}

@@ -171,7 +171,7 @@ func (s *Shard) awaitsStopped(p *peer, a *model.Announce) bool {
 	}
 	var r count.Record
 	s.counters.read(p, &r)
-	return !r.Stopped() && (r.Running() || p.flags&flagReplaced != 0 || r.HasKey(&p.id, a))
+	return !r.Ended() && (r.Running() || p.flags&flagReplaced != 0 || r.HasKey(&p.id, a))
 }
 
 // idle reports whether a sweep retires p. Its address serves witnesses' reports until
