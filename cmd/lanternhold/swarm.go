@@ -26,6 +26,8 @@ type swarmPlayCommand struct {
 	swarm.Community `embed:""`
 
 	Announce []string       `required:"" placeholder:"URL" help:"The announce port of one or more nodes."`
+	Control  string         `placeholder:"URL" help:"A bare handler, which gets a copy of as many announces as one node, for comparing latencies."`
+	Prepare  bool           `help:"Only register this machine's share, and check that every node answers and knows its torrents."`
 	Listen   netip.AddrPort `default:"0.0.0.0:0" help:"The first member's endpoint; the others take the next ports. The default is any free ports on the address that reaches the tracker."`
 	Machines int            `default:"1" help:"How many machines share the plan."`
 	Index    int            `help:"Which of them this is, from 0."`
@@ -44,7 +46,7 @@ func (c *swarmPlayCommand) Run(ctx context.Context, parent *swarmCommand) error 
 	}
 	api.RetryTimeout = 3 * time.Minute // a thousand machines may register at once
 	venue := swarm.Venue{
-		Token: parent.Token, AnnounceURLs: c.Announce, Listen: c.Listen, Machines: c.Machines, Index: c.Index, Start: c.Start,
+		Token: parent.Token, AnnounceURLs: c.Announce, ControlURL: c.Control, Listen: c.Listen, Machines: c.Machines, Index: c.Index, Start: c.Start,
 		Retry: c.Retry, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	}
 	if err := os.MkdirAll(parent.Dir, 0o755); err != nil {
@@ -52,6 +54,9 @@ func (c *swarmPlayCommand) Run(ctx context.Context, parent *swarmCommand) error 
 	}
 	if err := swarm.Register(ctx, api, plan, venue); err != nil {
 		return err
+	}
+	if c.Prepare {
+		return swarm.CheckReach(ctx, plan, venue)
 	}
 	record, err := swarm.Play(ctx, plan, venue)
 	if err != nil {
@@ -62,7 +67,8 @@ func (c *swarmPlayCommand) Run(ctx context.Context, parent *swarmCommand) error 
 }
 
 type swarmCompareCommand struct {
-	Timeline bool `help:"Also print how announces fared in every 5 s of the run."`
+	Timeline bool      `help:"Also print how announces fared in every 5 s of the run."`
+	Except   time.Time `placeholder:"RFC3339" help:"Leave the announces of 2 s, from this whole second on, out of the comparison with the bare handler."`
 }
 
 func (c *swarmCompareCommand) Run(ctx context.Context, parent *swarmCommand) error {
@@ -82,6 +88,9 @@ func (c *swarmCompareCommand) Run(ctx context.Context, parent *swarmCommand) err
 		if err := record.Timeline.Write(os.Stdout); err != nil {
 			return err
 		}
+	}
+	if err := record.WriteAgainstControl(os.Stdout, c.Except, 2*time.Second, c.Timeline); err != nil {
+		return err
 	}
 	fmt.Print(record)
 	if err := outcome.Write(os.Stdout); err != nil {

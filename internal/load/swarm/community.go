@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -32,10 +33,16 @@ type Community struct {
 	Crowd     int     `default:"20" help:"Leechers of each release."`
 	RingShare float64 `default:"0.4" help:"The part of each release's crowd that is one ring, if the cast has any."`
 
-	StormPeers         int           `help:"Members who join one torrent in the middle third of the run."`
+	StormPeers         int           `help:"Members who join one torrent."`
+	StormAfter         time.Duration `help:"When they begin to join. The default is after a third of the run."`
+	StormJoin          time.Duration `help:"How long they take to join. The default is a third of the run."`
 	StormBytes         int64         `default:"1048576" help:"The size of that torrent."`
 	StormAnnounceEvery time.Duration `default:"3.3s" help:"How often its peers announce, whatever the interval."`
 }
+
+func (c *Community) stormAfter() time.Duration { return cmp.Or(c.StormAfter, c.Duration/3) }
+
+func (c *Community) stormJoin() time.Duration { return cmp.Or(c.StormJoin, c.Duration/3) }
 
 func (c *Community) check() error {
 	var cast int64
@@ -74,6 +81,8 @@ func (c *Community) check() error {
 		return errors.New("ring-share: must be from 0 to 1")
 	case c.StormPeers > 0 && (c.StormBytes < 1 || c.StormBytes > torrentBytesMax):
 		return fmt.Errorf("storm-bytes: must be from 1 to %d", int64(torrentBytesMax))
+	case min(c.StormAfter, c.StormJoin) < 0 || c.stormAfter() > c.Duration-c.stormJoin():
+		return errors.New("storm-after and storm-join: must not be negative, and must fit in the duration together")
 	case c.StormPeers > 0 && c.StormAnnounceEvery < 100*time.Millisecond:
 		return errors.New("storm-announce-every: must be at least 100ms")
 	}

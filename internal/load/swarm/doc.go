@@ -17,7 +17,7 @@
 //   - --releases come out during the first 60% of the run, and each draws a --crowd. If the cast has
 //     rings, one of them is --ring-share of every crowd. Nobody leaves before the end.
 //
-//   - --storm-peers join one torrent during the middle third, and announce every
+//   - --storm-peers join one torrent from --storm-after on, within --storm-join, and announce every
 //     --storm-announce-every from then on.
 //
 //   - anacrolix: Honest. Its bytes are moved by anacrolix/torrent.

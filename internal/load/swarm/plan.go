@@ -196,7 +196,7 @@ func (p *planner) storm() {
 	}
 	for _, m := range p.draw(p.Plan.Members, p.StormPeers) {
 		// The square root makes arrivals grow with the swarm, as word spreads.
-		at := time.Duration((1 + math.Sqrt(p.random.Float64())) * float64(p.Plan.Duration) / 3)
+		at := p.stormAfter() + time.Duration(math.Sqrt(p.random.Float64())*float64(p.stormJoin()))
 		m.join(Visit{Content: content, JoinAt: at, AnnounceEvery: p.StormAnnounceEvery})
 	}
 }

@@ -39,6 +39,8 @@ type Venue struct {
 	// Token is the API's, from which passkeys are derived.
 	Token        string
 	AnnounceURLs []string
+	// ControlURL, if set, is a bare handler that answers any request as an announce.
+	ControlURL string
 	// Listen is the first member's endpoint, and the others take the next ports.
 	// Port 0 lets the system choose. On Linux's loopback each member gets its own
 	// address. An unspecified address means the one that reaches the tracker.
@@ -66,9 +68,19 @@ func (v *Venue) check() error {
 		return errors.New("announce: needs at least one URL")
 	}
 	for _, raw := range v.AnnounceURLs {
-		if parsed, err := url.Parse(raw); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-			return fmt.Errorf("announce: %q is not an http or https URL", raw)
+		if err := checkURL("announce", raw); err != nil {
+			return err
 		}
+	}
+	if v.ControlURL != "" {
+		return checkURL("control", v.ControlURL)
+	}
+	return nil
+}
+
+func checkURL(flag, raw string) error {
+	if parsed, err := url.Parse(raw); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return fmt.Errorf("%s: %q is not an http or https URL", flag, raw)
 	}
 	return nil
 }
@@ -118,6 +130,7 @@ func Play(ctx context.Context, plan *Plan, venue Venue) (*Record, error) {
 	}
 	s.tracker = tracker{
 		retry: s.retryRule(), start: s.Start, timeline: &s.record.Timeline,
+		announces: &s.record.Announces, control: &s.record.Control, controlURL: strings.TrimSuffix(venue.ControlURL, "/"),
 		log: venue.Log, complain: rate.Sometimes{Interval: progressEvery},
 	}
 	for _, raw := range venue.AnnounceURLs {
@@ -191,6 +204,7 @@ func (s *stage) run(ctx context.Context, members []*member) error {
 		s.Log.Info("playing", "elapsed", time.Since(s.Start).Round(time.Second), "uploaded_mb", s.moved.Load()/1e6, "downloads_completed", s.completed.Load())
 	}
 	defer time.AfterFunc(s.leavingSpread()+lastCallAfter, hangUp).Stop()
+	defer s.tracker.controls.Wait()
 	return visits.Wait()
 }
 

@@ -23,6 +23,9 @@ type Record struct {
 	Storm *Latency `json:"storm"`
 	// Timeline has both kinds together.
 	Timeline Timeline `json:"timeline"`
+	// Announces and Control are kept only in a run with a bare handler.
+	Announces BySecond `json:"announces"`
+	Control   BySecond `json:"control"`
 	// Completed counts finished downloads.
 	Completed int64 `json:"completed"`
 	// Unanswered counts the announces that were given up. The truth leaves them
@@ -74,6 +77,8 @@ func (r *Record) add(stem string) error {
 	r.Quiet.merge(one.Quiet)
 	r.Storm.merge(one.Storm)
 	r.Timeline.merge(&one.Timeline)
+	r.Announces.merge(one.Announces.Counts)
+	r.Control.merge(one.Control.Counts)
 	r.Machines += one.Machines
 	r.Completed += one.Completed
 	r.Unanswered += one.Unanswered

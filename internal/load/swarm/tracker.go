@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/anacrolix/torrent/bencode"
@@ -37,6 +38,11 @@ type tracker struct {
 	// start is zero on the timeline's clock.
 	start    time.Time
 	timeline *Timeline
+	// announces and control are the latencies of the cluster and of the bare handler at controlURL, if any.
+	announces, control *BySecond
+	controlURL         string
+	controls           sync.WaitGroup
+
 	log      *slog.Logger
 	complain rate.Sometimes
 }
@@ -48,6 +54,8 @@ type trackerReply struct {
 	Leechers    int64  `bencode:"incomplete"`
 	Peers4      string `bencode:"peers"`
 	Peers6      string `bencode:"peers6"`
+	// Files is a scrape's, by info hash.
+	Files map[string]any `bencode:"files"`
 }
 
 // httpFrom returns a client whose connections come from one address. The dialler
@@ -68,18 +76,24 @@ func announcePath(passkey model.Passkey, a *model.Announce) string {
 	if a.Event != model.EventNone {
 		query.Set("event", a.Event.String())
 	}
-	return "/" + string(passkey[:]) + "/announce?" + strings.ReplaceAll(query.Encode(), "+", "%20")
+	return requestPath(passkey, "announce", query)
+}
+
+func requestPath(passkey model.Passkey, action string, query url.Values) string {
+	return "/" + string(passkey[:]) + "/" + action + "?" + strings.ReplaceAll(query.Encode(), "+", "%20")
 }
 
 // announce repeats one announce, from node to node, until it is acknowledged or
 // ctx ends. The latency that it records runs from the first attempt.
 func (t *tracker) announce(ctx context.Context, m *member, a *model.Announce, latency *Latency) (*trackerReply, error) {
+	t.copyToControl(ctx, m, announcePath(m.passkey(), a))
 	began, pause := time.Now(), t.retry.firstPause
 	for node, sincePause := rand.IntN(len(t.urls)), 1; ; node, sincePause = (node+1)%len(t.urls), sincePause+1 {
 		reply, err := get(ctx, m.http, t.urls[node]+announcePath(m.passkey(), a))
 		if err == nil {
 			took := time.Since(began)
 			latency.acknowledge(took)
+			t.note(began, took)
 			t.timeline.add(time.Since(t.start), acknowledgedAfter(took))
 			return reply, nil
 		}
@@ -90,6 +104,7 @@ func (t *tracker) announce(ctx context.Context, m *member, a *model.Announce, la
 			continue
 		}
 		if !sleep.For(ctx, pause/2+rand.N(pause)) {
+			t.note(began, latencyMax)
 			return nil, err
 		}
 		sincePause, pause = 0, min(2*pause, t.retry.longestPause)
@@ -101,7 +116,16 @@ func couldNotConnect(err error) bool {
 	return ok && failure.Op == "dial" && !failure.Timeout()
 }
 
+// get sends one announce.
 func get(ctx context.Context, client *http.Client, target string) (*trackerReply, error) {
+	reply, err := fetchReply(ctx, client, target)
+	if err == nil && reply.IntervalSec <= 0 {
+		return nil, errors.New("the reply has no interval")
+	}
+	return reply, err
+}
+
+func fetchReply(ctx context.Context, client *http.Client, target string) (*trackerReply, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
 	if err != nil {
 		return nil, errors.Unwrap(err) // without the URL, which holds a passkey
@@ -119,7 +143,7 @@ func get(ctx context.Context, client *http.Client, target string) (*trackerReply
 	if err := bencode.Unmarshal(body, &reply); err != nil {
 		return nil, fmt.Errorf("status %d: %w", response.StatusCode, err)
 	}
-	if response.StatusCode != http.StatusOK || reply.Failure != "" || reply.IntervalSec <= 0 {
+	if response.StatusCode != http.StatusOK || reply.Failure != "" {
 		return nil, fmt.Errorf("status %d: %s", response.StatusCode, reply.Failure)
 	}
 	return &reply, nil
