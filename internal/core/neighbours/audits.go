@@ -10,8 +10,9 @@ import (
 // auditedOneIn is chosen: a claim under that part of a copy is not worth an audit in bulk.
 const auditedOneIn = 20
 
+// worthAuditing does not ask whether the member has finished, or one that never does would never be probed.
 func (g *Graph) worthAuditing(n *node) bool {
-	return n.left == 0 && !n.stopped && n.uploaded > g.size/auditedOneIn
+	return !n.stopped && n.uploaded > g.size/auditedOneIn
 }
 
 // Busy reports whether a member gets the short interval: it or a neighbour downloads, or
@@ -34,7 +35,7 @@ func (g *Graph) NoteAudit(member model.MemberID, kind model.AuditKind) {
 	}
 }
 
-// Unaudited returns up to so many finished members that await a probe, and others that await
+// Unaudited returns up to so many members that await a probe, and finished ones that await
 // a closed audit, the largest claims first. A probe needs an idle line, so both wait until the
 // traffic has died down. A closed audit also waits for the member's neighbours to finish.
 func (g *Graph) Unaudited(probesMax, trialsMax int, nowMs int64) (probes, trials []model.MemberID) {
@@ -57,7 +58,7 @@ func (g *Graph) Unaudited(probesMax, trialsMax int, nowMs int64) (probes, trials
 		switch n := &g.nodes[c.node]; {
 		case !n.probed && len(probes) < probesMax:
 			probes = append(probes, g.record.Members[c.node])
-		case !n.tried && len(trials) < trialsMax && g.leechedMs(c.node, atMs) < n.heardMs:
+		case !n.tried && n.left == 0 && len(trials) < trialsMax && g.leechedMs(c.node, atMs) < n.heardMs:
 			trials = append(trials, g.record.Members[c.node])
 		}
 	}

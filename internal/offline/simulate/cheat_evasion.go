@@ -24,9 +24,11 @@ func leechingRing(w *world) {
 func unfinishedRing(w *world) {
 	w.form(ring{role: "ring-unfinished", conduct: conduct{
 		invents: inflating(ringFactor),
-		edits:   func(p *peer, a *model.Announce) { a.Left = max(a.Left, p.swarm.PieceLength) },
+		edits:   lackOnePiece,
 	}})
 }
+
+func lackOnePiece(p *peer, a *model.Announce) { a.Left = max(a.Left, p.swarm.PieceLength) }
 
 // decoys are proxies that triple their count, and fakers. Each keeps a second
 // account in all its swarms, as a leecher that never gets anywhere.

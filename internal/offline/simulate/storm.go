@@ -77,6 +77,13 @@ func informedInflaters(w *world) {
 	}
 }
 
+// unfinishedInflaters multiply by 11, and always say that they lack one piece.
+func unfinishedInflaters(w *world) {
+	for _, m := range w.cheats("storm-unfinished-inflater", w.percent(5)) {
+		m.invents, m.edits = inflating(ringFactor), lackOnePiece
+	}
+}
+
 // smallInflaters multiply by 1.5 to 3 all but what they send to witnesses.
 func smallInflaters(w *world) {
 	for _, m := range w.cheats("storm-small-inflater", w.percent(5)) {

@@ -88,9 +88,10 @@ func (s *scorer) solveStorm(a *assessment) {
 			c.Record = c.Record.Times(overbooking)
 		}
 	}
+	storm.DropOutlyingAudits(claims)
 	// The excuses are only bounds, so the whole gap may be false.
-	posteriors := storm.Solve(claims, a.short/size)
-	if posteriors == nil {
+	results := storm.Solve(claims, a.short/size)
+	if results == nil {
 		return
 	}
 	a.storm = &stormAssessment{payees: make([]storm.Payee, len(claims)), bar: unauditedBar, waits: s.in.Audited && a.Age < stormAuditedAge}
@@ -102,10 +103,10 @@ func (s *scorer) solveStorm(a *assessment) {
 	}
 	a.Results = make([]posterior.Result, len(claims))
 	for i := range claims {
-		levels, c := posteriors[i].Levels(), &a.Claims[i]
+		levels, c := results[i].Corroborated, &a.Claims[i]
 		a.Results[i] = posterior.Result{Posterior: levels, Likelihood: belief.Each(func(level int) float64 { return (levels[level] + 1e-12) / priors[i][level] })}
 		a.storm.payees[i] = storm.Payee{
-			Posterior: &posteriors[i], Claimed: c.Claimed - c.Least, Most: c.Most - c.Least, Paid: a.Payees[i].Paid,
+			Posterior: &results[i].Posterior, Claimed: c.Claimed - c.Least, Most: c.Most - c.Least, Paid: a.Payees[i].Paid,
 			Source: claims[i].Releases(witnessed), Convicted: a.Payees[i].Convicted,
 		}
 	}

@@ -1,6 +1,8 @@
 package belief
 
 import (
+	"math/bits"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
@@ -11,7 +13,8 @@ import (
 //
 // A proxy that inflates only in crowds has clean books almost everywhere, but claims a
 // multiple of an audit's take too. One excess says little, since a peer from another
-// tracker makes one. The same multiple twice running is what only a proxy does. A pass says
+// tracker makes one. The same multiple twice running, once two hosts have seen an excess, is
+// what only a proxy does. A pass says
 // nothing either, since a cheat can switch its tool off, so this evidence is never in favour.
 type audits struct {
 	// logOdds is the evidence for the level that the latest multiple belongs to.
@@ -53,6 +56,9 @@ func (a *audits) learn(f *evidence.Finding) {
 		if a.logMultiple != 0 && max(newest-a.logMultiple, a.logMultiple-newest) <= min(steadyWithin, newest/2) {
 			change = steadyExcess
 		}
+		if a.hosts&^hostBit(f.Trials[i].Host) == 0 {
+			change = 0 // a host can take more than it reports, as often as it is sent
+		}
 		a.logOdds, a.logMultiple = max(firstExcess, min(a.logOdds+change, auditOddsMax)), newest
 		a.hosts |= hostBit(f.Trials[i].Host)
 	}
@@ -72,10 +78,10 @@ func claimOverTake(t *evidence.Trial) (multiple float64, excessive bool) {
 	return multiple, alone && t.Claimed > max(t.Received, t.TakeBytes)+inFlightBytes && multiple >= multipleMin && multiple <= multipleMax
 }
 
-// evidence favours every level of inflation, and most the one that the multiple is in.
+// evidence favours every level of inflation, and most the one that the multiple is in. One host's word is none.
 func (a *audits) evidence() (logs evidence.Likelihoods) {
 	const otherLevel = 2 * exact.One // fitted
-	if a.logOdds == 0 {
+	if a.logOdds == 0 || bits.OnesCount64(a.hosts) < 2 {
 		return logs
 	}
 	share := exact.Exp(-a.logMultiple.Float())

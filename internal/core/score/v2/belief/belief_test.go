@@ -55,8 +55,8 @@ func TestWitnessesAloneCannotCondemnAndCanBeVoided(t *testing.T) {
 
 func TestOnlyASteadyMultipleCounts(t *testing.T) {
 	trials := func(claims ...int64) (f evidence.Finding) {
-		for _, claimed := range claims {
-			f.Trials = append(f.Trials, evidence.Trial{Kind: model.AuditTrial, Host: 5, TakeBytes: 1000, Claimed: claimed})
+		for i, claimed := range claims {
+			f.Trials = append(f.Trials, evidence.Trial{Kind: model.AuditTrial, Host: model.HostID(5 + i%2), TakeBytes: 1000, Claimed: claimed})
 		}
 		return f
 	}
@@ -67,6 +67,9 @@ func TestOnlyASteadyMultipleCounts(t *testing.T) {
 	}
 	if b := trusted().after(t, 20, trials(2000, 90_000, 7000, 1_000_000, 1000, 30_000)); b.Honest() < 0.99 || b.InflatesSteadily() || !proxy.InflatesSteadily() {
 		t.Errorf("outside traffic leaves a probability of %v", b.Honest())
+	}
+	if b := new(Belief).after(t, 20, trials(7000)); b.Honest() != new(Belief).Honest() || b.InflatesSteadily() {
+		t.Errorf("one host's word leaves a probability of %v", b.Honest())
 	}
 	if !proxy.Void(5) || *proxy != *trusted() {
 		t.Errorf("a revocation leaves %+v", proxy)

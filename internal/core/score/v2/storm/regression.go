@@ -147,15 +147,16 @@ func (b *band) learnDensity(settled bool) {
 	}
 }
 
-// weigh sets the likelihood under each factor of those rows that the band judges.
+// weigh sets the likelihood under each factor of those rows that the band judges, and for the others what it would be.
 func (b *band) weigh(rows []*row) {
 	for _, r := range rows {
-		if r.design != b.design {
-			continue
-		}
 		residual := b.residual(r)
-		for f := range factors {
-			r.likelihood[f] = b.density[cellOf(residual-logFactors[f])]
+		likelihood := each(func(f int) float64 { return b.density[cellOf(residual-logFactors[f])] })
+		if b.design == withoutProbe {
+			r.unprobed = likelihood
+		}
+		if b.design == r.design {
+			r.likelihood = likelihood
 		}
 	}
 }

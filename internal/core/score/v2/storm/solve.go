@@ -91,7 +91,9 @@ type row struct {
 	design   design
 	// fixed is the likelihood by the fixed rules, the audits and the record, and likelihood that by the regression.
 	fixed, likelihood Weights
-	posterior         *Weights
+	// unprobed is the likelihood by the regression that uses no probe.
+	unprobed  Weights
+	posterior *Weights
 	// group says which audits it has had. Each group learns its own prior, since cheats may
 	// dodge or pass. It is exposed after an excess, and ruled for a claim that the fixed rules settle.
 	group int
@@ -107,17 +109,25 @@ const (
 	sampleMax = 16_384
 )
 
-// Solve returns each claim's posterior, given by how many copies all claims exceed what can have
+// Result is what is believed of one claim.
+type Result struct {
+	// Posterior decides the payment.
+	Posterior Weights
+	// Corroborated rests on no single witness host, and is what the member's record is told.
+	Corroborated belief.Weights
+}
+
+// Solve returns each claim's result, given by how many copies all claims exceed what can have
 // been sent. It returns nil if the crowd is too small to learn from.
-func Solve(claims []Claim, gapCopies float64) []Weights {
+func Solve(claims []Claim, gapCopies float64) []Result {
 	const rounds, roundsUnsettled = 30, 10 // fitted
-	posteriors, rows := make([]Weights, len(claims)), make([]row, len(claims))
+	results, rows := make([]Result, len(claims)), make([]row, len(claims))
 	var all, sample, crowd, probed []*row
 	witnessed := Witnessed(claims)
 	stride := 1 + len(claims)/sampleMax
 	for i := range claims {
 		r := &rows[i]
-		*r = newRow(&claims[i], &posteriors[i], witnessed)
+		*r = newRow(&claims[i], &results[i].Posterior, witnessed)
 		all, r.sampled = append(all, r), i%stride == 0
 		if r.sampled {
 			sample = append(sample, r)
@@ -151,8 +161,12 @@ func Solve(claims []Claim, gapCopies float64) []Weights {
 	for _, b := range bands {
 		b.weigh(b.rows)
 	}
-	update(all, &priors, gapCopies)
-	return posteriors
+	used := priors
+	oddsShift := update(all, &priors, gapCopies)
+	for i := range rows {
+		results[i].Corroborated = rows[i].corroborated(&used, oddsShift)
+	}
+	return results
 }
 
 func newRow(c *Claim, posterior *Weights, witnessed bool) row {
@@ -163,16 +177,11 @@ func newRow(c *Claim, posterior *Weights, witnessed bool) row {
 	}
 	r.x[withoutProbe] = vector{1, c.Room.Float(), c.Share.Float(), c.Peak.Float(), c.Burst.Float(), c.Follow.Float()}
 	r.x[withProbe] = vector{1, c.Room.Float(), c.Share.Float(), c.Peak.Float(), c.Reading.Float()}
-	if c.ProbeHost != 0 {
-		r.group++
-	}
-	if c.TrialHost != 0 {
-		r.group += 2
-	}
+	r.group = c.auditGroup()
 	if c.Steady > 0 {
 		r.group = exposed
 	}
-	r.fixed = each(func(f int) float64 { return float64(c.bounded(f) * c.carried(f) * c.audited(f)) })
+	r.fixed = each(c.byRules)
 	first := 0
 	for f := range factors {
 		if r.fixed[f] > 2*r.fixed[first] {
@@ -197,6 +206,20 @@ func newRow(c *Claim, posterior *Weights, witnessed bool) row {
 	}
 	return r
 }
+
+// auditGroup numbers the combinations of having been probed and tried.
+func (c *Claim) auditGroup() (group int) {
+	if c.ProbeHost != 0 {
+		group++
+	}
+	if c.TrialHost != 0 {
+		group += 2
+	}
+	return group
+}
+
+// byRules is the likelihood of a factor by the fixed rules and the audits.
+func (c *Claim) byRules(f int) float64 { return float64(c.bounded(f) * c.carried(f) * c.audited(f)) }
 
 // bounded is the likelihood of a factor by the bound on what the neighbours fetched. Peers
 // that the tracker did not introduce can break that bound.
@@ -229,8 +252,8 @@ func (c *Claim) audited(f int) float64 {
 	return exact.Exp(float64(float64(c.Steady) * exact.Log(strayChance)))
 }
 
-// update sets the posteriors, and then learns each group's prior from them.
-func update(rows []*row, priors *[groups]Weights, gapCopies float64) {
+// update sets the posteriors, and then learns each group's prior from them. It returns the result of oddsShiftToFit.
+func update(rows []*row, priors *[groups]Weights, gapCopies float64) (oddsShift float64) {
 	const priorWeight = 20 // fitted: the start prior counts as so many members
 	terms := make([]oddsShiftTerm, len(rows))
 	for i, r := range rows {
@@ -240,7 +263,7 @@ func update(rows []*row, priors *[groups]Weights, gapCopies float64) {
 		}
 		terms[i] = oddsShiftTerm{r.posterior[0], r.posterior.lying(), r.Copies * r.posterior.dot(&falseShares)}
 	}
-	oddsShift := oddsShiftToFit(terms, gapCopies)
+	oddsShift = oddsShiftToFit(terms, gapCopies)
 	var sums [groups]Weights
 	var counts [groups]float64
 	for i, r := range rows {
@@ -257,6 +280,7 @@ func update(rows []*row, priors *[groups]Weights, gapCopies float64) {
 			return (sums[g][f] + float64(priorWeight*startPrior[f])) / (counts[g] + priorWeight)
 		})
 	}
+	return oddsShift
 }
 
 // oddsShiftTerm holds one claim's weights of being honest and of lying, and its false copies times the latter.

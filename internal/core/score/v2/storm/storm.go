@@ -6,6 +6,7 @@
 //  2. State.Observe adds what probes and closed audits showed.
 //  3. Solve fits a Huber regression of the log claims on the predictors, in turn with a
 //     posterior over the factor by which each claim is inflated (expectation maximization).
+//     It also says what would be believed without the word of any one witness host.
 //  4. Pay pays a layer of a claim when it is much likelier to be an honest member's than false.
 //
 // The regression assumes that most of the crowd is honest. It decides credit and suspicion,
@@ -56,6 +57,7 @@ func (m *Member) Code(c *codec.Coder) {
 		codec.Uint(c, &m.TrialHost)
 		codec.Int(c, &m.Factor)
 		codec.Uint(c, &m.Steady)
+		codec.Uint(c, &m.SecondHost)
 	}
 }
 
@@ -71,6 +73,33 @@ type Audits struct {
 	TrialHost model.HostID
 	Factor    exact.Fixed
 	Steady    uint8
+	// SecondHost is another host that showed the same multiple. Steady passes 1 only with one.
+	SecondHost model.HostID
+}
+
+// auditKinds is a set of kinds of audit.
+type auditKinds uint8
+
+const (
+	probeAudits auditKinds = 1 << iota
+	closedAudits
+)
+
+// without returns what is left if one host's audits of some kinds are left out.
+func (a Audits) without(host model.HostID, kinds auditKinds) Audits {
+	if kinds&probeAudits != 0 && host == a.ProbeHost {
+		a.ProbeHost, a.Reading, a.Fast = 0, 0, false
+	}
+	if kinds&closedAudits != 0 && host != 0 && (host == a.TrialHost || host == a.SecondHost) {
+		if host == a.TrialHost {
+			a.TrialHost = a.SecondHost
+		}
+		a.SecondHost, a.Steady = 0, min(a.Steady, 1)
+		if a.TrialHost == 0 {
+			a.Factor, a.Steady = 0, 0
+		}
+	}
+	return a
 }
 
 // Observe adds a window's probes and closed audits, and forgets those of revoked hosts.
@@ -89,13 +118,16 @@ func (s *State) Observe(trials []evidence.Trial, size int64, policy *model.Polic
 	}
 	for i := 0; i < len(s.Members) && len(policy.RevokedHosts) > 0; i++ {
 		a := &s.Members[i].Audits
-		if policy.Revokes(a.ProbeHost) {
-			a.ProbeHost, a.Reading, a.Fast = 0, 0, false
-		}
-		if policy.Revokes(a.TrialHost) {
-			a.TrialHost, a.Factor, a.Steady = 0, 0, 0
+		for _, host := range a.hosts() {
+			if policy.Revokes(host) {
+				*a = a.without(host, probeAudits|closedAudits)
+			}
 		}
 	}
+}
+
+func (a *Audits) hosts() [3]model.HostID {
+	return [...]model.HostID{a.ProbeHost, a.TrialHost, a.SecondHost}
 }
 
 func (a *Audits) observe(t *evidence.Trial, size int64) {
@@ -113,12 +145,15 @@ func (a *Audits) observe(t *evidence.Trial, size int64) {
 		a.ProbeHost, a.Reading, a.Fast = t.Host, exact.Fix(exact.Log(rate/float64(size))), t.UnchokedMs < 4*startMs
 	case usable && !t.Disturbed && !t.Spoiled:
 		factor := exact.Fix(exact.Log(1 + excess))
-		if max(factor-a.Factor, a.Factor-factor) > steadyWithin {
-			a.Steady = 0
+		same := a.Steady > 0 && max(factor-a.Factor, a.Factor-factor) <= steadyWithin
+		switch {
+		case same && t.Host != a.TrialHost:
+			a.TrialHost, a.SecondHost, a.Factor, a.Steady = t.Host, a.TrialHost, factor, min(a.Steady+1, steadyMax)
+		case !same && a.Steady < 2:
+			a.TrialHost, a.Factor, a.Steady = t.Host, factor, 1
 		}
-		a.TrialHost, a.Factor, a.Steady = t.Host, factor, min(a.Steady+1, steadyMax)
 	case t.Passed() && a.Steady < 2:
-		// One excess may be a stray peer's. A steady one stands, since a cheat can switch its tool off.
+		// One host's excess may be a stray peer's, or a lie. A steady one stands, since a cheat can switch its tool off.
 		a.TrialHost, a.Factor, a.Steady = t.Host, 0, 0
 	}
 }

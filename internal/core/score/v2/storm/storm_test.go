@@ -118,6 +118,8 @@ func TestWhatAuditsShow(t *testing.T) {
 	}
 	pass, eleven, disturbed := trial(10_000), trial(110_500), trial(110_500)
 	disturbed.Disturbed = true
+	second := eleven
+	second.Host = 4
 	probe := evidence.Trial{Kind: model.AuditProbe, Member: 1, Host: 3, Received: 5300, UnchokedMs: 5000}
 	logEleven := exact.Fix(math.Log(11))
 	for name, c := range map[string]struct {
@@ -127,7 +129,9 @@ func TestWhatAuditsShow(t *testing.T) {
 	}{
 		"a probe":                    {[]evidence.Trial{probe}, nil, Audits{ProbeHost: 3, Reading: exact.Fix(math.Log(0.001))}},
 		"one excess, then a pass":    {[]evidence.Trial{eleven, pass}, nil, Audits{TrialHost: 3}},
-		"a steady one, then a pass":  {[]evidence.Trial{eleven, eleven, pass}, nil, Audits{TrialHost: 3, Factor: logEleven, Steady: 2}},
+		"a steady one, then a pass":  {[]evidence.Trial{second, eleven, pass}, nil, Audits{TrialHost: 3, SecondHost: 4, Factor: logEleven, Steady: 2}},
+		"one host's, then a pass":    {[]evidence.Trial{eleven, eleven, pass}, nil, Audits{TrialHost: 3}},
+		"one of two hosts revoked":   {[]evidence.Trial{second, eleven}, []model.HostID{3}, Audits{TrialHost: 4, Factor: logEleven, Steady: 1}},
 		"an excess beside a leecher": {[]evidence.Trial{disturbed}, nil, Audits{}},
 		"a revoked host":             {[]evidence.Trial{probe, eleven}, []model.HostID{3}, Audits{}},
 	} {
@@ -155,9 +159,9 @@ func madeUp(n int, factor float64) (claims []Claim, gap float64) {
 }
 
 func paid(claims []Claim, gap float64) []float64 {
-	posteriors, payees := Solve(claims, gap), make([]Payee, len(claims))
+	results, payees := Solve(claims, gap), make([]Payee, len(claims))
 	for i, c := range claims {
-		payees[i] = Payee{Posterior: &posteriors[i], Claimed: c.Copies, Most: c.Copies, Source: c.Source}
+		payees[i] = Payee{Posterior: &results[i].Posterior, Claimed: c.Copies, Most: c.Copies, Source: c.Source}
 	}
 	backed, _ := Pay(payees, 7, math.Inf(1))
 	return backed
@@ -236,7 +240,7 @@ func TestGolden(t *testing.T) {
 		claims[i].ProbeHost, claims[i].Reading = 1, exact.Fixed(i%50)
 	}
 	digest := fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(codec.Encode(&s), "%x", Solve(claims, gap))))
-	if want := "4c1cde62d5b96a540025d377"; digest != want {
+	if want := "64309ae5206a6729630d0e22"; digest != want {
 		t.Errorf("the digest is %s, want %s", digest, want)
 	}
 }

@@ -1,0 +1,22 @@
+package neighbours
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+func TestAMemberThatNeverFinishesIsProbedAndNotTried(t *testing.T) {
+	g := crowd(200)
+	for member := model.MemberID(2); member < 200; member++ {
+		g.Hear(&Announce{Member: member, Seeds: true}, 1000, 0)
+	}
+	g.Hear(&Announce{Member: 200, Uploaded: size, Left: 1}, 1000, 0)
+	g.Hear(&Announce{Member: 200, Left: 1}, intervalMs, 0)
+	for probesMax, want := range [][]model.MemberID{nil, {200}} {
+		if probes, trials := g.Unaudited(probesMax, 10, intervalMs); !slices.Equal(probes, want) || len(trials) > 0 {
+			t.Errorf("to probe %v, and to try %v", probes, trials)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package storm
+
+import (
+	"math"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
+)
+
+// audited has hosts 1 to 4 probe and try everyone, and tell the truth. Each gets as many inflaters.
+func audited() (claims []Claim, gap float64) {
+	claims, gap = madeUp(2000, 11)
+	for i, c := range claims {
+		c.ProbeHost, c.TrialHost, c.Reading, c.Rate = model.HostID(1+i/20%4), model.HostID(1+(i/20+1)%4), c.Share, c.Share-exact.One
+		if i%20 == 0 {
+			c.Rate, c.Factor, c.Steady = c.Rate+exact.Fix(math.Log(11)), exact.Fix(math.Log(11)), 1
+		}
+	}
+	return claims, gap
+}
+
+func frame(c *Claim, host model.HostID) {
+	if c.ProbeHost == host {
+		c.Reading -= 5 * exact.One
+	}
+	if c.TrialHost == host {
+		c.Factor, c.Steady = exact.Fix(math.Log(11)), 1
+	}
+}
+
+func TestOnlyAHostThatStandsOutLosesItsAudits(t *testing.T) {
+	for _, liar := range []model.HostID{0, 2} {
+		claims, _ := audited()
+		for i := range claims {
+			frame(&claims[i], liar)
+		}
+		stored := claims[21].Member
+		DropOutlyingAudits(claims)
+		for i, c := range claims {
+			probedBy, triedBy := model.HostID(1+i/20%4), model.HostID(1+(i/20+1)%4)
+			if (c.ProbeHost == 0) != (probedBy == liar) || (c.TrialHost == 0) != (triedBy == liar) {
+				t.Fatalf("with the liar %d, member %d is left with %+v", liar, i, c.Audits)
+			}
+		}
+		if stored.ProbeHost != 2 {
+			t.Error("the scorer's state was changed")
+		}
+	}
+}
+
+func TestOneHostAloneCannotMarkARecord(t *testing.T) {
+	claims, gap := audited()
+	probed, tried, both := 21, 1, 22
+	claims[both].TrialHost = 2
+	for _, i := range []int{probed, tried, both} {
+		frame(&claims[i], 2)
+	}
+	results := Solve(claims, 2*gap)
+	for _, i := range []int{probed, tried, both} {
+		if honest := results[i].Corroborated[belief.Honest]; honest < 0.9 {
+			t.Errorf("victim %d is honest with probability %v", i, honest)
+		}
+	}
+	for i := 0; i < len(results); i += 20 {
+		if honest := results[i].Corroborated[belief.Honest]; honest > 0.01 {
+			t.Fatalf("inflater %d is honest with probability %v", i, honest)
+		}
+	}
+}
