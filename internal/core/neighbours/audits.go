@@ -35,6 +35,18 @@ func (g *Graph) NoteAudit(member model.MemberID, kind model.AuditKind) {
 	}
 }
 
+// RepeatProbes has members whose probe got nothing await another. One that cannot be dialled
+// often has no connection to spare when it is shown the witness.
+func (g *Graph) RepeatProbes(members []model.MemberID) {
+	const repeatsMax = 2 // chosen: it bounds the turns that a blocklist takes from others
+	for _, member := range members {
+		if self, known := g.byMember[member]; known && g.nodes[self].missedProbes < repeatsMax {
+			g.nodes[self].missedProbes++
+			g.nodes[self].probed = false
+		}
+	}
+}
+
 // Unaudited returns up to so many members that await a probe, and finished ones that await
 // a closed audit, the largest claims first. A probe needs an idle line, so both wait until the
 // traffic has died down. A closed audit also waits for the member's neighbours to finish.

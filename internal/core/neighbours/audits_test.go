@@ -20,3 +20,18 @@ func TestAMemberThatNeverFinishesIsProbedAndNotTried(t *testing.T) {
 		}
 	}
 }
+
+func TestAMissedProbeIsRepeatedTwice(t *testing.T) {
+	g, offered := crowd(200), 0
+	g.Hear(&Announce{Member: 200, Uploaded: size, Seeds: true}, 1000, 0)
+	g.Hear(&Announce{Member: 200, Seeds: true}, intervalMs, 0)
+	for range 5 {
+		probes, _ := g.Unaudited(1, 0, intervalMs)
+		offered += len(probes)
+		g.NoteAudit(200, model.AuditProbe)
+		g.RepeatProbes(probes)
+	}
+	if offered != 3 {
+		t.Errorf("the member was probed %d times", offered)
+	}
+}

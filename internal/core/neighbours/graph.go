@@ -74,6 +74,7 @@ type node struct {
 	sampledMs        uint32
 	changed, stopped bool
 	probed, tried    bool
+	missedProbes     uint8
 	samples, rescues uint16
 	degree           uint32 // no part of a snapshot
 }
@@ -88,6 +89,7 @@ func (n *node) Code(c *codec.Coder) {
 		codec.Uint(c, ms)
 	}
 	codec.Flags(c, &n.changed, &n.stopped, &n.probed, &n.tried)
+	codec.Uint(c, &n.missedProbes)
 	codec.Uint(c, &n.samples)
 	codec.Uint(c, &n.rescues)
 }

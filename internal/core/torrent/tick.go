@@ -20,7 +20,11 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	s.advance(at.AtMs, request.Served)
 	s.watched = slices.DeleteFunc(s.watched, func(sw *swarm) bool {
 		sw.preserve()
+		ended := sw.buffer.EndedAudits()
 		sw.watched = sw.buffer.Advance(&s.clock, &s.policy, s.noteSilent)
+		if sw.storm != nil {
+			sw.storm.RepeatProbes(sw.buffer.MissedProbes(ended))
+		}
 		s.reschedule(sw)
 		if !sw.watched {
 			sw.tags = nil
