@@ -44,7 +44,7 @@ func (r *round) assignTrials() {
 		h.trials++
 		a := r.newAssignment(model.AuditTrial, t.InfoHash, t.Member, h, h.Witnesses[r.Random.IntN(len(h.Witnesses))])
 		a.ToMs = r.nowMs + r.policy.TrialIntervalMs()
-		a.Number, a.Passkey, a.Isolated, a.Routine = t.number, t.passkey, t.isolated, t.routine
+		a.Number, a.Follows, a.Passkey, a.Isolated, a.Routine = t.number, t.Trials.Latest, t.passkey, t.isolated, t.routine
 		a.TakeBytes = model.TrialBytesMin << r.Random.IntN(model.TrialSizes)
 		r.assignments = append(r.assignments, a)
 	}

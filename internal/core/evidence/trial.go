@@ -33,8 +33,9 @@ type TrialResult struct {
 	Spoiled bool
 	// Unreported is set if the witness's report never came.
 	Unreported bool
-	// ReportLagMs is how long after the ending announce the witness's report came, if it came later.
-	ReportLagMs int64
+	// Stale is set if another of the member's trials came to this swarm after the planner had
+	// looked at it, so that this one's number may precede that one's end.
+	Stale bool
 }
 
 func (t *Trial) codeResult(c *codec.Coder) {
@@ -47,8 +48,7 @@ func (t *Trial) codeResult(c *codec.Coder) {
 	codec.Near(c, &t.ToMs, t.FromMs)
 	codec.Int(c, &t.TakeBytes)
 	codec.Near(c, &t.Claimed, t.TakeBytes)
-	codec.Flags(c, &t.Dialled, &t.Spoiled, &t.Unreported, &t.Disturbed)
-	codec.Int(c, &t.ReportLagMs)
+	codec.Flags(c, &t.Dialled, &t.Spoiled, &t.Unreported, &t.Disturbed, &t.Stale)
 }
 
 // An honest client counts the request, at most 13 bytes of framing, and perhaps a

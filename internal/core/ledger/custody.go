@@ -116,7 +116,8 @@ func (t *custodyTable) custody(member model.MemberID, atMs int64) conviction.Cus
 		return conviction.Custody{}
 	}
 	row := &t.rows[i]
-	return conviction.Custody{Sole: row.endpoint.Port != 0 && (row.otherAtMs == 0 || atMs-row.otherAtMs > soleEndpointMs), OtherAtMs: row.otherAtMs}
+	sole := row.endpoint.Port != 0 && (row.otherAtMs == 0 || atMs-row.otherAtMs > soleEndpointMs)
+	return conviction.Custody{Sole: sole, OtherAtMs: row.otherAtMs, Numbered: row.numbered}
 }
 
 func (t *custodyTable) noteTrials(member model.MemberID, trials []evidence.Trial, atMs int64) {

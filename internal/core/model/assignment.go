@@ -64,6 +64,8 @@ type Assignment struct {
 	// Number counts the member's trials for life, and Passkey is the one that it had then.
 	Number  uint64     `json:"number,omitempty"`
 	Passkey PasskeyTag `json:"passkey_tag,omitempty"`
+	// Follows is the number of its latest trial in this swarm, as the planner read it before numbering this one.
+	Follows uint64 `json:"follows,omitempty"`
 	// Routine is set if nothing speaks against the member, so that a pass need not be remembered.
 	Routine bool `json:"routine,omitempty"`
 }
@@ -88,6 +90,7 @@ func (a *Assignment) Code(c *codec.Coder) {
 	if a.Kind == AuditTrial {
 		codec.Uint(c, &a.Number)
 		codec.Uint(c, &a.Passkey)
+		codec.Uint(c, &a.Follows)
 		codec.Bool(c, &a.Routine)
 	}
 }

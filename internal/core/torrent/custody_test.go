@@ -4,16 +4,24 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-func TestATrialSaysHowLongItsReportLagged(t *testing.T) {
+func TestATrialIsStaleIfThePlannerHadNotSeenTheOneBefore(t *testing.T) {
 	h := newHearing(t, 64)
-	h.says(0)
-	h.says(192)
-	h.pass(trialIntervalMs / 2)
-	h.dialled()
-	if trials, _ := h.results(); len(trials) != 1 || trials[0].ReportLagMs != trialIntervalMs/2 {
-		t.Errorf("got %+v", trials)
+	h.assign()
+	h.number++
+	unaware := h.assignment()
+	unaware.Follows = 1
+	call(h.rig, torrent.Assign, torrent.Assignments{unaware})
+	trials, _ := h.results()
+	for _, trial := range trials {
+		if trial.Stale != (trial.Number == 3) {
+			t.Errorf("got %+v", trial)
+		}
+	}
+	if len(trials) != 3 {
+		t.Errorf("got %d results", len(trials))
 	}
 }
 

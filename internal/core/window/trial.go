@@ -30,6 +30,7 @@ type trial struct {
 	report    model.TrialReport // the final one, if Final is set
 	shared    bool
 	disturbed bool
+	stale     bool
 }
 
 func (t *trial) Code(c *codec.Coder) {
@@ -40,7 +41,7 @@ func (t *trial) Code(c *codec.Coder) {
 	codec.SliceOf(c, &t.dial, codec.AddrPort)
 	codec.SliceOf(c, &t.ports, codec.AddrPort)
 	t.report.Code(c)
-	codec.Flags(c, &t.shared, &t.disturbed)
+	codec.Flags(c, &t.shared, &t.disturbed, &t.stale)
 }
 
 // unreported reports whether the witness has been told of the trial, and owes its report.
@@ -120,13 +121,12 @@ func (t *trial) result(end evidence.TrialEnd, nowMs int64, policy *model.Policy)
 		Kind: model.AuditTrial, Member: t.Member, Host: t.Host, TakeBytes: t.TakeBytes, Claimed: t.claimed, Disturbed: t.disturbed,
 		Period: model.Period{FromMs: t.openedAtMs, ToMs: t.endedAtMs},
 		TrialResult: evidence.TrialResult{
-			Number: t.Number, Passkey: t.Passkey, End: end, Unreported: t.unreported(),
+			Number: t.Number, Passkey: t.Passkey, End: end, Unreported: t.unreported(), Stale: t.stale,
 		},
 	}
 	if end == evidence.TrialFinished {
 		result.Spoiled = t.shared || !t.reachedTheMember(policy)
 		result.Dialled = t.report.Dialled && !result.Spoiled
-		result.ReportLagMs = nowMs - t.endedAtMs // the later of the two finishes it at once
 	}
 	if t.endedAtMs == 0 {
 		result.ToMs = nowMs
@@ -140,6 +140,8 @@ func (t *trial) result(end evidence.TrialEnd, nowMs int64, policy *model.Policy)
 // TrialHistory is how a member's recent trials in one swarm went. It steers later
 // trials, and is no evidence.
 type TrialHistory struct {
+	// Latest is the number of the last that was assigned. An assignment with no higher one is a repeat.
+	Latest uint64
 	// Usable counts the trials with an excess that a proxy could have, and Passed those since
 	// the last of them that had none.
 	Usable, Passed int64
@@ -154,6 +156,7 @@ const shownMax = 24
 
 // Code implements codec.Value.
 func (h *TrialHistory) Code(c *codec.Coder) {
+	codec.Uint(c, &h.Latest)
 	codec.Int(c, &h.Passed)
 	codec.Int(c, &h.Usable)
 	codec.Int(c, &h.Fruitless)

@@ -45,8 +45,6 @@ func (ca *closedAudits) Code(c *codec.Coder) {
 type subject struct {
 	member model.MemberID
 	trial  *trial
-	// number is that of its latest trial. An assignment with no higher one is a repeat.
-	number uint64
 	// Its replies count TrialLeechers until countsUntilMs, so that a later trial can take the
 	// reply that ended this one for its opening. countedAtMs is when the latest such reply left.
 	countsUntilMs, countedAtMs int64
@@ -57,7 +55,6 @@ type subject struct {
 func (s *subject) Code(c *codec.Coder) {
 	s.member.Code(c)
 	codec.Optional(c, &s.trial)
-	codec.Uint(c, &s.number)
 	codec.Int(c, &s.keptUntilMs)
 	codec.Near(c, &s.countsUntilMs, s.keptUntilMs)
 	codec.Near(c, &s.countedAtMs, s.countsUntilMs)
@@ -121,11 +118,11 @@ func (b *Buffer) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, 
 		b.closed.subjects = slices.Insert(b.closed.subjects, i, &subject{member: a.Member})
 	}
 	s := b.closed.subjects[i]
-	if a.Number <= s.number {
+	if a.Number <= s.Latest {
 		return s.trial != nil && s.trial.ID == a.ID, false
 	}
-	t := &trial{Assignment: *a}
-	s.number, t.FromMs = a.Number, clock.NowMs
+	t := &trial{Assignment: *a, stale: s.Latest != a.Follows}
+	s.Latest, t.FromMs = a.Number, clock.NowMs
 	s.keptUntilMs = max(s.keptUntilMs, clock.NowMs+2*policy.TrialIntervalMs())
 	if peer == nil || s.trial != nil || len(b.closed.open) >= trialsMax || b.Audited(a.Member) || b.Draws(a.Member) || b.Watched() {
 		b.addTrial(new(t.result(evidence.TrialDiscarded, clock.NowMs, policy)), clock, policy)
@@ -309,7 +306,7 @@ func (b *Buffer) TrialTask(open OpenTrial, policy *model.Policy) (model.Task, bo
 	}
 	task := model.Task{Assignment: t.Assignment, Dial: t.dial, ConnectMs: policy.TrialConnectMs()}
 	task.Period = model.Period{FromMs: t.openedAtMs, ToMs: t.namesUntilMs(policy) + task.ConnectMs}
-	task.Number, task.Passkey, task.Routine = 0, 0, false
+	task.Number, task.Follows, task.Passkey, task.Routine = 0, 0, 0, false
 	return task, true
 }
 

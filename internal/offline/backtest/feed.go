@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/trace"
@@ -26,12 +27,7 @@ func (e *Engine) Feed(line *trace.Line) error {
 	case trace.TypeTrialReport:
 		return e.trialReport(line)
 	case trace.TypeAssignment:
-		if err := e.arrive(line, line.Assignment.InfoHash); err != nil {
-			return err
-		}
-		e.witnesses.assigned = true
-		_, err := torrent.Assign.Call(&e.host, Layout.TorrentGroup(line.Assignment.InfoHash), &torrent.Assignments{*line.Assignment})
-		return blame(line, err)
+		return e.assign(line)
 	case trace.TypeNeighbours:
 		if e.tickedMs != 0 {
 			return line.Errorf("type", "a neighbours line must come before the first line with a time")
@@ -48,6 +44,26 @@ func (e *Engine) Feed(line *trace.Line) error {
 	case trace.TypeBalance, trace.TypePeer:
 	}
 	return line.Errorf("type", "%s lines are for moving in, not for a trace", line.Type)
+}
+
+// ExpectAssignments tells the engine that witnesses' sessions are assigned, as an assignment line does.
+func (e *Engine) ExpectAssignments() { e.witnesses.assigned = true }
+
+func (e *Engine) assign(line *trace.Line) error {
+	a := line.Assignment
+	if err := e.arrive(line, a.InfoHash); err != nil {
+		return err
+	}
+	e.ExpectAssignments()
+	if _, err := torrent.Assign.Call(&e.host, Layout.TorrentGroup(a.InfoHash), &torrent.Assignments{*a}); err != nil || a.Kind != model.AuditTrial {
+		return blame(line, err)
+	}
+	// The member's shard must know which results it had before this trial was numbered.
+	_, err := ledger.NumberTrials.Call(&e.host, Layout.MemberGroup(a.Member), &ledger.NumberRequest{ID: a.ID, Members: ledger.MemberIDs{a.Member}})
+	if refusal, ok := errors.AsType[*fsm.Refusal](err); ok && refusal.Kind == fsm.Conflict {
+		return nil // the line is a repeat
+	}
+	return blame(line, err)
 }
 
 func (e *Engine) declare(line trace.Line) error {

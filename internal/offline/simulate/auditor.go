@@ -36,8 +36,7 @@ type auditor struct {
 	// begun holds the sessions of the tasks that the latest poll listed.
 	begun map[uint64]*peer
 	// trials holds those that it listed, in order of first listing.
-	trials   []*trial
-	assigned bool
+	trials []*trial
 }
 
 func newAuditor(w *world, engine *backtest.Engine) *auditor {
@@ -84,13 +83,8 @@ func (a *auditor) place() error {
 
 func (a *auditor) noteAssignment(assignment *model.Assignment) {
 	w := a.world
-	line := trace.Line{Type: trace.TypeAssignment, AtMs: w.nowMs, Assignment: assignment}
-	w.write(&line)
-	if !a.assigned {
-		// The shard has it already. The engine learns from it that this trace has assignments.
-		a.assigned = true
-		w.fail(a.engine.Feed(&line))
-	}
+	w.write(&trace.Line{Type: trace.TypeAssignment, AtMs: w.nowMs, Assignment: assignment})
+	a.engine.ExpectAssignments() // its shard has this one already
 	if assignment.Kind == model.AuditTrial {
 		w.trials++
 	}

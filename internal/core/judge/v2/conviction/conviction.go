@@ -7,15 +7,14 @@
 // A trial's excess is X = C - 1.05 t - 16, where C is what the member then claimed, and
 // the trial is usable if X/t lies between 0.1 and 100. A trial is a bet if the member's
 // previous trial in the same swarm, missing ones apart, was usable. The bet is that X/t
-// lies within a factor of √2 of m, the median of the last five usable trials that had ended
-// and been reported when this one opened. A win multiplies the e-value by 4, and a loss
+// lies within a factor of √2 of m, the median of the last five usable trials that are known
+// to have closed before this one was numbered. A win multiplies the e-value by 4, and a loss
 // divides it by 4.
 //
 // The null hypothesis is that, given earlier trials, the sizes split into two groups,
 // within each of which X does not rise with t. The ten ranges of X that win do not overlap
 // and rise with t, so at most one size of each group wins, and the mean factor is at most
-// (1/5)·4 + (4/5)·(1/4) = 1. The product is then a supermartingale, and by Ville's inequality
-// reaches 1/α with probability at most α.
+// (1/5)·4 + (4/5)·(1/4) = 1.
 //
 // # The bar
 //
@@ -25,6 +24,16 @@
 // so the choice of s is paid for. Whichever two hosts lie, the others' bets alone have at
 // least N-a-b, so the liars convict nobody.
 //
+// # The two orders
+//
+// Trials overlap, so an enemy can see one's result and then have a lower-numbered one
+// discarded. That would move the bets, and choose s and the end of the run after the fact.
+// The bar must therefore be reached in the order of the slots too (slots.go). A slot's number
+// and owner are fixed before its own draw or any later slot's is made, and exactly one draw
+// decides it. So the wins in honest hosts' slots are bounded by independent coins that come up
+// one time in five, in whatever order the trials run. The coins' product is a martingale in the
+// slot's number, and by Ville's inequality reaches 1/α with probability at most α.
+//
 // # The passkey
 //
 // The bets say that someone who holds the passkey cheats. That convicts the member at once
@@ -33,11 +42,11 @@
 //
 // # Invariants
 //
-// Trials are judged in the order of their numbers, whatever order they arrive in, so nobody
-// can choose the order after seeing a result. The bound still assumes that no trial is
-// discarded because of the result of one with a higher number. Whatever a bound on memory
-// drops, and whatever is late, can only lower the e-value. No method writes to a slice in
-// place, so a plain copy of a Record is a snapshot.
+// Trials are judged in the order of their numbers, whatever order they arrive in. No slot and
+// no multiple depends on a clock. Whenever the record cannot tell what was fixed for the trials
+// under way, all their slots are lost: after a number is given up, a pardon, a stale assignment
+// or a bound on memory. No method writes to a slice in place, so a plain copy of a Record is a
+// snapshot.
 package conviction
 
 import (
@@ -66,18 +75,21 @@ const (
 	Proven
 )
 
-// Custody is what the member's shard knows of where its passkey has been used.
+// Custody is what the member's shard knows when a trial's result arrives.
 type Custody struct {
 	// Sole is set if all announces in the last 90 days came from one address and port.
 	Sole bool
 	// OtherAtMs is when an endpoint other than the latest was last seen, or zero.
 	OtherAtMs int64
+	// Numbered is how many of the member's trials have been numbered.
+	Numbered uint64
 }
 
 // Code implements codec.Value.
 func (cu *Custody) Code(c *codec.Coder) {
 	codec.Bool(c, &cu.Sole)
 	codec.Int(c, &cu.OtherAtMs)
+	codec.Uint(c, &cu.Numbered)
 }
 
 // Record is one member's evidence. The zero Record is a new member's.
@@ -91,7 +103,12 @@ type Record struct {
 	otherAtMs int64
 	// resetAtMs is when the member was last pardoned. Trials that opened earlier are ignored.
 	resetAtMs int64
+	// Trials with numbers up to uncertainTo each lose a slot. After a pardon it is
+	// untilNextResult, since only a result brings the count of numbers.
+	uncertainTo uint64
 }
+
+const untilNextResult = math.MaxUint64
 
 // Code implements codec.Value.
 func (r *Record) Code(c *codec.Coder) {
@@ -99,7 +116,7 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Int(c, &r.passed)
 	codec.Int(c, &r.resetAtMs)
 	// Most members have never had a usable trial.
-	eventful := len(r.waiting)+len(r.multiples)+len(r.bets) > 0 || r.dropped > 0
+	eventful := len(r.waiting)+len(r.multiples)+len(r.bets) > 0 || r.dropped+r.opened > 0 || r.uncertainTo > 0
 	codec.Bool(c, &eventful)
 	if !eventful {
 		return
@@ -109,10 +126,18 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Slice(c, &r.armed)
 	r.codeBets(c)
 	codec.Int(c, &r.otherAtMs)
+	codec.Uint(c, &r.uncertainTo)
 }
 
-// Observe takes one finding's trials, which may be none, and judges all whose turn has come.
+// Observe takes one finding's trials, and judges all whose turn has come. A finding with none
+// brings no custody, and changes nothing.
 func (r *Record) Observe(hash model.InfoHash, trials []evidence.Trial, custody Custody, policy *model.Policy, nowMs int64) {
+	if len(trials) == 0 {
+		return
+	}
+	if r.uncertainTo == untilNextResult {
+		r.uncertainTo = custody.Numbered
+	}
 	for i := range trials {
 		if trials[i].Kind == model.AuditTrial {
 			r.enqueue(&trials[i], hash, custody, nowMs)
@@ -123,40 +148,78 @@ func (r *Record) Observe(hash model.InfoHash, trials []evidence.Trial, custody C
 		if !ok {
 			return
 		}
-		// Nobody knows which swarms those were in, so each is a lost bet if any could be one.
-		for ; lost > 0 && len(r.armed) > 0; lost-- {
-			r.place(bet{passkey: next.Passkey}, policy)
+		if lost > 0 || next.Stale || next.FromMs < r.resetAtMs {
+			r.loseSlotsTo(custody.Numbered)
+			r.skip(lost)
 		}
-		r.judge(&next, policy)
+		// Nobody knows which swarms those were in, so each is a lost bet if any could be one.
+		for lost = min(lost, betsMax); lost > 0 && len(r.armed) > 0; lost-- {
+			r.add(bet{passkey: next.Passkey}, policy)
+		}
+		if forgot := r.judge(&next, policy); forgot {
+			r.loseSlotsTo(custody.Numbered)
+		}
 	}
 }
 
-func (r *Record) judge(t *queued, policy *model.Policy) {
+// loseSlotsTo gives up the vacant slots, and those of all trials up to a number.
+func (r *Record) loseSlotsTo(number uint64) {
+	r.uncertainTo = max(r.uncertainTo, number)
+	for i := range r.armed {
+		r.setVacant(i, 0)
+	}
+}
+
+// takeSlot returns the slot that a trial fills, or zero.
+func (r *Record) takeSlot(t *queued, armed int) (slot uint64) {
+	switch {
+	case t.Number <= r.uncertainTo:
+		r.skip(1)
+		return 0
+	case armed < 0:
+		return 0
+	}
+	slot = r.armed[armed].vacant
+	if slot == 0 {
+		slot = r.open(t.Host)
+	}
+	if t.End == evidence.TrialDiscarded {
+		r.setVacant(armed, slot)
+		return 0
+	}
+	r.setVacant(armed, 0)
+	return slot
+}
+
+// judge reports whether the forecast had to forget something.
+func (r *Record) judge(t *queued, policy *model.Policy) (forgot bool) {
+	armed := r.findArmed(t.swarm)
+	slot := r.takeSlot(t, armed)
 	if t.FromMs < r.resetAtMs {
-		return
+		return false
 	}
 	r.notePasskey(t.Passkey)
 	if t.End == evidence.TrialDiscarded {
-		return
+		return false
 	}
-	multiple, usable := t.Multiple()
-	if expected, isBet := r.expect(t.swarm, t.FromMs); isBet {
+	if armed >= 0 {
 		if t.custody.OtherAtMs != r.otherAtMs {
 			r.otherAtMs = t.custody.OtherAtMs
 			r.doubtEndpoints()
 		}
+		multiple, _ := t.Multiple()
+		expected := r.expect(t)
 		matches := multiple >= expected/math.Sqrt2 && multiple < expected*math.Sqrt2
 		won := matches && t.End == evidence.TrialFinished && !t.Spoiled
-		r.place(bet{host: t.Host, passkey: t.Passkey, won: won, sole: won && t.Dialled && t.custody.Sole, voided: policy.Revokes(t.Host)}, policy)
-	}
-	if t.End == evidence.TrialFinished {
-		if forgot := r.learn(t.swarm, multiple, usable, t.ToMs+t.ReportLagMs); forgot {
-			r.place(bet{passkey: t.Passkey}, policy)
-		}
+		r.add(bet{
+			host: t.Host, passkey: t.Passkey, slot: slot,
+			won: won, sole: won && t.Dialled && t.custody.Sole, voided: policy.Revokes(t.Host),
+		}, policy)
 	}
 	if t.Passed() {
 		r.passed++
 	}
+	return t.End == evidence.TrialFinished && r.learn(t)
 }
 
 // Status returns how far the bets have come.
@@ -168,10 +231,11 @@ func (r *Record) StoppedPasskey() model.PasskeyTag { return r.stopped }
 // Passed returns how many trials have finished with no excess.
 func (r *Record) Passed() int64 { return r.passed }
 
-// Reset forgets the evidence, for a pardon. Trials and bets keep their numbers, so that the
-// member's risk over its whole life stays within α.
+// Reset forgets the evidence, for a pardon. Trials, bets and slots keep their numbers, so that
+// the member's risk over its whole life stays within α.
 func (r *Record) Reset(nowMs int64) {
-	*r = Record{queue: r.queue, stake: stake{dropped: r.dropped + uint64(len(r.bets))}, resetAtMs: nowMs}
+	kept := stake{slots: slots{opened: r.opened}, dropped: r.dropped + uint64(len(r.bets))}
+	*r = Record{queue: r.queue, stake: kept, resetAtMs: nowMs, uncertainTo: untilNextResult}
 }
 
 // Summary describes the bets for staff.

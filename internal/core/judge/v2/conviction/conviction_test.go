@@ -55,8 +55,11 @@ func (m *member) next(c client) evidence.Trial {
 	return t
 }
 
-func (m *member) observe(trials ...evidence.Trial) {
-	m.Observe(model.InfoHash{1}, trials, m.custody, &m.policy, m.nowMs)
+func (m *member) observe(trials ...evidence.Trial) { m.observeIn(model.InfoHash{1}, trials...) }
+
+func (m *member) observeIn(swarm model.InfoHash, trials ...evidence.Trial) {
+	m.custody.Numbered = m.number
+	m.Observe(swarm, trials, m.custody, &m.policy, m.nowMs)
 }
 
 func (m *member) try(c client, count int) {
@@ -192,18 +195,18 @@ func TestWhatIsABetAndWhatLoses(t *testing.T) {
 		change       func(*evidence.Trial)
 		wins, losses int // of the changed trial and one more after it
 	}{
-		"unchanged":                  {func(*evidence.Trial) {}, 2, 0},
-		"missing":                    {func(t *evidence.Trial) { t.End = evidence.TrialMissing }, 1, 1},
-		"discarded":                  {func(t *evidence.Trial) { t.End = evidence.TrialDiscarded }, 1, 0},
-		"spoiled":                    {func(t *evidence.Trial) { t.Spoiled = true }, 1, 1},
-		"disturbed":                  {func(t *evidence.Trial) { t.Disturbed = true }, 2, 0},
-		"no excess, so no next bet":  {func(t *evidence.Trial) { t.Claimed = t.TakeBytes }, 0, 1},
-		"over 100, so no next bet":   {func(t *evidence.Trial) { t.Claimed = 102 * t.TakeBytes }, 0, 1},
-		"just under √2 times":        {func(t *evidence.Trial) { t.TakeBytes, t.Claimed = 1000, 1066+2820 }, 2, 0},
-		"just over √2 times":         {func(t *evidence.Trial) { t.TakeBytes, t.Claimed = 1000, 1066+2835 }, 1, 1},
-		"just over a √2nd":           {func(t *evidence.Trial) { t.TakeBytes, t.Claimed = 1000, 1066+1420 }, 2, 0},
-		"just under a √2nd":          {func(t *evidence.Trial) { t.TakeBytes, t.Claimed = 1000, 1066+1405 }, 1, 1},
-		"opened before the last end": {func(t *evidence.Trial) { t.FromMs -= 10 * intervalMs }, 1, 1},
+		"unchanged":                 {func(*evidence.Trial) {}, 2, 0},
+		"missing":                   {func(t *evidence.Trial) { t.End = evidence.TrialMissing }, 1, 1},
+		"discarded":                 {func(t *evidence.Trial) { t.End = evidence.TrialDiscarded }, 1, 0},
+		"spoiled":                   {func(t *evidence.Trial) { t.Spoiled = true }, 1, 1},
+		"disturbed":                 {func(t *evidence.Trial) { t.Disturbed = true }, 2, 0},
+		"no excess, so no next bet": {func(t *evidence.Trial) { t.Claimed = t.TakeBytes }, 0, 1},
+		"over 100, so no next bet":  {func(t *evidence.Trial) { t.Claimed = 102 * t.TakeBytes }, 0, 1},
+		"just under √2 times":       {func(t *evidence.Trial) { t.TakeBytes, t.Claimed = 1000, 1066+2820 }, 2, 0},
+		"just over √2 times":        {func(t *evidence.Trial) { t.TakeBytes, t.Claimed = 1000, 1066+2835 }, 1, 1},
+		"just over a √2nd":          {func(t *evidence.Trial) { t.TakeBytes, t.Claimed = 1000, 1066+1420 }, 2, 0},
+		"just under a √2nd":         {func(t *evidence.Trial) { t.TakeBytes, t.Claimed = 1000, 1066+1405 }, 1, 1},
+		"stamped by a slow clock":   {func(t *evidence.Trial) { t.FromMs -= 10 * intervalMs }, 2, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMember(1)
@@ -223,17 +226,9 @@ func TestWhatIsABetAndWhatLoses(t *testing.T) {
 func TestTheFirstTrialInEachSwarmIsNoBet(t *testing.T) {
 	m := newMember(1)
 	for swarm := range byte(30) {
-		m.Observe(model.InfoHash{swarm}, []evidence.Trial{m.next(steady)}, m.custody, &m.policy, m.nowMs)
+		m.observeIn(model.InfoHash{swarm}, m.next(steady))
 	}
 	m.want(t, conviction.Below, 0, 0)
-}
-
-func TestASwarmThatIsForgottenLosesItsBet(t *testing.T) {
-	m := newMember(1)
-	for swarm := range 260 {
-		m.Observe(model.InfoHash{byte(swarm), byte(swarm >> 8)}, []evidence.Trial{m.next(steady)}, m.custody, &m.policy, m.nowMs)
-	}
-	m.want(t, conviction.Below, 0, 4)
 }
 
 func TestTrialsAreJudgedInTheOrderOfTheirNumbers(t *testing.T) {
@@ -243,7 +238,7 @@ func TestTrialsAreJudgedInTheOrderOfTheirNumbers(t *testing.T) {
 		trials = append(trials, inOrder.next([]client{tripler, tripler, honest}[i%3]))
 	}
 	inOrder.observe(trials...)
-	shuffled.nowMs = inOrder.nowMs
+	shuffled.nowMs, shuffled.number = inOrder.nowMs, inOrder.number
 	for _, i := range shuffled.random.Perm(2 * len(trials)) {
 		shuffled.observe(trials[i/2])
 	}

@@ -11,7 +11,7 @@ import (
 
 // waitingMax bounds the results that wait for an earlier number. It is chosen above what
 // the planner's trials of one member leave there while they wait out a deadline.
-const waitingMax = 256
+const waitingMax = 1024
 
 // queue puts a member's trials back into the order of their numbers.
 type queue struct {
@@ -53,7 +53,7 @@ func (q *queue) dequeue(policy *model.Policy, nowMs int64) (next queued, lost ui
 		return queued{}, 0, false
 	}
 	q.judged, q.waiting = next.Number, q.waiting[1:]
-	return next, min(lost, betsMax), true
+	return next, lost, true
 }
 
 // timeoutMs is how long a result waits for those with lower numbers, each of which was assigned

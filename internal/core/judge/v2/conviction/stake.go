@@ -1,7 +1,6 @@
 package conviction
 
 import (
-	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -25,6 +24,7 @@ func inverseAlpha(policy *model.Policy) float64 {
 type bet struct {
 	host    model.HostID // zero if the trial's result never came
 	passkey model.PasskeyTag
+	slot    uint64 // the one that it fills, or zero
 	won     bool
 	// sole is set for a win in which the witness dialled the passkey's only endpoint.
 	sole bool
@@ -35,6 +35,7 @@ type bet struct {
 func (b *bet) Code(c *codec.Coder) {
 	codec.Uint(c, &b.host)
 	codec.Uint(c, &b.passkey)
+	codec.Uint(c, &b.slot)
 	codec.Flags(c, &b.won, &b.sole, &b.voided)
 }
 
@@ -51,6 +52,7 @@ func (b *bet) points() int {
 
 // stake holds the bets, and the status that they have led to.
 type stake struct {
+	slots
 	bets    []bet
 	dropped uint64 // how many came before bets[0]
 	status  Status
@@ -63,6 +65,7 @@ type stake struct {
 }
 
 func (s *stake) codeBets(c *codec.Coder) {
+	s.codeSlots(c)
 	codec.Slice(c, &s.bets)
 	codec.Uint(c, &s.dropped)
 	codec.Uint(c, &s.status)
@@ -95,7 +98,7 @@ func (s *stake) doubtEndpoints() {
 	}
 }
 
-func (s *stake) place(b bet, policy *model.Policy) {
+func (s *stake) add(b bet, policy *model.Policy) {
 	if s.status == Proven {
 		return
 	}
@@ -118,47 +121,25 @@ func (s *stake) place(b bet, policy *model.Policy) {
 	}
 }
 
-// eValue returns the largest 4^(N-a-b)/(s(s+1)) over the starts s.
-func (s *stake) eValue(policy *model.Policy) (best float64) {
-	var hosts hostTotals
-	total := 0
-	for i := len(s.bets) - 1; i >= 0 && s.dropped+uint64(i) >= s.retestFrom; i-- {
-		b := &s.bets[i]
-		points := b.points()
+// eValue returns the largest 4^(N-a-b)/(s(s+1)) over the starts s, in the order of the bets'
+// numbers or of their slots, whichever gives less.
+func (s *stake) eValue(policy *model.Policy) float64 {
+	points := func(b *bet) int {
 		// A revocation counts at once, though Void may come later.
 		if s.status != Below && b.passkey == s.stopped || policy.Revokes(b.host) {
-			points = min(0, points)
+			return min(0, b.points())
 		}
-		total += points
-		hosts.add(b.host, points)
-		start := float64(s.dropped + uint64(i) + 1)
-		best = max(best, math.Ldexp(1, 2*(total-hosts.twoLargest()))/float64(start*(start+1)))
+		return b.points()
 	}
-	return best
-}
-
-type hostTotal struct {
-	host   model.HostID
-	points int
-}
-
-type hostTotals []hostTotal
-
-func (h *hostTotals) add(host model.HostID, points int) {
-	i := slices.IndexFunc(*h, func(t hostTotal) bool { return t.host == host })
-	if i < 0 {
-		i, *h = len(*h), append(*h, hostTotal{host: host})
+	first := max(s.retestFrom, s.dropped)
+	bets := s.bets[first-s.dropped:]
+	var run stretch
+	best := 0.0
+	for i := len(bets) - 1; i >= 0; i-- {
+		run.add(bets[i].host, points(&bets[i]))
+		best = max(best, run.eValue(first+uint64(i)+1))
 	}
-	(*h)[i].points += points
-}
-
-// twoLargest returns a + b.
-func (h *hostTotals) twoLargest() int {
-	var a, b int
-	for _, t := range *h {
-		a, b = max(a, t.points), max(b, min(a, t.points))
-	}
-	return a + b
+	return min(best, s.slots.eValue(bets, points))
 }
 
 // Void removes a revoked host's wins and keeps its losses, and reports whether it had any
@@ -168,10 +149,10 @@ func (s *stake) Void(host model.HostID, policy *model.Policy) bool {
 		return false
 	}
 	before := *s
-	*s = stake{dropped: before.dropped}
+	*s = stake{slots: before.slots, dropped: before.dropped}
 	for _, b := range before.bets {
 		b.voided = b.voided || b.host == host
-		s.place(b, policy)
+		s.add(b, policy)
 	}
 	if s.status == AtBar && before.status == Retesting && s.stopped == before.stopped {
 		s.status, s.logValue = Retesting, 0 // the new passkey has had no bet yet
