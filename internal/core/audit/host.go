@@ -20,15 +20,30 @@ type host struct {
 	trials, proposed int64
 	// assigned counts its recent tasks, and silent those of them that it never reported.
 	assigned, silent int64
+	unreliable       bool
 }
 
-// A host is unreliable if it has left silentMin tasks unreported, and one in silentOneIn.
-// Chosen: a crash costs a busy host far less than that share of a day's.
+// A host is unreliable if it has left silentMin tasks unreported, and one in silentOneIn more than the
+// last of the best hostsToConvict. Chosen: a crash costs a busy host far less than that share of a day's.
 const silentMin, silentOneIn = 8, 5
 
-// unreliable reports whether the host should be spared trials, since each that goes missing
-// is a lost bet and holds up the member's later ones.
-func (h *host) unreliable() bool { return h.silent >= silentMin && h.silent*silentOneIn > h.assigned }
+// silentPerMille is the share of its recent tasks that the host never reported.
+func (h *host) silentPerMille() int64 { return model.Scale(h.silent, 1000, max(1, h.assigned)) }
+
+// markUnreliable finds the hosts that should be spared trials, since each that goes missing is a
+// lost bet and holds up the member's later ones. A bad network costs all hosts reports, and must
+// not hide one that sends none.
+func markUnreliable(hosts []*host) {
+	shares := make([]int64, len(hosts))
+	for i, h := range hosts {
+		shares[i] = h.silentPerMille()
+	}
+	slices.Sort(shares)
+	usual := shares[min(len(shares), hostsToConvict)-1]
+	for _, h := range hosts {
+		h.unreliable = h.silent >= silentMin && h.silentPerMille() > usual+1000/silentOneIn
+	}
+}
 
 // runs reports whether the host knows a kind of task, and can reach one of some endpoints, if any are given.
 func (h *host) runs(kind model.AuditKind, endpoints []netip.AddrPort) bool {

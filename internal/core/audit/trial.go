@@ -35,6 +35,7 @@ func (r *round) proposeTrial(t *target, c *torrent.Candidate, isolated bool) {
 }
 
 func (r *round) assignTrials() {
+	markUnreliable(r.hosts)
 	for i := range r.trials {
 		t := &r.trials[i]
 		if t.number == 0 {
@@ -55,10 +56,13 @@ func (r *round) assignTrials() {
 // while there is another: Transmission dials no new port at an address that it knows.
 func (r *round) trialHost(t *trial) *host {
 	able := slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return !h.runs(model.AuditTrial, t.Addrs) })
-	if reliable := slices.DeleteFunc(slices.Clone(able), (*host).unreliable); len(reliable) >= hostsToConvict {
+	if reliable := slices.DeleteFunc(slices.Clone(able), func(h *host) bool { return h.unreliable }); len(reliable) >= hostsToConvict {
 		able = reliable
 	}
 	turn := int((model.Mix(uint64(t.Member))>>1 + t.number) % uint64(len(able)))
+	if retry := slices.IndexFunc(able, func(h *host) bool { return h.ID == t.Trials.Retry }); retry >= 0 {
+		turn = retry
+	}
 	able = slices.Concat(able[turn:], able[:turn])
 	drawback := func(h *host) (drawback int) {
 		if h.trials >= trialsPerHostMax {

@@ -68,7 +68,7 @@ func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 	toldMs := s.policy.AnnounceIntervalMs()
 	spreadMs := toldMs / 10
 	intervalMs := toldMs - spreadMs + int64(random.below(int(2*spreadMs+1)))
-	if s.busyInStorm(sw, a.Member) {
+	if t.trial.Hurried || s.busyInStorm(sw, a.Member) {
 		intervalMs = neighbours.ShortIntervalMs(intervalMs)
 	}
 	t.ids4 = append(t.ids4, t.ids6...)

@@ -145,8 +145,12 @@ type TrialHistory struct {
 	// Usable counts the trials with an excess that a proxy could have, and Passed those since
 	// the last of them that had none.
 	Usable, Passed int64
-	// Fruitless counts the latest trials in a row that were neither, other leechers' doing apart.
+	// Fruitless counts the latest trials in a row that were neither, apart from the doing of
+	// other leechers and of silent witnesses.
 	Fruitless int64
+	// Retry is the host of the last trial, if that was the first in a row to be discarded. The
+	// next trial fills its slot among the bets, where it counts for most with the same host.
+	Retry model.HostID
 	// Shown lists the latest witness addresses that replies have named to the member.
 	Shown []netip.Addr
 }
@@ -160,28 +164,35 @@ func (h *TrialHistory) Code(c *codec.Coder) {
 	codec.Int(c, &h.Passed)
 	codec.Int(c, &h.Usable)
 	codec.Int(c, &h.Fruitless)
+	codec.Uint(c, &h.Retry)
 	codec.SliceOf(c, &h.Shown, codec.Addr)
 }
 
-// fruitlessMax is how many trials in a row may tell nothing before a swarm is left alone.
-const fruitlessMax = 3
+// A swarm is left alone after fruitlessMax trials in a row that tell nothing, or after
+// fruitlessWithExcessMax once one has shown an excess. Chosen: a bad network wastes a third of
+// the trials of a member that cannot be dialled, and must not end them.
+const fruitlessMax, fruitlessWithExcessMax = 3, 12
 
 // Settled reports whether more trials here would tell nothing for now. One pass settles it,
 // or two after a usable trial.
 func (h *TrialHistory) Settled() bool {
-	return h.Passed > min(h.Usable, 1) || h.Fruitless >= fruitlessMax
+	return h.Passed > min(h.Usable, 1) || h.Fruitless >= fruitlessMax && h.Usable == 0 || h.Fruitless >= fruitlessWithExcessMax
 }
 
 // Promising reports whether trials here have shown an excess, and may go on to.
 func (h *TrialHistory) Promising() bool { return h.Usable > 0 && !h.Settled() }
 
 func (h *TrialHistory) count(result *evidence.Trial) {
+	h.Retry = 0
+	if result.End == evidence.TrialDiscarded && h.Usable > 0 && h.Fruitless == 0 {
+		h.Retry = result.Host
+	}
 	switch _, usable := result.Multiple(); {
 	case usable:
 		h.Usable, h.Passed, h.Fruitless = h.Usable+1, 0, 0
 	case result.Passed():
 		h.Passed++
-	case !result.Disturbed:
+	case !result.Disturbed && !result.Unreported:
 		h.Fruitless++
 	}
 }

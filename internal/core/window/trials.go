@@ -152,6 +152,9 @@ func (b *Buffer) openTrial(s *subject, peer TrialPeer, clock *Clock, policy *mod
 type TrialReply struct {
 	// Counts is set if the reply must count at least TrialLeechers.
 	Counts bool
+	// Hurried is set if the reply must give the short interval. Trials here show an excess, and each
+	// needs an announce or two.
+	Hurried bool
 	// Port is the witness's one-time port, if it is valid.
 	Port netip.AddrPort
 }
@@ -173,7 +176,8 @@ func (b *Buffer) Tries(member model.MemberID, nowMs int64) bool {
 
 // HearTrial follows an announce of a member for which Tries holds.
 func (b *Buffer) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy) TrialReply {
-	s, reply := b.closed.subject(a.Member), TrialReply{Counts: true}
+	s := b.closed.subject(a.Member)
+	reply := TrialReply{Counts: true, Hurried: s.Promising()} // by earlier trials, not by the one that this may end
 	s.countedAtMs = clock.NowMs
 	switch t := s.trial; {
 	case t == nil || t.endedAtMs != 0:

@@ -54,7 +54,7 @@ func TestEnemiesGetNobodyConvicted(t *testing.T) {
 }
 
 func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
-	for _, name := range []string{"triplers+ghosts+ring-everywhere", "triplers+ring-everywhere+silent-host"} {
+	for _, name := range []string{"triplers+ghosts+ring-everywhere", "triplers+ring-everywhere+silent-host", "triplers+ring-everywhere+flaky+silent-host"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runs := audited(t, name, 2, 400_000)
