@@ -7,11 +7,13 @@ import (
 	"database/sql"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/blackbox/record"
 	"github.com/lanternhold/lanternhold/blackbox/workload"
 )
 
@@ -79,7 +81,7 @@ func TestABridgedSiteIsPaidOnceThroughFaults(t *testing.T) {
 	s := newSite(n.cluster)
 	size := small
 	size.Site = s.db
-	n.record(size, func() {
+	_, r := n.record(size, func() {
 		for round := range 2 * len(s.pids) {
 			node := round % len(n.Nodes)
 			n.restart("kill", func() { s.crash(round % len(s.pids)) }, node)
@@ -88,4 +90,8 @@ func TestABridgedSiteIsPaidOnceThroughFaults(t *testing.T) {
 		}
 		n.forget("empty disk of A", 2, 0, 1, t.TempDir())
 	})
+	paid := slices.DeleteFunc(r.Payments, func(p record.Payment) bool { return p.Site.Awarded == 0 })
+	if len(paid) < small.Members/2 {
+		t.Errorf("the site paid only %d members", len(paid))
+	}
 }
