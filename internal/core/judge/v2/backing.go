@@ -18,7 +18,7 @@ type backing struct {
 	explained int64
 	// unproved rests on free downloads whose members have not shown that they hold the data.
 	unproved int64
-	// overCap and overSpeed were withdrawn by a limit, so no swarm can release them.
+	// overCap and overSpeed are past a limit, so no swarm can release them.
 	overCap, overSpeed int64
 	// dismissed is what staff have looked at.
 	dismissed int64
@@ -50,7 +50,7 @@ type grant struct {
 	unheld int64
 	// These are what released and unheld are worth.
 	releasedWeighted, unheldWeighted int64
-	// overCap and overSpeed are what the limits withdrew.
+	// overCap and overSpeed are the bytes that are past the limits.
 	overCap, overSpeed int64
 }
 

@@ -226,3 +226,15 @@ func TestNoFindingsArePaidBeyondTheirBackingAndTheAllowance(t *testing.T) {
 		})
 	})
 }
+
+func TestAnImpossibleSpeedIsSuspectWithoutBacking(t *testing.T) {
+	m := newMember(t)
+	for range 2 {
+		m.claim(unbacked(1 << 50))
+		m.wantStanding(judge.Suspect, "no line has")
+		before := m.Awarded
+		m.back(m.nowMs, 1<<50, 100)
+		m.wantAwarded(before)
+		m.pardon()
+	}
+}

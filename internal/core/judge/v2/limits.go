@@ -46,7 +46,7 @@ func (s *speed) Code(c *codec.Coder) {
 	codec.Int(c, &s.provenLogRate)
 }
 
-// limit adds a finding, and withdraws the backing of a claim that takes the member's
+// limit adds a finding, and withdraws all backing, now and later, of a claim that takes the member's
 // total beyond any real line. That claim is not added, so it costs the others nothing.
 func (s *speed) limit(f *evidence.Finding, g *grant, policy *model.Policy) {
 	if g.claimed > 0 {
@@ -56,7 +56,7 @@ func (s *speed) limit(f *evidence.Finding, g *grant, policy *model.Policy) {
 		w := s.window(f.WindowStartMs)
 		total := model.Add(w.bytesPerSec, rate)
 		if float64(total) > uplinkBytesPerSecMax+burstBytes/spanSec {
-			g.backed, g.overSpeed = 0, g.backed
+			g.backed, g.overSpeed = 0, g.claimed
 			return
 		}
 		w.bytesPerSec = total
