@@ -54,7 +54,7 @@ func (s *Service) outageOf(status *replica.Status, node *replica.NodeStatus) Rep
 			"lanternhold cluster vouch --config " + file}
 	case node.DiskFull:
 		return Repair{Problem: "has a full disk, so it stores nothing and passes announces on to the others. Make room, but keep its data directory; it then recovers by itself."}
-	case node.Sickness != nil && node.Sickness.Symptom != "" && (node.Reachable || node.HeardByOthers):
+	case node.Sickness != nil && node.Sickness.Symptom != "":
 		return Repair{Problem: describeSickness(node.Sickness)}
 	case node.HeardByOthers:
 		return Repair{Problem: fmt.Sprintf("runs, but its link with node %d is down. Check the network and firewalls between the two.", status.Self)}

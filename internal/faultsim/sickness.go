@@ -3,6 +3,7 @@ package faultsim
 import (
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 )
 
@@ -94,7 +95,7 @@ func (t *task) afflict(n *node, a ailment, length time.Duration) {
 
 func (n *node) reportCPUWait(waited time.Duration) {
 	if p := n.process; p != nil {
-		p.post(func() { p.host.SetCPUTime(time.Second, waited, 4) })
+		p.post(func() { p.host.SetCPUTime(replica.CPUTime{Ran: time.Second, Waited: waited, Cores: 4}) })
 	}
 }
 

@@ -111,7 +111,7 @@ func TestWhatAllShareIsNoSickness(t *testing.T) {
 		"all busy":         afflictAll(ailment{busy: 20 * time.Millisecond}),
 		"one busy with its own work": func(s *task) {
 			for range 5 {
-				s.nodes[0].process.host.SetCPUTime(3*time.Second, 4*time.Second, 4)
+				s.nodes[0].process.host.SetCPUTime(replica.CPUTime{Ran: 3 * time.Second, Waited: 4 * time.Second, Cores: 4})
 			}
 		},
 		"one busy spell":       func(s *task) { s.spawn(func(t *task) { t.afflict(t.nodes[0], starved, 5*time.Second) }) },

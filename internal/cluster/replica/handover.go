@@ -59,13 +59,23 @@ func (r *replica) drawbacks(id ID) [6]int {
 	if h.sick(id.Node()) {
 		sick = 1
 	}
-	if h.distrusted(id.Node()) || node.info.CatchingUp {
+	if h.distrusted(id.Node()) || node.info.CatchingUp || h.atLevel2() && id != r.state.ID && !h.prompt(h.peer(id.Node())) {
 		doubtful, rank = 1, 0
 	}
-	if planned := h.plan.Placement[r.group.name]; len(planned) > 0 && h.distrusted(planned[0]) && id == r.state.ID {
-		rank = 0 // Whoever took over from a sick node keeps the group until that is back.
+	if id == r.state.ID && rank < roster.Voters && r.standsIn() {
+		rank = min(rank, 1) // Only the first choice comes before it, so each episode moves a group twice.
 	}
 	return [...]int{leaving, sick, unfit, h.compareLinks(id.Node()), doubtful, rank}
+}
+
+// standsIn reports whether the group's first choice of leader is expected back.
+func (r *replica) standsIn() bool {
+	planned := r.host.plan.Placement[r.group.name]
+	if len(planned) == 0 {
+		return false
+	}
+	first, _ := r.host.plan.Node(planned[0])
+	return !first.Dead || r.host.distrusted(first.ID)
 }
 
 // compareLinks is negative if a node reaches more of the others than this one, and positive
@@ -112,7 +122,10 @@ func (r *replica) maybeDepose() {
 		return
 	}
 	if timer.deposeAt == 0 {
-		timer.deposeAt = h.awake + deposeAfter + 2*r.campaignDelay()
+		timer.deposeAt = h.awake + 2*r.campaignDelay()
+		if !h.peer(timer.leader.Node()).meter.backlog.lasts { // in which a handover would wait too
+			timer.deposeAt += deposeAfter
+		}
 	}
 	if h.awake < timer.deposeAt {
 		return

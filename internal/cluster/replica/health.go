@@ -48,6 +48,9 @@ const (
 	distrustedDivisor = 6
 	// findingMemory is how long a silent node's findings count.
 	findingMemory = 3 * time.Second
+	// diagnosisMemory is how long the status goes on calling a silent node slow. A choked one is
+	// measured to be silent for up to 4 s at a time.
+	diagnosisMemory = 10 * time.Second
 )
 
 // Symptom is what makes a node slow.
@@ -92,19 +95,7 @@ func (f *finding) Code(c *codec.Coder) {
 type health struct {
 	probeAt, judgeAt time.Duration
 	findings         map[roster.NodeID]finding
-	// cpuWaits has the last seconds' waits for a processor, in percent of the time run.
-	cpuWaits [lastingSeconds]int64
-	// saturated is set if it uses most of its cores itself. Its threads then wait for each other.
-	saturated bool
-}
-
-// SetCPUTime gives the time that this node's threads ran in the last second, and the
-// time that they waited for a processor.
-func (h *Host) SetCPUTime(ran, waited time.Duration, cores int) {
-	h.health.saturated = 2*ran > time.Duration(cores)*time.Second
-	waits := &h.health.cpuWaits
-	copy(waits[1:], waits[:])
-	waits[0] = int64(100 * waited / max(ran, cpuTimeFloor))
+	ownWork          ownWork
 }
 
 // probation is how long one node goes on distrusting another.
@@ -123,10 +114,16 @@ type linkQuality struct {
 
 func (h *Host) tickHealth() {
 	h.sendProbes()
-	if h.now.Elapsed < h.health.judgeAt {
-		return
+	h.tickOwnWork()
+	if h.now.Elapsed >= h.health.judgeAt {
+		h.health.judgeAt, h.health.ownWork.directoryBytes = h.now.Elapsed+time.Second, 0
+		h.judge()
 	}
-	h.health.judgeAt = h.now.Elapsed + time.Second
+	h.findBacklogs()
+}
+
+// judge ends a second of measurements, and replaces this node's findings.
+func (h *Host) judge() {
 	findings := map[roster.NodeID]finding{}
 	var links []linkQuality
 	shared := h.troubleIsShared()
@@ -204,7 +201,7 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
 			f.Symptom = Loss
 		case link.excused:
 			continue
-		case link.cpuWaitPercent >= cpuWaitPercentMin && link.cpuWaitPercent > outlierFactor*usualWait && !link.peer.nodeHeartbeat.info.Saturated:
+		case link.cpuWaitPercent >= cpuWaitPercentMin && link.cpuWaitPercent > outlierFactor*usualWait:
 			f.Symptom = Starvation
 		case link.stallsLast && link.stallShare >= stallShareMin && link.stallShare > outlierFactor*usualStalls:
 			f.Symptom = Stalls
@@ -285,7 +282,7 @@ func (h *Host) distrusted(node roster.NodeID) bool {
 
 // sicknessOf describes a distrusted node for the status, and is nil for any other.
 func (h *Host) sicknessOf(node roster.NodeID) *Sickness {
-	if !h.distrusted(node) {
+	if !h.distrusted(node) || node != h.config.Self && h.awake-h.peer(node).heardAt > diagnosisMemory {
 		return nil
 	}
 	sickness := new(Sickness)

@@ -90,6 +90,7 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 	h := &Host{
 		config: config, env: env, random: rand.New(rand.NewChaCha8(config.Seed)),
 		now: now, nextTick: now.Elapsed, groupByName: map[fsm.Group]*group{}, plan: &roster.Plan{},
+		health: health{findings: map[roster.NodeID]finding{}},
 		router: router{sent: map[uint64]*batch{}}, diskFull: config.InMemory, resigned: config.InMemory,
 	}
 	h.boot = h.random.Uint64()
@@ -227,7 +228,7 @@ func (h *Host) Leads(name fsm.Group) bool {
 // there is no copy that is out of doubt.
 func (h *Host) Inspect(name fsm.Group, visit func(m fsm.StateMachine, last fsm.Stamp)) bool {
 	g := h.groupByName[name]
-	if g == nil || g.replica == nil || g.replica.trust() < BelowFloor || g.replica.applied < g.replica.state.Snapshot.Index {
+	if g == nil || g.replica == nil || g.replica.trust() < BelowFloor || g.replica.restoring() {
 		return false
 	}
 	last := fsm.Stamp{AtMs: g.replica.handed.AtMs, Index: g.replica.handed.Index}

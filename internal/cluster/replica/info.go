@@ -5,7 +5,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"slices"
 )
 
 // nodeInfo follows each node heartbeat, and holds what a node of feature level 1 does not
@@ -28,9 +27,11 @@ type nodeInfo struct {
 	PromptLinks int
 	// CPUWaitPercent is how long its threads keep waiting for a processor, against the time that they run.
 	CPUWaitPercent int64
-	// Saturated is set if its own work explains that.
+	// Saturated is set if it keeps its own cores busy, which explains stalls.
 	Saturated bool
-	Findings  map[roster.NodeID]finding
+	// BulkWork is set while it imports, catches up or moves a snapshot, which explains any symptom.
+	BulkWork bool
+	Findings map[roster.NodeID]finding
 }
 
 func (*nodeInfo) tag() tag { return tagNodeInfo }
@@ -67,6 +68,7 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	codec.Bool(c, &n.DiskFull)
 	codec.Int(c, &n.CPUWaitPercent)
 	codec.Bool(c, &n.Saturated)
+	codec.Bool(c, &n.BulkWork)
 }
 
 func (h *Host) describeSelf(sequence uint64) nodeInfo {
@@ -74,8 +76,8 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		Sequence: sequence, Level: model.LevelMax, Version: h.config.Version, Store: h.config.Store,
 		Stopped: map[fsm.Group]string{}, Checksums: map[fsm.Group]checksum{},
 		OutOfService: !h.InService(), CatchingUp: !h.readiness.caughtUp, Findings: h.health.findings, DiskFull: h.diskFull,
-		CPUWaitPercent: slices.Min(h.health.cpuWaits[:]), Saturated: h.health.saturated,
 	}
+	h.describeOwnWork(&info)
 	for _, p := range h.peers {
 		if h.prompt(p) && !h.distrusted(p.id) {
 			info.PromptLinks++

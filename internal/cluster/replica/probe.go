@@ -50,6 +50,8 @@ type sample struct {
 	echoes, stalls, severe int
 	fastest, slowest       time.Duration
 	segments, resent       uint64
+	// These say what the peer was doing. See ownWork.
+	bulkWork, saturated bool
 }
 
 // meter measures the link to one peer.
@@ -59,6 +61,9 @@ type meter struct {
 	answeredAt time.Duration
 	// segments and resent are the Network's counts when the last sample was closed.
 	segments, resent uint64
+	backlog          backlog
+	// importUntil is when the peer no longer counts as sending an import.
+	importUntil time.Duration
 }
 
 func (h *Host) probeInterval() time.Duration {
@@ -99,8 +104,10 @@ func (m *meter) add(sentAt, trip time.Duration) {
 	}
 	s.echoes++
 	s.slowest, m.answeredAt = max(s.slowest, trip), max(m.answeredAt, sentAt)
-	excess := trip - m.fastest(2) // so that a new route's longer trip is soon no stall
-	if excess > stallExcess {
+	base := m.fastest(2) // so that a new route's longer trip is soon no stall
+	excess := trip - base
+	// TCP takes one more round trip for a burst that its window cannot hold.
+	if excess > stallExcess+base {
 		s.stalls++
 	}
 	if excess > severeExcess {
@@ -108,12 +115,15 @@ func (m *meter) add(sentAt, trip time.Duration) {
 	}
 }
 
-// fastest returns the shortest round trip of the last seconds, or zero if there was none.
+// fastest returns the shortest round trip of the last seconds that had any, or else zero.
 func (m *meter) fastest(seconds int) (least time.Duration) {
-	found := false
-	for _, s := range m.samples[:seconds] {
-		if s.echoes > 0 && (!found || s.fastest < least) {
-			least, found = s.fastest, true
+	found := 0
+	for i := 0; i < len(m.samples) && found < seconds; i++ {
+		if s := &m.samples[i]; s.echoes > 0 {
+			if found == 0 || s.fastest < least {
+				least = s.fastest
+			}
+			found++
 		}
 	}
 	return least
@@ -124,13 +134,26 @@ func (h *Host) closeSample(p *peer) {
 	m, s := &p.meter, &p.meter.samples[0]
 	if waited := h.now.Elapsed - m.answeredAt; s.echoes == 0 && h.hears(p) && m.answeredAt > 0 {
 		missed := int(time.Second / h.probeInterval())
-		*s = sample{echoes: missed, stalls: missed, severe: missed, fastest: waited, slowest: waited}
+		s.echoes, s.stalls, s.severe, s.fastest, s.slowest = missed, missed, missed, waited, waited
 	}
 	segments, resent := h.env.Network.Segments(p.id)
 	if segments >= m.segments && resent >= m.resent { // A new connection counts from zero.
 		s.segments, s.resent = segments-m.segments, resent-m.resent
 	}
 	m.segments, m.resent = segments, resent
+	// Nothing new is learned of a peer from the seconds that its own work explains.
+	if h.health.findings[p.id].Distrusted {
+		return
+	}
+	if s.saturated {
+		s.stalls = 0
+	}
+	if s.bulkWork {
+		*s = sample{}
+	}
+	if h.awake < h.health.ownWork.bulkUntil { // TCP finds a link's capacity by losing segments.
+		s.segments, s.resent = 0, 0
+	}
 }
 
 func (m *meter) openSample() {
@@ -161,5 +184,5 @@ func (m *meter) keepsStalling() bool {
 
 // prompt reports whether a link is answering about as fast as it can.
 func (h *Host) prompt(p *peer) bool {
-	return h.reachable(p.id) && h.now.Elapsed-p.meter.answeredAt < p.meter.fastest(meterSeconds)+severeExcess+h.probeInterval()
+	return h.reachable(p.id) && h.overdue(p) < severeExcess
 }

@@ -84,10 +84,13 @@ func (h *Host) tickReadiness() {
 	if !r.caughtUp && (h.catchUp() || !relieved || h.awake > catchUpMax) {
 		r.caughtUp, h.nodeHeartbeats.urgent = h.Ready(), h.nodeHeartbeats.urgent || h.Ready()
 	}
+	// A choked node's links keep breaking, and it then has no word of who could relieve it.
+	linked := slices.ContainsFunc(h.peers, func(p *peer) bool { return h.reachable(p.id) })
 	switch {
-	case !relieved:
+	case linked && !relieved:
 		r.withdrawnUntil = 0
-	case h.sick(self) && (r.tailIsLate() || h.majorityFinds(self, func(f finding) bool { return f.Severe })):
+	case h.awake < r.withdrawnUntil && !slices.ContainsFunc(h.peers, h.prompt), h.ownLinkIsBehind(),
+		h.sick(self) && (r.tailIsLate() || h.majorityFinds(self, func(f finding) bool { return f.Severe })):
 		r.withdrawnUntil = h.awake + shortestWithdrawal
 	}
 }

@@ -95,6 +95,7 @@ func (r *replica) persist(m *raftpb.Message) {
 		r.install(m.GetSnapshot())
 	}
 	r.log.append(m.GetEntries())
+	r.noteLogged(m.GetEntries())
 	if r.state.Term != before.Term {
 		r.noteNewTerm()
 	}

@@ -154,6 +154,8 @@ func (r *replica) trust() Trust {
 // lagging reports whether the Machine is more than about a second behind the log.
 func (r *replica) lagging() bool { return r.applied < max(r.marks[0], r.state.Snapshot.Index) }
 
+func (r *replica) restoring() bool { return r.applied < r.state.Snapshot.Index }
+
 // unapplied returns the committed entries that the Executor does not have yet.
 func (r *replica) unapplied() []*raftpb.Entry {
 	return r.log.after(r.handed.Index)[:r.state.Commit-r.handed.Index]

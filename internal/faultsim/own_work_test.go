@@ -1,0 +1,88 @@
+package faultsim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
+
+// reportCPU has a node's kernel give the same account every second, for a while.
+func (t *task) reportCPU(n *node, length time.Duration, cpu replica.CPUTime) {
+	t.keepDoing(1, length, func(t *task) {
+		p := n.process
+		p.post(func() { p.host.SetCPUTime(cpu) })
+		t.sleep(time.Second)
+	})
+}
+
+func TestANodesOwnWorkIsNoSickness(t *testing.T) {
+	t.Parallel()
+	const length = 12 * time.Second
+	for name, arrange := range map[string]func(*task){
+		"an import that fills the leader's link": func(s *task) {
+			leader := s.leaderOf(fsm.Directory)
+			leader.sickness.bytesPerSec = 4 << 20
+			s.keepDoing(2, length/2, func(t *task) {
+				filler := make([]byte, 400<<10)
+				filler[0] = 1 // It is logged and refused.
+				_, _ = t.via(leader).Propose(fsm.Directory, filler)
+			})
+		},
+		"a preload that fills its cores": func(s *task) {
+			s.reportCPU(s.nodes[0], length, replica.CPUTime{Ran: 3 * time.Second, Waited: 4 * time.Second, Cores: 4})
+			s.spawn(func(t *task) { t.afflict(t.nodes[0], starved, length) })
+		},
+		"catching up after a restart": func(s *task) {
+			n := s.nodes[0]
+			n.kill()
+			s.offer(time.Second, s.nodes[1:]...)
+			n.start()
+			n.process.busyUntil[s.layout.TorrentGroups()[0]] = s.now + length
+			s.reportCPU(n, length, replica.CPUTime{Ran: time.Second, Waited: 2 * time.Second, Cores: 4})
+			s.spawn(func(t *task) { t.afflict(n, starved, length) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, 3, *sickSeeds, func(s *task) {
+				arrange(s)
+				s.offer(length+3*time.Second, s.nodes[1:]...)
+				s.expect(s.total("nodes_found_sick") == 0, "a node was found sick")
+			})
+		})
+	}
+}
+
+func TestABusyNodeThatIsPausedIsSick(t *testing.T) {
+	t.Parallel()
+	play(t, 3, *sickSeeds, func(s *task) {
+		sick := s.nodes[0]
+		s.reportCPU(sick, diagnosisMax, replica.CPUTime{Ran: 3 * time.Second, Cores: 4, Paused: true})
+		s.spawn(func(t *task) {
+			t.afflict(sick, ailment{pause: 300 * time.Millisecond, pauseEvery: 2 * time.Second}, diagnosisMax)
+		})
+		s.offer(diagnosisMax, s.nodes...)
+		s.expect(sick.status().Leads == 0, "the paused node is %+v", sick.status())
+	})
+}
+
+// Its frames keep coming, so no election timer runs out, and it never hears what the others find.
+func TestAChokedLeaderCostsLittleMoreThanADeadOne(t *testing.T) {
+	t.Parallel()
+	play(t, 3, 3**sickSeeds, func(s *task) {
+		sick, healthy := s.nodes[0], s.nodes[1:]
+		led, elections := sick.status().Leads, s.total("elections_won")
+		sick.sickness.bytesPerSec = 5_000
+		s.spawn(func(t *task) { t.offer(diagnosisMax, sick) })
+		stream := s.offer(4*time.Second, healthy...)
+		t.Logf("the slowest announce took %v of simulated time", stream.percentile(100))
+		s.expect(stream.refused == 0 && stream.percentile(100) < 2500*time.Millisecond, "%d refused, and the slowest took %v", stream.refused, stream.percentile(100))
+		for range 60 {
+			s.sleep(100 * time.Millisecond)
+			s.expect(!sick.process.host.InService() && healthy[0].statusOf(sick).Sickness != nil, "the choked node is in service, or is not named")
+		}
+		s.expect(s.total("elections_won")-elections == uint64(led), "%d elections for %d groups", s.total("elections_won")-elections, led)
+	})
+}
