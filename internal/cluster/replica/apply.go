@@ -155,7 +155,8 @@ type task struct {
 // effect here and now, where no snapshot can overtake them.
 func (r *replica) apply(m *raftpb.Message) {
 	// A leader's callers wait for its entries, and barriers for any node's directory.
-	awaited := r.lead != nil || roster.KeptEverywhere(r.group.name)
+	// The first choice of leader is about to have callers.
+	awaited := r.lead != nil || roster.KeptEverywhere(r.group.name) || r.firstChoice() == r.host.config.Self
 	tasks := make([]task, len(m.GetEntries()))
 	for i, entry := range m.GetEntries() {
 		in := openEntry(entry)
@@ -179,11 +180,14 @@ func (r *replica) apply(m *raftpb.Message) {
 	if awaited {
 		run = r.host.env.Executor.Run
 	}
-	last, lead := r.handed.Index, r.lead
+	last, lead, handedAt := r.handed.Index, r.lead, r.host.awake
 	replies := r.spareReplies
 	r.spareReplies = nil
 	r.executeBy(run, func(fsm.StateMachine) { replies = r.worker.runAll(tasks, replies) }, func() {
 		r.reached(last)
+		if awaited && r.host.awake-handedAt > applyDelayMax {
+			r.appliesLateUntil = r.host.awake + markInterval
+		}
 		for i := range tasks {
 			r.host.answerProposal(lead, &tasks[i].proposal)
 			if tasks[i].frozen != nil {

@@ -74,8 +74,8 @@
 //  3. Its clock is within 2 s of the median, and in the last 10 s its disk has not had three syncs in
 //     a row over 150 ms, or one over 2 s.
 //  4. It has working links to more nodes.
-//  5. It is neither on probation nor catching up after a start.
-//  6. It comes earlier in the roster's order.
+//  5. It is not on probation or catching up after a start, and its link and its Machine are prompt.
+//  6. It comes earlier in the roster's order. While the first is expected back, only that one counts.
 //
 // # Sick nodes
 //
@@ -83,19 +83,24 @@
 // worse than its median link, so distance or overload that all share counts against nobody. A node
 // that a majority finds slow is sick, and the status names the symptom.
 //
-//   - delay: For 3 s no round trip is under 25 ms plus 8 times the median link's.
-//   - loss: TCP sends 0.8% of its segments again, and 4 times the median (Linux).
+//   - delay: For 3 s no round trip is under 25 ms plus 8 times the median link's. Or for 0.3 s
+//     frames arrive while its probes are 0.6 s overdue, which is a backlog.
+//   - loss: TCP sends 0.8% of its segments again, at least 12, and 4 times the median (Linux).
 //   - starvation: For 3 s its threads wait for a processor 1.25 times as long as they run, and 4 times
-//     the median, though it uses under half its cores (Linux).
-//   - stalls: For 7 s, 3% of round trips are 40 ms late, and 4 times the median.
+//     the median (Linux).
+//   - stalls: For 7 s, 3% of round trips are 40 ms and one round trip late, and 4 times the median.
 //
-// A sick leader that has not handed over after 2 s is voted out. The node is then on probation until
+// A node's own work does not count against it. The seconds in which it imports, catches up or moves a
+// snapshot are left out. While it uses half its cores it does not starve, and stalls only if it was paused.
+//
+// A sick leader that has not handed over after 2 s is voted out, and one with a backlog at once.
+// The node is then on probation until
 // it has been well for a minute, which doubles with each quick relapse, up to 16 minutes. A restart
 // ends it. Meanwhile each leader takes at most 20,000 of its announces a second, since they come in
 // bursts. Once a sixth of the nodes, and at least two, are on probation, only delay and loss add more.
 // With two nodes left nobody new is found sick.
 //
-// /readyz fails on a sick node whose p99 is over 200 ms, and for up to a minute on one that is
+// /readyz fails on a sick node whose p99 is over 200 ms or whose links have a backlog, and for up to a minute on one that is
 // catching up after a start. It does so only while another node's passes. None of this bears on a
 // promise.
 //

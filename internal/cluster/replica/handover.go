@@ -21,6 +21,9 @@ const (
 	deposeAfter = 2 * time.Second
 	// handoverRetry is the pause after one that failed, which held them for a second.
 	handoverRetry = 5 * time.Second
+	// applyDelayMax is how far behind its log a voter may apply, and still be given the lead with
+	// no need. Its first callers wait that long. It is chosen above the longest usual command.
+	applyDelayMax = 100 * time.Millisecond
 )
 
 // handover is a leader's intent to pass its group to a better node.
@@ -59,7 +62,7 @@ func (r *replica) drawbacks(id ID) [6]int {
 	if h.sick(id.Node()) {
 		sick = 1
 	}
-	if h.distrusted(id.Node()) || node.info.CatchingUp || h.atLevel2() && id != r.state.ID && !h.prompt(h.peer(id.Node())) {
+	if h.distrusted(id.Node()) || node.info.CatchingUp || id != r.state.ID && r.startsLate(id.Node()) {
 		doubtful, rank = 1, 0
 	}
 	if id == r.state.ID && rank < roster.Voters && r.standsIn() {
@@ -68,14 +71,24 @@ func (r *replica) drawbacks(id ID) [6]int {
 	return [...]int{leaving, sick, unfit, h.compareLinks(id.Node()), doubtful, rank}
 }
 
+// startsLate reports whether another voter would keep its first callers waiting.
+func (r *replica) startsLate(node roster.NodeID) bool {
+	p := r.host.peer(node)
+	return r.host.atLevel2() && (!r.host.prompt(p) || slices.Contains(p.nodeHeartbeat.info.AppliesLate, r.group.name))
+}
+
+// firstChoice returns the node that the roster prefers as leader, or zero.
+func (r *replica) firstChoice() roster.NodeID {
+	if planned := r.host.plan.Placement[r.group.name]; len(planned) > 0 {
+		return planned[0]
+	}
+	return 0
+}
+
 // standsIn reports whether the group's first choice of leader is expected back.
 func (r *replica) standsIn() bool {
-	planned := r.host.plan.Placement[r.group.name]
-	if len(planned) == 0 {
-		return false
-	}
-	first, _ := r.host.plan.Node(planned[0])
-	return !first.Dead || r.host.distrusted(first.ID)
+	first, listed := r.host.plan.Node(r.firstChoice())
+	return listed && (!first.Dead || r.host.distrusted(first.ID))
 }
 
 // compareLinks is negative if a node reaches more of the others than this one, and positive

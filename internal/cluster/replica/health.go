@@ -25,6 +25,9 @@ const (
 	// Measured: 2% of loss triples a leader's p99. The share of stalls is chosen above the 1% that p99 allows.
 	stallShareMin = 0.03
 	lossShareMin  = 0.008
+	// resentMin is derived: of two links with equal loss, one has so many repeats and
+	// outlierFactor times the other's less than once in 200 times.
+	resentMin = 12
 	// A node starves if its threads wait this share of the time that they run. Measured: a well
 	// node's wait 12 to 20% in a storm on 8 cores, and up to 105% at the tenfold peak on 4.
 	// Below cpuTimeFloor a second, a node counts as running that long.
@@ -79,8 +82,10 @@ type finding struct {
 	Distrusted bool
 	// RoundTripMs is the fastest for Delay, and otherwise the slowest.
 	RoundTripMs int64
-	// LossPerMille is the share of the sender's segments to the other that were sent again, if that lasts.
+	// LossPerMille is the share of the sender's segments to the other that were sent again.
 	LossPerMille int64
+	// LossLasts is set if that is more than one burst, and too much for chance.
+	LossLasts bool
 }
 
 func (f *finding) Code(c *codec.Coder) {
@@ -89,6 +94,7 @@ func (f *finding) Code(c *codec.Coder) {
 	codec.Bool(c, &f.Distrusted)
 	codec.Int(c, &f.RoundTripMs)
 	codec.Int(c, &f.LossPerMille)
+	codec.Bool(c, &f.LossLasts)
 }
 
 // health is a node's part in the judging.
@@ -107,9 +113,9 @@ type linkQuality struct {
 	fastest, slowest time.Duration
 	stallShare, loss float64
 	// excused is set if only its network may count against the peer. See troubleIsShared.
-	excused            bool
-	cpuWaitPercent     int64
-	stallsLast, severe bool
+	excused                       bool
+	cpuWaitPercent                int64
+	stallsLast, lossLasts, severe bool
 }
 
 func (h *Host) tickHealth() {
@@ -129,9 +135,9 @@ func (h *Host) judge() {
 	shared := h.troubleIsShared()
 	for _, p := range h.peers {
 		h.closeSample(p)
-		link, sentLoss, measured := h.qualityOf(p)
-		if sentLoss > 0 {
-			findings[p.id] = finding{LossPerMille: sentLoss}
+		link, sent, measured := h.qualityOf(p)
+		if sent.LossPerMille > 0 {
+			findings[p.id] = sent
 		}
 		link.excused = shared && !h.health.findings[p.id].Distrusted
 		if measured {
@@ -165,20 +171,20 @@ func (h *Host) troubleIsShared() bool {
 	return distrusted >= max(2, len(h.plan.Nodes)/distrustedDivisor)
 }
 
-func (h *Host) qualityOf(p *peer) (link linkQuality, sentLossPerMille int64, measured bool) {
+// qualityOf also returns a finding with nothing but the losses of what this node sent.
+func (h *Host) qualityOf(p *peer) (link linkQuality, sent finding, measured bool) {
 	sum, seconds, lossy := p.meter.total()
-	if lossy >= lastingSeconds {
-		sentLossPerMille = int64(1000 * sum.resent / max(sum.segments, 1))
-	}
+	sent = finding{LossPerMille: int64(1000 * sum.resent / max(sum.segments, 1)), LossLasts: lossy >= lastingSeconds && sum.resent >= resentMin}
 	// Only a sender sees its losses, so each end tells the other.
-	loss := max(sentLossPerMille, p.nodeHeartbeat.info.Findings[h.config.Self].LossPerMille)
+	received := p.nodeHeartbeat.info.Findings[h.config.Self]
+	loss := max(sent.LossPerMille, received.LossPerMille)
 	link = linkQuality{
 		peer: p, fastest: p.meter.fastest(lastingSeconds), slowest: sum.slowest, loss: float64(loss) / 1000,
 		stallShare: float64(sum.stalls) / float64(max(sum.echoes, 1)), stallsLast: p.meter.keepsStalling(),
-		cpuWaitPercent: p.nodeHeartbeat.info.CPUWaitPercent,
+		lossLasts: sent.LossLasts || received.LossLasts, cpuWaitPercent: p.nodeHeartbeat.info.CPUWaitPercent,
 	}
 	link.severe = sum.severe*100 > sum.echoes || link.fastest > severeExcess || link.loss >= severeLossShare
-	return link, sentLossPerMille, seconds >= lastingSeconds && h.awake-p.heardAt < findingMemory
+	return link, sent, seconds >= lastingSeconds && h.awake-p.heardAt < findingMemory
 }
 
 // findSlow adds the links that stand out from the median one to the findings.
@@ -197,7 +203,7 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
 		switch {
 		case link.fastest > distanceFloor+distanceFactor*usualTrip:
 			f.Symptom, f.RoundTripMs = Delay, link.fastest.Milliseconds()
-		case link.loss >= lossShareMin && link.loss > outlierFactor*usualLoss:
+		case link.lossLasts && link.loss >= lossShareMin && link.loss > outlierFactor*usualLoss:
 			f.Symptom = Loss
 		case link.excused:
 			continue

@@ -31,7 +31,9 @@ type nodeInfo struct {
 	Saturated bool
 	// BulkWork is set while it imports, catches up or moves a snapshot, which explains any symptom.
 	BulkWork bool
-	Findings map[roster.NodeID]finding
+	// AppliesLate lists the groups whose Machines are not yet quick enough to take the lead.
+	AppliesLate []fsm.Group
+	Findings    map[roster.NodeID]finding
 }
 
 func (*nodeInfo) tag() tag { return tagNodeInfo }
@@ -69,6 +71,7 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	codec.Int(c, &n.CPUWaitPercent)
 	codec.Bool(c, &n.Saturated)
 	codec.Bool(c, &n.BulkWork)
+	codec.SliceOf(c, &n.AppliesLate, codec.Uint[fsm.Group])
 }
 
 func (h *Host) describeSelf(sequence uint64) nodeInfo {
@@ -86,6 +89,9 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 	for _, g := range h.groups {
 		if g.stopped != "" {
 			info.Stopped[g.name] = g.stopped
+		}
+		if g.replica != nil && h.awake < g.replica.appliesLateUntil {
+			info.AppliesLate = append(info.AppliesLate, g.name)
 		}
 		if g.replica != nil && g.replica.checks.last.Index > 0 {
 			info.Checksums[g.name] = g.replica.checks.last

@@ -18,6 +18,9 @@ const (
 	appendBytesMax      = 1 << 20
 	inflightMessagesMax = 1 << 16 // so that a copy of the directory follows for hours with a full disk
 	inflightBytesMax    = 16 << 20
+	// shardInflightBytesMax is less, since a follower that catches up is sent so much in one turn.
+	// Measured: 16 MiB held the leader's other work up for 114 ms. This allows 20 MB/s at 100 ms.
+	shardInflightBytesMax = 2 << 20
 	// applyingBytesMax bounds the entries queued on a group's Executor.
 	applyingBytesMax = 4 << 20
 	// unappliedBytesMax bounds those that wait behind them. Past it a follower
@@ -51,6 +54,8 @@ type replica struct {
 	markedAt time.Duration
 	// swamped is set if more than unappliedBytesMax waited at the last mark.
 	swamped bool
+	// appliesLateUntil is a moment after its Machine last kept awaited entries waiting.
+	appliesLateUntil time.Duration
 
 	snapshots snapshotSchedule
 	checks    checks
@@ -122,11 +127,15 @@ func (h *Host) reopen(g *group, saved *Saved, boot *Boot) error {
 
 // start lets the replica take part in Raft, as a follower.
 func (r *replica) start() {
+	var inflightBytes uint64 = shardInflightBytesMax
+	if roster.KeptEverywhere(r.group.name) {
+		inflightBytes = inflightBytesMax
+	}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(r.state.ID), Storage: storage{r}, Applied: r.handed.Index, Logger: raftLogger,
 		HeartbeatTick: int(heartbeatInterval / tickInterval), ElectionTick: int(leaderSilenceMax / tickInterval),
 		MaxSizePerMsg: appendBytesMax, MaxCommittedSizePerReady: applyingBytesMax,
-		MaxInflightMsgs: inflightMessagesMax, MaxInflightBytes: inflightBytesMax,
+		MaxInflightMsgs: inflightMessagesMax, MaxInflightBytes: inflightBytes,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true,
 		DisableProposalForwarding: true, StepDownOnRemoval: true,
 	})
