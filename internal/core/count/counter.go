@@ -158,6 +158,9 @@ func (c *counter) observe(x *report) reading {
 	}
 	switch {
 	case !newKey:
+		if c.is(keyed) && !c.owns(x.key) && x.seen && !x.seenWithKey && x.amounts == c.marks && x.up > 0 {
+			c.addTwinKey(x.key) // an earlier key lives on, with this run's totals
+		}
 	case x.event == model.EventStarted && x.amounts != c.marks && (c.ended.holds(x) || c.cutOff.admits(x)):
 		return reading{age: Doubtful, novel: true} // it may have joined an earlier run
 	case !x.below(c.marks) && (x.event == model.EventStarted || seen && (x.event == model.EventStopped || x.event == model.EventCompleted)):
@@ -285,6 +288,7 @@ func (c *counter) advance(x *report) reading {
 	}
 	if !lower && c.lacksLess(x) {
 		c.cutOff.cover(c.span(x.nowMs+x.graceMs), x.nowMs) // a later run may have outgrown this one unannounced
+		c.floor = amounts{}
 	}
 	if !lower && x.nowMs-c.armedAtMs > x.graceMs {
 		c.disarm()
@@ -300,10 +304,11 @@ func (c *counter) advance(x *report) reading {
 // restart takes the second sign of a new run.
 func (c *counter) restart(x *report, straggler bool) reading {
 	final := x.event == model.EventStopped
+	earlier := x.nowMs-c.changedAtMs <= x.graceMs && x.down > 0 && x.wanted() > c.wanted
 	switch {
-	case straggler && !final:
+	case !final && (straggler || earlier && x.left > c.left):
 		return reading{age: Doubtful}
-	case final && !c.is(stopped) && (straggler || x.nowMs-c.changedAtMs <= x.graceMs && x.down > 0 && x.wanted() > c.wanted):
+	case final && !c.is(stopped) && (straggler || earlier):
 		// x ends a run of its own, but that may be an older one. So this run stays open.
 		c.changedAtMs = x.nowMs
 		c.ended.cover(span{marks: x.amounts, wanted: x.wanted() - x.down/2, untilMs: x.nowMs + x.graceMs}, x.nowMs)
@@ -312,7 +317,7 @@ func (c *counter) restart(x *report, straggler bool) reading {
 	keepsArmed := c.flags & armed
 	c.open(x)
 	c.flags |= inferred
-	if final && keepsArmed != 0 {
+	if final && keepsArmed != 0 && !straggler {
 		c.flags |= keepsArmed // the start may belong to a run after x's
 		c.armedAtMs = x.nowMs
 	}
@@ -344,13 +349,9 @@ func (c *counter) baseOfNext(x *report) amounts {
 func (c *counter) open(x *report) {
 	next := counter{
 		marks: c.baseOfNext(x), left: x.left, wanted: x.wanted(), changedAtMs: x.nowMs, key: x.key,
-		flags: c.flags & lasting, ended: c.ended, cutOff: c.cutOff,
+		flags: c.flags & lasting,
 	}
-	if c.is(stopped) {
-		next.ended.cover(c.span(c.changedAtMs+x.graceMs), x.nowMs)
-	} else {
-		next.cutOff.cover(c.span(x.nowMs+x.graceMs), x.nowMs)
-	}
+	next.followOn(c, x)
 	*c = next
 }
 
@@ -368,6 +369,9 @@ func (c *counter) raise(x *report) reading {
 		c.left, c.wanted = x.left, x.wanted()
 	}
 	risen := read.rise != amounts{}
+	if risen && c.is(stopped) {
+		c.floor = amounts{} // x may be of a run whose start is still on its way
+	}
 	if risen || final {
 		c.set(stopped, final || c.is(stopped) && c.mayStraggle(x))
 		c.marks, c.changedAtMs = c.marks.higher(x.amounts), x.nowMs

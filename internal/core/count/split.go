@@ -187,12 +187,16 @@ func (s *split) agrees(self *client, x *report) bool {
 // fork begins the second reading, if x may come from a second client.
 func (r *Record) fork(x *report, addr netip.AddrPort, at *Arrival) {
 	c := &r.counter
-	fresh := c.startsAfresh(x)
-	if c.is(stopped) && !c.is(armed) || !fresh && (x.seen || c.is(stopped) || c.flags&(armed|outrun) == armed && x.below(c.marks)) {
-		return
-	}
 	var unsure bool
-	if !x.below(c.marks) && !fresh && (x.amounts != c.marks || x.left == c.left) {
+	switch {
+	case c.startsAfresh(x):
+		if r.Ended() && x.left == c.left {
+			return // it resumes at another address
+		}
+	case x.seen || c.is(stopped) && c.is(armed):
+		return
+	case x.below(c.marks) || x.down < c.marks.down && x.left > c.left || x.amounts == c.marks && x.left != c.left:
+	default:
 		// A client that moves either says started or keeps its port. A second client that is
 		// first heard in mid-run keeps the port too, but comes within an interval of the first.
 		samePort := slices.Contains(r.ports, addr.Port()) ||
@@ -204,6 +208,9 @@ func (r *Record) fork(x *report, addr netip.AddrPort, at *Arrival) {
 		}
 	}
 	first, second := client{counter: *c}, client{counter: newCounter(x)}
+	if c.is(stopped) {
+		second.followOn(c, x) // the stragglers of that run may come to either
+	}
 	for _, endpoint := range at.Endpoints {
 		first.hear(endpoint, x.nowMs-at.SinceMs)
 	}

@@ -35,6 +35,16 @@ func (s *span) admits(x *report) bool {
 // holds is admits for runs that went no further than their marks.
 func (s *span) holds(x *report) bool { return s.admits(x) && !s.marks.below(x.amounts) }
 
+// followOn makes c expect the stragglers of previous's run, and those that it expected.
+func (c *counter) followOn(previous *counter, x *report) {
+	c.ended, c.cutOff = previous.ended, previous.cutOff
+	if previous.is(stopped) {
+		c.ended.cover(previous.span(previous.changedAtMs+x.graceMs), x.nowMs)
+	} else {
+		c.cutOff.cover(previous.span(x.nowMs+x.graceMs), x.nowMs)
+	}
+}
+
 // mayStraggle reports whether x may have been sent in the current run, before the newest announce.
 func (c *counter) mayStraggle(x *report) bool {
 	run := c.span(c.changedAtMs + x.graceMs)
@@ -62,7 +72,7 @@ func (c *counter) forget(x *report, horizonAtMs int64) {
 func (c *counter) earlierRun(x *report) (read reading, taken bool) {
 	final := x.event == model.EventStopped
 	switch {
-	case c.trusts(x) && !c.continuesCutOff(x):
+	case c.trusts(x) && !c.continuesCutOff(x) && (final || !x.below(c.marks) || !c.ended.holds(x)):
 		return reading{}, false
 	case c.flags&(keyed|shared) == keyed && x.event != model.EventStarted && !c.owns(x.key):
 		return c.earlierKey(x), true

@@ -3,9 +3,11 @@ package torrent_test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -68,13 +70,12 @@ func (o *outcomes) String() string {
 
 func (t totals) exceeds(o totals) bool { return t.uploaded > o.uploaded || t.downloaded > o.downloaded }
 
-// When nothing is lost or delayed no total may be too high, and each must be exact unless its
-// history has a restart that a replay could imitate. Delays can count too much in the few
-// tangles that docs/announce.md names. The full campaign is
+// No total may be too high, but by the bytes of a run that a delay or loss has imitated. When nothing
+// is lost or delayed each must be exact, unless its history has a restart that a replay could
+// imitate. The full campaign is
 //
 //	go test ./internal/core/torrent -run GeneratedHistories -v -timeout 0 -histories 110000 -history-announces 5000
 func TestGeneratedHistories(t *testing.T) {
-	const historiesPerHigh = 200
 	for _, n := range networks {
 		t.Run(n.name, func(t *testing.T) {
 			t.Parallel()
@@ -82,10 +83,6 @@ func TestGeneratedHistories(t *testing.T) {
 			byClient := make([]outcomes, len(clients))
 			for seed := *historyFirst; seed < *historyFirst+uint64(*histories); seed++ {
 				i := seed % uint64(len(clients))
-				// With a replayed start and without its own, such a client is a stock one that has resumed.
-				if clients[i].keepsTotals && !n.orderly() {
-					continue
-				}
 				want, got, periodMs := checkHistory(t, clients[i], n, seed, *historyLongest)
 				all.add(want, got)
 				byClient[i].add(want, got)
@@ -98,10 +95,27 @@ func TestGeneratedHistories(t *testing.T) {
 			}
 			t.Logf("%-36s %v", "those that keep the interval", &patient)
 			t.Logf("%-36s %v", "all", &all)
-			if all.high > *histories/historiesPerHigh {
-				t.Errorf("%d histories counted too much", all.high)
-			}
 		})
+	}
+}
+
+// Each of these once counted wrongly, and is too rare for the plain run to meet.
+func TestRareHistories(t *testing.T) {
+	const replays, delays, losses = 1, 2, 3
+	for _, rare := range []struct {
+		network, longest int
+		seeds            []uint64
+	}{
+		{replays, 5000, []uint64{5027455, 5079803}},
+		{replays, 120, []uint64{148746, 150862, 223311}},
+		{delays, 100, []uint64{97, 510, 2597, 7205, 12010, 12700, 15690, 25046, 27565, 42002}},
+		{delays, 120, []uint64{107712, 149367, 155652, 158610, 171618, 185568, 194602, 277597, 350911, 364507, 388464}},
+		{losses, 100, []uint64{597, 3548, 7626, 14523, 28370, 30114, 32245, 45447}},
+		{losses, 120, []uint64{116972, 134094, 152144, 210110, 348510, 359770}},
+	} {
+		for _, seed := range rare.seeds {
+			checkHistory(t, clients[seed%uint64(len(clients))], networks[rare.network], seed, rare.longest)
+		}
 	}
 }
 
@@ -155,8 +169,8 @@ func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (
 	}
 	const wrong = "%s seed %d, %s, %d requests, period %d: counted %v, want %v"
 	switch {
-	case got.exceeds(want) && !n.orderly():
-		t.Logf(wrong, "HIGH", seed, h.name, len(arrived), periodMs, got, want)
+	case got.exceeds(want) && !n.orderly() && !got.exceeds(want.plus(h.allowanceOf(arrived).sum())):
+		t.Logf(wrong, fmt.Sprint("imitated ", slices.Sorted(maps.Keys(h.allowanceOf(arrived)))), seed, h.name, len(arrived), periodMs, got, want)
 	case got.exceeds(want) || n.orderly() && got.snatches > int64(1+h.copies):
 		t.Errorf(wrong, "HIGH", seed, h.name, len(arrived), periodMs, got, want)
 	case want.exceeds(got) && n.orderly() && !ambiguous:

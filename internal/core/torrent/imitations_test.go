@@ -1,6 +1,10 @@
 package torrent_test
 
 import (
+	"cmp"
+	"net/netip"
+	"testing"
+
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -114,7 +118,7 @@ func (a allowance) findReplacedResumes(requests []request) {
 		case started && r.Event == model.EventStopped && highest.exceeds(r.moved()):
 			a.add(replacedResume, r.moved())
 		case r.Event != model.EventStopped && r.moved().exceeds(highest):
-			started = false
+			started, stopped = false, nil
 		}
 		if !r.again && r.Event == model.EventStopped {
 			stopped = r
@@ -151,5 +155,87 @@ func (a allowance) findEarlyStoppeds(arrived []request, runs map[int]totals) {
 			a.add(earlyStopped, runs[r.run])
 		}
 		begun[r.run] = true
+	}
+}
+
+// step is one request of a pair of histories that arrive alike.
+type step struct {
+	atSec    int64
+	id, key  byte
+	event    model.Event
+	up, down int64
+	// run is its run if nothing was lost or delayed. Otherwise it belongs to trueRun and was
+	// sent at sentSec, and kept is the part of down that earlier runs downloaded.
+	run, trueRun int
+	sentSec      int64
+	kept         int64
+}
+
+func (s step) requests(prefix string) (undisturbed, disturbed request) {
+	undisturbed = request{atMs: 1000 * s.atSec, run: s.run, up: s.up, down: s.down, Announce: model.Announce{
+		Member: 1, InfoHash: hashOf(1), Key: uint64(s.key), Addr: netip.MustParseAddrPort("198.50.0.1:6881"),
+		Event: s.event, Uploaded: s.up, Downloaded: s.down, Left: terms.Size - s.down, Terms: terms,
+	}}
+	copy(undisturbed.PeerID[:], cmp.Or(prefix, "-XX1000-"))
+	undisturbed.PeerID[19] = s.id
+	disturbed = undisturbed
+	disturbed.run, disturbed.down, disturbed.sentAtMs, disturbed.serial = s.trueRun, s.down-s.kept, 1000*s.sentSec, int(s.sentSec)
+	return undisturbed, disturbed
+}
+
+func TestImitationsCannotBeToldApart(t *testing.T) {
+	const none, started, stopped = model.EventNone, model.EventStarted, model.EventStopped
+	transmission := habits{prefix: "-TR3000-", stopsUnderNewID: true}
+	for name, pair := range map[string]struct {
+		kind imitation
+		habits
+		steps []step
+	}{
+		"a second URL's start is late": {crossedKey, habits{}, []step{
+			{0, 1, 1, started, 0, 0, 1, 1, 0, 0},
+			{20, 1, 1, none, 50, 0, 1, 1, 20, 0},
+			{30, 1, 3, started, 0, 0, 2, 1, 1, 0},
+			{40, 1, 3, none, 80, 0, 2, 1, 40, 0},
+		}},
+		"a key first rotates at a pause, and the start overtakes the stopped": {crossedKey, habits{}, []step{
+			{0, 1, 1, started, 0, 0, 1, 1, 0, 0},
+			{500, 1, 1, none, 50, 0, 1, 1, 500, 0},
+			{700, 1, 3, started, 0, 0, 2, 2, 700, 0},
+			{720, 1, 3, stopped, 60, 0, 2, 1, 699, 0},
+		}},
+		"totals are kept over a pause": {replacedResume, habits{keepsTotals: true}, []step{
+			{0, 1, 1, started, 0, 0, 1, 1, 0, 0},
+			{900, 1, 1, stopped, 50, 0, 1, 1, 900, 0},
+			{1000, 1, 1, started, 0, 0, 2, 1, 0, 0},
+			{2800, 1, 1, none, 80, 0, 2, 1, 2800, 0},
+		}},
+		"what is on the disk looks like a second download": {replacedResume, habits{reportsDisk: true}, []step{
+			{0, 1, 1, started, 0, 0, 1, 1, 0, 0},
+			{900, 1, 1, stopped, 10, 40, 1, 1, 900, 0},
+			{1000, 1, 1, started, 0, 0, 2, 1, 0, 0},
+			{2800, 1, 1, none, 5, 60, 2, 2, 2800, 40},
+		}},
+		"a short run looks like a recheck": {earlyStopped, transmission, []step{
+			{0, 1, 1, started, 0, 0, 1, 1, 0, 0},
+			{900, 1, 1, none, 20, 0, 1, 1, 900, 0},
+			{1000, 2, 1, stopped, 50, 0, 1, 2, 1000, 0},
+			{1001, 2, 1, started, 0, 0, 2, 2, 950, 0},
+			{1020, 2, 1, none, 40, 0, 2, 2, 980, 0},
+		}},
+		"a recheck looks like a short run": {earlyStopped, transmission, []step{
+			{51, 2, 1, started, 0, 0, 1, 2, 51, 0},
+			{60, 2, 1, stopped, 50, 0, 1, 1, 50, 0},
+			{70, 1, 1, started, 0, 0, 2, 1, 0, 0},
+			{90, 1, 1, none, 40, 0, 2, 1, 20, 0},
+		}},
+	} {
+		undisturbed, disturbed := make([]request, len(pair.steps)), make([]request, len(pair.steps))
+		for i, s := range pair.steps {
+			undisturbed[i], disturbed[i] = s.requests(pair.prefix)
+		}
+		got, truth, allowed := newRig(t, usualIntervalMs).play(undisturbed, 0), reported(disturbed), pair.allowanceOf(disturbed)
+		if got != reported(undisturbed) || !got.exceeds(truth) || len(allowed) != 1 || got.exceeds(truth.plus(allowed[pair.kind])) {
+			t.Errorf("%s: counted %v of %v, or of %v with %v allowed", name, got, reported(undisturbed), truth, allowed)
+		}
 	}
 }

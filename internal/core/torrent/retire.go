@@ -55,6 +55,9 @@ func (s *Shard) mayRetire(p *peer) bool {
 	}
 	var r count.Record
 	s.counters.read(p, &r)
+	if isTransmission(&p.id) && r.Running() {
+		return false // its stopped may come under another id, however many announces were lost
+	}
 	return !r.HoldsEndpoints() && s.retired.HasRoom(len(s.counters.arena.get(p.counted))+retiredBytesMore)
 }
 
@@ -164,14 +167,14 @@ func (s *Shard) succeed(sw *swarm, a *model.Announce) int32 {
 	return noPeer
 }
 
-// awaitsStopped reports whether p's stopped may yet come under a's peer id.
+// awaitsStopped reports whether p's stopped may yet come under a's peer id, or be on its way under another.
 func (s *Shard) awaitsStopped(p *peer, a *model.Announce) bool {
 	if !isTransmission(&p.id) {
 		return false
 	}
 	var r count.Record
 	s.counters.read(p, &r)
-	return !r.Ended() && (r.Running() || p.flags&flagReplaced != 0 || r.HasKey(&p.id, a))
+	return !r.Ended() && (p.heardAtMs >= s.clock.NowMs-s.policy.GraceMs() || p.flags&flagReplaced != 0 || r.HasKey(&p.id, a))
 }
 
 // idle reports whether a sweep retires p. Its address serves witnesses' reports until
