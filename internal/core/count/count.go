@@ -50,6 +50,7 @@ package count
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/count/sequence"
 	v1 "github.com/lanternhold/lanternhold/internal/core/count/v1"
@@ -100,13 +101,23 @@ func (s Summary) Left() int64 { return s.left }
 // Stopped reports whether the current run has sent its stopped.
 func (r *Record) Stopped() bool { return r.counter.is(stopped) }
 
-// HoldsEndpoints reports whether r remembers where announces came from.
-func (r *Record) HoldsEndpoints() bool { return r.split != nil || len(r.ports) > 0 }
-
-// Blank reports whether no announce that the record remembers had a byte.
-func (r *Record) Blank() bool {
-	return r.history.ceiling == 0 && r.counter.marks == amounts{} && r.seq == 0
+// WithoutEndpoints returns an encoded Record less what it knows of where announces came from,
+// and leaves bytes as they are. Of several clients the highest counters go on, so none counts again.
+func WithoutEndpoints(bytes []byte) []byte {
+	var r Record
+	r.Decode(bytes)
+	if r.split == nil && len(r.ports) == 0 {
+		return bytes
+	}
+	for i := 0; r.split != nil && i < len(r.split.clients); i++ {
+		r.counter.marks = r.counter.marks.higher(r.split.clients[i].marks)
+	}
+	r.split, r.ports, r.history.bytes = nil, nil, slices.Clone(r.history.bytes)
+	return r.Encode()
 }
+
+// Forked reports whether r reads its peer's announces as several clients' too.
+func (r *Record) Forked() bool { return r.split != nil }
 
 // Age says where an announce stands among those of its peer.
 type Age uint8

@@ -165,7 +165,7 @@ func (c *counter) observe(x *report) reading {
 		return reading{age: Doubtful, novel: true} // it may have joined an earlier run
 	case !x.below(c.marks) && (x.event == model.EventStarted || seen && (x.event == model.EventStopped || x.event == model.EventCompleted)):
 		c.addTwinKey(x.key) // a further address or URL joins with the running totals, or copies an event
-	case !seen || x.amounts == c.marks:
+	default:
 		c.flags = c.flags&^keyed | manyKeys
 	}
 	if seen {

@@ -117,7 +117,7 @@ func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) r
 	if one.impossible && !read.impossible && s.refutations < refutationsMin && s.overlaps(self, x) {
 		s.refutations++
 	}
-	agreed := s.agrees(self, x)
+	agreed := (!x.seen || one.age != Stale) && s.agrees(self, x)
 	if agreed {
 		read.rise = amounts{} // the other client has counted it
 	}

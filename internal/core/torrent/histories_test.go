@@ -106,12 +106,12 @@ func TestRareHistories(t *testing.T) {
 		network, longest int
 		seeds            []uint64
 	}{
-		{replays, 5000, []uint64{5027455, 5079803}},
+		{replays, 5000, []uint64{5027455, 5079803, 5020555, 5021963, 5023545, 5056628}},
 		{replays, 120, []uint64{148746, 150862, 223311}},
 		{delays, 100, []uint64{97, 510, 2597, 7205, 12010, 12700, 15690, 25046, 27565, 42002}},
 		{delays, 120, []uint64{107712, 149367, 155652, 158610, 171618, 185568, 194602, 277597, 350911, 364507, 388464}},
 		{losses, 100, []uint64{597, 3548, 7626, 14523, 28370, 30114, 32245, 45447}},
-		{losses, 120, []uint64{116972, 134094, 152144, 210110, 348510, 359770}},
+		{losses, 120, []uint64{668084, 675647, 886200, 116972, 134094, 152144, 210110, 348510, 359770}},
 	} {
 		for _, seed := range rare.seeds {
 			checkHistory(t, clients[seed%uint64(len(clients))], networks[rare.network], seed, rare.longest)

@@ -46,25 +46,29 @@ func (r *retiredPeer) code(c *codec.Coder) {
 // retiredBytesMore is more than a retiredPeer adds to its counter's bytes.
 const retiredBytesMore = 32
 
-// mayRetire reports whether no other record depends on p, and the log has room for it. Erasing
-// a member does not reach the log, so nothing personal may go there.
-func (s *Shard) mayRetire(p *peer) bool {
+// mayEvict reports whether no other record depends on p, and the log has room for it.
+func (s *Shard) mayEvict(p *peer) bool {
 	// A record that is recalled and retired again is there twice, and uses the quota twice.
-	if p.flags&(flagReassigned|flagAliased) != 0 || s.quotaOf(p.member) != ample {
+	return p.flags&(flagReassigned|flagAliased) == 0 && s.quotaOf(p.member) == ample &&
+		s.retired.HasRoom(len(s.counters.arena.get(p.counted))+retiredBytesMore)
+}
+
+// mayRetire is mayEvict for a record whose index is not needed. That stays while it may be of
+// two clients, or while Transmission may still send its stopped under another peer id.
+func (s *Shard) mayRetire(p *peer) bool {
+	if !s.mayEvict(p) {
 		return false
 	}
 	var r count.Record
 	s.counters.read(p, &r)
-	if isTransmission(&p.id) && r.Running() {
-		return false // its stopped may come under another id, however many announces were lost
-	}
-	return !r.HoldsEndpoints() && s.retired.HasRoom(len(s.counters.arena.get(p.counted))+retiredBytesMore)
+	return !r.Forked() && (!isTransmission(&p.id) || !r.Running())
 }
 
-// retire copies the unlisted record p to the cold log.
+// retire copies the unlisted record p to the cold log. Erasing a member does not reach the
+// log, so nothing personal may go there.
 func (s *Shard) retire(sw *swarm, p *peer) {
 	s.noteForgotten(sw, p)
-	r := retiredPeer{p.flags & (flagSnatched | flagCutOff), p.heardAtMs, p.unsettledMs, s.counters.arena.get(p.counted)}
+	r := retiredPeer{p.flags & (flagSnatched | flagCutOff), p.heardAtMs, p.unsettledMs, count.WithoutEndpoints(s.counters.arena.get(p.counted))}
 	if p.role == roleAlias {
 		r.flags, r.counted = flagAliased, new(retiredKey(sw, p.member, &sw.peers[p.place].id))[:]
 	}
@@ -131,7 +135,7 @@ func (s *Shard) evictFor(sw *swarm, p *peer) int32 {
 	// An alias must come after its record.
 	for i := sw.newestOf(p.member); i != noPeer && (p.role != roleAlias || i > p.place); i = sw.peers[i].older {
 		old := &sw.peers[i]
-		if !old.listed() && (stalest == noPeer || old.heardAtMs < sw.peers[stalest].heardAtMs) && s.mayRetire(old) {
+		if !old.listed() && (stalest == noPeer || old.heardAtMs < sw.peers[stalest].heardAtMs) && s.mayEvict(old) {
 			stalest = i
 		}
 	}
