@@ -2,7 +2,9 @@ package codec
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"net/netip"
+	"slices"
 )
 
 // Uint codes an unsigned integer as a varint.
@@ -11,12 +13,12 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, v *T) {
 		c.putUvarint(uint64(*v))
 		return
 	}
-	x, n := binary.Uvarint(c.Buffer())
-	if n <= 0 || uint64(T(x)) != x {
+	x, ok := c.uvarint()
+	if !ok || uint64(T(x)) != x {
 		c.Fail("bad unsigned integer")
-		x, n = 0, 0
+		x = 0
 	}
-	*v, c.read = T(x), c.read+n
+	*v = T(x)
 }
 
 // Int codes a signed integer as a zigzag varint.
@@ -25,12 +27,13 @@ func Int[T ~int | ~int8 | ~int16 | ~int32 | ~int64](c *Coder, v *T) {
 		c.putUvarint(uint64(int64(*v)<<1 ^ int64(*v)>>63)) // zigzag, as in binary.AppendVarint
 		return
 	}
-	x, n := binary.Varint(c.Buffer())
-	if n <= 0 || int64(T(x)) != x {
+	zigzag, ok := c.uvarint()
+	x := int64(zigzag>>1) ^ -int64(zigzag&1)
+	if !ok || int64(T(x)) != x {
 		c.Fail("bad integer")
-		x, n = 0, 0
+		x = 0
 	}
-	*v, c.read = T(x), c.read+n
+	*v = T(x)
 }
 
 // Bool codes a boolean in one byte.
@@ -51,6 +54,7 @@ func Bool(c *Coder, v *bool) {
 // Fixed codes bytes whose length both sides know.
 func Fixed(c *Coder, v []byte) {
 	if !c.decoding {
+		c.reserve(len(v))
 		c.buf = append(c.buf, v...)
 		return
 	}
@@ -67,7 +71,7 @@ func Fixed(c *Coder, v []byte) {
 func Borrowed(c *Coder, v *[]byte) {
 	n := Len(c, len(*v))
 	if !c.decoding {
-		c.buf = append(c.buf, *v...)
+		Fixed(c, *v)
 		return
 	}
 	*v = c.take(n)
@@ -131,24 +135,47 @@ func Near(c *Coder, amount *int64, usual int64) {
 
 // Flags codes up to seven booleans in one byte. A further bit is an error.
 func Flags(c *Coder, flags ...*bool) {
-	var bits uint8
+	var set uint8
 	for i, flag := range flags {
 		if *flag {
-			bits |= 1 << i
+			set |= 1 << i
 		}
 	}
-	Uint(c, &bits)
-	if c.Decoding() && bits>>len(flags) != 0 {
-		c.Fail("unknown flags %#x", bits)
-		bits = 0
+	Uint(c, &set)
+	if c.Decoding() && set>>len(flags) != 0 {
+		c.Fail("unknown flags %#x", set)
+		set = 0
 	}
 	for i := 0; c.Decoding() && i < len(flags); i++ {
-		*flags[i] = bits&(1<<i) != 0
+		*flags[i] = set&(1<<i) != 0
 	}
 }
 
+// uvarint reads one. Most are a single byte.
+func (c *Coder) uvarint() (x uint64, ok bool) {
+	if c.read < len(c.buf) && c.buf[c.read] < 0x80 {
+		c.read++
+		return uint64(c.buf[c.read-1]), true
+	}
+	x, n := binary.Uvarint(c.Buffer())
+	c.read += max(0, n)
+	return x, n > 0
+}
+
+// reserve doubles a buffer that lacks n bytes. Growing by a quarter, as append does, would
+// leave four times an encoding's length as garbage.
+func (c *Coder) reserve(n int) {
+	if n > cap(c.buf)-len(c.buf) {
+		c.buf = slices.Grow(c.buf, max(n, min(len(c.buf), doublingBytesMax)))
+	}
+}
+
+// doublingBytesMax is chosen. It bounds the memory that a large encoding leaves unused.
+const doublingBytesMax = 4 << 20
+
 // putUvarint is binary.AppendUvarint in place.
 func (c *Coder) putUvarint(x uint64) {
+	c.reserve((bits.Len64(x|1) + 6) / 7)
 	for ; x >= 0x80; x >>= 7 {
 		c.buf = append(c.buf, byte(x)|0x80)
 	}
