@@ -33,15 +33,26 @@ func (r *Record) Version() uint8 {
 
 // Code implements codec.Value.
 func (r *Record) Code(c *codec.Coder) {
-	version := codec.VersionUpTo(c, "a member's record", r.Version(), ruling.Version2)
-	if c.Decoding() {
-		*r = Record{converted: version == ruling.Version2}
-	}
+	r.codeVersion(c)
 	if r.converted {
 		r.second().Code(c)
 	} else {
 		r.first().Code(c)
 	}
+}
+
+func (r *Record) codeVersion(c *codec.Coder) {
+	version := codec.VersionUpTo(c, "a member's record", r.Version(), ruling.Version2)
+	if c.Decoding() {
+		*r = Record{converted: version == ruling.Version2}
+	}
+}
+
+// CodeHead codes the start of what Code does: the exported totals. Claim changes nothing else
+// of the encoding.
+func (r *Record) CodeHead(c *codec.Coder) {
+	r.codeVersion(c)
+	r.CodeTotals(c)
 }
 
 // Upgrade converts the record, if it is of version 1 and the policy is not.

@@ -16,10 +16,10 @@ type noArchive struct{ fsm.Archive }
 func (noArchive) Put(_, _ []byte) {}
 
 // verdictsFor returns the next batch, with a claim and a finding for each of 1000 members.
-func verdictsFor(s *Shard, first int) []byte {
+func verdictsFor(s *Shard, first, members int) []byte {
 	batch := outbox.Batch{Source: source, Seq: s.cursors[source] + 1}
 	for i := range 1000 {
-		member := model.MemberID(first + i + 1)
+		member := model.MemberID((first+i)*(7919+2*int(batch.Seq*1000/uint64(members))*5)%members + 1) // in a new order each round
 		bytes := int64(model.Mix(uint64(member)) >> 30)
 		batch.Usage = append(batch.Usage, outbox.Usage{Member: member, Uploaded: bytes, Downloaded: bytes, DownPercent: 100})
 		batch.Findings = append(batch.Findings, evidence.Finding{
@@ -44,7 +44,7 @@ func BenchmarkShard(b *testing.B) {
 		empty := heapBytes()
 		s := New(group, layout, model.DefaultPolicy(windowMs, windowMs), noArchive{})
 		for first := 0; first < 3*members; first += 1000 {
-			s.Apply(at, verdictsFor(s, first%members), false)
+			s.Apply(at, verdictsFor(s, first%members, members), false)
 		}
 		heap := heapBytes() - empty
 		snapshot := s.Snapshot(nil)
@@ -64,7 +64,10 @@ func BenchmarkShard(b *testing.B) {
 		})
 		b.Run(fmt.Sprint(members, "/1000-verdicts"), func(b *testing.B) {
 			for first := 0; b.Loop(); first += 1000 {
-				s.Apply(at, verdictsFor(s, first%members), false)
+				b.StopTimer()
+				batch := verdictsFor(s, first%members, members)
+				b.StartTimer()
+				s.Apply(at, batch, false)
 			}
 		})
 	}

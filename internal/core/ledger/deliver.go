@@ -21,19 +21,22 @@ func (s *Shard) deliver(at fsm.Stamp, batch *outbox.Batch) (outbox.Cursor, error
 	}
 	events := eventBlock{atMs: at.AtMs, outages: batch.Outages}
 	for i := range batch.Usage {
+		s.accounts.prefetch(i, len(batch.Usage), func(i int) model.MemberID { return batch.Usage[i].Member })
 		s.use(&batch.Usage[i], &events)
 	}
 	var step Step // one for all, since it lives on the heap
 	for i := range batch.Findings {
+		s.accounts.prefetch(i, len(batch.Findings), func(i int) model.MemberID { return batch.Findings[i].Member })
 		finding := &batch.Findings[i]
-		account := s.accounts.get(finding.Member)
+		account := &s.account
+		s.accounts.load(finding.Member, account)
 		account.Tally(&s.tallies, finding)
 		step = Step{Kind: StepFinding, AtMs: at.AtMs, Finding: *finding}
 		if len(finding.Trials) > 0 {
 			step.Custody = s.custody.custody(finding.Member, at.AtMs)
 		}
-		if taken := s.take(&account, &step); taken {
-			s.save(at.AtMs, &account)
+		if taken := s.take(account, &step); taken {
+			s.saveEncoded(at.AtMs, account)
 		}
 		s.custody.noteTrials(finding.Member, finding.Trials, at.AtMs)
 	}
@@ -83,15 +86,16 @@ func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 	if u.Uploaded > uploadedBytesMin && s.policy().Has(model.Level2) {
 		s.custody.row(u.Member).uploadedAtMs = events.atMs
 	}
-	account := s.accounts.get(u.Member)
+	account := &s.account
+	rest := s.accounts.loadTotals(u.Member, account)
 	before := account.amounts()
 	account.Claim(u.Uploaded)
 	account.download(u.Downloaded, u.DownPercent)
 	account.Snatches = model.Add(account.Snatches, u.Snatches)
 	account.SeededMs = model.Add(account.SeededMs, u.SeededMs)
-	s.save(events.atMs, &account)
-	s.recordActivity(events.atMs, &account, u)
-	s.noteUsage(events.atMs, &account, before, u)
+	s.saveTotals(events.atMs, account, rest)
+	s.recordActivity(events.atMs, account, u)
+	s.noteUsage(events.atMs, account, before, u)
 	if u.Snatches > 0 || u.SeededMs > 0 {
 		events.activity = append(events.activity, Activity{
 			Member: u.Member, InfoHash: u.InfoHash, Snatched: u.Snatches > 0, SeededMs: u.SeededMs, MemberSeededMs: account.SeededMs,

@@ -151,7 +151,7 @@ var ReadFeed = fsm.Query(8, func(s *Shard, after *FeedCursor) (FeedPage, error) 
 		if s.accounts.stale(change) {
 			continue
 		}
-		page.Accounts = append(page.Accounts, s.accounts.rows[change.row].account())
+		page.Accounts = append(page.Accounts, s.accounts.at(&s.accounts.rows[change.row]))
 		if len(page.Accounts) == PageRowsMax {
 			page.Next.Accounts, page.More = change.position, true
 			break

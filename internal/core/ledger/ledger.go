@@ -9,6 +9,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/arena"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
@@ -25,8 +26,12 @@ type Shard struct {
 	layout  fsm.Layout
 	archive fsm.Archive
 	state
-	scratch   []byte
 	transfers transferBlock // of the command that is being applied
+
+	// The rest is memory that one step after another works in.
+	scratch, encodedRecord, pack []byte
+	account                      Account
+	before                       judge.Record
 }
 
 type state struct {
@@ -52,6 +57,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 	s.policies = []model.Policy{policy}
 	s.cursors = map[fsm.Group]uint64{}
 	s.unpinned = map[model.MemberID]span{}
+	s.accounts.encoded = new(arena.Arena)
 	s.accounts.index()
 	return s
 }
@@ -75,7 +81,11 @@ func (s *Shard) Query(query []byte) []byte { return operations.Query(s, query) }
 func (s *Shard) Snapshot(dst []byte) []byte { return codec.Append(dst, &s.state) }
 
 // Freeze implements fsm.Freezer.
-func (s *Shard) Freeze() iter.Seq[[]byte] { return codec.Freeze(&s.state) }
+func (s *Shard) Freeze() iter.Seq[[]byte] {
+	frozen := s.state
+	frozen.accounts = s.accounts.view()
+	return codec.Freeze(&frozen)
+}
 
 // Restore implements fsm.StateMachine.
 func (s *Shard) Restore(snapshot []byte) error {
@@ -101,7 +111,7 @@ func (s *state) Code(c *codec.Coder) {
 		c.Fail("no policy")
 	}
 	codec.Map(c, &s.cursors, codec.Uint[fsm.Group], codec.Uint[uint64])
-	codec.Bulk(c, &s.accounts.rows)
+	s.accounts.Code(c)
 	s.feed.Code(c)
 	s.tallies.Code(c)
 	codec.Uint(c, &s.verdicts)
@@ -162,7 +172,7 @@ func (s *Shard) reopenConvictions(atMs int64) {
 		if s.accounts.rows[i].standing != judge.Convicted {
 			continue
 		}
-		account := s.accounts.rows[i].account()
+		account := s.accounts.at(&s.accounts.rows[i])
 		s.take(&account, &Step{Kind: StepNewRules, AtMs: atMs})
 		s.save(atMs, &account)
 	}

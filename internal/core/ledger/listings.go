@@ -66,7 +66,7 @@ type AccountPage = Page[Account, *Account]
 var ListMembers = fsm.Query(3, func(s *Shard, r *ListRequest) (page AccountPage, _ error) {
 	page.fill(s.accounts.rows, r.From, func(uint64) bool { return len(page.Items) == PageRowsMax }, func(row *row) {
 		if !r.Flagged || row.standing != judge.Good {
-			page.Items = append(page.Items, row.account())
+			page.Items = append(page.Items, s.accounts.at(row))
 		}
 	})
 	return page, nil
@@ -123,7 +123,7 @@ type VoidPage = Page[VoidEffect, *VoidEffect]
 // PreviewVoid lists the members whose evidence rests on a machine.
 var PreviewVoid = fsm.Query(10, func(s *Shard, r *VoidRequest) (page VoidPage, _ error) {
 	page.fill(s.accounts.rows, r.From, func(next uint64) bool { return next-r.From == sweepRowsMax }, func(row *row) {
-		account := row.account()
+		account := s.accounts.at(row)
 		before := account.Standing
 		if entry, affected := account.Void(r.Host, s.policy()); affected {
 			page.Items = append(page.Items, VoidEffect{account.Member, before, account.Standing, entry.Awarded})

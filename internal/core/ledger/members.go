@@ -56,7 +56,7 @@ var ReadStats = fsm.Query(9, func(s *Shard, r *StatsRequest) (Stats, error) {
 			stats.Suspects++
 		case judge.Convicted:
 			stats.Convicted++
-			if row.account().ConvictedAtMs > r.SinceMs {
+			if s.accounts.at(row).ConvictedAtMs > r.SinceMs {
 				stats.RecentConvictions++
 			}
 		case judge.Good:

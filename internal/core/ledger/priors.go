@@ -18,11 +18,11 @@ type (
 // Priors returns the priors of the members that have a record, in the order asked.
 var Priors = fsm.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) {
 	priors := make(PriorList, 0, len(*members))
-	for _, member := range *members {
-		if i, known := s.accounts.byID[member]; known {
-			account := s.accounts.rows[i].account()
-			account.Upgrade(s.policy())
-			priors = append(priors, account.Prior(member))
+	for i, member := range *members {
+		s.accounts.prefetch(i, len(*members), func(i int) model.MemberID { return (*members)[i] })
+		if known := s.accounts.load(member, &s.account); known {
+			s.account.Upgrade(s.policy())
+			priors = append(priors, s.account.Prior(member))
 		}
 	}
 	return priors, nil

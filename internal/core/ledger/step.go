@@ -160,27 +160,30 @@ func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 }
 
 // take runs a step on an account and adds it to the history, unless nothing came
-// of it. It reports whether it did, and then the caller must save the account.
+// of it. It reports whether it did, and then the caller must save the account. It leaves the
+// record's encoding in s.encodedRecord.
 func (s *Shard) take(account *Account, step *Step) bool {
-	before := account.Record
+	before := &s.before
+	*before = account.Record
 	step.Outcome = step.judge(&account.Record, s.policy())
-	s.scratch = codec.Append(s.scratch[:0], &before)
-	split := len(s.scratch)
-	s.scratch = codec.Append(s.scratch, &account.Record)
-	if !step.Outcome.HasVerdict && step.Actor == "" && bytes.Equal(s.scratch[:split], s.scratch[split:]) {
-		return false
+	s.encodeRecord(&account.Record)
+	if !step.Outcome.HasVerdict && step.Actor == "" {
+		s.scratch = codec.Append(s.scratch[:0], before)
+		if bytes.Equal(s.scratch, s.encodedRecord) {
+			return false
+		}
 	}
 	step.PolicyRevision, step.After = s.policy().Revision, totalsOf(&account.Record)
-	step.Digest = digestOf(s.scratch[split:], s.policy())
+	step.Digest = digestOf(s.encodedRecord, s.policy())
 	if steps := account.Last.Steps(); steps%checkpointSteps == 0 || steps%firstCheckpointSteps == 0 && !s.policy().CompactHistory {
-		step.Before = new(before)
+		step.Before = new(*before)
 	}
 	account.Last += step.stride()
 	if step.Outcome.HasVerdict {
 		s.verdicts++
 	}
-	s.record(account, step, totalsOf(&before))
-	s.noteStep(account, &before, step)
+	s.record(account, step, totalsOf(before))
+	s.noteStep(account, before, step)
 
 	convicted := account.Standing == judge.Convicted
 	account.Banned = account.KeepsBan() && (account.Banned || step.Kind == StepBan || step.Kind == StepBanOnJudgment)
@@ -221,7 +224,8 @@ func (s *Shard) record(account *Account, step *Step, before Totals) {
 	if account.Last.endsPack() {
 		s.archive.Put(historyKey(account.Member, account.Last), s.scratch)
 	} else {
-		account.latest = bytes.Clone(s.scratch)
+		s.pack, s.scratch = s.scratch, s.pack
+		account.latest = s.pack
 	}
 }
 

@@ -83,7 +83,7 @@ var AuditTargets = fsm.LongQuery(40, (*Shard).auditTargets).Since(model.Level2)
 // picked holds what a target is made from, so that the rest can be done off the shard's loop.
 type picked struct {
 	member  model.MemberID
-	row     row
+	account []byte // encoded
 	custody custodyRow
 }
 
@@ -97,8 +97,8 @@ func (s *Shard) auditTargets(r *TargetsRequest) func() Targets {
 	var chosen []picked
 	for _, member := range slices.Concat(r.Also, s.takeTurns(usable, r.Limit, random), s.takeTurns(due, r.Limit, random), s.drawByHeld(r.Limit, random)) {
 		p := picked{member: member}
-		if i, known := s.accounts.byID[member]; known {
-			p.row = s.accounts.rows[i]
+		if row := s.accounts.find(member); row != nil {
+			p.account = slices.Clone(s.accounts.encoded.Get(row.encoded))
 		}
 		if i, known := s.custody.byID[member]; known {
 			p.custody = s.custody.rows[i]
@@ -106,11 +106,13 @@ func (s *Shard) auditTargets(r *TargetsRequest) func() Targets {
 		chosen = append(chosen, p)
 	}
 	return func() (targets Targets) {
+		var account Account
+		var c codec.Coder
 		slices.SortFunc(chosen, func(a, b picked) int { return cmp.Compare(a.member, b.member) })
 		for _, p := range slices.CompactFunc(chosen, func(a, b picked) bool { return a.member == b.member }) {
 			target := Target{Member: p.member, Usable: usable(&p.custody), Due: due(&p.custody), TriedAtMs: p.custody.triedAtMs}
-			if p.row.encoded != nil {
-				account := p.row.account()
+			if p.account != nil {
+				account.decode(&c, p.account)
 				target.Standing, target.Held, target.Judged = account.Standing, account.Doubted(), account.Judged
 				target.Bets, target.Stopped = account.Conviction().Status(), account.Conviction().StoppedPasskey()
 			}
@@ -128,7 +130,7 @@ func (s *Shard) takeTurns(qualifies func(*custodyRow) bool, limit int, random *r
 		if !qualifies(c) {
 			continue
 		}
-		if j, known := s.accounts.byID[c.member]; !known || s.accounts.rows[j].standing != judge.Convicted {
+		if row := s.accounts.find(c.member); row == nil || row.standing != judge.Convicted {
 			members = append(members, c.member)
 		}
 	}

@@ -151,7 +151,7 @@ func (s *Shard) sweepSome(atMs int64) {
 		if !mayExpire && len(s.sweep.voiding) == 0 {
 			continue
 		}
-		account, changed := row.account(), false
+		account, changed := s.accounts.at(row), false
 		for _, id := range s.sweep.voiding {
 			changed = s.take(&account, &Step{Kind: StepVoid, AtMs: atMs, Host: id}) || changed
 		}

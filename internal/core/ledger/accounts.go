@@ -1,0 +1,247 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/arena"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// accounts is the table of members, in order of arrival. It holds each Account in its encoding,
+// which takes a fraction of the struct's memory and makes a snapshot a copy.
+type accounts struct {
+	rows    []row
+	encoded *arena.Arena
+	byID    map[model.MemberID]uint32
+	// changes orders the rows by their latest change, for the feed. An entry is
+	// stale once its row has changed again, and stale ones are dropped in bulk.
+	changes []rowChange
+	// coder is here because one on the stack would escape to the heap.
+	coder codec.Coder
+	// fetched only keeps the compiler from dropping the reads of prefetch.
+	fetched byte
+}
+
+// row holds what scans select by.
+type row struct {
+	member  model.MemberID
+	changed uint64 // the feed position of its latest change
+	doubted int64
+	encoded arena.Handle
+	// recordEnd is where the record ends in the encoding, or zero if that is not known.
+	recordEnd uint16
+	standing  judge.Standing
+}
+
+type rowChange struct {
+	position uint64
+	row      uint32
+}
+
+func (t *accounts) Code(c *codec.Coder) {
+	const rowsPerPiece = 64
+	if !c.Decoding() {
+		codec.Lazy(c, len(t.rows), rowsPerPiece, t.codeRow)
+		return
+	}
+	*t = accounts{rows: make([]row, codec.Len(c, 0)), encoded: new(arena.Arena)}
+	for i := 0; i < len(t.rows) && c.Err() == nil; i++ {
+		t.codeRow(c, i)
+	}
+}
+
+func (t *accounts) codeRow(c *codec.Coder, i int) {
+	r := &t.rows[i]
+	r.member.Code(c)
+	codec.Uint(c, &r.changed)
+	codec.Int(c, &r.doubted)
+	codec.Uint(c, &r.standing)
+	encoded := t.encoded.Get(r.encoded)
+	codec.Borrowed(c, &encoded)
+	if c.Decoding() {
+		t.encoded.Set(&r.encoded, encoded)
+	}
+}
+
+// view returns the table as it is now, for encoding.
+func (t *accounts) view() accounts {
+	return accounts{rows: slices.Clone(t.rows), encoded: t.encoded.View()}
+}
+
+func (t *accounts) index() {
+	t.byID = make(map[model.MemberID]uint32, len(t.rows))
+	t.changes = make([]rowChange, len(t.rows))
+	for i := range t.rows {
+		t.byID[t.rows[i].member] = uint32(i)
+		t.changes[i] = rowChange{t.rows[i].changed, uint32(i)}
+	}
+	slices.SortFunc(t.changes, func(a, b rowChange) int { return cmp.Compare(a.position, b.position) })
+}
+
+// find returns a member's row, or nil if nothing has happened yet. It lasts until the next put.
+func (t *accounts) find(member model.MemberID) *row {
+	if i, known := t.byID[member]; known {
+		return &t.rows[i]
+	}
+	return nil
+}
+
+// prefetch comes before the i'th of n members is loaded. Each takes three dependent cache misses,
+// so now and then it takes each of those steps for the next few members, whose misses then overlap.
+func (t *accounts) prefetch(i, n int, member func(i int) model.MemberID) {
+	const ahead, lineBytes = 32, 64
+	if i%ahead != 0 {
+		return
+	}
+	var rows [ahead]uint32
+	var encoded [ahead][]byte
+	n = min(ahead, n-i, len(t.rows))
+	for j := range n {
+		rows[j] = t.byID[member(i+j)]
+	}
+	for j := range n {
+		encoded[j] = t.encoded.Get(t.rows[rows[j]].encoded)
+	}
+	for _, bytes := range encoded[:n] {
+		for at := 0; at < len(bytes); at += lineBytes {
+			t.fetched += bytes[at]
+		}
+	}
+}
+
+// get returns a member's account, which is empty if nothing has happened yet.
+func (t *accounts) get(member model.MemberID) Account {
+	var account Account
+	t.load(member, &account)
+	return account
+}
+
+// at returns a row's account.
+func (t *accounts) at(r *row) Account {
+	var account Account
+	account.decode(&t.coder, t.encoded.Get(r.encoded))
+	return account
+}
+
+// load is get without the garbage. It reports whether the member has a row.
+func (t *accounts) load(member model.MemberID, account *Account) bool {
+	r := t.find(member)
+	if r == nil {
+		*account = Account{Member: member}
+		return false
+	}
+	account.decode(&t.coder, t.encoded.Get(r.encoded))
+	return true
+}
+
+func (a *Account) decode(c *codec.Coder, encoded []byte) {
+	*c = codec.Decoder(encoded)
+	a.Code(c)
+	mustDecode(c, "an account")
+	a.latest = c.Buffer()
+}
+
+// loadTotals is load for a usage, which changes only the two ends of the encoding. It fills in
+// the record's totals alone, and returns the rest of the record still encoded. If it cannot, it
+// loads the whole account and returns nil.
+func (t *accounts) loadTotals(member model.MemberID, account *Account) (rest []byte) {
+	r := t.find(member)
+	if r == nil || r.recordEnd == 0 {
+		t.load(member, account)
+		return nil
+	}
+	encoded, c := t.encoded.Get(r.encoded), &t.coder
+	*c = codec.Decoder(encoded[:r.recordEnd])
+	account.Member.Code(c)
+	account.CodeHead(c)
+	rest, *c = c.Buffer(), codec.Decoder(encoded[r.recordEnd:])
+	account.codeTail(c)
+	mustDecode(c, "an account")
+	account.latest = c.Buffer()
+	return rest
+}
+
+// mustDecode is for rows. Only this package writes them, and snapshots are checksummed.
+func mustDecode(c *codec.Coder, what string) {
+	if c.Err() != nil {
+		panic(fmt.Sprintf("ledger: %s is corrupt: %v", what, c.Err()))
+	}
+}
+
+func (t *accounts) put(account *Account, encoded []byte, recordEnd int, position uint64) {
+	i, known := t.byID[account.Member]
+	if !known {
+		i = uint32(len(t.rows))
+		t.rows = append(t.rows, row{member: account.Member})
+		t.byID[account.Member] = i
+	}
+	r := &t.rows[i]
+	r.changed, r.doubted, r.standing, r.recordEnd = position, account.Doubted(), account.Standing, uint16(recordEnd)
+	if int(r.recordEnd) != recordEnd {
+		r.recordEnd = 0
+	}
+	t.encoded.Set(&r.encoded, encoded)
+	if t.encoded.Fragmented() {
+		t.compact()
+	}
+	if len(t.changes) > len(t.rows)+len(t.rows)/2 {
+		t.changes = slices.DeleteFunc(t.changes, t.stale)
+	}
+	t.changes = append(t.changes, rowChange{position, i})
+}
+
+func (t *accounts) compact() {
+	old := t.encoded
+	t.encoded = new(arena.Arena)
+	for i := range t.rows {
+		r := &t.rows[i]
+		encoded := old.Get(r.encoded)
+		r.encoded = 0
+		t.encoded.Set(&r.encoded, encoded)
+	}
+}
+
+func (t *accounts) stale(change rowChange) bool { return t.rows[change.row].changed != change.position }
+
+// save stores an account and moves it to the end of the feed.
+func (s *Shard) save(atMs int64, account *Account) {
+	s.encodeRecord(&account.Record)
+	s.saveEncoded(atMs, account)
+}
+
+// encodeRecord leaves a record's encoding in s.encodedRecord.
+func (s *Shard) encodeRecord(record *judge.Record) {
+	c := &s.accounts.coder
+	*c = codec.Encoder(s.encodedRecord[:0])
+	record.Code(c)
+	s.encodedRecord = c.Buffer()
+}
+
+// saveTotals is save for an account from loadTotals.
+func (s *Shard) saveTotals(atMs int64, account *Account, rest []byte) {
+	if rest == nil {
+		s.save(atMs, account)
+		return
+	}
+	c := &s.accounts.coder
+	*c = codec.Encoder(s.encodedRecord[:0])
+	account.CodeHead(c)
+	s.encodedRecord = append(c.Buffer(), rest...)
+	s.saveEncoded(atMs, account)
+}
+
+// saveEncoded is save for an account whose record is in s.encodedRecord.
+func (s *Shard) saveEncoded(atMs int64, account *Account) {
+	c := &s.accounts.coder
+	*c = codec.Encoder(s.scratch[:0])
+	account.Member.Code(c)
+	codec.Fixed(c, s.encodedRecord)
+	recordEnd := len(c.Buffer())
+	account.codeTail(c)
+	s.scratch = append(c.Buffer(), account.latest...)
+	s.accounts.put(account, s.scratch, recordEnd, s.feed.advance(atMs))
+}
