@@ -27,7 +27,12 @@ type History struct {
 	keptFromDay int64
 	// pinned lists, in key order, the windows from that day on that outlive it.
 	pinned []ID
+
+	scratch []byte
 }
+
+// scratchBytesMax is chosen to hold all but a storm's records.
+const scratchBytesMax = 256 << 10
 
 // NewHistory returns the empty history in archive.
 func NewHistory(archive fsm.Archive) History { return History{archive: archive} }
@@ -60,7 +65,11 @@ func (h *History) put(id ID, digest Digest, inputs []byte) {
 	h.Finalized++
 	h.firstDay, h.lastDay = min(h.firstDay, day), max(h.lastDay, day)
 	// Retention may have taken the start of a late window's run.
-	h.archive.Put(id.key(), encodeRecord(digest, inputs, day < h.keptFromDay))
+	record := appendRecord(h.scratch[:0], digest, inputs, day < h.keptFromDay)
+	h.archive.Put(id.key(), record)
+	if cap(record) <= scratchBytesMax {
+		h.scratch = record
+	}
 }
 
 // compare orders IDs as their keys are.

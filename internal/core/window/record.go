@@ -134,9 +134,9 @@ func NeededFromMs(windowStartMs int64, policy *model.Policy) int64 {
 	return runStartMs(windowStartMs, runWindows, policy)
 }
 
-// encodeRecord encodes a Record whose inputs are encoded already. Unless complete
+// appendRecord appends a Record whose inputs are encoded already. Unless complete
 // is set, it leaves out a scorer state that the run gives.
-func encodeRecord(digest Digest, inputs []byte, complete bool) []byte {
+func appendRecord(dst []byte, digest Digest, inputs []byte, complete bool) []byte {
 	in, _ := evidence.Head(inputs) // the shard encoded them itself
 	windows := int64(runWindows)
 	if len(in.ScorerState) > largeScorerStateBytes {
@@ -144,7 +144,7 @@ func encodeRecord(digest Digest, inputs []byte, complete bool) []byte {
 	}
 	// The previous window began in the run if one of full length would have.
 	follows := !complete && in.PreviousMs > 0 && in.PreviousMs-in.Policy.WindowMs >= runStartMs(in.Window.FromMs, windows, &in.Policy)
-	c := codec.Encoder(make([]byte, 0, 2+len(digest)+len(inputs)))
+	c := codec.Encoder(dst)
 	(&Record{Digest: digest[:], Follows: follows}).codeHead(&c, in.Policy.CompactHistory)
 	if follows {
 		return evidence.AppendWithoutScorerState(c.Buffer(), inputs)
