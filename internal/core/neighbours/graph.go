@@ -43,7 +43,10 @@ const (
 
 // Graph is one storm's neighbours and record.
 type Graph struct {
-	record evidence.Storm
+	// record lacks its Pairs and Progress, which are kept beside it.
+	record   evidence.Storm
+	pairs    list[evidence.Pair, *evidence.Pair]
+	progress list[evidence.Progress, *evidence.Progress]
 	// size and intervalMs are the torrent's and the policy's at the start.
 	size, intervalMs int64
 	nodes            []node // in the order of record.Members
@@ -54,8 +57,9 @@ type Graph struct {
 	// The rest follows from the above, and is no part of a snapshot.
 	byMember map[model.MemberID]uint32
 	// links is a ring of each node's latest neighbours. It is in pages, since growing a
-	// storm's in one array would hold up its shard.
-	links []*[pageRings][listedMax]uint32
+	// storm's in one array would hold up its shard. They are slices, since checking an array's
+	// pointer for nil would read the page's first byte, which is one more cache miss.
+	links [][][listedMax]uint32
 }
 
 // node is one member. Its times count from the storm's start.
@@ -96,7 +100,11 @@ func (n *node) Code(c *codec.Coder) {
 
 // Code implements codec.Value.
 func (g *Graph) Code(c *codec.Coder) {
-	g.record.Code(c)
+	codec.Int(c, &g.record.StartMs)
+	codec.Settled(c, &g.record.Members)
+	codec.Int(c, &g.record.Founders)
+	g.pairs.Code(c)
+	g.progress.Code(c)
 	codec.Int(c, &g.size)
 	codec.Int(c, &g.intervalMs)
 	codec.Bulk(c, &g.nodes)
@@ -105,7 +113,8 @@ func (g *Graph) Code(c *codec.Coder) {
 	if !c.Decoding() || c.Err() != nil {
 		return
 	}
-	if !g.record.Consistent() || len(g.nodes) != len(g.record.Members) || g.size <= 0 || g.intervalMs < bucketsPerInterval {
+	record := g.wholeRecord()
+	if !record.Consistent() || len(g.nodes) != len(g.record.Members) || g.size <= 0 || g.intervalMs < bucketsPerInterval {
 		c.Fail("a storm's neighbours are inconsistent")
 		return
 	}
@@ -114,7 +123,7 @@ func (g *Graph) Code(c *codec.Coder) {
 		g.byMember[member] = uint32(i)
 		g.addRing(uint32(i))
 	}
-	for _, pair := range g.record.Pairs {
+	for _, pair := range record.Pairs {
 		g.link(pair)
 	}
 }
@@ -228,7 +237,7 @@ func (g *Graph) draw(self uint32, count int, atMs uint32, random *rand.Rand, fit
 		if found == 0 {
 			return
 		}
-		g.record.Pairs = append(g.record.Pairs, evidence.Pair{self, best})
+		g.pairs.add(evidence.Pair{self, best})
 		g.link(evidence.Pair{self, best})
 	}
 }
@@ -240,7 +249,7 @@ func (g *Graph) present(n *node, atMs uint32) bool {
 
 func (g *Graph) addRing(self uint32) {
 	if self%pageRings == 0 {
-		g.links = append(g.links, new([pageRings][listedMax]uint32))
+		g.links = append(g.links, make([][listedMax]uint32, pageRings))
 	}
 }
 

@@ -31,14 +31,14 @@ func TestDrawsAloneLeaveEveryNeighbourListed(t *testing.T) {
 
 func TestTheRecordIsBoundedHoweverOftenAMemberAnnounces(t *testing.T) {
 	g := crowd(200)
-	pairs, samples := len(g.record.Pairs), len(g.record.Progress)
+	pairs, samples := g.pairs.len, g.progress.len
 	for member := model.MemberID(3); member <= 200; member++ {
 		g.Hear(&Announce{Member: member, Seeds: true}, 0, 0)
 	}
 	for nowMs := int64(0); nowMs < busyIntervalsMax*intervalMs; nowMs += 1000 {
 		g.Hear(&Announce{Member: 2, Uploaded: math.MaxInt64, Left: size, Stopped: nowMs%2000 == 0}, nowMs, uint64(nowMs))
 	}
-	pairs, samples = len(g.record.Pairs)-pairs, len(g.record.Progress)-samples-198
+	pairs, samples = g.pairs.len-pairs, g.progress.len-samples-198
 	if pairs < 2*promptRescues || pairs > 32 || samples > 100 {
 		t.Errorf("one member added %d pairs and %d samples", pairs, samples)
 	}

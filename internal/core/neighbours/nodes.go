@@ -26,6 +26,13 @@ func (g *Graph) Listed(member model.MemberID) []uint32 {
 	return g.listed(self)
 }
 
+// Touch reads what an announce of the member with this number will, and returns a sum of it.
+func (g *Graph) Touch(number uint32) int64 {
+	const perLine = 16
+	n, ring := &g.nodes[number], g.ring(number)
+	return n.uploaded + int64(n.degree+ring[0]+ring[perLine]+ring[2*perLine])
+}
+
 // candidates draws members some at a time, so that the cache misses on their nodes overlap.
 type candidates struct {
 	drawn [12]uint32

@@ -87,7 +87,7 @@ func (g *Graph) sample(self, atMs uint32) {
 	parts := func(bytes int64) uint32 {
 		return uint32(min(model.Scale(bytes, evidence.WholeCopy, g.size), math.MaxUint32))
 	}
-	g.record.Progress = append(g.record.Progress, evidence.Progress{
+	g.progress.add(evidence.Progress{
 		Member: self, AfterMs: atMs, Uploaded: parts(n.uploaded), Downloaded: parts(n.downloaded),
 		Left: uint16(evidence.WholeCopy - parts(g.size-n.left)), Stopped: n.stopped,
 	})
@@ -105,8 +105,14 @@ func (g *Graph) Deliver(window model.Period, nowMs int64) *evidence.Storm {
 	case g.traffic.calmMs == 0 || window.ToMs < g.record.StartMs+g.traffic.calmMs+g.intervalMs:
 		return &evidence.Storm{StartMs: g.record.StartMs}
 	}
+	record := g.wholeRecord()
+	g.delivered, g.progress.pages, g.progress.len = true, nil, 0
+	return record
+}
+
+func (g *Graph) wholeRecord() *evidence.Storm {
 	record := g.record
-	g.delivered, g.record.Progress = true, nil
+	record.Pairs, record.Progress = g.pairs.joined(), g.progress.joined()
 	return &record
 }
 

@@ -17,6 +17,7 @@ func (s *Shard) Preview(commands [][]byte) (sum int64) {
 		hash   model.InfoHash
 		swarm  *swarm
 		peer   *peer
+		number uint32 // in a storm, plus one
 	}
 	ahead := room[:0]
 	for _, command := range commands {
@@ -46,6 +47,18 @@ func (s *Shard) Preview(commands [][]byte) (sum int64) {
 	for i := range ahead {
 		if p := ahead[i].peer; p != nil && s.counters.v1 == nil {
 			sum += int64(len(s.counters.arena.get(p.counted)))
+		}
+	}
+	for i := range ahead {
+		if a := &ahead[i]; a.peer != nil && a.swarm.storm != nil {
+			if number, known := a.swarm.storm.Number(a.member); known {
+				a.number = number + 1
+			}
+		}
+	}
+	for i := range ahead {
+		if a := &ahead[i]; a.number != 0 {
+			sum += a.swarm.storm.Touch(a.number - 1)
 		}
 	}
 	return sum
