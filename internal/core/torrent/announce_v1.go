@@ -1,6 +1,7 @@
 package torrent
 
 import (
+	"github.com/lanternhold/lanternhold/internal/core/arena"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/count"
 	v1 "github.com/lanternhold/lanternhold/internal/core/count/v1"
@@ -34,7 +35,7 @@ func (s *Shard) announceV1(sw *swarm, a *model.Announce) (int32, error) {
 type countersV1 struct {
 	memory  v1.Memory
 	records []v1.Packed
-	free    []handle
+	free    []arena.Handle
 }
 
 func (k *countersV1) at(p *peer) *v1.Packed {
@@ -49,7 +50,7 @@ func (k *countersV1) take(p *peer) *v1.Packed {
 		p.counted, k.free = k.free[n-1], k.free[:n-1]
 	} else {
 		k.records = append(k.records, v1.Packed{})
-		p.counted = handle(len(k.records))
+		p.counted = arena.Handle(len(k.records))
 	}
 	return k.at(p)
 }

@@ -3,6 +3,7 @@ package torrent
 import (
 	"net/netip"
 
+	"github.com/lanternhold/lanternhold/internal/core/arena"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -10,36 +11,36 @@ import (
 
 // counters holds what counting remembers of each peer, by peer.counted.
 type counters struct {
-	arena arena       // of encoded count.Records
+	arena arena.Arena // of encoded count.Records
 	v1    *countersV1 // in its place below feature level 2
 	spare []byte      // in which short records change
 	// indexes belong to the long records. Their seeds come from writes, which clients cannot know.
-	indexes map[handle]*count.Index
+	indexes map[arena.Handle]*count.Index
 	writes  uint64
 }
 
 func newCounters(policy *model.Policy) *counters {
 	if policy.Has(model.Level2) {
-		return &counters{indexes: map[handle]*count.Index{}}
+		return &counters{indexes: map[arena.Handle]*count.Index{}}
 	}
 	return &counters{v1: new(countersV1)}
 }
 
 // read decodes p's record, which must then stay as it is.
-func (k *counters) read(p *peer, r *count.Record) { k.decode(p, k.arena.get(p.counted), r) }
+func (k *counters) read(p *peer, r *count.Record) { k.decode(p, k.arena.Get(p.counted), r) }
 
 func (k *counters) decode(p *peer, bytes []byte, r *count.Record) {
 	r.Decode(bytes)
-	if p.counted.long() {
+	if p.counted.Long() {
 		r.UseIndex(k.indexes[p.counted])
 	}
 }
 
 // edit decodes p's record for a change that ends with write. Only one may be under way.
 func (k *counters) edit(p *peer, r *count.Record) {
-	const roomBytes = 2 * slotBytesMax
-	bytes := k.arena.get(p.counted)
-	if len(bytes) < slotBytesMax {
+	const roomBytes = 2 * arena.SlotBytesMax
+	bytes := k.arena.Get(p.counted)
+	if len(bytes) < arena.SlotBytesMax {
 		if k.spare == nil {
 			k.spare = make([]byte, 0, roomBytes)
 		}
@@ -54,11 +55,11 @@ func (k *counters) write(p *peer, r *count.Record) { k.set(p, r.Encode()) }
 func (k *counters) set(p *peer, bytes []byte) {
 	was := p.counted
 	k.writes++
-	k.arena.set(&p.counted, bytes)
-	if was != p.counted && was.long() {
+	k.arena.Set(&p.counted, bytes)
+	if was != p.counted && was.Long() {
 		delete(k.indexes, was)
 	}
-	if was != p.counted && p.counted.long() {
+	if was != p.counted && p.counted.Long() {
 		k.indexes[p.counted] = count.NewIndex(model.Mix(k.writes))
 	}
 }
@@ -79,7 +80,7 @@ func (k *counters) release(p *peer) {
 	if k.v1 != nil {
 		k.v1.release(p)
 	} else {
-		k.arena.release(p.counted)
+		k.arena.Release(p.counted)
 		delete(k.indexes, p.counted)
 	}
 }
@@ -89,7 +90,7 @@ func (k *counters) code(c *codec.Coder, p *peer) {
 		k.v1.code(c, p)
 		return
 	}
-	bytes := k.arena.get(p.counted)
+	bytes := k.arena.Get(p.counted)
 	codec.Borrowed(c, &bytes)
 	if c.Decoding() && len(bytes) > 0 {
 		k.set(p, bytes)

@@ -3,6 +3,7 @@ package torrent
 import (
 	"math"
 
+	"github.com/lanternhold/lanternhold/internal/core/arena"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -35,7 +36,7 @@ type peer struct {
 	unsettledMs uint32
 	seededMs    uint32 // not yet in the outbox
 	claim       window.ClaimID
-	counted     handle // in Shard.counters
+	counted     arena.Handle // in Shard.counters
 	activity    activity
 	heardAtMs   int64
 }

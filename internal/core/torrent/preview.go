@@ -46,7 +46,7 @@ func (s *Shard) Preview(commands [][]byte) (sum int64) {
 	}
 	for i := range ahead {
 		if p := ahead[i].peer; p != nil && s.counters.v1 == nil {
-			sum += int64(len(s.counters.arena.get(p.counted)))
+			sum += int64(len(s.counters.arena.Get(p.counted)))
 		}
 	}
 	for i := range ahead {

@@ -50,7 +50,7 @@ const retiredBytesMore = 32
 func (s *Shard) mayEvict(p *peer) bool {
 	// A record that is recalled and retired again is there twice, and uses the quota twice.
 	return p.flags&(flagReassigned|flagAliased) == 0 && s.quotaOf(p.member) == ample &&
-		s.retired.HasRoom(len(s.counters.arena.get(p.counted))+retiredBytesMore)
+		s.retired.HasRoom(len(s.counters.arena.Get(p.counted))+retiredBytesMore)
 }
 
 // mayRetire is mayEvict for a record whose index is not needed. That stays while it may be of
@@ -68,7 +68,7 @@ func (s *Shard) mayRetire(p *peer) bool {
 // log, so nothing personal may go there.
 func (s *Shard) retire(sw *swarm, p *peer) {
 	s.noteForgotten(sw, p)
-	r := retiredPeer{p.flags & (flagSnatched | flagCutOff), p.heardAtMs, p.unsettledMs, count.WithoutEndpoints(s.counters.arena.get(p.counted))}
+	r := retiredPeer{p.flags & (flagSnatched | flagCutOff), p.heardAtMs, p.unsettledMs, count.WithoutEndpoints(s.counters.arena.Get(p.counted))}
 	if p.role == roleAlias {
 		r.flags, r.counted = flagAliased, new(retiredKey(sw, p.member, &sw.peers[p.place].id))[:]
 	}
