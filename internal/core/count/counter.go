@@ -159,7 +159,7 @@ func (c *counter) observe(x *report) reading {
 	switch {
 	case !newKey:
 		if c.is(keyed) && !c.owns(x.key) && x.seen && !x.seenWithKey && x.amounts == c.marks && x.up > 0 {
-			c.addTwinKey(x.key) // an earlier key lives on, with this run's totals
+			c.flags |= shared // an earlier key lives on, with this run's totals
 		}
 	case x.event == model.EventStarted && x.amounts != c.marks && (c.ended.holds(x) || c.cutOff.admits(x)):
 		return reading{age: Doubtful, novel: true} // it may have joined an earlier run
@@ -306,7 +306,7 @@ func (c *counter) restart(x *report, straggler bool) reading {
 	final := x.event == model.EventStopped
 	earlier := x.nowMs-c.changedAtMs <= x.graceMs && x.down > 0 && x.wanted() > c.wanted
 	switch {
-	case !final && (straggler || earlier && x.left > c.left):
+	case !final && (straggler || earlier), straggler && x.up > 0 && x.up == c.marks.up:
 		return reading{age: Doubtful}
 	case final && !c.is(stopped) && (straggler || earlier):
 		// x ends a run of its own, but that may be an older one. So this run stays open.

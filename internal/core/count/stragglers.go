@@ -114,7 +114,7 @@ func (c *counter) earlierKey(x *report) reading {
 	case late && x.event != model.EventStopped:
 		*previous = span{} // that key lives on, perhaps with the same counter
 		return reading{age: Stale, impossible: true}
-	case previous.untilMs == 0 || x.key != previous.key:
+	case previous.untilMs == 0 || x.key != previous.key || x.below(previous.marks):
 		return reading{age: Stale}
 	}
 	read := reading{rise: x.over(previous.marks), age: Stale}
