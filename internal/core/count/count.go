@@ -13,7 +13,8 @@
 //
 // The one assumption is that a request first arrives within a grace of being sent.
 // Copies of it may come at any time. Counting too much invents guilt, so a history
-// that can be read two ways counts the lower.
+// that can be read two ways counts the lower, unless the higher is what a stock client
+// sends when nothing is lost or delayed.
 //
 // At rest a Record is a string of bytes (encoding.go). Package v1 is the counter of
 // feature level 1.
@@ -34,7 +35,8 @@
 //     is lower, or that run has stopped.
 //
 // An announce that could be an overtaken request of the old run is held back for the grace, and the
-// next one makes up for it.
+// next one makes up for it. A start that the run has outgrown was probably a replay, so only
+// lower counters confirm it. The same holds for a client that has resumed with its totals.
 //
 // # Clients' habits
 //
@@ -42,9 +44,10 @@
 //   - Where downloaded is what is on the disk, as in WebTorrent and rqbit, a resume resets only
 //     uploaded.
 //   - A new peer id with the old key and totals, as in Transmission's recheck, carries the old
-//     run's last bytes. Other clients must keep their address and port too.
+//     run's last bytes. Other clients must keep their address and port too. If several runs
+//     are open, such a stopped counts the least that it can add to any (succession.go).
 //   - One peer id at several addresses is read as one client and as up to four. The lower total
-//     counts, until one client is impossible.
+//     counts, until two have overlapped for a grace and one client is impossible.
 package count
 
 import (

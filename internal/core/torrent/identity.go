@@ -142,6 +142,13 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 
 // continueWith applies the announce of a known peer, if it may speak for it.
 func (s *Shard) continueWith(sw *swarm, self int32, a *model.Announce) {
+	if p := &sw.peers[self]; p.flags&flagReplaced != 0 && isTransmission(&p.id) {
+		var r count.Record
+		s.counters.read(p, &r)
+		if _, replay := r.Remembers(a); replay {
+			sw.edit(self).flags |= flagRecalled // it would be in the cold log, had it not waited for its stopped
+		}
+	}
 	switch {
 	case !s.accepts(sw, &sw.peers[self], a):
 	case a.Event == model.EventStopped && a.Seq == 0 && isTransmission(&a.PeerID):
