@@ -22,11 +22,46 @@ type Item[T any] interface {
 
 // Index returns the position of a member's item, or -1.
 func Index[T any, P Item[T]](items []T, member model.MemberID) int {
-	i := sort.Search(len(items), func(i int) bool { return P(&items[i]).key().Member >= member })
-	if i == len(items) || P(&items[i]).key().Member != member {
+	at := func(i int) model.MemberID { return P(&items[i]).key().Member }
+	from, to := 0, len(items)
+	if to >= interpolatedFrom {
+		from, to = narrow(len(items), at, member)
+	}
+	i := from + sort.Search(to-from, func(i int) bool { return at(from+i) >= member })
+	if i == to || at(i) != member {
 		return -1
 	}
 	return i
+}
+
+const (
+	// interpolatedFrom is chosen. In a longer list most steps of a binary search miss the cache.
+	interpolatedFrom = 1024
+	// interpolationsMax is derived: evenly spread ids take about log log n.
+	interpolationsMax = 5
+)
+
+// narrow returns the only range of a list that can hold a member. It takes a few steps of an
+// interpolation search, so unevenly spread ids cost only those on top of a binary one.
+func narrow(n int, at func(int) model.MemberID, member model.MemberID) (from, to int) {
+	low, high := 0, n-1
+	least, most := at(low), at(high)
+	for step := 0; step < interpolationsMax && least < member && member < most && high-low > 1; step++ {
+		guess := low + 1 + int(float64(member-least-1)/float64(most-least)*float64(high-low-1))
+		guess = min(guess, high-1)
+		if found := at(guess); found <= member {
+			low, least = guess, found
+		} else {
+			high, most = guess, found
+		}
+	}
+	switch {
+	case member <= least:
+		return low, low + 1
+	case member >= most:
+		return high, high + 1
+	}
+	return low, high
 }
 
 // Find returns a member's item, or nil.

@@ -32,3 +32,26 @@ func TestListsAgreeWithAMap(t *testing.T) {
 		t.Errorf("got %v, want %v", items, counts)
 	}
 }
+
+func TestALongListIsSearchedHoweverItsIDsAreSpread(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for name, draw := range map[string]func() uint64{
+		"dense":  func() uint64 { return 1 + random.Uint64N(6000) },
+		"even":   random.Uint64,
+		"skewed": func() uint64 { return random.Uint64() >> random.IntN(64) },
+	} {
+		members := make([]model.MemberID, 3*interpolatedFrom)
+		for i := range members {
+			members[i] = model.MemberID(draw())
+		}
+		items, sorted := Insert([]Key(nil), slices.Clone(members)), Sorted(members)
+		for _, listed := range sorted {
+			for _, member := range []model.MemberID{listed - 1, listed, listed + 1} {
+				want, found := slices.BinarySearch(sorted, member)
+				if got := Index(items, member); found && got != want || !found && got != -1 {
+					t.Fatalf("%s: member %d is at %d", name, member, got)
+				}
+			}
+		}
+	}
+}
