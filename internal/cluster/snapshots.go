@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
@@ -87,6 +88,7 @@ func (s *snapshots) Load(group fsm.Group, index uint64, restore func([]byte) err
 	if errors.Is(err, disk.ErrDamaged) {
 		return err
 	}
+	defer datadir.Recycle(data)
 	if err == nil && len(data) == 0 && group == fsm.Directory {
 		data = s.node.emptyDirectory // its machine may have run under an earlier engine
 	}

@@ -9,10 +9,12 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // SnapshotBytesMax bounds one group's snapshot. At tenfold size a torrent
@@ -63,7 +65,11 @@ func (s *Store) SaveSnapshot(group fsm.Group, index uint64, pieces iter.Seq[[]by
 	if err := s.Archive.Flush(); err != nil {
 		return err
 	}
-	return disk.WritePacked(s.dir.Files, s.snapshotPath(group, index), func(w io.Writer) error {
+	write := disk.WritePacked
+	if s.Level() >= model.Level2 {
+		write = disk.WriteQuick
+	}
+	return write(s.dir.Files, s.snapshotPath(group, index), func(w io.Writer) error {
 		if err := disk.WriteRecord(w, codec.Encode(&header)); err != nil {
 			return err
 		}
@@ -93,15 +99,33 @@ func (s *Store) LoadSnapshot(group fsm.Group, index uint64) ([]byte, error) {
 	return data, err
 }
 
+// recycled holds the memory of snapshots that have been restored, since a start reads one after another.
+var recycled = sync.Pool{New: func() any { return new([]byte) }}
+
+// Recycle takes back what LoadSnapshot returned.
+func Recycle(snapshot []byte) { recycled.Put(&snapshot) }
+
+// readSnapshotFile returns a file's header and the rest. Feature level 1 wrote it packed.
+func (s *Store) readSnapshotFile(path string) (opening, data []byte, err error) {
+	buffer, _ := recycled.Get().(*[]byte)
+	data, err = disk.ReadQuick(s.dir.Files, path, *buffer)
+	if errors.Is(err, disk.ErrNotQuick) {
+		err = disk.ReadPacked(s.dir.Files, path, func(r io.Reader) (err error) {
+			data, err = io.ReadAll(io.LimitReader(r, SnapshotBytesMax))
+			return err
+		})
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	rest := bytes.NewBuffer(data)
+	opening, err = disk.ReadRecord(rest, nil, SnapshotBytesMax)
+	return opening, rest.Bytes(), err
+}
+
 func (s *Store) readSnapshot(group fsm.Group, index uint64) (data []byte, archiveMark uint64, err error) {
 	path := s.snapshotPath(group, index)
-	var opening []byte
-	err = disk.ReadPacked(s.dir.Files, path, func(r io.Reader) (err error) {
-		if opening, err = disk.ReadRecord(r, nil, SnapshotBytesMax); err == nil {
-			data, err = io.ReadAll(io.LimitReader(r, SnapshotBytesMax))
-		}
-		return err
-	})
+	opening, data, err := s.readSnapshotFile(path)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -13,7 +13,6 @@ import (
 	"os"
 	"runtime"
 	"sync"
-	"sync/atomic"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
@@ -46,29 +45,31 @@ func New(dir string, logger *slog.Logger) *File {
 	return &File{open: sync.OnceValues(open), logger: logger, writing: make(chan struct{}, writesMax)}
 }
 
-// blockBytes is what one checksum covers, and so the least that is read.
-const blockBytes = 4096
-
 type page struct {
-	file *File
-	slot int64
-	// bytes is nil once they are in the file.
-	bytes     atomic.Pointer[[]byte]
-	length    int
-	checksums [fsm.PageBytesMax / blockBytes]uint32
+	file     *File
+	slot     int64
+	checksum uint32
+
+	mu sync.Mutex
+	// unwritten is one of buffers, until its bytes are in the file.
+	unwritten *[fsm.PageBytesMax]byte
 }
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	buffers    = sync.Pool{New: func() any { return new([fsm.PageBytesMax]byte) }}
+)
 
 // Keep implements fsm.Pages.
 func (f *File) Keep(bytes []byte) fsm.Page {
-	p := &page{file: f, slot: f.take(), length: len(bytes)}
-	p.bytes.Store(&bytes)
-	runtime.AddCleanup(p, f.give, p.slot)
 	f.writing <- struct{}{}
+	buffer, _ := buffers.Get().(*[fsm.PageBytesMax]byte)
+	length := copy(buffer[:], bytes)
+	p := &page{file: f, slot: f.take(), checksum: crc32.Checksum(bytes, castagnoli), unwritten: buffer}
+	runtime.AddCleanup(p, f.give, p.slot)
 	go func() {
 		defer func() { <-f.writing }()
-		p.write(bytes)
+		p.write(buffer[:length])
 	}()
 	return p
 }
@@ -91,9 +92,6 @@ func (f *File) give(slot int64) {
 }
 
 func (p *page) write(bytes []byte) {
-	for from := 0; from < len(bytes); from += blockBytes {
-		p.checksums[from/blockBytes] = crc32.Checksum(bytes[from:min(from+blockBytes, len(bytes))], castagnoli)
-	}
 	file, err := p.file.open()
 	if err == nil {
 		_, err = file.WriteAt(bytes, p.slot*fsm.PageBytesMax)
@@ -102,31 +100,27 @@ func (p *page) write(bytes []byte) {
 		p.file.warn.Do(func() { p.file.logger.Warn("old peer records stay in memory", "error", err) })
 		return
 	}
-	p.bytes.Store(nil)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	buffers.Put(p.unwritten)
+	p.unwritten = nil
 }
-
-var buffers = sync.Pool{New: func() any { return new([fsm.PageBytesMax]byte) }}
 
 // Read implements fsm.Page. A replica that went on without its state would differ
 // from the others, so a failure ends the process, which then restores from its snapshots.
-func (p *page) Read(dst []byte, offset int) {
-	if bytes := p.bytes.Load(); bytes != nil {
-		copy(dst, (*bytes)[offset:])
+func (p *page) Read(dst []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.unwritten != nil {
+		copy(dst, p.unwritten[:])
 		return
 	}
-	buffer, _ := buffers.Get().(*[fsm.PageBytesMax]byte)
-	defer buffers.Put(buffer)
-	from, to := offset/blockBytes*blockBytes, min(p.length, (offset+len(dst)+blockBytes-1)/blockBytes*blockBytes)
 	file, _ := p.file.open() // the page was written to it
-	_, err := file.ReadAt(buffer[from:to], p.slot*fsm.PageBytesMax+int64(from))
-	for ; err == nil && from < to; from += blockBytes {
-		if crc32.Checksum(buffer[from:min(from+blockBytes, to)], castagnoli) != p.checksums[from/blockBytes] {
-			err = fsm.ErrDamaged
-		}
+	_, err := file.ReadAt(dst, p.slot*fsm.PageBytesMax)
+	if err == nil && crc32.Checksum(dst, castagnoli) != p.checksum {
+		err = fsm.ErrDamaged
 	}
 	if err != nil {
 		panic(fmt.Errorf("reading old peer records: %w", err))
 	}
-	copy(dst, buffer[offset:])
-	runtime.KeepAlive(p)
 }

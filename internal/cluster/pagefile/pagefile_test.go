@@ -22,13 +22,14 @@ func TestPagesReadBackAndTheirRoomIsUsedAgain(t *testing.T) {
 	for n := range ever {
 		want[n%live] = make([]byte, 1+random.IntN(fsm.PageBytesMax))
 		_, _ = source.Read(want[n%live])
-		pages[n%live] = f.Keep(bytes.Clone(want[n%live]))
+		given := bytes.Clone(want[n%live])
+		pages[n%live] = f.Keep(given)
+		clear(given)
 		i := random.IntN(min(n+1, live))
-		offset := random.IntN(len(want[i]))
-		got := make([]byte, random.IntN(len(want[i])-offset+1))
-		pages[i].Read(got, offset)
-		if !bytes.Equal(got, want[i][offset:offset+len(got)]) {
-			t.Fatalf("%d bytes at %d differ", len(got), offset)
+		got := make([]byte, len(want[i]))
+		pages[i].Read(got)
+		if !bytes.Equal(got, want[i]) {
+			t.Fatalf("a page of %d bytes differs", len(got))
 		}
 		if n%50 == 0 {
 			runtime.GC()
@@ -39,26 +40,33 @@ func TestPagesReadBackAndTheirRoomIsUsedAgain(t *testing.T) {
 	}
 }
 
+// keepAndWait returns a page of one byte, once its write has ended.
+func keepAndWait(f *File, value byte) fsm.Page {
+	p := f.Keep([]byte{value})
+	for range writesMax {
+		f.writing <- struct{}{}
+	}
+	return p
+}
+
 func TestAPageThatCannotBeWrittenStaysInMemory(t *testing.T) {
 	f := create(t.TempDir() + "/missing")
-	p, got := &page{file: f, length: 1}, []byte{0}
-	p.bytes.Store(&[]byte{7})
-	p.write([]byte{7})
-	p.Read(got, 0)
+	p, got := keepAndWait(f, 7), []byte{0}
+	p.Read(got)
 	if got[0] != 7 {
 		t.Errorf("read %v", got)
 	}
 }
 
 func TestDamageIsNeverRead(t *testing.T) {
-	p := &page{file: create(t.TempDir()), length: 1}
-	p.write([]byte{7})
-	file, _ := p.file.open()
+	f := create(t.TempDir())
+	p := keepAndWait(f, 7)
+	file, _ := f.open()
 	_, _ = file.WriteAt([]byte{8}, 0)
 	defer func() {
 		if recover() == nil {
 			t.Error("a changed byte was read")
 		}
 	}()
-	p.Read([]byte{0}, 0)
+	p.Read([]byte{0})
 }

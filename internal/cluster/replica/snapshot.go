@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -20,13 +21,14 @@ const (
 	// snapshotAgeMax makes a quiet group let go of its entries too, since they
 	// hold addresses and pin the files of the shared Log.
 	snapshotAgeMax = 15 * time.Minute
-	// Sooner than this after its last snapshot, a group must have logged twice as much.
-	// That takes a node far past its usual peak, where cores are scarcer than memory.
-	snapshotHaste = 30 * time.Second
+	// Sooner than snapshotHaste after its last snapshot, a group must have logged twice as much as that
+	// held, and from then on only a share. Both are chosen: at the peak a restart then applies ten
+	// seconds of the log on average, and snapshots take a tenth of a core.
+	snapshotHaste, calmDivisor = 20 * time.Second, 8
+	// snapshotGap spreads the groups' snapshots out, so that their logs are not all long at once.
+	snapshotGap = 800 * time.Millisecond
 	// sendingMax bounds the snapshots that a node streams at once.
 	sendingMax = 2
-	// These two are chosen: the peak then snapshots an aged shard about once a minute.
-	snapshotCalm, calmDivisor = time.Minute, 8
 	// sendRetry is the pause after a stream that failed.
 	sendRetry = 500 * time.Millisecond
 	// Behind a snapshot, these shares of Config.SnapshotAfterBytes stay in memory:
@@ -35,13 +37,12 @@ const (
 	tailMultiplier = 8
 )
 
-// snapshotSchedule decides when a replica takes its next snapshot: when it has
-// logged about as much as the last one held. That bounds the bytes written for each command.
-// A large state would then keep a long log in memory and replay it at a restart, so
-// unless it is that busy, a replica takes one at a share of that.
+// snapshotSchedule decides when a replica takes its next snapshot: when it has logged a share
+// of what the last one held. That bounds the bytes written for each command, and the log that
+// is kept in memory and applied at a restart.
 type snapshotSchedule struct {
 	loggedBytes, dueBytes int
-	calmDueBytes          int // takes the place of dueBytes after snapshotCalm
+	calmDueBytes          int // takes the place of dueBytes after snapshotHaste
 	takenAt               time.Duration
 	wanted, saving        bool
 }
@@ -66,11 +67,12 @@ func (s *snapshotSchedule) urgency(awake time.Duration) int {
 		return math.MaxInt - 1
 	case age < snapshotHaste:
 		return s.loggedBytes - 2*s.dueBytes
-	case age > snapshotCalm:
-		return s.loggedBytes - s.calmDueBytes
 	}
-	return s.loggedBytes - s.dueBytes
+	return s.loggedBytes - s.calmDueBytes
 }
+
+// calm reports whether a snapshot that is due can wait for its turn.
+func (s *snapshotSchedule) calm() bool { return !s.wanted && s.loggedBytes < 2*s.dueBytes }
 
 // maybeSnapshot takes one snapshot at a time, which bounds the memory for them.
 func (h *Host) maybeSnapshot() {
@@ -81,9 +83,16 @@ func (h *Host) maybeSnapshot() {
 			next, highest = r, r.snapshots.urgency(h.awake)
 		}
 	}
-	if next != nil && !h.snapshotting && !h.writesNothing() {
+	if next != nil && !h.snapshotting && !h.writesNothing() && (!next.snapshots.calm() || h.rested()) {
 		next.takeSnapshot()
 	}
+}
+
+// rested reports whether snapshotGap has passed since the node's last snapshot.
+func (h *Host) rested() bool {
+	return !slices.ContainsFunc(h.groups, func(g *group) bool {
+		return g.replica != nil && h.awake-g.replica.snapshots.takenAt < snapshotGap
+	})
 }
 
 func (r *replica) takeSnapshot() {

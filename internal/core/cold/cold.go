@@ -1,5 +1,5 @@
 // Package cold keeps the records that are unlikely to be needed again, by key, for about
-// ten bytes of memory each.
+// five bytes of memory each.
 //
 // A Log is a row of pages, oldest first. Records are appended to the last, full pages go
 // to a fsm.Pages, and expiry drops whole pages from the front. A record is never
@@ -76,14 +76,14 @@ func (l *Log) HasRoom(valueBytes int) bool {
 func (l *Log) Put(key Key, owner uint64, value []byte, nowMs int64) {
 	if len(l.tail)+headerBytes+len(value) > fsm.PageBytesMax || len(l.tail) > 0 && nowMs/pageMs != l.tailAtMs/pageMs {
 		l.keep(l.tail, l.tailAtMs)
-		l.tail = make([]byte, 0, min(2*len(l.tail), fsm.PageBytesMax))
+		l.tail = l.tail[:0]
 	}
 	offset := len(l.tail)
 	l.tail = append(l.tail, key[:]...)
 	l.tail = binary.LittleEndian.AppendUint16(l.tail, uint16(owner%buckets))
 	l.tail = binary.LittleEndian.AppendUint16(l.tail, uint16(len(value)))
 	l.tail, l.tailAtMs = append(l.tail, value...), nowMs
-	l.enter(l.tail[offset:], len(l.pages), offset)
+	l.enter(l.tail[offset:], len(l.pages))
 }
 
 func (l *Log) keep(bytes []byte, writtenAtMs int64) {
@@ -94,63 +94,52 @@ func (l *Log) keep(bytes []byte, writtenAtMs int64) {
 	l.pages = append(l.pages, page{pages.Keep(bytes), len(bytes), writtenAtMs})
 }
 
-func (l *Log) place(page, offset int) uint32 {
-	return uint32(l.first+uint16(page))<<16 | uint32(offset)
-}
-
 func bucketOf(entry []byte) uint16 { return binary.LittleEndian.Uint16(entry[keyBytes:]) % buckets }
 
 func valueBytes(entry []byte) int { return int(binary.LittleEndian.Uint16(entry[keyBytes+2:])) }
 
-func (l *Log) enter(entry []byte, page, offset int) {
+func (l *Log) enter(entry []byte, page int) {
 	if l.owned == nil {
 		l.owned = new([buckets]int32)
 	}
 	l.owned[bucketOf(entry)]++
-	l.index.add(tagOf(entry), l.place(page, offset))
+	l.index.add(entry, l.first+uint16(page))
 }
 
-// Get returns the newest value of a key, valid until the next call.
+// Get returns the newest value of a key, valid until the next Get or Expire.
 func (l *Log) Get(key Key) (value []byte, found bool) {
-	newest := uint32(0)
-	var header [headerBytes]byte
-	length := 0
-	for place := range l.index.places(tagOf(key[:])) {
-		place -= uint32(l.first) << 16
-		if found && place < newest {
-			continue
-		}
-		l.scratch = l.read(l.scratch, int(place>>16), int(place&0xffff), len(header))
-		if Key(l.scratch) == key {
-			newest, length, found = place, valueBytes(l.scratch), true
-		}
-	}
-	if !found {
-		return nil, false
-	}
-	l.scratch = l.read(l.scratch, int(newest>>16), int(newest&0xffff)+headerBytes, length)
-	return l.scratch, true
+	l.index.findPage(key[:], func(page uint16) bool {
+		first := binary.LittleEndian.Uint64(key[:])
+		entries(l.read(int(page-l.first)), func(entry []byte) {
+			if binary.LittleEndian.Uint64(entry) == first && Key(entry) == key {
+				value, found = entry[headerBytes:len(entry):len(entry)], true
+			}
+		})
+		return found
+	})
+	return value, found
 }
 
-func (l *Log) read(dst []byte, page, offset, length int) []byte {
-	dst = slices.Grow(dst[:0], length)[:length]
+// read returns a copy of a page, valid until the next.
+func (l *Log) read(page int) []byte {
 	if page == len(l.pages) {
-		copy(dst, l.tail[offset:])
-	} else {
-		l.pages[page].Read(dst, offset)
+		l.scratch = append(l.scratch[:0], l.tail...)
+		return l.scratch
 	}
-	return dst
+	l.scratch = slices.Grow(l.scratch[:0], l.pages[page].bytes)[:l.pages[page].bytes]
+	l.pages[page].Read(l.scratch)
+	return l.scratch
 }
 
 // entries calls f for each entry of a page, and reports whether they fill it exactly.
-func entries(page []byte, f func(entry []byte, offset int)) bool {
+func entries(page []byte, f func(entry []byte)) bool {
 	offset := 0
 	for offset+headerBytes <= len(page) {
 		end := offset + headerBytes + valueBytes(page[offset:])
 		if end > len(page) {
 			break
 		}
-		f(page[offset:end], offset)
+		f(page[offset:end])
 		offset = end
 	}
 	return offset == len(page)
@@ -158,20 +147,18 @@ func entries(page []byte, f func(entry []byte, offset int)) bool {
 
 // Expire drops up to so many pages that were last written before cutoffMs.
 func (l *Log) Expire(cutoffMs int64, pagesMost int) {
-	forget := func(entry []byte, offset int) {
+	forget := func(entry []byte) {
 		l.owned[bucketOf(entry)]--
-		l.index.remove(tagOf(entry), l.place(0, offset))
+		l.index.removeOldest(entry)
 	}
 	for ; pagesMost > 0 && len(l.pages) > 0 && l.pages[0].writtenAtMs < cutoffMs; pagesMost-- {
-		l.scratch = l.read(l.scratch, 0, 0, l.pages[0].bytes)
-		entries(l.scratch, forget)
+		entries(l.read(0), forget)
 		l.pages[0] = page{}
 		l.pages, l.first = l.pages[1:], l.first+1
 	}
 	if len(l.pages) == 0 && l.tailAtMs < cutoffMs {
 		*l = Log{Pages: l.Pages}
 	}
-	l.index.shrink()
 }
 
 // Code implements codec.Value. Decoding needs an empty Log.
@@ -185,27 +172,30 @@ func (l *Log) Code(c *codec.Coder) {
 	var buffer []byte
 	codec.Lazy(c, len(pages), 1, func(c *codec.Coder, i int) {
 		buffer = slices.Grow(buffer[:0], pages[i].bytes)[:pages[i].bytes]
-		pages[i].Read(buffer, 0)
+		pages[i].Read(buffer)
 		codec.Int(c, &pages[i].writtenAtMs)
 		codec.Borrowed(c, &buffer)
 	})
 }
 
 func (l *Log) decode(c *codec.Coder) {
-	l.index.reserve(codec.Len(c, 0))
+	if records := codec.Len(c, 0); records > 0 {
+		l.index.reserve(records)
+	}
 	pages := codec.Len(c, 0)
 	for i := 0; i < pages && c.Err() == nil; i++ {
 		if i > 0 {
 			l.keep(l.tail, l.tailAtMs)
 		}
 		codec.Int(c, &l.tailAtMs)
-		codec.Bytes(c, &l.tail)
+		codec.Borrowed(c, &l.tail)
 		if len(l.tail) > fsm.PageBytesMax || i >= pagesMax {
 			c.Fail("page %d of cold records is out of bounds", i)
-			return
+			break
 		}
-		if whole := entries(l.tail, func(entry []byte, offset int) { l.enter(entry, i, offset) }); !whole {
+		if whole := entries(l.tail, func(entry []byte) { l.enter(entry, i) }); !whole {
 			c.Fail("page %d of cold records is cut short", i)
 		}
 	}
+	l.tail = slices.Clone(l.tail)
 }

@@ -19,7 +19,7 @@ func TestALogAgreesWithAMap(t *testing.T) {
 	for nowMs := range int64(200_000) {
 		// Few tags, so that many keys share one.
 		n := random.IntN(30_000)
-		key := Key{3: byte(n), 2: byte(n>>8) % 16, 10: byte(n), 11: byte(n >> 8)}
+		key := Key{3: byte(n), 0: byte(n>>8) % 16, 10: byte(n), 11: byte(n >> 8)}
 		value, found := log.Get(key)
 		if kept, known := want[key]; found && !bytes.Equal(value, kept.value) || !found && known && kept.atMs >= nowMs-keptMs ||
 			found && kept.atMs < nowMs-2*keptMs {

@@ -2,85 +2,63 @@ package cold
 
 import (
 	"encoding/binary"
-	"iter"
+	"slices"
 )
 
-// index finds the places of the entries whose keys begin with a tag. It is an open-addressed
-// table with linear probing, in which each word is a tag above a place, or zero. Slots
-// follow the order of the tags, so that a resize reads and writes in order.
+// index finds the pages that may hold a key. The key's first bits choose a row, which has a
+// word for each of its entries, oldest first: 16 further bits of the key above the page's number.
+// So entries come and go at the ends of a row, and nothing is ever hashed again.
 type index struct {
-	slots []uint64
-	used  int
+	rows *[indexRows][]uint32
+	used int
 }
 
-// tagOf is never zero.
-func tagOf(key []byte) uint32 { return max(1, binary.LittleEndian.Uint32(key)) }
+// indexRows is derived: with a million records a row is 2 KiB, and one search in 130 reads a page in vain.
+const indexRows = 2048
 
-func (x *index) home(tag uint32) int { return int(uint64(tag) * uint64(len(x.slots)) >> 32) }
-
-func (x *index) next(slot int) int {
-	if slot+1 == len(x.slots) {
-		return 0
-	}
-	return slot + 1
+func (x *index) row(key []byte) (row *[]uint32, tag uint32) {
+	bits := binary.LittleEndian.Uint32(key)
+	return &x.rows[bits%indexRows], bits >> 16
 }
 
-// reserve makes the table three quarters full with so many entries. It is resized again
-// at seven eighths, where a search for an unknown tag reads about four cache lines.
+// reserve comes before so many entries are added to an empty index.
 func (x *index) reserve(entries int) {
-	old := x.slots
-	x.slots = make([]uint64, entries*4/3+8)
-	for _, word := range old {
-		if word != 0 {
-			x.insert(word)
-		}
+	x.rows = new([indexRows][]uint32)
+	for i := range x.rows {
+		x.rows[i] = slices.Grow(x.rows[i], entries/indexRows*17/16)
 	}
 }
 
-func (x *index) shrink() {
-	if x.used < len(x.slots)/2-8 {
-		x.reserve(x.used)
+func (x *index) add(key []byte, page uint16) {
+	if x.rows == nil {
+		x.reserve(0)
 	}
-}
-
-func (x *index) insert(word uint64) {
-	slot := x.home(uint32(word >> 32))
-	for x.slots[slot] != 0 {
-		slot = x.next(slot)
+	row, tag := x.row(key)
+	if n := len(*row); n == cap(*row) {
+		// Growing by a sixteenth, where append would double, bounds the waste.
+		*row = append(slices.Grow([]uint32(nil), n+n/16+4), *row...)
 	}
-	x.slots[slot] = word
-}
-
-func (x *index) add(tag, place uint32) {
+	*row = append(*row, tag<<16|uint32(page))
 	x.used++
-	if 8*x.used > 7*len(x.slots) {
-		x.reserve(x.used)
-	}
-	x.insert(uint64(tag)<<32 | uint64(place))
 }
 
-func (x *index) places(tag uint32) iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
-		for slot := x.home(tag); x.used > 0 && x.slots[slot] != 0; slot = x.next(slot) {
-			if word := x.slots[slot]; uint32(word>>32) == tag && !yield(uint32(word)) {
-				return
-			}
-		}
-	}
-}
-
-// remove deletes an entry that is there, and moves back those that had probed past it.
-func (x *index) remove(tag, place uint32) {
-	hole := x.home(tag)
-	for x.slots[hole] != uint64(tag)<<32|uint64(place) {
-		hole = x.next(hole)
-	}
-	behind := func(slot, from int) int { return (slot - from + len(x.slots)) % len(x.slots) }
-	for slot := x.next(hole); x.slots[slot] != 0; slot = x.next(slot) {
-		if behind(slot, x.home(uint32(x.slots[slot]>>32))) >= behind(slot, hole) {
-			x.slots[hole], hole = x.slots[slot], slot
-		}
-	}
-	x.slots[hole] = 0
+// removeOldest takes the key of the oldest entry.
+func (x *index) removeOldest(key []byte) {
+	row, _ := x.row(key)
+	*row = (*row)[1:]
 	x.used--
+}
+
+// findPage offers the pages that may hold key to holds, newest first, until it agrees.
+func (x *index) findPage(key []byte, holds func(page uint16) bool) bool {
+	if x.used == 0 {
+		return false
+	}
+	row, tag := x.row(key)
+	for _, word := range slices.Backward(*row) {
+		if word>>16 == tag && holds(uint16(word)) {
+			return true
+		}
+	}
+	return false
 }

@@ -23,7 +23,7 @@ func (x *rowIndex) remove(hash, row uint32) { x[hash>>24].remove(hash, row) }
 
 // indexPart probes linearly and is at most three quarters full.
 type indexPart struct {
-	slots []slot // a power of two of them
+	slots []slot
 	used  int
 }
 
@@ -32,14 +32,22 @@ type slot struct {
 	next uint32 // one more than the row, or zero if the slot is free
 }
 
-func (x *indexPart) wrap(i uint32) uint32 { return i & uint32(len(x.slots)-1) }
+// home takes the bits of a hash that did not choose the part.
+func (x *indexPart) home(hash uint32) int { return int(uint64(hash<<8) * uint64(len(x.slots)) >> 32) }
+
+func (x *indexPart) after(i int) int {
+	if i+1 == len(x.slots) {
+		return 0
+	}
+	return i + 1
+}
 
 // find returns the row with that hash for which holdsKey is true.
 func (x *indexPart) find(hash uint32, holdsKey func(row uint32) bool) (row uint32, found bool) {
 	if x.used == 0 {
 		return 0, false
 	}
-	for i := x.wrap(hash); x.slots[i].next != 0; i = x.wrap(i + 1) {
+	for i := x.home(hash); x.slots[i].next != 0; i = x.after(i) {
 		if s := x.slots[i]; s.hash == hash && holdsKey(s.next-1) {
 			return s.next - 1, true
 		}
@@ -52,7 +60,7 @@ func (x *indexPart) add(hash, row uint32) {
 	x.used++
 	if x.used > len(x.slots)/4*3 {
 		old := x.slots
-		x.slots = make([]slot, max(indexSlotsMin, 2*len(old)))
+		x.slots = make([]slot, max(indexSlotsMin, len(old)+len(old)/4))
 		for _, s := range old {
 			if s.next != 0 {
 				x.place(s)
@@ -63,9 +71,9 @@ func (x *indexPart) add(hash, row uint32) {
 }
 
 func (x *indexPart) place(s slot) {
-	i := x.wrap(s.hash)
+	i := x.home(s.hash)
 	for x.slots[i].next != 0 {
-		i = x.wrap(i + 1)
+		i = x.after(i)
 	}
 	x.slots[i] = s
 }
@@ -74,7 +82,7 @@ func (x *indexPart) place(s slot) {
 // again, so that no search ends at the gap.
 func (x *indexPart) remove(hash, row uint32) {
 	x.used--
-	for i := x.wrap(hash); x.slots[i].next != 0; i = x.wrap(i + 1) {
+	for i := x.home(hash); x.slots[i].next != 0; i = x.after(i) {
 		s := x.slots[i]
 		x.slots[i] = (slot{})
 		if s.next != row+1 {

@@ -26,6 +26,7 @@ type agentTable struct {
 type agentEntry struct {
 	text     model.UserAgent
 	usedAtMs int64
+	shown    string // text, which tombstones then share
 }
 
 func (e *agentEntry) Code(c *codec.Coder) {
@@ -39,7 +40,7 @@ func (t *agentTable) Code(c *codec.Coder) {
 	if c.Decoding() {
 		t.byText = make(map[model.UserAgent]agentID, len(t.entries))
 		for i := range t.entries {
-			t.byText[t.entries[i].text] = agentID(i + 1)
+			t.byText[t.entries[i].text], t.entries[i].shown = agentID(i+1), t.entries[i].text.String()
 		}
 	}
 }
@@ -58,7 +59,7 @@ func (t *agentTable) intern(text *model.UserAgent, horizonMs int64) agentID {
 		if t.byText == nil {
 			t.byText = map[model.UserAgent]agentID{}
 		}
-		t.entries[id-1].text, t.byText[*text] = *text, id
+		t.entries[id-1].text, t.entries[id-1].shown, t.byText[*text] = *text, text.String(), id
 	}
 	return id
 }
@@ -90,5 +91,5 @@ func (t *agentTable) text(id agentID) string {
 	if !t.holds(id) {
 		return ""
 	}
-	return t.entries[id-1].text.String()
+	return t.entries[id-1].shown
 }

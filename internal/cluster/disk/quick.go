@@ -1,0 +1,118 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/s2"
+
+	"github.com/lanternhold/lanternhold/internal/yield"
+)
+
+// A quick file is an S2 stream, whose blocks have checksums, and then the length of its contents
+// with a checksum of its own. It takes a quarter of a packed file's time to write, for a seventh more disk.
+
+const (
+	// quickBlockBytes is what yield.Writer passes on at once.
+	quickBlockBytes   = 64 << 10
+	quickTrailerBytes = 8 + 4
+	// quickFirstByte opens an S2 stream, and no zstd frame.
+	quickFirstByte = 0xff
+)
+
+// ErrNotQuick says that a file is in another format.
+var ErrNotQuick = errors.New("not a quick file")
+
+var quickWriters = sync.Pool{New: func() any {
+	return s2.NewWriter(nil, s2.WriterConcurrency(1), s2.WriterBlockSize(quickBlockBytes))
+}}
+
+func quickTrailer(length uint64) []byte {
+	trailer := binary.LittleEndian.AppendUint64(nil, length)
+	return binary.LittleEndian.AppendUint32(trailer, crc32.ChecksumIEEE(trailer))
+}
+
+type countingWriter struct {
+	to    io.Writer
+	bytes uint64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	w.bytes += uint64(len(data))
+	return w.to.Write(data)
+}
+
+// WriteQuick replaces a file with what write gives. It is background work, as Pack is.
+func WriteQuick(fs vfs.FS, path string, write func(io.Writer) error) error {
+	return Replace(fs, path, func(file io.Writer) error {
+		encoder, _ := quickWriters.Get().(*s2.Writer)
+		encoder.Reset(file)
+		defer func() {
+			encoder.Reset(nil)
+			quickWriters.Put(encoder)
+		}()
+		contents := &countingWriter{to: yield.Writer(encoder)}
+		if err := write(contents); err != nil {
+			return err
+		}
+		if err := encoder.Close(); err != nil {
+			return err
+		}
+		_, err := file.Write(quickTrailer(contents.bytes))
+		return err
+	})
+}
+
+// ReadQuick returns the contents of a file that WriteQuick wrote, in buffer if they fit.
+func ReadQuick(fs vfs.FS, path string, buffer []byte) ([]byte, error) {
+	file, err := Rereading(fs, nil).Open(path)
+	if err != nil {
+		return nil, Classify(err)
+	}
+	contents, err := readQuick(file, buffer)
+	if err = errors.Join(Classify(err), file.Close()); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return contents, nil
+}
+
+func readQuick(file vfs.File, buffer []byte) ([]byte, error) {
+	var first [1]byte
+	if _, err := file.ReadAt(first[:], 0); err != nil {
+		return nil, err
+	}
+	if first[0] != quickFirstByte {
+		return nil, ErrNotQuick
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	var trailer [quickTrailerBytes]byte
+	streamBytes := max(0, info.Size()-quickTrailerBytes)
+	if _, err := io.ReadFull(io.NewSectionReader(file, streamBytes, quickTrailerBytes), trailer[:]); err != nil {
+		return nil, err
+	}
+	length := binary.LittleEndian.Uint64(trailer[:])
+	if [quickTrailerBytes]byte(quickTrailer(length)) != trailer {
+		return nil, ErrChecksum
+	}
+	if uint64(cap(buffer)) < length {
+		buffer = make([]byte, length, length+length/2) // the next may be longer
+	}
+	packed := &packedReader{from: io.NewSectionReader(file, 0, streamBytes)}
+	contents := &contentReader{s2.NewReader(packed, s2.ReaderMaxBlockSize(quickBlockBytes)), packed}
+	if _, err := io.ReadFull(contents, buffer[:length]); err != nil {
+		return nil, err
+	}
+	extra, err := io.Copy(io.Discard, contents)
+	if err == nil && extra > 0 {
+		err = ErrChecksum
+	}
+	return buffer[:length], err
+}
