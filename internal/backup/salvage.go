@@ -128,7 +128,7 @@ func (c *groupCopy) apply(admit func(at fsm.Stamp, command []byte) bool) error {
 func (c *groupCopy) write(out *writer) error {
 	out.notePosition(c.group, c.log.Last)
 	var packed bytes.Buffer
-	if err := cmp.Or(cluster.PackState(&packed, c.log.Last, c.stateMachine.Snapshot(nil)), out.writeSnapshot(c.group, packed.Bytes())); err != nil {
+	if err := cmp.Or(cluster.PackState(&packed, c.log.Last, c.stateMachine.Snapshot(nil)), out.writeSnapshot(c.group, &packed)); err != nil {
 		return err
 	}
 	entry, err := out.create(historyName(c.group))

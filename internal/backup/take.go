@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -12,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -122,11 +122,11 @@ func (t *taker) hold(shard fsm.Group, forMs int64) (wasHeld bool, _ error) {
 }
 
 // cut returns a group's packed state, and notes its position.
-func (t *taker) cut(group fsm.Group) ([]byte, error) {
-	var packed bytes.Buffer
-	last, err := t.cluster.State(group, &packed)
+func (t *taker) cut(group fsm.Group) (*disk.Gathered, error) {
+	packed := new(disk.Gathered)
+	last, err := t.cluster.State(group, packed)
 	t.notePosition(group, last)
-	return packed.Bytes(), err
+	return packed, err
 }
 
 func (t *taker) writeShardSnapshot(group fsm.Group) error {

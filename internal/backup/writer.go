@@ -29,12 +29,12 @@ func (w *writer) notePosition(group fsm.Group, last fsm.Stamp) {
 	w.manifest.Shards[group.String()] = Position{Index: last.Index, AtMs: last.AtMs}
 }
 
-func (w *writer) writeSnapshot(group fsm.Group, packed []byte) error {
+func (w *writer) writeSnapshot(group fsm.Group, packed io.WriterTo) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	entry, err := w.create(snapshotName(group))
 	if err == nil {
-		_, err = entry.Write(packed)
+		_, err = packed.WriteTo(entry)
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
@@ -18,6 +19,10 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
+
+// captureWaitMax is how long a request for state waits for its turn, before it goes ahead
+// without one. It is chosen, well below the silence that ends a transfer.
+const captureWaitMax = 10 * time.Second
 
 type stampValue fsm.Stamp
 
@@ -117,6 +122,11 @@ func (e *engine) writePart(request *transfer.Request, w io.Writer) error {
 	if request.Purpose == transfer.History {
 		return transfer.WriteHistory(w, request, e.groups[group].archive)
 	}
+	waiting, cancel := context.WithTimeout(e.ctx, captureWaitMax)
+	defer cancel()
+	if err := e.captures.Acquire(waiting, 1); err == nil {
+		defer e.captures.Release(1)
+	}
 	var last fsm.Stamp
 	var pieces iter.Seq[[]byte]
 	inspected := make(chan struct{})
@@ -137,7 +147,7 @@ func (e *engine) writePart(request *transfer.Request, w io.Writer) error {
 	var snapshot disk.Gathered
 	var encoding yield.Job
 	for piece := range e.groups[group].interleave(pieces) {
-		snapshot.Add(piece)
+		_, _ = snapshot.Write(piece)
 		encoding.Yield()
 	}
 	return packState(w, last, snapshot.WriteRecord)

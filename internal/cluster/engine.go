@@ -46,6 +46,8 @@ type engine struct {
 	diskFull         atomic.Bool
 	// restores has a place for each core. More at once would only add memory.
 	restores *semaphore.Weighted
+	// captures has one for every four cores. A backup asks for several groups' states at once.
+	captures *semaphore.Weighted
 
 	host    *replica.Host // only the loop may touch it
 	started time.Time
@@ -59,6 +61,7 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 	e := &engine{node: n, logger: n.dir.Logger, store: store, started: time.Now(), inbox: inbox{wake: make(chan struct{}, 1)}}
 	e.ctx, e.stop = context.WithCancelCause(context.Background())
 	e.restores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
+	e.captures = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4)))
 	if err := store.RaiseLevel(cmp.Or(n.config.FoundingLevel, model.LevelMax)); err != nil {
 		e.stop(err)
 		return nil, err

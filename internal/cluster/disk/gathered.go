@@ -17,8 +17,9 @@ type Gathered struct {
 	bytes  int
 }
 
-// Add appends a copy of piece.
-func (g *Gathered) Add(piece []byte) {
+// Write appends a copy of piece, and never fails.
+func (g *Gathered) Write(piece []byte) (int, error) {
+	length := len(piece)
 	for len(piece) > 0 {
 		if g.bytes%chunkBytes == 0 {
 			chunk, _ := chunks.Get().(*[chunkBytes]byte)
@@ -27,16 +28,27 @@ func (g *Gathered) Add(piece []byte) {
 		n := copy(g.chunks[len(g.chunks)-1][g.bytes%chunkBytes:], piece)
 		piece, g.bytes = piece[n:], g.bytes+n
 	}
+	return length, nil
 }
 
 // WriteRecord writes what the function of that name would, and ends the use of g.
 func (g *Gathered) WriteRecord(w io.Writer) error {
-	_, err := w.Write(binary.LittleEndian.AppendUint64(nil, uint64(g.bytes)))
+	if _, err := w.Write(binary.LittleEndian.AppendUint64(nil, uint64(g.bytes))); err != nil {
+		return err
+	}
+	_, err := g.WriteTo(w)
+	return err
+}
+
+// WriteTo writes the bytes alone, and ends the use of g.
+func (g *Gathered) WriteTo(w io.Writer) (written int64, err error) {
 	for i, chunk := range g.chunks {
 		if err == nil {
-			_, err = w.Write(chunk[:min(chunkBytes, g.bytes-i*chunkBytes)])
+			var n int
+			n, err = w.Write(chunk[:min(chunkBytes, g.bytes-i*chunkBytes)])
+			written += int64(n)
 		}
 		chunks.Put(chunk)
 	}
-	return err
+	return written, err
 }

@@ -15,6 +15,9 @@ const recordsPerPiece = 64
 // that is about to change something not yet encoded sets its encoding aside first.
 // So every change to a swarm must follow its preserve, and every change to a record
 // must go through edit. TestAFrozenShardIgnoresEachCommand holds them to that.
+//
+// Two snapshots may be under way, as when a backup meets one. A third sets aside all that
+// the first still needs, so that one which was given up costs nothing for long.
 func (s *Shard) Freeze() iter.Seq[[]byte] {
 	f := &frozenShard{
 		counters: s.counters, level: uint8(s.policy.FeatureLevel()), out: codec.NewFreezer(), swarms: make([]frozenSwarm, len(s.sweepQueue)),
@@ -22,8 +25,10 @@ func (s *Shard) Freeze() iter.Seq[[]byte] {
 	s.codeHead(&f.out.Coder)
 	codec.Len(&f.out.Coder, len(s.sweepQueue))
 	for i, sw := range s.sweepQueue {
-		sw.release()
-		f.swarms[i] = frozenSwarm{shard: f, swarm: sw, records: int32(len(sw.peers))}
+		if sw.frozen != nil {
+			release(&sw.frozen.earlier)
+		}
+		f.swarms[i] = frozenSwarm{shard: f, swarm: sw, records: int32(len(sw.peers)), earlier: sw.frozen}
 		sw.frozen = &f.swarms[i]
 	}
 	return f.writePieces
@@ -41,6 +46,8 @@ type frozenShard struct {
 type frozenSwarm struct {
 	shard *frozenShard
 	swarm *swarm
+	// earlier is the same for the snapshot before, if that still needs the swarm.
+	earlier *frozenSwarm
 	// head is all but the records, once that was about to change.
 	head        *codec.Freezer
 	headYielded bool
@@ -54,8 +61,11 @@ func (f *frozenShard) writePieces(yield func([]byte) bool) {
 	for i := range f.swarms {
 		frozen := &f.swarms[i]
 		wanted = wanted && frozen.writePieces(yield)
-		if frozen.swarm.frozen == frozen {
-			frozen.swarm.frozen = nil
+		for link := &frozen.swarm.frozen; *link != nil; link = &(*link).earlier {
+			if *link == frozen {
+				*link = frozen.earlier
+				break
+			}
 		}
 		*frozen = frozenSwarm{}
 	}
@@ -86,18 +96,24 @@ func (f *frozenSwarm) writePieces(yield func([]byte) bool) bool {
 
 // preserve comes before any change to a swarm or its buffer. New records need no more.
 func (sw *swarm) preserve() {
-	if f := sw.frozen; f != nil && f.head == nil && !f.headYielded {
+	for f := sw.frozen; f != nil; f = f.earlier {
+		f.preserveHead()
+	}
+}
+
+func (f *frozenSwarm) preserveHead() {
+	if f.head == nil && !f.headYielded {
 		f.head = codec.NewFreezer()
 		f.head.SetLevel(f.shard.level)
-		sw.codeHead(&f.head.Coder)
+		f.swarm.codeHead(&f.head.Coder)
 	}
 }
 
 // edit returns a record that is about to change.
 func (sw *swarm) edit(i int32) *peer {
 	sw.contacts.forget(i)
-	if sw.frozen != nil {
-		sw.frozen.preserveRecord(i)
+	for f := sw.frozen; f != nil; f = f.earlier {
+		f.preserveRecord(i)
 	}
 	return &sw.peers[i]
 }
@@ -119,12 +135,15 @@ func (f *frozenSwarm) preserveRecord(i int32) {
 const recordBytesUsual = 160
 
 // release preserves all of a swarm, which may then change in any way.
-func (sw *swarm) release() {
-	if f := sw.frozen; f != nil {
-		sw.preserve()
+func (sw *swarm) release() { release(&sw.frozen) }
+
+// release does that for the snapshots from link on.
+func release(link **frozenSwarm) {
+	for f := *link; f != nil; f = f.earlier {
+		f.preserveHead()
 		for i := f.next; i < f.records; i++ {
 			f.preserveRecord(i)
 		}
-		sw.frozen = nil
 	}
+	*link = nil
 }

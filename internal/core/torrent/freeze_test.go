@@ -95,6 +95,39 @@ func TestAFrozenShardIgnoresEachCommand(t *testing.T) {
 	}
 }
 
+// Up to four snapshots are under way, and they end in any order.
+func TestOverlappingSnapshotsIgnoreEachOther(t *testing.T) {
+	type underWay struct {
+		next func() ([]byte, bool)
+		want []byte
+	}
+	shard, random := newRig(t, shortIntervalMs).shard, rand.New(rand.NewPCG(3, 6))
+	var slots [4]underWay
+	finished := 0
+	for i, entry := range everyChange(t) {
+		shard.Apply(fsm.Stamp{AtMs: entry.atMs}, entry.command, false)
+		u := &slots[random.IntN(1+i/200%len(slots))]
+		if u.next == nil {
+			next, stop := iter.Pull(shard.Freeze())
+			t.Cleanup(stop)
+			*u = underWay{next, shard.Snapshot(nil)}
+		}
+		for n := random.IntN(12); n > 0 && u.next != nil; n-- {
+			piece, more := u.next()
+			if !bytes.HasPrefix(u.want, piece) || !more && len(u.want) > 0 {
+				t.Fatalf("a frozen snapshot had changed by command %d", i)
+			}
+			u.want = u.want[len(piece):]
+			if !more {
+				u.next, finished = nil, finished+1
+			}
+		}
+	}
+	if finished < 100 {
+		t.Errorf("only %d snapshots were finished", finished)
+	}
+}
+
 func TestAFrozenShardIgnoresAnotherFreezeAndARestore(t *testing.T) {
 	r := newRig(t, shortIntervalMs)
 	empty := r.shard.Snapshot(nil)
