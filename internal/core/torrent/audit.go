@@ -61,7 +61,7 @@ func (s *Shard) assign(_ fsm.Stamp, assignments *Assignments) (AssignmentIDs, er
 			continue
 		}
 		sw := s.swarmOf(a.InfoHash)
-		if !sw.openBuffer().Holds(a.ID) {
+		if !s.openBuffer(sw).Holds(a.ID) {
 			if s.refusesHost(sw, a.Host) || !sw.buffer.Assign(a, s.scene(sw, a.Member), &s.clock, &s.policy) {
 				continue
 			}

@@ -8,7 +8,7 @@ import (
 // assignDrawn begins a series of drawn isolations, and reports whether it stands.
 func (s *Shard) assignDrawn(a *model.Assignment) bool {
 	sw := s.swarmOf(a.InfoHash)
-	stands := sw.openBuffer().AssignDrawn(a, s.scene(sw, a.Member), &s.clock, &s.policy)
+	stands := s.openBuffer(sw).AssignDrawn(a, s.scene(sw, a.Member), &s.clock, &s.policy)
 	s.watch(sw)
 	return stands
 }

@@ -55,6 +55,8 @@ type Shard struct {
 	leechers     map[model.MemberID]int32 // the listed ones
 	listedPeers  int64
 	packing      packing
+	swarmPool    pool[swarm]
+	bufferPool   pool[window.Buffer]
 	scratch      scratch
 	plainLists   bool // see AssumePlainLists
 }
@@ -130,7 +132,8 @@ func (s *Shard) changing(hash model.InfoHash) *swarm {
 func (s *Shard) swarmOf(hash model.InfoHash) *swarm {
 	sw := s.changing(hash)
 	if sw == nil {
-		sw = &swarm{hash: hash, sweptAtMs: s.clock.NowMs, firstAtMs: s.clock.NowMs}
+		sw = s.swarmPool.get()
+		sw.hash, sw.sweptAtMs, sw.firstAtMs = hash, s.clock.NowMs, s.clock.NowMs
 		if past, ok := s.dormant[hash]; ok {
 			sw.totals, sw.firstAtMs = past, 0 // it is anything but fresh
 			delete(s.dormant, hash)

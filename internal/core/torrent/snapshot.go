@@ -47,10 +47,14 @@ func (s *Shard) Code(c *codec.Coder) {
 	codePeer := func(c *codec.Coder, p *peer) { p.code(c, s.counters) }
 	codec.SliceOf(c, &s.sweepQueue, func(c *codec.Coder, item **swarm) {
 		if c.Decoding() {
-			*item = new(swarm)
+			*item = s.swarmPool.get()
 		}
 		sw := *item
 		sw.codeHead(c)
+		if decoded := sw.buffer; c.Decoding() && decoded != nil {
+			sw.buffer = s.bufferPool.get()
+			*sw.buffer = *decoded
+		}
 		codec.SliceOf(c, &sw.peers, codePeer)
 		if c.Decoding() && c.Err() == nil && (!sw.rebuild() || sw.watched && sw.buffer == nil) {
 			c.Fail("torrent %v is inconsistent", sw.hash)

@@ -239,9 +239,9 @@ func (sw *swarm) rebuild() bool {
 	return true
 }
 
-func (sw *swarm) openBuffer() *window.Buffer {
+func (s *Shard) openBuffer(sw *swarm) *window.Buffer {
 	if sw.buffer == nil {
-		sw.buffer = new(window.Buffer)
+		sw.buffer = s.bufferPool.get()
 	}
 	return sw.buffer
 }

@@ -87,16 +87,25 @@ func (s *Shard) sweep(unbounded bool) {
 			sw.buffer.ExpireTrials(s.clock.NowMs, horizonMs)
 		}
 		if sw.buffer != nil && !sw.watched && sw.buffer.Expire(horizonMs, &s.policy) {
+			s.bufferPool.put(sw.buffer)
 			sw.buffer = nil
 		}
 		if len(sw.peers) == 0 && sw.buffer == nil {
-			s.keepTotals(sw)
-			delete(s.swarms, sw.hash)
+			s.dropSwarm(sw)
 			continue
 		}
 		sw.sweptAtMs = s.clock.NowMs
 		s.sweepQueue = append(s.sweepQueue, sw)
 	}
+}
+
+// dropSwarm takes an empty one that has left the sweep queue.
+func (s *Shard) dropSwarm(sw *swarm) {
+	s.keepTotals(sw)
+	delete(s.swarms, sw.hash)
+	s.trials = slices.DeleteFunc(s.trials, func(t listedTrial) bool { return t.swarm == sw })
+	sw.release()
+	s.swarmPool.put(sw)
 }
 
 func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {

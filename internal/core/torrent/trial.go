@@ -44,7 +44,7 @@ func (s *Shard) assignTrial(a *model.Assignment) bool {
 	if latest != nil && latest.role == roleSeeder && !s.refusesHost(sw, a.Host) {
 		seeder = trialPeer{shard: s, swarm: sw, peer: latest}
 	}
-	stands, added := sw.openBuffer().AssignTrial(a, seeder, s.scene(sw, a.Member), &s.clock, &s.policy)
+	stands, added := s.openBuffer(sw).AssignTrial(a, seeder, s.scene(sw, a.Member), &s.clock, &s.policy)
 	if added {
 		s.noteAssigned(a.Host)
 		s.trials = append(s.trials, listedTrial{OpenTrial: window.OpenTrial{Member: a.Member, ID: a.ID, Host: a.Host}, swarm: sw})

@@ -66,7 +66,7 @@ func (s *Shard) recordEvents(events WitnessEvents, admitter func(*swarm, model.H
 		}
 		sw := s.swarmOf(event.InfoHash)
 		unmapAddrs(event)
-		sw.openBuffer()
+		s.openBuffer(sw)
 		refusal = cmp.Or(refusal, s.recordEvent(sw, event, admitter(sw, event.Host)))
 		s.watch(sw)
 	}
