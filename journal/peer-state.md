@@ -43,4 +43,7 @@ order and layout, and was not built.
 ## A mistake
 
 Keeping an expired swarm for the sake of its seeding time made state grow with every torrent ever seen. The test that runs four
-weeks caught it. Now only two totals stay.
+weeks caught it. Then only two totals stayed, 26 bytes a torrent, and the test passed only while a shard's other state was large beside them. When that
+shrank, the test was given an easier workload, which was the second mistake. It has its first one again, and the seeding time now goes to the archive.
+A torrent that was ever snatched still keeps its count in memory until it is deleted, as it does its row in the directory. Every announce's reply
+shows that count, and Apply cannot read the archive.

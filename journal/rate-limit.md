@@ -30,19 +30,45 @@ We expected a refused scrape to cost as little as a refused announce. In the fir
 from about 100 ms to 187 and 525. A scrape of 100 torrents is 7 kB, the first read took 1 kB, and so each got a goroutine and a place in the poller. The
 port now reads on after a full buffer.
 
-We also took the announces that pass the limit to be ordinary ones. A first flood of new peer ids on one torrent then left p99 at 18 ms, but a second by the same member, of
-which 28,500 passed, got 5% of the others refused. It was not profiled. The suspect is work on the shard that grows with that member's records.
+We also took the announces that pass the limit to be ordinary ones. The next section shows that they were not.
 
 ## A flood past the quota
 
-This fault is open. One member's first flood of new peer ids left others' p99 at 18 ms. Its second got 5% of their announces refused, although the limit turned 87% of the flood away.
+One member's first flood of new peer ids left others' p99 at 18 ms. Its second got 5% of their announces refused, although the limit turned 87% of the flood away.
 
-The first guess was the walk over a member's 4,096 records. The profile of `BenchmarkNewPeerIDs` showed something else. Past its quota, every new peer id takes over one record, whose history grows
-to its bound of 128 KiB. Each further id searches all of that history for its key, which is 70% of the 640 µs that it costs. At the 1,500 announces a second that three nodes allow one member, that is a shard's whole core.
+The first guess was the walk over a member's 4,096 records. The profile of `BenchmarkNewPeerIDs` showed something else. Past its quota, every new peer id took over one record, whose history grew
+to its bound of 128 KiB, and each further id searched all of it: 370 to 640 µs. Reading the code then showed that the first guess was right too, for a flood that also changes its port, and that one
+peer id could do the same harm with new keys or low counters. So there were two costs to bound.
+
+### Searching a long history
+
+These were weighed by calculation, and only the last was built.
 
 | option | verdict |
 | --- | --- |
-| A smaller history for a record that changes hands | It would cost about 80 µs at 16 KiB. But a forgotten history counts low, so an honest client that restarts thousands of times would lose bytes. A wrong total is worse than a delay. |
-| Forget only entries without bytes | It mends this benchmark, and not a flood that claims a byte. |
+| A smaller history, or forgetting entries without bytes | A forgotten history counts low, so an honest client that restarts thousands of times would lose bytes. |
 | A rate limit for each member and torrent | It bounds one torrent, but a member can grow a history on ten. |
-| An index of a long history's keys, kept outside the replicated state | It changes no total and no stored byte. The other 190 µs, mostly copying the history, would have to go too, since a burst is 15,000 announces. |
+| Charge the member's bucket for the work that an announce caused | The answer comes a hundred announces late, which is a stall of 60 ms. |
+| Exact maps, or a sorted copy of the entries | 40 to 130 bytes for an entry of 8. The flood would then take 240 MB an hour or more, a worse fault than the first. |
+| The same under a cap on memory | A flood on more torrents than the cap holds would rebuild an index for each announce. |
+| **A Bloom filter for each 128 entries, outside the replicated state** | Chosen. It takes 9 bytes an entry, costs little more to build than one search did, and changes no result. |
+
+The core has no randomness, so a filter's seed is the number of records that the replica has written, which a client cannot know on a shard that has anyone else to harm.
+
+### Walking a member's records
+
+A dozen places walk them. An index for each would have been a dozen things to keep current, so the chain is short instead: 64 beyond the listed peers. The rest go to the cold log, which now takes
+aliases too. Forgetting an alias was considered and is wrong: two replays under forgotten ids look like one client that went on.
+
+| µs for an announce past the quota, on a busy machine | before | after |
+| --- | --- | --- |
+| New ids at one endpoint | 370 | 8 |
+| New ids and endpoints | | 9 |
+| A new id for each announce, with running totals | | 39 |
+| Old ids again | | 9 |
+| One id and new keys | | 4 |
+
+### Listed peers and the quota
+
+Past the quota a listed peer kept its record, so one member could list 64 peers on every torrent. Taking over a listed record would make two honest clients take turns with it, and each turn
+counts nothing. So restarts now stop using the quota at three quarters, and the rest is for live clients. Only a member with 100,000 further live peers loses bytes.
