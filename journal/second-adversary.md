@@ -160,7 +160,7 @@ and each result before the next request. Real trials last an interval and overla
 - Counting a win as lost if a lower number was discarded after it ended removes the choice, but one lying host could then shield every cheat.
 - Raising the bar by a factor of 16 costs every conviction two or three more wins. It covers the table, but it is no proof.
 
-The manual now states the assumption. Judging bets in the order of their results would be the mend to try.
+The manual now states the assumption. It was mended later, as was the comparison of clocks: see [order-of-bets.md](order-of-bets.md).
 
 **Endpoints.** Announces for deleted and unapproved torrents already reach a shard, and count. Only scrapes and hashes that were never registered do not. So a thief at one endpoint can convict an owner who did nothing else
 for 91 days, as it can an absent one. It was [mended later](sightings.md).

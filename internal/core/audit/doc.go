@@ -30,8 +30,9 @@
 //
 // The planner runs on the directory's leader. Suspects, members with a usable trial and members
 // with a fortieth of their claims held are tried in up to 24 swarms at once, until a swarm shows no
-// excess or three trials there tell nothing. That swarm then rests for 48 intervals. Hosts take
-// turns, and one that leaves a fifth of its tasks unreported is passed over.
+// excess or three trials there tell nothing, which is twelve after an excess. A missing report is not
+// counted. That swarm then rests for 48 intervals. Hosts take turns, but a discarded trial's host
+// tries once more, and one that leaves a fifth more of its tasks unreported than others is passed over.
 //
 // A member is isolated only if it is suspect, has a usable trial or has a fifth of its claims held.
 // An isolation is drawn when a suspect's trials show nothing, and no witness goes to it.

@@ -36,6 +36,9 @@ type TrialResult struct {
 	// Stale is set if another of the member's trials came to this swarm after the planner had
 	// looked at it, so that this one's number may precede that one's end.
 	Stale bool
+	// First is set if the planner found no trial of the member remembered in this swarm. One that
+	// came and was forgotten meanwhile would not make this one Stale.
+	First bool
 }
 
 func (t *Trial) codeResult(c *codec.Coder) {
@@ -48,7 +51,7 @@ func (t *Trial) codeResult(c *codec.Coder) {
 	codec.Near(c, &t.ToMs, t.FromMs)
 	codec.Int(c, &t.TakeBytes)
 	codec.Near(c, &t.Claimed, t.TakeBytes)
-	codec.Flags(c, &t.Dialled, &t.Spoiled, &t.Unreported, &t.Disturbed, &t.Stale)
+	codec.Flags(c, &t.Dialled, &t.Spoiled, &t.Unreported, &t.Disturbed, &t.Stale, &t.First)
 }
 
 // An honest client counts the request, at most 13 bytes of framing, and perhaps a

@@ -91,7 +91,7 @@ func (h *hearing) results() (trials []evidence.Trial, windows []evidence.Inputs)
 
 func (h *hearing) want(want evidence.TrialResult, claimed int64) {
 	h.Helper()
-	want.Number = 1
+	want.Number, want.First = 1, true
 	if got, _ := h.results(); len(got) != 1 || got[0].TrialResult != want || got[0].Claimed != claimed || got[0].TakeBytes != h.drawn {
 		h.Errorf("got %+v, want %+v with %d claimed", got, want, claimed)
 	}
@@ -249,7 +249,7 @@ func TestAnUnfinishedTrialIsMissingForGood(t *testing.T) {
 	silent.pass(2 * trialIntervalMs)
 	silent.dialled()
 	trials, windows := silent.results()
-	if want := (evidence.TrialResult{Number: 1, End: evidence.TrialMissing, Unreported: true}); len(trials) != 1 || trials[0].TrialResult != want || !windows[0].ReportsMissing {
+	if want := (evidence.TrialResult{Number: 1, First: true, End: evidence.TrialMissing, Unreported: true}); len(trials) != 1 || trials[0].TrialResult != want || !windows[0].ReportsMissing {
 		t.Errorf("got %+v in %+v", trials, windows)
 	}
 }

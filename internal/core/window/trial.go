@@ -121,7 +121,7 @@ func (t *trial) result(end evidence.TrialEnd, nowMs int64, policy *model.Policy)
 		Kind: model.AuditTrial, Member: t.Member, Host: t.Host, TakeBytes: t.TakeBytes, Claimed: t.claimed, Disturbed: t.disturbed,
 		Period: model.Period{FromMs: t.openedAtMs, ToMs: t.endedAtMs},
 		TrialResult: evidence.TrialResult{
-			Number: t.Number, Passkey: t.Passkey, End: end, Unreported: t.unreported(), Stale: t.stale,
+			Number: t.Number, Passkey: t.Passkey, End: end, Unreported: t.unreported(), Stale: t.stale, First: t.Follows == 0,
 		},
 	}
 	if end == evidence.TrialFinished {

@@ -176,7 +176,7 @@ func (r *Record) takeSlot(t *queued, armed int) (slot uint64) {
 	case t.Number <= r.uncertainTo:
 		r.skip(1)
 		return 0
-	case armed < 0:
+	case armed < 0 || t.First:
 		return 0
 	}
 	slot = r.armed[armed].vacant

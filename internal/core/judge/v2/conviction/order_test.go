@@ -121,6 +121,17 @@ func TestADiscardCostsABetOnlyUntilItsSlotIsFilled(t *testing.T) {
 	m.want(t, conviction.Proven, 18, 0)
 }
 
+func TestABetTakesNoSlotIfItsShardHadForgottenTheSwarm(t *testing.T) {
+	m := newMember(1)
+	m.try(steady, 18)
+	first := m.next(steady)
+	first.First = true
+	m.observe(first)
+	m.want(t, conviction.Below, 18, 0)
+	m.try(steady, 1)
+	m.want(t, conviction.Proven, 19, 0)
+}
+
 // Otherwise an enemy would stop the trials of honest hosts until its own got the slot.
 func TestTwoHostsGainNothingByFillingOthersSlots(t *testing.T) {
 	for byLiars, want := range map[bool]conviction.Status{false: conviction.Proven, true: conviction.Below} {
