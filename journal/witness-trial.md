@@ -5,7 +5,7 @@
 The closed audit had been tried with real clients in parts, but never as designed: dial first, a one-time port only after a failed
 dial, the smallest receive buffer, one request, and a reset after five seconds. We ran libtorrent 2.0.8, Transmission 3.00, aria2 1.36.0
 and rTorrent 0.9.8 against the witness and a stand-in tracker, with one trial of each of the ten sizes, connectable and not, and with
-the default minute for the call. The table has what each client then announced for a request of t bytes.
+the default minute for the call. The table has what each client then announced for a request of t bytes, before the changes for Transmission below.
 
 | client | dialled (TCP) | called the one-time port | connections there |
 | --- | --- | --- | --- |
@@ -32,11 +32,21 @@ The uTP library has a fixed window of 1 MiB and no reset. We rewrite the window 
 
 ## Transmission calls again
 
-After a short request and our reset, Transmission dials the port again within seconds. The rule of exactly one connection then loses
-the bet. With the cut counts, an unconnectable Transmission behind a proxy wins too few bets ever to be convicted. It stays suspect.
+An unconnectable Transmission behind a proxy at first only stayed suspect. Its source (3.00, and the libutp that it bundles) shows three causes.
 
-We left that as it is, since both ways around it weaken the rule. Closing the port after the request would hide the member's own call
-when a neighbour came first. Excusing a second call with the same peer id fails because a neighbour can copy the id.
+- `getReconnectIntervalSecs` redials at once a peer that was sent piece data, so the rule of exactly one connection lost most bets on short requests. But `isPeerCandidate` never dials a seed. A caller whose peer id is
+  Transmission's now gets `have all` a second before the reset, whatever the length. The rule itself is unchanged. Other clients are not told, so that they will still call that address later.
+- libutp sends nothing into a window smaller than its packet, however little it has. So it stopped at 1,382 bytes with 922 of our buffer free. A window of over half a packet is now rounded up, and it counts 2,061 for 2,048 and 2,764 above.
+  Rounding up every window also let libtorrent send 3,254 bytes, which shows more of the length on its line.
+- It keeps one port for each address and torrent, so each host can try it once in each swarm. That remains.
+
+None of its next 163 trials was spoiled, and it wins on seven sizes of ten, as libtorrent does. With 64 torrents and twelve hosts it was convicted, under a second passkey, after 3 min 35 s.
+
+| option | why not |
+| --- | --- |
+| Close the port after the request | It would hide the member's own call when a neighbour came first. |
+| Excuse a second call with the same peer id | A neighbour can copy the id. |
+| Break its encrypted handshake halfway, so that it falls back to TCP and counts all ten sizes | By its source, that fallback sends its hello under the broken session's key. The first call would also have to go uncounted. |
 
 ## Wrong guess: a dial that fails means a firewall
 

@@ -15,6 +15,8 @@ import (
 
 const (
 	trialHold = model.TrialHoldMs * time.Millisecond
+	// trialNotice is how long before the reset a caller is told not to redial. Transmission reads twice a second.
+	trialNotice = time.Second
 	// trialBytesMean is what every request is metered as, so that the machine's status gives no length away.
 	trialBytesMean = (2*model.TrialBytesMax - model.TrialBytesMin) / model.TrialSizes
 	// trialDialsMax is how often a member is dialled if it answers and then hangs up before any request.
@@ -129,10 +131,15 @@ func (t *trial) ask(asking context.Context, conn *wire.Conn) {
 	}
 	t.mu.Lock()
 	t.report.Requested = true
+	called := t.report.Connections > 0
 	t.mu.Unlock()
 	// The time of the reset depends on nothing that happens after this, not even on a failure to send.
-	hold := time.After(trialHold)
+	notice, hold := time.After(trialHold-trialNotice), time.After(trialHold)
 	_ = request.Send(t.task.TakeBytes)
+	if called {
+		<-notice
+		conn.PreventRedial()
+	}
 	<-hold
 }
 

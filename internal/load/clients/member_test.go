@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"path"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -71,6 +72,9 @@ func (m *member) startRelay() {
 		Transport: &http.Transport{DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: m.addr.Addr().AsSlice()}}).DialContext},
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.SetURL(node)
+			// A real member would put a new passkey into its torrents.
+			passkey := m.site.venue.Passkey(m.id)
+			r.Out.URL.Path = "/" + string(passkey[:]) + "/" + path.Base(r.In.URL.Path)
 			r.Out.URL.RawQuery = uploadedParameter.ReplaceAllString(r.In.URL.RawQuery, "uploaded="+strconv.FormatInt(m.factor*uploaded(r.In.URL), 10))
 		},
 		ModifyResponse: func(r *http.Response) error {

@@ -3,6 +3,7 @@
 package clients
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -18,7 +20,11 @@ const trialTorrents = 16
 
 // seedIdly starts a client on torrents of its own, and has staff order audits of it.
 func (s *site) seedIdly(p program, factor int64, connectable bool) {
-	m := s.enrol(p).seed(s.publish(trialTorrents, mebibyte)...)
+	s.seedSoMany(trialTorrents, p, factor, connectable)
+}
+
+func (s *site) seedSoMany(torrents int, p program, factor int64, connectable bool) {
+	m := s.enrol(p).seed(s.publish(torrents, mebibyte)...)
 	m.factor = factor
 	if !connectable {
 		m.name += ", unconnectable"
@@ -54,6 +60,10 @@ func TestEachClientPassesClosedAuditsConnectableOrNot(t *testing.T) {
 			if !trial.Passed() || trial.Claimed > trial.TakeBytes+m.overheadPerBlock {
 				t.Errorf("%s: %+v", m.name, trial)
 			}
+			// Over uTP a client counts only what the witness's buffer lets out.
+			if m.overheadPerBlock > 0 && (trial.Spoiled || trial.TakeBytes <= 2048 && trial.Claimed < trial.TakeBytes) {
+				t.Errorf("%s could not win a bet on %+v", m.name, trial)
+			}
 			if trial.Claimed == trial.TakeBytes+m.overheadPerBlock {
 				exact++
 			}
@@ -84,8 +94,41 @@ func TestEachClientIsConvictedBehindATriplingProxy(t *testing.T) {
 		}
 		return missing
 	})
+	s.logConvictions(began)
+}
+
+func (s *site) logConvictions(began time.Time) {
 	trials := s.trials(model.AuditTrial)
 	for _, m := range s.members {
-		t.Logf("%s: convicted after %s, and %d trials in all", m.name, time.UnixMilli(s.totals(m.id).ConvictedAtMs).Sub(began).Round(time.Second), len(trials[m.id]))
+		s.t.Logf("%s: convicted after %s, and %d trials in all", m.name, time.UnixMilli(s.totals(m.id).ConvictedAtMs).Sub(began).Round(time.Second), len(trials[m.id]))
 	}
+}
+
+var unconnectable = flag.Bool("unconnectable", false, "convict each client when it cannot be dialled, which takes minutes")
+
+// Such a client must reach the bar twice. By uTP it wins seven bets of ten, and Transmission
+// calls each host only once for each torrent, so this needs many of both.
+func TestEachUnconnectableClientIsConvictedBehindATriplingProxy(t *testing.T) {
+	if !*unconnectable {
+		t.Skip("needs -unconnectable")
+	}
+	s := newSite(t, 10*time.Second, 12)
+	for _, p := range programs {
+		s.seedSoMany(64, p, 3, false)
+	}
+	began := time.Now()
+	s.await(func() (missing []string) {
+		for _, m := range s.members {
+			totals := s.totals(m.id)
+			if totals.Referral == ruling.ReferralNewPasskey {
+				_, err := s.venue.ReplacePasskey(t.Context(), s.api, m.id)
+				must(t, err)
+			}
+			if totals.Standing != judge.Convicted {
+				missing = append(missing, fmt.Sprintf("the conviction of %s: %+v", m.name, totals))
+			}
+		}
+		return missing
+	})
+	s.logConvictions(began)
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"net"
@@ -60,12 +61,22 @@ func (c *Conn) PrepareRequest(ctx context.Context, progress *Progress, seed uint
 }
 
 // Send makes the request. Even with an error, part of it may have been sent.
-func (r *SingleRequest) Send(bytes int64) error {
+func (r *SingleRequest) Send(length int64) error {
 	if r.conn.window != nil {
 		r.conn.window.stall()
 	}
-	r.conn.Send(pp.Message{Type: pp.Request, Index: pp.Integer(r.piece), Length: pp.Integer(bytes)})
+	r.conn.Send(pp.Message{Type: pp.Request, Index: pp.Integer(r.piece), Length: pp.Integer(length)})
 	return r.conn.Flush()
+}
+
+// PreventRedial keeps a remote that called us from calling again after the reset. Transmission
+// redials at once any peer that it has sent data to, unless that peer is a seed. Other clients
+// do not redial, and would never call a seed's address again, so they are told nothing.
+func (c *Conn) PreventRedial() {
+	if c.Fast() && bytes.HasPrefix(c.PeerID[:], []byte("-TR")) {
+		c.Send(pp.Message{Type: pp.HaveAll})
+		_ = c.Flush() // a remote that has hung up is past telling
+	}
 }
 
 // Reset ends a connection from DialSmall or ListenSmall with a reset. An orderly close

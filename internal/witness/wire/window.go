@@ -14,6 +14,10 @@ const (
 	utpData, utpFin, utpStop = 0, 1, 3
 )
 
+// utpPayloadBytes is what libutp puts in a packet. It sends nothing, however little it has,
+// into a smaller window, so a window of over half a packet is rounded up.
+const utpPayloadBytes = 1382
+
 // smallWindow gives uTP connections what a TCP socket has from its options: the
 // smallest receive buffer, and a reset in place of an orderly close. The uTP library
 // has neither, so the packets are rewritten on their way out.
@@ -62,9 +66,12 @@ func (w *smallWindow) admit(packet []byte) bool {
 
 func (w *smallWindow) WriteTo(packet []byte, to net.Addr) (int, error) {
 	w.mu.Lock()
-	room := max(0, smallBufferBytes-w.unreadBytes)
+	free := max(0, smallBufferBytes-w.unreadBytes)
 	w.mu.Unlock()
-	binary.BigEndian.PutUint32(packet[utpWindowAt:], uint32(room))
+	if 2*free > utpPayloadBytes {
+		free = max(free, utpPayloadBytes)
+	}
+	binary.BigEndian.PutUint32(packet[utpWindowAt:], uint32(free))
 	if packet[0]>>4 == utpFin {
 		packet[0] = utpStop<<4 | packet[0]&0xf
 	}
