@@ -67,3 +67,9 @@ func (x *run) pardonsHold(result *Result) {
 		result.expect(!a.Refused, func() string { return fmt.Sprintf("%+v after %+v", a, pardon) })
 	})
 }
+
+func (x *run) speedersSuspect(result *Result) {
+	for _, speeder := range x.Speeders {
+		result.expect(speeder.Standing == "suspect", func() string { return fmt.Sprintf("%+v", speeder) })
+	}
+}

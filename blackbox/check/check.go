@@ -88,6 +88,7 @@ var checks = []check{
 	{"5 a minority is unready within 2 s", (*run).minorityIsUnready},
 	{"5 a running node answers within 10 s", (*run).answersInTime},
 	{"5 no final refusal or malformed answer", (*run).noSurprises},
+	{"C an impossible speed makes a suspect", (*run).speedersSuspect},
 }
 
 // All runs every check that the run was set up for. clockSlack is how far the cluster's time may have been ahead of the clients'.

@@ -100,7 +100,8 @@ func withoutAudits() *record.Record {
 			{Span: span(2, 3), Scrape: true, Count: 1},
 			{Span: span(3.5, 5), Scrape: true, Count: 1},
 		},
-		Replays: []record.Replay{{Windows: 2, Verdicts: 2}},
+		Speeders: []record.Speeder{{Member: 1, Standing: "suspect"}},
+		Replays:  []record.Replay{{Windows: 2, Verdicts: 2}},
 		Readiness: []record.Attempt{
 			{Span: span(101.9, 102), Outcome: record.Served},
 			{Span: span(102, 102.1), Outcome: record.TryAgain},
@@ -163,6 +164,7 @@ var doctorings = []struct {
 	}},
 	{"a framed member is guilty", "no honest member", func(r *record.Record) { r.Audited[0].Role, r.Trials = record.Framed, r.Trials[:2] }},
 	{"a robbed member is convicted", "stolen passkey", func(r *record.Record) { r.Audited[1].Standing = "convicted" }},
+	{"an impossible speed is let pass", "impossible speed", func(r *record.Record) { r.Speeders[0].Standing = "good" }},
 	{"an inflater is paid", "paid only", func(r *record.Record) { r.Reads[5].Credited = 400 }},
 	{"the site pays twice", "site ends level", func(r *record.Record) { r.Payments[0].Site.Awarded *= 2 }},
 	{"neither ledger nor site charges", "site ends level", func(r *record.Record) { r.Payments[0].Site.Charged, r.Payments[0].Ledger.Charged = 0, 0 }},

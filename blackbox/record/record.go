@@ -202,6 +202,13 @@ type Decision struct {
 	InHistory bool
 }
 
+// Speeder is the standing of a member whose claim of an impossible speed has been judged, and not yet pardoned.
+type Speeder struct {
+	At       Time
+	Member   int32
+	Standing string
+}
+
 // Access is an announce, by a member about whom there are decisions, that was acknowledged or refused for good.
 type Access struct {
 	Span
@@ -255,6 +262,7 @@ type Record struct {
 	Repairs    []Repair
 	Decisions  []Decision
 	Accesses   []Access
+	Speeders   []Speeder
 	Snatches   []Snatch
 	Replays    []Replay
 	Surprises  []Surprise

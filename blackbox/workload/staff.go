@@ -26,6 +26,7 @@ const (
 type subject struct {
 	*Workload
 	member, torrent int32
+	claimed         int64
 	// previous is the last decision, which is sent once more after the next.
 	previous client.Call
 }
@@ -57,7 +58,7 @@ func (s *subject) run(load context.Context) {
 	disable, enable := s.write("", `{"disabled":true}`), s.write("", `{"disabled":false}`)
 	// The first ban is seen through however short the load is, so that the checks have cases.
 	for until := s.ctx; until.Err() == nil && s.claimTooMuch(); until = load {
-		for s.standing(s.member).Standing != "suspect" {
+		for !s.isSuspect() {
 			if !sleep(until, s.record.Window/verdictPolls) || until == load && s.Site == nil && !s.blockAndFree(load, disable, enable) {
 				return
 			}
@@ -82,11 +83,24 @@ func (s *subject) claimTooMuch() bool {
 	if ok {
 		a.Event, a.Uploaded = "stopped", impossibleBytes
 		_, ok = s.announce(a)
+		s.claimed += impossibleBytes
 	}
 	return ok
 }
 
-type standing struct{ Standing, Referral string }
+// isSuspect also records the standing, once the last claim has its verdict.
+func (s *subject) isSuspect() bool {
+	now := s.standing(s.member)
+	if now.Claimed == s.claimed && now.Pending == 0 {
+		s.speeders.Add(record.Speeder{At: record.Now(), Member: s.member, Standing: now.Standing})
+	}
+	return now.Standing == "suspect"
+}
+
+type standing struct {
+	Standing, Referral string
+	Claimed, Pending   int64
+}
 
 func (w *Workload) standing(member int32) (s standing) {
 	w.call(client.Call{Token: w.Token, Path: fmt.Sprint("/v1/members/", member), Reply: &s})

@@ -96,6 +96,7 @@ type Workload struct {
 	audits     record.Log[record.Audit]
 	payments   record.Log[record.Payment]
 	repairs    record.Log[record.Repair]
+	speeders   record.Log[record.Speeder]
 	convicts   record.Log[int32]
 }
 
@@ -169,7 +170,7 @@ func (w *Workload) collect() *record.Record {
 	r.Attempts, r.Readiness, r.Surprises = w.client.Attempts.All(), w.client.Readiness.All(), w.client.Surprises.All()
 	r.Claims, r.Reads, r.Pages = w.claims.All(), w.reads.All(), w.pages.All()
 	r.Statements, r.Trials, r.Snatches = w.statements.All(), w.trials.All(), w.snatches.All()
-	r.Decisions, r.Accesses = w.decisions.All(), w.accesses.All()
+	r.Decisions, r.Accesses, r.Speeders = w.decisions.All(), w.accesses.All(), w.speeders.All()
 	r.Audited, r.Audits, r.Payments, r.Repairs = w.audited.All(), w.audits.All(), w.payments.All(), w.repairs.All()
 	return r
 }

@@ -26,7 +26,7 @@ var backupCount = flag.Int("backups", 4, "how many backups to take while nodes a
 
 const (
 	runners = 6
-	// recordsMax is how many peer records a member may have on one torrent.
+	// recordsMax is the most peer records that a swarm keeps of one member.
 	recordsMax = 4096
 	// extraBackupsMax more are taken if none was whole. About three in four are.
 	extraBackupsMax = 8
