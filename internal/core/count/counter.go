@@ -231,8 +231,11 @@ func (c *counter) start(x *report, seen, newKey bool) reading {
 // startIdle takes a start that comes before the run has counted anything. No new run
 // is needed then, unless the start has overtaken a stopped with bytes.
 func (c *counter) startIdle(x *report, seen, newKey bool) reading {
-	if x.seenWithKey && c.is(keyed) && !c.owns(x.key) {
-		return reading{age: Repeated}
+	if c.is(keyed) && !c.owns(x.key) && !newKey {
+		if x.seenWithKey {
+			return reading{age: Repeated}
+		}
+		c.flags |= shared // an earlier key has started anew
 	}
 	if newKey && !c.is(manyKeys) {
 		// The key so far is trusted on only if no earlier run has used it.

@@ -119,5 +119,8 @@ func (c *counter) earlierKey(x *report) reading {
 	}
 	read := reading{rise: x.over(previous.marks), age: Stale}
 	previous.marks = previous.marks.higher(x.amounts)
+	if x.event == model.EventStopped {
+		previous.key = 0 // what that key sends above these totals is of a later run
+	}
 	return read
 }

@@ -76,6 +76,7 @@ func (t totals) exceeds(o totals) bool { return t.uploaded > o.uploaded || t.dow
 //
 //	go test ./internal/core/torrent -run GeneratedHistories -v -timeout 0 -histories 110000 -history-announces 5000
 func TestGeneratedHistories(t *testing.T) {
+	const historiesPerHigh = 200 // since an imitation need not count too much
 	for _, n := range networks {
 		t.Run(n.name, func(t *testing.T) {
 			t.Parallel()
@@ -95,6 +96,9 @@ func TestGeneratedHistories(t *testing.T) {
 			}
 			t.Logf("%-36s %v", "those that keep the interval", &patient)
 			t.Logf("%-36s %v", "all", &all)
+			if all.high > *histories/historiesPerHigh {
+				t.Errorf("%d histories counted too much", all.high)
+			}
 		})
 	}
 }
@@ -110,6 +114,7 @@ func TestRareHistories(t *testing.T) {
 		{replays, 120, []uint64{148746, 150862, 223311}},
 		{delays, 100, []uint64{97, 510, 2597, 7205, 12010, 12700, 15690, 25046, 27565, 42002}},
 		{delays, 120, []uint64{1014897, 107712, 149367, 155652, 158610, 171618, 185568, 194602, 277597, 350911, 364507, 388464}},
+		{delays, 5000, []uint64{9081988}},
 		{losses, 100, []uint64{597, 3548, 7626, 14523, 28370, 30114, 32245, 45447}},
 		{losses, 120, []uint64{1024354, 1118595, 1138618, 668084, 675647, 886200, 116972, 134094, 152144, 210110, 348510, 359770}},
 	} {

@@ -48,8 +48,11 @@ func (r *request) startsAtZero() bool {
 	return r.Event != model.EventNone && r.Event != model.EventCompleted && r.Uploaded == 0 && r.Downloaded == 0
 }
 
-// allowanceOf returns what the imitations among the requests allow, which is nothing if they are in order.
+// allowanceOf returns what the imitations among the requests allow, which is nothing if they are numbered.
 func (h habits) allowanceOf(arrived []request) allowance {
+	if h.numbers {
+		return nil
+	}
 	allowed, runs, byID := allowance{}, reportedByRun(arrived), map[model.PeerID][]request{}
 	heard := map[int]bool{}
 	for i := range arrived {
@@ -61,7 +64,7 @@ func (h habits) allowanceOf(arrived []request) allowance {
 		if h.keepsTotals {
 			allowed.findReplacedResumes(requests)
 		}
-		if h.reportsDisk && !h.numbers && h.prefix == "" {
+		if h.reportsDisk && h.prefix == "" {
 			allowed.findReplacedDiskResumes(requests)
 		}
 	}
