@@ -26,7 +26,7 @@ func hostAgainst(share float64) func(*world) {
 				}
 			}
 			v.asks = func(p *peer, drawn int64) int64 {
-				if victims[p.member.addr.Addr()] {
+				if victims[p.addr.Addr()] {
 					return ringFactor * drawn
 				}
 				return drawn
