@@ -17,27 +17,20 @@ func newQuotaRig(t *testing.T, share int) *rig {
 	return r
 }
 
-func (r *rig) wantRecordsInSwarm(most int64) {
-	r.Helper()
-	if records := r.shard.RecordsInSwarm(hashOf(1), 1); int64(records) > most {
-		r.Errorf("%d records in the swarm, want at most %d", records, most)
-	}
-}
-
 func TestOneMembersPeersAreBounded(t *testing.T) {
-	const share = torrent.RecordsPerMemberMax
+	const share = 4000
 	r, a := newQuotaRig(t, share), seeder(1, 1)
 	for i := range torrent.RecordsPerMemberMax + 100 {
 		a.PeerID, a.Addr = model.PeerID(hashOf(i)), addrOf(i)
 		r.nowMs++
-		if reply := r.mustAnnounce(a); reply.Seeders < min(int64(i+1), r.policy.PeersPerMember) || reply.Seeders > r.policy.PeersPerMember {
+		if reply := r.mustAnnounce(a); reply.Seeders != min(int64(i+1), r.policy.PeersPerMember) {
 			t.Fatalf("%d seeders after %d peers", reply.Seeders, i+1)
 		}
 	}
-	if records := call(r, torrent.ReadStats, codec.Empty{}).PeerRecords; records > torrent.RecordsPerMemberMax {
-		t.Errorf("%d records", records)
+	records, inSwarm := call(r, torrent.ReadStats, codec.Empty{}).PeerRecords, r.shard.RecordsInSwarm(a.InfoHash, a.Member)
+	if records != 1+share*3/4 || int64(inSwarm) != r.policy.PeersPerMember+torrent.UnlistedPerMemberMax {
+		t.Errorf("%d records, of which %d are in the swarm", records, inSwarm)
 	}
-	r.wantRecordsInSwarm(r.policy.PeersPerMember + torrent.UnlistedPerMemberMax)
 	a.PeerID, a.Addr, a.Event, a.Uploaded = model.PeerID(hashOf(1000)), addrOf(1000), model.EventNone, 5
 	r.mustAnnounce(a)
 	if uploaded := r.totals().uploaded; uploaded != 5 {
@@ -126,7 +119,9 @@ func TestThousandsOfPeerIDsAreCountedOnce(t *testing.T) {
 				if again := r.totals().uploaded; first != 1000*ids || again != 0 {
 					t.Errorf("with a share of %d, counted %d bytes and %d of replays, want %d and none", share, first, again, 1000*ids)
 				}
-				r.wantRecordsInSwarm(2 * (r.policy.PeersPerMember + torrent.UnlistedPerMemberMax))
+				if inSwarm := int64(r.shard.RecordsInSwarm(hashOf(1), 1)); inSwarm > 2*(r.policy.PeersPerMember+torrent.UnlistedPerMemberMax) {
+					t.Errorf("%d records in the swarm", inSwarm)
+				}
 				r.restart()
 			})
 		}
