@@ -47,9 +47,11 @@ and nothing for `/readyz`. Judging stays.
 - **Only an echo can show that a clock is behind.** A late frame gives a lower bound alone, and had been read as an error.
 - **Member reads still wait for the directory's leader.** Skipping that would honour a revoked token. Moving the leader was enough.
 - **A full disk is treated as a stuck one.** That case already kept the directory current from memory. A ballast file would fall to whatever filled the disk.
-  A store in memory would have to take the directory's archive, with every torrent file. The cost is that a node cannot start on a full disk.
+  A store in memory would have to take the directory's archive, with every torrent file. The cost was that a node could not start on a full disk, [until later](own-work.md#a-full-disk).
 
-## Not explained
+## Not explained at the time
+
+[A later entry](own-work.md) takes these up.
 
 A choked leader left a p99 of 2.2 s in one of two runs, mostly in the first seconds after the ten allowed. The generators shared a machine, and may have been working off their own backlog.
 The p99.9 at fifteen nodes was not traced, since the bare handler's own was 2 s on those hosts.
