@@ -35,6 +35,8 @@ type row struct {
 	// recordEnd is where the record ends in the encoding, or zero if that is not known.
 	recordEnd uint16
 	standing  judge.Standing
+	// noCircle is set if its circle is known not to be closed. It is no part of a snapshot.
+	noCircle bool
 }
 
 type rowChange struct {
@@ -172,7 +174,7 @@ func mustDecode(c *codec.Coder, what string) {
 	}
 }
 
-func (t *accounts) put(account *Account, encoded []byte, recordEnd int, position uint64) {
+func (t *accounts) put(account *Account, encoded []byte, recordEnd int, position uint64) *row {
 	i, known := t.byID[account.Member]
 	if !known {
 		i = uint32(len(t.rows))
@@ -192,6 +194,7 @@ func (t *accounts) put(account *Account, encoded []byte, recordEnd int, position
 		t.changes = slices.DeleteFunc(t.changes, t.stale)
 	}
 	t.changes = append(t.changes, rowChange{position, i})
+	return r
 }
 
 func (t *accounts) compact() {
@@ -231,11 +234,16 @@ func (s *Shard) saveTotals(atMs int64, account *Account, rest []byte) {
 	*c = codec.Encoder(s.encodedRecord[:0])
 	account.CodeHead(c)
 	s.encodedRecord = append(c.Buffer(), rest...)
-	s.saveEncoded(atMs, account)
+	s.putRow(atMs, account)
 }
 
 // saveEncoded is save for an account whose record is in s.encodedRecord.
 func (s *Shard) saveEncoded(atMs int64, account *Account) {
+	circle := account.Circle()
+	s.putRow(atMs, account).noCircle = !circle.Closed()
+}
+
+func (s *Shard) putRow(atMs int64, account *Account) *row {
 	c := &s.accounts.coder
 	*c = codec.Encoder(s.scratch[:0])
 	account.Member.Code(c)
@@ -243,5 +251,5 @@ func (s *Shard) saveEncoded(atMs int64, account *Account) {
 	recordEnd := len(c.Buffer())
 	account.codeTail(c)
 	s.scratch = append(c.Buffer(), account.latest...)
-	s.accounts.put(account, s.scratch, recordEnd, s.feed.advance(atMs))
+	return s.accounts.put(account, s.scratch, recordEnd, s.feed.advance(atMs))
 }

@@ -27,8 +27,13 @@ type circlePage = Page[Circle, *Circle]
 // listCircles pages through the circles that look closed from their uploader's side.
 var listCircles = fsm.Query(80, func(s *Shard, from *Count) (page circlePage, _ error) {
 	page.fill(s.accounts.rows, uint64(*from), func(next uint64) bool { return next-uint64(*from) == sweepRowsMax }, func(row *row) {
+		if row.noCircle {
+			return
+		}
 		account := s.accounts.at(row)
-		if circle := account.Circle(); circle.Closed() {
+		circle := account.Circle()
+		row.noCircle = !circle.Closed()
+		if !row.noCircle {
 			page.Items = append(page.Items, Circle{account.Member, circle})
 		}
 	})
