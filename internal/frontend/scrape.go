@@ -23,8 +23,14 @@ func (r *request) startScrape() {
 		return
 	}
 	go func() {
-		files, err := s.scrape(r.hashes)
+		var files []reply.File
+		var err error
+		served := s.limits.InTurn(r.announce.Member, len(r.hashes), func() { files, err = s.scrape(r.hashes) })
 		s.scrapes.Leave(r.ticket)
+		if !served {
+			r.tryAgain(outcomeShed)
+			return
+		}
 		if err != nil {
 			r.refuse(err)
 			return

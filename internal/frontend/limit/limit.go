@@ -42,6 +42,7 @@ const repeatsMax = 1 << 20
 type Members struct {
 	origin                             time.Time
 	everyday, reserve, finals, scraped *buckets
+	turns                              turns
 
 	mu           sync.Mutex
 	seed         maphash.Seed
@@ -58,7 +59,7 @@ type repeatKey struct {
 // New returns full allowances.
 func New() *Members {
 	return &Members{
-		origin: time.Now(), seed: maphash.MakeSeed(), repeats: map[uint64]uint8{},
+		origin: time.Now(), seed: maphash.MakeSeed(), repeats: map[uint64]uint8{}, turns: newTurns(),
 		everyday: newBuckets(AnnouncesPerSec, AnnounceBurst), scraped: newBuckets(ScrapedPerSec, ScrapedBurst),
 		reserve: newBuckets(ReservePerSec, Reserve), finals: newBuckets(ReservePerSec, Reserve),
 	}
