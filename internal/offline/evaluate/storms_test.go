@@ -1,22 +1,24 @@
 package evaluate
 
 import (
+	"strings"
 	"testing"
-
-	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 )
 
-// Such a host once made one honest member in seventeen suspect.
-func TestOneLyingHostMakesNoStormMemberSuspect(t *testing.T) {
+// The limits leave room for the chance of one small run. With plain lists it credits about 91% and pays 20%.
+func TestFixedNeighboursTellAStormsCheatsFromItsFastMembers(t *testing.T) {
 	t.Parallel()
-	scenario, err := simulate.Find("storm-lying-host")
+	jobs, err := StormJobs(2000, Seeds{First: 1, Count: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
-	scenario.Members, scenario.DurationMs = 1500, model.DayMs/4
-	run := floor{honestCredited: 93, fakeCreditedMax: 20}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
-	if suspect := honestOf([]*Run{run}).suspect; suspect > 0 {
-		t.Errorf("%d honest members are suspect", suspect)
+	jobs[0].Scenario.DurationMs = 5 * hourMs
+	runs := []*Run{floor{honestCredited: 97, fakeCreditedMax: 5}.check(t, jobs[0])}
+	if flagged, first := flaggedBytes(runs), worstFirstSeeder(runs); flagged.percent() < 85 || first.percent() < 99 {
+		t.Errorf("the owners of %v of the fake bytes are flagged, and the first seeder got %v", flagged, first)
+	}
+	var sheet strings.Builder
+	if err := WriteStormTargets(&sheet, runs); err != nil || !strings.Contains(sheet.String(), honestOf(runs).real.String()) {
+		t.Errorf("the targets are %s, %v", &sheet, err)
 	}
 }
