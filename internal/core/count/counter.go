@@ -60,6 +60,8 @@ const (
 	keepsTotals
 	// outrun: the run has risen since the start that armed the counter, which was probably a replay.
 	outrun
+	// undercut: lower counters have come since the last rise, which may be an unannounced run's.
+	undercut
 
 	lasting = periodic | manyKeys | onDisk
 )
@@ -165,8 +167,10 @@ func (c *counter) observe(x *report) reading {
 		return reading{age: Doubtful, novel: true} // it may have joined an earlier run
 	case !x.below(c.marks) && (x.event == model.EventStarted || seen && (x.event == model.EventStopped || x.event == model.EventCompleted)):
 		c.addTwinKey(x.key) // a further address or URL joins with the running totals, or copies an event
-	default:
+	case !seen || x.amounts == c.marks:
 		c.flags = c.flags&^keyed | manyKeys
+	default:
+		c.flags |= shared // it is a replay under a forgotten key, or else what it sends next will tell
 	}
 	if seen {
 		return reading{age: c.ageOfRepeat(x), novel: newKey}
@@ -365,6 +369,7 @@ func (c *counter) raise(x *report) reading {
 	final := x.event == model.EventStopped && !lower
 	switch {
 	case lower:
+		c.set(undercut, c.is(undercut) || !c.mayStraggle(x))
 		return reading{age: Doubtful}
 	case x.down < c.marks.down && x.left > c.left && x.up == c.marks.up:
 		read.age = Stale // overtaken, though by too little to look like a reset
@@ -372,7 +377,7 @@ func (c *counter) raise(x *report) reading {
 		c.left, c.wanted = x.left, x.wanted()
 	}
 	risen := read.rise != amounts{}
-	if risen && c.is(stopped) {
+	if risen && c.is(stopped|undercut|armed) {
 		c.floor = amounts{} // x may be of a run whose start is still on its way
 	}
 	if risen || final {
@@ -381,7 +386,7 @@ func (c *counter) raise(x *report) reading {
 	}
 	if risen {
 		read.afterReset = c.is(inferred)
-		c.flags &^= inferred
+		c.flags &^= inferred | undercut
 		c.set(periodic, c.is(periodic) || x.event == model.EventNone)
 	}
 	return read

@@ -190,10 +190,10 @@ func (r *Record) fork(x *report, addr netip.AddrPort, at *Arrival) {
 	var unsure bool
 	switch {
 	case c.startsAfresh(x):
-		if r.Ended() && x.left == c.left {
+		if c.flags&(stopped|armed) == stopped && x.left == c.left {
 			return // it resumes at another address
 		}
-	case x.seen || c.is(stopped) && c.is(armed):
+	case x.seen || c.is(armed) && (c.is(stopped) || x.below(c.marks) && !c.owns(x.key)):
 		return
 	case x.below(c.marks) || x.down < c.marks.down && x.left > c.left || x.amounts == c.marks && x.left != c.left:
 	default:

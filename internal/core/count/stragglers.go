@@ -92,6 +92,8 @@ func (c *counter) earlierRun(x *report) (read reading, taken bool) {
 	switch {
 	case c.is(keyed) && c.is(shared) && x.keyKnown && !final && idle && settled:
 		c.addTwinKey(x.key) // its start only armed the run before, and the next key's opened this one
+	case c.is(keyed) && c.is(armed):
+		c.flags &^= keyed // its start may have armed the counter, and then the key has not changed within a run
 	case c.is(keyed):
 		c.flags = c.flags&^keyed | manyKeys
 	}

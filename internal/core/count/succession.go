@@ -63,8 +63,11 @@ func (r *Record) Exceeds(a *model.Announce) bool {
 // Young reports whether r's peer may have begun within the last grace.
 func (r *Record) Young() bool { return r.rounds == 0 }
 
-// Ended reports whether r's run has stopped, and no start says that another may have followed.
-func (r *Record) Ended() bool { return r.counter.flags&(stopped|armed) == stopped }
+// Ended reports whether r's run has stopped, and no other may have followed. An idle
+// run's stopped proves nothing, since a replay looks the same.
+func (r *Record) Ended() bool {
+	return r.counter.flags&(stopped|armed) == stopped && r.counter.marks != amounts{}
+}
 
 // Cover says that a, which another record counts, may be the end of r's run. Until
 // untilMs r then holds back what that run may have sent before a.
