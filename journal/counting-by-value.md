@@ -68,10 +68,10 @@ The full campaign, on commit `ab839fe` from seed 5,000,000, had histories of up 
 | also delayed | 21,043 | 4,508 | 72 |
 | also lost | 21,043 | 9,967 | 49 |
 
-Those two are seeds 5027455 and 5079803, and are not fixed. An idle libtorrent moves, a replay comes from its old port, and its next rise is taken for a second
+Those two are seeds 5027455 and 5079803, which [the next entry](counting-too-high.md) fixes, with most of the high totals. An idle libtorrent moves, a replay comes from its old port, and its next rise is taken for a second
 machine's first total. Remembering every endpoint that has sent the current totals should tell them apart. Three other seeds found bugs with new keys, and are now plain tests.
 
-**"Never too high" is missed under delays.** The largest cause is a conflict in the requirements. `started` under key A, bytes, `started` at
+**"Never too high" was missed under delays.** The largest cause is a conflict in the requirements. `started` under key A, bytes, `started` at
 zero under key B, bytes: that must count both if B is a restart, and once if B is a second URL whose first request was late. Holding B back for a
 grace would be safe, and would lose the bytes of every client that restarts quickly under a new key and is then killed. The design asks
 for the first reading, so it stays. The rest need three runs' requests to cross within five minutes. Among clients that keep the usual interval, one history in about 5,500 was too high.

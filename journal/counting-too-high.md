@@ -1,0 +1,85 @@
+# Totals that were too high under delay or loss
+
+This follows [counting by value](counting-by-value.md).
+
+## Problem
+
+The goal is that every total is exact when nothing is lost or delayed, and never too high. On `ab839fe` two undisturbed histories of 220,000
+were too low. Under delay or loss 121 of 42,086 were too high. The test allowed one in 200 for any reason, and skipped the client that keeps its
+totals over a pause.
+
+## Method
+
+Long histories hide an excess behind their lost bytes, so the search used short ones: up to 120 announces, about 500,000 a minute on 8 cores. For each
+high total it printed the requests before the point where the count passed the truth for good. The first 92,000 gave 194.
+
+| client | too high | cause |
+| --- | --- | --- |
+| totals kept over a pause | 106 of 4,000 | A replayed first start looked like a reset. |
+| Transmission 3, two kinds | 46 of 8,000 | A `stopped` was given to the wrong peer id's run. |
+| KTorrent, three keys, one key a run, a rotating key | 26 of 16,000 | A key's first request crossed another. |
+| two machines, two kinds | 13 of 8,000 | One machine's lost start, or a straggler, went to the other. |
+| others | 3 | |
+
+The earlier entry blamed "three runs crossing" and a conflict in the requirements. Most of it was neither, and was plain bugs.
+
+## The two goals conflict
+
+In each pair below the shard gets the same requests at the same times. The left history is undisturbed, so it must count exactly. A count is made
+when its announce arrives, so the right one is then too high. `TestImitationsCannotBeToldApart` plays all six. Numbers are bytes uploaded.
+
+| requests | undisturbed | disturbed |
+| --- | --- | --- |
+| key A `started`, 50; key B `started`, 80 | A restart under a new key: 130 | B is a second URL whose start was late: 80 |
+| key A `started`, 50; key B `started`, `stopped` 60 | The same, and a short run: 110 | The key rotated at a pause, and the start overtook the stop: 60 |
+| `started`, `stopped` 50, `started`, 80 | A stock pause: 130 | Totals are kept, the resume is lost and the first start replayed: 80 |
+| the same, with downloads of 40 and 60 | The data was deleted and fetched again: 100 | The client reports its disk: 60 |
+| id X `started`, 20; id Y `stopped` 50, `started`, 40 | Transmission's recheck: 90 | Y's own stop overtook its run: 70 |
+| id Y `started`, `stopped` 50; id X `started`, 40 | Two short runs: 90 | X's recheck overtook its run: 50 |
+
+Taking the lower total in the third row would lose a run at every pause of every stock client. So the undisturbed reading stands in all six.
+
+The test finds these three kinds from the truth about each request (`torrent/imitations_test.go`). It allows the bytes of the imitated runs once
+more for each, and nothing to a client that sends `seq`. Two limits remain. It recognizes a kind by its cause, and does not build the twin of each
+whole history. And a long history's allowances add up, so they could hide another fault. The cap of one in 200 therefore stays too.
+
+## What was fixed
+
+| fault | rule now |
+| --- | --- |
+| An idle client moved, a replay came from its old port, and its next rise became a second machine's base. | The record keeps up to 16 ports that repeats have displaced, until the next rise. A peer that never moves stores nothing. |
+| Transmission's `stopped` ended one run, and the stragglers of the run that it really ended counted again. | The client's other records hold back what lies below it for a grace. If more than one run is open, it counts the least that it can add to any. |
+| That run's record had gone to the cold log, so the `stopped` counted from zero. | A Transmission record with bytes and no `stopped` stays in its swarm until its index is needed. |
+| A replayed start reset a client that keeps its totals. | After one resume with the totals, only lower counters open a run. The same holds once a run has outgrown the start. |
+| `downloaded` may dip by half, so another run's announce passed for this one's. | `left` decides. One that lacks more is held back, and one that lacks less leaves the old run's stragglers expected. |
+| A key whose first request repeated another's values was not remembered, and its late start looked new. | It is remembered. |
+| The stragglers of a client that had moved ruled out one client. | Two must overlap for a grace first. |
+
+## What failed
+
+- **A second client that inherits all the first one's stragglers.** Replayed starts make phantom clients, which then held back real bytes: 32 of 1,305 long
+  undisturbed libtorrent histories went low. It now inherits only from a run that has stopped. Short histories showed none of this.
+- **Never retiring a running Transmission record.** They filled the member's share of the swarm, and live records were taken over: 27 of 5,200 went wrong.
+  Records with a second reading did the same. Both can now be evicted, without their endpoints.
+- **Trusting an old key that repeats the current totals.** Its stragglers then counted in the new run. It only marks the run as shared.
+- **Keeping those Transmission records** also let a replay make a second snatch, since only records from the cold log were known to be old.
+
+Two options were reasoned through and not built. After any sign of disorder the counter could count only what exceeds every recent total. That
+loses a run at each quick restart on a bad link, where most readings are not in doubt. Or a later announce that exposes an imitation could take the
+excess from the following rises. That would correct many long histories, but would understate true claims to make up for a false one that was already judged.
+
+## Results
+
+Each campaign has 110,000 histories of up to 5,000 announces on each of four networks, from seeds not used before. Every failure was fixed and is in `TestRareHistories`.
+
+| first seed | failures of 440,000 | what they were |
+| --- | --- | --- |
+| 9,000,000 | 2 | The second snatch, and an old key's second `stopped`. |
+| 10,000,000 | 4 | Two high under disturbance. Two low with replays alone, where a replay made a key seem to rotate. |
+
+
+The price is more low totals under disturbance. In short histories the bytes lost under delays went from 0.97% to 1.11%, and with
+losses from 2.78% to 2.92% (on different seeds). Two machines under one peer id lose the most.
+
+Decoding, counting and encoding an idle seeder's announce took 277 ns before and 276 after, and a busy peer's 1,204 and 1,230 ns (medians of 8 runs in turn, on a loaded
+machine). Their records are the same size.
