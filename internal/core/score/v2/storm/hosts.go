@@ -75,11 +75,24 @@ func outlyingHosts(hosts map[model.HostID]auditCounts) (outliers []model.HostID)
 	return outliers
 }
 
+// unaudited discounts the posterior of a member that has served a witness, but had no probe or closed
+// audit. It rests on the regression alone, in whose tail the fastest honest lines lie.
+func unaudited(posterior Weights) belief.Weights {
+	// Derived: the judge suspects at a chance of honesty of 1/4, which then takes 1/10.
+	const discount = 3
+	posterior[0] = float64(posterior[0] * discount)
+	total := posterior[0] + posterior.lying()
+	return new(each(func(f int) float64 { return posterior[f] / total })).Levels()
+}
+
 // corroborated returns the posterior that is kindest to a row, of those that leave out one host or none.
 func (r *row) corroborated(priors *[groups]Weights, oddsShift float64) belief.Weights {
 	best := *r.posterior
 	if r.group == ruled {
 		return best.Levels()
+	}
+	if r.auditGroup() == 0 && r.Served {
+		return unaudited(best)
 	}
 	for _, host := range r.hosts() {
 		if host == 0 {
