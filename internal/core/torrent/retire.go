@@ -178,7 +178,11 @@ func (s *Shard) awaitsStopped(p *peer, a *model.Announce) bool {
 	}
 	var r count.Record
 	s.counters.read(p, &r)
-	return !r.Ended() && (p.heardAtMs >= s.clock.NowMs-s.policy.GraceMs() || p.flags&flagReplaced != 0 || r.HasKey(&p.id, a))
+	recentMs := s.clock.NowMs - s.policy.GraceMs()
+	if r.Ended() {
+		return r.Summary().ChangedAtMs() >= recentMs // the stopped that it got may have been another run's
+	}
+	return p.heardAtMs >= recentMs || p.flags&flagReplaced != 0 || r.HasKey(&p.id, a)
 }
 
 // idle reports whether a sweep retires p. Its address serves witnesses' reports until

@@ -66,6 +66,11 @@ func (s *Shard) snatchesAtFirst(sw *swarm, a *model.Announce, latest int32) bool
 	if before.Left() == 0 || before.Downloaded() == 0 || p.flags&(flagSnatched|flagRecalled|flagReplaced) != 0 || !sw.listensAt(p, a.Addr) {
 		return false
 	}
+	var r count.Record
+	s.counters.read(p, &r)
+	if r.Stopped() || r.Forked() {
+		return false // the first has said where it ended, and the second may have outlasted newer records
+	}
 	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
 		if s.counted(&sw.peers[i]).ChangedAtMs() > before.ChangedAtMs() {
 			return false // only a replay has made p the latest
