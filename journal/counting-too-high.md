@@ -76,6 +76,7 @@ Each campaign has 110,000 histories of up to 5,000 announces on each of four net
 | --- | --- | --- |
 | 9,000,000 | 2 | The second snatch, and an old key's second `stopped`. |
 | 10,000,000 | 4 | Two high under disturbance. Two low with replays alone, where a replay made a key seem to rotate. |
+| 11,000,000 | 3 | Two second snatches that `ab839fe` makes too, and one Transmission total past its allowance. |
 
 
 The price is more low totals under disturbance. In short histories the bytes lost under delays went from 0.97% to 1.11%, and with
