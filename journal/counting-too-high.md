@@ -70,13 +70,24 @@ excess from the following rises. That would correct many long histories, but wou
 
 ## Results
 
-Each campaign has 110,000 histories of up to 5,000 announces on each of four networks, from seeds not used before. Every failure was fixed and is in `TestRareHistories`.
+Each campaign has 110,000 histories of up to 5,000 announces on each of four networks, from seeds not used before. The failures of the first three were fixed, and are in `TestRareHistories`.
 
 | first seed | failures of 440,000 | what they were |
 | --- | --- | --- |
 | 9,000,000 | 2 | The second snatch, and an old key's second `stopped`. |
 | 10,000,000 | 4 | Two high under disturbance. Two low with replays alone, where a replay made a key seem to rotate. |
 | 11,000,000 | 3 | Two second snatches that `ab839fe` makes too, and one Transmission total past its allowance. |
+| 12,000,000, on the final code | **2, not fixed** | Seed 12030483 (three keys for each run) is low with replays alone. Seed 12091113 (a client that reports its disk) is high under loss, past any allowance. |
+
+| network, in the last campaign | exact | low | high |
+| --- | --- | --- | --- |
+| perfect | 106,632 | 3,368, each in a history that the generator marks as ambiguous | 0 |
+| copied and replayed | 106,549 | 3,451, all but one so marked | 0 |
+| also delayed | 84,414 | 25,262 | 324, all imitations |
+| also lost | 56,683 | 53,160 | 157, all but one imitations |
+
+The client that used to be skipped has 299 of those 481. Without it about one disturbed history in 1,150 is too high, against one in 350 before.
+Each campaign on new seeds has found two to four more failures, so the tail is not exhausted.
 
 
 The price is more low totals under disturbance. In short histories the bytes lost under delays went from 0.97% to 1.11%, and with
