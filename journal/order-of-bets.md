@@ -78,5 +78,8 @@ After a discard the same host tries once more, since a slot that another host fi
 | All four (chosen) | 445 |
 | The same, naming the port only in the first third of an interval | 452, within the noise, and not kept |
 
+The short interval has a price, which I found last. In `ring` on seeds 16000 to 16015, one build with and without it convicted 98.2% against 86.1% in time, but paid 98.90% against 99.18% of honest uploaders
+95% within two days, where the target is 99%. The cause is not traced. My guess is that a convicted cheat is no longer isolated, and the simulator bans nobody. Giving the short interval only in swarms that have lost a trial is the thing to try.
+
 The old code convicted 97 of 144 on the first six of those seeds. Seed 1 is a hard one, and was looked at while tuning. About ten of its 24 cannot be dialled, so they must reach the bar twice. In one run, one never claimed a byte and four claimed none
-in the first day. Leaving out the slots made a difference of 2 in 192.
+in the first day. With eight streams of the planner's draws it convicted 13 to 19, and five passed, so its test has no margin. Leaving out the slots made a difference of 2 in 192.
