@@ -84,7 +84,7 @@ func (b *Buffer) reportsMissing(window model.Period, policy *model.Policy) bool 
 	for range b.missing(window, policy) {
 		return true
 	}
-	return len(b.missingTrialReports(window, policy)) > 0
+	return b.lacksTrialWithin(window, policy) || len(b.missingTrialReports(window, policy)) > 0
 }
 
 // reportsMissingAtLevel1 looks back only an interval, and overlooks a session that was

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"bytes"
 	"cmp"
 	"iter"
 	"slices"
@@ -32,19 +33,23 @@ func (b *Buffer) moveToColdStore() {
 // sessionsNamed yields, oldest first, the sessions of the witnesses with a name. Those from
 // the cold store are copies, so one that is to change must go through takeFromColdStore.
 func (b *Buffer) sessionsNamed(witness string) iter.Seq[*session] {
-	return func(yield func(*session) bool) {
-		for s, e := range b.coldStore.with(b.sessions) {
-			if s == nil {
-				if _, name := e.head(nil); string(name) != witness {
-					continue
-				}
-				s = e.decode()
-			}
-			if s.witness == witness && !yield(s) {
-				return
-			}
+	var named []*session
+	for _, s := range b.sessions {
+		if s.witness == witness {
+			named = append(named, s)
 		}
 	}
+	wanted := []byte(witness)
+	for e := range b.coldStore.all() {
+		if !bytes.Contains(e, wanted) { // a storm has thousands, and this is quicker than decoding a head
+			continue
+		}
+		if s := e.decode(); s.witness == witness {
+			named = append(named, s)
+		}
+	}
+	slices.SortFunc(named, func(a, b *session) int { return cmp.Compare(a.id, b.id) })
+	return slices.Values(named)
 }
 
 // takeFromColdStore makes a session from sessionsNamed the buffer's own, if it is a copy.

@@ -321,6 +321,14 @@ func (t *trial) missingReport(untilMs int64) evidence.MissingReport {
 	}
 }
 
+// lacksTrialWithin is a quick part of missingTrialReports. Every report asks, and a storm has thousands of trials.
+func (b *Buffer) lacksTrialWithin(window model.Period, policy *model.Policy) bool {
+	return slices.ContainsFunc(b.closed.open, func(s *subject) bool {
+		t := s.trial
+		return t.unreported() && !policy.Revokes(t.Host) && window.OverlapMs(t.missingReport(cmp.Or(t.endedAtMs, window.ToMs)).Period) > 0
+	})
+}
+
 // missingTrialReports returns the trials that lack their report, and overlap a window or the
 // span of one of its claims.
 func (b *Buffer) missingTrialReports(window model.Period, policy *model.Policy) []evidence.MissingReport {
