@@ -64,23 +64,23 @@ type Graph struct {
 
 // node is one member. Its times count from the storm's start.
 type node struct {
-	// downloaded is how far lacks has fallen in all, so a download counts even if it is hidden.
-	uploaded, downloaded int64
-	// left is what it still wants, which for a partial seed is less than it lacks.
-	left, lacks int64
-	heardMs     uint32
+	// What a draw reads of a candidate comes first, so that it is mostly in one cache line.
+	degree, heardMs        uint32 // degree is no part of a snapshot
+	stopped, probed, tried bool
 	// leechedMs is when it last announced as a leecher, or as one that had just ended.
 	leechedMs uint32
+	// left is what it still wants, which for a partial seed is less than it lacks.
+	left, lacks int64
+	// downloaded is how far lacks has fallen in all, so a download counts even if it is hidden.
+	uploaded, downloaded int64
 	// checkedLeft and checkedMs are from the last check for a stall.
 	checkedLeft int64
 	checkedMs   uint32
 	// sampledMs is when it last went into the record, and changed is set if it has since.
 	sampledMs        uint32
-	changed, stopped bool
-	probed, tried    bool
+	changed          bool
 	missedProbes     uint8
 	samples, rescues uint16
-	degree           uint32 // no part of a snapshot
 }
 
 func (n *node) Code(c *codec.Coder) {

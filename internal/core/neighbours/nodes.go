@@ -14,6 +14,9 @@ func (g *Graph) Number(member model.MemberID) (number uint32, known bool) {
 	return number, known
 }
 
+// Len returns how many members have a number.
+func (g *Graph) Len() int { return len(g.nodes) }
+
 // Member is the reverse of Number.
 func (g *Graph) Member(number uint32) model.MemberID { return g.record.Members[number] }
 

@@ -34,6 +34,8 @@ type contacts struct {
 	// newest has, by a member's number in storm, its newest record plus one.
 	newest []int32
 	storm  *neighbours.Graph
+	// fetched only keeps the compiler from dropping reads.
+	fetched contactKind
 }
 
 func contactOf(p *peer) contact {
@@ -78,20 +80,39 @@ func (sw *swarm) contact(i int32) contact {
 	return *c
 }
 
-// newestInStorm is newestOf, by the member's number.
-func (sw *swarm) newestInStorm(number uint32) int32 {
+// appendNewest appends newestOf each of a storm's members, by number, and fetches their contacts.
+// Each pass is a loop of a few instructions, so that many of its cache misses overlap.
+func (sw *swarm) appendNewest(dst []int32, numbers []uint32) []int32 {
 	c := sw.contacts
 	if c == nil {
-		return sw.newestOf(sw.storm.Member(number))
+		for _, number := range numbers {
+			dst = append(dst, sw.newestOf(sw.storm.Member(number)))
+		}
+		return dst
 	}
 	if c.storm != sw.storm {
 		c.newest, c.storm = nil, sw.storm
 	}
-	c.newest = grown(c.newest, int(number)+1)
-	if c.newest[number] == 0 {
-		c.newest[number] = sw.newestOf(sw.storm.Member(number)) + 1
+	c.newest = grown(c.newest, sw.storm.Len())
+	dst = grown(dst, len(dst)+len(numbers))
+	records, newest, byRecord := dst[len(dst)-len(numbers):], c.newest, c.byRecord
+	for i, number := range numbers {
+		records[i] = newest[number] - 1
 	}
-	return c.newest[number] - 1
+	var fetched contactKind
+	for _, record := range records {
+		if uint(record) < uint(len(byRecord)) {
+			fetched |= byRecord[record].kind
+		}
+	}
+	c.fetched = fetched
+	for i, number := range numbers {
+		if records[i] == noPeer {
+			records[i] = sw.newestOf(sw.storm.Member(number))
+			newest[number] = records[i] + 1
+		}
+	}
+	return dst
 }
 
 // forget comes before a change to the record i.

@@ -58,9 +58,7 @@ func (s *Shard) standing(p *peer) neighbours.Announce {
 func (t *scratch) pickNeighbours(sw *swarm, p *peer, want int, random *draws) {
 	t.picks = t.picks[:0]
 	if !sw.isolates(p.member) {
-		for _, number := range sw.storm.Listed(p.member) {
-			t.picks = append(t.picks, sw.newestInStorm(number))
-		}
+		t.picks = sw.appendNewest(t.picks, sw.storm.Listed(p.member))
 	}
 	isolations, shown := sw.watched && sw.buffer.IsolatesAnyone(), t.picks[:0]
 	for _, i := range t.picks {
