@@ -32,9 +32,8 @@ type Lines struct {
 }
 
 // read passes each line to take, which must not keep it.
-func (l *Lines) read(take func(*trace.Line) error) error {
+func (l *Lines) read(job interface{ Yield() }, take func(*trace.Line) error) error {
 	count := 0
-	var job yield.Job
 	for line, err := range trace.Lines(bytes.NewReader(l.Body)) {
 		job.Yield()
 		if err != nil {
@@ -69,7 +68,7 @@ var Import = operation("import", "POST /v1/import", ScopeManage,
 			opening: map[model.MemberID]trace.Balance{}, balances: byGroup[ledger.Balance]{}, peers: byGroup[model.Announce]{},
 			hybrids: byGroup[directory.Hybrid]{}, names: byGroup[directory.Name]{}, snatches: byGroup[torrent.SwarmCounts]{},
 		}
-		if err := r.read(in.take); err != nil {
+		if err := r.read(&in.job, in.take); err != nil {
 			return Imported{}, err
 		}
 		n := in.counts
@@ -80,6 +79,7 @@ var Import = operation("import", "POST /v1/import", ScopeManage,
 // intake is an import that has been read and not yet applied.
 type intake struct {
 	*Service
+	job      yield.Bulk
 	counts   Imported
 	rows     directory.Rows
 	members  map[model.MemberID]bool
@@ -206,6 +206,17 @@ func (in *intake) lowerToLevel1() error {
 	return nil
 }
 
+// pacedCaller spaces a job's calls out on a busy node. Every node applies them, and announces wait meanwhile.
+type pacedCaller struct {
+	fsm.Caller
+	job *yield.Bulk
+}
+
+func (c pacedCaller) Propose(group fsm.Group, command []byte) ([]byte, error) {
+	c.job.Yield()
+	return c.Caller.Propose(group, command)
+}
+
 func (in *intake) apply(act directory.Act) error {
 	if !in.atLevel2() {
 		if err := in.lowerToLevel1(); err != nil {
@@ -213,7 +224,7 @@ func (in *intake) apply(act directory.Act) error {
 		}
 	}
 	unlisted := in.Directory.LastUnlisting()
-	if err := directory.Import(in.Cluster, act, &in.rows); err != nil {
+	if err := directory.Import(pacedCaller{in.Cluster, &in.job}, act, &in.rows); err != nil {
 		return err
 	}
 	if err := scatter(in.Service, directory.NameHybrids, in.hybrids); err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/trace"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 const witnessEventsBytesMax = 32 << 20
@@ -20,7 +21,7 @@ var witnessEvents = operation("witness.events", "POST /v1/witness/events", Scope
 	"Record witness_join, witness_report and trial_report lines. Durable and idempotent. A bad line changes nothing.",
 	func(c call, r *Lines) (reply accepted, err error) {
 		byShard, events := byGroup[model.WitnessEvent]{}, eventCheck{Service: c.Service, nowMs: c.NowMs()}
-		err = r.read(func(line *trace.Line) error {
+		err = r.read(new(yield.Job), func(line *trace.Line) error {
 			switch line.Type {
 			case trace.TypeWitnessJoin, trace.TypeWitnessReport:
 			case trace.TypeTrialReport:

@@ -120,6 +120,9 @@ func (e *engine) writePart(request *transfer.Request, w io.Writer) error {
 		return err
 	}
 	if request.Purpose == transfer.History {
+		if request.Index != transfer.WholeHistory(group).Index {
+			w = yield.BulkWriter(w) // it is for a backup, and no repair
+		}
 		return transfer.WriteHistory(w, request, e.groups[group].archive)
 	}
 	waiting, cancel := context.WithTimeout(e.ctx, captureWaitMax)
