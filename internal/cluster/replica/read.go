@@ -111,7 +111,7 @@ func (h *Host) confirmReads() {
 		if r.handed.Term == r.state.Term {
 			r.lead.reads.confirming, r.lead.reads.waiting = r.lead.reads.waiting, nil
 			r.node.ReadIndex(nil)
-			r.drain()
+			r.drainSkipping(learnerHeartbeats)
 		}
 	}
 }

@@ -20,17 +20,19 @@ func (r *replica) step(m *raftpb.Message) {
 	r.drainSkipping(skip)
 }
 
-// appends says which of Raft's appends are not sent. To Raft they are lost.
-type appends uint8
+// needless says which of Raft's messages are not sent. To Raft they are lost.
+type needless uint8
 
 const (
-	noAppends appends = iota
+	noMessages needless = iota
 	emptyAppends
 	allAppends
+	// learnerHeartbeats cannot confirm a read, and all but three nodes are learners of the directory.
+	learnerHeartbeats
 )
 
 // needlessAppends picks among those with which Raft is about to answer a message.
-func (r *replica) needlessAppends(m *raftpb.Message) appends {
+func (r *replica) needlessAppends(m *raftpb.Message) needless {
 	switch kind := m.GetType(); {
 	case kind == raftpb.MsgAppResp && !m.GetReject() && !roster.KeptEverywhere(r.group.name):
 		// They tell followers the new commit index. Nobody waits on a shard's, so they
@@ -45,13 +47,13 @@ func (r *replica) needlessAppends(m *raftpb.Message) appends {
 		}
 		r.lead.repeatAt[follower] = r.host.awake + heartbeatInterval/2
 	}
-	return noAppends
+	return noMessages
 }
 
 // drain takes Raft's output until there is no more.
-func (r *replica) drain() { r.drainSkipping(noAppends) }
+func (r *replica) drain() { r.drainSkipping(noMessages) }
 
-func (r *replica) drainSkipping(skip appends) {
+func (r *replica) drainSkipping(skip needless) {
 	for r.node.HasReady() {
 		ready := r.node.Ready()
 		for _, m := range ready.Messages {
@@ -61,6 +63,7 @@ func (r *replica) drainSkipping(skip appends) {
 			case kind == raftpb.MsgStorageApply:
 				r.apply(m)
 			case kind == raftpb.MsgApp && (skip == allAppends || skip == emptyAppends && len(m.GetEntries()) == 0):
+			case kind == raftpb.MsgHeartbeat && skip == learnerHeartbeats && !r.handed.Members.votes(ID(m.GetTo())):
 			case kind != raftpb.MsgVote:
 				r.send(m)
 			}
