@@ -7,8 +7,8 @@ import "time"
 // dead leader. So such a backlog is looked for on every tick, and acted on as quickly.
 
 const (
-	// A link has a backlog once frames have kept arriving for backlogLasts while its probes were
-	// backlogMin overdue. After a pause or a lost segment they come all at once instead.
+	// A link has a backlog if a frame arrives while its probes are backlogMin overdue, and they
+	// still are after backlogLasts. After a pause or a lost segment everything comes at once instead.
 	// They are derived: together they stay under leaderSilenceMax.
 	backlogMin   = 600 * time.Millisecond
 	backlogLasts = 300 * time.Millisecond
@@ -16,9 +16,9 @@ const (
 
 // backlog is what one link's probes have shown lately.
 type backlog struct {
-	// heardAt is when a frame first arrived while probes were overdue, and zero if none are.
-	heardAt time.Duration
-	lasts   bool
+	// overdueAt is since when they are overdue, and heardAt when a frame came after that. Either may be zero.
+	overdueAt, heardAt time.Duration
+	lasts              bool
 }
 
 // overdue returns how much later than it could the link has answered its probes.
@@ -31,11 +31,12 @@ func (h *Host) measureBacklog(p *peer) {
 	switch {
 	case p.meter.answeredAt == 0 || h.overdue(p) < backlogMin || p.lost:
 		*b = backlog{}
-	case h.awake-p.heardAt > tickInterval:
-	case b.heardAt == 0:
+	case b.overdueAt == 0:
+		b.overdueAt = h.awake
+	case b.heardAt != 0:
+		b.lasts = h.awake-b.heardAt >= backlogLasts
+	case p.heardAt > b.overdueAt:
 		b.heardAt = p.heardAt
-	default:
-		b.lasts = p.heardAt-b.heardAt >= backlogLasts
 	}
 }
 
@@ -44,10 +45,13 @@ func (h *Host) findBacklogs() {
 	balance := 0
 	for _, p := range h.peers {
 		h.measureBacklog(p)
+		if h.prompt(p) {
+			balance++
+			continue
+		}
+		p.meter.lateAt = h.awake
 		if p.meter.backlog.lasts {
 			balance--
-		} else if h.prompt(p) {
-			balance++
 		}
 	}
 	for _, p := range h.peers {

@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/lanternhold/lanternhold/internal/cluster/roster"
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+)
 
 // Announces give way on a link that the network cannot keep up with, so that Raft's
 // own messages and the other kinds of request still cross it in time. They wait, and
@@ -20,6 +24,23 @@ func (h *Host) holdsBack(b *batch) bool {
 		return b.group.replica.quorumCongested()
 	}
 	return h.congested(b.group.route.leader)
+}
+
+// withholds reports whether a leader keeps its entries from a sick follower whose link is full, since
+// the others make a majority. Raft would send them again and again, and megabytes would queue up.
+// The follower's copy of the directory is worth its few bytes.
+func (r *replica) withholds(follower roster.NodeID) bool {
+	h := r.host
+	if !h.health.findings[follower].Distrusted || roster.KeptEverywhere(r.group.name) {
+		return false
+	}
+	if !h.peer(follower).meter.backlog.lasts && !h.congested(follower) {
+		return false
+	}
+	behind := r.behind()
+	return !slices.ContainsFunc(r.handed.Members.voting(), func(id ID) bool {
+		return id.Node() != follower && !h.keepsUp(r.group, id, behind)
+	})
 }
 
 // quorumCongested reports whether a leader's entry would need a congested link to reach a majority.

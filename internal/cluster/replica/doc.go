@@ -83,8 +83,8 @@
 // worse than its median link, so distance or overload that all share counts against nobody. A node
 // that a majority finds slow is sick, and the status names the symptom.
 //
-//   - delay: For 3 s no round trip is under 25 ms plus 8 times the median link's. Or for 0.3 s
-//     frames arrive while its probes are 0.6 s overdue, which is a backlog.
+//   - delay: For 3 s no round trip is under 25 ms plus 8 times the median link's. Or it is heard
+//     while its probes are 0.6 s overdue, and they stay so for 0.3 s, which is a backlog.
 //   - loss: TCP sends 0.8% of its segments again, at least 12, and 4 times the median (Linux).
 //   - starvation: For 3 s its threads wait for a processor 1.25 times as long as they run, and 4 times
 //     the median (Linux).
@@ -93,16 +93,16 @@
 // A node's own work does not count against it. The seconds in which it imports, catches up or moves a
 // snapshot are left out. While it uses half its cores it does not starve, and stalls only if it was paused.
 //
-// A sick leader that has not handed over after 2 s is voted out, and one with a backlog at once.
-// The node is then on probation until
-// it has been well for a minute, which doubles with each quick relapse, up to 16 minutes. A restart
-// ends it. Meanwhile each leader takes at most 20,000 of its announces a second, since they come in
-// bursts. Once a sixth of the nodes, and at least two, are on probation, only delay and loss add more.
+// A sick leader that has not handed over after 2 s is voted out, and one with a backlog at once. The
+// node is then on probation until it has been well for a minute, which doubles with each quick
+// relapse, up to 16 minutes. A restart ends it. Meanwhile each leader takes at most 20,000 of its
+// announces a second, since they come in bursts, and sends it no shard's entries while its link is
+// full. Once a sixth of the nodes, and at least two, are on probation, only delay and loss add more.
 // With two nodes left nobody new is found sick.
 //
-// /readyz fails on a sick node whose p99 is over 200 ms or whose links have a backlog, and for up to a minute on one that is
-// catching up after a start. It does so only while another node's passes. None of this bears on a
-// promise.
+// /readyz fails on a sick node whose p99 is over 200 ms or whose links have a backlog, and for up to
+// a minute on one that is catching up after a start. It does so only while another node's passes.
+// None of this bears on a promise.
 //
 // # A node that comes back
 //

@@ -148,7 +148,8 @@ func (h *Host) judge() {
 	findSlow(links, findings)
 	for _, p := range h.peers {
 		// A choked link keeps breaking, which leaves too little to measure and is no recovery.
-		if last := h.health.findings[p.id]; last.Distrusted && last.Symptom != "" && findings[p.id].Symptom == "" && !h.prompt(p) {
+		unsteady := h.awake-p.meter.lateAt < lastingSeconds*time.Second || !h.prompt(p)
+		if last := h.health.findings[p.id]; last.Distrusted && last.Symptom != "" && findings[p.id].Symptom == "" && unsteady {
 			findings[p.id] = last
 		}
 	}

@@ -64,6 +64,8 @@ type meter struct {
 	// segments and resent are the Network's counts when the last sample was closed.
 	segments, resent uint64
 	backlog          backlog
+	// lateAt is when the link was last not prompt.
+	lateAt time.Duration
 	// importUntil is when the peer no longer counts as sending an import.
 	importUntil time.Duration
 }
