@@ -88,6 +88,7 @@ func TestAChokedLeaderCostsLittleMoreThanADeadOne(t *testing.T) {
 		for range 60 {
 			s.sleep(100 * time.Millisecond)
 			s.expect(!sick.process.host.InService() && healthy[0].statusOf(sick).Sickness != nil, "the choked node is in service, or is not named")
+			s.expect(sick.status().Sickness != nil, "the choked node blames the others")
 		}
 		s.expect(s.total("elections_won")-elections == uint64(led), "%d elections for %d groups", s.total("elections_won")-elections, led)
 	})

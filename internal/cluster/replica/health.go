@@ -291,6 +291,9 @@ func (h *Host) distrusted(node roster.NodeID) bool {
 
 // sicknessOf describes a distrusted node for the status, and is nil for any other.
 func (h *Host) sicknessOf(node roster.NodeID) *Sickness {
+	if node == h.config.Self && h.withdrawnAndCutOff() && !h.sick(node) { // The others' findings cannot reach it.
+		return &Sickness{Symptom: Delay, RoundTripMs: backlogMin.Milliseconds()}
+	}
 	if !h.distrusted(node) || node != h.config.Self && h.awake-h.peer(node).heardAt > diagnosisMemory {
 		return nil
 	}

@@ -89,10 +89,14 @@ func (h *Host) tickReadiness() {
 	switch {
 	case linked && !relieved:
 		r.withdrawnUntil = 0
-	case h.awake < r.withdrawnUntil && !slices.ContainsFunc(h.peers, h.prompt), h.ownLinkIsBehind(),
+	case h.withdrawnAndCutOff(), h.ownLinkIsBehind(),
 		h.sick(self) && (r.tailIsLate() || h.majorityFinds(self, func(f finding) bool { return f.Severe })):
 		r.withdrawnUntil = h.awake + shortestWithdrawal
 	}
+}
+
+func (h *Host) withdrawnAndCutOff() bool {
+	return h.awake < h.readiness.withdrawnUntil && !slices.ContainsFunc(h.peers, h.prompt)
 }
 
 // catchUp reports whether each replica has by now reached what its leader last said that it
