@@ -167,7 +167,7 @@ func (c *counter) observe(x *report) reading {
 		return reading{age: Doubtful, novel: true} // it may have joined an earlier run
 	case !x.below(c.marks) && (x.event == model.EventStarted || seen && (x.event == model.EventStopped || x.event == model.EventCompleted)):
 		c.addTwinKey(x.key) // a further address or URL joins with the running totals, or copies an event
-	case !seen || x.amounts == c.marks:
+	case !seen || x.amounts == c.marks && x.volume() > 0: // every run begins with zeros, so they prove nothing
 		c.flags = c.flags&^keyed | manyKeys
 	default:
 		c.flags |= shared // it is a replay under a forgotten key, or else what it sends next will tell
@@ -311,7 +311,8 @@ func (c *counter) advance(x *report) reading {
 // restart takes the second sign of a new run.
 func (c *counter) restart(x *report, straggler bool) reading {
 	final := x.event == model.EventStopped
-	earlier := x.nowMs-c.changedAtMs <= x.graceMs && x.down > 0 && x.wanted() > c.wanted
+	// A run that has outgrown the start came after it. If downloaded is on the disk, all runs want the same.
+	earlier := x.nowMs-c.changedAtMs <= x.graceMs && x.down > 0 && (x.wanted() > c.wanted || c.is(outrun) && x.wanted() == c.wanted)
 	switch {
 	case !final && (straggler || earlier), straggler && x.up > 0 && x.up == c.marks.up:
 		return reading{age: Doubtful}
@@ -346,7 +347,7 @@ func (c *counter) shareDownload(x *report, read reading) reading {
 // baseOfNext returns the counters from which the run that x belongs to began.
 func (c *counter) baseOfNext(x *report) amounts {
 	straggler := x.wanted() == c.wanted && x.down > 0 && x.nowMs-c.changedAtMs <= x.graceMs
-	if (straggler || c.keepsDownloaded(x)) && (c.is(onDisk) || !c.is(fromZero) || x.down == c.marks.down && x.left > 0) {
+	if (straggler || c.keepsDownloaded(x)) && (c.is(onDisk|outrun) || !c.is(fromZero) || x.down == c.marks.down && x.left > 0) {
 		return amounts{down: c.marks.down}
 	}
 	return amounts{}
