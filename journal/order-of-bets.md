@@ -83,3 +83,9 @@ The short interval has a price, which I found last. In `ring` on seeds 16000 to 
 
 The old code convicted 97 of 144 on the first six of those seeds. Seed 1 is a hard one, and was looked at while tuning. About ten of its 24 cannot be dialled, so they must reach the bar twice. In one run, one never claimed a byte and four claimed none
 in the first day. With eight streams of the planner's draws it convicted 13 to 19, and five passed, so its test has no margin. Leaving out the slots made a difference of 2 in 192.
+
+## The short interval does not cost honest uploaders
+
+One comparison had the share of honest uploaders paid 95% in `ring` fall from 99.18% to 98.90% with the short interval. On six new seeds from 17,000 it went the other way: 99.07% with it and 98.91% without.
+About 55 of 5,700 members are unpaid in each, so the standard error is 0.13 points, and both differences are noise. The figure lies at its target of 99%.
+The unpaid members' bytes are held because they shared fresh swarms with the ring, with or without the short interval.
