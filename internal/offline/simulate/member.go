@@ -40,6 +40,8 @@ type member struct {
 type conduct struct {
 	// abstains keeps it out of the community's ordinary seeding and downloading.
 	abstains bool
+	// junk ends each probe after one block.
+	junk bool
 	// refuses drops a connection, and chokes keeps one but never serves it.
 	refuses, chokes func(p, remote *peer) bool
 	// invents returns upload to add to an announce.

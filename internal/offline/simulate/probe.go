@@ -30,6 +30,9 @@ func (w *world) awaitProbe(l *link) {
 		line = max(spare, line/float64(1+len(from.unchoked)))
 		bytesPerMs := min(hostBytesPerSec/second, line*math.Exp(-math.Abs(probeNoise*w.random.NormFloat64())))
 		bytes := min(visitor.wants, (int64(probeMs*bytesPerMs)/blockBytes+1)*blockBytes)
+		if from.junk {
+			bytes = blockBytes
+		}
 		l.peerObservation.receive(bytes, true)
 		l.peerObservation.UnchokedMs = int64(float64(bytes) / bytesPerMs)
 		l.peerObservation.WantedMs = l.peerObservation.UnchokedMs

@@ -42,7 +42,7 @@ func dropOutlying(claims []Claim, kind auditKinds, audit func(*Member) (_ model.
 	for _, outlier := range outlyingHosts(hosts) {
 		for i := range claims {
 			if c := &claims[i]; c.Member != nil && c.without(outlier, kind) != c.Audits {
-				c.Member, c.Served = new(*c.Member), true
+				c.Member = new(*c.Member)
 				c.Audits = c.without(outlier, kind)
 			}
 		}

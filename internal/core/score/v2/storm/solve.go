@@ -66,16 +66,15 @@ type Claim struct {
 	Copies float64
 	// Record is the likelihood of each level by the member's other swarms, and is even for a newcomer.
 	Record belief.Weights
-	// Served is set if the member has ever sent a witness a good piece.
+	// Served is set if the member has ever sent a witness a good piece. Nothing less shows that it
+	// has the data: a closed audit reads nothing, and junk can stop short of a piece.
 	Served bool
 }
-
-func (c *Claim) served() bool { return c.Served || c.ProbeHost != 0 || c.TrialHost != 0 }
 
 // Releases reports whether the member is taken for a first seeder. A faker can come early
 // too, so where witnesses probe, all sources but the first must have served one.
 func (c *Claim) Releases(witnessed bool) bool {
-	return c.Member != nil && c.Source && (c.First || !witnessed || c.served())
+	return c.Member != nil && c.Source && (c.First || !witnessed || c.Served)
 }
 
 // Witnessed reports whether a probe reached any member.
@@ -197,7 +196,7 @@ func newRow(c *Claim, posterior *Weights, witnessed bool) row {
 		r.group, r.fixed = ruled, each(func(int) float64 { return unlikely })
 		r.fixed[first] = 1
 		return r
-	case !c.Downloaded && !c.served():
+	case !c.Downloaded && !c.Served:
 		r.group, r.fixed = ruled, each(func(int) float64 { return unlikely })
 		r.fixed[factors-1] = 1
 	}

@@ -1,0 +1,22 @@
+package evaluate
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/offline/simulate"
+)
+
+// Answering a closed audit, or a probe with one block, once made an early account a first seeder.
+func TestAStormPaysNoSeederThatHasSentNoGoodPiece(t *testing.T) {
+	t.Parallel()
+	scenario, err := simulate.Find("storm-bluffed")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scenario.Members, scenario.DurationMs = 1000, model.DayMs/4
+	run := floor{honestCredited: 98, fakeCreditedMax: 1, liarsFlagged: 90}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
+	if suspect := honestOf([]*Run{run}).suspect; suspect > 0 {
+		t.Errorf("%d honest members are suspect", suspect)
+	}
+}
