@@ -165,7 +165,10 @@ type TrialAnnounce struct {
 	Addr netip.AddrPort
 	// Seeds is set if the peer is listed as a seeder after the announce.
 	Seeds bool
-	Peer  TrialPeer
+	// OldPasskey is set if it came with a replaced passkey. The trial may be booked to the new
+	// one, whose bets a thief must not win.
+	OldPasskey bool
+	Peer       TrialPeer
 }
 
 // Tries reports whether a member's announces must go to HearTrial.
@@ -187,7 +190,7 @@ func (b *Buffer) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy)
 		}
 	case a.Uploaded > 0:
 		t.endedAtMs, t.claimed = clock.NowMs, a.Uploaded
-		t.shared, t.disturbed = a.Peer.Shares(t.dial), a.Peer.Contested(t.openedAtMs)
+		t.shared, t.disturbed = a.OldPasskey || a.Peer.Shares(t.dial), a.Peer.Contested(t.openedAtMs)
 		b.settleTrial(s, clock, policy)
 	case a.Current && a.Seeds:
 		if port, named := t.name(a.Addr, clock.NowMs, policy); named {
