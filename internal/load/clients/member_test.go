@@ -35,6 +35,8 @@ type member struct {
 	uplinkKiB int64
 	// factor multiplies the upload in its announces, as a rewriting proxy does.
 	factor int64
+	// outside, if set, returns what an announce adds for peers that the tracker never sees.
+	outside func(announce *url.URL, uploaded int64) int64
 
 	mu sync.Mutex
 	// announced is the highest acknowledged upload for each info hash and peer id.
@@ -75,7 +77,11 @@ func (m *member) startRelay() {
 			// A real member would put a new passkey into its torrents.
 			passkey := m.site.venue.Passkey(m.id)
 			r.Out.URL.Path = "/" + string(passkey[:]) + "/" + path.Base(r.In.URL.Path)
-			r.Out.URL.RawQuery = uploadedParameter.ReplaceAllString(r.In.URL.RawQuery, "uploaded="+strconv.FormatInt(m.factor*uploaded(r.In.URL), 10))
+			claimed := m.factor * uploaded(r.In.URL)
+			if m.outside != nil {
+				claimed += m.outside(r.In.URL, uploaded(r.In.URL))
+			}
+			r.Out.URL.RawQuery = uploadedParameter.ReplaceAllString(r.In.URL.RawQuery, "uploaded="+strconv.FormatInt(claimed, 10))
 		},
 		ModifyResponse: func(r *http.Response) error {
 			if u := r.Request.URL; r.StatusCode == http.StatusOK {
