@@ -1,6 +1,6 @@
 # Cold records, and one hot torrent
 
-This follows [memory after three days](steady-memory.md), which could change only the form in memory. Feature level 2 allowed a new snapshot too.
+This follows [memory after three days](steady-memory.md), which could change only the form in memory. Feature level 2 allowed a new snapshot too. [Ten million records](aged-state.md) goes on from here.
 Unless stated, the figures are from a busy 32-core AMD EPYC machine.
 
 ## Problem

@@ -72,3 +72,8 @@ aliases too. Forgetting an alias was considered and is wrong: two replays under 
 
 Past the quota a listed peer kept its record, so one member could list 64 peers on every torrent. Taking over a listed record would make two honest clients take turns with it, and each turn
 counts nothing. So restarts now stop using the quota at three quarters, and the rest is for live clients. Only a member with 100,000 further live peers loses bytes.
+
+## A burst of scrapes
+
+A flood of scrapes took others' p99 to 60 ms, though 98% were refused. By reading, the cause is the burst that a seedbox needs: a thousand scrapes of 100 torrents, each a query to
+every shard, within a sixth of a second. A smaller burst would refuse the seedbox, so the burst stays and waits its turn, 200 torrents at a time.
