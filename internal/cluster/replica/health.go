@@ -181,7 +181,7 @@ func (h *Host) qualityOf(p *peer) (link linkQuality, sent finding, measured bool
 	loss := max(sent.LossPerMille, received.LossPerMille)
 	link = linkQuality{
 		peer: p, fastest: p.meter.fastest(lastingSeconds), slowest: sum.slowest, loss: float64(loss) / 1000,
-		stallShare: float64(sum.stalls) / float64(max(sum.echoes, 1)), stallsLast: p.meter.keepsStalling(),
+		stallShare: float64(sum.stalls) / float64(max(sum.echoes, 1)), stallsLast: p.meter.keepsStalling(p.nodeHeartbeat.info.Paused),
 		lateShare: float64(sum.late) / float64(max(sum.echoes, 1)),
 		lossLasts: sent.LossLasts || received.LossLasts, cpuWaitPercent: p.nodeHeartbeat.info.CPUWaitPercent,
 	}

@@ -27,8 +27,8 @@ type nodeInfo struct {
 	PromptLinks int
 	// CPUWaitPercent is how long its threads keep waiting for a processor, against the time that they run.
 	CPUWaitPercent int64
-	// Saturated is set if it keeps its own cores busy, which explains stalls.
-	Saturated bool
+	// Saturated is set if it keeps its own cores busy. That explains stalls, unless it was Paused lately.
+	Saturated, Paused bool
 	// BulkWork is set while it imports, catches up or moves a snapshot, which explains any symptom.
 	BulkWork bool
 	// AppliesLate lists the groups whose Machines are not yet quick enough to take the lead.
@@ -70,6 +70,7 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	codec.Bool(c, &n.DiskFull)
 	codec.Int(c, &n.CPUWaitPercent)
 	codec.Bool(c, &n.Saturated)
+	codec.Bool(c, &n.Paused)
 	codec.Bool(c, &n.BulkWork)
 	codec.SliceOf(c, &n.AppliesLate, codec.Uint[fsm.Group])
 }

@@ -87,11 +87,11 @@ func (h *Host) tickOwnWork() {
 func (h *Host) describeOwnWork(info *nodeInfo) {
 	w := &h.health.ownWork
 	info.CPUWaitPercent, info.BulkWork = slices.Min(w.cpuWaits[:]), h.awake < w.bulkUntil
-	info.Saturated = slices.Contains(w.saturated[:], true) && h.awake >= w.pausedUntil
+	info.Saturated, info.Paused = slices.Contains(w.saturated[:], true), h.awake < w.pausedUntil
 }
 
 // busy reports whether a node's threads may be waiting for each other.
-func (n *nodeInfo) busy() bool { return n.Saturated || n.BulkWork }
+func (n *nodeInfo) busy() bool { return n.Saturated && !n.Paused || n.BulkWork }
 
 func (h *Host) doesBulkWork(p *peer) bool {
 	return p.nodeHeartbeat.info.BulkWork || h.awake < p.meter.importUntil

@@ -169,10 +169,10 @@ func (m *meter) total() (sum sample, measured, lossy int) {
 }
 
 // keepsStalling tells recurring stalls from one busy spell, such as a well node has when windows fall due.
-func (m *meter) keepsStalling() bool {
+func (m *meter) keepsStalling(paused bool) bool {
 	var ages []int
 	for age, s := range m.samples {
-		if s.stalls > 0 && !s.saturated {
+		if s.stalls > 0 && (paused || !s.saturated) {
 			ages = append(ages, age)
 		}
 	}
