@@ -93,3 +93,22 @@ func TestAChokedLeaderCostsLittleMoreThanADeadOne(t *testing.T) {
 		s.expect(s.total("elections_won")-elections == uint64(led), "%d elections for %d groups", s.total("elections_won")-elections, led)
 	})
 }
+
+// All three fall behind, and two recover a moment before the third.
+func TestBacklogsThatAllShareAreNoSickness(t *testing.T) {
+	t.Parallel()
+	play(t, 3, *sickSeeds, func(s *task) {
+		for _, n := range s.nodes {
+			n.sickness.delay = 300 * time.Millisecond
+		}
+		s.sleep(time.Second)
+		s.nodes[0].sickness.delay = 900 * time.Millisecond
+		s.nodes[1].sickness.delay, s.nodes[2].sickness.delay = 400*time.Millisecond, 400*time.Millisecond
+		s.sleep(time.Second)
+		s.nodes[1].sickness.delay, s.nodes[2].sickness.delay = 0, 0
+		s.sleep(600 * time.Millisecond)
+		s.nodes[0].sickness.delay = 0
+		s.sleep(5 * time.Second)
+		s.expect(s.total("nodes_found_sick") == 0, "a node was found sick")
+	})
+}

@@ -7,11 +7,11 @@ import "time"
 // dead leader. So such a backlog is looked for on every tick, and acted on as quickly.
 
 const (
-	// A link has a backlog if a frame arrives while its probes are backlogMin overdue, and they
+	// A link has a backlog if a frame arrives while its probes are backlogOverdue overdue, and they
 	// still are after backlogLasts. After a pause or a lost segment everything comes at once instead.
 	// They are derived: together they stay under leaderSilenceMax.
-	backlogMin   = 600 * time.Millisecond
-	backlogLasts = 300 * time.Millisecond
+	backlogOverdue = 600 * time.Millisecond
+	backlogLasts   = 300 * time.Millisecond
 )
 
 // backlog is what one link's probes have shown lately.
@@ -29,7 +29,7 @@ func (h *Host) overdue(p *peer) time.Duration {
 func (h *Host) measureBacklog(p *peer) {
 	b := &p.meter.backlog
 	switch {
-	case p.meter.answeredAt == 0 || h.overdue(p) < backlogMin || p.lost:
+	case p.meter.answeredAt == 0 || h.overdue(p) < backlogOverdue || p.lost:
 		*b = backlog{}
 	case b.overdueAt == 0:
 		b.overdueAt = h.awake
@@ -40,18 +40,24 @@ func (h *Host) measureBacklog(p *peer) {
 	}
 }
 
-// findBacklogs finds the peers slow whose links have a backlog, if at least as many are prompt.
+// steady reports whether a link has been prompt for the last seconds.
+func (h *Host) steady(p *peer) bool {
+	return h.prompt(p) && h.awake-p.meter.lateAt >= lastingSeconds*time.Second
+}
+
+// findBacklogs finds the peers slow whose links have a backlog, if at least as many are steady.
+// Under an overload that all share, each is prompt now and then.
 func (h *Host) findBacklogs() {
 	balance := 0
 	for _, p := range h.peers {
 		h.measureBacklog(p)
-		if h.prompt(p) {
-			balance++
-			continue
+		if !h.prompt(p) {
+			p.meter.lateAt = h.awake
 		}
-		p.meter.lateAt = h.awake
 		if p.meter.backlog.lasts {
 			balance--
+		} else if h.steady(p) {
+			balance++
 		}
 	}
 	for _, p := range h.peers {

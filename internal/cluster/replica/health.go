@@ -109,9 +109,10 @@ type probation struct{ until, length time.Duration }
 
 // linkQuality is a meter's summary.
 type linkQuality struct {
-	peer                        *peer
-	fastest, slowest            time.Duration
-	lateShare, stallShare, loss float64
+	peer *peer
+	// worstFastest is the fastest round trip of the worst of the seconds in which fastest was taken.
+	fastest, worstFastest, slowest time.Duration
+	lateShare, stallShare, loss    float64
 	// excused is set if only its network may count against the peer. See troubleIsShared.
 	excused                       bool
 	cpuWaitPercent                int64
@@ -148,8 +149,7 @@ func (h *Host) judge() {
 	findSlow(links, findings)
 	for _, p := range h.peers {
 		// A choked link keeps breaking, which leaves too little to measure and is no recovery.
-		unsteady := h.awake-p.meter.lateAt < lastingSeconds*time.Second || !h.prompt(p)
-		if last := h.health.findings[p.id]; last.Distrusted && last.Symptom != "" && findings[p.id].Symptom == "" && unsteady {
+		if last := h.health.findings[p.id]; last.Distrusted && last.Symptom != "" && findings[p.id].Symptom == "" && !h.steady(p) {
 			findings[p.id] = last
 		}
 	}
@@ -182,8 +182,9 @@ func (h *Host) qualityOf(p *peer) (link linkQuality, sent finding, measured bool
 	link = linkQuality{
 		peer: p, fastest: p.meter.fastest(lastingSeconds), slowest: sum.slowest, loss: float64(loss) / 1000,
 		stallShare: float64(sum.stalls) / float64(max(sum.echoes, 1)), stallsLast: p.meter.keepsStalling(p.nodeHeartbeat.info.Paused),
-		lateShare: float64(sum.late) / float64(max(sum.echoes, 1)),
-		lossLasts: sent.LossLasts || received.LossLasts, cpuWaitPercent: p.nodeHeartbeat.info.CPUWaitPercent,
+		worstFastest: p.meter.worstFastest(),
+		lateShare:    float64(sum.late) / float64(max(sum.echoes, 1)),
+		lossLasts:    sent.LossLasts || received.LossLasts, cpuWaitPercent: p.nodeHeartbeat.info.CPUWaitPercent,
 	}
 	link.severe = sum.severe*100 > sum.echoes || link.fastest > severeExcess || link.loss >= severeLossShare
 	return link, sent, seconds >= lastingSeconds && h.awake-p.heardAt < findingMemory
@@ -194,7 +195,8 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
 	if len(links) < 2 {
 		return
 	}
-	usualTrip := lowMedian(links, func(l linkQuality) time.Duration { return l.fastest })
+	// Its worst second counts, or the last node to recover from an overload would stand out.
+	usualTrip := lowMedian(links, func(l linkQuality) time.Duration { return l.worstFastest })
 	usualLoss := lowMedian(links, func(l linkQuality) float64 { return l.loss })
 	// A long link hides short stalls, so under an overload that all share the short ones would stand out.
 	usualStalls := lowMedian(links, func(l linkQuality) float64 { return max(l.stallShare, l.lateShare/2) })
@@ -292,7 +294,7 @@ func (h *Host) distrusted(node roster.NodeID) bool {
 // sicknessOf describes a distrusted node for the status, and is nil for any other.
 func (h *Host) sicknessOf(node roster.NodeID) *Sickness {
 	if node == h.config.Self && h.withdrawnAndCutOff() && !h.sick(node) { // The others' findings cannot reach it.
-		return &Sickness{Symptom: Delay, RoundTripMs: backlogMin.Milliseconds()}
+		return &Sickness{Symptom: Delay, RoundTripMs: backlogOverdue.Milliseconds()}
 	}
 	if !h.distrusted(node) || node != h.config.Self && h.awake-h.peer(node).heardAt > diagnosisMemory {
 		return nil

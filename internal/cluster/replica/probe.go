@@ -136,6 +136,13 @@ func (m *meter) fastest(seconds int) (least time.Duration) {
 	return least
 }
 
+func (m *meter) worstFastest() (worst time.Duration) {
+	for _, s := range m.samples[:lastingSeconds] {
+		worst = max(worst, s.fastest)
+	}
+	return worst
+}
+
 // closeSample ends a second. A peer that is heard but answers nothing has stalled throughout.
 func (h *Host) closeSample(p *peer) {
 	m, s := &p.meter, &p.meter.samples[0]
