@@ -114,3 +114,47 @@ acknowledged announces, 826,762 verdicts and 1,412 decisions by staff. The longe
 | p99 was 513 ms before any fault. | The machine was busy, so this run says nothing of speed. |
 
 It had no delay, real power cut, slow or full disk, wrong node clock or closed audit.
+
+## Closed audits, and separate machines at feature level 2
+
+The promises were listed again from the design and the manual, and set against the checks.
+
+| promised, and not checked | now |
+| --- | --- |
+| A missing report never gives `guilty`. | Nobody was convicted, so no verdict could have been guilty. Closed audits now convict inflaters, whose later claims then meet witnesses with and without reports. |
+| Complete reports give other verdicts, which is the control of that. | One verdict satisfied it. Now every trial with complete reports is a case: an honest member's must be credited, and a convict's guilty. |
+| Conviction takes the bar, less the two best machines. Two liars convict nobody, and nor does a thief while the owner is active. | Members play each part. The bar is recomputed from the record, with every reported audit taken for a win. |
+| An inflater is paid only what it sent, and an impossible speed makes a suspect. | Checked. |
+| An assigned witness's lost first report is missed, though its join is late. | Checked, as is a clock that is behind by less than the grace. |
+| Totals are exact in a storm, and for a member with thousands of peer ids. | A quarter of the traders make a storm, and a few draw an id for each run. |
+| A bridge pays once. | It was one test's own comparison. It is now a check of the record, so it runs on any machines. |
+| `/readyz` never fails everywhere for one sick node. | Checked. The tail and the status during a sickness are printed, since they are targets. |
+
+The witnesses are played through the API. Real ones would have needed the wire protocol in the checker, and could not have been made to lie or to lose a chosen report.
+
+Each of the 35 checks rejects a doctored record. Two bugs were also planted in the binary, through the compiler's overlay. With `window/session.go` of f800fdf,
+14 of 81 verdicts with a missing report were not marked. With a judge that convicts despite a missing report, all 12 such verdicts of the convict were guilty. The earlier workload had neither case.
+
+| what was seen | outcome |
+| --- | --- |
+| After a pardon, a member claimed 1 PiB in 0.2 s and kept good standing. It showed as 4 decisions by staff in five minutes, where dozens were expected. | Only a claim that something backed counted as too fast. Fixed in 4dbcfac, and now a check. Nothing had been paid. |
+| The new control failed at first, for witnesses whose clock is an hour ahead. | The control was wrong. Such a witness's periods leave the time from its join uncovered, so its reports are not complete. It is left out of the control, and stays in the check. |
+| The bridge's check failed in its first large run, with every balance equal. | Its floor, that half of all members are paid, was made for the small test, in which most members upload. It is back there, unchanged. |
+
+Before separate machines could be had, three runs in network namespaces on one machine had loss, a choked link, a full disk, a bridge or an upgrade from 36a7eba.
+A fourth had node clocks that were 15 s or an hour off, also through kills, partitions and an empty disk, from an overlay of `time.Now`. None broke a promise.
+
+### The test of backups under kills
+
+It had failed at one member's 4,096th peer id on a torrent, and its peers had then been spread over 16 torrents. It also passed if no backup was whole. The first workload is back, two members begin at
+4,096 ids so that the default four backups meet the case, and a run without a whole backup fails. Of 200 backups 156 were whole, and all of those restored exactly.
+
+### Changed tests since f800fdf
+
+| change | as strict as before? |
+| --- | --- |
+| Two tests of previews, and the floors of a storm's credit | No. Each file had been overwritten by a new one of the same name. All three are back. |
+| The bound on one member's peer records | No: two equalities had become ranges. They are back. |
+| Generated histories may count too much only by the bytes of an imitated run | Stricter for each history, but the cap of one in 200 was gone, and clients with `seq` were excused too. Both are mended. |
+| The tests of a trial's clock, and of a forgotten swarm | Yes. They follow the new order of bets, and each has a successor. |
+| A full disk, a flat state, and flaky witnesses with a silent machine | Stricter. Each has its lost case or limit again. |
