@@ -24,17 +24,15 @@ type coldStore struct {
 type coldSession []byte
 
 // head decodes what codeHead wrote, which is many times quicker than decode. join may be nil.
-func (e coldSession) head(join *model.WitnessJoin) (id uint64, witness []byte) {
+func (e coldSession) head(join *model.WitnessJoin) (id uint64) {
 	var host model.HostID
+	var witness []byte
 	c := codec.Decoder(e)
 	codeHead(&c, &id, &host, &witness, join)
-	return id, witness
-}
-
-func (e coldSession) id() uint64 {
-	id, _ := e.head(nil)
 	return id
 }
+
+func (e coldSession) id() uint64 { return e.head(nil) }
 
 func (e coldSession) decode() *session {
 	s, c := new(session), codec.Decoder(e)
