@@ -15,6 +15,8 @@ type commands struct {
 	Node    nodeCommand    `cmd:"" group:"Run" help:"Run one node."`
 	Witness witnessCommand `cmd:"" group:"Run" help:"Run the witnesses of one machine."`
 
+	TLSTerminator terminatorCommand `cmd:"" name:"tls-terminator" hidden:"" help:"Serve HTTPS for the node that starts this."`
+
 	apiCommands
 
 	Backtest  backtestCommand  `cmd:"" group:"Check" help:"Count, window and score a trace, and print where each member ends up."`

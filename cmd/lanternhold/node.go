@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/lanternhold/lanternhold/internal/frontend/terminator"
 	"github.com/lanternhold/lanternhold/internal/node"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
@@ -22,6 +23,10 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	settings.Version = buildVersion()
 	return node.Run(ctx, settings)
 }
+
+type terminatorCommand struct{}
+
+func (terminatorCommand) Run() error { return terminator.Run() }
 
 type foundCommand struct{ configFlag }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/frontend/port"
 )
 
 const (
@@ -17,9 +18,6 @@ const (
 	graceFloor = time.Second
 	// beatEvery is how often the process notes that it is running.
 	beatEvery = 100 * time.Millisecond
-	// flushTime is how long requests are refused after a pause. It is ample for
-	// emptying the kernel's queues, whose contents carry no arrival time.
-	flushTime = 300 * time.Millisecond
 )
 
 // freshness knows whether the copy of the directory, and a request, are recent
@@ -62,7 +60,7 @@ func (f *freshness) tooOld(arrived, now time.Time) bool {
 func (f *freshness) pulse(now time.Time) {
 	at := f.offset(now)
 	if at-f.beat.Load() > f.grace.Load() {
-		f.flushUntil.Store(at + int64(flushTime))
+		f.flushUntil.Store(at + int64(port.FlushTime))
 	}
 	f.beat.Store(at)
 }

@@ -11,7 +11,6 @@ package frontend
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -27,6 +26,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/frontend/admit"
 	"github.com/lanternhold/lanternhold/internal/frontend/limit"
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
+	"github.com/lanternhold/lanternhold/internal/frontend/terminator"
 )
 
 // How many announces may wait for the cluster. Package admit says who is shed as they fill.
@@ -57,11 +57,11 @@ type Cluster interface {
 
 // Config describes a front end.
 type Config struct {
+	// Listen is the address that serves plain HTTP, if any.
 	Listen string
-	TLS    *tls.Config // nil for plain HTTP
-	// PlainListen, if set, is a second address, which serves plain HTTP.
-	PlainListen string
-	// TrustedProxies are the only sources whose forwarding headers are believed.
+	// TLS describes the HTTPS port, if any.
+	TLS *terminator.Config
+	// TrustedProxies are the only sources whose forwarding headers the plain port believes.
 	TrustedProxies []netip.Prefix
 	Layout         fsm.Layout
 	Logger         *slog.Logger          // nil for the default
@@ -75,7 +75,8 @@ type Server struct {
 	layout    fsm.Layout
 	logger    *slog.Logger
 
-	port      *port.Server
+	port      *port.Server           // or nil
+	tlsPort   *terminator.Terminator // or nil
 	gate      *admit.Gate
 	scrapes   *admit.Gate
 	limits    *limit.Members
@@ -107,17 +108,7 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 	s.pool.New = func() any { return newRequest(s) }
 	s.fresh.start(local.Policy())
 
-	var err error
-	var plain *port.Server
-	if config.PlainListen != "" {
-		if plain, err = port.Listen(port.Config{Listen: config.PlainListen, TrustedProxies: config.TrustedProxies}, s.serve); err != nil {
-			return nil, err
-		}
-	}
-	s.port, err = port.Listen(port.Config{
-		Listen: config.Listen, TLS: config.TLS, TrustedProxies: config.TrustedProxies, Beside: plain,
-	}, s.serve)
-	if err != nil {
+	if err := s.openPorts(&config); err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
@@ -132,6 +123,42 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 		}
 	}
 	return s, nil
+}
+
+func (s *Server) openPorts(config *Config) (err error) {
+	if config.Listen != "" {
+		if s.port, err = port.Listen(port.Config{Listen: config.Listen, TrustedProxies: config.TrustedProxies}, s.serve); err != nil {
+			return err
+		}
+	}
+	if config.TLS != nil {
+		if s.tlsPort, err = terminator.Start(*config.TLS, s.serve, s.logger); err != nil {
+			s.closePorts()
+		}
+	}
+	return err
+}
+
+func (s *Server) closePorts() {
+	var closing sync.WaitGroup
+	if s.port != nil {
+		closing.Go(s.port.Close)
+	}
+	if s.tlsPort != nil {
+		closing.Go(s.tlsPort.Close)
+	}
+	closing.Wait()
+}
+
+// portStatus describes both ports together.
+func (s *Server) portStatus() (status port.Status) {
+	if s.tlsPort != nil {
+		status = s.tlsPort.Status()
+	}
+	if s.port != nil {
+		status.Connections += int64(s.port.Connections())
+	}
+	return status
 }
 
 // keepTime does the front end's periodic work.
@@ -150,13 +177,13 @@ func (s *Server) keepTime(ctx context.Context) {
 	}
 }
 
-// Addr returns where the port listens.
+// Addr returns where the plain port listens.
 func (s *Server) Addr() net.Addr { return s.port.Addr() }
 
 // Close stops accepting and waits until every request is answered, so it comes
 // before the cluster's Close. Its error is always nil.
 func (s *Server) Close() error {
-	s.port.Close()
+	s.closePorts()
 	s.stop()
 	s.background.Wait()
 	return nil

@@ -2,7 +2,6 @@ package frontend
 
 import (
 	"errors"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -61,20 +60,21 @@ func (s *Server) register(registry prometheus.Registerer) error {
 		return registry.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},
 			func() float64 { return float64(read()) }))
 	}
-	handshakes := s.port.Handshakes()
-	ended := func(outcome string, count *atomic.Int64) error {
+	ended := func(outcome string, count func() int64) error {
 		return registry.Register(prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "lanternhold_tls_handshakes_total", Help: "Connections to the HTTPS announce port, by how their handshake ended.",
 			ConstLabels: prometheus.Labels{"outcome": outcome},
-		}, func() float64 { return float64(count.Load()) }))
+		}, func() float64 { return float64(count()) }))
 	}
 	return errors.Join(
-		ended("completed", &handshakes.Completed), ended("failed", &handshakes.Failed), ended("refused", &handshakes.Refused),
-		gauge("lanternhold_tls_handshakes_queued", "Connections that wait for a handshake.", func() int { return int(handshakes.Queued.Load()) }),
+		ended("completed", func() int64 { return s.portStatus().Completed }),
+		ended("failed", func() int64 { return s.portStatus().Failed }),
+		ended("refused", func() int64 { return s.portStatus().Refused }),
+		gauge("lanternhold_tls_handshakes_queued", "Connections that wait for a handshake.", func() int { return int(s.portStatus().Queued) }),
 		registry.Register(s.metrics.byLabel),
 		registry.Register(s.metrics.latency),
 		registry.Register(s.metrics.proxyFaults),
 		gauge("lanternhold_announces_in_flight", "Announces that wait for their shard.", s.gate.InFlight),
-		gauge("lanternhold_tracker_connections", "Open connections on the announce port.", s.port.Connections),
+		gauge("lanternhold_tracker_connections", "Open connections on the announce port.", func() int { return int(s.portStatus().Connections) }),
 	)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/console"
 	"github.com/lanternhold/lanternhold/internal/frontend"
 	"github.com/lanternhold/lanternhold/internal/frontend/certs"
+	"github.com/lanternhold/lanternhold/internal/frontend/terminator"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
@@ -50,11 +51,15 @@ func (n *node) openPorts() (closePorts func(), err error) {
 	if err != nil {
 		return nil, fmt.Errorf("announce: %w", err)
 	}
-	announces, err := frontend.Start(frontend.Config{
-		Listen: n.settings.Announce.Listen, TLS: secure, PlainListen: n.settings.Announce.PlainListen,
-		TrustedProxies: n.settings.Announce.TrustedProxies,
-		Layout:         n.layout, Logger: n.logger, Metrics: n.metrics,
-	}, n.directory, n.cluster)
+	settings := &n.settings.Announce
+	ports := frontend.Config{Listen: settings.Listen, TrustedProxies: settings.TrustedProxies, Layout: n.layout, Logger: n.logger, Metrics: n.metrics}
+	if secure != nil {
+		ports.Listen, ports.TLS = settings.PlainListen, &terminator.Config{
+			Listen: settings.Listen, CertFile: settings.TLSCertFile, KeyFile: settings.TLSKeyFile,
+			TrustedProxies: settings.TrustedProxies, LogLevel: n.settings.LogLevel,
+		}
+	}
+	announces, err := frontend.Start(ports, n.directory, n.cluster)
 	if err != nil {
 		return nil, fmt.Errorf("announce.listen: %w", err)
 	}

@@ -8,6 +8,7 @@ package yield
 import (
 	"io"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -51,6 +52,9 @@ type scheduler [3]metrics.Sample
 // contended also counts a node with no idle processor, since nobody there would
 // notice a timer or a packet. A lone processor is never idle while it asks.
 func (s *scheduler) contended() bool {
+	if int64(time.Since(origin)) < coresWantedUntil.Load() {
+		return true
+	}
 	waiting, running, processors := &s[0], &s[1], &s[2]
 	waiting.Name, running.Name, processors.Name = "/sched/goroutines/runnable:goroutines", "/sched/goroutines/running:goroutines", "/sched/gomaxprocs:threads"
 	metrics.Read(s[:])
@@ -74,3 +78,13 @@ func (w *writer) Write(data []byte) (written int, err error) {
 	}
 	return written, err
 }
+
+// coresWantedUntil is an offset from origin.
+var (
+	origin           = time.Now()
+	coresWantedUntil atomic.Int64
+)
+
+// CoresWanted has background work give way for a while to another process of the node, which
+// Go's scheduler cannot see.
+func CoresWanted(d time.Duration) { coresWantedUntil.Store(int64(time.Since(origin) + d)) }

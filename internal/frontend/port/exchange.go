@@ -26,7 +26,9 @@ type Exchange struct {
 	ProxyFault ProxyFault
 
 	remote    netip.Addr
-	floods    *floods
+	floods    *floods // nil if the port is in another process, which is told of limited
+	limited   bool
+	relayID   uint64
 	in        []byte // bytes read and not yet answered
 	headBytes int    // how many of them are this request's
 	keepAlive bool

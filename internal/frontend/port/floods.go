@@ -32,5 +32,9 @@ func (f *floods) has(addr netip.Addr, now time.Time) bool {
 // Limited notes that a request was over its member's rate limit. For a while, its address
 // then gets handshakes only when no other connection waits for one.
 func (x *Exchange) Limited() {
+	if x.floods == nil {
+		x.limited = true
+		return
+	}
 	x.floods.cell(x.remote).Store(int64(x.Arrived.Add(floodMemory).Sub(x.floods.origin)))
 }

@@ -35,7 +35,7 @@ func (s *Server) serve(listener net.Listener) error {
 		return err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	s.finished = make(chan *Exchange, s.config.ConnectionsMax+evictionsMax)
+	s.finished = make(chan *Exchange, s.config.openMax())
 	s.stopAccepting = func() {
 		stop()
 		_ = unix.Shutdown(fd, unix.SHUT_RD) // wakes the acceptors

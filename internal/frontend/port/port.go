@@ -10,9 +10,12 @@
 //     Over TLS it first waits in a queue for a handshake: see tls_loop_linux.go.
 //   - Everything else (keep-alive, slow clients, other systems) gets a
 //     goroutine: see stream.go.
+//
+// The handler may be in another process: see relay_wire.go.
 package port
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -47,10 +50,12 @@ type Config struct {
 	// ConnectionsMax defaults to three quarters of the descriptor limit, up to
 	// 65,536. When full, the connection that has kept us waiting longest is closed.
 	ConnectionsMax int
-	// Beside, if set, is an open port with the same ConnectionsMax, which the two then share.
-	// It is closed with this one, or at once if this one cannot be opened.
-	Beside *Server
 }
+
+func (c *Config) connectionsMax() int { return cmp.Or(c.ConnectionsMax, DefaultConnectionsMax()) }
+
+// openMax also counts the connections that are being closed to make space.
+func (c *Config) openMax() int { return c.connectionsMax() + evictionsMax }
 
 // Handler answers a request by calling its Finish once, now or later and from any
 // goroutine. It must not block.
@@ -63,7 +68,7 @@ type Server struct {
 	addr        net.Addr
 	connections *connections
 	floods      *floods
-	handshakes  Handshakes
+	handshakes  handshakeCounts
 
 	stopAccepting func()
 	acceptors     sync.WaitGroup
@@ -73,35 +78,22 @@ type Server struct {
 	writers  sync.WaitGroup
 }
 
-// Handshakes counts a TLS port's connections, on Linux.
-type Handshakes struct {
-	Queued    atomic.Int64 // now waiting for a handshake
-	Completed atomic.Int64
-	Failed    atomic.Int64 // begun, and then broken off or too slow
-	Refused   atomic.Int64 // reset under overload, before any cryptography
-}
+// handshakeCounts has the live values of a Status.
+type handshakeCounts struct{ Queued, Completed, Failed, Refused, Delayed atomic.Int64 }
 
 // DefaultConnectionsMax leaves a quarter of the descriptors to the rest of the process.
 func DefaultConnectionsMax() int { return min(descriptorLimit()/4*3, 1<<16) }
 
 // Listen opens the port and serves it until Close.
 func Listen(config Config, handler Handler) (*Server, error) {
-	if config.ConnectionsMax == 0 {
-		config.ConnectionsMax = DefaultConnectionsMax()
-	}
+	config.ConnectionsMax = config.connectionsMax()
 	listening := net.ListenConfig{KeepAlive: -1}
 	listening.SetMultipathTCP(false)
 	listener, err := listening.Listen(context.Background(), "tcp", config.Listen)
 	if err != nil {
-		if config.Beside != nil {
-			config.Beside.Close()
-		}
 		return nil, fmt.Errorf("announce port: %w", err)
 	}
 	s := &Server{config: config, handler: handler, addr: listener.Addr(), floods: newFloods(), connections: newConnections(config.ConnectionsMax)}
-	if config.Beside != nil {
-		s.connections, s.floods = config.Beside.connections, config.Beside.floods
-	}
 	if err := s.serve(listener); err != nil {
 		return nil, fmt.Errorf("announce port: %w", err)
 	}
@@ -114,21 +106,22 @@ func (s *Server) Addr() net.Addr { return s.addr }
 // Connections returns how many are open.
 func (s *Server) Connections() int { return s.connections.count() }
 
-// Handshakes returns the port's live counts.
-func (s *Server) Handshakes() *Handshakes { return &s.handshakes }
+// Status describes the port.
+func (s *Server) Status() Status {
+	h := &s.handshakes
+	return Status{
+		Connections: int64(s.Connections()), Queued: h.Queued.Load(), Completed: h.Completed.Load(),
+		Failed: h.Failed.Load(), Refused: h.Refused.Load(), Delayed: h.Delayed.Load(),
+	}
+}
 
-// Close stops accepting, here and on the port that this one is beside, and returns once every
-// request that was read is answered.
+// Close stops accepting, and returns once every request that was read is answered.
 func (s *Server) Close() {
-	for each := s; each != nil; each = each.config.Beside {
-		each.stopAccepting()
-		each.acceptors.Wait()
-	}
+	s.stopAccepting()
+	s.acceptors.Wait()
 	s.connections.drain()
-	for each := s; each != nil; each = each.config.Beside {
-		if each.finished != nil {
-			close(each.finished)
-		}
-		each.writers.Wait()
+	if s.finished != nil {
+		close(s.finished)
 	}
+	s.writers.Wait()
 }

@@ -74,8 +74,8 @@ func TestEveryKindOfRequestIsAnsweredOverTLS(t *testing.T) {
 		kept.expectClosed(t)
 	}
 	dial(t, p.Server, "GET /plain HTTP/1.0\r\n\r\n").expectClosed(t)
-	if h := p.Handshakes(); h.Completed.Load() != 10 || h.Failed.Load() != 1 || h.Refused.Load() != 0 || h.Queued.Load() != 0 {
-		t.Errorf("completed %d, failed %d, refused %d, queued %d", h.Completed.Load(), h.Failed.Load(), h.Refused.Load(), h.Queued.Load())
+	if h := p.Status(); h.Completed != 10 || h.Failed != 1 || h.Refused != 0 || h.Queued != 0 {
+		t.Errorf("completed %d, failed %d, refused %d, queued %d", h.Completed, h.Failed, h.Refused, h.Queued)
 	}
 }
 
@@ -120,7 +120,7 @@ func TestOverloadIsRefusedBeforeAnyCryptography(t *testing.T) {
 	if answered == 0 || answered == clients || hellos.Load() != answered || tooMany.Load() > 0 {
 		t.Errorf("%d of %d were answered after %d handshakes, %d of them beyond one for each core", answered, clients, hellos.Load(), tooMany.Load())
 	}
-	if refused := p.Handshakes().Refused.Load(); refused != clients-answered {
+	if refused := p.Status().Refused; refused != clients-answered {
 		t.Errorf("%d counted as refused, want %d", refused, clients-answered)
 	}
 }
@@ -186,25 +186,5 @@ func TestALimitedAddressWaitsBehindOthers(t *testing.T) {
 	}
 	if ahead := <-served; ahead > flood/4 || ahead == 0 {
 		t.Errorf("it was handshake %d after its arrival", ahead)
-	}
-}
-
-func TestAPlainPortBesideATLSOneSharesItsConnectionsAndItsEnd(t *testing.T) {
-	plain, err := Listen(Config{Listen: "127.0.0.1:0"}, echo)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Run("open", func(t *testing.T) {
-		p := listenTLS(t, Config{Beside: plain}, echo, func() {})
-		kept := dial(t, plain, "GET /plain HTTP/1.1\r\nHost: a\r\n\r\n")
-		kept.expect(t, http.StatusOK, "/plain")
-		if p.Connections() != 1 {
-			t.Errorf("%d connections", p.Connections())
-		}
-		p.send(t, tls.VersionTLS13, "GET /secure HTTP/1.0\r\n\r\n").expect(t, http.StatusOK, "/secure")
-	})
-	if conn, err := net.Dial("tcp", plain.Addr().String()); err == nil {
-		_ = conn.Close()
-		t.Error("the plain port is still open")
 	}
 }

@@ -12,15 +12,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
+	"github.com/lanternhold/lanternhold/internal/knob"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 const (
 	// sliceTime is how long a loop starts handshakes before the rest of the node has a turn.
 	sliceTime = 2 * time.Millisecond
-	// submitEvery gathers requests, since replication costs mostly by the batch. It follows
-	// the wall clock, so that all loops on all nodes submit together.
-	submitEvery = 8 * time.Millisecond
+	// delayedAfter is the wait in the queue that shows the loops to be short of processor time. It is chosen.
+	delayedAfter = 2 * sliceTime
 	// acceptsMax bounds one turn's accepting, so that a flood leaves time for handshakes.
 	acceptsMax = 512
 	// sparesMax bounds the coroutines that a loop keeps for their grown stacks.
@@ -49,8 +49,6 @@ type handshakeLoop struct {
 	suspended map[int32]*list.Element // by descriptor
 	byAge     list.List               // of *handshake, oldest first
 	spares    []*handshake
-	gathered  []*Exchange
-	period    time.Time // of submitEvery, in which they were gathered
 }
 
 // handshake is a coroutine, and the connection that it serves now.
@@ -89,7 +87,7 @@ func (l *handshakeLoop) run(ctx context.Context) {
 	defer l.close()
 	events := make([]unix.EpollEvent, 256)
 	for ctx.Err() == nil {
-		turnEnd := time.Now().Add(gatherTime)
+		turnEnd := time.Now().Add(time.Duration(knob.Get("nap", 1000)) * time.Microsecond)
 		ready, _ := unix.EpollWait(l.epoll, events, 0)
 		for _, event := range events[:max(ready, 0)] {
 			if place := l.suspended[event.Fd]; place != nil {
@@ -99,10 +97,6 @@ func (l *handshakeLoop) run(ctx context.Context) {
 		now := time.Now()
 		l.abandon(now.Add(-HeadTimeout))
 		l.accept(now)
-		if period := now.Truncate(submitEvery); !period.Equal(l.period) {
-			l.period = period
-			l.submit()
-		}
 		backlogged := l.begin()
 		switch {
 		case backlogged:
@@ -111,7 +105,7 @@ func (l *handshakeLoop) run(ctx context.Context) {
 			default:
 			}
 			l.timer.Sleep(0)
-		case len(l.suspended)+len(l.gathered) > 0:
+		case len(l.suspended) > 0:
 			l.timer.Sleep(time.Until(turnEnd))
 		case l.watches:
 			awaitConnection(l.listener)
@@ -162,10 +156,16 @@ func (l *handshakeLoop) begin() (backlogged bool) {
 			return false
 		}
 		l.server.handshakes.Queued.Add(-1)
+		if now.Sub(next.at) >= delayedAfter {
+			l.server.handshakes.Delayed.Add(1)
+		}
 		h := l.spare()
 		h.accepted, h.began, h.abandoned = next, now, false
 		l.suspended[int32(next.fd)] = l.byAge.PushBack(h)
 		l.advance(l.byAge.Back())
+		if knob.Get("yield", 0) == 1 {
+			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		}
 	}
 	return true
 }
@@ -229,7 +229,7 @@ func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 		s.release(h.fd, x)
 	case s.isOneShot(h.fd, x):
 		x.socket, x.finished, x.sealer = h.fd, s.finished, c
-		l.gathered = append(l.gathered, x)
+		s.handler(x)
 	default:
 		c.file = socketFile(h.fd)
 		go (&stream{server: s, wire: c.conn, socket: c.file, exchange: x}).serve()
@@ -249,21 +249,12 @@ func (l *handshakeLoop) abandon(cutoff time.Time) {
 	}
 }
 
-func (l *handshakeLoop) submit() {
-	for _, x := range l.gathered {
-		l.server.handler(x)
-	}
-	clear(l.gathered)
-	l.gathered = l.gathered[:0]
-}
-
-// close refuses every connection whose request is unread, and submits the others.
+// close refuses every connection whose request is unread.
 func (l *handshakeLoop) close() {
 	afterAll := time.Now().Add(queueWaitMax)
 	l.queue.trim(afterAll)
 	l.flooding.trim(afterAll)
 	l.abandon(afterAll)
-	l.submit()
 	for _, h := range l.spares {
 		h.stop()
 	}

@@ -175,32 +175,36 @@ func (b *bench) age(ctx context.Context) error {
 
 // settle uses kept-alive connections unless each member needs its own address.
 func (b *bench) settle(ctx context.Context) error {
-	return b.onWorkers(!b.workers[0].spread || b.tls != nil, func(_ int, w *worker) error { return w.settle(ctx) })
+	connection := connectionNew
+	if !b.workers[0].spread || b.tls != nil {
+		connection = connectionKept
+	}
+	return b.onWorkers(connection, func(_ int, w *worker) error { return w.settle(ctx) })
 }
 
 // onWorkers gives every worker a fresh driver, and runs them together.
-func (b *bench) onWorkers(keepAlive bool, work func(index int, w *worker) error) error {
+func (b *bench) onWorkers(connection string, work func(index int, w *worker) error) error {
 	var group errgroup.Group
 	for i, w := range b.workers {
 		group.Go(func() (err error) {
-			if w.driver, err = b.newDriver(keepAlive); err != nil {
+			if w.driver, err = b.newDriver(connection); err != nil {
 				return err
 			}
 			defer w.driver.close()
-			w.keepAlive = keepAlive
+			w.connection = connection
 			return work(i, w)
 		})
 	}
 	return group.Wait()
 }
 
-func (b *bench) newDriver(keepAlive bool) (driver, error) {
-	if b.tls == nil && !keepAlive {
+func (b *bench) newDriver(connection string) (driver, error) {
+	if b.tls == nil && connection != connectionKept && connection != connectionMixed {
 		return newOneShotDriver(b.nodes)
 	}
 	config := b.tls.Clone()
 	if config != nil && b.options.Resume {
 		config.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	}
-	return newDialDriver(b.nodes, keepAlive, config), nil
+	return newDialDriver(b.nodes, config), nil
 }

@@ -52,7 +52,7 @@ func (b *bench) flood(ctx context.Context, kind string, end time.Time) (string, 
 	var senders errgroup.Group
 	for range floodSenders {
 		senders.Go(func() error {
-			d, err := b.newDriver(false)
+			d, err := b.newDriver(connectionNew)
 			if err != nil {
 				return err
 			}

@@ -23,6 +23,7 @@ type shot struct {
 	node      int
 	scheduled time.Time
 	resent    bool
+	keepAlive bool
 }
 
 // driver carries one worker's announces.
@@ -42,10 +43,9 @@ type ended struct {
 // dialDriver gives each announce a goroutine and a net.Conn. It does keep-alive
 // and TLS, and works on any system.
 type dialDriver struct {
-	nodes     []netip.AddrPort
-	keepAlive bool
-	tls       *tls.Config
-	idle      []chan net.Conn // by node
+	nodes []netip.AddrPort
+	tls   *tls.Config
+	idle  []chan net.Conn // by node
 
 	mu    sync.Mutex
 	ended []ended
@@ -55,8 +55,8 @@ type dialDriver struct {
 // fewer than a preload has in flight, those it closed would use up the local ports.
 const idlePerNodeMax = settleInFlight
 
-func newDialDriver(nodes []netip.AddrPort, keepAlive bool, config *tls.Config) *dialDriver {
-	d := &dialDriver{nodes: nodes, keepAlive: keepAlive, tls: config}
+func newDialDriver(nodes []netip.AddrPort, config *tls.Config) *dialDriver {
+	d := &dialDriver{nodes: nodes, tls: config}
 	for range nodes {
 		d.idle = append(d.idle, make(chan net.Conn, idlePerNodeMax))
 	}
@@ -66,7 +66,7 @@ func newDialDriver(nodes []netip.AddrPort, keepAlive bool, config *tls.Config) *
 func (d *dialDriver) send(s shot, from netip.Addr, request []byte) {
 	request = bytes.Clone(request)
 	go func() {
-		result := d.exchange(s.node, from, request)
+		result := d.exchange(s, from, request)
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.ended = append(d.ended, ended{s, result})
@@ -75,8 +75,8 @@ func (d *dialDriver) send(s shot, from netip.Addr, request []byte) {
 
 var replyBuffers = sync.Pool{New: func() any { return new([replyBytesMax]byte) }}
 
-func (d *dialDriver) exchange(node int, from netip.Addr, request []byte) answer {
-	conn, err := d.connect(node, from)
+func (d *dialDriver) exchange(s shot, from netip.Addr, request []byte) answer {
+	conn, err := d.connect(s, from)
 	if err != nil {
 		return lost
 	}
@@ -86,7 +86,7 @@ func (d *dialDriver) exchange(node int, from netip.Addr, request []byte) answer 
 	_, err = conn.Write(request)
 	result := lost
 	// Reading to the end lets the server close first, which keeps our ports free.
-	for filled := 0; err == nil && filled < len(buf) && (result == lost || !d.keepAlive); {
+	for filled := 0; err == nil && filled < len(buf) && (result == lost || !s.keepAlive); {
 		var n int
 		n, err = conn.Read(buf[filled:])
 		filled += n
@@ -94,7 +94,7 @@ func (d *dialDriver) exchange(node int, from netip.Addr, request []byte) answer 
 	}
 	if err == nil && result != lost {
 		select {
-		case d.idle[node] <- conn:
+		case d.idle[s.node] <- conn:
 			return result
 		default:
 		}
@@ -103,17 +103,19 @@ func (d *dialDriver) exchange(node int, from netip.Addr, request []byte) answer 
 	return result
 }
 
-func (d *dialDriver) connect(node int, from netip.Addr) (net.Conn, error) {
-	select {
-	case conn := <-d.idle[node]:
-		return conn, nil
-	default:
+func (d *dialDriver) connect(s shot, from netip.Addr) (net.Conn, error) {
+	if s.keepAlive {
+		select {
+		case conn := <-d.idle[s.node]:
+			return conn, nil
+		default:
+		}
 	}
 	dialer := net.Dialer{Timeout: replyTimeout, KeepAlive: -1}
 	if from.IsValid() {
 		dialer.LocalAddr = &net.TCPAddr{IP: from.AsSlice()}
 	}
-	conn, err := dialer.Dial("tcp", d.nodes[node].String())
+	conn, err := dialer.Dial("tcp", d.nodes[s.node].String())
 	if err == nil && d.tls != nil {
 		conn = tls.Client(conn, d.tls)
 	}

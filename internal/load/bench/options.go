@@ -16,7 +16,7 @@ type Options struct {
 	Herd     float64       `placeholder:"1.3" help:"Finally offer this multiple of the highest rate."`
 	Disturb  []string      `enum:"none,announces,scrapes,import" placeholder:"KIND" help:"For each rate in turn, what happens beside it: none, one member's flood of announces or scrapes at 20,000 a second, or an import of ten times the community."`
 
-	Connection string `enum:"new,keep-alive" default:"new" help:"A new connection for each announce, or keep-alive."`
+	Connection string `enum:"new,keep-alive,mixed" default:"new" help:"A new connection for each announce, keep-alive, or mixed: a new one for four peers in five."`
 	Resume     bool   `default:"true" negatable:"" help:"Resume TLS sessions, where the announce URL is https."`
 	Hybrid     bool   `default:"true" negatable:"" help:"Offer the post-quantum key exchange X25519MLKEM768, and not X25519 alone."`
 	NoResend   bool   `help:"Do not send an announce whose connection failed once more, to another node."`

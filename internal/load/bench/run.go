@@ -217,7 +217,7 @@ func (b *bench) run(ctx context.Context, rate float64, start time.Time) (*Run, e
 	if !killAt.IsZero() {
 		watchers.Go(func() { killedCPUSec, unkilled = b.killStormLeader(watching, killAt) })
 	}
-	err := b.onWorkers(o.Connection == "keep-alive", func(i int, w *worker) error {
+	err := b.onWorkers(o.Connection, func(i int, w *worker) error {
 		w.offer(ctx, rate/float64(len(b.workers)), o.StormPeers > 0, tallies[i])
 		return ctx.Err()
 	})

@@ -7,9 +7,20 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// The values of Options.Connection.
+const (
+	connectionNew   = "new"
+	connectionKept  = "keep-alive"
+	connectionMixed = "mixed"
 )
 
 const (
+	// keptOneIn of the peers keep their connection, when connections are mixed.
+	keptOneIn = 5
 	// stormPercent of a storm's announces go to its one torrent.
 	stormPercent = 90
 	// shunTime is how long a worker avoids a node that dropped a connection, as a
@@ -32,7 +43,7 @@ type worker struct {
 	spread        bool // each member has its own source address
 
 	driver       driver
-	keepAlive    bool
+	connection   string      // as in Options
 	shunnedUntil []time.Time // by node
 	request      []byte
 	inFlight     int
@@ -54,7 +65,8 @@ func (w *worker) send(s shot) {
 	}
 	w.peers[s.peer].busy = true
 	w.inFlight++
-	w.request = w.appendRequest(w.request[:0], s.peer, w.keepAlive)
+	s.keepAlive = w.connection == connectionKept || w.connection == connectionMixed && model.Mix(uint64(s.peer))%keptOneIn == 0
+	w.request = w.appendRequest(w.request[:0], s.peer, s.keepAlive)
 	w.driver.send(s, from, w.request)
 }
 

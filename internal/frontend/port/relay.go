@@ -1,0 +1,122 @@
+package port
+
+import (
+	"io"
+	"sync"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/knob"
+	"github.com/lanternhold/lanternhold/internal/yield"
+)
+
+const (
+	// pauseMin is the silence from which a Forwarder is taken to have been paused. It is chosen,
+	// as half of the shortest time for which a request may wait.
+	pauseMin = 500 * time.Millisecond
+	// FlushTime is ample for emptying the kernel's queues after a pause. Their contents carry no arrival time.
+	FlushTime = 300 * time.Millisecond
+)
+
+// Relay is the end of a relay that has the handler. It serves one Forwarder.
+type Relay struct {
+	handler Handler
+	// finished has space for all of the Forwarder's connections, so Finish never blocks.
+	finished chan *Exchange
+	closing  chan struct{}
+
+	// heard is when the last batch was sent. The Forwarder was last silent from pausedAt to resumedAt.
+	heard, pausedAt, resumedAt time.Time
+
+	mu     sync.Mutex
+	status Status
+}
+
+// NewRelay returns the Relay for a Forwarder that has the same config.
+func NewRelay(config Config, handler Handler) *Relay {
+	return &Relay{handler: handler, finished: make(chan *Exchange, config.openMax()), closing: make(chan struct{}, 1), heard: time.Now()}
+}
+
+// Status returns what the Forwarder's port last said.
+func (r *Relay) Status() Status {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.status
+}
+
+// ClosePort asks the Forwarder to close its port, after which Run returns. It may be called once.
+func (r *Relay) ClosePort() { r.closing <- struct{}{} }
+
+// Run handles the requests from conn until that ends, and returns why it did.
+func (r *Relay) Run(conn io.ReadWriter) error {
+	ended := make(chan struct{})
+	defer close(ended)
+	go r.reply(conn, ended)
+	return readBatches(conn, r.receive)
+}
+
+func (r *Relay) receive(c *codec.Coder) {
+	var header requestsHeader
+	header.Code(c)
+	sent := time.Now()
+	sent = sent.Add(header.sentAt - systemClock())
+	r.noteBatch(sent, header.Status)
+	for more(c) {
+		x, _ := exchanges.Get().(*Exchange)
+		var age time.Duration
+		x.codeRequest(c, &age)
+		if c.Err() != nil {
+			return
+		}
+		x.in = append(append(x.in[:0], x.Target...), x.UserAgent...)
+		x.Target, x.UserAgent = x.in[:len(x.Target):len(x.Target)], x.in[len(x.Target):]
+		x.Arrived, x.Body, x.finished, x.floods, x.limited = sent.Add(-age), x.Body[:0], r.finished, nil, false
+		// What the Forwarder found on waking may have lain in the kernel all through its pause.
+		if x.Arrived.Add(-x.Handshake).Before(r.resumedAt.Add(FlushTime)) {
+			x.Handshake = max(x.Handshake, x.Arrived.Sub(r.pausedAt))
+		}
+		r.handler(x)
+	}
+}
+
+func (r *Relay) noteBatch(sent time.Time, status Status) {
+	if sent.Sub(r.heard) >= pauseMin {
+		if r.heard.After(r.resumedAt.Add(FlushTime)) {
+			r.pausedAt = r.heard
+		}
+		r.resumedAt = sent
+	}
+	r.heard = sent
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if ms := knob.Get("press", 20); status.Delayed > r.status.Delayed && ms > 0 {
+		yield.CoresWanted(time.Duration(ms) * time.Millisecond)
+	}
+	r.status = status
+}
+
+func (r *Relay) reply(to io.Writer, ended <-chan struct{}) {
+	w := batchWriter{to: to}
+	var reply relayedReply
+	for {
+		var x *Exchange
+		var closing bool
+		select {
+		case x = <-r.finished:
+		case <-r.closing:
+			closing = true
+		case <-ended:
+			return
+		}
+		w.begin()
+		codec.Bool(&w.Coder, &closing)
+		for ; x != nil; x = w.next(r.finished) {
+			reply = relayedReply{id: x.relayID, status: x.status, limited: x.limited, body: x.Body}
+			reply.Code(&w.Coder)
+			exchanges.Put(x)
+		}
+		if err := w.send(); err != nil {
+			return // the next read fails too
+		}
+	}
+}

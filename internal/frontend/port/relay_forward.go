@@ -1,0 +1,114 @@
+package port
+
+import (
+	"io"
+	"sync"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/knob"
+)
+
+const (
+	// forwardEvery gathers requests, since replication costs mostly by the batch. It follows
+	// the wall clock, so that all nodes submit together. It is measured.
+	forwardEvery = 8 * time.Millisecond
+	// heartbeatEvery is the longest between two batches, which may be empty.
+	heartbeatEvery = 100 * time.Millisecond
+)
+
+// Forwarder is the end of a relay that has the port.
+type Forwarder struct {
+	server *Server
+	// requests has space for every connection, so the port never waits.
+	requests chan *Exchange
+
+	mu         sync.Mutex
+	unanswered map[uint64]*Exchange
+}
+
+// NewForwarder opens a port, whose requests wait for Run.
+func NewForwarder(config Config) (f *Forwarder, err error) {
+	f = &Forwarder{requests: make(chan *Exchange, config.openMax()), unanswered: map[uint64]*Exchange{}}
+	f.server, err = Listen(config, func(x *Exchange) { f.requests <- x })
+	return f, err
+}
+
+// Run relays requests to a Relay at the far end of conn. It returns nil once that has asked it to
+// close the port and every request is answered. After an error the process should end.
+func (f *Forwarder) Run(conn io.ReadWriter) error {
+	ended := make(chan error, 3)
+	go func() { ended <- f.forward(conn) }()
+	go func() {
+		var reply relayedReply
+		ended <- readBatches(conn, func(c *codec.Coder) {
+			var closing bool
+			codec.Bool(c, &closing)
+			if closing {
+				go func() {
+					f.server.Close()
+					ended <- nil
+				}()
+			}
+			for more(c) {
+				reply.Code(c)
+				f.answer(c, &reply)
+			}
+		})
+	}()
+	return <-ended
+}
+
+func (f *Forwarder) forward(to io.Writer) error {
+	w, heartbeat := batchWriter{to: to}, time.NewTimer(0)
+	var lastID uint64
+	for {
+		var x *Exchange
+		select {
+		case x = <-f.requests:
+			if !w.full() {
+				every := time.Duration(knob.Get("every", 8)) * time.Millisecond
+				time.Sleep(time.Until(time.Now().Truncate(every).Add(every)))
+			}
+		case <-heartbeat.C:
+		}
+		w.begin()
+		header, now := requestsHeader{systemClock(), f.server.Status()}, time.Now()
+		header.Code(&w.Coder)
+		f.mu.Lock()
+		for ; x != nil; x = w.next(f.requests) {
+			lastID++
+			x.relayID, f.unanswered[lastID] = lastID, x
+			x.codeRequest(&w.Coder, new(now.Sub(x.Arrived)))
+		}
+		f.mu.Unlock()
+		if err := w.send(); err != nil {
+			return err
+		}
+		heartbeat.Reset(heartbeatEvery)
+	}
+}
+
+// next returns another exchange for the batch, or nil. Nobody else may receive from waiting.
+func (w *batchWriter) next(waiting <-chan *Exchange) *Exchange {
+	if w.full() || len(waiting) == 0 {
+		return nil
+	}
+	return <-waiting
+}
+
+func (f *Forwarder) answer(c *codec.Coder, reply *relayedReply) {
+	f.mu.Lock()
+	x := f.unanswered[reply.id]
+	delete(f.unanswered, reply.id)
+	f.mu.Unlock()
+	if x == nil {
+		c.Fail("a reply to no request")
+		return
+	}
+	if reply.limited {
+		x.Limited()
+	}
+	x.Body = append(x.Body, reply.body...)
+	x.Finish(reply.status)
+}

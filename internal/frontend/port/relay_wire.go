@@ -1,0 +1,126 @@
+package port
+
+import (
+	"bufio"
+	"encoding/binary"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+)
+
+// A port can be served by another process, which relays each request to the handler's over a
+// stream socket. Both run one binary, so the format has no version. Each way the stream is
+// batches: a length, a header, and then requests or replies up to the end.
+
+const (
+	batchLengthBytes = 4
+	// batchBytes ends a batch early, so that a backlog needs no large buffer.
+	batchBytes = 256 << 10
+)
+
+// Status is what a port says of itself.
+type Status struct {
+	Connections int64
+	// The rest count a TLS port's connections, on Linux.
+	Queued    int64 // now waiting for a handshake
+	Completed int64
+	Failed    int64 // begun, and then broken off or too slow
+	Refused   int64 // reset under overload, before any cryptography
+	Delayed   int64 // had to wait long for a processor
+}
+
+// requestsHeader begins a batch of requests.
+type requestsHeader struct {
+	sentAt time.Duration // by systemClock
+	Status
+}
+
+func (h *requestsHeader) Code(c *codec.Coder) {
+	codec.Int(c, &h.sentAt)
+	for _, count := range [...]*int64{&h.Connections, &h.Queued, &h.Completed, &h.Failed, &h.Refused, &h.Delayed} {
+		codec.Int(c, count)
+	}
+}
+
+// codeRequest codes all that a handler reads but Arrived. age is how long before the batch that was.
+// The decoded byte strings point into the batch.
+func (x *Exchange) codeRequest(c *codec.Coder, age *time.Duration) {
+	codec.Uint(c, &x.relayID)
+	codec.Int(c, age)
+	codec.Int(c, &x.Handshake)
+	codec.Addr(c, &x.From)
+	codec.String(c, &x.ProxyFault)
+	codec.Borrowed(c, &x.Target)
+	codec.Borrowed(c, &x.UserAgent)
+}
+
+// relayedReply is a finished Exchange on its way back.
+type relayedReply struct {
+	id      uint64
+	status  int
+	limited bool
+	body    []byte // points into the batch
+}
+
+func (r *relayedReply) Code(c *codec.Coder) {
+	codec.Uint(c, &r.id)
+	codec.Int(c, &r.status)
+	codec.Bool(c, &r.limited)
+	codec.Borrowed(c, &r.body)
+}
+
+// systemClock is a monotonic clock that, unlike Go's, two processes can compare.
+func systemClock() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // every system has it
+	return time.Duration(now.Nano())
+}
+
+// batchWriter sends batches from one buffer.
+type batchWriter struct {
+	to io.Writer
+	codec.Coder
+}
+
+func (w *batchWriter) begin() {
+	w.Coder = codec.Encoder(append(w.Buffer()[:0], make([]byte, batchLengthBytes)...))
+}
+
+func (w *batchWriter) full() bool { return len(w.Buffer()) >= batchBytes }
+
+func (w *batchWriter) send() error {
+	batch := w.Buffer()
+	binary.BigEndian.PutUint32(batch, uint32(len(batch)-batchLengthBytes))
+	_, err := w.to.Write(batch)
+	return err
+}
+
+// readBatches calls use with each batch until the stream ends or one is malformed.
+func readBatches(from io.Reader, use func(*codec.Coder)) error {
+	buffered := bufio.NewReaderSize(from, batchBytes)
+	var length [batchLengthBytes]byte
+	var batch []byte
+	var c codec.Coder
+	for {
+		if _, err := io.ReadFull(buffered, length[:]); err != nil {
+			return err
+		}
+		size := int(binary.BigEndian.Uint32(length[:]))
+		batch = slices.Grow(batch[:0], size)[:size]
+		if _, err := io.ReadFull(buffered, batch); err != nil {
+			return err
+		}
+		c = codec.Decoder(batch)
+		use(&c)
+		if err := c.Finish(); err != nil {
+			return err
+		}
+	}
+}
+
+// more reports whether a batch has another request or reply.
+func more(c *codec.Coder) bool { return c.Err() == nil && len(c.Buffer()) > 0 }

@@ -1,0 +1,64 @@
+package terminator
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/certs"
+	"github.com/lanternhold/lanternhold/internal/frontend/port"
+	"github.com/lanternhold/lanternhold/internal/knob"
+)
+
+const (
+	// relayDescriptor is the first after the standard three.
+	relayDescriptor = 3
+	// ballastBytes is never touched, and so takes no memory. It makes the collector let as much
+	// garbage gather, where it would otherwise run after every hundred handshakes. It is measured.
+	ballastBytes = 32 << 20
+)
+
+// Run is the child's whole life.
+func Run() error {
+	// These often go to a whole group of processes. The node closes the port when it is ready to.
+	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	ballast := make([]byte, knob.Get("ballast", 32)<<20)
+	defer runtime.KeepAlive(ballast)
+	conn, err := adopt(relayDescriptor)
+	if err != nil {
+		return fmt.Errorf("only a node can start this command: %w", err)
+	}
+	go followNode()
+	forwarder, err := listen()
+	if err != nil {
+		fmt.Print(err)
+		return nil // the node reports it
+	}
+	fmt.Print(ready)
+	if err := os.Stdout.Close(); err != nil {
+		return err
+	}
+	err = forwarder.Run(conn)
+	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) {
+		return nil // the node has ended
+	}
+	return err
+}
+
+func listen() (*port.Forwarder, error) {
+	var config Config
+	if err := json.NewDecoder(os.Stdin).Decode(&config); err != nil {
+		return nil, err
+	}
+	secure, err := certs.Load(config.CertFile, config.KeyFile, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})))
+	if err != nil {
+		return nil, err
+	}
+	return port.NewForwarder(port.Config{Listen: config.Listen, TLS: secure, TrustedProxies: config.TrustedProxies})
+}

@@ -1,0 +1,171 @@
+// Package terminator serves a node's HTTPS announce port from a child process.
+//
+// A handshake leaves 40 kB of garbage and takes most of an announce's processor time. Inside the
+// node, that would start a collection of all its state every few seconds, and Go's scheduler would
+// make replication queue behind handshakes at every step. The child's heap is tiny, and the kernel
+// gives the node's threads a core as soon as they wake.
+//
+// The child is the node's own binary. It keeps no state, ends as soon as the node does, and is
+// started again if it ends first. Package port has the relay between the two.
+package terminator
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/port"
+	"github.com/lanternhold/lanternhold/internal/sleep"
+)
+
+// Command is the argument on which the program must call Run.
+const Command = "tls-terminator"
+
+const (
+	// ready is all that a child prints once it listens. Anything else is why it does not.
+	ready = "ready"
+	// restartAfter spaces out the attempts to replace a child.
+	restartAfter = 200 * time.Millisecond
+	// closeWaitMax is how long a child may take to answer its last requests. It is derived: one
+	// may wait 10 s for the cluster, and as long for its client to read.
+	closeWaitMax = 2*port.HeadTimeout + time.Second
+)
+
+// Config describes the port.
+type Config struct {
+	Listen            string
+	CertFile, KeyFile string
+	TrustedProxies    []netip.Prefix
+	LogLevel          slog.Level
+}
+
+// Terminator keeps a child running.
+type Terminator struct {
+	config  Config
+	handler port.Handler
+	logger  *slog.Logger
+	current atomic.Pointer[child]
+	stop    context.CancelFunc
+	stopped chan struct{}
+}
+
+type child struct {
+	process *exec.Cmd
+	conn    net.Conn
+	relay   *port.Relay
+}
+
+// Start returns once the port is open.
+func Start(config Config, handler port.Handler, logger *slog.Logger) (*Terminator, error) {
+	t := &Terminator{config: config, handler: handler, logger: logger, stopped: make(chan struct{})}
+	first, err := t.startChild()
+	if err != nil {
+		return nil, err
+	}
+	t.current.Store(first)
+	ctx, stop := context.WithCancel(context.Background())
+	t.stop = stop
+	go t.supervise(ctx, first)
+	return t, nil
+}
+
+// Status describes the port. Its counts begin again with each child.
+func (t *Terminator) Status() port.Status { return t.current.Load().relay.Status() }
+
+// Close stops accepting, and returns once every request that was read is answered.
+func (t *Terminator) Close() {
+	t.stop()
+	<-t.stopped
+}
+
+func (t *Terminator) supervise(ctx context.Context, running *child) {
+	defer close(t.stopped)
+	for err := running.serve(ctx); sleep.For(ctx, restartAfter); {
+		t.logger.Error("the TLS process is not running, and is started again", "error", err)
+		running, err = t.startChild()
+		if err == nil {
+			t.current.Store(running)
+			err = running.serve(ctx)
+		}
+	}
+}
+
+// serve returns when the child has ended, which it is asked to when ctx does.
+func (c *child) serve(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() {
+		c.relay.ClosePort()
+		_ = c.conn.SetDeadline(time.Now().Add(closeWaitMax)) // it may be closed by now
+	})()
+	err := c.relay.Run(c.conn)
+	return errors.Join(err, c.end())
+}
+
+func (c *child) end() error {
+	_ = c.conn.Close()
+	_ = c.process.Process.Kill() // it has usually ended by itself
+	return c.process.Wait()
+}
+
+func (t *Terminator) startChild() (*child, error) {
+	settings, err := json.Marshal(t.config)
+	if err != nil {
+		return nil, err
+	}
+	ours, theirs, err := socketPair()
+	if err != nil {
+		return nil, err
+	}
+	defer theirs.Close()
+	c := &child{conn: ours, relay: port.NewRelay(port.Config{}, t.handler), process: &exec.Cmd{
+		Path: ownBinary(), Args: []string{os.Args[0], Command},
+		Stdin: bytes.NewReader(settings), Stderr: os.Stderr, ExtraFiles: []*os.File{theirs},
+	}}
+	output, err := c.process.StdoutPipe()
+	if err == nil {
+		err = c.process.Start()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("starting the TLS process: %w", err), ours.Close())
+	}
+	if said, _ := io.ReadAll(output); string(said) != ready {
+		return nil, errors.New(cmp.Or(string(said), fmt.Sprint("the TLS process: ", c.end())))
+	}
+	return c, nil
+}
+
+func socketPair() (ours net.Conn, theirs *os.File, err error) {
+	syscall.ForkLock.RLock()
+	fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err == nil {
+		syscall.CloseOnExec(fds[0])
+		syscall.CloseOnExec(fds[1])
+	}
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		return nil, nil, fmt.Errorf("socketpair: %w", err)
+	}
+	theirs = os.NewFile(uintptr(fds[1]), "relay")
+	if ours, err = adopt(fds[0]); err != nil {
+		return nil, nil, errors.Join(err, theirs.Close())
+	}
+	return ours, theirs, nil
+}
+
+// adopt takes a socket's descriptor over.
+func adopt(fd int) (net.Conn, error) {
+	file := os.NewFile(uintptr(fd), "relay")
+	defer file.Close()
+	return net.FileConn(file)
+}
