@@ -7,11 +7,16 @@ turns=("$@") i=0
 set_knobs() { echo "${turns[i]#*:}" | tr , ' ' >"$KNOBS"; }
 set_knobs
 # shellcheck disable=SC2086
-benchmarks/run.sh "$mode" $flags --rate "$(IFS=,; echo "${turns[*]%%:*}")" 2>&1 | while read -r line; do
+exec 3< <(exec setsid benchmarks/run.sh "$mode" $flags --rate "$(IFS=,; echo "${turns[*]%%:*}")" 2>&1)
+group=$!
+while read -r line; do
 	if [[ $line == [0-9]*/s:* ]]; then
-		echo "${turns[i]} $(sed -E 's/^[^ ]* //; s/; (history|reads) p99.*//; s/ ms//g; s/the generator was //; s/slow seconds //' <<<"$line")"
+		echo "${turns[i]} $(sed -E 's/^[^ ]* //; s/; (history|reads) p99.*//; s/ ms//g; s/the generator was //; s/slow seconds //; s/ CPU each//; s/windows waited/w/; s/ at p99//; s/told to try again/503/; s/acknowledged/ack/' <<<"$line")"
 		i=$((i + 1)) && set_knobs
-	elif [[ $line != node\ * && $line != The\ token* ]]; then
+		((i < ${#turns[@]})) || break
+	elif [[ $line != node\ * && $line != The\ token* && $line != imported* && $line != preloaded* ]]; then
 		echo "$line"
 	fi
-done
+done <&3
+kill -- "-$group"
+sleep 1
