@@ -80,6 +80,9 @@ func collectEarly(ctx context.Context) {
 		now := time.Now()
 		onBeat := now.Sub(now.Truncate(collectionBeat)) < look
 		metrics.Read(heap)
+		if n := knob.Get("procs", 0); n > 0 && n != runtime.GOMAXPROCS(0) {
+			runtime.GOMAXPROCS(n)
+		}
 		if knob.Get("huge", 0) == 1 {
 			hugePages()
 		}

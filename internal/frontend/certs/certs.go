@@ -4,12 +4,15 @@ package certs
 
 import (
 	"bytes"
+	"crypto"
+	"crypto/ecdsa"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"slices"
@@ -109,6 +112,9 @@ func (s *source) read() error {
 		}
 		s.logger.Warn("clients will refuse the TLS certificate, and there is no better one", "error", err)
 	}
+	if key, ok := pair.PrivateKey.(*ecdsa.PrivateKey); ok {
+		pair.PrivateKey = deterministicSigner{key}
+	}
 	s.certPEM, s.keyPEM = certPEM, keyPEM
 	s.chained, s.expires = len(pair.Certificate) > 1, pair.Leaf.NotAfter
 	s.modern = &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair}, CurvePreferences: keyExchanges}
@@ -139,4 +145,13 @@ func (s *source) ticketKey(epoch int64) [32]byte {
 	mac := hmac.New(sha256.New, bytes.TrimSpace(s.keyPEM))
 	_, _ = fmt.Fprintf(mac, "lanternhold session tickets %d", epoch) // a hash never fails
 	return [32]byte(mac.Sum(nil))
+}
+
+// deterministicSigner has the library derive its nonces as RFC 6979 does, which is quicker than its
+// default. That is weaker only where one message is signed twice, and all that a server signs in a
+// handshake includes its own fresh random number.
+type deterministicSigner struct{ *ecdsa.PrivateKey }
+
+func (s deterministicSigner) Sign(_ io.Reader, digest []byte, options crypto.SignerOpts) ([]byte, error) {
+	return s.PrivateKey.Sign(nil, digest, options)
 }

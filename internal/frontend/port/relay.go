@@ -89,7 +89,7 @@ func (r *Relay) noteBatch(sent time.Time, status Status) {
 	r.heard = sent
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if ms := knob.Get("press", 20); status.Delayed > r.status.Delayed && ms > 0 {
+	if ms := knob.Get("press", 100); status.Delayed > r.status.Delayed && ms > 0 {
 		yield.CoresWanted(time.Duration(ms) * time.Millisecond)
 	}
 	r.status = status

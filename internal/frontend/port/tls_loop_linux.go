@@ -49,6 +49,8 @@ type handshakeLoop struct {
 	suspended map[int32]*list.Element // by descriptor
 	byAge     list.List               // of *handshake, oldest first
 	spares    []*handshake
+	gathered  []*Exchange
+	period    time.Time
 }
 
 // handshake is a coroutine, and the connection that it serves now.
@@ -87,7 +89,7 @@ func (l *handshakeLoop) run(ctx context.Context) {
 	defer l.close()
 	events := make([]unix.EpollEvent, 256)
 	for ctx.Err() == nil {
-		turnEnd := time.Now().Add(time.Duration(knob.Get("nap", 1000)) * time.Microsecond)
+		turnEnd := time.Now().Add(time.Duration(knob.Get("nap", 2000)) * time.Microsecond)
 		ready, _ := unix.EpollWait(l.epoll, events, 0)
 		for _, event := range events[:max(ready, 0)] {
 			if place := l.suspended[event.Fd]; place != nil {
@@ -98,14 +100,21 @@ func (l *handshakeLoop) run(ctx context.Context) {
 		l.abandon(now.Add(-HeadTimeout))
 		l.accept(now)
 		backlogged := l.begin()
+		if period := time.Now().Truncate(8 * time.Millisecond); !period.Equal(l.period) {
+			l.period = period
+			for _, x := range l.gathered {
+				l.server.handler(x)
+			}
+			l.gathered = l.gathered[:0]
+		}
 		switch {
 		case backlogged:
 			select {
 			case l.backlog <- struct{}{}:
 			default:
 			}
-			l.timer.Sleep(0)
-		case len(l.suspended) > 0:
+			l.timer.Sleep(time.Duration(knob.Get("ysleep", 0)) * time.Microsecond)
+		case len(l.suspended)+len(l.gathered) > 0:
 			l.timer.Sleep(time.Until(turnEnd))
 		case l.watches:
 			awaitConnection(l.listener)
@@ -147,7 +156,7 @@ func (l *handshakeLoop) accept(now time.Time) {
 // begin starts handshakes for one slice, and reports whether that was too short.
 func (l *handshakeLoop) begin() (backlogged bool) {
 	start := time.Now()
-	for now := start; now.Sub(start) < sliceTime; now = time.Now() {
+	for now := start; now.Sub(start) < time.Duration(knob.Get("slice", 2000))*time.Microsecond; now = time.Now() {
 		next, found := l.queue.pop(now)
 		if !found {
 			next, found = l.flooding.pop(now)
@@ -229,7 +238,11 @@ func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 		s.release(h.fd, x)
 	case s.isOneShot(h.fd, x):
 		x.socket, x.finished, x.sealer = h.fd, s.finished, c
-		s.handler(x)
+		if !s.config.Gather {
+			s.handler(x)
+			return
+		}
+		l.gathered = append(l.gathered, x)
 	default:
 		c.file = socketFile(h.fd)
 		go (&stream{server: s, wire: c.conn, socket: c.file, exchange: x}).serve()

@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
+	"github.com/lanternhold/lanternhold/internal/knob"
 )
 
 const (
 	// queueWaitMax is under the 5 s that libtorrent gives a `stopped`, which it never resends.
 	queueWaitMax = 3 * time.Second
-	// newestFirstAfter is the wait of the oldest from which the newest is served first, so
-	// that an overload makes some announces late and not all of them.
-	newestFirstAfter = 100 * time.Millisecond
+	// newestFirstAfter is the wait after which a connection is late, and goes behind all that are not.
+	// So a shortage of processor time makes some announces late and not all of them. It is measured.
+	newestFirstAfter = 15 * time.Millisecond
 	// queueShare is the divisor of the port's connections that may wait in one queue. As
 	// many may be in a handshake once the port is full.
 	queueShare = 4
@@ -26,14 +27,16 @@ type accepted struct {
 	at     time.Time
 }
 
-// handshakeQueue is an adaptive LIFO queue (Maurer, "Fail at Scale", 2015) of connections
-// that wait for a handshake. A burst waits whole. Under overload the oldest are reset.
+// handshakeQueue holds the connections that wait for a handshake. Those that are not late are served
+// in order, and then the late ones, newest first, which is a form of adaptive LIFO (Maurer, "Fail at
+// Scale", 2015). A burst waits whole. Under overload the oldest are reset.
 type handshakeQueue struct {
 	lengthMax int
 	refuse    func(accepted)
 
-	mu      sync.Mutex
-	waiting []accepted // oldest first
+	mu sync.Mutex
+	// Both are oldest first.
+	late, timely []accepted
 }
 
 func (s *Server) newHandshakeQueue() *handshakeQueue {
@@ -47,7 +50,7 @@ func (s *Server) newHandshakeQueue() *handshakeQueue {
 
 func (q *handshakeQueue) push(c accepted) {
 	q.mu.Lock()
-	q.waiting = append(q.waiting, c)
+	q.timely = append(q.timely, c)
 	q.mu.Unlock()
 	q.trim(c.at)
 }
@@ -56,27 +59,39 @@ func (q *handshakeQueue) push(c accepted) {
 func (q *handshakeQueue) trim(now time.Time) {
 	for {
 		q.mu.Lock()
-		if len(q.waiting) == 0 || len(q.waiting) <= q.lengthMax && now.Sub(q.waiting[0].at) < queueWaitMax {
+		q.age(now)
+		oldest := &q.late
+		if len(q.late) == 0 {
+			oldest = &q.timely
+		}
+		if len(*oldest) == 0 || len(q.late)+len(q.timely) <= q.lengthMax && now.Sub((*oldest)[0].at) < queueWaitMax {
 			q.mu.Unlock()
 			return
 		}
-		oldest := q.waiting[0]
-		q.waiting = q.waiting[1:]
+		refused := (*oldest)[0]
+		*oldest = (*oldest)[1:]
 		q.mu.Unlock()
-		q.refuse(oldest)
+		q.refuse(refused)
 	}
 }
 
 func (q *handshakeQueue) pop(now time.Time) (c accepted, found bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	switch last := len(q.waiting) - 1; {
-	case last < 0:
-		return c, false
-	case now.Sub(q.waiting[0].at) < newestFirstAfter:
-		c, q.waiting = q.waiting[0], q.waiting[1:]
+	q.age(now)
+	switch last := len(q.late) - 1; {
+	case len(q.timely) > 0:
+		c, q.timely = q.timely[0], q.timely[1:]
+	case last >= 0:
+		c, q.late = q.late[last], q.late[:last]
 	default:
-		c, q.waiting = q.waiting[last], q.waiting[:last]
+		return c, false
 	}
 	return c, true
+}
+
+func (q *handshakeQueue) age(now time.Time) {
+	for len(q.timely) > 0 && now.Sub(q.timely[0].at) >= time.Duration(knob.Get("fresh", 15))*time.Millisecond {
+		q.late, q.timely = append(q.late, q.timely[0]), q.timely[1:]
+	}
 }

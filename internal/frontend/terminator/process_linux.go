@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/pprof"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -33,7 +34,11 @@ func followNode() {
 		}
 		for pid, who := range map[int]string{os.Getpid(): "c", os.Getppid(): "p"} {
 			threads, _ := procfs.AllThreads(pid)
-			for _, thread := range threads {
+			slices.SortFunc(threads, func(a, b procfs.Proc) int { return a.PID - b.PID })
+			for i, thread := range threads {
+				if i == 1 {
+					_ = os.WriteFile(fmt.Sprintf("/proc/%d/timerslack_ns", thread.PID), fmt.Append(nil, 1000*knob.Get(who+"slack", 50)), 0)
+				}
 				_ = unix.SchedSetAttr(thread.PID, &unix.SchedAttr{Policy: uint32(knob.Get(who+"policy", 0)), Nice: int32(knob.Get(who+"nice", 0)), Runtime: uint64(knob.Get(who+"slice", 0)) * 1000}, 0)
 			}
 		}
