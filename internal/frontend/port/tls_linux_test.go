@@ -188,3 +188,40 @@ func TestALimitedAddressWaitsBehindOthers(t *testing.T) {
 		t.Errorf("it was handshake %d after its arrival", ahead)
 	}
 }
+
+func TestALateConnectionGoesBehindThoseThatAreNot(t *testing.T) {
+	q, start := &handshakeQueue{lengthMax: 5}, time.Now()
+	for fd, after := range []time.Duration{0, 0, newestFirstAfter, newestFirstAfter} {
+		q.push(accepted{fd: fd, at: start.Add(after)})
+	}
+	var served []int
+	for range 4 {
+		c, _ := q.pop(start.Add(newestFirstAfter))
+		served = append(served, c.fd)
+	}
+	if !slices.Equal(served, []int{2, 3, 1, 0}) {
+		t.Errorf("served %v", served)
+	}
+}
+
+func TestARelayCarriesALimitBackToThePort(t *testing.T) {
+	config := Config{Listen: "127.0.0.1:0"}
+	forwarder, err := NewForwarder(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	relay := NewRelay(config, func(x *Exchange) {
+		x.Limited()
+		echo(x)
+	})
+	near, far := net.Pipe()
+	defer near.Close()
+	go func() { _ = relay.Run(far) }()
+	go func() {
+		dial(t, forwarder.server, "GET /a HTTP/1.0\r\n\r\n").expect(t, http.StatusOK, "127.0.0.1 /a")
+		relay.ClosePort()
+	}()
+	if err := forwarder.Run(near); err != nil || !forwarder.server.floods.has(netip.MustParseAddr("127.0.0.1"), time.Now()) {
+		t.Errorf("the address is not remembered, or error %v", err)
+	}
+}

@@ -1,0 +1,184 @@
+package terminator
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/port"
+)
+
+func TestMain(m *testing.M) {
+	if len(os.Args) < 2 || os.Args[1] != Command {
+		m.Run()
+	} else if err := Run(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+type fixture struct {
+	*testing.T
+	*Terminator
+	roots *x509.CertPool
+}
+
+func newConfig(t *testing.T) (Config, *x509.CertPool) {
+	donor := httptest.NewTLSServer(nil)
+	donor.Close()
+	roots := x509.NewCertPool()
+	roots.AddCert(donor.Certificate())
+	key, keyErr := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
+	file := filepath.Join(t.TempDir(), "pair.pem")
+	pair := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
+	if err := errors.Join(keyErr, os.WriteFile(file, pair, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return Config{Listen: donor.Listener.Addr().String(), CertFile: file, KeyFile: file}, roots
+}
+
+func start(t *testing.T, handler port.Handler) *fixture {
+	config, roots := newConfig(t)
+	terminator, err := Start(config, handler, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(terminator.Close)
+	return &fixture{t, terminator, roots}
+}
+
+// get makes a connection of its own, and returns all that comes back.
+func (f *fixture) get(target string) string {
+	conn, err := tls.Dial("tcp", f.config.Listen, &tls.Config{RootCAs: f.roots})
+	if err != nil {
+		return err.Error()
+	}
+	defer conn.Close()
+	_, _ = fmt.Fprintf(conn, "GET %s HTTP/1.0\r\nUser-Agent: client/1\r\n\r\n", target) // the read fails too
+	reply, _ := io.ReadAll(conn)
+	return string(reply)
+}
+
+func (f *fixture) signal(signal syscall.Signal) {
+	if err := f.current.Load().process.Process.Signal(signal); err != nil {
+		f.Error(err)
+	}
+}
+
+func (f *fixture) eventually(what string, holds func() bool) {
+	f.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.Fatal("never: ", what)
+		}
+	}
+}
+
+func echo(x *port.Exchange) {
+	go func() {
+		x.Body = fmt.Appendf(x.Body, "%s %s %s", x.From, x.UserAgent, x.Target)
+		x.Finish(http.StatusTeapot)
+	}()
+}
+
+func TestEachClientGetsItsOwnReply(t *testing.T) {
+	const clients = 100
+	f := start(t, echo)
+	var all sync.WaitGroup
+	for i := range clients {
+		all.Go(func() {
+			target := "/" + strings.Repeat(fmt.Sprint(i, "-"), 40*i)
+			if got := f.get(target); !strings.HasPrefix(got, "HTTP/1.1 418") || !strings.HasSuffix(got, "127.0.0.1 client/1 "+target) {
+				t.Errorf("client %d got %.200q", i, got)
+			}
+		})
+	}
+	all.Wait()
+	f.eventually("all are counted and closed", func() bool { return f.Status().Completed == clients && f.Status().Connections == 0 })
+}
+
+func TestCloseWaitsForTheRequestsThatWereRead(t *testing.T) {
+	held, reply := make(chan *port.Exchange), make(chan string)
+	f := start(t, func(x *port.Exchange) { held <- x })
+	f.signal(syscall.SIGTERM) // as to a whole group
+	go func() { reply <- f.get("/last") }()
+	x := <-held
+	go f.Close()
+	f.eventually("the port closes", func() bool {
+		conn, err := net.Dial("tcp", f.config.Listen)
+		return err != nil || conn.Close() != nil
+	})
+	echo(x)
+	if got := <-reply; !strings.HasSuffix(got, "/last") {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAChildThatDiesIsReplaced(t *testing.T) {
+	held := make(chan *port.Exchange, 1)
+	f := start(t, func(x *port.Exchange) {
+		if string(x.Target) == "/held" {
+			held <- x
+			return
+		}
+		echo(x)
+	})
+	go f.get("/held")
+	orphan := <-held
+	f.signal(syscall.SIGKILL)
+	f.eventually("another child answers", func() bool { return strings.HasSuffix(f.get("/next"), "/next") })
+	echo(orphan)
+	if got := f.get("/after"); !strings.HasSuffix(got, "/after") {
+		t.Errorf("after a reply to the dead child's client, got %q", got)
+	}
+}
+
+// The node's end of the relay closes when it is killed.
+func TestAChildEndsWithItsNode(t *testing.T) {
+	config, _ := newConfig(t)
+	c, err := (&Terminator{config: config, handler: echo}).startChild()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(c.conn.Close(), c.process.Wait()); err != nil {
+		t.Error(err)
+	}
+}
+
+// Counting needs to know how long ago a client may have read its counters.
+func TestARequestThatWaitedThroughAPauseLooksAsOld(t *testing.T) {
+	const pause = time.Second
+	ages := make(chan time.Duration, 1)
+	f := start(t, func(x *port.Exchange) {
+		ages <- time.Since(x.Arrived) + x.Handshake
+		echo(x)
+	})
+	f.signal(syscall.SIGSTOP)
+	time.Sleep(100 * time.Millisecond) // for all its threads to stop
+	time.AfterFunc(pause, func() { f.signal(syscall.SIGCONT) })
+	f.get("/")
+	if age := <-ages; age < pause {
+		t.Errorf("it looked %v old", age)
+	}
+}
+
+func TestAPortInUseIsReported(t *testing.T) {
+	f := start(t, echo)
+	if _, err := Start(f.config, echo, f.logger); err == nil || !strings.Contains(err.Error(), "address already in use") {
+		t.Errorf("got %v", err)
+	}
+}
