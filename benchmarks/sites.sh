@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Plays a storm of 15,000 announces a second against three sites, 20, 50 and 80 ms apart. A quarter of the
-# way in, site DOWN falls silent. The generator is beside the other two, and announces to those alone.
+# Plays a storm of 15,000 announces a second against three sites, 20, 50 and 80 ms apart. After 15 s,
+# site DOWN falls silent. Each of the other two has a generator beside it.
 #
 #   benchmarks/sites.sh [BENCH FLAGS]
 #
@@ -8,7 +8,8 @@
 # acknowledgements stopped. It needs Linux, root and iproute2, and stays in namespaces of its own.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-: "${DOWN:=1}" "${LINKS:=1-2=20ms 1-3=50ms 2-3=80ms}" "${CORES:=2}" "${FIRST_CORE:=0}" "${SECONDS_RUN:=40}"
+: "${DOWN:=1}" "${LINKS:=1-2=20ms 1-3=50ms 2-3=80ms}" "${CORES:=2}" "${FIRST_CORE:=0}"
+: "${LOAD_SEC:=60}" # for importing the community and starting its peers
 
 if [[ -z ${INSIDE:-} ]]; then
 	# When this shell ends, so does every process in the new namespaces.
@@ -16,7 +17,7 @@ if [[ -z ${INSIDE:-} ]]; then
 fi
 mount -t tmpfs none /run
 dir=$(mktemp -d "${TMPDIR:-/var/tmp}/lanternhold-sites.XXXXXX")
-trap 'kill -KILL $(jobs -p); wait 2>/dev/null; rm -rf "$dir"' EXIT
+trap 'kill -KILL $(jobs -p) 2>/dev/null; wait 2>/dev/null; rm -rf "$dir"' EXIT
 go build -o "$dir" ./cmd/lanternhold ./benchmarks/delay
 : "${SERVER:=$dir/lanternhold}" "${LOAD_CORES:=$((FIRST_CORE + 3 * CORES))-$(($(nproc) - 1))}"
 
@@ -41,15 +42,19 @@ for n in 1 2 3; do
 done
 LANTERNHOLD_TOKEN=$(<"$dir/kit/token")
 export LANTERNHOLD_TOKEN
-urls() { echo "http://${up[0]}:$1,http://${up[1]}:$1"; }
 until curl -sf --noproxy '*' "http://${up[0]}:7002/readyz" >/dev/null; do sleep 0.2; done
 
-taskset -c "$LOAD_CORES" "$dir/lanternhold" bench --api "$(urls 7002)" --announce "$(urls 7001)" --connection keep-alive \
-	--rate 15000 --storm-peers 60000 --storm-join 10s --duration "${SECONDS_RUN}s" "$@" > >(tee "$dir/runs") &
-bench=$!
-until grep -qs ^preloaded "$dir/runs"; do kill -0 $bench && sleep 0.1; done
-sleep $((SECONDS_RUN / 4))
-"$dir/lanternhold" cluster status --api "$(urls 7002)" >"$dir/status"
+# One generator would run out of descriptors during an election.
+start=$(($(date +%s) + LOAD_SEC))
+generators=()
+for part in 0 1; do
+	taskset -c "$LOAD_CORES" "$dir/lanternhold" bench --api "http://${up[part]}:7002" --announce "http://${up[part]}:7001" \
+		--parts 2 --part $part --start-at $start --members 40000 --connection keep-alive \
+		--rate 7500 --storm-peers 60000 --storm-join 10s --duration 40s "$@" &
+	generators+=($!)
+done
+sleep $((LOAD_SEC + 15))
+"$dir/lanternhold" cluster status --api "http://${up[0]}:7002"
 ip -n "node$DOWN" link set "site$DOWN" down
-wait $bench
-[[ -z ${VERBOSE:-} ]] || cat "$dir/status" "$dir"/node?.log
+for generator in "${generators[@]}"; do wait "$generator"; done
+[[ -z ${VERBOSE:-} ]] || cat "$dir"/node?.log
