@@ -9,7 +9,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 : "${DOWN:=1}" "${LINKS:=1-2=20ms 1-3=50ms 2-3=80ms}" "${CORES:=2}" "${FIRST_CORE:=0}"
-: "${LOAD_SEC:=60}" # for importing the community and starting its peers
+: "${LOAD_SEC:=90}" # for importing the community and starting its peers
 
 if [[ -z ${INSIDE:-} ]]; then
 	# When this shell ends, so does every process in the new namespaces.
@@ -54,7 +54,6 @@ for part in 0 1; do
 	generators+=($!)
 done
 sleep $((LOAD_SEC + 15))
-"$dir/lanternhold" cluster status --api "http://${up[0]}:7002"
 ip -n "node$DOWN" link set "site$DOWN" down
 for generator in "${generators[@]}"; do wait "$generator"; done
 [[ -z ${VERBOSE:-} ]] || cat "$dir"/node?.log

@@ -90,11 +90,13 @@ func (g *Gate) SetDistance(roundTrip time.Duration) {
 }
 
 // Adapt resizes the pool. One goroutine calls it about ten times a second, so it
-// takes half a second of slow replies to reach the smallest size.
+// takes half a second of slow replies to reach the smallest size. Between distant nodes it takes
+// longer in proportion, since each step shows its effect only after an announce's travel.
 func (g *Gate) Adapt() {
 	capacity, timeout := g.capacity.Load(), g.timeout.Load()
 	waits := g.waits.Swap(0)
-	slow := g.waited.Swap(0) > waits*(int64(slowAfter)+g.travel.Load())
+	allowed := int64(slowAfter) + g.travel.Load()
+	slow := g.waited.Swap(0) > waits*allowed
 	if waits > 0 {
 		g.behind = slow
 	}
@@ -105,7 +107,8 @@ func (g *Gate) Adapt() {
 	case timeout > 0:
 		g.timeout.Store(timeout - 1)
 	case slow:
-		g.capacity.Store(max(capacity-capacity/3, g.capacityMax/shrinkMax))
+		step := int32(int64(capacity/3) * int64(slowAfter) / allowed)
+		g.capacity.Store(max(capacity-step, g.capacityMax/shrinkMax))
 	default:
 		g.capacity.Store(min(capacity+capacity/4+1, g.capacityMax))
 	}

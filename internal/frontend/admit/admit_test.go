@@ -101,3 +101,16 @@ func TestDistanceIsNoOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortStallBetweenDistantNodesShedsNothing(t *testing.T) {
+	const inFlight = 2600 // 7,500 a second that take 350 ms
+	g := NewGate(12288, 32768)
+	g.SetDistance(80 * time.Millisecond)
+	for range 5 {
+		g.Observe(350 * time.Millisecond)
+		g.Adapt()
+	}
+	if storm := offer(g, inFlight, func(i int) (int, *model.Announce) { return 0, announce(i, 0, model.EventNone) }); len(storm) < inFlight {
+		t.Errorf("%d of %d got in", len(storm), inFlight)
+	}
+}

@@ -56,8 +56,8 @@ func (t *Traffic) String() string {
 		text += fmt.Sprintf(", apart from the kill p99 %.1f ms and max %.0f ms", t.ApartFromKill.P99, t.ApartFromKill.Max)
 	}
 	if t.Acknowledged < t.Count {
-		text += fmt.Sprintf(", %d acknowledged (p99 %.0f ms), %d told to try again (p99 %.0f ms), %d rejected, %d lost",
-			t.Acknowledged, t.AckLatency.P99, t.TriedAgain, t.RefusalLatency.P99, t.Rejected, t.Lost)
+		text += fmt.Sprintf(", %d acknowledged (p99 %.0f ms, max %.0f ms), %d told to try again (p99 %.0f ms), %d rejected, %d lost",
+			t.Acknowledged, t.AckLatency.P99, t.AckLatency.Max, t.TriedAgain, t.RefusalLatency.P99, t.Rejected, t.Lost)
 	}
 	if len(t.SlowSeconds) > 0 {
 		text += fmt.Sprintf(", slow seconds %v", t.SlowSeconds)
