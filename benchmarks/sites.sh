@@ -4,8 +4,8 @@
 #
 #   benchmarks/sites.sh [BENCH FLAGS]
 #
-# By default the middle site goes, so that the two that remain are 80 ms apart. The longest announce bounds how long
-# acknowledgements stopped. It needs Linux, root and iproute2, and stays in namespaces of its own.
+# By default the middle site goes, so that the two that remain are 80 ms apart.
+# It needs Linux, root and iproute2, and stays in namespaces of its own.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 : "${DOWN:=1}" "${LINKS:=1-2=20ms 1-3=50ms 2-3=80ms}" "${CORES:=2}" "${FIRST_CORE:=0}"
@@ -16,6 +16,7 @@ if [[ -z ${INSIDE:-} ]]; then
 	INSIDE=1 exec unshare --net --pid --fork --kill-child --mount-proc "$0" "$@"
 fi
 mount -t tmpfs none /run
+echo 10000 65000 >/proc/sys/net/ipv4/ip_local_port_range
 dir=$(mktemp -d "${TMPDIR:-/var/tmp}/lanternhold-sites.XXXXXX")
 trap 'kill -KILL $(jobs -p) 2>/dev/null; wait 2>/dev/null; rm -rf "$dir"' EXIT
 go build -o "$dir" ./cmd/lanternhold ./benchmarks/delay

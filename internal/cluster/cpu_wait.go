@@ -1,13 +1,13 @@
 package cluster
 
 import (
-	"runtime"
 	"time"
 
 	"github.com/prometheus/procfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // A process was paused if a sleep of pauseCheckEvery took twice as long, and it ran meanwhile
@@ -58,13 +58,17 @@ func (e *engine) watchForPauses(self procfs.Proc, length time.Duration) (paused 
 
 // cpuWatch sums the kernel's account of each thread.
 type cpuWatch struct {
-	self procfs.Proc
-	last map[int]procfs.ProcSchedstat
+	self      procfs.Proc
+	last      map[int]procfs.ProcSchedstat
+	lastChild time.Duration
 }
 
 // read returns the times since the last call.
 func (w *cpuWatch) read() (replica.CPUTime, error) {
-	cpu := replica.CPUTime{Cores: runtime.GOMAXPROCS(0)}
+	// Waiting for the node's own TLS process is no starvation.
+	child := yield.ChildCPU()
+	cpu := replica.CPUTime{Cores: yield.Cores(), Ran: child - w.lastChild}
+	w.lastChild = child
 	usual, err := w.self.Stat()
 	if err != nil {
 		return cpu, err

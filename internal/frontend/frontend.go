@@ -24,11 +24,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/frontend/admit"
-	"github.com/lanternhold/lanternhold/internal/frontend/certs"
 	"github.com/lanternhold/lanternhold/internal/frontend/limit"
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
 	"github.com/lanternhold/lanternhold/internal/frontend/terminator"
-	"github.com/lanternhold/lanternhold/internal/knob"
 )
 
 // How many announces may wait for the cluster. Package admit says who is shed as they fill.
@@ -132,11 +130,6 @@ func (s *Server) openPorts(config *Config) (err error) {
 		if s.port, err = port.Listen(port.Config{Listen: config.Listen, TrustedProxies: config.TrustedProxies}, s.serve); err != nil {
 			return err
 		}
-	}
-	if config.TLS != nil && knob.Get("child", 1) == 0 {
-		secure, _ := certs.Load(config.TLS.CertFile, config.TLS.KeyFile, s.logger)
-		s.port, err = port.Listen(port.Config{Listen: config.TLS.Listen, TLS: secure, Gather: true}, s.serve)
-		return err
 	}
 	if config.TLS != nil {
 		if s.tlsPort, err = terminator.Start(*config.TLS, s.serve, s.logger); err != nil {

@@ -7,12 +7,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"strconv"
-	"strings"
-	"syscall"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/knob"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
@@ -43,7 +39,7 @@ const (
 // in a large cluster each slows the announces of every node. It stays below the
 // seven tenths at which the runtime may start one of its own.
 func garbageAllowed(liveBytes uint64) uint64 {
-	return max(uint64(knob.Get("garbage", 112))<<20, min(liveBytes-min(liveBytes, smallHeapBytes), liveBytes/3*2))
+	return max(garbageBytes, min(liveBytes-min(liveBytes, smallHeapBytes), liveBytes/3*2))
 }
 
 // collectionAt returns the size of the heap's objects at which a collection starts.
@@ -80,12 +76,6 @@ func collectEarly(ctx context.Context) {
 		now := time.Now()
 		onBeat := now.Sub(now.Truncate(collectionBeat)) < look
 		metrics.Read(heap)
-		if n := knob.Get("procs", 0); n > 0 && n != runtime.GOMAXPROCS(0) {
-			runtime.GOMAXPROCS(n)
-		}
-		if knob.Get("huge", 0) == 1 {
-			hugePages()
-		}
 		live, objects, free := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
 		before := allocated
 		allocated = float64(heap[3].Value.Uint64())
@@ -101,20 +91,6 @@ func collectEarly(ctx context.Context) {
 			unusedLooks = 0
 		case objects > collectionAt(live, onBeat) && (onBeat || bytesPerSec < hasteBytesPerSec):
 			runtime.GC()
-		}
-	}
-}
-
-func hugePages() {
-	maps, _ := os.ReadFile("/proc/self/maps")
-	for line := range strings.Lines(string(maps)) {
-		span, rest, _ := strings.Cut(line, " ")
-		from, to, _ := strings.Cut(span, "-")
-		start, _ := strconv.ParseUint(from, 16, 64)
-		end, _ := strconv.ParseUint(to, 16, 64)
-		if strings.HasPrefix(rest, "rw-p") && end-start > 8<<20 {
-			_, _, _ = syscall.Syscall(syscall.SYS_MADVISE, uintptr(start), uintptr(end-start), 14)
-			_, _, _ = syscall.Syscall(syscall.SYS_MADVISE, uintptr(start), uintptr(end-start), 25)
 		}
 	}
 }

@@ -8,7 +8,6 @@ package yield
 import (
 	"io"
 	"runtime/metrics"
-	"sync/atomic"
 	"time"
 )
 
@@ -39,7 +38,7 @@ func (j *Job) Yield() {
 	}
 	// Rests count by the clock, since on a busy node a sleep ends in a wait for a processor.
 	restEnd := now.Add(min(j.restSaved+rest, restSavedMax))
-	for ; now.Before(restEnd) && j.scheduler.contended(); now = time.Now() {
+	for ; now.Before(restEnd) && (processors.lone.Load() || j.scheduler.contended()); now = time.Now() {
 		// Unlike runtime.Gosched, a sleep lets the processor poll the network.
 		time.Sleep(rest)
 	}
@@ -52,7 +51,7 @@ type scheduler [3]metrics.Sample
 // contended also counts a node with no idle processor, since nobody there would
 // notice a timer or a packet. A lone processor is never idle while it asks.
 func (s *scheduler) contended() bool {
-	if int64(time.Since(origin)) < coresWantedUntil.Load() {
+	if coresAreWanted() {
 		return true
 	}
 	waiting, running, processors := &s[0], &s[1], &s[2]
@@ -78,13 +77,3 @@ func (w *writer) Write(data []byte) (written int, err error) {
 	}
 	return written, err
 }
-
-// coresWantedUntil is an offset from origin.
-var (
-	origin           = time.Now()
-	coresWantedUntil atomic.Int64
-)
-
-// CoresWanted has background work give way for a while to another process of the node, which
-// Go's scheduler cannot see.
-func CoresWanted(d time.Duration) { coresWantedUntil.Store(int64(time.Since(origin) + d)) }

@@ -50,7 +50,6 @@ type Config struct {
 	// ConnectionsMax defaults to three quarters of the descriptor limit, up to
 	// 65,536. When full, the connection that has kept us waiting longest is closed.
 	ConnectionsMax int
-	Gather         bool
 }
 
 func (c *Config) connectionsMax() int { return cmp.Or(c.ConnectionsMax, DefaultConnectionsMax()) }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/knob"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
@@ -14,6 +13,8 @@ const (
 	// pauseMin is the silence from which a Forwarder is taken to have been paused. It is chosen,
 	// as half of the shortest time for which a request may wait.
 	pauseMin = 500 * time.Millisecond
+	// coresWantedFor is how long background work gives way after a handshake was delayed. It is measured.
+	coresWantedFor = 100 * time.Millisecond
 	// FlushTime is ample for emptying the kernel's queues after a pause. Their contents carry no arrival time.
 	FlushTime = 300 * time.Millisecond
 )
@@ -89,9 +90,10 @@ func (r *Relay) noteBatch(sent time.Time, status Status) {
 	r.heard = sent
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if ms := knob.Get("press", 100); status.Delayed > r.status.Delayed && ms > 0 {
-		yield.CoresWanted(time.Duration(ms) * time.Millisecond)
+	if status.Delayed > r.status.Delayed {
+		yield.CoresWanted(coresWantedFor)
 	}
+	yield.AddChildCPU(status.CPU - r.status.CPU)
 	r.status = status
 }
 

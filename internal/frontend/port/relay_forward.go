@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/knob"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 const (
@@ -67,13 +67,13 @@ func (f *Forwarder) forward(to io.Writer) error {
 		select {
 		case x = <-f.requests:
 			if !w.full() {
-				every := time.Duration(knob.Get("every", 8)) * time.Millisecond
-				time.Sleep(time.Until(time.Now().Truncate(every).Add(every)))
+				time.Sleep(time.Until(time.Now().Truncate(forwardEvery).Add(forwardEvery)))
 			}
 		case <-heartbeat.C:
 		}
 		w.begin()
 		header, now := requestsHeader{systemClock(), f.server.Status()}, time.Now()
+		header.CPU = yield.ProcessCPU()
 		header.Code(&w.Coder)
 		f.mu.Lock()
 		for ; x != nil; x = w.next(f.requests) {

@@ -25,6 +25,8 @@ const (
 // Status is what a port says of itself.
 type Status struct {
 	Connections int64
+	// CPU is all that the port's process has used. Only a Relay says.
+	CPU time.Duration
 	// The rest count a TLS port's connections, on Linux.
 	Queued    int64 // now waiting for a handshake
 	Completed int64
@@ -41,6 +43,7 @@ type requestsHeader struct {
 
 func (h *requestsHeader) Code(c *codec.Coder) {
 	codec.Int(c, &h.sentAt)
+	codec.Int(c, &h.CPU)
 	for _, count := range [...]*int64{&h.Connections, &h.Queued, &h.Completed, &h.Failed, &h.Refused, &h.Delayed} {
 		codec.Int(c, count)
 	}

@@ -12,12 +12,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
-	"github.com/lanternhold/lanternhold/internal/knob"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 const (
-	// sliceTime is how long a loop starts handshakes before the rest of the node has a turn.
+	// sliceTime is how long a loop starts handshakes before the rest of the process has a turn, and
+	// how long it lets work gather when it has too little.
 	sliceTime = 2 * time.Millisecond
 	// delayedAfter is the wait in the queue that shows the loops to be short of processor time. It is chosen.
 	delayedAfter = 2 * sliceTime
@@ -29,7 +29,7 @@ const (
 
 // handshakeLoop takes connections from the queue through crypto/tls's handshake, up to their
 // first request. Each handshake is a coroutine that returns to the loop instead of blocking,
-// so no thread is woken for it, and at most one goroutine for each core ever competes with
+// so no thread is woken for it, and at most one thread for each core ever competes with
 // replication. Each turn finishes what was begun before it begins more, so under overload no
 // cryptography is spent on a connection that is then refused.
 //
@@ -49,8 +49,6 @@ type handshakeLoop struct {
 	suspended map[int32]*list.Element // by descriptor
 	byAge     list.List               // of *handshake, oldest first
 	spares    []*handshake
-	gathered  []*Exchange
-	period    time.Time
 }
 
 // handshake is a coroutine, and the connection that it serves now.
@@ -89,7 +87,7 @@ func (l *handshakeLoop) run(ctx context.Context) {
 	defer l.close()
 	events := make([]unix.EpollEvent, 256)
 	for ctx.Err() == nil {
-		turnEnd := time.Now().Add(time.Duration(knob.Get("nap", 2000)) * time.Microsecond)
+		turnEnd := time.Now().Add(sliceTime)
 		ready, _ := unix.EpollWait(l.epoll, events, 0)
 		for _, event := range events[:max(ready, 0)] {
 			if place := l.suspended[event.Fd]; place != nil {
@@ -100,21 +98,14 @@ func (l *handshakeLoop) run(ctx context.Context) {
 		l.abandon(now.Add(-HeadTimeout))
 		l.accept(now)
 		backlogged := l.begin()
-		if period := time.Now().Truncate(8 * time.Millisecond); !period.Equal(l.period) {
-			l.period = period
-			for _, x := range l.gathered {
-				l.server.handler(x)
-			}
-			l.gathered = l.gathered[:0]
-		}
 		switch {
 		case backlogged:
 			select {
 			case l.backlog <- struct{}{}:
 			default:
 			}
-			l.timer.Sleep(time.Duration(knob.Get("ysleep", 0)) * time.Microsecond)
-		case len(l.suspended)+len(l.gathered) > 0:
+			l.timer.Sleep(0)
+		case len(l.suspended) > 0:
 			l.timer.Sleep(time.Until(turnEnd))
 		case l.watches:
 			awaitConnection(l.listener)
@@ -156,7 +147,7 @@ func (l *handshakeLoop) accept(now time.Time) {
 // begin starts handshakes for one slice, and reports whether that was too short.
 func (l *handshakeLoop) begin() (backlogged bool) {
 	start := time.Now()
-	for now := start; now.Sub(start) < time.Duration(knob.Get("slice", 2000))*time.Microsecond; now = time.Now() {
+	for now := start; now.Sub(start) < sliceTime; now = time.Now() {
 		next, found := l.queue.pop(now)
 		if !found {
 			next, found = l.flooding.pop(now)
@@ -172,9 +163,6 @@ func (l *handshakeLoop) begin() (backlogged bool) {
 		h.accepted, h.began, h.abandoned = next, now, false
 		l.suspended[int32(next.fd)] = l.byAge.PushBack(h)
 		l.advance(l.byAge.Back())
-		if knob.Get("yield", 0) == 1 {
-			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-		}
 	}
 	return true
 }
@@ -238,11 +226,7 @@ func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 		s.release(h.fd, x)
 	case s.isOneShot(h.fd, x):
 		x.socket, x.finished, x.sealer = h.fd, s.finished, c
-		if !s.config.Gather {
-			s.handler(x)
-			return
-		}
-		l.gathered = append(l.gathered, x)
+		s.handler(x)
 	default:
 		c.file = socketFile(h.fd)
 		go (&stream{server: s, wire: c.conn, socket: c.file, exchange: x}).serve()

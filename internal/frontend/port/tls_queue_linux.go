@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
-	"github.com/lanternhold/lanternhold/internal/knob"
 )
 
 const (
 	// queueWaitMax is under the 5 s that libtorrent gives a `stopped`, which it never resends.
 	queueWaitMax = 3 * time.Second
 	// newestFirstAfter is the wait after which a connection is late, and goes behind all that are not.
-	// So a shortage of processor time makes some announces late and not all of them. It is measured.
-	newestFirstAfter = 15 * time.Millisecond
+	// So a shortage of processor time makes some announces late and not all of them. It is
+	// derived: the rest of an announce takes up to 30 ms, of the 50 that it should.
+	newestFirstAfter = 20 * time.Millisecond
 	// queueShare is the divisor of the port's connections that may wait in one queue. As
 	// many may be in a handshake once the port is full.
 	queueShare = 4
@@ -91,7 +91,7 @@ func (q *handshakeQueue) pop(now time.Time) (c accepted, found bool) {
 }
 
 func (q *handshakeQueue) age(now time.Time) {
-	for len(q.timely) > 0 && now.Sub(q.timely[0].at) >= time.Duration(knob.Get("fresh", 15))*time.Millisecond {
+	for len(q.timely) > 0 && now.Sub(q.timely[0].at) >= newestFirstAfter {
 		q.late, q.timely = append(q.late, q.timely[0]), q.timely[1:]
 	}
 }

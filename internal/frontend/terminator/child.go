@@ -13,7 +13,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/frontend/certs"
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
-	"github.com/lanternhold/lanternhold/internal/knob"
 )
 
 const (
@@ -28,7 +27,7 @@ const (
 func Run() error {
 	// These often go to a whole group of processes. The node closes the port when it is ready to.
 	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
-	ballast := make([]byte, knob.Get("ballast", 32)<<20)
+	ballast := make([]byte, ballastBytes)
 	defer runtime.KeepAlive(ballast)
 	conn, err := adopt(relayDescriptor)
 	if err != nil {

@@ -2,8 +2,8 @@
 //
 // A handshake leaves 40 kB of garbage and takes most of an announce's processor time. Inside the
 // node, that would start a collection of all its state every few seconds, and Go's scheduler would
-// make replication queue behind handshakes at every step. The child's heap is tiny, and the kernel
-// gives the node's threads a core as soon as they wake.
+// hold announces up at every step while it ran. The child's heap is tiny. The kernel shares the cores
+// between the two, and the node holds its background work back while handshakes are delayed.
 //
 // The child is the node's own binary. It keeps no state, ends as soon as the node does, and is
 // started again if it ends first. Package port has the relay between the two.
@@ -22,6 +22,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -58,7 +59,7 @@ type Terminator struct {
 	logger  *slog.Logger
 	current atomic.Pointer[child]
 	stop    context.CancelFunc
-	stopped chan struct{}
+	running sync.WaitGroup
 }
 
 type child struct {
@@ -69,7 +70,7 @@ type child struct {
 
 // Start returns once the port is open.
 func Start(config Config, handler port.Handler, logger *slog.Logger) (*Terminator, error) {
-	t := &Terminator{config: config, handler: handler, logger: logger, stopped: make(chan struct{})}
+	t := &Terminator{config: config, handler: handler, logger: logger}
 	first, err := t.startChild()
 	if err != nil {
 		return nil, err
@@ -77,7 +78,8 @@ func Start(config Config, handler port.Handler, logger *slog.Logger) (*Terminato
 	t.current.Store(first)
 	ctx, stop := context.WithCancel(context.Background())
 	t.stop = stop
-	go t.supervise(ctx, first)
+	t.running.Go(func() { t.supervise(ctx, first) })
+	t.running.Go(func() { shareCores(ctx) })
 	return t, nil
 }
 
@@ -87,11 +89,10 @@ func (t *Terminator) Status() port.Status { return t.current.Load().relay.Status
 // Close stops accepting, and returns once every request that was read is answered.
 func (t *Terminator) Close() {
 	t.stop()
-	<-t.stopped
+	t.running.Wait()
 }
 
 func (t *Terminator) supervise(ctx context.Context, running *child) {
-	defer close(t.stopped)
 	for err := running.serve(ctx); sleep.For(ctx, restartAfter); {
 		t.logger.Error("the TLS process is not running, and is started again", "error", err)
 		running, err = t.startChild()

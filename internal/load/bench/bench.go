@@ -43,7 +43,8 @@ type bench struct {
 	report   Report
 
 	nodes     []netip.AddrPort
-	tls       *tls.Config // nil for plain HTTP
+	inFlight  []chan struct{} // see dialDriver
+	tls       *tls.Config     // nil for plain HTTP
 	workers   []*worker
 	api       clients // nil for a tracker without accounts
 	scrapers  clients // of the announce port
@@ -96,7 +97,7 @@ func (b *bench) resolve() (err error) {
 			return fmt.Errorf("announce URL %q: %w", raw, err)
 		}
 		node := netip.AddrPortFrom(addr.AddrPort().Addr().Unmap(), addr.AddrPort().Port())
-		b.nodes = append(b.nodes, node)
+		b.nodes, b.inFlight = append(b.nodes, node), append(b.inFlight, make(chan struct{}, inFlightPerNodeMax))
 		spread = spread && node.Addr().Is4() && node.Addr().IsLoopback()
 		if parsed.Scheme == "https" {
 			b.tls = &tls.Config{ServerName: parsed.Hostname()}
@@ -206,5 +207,5 @@ func (b *bench) newDriver(connection string) (driver, error) {
 	if config != nil && b.options.Resume {
 		config.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	}
-	return newDialDriver(b.nodes, config), nil
+	return newDialDriver(b.nodes, b.inFlight, config), nil
 }

@@ -46,6 +46,8 @@ type dialDriver struct {
 	nodes []netip.AddrPort
 	tls   *tls.Config
 	idle  []chan net.Conn // by node
+	// inFlight has a token for each announce to a node from the default address. All workers share it.
+	inFlight []chan struct{}
 
 	mu    sync.Mutex
 	ended []ended
@@ -55,8 +57,12 @@ type dialDriver struct {
 // fewer than a preload has in flight, those it closed would use up the local ports.
 const idlePerNodeMax = settleInFlight
 
-func newDialDriver(nodes []netip.AddrPort, config *tls.Config) *dialDriver {
-	d := &dialDriver{nodes: nodes, tls: config}
+// inFlightPerNodeMax is under half of Linux's local ports. Beyond that half each connect searches them
+// all, and a generator never catches up. An announce that waits for its turn is late on its own clock.
+const inFlightPerNodeMax = 13_500
+
+func newDialDriver(nodes []netip.AddrPort, inFlight []chan struct{}, config *tls.Config) *dialDriver {
+	d := &dialDriver{nodes: nodes, inFlight: inFlight, tls: config}
 	for range nodes {
 		d.idle = append(d.idle, make(chan net.Conn, idlePerNodeMax))
 	}
@@ -76,6 +82,10 @@ func (d *dialDriver) send(s shot, from netip.Addr, request []byte) {
 var replyBuffers = sync.Pool{New: func() any { return new([replyBytesMax]byte) }}
 
 func (d *dialDriver) exchange(s shot, from netip.Addr, request []byte) answer {
+	if !from.IsValid() {
+		d.inFlight[s.node] <- struct{}{}
+		defer func() { <-d.inFlight[s.node] }()
+	}
 	conn, err := d.connect(s, from)
 	if err != nil {
 		return lost

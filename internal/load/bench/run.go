@@ -18,6 +18,8 @@ const (
 	// A search climbs by searchClimb until a run fails, and then descends by searchDescent.
 	searchClimb   = 1.25
 	searchDescent = 0.95
+	// silenceShownMs is the shortest stretch without acknowledgements that a run's line mentions.
+	silenceShownMs = 300
 	// rest lets the servers empty their queues between two runs of different rates.
 	rest = 2 * time.Second
 )
@@ -58,6 +60,9 @@ func (t *Traffic) String() string {
 	if t.Acknowledged < t.Count {
 		text += fmt.Sprintf(", %d acknowledged (p99 %.0f ms, max %.0f ms), %d told to try again (p99 %.0f ms), %d rejected, %d lost",
 			t.Acknowledged, t.AckLatency.P99, t.AckLatency.Max, t.TriedAgain, t.RefusalLatency.P99, t.Rejected, t.Lost)
+	}
+	if t.SilenceMs >= silenceShownMs {
+		text += fmt.Sprintf(", none acknowledged for %d ms", t.SilenceMs)
 	}
 	if len(t.SlowSeconds) > 0 {
 		text += fmt.Sprintf(", slow seconds %v", t.SlowSeconds)

@@ -9,6 +9,8 @@ import (
 // latencyTarget is the p99 at or under which a rate counts.
 const latencyTarget = 50 * time.Millisecond
 
+const silenceStep = 10 * time.Millisecond
+
 // Latency summarizes the times of some requests, in milliseconds.
 type Latency struct {
 	Count int64   `json:"count"`
@@ -46,6 +48,8 @@ type Traffic struct {
 	RefusalLatency Latency `json:"refusal_latency"`
 	// ApartFromKill is Latency without the 2 s at the kill, in a run that had one.
 	ApartFromKill *Latency `json:"apart_from_kill,omitempty"`
+	// SilenceMs is the longest stretch of the run with no acknowledgement, to 10 ms.
+	SilenceMs int64 `json:"silence_ms"`
 	// SlowSeconds lists the seconds of the run whose own p99 missed the target.
 	SlowSeconds []int `json:"slow_seconds"`
 	// Histogram is the whole of Latency in HdrHistogram's log format, for Merge.
@@ -58,6 +62,7 @@ type class struct {
 	all, acks, refusals timings
 	apartFromKill       timings // empty in a run without one
 	sent, slow          []int64 // by second of the scheduled send
+	heard               []bool  // whether each silenceStep of the run had an acknowledgement
 }
 
 // tally is one worker's record of a run.
@@ -73,6 +78,7 @@ func newTally(start, killAt time.Time, length time.Duration) *tally {
 	t := &tally{start: start, killAt: killAt, length: length, behind: newTimings()}
 	for _, c := range []*class{&t.usual, &t.storm} {
 		c.all, c.acks, c.refusals, c.apartFromKill = newTimings(), newTimings(), newTimings(), newTimings()
+		c.heard = make([]bool, length/silenceStep)
 		c.sent, c.slow = make([]int64, length/time.Second+1), make([]int64, length/time.Second+1)
 	}
 	return t
@@ -90,6 +96,9 @@ func (t *tally) record(storm bool, scheduled time.Time, result answer) {
 	}
 	if result == acknowledged {
 		c.acks.add(took)
+		if step := int(time.Since(t.start) / silenceStep); step >= 0 && step < len(c.heard) {
+			c.heard[step] = true
+		}
 	} else {
 		took = replyTimeout
 	}
@@ -112,6 +121,9 @@ func (c *class) merge(other *class) {
 	c.apartFromKill.Merge(other.apartFromKill.Histogram)
 	c.acks.Merge(other.acks.Histogram)
 	c.refusals.Merge(other.refusals.Histogram)
+	for step, heard := range other.heard {
+		c.heard[step] = c.heard[step] || heard
+	}
 	for second := range c.sent {
 		c.sent[second] += other.sent[second]
 		c.slow[second] += other.slow[second]
@@ -127,6 +139,14 @@ func (c *class) summary() Traffic {
 	t.Histogram = string(encoded)
 	if c.apartFromKill.TotalCount() > 0 {
 		t.ApartFromKill = new(c.apartFromKill.summary())
+	}
+	var silence time.Duration
+	for _, heard := range c.heard {
+		silence += silenceStep
+		if heard {
+			silence = 0
+		}
+		t.SilenceMs = max(t.SilenceMs, silence.Milliseconds())
 	}
 	for second, sent := range c.sent {
 		if c.slow[second]*100 > sent {
