@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// pauseMin is the silence from which a Forwarder is taken to have been paused. It is chosen,
+	// pausedAfter is the silence from which a Forwarder is taken to have been paused. It is chosen,
 	// as half of the shortest time for which a request may wait.
-	pauseMin = 500 * time.Millisecond
+	pausedAfter = 500 * time.Millisecond
 	// coresWantedFor is how long background work gives way after a handshake was delayed. It is measured.
 	coresWantedFor = 100 * time.Millisecond
 	// FlushTime is ample for emptying the kernel's queues after a pause. Their contents carry no arrival time.
@@ -81,7 +81,7 @@ func (r *Relay) receive(c *codec.Coder) {
 }
 
 func (r *Relay) noteBatch(sent time.Time, status Status) {
-	if sent.Sub(r.heard) >= pauseMin {
+	if sent.Sub(r.heard) >= pausedAfter {
 		if r.heard.After(r.resumedAt.Add(FlushTime)) {
 			r.pausedAt = r.heard
 		}
