@@ -18,13 +18,14 @@ an import, and a restarted node restores every shard at once. Moving its shards 
 
 The price is that a node which falls sick during an import or a rebuild is found only afterwards, unless its link has a backlog and another node does the work.
 
-Real clusters on a starved machine then showed three more ways to stand out, two of them made by this change:
+Real clusters on a starved machine then showed more ways to stand out, three of them made by these changes:
 
 | seen | cause | change |
 | --- | --- | --- |
 | All three nodes waited 160% for a processor, and one was found starved | A saturated node reported no wait, so the one just under half its cores stood out | The median takes every node's figures. Only the verdict is excused. |
 | On three sites, all starved alike, the two nearest were found to stall | A long link is allowed one more round trip, so it hid the stalls that the short one showed | The median also counts half of what a short link would have |
 | One simulated seed in twelve, with 3% loss everywhere | A link counted as lossless until it had three lossy seconds | The median takes the plain share, and a verdict needs 12 repeats |
+| All three were a second behind, and one was found to have a backlog | The other link had been prompt for a moment | It must have been prompt for 3 s. Delay is held against the median link's worst second too. |
 
 ## The choked leader
 
@@ -39,12 +40,14 @@ Four smaller faults came out with it:
 - **The extra changes of leader,** as we read the code. Whichever follower won first was then relieved by the other, for the roster's order, if the verdict had not yet come. A stand-in now keeps a group until its first choice is back.
 - **`/readyz` passed in 4 of the first 12 seconds.** The others' findings waited in the same backlog, and each broken link ended the withdrawal. The node now tells from its own probes.
 - **The status said "does not answer"** whenever the link broke, and advised a restart. It now keeps the diagnosis through 10 s of silence.
-- **Catching up held the healthy leader's loop for 114 ms,** since it encoded 16 MiB for the follower in one turn. Shards now have 2 MiB in flight.
+- **Catching up held the healthy leader's loop for 114 ms,** probably by encoding 16 MiB for the follower in one turn. Shards now have 2 MiB in flight. On separate
+  machines the loop once stood for 267 ms during the fault itself, so a sick follower with a full link is now sent no shard's entries.
 
-**A wrong lead.** One run still had 12 s through the healthy nodes, from the tenth second on. Their own timings showed nothing over 100 ms. The choked node's generator
-had opened thousands of connections, and starved the other two on the same machine. The 2.2 s had that arrangement too.
+**The generator.** Some runs still had 12 s through a healthy node, for as long as they lasted. That node's own timings showed nothing over 100 ms, and it had no announce in flight.
+We first blamed generators that shared a machine, but it happened on separate ones too. During the stall the generator had opened so many connections that it spent its cores on
+opening and closing them, and it never caught up. It now bounds them. The 2.2 s may have been the same; its logs are gone.
 
-The simulator's test of a choked link was once reported to fail, and no output was kept. It passed 340 seeds before these changes, so the cause of that failure is not known.
+The simulator's test of a choked link was once reported to fail, and no output was kept. It passed 340 seeds before these changes and 2,100 after the first of them, so the cause of that failure is not known.
 
 ## A full disk
 
