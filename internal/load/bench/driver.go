@@ -54,8 +54,8 @@ type dialDriver struct {
 }
 
 // idlePerNodeMax bounds one worker's kept-alive connections to one node. With
-// fewer than a preload has in flight, those it closed would use up the local ports.
-const idlePerNodeMax = settleInFlight
+// fewer than are in flight after a stall, those it closed would use up the local ports.
+const idlePerNodeMax = inFlightPerNodeMax
 
 // inFlightPerNodeMax is under half of Linux's local ports. Beyond that half each connect searches them
 // all, and a generator never catches up. An announce that waits for its turn is late on its own clock.
