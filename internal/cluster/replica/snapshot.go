@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -32,9 +33,11 @@ const (
 	// sendRetry is the pause after a stream that failed.
 	sendRetry = 500 * time.Millisecond
 	// Behind a snapshot, these shares of Config.SnapshotAfterBytes stay in memory:
-	// a little always, and more while a reachable follower still needs it.
-	tailDivisor    = 16
-	tailMultiplier = 8
+	// a little always, and more while a reachable follower still needs it. A follower that is
+	// restarting gets all that it lacks or nothing. At the peak that covers about half a minute.
+	tailDivisor          = 16
+	tailMultiplier       = 8
+	absentTailMultiplier = 2
 )
 
 // snapshotSchedule decides when a replica takes its next snapshot: when it has logged a share
@@ -134,27 +137,38 @@ func (r *replica) compact(point checkpoint) {
 	r.save(Record{Compact: point.Index})
 	r.pruneAfterSync()
 
-	needed := point.Index
+	needed, absentAt := point.Index, point.Index
 	r.eachProgress(func(id ID, progress *tracker.Progress) {
-		if has := max(progress.Match, progress.PendingSnapshot, progress.Next-1); h.reachable(id.Node()) {
+		switch has := max(progress.Match, progress.PendingSnapshot, progress.Next-1); {
+		case !h.reachable(id.Node()):
+			absentAt = min(absentAt, cmp.Or(progress.Match, has))
+		case progress.State == tracker.StateReplicate:
+			needed = min(needed, progress.Match)
+		default:
 			needed = min(needed, has)
-			if progress.State == tracker.StateReplicate {
-				needed = min(needed, progress.Match)
-			}
 		}
 	})
-	index, tailBytes := point.Index, 0
-	for ; index > r.log.base.Index; index-- {
-		tailBytes += entryBytes(r.log.after(index - 1)[0])
-		limit := h.config.SnapshotAfterBytes / tailDivisor
-		if index > needed {
-			limit = h.config.SnapshotAfterBytes * tailMultiplier
+	r.log.compact(r.log.tailFrom(point.Index, needed, absentAt, h.config.SnapshotAfterBytes))
+}
+
+// tailFrom returns the last entry to discard behind a snapshot. The slowest follower that
+// can be reached has the log up to needed, and the slowest of the others up to absentAt.
+func (l *memoryLog) tailFrom(snapshot, needed, absentAt uint64, unitBytes int) uint64 {
+	within := func(limitBytes int) uint64 {
+		index := snapshot
+		for ; index > l.base.Index; index-- {
+			limitBytes -= entryBytes(l.after(index - 1)[0])
+			if limitBytes < 0 {
+				break
+			}
 		}
-		if tailBytes > limit {
-			break
-		}
+		return index
 	}
-	r.log.compact(index)
+	from := min(within(unitBytes/tailDivisor), max(needed, within(unitBytes*tailMultiplier)))
+	if absentAt >= within(unitBytes*absentTailMultiplier) {
+		return min(from, absentAt)
+	}
+	return from
 }
 
 // pruneAfterSync deletes older snapshots once neither a restart nor a restore
