@@ -7,7 +7,7 @@
 #   benchmarks/run.sh degraded [BENCH FLAGS]   three nodes, one of them dead
 #   benchmarks/run.sh tls [BENCH FLAGS]        three nodes that serve announces over TLS
 #   benchmarks/run.sh upkeep [BENCH FLAGS]     three nodes; then times replay, backup and a restart
-#   benchmarks/run.sh aged [BENCH FLAGS]       three nodes with 10 million records; a backup in the third run, then one restart
+#   benchmarks/run.sh aged [BENCH FLAGS]       three nodes with 10 million records; a backup, restarts and an import beside the runs
 #   benchmarks/run.sh postgres [BENCH FLAGS]   a primary, a synchronous standby and a front end
 #   benchmarks/run.sh nginx [BENCH FLAGS]      a fixed string over TLS, on all the servers' cores
 #   benchmarks/run.sh fasthttp|nethttp|port [BENCH FLAGS]   a bare handler on one node's cores
@@ -194,24 +194,8 @@ upkeep)
 	TIMEFORMAT='all three were ready and replicated %1R s after kill -9' && time start_cluster
 	;;
 aged)
-	start_cluster
-	LANTERNHOLD_API=$(described api_url | paste -sd,) LANTERNHOLD_TOKEN=$(described token)
-	export LANTERNHOLD_API LANTERNHOLD_TOKEN
-	bench --cluster "$work/cluster/cluster.json" --restarts 4 --rate 20000,20000,20000,1100 --duration 40s "$@" | tee "$work/runs" &
-	started+=($!)
-	await awk '/^[0-9]+\/s/ { runs++ } END { exit runs < 2 }' "$work/runs"
-	sleep 5
-	TIMEFORMAT='backup took %1R s' && time taskset -c "$LOAD_CORES" "$work/lanternhold" backup "$work/backup" >/dev/null
-	wait "${started[-1]}"
-	unset 'started[-1]'
-	for pid in "${pids[@]}"; do resident "$pid"; done
-	mapfile -d '' -t command <"/proc/${pids[0]}/cmdline"
-	kill -KILL "${pids[0]}"
-	sleep 1
-	GOMAXPROCS=$CORES taskset -c "$(node_cores 0)" "${command[@]}" 2>/dev/null &
-	started+=($!)
-	TIMEFORMAT='replicated %1R s after a restart' && time await replicated "${LANTERNHOLD_API%%,*}"
-	resident "${started[-1]}"
+	# shellcheck source=benchmarks/aged.sh
+	. benchmarks/aged.sh
 	;;
 postgres)
 	start_postgres

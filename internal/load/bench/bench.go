@@ -69,6 +69,11 @@ func Measure(ctx context.Context, options *Options, target Target, progress io.W
 		return nil, err
 	}
 	defer b.close()
+	if options.FollowReadyz {
+		following, stop := context.WithCancel(ctx)
+		defer stop()
+		b.followReadiness(following)
+	}
 	err := b.load(ctx)
 	if err == nil {
 		err = b.runAll(ctx)

@@ -21,6 +21,8 @@ type Options struct {
 	Hybrid     bool   `default:"true" negatable:"" help:"Offer the post-quantum key exchange X25519MLKEM768, and not X25519 alone."`
 	NoResend   bool   `help:"Do not send an announce whose connection failed once more, to another node."`
 
+	FollowReadyz bool `help:"Send no announces to a node whose /readyz fails, as a load balancer would. The API URLs must be in the order of the announce URLs."`
+
 	Peers      int `default:"2000000" help:"Live peers, over all parts."`
 	Members    int `default:"400000" help:"Members, over all parts."`
 	Torrents   int `default:"150000" help:"Torrents."`

@@ -45,6 +45,7 @@ type worker struct {
 	driver       driver
 	connection   string      // as in Options
 	shunnedUntil []time.Time // by node
+	readiness    readiness
 	request      []byte
 	inFlight     int
 	resident     int // the last one that announced
@@ -54,7 +55,7 @@ type worker struct {
 func (w *worker) send(s shot) {
 	s.node = w.random.IntN(len(w.shunnedUntil))
 	for range len(w.shunnedUntil) {
-		if s.scheduled.After(w.shunnedUntil[s.node]) {
+		if s.scheduled.After(w.shunnedUntil[s.node]) && !w.readiness.fails(s.node) {
 			break
 		}
 		s.node = (s.node + 1) % len(w.shunnedUntil)
