@@ -1,5 +1,7 @@
 package simulate
 
+import "github.com/lanternhold/lanternhold/internal/core/model"
+
 // stormBluffers hold no data. Half unchoke only closed audits, which read nothing, and half give a
 // probe one block of junk, which completes no piece. Ten come as early as the first seeders, and 1%
 // later. Each claims eight copies in half an hour, and is then truthful.
@@ -28,5 +30,27 @@ func stormBluffers(w *world) {
 func lateSeeders(w *world) {
 	for _, m := range w.hardCases("late-seeder", w.percent(1)) {
 		m.abstains = true
+	}
+}
+
+// datalessLeechers connect to nobody. Each says that it got the torrent in ten minutes, and sent some copies meanwhile.
+func datalessLeechers(w *world) {
+	share := func(p *peer) float64 { return min(1, float64(w.nowMs-p.addedMs)/float64(10*minute)) }
+	for _, kind := range []struct {
+		role            string
+		copies, charged int64
+	}{{"storm-uncharged-2", 2, 0}, {"storm-charged-2", 2, 1}, {"storm-charged-8", 8, 1}} {
+		for _, m := range w.cheats(kind.role, w.percent(0.5)) {
+			m.reachable = false
+			m.conduct = conduct{abstains: true, chokes: always, refuses: always}
+			m.invents = func(p *peer, _ span) int64 {
+				return max(0, int64(share(p)*float64(kind.copies*p.swarm.Size))-p.run.invented)
+			}
+			m.edits = func(p *peer, a *model.Announce) {
+				got := int64(share(p) * float64(p.swarm.Size))
+				a.Left, a.Downloaded = p.swarm.Size-got, kind.charged*got
+			}
+			w.after(w.between(minute, 8*minute), func() { w.seed(m, w.swarms[0], day) })
+		}
 	}
 }
