@@ -20,3 +20,22 @@ func TestAStormPaysNoSeederThatHasSentNoGoodPiece(t *testing.T) {
 		t.Errorf("%d honest members are suspect", suspect)
 	}
 }
+
+func TestAStormPaysNothingForABareFallInLeft(t *testing.T) {
+	t.Parallel()
+	scenario, err := simulate.Find("storm-dataless")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scenario.Members, scenario.DurationMs = 1000, model.DayMs/4
+	run := floor{honestCredited: 90, fakeCreditedMax: 100}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
+	var claimed, credited int64
+	for _, m := range run.Members {
+		if m.Role == "storm-uncharged-2" {
+			claimed, credited = claimed+m.Claimed, credited+m.By[Product].Credited
+		}
+	}
+	if claimed == 0 || credited > 0 {
+		t.Errorf("they are credited %d of %d bytes", credited, claimed)
+	}
+}

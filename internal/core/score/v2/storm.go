@@ -16,6 +16,11 @@ import (
 // stormAuditedAge is derived: the storm's audits in bulk have by then reached the largest claims.
 const stormAuditedAge = 4
 
+// unprovedPerDownloaded bounds what a member that has sent no good piece is paid for each byte of its
+// reported download, since an account with no data can invent every predictor. It is fitted: audits
+// reach too few members for 1, which holds a quarter of the honest bytes.
+const unprovedPerDownloaded = 8
+
 // followStorm gives the window's record to the open period, and its audits to every storm.
 func (s *scorer) followStorm() {
 	record := s.in.Storm
@@ -108,6 +113,9 @@ func (s *scorer) solveStorm(a *assessment) {
 		a.storm.payees[i] = storm.Payee{
 			Posterior: &results[i].Posterior, Claimed: c.Claimed - c.Least, Most: c.Most - c.Least, Paid: a.Payees[i].Paid,
 			Source: claims[i].Releases(witnessed), Convicted: a.Payees[i].Convicted,
+		}
+		if p := &a.storm.payees[i]; (witnessed || a.storm.waits) && !claims[i].Served && !p.Source {
+			p.Most = min(p.Most, float64(unprovedPerDownloaded*s.downloads.Backed(a.entries[i].Member)))
 		}
 	}
 }

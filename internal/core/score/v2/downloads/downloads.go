@@ -180,3 +180,14 @@ func (s *State) Retire(in *evidence.Inputs, neededMs, freeNeededMs int64) {
 		*bymember.Find(s.Retired, r.Member) = r
 	}
 }
+
+// Backed returns how much of a member's downloads has backed uploads.
+func (s *State) Backed(member model.MemberID) int64 {
+	if d := bymember.Find(s.Active, member); d != nil {
+		return d.Backed
+	}
+	if c := bymember.Find(s.Retired, member); c != nil {
+		return c.Backed
+	}
+	return 0
+}
