@@ -39,9 +39,15 @@ func (r *rig) spoilTables(i int) {
 	}
 }
 
+// loadAndStop leaves each archive with a few tables, too few for a compaction. One that had
+// read them just before they were damaged would leave no damage to find.
 func (r *rig) loadAndStop() *load {
 	l := r.found().startLoad()
-	l.advance(150)
+	l.advance(100)
+	for i := range r.configs {
+		must(r.t, r.node(i).engine.Load().store.Archive.Compact())
+	}
+	l.advance(50)
 	l.stop()
 	return l
 }
@@ -209,6 +215,7 @@ func TestALostLogCostsNoHistory(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	l := r.loadAndStop()
+	l.check(0) // so that it applies nothing between the flush and the mark
 	r.tables(0)
 	mark := r.node(0).engine.Load().groups[groupOf(1)].archive.Mark()
 	for i := range 3 {
