@@ -32,7 +32,9 @@ const (
 	hasteBytesPerSec, hasteLooks = 150 << 20, 30
 	// So much free heap goes back to the system once it has lain unused for so many beats.
 	// The runtime would keep up to the live heap's size after a restore or a burst.
-	surplusBytes, surplusBeats = 64 << 20, 7
+	surplusBytes, surplusBeats = 96 << 20, 7
+	// A tight heap with little garbage gives back a smaller surplus too.
+	calmSurplusBytes, calmBytesPerSec = 24 << 20, 48 << 20
 )
 
 // garbageAllowed spaces out the collections of a larger heap. Those take longer, and
@@ -81,8 +83,12 @@ func collectEarly(ctx context.Context) {
 		allocated = float64(heap[3].Value.Uint64())
 		bytesPerSec += ((allocated-before)/look.Seconds() - bytesPerSec) / hasteLooks
 		// What garbage may yet fill before the next collection is no surplus.
+		needed, surplus := max(objects, collectionAt(live, true)), uint64(surplusBytes)
+		if needed >= tightFromBytes && live < tightUntilBytes && bytesPerSec < calmBytesPerSec {
+			surplus = calmSurplusBytes
+		}
 		unusedLooks++
-		if objects+free < max(objects, collectionAt(live, true))+surplusBytes {
+		if objects+free < needed+surplus {
 			unusedLooks = 0
 		}
 		switch {
