@@ -160,12 +160,32 @@ func Solve(claims []Claim, gapCopies float64) []Result {
 	for _, b := range bands {
 		b.weigh(b.rows)
 	}
+	raiseToCrowd(&priors, sample)
 	used := priors
 	oddsShift := update(all, &priors, gapCopies)
 	for i := range rows {
 		results[i].Corroborated = rows[i].corroborated(&used, oddsShift)
 	}
 	return results
+}
+
+// raiseToCrowd keeps each group's odds of lying from falling far below the whole crowd's. Audits go to the
+// largest claims, so the unaudited learn low odds, which would flatter a large claim that was missed.
+// It is for the last round only, since it would feed on itself.
+func raiseToCrowd(priors *[groups]Weights, sample []*row) {
+	const least = 0.2 // fitted
+	var sums Weights
+	var count float64
+	for _, r := range sample {
+		if r.group != ruled {
+			sums, count = each(func(f int) float64 { return sums[f] + r.posterior[f] }), count+1
+		}
+	}
+	for g := range exposed {
+		for f := 1; f < factors; f++ {
+			priors[g][f] = max(priors[g][f], float64(least*sums[f])/max(1, count))
+		}
+	}
 }
 
 func newRow(c *Claim, posterior *Weights, witnessed bool) row {
