@@ -38,6 +38,9 @@
 // next one makes up for it. A start that the run has outgrown was probably a replay, so only
 // lower counters confirm it. The same holds for a client that has resumed with its totals.
 //
+// Until a client has reset its counters once, it may be one that keeps them. So if its first run has
+// shown a loss or a delay, a possible straggler opens no run, and a download that adds up goes on.
+//
 // # Clients' habits
 //
 //   - A client with one key for each address or URL has one counter.
@@ -74,6 +77,8 @@ type Record struct {
 	split  *split
 	// ports are those that repeated announces have displaced since the last rise, oldest first.
 	ports []uint16
+	// origin holds the hashed endpoints that the marks came from, if lower counters have displaced those.
+	origin []uint32
 	// covered bounds the stragglers whose bytes another peer's record may have counted.
 	covered span
 }
@@ -109,13 +114,13 @@ func (r *Record) Stopped() bool { return r.counter.is(stopped) }
 func WithoutEndpoints(bytes []byte) []byte {
 	var r Record
 	r.Decode(bytes)
-	if r.split == nil && len(r.ports) == 0 {
+	if r.split == nil && len(r.ports)+len(r.origin) == 0 {
 		return bytes
 	}
 	for i := 0; r.split != nil && i < len(r.split.clients); i++ {
 		r.counter.marks = r.counter.marks.higher(r.split.clients[i].marks)
 	}
-	r.split, r.ports, r.history.bytes = nil, nil, slices.Clone(r.history.bytes)
+	r.split, r.ports, r.origin, r.history.bytes = nil, nil, nil, slices.Clone(r.history.bytes)
 	return r.Encode()
 }
 
@@ -192,6 +197,8 @@ type report struct {
 	elsewhere bool
 	// knownOnDisk says that its client is one whose downloaded is what it has on the disk.
 	knownOnDisk bool
+	// young says that the peer may have begun within the last grace.
+	young bool
 	recollection
 	nowMs, graceMs int64
 }
@@ -238,6 +245,7 @@ func (r *Record) Begin(a *model.Announce, nowMs int64) {
 func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 	x := newReport(a, at.NowMs)
 	x.graceMs = at.Policy.GraceMs()
+	x.young = r.Young() && at.SinceMs <= x.graceMs
 	r.counter.forget(&x, at.HorizonAtMs)
 	if at.NowMs > r.covered.untilMs {
 		r.covered = span{}
@@ -259,6 +267,7 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 			read = r.observeEitherWay(&x, a.Addr, at)
 		}
 		r.notePorts(&x, &read, at.Endpoints)
+		r.noteOrigin(&x, &read, at.Endpoints)
 		if read.novel || x.fading {
 			r.history.add(&x)
 		}

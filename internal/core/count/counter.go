@@ -24,9 +24,11 @@ type counter struct {
 	left, wanted int64 // as of the newest announce
 	changedAtMs  int64 // the last rise, stop or restart
 	armedAtMs    int64
-	key          uint32   // that the run began with
-	twinKeys     []uint32 // further keys that have joined this run, oldest first; never changed in place
-	flags        flags
+	// sharedDown is the highest downloaded that was counted for another run which wanted the same, or zero.
+	sharedDown int64
+	key        uint32   // that the run began with
+	twinKeys   []uint32 // further keys that have joined this run, oldest first; never changed in place
+	flags      flags
 	// ended covers the runs that sent their stopped lately, and cutOff those that sent none.
 	ended, cutOff span
 }
@@ -62,6 +64,10 @@ const (
 	outrun
 	// undercut: lower counters have come since the last rise, which may be an unannounced run's.
 	undercut
+	// crossed: an earlier key has spoken since a new one opened the run, so the two may share their counters.
+	crossed
+	// disordered: the first run has shown a loss or a delay, so a start may be a late copy of its own.
+	disordered
 
 	lasting = periodic | manyKeys | onDisk
 )
@@ -129,7 +135,9 @@ func (c *counter) noteStart(x *report) {
 }
 
 // trusts reports whether x's key ties it to the current run or a later one.
-func (c *counter) trusts(x *report) bool { return c.flags&(keyed|manyKeys) == keyed && c.owns(x.key) }
+func (c *counter) trusts(x *report) bool {
+	return c.flags&(keyed|manyKeys|crossed) == keyed && c.owns(x.key)
+}
 
 func (c *counter) owns(key uint32) bool { return key == c.key || slices.Contains(c.twinKeys, key) }
 
@@ -152,6 +160,9 @@ func (c *counter) observe(x *report) reading {
 		seen = x.seenWithKey || x.seen && c.is(shared)
 	}
 	newKey := c.asksAboutKey(x) && !x.keyKnown
+	if c.is(first) && !x.seen && c.showsDisorder(x) {
+		c.flags |= disordered
+	}
 	c.noteStart(x)
 	if c.startsAfresh(x) {
 		read := c.start(x, seen, newKey)
@@ -173,7 +184,7 @@ func (c *counter) observe(x *report) reading {
 		c.flags |= shared // it is a replay under a forgotten key, or else what it sends next will tell
 	}
 	if seen {
-		return reading{age: c.ageOfRepeat(x), novel: newKey}
+		return reading{age: c.ageOfRepeat(x), novel: newKey || c.is(crossed) && !x.seenWithKey}
 	}
 	if x.event == model.EventStarted && x.amounts == c.marks {
 		c.set(keepsTotals, c.is(keepsTotals) || c.is(stopped) && x.up > 0)
@@ -217,6 +228,7 @@ func (c *counter) start(x *report, seen, newKey bool) reading {
 		return reading{age: Stale}
 	}
 	c.arm(x)
+	c.set(outrun, c.isOwnStart(x))
 	if newKey && c.is(keyed) {
 		c.flags |= shared // or what it sends next would be taken for an earlier run's
 	}
@@ -227,7 +239,7 @@ func (c *counter) start(x *report, seen, newKey bool) reading {
 	}
 	read := reading{age: Doubtful}
 	if x.down > c.marks.down && !seen {
-		read.rise.down, c.marks.down, c.left = x.down-c.marks.down, x.down, x.left
+		read.rise.down, c.marks.down, c.left = c.uncounted(x).down, x.down, x.left
 	}
 	return read
 }
@@ -283,6 +295,8 @@ func (c *counter) advance(x *report) reading {
 	case !lower && x.down < c.marks.down && x.left > c.left && x.up > c.marks.up && x.nowMs-c.changedAtMs <= x.graceMs:
 		return reading{age: Doubtful} // it has uploaded more and downloaded less, so it is of an earlier run
 	case c.is(keepsTotals|outrun) && (!lower || straggler):
+	case c.is(periodic) && !lower && x.event == model.EventStarted && !x.elsewhere && c.owns(x.key) && !c.lacksLess(x):
+		c.disarm() // it resumes with its totals
 	case c.is(over) && !lower && !c.is(stopped) && !c.lacksLess(x) && x.nowMs-c.armedAtMs <= x.graceMs:
 		if !final {
 			return reading{age: Doubtful} // the start may have overtaken it
@@ -302,8 +316,9 @@ func (c *counter) advance(x *report) reading {
 	}
 	read := c.raise(x)
 	read.impossible = lower && !straggler
-	if c.flags&(armed|over) == armed && !final && read.rise != (amounts{}) {
-		c.flags |= outrun
+	if c.flags&(armed|over) == armed && read.rise != (amounts{}) {
+		c.flags &^= fromZero
+		c.set(outrun, c.is(outrun) || !final)
 	}
 	return read
 }
@@ -314,7 +329,7 @@ func (c *counter) restart(x *report, straggler bool) reading {
 	// A run that has outgrown the start came after it. If downloaded is on the disk, all runs want the same.
 	earlier := x.nowMs-c.changedAtMs <= x.graceMs && x.down > 0 && (x.wanted() > c.wanted || c.is(outrun) && x.wanted() == c.wanted)
 	switch {
-	case !final && (straggler || earlier), straggler && x.up > 0 && x.up == c.marks.up:
+	case (!final || c.is(disordered)) && (straggler || earlier), straggler && x.up > 0 && x.up == c.marks.up:
 		return reading{age: Doubtful}
 	case final && !c.is(stopped) && (straggler || earlier):
 		// x ends a run of its own, but that may be an older one. So this run stays open.
@@ -334,20 +349,28 @@ func (c *counter) restart(x *report, straggler bool) reading {
 	return read
 }
 
-// shareDownload corrects the reading of another run's announce. If downloaded is what
-// is on the disk, all runs share one counter for it.
+// shareDownload corrects the reading of another run's announce. Two runs that have downloaded
+// and want the same report what is on the disk, so they share one counter for it.
 func (c *counter) shareDownload(x *report, read reading) reading {
-	if c.is(onDisk) && x.wanted() == c.wanted && read.rise.down > 0 {
-		read.rise.down = x.over(c.marks).down
-		c.marks.down += read.rise.down
+	if x.wanted() == c.wanted && read.rise.down > 0 {
+		read.rise.down = min(read.rise.down, c.uncounted(x).down)
+		c.sharedDown = max(c.sharedDown, x.down)
 	}
 	return read
 }
 
+// uncounted returns what x adds to the current run.
+func (c *counter) uncounted(x *report) amounts {
+	return x.over(c.marks.higher(amounts{down: c.sharedDown}))
+}
+
 // baseOfNext returns the counters from which the run that x belongs to began.
 func (c *counter) baseOfNext(x *report) amounts {
-	straggler := x.wanted() == c.wanted && x.down > 0 && x.nowMs-c.changedAtMs <= x.graceMs
-	if (straggler || c.keepsDownloaded(x)) && (c.is(onDisk|outrun) || !c.is(fromZero) || x.down == c.marks.down && x.left > 0) {
+	if x.wanted() != c.wanted || x.down == 0 {
+		return amounts{}
+	}
+	kept := x.nowMs-c.changedAtMs <= x.graceMs || c.keepsDownloaded(x)
+	if !c.is(fromZero) || c.is(disordered) || kept && (c.is(onDisk|outrun) || x.down == c.marks.down && x.left > 0) {
 		return amounts{down: c.marks.down}
 	}
 	return amounts{}
@@ -359,13 +382,16 @@ func (c *counter) open(x *report) {
 		marks: c.baseOfNext(x), left: x.left, wanted: x.wanted(), changedAtMs: x.nowMs, key: x.key,
 		flags: c.flags & lasting,
 	}
+	if next.marks.down > 0 {
+		next.sharedDown = c.sharedDown
+	}
 	next.followOn(c, x)
 	*c = next
 }
 
 // raise counts x in the current run.
 func (c *counter) raise(x *report) reading {
-	read := reading{rise: x.over(c.marks), age: Newest}
+	read := reading{rise: c.uncounted(x), age: Newest}
 	lower := x.below(c.marks)
 	final := x.event == model.EventStopped && !lower
 	switch {
@@ -377,7 +403,7 @@ func (c *counter) raise(x *report) reading {
 	default:
 		c.left, c.wanted = x.left, x.wanted()
 	}
-	risen := read.rise != amounts{}
+	risen := x.over(c.marks) != amounts{}
 	if risen && c.is(stopped|undercut|armed) {
 		c.floor = amounts{} // x may be of a run whose start is still on its way
 	}

@@ -125,14 +125,16 @@ func (r *Record) codeRare(f *fields) {
 		codec.Optional(&coder, &split)
 		f.Coder, r.gaps, r.split, c.twinKeys = coder, gaps, split, keys
 	}
-	if f.has(len(r.ports) > 0) {
-		coder, ports := f.Coder, r.ports
+	if f.has(len(r.ports)+len(r.origin) > 0) {
+		coder, ports, origin := f.Coder, r.ports, r.origin
 		codec.SliceOf(&coder, &ports, codec.Uint[uint16])
-		f.Coder, r.ports = coder, ports
+		codec.SliceOf(&coder, &origin, codec.Uint[uint32])
+		f.Coder, r.ports, r.origin = coder, ports, origin
 	}
 	if f.has(r.covered.untilMs != 0) {
 		r.covered.code(&f.Coder)
 	}
+	f.near(&c.sharedDown, 0)
 }
 
 func (a *amounts) code(c *codec.Coder) {
@@ -164,7 +166,7 @@ func (s *split) Code(c *codec.Coder) {
 func (k *client) Code(c *codec.Coder) {
 	k.marks.code(c)
 	k.floor.code(c)
-	for _, n := range [...]*int64{&k.left, &k.wanted, &k.changedAtMs, &k.armedAtMs, &k.heardAtMs, &k.movedAtMs} {
+	for _, n := range [...]*int64{&k.left, &k.wanted, &k.changedAtMs, &k.armedAtMs, &k.sharedDown, &k.heardAtMs, &k.movedAtMs} {
 		codec.Int(c, n)
 	}
 	codec.Uint(c, &k.key)

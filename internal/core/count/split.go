@@ -90,6 +90,19 @@ func (r *Record) notePorts(x *report, read *reading, displaced []netip.AddrPort)
 	}
 }
 
+// noteOrigin remembers the endpoints that x displaces without having the marks, since it may be an
+// idle second client's. Otherwise a fork would give the marks to that client.
+func (r *Record) noteOrigin(x *report, read *reading, displaced []netip.AddrPort) {
+	switch {
+	case r.split != nil || read.age == Newest:
+		r.origin = nil
+	case len(r.origin) == 0 && x.moved && read.age != Stale && x.amounts != r.counter.marks:
+		for _, endpoint := range displaced {
+			r.origin = append(r.origin, hashEndpoint(endpoint))
+		}
+	}
+}
+
 // observeEitherWay reads x as one client's and, if there is cause, as one of several.
 func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) reading {
 	if r.split != nil {
@@ -102,7 +115,7 @@ func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) r
 		}
 		return read
 	}
-	if r.split == nil && x.moved {
+	if r.split == nil && r.leavesOrigin(x, addr) {
 		r.fork(x, addr, at)
 	}
 	one := r.counter.observe(x)
@@ -110,6 +123,7 @@ func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) r
 	if s == nil || one.age != Repeated && x.seen && !s.knows(addr) && !r.counter.startsAfresh(x) {
 		return one
 	}
+	r.counter.flags &^= disordered // a second client explains it as well
 	self := s.clientOf(x, addr, at)
 	self.hear(addr, x.nowMs)
 	read := self.observe(x)
@@ -124,10 +138,22 @@ func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) r
 	s.surplusOfOne, s.surplusOfMany = s.surplusOfOne.plus(one.rise), s.surplusOfMany.plus(read.rise)
 	read.novel = read.novel || one.novel
 	read.rise = s.settle()
-	if agreed {
+	switch {
+	case !agreed:
+	case one.age < Repeated && !one.impossible && s.refutations < refutationsMin:
+		r.split = nil // x may be a straggler of one client, whose later bytes only that reading knows
+	default:
 		r.join(self, x)
 	}
 	return read
+}
+
+// leavesOrigin reports whether x comes from another endpoint than the marks did.
+func (r *Record) leavesOrigin(x *report, addr netip.AddrPort) bool {
+	if len(r.origin) == 0 {
+		return x.moved
+	}
+	return !slices.Contains(r.origin, hashEndpoint(addr))
 }
 
 // asksAboutKey reports whether either reading will need to know if x's key was seen before.
@@ -213,6 +239,10 @@ func (r *Record) fork(x *report, addr netip.AddrPort, at *Arrival) {
 	}
 	for _, endpoint := range at.Endpoints {
 		first.hear(endpoint, x.nowMs-at.SinceMs)
+	}
+	if len(r.origin) > 0 {
+		first.endpoints = [endpointsMax]uint32{}
+		copy(first.endpoints[:], r.origin)
 	}
 	second.hear(addr, x.nowMs)
 	r.split = &split{clients: []client{first, second}, unsure: unsure}

@@ -66,6 +66,12 @@ func (c *counter) forget(x *report, horizonAtMs int64) {
 	if x.nowMs-c.changedAtMs > x.graceMs {
 		c.floor = c.marks
 	}
+	if x.nowMs > c.cutOff.untilMs {
+		c.flags &^= crossed
+	}
+	if c.sharedDown <= c.marks.down {
+		c.sharedDown = 0
+	}
 }
 
 // earlierRun takes x if it may belong to a run before the current one.
@@ -82,6 +88,7 @@ func (c *counter) earlierRun(x *report) (read reading, taken bool) {
 		if !c.is(stopped) && !x.below(c.marks) {
 			read.rise = read.rise.lower(x.over(c.marks))
 		}
+		c.set(crossed, c.is(crossed) || c.is(keyed) && !c.owns(x.key))
 		c.cutOff.marks, c.cutOff.untilMs = c.cutOff.marks.higher(x.amounts), x.nowMs+x.graceMs
 		return read, true
 	case c.cutOff.admits(x), !final && c.ended.holds(x):
@@ -120,9 +127,45 @@ func (c *counter) earlierKey(x *report) reading {
 		return reading{age: Stale}
 	}
 	read := reading{rise: x.over(previous.marks), age: Stale}
+	if c.mayContinue(x) {
+		// The new key may be a second one for this client. So only a stopped counts, by the smaller
+		// rise, and the new key's own copies of this run are then held back like stragglers.
+		c.flags |= crossed
+		if x.event != model.EventStopped {
+			return reading{age: Stale}
+		}
+		read.rise, previous.untilMs = read.rise.lower(x.over(c.marks)), x.nowMs+x.graceMs
+		previous.floor, previous.wanted = amounts{}, min(previous.wanted, x.wanted())
+	}
 	previous.marks = previous.marks.higher(x.amounts)
 	if x.event == model.EventStopped {
 		previous.key = 0 // what that key sends above these totals is of a later run
 	}
 	return read
+}
+
+// mayContinue reports whether x could follow the newest announce of the current run, in it or in a later one.
+func (c *counter) mayContinue(x *report) bool {
+	return x.wanted() < c.wanted || x.wanted() == c.wanted && !x.below(c.marks)
+}
+
+// showsDisorder reports whether x, which was never seen, follows a lost request or was itself overtaken.
+func (c *counter) showsDisorder(x *report) bool {
+	zeros := x.amounts == amounts{}
+	switch {
+	case zeros && x.event == model.EventStarted:
+		return c.isOwnStart(x)
+	case x.left > c.left && x.wanted() >= c.wanted && (x.down > 0 || !mayStart(x.event)):
+		return true
+	case zeros || c.is(armed) || c.startsAfresh(x):
+		return false
+	}
+	return x.below(c.marks) || c.is(stopped) && c.marks.up > 0 && x.amounts != c.marks
+}
+
+// isOwnStart reports whether x, a start, may be the one that the first run began with, and has been overtaken.
+// Transmission's new peer id begins with a stopped, which its start rightly follows.
+func (c *counter) isOwnStart(x *report) bool {
+	return c.is(first) && !x.seen && x.young && x.event == model.EventStarted && x.left == c.wanted &&
+		c.marks != amounts{} && (!c.is(stopped) || c.is(periodic|disordered))
 }

@@ -8,10 +8,10 @@ import (
 // This file is about clients that change their peer id.
 
 // HasKey reports whether a carries the key with which the peer named id, whose
-// record r is, last announced.
+// record r is, last announced. Another id's stopped may have ended a run of r since.
 func (r *Record) HasKey(id *model.PeerID, a *model.Announce) bool {
 	key := keyOf(v1.ShortKey(a.Key), id)
-	return a.Key != 0 && (key == r.counter.key || key == r.history.last.key)
+	return a.Key != 0 && (key == r.counter.key || key == r.history.last.key || key == r.counter.ended.key)
 }
 
 // Continues reports whether a, which comes under an unknown peer id, could carry on r's run.
@@ -73,6 +73,14 @@ func (r *Record) Ended() bool {
 // untilMs r then holds back what that run may have sent before a.
 func (r *Record) Cover(a *model.Announce, nowMs, untilMs int64) {
 	r.covered.cover(span{marks: amounts{a.Uploaded, a.Downloaded}, untilMs: untilMs}, nowMs)
+}
+
+// CoverBehind is Cover for the stopped that other has had, if that came since r last changed.
+func (r *Record) CoverBehind(other *Record, nowMs, graceMs int64) {
+	c := &other.counter
+	if c.is(stopped) && c.marks != (amounts{}) && c.changedAtMs > r.counter.changedAtMs && c.changedAtMs+graceMs >= nowMs {
+		r.covered.cover(span{marks: c.marks, untilMs: c.changedAtMs + graceMs}, nowMs)
+	}
 }
 
 // Covered reports whether another record may have counted the end of r's run.

@@ -115,12 +115,32 @@ func TestRareHistories(t *testing.T) {
 		{delays, 100, []uint64{97, 510, 2597, 7205, 12010, 12700, 15690, 25046, 27565, 42002}},
 		{delays, 120, []uint64{1014897, 107712, 149367, 155652, 158610, 171618, 185568, 194602, 277597, 350911, 364507, 388464}},
 		{delays, 5000, []uint64{9081988, 10006684, 10027899}},
+		{delays, 120, []uint64{13025616, 13336620}},
+		{losses, 120, []uint64{13076893, 13179373, 13373924, 13374961, 13383980}},
 		{losses, 5000, []uint64{11045732, 12091113}},
 		{losses, 100, []uint64{597, 3548, 7626, 14523, 28370, 30114, 32245, 45447}},
 		{losses, 120, []uint64{1024354, 1118595, 1138618, 668084, 675647, 886200, 116972, 134094, 152144, 210110, 348510, 359770}},
 	} {
 		for _, seed := range rare.seeds {
 			checkHistory(t, clients[seed%uint64(len(clients))], networks[rare.network], seed, rare.longest)
+		}
+	}
+}
+
+// These counted too much on networks that delay and lose twice as many requests.
+func TestRareHistoriesOnWorseNetworks(t *testing.T) {
+	for n, seeds := range map[network][]uint64{
+		{copied: 20, replayed: 30, delayed: 40}: {
+			20041267, 20132649, 20207357, 20576663, 20589065, 20723804, 20842682, 20906083, 21529084, 22315179, 22946197, 23152102, 23345598, 23967526,
+			24765957,
+		},
+		{copied: 20, replayed: 30, delayed: 35, lost: 20}: {
+			20039292, 20209791, 20229548, 20296280, 20432651, 20992067, 21152147, 21180414, 21388610, 21445111, 21489179, 23636503,
+			24517060, 24926736, 25250149,
+		},
+	} {
+		for _, seed := range seeds {
+			checkHistory(t, clients[seed%uint64(len(clients))], n, seed, 80)
 		}
 	}
 }

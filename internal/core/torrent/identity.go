@@ -109,6 +109,7 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 	}
 	switch self, known := s.recall(sw, a); {
 	case self != noPeer:
+		s.coverRecalled(sw, self, a)
 		s.continueWith(sw, self, a)
 		return self
 	case known:
@@ -222,6 +223,17 @@ func (s *Shard) endRun(sw *swarm, likeliest, self int32, a *model.Announce) (cer
 		}
 	}
 	return certain
+}
+
+// coverRecalled makes up for the covers that a Transmission record missed while it was in the cold log.
+func (s *Shard) coverRecalled(sw *swarm, self int32, a *model.Announce) {
+	if !isTransmission(&a.PeerID) {
+		return
+	}
+	var other count.Record
+	s.namesakes(sw, a, &other, func(int32) {
+		s.editCounter(sw.edit(self), func(r *count.Record) { r.CoverBehind(&other, s.clock.NowMs, s.policy.GraceMs()) })
+	})
 }
 
 func (s *Shard) cover(sw *swarm, i int32, a *model.Announce) {
