@@ -6,6 +6,7 @@
 #   benchmarks/run.sh cluster [BENCH FLAGS]    three nodes
 #   benchmarks/run.sh degraded [BENCH FLAGS]   three nodes, one of them dead
 #   benchmarks/run.sh tls [BENCH FLAGS]        three nodes that serve announces over TLS
+#   benchmarks/run.sh tls-flood RATE FLOOD     the same at RATE a node, while the first is twice offered FLOOD
 #   benchmarks/run.sh upkeep [BENCH FLAGS]     three nodes; then times replay, backup and a restart
 #   benchmarks/run.sh aged [BENCH FLAGS]       three nodes with 10 million records; a backup, restarts and an import beside the runs
 #   benchmarks/run.sh postgres [BENCH FLAGS]   a primary, a synchronous standby and a front end
@@ -113,6 +114,23 @@ make_certificate() {
 	export SSL_CERT_FILE=$work/cert.pem
 }
 
+elections() {
+	for api in $(described api_url); do
+		curl -s -H "Authorization: Bearer $(described token)" "$api/metrics" || true
+	done | awk '/^lanternhold_.*elections_won/ { sum += $2 } END { print sum + 0 }'
+}
+
+start_tls_cluster() {
+	make_certificate
+	start_cluster
+	stop_cluster
+	find "$work/cluster" -name '*.toml' -exec sed -i -E "/^\[announce\]/,/^\[api\]/ s#^tls_(cert|key)_file.*#tls_\1_file = '$work/\1.pem'#" {} +
+	start_cluster
+	mapfile -t announce < <(described announce_url | sed 's/^http:/https:/')
+	sleep 5 # for the leaders to spread out
+	elections_before=$(elections)
+}
+
 start_nginx() {
 	cat >"$work/nginx.conf" <<-CONF
 		daemon off;
@@ -174,12 +192,17 @@ degraded)
 	bench --cluster "$work/cluster/cluster.json" "$@"
 	;;
 tls)
-	make_certificate
-	start_cluster
-	stop_cluster
-	find "$work/cluster" -name '*.toml' -exec sed -i -E "/^\[announce\]/,/^\[api\]/ s#^tls_(cert|key)_file.*#tls_\1_file = '$work/\1.pem'#" {} +
-	start_cluster
-	bench --cluster "$work/cluster/cluster.json" --announce "$(described announce_url | sed 's/^http:/https:/' | paste -sd,)" "$@"
+	start_tls_cluster
+	bench --cluster "$work/cluster/cluster.json" --announce "$(IFS=,; echo "${announce[*]}")" "$@"
+	echo "$(($(elections) - elections_before)) elections"
+	;;
+tls-flood)
+	start_tls_cluster
+	each=(--cluster "$work/cluster/cluster.json" --parts 2 --start-at $(($(date +%s) + ${LOAD_SEC:-60})) --no-resume --no-hybrid --no-resend "${@:3}")
+	bench "${each[@]}" --part 0 --announce "${announce[0]}" --rate "$1,$2,$1,$2" | sed 's/^/first node: /' &
+	bench "${each[@]}" --part 1 --announce "${announce[1]},${announce[2]}" --rate "$(($1 * 2)),$(($1 * 2)),$(($1 * 2)),$(($1 * 2))" | sed 's/^/the others: /'
+	wait $!
+	echo "$(($(elections) - elections_before)) elections"
 	;;
 upkeep)
 	start_cluster
@@ -211,7 +234,7 @@ fasthttp | nethttp | port)
 	bench_baseline "$@"
 	;;
 *)
-	sed -n '2,17s/^# \?//p' "$0" >&2
+	sed -n '2,18s/^# \?//p' "$0" >&2
 	exit 2
 	;;
 esac
