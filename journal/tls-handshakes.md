@@ -33,6 +33,8 @@ counters before it connected.
 
 ## What sets the ceiling now
 
+The handshakes have since moved to [a process of their own](tls-process.md), which also changed the queue's threshold and the nonces.
+
 A handshake leaves 48 kB of garbage inside `crypto/tls`, so a busy node collects on every 3 s beat. In a profile at 3,000 a second on two cores (EPYC,
 family 25) handshakes were 54% of the node, and X25519 alone 23%. Marking 1.1 million live objects took 230 ms a cycle. Go gives marking a quarter of the
 processors whatever else waits, so above three quarters busy a backlog grows for half a second, and one of 50 ms fails the run. The cure is fewer live
