@@ -29,7 +29,9 @@ const (
 	looksPerBeat                    = 6
 	// A node whose garbage has come faster than this, over about hasteLooks, is far past
 	// its peak. Cores are then scarcer than memory, and it keeps to the beat.
-	hasteBytesPerSec, hasteLooks = 150 << 20, 30
+	hasteBytesPerSec, hasteLooks = 120 << 20, 30
+	// One beat's garbage can then reach the runtime's own goal, so that is moved away.
+	usualGCPercent, hasteGCPercent = 100, 400
 	// So much free heap goes back to the system once it has lain unused for so many beats.
 	// The runtime would keep up to the live heap's size after a restore or a burst.
 	surplusBytes, surplusBeats = 96 << 20, 7
@@ -74,6 +76,7 @@ func collectEarly(ctx context.Context) {
 	const look = collectionBeat / looksPerBeat
 	var unusedLooks int
 	var allocated, bytesPerSec float64
+	percent := usualGCPercent
 	for sleep.For(ctx, time.Until(time.Now().Truncate(look).Add(look))) {
 		now := time.Now()
 		onBeat := now.Sub(now.Truncate(collectionBeat)) < look
@@ -82,6 +85,14 @@ func collectEarly(ctx context.Context) {
 		before := allocated
 		allocated = float64(heap[3].Value.Uint64())
 		bytesPerSec += ((allocated-before)/look.Seconds() - bytesPerSec) / hasteLooks
+		haste, wanted := bytesPerSec >= hasteBytesPerSec, usualGCPercent
+		if haste {
+			wanted = hasteGCPercent
+		}
+		if wanted != percent {
+			percent = wanted
+			debug.SetGCPercent(percent)
+		}
 		// What garbage may yet fill before the next collection is no surplus.
 		needed, surplus := max(objects, collectionAt(live, true)), uint64(surplusBytes)
 		if needed >= tightFromBytes && live < tightUntilBytes && bytesPerSec < calmBytesPerSec {
@@ -95,7 +106,7 @@ func collectEarly(ctx context.Context) {
 		case unusedLooks >= surplusBeats*looksPerBeat:
 			debug.FreeOSMemory()
 			unusedLooks = 0
-		case objects > collectionAt(live, onBeat) && (onBeat || bytesPerSec < hasteBytesPerSec):
+		case objects > collectionAt(live, onBeat) && (onBeat || !haste):
 			runtime.GC()
 		}
 	}

@@ -23,6 +23,8 @@ const (
 	// One acceptor and one writer keep this many cores busy.
 	coresPerAcceptor = 4
 	coresPerWriter   = 2
+	// From this many cores there are at least two acceptors, since one alone is slow to work off a backlog.
+	twoAcceptorsFrom = 4
 )
 
 // serve takes the listening socket away from Go's poller, which would wake a
@@ -44,7 +46,7 @@ func (s *Server) serve(listener net.Listener) error {
 	}
 	cores := runtime.GOMAXPROCS(0)
 	if s.config.TLS == nil {
-		for range max(1, cores/coresPerAcceptor) {
+		for range max(min(2, 1+cores/twoAcceptorsFrom), cores/coresPerAcceptor) {
 			s.acceptors.Go(func() { s.accept(ctx, fd) })
 		}
 	} else {
