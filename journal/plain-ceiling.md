@@ -41,3 +41,58 @@ So it is copied afresh whenever a fifth of it is free. An append-only log would 
 
 ## Priority for announces
 
+None of that lowered a whole node's CPU for an announce by more than the runs differ. It is 85 to 90 µs near the ceiling, so nodes are three quarters busy at 100,000 a second, and more
+while windows finalize. The slow seconds fell on the 3 s beat of the collections. A trace showed 100 ms of marking and as much sweeping, beside jobs that do not yield:
+a page of 256 windows holds its shard, and a processor on each follower, for 20 to 40 ms.
+
+Each variant had a switch, and they took turns in a shuffled order on one cluster, for 15 s each, on a machine that ran nothing else. A refusal counts as 12 s.
+
+| at 110,000 a second (commit `608cf7c`) | p99, ms | verdict |
+| --- | --- | --- |
+| As it was | 93, 138, 205, 255, 279, 12,000 | |
+| Scoring and long queries wait in the followers' line | 81, 263, 280 | No gain shown |
+| The same, spread over 9 s, with one more processor kept free in a collection | 91, 171, 219 | No gain shown, and windows wait up to 9.7 s |
+| Background work on two threads of low priority, with two more processors | 143, 261, 12,000 | No |
+| The same with three | 104, 141, 12,000 | No |
+| Two more processors alone | 136, 154, 219 | No gain shown |
+| Beats of 2 ms in place of 4 | 273, 12,000, 12,000 | No: 8% more CPU |
+
+That rate was too high to tell much apart. The second trial came after swarms had moved into large arrays, which halved marking. Its second cluster had an overloaded host.
+
+| at 100,000 a second (commit `0a8401b`) | p99, ms | verdict |
+| --- | --- | --- |
+| A. As it was | 101; 46 | |
+| B. `GOGC` at 400 beside the forced collections, and a second acceptor | 126; 255 | Not shown alone |
+| **C. B, and pages in parts while finalization keeps pace** | 44, 63; 95, 48 | **Chosen** |
+| D. C, and scoring and deliveries wait in line, spread over 8.5 s | 54; 63 | No better, and windows wait longer |
+| E. D, and nothing in the background during a collection | 77, 84; 67, 138 | No: the work that was put off comes back in a burst |
+| F. E, with a collection only every 6 s | 151; 160 | No |
+
+C is the best of few samples, and A once did as well. B's parts stay on reasoning. One beat's garbage at this rate passes the runtime's own goal, so whoever allocates would have to mark.
+And in the trace the lone acceptor was busy 58% of the time, which leaves it little to work off a backlog with. `GOGC` moves only while garbage comes at over 120 MB a second.
+
+A part costs as many round trips as a page. So a leader that is behind, as across distant sites, goes back to whole pages.
+
+An overload leaves nothing behind: in the first trial a run that refused 1% was followed, 2 s later, by one like any other. So the search that once came down to 36,700 a second
+probably measured its shared machine.
+
+## One torrent of 200,000 peers
+
+With C, on new connections, successive runs at 50,000 a second gave the storm a p99 of 20, 27, 20 and 29 ms, and then refused 2%. After that 60,000 gave 181 ms and 70,000 gave 64.
+The worst runs were those in which the first large windows were finalized, and CPU for an announce rose to 130 µs or more and fell again. We guess that the heap was touching new pages of a virtual machine, as
+[before](spare-processors.md#wrong-guesses).
+
+Kept connections make this workload harder than it looks. Members then share the generator's connections, so each announce comes from another address, and reports a new endpoint to the ledger.
+
+## Not built
+
+- **Peer lists off the shard's loop.** They are about a third of the loop's time in a storm. A second goroutine would need contacts, isolations and witnesses that it can read while the shard
+  changes them, and the core has no atomics. At 50,000 a second the loop was not the limit.
+- **Each window's members in the seal.** Every replica decodes the scorer's state again to pick priors. That is 1.3% of a node and 6% of its garbage, for a second format of one command.
+- **Profile-guided builds.** Every first build would compile the standard library again.
+
+## Wrong guesses
+
+- **That the kernel's priorities would do what Go's scheduler cannot.** Threads of low priority were no better than yielding.
+- **That garbage is harmless if it is collected less often.** Twice the gap was clearly worse.
+- **That fixed neighbours were the hot torrent's cost.** Their draws are a fifth of the loop. The stalls of growing lists, the ledger and the collector mattered too.
