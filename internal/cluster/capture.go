@@ -48,7 +48,7 @@ func PackState(w io.Writer, last fsm.Stamp, snapshot []byte) error {
 }
 
 func packState(w io.Writer, last fsm.Stamp, writeSnapshot func(io.Writer) error) error {
-	return disk.Pack(w, func(w io.Writer) error {
+	return disk.PackLightly(w, func(w io.Writer) error {
 		return errors.Join(disk.WriteRecord(w, codec.Encode((*stampValue)(&last))), writeSnapshot(w))
 	})
 }

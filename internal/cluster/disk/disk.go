@@ -61,16 +61,27 @@ func SyncDir(fs vfs.FS, path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// encoders are reused, since each holds megabytes.
-var encoders = sync.Pool{New: func() any {
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), // it refuses only bad options
-		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(true))
-	return encoder
-}}
+// The encoders are reused, since each holds megabytes.
+var thoroughEncoders, lightEncoders = newEncoders(false), newEncoders(true)
+
+func newEncoders(light bool) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), // it refuses only bad options
+			zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(true), zstd.WithNoEntropyCompression(light))
+		return encoder
+	}}
+}
 
 // Pack writes one zstd frame, which ends with a checksum of its contents. It is
 // background work, and gives way to the rest.
-func Pack(w io.Writer, write func(io.Writer) error) error {
+func Pack(w io.Writer, write func(io.Writer) error) error { return pack(thoroughEncoders, w, write) }
+
+// PackLightly is Pack without entropy coding. That halves the time for a snapshot, which is mostly hashes.
+func PackLightly(w io.Writer, write func(io.Writer) error) error {
+	return pack(lightEncoders, w, write)
+}
+
+func pack(encoders *sync.Pool, w io.Writer, write func(io.Writer) error) error {
 	encoder, _ := encoders.Get().(*zstd.Encoder)
 	encoder.Reset(w)
 	defer func() {
