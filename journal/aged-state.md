@@ -50,7 +50,7 @@ The log is both memory and most of a restart: applying it took 3.8 s of processo
 Half of reading a snapshot had been `io.ReadAll` growing its buffer, so the new file ends with its length. At the usual 1,100 announces a second the least log between two
 snapshots is unchanged. A lower one would shorten a restart, but by calculation write 260 GB a day.
 
-More frequent snapshots would have met a backup about half the time, and a second freeze made a shard copy all its records at once. A swarm now serves two.
+A leader now keeps 16 MiB of log for a follower that is down, or each restart would have cost many snapshots. More frequent snapshots would also have met a backup about half the time, and a second freeze made a shard copy all its records at once. A swarm now serves two.
 
 ## Marking
 
@@ -84,7 +84,14 @@ On a quiet machine two clusters then ran side by side. Collecting between the be
 ## Backups and imports
 
 The slow run of each backup was the one that copied history. A background job rests 1 ms after each slice of 0.4, but history comes in blocks that take 1.5 ms, so it had over half
-a core. An import's parser runs ahead on goroutines of its own, and had as much. Both now rest four times as long as they worked, while anything else waits. They take longer at the peak, and no longer on a calm node.
+a core. An import's parser runs ahead on goroutines of its own, and had as much. Both now rest four times as long as they worked, while anything else waits. A node also encodes one shard at a time for every four cores, and not four at once.
+
+We expected that to cost time only at the peak. But on two cores the goroutine that reads a backup counts as one that waits, so a backup of a calm node went from 17 s, with four shards at once, to 42.
+Leaving out entropy coding for the states took it to 33, for 5% more bytes. All three were on a busy machine.
+
+## The other interfaces
+
+Each route was timed three times on the aged cluster. The worst was the list of closed circles, at 1.0 to 1.5 s, which decoded all 400,000 accounts. Each row now remembers that its circle is open, and it takes 26 to 36 ms.
 
 ## What is left
 
