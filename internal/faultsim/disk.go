@@ -104,7 +104,9 @@ func (p *process) startSync() {
 	p.later(w.between(200*time.Microsecond, 3*time.Millisecond)+p.syncDelay, func() {
 		records := recordsOf(p.writes[:count])
 		w.must(p.store.Append(records))
-		w.checks.durability.noteSynced(p.id, records)
+		if !p.store.InMemory {
+			w.checks.durability.noteSynced(p.id, records)
+		}
 		for _, write := range p.writes[:count] {
 			p.post(write.done)
 		}
@@ -125,7 +127,7 @@ func recordsOf(writes []logWrite) (records []replica.Record) {
 // tearWrite leaves none, some or all of the sectors of the write under way.
 func (p *process) tearWrite() {
 	w := p.world
-	if len(p.writes) == 0 {
+	if len(p.writes) == 0 || p.store.InMemory {
 		return
 	}
 	w.note("writes_torn", p.id)

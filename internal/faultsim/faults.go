@@ -15,7 +15,7 @@ type fault func(t *task, victim *node)
 // a mix of everything at once keeps a cluster too sick to reach deep states.
 var faults = []fault{
 	crash, crash, powerLoss, powerLoss, powerLossOfAll, restartGracefully, pause, pause,
-	isolate, isolate, cutOneLink, garbleNetwork, slowDisk, slowApply, sicken, sicken, jumpClock, vouch,
+	isolate, isolate, cutOneLink, garbleNetwork, slowDisk, fillDisk, slowApply, sicken, sicken, jumpClock, vouch,
 	wipe, rollBack, rollBack, rollBackUnseen, destroy, addNode, replaceNode,
 	damageFile, damageFile, damageDuringRebuild, failDuringRebuild, flakyReads, cutStreams,
 	ambush, ambush, ambush,
@@ -55,8 +55,7 @@ func (t *task) outage() {
 	t.sleep(t.between(0, pick(t.world, []time.Duration{200 * time.Millisecond, 3 * time.Second, outageMax})))
 }
 
-// kill ends a process in mid-write. It also stands for a full disk or a failed
-// sync, which stop the server.
+// kill ends a process in mid-write. It also stands for a failed sync, which stops the server.
 func (n *node) kill() {
 	if p := n.process; p != nil {
 		p.tearWrite()
@@ -166,6 +165,29 @@ func slowDisk(t *task, n *node) {
 	t.note("slow_disks", n.id, n.syncDelay)
 	t.sleep(t.between(0, 2*outageMax))
 	n.syncDelay = 0
+}
+
+// fillDisk has a node stop writing, and run in memory if it starts meanwhile. It is
+// no loss, so it may strike any number of nodes at once.
+func fillDisk(t *task, n *node) {
+	if n.diskFull {
+		return
+	}
+	t.note("full_disks", n.id)
+	n.diskFull = true
+	if p := n.process; p != nil {
+		p.post(p.host.DiskFull)
+	}
+	t.outage()
+	if t.chance(70) {
+		crash(t, n)
+		t.sleep(t.between(0, outageMax))
+	}
+	n.diskFull = false
+	if n.process != nil {
+		n.kill()
+		n.start()
+	}
 }
 
 func slowApply(t *task, n *node) {

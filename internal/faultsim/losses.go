@@ -58,7 +58,7 @@ func (w *world) mended() bool {
 // without the nodes that are gone.
 func (w *world) whole() bool {
 	return !slices.ContainsFunc(w.members(), func(n *node) bool {
-		if n.process == nil || n.process.paused {
+		if n.process == nil || n.process.paused || n.diskFull {
 			return true
 		}
 		status := n.process.host.Status()

@@ -30,7 +30,8 @@ type node struct {
 	// gone is set once the machine has been destroyed or retired.
 	gone bool
 	// joining is set until the operator has heard that the roster lists it.
-	joining bool
+	joining  bool
+	diskFull bool
 
 	clockOffsetMs int64
 	syncDelay     time.Duration
@@ -123,7 +124,7 @@ func (n *node) start() {
 		return
 	}
 	config := replica.Config{
-		Self: n.id, Layout: w.layout, Level: p.store.Level(),
+		Self: n.id, Layout: w.layout, Level: p.store.Level(), InMemory: p.store.InMemory,
 		DeadAfter: w.deadAfter, SnapshotAfterBytes: w.snapshotAfterBytes, CompareEvery: 5 * time.Second,
 	}
 	for _, peer := range w.members() {
@@ -138,14 +139,21 @@ func (n *node) start() {
 	n.process = p
 	p.post(func() {})
 	w.runPipeline(p)
-	w.spawn(p.keepHistoryComplete)
+	if !p.store.InMemory {
+		w.spawn(p.keepHistoryComplete)
+	}
 }
 
 func (p *process) open() (err error) {
 	if p.dir, err = p.lockDir(); err != nil {
 		return err
 	}
-	if p.store, err = p.dir.Open(); err != nil {
+	open := p.dir.Open
+	if p.diskFull {
+		open = p.dir.OpenInMemory
+		p.world.note("starts_in_memory", p.id)
+	}
+	if p.store, err = open(); err != nil {
 		return err
 	}
 	return p.store.RaiseLevel(p.world.policy.FeatureLevel())

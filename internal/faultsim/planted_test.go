@@ -47,6 +47,10 @@ var bugs = []bug{
 		"r.state.Floor = later(floor, r.state.Needed)", "r.state.Floor = position{}",
 	},
 	{
+		"a vote for a replica in memory", durability, "cluster/replica/node_heartbeat.go",
+		"!report.Lagging && !slices.Contains(behind, id) &&\n\t\t!h.nodeHeartbeatOf(id.Node()).info.DiskFull", "!slices.Contains(behind, id)",
+	},
+	{
 		"an early finalization", finality, "core/window/buffer.go",
 		"|| !b.reportsMissing(window, policy)", "|| true",
 	},

@@ -69,7 +69,9 @@ func (s snapshots) Load(group fsm.Group, index uint64, restore func([]byte) erro
 	return err
 }
 
-func (s snapshots) HasHistory(group fsm.Group) bool { return s.history(group).Complete() }
+func (s snapshots) HasHistory(group fsm.Group) bool {
+	return s.store.InMemory || s.history(group).Complete()
+}
 
 func (s snapshots) Prune(group fsm.Group, index uint64) {
 	s.check(s.store.PruneSnapshots(group, index))
