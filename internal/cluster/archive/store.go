@@ -43,6 +43,8 @@ type Store struct {
 	files vfs.FS
 	dir   string
 	mode  Mode
+	// readerOptions open a table apart from the database.
+	readerOptions sstable.ReaderOptions
 
 	failOnce  sync.Once
 	failed    chan struct{}
@@ -83,10 +85,14 @@ func Open(files vfs.FS, dir string, logger *slog.Logger, mode Mode) (*Store, err
 		files: files, dir: dir, mode: mode,
 		failed: make(chan struct{}), wedged: make(chan struct{}), groups: map[fsm.Group]*Group{},
 	}
+	options := s.options(files, logger, mode)
+	complete := options.Clone()
+	complete.EnsureDefaults()
+	s.readerOptions = complete.MakeReaderOptions()
 	opened := make(chan error, 1)
 	go func() { // apart, since a fatal error inside Open never returns
 		var err error
-		s.db, err = pebble.Open(dir, s.options(files, logger, mode))
+		s.db, err = pebble.Open(dir, options)
 		opened <- err
 	}()
 	select {

@@ -24,12 +24,15 @@ func (r *scrubRecord) Code(c *codec.Coder) {
 func (s *Store) Scrub(sink io.Writer, now func() time.Time) error {
 	for _, group := range s.dir.Layout.Groups() {
 		history, err := s.Archive.Group(group)
-		if err == nil {
-			err = history.Export(sink, archive.Since(0))
+		if err == nil && !history.Complete() {
+			err = archive.ErrIncomplete
 		}
 		if err != nil {
 			return fmt.Errorf("%v: %w", group, err)
 		}
+	}
+	if err := s.Archive.Verify(sink); err != nil {
+		return err
 	}
 	return disk.WriteFile(s.dir.Files, s.path("scrubbed"), codec.Encode(&scrubRecord{now().UnixMilli()}))
 }
