@@ -79,12 +79,19 @@ func (r *rig) badSector(i int, period int64) (strike func()) {
 	return func() { bad.Store(new(r.tables(i))) }
 }
 
-// forgetBlocks restarts a node, so that it has to read its tables from the disk.
+// forgetBlocks restarts a node, so that it has to read its tables from the disk. It does so until
+// they stay the same, since one more table can start a compaction, which would delete the damage unread.
 func (r *rig) forgetBlocks(i int) {
-	r.tables(i)
-	r.kill(i)
-	r.start(i)
-	r.awaitWhole()
+	r.await("tables that stay", func() bool {
+		before := r.tables(i)
+		r.kill(i)
+		r.start(i)
+		r.awaitWhole()
+		for _, group := range testLayout.Groups() {
+			r.await("a current replica", func() bool { return r.node(i).Barrier(group) == nil })
+		}
+		return slices.Equal(before, r.tables(i))
+	})
 }
 
 // scrubSoon does nothing if a compaction has met the damage first, and stopped the engine.
