@@ -63,3 +63,9 @@ A holder that failed before its first byte closed the stream, TLS reported a cle
 Now no bytes is an error, `verify` parses history with the importer's own parser, and from level 2 each direction ends with a status. The first two alone
 close the hole, also with peers of level 1. The status adds the reason, which used to be only in the other node's log. A status inside a skippable zstd frame would have needed
 no new version, but cannot follow a frame that broke off in the middle.
+
+## A scrub that read the cache
+
+The test of damage during a rebuild failed about once in 40 runs on a starved machine, for two reasons. The test's own flush could start a compaction, which had read the tables before
+they were spoiled. And the scrub read through Pebble's cache, so it passed over a spoiled block that was cached, as each group's first is after a start.
+Mending the test alone left 4 failures in 87 runs, and the scrub alone 3 in 137. With both there was none in 189. The scrub now checks each table's file with a reader of its own.
