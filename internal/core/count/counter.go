@@ -211,9 +211,10 @@ func (c *counter) start(x *report, seen, newKey bool) reading {
 	if !x.below(c.marks) {
 		return c.startIdle(x, seen, newKey)
 	}
-	// A client with a key for each address may be late with the start of one of them.
+	// A client with a key for each address may be late with the start of one of them. One that
+	// lacks more than this run began with is of an earlier run.
 	straggler := c.mayStraggle(x)
-	certain := newKey && (!straggler || x.event == model.EventStarted && !x.elsewhere && !c.is(manyKeys))
+	certain := newKey && (!straggler || x.event == model.EventStarted && !x.elsewhere && !c.is(manyKeys) && x.wanted() <= c.wanted)
 	if certain && !c.is(manyKeys) {
 		twin := c.is(armed) && x.nowMs-c.armedAtMs <= x.graceMs
 		c.open(x)

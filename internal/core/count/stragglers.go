@@ -123,7 +123,7 @@ func (c *counter) earlierKey(x *report) reading {
 	case late && x.event != model.EventStopped:
 		*previous = span{} // that key lives on, perhaps with the same counter
 		return reading{age: Stale, impossible: true}
-	case previous.untilMs == 0 || x.key != previous.key || x.below(previous.marks):
+	case previous.untilMs == 0 || x.key != previous.key || x.below(previous.marks) || c.ended.holds(x):
 		return reading{age: Stale}
 	}
 	read := reading{rise: x.over(previous.marks), age: Stale}
