@@ -121,11 +121,13 @@ func (c *counter) lacksLess(x *report) bool {
 	return c.marks.down > 0 && x.wanted() <= c.wanted-c.marks.down/2
 }
 
-// noteStart learns from a start what the client means by downloaded.
+// noteStart learns from a start, or from what follows one, what the client means by downloaded.
 func (c *counter) noteStart(x *report) {
 	switch {
 	case x.knownOnDisk:
 		c.flags |= onDisk
+	case !x.seen && x.up < c.marks.up && x.down > c.marks.down && c.marks.down > 0 && x.wanted() == c.wanted && !c.is(fromZero):
+		c.flags |= onDisk // only uploaded was reset, by a start that is lost or late
 	case !mayStart(x.event) || x.up > 0:
 	case x.down == 0 && c.marks.down > 0:
 		c.flags |= fromZero
@@ -302,6 +304,8 @@ func (c *counter) advance(x *report) reading {
 		if !final {
 			return reading{age: Doubtful} // the start may have overtaken it
 		}
+	case c.flags&(over|stopped|onDisk) == over && !lower && c.marks.down > 0 && x.wanted() == c.wanted:
+		// It carries on this run's download, so the start was this run's own.
 	case c.is(armed) && (lower || c.is(stopped|over)), final && lower && c.is(stopped) && x.nowMs-c.changedAtMs > x.graceMs:
 		return c.restart(x, straggler)
 	case lower && mayStart(x.event) && !straggler:
@@ -311,6 +315,9 @@ func (c *counter) advance(x *report) reading {
 	if !lower && c.lacksLess(x) {
 		c.cutOff.cover(c.span(x.nowMs+x.graceMs), x.nowMs) // a later run may have outgrown this one unannounced
 		c.floor = amounts{}
+	}
+	if !lower && c.is(armed) && x.nowMs-c.armedAtMs > x.graceMs && x.amounts != c.marks {
+		c.floor = amounts{} // the start's run may have outgrown this one while it was held back
 	}
 	if !lower && x.nowMs-c.armedAtMs > x.graceMs {
 		c.disarm()
