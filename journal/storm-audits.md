@@ -28,7 +28,7 @@ We had suspected the allowance, and the periods before and after the storm's own
 
 A run whose peers all left before the calm, so that nobody could be probed, gave 96.2/19.7. That is the case without witnesses.
 
-### Changing the prior did not help
+### Changing the prior did not mend that
 
 The unprobed learn a prior of their own. It is low because probes go to the largest claims, and then it flatters a large claim that was missed. That is a real
 flaw of the model, but each cure only traded honest credit for fake, and mostly at a bad rate. The simulated columns are 6,000 members and seeds 1 to 4.
@@ -39,6 +39,20 @@ flaw of the model, but each cure only traded honest credit for fake, and mostly 
 | At least the pooled one, in every round | 99.8/4.0 | 98.1/1.4 | 97.3/4.3 | 89.7/3.7 |
 | The same in the last round only | 99.8/4.2 | 98.4/1.5 | 97.7/4.5 | 94.4/5.2 |
 | One prior for all without an excess | 99.8/4.2 | 99.8/3.1 | 99.4/7.5 | 91.6/4.2 |
+
+### But a low floor was needed at 60,000
+
+There probes are scarce, and repeating them took nearly all large cheats out of the unprobed group, whose prior then fell further. We saw it only at full size.
+The fake bytes here are the inflaters' alone.
+
+| | `storm`, seed 22000 | 22001 | `storm-harsh`, 22000 | 22001 |
+| --- | --- | --- | --- | --- |
+| Before any of this | 99.5/2.6 | 99.9/2.3 | | |
+| With repeated probes | 99.9/4.0 | 99.9/3.1 | 98.9/5.1 | 99.4/5.3 |
+| The bar at 14 in place of 8 | 99.9/3.5 | 99.9/2.4 | 96.8/3.6 | 98.5/4.5 |
+| At least the pooled prior of those without an excess, in the last round | 99.8/2.6 | 99.8/2.1 | 98.6/5.0 | 99.3/5.3 |
+| **At least a fifth of the whole crowd's, in the last round** | 99.4/1.7 | 99.4/1.5 | 98.6/5.1 | 99.2/4.9 |
+| At least half of it | 96.6/1.1 | | 97.2/4.1 | |
 
 ## One lying host
 

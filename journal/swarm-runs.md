@@ -1,7 +1,7 @@
 # Runs of the real-byte swarm under feature level 1
 
 These runs used the first scorer and the first kind of closed audit, so their verdict figures no longer describe the product.
-They are kept for what they showed about storms, retries and saturated links.
+They are kept for what they showed about storms, retries and saturated links. [The run at level 2](full-size.md) is the current one.
 
 ## Real bytes against the simulator
 
