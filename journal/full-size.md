@@ -1,0 +1,49 @@
+# The run at full size, at feature level 2
+
+[Evaluation](../docs/evaluation.md#at-full-size) has the recipe and the result. [The earlier run](swarm-runs.md#at-full-size) was at level 1.
+
+## What changed in the method
+
+- The last run began before its torrents were registered. Now `swarm --prepare` had to pass on all 940 machines first, and it did.
+- Its latencies had no control. Now a bare handler gets a copy of one announce in nine, from the same peers at the same time.
+- **The old recipe was no storm.** Downloads of 1 MiB finished so soon that seeders outnumbered leechers before 128 leeched at once, so no neighbours were drawn. We saw that in the
+  recorded windows of a rehearsal on one machine. Uplinks are now a fifth as fast, and the peers join in 90 s.
+
+## Rehearsal on 50 machines
+
+The whole recipe ran on 36 machines of 2 cores, against nine nodes of 4. The peers' machines were saturated, so that even the bare handler's p99 was 5 s. One ran out of
+descriptors and gave up 3,249 announces. The totals of the other 58,334 members were exact, nobody honest was convicted, and 73,051 windows replayed identically.
+
+The storm's leader lost power at 20,000 announces a second. Of the announces begun in those five seconds the median took 180 ms and the p99 1.4 s, and the next five were like any others. At level 1
+the same fault had cost 90 s.
+
+The nodes had shed a minute before that, with no fault. We put it down to a leader with three quarters of its cores busy, on a host that took another eighth, and gave the nodes 8 cores.
+A profile also showed each witness report decoding every ended session and sorting every open trial, which we mended. **That diagnosis was mostly wrong.**
+
+## On 1,000 machines
+
+Latencies are in ms, by when the announce began.
+
+| from | what happened | announces a second | p50, p99 | bare handler | within 50 ms of its p50 |
+| --- | --- | --- | --- | --- | --- |
+| 0:00 | Old torrents and releases | 5,900 | 14, 48 | 5, 37 | 99.6% |
+| 1:00 | The storm joins and downloads | 13,900 | 21, 58 | 6, 18 | 98.9% |
+| 2:55 | It is calm, and audited in bulk | 21,400 | 33, 420 | 8, 46 | 79.7% |
+| 3:35 | **Collapse.** The storm's former leader loses power at 3:54, for 30 s | 15,000 | 56, 20,000 | 7, 31 | 50.6% |
+| 4:25 | Recovered, with all 60,000 still announcing | 21,500 | 20, 47 | 7, 20 | 99.7% |
+
+The collapse came 17 s before the power loss, and had already moved the lead. So this run did not test a leader's loss, and only the rehearsal did.
+
+Both runs began to shed at 3:25 and again at 3:35, so we suspected the window that carries the storm's record. In the simulator its seal holds the shard for 100 ms, which is too little. Counting by the second showed the likely cause:
+
+| second | 183 | 187 | 191 | 195 | 199 | 203 | 207 | 211 | 215 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Thousands begun in it | 20 | 19 | 20 | 18 | 15 | 16 | 13 | 14 | 13 |
+| And in the next one or two, at most | 22 | 22 | 23 | 23 | 27 | 26 | 28 | 30 | 28 |
+
+The storm's peers announced 4 s after each reply. Those whom a short stall had held came back together, made a longer stall, and gathered more. The audits began it, with stalls of about 130 ms, and left the shard
+too little spare time to break the convoy up. Its leader's host was also taking up to a core. At 3:37 a burst was shed, the eager peers made 78,000 attempts a second, and the tunnels of at least two nodes
+went from 60 to 96% of a core. The links between the nodes went silent, [as before](saturated-network.md). The cluster came back by itself. The rehearsal's record has the same pattern.
+
+The convoy is the generator's: it was a closed loop, at a period 75 times shorter than a real storm's. Its peers now keep a fixed schedule. **The run was not repeated**, so we do not know that this is enough.
+What remains the product's is that bulk audits stall the storm's shard for over 100 ms. At the default interval they would come 180 times less often.
