@@ -47,3 +47,9 @@ went from 60 to 96% of a core. The links between the nodes went silent, [as befo
 
 The convoy is the generator's: it was a closed loop, at a period 75 times shorter than a real storm's. Its peers now keep a fixed schedule. **The run was not repeated**, so we do not know that this is enough.
 What remains the product's is that bulk audits stall the storm's shard for over 100 ms. At the default interval they would come 180 times less often.
+
+## Credit
+
+Honest credit was 97.7% after 11 intervals and 99.0% after 96, with nothing forfeited. The rings were paid 1.4 to 3.0% of their fake bytes at first, and 3.0 to 4.8% in the end, where the run at level 1 paid
+under 0.3%. We did not trace that. Their lies in the storm were under 2% of its bytes, which is within its tolerance, and these uplinks are slower, so the two runs are not alike.
+Only rings that lie everywhere were convicted. The others lie on fresh torrents alone, the run lasted 42 intervals, and nobody replaced the passkeys that the cluster asked for.

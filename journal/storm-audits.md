@@ -54,6 +54,9 @@ The fake bytes here are the inflaters' alone.
 | **At least a fifth of the whole crowd's, in the last round** | 99.4/1.7 | 99.4/1.5 | 98.6/5.1 | 99.2/4.9 |
 | At least half of it | 96.6/1.1 | | 97.2/4.1 | |
 
+On a new seed the chosen floor gave 98.7/1.5 over all fake bytes in `storm`, which misses the target of 99 by as much as the seeds differ. We did not tune it again.
+The real-byte storm, on a new seed too, gave 99.95/1.0.
+
 ## One lying host
 
 A host can report a trickle from a probe, and take more than it was told in a closed audit. `storm-lying-host` has one of four do both to every honest member, and
