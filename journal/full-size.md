@@ -45,8 +45,8 @@ The storm's peers announced 4 s after each reply. Those whom a short stall had h
 too little spare time to break the convoy up. Its leader's host was also taking up to a core. At 3:37 a burst was shed, the eager peers made 78,000 attempts a second, and the tunnels of at least two nodes
 went from 60 to 96% of a core. The links between the nodes went silent, [as before](saturated-network.md). The cluster came back by itself. The rehearsal's record has the same pattern.
 
-The convoy is the generator's: it was a closed loop, at a period 75 times shorter than a real storm's. Its peers now keep a fixed schedule. **The run was not repeated**, so we do not know that this is enough.
-What remains the product's is that bulk audits stall the storm's shard for over 100 ms. At the default interval they would come 180 times less often.
+The generator's period is 75 times shorter than a real storm's, so we first gave its peers a fixed schedule (2ed5e64). A review took that back: real clients also time their next announce from the reply,
+so the change only hid the convoy. What starts it is that bulk audits stall the storm's shard for over 100 ms. At the default interval they would come 180 times less often.
 
 ## Credit
 

@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -31,14 +32,6 @@ func (s *stage) visit(ctx, lastCall context.Context, m *member, visit Visit) err
 	if visit.Seeding {
 		completion = nil
 	}
-	due := func() <-chan time.Time { return time.After(a.interval) }
-	if visit.AnnounceEvery > 0 {
-		// A fixed schedule keeps the load open loop. Timed from its reply, everyone whom
-		// one stall had held would come back together, and cause a longer one.
-		schedule := time.NewTicker(visit.AnnounceEvery)
-		defer schedule.Stop()
-		due = func() <-chan time.Time { return schedule.C }
-	}
 	ok := a.announce(lastCall, model.EventStarted)
 	for ok && alive.Err() == nil {
 		select {
@@ -47,7 +40,7 @@ func (s *stage) visit(ctx, lastCall context.Context, m *member, visit Visit) err
 			completion = nil
 			s.completed.Add(1)
 			ok = a.announce(lastCall, model.EventCompleted)
-		case <-due():
+		case <-time.After(cmp.Or(visit.AnnounceEvery, a.interval)):
 			ok = a.announce(lastCall, model.EventNone)
 		}
 	}
