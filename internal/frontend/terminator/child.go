@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/certs"
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
@@ -21,6 +22,9 @@ const (
 	// ballastBytes is never touched, and so takes no memory. It makes the collector let as much
 	// garbage gather, where it would otherwise run after every hundred handshakes. It is measured.
 	ballastBytes = 32 << 20
+	// The child of a node that was killed holds the port until it has noticed, which on a busy
+	// machine can take longer than starting the node again. Both times are chosen.
+	portWaitMax, portRetryEvery = 5 * time.Second, 20 * time.Millisecond
 )
 
 // Run is the child's whole life.
@@ -59,5 +63,10 @@ func listen() (*port.Forwarder, error) {
 	if err != nil {
 		return nil, err
 	}
-	return port.NewForwarder(port.Config{Listen: config.Listen, TLS: secure, TrustedProxies: config.TrustedProxies})
+	for deadline := time.Now().Add(portWaitMax); ; time.Sleep(portRetryEvery) {
+		forwarder, err := port.NewForwarder(port.Config{Listen: config.Listen, TLS: secure, TrustedProxies: config.TrustedProxies})
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			return forwarder, err
+		}
+	}
 }

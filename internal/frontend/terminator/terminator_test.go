@@ -182,3 +182,17 @@ func TestAPortInUseIsReported(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAPortThatAnEarlierChildStillHoldsIsWaitedFor(t *testing.T) {
+	config, _ := newConfig(t)
+	earlier, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.AfterFunc(time.Second, func() { _ = earlier.Close() })
+	terminator, err := Start(config, echo, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	terminator.Close()
+}
