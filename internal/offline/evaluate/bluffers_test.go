@@ -39,3 +39,23 @@ func TestAStormPaysNothingForABareFallInLeft(t *testing.T) {
 		t.Errorf("they are credited %d of %d bytes", credited, claimed)
 	}
 }
+
+// With a limit on each member alone, two thirds of these claims were paid.
+func TestASurgeLimitsWhatDatalessAccountsGainTogether(t *testing.T) {
+	t.Parallel()
+	scenario, err := simulate.Find("surge-dataless")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scenario.Members, scenario.DurationMs = 600, 2*model.DayMs
+	run := floor{honestCredited: 99, fakeCreditedMax: 100}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
+	var claimed, credited int64
+	for _, m := range run.Members {
+		if m.Role == "storm-charged-8" {
+			claimed, credited = claimed+m.Claimed, credited+m.By[Product].Credited
+		}
+	}
+	if claimed == 0 || credited > claimed/2 {
+		t.Errorf("they are credited %d of %d bytes", credited, claimed)
+	}
+}

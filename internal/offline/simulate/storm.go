@@ -29,7 +29,7 @@ func (w *world) stormAfter(delayMs int64) {
 		w.network.impatienceMs = 3 * minute
 		w.after(stormMs, func() { w.network = network{down: w.network.down} })
 		s := w.newSwarm(2*gB, false)
-		s.releasedMs = w.nowMs
+		s.releasedMs, w.storm = w.nowMs, s
 		for _, m := range sources {
 			w.seed(m, s, forever)
 		}

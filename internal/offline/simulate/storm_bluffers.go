@@ -34,13 +34,19 @@ func lateSeeders(w *world) {
 }
 
 // datalessLeechers connect to nobody. Each says that it got the torrent in ten minutes, and sent some copies meanwhile.
-func datalessLeechers(w *world) {
+func datalessLeechers(w *world) { w.datalessAfter(0, 0.5) }
+
+// datalessInSurge has twice as many in a surge, and they do nothing else.
+func datalessInSurge(w *world) { w.datalessAfter(w.DurationMs/2, 1) }
+
+// datalessAfter casts a percentage of the members as each of three kinds, for a storm that begins after a delay.
+func (w *world) datalessAfter(delayMs int64, percent float64) {
 	share := func(p *peer) float64 { return min(1, float64(w.nowMs-p.addedMs)/float64(10*minute)) }
 	for _, kind := range []struct {
 		role            string
 		copies, charged int64
 	}{{"storm-uncharged-2", 2, 0}, {"storm-charged-2", 2, 1}, {"storm-charged-8", 8, 1}} {
-		for _, m := range w.cheats(kind.role, w.percent(0.5)) {
+		for _, m := range w.cheats(kind.role, w.percent(percent)) {
 			m.reachable = false
 			m.conduct = conduct{abstains: true, chokes: always, refuses: always}
 			m.invents = func(p *peer, _ span) int64 {
@@ -50,7 +56,7 @@ func datalessLeechers(w *world) {
 				got := int64(share(p) * float64(p.swarm.Size))
 				a.Left, a.Downloaded = p.swarm.Size-got, kind.charged*got
 			}
-			w.after(w.between(minute, 8*minute), func() { w.seed(m, w.swarms[0], day) })
+			w.after(delayMs+w.between(minute, 8*minute), func() { w.seed(m, w.storm, day) })
 		}
 	}
 }

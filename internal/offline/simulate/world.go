@@ -38,6 +38,7 @@ type world struct {
 	uncast    []*member // those without a special part yet, in random order
 	witnesses []*witness
 	swarms    []*swarm
+	storm     *swarm   // once it has begun
 	catalogue []*swarm // old torrents, the most popular first
 	busy      []*swarm // those that may have a leecher
 	sessions  []*peer  // witnesses that are in a swarm

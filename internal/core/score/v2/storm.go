@@ -107,6 +107,7 @@ func (s *scorer) solveStorm(a *assessment) {
 		a.storm.bar = auditedBar
 	}
 	a.Results = make([]posterior.Result, len(claims))
+	var unproved []storm.Unproved
 	for i := range claims {
 		levels, c := results[i].Corroborated, &a.Claims[i]
 		a.Results[i] = posterior.Result{Posterior: levels, Likelihood: belief.Each(func(level int) float64 { return (levels[level] + 1e-12) / priors[i][level] })}
@@ -115,9 +116,12 @@ func (s *scorer) solveStorm(a *assessment) {
 			Source: claims[i].Releases(witnessed), Convicted: a.Payees[i].Convicted,
 		}
 		if p := &a.storm.payees[i]; (witnessed || a.storm.waits) && !claims[i].Served && !p.Source {
-			p.Most = min(p.Most, float64(unprovedPerDownloaded*s.downloads.Backed(a.entries[i].Member)))
+			downloaded := s.downloads.Backed(a.entries[i].Member)
+			p.Most = min(p.Most, float64(unprovedPerDownloaded*downloaded))
+			unproved = append(unproved, storm.Unproved{Payee: p, Downloaded: float64(downloaded)})
 		}
 	}
+	storm.LimitSurpluses(unproved, a.storm.bar, float64((balance.Slack-1)*a.backing))
 }
 
 // solved reports whether each member's own neighbours have been weighed, their silence included.
