@@ -29,7 +29,7 @@ No design came near enough to be run at 60,000.
 ## One limit for all the unproved: it helps where members have a record
 
 A piece sent in any swarm proves a member. In a harsh storm after two days of a community's life, unproved surpluses were 0.14% of the backing, and the strict limit cost nothing.
-So only a crowd of newcomers needs the loose one. Commit 8be2e58, on the branch `storm-surplus`, pays unproved surpluses together the slack, or half of those members' downloads if that is more.
+So only a crowd of newcomers needs the loose one. The scorer now pays unproved surpluses together the slack, or half of those members' downloads if that is more.
 Honest newcomers need about a third. A switch between two limits would have let a ring of accounts choose the loose one, whereas here each charged copy buys only half a copy more.
 
 In its scenario `surge-dataless`, 3% of 2,000 members hold no data. Each cell is before and after.
@@ -42,5 +42,5 @@ In its scenario `surge-dataless`, 3% of 2,000 members hold no data. Each cell is
 | 48 hours, with 15% dataless | 7710, 7711 | 99.7%, 99.9% | 86%, 66% | 31%, 22% |
 
 In the first row the accounts together gain about 1.8% of the members' downloads, which meets the aim. One honest member of 7,760 became suspect there, and none before.
-`storm`, `storm-harsh` and `storm-dataless` did not move at all at 6,000 members, so among newcomers eight for one is still paid 96%.
+`storm`, `storm-harsh` and `storm-dataless` did not move at all at 6,000 members, nor the first two at 60,000 (seed 17301). So among newcomers eight for one is still paid 96%.
 A ring with more than 4% of the downloads can still be paid 1.5 times its charge. One real piece, ever, lifts every limit, and a freeleech download costs nothing.
