@@ -68,7 +68,7 @@ Two options were reasoned through and not built. After any sign of disorder the 
 loses a run at each quick restart on a bad link, where most readings are not in doubt. Or a later announce that exposes an imitation could take the
 excess from the following rises. That would correct many long histories, but would understate true claims to make up for a false one that was already judged.
 
-## Results
+## Results of the first round
 
 Each campaign has 110,000 histories of up to 5,000 announces on each of four networks, from seeds not used before. The failures of the first three were fixed, and are in `TestRareHistories`.
 
@@ -77,9 +77,9 @@ Each campaign has 110,000 histories of up to 5,000 announces on each of four net
 | 9,000,000 | 2 | The second snatch, and an old key's second `stopped`. |
 | 10,000,000 | 4 | Two high under disturbance. Two low with replays alone, where a replay made a key seem to rotate. |
 | 11,000,000 | 3 | Two second snatches that `ab839fe` makes too, and one Transmission total past its allowance. |
-| 12,000,000, on the final code | **2, not fixed** | Seed 12030483 (three keys for each run) is low with replays alone. Seed 12091113 (a client that reports its disk) is high under loss, past any allowance. |
+| 12,000,000 | 2, fixed in `cb75098` | Seed 12030483 (three keys for each run) is low with replays alone. Seed 12091113 (a client that reports its disk) is high under loss, past any allowance. |
 
-| network, in the last campaign | exact | low | high |
+| network, from seed 12,000,000 | exact | low | high |
 | --- | --- | --- | --- |
 | perfect | 106,632 | 3,368, each in a history that the generator marks as ambiguous | 0 |
 | copied and replayed | 106,549 | 3,451, all but one so marked | 0 |
@@ -87,11 +87,74 @@ Each campaign has 110,000 histories of up to 5,000 announces on each of four net
 | also lost | 56,683 | 53,160 | 157, all but one imitations |
 
 The client that used to be skipped has 299 of those 481. Without it about one disturbed history in 1,150 is too high, against one in 350 before.
-Each campaign on new seeds has found two to four more failures, so the tail is not exhausted.
-
+Each campaign on new seeds has found two to four more failures, so the tail was not exhausted.
 
 The price is more low totals under disturbance. In short histories the bytes lost under delays went from 0.97% to 1.11%, and with
 losses from 2.78% to 2.92% (on different seeds). Two machines under one peer id lose the most.
 
 Decoding, counting and encoding an idle seeder's announce took 277 ns before and 276 after, and a busy peer's 1,204 and 1,230 ns (medians of 8 runs in turn, on a loaded
 machine). Their records are the same size.
+
+## Second round: proof of disorder
+
+On `cb75098`, 800,000 short disturbed histories from seed 13,000,000 had 7 totals too high beyond any allowance. That is too few to show their kinds.
+So the search took histories of up to 80 announces, mostly of clients that announce every 20 s, on worse networks: 40% delayed, or 35% delayed and
+20% lost. That gave 22 failures in the first minute. `TestRareHistoriesOnWorseNetworks` has those two networks.
+
+The idea was one rule for all of them. An undisturbed history never shows disorder, such as a new announce that is lower with no start before it, or
+that lacks more. A record with such proof may therefore take the lowest reading at no cost to exactness. Each row has the same 100,000 short histories on each network.
+
+| rule | too high, of 200,000 | bytes lost: delays | losses | perfect |
+| --- | --- | --- | --- | --- |
+| `cb75098` | 150 | 1.14% | 2.88% | 0.16% |
+| the first fixes below, and no such rule | 149 | 1.15% | 2.89% | not run |
+| For a grace, a possible straggler opens no run and a download that adds up goes on. | 134 | 1.45% | 3.16% | 0.30% |
+| For good, and neither higher counters nor a new key open a run either. | 115 | 1.81% | 3.54% | not run |
+| **The first of those two rules, for all of a peer's first run and no other** | 122 | 1.28% | 3.01% | 0.18% |
+
+**The general rule failed.** Even its strongest form left three quarters of the high totals, because an imitation looks undisturbed until after it is
+counted. And most unexcused totals were no doubtful reading at all: two parts of the counter each counted the same bytes. The losing rules were not committed.
+
+The narrow form stayed. Only a client that has never reset can be one that keeps its totals, so the proof matters in the first run alone, and needs one
+bit and no time. On a perfect network it costs only two machines under one peer id, whose announces look like disorder. Its row includes the later fixes.
+
+| kind | rule now |
+| --- | --- |
+| A download on the disk counted for two runs, before a start had shown the habit. | Runs whose `left` and `downloaded` add up alike share one mark for the download. A lower upload with a higher download shows the habit too. |
+| A "new" key was a client's second, so the old key's bytes counted once for each. | An old key that could continue the new run counts only its `stopped`, by the smaller rise. The new key is then not trusted for a grace. |
+| An old key counted a run that had stopped, or its late start opened one. | Neither does. |
+| A first run's own late start, or a resume with totals, reset it. | Only lower counters confirm that start. A `started` with higher bytes from the same endpoint is a resume. |
+| An idle second machine's repeats moved the endpoint, so a fork gave it the other's marks. | The record keeps the marks' endpoints while they are displaced. |
+| A straggler agreed with a stale client, and joining the readings dropped the later marks. | The reading as one client goes on. |
+| A Transmission record missed its cover in the cold log, or lost its key to another id's `stopped`. | It is covered when recalled, and known by its previous run's key. |
+| A run outgrew the one before while it was held back, and the floor hid its stragglers. | The floor falls when a start expires. |
+
+One wrong guess: raising the run's own mark for another run's download. The run's later announces then looked like a reset, and uploads went too high.
+The shared mark is a field of its own, stored only while it is ahead.
+
+## Results of the second round
+
+These seeds were not used before, and both commits had the same ones.
+
+| histories | commit | too high | beyond any allowance | bytes lost: delays | losses |
+| --- | --- | --- | --- | --- | --- |
+| 1,000,000 of up to 120 announces, from seed 40,000,000 | `cb75098` | 655 | 4 | 1.13% | 2.88% |
+| | `8ad8115` | 525 | 0 | 1.27% | 3.01% |
+| 1,105,924 on the worse networks, from seed 41,000,000 | `cb75098` | 3,308 | 43 | 6.7% | 10.4% |
+| | `8ad8115` | 2,226 | **3** | 7.5% | 10.9% |
+
+The full campaign on `8ad8115` had 110,000 histories of up to 5,000 announces on each network, from seed 14,000,000. It ran once, in four parts, and **had no failure**.
+
+| network | exact | low | high | bytes lost |
+| --- | --- | --- | --- | --- |
+| perfect | 106,448 | 3,552, all marked as ambiguous | 0 | 0.20% |
+| copied and replayed | 106,383 | 3,617, all so marked | 0 | 0.20% |
+| also delayed | 83,647 | 26,063 | 290, all imitations | 1.12% |
+| also lost | 55,899 | 53,927 | 174, all imitations | 2.65% |
+
+The tail is thinner and is still there. These seeds are too high on the worse networks with up to 80 announces, and are not fixed:
+
+- Two machines under one peer id: 24340623, 33628644, 34924947, 41905930 and 42920782. In those that were read, held-back bytes were released with an excess in both readings.
+- Totals kept over a pause: 34930807 and 41211348. In the first, a late `stopped` with zeros takes the place of the resume.
+
+`BenchmarkAnnounce` on a follower took 4,305 ns before and 4,328 after (medians of 3 runs in turn, on a loaded machine), with 205 bytes of heap a peer in both.
