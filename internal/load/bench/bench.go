@@ -206,7 +206,7 @@ func (b *bench) onWorkers(connection string, work func(index int, w *worker) err
 
 func (b *bench) newDriver(connection string) (driver, error) {
 	if b.tls == nil && connection != connectionKept && connection != connectionMixed {
-		return newOneShotDriver(b.nodes)
+		return newOneShotDriver(b.nodes, b.inFlight)
 	}
 	config := b.tls.Clone()
 	if config != nil && b.options.Resume {

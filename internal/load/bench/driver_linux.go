@@ -31,7 +31,7 @@ type call struct {
 	unsent string // the request, while the handshake is still under way
 }
 
-func newOneShotDriver(nodes []netip.AddrPort) (driver, error) {
+func newOneShotDriver(nodes []netip.AddrPort, _ []chan struct{}) (driver, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("epoll: %w", err)
