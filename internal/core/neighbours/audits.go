@@ -1,8 +1,7 @@
 package neighbours
 
 import (
-	"cmp"
-	"slices"
+	"container/heap"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -55,24 +54,56 @@ func (g *Graph) Unaudited(probesMax, trialsMax int, nowMs int64) (probes, trials
 		return nil, nil
 	}
 	atMs := g.sinceStart(nowMs)
-	type claim struct {
-		bytes int64
-		node  uint32
-	}
-	var waiting []claim
+	var unprobed, untried claims
 	for i := range g.nodes {
-		if n := &g.nodes[i]; g.worthAuditing(n) && g.present(n, atMs) && (!n.probed || !n.tried) {
-			waiting = append(waiting, claim{n.uploaded, uint32(i)})
+		n := &g.nodes[i]
+		if !g.worthAuditing(n) || !g.present(n, atMs) {
+			continue
+		}
+		if !n.probed {
+			unprobed = append(unprobed, claim{n.uploaded, uint32(i)})
+		}
+		if !n.tried && n.left == 0 {
+			untried = append(untried, claim{n.uploaded, uint32(i)})
 		}
 	}
-	slices.SortFunc(waiting, func(a, b claim) int { return cmp.Or(cmp.Compare(b.bytes, a.bytes), cmp.Compare(a.node, b.node)) })
-	for _, c := range waiting {
-		switch n := &g.nodes[c.node]; {
-		case !n.probed && len(probes) < probesMax:
-			probes = append(probes, g.record.Members[c.node])
-		case !n.tried && n.left == 0 && len(trials) < trialsMax && g.leechedMs(c.node, atMs) < n.heardMs:
-			trials = append(trials, g.record.Members[c.node])
+	probed := map[uint32]bool{}
+	for heap.Init(&unprobed); len(unprobed) > 0 && len(probes) < probesMax; heap.Pop(&unprobed) {
+		i := unprobed[0].node
+		probes, probed[i] = append(probes, g.record.Members[i]), true
+	}
+	for heap.Init(&untried); len(untried) > 0 && len(trials) < trialsMax; heap.Pop(&untried) {
+		if i := untried[0].node; !probed[i] && g.leechedMs(i, atMs) < g.nodes[i].heardMs {
+			trials = append(trials, g.record.Members[i])
 		}
 	}
 	return probes, trials
+}
+
+type claim struct {
+	bytes int64
+	node  uint32
+}
+
+// claims is a heap with the largest first. A round takes few of a storm's, so a sort would be wasted.
+type claims []claim
+
+func (c *claims) Len() int { return len(*c) }
+
+func (c *claims) Less(i, j int) bool {
+	a, b := (*c)[i], (*c)[j]
+	return a.bytes > b.bytes || a.bytes == b.bytes && a.node < b.node
+}
+
+func (c *claims) Swap(i, j int) { (*c)[i], (*c)[j] = (*c)[j], (*c)[i] }
+
+func (c *claims) Push(item any) {
+	added, _ := item.(claim)
+	*c = append(*c, added)
+}
+
+// Pop returns nothing, which spares an allocation. Callers read the first claim beforehand.
+func (c *claims) Pop() any {
+	*c = (*c)[:len(*c)-1]
+	return nil
 }

@@ -79,9 +79,7 @@ func (sw *swarm) hear(i int32, addr netip.AddrPort, sinceMs, listedMs int64) {
 	e := sw.endpointsOf(p)
 	e.hear(addr, sinceMs, listedMs)
 	sw.setEndpoints(p, e)
-	if int(i) < len(sw.tags) {
-		sw.tags[i] = e.tags()
-	}
+	sw.reindexAddresses(i)
 }
 
 // appendAddrs appends p's endpoints, including those with port zero.

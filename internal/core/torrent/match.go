@@ -1,8 +1,8 @@
 package torrent
 
 import (
-	"encoding/binary"
 	"net/netip"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -26,22 +26,18 @@ func (m matcher) Match(report *model.WitnessReport) []model.MemberID {
 	if len(members) == 0 {
 		return nil
 	}
-	var sighted tagSet
+	sighted := make([]netip.AddrPort, len(report.Peers))
 	peerObservations := make(map[netip.Addr][]int, len(report.Peers))
 	for i := range report.Peers {
 		ip := report.Peers[i].Addr.Addr()
 		peerObservations[ip] = append(peerObservations[ip], i)
-		raw := ip.As16()
-		sighted.add(tagOf(raw[:]))
+		sighted[i] = report.Peers[i].Addr
 	}
+	slices.SortFunc(sighted, netip.AddrPort.Compare)
 
 	presentSinceMs := report.FromMs - window.ListedMs(m.policy)
 	var addrs [2]netip.AddrPort
-	for i, tags := range m.tagged() {
-		if !sighted.has(tags.v4) && !sighted.has(tags.v6) {
-			continue
-		}
-		p := &m.peers[i]
+	for p := range m.recordsNear(slices.Compact(sighted)) {
 		if !p.listed() && p.heardAtMs < presentSinceMs {
 			continue
 		}
@@ -63,29 +59,4 @@ func (m matcher) Match(report *model.WitnessReport) []model.MemberID {
 		}
 	}
 	return members
-}
-
-// tag is the last two bytes of an address.
-type tag uint16
-
-func tagOf(address []byte) tag { return tag(binary.BigEndian.Uint16(address[len(address)-2:])) }
-
-type tagSet [1 << 16 / 64]uint64
-
-func (s *tagSet) add(t tag)      { s[t/64] |= 1 << (t % 64) }
-func (s *tagSet) has(t tag) bool { return s[t/64]&(1<<(t%64)) != 0 }
-
-// tags are those of one peer's addresses.
-type tags struct{ v4, v6 tag }
-
-func (e *endpoints) tags() tags { return tags{tagOf(e.v4[:4]), tagOf(e.v6[:16])} }
-
-// tagged returns the tags of each record. They let a report pass over a large swarm
-// without reading its records, which are 26 times their size.
-func (sw *swarm) tagged() []tags {
-	for i := len(sw.tags); i < len(sw.peers); i++ {
-		e := sw.endpointsOf(&sw.peers[i])
-		sw.tags = append(sw.tags, e.tags())
-	}
-	return sw.tags
 }

@@ -212,3 +212,11 @@ func (s *Shard) candidate(sw *swarm, member model.MemberID) (Candidate, bool) {
 
 // noBuffer is only ever read.
 var noBuffer window.Buffer
+
+// tag is the low bits of a member's id.
+type tag uint16
+
+type tagSet [1 << 16 / 64]uint64
+
+func (s *tagSet) add(t tag)      { s[t/64] |= 1 << (t % 64) }
+func (s *tagSet) has(t tag) bool { return s[t/64]&(1<<(t%64)) != 0 }

@@ -49,10 +49,9 @@ type swarm struct {
 	partialSeeds int64
 	// index is an open-addressed table of each member's newest record, or nil while
 	// the swarm is small. A map would take four times the memory.
-	index []int32
-	// tags belong to the first records, as many as there were at the last report.
-	tags     []tags
-	contacts *contacts // nil unless the swarm is crowded
+	index     []int32
+	addresses *addressIndex // nil until a trial or a report needs it
+	contacts  *contacts     // nil unless the swarm is crowded
 
 	buffer  *window.Buffer    // nil until something is claimed or witnessed
 	storm   *neighbours.Graph // or nil
@@ -184,7 +183,7 @@ func (sw *swarm) setRole(i int32, to role) {
 func (sw *swarm) compact(drop func(*peer) bool) {
 	moved := make([]int32, len(sw.peers))
 	kept, before := sw.peers[:0], swarm{wide: sw.wide}
-	sw.wide, sw.tags, sw.contacts = nil, nil, nil
+	sw.wide, sw.addresses, sw.contacts = nil, nil, nil
 	for i := range sw.peers {
 		p := sw.peers[i]
 		if p.role == roleAlias {

@@ -27,7 +27,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 		}
 		s.reschedule(sw)
 		if !sw.watched {
-			sw.tags = nil
+			sw.addresses = nil
 		}
 		return !sw.watched
 	})

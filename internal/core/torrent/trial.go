@@ -182,25 +182,15 @@ func (t trialPeer) Endpoints() []netip.AddrPort {
 	return endpoints
 }
 
-// taggedFrom is the size from which a swarm's tags are worth their memory to a trial.
-const taggedFrom = 1024
-
 func (t trialPeer) Shares(endpoints []netip.AddrPort) bool {
 	sw, sinceMs := t.swarm, t.shard.clock.Ago(2*window.ListedMs(&t.shard.policy))
-	var sieve []tags
-	if len(sw.peers) >= taggedFrom {
-		sieve = sw.tagged()
-	}
 	var others [2]netip.AddrPort
-	for _, endpoint := range endpoints {
-		raw := endpoint.Addr().As16()
-		wanted := tagOf(raw[:])
-		for i := range sw.peers {
-			if sieve != nil && sieve[i].v4 != wanted && sieve[i].v6 != wanted {
-				continue
-			}
-			p := &sw.peers[i]
-			if p.member != t.peer.member && p.heardAtMs >= sinceMs && slices.Contains(sw.appendAddrs(others[:0], p), endpoint) {
+	for p := range sw.recordsNear(endpoints) {
+		if p.member == t.peer.member || p.heardAtMs < sinceMs {
+			continue
+		}
+		for _, other := range sw.appendAddrs(others[:0], p) {
+			if slices.Contains(endpoints, other) {
 				return true
 			}
 		}

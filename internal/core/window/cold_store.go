@@ -2,6 +2,7 @@ package window
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"iter"
 	"math"
 
@@ -18,21 +19,29 @@ import (
 type coldStore struct {
 	entries  []byte // each session's encoding after its length, oldest first
 	lastAtMs int64  // no session has an earlier one
+	// byName spares each report a walk over the entries, of which a storm has thousands.
+	// Whatever changes them drops it.
+	byName []namedEntry
 }
+
+// namedEntry is where an entry begins, with a hash of its witness's name.
+type namedEntry struct{ nameHash, offset uint32 }
 
 // coldSession is the encoding of a session.
 type coldSession []byte
 
 // head decodes what codeHead wrote, which is many times quicker than decode. join may be nil.
-func (e coldSession) head(join *model.WitnessJoin) (id uint64) {
+func (e coldSession) head(join *model.WitnessJoin) (id uint64, witness []byte) {
 	var host model.HostID
-	var witness []byte
 	c := codec.Decoder(e)
 	codeHead(&c, &id, &host, &witness, join)
-	return id
+	return id, witness
 }
 
-func (e coldSession) id() uint64 { return e.head(nil) }
+func (e coldSession) id() uint64 {
+	id, _ := e.head(nil)
+	return id
+}
 
 func (e coldSession) decode() *session {
 	s, c := new(session), codec.Decoder(e)
@@ -40,16 +49,51 @@ func (e coldSession) decode() *session {
 	return s
 }
 
+// entryAt also returns the offset of the next one.
+func (cs *coldStore) entryAt(offset int) (e coldSession, next int) {
+	length, n := binary.Uvarint(cs.entries[offset:])
+	next = offset + n + int(length)
+	return cs.entries[offset+n : next], next
+}
+
 func (cs *coldStore) all() iter.Seq[coldSession] {
 	return func(yield func(coldSession) bool) {
-		for rest := cs.entries; len(rest) > 0; {
-			length, n := binary.Uvarint(rest)
-			if !yield(rest[n:][:length]) {
+		for offset := 0; offset < len(cs.entries); {
+			e, next := cs.entryAt(offset)
+			if !yield(e) {
 				return
 			}
-			rest = rest[n:][length:]
+			offset = next
 		}
 	}
+}
+
+// appendNamed appends copies of the sessions of the witnesses with a name.
+func (cs *coldStore) appendNamed(dst []*session, witness string) []*session {
+	if cs.byName == nil {
+		cs.byName = cs.listByName()
+	}
+	wanted := crc32.ChecksumIEEE([]byte(witness))
+	for _, named := range cs.byName {
+		if named.nameHash != wanted {
+			continue
+		}
+		e, _ := cs.entryAt(int(named.offset))
+		if s := e.decode(); s.witness == witness {
+			dst = append(dst, s)
+		}
+	}
+	return dst
+}
+
+func (cs *coldStore) listByName() []namedEntry {
+	list := make([]namedEntry, 0, len(cs.entries)/entryBytesUsual)
+	for offset := 0; offset < len(cs.entries); {
+		e, next := cs.entryAt(offset)
+		_, witness := e.head(nil)
+		list, offset = append(list, namedEntry{crc32.ChecksumIEEE(witness), uint32(offset)}), next
+	}
+	return list
 }
 
 func (cs *coldStore) count() (sessions int) {
@@ -99,7 +143,7 @@ func (cs *coldStore) add(sessions []*session) {
 		}
 		entries = appendEntry(entries, e)
 	}
-	cs.entries = shrink(entries)
+	cs.entries, cs.byName = shrink(entries), nil
 }
 
 // entryBytesUsual is about what a session takes in the cold store.
@@ -112,7 +156,7 @@ func (cs *coldStore) remove(drop func(coldSession) bool) {
 			kept = appendEntry(kept, e)
 		}
 	}
-	cs.entries = shrink(kept)
+	cs.entries, cs.byName = shrink(kept), nil
 }
 
 func (cs *coldStore) expire(cutoffMs int64) {

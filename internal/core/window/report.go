@@ -25,7 +25,7 @@ func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clo
 	if report.ToMs < clock.NowMs-policy.HorizonMs() {
 		return nil, nil // its session may be forgotten, so it cannot be told from a repeat
 	}
-	waiting := b.waiting(clock, policy)
+	waiting := b.waitedAtMs != clock.NowMs && b.waiting(clock, policy)
 	s, err := b.sessionFor(event, admit, clock.NowMs, policy)
 	if s == nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package window
 
 import (
-	"bytes"
 	"cmp"
 	"iter"
 	"slices"
@@ -39,15 +38,7 @@ func (b *Buffer) sessionsNamed(witness string) iter.Seq[*session] {
 			named = append(named, s)
 		}
 	}
-	wanted := []byte(witness)
-	for e := range b.coldStore.all() {
-		if !bytes.Contains(e, wanted) { // a storm has thousands, and this is quicker than decoding a head
-			continue
-		}
-		if s := e.decode(); s.witness == witness {
-			named = append(named, s)
-		}
-	}
+	named = b.coldStore.appendNamed(named, witness)
 	slices.SortFunc(named, func(a, b *session) int { return cmp.Compare(a.id, b.id) })
 	return slices.Values(named)
 }

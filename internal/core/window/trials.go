@@ -29,7 +29,22 @@ type closedAudits struct {
 	unreported []evidence.MissingReport
 	drawn      []*drawn
 
-	open []*subject // those with a trial, in no order; no part of a snapshot
+	// The rest is no part of a snapshot. It repeats the keys, so that a search follows no pointers.
+	members []model.MemberID // of the subjects
+	open    []openSubject    // those with a trial, in no order
+}
+
+type openSubject struct {
+	*subject
+	trialID uint64
+}
+
+func (ca *closedAudits) listMembers() {
+	ca.members = ca.members[:0]
+	for _, s := range ca.subjects {
+		ca.members = append(ca.members, s.member)
+	}
+	ca.members = shrink(ca.members)
 }
 
 func (ca *closedAudits) Code(c *codec.Coder) {
@@ -37,7 +52,13 @@ func (ca *closedAudits) Code(c *codec.Coder) {
 	codec.Slice(c, &ca.unreported)
 	codePointers(c, &ca.drawn)
 	if c.Decoding() && c.Err() == nil {
-		ca.open = slices.DeleteFunc(slices.Clone(ca.subjects), func(s *subject) bool { return s.trial == nil })
+		ca.listMembers()
+		ca.open = nil
+		for _, s := range ca.subjects {
+			if s.trial != nil {
+				ca.open = append(ca.open, openSubject{s, s.trial.ID})
+			}
+		}
 	}
 }
 
@@ -62,7 +83,7 @@ func (s *subject) Code(c *codec.Coder) {
 }
 
 func (ca *closedAudits) find(member model.MemberID) (int, bool) {
-	return slices.BinarySearchFunc(ca.subjects, member, func(s *subject, m model.MemberID) int { return cmp.Compare(s.member, m) })
+	return slices.BinarySearch(ca.members, member)
 }
 
 func (ca *closedAudits) subject(member model.MemberID) *subject {
@@ -116,6 +137,7 @@ func (b *Buffer) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, 
 	i, known := b.closed.find(a.Member)
 	if !known {
 		b.closed.subjects = slices.Insert(b.closed.subjects, i, &subject{member: a.Member})
+		b.closed.members = slices.Insert(b.closed.members, i, a.Member)
 	}
 	s := b.closed.subjects[i]
 	if a.Number <= s.Latest {
@@ -131,7 +153,7 @@ func (b *Buffer) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, 
 	if a.Isolated {
 		b.isolate(a, scene, policy)
 	}
-	s.trial, b.closed.open = t, append(b.closed.open, s)
+	s.trial, b.closed.open = t, append(b.closed.open, openSubject{s, t.ID})
 	// The witness needs time before the next announce, which is at least 0.9 intervals after the last.
 	if s.countedAtMs == peer.HeardAtMs() && clock.NowMs-s.countedAtMs < policy.TrialIntervalMs()/2 {
 		b.openTrial(s, peer, clock, policy)
@@ -204,14 +226,14 @@ func (b *Buffer) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy)
 // ReportTrial records what a witness says of a trial. A report of one that is settled, or
 // that was never this host's, changes nothing.
 func (b *Buffer) ReportTrial(event *model.WitnessEvent, clock *Clock, policy *model.Policy) {
-	i := slices.IndexFunc(b.closed.open, func(s *subject) bool {
-		return s.trial.ID == event.Trial.Assignment && s.trial.Host == event.Host
+	i := slices.IndexFunc(b.closed.open, func(s openSubject) bool {
+		return s.trialID == event.Trial.Assignment && s.trial.Host == event.Host
 	})
 	if i < 0 {
 		return
 	}
-	s := b.closed.open[i]
-	if event.Trial.Final && b.waiting(clock, policy) {
+	s := b.closed.open[i].subject
+	if event.Trial.Final && b.waitedAtMs != clock.NowMs && b.waiting(clock, policy) {
 		b.waitedAtMs = clock.NowMs
 	}
 	s.trial.hearReport(event.Trial)
@@ -237,7 +259,8 @@ func (b *Buffer) closeTrial(s *subject, end evidence.TrialEnd, clock *Clock, pol
 		s.keptUntilMs = s.countsUntilMs
 	}
 	s.trial = nil
-	b.closed.open = slices.DeleteFunc(b.closed.open, func(other *subject) bool { return other == s })
+	i := slices.IndexFunc(b.closed.open, func(other openSubject) bool { return other.subject == s })
+	b.closed.open = slices.Delete(b.closed.open, i, i+1)
 }
 
 func (b *Buffer) addTrial(result *evidence.Trial, clock *Clock, policy *model.Policy) {
@@ -282,6 +305,7 @@ func (b *Buffer) SettleLateTrial(member model.MemberID, clock *Clock, policy *mo
 func (b *Buffer) ExpireTrials(nowMs, cutoffMs int64) {
 	ca := &b.closed
 	ca.subjects = shrink(slices.DeleteFunc(ca.subjects, func(s *subject) bool { return s.trial == nil && s.keptUntilMs <= nowMs }))
+	ca.listMembers()
 	ca.unreported = shrink(slices.DeleteFunc(ca.unreported, func(m evidence.MissingReport) bool { return m.ToMs < cutoffMs }))
 	ca.drawn = shrink(slices.DeleteFunc(ca.drawn, func(d *drawn) bool { return d.ToMs < cutoffMs }))
 	ca.open = shrink(ca.open)
@@ -326,7 +350,7 @@ func (t *trial) missingReport(untilMs int64) evidence.MissingReport {
 
 // lacksTrialWithin is a quick part of missingTrialReports. Every report asks, and a storm has thousands of trials.
 func (b *Buffer) lacksTrialWithin(window model.Period, policy *model.Policy) bool {
-	return slices.ContainsFunc(b.closed.open, func(s *subject) bool {
+	return slices.ContainsFunc(b.closed.open, func(s openSubject) bool {
 		t := s.trial
 		return t.unreported() && !policy.Revokes(t.Host) && window.OverlapMs(t.missingReport(cmp.Or(t.endedAtMs, window.ToMs)).Period) > 0
 	})
