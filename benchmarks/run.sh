@@ -114,10 +114,15 @@ make_certificate() {
 	export SSL_CERT_FILE=$work/cert.pem
 }
 
-elections() {
+# elections_won prints each live node's address and count.
+elections_won() {
 	for api in $(described api_url); do
-		curl -s -H "Authorization: Bearer $(described token)" "$api/metrics" || true
-	done | awk '/^lanternhold_.*elections_won/ { sum += $2 } END { print sum + 0 }'
+		{ curl -s -H "Authorization: Bearer $(described token)" "$api/metrics" || true; } | awk -v api="$api" '/^lanternhold_.*elections_won/ { print api, $2 }'
+	done
+}
+
+report_elections() {
+	elections_won | awk 'FILENAME != "-" { before[$1] = $2; next } { won += $2 - before[$1] } END { print won + 0, "elections" }' "$work/elections" -
 }
 
 start_tls_cluster() {
@@ -128,7 +133,7 @@ start_tls_cluster() {
 	start_cluster
 	mapfile -t announce < <(described announce_url | sed 's/^http:/https:/')
 	sleep 5 # for the leaders to spread out
-	elections_before=$(elections)
+	elections_won >"$work/elections"
 }
 
 start_nginx() {
@@ -194,7 +199,7 @@ degraded)
 tls)
 	start_tls_cluster
 	bench --cluster "$work/cluster/cluster.json" --announce "$(IFS=,; echo "${announce[*]}")" "$@"
-	echo "$(($(elections) - elections_before)) elections"
+	report_elections
 	;;
 tls-flood)
 	start_tls_cluster
@@ -202,7 +207,7 @@ tls-flood)
 	bench "${each[@]}" --part 0 --announce "${announce[0]}" --rate "$1,$2,$1,$2" | sed 's/^/first node: /' &
 	bench "${each[@]}" --part 1 --announce "${announce[1]},${announce[2]}" --rate "$(($1 * 2)),$(($1 * 2)),$(($1 * 2)),$(($1 * 2))" | sed 's/^/the others: /'
 	wait $!
-	echo "$(($(elections) - elections_before)) elections"
+	report_elections
 	;;
 upkeep)
 	start_cluster
