@@ -71,6 +71,14 @@ one torrent, while a storm of 7,500 a second on a node needs 1,300. Between 23 a
 | A threshold in the configuration | Not built. It is wrong by default, and the right value changes with who is down. |
 | **Allow two of the fastest round trips to the farthest node** | Chosen. The nodes probe each other anyway, and the fastest of seven seconds has no queue in it. |
 
+`benchmarks/sites.sh` then measured it, with the middle site falling silent. Its kernel had no netem, so the links are TUN devices with a delay. In a first run on a busy machine, a node shed 190
+announces though none waited for an election. We put that down to the room, which shrinks by a third each tenth of a second, while at that distance a step shows its effect only 160 ms later. It now
+shrinks more slowly in proportion.
+
+In three runs of `b88af4c` the storm went unacknowledged for 1.80 to 1.87 s on one node and 2.05 to 2.16 s on the other. The first shed 0, 0 and 55 announces, and the second 1,019 to 1,723.
+That is about what arrives after 1.95 s, when the second room is full at a limit of 20,000 descriptors. So the target is missed by a tenth of a second or two. Silence, two votes and two
+trips add up to only 1.5 s. We did not trace the rest, and suspect TCP's slow start under the 2 MB that have queued up.
+
 ## Requests that waited in the kernel
 
 Counting without `seq` assumes that no request first arrives later than the grace. A paused process breaks that: on waking it

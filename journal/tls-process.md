@@ -64,3 +64,16 @@ attacks, but those need one message signed twice, and a server signs its own fre
 - **That the kernel would schedule better than Go.** In the node, the median at 10,500 a second was 17 to 25 ms, and with the child 27 to 36. Busy processors wake nobody.
 - **That the storm's benchmark was the design's.** It opened a connection for every announce and resumed each session. The design has four in five open one, and libtorrent
   never resumes. `--connection mixed --no-resume` is that.
+
+## The result
+
+Commit `b88af4c`, in three searches beside nginx, had ceilings of 7,600, 7,641 and under 5,569 a second. nginx had 7,600 beside the last of those. Its other two searches were cut off,
+one passing 7,641 and one failing 6,953. Release `36a7eba` passed 5,000 twice in three, and never 6,500. So the two are about level, and ours is not reliably so.
+
+Their tails differ in kind. nginx is at 10 ms until its cores are full. We do better near saturation, with a p99 of 60 to 87 ms at 9,500 against 207 to 352, but have 40 to 50 ms already at 6,400, and
+in the bad search 54 to 70 in one run of two or three at any rate. That was not traced. The likely cause is the choice above: on one processor, marking and sweeping hold up every step of the node.
+Halving only from a busier child, or taking all cores for a collection, would be the next trials. One run was thin evidence for that choice.
+
+The storm is short of CPU on that machine. An announce costs 400 µs, so 20,000 a second need all eight cores that survive. It passed at 15,000.
+
+A node that was killed and restarted at once could find its port still held by the old child. The child now tries again for a while.
