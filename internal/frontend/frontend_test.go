@@ -155,8 +155,9 @@ func TestAnnounceAndScrapeUnderBothPaths(t *testing.T) {
 
 func TestRefusalsReachNoSwarm(t *testing.T) {
 	f := start(t)
-	f.expect(strings.Replace(announce, "uploaded=0", "uploaded=-1", 1), 200, "failure reason", "uploaded: ")
+	// This comes first, since it waits until the node's copy of the directory knows the members.
 	f.expect(strings.Replace(announce, "0123", "ffff", 1), 200, "d14:failure reason15:unknown passkeye")
+	f.expect(strings.Replace(announce, "uploaded=0", "uploaded=-1", 1), 200, "failure reason", "uploaded: ")
 	f.expect("/scrape/"+strings.Repeat("f", 32)+"?info_hash="+hashA, 200, "unknown passkey")
 	f.expect(strings.Replace(announce, hashA, hashB, 1), 200, "unregistered torrent")
 	f.expect("/announce?info_hash="+hashA+peer, 200, "passkey: ")
