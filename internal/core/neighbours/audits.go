@@ -54,7 +54,7 @@ func (g *Graph) Unaudited(probesMax, trialsMax int, nowMs int64) (probes, trials
 		return nil, nil
 	}
 	atMs := g.sinceStart(nowMs)
-	var unprobed, untried claims
+	unprobed, untried := make(claims, 0, len(g.nodes)), make(claims, 0, len(g.nodes))
 	for i := range g.nodes {
 		n := &g.nodes[i]
 		if !g.worthAuditing(n) || !g.present(n, atMs) {

@@ -27,8 +27,8 @@ type bulkAudits struct {
 	total, longest map[string]time.Duration
 }
 
-// BenchmarkBulkAudits reports, for each kind of step, the longest that it holds up the shard
-// and its sum over the 40 seconds in which a storm of 60,000 has its trials.
+// BenchmarkBulkAudits reports, for each kind of step, the longest that it holds up the shard,
+// and for most their sum over the 40 seconds in which a storm of 60,000 has its trials.
 func BenchmarkBulkAudits(b *testing.B) {
 	var s *bulkAudits
 	for b.Loop() {
@@ -40,7 +40,7 @@ func BenchmarkBulkAudits(b *testing.B) {
 		clear(s.total)
 		clear(s.longest)
 		for step := range 80 {
-			s.timed("tick", func() { s.pass(bulkStepMs) })
+			timeUpkeep(s.rig, s.longest, bulkStepMs)
 			if step%5 == 0 {
 				s.plan()
 			}
@@ -53,7 +53,9 @@ func BenchmarkBulkAudits(b *testing.B) {
 	b.ReportMetric(float64(s.lastID), "audits")
 	for name, took := range s.longest {
 		b.ReportMetric(took.Seconds()*1000, name+"-max-ms")
-		b.ReportMetric(s.total[name].Seconds()*1000, name+"-sum-ms")
+	}
+	for name, took := range s.total {
+		b.ReportMetric(took.Seconds()*1000, name+"-sum-ms")
 	}
 }
 
@@ -66,7 +68,7 @@ func (s *bulkAudits) download() {
 		if step > 20*bulkStepsPerAnnounce {
 			s.Fatal("the storm never became calm")
 		}
-		s.pass(bulkStepMs)
+		timeUpkeep(s.rig, s.longest, bulkStepMs)
 		left := terms.Size
 		if step >= bulkStepsPerAnnounce {
 			left = 0

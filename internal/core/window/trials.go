@@ -377,15 +377,23 @@ func (b *Buffer) missingTrialReports(window model.Period, policy *model.Policy) 
 // splitTrials returns the results that a window is given, and the rest. A trial's goes
 // with the claim that ended it.
 func (b *Buffer) splitTrials(window model.Period) (own, later []evidence.Trial) {
-	isLater := func(t evidence.Trial) bool { return t.Kind == model.AuditTrial && t.ToMs > window.ToMs }
-	if !slices.ContainsFunc(b.trials, isLater) {
+	isLater := func(t *evidence.Trial) bool { return t.Kind == model.AuditTrial && t.ToMs > window.ToMs }
+	laterCount := 0
+	for i := range b.trials {
+		if isLater(&b.trials[i]) {
+			laterCount++
+		}
+	}
+	if laterCount == 0 {
 		return b.trials, nil
 	}
-	for _, t := range b.trials {
-		if isLater(t) {
-			later = append(later, t)
+	// A storm has tens of thousands, and growing the lists to that would hold up its shard.
+	own, later = slices.Grow(own, len(b.trials)-laterCount), slices.Grow(later, laterCount)
+	for i := range b.trials {
+		if t := &b.trials[i]; isLater(t) {
+			later = append(later, *t)
 		} else {
-			own = append(own, t)
+			own = append(own, *t)
 		}
 	}
 	return own, later
