@@ -53,3 +53,27 @@ so the change only hid the convoy. What starts it is that bulk audits stall the 
 Honest credit was 97.7% after 11 intervals and 99.0% after 96, with nothing forfeited. The rings were paid 1.4 to 3.0% of their fake bytes at first, and 3.0 to 4.8% in the end, where the run at level 1 paid
 under 0.3%. We did not trace that. Their lies in the storm were under 2% of its bytes, which is within its tolerance, and these uplinks are slower, so the two runs are not alike.
 Only rings that lie everywhere were convicted. The others lie on fresh torrents alone, the run lasted 42 intervals, and nobody replaced the passkeys that the cluster asked for.
+
+## What the bulk audits cost the shard
+
+We looked for one step of over 100 ms, and **on the leader there was none.** We timed every command and query of a three-node cluster on one machine, with 800 witnesses and 60,000 peers at half the rate. The leader's longest was
+the survey, at 23 ms of CPU time. Steps of 40 to 170 ms ran only on followers, which encode a sealed window when they accept its result. No acknowledgement waits for that, so we left it.
+
+The cost was in many small steps, each of which walked something as large as the storm:
+
+| step | what it walked | now |
+| --- | --- | --- |
+| The announces that open and end a trial, and a probe's report | All 60,000 records, for an address | A hash table by address |
+| A probe's join and report | Every ended session | A list of the names' hashes |
+| A trial's report, and every announce | Pointers to the open trials, or to the members on trial | The keys lie in arrays of their own |
+| The survey | A sort of all members, to take 4,900 | Two heaps |
+| Listing a due window, and sealing it | Lists of all its trials, grown by appending | They are sized first |
+
+`BenchmarkBulkAudits` plays 40 s of such audits on the state machine. It ran three times before and after, on a busy machine, and always ended in the same snapshot. These are medians, in ms.
+
+| | announces, in all | reports, in all | longest survey | longest listing | longest seal | all summed steps |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 8,400 | 3,900 | 26 | 20 | 23 | 14,000 |
+| After (a203949) | 2,800 | 570 | 15 | 4 | 15 | 4,800 |
+
+The first version of the benchmark finalized no windows. It hid the last row of the first table, and blamed a check for missing reports that a real cluster seldom makes.
