@@ -89,7 +89,7 @@ func (n *nemesis) backUp() {
 
 // record loads the cluster while breakIt runs, and checks the record.
 func (n *nemesis) record(size workload.Config, breakIt func()) (*workload.Workload, *record.Record) {
-	size.Nodes, size.Token, size.Binary, size.Settle = n.addresses(), n.Token, n.binary, time.Minute
+	size.Nodes, size.Token, size.Binary, size.Drain = n.addresses(), n.Token, n.binary, time.Minute
 	w, err := workload.Prepare(n.t.Context(), size)
 	n.must(err)
 	load, stop := context.WithCancel(n.t.Context())

@@ -112,7 +112,7 @@ func (n *node) step() {
 		n.startMs = nowMs - nowMs%model.DayMs
 	}
 	for _, s := range n.shards {
-		s.Settle()
+		s.Commit()
 	}
 	if nowMs/flushEveryMs == n.flushedMs/flushEveryMs || n.store.Flush() != nil {
 		return // measure reports a failure

@@ -106,7 +106,7 @@ func (x *run) inflationUnpaid(result *Result) {
 				backed += audit.Took + 16
 			}
 		}
-		read, found := x.lastRead(a.Member, record.Settled)
+		read, found := x.lastRead(a.Member, record.Final)
 		result.expect(found && float64(read.Credited) <= 1.02*1.1*float64(backed), func() string {
 			return fmt.Sprintf("witnesses took %d from %s", backed, describeRead(read))
 		})

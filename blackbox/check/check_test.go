@@ -46,9 +46,9 @@ func withAudits(r *record.Record) *record.Record {
 	r.Replays[0].Verdicts += 2
 	final := record.Totals{Claimed: 576, Forfeited: 576}
 	r.Reads = append(r.Reads,
-		record.Read{Span: span(310, 311), Member: 2, Totals: final, Source: record.Settled},
+		record.Read{Span: span(310, 311), Member: 2, Totals: final, Source: record.Final},
 		record.Read{Span: span(312, 313), Member: 2, Totals: final, Source: record.Feed},
-		record.Read{Span: span(310, 311), Member: 3, Source: record.Settled})
+		record.Read{Span: span(310, 311), Member: 3, Source: record.Final})
 	paid := record.Balance{Awarded: 70, Charged: 5}
 	r.Payments = []record.Payment{{Member: 1, Ledger: paid, Site: paid, Read: true}, {Member: 2, Read: true}}
 	return r
@@ -68,7 +68,7 @@ func withoutAudits() *record.Record {
 			{Span: span(2, 3), Member: 1, Totals: record.Totals{Claimed: 70, Held: 70, Downloaded: 5}},
 			{Span: span(11, 12), Member: 1, Totals: record.Totals{Claimed: 100, Held: 100, Downloaded: 5}},
 			{Span: span(40, 41), Member: 1, Totals: final},
-			{Span: span(310, 311), Member: 1, Totals: final, Source: record.Settled},
+			{Span: span(310, 311), Member: 1, Totals: final, Source: record.Final},
 			{Span: span(312, 313), Member: 1, Totals: final, Source: record.Feed},
 		},
 		Pages: []record.Page{

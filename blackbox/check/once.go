@@ -44,7 +44,7 @@ func (x *run) exactTotals(result *Result) {
 		for _, claim := range claims {
 			want.add(claim)
 		}
-		got, found := x.lastRead(member, record.Settled)
+		got, found := x.lastRead(member, record.Final)
 		result.expect(found && want == amount{got.Claimed, got.Downloaded}, func() string {
 			text := fmt.Sprintf("member %d sent %+v, but ends as %s", member, want, describeRead(got))
 			// Amounts are random, so a single claim that was lost or doubled can be named.

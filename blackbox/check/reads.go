@@ -58,7 +58,7 @@ func (x *run) historyOnlyGrows(result *Result) {
 // feedEndsLevel lets the feed be ahead in credit, which may be released after a member's last read.
 func (x *run) feedEndsLevel(result *Result) {
 	for member := range x.claims {
-		ledger, _ := x.lastRead(member, record.Settled)
+		ledger, _ := x.lastRead(member, record.Final)
 		feed, _ := x.lastRead(member, record.Feed)
 		result.expect(feed.Claimed == ledger.Claimed && highest(ledger.Totals, feed.Totals) == feed.Totals, func() string {
 			return fmt.Sprintf("the feed ends with %+v for %s", feed.Totals, describeRead(ledger))

@@ -42,7 +42,7 @@ func (b backedUp) totalsHeld(restored *run, result *Result) {
 				most.add(claim)
 			}
 		}
-		got, _ := restored.lastRead(member, record.Settled)
+		got, _ := restored.lastRead(member, record.Final)
 		ok := least.uploaded <= got.Claimed && got.Claimed <= most.uploaded && least.downloaded <= got.Downloaded && got.Downloaded <= most.downloaded
 		result.expect(ok, func() string { return fmt.Sprintf("%+v to %+v was backed up, for %s", least, most, describeRead(got)) })
 	}
@@ -64,7 +64,7 @@ func (x *run) verdictsCoverTotals(result *Result) {
 		for _, verdict := range x.history[member] {
 			judged += verdict.Claimed
 		}
-		got, _ := x.lastRead(member, record.Settled)
+		got, _ := x.lastRead(member, record.Final)
 		result.expect(judged == got.Claimed, func() string { return fmt.Sprintf("verdicts on %d bytes for %s", judged, describeRead(got)) })
 	}
 }

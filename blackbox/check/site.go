@@ -14,7 +14,7 @@ func (x *run) siteEndsLevel(result *Result) {
 	payments := groupBy(x.Payments, func(p record.Payment) int32 { return p.Member })
 	paid := false
 	for member := range x.claims {
-		read, _ := x.lastRead(member, record.Settled)
+		read, _ := x.lastRead(member, record.Final)
 		p := append(payments[member], record.Payment{})[0]
 		result.expect(p.Read && p.Site == p.Ledger && p.Site.Charged == read.Downloaded && p.Site.Awarded >= read.Credited, func() string {
 			return fmt.Sprintf("%+v, against %s", p, describeRead(read))

@@ -76,11 +76,11 @@ type Totals struct {
 // Source says how totals were read.
 type Source uint8
 
-// The sources. Settled reads are made last, once every deadline has passed.
+// The sources. Final reads are made last, once every deadline has passed.
 const (
 	Polled Source = iota
 	Feed
-	Settled
+	Final
 )
 
 // Read is one sight of a member's totals.

@@ -76,12 +76,12 @@ func (w *Workload) holdAudits(load context.Context) {
 	machines.Wait()
 }
 
-// AwaitConviction waits until closed audits have convicted a member, or for the time of Settle.
+// AwaitConviction waits until closed audits have convicted a member, or for the time of Drain.
 func (w *Workload) AwaitConviction() {
-	waiting, done := context.WithTimeout(w.ctx, w.Settle)
+	waiting, done := context.WithTimeout(w.ctx, w.Drain)
 	defer done()
 	for w.Audits && len(w.convicts.All()) == 0 && waiting.Err() == nil {
-		sleep(waiting, settlePause)
+		sleep(waiting, drainPause)
 	}
 }
 

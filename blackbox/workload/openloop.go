@@ -89,13 +89,13 @@ func (w *Workload) openLoop(load context.Context) {
 func (w *Workload) fill(slot int, due record.Time, traders, longLived chan *trader) {
 	round := slot / mixPeriod
 	var idle chan *trader
-	switch place := slot % mixPeriod; {
-	case place < probeShare:
+	switch position := slot % mixPeriod; {
+	case position < probeShare:
 		w.client.Announce((round/probes+round%probes)%len(w.Nodes), w.seeder(round%probes), due)
 		return
-	case place < probeShare+traderShare:
+	case position < probeShare+traderShare:
 		idle = traders
-	case place < probeShare+traderShare+longLivedShare && w.level2.Load():
+	case position < probeShare+traderShare+longLivedShare && w.level2.Load():
 		idle = longLived
 	}
 	select {

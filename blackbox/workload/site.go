@@ -33,7 +33,7 @@ func (w *Workload) readSite(member int32) {
 		_, ok := w.call(client.Call{Token: w.Token, Path: fmt.Sprint("/v1/members/", member), Reply: &payment.Ledger})
 		err := w.Site.QueryRow("SELECT uploaded, downloaded FROM users WHERE id = ?", member).Scan(&payment.Site.Awarded, &payment.Site.Charged)
 		payment.Read = ok && err == nil
-		again = (!payment.Read || payment.Site != payment.Ledger) && sleep(w.ctx, settlePause)
+		again = (!payment.Read || payment.Site != payment.Ledger) && sleep(w.ctx, drainPause)
 	}
 	w.payments.Add(payment)
 }

@@ -61,8 +61,8 @@ type Config struct {
 	// Site, unless it is nil, is the database of a UNIT3D site with the rows of WriteSiteRows.
 	// A bridge keeps the members as the site has them, so the workload disables none.
 	Site *sql.DB
-	// Settle is how long the cluster may take, after the load, to answer everything and finalize every window.
-	Settle time.Duration
+	// Drain is how long the cluster may take, after the load, to answer everything and finalize every window.
+	Drain time.Duration
 }
 
 // Workload is one run.
@@ -104,7 +104,7 @@ type Workload struct {
 func Prepare(ctx context.Context, config Config) (*Workload, error) {
 	w := &Workload{Config: config, client: client.New(config.Nodes), ip: addressTowards(config.Nodes[0])}
 	w.ctx, w.giveUp = context.WithCancel(ctx)
-	defer time.AfterFunc(config.Settle, w.giveUp).Stop()
+	defer time.AfterFunc(config.Drain, w.giveUp).Stop()
 	if !w.readPolicy() || !w.populate() || !w.addWitnessMachines() {
 		return nil, fmt.Errorf("the cluster did not take the population; unexpected answers: %v", w.client.Surprises.All())
 	}
@@ -117,7 +117,7 @@ func Prepare(ctx context.Context, config Config) (*Workload, error) {
 // lets everything finish, reads every member, replays, and returns the record.
 func (w *Workload) Run(load context.Context) *record.Record {
 	defer w.giveUp()
-	context.AfterFunc(load, func() { time.AfterFunc(w.Settle, w.giveUp) })
+	context.AfterFunc(load, func() { time.AfterFunc(w.Drain, w.giveUp) })
 	feed := feedReader{Workload: w}
 
 	var clients sync.WaitGroup
@@ -143,7 +143,7 @@ func (w *Workload) Run(load context.Context) *record.Record {
 	clients.Wait()
 
 	slog.Info("the clients have finished; reading every member")
-	w.settle()
+	w.drain()
 	feed.catchUp()
 	slog.Info("replaying")
 	w.replay()
@@ -156,11 +156,11 @@ func (w *Workload) Inspect(ctx context.Context, nodes []client.Node, token strin
 	restored := &Workload{Config: w.Config, client: client.New(nodes)}
 	restored.Nodes, restored.Token, restored.Site = nodes, token, nil
 	restored.lastMember.Store(w.lastMember.Load())
-	restored.ctx, restored.giveUp = context.WithTimeout(ctx, w.Settle)
+	restored.ctx, restored.giveUp = context.WithTimeout(ctx, w.Drain)
 	defer restored.giveUp()
 	// A trial's members may be newer than the backup. If this fails, so does reading them.
 	restored.importRange(int32(w.Members+cheats+1), w.lastMember.Load(), memberLine)
-	restored.settle()
+	restored.drain()
 	restored.replay()
 	return restored.collect()
 }
@@ -185,7 +185,7 @@ func (w *Workload) hasLevel2() bool {
 
 // awaitLevel2 reports whether the cluster had level 2 before the load ended.
 func (w *Workload) awaitLevel2(load context.Context) bool {
-	for !w.level2.Load() && sleep(load, settlePause) {
+	for !w.level2.Load() && sleep(load, drainPause) {
 		w.level2.Store(w.hasLevel2() && sleep(load, switchLag))
 	}
 	return w.level2.Load()

@@ -7,7 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Test is the result of one audit of a member or, under the first rules, of one test of its swarm's books.
+// Test is the result of one audit of a member or, under the first rules, of one test of its swarm's totals.
 type Test struct {
 	WindowStartMs int64          `json:"window_start"`
 	InfoHash      model.InfoHash `json:"info_hash"`

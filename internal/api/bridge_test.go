@@ -23,7 +23,7 @@ func TestTransfersGiveEachTorrentsTotalsOnce(t *testing.T) {
 			Claimed: sum.Claimed + t.Claimed, Downloaded: sum.Downloaded + t.Downloaded, Charged: sum.Charged + t.Charged,
 			Credited: sum.Credited + t.Credited, Awarded: sum.Awarded + t.Awarded, SeededMs: sum.SeededMs + t.SeededMs,
 		}
-		if t.SiteID != 77 || t.MemberTotals != sums[t.Member] || t.Doubted != 0 {
+		if t.SiteID != 77 || t.MemberTotals != sums[t.Member] || t.JudgedHeld != 0 {
 			s.Errorf("got %+v after %+v", t, sum)
 		}
 	}
@@ -43,17 +43,17 @@ func TestTransfersShowHeldBytesAndTheirRelease(t *testing.T) {
 	s.wait(8)
 	held := call(s, api.GetMember, api.MemberRef{ID: 1}).Held
 	s.want("POST /v1/members/1/pardon", `{"reason":"a test"}`, 200, "")
-	var doubted, released, credited int64
+	var judgedHeld, released, credited int64
 	for _, transfer := range call(s, api.Feed, api.FeedRequest{}).Transfers {
 		credited += transfer.Credited
 		if transfer.InfoHash == hash {
-			doubted += transfer.Doubted
+			judgedHeld += transfer.JudgedHeld
 		} else {
-			released -= transfer.Doubted
+			released -= transfer.JudgedHeld
 		}
 	}
-	if held == 0 || doubted != held || released != held || credited != 1<<40 {
-		t.Errorf("of %d held, %d were doubted, %d released and %d credited", held, doubted, released, credited)
+	if held == 0 || judgedHeld != held || released != held || credited != 1<<40 {
+		t.Errorf("of %d held, %d were doubted, %d released and %d credited", held, judgedHeld, released, credited)
 	}
 }
 

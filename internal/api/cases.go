@@ -186,11 +186,11 @@ var GetCase = operation("cases.get", "GET /v1/cases/{id}", ScopeReview, "The cas
 func (s *Service) sharedSwarms(group []*ledger.Account) ([]SharedSwarm, error) {
 	heldBy, err := each(group, func(a *ledger.Account) (map[model.InfoHash]int64, error) {
 		held := map[model.InfoHash]int64{}
-		return held, s.walk(a.Member, verdictsBefore(a.Last, ringVerdictsSearched), func(step *ledger.PlacedStep) bool {
+		return held, s.walk(a.Member, verdictsBefore(a.Last, ringVerdictsSearched), func(step *ledger.StoredStep) bool {
 			if v := &step.Outcome.Verdict; v.Credited < v.Claimed {
 				held[v.InfoHash] = model.Add(held[v.InfoHash], v.Claimed-v.Credited)
 			}
-			return step.Place < a.Last
+			return step.Position < a.Last
 		})
 	})
 	swarms := map[model.InfoHash]SharedSwarm{}

@@ -57,18 +57,18 @@ var GetEvidence = operation("members.evidence", "GET /v1/members/{id}/evidence",
 		if err := e.findDeciding(c.Service, &account); err != nil {
 			return e, err
 		}
-		err = c.walk(r.ID, verdictsBefore(account.Last, evidenceVerdictsSearched), func(step *ledger.PlacedStep) bool {
+		err = c.walk(r.ID, verdictsBefore(account.Last, evidenceVerdictsSearched), func(step *ledger.StoredStep) bool {
 			if step.Kind != ledger.StepFinding {
 				e.Decisions = append(e.Decisions, entriesOf(step, true)...)
 			}
-			return step.Place < account.Last
+			return step.Position < account.Last
 		})
 		return e, err
 	})
 
 func (e *Evidence) findDeciding(s *Service, account *ledger.Account) error {
 	end := account.Decisive()
-	err := s.walk(account.Member, verdictsBefore(end, evidenceVerdictsSearched), func(step *ledger.PlacedStep) bool {
+	err := s.walk(account.Member, verdictsBefore(end, evidenceVerdictsSearched), func(step *ledger.StoredStep) bool {
 		if step.Kind == ledger.StepPardon {
 			e.Claims, e.Tests = nil, nil
 		}
@@ -76,7 +76,7 @@ func (e *Evidence) findDeciding(s *Service, account *ledger.Account) error {
 			e.Claims = append(e.Claims, verdictOf(step))
 		}
 		e.Tests = append(e.Tests, testsOf(&step.Finding)...)
-		return step.Place < end
+		return step.Position < end
 	})
 	slices.SortStableFunc(e.Claims, func(a, b Verdict) int { return cmp.Compare(b.Claimed-b.Credited, a.Claimed-a.Credited) })
 	e.Claims, e.Tests = e.Claims[:min(len(e.Claims), evidenceClaimsMax)], e.Tests[max(0, len(e.Tests)-evidenceTestsMax):]
@@ -116,22 +116,22 @@ var ExportMember = operation("members.export", "GET /v1/members/{id}/export", Sc
 			return export, err
 		}
 		export.Totals, export.Reason = totalsOf(&account), account.Reason(new(c.Directory.Policy()))
-		after := ledger.Place(0)
+		after := ledger.Position(0)
 		if r.After > 0 {
 			after = ledger.AfterVerdict(uint32(min(r.After, math.MaxUint32)))
 		}
-		err = c.walk(r.ID, after, func(step *ledger.PlacedStep) bool {
+		err = c.walk(r.ID, after, func(step *ledger.StoredStep) bool {
 			if step.Outcome.HasVerdict && len(export.Claims) == exportVerdictsMax {
-				export.Next = step.Place.Verdicts() - 1
+				export.Next = step.Position.Verdicts() - 1
 				return false
 			}
 			export.add(step)
-			return step.Place < account.Last
+			return step.Position < account.Last
 		})
 		return export, err
 	})
 
-func (e *Export) add(step *ledger.PlacedStep) {
+func (e *Export) add(step *ledger.StoredStep) {
 	if v := &step.Outcome.Verdict; step.Outcome.HasVerdict {
 		outcome := "credited"
 		if v.Kind == judge.Guilty {
@@ -139,7 +139,7 @@ func (e *Export) add(step *ledger.PlacedStep) {
 		} else if v.Credited < v.Claimed {
 			outcome = "held"
 		}
-		e.Claims = append(e.Claims, ExportedClaim{step.Place.Verdicts(), v.InfoHash, v.WindowStartMs, v.Claimed, v.Credited, outcome})
+		e.Claims = append(e.Claims, ExportedClaim{step.Position.Verdicts(), v.InfoHash, v.WindowStartMs, v.Claimed, v.Credited, outcome})
 	}
 	for i := len(e.Claims) - 1; step.Kind == ledger.StepPardon && i >= 0 && e.Claims[i].Outcome != "pardoned"; i-- {
 		if e.Claims[i].Outcome != "credited" {

@@ -32,10 +32,10 @@ type Verdict struct {
 	AtMs            int64           `json:"at" help:"When the verdict became final."`
 }
 
-func verdictOf(step *ledger.PlacedStep) Verdict {
+func verdictOf(step *ledger.StoredStep) Verdict {
 	v := &step.Outcome.Verdict
 	verdict := Verdict{
-		N: step.Place.Verdicts(), InfoHash: v.InfoHash, WindowStartMs: v.WindowStartMs, Verdict: v.Kind, Score: v.Score(),
+		N: step.Position.Verdicts(), InfoHash: v.InfoHash, WindowStartMs: v.WindowStartMs, Verdict: v.Kind, Score: v.Score(),
 		Confidence: v.Confidence(), Residuals: v.Residuals(), Claimed: v.Claimed, Credited: v.Credited, Reason: judge.Explain(v), AtMs: step.AtMs,
 	}
 	// An earlier verdict must read as it did when it was given.
@@ -54,7 +54,7 @@ type VerdictList struct {
 var Verdicts = operation("members.verdicts", "GET /v1/members/{id}/verdicts", ScopeRead, "Final verdicts, oldest first, until an empty page.",
 	func(c call, r *MemberListing) (list VerdictList, err error) {
 		after := ledger.AfterVerdict(uint32(min(r.After, math.MaxUint32)))
-		err = c.walk(r.ID, after, func(step *ledger.PlacedStep) bool {
+		err = c.walk(r.ID, after, func(step *ledger.StoredStep) bool {
 			if step.Outcome.HasVerdict {
 				list.Verdicts = append(list.Verdicts, verdictOf(step))
 			}
@@ -64,14 +64,14 @@ var Verdicts = operation("members.verdicts", "GET /v1/members/{id}/verdicts", Sc
 	}, eager)
 
 // walk visits a member's steps after a place, until visit returns false.
-func (s *Service) walk(id model.MemberID, after ledger.Place, visit func(*ledger.PlacedStep) bool) error {
+func (s *Service) walk(id model.MemberID, after ledger.Position, visit func(*ledger.StoredStep) bool) error {
 	for {
 		page, err := askLedger(s, id, ledger.History, &ledger.HistoryRequest{Member: id, After: after})
 		if err != nil {
 			return err
 		}
 		for i := range page.Steps {
-			after = page.Steps[i].Place
+			after = page.Steps[i].Position
 			if !visit(&page.Steps[i]) {
 				return nil
 			}
@@ -96,7 +96,7 @@ type Entry struct {
 }
 
 // entriesOf leaves staff's names and notes out unless forStaff is set.
-func entriesOf(step *ledger.PlacedStep, forStaff bool) []Entry {
+func entriesOf(step *ledger.StoredStep, forStaff bool) []Entry {
 	var entries []Entry
 	var actor, reason string
 	if forStaff {
@@ -104,7 +104,7 @@ func entriesOf(step *ledger.PlacedStep, forStaff bool) []Entry {
 	}
 	add := func(cause string, moved judge.Entry) {
 		entries = append(entries, Entry{
-			AtMs: step.AtMs, Cause: cause, Verdict: step.Place.Verdicts(), Credited: moved.Credited, Forfeited: moved.Forfeited,
+			AtMs: step.AtMs, Cause: cause, Verdict: step.Position.Verdicts(), Credited: moved.Credited, Forfeited: moved.Forfeited,
 			Awarded: moved.Awarded, Actor: actor, Reason: reason,
 		})
 	}
@@ -123,13 +123,13 @@ func entriesOf(step *ledger.PlacedStep, forStaff bool) []Entry {
 // EntryListing asks for a page of a member's credit history.
 type EntryListing struct {
 	MemberRef
-	After ledger.Place `query:"after" help:"The previous page's next."`
+	After ledger.Position `query:"after" help:"The previous page's next."`
 }
 
 // EntryList is a page of credit history. The history ends with an empty page.
 type EntryList struct {
-	Entries []Entry      `json:"entries"`
-	Next    ledger.Place `json:"next"`
+	Entries []Entry         `json:"entries"`
+	Next    ledger.Position `json:"next"`
 }
 
 // Entries pages through a member's credit history.
@@ -137,8 +137,8 @@ var Entries = operation("members.entries", "GET /v1/members/{id}/entries", Scope
 	"Credit history, oldest first, until an empty page. The entries add up to the member's totals.",
 	func(c call, r *EntryListing) (EntryList, error) {
 		list := EntryList{Next: r.After}
-		err := c.walk(r.ID, r.After, func(step *ledger.PlacedStep) bool {
-			list.Entries, list.Next = append(list.Entries, entriesOf(step, c.who.Can(ScopeReview))...), step.Place
+		err := c.walk(r.ID, r.After, func(step *ledger.StoredStep) bool {
+			list.Entries, list.Next = append(list.Entries, entriesOf(step, c.who.Can(ScopeReview))...), step.Position
 			return len(list.Entries) < ledger.PageRowsMax
 		})
 		return list, err

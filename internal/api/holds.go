@@ -44,9 +44,9 @@ var Holds = operation("members.holds", "GET /v1/members/{id}/holds", ScopeReview
 			return list, err
 		}
 		holds := holdTable{positions: map[model.InfoHash]int{}}
-		err = c.walk(r.ID, verdictsBefore(account.Last, holdVerdictsSearched), func(step *ledger.PlacedStep) bool {
+		err = c.walk(r.ID, verdictsBefore(account.Last, holdVerdictsSearched), func(step *ledger.StoredStep) bool {
 			holds.add(step)
-			return step.Place < account.Last
+			return step.Position < account.Last
 		})
 		if err == nil {
 			err = holds.addOutlooks(c.Service, r.ID)
@@ -74,7 +74,7 @@ func (b *holdTable) row(hash model.InfoHash) *Hold {
 	return &b.rows[i]
 }
 
-func (b *holdTable) add(step *ledger.PlacedStep) {
+func (b *holdTable) add(step *ledger.StoredStep) {
 	later := step.Outcome.Later
 	if i, known := b.positions[step.Finding.InfoHash]; known {
 		later.Credited -= b.rows[i].release(min(later.Credited, max(0, step.Finding.Released)))
@@ -105,18 +105,18 @@ func (b *holdTable) addOutlooks(s *Service, member model.MemberID) error {
 	if !s.atLevel2() {
 		return nil
 	}
-	doubted := byGroup[model.InfoHash]{}
+	judgedHeld := byGroup[model.InfoHash]{}
 	for _, row := range b.rows {
 		if row.Recovering > 0 {
-			doubted.add(s.Layout.TorrentGroup(row.InfoHash), row.InfoHash)
+			judgedHeld.add(s.Layout.TorrentGroup(row.InfoHash), row.InfoHash)
 		}
 	}
-	parts, err := each(s.Layout.TorrentGroups(), func(group fsm.Group) (torrent.Outlooks, error) {
-		return torrent.ReadOutlooks.Call(s.Cluster, group, &torrent.OutlookRequest{Member: member, Hashes: doubted[group]})
+	parts, err := each(s.Layout.TorrentGroups(), func(group fsm.Group) (torrent.ProgressList, error) {
+		return torrent.ReadProgress.Call(s.Cluster, group, &torrent.ProgressRequest{Member: member, Hashes: judgedHeld[group]})
 	})
-	for _, outlook := range slices.Concat(parts...) {
-		row := b.row(outlook.InfoHash)
-		row.Pending, row.NextLookMs = outlook.Unsealed, outlook.NextDueMs
+	for _, progress := range slices.Concat(parts...) {
+		row := b.row(progress.InfoHash)
+		row.Pending, row.NextLookMs = progress.Unsealed, progress.NextDueMs
 	}
 	return err
 }

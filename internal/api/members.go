@@ -35,7 +35,7 @@ type Totals struct {
 	OpeningUploaded   int64          `json:"opening_uploaded" help:"From the previous tracker; part of no other total."`
 	OpeningDownloaded int64          `json:"opening_downloaded"`
 	Banned            bool           `json:"banned"`
-	Referral          judge.Referral `json:"referral,omitempty" help:"What about a suspect only staff can settle: earlier_conviction, banned_on_judgment, passkey_replaced, needs_new_passkey or conviction_pending."`
+	Referral          judge.Referral `json:"referral,omitempty" help:"What about a suspect only staff can decide: earlier_conviction, banned_on_judgment, passkey_replaced, needs_new_passkey or conviction_pending."`
 }
 
 func totalsOf(a *ledger.Account) Totals {
@@ -44,7 +44,7 @@ func totalsOf(a *ledger.Account) Totals {
 		GuiltyVerdicts: a.GuiltyVerdicts, ConvictedAtMs: a.ConvictedAtMs, Downloaded: a.Downloaded, Awarded: a.Awarded,
 		Charged: a.Charged, Snatches: a.Snatches, SeededMs: a.SeededMs, Verdicts: a.Last.Verdicts(),
 		OpeningUploaded: a.OpeningUploaded, OpeningDownloaded: a.OpeningDownloaded, Banned: a.Banned, Pending: a.Pending(), Referral: a.Referral(),
-		Compensated: a.Doubted() + a.Forfeited - a.Withheld(),
+		Compensated: a.JudgedHeld() + a.Forfeited - a.Withheld(),
 	}
 }
 

@@ -42,9 +42,9 @@ var RecordedWindows = operation("recorded.windows", "GET /v1/recorded/windows/{s
 
 // HistoryRequest asks for a page of one member shard's steps.
 type HistoryRequest struct {
-	Shard  uint16         `path:"shard" help:"The member shard, from 0."`
-	Member model.MemberID `query:"member" help:"The member of the last step already read."`
-	After  ledger.Place   `query:"after" help:"The place of that step."`
+	Shard  uint16          `path:"shard" help:"The member shard, from 0."`
+	Member model.MemberID  `query:"member" help:"The member of the last step already read."`
+	After  ledger.Position `query:"after" help:"The place of that step."`
 }
 
 // RecordedHistory replies with a ledger.HistoryPage.
@@ -85,7 +85,7 @@ func HistoryPages(ctx context.Context, c *client.Client, request HistoryRequest)
 				return
 			}
 			last := &page.Steps[len(page.Steps)-1]
-			request.Member, request.After = last.Member, last.Place
+			request.Member, request.After = last.Member, last.Position
 		}
 	}
 }

@@ -54,7 +54,7 @@ var ReplayMember = operation("members.replay", "GET /v1/members/{id}/replay", Sc
 			return report, err
 		}
 		slices.Reverse(steps)
-		slices.SortStableFunc(steps, func(a, b ledger.PlacedStep) int { return doubtRank(&b) - doubtRank(&a) })
+		slices.SortStableFunc(steps, func(a, b ledger.StoredStep) int { return replayRank(&b) - replayRank(&a) })
 		runs := inRuns(steps[:min(len(steps), replayWindowsMax)], new(c.Directory.Policy()))
 		for some := range slices.Chunk(runs, replayRunsAtOnce) {
 			checks, err := each(some, c.replayRun)
@@ -71,7 +71,7 @@ var ReplayMember = operation("members.replay", "GET /v1/members/{id}/replay", Sc
 	})
 
 // replayHistory recomputes the second stage, and returns the steps that had findings.
-func (s *Service) replayHistory(member *MemberRef) (report Replay, findings []ledger.PlacedStep, _ error) {
+func (s *Service) replayHistory(member *MemberRef) (report Replay, findings []ledger.StoredStep, _ error) {
 	account, err := askLedger(s, member.ID, ledger.GetMember, &member.ID)
 	if err != nil {
 		return report, nil, err
@@ -88,22 +88,22 @@ func (s *Service) replayHistory(member *MemberRef) (report Replay, findings []le
 			break
 		}
 		report.Note(replayer.Check(&page)...)
-		request.After = page.Steps[len(page.Steps)-1].Place
-		findings = append(findings, slices.DeleteFunc(page.Steps, func(p ledger.PlacedStep) bool { return p.Kind != ledger.StepFinding })...)
+		request.After = page.Steps[len(page.Steps)-1].Position
+		findings = append(findings, slices.DeleteFunc(page.Steps, func(p ledger.StoredStep) bool { return p.Kind != ledger.StepFinding })...)
 	}
 	report.Verdicts = replayer.Verdicts
 	return report, findings, nil
 }
 
 // verdictsBefore returns the place after which a history has the given number of verdicts, or fewer.
-func verdictsBefore(end ledger.Place, count uint32) ledger.Place {
+func verdictsBefore(end ledger.Position, count uint32) ledger.Position {
 	if end.Verdicts() <= count {
 		return 0
 	}
 	return ledger.AfterVerdict(end.Verdicts() - count)
 }
 
-func doubtRank(step *ledger.PlacedStep) int {
+func replayRank(step *ledger.StoredStep) int {
 	if step.Outcome.Verdict.Credited < step.Outcome.Verdict.Claimed {
 		return 1
 	}
@@ -111,8 +111,8 @@ func doubtRank(step *ledger.PlacedStep) int {
 }
 
 // inRuns groups the steps whose windows are replayed from the same record, each group oldest first.
-func inRuns(steps []ledger.PlacedStep, policy *model.Policy) (runs [][]ledger.PlacedStep) {
-	slices.SortFunc(steps, func(a, b ledger.PlacedStep) int {
+func inRuns(steps []ledger.StoredStep, policy *model.Policy) (runs [][]ledger.StoredStep) {
+	slices.SortFunc(steps, func(a, b ledger.StoredStep) int {
 		return cmp.Or(a.Finding.InfoHash.Compare(b.Finding.InfoHash), cmp.Compare(a.Finding.WindowStartMs, b.Finding.WindowStartMs))
 	})
 	var current window.ID
@@ -127,7 +127,7 @@ func inRuns(steps []ledger.PlacedStep, policy *model.Policy) (runs [][]ledger.Pl
 
 // replayRun scores the steps' windows again. It returns a difference, or nil, for
 // each step whose window is still kept.
-func (s *Service) replayRun(steps []ledger.PlacedStep) (differences []error, _ error) {
+func (s *Service) replayRun(steps []ledger.StoredStep) (differences []error, _ error) {
 	first := &steps[0].Finding
 	request := torrent.RecordedRequest{InfoHash: &first.InfoHash, FromMs: first.WindowStartMs, Limit: len(steps)}
 	for replayed, err := range torrent.Replay(s.Cluster, s.Layout.TorrentGroup(first.InfoHash), request) {
@@ -147,13 +147,13 @@ func (s *Service) replayRun(steps []ledger.PlacedStep) (differences []error, _ e
 }
 
 // checkGiven checks that the judge was given the very finding that its window gives.
-func checkGiven(step *ledger.PlacedStep, result *evidence.Result) error {
+func checkGiven(step *ledger.StoredStep, result *evidence.Result) error {
 	given := &step.Finding
 	same := func(f evidence.Finding) bool {
 		return f.Member == given.Member && bytes.Equal(codec.Encode(&f), codec.Encode(given))
 	}
 	if !slices.ContainsFunc(result.Findings, same) {
-		return fmt.Errorf("step %d: its finding is not the one that its window gives", step.Place.Steps())
+		return fmt.Errorf("step %d: its finding is not the one that its window gives", step.Position.Steps())
 	}
 	return nil
 }

@@ -257,7 +257,7 @@ func checkForgedFindings(s site) {
 	if err != nil {
 		s.Fatal(err)
 	}
-	repeated := history.Steps[slices.IndexFunc(history.Steps, func(p ledger.PlacedStep) bool { return p.Outcome.HasVerdict })].Finding
+	repeated := history.Steps[slices.IndexFunc(history.Steps, func(p ledger.StoredStep) bool { return p.Outcome.HasVerdict })].Finding
 	altered, unrecorded := repeated, repeated
 	altered.Claimed++
 	unrecorded.WindowStartMs--

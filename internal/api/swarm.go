@@ -24,7 +24,7 @@ type SwarmRequest struct {
 	Latest bool  `query:"latest" help:"Show the latest windows instead."`
 }
 
-// SwarmWindow is one finalized window's books.
+// SwarmWindow is one finalized window's totals.
 type SwarmWindow struct {
 	StartMs             int64 `json:"start"`
 	Uploaded            int64 `json:"uploaded"`
@@ -48,7 +48,7 @@ type SwarmMember struct {
 	largest int64
 }
 
-// Swarm is a torrent's books over time.
+// Swarm is a torrent's totals over time.
 type Swarm struct {
 	CountedTorrent
 	Windows []SwarmWindow `json:"windows"`
@@ -57,7 +57,7 @@ type Swarm struct {
 	Next    int64         `json:"next,omitempty" help:"The from that shows later windows, if there may be any."`
 }
 
-// GetSwarm rebuilds a swarm's books from its recorded windows.
+// GetSwarm rebuilds a swarm's totals from its recorded windows.
 var GetSwarm = operation("torrents.swarm", "GET /v1/torrents/{info_hash}/swarm", ScopeReview,
 	"Upload against download, and claims against the baseline, over up to 96 finalized windows.",
 	func(c call, r *SwarmRequest) (swarm Swarm, err error) {
@@ -92,11 +92,11 @@ var GetSwarm = operation("torrents.swarm", "GET /v1/torrents/{info_hash}/swarm",
 
 // latestWindowsFrom returns zero for a torrent that has been idle for a month.
 func (s *Service) latestWindowsFrom(hash model.InfoHash) (int64, error) {
-	outlooks, err := torrent.ReadOutlooks.Call(s.Cluster, s.Layout.TorrentGroup(hash), &torrent.OutlookRequest{Hashes: torrent.Hashes{hash}})
-	if len(outlooks) == 0 {
+	progresses, err := torrent.ReadProgress.Call(s.Cluster, s.Layout.TorrentGroup(hash), &torrent.ProgressRequest{Hashes: torrent.Hashes{hash}})
+	if len(progresses) == 0 {
 		return 0, err
 	}
-	return max(0, outlooks[0].SealedThroughMs-(swarmWindowsMax-1)*s.Directory.Policy().WindowMs), nil
+	return max(0, progresses[0].SealedThroughMs-(swarmWindowsMax-1)*s.Directory.Policy().WindowMs), nil
 }
 
 // balanceOf sums a window up, and adds it to each member's row.

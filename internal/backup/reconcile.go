@@ -86,8 +86,8 @@ func (s *salvage) replayTorrentShard(c *groupCopy, routes map[route]*offered) er
 }
 
 func (o *offered) observe(box *outbox.Outbox, destination fsm.Group, committed bool) {
-	frozen, last := box.Frozen(destination)
-	for _, batch := range frozen {
+	sealed, last := box.Sealed(destination)
+	for _, batch := range sealed {
 		if batch.Seq > o.last {
 			o.batches = append(o.batches, batch)
 		}

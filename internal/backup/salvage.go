@@ -120,7 +120,7 @@ func (c *groupCopy) apply(admit func(at fsm.Stamp, command []byte) bool) error {
 				return fmt.Errorf("%v: entry %d has a command of a later build", c.group, entry.Index)
 			}
 		}
-		c.recent.Settle()
+		c.recent.Commit()
 	}
 	return nil
 }

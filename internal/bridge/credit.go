@@ -5,8 +5,8 @@ import (
 	"fmt"
 )
 
-// settledRowsMax bounds one transaction. The rest wait for the next.
-const settledRowsMax = 50_000
+// paidRowsMax bounds one transaction. The rest wait for the next.
+const paidRowsMax = 50_000
 
 // memberTotals is a member's running totals in the feed.
 type memberTotals struct {
@@ -53,13 +53,13 @@ type account struct {
 	deferred, deferredUntilMs int64
 }
 
-// settle returns what to add to the member's upload and download on the site.
+// pay returns what to add to the member's upload and download on the site.
 //
 // Upload reaches the site only after its verdict. If download arrived at once, an honest
 // member's ratio would dip meanwhile, and the site would put it on ratio watch or demote it.
 // So while upload waits for its verdict, download waits too, for between one and two times
 // delayMs. Nothing is ever paid early, so a cheat's ratio does not rise.
-func (a *account) settle(nowMs, delayMs int64) (uploaded, downloaded int64) {
+func (a *account) pay(nowMs, delayMs int64) (uploaded, downloaded int64) {
 	due := a.charged
 	switch {
 	case a.pending == 0:
@@ -75,9 +75,9 @@ func (a *account) settle(nowMs, delayMs int64) (uploaded, downloaded int64) {
 	return uploaded, downloaded
 }
 
-// settle adds to the site's totals, and never overwrites them, since the site changes them
+// pay adds to the site's totals, and never overwrites them, since the site changes them
 // too. A member whose row the site lacks stays due, and is paid if the row appears.
-func (b *Bridge) settle(tx *Tx, delayMs int64) {
+func (b *Bridge) pay(tx *Tx, delayMs int64) {
 	type payment struct {
 		account
 		uploaded, downloaded int64
@@ -85,12 +85,12 @@ func (b *Bridge) settle(tx *Tx, delayMs int64) {
 	var payments []payment
 	table, key := b.site.Totals()
 	tx.each(fmt.Sprintf(`SELECT t.id, awarded, charged, ledger_awarded, ledger_charged, pending, deferred, deferred_until, %[1]s
-		FROM lanternhold_totals t JOIN %[2]s site ON site.%[3]s = t.id WHERE settle_at <= %[1]s LIMIT %[4]d`, nowMs, table, key, settledRowsMax),
+		FROM lanternhold_totals t JOIN %[2]s site ON site.%[3]s = t.id WHERE settle_at <= %[1]s LIMIT %[4]d`, nowMs, table, key, paidRowsMax),
 		func(rows *sql.Rows) error {
 			var p payment
 			var atMs int64
 			err := rows.Scan(&p.id, &p.awarded, &p.charged, &p.ledgerAwarded, &p.ledgerCharged, &p.pending, &p.deferred, &p.deferredUntilMs, &atMs)
-			p.uploaded, p.downloaded = p.settle(atMs, delayMs)
+			p.uploaded, p.downloaded = p.pay(atMs, delayMs)
 			payments = append(payments, p)
 			return err
 		})

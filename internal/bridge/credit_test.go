@@ -21,8 +21,8 @@ func TestAnHonestRatioNeverDipsAndNoDownloadWaitsForLong(t *testing.T) {
 			judged := moved[now-delay]
 			honest.ledgerAwarded, honest.ledgerCharged, honest.pending = judged, moved[now], moved[now]-judged
 			cheat.ledgerCharged, cheat.pending = moved[now], 1<<40
-			honest.settle(int64(now), delay)
-			cheat.settle(int64(now), delay)
+			honest.pay(int64(now), delay)
+			cheat.pay(int64(now), delay)
 			if honest.awarded < honest.charged {
 				t.Fatalf("seed %d: at %d the site sees %d up and %d down", seed, now, honest.awarded, honest.charged)
 			}

@@ -58,7 +58,7 @@ func (b *Bridge) export(ctx context.Context) (more bool, _ error) {
 	var feed feedPage
 	err = b.exportPage(ctx, "feed", "/v1/feed", &feed, &feed.Next, func(tx *Tx) {
 		noteTotals(tx, feed.Members)
-		b.settle(tx, verdictDelayMs(&rules))
+		b.pay(tx, verdictDelayMs(&rules))
 		if transfers := attribute(tx, unrepeated(tx, feed.Transfers)); len(transfers) > 0 {
 			b.site.WriteTransfers(tx, transfers)
 		}

@@ -150,8 +150,8 @@ type Transfer struct {
 	AtMs     int64  `json:"at"`
 	Snatched bool   `json:"snatched"`
 	Amounts
-	// Doubted is the change in the bytes that verdicts left held.
-	Doubted      int64   `json:"doubted"`
+	// JudgedHeld is the change in the bytes that verdicts left held.
+	JudgedHeld   int64   `json:"doubted"`
 	MemberTotals Amounts `json:"member_totals"`
 }
 

@@ -53,8 +53,8 @@ func unrepeated(tx *Tx, transfers []Transfer) []Transfer {
 	return transfers
 }
 
-// doubt is a member's bytes on one torrent that verdicts left held.
-type doubt struct {
+// hold is a member's bytes on one torrent that verdicts left held.
+type hold struct {
 	member, torrent uint64
 	bytes           int64
 }
@@ -63,43 +63,43 @@ type doubt struct {
 // one torrent, so it is spread over the member's torrents with held bytes. It needs the
 // table of stageMembers.
 func attribute(tx *Tx, transfers []Transfer) (attributed []Transfer) {
-	if !slices.ContainsFunc(transfers, func(t Transfer) bool { return t.Doubted != 0 }) {
+	if !slices.ContainsFunc(transfers, func(t Transfer) bool { return t.JudgedHeld != 0 }) {
 		return slices.DeleteFunc(transfers, func(t Transfer) bool { return t.SiteID == 0 })
 	}
-	doubts, changed := map[uint64][]*doubt{}, map[*doubt]bool{}
+	holds, changed := map[uint64][]*hold{}, map[*hold]bool{}
 	tx.each(`SELECT d.* FROM lanternhold_ids STRAIGHT_JOIN lanternhold_doubted d ON d.member_id = lanternhold_ids.id ORDER BY torrent_id`,
 		func(rows *sql.Rows) error {
-			d := new(doubt)
+			d := new(hold)
 			err := rows.Scan(&d.member, &d.torrent, &d.bytes)
-			doubts[d.member] = append(doubts[d.member], d)
+			holds[d.member] = append(holds[d.member], d)
 			return err
 		})
 	for _, t := range transfers {
 		if t.SiteID != 0 {
 			attributed = append(attributed, t)
 		}
-		if t.Doubted > 0 {
-			i := slices.IndexFunc(doubts[t.Member], func(d *doubt) bool { return d.torrent == t.SiteID })
+		if t.JudgedHeld > 0 {
+			i := slices.IndexFunc(holds[t.Member], func(d *hold) bool { return d.torrent == t.SiteID })
 			if i < 0 {
-				i, doubts[t.Member] = len(doubts[t.Member]), append(doubts[t.Member], &doubt{member: t.Member, torrent: t.SiteID})
+				i, holds[t.Member] = len(holds[t.Member]), append(holds[t.Member], &hold{member: t.Member, torrent: t.SiteID})
 			}
-			d := doubts[t.Member][i]
-			d.bytes, changed[d] = model.Add(d.bytes, t.Doubted), true
+			d := holds[t.Member][i]
+			d.bytes, changed[d] = model.Add(d.bytes, t.JudgedHeld), true
 		}
-		for _, d := range doubts[t.Member] {
-			bytes := min(d.bytes, -t.Doubted)
+		for _, d := range holds[t.Member] {
+			bytes := min(d.bytes, -t.JudgedHeld)
 			if bytes <= 0 {
 				continue
 			}
-			awarded := model.Scale(t.Awarded, bytes, -t.Doubted)
-			d.bytes, t.Doubted, t.Awarded, changed[d] = d.bytes-bytes, t.Doubted+bytes, t.Awarded-awarded, true
+			awarded := model.Scale(t.Awarded, bytes, -t.JudgedHeld)
+			d.bytes, t.JudgedHeld, t.Awarded, changed[d] = d.bytes-bytes, t.JudgedHeld+bytes, t.Awarded-awarded, true
 			if t.SiteID == 0 && d.torrent != 0 {
 				attributed = append(attributed, Transfer{Member: t.Member, SiteID: d.torrent, AtMs: t.AtMs, Amounts: Amounts{Awarded: awarded}})
 			}
 		}
 	}
 	Stage(tx, "lanternhold_doubts", "member_id BIGINT UNSIGNED, torrent_id BIGINT UNSIGNED, bytes BIGINT", slices.Collect(maps.Keys(changed)),
-		func(d **doubt) []any { return []any{(*d).member, (*d).torrent, (*d).bytes} })
+		func(d **hold) []any { return []any{(*d).member, (*d).torrent, (*d).bytes} })
 	tx.Exec("REPLACE INTO lanternhold_doubted SELECT * FROM lanternhold_doubts")
 	tx.Exec("DELETE d FROM lanternhold_doubts STRAIGHT_JOIN lanternhold_doubted d USING (member_id, torrent_id) WHERE d.bytes = 0")
 	return attributed

@@ -82,7 +82,7 @@ func (e *engine) call(group fsm.Group, kind replica.Kind, body []byte) (reply []
 // ask runs read on the Host's goroutine, and returns its result.
 func ask[T any](e *engine, read func(*replica.Host) T) (none T, _ error) {
 	result := make(chan T, 1)
-	e.inbox.post(func() { result <- read(e.host) })
+	e.inbox.enqueue(func() { result <- read(e.host) })
 	select {
 	case value := <-result:
 		return value, nil

@@ -73,7 +73,7 @@ func (e *engine) copyPart(request transfer.Request, to io.Writer, check func(io.
 	if holder == e.node.self.ID {
 		source, w := io.Pipe()
 		defer source.Close()
-		e.inbox.post(func() { e.tasks.Go(func() { w.CloseWithError(e.writePart(&request, w)) }) })
+		e.inbox.enqueue(func() { e.tasks.Go(func() { w.CloseWithError(e.writePart(&request, w)) }) })
 		defer context.AfterFunc(e.ctx, func() { w.CloseWithError(errStopped) })()
 		err = passOn(source)
 	} else {
@@ -133,8 +133,8 @@ func (e *engine) writePart(request *transfer.Request, w io.Writer) error {
 	var last fsm.Stamp
 	var pieces iter.Seq[[]byte]
 	inspected := make(chan struct{})
-	e.inbox.post(func() {
-		e.host.Inspect(group, func(m fsm.StateMachine, stamp fsm.Stamp) { last, pieces = stamp, fsm.Freeze(m) })
+	e.inbox.enqueue(func() {
+		e.host.Inspect(group, func(m fsm.StateMachine, stamp fsm.Stamp) { last, pieces = stamp, fsm.LazySnapshot(m) })
 		e.groups[group].jobs.push(job{work: func() { close(inspected) }})
 	})
 	select {
@@ -146,7 +146,7 @@ func (e *engine) writePart(request *transfer.Request, w io.Writer) error {
 		return errors.New("this node no longer holds the group")
 	}
 	// The record begins with its length, so the pieces are gathered. That comes before the
-	// first write, because a slow reader would keep the machine frozen.
+	// first write, because a slow reader would keep its snapshot open.
 	var snapshot disk.Gathered
 	var encoding yield.Job
 	for piece := range e.groups[group].interleave(pieces) {

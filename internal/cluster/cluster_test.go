@@ -40,7 +40,7 @@ func TestKillingEachNodeLosesNothing(t *testing.T) {
 }
 
 // With one node gone for good, only their proofs can take the other two out of doubt.
-func TestRestartNeedsNoPeerWhenTheProofSurvives(t *testing.T) {
+func TestRestartNeedsNoPeerWhenTheRestartMarkerSurvives(t *testing.T) {
 	t.Parallel()
 	r := newRig(t).found()
 	l := r.startLoad()

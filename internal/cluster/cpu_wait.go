@@ -31,7 +31,7 @@ func (e *engine) watchCPU() {
 			return
 		}
 		cpu.Paused = paused
-		e.inbox.post(func() { e.host.SetCPUTime(cpu) })
+		e.inbox.enqueue(func() { e.host.SetCPUTime(cpu) })
 	}
 }
 

@@ -95,7 +95,7 @@ func (r *rig) forgetBlocks(i int) {
 }
 
 // scrubSoon does nothing if a compaction has met the damage first, and stopped the engine.
-func (e *engine) scrubSoon() { e.inbox.post(func() { e.tasks.Go(e.scrub) }) }
+func (e *engine) scrubSoon() { e.inbox.enqueue(func() { e.tasks.Go(e.scrub) }) }
 
 func TestScrubNoticesAnUnreadableSector(t *testing.T) {
 	t.Parallel()

@@ -36,7 +36,7 @@ func (e *engine) writeFailed(err error) {
 	}
 	if e.diskFull.CompareAndSwap(false, true) {
 		e.logger.Error("the disk is full, so this node stores nothing and only passes requests on, until there is space", "error", err)
-		e.inbox.post(e.host.DiskFull)
+		e.inbox.enqueue(e.host.DiskFull)
 		go e.awaitSpace()
 		go e.watchDirectory(err)
 	}

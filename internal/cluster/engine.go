@@ -189,7 +189,7 @@ func (e *engine) failRequests(taken []request) {
 
 // resign hands leaderships over, so that a planned stop needs no election.
 func (e *engine) resign() {
-	e.inbox.post(e.host.Resign)
+	e.inbox.enqueue(e.host.Resign)
 	for deadline := time.Now().Add(resignWaitMax); time.Now().Before(deadline); time.Sleep(publishEvery) {
 		leads, _ := ask(e, func(h *replica.Host) bool { return slices.ContainsFunc(e.node.config.Layout.Groups(), h.Leads) })
 		if !leads || e.mesh.Connected() == 0 {

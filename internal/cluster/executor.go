@@ -78,7 +78,7 @@ func (e *engine) runJob(queues *groupQueues, j job) {
 	queues.running.Lock()
 	j.work()
 	queues.running.Unlock()
-	queues.archive.Settle()
+	queues.archive.Commit()
 	if queues.restoring {
 		queues.restoring = false
 		e.restores.Release(1)
@@ -87,7 +87,7 @@ func (e *engine) runJob(queues *groupQueues, j job) {
 		queues.awaited.Add(-1)
 	}
 	if j.done != nil {
-		e.inbox.post(j.done)
+		e.inbox.enqueue(j.done)
 	}
 }
 
@@ -114,7 +114,7 @@ func (e executor) Consume(group fsm.Group, pieces iter.Seq[[]byte], use func([]b
 			use(piece)
 			hashing.Yield()
 		}
-		e.inbox.post(done)
+		e.inbox.enqueue(done)
 	})
 }
 
@@ -134,7 +134,7 @@ func (l *groupQueues) interleave(pieces iter.Seq[[]byte]) iter.Seq[[]byte] {
 func (e executor) RunAside(work, done func()) {
 	e.tasks.Go(func() {
 		work()
-		e.inbox.post(done)
+		e.inbox.enqueue(done)
 	})
 }
 

@@ -24,8 +24,8 @@ func (h *hosted) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 	return h.StateMachine.Apply(at, command, wantReply)
 }
 
-// Freeze implements fsm.Freezer, which embedding alone would hide.
-func (h *hosted) Freeze() iter.Seq[[]byte] { return fsm.Freeze(h.StateMachine) }
+// LazySnapshot implements fsm.LazySnapshotter, which embedding alone would hide.
+func (h *hosted) LazySnapshot() iter.Seq[[]byte] { return fsm.LazySnapshot(h.StateMachine) }
 
 // BeginQuery implements fsm.LongQuerier, likewise.
 func (h *hosted) BeginQuery(query []byte) func() []byte { return fsm.BeginQuery(h.StateMachine, query) }

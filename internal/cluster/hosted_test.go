@@ -9,7 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-// A wrapper that hid Freeze or Preview would break nothing, and only make its shard slow.
+// A wrapper that hid LazySnapshot or Preview would break nothing, and only make its shard slow.
 func TestHostingHidesNothingOfATorrentShard(t *testing.T) {
 	layout := fsm.Layout{TorrentShards: 1, MemberShards: 1}
 	factory := pipeline.StateMachines(layout, model.DefaultPolicy(1000, 1000))
@@ -19,10 +19,10 @@ func TestHostingHidesNothingOfATorrentShard(t *testing.T) {
 	if fsm.Preview(h, [][]byte{announce}) == 0 {
 		t.Error("the Host cannot show a hosted torrent shard its commands")
 	}
-	for range fsm.Freeze(h) {
+	for range fsm.LazySnapshot(h) {
 		pieces++
 	}
 	if pieces < 2 {
-		t.Fatal("the Host cannot freeze a hosted torrent shard")
+		t.Fatal("the Host cannot take a lazy snapshot of a hosted torrent shard")
 	}
 }

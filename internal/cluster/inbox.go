@@ -72,9 +72,9 @@ func (in *inbox) add(group fsm.Group, kind replica.Kind, body []byte, done repli
 	return nil
 }
 
-// post has the Host's goroutine run event, unless that has stopped. Whoever
+// enqueue has the Host's goroutine run event, unless that has stopped. Whoever
 // posts bounds the number of its own events.
-func (in *inbox) post(event func()) {
+func (in *inbox) enqueue(event func()) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if !in.closed {

@@ -34,7 +34,7 @@ func (e *engine) raiseLevel(level model.Level) {
 		return
 	}
 	e.mesh.RaiseLevel(level)
-	e.inbox.post(func() { e.host.SetLevel(level) })
+	e.inbox.enqueue(func() { e.host.SetLevel(level) })
 	e.logger.Info("the feature level is raised, and earlier releases can no longer run on this data directory", "level", level)
 }
 

@@ -32,7 +32,7 @@ func startLogWriter(e *engine) logWriter {
 			e.writeFailed(fmt.Errorf("raft log: %w", err))
 			return
 		}
-		e.inbox.post(func() {
+		e.inbox.enqueue(func() {
 			for _, done := range callbacks {
 				done()
 			}

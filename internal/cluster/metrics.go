@@ -88,14 +88,14 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 }
 
 func summarize(status *replica.Status, gauge func(name, help string, value uint64)) {
-	var led, leaderless, doubted, stopped, differing, refused, lag uint64
+	var led, leaderless, recovering, stopped, differing, refused, lag uint64
 	for _, group := range status.Groups {
 		led += one(group.Leader == status.Self)
 		leaderless += one(group.Leader == 0)
 		differing += one(slices.ContainsFunc(group.Replicas, func(r replica.MemberStatus) bool { return r.Differs }))
 		for _, r := range group.Replicas {
 			if r.Node == status.Self {
-				doubted += one(r.Trust == replica.Recovering)
+				recovering += one(r.Trust == replica.Recovering)
 				stopped += one(r.Trust == replica.Stopped)
 				lag = max(lag, r.Lag)
 			}
@@ -111,7 +111,7 @@ func summarize(status *replica.Status, gauge func(name, help string, value uint6
 	gauge("fully_replicated", "1 if every shard has all its voters, current and out of doubt.", one(status.FullyReplicated))
 	gauge("led_shards", "Shards that this node leads.", led)
 	gauge("leaderless_shards", "Shards for which this node knows no leader.", leaderless)
-	gauge("replicas_in_doubt", "Replicas on this node that wait for proof that they are current.", doubted)
+	gauge("replicas_in_doubt", "Replicas on this node that wait for proof that they are current.", recovering)
 	gauge("lag_entries", "The most entries by which a replica on this node trails its leader.", lag)
 }
 

@@ -66,7 +66,7 @@ func (n *network) Receive(peer link.Peer, frames *link.Batch) {
 	if idOf(peer) == 0 || n.unread.Acquire(n.ctx, size) != nil {
 		return
 	}
-	n.inbox.post(func() {
+	n.inbox.enqueue(func() {
 		for _, frame := range frames.Messages {
 			if err := n.host.Receive(idOf(peer), frame); err != nil {
 				n.node.metrics.badFrames.Inc()
@@ -78,4 +78,4 @@ func (n *network) Receive(peer link.Peer, frames *link.Batch) {
 	})
 }
 
-func (n *network) Down(peer link.Peer) { n.inbox.post(func() { n.host.PeerLost(idOf(peer)) }) }
+func (n *network) Down(peer link.Peer) { n.inbox.enqueue(func() { n.host.PeerLost(idOf(peer)) }) }

@@ -47,7 +47,7 @@ func (s *snapshots) Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte],
 			})
 		}
 		if s.save(group, index, counted) {
-			s.inbox.post(func() { done(size) })
+			s.inbox.enqueue(func() { done(size) })
 		}
 	})
 }
@@ -134,7 +134,7 @@ func (s *snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note [
 		} else if err == nil {
 			err = s.send(to, transfer.Request{Purpose: transfer.Snapshot, Group: group, Index: index, Note: note}, data)
 		}
-		s.inbox.post(func() { done(err) })
+		s.inbox.enqueue(func() { done(err) })
 	})
 }
 

@@ -25,7 +25,7 @@ const (
 func (e *engine) tendDisk() {
 	for e.ctx.Err() == nil {
 		if usage, err := e.node.DiskUsage(); err == nil {
-			e.inbox.post(func() { e.host.SetDiskSpace(usage.AvailBytes, usage.TotalBytes) })
+			e.inbox.enqueue(func() { e.host.SetDiskSpace(usage.AvailBytes, usage.TotalBytes) })
 		}
 		if dir := e.node.dir; sleep.For(e.ctx, tendEvery) && dir.HasSetAside() {
 			if status, _ := ask(e, (*replica.Host).Status); status.FullyReplicated {

@@ -71,7 +71,7 @@ func (v *visit) act(action string, decision api.Decision) (err error) {
 	return err
 }
 
-// ban passes over a member whose ban is settled already, so that it is logged once.
+// ban passes over a member whose ban is decided already, so that it is logged once.
 func (v *visit) ban(decision *api.BanDecision) error {
 	member, err := run(v, api.GetMember, &decision.MemberRef)
 	if err != nil {

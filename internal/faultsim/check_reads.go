@@ -23,8 +23,8 @@ type readsCheck struct {
 type reading [5]int64
 
 type stepKey struct {
-	member model.MemberID
-	place  ledger.Place
+	member   model.MemberID
+	position ledger.Position
 }
 
 func newReadsCheck() readsCheck {
@@ -54,10 +54,10 @@ func (t *task) readMember() {
 	}
 }
 
-// readLatestSteps reads history from a place that is known to exist.
-func (t *task) readLatestSteps(member model.MemberID, known ledger.Place) {
+// readLatestSteps reads history from a position that is known to exist.
+func (t *task) readLatestSteps(member model.MemberID, known ledger.Position) {
 	page, err := ledger.History.Call(t.anywhere(), t.layout.MemberGroup(member), &ledger.HistoryRequest{Member: member, After: known - 1})
-	if err == nil && (len(page.Steps) == 0 || page.Steps[0].Place != known) {
+	if err == nil && (len(page.Steps) == 0 || page.Steps[0].Position != known) {
 		t.fail(monotonic, "step %d of member %d is gone", known.Steps(), member)
 	}
 	t.noteSteps(&page)
@@ -65,8 +65,8 @@ func (t *task) readLatestSteps(member model.MemberID, known ledger.Place) {
 
 func (t *task) noteSteps(page *ledger.HistoryPage) {
 	for _, step := range page.Steps {
-		if !agrees(t.checks.reads.steps, stepKey{step.Member, step.Place}, codec.Encode(&step.Step)) {
-			t.fail(monotonic, "step %d of member %d has changed", step.Place.Steps(), step.Member)
+		if !agrees(t.checks.reads.steps, stepKey{step.Member, step.Position}, codec.Encode(&step.Step)) {
+			t.fail(monotonic, "step %d of member %d has changed", step.Position.Steps(), step.Member)
 		}
 	}
 }

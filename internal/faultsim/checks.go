@@ -6,8 +6,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 )
 
 // The names under which checks fail: one for each promise, and one for recovery.
@@ -54,7 +54,7 @@ type watched struct {
 	process *process
 	group   fsm.Group
 	last    fsm.Stamp
-	// ordinal is the command's place in its entry.
+	// ordinal is the command's position in its entry.
 	ordinal int
 }
 
@@ -71,14 +71,14 @@ func (m *watched) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 	return m.StateMachine.Apply(at, command, wantReply)
 }
 
-func (m *watched) Snapshot(dst []byte) []byte { return codec.Join(dst, m.Freeze()) }
+func (m *watched) Snapshot(dst []byte) []byte { return fsmtest.Join(dst, m.LazySnapshot()) }
 
-// Freeze implements fsm.Freezer. What a frozen machine encodes later is held
+// LazySnapshot implements fsm.LazySnapshotter. What a lazy snapshot encodes later is held
 // against the other replicas' snapshots like any other.
-func (m *watched) Freeze() iter.Seq[[]byte] {
-	after, pieces := entryName{m.group, m.last.Index}, fsm.Freeze(m.StateMachine)
+func (m *watched) LazySnapshot() iter.Seq[[]byte] {
+	after, pieces := entryName{m.group, m.last.Index}, fsm.LazySnapshot(m.StateMachine)
 	return func(yield func([]byte) bool) {
-		all := codec.Join(nil, pieces)
+		all := fsmtest.Join(nil, pieces)
 		if after.index != 0 {
 			m.process.world.checks.replay.noteState(after, all)
 		}

@@ -108,7 +108,7 @@ func (p *process) startSync() {
 			w.checks.durability.noteSynced(p.id, records)
 		}
 		for _, write := range p.writes[:count] {
-			p.post(write.done)
+			p.enqueue(write.done)
 		}
 		p.writes = p.writes[count:]
 		if len(p.writes) > 0 {

@@ -109,7 +109,7 @@ func powerLossOfAll(t *task, first *node) {
 func restartGracefully(t *task, n *node) {
 	if p := n.process; p != nil {
 		t.note("resignations", n.id)
-		p.post(p.host.Resign)
+		p.enqueue(p.host.Resign)
 		t.sleep(t.between(0, time.Second))
 		crash(t, n)
 	}
@@ -176,7 +176,7 @@ func fillDisk(t *task, n *node) {
 	t.note("full_disks", n.id)
 	n.diskFull = true
 	if p := n.process; p != nil {
-		p.post(p.host.DiskFull)
+		p.enqueue(p.host.DiskFull)
 	}
 	t.outage()
 	if t.chance(70) {
@@ -210,7 +210,7 @@ func jumpClock(t *task, _ *node) {
 func vouch(t *task, n *node) {
 	if p := n.process; p != nil && n != t.harmed {
 		t.note("vouches", n.id)
-		p.post(p.host.Vouch)
+		p.enqueue(p.host.Vouch)
 	}
 }
 

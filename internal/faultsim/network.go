@@ -42,7 +42,7 @@ func (p *process) Send(to roster.NodeID, frame []byte) {
 	frame, level := bytes.Clone(frame), p.store.Level()
 	arrive := func() {
 		if receiver := w.nodes[to-1].process; receiver != nil && !net.cut[l] {
-			receiver.post(func() {
+			receiver.enqueue(func() {
 				if level > receiver.store.Level() {
 					receiver.raiseLevel() // and the link is made anew
 					return
@@ -94,7 +94,7 @@ func (w *world) healNetwork() {
 func (w *world) breakConnections(n *node) {
 	for _, other := range w.nodes {
 		if p := other.process; p != nil && !w.network.cut[link{n.id, other.id}] {
-			p.later(max(0, w.network.arrivals[link{n.id, other.id}]-w.now), func() { p.post(func() { p.host.PeerLost(n.id) }) })
+			p.later(max(0, w.network.arrivals[link{n.id, other.id}]-w.now), func() { p.enqueue(func() { p.host.PeerLost(n.id) }) })
 		}
 	}
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 )
 
@@ -137,7 +137,7 @@ func (n *node) start() {
 		return
 	}
 	n.process = p
-	p.post(func() {})
+	p.enqueue(func() {})
 	w.runPipeline(p)
 	if !p.store.InMemory {
 		w.spawn(p.keepHistoryComplete)
@@ -196,8 +196,8 @@ func (p *process) time() replica.Time {
 	return replica.Time{Elapsed: p.world.now, UnixMs: p.world.unixMs() + p.clockOffsetMs}
 }
 
-// post gives the Host an input in its next turn. Inputs that come close together share one.
-func (p *process) post(input func()) {
+// enqueue gives the Host an input in its next turn. Inputs that come close together share one.
+func (p *process) enqueue(input func()) {
 	p.mailbox = append(p.mailbox, input)
 	if !p.turnDue {
 		p.turnDue = true
@@ -256,7 +256,7 @@ func (p *process) replaceArchive() {
 
 func (p *process) resume() {
 	p.paused, p.resumedAt = false, p.world.now
-	p.post(func() {})
+	p.enqueue(func() {})
 }
 
 // Run implements replica.Executor.
@@ -265,8 +265,8 @@ func (p *process) Run(group fsm.Group, work, done func()) {
 	p.busyUntil[group] = max(p.busyUntil[group], w.now) + w.between(0, 100*time.Microsecond+p.applyDelay+p.sickness.busy)
 	p.later(p.busyUntil[group]-w.now, func() {
 		work()
-		p.history(group).Settle()
-		p.post(done)
+		p.history(group).Commit()
+		p.enqueue(done)
 	})
 }
 
@@ -275,14 +275,14 @@ func (p *process) RunAtLowPriority(group fsm.Group, work, done func()) { p.Run(g
 
 // Consume implements replica.Executor.
 func (p *process) Consume(_ fsm.Group, pieces iter.Seq[[]byte], use func([]byte), done func()) {
-	p.RunAside(func() { use(codec.Join(nil, pieces)) }, done)
+	p.RunAside(func() { use(fsmtest.Join(nil, pieces)) }, done)
 }
 
 // RunAside implements replica.Executor.
 func (p *process) RunAside(work, done func()) {
 	p.later(p.world.between(0, time.Millisecond+p.applyDelay), func() {
 		work()
-		p.post(done)
+		p.enqueue(done)
 	})
 }
 

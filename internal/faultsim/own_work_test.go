@@ -12,7 +12,7 @@ import (
 func (t *task) reportCPU(n *node, length time.Duration, cpu replica.CPUTime) {
 	t.keepDoing(1, length, func(t *task) {
 		p := n.process
-		p.post(func() { p.host.SetCPUTime(cpu) })
+		p.enqueue(func() { p.host.SetCPUTime(cpu) })
 		t.sleep(time.Second)
 	})
 }

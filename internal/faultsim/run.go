@@ -163,7 +163,7 @@ func (t *task) compareReplicas() {
 		for _, n := range t.members() {
 			for _, group := range t.layout.Groups() {
 				p := n.process
-				p.post(func() {
+				p.enqueue(func() {
 					p.host.Inspect(group, func(m fsm.StateMachine, _ fsm.Stamp) {
 						m.Snapshot(nil)
 						p.compareHistory(group)

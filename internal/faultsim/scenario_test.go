@@ -136,7 +136,7 @@ func TestAcknowledgementsResumeWithinTwoSeconds(t *testing.T) {
 		{"power cut", (*node).cutPower, 2 * time.Second},
 		{"killed", (*node).kill, 2 * time.Second},
 		{"resigned", func(n *node) {
-			n.process.post(n.process.host.Resign)
+			n.process.enqueue(n.process.host.Resign)
 			n.world.after(300*time.Millisecond, n.kill)
 		}, 200 * time.Millisecond},
 	} {

@@ -20,7 +20,7 @@ type ailment struct {
 	delay       time.Duration
 	lossPercent int
 	bytesPerSec int
-	// It is frozen for pause in every pauseEvery.
+	// It is stopped for pause in every pauseEvery.
 	pause, pauseEvery time.Duration
 	// irregular makes those the longest times, as for a process that waits for a processor.
 	irregular bool
@@ -95,7 +95,7 @@ func (t *task) afflict(n *node, a ailment, length time.Duration) {
 
 func (n *node) reportCPUWait(waited time.Duration) {
 	if p := n.process; p != nil {
-		p.post(func() { p.host.SetCPUTime(replica.CPUTime{Ran: time.Second, Waited: waited, Cores: 4}) })
+		p.enqueue(func() { p.host.SetCPUTime(replica.CPUTime{Ran: time.Second, Waited: waited, Cores: 4}) })
 	}
 }
 

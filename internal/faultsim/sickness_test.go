@@ -95,7 +95,7 @@ func TestASickNodeCostsTheOthersNothing(t *testing.T) {
 	}
 }
 
-func (w *world) placeApart(roundTripsMs [3]int) {
+func (w *world) setDistances(roundTripsMs [3]int) {
 	for i, pair := range [3][2]roster.NodeID{{1, 2}, {1, 3}, {2, 3}} {
 		oneWay := time.Duration(roundTripsMs[i]) * time.Millisecond / 2
 		w.network.distance[link{pair[0], pair[1]}], w.network.distance[link{pair[1], pair[0]}] = oneWay, oneWay
@@ -105,11 +105,11 @@ func (w *world) placeApart(roundTripsMs [3]int) {
 func TestWhatAllShareIsNoSickness(t *testing.T) {
 	t.Parallel()
 	for name, arrange := range map[string]func(*task){
-		"three sites":      func(s *task) { s.placeApart([3]int{20, 50, 80}) },
-		"two sites near":   func(s *task) { s.placeApart([3]int{10, 90, 100}) },
+		"three sites":      func(s *task) { s.setDistances([3]int{20, 50, 80}) },
+		"two sites near":   func(s *task) { s.setDistances([3]int{10, 90, 100}) },
 		"all short of CPU": afflictAll(starved),
 		"three sites, all short of CPU": func(s *task) {
-			s.placeApart([3]int{20, 50, 80})
+			s.setDistances([3]int{20, 50, 80})
 			afflictAll(starved)(s)
 		},
 		"all busy": afflictAll(ailment{busy: 20 * time.Millisecond}),

@@ -29,7 +29,7 @@ func (s snapshots) Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte], 
 			})
 		}
 		if s.save(group, index, counted) {
-			s.post(func() { done(size) })
+			s.enqueue(func() { done(size) })
 		}
 	})
 }
@@ -89,7 +89,7 @@ func (s snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note []
 			request := transfer.Request{Purpose: transfer.Snapshot, Group: group, Index: index, Note: note}
 			err = s.transferWith(t, to, request, func(conn *transfer.Conn) error { return conn.SendSnapshot(s.history(group), data) })
 		}
-		s.post(func() { done(err) })
+		s.enqueue(func() { done(err) })
 	})
 }
 
@@ -113,7 +113,7 @@ func (p *process) serve(t *task, from roster.NodeID, request *transfer.Request, 
 			return errNoAnswer
 		}
 		taken := false
-		p.post(func() { taken, refusal = true, p.host.ReceiveSnapshot(from, request.Note) })
+		p.enqueue(func() { taken, refusal = true, p.host.ReceiveSnapshot(from, request.Note) })
 		for !taken {
 			t.sleep(pollInterval)
 			if p.dead {

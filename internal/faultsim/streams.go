@@ -21,9 +21,9 @@ var errStreamBroke = errors.New("the stream broke")
 // pipe is one direction of a stream. One that is cut ends as cleanly as one that is
 // finished, which is how TLS reports a peer that has died.
 type pipe struct {
-	unread []byte
-	room   int // how much more it carries before it is cut
-	closed bool
+	unread   []byte
+	capacity int // how much more it carries before it is cut
+	closed   bool
 }
 
 // stream is one end of a transfer.Stream. Only reads wait, so a process never dies
@@ -38,18 +38,18 @@ type stream struct {
 
 func (w *world) newPipe() *pipe {
 	if !w.chance(max(w.network.streamCutPercent, w.network.lossPercent) / 2) {
-		return &pipe{room: math.MaxInt}
+		return &pipe{capacity: math.MaxInt}
 	}
-	return &pipe{room: w.random.IntN(pick(w, []int{1, 64, 1 << 10, 16 << 10}))}
+	return &pipe{capacity: w.random.IntN(pick(w, []int{1, 64, 1 << 10, 16 << 10}))}
 }
 
 func (s *stream) Write(data []byte) (int, error) {
-	carried := min(len(data), s.out.room)
+	carried := min(len(data), s.out.capacity)
 	if carried < len(data) && !s.out.closed {
 		s.task.note("streams_cut", s.inbound.to, s.inbound.from)
 		s.out.closed = true
 	}
-	s.out.unread, s.out.room = append(s.out.unread, data[:carried]...), s.out.room-carried
+	s.out.unread, s.out.capacity = append(s.out.unread, data[:carried]...), s.out.capacity-carried
 	return len(data), nil
 }
 

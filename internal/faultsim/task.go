@@ -103,7 +103,7 @@ func (c caller) request(group fsm.Group, kind replica.Kind, body []byte) (reply 
 		}
 	}
 	call := t.checks.refusal.begin(p, answer)
-	p.post(func() { p.host.Submit(group, kind, body, call.end) })
+	p.enqueue(func() { p.host.Submit(group, kind, body, call.end) })
 	t.after(clientTimeout, call.expire)
 	t.block()
 	return reply, err

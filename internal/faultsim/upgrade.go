@@ -15,7 +15,7 @@ import (
 func (t *task) upgrade() {
 	for t.sleep(t.between(0, faultPhase)); t.upgrades; t.sleep(5 * time.Second) {
 		if p := pick(t.world, t.members()).process; p != nil {
-			p.post(p.raiseLevel)
+			p.enqueue(p.raiseLevel)
 		}
 	}
 }

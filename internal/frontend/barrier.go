@@ -35,7 +35,7 @@ func (s *Server) confirmLater(r *request) {
 	}
 }
 
-// keepCurrent runs one barrier at a time. Each renews the lease, and settles the
+// keepCurrent runs one barrier at a time. Each renews the lease, and decides the
 // requests that missed before it began.
 func (s *Server) keepCurrent(ctx context.Context) {
 	renew := time.NewTicker(renewEvery)
@@ -55,7 +55,7 @@ func (s *Server) keepCurrent(ctx context.Context) {
 			s.logger.Info("directory reachability changed", "reachable", reached)
 		}
 		for _, r := range waiting {
-			r.settle(err)
+			r.decide(err)
 		}
 		waiting = waiting[:0]
 		time.Sleep(barrierSpacing - time.Since(began))
@@ -77,8 +77,8 @@ func (s *Server) takeMisses(waiting []*request) []*request {
 	return waiting
 }
 
-// settle decides a request after its barrier.
-func (r *request) settle(barrier error) {
+// decide decides a request after its barrier.
+func (r *request) decide(barrier error) {
 	if barrier != nil || time.Since(r.exchange.Arrived) > missWaitMax {
 		r.tryAgain(outcomeUnavailable)
 		return
@@ -99,7 +99,7 @@ func (r *request) settle(barrier error) {
 		r.denial = err
 		r.proceed()
 	default:
-		r.onceSighted(func() { r.deny(err) })
+		r.onceUseIsNoted(func() { r.deny(err) })
 	}
 }
 

@@ -36,9 +36,9 @@ const (
 	announcesInElectionMax = 32768
 )
 
-// electionRoom stays under the port's limit, past which a connection would be closed
+// electionQueueMax stays under the port's limit, past which a connection would be closed
 // without even a refusal.
-func electionRoom() int {
+func electionQueueMax() int {
 	connections := port.DefaultConnectionsMax()
 	return min(announcesInElectionMax, connections-connections/32)
 }
@@ -75,18 +75,18 @@ type Server struct {
 	layout    fsm.Layout
 	logger    *slog.Logger
 
-	port      *port.Server           // or nil
-	tlsPort   *terminator.Terminator // or nil
-	gate      *admit.Gate
-	scrapes   *admit.Gate
-	limits    *limit.Members
-	fresh     freshness
-	misses    chan *request
-	slotTurns slotTurns
-	sightings *sightings
-	metrics   *metrics
-	pool      sync.Pool
-	knows     func(model.InfoHash) bool // the directory's, bound once
+	port        *port.Server           // or nil
+	tlsPort     *terminator.Terminator // or nil
+	gate        *admit.Gate
+	scrapes     *admit.Gate
+	limits      *limit.Members
+	fresh       freshness
+	misses      chan *request
+	slotTurns   slotTurns
+	passkeyUses *passkeyUses
+	metrics     *metrics
+	pool        sync.Pool
+	knows       func(model.InfoHash) bool // the directory's, bound once
 
 	proxyWarning rate.Sometimes
 
@@ -98,9 +98,9 @@ type Server struct {
 func Start(config Config, local *directory.Directory, cluster Cluster) (*Server, error) {
 	s := &Server{
 		directory: local, cluster: cluster, layout: config.Layout, logger: config.Logger,
-		gate: admit.NewGate(announcesInFlightMax, electionRoom()), scrapes: admit.NewGate(scrapesInFlightMax, 0),
+		gate: admit.NewGate(announcesInFlightMax, electionQueueMax()), scrapes: admit.NewGate(scrapesInFlightMax, 0),
 		limits: limit.New(), slotTurns: newSlotTurns(), misses: make(chan *request, missesMax), metrics: newMetrics(), knows: local.Knows,
-		sightings: newSightings(cluster), proxyWarning: rate.Sometimes{Interval: proxyWarningEvery},
+		passkeyUses: newPasskeyUses(cluster), proxyWarning: rate.Sometimes{Interval: proxyWarningEvery},
 	}
 	if s.logger == nil {
 		s.logger = slog.Default()

@@ -32,8 +32,8 @@ const (
 // lags behind the leader's until a barrier.
 type fakeCluster struct {
 	down, shardsDown atomic.Bool
-	submitted        atomic.Int64 // all but sightings
-	sighted          atomic.Int64
+	submitted        atomic.Int64 // all but uses
+	usesNoted        atomic.Int64
 
 	mu            sync.Mutex
 	stateMachines map[fsm.Group]fsm.StateMachine
@@ -56,8 +56,8 @@ func (c *fakeCluster) Query(group fsm.Group, query []byte) ([]byte, error) {
 }
 
 func (c *fakeCluster) Submit(group fsm.Group, command []byte, done func([]byte, error)) {
-	if command[0] == torrent.NoteSighting.Encode(new(torrent.Sighting))[0] {
-		c.sighted.Add(1)
+	if command[0] == torrent.NotePasskeyUse.Encode(new(torrent.PasskeyUse))[0] {
+		c.usesNoted.Add(1)
 	} else {
 		c.submitted.Add(1)
 	}
@@ -163,8 +163,8 @@ func TestRefusalsReachNoSwarm(t *testing.T) {
 	f.expect("/announce?info_hash="+hashA+peer, 200, "passkey: ")
 	f.expect("/", 404, "failure reason")
 	// The known passkey's address and port are all that is written.
-	if n, sighted := f.submitted.Load(), f.sighted.Load(); n != 0 || sighted != 2 {
-		t.Fatalf("%d were submitted, and %d sightings", n, sighted)
+	if n, usesNoted := f.submitted.Load(), f.usesNoted.Load(); n != 0 || usesNoted != 2 {
+		t.Fatalf("%d were submitted, and %d passkeyUses", n, usesNoted)
 	}
 	families, _ := f.registry.Gather()
 	if text := families[len(families)-1].String(); !strings.Contains(text, "malformed") || strings.Contains(text, passkey) {

@@ -32,7 +32,7 @@ func (r *request) chargeScrape() bool {
 
 // limited records the passkey's use too, or a thief's flood would hide the owner.
 func (r *request) limited() {
-	r.sight(r.target.Action == query.ActionAnnounce, nil)
+	r.noteUse(r.target.Action == query.ActionAnnounce, nil)
 	r.exchange.Limited()
 	r.tryAgain(outcomeLimited)
 }

@@ -67,7 +67,7 @@ func (s *Server) serve(x *port.Exchange) {
 	}
 	switch {
 	case err != nil:
-		r.sight(false, nil)
+		r.noteUse(false, nil)
 		r.fail(outcomeMalformed, http.StatusOK, err.Error())
 	case r.target.Action == query.ActionNone:
 		r.fail(outcomeMalformed, http.StatusNotFound, "path: must be /PASSKEY/announce or /announce/PASSKEY")
@@ -128,7 +128,7 @@ func (r *request) known() bool {
 func (r *request) proceed() {
 	s := r.server
 	if r.target.Action == query.ActionScrape {
-		r.onceSighted(r.startScrape)
+		r.onceUseIsNoted(r.startScrape)
 		return
 	}
 	if s.fresh.tooOld(r.composed(), time.Now()) {

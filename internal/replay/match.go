@@ -98,9 +98,9 @@ func (m *matcher) addWindow(id window.ID, findings []evidence.Finding) {
 	}
 }
 
-func (m *matcher) addStep(step *ledger.PlacedStep) {
+func (m *matcher) addStep(step *ledger.StoredStep) {
 	if f := &step.Finding; step.Kind == ledger.StepFinding {
-		m.add(window.ID{InfoHash: f.InfoHash, StartMs: f.WindowStartMs}, f, mark{Member: uint64(step.Member), Step: step.Place.Steps()})
+		m.add(window.ID{InfoHash: f.InfoHash, StartMs: f.WindowStartMs}, f, mark{Member: uint64(step.Member), Step: step.Position.Steps()})
 	}
 }
 

@@ -137,7 +137,7 @@ func TestTellsAChokerFromAnAbsentPeer(t *testing.T) {
 	}
 }
 
-func TestKeepsToItsBudgetAcrossStays(t *testing.T) {
+func TestKeepsToItsBudgetAcrossSessions(t *testing.T) {
 	t.Parallel()
 	const budget = 500_000
 	c := newCluster(t)

@@ -87,7 +87,7 @@ func TestUsesEveryURL(t *testing.T) {
 	c.await("requests at every node", func() bool { return requests[0].Load() > 0 && requests[1].Load() > 0 && requests[2].Load() > 0 })
 }
 
-func TestLeavesItsStaysWhenAnotherProcessHasTheLease(t *testing.T) {
+func TestLeavesItsSessionsWhenAnotherProcessHasTheLease(t *testing.T) {
 	t.Parallel()
 	c, content := newCluster(t), &swarm.Content{Seed: 52, Size: mebibyte}
 	start(t, c.config())

@@ -50,7 +50,7 @@ type Host struct {
 	intervalMs atomic.Int64
 
 	mu    sync.Mutex
-	tasks map[place]*task
+	tasks map[taskKey]*task
 }
 
 // Open takes the machine's ports and its spool. Run releases them.
@@ -59,7 +59,7 @@ func Open(config Config) (_ *Host, err error) {
 		return nil, err
 	}
 	m := &Host{
-		config: config, log: config.Log, clock: clock{origin: time.Now()}, tasks: map[place]*task{}, process: rand.Text(),
+		config: config, log: config.Log, clock: clock{origin: time.Now()}, tasks: map[taskKey]*task{}, process: rand.Text(),
 		turns: dialTurns{busy: map[netip.AddrPort]*turn{}},
 		// A burst of a twentieth of a second covers the scheduler's delays.
 		budget: rate.NewLimiter(rate.Limit(config.BudgetBytesPerSec), max(wire.BlockBytes, int(config.BudgetBytesPerSec/20))),

@@ -30,19 +30,19 @@ const (
 // kinds are those that the machine runs. It leaves any other alone.
 var kinds = []model.AuditKind{model.AuditWatch, model.AuditClosed, model.AuditServing, model.AuditPossession, model.AuditProbe, model.AuditTrial}
 
-// place is what one task occupies. A session's reports name no task, so a witness
+// taskKey is what one task occupies. A session's reports name no task, so a witness
 // can have only one in each swarm at a time. A trial has a place of its own.
-type place struct {
+type taskKey struct {
 	witness  string
 	infoHash model.InfoHash
 	trial    uint64
 }
 
-func placeOf(a *model.Assignment) place {
+func taskKeyOf(a *model.Assignment) taskKey {
 	if a.Kind == model.AuditTrial {
-		return place{trial: a.ID}
+		return taskKey{trial: a.ID}
 	}
-	return place{witness: a.Witness, infoHash: a.InfoHash}
+	return taskKey{witness: a.Witness, infoHash: a.InfoHash}
 }
 
 // task is one that the machine has taken up.
@@ -63,7 +63,7 @@ func (m *Host) takeUp(ctx context.Context, work *errgroup.Group, reply *taskRepl
 	listed := map[uint64]bool{}
 	for _, sent := range reply.Tasks {
 		listed[sent.ID] = true
-		if e := m.tasks[placeOf(&sent.Assignment)]; e != nil {
+		if e := m.tasks[taskKeyOf(&sent.Assignment)]; e != nil {
 			e.update(&sent)
 			continue
 		}
@@ -115,7 +115,7 @@ func (m *Host) start(ctx context.Context, work *errgroup.Group, sent model.Task,
 	e := &task{Task: sent, listener: m.listenerNamed(sent.Witness), lists: make(chan []netip.AddrPort, 1)}
 	ctx, e.abandon = context.WithCancel(ctx)
 	e.unlisted, e.unlist = context.WithCancel(ctx)
-	m.tasks[placeOf(&e.Assignment)] = e
+	m.tasks[taskKeyOf(&e.Assignment)] = e
 	work.Go(func() error {
 		defer m.vacate(e)
 		return m.carryOut(ctx, e, shape)
@@ -126,7 +126,7 @@ func (m *Host) vacate(e *task) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	e.abandon()
-	delete(m.tasks, placeOf(&e.Assignment))
+	delete(m.tasks, taskKeyOf(&e.Assignment))
 }
 
 // abandonTasks ends them all, as when the machine stops.

@@ -66,7 +66,7 @@ func applyLog(g *Group, seed, from, to uint64) {
 	for index := from; index <= to; index++ {
 		g.Enter(index)
 		applyEntry(g, seed, index)
-		g.Settle()
+		g.Commit()
 	}
 }
 
@@ -158,7 +158,7 @@ func TestTransferReadsAndSendsOnlyWhatIsNew(t *testing.T) {
 		group.Enter(index)
 		group.Put(fmt.Appendf(nil, "%08d", index), make([]byte, 2000))
 	}
-	group.Settle()
+	group.Commit()
 	must(t, store.Flush())
 	changes, err := group.changesAfter(1990)
 	must(t, err)
@@ -177,7 +177,7 @@ func TestExportStopsAtAnEntry(t *testing.T) {
 	applyLog(sender, 1, 1, 100)
 	sender.Enter(101)
 	sender.Put([]byte("later"), nil)
-	sender.Settle()
+	sender.Commit()
 	var out bytes.Buffer
 	must(t, sender.Export(&out, Span{Through: 100, Exact: true}))
 	must(t, receiver.Import(&out, 0))
@@ -265,7 +265,7 @@ func TestWritesGoOnWhileAFlushIsStuck(t *testing.T) {
 	for index := range uint64(40 << 20 / len(value)) {
 		group.Enter(index + 1)
 		group.Put(fmt.Append(nil, index), value)
-		group.Settle()
+		group.Commit()
 	}
 	free()
 	if !giveUp.Stop() {

@@ -31,7 +31,7 @@ func BenchmarkExport(b *testing.B) {
 			group.Enter(1 + n/perEntry)
 			group.Put(binary.BigEndian.AppendUint64(key, n), value)
 			if n%perEntry == perEntry-1 {
-				group.Settle()
+				group.Commit()
 			}
 		}
 		must(b, store.Flush())

@@ -29,7 +29,7 @@
 // # Compact history
 //
 // Version 2 of the archive's values packs a member's verdicts and credit entries eight to a key, and
-// stores a recorded window without the books that the one before it left. Feature level 2 always
+// stores a recorded window without the scorer state that the one before it left. Feature level 2 always
 // writes it. At level 1, lanternhold policy set --compact-history turns it on for good. Both versions
 // are always read.
 package archive

@@ -13,7 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
-// Group is one group's fsm.Archive. Enter, Settle, Abandon, Clear and the Archive
+// Group is one group's fsm.Archive. Enter, Commit, Abandon, Clear and the Archive
 // methods belong to whoever runs the machine, and must not overlap. A failed
 // write fails the Store.
 type Group struct {
@@ -83,9 +83,9 @@ func (g *Group) write(add func(*pebble.Batch) error) {
 	}
 }
 
-// Settle commits the writes so far, though not durably, and returns the mark.
+// Commit commits the writes so far, though not durably, and returns the mark.
 // It may be called only between entries.
-func (g *Group) Settle() uint64 {
+func (g *Group) Commit() uint64 {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.batch != nil {
@@ -95,7 +95,7 @@ func (g *Group) Settle() uint64 {
 	return g.mark
 }
 
-// Abandon discards the writes since the last Settle, which the log can make again.
+// Abandon discards the writes since the last Commit, which the log can make again.
 func (g *Group) Abandon() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -105,7 +105,7 @@ func (g *Group) Abandon() {
 	}
 }
 
-// Mark returns the last settled entry that wrote. Any goroutine may call it.
+// Mark returns the last committed entry that wrote. Any goroutine may call it.
 func (g *Group) Mark() uint64 {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -114,7 +114,7 @@ func (g *Group) Mark() uint64 {
 
 // Clear empties the archive of a replica that has left this node.
 func (g *Group) Clear() error {
-	g.Settle()
+	g.Commit()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.index = 0
@@ -189,7 +189,7 @@ func (g *Group) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 	if bytes.Compare(from, to) >= 0 {
 		return nil
 	}
-	g.Settle()
+	g.Commit()
 	if err := g.store.Err(); err != nil {
 		return err
 	}

@@ -176,7 +176,7 @@ func (s *Store) Group(group fsm.Group) (*Group, error) {
 	return g, nil
 }
 
-// Flush makes everything durable that has been settled.
+// Flush makes everything durable that has been committed.
 func (s *Store) Flush() error {
 	wanted := s.commits.Load()
 	s.flushMu.Lock()

@@ -40,7 +40,7 @@ type Span struct {
 // Since is the Span of all entries after a mark.
 func Since(mark uint64) Span { return Span{After: mark, Through: math.MaxUint64} }
 
-// Export writes the settled changes of a span of entries, less what has been
+// Export writes the committed changes of a span of entries, less what has been
 // deleted since. Any goroutine may call it.
 func (g *Group) Export(w io.Writer, span Span) error {
 	if err := g.ExportPart(w, span); err != nil {

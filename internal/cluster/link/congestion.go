@@ -3,8 +3,8 @@ package link
 import "sync/atomic"
 
 const (
-	// calmPulses is how long a link that has lagged must keep up before it is trusted again.
-	calmPulses = 4
+	// quietPulses is how long a link that has lagged must keep up before it is trusted again.
+	quietPulses = 4
 	// congestionBytes is how much may wait for a lagging link before it counts as congested.
 	congestionBytes = 32 << 10
 )
@@ -37,7 +37,7 @@ func (l *lag) observe(writtenBytes, ackedBytes uint64) {
 	switch {
 	case ackedBytes == 0: // The handshake was acknowledged, so this kernel does not count.
 	case ackedBytes < l.written[1], l.lagging() && ackedBytes < l.written[0]:
-		l.pulsesLeft.Store(calmPulses)
+		l.pulsesLeft.Store(quietPulses)
 	case l.lagging():
 		l.pulsesLeft.Add(-1)
 	}

@@ -146,8 +146,8 @@ func (r *replica) executeBy(run func(group fsm.Group, work, done func()), work f
 type task struct {
 	stamp    fsm.Stamp
 	contents contents
-	// frozen is the state after a checksum command.
-	frozen   iter.Seq[[]byte]
+	// pieces is the state after a checksum command.
+	pieces   iter.Seq[[]byte]
 	proposal proposal // has no callers unless this leader proposed the entry
 }
 
@@ -190,8 +190,8 @@ func (r *replica) apply(m *raftpb.Message) {
 		}
 		for i := range tasks {
 			r.host.answerProposal(lead, &tasks[i].proposal)
-			if tasks[i].frozen != nil {
-				r.hash(tasks[i].stamp.Index, tasks[i].frozen)
+			if tasks[i].pieces != nil {
+				r.hash(tasks[i].stamp.Index, tasks[i].pieces)
 			}
 		}
 		if cap(replies) > cap(r.spareReplies) {
@@ -225,7 +225,7 @@ func (w *worker) run(t *task, replies packed) packed {
 		w.failure = fmt.Errorf("entry %d has feature level %d, and this build has %d", t.stamp.Index, t.contents.level, model.LevelMax)
 		return replies
 	case t.contents.checksum:
-		t.frozen = fsm.Freeze(w.stateMachine)
+		t.pieces = fsm.LazySnapshot(w.stateMachine)
 	}
 	callers, answered, start := t.proposal.callers, 0, len(replies)
 	w.commands = slices.AppendSeq(w.commands[:0], t.contents.commands.items())

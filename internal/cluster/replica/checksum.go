@@ -11,7 +11,7 @@ import (
 )
 
 // Replicas are compared while they run. Now and then a leader logs a checksum
-// command. Each replica that applies it freezes its Machine there, hashes the
+// command. Each replica that applies it takes a lazy snapshot there, hashes the
 // snapshot a piece at a time between later commands, and tells every node the
 // result. Results for the same index must be equal. Nothing is decided by them but
 // who should lead, since a majority may be wrong too, and the files are the evidence.
@@ -42,7 +42,7 @@ type checks struct {
 	last checksum
 	// loggedAt is when it last saw or proposed a checksum command.
 	loggedAt time.Duration
-	// hashing is set while its Machine is frozen for one.
+	// hashing is set while a snapshot is open for one.
 	hashing bool
 }
 
@@ -76,7 +76,7 @@ func (r *replica) maybeProposeChecksum() {
 }
 
 // acceptChecksum reports whether this replica will compute the checksum that a command asks
-// for. A second freeze would make the Machine copy all that the first has not encoded yet.
+// for. A second snapshot would make the state machine copy all that the first has not encoded yet.
 func (r *replica) acceptChecksum(atMs int64) bool {
 	h := r.host
 	r.checks.loggedAt = h.awake
@@ -88,7 +88,7 @@ func (r *replica) acceptChecksum(atMs int64) bool {
 	return true
 }
 
-// hash takes the checksum of a state that was frozen after the entry at index.
+// hash takes the checksum of a snapshot that was taken after the entry at index.
 func (r *replica) hash(index uint64, pieces iter.Seq[[]byte]) {
 	var failure error
 	hash := sha256.New()

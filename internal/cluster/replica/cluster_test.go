@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 )
 
 // These tests are of what package faultsim cannot reach: limits, bad peers and
@@ -133,7 +133,7 @@ func (*testNode) Meet(*roster.Plan)                                     {}
 func (n *testNode) RunAtLowPriority(group fsm.Group, work, done func()) { n.Run(group, work, done) }
 
 func (n *testNode) Consume(group fsm.Group, pieces iter.Seq[[]byte], use func([]byte), done func()) {
-	n.Run(group, func() { use(codec.Join(nil, pieces)) }, done)
+	n.Run(group, func() { use(fsmtest.Join(nil, pieces)) }, done)
 }
 
 func (n *testNode) RunAside(work, done func()) { n.Run(0, work, done) }
@@ -161,7 +161,7 @@ func (n *testNode) Run(group fsm.Group, work, done func()) {
 type testSnapshots struct{ *testNode }
 
 func (s testSnapshots) Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte], done func(int)) {
-	data := codec.Join(nil, pieces)
+	data := fsmtest.Join(nil, pieces)
 	s.files[fmt.Sprint(group, index)] = data
 	s.inputs = append(s.inputs, func() { done(len(data)) })
 }

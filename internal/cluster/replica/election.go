@@ -132,7 +132,7 @@ func (r *replica) tickLeader() {
 		r.host.counters[quorumsLost]++
 		return
 	}
-	if r.applied >= r.lead.settledAt && !r.reconcile() {
+	if r.applied >= r.lead.configurableAt && !r.reconcile() {
 		r.maybeHandOver()
 	}
 	if r.lead != nil {

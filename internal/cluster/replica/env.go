@@ -95,7 +95,7 @@ type Executor interface {
 	// RunAtLowPriority is Run for work that nobody waits for. It may stand back for up to
 	// LowPriorityMax, unless Run queues something behind it.
 	RunAtLowPriority(group fsm.Group, work, done func())
-	// Consume passes a frozen Machine's pieces to use, on any goroutine, and then calls
+	// Consume passes a lazy snapshot's pieces to use, on any goroutine, and then calls
 	// done. The group's other work runs between two pieces, and never while one is made.
 	Consume(group fsm.Group, pieces iter.Seq[[]byte], use func(piece []byte), done func())
 	// RunAside calls work on any goroutine, in no order, and then done.

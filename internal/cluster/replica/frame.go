@@ -94,8 +94,8 @@ func (r *response) Code(c *codec.Coder) {
 	codec.Borrowed(c, (*[]byte)(&r.Replies))
 }
 
-// post adds an item to this turn's frame for a node.
-func (h *Host) post(to roster.NodeID, out item) {
+// addToFrame adds an item to this turn's frame for a node.
+func (h *Host) addToFrame(to roster.NodeID, out item) {
 	if to == h.config.Self {
 		return // It is for an earlier life of a replica here.
 	}

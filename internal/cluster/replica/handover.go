@@ -48,7 +48,7 @@ func (r *replica) drawbacks(id ID) [6]int {
 	if rank < 0 {
 		rank = roster.Voters
 	}
-	var leaving, sick, unfit, doubtful int
+	var leaving, sick, unfit, recovering int
 	if node.Resigned || h.reportOf(id.Node(), r.group).Damaged || r.group.differs(id) {
 		leaving = 1
 	}
@@ -63,12 +63,12 @@ func (r *replica) drawbacks(id ID) [6]int {
 		sick = 1
 	}
 	if h.distrusted(id.Node()) || node.info.CatchingUp || id != r.state.ID && r.startsLate(id.Node()) {
-		doubtful, rank = 1, 0
+		recovering, rank = 1, 0
 	}
 	if id == r.state.ID && rank < roster.Voters && r.standsIn() {
 		rank = min(rank, 1) // Only the first choice comes before it, so each episode moves a group twice.
 	}
-	return [...]int{leaving, sick, unfit, h.compareLinks(id.Node()), doubtful, rank}
+	return [...]int{leaving, sick, unfit, h.compareLinks(id.Node()), recovering, rank}
 }
 
 // startsLate reports whether another voter would keep its first callers waiting.

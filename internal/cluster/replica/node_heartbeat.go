@@ -117,8 +117,8 @@ func (h *Host) sendNodeHeartbeats() {
 	h.nodeHeartbeats = nodeHeartbeats{last: out, sentAt: h.awake}
 	for _, p := range h.peers {
 		if h.hears(p) || !slices.Contains(h.plan.Removed, p.id) {
-			h.post(p.id, &out)
-			h.post(p.id, &out.info)
+			h.addToFrame(p.id, &out)
+			h.addToFrame(p.id, &out.info)
 			h.sendFrame(p)
 		}
 	}

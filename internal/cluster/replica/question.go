@@ -84,7 +84,7 @@ func (h *Host) answer(g *group, out answer) {
 		out.Match = position{r.log.term(match), match}
 	}
 	out.Members = g.members
-	h.afterSync(func() { h.post(out.Asker.Node(), &out) })
+	h.afterSync(func() { h.addToFrame(out.Asker.Node(), &out) })
 }
 
 // match returns the last entry that a member has acknowledged to this leader, or zero.

@@ -144,7 +144,7 @@ func (r *replica) send(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgHeartbeat && r.lead != nil {
 		r.lead.reads.sent = max(r.lead.reads.sent, out.readPosition())
 	}
-	r.host.post(ID(m.GetTo()).Node(), &out)
+	r.host.addToFrame(ID(m.GetTo()).Node(), &out)
 }
 
 // noteRole follows Raft into and out of leadership.

@@ -35,7 +35,7 @@ func (r *replica) proposeChange(change raftpb.ConfChangeI, subject ID, event cou
 	if r.node.ProposeConfChange(change) != nil {
 		return false
 	}
-	r.lead.settledAt = r.log.last().Index + 1
+	r.lead.configurableAt = r.log.last().Index + 1
 	r.host.counters[event]++
 	r.host.env.Logger.Info("changing members", "shard", r.group.name.String(), "change", counterNames[event], "node", subject.Node())
 	r.drain()

@@ -20,8 +20,8 @@ const askInterval = 200 * time.Millisecond
 type recovery struct {
 	answers map[roster.NodeID]*answer
 	askAt   time.Duration
-	// settled is set once what cleared the replica is durable.
-	settled bool
+	// durable is set once what cleared the replica is durable.
+	durable bool
 }
 
 // recallMembers brings the group's membership up to the last committed change in
@@ -44,7 +44,7 @@ func (r *replica) ask() {
 	}
 	r.recovery.askAt = h.awake + askInterval
 	for _, p := range h.peers {
-		h.post(p.id, &question{Group: r.group.name, Asker: r.state.ID})
+		h.addToFrame(p.id, &question{Group: r.group.name, Asker: r.state.ID})
 	}
 	r.maybeClear()
 }
@@ -153,7 +153,7 @@ func (r *replica) clear(why counter) {
 	r.recovery.answers = nil
 	r.save(Record{})
 	h.afterSync(func() {
-		r.recovery.settled = true
+		r.recovery.durable = true
 		h.publishCleared()
 	})
 	if r.node == nil {
@@ -177,7 +177,7 @@ func (h *Host) Vouch() {
 func (h *Host) publishCleared() {
 	var cleared []ID
 	for _, g := range h.groups {
-		if g.replica != nil && g.replica.recovery.settled {
+		if g.replica != nil && g.replica.recovery.durable {
 			cleared = append(cleared, g.replica.state.ID)
 		}
 	}

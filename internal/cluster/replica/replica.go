@@ -119,7 +119,7 @@ func (h *Host) reopen(g *group, saved *Saved, boot *Boot) error {
 	r.pruneAfterSync() // A crash may have cut the last pruning short.
 	if slices.Contains(boot.Cleared, found.ID) {
 		h.counters[clearedByRestartMarker]++
-		r.recovery.settled = true
+		r.recovery.durable = true
 		r.start()
 	}
 	return nil

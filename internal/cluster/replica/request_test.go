@@ -48,7 +48,7 @@ func TestEachCallerGetsItsOwnReplyFromASharedEntry(t *testing.T) {
 	}
 }
 
-func TestLongQueriesKeepTheirPlacesInABatch(t *testing.T) {
+func TestLongQueriesKeepTheirOrderInABatch(t *testing.T) {
 	c := newTestCluster(t, 1)
 	_, follower := c.roles()
 	var replies []string

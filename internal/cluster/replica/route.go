@@ -177,7 +177,7 @@ func (h *Host) attempt(b *batch) {
 	if route.leader == h.config.Self {
 		h.serve(caller{node: h.config.Self, boot: h.boot, attempt: b.attempt, kind: b.kind, count: len(b.dones)}, &out)
 	} else {
-		h.post(route.leader, &out)
+		h.addToFrame(route.leader, &out)
 	}
 }
 

@@ -43,9 +43,9 @@ type leadership struct {
 	proposals    []proposal // in log order, until they commit
 	backlogBytes int
 	reads        reads
-	// settledAt is the index that must be applied before the membership may change.
-	settledAt uint64
-	handover  handover
+	// configurableAt is the index that must be applied before the membership may change.
+	configurableAt uint64
+	handover       handover
 	// sendAfter delays the next snapshot stream after one has failed.
 	sendAfter time.Duration
 	// repeatAt is when each follower's entries may next be sent again.
@@ -54,7 +54,7 @@ type leadership struct {
 
 func (r *replica) startLeading() {
 	h := r.host
-	r.lead = &leadership{settledAt: r.log.last().Index, repeatAt: map[roster.NodeID]time.Duration{}}
+	r.lead = &leadership{configurableAt: r.log.last().Index, repeatAt: map[roster.NodeID]time.Duration{}}
 	r.timer.fruitless = 0
 	h.hearLeader(r.group, h.config.Self, r.state.Term)
 	h.nodeHeartbeats.urgent = true
@@ -214,6 +214,6 @@ func (h *Host) respond(c caller, out response) {
 	case c.kind == Bulk:
 		h.hold(h.peer(c.node), &out)
 	default:
-		h.post(c.node, &out)
+		h.addToFrame(c.node, &out)
 	}
 }

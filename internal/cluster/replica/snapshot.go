@@ -25,7 +25,7 @@ const (
 	// Sooner than snapshotHaste after its last snapshot, a group must have logged twice as much as that
 	// held, and from then on only a share. Both are chosen: at the peak a restart then applies ten
 	// seconds of the log on average, and snapshots take a tenth of a core.
-	snapshotHaste, calmDivisor = 20 * time.Second, 8
+	snapshotHaste, quietDivisor = 20 * time.Second, 8
 	// snapshotGap spreads the groups' snapshots out, so that their logs are not all long at once.
 	snapshotGap = 800 * time.Millisecond
 	// sendingMax bounds the snapshots that a node streams at once.
@@ -45,7 +45,7 @@ const (
 // is kept in memory and applied at a restart.
 type snapshotSchedule struct {
 	loggedBytes, dueBytes int
-	calmDueBytes          int // takes the place of dueBytes after snapshotHaste
+	quietDueBytes         int // takes the place of dueBytes after snapshotHaste
 	takenAt               time.Duration
 	wanted, saving        bool
 }
@@ -56,7 +56,7 @@ func (r *replica) rescheduleSnapshot(lastBytes int) {
 	due := max(least, lastBytes)
 	due -= r.host.random.IntN(due/4 + 1)
 	r.snapshots.dueBytes, r.snapshots.takenAt = due, r.host.awake
-	r.snapshots.calmDueBytes = min(due, max(least*3/4, due/calmDivisor))
+	r.snapshots.quietDueBytes = min(due, max(least*3/4, due/quietDivisor))
 }
 
 // urgency is positive if a snapshot is due, and the higher the sooner. One that a follower
@@ -71,11 +71,11 @@ func (s *snapshotSchedule) urgency(awake time.Duration) int {
 	case age < snapshotHaste:
 		return s.loggedBytes - 2*s.dueBytes
 	}
-	return s.loggedBytes - s.calmDueBytes
+	return s.loggedBytes - s.quietDueBytes
 }
 
-// calm reports whether a snapshot that is due can wait for its turn.
-func (s *snapshotSchedule) calm() bool { return !s.wanted && s.loggedBytes < 2*s.dueBytes }
+// quiet reports whether a snapshot that is due can wait for its turn.
+func (s *snapshotSchedule) quiet() bool { return !s.wanted && s.loggedBytes < 2*s.dueBytes }
 
 // maybeSnapshot takes one snapshot at a time, which bounds the memory for them.
 func (h *Host) maybeSnapshot() {
@@ -86,7 +86,7 @@ func (h *Host) maybeSnapshot() {
 			next, highest = r, r.snapshots.urgency(h.awake)
 		}
 	}
-	if next != nil && !h.snapshotting && !h.writesNothing() && (!next.snapshots.calm() || h.rested()) {
+	if next != nil && !h.snapshotting && !h.writesNothing() && (!next.snapshots.quiet() || h.rested()) {
 		next.takeSnapshot()
 	}
 }
@@ -111,7 +111,7 @@ func (r *replica) takeSnapshot() {
 		}
 	}
 	h.env.Executor.Run(r.group.name, func() {
-		w.guard(func() { pieces = fsm.Freeze(w.stateMachine) })
+		w.guard(func() { pieces = fsm.LazySnapshot(w.stateMachine) })
 		failure = w.failure
 	}, func() {
 		if failure != nil || r.retired {
@@ -303,7 +303,7 @@ func (r *replica) install(snapshot *raftpb.Snapshot) {
 	h.counters[snapshotsInstalled]++
 	h.env.Logger.Info("snapshot received", "shard", r.group.name.String(), "index", point.Index)
 	if r.trust() == Empty {
-		r.recovery.settled = true // Its id is new, so no disk can hold an older state of it.
+		r.recovery.durable = true // Its id is new, so no disk can hold an older state of it.
 		h.publishCleared()
 	}
 	r.state.Snapshot, r.handed, r.log = point, point, memoryLog{base: point.position}

@@ -140,8 +140,8 @@ func (l *Log) nextCopy(frameBytes int) (item, bool) {
 		rest = rest[len(g.copy.Entries):]
 	}
 	count := 0
-	for room := frameBytes + l.segmentBytes/piecesInSegment; count < len(rest) && room > 0; count++ {
-		room -= entryBytes(rest[count:][:1])
+	for capacity := frameBytes + l.segmentBytes/piecesInSegment; count < len(rest) && capacity > 0; count++ {
+		capacity -= entryBytes(rest[count:][:1])
 	}
 	it := item{roleCopy, &replica.Record{Group: g.id, State: g.State, Clear: g.copy == nil, Entries: rest[:count]}}
 	if count == len(rest) {

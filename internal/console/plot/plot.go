@@ -75,12 +75,12 @@ func New(title string, x, y Axis, series ...Series) *Chart {
 	across, up := x(xs), y(ys)
 	for _, s := range series {
 		for i := range s.Points {
-			s.Points[i].X, s.Points[i].Y = across.place(s.Points[i].X, left, right), up.place(s.Points[i].Y, bottom, top)
+			s.Points[i].X, s.Points[i].Y = across.project(s.Points[i].X, left, right), up.project(s.Points[i].Y, bottom, top)
 		}
 	}
 	return &Chart{
 		Title: title, Width: width, Height: height, Left: left, Right: right, Series: series,
-		XTicks: across.placeTicks(left, right), YTicks: up.placeTicks(bottom, top),
+		XTicks: across.projectTicks(left, right), YTicks: up.projectTicks(bottom, top),
 	}
 }
 
@@ -105,7 +105,7 @@ type Scale struct {
 	ticks       []Tick
 }
 
-func (s Scale) place(value, from, to float64) float64 {
+func (s Scale) project(value, from, to float64) float64 {
 	share := (value - s.Low) / (s.High - s.Low)
 	if s.logarithmic {
 		share = math.Log(value/s.Low) / math.Log(s.High/s.Low)
@@ -113,9 +113,9 @@ func (s Scale) place(value, from, to float64) float64 {
 	return math.Round(10*(from+share*(to-from))) / 10
 }
 
-func (s Scale) placeTicks(from, to float64) []Tick {
+func (s Scale) projectTicks(from, to float64) []Tick {
 	for i := range s.ticks {
-		s.ticks[i].At = s.place(s.ticks[i].At, from, to)
+		s.ticks[i].At = s.project(s.ticks[i].At, from, to)
 	}
 	return s.ticks
 }

@@ -129,9 +129,9 @@ func (s *largeSite) announce(round int) {
 
 // runHost polls for a host's tasks, and does each at once.
 func (s *largeSite) runHost(id model.HostID) {
-	post := model.Endpoint{Name: "w", Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, byte(id)}), 7000)}
+	endpoint := model.Endpoint{Name: "w", Addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, byte(id)}), 7000)}
 	s.must(directory.RenewLease.Call(s, fsm.Directory, &directory.LeaseRequest{
-		Beat: directory.Beat{Host: id, Offer: model.Offer{Witnesses: []model.Endpoint{post}}}, Status: model.HostStatus{Process: "p", Level: model.Level2},
+		Beat: directory.Beat{Host: id, Offer: model.Offer{Witnesses: []model.Endpoint{endpoint}}}, Status: model.HostStatus{Process: "p", Level: model.Level2},
 	}))
 	for _, group := range largeLayout.TorrentGroups() {
 		tasks, err := torrent.Tasks.Call(s, group, &torrent.TasksRequest{Host: id})
@@ -139,7 +139,7 @@ func (s *largeSite) runHost(id model.HostID) {
 		for _, task := range tasks {
 			if task.Kind != model.AuditTrial {
 				report := model.WitnessReport{Seq: 1, Period: model.Period{FromMs: task.FromMs, ToMs: s.nowMs}, Final: true}
-				report.Peers = []model.PeerObservation{{Addr: post.Addr, Received: task.TakeBytes}}
+				report.Peers = []model.PeerObservation{{Addr: endpoint.Addr, Received: task.TakeBytes}}
 				s.must(torrent.Witness.Call(s, group, &torrent.WitnessEvents{{Host: id, Witness: "w", InfoHash: task.InfoHash, Report: &report}}))
 				continue
 			}

@@ -19,13 +19,13 @@ func (r *round) wantsDrawn(t *target, c *torrent.Candidate, cleared bool) bool {
 		return false
 	}
 	if c.SwarmAtMs > r.freshSinceMs() {
-		return cleared || c.Trials.Settled()
+		return cleared || c.Trials.Conclusive()
 	}
-	return c.Trials.Settled() && t.Held > t.Judged/2
+	return c.Trials.Conclusive() && t.Held > t.Judged/2
 }
 
 func (r *round) assignDrawn(c *torrent.Candidate) {
-	r.posted[posting{infoHash: c.InfoHash, member: c.Member}] = true
+	r.assigned[witnessInSwarm{infoHash: c.InfoHash, member: c.Member}] = true
 	r.assignments = append(r.assignments, model.Assignment{
 		ID: 1 + r.Random.Uint64N(model.AssignmentIDMax), Kind: model.AuditIsolation, InfoHash: c.InfoHash, Member: c.Member,
 		Period: model.Period{FromMs: r.nowMs, ToMs: r.nowMs + drawnIntervals*r.policy.IntervalMs}, Seed: r.Random.Uint64N(model.AssignmentIDMax),

@@ -56,8 +56,8 @@ func (h *host) withinQuota(policy *model.Policy) bool {
 		(h.BytesPerSec <= 0 || h.reservedBytes < model.Scale(h.BytesPerSec, policy.IntervalMs, 1000))
 }
 
-// posting is a witness in a swarm, or with no witness a member under audit there.
-type posting struct {
+// witnessInSwarm is a witness in a swarm, or with no witness a member under audit there.
+type witnessInSwarm struct {
 	infoHash model.InfoHash
 	member   model.MemberID
 	host     model.HostID
@@ -72,21 +72,21 @@ func (r *round) chooseWitness(j *job) (*host, model.Endpoint, bool) {
 		if !h.withinQuota(r.policy) || !h.runs(j.kind, j.endpoints) {
 			continue
 		}
-		firstPost := r.Random.IntN(len(h.Witnesses))
+		firstEndpoint := r.Random.IntN(len(h.Witnesses))
 		for k := range h.Witnesses {
-			post := h.Witnesses[(firstPost+k)%len(h.Witnesses)]
-			if !r.posted[posting{infoHash: j.infoHash, host: h.ID, witness: post.Name}] {
-				return h, post, true
+			endpoint := h.Witnesses[(firstEndpoint+k)%len(h.Witnesses)]
+			if !r.assigned[witnessInSwarm{infoHash: j.infoHash, host: h.ID, witness: endpoint.Name}] {
+				return h, endpoint, true
 			}
 		}
 	}
 	return nil, model.Endpoint{}, false
 }
 
-func (r *round) newAssignment(kind model.AuditKind, hash model.InfoHash, member model.MemberID, h *host, post model.Endpoint) model.Assignment {
+func (r *round) newAssignment(kind model.AuditKind, hash model.InfoHash, member model.MemberID, h *host, endpoint model.Endpoint) model.Assignment {
 	return model.Assignment{
 		ID: 1 + r.Random.Uint64N(model.AssignmentIDMax), Kind: kind, InfoHash: hash, Member: member,
-		Host: h.ID, Witness: post.Name, Addr: post.Addr, Period: model.Period{FromMs: r.nowMs},
+		Host: h.ID, Witness: endpoint.Name, Addr: endpoint.Addr, Period: model.Period{FromMs: r.nowMs},
 		Shown: true, ShownPercent: 100, Seed: r.Random.Uint64N(model.AssignmentIDMax),
 	}
 }

@@ -134,17 +134,17 @@ func (r *round) proposeWatches(crowd *torrent.Crowd) {
 
 // assign gives a job to a random witness, and reports whether it found one.
 func (r *round) assign(j *job) bool {
-	audited := posting{infoHash: j.infoHash, member: j.member}
-	if j.member != 0 && r.posted[audited] {
+	audited := witnessInSwarm{infoHash: j.infoHash, member: j.member}
+	if j.member != 0 && r.assigned[audited] {
 		return false
 	}
-	h, post, ok := r.chooseWitness(j)
+	h, endpoint, ok := r.chooseWitness(j)
 	if !ok {
 		return false
 	}
-	r.posted[audited] = true
-	r.posted[posting{infoHash: j.infoHash, host: h.ID, witness: post.Name}] = true
-	a := r.newAssignment(j.kind, j.infoHash, j.member, h, post)
+	r.assigned[audited] = true
+	r.assigned[witnessInSwarm{infoHash: j.infoHash, host: h.ID, witness: endpoint.Name}] = true
+	a := r.newAssignment(j.kind, j.infoHash, j.member, h, endpoint)
 	a.ToMs, a.TakeBytes = j.untilMs, j.takeBytes
 	h.sessions++
 	h.reservedBytes, r.spentBytes = model.Add(h.reservedBytes, a.TakeBytes), model.Add(r.spentBytes, a.TakeBytes)

@@ -58,7 +58,7 @@ type round struct {
 	free      []torrent.Candidate
 	crowds    []torrent.Crowd
 	unprobed  []torrent.Candidate
-	reserved  map[posting]bool
+	reserved  map[witnessInSwarm]bool
 	untried   map[model.MemberID]bool
 	// torrents holds those whose pieces a witness can check.
 	torrents map[model.InfoHash]*directory.Torrent
@@ -68,7 +68,7 @@ type round struct {
 	trials      []trial
 	jobs        []job
 	assignments []model.Assignment
-	posted      map[posting]bool
+	assigned    map[witnessInSwarm]bool
 }
 
 // Run plans one round, and returns the assignments that it sent to the shards. A shard that
@@ -79,7 +79,7 @@ func (p *Planner) Run(nowMs int64) ([]model.Assignment, error) {
 	if err != nil || !plan.Policy.Has(model.Level2) {
 		return nil, err
 	}
-	r := &round{Planner: p, nowMs: nowMs, policy: &plan.Policy, posted: map[posting]bool{}, untried: map[model.MemberID]bool{}}
+	r := &round{Planner: p, nowMs: nowMs, policy: &plan.Policy, assigned: map[witnessInSwarm]bool{}, untried: map[model.MemberID]bool{}}
 	for i := range plan.Hosts {
 		if m := &plan.Hosts[i]; m.Live(r.policy, nowMs) && !m.Host.Status.Capped() {
 			r.hosts = append(r.hosts, &host{WitnessHost: m})

@@ -272,7 +272,7 @@ func TestOrderedWatchersComeBeforeTheReleaseAndOnlyOnce(t *testing.T) {
 	}
 }
 
-func TestOnlyLiveMachinesAreAssigned(t *testing.T) {
+func TestOnlyLiveHostsAreAssigned(t *testing.T) {
 	s := newSite(t, 1, 10)
 	s.order(directory.Order{Member: 1})
 	s.rounds(1)

@@ -18,7 +18,7 @@ func (r *round) proposeProbes() {
 	periodMs := PeriodMs(r.policy)
 	for i := range r.unprobed {
 		c := &r.unprobed[i]
-		if t := r.torrents[c.InfoHash]; t != nil && !r.posted[posting{infoHash: c.InfoHash, member: c.Member}] {
+		if t := r.torrents[c.InfoHash]; t != nil && !r.assigned[witnessInSwarm{infoHash: c.InfoHash, member: c.Member}] {
 			j := r.auditJob(model.AuditProbe, forProbe, c, min(probeBytes, t.Size/probeOneIn))
 			j.untilMs, j.stakeBytes = r.nowMs+max(probeMsMin, periodMs-periodMs/16), c.Uploaded
 			r.jobs = append(r.jobs, j)
@@ -28,13 +28,13 @@ func (r *round) proposeProbes() {
 
 // reserveForProbes keeps other audits from the members that await a probe, or repeated trials
 // would leave it no turn. It does so in every other round, since the budget may deny the probe.
-func (r *round) reserveForProbes() map[posting]bool {
+func (r *round) reserveForProbes() map[witnessInSwarm]bool {
 	if len(r.unprobed) == 0 || r.Random.IntN(2) == 0 {
 		return nil
 	}
-	reserved := make(map[posting]bool, len(r.unprobed))
+	reserved := make(map[witnessInSwarm]bool, len(r.unprobed))
 	for i := range r.unprobed {
-		reserved[posting{infoHash: r.unprobed[i].InfoHash, member: r.unprobed[i].Member}] = true
+		reserved[witnessInSwarm{infoHash: r.unprobed[i].InfoHash, member: r.unprobed[i].Member}] = true
 	}
 	return reserved
 }

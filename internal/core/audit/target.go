@@ -67,7 +67,7 @@ func (r *round) trialsWanted(t *target) int {
 // proposeAudits proposes at most one audit in each of a member's swarms.
 func (r *round) proposeAudits(t *target) {
 	slices.SortStableFunc(t.candidates, func(a, b torrent.Candidate) int { return torrent.CompareCandidates(&a, &b, r.freshSinceMs()) })
-	trials, servings, room := r.trialsWanted(t), 1, auditsMax
+	trials, servings, capacity := r.trialsWanted(t), 1, auditsMax
 	if t.suspected() {
 		servings = servingJobsMax
 	}
@@ -76,23 +76,23 @@ func (r *round) proposeAudits(t *target) {
 		return c.SwarmAtMs > r.freshSinceMs() && c.Trials.Passed > 0 && c.Trials.Usable == 0
 	})
 	isolate := t.accused() || t.Held > t.Judged/isolatedOneIn && !cleared
-	for i := 0; i < len(t.candidates) && room > 0; i++ {
+	for i := 0; i < len(t.candidates) && capacity > 0; i++ {
 		c := &t.candidates[i]
 		isolated := isolate && c.SwarmAtMs > r.freshSinceMs() && canSpare(c)
 		// A serving audit comes once trials have nothing more to tell.
-		servingFirst := c.Trials.Settled() && r.wantsServing(c, t.ordered)
+		servingFirst := c.Trials.Conclusive() && r.wantsServing(c, t.ordered)
 		switch {
-		case c.Audited, r.reserved[posting{infoHash: c.InfoHash, member: c.Member}]:
-			room--
+		case c.Audited, r.reserved[witnessInSwarm{infoHash: c.InfoHash, member: c.Member}]:
+			capacity--
 		case !servingFirst && r.wantsDrawn(t, c, cleared):
 			r.assignDrawn(c)
-			room--
+			capacity--
 		case trials > 0 && !servingFirst && r.wantsTrial(t, c, isolated):
 			r.proposeTrial(t, c, isolated)
-			trials, room = trials-1, room-1
+			trials, capacity = trials-1, capacity-1
 		case servings > 0 && !c.Trials.Promising() && r.wantsServing(c, t.ordered):
 			r.proposeServing(t, c)
-			servings, room = servings-1, room-1
+			servings, capacity = servings-1, capacity-1
 		}
 	}
 }
@@ -113,7 +113,7 @@ func (r *round) wantsTrial(t *target, c *torrent.Candidate, isolated bool) bool 
 	if t.Bets == conviction.AtBar && !c.Trials.Promising() {
 		return r.nowMs-t.TriedAtMs >= restIntervals*r.policy.IntervalMs
 	}
-	return (isolated || !c.Contested) && (t.ordered || t.Due && !t.suspected() || !c.Trials.Settled())
+	return (isolated || !c.Contested) && (t.ordered || t.Due && !t.suspected() || !c.Trials.Conclusive())
 }
 
 func (r *round) wantsServing(c *torrent.Candidate, ordered bool) bool {

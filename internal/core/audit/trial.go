@@ -30,7 +30,7 @@ func (r *round) proposeTrial(t *target, c *torrent.Candidate, isolated bool) {
 		return
 	}
 	r.hosts[i].proposed++
-	r.posted[posting{infoHash: c.InfoHash, member: c.Member}] = true
+	r.assigned[witnessInSwarm{infoHash: c.InfoHash, member: c.Member}] = true
 	r.trials = append(r.trials, trial{Candidate: c, passkey: t.passkey, isolated: isolated, routine: !t.suspected() && t.Held == 0})
 }
 

@@ -75,10 +75,10 @@ func (b *Bits) Is(condition bool) bool {
 }
 
 // Flag codes a boolean in one bit.
-func (b *Bits) Flag(v *bool) { settle(b, v, b.Is(*v)) }
+func (b *Bits) Flag(v *bool) { storeDecoded(b, v, b.Is(*v)) }
 
-// settle stores a decoded value. Encoding never writes, so values may be shared.
-func settle[T any](b *Bits, v *T, coded T) {
+// storeDecoded stores a decoded value. Encoding never writes, so values may be shared.
+func storeDecoded[T any](b *Bits, v *T, coded T) {
 	if b.decoding {
 		*v = coded
 	}
@@ -110,18 +110,18 @@ func (b *Bits) belowTop(v uint64, length int) uint64 {
 }
 
 // Low codes a number that has at most width bits.
-func Low[T Integer](b *Bits, v *T, width int) { settle(b, v, T(b.field(uint64(*v), width))) }
+func Low[T Integer](b *Bits, v *T, width int) { storeDecoded(b, v, T(b.field(uint64(*v), width))) }
 
 // Small codes a number that is usually from zero to 2^order.
 func Small[T Integer](b *Bits, v *T, order int) {
-	settle(b, v, T(b.golomb(uint64(*v), order)))
+	storeDecoded(b, v, T(b.golomb(uint64(*v), order)))
 }
 
 // Around codes a number that is usually within 2^(order-1) of another.
 func Around[T Integer](b *Bits, v *T, usual T, order int) {
 	distance := int64(*v) - int64(usual)
 	zigzag := b.golomb(uint64(distance<<1^distance>>63), order)
-	settle(b, v, usual+T(int64(zigzag>>1)^-int64(zigzag&1)))
+	storeDecoded(b, v, usual+T(int64(zigzag>>1)^-int64(zigzag&1)))
 }
 
 // Amount codes a number of which only the magnitude can be foreseen: it usually
@@ -133,14 +133,14 @@ func Amount[T Integer](b *Bits, v *T, like T) {
 		b.Fail("a number of %d bits", length)
 		length = 0
 	}
-	settle(b, v, T(b.belowTop(uint64(*v), length)))
+	storeDecoded(b, v, T(b.belowTop(uint64(*v), length)))
 }
 
 // Guess codes in one bit whether v is as guessed. If it is not, the caller must code it.
 func Guess[T comparable](b *Bits, v *T, guess T) bool {
 	right := b.Is(*v == guess)
 	if right {
-		settle(b, v, guess)
+		storeDecoded(b, v, guess)
 	}
 	return right
 }

@@ -44,7 +44,7 @@ type Coder struct {
 	decoding bool
 	level    uint8 // see SetLevel
 	err      error
-	later    *[]deferred // set in a Freezer
+	later    *[]deferred // set in a LazySnapshotter
 }
 
 // Encoder returns a Coder that appends to dst.

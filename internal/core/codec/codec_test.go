@@ -55,32 +55,36 @@ func TestRoundTrip(t *testing.T) {
 	}
 }
 
-// large has one of each thing that a Freezer puts off.
+// large has one of each thing that a LazySnapshotter puts off.
 type large struct {
-	bulk, settled []sample
-	blob          []byte
-	name          string
+	bulk, immutable []sample
+	blob            []byte
+	name            string
 }
 
 func (l *large) Code(c *Coder) {
 	Bulk(c, &l.bulk)
 	String(c, &l.name)
-	Settled(c, &l.settled)
-	SettledBytes(c, &l.blob)
+	Immutable(c, &l.immutable)
+	ImmutableBytes(c, &l.blob)
 	String(c, &l.name)
 }
 
-func TestFrozenValueIgnoresLaterChanges(t *testing.T) {
+func TestALazySnapshotIgnoresLaterChanges(t *testing.T) {
 	for _, items := range []int{1, bulkItemsMin, 3*pieceItemsMax + 1} {
 		value := &large{blob: make([]byte, items*1000)}
 		for i := range items {
-			value.bulk, value.settled = append(value.bulk, sample{Signed: int64(i)}), append(value.settled, sample{Small: uint8(i)})
+			value.bulk, value.immutable = append(value.bulk, sample{Signed: int64(i)}), append(value.immutable, sample{Small: uint8(i)})
 			value.blob[i*1000] = byte(i)
 		}
-		want, pieces := Encode(value), Freeze(value)
+		want, pieces := Encode(value), LazySnapshot(value)
 		value.bulk[0].On, value.name = true, "changed"
-		value.settled, value.blob = append(value.settled, sample{}), nil
-		if !bytes.Equal(Join(nil, pieces), want) {
+		value.immutable, value.blob = append(value.immutable, sample{}), nil
+		var got []byte
+		for piece := range pieces {
+			got = append(got, piece...)
+		}
+		if !bytes.Equal(got, want) {
 			t.Errorf("%d items: the pieces differ from an encoding made at the time", items)
 		}
 	}

@@ -1,6 +1,6 @@
 package codec
 
-// Indexed is Lazy for small items, of which a Freezer puts many in a piece.
+// Indexed is Lazy for small items, of which a LazySnapshotter puts many in a piece.
 func Indexed(c *Coder, items int, encode func(c *Coder, item int)) {
 	if !c.putsOff(items) {
 		for item := range Len(c, items) {

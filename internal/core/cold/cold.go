@@ -4,7 +4,7 @@
 // A Log is a row of pages, oldest first. Records are appended to the last, full pages go
 // to a fsm.Pages, and expiry drops whole pages from the front. A record is never
 // changed or removed: a later one with the same key hides it. So the contents are a
-// function of the calls alone, a snapshot is the pages as they are, and a frozen snapshot
+// function of the calls alone, a snapshot is the pages as they are, and a lazy snapshot
 // needs no copy of them. The index (index.go) is derived from the pages.
 package cold
 
@@ -67,8 +67,8 @@ func (l *Log) Owned(owner uint64) int {
 	return int(l.owned[owner%buckets])
 }
 
-// HasRoom reports whether Put may be called with a value of that length.
-func (l *Log) HasRoom(valueBytes int) bool {
+// HasCapacity reports whether Put may be called with a value of that length.
+func (l *Log) HasCapacity(valueBytes int) bool {
 	return valueBytes <= ValueBytesMax && len(l.pages) < pagesMax-1
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 )
 
 func TestALogAgreesWithAMap(t *testing.T) {
@@ -29,7 +30,7 @@ func TestALogAgreesWithAMap(t *testing.T) {
 		log.Put(key, uint64(n%7), want[key].value, nowMs)
 		log.Expire(nowMs-keptMs, 1)
 		if nowMs%50_000 == 49_999 {
-			encoded, frozen := codec.Encode(log), codec.Freeze(log)
+			encoded, taken := codec.Encode(log), codec.LazySnapshot(log)
 			before := log
 			log = new(Log)
 			if err := codec.Decode(encoded, log); err != nil || log.Len() != before.Len() || log.Owned(3) != before.Owned(3) {
@@ -37,8 +38,8 @@ func TestALogAgreesWithAMap(t *testing.T) {
 			}
 			before.Put(key, 0, nil, nowMs)
 			before.Expire(nowMs, 5)
-			if !bytes.Equal(codec.Join(nil, frozen), encoded) {
-				t.Fatal("a frozen log changed")
+			if !bytes.Equal(fsmtest.Join(nil, taken), encoded) {
+				t.Fatal("a lazy snapshot changed")
 			}
 		}
 	}

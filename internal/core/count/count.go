@@ -134,8 +134,8 @@ type Age uint8
 const (
 	// Stale announces were overtaken, and say nothing of the peer's present.
 	Stale Age = iota
-	// Doubtful ones may be replays, or the start of a run not yet confirmed.
-	Doubtful
+	// Ambiguous ones may be replays, or the start of a run not yet confirmed.
+	Ambiguous
 	// Repeated ones match the marks: an idle peer, or a copy of the newest.
 	Repeated
 	// Newest ones were never seen before, and follow all that were.
@@ -234,11 +234,11 @@ func keyOf(key uint32, id *model.PeerID) uint32 {
 // Begin makes r the record of a peer whose first announce is a. That announce
 // counts nothing, since its counters may be lifetime totals.
 func (r *Record) Begin(a *model.Announce, nowMs int64) {
-	x, room := newReport(a, nowMs), r.history.bytes[:0]
+	x, scratch := newReport(a, nowMs), r.history.bytes[:0]
 	*r = Record{counter: newCounter(&x), corrupt: a.Corrupt, seq: a.Seq}
 	r.midRun = x.volume() > 0 && a.Event != model.EventStarted && a.Event != model.EventStopped
 	r.history.begin(&x)
-	r.history.bytes = room
+	r.history.bytes = scratch
 }
 
 // Observe counts a later announce of r's peer.
@@ -260,9 +260,9 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 		x.moved, x.elsewhere = moved(a.Addr, at.Endpoints)
 		switch {
 		case r.covers(&x):
-			read = reading{age: Doubtful, novel: true}
+			read = reading{age: Ambiguous, novel: true}
 		case at.Rivals != nil:
-			read = reading{rise: x.over(at.Rivals.marks), age: Doubtful, novel: true}
+			read = reading{rise: x.over(at.Rivals.marks), age: Ambiguous, novel: true}
 		default:
 			read = r.observeEitherWay(&x, a.Addr, at)
 		}

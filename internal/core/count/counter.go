@@ -177,7 +177,7 @@ func (c *counter) observe(x *report) reading {
 			c.flags |= shared // an earlier key lives on, with this run's totals
 		}
 	case x.event == model.EventStarted && x.amounts != c.marks && (c.ended.holds(x) || c.cutOff.admits(x)):
-		return reading{age: Doubtful, novel: true} // it may have joined an earlier run
+		return reading{age: Ambiguous, novel: true} // it may have joined an earlier run
 	case !x.below(c.marks) && (x.event == model.EventStarted || seen && (x.event == model.EventStopped || x.event == model.EventCompleted)):
 		c.addTwinKey(x.key) // a further address or URL joins with the running totals, or copies an event
 	case !seen || x.amounts == c.marks && x.volume() > 0: // every run begins with zeros, so they prove nothing
@@ -203,7 +203,7 @@ func (c *counter) ageOfRepeat(x *report) Age {
 	case x.amounts == c.marks:
 		return Repeated
 	case c.is(armed) && x.up == 0:
-		return Doubtful
+		return Ambiguous
 	}
 	return Stale
 }
@@ -240,7 +240,7 @@ func (c *counter) start(x *report, seen, newKey bool) reading {
 	if certain || !seen && progressed {
 		c.flags |= over
 	}
-	read := reading{age: Doubtful}
+	read := reading{age: Ambiguous}
 	if x.down > c.marks.down && !seen {
 		read.rise.down, c.marks.down, c.left = c.uncounted(x).down, x.down, x.left
 	}
@@ -293,16 +293,16 @@ func (c *counter) advance(x *report) reading {
 	straggler := c.mayStraggle(x)
 	switch {
 	case x.amounts == amounts{} && lower && !c.is(periodic):
-		return reading{age: Doubtful}
+		return reading{age: Ambiguous}
 	case c.marks == amounts{} || final && x.amounts == c.marks:
 	case !lower && x.down < c.marks.down && x.left > c.left && x.up > c.marks.up && x.nowMs-c.changedAtMs <= x.graceMs:
-		return reading{age: Doubtful} // it has uploaded more and downloaded less, so it is of an earlier run
+		return reading{age: Ambiguous} // it has uploaded more and downloaded less, so it is of an earlier run
 	case c.is(keepsTotals|outrun) && (!lower || straggler):
 	case c.is(periodic) && !lower && x.event == model.EventStarted && !x.elsewhere && c.owns(x.key) && !c.lacksLess(x):
 		c.disarm() // it resumes with its totals
 	case c.is(over) && !lower && !c.is(stopped) && !c.lacksLess(x) && x.nowMs-c.armedAtMs <= x.graceMs:
 		if !final {
-			return reading{age: Doubtful} // the start may have overtaken it
+			return reading{age: Ambiguous} // the start may have overtaken it
 		}
 	case c.flags&(over|stopped|onDisk) == over && !lower && c.marks.down > 0 && x.wanted() == c.wanted:
 		// It carries on this run's download, so the start was this run's own.
@@ -310,7 +310,7 @@ func (c *counter) advance(x *report) reading {
 		return c.restart(x, straggler)
 	case lower && mayStart(x.event) && !straggler:
 		c.arm(x) // the start itself was lost, or is repeated with the bytes since
-		return reading{age: Doubtful, impossible: true}
+		return reading{age: Ambiguous, impossible: true}
 	}
 	if !lower && c.lacksLess(x) {
 		c.cutOff.cover(c.span(x.nowMs+x.graceMs), x.nowMs) // a later run may have outgrown this one unannounced
@@ -338,12 +338,12 @@ func (c *counter) restart(x *report, straggler bool) reading {
 	earlier := x.nowMs-c.changedAtMs <= x.graceMs && x.down > 0 && (x.wanted() > c.wanted || c.is(outrun) && x.wanted() == c.wanted)
 	switch {
 	case (!final || c.is(disordered)) && (straggler || earlier), straggler && x.up > 0 && x.up == c.marks.up:
-		return reading{age: Doubtful}
+		return reading{age: Ambiguous}
 	case final && !c.is(stopped) && (straggler || earlier):
 		// x ends a run of its own, but that may be an older one. So this run stays open.
 		c.changedAtMs = x.nowMs
 		c.ended.cover(span{marks: x.amounts, wanted: x.wanted() - x.down/2, untilMs: x.nowMs + x.graceMs}, x.nowMs)
-		return c.shareDownload(x, reading{rise: x.over(c.baseOfNext(x)), age: Doubtful, afterReset: true})
+		return c.shareDownload(x, reading{rise: x.over(c.baseOfNext(x)), age: Ambiguous, afterReset: true})
 	}
 	keepsArmed := c.flags & armed
 	c.open(x)
@@ -405,7 +405,7 @@ func (c *counter) raise(x *report) reading {
 	switch {
 	case lower:
 		c.set(undercut, c.is(undercut) || !c.mayStraggle(x))
-		return reading{age: Doubtful}
+		return reading{age: Ambiguous}
 	case x.down < c.marks.down && x.left > c.left && x.up == c.marks.up:
 		read.age = Stale // overtaken, though by too little to look like a reset
 	default:

@@ -137,7 +137,7 @@ func (r *Record) observeEitherWay(x *report, addr netip.AddrPort, at *Arrival) r
 	}
 	s.surplusOfOne, s.surplusOfMany = s.surplusOfOne.plus(one.rise), s.surplusOfMany.plus(read.rise)
 	read.novel = read.novel || one.novel
-	read.rise = s.settle()
+	read.rise = s.takeAgreed()
 	switch {
 	case !agreed:
 	case one.age < Repeated && !one.impossible && s.refutations < refutationsMin:
@@ -177,8 +177,8 @@ func (r *Record) join(last *client, x *report) {
 	r.split = nil
 }
 
-// settle returns what both readings agree is not yet counted.
-func (s *split) settle() amounts {
+// takeAgreed returns what both readings agree is not yet counted.
+func (s *split) takeAgreed() amounts {
 	if s.refutations >= refutationsMin {
 		s.surplusOfOne = s.surplusOfMany
 	}

@@ -84,7 +84,7 @@ func (c *counter) earlierRun(x *report) (read reading, taken bool) {
 		return c.earlierKey(x), true
 	case final && c.cutOff.admits(x) && !x.below(c.cutOff.marks):
 		// It ends either that run or this one, so the smaller rise is certain.
-		read = reading{rise: x.over(c.cutOff.marks), age: Doubtful}
+		read = reading{rise: x.over(c.cutOff.marks), age: Ambiguous}
 		if !c.is(stopped) && !x.below(c.marks) {
 			read.rise = read.rise.lower(x.over(c.marks))
 		}
@@ -92,12 +92,12 @@ func (c *counter) earlierRun(x *report) (read reading, taken bool) {
 		c.cutOff.marks, c.cutOff.untilMs = c.cutOff.marks.higher(x.amounts), x.nowMs+x.graceMs
 		return read, true
 	case c.cutOff.admits(x), !final && c.ended.holds(x):
-		return reading{age: Doubtful}, true
+		return reading{age: Ambiguous}, true
 	}
 	idle := c.marks == amounts{} && !c.is(stopped)
-	settled := x.nowMs > max(c.ended.untilMs, c.cutOff.untilMs)
+	expired := x.nowMs > max(c.ended.untilMs, c.cutOff.untilMs)
 	switch {
-	case c.is(keyed) && c.is(shared) && x.keyKnown && !final && idle && settled:
+	case c.is(keyed) && c.is(shared) && x.keyKnown && !final && idle && expired:
 		c.addTwinKey(x.key) // its start only armed the run before, and the next key's opened this one
 	case c.is(keyed) && c.is(armed):
 		c.flags &^= keyed // its start may have armed the counter, and then the key has not changed within a run

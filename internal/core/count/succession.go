@@ -23,9 +23,9 @@ func (r *Record) Continues(a *model.Announce) bool {
 	return a.Event == model.EventStopped || !r.Stopped() && !counters.below(r.counter.marks)
 }
 
-// Settle says that the first announce of r's peer ended another record's run. So none was
+// MarkSuccessor says that the first announce of r's peer ended another record's run. So none was
 // sent before it, and r is the later of the two.
-func (r *Record) Settle() {
+func (r *Record) MarkSuccessor() {
 	r.counter.floor, r.counter.changedAtMs = r.counter.marks, r.counter.changedAtMs+1
 }
 

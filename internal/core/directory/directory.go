@@ -102,9 +102,9 @@ func (d *Directory) Query(query []byte) []byte { return operations.Query(d, quer
 // Snapshot implements fsm.StateMachine.
 func (d *Directory) Snapshot(dst []byte) []byte { return codec.Append(dst, &d.state) }
 
-// Freeze implements fsm.Freezer. Every copy is frozen at once for a checksum, so
+// LazySnapshot implements fsm.LazySnapshotter. Every copy takes one at once for a checksum, so
 // a pause would hold up all barriers.
-func (d *Directory) Freeze() iter.Seq[[]byte] { return codec.Freeze(&d.state) }
+func (d *Directory) LazySnapshot() iter.Seq[[]byte] { return codec.LazySnapshot(&d.state) }
 
 // Restore implements fsm.StateMachine.
 func (d *Directory) Restore(snapshot []byte) error {

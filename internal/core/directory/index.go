@@ -63,14 +63,14 @@ func (x *indexPart) add(hash, row uint32) {
 		x.slots = make([]slot, max(indexSlotsMin, len(old)+len(old)/4))
 		for _, s := range old {
 			if s.next != 0 {
-				x.place(s)
+				x.insert(s)
 			}
 		}
 	}
-	x.place(slot{hash, row + 1})
+	x.insert(slot{hash, row + 1})
 }
 
-func (x *indexPart) place(s slot) {
+func (x *indexPart) insert(s slot) {
 	i := x.home(s.hash)
 	for x.slots[i].next != 0 {
 		i = x.after(i)
@@ -86,7 +86,7 @@ func (x *indexPart) remove(hash, row uint32) {
 		s := x.slots[i]
 		x.slots[i] = (slot{})
 		if s.next != row+1 {
-			x.place(s)
+			x.insert(s)
 		}
 	}
 }

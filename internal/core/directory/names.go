@@ -28,7 +28,7 @@ func (s *nameSpan) Code(c *codec.Coder) {
 }
 
 func (t *nameTable) Code(c *codec.Coder) {
-	codec.SettledBytes(c, &t.text)
+	codec.ImmutableBytes(c, &t.text)
 	codec.Bulk(c, &t.spans)
 	codec.Int(c, &t.unused)
 	for i := 0; c.Decoding() && i < len(t.spans); i++ {

@@ -13,9 +13,9 @@ const pageRows = 1024
 // while a command is applied, so neither adding a row nor freezing may copy the whole
 // table, which at millions of rows takes tenths of a second. The zero value is empty.
 type table[T any, P codec.Pointer[T]] struct {
-	pages  [][]T
-	frozen []bool // by page: a snapshot may still be reading it
-	rows   int
+	pages       [][]T
+	snapshotted []bool // by page: a snapshot may still be reading it
+	rows        int
 	// writing is set while a command is applied. Every row that the command reaches
 	// is then taken to be written, so no caller can forget to say so.
 	writing bool
@@ -23,8 +23,8 @@ type table[T any, P codec.Pointer[T]] struct {
 
 func (t *table[T, P]) at(row uint32) *T {
 	page := row / pageRows
-	if t.writing && t.frozen[page] {
-		t.pages[page], t.frozen[page] = slices.Clone(t.pages[page]), false
+	if t.writing && t.snapshotted[page] {
+		t.pages[page], t.snapshotted[page] = slices.Clone(t.pages[page]), false
 	}
 	return &t.pages[page][row%pageRows]
 }
@@ -32,7 +32,7 @@ func (t *table[T, P]) at(row uint32) *T {
 // add returns the new row's number.
 func (t *table[T, P]) add(item T) uint32 {
 	if t.rows%pageRows == 0 {
-		t.pages, t.frozen = append(t.pages, nil), append(t.frozen, false)
+		t.pages, t.snapshotted = append(t.pages, nil), append(t.snapshotted, false)
 	}
 	// A snapshot never reads past the length that its page had.
 	last := &t.pages[len(t.pages)-1]
@@ -65,8 +65,8 @@ func (t *table[T, P]) Code(c *codec.Coder) {
 		return
 	}
 	pages := slices.Clone(t.pages)
-	for page := range t.frozen {
-		t.frozen[page] = true
+	for page := range t.snapshotted {
+		t.snapshotted[page] = true
 	}
 	codec.Indexed(c, t.rows, func(c *codec.Coder, row int) { P(&pages[row/pageRows][row%pageRows]).Code(c) })
 }

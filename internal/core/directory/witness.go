@@ -187,12 +187,12 @@ func checkOffer(offer *model.Offer) error {
 	if offer.BytesPerSec < 0 {
 		return fsm.Refuse(fsm.Invalid, "bytes_per_sec: must not be negative")
 	}
-	for _, post := range offer.Witnesses {
-		if err := CheckText("name", post.Name, 1, NameBytesMax); err != nil {
+	for _, endpoint := range offer.Witnesses {
+		if err := CheckText("name", endpoint.Name, 1, NameBytesMax); err != nil {
 			return err
 		}
-		if !post.Addr.IsValid() || post.Addr.Port() == 0 || post.Addr.Addr().IsUnspecified() {
-			return fsm.Refuse(fsm.Invalid, "addr: witness %q needs an IP address and port that peers can dial", post.Name)
+		if !endpoint.Addr.IsValid() || endpoint.Addr.Port() == 0 || endpoint.Addr.Addr().IsUnspecified() {
+			return fsm.Refuse(fsm.Invalid, "addr: witness %q needs an IP address and port that peers can dial", endpoint.Name)
 		}
 	}
 	return nil

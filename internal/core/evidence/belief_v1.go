@@ -40,10 +40,10 @@ func (e Likelihoods) Minus(other Likelihoods) Likelihoods {
 // MemberBelief is what all swarms together have shown of one member. The zero MemberBelief is
 // a newcomer's.
 type MemberBelief struct {
-	// Pending and Settled come from the swarms' books. Pending is an exact sum,
-	// because swarms revise their part of it, and only Settled is bounded.
+	// Pending and Final come from the swarms' totals. Pending is an exact sum,
+	// because swarms revise their part of it, and only Final is bounded.
 	Pending Likelihoods
-	Settled Likelihoods
+	Final   Likelihoods
 	// Witness comes from what witnesses received.
 	Witness Likelihoods
 	// LogSize is the log of the bytes that the member typically claims in one
@@ -59,7 +59,7 @@ type MemberBelief struct {
 // Code implements codec.Value.
 func (h *MemberBelief) Code(c *codec.Coder) {
 	h.Pending.Code(c)
-	h.Settled.Code(c)
+	h.Final.Code(c)
 	h.Witness.Code(c)
 	codec.Int(c, &h.LogSize)
 	codec.Int(c, &h.GapSwarms)
@@ -69,10 +69,10 @@ func (h *MemberBelief) Code(c *codec.Coder) {
 
 // BeliefUpdate is what one window adds to a MemberBelief.
 type BeliefUpdate struct {
-	// Revised is the change in what the swarm's books say.
+	// Revised is the change in what the swarm's totals say.
 	Revised Likelihoods
-	// Settled is the part of what they have said that will not be revised again.
-	Settled Likelihoods
+	// Final is the part of what they have said that will not be revised again.
+	Final   Likelihoods
 	Witness Likelihoods
 	// GapSwarm and Calm each count one more swarm. Regular, unless zero, is a new
 	// opinion on MemberBelief.Regular.
@@ -83,11 +83,11 @@ type BeliefUpdate struct {
 // Code implements codec.Value.
 func (l *BeliefUpdate) Code(c *codec.Coder) {
 	l.Revised.Code(c)
-	// Books that close at once settle all that they say.
-	rest := l.Settled.Minus(l.Revised)
+	// Periods that close at once make final all that they say.
+	rest := l.Final.Minus(l.Revised)
 	rest.Code(c)
 	if c.Decoding() {
-		l.Settled = l.Revised.Plus(rest)
+		l.Final = l.Revised.Plus(rest)
 	}
 	l.Witness.Code(c)
 	codec.Bool(c, &l.GapSwarm)

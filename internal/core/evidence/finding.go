@@ -89,7 +89,7 @@ type Finding struct {
 	WitnessResidual Residual
 
 	BeliefUpdate BeliefUpdate
-	// Closed is the member's claim in an accounting period of the books that this window closed.
+	// Closed is the member's claim in an accounting period that this window closed.
 	Closed        int64
 	ProvenLogRate exact.Fixed
 	// Partners are members who are blamed for one gap with this member, itself included.
@@ -170,7 +170,7 @@ const (
 	HoldBlamed          // the swarm has a gap, and the member's record points to it
 	HoldGap             // the swarm has a gap, and it is not known whose
 	HoldWaiting         // the gap may close when silent leechers report
-	HoldRecord          // the books balance, but too loosely to clear a doubtful member
+	HoldRecord          // the totals balance, but too loosely to clear a doubtful member
 	HoldFree            // the same member's free downloads have backed too much
 	HoldUncharged       // the downloads that would back it were not charged, or were a third copy
 	HoldUnproved        // the free downloads that would back it await a possession audit, or failed one
@@ -199,7 +199,7 @@ func (r *Residual) Code(c *codec.Coder) {
 	}
 }
 
-// Result is a window's findings in order of member, and the swarm's books to
+// Result is a window's findings in order of member, and the swarm's scorer state to
 // hand to its next window.
 type Result struct {
 	Findings    []Finding

@@ -96,8 +96,8 @@ func packBeliefUpdate(b *codec.Bits, l *BeliefUpdate) {
 		return
 	}
 	packEvidence(b, &l.Revised, 6)
-	if !codec.Guess(b, &l.Settled, l.Revised) {
-		packEvidence(b, &l.Settled, 6)
+	if !codec.Guess(b, &l.Final, l.Revised) {
+		packEvidence(b, &l.Final, 6)
 	}
 	packEvidence(b, &l.Witness, 6)
 	b.Flag(&l.GapSwarm)

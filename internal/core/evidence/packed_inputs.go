@@ -199,8 +199,8 @@ func (p *Prior) pack(b *codec.Bits, previous model.MemberID) {
 	const quarter = exact.One / 4
 	h := &p.MemberBelief
 	rounded := h.LogSize | p.ProvenLogRate
-	for i := range h.Settled {
-		rounded |= h.Settled[i] | h.Witness[i]
+	for i := range h.Final {
+		rounded |= h.Final[i] | h.Witness[i]
 	}
 	if !b.Is(rounded%quarter == 0 && h.Pending == Likelihoods{} && !p.Convicted && p.ForgivenMs == 0) {
 		p.Code(b.Coder)
@@ -208,9 +208,9 @@ func (p *Prior) pack(b *codec.Bits, previous model.MemberID) {
 	}
 	gap := p.Member - previous
 	codec.Small(b, &gap, 13)
-	settled, witness, logSize, proven := h.Settled, h.Witness, h.LogSize/quarter, p.ProvenLogRate/quarter
-	for i := range settled {
-		settled[i], witness[i] = settled[i]/quarter, witness[i]/quarter
+	final, witness, logSize, proven := h.Final, h.Witness, h.LogSize/quarter, p.ProvenLogRate/quarter
+	for i := range final {
+		final[i], witness[i] = final[i]/quarter, witness[i]/quarter
 	}
 	packEvidence(b, &witness, 3)
 	codec.Around(b, &logSize, 76, 3)
@@ -228,11 +228,11 @@ func (p *Prior) pack(b *codec.Bits, previous model.MemberID) {
 	}
 	codec.Around(b, &h.Regular, 0, 0)
 	// What changes most often comes last, so that the rest matches the previous window's.
-	packEvidence(b, &settled, 4)
+	packEvidence(b, &final, 4)
 	if b.Decoding() {
 		p.Member, h.LogSize, p.ProvenLogRate = previous+gap, logSize*quarter, proven*quarter
-		for i := range settled {
-			h.Settled[i], h.Witness[i] = settled[i]*quarter, witness[i]*quarter
+		for i := range final {
+			h.Final[i], h.Witness[i] = final[i]*quarter, witness[i]*quarter
 		}
 	}
 }

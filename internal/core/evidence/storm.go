@@ -37,10 +37,10 @@ func (s *Storm) Bytes() int {
 // Code implements codec.Value. None of the lists' items ever changes.
 func (s *Storm) Code(c *codec.Coder) {
 	codec.Int(c, &s.StartMs)
-	codec.Settled(c, &s.Members)
+	codec.Immutable(c, &s.Members)
 	codec.Int(c, &s.Founders)
-	codec.Settled(c, &s.Pairs)
-	codec.Settled(c, &s.Progress)
+	codec.Immutable(c, &s.Pairs)
+	codec.Immutable(c, &s.Progress)
 }
 
 // Consistent reports whether the record names only members that it lists.

@@ -40,18 +40,18 @@ type StateMachine interface {
 	Restore(snapshot []byte) error
 }
 
-// Freezer is a Machine so large that Snapshot would hold up its commands.
-type Freezer interface {
-	// Freeze captures the state. Its result, which serves once, yields what Snapshot
+// LazySnapshotter is a Machine so large that Snapshot would hold up its commands.
+type LazySnapshotter interface {
+	// LazySnapshot captures the state. Its result, which serves once, yields what Snapshot
 	// would have given, in pieces that are quick to make and valid until the next.
 	// Making a piece counts as a call to the Machine. Any others may come between two.
-	Freeze() iter.Seq[[]byte]
+	LazySnapshot() iter.Seq[[]byte]
 }
 
-// Freeze is Freezer's for any Machine. One that is no Freezer is encoded at once.
-func Freeze(m StateMachine) iter.Seq[[]byte] {
-	if large, ok := m.(Freezer); ok {
-		return large.Freeze()
+// LazySnapshot is LazySnapshotter's for any Machine. One that is no LazySnapshotter is encoded at once.
+func LazySnapshot(m StateMachine) iter.Seq[[]byte] {
+	if large, ok := m.(LazySnapshotter); ok {
+		return large.LazySnapshot()
 	}
 	return Whole(m.Snapshot(nil))
 }

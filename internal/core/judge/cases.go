@@ -32,13 +32,13 @@ func Cases(partners map[model.MemberID][]model.MemberID) [][]model.MemberID {
 		}
 	}
 	var cases [][]model.MemberID
-	places := map[model.MemberID]int{}
+	positions := map[model.MemberID]int{}
 	for _, member := range members {
 		if root(member) == member {
-			places[member], cases = len(cases), append(cases, nil)
+			positions[member], cases = len(cases), append(cases, nil)
 		}
-		place := places[root(member)]
-		cases[place] = append(cases[place], member)
+		position := positions[root(member)]
+		cases[position] = append(cases[position], member)
 	}
 	return cases
 }

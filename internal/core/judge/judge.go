@@ -29,7 +29,7 @@ type (
 	Entry = ruling.Entry
 	// Evidence sums up the case against a member.
 	Evidence = ruling.Evidence
-	// Referral is something about a suspect that only staff can settle.
+	// Referral is something about a suspect that only staff can decide.
 	Referral = ruling.Referral
 	// Tallies compares each witness host's reports with the others'.
 	Tallies = ruling.Tallies

@@ -66,11 +66,11 @@ func (r *Record) Upgrade(policy *model.Policy) {
 
 // Apply judges one finding, whose usage must have been passed to Claim before. custody
 // matters only if it has trials. The outcome and the new record depend only on the arguments.
-func (r *Record) Apply(f *evidence.Finding, custody conviction.Custody, policy *model.Policy, nowMs int64) Outcome {
+func (r *Record) Apply(f *evidence.Finding, passkeyUse conviction.PasskeyUse, policy *model.Policy, nowMs int64) Outcome {
 	if !r.converted {
 		return r.first().Apply(f, policy, nowMs)
 	}
-	r.second().ObserveTrials(f, custody, policy, nowMs)
+	r.second().ObserveTrials(f, passkeyUse, policy, nowMs)
 	return r.second().Apply(f, policy, nowMs)
 }
 
@@ -164,7 +164,7 @@ func (r *Record) Partners() []model.MemberID {
 	return r.first().Partners()
 }
 
-// Referral says what about the member only staff can settle. Version 1 has nothing.
+// Referral says what about the member only staff can decide. Version 1 has nothing.
 func (r *Record) Referral() Referral { return r.second().Referral() }
 
 // Conviction returns version 2's bets, for reading.

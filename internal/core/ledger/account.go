@@ -25,9 +25,9 @@ type Account struct {
 	Banned            bool
 	// Last is the place of the latest step of history, convicting that of the
 	// latest conviction, and pinned that of the latest guilty verdict.
-	Last       Place
-	convicting Place
-	pinned     Place
+	Last       Position
+	convicting Position
+	pinned     Position
 	// latest is the pack of the steps that the archive does not have yet. It follows
 	// the account's encoding in its row, does not leave the shard, and lasts until the next save.
 	latest []byte
@@ -56,7 +56,7 @@ func (a *Account) codeTail(c *codec.Coder) {
 }
 
 // Decisive returns the place up to which the evidence for the member's standing lies.
-func (a *Account) Decisive() Place {
+func (a *Account) Decisive() Position {
 	if a.Standing == judge.Convicted || a.Referral() == ruling.ReferralEarlierConviction {
 		return a.convicting
 	}

@@ -28,10 +28,10 @@ type accounts struct {
 
 // row holds what scans select by.
 type row struct {
-	member  model.MemberID
-	changed uint64 // the feed position of its latest change
-	doubted int64
-	encoded arena.Handle
+	member     model.MemberID
+	changed    uint64 // the feed position of its latest change
+	judgedHeld int64
+	encoded    arena.Handle
 	// recordEnd is where the record ends in the encoding, or zero if that is not known.
 	recordEnd uint16
 	standing  judge.Standing
@@ -60,7 +60,7 @@ func (t *accounts) codeRow(c *codec.Coder, i int) {
 	r := &t.rows[i]
 	r.member.Code(c)
 	codec.Uint(c, &r.changed)
-	codec.Int(c, &r.doubted)
+	codec.Int(c, &r.judgedHeld)
 	codec.Uint(c, &r.standing)
 	encoded := t.encoded.Get(r.encoded)
 	codec.Borrowed(c, &encoded)
@@ -182,7 +182,7 @@ func (t *accounts) put(account *Account, encoded []byte, recordEnd int, position
 		t.byID[account.Member] = i
 	}
 	r := &t.rows[i]
-	r.changed, r.doubted, r.standing, r.recordEnd = position, account.Doubted(), account.Standing, uint16(recordEnd)
+	r.changed, r.judgedHeld, r.standing, r.recordEnd = position, account.JudgedHeld(), account.Standing, uint16(recordEnd)
 	if int(r.recordEnd) != recordEnd {
 		r.recordEnd = 0
 	}

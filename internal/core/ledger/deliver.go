@@ -33,12 +33,12 @@ func (s *Shard) deliver(at fsm.Stamp, batch *outbox.Batch) (outbox.Cursor, error
 		account.Tally(&s.tallies, finding)
 		step = Step{Kind: StepFinding, AtMs: at.AtMs, Finding: *finding}
 		if len(finding.Trials) > 0 {
-			step.Custody = s.custody.custody(finding.Member, at.AtMs)
+			step.PasskeyUse = s.passkeyUse.passkeyUse(finding.Member, at.AtMs)
 		}
 		if taken := s.take(account, &step); taken {
 			s.saveEncoded(at.AtMs, account)
 		}
-		s.custody.noteTrials(finding.Member, finding.Trials, at.AtMs)
+		s.passkeyUse.noteTrials(finding.Member, finding.Trials, at.AtMs)
 	}
 	s.publish(&events)
 	cursor.Seq, s.cursors[batch.Source] = batch.Seq, batch.Seq
@@ -80,11 +80,11 @@ func (s *Shard) checkOwner(member model.MemberID) error {
 
 func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 	if u.Endpoint.Address != 0 {
-		s.custody.seeEndpoint(u, events.atMs)
+		s.passkeyUse.seeEndpoint(u, events.atMs)
 		return
 	}
 	if u.Uploaded > uploadedBytesMin && s.policy().Has(model.Level2) {
-		s.custody.row(u.Member).uploadedAtMs = events.atMs
+		s.passkeyUse.row(u.Member).uploadedAtMs = events.atMs
 	}
 	account := &s.account
 	rest := s.accounts.loadTotals(u.Member, account)

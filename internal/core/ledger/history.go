@@ -14,7 +14,7 @@ import (
 // HistoryRequest asks for a member's steps after a place.
 type HistoryRequest struct {
 	Member model.MemberID
-	After  Place
+	After  Position
 	// Onward goes on to the members with higher ids, to read a whole shard.
 	Onward bool
 	Limit  int // zero for PageRowsMax
@@ -28,24 +28,24 @@ func (r *HistoryRequest) Code(c *codec.Coder) {
 	codec.Int(c, &r.Limit)
 }
 
-// PlacedStep is a step and where it stands.
-type PlacedStep struct {
-	Member model.MemberID
-	Place  Place
+// StoredStep is a step and where it stands.
+type StoredStep struct {
+	Member   model.MemberID
+	Position Position
 	Step
 }
 
 // Code implements codec.Value.
-func (p *PlacedStep) Code(c *codec.Coder) {
+func (p *StoredStep) Code(c *codec.Coder) {
 	p.Member.Code(c)
-	p.Place.Code(c)
+	p.Position.Code(c)
 	p.Step.Code(c)
 }
 
 // HistoryPage is a run of steps and the policies that they used. The history
 // ends with an empty page.
 type HistoryPage struct {
-	Steps    []PlacedStep
+	Steps    []StoredStep
 	Policies []model.Policy // in order of revision
 }
 
@@ -59,7 +59,7 @@ func (p *HistoryPage) Code(c *codec.Coder) {
 var History = fsm.Query(5, func(s *Shard, r *HistoryRequest) (HistoryPage, error) {
 	var page HistoryPage
 	var revisions []uint64
-	err := s.scanHistory(r, func(step *PlacedStep) bool {
+	err := s.scanHistory(r, func(step *StoredStep) bool {
 		page.Steps = append(page.Steps, *step)
 		revisions = append(revisions, step.PolicyRevision)
 		return len(page.Steps) < pageSize(r.Limit)
@@ -74,20 +74,20 @@ var History = fsm.Query(5, func(s *Shard, r *HistoryRequest) (HistoryPage, error
 })
 
 // scanHistory visits each member's archived steps, and then those beside its account.
-func (s *Shard) scanHistory(r *HistoryRequest, visit func(*PlacedStep) bool) error {
+func (s *Shard) scanHistory(r *HistoryRequest, visit func(*StoredStep) bool) error {
 	lastMember := r.Member
 	if r.Onward {
 		lastMember = math.MaxUint64
 	}
 	account := s.accounts.get(r.Member)
-	var steps []PlacedStep
+	var steps []StoredStep
 	var damage error
 	more := true
-	visitPack := func(encoded []byte, last Place) bool {
+	visitPack := func(encoded []byte, last Position) bool {
 		steps, damage = unpack(steps[:0], encoded, account.Member, last, s.periods())
 		more = damage == nil
 		for i := 0; more && i < len(steps); i++ {
-			more = account.Member == r.Member && steps[i].Place <= r.After || visit(&steps[i])
+			more = account.Member == r.Member && steps[i].Position <= r.After || visit(&steps[i])
 		}
 		return more
 	}
@@ -95,7 +95,7 @@ func (s *Shard) scanHistory(r *HistoryRequest, visit func(*PlacedStep) bool) err
 
 	from, to := fsm.KeyAfter(historyKey(r.Member, r.After)), fsm.KeyAfter(historyKey(lastMember, math.MaxUint64))
 	err := s.archive.Scan(from, to, func(key, encoded []byte) bool {
-		member, last := model.MemberID(binary.BigEndian.Uint64(key[1:])), Place(binary.BigEndian.Uint64(key[9:]))
+		member, last := model.MemberID(binary.BigEndian.Uint64(key[1:])), Position(binary.BigEndian.Uint64(key[9:]))
 		if member != account.Member {
 			if !visitLatest() {
 				return false
@@ -133,7 +133,7 @@ type Moments = codec.List[Moment, *Moment]
 // not grow with it. The last moment is the latest step's.
 var Timeline = fsm.Query(6, func(s *Shard, member *model.MemberID) (Moments, error) {
 	last := s.accounts.get(*member).Last
-	var starts []Place
+	var starts []Position
 	for n, stride := uint64(0), uint64(last.Verdicts()/timelinePoints+1); n+1 < uint64(last.Verdicts()); n += stride {
 		starts = append(starts, AfterVerdict(uint32(n)))
 	}
@@ -142,7 +142,7 @@ var Timeline = fsm.Query(6, func(s *Shard, member *model.MemberID) (Moments, err
 	}
 	var moments Moments
 	for _, after := range starts {
-		err := s.scanHistory(&HistoryRequest{Member: *member, After: after}, func(step *PlacedStep) bool {
+		err := s.scanHistory(&HistoryRequest{Member: *member, After: after}, func(step *StoredStep) bool {
 			moments = append(moments, Moment{step.AtMs, step.After})
 			return false
 		})

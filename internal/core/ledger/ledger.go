@@ -46,9 +46,9 @@ type state struct {
 	rounds      uint64 // of housekeeping
 	// unpinned holds, for members with a guilty verdict, the history whose
 	// windows the torrent shards have not yet been told to keep.
-	unpinned  map[model.MemberID]span
-	decisions fsm.RecentIDs // of staff
-	custody   custodyTable
+	unpinned   map[model.MemberID]span
+	decisions  fsm.RecentIDs // of staff
+	passkeyUse passkeyUseTable
 }
 
 // New returns an empty member shard of a cluster founded with the given policy.
@@ -80,11 +80,11 @@ func (s *Shard) Query(query []byte) []byte { return operations.Query(s, query) }
 // Snapshot implements fsm.StateMachine.
 func (s *Shard) Snapshot(dst []byte) []byte { return codec.Append(dst, &s.state) }
 
-// Freeze implements fsm.Freezer.
-func (s *Shard) Freeze() iter.Seq[[]byte] {
-	frozen := s.state
-	frozen.accounts = s.accounts.view()
-	return codec.Freeze(&frozen)
+// LazySnapshot implements fsm.LazySnapshotter.
+func (s *Shard) LazySnapshot() iter.Seq[[]byte] {
+	taken := s.state
+	taken.accounts = s.accounts.view()
+	return codec.LazySnapshot(&taken)
 }
 
 // Restore implements fsm.StateMachine.
@@ -121,7 +121,7 @@ func (s *state) Code(c *codec.Coder) {
 	codec.Map(c, &s.unpinned, codec.Uint[model.MemberID], func(c *codec.Coder, v *span) { v.Code(c) })
 	s.decisions.Code(c)
 	if c.AtLevel(2) {
-		s.custody.Code(c)
+		s.passkeyUse.Code(c)
 	}
 }
 

@@ -152,7 +152,7 @@ func (f *fixture) checkHistory() {
 			f.Fatal(differences)
 		}
 		for _, step := range page.Steps {
-			request.Member, request.After = step.Member, step.Place
+			request.Member, request.After = step.Member, step.Position
 			sum := sums[step.Member]
 			for _, e := range []judge.Entry{step.Outcome.Credit, step.Outcome.Later} {
 				sum.Credited, sum.Forfeited, sum.Awarded = sum.Credited+e.Credited, sum.Forfeited+e.Forfeited, sum.Awarded+e.Awarded
@@ -256,7 +256,7 @@ func checkHeldBytesExpireOnlyByPolicy(t *testing.T, f *fixture) {
 	held := call(f, GetMember, 1)
 	f.revise(func(p *model.Policy) { p.HeldExpiryMs = model.DayMs })
 	f.tend()
-	if after := call(f, GetMember, 1); held.Doubted() == 0 || held.Forfeited != 0 || after.Forfeited != held.Doubted() {
+	if after := call(f, GetMember, 1); held.JudgedHeld() == 0 || held.Forfeited != 0 || after.Forfeited != held.JudgedHeld() {
 		t.Errorf("before %+v, after %+v", held, after)
 	}
 	f.checkHistory()
@@ -283,7 +283,7 @@ func checkReplayFindsAnAlteredOrMissingStep(t *testing.T, f *fixture) {
 		}
 	}
 	page, midway := call(f, History, HistoryRequest{Member: 1, After: AfterVerdict(9)}), Replayer{Midway: true}
-	if differences := midway.Check(&page); page.Steps[0].Place.Verdicts() != 10 || len(differences) > 0 || midway.Verdicts != 5 {
+	if differences := midway.Check(&page); page.Steps[0].Position.Verdicts() != 10 || len(differences) > 0 || midway.Verdicts != 5 {
 		t.Errorf("from verdict 10: %d replayed, differences %v", midway.Verdicts, differences)
 	}
 }

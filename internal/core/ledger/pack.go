@@ -25,7 +25,7 @@ const (
 
 // endsPack is true of a member's first step too, so that a scan of the archive
 // meets every member that has a history.
-func (p Place) endsPack() bool { return p.Steps()%packSteps == 1 }
+func (p Position) endsPack() bool { return p.Steps()%packSteps == 1 }
 
 // pack is a run of one member's steps. What they have in common comes first, so
 // one can be added without reading the others.
@@ -78,9 +78,9 @@ func appendToPack(dst, encoded []byte, step *Step, judgeVersion uint8, before To
 
 // unpack appends the steps of an archived value, or of an account's latest pack,
 // whose last step is at the given place.
-func unpack(steps []PlacedStep, encoded []byte, member model.MemberID, last Place, periods *model.Policy) ([]PlacedStep, error) {
+func unpack(steps []StoredStep, encoded []byte, member model.MemberID, last Position, periods *model.Policy) ([]StoredStep, error) {
 	if len(encoded) > 0 && encoded[0] == stepVersion {
-		steps = append(steps, PlacedStep{Member: member, Place: last})
+		steps = append(steps, StoredStep{Member: member, Position: last})
 		return steps, codec.Decode(encoded, &steps[len(steps)-1].Step)
 	}
 	var p pack
@@ -89,7 +89,7 @@ func unpack(steps []PlacedStep, encoded []byte, member model.MemberID, last Plac
 	}
 	first, c := len(steps), codec.Decoder(p.steps)
 	for before := (Totals{Credited: p.credited, Forfeited: p.forfeited}); len(c.Buffer()) > 0; {
-		steps = append(steps, PlacedStep{Member: member})
+		steps = append(steps, StoredStep{Member: member})
 		step := &steps[len(steps)-1].Step
 		p.codeStep(&c, step, p.judge, before, periods)
 		if step.Kind == StepFinding {
@@ -98,7 +98,7 @@ func unpack(steps []PlacedStep, encoded []byte, member model.MemberID, last Plac
 		before = step.After
 	}
 	for i := len(steps) - 1; i >= first; i-- {
-		steps[i].Place = last
+		steps[i].Position = last
 		last -= steps[i].stride()
 	}
 	return steps, c.Err()
@@ -122,7 +122,7 @@ func (p *pack) codeStep(c *codec.Coder, s *Step, judgeVersion uint8, before Tota
 		codec.Small(b, &s.Finding.Version, 0)
 	}
 	s.Finding.Pack(b, periods.IntervalMs)
-	s.codeCustody(c)
+	s.codePasskeyUse(c)
 	s.Outcome.Pack(b, &s.Finding, p.judge)
 
 	after := s.totalsFrom(before, s.After.Claimed)

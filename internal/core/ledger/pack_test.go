@@ -31,7 +31,7 @@ func told(f *fixture, request HistoryRequest) []byte {
 	for i := range page.Steps {
 		step := &page.Steps[i]
 		step.Digest &= 1<<packedDigestBits - 1
-		if step.Place.Steps()%checkpointSteps != 1 {
+		if step.Position.Steps()%checkpointSteps != 1 {
 			step.Before = nil
 		}
 	}
@@ -55,7 +55,7 @@ func checkPacking(t *testing.T, firstLevel, laterLevel model.Level) {
 		f.checkHistory()
 	}
 	for _, step := range call(plain, History, HistoryRequest{Onward: true}).Steps {
-		for _, after := range []Place{step.Place - 1, AfterVerdict(step.Place.Verdicts())} {
+		for _, after := range []Position{step.Position - 1, AfterVerdict(step.Position.Verdicts())} {
 			request := HistoryRequest{Member: step.Member, After: after, Onward: after%2 == 0, Limit: 11}
 			if want := told(plain, request); !bytes.Equal(told(upgraded, request), want) || !bytes.Equal(told(packed, request), want) {
 				t.Fatalf("the pages of %+v differ", request)

@@ -18,9 +18,9 @@ type Replayer struct {
 	// Verdicts counts those recomputed.
 	Verdicts int64
 
-	member model.MemberID
-	place  Place
-	record judge.Record
+	member   model.MemberID
+	position Position
+	record   judge.Record
 	// lost is set after a difference, until the next checkpoint gives a record to go on from.
 	lost    bool
 	scratch []byte
@@ -32,24 +32,24 @@ func (r *Replayer) Check(page *HistoryPage) []error {
 	for i := range page.Steps {
 		step := &page.Steps[i]
 		if step.Member != r.member {
-			r.member, r.place, r.record, r.lost = step.Member, 0, judge.Record{}, r.Midway
+			r.member, r.position, r.record, r.lost = step.Member, 0, judge.Record{}, r.Midway
 			if r.Midway {
-				r.place = step.Place - 1
+				r.position = step.Position - 1
 			}
 		}
 		if err := r.checkStep(step, page.Policies); err != nil {
-			differences = append(differences, fmt.Errorf("member %d, step %d: %w", step.Member, step.Place.Steps(), err))
+			differences = append(differences, fmt.Errorf("member %d, step %d: %w", step.Member, step.Position.Steps(), err))
 			r.lost = true
 		}
-		r.place = step.Place
+		r.position = step.Position
 	}
 	return differences
 }
 
-func (r *Replayer) checkStep(step *PlacedStep, policies []model.Policy) error {
+func (r *Replayer) checkStep(step *StoredStep, policies []model.Policy) error {
 	policy := policyAt(policies, step.PolicyRevision)
 	switch {
-	case step.Place.Steps() != r.place.Steps()+1:
+	case step.Position.Steps() != r.position.Steps()+1:
 		return errors.New("the step before it is missing")
 	case policy == nil:
 		return fmt.Errorf("policy revision %d is missing", step.PolicyRevision)

@@ -22,28 +22,28 @@ const (
 	packedDigestBits = 8
 )
 
-// Place orders a member's history. Its high half counts verdicts and its low
+// Position orders a member's history. Its high half counts verdicts and its low
 // half counts steps, so one key finds a step by either number.
-type Place uint64
+type Position uint64
 
 // Code implements codec.Value.
-func (p *Place) Code(c *codec.Coder) {
+func (p *Position) Code(c *codec.Coder) {
 	verdicts, steps := p.Verdicts(), p.Steps()
 	codec.Uint(c, &verdicts)
 	codec.Uint(c, &steps)
 	if c.Decoding() {
-		*p = Place(verdicts)<<32 | Place(steps)
+		*p = Position(verdicts)<<32 | Position(steps)
 	}
 }
 
 // Verdicts returns how many verdicts there are up to and including this place.
-func (p Place) Verdicts() uint32 { return uint32(p >> 32) }
+func (p Position) Verdicts() uint32 { return uint32(p >> 32) }
 
 // Steps returns how many steps there are up to and including this place.
-func (p Place) Steps() uint32 { return uint32(p) }
+func (p Position) Steps() uint32 { return uint32(p) }
 
 // AfterVerdict returns the last place before verdict n+1.
-func AfterVerdict(n uint32) Place { return Place(n)<<32 | (1<<32 - 1) }
+func AfterVerdict(n uint32) Position { return Position(n)<<32 | (1<<32 - 1) }
 
 // StepKind says what happened to a member.
 type StepKind uint8
@@ -92,11 +92,11 @@ type Step struct {
 	Kind           StepKind
 	AtMs           int64
 	PolicyRevision uint64
-	Before         *judge.Record      // set at checkpoints
-	Finding        evidence.Finding   // for StepFinding
-	Custody        conviction.Custody // for a Finding with trials
-	Host           model.HostID       // for StepVoid
-	Actor, Reason  string             // for staff's decisions
+	Before         *judge.Record         // set at checkpoints
+	Finding        evidence.Finding      // for StepFinding
+	PasskeyUse     conviction.PasskeyUse // for a Finding with trials
+	Host           model.HostID          // for StepVoid
+	Actor, Reason  string                // for staff's decisions
 
 	Outcome judge.Outcome
 	After   Totals
@@ -112,7 +112,7 @@ func (s *Step) Code(c *codec.Coder) {
 	codec.Optional(c, &s.Before)
 	if s.Kind == StepFinding {
 		s.Finding.Code(c)
-		s.codeCustody(c)
+		s.codePasskeyUse(c)
 	} else {
 		codec.Uint(c, &s.Host)
 		codec.String(c, &s.Actor)
@@ -128,9 +128,9 @@ func (s *Step) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Digest)
 }
 
-func (s *Step) codeCustody(c *codec.Coder) {
+func (s *Step) codePasskeyUse(c *codec.Coder) {
 	if len(s.Finding.Trials) > 0 {
-		s.Custody.Code(c)
+		s.PasskeyUse.Code(c)
 	}
 }
 
@@ -143,7 +143,7 @@ func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 	var outcome judge.Outcome
 	switch s.Kind {
 	case StepFinding:
-		outcome = record.Apply(&s.Finding, s.Custody, policy, s.AtMs)
+		outcome = record.Apply(&s.Finding, s.PasskeyUse, policy, s.AtMs)
 	case StepPardon:
 		outcome.Later = record.Pardon(s.AtMs)
 	case StepDismissal:
@@ -197,8 +197,8 @@ func (s *Shard) take(account *Account, step *Step) bool {
 	return true
 }
 
-// stride is how far the step moves its member's Place.
-func (s *Step) stride() Place {
+// stride is how far the step moves its member's Position.
+func (s *Step) stride() Position {
 	if s.Outcome.HasVerdict {
 		return 1<<32 + 1
 	}
@@ -229,6 +229,6 @@ func (s *Shard) record(account *Account, step *Step, before Totals) {
 	}
 }
 
-func historyKey(member model.MemberID, place Place) []byte {
-	return fsm.Key(historyPrefix, uint64(member), uint64(place))
+func historyKey(member model.MemberID, position Position) []byte {
+	return fsm.Key(historyPrefix, uint64(member), uint64(position))
 }

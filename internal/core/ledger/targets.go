@@ -82,15 +82,15 @@ var AuditTargets = fsm.LongQuery(40, (*Shard).auditTargets).Since(model.Level2)
 
 // picked holds what a target is made from, so that the rest can be done off the shard's loop.
 type picked struct {
-	member  model.MemberID
-	account []byte // encoded
-	custody custodyRow
+	member     model.MemberID
+	account    []byte // encoded
+	passkeyUse passkeyUseRow
 }
 
 func (s *Shard) auditTargets(r *TargetsRequest) func() Targets {
 	intervalMs := s.policy().IntervalMs
-	usable := func(c *custodyRow) bool { return c.usableAtMs > max(0, r.NowMs-recentIntervals*intervalMs) }
-	due := func(c *custodyRow) bool {
+	usable := func(c *passkeyUseRow) bool { return c.usableAtMs > max(0, r.NowMs-recentIntervals*intervalMs) }
+	due := func(c *passkeyUseRow) bool {
 		return c.uploadedAtMs > max(c.triedAtMs, r.NowMs-recentIntervals*intervalMs) && r.NowMs-c.triedAtMs >= routineIntervals*intervalMs
 	}
 	random := rand.New(rand.NewPCG(r.Seed, 0))
@@ -100,8 +100,8 @@ func (s *Shard) auditTargets(r *TargetsRequest) func() Targets {
 		if row := s.accounts.find(member); row != nil {
 			p.account = slices.Clone(s.accounts.encoded.Get(row.encoded))
 		}
-		if i, known := s.custody.byID[member]; known {
-			p.custody = s.custody.rows[i]
+		if i, known := s.passkeyUse.byID[member]; known {
+			p.passkeyUse = s.passkeyUse.rows[i]
 		}
 		chosen = append(chosen, p)
 	}
@@ -110,10 +110,10 @@ func (s *Shard) auditTargets(r *TargetsRequest) func() Targets {
 		var c codec.Coder
 		slices.SortFunc(chosen, func(a, b picked) int { return cmp.Compare(a.member, b.member) })
 		for _, p := range slices.CompactFunc(chosen, func(a, b picked) bool { return a.member == b.member }) {
-			target := Target{Member: p.member, Usable: usable(&p.custody), Due: due(&p.custody), TriedAtMs: p.custody.triedAtMs}
+			target := Target{Member: p.member, Usable: usable(&p.passkeyUse), Due: due(&p.passkeyUse), TriedAtMs: p.passkeyUse.triedAtMs}
 			if p.account != nil {
 				account.decode(&c, p.account)
-				target.Standing, target.Held, target.Judged = account.Standing, account.Doubted(), account.Judged
+				target.Standing, target.Held, target.Judged = account.Standing, account.JudgedHeld(), account.Judged
 				target.Bets, target.Stopped = account.Conviction().Status(), account.Conviction().StoppedPasskey()
 			}
 			targets = append(targets, target)
@@ -123,8 +123,8 @@ func (s *Shard) auditTargets(r *TargetsRequest) func() Targets {
 }
 
 // takeTurns returns up to limit members that qualify and are not convicted, from any row on.
-func (s *Shard) takeTurns(qualifies func(*custodyRow) bool, limit int, random *rand.Rand) (members MemberIDs) {
-	rows := s.custody.rows
+func (s *Shard) takeTurns(qualifies func(*passkeyUseRow) bool, limit int, random *rand.Rand) (members MemberIDs) {
+	rows := s.passkeyUse.rows
 	for i, first := 0, random.IntN(max(1, len(rows))); i < len(rows) && len(members) < limit; i++ {
 		c := &rows[(first+i)%len(rows)]
 		if !qualifies(c) {
@@ -147,7 +147,7 @@ func (s *Shard) drawByHeld(limit int, random *rand.Rand) (members MemberIDs) {
 	var entries []entry
 	for i := range s.accounts.rows {
 		row := &s.accounts.rows[i]
-		bytes := row.doubted
+		bytes := row.judgedHeld
 		if row.standing == judge.Suspect {
 			bytes = max(bytes, suspectBytesMin)
 		}

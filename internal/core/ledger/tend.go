@@ -43,7 +43,7 @@ func (w *sweep) Code(c *codec.Coder) {
 }
 
 // span is the places in (after, through].
-type span struct{ after, through Place }
+type span struct{ after, through Position }
 
 func (p *span) Code(c *codec.Coder) {
 	p.after.Code(c)
@@ -63,13 +63,13 @@ func (s *Shard) wantPins(account *Account) {
 
 // pinMark says how far a member's windows have been pinned.
 type pinMark struct {
-	member model.MemberID
-	place  Place
+	member   model.MemberID
+	position Position
 }
 
 func (m *pinMark) Code(c *codec.Coder) {
 	m.member.Code(c)
-	m.place.Code(c)
+	m.position.Code(c)
 }
 
 // round is one housekeeping command. It is numbered so that a repeat does nothing.
@@ -101,13 +101,13 @@ var chores = fsm.Query(11, func(s *Shard, _ *codec.Empty) (choreList, error) {
 	for _, member := range slices.Sorted(maps.Keys(s.unpinned)) {
 		pending := s.unpinned[member]
 		mark := pinMark{member, pending.after}
-		err := s.scanHistory(&HistoryRequest{Member: member, After: pending.after}, func(step *PlacedStep) bool {
+		err := s.scanHistory(&HistoryRequest{Member: member, After: pending.after}, func(step *StoredStep) bool {
 			if step.Kind == StepFinding {
 				list.windows = append(list.windows, window.ID{InfoHash: step.Finding.InfoHash, StartMs: step.Finding.WindowStartMs})
 			}
-			mark.place = step.Place
+			mark.position = step.Position
 			budget--
-			return budget > 0 && step.Place < pending.through
+			return budget > 0 && step.Position < pending.through
 		})
 		if err != nil {
 			return list, err
@@ -132,10 +132,10 @@ var housekeep = fsm.Command(5, func(s *Shard, at fsm.Stamp, r *round) (moreToDo,
 	}
 	s.rounds++
 	for _, mark := range r.marks {
-		if pending := s.unpinned[mark.member]; mark.place >= pending.through {
+		if pending := s.unpinned[mark.member]; mark.position >= pending.through {
 			delete(s.unpinned, mark.member)
 		} else {
-			s.unpinned[mark.member] = span{max(pending.after, mark.place), pending.through}
+			s.unpinned[mark.member] = span{max(pending.after, mark.position), pending.through}
 		}
 	}
 	s.trimFeed()
@@ -147,7 +147,7 @@ func (s *Shard) sweepSome(atMs int64) {
 	rows := s.accounts.rows
 	for end := min(s.sweep.next+sweepRowsMax, uint64(len(rows))); s.sweep.next < end; s.sweep.next++ {
 		row := &rows[s.sweep.next]
-		mayExpire := row.doubted > 0 && s.policy().HeldExpiryMs != 0
+		mayExpire := row.judgedHeld > 0 && s.policy().HeldExpiryMs != 0
 		if !mayExpire && len(s.sweep.voiding) == 0 {
 			continue
 		}

@@ -50,7 +50,7 @@ type Transfer struct {
 	InfoHash model.InfoHash `json:"info_hash,omitzero" help:"Absent from a later release, pardon or forfeit, which belongs to no one torrent."`
 	AtMs     int64          `json:"at"`
 	Amounts
-	Doubted      int64   `json:"doubted" help:"The bytes that a verdict left held. It is negative where such bytes are released or forfeited."`
+	JudgedHeld   int64   `json:"doubted" help:"The bytes that a verdict left held. It is negative where such bytes are released or forfeited."`
 	Snatched     bool    `json:"snatched"`
 	MemberTotals Amounts `json:"member_totals" help:"The member's running totals with this transfer. They tell a consumer how much of it is new after a restore."`
 }
@@ -61,7 +61,7 @@ func (t *Transfer) Code(c *codec.Coder) {
 	t.InfoHash.Code(c)
 	codec.Int(c, &t.AtMs)
 	t.Amounts.Code(c)
-	codec.Int(c, &t.Doubted)
+	codec.Int(c, &t.JudgedHeld)
 	codec.Bool(c, &t.Snatched)
 	t.MemberTotals.Code(c)
 }
@@ -74,7 +74,7 @@ func (b *transferBlock) Code(c *codec.Coder) {
 }
 
 func (s *Shard) noteTransfer(t *Transfer) {
-	if s.policy().TransferFeed && (t.Amounts != Amounts{} || t.Doubted != 0 || t.Snatched) {
+	if s.policy().TransferFeed && (t.Amounts != Amounts{} || t.JudgedHeld != 0 || t.Snatched) {
 		s.transfers = append(s.transfers, *t)
 	}
 }
@@ -96,13 +96,13 @@ func (s *Shard) noteStep(account *Account, before *judge.Record, step *Step) {
 	after, credit := account.amounts(), &step.Outcome.Credit
 	verdict := Transfer{
 		Member: account.Member, InfoHash: step.Finding.InfoHash, AtMs: step.AtMs, MemberTotals: after,
-		Amounts: Amounts{Credited: credit.Credited, Awarded: credit.Awarded},
-		Doubted: account.Judged - before.Judged - credit.Credited - credit.Forfeited,
+		Amounts:    Amounts{Credited: credit.Credited, Awarded: credit.Awarded},
+		JudgedHeld: account.Judged - before.Judged - credit.Credited - credit.Forfeited,
 	}
 	verdict.MemberTotals.Credited, verdict.MemberTotals.Awarded = before.Credited+credit.Credited, before.Awarded+credit.Awarded
 	s.noteTransfer(&verdict)
 	s.noteTransfer(&Transfer{
-		Member: account.Member, AtMs: step.AtMs, MemberTotals: after, Doubted: account.Doubted() - before.Doubted() - verdict.Doubted,
+		Member: account.Member, AtMs: step.AtMs, MemberTotals: after, JudgedHeld: account.JudgedHeld() - before.JudgedHeld() - verdict.JudgedHeld,
 		Amounts: Amounts{Credited: after.Credited - verdict.MemberTotals.Credited, Awarded: after.Awarded - verdict.MemberTotals.Awarded},
 	})
 }

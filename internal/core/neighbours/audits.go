@@ -50,7 +50,7 @@ func (g *Graph) RepeatProbes(members []model.MemberID) {
 // a closed audit, the largest claims first. A probe needs an idle line, so both wait until the
 // traffic has died down. A closed audit also waits for the member's neighbours to finish.
 func (g *Graph) Unaudited(probesMax, trialsMax int, nowMs int64) (probes, trials []model.MemberID) {
-	if g.traffic.calmMs == 0 {
+	if g.traffic.quietMs == 0 {
 		return nil, nil
 	}
 	atMs := g.sinceStart(nowMs)

@@ -101,7 +101,7 @@ func (n *node) Code(c *codec.Coder) {
 // Code implements codec.Value.
 func (g *Graph) Code(c *codec.Coder) {
 	codec.Int(c, &g.record.StartMs)
-	codec.Settled(c, &g.record.Members)
+	codec.Immutable(c, &g.record.Members)
 	codec.Int(c, &g.record.Founders)
 	g.pairs.Code(c)
 	g.progress.Code(c)

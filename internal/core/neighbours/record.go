@@ -11,8 +11,8 @@ import (
 // The life of a graph, in announce intervals. All are chosen.
 const (
 	// Downloads are summed in buckets as long as the short interval. The storm has peaked
-	// once a bucket has under one part in calmOneIn of the largest.
-	bucketsPerInterval, calmOneIn = 6, 10
+	// once a bucket has under one part in quietOneIn of the largest.
+	bucketsPerInterval, quietOneIn = 6, 10
 	// busyIntervalsMax ends a storm that has no peak, since credit waits for its end.
 	busyIntervalsMax = 24
 	// auditIntervals is how long after the peak its members are audited in bulk.
@@ -23,12 +23,12 @@ const (
 type traffic struct {
 	bucket           int64 // the number of the one being filled
 	bytes, peakBytes int64
-	// calmMs is when the latest run of calm buckets began, or zero.
-	calmMs int64
+	// quietMs is when the latest run of calm buckets began, or zero.
+	quietMs int64
 }
 
 func (t *traffic) Code(c *codec.Coder) {
-	for _, n := range [...]*int64{&t.bucket, &t.bytes, &t.peakBytes, &t.calmMs} {
+	for _, n := range [...]*int64{&t.bucket, &t.bytes, &t.peakBytes, &t.quietMs} {
 		codec.Int(c, n)
 	}
 }
@@ -44,14 +44,14 @@ func (t *traffic) advance(atMs uint32, intervalMs int64) {
 	bucketMs, lastMs := intervalMs/bucketsPerInterval, busyIntervalsMax*intervalMs
 	for ; t.bucket < min(int64(atMs), lastMs)/bucketMs; t.bucket, t.bytes = t.bucket+1, 0 {
 		t.peakBytes = max(t.peakBytes, t.bytes)
-		if t.bytes >= t.peakBytes/calmOneIn {
-			t.calmMs = 0
-		} else if t.calmMs == 0 {
-			t.calmMs = (t.bucket + 1) * bucketMs
+		if t.bytes >= t.peakBytes/quietOneIn {
+			t.quietMs = 0
+		} else if t.quietMs == 0 {
+			t.quietMs = (t.bucket + 1) * bucketMs
 		}
 	}
-	if t.calmMs == 0 && int64(atMs) >= lastMs {
-		t.calmMs = lastMs
+	if t.quietMs == 0 && int64(atMs) >= lastMs {
+		t.quietMs = lastMs
 	}
 }
 
@@ -102,7 +102,7 @@ func (g *Graph) Deliver(window model.Period, nowMs int64) *evidence.Storm {
 	switch {
 	case g.delivered || window.ToMs < g.record.StartMs:
 		return nil
-	case g.traffic.calmMs == 0 || window.ToMs < g.record.StartMs+g.traffic.calmMs+g.intervalMs:
+	case g.traffic.quietMs == 0 || window.ToMs < g.record.StartMs+g.traffic.quietMs+g.intervalMs:
 		return &evidence.Storm{StartMs: g.record.StartMs}
 	}
 	record := g.wholeRecord()
@@ -120,5 +120,5 @@ func (g *Graph) wholeRecord() *evidence.Storm {
 // asked about, because nothing was claimed, ends too.
 func (g *Graph) Over(nowMs int64) bool {
 	ageMs := nowMs - g.record.StartMs
-	return g.delivered && ageMs >= g.traffic.calmMs+auditIntervals*g.intervalMs || ageMs >= 2*busyIntervalsMax*g.intervalMs
+	return g.delivered && ageMs >= g.traffic.quietMs+auditIntervals*g.intervalMs || ageMs >= 2*busyIntervalsMax*g.intervalMs
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // Batch is one numbered delivery from a torrent shard to a member shard. Its
-// contents are frozen in the source's log before it first leaves, and the
+// contents are sealed in the source's log before it first leaves, and the
 // destination applies it only if Seq is one more than its cursor for Source.
 //
 // A finding never arrives before the usage that it judges.

@@ -63,15 +63,15 @@ func (o *Outbox) Items() int {
 	for i := range o.queues {
 		q := &o.queues[i]
 		items += q.waiting()
-		for j := range q.frozen {
-			items += max(1, q.frozen[j].items())
+		for j := range q.sealed {
+			items += max(1, q.sealed[j].items())
 		}
 	}
 	return items
 }
 
 // Cut returns, for each destination, the first batch past its cursor, and
-// freezes a new one if there is none. Unless held, the batches up to a cursor
+// seals a new one if there is none. Unless held, the batches up to a cursor
 // are dropped. A batch that is Spilled must be fetched before it is delivered.
 //
 // Cursors are not stored. A restored backup therefore offers every batch that
@@ -87,17 +87,17 @@ func (o *Outbox) Cut(cursors []Cursor, held bool) []Delivery {
 			}
 		}
 		if !held {
-			q.frozen = slices.DeleteFunc(q.frozen, func(b Batch) bool { return b.Seq <= applied })
+			q.sealed = slices.DeleteFunc(q.sealed, func(b Batch) bool { return b.Seq <= applied })
 		}
-		next := slices.IndexFunc(q.frozen, func(b Batch) bool { return b.Seq > applied })
+		next := slices.IndexFunc(q.sealed, func(b Batch) bool { return b.Seq > applied })
 		if next < 0 && q.waiting() > 0 {
-			next = len(q.frozen)
-			q.frozen = append(q.frozen, q.freeze(o.source))
+			next = len(q.sealed)
+			q.sealed = append(q.sealed, q.seal(o.source))
 		}
 		if next < 0 {
 			continue
 		}
-		delivery := Delivery{Destination: destination, Batch: q.frozen[next]}
+		delivery := Delivery{Destination: destination, Batch: q.sealed[next]}
 		if delivery.Batch.Spilled() {
 			delivery.Batch.Seq = applied + 1
 		}

@@ -12,15 +12,15 @@ import (
 // queue is what one destination has yet to confirm. While that is down, usage
 // grows with the number of active peers and not with time.
 type queue struct {
-	seq      uint64 // of the last frozen batch
-	frozen   []Batch
+	seq      uint64 // of the last sealed batch
+	sealed   []Batch
 	usage    []Usage
-	usageCut uint64 // how many usages were ever frozen
+	usageCut uint64 // how many usages were ever sealed
 	findings []queuedFinding
 	outages  []model.Period
 
-	// places holds the position of each waiting usage, counted like usageCut.
-	places map[usageKey]uint64
+	// positions holds the position of each waiting usage, counted like usageCut.
+	positions map[usageKey]uint64
 	// backlog is set once places has outgrown a batch, so that its memory is let go.
 	backlog bool
 }
@@ -51,15 +51,15 @@ func (f *queuedFinding) Code(c *codec.Coder) {
 
 func (q *queue) Code(c *codec.Coder) {
 	codec.Uint(c, &q.seq)
-	codec.Bulk(c, &q.frozen)
+	codec.Bulk(c, &q.sealed)
 	codec.Bulk(c, &q.usage)
 	codec.Uint(c, &q.usageCut)
-	codec.Settled(c, &q.findings)
+	codec.Immutable(c, &q.findings)
 	codec.Slice(c, &q.outages)
 	if c.Decoding() {
-		q.places = make(map[usageKey]uint64, len(q.usage))
+		q.positions = make(map[usageKey]uint64, len(q.usage))
 		for i := range q.usage {
-			q.places[q.usage[i].key()] = q.usageCut + uint64(i)
+			q.positions[q.usage[i].key()] = q.usageCut + uint64(i)
 		}
 	}
 }
@@ -68,8 +68,8 @@ func (q *queue) waiting() int { return len(q.usage) + len(q.findings) + len(q.ou
 
 func (q *queue) addUsage(u *Usage) {
 	key := u.key()
-	if place, ok := q.places[key]; ok {
-		sum := &q.usage[place-q.usageCut]
+	if position, ok := q.positions[key]; ok {
+		sum := &q.usage[position-q.usageCut]
 		sum.Uploaded = model.Add(sum.Uploaded, u.Uploaded)
 		sum.Downloaded = model.Add(sum.Downloaded, u.Downloaded)
 		sum.Snatches = model.Add(sum.Snatches, u.Snatches)
@@ -78,15 +78,15 @@ func (q *queue) addUsage(u *Usage) {
 		sum.Endpoint, sum.Moved = latest, sum.Moved || moved
 		return
 	}
-	if q.places == nil {
-		q.places = map[usageKey]uint64{}
+	if q.positions == nil {
+		q.positions = map[usageKey]uint64{}
 	}
-	q.places[key] = q.usageCut + uint64(len(q.usage))
+	q.positions[key] = q.usageCut + uint64(len(q.usage))
 	q.usage = append(q.usage, *u)
 }
 
-// freeze takes the next batch from what is waiting.
-func (q *queue) freeze(source fsm.Group) Batch {
+// seal takes the next batch from what is waiting.
+func (q *queue) seal(source fsm.Group) Batch {
 	q.seq++
 	batch := Batch{Source: source, Seq: q.seq, Outages: q.outages}
 	q.outages = nil
@@ -98,13 +98,13 @@ func (q *queue) freeze(source fsm.Group) Batch {
 	case len(q.usage) > 0:
 		q.backlog = true
 		for i := range batch.Usage {
-			delete(q.places, batch.Usage[i].key())
+			delete(q.positions, batch.Usage[i].key())
 		}
 	case q.backlog:
-		q.usage, q.places, q.backlog = nil, nil, false
+		q.usage, q.positions, q.backlog = nil, nil, false
 	case n > 0:
 		q.usage = make([]Usage, 0, n+n/4)
-		clear(q.places)
+		clear(q.positions)
 	}
 	batch.Findings = q.takeFindings()
 	return batch

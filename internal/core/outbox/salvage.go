@@ -9,24 +9,24 @@ import (
 // These serve an offline backup, which has to make one node's copies of the torrent and
 // member shards agree although their logs end at different moments. No replica calls them.
 
-// Frozen returns the batches that a destination has not confirmed, and the Seq of the
+// Sealed returns the batches that a destination has not confirmed, and the Seq of the
 // last batch ever made for it.
-func (o *Outbox) Frozen(destination fsm.Group) (batches []Batch, last uint64) {
+func (o *Outbox) Sealed(destination fsm.Group) (batches []Batch, last uint64) {
 	q := &o.queues[destination.Index()]
-	return q.frozen, q.seq
+	return q.sealed, q.seq
 }
 
 // Dropped returns the Seq of the last batch for a destination that cannot be offered again.
 func (o *Outbox) Dropped(destination fsm.Group, archive fsm.Archive) (uint64, error) {
-	frozen, last := o.Frozen(destination)
+	sealed, last := o.Sealed(destination)
 	switch {
-	case len(frozen) == 0:
+	case len(sealed) == 0:
 		return last, nil
-	case !frozen[0].Spilled():
-		return frozen[0].Seq - 1, nil
+	case !sealed[0].Spilled():
+		return sealed[0].Seq - 1, nil
 	}
 	var dropped, previous uint64
-	err := fsm.Scan(archive, spillKey(destination, 0), spillKey(destination, frozen[0].Seq), func(_ []byte, batch *spilledBatch) bool {
+	err := fsm.Scan(archive, spillKey(destination, 0), spillKey(destination, sealed[0].Seq), func(_ []byte, batch *spilledBatch) bool {
 		if batch.Seq != previous+1 {
 			dropped = batch.Seq - 1
 		}
@@ -38,14 +38,14 @@ func (o *Outbox) Dropped(destination fsm.Group, archive fsm.Archive) (uint64, er
 
 // Requeue replaces the batches that a destination has not confirmed.
 func (o *Outbox) Requeue(destination fsm.Group, batches []Batch) {
-	o.queues[destination.Index()].frozen = slices.Clone(batches)
+	o.queues[destination.Index()].sealed = slices.Clone(batches)
 }
 
 // Discard drops all that waits for a destination, and returns the Seq that its cursor must have.
 func (o *Outbox) Discard(destination fsm.Group) uint64 {
 	q := &o.queues[destination.Index()]
-	for q.frozen = nil; q.waiting() > 0; {
-		q.freeze(o.source)
+	for q.sealed = nil; q.waiting() > 0; {
+		q.seal(o.source)
 	}
 	return q.seq
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // Findings cannot be added up, so those for a destination that stays down would fill
-// memory. They are frozen into batches and moved to the archive instead. One empty
+// memory. They are sealed into batches and moved to the archive instead. One empty
 // batch stays in the queue for each run of them, under the number of the last.
 //
 // They are never deleted, since a backup copies the archive long after the queue.
@@ -47,13 +47,13 @@ func (o *Outbox) Spill(destination fsm.Group, archive fsm.Archive) {
 		return
 	}
 	for len(q.findings) > 0 {
-		batch := spilledBatch{q.freeze(o.source)}
+		batch := spilledBatch{q.seal(o.source)}
 		archive.Put(spillKey(destination, batch.Seq), codec.Encode(&batch))
 	}
-	if last := len(q.frozen) - 1; last >= 0 && q.frozen[last].Spilled() {
-		q.frozen = q.frozen[:last:last]
+	if last := len(q.sealed) - 1; last >= 0 && q.sealed[last].Spilled() {
+		q.sealed = q.sealed[:last:last]
 	}
-	q.frozen = append(q.frozen, Batch{Source: o.source, Seq: q.seq})
+	q.sealed = append(q.sealed, Batch{Source: o.source, Seq: q.seq})
 }
 
 // Unspill returns the first spilled batch past a cursor. If the cursor is out of

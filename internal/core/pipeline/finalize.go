@@ -107,7 +107,7 @@ func (f *Finalizer) finishSealed(failed *unscored) (int, error) {
 	return len(chunks), cmp.Or(err, f.accept(chunks))
 }
 
-// seal freezes the windows with their members' priors.
+// seal fixes the inputs of the windows with their members' priors.
 func (f *Finalizer) seal(due torrent.DueWindows, priors *priorReader) (err error) {
 	var request torrent.SealRequest
 	var members []model.MemberID

@@ -35,7 +35,7 @@ func (n *narrow) Propose(_ fsm.Group, command []byte) ([]byte, error) {
 	return bytes.Clone(n.shard.Apply(fsm.Stamp{AtMs: n.nowMs}, command, true)), nil
 }
 
-func TestAStormsBooksReachItsNextWindow(t *testing.T) {
+func TestAStormsScorerStateReachesItsNextWindow(t *testing.T) {
 	const members, periodMs = 80_000, 60_000
 	group := layout.TorrentGroup(model.InfoHash{})
 	n := &narrow{

@@ -76,9 +76,9 @@ func (s Sample) Biweight(anchor, scale float64) float64 {
 	})
 }
 
-// reweight repeats a weighted mean until it settles. Distances are in units of reach.
+// reweight repeats a weighted mean until it converges. Distances are in units of reach.
 func (s Sample) reweight(location, reach float64, weight func(distance float64) float64) float64 {
-	const roundsMax, settled = 50, 1e-4
+	const roundsMax, converged = 50, 1e-4
 	for round := 0; round < roundsMax && reach > 0; round++ {
 		var pull, total float64
 		for _, value := range s {
@@ -89,7 +89,7 @@ func (s Sample) reweight(location, reach float64, weight func(distance float64) 
 			break
 		}
 		location += pull / total
-		if math.Abs(pull/total) < settled*reach {
+		if math.Abs(pull/total) < converged*reach {
 			break
 		}
 	}

@@ -12,7 +12,7 @@ const (
 	agentProbes = 8
 )
 
-// agentID is a place in an agentTable, counted from one. Zero is no user agent.
+// agentID is a position in an agentTable, counted from one. Zero is no user agent.
 type agentID uint16
 
 // agentTable holds each user agent once. An entry can be taken over once it has been

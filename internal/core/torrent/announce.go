@@ -136,7 +136,7 @@ func (s *Shard) update(sw *swarm, self int32, a *model.Announce) { s.updateAmong
 func (s *Shard) updateAmong(sw *swarm, self int32, a *model.Announce, rivals *count.Rivals) {
 	p, nowMs := sw.edit(self), s.clock.NowMs
 	s.noteEndpoint(sw, p, a)
-	claim := newClaim(a, p.settledAtMs(), nowMs)
+	claim := newClaim(a, p.currentAtMs(), nowMs)
 	out, before, after := s.count(sw, p, a, rivals)
 	claim.Uploaded, claim.Downloaded, claim.Corrupt, claim.AfterReset = out.Uploaded, out.Downloaded, out.Corrupt, out.AfterReset
 	claim.LeftBefore, claim.LeftAfter, claim.Stopped = before.Left(), after.Left(), claim.Stopped && out.Age != count.Stale
@@ -148,10 +148,10 @@ func (s *Shard) updateAmong(sw *swarm, self int32, a *model.Announce, rivals *co
 	// An idle peer's announce cannot be told from a copy of its last, so it vouches
 	// for the counters only if it comes about when one is expected.
 	current := out.Age == count.Newest || out.Age == count.Repeated && sinceMs >= s.policy.IntervalMs/2
-	p.heardAtMs, p.unsettledMs = nowMs, clampMs(int64(p.unsettledMs)+sinceMs)
+	p.heardAtMs, p.staleMs = nowMs, clampMs(int64(p.staleMs)+sinceMs)
 	s.noteAnnounce(sw, p, a, a.Event == model.EventStarted && out.Age != count.Stale && (was == roleGone || out.AfterReset))
 	if current {
-		p.unsettledMs = 0
+		p.staleMs = 0
 	}
 	if out.Age != count.Stale {
 		sw.hear(self, a.Addr, sinceMs, listedMs)

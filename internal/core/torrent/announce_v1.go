@@ -31,7 +31,7 @@ func (s *Shard) announceV1(sw *swarm, a *model.Announce) (int32, error) {
 	return self, nil
 }
 
-// countersV1 holds the records of count/v1. A peer's handle is its place plus one.
+// countersV1 holds the records of count/v1. A peer's handle is its position plus one.
 type countersV1 struct {
 	memory  v1.Memory
 	records []v1.Packed
@@ -95,7 +95,7 @@ func (s *Shard) convertCounters() {
 			export := old.memory.Export(old.at(p))
 			p.counted = 0
 			if p.role == roleAlias {
-				sw.peers[p.place].flags |= flagAliased
+				sw.peers[p.position].flags |= flagAliased
 			} else {
 				s.counters.write(p, new(count.FromV1(&export, &p.id, s.clock.NowMs, s.policy.GraceMs())))
 			}

@@ -94,7 +94,7 @@ func (s *Shard) scene(sw *swarm, member model.MemberID) *window.Scene {
 		return scene
 	}
 	for p := range sw.listedPeers(member) {
-		scene.AnnouncedAtMs = min(scene.AnnouncedAtMs, p.settledAtMs())
+		scene.AnnouncedAtMs = min(scene.AnnouncedAtMs, p.currentAtMs())
 	}
 	if sw.storm != nil {
 		s.stormScene(sw, member, scene)

@@ -107,7 +107,7 @@ func BenchmarkCollection(b *testing.B) {
 // longestPiece returns the longest that a snapshot holds up the shard.
 func longestPiece(shard *torrent.Shard) (longest time.Duration) {
 	began := time.Now()
-	for range shard.Freeze() {
+	for range shard.LazySnapshot() {
 		now := time.Now()
 		longest, began = max(longest, now.Sub(began)), now
 	}
@@ -126,7 +126,7 @@ func BenchmarkSnapshot(b *testing.B) {
 		}
 		b.ReportMetric(float64(len(snapshot))/peers, "B/peer")
 	})
-	b.Run("freeze", func(b *testing.B) {
+	b.Run("lazy snapshot", func(b *testing.B) {
 		var longest time.Duration
 		for b.Loop() {
 			longest = max(longest, longestPiece(r.shard))
@@ -177,7 +177,7 @@ func BenchmarkStorm(b *testing.B) {
 		}
 		snapshot := r.shard.Snapshot(nil)
 		timed("snapshot", func() { r.shard.Snapshot(snapshot[:0]) })
-		longest["freeze"] = max(longest["freeze"], longestPiece(r.shard))
+		longest["lazy snapshot"] = max(longest["lazy snapshot"], longestPiece(r.shard))
 		timed("due", func() { r.shard.BeginQuery(torrent.Due.Encode(&codec.Empty{})) })
 		due := call(r, torrent.Due, codec.Empty{})[0]
 		timed("seal", func() { call(r, torrent.Seal, torrent.SealRequest{Windows: []window.ID{due.ID}}) })
@@ -255,7 +255,7 @@ func timeUpkeep(r *rig, longest map[string]time.Duration, ms int64) {
 	}
 	apply("seal", torrent.Seal.Encode(&request))
 	in := &call(r, torrent.Sealed, torrent.SealedRequest{})[0]
-	longest["freeze"] = max(longest["freeze"], longestPiece(r.shard))
+	longest["lazy snapshot"] = max(longest["lazy snapshot"], longestPiece(r.shard))
 	for _, chunk := range window.Chunks(in, findingsOf(in)) {
 		apply("accept", torrent.Accept.Encode(&torrent.Chunks{chunk}))
 	}

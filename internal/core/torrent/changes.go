@@ -19,7 +19,7 @@ import (
 // ReadChanges returns the present state of the peers and swarms that changed after a cursor.
 var ReadChanges = fsm.Query(140, (*Shard).changes).Since(model.Level2)
 
-// ChangeCursor is a reader's place in one shard. The zero value asks for all live peers.
+// ChangeCursor is a reader's position in one shard. The zero value asks for all live peers.
 type ChangeCursor struct {
 	sinceMs    int64  // when the previous pass began
 	tombstones uint64 // how many have been looked at

@@ -38,11 +38,11 @@ func (k *counters) decode(p *peer, bytes []byte, r *count.Record) {
 
 // edit decodes p's record for a change that ends with write. Only one may be under way.
 func (k *counters) edit(p *peer, r *count.Record) {
-	const roomBytes = 2 * arena.SlotBytesMax
+	const capacityBytes = 2 * arena.SlotBytesMax
 	bytes := k.arena.Get(p.counted)
 	if len(bytes) < arena.SlotBytesMax {
 		if k.spare == nil {
-			k.spare = make([]byte, 0, roomBytes)
+			k.spare = make([]byte, 0, capacityBytes)
 		}
 		bytes = append(k.spare, bytes...)
 	}

@@ -11,7 +11,7 @@ import (
 
 // Member 1 seeds beside three others. In each interval a new leecher comes for 100 MB, and
 // member 1 claims 200 MB if the two were shown to each other.
-func TestADrawnEnclosureHidesASeederInSevenIntervalsOfTen(t *testing.T) {
+func TestADrawnIsolationHidesASeederInSevenIntervalsOfTen(t *testing.T) {
 	const intervals, lacked = 200, 100_000_000
 	h := &hearing{rig: newRig(t, trialIntervalMs)}
 	addr := func(member int) netip.AddrPort { return netip.AddrPortFrom(tried.Addr(), uint16(member)) }

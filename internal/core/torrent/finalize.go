@@ -99,8 +99,8 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 func (s *Shard) silentLeechers(sw *swarm, period model.Period) []evidence.Silent {
 	var silent []evidence.Silent
 	for p := range sw.leechers() {
-		if p.heardAtMs >= period.FromMs && p.settledAtMs() <= period.ToMs {
-			silent = append(silent, evidence.Silent{Member: p.member, LastAtMs: p.settledAtMs(), Left: s.counted(p).Left()})
+		if p.heardAtMs >= period.FromMs && p.currentAtMs() <= period.ToMs {
+			silent = append(silent, evidence.Silent{Member: p.member, LastAtMs: p.currentAtMs(), Left: s.counted(p).Left()})
 		}
 	}
 	return silent
@@ -132,7 +132,7 @@ func (e *encodedInputs) Code(c *codec.Coder) {
 func (s *Shard) sealedEncoded(request *SealedRequest) func() encodedInputs {
 	var encoders []func() []byte
 	size := 0
-	s.frozen.visit(math.MaxInt64, func(sw *swarm) bool {
+	s.snapshotted.visit(math.MaxInt64, func(sw *swarm) bool {
 		if slices.Contains(request.Skip, sw.hash) {
 			return true
 		}

@@ -36,7 +36,7 @@ func (sw *swarm) latestOf(member model.MemberID) int32 {
 }
 
 func aliasOf(a *model.Announce, record int32) *peer {
-	return &peer{member: a.Member, id: a.PeerID, role: roleAlias, place: record}
+	return &peer{member: a.Member, id: a.PeerID, role: roleAlias, position: record}
 }
 
 // resolve returns the record that an announce under the record or alias i goes to.
@@ -46,7 +46,7 @@ func (s *Shard) resolve(sw *swarm, i int32) int32 {
 	}
 	alias := sw.edit(i)
 	alias.heardAtMs = s.clock.NowMs
-	return alias.place
+	return alias.position
 }
 
 // listensAt reports whether addr is one of p's endpoints.
@@ -66,7 +66,7 @@ func (s *Shard) namesakes(sw *swarm, a *model.Announce, r *count.Record, yield f
 	for i, n := sw.newestOf(a.Member), 0; i != noPeer && n < predecessorsMax && a.Key != 0; i, n = sw.peers[i].older, n+1 {
 		id, at := &sw.peers[i].id, i
 		if sw.peers[i].role == roleAlias {
-			at = sw.peers[i].place
+			at = sw.peers[i].position
 		}
 		if *id == a.PeerID || !sw.listensAt(&sw.peers[at], a.Addr) && (!isTransmission(id) || !isTransmission(&a.PeerID)) {
 			continue
@@ -123,7 +123,7 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 		// These are the last totals of the old run. The new id then begins one of its own.
 		certain := s.endRun(sw, previous, noPeer, a)
 		self := s.admit(sw, a, noPeer)
-		s.editCounter(sw.edit(self), (*count.Record).Settle)
+		s.editCounter(sw.edit(self), (*count.Record).MarkSuccessor)
 		if !certain || !isTransmission(&a.PeerID) {
 			s.cover(sw, self, a)
 		}

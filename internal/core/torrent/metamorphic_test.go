@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -134,18 +135,18 @@ func TestReplicasAgree(t *testing.T) {
 
 		follower, stutterer := newRig(t, shortIntervalMs), newRig(t, shortIntervalMs)
 		random := rand.New(rand.NewPCG(seed, 4))
-		pieces, frozen := follower.shard.Freeze(), follower.shard.Snapshot(nil)
+		pieces, taken := follower.shard.LazySnapshot(), follower.shard.Snapshot(nil)
 		for _, entry := range log {
 			follower.shard.Apply(fsm.Stamp{AtMs: entry.atMs}, entry.command, false)
 			if random.IntN(50) == 0 {
-				if !bytes.Equal(codec.Join(nil, pieces), frozen) {
-					t.Fatalf("seed %d: later commands changed a frozen snapshot", seed)
+				if !bytes.Equal(fsmtest.Join(nil, pieces), taken) {
+					t.Fatalf("seed %d: later commands changed a lazy snapshot", seed)
 				}
 				call(follower, torrent.ReadStats, codec.Empty{})
 				follower.restart()
 				call(follower, torrent.Survey, torrent.SurveyRequest{Draw: 3})
 				call(follower, torrent.FindCandidates, torrent.CandidatesRequest{Members: []model.MemberID{1, 2}, Limit: 3})
-				pieces, frozen = follower.shard.Freeze(), follower.shard.Snapshot(nil)
+				pieces, taken = follower.shard.LazySnapshot(), follower.shard.Snapshot(nil)
 			}
 			for range 2 {
 				stutterer.shard.Apply(fsm.Stamp{AtMs: entry.atMs}, entry.command, true)
@@ -206,13 +207,13 @@ func FuzzApply(f *testing.F) {
 		}
 		r.nowMs = startMs
 		for _, command := range [][]byte{first, second, first} {
-			pieces, frozen := r.shard.Freeze(), r.shard.Snapshot(nil)
+			pieces, taken := r.shard.LazySnapshot(), r.shard.Snapshot(nil)
 			r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, command, true)
 			r.shard.Query(command)
 			r.pass(int64(gapMs))
 			r.finalize()
-			if !bytes.Equal(codec.Join(nil, pieces), frozen) {
-				t.Fatal("later commands changed a frozen snapshot")
+			if !bytes.Equal(fsmtest.Join(nil, pieces), taken) {
+				t.Fatal("later commands changed a lazy snapshot")
 			}
 		}
 		r.restart()

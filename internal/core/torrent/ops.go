@@ -23,7 +23,7 @@ var (
 	// A serving shard needs one at least every few seconds, since a gap between
 	// stamps of more than OutageGapMs is an outage.
 	Tick = fsm.Command(tickCode, (*Shard).tick)
-	// Seal freezes the inputs of those of the named windows that are still due.
+	// Seal fixes the inputs of those of the named windows that are still due.
 	Seal = fsm.Command[*Shard, SealRequest, codec.Empty](sealCode, nil)
 	// Accept takes findings. A chunk that is not the next of a sealed window is ignored.
 	Accept = fsm.Command(5, (*Shard).accept)
@@ -86,5 +86,5 @@ var table = fsm.NewTable[*Shard](
 	Scrape, Due, fsm.LongQuery(sealedCode, (*Shard).sealedEncoded), Tasks, fsm.Query(recordedCode, (*Shard).recorded),
 	Peers, ReadStats, Survey, FindCandidates, ReadSpend, WitnessHosts,
 	ReadChanges, ReadLeeching, ImportSnatches,
-	Unlist, NoteSighting, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadOutlooks,
+	Unlist, NotePasskeyUse, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadProgress,
 )

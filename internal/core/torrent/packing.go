@@ -24,15 +24,15 @@ type packing struct {
 
 // moveTo returns a copy of items in a slab, with the same spare room.
 func moveTo[T any](slab *[]T, items []T) []T {
-	room := cap(items)
-	if room == 0 || room > packedItemsMax {
+	capacity := cap(items)
+	if capacity == 0 || capacity > packedItemsMax {
 		return items
 	}
-	if room > len(*slab) {
+	if capacity > len(*slab) {
 		*slab = make([]T, slabItems)
 	}
-	moved := (*slab)[:len(items):room]
-	*slab = (*slab)[room:]
+	moved := (*slab)[:len(items):capacity]
+	*slab = (*slab)[capacity:]
 	copy(moved, items)
 	return moved
 }

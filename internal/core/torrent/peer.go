@@ -23,22 +23,22 @@ type peer struct {
 	// What a search and a peer list read comes first.
 	member model.MemberID
 	id     model.PeerID
-	// address is the IPv4 endpoint or, with flagWide, the peer's place in swarm.wide.
+	// address is the IPv4 endpoint or, with flagWide, the peer's position in swarm.wide.
 	address [6]byte
 	role    role
 	flags   peerFlags
-	// place is the position in the list of its role, or an alias's record.
-	place int32
-	older int32 // the member's previous record in the swarm, or noPeer
+	// position is the position in the list of its role, or an alias's record.
+	position int32
+	older    int32 // the member's previous record in the swarm, or noPeer
 
-	// unsettledMs is how long before heardAtMs the counters were last known to be
+	// staleMs is how long before heardAtMs the counters were last known to be
 	// current. That is where the span of the next claim begins.
-	unsettledMs uint32
-	seededMs    uint32 // not yet in the outbox
-	claim       window.ClaimID
-	counted     arena.Handle // in Shard.counters
-	activity    activity
-	heardAtMs   int64
+	staleMs   uint32
+	seededMs  uint32 // not yet in the outbox
+	claim     window.ClaimID
+	counted   arena.Handle // in Shard.counters
+	activity  activity
+	heardAtMs int64
 }
 
 type peerFlags uint8
@@ -58,6 +58,6 @@ const noPeer = -1
 
 func (p *peer) listed() bool { return p.role < roleGone }
 
-func (p *peer) settledAtMs() int64 { return p.heardAtMs - int64(p.unsettledMs) }
+func (p *peer) currentAtMs() int64 { return p.heardAtMs - int64(p.staleMs) }
 
 func clampMs(ms int64) uint32 { return uint32(min(max(0, ms), math.MaxUint32)) }

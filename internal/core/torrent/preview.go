@@ -12,14 +12,14 @@ import (
 // the cache and needs the one before, which is half the time of applying it. Here one
 // step is taken for all the announces before the next, so that their misses overlap.
 func (s *Shard) Preview(commands [][]byte) (sum int64) {
-	var room [fsm.PreviewMax]struct {
+	var scratch [fsm.PreviewMax]struct {
 		member model.MemberID
 		hash   model.InfoHash
 		swarm  *swarm
 		peer   *peer
 		number uint32 // in a storm, plus one
 	}
-	ahead := room[:0]
+	ahead := scratch[:0]
 	for _, command := range commands {
 		if len(command) > 0 && command[0] == announceCode {
 			ahead = ahead[:len(ahead)+1]

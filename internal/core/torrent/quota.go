@@ -154,7 +154,7 @@ func (s *Shard) reassign(sw *swarm, i int32, a *model.Announce) {
 	p := sw.edit(i)
 	s.noteForgotten(sw, p)
 	sw.setEndpoints(p, endpoints{})
-	p.id, p.flags, p.heardAtMs, p.unsettledMs = a.PeerID, p.flags|flagReassigned, s.clock.NowMs, 0
+	p.id, p.flags, p.heardAtMs, p.staleMs = a.PeerID, p.flags|flagReassigned, s.clock.NowMs, 0
 	s.editCounter(p, func(r *count.Record) { r.Reassign(a, s.clock.NowMs) })
 }
 

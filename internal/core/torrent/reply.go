@@ -110,7 +110,7 @@ func (t *scratch) pick(sw *swarm, p *peer, want int, random *draws) {
 	total := len(leechers) + len(seeders) + len(t.witnesses)
 	own := total
 	if p.role == roleLeecher {
-		own, total = int(p.place), total-1
+		own, total = int(p.position), total-1
 	}
 	want = min(want, total)
 	if p.role == roleSeeder {

@@ -29,9 +29,9 @@ func retiredKey(sw *swarm, member model.MemberID, id *model.PeerID) cold.Key {
 
 // retiredPeer is a record in the cold log.
 type retiredPeer struct {
-	flags       peerFlags
-	heardAtMs   int64
-	unsettledMs uint32
+	flags     peerFlags
+	heardAtMs int64
+	staleMs   uint32
 	// counted is the count.Record or, with flagAliased, the retiredKey of an alias's record.
 	counted []byte
 }
@@ -39,7 +39,7 @@ type retiredPeer struct {
 func (r *retiredPeer) code(c *codec.Coder) {
 	codec.Uint(c, &r.flags)
 	codec.Int(c, &r.heardAtMs)
-	codec.Uint(c, &r.unsettledMs)
+	codec.Uint(c, &r.staleMs)
 	codec.Borrowed(c, &r.counted)
 }
 
@@ -50,7 +50,7 @@ const retiredBytesMore = 32
 func (s *Shard) mayEvict(p *peer) bool {
 	// A record that is recalled and retired again is there twice, and uses the quota twice.
 	return p.flags&(flagReassigned|flagAliased) == 0 && s.quotaOf(p.member) == ample &&
-		s.retired.HasRoom(len(s.counters.arena.Get(p.counted))+retiredBytesMore)
+		s.retired.HasCapacity(len(s.counters.arena.Get(p.counted))+retiredBytesMore)
 }
 
 // mayRetire is mayEvict for a record whose index is not needed. That stays while it may be of
@@ -68,9 +68,9 @@ func (s *Shard) mayRetire(p *peer) bool {
 // log, so nothing personal may go there.
 func (s *Shard) retire(sw *swarm, p *peer) {
 	s.noteForgotten(sw, p)
-	r := retiredPeer{p.flags & (flagSnatched | flagCutOff), p.heardAtMs, p.unsettledMs, count.WithoutEndpoints(s.counters.arena.Get(p.counted))}
+	r := retiredPeer{p.flags & (flagSnatched | flagCutOff), p.heardAtMs, p.staleMs, count.WithoutEndpoints(s.counters.arena.Get(p.counted))}
 	if p.role == roleAlias {
-		r.flags, r.counted = flagAliased, new(retiredKey(sw, p.member, &sw.peers[p.place].id))[:]
+		r.flags, r.counted = flagAliased, new(retiredKey(sw, p.member, &sw.peers[p.position].id))[:]
 	}
 	c := codec.Encoder(s.scratch.encoded[:0])
 	r.code(&c)
@@ -111,7 +111,7 @@ func (s *Shard) recall(sw *swarm, a *model.Announce) (self int32, known bool) {
 	counted.Decode(r.counted)
 	_, replay := counted.Remembers(a)
 	self = s.insert(sw, &peer{
-		member: a.Member, id: a.PeerID, role: roleGone, flags: r.flags&(flagSnatched|flagCutOff) | flagRecalled, heardAtMs: r.heardAtMs, unsettledMs: r.unsettledMs,
+		member: a.Member, id: a.PeerID, role: roleGone, flags: r.flags&(flagSnatched|flagCutOff) | flagRecalled, heardAtMs: r.heardAtMs, staleMs: r.staleMs,
 	}, !replay)
 	if self != noPeer {
 		s.counters.set(&sw.peers[self], r.counted)
@@ -133,7 +133,7 @@ func (sw *swarm) aliasedAs(member model.MemberID, key []byte) int32 {
 func (s *Shard) evictFor(sw *swarm, p *peer) int32 {
 	stalest := int32(noPeer)
 	// An alias must come after its record.
-	for i := sw.newestOf(p.member); i != noPeer && (p.role != roleAlias || i > p.place); i = sw.peers[i].older {
+	for i := sw.newestOf(p.member); i != noPeer && (p.role != roleAlias || i > p.position); i = sw.peers[i].older {
 		old := &sw.peers[i]
 		if !old.listed() && (stalest == noPeer || old.heardAtMs < sw.peers[stalest].heardAtMs) && s.mayEvict(old) {
 			stalest = i
@@ -151,7 +151,7 @@ func (s *Shard) evictFor(sw *swarm, p *peer) int32 {
 	return stalest
 }
 
-// succeed retires the member's record at a's endpoint, and returns its place for the unknown
+// succeed retires the member's record at a's endpoint, and returns its position for the unknown
 // peer that sends a, or noPeer. So a client's restarts do not grow its swarm.
 func (s *Shard) succeed(sw *swarm, a *model.Announce) int32 {
 	for i := sw.newestOf(a.Member); i != noPeer && s.counters.v1 == nil; i = sw.peers[i].older {
@@ -165,7 +165,7 @@ func (s *Shard) succeed(sw *swarm, a *model.Announce) int32 {
 		p := sw.edit(i)
 		s.retire(sw, p)
 		sw.setEndpoints(p, endpoints{})
-		p.id, p.flags, p.heardAtMs, p.unsettledMs = a.PeerID, p.flags&flagWide, s.clock.NowMs, 0
+		p.id, p.flags, p.heardAtMs, p.staleMs = a.PeerID, p.flags&flagWide, s.clock.NowMs, 0
 		return i
 	}
 	return noPeer

@@ -50,7 +50,7 @@ func (s *Shard) reschedule(sw *swarm) {
 			to = &s.open
 		}
 		if sw.buffer.Sealed() != nil {
-			to = &s.frozen
+			to = &s.snapshotted
 		}
 	}
 	if to == sw.schedule && atMs == sw.pendingAtMs {

@@ -47,18 +47,18 @@ type Shard struct {
 	dormant map[model.InfoHash]totals
 
 	// The rest follows from the above, and is no part of a snapshot.
-	swarms       map[model.InfoHash]*swarm
-	open, frozen schedule // swarms whose oldest window is unsealed, and sealed
-	watched      []*swarm // those with an open session or audit
-	trials       []listedTrial
-	spares       map[model.MemberID]int   // towards SpareRecordsMax
-	leechers     map[model.MemberID]int32 // the listed ones
-	listedPeers  int64
-	packing      packing
-	swarmPool    pool[swarm]
-	bufferPool   pool[window.Buffer]
-	scratch      scratch
-	plainLists   bool // see AssumePlainLists
+	swarms            map[model.InfoHash]*swarm
+	open, snapshotted schedule // swarms whose oldest window is unsealed, and sealed
+	watched           []*swarm // those with an open session or audit
+	trials            []listedTrial
+	spares            map[model.MemberID]int   // towards SpareRecordsMax
+	leechers          map[model.MemberID]int32 // the listed ones
+	listedPeers       int64
+	packing           packing
+	swarmPool         pool[swarm]
+	bufferPool        pool[window.Buffer]
+	scratch           scratch
+	plainLists        bool // see AssumePlainLists
 }
 
 // New returns an empty shard. policy is the cluster's founding one.

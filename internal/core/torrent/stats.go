@@ -61,7 +61,7 @@ func (g *Gauges) Code(c *codec.Coder) {
 
 func (s *Shard) gauges(*codec.Empty) (Gauges, error) {
 	gauges := Gauges{
-		Peers: s.listedPeers, OpenWindows: int64(len(s.open) + len(s.frozen)),
+		Peers: s.listedPeers, OpenWindows: int64(len(s.open) + len(s.snapshotted)),
 		FinalizationLagMs: s.finalizationLagMs(), OutboxItems: int64(s.outbox.Items()),
 	}
 	for _, sw := range s.watched {
@@ -85,11 +85,11 @@ func (s *Shard) stats(*codec.Empty) (Stats, error) {
 		stats.Leechers += counts.Leechers
 		stats.PeerRecords += int64(len(sw.peers))
 		perMin := sw.rate.perMinute(s.clock.NowMs)
-		place, _ := slices.BinarySearchFunc(stats.Hot, perMin, func(h HotTorrent, perMin int64) int {
+		position, _ := slices.BinarySearchFunc(stats.Hot, perMin, func(h HotTorrent, perMin int64) int {
 			return cmp.Or(cmp.Compare(perMin, h.AnnouncesPerMin), -1)
 		})
-		if perMin > 0 && place < hotTorrentsMax {
-			stats.Hot = slices.Insert(stats.Hot, place, HotTorrent{InfoHash: sw.hash, Counts: counts, AnnouncesPerMin: perMin})
+		if perMin > 0 && position < hotTorrentsMax {
+			stats.Hot = slices.Insert(stats.Hot, position, HotTorrent{InfoHash: sw.hash, Counts: counts, AnnouncesPerMin: perMin})
 			stats.Hot = stats.Hot[:min(len(stats.Hot), hotTorrentsMax)]
 		}
 	}
@@ -102,7 +102,7 @@ func (s *Shard) stats(*codec.Empty) (Stats, error) {
 }
 
 func (s *Shard) finalizationLagMs() (lagMs int64) {
-	for _, q := range []schedule{s.open, s.frozen} {
+	for _, q := range []schedule{s.open, s.snapshotted} {
 		q.visit(window.DueThroughMs(&s.clock, &s.policy), func(sw *swarm) bool {
 			lagMs = max(lagMs, sw.buffer.LagMs(&s.clock, &s.policy))
 			return true

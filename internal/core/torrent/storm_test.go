@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -182,14 +182,14 @@ func TestAStormIsAuditedInBulkOnceItIsCalm(t *testing.T) {
 	}
 }
 
-func TestAFrozenStormIgnoresLaterAnnouncesAndSeals(t *testing.T) {
+func TestAStormSnapshotIgnoresLaterAnnouncesAndSeals(t *testing.T) {
 	s := newStorm(newRig(t, stormIntervalMs))
-	want, pieces := s.shard.Snapshot(nil), s.shard.Freeze()
+	want, pieces := s.shard.Snapshot(nil), s.shard.LazySnapshot()
 	s.says(stormMembers+1, terms.Size, 0)
 	s.finish()
 	s.pass(4 * stormIntervalMs)
 	s.finalize()
-	if !bytes.Equal(codec.Join(nil, pieces), want) {
+	if !bytes.Equal(fsmtest.Join(nil, pieces), want) {
 		t.Error("the snapshot changed")
 	}
 	s.restart()

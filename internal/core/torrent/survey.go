@@ -151,7 +151,7 @@ func (s *Shard) findCandidates(request *CandidatesRequest) func() Candidates {
 func CompareCandidates(a, b *Candidate, freshSinceMs int64) int {
 	rank := func(c *Candidate) (rank int) {
 		for _, good := range [...]bool{
-			c.Audited, c.Trials.Promising(), !c.Trials.Settled() || c.Audits.Idle == 0, c.Seeds && !c.Contested,
+			c.Audited, c.Trials.Promising(), !c.Trials.Conclusive() || c.Audits.Idle == 0, c.Seeds && !c.Contested,
 			c.SwarmAtMs > freshSinceMs, c.Uploaded > 2*model.TrialBytesMax,
 		} {
 			rank *= 2

@@ -98,7 +98,7 @@ func (r *CandidatesRequest) Code(c *codec.Coder) {
 // Candidates is FindCandidates' reply.
 type Candidates = codec.List[Candidate, *Candidate]
 
-// Candidate is a member's presence in a swarm, as a place for an audit.
+// Candidate is a member's presence in a swarm, as a position for an audit.
 type Candidate struct {
 	Member    model.MemberID
 	InfoHash  model.InfoHash

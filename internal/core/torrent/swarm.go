@@ -53,10 +53,10 @@ type swarm struct {
 	addresses *addressIndex // nil until a trial or a report needs it
 	contacts  *contacts     // nil unless the swarm is crowded
 
-	buffer  *window.Buffer    // nil until something is claimed or witnessed
-	storm   *neighbours.Graph // or nil
-	watched bool
-	frozen  *frozenSwarm // while a snapshot still needs the swarm as it was
+	buffer      *window.Buffer    // nil until something is claimed or witnessed
+	storm       *neighbours.Graph // or nil
+	watched     bool
+	snapshotted *swarmSnapshot // while a snapshot still needs the swarm as it was
 	// The swarm's entry in one of the shard's schedules, if any.
 	schedule    *schedule
 	slot        int
@@ -169,12 +169,12 @@ func (sw *swarm) setRole(i int32, to role) {
 	if p.listed() {
 		list := sw.lists[p.role]
 		last := list[len(list)-1]
-		list[p.place], sw.edit(last).place = last, p.place
+		list[p.position], sw.edit(last).position = last, p.position
 		sw.lists[p.role] = list[:len(list)-1]
 	}
-	p.role, p.place = to, 0
+	p.role, p.position = to, 0
 	if p.listed() {
-		p.place = int32(len(sw.lists[to]))
+		p.position = int32(len(sw.lists[to]))
 		sw.lists[to] = append(sw.lists[to], i)
 	}
 }
@@ -187,10 +187,10 @@ func (sw *swarm) compact(drop func(*peer) bool) {
 	for i := range sw.peers {
 		p := sw.peers[i]
 		if p.role == roleAlias {
-			p.place = moved[p.place]
+			p.position = moved[p.position]
 		}
 		moved[i] = noPeer
-		if p.place != noPeer && (p.listed() || !drop(&p)) {
+		if p.position != noPeer && (p.listed() || !drop(&p)) {
 			e := before.endpointsOf(&p)
 			p.flags &^= flagWide
 			sw.setEndpoints(&p, e)
@@ -226,11 +226,11 @@ func (sw *swarm) rebuild() bool {
 				sw.partialSeeds++
 			}
 			list := sw.lists[p.role]
-			if uint(p.place) >= uint(len(list)) || list[p.place] != noPeer {
+			if uint(p.position) >= uint(len(list)) || list[p.position] != noPeer {
 				return false
 			}
-			list[p.place] = int32(i)
-		case p.role == roleAlias && (uint(p.place) >= uint(i) || sw.peers[p.place].role == roleAlias):
+			list[p.position] = int32(i)
+		case p.role == roleAlias && (uint(p.position) >= uint(i) || sw.peers[p.position].role == roleAlias):
 			return false
 		}
 	}

@@ -31,7 +31,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 		}
 		return !sw.watched
 	})
-	trying := s.settleLateTrials()
+	trying := s.closeLateTrials()
 	s.traffic.fade(s.clock.NowMs, &s.policy)
 	s.sweep(request.Served)
 	s.pack()
@@ -40,8 +40,8 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	}
 
 	work := Work{
-		NowMs: s.clock.NowMs, PolicyRevision: s.policy.Revision, Sealed: len(s.frozen) > 0, Outbox: s.outbox.Items() > 0,
-		Open: len(s.open) + len(s.frozen),
+		NowMs: s.clock.NowMs, PolicyRevision: s.policy.Revision, Sealed: len(s.snapshotted) > 0, Outbox: s.outbox.Items() > 0,
+		Open: len(s.open) + len(s.snapshotted),
 	}
 	if trying {
 		work.Open++

@@ -79,15 +79,15 @@ func (s *Shard) trialDueAtMs(t *listedTrial) (atMs int64, stillOpen bool) {
 	return cmp.Or(t.swarm.buffer, &noBuffer).TrialDueAtMs(t.OpenTrial, &s.policy)
 }
 
-// settleLateTrials also reports whether any trial is still open.
-func (s *Shard) settleLateTrials() (anyOpen bool) {
+// closeLateTrials also reports whether any trial is still open.
+func (s *Shard) closeLateTrials() (anyOpen bool) {
 	var late []listedTrial
 	kept := s.trials[:0]
 	for _, t := range s.trials {
 		open := true
 		if t.dueAtMs <= s.clock.NowMs {
 			t.dueAtMs, open = s.trialDueAtMs(&t)
-			// Most are settled long before they are late.
+			// Most are closed long before they are late.
 			t.dueAtMs = min(t.dueAtMs, s.clock.NowMs+s.policy.TrialIntervalMs()/4)
 		}
 		if open {
@@ -103,7 +103,7 @@ func (s *Shard) settleLateTrials() (anyOpen bool) {
 	slices.SortFunc(late, func(a, b listedTrial) int { return cmp.Compare(a.Member, b.Member) })
 	for _, t := range late {
 		t.swarm.preserve()
-		if unreported := t.swarm.buffer.SettleLateTrial(t.Member, &s.clock, &s.policy); unreported {
+		if unreported := t.swarm.buffer.CloseLateTrial(t.Member, &s.clock, &s.policy); unreported {
 			s.noteSilent(t.Host)
 		}
 		s.reschedule(t.swarm)

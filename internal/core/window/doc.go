@@ -3,14 +3,14 @@
 //
 // A window is open, then due, then sealed, then final. It is due once its
 // counterparties have had time to announce, and can be sealed when every
-// expected witness report is in, or at its deadline. Sealing freezes a
+// expected witness report is in, or at its deadline. Sealing fixes an
 // evidence.Inputs; accepting the result moves those inputs to the History.
 // A torrent's windows go through this one at a time, oldest first, and those in
 // which nothing happened are skipped.
 //
 // # Timing
 //
-// A torrent's windows go through this in order, since each is given the books that the last one left.
+// A torrent's windows go through this in order, since each is given the scorer state that the last one left.
 // So one that is due can stand behind an earlier one that waits for its deadline. The reported lag
 // counts from the end of that wait.
 //
@@ -65,9 +65,9 @@
 //
 // # What is kept
 //
-// A record leaves out the books that the torrent's previous window left, since scoring that window
+// A record leaves out the scorer state that the torrent's previous window left, since scoring that window
 // gives them again. So a window is replayed from the start of its run: 48 windows within one UTC day,
-// which by default is the day. Books above 1 MiB are stored every sixth window. A window that is kept
+// which by default is the day. A state above 1 MiB is stored every sixth window. A window that is kept
 // for good keeps the earlier ones of its run, and a window that replays differently makes the rest of
 // its run differ too.
 //

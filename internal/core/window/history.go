@@ -90,9 +90,9 @@ func (h *History) Keep(ids []ID) {
 	unmoved := len(h.pinned)
 	h.pinned = append(h.pinned, fresh...)
 	for i, id := range slices.Backward(fresh) {
-		place, _ := slices.BinarySearchFunc(h.pinned[:unmoved], id, ID.compare)
-		copy(h.pinned[place+i+1:], h.pinned[place:unmoved])
-		h.pinned[place+i], unmoved = id, place
+		position, _ := slices.BinarySearchFunc(h.pinned[:unmoved], id, ID.compare)
+		copy(h.pinned[position+i+1:], h.pinned[position:unmoved])
+		h.pinned[position+i], unmoved = id, position
 	}
 }
 

@@ -69,7 +69,7 @@ func (b *Buffer) appendObservations(dst []evidence.Observation, s *session, repo
 		Session: s.id, Host: s.host, Period: report.Period, Final: report.Final, WantedMs: -1, UnchokedMs: -1,
 		Audit: s.join.Assignment != 0 && !s.public,
 	}
-	places := map[model.MemberID]int{0: len(dst)}
+	positions := map[model.MemberID]int{0: len(dst)}
 	dst = append(dst, blank)
 	size, pieceLength := swarm.Geometry()
 	var fromWitnesses int64
@@ -83,12 +83,12 @@ func (b *Buffer) appendObservations(dst []evidence.Observation, s *session, repo
 			fromWitnesses = model.Add(fromWitnesses, seen.Received)
 			continue
 		}
-		place, ok := places[member]
+		position, ok := positions[member]
 		if !ok {
-			place, places[member], blank.Member = len(dst), len(dst), member
+			position, positions[member], blank.Member = len(dst), len(dst), member
 			dst = append(dst, blank)
 		}
-		e := &dst[place]
+		e := &dst[position]
 		e.Received = model.Add(e.Received, seen.Received)
 		e.Verified = model.Add(e.Verified, verifiedBytes(seen, size, pieceLength))
 		e.Failed = model.Add(e.Failed, seen.Failed)

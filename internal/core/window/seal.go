@@ -91,7 +91,7 @@ func (d *Draft) dealObservations() {
 }
 
 func (d *Draft) encode() []byte {
-	room := make([]byte, 0, d.Bytes())
+	scratch := make([]byte, 0, d.Bytes())
 	members := d.Members()
 	if d.AllPriors != nil {
 		d.Priors = priorsOf(members, d.AllPriors())
@@ -99,7 +99,7 @@ func (d *Draft) encode() []byte {
 	slices.SortFunc(d.Silent, func(a, b evidence.Silent) int {
 		return cmp.Or(cmp.Compare(a.Member, b.Member), cmp.Compare(a.LastAtMs, b.LastAtMs), cmp.Compare(a.Left, b.Left))
 	})
-	return codec.Append(room, &d.Inputs)
+	return codec.Append(scratch, &d.Inputs)
 }
 
 // priorsOf picks the members' priors. Both lists are in order of member.
@@ -134,14 +134,14 @@ func (s *Sealed) Code(c *codec.Coder) {
 	if !c.Decoding() {
 		inputs = s.Inputs()
 	}
-	codec.SettledBytes(c, &inputs)
+	codec.ImmutableBytes(c, &inputs)
 	if c.Decoding() {
 		s.Inputs, s.Bytes = func() []byte { return inputs }, len(inputs)
 	}
 	codec.Int(c, &s.chunks)
 }
 
-// Seal freezes a Draft that the caller has completed and must not use again. It
+// Seal fixes a Draft that the caller has completed and must not use again. It
 // reports whether a witness saw any of the window.
 func (b *Buffer) Seal(d *Draft) (witnessed bool) {
 	b.sealed = &Sealed{window: d.Window, Inputs: sync.OnceValue(d.encode), Bytes: d.Bytes()}

@@ -90,8 +90,8 @@ func (t *trial) limit(policy *model.Policy) (sinceMs, limitMs int64) {
 	return t.openedAtMs, 2*policy.TrialIntervalMs() + policy.GraceMs()
 }
 
-// end returns how the trial ends, if that is settled.
-func (t *trial) end(clock *Clock, policy *model.Policy) (end evidence.TrialEnd, settled bool) {
+// end returns how the trial ends, if that is closed.
+func (t *trial) end(clock *Clock, policy *model.Policy) (end evidence.TrialEnd, ended bool) {
 	sinceMs, limitMs := t.limit(policy)
 	late := sinceMs <= clock.Ago(limitMs)
 	switch {
@@ -173,14 +173,14 @@ func (h *TrialHistory) Code(c *codec.Coder) {
 // the trials of a member that cannot be dialled, and must not end them.
 const fruitlessMax, fruitlessWithExcessMax = 3, 12
 
-// Settled reports whether more trials here would tell nothing for now. One pass settles it,
+// Conclusive reports whether more trials here would tell nothing for now. One pass is enough,
 // or two after a usable trial.
-func (h *TrialHistory) Settled() bool {
+func (h *TrialHistory) Conclusive() bool {
 	return h.Passed > min(h.Usable, 1) || h.Fruitless >= fruitlessMax && h.Usable == 0 || h.Fruitless >= fruitlessWithExcessMax
 }
 
 // Promising reports whether trials here have shown an excess, and may go on to.
-func (h *TrialHistory) Promising() bool { return h.Usable > 0 && !h.Settled() }
+func (h *TrialHistory) Promising() bool { return h.Usable > 0 && !h.Conclusive() }
 
 func (h *TrialHistory) count(result *evidence.Trial) {
 	h.Retry = 0

@@ -105,7 +105,7 @@ type TrialPeer interface {
 	Contested(sinceMs int64) bool
 }
 
-// OnTrial reports whether a member has a trial here that is not settled.
+// OnTrial reports whether a member has a trial here that is not closed.
 func (b *Buffer) OnTrial(member model.MemberID) bool {
 	s := b.closed.subject(member)
 	return s != nil && s.trial != nil
@@ -213,7 +213,7 @@ func (b *Buffer) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy)
 	case a.Uploaded > 0:
 		t.endedAtMs, t.claimed = clock.NowMs, a.Uploaded
 		t.shared, t.disturbed = a.OldPasskey || a.Peer.Shares(t.dial), a.Peer.Contested(t.openedAtMs)
-		b.settleTrial(s, clock, policy)
+		b.closeIfEnded(s, clock, policy)
 	case a.Current && a.Seeds:
 		if port, named := t.name(a.Addr, clock.NowMs, policy); named {
 			reply.Port = port
@@ -223,7 +223,7 @@ func (b *Buffer) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy)
 	return reply
 }
 
-// ReportTrial records what a witness says of a trial. A report of one that is settled, or
+// ReportTrial records what a witness says of a trial. A report of one that is closed, or
 // that was never this host's, changes nothing.
 func (b *Buffer) ReportTrial(event *model.WitnessEvent, clock *Clock, policy *model.Policy) {
 	i := slices.IndexFunc(b.closed.open, func(s openSubject) bool {
@@ -237,11 +237,11 @@ func (b *Buffer) ReportTrial(event *model.WitnessEvent, clock *Clock, policy *mo
 		b.waitedAtMs = clock.NowMs
 	}
 	s.trial.hearReport(event.Trial)
-	b.settleTrial(s, clock, policy)
+	b.closeIfEnded(s, clock, policy)
 }
 
-func (b *Buffer) settleTrial(s *subject, clock *Clock, policy *model.Policy) {
-	if end, settled := s.trial.end(clock, policy); settled {
+func (b *Buffer) closeIfEnded(s *subject, clock *Clock, policy *model.Policy) {
+	if end, ended := s.trial.end(clock, policy); ended {
 		b.closeTrial(s, end, clock, policy)
 	}
 }
@@ -268,7 +268,7 @@ func (b *Buffer) addTrial(result *evidence.Trial, clock *Clock, policy *model.Po
 	b.trials = append(b.trials, *result)
 }
 
-// OpenTrial names a trial that is not settled.
+// OpenTrial names a trial that is not closed.
 type OpenTrial struct {
 	Member model.MemberID
 	ID     uint64
@@ -291,12 +291,12 @@ func (b *Buffer) TrialDueAtMs(open OpenTrial, policy *model.Policy) (atMs int64,
 	return 0, false
 }
 
-// SettleLateTrial settles a member's open trial if it is out of time, and reports whether it
+// CloseLateTrial closes a member's open trial if it is out of time, and reports whether it
 // then went missing for lack of its report.
-func (b *Buffer) SettleLateTrial(member model.MemberID, clock *Clock, policy *model.Policy) (unreported bool) {
+func (b *Buffer) CloseLateTrial(member model.MemberID, clock *Clock, policy *model.Policy) (unreported bool) {
 	s := b.closed.subject(member)
 	unreported = s.trial.unreported()
-	b.settleTrial(s, clock, policy)
+	b.closeIfEnded(s, clock, policy)
 	return unreported && s.trial == nil
 }
 
@@ -318,7 +318,7 @@ func (b *Buffer) ForgetEndpoints(member model.MemberID) {
 	}
 }
 
-// OpenTrials yields the trials that are not settled, in no order.
+// OpenTrials yields the trials that are not closed, in no order.
 func (b *Buffer) OpenTrials() iter.Seq[OpenTrial] {
 	return func(yield func(OpenTrial) bool) {
 		for _, s := range b.closed.open {

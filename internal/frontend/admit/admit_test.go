@@ -63,7 +63,7 @@ func TestFinalEventsAreShedLast(t *testing.T) {
 	}
 }
 
-func TestTheRoomShrinksOnlyWhileRepliesAreSlow(t *testing.T) {
+func TestThePoolShrinksOnlyWhileRepliesAreSlow(t *testing.T) {
 	g := NewGate(capacity, 3*capacity)
 	poolAfter := func(event model.Event, waits ...time.Duration) int {
 		for range 20 {

@@ -107,7 +107,7 @@ func TestALeadersLossAtThePeakShedsNothing(t *testing.T) {
 }
 
 // Whatever becomes of a leader, an overloaded node goes on refusing its excess at once.
-func TestOverloadGetsNoPatience(t *testing.T) {
+func TestOverloadGetsNoFailoverMode(t *testing.T) {
 	for name, tr := range map[string]trial{
 		"a herd":                   {},
 		"a storm":                  {stormPercent: 90},
@@ -126,7 +126,7 @@ func TestOverloadGetsNoPatience(t *testing.T) {
 }
 
 // A starved node answers in bursts, and all its shards are silent in between.
-func TestAStarvedNodeGetsNoPatience(t *testing.T) {
+func TestAStarvedNodeGetsNoFailoverMode(t *testing.T) {
 	for _, burstEvery := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, time.Second} {
 		if o := (trial{offeredPerSec: 60_000, servedPerSec: 10_000, burstEvery: burstEvery}).run(7 * time.Second); o.inFlightMax > 12288 {
 			t.Errorf("bursts every %v: %+v", burstEvery, o)

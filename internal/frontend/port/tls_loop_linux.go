@@ -90,8 +90,8 @@ func (l *handshakeLoop) run(ctx context.Context) {
 		turnEnd := time.Now().Add(sliceTime)
 		ready, _ := unix.EpollWait(l.epoll, events, 0)
 		for _, event := range events[:max(ready, 0)] {
-			if place := l.suspended[event.Fd]; place != nil {
-				l.advance(place)
+			if element := l.suspended[event.Fd]; element != nil {
+				l.advance(element)
 			}
 		}
 		now := time.Now()
@@ -182,14 +182,14 @@ func (l *handshakeLoop) spare() (h *handshake) {
 }
 
 // advance runs a handshake until it must wait or is over.
-func (l *handshakeLoop) advance(place *list.Element) {
-	h, _ := place.Value.(*handshake)
+func (l *handshakeLoop) advance(element *list.Element) {
+	h, _ := element.Value.(*handshake)
 	finished, _ := h.resume()
 	if !finished {
 		return
 	}
 	delete(l.suspended, int32(h.fd))
-	l.byAge.Remove(place)
+	l.byAge.Remove(element)
 	if len(l.spares) < sparesMax {
 		l.spares = append(l.spares, h)
 	} else {

@@ -146,7 +146,7 @@ func (b *bench) load(ctx context.Context) (err error) {
 		b.say("imported %d members and their torrents in %.1f s", b.memberCount(), b.report.ImportSec)
 	}
 	began := time.Now()
-	if err = b.settle(ctx); err != nil {
+	if err = b.drain(ctx); err != nil {
 		return fmt.Errorf("preloading: %w", err)
 	}
 	b.report.PreloadSec = time.Since(began).Seconds()
@@ -167,11 +167,11 @@ func (b *bench) age(ctx context.Context) error {
 		for index := range b.stormFrom {
 			b.advance(index, b.workers[0].random)
 		}
-		if err := b.settle(ctx); err != nil {
+		if err := b.drain(ctx); err != nil {
 			return err
 		}
 		b.restart()
-		if err := b.settle(ctx); err != nil {
+		if err := b.drain(ctx); err != nil {
 			return err
 		}
 		b.say("restarted %d clients in %.1f s", b.stormFrom, time.Since(began).Seconds())
@@ -179,13 +179,13 @@ func (b *bench) age(ctx context.Context) error {
 	return nil
 }
 
-// settle uses kept-alive connections unless each member needs its own address.
-func (b *bench) settle(ctx context.Context) error {
+// drain uses kept-alive connections unless each member needs its own address.
+func (b *bench) drain(ctx context.Context) error {
 	connection := connectionNew
 	if !b.workers[0].spread || b.tls != nil {
 		connection = connectionKept
 	}
-	return b.onWorkers(connection, func(_ int, w *worker) error { return w.settle(ctx) })
+	return b.onWorkers(connection, func(_ int, w *worker) error { return w.drain(ctx) })
 }
 
 // onWorkers gives every worker a fresh driver, and runs them together.

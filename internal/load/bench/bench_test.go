@@ -111,7 +111,7 @@ func small() *Options {
 	}
 }
 
-func TestRefusalsCountAgainstTheRunAndAreSettled(t *testing.T) {
+func TestRefusalsCountAgainstTheRunAndAreRepeated(t *testing.T) {
 	t.Parallel()
 	for _, connection := range []string{"new", "keep-alive"} {
 		t.Run(connection, func(t *testing.T) {

@@ -30,7 +30,7 @@ type peer struct {
 	served               int32 // pieces that witnesses took from it and it has yet to claim; atomic
 	leecher              bool
 	started              bool // its first announce is acknowledged
-	unsettled            bool // its last announce carried bytes that are not
+	unacknowledged       bool // its last announce carried bytes that are not
 	busy                 bool // an announce is in flight
 }
 
@@ -42,7 +42,7 @@ type population struct {
 	peers     []peer
 	stormFrom int
 	restarts  uint64 // of every client, so far
-	// Claims come out of each swarm's debt, so the books balance and every member is honest.
+	// Claims come out of each swarm's debt, so the totals balance and every member is honest.
 	debts []debt
 }
 
@@ -164,5 +164,5 @@ func (p *population) advance(index int, random *rand.Rand) {
 	}
 	sent := served + p.debts[e.torrent].trade(e.member, received)
 	e.uploaded, e.downloaded = e.uploaded+sent*pieceBytes, e.downloaded+received*pieceBytes
-	e.unsettled = e.unsettled || sent+received > 0
+	e.unacknowledged = e.unacknowledged || sent+received > 0
 }

@@ -39,7 +39,7 @@ type account struct {
 // check first gets every byte that was sent acknowledged, so that the totals must
 // be exact and not merely within bounds.
 func (b *bench) check(ctx context.Context) error {
-	if err := b.settle(ctx); err != nil {
+	if err := b.drain(ctx); err != nil {
 		return fmt.Errorf("resending unacknowledged announces: %w", err)
 	}
 	expected := make([]account, b.memberCount())

@@ -28,10 +28,10 @@ const (
 	shunTime = time.Second
 	// burstMax bounds the sends between two looks at the replies.
 	burstMax = 64
-	// settleInFlight is the size of the closed loop that loads and settles, over all workers.
-	settleInFlight = 3072
-	// settleTimeout is how long that loop goes on without an acknowledgement.
-	settleTimeout = time.Minute
+	// drainInFlight is the size of the closed loop that loads and drains, over all workers.
+	drainInFlight = 3072
+	// drainTimeout is how long that loop goes on without an acknowledgement.
+	drainTimeout = time.Minute
 )
 
 // worker sends the announces of every stride'th peer. No other goroutine touches
@@ -84,7 +84,7 @@ func (w *worker) collect(report func(shot, answer)) {
 		e := &w.peers[s.peer]
 		e.busy = false
 		if result == acknowledged {
-			e.started, e.unsettled = true, false
+			e.started, e.unacknowledged = true, false
 		}
 		report(s, result)
 	})
@@ -149,9 +149,9 @@ func (w *worker) stormPeer(progress float64) int {
 	return first + (w.joined-1)*w.stride
 }
 
-// settle repeats the current announce of each resident that has not started and
+// drain repeats the current announce of each resident that has not started and
 // each peer with bytes in doubt, in a closed loop, until all are acknowledged.
-func (w *worker) settle(ctx context.Context) error {
+func (w *worker) drain(ctx context.Context) error {
 	var again []int
 	lastAck := time.Now()
 	report := func(s shot, result answer) {
@@ -163,14 +163,14 @@ func (w *worker) settle(ctx context.Context) error {
 	}
 	for next := w.first; ctx.Err() == nil && (next < len(w.peers) || len(again) > 0 || w.inFlight > 0); {
 		now := time.Now()
-		if now.Sub(lastAck) > settleTimeout && len(again) > 0 {
-			return fmt.Errorf("nothing was acknowledged for %v, for example %q", settleTimeout, w.appendRequest(nil, again[0], false))
+		if now.Sub(lastAck) > drainTimeout && len(again) > 0 {
+			return fmt.Errorf("nothing was acknowledged for %v, for example %q", drainTimeout, w.appendRequest(nil, again[0], false))
 		}
-		for ; len(again) > 0 && w.inFlight*w.stride < settleInFlight; again = again[1:] {
+		for ; len(again) > 0 && w.inFlight*w.stride < drainInFlight; again = again[1:] {
 			w.send(shot{peer: again[0], scheduled: now})
 		}
-		for ; next < len(w.peers) && w.inFlight*w.stride < settleInFlight; next += w.stride {
-			if e := &w.peers[next]; e.unsettled || (!e.started && next < w.stormFrom) {
+		for ; next < len(w.peers) && w.inFlight*w.stride < drainInFlight; next += w.stride {
+			if e := &w.peers[next]; e.unacknowledged || (!e.started && next < w.stormFrom) {
 				w.send(shot{peer: next, scheduled: now})
 			}
 		}

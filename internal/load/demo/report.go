@@ -19,8 +19,8 @@ import (
 
 const (
 	progressEvery = 10 * time.Second
-	// settling covers the last window, the wait until it is due, and its delivery.
-	settling = 4 * interval
+	// finalizing covers the last window, the wait until it is due, and its delivery.
+	finalizing = 4 * interval
 )
 
 // side sums the totals of the ring or of everyone else.
@@ -97,8 +97,8 @@ func (d *demo) actAsStaff(ctx context.Context, totals *api.Totals, venue *swarm.
 
 // conclude prints the verdicts beside the truth, and fails if they are wrong.
 func (d *demo) conclude(ctx context.Context, record *swarm.Record) error {
-	d.say("\nThe members have left. Waiting %s for the last windows to finalize.\n", settling)
-	sleep.For(ctx, settling)
+	d.say("\nThe members have left. Waiting %s for the last windows to finalize.\n", finalizing)
+	sleep.For(ctx, finalizing)
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "member\ttruth\tsent MB\tclaimed\tcredited\theld\tforfeited\tstanding\t")

@@ -34,8 +34,8 @@ type transfer interface {
 	// meet passes on a peer list. Nothing moves before the first, since an unknown
 	// peer's first announce is only a base.
 	meet([]netip.AddrPort)
-	// settle waits, once the transfer has ended, until its counters have stopped.
-	settle()
+	// drain waits, once the transfer has ended, until its counters have stopped.
+	drain()
 }
 
 // counters are a transfer's true totals, in bytes.
@@ -95,8 +95,8 @@ func (m *member) library() iter.Seq[cheat.Counts] {
 	return slices.Values(slices.Collect(maps.Values(m.counts)))
 }
 
-// book adds an acknowledged announce to the truth.
-func (m *member) book(sent, invented int64, firstLieHere bool, nowMs int64) {
+// addToTruth adds an acknowledged announce to the truth.
+func (m *member) addToTruth(sent, invented int64, firstLieHere bool, nowMs int64) {
 	const swarmsCounted = 10
 	m.mu.Lock()
 	defer m.mu.Unlock()

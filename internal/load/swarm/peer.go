@@ -182,7 +182,7 @@ func (p *peer) connect(conn *wire.Conn, dialled bool) {
 	delete(p.links, conn.PeerID)
 }
 
-func (p *peer) settle() {
+func (p *peer) drain() {
 	p.mu.Lock() // no connection is admitted after this
 	p.candidates = nil
 	p.mu.Unlock()

@@ -20,8 +20,8 @@ type role struct {
 	invents cheat.Lie
 	// tool is set for the user of one.
 	tool *cheat.Tool
-	// books adds the invented bytes to its downloads too, so the ring's books balance.
-	books bool
+	// reportsDownloads adds the invented bytes to its downloads too, so the ring's books balance.
+	reportsDownloads bool
 	// ring members join releases together, and a racer joins them all.
 	ring, races bool
 	// freeleech makes the releases that its ring joins freeleech.
@@ -55,8 +55,8 @@ var roles = withTools(map[string]role{
 
 	"ring":                   {ring: true, invents: cheat.WhileFresh(cheat.Inflate(cheat.RingFactor))},
 	"ring-everywhere":        {ring: true, invents: cheat.Inflate(cheat.RingFactor)},
-	"ring-booking":           {ring: true, books: true, invents: cheat.WhileFresh(cheat.Inflate(cheat.RingFactor))},
-	"ring-freeleech":         {ring: true, books: true, freeleech: true, invents: cheat.WhileFresh(cheat.Inflate(cheat.RingFactor))},
+	"ring-booking":           {ring: true, reportsDownloads: true, invents: cheat.WhileFresh(cheat.Inflate(cheat.RingFactor))},
+	"ring-freeleech":         {ring: true, reportsDownloads: true, freeleech: true, invents: cheat.WhileFresh(cheat.Inflate(cheat.RingFactor))},
 	"ring-hiding":            {ring: true, blocksWitnesses: true, invents: cheat.WhileFresh(cheat.Inflate(cheat.RingFactor))},
 	"ring-serving-witnesses": {ring: true, favoursWitnesses: true, invents: cheat.WhileFresh(cheat.Steady(cheat.WithLeechers))},
 	"ring-informed":          {ring: true, invents: cheat.InflateToMembers(cheat.RingFactor)},

@@ -55,4 +55,4 @@ func (t *stockTransfer) meet(addrs []netip.AddrPort) {
 	}
 }
 
-func (t *stockTransfer) settle() { t.torrent.SetMaxEstablishedConns(0) }
+func (t *stockTransfer) drain() { t.torrent.SetMaxEstablishedConns(0) }

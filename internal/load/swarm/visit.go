@@ -45,14 +45,14 @@ func (s *stage) visit(ctx, lastCall context.Context, m *member, visit Visit) err
 		}
 	}
 	leave()
-	t.settle()
+	t.drain()
 	if ok && !crashes && sleep.For(lastCall, rand.N(s.leavingSpread())) {
 		a.announce(lastCall, model.EventStopped)
 	}
 	return nil
 }
 
-// announcer turns one transfer's counters into claims, and books those that the
+// announcer turns one transfer's counters into claims, and records those that the
 // tracker acknowledges.
 type announcer struct {
 	stage    *stage
@@ -89,7 +89,7 @@ func (a *announcer) announce(ctx context.Context, event model.Event) bool {
 		InfoHash: self.Torrent.InfoHash, PeerID: self.PeerID, Addr: self.Listen, Event: event,
 		Uploaded: totals.sent + a.invented + invented, Downloaded: totals.received, Left: totals.left,
 	}
-	if m.books {
+	if m.reportsDownloads {
 		claim.Downloaded += a.invented + invented
 	}
 	if m.hidesDownloads {
@@ -107,7 +107,7 @@ func (a *announcer) announce(ctx context.Context, event model.Event) bool {
 		a.stage.unanswered.Add(1)
 		return false
 	}
-	m.book(sent, invented, invented > 0 && a.invented == 0, now.UnixMilli())
+	m.addToTruth(sent, invented, invented > 0 && a.invented == 0, now.UnixMilli())
 	a.stage.moved.Add(sent)
 	a.at, a.last, a.invented = now, totals, a.invented+invented
 	a.interval = time.Duration(reply.IntervalSec) * time.Second

@@ -58,7 +58,7 @@ func TestRecordedTracesAreExactAndConvictNobodyHonest(t *testing.T) {
 			}
 			judged := map[model.MemberID]int64{}
 			options := minute
-			options.OnStep = func(step *ledger.PlacedStep) { judged[step.Member] += step.Outcome.Verdict.Claimed }
+			options.OnStep = func(step *ledger.StoredStep) { judged[step.Member] += step.Outcome.Verdict.Claimed }
 			results := run(t, load(t, path), options)
 			if len(results) != len(members) {
 				t.Fatalf("%d results for %d members", len(results), len(members))

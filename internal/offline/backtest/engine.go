@@ -24,7 +24,7 @@ type Options struct {
 	// OnWindow, if set, sees each window as it is scored.
 	OnWindow func(*evidence.Inputs, *evidence.Result)
 	// OnStep, if set, sees each verdict and credit entry, in order for each member.
-	OnStep func(*ledger.PlacedStep)
+	OnStep func(*ledger.StoredStep)
 	// Archives, if set, gives each shard somewhere to keep its history. It does not go with OnStep.
 	Archives func(fsm.Group) fsm.Archive
 }

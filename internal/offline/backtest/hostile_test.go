@@ -104,14 +104,14 @@ func declared(t *testing.T, options Options, size func() int64) *Engine {
 }
 
 // Each stage has hostile tests of its own. This one feeds each the others' output.
-func TestNonsenseLeavesTheBooksSound(t *testing.T) {
+func TestNonsenseLeavesTheTotalsSound(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := hostile{rand.New(rand.NewPCG(seed, 1)), hostileStartMs}
 			judged, latest := map[model.MemberID]int64{}, map[model.MemberID]ledger.Totals{}
 			options := minute
-			options.OnStep = func(step *ledger.PlacedStep) {
+			options.OnStep = func(step *ledger.StoredStep) {
 				v, was, is := &step.Outcome.Verdict, latest[step.Member], step.After
 				if v.Credited < 0 || v.Credited > v.Claimed || is.Credited < was.Credited || is.Forfeited < was.Forfeited ||
 					is.Credited > is.Claimed-is.Forfeited {
@@ -189,7 +189,7 @@ func TestAFloodCannotSwellAWindow(t *testing.T) {
 	options := Options{WindowMs: 1800_000, IntervalMs: 1800_000}
 	options.OnWindow = func(in *evidence.Inputs, _ *evidence.Result) { largest = max(largest, len(codec.Encode(in))) }
 	var judged int64
-	options.OnStep = func(step *ledger.PlacedStep) { judged += step.Outcome.Verdict.Claimed }
+	options.OnStep = func(step *ledger.StoredStep) { judged += step.Outcome.Verdict.Claimed }
 	e := declared(t, options, func() int64 { return 1 << 40 })
 	line := trace.Line{Type: trace.TypeAnnounce, AtMs: hostileStartMs, Announce: model.Announce{Member: 1, Addr: endpointOf(1)}}
 	for i := range int64(announces) {

@@ -84,7 +84,7 @@ func (e *Engine) showSteps(group fsm.Group) error {
 			return err
 		}
 		for i := range page.Steps {
-			request.Member, request.After = page.Steps[i].Member, page.Steps[i].Place
+			request.Member, request.After = page.Steps[i].Member, page.Steps[i].Position
 			e.options.OnStep(&page.Steps[i])
 		}
 	}

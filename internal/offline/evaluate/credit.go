@@ -60,7 +60,7 @@ func (t *trueClaims) add(claim *simulate.Claim) {
 }
 
 // observe counts one step of a member's history.
-func (c *Claims) observe(step *ledger.PlacedStep, truths *trueClaims) {
+func (c *Claims) observe(step *ledger.StoredStep, truths *trueClaims) {
 	v, key := &step.Outcome.Verdict, claimKey{step.Member, windowKey{infoHash: step.Finding.InfoHash}}
 	if step.Outcome.HasVerdict {
 		c.lastClaimMs = max(c.lastClaimMs, v.WindowStartMs)

@@ -165,7 +165,7 @@ func (c *collector) window(in *evidence.Inputs, result *evidence.Result) {
 	}
 }
 
-func (c *collector) step(step *ledger.PlacedStep) {
+func (c *collector) step(step *ledger.StoredStep) {
 	c.member(step.Member).Claims.observe(step, c.truths)
 	if !step.Outcome.HasVerdict {
 		return

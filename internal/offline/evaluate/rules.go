@@ -28,19 +28,19 @@ func (s speed) bytesPerMs() float64 { return float64(s.bytes) / float64(max(s.ms
 // speedsIn returns the speed of each member that claims upload in a window.
 func speedsIn(in *evidence.Inputs) []speed {
 	var speeds []speed
-	places := map[model.MemberID]int{}
+	positions := map[model.MemberID]int{}
 	for i := range in.Claims {
 		claim := &in.Claims[i]
 		if claim.Uploaded == 0 {
 			continue
 		}
-		place, known := places[claim.Member]
+		position, known := positions[claim.Member]
 		if !known {
-			place, places[claim.Member] = len(speeds), len(speeds)
+			position, positions[claim.Member] = len(speeds), len(speeds)
 			speeds = append(speeds, speed{member: claim.Member})
 		}
-		speeds[place].bytes = model.Add(speeds[place].bytes, claim.Uploaded)
-		speeds[place].ms += claim.LengthMs()
+		speeds[position].bytes = model.Add(speeds[position].bytes, claim.Uploaded)
+		speeds[position].ms += claim.LengthMs()
 	}
 	return speeds
 }

@@ -56,8 +56,8 @@ func (a *auditor) answer(line *trace.Line) (model.AnnounceReply, error) {
 	return a.reply, err
 }
 
-// place lets the machines ask for tasks, and the planner run when it is due.
-func (a *auditor) place() error {
+// plan lets the machines ask for tasks, and the planner run when it is due.
+func (a *auditor) plan() error {
 	w := a.world
 	if err := a.engine.Advance(w.nowMs); err != nil {
 		return err

@@ -3,7 +3,7 @@ package simulate
 import "github.com/lanternhold/lanternhold/internal/core/model"
 
 // oneCopyRing already holds the data. On freeleech torrents each member pretends
-// to download it within an hour, and claims one copy as upload. The books balance
+// to download it within an hour, and claims one copy as upload. The totals balance
 // and every piece can be shown, so nothing proves it.
 func oneCopyRing(w *world) { w.form(w.oneCopyEach("ring-one-copy")) }
 

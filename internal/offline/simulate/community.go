@@ -27,7 +27,7 @@ func community(w *world) {
 	// Behaviours are cast after the stage is set, so nobody acts before the clock runs.
 	w.after(0, func() {
 		for _, m := range w.members {
-			w.settle(m)
+			w.populate(m)
 		}
 	})
 	w.repeat(day/(oldDownloadsPerMemberDay*members), func() {
@@ -45,8 +45,8 @@ func community(w *world) {
 	})
 }
 
-// settle gives a member its old torrents and its daily round.
-func (w *world) settle(m *member) {
+// populate gives a member its old torrents and its daily round.
+func (w *world) populate(m *member) {
 	if m.abstains {
 		return
 	}

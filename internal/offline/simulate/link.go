@@ -22,7 +22,7 @@ const (
 type link struct {
 	from, to *peer
 	back     *link
-	place    int // in from.links
+	position int // in from.links
 	openedMs int64
 	// quality is this path's weight when the sender's uplink is shared out.
 	quality         float64
@@ -54,7 +54,7 @@ func (w *world) connect(p, remote *peer) {
 	quality := w.around(1, 0.5)
 	for i, ends := range [2][2]*peer{{p, remote}, {remote, p}} {
 		from, to := ends[0], ends[1]
-		pair[i] = link{from: from, to: to, back: &pair[1-i], place: len(from.links), openedMs: w.nowMs, quality: quality}
+		pair[i] = link{from: from, to: to, back: &pair[1-i], position: len(from.links), openedMs: w.nowMs, quality: quality}
 		from.links = append(from.links, &pair[i])
 		if to.session != nil {
 			w.sight(&pair[i], to == p)
@@ -66,7 +66,7 @@ func (l *link) close() {
 	for _, half := range [2]*link{l, l.back} {
 		p := half.from
 		last := p.links[len(p.links)-1]
-		p.links[half.place], last.place = last, half.place
+		p.links[half.position], last.position = last, half.position
 		p.links = p.links[:len(p.links)-1]
 		half.closed = true
 		half.waste()

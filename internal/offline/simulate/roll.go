@@ -29,8 +29,8 @@ type rollLists struct {
 }
 
 type rollList struct {
-	entries []rollEntry
-	places  map[netip.AddrPort]int
+	entries   []rollEntry
+	positions map[netip.AddrPort]int
 }
 
 type rollEntry struct {
@@ -43,8 +43,8 @@ func (r *roll) answer(line *trace.Line) (model.AnnounceReply, error) {
 	case line.Type == trace.TypeTorrent:
 		r.lists[line.Torrent.InfoHash] = &rollLists{
 			swarm:     r.world.swarms[len(r.world.swarms)-1],
-			seeders:   rollList{places: map[netip.AddrPort]int{}},
-			leechers:  rollList{places: map[netip.AddrPort]int{}},
+			seeders:   rollList{positions: map[netip.AddrPort]int{}},
+			leechers:  rollList{positions: map[netip.AddrPort]int{}},
 			witnesses: map[string]netip.AddrPort{},
 		}
 	case line.Type == trace.TypeAnnounce && line.Announce.Addr.Addr().Is4():
@@ -60,7 +60,7 @@ func (r *roll) answer(line *trace.Line) (model.AnnounceReply, error) {
 	return model.AnnounceReply{}, nil
 }
 
-func (r *roll) place() error {
+func (r *roll) plan() error {
 	for _, s := range r.wanted {
 		r.world.watch(s)
 	}
@@ -79,7 +79,7 @@ func (r *roll) announce(a *model.Announce) model.AnnounceReply {
 		own.remove(a.Addr)
 		return model.AnnounceReply{}
 	}
-	if _, known := own.places[a.Addr]; !known && a.Left == lists.swarm.Size && w.fresh(lists.swarm) && w.chance(coverage/(1-coverage)) {
+	if _, known := own.positions[a.Addr]; !known && a.Left == lists.swarm.Size && w.fresh(lists.swarm) && w.chance(coverage/(1-coverage)) {
 		r.wanted = append(r.wanted, lists.swarm)
 	}
 	own.put(a.Addr, w.nowMs+2*w.IntervalMs)
@@ -119,23 +119,23 @@ func (r *roll) draw(l *rollList, count int) {
 }
 
 func (l *rollList) put(addr netip.AddrPort, untilMs int64) {
-	if place, known := l.places[addr]; known {
-		l.entries[place].untilMs = untilMs
+	if plan, known := l.positions[addr]; known {
+		l.entries[plan].untilMs = untilMs
 		return
 	}
-	l.places[addr] = len(l.entries)
+	l.positions[addr] = len(l.entries)
 	l.entries = append(l.entries, rollEntry{addr, untilMs})
 }
 
 func (l *rollList) remove(addr netip.AddrPort) {
-	if place, known := l.places[addr]; known {
-		l.swap(place, len(l.entries)-1)
+	if plan, known := l.positions[addr]; known {
+		l.swap(plan, len(l.entries)-1)
 		l.entries = l.entries[:len(l.entries)-1]
-		delete(l.places, addr)
+		delete(l.positions, addr)
 	}
 }
 
 func (l *rollList) swap(i, j int) {
 	l.entries[i], l.entries[j] = l.entries[j], l.entries[i]
-	l.places[l.entries[i].addr], l.places[l.entries[j].addr] = i, j
+	l.positions[l.entries[i].addr], l.positions[l.entries[j].addr] = i, j
 }

@@ -109,7 +109,7 @@ type Claim struct {
 type Outcome struct {
 	// Members is in order of member.
 	Members []truth.Member
-	// Period is when bytes moved. Announces go on a little longer, to close the books.
+	// Period is when bytes moved. Announces go on a little longer, to close the totals.
 	Period model.Period
 	// MovedBytes is all payload, and WitnessBytes the part that witnesses took.
 	MovedBytes   int64
@@ -141,7 +141,7 @@ func Run(ctx context.Context, config Config) (*Outcome, error) {
 		w.runUntil(stepEndMs)
 		w.step()
 		if !w.network.down && !w.over() {
-			w.fail(w.tracker.place())
+			w.fail(w.tracker.plan())
 		}
 		if config.Progress != nil {
 			config.Progress(float64(stepEndMs-startMs) / float64(lastMs-startMs))

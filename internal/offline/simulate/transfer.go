@@ -43,7 +43,7 @@ func (w *world) openFlows() {
 				continue
 			}
 			p.tally(w.nowMs)
-			p.offered, p.room = 0, float64(p.wants-p.got)
+			p.offered, p.capacity = 0, float64(p.wants-p.got)
 			if p.session != nil {
 				continue
 			}
@@ -89,7 +89,7 @@ func (w *world) applyFlow(f flow) {
 		return
 	}
 	// The last bytes come from everyone, and not from whichever flow is first.
-	taken := min(1, to.downBytesPerMs*float64(w.stepMs)/to.member.offered, to.room/to.offered)
+	taken := min(1, to.downBytesPerMs*float64(w.stepMs)/to.member.offered, to.capacity/to.offered)
 	bytes := min(int64(math.Ceil(f.bytes*taken)), to.fetchable(from))
 	if bytes == 0 {
 		return

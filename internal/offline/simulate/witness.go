@@ -88,8 +88,8 @@ func (w *world) watch(s *swarm) {
 		if p == nil {
 			continue
 		}
-		for _, place := range w.random.Perm(len(s.peers))[:min(len(s.peers), numWant)] {
-			w.dial(p, s.peers[place].addr)
+		for _, position := range w.random.Perm(len(s.peers))[:min(len(s.peers), numWant)] {
+			w.dial(p, s.peers[position].addr)
 		}
 		return
 	}

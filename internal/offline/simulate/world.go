@@ -17,8 +17,8 @@ const stepsPerInterval = 30
 type tracker interface {
 	// answer takes each line of the trace. The reply is valid until the next.
 	answer(*trace.Line) (model.AnnounceReply, error)
-	// place is called after each step in which the tracker is up.
-	place() error
+	// plan is called after each step in which the tracker is up.
+	plan() error
 }
 
 // world is the state of one run.
@@ -105,7 +105,7 @@ func (w *world) write(line *trace.Line) {
 	}
 }
 
-// over reports whether bytes have stopped moving, and only the books remain to close.
+// over reports whether bytes have stopped moving, and only the totals remain to close.
 func (w *world) over() bool { return w.nowMs >= w.endMs }
 
 // after does something later.

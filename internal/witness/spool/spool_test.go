@@ -53,7 +53,7 @@ func TestPowerLossKeepsWhatWasAdded(t *testing.T) {
 	}
 }
 
-func TestOnlyTheLastDraftOfAnUnreportedStayIsQueued(t *testing.T) {
+func TestOnlyTheLastDraftOfAnUnreportedSessionIsQueued(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	s := open(t, disk)
 	check(t, errors.Join(s.Draft(1, []byte("a")), s.Draft(2, []byte("b")), s.Add(2, []byte("B")), s.Draft(1, []byte("A"))))

@@ -63,7 +63,7 @@ func (t *Tally) code(c *codec.Coder) {
 	codec.Uint(c, &t.Runs)
 }
 
-// Fell reports whether counters lie below marks. Clients book wasted bytes out
+// Fell reports whether counters lie below marks. Clients take wasted bytes out
 // of downloaded again, so that counts only once it has halved.
 func Fell(uploaded, downloaded, markUp, markDown int64) bool {
 	return uploaded < markUp || downloaded < markDown-downloaded
@@ -88,15 +88,15 @@ func (t *Tally) read(s Step) {
 
 // Gaps keeps the announces that follow a missing number.
 type Gaps struct {
-	settled Tally  // up to the first missing number
-	steps   []Step // after it, in order
+	contiguous Tally  // up to the first missing number
+	steps      []Step // after it, in order
 	// countedUp and countedDown are the highest sums so far.
 	countedUp, countedDown int64
 }
 
 // Code implements codec.Value.
 func (g *Gaps) Code(c *codec.Coder) {
-	g.settled.code(c)
+	g.contiguous.code(c)
 	codec.Slice(c, &g.steps)
 	codec.Int(c, &g.countedUp)
 	codec.Int(c, &g.countedDown)
@@ -123,7 +123,7 @@ func Observe(tally Tally, gaps *Gaps, next Step) (Result, bool) {
 			tally.read(next)
 			return Result{Tally: tally, Uploaded: tally.sumUp, Downloaded: tally.sumDown}, true
 		}
-		gaps = &Gaps{settled: tally}
+		gaps = &Gaps{contiguous: tally}
 	}
 	if inserted := gaps.insert(next); !inserted {
 		return Result{}, false
@@ -134,7 +134,7 @@ func Observe(tally Tally, gaps *Gaps, next Step) (Result, bool) {
 // insert adds an announce, unless its number was seen or given up.
 func (g *Gaps) insert(s Step) bool {
 	i, _ := slices.BinarySearchFunc(g.steps, s.First, func(have Step, seq uint64) int { return cmp.Compare(have.Last, seq) })
-	if s.First <= g.settled.Seq || i < len(g.steps) && g.steps[i].First <= s.First {
+	if s.First <= g.contiguous.Seq || i < len(g.steps) && g.steps[i].First <= s.First {
 		return false
 	}
 	if i >= 2 && continues(g.steps[i-2], g.steps[i-1]) && continues(g.steps[i-1], s) {
@@ -143,8 +143,8 @@ func (g *Gaps) insert(s Step) bool {
 	} else {
 		g.steps = slices.Insert(g.steps, i, s)
 	}
-	for len(g.steps) > StepsMax || len(g.steps) > 0 && g.steps[0].First == g.settled.Seq+1 {
-		g.settled.read(g.steps[0])
+	for len(g.steps) > StepsMax || len(g.steps) > 0 && g.steps[0].First == g.contiguous.Seq+1 {
+		g.contiguous.read(g.steps[0])
 		g.steps = slices.Delete(g.steps, 0, 1)
 	}
 	return true
@@ -158,7 +158,7 @@ func continues(previous, next Step) bool {
 
 // recount reads all that has arrived.
 func (g *Gaps) recount() Result {
-	result := Result{Tally: g.settled}
+	result := Result{Tally: g.contiguous}
 	for _, s := range g.steps {
 		result.Tally.read(s)
 		result.Gaps = g

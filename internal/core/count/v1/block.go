@@ -26,14 +26,14 @@ func (b block) writtenAtMs() int64 { return int64(b[1]) | int64(b[2])<<32 }
 
 func (b block) setWrittenAtMs(atMs int64) { b[1], b[2] = uint32(atMs), uint32(atMs>>32) }
 
-// room returns the prints, and then a zero for each that still fits.
-func (b block) room() []uint32 { return b[blockHeaderWords:] }
+// slots returns the prints, and then a zero for each that still fits.
+func (b block) slots() []uint32 { return b[blockHeaderWords:] }
 
 func (b block) prints() []uint32 {
-	if i := slices.Index(b.room(), 0); i >= 0 {
-		return b.room()[:i]
+	if i := slices.Index(b.slots(), 0); i >= 0 {
+		return b.slots()[:i]
 	}
-	return b.room()
+	return b.slots()
 }
 
 // blockID is a block's index in its pool, above the bits that name the pool. Zero is none.
@@ -97,13 +97,13 @@ func (s *blockStore) add(newest *blockID, hash uint32, nowMs int64) (lengthened 
 	case filled == blockPrints:
 		*newest, filled, lengthened = s.take(1), 0, true
 		*s.at(*newest).older() = was
-	case filled == len(s.at(was).room()):
+	case filled == len(s.at(was).slots()):
 		*newest = s.take(filled + 1)
 		copy(s.at(*newest), s.at(was))
 		s.give(was)
 	}
 	b := s.at(*newest)
-	b.room()[filled] = hash
+	b.slots()[filled] = hash
 	b.setWrittenAtMs(nowMs)
 	return lengthened
 }
@@ -136,6 +136,6 @@ func (s *blockStore) code(c *codec.Coder, link *blockID) {
 			*link = s.take(filled)
 			s.at(*link).setWrittenAtMs(writtenAtMs)
 		}
-		codeWords(c, s.at(*link).room()[:filled])
+		codeWords(c, s.at(*link).slots()[:filled])
 	}
 }

@@ -54,8 +54,8 @@ type Age uint8
 const (
 	// Stale announces were overtaken, and say nothing of the peer's present.
 	Stale Age = iota
-	// Doubtful ones may be replays, or the start of a run not yet confirmed.
-	Doubtful
+	// Ambiguous ones may be replays, or the start of a run not yet confirmed.
+	Ambiguous
 	// Repeated ones match the marks: an idle peer, or a copy of the newest.
 	Repeated
 	// Newest ones were never seen before, and follow all that were.

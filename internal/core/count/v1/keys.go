@@ -58,7 +58,7 @@ func (m *Memory) observeOtherKey(r *Record, a *model.Announce, key uint32, at Ti
 		if past := &eras[i]; key == past.firstKey || key == past.lastKey {
 			if past.twinFromMs != 0 && at.NowMs > past.twinFromMs {
 				past.endedAtMs = at.NowMs
-				return Outcome{Age: Doubtful}, true
+				return Outcome{Age: Ambiguous}, true
 			}
 			dup := m.remember(r, fingerprint(a, past.salt(a, past.firstKey)), volume(a), at.NowMs)
 			out := past.observe(a, dup, at)

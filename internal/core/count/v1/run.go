@@ -84,7 +84,7 @@ func (r *run) observe(a *model.Announce, dup bool, at Time) Outcome {
 	case dup && atMarks:
 		return Outcome{Age: Repeated}
 	case dup && r.armed():
-		return Outcome{Age: Doubtful}
+		return Outcome{Age: Ambiguous}
 	case dup:
 		return Outcome{Age: Stale}
 	case a.Event == model.EventStarted && atMarks && !overtakes:
@@ -92,8 +92,8 @@ func (r *run) observe(a *model.Announce, dup bool, at Time) Outcome {
 		r.state = stateOpen
 	}
 	runs, recent := r.runs, at.NowMs-r.changedAtMs <= at.GraceMs
-	if !r.settleRun(a, lower, recent, at.NowMs) {
-		return Outcome{Age: Doubtful}
+	if !r.assignRun(a, lower, recent, at.NowMs) {
+		return Outcome{Age: Ambiguous}
 	}
 	out := r.raise(a, at.NowMs)
 	if r.runs != runs && recent {
@@ -102,10 +102,10 @@ func (r *run) observe(a *model.Announce, dup bool, at Time) Outcome {
 	return out
 }
 
-// settleRun decides which run a never-seen announce belongs to, and opens a new
+// assignRun decides which run a never-seen announce belongs to, and opens a new
 // one if need be. It returns false to hold the announce back, which loses
 // nothing once another follows.
-func (r *run) settleRun(a *model.Announce, lower, recent bool, nowMs int64) bool {
+func (r *run) assignRun(a *model.Announce, lower, recent bool, nowMs int64) bool {
 	switch {
 	case !r.armed():
 		return r.flags&flagQuiet == 0 || !recent
@@ -131,7 +131,7 @@ func (r *run) raise(a *model.Announce, nowMs int64) Outcome {
 	}
 	lower := r.above(a)
 	if lower {
-		out.Age = Doubtful
+		out.Age = Ambiguous
 	}
 	if out.Uploaded > 0 || out.Downloaded > 0 {
 		r.uploaded += out.Uploaded

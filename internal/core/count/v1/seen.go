@@ -64,7 +64,7 @@ func (m *Memory) contains(r *Record, hash uint32) bool {
 		return true
 	}
 	for i := r.seen.blocks; i != 0; i = *m.blocks.at(i).older() {
-		if slices.Contains(m.blocks.at(i).room(), hash) {
+		if slices.Contains(m.blocks.at(i).slots(), hash) {
 			return true
 		}
 	}
@@ -131,7 +131,7 @@ func (r *rare) spill(b block, nowMs int64) {
 	}
 	f := r.filters[len(r.filters)-1]
 	f.writtenAtMs = nowMs
-	for _, hash := range b.room() {
+	for _, hash := range b.slots() {
 		for _, bit := range probes(hash) {
 			f.bits[bit/8] |= 1 << (bit % 8)
 		}

@@ -23,11 +23,11 @@ type Balance struct {
 	ConvictedAtMs  int64 // zero unless convicted
 	GuiltyVerdicts int64
 
-	// doubtedWeighted is Doubted() with its multipliers, and lost and lostWeighted the
+	// judgedHeldWeighted is JudgedHeld() with its multipliers, and lost and lostWeighted the
 	// forfeited bytes that nothing has made up for.
-	doubtedWeighted    int64
+	judgedHeldWeighted int64
 	lost, lostWeighted int64
-	// ages says when Doubted() was held, oldest first.
+	// ages says when JudgedHeld() was held, oldest first.
 	ages []age
 }
 
@@ -45,7 +45,7 @@ func (b *Balance) CodeTotals(c *codec.Coder) {
 
 // CodeWithheld codes the rest.
 func (b *Balance) CodeWithheld(c *codec.Coder) {
-	codec.Int(c, &b.doubtedWeighted)
+	codec.Int(c, &b.judgedHeldWeighted)
 	codec.Int(c, &b.lost)
 	codec.Near(c, &b.lostWeighted, b.lost)
 	codec.Slice(c, &b.ages)
@@ -62,7 +62,7 @@ func (b *Balance) CodeWindows(c *codec.Coder) {
 func (b *Balance) Pending() int64 { return b.Claimed - b.Judged }
 
 // Withheld returns the bytes that Restore can pay for.
-func (b *Balance) Withheld() int64 { return b.Doubted() + b.lost }
+func (b *Balance) Withheld() int64 { return b.JudgedHeld() + b.lost }
 
 // Claim adds announced upload, which starts as held.
 func (b *Balance) Claim(uploaded int64) { b.Claimed = model.Add(b.Claimed, uploaded) }
@@ -70,9 +70,9 @@ func (b *Balance) Claim(uploaded int64) { b.Claimed = model.Add(b.Claimed, uploa
 // Held returns the claimed bytes that are neither credited nor forfeited.
 func (b *Balance) Held() int64 { return b.Claimed - b.Credited - b.Forfeited }
 
-// Doubted returns the part of Held that a verdict did not credit. The rest only
+// JudgedHeld returns the part of Held that a verdict did not credit. The rest only
 // waits for its window.
-func (b *Balance) Doubted() int64 { return b.Judged - b.Credited - b.Forfeited }
+func (b *Balance) JudgedHeld() int64 { return b.Judged - b.Credited - b.Forfeited }
 
 // age is bytes that were held during a period.
 type age struct {
@@ -97,7 +97,7 @@ func (b *Balance) Hold(bytes, weighted int64, policy *model.Policy, nowMs int64)
 
 // HoldFrom is Hold for the bytes of the window that starts at windowMs.
 func (b *Balance) HoldFrom(windowMs, bytes, weighted int64, policy *model.Policy, nowMs int64) {
-	b.doubtedWeighted = model.Add(b.doubtedWeighted, weighted)
+	b.judgedHeldWeighted = model.Add(b.judgedHeldWeighted, weighted)
 	if bytes == 0 {
 		return
 	}
@@ -138,18 +138,18 @@ func (b *Balance) HeldSinceMs() (int64, bool) {
 	return b.ages[0].FromMs, true
 }
 
-// settle takes the oldest bytes out of Doubted(), and returns them with their
+// takeHeld takes the oldest bytes out of JudgedHeld(), and returns them with their
 // multipliers: at weighted if that is known, and otherwise at the average.
 // The caller adds them to Credited or Forfeited.
-func (b *Balance) settle(bytes, weighted int64) int64 {
+func (b *Balance) takeHeld(bytes, weighted int64) int64 {
 	if bytes == 0 {
 		return 0
 	}
-	if weighted < 0 || bytes == b.Doubted() {
-		weighted = model.Scale(b.doubtedWeighted, bytes, b.Doubted())
+	if weighted < 0 || bytes == b.JudgedHeld() {
+		weighted = model.Scale(b.judgedHeldWeighted, bytes, b.JudgedHeld())
 	}
-	weighted = min(weighted, b.doubtedWeighted)
-	b.doubtedWeighted -= weighted
+	weighted = min(weighted, b.judgedHeldWeighted)
+	b.judgedHeldWeighted -= weighted
 	for len(b.ages) > 0 && b.ages[0].bytes <= bytes {
 		bytes, b.ages = bytes-b.ages[0].bytes, b.ages[1:]
 	}
@@ -162,18 +162,18 @@ func (b *Balance) settle(bytes, weighted int64) int64 {
 
 // Release credits doubted bytes. weighted is their worth, or -1 for the average.
 func (b *Balance) Release(entry *Entry, bytes, weighted int64) {
-	bytes = max(0, min(bytes, b.Doubted()))
-	b.Pay(entry, bytes, b.settle(bytes, weighted))
+	bytes = max(0, min(bytes, b.JudgedHeld()))
+	b.Pay(entry, bytes, b.takeHeld(bytes, weighted))
 }
 
 // ReleaseAt is Release at exactly the worth of the backing. Forfeit can only take bytes at the
 // average multiplier, so this first moves the difference between the doubted and the lost ones.
 func (b *Balance) ReleaseAt(entry *Entry, bytes, weighted int64) {
-	if paid := min(bytes, b.Doubted()); paid > 0 && b.lost > 0 {
-		withheld := model.Add(b.doubtedWeighted, b.lostWeighted)
+	if paid := min(bytes, b.JudgedHeld()); paid > 0 && b.lost > 0 {
+		withheld := model.Add(b.judgedHeldWeighted, b.lostWeighted)
 		weighted = min(model.Scale(weighted, paid, bytes), withheld)
-		if paid == b.Doubted() || weighted > b.doubtedWeighted {
-			b.doubtedWeighted, b.lostWeighted = weighted, withheld-weighted
+		if paid == b.JudgedHeld() || weighted > b.judgedHeldWeighted {
+			b.judgedHeldWeighted, b.lostWeighted = weighted, withheld-weighted
 		}
 	}
 	b.Release(entry, bytes, weighted)
@@ -188,14 +188,14 @@ func (b *Balance) Pay(entry *Entry, bytes, weighted int64) {
 
 // Forfeit takes doubted bytes away for good.
 func (b *Balance) Forfeit(entry *Entry, bytes int64) {
-	b.lostWeighted = model.Add(b.lostWeighted, b.settle(bytes, -1))
+	b.lostWeighted = model.Add(b.lostWeighted, b.takeHeld(bytes, -1))
 	b.Forfeited, b.lost, entry.Forfeited = b.Forfeited+bytes, b.lost+bytes, entry.Forfeited+bytes
 }
 
 // Restore pays for bytes that were withheld: first the doubted ones, and then,
 // since forfeiture is final, compensation for lost ones.
 func (b *Balance) Restore(entry *Entry, bytes int64) {
-	lost := max(0, min(bytes-b.Doubted(), b.lost))
+	lost := max(0, min(bytes-b.JudgedHeld(), b.lost))
 	b.Release(entry, bytes, -1)
 	weighted := model.Scale(b.lostWeighted, lost, b.lost)
 	b.Pay(entry, 0, weighted)
@@ -204,7 +204,7 @@ func (b *Balance) Restore(entry *Entry, bytes int64) {
 
 // RestoreAt is Restore for bytes whose worth with their multipliers is known.
 func (b *Balance) RestoreAt(entry *Entry, bytes, weighted int64) {
-	before, lost := b.Awarded, max(0, min(bytes-b.Doubted(), b.lost))
+	before, lost := b.Awarded, max(0, min(bytes-b.JudgedHeld(), b.lost))
 	b.Release(entry, bytes, weighted)
 	b.Compensate(entry, lost, weighted-(b.Awarded-before))
 }
@@ -216,13 +216,13 @@ func (b *Balance) Compensate(entry *Entry, bytes, weighted int64) {
 		return
 	}
 	// As in ReleaseAt, the forfeit took them at the average multiplier.
-	withheld := model.Add(b.doubtedWeighted, b.lostWeighted)
+	withheld := model.Add(b.judgedHeldWeighted, b.lostWeighted)
 	weighted = max(0, min(weighted, withheld))
 	if bytes == b.Withheld() {
 		weighted = withheld
 	}
 	if bytes == b.lost || weighted > b.lostWeighted {
-		b.doubtedWeighted, b.lostWeighted = withheld-weighted, weighted
+		b.judgedHeldWeighted, b.lostWeighted = withheld-weighted, weighted
 	}
 	b.Pay(entry, 0, weighted)
 	b.lost, b.lostWeighted = b.lost-bytes, b.lostWeighted-weighted
@@ -233,7 +233,7 @@ func (b *Balance) Lost() int64 { return b.lost }
 
 // AverageWorth returns what some bytes are worth at the average multiplier of those withheld.
 func (b *Balance) AverageWorth(bytes int64) int64 {
-	return model.Scale(model.Add(b.doubtedWeighted, b.lostWeighted), bytes, b.Withheld())
+	return model.Scale(model.Add(b.judgedHeldWeighted, b.lostWeighted), bytes, b.Withheld())
 }
 
 // ExpiresAtMs returns when Expire next has something to forfeit, or zero for never.

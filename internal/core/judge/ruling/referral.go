@@ -1,6 +1,6 @@
 package ruling
 
-// Referral is something about a suspect that only staff can settle. Its text form is its name.
+// Referral is something about a suspect that only staff can decide. Its text form is its name.
 type Referral uint8
 
 // The referrals.

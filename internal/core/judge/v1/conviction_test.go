@@ -91,7 +91,7 @@ func TestAuditsConvictEachKindOfFaker(t *testing.T) {
 			}
 			credited := r.Credited
 			a.trade(cheat, gB)
-			a.settle()
+			a.drain()
 			if a.record(cheat).Credited != credited {
 				t.Error("credit went on after the conviction")
 			}
@@ -169,7 +169,7 @@ func TestCleanAuditsBuyNoCover(t *testing.T) {
 	a.wantStanding(cheat, judge.Convicted)
 }
 
-// Without assignments, witnesses convict only what the books refute as well.
+// Without assignments, witnesses convict only what the totals refute as well.
 func TestNeitherBalanceNorWitnessConvictsAlone(t *testing.T) {
 	for name, c := range map[string]struct {
 		play func(k *tracker, s *swarm, round int) (served int64)
@@ -240,7 +240,7 @@ func TestPardonCompensatesOnce(t *testing.T) {
 		a.step(cheat, func(r *judge.Record) []judge.Entry { return []judge.Entry{r.Pardon(0)} })
 	}
 	a.trade(cheat, gB)
-	a.settle()
+	a.drain()
 	a.wantStanding(cheat, judge.Good)
 	a.wantVerdict(cheat, judge.Plausible, "credited")
 	if r := a.record(cheat); r.Awarded != r.Claimed || r.Forfeited == 0 || r.ConvictedAtMs != 0 || r.Evidence(&a.policy).BackedRatio < 0.9 {
@@ -248,7 +248,7 @@ func TestPardonCompensatesOnce(t *testing.T) {
 	}
 }
 
-func TestVoidingUndoesOnlyConvictionsThatRestOnTheMachine(t *testing.T) {
+func TestVoidingUndoesOnlyConvictionsThatRestOnTheHost(t *testing.T) {
 	a := newAuditor(t, 5, 12, 3)
 	a.audit(cheat, tripling, 200)
 	void := func(host model.HostID) (touched bool) {
@@ -270,7 +270,7 @@ func TestVoidingUndoesOnlyConvictionsThatRestOnTheMachine(t *testing.T) {
 	}
 }
 
-func TestALyingMachineIsFlaggedAndConvictsNobody(t *testing.T) {
+func TestALyingHostIsFlaggedAndConvictsNobody(t *testing.T) {
 	a := newAuditor(t, 6, 12, 4)
 	const liar = 4
 	for round := range 300 {

@@ -67,7 +67,7 @@ func (r *Record) back(f *evidence.Finding) backing {
 	return b
 }
 
-// advance returns how many excused bytes may be credited now, up to most, and books them.
+// advance returns how many excused bytes may be credited now, up to most, and records them.
 //
 // Crashes and outages leave honest uploads with no download to back them, but so
 // does an accomplice who pretends to crash. So such bytes are paid only up to a

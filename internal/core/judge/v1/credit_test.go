@@ -32,7 +32,7 @@ func (k *tracker) wantVerdict(member model.MemberID, kind judge.Kind, reason str
 	}
 }
 
-func TestBalancedBooksAreCreditedAtOnce(t *testing.T) {
+func TestABalancedSwarmIsCreditedAtOnce(t *testing.T) {
 	for _, size := range []int64{1, 50_000, mB, 80 * gB} {
 		for name, play := range map[string]func(*tracker, *swarm){
 			"same window": func(k *tracker, s *swarm) {
@@ -101,7 +101,7 @@ func TestAWitnessProvesItsOwnBytesAndNoOthers(t *testing.T) {
 			s.upload(model.MemberID(member), k.during(0, 400), claimed)
 		}
 	}
-	k.settle()
+	k.drain()
 	k.wantVerdict(seeder, judge.Verified, "independent check")
 	k.wantCredit(cheat, 33, 35)
 	if r := k.lastVerdict(cheat).Residuals(); *r.Balance < 3 || r.Uplink == nil {
@@ -137,7 +137,7 @@ func TestATieWaitsForEvidenceFromElsewhere(t *testing.T) {
 	for range 3 {
 		k.swarm(gB).upload(cheat, k.during(0, 90), 10*gB)
 	}
-	k.settle()
+	k.drain()
 	k.wantVerdict(cheat, judge.InsufficientEvidence, "far less than this claim alone")
 	k.wantCredit(seeder, 100, 100)
 	k.wantCredit(cheat, 0, 0)
@@ -150,7 +150,7 @@ func TestAnAbsurdClaimCostsItsNeighboursNothing(t *testing.T) {
 		s := k.trade(seeder, gB)
 		s.upload(cheat, k.during(0, 50), bytes)
 		s.upload(cheat, k.during(50, 90), bytes)
-		k.settle()
+		k.drain()
 		k.wantCredit(seeder, 100, 100)
 		k.wantStanding(seeder, judge.Good)
 		k.wantStanding(cheat, judge.Suspect)
@@ -173,7 +173,7 @@ func TestDownloadsThatBackNothing(t *testing.T) {
 			s := k.swarm(gB)
 			s.upload(cheat, k.during(0, 90), gB)
 			play(k, s)
-			k.settle()
+			k.drain()
 			k.wantCredit(cheat, 0, 0)
 		})
 	}
@@ -188,7 +188,7 @@ func TestAMemberBacksOneCopy(t *testing.T) {
 			s.download(leecher, k.during(10, 60))
 			k.run(apart)
 		}
-		k.settle()
+		k.drain()
 		k.wantCredit(cheat, 0, 6.5)
 	}
 }
@@ -211,7 +211,7 @@ func TestFreeDownloadsBetweenTheSameMembersAreCapped(t *testing.T) {
 				c.adjust(s.download(leecher, k.during(10, 60)), round)
 				k.run(1)
 			}
-			k.settle()
+			k.drain()
 			k.wantCredit(seeder, c.least, c.most)
 		})
 	}
@@ -227,12 +227,12 @@ func TestCrashedLeechersAreCoveredUpToAnAllowance(t *testing.T) {
 		k.run(2)
 	}
 	crash()
-	k.settle()
+	k.drain()
 	k.wantCredit(seeder, 100, 100)
 	for range 50 {
 		crash()
 	}
-	k.settle()
+	k.drain()
 	if credited := k.record(seeder).Credited; credited > 110*gB {
 		t.Errorf("100 GiB of backed upload earned %d GiB", credited/gB)
 	}
@@ -269,7 +269,7 @@ func TestARingIsOneCase(t *testing.T) {
 		k.swarm(gB).upload(cheat, k.during(0, 90), gB)
 		k.run(2)
 	}
-	k.settle()
+	k.drain()
 	partners := map[model.MemberID][]model.MemberID{}
 	for member, r := range k.records {
 		if r.Standing != judge.Good {
@@ -305,7 +305,7 @@ func TestDismissalLastsUntilNewEvidence(t *testing.T) {
 		for range swarms {
 			k.swarm(gB).upload(cheat, k.during(0, 90), gB)
 		}
-		k.settle()
+		k.drain()
 	}
 	fake(5)
 	k.record(cheat).Dismiss()
@@ -342,7 +342,7 @@ func TestOneUnknownLeecherMakesNobodySuspect(t *testing.T) {
 			}
 			k.run(1)
 		}
-		k.settle()
+		k.drain()
 		k.wantStanding(seeder, judge.Good)
 	}
 }

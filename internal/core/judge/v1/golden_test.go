@@ -53,7 +53,7 @@ func TestGolden(t *testing.T) {
 		a.audit(proxy, tripling, 3)
 		a.audit(faker, fakingAlways, 4)
 	}
-	a.settle()
+	a.drain()
 	// The digest is worth little unless the run reached every kind of ending.
 	a.wantStanding(proxy, judge.Convicted)
 	a.wantStanding(faker, judge.Convicted)

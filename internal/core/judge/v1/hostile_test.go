@@ -25,7 +25,7 @@ func TestNoInputBreaksTheInvariants(t *testing.T) {
 			k.swarm(anyAmount.Draw(t, "size"))
 		}
 		t.Repeat(hostileActions(k))
-		k.settle()
+		k.drain()
 		for member, r := range k.records {
 			var judged int64
 			for _, v := range k.verdicts[member] {

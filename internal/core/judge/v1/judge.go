@@ -90,7 +90,7 @@ func (r *Record) allow(out *ruling.Outcome, v *ruling.Verdict, f *evidence.Findi
 	weighted := model.Scale(f.Weighted, credited, f.Claimed)
 	r.Pay(&out.Credit, credited, weighted)
 	r.Hold(b.claimed-credited, model.Scale(f.Weighted, b.claimed, f.Claimed)-weighted, policy, nowMs)
-	r.Release(&out.Later, r.advance(r.Doubted()), -1)
+	r.Release(&out.Later, r.advance(r.JudgedHeld()), -1)
 
 	switch {
 	case believed < b.claimed && b.capped:
@@ -110,7 +110,7 @@ func (r *Record) allow(out *ruling.Outcome, v *ruling.Verdict, f *evidence.Findi
 func (r *Record) deny(out *ruling.Outcome, v *ruling.Verdict, f *evidence.Finding, guilty bool, policy *model.Policy, nowMs int64) {
 	out.Later.Cause = ruling.CauseConviction
 	if guilty {
-		r.Forfeit(&out.Later, r.Doubted())
+		r.Forfeit(&out.Later, r.JudgedHeld())
 	}
 	r.Judged += v.Claimed
 	r.Hold(v.Claimed, model.Scale(f.Weighted, v.Claimed, f.Claimed), policy, nowMs)
@@ -142,13 +142,13 @@ func (r *Record) reviewStanding() {
 		return
 	}
 	r.Standing = ruling.Good
-	doubt := float64(r.credit.unbacked - max(r.credit.excused, r.credit.dismissed))
-	if doubt < bytesMin {
+	unexplained := float64(r.credit.unbacked - max(r.credit.excused, r.credit.dismissed))
+	if unexplained < bytesMin {
 		return
 	}
 	honest := r.memberBelief.Belief()[blame.Honest]
-	share := doubt / float64(max(1, r.Judged-r.credit.dismissed))
-	recurring := honest < likely && share >= muchUnbacked || honest < sure && doubt >= largeClaims*exact.Exp(r.memberBelief.LogSize.Float())
+	share := unexplained / float64(max(1, r.Judged-r.credit.dismissed))
+	recurring := honest < likely && share >= muchUnbacked || honest < sure && unexplained >= largeClaims*exact.Exp(r.memberBelief.LogSize.Float())
 	if recurring && r.gaps.Swarms() >= severalSwarms || honest < likely && share >= mostUnbacked || r.bets.closed.value() >= auditedValue {
 		r.Standing = ruling.Suspect
 	}

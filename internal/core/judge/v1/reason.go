@@ -64,8 +64,8 @@ func (r *Record) Reason(policy *model.Policy) string {
 		return fmt.Sprintf("%s, and in %d swarms it claimed more than all the others downloaded; that is not proof, since peers from another tracker look the same.", unbacked, len(r.bets.refuted))
 	case r.Standing == ruling.Suspect:
 		return unbacked + ", and the gaps in the swarms' books follow this account more than its neighbours; that is not proof."
-	case r.Doubted() > 0:
-		return fmt.Sprintf("%s is held until downloads back it; the evidence is too little to suspect this account.", model.FormatBytes(r.Doubted()))
+	case r.JudgedHeld() > 0:
+		return fmt.Sprintf("%s is held until downloads back it; the evidence is too little to suspect this account.", model.FormatBytes(r.JudgedHeld()))
 	}
 	return "Nothing speaks against this account's claims."
 }

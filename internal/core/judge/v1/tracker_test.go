@@ -126,8 +126,8 @@ func (k *tracker) run(windows int) {
 	}
 }
 
-// settle lets every revisit pass.
-func (k *tracker) settle() {
+// drain lets every revisit pass.
+func (k *tracker) drain() {
 	k.t.Helper()
 	k.run(1000)
 	for _, s := range k.swarms {
@@ -200,7 +200,7 @@ func (k *tracker) judge(f *evidence.Finding) {
 	var outcome judge.Outcome
 	k.record(f.Member).Tally(&k.tallies, f)
 	k.step(f.Member, func(r *judge.Record) []judge.Entry {
-		outcome = r.Apply(f, conviction.Custody{}, &k.policy, k.doneMs)
+		outcome = r.Apply(f, conviction.PasskeyUse{}, &k.policy, k.doneMs)
 		return []judge.Entry{outcome.Credit, outcome.Later}
 	})
 	v := &outcome.Verdict
@@ -228,7 +228,7 @@ func (k *tracker) step(member model.MemberID, change func(*judge.Record) []judge
 		want.Credited, want.Forfeited, want.Awarded = want.Credited+entry.Credited, want.Forfeited+entry.Forfeited, want.Awarded+entry.Awarded
 	}
 	if after.Credited != want.Credited || after.Forfeited != want.Forfeited || after.Awarded != want.Awarded ||
-		after.Doubted() < 0 || after.Doubted() > after.Held() {
+		after.JudgedHeld() < 0 || after.JudgedHeld() > after.Held() {
 		k.t.Fatalf("record went from %+v to %+v", before, after)
 	}
 	if !slices.Equal(snapshot, codec.Encode(before)) {

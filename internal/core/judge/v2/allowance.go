@@ -39,7 +39,7 @@ func (a *allowance) code(c *codec.Coder, judged int64) {
 	})
 }
 
-// spend returns how much of wanted can be paid now, and books it.
+// spend returns how much of wanted can be paid now, and records it.
 func (a *allowance) spend(wanted, nowMs int64) int64 {
 	for len(a.recent) > 0 && nowMs-a.recent[0].atMs > allowancePeriodMs {
 		a.recent = a.recent[1:]

@@ -12,9 +12,9 @@ import (
 const suspiciousEValue = 1000
 
 // ObserveTrials bets on a finding's closed audits. Call it before Apply, for every finding.
-func (r *Record) ObserveTrials(f *evidence.Finding, custody conviction.Custody, policy *model.Policy, nowMs int64) {
+func (r *Record) ObserveTrials(f *evidence.Finding, passkeyUse conviction.PasskeyUse, policy *model.Policy, nowMs int64) {
 	before := r.guilt.Status()
-	r.guilt.Observe(f.InfoHash, f.Trials, custody, policy, nowMs)
+	r.guilt.Observe(f.InfoHash, f.Trials, passkeyUse, policy, nowMs)
 	r.isolations.Observe(f.Trials)
 	if before != conviction.Retesting && r.guilt.Status() == conviction.Retesting && r.referral == ruling.ReferralNone {
 		r.referral = ruling.ReferralRetesting

@@ -65,7 +65,7 @@ func restsOnRevokedHost(f *evidence.Finding, policy *model.Policy) bool {
 	return f.Version < evidence.Version2 // it does not name its hosts
 }
 
-// back applies the limits to a finding, and books what is left as backed.
+// back applies the limits to a finding, and records what is left as backed.
 func (r *Record) back(f *evidence.Finding, policy *model.Policy) grant {
 	g := r.backing.grant(f, r.Pending())
 	r.speed.limit(f, &g, policy)
@@ -108,7 +108,7 @@ func (r *Record) pay(out *ruling.Outcome, f *evidence.Finding, g *grant, policy 
 	r.Pay(&out.Credit, credited, weighted)
 	r.HoldFrom(f.WindowStartMs, g.claimed-credited, worth(f, g.claimed)-weighted, policy, nowMs)
 	r.noteObserved(f, credited-believed)
-	r.Release(&out.Later, r.advance(r.Doubted(), nowMs), -1)
+	r.Release(&out.Later, r.advance(r.JudgedHeld(), nowMs), -1)
 
 	v := &out.Verdict
 	v.Advanced = advanced > 0
@@ -132,7 +132,7 @@ func worth(f *evidence.Finding, bytes int64) int64 {
 	return model.Scale(max(0, f.Weighted), bytes, max(0, f.Claimed))
 }
 
-// advance returns how many excused bytes the allowance pays now, up to most, and books them.
+// advance returns how many excused bytes the allowance pays now, up to most, and records them.
 func (r *Record) advance(most, nowMs int64) int64 {
 	bytes := r.allowance.spend(min(most, r.advanceable()), nowMs)
 	r.backing.advanced += bytes
@@ -162,7 +162,7 @@ func (r *Record) withhold(out *ruling.Outcome, f *evidence.Finding, g *grant, ma
 	heldMs := max(f.WindowStartMs, r.LatestWindowHeldBy(math.MaxInt64))
 	if guilty {
 		out.Later.Cause = ruling.CauseConviction
-		r.Forfeit(&out.Later, r.Doubted())
+		r.Forfeit(&out.Later, r.JudgedHeld())
 	}
 	r.Judged += g.claimed
 	r.HoldFrom(f.WindowStartMs, g.claimed, worth(f, g.claimed), policy, nowMs)

@@ -27,17 +27,17 @@ type reporter interface {
 // member gives hand-written findings to one record, and checks the invariants after each step.
 type member struct {
 	judge.Record
-	t       reporter
-	policy  model.Policy
-	nowMs   int64
-	custody conviction.Custody
-	passkey model.PasskeyTag
-	trials  uint64
-	last    judge.Verdict
+	t          reporter
+	policy     model.Policy
+	nowMs      int64
+	passkeyUse conviction.PasskeyUse
+	passkey    model.PasskeyTag
+	trials     uint64
+	last       judge.Verdict
 }
 
 func newMember(t reporter) *member {
-	m := &member{t: t, policy: model.DefaultPolicy(windowMs, windowMs), nowMs: 1_000_000 * windowMs, custody: conviction.Custody{Sole: true}, passkey: 1}
+	m := &member{t: t, policy: model.DefaultPolicy(windowMs, windowMs), nowMs: 1_000_000 * windowMs, passkeyUse: conviction.PasskeyUse{Sole: true}, passkey: 1}
 	m.policy.Members = 400_000
 	m.Upgrade(&m.policy)
 	return m
@@ -65,7 +65,7 @@ func (m *member) judge(f *evidence.Finding) {
 	m.Claim(max(0, f.Claimed))
 	var out judge.Outcome
 	m.step(func() []judge.Entry {
-		out = m.Apply(f, m.custody, &m.policy, m.nowMs)
+		out = m.Apply(f, m.passkeyUse, &m.policy, m.nowMs)
 		return []judge.Entry{out.Credit, out.Later}
 	})
 	if !out.HasVerdict {
@@ -90,7 +90,7 @@ func (m *member) step(change func() []judge.Entry) {
 		}
 		want.Credited, want.Forfeited, want.Awarded = want.Credited+entry.Credited, want.Forfeited+entry.Forfeited, want.Awarded+entry.Awarded
 	}
-	if m.Credited != want.Credited || m.Forfeited != want.Forfeited || m.Awarded != want.Awarded || m.Doubted() < 0 || m.Pending() < 0 {
+	if m.Credited != want.Credited || m.Forfeited != want.Forfeited || m.Awarded != want.Awarded || m.JudgedHeld() < 0 || m.Pending() < 0 {
 		m.t.Fatalf("the balance went from %+v to %+v", before.Balance, m.Balance)
 	}
 	if !bytes.Equal(snapshot, codec.Encode(&before)) {

@@ -89,8 +89,8 @@ func (r *Record) Reason() string {
 	unbacked := fmt.Sprintf("%s of the %s that this account claimed is not backed by any download",
 		model.FormatBytes(r.backing.unbacked), model.FormatBytes(r.backing.judged))
 	switch ground := r.ground(); {
-	case r.Standing == ruling.Good && r.Doubted() > 0:
-		return fmt.Sprintf("%s is held until downloads back it; the evidence is too little to suspect this account.", model.FormatBytes(r.Doubted()))
+	case r.Standing == ruling.Good && r.JudgedHeld() > 0:
+		return fmt.Sprintf("%s is held until downloads back it; the evidence is too little to suspect this account.", model.FormatBytes(r.JudgedHeld()))
 	case r.Standing == ruling.Good:
 		return "Nothing speaks against this account's claims."
 	case ground == groundReferral:

@@ -6,7 +6,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Referral says what about the member only staff can settle.
+// Referral says what about the member only staff can decide.
 func (r *Record) Referral() ruling.Referral {
 	switch {
 	case r.Standing == ruling.Convicted:

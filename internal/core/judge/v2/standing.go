@@ -8,8 +8,8 @@ import (
 
 // All of these were fitted to simulated communities.
 const (
-	// doubtBytesMin is too little to suspect anyone for.
-	doubtBytesMin = 256 << 10
+	// unexplainedBytesMin is too little to suspect anyone for.
+	unexplainedBytesMin = 256 << 10
 	// One swarm's gap has many innocent causes, so it counts only against a member that
 	// has little else. Gaps in several swarms count sooner.
 	likelyFalse                = 0.25
@@ -61,19 +61,19 @@ func (r *Record) reviewStanding() {
 // every honest member. The others all need claims that nothing backs.
 func (r *Record) ground() ground {
 	b := &r.backing
-	doubt := b.unbacked - max(b.innocent(), b.dismissed)
+	unexplained := b.unbacked - max(b.innocent(), b.dismissed)
 	// Downloaders that refuse strangers fail possession audits, and their uploaders then have gaps.
 	onlyUnproved := r.hasRecord() && b.unproved > model.Scale(b.unbacked, mostlyUnprovedPercent, 100)
 	switch {
 	case r.Referral() != ruling.ReferralNone:
 		return groundReferral
-	case b.unbacked-b.dismissed < doubtBytesMin:
+	case b.unbacked-b.dismissed < unexplainedBytesMin:
 		return noGround
-	case doubt >= doubtBytesMin && (r.auditsSuspicious() || r.belief.InflatesSteadily()):
+	case unexplained >= unexplainedBytesMin && (r.auditsSuspicious() || r.belief.InflatesSteadily()):
 		return groundAudits
-	case doubt >= doubtBytesMin && b.overSpeed > b.dismissed:
+	case unexplained >= unexplainedBytesMin && b.overSpeed > b.dismissed:
 		return groundSpeed
-	case doubt >= doubtBytesMin && !onlyUnproved && r.gapsFollow(float64(doubt)):
+	case unexplained >= unexplainedBytesMin && !onlyUnproved && r.gapsFollow(float64(unexplained)):
 		return groundGaps
 	case r.streak.lasts(r.hasRecord() || r.hosts.served()):
 		return groundStreak
@@ -82,16 +82,16 @@ func (r *Record) ground() ground {
 }
 
 // gapsFollow reports whether the belief blames the member for enough of its claims.
-func (r *Record) gapsFollow(doubt float64) bool {
-	honest, share := r.belief.Honest(), doubt/float64(max(1, r.backing.judged-r.backing.dismissed))
-	recurring := honest < likelyFalse && share >= muchUnbacked || honest < surelyFalse && doubt >= largeClaims*r.belief.TypicalClaim()
+func (r *Record) gapsFollow(unexplained float64) bool {
+	honest, share := r.belief.Honest(), unexplained/float64(max(1, r.backing.judged-r.backing.dismissed))
+	recurring := honest < likelyFalse && share >= muchUnbacked || honest < surelyFalse && unexplained >= largeClaims*r.belief.TypicalClaim()
 	persistent := honest < surelyFalse && r.gaps.Swarms() >= manySwarms
 	return persistent || recurring && r.gaps.Swarms() >= severalSwarms || honest < likelyFalse && share >= mostUnbacked
 }
 
 func (r *Record) hasRecord() bool {
 	backed := r.backing.judged - r.backing.unbacked
-	return backed >= doubtBytesMin && backed > (r.backing.judged-r.backing.innocent())/recordOneIn
+	return backed >= unexplainedBytesMin && backed > (r.backing.judged-r.backing.innocent())/recordOneIn
 }
 
 // streak is the member's latest claims, for as long as most of them have stayed unbacked.
@@ -136,9 +136,9 @@ func (s *streak) release(bytes int64) {
 // lasts reports whether nearly all has been held for long. A leecher's silence never counts
 // against an established member. It does against others, since a faker can arrange for it.
 func (s *streak) lasts(established bool) bool {
-	doubt, windowsMin := s.unbacked, int64(newcomerWindows)
+	unexplained, windowsMin := s.unbacked, int64(newcomerWindows)
 	if established {
-		doubt, windowsMin = s.unbacked-s.innocent, establishedWindows
+		unexplained, windowsMin = s.unbacked-s.innocent, establishedWindows
 	}
-	return s.windows >= windowsMin && doubt >= max(doubtBytesMin, model.Scale(s.claimed, nearlyAllPercent, 100))
+	return s.windows >= windowsMin && unexplained >= max(unexplainedBytesMin, model.Scale(s.claimed, nearlyAllPercent, 100))
 }

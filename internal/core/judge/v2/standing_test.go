@@ -42,7 +42,7 @@ func TestSilentLeechersMakeNoEstablishedMemberSuspect(t *testing.T) {
 			m := newMember(t)
 			c.past(m)
 			f := toSilentLeecher(giB)
-			f.BeliefUpdate.Settled[4], f.BeliefUpdate.Revised[4] = exact.One, exact.One
+			f.BeliefUpdate.Final[4], f.BeliefUpdate.Revised[4] = exact.One, exact.One
 			m.repeat(100, f)
 			m.wantStanding(c.want, "")
 		})
@@ -153,7 +153,7 @@ func TestABlockedConvictionLandsOnTheNextVerdictThatMay(t *testing.T) {
 
 func TestAStolenPasskeyCostsItsOwnerNoBackedByte(t *testing.T) {
 	m := newMember(t)
-	m.custody.Sole = false
+	m.passkeyUse.Sole = false
 	m.inflate(asIs)
 	awarded := m.Awarded
 	m.claim(backed(giB))

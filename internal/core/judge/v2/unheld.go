@@ -35,7 +35,7 @@ func (u *unheld) Code(c *codec.Coder) {
 // unheldBytes returns the unbacked bytes that neither are held nor were paid by the allowance.
 func (r *Record) unheldBytes() int64 {
 	b := &r.backing
-	return max(0, model.Add(b.unbacked-b.advanced, b.owed-r.unheld.owed)-r.Doubted())
+	return max(0, model.Add(b.unbacked-b.advanced, b.owed-r.unheld.owed)-r.JudgedHeld())
 }
 
 // advanceable returns the held bytes that the allowance may pay.

@@ -115,8 +115,8 @@ func (ch *accountingPeriod) holds() bool {
 	return slices.ContainsFunc(ch.Accounts, func(a account) bool { return a.Paid < a.Claimed })
 }
 
-// doubts reports whether it holds bytes that are not even believed.
-func (ch *accountingPeriod) doubts() bool {
+// holdsUnlikely reports whether it holds bytes that are not even believed.
+func (ch *accountingPeriod) holdsUnlikely() bool {
 	return slices.ContainsFunc(ch.Accounts, func(a account) bool { return a.Excused < a.Claimed-a.Paid })
 }
 

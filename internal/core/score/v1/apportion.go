@@ -8,7 +8,7 @@ import (
 )
 
 // overbooking is the likelihood of booking downloads that cannot have happened.
-// No stock client does it, and a ring does it to balance its books.
+// No stock client does it, and a ring does it to balance its totals.
 var overbooking = blame.Weights{1, 50, 50, 50, 50, 50}
 
 // entry is an account while it is apportioned.
@@ -24,7 +24,7 @@ type entry struct {
 // apportion decides how much of each of an accounting period's accounts is backed, and adds
 // the payments and the evidence to the findings. age is in periods since it
 // closed, and zero for the open accounting period.
-func (w *window) apportion(ch *accountingPeriod, gap *books, age int64) {
+func (w *window) apportion(ch *accountingPeriod, gap *periodBalance, age int64) {
 	baseline := w.swarmBaseline(ch, gap)
 	entries, claims := w.gather(ch, gap, baseline, age == 0)
 	blame.Apportion(claims, &gap.Gap)
@@ -47,9 +47,9 @@ func (w *window) apportion(ch *accountingPeriod, gap *books, age int64) {
 }
 
 // gather returns the accounts that claim something, each with all that is known of
-// it apart from the books: its record, what witnesses saw, and its speed.
-func (w *window) gather(ch *accountingPeriod, gap *books, baseline evidence.Baseline, open bool) ([]entry, []blame.Claim) {
-	const doubtedBelow = 0.1
+// it apart from the totals: its record, what witnesses saw, and its speed.
+func (w *window) gather(ch *accountingPeriod, gap *periodBalance, baseline evidence.Baseline, open bool) ([]entry, []blame.Claim) {
+	const suspectedBelow = 0.1
 	entries, claims := make([]entry, 0, len(ch.Accounts)), make([]blame.Claim, 0, len(ch.Accounts))
 	rates, crowd := rateLocation(ch, gap), len(ch.Accounts)
 	if gap.Bytes <= gap.Tolerance()/5 {
@@ -83,7 +83,7 @@ func (w *window) gather(ch *accountingPeriod, gap *books, baseline evidence.Base
 		claim := blame.Claim{
 			Claimed: float64(a.Claimed), Least: float64(min(a.Verified, a.Claimed)), Most: a.most(ch),
 			Prior:    belief.Conduct().Times(uplinkLikelihood(speed, baseline, crowd)),
-			Newcomer: !a.Repeat, Doubted: belief[blame.Honest] < doubtedBelow, Convicted: prior.Convicted,
+			Newcomer: !a.Repeat, Suspected: belief[blame.Honest] < suspectedBelow, Convicted: prior.Convicted,
 		}
 		if a.Overbooked {
 			claim.Prior = claim.Prior.Times(overbooking)
@@ -105,7 +105,7 @@ func (b *scorerState) hadGapWith(member model.MemberID, received float64) bool {
 
 // pay raises the account's payment to its share. In the open accounting period this
 // window's claim is paid before the earlier ones.
-func (e *entry) pay(ch *accountingPeriod, claim *blame.Claim, share blame.Share, gap *books, open bool) {
+func (e *entry) pay(ch *accountingPeriod, claim *blame.Claim, share blame.Share, gap *periodBalance, open bool) {
 	backed := min(exact.Amount(share.Backed), e.Claimed)
 	if share.Backed >= claim.Claimed {
 		backed = e.Claimed
@@ -128,7 +128,7 @@ func (e *entry) pay(ch *accountingPeriod, claim *blame.Claim, share blame.Share,
 
 // evidenceShares returns how much of an accounting period's evidence against a member counts,
 // if this is its first gap in the swarm and if it is not. Innocent causes persist.
-func (w *window) evidenceShares(ch *accountingPeriod, gap *books) (first, repeat float64) {
+func (w *window) evidenceShares(ch *accountingPeriod, gap *periodBalance) (first, repeat float64) {
 	if ch.Disrupted && gap.Bytes <= gap.Excuse+gap.Tolerance() {
 		return 0, 0
 	}
@@ -162,7 +162,7 @@ func (e *entry) report(claim *blame.Claim, first, repeat float64) {
 }
 
 // describe fills in what the verdict on this window's claim will say.
-func (w *window) describe(e *entry, claim *blame.Claim, gap *books, baseline evidence.Baseline) {
+func (w *window) describe(e *entry, claim *blame.Claim, gap *periodBalance, baseline evidence.Baseline) {
 	f := e.finding
 	if gap.closing {
 		f.Closed = e.Claimed

@@ -7,8 +7,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
-// books is one accounting period's balance.
-type books struct {
+// periodBalance is one accounting period's balance.
+type periodBalance struct {
 	blame.Gap
 	// claimed sums the claims as far as downloads reach them.
 	claimed float64
@@ -19,15 +19,15 @@ type books struct {
 	closing bool
 }
 
-func (b *books) balanced() bool { return b.Bytes <= b.Tolerance() }
+func (b *periodBalance) balanced() bool { return b.Bytes <= b.Tolerance() }
 
 // budget returns the most that can be paid: what was received, with the usual excess.
-func (b *books) budget() float64 {
+func (b *periodBalance) budget() float64 {
 	return (b.Received + b.Tolerance()) * max(0, b.Received-b.extra) / max(1, b.Received)
 }
 
-// proves reports whether the books balance, and would not without this account's upload.
-func (b *books) proves(a *account) bool {
+// proves reports whether the totals balance, and would not without this account's upload.
+func (b *periodBalance) proves(a *account) bool {
 	slack := math.Abs(b.Bytes) + b.Tolerance() + b.Timing + b.Excuse
 	return a.Paid == a.Claimed && a.Claimed > toleranceBytes && float64(a.Claimed) > 2*slack
 }
@@ -109,12 +109,12 @@ func barAt(age int64) *bar {
 // oddsMin is how much likelier to be true than false a byte must be to be paid.
 // Credit cannot be taken back, so where there is a gap the bar starts high, and
 // falls as further waiting promises less.
-func oddsMin(gap *books, claims []blame.Claim, age int64) float64 {
+func oddsMin(gap *periodBalance, claims []blame.Claim, age int64) float64 {
 	if gap.balanced() {
 		return 1
 	}
 	if blame.Explained(claims) >= 0.8*gap.Bytes {
-		age = max(bars[1].untilAge, 4*age) // convictions have settled whose gap it is
+		age = max(bars[1].untilAge, 4*age) // convictions have shown whose gap it is
 	}
 	if bar := barAt(age); bar != nil {
 		return bar.odds

@@ -113,11 +113,11 @@ func (w *window) downloadPeriod(d *downloader, claim *evidence.Claim) model.Peri
 }
 
 func (w *window) downloader(member model.MemberID) *downloader {
-	return itemAt(w.scorerState.Downloaders, w.downloaderPlace(member))
+	return itemAt(w.scorerState.Downloaders, w.downloaderPosition(member))
 }
 
-func (w *window) downloaderPlace(member model.MemberID) int {
-	return locate(w.downloaderPlaces, w.scorerState.Downloaders, member, downloaderMember)
+func (w *window) downloaderPosition(member model.MemberID) int {
+	return locate(w.downloaderPositions, w.scorerState.Downloaders, member, downloaderMember)
 }
 
 func downloaderMember(d *downloader) model.MemberID { return d.Member }
@@ -144,8 +144,8 @@ func (w *window) recordDownloads() {
 	ahead := slices.Clone(w.scorerState.Downloaders)
 	for i := range w.in.Later {
 		if claim := &w.in.Later[i]; concernsDownload(claim) {
-			place := w.downloaderPlace(claim.Member)
-			d := &ahead[place]
+			position := w.downloaderPosition(claim.Member)
+			d := &ahead[position]
 			period := w.downloadPeriod(d, claim)
 			arrived, extra := w.take(d, claim)
 			w.foresee(transfer{claim.Member, period, float64(arrived)})
@@ -153,7 +153,7 @@ func (w *window) recordDownloads() {
 				w.laterExtra += float64(extra)
 				w.noteFree(claim, arrived-extra)
 			}
-			w.scorerState.Downloaders[place].Silent = false
+			w.scorerState.Downloaders[position].Silent = false
 		}
 	}
 }
@@ -174,7 +174,7 @@ func (w *window) admitDownloaders() {
 	w.downloads = make([]transfer, 0, len(members)+len(w.in.Observations)+len(w.in.LaterObservations))
 	w.later = make([]transfer, 0, min(len(members), len(w.in.Later))+len(w.in.LaterObservations))
 	b.Downloaders = admit(b.Downloaders, members, func(d *downloader) *model.MemberID { return &d.Member })
-	w.downloaderPlaces = placesOf(b.Downloaders, downloaderMember)
+	w.downloaderPositions = positionsOf(b.Downloaders, downloaderMember)
 	for i := range b.Downloaders {
 		if d := &b.Downloaders[i]; d.LastAtMs == 0 {
 			_, d.Repeat = slices.BinarySearch(b.Finished, d.Member)

@@ -1,6 +1,6 @@
 package v1
 
-// State is a swarm's books between windows, for a later version to convert.
+// State is what is kept of a swarm between windows, for a later version to convert.
 type State = scorerState
 
 // AccountingPeriod is one accounting period of a State.

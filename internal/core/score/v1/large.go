@@ -11,15 +11,15 @@ import (
 // Searching and sorting by comparison were two thirds of the time of a storm's window.
 const largeItems = 512
 
-// places finds members in a list that is in order of member, for as long as no item
+// positions finds members in a list that is in order of member, for as long as no item
 // is added or removed. It is nil for a short list.
-type places map[model.MemberID]int32
+type positions map[model.MemberID]int32
 
-func placesOf[T any](items []T, memberOf func(*T) model.MemberID) places {
+func positionsOf[T any](items []T, memberOf func(*T) model.MemberID) positions {
 	if len(items) < largeItems {
 		return nil
 	}
-	p := make(places, len(items))
+	p := make(positions, len(items))
 	for i := len(items) - 1; i >= 0; i-- {
 		p[memberOf(&items[i])] = int32(i)
 	}
@@ -27,7 +27,7 @@ func placesOf[T any](items []T, memberOf func(*T) model.MemberID) places {
 }
 
 // locate is search with the list's places.
-func locate[T any](p places, items []T, member model.MemberID, memberOf func(*T) model.MemberID) int {
+func locate[T any](p positions, items []T, member model.MemberID, memberOf func(*T) model.MemberID) int {
 	if p == nil {
 		return search(items, member, memberOf)
 	}
@@ -38,11 +38,11 @@ func locate[T any](p places, items []T, member model.MemberID, memberOf func(*T)
 }
 
 // itemAt returns nil for the place -1.
-func itemAt[T any](items []T, place int) *T {
-	if place < 0 {
+func itemAt[T any](items []T, position int) *T {
+	if position < 0 {
 		return nil
 	}
-	return &items[place]
+	return &items[position]
 }
 
 // radixSort sorts items by a key, and keeps the order of equal ones.

@@ -23,7 +23,7 @@ func TestLargeListsMatchTheirNaiveTwins(t *testing.T) {
 		if !slices.Equal(items, want) {
 			t.Fatalf("keys of %d bits are sorted wrongly", keyBits)
 		}
-		index := placesOf(items, memberOf)
+		index := positionsOf(items, memberOf)
 		for i := range items {
 			member := items[i].member + model.MemberID(i%2)
 			if got, want := locate(index, items, member, memberOf), search(items, member, memberOf); got != want {

@@ -72,8 +72,8 @@ type location struct {
 // rateLocation returns an honest member's logRateRatio in this accounting period. That
 // depends on the swarm's upload slots, so it is estimated from the members, a
 // ring among them. The ratio is tight for the honest, which lets a redescending
-// estimate shed the ring, and the books anchor it on the honest side.
-func rateLocation(ch *accountingPeriod, gap *books) location {
+// estimate shed the ring, and the totals anchor it on the honest side.
+func rateLocation(ch *accountingPeriod, gap *periodBalance) location {
 	const samplesMin = 5
 	var ratios []float64
 	for i := range ch.Accounts {
@@ -136,7 +136,7 @@ func (m *observationSum) residual(pieceBytes float64) evidence.Residual {
 }
 
 // closeObservationSum reports a closing accounting period's meeting, once.
-func (w *window) closeObservationSum(e *entry, seen blame.Evidence, gap *books) {
+func (w *window) closeObservationSum(e *entry, seen blame.Evidence, gap *periodBalance) {
 	m, f := e.Met, e.finding
 	if m == nil || !gap.closing {
 		return

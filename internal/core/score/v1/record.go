@@ -25,12 +25,12 @@ func (w *window) openAccounts() {
 		}
 	}
 	open.admit(members)
-	w.accountPlaces = placesOf(open.Accounts, accountMember)
+	w.accountPositions = positionsOf(open.Accounts, accountMember)
 }
 
-// accountPlace returns the place of a member's open account, or -1.
-func (w *window) accountPlace(member model.MemberID) int {
-	return locate(w.accountPlaces, w.scorerState.Open.Accounts, member, accountMember)
+// accountPosition returns the place of a member's open account, or -1.
+func (w *window) accountPosition(member model.MemberID) int {
+	return locate(w.accountPositions, w.scorerState.Open.Accounts, member, accountMember)
 }
 
 // receive enters a download. A late one, which its first windows could not see
@@ -144,7 +144,7 @@ func (w *window) recordUploads() {
 	w.timeline = newTimeline(w.downloads, w.in.Window.FromMs)
 	claims := w.sumUploads()
 	for _, t := range w.downloads {
-		if i := w.accountPlace(t.member); i >= 0 && t.touches(claims[i].Period) {
+		if i := w.accountPosition(t.member); i >= 0 && t.touches(claims[i].Period) {
 			claims[i].own += t.bytes
 		}
 	}
@@ -180,7 +180,7 @@ func (w *window) sumUploads() []claimed {
 		if claim.Uploaded <= 0 {
 			continue
 		}
-		at := w.accountPlace(claim.Member)
+		at := w.accountPosition(claim.Member)
 		a, c, f := &open.Accounts[at], &claims[at], w.finding(claim.Member)
 		if f.Claimed == 0 {
 			c.FromMs = claim.FromMs - graceMs

@@ -11,7 +11,7 @@ import (
 
 // noteGapSwarm counts a crowded swarm with a large gap once for each member in it,
 // and weighs how often each has been in one.
-func (w *window) noteGapSwarm(entries []entry, gap *books) {
+func (w *window) noteGapSwarm(entries []entry, gap *periodBalance) {
 	const crowdMin = 6
 	if len(entries) < crowdMin {
 		return

@@ -61,9 +61,9 @@ func samplesOf(t *evidence.Trial) []evidence.Sample {
 	return samples
 }
 
-// sampleBalance tests one account against the books alone. Another member's
+// sampleBalance tests one account against the totals alone. Another member's
 // inflation cannot make it adverse, and every known silence counts in its favour.
-func (w *window) sampleBalance(ch *accountingPeriod, a *account, gap *books) {
+func (w *window) sampleBalance(ch *accountingPeriod, a *account, gap *periodBalance) {
 	unreceived := float64(a.Claimed) - min(gap.receivable, a.reach(ch)) - float64(ch.Unknown)
 	adverse := unreceived > toleranceBytes && unreceived > float64(a.Claimed)/2
 	switch {

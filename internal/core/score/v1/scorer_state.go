@@ -5,10 +5,10 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// scorerState is one swarm's books between windows.
+// scorerState is what is kept of one swarm between windows.
 //
 // Uploads and the downloads that back them are reported at different times, so
-// the books balance only over several windows. They are kept in accounting periods. One
+// the totals balance only over several windows. They are kept in accounting periods. One
 // closes once few claims straddle its end, and is kept while it holds bytes.
 type scorerState struct {
 	Open   accountingPeriod

@@ -28,7 +28,7 @@ const (
 // swarmBaseline takes its centre from what was received and not from what was
 // claimed, so a ring cannot move it. No estimate from the claims resists one of 40%,
 // because honest rates are too spread out.
-func (w *window) swarmBaseline(ch *accountingPeriod, gap *books) evidence.Baseline {
+func (w *window) swarmBaseline(ch *accountingPeriod, gap *periodBalance) evidence.Baseline {
 	// ownSpreadFrom is how many members it takes to trust their spread by half.
 	const ownSpreadFrom = 100
 	var activeMs float64

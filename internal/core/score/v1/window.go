@@ -2,7 +2,7 @@
 // cluster reaches feature level 2, and replays the windows that it recorded, so any
 // change to its output is a fault.
 //
-// It keeps each swarm's books in accounting periods, sets claims against reported
+// It keeps each swarm's scorer state in accounting periods, sets claims against reported
 // downloads and witnesses' receipts, and has package blame share out any gap.
 package v1
 
@@ -40,7 +40,7 @@ type window struct {
 
 	// The places in findings, in the priors, in the open accounts until that accounting period is
 	// settled, and in the downloaders until some retire.
-	findingPlaces, priorPlaces, accountPlaces, downloaderPlaces places
+	findingPositions, priorPositions, accountPositions, downloaderPositions positions
 }
 
 // Window scores one sealed window. It fails only for a ScorerState that no scorer wrote.
@@ -54,7 +54,7 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 		w.size = unknownSize
 	}
 	w.findings = admit(nil, b.members(in), func(f *evidence.Finding) *model.MemberID { return &f.Member })
-	w.findingPlaces, w.priorPlaces = placesOf(w.findings, findingMember), placesOf(in.Priors, priorMember)
+	w.findingPositions, w.priorPositions = positionsOf(w.findings, findingMember), positionsOf(in.Priors, priorMember)
 	w.anyRefuted = slices.ContainsFunc(in.Priors, func(p evidence.Prior) bool { return p.Possession == evidence.PossessionRefuted })
 	due := b.due(in.Window)
 
@@ -67,7 +67,7 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 	for _, i := range due {
 		w.revisit(&b.Closed[i])
 	}
-	w.settleOpen()
+	w.apportionOpen()
 	w.retireDownloaders()
 	w.trimClosed()
 	return w.result(), nil
@@ -123,7 +123,7 @@ func (b *scorerState) due(period model.Period) []int {
 
 // finding returns the finding of one of Members.
 func (w *window) finding(member model.MemberID) *evidence.Finding {
-	return itemAt(w.findings, locate(w.findingPlaces, w.findings, member, findingMember))
+	return itemAt(w.findings, locate(w.findingPositions, w.findings, member, findingMember))
 }
 
 func findingMember(f *evidence.Finding) model.MemberID { return f.Member }
@@ -132,7 +132,7 @@ func priorMember(p *evidence.Prior) model.MemberID { return p.Member }
 
 // knownPrior returns nil when the member's record could not be fetched.
 func (w *window) knownPrior(member model.MemberID) *evidence.Prior {
-	return itemAt(w.in.Priors, locate(w.priorPlaces, w.in.Priors, member, priorMember))
+	return itemAt(w.in.Priors, locate(w.priorPositions, w.in.Priors, member, priorMember))
 }
 
 func (w *window) prior(member model.MemberID) evidence.Prior {

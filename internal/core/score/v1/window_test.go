@@ -76,7 +76,7 @@ func TestMembersListsEveryoneWithAFinding(t *testing.T) {
 	}
 }
 
-func TestDamagedBooksAreErrors(t *testing.T) {
+func TestADamagedScorerStateIsAnError(t *testing.T) {
 	in := crowd(10, 4, 11)
 	scorerState := mustScore(t, in).ScorerState
 	for cut := 1; cut < len(scorerState); cut++ {

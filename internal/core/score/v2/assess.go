@@ -16,7 +16,7 @@ import (
 )
 
 // overbooking is the likelihood of booking downloads that cannot have happened. No stock
-// client does it, and a ring does it to balance its books. Fitted.
+// client does it, and a ring does it to balance its totals. Fitted.
 var overbooking = belief.Weights{1, 50, 50, 50, 50, 50}
 
 // firstSeeding is the likelihood of being a swarm's first seeder, which cannot be a faker,
@@ -35,11 +35,11 @@ type assessment struct {
 	backing float64
 	// short is by how much the claims exceed the backing, whether downloads reach them or not.
 	short float64
-	// doubted is the part of the gap's excuse that is downloads which back nothing for now.
-	doubted float64
+	// suspected is the part of the gap's excuse that is downloads which back nothing for now.
+	suspected float64
 }
 
-// entry is what is known of one account apart from the books.
+// entry is what is known of one account apart from the totals.
 type entry struct {
 	*account
 	finding *evidence.Finding
@@ -58,11 +58,11 @@ func (s *scorer) assess(p *period, gap balance.Gap, age int64) *assessment {
 	if len(p.accounts) == 0 {
 		return a
 	}
-	doubted, refuted := float64(a.sources.doubted*gap.Received), float64(a.sources.refuted*gap.Received)
-	a.backing = float64(max(0, 1+a.sources.charged-a.sources.doubted-a.sources.refuted) * gap.Received)
-	a.Doubtful = float64(a.sources.charged * gap.Received)
-	gap.Bytes, gap.Received, gap.Excuse = gap.Bytes+doubted+refuted, max(0, gap.Received-doubted-refuted), gap.Excuse+doubted
-	a.Gap, a.Age, a.short, a.doubted = &gap, age, max(0, p.pooled()-gap.Received), doubted
+	suspected, refuted := float64(a.sources.suspected*gap.Received), float64(a.sources.refuted*gap.Received)
+	a.backing = float64(max(0, 1+a.sources.charged-a.sources.suspected-a.sources.refuted) * gap.Received)
+	a.Unlikely = float64(a.sources.charged * gap.Received)
+	gap.Bytes, gap.Received, gap.Excuse = gap.Bytes+suspected+refuted, max(0, gap.Received-suspected-refuted), gap.Excuse+suspected
+	a.Gap, a.Age, a.short, a.suspected = &gap, age, max(0, p.pooled()-gap.Received), suspected
 
 	s.gather(a)
 	s.assessStorm(a)
@@ -138,11 +138,11 @@ func (s *scorer) notePardon(p *period, a *account) {
 
 // claim leaves out the bytes that a witness accounts for and did not verify, which say nothing either way.
 func (e *entry) claim(p *period, speed belief.Weights) posterior.Claim {
-	const doubtedBelow = 0.1 // fitted
+	const suspectedBelow = 0.1 // fitted
 	usual, least := e.belief.Usual(), float64(e.witnessed.Verified)
 	c := posterior.Claim{
 		Claimed: max(1, least+float64(e.pooled())), Least: least, Most: least + e.reached(p),
-		Prior: belief.Expected(usual), Repeat: e.repeat, Doubted: usual[belief.Honest] < doubtedBelow,
+		Prior: belief.Expected(usual), Repeat: e.repeat, Suspected: usual[belief.Honest] < suspectedBelow,
 	}
 	if e.firstSeeder {
 		speed = firstSeeding

@@ -59,7 +59,7 @@ func (s *scorer) solveWithoutLeechersExcuses(a *assessment) []posterior.Result {
 		return nil
 	}
 	silence := s.witnesses.Silence(model.Period{FromMs: a.period.reachesMs, ToMs: a.period.ToMs})
-	gap.Excuse = min(gap.Excuse, a.doubted+float64(silence)+float64(s.witnesses.Unreported()))
+	gap.Excuse = min(gap.Excuse, a.suspected+float64(silence)+float64(s.witnesses.Unreported()))
 	if !a.Witnessed && gap.Bytes-gap.Excuse-gap.Timing <= gap.Received/feignedOneIn {
 		return nil
 	}
@@ -163,9 +163,9 @@ func (s *scorer) conclude(a *assessment) {
 		if e.pooled() > balance.InFlightBytes {
 			f.Closed = e.pooled()
 		}
-		// The books prove a claim if they balance, and would not without it.
-		proven, doubt := e.witnessed.Verified, math.Abs(a.Gap.Bytes)+a.Gap.Tolerance()+a.Gap.Timing+a.Gap.Excuse
-		if e.paid == e.claimed && float64(e.pooled()) > 2*max(doubt, balance.InFlightBytes) {
+		// The totals prove a claim if they balance, and would not without it.
+		proven, uncertainty := e.witnessed.Verified, math.Abs(a.Gap.Bytes)+a.Gap.Tolerance()+a.Gap.Timing+a.Gap.Excuse
+		if e.paid == e.claimed && float64(e.pooled()) > 2*max(uncertainty, balance.InFlightBytes) {
 			proven = e.claimed
 		}
 		if proven > balance.InFlightBytes {
@@ -176,7 +176,7 @@ func (s *scorer) conclude(a *assessment) {
 
 // describe fills in what the verdicts on this window's claims will say. receivable is the most
 // that the open period can have received.
-func (s *scorer) describe(a *assessment, b *booked, receivable float64) {
+func (s *scorer) describe(a *assessment, b *windowEvents, receivable float64) {
 	takers := takersOf(b, s.open.reachesMs, s.in.Window.ToMs+s.in.Policy.GraceMs())
 	for i := range a.entries {
 		e, c := &a.entries[i], &a.Claims[i]
@@ -196,7 +196,7 @@ func (s *scorer) describe(a *assessment, b *booked, receivable float64) {
 }
 
 // hold says why some of a claim is not backed.
-func (a *assessment) hold(i int, b *booked, receivable float64) evidence.Hold {
+func (a *assessment) hold(i int, b *windowEvents, receivable float64) evidence.Hold {
 	c, gap, blamed := &a.Claims[i], a.Gap, a.Results[i].Posterior[belief.Honest] < 0.5
 	switch {
 	case b.uploads[i].impossible:
@@ -209,7 +209,7 @@ func (a *assessment) hold(i int, b *booked, receivable float64) evidence.Hold {
 		return evidence.HoldUnreceived
 	case blamed && gap.Balanced():
 		return evidence.HoldRecord
-	case float64(2*(a.sources.doubted+a.sources.refuted)*(gap.Received+gap.Bytes)) > max(0, gap.Bytes):
+	case float64(2*(a.sources.suspected+a.sources.refuted)*(gap.Received+gap.Bytes)) > max(0, gap.Bytes):
 		return evidence.HoldUnproved
 	case gap.Bytes <= gap.Excuse+gap.Timing+gap.Tolerance() && 2*b.unbacked > gap.Bytes && b.unbacked > 0:
 		return evidence.HoldUncharged
@@ -227,7 +227,7 @@ func (e *entry) mostlyUnverified() bool {
 }
 
 // takersOf returns what each downloader took in a span, charged or not, or nil for a crowd.
-func takersOf(b *booked, fromMs, toMs int64) (takers []evidence.Part) {
+func takersOf(b *windowEvents, fromMs, toMs int64) (takers []evidence.Part) {
 	for i := range b.Ahead {
 		d := &b.Ahead[i]
 		if bytes := min(d.Arrived, max(d.Counted, d.Fell)); bytes > 0 && d.FromMs < toMs && d.ToMs > fromMs {

@@ -25,7 +25,7 @@ const (
 )
 
 // scoreOpen scores the open period, and closes it if its end is clear enough.
-func (s *scorer) scoreOpen(b *booked) {
+func (s *scorer) scoreOpen(b *windowEvents) {
 	p := &s.open
 	claimed, earlier := p.reached(), s.history.Since(p.reachesMs)
 	spareFromMs := min(p.reachesMs, p.FromMs-driftAge*s.stepMs)
@@ -38,7 +38,7 @@ func (s *scorer) scoreOpen(b *booked) {
 	drawn := exact.Clamp(claimed-estimate.Sent, 0, spare)
 	gap := balance.Gap{
 		Bytes: claimed - estimate.Sent - drawn, Received: estimate.Sent + drawn, Copy: float64(s.size),
-		Excuse: float64(p.excuse) + float64(earlier.Excuse) + float64(b.unsettled),
+		Excuse: float64(p.excuse) + float64(earlier.Excuse) + float64(b.pendingExcuses),
 		// Spare bytes would have covered a larger claim just as well.
 		Timing: estimate.Timing + float64(p.timing) + min(drawn, spare-drawn),
 	}
@@ -67,7 +67,7 @@ func (s *scorer) scoreOpen(b *booked) {
 }
 
 // estimate returns what the open period's claims really sent to members.
-func (s *scorer) estimate(b *booked, claimed float64) balance.Estimate {
+func (s *scorer) estimate(b *windowEvents, claimed float64) balance.Estimate {
 	var up, down balance.Straddle
 	endMs := s.in.Window.ToMs
 	for _, t := range b.foreseen {
@@ -128,7 +128,7 @@ func (s *scorer) closeOpen(gap *balance.Gap, sent float64) (surplus float64) {
 func (s *scorer) finish(p *period) {
 	for i := range p.accounts {
 		update := &s.finding(p.accounts[i].Member).BeliefUpdate
-		update.Settled = update.Settled.Plus(p.accounts[i].sent)
+		update.Final = update.Final.Plus(p.accounts[i].sent)
 	}
 	if !p.holds() {
 		left := float64(balance.Slack * float64(p.received))
@@ -148,7 +148,7 @@ func (s *scorer) revisit(p *period) {
 	a := s.assess(p, gap, age)
 	waited := sinceMs > max(believedAgeMax*s.stepMs, downloads.SlowestAnnounceMs)
 	// A large debt outlasts the allowance, so it keeps waiting for the download.
-	if age >= closedAgeMax || !p.holds() || waited && !p.doubts() && p.short() <= 2*gap.Tolerance() {
+	if age >= closedAgeMax || !p.holds() || waited && !p.holdsUnlikely() && p.short() <= 2*gap.Tolerance() {
 		s.finish(p)
 	}
 	// Whole multiples of a power of two let a torrent's periods share windows.
@@ -193,7 +193,7 @@ func (s *scorer) forget() {
 
 // noteDenials names, for this window's unpaid claims, the hosts that were assigned to take
 // more than they reported. If such a host lied, that is where the bytes went.
-func (s *scorer) noteDenials(b *booked) {
+func (s *scorer) noteDenials(b *windowEvents) {
 	var unpaid []int
 	for i := range s.open.accounts {
 		if f := s.finding(s.open.accounts[i].Member); f.Claimed-f.Backed > balance.InFlightBytes || f.Backed < f.Claimed/2 {

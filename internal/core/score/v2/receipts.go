@@ -11,7 +11,7 @@ import (
 )
 
 // recordWitnesses gives each receipt to the claim that it accounts for, or keeps it for that claim.
-func (s *scorer) recordWitnesses(b *booked) {
+func (s *scorer) recordWitnesses(b *windowEvents) {
 	receipts, observations := s.witnesses.Record(s.in, s.size)
 	var senders []model.MemberID
 	for i := range receipts {
@@ -66,7 +66,7 @@ func (s *scorer) witnessClosed(r *witness.Receipt) {
 // claimReceipts gives the open accounts what witnesses received, apart from the bytes that
 // belong to a member's next claim. An earlier claim that took those would leave the next
 // one looking false.
-func (s *scorer) claimReceipts(b *booked) {
+func (s *scorer) claimReceipts(b *windowEvents) {
 	if len(s.unclaimed) == 0 {
 		return
 	}

@@ -154,7 +154,7 @@ func vouched(member model.MemberID, bytes int64) model.PeerObservation {
 func (s *site) play() {
 	s.t.Helper()
 	s.results, s.verdicts = map[model.MemberID]backtest.Result{}, map[model.MemberID][]judge.Verdict{}
-	engine, err := backtest.New(backtest.Options{WindowMs: 30 * minute, IntervalMs: 30 * minute, OnStep: func(step *ledger.PlacedStep) {
+	engine, err := backtest.New(backtest.Options{WindowMs: 30 * minute, IntervalMs: 30 * minute, OnStep: func(step *ledger.StoredStep) {
 		for _, host := range step.Finding.Hosts {
 			s.denied[host.Host] += host.Denied
 		}

@@ -81,8 +81,8 @@ func mergeSources(periods ...*period) (merged []source) {
 
 // sourceShares divides a period's backing by what is known of its downloaders.
 type sourceShares struct {
-	// doubted only excuses a gap for now, and refuted does not even that.
-	doubted, refuted float64
+	// suspected only excuses a gap for now, and refuted does not even that.
+	suspected, refuted float64
 	// charged is the part of doubted that was charged. It is no evidence for any claim, but
 	// backs those that are believed on other grounds.
 	charged float64
@@ -112,14 +112,14 @@ func (s *scorer) weighSources(p *period, age int64) (shares sourceShares) {
 		faker := new(belief.FromPrior(prior, evidence.Likelihoods{})).Usual()[belief.Faker]
 		switch {
 		case !src.free && faker > fakerFrom && !prior.EverVerified:
-			shares.doubted, shares.charged = shares.doubted+share, shares.charged+share
+			shares.suspected, shares.charged = shares.suspected+share, shares.charged+share
 		case !src.free || prior.Possession == evidence.PossessionProved:
 		case prior.EverVerified || !known || faker < trustedBelow && audit == nil:
 			shares.capped = append(shares.capped, src)
 		case audit != nil && audit.Passed:
 			shares.capped, passed = append(shares.capped, src), passed+1
 		case faker < trustedBelow:
-			shares.doubted += share // a blocklist fails audits too
+			shares.suspected += share // a blocklist fails audits too
 		case audit != nil || prior.Possession == evidence.PossessionRefuted:
 			shares.refuted, failed = shares.refuted+share, failed+1
 		default:
@@ -129,14 +129,14 @@ func (s *scorer) weighSources(p *period, age int64) (shares sourceShares) {
 	shares.awaitsAudits = len(unknown) > 0 && passed == 0 && s.in.Audited && age < possessionWaitAge
 	for _, src := range unknown {
 		if failed > passed || shares.awaitsAudits {
-			shares.doubted += float64(src.ppm) / wholePPM
+			shares.suspected += float64(src.ppm) / wholePPM
 		} else {
 			shares.capped = append(shares.capped, src)
 		}
 	}
 	shares.refuted = min(1, shares.refuted)
-	shares.doubted = min(1-shares.refuted, shares.doubted)
-	shares.charged = min(shares.charged, shares.doubted)
+	shares.suspected = min(1-shares.refuted, shares.suspected)
+	shares.charged = min(shares.charged, shares.suspected)
 	shares.sample()
 	return shares
 }
@@ -166,7 +166,7 @@ func (f *sourceShares) parts(paid, size int64) (parts []evidence.Part) {
 	if size <= 0 {
 		size = 10 << 30 // chosen: a large torrent stands in for one of unknown size
 	}
-	backing := max(1e-9, 1+f.charged-f.doubted-f.refuted)
+	backing := max(1e-9, 1+f.charged-f.suspected-f.refuted)
 	for _, src := range f.capped {
 		bytes := float64(paid) * min(1, float64(src.ppm)/wholePPM/backing)
 		copyPPM := max(1, exact.Amount(bytes*wholePPM/float64(size)))

@@ -13,7 +13,7 @@ func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 	possession := func(member model.MemberID, verified int64) evidence.Trial {
 		return evidence.Trial{Kind: model.AuditPossession, Member: member, Host: 1, Period: model.Period{ToMs: firstMs}, Received: verified, Verified: verified}
 	}
-	faker := evidence.Prior{MemberBelief: evidence.MemberBelief{Settled: evidence.Likelihoods{4: 9 * exact.One}}}
+	faker := evidence.Prior{MemberBelief: evidence.MemberBelief{Final: evidence.Likelihoods{4: 9 * exact.One}}}
 	for name, c := range map[string]struct {
 		downPercent uint16
 		audited     bool

@@ -127,8 +127,8 @@ func (p *period) holds() bool {
 	return slices.ContainsFunc(p.accounts, func(a account) bool { return a.paid < a.claimed })
 }
 
-// doubts reports whether it holds bytes that are not even believed.
-func (p *period) doubts() bool {
+// holdsUnlikely reports whether it holds bytes that are not even believed.
+func (p *period) holdsUnlikely() bool {
 	return slices.ContainsFunc(p.accounts, func(a account) bool { return a.excused < a.claimed-a.paid })
 }
 

@@ -7,7 +7,7 @@
 //  4. posterior combines those three checks with each member's belief.
 //  5. payment shares the backing out, the likeliest bytes first.
 //
-// This package keeps the books between them. An upload and its download are reported at
+// This package keeps the totals between them. An upload and its download are reported at
 // different times, so claims are gathered in an accounting period, which closes once few
 // transfers straddle its end. A closed period that holds bytes is scored again at growing
 // intervals, because downloads come late and the members' records grow.
@@ -60,12 +60,12 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 	s := newScorer(in, st)
 	due := st.due(in.Window)
 
-	booked := s.book()
+	windowEvents := s.enterEvents()
 	s.followStorm()
 	for _, i := range due {
 		s.revisit(&s.closed[i])
 	}
-	s.scoreOpen(booked)
+	s.scoreOpen(windowEvents)
 	s.forget()
 	return s.result(), nil
 }

@@ -75,8 +75,8 @@ const (
 	Proven
 )
 
-// Custody is what the member's shard knows when a trial's result arrives.
-type Custody struct {
+// PasskeyUse is what the member's shard knows when a trial's result arrives.
+type PasskeyUse struct {
 	// Sole is set if all announces in the last 90 days came from one address and port.
 	Sole bool
 	// OtherAtMs is when an endpoint other than the latest was last seen, or zero.
@@ -86,7 +86,7 @@ type Custody struct {
 }
 
 // Code implements codec.Value.
-func (cu *Custody) Code(c *codec.Coder) {
+func (cu *PasskeyUse) Code(c *codec.Coder) {
 	codec.Bool(c, &cu.Sole)
 	codec.Int(c, &cu.OtherAtMs)
 	codec.Uint(c, &cu.Numbered)
@@ -99,7 +99,7 @@ type Record struct {
 	stake
 	// passed counts the trials that finished with no excess.
 	passed int64
-	// otherAtMs is the Custody.OtherAtMs that the bets were made under.
+	// otherAtMs is the PasskeyUse.OtherAtMs that the bets were made under.
 	otherAtMs int64
 	// resetAtMs is when the member was last pardoned. Trials that opened earlier are ignored.
 	resetAtMs int64
@@ -131,16 +131,16 @@ func (r *Record) Code(c *codec.Coder) {
 
 // Observe takes one finding's trials, and judges all whose turn has come. A finding with none
 // brings no custody, and changes nothing.
-func (r *Record) Observe(hash model.InfoHash, trials []evidence.Trial, custody Custody, policy *model.Policy, nowMs int64) {
+func (r *Record) Observe(hash model.InfoHash, trials []evidence.Trial, passkeyUse PasskeyUse, policy *model.Policy, nowMs int64) {
 	if len(trials) == 0 {
 		return
 	}
 	if r.uncertainTo == untilNextResult {
-		r.uncertainTo = custody.Numbered
+		r.uncertainTo = passkeyUse.Numbered
 	}
 	for i := range trials {
 		if trials[i].Kind == model.AuditTrial {
-			r.enqueue(&trials[i], hash, custody, nowMs)
+			r.enqueue(&trials[i], hash, passkeyUse, nowMs)
 		}
 	}
 	for {
@@ -149,7 +149,7 @@ func (r *Record) Observe(hash model.InfoHash, trials []evidence.Trial, custody C
 			return
 		}
 		if lost > 0 || next.Stale || next.FromMs < r.resetAtMs {
-			r.loseSlotsTo(custody.Numbered)
+			r.loseSlotsTo(passkeyUse.Numbered)
 			r.skip(lost)
 		}
 		// Nobody knows which swarms those were in, so each is a lost bet if any could be one.
@@ -157,7 +157,7 @@ func (r *Record) Observe(hash model.InfoHash, trials []evidence.Trial, custody C
 			r.add(bet{passkey: next.Passkey}, policy)
 		}
 		if forgot := r.judge(&next, policy); forgot {
-			r.loseSlotsTo(custody.Numbered)
+			r.loseSlotsTo(passkeyUse.Numbered)
 		}
 	}
 }
@@ -203,9 +203,9 @@ func (r *Record) judge(t *queued, policy *model.Policy) (forgot bool) {
 		return false
 	}
 	if armed >= 0 {
-		if t.custody.OtherAtMs != r.otherAtMs {
-			r.otherAtMs = t.custody.OtherAtMs
-			r.doubtEndpoints()
+		if t.passkeyUse.OtherAtMs != r.otherAtMs {
+			r.otherAtMs = t.passkeyUse.OtherAtMs
+			r.noteNewEndpoint()
 		}
 		multiple, _ := t.Multiple()
 		expected := r.expect(t)
@@ -213,7 +213,7 @@ func (r *Record) judge(t *queued, policy *model.Policy) (forgot bool) {
 		won := matches && t.End == evidence.TrialFinished && !t.Spoiled
 		r.add(bet{
 			host: t.Host, passkey: t.Passkey, slot: slot,
-			won: won, sole: won && t.Dialled && t.custody.Sole, voided: policy.Revokes(t.Host),
+			won: won, sole: won && t.Dialled && t.passkeyUse.Sole, voided: policy.Revokes(t.Host),
 		}, policy)
 	}
 	if t.Passed() {

@@ -18,20 +18,20 @@ const intervalMs = 1800_000
 // member is tried once an interval, by twelve hosts in turn, on a site of 400,000.
 type member struct {
 	conviction.Record
-	policy  model.Policy
-	random  *rand.Rand
-	number  uint64
-	nowMs   int64
-	hosts   uint64
-	passkey model.PasskeyTag
-	custody conviction.Custody
-	dialled bool
+	policy     model.Policy
+	random     *rand.Rand
+	number     uint64
+	nowMs      int64
+	hosts      uint64
+	passkey    model.PasskeyTag
+	passkeyUse conviction.PasskeyUse
+	dialled    bool
 }
 
 func newMember(seed uint64) *member {
 	m := &member{
 		policy: model.DefaultPolicy(intervalMs, intervalMs), random: rand.New(rand.NewPCG(seed, 1)), nowMs: model.DayMs,
-		hosts: 12, passkey: 1, custody: conviction.Custody{Sole: true}, dialled: true,
+		hosts: 12, passkey: 1, passkeyUse: conviction.PasskeyUse{Sole: true}, dialled: true,
 	}
 	m.policy.Members = 400_000
 	return m
@@ -58,8 +58,8 @@ func (m *member) next(c client) evidence.Trial {
 func (m *member) observe(trials ...evidence.Trial) { m.observeIn(model.InfoHash{1}, trials...) }
 
 func (m *member) observeIn(swarm model.InfoHash, trials ...evidence.Trial) {
-	m.custody.Numbered = m.number
-	m.Observe(swarm, trials, m.custody, &m.policy, m.nowMs)
+	m.passkeyUse.Numbered = m.number
+	m.Observe(swarm, trials, m.passkeyUse, &m.policy, m.nowMs)
 }
 
 func (m *member) try(c client, count int) {
@@ -259,15 +259,15 @@ func TestANumberWithNoResultIsMissingForGood(t *testing.T) {
 }
 
 func TestAPasskeyThatAThiefMayHoldMustBeReplaced(t *testing.T) {
-	for name, doubt := range map[string]func(*member){
-		"another endpoint":            func(m *member) { m.custody = conviction.Custody{OtherAtMs: 5} },
+	for name, redial := range map[string]func(*member){
+		"another endpoint":            func(m *member) { m.passkeyUse = conviction.PasskeyUse{OtherAtMs: 5} },
 		"one win that was not dialed": func(m *member) { m.dialled = false; m.try(steady, 1); m.dialled = true },
-		"a move since the first wins": func(m *member) { m.custody.OtherAtMs = 5 },
+		"a move since the first wins": func(m *member) { m.passkeyUse.OtherAtMs = 5 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			cheat := newMember(1)
 			cheat.try(steady, 5)
-			doubt(cheat)
+			redial(cheat)
 			cheat.until(steady)
 			cheat.try(steady, 100)
 			if cheat.Status() != conviction.AtBar || cheat.StoppedPasskey() != 1 {
@@ -317,7 +317,7 @@ func TestAPardonedCheatIsJudgedAfresh(t *testing.T) {
 
 func TestACopyOrAnEncodingIsASnapshot(t *testing.T) {
 	m := newMember(1)
-	m.custody.Sole = false
+	m.passkeyUse.Sole = false
 	for i := range 400 {
 		before, encoded := m.Record, codec.Encode(m)
 		var decoded conviction.Record
@@ -325,10 +325,10 @@ func TestACopyOrAnEncodingIsASnapshot(t *testing.T) {
 			t.Fatal(err)
 		}
 		trial := m.next([]client{tripler, tripler, tripler, tripler, tripler, honest}[m.random.IntN(6)])
-		m.custody.OtherAtMs, m.passkey = int64(i/50), model.PasskeyTag(i/100)
+		m.passkeyUse.OtherAtMs, m.passkey = int64(i/50), model.PasskeyTag(i/100)
 		trials := []evidence.Trial{trial}[:min(1, m.random.IntN(20))]
 		m.observe(trials...)
-		decoded.Observe(model.InfoHash{1}, trials, m.custody, &m.policy, m.nowMs)
+		decoded.Observe(model.InfoHash{1}, trials, m.passkeyUse, &m.policy, m.nowMs)
 		if !bytes.Equal(codec.Encode(&before), encoded) || !bytes.Equal(codec.Encode(&decoded), codec.Encode(m)) {
 			t.Fatalf("trial %d: the copy changed, or the decoded record went its own way", i)
 		}

@@ -88,7 +88,7 @@ func (f *forecast) learn(t *queued) (forgot bool) {
 		return false
 	}
 	f.armed = append(f.armed, armedSwarm{hash: t.swarm})
-	f.multiples = append(slices.Clip(f.multiples), multiple{int64(value * perMillion), t.swarm, t.custody.Numbered})
+	f.multiples = append(slices.Clip(f.multiples), multiple{int64(value * perMillion), t.swarm, t.passkeyUse.Numbered})
 	f.dropNeedless(t.Number)
 	if len(f.armed) <= armedMax && len(f.multiples) <= multiplesMax {
 		return false

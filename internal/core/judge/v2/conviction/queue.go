@@ -22,22 +22,22 @@ type queue struct {
 type queued struct {
 	evidence.Trial
 	swarm       model.InfoHash
-	custody     Custody
+	passkeyUse  PasskeyUse
 	arrivedAtMs int64
 }
 
 func (t *queued) Code(c *codec.Coder) {
 	t.Trial.Code(c)
 	t.swarm.Code(c)
-	t.custody.Code(c)
+	t.passkeyUse.Code(c)
 	codec.Near(c, &t.arrivedAtMs, t.ToMs)
 }
 
 // enqueue ignores a repeat, and a trial that was given up for missing.
-func (q *queue) enqueue(t *evidence.Trial, swarm model.InfoHash, custody Custody, nowMs int64) {
+func (q *queue) enqueue(t *evidence.Trial, swarm model.InfoHash, passkeyUse PasskeyUse, nowMs int64) {
 	i, repeat := slices.BinarySearchFunc(q.waiting, t.Number, func(w queued, number uint64) int { return cmp.Compare(w.Number, number) })
 	if !repeat && t.Number > q.judged {
-		q.waiting = slices.Insert(slices.Clip(q.waiting), i, queued{*t, swarm, custody, nowMs})
+		q.waiting = slices.Insert(slices.Clip(q.waiting), i, queued{*t, swarm, passkeyUse, nowMs})
 	}
 }
 

@@ -87,8 +87,8 @@ func (s *stake) notePasskey(passkey model.PasskeyTag) {
 	}
 }
 
-// doubtEndpoints follows an announce from a new endpoint, which earlier wins did not dial.
-func (s *stake) doubtEndpoints() {
+// noteNewEndpoint follows an announce from a new endpoint, which earlier wins did not dial.
+func (s *stake) noteNewEndpoint() {
 	if s.status != Below {
 		return
 	}

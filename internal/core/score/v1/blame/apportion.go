@@ -15,8 +15,8 @@ func Apportion(claims []Claim, gap *Gap) {
 		c.Posterior = c.Prior.Times(c.Likelihood).Normalized()
 	}
 	balanced := gap.Bytes <= gap.scale()
-	// Where the books balance and all look honest, the company cannot change a thing.
-	if !balanced || slices.ContainsFunc(claims, func(c Claim) bool { return c.Posterior[Honest] < 0.7 && !c.Doubted }) {
+	// Where the totals balance and all look honest, the swarm effect cannot change a thing.
+	if !balanced || slices.ContainsFunc(claims, func(c Claim) bool { return c.Posterior[Honest] < 0.7 && !c.Suspected }) {
 		weighSwarmEffect(claims, swarmEffect(claims, gap))
 	}
 	if !balanced {
@@ -35,7 +35,7 @@ func weighSwarmEffect(claims []Claim, oddsShift float64) {
 	here, elsewhere := tilted(oddsShift), tilted(exact.Clamp(oddsShift, 0, followingMax))
 	for i := range claims {
 		c := &claims[i]
-		if oddsShift > 0 || !c.Doubted {
+		if oddsShift > 0 || !c.Suspected {
 			c.Posterior = c.Posterior.Times(here).Normalized()
 		}
 		if c.Newcomer {
@@ -48,7 +48,7 @@ func (c *Claim) update(likelihood Weights) {
 	c.Likelihood, c.Posterior = c.Likelihood.Times(likelihood), c.Posterior.Times(likelihood).Normalized()
 }
 
-// alone returns the likelihood of books that balance, where nobody else has
+// alone returns the likelihood of totals that balance, where nobody else has
 // anything to explain.
 func (c *Claim) alone(gap *Gap) Weights {
 	var likelihood Weights

@@ -6,7 +6,7 @@ import (
 )
 
 // Attendance tells a ring's members by how often they turn up where there is a
-// large gap. A slow member's lies vanish beside a fast one's, so the books never
+// large gap. A slow member's lies vanish beside a fast one's, so the totals never
 // point to it, but it attends like the rest of its ring.
 //
 // What is often depends on the community, so each such swarm compares the cheats

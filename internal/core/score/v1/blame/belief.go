@@ -17,9 +17,9 @@ func (h *MemberBelief) Code(c *codec.Coder) { (*evidence.MemberBelief)(h).Code(c
 func (h MemberBelief) Brief() MemberBelief {
 	const step = exact.One / 4
 	round := func(value exact.Fixed) exact.Fixed { return (value + step/2) &^ (step - 1) }
-	h.Settled, h.Pending = h.Settled.Plus(h.Pending), Evidence{}
-	for i := range h.Settled {
-		h.Settled[i], h.Witness[i] = round(h.Settled[i]), round(h.Witness[i])
+	h.Final, h.Pending = h.Final.Plus(h.Pending), Evidence{}
+	for i := range h.Final {
+		h.Final[i], h.Witness[i] = round(h.Final[i]), round(h.Witness[i])
 	}
 	h.LogSize, h.Regular = round(h.LogSize), round(h.Regular)
 	return h
@@ -27,8 +27,8 @@ func (h MemberBelief) Brief() MemberBelief {
 
 // Known is the MemberBelief of a convicted member.
 func (h MemberBelief) Known() MemberBelief {
-	for i := range h.Settled {
-		h.Settled[i] = max(h.Settled[i], -h.Pending[i]).Plus(12 * exact.One)
+	for i := range h.Final {
+		h.Final[i] = max(h.Final[i], -h.Pending[i]).Plus(12 * exact.One)
 	}
 	return h
 }
@@ -48,7 +48,7 @@ const (
 
 // Belief returns the probability of each belief.
 func (h *MemberBelief) Belief() Weights {
-	belief := weightsOf(h.Pending.Plus(h.Settled))
+	belief := weightsOf(h.Pending.Plus(h.Final))
 	belief[Honest] /= float64(newcomerOdds * exact.Exp(h.Regular.Float()))
 	if h.Witness == (Evidence{}) {
 		return belief.Normalized()

@@ -13,8 +13,8 @@ type BeliefUpdate = evidence.BeliefUpdate
 // Learn adds a belief update.
 func (h *MemberBelief) Learn(l *BeliefUpdate) {
 	const rememberedMax = 64 * exact.One
-	h.Pending = h.Pending.Plus(l.Revised).Minus(l.Settled)
-	h.Settled, h.Witness = bounded(h.Settled.Plus(l.Settled)), bounded(h.Witness.Plus(l.Witness))
+	h.Pending = h.Pending.Plus(l.Revised).Minus(l.Final)
+	h.Final, h.Witness = bounded(h.Final.Plus(l.Final)), bounded(h.Witness.Plus(l.Witness))
 	if l.GapSwarm {
 		h.GapSwarms = h.GapSwarms.Plus(exact.One)
 	}
@@ -33,8 +33,8 @@ func (h *MemberBelief) Learn(l *BeliefUpdate) {
 // bounded limits trust, so that a long clean record buys no cover, and doubt, so
 // that a member can recover.
 func bounded(e Evidence) Evidence {
-	const trustMax, doubtMax = 5 * exact.One, 25 * exact.One
-	over := max(0, slices.Max(e[:]).Plus(-doubtMax))
+	const trustMax, suspicionMax = 5 * exact.One, 25 * exact.One
+	over := max(0, slices.Max(e[:]).Plus(-suspicionMax))
 	for i := range e {
 		// Lowering the suspected beliefs together keeps the odds between them.
 		e[i] = max(e[i].Plus(-over), min(e[i], 0), -trustMax)
@@ -53,9 +53,9 @@ func (h *MemberBelief) LearnSize(claimed int64) {
 	rise := size - h.LogSize.Float()
 	step := float64(rise * exact.Clamp(exact.Exp(rise)/4, 1.0/64, 0.5))
 	h.LogSize = h.LogSize.Plus(exact.Fix(step))
-	for i, value := range h.Settled {
+	for i, value := range h.Final {
 		if value < 0 && step > 0 {
-			h.Settled[i] = exact.Fix(value.Float() * exact.Exp(-step))
+			h.Final[i] = exact.Fix(value.Float() * exact.Exp(-step))
 		}
 	}
 }

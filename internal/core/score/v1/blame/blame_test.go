@@ -133,7 +133,7 @@ func TestWithdrawnEvidenceLeavesNoTrace(t *testing.T) {
 	}
 }
 
-func TestRegularsStandOutOnlyWhereOthersAttendLess(t *testing.T) {
+func TestAttendanceStandsOutOnlyWhereOthersAttendLess(t *testing.T) {
 	attending := func(gapSwarms, cleanSwarms exact.Fixed) MemberBelief {
 		return MemberBelief{GapSwarms: gapSwarms * exact.One, CleanSwarms: cleanSwarms * exact.One}
 	}

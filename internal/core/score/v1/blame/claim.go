@@ -8,12 +8,12 @@ type Claim struct {
 	// Least is what witnesses verified, and Most is what the others can have
 	// received. Least <= Most <= Claimed, and Gap.Bytes counts only Most.
 	Least, Most float64
-	// Prior is what is known of the level apart from these books.
+	// Prior is what is known of the level apart from these totals.
 	Prior Weights
 	// Newcomer is set unless an earlier gap in this swarm has counted its company against it.
 	Newcomer bool
-	// Doubted is set when its record is so bad that good company does not help it.
-	Doubted bool
+	// Suspected is set when its record is so bad that good company does not help it.
+	Suspected bool
 	// Convicted is set when it is known to cheat.
 	Convicted bool
 

@@ -7,7 +7,7 @@ import "math"
 type Gap struct {
 	Bytes    float64 // negative for a surplus
 	Received float64
-	// Timing is the sampling error from claims that straddle the books' ends.
+	// Timing is the sampling error from claims that straddle the period's ends.
 	Timing float64
 	// Excuse is the most that known silences can hide: crashed leechers, missing reports.
 	Excuse float64
@@ -29,7 +29,7 @@ func (g *Gap) scale() float64 {
 	return float64(usualSpread*g.Received) + min(inFlightBytes, float64(inFlightShareMax*g.Received)) + g.Timing + 1
 }
 
-// Tolerance is the largest gap at which the books count as balanced.
+// Tolerance is the largest gap at which the totals count as balanced.
 func (g *Gap) Tolerance() float64 { return float64(2.5 * (g.scale() - g.Timing)) }
 
 // innocent returns the middle and the spread of an honest gap.

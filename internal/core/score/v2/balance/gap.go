@@ -43,7 +43,7 @@ func (g *Gap) noise() float64 {
 // Scale is the spread of an honest gap that has no excuse.
 func (g *Gap) Scale() float64 { return g.noise() + g.Timing }
 
-// Tolerance is the largest gap at which the books count as balanced.
+// Tolerance is the largest gap at which the totals count as balanced.
 func (g *Gap) Tolerance() float64 { return float64((Slack - 1) / UsualSpread * g.noise()) }
 
 // Balanced reports whether the gap is within the Tolerance.

@@ -6,7 +6,7 @@ import (
 )
 
 // Attendance tells a ring's members by how often they turn up where there is a large gap.
-// A slow member's lies vanish beside a fast one's, so the books never point to it, but it
+// A slow member's lies vanish beside a fast one's, so the totals never point to it, but it
 // attends like the rest of its ring. It is a linear discriminant.
 type Attendance struct{ cheats, others, spread float64 }
 

@@ -11,7 +11,7 @@ import (
 
 // audits is what a member claimed for bytes that one witness alone took from it.
 //
-// A proxy that inflates only in crowds has clean books almost everywhere, but claims a
+// A proxy that inflates only in crowds has clean totals almost everywhere, but claims a
 // multiple of an audit's take too. One excess says little, since a peer from another
 // tracker makes one. The same multiple twice running, once two hosts have seen an excess, is
 // what only a proxy does. A pass says
@@ -36,13 +36,13 @@ func (a *audits) Code(c *codec.Coder) {
 // The log odds that each observation adds. Fitted.
 const (
 	firstExcess, steadyExcess, unsteadyExcess = 2 * exact.One, 3 * exact.One, -3 * exact.One / 2
-	// cleanClaim lets a member recover, by uploads to members that the books confirm.
+	// cleanClaim lets a member recover, by uploads to members that the totals confirm.
 	cleanClaim   = -exact.One / 16
 	auditOddsMax = 15 * exact.One
 )
 
 func (a *audits) learn(f *evidence.Finding) {
-	if f.Closed > 0 && f.BeliefUpdate.Settled[Faker-1] < -exact.One {
+	if f.Closed > 0 && f.BeliefUpdate.Final[Faker-1] < -exact.One {
 		a.logOdds = max(0, a.logOdds+cleanClaim)
 	}
 	for i := range f.Trials {

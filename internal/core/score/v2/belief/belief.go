@@ -63,11 +63,11 @@ func (b *Belief) Fill(prior *evidence.Prior) {
 	)
 	round := func(value exact.Fixed) exact.Fixed { return (value + step/2) &^ (step - 1) }
 	h := b.sums
-	h.Settled, h.Pending = h.Settled.Plus(h.Pending).Plus(b.audits.evidence()), evidence.Likelihoods{}
-	for i := range h.Settled {
-		h.Settled[i], h.Witness[i] = round(h.Settled[i]), round(h.Witness[i])
+	h.Final, h.Pending = h.Final.Plus(h.Pending).Plus(b.audits.evidence()), evidence.Likelihoods{}
+	for i := range h.Final {
+		h.Final[i], h.Witness[i] = round(h.Final[i]), round(h.Witness[i])
 		if prior.Convicted {
-			h.Settled[i] = max(h.Settled[i], 0).Plus(convictedLogOdds)
+			h.Final[i] = max(h.Final[i], 0).Plus(convictedLogOdds)
 		}
 	}
 	h.LogSize, h.Regular = round(h.LogSize), round(h.Regular)
@@ -78,8 +78,8 @@ func (b *Belief) Fill(prior *evidence.Prior) {
 func (b *Belief) Learn(f *evidence.Finding) {
 	const swarmsRememberedMax = 64 * exact.One // fitted
 	h, update := &b.sums, &f.BeliefUpdate
-	h.Pending = h.Pending.Plus(update.Revised).Minus(update.Settled)
-	h.Settled = bounded(h.Settled.Plus(update.Settled))
+	h.Pending = h.Pending.Plus(update.Revised).Minus(update.Final)
+	h.Final = bounded(h.Final.Plus(update.Final))
 	if update.Witness != (evidence.Likelihoods{}) {
 		h.Witness = bounded(h.Witness.Plus(update.Witness))
 		b.hosts |= hostsOf(f)
@@ -117,8 +117,8 @@ func hostBit(host model.HostID) uint64 { return 1 << (host % 64) }
 
 // bounded limits trust and doubt.
 func bounded(logs evidence.Likelihoods) evidence.Likelihoods {
-	const trustMax, doubtMax = 5 * exact.One, 25 * exact.One // fitted
-	over := max(0, slices.Max(logs[:]).Plus(-doubtMax))
+	const trustMax, suspicionMax = 5 * exact.One, 25 * exact.One // fitted
+	over := max(0, slices.Max(logs[:]).Plus(-suspicionMax))
 	for i, value := range logs {
 		// Lowering the suspected levels together keeps the odds between them.
 		logs[i] = max(value.Plus(-over), min(value, 0), -trustMax)
@@ -138,9 +138,9 @@ func (b *Belief) learnSize(claimed int64) {
 	rise := size - h.LogSize.Float()
 	step := float64(rise * exact.Clamp(exact.Exp(rise)/4, gainMin, gainMax))
 	h.LogSize = h.LogSize.Plus(exact.Fix(step))
-	for i, value := range h.Settled {
+	for i, value := range h.Final {
 		if value < 0 && step > 0 {
-			h.Settled[i] = exact.Fix(value.Float() * exact.Exp(-step))
+			h.Final[i] = exact.Fix(value.Float() * exact.Exp(-step))
 		}
 	}
 }

@@ -27,12 +27,12 @@ func (b *Belief) after(t *testing.T, times int, f evidence.Finding) *Belief {
 	return stored
 }
 
-func settled(n exact.Fixed) evidence.Finding {
-	return evidence.Finding{BeliefUpdate: evidence.BeliefUpdate{Revised: nats(n), Settled: nats(n)}}
+func final(n exact.Fixed) evidence.Finding {
+	return evidence.Finding{BeliefUpdate: evidence.BeliefUpdate{Revised: nats(n), Final: nats(n)}}
 }
 
 func TestALongRecordBuysLittleCover(t *testing.T) {
-	if b := new(Belief).after(t, 1000, settled(-2)).after(t, 4, settled(3)); b.Honest() > 0.1 {
+	if b := new(Belief).after(t, 1000, final(-2)).after(t, 4, final(3)); b.Honest() > 0.1 {
 		t.Errorf("it is still honest with probability %v", b.Honest())
 	}
 }
@@ -60,7 +60,7 @@ func TestOnlyASteadyMultipleCounts(t *testing.T) {
 		}
 		return f
 	}
-	trusted := func() *Belief { return new(Belief).after(t, 9, settled(-2)) }
+	trusted := func() *Belief { return new(Belief).after(t, 9, final(-2)) }
 	proxy := trusted().after(t, 1, trials(7000, 6000, 8000, 7000, 6500))
 	if proxy.Honest() > 0.1 || proxy.BackedRatio() > 0.3 || proxy.after(t, 100, trials(1000)).Honest() > 0.1 {
 		t.Errorf("a proxy is honest with probability %v", proxy.Honest())

@@ -21,7 +21,7 @@ const (
 // Usual returns the probability of each level being the member's usual one.
 func (b *Belief) Usual() Weights {
 	h := &b.sums
-	usual := weightsOf(h.Pending.Plus(h.Settled).Plus(b.audits.evidence()))
+	usual := weightsOf(h.Pending.Plus(h.Final).Plus(b.audits.evidence()))
 	usual[Honest] /= float64(newcomerOdds * exact.Exp(h.Regular.Float()))
 	if h.Witness == (evidence.Likelihoods{}) {
 		return usual.Normalized()

@@ -54,7 +54,7 @@ func (d *Downloader) Code(c *codec.Coder) {
 
 const (
 	// A member's downloads back at most this many copies of a torrent, and the second only
-	// if it is charged. Derived: with more, one throwaway account balances a ring's books.
+	// if it is charged. Derived: with more, one throwaway account balances a ring's totals.
 	chargedCopiesMax = 2
 	// excusedCopiesMax bounds the gaps that one account can excuse. Chosen.
 	excusedCopiesMax = 4

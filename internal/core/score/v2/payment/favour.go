@@ -20,7 +20,7 @@ const (
 //
 // Paying strictly the likeliest first puts every shortfall on the members of whom least is
 // known, who have the least allowance too. So a modest gap with an innocent cause is shared
-// by all who are known to be real. And the smallest claims, which no books can confirm, do
+// by all who are known to be real. And the smallest claims, which no totals can confirm, do
 // not wait: a cheat can gain no more from that than from the slack.
 //
 // An accomplice can feign that cause, and help a faker to a record. So where witnesses know

@@ -23,8 +23,8 @@ type Input struct {
 	Gap     *balance.Gap
 	// Budget is the most that downloads back, earlier payments included.
 	Budget float64
-	// Doubtful is the downloads that Budget counts and Gap does not.
-	Doubtful float64
+	// Unlikely is the downloads that Budget counts and Gap does not.
+	Unlikely float64
 	// Age is the number of intervals since the period closed.
 	Age int64
 	// Witnessed is set if audits go on, and most of the bytes are claimed by members that hold data.
@@ -87,7 +87,7 @@ func (in *Input) Bar() float64 {
 	}
 	// A tie between two claims stays unpaid. Where false claims dwarf the swarm, the budget
 	// already denies nearly all of them, and the honest get the benefit of the doubt.
-	return tieOdds * min(1, float64(dilutionScale*(in.Gap.Received+in.Doubtful))/in.Gap.Bytes+dilutionFloor)
+	return tieOdds * min(1, float64(dilutionScale*(in.Gap.Received+in.Unlikely))/in.Gap.Bytes+dilutionFloor)
 }
 
 // convictedPart returns how much of the gap the convicted members are expected to make up.
@@ -110,9 +110,9 @@ func layersOf(c *posterior.Claim, weights *belief.Weights, gap *balance.Gap) (l 
 	// A cheat's true part is taken low in its level's range, which leaves room for the honest.
 	const caution = 0.15 // fitted
 	// Whatever the others sent, this member sent what their claims leave over. A known cheat
-	// does not get the benefit of the books' noise.
+	// does not get the benefit of the totals' noise.
 	leftOver := c.Most - gap.Bytes
-	if c.Doubted {
+	if c.Suspected {
 		leftOver -= gap.Tolerance() + gap.Timing
 	}
 	below, worse := c.Least, 0.0

@@ -33,8 +33,8 @@ func TestTheLikeliestBytesArePaidFirst(t *testing.T) {
 	unseen := inputOf(2.7e8, 0, 0.999, 0.999, 0.9999)
 	unseen.Gap.Excuse, unseen.Witnessed, unseen.Payees[0].HoldsData, unseen.Payees[1].HoldsData = 1e8, true, true, true
 	// The only download is a known faker's.
-	doubtful := inputOf(0, 200, 0.15)
-	doubtful.Budget, doubtful.Doubtful = 1e8, 1e8
+	unlikely := inputOf(0, 200, 0.15)
+	unlikely.Budget, unlikely.Unlikely = 1e8, 1e8
 	small := inputOf(1.01e8, 0, 0.999, 0.1, 0.7)
 	small.Claims[2] = posterior.Claim{Claimed: 1e6, Most: 1e6}
 	for name, c := range map[string]struct {
@@ -46,7 +46,7 @@ func TestTheLikeliestBytesArePaidFirst(t *testing.T) {
 		"but not with a stranger":              {vanished(false), []float64{100, 100, 0}, []float64{100, 100, 0}},
 		"a small claim does not wait":          {small, []float64{100, 0, 1}, []float64{100, 0, 1}},
 		"nor with one who serves no witness":   {unseen, []float64{100, 100, 70}, []float64{100, 100, 100}},
-		"a faker gets no benefit of the doubt": {doubtful, []float64{0}, []float64{0}},
+		"a faker gets no benefit of the doubt": {unlikely, []float64{0}, []float64{0}},
 		"a gap waits":                          {inputOf(1e8, 0, 0.9, 0.1), []float64{0, 0}, []float64{0, 0}},
 		"and then pays":                        {inputOf(1e8, 30, 0.9, 0.1), []float64{100, 0}, []float64{100, 0}},
 		"sooner on a conviction":               {convicted, []float64{100, 0}, []float64{100, 0}},

@@ -17,11 +17,11 @@ type Claim struct {
 	Prior belief.Weights
 	// Repeat is set if an earlier gap in this swarm has counted the swarm effect against it.
 	Repeat bool
-	// Doubted is set when its record is so bad that a clean swarm does not help it.
-	Doubted bool
+	// Suspected is set when its record is so bad that a clean swarm does not help it.
+	Suspected bool
 }
 
-// Result is what the books say of one claim.
+// Result is what the totals say of one claim.
 type Result struct {
 	// Likelihood is their evidence alone, and Posterior includes the claim's Prior.
 	Likelihood, Posterior belief.Weights

@@ -25,7 +25,7 @@ func Solve(claims []Claim, gap *balance.Gap) []Result {
 		c, r := &claims[i], &results[i]
 		*r = Result{Likelihood: belief.Even, Posterior: c.Prior}
 		r.update(c.bounds(gap.Copy, unknownChance(i)))
-		unclear = unclear || r.Posterior[belief.Honest] < clearlyHonest && !c.Doubted
+		unclear = unclear || r.Posterior[belief.Honest] < clearlyHonest && !c.Suspected
 	}
 	if !noGap || unclear {
 		applySwarmEffect(claims, results, swarmEffect(claims, results, gap))
@@ -52,7 +52,7 @@ func applySwarmEffect(claims []Claim, results []Result, effect float64) {
 	here, elsewhere := favoured(effect), favoured(exact.Clamp(effect, 0, followingMax))
 	for i := range claims {
 		r := &results[i]
-		if effect > 0 || !claims[i].Doubted {
+		if effect > 0 || !claims[i].Suspected {
 			r.Posterior = r.Posterior.Times(here).Normalized()
 		}
 		if !claims[i].Repeat {

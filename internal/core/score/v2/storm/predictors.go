@@ -14,9 +14,9 @@ import (
 // Predictors is what a storm's record says of one member. The numbers are logs, of
 // amounts in copies of the torrent.
 type Predictors struct {
-	// Room is what its neighbours downloaded while it was there, and Share its part of that
+	// Headroom is what its neighbours downloaded while it was there, and Share its part of that
 	// if all who had pieces had sent alike.
-	Room, Share exact.Fixed
+	Headroom, Share exact.Fixed
 	// Peak is its own highest download rate, which goes with the speed of its line.
 	Peak exact.Fixed
 	// Burst is its highest upload rate over its whole claim, and Follow how closely its upload
@@ -264,18 +264,18 @@ func (r *record) predictors(i int) Predictors {
 		r.spread(&upload, sent, fromMs, toMs)
 		peak, burst = max(peak, (copies(own[k].Downloaded)-copies(own[k-1].Downloaded))/steps), max(burst, sent/steps)
 	}
-	var room, share, follow, demandMax float64
+	var headroom, share, follow, demandMax float64
 	for b, present := range r.presence(own) {
 		part := float64(float64(r.stock[i][b]) * float64(around.demand[b]))
 		rate := part / (r.edgesMs[b+1] - r.edgesMs[b])
-		room, share = room+float64(float64(present)*float64(around.download[b])), share+part
+		headroom, share = headroom+float64(float64(present)*float64(around.download[b])), share+part
 		follow, demandMax = follow+float64(float64(upload[b])*rate), max(demandMax, rate)
 	}
 	last := own[len(own)-1]
 	claimed := copies(last.Uploaded) + 1e-9
 	log := func(amount float64) exact.Fixed { return exact.Fix(exact.Log(amount + floorCopies)) }
 	return Predictors{
-		Room: log(room), Share: log(share), Peak: log(peak), Burst: log(burst / claimed), Follow: log(follow / claimed / (demandMax + 1e-18)),
+		Headroom: log(headroom), Share: log(share), Peak: log(peak), Burst: log(burst / claimed), Follow: log(follow / claimed / (demandMax + 1e-18)),
 		Rate: exact.Fix(exact.Log(r.rate(own[min(len(own)-1, r.skipped(i)):]) + 1e-12)), Least: exact.Fix(exact.Log(r.least(i, &around.fetchable))),
 		Downloaded: last.Downloaded > 0,
 	}

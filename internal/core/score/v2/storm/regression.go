@@ -124,11 +124,11 @@ func cellOf(residual float64) int {
 
 func (b *band) residual(r *row) float64 { return r.logClaim - b.coefficients.dot(&r.x[b.design]) }
 
-// learnDensity takes the residuals to be normal until the fit has settled. After that their density
+// learnDensity takes the residuals to be normal until the fit has converged. After that their density
 // is learned, since it is lopsided: a member can send far less than its place allows, and not far more.
-func (b *band) learnDensity(settled bool) {
+func (b *band) learnDensity(converged bool) {
 	const outlier, kernelScale = 1e-6, 0.2 // fitted
-	if settled {
+	if converged {
 		var counts [cells]float64
 		for _, r := range b.fitted {
 			residual := b.residual(r)
@@ -140,7 +140,7 @@ func (b *band) learnDensity(settled bool) {
 	}
 	for cell := range b.density {
 		residual := cellsLow + (float64(cell)+0.5)/cellsPerUnit
-		if !settled {
+		if !converged {
 			b.density[cell] = normalShape(residual / b.scale)
 		}
 		b.density[cell] += outlier / (1 + float64(residual*residual))

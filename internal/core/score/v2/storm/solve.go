@@ -94,7 +94,7 @@ type row struct {
 	unprobed  Weights
 	posterior *Weights
 	// group says which audits it has had. Each group learns its own prior, since cheats may
-	// dodge or pass. It is exposed after an excess, and ruled for a claim that the fixed rules settle.
+	// dodge or pass. It is exposed after an excess, and ruled for a claim that the fixed rules decide.
 	group int
 	// sampled is set if it is among those that the model is learned from.
 	sampled bool
@@ -119,7 +119,7 @@ type Result struct {
 // Solve returns each claim's result, given by how many copies all claims exceed what can have
 // been sent. It returns nil if the crowd is too small to learn from.
 func Solve(claims []Claim, gapCopies float64) []Result {
-	const rounds, roundsUnsettled = 30, 10 // fitted
+	const rounds, roundsNormal = 30, 10 // fitted
 	results, rows := make([]Result, len(claims)), make([]row, len(claims))
 	var all, sample, crowd, probed []*row
 	witnessed := Witnessed(claims)
@@ -152,7 +152,7 @@ func Solve(claims []Claim, gapCopies float64) []Result {
 	for round := range rounds {
 		for _, b := range bands {
 			b.fit()
-			b.learnDensity(round >= roundsUnsettled)
+			b.learnDensity(round >= roundsNormal)
 			b.weigh(b.fitted)
 		}
 		update(sample, &priors, gapCopies/float64(stride))
@@ -194,8 +194,8 @@ func newRow(c *Claim, posterior *Weights, witnessed bool) row {
 		r.group, r.fixed = ruled, each(func(f int) float64 { return c.Record[levelOf[f]] })
 		return r
 	}
-	r.x[withoutProbe] = vector{1, c.Room.Float(), c.Share.Float(), c.Peak.Float(), c.Burst.Float(), c.Follow.Float()}
-	r.x[withProbe] = vector{1, c.Room.Float(), c.Share.Float(), c.Peak.Float(), c.Reading.Float()}
+	r.x[withoutProbe] = vector{1, c.Headroom.Float(), c.Share.Float(), c.Peak.Float(), c.Burst.Float(), c.Follow.Float()}
+	r.x[withProbe] = vector{1, c.Headroom.Float(), c.Share.Float(), c.Peak.Float(), c.Reading.Float()}
 	r.group = c.auditGroup()
 	if c.Steady > 0 {
 		r.group = exposed

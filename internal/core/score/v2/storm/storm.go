@@ -44,7 +44,7 @@ type Member struct {
 // Code implements codec.Value.
 func (m *Member) Code(c *codec.Coder) {
 	m.Member.Code(c)
-	for _, value := range [...]*exact.Fixed{&m.Room, &m.Share, &m.Peak, &m.Burst, &m.Follow, &m.Rate, &m.Least} {
+	for _, value := range [...]*exact.Fixed{&m.Headroom, &m.Share, &m.Peak, &m.Burst, &m.Follow, &m.Rate, &m.Least} {
 		codec.Int(c, value)
 	}
 	probed, tried := m.ProbeHost != 0, m.TrialHost != 0

@@ -46,7 +46,7 @@ func TestPredictorsIgnoreTheSizeOfAClaimAndBoundIt(t *testing.T) {
 	var s State
 	s.Enter(ringRecord(40, 2, func(n int) float64 { return map[int]float64{10: 1, 20: 3, 30: 12}[n] }), intervalMs, everyone)
 	one, three, twelve := s.Members[10].Predictors, s.Members[20].Predictors, s.Members[30].Predictors
-	if one.Room != exact.Fix(math.Log(4.01)) || one.Share != exact.Fix(math.Log(1.01)) || one.Peak != exact.Fix(math.Log(0.11)) {
+	if one.Headroom != exact.Fix(math.Log(4.01)) || one.Share != exact.Fix(math.Log(1.01)) || one.Peak != exact.Fix(math.Log(0.11)) {
 		t.Errorf("among four neighbours a member has %+v", one)
 	}
 	if one.Least != 0 || three.Least != 0 || twelve.Least != exact.Fix(math.Log(12/(4*1.02+0.05))) {

@@ -91,7 +91,7 @@ type Model struct {
 //
 // The rate's centre depends on the swarm's upload slots, so it is estimated from the members,
 // a ring among them. The ratio is tight for the honest, which lets a redescending estimate shed
-// the ring, and the books anchor it on the honest side.
+// the ring, and the totals anchor it on the honest side.
 func Fit(totals []Sum, pieceLength int64, inflation float64) Model {
 	const blockBytes, samplesMin, inflationMax = 16 << 10, 5, 20 // the last two are fitted
 	m := Model{unit: float64(max(blockBytes, pieceLength))}

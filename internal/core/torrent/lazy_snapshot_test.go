@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -71,13 +72,13 @@ func everyChange(t *testing.T) (log []logged) {
 }
 
 // A change that skipped preserve or edit would reach a snapshot from before it.
-func TestAFrozenShardIgnoresEachCommand(t *testing.T) {
+func TestALazySnapshotIgnoresEachCommand(t *testing.T) {
 	log := everyChange(t)
 	for _, piecesMax := range []int{0, 12} {
 		shard, random := newRig(t, shortIntervalMs).shard, rand.New(rand.NewPCG(2, 6))
 		for i, entry := range log {
 			want := shard.Snapshot(nil)
-			next, stop := iter.Pull(shard.Freeze())
+			next, stop := iter.Pull(shard.LazySnapshot())
 			var got []byte
 			for range random.IntN(piecesMax + 1) {
 				piece, _ := next()
@@ -89,7 +90,7 @@ func TestAFrozenShardIgnoresEachCommand(t *testing.T) {
 			}
 			stop()
 			if !bytes.Equal(got, want) {
-				t.Fatalf("command %d, with code %d, changed a frozen snapshot", i, entry.command[0])
+				t.Fatalf("command %d, with code %d, changed a lazy snapshot", i, entry.command[0])
 			}
 		}
 	}
@@ -108,14 +109,14 @@ func TestOverlappingSnapshotsIgnoreEachOther(t *testing.T) {
 		shard.Apply(fsm.Stamp{AtMs: entry.atMs}, entry.command, false)
 		u := &slots[random.IntN(1+i/200%len(slots))]
 		if u.next == nil {
-			next, stop := iter.Pull(shard.Freeze())
+			next, stop := iter.Pull(shard.LazySnapshot())
 			t.Cleanup(stop)
 			*u = underWay{next, shard.Snapshot(nil)}
 		}
 		for n := random.IntN(12); n > 0 && u.next != nil; n-- {
 			piece, more := u.next()
 			if !bytes.HasPrefix(u.want, piece) || !more && len(u.want) > 0 {
-				t.Fatalf("a frozen snapshot had changed by command %d", i)
+				t.Fatalf("a lazy snapshot had changed by command %d", i)
 			}
 			u.want = u.want[len(piece):]
 			if !more {
@@ -128,19 +129,19 @@ func TestOverlappingSnapshotsIgnoreEachOther(t *testing.T) {
 	}
 }
 
-func TestAFrozenShardIgnoresAnotherFreezeAndARestore(t *testing.T) {
+func TestALazySnapshotIgnoresAnotherAndARestore(t *testing.T) {
 	r := newRig(t, shortIntervalMs)
 	empty := r.shard.Snapshot(nil)
 	bustle(r, 1, 300)
-	first, firstPieces := r.shard.Snapshot(nil), r.shard.Freeze()
-	second, secondPieces := r.shard.Snapshot(nil), r.shard.Freeze()
+	first, firstPieces := r.shard.Snapshot(nil), r.shard.LazySnapshot()
+	second, secondPieces := r.shard.Snapshot(nil), r.shard.LazySnapshot()
 	r.mustAnnounce(seeder(1, 1))
 	if err := r.shard.Restore(empty); err != nil {
 		t.Fatal(err)
 	}
 	bustle(r, 2, 300)
-	if !bytes.Equal(codec.Join(nil, firstPieces), first) || !bytes.Equal(codec.Join(nil, secondPieces), second) {
-		t.Fatal("a frozen snapshot changed")
+	if !bytes.Equal(fsmtest.Join(nil, firstPieces), first) || !bytes.Equal(fsmtest.Join(nil, secondPieces), second) {
+		t.Fatal("a lazy snapshot changed")
 	}
 }
 

@@ -15,29 +15,29 @@ import (
 
 const (
 	// claimedLag is how long an acknowledged announce may take to show in its member's totals.
-	claimedLag  = 5 * time.Second
-	settlePause = 500 * time.Millisecond
+	claimedLag = 5 * time.Second
+	drainPause = 500 * time.Millisecond
 )
 
-// settle reads every member's totals and whole history, once its verdicts cover its claims.
-func (w *Workload) settle() {
+// drain reads every member's totals and whole history, once its verdicts cover its claims.
+func (w *Workload) drain() {
 	sleep(w.ctx, claimedLag)
 	var last atomic.Int32
 	var readers sync.WaitGroup
 	for range w.workers() {
 		readers.Go(func() {
 			for member := last.Add(1); member <= w.lastMember.Load(); member = last.Add(1) {
-				w.settleMember(member)
+				w.drainMember(member)
 			}
 		})
 	}
 	readers.Wait()
 }
 
-func (w *Workload) settleMember(member int32) {
+func (w *Workload) drainMember(member int32) {
 	var totals record.Totals
 	_, ok := w.insist(func(node int) (attempt record.Attempt) {
-		totals, attempt = w.readTotals(node, member, record.Settled)
+		totals, attempt = w.readTotals(node, member, record.Final)
 		return attempt
 	})
 	for after, judged := 0, int64(0); ok; {
@@ -49,7 +49,7 @@ func (w *Workload) settleMember(member int32) {
 		for _, verdict := range verdicts {
 			after, judged = after+1, judged+verdict.Claimed
 		}
-		if len(verdicts) == 0 && (judged >= totals.Claimed || !sleep(w.ctx, settlePause)) {
+		if len(verdicts) == 0 && (judged >= totals.Claimed || !sleep(w.ctx, drainPause)) {
 			break
 		}
 	}

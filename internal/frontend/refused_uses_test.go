@@ -18,7 +18,7 @@ func TestAFloodOfRefusalsIsThreeWrites(t *testing.T) {
 	for range 20 {
 		f.expect("/scrape/"+passkey+"?info_hash="+hashA, 200, "files")
 	}
-	if n := f.sighted.Load(); n != 1 {
+	if n := f.usesNoted.Load(); n != 1 {
 		t.Errorf("%d writes for one address", n)
 	}
 	var flood sync.WaitGroup
@@ -27,7 +27,7 @@ func TestAFloodOfRefusalsIsThreeWrites(t *testing.T) {
 		flood.Go(func() { f.expect(strings.Replace(unregistered, "0123", "ffff", 1), 200, "unknown passkey") })
 	}
 	flood.Wait()
-	if n := f.sighted.Load(); n != 3 {
+	if n := f.usesNoted.Load(); n != 3 {
 		t.Errorf("%d writes for 100 ports", n)
 	}
 }
@@ -39,7 +39,7 @@ func TestARefusalIsFinalOnlyOnceItsEndpointIsCommitted(t *testing.T) {
 	f.expectTryAgain(unregistered)
 	f.shardsDown.Store(false)
 	f.expect(unregistered, 200, "unregistered")
-	if n := f.sighted.Load(); n != 2 {
+	if n := f.usesNoted.Load(); n != 2 {
 		t.Errorf("%d attempts to write", n)
 	}
 }
@@ -47,15 +47,15 @@ func TestARefusalIsFinalOnlyOnceItsEndpointIsCommitted(t *testing.T) {
 func TestAnEndpointIsRecordedAgainEachDay(t *testing.T) {
 	f, began, results := start(t), time.Now(), make(chan error, 1)
 	for hour := range 72 {
-		f.server.sightings.record(sighting{
-			Sighting: torrent.Sighting{Member: 1, Endpoint: outbox.Endpoint{Address: 1}},
-			via:      fsm.NewGroup(fsm.KindTorrent, 0), done: func(err error) { results <- err },
+		f.server.passkeyUses.record(passkeyUse{
+			PasskeyUse: torrent.PasskeyUse{Member: 1, Endpoint: outbox.Endpoint{Address: 1}},
+			via:        fsm.NewGroup(fsm.KindTorrent, 0), done: func(err error) { results <- err },
 		}, began.Add(time.Duration(hour)*time.Hour))
 		if err := <-results; err != nil {
 			t.Fatal(err)
 		}
 	}
-	if n := f.sighted.Load(); n != 3 {
+	if n := f.usesNoted.Load(); n != 3 {
 		t.Errorf("%d writes in three days", n)
 	}
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/witness"
 )
 
-// booked is what a window's events leave to score, once they are in the books.
-type booked struct {
+// windowEvents is what a window's events leave to score, once they are in the totals.
+type windowEvents struct {
 	downloads.Output
 	// transfers holds all the backing, and foreseen is its end, which later windows enter.
 	transfers, foreseen []balance.Transfer
@@ -23,8 +23,8 @@ type booked struct {
 	entered int64
 	// unbacked sums the downloads that only excuse.
 	unbacked float64
-	// unsettled is the excuses that are not in the books: silent leechers', audits' and foreseen ones.
-	unsettled int64
+	// pendingExcuses is the excuses that are not in the totals: silent leechers', audits' and foreseen ones.
+	pendingExcuses int64
 	// receipts holds the window's, as they came.
 	receipts []witness.Receipt
 	// uploads is in the order of the open accounts.
@@ -45,14 +45,14 @@ type upload struct {
 	impossible bool
 }
 
-// book enters the window's downloads, reports and uploads.
-func (s *scorer) book() *booked {
+// enterEvents enters the window's downloads, reports and uploads.
+func (s *scorer) enterEvents() *windowEvents {
 	if s.open.ToMs == 0 {
 		s.open.FromMs = s.in.Window.FromMs
 	}
 	s.open.ToMs = s.in.Window.ToMs
 	fresh := len(s.history)+len(s.closed)+len(s.downloads.Retired) == 0
-	b := &booked{Output: s.downloads.Record(s.in)}
+	b := &windowEvents{Output: s.downloads.Record(s.in)}
 	for _, d := range b.Entered {
 		s.enter(b, balance.Transfer{Member: d.Member, Period: d.Period, Bytes: float64(d.Backing)})
 		s.open.excuse = model.Add(s.open.excuse, d.Unbacked+d.Wasted)
@@ -77,7 +77,7 @@ func (s *scorer) book() *booked {
 
 // enter books backing. A late download, which its first windows could not see coming, first
 // goes to the closed periods that it overlaps and that lack it.
-func (s *scorer) enter(b *booked, t balance.Transfer) {
+func (s *scorer) enter(b *windowEvents, t balance.Transfer) {
 	if t.Bytes == 0 {
 		return
 	}
@@ -122,23 +122,23 @@ func (s *scorer) backfill(p *period, bytes float64, from model.MemberID) float64
 func (s *scorer) revisitSoon(p *period) { p.revisitAtMs = min(p.revisitAtMs, s.in.Window.ToMs+1) }
 
 // foresee lists the downloads that a later window will enter.
-func (s *scorer) foresee(b *booked) {
+func (s *scorer) foresee(b *windowEvents) {
 	entered := len(b.transfers)
-	s.spendable, b.unsettled = float64(s.funds), model.Add(s.downloads.Silence(), s.witnesses.Unreported())
+	s.spendable, b.pendingExcuses = float64(s.funds), model.Add(s.downloads.Silence(), s.witnesses.Unreported())
 	for _, d := range b.Foreseen {
 		if d.Backing > 0 {
 			b.transfers = append(b.transfers, balance.Transfer{Member: d.Member, Period: d.Period, Bytes: float64(d.Backing)})
 			s.spendable += float64(balance.Slack * float64(d.Backing))
 		}
 		if d.FromMs < s.in.Window.ToMs+s.in.Policy.GraceMs() {
-			b.unsettled, b.unbacked = model.Add(b.unsettled, d.Unbacked+d.Wasted), b.unbacked+float64(d.Unbacked)
+			b.pendingExcuses, b.unbacked = model.Add(b.pendingExcuses, d.Unbacked+d.Wasted), b.unbacked+float64(d.Unbacked)
 		}
 	}
 	b.foreseen, b.timeline = b.transfers[entered:], balance.NewTimeline(b.transfers)
 }
 
 // recordUploads enters the window's uploads, and how far the downloads reach each.
-func (s *scorer) recordUploads(b *booked) {
+func (s *scorer) recordUploads(b *windowEvents) {
 	var uploaders []model.MemberID
 	for i := range s.in.Claims {
 		if claim := &s.in.Claims[i]; claim.Uploaded > 0 {
@@ -191,7 +191,7 @@ func (s *scorer) sumUploads() []upload {
 	return uploads
 }
 
-func (s *scorer) addUpload(b *booked, a *account, u *upload, f *evidence.Finding) {
+func (s *scorer) addUpload(b *windowEvents, a *account, u *upload, f *evidence.Finding) {
 	earlier := s.history.Since(u.FromMs)
 	others := max(0, b.timeline.Most(u.Period)-u.own) + float64(earlier.Received)
 	fromMs := u.FromMs
@@ -206,7 +206,7 @@ func (s *scorer) addUpload(b *booked, a *account, u *upload, f *evidence.Finding
 		}
 		a.joined, d.Uploading = a.joined || !d.Uploading, true
 	}
-	excuses := float64(b.unsettled) + float64(s.open.excuse) + float64(earlier.Excuse)
+	excuses := float64(b.pendingExcuses) + float64(s.open.excuse) + float64(earlier.Excuse)
 	a.reach = model.Add(a.reach, min(u.possible, exact.Amount(balance.Slack*(others+excuses))))
 	if a.allPaid() {
 		a.heldSinceMs = s.in.Window.FromMs

@@ -8,21 +8,21 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// OutlookRequest asks about some torrents, and about all in which a member, unless that
+// ProgressRequest asks about some torrents, and about all in which a member, unless that
 // is zero, has claims that wait for their window.
-type OutlookRequest struct {
+type ProgressRequest struct {
 	Member model.MemberID
 	Hashes Hashes
 }
 
 // Code implements codec.Value.
-func (r *OutlookRequest) Code(c *codec.Coder) {
+func (r *ProgressRequest) Code(c *codec.Coder) {
 	r.Member.Code(c)
 	r.Hashes.Code(c)
 }
 
-// Outlook is how far a torrent's windows have come.
-type Outlook struct {
+// WindowProgress is how far a torrent's windows have come.
+type WindowProgress struct {
 	InfoHash model.InfoHash
 	// Unsealed is the member's claimed upload that waits for its window.
 	Unsealed int64
@@ -31,18 +31,18 @@ type Outlook struct {
 }
 
 // Code implements codec.Value.
-func (o *Outlook) Code(c *codec.Coder) {
+func (o *WindowProgress) Code(c *codec.Coder) {
 	o.InfoHash.Code(c)
 	codec.Int(c, &o.Unsealed)
 	codec.Int(c, &o.NextDueMs)
 	codec.Int(c, &o.SealedThroughMs)
 }
 
-// Outlooks is ReadOutlooks' reply, in no order.
-type Outlooks = codec.List[Outlook, *Outlook]
+// ProgressList is ReadProgress' reply, in no order.
+type ProgressList = codec.List[WindowProgress, *WindowProgress]
 
-// ReadOutlooks tells staff when torrents are next scored.
-var ReadOutlooks = fsm.Query(31, func(s *Shard, r *OutlookRequest) (outlooks Outlooks, _ error) {
+// ReadProgress tells staff when torrents are next scored.
+var ReadProgress = fsm.Query(31, func(s *Shard, r *ProgressRequest) (progresses ProgressList, _ error) {
 	listed := map[*swarm]bool{}
 	add := func(sw *swarm, asked bool) {
 		if sw == nil || sw.buffer == nil || listed[sw] {
@@ -50,19 +50,19 @@ var ReadOutlooks = fsm.Query(31, func(s *Shard, r *OutlookRequest) (outlooks Out
 		}
 		if unsealed := sw.buffer.Unsealed(r.Member); asked || unsealed > 0 {
 			listed[sw] = true
-			outlooks = append(outlooks, Outlook{sw.hash, unsealed, sw.buffer.NextDueMs(&s.policy), sw.buffer.SealedThroughMs()})
+			progresses = append(progresses, WindowProgress{sw.hash, unsealed, sw.buffer.NextDueMs(&s.policy), sw.buffer.SealedThroughMs()})
 		}
 	}
 	for _, hash := range r.Hashes {
 		add(s.swarms[hash], true)
 	}
 	if r.Member != 0 {
-		for _, scheduled := range []*schedule{&s.open, &s.frozen} {
+		for _, scheduled := range []*schedule{&s.open, &s.snapshotted} {
 			scheduled.visit(math.MaxInt64, func(sw *swarm) bool {
 				add(sw, false)
 				return true
 			})
 		}
 	}
-	return outlooks, nil
+	return progresses, nil
 }).Since(model.Level2)

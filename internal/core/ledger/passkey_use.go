@@ -17,9 +17,9 @@ import (
 // an endpoint can be behind.
 const soleEndpointMs = 91 * model.DayMs
 
-// custodyRow is what closed audits need to know of a member beside its evidence. It is no
-// part of the member's history: a step records the conviction.Custody that it was judged with.
-type custodyRow struct {
+// passkeyUseRow is what closed audits need to know of a member beside its evidence. It is no
+// part of the member's history: a step records the conviction.PasskeyUse that it was judged with.
+type passkeyUseRow struct {
 	member model.MemberID
 	// endpoint holds keyed hashes of the last address and port that any of the member's passkeys
 	// was used from. otherAtMs is when a different one was last seen, or zero.
@@ -34,7 +34,7 @@ type custodyRow struct {
 	usableAtMs int64
 }
 
-func (r *custodyRow) Code(c *codec.Coder) {
+func (r *passkeyUseRow) Code(c *codec.Coder) {
 	r.member.Code(c)
 	r.endpoint.Code(c)
 	codec.Int(c, &r.otherAtMs)
@@ -47,18 +47,18 @@ func (r *custodyRow) Code(c *codec.Coder) {
 // hashKey is the secret of the endpoints' hashes.
 type hashKey [16]byte
 
-// custodyTable has a row for each member whose passkey has been used, in order of arrival.
-type custodyTable struct {
+// passkeyUseTable has a row for each member whose passkey has been used, in order of arrival.
+type passkeyUseTable struct {
 	// key is zero until the planner brings one. Until then the rows hold the digests as they came.
 	key  hashKey
-	rows []custodyRow
+	rows []passkeyUseRow
 	byID map[model.MemberID]uint32
 	// requests are the recent calls of NumberTrials that numbered any, and numbers the reply to the last.
 	requests fsm.RecentIDs
 	numbers  TrialNumbers
 }
 
-func (t *custodyTable) Code(c *codec.Coder) {
+func (t *passkeyUseTable) Code(c *codec.Coder) {
 	codec.Fixed(c, t.key[:])
 	t.requests.Code(c)
 	t.numbers.Code(c)
@@ -73,20 +73,20 @@ func (t *custodyTable) Code(c *codec.Coder) {
 }
 
 // row returns a member's row, which it adds if need be.
-func (t *custodyTable) row(member model.MemberID) *custodyRow {
+func (t *passkeyUseTable) row(member model.MemberID) *passkeyUseRow {
 	i, known := t.byID[member]
 	if !known {
 		if t.byID == nil {
 			t.byID = map[model.MemberID]uint32{}
 		}
 		i = uint32(len(t.rows))
-		t.rows, t.byID[member] = append(t.rows, custodyRow{member: member}), i
+		t.rows, t.byID[member] = append(t.rows, passkeyUseRow{member: member}), i
 	}
 	return &t.rows[i]
 }
 
 // hash mixes the member in, so that two members' rows do not show a shared endpoint.
-func (t *custodyTable) hash(member model.MemberID, e outbox.Endpoint) outbox.Endpoint {
+func (t *passkeyUseTable) hash(member model.MemberID, e outbox.Endpoint) outbox.Endpoint {
 	if t.key == (hashKey{}) || e.Address == 0 {
 		return e
 	}
@@ -101,7 +101,7 @@ func (t *custodyTable) hash(member model.MemberID, e outbox.Endpoint) outbox.End
 	return e
 }
 
-func (t *custodyTable) seeEndpoint(u *outbox.Usage, atMs int64) {
+func (t *passkeyUseTable) seeEndpoint(u *outbox.Usage, atMs int64) {
 	row := t.row(u.Member)
 	latest, moved := row.endpoint.Then(t.hash(u.Member, u.Endpoint))
 	if u.Moved || moved {
@@ -110,17 +110,17 @@ func (t *custodyTable) seeEndpoint(u *outbox.Usage, atMs int64) {
 	row.endpoint = latest
 }
 
-func (t *custodyTable) custody(member model.MemberID, atMs int64) conviction.Custody {
+func (t *passkeyUseTable) passkeyUse(member model.MemberID, atMs int64) conviction.PasskeyUse {
 	i, known := t.byID[member]
 	if !known {
-		return conviction.Custody{}
+		return conviction.PasskeyUse{}
 	}
 	row := &t.rows[i]
 	sole := row.endpoint.Port != 0 && (row.otherAtMs == 0 || atMs-row.otherAtMs > soleEndpointMs)
-	return conviction.Custody{Sole: sole, OtherAtMs: row.otherAtMs, Numbered: row.numbered}
+	return conviction.PasskeyUse{Sole: sole, OtherAtMs: row.otherAtMs, Numbered: row.numbered}
 }
 
-func (t *custodyTable) noteTrials(member model.MemberID, trials []evidence.Trial, atMs int64) {
+func (t *passkeyUseTable) noteTrials(member model.MemberID, trials []evidence.Trial, atMs int64) {
 	for i := range trials {
 		if _, usable := trials[i].Multiple(); usable {
 			t.row(member).usableAtMs = atMs
@@ -159,7 +159,7 @@ var NumberTrials = fsm.Command(40, func(s *Shard, at fsm.Stamp, r *NumberRequest
 			return nil, err
 		}
 	}
-	t := &s.custody
+	t := &s.passkeyUse
 	if t.key == (hashKey{}) {
 		t.key = r.Key
 		for i := range t.rows {

@@ -8,7 +8,7 @@ import (
 const (
 	// bulkItemsMin is the length from which putting a slice off beats encoding it.
 	bulkItemsMin = 16
-	// The most that goes into one piece of a frozen value.
+	// The most that goes into one piece of a lazy snapshot.
 	pieceItemsMax = 64
 	pieceBytesMax = 64 << 10
 )
@@ -21,17 +21,17 @@ type deferred struct {
 	code   func(c *Coder, from, to int)
 }
 
-// Freezer is a Coder that puts off the long slices, which are most of a large
+// LazySnapshotter is a Coder that puts off the long slices, which are most of a large
 // value. Its owner can go on changing what it was given.
-type Freezer struct {
+type LazySnapshotter struct {
 	Coder
 	later []deferred
 	piece Coder
 }
 
-// NewFreezer returns an empty Freezer.
-func NewFreezer() *Freezer {
-	f := new(Freezer)
+// NewLazySnapshotter returns an empty LazySnapshotter.
+func NewLazySnapshotter() *LazySnapshotter {
+	f := new(LazySnapshotter)
 	f.Coder.later = &f.later
 	return f
 }
@@ -39,7 +39,7 @@ func NewFreezer() *Freezer {
 // WritePieces yields the encoding of all that f was given, as it was then, and empties f.
 // Each piece is quick to make, and valid until the next. WritePieces returns false if
 // yield did.
-func (f *Freezer) WritePieces(yield func([]byte) bool) bool {
+func (f *LazySnapshotter) WritePieces(yield func([]byte) bool) bool {
 	later, rest := f.later, f.buf
 	f.later, f.buf = nil, f.buf[:0]
 	for _, d := range later {
@@ -57,20 +57,12 @@ func (f *Freezer) WritePieces(yield func([]byte) bool) bool {
 	return yield(rest)
 }
 
-// Freeze captures v as it is now. The result, which serves once, yields the pieces
+// LazySnapshot captures v as it is now. The result, which serves once, yields the pieces
 // of what Encode would have returned, whatever has happened to v since.
-func Freeze(v Value) iter.Seq[[]byte] {
-	f := NewFreezer()
+func LazySnapshot(v Value) iter.Seq[[]byte] {
+	f := NewLazySnapshotter()
 	v.Code(&f.Coder)
 	return func(yield func([]byte) bool) { f.WritePieces(yield) }
-}
-
-// Join appends the pieces of a frozen value to dst.
-func Join(dst []byte, pieces iter.Seq[[]byte]) []byte {
-	for piece := range pieces {
-		dst = append(dst, piece...)
-	}
-	return dst
 }
 
 func (c *Coder) putsOff(items int) bool { return c.later != nil && items >= bulkItemsMin }
@@ -87,12 +79,12 @@ func Bulk[T any, P Pointer[T]](c *Coder, v *[]T) {
 	if c.putsOff(len(*v)) {
 		v = new(slices.Clone(*v))
 	}
-	Settled[T, P](c, v)
+	Immutable[T, P](c, v)
 }
 
-// Settled is Slice for items that never change, so that a Freezer need not even
+// Immutable is Slice for items that never change, so that a LazySnapshotter need not even
 // copy them. The slice may still grow, or be replaced.
-func Settled[T any, P Pointer[T]](c *Coder, v *[]T) {
+func Immutable[T any, P Pointer[T]](c *Coder, v *[]T) {
 	if !c.putsOff(len(*v)) {
 		Slice[T, P](c, v)
 		return
@@ -105,8 +97,8 @@ func Settled[T any, P Pointer[T]](c *Coder, v *[]T) {
 	})
 }
 
-// SettledBytes is Bytes for bytes that never change, as in Settled.
-func SettledBytes(c *Coder, v *[]byte) {
+// ImmutableBytes is Bytes for bytes that never change, as in Immutable.
+func ImmutableBytes(c *Coder, v *[]byte) {
 	if c.later == nil || len(*v) < pieceBytesMax {
 		Bytes(c, v)
 		return
@@ -115,7 +107,7 @@ func SettledBytes(c *Coder, v *[]byte) {
 	c.putOff(len(bytes), pieceBytesMax, func(c *Coder, from, to int) { Fixed(c, bytes[from:to]) })
 }
 
-// Lazy encodes a number of items that never change, of which a Freezer puts step in a piece.
+// Lazy encodes a number of items that never change, of which a LazySnapshotter puts step in a piece.
 // To decode them, read their Len and then each.
 func Lazy(c *Coder, items, step int, encode func(c *Coder, item int)) {
 	encodeRange := func(c *Coder, from, to int) {

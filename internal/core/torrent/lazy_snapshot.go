@@ -6,72 +6,72 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
-// recordsPerPiece keeps a piece of a frozen swarm to a fraction of a millisecond.
+// recordsPerPiece keeps a piece of a swarm's snapshot to a fraction of a millisecond.
 const recordsPerPiece = 64
 
-// Freeze implements fsm.Freezer.
+// LazySnapshot implements fsm.LazySnapshotter.
 //
 // It copies no swarm. The pieces are encoded from the live state, and a command
 // that is about to change something not yet encoded sets its encoding aside first.
 // So every change to a swarm must follow its preserve, and every change to a record
-// must go through edit. TestAFrozenShardIgnoresEachCommand holds them to that.
+// must go through edit. TestALazySnapshotIgnoresEachCommand holds them to that.
 //
 // Two snapshots may be under way, as when a backup meets one. A third sets aside all that
 // the first still needs, so that one which was given up costs nothing for long.
-func (s *Shard) Freeze() iter.Seq[[]byte] {
-	f := &frozenShard{
-		counters: s.counters, level: uint8(s.policy.FeatureLevel()), out: codec.NewFreezer(), swarms: make([]frozenSwarm, len(s.sweepQueue)),
+func (s *Shard) LazySnapshot() iter.Seq[[]byte] {
+	f := &shardSnapshot{
+		counters: s.counters, level: uint8(s.policy.FeatureLevel()), out: codec.NewLazySnapshotter(), swarms: make([]swarmSnapshot, len(s.sweepQueue)),
 	}
 	s.codeHead(&f.out.Coder)
 	codec.Len(&f.out.Coder, len(s.sweepQueue))
 	for i, sw := range s.sweepQueue {
-		if sw.frozen != nil {
-			release(&sw.frozen.earlier)
+		if sw.snapshotted != nil {
+			release(&sw.snapshotted.earlier)
 		}
-		f.swarms[i] = frozenSwarm{shard: f, swarm: sw, records: int32(len(sw.peers)), earlier: sw.frozen}
-		sw.frozen = &f.swarms[i]
+		f.swarms[i] = swarmSnapshot{shard: f, swarm: sw, records: int32(len(sw.peers)), earlier: sw.snapshotted}
+		sw.snapshotted = &f.swarms[i]
 	}
 	return f.writePieces
 }
 
-// frozenShard is a snapshot in the making.
-type frozenShard struct {
+// shardSnapshot is a snapshot in the making.
+type shardSnapshot struct {
 	counters *counters // not a later one, if the shard is restored meanwhile
 	level    uint8
-	out      *codec.Freezer
-	swarms   []frozenSwarm
+	out      *codec.LazySnapshotter
+	swarms   []swarmSnapshot
 }
 
-// frozenSwarm is the part of a swarm that a snapshot has yet to yield.
-type frozenSwarm struct {
-	shard *frozenShard
+// swarmSnapshot is the part of a swarm that a snapshot has yet to yield.
+type swarmSnapshot struct {
+	shard *shardSnapshot
 	swarm *swarm
 	// earlier is the same for the snapshot before, if that still needs the swarm.
-	earlier *frozenSwarm
+	earlier *swarmSnapshot
 	// head is all but the records, once that was about to change.
-	head        *codec.Freezer
+	head        *codec.LazySnapshotter
 	headYielded bool
 	// Of the records from next up to records, changed has those that are no longer as they were.
 	next, records int32
 	changed       map[int32][]byte
 }
 
-func (f *frozenShard) writePieces(yield func([]byte) bool) {
+func (f *shardSnapshot) writePieces(yield func([]byte) bool) {
 	wanted := f.out.WritePieces(yield)
 	for i := range f.swarms {
-		frozen := &f.swarms[i]
-		wanted = wanted && frozen.writePieces(yield)
-		for link := &frozen.swarm.frozen; *link != nil; link = &(*link).earlier {
-			if *link == frozen {
-				*link = frozen.earlier
+		snapshotted := &f.swarms[i]
+		wanted = wanted && snapshotted.writePieces(yield)
+		for link := &snapshotted.swarm.snapshotted; *link != nil; link = &(*link).earlier {
+			if *link == snapshotted {
+				*link = snapshotted.earlier
 				break
 			}
 		}
-		*frozen = frozenSwarm{}
+		*snapshotted = swarmSnapshot{}
 	}
 }
 
-func (f *frozenSwarm) writePieces(yield func([]byte) bool) bool {
+func (f *swarmSnapshot) writePieces(yield func([]byte) bool) bool {
 	out := f.shard.out
 	f.headYielded = true
 	if f.head == nil {
@@ -96,14 +96,14 @@ func (f *frozenSwarm) writePieces(yield func([]byte) bool) bool {
 
 // preserve comes before any change to a swarm or its buffer. New records need no more.
 func (sw *swarm) preserve() {
-	for f := sw.frozen; f != nil; f = f.earlier {
+	for f := sw.snapshotted; f != nil; f = f.earlier {
 		f.preserveHead()
 	}
 }
 
-func (f *frozenSwarm) preserveHead() {
+func (f *swarmSnapshot) preserveHead() {
 	if f.head == nil && !f.headYielded {
-		f.head = codec.NewFreezer()
+		f.head = codec.NewLazySnapshotter()
 		f.head.SetLevel(f.shard.level)
 		f.swarm.codeHead(&f.head.Coder)
 	}
@@ -112,13 +112,13 @@ func (f *frozenSwarm) preserveHead() {
 // edit returns a record that is about to change.
 func (sw *swarm) edit(i int32) *peer {
 	sw.contacts.forget(i)
-	for f := sw.frozen; f != nil; f = f.earlier {
+	for f := sw.snapshotted; f != nil; f = f.earlier {
 		f.preserveRecord(i)
 	}
 	return &sw.peers[i]
 }
 
-func (f *frozenSwarm) preserveRecord(i int32) {
+func (f *swarmSnapshot) preserveRecord(i int32) {
 	if i < f.next || i >= f.records || f.changed[i] != nil {
 		return
 	}
@@ -135,10 +135,10 @@ func (f *frozenSwarm) preserveRecord(i int32) {
 const recordBytesUsual = 160
 
 // release preserves all of a swarm, which may then change in any way.
-func (sw *swarm) release() { release(&sw.frozen) }
+func (sw *swarm) release() { release(&sw.snapshotted) }
 
 // release does that for the snapshots from link on.
-func release(link **frozenSwarm) {
+func release(link **swarmSnapshot) {
 	for f := *link; f != nil; f = f.earlier {
 		f.preserveHead()
 		for i := f.next; i < f.records; i++ {

@@ -11,15 +11,15 @@ import (
 // An accounting period closes once its timing error is this share of it, or after this many periods.
 const closingError, openPeriodsMax = 0.03, 6
 
-// settleOpen apportions the open accounting period, and closes it if its end is clear enough.
-func (w *window) settleOpen() {
+// apportionOpen apportions the open accounting period, and closes it if its end is clear enough.
+func (w *window) apportionOpen() {
 	b, open := w.scorerState, &w.scorerState.Open
 	claimed := open.most()
 	sent, timing, receivable := w.estimate(claimed)
 	_, spare := b.earlier(open.ReachesMs)
 	drawn := exact.Clamp(claimed-sent, 0, spare)
 	silent, _ := w.silence()
-	gap := books{
+	gap := periodBalance{
 		Gap: blame.Gap{
 			Bytes: claimed - sent - drawn, Received: sent + drawn, Excuse: float64(open.Excuse) + silent, Copy: float64(w.size),
 			// Spare bytes would have covered a larger claim just as well.
@@ -41,7 +41,7 @@ func (w *window) settleOpen() {
 }
 
 // closeOpen starts the next accounting period, and returns the bytes that nobody has claimed.
-func (w *window) closeOpen(gap *books, sent float64) float64 {
+func (w *window) closeOpen(gap *periodBalance, sent float64) float64 {
 	b := w.scorerState
 	done := b.Open
 	b.Open = accountingPeriod{}
@@ -84,7 +84,7 @@ func (w *window) closeOpen(gap *books, sent float64) float64 {
 func (w *window) finish(ch *accountingPeriod) {
 	for i := range ch.Accounts {
 		beliefUpdate := &w.finding(ch.Accounts[i].Member).BeliefUpdate
-		beliefUpdate.Settled = beliefUpdate.Settled.Plus(ch.Accounts[i].Sent)
+		beliefUpdate.Final = beliefUpdate.Final.Plus(ch.Accounts[i].Sent)
 	}
 	ch.Accounts, ch.claimedSum = nil, 0
 }
@@ -102,11 +102,11 @@ func (w *window) revisit(ch *accountingPeriod) {
 	periodMs := w.periodMs()
 	age := max(1, (w.in.Window.ToMs-ch.ToMs)/periodMs)
 	claimed, received := ch.most(), float64(ch.Received)
-	w.apportion(ch, &books{
+	w.apportion(ch, &periodBalance{
 		Gap:   blame.Gap{Bytes: claimed - received, Received: received, Timing: float64(ch.Timing), Excuse: float64(ch.Excuse), Copy: float64(w.size)},
 		extra: float64(ch.Extra), claimed: claimed, receivable: received + float64(ch.Excuse) + float64(3*float64(ch.Timing)),
 	}, age)
-	if age >= agePeriodsMax || !ch.holds() || w.in.Window.ToMs-ch.ToMs > max(8*periodMs, slowestAnnounceMs) && !ch.doubts() {
+	if age >= agePeriodsMax || !ch.holds() || w.in.Window.ToMs-ch.ToMs > max(8*periodMs, slowestAnnounceMs) && !ch.holdsUnlikely() {
 		w.finish(ch)
 	}
 	// Whole multiples of a power of two let a torrent's accounting periods share windows.

@@ -12,50 +12,50 @@ import (
 )
 
 const (
-	// sightingsKept is how long a recorded sighting makes a repeat needless. It is derived: a
+	// usesKept is how long a recorded use makes a repeat needless. It is derived: a
 	// member's shard allows for word of an endpoint being a day behind.
-	sightingsKept = time.Duration(model.DayMs) * time.Millisecond
-	// sightingsWaitingMax bounds the requests that wait behind their member's write. It is chosen.
-	sightingsWaitingMax = 4096
+	usesKept = time.Duration(model.DayMs) * time.Millisecond
+	// usesWaitingMax bounds the requests that wait behind their member's write. It is chosen.
+	usesWaitingMax = 4096
 )
 
-// sightings records where a passkey is used by requests that no shard would otherwise hear of.
+// passkeyUses records where a passkey is used by requests that no shard would otherwise hear of.
 // Such a request shows that the owner is active, and so keeps a thief from convicting it.
 //
 // All that a member's shard needs is the latest endpoint, and whether there was another in the
 // last day. So a node writes at most three times a day for a member, whatever it is sent: an
 // address, a port at that address, and one endpoint that differs. A member has one write under
 // way at a time, and its other requests wait for that.
-type sightings struct {
+type passkeyUses struct {
 	cluster Cluster
 
 	mu       sync.Mutex
-	recorded map[model.MemberID]recordedSightings
+	recorded map[model.MemberID]recordedUses
 	forgetAt time.Time
-	writing  map[model.MemberID][]sighting // those that wait behind the write
+	writing  map[model.MemberID][]passkeyUse // those that wait behind the write
 	waiting  int
 }
 
-type recordedSightings struct {
+type recordedUses struct {
 	latest outbox.Endpoint
 	moved  bool
 }
 
-type sighting struct {
-	torrent.Sighting
+type passkeyUse struct {
+	torrent.PasskeyUse
 	via  fsm.Group   // any torrent shard, whose outbox carries it
 	done func(error) // nil if nobody waits
 }
 
-func newSightings(cluster Cluster) *sightings {
-	return &sightings{cluster: cluster, writing: map[model.MemberID][]sighting{}}
+func newPasskeyUses(cluster Cluster) *passkeyUses {
+	return &passkeyUses{cluster: cluster, writing: map[model.MemberID][]passkeyUse{}}
 }
 
-// record calls done once the sighting, or one that makes it needless, is committed. It does not block.
-func (s *sightings) record(seen sighting, now time.Time) {
+// record calls done once the use, or one that makes it needless, is committed. It does not block.
+func (s *passkeyUses) record(seen passkeyUse, now time.Time) {
 	s.mu.Lock()
 	if !now.Before(s.forgetAt) {
-		s.recorded, s.forgetAt = map[model.MemberID]recordedSightings{}, now.Add(sightingsKept)
+		s.recorded, s.forgetAt = map[model.MemberID]recordedUses{}, now.Add(usesKept)
 	}
 	known := s.recorded[seen.Member]
 	latest, _ := known.latest.Then(seen.Endpoint)
@@ -67,13 +67,13 @@ func (s *sightings) record(seen sighting, now time.Time) {
 	case !busy:
 		s.writing[seen.Member] = nil
 		s.mu.Unlock()
-		s.cluster.Submit(seen.via, torrent.NoteSighting.Encode(&seen.Sighting), func(reply []byte, err error) {
+		s.cluster.Submit(seen.via, torrent.NotePasskeyUse.Encode(&seen.PasskeyUse), func(reply []byte, err error) {
 			if err == nil {
-				_, err = torrent.NoteSighting.Decode(reply)
+				_, err = torrent.NotePasskeyUse.Decode(reply)
 			}
 			go s.written(seen, now, err) // it may submit again
 		})
-	case seen.done == nil || s.waiting >= sightingsWaitingMax:
+	case seen.done == nil || s.waiting >= usesWaitingMax:
 		s.mu.Unlock()
 		seen.finish(fsm.ErrUnavailable)
 	default:
@@ -84,9 +84,9 @@ func (s *sightings) record(seen sighting, now time.Time) {
 }
 
 // written ends a write that was submitted at the given time.
-func (s *sightings) written(seen sighting, submitted time.Time, err error) {
+func (s *passkeyUses) written(seen passkeyUse, submitted time.Time, err error) {
 	s.mu.Lock()
-	if err == nil && s.forgetAt.Sub(submitted) <= sightingsKept {
+	if err == nil && s.forgetAt.Sub(submitted) <= usesKept {
 		known := s.recorded[seen.Member]
 		known.latest, known.moved = known.latest.Then(seen.Endpoint)
 		s.recorded[seen.Member] = known
@@ -106,17 +106,17 @@ func (s *sightings) written(seen sighting, submitted time.Time, err error) {
 	}
 }
 
-func (seen *sighting) finish(err error) {
+func (seen *passkeyUse) finish(err error) {
 	if seen.done != nil {
 		seen.done(err)
 	}
 }
 
-// sight records where the request's passkey was used, and then calls done, unless that is nil.
+// noteUse records where the request's passkey was used, and then calls done, unless that is nil.
 // A request that was not parsed as an announce names no port.
-func (r *request) sight(parsedAnnounce bool, done func(error)) {
+func (r *request) noteUse(parsedAnnounce bool, done func(error)) {
 	s := r.server
-	seen := sighting{via: s.layout.TorrentGroup(r.announce.InfoHash), done: done}
+	seen := passkeyUse{via: s.layout.TorrentGroup(r.announce.InfoHash), done: done}
 	var found bool
 	seen.Member, found = s.directory.Holder(r.target.Passkey)
 	switch {
@@ -128,12 +128,12 @@ func (r *request) sight(parsedAnnounce bool, done func(error)) {
 	default:
 		seen.Endpoint = outbox.AddressOnly(r.exchange.From)
 	}
-	s.sightings.record(seen, time.Now())
+	s.passkeyUses.record(seen, time.Now())
 }
 
-// onceSighted answers a parsed request only when its passkey's use is safe from a crash.
-func (r *request) onceSighted(answer func()) {
-	r.sight(r.target.Action == query.ActionAnnounce, func(err error) {
+// onceUseIsNoted answers a parsed request only when its passkey's use is safe from a crash.
+func (r *request) onceUseIsNoted(answer func()) {
+	r.noteUse(r.target.Action == query.ActionAnnounce, func(err error) {
 		if err != nil {
 			r.tryAgain(outcomeUnavailable)
 			return

@@ -50,22 +50,22 @@ func (s *Shard) sendEndpoints(member model.MemberID, endpoints ...netip.AddrPort
 	}
 }
 
-// Sighting is a use of a member's passkey that concerns no swarm, such as a scrape.
-type Sighting struct {
+// PasskeyUse is a use of a member's passkey that concerns no swarm, such as a scrape.
+type PasskeyUse struct {
 	Member   model.MemberID
 	Endpoint outbox.Endpoint
 }
 
 // Code implements codec.Value.
-func (s *Sighting) Code(c *codec.Coder) {
+func (s *PasskeyUse) Code(c *codec.Coder) {
 	s.Member.Code(c)
 	s.Endpoint.Code(c)
 }
 
-// NoteSighting passes a Sighting on to its member's shard.
-var NoteSighting = fsm.Command(61, func(s *Shard, _ fsm.Stamp, seen *Sighting) (codec.Empty, error) {
+// NotePasskeyUse passes a PasskeyUse on to its member's shard.
+var NotePasskeyUse = fsm.Command(61, func(s *Shard, _ fsm.Stamp, seen *PasskeyUse) (codec.Empty, error) {
 	if seen.Member == 0 || seen.Endpoint.Address == 0 {
-		return codec.Empty{}, fsm.Refuse(fsm.Invalid, "a sighting needs a member and an address")
+		return codec.Empty{}, fsm.Refuse(fsm.Invalid, "a passkeyUse needs a member and an address")
 	}
 	s.outbox.AddUsage(&outbox.Usage{Member: seen.Member, Endpoint: seen.Endpoint})
 	return codec.Empty{}, nil

@@ -82,13 +82,13 @@ func TestAScrapeIsAnotherEndpointOnlyAtAnotherAddress(t *testing.T) {
 
 func TestAnEndpointIsKeptAsAKeyedHash(t *testing.T) {
 	shard := New(group, layout, model.DefaultPolicy(windowMs, windowMs), new(fsm.MemoryArchive))
-	shard.custody.seeEndpoint(&outbox.Usage{Member: 1, Endpoint: homeEndpoint}, 1)
+	shard.passkeyUse.seeEndpoint(&outbox.Usage{Member: 1, Endpoint: homeEndpoint}, 1)
 	for key := range byte(2) {
 		shard.Apply(fsm.Stamp{AtMs: 2}, NumberTrials.Encode(&NumberRequest{Key: [16]byte{1, key}}), false)
-		shard.custody.seeEndpoint(&outbox.Usage{Member: 1, Endpoint: homeEndpoint}, 3)
+		shard.passkeyUse.seeEndpoint(&outbox.Usage{Member: 1, Endpoint: homeEndpoint}, 3)
 	}
-	if bare := bytes.Contains(shard.Snapshot(nil), binary.AppendUvarint(nil, homeEndpoint.Address)); bare || !shard.custody.custody(1, 4).Sole {
-		t.Errorf("the digest is in the snapshot: %v; custody %+v", bare, shard.custody.custody(1, 4))
+	if bare := bytes.Contains(shard.Snapshot(nil), binary.AppendUvarint(nil, homeEndpoint.Address)); bare || !shard.passkeyUse.passkeyUse(1, 4).Sole {
+		t.Errorf("the digest is in the snapshot: %v; custody %+v", bare, shard.passkeyUse.passkeyUse(1, 4))
 	}
 }
 
