@@ -143,11 +143,39 @@ Each of the 35 checks rejects a doctored record. Two bugs were also planted in t
 
 Before separate machines could be had, three runs in network namespaces on one machine had loss, a choked link, a full disk, a bridge or an upgrade from 36a7eba.
 A fourth had node clocks that were 15 s or an hour off, also through kills, partitions and an empty disk, from an overlay of `time.Now`. None broke a promise.
+A later one found that a killed HTTPS node could not start again at once, in one of about 20 restarts, because its TLS child still held the port. That was fixed in 9f0da5d.
+
+### The runs on separate machines
+
+Commit 9f0da5d ran once, on nine AMD EPYC virtual machines joined by tunnels. One plan of 30 faults struck two clusters at once, over 11 min 24 s. Both served HTTPS, with a window and interval of 20 s.
+The faults were restarts, kills, a pause, power cuts of one node and of all, partitions, a cut link, empty and old disks, clocks that were 15 s or an hour off, 200 ms of delay, 2 to 10% loss,
+a link of 5 Mbit/s, stalls, 32 busy loops, and slow and full disks. Each sickness lasted 16 to 25 s. A node with 10% loss or the choked link was excused from answering within 10 s, since that fault also lay between it and the clients.
+
+| | one site | three sites, 30 to 80 ms apart |
+| --- | --- | --- |
+| Nodes, peers and announces a second | 3 of 8 cores, 2 million, 20,000 | 3 of 6 cores, 200,000, 5,000 |
+| Beside that | An upgrade from 36a7eba, with a step back and a power cut in it | Two UNIT3D bridges, and a power cut of MariaDB on 2 cores |
+| Announces acknowledged; verdicts; closed audits | 12.9 million; 1,593,774; 19,310 | 3.3 million; 299,126; 2,158 |
+| Checks passed | 29 of 34 | 34 of 35 |
+| Longest gap after one node's loss; after a power cut of all, which lasted 5 to 7 s | 1.5 s; 10.4 s | 2.0 s; 9.1 s |
+| p99 through the healthy nodes, from 10 s into a sickness | 29 to 48 ms, none refused | 78 to 578 ms, none refused |
+
+Before the first fault the one site's p99 was 1.8 s, on 36a7eba and just after the import. Its windows were finalized up to 7.6 s late.
+
+| what was seen | cause | outcome |
+| --- | --- | --- |
+| **One member ended with 160.6 of its 245.1 GB**, which failed three checks. Its 12 clients drew about 85 peer ids a second on one torrent. | The quota of ids is divided among the shards, so it is scarce at 25,000 on one. In a rig with a share of 4,000, the loss begins at id 3,209. By reading, only four records are then taken over in turn, live ones too. No fault is needed. | Open. The smaller runs never drew so many ids. |
+| **The bridge fell behind for good**: 19,926 of 25,306 balances differed when they were last read, up to six minutes after the load. | One `INSERT INTO history … SELECT` ran for over 44 s and held the bridges' lock. Lock timeouts began in the second minute, before the power cut. Its query plan was not examined. | Open. At 4,000 a second with 120,000 peers, on one machine, the site ended level. |
+| Five of 723 verdicts with complete reports read `insufficient_evidence`, which failed both controls. All five had a witness that rejoined. | Not traced. It errs toward no conviction, and never showed on one machine. | Open. |
+| On three sites a node with 200 ms of delay was not found sick in 25 s. | Not traced. | Open. No promise covers it. |
+
+No other total was wrong, no honest, framed or robbed member was guilty, all 1,631 verdicts with a missing report on the one site were marked, and every replay was identical.
+An earlier start on such machines was given up after 100 s, unjudged, because they were needed. The code that followed 9f0da5d was not run there.
 
 ### The test of backups under kills
 
 It had failed at one member's 4,096th peer id on a torrent, and its peers had then been spread over 16 torrents. It also passed if no backup was whole. The first workload is back, two members begin at
-4,096 ids so that the default four backups meet the case, and a run without a whole backup fails. Of 200 backups 156 were whole, and all of those restored exactly.
+4,096 ids so that the default four backups meet the case, and a run without a whole backup fails. Of 200 backups 156 were whole, and 153 at 9f0da5d. All of those restored exactly.
 
 ### Changed tests since f800fdf
 
@@ -157,4 +185,6 @@ It had failed at one member's 4,096th peer id on a torrent, and its peers had th
 | The bound on one member's peer records | No: two equalities had become ranges. They are back. |
 | Generated histories may count too much only by the bytes of an imitated run | Stricter for each history, but the cap of one in 200 was gone, and clients with `seq` were excused too. Both are mended. |
 | The tests of a trial's clock, and of a forgotten swarm | Yes. They follow the new order of bets, and each has a successor. |
+| The test of a plain port beside HTTPS went with the move of TLS to a child process | No, since nothing tested that setting. A test on a real node replaces it. |
+| The tests of damage wait until the tables stay the same, and the simulator fills disks | Yes, and stricter. No assertion changed. |
 | A full disk, a flat state, and flaky witnesses with a silent machine | Stricter. Each has its lost case or limit again. |
