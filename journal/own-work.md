@@ -64,3 +64,5 @@ We had rejected the last because of the directory's archive. But an archive that
 reports that it lags, so even a leader of the last release will not promote it. It also answers no question from a recovering peer, since its disk may hold what that peer has lost.
 
 A node whose disk fills while it runs still keeps its copy until a barrier fails, since changing stores interrupts its announces. A node that started on a full disk was in service 2 s later.
+
+One recovery had once cost a p99 of 1.1 s. We could not repeat that. By reading, a group could go back to a replica a second behind its log, and now it waits for one within 100 ms.

@@ -7,7 +7,7 @@ At 100,500 announces a second, feature level 2 had a p99 of 54 to 83 ms against 
 ## Method
 
 A throwaway build logged, four times a second, the longest of each kind of wait: the replication loop's turn, the sync, the commit, the queue of each state machine, each command, the probes, and
-a sleeping goroutine's lateness. The generators kept a histogram for each second. It ran as commit `c815934` on 15 virtual machines of 4 cores with 20 million peers and 15 s windows. A bare handler on them
+a sleeping goroutine's lateness. The generators kept a histogram for each second. It ran as commit `29fd917` on 15 virtual machines of 4 cores with 20 million peers and 15 s windows. A bare handler on them
 had a p99 of 19 ms and a p99.9 of 41 at 201,000 a second.
 
 | offered a second | p50, ms | p99, for each 28 s | p99.9 | p99 of 3 s between finalizations | during them |
@@ -36,3 +36,5 @@ That keeps the median near 35 ms at 201,000 a second, so a p99 within 30 ms of t
 | Send learners no heartbeat for a round of reads | The directory's leader had led 16% of the slow announces, where 7% was its share. This saves it 24 of 28 frames a round. The gain was not measured apart. | Kept |
 | Beats of 4 ms, and no snapshots, by turns of 30 s | The hosts took up to a third of a core away, and p99 rose from turn to turn whatever the setting | No result |
 | Hold overdue work of followers to half the processors | On one machine, p99 of 15 s was 38 to 181 ms against 29 to 122 and worse | No result, so not kept |
+
+That run of five minutes at 201,000 a second had 0.7% refused and a p99 of seconds, so the rate was not sustained on those hosts. Finalization changed afterwards, and fifteen nodes were not run again.
