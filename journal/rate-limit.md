@@ -77,3 +77,17 @@ counts nothing. So restarts now stop using the quota at three quarters, and the 
 
 A flood of scrapes took others' p99 to 60 ms, though 98% were refused. By reading, the cause is the burst that a seedbox needs: a thousand scrapes of 100 torrents, each a query to
 every shard, within a sixth of a second. A smaller burst would refuse the seedbox, so the burst stays and waits its turn, 200 torrents at a time.
+
+## Clients that take turns with a record
+
+The black-box check then lost a third of one member's bytes, with no fault. Its twelve clients drew 85 peer ids a second on one torrent, which used up that shard's share of the quota in five minutes. Only four
+of a member's records are reassigned, so live clients took each other's, and each turn began from a new base. We had believed that this took 100,000 live peers, and had tested only two.
+
+| option | verdict |
+| --- | --- |
+| Reassign as many records as there are live clients | Each new id searches them all, so a flood would cost 16 times as much again. |
+| Answer "try again" when only live records are left | No acknowledged byte is lost, but it is the seedbox lock-out again. |
+| **Give a returning peer its marks back** | Chosen. They are the newest entry under its key in the history, which is searched anyway. |
+
+A reassignment writes the marks as an entry if the last one is not them, as for numbered announces. `TestManyClientsThatTakeTurnsWithRecordsAreCountedOnce` is exact with 12 and 100 clients, with replays,
+with `seq`, with a spent quota, and after the histories have overflowed. An announce past the quota takes 5 to 21 µs.

@@ -163,12 +163,18 @@ type recollection struct {
 	seenWithKey bool // those, under its key
 	keyKnown    bool // only if asked for
 	fading      bool // it was seen, but so long ago that it must be added again
+	// latest and latestLeft are of the newest entry under its key, if hasLatest.
+	hasLatest  bool
+	latest     amounts
+	latestLeft int64
 }
 
 // note takes in one entry, from the newest back.
 func (known *recollection) note(e, want *entry, last bool) {
 	sameKey := e.key == want.key
-	known.keyKnown = known.keyKnown || sameKey
+	if sameKey && !known.hasLatest {
+		known.keyKnown, known.hasLatest, known.latest, known.latestLeft = true, true, e.amounts, e.left
+	}
 	if e.matches(want) {
 		known.fading = known.fading || !known.seen && !last && want.hour-e.hour > refreshHours
 		known.seen, known.seenWithKey = true, sameKey

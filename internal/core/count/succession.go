@@ -103,9 +103,41 @@ func (r *Record) Remembers(a *model.Announce) (peer, announce bool) {
 // Reassign makes a the first announce of another peer, as Begin does. The history
 // stays, so that replays of the peers that r held before still count nothing.
 func (r *Record) Reassign(a *model.Announce, nowMs int64) {
+	r.noteMarks(nowMs)
 	history, x := r.history, newReport(a, nowMs)
 	r.Begin(a, nowMs)
 	r.history = history
 	r.history.add(&x)
 	r.counter.flags |= keyed
+}
+
+// noteMarks makes the marks the newest entry under each of the run's keys, for Former to find.
+func (r *Record) noteMarks(nowMs int64) {
+	c := &r.counter
+	keys := append([]uint32{c.key}, c.twinKeys...)
+	if c.is(manyKeys) {
+		keys = append(keys, r.history.last.key)
+	}
+	for _, key := range keys {
+		if last := &r.history.last; last.key != key || last.amounts != c.marks {
+			r.history.add(&report{amounts: c.marks, left: c.left, event: model.EventStarted, key: key, nowMs: nowMs})
+		}
+	}
+}
+
+// Former reports whether r held the peer that sends a, before a Reassign. Unless a is known to
+// add nothing, it also returns the announce from which that peer goes on when it gets r back.
+func (r *Record) Former(a *model.Announce) (base *model.Announce, held bool) {
+	x := newReport(a, 0)
+	known := r.history.recall(&x, a, true)
+	if known.seenWithKey || !known.hasLatest {
+		return nil, known.seenWithKey
+	}
+	if a.Seq != 0 && x.below(known.latest) {
+		return nil, true // numbered announces are not in the history, so this is how their replays look
+	}
+	base = new(*a)
+	base.Uploaded, base.Downloaded, base.Left = known.latest.up, known.latest.down, known.latestLeft
+	base.Event, base.Seq = model.EventStarted, max(1, a.Seq)-1
+	return base, true
 }

@@ -103,8 +103,7 @@ func (s *Shard) predecessor(sw *swarm, a *model.Announce, r *count.Record) int32
 // meet applies the announce of an unknown peer id, and returns the index of its record.
 // It returns noPeer for one that is refused and continues no run.
 func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
-	if former := s.formerRecord(sw, a); former != noPeer {
-		s.returnTo(sw, former, a)
+	if former := s.returnToFormer(sw, a); former != noPeer {
 		return former
 	}
 	switch self, known := s.recall(sw, a); {

@@ -30,8 +30,8 @@ type quota uint8
 
 const (
 	ample quota = iota
-	// scarce is the last quarter. It is kept for further live clients, which would lose their
-	// bytes if they took turns with one record.
+	// scarce is the last quarter. It is kept for further live clients, which would put each
+	// other out of the lists if they took turns with one record.
 	scarce
 	spent
 )
@@ -158,29 +158,27 @@ func (s *Shard) reassign(sw *swarm, i int32, a *model.Announce) {
 	s.editCounter(p, func(r *count.Record) { r.Reassign(a, s.clock.NowMs) })
 }
 
-// formerRecord returns the record that the peer which sends a has lost to another, or noPeer.
-func (s *Shard) formerRecord(sw *swarm, a *model.Announce) int32 {
+// returnToFormer applies the announce of a peer that has lost its record to another, and returns
+// that record, or noPeer for any other peer. One that is no replay shows that the peer lives. It
+// gets the record back with its marks, so clients that take turns with a record lose no byte.
+func (s *Shard) returnToFormer(sw *swarm, a *model.Announce) int32 {
 	var r count.Record
 	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
-		if p := &sw.peers[i]; p.flags&flagReassigned != 0 {
-			s.counters.read(p, &r)
-			if held, _ := r.Remembers(a); held {
-				return i
-			}
+		if sw.peers[i].flags&flagReassigned == 0 {
+			continue
+		}
+		s.counters.read(&sw.peers[i], &r)
+		base, held := r.Former(a)
+		if base != nil && !a.CountOnly {
+			s.reassign(sw, i, base)
+			s.join(sw, i, base, count.Summary{}, false)
+			s.update(sw, i, a)
+		}
+		if held {
+			return i
 		}
 	}
 	return noPeer
-}
-
-// returnTo applies the announce of a peer that has lost the record i. One that is no
-// replay shows that the peer lives, and gets the record back.
-func (s *Shard) returnTo(sw *swarm, i int32, a *model.Announce) {
-	var r count.Record
-	s.counters.read(&sw.peers[i], &r)
-	if _, replay := r.Remembers(a); !replay && !a.CountOnly && a.Event != model.EventStopped {
-		s.reassign(sw, i, a)
-		s.join(sw, i, a, count.Summary{}, false)
-	}
 }
 
 // addRecord appends an unlisted record to a swarm, and returns its index.

@@ -1,6 +1,7 @@
 package torrent_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -152,5 +153,45 @@ func TestATorrentsTotalsOutlastItsSwarms(t *testing.T) {
 	call(r, torrent.DeleteTorrent, hash)
 	if page := call(r, torrent.Peers, torrent.PeersRequest{InfoHash: &hash}); page.SeededMs != 0 || page.Counts.Snatches != 0 {
 		t.Errorf("a deleted torrent has %+v", page)
+	}
+}
+
+// The longer runs overflow the histories of the records that the clients take turns with.
+func TestManyClientsThatTakeTurnsWithRecordsAreCountedOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		clients, ids, share int
+		seq                 uint64
+	}{
+		"twelve": {12, 6000, 4000, 0}, "numbered": {12, 3000, 1000, 1}, "more than are listed": {100, 3000, 1000, 0},
+		"with a spent quota": {12, 2000, 8, 0}, "for long": {12, 40_000, 1000, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, random := newQuotaRig(t, c.share), rand.New(rand.NewPCG(1, 1))
+			clients := make([]*model.Announce, c.clients)
+			var sent []model.Announce
+			var want, got int64
+			for ids := 0; ids < c.ids; r.nowMs += 5 {
+				i := random.IntN(len(clients))
+				if a := clients[i]; a == nil || a.Event == model.EventStopped {
+					ids++
+					a = seeder(1, 1)
+					a.PeerID, a.Addr, a.Key, a.Seq = model.PeerID(hashOf(ids)), addrOf(i), uint64(2*ids+1), c.seq
+					clients[i] = a
+				} else {
+					rise := 1 + random.Int64N(1<<20)
+					a.Uploaded, a.Seq, want = a.Uploaded+rise, a.Seq+c.seq, want+rise
+					a.Event = []model.Event{model.EventNone, model.EventStopped}[random.IntN(2)]
+				}
+				sent = append(sent, *clients[i])
+				r.mustAnnounce(new(*clients[i]))
+				if random.IntN(4) == 0 {
+					r.mustAnnounce(new(sent[max(0, len(sent)-1-random.IntN(2000))]))
+				}
+				got += r.totals().uploaded
+			}
+			if got != want {
+				t.Errorf("counted %d bytes, want %d", got, want)
+			}
+		})
 	}
 }
