@@ -39,3 +39,13 @@ Go's HTTP server refuses a request without `Host`, which the older Gazelle sends
 ## Not tried
 
 No whole site was run. The tests use tables with the columns and keys that the sites' schemas give, and the conditions of their jobs with 10 s for an hour.
+
+## A stall on stale statistics
+
+At 5,000 announces a second with 200,000 peers, one `INSERT INTO history ... SELECT` ran for over 44 s and the site never caught up. The first guess, a member with very many
+peer ids on one torrent, was wrong: a page of 20,000 rows took 0.7 to 0.8 s with half of them on one member and torrent, and 0.8 to 1.0 s without. The database had been stopped right after
+its rows were loaded, so InnoDB's stored statistics gave `users` 4 rows and `torrents` none, against 52,000 and 24,048, and the bridge's updates did not refresh them.
+`STRAIGHT_JOIN` fixed the order of the joins, but the optimizer still scanned the tables that it took for empty: a page of 100 transfers examined 2.3 million rows in one statement.
+
+On MariaDB 10.11 in that state, pages of 20,000 peers and of 20,000 transfers were each cut off at 6 s. With `FORCE INDEX (PRIMARY)` on the joins they took 0.8 to 1.2 s and 0.4 to 0.5 s.
+`ANALYZE TABLE` at start was not chosen, since it would hold only until the statistics next go wrong. `TestASiteWithStaleStatisticsIsJoinedByKey` counts the joins that scan.

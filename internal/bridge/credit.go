@@ -85,7 +85,8 @@ func (b *Bridge) pay(tx *Tx, delayMs int64) {
 	var payments []payment
 	table, key := b.site.Totals()
 	tx.each(fmt.Sprintf(`SELECT t.id, awarded, charged, ledger_awarded, ledger_charged, pending, deferred, deferred_until, %[1]s
-		FROM lanternhold_totals t JOIN %[2]s site ON site.%[3]s = t.id WHERE settle_at <= %[1]s LIMIT %[4]d`, nowMs, table, key, paidRowsMax),
+		FROM lanternhold_totals t STRAIGHT_JOIN %[2]s site FORCE INDEX (PRIMARY) ON site.%[3]s = t.id
+		WHERE settle_at <= %[1]s LIMIT %[4]d`, nowMs, table, key, paidRowsMax),
 		func(rows *sql.Rows) error {
 			var p payment
 			var atMs int64
@@ -99,9 +100,10 @@ func (b *Bridge) pay(tx *Tx, delayMs int64) {
 	}
 	Stage(tx, "lanternhold_payments", "id BIGINT UNSIGNED PRIMARY KEY, up BIGINT, down BIGINT, deferred BIGINT, deferred_until BIGINT", payments,
 		func(p *payment) []any { return []any{p.id, p.uploaded, p.downloaded, p.deferred, p.deferredUntilMs} })
-	tx.Exec(fmt.Sprintf(`UPDATE lanternhold_payments p STRAIGHT_JOIN %s site ON site.%s = p.id
+	tx.Exec(fmt.Sprintf(`UPDATE lanternhold_payments p STRAIGHT_JOIN %s site FORCE INDEX (PRIMARY) ON site.%s = p.id
 		SET uploaded = %s, downloaded = %s WHERE p.up > 0 OR p.down > 0`, table, key, Sum("uploaded", "p.up"), Sum("downloaded", "p.down")))
-	tx.Exec(`UPDATE lanternhold_payments p STRAIGHT_JOIN lanternhold_totals t ON t.id = p.id SET awarded = awarded + p.up, charged = charged + p.down,
+	tx.Exec(`UPDATE lanternhold_payments p STRAIGHT_JOIN lanternhold_totals t FORCE INDEX (PRIMARY) ON t.id = p.id
+		SET awarded = awarded + p.up, charged = charged + p.down,
 		t.deferred = p.deferred, t.deferred_until = p.deferred_until, settle_at = NULLIF(p.deferred_until, 0)`)
 }
 

@@ -75,6 +75,10 @@ const stagedRowsMax = 2000
 
 // Stage fills a temporary table, so that one statement can join many rows to the site's.
 // The table must always be given the same columns.
+//
+// A join must fix its plan with STRAIGHT_JOIN and FORCE INDEX (PRIMARY). InnoDB's statistics
+// can call a large table empty for good, as after a restart that follows the load of a dump.
+// The optimizer then compares each staged row with every row of that table.
 func Stage[T any](tx *Tx, table, columns string, rows []T, values func(*T) []any) {
 	tx.Exec("CREATE TEMPORARY TABLE IF NOT EXISTS " + table + " (" + columns + ") ENGINE=InnoDB")
 	tx.Exec("DELETE FROM " + table)

@@ -96,7 +96,7 @@ func (b *Bridge) skipEarlierCredit(ctx context.Context) error {
 		if tx.err != nil {
 			return
 		}
-		tx.Exec("UPDATE lanternhold_totals t JOIN lanternhold_members m USING (id) SET t.awarded = m.awarded, t.charged = m.charged")
+		tx.Exec("UPDATE lanternhold_members m STRAIGHT_JOIN lanternhold_totals t FORCE INDEX (PRIMARY) USING (id) SET t.awarded = m.awarded, t.charged = m.charged")
 		const noSuchTable = 1146
 		if failure, failed := errors.AsType[*mysql.MySQLError](tx.err); failed && failure.Number == noSuchTable {
 			tx.err = nil

@@ -25,7 +25,7 @@ func unrepeated(tx *Tx, transfers []Transfer) []Transfer {
 	}
 	stageMembers(tx, transfers)
 	highest := map[uint64]Amounts{}
-	tx.each("SELECT t.* FROM lanternhold_ids STRAIGHT_JOIN lanternhold_transferred t ON t.id = lanternhold_ids.id", func(rows *sql.Rows) error {
+	tx.each("SELECT t.* FROM lanternhold_ids STRAIGHT_JOIN lanternhold_transferred t FORCE INDEX (PRIMARY) ON t.id = lanternhold_ids.id", func(rows *sql.Rows) error {
 		var id uint64
 		var a Amounts
 		err := rows.Scan(&id, &a.Claimed, &a.Downloaded, &a.Awarded, &a.Charged)
@@ -67,7 +67,8 @@ func attribute(tx *Tx, transfers []Transfer) (attributed []Transfer) {
 		return slices.DeleteFunc(transfers, func(t Transfer) bool { return t.SiteID == 0 })
 	}
 	holds, changed := map[uint64][]*hold{}, map[*hold]bool{}
-	tx.each(`SELECT d.* FROM lanternhold_ids STRAIGHT_JOIN lanternhold_doubted d ON d.member_id = lanternhold_ids.id ORDER BY torrent_id`,
+	tx.each(`SELECT d.* FROM lanternhold_ids STRAIGHT_JOIN lanternhold_doubted d FORCE INDEX (PRIMARY) ON d.member_id = lanternhold_ids.id
+		ORDER BY torrent_id`,
 		func(rows *sql.Rows) error {
 			d := new(hold)
 			err := rows.Scan(&d.member, &d.torrent, &d.bytes)
@@ -101,7 +102,7 @@ func attribute(tx *Tx, transfers []Transfer) (attributed []Transfer) {
 	Stage(tx, "lanternhold_doubts", "member_id BIGINT UNSIGNED, torrent_id BIGINT UNSIGNED, bytes BIGINT", slices.Collect(maps.Keys(changed)),
 		func(d **hold) []any { return []any{(*d).member, (*d).torrent, (*d).bytes} })
 	tx.Exec("REPLACE INTO lanternhold_doubted SELECT * FROM lanternhold_doubts")
-	tx.Exec("DELETE d FROM lanternhold_doubts STRAIGHT_JOIN lanternhold_doubted d USING (member_id, torrent_id) WHERE d.bytes = 0")
+	tx.Exec("DELETE d FROM lanternhold_doubts STRAIGHT_JOIN lanternhold_doubted d FORCE INDEX (PRIMARY) USING (member_id, torrent_id) WHERE d.bytes = 0")
 	return attributed
 }
 

@@ -35,7 +35,8 @@ func (s *Site) Torrents(ctx context.Context, id uint64) ([]bridge.Torrent, error
 		return nil, err
 	}
 	torrents, err := bridge.All(ctx, s.DB, `SELECT ID, info_hash, Size, FreeTorrent = '1', FreeTorrent = '2', COALESCE(Snatched, 0), `+name+`
-		FROM torrents LEFT JOIN (SELECT TorrentID, Snatched FROM torrents_leech_stats) stats ON TorrentID = ID WHERE ? = 0 OR ID = ? ORDER BY ID`,
+		FROM torrents LEFT JOIN (SELECT TorrentID, Snatched FROM torrents_leech_stats FORCE INDEX (PRIMARY)) stats ON TorrentID = ID
+		WHERE ? = 0 OR ID = ? ORDER BY ID`,
 		func(t *bridge.Torrent) []any {
 			t.Status, t.Percentages = bridge.Approved, bridge.Plain
 			return []any{&t.SiteID, bridge.Binary(t.InfoHash[:]), &t.Size, &t.Freeleech, &t.Neutral, &t.Snatches, &t.Name}
@@ -55,8 +56,9 @@ func FileOf(id uint64) string {
 
 // Tokens implements bridge.Site.
 func (s *Site) Tokens(ctx context.Context) ([]bridge.Token, error) {
-	return bridge.All(ctx, s.DB, `SELECT f.UserID, t.info_hash FROM users_freeleeches f JOIN torrents t ON t.ID = f.TorrentID
-		JOIN users_main u ON u.ID = f.UserID WHERE NOT f.Expired AND u.Enabled = '1'`, func(token *bridge.Token) []any {
+	return bridge.All(ctx, s.DB, `SELECT f.UserID, t.info_hash FROM users_freeleeches f
+		STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.ID = f.TorrentID
+		STRAIGHT_JOIN users_main u FORCE INDEX (PRIMARY) ON u.ID = f.UserID WHERE NOT f.Expired AND u.Enabled = '1'`, func(token *bridge.Token) []any {
 		token.EndsAtSnatch = true
 		return []any{&token.Member, bridge.Binary(token.InfoHash[:])}
 	})
@@ -71,7 +73,7 @@ func (s *Site) Settings(ctx context.Context) (bridge.Settings, error) {
 // LivePeers implements bridge.Site. No table holds a port, so each peer is listed once it has announced again.
 func (s *Site) LivePeers(ctx context.Context, yield func(*bridge.LivePeer) error) error {
 	return bridge.Each(ctx, s.DB, `SELECT uid, info_hash, peer_id, ip, GREATEST(uploaded, 0), GREATEST(downloaded, 0), GREATEST(remaining, 0)
-		FROM xbt_files_users JOIN (SELECT ID, info_hash FROM torrents) t ON t.ID = fid WHERE active`, func(rows *sql.Rows) error {
+		FROM xbt_files_users STRAIGHT_JOIN (SELECT ID, info_hash FROM torrents FORCE INDEX (PRIMARY)) t ON t.ID = fid WHERE active`, func(rows *sql.Rows) error {
 		var p bridge.LivePeer
 		var ip string
 		if err := rows.Scan(&p.Member, bridge.Binary(p.InfoHash[:]), bridge.Binary(p.PeerID[:]), &ip, &p.Uploaded, &p.Downloaded, &p.Left); err != nil {
@@ -114,13 +116,14 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange, swarms []bridg
 		ON DUPLICATE KEY UPDATE ` + speed("upspeed", "p.up", "uploaded") + ", " + speed("downspeed", "p.down", "downloaded") + `,
 			active = p.live, uploaded = p.up, downloaded = p.down, remaining = p.lacking, timespent = p.seconds, announced = p.announces, mtime = p.at,
 			ip = IF(p.live, p.address, ip), useragent = IF(p.agent = '', useragent, p.agent)`)
-	tx.Exec(`UPDATE lanternhold_peers p STRAIGHT_JOIN xbt_files_users x ON x.fid = p.torrent AND x.uid = p.member_id AND x.peer_id = p.peer
+	tx.Exec(`UPDATE lanternhold_peers p STRAIGHT_JOIN xbt_files_users x FORCE INDEX (PRIMARY) ON x.fid = p.torrent AND x.uid = p.member_id AND x.peer_id = p.peer
 		SET x.active = 0 WHERE p.announces = 0`)
 	// The reaper deletes a torrent whose last_action is old.
 	tx.Exec(`UPDATE (SELECT torrent, FROM_UNIXTIME(MAX(at)) AS seeded FROM lanternhold_peers WHERE lacking = 0 AND announces > 0 GROUP BY torrent) p
-		STRAIGHT_JOIN torrents_leech_stats t ON t.TorrentID = p.torrent SET t.last_action = p.seeded WHERE t.last_action IS NULL OR t.last_action < p.seeded`)
+		STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = p.torrent
+		SET t.last_action = p.seeded WHERE t.last_action IS NULL OR t.last_action < p.seeded`)
 	bridge.StageCounts(tx, swarms)
-	tx.Exec(`UPDATE lanternhold_counts c STRAIGHT_JOIN torrents_leech_stats t ON t.TorrentID = c.torrent
+	tx.Exec(`UPDATE lanternhold_counts c STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = c.torrent
 		SET t.Seeders = c.seeders, t.Leechers = c.leechers, t.Snatched = GREATEST(t.Snatched, c.snatches)`)
 }
 
@@ -128,10 +131,12 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange, swarms []bridg
 // from an address that the site knows. Ending it in the table needs no such address.
 func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 	bridge.StageTransfers(tx, transfers)
-	tx.Exec(`UPDATE ` + bridge.Balances + ` b STRAIGHT_JOIN torrents_leech_stats t ON t.TorrentID = b.torrent SET t.Balance = ` + bridge.Sum("t.Balance", "b.rise"))
-	tx.Exec(`UPDATE lanternhold_transfers x STRAIGHT_JOIN users_freeleeches f ON f.UserID = x.member_id AND f.TorrentID = x.torrent
+	tx.Exec(`UPDATE ` + bridge.Balances + ` b STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = b.torrent
+		SET t.Balance = ` + bridge.Sum("t.Balance", "b.rise"))
+	tx.Exec(`UPDATE lanternhold_transfers x STRAIGHT_JOIN users_freeleeches f FORCE INDEX (PRIMARY) ON f.UserID = x.member_id AND f.TorrentID = x.torrent
 		SET f.Downloaded = ` + bridge.Sum("f.Downloaded", "GREATEST(x.downloaded - x.charged, 0)") + `, f.Expired = x.snatched_at IS NOT NULL WHERE NOT f.Expired`)
 	tx.Exec(`INSERT INTO xbt_snatched (uid, fid, tstamp, IP)
-		SELECT member_id, torrent, snatched_at, COALESCE((SELECT ip FROM xbt_files_users WHERE fid = x.torrent AND uid = x.member_id ORDER BY mtime DESC LIMIT 1), '')
+		SELECT member_id, torrent, snatched_at, COALESCE((SELECT ip FROM xbt_files_users FORCE INDEX (PRIMARY)
+			WHERE fid = x.torrent AND uid = x.member_id ORDER BY mtime DESC LIMIT 1), '')
 		FROM lanternhold_transfers x WHERE snatched_at IS NOT NULL`)
 }

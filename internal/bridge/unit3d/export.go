@@ -14,7 +14,8 @@ func utc(seconds string) string {
 
 // known joins a staged table x to its member's group, and leaves out the rows whose
 // member or torrent is gone, which the foreign keys would refuse.
-const known = " STRAIGHT_JOIN users u ON u.id = x.member_id STRAIGHT_JOIN torrents t ON t.id = x.torrent LEFT JOIN `groups` g ON g.id = u.group_id"
+const known = " STRAIGHT_JOIN users u FORCE INDEX (PRIMARY) ON u.id = x.member_id " +
+	"STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = x.torrent LEFT JOIN `groups` g FORCE INDEX (PRIMARY) ON g.id = u.group_id"
 
 // WritePeers implements bridge.Site.
 func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange, swarms []bridge.SwarmChange) {
@@ -43,12 +44,12 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange, swarms []bridg
 			history.seeder = x.any_seeding OR x.lacking = 0, history.active = x.any_live, history.immune = history.immune AND COALESCE(g.is_immune, 0),
 			history.updated_at = GREATEST(COALESCE(history.updated_at, `+at+"), "+at+")", seedGapSecMax)
 	// These were imported, and lapsed without announcing here.
-	tx.Exec(`UPDATE lanternhold_peers x STRAIGHT_JOIN peers p ON p.user_id = x.member_id AND p.torrent_id = x.torrent AND p.peer_id = x.peer
+	tx.Exec(`UPDATE lanternhold_peers x STRAIGHT_JOIN peers p FORCE INDEX (PRIMARY) ON p.user_id = x.member_id AND p.torrent_id = x.torrent AND p.peer_id = x.peer
 		SET p.active = 0, p.visible = 0 WHERE x.announces = 0`)
-	tx.Exec(`UPDATE lanternhold_peers x STRAIGHT_JOIN history h ON h.user_id = x.member_id AND h.torrent_id = x.torrent
+	tx.Exec(`UPDATE lanternhold_peers x STRAIGHT_JOIN history h FORCE INDEX (PRIMARY) ON h.user_id = x.member_id AND h.torrent_id = x.torrent
 		SET h.active = 0 WHERE x.announces = 0 AND NOT x.any_live`)
 	bridge.StageCounts(tx, swarms)
-	tx.Exec(`UPDATE lanternhold_counts c STRAIGHT_JOIN torrents t ON t.id = c.torrent
+	tx.Exec(`UPDATE lanternhold_counts c STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = c.torrent
 		SET t.seeders = c.seeders, t.leechers = c.leechers, t.times_completed = GREATEST(t.times_completed, c.snatches)`)
 }
 
@@ -65,5 +66,6 @@ func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 			history.downloaded = ` + bridge.Sum("history.downloaded", "x.charged") + `,
 			history.actual_downloaded = ` + bridge.Sum("history.actual_downloaded", "x.downloaded") + `,
 			history.completed_at = COALESCE(history.completed_at, ` + utc("x.snatched_at") + ")")
-	tx.Exec("UPDATE " + bridge.Balances + " b STRAIGHT_JOIN torrents t ON t.id = b.torrent SET t.balance = " + bridge.Sum("COALESCE(t.balance, 0)", "b.rise"))
+	tx.Exec("UPDATE " + bridge.Balances + " b STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = b.torrent SET t.balance = " +
+		bridge.Sum("COALESCE(t.balance, 0)", "b.rise"))
 }

@@ -129,8 +129,9 @@ func (s *Site) Torrents(ctx context.Context, id uint64) (torrents []bridge.Torre
 
 // Tokens implements bridge.Site. They last for good.
 func (s *Site) Tokens(ctx context.Context) ([]bridge.Token, error) {
-	return bridge.All(ctx, s.DB, `SELECT DISTINCT f.user_id, t.info_hash FROM freeleech_tokens f JOIN torrents t ON t.id = f.torrent_id
-		JOIN users u ON u.id = f.user_id WHERE t.deleted_at IS NULL AND u.deleted_at IS NULL`, func(token *bridge.Token) []any {
+	return bridge.All(ctx, s.DB, `SELECT DISTINCT f.user_id, t.info_hash FROM freeleech_tokens f
+		STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = f.torrent_id
+		STRAIGHT_JOIN users u FORCE INDEX (PRIMARY) ON u.id = f.user_id WHERE t.deleted_at IS NULL AND u.deleted_at IS NULL`, func(token *bridge.Token) []any {
 		return []any{&token.Member, bridge.Binary(token.InfoHash[:])}
 	})
 }
@@ -145,7 +146,7 @@ func (s *Site) Settings(ctx context.Context) (bridge.Settings, error) {
 func (s *Site) LivePeers(ctx context.Context, yield func(*bridge.LivePeer) error) error {
 	const most = "LEAST(p.%s, 9223372036854775807)"
 	return bridge.Each(ctx, s.DB, fmt.Sprintf("SELECT p.user_id, t.info_hash, p.peer_id, p.ip, p.port, "+most+", "+most+", "+most+
-		" FROM peers p JOIN torrents t ON t.id = p.torrent_id WHERE p.active", "uploaded", "downloaded", "`left`"), func(rows *sql.Rows) error {
+		" FROM peers p STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = p.torrent_id WHERE p.active", "uploaded", "downloaded", "`left`"), func(rows *sql.Rows) error {
 		var p bridge.LivePeer
 		var ip []byte
 		if err := rows.Scan(&p.Member, bridge.Binary(p.InfoHash[:]), bridge.Binary(p.PeerID[:]), &ip, &p.Port, &p.Uploaded, &p.Downloaded, &p.Left); err != nil {
