@@ -96,3 +96,18 @@ Kept connections make this workload harder than it looks. Members then share the
 - **That the kernel's priorities would do what Go's scheduler cannot.** Threads of low priority were no better than yielding.
 - **That garbage is harmless if it is collected less often.** Twice the gap was clearly worse.
 - **That fixed neighbours were the hot torrent's cost.** Their draws are a fifth of the loop. The stalls of growing lists, the ledger and the collector mattered too.
+
+## The result
+
+The release, the final code and PostgreSQL took turns on an idle machine, in runs of 10 s at fixed rates.
+
+| p99 in ms, in rounds 1; 2; 3 | 80,000/s | 100,000/s | CPU for an announce |
+| --- | --- | --- | --- |
+| `36a7eba` | 19, 20, **73**; 24, 16, 17; 17, 17, 17 | 21, 22, **89**; 32, 24, 28; 18, 23, **71** | 63 to 91 µs |
+| `b84c133` | 16, 20, 25; 16, 17, 23; 16, 22, 24 | **94**, 34, 23; **82**, **118**, 36; 24, **86**, **50.4** | 76 to 97 µs |
+
+PostgreSQL sustained 24,000 a second in every round and failed 28,000 in two. It had 300,000 peers, to shorten its preload. **Five times that is missed.** At 80,000 the final code is as good as the release.
+At 100,000 it is worse, and it takes about a tenth more CPU.
+
+In each round the first run that failed was the one in which a node grew from under 1.2 GiB to 1.6. That is probably where garbage passes 120 MB a second and collections go back to the beat, so that the heap touches new
+pages. It is the first thing to try next. The last figures on the hot torrent are those above.
