@@ -50,3 +50,8 @@ snapshot encoding, which level 1 fixes byte for byte, and a complete session nee
 
 A request past a quota records its other events and is then refused. Checking first cannot count the sessions that the same request would open,
 and so let one request of 100,000 joins through.
+
+## A clock that is slightly ahead
+
+A witness whose clock is ahead owes the time until its first period begins. That rule had no tolerance, so a first report that came 15 ms after its join, while logged time lagged by more than that, left a gap
+that no report could fill. The black-box check saw five such verdicts, four of them during a node's clock fault. The rule now allows the 2 s by which logged time may lag. The offset in those five was inferred, not read from the record.

@@ -87,7 +87,8 @@ of a member's records are reassigned, so live clients took each other's, and eac
 | --- | --- |
 | Reassign as many records as there are live clients | Each new id searches them all, so a flood would cost 16 times as much again. |
 | Answer "try again" when only live records are left | No acknowledged byte is lost, but it is the seedbox lock-out again. |
-| **Give a returning peer its marks back** | Chosen. They are the newest entry under its key in the history, which is searched anyway. |
+| **Give a returning peer its marks back** | Chosen. They are an entry in the history, which is searched anyway. |
 
-A reassignment writes the marks as an entry if the last one is not them, as for numbered announces. `TestManyClientsThatTakeTurnsWithRecordsAreCountedOnce` is exact with 12 and 100 clients, with replays,
+The first version looked the marks up under the announce's key. A review showed at once that a client with two keys then counted twice, and so did a replay of a numbered client's earlier run.
+So a reassignment now notes the marks and the last `seq` under the peer id alone. `TestManyClientsThatTakeTurnsWithRecordsAreCountedOnce` is exact with 12 and 100 clients, with replays,
 with `seq`, with a spent quota, and after the histories have overflowed. An announce past the quota takes 5 to 21 µs.

@@ -65,11 +65,16 @@ func moved(addr netip.AddrPort, known []netip.AddrPort) (moved, elsewhere bool) 
 	ip := addr.Addr().Unmap()
 	for _, other := range known {
 		if other.Addr().Is4() == ip.Is4() {
-			moved = other.Addr() != ip || other.Port() != addr.Port()
+			moved = other.Addr() != ip || !portFits(other, addr)
 			return moved, moved
 		}
 	}
-	return len(known) > 0 && known[0].Port() != addr.Port(), len(known) > 0
+	return len(known) > 0 && !portFits(known[0], addr), len(known) > 0
+}
+
+// portFits is true of any port if none was known, as for a peer that Gazelle's tables gave.
+func portFits(known, addr netip.AddrPort) bool {
+	return known.Port() == 0 || known.Port() == addr.Port()
 }
 
 // portsMax is chosen. That many other ports must be replayed between two announces of
@@ -226,7 +231,7 @@ func (r *Record) fork(x *report, addr netip.AddrPort, at *Arrival) {
 		// A client that moves either says started or keeps its port. A second client that is
 		// first heard in mid-run keeps the port too, but comes within an interval of the first.
 		samePort := slices.Contains(r.ports, addr.Port()) ||
-			slices.ContainsFunc(at.Endpoints, func(e netip.AddrPort) bool { return e.Port() == addr.Port() })
+			slices.ContainsFunc(at.Endpoints, func(e netip.AddrPort) bool { return portFits(e, addr) })
 		unsure = x.event != model.EventStarted && x.event != model.EventStopped && x.amounts != c.marks &&
 			(!samePort || r.midRun && r.rounds < roundsEstablished)
 		if !unsure {

@@ -103,7 +103,6 @@ func (r *Record) Remembers(a *model.Announce) (peer, announce bool) {
 // Reassign makes a the first announce of another peer, as Begin does. The history
 // stays, so that replays of the peers that r held before still count nothing.
 func (r *Record) Reassign(a *model.Announce, nowMs int64) {
-	r.noteMarks(nowMs)
 	history, x := r.history, newReport(a, nowMs)
 	r.Begin(a, nowMs)
 	r.history = history
@@ -111,33 +110,35 @@ func (r *Record) Reassign(a *model.Announce, nowMs int64) {
 	r.counter.flags |= keyed
 }
 
-// noteMarks makes the marks the newest entry under each of the run's keys, for Former to find.
-func (r *Record) noteMarks(nowMs int64) {
-	c := &r.counter
-	keys := append([]uint32{c.key}, c.twinKeys...)
-	if c.is(manyKeys) {
-		keys = append(keys, r.history.last.key)
-	}
-	for _, key := range keys {
-		if last := &r.history.last; last.key != key || last.amounts != c.marks {
-			r.history.add(&report{amounts: c.marks, left: c.left, event: model.EventStarted, key: key, nowMs: nowMs})
-		}
+// Vacate notes a peer's marks and last seq in the history under these keys.
+const marksKey, seqKey = ^uint32(0), ^uint32(1)
+
+// Vacate comes before a Reassign, and keeps what Former needs of the peer that r has held.
+// That goes by its id alone, since a client may have several keys.
+func (r *Record) Vacate(id *model.PeerID, nowMs int64) {
+	r.history.add(&report{amounts: r.counter.marks, left: r.counter.left, event: model.EventStarted, key: keyOf(marksKey, id), nowMs: nowMs})
+	if r.seq != 0 {
+		r.history.add(&report{left: int64(r.seq), event: model.EventCompleted, key: keyOf(seqKey, id), nowMs: nowMs})
 	}
 }
 
 // Former reports whether r held the peer that sends a, before a Reassign. Unless a is known to
 // add nothing, it also returns the announce from which that peer goes on when it gets r back.
 func (r *Record) Former(a *model.Announce) (base *model.Announce, held bool) {
-	x := newReport(a, 0)
-	known := r.history.recall(&x, a, true)
-	if known.seenWithKey || !known.hasLatest {
-		return nil, known.seenWithKey
-	}
-	if a.Seq != 0 && x.below(known.latest) {
-		return nil, true // numbered announces are not in the history, so this is how their replays look
+	marks, _ := r.history.search(&entry{key: keyOf(marksKey, &a.PeerID), left: -1})
+	_, replay := r.Remembers(a)
+	if !marks.hasLatest {
+		return nil, replay // r may have counted it under an alias
 	}
 	base = new(*a)
-	base.Uploaded, base.Downloaded, base.Left = known.latest.up, known.latest.down, known.latestLeft
-	base.Event, base.Seq = model.EventStarted, max(1, a.Seq)-1
+	base.Uploaded, base.Downloaded, base.Left, base.Event = marks.latest.up, marks.latest.down, marks.latestLeft, model.EventStarted
+	if a.Seq != 0 {
+		last, _ := r.history.search(&entry{key: keyOf(seqKey, &a.PeerID), left: -1})
+		base.Seq = uint64(last.latestLeft)
+		replay = a.Seq <= base.Seq || !last.hasLatest && replay
+	}
+	if replay {
+		return nil, true
+	}
 	return base, true
 }

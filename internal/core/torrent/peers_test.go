@@ -235,3 +235,22 @@ func TestACrowdedSwarmsListsFollowEveryChange(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerImportedWithoutAPortCountsFromItsImportedTotals(t *testing.T) {
+	for _, imported := range []int64{0, 5000} {
+		r, a := newRig(t, usualIntervalMs), seeder(1, 1)
+		r.pass(1000)
+		a.Event, a.Uploaded = model.EventNone, imported
+		row := *a
+		row.Addr, row.Key = netip.AddrPortFrom(a.Addr.Addr(), 0), 0
+		call(r, torrent.ImportPeers, torrent.Announces{row})
+		for _, rise := range []int64{1, 10} {
+			r.pass(1000)
+			a.Uploaded += rise
+			r.mustAnnounce(a)
+			if got := r.totals().uploaded; got != rise {
+				t.Errorf("imported at %d, a rise of %d counts %d", imported, rise, got)
+			}
+		}
+	}
+}

@@ -154,8 +154,11 @@ func (s *Shard) reassign(sw *swarm, i int32, a *model.Announce) {
 	p := sw.edit(i)
 	s.noteForgotten(sw, p)
 	sw.setEndpoints(p, endpoints{})
+	s.editCounter(p, func(r *count.Record) {
+		r.Vacate(&p.id, s.clock.NowMs)
+		r.Reassign(a, s.clock.NowMs)
+	})
 	p.id, p.flags, p.heardAtMs, p.staleMs = a.PeerID, p.flags|flagReassigned, s.clock.NowMs, 0
-	s.editCounter(p, func(r *count.Record) { r.Reassign(a, s.clock.NowMs) })
 }
 
 // returnToFormer applies the announce of a peer that has lost its record to another, and returns

@@ -195,3 +195,37 @@ func TestManyClientsThatTakeTurnsWithRecordsAreCountedOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestAPeerThatLostItsRecordIsKnownUnderAnyKeyOrNumber(t *testing.T) {
+	const started, none, stopped = model.EventStarted, model.EventNone, model.EventStopped
+	type step struct {
+		key, seq uint64
+		event    model.Event
+		uploaded int64
+	}
+	for name, c := range map[string]struct {
+		steps []step
+		want  int64
+	}{
+		"two keys":                   {[]step{{7, 0, started, 0}, {9, 0, started, 0}, {7, 0, none, 10}, {9, 0, none, 10}, {7, 0, none, 20}, {9, 0, none, 20}}, 20},
+		"a replay of an earlier run": {[]step{{7, 1, started, 0}, {7, 2, stopped, 1000}, {7, 3, started, 0}, {7, 4, none, 10}, {7, 2, stopped, 1000}}, 1010},
+	} {
+		r, ids := newQuotaRig(t, 8), 1
+		send := func(id int, s step) {
+			a := seeder(1, 1)
+			a.PeerID, a.Addr, a.Key, a.Seq, a.Event, a.Uploaded = model.PeerID(hashOf(id)), addrOf(id), s.key, s.seq, s.event, s.uploaded
+			r.nowMs += 1000
+			r.mustAnnounce(a)
+		}
+		for _, s := range c.steps {
+			for range 20 {
+				ids++
+				send(ids, step{key: uint64(2*ids + 1), event: started})
+			}
+			send(1, s)
+		}
+		if got := r.totals().uploaded; got != c.want {
+			t.Errorf("%s: counted %d bytes, want %d", name, got, c.want)
+		}
+	}
+}

@@ -274,3 +274,15 @@ func TestTheScorerIsToldWhatEachSessionWasAssigned(t *testing.T) {
 		}
 	}
 }
+
+func TestAPromptFirstReportIsCompleteThoughLoggedTimeLagsALittle(t *testing.T) {
+	w := newWitnessed(t)
+	w.must(w.join(1, 0))
+	w.report(1, w.nowMs+1500, w.nowMs+1600, true)
+	w.wait(5)
+	atMs := w.claim()
+	w.wait(300)
+	if w.lacksReports(atMs) {
+		t.Error("the claim lacks a report")
+	}
+}

@@ -19,6 +19,8 @@ const (
 	// reportTransitMs is how much longer than its join a prompt report may take to be logged.
 	// It is derived from the time that an election takes.
 	reportTransitMs = 1000
+	// clockErrorMs is derived: logged time may lag a true clock by this much before a node stops stamping.
+	clockErrorMs = 2000
 )
 
 // session is one witness's time in one swarm, from which reports are expected. An
@@ -288,8 +290,8 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 	case report.FromMs < s.startMs:
 		s.startMs = report.FromMs - 1 // the join was logged late, and an earlier report is missing
 	}
-	if policy.Has(model.Level2) {
-		s.startMs = min(s.startMs, nowMs) // a witness whose clock is ahead owes the time until then
+	if policy.Has(model.Level2) && s.startMs > nowMs+clockErrorMs {
+		s.startMs = nowMs // a witness whose clock is far ahead owes the time until then
 	}
 	b.takeFromColdStore(s)
 	return s, nil
