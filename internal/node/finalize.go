@@ -21,6 +21,8 @@ const (
 	// spreadMax is the time from falling due over which windows are finalized. It
 	// leaves some of the promised 10 s for a bad estimate or a change of leader.
 	spreadMax = 7500 * time.Millisecond
+	// lateMax is chosen to be longer than a collection.
+	lateMax = 400 * time.Millisecond
 	// restsPerWork bounds a rest, so that a small backlog is not kept waiting for nothing.
 	restsPerWork = 8
 	// pageTimeout is how much longer a page waits for a spare processor, while there is time.
@@ -39,7 +41,15 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 	pace := newPace(time.Now(), spread, backlog.Weight)
 	var scoring yield.Job
 	finalizer := pipeline.Finalizer{
-		Caller: n.cluster, Layout: n.layout, Shard: shard, Together: together, Aside: aside,
+		Caller: n.cluster, Layout: n.layout, Shard: shard, Together: together,
+		Scoring: func(long bool, work func()) {
+			if long {
+				aside(work)
+			} else {
+				work()
+			}
+		},
+		OnTime: func() bool { return pace.onTime(time.Now()) },
 		OnScored: func(in *evidence.Inputs, _ *evidence.Result) {
 			pace.done += window.Weight(in)
 			scoring.Yield()
@@ -84,12 +94,19 @@ func newPace(now time.Time, spread time.Duration, weight int64) *pace {
 	return &pace{began: now, resumed: now, spread: spread, weight: weight}
 }
 
+// doneAt returns when the work so far should be done.
+func (p *pace) doneAt() time.Time {
+	return p.began.Add(time.Duration(float64(p.spread) * float64(p.done) / float64(max(1, p.weight, p.done))))
+}
+
+// onTime reports whether the work is at most lateMax behind.
+func (p *pace) onTime(now time.Time) bool { return p.spread > 0 && now.Sub(p.doneAt()) <= lateMax }
+
 // rest returns how long to wait before the next piece of work: until the share of
 // the time that has passed is the share of the work that is done.
 func (p *pace) rest(now time.Time) (rest time.Duration) {
 	if p.done < p.weight {
-		onTime := p.began.Add(time.Duration(float64(p.spread) * float64(p.done) / float64(p.weight)))
-		rest = max(0, min(onTime.Sub(now), restsPerWork*now.Sub(p.resumed)))
+		rest = max(0, min(p.doneAt().Sub(now), restsPerWork*now.Sub(p.resumed)))
 	}
 	p.resumed = now.Add(rest)
 	return rest

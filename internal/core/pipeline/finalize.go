@@ -32,9 +32,16 @@ type Finalizer struct {
 	// Together, if set, makes calls to different shards at once, and waits for them.
 	// Without it each page waits a round trip for every member shard.
 	Together func(calls []func())
-	// Aside, if set, runs the scoring of a page that will take a large part of a second.
-	Aside func(work func())
+	// Scoring, if set, runs the scoring of a page. A long one takes a large part of a second.
+	Scoring func(long bool, work func())
+	// OnTime, if set, reports whether there is time to take a page in parts. Each holds up
+	// the shard's announces more briefly, but takes as many round trips as a whole page.
+	OnTime func() bool
 }
+
+// A part's size counts its members, and windowSize for each window. Both are chosen, so
+// that a replica applies a part's commands in a few milliseconds.
+const partSizeMax, windowSize = 768, 4
 
 // longPageBytes is the size of inputs from which a page is scored Aside. It takes
 // a swarm of about 10,000 active peers.
@@ -45,35 +52,59 @@ const longPageBytes = 2 << 20
 func (f *Finalizer) Run() error {
 	priors := newPriorReader(f)
 	var failed unscored
+	var due torrent.DueWindows
 	for {
-		due, err := torrent.Due.Call(f.Caller, f.Shard, &codec.Empty{})
-		if err == nil && len(due) > 0 {
-			err = f.seal(due, priors)
+		var err error
+		if len(due) == 0 {
+			if due, err = torrent.Due.Call(f.Caller, f.Shard, &codec.Empty{}); err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return err
+		part := due[:f.partLen(due)]
+		due = due[len(part):]
+		if len(part) > 0 {
+			if err := f.seal(part, priors); err != nil {
+				return err
+			}
 		}
 		skipped := len(failed.Skip)
-		sealed, err := f.Caller.Query(f.Shard, torrent.Sealed.Encode(&failed.SealedRequest))
+		accepted, err := f.finishSealed(&failed)
 		if err != nil {
 			return err
 		}
-		var chunks torrent.Chunks
-		if scoring := func() { chunks, err = f.score(sealed, &failed) }; f.Aside != nil && len(sealed) >= longPageBytes {
-			f.Aside(scoring)
-		} else {
-			scoring()
-		}
-		if err := cmp.Or(err, f.accept(chunks)); err != nil {
-			return err
-		}
-		if len(due)+len(chunks) == 0 && len(failed.Skip) == skipped {
+		if len(part)+accepted == 0 && len(failed.Skip) == skipped {
 			return failed.err
 		}
 		if f.OnPage != nil {
 			f.OnPage()
 		}
 	}
+}
+
+// partLen returns how many of the due windows to take at once.
+func (f *Finalizer) partLen(due torrent.DueWindows) (n int) {
+	if f.OnTime == nil || !f.OnTime() {
+		return len(due)
+	}
+	for size := 0; n < len(due) && size < partSizeMax; n++ {
+		size += windowSize + len(due[n].Members)
+	}
+	return n
+}
+
+// finishSealed scores a page of sealed windows, and returns how many chunks it proposed.
+func (f *Finalizer) finishSealed(failed *unscored) (int, error) {
+	sealed, err := f.Caller.Query(f.Shard, torrent.Sealed.Encode(&failed.SealedRequest))
+	if err != nil {
+		return 0, err
+	}
+	var chunks torrent.Chunks
+	if scoring := func() { chunks, err = f.score(sealed, failed) }; f.Scoring != nil {
+		f.Scoring(len(sealed) >= longPageBytes, scoring)
+	} else {
+		scoring()
+	}
+	return len(chunks), cmp.Or(err, f.accept(chunks))
 }
 
 // seal freezes the windows with their members' priors.
