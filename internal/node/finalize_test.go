@@ -30,3 +30,12 @@ func TestPaceSpreadsWorkOverItsTime(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWorkThatKeepsPaceIsOnTime(t *testing.T) {
+	began := time.Unix(0, 0)
+	p := newPace(began, 8*time.Second, 100)
+	p.done = 50
+	if !p.onTime(began.Add(4*time.Second+lateMax)) || p.onTime(began.Add(5*time.Second)) || newPace(began, -time.Second, 100).onTime(began) {
+		t.Error("half of the work is due after half of the time, and late work at once")
+	}
+}

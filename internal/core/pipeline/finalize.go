@@ -43,7 +43,7 @@ type Finalizer struct {
 // that a replica applies a part's commands in a few milliseconds.
 const partSizeMax, windowSize = 768, 4
 
-// longPageBytes is the size of inputs from which a page is scored Aside. It takes
+// longPageBytes is the size of inputs from which a page is long. It takes
 // a swarm of about 10,000 active peers.
 const longPageBytes = 2 << 20
 

@@ -2,12 +2,14 @@ package pipeline
 
 import (
 	"bytes"
+	"maps"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 // narrow hosts one torrent shard and, like a cluster, refuses a large command.
@@ -92,5 +94,36 @@ func TestAWindowThatCannotBeScoredHoldsUpNoOther(t *testing.T) {
 	}
 	if scored != rounds-3 || err == nil {
 		t.Errorf("the other torrent had %d windows scored, and the error is %v", scored, err)
+	}
+}
+
+func TestAPageInPartsEndsAsAWholeOneDoes(t *testing.T) {
+	const periodMs, torrents = 60_000, 300
+	one := fsm.Layout{TorrentShards: 1, MemberShards: 1}
+	group := one.TorrentGroups()[0]
+	finalize := func(inParts bool) (results map[model.InfoHash]window.Digest, pages int) {
+		n := &narrow{shard: torrent.New(group, one, model.DefaultPolicy(periodMs, periodMs), new(fsm.MemoryArchive)), nowMs: model.DayMs}
+		results = map[model.InfoHash]window.Digest{}
+		f := Finalizer{
+			Caller: n, Layout: one, Shard: group, OnPage: func() { pages++ }, OnTime: func() bool { return inParts },
+			OnScored: func(in *evidence.Inputs, result *evidence.Result) { results[in.InfoHash] = window.DigestOf(result) },
+		}
+		for round := range int64(6) {
+			n.nowMs += periodMs
+			for peer := range 10 * torrents {
+				a := model.Announce{Member: model.MemberID(1 + peer), InfoHash: model.InfoHash{byte(peer % torrents), byte(peer % torrents >> 8)}, Uploaded: round << 20}
+				n.shard.Apply(fsm.Stamp{AtMs: n.nowMs}, torrent.Tick.Encode(&torrent.TickRequest{Served: true}), false)
+				n.shard.Apply(fsm.Stamp{AtMs: n.nowMs}, torrent.AppendAnnounce(nil, &a), false)
+			}
+			if err := f.Run(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return results, pages
+	}
+	whole, pages := finalize(false)
+	parted, parts := finalize(true)
+	if len(whole) != torrents || !maps.Equal(whole, parted) || parts < 2*pages {
+		t.Errorf("%d pages finalized %d torrents, and %d parts %d, alike: %v", pages, len(whole), parts, len(parted), maps.Equal(whole, parted))
 	}
 }
