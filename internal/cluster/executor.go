@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/knob"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
@@ -59,7 +60,9 @@ func (e *engine) runJobs(queues *groupQueues, jobs []job) {
 	atLowPriority := func() bool { return queues.awaited.Load() == 0 && e.inService.Load() }
 	pause := !jobs[len(jobs)-1].lowPriorityEnd.IsZero()
 	for len(jobs) > 0 && e.ctx.Err() == nil {
-		e.node.spare.Run(func() bool { return atLowPriority() && time.Now().Before(jobs[0].lowPriorityEnd) }, func() {
+		e.node.spare.RunInTurn(func() bool {
+			return atLowPriority() && time.Since(jobs[0].lowPriorityEnd) < time.Duration(knob.Get("firm", 0))*time.Second
+		}, func() bool { return time.Since(jobs[0].lowPriorityEnd) > time.Duration(knob.Get("slack", 0))*time.Millisecond }, func() {
 			for began := time.Now(); e.ctx.Err() == nil; {
 				e.runJob(queues, jobs[0])
 				jobs = jobs[1:]
@@ -133,7 +136,8 @@ func (l *groupQueues) interleave(pieces iter.Seq[[]byte]) iter.Seq[[]byte] {
 
 func (e executor) RunAside(work, done func()) {
 	e.tasks.Go(func() {
-		work()
+		began := time.Now()
+		e.node.spare.Run(func() bool { return knob.Get("line", 0) > 0 && time.Since(began) < 50*time.Millisecond }, work)
 		e.inbox.post(done)
 	})
 }

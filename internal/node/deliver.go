@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/knob"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
@@ -66,6 +67,8 @@ func (n *node) deliver(ctx context.Context, shard fsm.Group, queued signal) {
 				busy[d.Destination], nextAt = true, time.Now().Add(wait+spacingAfter(&d.Batch))
 				go func() {
 					sleep.For(ctx, wait)
+					began := time.Now()
+					n.cluster.Spare().Wait(func() bool { return knob.Get("line", 0) > 0 && time.Since(began) < pageTimeout })
 					cursor, err := courier.Deliver(d)
 					outcomes <- outcome{d, cursor, err}
 				}()

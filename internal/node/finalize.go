@@ -12,6 +12,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
+	"github.com/lanternhold/lanternhold/internal/knob"
 	"github.com/lanternhold/lanternhold/internal/panics"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 	"github.com/lanternhold/lanternhold/internal/yield"
@@ -37,7 +38,7 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 	if err != nil {
 		return err
 	}
-	spread := min(spreadMax, time.Duration(n.settings.Cluster.Window)/2) - time.Duration(backlog.LagMs)*time.Millisecond
+	spread := time.Duration(knob.Get("spread", 7500))*time.Millisecond - time.Duration(backlog.LagMs)*time.Millisecond
 	pace := newPace(time.Now(), spread, backlog.Weight)
 	var scoring yield.Job
 	finalizer := pipeline.Finalizer{
@@ -46,10 +47,11 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 			if long {
 				aside(work)
 			} else {
-				work()
+				began := time.Now()
+				n.cluster.Spare().Run(func() bool { return knob.Get("line", 0) > 0 && time.Since(began) < pageTimeout }, work)
 			}
 		},
-		OnTime: func() bool { return pace.onTime(time.Now()) },
+		OnTime: func() bool { return knob.Get("parts", 0) > 0 && pace.onTime(time.Now()) },
 		OnScored: func(in *evidence.Inputs, _ *evidence.Result) {
 			pace.done += window.Weight(in)
 			scoring.Yield()
@@ -57,7 +59,9 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 		OnPage: func() {
 			sleep.For(ctx, pace.rest(time.Now()))
 			rested := time.Now()
-			n.cluster.Spare().Wait(func() bool { return time.Since(rested) < pageTimeout && time.Since(pace.began) < spread })
+			n.cluster.Spare().Wait(func() bool {
+				return knob.Get("line", 0) == 0 && time.Since(rested) < pageTimeout && time.Since(pace.began) < spread
+			})
 		},
 	}
 	return finalizer.Run()

@@ -9,7 +9,9 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/knob"
 	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // All of these are chosen.
@@ -62,6 +64,7 @@ func collectionAt(liveBytes uint64, onBeat bool) uint64 {
 // Raft loop for hundreds of milliseconds. A collection that starts long before its
 // goal runs in the background.
 func collectEarly(ctx context.Context) {
+	yield.StartLab()
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -89,8 +92,10 @@ func collectEarly(ctx context.Context) {
 		case unusedLooks >= surplusBeats*looksPerBeat:
 			debug.FreeOSMemory()
 			unusedLooks = 0
-		case objects > collectionAt(live, onBeat) && (onBeat || bytesPerSec < hasteBytesPerSec):
+		case objects > collectionAt(live, onBeat) && (onBeat && now.Unix()/3%int64(knob.Get("every", 1)) == 0 || bytesPerSec < float64(knob.Get("haste", 100)<<20)):
+			yield.Collecting.Store(true)
 			runtime.GC()
+			yield.Collecting.Store(false)
 		}
 	}
 }

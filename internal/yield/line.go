@@ -3,6 +3,8 @@ package yield
 import (
 	"runtime"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/knob"
 )
 
 // lookEvery is how often work that is in line checks whether it can still wait.
@@ -29,10 +31,32 @@ func NewLine() *Line {
 
 // Run calls work once a processor is spare, or soon after canWait turns false.
 func (l *Line) Run(canWait func() bool, work func()) {
+	if knob.Get("nice", 0) > 0 {
+		runLow(canWait, work)
+		return
+	}
 	for canWait() {
 		select {
 		case turn := <-l.turns:
 			if !turn.contended() {
+				work()
+				l.turns <- turn
+				return
+			}
+			time.Sleep(rest)
+			l.turns <- turn
+		case <-time.After(lookEvery):
+		}
+	}
+	work()
+}
+
+// RunInTurn is Run for work that may be overdue.
+func (l *Line) RunInTurn(canWait, overdue func() bool, work func()) {
+	for canWait() {
+		select {
+		case turn := <-l.turns:
+			if overdue() || !turn.contended() {
 				work()
 				l.turns <- turn
 				return

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
+	"github.com/lanternhold/lanternhold/internal/knob"
 )
 
 const (
@@ -44,8 +45,8 @@ func (s *Server) serve(listener net.Listener) error {
 	}
 	cores := runtime.GOMAXPROCS(0)
 	if s.config.TLS == nil {
-		for range max(1, cores/coresPerAcceptor) {
-			s.acceptors.Go(func() { s.accept(ctx, fd) })
+		for i := range 2 {
+			s.acceptors.Go(func() { s.accept(ctx, fd, i) })
 		}
 	} else {
 		err = s.serveTLS(ctx, fd)
@@ -89,9 +90,13 @@ func detach(listener net.Listener) (fd int, err error) {
 	return fd, errors.Join(controlErr, err)
 }
 
-func (s *Server) accept(ctx context.Context, listener int) {
+func (s *Server) accept(ctx context.Context, listener, number int) {
 	found := false
 	for ctx.Err() == nil {
+		if number > 0 && knob.Get("acc", 1) <= number {
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
 		fd, remote, errno := socket.Accept(listener)
 		switch {
 		case errno == 0:
