@@ -77,6 +77,7 @@ func collectEarly(ctx context.Context) {
 		onBeat := now.Sub(now.Truncate(collectionBeat)) < look
 		metrics.Read(heap)
 		live, objects, free := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
+		debug.SetMemoryLimit(int64(max(900<<20, live+200<<20)))
 		before := allocated
 		allocated = float64(heap[3].Value.Uint64())
 		bytesPerSec += ((allocated-before)/look.Seconds() - bytesPerSec) / hasteLooks
@@ -89,7 +90,7 @@ func collectEarly(ctx context.Context) {
 		case unusedLooks >= surplusBeats*looksPerBeat:
 			debug.FreeOSMemory()
 			unusedLooks = 0
-		case objects > collectionAt(live, onBeat) && (onBeat || bytesPerSec < hasteBytesPerSec):
+		case objects > collectionAt(live, onBeat) && onBeat:
 			runtime.GC()
 		}
 	}
