@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/knob"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
@@ -133,7 +134,8 @@ func (l *groupQueues) interleave(pieces iter.Seq[[]byte]) iter.Seq[[]byte] {
 
 func (e executor) RunAside(work, done func()) {
 	e.tasks.Go(func() {
-		work()
+		began := time.Now()
+		e.node.spare.Run(func() bool { return knob.Get("line", 0) > 0 && time.Since(began) < 50*time.Millisecond }, work)
 		e.inbox.post(done)
 	})
 }

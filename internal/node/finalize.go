@@ -12,6 +12,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
+	"github.com/lanternhold/lanternhold/internal/knob"
 	"github.com/lanternhold/lanternhold/internal/panics"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 	"github.com/lanternhold/lanternhold/internal/yield"
@@ -35,19 +36,29 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 	if err != nil {
 		return err
 	}
-	spread := min(spreadMax, time.Duration(n.settings.Cluster.Window)/2) - time.Duration(backlog.LagMs)*time.Millisecond
+	spread := time.Duration(knob.Get("spread", 7500))*time.Millisecond - time.Duration(backlog.LagMs)*time.Millisecond
 	pace := newPace(time.Now(), spread, backlog.Weight)
 	var scoring yield.Job
 	finalizer := pipeline.Finalizer{
 		Caller: n.cluster, Layout: n.layout, Shard: shard, Together: together, Aside: aside,
 		OnScored: func(in *evidence.Inputs, _ *evidence.Result) {
 			pace.done += window.Weight(in)
-			scoring.Yield()
+			if knob.Get("nice", 0) == 0 {
+				scoring.Yield()
+			}
+		},
+		InLine: func(work func()) {
+			began := time.Now()
+			n.cluster.Spare().Run(func() bool {
+				return knob.Get("line", 0) > 0 && time.Since(began) < 2*pageTimeout && time.Since(pace.began) < spread
+			}, work)
 		},
 		OnPage: func() {
 			sleep.For(ctx, pace.rest(time.Now()))
 			rested := time.Now()
-			n.cluster.Spare().Wait(func() bool { return time.Since(rested) < pageTimeout && time.Since(pace.began) < spread })
+			n.cluster.Spare().Wait(func() bool {
+				return knob.Get("line", 0) == 0 && time.Since(rested) < pageTimeout && time.Since(pace.began) < spread
+			})
 		},
 	}
 	return finalizer.Run()
@@ -67,7 +78,11 @@ func together(calls []func()) {
 
 func aside(work func()) {
 	var err error
-	yield.Aside(func() { err = panics.Catch(work) })
+	if knob.Get("nice", 0) > 0 {
+		new(yield.Line).Run(func() bool { return true }, func() { err = panics.Catch(work) })
+	} else {
+		yield.Aside(func() { err = panics.Catch(work) })
+	}
 	if err != nil {
 		panic(err)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 const (
@@ -40,6 +41,7 @@ func garbageAllowed(liveBytes uint64) uint64 {
 // Raft loop for hundreds of milliseconds. A collection that starts long before its
 // goal runs in the background.
 func collectEarly(ctx context.Context) {
+	yield.StartLab()
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -61,7 +63,9 @@ func collectEarly(ctx context.Context) {
 			debug.FreeOSMemory()
 			unusedBeats = 0
 		case objects > limit:
+			yield.Collecting.Store(true)
 			runtime.GC()
+			yield.Collecting.Store(false)
 		}
 	}
 }

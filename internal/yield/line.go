@@ -3,6 +3,8 @@ package yield
 import (
 	"runtime"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/knob"
 )
 
 // lookEvery is how often work that is in line checks whether it can still wait.
@@ -29,6 +31,10 @@ func NewLine() *Line {
 
 // Run calls work once a processor is spare, or soon after canWait turns false.
 func (l *Line) Run(canWait func() bool, work func()) {
+	if knob.Get("nice", 0) > 0 {
+		runLow(canWait, work)
+		return
+	}
 	for canWait() {
 		select {
 		case turn := <-l.turns:

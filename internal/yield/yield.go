@@ -9,6 +9,8 @@ import (
 	"io"
 	"runtime/metrics"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/knob"
 )
 
 const (
@@ -54,7 +56,11 @@ func (s *scheduler) contended() bool {
 	waiting, running, processors := &s[0], &s[1], &s[2]
 	waiting.Name, running.Name, processors.Name = "/sched/goroutines/runnable:goroutines", "/sched/goroutines/running:goroutines", "/sched/gomaxprocs:threads"
 	metrics.Read(s[:])
-	return waiting.Value.Uint64() > 0 || running.Value.Uint64() >= max(2, processors.Value.Uint64())
+	limit := int64(processors.Value.Uint64()) - extraNow.Load() - int64(knob.Get("margin", 0))
+	if Collecting.Load() {
+		limit -= int64(knob.Get("mark", 0))
+	}
+	return waiting.Value.Uint64() > 0 || int64(running.Value.Uint64())-lowBusy.Load() >= max(2, limit)
 }
 
 // Writer returns a writer that makes a Job of whoever writes to it.

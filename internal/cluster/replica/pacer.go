@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/knob"
+)
 
 const (
 	// delayPerCommand sets the time between beats: this much for each command that
@@ -33,7 +37,7 @@ func (p *pacer) rest(now time.Duration) { p.next = now + p.delay }
 
 // adapt follows the load, once a tick.
 func (p *pacer) adapt(peers int) {
-	longest := min(max(smallClusterDelayMax, time.Duration(peers)*delayPerPeer), batchDelayMax)
+	longest := min(max(time.Duration(knob.Get("beat", 4))*time.Millisecond, time.Duration(peers)*delayPerPeer), batchDelayMax)
 	wanted := min(time.Duration(p.commands)*delayPerCommand, longest)
 	p.delay, p.commands = (p.delay+wanted)/2, 0
 	if wanted < shortestDelay {

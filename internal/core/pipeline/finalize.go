@@ -33,7 +33,8 @@ type Finalizer struct {
 	// Without it each page waits a round trip for every member shard.
 	Together func(calls []func())
 	// Aside, if set, runs the scoring of a page that will take a large part of a second.
-	Aside func(work func())
+	Aside  func(work func())
+	InLine func(work func())
 }
 
 // longPageBytes is the size of inputs from which a page is scored Aside. It takes
@@ -61,6 +62,8 @@ func (f *Finalizer) Run() error {
 		var chunks torrent.Chunks
 		if scoring := func() { chunks, err = f.score(sealed, &failed) }; f.Aside != nil && len(sealed) >= longPageBytes {
 			f.Aside(scoring)
+		} else if f.InLine != nil {
+			f.InLine(scoring)
 		} else {
 			scoring()
 		}
