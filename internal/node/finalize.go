@@ -50,14 +50,14 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 		InLine: func(work func()) {
 			began := time.Now()
 			n.cluster.Spare().Run(func() bool {
-				return knob.Get("line", 0) > 0 && time.Since(began) < 2*pageTimeout && time.Since(pace.began) < spread
+				return knob.Get("line", 0) > 0 && time.Since(began) < 2*pageTimeout && (time.Since(pace.began) < spread || knob.Get("late", 0) > 0)
 			}, work)
 		},
 		OnPage: func() {
 			sleep.For(ctx, pace.rest(time.Now()))
 			rested := time.Now()
 			n.cluster.Spare().Wait(func() bool {
-				return knob.Get("line", 0) == 0 && time.Since(rested) < pageTimeout && time.Since(pace.began) < spread
+				return knob.Get("line", 0) == 0 && time.Since(rested) < pageTimeout && (time.Since(pace.began) < spread || knob.Get("late", 0) > 0)
 			})
 		},
 	}
