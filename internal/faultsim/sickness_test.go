@@ -108,7 +108,11 @@ func TestWhatAllShareIsNoSickness(t *testing.T) {
 		"three sites":      func(s *task) { s.placeApart([3]int{20, 50, 80}) },
 		"two sites near":   func(s *task) { s.placeApart([3]int{10, 90, 100}) },
 		"all short of CPU": afflictAll(starved),
-		"all busy":         afflictAll(ailment{busy: 20 * time.Millisecond}),
+		"three sites, all short of CPU": func(s *task) {
+			s.placeApart([3]int{20, 50, 80})
+			afflictAll(starved)(s)
+		},
+		"all busy": afflictAll(ailment{busy: 20 * time.Millisecond}),
 		"one busy with its own work": func(s *task) {
 			for range 5 {
 				s.nodes[0].process.host.SetCPUTime(replica.CPUTime{Ran: 3 * time.Second, Waited: 4 * time.Second, Cores: 4})

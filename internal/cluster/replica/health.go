@@ -109,9 +109,9 @@ type probation struct{ until, length time.Duration }
 
 // linkQuality is a meter's summary.
 type linkQuality struct {
-	peer             *peer
-	fastest, slowest time.Duration
-	stallShare, loss float64
+	peer                        *peer
+	fastest, slowest            time.Duration
+	lateShare, stallShare, loss float64
 	// excused is set if only its network may count against the peer. See troubleIsShared.
 	excused                       bool
 	cpuWaitPercent                int64
@@ -181,6 +181,7 @@ func (h *Host) qualityOf(p *peer) (link linkQuality, sent finding, measured bool
 	link = linkQuality{
 		peer: p, fastest: p.meter.fastest(lastingSeconds), slowest: sum.slowest, loss: float64(loss) / 1000,
 		stallShare: float64(sum.stalls) / float64(max(sum.echoes, 1)), stallsLast: p.meter.keepsStalling(),
+		lateShare: float64(sum.late) / float64(max(sum.echoes, 1)),
 		lossLasts: sent.LossLasts || received.LossLasts, cpuWaitPercent: p.nodeHeartbeat.info.CPUWaitPercent,
 	}
 	link.severe = sum.severe*100 > sum.echoes || link.fastest > severeExcess || link.loss >= severeLossShare
@@ -194,7 +195,8 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
 	}
 	usualTrip := lowMedian(links, func(l linkQuality) time.Duration { return l.fastest })
 	usualLoss := lowMedian(links, func(l linkQuality) float64 { return l.loss })
-	usualStalls := lowMedian(links, func(l linkQuality) float64 { return l.stallShare })
+	// A long link hides short stalls, so under an overload that all share the short ones would stand out.
+	usualStalls := lowMedian(links, func(l linkQuality) float64 { return max(l.stallShare, l.lateShare/2) })
 	usualWait := lowMedian(links, func(l linkQuality) int64 { return l.cpuWaitPercent })
 	slow := map[roster.NodeID]finding{}
 	for _, link := range links {

@@ -48,8 +48,10 @@ func (p *probe) Code(c *codec.Coder) {
 // it arrives, so one outage, however long, spoils one or two.
 type sample struct {
 	echoes, stalls, severe int
-	fastest, slowest       time.Duration
-	segments, resent       uint64
+	// late counts the round trips that would be stalls on a short link.
+	late             int
+	fastest, slowest time.Duration
+	segments, resent uint64
 	// These say what the peer was doing. See ownWork.
 	bulkWork, saturated bool
 }
@@ -106,6 +108,9 @@ func (m *meter) add(sentAt, trip time.Duration) {
 	s.slowest, m.answeredAt = max(s.slowest, trip), max(m.answeredAt, sentAt)
 	base := m.fastest(2) // so that a new route's longer trip is soon no stall
 	excess := trip - base
+	if excess > stallExcess {
+		s.late++
+	}
 	// TCP takes one more round trip for a burst that its window cannot hold.
 	if excess > stallExcess+base {
 		s.stalls++
@@ -134,7 +139,7 @@ func (h *Host) closeSample(p *peer) {
 	m, s := &p.meter, &p.meter.samples[0]
 	if waited := h.now.Elapsed - m.answeredAt; s.echoes == 0 && h.hears(p) && m.answeredAt > 0 {
 		missed := int(time.Second / h.probeInterval())
-		s.echoes, s.stalls, s.severe, s.fastest, s.slowest = missed, missed, missed, waited, waited
+		s.echoes, s.late, s.stalls, s.severe, s.fastest, s.slowest = missed, missed, missed, missed, waited, waited
 	}
 	segments, resent := h.env.Network.Segments(p.id)
 	if segments >= m.segments && resent >= m.resent { // A new connection counts from zero.
@@ -164,7 +169,7 @@ func (m *meter) openSample() {
 // total sums the samples. It also counts those that had echoes, and retransmissions.
 func (m *meter) total() (sum sample, measured, lossy int) {
 	for _, s := range m.samples {
-		sum.echoes, sum.stalls, sum.severe = sum.echoes+s.echoes, sum.stalls+s.stalls, sum.severe+s.severe
+		sum.echoes, sum.late, sum.stalls, sum.severe = sum.echoes+s.echoes, sum.late+s.late, sum.stalls+s.stalls, sum.severe+s.severe
 		sum.segments, sum.resent, sum.slowest = sum.segments+s.segments, sum.resent+s.resent, max(sum.slowest, s.slowest)
 		measured, lossy = measured+min(s.echoes, 1), lossy+int(min(s.resent, 1))
 	}
