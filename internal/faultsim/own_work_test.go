@@ -34,6 +34,12 @@ func TestANodesOwnWorkIsNoSickness(t *testing.T) {
 			s.reportCPU(s.nodes[0], length, replica.CPUTime{Ran: 3 * time.Second, Waited: 4 * time.Second, Cores: 4})
 			s.spawn(func(t *task) { t.afflict(t.nodes[0], starved, length) })
 		},
+		"an overload that leaves one node fewer cores": func(s *task) {
+			s.reportCPU(s.nodes[0], length, replica.CPUTime{Ran: time.Second, Waited: 2 * time.Second, Cores: 4})
+			for _, n := range s.nodes[1:] {
+				s.reportCPU(n, length, replica.CPUTime{Ran: 3 * time.Second, Waited: 6 * time.Second, Cores: 4})
+			}
+		},
 		"catching up after a restart": func(s *task) {
 			n := s.nodes[0]
 			n.kill()

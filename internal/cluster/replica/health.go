@@ -209,7 +209,7 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
 			f.Symptom = Loss
 		case link.excused:
 			continue
-		case link.cpuWaitPercent >= cpuWaitPercentMin && link.cpuWaitPercent > outlierFactor*usualWait:
+		case link.cpuWaitPercent >= cpuWaitPercentMin && link.cpuWaitPercent > outlierFactor*usualWait && !link.peer.nodeHeartbeat.info.busy():
 			f.Symptom = Starvation
 		case link.stallsLast && link.stallShare >= stallShareMin && link.stallShare > outlierFactor*usualStalls:
 			f.Symptom = Stalls

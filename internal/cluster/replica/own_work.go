@@ -34,9 +34,10 @@ type CPUTime struct {
 type ownWork struct {
 	// cpuWaits has the last seconds' waits for a processor, in percent of the time run.
 	cpuWaits [lastingSeconds]int64
-	// It is saturated while it uses half its cores, unless it was paused too.
-	saturatedUntil, pausedUntil time.Duration
-	bulkUntil                   time.Duration
+	// saturated says in which of them it used half its cores.
+	saturated [lastingSeconds]bool
+	// pausedUntil ends the time in which that explains nothing.
+	pausedUntil, bulkUntil time.Duration
 	// directoryBytes counts this second's new entries.
 	directoryBytes int
 }
@@ -44,17 +45,13 @@ type ownWork struct {
 // SetCPUTime is called once a second, where the system tells.
 func (h *Host) SetCPUTime(cpu CPUTime) {
 	w := &h.health.ownWork
-	if 2*cpu.Ran > time.Duration(cpu.Cores)*time.Second {
-		w.saturatedUntil = h.awake + ownWorkMemory
-	}
+	copy(w.saturated[1:], w.saturated[:])
+	w.saturated[0] = 2*cpu.Ran > time.Duration(cpu.Cores)*time.Second
 	if cpu.Paused {
 		w.pausedUntil = h.awake + meterSeconds*time.Second
 	}
 	copy(w.cpuWaits[1:], w.cpuWaits[:])
 	w.cpuWaits[0] = int64(100 * cpu.Waited / max(cpu.Ran, cpuTimeFloor))
-	if h.awake < w.bulkUntil || h.awake < w.saturatedUntil {
-		w.cpuWaits[0] = 0 // Its threads wait for each other.
-	}
 }
 
 // noteLogged counts a replica's new entries. The leader's word that it is
@@ -83,15 +80,18 @@ func (h *Host) tickOwnWork() {
 	}
 	for _, p := range h.peers {
 		s := &p.meter.samples[0]
-		s.bulkWork, s.saturated = s.bulkWork || h.doesBulkWork(p), s.saturated || p.nodeHeartbeat.info.Saturated
+		s.bulkWork, s.saturated = s.bulkWork || h.doesBulkWork(p) || h.awake < h.health.ownWork.bulkUntil, s.saturated || p.nodeHeartbeat.info.Saturated
 	}
 }
 
 func (h *Host) describeOwnWork(info *nodeInfo) {
 	w := &h.health.ownWork
 	info.CPUWaitPercent, info.BulkWork = slices.Min(w.cpuWaits[:]), h.awake < w.bulkUntil
-	info.Saturated = h.awake < w.saturatedUntil && h.awake >= w.pausedUntil
+	info.Saturated = slices.Contains(w.saturated[:], true) && h.awake >= w.pausedUntil
 }
+
+// busy reports whether a node's threads may be waiting for each other.
+func (n *nodeInfo) busy() bool { return n.Saturated || n.BulkWork }
 
 func (h *Host) doesBulkWork(p *peer) bool {
 	return p.nodeHeartbeat.info.BulkWork || h.awake < p.meter.importUntil

@@ -52,7 +52,7 @@ type sample struct {
 	late             int
 	fastest, slowest time.Duration
 	segments, resent uint64
-	// These say what the peer was doing. See ownWork.
+	// bulkWork is set if either end did some, and saturated if the peer was. See ownWork.
 	bulkWork, saturated bool
 }
 
@@ -146,18 +146,8 @@ func (h *Host) closeSample(p *peer) {
 		s.segments, s.resent = segments-m.segments, resent-m.resent
 	}
 	m.segments, m.resent = segments, resent
-	// Nothing new is learned of a peer from the seconds that its own work explains.
-	if h.health.findings[p.id].Distrusted {
-		return
-	}
-	if s.saturated {
-		s.stalls = 0
-	}
-	if s.bulkWork {
-		*s = sample{}
-	}
-	if h.awake < h.health.ownWork.bulkUntil { // TCP finds a link's capacity by losing segments.
-		s.segments, s.resent = 0, 0
+	if s.bulkWork && !h.health.findings[p.id].Distrusted {
+		*s = sample{} // Even loss is explained, since that is how TCP finds a link's capacity.
 	}
 }
 
@@ -180,7 +170,7 @@ func (m *meter) total() (sum sample, measured, lossy int) {
 func (m *meter) keepsStalling() bool {
 	var ages []int
 	for age, s := range m.samples {
-		if s.stalls > 0 {
+		if s.stalls > 0 && !s.saturated {
 			ages = append(ages, age)
 		}
 	}
