@@ -58,6 +58,7 @@ type round struct {
 	free      []torrent.Candidate
 	crowds    []torrent.Crowd
 	unprobed  []torrent.Candidate
+	unproved  []torrent.Candidate
 	reserved  map[posting]bool
 	untried   map[model.MemberID]bool
 	// torrents holds those whose pieces a witness can check.
@@ -99,6 +100,7 @@ func (p *Planner) Run(nowMs int64) ([]model.Assignment, error) {
 	}
 	r.proposeOthers()
 	r.proposeProbes()
+	r.proposeProofs()
 	missed = errors.Join(missed, r.numberTrials())
 	r.assignTrials()
 	r.assignJobs()
@@ -124,6 +126,7 @@ func (r *round) survey() (missed error) {
 		r.surveyed = append(r.surveyed, group)
 		r.account(&reply)
 		r.promising, r.unprobed = append(r.promising, reply.Promising...), append(r.unprobed, reply.Unprobed...)
+		r.unproved = append(r.unproved, reply.Unproved...)
 		for _, member := range reply.Untried {
 			r.untried[member] = true
 		}
@@ -220,6 +223,7 @@ func (r *round) lookUpTorrents() error {
 	add(r.drawn)
 	add(r.free)
 	add(r.unprobed)
+	add(r.unproved)
 	for i := range r.crowds {
 		hashes = append(hashes, r.crowds[i].InfoHash)
 	}

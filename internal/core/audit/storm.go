@@ -1,6 +1,9 @@
 package audit
 
-import "github.com/lanternhold/lanternhold/internal/core/model"
+import (
+	"github.com/lanternhold/lanternhold/internal/core/exp"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
 
 const (
 	// probeBytes is the most that a probe takes. Measured: stock seeders then show 89 to 97%
@@ -45,4 +48,17 @@ func (r *round) witnesses() (count int) {
 		count += len(h.Witnesses)
 	}
 	return count
+}
+
+// proposeProofs asks for one piece from the members of a storm whose claims outgrow their downloads.
+// Like a probe, each audit ends before the next round.
+func (r *round) proposeProofs() {
+	periodMs := PeriodMs(r.policy)
+	for i := range r.unproved {
+		if c := &r.unproved[i]; r.torrents[c.InfoHash] != nil {
+			j := r.auditJob(model.AuditKind(exp.Kind), forProbe, c, 1)
+			j.untilMs, j.stakeBytes = r.nowMs+max(probeMsMin, periodMs-periodMs/16), c.Uploaded
+			r.jobs = append(r.jobs, j)
+		}
+	}
 }

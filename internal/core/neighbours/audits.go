@@ -55,17 +55,13 @@ func (g *Graph) Unaudited(probesMax, trialsMax int, nowMs int64) (probes, trials
 		return nil, nil
 	}
 	atMs := g.sinceStart(nowMs)
-	type claim struct {
-		bytes int64
-		node  uint32
-	}
 	var waiting []claim
 	for i := range g.nodes {
 		if n := &g.nodes[i]; g.worthAuditing(n) && g.present(n, atMs) && (!n.probed || !n.tried) {
 			waiting = append(waiting, claim{n.uploaded, uint32(i)})
 		}
 	}
-	slices.SortFunc(waiting, func(a, b claim) int { return cmp.Or(cmp.Compare(b.bytes, a.bytes), cmp.Compare(a.node, b.node)) })
+	slices.SortFunc(waiting, largestFirst)
 	for _, c := range waiting {
 		switch n := &g.nodes[c.node]; {
 		case !n.probed && len(probes) < probesMax:
@@ -75,4 +71,40 @@ func (g *Graph) Unaudited(probesMax, trialsMax int, nowMs int64) (probes, trials
 		}
 	}
 	return probes, trials
+}
+
+// Outgrowing returns the members that are on course to claim more than they download, the largest
+// surplus first. A leecher's claim is scaled to a whole copy, since it may leave on finishing.
+func (g *Graph) Outgrowing(nowMs int64) []model.MemberID {
+	const scaleMax = 4 // chosen: the start of a download says little of the rest
+	atMs := g.sinceStart(nowMs)
+	var surpluses []claim
+	for i := range g.nodes {
+		n := &g.nodes[i]
+		surplus := n.uploaded - n.downloaded
+		if n.left > 0 && surplus > 0 {
+			surplus = model.Scale(surplus, g.size, max(n.downloaded, g.size/scaleMax, 1))
+		}
+		if surplus > 0 && g.worthAuditing(n) && g.present(n, atMs) {
+			surpluses = append(surpluses, claim{surplus, uint32(i)})
+		}
+	}
+	slices.SortFunc(surpluses, largestFirst)
+	members := make([]model.MemberID, len(surpluses))
+	for i, c := range surpluses {
+		members[i] = g.record.Members[c.node]
+	}
+	return members
+}
+
+// Calm reports whether the downloads have died down.
+func (g *Graph) Calm() bool { return g.traffic.calmMs != 0 }
+
+type claim struct {
+	bytes int64
+	node  uint32
+}
+
+func largestFirst(a, b claim) int {
+	return cmp.Or(cmp.Compare(b.bytes, a.bytes), cmp.Compare(a.node, b.node))
 }

@@ -3,6 +3,7 @@ package torrent
 import (
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/exp"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/neighbours"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -116,7 +117,25 @@ func (s *Shard) stormScene(sw *swarm, member model.MemberID, scene *window.Scene
 
 // surveyStorm adds the members of a storm that await a probe or a closed audit.
 func (s *Shard) surveyStorm(sw *swarm, probesMax int, reply *SurveyReply) {
+	if !sw.storm.Calm() && exp.Kind != "" {
+		reply.Unproved = append(reply.Unproved, s.unproved(sw, probesMax)...)
+	}
 	probes, trials := sw.storm.Unaudited(probesMax, stormTrialsMax, s.clock.NowMs)
+	if exp.Debug {
+		o, pr, tr := sw.storm.Outgrowing(s.clock.NowMs), 0, 0
+		for _, m := range o {
+			h := sw.buffer.AuditHistory(m)
+			if h.Verified > 0 {
+				pr++
+			}
+			tr += int(h.Busy + h.Idle)
+		}
+		n := 0
+		for range sw.buffer.Assignments() {
+			n++
+		}
+		println("DBG min", (s.clock.NowMs-sw.firstAtMs)/60000, "calm", sw.storm.Calm(), "leech", len(sw.lists[roleLeecher]), "seed", len(sw.lists[roleSeeder]), "outgrowing", len(o), "proved", pr, "tried", tr, "open", n, "unproved", len(reply.Unproved), "probes", len(probes))
+	}
 	reply.Untried = append(reply.Untried, trials...)
 	for _, member := range probes {
 		if candidate, ok := s.candidate(sw, member); ok && !candidate.Audited {
@@ -127,6 +146,25 @@ func (s *Shard) surveyStorm(sw *swarm, probesMax int, reply *SurveyReply) {
 
 func (sw *swarm) noteStormAudit(a *model.Assignment) {
 	if sw.storm != nil {
-		sw.storm.NoteAudit(a.Member, a.Kind)
+		if sw.storm.Calm() {
+			sw.storm.NoteAudit(a.Member, a.Kind)
+		}
 	}
+}
+
+// unproved returns up to so many members with a surplus that have sent no good piece in this swarm.
+func (s *Shard) unproved(sw *swarm, limit int) (found []Candidate) {
+	const attemptsMax = 2 // chosen: it bounds the turns that accounts with no data take from others
+	for _, member := range sw.storm.Outgrowing(s.clock.NowMs) {
+		if len(found) >= limit {
+			break
+		}
+		if h := sw.buffer.AuditHistory(member); h.Verified > 0 || h.Busy+h.Idle >= attemptsMax {
+			continue
+		}
+		if candidate, ok := s.candidate(sw, member); ok && !candidate.Audited {
+			found = append(found, candidate)
+		}
+	}
+	return found
 }

@@ -55,6 +55,8 @@ type SurveyReply struct {
 	// Unprobed and Untried hold the members of storms that await a probe, and a closed audit.
 	Unprobed []Candidate
 	Untried  []model.MemberID
+	// Unproved holds the members of storms that are to be asked for one piece before the calm.
+	Unproved []Candidate
 }
 
 // Code implements codec.Value.
@@ -67,6 +69,7 @@ func (r *SurveyReply) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Crowds)
 	codec.Slice(c, &r.Unprobed)
 	codec.Slice(c, &r.Untried)
+	codec.Slice(c, &r.Unproved)
 }
 
 // HostLoad counts a witness host's open trials, the tasks that it was lately assigned, and

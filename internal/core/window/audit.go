@@ -229,7 +229,7 @@ func (b *Buffer) endAudits(clock *Clock, policy *model.Policy) {
 	voidBeforeMs := clock.Ago(max(ListedMs(policy), policy.DueAfterMs()+policy.DeadlineAfterMs()))
 	b.isolations = slices.DeleteFunc(b.isolations, func(e isolation) bool { return e.untilMs <= clock.NowMs })
 	b.audits = slices.DeleteFunc(b.audits, func(a *audit) bool {
-		if a.Kind == model.AuditProbe && b.witnessLeft(a) {
+		if (a.Kind == model.AuditProbe || a.Kind == model.AuditServing && a.ToMs-a.FromMs < policy.IntervalMs/4 && a.trial.ToMs == 0) && b.witnessLeft(a) {
 			a.ToMs, a.trial.ToMs = min(a.ToMs, clock.NowMs), clock.NowMs // it needs no announce, and frees its witness
 		}
 		if a.ToMs > clock.NowMs {

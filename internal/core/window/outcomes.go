@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exp"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score"
 )
@@ -34,6 +35,9 @@ func (h *AuditHistory) count(t *evidence.Trial) {
 	}
 	switch {
 	case t.Kind == model.AuditProbe:
+		if exp.Kind == "probe" && t.TakeBytes < 8<<20 {
+			h.Busy++
+		}
 	case t.Kind == model.AuditPossession:
 		h.Sampled++
 	case t.Disturbed:

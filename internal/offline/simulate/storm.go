@@ -1,6 +1,9 @@
 package simulate
 
-import "math"
+import (
+	"github.com/lanternhold/lanternhold/internal/core/exp"
+	"math"
+)
 
 // stormMs is how long a storm lasts.
 const stormMs = 2 * hour
@@ -18,7 +21,7 @@ func surge(w *world) { w.stormAfter(w.DurationMs / 2) }
 // storm lasts, announces and witness reports come late, twice or never.
 func (w *world) stormAfter(delayMs int64) {
 	const joiningMs, firstSeeders = 10 * minute, 10
-	w.hire(max(witnessHostsMin, int(1.3*coverage*float64(w.Members))/witnessesPerHost))
+	w.hire(exp.Hosts * max(witnessHostsMin, int(1.3*coverage*float64(w.Members))/witnessesPerHost))
 	sources := w.hardCases("first-seeder", max(1, firstSeeders*w.Members/60_000))
 	for _, m := range sources {
 		w.connectBy(m, tenGig)

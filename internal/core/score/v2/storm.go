@@ -1,6 +1,7 @@
 package v2
 
 import (
+	"github.com/lanternhold/lanternhold/internal/core/exp"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
@@ -107,6 +108,7 @@ func (s *scorer) solveStorm(a *assessment) {
 		a.storm.bar = auditedBar
 	}
 	a.Results = make([]posterior.Result, len(claims))
+	var unproved []storm.Unproved
 	for i := range claims {
 		levels, c := results[i].Corroborated, &a.Claims[i]
 		a.Results[i] = posterior.Result{Posterior: levels, Likelihood: belief.Each(func(level int) float64 { return (levels[level] + 1e-12) / priors[i][level] })}
@@ -115,8 +117,36 @@ func (s *scorer) solveStorm(a *assessment) {
 			Source: claims[i].Releases(witnessed), Convicted: a.Payees[i].Convicted,
 		}
 		if p := &a.storm.payees[i]; (witnessed || a.storm.waits) && !claims[i].Served && !p.Source {
-			p.Most = min(p.Most, float64(unprovedPerDownloaded*s.downloads.Backed(a.entries[i].Member)))
+			downloaded := float64(s.downloads.Backed(a.entries[i].Member))
+			p.Most = min(p.Most, float64(unprovedPerDownloaded*downloaded))
+			unproved = append(unproved, storm.Unproved{Payee: p, Downloaded: downloaded})
 		}
+	}
+	if exp.Debug && a.Age > 100 {
+		var n [5]int
+		var b [5]float64
+		for _, u := range unproved {
+			x := storm.Surplus([]storm.Unproved{u}, a.storm.bar)
+			if x > 0 {
+				k := 0
+				for _, e := range []float64{.5, 1, 2, 4} {
+					if x/size > e {
+						k++
+					}
+				}
+				n[k]++
+				b[k] += x
+			}
+		}
+		for k := range n {
+			println("DBG bin", k, n[k], int(1000*b[k]/a.backing))
+		}
+	}
+	if exp.Slack >= 0 {
+		storm.LimitSurpluses(unproved, a.storm.bar, exp.Slack*a.backing)
+	}
+	if !a.storm.waits {
+		exp.Note(a.Age, a.backing, storm.Surplus(unproved, a.storm.bar))
 	}
 }
 

@@ -74,3 +74,49 @@ func Pay(payees []Payee, bar, budget float64) (backed, believed []float64) {
 	}
 	return backed, believed
 }
+
+// Unproved is a payee that has sent no good piece, and its charged download.
+type Unproved struct {
+	*Payee
+	Downloaded float64
+}
+
+// LimitSurpluses lowers Most, so that all that is believed or paid beyond these members' own downloads
+// fits in slack. Each gets the same share of its surplus.
+func LimitSurpluses(unproved []Unproved, bar, slack float64) {
+	const rounds = 20
+	believed := make([]float64, len(unproved))
+	for i, u := range unproved {
+		believed[i] = u.believed(bar)
+	}
+	most := func(i int, share float64) float64 {
+		return unproved[i].Downloaded + float64(share*max(0, believed[i]-unproved[i].Downloaded))
+	}
+	fits := func(share float64) bool {
+		var spent float64
+		for i, u := range unproved {
+			spent += max(u.Paid, most(i, share)) - u.Downloaded
+		}
+		return spent <= slack
+	}
+	if fits(1) {
+		return
+	}
+	low, high := 0.0, 1.0
+	for range rounds {
+		if middle := (low + high) / 2; fits(middle) {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	for i, u := range unproved {
+		u.Most = min(u.Most, most(i, low))
+	}
+}
+func Surplus(unproved []Unproved, bar float64) (s float64) {
+	for _, u := range unproved {
+		s += max(0, u.believed(bar)-u.Downloaded)
+	}
+	return s
+}

@@ -140,7 +140,7 @@ func (a *Audits) observe(t *evidence.Trial, size int64) {
 	)
 	excess, usable := t.Multiple()
 	switch {
-	case t.Kind == model.AuditProbe && t.Received > 0 && t.Failed == 0:
+	case t.Kind == model.AuditProbe && t.TakeBytes > 8<<20 && t.Received > 0 && t.Failed == 0:
 		rate := float64(t.Received) * 1000 / (float64(max(0, t.UnchokedMs)) + startMs)
 		a.ProbeHost, a.Reading, a.Fast = t.Host, exact.Fix(exact.Log(rate/float64(size))), t.UnchokedMs < 4*startMs
 	case usable && !t.Disturbed && !t.Spoiled:
