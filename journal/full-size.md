@@ -77,3 +77,28 @@ The cost was in many small steps, each of which walked something as large as the
 | After (a203949) | 2,800 | 570 | 15 | 4 | 15 | 4,800 |
 
 The first version of the benchmark finalized no windows. It hid the last row of the first table, and blamed a check for missing reports that a real cluster seldom makes.
+
+## Again, on 256 machines
+
+Commit de27736 ran the same recipe once, with the same seed. There were again nine nodes of 8 cores and 800 witnesses on 50 machines, but the peers had 196 machines of 2 cores. With no more than 256 machines the network keeps every
+tunnel open. So the two runs differ in more than the code. We asked once a second who led the storm's shard, and the lead had not moved when that node lost power.
+
+| from | what happened | announces a second | p99 in each 5 s, in ms | within 50 ms of the bare handler's p50 |
+| --- | --- | --- | --- | --- |
+| 0:00 | Old torrents and releases | 5,900 | 26 to 37 | 99.97% |
+| 1:00 | The storm joins and downloads | 11,900 | 26 to 69 | 99.5% |
+| 2:30 | All 60,000 announce. The first run's audits and collapse fell in this time | 21,500 | 36 to 76 | 99.6% |
+| 3:55 | **The storm's leader loses power at 3:57, for 30 s, and the cluster sheds** | 7,000 to 23,000 | 400 to 14,000 | 0 to 63% |
+| 4:30 | Recovered, with the peers still bunched | 18,000 to 24,000 | 51 to 180 | about 96% |
+| | The whole run, without 2 s at the power loss | | 4,000 | **93.0%, against a target of 99%** |
+
+The audits no longer start a convoy, but **the loss of the leader does.** Another replica led about a second later. The p99 of the next five seconds was still 710 ms, most likely because that second's peers came back together. We did not count by the second this time, nor count the audits.
+From 4:05 the cluster shed in earnest, and up to 92,000 attempts failed each second. The new leader's tunnel went from 55% of a core to all of it, while three and a half of its cores were idle. At 4:18 links between the nodes
+went silent and the lead moved again. Attempts stopped failing at 4:30, just after the lost node came back, so we do not know whether the cluster would have recovered without it.
+The rate still swung by a tenth either way when the storm ended, 150 s later.
+
+So the rehearsal's five seconds were no guide. Its peers' machines were saturated, which may have spread their announces. We had also taken the audits for the cause, when they were one trigger: at this rate, on this network, a pause
+of a second is enough. We tried no remedy. Jitter in the interval cannot help these peers, which ignore it.
+
+All 60,000 totals were exact, over 94 GB and 7.2 million announces, and none was given up. The 70,525 windows replayed identically. Nobody honest was convicted, and 2 were suspects. Of the 100 ring members 87 were flagged,
+16 of them convicted. We did not wait the two days for credit. About a minute after the end, honest members had 97.0% with nothing forfeited, and the rings had 1.6 to 2.5% of their fake bytes.
