@@ -110,22 +110,37 @@ func (r *Record) Reassign(a *model.Announce, nowMs int64) {
 	r.counter.flags |= keyed
 }
 
-// Vacate notes a peer's marks and last seq in the history under these keys.
-const marksKey, seqKey = ^uint32(0), ^uint32(1)
+// Under these keys Vacate notes in the history a peer's marks, its last seq, and until when
+// stragglers of its earlier runs may come.
+const marksKey, seqKey, stragglersKey = ^uint32(0), ^uint32(1), ^uint32(2)
 
 // Vacate comes before a Reassign, and keeps what Former needs of the peer that r has held.
 // That goes by its id alone, since a client may have several keys.
 func (r *Record) Vacate(id *model.PeerID, nowMs int64) {
 	r.history.add(&report{amounts: r.counter.marks, left: r.counter.left, event: model.EventStarted, key: keyOf(marksKey, id), nowMs: nowMs})
 	if r.seq != 0 {
-		r.history.add(&report{left: int64(r.seq), event: model.EventCompleted, key: keyOf(seqKey, id), nowMs: nowMs})
+		r.note(keyOf(seqKey, id), int64(r.seq), nowMs)
+	}
+	if untilMs := max(r.counter.ended.untilMs, r.counter.cutOff.untilMs); untilMs >= nowMs {
+		r.note(keyOf(stragglersKey, id), untilMs, nowMs)
 	}
 }
 
-// Former reports whether r held the peer that sends a, before a Reassign. Unless a is known to
-// add nothing, it also returns the announce from which that peer goes on when it gets r back.
-func (r *Record) Former(a *model.Announce) (base *model.Announce, held bool) {
-	marks, _ := r.history.search(&entry{key: keyOf(marksKey, &a.PeerID), left: -1})
+// note stores a number as the left of an entry that no client sends.
+func (r *Record) note(key uint32, number, nowMs int64) {
+	r.history.add(&report{left: number, event: model.EventCompleted, key: key, nowMs: nowMs})
+}
+
+// noted returns the newest entry under a key.
+func (r *Record) noted(key uint32) recollection {
+	known, _ := r.history.search(&entry{key: key, left: -1})
+	return known
+}
+
+// Former reports whether r held the peer that sends a, before a Reassign. Unless a is a replay
+// or may be a straggler, it also returns the announce from which that peer goes on when it gets r back.
+func (r *Record) Former(a *model.Announce, nowMs int64) (base *model.Announce, held bool) {
+	marks := r.noted(keyOf(marksKey, &a.PeerID))
 	_, replay := r.Remembers(a)
 	if !marks.hasLatest {
 		return nil, replay // r may have counted it under an alias
@@ -133,11 +148,11 @@ func (r *Record) Former(a *model.Announce) (base *model.Announce, held bool) {
 	base = new(*a)
 	base.Uploaded, base.Downloaded, base.Left, base.Event = marks.latest.up, marks.latest.down, marks.latestLeft, model.EventStarted
 	if a.Seq != 0 {
-		last, _ := r.history.search(&entry{key: keyOf(seqKey, &a.PeerID), left: -1})
+		last := r.noted(keyOf(seqKey, &a.PeerID))
 		base.Seq = uint64(last.latestLeft)
 		replay = a.Seq <= base.Seq || !last.hasLatest && replay
 	}
-	if replay {
+	if replay || nowMs <= r.noted(keyOf(stragglersKey, &a.PeerID)).latestLeft {
 		return nil, true
 	}
 	return base, true

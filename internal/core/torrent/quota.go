@@ -171,7 +171,7 @@ func (s *Shard) returnToFormer(sw *swarm, a *model.Announce) int32 {
 			continue
 		}
 		s.counters.read(&sw.peers[i], &r)
-		base, held := r.Former(a)
+		base, held := r.Former(a, s.clock.NowMs)
 		if base != nil && !a.CountOnly {
 			s.reassign(sw, i, base)
 			s.join(sw, i, base, count.Summary{}, false)

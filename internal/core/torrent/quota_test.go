@@ -229,3 +229,30 @@ func TestAPeerThatLostItsRecordIsKnownUnderAnyKeyOrNumber(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierRunsStragglerCountsNothingAfterTheRecordWasLost(t *testing.T) {
+	r := newQuotaRig(t, 8)
+	send := func(id int, key uint64, event model.Event, uploaded int64) {
+		a := seeder(1, 1)
+		a.PeerID, a.Addr, a.Key, a.Event, a.Uploaded = model.PeerID(hashOf(id)), addrOf(id), key, event, uploaded
+		r.nowMs += 1000
+		r.mustAnnounce(a)
+	}
+	others := func(first int) {
+		for id := first; id < first+20; id++ {
+			send(id, uint64(2*id+1), model.EventStarted, 0)
+		}
+	}
+	others(100)
+	send(1, 7, model.EventStarted, 0)
+	send(1, 7, model.EventStopped, 1000)
+	send(1, 9, model.EventStarted, 0)
+	send(1, 9, model.EventNone, 10)
+	others(200)
+	send(1, 7, model.EventNone, 500)
+	r.nowMs += usualIntervalMs
+	send(1, 9, model.EventNone, 20)
+	if got := r.totals().uploaded; got != 1020 {
+		t.Errorf("counted %d bytes, want 1020", got)
+	}
+}
