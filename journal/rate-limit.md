@@ -91,5 +91,5 @@ of a member's records are reassigned, so live clients took each other's, and eac
 
 The first version looked the marks up under the announce's key. A review showed at once that a client with two keys then counted twice, and so did a replay of a numbered client's earlier run.
 So a reassignment now notes the marks and the last `seq` under the peer id alone. The same review then found a delayed request of the run before, so a peer that has just restarted
-gets its record back only after the grace. `TestManyClientsThatTakeTurnsWithRecordsAreCountedOnce` is exact with 12 and 100 clients, with replays,
+gets its record back only after the grace, and what it sent meanwhile is remembered. A run that ends within that grace is lost. `TestManyClientsThatTakeTurnsWithRecordsAreCountedOnce` is exact with 12 and 100 clients, with replays,
 with `seq`, with a spent quota, and after the histories have overflowed. An announce past the quota takes 5 to 21 µs.

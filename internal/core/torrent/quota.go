@@ -177,6 +177,11 @@ func (s *Shard) returnToFormer(sw *swarm, a *model.Announce) int32 {
 			s.join(sw, i, base, count.Summary{}, false)
 			s.update(sw, i, a)
 		}
+		if held && base == nil && a.Seq == 0 { // or a straggler's copy would count after the grace
+			if _, seen := r.Remembers(a); !seen {
+				s.editCounter(sw.edit(i), func(r *count.Record) { r.Remember(a, s.clock.NowMs) })
+			}
+		}
 		if held {
 			return i
 		}

@@ -251,6 +251,7 @@ func TestAnEarlierRunsStragglerCountsNothingAfterTheRecordWasLost(t *testing.T) 
 	others(200)
 	send(1, 7, model.EventNone, 500)
 	r.nowMs += usualIntervalMs
+	send(1, 7, model.EventNone, 500)
 	send(1, 9, model.EventNone, 20)
 	if got := r.totals().uploaded; got != 1020 {
 		t.Errorf("counted %d bytes, want 1020", got)
