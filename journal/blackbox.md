@@ -164,13 +164,56 @@ Before the first fault the one site's p99 was 1.8 s, on 36a7eba and just after t
 
 | what was seen | cause | outcome |
 | --- | --- | --- |
-| **One member ended with 160.6 of its 245.1 GB**, which failed three checks. Its 12 clients drew about 85 peer ids a second on one torrent. | The quota of ids is divided among the shards, so it is scarce at 25,000 on one. In a rig with a share of 4,000, the loss begins at id 3,209. By reading, only four records are then taken over in turn, live ones too. No fault is needed. | Open. The smaller runs never drew so many ids. |
+| **One member ended with 160.6 of its 245.1 GB**, which failed three checks. Its 12 clients drew about 85 peer ids a second on one torrent. | The quota of ids is divided among the shards, so it is scarce at 25,000 on one. In a rig with a share of 4,000, the loss begins at id 3,209. By reading, only four records are then taken over in turn, live ones too. No fault is needed. | Fixed, and checked below. The smaller runs never drew so many ids. |
 | **The bridge fell behind for good**: 19,926 of 25,306 balances differed when they were last read, up to six minutes after the load. | One `INSERT INTO history … SELECT` ran for over 44 s and held the bridges' lock. Lock timeouts began in the second minute, before the power cut. Its query plan was not examined. | Open. At 4,000 a second with 120,000 peers, on one machine, the site ended level. |
-| Five of 723 verdicts with complete reports read `insufficient_evidence`, which failed both controls. All five had a witness that rejoined. | Not traced. It errs toward no conviction, and never showed on one machine. | Open. |
+| Five of 723 verdicts with complete reports read `insufficient_evidence`, which failed both controls. All five had a witness that rejoined. | Traced below. It errs toward no conviction, and never showed on one machine. | Fixed in 371b87a. |
 | On three sites a node with 200 ms of delay was not found sick in 25 s. | Not traced. | Open. No promise covers it. |
 
 No other total was wrong, no honest, framed or robbed member was guilty, all 1,631 verdicts with a missing report on the one site were marked, and every replay was identical.
 An earlier start on such machines was given up after 100 s, unjudged, because they were needed. The code that followed 9f0da5d was not run there.
+
+### The runs past the quota of peer ids
+
+The lost bytes were checked again on one shared machine, with three nodes in network namespaces and their data in memory. Each run had HTTPS, 12 torrent shards, 600,000 peers and a window and interval of 20 s,
+and offered 20,000 announces a second. The faults were three kills, three pauses, stalls, two empty disks, a copied disk that was later put back, and a reboot of all. Other work overloaded the machine, so the runs say nothing about speed.
+
+| | bf2dd03 | 94c3430 |
+| --- | --- | --- |
+| Length; announces acknowledged, and unsent for overload | 9 min 30 s; 10.8 and 1.1 million | 8 min 1 s; 9.5 and 0.5 million |
+| Peer ids of the churning member. Records are taken over from 25,000, and the share is 33,333. | 37,300 | 34,518 |
+| That member's upload | 233 GB, exact | 217 GB, exact |
+| Verdicts; closed audits | 812,171; 19,867 | 692,799; 17,061 |
+| Checks passed | 32 of 34, with no violation. The schedule lacked a partition, so the two checks of a minority had no case and failed. | 34 of 34. One node was also cut off for 8 s. |
+
+The churning clients keep one key and one run for each id, so these runs could not show the following. They were found by reading, and reproduced on one shard with a share of 8. Each is exact below the quota.
+
+| past the quota, a peer that has lost its record | bytes sent | counted | outcome |
+| --- | --- | --- | --- |
+| announces under two keys | 2,000 | 4,000 at bf2dd03. Twelve such clients counted 1.51 times their bytes. | Fixed in 371b87a. |
+| has an earlier run's announce with `seq` replayed | 1,010 | 2,000 at bf2dd03 | Fixed in 371b87a. |
+| has an earlier run's announce arrive late, within the grace | 1,010 | 1,500 at 371b87a | Fixed in ccc423a. |
+| has that late announce replayed after the grace | 1,010 | 1,500 at ccc423a | Fixed in d8456e7. |
+| stops within the grace of a restart under a new key | 1,500 | 1,000 at ccc423a, which holds that announce back | Open, and in the manual. |
+| restarts under the same key, without `seq` | 1,500 | 1,000, as before bf2dd03 | Open, and in the manual. |
+
+No black-box run covers ccc423a or what followed it.
+
+### The five verdicts with complete reports
+
+The product was wrong, and rejoining was not the cause. A session began no later than the logged time of its first report, with no tolerance. Only the rejoining witnesses send a report within about 15 ms of a join.
+If logged time lagged their clock by more than that, a gap opened that no report could fill. Four of the five had joined during a node's clock fault. Their raw record was not fetched, so their offsets are inferred.
+
+With the clients' clock set 200 ms ahead by an overlay, 100 s of load on real processes gave `insufficient_evidence` for all 28 honest trials with a rejoining witness and complete reports, and for none of 33 with a steady one.
+After 371b87a, which allows 2 s, it gave that for none of 31. On one machine all share a clock, so the workload still has no witness that is slightly ahead.
+
+### Changed tests that were reviewed last
+
+| change | as strict as before? |
+| --- | --- |
+| From 66ff4dd to d8456e7 | Yes. Tests and cases were only added. The test of clients that take turns fails in all five cases without bf2dd03. |
+| `TestRefusalsReachNoSwarm` swaps its first two requests (6fdf463) | Yes. It has the same requests and exact counts, and passed 100 times. It no longer sends a malformed request before the node's copy of the directory is filled. |
+| The control leaves out witnesses whose clock is ahead | Yes. The old control needed one verdict, and the new one judges each. Those witnesses are an hour ahead, and stay in the checks of missing reports. The condition excuses any clock that is ahead, so it must become 2 s if the workload gains a smaller error. |
+| The floor on members paid moved to the bridge's test (fda97e8) | For that test, yes. A run by hand now needs only one member paid, but each balance must still equal the ledger's and cover the member's credit. |
 
 ### The test of backups under kills
 
