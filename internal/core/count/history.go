@@ -163,8 +163,7 @@ type recollection struct {
 	seenWithKey bool // those, under its key
 	keyKnown    bool // only if asked for
 	fading      bool // it was seen, but so long ago that it must be added again
-	// latest and latestLeft are of the newest entry under its key, if hasLatest.
-	hasLatest  bool
+	// latest and latestLeft are of the newest entry under its key, if search found one.
 	latest     amounts
 	latestLeft int64
 }
@@ -172,8 +171,8 @@ type recollection struct {
 // note takes in one entry, from the newest back.
 func (known *recollection) note(e, want *entry, last bool) {
 	sameKey := e.key == want.key
-	if sameKey && !known.hasLatest {
-		known.keyKnown, known.hasLatest, known.latest, known.latestLeft = true, true, e.amounts, e.left
+	if sameKey && !known.keyKnown {
+		known.keyKnown, known.latest, known.latestLeft = true, e.amounts, e.left
 	}
 	if e.matches(want) {
 		known.fading = known.fading || !known.seen && !last && want.hour-e.hour > refreshHours

@@ -142,7 +142,7 @@ func (r *Record) noted(key uint32) recollection {
 func (r *Record) Former(a *model.Announce, nowMs int64) (base *model.Announce, held bool) {
 	marks := r.noted(keyOf(marksKey, &a.PeerID))
 	_, replay := r.Remembers(a)
-	if !marks.hasLatest {
+	if !marks.keyKnown {
 		return nil, replay // r may have counted it under an alias
 	}
 	base = new(*a)
@@ -150,7 +150,7 @@ func (r *Record) Former(a *model.Announce, nowMs int64) (base *model.Announce, h
 	if a.Seq != 0 {
 		last := r.noted(keyOf(seqKey, &a.PeerID))
 		base.Seq = uint64(last.latestLeft)
-		replay = a.Seq <= base.Seq || !last.hasLatest && replay
+		replay = a.Seq <= base.Seq || !last.keyKnown && replay
 	}
 	if replay || nowMs <= r.noted(keyOf(stragglersKey, &a.PeerID)).latestLeft {
 		return nil, true
