@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
@@ -40,8 +41,8 @@ func canLoseANode(status *replica.Status) bool {
 	})
 }
 
-// RaiseLevel switches the cluster to feature level 2. Every node must have it.
-func (s *Service) RaiseLevel() error {
-	act := directory.Act{ID: uint64(model.Level2), Actor: systemActor, Action: "cluster.raise_level", Detail: "every node has feature level 2"}
-	return do(call{Service: s, act: act}, directory.RaiseToLevel2, &codec.Empty{})
+// RaiseLevel switches the cluster to a feature level. Every node must have it.
+func (s *Service) RaiseLevel(level model.Level) error {
+	act := directory.Act{ID: uint64(level), Actor: systemActor, Action: "cluster.raise_level", Detail: fmt.Sprintf("every node has feature level %d", level)}
+	return do(call{Service: s, act: act}, directory.RaiseTo(level), &codec.Empty{})
 }

@@ -89,11 +89,11 @@ func TestAStoreOfAHigherLevelIsRefusedUntouched(t *testing.T) {
 	r.kill(0)
 	identity, err := disk.ReadFile(vfs.Default, path, 1<<10)
 	must(t, err)
-	if identity[0] != 2 {
+	if identity[0] != byte(model.LevelMax) {
 		t.Fatalf("the identity has version %d", identity[0])
 	}
 	r.start(0)
-	if level := r.node(0).engine.Load().store.Level(); level != model.Level2 {
+	if level := r.node(0).engine.Load().store.Level(); level != model.LevelMax {
 		t.Fatalf("the store opens at level %d", level)
 	}
 	r.kill(0)

@@ -21,17 +21,17 @@ func (t *task) upgrade() {
 }
 
 func (p *process) raiseLevel() {
-	if p.store.Level() < model.Level2 {
+	if p.store.Level() < model.LevelMax {
 		p.world.note("levels_raised", p.id)
-		p.world.must(p.store.RaiseLevel(model.Level2))
-		p.host.SetLevel(model.Level2)
+		p.world.must(p.store.RaiseLevel(model.LevelMax))
+		p.host.SetLevel(model.LevelMax)
 	}
 }
 
-// upgraded reports whether every node runs, and has level 2.
+// upgraded reports whether every node runs, and has the newest level.
 func (w *world) upgraded() bool {
 	return !w.upgrades || !slices.ContainsFunc(w.members(), func(n *node) bool {
-		return n.process == nil || n.process.store.Level() < model.Level2
+		return n.process == nil || n.process.store.Level() < model.LevelMax
 	})
 }
 
@@ -39,12 +39,12 @@ func (w *world) upgraded() bool {
 func (c caller) switchRules() error {
 	policy := c.process.directory.Policy()
 	switch {
-	case policy.Has(model.Level2):
+	case policy.Has(model.LevelMax):
 		shards := slices.Concat(c.task.layout.TorrentGroups(), c.task.layout.MemberGroups())
 		return pipeline.SetPolicy(c, pick(c.task.world, shards), &policy)
-	case c.process.store.Level() >= model.Level2:
+	case c.process.store.Level() >= model.LevelMax:
 		c.task.counts["rules_switched"]++
-		return directory.RaiseToLevel2.Do(c, directory.Act{}, &codec.Empty{})
+		return directory.RaiseTo(model.LevelMax).Do(c, directory.Act{}, &codec.Empty{})
 	}
 	return nil
 }

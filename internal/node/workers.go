@@ -14,7 +14,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/audit"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/panics"
 )
@@ -112,10 +111,11 @@ func (n *node) report(group fsm.Group, step string, err error) {
 // raiseLevel switches the rules to the feature level that the nodes have reached.
 // The shards follow when they are sent the policy.
 func (n *node) raiseLevel() error {
-	if policy := n.directory.Policy(); policy.Has(model.Level2) || n.cluster.Level() < model.Level2 {
+	level := n.cluster.Level()
+	if policy := n.directory.Policy(); policy.Has(level) {
 		return nil
 	}
-	return n.service.RaiseLevel()
+	return n.service.RaiseLevel(level)
 }
 
 // spreadPolicy sends a shard the policy, if that is newer than the revision it is known to have.

@@ -72,7 +72,7 @@ func New(policy model.Policy, archive fsm.Archive) *Directory {
 
 var operations = fsm.NewTable[*Directory](
 	importRows, ChangeMember.op, EraseMember.op, ChangeTorrent.op, DeleteTorrent.op, PutFile.op,
-	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, PutCredential.op, DeleteCredential.op, AddHost.op,
+	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, RaiseToLevel3.op, PutCredential.op, DeleteCredential.op, AddHost.op,
 	RevokeHost.op, FlagHost.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, SetNames, Heartbeat, Expire,
 	SetFreeleechTokens.op, EndTokenAtSnatch,
 	SetPrivacy, getFilePart, RecordRefusal,

@@ -9,15 +9,30 @@ import (
 // AppliedLevel implements fsm.Leveled. Other goroutines read Policy instead.
 func (d *Directory) AppliedLevel() model.Level { return d.policy.FeatureLevel() }
 
-// RaiseToLevel2 switches the cluster to feature level 2, which includes compact
-// history. The caller must know that every node has that level.
-var RaiseToLevel2 = action(30, func(d *Directory, _ fsm.Stamp, _ *codec.Empty) error {
-	if !d.policy.Has(model.Level2) {
-		d.policy.Level, d.policy.CompactHistory = model.Level2, true
-		d.policy.Revision++
+// The switches to each feature level, which include those to the levels below it.
+// The caller must know that every node has that level.
+var (
+	RaiseToLevel2 = raiseTo(30, model.Level2)
+	RaiseToLevel3 = raiseTo(235, model.Level3)
+)
+
+// RaiseTo returns the switch to a level above the first.
+func RaiseTo(level model.Level) Action[codec.Empty, *codec.Empty] {
+	if level == model.Level2 {
+		return RaiseToLevel2
 	}
-	return nil
-})
+	return RaiseToLevel3
+}
+
+func raiseTo(code byte, level model.Level) Action[codec.Empty, *codec.Empty] {
+	return action(code, func(d *Directory, _ fsm.Stamp, _ *codec.Empty) error {
+		if !d.policy.Has(level) {
+			d.policy.Level, d.policy.CompactHistory = level, true
+			d.policy.Revision++
+		}
+		return nil
+	})
+}
 
 // since is fsm.Op.Since for an Action.
 func (a Action[T, P]) since(level model.Level) Action[T, P] {

@@ -12,8 +12,10 @@ const (
 	Level1 Level = 1
 	// Level2 has version 2 of the counter, the scorer and the judge.
 	Level2 Level = 2
+	// Level3 keeps those versions, and corrects the rules of theirs that were wrong.
+	Level3 Level = 3
 	// LevelMax is this build's.
-	LevelMax = Level2
+	LevelMax = Level3
 )
 
 // FeatureLevel returns the level whose rules apply.
@@ -26,5 +28,12 @@ func (p *Policy) Has(level Level) bool { return p.FeatureLevel() >= level }
 func FirstLevelPolicy(windowMs, intervalMs int64) Policy {
 	policy := DefaultPolicy(windowMs, intervalMs)
 	policy.Level = 0
+	return policy
+}
+
+// SecondLevelPolicy returns the rules that the third release gave a new cluster.
+func SecondLevelPolicy(windowMs, intervalMs int64) Policy {
+	policy := DefaultPolicy(windowMs, intervalMs)
+	policy.Level = Level2
 	return policy
 }

@@ -40,7 +40,7 @@ func (s *Shard) Code(c *codec.Coder) {
 	s.codeHead(c)
 	if c.Decoding() {
 		s.counters = newCounters(&s.policy)
-		if c.AtLevel(2) != s.policy.Has(model.Level2) {
+		if level := uint8(s.policy.FeatureLevel()); !c.AtLevel(level) || c.AtLevel(level+1) {
 			c.Fail("the version does not fit the feature level")
 		}
 	}
