@@ -18,6 +18,9 @@ type accessLogCommand struct {
 }
 
 func (c *accessLogCommand) Run(context.Context) error {
+	if err := refuseOverwrite(c.Out, append([]string{c.Site}, c.Logs...)); err != nil {
+		return err
+	}
 	var logs []accesslog.Log
 	for _, path := range c.Logs {
 		file, err := trace.Open(path)
@@ -41,6 +44,27 @@ func (c *accessLogCommand) Run(context.Context) error {
 		fmt.Fprintln(os.Stderr, &converter.Summary)
 	}
 	return errors.Join(err, out.Close())
+}
+
+// refuseOverwrite refuses an output that is one of the inputs, under any name.
+func refuseOverwrite(out string, inputs []string) error {
+	stat := func(path string, standard *os.File) (os.FileInfo, error) {
+		if path == "-" {
+			return standard.Stat()
+		}
+		return os.Stat(path)
+	}
+	written, missing := stat(out, os.Stdout)
+	for _, path := range inputs {
+		read, err := stat(path, os.Stdin)
+		if err != nil {
+			return err
+		}
+		if missing == nil && written.Mode().IsRegular() && os.SameFile(read, written) {
+			return fmt.Errorf("out: %s is also the input %s", out, path)
+		}
+	}
+	return nil
 }
 
 func readFile(path string, read func(io.Reader) error) error {

@@ -26,13 +26,12 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second signal ends a command that is slow to stop.
 	context.AfterFunc(ctx, stop)
-	cli := kong.Parse(&commands{},
+	cli := kong.Parse(&commands{}, append(parserOptions(ctx),
 		kong.Name("lanternhold"),
 		kong.Description("A replicated private BitTorrent tracker that checks members' upload claims."),
 		kong.Vars{"version": buildVersion()},
-		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-	)
+	)...)
 	err := cli.Run()
 	stop()
 	cli.FatalIfErrorf(err)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,7 +14,7 @@ import (
 // runAgainst runs a command line in this process, and returns its output and error as one text.
 func runAgainst(t *testing.T, site *apitest.Site, line string) string {
 	t.Helper()
-	parser := kong.Must(&apiCommands{}, kong.BindTo(t.Context(), (*context.Context)(nil)))
+	parser := kong.Must(&apiCommands{}, parserOptions(t.Context())...)
 	parsed, err := parser.Parse(append(strings.Fields(line), "--api", site.URL, "--token", apitest.Token))
 	if err != nil {
 		t.Fatalf("%s: %v", line, err)

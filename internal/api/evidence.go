@@ -2,19 +2,15 @@ package api
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
 	evidenceVerdictsSearched = 2000
 	evidenceClaimsMax        = 10
 	evidenceTestsMax         = 100
-	exportVerdictsMax        = 50_000
 )
 
 // Moment is a member's totals at one time.
@@ -85,72 +81,4 @@ func (e *Evidence) findDeciding(s *Service, account *ledger.Account) error {
 		e.Tests[i].Void = policy.Revokes(e.Tests[i].Host)
 	}
 	return err
-}
-
-// ExportedClaim is a verdict without a trace of witnesses. Whether a window was
-// verified, and where the score moved, would show which swarms had one.
-type ExportedClaim struct {
-	N             uint32         `json:"n"`
-	InfoHash      model.InfoHash `json:"info_hash"`
-	WindowStartMs int64          `json:"window_start"`
-	Claimed       int64          `json:"claimed"`
-	Credited      int64          `json:"credited"`
-	Outcome       string         `json:"outcome" help:"credited, held or forfeited when its verdict was given, or pardoned if a pardon has paid for it since."`
-}
-
-// Export is a member's record as the member may see it.
-type Export struct {
-	Totals
-	Reason  string          `json:"reason"`
-	Claims  []ExportedClaim `json:"claims"`
-	Entries []Entry         `json:"entries" help:"Credit that moved after its verdict, and staff's decisions without names or notes."`
-	Next    uint32          `json:"next,omitempty" help:"The after that gives the rest, if there is more."`
-}
-
-// ExportMember is for appeals.
-var ExportMember = operation("members.export", "GET /v1/members/{id}/export", ScopeReview,
-	"A member's record to hand to the member, 50,000 verdicts at a time. It hides witnesses, staff and other members.",
-	func(c call, r *MemberListing) (export Export, _ error) {
-		account, err := askLedger(c.Service, r.ID, ledger.GetMember, &r.ID)
-		if err != nil {
-			return export, err
-		}
-		export.Totals, export.Reason = totalsOf(&account), account.Reason(new(c.Directory.Policy()))
-		after := ledger.Position(0)
-		if r.After > 0 {
-			after = ledger.AfterVerdict(uint32(min(r.After, math.MaxUint32)))
-		}
-		err = c.walk(r.ID, after, func(step *ledger.StoredStep) bool {
-			if step.Outcome.HasVerdict && len(export.Claims) == exportVerdictsMax {
-				export.Next = step.Position.Verdicts() - 1
-				return false
-			}
-			export.add(step)
-			return step.Position < account.Last
-		})
-		return export, err
-	})
-
-func (e *Export) add(step *ledger.StoredStep) {
-	if v := &step.Outcome.Verdict; step.Outcome.HasVerdict {
-		outcome := "credited"
-		if v.Kind == judge.Guilty {
-			outcome = "forfeited"
-		} else if v.Credited < v.Claimed {
-			outcome = "held"
-		}
-		e.Claims = append(e.Claims, ExportedClaim{step.Position.Verdicts(), v.InfoHash, v.WindowStartMs, v.Claimed, v.Credited, outcome})
-	}
-	for i := len(e.Claims) - 1; step.Kind == ledger.StepPardon && i >= 0 && e.Claims[i].Outcome != "pardoned"; i-- {
-		if e.Claims[i].Outcome != "credited" {
-			e.Claims[i].Outcome = "pardoned"
-		}
-	}
-	for _, entry := range entriesOf(step, false) {
-		// A voiding that moved nothing would only say that a witness had met the member.
-		hidden := step.Kind == ledger.StepVoid && step.Outcome.Later.Empty()
-		if entry.Cause != judge.CauseVerdict.String() && !hidden {
-			e.Entries = append(e.Entries, entry)
-		}
-	}
 }

@@ -105,14 +105,36 @@ func checkExport(s site) {
 	if len(evidence.Claims) == 0 || !slices.ContainsFunc(evidence.Tests, func(t api.Test) bool { return t.Adverse && t.Host != 0 }) {
 		s.Errorf("a conviction shows no deciding claim or audit: %+v", evidence)
 	}
-	if len(export.Claims) != int(export.Verdicts) {
-		s.Errorf("%d of %d verdicts are exported", len(export.Claims), export.Verdicts)
+	if export.Claimed != evidence.Claimed || !slices.ContainsFunc(export.Entries, func(e api.ExportedEntry) bool { return e.Cause == "conviction" }) {
+		s.Errorf("the export lacks the totals or the conviction: %+v", export)
 	}
-	_, text := s.send(apitest.Token, fmt.Sprintf("GET /v1/members/%d/export", member.ID), "")
-	for _, telltale := range []string{`"verified"`, `"witness"`, `"machine"`, `"score"`} {
-		if strings.Contains(text, telltale) {
-			s.Errorf("the export has %s", telltale)
+	var small, large int
+	for _, member := range s.convicted() {
+		_, text := s.send(apitest.Token, fmt.Sprintf("GET /v1/members/%d/export", member.ID), "")
+		for _, telltale := range []string{`"verified"`, `"witness"`, `"machine"`, `"score"`, `"n"`, `verdict"`, `verdicts"`, `"release"`, `"convicted_at"`} {
+			if strings.Contains(text, telltale) {
+				s.Errorf("the export has %s", telltale)
+			}
 		}
+		_, rows, _ := strings.Cut(text, `"claims"`)
+		if rows, _, _ = strings.Cut(rows, `"entries"`); strings.Contains(rows, `"credited":`) || strings.Contains(rows, "forfeited") {
+			s.Errorf("the export tells one window's credit: %.200s", rows)
+		}
+		claims := call(s, api.ExportMember, api.MemberListing{MemberRef: member}).Claims
+		for _, v := range call(s, api.Verdicts, api.MemberListing{MemberRef: member}).Verdicts {
+			shown := slices.ContainsFunc(claims, func(c api.ExportedClaim) bool { return c.InfoHash == v.InfoHash && c.WindowStartMs == v.WindowStartMs })
+			if v.Claimed < 2<<20 {
+				small++
+			} else {
+				large++
+			}
+			if shown != (v.Claimed >= 2<<20) {
+				s.Errorf("a claim of %d bytes is exported: %v", v.Claimed, shown)
+			}
+		}
+	}
+	if small == 0 || large == 0 {
+		s.Errorf("the convicted have %d claims of an audit's size and %d larger ones", small, large)
 	}
 }
 

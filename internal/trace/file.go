@@ -77,8 +77,7 @@ func Create(path string) (*Writer, error) {
 	if path == "-" {
 		return NewWriter(os.Stdout), nil
 	}
-	// A trace holds addresses and passkeys.
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := createPrivate(path)
 	if err != nil {
 		return nil, err
 	}
@@ -90,6 +89,17 @@ func Create(path string) (*Writer, error) {
 	}
 	w.closers = append(w.closers, file)
 	return w, nil
+}
+
+// createPrivate makes or empties a file that only its owner can read, since a trace holds addresses and passkeys.
+func createPrivate(path string) (*os.File, error) {
+	const ownerOnly = 0o600
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		if err := os.Chmod(path, ownerOnly); err != nil {
+			return nil, err
+		}
+	}
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, ownerOnly)
 }
 
 // NewWriter returns a Writer to w, which it does not close.

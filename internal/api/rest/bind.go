@@ -16,7 +16,7 @@ import (
 
 // Bind fills the struct that request points to. Its error is a *FieldError.
 // An unknown query parameter or JSON member is one, since it is most likely a
-// misspelt change that would otherwise be dropped in silence.
+// misspelt change that would otherwise be dropped in silence. So is one that is given twice.
 func Bind(r *http.Request, body []byte, request any) error {
 	target := reflect.ValueOf(request).Elem()
 	query, err := url.ParseQuery(r.URL.RawQuery)
@@ -31,7 +31,9 @@ func Bind(r *http.Request, body []byte, request any) error {
 		case inPath:
 			err = parseText(value, r.PathValue(f.name))
 		case inQuery:
-			if text := query.Get(f.name); text != "" {
+			if len(query[f.name]) > 1 {
+				err = errors.New("is given twice")
+			} else if text := query.Get(f.name); text != "" {
 				err = parseText(value, text)
 			} else if query.Has(f.name) && value.Kind() == reflect.Bool {
 				value.SetBool(true) // a bare ?brief
@@ -63,6 +65,9 @@ func bindJSON(body []byte, target reflect.Value, members []field) error {
 		if !utf8.Valid(body) || json.Unmarshal(body, &given) != nil {
 			return &FieldError{"body", "must be one JSON object, in UTF-8" + expected(members)}
 		}
+		if name, found := repeatedMember(json.NewDecoder(bytes.NewReader(body))); found {
+			return &FieldError{fmt.Sprintf("%.60s", name), "is given twice"}
+		}
 	}
 	for _, f := range members {
 		text, has := given[f.name]
@@ -73,17 +78,44 @@ func bindJSON(body []byte, target reflect.Value, members []field) error {
 		} else if absent {
 			continue
 		}
-		err := json.Unmarshal(text, target.FieldByIndex(f.Index).Addr().Interface())
+		decoder := json.NewDecoder(bytes.NewReader(text))
+		decoder.DisallowUnknownFields()
+		err := decoder.Decode(target.FieldByIndex(f.Index).Addr().Interface())
 		if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 			return &FieldError{strings.TrimSuffix(f.name+"."+mismatch.Field, "."), explain(err, mismatch.Type).Error()}
 		} else if err != nil {
-			return &FieldError{f.name, err.Error()}
+			return &FieldError{f.name, fmt.Sprintf("%.200s", strings.TrimPrefix(err.Error(), "json: "))}
 		}
 	}
 	if len(given) > 0 {
 		return &FieldError{firstKey(given), "is not a field of this route" + expected(members)}
 	}
 	return nil
+}
+
+// repeatedMember finds a name that an object in the next value has twice. The value must be
+// valid JSON, which bounds its depth.
+func repeatedMember(decoder *json.Decoder) (name string, found bool) {
+	decoder.UseNumber()
+	opening, _ := decoder.Token()
+	if _, nested := opening.(json.Delim); !nested {
+		return "", false
+	}
+	seen := map[string]bool{}
+	for decoder.More() {
+		if opening == json.Delim('{') {
+			key, _ := decoder.Token()
+			if name, _ = key.(string); seen[strings.ToLower(name)] { // nested names match in any case
+				return name, true
+			}
+			seen[strings.ToLower(name)] = true
+		}
+		if name, found = repeatedMember(decoder); found {
+			return name, true
+		}
+	}
+	_, _ = decoder.Token() // the closing bracket
+	return "", false
 }
 
 func firstKey[V any](m map[string]V) string {

@@ -1,0 +1,122 @@
+package api
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// A member can match its client's log to anything that the export says of one window. So the
+// export gives no window's credit, since a witness's take would show in it, and it numbers
+// nothing, since an audit can make a verdict where nothing was claimed.
+const (
+	exportVerdictsMax = 50_000
+	// exportedClaimBytesMin is more than a closed audit can raise a claim by: its largest request, inflated a hundredfold.
+	exportedClaimBytesMin = 2 << 20
+)
+
+// The outcomes of an ExportedClaim. Held and forfeited are one, since the first claim to be
+// forfeited is that of the audit which convicted.
+const (
+	claimCredited = "credited"
+	claimWithheld = "withheld"
+	claimPardoned = "pardoned"
+)
+
+// ExportedClaim is what a member announced in one window.
+type ExportedClaim struct {
+	InfoHash      model.InfoHash `json:"info_hash"`
+	WindowStartMs int64          `json:"window_start"`
+	Claimed       int64          `json:"claimed"`
+	Outcome       string         `json:"outcome" help:"credited, withheld if its verdict did not credit all of it, or pardoned if a pardon has paid for it since."`
+}
+
+// ExportedEntry is a change of a member's standing, or an expiry.
+type ExportedEntry struct {
+	AtMs      int64  `json:"at" help:"The start of its day, in UTC."`
+	Cause     string `json:"cause" help:"conviction, expiry, pardon, dismissal, ban, ban_on_judgment or new_rules."`
+	Credited  int64  `json:"credited"`
+	Forfeited int64  `json:"forfeited"`
+	Awarded   int64  `json:"awarded"`
+}
+
+// Export is a member's record as the member may see it.
+type Export struct {
+	Member      model.MemberID  `json:"member"`
+	Standing    judge.Standing  `json:"standing" help:"good, suspect or convicted."`
+	Banned      bool            `json:"banned"`
+	Reason      string          `json:"reason"`
+	Claimed     int64           `json:"claimed" help:"Upload as announced: credited + held + forfeited."`
+	Credited    int64           `json:"credited"`
+	Held        int64           `json:"held"`
+	Forfeited   int64           `json:"forfeited"`
+	Compensated int64           `json:"compensated" help:"The part of forfeited that was made up for."`
+	Awarded     int64           `json:"awarded"`
+	Downloaded  int64           `json:"downloaded"`
+	Charged     int64           `json:"charged"`
+	Snatches    int64           `json:"snatches"`
+	SeededMs    int64           `json:"seeded_ms"`
+	Claims      []ExportedClaim `json:"claims" help:"The claims of 2 MiB or more."`
+	Entries     []ExportedEntry `json:"entries" help:"Convictions, expiries, and staff's decisions without names or notes."`
+	Next        uint32          `json:"next,omitempty" help:"The after that gives the rest, if there is more."`
+}
+
+// ExportMember is for appeals.
+var ExportMember = operation("members.export", "GET /v1/members/{id}/export", ScopeReview,
+	"A member's record to hand to the member, 50,000 claims at a time. It hides audits, witnesses, staff and other members.",
+	func(c call, r *MemberListing) (Export, error) {
+		account, err := askLedger(c.Service, r.ID, ledger.GetMember, &r.ID)
+		if err != nil {
+			return Export{}, err
+		}
+		t := totalsOf(&account)
+		export := Export{
+			Member: r.ID, Standing: t.Standing, Banned: t.Banned, Reason: account.Reason(new(c.Directory.Policy())),
+			Claimed: t.Claimed, Credited: t.Credited, Held: t.Held, Forfeited: t.Forfeited, Compensated: t.Compensated, Awarded: t.Awarded,
+			Downloaded: t.Downloaded, Charged: t.Charged, Snatches: t.Snatches, SeededMs: t.SeededMs,
+		}
+		after := ledger.Position(0)
+		if r.After > 0 {
+			after = ledger.AfterVerdict(uint32(min(r.After, math.MaxUint32)))
+		}
+		err = c.walk(r.ID, after, func(step *ledger.StoredStep) bool {
+			if step.Outcome.HasVerdict && len(export.Claims) == exportVerdictsMax {
+				export.Next = step.Position.Verdicts() - 1
+				return false
+			}
+			export.add(step)
+			return step.Position < account.Last
+		})
+		// A verdict that came out of turn has waited for a witness.
+		slices.SortStableFunc(export.Claims, func(a, b ExportedClaim) int {
+			return cmp.Or(cmp.Compare(a.WindowStartMs, b.WindowStartMs), a.InfoHash.Compare(b.InfoHash))
+		})
+		return export, err
+	})
+
+func (e *Export) add(step *ledger.StoredStep) {
+	if v := &step.Outcome.Verdict; step.Outcome.HasVerdict && v.Claimed >= exportedClaimBytesMin {
+		outcome := claimCredited
+		if v.Credited < v.Claimed {
+			outcome = claimWithheld
+		}
+		e.Claims = append(e.Claims, ExportedClaim{v.InfoHash, v.WindowStartMs, v.Claimed, outcome})
+	}
+	for i := len(e.Claims) - 1; step.Kind == ledger.StepPardon && i >= 0 && e.Claims[i].Outcome != claimPardoned; i-- {
+		if e.Claims[i].Outcome == claimWithheld {
+			e.Claims[i].Outcome = claimPardoned
+		}
+	}
+	// A release may be a witness's take or follow its visit, and a voiding says that one came.
+	hidden := []string{ruling.CauseVerdict.String(), ruling.CauseRelease.String(), ledger.StepVoid.String()}
+	for _, entry := range entriesOf(step, false) {
+		if !slices.Contains(hidden, entry.Cause) {
+			e.Entries = append(e.Entries, ExportedEntry{entry.AtMs - entry.AtMs%model.DayMs, entry.Cause, entry.Credited, entry.Forfeited, entry.Awarded})
+		}
+	}
+}
