@@ -58,11 +58,13 @@ func (s *Shard) assignTrial(a *model.Assignment) bool {
 }
 
 // listedTrial is an entry of the shard's list of trials, which spares ticks and witnesses'
-// polls a visit to thousands of swarms. An entry may outlast its trial until dueAtMs.
+// polls a visit to thousands of swarms. An entry may outlast its trial until the next look at it.
 type listedTrial struct {
 	window.OpenTrial
-	swarm   *swarm
-	dueAtMs int64 // the trial is not late before
+	swarm *swarm
+	// dueAtMs is when feature level 2 looks at the trial next. It is in no snapshot, and a change
+	// of policy outdates it, so later levels look at every tick.
+	dueAtMs int64
 }
 
 // listTrials lists a restored swarm's.
@@ -85,7 +87,7 @@ func (s *Shard) closeLateTrials() (anyOpen bool) {
 	kept := s.trials[:0]
 	for _, t := range s.trials {
 		open := true
-		if t.dueAtMs <= s.clock.NowMs {
+		if t.dueAtMs <= s.clock.NowMs || s.policy.Has(model.Level3) {
 			t.dueAtMs, open = s.trialDueAtMs(&t)
 			// Most are closed long before they are late.
 			t.dueAtMs = min(t.dueAtMs, s.clock.NowMs+s.policy.TrialIntervalMs()/4)
