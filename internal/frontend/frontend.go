@@ -177,6 +177,9 @@ func (s *Server) keepTime(ctx context.Context) {
 	}
 }
 
+// Serving reports whether every announce port takes requests. The plain one lives as long as the node.
+func (s *Server) Serving() bool { return s.tlsPort == nil || s.tlsPort.Serving() }
+
 // Addr returns where the plain port listens.
 func (s *Server) Addr() net.Addr { return s.port.Addr() }
 

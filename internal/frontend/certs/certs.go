@@ -45,11 +45,38 @@ func Load(certFile, keyFile string, logger *slog.Logger) (*tls.Config, error) {
 }
 
 func load(certFile, keyFile string, logger *slog.Logger, now func() time.Time) (*tls.Config, error) {
-	s := &source{certFile: certFile, keyFile: keyFile, logger: logger, now: now}
-	if err := s.read(); err != nil {
+	s, err := open(certFile, keyFile, nil, logger, now)
+	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, GetConfigForClient: s.configFor}, nil
+	return s.Config(), nil
+}
+
+// Open is Load for a process that takes over from another. inherited, unless nil, is the old
+// pair, which keeps serving while the files are unusable.
+func Open(certFile, keyFile string, inherited *Pair, logger *slog.Logger) (*Source, error) {
+	return open(certFile, keyFile, inherited, logger, time.Now)
+}
+
+func open(certFile, keyFile string, inherited *Pair, logger *slog.Logger, now func() time.Time) (*Source, error) {
+	s := &Source{certFile: certFile, keyFile: keyFile, logger: logger, now: now}
+	if inherited == nil {
+		return s, s.read()
+	}
+	return s, s.use(*inherited) // the first handshake looks at the files
+}
+
+// Config returns a configuration that follows the source.
+func (s *Source) Config() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetConfigForClient: s.configFor}
+}
+
+// InUse returns the pair that a handshake would be served.
+func (s *Source) InUse() Pair {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recheck()
+	return s.pair
 }
 
 // Expiry returns when the certificate that a configuration from Load now serves expires.
@@ -58,22 +85,34 @@ func Expiry(loaded *tls.Config) time.Time {
 	return serving.Certificates[0].Leaf.NotAfter
 }
 
-type source struct {
+// Pair is a certificate chain and its key.
+type Pair struct{ CertPEM, KeyPEM []byte }
+
+// Source follows the two files of a certificate.
+type Source struct {
 	certFile, keyFile string
 	logger            *slog.Logger
 	now               func() time.Time
 
-	mu              sync.Mutex
-	checked         time.Time
-	certPEM, keyPEM []byte
-	modern, legacy  *tls.Config
-	chained         bool // whether the certificate in use came with its issuer's
-	expires         time.Time
+	mu             sync.Mutex
+	checked        time.Time
+	pair           Pair
+	modern, legacy *tls.Config
+	chained        bool // whether the certificate in use came with its issuer's
+	expires        time.Time
 }
 
-func (s *source) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+func (s *Source) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.recheck()
+	if slices.Contains(hello.SupportedVersions, tls.VersionTLS13) {
+		return s.modern, nil
+	}
+	return s.legacy, nil
+}
+
+func (s *Source) recheck() {
 	if now := s.now(); now.Sub(s.checked) >= recheckEvery {
 		s.checked = now
 		if err := s.read(); err != nil {
@@ -83,13 +122,9 @@ func (s *source) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		// The next epoch's key is for tickets from a node whose clock is ahead.
 		s.modern.SetSessionTicketKeys([][32]byte{s.ticketKey(epoch), s.ticketKey(epoch - 1), s.ticketKey(epoch + 1)})
 	}
-	if slices.Contains(hello.SupportedVersions, tls.VersionTLS13) {
-		return s.modern, nil
-	}
-	return s.legacy, nil
 }
 
-func (s *source) read() error {
+func (s *Source) read() error {
 	certPEM, err := os.ReadFile(s.certFile)
 	if err != nil {
 		return fmt.Errorf("TLS certificate: %w", err)
@@ -98,10 +133,14 @@ func (s *source) read() error {
 	if err != nil {
 		return fmt.Errorf("TLS key: %w", err)
 	}
-	if s.modern != nil && bytes.Equal(certPEM, s.certPEM) && bytes.Equal(keyPEM, s.keyPEM) {
+	if s.modern != nil && bytes.Equal(certPEM, s.pair.CertPEM) && bytes.Equal(keyPEM, s.pair.KeyPEM) {
 		return nil
 	}
-	pair, err := tls.X509KeyPair(certPEM, keyPEM)
+	return s.use(Pair{certPEM, keyPEM})
+}
+
+func (s *Source) use(encoded Pair) error {
+	pair, err := tls.X509KeyPair(encoded.CertPEM, encoded.KeyPEM)
 	if err != nil {
 		return fmt.Errorf("TLS certificate %s with key %s: %w", s.certFile, s.keyFile, err)
 	}
@@ -115,7 +154,7 @@ func (s *source) read() error {
 	if key, ok := pair.PrivateKey.(*ecdsa.PrivateKey); ok {
 		pair.PrivateKey = deterministicSigner{key}
 	}
-	s.certPEM, s.keyPEM = certPEM, keyPEM
+	s.pair = encoded
 	s.chained, s.expires = len(pair.Certificate) > 1, pair.Leaf.NotAfter
 	s.modern = &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair}, CurvePreferences: keyExchanges}
 	s.legacy = &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{pair}, CurvePreferences: keyExchanges}
@@ -141,8 +180,8 @@ func checkChain(pair *tls.Certificate, wasChained bool, now time.Time) error {
 	return nil
 }
 
-func (s *source) ticketKey(epoch int64) [32]byte {
-	mac := hmac.New(sha256.New, bytes.TrimSpace(s.keyPEM))
+func (s *Source) ticketKey(epoch int64) [32]byte {
+	mac := hmac.New(sha256.New, bytes.TrimSpace(s.pair.KeyPEM))
 	_, _ = fmt.Fprintf(mac, "lanternhold session tickets %d", epoch) // a hash never fails
 	return [32]byte(mac.Sum(nil))
 }

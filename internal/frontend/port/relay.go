@@ -29,8 +29,9 @@ type Relay struct {
 	// heard is when the last batch was sent. The Forwarder was last silent from pausedAt to resumedAt.
 	heard, pausedAt, resumedAt time.Time
 
-	mu     sync.Mutex
-	status Status
+	mu      sync.Mutex
+	status  Status
+	batches uint64
 }
 
 // NewRelay returns the Relay for a Forwarder that has the same config.
@@ -43,6 +44,13 @@ func (r *Relay) Status() Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.status
+}
+
+// Heartbeats counts the Forwarder's batches, of which a running one sends several a second.
+func (r *Relay) Heartbeats() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.batches
 }
 
 // ClosePort asks the Forwarder to close its port, after which Run returns. It may be called once.
@@ -95,6 +103,7 @@ func (r *Relay) noteBatch(sent time.Time, status Status) {
 	}
 	yield.AddChildCPU(status.CPU - r.status.CPU)
 	r.status = status
+	r.batches++
 }
 
 func (r *Relay) reply(to io.Writer, ended <-chan struct{}) {

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lanternhold/lanternhold/internal/frontend/certs"
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
 )
@@ -31,6 +33,7 @@ const (
 func Run() error {
 	// These often go to a whole group of processes. The node closes the port when it is ready to.
 	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	signal.Ignore(syscall.SIGPIPE) // no failed write is a reason to close the port
 	ballast := make([]byte, ballastBytes)
 	defer runtime.KeepAlive(ballast)
 	conn, err := adopt(relayDescriptor)
@@ -44,7 +47,8 @@ func Run() error {
 		return nil // the node reports it
 	}
 	fmt.Print(ready)
-	if err := os.Stdout.Close(); err != nil {
+	// This closes the pipe to the node, and keeps a client's socket from becoming standard output.
+	if err := unix.Dup2(unix.Stderr, unix.Stdout); err != nil {
 		return err
 	}
 	err = forwarder.Run(conn)
@@ -55,16 +59,17 @@ func Run() error {
 }
 
 func listen() (*port.Forwarder, error) {
-	var config Config
+	var config childConfig
 	if err := json.NewDecoder(os.Stdin).Decode(&config); err != nil {
 		return nil, err
 	}
-	secure, err := certs.Load(config.CertFile, config.KeyFile, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})))
+	logger := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))
+	certificate, err := certs.Open(config.CertFile, config.KeyFile, &config.Pair, logger)
 	if err != nil {
 		return nil, err
 	}
 	for deadline := time.Now().Add(portWaitMax); ; time.Sleep(portRetryEvery) {
-		forwarder, err := port.NewForwarder(port.Config{Listen: config.Listen, TLS: secure, TrustedProxies: config.TrustedProxies})
+		forwarder, err := port.NewForwarder(port.Config{Listen: config.Listen, TLS: certificate.Config(), TrustedProxies: config.TrustedProxies})
 		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
 			return forwarder, err
 		}

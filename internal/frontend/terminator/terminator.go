@@ -6,7 +6,7 @@
 // between the two, and the node holds its background work back while handshakes are delayed.
 //
 // The child is the node's own binary. It keeps no state, ends as soon as the node does, and is
-// started again if it ends first. Package port has the relay between the two.
+// started again if it ends first or falls silent. Package port has the relay between the two.
 package terminator
 
 import (
@@ -27,6 +27,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/frontend/certs"
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
@@ -42,6 +43,8 @@ const (
 	// closeWaitMax is how long a child may take to answer its last requests. It is derived: one
 	// may wait 10 s for the cluster, and as long for its client to read.
 	closeWaitMax = 2*port.HeadTimeout + time.Second
+	// startWaitMax is how long a child may take to listen. It is chosen.
+	startWaitMax = portWaitMax + 25*time.Second
 )
 
 // Config describes the port.
@@ -52,14 +55,24 @@ type Config struct {
 	LogLevel          slog.Level
 }
 
+// childConfig is what a child reads from its standard input.
+type childConfig struct {
+	Config
+	// Pair is the last good one, since the files may be in the middle of a renewal.
+	Pair certs.Pair
+}
+
 // Terminator keeps a child running.
 type Terminator struct {
-	config  Config
-	handler port.Handler
-	logger  *slog.Logger
-	current atomic.Pointer[child]
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	config      Config
+	handler     port.Handler
+	logger      *slog.Logger
+	certificate *certs.Source
+	current     atomic.Pointer[child]
+	// silentLooks counts the looks in a row that found no new heartbeat.
+	silentLooks atomic.Int32
+	stop        context.CancelFunc
+	running     sync.WaitGroup
 }
 
 type child struct {
@@ -70,7 +83,10 @@ type child struct {
 
 // Start returns once the port is open.
 func Start(config Config, handler port.Handler, logger *slog.Logger) (*Terminator, error) {
-	t := &Terminator{config: config, handler: handler, logger: logger}
+	t, err := newTerminator(config, handler, logger)
+	if err != nil {
+		return nil, err
+	}
 	first, err := t.startChild()
 	if err != nil {
 		return nil, err
@@ -79,8 +95,15 @@ func Start(config Config, handler port.Handler, logger *slog.Logger) (*Terminato
 	ctx, stop := context.WithCancel(context.Background())
 	t.stop = stop
 	t.running.Go(func() { t.supervise(ctx, first) })
+	t.running.Go(func() { t.watch(ctx) })
 	t.running.Go(func() { shareCores(ctx) })
 	return t, nil
+}
+
+func newTerminator(config Config, handler port.Handler, logger *slog.Logger) (*Terminator, error) {
+	// The child logs what is wrong with the files.
+	certificate, err := certs.Open(config.CertFile, config.KeyFile, nil, slog.New(slog.DiscardHandler))
+	return &Terminator{config: config, handler: handler, logger: logger, certificate: certificate}, err
 }
 
 // Status describes the port. Its counts begin again with each child.
@@ -115,12 +138,16 @@ func (c *child) serve(ctx context.Context) error {
 
 func (c *child) end() error {
 	_ = c.conn.Close()
-	_ = c.process.Process.Kill() // it has usually ended by itself
+	c.kill()
 	return c.process.Wait()
 }
 
+func (c *child) kill() {
+	_ = c.process.Process.Kill() // it may have ended by itself
+}
+
 func (t *Terminator) startChild() (*child, error) {
-	settings, err := json.Marshal(t.config)
+	settings, err := json.Marshal(childConfig{t.config, t.certificate.InUse()})
 	if err != nil {
 		return nil, err
 	}
@@ -140,6 +167,7 @@ func (t *Terminator) startChild() (*child, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("starting the TLS process: %w", err), ours.Close())
 	}
+	defer time.AfterFunc(startWaitMax, c.kill).Stop()
 	if said, _ := io.ReadAll(output); string(said) != ready {
 		return nil, errors.New(cmp.Or(string(said), fmt.Sprint("the TLS process: ", c.end())))
 	}

@@ -150,7 +150,11 @@ func TestAChildThatDiesIsReplaced(t *testing.T) {
 // The node's end of the relay closes when it is killed.
 func TestAChildEndsWithItsNode(t *testing.T) {
 	config, _ := newConfig(t)
-	c, err := (&Terminator{config: config, handler: echo}).startChild()
+	terminator, err := newTerminator(config, echo, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, err := terminator.startChild()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -195,4 +199,71 @@ func TestAPortThatAnEarlierChildStillHoldsIsWaitedFor(t *testing.T) {
 		t.Fatal(err)
 	}
 	terminator.Close()
+}
+
+// Go ends a process whose write to descriptor 1 or 2 meets a broken pipe, so no client may be given either.
+func TestAClientThatHangsUpEndsOnlyItsConnection(t *testing.T) {
+	f := start(t, echo)
+	first := f.current.Load()
+	for range 20 {
+		raw, err := net.Dial("tcp", f.config.Listen)
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn := tls.Client(raw, &tls.Config{RootCAs: f.roots, ServerName: "127.0.0.1"})
+		_, _ = fmt.Fprint(conn, "GET /first HTTP/1.1\r\n\r\n") // the read fails too
+		if _, err := conn.Read(make([]byte, 1000)); err != nil {
+			t.Fatal(err)
+		}
+		_, err = fmt.Fprint(conn, "GET /second HTTP/1.1\r\n\r\n")
+		if err := errors.Join(err, raw.Close()); err != nil {
+			t.Fatal(err)
+		}
+		f.eventually("the connection is closed", func() bool { return f.current.Load() != first || f.Status().Connections == 0 })
+		if f.current.Load() != first {
+			t.Fatal("the child was replaced")
+		}
+	}
+}
+
+func TestAReplacementServesTheLastGoodCertificate(t *testing.T) {
+	f := start(t, echo)
+	if err := os.WriteFile(f.config.KeyFile, []byte("half of a renewal"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	first := f.current.Load()
+	f.signal(syscall.SIGKILL)
+	f.eventually("another child answers", func() bool { return f.current.Load() != first && strings.HasSuffix(f.get("/next"), "/next") })
+}
+
+func TestThePortIsNotServingWithoutAChild(t *testing.T) {
+	f := start(t, echo)
+	f.eventually("it serves", f.Serving)
+	var usurper net.Listener
+	f.eventually("another program takes the port", func() bool {
+		_ = f.current.Load().process.Process.Kill() // it may be dead already
+		usurper, _ = net.Listen("tcp", f.config.Listen)
+		return usurper != nil
+	})
+	f.eventually("it stops serving", func() bool { return !f.Serving() })
+	if err := usurper.Close(); err != nil {
+		t.Fatal(err)
+	}
+	f.eventually("it serves again", f.Serving)
+}
+
+func TestASilentChildIsNotServingAndIsReplaced(t *testing.T) {
+	t.Parallel()
+	f := start(t, echo)
+	f.eventually("it serves", f.Serving)
+	first := f.current.Load()
+	f.signal(syscall.SIGSTOP)
+	f.eventually("it stops serving", func() bool { return !f.Serving() })
+	if f.current.Load() != first {
+		t.Error("the port counted as serving until its child was replaced")
+	}
+	f.eventually("another child serves", f.Serving)
+	if got := f.get("/next"); !strings.HasSuffix(got, "/next") {
+		t.Errorf("got %q", got)
+	}
 }
