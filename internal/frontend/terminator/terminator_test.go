@@ -216,7 +216,7 @@ func TestAClientThatHangsUpEndsOnlyItsConnection(t *testing.T) {
 			t.Fatal(err)
 		}
 		_, err = fmt.Fprint(conn, "GET /second HTTP/1.1\r\n\r\n")
-		if err := errors.Join(err, raw.Close()); err != nil {
+		if err := errors.Join(err, raw.(*net.TCPConn).SetLinger(0), raw.Close()); err != nil {
 			t.Fatal(err)
 		}
 		f.eventually("the connection is closed", func() bool { return f.current.Load() != first || f.Status().Connections == 0 })
