@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"flag"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -14,7 +15,10 @@ import (
 	"time"
 )
 
-var previous = flag.String("previous", "", "the binary of a release of feature level 1, from which to upgrade under load")
+var previous = flag.String("previous", "", "the binary of an earlier release, from which to upgrade under load")
+
+// newestLevel is the feature level of this build.
+const newestLevel = 3
 
 func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 	if *previous == "" {
@@ -24,6 +28,8 @@ func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 	const stepLength = 8 * time.Second
 	n := &nemesis{cluster: newCluster(t, *previous)}
 	n.binary = build(t)
+	n.awaitReplicated()
+	before := max(1, n.status(0).FeatureLevel) // the first releases name none
 	install := func(kind, binary string, node int) {
 		time.Sleep(stepLength)
 		n.restart(kind, func() { n.Nodes[node].Command[0] = binary }, node)
@@ -34,11 +40,11 @@ func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 		install("roll back", *previous, 0)
 		n.restart("empty disk", func() { n.swapDisk(1, t.TempDir()) }, 1)
 		install("upgrade", n.binary, 0)
-		n.requireLevels(1, 2, 2, 1)
+		n.requireLevels(before, newestLevel, newestLevel, before)
 		install("upgrade", n.binary, 2)
-		n.await("the switch", func() bool { return n.status(0).FeatureLevel == 2 })
+		n.await("the switch", func() bool { return n.status(0).FeatureLevel == newestLevel })
 		n.awaitReplicated()
-		n.requireLevels(2, 2, 2, 2)
+		n.requireLevels(newestLevel, newestLevel, newestLevel, newestLevel)
 		n.restart("older release on each disk", n.startPreviousOnEachDisk, 0, 1, 2)
 		n.restart("older release joins", func() { n.joinWithPrevious(2) }, 2)
 		n.breakEveryWay()
@@ -62,7 +68,7 @@ func (c *cluster) startPreviousOnEachDisk() {
 		ctx, cancel := context.WithTimeout(c.t.Context(), 20*time.Second)
 		output, err := exec.CommandContext(ctx, *previous, node.Command[1:]...).CombinedOutput()
 		cancel()
-		if err == nil || !strings.Contains(string(output), "format version 2") || !maps.Equal(before, c.digests(node.DataDir)) {
+		if err == nil || !strings.Contains(string(output), fmt.Sprint("format version ", newestLevel)) || !maps.Equal(before, c.digests(node.DataDir)) {
 			c.t.Errorf("the earlier release must refuse %s and leave it alone; it gave %v: %s", node.DataDir, err, output)
 		}
 	}
