@@ -57,8 +57,10 @@ type Conn struct {
 	queueBlocks atomic.Int64
 	unsent      bytes.Buffer
 	lastWrite   time.Time
-	closed      context.Context
-	close       context.CancelFunc
+	// writeFailure is final. The stream has lost its place, and an encrypted one panics if it is written to again.
+	writeFailure error
+	closed       context.Context
+	close        context.CancelFunc
 }
 
 // Remote returns the peer's address and the port where it listens, which is zero
@@ -177,22 +179,23 @@ func (c *Conn) Send(message pp.Message) {
 	_ = message.WriteTo(&c.unsent) // a buffer never fails, and we send only known types
 }
 
-// Flush writes the queued messages, or a keep-alive when one is due.
+// Flush writes the queued messages, or a keep-alive when one is due. Once it has
+// failed it writes nothing more.
 func (c *Conn) Flush() error {
 	now := time.Now()
 	if c.unsent.Len() == 0 && now.Sub(c.lastWrite) > keepAliveEvery {
 		c.Send(pp.Message{Keepalive: true})
 	}
 	defer c.unsent.Reset()
-	if c.unsent.Len() == 0 {
-		return nil
+	if c.unsent.Len() == 0 || c.writeFailure != nil {
+		return c.writeFailure
 	}
 	c.lastWrite = now
 	if err := c.socket.SetWriteDeadline(now.Add(writeTimeout)); err != nil {
 		return err
 	}
-	_, err := c.stream.Write(c.unsent.Bytes())
-	return err
+	_, c.writeFailure = c.unsent.WriteTo(c.stream) // which takes a short write for an error
+	return c.writeFailure
 }
 
 // HangUp ends our half of the connection. The remote's messages keep coming until
