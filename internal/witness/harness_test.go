@@ -60,9 +60,9 @@ func newCluster(tb testing.TB) *cluster {
 	routes.HandleFunc("POST /v1/witness/tasks", func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case c.levelOne:
-			w.WriteHeader(http.StatusForbidden)
+			refuse(w, http.StatusForbidden)
 		case c.leaseTaken:
-			w.WriteHeader(http.StatusConflict)
+			refuse(w, http.StatusConflict)
 		default:
 			c.giveTasks(w, r)
 		}
@@ -73,7 +73,7 @@ func newCluster(tb testing.TB) *cluster {
 	routes.HandleFunc("POST /v1/witness/events", c.takeEvents)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !strings.HasPrefix(r.Header.Get("Authorization"), "Bearer "+token) {
-			w.WriteHeader(http.StatusUnauthorized)
+			refuse(w, http.StatusUnauthorized)
 			return
 		}
 		c.with(func() { routes.ServeHTTP(w, r) })
@@ -81,6 +81,12 @@ func newCluster(tb testing.TB) *cluster {
 	tb.Cleanup(server.Close)
 	c.url = server.URL
 	return c
+}
+
+// refuse answers as the API does.
+func refuse(w http.ResponseWriter, status int) {
+	w.WriteHeader(status)
+	_, _ = io.WriteString(w, `{"error":"line 1: refused"}`)
 }
 
 func (c *cluster) giveTasks(w http.ResponseWriter, r *http.Request) {
@@ -105,7 +111,7 @@ func (c *cluster) takeEvents(w http.ResponseWriter, r *http.Request) {
 	}
 	if c.answer != nil {
 		if status := c.answer(batch); status != http.StatusOK {
-			w.WriteHeader(status)
+			refuse(w, status)
 			return
 		}
 	}

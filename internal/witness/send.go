@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
@@ -17,10 +17,6 @@ const (
 	batchBytesMax  = 512 << 10
 	resendAfter    = 500 * time.Millisecond
 )
-
-// contentRefusals blame the events themselves. Any other refusal, such as a wrong
-// token or a proxy's 404, would meet every event alike and so drops none.
-var contentRefusals = []int{http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge}
 
 func (m *Host) keepSending(ctx context.Context) {
 	for failing := false; ctx.Err() == nil; {
@@ -48,14 +44,14 @@ func (m *Host) send(ctx context.Context) error {
 			return err
 		}
 		_, err = m.api.next().Do(ctx, http.MethodPost, "/v1/witness/events", client.TypeLines, bytes.Join(lines, nil))
-		switch status := refusal(err); {
+		switch {
 		case err == nil:
 			eventsMax = min(2*eventsMax, batchEventsMax)
-		case !slices.Contains(contentRefusals, status):
-			return err
-		case len(lines) > 1: // halve the batch until the culprit is alone
+		case len(lines) > 1 && (blamesEvents(err) || tooLarge(err)): // halve the batch until the culprit is alone
 			eventsMax = len(lines) / 2
 			continue
+		case !blamesEvents(err):
+			return err
 		default:
 			// Keeping it would hold up every later report. Its session now has a gap,
 			// which the cluster treats as missing and never as zero.
@@ -65,6 +61,19 @@ func (m *Host) send(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// blamesEvents reports whether the cluster has read a request's events and refused one: it names
+// a bad line, or the session is past a quota. Any other failure would meet every event alike.
+func blamesEvents(err error) bool {
+	refused, ok := errors.AsType[*client.Error](err)
+	return ok && (refused.Status == http.StatusConflict || refused.Status == http.StatusBadRequest && strings.HasPrefix(refused.Message, "line "))
+}
+
+// tooLarge reports whether a node, or a proxy before it, takes only smaller requests.
+func tooLarge(err error) bool {
+	foreign, ok := errors.AsType[*client.ForeignError](err)
+	return ok && foreign.Status == http.StatusRequestEntityTooLarge || refusal(err) == http.StatusRequestEntityTooLarge
 }
 
 // refusal returns the HTTP status of a node's final refusal, or zero.

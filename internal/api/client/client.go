@@ -53,6 +53,18 @@ type Error struct {
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Message, e.Status) }
 
+// ForeignError is a refusal that is not the API's, such as a proxy's, or that of a TLS port to plain
+// HTTP. No node has judged the request, so the next is tried.
+type ForeignError struct {
+	Host    string
+	Status  int
+	Message string
+}
+
+func (e *ForeignError) Error() string {
+	return fmt.Sprintf("%s: %s (HTTP %d)", e.Host, e.Message, e.Status)
+}
+
 // Client is safe for concurrent use.
 type Client struct {
 	// RetryTimeout is how long a request is retried while the cluster is unavailable.
@@ -176,7 +188,8 @@ func (c *Client) Stream(ctx context.Context, method, path, contentType string, b
 				return err
 			}
 			_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-			hopeless = hopeless && (untrusted || errors.Is(err, http.ErrSchemeMismatch))
+			_, foreign := errors.AsType[*ForeignError](err)
+			hopeless = hopeless && (untrusted || foreign || errors.Is(err, http.ErrSchemeMismatch))
 		}
 		if hopeless || time.Now().Add(pause).After(giveUp) {
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
@@ -205,13 +218,18 @@ func (c *Client) try(ctx context.Context, method, target string, header http.Hea
 		return err
 	}
 	defer response.Body.Close()
-	switch status := response.StatusCode; {
-	case status >= http.StatusInternalServerError || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout:
-		return fmt.Errorf("%s: %s", request.URL.Host, messageOf(response))
-	case status >= http.StatusMultipleChoices:
-		return &Error{status, messageOf(response)}
+	status := response.StatusCode
+	if status < http.StatusMultipleChoices {
+		return read(watched{response.Body, silence})
 	}
-	return read(watched{response.Body, silence})
+	message, fromAPI := messageOf(response)
+	switch {
+	case status >= http.StatusInternalServerError || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout:
+		return fmt.Errorf("%s: %s", request.URL.Host, message)
+	case !fromAPI:
+		return &ForeignError{request.URL.Host, status, message}
+	}
+	return &Error{status, message}
 }
 
 // watched puts the timer off for as long as bytes arrive.
@@ -225,15 +243,15 @@ func (w watched) Read(p []byte) (int, error) {
 	return w.Reader.Read(p)
 }
 
-func messageOf(response *http.Response) string {
+func messageOf(response *http.Response) (message string, fromAPI bool) {
 	var problem struct {
 		Error string `json:"error"`
 	}
 	if json.NewDecoder(io.LimitReader(response.Body, 1<<16)).Decode(&problem) != nil || problem.Error == "" {
 		if response.StatusCode == http.StatusBadRequest && response.TLS == nil {
-			return "Bad Request; if this port serves TLS, use https://"
+			return "Bad Request; if this port serves TLS, use https://", false
 		}
-		return http.StatusText(response.StatusCode)
+		return http.StatusText(response.StatusCode), false
 	}
-	return problem.Error
+	return problem.Error, true
 }

@@ -98,3 +98,17 @@ func TestTLSMistakesAreNamedAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusalThatIsNotTheAPIsIsNoAnswer(t *testing.T) {
+	secure := httptest.NewTLSServer(http.NotFoundHandler())
+	defer secure.Close()
+	plainToSecure := strings.Replace(secure.URL, "https:", "http:", 1)
+	working, _ := node(t, 200)
+	if err := newClient(t, plainToSecure, working).JSON(t.Context(), http.MethodGet, "/x", nil, nil); err != nil {
+		t.Errorf("with a working node to go on to: %v", err)
+	}
+	err := newClient(t, plainToSecure).JSON(t.Context(), http.MethodGet, "/x", nil, nil)
+	if _, final := errors.AsType[*Error](err); final || !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "use https://") {
+		t.Errorf("with none: %v", err)
+	}
+}
