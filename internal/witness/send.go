@@ -47,7 +47,7 @@ func (m *Host) send(ctx context.Context) error {
 		switch {
 		case err == nil:
 			eventsMax = min(2*eventsMax, batchEventsMax)
-		case len(lines) > 1 && (blamesEvents(err) || tooLarge(err)): // halve the batch until the culprit is alone
+		case len(lines) > 1 && (blamesEvents(err) || client.StatusOf(err) == http.StatusRequestEntityTooLarge): // halve the batch until the culprit is alone
 			eventsMax = len(lines) / 2
 			continue
 		case !blamesEvents(err):
@@ -68,12 +68,6 @@ func (m *Host) send(ctx context.Context) error {
 func blamesEvents(err error) bool {
 	refused, ok := errors.AsType[*client.Error](err)
 	return ok && (refused.Status == http.StatusConflict || refused.Status == http.StatusBadRequest && strings.HasPrefix(refused.Message, "line "))
-}
-
-// tooLarge reports whether a node, or a proxy before it, takes only smaller requests.
-func tooLarge(err error) bool {
-	foreign, ok := errors.AsType[*client.ForeignError](err)
-	return ok && foreign.Status == http.StatusRequestEntityTooLarge || refusal(err) == http.StatusRequestEntityTooLarge
 }
 
 // refusal returns the HTTP status of a node's final refusal, or zero.

@@ -65,6 +65,17 @@ func (e *ForeignError) Error() string {
 	return fmt.Sprintf("%s: %s (HTTP %d)", e.Host, e.Message, e.Status)
 }
 
+// StatusOf returns the HTTP status of a refusal, whoever made it, or zero.
+func StatusOf(err error) int {
+	if refused, ok := errors.AsType[*Error](err); ok {
+		return refused.Status
+	}
+	if foreign, ok := errors.AsType[*ForeignError](err); ok {
+		return foreign.Status
+	}
+	return 0
+}
+
 // Client is safe for concurrent use.
 type Client struct {
 	// RetryTimeout is how long a request is retried while the cluster is unavailable.

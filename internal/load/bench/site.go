@@ -43,7 +43,7 @@ func (b *bench) importAll(ctx context.Context) error {
 	// An import would give real members guessable passkeys, and old counters would
 	// spoil the totals.
 	err := b.api.pick().Member(ctx, b.memberID(0), nil)
-	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status != http.StatusNotFound {
+	if client.StatusOf(err) != http.StatusNotFound {
 		return cmp.Or(err, errors.New("the cluster already has members; a benchmark needs a new one"))
 	}
 	return b.importLines(ctx, b.declarations)
