@@ -82,7 +82,7 @@ func (w *world) describe() string {
 }
 
 // heal requires that the cluster becomes whole by itself. The operator vouches
-// only where the status asks for it, and only if a machine is gone for good.
+// only where the status asks for it, and only for a sound disk while another has lost its data.
 func (t *task) heal() {
 	t.note("heals")
 	t.healNetwork()
@@ -91,15 +91,22 @@ func (t *task) heal() {
 	}
 	healedAt := t.now
 	t.require("the cluster is whole", func() bool {
-		for _, n := range t.members() {
-			asks := func(s replica.NodeStatus) bool { return s.ID == n.id && s.NeedsVouch }
-			if t.harmed != nil && t.harmed.gone && t.now > healedAt+newsDelay && slices.ContainsFunc(n.process.host.Status().Nodes, asks) {
-				t.note("vouches_needed")
-				vouch(t, n)
-			}
+		if t.harmed != nil && t.now > healedAt+newsDelay {
+			t.vouchWhereAsked(t.harmed)
 		}
 		return t.harmed == nil && t.whole() && t.upgraded()
 	})
+}
+
+// vouchWhereAsked vouches for each node whose own status asks for it, but not for the one that lost data.
+func (t *task) vouchWhereAsked(harmed *node) {
+	for _, n := range t.members() {
+		asks := func(s replica.NodeStatus) bool { return s.ID == n.id && s.NeedsVouch }
+		if n != harmed && slices.ContainsFunc(n.process.host.Status().Nodes, asks) {
+			t.note("vouches_needed")
+			vouch(t, n)
+		}
+	}
 }
 
 // conclude stops the load, waits for every verdict, and checks the whole record.
