@@ -49,8 +49,8 @@ func (s *Service) outageOf(status *replica.Status, node *replica.NodeStatus) Rep
 	case node.Refused != nil && node.Reachable:
 		return Repair{Problem: fmt.Sprintf("has a duplicate: a second process with its certificate connects from %s, and is refused. Stop that one for good.", node.Refused.Addr)}
 	case node.NeedsVouch:
-		return Repair{"restarted while another replica was away, and cannot prove that its disk is current. " +
-			"Bring the missing node back or, if this disk was not restored from a copy, vouch for it on that machine.",
+		return Repair{"restarted while another replica was away or empty, and cannot prove that its disk is current. " +
+			"Bring the missing node back with its disk or, if this disk was not restored from a copy, vouch for it on that machine.",
 			"lanternhold cluster vouch --config " + file}
 	case node.DiskFull:
 		return Repair{Problem: "has a full disk, so it stores nothing and passes announces on to the others. Make room, but keep its data directory; it then recovers by itself."}

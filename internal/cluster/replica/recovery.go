@@ -85,14 +85,19 @@ func (d *recovery) confirmed() bool {
 // membership that anyone knows to be committed. That is enough: a majority of the
 // next membership includes one of them, and the one after that is logged only
 // together with the news that the next is committed.
+//
+// Only the voter itself can answer. A node that has lost its disk, or holds a later life
+// of the replica, knows nothing of what the voter acknowledged.
 func (r *replica) allAnswered() bool {
 	h, voters := r.host, r.group.members.voting()
-	silent := func(node roster.NodeID) bool { return node != h.config.Self && r.recovery.answers[node] == nil }
 	// A lone voter has nobody to contradict it, yet its group may have grown since.
-	if len(voters) == 1 && slices.ContainsFunc(h.peers, func(p *peer) bool { return silent(p.id) }) {
+	if len(voters) == 1 && slices.ContainsFunc(h.peers, func(p *peer) bool { return r.recovery.answers[p.id] == nil }) {
 		return false
 	}
-	return !slices.ContainsFunc(voters, func(id ID) bool { return silent(id.Node()) })
+	return !slices.ContainsFunc(voters, func(id ID) bool {
+		in := r.recovery.answers[id.Node()]
+		return id != r.state.ID && (in == nil || in.From != id)
+	})
 }
 
 // maybeClear ends the doubt once the answers are in. Whatever this replica
