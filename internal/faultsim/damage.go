@@ -42,6 +42,31 @@ func (n *node) spoil(folder string) {
 	w.must(errors.Join(err, writeErr, file.Sync(), file.Close()))
 }
 
+// cutLog takes away the end of the last log file, from within its first frame.
+func (n *node) cutLog() {
+	w, dir := n.world, path.Join(dataPath, "store", "log")
+	names, _ := n.disk.List(dir) // a new disk has no log
+	names = slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != ".log" })
+	if len(names) == 0 {
+		return
+	}
+	name := path.Join(dir, slices.Max(names))
+	file, err := n.disk.MemFS.Open(name)
+	if err != nil {
+		w.must(err)
+		return
+	}
+	data, err := io.ReadAll(file)
+	w.must(errors.Join(err, file.Close()))
+	data = data[:pick(w, []int{0, min(len(data), 32), min(len(data), 41)})]
+	w.note("logs_cut", n.id, name, len(data))
+	if file, err = n.disk.MemFS.Create(name, vfs.WriteCategoryUnspecified); err == nil {
+		_, err = file.Write(data)
+		err = errors.Join(err, file.Sync(), file.Close())
+	}
+	w.must(err)
+}
+
 // scrub reports whether the archive is sound. If not, the process's next turn replaces it.
 func (p *process) scrub() bool {
 	return p.store.Scrub(io.Discard, func() time.Time { return time.UnixMilli(p.world.unixMs()) }) == nil

@@ -121,9 +121,69 @@ func (t *task) loseAcknowledgedDisk(comeBack func(*node, *disk), leave func(*nod
 	}
 	t.expect(!a.process.host.Ready() && !c.process.host.Ready(), "A or C says that it is ready")
 
+	rebooted := b.restartMarker.record == nil
 	b.start()
-	t.require("the cluster is whole", t.whole)
+	t.sleep(newsDelay)
+	t.require("the cluster is whole", func() bool {
+		if rebooted { // An A that has given its replicas up cannot clear B.
+			t.vouchWhereAsked(a)
+		}
+		return t.whole()
+	})
 	t.conclude()
+}
+
+// A and B acknowledge while C is down. B loses its disk, and A returns rebooted with an old one.
+func TestAnEmptyVoterClearsNoOldDisk(t *testing.T) {
+	t.Parallel()
+	play(t, 3, 3, func(s *task) {
+		a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]
+		copied := a.disk.synced()
+		c.kill()
+		s.livePeer()
+		a.restoreCopy(copied, true)
+		b.kill()
+		b.disk = newDisk()
+		for _, n := range s.nodes {
+			n.start()
+		}
+		stream := s.offer(8*time.Second, s.nodes...)
+		s.expect(stream.refused == len(stream.latencies), "%d announces were acknowledged", len(stream.latencies)-stream.refused)
+	})
+}
+
+func TestPowerCutBesideAnEmptyReplicaAsksForAVouch(t *testing.T) {
+	t.Parallel()
+	play(t, 3, 3, func(s *task) {
+		s.livePeer()
+		for _, n := range s.nodes {
+			n.cutPower()
+		}
+		s.nodes[0].disk = newDisk()
+		for _, n := range s.nodes {
+			n.start()
+		}
+		s.sleep(5 * time.Second)
+		for _, n := range s.nodes[1:] {
+			s.expect(n.status().NeedsVouch, "a node with a sound disk is %+v", n.status())
+			vouch(s, n)
+			s.sleep(time.Second)
+		}
+		s.require("the cluster is whole", s.whole)
+		s.conclude()
+	})
+}
+
+// A and B acknowledge while C is down. A reboots with its log cut short, and B is away.
+func TestAVouchDoesNotPassALogThatWasCutShort(t *testing.T) {
+	t.Parallel()
+	play(t, 3, 3, func(s *task) {
+		s.loseAcknowledgedDisk(func(a *node, _ *disk) {
+			a.cutPower()
+			a.cutLog()
+			s.after(2*time.Second, func() { vouch(s, a) })
+		}, (*node).kill)
+	})
 }
 
 func TestAcknowledgementsResumeWithinTwoSeconds(t *testing.T) {

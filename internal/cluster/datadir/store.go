@@ -122,19 +122,24 @@ func (s *Store) checkRestartMarker() {
 		return
 	}
 	s.restartMarker, s.proved = file, restartMarkerRecord{store: s.ID, position: s.Log.Position()}
-	var found restartMarkerRecord
-	if codec.Decode(record, &found) == nil && found.store == s.ID {
-		switch s.Log.Compare(found.position) {
-		case wal.Current:
-			s.Boot.Cleared = found.cleared
-		case wal.Older:
-			// The evidence stays until the first Append, which gives the replicas up.
-			s.Boot.Old, s.proved.position = true, found.position
-			s.dir.Logger.Warn("this disk is an older copy, so this node will copy its state from the others")
-		case wal.Unknown:
-		}
+	switch found, age := s.compareRestartMarker(record); age {
+	case wal.Current:
+		s.Boot.Cleared = found.cleared
+	case wal.Older:
+		// The evidence stays until the first Append, which gives the replicas up.
+		s.Boot.Old, s.proved.position = true, found.position
+		s.dir.Logger.Warn("this disk is an older copy, so this node will copy its state from the others")
+	case wal.Unknown:
 	}
 	s.SetCleared(s.Boot.Cleared)
+}
+
+// compareRestartMarker says how the log stands to a marker's record, which may be another store's.
+func (s *Store) compareRestartMarker(record []byte) (found restartMarkerRecord, _ wal.Age) {
+	if codec.Decode(record, &found) != nil || found.store != s.ID {
+		return found, wal.Unknown
+	}
+	return found, s.Log.Compare(found.position)
 }
 
 // Found writes the first snapshots and records of a founder's replicas.

@@ -6,6 +6,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/cluster/restartmarker"
+	"github.com/lanternhold/lanternhold/internal/cluster/wal"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
@@ -36,8 +38,17 @@ func OpenSurvivor(options Options) (_ *Survivor, err error) {
 		return nil, err
 	}
 	s := d.newStore(d.path("store"), id)
-	if err := s.openLog(); err != nil {
+	logOptions := d.logOptions(s.ID)
+	logOptions.ReadOnly = true
+	if s.Log, s.Boot.Saved, err = wal.Open(d.Files, s.path("log"), logOptions); err != nil {
 		return nil, err
+	}
+	record, err := restartmarker.Read(restartmarker.DefaultDir(), d.Path)
+	if err != nil {
+		return nil, err
+	}
+	if _, age := s.compareRestartMarker(record); age == wal.Older {
+		return nil, disk.Damaged("the log in %s ends before what this machine last synced there: it has lost its end, or is an older copy", d.Path)
 	}
 	if err := s.openArchive(archive.Salvage); err != nil {
 		return nil, errors.Join(err, s.Log.Close())

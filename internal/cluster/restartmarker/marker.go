@@ -44,13 +44,37 @@ func Open(dir, dataDir string) (*File, []byte, error) {
 		return nil, nil, err
 	}
 	sweep(dir)
-	name := sha256.Sum256([]byte(dataDir))
-	memory, err := mapFile(filepath.Join(dir, fmt.Sprintf("%x", name[:16])), dataDir)
+	memory, err := mapFile(pathOf(dir, dataDir), dataDir)
 	if err != nil {
 		return nil, nil, err
 	}
 	f := &File{memory: memory}
-	var record []byte
+	return f, f.load(), nil
+}
+
+// Read returns the record of dataDir, if this machine has one, and changes nothing.
+func Read(dir, dataDir string) ([]byte, error) {
+	dataDir, err := filepath.Abs(dataDir)
+	if err != nil {
+		return nil, err
+	}
+	contents, err := os.ReadFile(pathOf(dir, dataDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil || len(contents) != fileBytes {
+		return nil, err
+	}
+	return (&File{memory: contents}).load(), nil
+}
+
+func pathOf(dir, dataDir string) string {
+	name := sha256.Sum256([]byte(dataDir))
+	return filepath.Join(dir, fmt.Sprintf("%x", name[:16]))
+}
+
+// load returns the later of the whole records.
+func (f *File) load() (record []byte) {
 	for i := range uint64(2) {
 		slot := f.slot(i)
 		length, serial := binary.LittleEndian.Uint32(slot[4:]), binary.LittleEndian.Uint64(slot[8:])
@@ -59,7 +83,7 @@ func Open(dir, dataDir string) (*File, []byte, error) {
 			f.serial, record = serial, bytes.Clone(slot[slotHeaderBytes:][:length])
 		}
 	}
-	return f, record, nil
+	return record
 }
 
 // Store replaces the record, without a system call. One that is too large is

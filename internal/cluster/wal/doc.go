@@ -23,4 +23,7 @@
 // Segments are reused, and old frames are told apart by their lower counters. A bad frame with a good
 // one after it is damage. A bad last frame is taken as torn; if it had been synced after all, the
 // proof or the node's peers show that the log is short.
+//
+// An empty file named SEGMENT-BYTES.extent says which segment is the last, and how long it is. A log
+// whose files end before that has been cut short, which is damage.
 package wal

@@ -73,6 +73,12 @@ func parse(data []byte, seed uint32, from, to uint64) (frame, bool) {
 	return f, crc32.Update(seed, castagnoli, data[4:]) == f.Checksum
 }
 
+// mayRunPast reports whether data could be the start of the frame with this counter, without its end.
+func mayRunPast(data []byte, counter uint64) bool {
+	return len(data) < headerBytes || binary.LittleEndian.Uint64(data[8:]) == counter &&
+		alignUp(headerBytes+int(binary.LittleEndian.Uint32(data[4:])), frameAlign) >= len(data)
+}
+
 // holdsLaterFrame reports whether a frame newer than counter lies anywhere in
 // data. A frame is written only after the one before it is synced, so a bad
 // frame with a good one after it was not torn by a crash: it is damaged.

@@ -26,6 +26,8 @@ type Options struct {
 	Store uint64
 	// SegmentBytes is the size at which a file is full; by default 16 MiB.
 	SegmentBytes int
+	// ReadOnly has Open change no file. The Log then takes no Write.
+	ReadOnly bool
 }
 
 // Log is an open log. It is not safe for concurrent use, and must not be used
@@ -51,7 +53,7 @@ func (it *item) Code(c *codec.Coder) {
 func newLog(files vfs.FS, dir string, options Options) *Log {
 	return &Log{segments: segments{
 		files: files, dir: dir, seed: uint32(options.Store) ^ uint32(options.Store>>32),
-		segmentBytes: cmp.Or(options.SegmentBytes, defaultSegmentBytes),
+		segmentBytes: cmp.Or(options.SegmentBytes, defaultSegmentBytes), readOnly: options.ReadOnly,
 	}}
 }
 
@@ -68,8 +70,8 @@ func Create(files vfs.FS, dir string, options Options, records ...replica.Record
 	return errors.Join(err, l.Close())
 }
 
-// Open returns a log and what it holds. A torn last frame is dropped. A failed
-// checksum or a missing file matches disk.ErrDamaged, and an unknown format does not.
+// Open returns a log and what it holds. A torn last frame is dropped. A failed checksum, or a
+// file that is missing or cut short, matches disk.ErrDamaged, and an unknown format does not.
 func Open(files vfs.FS, dir string, options Options) (*Log, map[fsm.Group]*replica.Saved, error) {
 	l := newLog(files, dir, options)
 	if err := l.open(l.replay); err != nil {

@@ -29,6 +29,7 @@ type segments struct {
 	dir          string
 	seed         uint32
 	segmentBytes int
+	readOnly     bool
 
 	names            []uint64 // ascending; the last is being written
 	oldest           uint64   // as the last frame records it
@@ -37,6 +38,7 @@ type segments struct {
 	file     vfs.File
 	offset   int // where the next frame goes
 	prepared int // the file's size
+	extent   extent
 }
 
 func (s *segments) path(name uint64) string {
@@ -74,6 +76,10 @@ func (s *segments) open(visit func(segment uint64, payload []byte) error) error 
 	if s.oldest < s.names[0] {
 		return disk.Damaged("%s lacks the start of the log", s.dir)
 	}
+	extents := extentsIn(listed)
+	if err := s.checkExtent(extents, data[min(s.offset, len(data)):]); err != nil || s.readOnly {
+		return err
+	}
 	if s.file, err = s.files.OpenReadWrite(s.path(s.current()), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
@@ -82,7 +88,10 @@ func (s *segments) open(visit func(segment uint64, payload []byte) error) error 
 	if _, err = s.file.WriteAt(tail, int64(s.offset-len(tail))); err != nil {
 		return err
 	}
-	return errors.Join(s.file.SyncData(), disk.SyncDir(s.files, s.dir))
+	if err := errors.Join(s.file.SyncData(), disk.SyncDir(s.files, s.dir)); err != nil {
+		return err
+	}
+	return s.resumeExtent(extents)
 }
 
 // read visits one segment's frames and returns the bytes of the last.
@@ -181,7 +190,7 @@ func (s *segments) append(buffer []byte, oldest uint64) ([]byte, error) {
 	}
 	s.offset += size
 	s.beforeLast, s.last, s.oldest = s.last, position, oldest
-	return buffer, nil
+	return buffer, s.noteExtent()
 }
 
 // prepare fills the next step of a growing file with zeros. It writes a page at

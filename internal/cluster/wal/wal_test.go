@@ -216,6 +216,56 @@ func TestDamageBeforeTheTailIsReported(t *testing.T) {
 	}
 }
 
+// cut leaves the first bytes of a file.
+func cut(t *testing.T, files vfs.FS, path string, size int) {
+	t.Helper()
+	data, err := readAll(files, path, nil)
+	must(t, err)
+	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
+	must(t, err)
+	_, err = file.Write(data[:size])
+	must(t, errors.Join(err, file.Close()))
+}
+
+func TestALogThatEndsEarlyIsDamaged(t *testing.T) {
+	for _, frames := range []int{20, 500} { // in a new file, and in a reused one
+		original := vfs.NewCrashableMem()
+		log := create(t, original)
+		fill(t, log, model{}, 1, frames)
+		for log.offset < 2*pageBytes {
+			fill(t, log, model{}, uint64(log.offset), 1)
+		}
+		last := log.path(log.current())
+		for size := 0; size < log.prepared; size += frameAlign / 2 {
+			files := original.CrashClone(vfs.CrashCloneCfg{})
+			cut(t, files, last, size)
+			switch opened, _, err := Open(files, "log", small); {
+			case errors.Is(err, disk.ErrDamaged) && size < log.offset+headerBytes:
+			case err != nil || opened.Position() != log.Position():
+				t.Fatalf("a log of %d bytes, cut at %d, gave %v", log.offset, size, err)
+			}
+		}
+		must(t, original.Remove(last))
+		if _, _, err := Open(original, "log", small); !errors.Is(err, disk.ErrDamaged) {
+			t.Errorf("a log without its last file gave %v", err)
+		}
+	}
+}
+
+func TestALogWithoutAnExtentIsCheckedByItsSize(t *testing.T) {
+	files := vfs.NewMem()
+	log := create(t, files)
+	fill(t, log, model{}, 1, 10)
+	must(t, files.Remove(files.PathJoin("log", log.extent.name())))
+	reading := Options{Store: small.Store, ReadOnly: true}
+	_, _, err := Open(files, "log", reading)
+	must(t, err)
+	cut(t, files, log.path(log.current()), log.offset-frameAlign-1)
+	if _, _, err := Open(files, "log", reading); !errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("a log that was cut within a sector gave %v", err)
+	}
+}
+
 func TestCopiesAreNeverCurrent(t *testing.T) {
 	files := vfs.NewCrashableMem()
 	log := create(t, files)
