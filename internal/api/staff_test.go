@@ -290,8 +290,11 @@ func checkForgedFindings(s site) {
 	run := replay.Run{Client: s.Client}
 	err = run.All(s.Context())
 	got := run.Report()
-	if details := fmt.Sprint(got.Details); err != nil || got.Differences != 2 || got.Expired != 1 ||
+	if details := fmt.Sprint(got.Details); err != nil || got.Differences != 3 || got.Expired != 0 || !strings.Contains(details, "has not expired") ||
 		!strings.Contains(details, "already judged") || !strings.Contains(details, "not one that its window gives") {
 		s.Errorf("got %+v, %v", got, err)
+	}
+	if got := call(s, api.ReplayMember, api.MemberRef{ID: member}); got.Expired != 0 || !strings.Contains(fmt.Sprint(got.Details), "has not expired") {
+		s.Errorf("the member's own replay gave %+v", got)
 	}
 }
