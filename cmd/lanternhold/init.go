@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
@@ -20,10 +22,10 @@ type hostFlags struct {
 
 func address(host string, port uint16) string { return net.JoinHostPort(host, strconv.Itoa(int(port))) }
 
-func (f hostFlags) issue(kit config.Kit, number int, host string, cluster config.Cluster, peers []string) error {
+func (f hostFlags) issue(kit config.Kit, number int, host string, cluster config.Cluster, peers []config.PeerAddress) error {
 	err := kit.Issue(number, config.Node{
 		DataDir: f.DataDir, Cluster: cluster,
-		Peer:     config.Peer{Listen: address("", f.PeerPort), Nodes: config.Numbered(peers)},
+		Peer:     config.Peer{Listen: address("", f.PeerPort), Nodes: peers},
 		Announce: config.Announce{Port: config.Port{Listen: address("", f.AnnouncePort)}},
 		API:      config.Port{Listen: address("", f.APIPort)},
 	})
@@ -45,11 +47,15 @@ func (c *initCommand) Run(context.Context) error {
 	if err := cluster.Check(); err != nil {
 		return err
 	}
-	var peers []string
-	for _, host := range c.Hosts {
-		peers = append(peers, address(host, c.PeerPort))
+	if len(c.Hosts) < roster.Voters || len(c.Hosts) > roster.NodesMax {
+		return fmt.Errorf("hosts: a cluster has %d to %d nodes; to try Lanternhold on one machine, run lanternhold up", roster.Voters, roster.NodesMax)
 	}
-	if err := config.CheckPeers(config.Numbered(peers)); err != nil {
+	var addresses []string
+	for _, host := range c.Hosts {
+		addresses = append(addresses, address(host, c.PeerPort))
+	}
+	peers := config.Numbered(addresses)
+	if err := config.CheckPeers(peers); err != nil {
 		return fmt.Errorf("hosts: %w; give each machine's name or address once, without a port", err)
 	}
 	kit, err := config.NewKit(c.Dir)
@@ -67,17 +73,15 @@ type addNodeCommand struct {
 
 func (c *addNodeCommand) Run(context.Context) error {
 	kit := config.Kit(c.Dir)
-	nodes, err := kit.Nodes()
+	last, err := kit.Last()
 	if err != nil {
 		return err
 	}
-	if len(nodes) == 0 {
-		return fmt.Errorf("%s is missing; --dir must be the folder that init wrote", kit.File(1))
+	added := config.PeerAddress{Address: address(c.Host, c.PeerPort)}
+	for _, peer := range last.Peer.Nodes {
+		added.ID = max(added.ID, peer.ID+1)
 	}
-	var peers []string
-	for _, peer := range nodes[len(nodes)-1].Peer.Nodes {
-		peers = append(peers, peer.Address)
-	}
-	peers = append(peers, address(c.Host, c.PeerPort))
-	return c.issue(kit, len(peers), c.Host, nodes[0].Cluster, peers)
+	// The address may be that of a retired node. The cluster refuses it if that still answers there.
+	peers := slices.DeleteFunc(last.Peer.Nodes, func(peer config.PeerAddress) bool { return peer.Address == added.Address })
+	return c.issue(kit, int(added.ID), c.Host, last.Cluster, append(peers, added))
 }

@@ -2,8 +2,12 @@ package main
 
 import (
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
 func TestBadSettingsCreateNothing(t *testing.T) {
@@ -11,6 +15,7 @@ func TestBadSettingsCreateNothing(t *testing.T) {
 	for want, err := range map[string]error{
 		"--nodes":        (&upCommand{Dir: dir, Nodes: new(0)}).Run(t.Context()),
 		"without a port": (&initCommand{Dir: dir, Hosts: []string{"a:7003", "b", "c"}}).Run(t.Context()),
+		"3 to 64 nodes":  (&initCommand{Dir: dir, Hosts: []string{"a", "b"}}).Run(t.Context()),
 		"given twice":    (&initCommand{Dir: dir, Hosts: []string{"a", "b", "a"}}).Run(t.Context()),
 	} {
 		if err == nil || !strings.Contains(err.Error(), want) {
@@ -19,5 +24,24 @@ func TestBadSettingsCreateNothing(t *testing.T) {
 	}
 	if files, err := os.ReadDir(dir); err != nil || len(files) > 0 {
 		t.Errorf("left %v behind (%v)", files, err)
+	}
+}
+
+func TestARetiredMachineComesBackUnderANewID(t *testing.T) {
+	kit, flags := config.Kit(t.TempDir()), hostFlags{DataDir: "data", AnnouncePort: 1, APIPort: 2, PeerPort: 3}
+	if err := (&initCommand{Dir: string(kit), Hosts: []string{"a", "b", "c"}, hostFlags: flags}).Run(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.RemoveAll(filepath.Dir(kit.File(2))); err != nil {
+		t.Fatal(err)
+	}
+	for _, host := range []string{"b", "d"} {
+		if err := (&addNodeCommand{Dir: string(kit), Host: host, hostFlags: flags}).Run(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	want := []config.PeerAddress{{ID: 1, Address: "a:3"}, {ID: 3, Address: "c:3"}, {ID: 4, Address: "b:3"}, {ID: 5, Address: "d:3"}}
+	if last, err := config.Load(kit.File(5)); err != nil || !slices.Equal(last.Peer.Nodes, want) {
+		t.Fatalf("the last node is %+v: %v", last, err)
 	}
 }

@@ -15,12 +15,17 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
+
+// byteOrderMark is what some editors put at the start of a file.
+const byteOrderMark = "\uFEFF"
 
 // Node is one node's configuration file. Relative paths in it start at the
 // file's own folder.
@@ -112,7 +117,7 @@ func Load(path string) (*Node, error) {
 		return nil, err
 	}
 	node := new(Node)
-	if err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\uFEFF")))).DisallowUnknownFields().Decode(node); err != nil {
+	if err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte(byteOrderMark)))).DisallowUnknownFields().Decode(node); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, explain(err))
 	}
 	if err := node.check(); err != nil {
@@ -183,14 +188,17 @@ func CheckPeers(nodes []PeerAddress) error {
 
 // Token reads the operator's API token.
 func (n *Node) Token() (string, error) {
-	const tokenBytesMin = 20
+	const tokenBytesMin, tokenBytesMax = 20, 4096
 	text, err := os.ReadFile(n.TokenFile)
 	if err != nil {
 		return "", fmt.Errorf("token_file: %w", err)
 	}
-	token := strings.TrimSpace(string(text))
-	if len(token) < tokenBytesMin {
-		return "", fmt.Errorf("token_file: %s must hold at least %d characters", n.TokenFile, tokenBytesMin)
+	token := strings.TrimSpace(strings.TrimPrefix(string(text), byteOrderMark))
+	if !utf8.ValidString(token) || strings.ContainsFunc(token, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return "", fmt.Errorf("token_file: %s must hold the token alone, as one line of UTF-8 text", n.TokenFile)
+	}
+	if len(token) < tokenBytesMin || len(token) > tokenBytesMax {
+		return "", fmt.Errorf("token_file: %s must hold at least %d characters, and at most %d", n.TokenFile, tokenBytesMin, tokenBytesMax)
 	}
 	return token, nil
 }

@@ -79,3 +79,23 @@ func TestEditedFile(t *testing.T) {
 		}
 	}
 }
+
+func TestATokenFileGivesTheTokenOrIsRefused(t *testing.T) {
+	const token = "twenty-letters-or-more"
+	node := Node{TokenFile: filepath.Join(t.TempDir(), "token")}
+	for text, usable := range map[string]bool{
+		token + "\r\n":             true,
+		"\ufeff" + token + "\n":    true,
+		"# a comment\n" + token:    false,
+		"\xff\xfe" + token:         false,
+		token + "\x00":             false,
+		strings.Repeat(token, 200): false,
+	} {
+		if err := os.WriteFile(node.TokenFile, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := node.Token(); usable && got != token || !usable && (err == nil || !strings.Contains(err.Error(), node.TokenFile)) {
+			t.Errorf("%.40q gave %.40q, %v", text, got, err)
+		}
+	}
+}

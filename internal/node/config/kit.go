@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pelletier/go-toml/v2"
@@ -20,6 +22,7 @@ const (
 	identityName  = "identity.pem"
 	tokenName     = "token"
 	fileName      = "node.toml"
+	folderPrefix  = "node-"
 )
 
 // Kit is the operator's folder for one cluster: its certificate authority, its
@@ -41,7 +44,7 @@ func NewKit(dir string) (Kit, error) {
 
 // File returns the path of the configuration file of a node, numbered from 1.
 func (k Kit) File(number int) string {
-	return filepath.Join(string(k), fmt.Sprintf("node-%d", number), fileName)
+	return filepath.Join(string(k), folderPrefix+strconv.Itoa(number), fileName)
 }
 
 // Nodes loads the configuration of every node that the kit has issued.
@@ -57,6 +60,24 @@ func (k Kit) Nodes() ([]*Node, error) {
 		}
 		nodes = append(nodes, node)
 	}
+}
+
+// Last loads the configuration of the node that was issued last, among those whose folders are left.
+func (k Kit) Last() (*Node, error) {
+	entries, err := os.ReadDir(string(k))
+	if err != nil {
+		return nil, err
+	}
+	last := 0
+	for _, entry := range entries {
+		if number, err := strconv.Atoi(strings.TrimPrefix(entry.Name(), folderPrefix)); err == nil && strings.HasPrefix(entry.Name(), folderPrefix) {
+			last = max(last, number)
+		}
+	}
+	if last == 0 {
+		return nil, fmt.Errorf("%s has no node's folder; give the folder that init wrote", k)
+	}
+	return Load(k.File(last))
 }
 
 // Issue writes the folder of a new node: its configuration, identity and token.
