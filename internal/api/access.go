@@ -67,6 +67,16 @@ func (p *Principal) Can(scope Scope) bool {
 // With offline set, a known token is accepted also without a quorum. That is for
 // the operations that are needed to repair a cluster.
 func (s *Service) Authenticate(token directory.SecretHash, offline bool) (*Principal, error) {
+	who, err := s.findHolder(token, offline)
+	if err == nil && token == s.operator && s.AdmitOperator != nil {
+		if err := s.AdmitOperator(offline); err != nil {
+			return nil, err
+		}
+	}
+	return who, err
+}
+
+func (s *Service) findHolder(token directory.SecretHash, offline bool) (*Principal, error) {
 	if offline && (token == s.operator || !s.Cluster.Ready()) {
 		if who := s.holderOf(token); who != nil {
 			return who, nil

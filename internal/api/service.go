@@ -38,6 +38,9 @@ type Config struct {
 	// OperatorToken opens every route but the witnesses'. It is not in the
 	// directory, so it works on a node that has no quorum or no data.
 	OperatorToken string
+	// AdmitOperator, if set, fails unless the cluster lets this node honour that token. With
+	// offline set it needs no quorum, and otherwise it is called after a barrier on the directory.
+	AdmitOperator func(offline bool) error
 	// ConfigFile is this node's, for the repair commands that status shows.
 	ConfigFile string
 	// These serve GET /metrics, /v1/backup and /debug/pprof/.

@@ -176,6 +176,9 @@ func (n *Node) accept() {
 	}
 }
 
+// Identity returns this node's id, and that of its data directory.
+func (n *Node) Identity() (node, store uint64) { return uint64(n.self.ID), n.engine.Load().store.ID }
+
 // Done is closed once the node has stopped.
 func (n *Node) Done() <-chan struct{} { return n.done }
 

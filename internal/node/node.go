@@ -46,6 +46,7 @@ type node struct {
 	cluster   *cluster.Node
 	directory *directory.Directory
 	service   *api.Service
+	token     *operatorToken
 	panicked  prometheus.Counter
 }
 
@@ -94,7 +95,9 @@ func Run(ctx context.Context, settings *config.Node) (err error) {
 		// The commands of the other groups are small.
 		return new(n.directory.Policy()).Has(model.Level2) && (group == fsm.Directory || slices.Contains(n.layout.TorrentGroups(), group))
 	})
+	n.token = n.newOperatorToken(token)
 	n.service = n.newService(token)
+	n.service.AdmitOperator = n.token.admit
 	// Closing the cluster fails the workers' calls, so they end at once after it.
 	var workers sync.WaitGroup
 	defer workers.Wait()

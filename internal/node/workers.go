@@ -43,6 +43,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	running.Go(func() {
 		n.whileLeading(ctx, fsm.Directory, "privacy", 10*n.period(), func() error { return n.service.ReadStoredPrivacy(ctx) })
 	})
+	running.Go(func() { n.token.presentSoon(ctx) })
 	running.Go(func() { collectEarly(ctx) })
 	running.Go(func() { n.service.Run(ctx) })
 	n.metrics.MustRegister(shardCollector{n}, witnessCollector{n}, n.panicked)

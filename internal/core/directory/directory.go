@@ -54,6 +54,8 @@ type state struct {
 	log       actLog
 	access    accessLog
 	fragments fsm.Assembler
+
+	operatorTokens operatorTokens
 }
 
 // New returns the directory of a cluster founded with the given policy.
@@ -77,6 +79,7 @@ var operations = fsm.NewTable[*Directory](
 	SetFreeleechTokens.op, EndTokenAtSnatch,
 	SetPrivacy, getFilePart, RecordRefusal,
 	RenewLease, RotateToken.op, RetireHost.op, CopyStanding.op,
+	PresentToken,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
 )
 
@@ -151,6 +154,9 @@ func (s *state) Code(c *codec.Coder) {
 		s.memberNames.Code(c)
 		s.torrentNames.Code(c)
 		codec.Map(c, &s.standings, codec.Uint[model.MemberID], codeValue[Standing])
+	}
+	if c.AtLevel(3) {
+		s.operatorTokens.Code(c)
 	}
 }
 
