@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -12,8 +13,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
+// gapsFlag is for the last copy that is left, and for a cluster that was restored from one.
+type gapsFlag struct {
+	AllowGaps bool `help:"Accept a backup that lacks some of its history, and say what that is."`
+}
+
 type backupCommand struct {
 	connection
+	gapsFlag
 	File string `arg:"" type:"path" help:"The file to write, which must be new. It will hold every passkey."`
 }
 
@@ -25,7 +32,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	defer cluster.Close()
 	var summary *backup.Summary
 	if err := backup.Download(ctx, cluster, c.File, func(path string) error {
-		summary, err = verify(ctx, path)
+		summary, err = c.verify(ctx, path)
 		return err
 	}); err != nil {
 		return err
@@ -34,6 +41,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 }
 
 type salvageCommand struct {
+	gapsFlag
 	File    string   `arg:"" type:"path" help:"The file to write, which must be new. It will hold every passkey."`
 	Config  string   `required:"" type:"path" placeholder:"node.toml" help:"The configuration of any node of the cluster."`
 	DataDir []string `type:"existingdir" sep:"none" placeholder:"DIR" help:"A data directory to read in place of that node's. Repeat it for each that survives."`
@@ -57,7 +65,7 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 		defer context.AfterFunc(ctx, func() { _ = file.Close() })() // which fails the next write
 		return backup.Salvage(cluster, settings.Cluster.Policy(), c.DataDir, file)
 	}, func(path string) error {
-		summary, err = verify(ctx, path)
+		summary, err = c.verify(ctx, path)
 		return err
 	}); err != nil {
 		return cmp.Or(ctx.Err(), err)
@@ -66,24 +74,37 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 }
 
 type verifyCommand struct {
+	gapsFlag
 	File string `arg:"" type:"existingfile" help:"The backup."`
 	JSON bool   `name:"json" help:"Print JSON."`
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
-	summary, err := verify(ctx, c.File)
+	summary, err := c.verify(ctx, c.File)
 	if err != nil {
 		return err
 	}
 	return (&connection{JSON: c.JSON}).report(summary, nil)
 }
 
-func verify(ctx context.Context, path string) (*backup.Summary, error) {
+func (g gapsFlag) verify(ctx context.Context, path string) (*backup.Summary, error) {
 	file, err := backup.Open(ctx, path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	summary, err := file.Verify(func(group fsm.Group) { fmt.Fprintf(os.Stderr, "%v is sound\n", group) })
-	return summary, cmp.Or(ctx.Err(), err) // an interruption closes the file under the check
+	return summary, cmp.Or(ctx.Err(), g.judge(err)) // an interruption closes the file under the check
+}
+
+// judge returns what is left of Verify's error.
+func (g gapsFlag) judge(err error) error {
+	switch {
+	case !errors.Is(err, backup.ErrIncomplete):
+		return err
+	case g.AllowGaps:
+		fmt.Fprintln(os.Stderr, err)
+		return nil
+	}
+	return fmt.Errorf("%w; if no whole one can be had, add --allow-gaps", err)
 }

@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/backup"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/node"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
 type restoreCommand struct {
+	gapsFlag
 	File   string `arg:"" type:"existingfile" help:"The backup."`
 	Config string `required:"" xor:"target" type:"path" placeholder:"node.toml" help:"Prepare this node, in place of found. Run it once on each node that a new init wrote."`
 	Dir    string `required:"" xor:"target" type:"path" help:"Or prepare a whole cluster on this machine, in a new folder, for up to run."`
@@ -45,6 +47,10 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		if err == nil {
 			fmt.Printf("Restored %s as of %s.\n", settings.DataDir, file.TakenAt.Format(time.RFC3339))
 		}
+		return err
+	}
+	_, err = file.Verify(func(fsm.Group) {})
+	if err := c.judge(err); err != nil {
 		return err
 	}
 	if err := c.prepare(cluster, restore); err != nil {

@@ -61,10 +61,10 @@ var ReplayMember = operation("members.replay", "GET /v1/members/{id}/replay", Sc
 			if err != nil {
 				return report, err
 			}
-			for i, differences := range checks {
-				report.Note(differences...)
-				report.Windows += int64(len(differences))
-				report.Expired += int64(len(some[i]) - len(differences))
+			for _, check := range checks {
+				report.Note(check.differences...)
+				report.Windows += check.windows
+				report.Expired += check.expired
 			}
 		}
 		return report, nil
@@ -125,25 +125,45 @@ func inRuns(steps []ledger.StoredStep, policy *model.Policy) (runs [][]ledger.St
 	return runs
 }
 
-// replayRun scores the steps' windows again. It returns a difference, or nil, for
-// each step whose window is still kept.
-func (s *Service) replayRun(steps []ledger.StoredStep) (differences []error, _ error) {
+// runCheck is what came of one run of windows.
+type runCheck struct {
+	windows, expired int64
+	differences      []error // nil for a window that is the same
+}
+
+// replayRun scores the steps' windows again.
+func (s *Service) replayRun(steps []ledger.StoredStep) (check runCheck, _ error) {
 	first := &steps[0].Finding
-	request := torrent.RecordedRequest{InfoHash: &first.InfoHash, FromMs: first.WindowStartMs, Limit: len(steps)}
-	for replayed, err := range torrent.Replay(s.Cluster, s.Layout.TorrentGroup(first.InfoHash), request) {
+	shard, request := s.Layout.TorrentGroup(first.InfoHash), torrent.RecordedRequest{InfoHash: &first.InfoHash, FromMs: first.WindowStartMs, Limit: len(steps)}
+	var absent []ledger.StoredStep
+	for replayed, err := range torrent.Replay(s.Cluster, shard, request) {
 		if err != nil {
-			return nil, err
+			return check, err
 		}
 		for startMs := replayed.Inputs.Window.FromMs; len(steps) > 0 && steps[0].Finding.WindowStartMs <= startMs; steps = steps[1:] {
-			if steps[0].Finding.WindowStartMs == startMs {
-				differences = append(differences, cmp.Or(replayed.Difference, checkGiven(&steps[0], &replayed.Result)))
+			if steps[0].Finding.WindowStartMs < startMs {
+				absent = append(absent, steps[0])
+				continue
 			}
+			check.windows++
+			check.differences = append(check.differences, cmp.Or(replayed.Difference, checkGiven(&steps[0], &replayed.Result)))
 		}
 		if len(steps) == 0 {
 			break
 		}
 	}
-	return differences, nil
+	if absent = append(absent, steps...); len(absent) == 0 {
+		return check, nil
+	}
+	keptFromMs, err := s.keptFromMs(shard)
+	for i := range absent {
+		if absent[i].Finding.WindowStartMs < keptFromMs {
+			check.expired++
+		} else {
+			check.differences = append(check.differences, fmt.Errorf("step %d: its window is missing, and has not expired", absent[i].Position.Steps()))
+		}
+	}
+	return check, err
 }
 
 // checkGiven checks that the judge was given the very finding that its window gives.

@@ -27,7 +27,7 @@ func endpoints() []endpoint {
 		ListHosts, AddHost, PreviewRevocation, RevokeHost, RotateHostToken, RetireHost, GetSpend,
 		witnessEvents, witnessTasks, witnessAssignments, witnessTorrent,
 		ListStaff, PutStaff, DeleteStaff, ListTokens, PutToken, DeleteToken, AuditLog,
-		GetCluster, GetStats, Vouch, AddNode, DrainNode, RemoveNode, RecordedWindows, RecordedHistory,
+		GetCluster, GetStats, Vouch, AddNode, DrainNode, RemoveNode, RecordedWindows, RecordedHistory, RecordedRetention,
 
 		operation("backup", "GET /v1/backup", ScopeBackup, "Stream a consistent backup of the whole cluster.",
 			func(c call, _ *None) (http.Handler, error) {

@@ -344,3 +344,11 @@ func TestDownloadStartsAgainAndLeavesOnlyAWholeFile(t *testing.T) {
 		t.Fatalf("the download left %v, with mode %v", left, info.Mode())
 	}
 }
+
+func TestAFileThatAppearsMeanwhileIsNotReplaced(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup")
+	err := Create(path, func(*os.File) error { return nil }, func(string) error { return os.WriteFile(path, []byte("the other"), 0o600) })
+	if kept, _ := os.ReadFile(path); !errors.Is(err, fs.ErrExist) || string(kept) != "the other" {
+		t.Fatalf("the name holds %q after %v", kept, err)
+	}
+}

@@ -45,15 +45,29 @@ func Create(path string, write func(*os.File) error, check func(temp string) err
 	if err != nil {
 		return err
 	}
-	defer os.Remove(temp.Name()) // fails after the rename
+	defer os.Remove(temp.Name()) // the file may have its own name by then
 	if err = errors.Join(write(temp), temp.Sync(), temp.Close()); err != nil {
 		return err
 	}
 	if err := check(temp.Name()); err != nil {
 		return err
 	}
-	if err := os.Rename(temp.Name(), path); err != nil {
+	if err := giveName(temp.Name(), path); err != nil {
 		return err
 	}
 	return disk.SyncDir(vfs.Default, filepath.Dir(path))
+}
+
+// giveName fails if the name is taken, which a rename would not.
+func giveName(temp, path string) error {
+	err := os.Link(temp, path)
+	if err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// Some file systems for backups, such as exFAT, have no links. There the name is taken first.
+	taken, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(taken.Close(), os.Rename(temp, path))
 }

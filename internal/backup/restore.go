@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,6 +28,8 @@ type Summary struct {
 	HistoryBytes int64 `json:"history_bytes"`
 	// MayLack is the Manifest's.
 	MayLack []string `json:"may_lack,omitempty"`
+	// Lacks names the history that is known to be missing.
+	Lacks []string `json:"lacks,omitempty"`
 }
 
 // groupsAtOnceMax bounds the memory of a check, which loads each group whole.
@@ -38,28 +42,44 @@ func (n *byteCount) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// ErrIncomplete marks a backup that can be restored, but whose history ends before its state does.
+var ErrIncomplete = errors.New("the backup is incomplete")
+
 // Verify reads the backup with the code that restores it: it checks every byte against
-// its checksum, loads every shard and parses all history. It calls checked after each, one call at a time.
+// its checksum, loads every shard, parses all history and compares that with what the shard
+// has written. It calls checked after each sound one, one call at a time.
+//
+// With ErrIncomplete, the Summary is valid and says what is missing.
 func (f *File) Verify(checked func(fsm.Group)) (*Summary, error) {
 	summary := &Summary{Cluster: f.Cluster, TakenAt: f.TakenAt, Layout: f.Layout, MayLack: f.MayLack}
 	var summing sync.Mutex
-	return summary, f.eachGroup(func(group fsm.Group) error {
-		_, stateBytes, err := f.load(group)
+	err := f.eachGroup(func(group fsm.Group) error {
+		m, stateBytes, err := f.load(group)
 		if err != nil {
 			return err
 		}
+		inventory := m.(fsm.Inventoried).Inventory()
 		var historyBytes byteCount
 		if err := f.History(group, func(r io.Reader) error {
-			return archive.Check(io.TeeReader(r, &historyBytes), group, f.Shards[group.String()].Index)
+			return archive.Check(io.TeeReader(r, &historyBytes), group, f.Shards[group.String()].Index, inventory.Found)
 		}); err != nil {
 			return err
 		}
 		summing.Lock()
 		defer summing.Unlock()
 		summary.StateBytes, summary.HistoryBytes = summary.StateBytes+int64(stateBytes), summary.HistoryBytes+int64(historyBytes)
-		checked(group)
+		if lacks := inventory.Lacks(); lacks != nil {
+			summary.Lacks = append(summary.Lacks, fmt.Sprintf("%v lacks %v", group, lacks))
+		} else {
+			checked(group)
+		}
 		return nil
 	})
+	if err == nil && len(summary.Lacks) > 0 {
+		slices.Sort(summary.Lacks)
+		err = fmt.Errorf("%w: %s", ErrIncomplete, strings.Join(summary.Lacks, "; "))
+	}
+	return summary, err
 }
 
 func (f *File) eachGroup(check func(fsm.Group) error) error {
@@ -118,5 +138,6 @@ func (b movingIn) Snapshot(group fsm.Group) ([]byte, error) {
 		return nil, err
 	}
 	m.(*directory.Directory).StartMovingIn()
+	m.(*directory.Directory).ForgetNodes()
 	return m.Snapshot(nil), nil
 }

@@ -58,7 +58,7 @@ func packState(w io.Writer, last fsm.Stamp, writeSnapshot func(io.Writer) error)
 // instead, so its History fails if it has deleted anything since.
 func (n *Node) History(group fsm.Group, through uint64, w io.Writer) error {
 	request := transfer.Request{Purpose: transfer.History, Group: group, Index: through}
-	return n.engine.Load().copyPart(request, w, func(r io.Reader) error { return archive.Check(r, group, through) })
+	return n.engine.Load().copyPart(request, w, func(r io.Reader) error { return archive.Check(r, group, through, nil) })
 }
 
 // copyPart passes on the answer of a node that holds the group, as it was packed
@@ -96,14 +96,14 @@ func (s *sink) Write(data []byte) (n int, _ error) {
 	return n, s.err
 }
 
-// holderOf prefers this node, and then the leader.
+// holderOf prefers this node while its archive is sound, and then the leader.
 func (e *engine) holderOf(group fsm.Group) (roster.NodeID, error) {
 	status, err := ask(e, (*replica.Host).Status)
 	for _, g := range status.Groups {
 		if g.Group != group || g.Leader == 0 {
 			continue
 		}
-		if e.groups[group].archive.Complete() && slices.ContainsFunc(g.Replicas, func(r replica.MemberStatus) bool {
+		if !e.diskFull.Load() && e.store.Archive.Err() == nil && e.groups[group].archive.Complete() && slices.ContainsFunc(g.Replicas, func(r replica.MemberStatus) bool {
 			return r.Node == status.Self && r.Trust == replica.Current
 		}) {
 			return status.Self, nil

@@ -11,8 +11,10 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -25,7 +27,8 @@ import (
 // The reverse does not hold: a finding may still be in an outbox, and one that
 // changes nothing is not kept.
 type matcher struct {
-	seed maphash.Seed
+	seed   maphash.Seed
+	layout fsm.Layout
 
 	parts []*part
 }
@@ -46,6 +49,9 @@ type mark struct {
 	Window, Finding uint64
 	Member          uint64
 	Step            uint32
+	// With a Step, these place its window.
+	Shard   uint16
+	StartMs int64
 }
 
 // Code implements codec.Value.
@@ -54,10 +60,12 @@ func (k *mark) Code(c *codec.Coder) {
 	codec.Uint(c, &k.Finding)
 	codec.Uint(c, &k.Member)
 	codec.Uint(c, &k.Step)
+	codec.Uint(c, &k.Shard)
+	codec.Int(c, &k.StartMs)
 }
 
-func newMatcher() (*matcher, error) {
-	m := &matcher{seed: maphash.MakeSeed()}
+func newMatcher(layout fsm.Layout) (*matcher, error) {
+	m := &matcher{seed: maphash.MakeSeed(), layout: layout}
 	for range matcherParts {
 		file, err := os.CreateTemp("", "lanternhold-replay-")
 		if err == nil {
@@ -100,16 +108,19 @@ func (m *matcher) addWindow(id window.ID, findings []evidence.Finding) {
 
 func (m *matcher) addStep(step *ledger.StoredStep) {
 	if f := &step.Finding; step.Kind == ledger.StepFinding {
-		m.add(window.ID{InfoHash: f.InfoHash, StartMs: f.WindowStartMs}, f, mark{Member: uint64(step.Member), Step: step.Position.Steps()})
+		m.add(window.ID{InfoHash: f.InfoHash, StartMs: f.WindowStartMs}, f, mark{
+			Member: uint64(step.Member), Step: step.Position.Steps(), Shard: uint16(m.layout.TorrentGroup(f.InfoHash).Index()), StartMs: f.WindowStartMs,
+		})
 	}
 }
 
-// compare passes each mismatch to differs, and counts the windows that were not added.
-func (m *matcher) compare(differs func(error)) (absent int64, _ error) {
+// compare passes each mismatch to differs, and counts the windows that have expired. It
+// calls retention only if a window is absent.
+func (m *matcher) compare(retention func() (api.Retention, error), differs func(error)) (expired int64, _ error) {
 	for _, p := range m.parts {
 		marks, err := p.read()
 		if err != nil {
-			return absent, fmt.Errorf("replay's temporary files: %w", err)
+			return expired, fmt.Errorf("replay's temporary files: %w", err)
 		}
 		var recorded bool
 		for i, k := range marks {
@@ -119,7 +130,15 @@ func (m *matcher) compare(differs func(error)) (absent int64, _ error) {
 			}
 			switch {
 			case first && !recorded:
-				absent++
+				kept, err := retention()
+				if err != nil {
+					return expired, err
+				}
+				if int(k.Shard) < len(kept.KeptFromMs) && k.StartMs < kept.KeptFromMs[k.Shard] {
+					expired++
+				} else {
+					differs(fmt.Errorf("member %d, step %d: its window is missing, and has not expired", k.Member, k.Step))
+				}
 			case k.Step == 0 || !recorded:
 			case marks[i-1].Finding != k.Finding:
 				differs(fmt.Errorf("member %d, step %d: its finding is not one that its window gives", k.Member, k.Step))
@@ -128,7 +147,7 @@ func (m *matcher) compare(differs func(error)) (absent int64, _ error) {
 			}
 		}
 	}
-	return absent, nil
+	return expired, nil
 }
 
 func (p *part) read() (marks []mark, _ error) {

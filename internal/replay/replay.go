@@ -47,7 +47,7 @@ func (r *Run) All(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	findings, err := newMatcher()
+	findings, err := newMatcher(layout)
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,9 @@ func (r *Run) All(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	expired, err := findings.compare(func(difference error) { r.record(func(report *api.Replay) { report.Note(difference) }) })
+	// This is asked last, so that it covers the windows that expired while they were read.
+	retention := sync.OnceValues(func() (api.Retention, error) { return api.RecordedRetention.Call(ctx, r.Client, new(api.None)) })
+	expired, err := findings.compare(retention, func(difference error) { r.record(func(report *api.Replay) { report.Note(difference) }) })
 	r.record(func(report *api.Replay) { report.Expired = expired })
 	return err
 }

@@ -232,6 +232,16 @@ func TestFullDiskFailsTheFlush(t *testing.T) {
 	}
 }
 
+func TestAStoreThatDropsCommitsExportsNothing(t *testing.T) {
+	store, group := open(t, vfs.NewMem(), "a")
+	applyLog(group, 1, 1, 20)
+	store.fail(syscall.ENOSPC)
+	applyLog(group, 1, 21, 40)
+	if err := group.Export(io.Discard, Span{Through: 40}); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("a history without its last 20 entries was exported with %v", err)
+	}
+}
+
 func TestFlippedBitIsDamage(t *testing.T) {
 	dir := t.TempDir()
 	store, group := open(t, vfs.Default, dir)

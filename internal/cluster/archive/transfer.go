@@ -55,7 +55,11 @@ func (g *Group) ExportPart(w io.Writer, span Span) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(writePages(w, iter, span), iter.Close())
+	// A Store that has failed drops commits while the machines go on, so its history ends early.
+	if err = g.store.Err(); err == nil {
+		err = writePages(w, iter, span)
+	}
+	return errors.Join(err, iter.Close())
 }
 
 // changesAfter visits at least the keys written after an entry, and the mark.
@@ -158,9 +162,19 @@ func (e *exportReader) parsePage() (err error) {
 }
 
 // Check reads an export of a group's history up to an entry, as Import would, and keeps nothing.
-func Check(r io.Reader, group fsm.Group, through uint64) error {
+// It passes the machine's keys to found, unless that is nil.
+func Check(r io.Reader, group fsm.Group, through uint64, found func(key []byte)) error {
 	export := exportReader{from: r, keys: keyspace(group)}
-	err := export.eachPage(func([]record) error { return nil })
+	var key []byte
+	err := export.eachPage(func(records []record) error {
+		for i := 0; i < len(records) && found != nil; i++ {
+			if records[i].section() == sectionData {
+				key = appendStateMachineKey(key[:0], records[i].key)
+				found(key)
+			}
+		}
+		return nil
+	})
 	if err == nil && export.mark > through {
 		err = fmt.Errorf("the history reaches entry %d, and should end by %d", export.mark, through)
 	}

@@ -1,0 +1,14 @@
+package outbox
+
+import "github.com/lanternhold/lanternhold/internal/core/fsm"
+
+// SpilledKeys returns the archive's key of the last batch in each run that waits there for a destination.
+func (o *Outbox) SpilledKeys(destination fsm.Group) (keys [][]byte) {
+	sealed, _ := o.Sealed(destination)
+	for i := range sealed {
+		if sealed[i].Spilled() {
+			keys = append(keys, spillKey(destination, sealed[i].Seq))
+		}
+	}
+	return keys
+}

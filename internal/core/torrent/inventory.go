@@ -1,0 +1,57 @@
+package torrent
+
+import (
+	"fmt"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Retention says which windows a shard still has.
+type Retention struct {
+	// KeptFromMs is the start of the oldest that it has not deleted.
+	KeptFromMs int64
+}
+
+// Code implements codec.Value.
+func (r *Retention) Code(c *codec.Coder) { codec.Int(c, &r.KeptFromMs) }
+
+// ReadRetention tells a window that has expired from one that is lost.
+var ReadRetention = fsm.Query(170, func(s *Shard, _ *codec.Empty) (Retention, error) {
+	return Retention{s.history.KeptFromMs()}, nil
+}).Since(model.Level3)
+
+// inventory holds the keys that have not been found yet.
+type inventory map[string]bool
+
+// Inventory implements fsm.Inventoried, for each torrent's last window and the findings that have spilled.
+func (s *Shard) Inventory() fsm.Inventory {
+	v, fromMs := inventory{}, s.history.KeptFromMs()
+	if s.policy.InputsKeptMs > 0 {
+		fromMs = max(fromMs, s.clock.NowMs+model.DayMs-s.policy.InputsKeptMs)
+	}
+	for _, sw := range s.sweepQueue {
+		if sw.buffer == nil {
+			continue
+		}
+		if key, ok := sw.buffer.LastKey(sw.hash, fromMs, &s.policy); ok {
+			v[string(key)] = true
+		}
+	}
+	for _, destination := range s.layout.MemberGroups() {
+		for _, key := range s.outbox.SpilledKeys(destination) {
+			v[string(key)] = true
+		}
+	}
+	return v
+}
+
+func (v inventory) Found(key []byte) { delete(v, string(key)) }
+
+func (v inventory) Lacks() error {
+	if len(v) == 0 {
+		return nil
+	}
+	return fmt.Errorf("at least %d windows or batches of findings", len(v))
+}
