@@ -60,7 +60,7 @@ func (n *node) cutLog() {
 	w.must(errors.Join(err, file.Close()))
 	data = data[:pick(w, []int{0, min(len(data), 32), min(len(data), 41)})]
 	w.note("logs_cut", n.id, name, len(data))
-	if file, err = n.disk.MemFS.Create(name, vfs.WriteCategoryUnspecified); err == nil {
+	if file, err = n.disk.Create(name, vfs.WriteCategoryUnspecified); err == nil {
 		_, err = file.Write(data)
 		err = errors.Join(err, file.Sync(), file.Close())
 	}
