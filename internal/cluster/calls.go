@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"time"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
@@ -12,7 +14,13 @@ import (
 // refused before any other request. It calls done exactly once, from any
 // goroutine; done must not block, and may keep the reply.
 func (n *Node) Submit(group fsm.Group, command []byte, done func(reply []byte, err error)) {
-	n.engine.Load().inbox.submit(group, replica.Bulk, command, done)
+	n.engine.Load().inbox.submit(request{group: group, kind: replica.Bulk, expiresAt: replica.Never, done: done}, command)
+}
+
+// SubmitBy is Submit for a command that must take its place in the log by expiresAt, or not at all.
+func (n *Node) SubmitBy(group fsm.Group, command []byte, expiresAt time.Time, done func(reply []byte, err error)) {
+	e := n.engine.Load()
+	e.inbox.submit(request{group: group, kind: replica.Bulk, expiresAt: expiresAt.Sub(e.started), done: done}, command)
 }
 
 // Query implements fsm.Caller.
@@ -71,10 +79,10 @@ func (n *Node) DiskUsage() (vfs.DiskUsage, error) { return n.dir.Files.GetDiskUs
 
 func (e *engine) call(group fsm.Group, kind replica.Kind, body []byte) (reply []byte, err error) {
 	answered := make(chan struct{})
-	e.inbox.submit(group, kind, body, func(r []byte, e error) {
+	e.inbox.submit(request{group: group, kind: kind, expiresAt: replica.Never, done: func(r []byte, e error) {
 		reply, err = r, e
 		close(answered)
-	})
+	}}, body)
 	<-answered
 	return reply, err
 }

@@ -161,7 +161,7 @@ func (e *engine) turn(now replica.Time, taken *batch) replica.Wake {
 	}
 	start := 0
 	for _, r := range taken.requests {
-		e.host.Submit(r.group, r.kind, taken.bodies[start:r.end], r.done)
+		e.host.SubmitBy(r.group, r.kind, taken.bodies[start:r.end], r.expiresAt, r.done)
 		start = r.end
 	}
 	wake := e.host.Flush()

@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -24,6 +25,8 @@ type request struct {
 	kind  replica.Kind
 	end   int // of its body in mail.bodies, where the next one's begins
 	done  replica.Done
+
+	expiresAt time.Duration
 }
 
 // batch is the input of one turn.
@@ -44,15 +47,15 @@ type inbox struct {
 	closed    bool
 }
 
-func (in *inbox) submit(group fsm.Group, kind replica.Kind, body []byte, done replica.Done) {
-	if err := in.add(group, kind, body, done); err != nil {
-		done(nil, err)
+func (in *inbox) submit(r request, body []byte) {
+	if err := in.add(r, body); err != nil {
+		r.done(nil, err)
 	}
 }
 
-func (in *inbox) add(group fsm.Group, kind replica.Kind, body []byte, done replica.Done) error {
+func (in *inbox) add(r request, body []byte) error {
 	limit := inboxRequestsMax
-	if kind == replica.Bulk {
+	if r.kind == replica.Bulk {
 		limit = inboxBulkMax
 	}
 	in.mu.Lock()
@@ -65,7 +68,8 @@ func (in *inbox) add(group fsm.Group, kind replica.Kind, body []byte, done repli
 		return errInboxFull
 	}
 	m.bodies = append(m.bodies, body...)
-	m.requests = append(m.requests, request{group: group, kind: kind, end: len(m.bodies), done: done})
+	r.end = len(m.bodies)
+	m.requests = append(m.requests, r)
 	if !in.gathering && len(m.requests) == 1 {
 		signal(in.wake)
 	}

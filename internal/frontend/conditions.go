@@ -70,10 +70,6 @@ func (r *request) submitWithinSlots(group fsm.Group) {
 		endTurn()
 		r.acknowledge(answer, err)
 	}
-	if s.fresh.tooOld(r.composed(), time.Now()) {
-		done(nil, fsm.ErrUnavailable)
-		return
-	}
 	r.submit(group, done)
 }
 

@@ -18,6 +18,8 @@ const (
 	graceFloor = time.Second
 	// beatEvery is how often the process notes that it is running.
 	beatEvery = 100 * time.Millisecond
+	// shortestPause is the least gap between two beats that is taken for a pause.
+	shortestPause = 3 * beatEvery
 )
 
 // freshness knows whether the copy of the directory, and a request, are recent
@@ -26,6 +28,7 @@ type freshness struct {
 	origin      time.Time
 	leasedUntil atomic.Int64
 	beat        atomic.Int64
+	pausedAt    atomic.Int64
 	flushUntil  atomic.Int64
 
 	// From the policy.
@@ -49,17 +52,24 @@ func (f *freshness) renew(began time.Time) { f.leasedUntil.Store(f.offset(began.
 
 func (f *freshness) leased(now time.Time) bool { return f.offset(now) < f.leasedUntil.Load() }
 
-// tooOld reports whether a request may have waited longer than the grace, here or
-// in the kernel while the process was paused. Counting without seq could take such
-// a straggler for part of a newer run, and count too much.
-func (f *freshness) tooOld(arrived, now time.Time) bool {
-	at, grace := f.offset(now), f.grace.Load()
-	return at-f.offset(arrived) > grace || at-f.beat.Load() > grace || at < f.flushUntil.Load()
+// expiry returns when a request that was read at arrived will have waited for a grace. Counting
+// without seq could take a later one for part of a newer run, and count too much. One that is
+// read just after a pause of the process may have lain in the kernel since that began.
+func (f *freshness) expiry(arrived time.Time) time.Time {
+	at := f.offset(arrived)
+	switch beat := f.beat.Load(); {
+	case at-beat > int64(shortestPause):
+		at = beat
+	case at < f.flushUntil.Load():
+		at = min(at, f.pausedAt.Load())
+	}
+	return f.origin.Add(time.Duration(at + f.grace.Load()))
 }
 
 func (f *freshness) pulse(now time.Time) {
 	at := f.offset(now)
-	if at-f.beat.Load() > f.grace.Load() {
+	if beat := f.beat.Load(); at-beat > int64(shortestPause) {
+		f.pausedAt.Store(beat)
 		f.flushUntil.Store(at + int64(port.FlushTime))
 	}
 	f.beat.Store(at)

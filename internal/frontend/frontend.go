@@ -48,6 +48,8 @@ type Cluster interface {
 	fsm.Caller
 	// Submit proposes a copy of command without blocking, and calls done once.
 	Submit(group fsm.Group, command []byte, done func(reply []byte, err error))
+	// SubmitBy is Submit for a command that gets its place in the log by expiresAt, or none.
+	SubmitBy(group fsm.Group, command []byte, expiresAt time.Time, done func(reply []byte, err error))
 	// Barrier returns once this node's copy of the group is current.
 	Barrier(group fsm.Group) error
 	Ready() bool

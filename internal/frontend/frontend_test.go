@@ -34,6 +34,7 @@ type fakeCluster struct {
 	down, shardsDown atomic.Bool
 	submitted        atomic.Int64 // all but uses
 	usesNoted        atomic.Int64
+	expiresAt        atomic.Pointer[time.Time] // of the last announce
 
 	mu            sync.Mutex
 	stateMachines map[fsm.Group]fsm.StateMachine
@@ -66,6 +67,11 @@ func (c *fakeCluster) Submit(group fsm.Group, command []byte, done func([]byte, 
 		return
 	}
 	done(c.Propose(group, command))
+}
+
+func (c *fakeCluster) SubmitBy(group fsm.Group, command []byte, expiresAt time.Time, done func([]byte, error)) {
+	c.expiresAt.Store(&expiresAt)
+	c.Submit(group, command, done)
 }
 
 func (c *fakeCluster) Barrier(group fsm.Group) error {
@@ -221,16 +227,30 @@ func TestRequestsOlderThanTheGraceAreDropped(t *testing.T) {
 	var f freshness
 	f.start(model.DefaultPolicy(12_000, 12_000)) // a grace of 2 s
 	at := func(ms int) time.Time { return f.origin.Add(time.Duration(ms) * time.Millisecond) }
+	tooOld := func(arrived, now time.Time) bool { return now.After(f.expiry(arrived)) }
 	f.pulse(at(1500))
 	f.pulse(at(3000))
-	if f.tooOld(at(1100), at(3000)) || !f.tooOld(at(900), at(3000)) {
+	if tooOld(at(1100), at(3000)) || !tooOld(at(900), at(3000)) {
 		t.Error("a slow request is judged wrongly")
 	}
-	if !f.tooOld(at(9000), at(9000)) {
+	if !tooOld(at(9000), at(9000)) {
 		t.Error("a request read straight after a pause is let through")
 	}
 	f.pulse(at(9001))
-	if !f.tooOld(at(9100), at(9100)) || f.tooOld(at(9400), at(9400)) {
+	if !tooOld(at(9100), at(9100)) || tooOld(at(9400), at(9400)) {
 		t.Error("the queues are not flushed once after a pause")
+	}
+	f.pulse(at(10500))
+	if tooOld(at(10600), at(10900)) || !tooOld(at(10600), at(11100)) {
+		t.Error("a pause within the grace does not count towards it")
+	}
+}
+
+func TestAnAnnounceTakesItsExpiryToTheCluster(t *testing.T) {
+	const grace = 5 * time.Minute
+	f := start(t)
+	f.expect(announce, 200, "d8:complete")
+	if at := *f.expiresAt.Load(); at.Before(f.server.fresh.origin.Add(grace)) || at.After(time.Now().Add(grace)) {
+		t.Errorf("it expires in %v", time.Until(at))
 	}
 }

@@ -29,6 +29,8 @@ type request struct {
 	exchange *port.Exchange
 	target   query.Target
 	ticket   admit.Ticket
+	// expiresAt is a grace after the client may be taken to have read its counters.
+	expiresAt time.Time
 
 	announce   model.Announce
 	conditions directory.Conditions
@@ -50,7 +52,7 @@ func newRequest(s *Server) *request {
 // serve is the port's handler.
 func (s *Server) serve(x *port.Exchange) {
 	r, _ := s.pool.Get().(*request)
-	r.exchange = x
+	r.exchange, r.expiresAt = x, s.fresh.expiry(x.Arrived.Add(-x.Handshake))
 	var err error
 	r.target, err = query.ParseTarget(x.Target)
 	if err == nil && r.target.Action == query.ActionScrape {
@@ -71,7 +73,7 @@ func (s *Server) serve(x *port.Exchange) {
 		r.fail(outcomeMalformed, http.StatusOK, err.Error())
 	case r.target.Action == query.ActionNone:
 		r.fail(outcomeMalformed, http.StatusNotFound, "path: must be /PASSKEY/announce or /announce/PASSKEY")
-	case s.fresh.tooOld(r.composed(), r.composed()):
+	case x.Arrived.Add(-x.Handshake).After(r.expiresAt):
 		r.tryAgain(outcomeTooOld)
 	case s.fresh.leased(x.Arrived) && r.known():
 		r.proceed()
@@ -79,9 +81,6 @@ func (s *Server) serve(x *port.Exchange) {
 		s.confirmLater(r)
 	}
 }
-
-// composed is the latest time at which the client may be taken to have read its counters.
-func (r *request) composed() time.Time { return r.exchange.Arrived.Add(-r.exchange.Handshake) }
 
 func (r *request) parseQuery() (err error) {
 	switch r.target.Action {
@@ -131,7 +130,7 @@ func (r *request) proceed() {
 		r.onceUseIsNoted(r.startScrape)
 		return
 	}
-	if s.fresh.tooOld(r.composed(), time.Now()) {
+	if time.Now().After(r.expiresAt) {
 		r.tryAgain(outcomeTooOld)
 		return
 	}
@@ -155,7 +154,7 @@ func (r *request) proceed() {
 
 func (r *request) submit(group fsm.Group, done func([]byte, error)) {
 	r.command = torrent.AppendAnnounce(r.command[:0], &r.announce)
-	r.server.cluster.Submit(group, r.command, done)
+	r.server.cluster.SubmitBy(group, r.command, r.expiresAt, done)
 }
 
 func (r *request) acknowledge(answer []byte, err error) {
@@ -190,6 +189,10 @@ func (r *request) acknowledge(answer []byte, err error) {
 func (r *request) refuse(err error) {
 	if refusal, ok := errors.AsType[*fsm.Refusal](err); ok {
 		r.fail(outcomeRefused, http.StatusOK, refusal.Message)
+		return
+	}
+	if r.target.Action == query.ActionAnnounce && time.Now().After(r.expiresAt) {
+		r.tryAgain(outcomeTooOld)
 		return
 	}
 	r.tryAgain(outcomeUnavailable)

@@ -40,6 +40,7 @@ const (
 	tagAnswer
 	tagNodeInfo
 	tagProbe
+	tagExpiringRequest
 )
 
 type item interface {
@@ -53,6 +54,8 @@ type request struct {
 	Kind          Kind
 	Term, Attempt uint64
 	Body          packed // points into the frame
+	// ExpiresAtMs is on the sender's wall clock, or zero. Only an expiringRequest carries it.
+	ExpiresAtMs int64
 }
 
 func (*request) tag() tag { return tagRequest }
@@ -179,6 +182,12 @@ func (h *Host) receiveItem(from *peer, c *codec.Coder) {
 		in.Code(c)
 		if c.Err() == nil {
 			h.receiveRequest(from, from.boot, &in)
+		}
+	case tagExpiringRequest:
+		var in expiringRequest
+		in.Code(c)
+		if c.Err() == nil {
+			h.receiveRequest(from, from.boot, (*request)(&in))
 		}
 	case tagResponse:
 		var in response

@@ -52,6 +52,8 @@ type batch struct {
 	dones    []Done // nil once finished
 	bytes    int
 	deadline time.Duration
+	// expiresAt is the earliest expiry of its requests, and firstExpiresAt the first one's.
+	expiresAt, firstExpiresAt time.Duration
 
 	// attempt names the copy that is under way, and is zero if none is. Only that
 	// copy's answer counts. Leaders take attempts only in order and in the term
@@ -92,6 +94,11 @@ type router struct {
 
 // Submit starts a request, and copies its body.
 func (h *Host) Submit(name fsm.Group, kind Kind, body []byte, done Done) {
+	h.SubmitBy(name, kind, body, Never, done)
+}
+
+// SubmitBy is Submit for a command that no leader may take after expiresAt, on the scale of Time.Elapsed.
+func (h *Host) SubmitBy(name fsm.Group, kind Kind, body []byte, expiresAt time.Duration, done Done) {
 	g := h.groupByName[name]
 	bytes := len(body) + requestOverheadBytes
 	if err := h.admit(g, kind, len(body)); err != nil {
@@ -100,9 +107,9 @@ func (h *Host) Submit(name fsm.Group, kind Kind, body []byte, done Done) {
 		return
 	}
 	b := g.route.open[kind]
-	if b == nil || b.full() {
+	if b == nil || b.full() || !b.suits(expiresAt) {
 		b = &batch{
-			group: g, kind: kind, deadline: h.now.Elapsed + requestTimeout,
+			group: g, kind: kind, deadline: h.now.Elapsed + requestTimeout, expiresAt: expiresAt, firstExpiresAt: expiresAt,
 			body: h.router.takeSpareBody(), dones: make([]Done, 0, g.route.lastCount[kind]*3/2),
 		}
 		g.route.open[kind] = b
@@ -111,7 +118,7 @@ func (h *Host) Submit(name fsm.Group, kind Kind, body []byte, done Done) {
 	if kind != Barrier {
 		b.body = b.body.add(body)
 	}
-	b.dones = append(b.dones, done)
+	b.dones, b.expiresAt = append(b.dones, done), min(b.expiresAt, expiresAt)
 	b.bytes += bytes
 	g.route.queued[kind]++
 	h.router.queuedBytes[kind] += bytes
@@ -162,6 +169,10 @@ func (h *Host) dispatch(due bool) {
 
 // attempt sends a batch to its leader, if it has one, and forgets any earlier copy.
 func (h *Host) attempt(b *batch) {
+	if h.expired(b) {
+		h.finish(b, nil, errExpired)
+		return
+	}
 	if b.sentAt != 0 {
 		h.counters[batchesResent]++
 	}
@@ -177,7 +188,7 @@ func (h *Host) attempt(b *batch) {
 	if route.leader == h.config.Self {
 		h.serve(caller{node: h.config.Self, boot: h.boot, attempt: b.attempt, kind: b.kind, count: len(b.dones)}, &out)
 	} else {
-		h.addToFrame(route.leader, &out)
+		h.sendRequest(b, &out)
 	}
 }
 
@@ -211,6 +222,7 @@ func (h *Host) tickRequests() {
 			h.finish(b, nil, errTimeout)
 		case h.leaderless(b.group):
 			h.finish(b, nil, errNoLeader)
+		case b.attempt != 0 && h.expired(b): // The copy that is under way may have been in time.
 		case b.unanswered() && (b.attempt == 0 || h.now.Elapsed-b.sentAt >= resendAfter) && !h.holdsBack(b):
 			h.attempt(b)
 		}

@@ -103,7 +103,7 @@ func (h *Host) receiveRequest(from *peer, boot uint64, in *request) {
 }
 
 func (h *Host) serve(c caller, in *request) {
-	if !h.Leads(in.Group) || h.groupByName[in.Group].replica.state.Term != in.Term {
+	if !h.Leads(in.Group) || h.groupByName[in.Group].replica.state.Term != in.Term || h.cameTooLate(c, in) {
 		h.respond(c, response{Outcome: tryAgain})
 		return
 	}
