@@ -43,6 +43,8 @@ func endpoints() []endpoint {
 		operation("health.ready", "GET /readyz", scopePublic, "Succeed if this node should be sent announces.",
 			func(c call, _ *None) (Done, error) {
 				switch {
+				case c.Serving != nil && !c.Serving():
+					return done(fmt.Errorf("%w: this node's HTTPS announce port is not served", fsm.ErrUnavailable))
 				case c.Cluster.InService():
 					return done(nil)
 				case c.Cluster.Ready():

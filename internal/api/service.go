@@ -46,6 +46,8 @@ type Config struct {
 	// These serve GET /metrics, /v1/backup and /debug/pprof/.
 	Metrics, Backup, Profiles http.Handler
 	Logger                    *slog.Logger
+	// Serving, if set, reports whether the announce ports take requests.
+	Serving func() bool
 	// NoteConsumer, if set, is told the time up to which a reader of a stream had read.
 	NoteConsumer func(stream string, atMs int64)
 	// NowMs tells the time. The default is the system clock.

@@ -63,6 +63,7 @@ func (n *node) openPorts() (closePorts func(), err error) {
 	if err != nil {
 		return nil, fmt.Errorf("announce.listen: %w", err)
 	}
+	n.service.Serving = announces.Serving
 	server, err := n.serveAPI()
 	if err != nil {
 		return nil, errors.Join(err, announces.Close())
