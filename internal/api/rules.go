@@ -59,6 +59,7 @@ func (c call) changedRules(err error) (ChangedRules, error) {
 // SettingsChange sets the fields that are given.
 type SettingsChange struct {
 	MovingIn *bool `json:"moving_in" help:"While set, unknown passkeys and torrents get \"try again\"."`
+	Loading  *bool `json:"loading" help:"Set with moving_in, it has every announce told to try again. It ends with the move."`
 	Percentages
 	Clients            *[]string `json:"clients" help:"The allowed peer id prefixes, such as -qB5,-TR4. An empty list allows every client."`
 	PeersPerMember     *int64    `json:"peers_per_member" help:"The most listed peers of one member on one torrent. One more takes the place of the stalest."`
@@ -100,8 +101,11 @@ var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", Sc
 		if err := c.needLevel2For(later != directory.Level2Rules{}, "denied_clients, multipliers, announce_interval_ms and transfer_feed"); err != nil {
 			return ChangedRules{}, err
 		}
+		if r.Loading != nil && !new(c.Directory.Policy()).Has(model.Level3) {
+			return ChangedRules{}, fsm.Refuse(fsm.Conflict, "loading: needs feature level 3, which the cluster has once every node is upgraded")
+		}
 		err := do(c, directory.ChangeRules, &directory.RulesChange{
-			MovingIn: r.MovingIn, MultiplierChange: directory.MultiplierChange(r.Percentages), Clients: trimPrefixes(r.Clients),
+			MovingIn: r.MovingIn, Loading: r.Loading, MultiplierChange: directory.MultiplierChange(r.Percentages), Clients: trimPrefixes(r.Clients),
 			PeersPerMember: r.PeersPerMember, Level2Rules: later,
 		})
 		if err == nil && r.TransferFeed != nil {

@@ -123,7 +123,7 @@ func (d *Directory) Terms(id model.MemberID, hash model.InfoHash) (model.Terms, 
 func (s *state) memberOf(passkey model.Passkey) (*Member, error) {
 	row, known := s.rowOfPasskey(passkey)
 	switch {
-	case !known && s.settings.MovingIn:
+	case s.settings.Loading, !known && s.settings.MovingIn:
 		return nil, ErrMovingIn
 	case !known:
 		return nil, ErrUnknownPasskey

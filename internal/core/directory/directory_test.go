@@ -91,6 +91,10 @@ func TestWhoIsRefused(t *testing.T) {
 	f.must(ChangeRules.Do(f.Twins, f.act(), &RulesChange{MovingIn: new(true)}))
 	f.wantAnnounce(3, nil, ErrMovingIn)
 	f.wantAnnounce(1, elsewhere, ErrMovingIn)
+	f.must(ChangeRules.Do(f.Twins, f.act(), &RulesChange{MovingIn: new(true), Loading: new(true)}))
+	f.wantAnnounce(1, nil, ErrMovingIn)
+	f.must(ChangeRules.Do(f.Twins, f.act(), &RulesChange{Loading: new(false)}))
+	f.wantAnnounce(1, nil, nil)
 
 	f.must(ChangeMember.Do(f.Twins, f.act(), &MemberChange{ID: 1, CanLeech: new(false)}))
 	f.wantAnnounce(1, nil, nil)

@@ -37,6 +37,8 @@ type Settings struct {
 	// ResumedAtMs is when convictions were last resumed. Staff have seen the
 	// earlier ones, so those do not trip the switch again.
 	ResumedAtMs int64 `json:"convictions_resumed_at"`
+	// Loading turns every answer into "try again", since the rules and the peers may be incomplete. It ends with MovingIn.
+	Loading bool `json:"loading"`
 }
 
 func defaultSettings() Settings {
@@ -54,6 +56,9 @@ func (s *Settings) Code(c *codec.Coder) {
 		codeStrings(c, &s.DeniedClients)
 		codec.Bool(c, &s.BestMultiplier)
 		codec.Int(c, &s.intervalFallsAtMs)
+	}
+	if c.AtLevel(3) {
+		codec.Bool(c, &s.Loading)
 	}
 }
 
@@ -86,6 +91,8 @@ type RulesChange struct {
 	Clients          *[]string
 	SpikeConvictions *int64
 	Level2Rules
+	// Loading needs feature level 3.
+	Loading *bool
 }
 
 // Level2Rules is the part of a RulesChange that needs feature level 2.
@@ -108,11 +115,14 @@ func (r *RulesChange) Code(c *codec.Coder) {
 	r.MultiplierChange.Code(c)
 	codeChange(c, &r.Clients, codeStrings)
 	codeChange(c, &r.SpikeConvictions, codec.Int[int64])
-	if codec.Tail(c, r.Level2Rules != Level2Rules{}) {
+	if codec.Tail(c, r.Level2Rules != Level2Rules{} || r.Loading != nil) {
 		codeChange(c, &r.DeniedClients, codeStrings)
 		codeChange(c, &r.BestMultiplier, codec.Bool)
 		codeChange(c, &r.IntervalMs, codec.Int[int64])
 		codeChange(c, &r.TransferFeed, codec.Bool)
+	}
+	if codec.Tail(c, r.Loading != nil) {
+		codeChange(c, &r.Loading, codec.Bool)
 	}
 }
 
@@ -135,6 +145,9 @@ func (r *RulesChange) check(policy *model.Policy) error {
 	stages := []model.Enforcement{model.EnforceObserve, model.EnforceHold, model.EnforceConvict}
 	if r.Enforcement != nil && !slices.Contains(stages, *r.Enforcement) {
 		return fsm.Refuse(fsm.Invalid, "enforcement: must be observe, hold or convict")
+	}
+	if r.Loading != nil && *r.Loading && (r.MovingIn == nil || !*r.MovingIn) {
+		return fsm.Refuse(fsm.Invalid, "loading: must be set together with moving_in")
 	}
 	if err := cmp.Or(checkPrefixes("clients", r.Clients), checkPrefixes("denied_clients", r.DeniedClients)); err != nil {
 		return err
@@ -177,6 +190,8 @@ var ChangeRules = action(8, func(d *Directory, at fsm.Stamp, r *RulesChange) err
 		d.settings.ResumedAtMs = at.AtMs
 	}
 	change(&d.settings.MovingIn, r.MovingIn)
+	change(&d.settings.Loading, r.Loading)
+	d.settings.Loading = d.settings.Loading && d.settings.MovingIn
 	r.applyTo(&d.settings.Multipliers)
 	change(&d.settings.Clients, r.Clients)
 	change(&d.settings.DeniedClients, r.DeniedClients)
