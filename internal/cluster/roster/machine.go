@@ -21,11 +21,14 @@ var (
 	// SetDead records Dead for node ID. The roster's leader sends it.
 	SetDead = fsm.Command(4, change((*Plan).setDead))
 
-	operations = fsm.NewTable[*StateMachine](Add, Drain, Remove, SetDead, PinStore)
+	operations = fsm.NewTable[*StateMachine](Add, Drain, Remove, SetDead, PinStore, AddOnce, DrainOnce, RemoveOnce, ReadEndings)
 )
 
 // StateMachine is the roster's state machine.
-type StateMachine struct{ plan *Plan }
+type StateMachine struct {
+	plan  *Plan
+	fence fsm.Fence
+}
 
 // New returns an empty roster. A cluster's first one comes from NewPlan, by Restore.
 func New() *StateMachine { return &StateMachine{plan: &Plan{}} }
@@ -42,15 +45,17 @@ func (m *StateMachine) Apply(at fsm.Stamp, command []byte, wantReply bool) []byt
 func (m *StateMachine) Query(query []byte) []byte { return operations.Query(m, query) }
 
 // Snapshot implements fsm.StateMachine.
-func (m *StateMachine) Snapshot(dst []byte) []byte { return codec.Append(dst, m.plan.clone()) }
+func (m *StateMachine) Snapshot(dst []byte) []byte {
+	return codec.Append(dst, &snapshot{m.plan.clone(), &m.fence})
+}
 
 // Restore implements fsm.StateMachine.
-func (m *StateMachine) Restore(snapshot []byte) error {
-	plan := new(Plan)
-	if err := codec.Decode(snapshot, plan); err != nil {
+func (m *StateMachine) Restore(encoded []byte) error {
+	restored := snapshot{new(Plan), new(fsm.Fence)}
+	if err := codec.Decode(encoded, &restored); err != nil {
 		return err
 	}
-	m.plan = plan
+	m.plan, m.fence = restored.plan, *restored.fence
 	return nil
 }
 

@@ -17,6 +17,8 @@ type accessLog struct {
 	last       model.UnlistingNumber
 	// oldPasskeys no longer open anything, but the last reports made with them count.
 	oldPasskeys map[model.Passkey]oldPasskey
+	// deletions counts each torrent's among the unlistings. It is no part of a snapshot.
+	deletions map[model.InfoHash]int
 }
 
 type oldPasskey struct {
@@ -34,6 +36,28 @@ func (l *accessLog) Code(c *codec.Coder) {
 	l.last.Code(c)
 	codec.MapFunc(c, &l.oldPasskeys, func(a, b model.Passkey) int { return bytes.Compare(a[:], b[:]) },
 		codeValue[model.Passkey], codeValue[oldPasskey])
+	for i := 0; c.Decoding() && i < len(l.unlistings); i++ {
+		l.count(&l.unlistings[i], +1)
+	}
+}
+
+func (l *accessLog) count(u *model.Unlisting, change int) {
+	if !u.Deleted {
+		return
+	}
+	if l.deletions == nil {
+		l.deletions = map[model.InfoHash]int{}
+	}
+	if l.deletions[u.InfoHash] += change; l.deletions[u.InfoHash] == 0 {
+		delete(l.deletions, u.InfoHash)
+	}
+}
+
+// DeletedLately reports whether the local copy's unlistings have a deletion of the torrent.
+func (d *Directory) DeletedLately(hash model.InfoHash) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.access.deletions[hash] > 0
 }
 
 func (m *Member) refused() bool { return m.Disabled || m.Banned }
@@ -55,10 +79,23 @@ func (s *state) watchAccess(id model.MemberID, atMs int64) (changed func()) {
 		}
 		all := was.Passkey != now.Passkey || now.refused() && !was.refused()
 		if all || was.CanLeech && !now.CanLeech {
-			l.last++
-			l.unlistings = append(l.unlistings, model.Unlisting{Number: l.last, Member: id, LeechersOnly: !all, AtMs: atMs})
+			s.unlist(model.Unlisting{Member: id, LeechersOnly: !all, AtMs: atMs})
 		}
 	}
+}
+
+// unlist numbers an unlisting and queues it for the torrent shards. Below level 3 they know no withdrawals.
+func (s *state) unlist(u model.Unlisting) {
+	switch {
+	case s.policy.Has(model.Level3):
+		u.Number = model.UnlistingNumber(s.nextTicket(u.AtMs))
+	case u.Withdraws():
+		return
+	default:
+		u.Number = s.access.last + 1
+	}
+	s.access.last, s.access.unlistings = u.Number, append(s.access.unlistings, u)
+	s.access.count(&u, +1)
 }
 
 // hasExpired reports whether expire would change anything. Each old passkey has an unlisting of its age.
@@ -68,7 +105,12 @@ func (l *accessLog) hasExpired(cutoffMs int64) bool {
 
 func (l *accessLog) expire(cutoffMs int64) {
 	if l.hasExpired(cutoffMs) {
-		l.unlistings = slices.DeleteFunc(l.unlistings, func(u model.Unlisting) bool { return u.AtMs < cutoffMs })
+		l.unlistings = slices.DeleteFunc(l.unlistings, func(u model.Unlisting) bool {
+			if u.AtMs < cutoffMs {
+				l.count(&u, -1)
+			}
+			return u.AtMs < cutoffMs
+		})
 		maps.DeleteFunc(l.oldPasskeys, func(_ model.Passkey, o oldPasskey) bool { return o.replacedAtMs < cutoffMs })
 	}
 }

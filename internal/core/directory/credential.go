@@ -133,3 +133,15 @@ func (s *state) dropCredential(like *Credential) bool {
 	maps.DeleteFunc(s.credentials, func(_ SecretHash, c Credential) bool { return c.Holder == like.Holder && c.Name == like.Name })
 	return len(s.credentials) < before
 }
+
+// HostFirstGiven returns the machine that was added with a token, whether or not that still works.
+func (d *Directory) HostFirstGiven(token SecretHash) model.HostID {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for i := range d.hosts {
+		if d.hosts[i].Host.FirstToken == token {
+			return d.hosts[i].ID
+		}
+	}
+	return d.credentials[token].Host
+}

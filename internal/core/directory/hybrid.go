@@ -22,10 +22,14 @@ type Hybrids = codec.List[Hybrid, *Hybrid]
 // NameHybrids gives torrents that were registered without their files their v2
 // hashes. It passes over unknown torrents.
 var NameHybrids = fsm.Command(19, func(d *Directory, _ fsm.Stamp, hybrids *Hybrids) (codec.Empty, error) {
-	for _, h := range *hybrids {
-		if _, known := d.rowOfHash(h.V1); known {
-			d.hybrids[h.V2] = h.V1
-		}
-	}
+	d.nameHybrids(*hybrids)
 	return codec.Empty{}, nil
 })
+
+func (s *state) nameHybrids(hybrids Hybrids) {
+	for _, h := range hybrids {
+		if _, known := s.rowOfHash(h.V1); known {
+			s.hybrids[h.V2] = h.V1
+		}
+	}
+}

@@ -19,6 +19,7 @@ type MemberRow struct {
 	ID      model.MemberID
 	Passkey model.Passkey
 	Rules   MemberRules
+	Name    string // for ImportWhole; empty leaves it as it is
 }
 
 // MemberRules is what an import may say of a member, from level 2. Nil leaves a rule as it is.
@@ -53,6 +54,9 @@ type TorrentRow struct {
 	PieceLength int64
 	Freeleech   bool // from level 2, false leaves it as it is
 	Rules       TorrentRules
+	// These are for ImportWhole. Zero leaves them as they are.
+	Name   string
+	V2Hash *model.InfoHash
 }
 
 // TorrentRules is what an import may say of a torrent, from level 2. Zero leaves a rule as it is.
@@ -106,26 +110,39 @@ func (r *Rows) HasRules() bool {
 // fsm.ErrUnavailable some chunks may be in, and it can be run again.
 func Import(caller fsm.Caller, act Act, rows *Rows) error {
 	chunks := rows.chunks()
-	if len(chunks) > 1 {
-		if err := rows.checkAgreement(); err != nil {
-			return err
-		}
-		for i := range chunks {
-			if _, err := checkRows.Call(caller, fsm.Directory, &chunks[i]); err != nil {
-				return err
-			}
-		}
+	if err := rows.checkChunks(caller, chunks); err != nil {
+		return err
 	}
 	for i := range chunks {
-		request := importChunk{act: act, rows: chunks[i], first: i == 0}
-		if act.ID != 0 {
-			request.act.ID += uint64(i)
-		}
-		if _, err := importRows.Call(caller, fsm.Directory, &request); err != nil {
+		if _, err := importRows.Call(caller, fsm.Directory, new(chunkOf(act, chunks, i))); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkChunks leaves a single chunk to its own command.
+func (r *Rows) checkChunks(caller fsm.Caller, chunks []Rows) error {
+	if len(chunks) == 1 {
+		return nil
+	}
+	if err := r.checkAgreement(); err != nil {
+		return err
+	}
+	for i := range chunks {
+		if _, err := checkRows.Call(caller, fsm.Directory, &chunks[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// chunkOf gives each chunk an id of its own.
+func chunkOf(act Act, chunks []Rows, i int) importChunk {
+	if act.ID != 0 {
+		act.ID += uint64(i)
+	}
+	return importChunk{act: act, rows: chunks[i], first: i == 0}
 }
 
 func (r *Rows) chunks() []Rows {
@@ -207,8 +224,12 @@ var importRows = fsm.Command(1, func(d *Directory, at fsm.Stamp, r *importChunk)
 	if ended, refusal := d.outcome(r.act.ID); ended {
 		return codec.Empty{}, refusal
 	}
+	return codec.Empty{}, d.importChunk(at, r)
+})
+
+func (d *Directory) importChunk(at fsm.Stamp, r *importChunk) error {
 	if err := cmp.Or(r.rows.checkAgreement(), d.check(&r.rows)); err != nil {
-		return codec.Empty{}, err
+		return err
 	}
 	for i := range r.rows.Members {
 		d.importMember(at, &r.rows.Members[i])
@@ -220,8 +241,8 @@ var importRows = fsm.Command(1, func(d *Directory, at fsm.Stamp, r *importChunk)
 	if r.first {
 		d.record(at, r.act)
 	}
-	return codec.Empty{}, nil
-})
+	return nil
+}
 
 func (s *state) importMember(at fsm.Stamp, row *MemberRow) {
 	defer s.watchAccess(row.ID, at.AtMs)()

@@ -40,7 +40,8 @@ func (a *Act) Code(c *codec.Coder) {
 
 // Action is a change that is made once and written to the audit log in the same step.
 type Action[T any, P codec.Pointer[T]] struct {
-	op *fsm.Op[*Directory, acted[T, P], codec.Empty]
+	op    *fsm.Op[*Directory, acted[T, P], codec.Empty]
+	apply func(*Directory, fsm.Stamp, *acted[T, P]) error
 }
 
 type acted[T any, P codec.Pointer[T]] struct {
@@ -54,17 +55,20 @@ func (a *acted[T, P]) Code(c *codec.Coder) {
 }
 
 func action[T any, P codec.Pointer[T]](code byte, run func(*Directory, fsm.Stamp, *T) error) Action[T, P] {
-	return Action[T, P]{fsm.Command(code, func(d *Directory, at fsm.Stamp, r *acted[T, P]) (codec.Empty, error) {
+	apply := func(d *Directory, at fsm.Stamp, r *acted[T, P]) error {
 		if ended, refusal := d.outcome(r.act.ID); ended {
-			return codec.Empty{}, refusal
+			return refusal
 		}
 		err := run(d, at, &r.change)
 		if err == nil {
 			d.remember(at, r.act.ID)
 			d.record(at, r.act)
 		}
-		return codec.Empty{}, err
-	})}
+		return err
+	}
+	return Action[T, P]{fsm.Command(code, func(d *Directory, at fsm.Stamp, r *acted[T, P]) (codec.Empty, error) {
+		return codec.Empty{}, apply(d, at, r)
+	}), apply}
 }
 
 // Do makes the change and waits for it.
@@ -95,6 +99,8 @@ type actLog struct {
 	length, briefLength uint64
 	recent              fsm.RecentIDs // of the acts below level 2
 	outcomes            outcomes
+	lastTicket          fsm.Ticket
+	intents             []Intent // oldest first
 }
 
 func (l *actLog) Code(c *codec.Coder) {
@@ -103,6 +109,10 @@ func (l *actLog) Code(c *codec.Coder) {
 	l.recent.Code(c)
 	if c.AtLevel(2) {
 		l.outcomes.Code(c)
+	}
+	if c.AtLevel(3) {
+		l.lastTicket.Code(c)
+		codec.Slice(c, &l.intents)
 	}
 }
 

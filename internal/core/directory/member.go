@@ -114,7 +114,7 @@ var ChangeMember = action(2, func(d *Directory, at fsm.Stamp, r *MemberChange) e
 
 // EraseMember forgets a member's passkey and tokens for good. The id stays,
 // because history names members by id.
-var EraseMember = action(3, func(d *Directory, _ fsm.Stamp, id *model.MemberID) error {
+var EraseMember = action(3, func(d *Directory, at fsm.Stamp, id *model.MemberID) error {
 	member, err := d.member(*id)
 	if err != nil || member.Erased {
 		return err
@@ -123,6 +123,7 @@ var EraseMember = action(3, func(d *Directory, _ fsm.Stamp, id *model.MemberID) 
 	d.byPasskey.remove(hashOf(member.Passkey[:]), row)
 	member.Passkey, member.Erased = model.Passkey{}, true
 	d.access.erase(*id)
+	d.unlist(model.Unlisting{Member: *id, Erased: true, AtMs: at.AtMs})
 	d.memberNames.set(row, "")
 	d.memberNames.compact()
 	maps.DeleteFunc(d.freeleechTokens, func(key tokenKey, _ tokenTerms) bool { return key.member == *id })

@@ -92,20 +92,31 @@ type Names = codec.List[Name, *Name]
 
 // SetNames names members and torrents. It passes over unknown and erased ones.
 var SetNames = fsm.Command(31, func(d *Directory, _ fsm.Stamp, names *Names) (codec.Empty, error) {
-	for _, name := range *names {
-		if err := CheckText("name", name.Text, 0, SiteNameBytesMax); err != nil {
-			return codec.Empty{}, err
-		}
+	err := checkNames(*names)
+	if err == nil {
+		d.setNames(*names)
 	}
-	for _, name := range *names {
-		if row, known := d.rowOfID(name.Member); known && !d.members.at(row).Erased {
-			d.memberNames.set(row, name.Text)
-		} else if row, known := d.rowOfHash(name.InfoHash); known && name.Member == 0 {
-			d.torrentNames.set(row, name.Text)
-		}
-	}
-	return codec.Empty{}, nil
+	return codec.Empty{}, err
 }).Since(model.Level2)
+
+func checkNames(names Names) error {
+	for _, name := range names {
+		if err := CheckText("name", name.Text, 0, SiteNameBytesMax); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *state) setNames(names Names) {
+	for _, name := range names {
+		if row, known := s.rowOfID(name.Member); known && !s.members.at(row).Erased {
+			s.memberNames.set(row, name.Text)
+		} else if row, known := s.rowOfHash(name.InfoHash); known && name.Member == 0 {
+			s.torrentNames.set(row, name.Text)
+		}
+	}
+}
 
 // MemberName returns a member's name from the local copy, or nothing.
 func (d *Directory) MemberName(id model.MemberID) string {

@@ -18,6 +18,7 @@ const (
 type outcomes struct {
 	order   []outcome               // oldest first
 	refusal map[uint64]*fsm.Refusal // by id; nil for an act that was done
+	tickets map[uint64]fsm.Ticket   // by id, of those with steps in other groups
 }
 
 type outcome struct {
@@ -40,6 +41,16 @@ func (o *outcomes) Code(c *codec.Coder) {
 			o.refusal[item.id] = refusal
 		}
 	})
+	if c.AtLevel(3) {
+		codec.Map(c, &o.tickets, codec.Uint[uint64], codec.Uint[fsm.Ticket])
+	}
+}
+
+func (o *outcomes) setTicket(id uint64, ticket fsm.Ticket) {
+	if o.tickets == nil {
+		o.tickets = map[uint64]fsm.Ticket{}
+	}
+	o.tickets[id] = ticket
 }
 
 func codeRefusal(c *codec.Coder, r *fsm.Refusal) {
@@ -50,6 +61,7 @@ func codeRefusal(c *codec.Coder, r *fsm.Refusal) {
 func (o *outcomes) add(at fsm.Stamp, id uint64, refusal *fsm.Refusal) {
 	for len(o.order) > 0 && (len(o.order) >= OutcomesMax || at.AtMs-o.order[0].atMs > OutcomeKeptMs) {
 		delete(o.refusal, o.order[0].id)
+		delete(o.tickets, o.order[0].id)
 		o.order = o.order[1:]
 	}
 	if o.refusal == nil {

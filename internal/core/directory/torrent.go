@@ -172,7 +172,7 @@ func (r *Deletion) Code(c *codec.Coder) {
 }
 
 // DeleteTorrent unregisters a torrent and drops its info dictionary.
-var DeleteTorrent = action(5, func(d *Directory, _ fsm.Stamp, r *Deletion) error {
+var DeleteTorrent = action(5, func(d *Directory, at fsm.Stamp, r *Deletion) error {
 	torrent, err := d.torrent(r.InfoHash)
 	if err := cmp.Or(err, CheckText("reason", r.Reason, 0, ReasonBytesMax)); err != nil {
 		return err
@@ -182,5 +182,6 @@ var DeleteTorrent = action(5, func(d *Directory, _ fsm.Stamp, r *Deletion) error
 	}
 	torrent.File, torrent.Deleted, torrent.Privacy = 0, true, PrivacyUnknown
 	d.deletionReasons[r.InfoHash] = r.Reason
+	d.unlist(model.Unlisting{InfoHash: r.InfoHash, Deleted: true, AtMs: at.AtMs})
 	return nil
 })

@@ -9,20 +9,29 @@ type Unlisting struct {
 	Member       MemberID
 	LeechersOnly bool
 	AtMs         int64
+	// From feature level 3 on, it may instead say that the member was erased, or that the torrent InfoHash was deleted.
+	Erased, Deleted bool
+	InfoHash        InfoHash
 }
 
 // Code implements codec.Value.
 func (u *Unlisting) Code(c *codec.Coder) {
 	u.Number.Code(c)
 	u.Member.Code(c)
-	codec.Bool(c, &u.LeechersOnly)
+	codec.Flags(c, &u.LeechersOnly, &u.Erased, &u.Deleted)
 	codec.Int(c, &u.AtMs)
+	if u.Deleted {
+		u.InfoHash.Code(c)
+	}
 }
+
+// Withdraws reports whether it is an erasure or a deletion.
+func (u Unlisting) Withdraws() bool { return u.Erased || u.Deleted }
 
 // Unlistings is a list of them, in order of number.
 type Unlistings = codec.List[Unlisting, *Unlisting]
 
-// UnlistingNumber counts a cluster's unlistings from 1.
+// UnlistingNumber orders a cluster's unlistings. From feature level 3 on it is an fsm.Ticket.
 type UnlistingNumber uint64
 
 // Code implements codec.Value.

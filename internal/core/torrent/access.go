@@ -1,6 +1,7 @@
 package torrent
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 
@@ -15,11 +16,17 @@ import (
 // that the shard has applied. It passes over those up to that number.
 var Unlist = fsm.Command(60, (*Shard).unlistMembers).Since(model.Level2)
 
-func (s *Shard) unlistMembers(_ fsm.Stamp, unlistings *model.Unlistings) (model.UnlistingNumber, error) {
+func (s *Shard) unlistMembers(at fsm.Stamp, unlistings *model.Unlistings) (model.UnlistingNumber, error) {
+	if !s.policy.Has(model.Level3) && slices.ContainsFunc(*unlistings, model.Unlisting.Withdraws) {
+		return 0, errors.New("this shard has not reached feature level 3 yet")
+	}
 	leechersOnly := map[model.MemberID]bool{}
 	var members []model.MemberID
 	for _, u := range *unlistings {
-		if u.Number > s.lastUnlisting {
+		if u.Number > s.lastUnlisting && u.Withdraws() {
+			s.lastUnlisting = u.Number
+			s.withdraw(at, &u)
+		} else if u.Number > s.lastUnlisting {
 			only, known := leechersOnly[u.Member]
 			if !known {
 				members = append(members, u.Member)

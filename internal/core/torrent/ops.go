@@ -85,6 +85,6 @@ var table = fsm.NewTable[*Shard](
 	Spill, Unspill, ReadGauges, ReadRetention,
 	Scrape, Due, fsm.LongQuery(sealedCode, (*Shard).sealedEncoded), Tasks, fsm.Query(recordedCode, (*Shard).recorded),
 	Peers, ReadStats, Survey, FindCandidates, ReadSpend, WitnessHosts,
-	ReadChanges, ReadLeeching, ImportSnatches,
+	ReadChanges, ReadLeeching, ImportSnatches, ImportOnce,
 	Unlist, NotePasskeyUse, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadProgress,
 )

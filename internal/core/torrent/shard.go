@@ -41,6 +41,8 @@ type Shard struct {
 	agents        agentTable
 	tombstones    tombstones
 	lastUnlisting model.UnlistingNumber
+	withdrawals   model.Unlistings // the erasures and deletions of one horizon
+	imports       fsm.Fence
 	// sweepQueue holds every swarm, the longest unswept first.
 	sweepQueue []*swarm
 	// dormant holds the torrents whose swarm has expired.

@@ -81,6 +81,10 @@ func (s *Shard) codeHead(c *codec.Coder) {
 	if c.AtLevel(2) {
 		s.codeLevel2(c)
 	}
+	if c.AtLevel(3) {
+		s.withdrawals.Code(c)
+		s.imports.Code(c)
+	}
 }
 
 // codeHead codes all but the records.

@@ -1,0 +1,104 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// ImportWhole is Import from level 3 on. Each row takes effect in one step with its name
+// and its second hash. It returns the ticket for the import's steps in the shards, which is
+// zero if the import began below level 3. begun says that an earlier attempt passed the checks.
+func ImportWhole(caller fsm.Caller, act Act, rows *Rows, begun bool) (ticket fsm.Ticket, _ error) {
+	chunks := rows.chunks()
+	if !begun {
+		if err := rows.checkChunks(caller, chunks); err != nil {
+			return 0, err
+		}
+	}
+	for i := range chunks {
+		given, err := importWhole.Call(caller, fsm.Directory, &wholeChunk{chunkOf(act, chunks, i)})
+		if err != nil {
+			return 0, err
+		}
+		ticket = cmp.Or(ticket, given)
+	}
+	return ticket, nil
+}
+
+type wholeChunk struct{ importChunk }
+
+func (r *wholeChunk) Code(c *codec.Coder) {
+	r.act.Code(c)
+	r.rows.Code(c)
+	codec.Bool(c, &r.first)
+	for i := range r.rows.Members {
+		r.rows.Members[i].Rules.Code(c)
+		codec.String(c, &r.rows.Members[i].Name)
+	}
+	for i := range r.rows.Torrents {
+		r.rows.Torrents[i].Rules.Code(c)
+		codec.String(c, &r.rows.Torrents[i].Name)
+		codec.Optional(c, &r.rows.Torrents[i].V2Hash)
+	}
+}
+
+var importWhole = fsm.Command(185, func(d *Directory, at fsm.Stamp, r *wholeChunk) (fsm.Ticket, error) {
+	if ended, refusal := d.outcome(r.act.ID); ended {
+		return d.log.outcomes.tickets[r.act.ID], refusal
+	}
+	if !r.first {
+		// The import has begun, so an erasure that has come since is the later of the two.
+		r.rows.Members = slices.DeleteFunc(r.rows.Members, func(row MemberRow) bool {
+			member, err := d.member(row.ID)
+			return err == nil && member.Erased
+		})
+	}
+	err := d.carry(at, r.act.ID, d.ridersOf(&r.rows), func() error { return d.importChunk(at, &r.importChunk) })
+	switch {
+	case err == nil && r.first:
+		return d.giveTicket(at, r.act.ID), nil
+	case err != nil && !r.first:
+		refusal := &fsm.Refusal{Kind: fsm.Conflict, Message: err.Error() + "; that changed during the import, of which a part has taken effect"}
+		if r.act.ID != 0 {
+			d.log.outcomes.add(at, r.act.ID, refusal)
+		}
+		return 0, refusal
+	}
+	return 0, err
+}).Since(model.Level3)
+
+// ridersOf leaves out those of the rows that are passed over, since their torrents stay deleted.
+func (s *state) ridersOf(rows *Rows) *Riders {
+	revived := map[model.InfoHash]bool{}
+	return rows.Riders(func(row *TorrentRow) bool {
+		revived[row.InfoHash] = revived[row.InfoHash] || row.Rules.Revive
+		return revived[row.InfoHash] || !s.deleted(row.InfoHash)
+	})
+}
+
+// Riders returns the members' names, and the names and second hashes of the torrents that are wanted.
+func (r *Rows) Riders(wanted func(*TorrentRow) bool) *Riders {
+	riders := new(Riders)
+	for i := range r.Members {
+		if row := &r.Members[i]; row.Name != "" {
+			riders.Names = append(riders.Names, Name{Member: row.ID, Text: row.Name})
+		}
+	}
+	for i := range r.Torrents {
+		row := &r.Torrents[i]
+		if !wanted(row) {
+			continue
+		}
+		if row.Name != "" {
+			riders.Names = append(riders.Names, Name{InfoHash: row.InfoHash, Text: row.Name})
+		}
+		if row.V2Hash != nil {
+			riders.Hybrids = append(riders.Hybrids, Hybrid{V1: row.InfoHash, V2: *row.V2Hash})
+		}
+	}
+	return riders
+}
