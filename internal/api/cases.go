@@ -41,7 +41,7 @@ type CaseList struct {
 	Open     int    `json:"open"`
 	Closed   int    `json:"closed" help:"Cases whose members are all banned."`
 	WithBans int    `json:"with_bans" help:"Cases, open or closed, that have a banned member."`
-	Referred int    `json:"referred" help:"Open cases that wait for staff: earlier convictions, and members that need a new passkey."`
+	Referred int    `json:"referred" help:"Open cases that wait for staff: earlier convictions, members that need a new passkey, and those that failed audits which were not dialled."`
 	Cases    []Case `json:"cases" help:"Up to 200 open ones, by withheld bytes."`
 }
 
@@ -87,7 +87,7 @@ func pageAfter[T any](items []T, after uint32) []T {
 
 // waitsForStaff is true of an earlier conviction even if the member is banned for it.
 func waitsForStaff(a *ledger.Account) bool {
-	return a.Referral() == ruling.ReferralEarlierConviction || a.Referral() == ruling.ReferralNewPasskey && !a.Banned
+	return a.Referral() == ruling.ReferralEarlierConviction || (a.Referral() == ruling.ReferralNewPasskey || a.Referral() == ruling.ReferralNotDialled) && !a.Banned
 }
 
 func (s *Service) caseGroups() ([][]*ledger.Account, error) {
@@ -114,7 +114,7 @@ func caseOf(group []*ledger.Account, policy *model.Policy) Case {
 	summary := Case{ID: group[0].Member, Reason: group[0].Reason(policy)}
 	for _, a := range group {
 		summary.Members = append(summary.Members, a.Member)
-		summary.Standing, summary.Referral = max(summary.Standing, a.Standing), max(summary.Referral, a.Referral())
+		summary.Standing, summary.Referral = max(summary.Standing, a.Standing), ruling.MorePressing(summary.Referral, a.Referral())
 		summary.Withheld, summary.Claimed = model.Add(summary.Withheld, a.Withheld()), model.Add(summary.Claimed, a.Claimed)
 		if a.Standing == judge.Convicted {
 			summary.Convicted++

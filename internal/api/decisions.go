@@ -100,6 +100,7 @@ func (s *Service) copyStanding(act directory.Act, account *ledger.Account) error
 var referralNotices = map[judge.Referral]string{
 	ruling.ReferralEarlierConviction: "Convicted under the earlier rules, and now a suspect. Pardon, dismiss, or ban on your own judgment.",
 	ruling.ReferralNewPasskey:        "Closed audits reached the bar, and credit is stopped. The passkey may be stolen: give the member a new one.",
+	ruling.ReferralNotDialled:        "Closed audits that witnesses did not dial reached the bar. A neighbour at its address can cause that. Dismiss, or ban on your own judgment.",
 }
 
 // refreshStanding corrects a copy that a listing showed to differ. It reads the account

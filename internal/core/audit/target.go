@@ -56,7 +56,7 @@ func (r *round) trialsWanted(t *target) int {
 	switch {
 	case t.Bets == conviction.AtBar && t.passkey == t.Stopped:
 		return 0 // no bet under this passkey can add anything
-	case t.suspected() && t.Bets != conviction.Proven:
+	case t.suspected() && t.Bets != conviction.Proven && (t.ordered || !t.Referred):
 		return auditsMax
 	case t.Due || t.Held > 0 && r.nowMs-t.TriedAtMs >= restIntervals*r.policy.IntervalMs:
 		return 1

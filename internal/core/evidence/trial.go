@@ -26,7 +26,8 @@ type TrialResult struct {
 	Number  uint64
 	Passkey model.PasskeyTag
 	End     TrialEnd
-	// Dialled is set if the witness dialled the endpoint that the member announced.
+	// Dialled is set if the witness dialled the endpoint that the member announced. Below feature
+	// level 3 it is not set together with Spoiled.
 	Dialled bool
 	// Spoiled is set if someone else may have taken the request or shared the counter,
 	// so that a bet on the trial is lost.

@@ -55,13 +55,16 @@ func (r *Record) CodeHead(c *codec.Coder) {
 	r.CodeTotals(c)
 }
 
-// Upgrade converts the record, if it is of version 1 and the policy is not.
+// Upgrade converts the record to the rules of the policy's feature level.
 func (r *Record) Upgrade(policy *model.Policy) {
-	if r.converted || !policy.Has(model.Level2) {
+	if !policy.Has(model.Level2) {
 		return
 	}
-	r.second().Convert(new(r.v1.Handover()), policy)
-	r.converted, r.v1 = true, v1.State{}
+	if !r.converted {
+		r.second().Convert(new(r.v1.Handover()), policy)
+		r.converted, r.v1 = true, v1.State{}
+	}
+	r.second().UpgradeBets(policy)
 }
 
 // Apply judges one finding, whose usage must have been passed to Claim before. custody

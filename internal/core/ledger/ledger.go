@@ -157,7 +157,7 @@ var SetPolicy = fsm.Command(2, func(s *Shard, at fsm.Stamp, policy *model.Policy
 			s.sweep = sweep{voiding: append(s.sweep.voiding, id)}
 		}
 	}
-	switches := policy.Has(model.Level2) && !s.policy().Has(model.Level2)
+	switches := policy.FeatureLevel() > s.policy().FeatureLevel()
 	s.policies = append(s.policies, *policy)
 	if switches {
 		s.reopenConvictions(at.AtMs)
@@ -165,14 +165,17 @@ var SetPolicy = fsm.Command(2, func(s *Shard, at fsm.Stamp, policy *model.Policy
 	return codec.Empty{}, nil
 })
 
-// reopenConvictions turns version 1's convictions into suspects' cases. All other records
-// are converted by their next step.
+// reopenConvictions brings the convicted, and those whose bets have reached the bar, under the rules of
+// a new feature level. All other records are converted by their next step.
 func (s *Shard) reopenConvictions(atMs int64) {
 	for i := range s.accounts.rows {
-		if s.accounts.rows[i].standing != judge.Convicted {
+		if s.accounts.rows[i].standing == judge.Good {
 			continue
 		}
 		account := s.accounts.at(&s.accounts.rows[i])
+		if account.Standing != judge.Convicted && !account.Referral().StopsCredit() {
+			continue
+		}
 		s.take(&account, &Step{Kind: StepNewRules, AtMs: atMs})
 		s.save(atMs, &account)
 	}

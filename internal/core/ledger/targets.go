@@ -53,6 +53,8 @@ type Target struct {
 	// Usable is set if it has lately had a usable trial, and Due if it has claimed upload
 	// since its last trial and that is long ago.
 	Usable, Due bool
+	// Referred is set if staff have its case because it cannot be dialled, so that more trials add little.
+	Referred bool
 	// TriedAtMs is when its last trial was assigned, or zero.
 	TriedAtMs int64
 	Bets      conviction.Status
@@ -66,7 +68,7 @@ func (t *Target) Code(c *codec.Coder) {
 	codec.Uint(c, &t.Standing)
 	codec.Int(c, &t.Held)
 	codec.Int(c, &t.Judged)
-	codec.Flags(c, &t.Usable, &t.Due)
+	codec.Flags(c, &t.Usable, &t.Due, &t.Referred)
 	codec.Int(c, &t.TriedAtMs)
 	codec.Uint(c, &t.Bets)
 	codec.Uint(c, &t.Stopped)
@@ -115,6 +117,7 @@ func (s *Shard) auditTargets(r *TargetsRequest) func() Targets {
 				account.decode(&c, p.account)
 				target.Standing, target.Held, target.Judged = account.Standing, account.JudgedHeld(), account.Judged
 				target.Bets, target.Stopped = account.Conviction().Status(), account.Conviction().StoppedPasskey()
+				target.Referred = account.Conviction().CalledAtBar() && account.Conviction().OnlyCalled()
 			}
 			targets = append(targets, target)
 		}

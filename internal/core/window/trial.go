@@ -106,8 +106,8 @@ func (t *trial) end(clock *Clock, policy *model.Policy) (end evidence.TrialEnd, 
 	return evidence.TrialMissing, late
 }
 
-// reachedTheMember reports whether the request can only have gone to the member: over
-// the witness's own dial, or over the only connection that followed the naming reply.
+// reachedTheMember reports whether the request went over the witness's own dial, or over the only
+// connection that followed the naming reply. Even that one may be a neighbour's, and so convicts nobody.
 func (t *trial) reachedTheMember(policy *model.Policy) bool {
 	if t.report.Dialled {
 		return t.ports == nil && t.report.Connections == 0
@@ -126,7 +126,7 @@ func (t *trial) result(end evidence.TrialEnd, nowMs int64, policy *model.Policy)
 	}
 	if end == evidence.TrialFinished {
 		result.Spoiled = t.shared || !t.reachedTheMember(policy)
-		result.Dialled = t.report.Dialled && !result.Spoiled
+		result.Dialled = t.report.Dialled && (!result.Spoiled || policy.Has(model.Level3))
 	}
 	if t.endedAtMs == 0 {
 		result.ToMs = nowMs

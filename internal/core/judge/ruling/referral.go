@@ -6,7 +6,7 @@ type Referral uint8
 // The referrals.
 const (
 	ReferralNone Referral = iota
-	// ReferralEarlierConviction is a conviction by version 1.
+	// ReferralEarlierConviction is a conviction under rules that could convict an honest member.
 	ReferralEarlierConviction
 	// ReferralBanned is a ban on staff's own judgment.
 	ReferralBanned
@@ -16,10 +16,12 @@ const (
 	ReferralNewPasskey
 	// ReferralConvictionPending is proof that waits for a verdict that may convict.
 	ReferralConvictionPending
+	// ReferralNotDialled is evidence at the bar from trials that a neighbour at the member's address may have taken.
+	ReferralNotDialled
 )
 
 func (r Referral) String() string {
-	return nameOf(r, "none", "earlier_conviction", "banned_on_judgment", "passkey_replaced", "needs_new_passkey", "conviction_pending")
+	return nameOf(r, "none", "earlier_conviction", "banned_on_judgment", "passkey_replaced", "needs_new_passkey", "conviction_pending", "not_dialled")
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -27,10 +29,18 @@ func (r Referral) MarshalText() ([]byte, error) { return []byte(r.String()), nil
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (r *Referral) UnmarshalText(text []byte) error {
-	return parseName(r, ReferralConvictionPending, text)
+	return parseName(r, ReferralNotDialled, text)
 }
 
-// StopsCredit reports whether the closed audits have reached the bar.
+// MorePressing returns the one of two referrals that staff should see first.
+func MorePressing(a, b Referral) Referral {
+	if a.StopsCredit() && !b.StopsCredit() || a.StopsCredit() == b.StopsCredit() && a > b {
+		return a
+	}
+	return b
+}
+
+// StopsCredit reports whether the closed audits that witnesses dialled have reached the bar.
 func (r Referral) StopsCredit() bool {
 	return r == ReferralNewPasskey || r == ReferralConvictionPending
 }

@@ -21,6 +21,18 @@ func (r *Record) ObserveTrials(f *evidence.Finding, passkeyUse conviction.Passke
 	}
 }
 
+// UpgradeBets brings the bets to the policy's rules. A case that no longer stands under them goes to staff.
+func (r *Record) UpgradeBets(policy *model.Policy) {
+	wasProven, wasAtBar := r.proven(), r.atBar()
+	r.guilt.Upgrade(policy)
+	switch {
+	case r.Standing == ruling.Convicted && wasProven && !r.proven():
+		r.Standing, r.ConvictedAtMs, r.referral = ruling.Suspect, 0, ruling.ReferralEarlierConviction
+	case wasAtBar && !r.atBar() && !r.KeepsBan():
+		r.referral = ruling.ReferralNotDialled
+	}
+}
+
 // Conviction returns the bets, for reading.
 func (s *State) Conviction() *conviction.Record { return &s.guilt }
 
@@ -28,14 +40,20 @@ func (s *State) proven() bool { return s.guilt.Status() == conviction.Proven }
 
 func (s *State) atBar() bool { return s.proven() || s.guilt.Status() == conviction.AtBar }
 
-func (s *State) auditsSuspicious() bool { return s.guilt.LogEValue() >= exact.Log(suspiciousEValue) }
+func (s *State) auditsSuspicious() bool {
+	return max(s.guilt.LogEValue(), s.guilt.CalledLogEValue()) >= exact.Log(suspiciousEValue)
+}
 
 // Evidence returns the case against the member.
 func (r *Record) Evidence(policy *model.Policy) ruling.Evidence {
 	bets := r.guilt.Summary(policy)
+	var called *ruling.CalledBets
+	if s := r.guilt.CalledSummary(policy); s.Wins+s.Losses > 0 {
+		called = &ruling.CalledBets{LogE: ruling.Hundredths(r.guilt.CalledLogEValue()), Hosts: len(s.Hosts), Wins: s.Wins, Losses: s.Losses}
+	}
 	return ruling.Evidence{
 		ClosedLogE: ruling.Hundredths(r.guilt.LogEValue()), Threshold: ruling.Hundredths(bets.LogThreshold),
 		BackedRatio: ruling.Hundredths(r.belief.BackedRatio()), Swarms: r.gaps.Swarms(), Hosts: len(bets.Hosts),
-		Wins: bets.Wins, Losses: bets.Losses, Passed: r.guilt.Passed(), Isolations: r.isolations.Summary(),
+		Wins: bets.Wins, Losses: bets.Losses, Passed: r.guilt.Passed(), Called: called, Isolations: r.isolations.Summary(),
 	}
 }

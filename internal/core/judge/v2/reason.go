@@ -115,6 +115,9 @@ func (r *Record) referralReason() string {
 			"and is convicted only if the same happens under that.", steadyMultiple)
 	case ruling.ReferralRetesting:
 		return "Checks found inflated claims under this account's old passkey, which someone else may have used. Credit goes on under the new one, which is being checked."
+	case ruling.ReferralNotDialled:
+		return fmt.Sprintf("Staff are asked to judge this account, because %s. That is not proof, since those checks may have reached someone else "+
+			"at its address. Its backed bytes are still paid.", steadyMultiple)
 	case ruling.ReferralEarlierConviction:
 		return "This account was convicted under earlier rules, which could convict honest members. It is a suspect until staff decide."
 	case ruling.ReferralBanned, ruling.ReferralNone:

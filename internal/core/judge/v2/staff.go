@@ -15,6 +15,8 @@ func (r *Record) Referral() ruling.Referral {
 		return ruling.ReferralConvictionPending
 	case r.atBar():
 		return ruling.ReferralNewPasskey
+	case r.guilt.CalledAtBar() && !r.KeepsBan():
+		return ruling.ReferralNotDialled
 	}
 	return r.referral
 }
@@ -32,6 +34,7 @@ func (r *Record) Pardon(nowMs int64) ruling.Entry {
 // Dismiss closes a suspect's case until new claims go unbacked. Held bytes stay held.
 func (r *Record) Dismiss() {
 	r.backing.dismissed, r.streak, r.referral = r.backing.unbacked, streak{}, ruling.ReferralNone
+	r.guilt.DismissCalled()
 	r.reviewStanding()
 }
 

@@ -40,6 +40,12 @@
 // only if the passkey was used from one endpoint alone, and witnesses dialled that endpoint
 // in every winning bet. Otherwise the bets under a new passkey must reach the bar again.
 //
+// # Trials that the member's address called
+//
+// Where the witness's dial fails, whoever calls its port from the member's address gets the request. A
+// neighbour on a NAT or a VPN can do that, read t and download a multiple of it. So from feature level 3 such
+// trials have a book of their own (called.go), whose bar only refers the member to staff.
+//
 // # Invariants
 //
 // Trials are judged in the order of their numbers, whatever order they arrive in. No slot and
@@ -50,7 +56,6 @@
 package conviction
 
 import (
-	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -95,38 +100,31 @@ func (cu *PasskeyUse) Code(c *codec.Coder) {
 // Record is one member's evidence. The zero Record is a new member's.
 type Record struct {
 	queue
-	forecast
-	stake
+	// book has the bets that can convict, and called those on trials that the member's address called.
+	book
+	called book
+	// apart is set once the record keeps the two apart.
+	apart bool
 	// passed counts the trials that finished with no excess.
 	passed int64
-	// otherAtMs is the PasskeyUse.OtherAtMs that the bets were made under.
-	otherAtMs int64
 	// resetAtMs is when the member was last pardoned. Trials that opened earlier are ignored.
 	resetAtMs int64
-	// Trials with numbers up to uncertainTo each lose a slot. After a pardon it is
-	// untilNextResult, since only a result brings the count of numbers.
-	uncertainTo uint64
 }
-
-const untilNextResult = math.MaxUint64
 
 // Code implements codec.Value.
 func (r *Record) Code(c *codec.Coder) {
 	codec.Uint(c, &r.judged)
 	codec.Int(c, &r.passed)
 	codec.Int(c, &r.resetAtMs)
-	// Most members have never had a usable trial.
-	eventful := len(r.waiting)+len(r.multiples)+len(r.bets) > 0 || r.dropped+r.opened > 0 || r.uncertainTo > 0
-	codec.Bool(c, &eventful)
-	if !eventful {
-		return
+	eventful, called := len(r.waiting) > 0 || r.eventful(), r.called.eventful()
+	codec.Flags(c, &eventful, &r.apart, &called)
+	if eventful {
+		codec.Slice(c, &r.waiting)
+		r.codeBook(c)
 	}
-	codec.Slice(c, &r.waiting)
-	codec.Slice(c, &r.multiples)
-	codec.Slice(c, &r.armed)
-	r.codeBets(c)
-	codec.Int(c, &r.otherAtMs)
-	codec.Uint(c, &r.uncertainTo)
+	if called {
+		r.called.codeBook(c)
+	}
 }
 
 // Observe takes one finding's trials, and judges all whose turn has come. A finding with none
@@ -135,9 +133,9 @@ func (r *Record) Observe(hash model.InfoHash, trials []evidence.Trial, passkeyUs
 	if len(trials) == 0 {
 		return
 	}
-	if r.uncertainTo == untilNextResult {
-		r.uncertainTo = passkeyUse.Numbered
-	}
+	r.Upgrade(policy)
+	r.noteNumbered(passkeyUse.Numbered)
+	r.called.noteNumbered(passkeyUse.Numbered)
 	for i := range trials {
 		if trials[i].Kind == model.AuditTrial {
 			r.enqueue(&trials[i], hash, passkeyUse, nowMs)
@@ -148,78 +146,23 @@ func (r *Record) Observe(hash model.InfoHash, trials []evidence.Trial, passkeyUs
 		if !ok {
 			return
 		}
-		if lost > 0 || next.Stale || next.FromMs < r.resetAtMs {
-			r.loseSlotsTo(passkeyUse.Numbered)
-			r.skip(lost)
+		t := turn{queued: next, lost: lost, numbered: passkeyUse.Numbered, pardoned: next.FromMs < r.resetAtMs}
+		if r.apart {
+			r.enterApart(&t, policy)
+		} else {
+			r.enter(&t, policy)
 		}
-		// Nobody knows which swarms those were in, so each is a lost bet if any could be one.
-		for lost = min(lost, betsMax); lost > 0 && len(r.armed) > 0; lost-- {
-			r.add(bet{passkey: next.Passkey}, policy)
-		}
-		if forgot := r.judge(&next, policy); forgot {
-			r.loseSlotsTo(passkeyUse.Numbered)
+		if t.Passed() && !t.pardoned {
+			r.passed++
 		}
 	}
 }
 
-// loseSlotsTo gives up the vacant slots, and those of all trials up to a number.
-func (r *Record) loseSlotsTo(number uint64) {
-	r.uncertainTo = max(r.uncertainTo, number)
-	for i := range r.armed {
-		r.setVacant(i, 0)
-	}
-}
-
-// takeSlot returns the slot that a trial fills, or zero.
-func (r *Record) takeSlot(t *queued, armed int) (slot uint64) {
-	switch {
-	case t.Number <= r.uncertainTo:
-		r.skip(1)
-		return 0
-	case armed < 0 || t.First:
-		return 0
-	}
-	slot = r.armed[armed].vacant
-	if slot == 0 {
-		slot = r.open(t.Host)
-	}
-	if t.End == evidence.TrialDiscarded {
-		r.setVacant(armed, slot)
-		return 0
-	}
-	r.setVacant(armed, 0)
-	return slot
-}
-
-// judge reports whether the forecast had to forget something.
-func (r *Record) judge(t *queued, policy *model.Policy) (forgot bool) {
-	armed := r.findArmed(t.swarm)
-	slot := r.takeSlot(t, armed)
-	if t.FromMs < r.resetAtMs {
-		return false
-	}
-	r.notePasskey(t.Passkey)
-	if t.End == evidence.TrialDiscarded {
-		return false
-	}
-	if armed >= 0 {
-		if t.passkeyUse.OtherAtMs != r.otherAtMs {
-			r.otherAtMs = t.passkeyUse.OtherAtMs
-			r.noteNewEndpoint()
-		}
-		multiple, _ := t.Multiple()
-		expected := r.expect(t)
-		matches := multiple >= expected/math.Sqrt2 && multiple < expected*math.Sqrt2
-		won := matches && t.End == evidence.TrialFinished && !t.Spoiled
-		r.add(bet{
-			host: t.Host, passkey: t.Passkey, slot: slot,
-			won: won, sole: won && t.Dialled && t.passkeyUse.Sole, voided: policy.Revokes(t.Host),
-		}, policy)
-	}
-	if t.Passed() {
-		r.passed++
-	}
-	return t.End == evidence.TrialFinished && r.learn(t)
+// Void removes a revoked host's wins and keeps its losses, and reports whether it had any
+// wins. The status is then what the remaining bets would have led to.
+func (r *Record) Void(host model.HostID, policy *model.Policy) bool {
+	dialled, called := r.void(host, policy), r.called.void(host, policy)
+	return dialled || called
 }
 
 // Status returns how far the bets have come.
@@ -234,8 +177,9 @@ func (r *Record) Passed() int64 { return r.passed }
 // Reset forgets the evidence, for a pardon. Trials, bets and slots keep their numbers, so that
 // the member's risk over its whole life stays within α.
 func (r *Record) Reset(nowMs int64) {
-	kept := stake{slots: slots{opened: r.opened}, dropped: r.dropped + uint64(len(r.bets))}
-	*r = Record{queue: r.queue, stake: kept, resetAtMs: nowMs, uncertainTo: untilNextResult}
+	r.reset()
+	r.DismissCalled()
+	r.passed, r.resetAtMs = 0, nowMs
 }
 
 // Summary describes the bets for staff.
@@ -247,13 +191,13 @@ type Summary struct {
 	LogThreshold float64
 }
 
-// Summary describes the bets that the record still holds.
-func (r *Record) Summary(policy *model.Policy) Summary {
+// Summary describes the bets that the book still holds.
+func (b *book) Summary(policy *model.Policy) Summary {
 	s := Summary{LogThreshold: exact.Log(inverseAlpha(policy))}
-	for _, b := range r.bets {
-		switch b.points() {
+	for _, one := range b.bets {
+		switch one.points() {
 		case +1:
-			s.Wins, s.Hosts = s.Wins+1, append(s.Hosts, b.host)
+			s.Wins, s.Hosts = s.Wins+1, append(s.Hosts, one.host)
 		case -1:
 			s.Losses++
 		}

@@ -142,20 +142,23 @@ func (s *stake) eValue(policy *model.Policy) float64 {
 	return min(best, s.slots.eValue(bets, points))
 }
 
-// Void removes a revoked host's wins and keeps its losses, and reports whether it had any
-// wins. The status is then what the remaining bets would have led to.
-func (s *stake) Void(host model.HostID, policy *model.Policy) bool {
+func (s *stake) void(host model.HostID, policy *model.Policy) bool {
 	if !slices.ContainsFunc(s.bets, func(b bet) bool { return b.host == host && b.points() > 0 }) {
 		return false
 	}
+	s.replay(policy, func(b *bet) { b.voided = b.voided || b.host == host })
+	return true
+}
+
+// replay amends each bet, and makes the status what they would then have led to.
+func (s *stake) replay(policy *model.Policy, amend func(*bet)) {
 	before := *s
 	*s = stake{slots: before.slots, dropped: before.dropped}
 	for _, b := range before.bets {
-		b.voided = b.voided || b.host == host
+		amend(&b)
 		s.add(b, policy)
 	}
 	if s.status == AtBar && before.status == Retesting && s.stopped == before.stopped {
 		s.status, s.logValue = Retesting, 0 // the new passkey has had no bet yet
 	}
-	return true
 }

@@ -1,0 +1,66 @@
+package conviction
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// enterApart gives a finished trial to the book of its kind, and to the other as a discarded one.
+// The kind is settled before the request is sent, so whoever steers it knows no more than one who has
+// a trial discarded. A missing trial may be of either kind, and is a lost bet in both.
+func (r *Record) enterApart(t *turn, policy *model.Policy) {
+	dialled, called := *t, *t
+	called.Passkey = 0 // a new passkey gives the member no new neighbours
+	switch {
+	case t.End != evidence.TrialFinished:
+	case t.Dialled:
+		called.End = evidence.TrialDiscarded
+	default:
+		dialled.End = evidence.TrialDiscarded
+	}
+	r.enter(&dialled, policy)
+	if _, usable := called.Multiple(); usable || r.called.eventful() {
+		r.called.enter(&called, policy)
+	}
+}
+
+// Upgrade brings the record to the rules of feature level 3, once the policy has them.
+//
+// Until then a bet recorded only whether witnesses had dialled the passkey's sole endpoint. Any other win
+// may have been a neighbour's doing, and is removed. The status is what the remaining bets would have led to.
+func (r *Record) Upgrade(policy *model.Policy) {
+	if r.apart || !policy.Has(model.Level3) {
+		return
+	}
+	r.apart = true
+	doubtful := func(b bet) bool { return b.won && !b.sole }
+	if slices.ContainsFunc(r.bets, doubtful) {
+		r.replay(policy, func(b *bet) {
+			if doubtful(*b) {
+				b.voided, b.sole = true, true // so that it neither counts nor asks for a new passkey
+			}
+		})
+	}
+}
+
+// CalledAtBar reports whether the trials in which the member's address called the witness have
+// reached the bar. That is for staff to judge, and stops no credit.
+func (r *Record) CalledAtBar() bool { return r.called.status != Below }
+
+// OnlyCalled reports whether no trial that witnesses dialled has left a swarm in which the next is a bet.
+func (r *Record) OnlyCalled() bool { return len(r.armed) == 0 }
+
+// CalledSummary describes the bets on those trials.
+func (r *Record) CalledSummary(policy *model.Policy) Summary { return r.called.Summary(policy) }
+
+// CalledLogEValue is their LogEValue.
+func (r *Record) CalledLogEValue() float64 { return r.called.LogEValue() }
+
+// DismissCalled forgets them.
+func (r *Record) DismissCalled() {
+	if r.called.eventful() {
+		r.called.reset()
+	}
+}
