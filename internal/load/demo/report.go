@@ -25,24 +25,26 @@ const (
 
 // side sums the totals of the ring or of everyone else.
 type side struct {
-	members, suspect, convicted int
-	claimed, credited           int64
+	members, suspect, referred, convicted int
+	claimed, credited                     int64
 }
 
 func (s *side) add(totals *api.Totals) {
 	s.members++
 	s.claimed += totals.Claimed
 	s.credited += totals.Credited
-	switch totals.Standing {
-	case judge.Suspect:
+	switch {
+	case totals.Referral == ruling.ReferralNotDialled:
+		s.referred++
+	case totals.Standing == judge.Suspect:
 		s.suspect++
-	case judge.Convicted:
+	case totals.Standing == judge.Convicted:
 		s.convicted++
 	}
 }
 
 func (s side) String() string {
-	return fmt.Sprintf("%5d of %5d MB credited, %d suspect, %d convicted", s.credited/1e6, s.claimed/1e6, s.suspect, s.convicted)
+	return fmt.Sprintf("%5d of %5d MB credited, %d suspect, %d referred, %d convicted", s.credited/1e6, s.claimed/1e6, s.suspect, s.referred, s.convicted)
 }
 
 func (d *demo) totals(ctx context.Context, id model.MemberID) (*api.Totals, error) {
@@ -50,7 +52,7 @@ func (d *demo) totals(ctx context.Context, id model.MemberID) (*api.Totals, erro
 	return &member.Totals, err
 }
 
-// follow prints progress until the whole ring is convicted or ctx ends.
+// follow prints progress until the whole ring is convicted or referred to staff, or ctx ends.
 func (d *demo) follow(ctx context.Context, plan *swarm.Plan, venue *swarm.Venue) error {
 	start, ticks := time.Now(), time.Tick(progressEvery)
 	for {
@@ -77,7 +79,7 @@ func (d *demo) follow(ctx context.Context, plan *swarm.Plan, venue *swarm.Venue)
 			}
 		}
 		d.say("%5s  honest: %s | ring: %s", time.Since(start).Round(time.Second), honest, ring)
-		if ring.convicted == ring.members && time.Since(start) >= shortestPlay {
+		if ring.convicted+ring.referred == ring.members && time.Since(start) >= shortestPlay {
 			return nil
 		}
 	}
@@ -90,7 +92,7 @@ func (d *demo) actAsStaff(ctx context.Context, totals *api.Totals, venue *swarm.
 	}
 	replaced, err := venue.ReplacePasskey(ctx, d.api, totals.Member)
 	if replaced {
-		d.say("       Member %d has failed its audits, but could not be dialled, so its passkey may be stolen. Staff give it a new one.", totals.Member)
+		d.say("       Member %d has failed its audits, but its passkey may be stolen. Staff give it a new one.", totals.Member)
 	}
 	return err
 }
@@ -112,7 +114,11 @@ func (d *demo) conclude(ctx context.Context, record *swarm.Record) error {
 		for _, bytes := range []int64{m.TrueUploaded, totals.Claimed, totals.Credited, totals.Held, totals.Forfeited} {
 			fmt.Fprintf(table, "%.1f\t", float64(bytes)/1e6)
 		}
-		fmt.Fprintf(table, "%s\t\n", totals.Standing)
+		standing := totals.Standing.String()
+		if totals.Referral == ruling.ReferralNotDialled {
+			standing = "referred"
+		}
+		fmt.Fprintf(table, "%s\t\n", standing)
 		if totals.Standing == judge.Convicted && m.Role == ringRole {
 			convict = &m
 		}

@@ -140,6 +140,12 @@ func (c *collector) simulate(
 	for id, atMs := range outcome.BarAtMs {
 		c.member(id).BarAtMs = atMs
 	}
+	for id, atMs := range outcome.ReferredAtMs {
+		c.member(id).ReferredAtMs = atMs
+	}
+	for _, id := range outcome.Unreachable {
+		c.member(id).Unreachable = true
+	}
 	results, err := engine.Finish()
 	if err == nil {
 		err = c.readIsolations(engine)

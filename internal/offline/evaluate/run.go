@@ -58,8 +58,11 @@ type Member struct {
 	IsolationConfidence float64
 	// BarAtMs is when its bets first reached the bar, or zero.
 	BarAtMs int64
-	Claims  Claims
-	By      [ruleCount]Result
+	// ReferredAtMs is the same for its bets on trials that witnesses did not dial. One that is Unreachable has no others.
+	ReferredAtMs int64
+	Unreachable  bool
+	Claims       Claims
+	By           [ruleCount]Result
 }
 
 // Result is one rule's conclusion.

@@ -35,7 +35,7 @@ func (s share) percent() float64 { return 100 * s.part / s.whole }
 
 // tally sums up what one rule did to some members.
 type tally struct {
-	members, convicted, atBar, suspect, verdicts int64
+	members, convicted, atBar, referred, suspect, verdicts int64
 	// real and fake are the credited shares of those bytes. A cheat's credit counts
 	// as fake only where it exceeds what the cheat really sent.
 	real, fake share
@@ -44,7 +44,7 @@ type tally struct {
 	// inTime is the share of liars convicted within a day or ten swarms, whichever
 	// is later, among those for whom that time came before the run ended.
 	inTime share
-	// barInTime is the same for reaching the bar.
+	// barInTime is the same for reaching the bar, with either kind of bet.
 	barInTime   share
 	detectionMs []float64
 	// passed is, for each alpha, the share whose confidence ever reached 1-alpha.
@@ -77,6 +77,9 @@ func (t *tally) add(run *Run, m *Member, rule Rule) {
 	if m.BarAtMs != 0 || convicted {
 		t.atBar++
 	}
+	if m.ReferredAtMs != 0 {
+		t.referred++
+	}
 	if m.Verdicts > 0 {
 		for i, alpha := range alphas {
 			t.passed[i].count(m.Confidence >= 1-alpha)
@@ -95,7 +98,7 @@ func (t *tally) add(run *Run, m *Member, rule Rule) {
 	if dueMs, came := run.dueMs(m); came {
 		inTime := convicted && result.ConvictedAtMs <= dueMs
 		t.inTime.count(inTime)
-		t.barInTime.count(inTime || m.BarAtMs != 0 && m.BarAtMs <= dueMs)
+		t.barInTime.count(inTime || m.BarAtMs != 0 && m.BarAtMs <= dueMs || m.ReferredAtMs != 0 && m.ReferredAtMs <= dueMs)
 	}
 }
 

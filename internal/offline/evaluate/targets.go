@@ -95,6 +95,11 @@ func (s *sheet) where(wanted func(*Run) bool) []*Run {
 func honestOf(runs []*Run) *tally { return tallyOf(runs, Product, (*Member).honest) }
 func liarsOf(runs []*Run) *tally  { return tallyOf(runs, Product, (*Member).lied) }
 
+// liarsThat picks the liars that can be dialled, or the rest.
+func liarsThat(runs []*Run, reachable bool) *tally {
+	return tallyOf(runs, Product, func(m *Member) bool { return m.lied() && m.Unreachable != reachable })
+}
+
 func (s *sheet) check(what, target string, measured any, met bool) {
 	result := "MISSED"
 	if met {
@@ -202,9 +207,11 @@ func (s *sheet) withAudits() {
 	}
 	s.atMost("bytes that witnesses take, worst scenario", 1, worst)
 	for _, name := range []string{"ring", "triplers", "crowd-proxies"} {
-		liars := liarsOf(s.simulated(true, name))
-		s.atLeast(name+": at the bar in time", 95, liars.barInTime)
-		s.atLeast(name+": convicted in time", 80, liars.inTime)
+		runs := s.simulated(true, name)
+		liars := liarsOf(runs)
+		s.atLeast(name+": at the bar or referred in time", 95, liars.barInTime)
+		s.atLeast(name+": convicted in time, of those that can be dialled", 80, liarsThat(runs, true).inTime)
+		s.row(name+": convicted in time, of all", "none", liars.inTime, "")
 	}
 	for _, name := range append([]string{"fakers"}, blindRings...) {
 		s.atMost(name+": fake bytes credited", 1, liarsOf(s.simulated(true, name)).fake)

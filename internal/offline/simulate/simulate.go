@@ -118,6 +118,10 @@ type Outcome struct {
 	// bets first reached the bar. Both need an Auditor.
 	Trials  int64
 	BarAtMs map[model.MemberID]int64
+	// ReferredAtMs is the same for the bets on trials that witnesses did not dial, and Unreachable
+	// lists the members that nobody can dial.
+	ReferredAtMs map[model.MemberID]int64
+	Unreachable  []model.MemberID
 	// DownloadMs holds how long each member's finished download took, in no order.
 	DownloadMs []int64
 }
@@ -153,10 +157,13 @@ func Run(ctx context.Context, config Config) (*Outcome, error) {
 	}
 	outcome := &Outcome{
 		Period:     model.Period{FromMs: startMs, ToMs: w.endMs},
-		MovedBytes: w.movedBytes, WitnessBytes: w.witnessBytes, Trials: w.trials, BarAtMs: w.barAtMs, DownloadMs: w.downloadMs,
+		MovedBytes: w.movedBytes, WitnessBytes: w.witnessBytes, Trials: w.trials, BarAtMs: w.barAtMs, ReferredAtMs: w.referredAtMs, DownloadMs: w.downloadMs,
 	}
 	for _, m := range w.members {
 		outcome.Members = append(outcome.Members, m.truth)
+		if !m.reachable {
+			outcome.Unreachable = append(outcome.Unreachable, m.truth.Member)
+		}
 	}
 	return outcome, nil
 }

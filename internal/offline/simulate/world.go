@@ -61,8 +61,8 @@ type world struct {
 	// trialPorts holds the one-time ports that are open.
 	trialPorts map[netip.AddrPort]*trial
 	trials     int64
-	// barAtMs is when each member's bets first reached the bar.
-	barAtMs map[model.MemberID]int64
+	// barAtMs is when each member's bets first reached the bar, and referredAtMs when those that were not dialled did.
+	barAtMs, referredAtMs map[model.MemberID]int64
 
 	movedBytes, witnessBytes int64
 	downloadMs               []int64
@@ -76,7 +76,7 @@ func newWorld(config Config) *world {
 		nowMs: startMs, endMs: startMs + config.Scenario.DurationMs,
 		stepMs:         config.Scenario.IntervalMs / stepsPerInterval,
 		freeleechShare: 0.1,
-		trialPorts:     map[netip.AddrPort]*trial{}, barAtMs: map[model.MemberID]int64{},
+		trialPorts:     map[netip.AddrPort]*trial{}, barAtMs: map[model.MemberID]int64{}, referredAtMs: map[model.MemberID]int64{},
 	}
 	w.tracker = &roll{world: w, lists: map[model.InfoHash]*rollLists{}}
 	if config.Auditor != nil {
