@@ -24,6 +24,10 @@ func (f *fixture) announceFrom(endpoint outbox.Endpoint) {
 
 // tripleTrials has member 1 claim three times each of 30 requests, which witnesses dialled.
 func (f *fixture) tripleTrials(passkey model.PasskeyTag) *Account {
+	return f.tripleTrialsOf(passkey, true)
+}
+
+func (f *fixture) tripleTrialsOf(passkey model.PasskeyTag, dialled bool) *Account {
 	for range 30 {
 		number := call(f, NumberTrials, NumberRequest{ID: f.seq, Members: MemberIDs{1}, Key: [16]byte{byte(f.seq)}})[0]
 		f.deliver(outbox.Batch{
@@ -31,7 +35,7 @@ func (f *fixture) tripleTrials(passkey model.PasskeyTag) *Account {
 			Findings: []evidence.Finding{{Version: evidence.Version2, Member: 1, WindowStartMs: f.NowMs, Claimed: 3072, Trials: []evidence.Trial{{
 				Kind: model.AuditTrial, Member: 1, Host: model.HostID(1 + number%12), TakeBytes: 1024, Claimed: 3072,
 				Period:      model.Period{FromMs: f.NowMs, ToMs: f.NowMs + windowMs},
-				TrialResult: evidence.TrialResult{Number: number, Passkey: passkey, Dialled: true},
+				TrialResult: evidence.TrialResult{Number: number, Passkey: passkey, Dialled: dialled},
 			}}}},
 		})
 	}
