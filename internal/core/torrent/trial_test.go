@@ -197,7 +197,7 @@ func TestNobodyButTheWitnessCanHaveATrialDiscarded(t *testing.T) {
 		"a leecher comes": {
 			func(h *hearing) { h.announceAs(2, netip.MustParseAddrPort("10.0.0.2:1"), 0, 100) }, evidence.TrialResult{Dialled: true},
 		},
-		"a second passkey appears at the endpoint": {func(h *hearing) { h.announceAs(2, tried, 0, 0) }, evidence.TrialResult{Spoiled: true}},
+		"a second passkey appears at the endpoint": {func(h *hearing) { h.announceAs(2, tried, 0, 0) }, evidence.TrialResult{Dialled: true, Spoiled: true}},
 		"the torrent is deleted":                   {func(h *hearing) { call(h.rig, torrent.DeleteTorrent, model.InfoHash{}) }, evidence.TrialResult{Dialled: true}},
 		"another host says that it sent no request": {func(h *hearing) {
 			call(h.rig, torrent.Witness, torrent.WitnessEvents{{Host: 8, Witness: "w", Trial: &model.TrialReport{Assignment: 101, Final: true}}})

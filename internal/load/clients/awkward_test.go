@@ -63,6 +63,9 @@ func TestHonestClientsStayBelowTheBarInAwkwardSetUps(t *testing.T) {
 		found, err := api.GetEvidence.Call(t.Context(), s.api, &api.MemberRef{ID: m.id})
 		must(t, err)
 		bets := found.Evidence
+		if called := bets.Called; called != nil {
+			bets.Wins, bets.Losses = bets.Wins+called.Wins, bets.Losses+called.Losses
+		}
 		if totals := s.totals(m.id); totals.Standing == judge.Convicted || totals.Referral != ruling.ReferralNone || bets.Wins+bets.Losses == 0 {
 			t.Errorf("%s: %+v, with %+v", m.name, totals, bets)
 		}

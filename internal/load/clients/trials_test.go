@@ -104,11 +104,11 @@ func (s *site) logConvictions(began time.Time) {
 	}
 }
 
-var unconnectable = flag.Bool("unconnectable", false, "convict each client when it cannot be dialled, which takes minutes")
+var unconnectable = flag.Bool("unconnectable", false, "refer each client when it cannot be dialled, which takes minutes")
 
-// Such a client must reach the bar twice. By uTP it wins seven bets of ten, and Transmission
+// By uTP such a client wins seven bets of ten, and Transmission
 // calls each host only once for each torrent, so this needs many of both.
-func TestEachUnconnectableClientIsConvictedBehindATriplingProxy(t *testing.T) {
+func TestEachUnconnectableClientIsReferredBehindATriplingProxy(t *testing.T) {
 	if !*unconnectable {
 		t.Skip("needs -unconnectable")
 	}
@@ -116,19 +116,18 @@ func TestEachUnconnectableClientIsConvictedBehindATriplingProxy(t *testing.T) {
 	for _, p := range programs {
 		s.seedSoMany(64, p, 3, false)
 	}
-	began := time.Now()
 	s.await(func() (missing []string) {
 		for _, m := range s.members {
-			totals := s.totals(m.id)
-			if totals.Referral == ruling.ReferralNewPasskey {
-				_, err := s.venue.ReplacePasskey(t.Context(), s.api, m.id)
-				must(t, err)
-			}
-			if totals.Standing != judge.Convicted {
-				missing = append(missing, fmt.Sprintf("the conviction of %s: %+v", m.name, totals))
+			if totals := s.totals(m.id); totals.Referral != ruling.ReferralNotDialled {
+				missing = append(missing, fmt.Sprintf("the referral of %s: %+v", m.name, totals))
 			}
 		}
 		return missing
 	})
-	s.logConvictions(began)
+	for _, m := range s.members {
+		// The allowance adds a tenth to the third of its claims that it sent.
+		if totals := s.totals(m.id); totals.Standing != judge.Suspect || totals.Credited == 0 || totals.Credited > totals.Claimed/2 {
+			t.Errorf("%s must be suspect, and be paid its backed bytes alone: %+v", m.name, totals)
+		}
+	}
 }

@@ -33,12 +33,12 @@ func TestInflatersAreConvictedFakersUnpaidAndHardHonestClientsSpared(t *testing.
 	must(t, err)
 	must(t, swarm.Register(t.Context(), s.api, plan, s.venue))
 	old, fresh := plan.Torrents[:community.OldTorrents], plan.Torrents[community.OldTorrents:]
-	cheats, honest := map[model.MemberID]string{}, map[model.MemberID]string{}
+	cheats, honest, unreachable := map[model.MemberID]string{}, map[model.MemberID]string{}, map[model.MemberID]bool{}
 	for _, m := range plan.Members {
 		if m.Role == "" {
 			honest[m.ID] = "a light peer"
 		} else {
-			cheats[m.ID] = m.Role
+			cheats[m.ID], unreachable[m.ID] = m.Role, !m.Reachable
 		}
 	}
 	// Each real client seeds 16 old torrents, and fetches some of the releases.
@@ -73,7 +73,7 @@ func TestInflatersAreConvictedFakersUnpaidAndHardHonestClientsSpared(t *testing.
 				_, err := s.venue.ReplacePasskey(t.Context(), s.api, id)
 				must(t, err)
 			}
-			if !caught(role, &totals) {
+			if !caught(role, unreachable[id], &totals) {
 				missing = append(missing, fmt.Sprintf("%s to be caught: %+v", role, totals))
 			}
 		}
@@ -107,8 +107,15 @@ func servesNothing(role string) bool { return cheat.Tools[role] != nil && cheat.
 
 // caught asks less of a faker that serves nothing, since no trial can tell it from an
 // honest member that blocks witnesses and serves another tracker.
-func caught(role string, totals *api.Totals) bool {
-	return totals.Standing == judge.Convicted || servesNothing(role) && totals.Standing == judge.Suspect
+// A cheat that cannot be dialled is referred, since a neighbour could have answered in its place.
+func caught(role string, unreachable bool, totals *api.Totals) bool {
+	switch {
+	case servesNothing(role):
+		return totals.Standing != judge.Good
+	case unreachable:
+		return totals.Referral == ruling.ReferralNotDialled
+	}
+	return totals.Standing == judge.Convicted
 }
 
 // outsiders download from one member without announcing, as another tracker's peers do.

@@ -44,9 +44,10 @@ func TestEnemiesGetNobodyConvicted(t *testing.T) {
 			for kind := range strings.SplitSeq(name, "+") {
 				victims := tallyOf(runs, Product, func(m *Member) bool { return m.Case == kind })
 				// Only a thief with the data can take the passkey to the bar, and it must, or nothing is tested.
-				thiefServes := kind == "stolen-proxy" || kind == "stolen-neighbour" || kind == "stolen-absent"
-				if victims.members != 10 || thiefServes != (victims.atBar > 0) {
-					t.Errorf("%s: %d of %d victims reach the bar", kind, victims.atBar, victims.members)
+				// One that cannot be dialled gets the owner referred instead.
+				thiefIsDialled, thiefCalls := kind == "stolen-proxy" || kind == "stolen-absent", kind == "stolen-neighbour"
+				if victims.members != 10 || thiefIsDialled != (victims.atBar > 0) || thiefCalls != (victims.referred > 0) {
+					t.Errorf("%s: of %d victims, %d reach the bar and %d are referred", kind, victims.members, victims.atBar, victims.referred)
 				}
 			}
 		})
@@ -58,9 +59,16 @@ func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runs := audited(t, name, 2, 400_000)
-			liars := liarsOf(runs)
-			if honest := honestOf(runs); honest.atBar > 0 || liars.members < 20 || 10*liars.convicted < 7*liars.members {
-				t.Errorf("%d of %d liars are convicted, and %d honest members reach the bar", liars.convicted, liars.members, honest.atBar)
+			honest, dialled, others := honestOf(runs), liarsThat(runs, true), liarsThat(runs, false)
+			if honest.atBar+honest.referred > 0 {
+				t.Errorf("%d honest members reach the bar, and %d are referred", honest.atBar, honest.referred)
+			}
+			if dialled.members+others.members < 20 || 10*dialled.convicted < 7*dialled.members {
+				t.Errorf("%d of %d liars that can be dialled are convicted", dialled.convicted, dialled.members)
+			}
+			if others.atBar > 0 || others.members == 0 || 10*others.referred < 7*others.members || others.fake.percent() > 5 {
+				t.Errorf("of %d liars that cannot be dialled, %d reach the bar and %d are referred, with %v of their fake bytes paid",
+					others.members, others.atBar, others.referred, others.fake)
 			}
 		})
 	}

@@ -261,7 +261,6 @@ func TestANumberWithNoResultIsMissingForGood(t *testing.T) {
 func TestAPasskeyThatAThiefMayHoldMustBeReplaced(t *testing.T) {
 	for name, redial := range map[string]func(*member){
 		"another endpoint":            func(m *member) { m.passkeyUse = conviction.PasskeyUse{OtherAtMs: 5} },
-		"one win that was not dialed": func(m *member) { m.dialled = false; m.try(steady, 1); m.dialled = true },
 		"a move since the first wins": func(m *member) { m.passkeyUse.OtherAtMs = 5 },
 	} {
 		t.Run(name, func(t *testing.T) {
