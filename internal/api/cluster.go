@@ -1,8 +1,6 @@
 package api
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"net"
 	"strconv"
@@ -14,6 +12,9 @@ import (
 // Vouch acts on the answering node alone.
 var Vouch = operation("cluster.vouch", "POST /v1/cluster/vouch", ScopeAdmin, "Vouch that this node's disk was not restored from a copy.",
 	func(c call, _ *None) (Done, error) {
+		if c.repeated() {
+			return done(nil) // the operator spoke of the disk as it was then
+		}
 		if err := c.Cluster.Vouch(); err != nil {
 			return done(err)
 		}
@@ -45,13 +46,15 @@ type NodeList struct {
 var (
 	AddNode = operation("cluster.add", "PUT /v1/cluster/nodes/{id}", ScopeAdmin, "Admit a node, change its address or end its drain.",
 		func(c call, r *NodeAddress) (NodeList, error) {
-			if err := c.checkPeerAddr(r); err != nil {
+			if err := c.checkPeerAddr(r); err != nil && !c.repeated() {
 				return NodeList{}, err
 			}
-			return c.changeRoster(roster.Add, roster.Node{ID: r.ID, Addr: r.PeerAddr})
+			return c.changeRoster(roster.AddOnce, roster.Add, roster.Node{ID: r.ID, Addr: r.PeerAddr})
 		})
 	DrainNode = operation("cluster.drain", "POST /v1/cluster/nodes/{id}/drain", ScopeAdmin, "Move a node's replicas to the other nodes.",
-		func(c call, r *NodeRef) (NodeList, error) { return c.changeRoster(roster.Drain, roster.Node{ID: r.ID}) })
+		func(c call, r *NodeRef) (NodeList, error) {
+			return c.changeRoster(roster.DrainOnce, roster.Drain, roster.Node{ID: r.ID})
+		})
 	RemoveNode = operation("cluster.remove", "DELETE /v1/cluster/nodes/{id}", ScopeAdmin, "Forget a drained or dead node, once it holds no replicas.",
 		func(c call, r *NodeRef) (NodeList, error) {
 			status, err := c.Cluster.Status()
@@ -59,11 +62,11 @@ var (
 				return NodeList{}, err
 			}
 			for _, node := range status.Nodes {
-				if node.ID == r.ID && node.Replicas > 0 {
+				if node.ID == r.ID && node.Replicas > 0 && !c.repeated() {
 					return NodeList{}, fsm.Refuse(fsm.Conflict, "node %d still holds %d replicas; drain it, and wait until it has none", node.ID, node.Replicas)
 				}
 			}
-			return c.changeRoster(roster.Remove, roster.Node{ID: r.ID})
+			return c.changeRoster(roster.RemoveOnce, roster.Remove, roster.Node{ID: r.ID})
 		})
 )
 
@@ -82,19 +85,30 @@ func (c call) checkPeerAddr(r *NodeAddress) error {
 	return err
 }
 
-// changeRoster logs the call unless it was refused. One that timed out may have taken effect.
-func (c call) changeRoster(op *fsm.Op[*roster.StateMachine, roster.Node, roster.Plan], node roster.Node) (NodeList, error) {
-	if c.repeated() {
-		status, err := c.Cluster.Status()
-		var list NodeList
-		for i := range status.Nodes {
-			list.Nodes = append(list.Nodes, status.Nodes[i].Node)
+// changeRoster logs the call once the roster has made the change. The second command is for a cluster below level 3.
+func (c call) changeRoster(
+	once *fsm.Op[*roster.StateMachine, roster.Change, roster.Plan], unfenced *fsm.Op[*roster.StateMachine, roster.Node, roster.Plan], node roster.Node,
+) (list NodeList, err error) {
+	var plan roster.Plan
+	switch {
+	case c.atLevel3():
+		err = c.delegate(fsm.Roster, func(ticket fsm.Ticket) (err error) {
+			if ticket != 0 { // or it was made below level 3
+				plan, err = once.Call(c.Cluster, fsm.Roster, &roster.Change{Ticket: ticket, Request: node})
+			}
+			return err
+		})
+	case !c.repeated():
+		if plan, err = unfenced.Call(c.Cluster, fsm.Roster, &node); err == nil {
+			err = c.note()
 		}
-		return list, err
 	}
-	plan, err := op.Call(c.Cluster, fsm.Roster, &node)
-	if _, refused := errors.AsType[*fsm.Refusal](err); refused {
-		return NodeList{}, err
+	if err != nil || len(plan.Nodes) > 0 {
+		return NodeList{plan.Nodes}, err
 	}
-	return NodeList{plan.Nodes}, cmp.Or(err, c.note())
+	status, err := c.Cluster.Status()
+	for i := range status.Nodes {
+		list.Nodes = append(list.Nodes, status.Nodes[i].Node)
+	}
+	return list, err
 }

@@ -16,6 +16,7 @@ import (
 type Decision struct {
 	MemberRef
 	Reason string `json:"reason" required:"" help:"Why. It goes into the member's history and the audit log."`
+	Seen   string `json:"seen,omitempty" help:"The seen of the evidence that you read. The decision is refused if the standing, the ban or what a pardon pays has changed since."`
 }
 
 // BanDecision is a Decision to ban.
@@ -52,7 +53,13 @@ var (
 )
 
 func (c call) staffDecide(r *Decision, kind ledger.StepKind) (DecidedMember, error) {
-	account, err := c.decide(r.ID, kind, r.Reason)
+	var seen *ledger.Seen
+	if r.Seen != "" {
+		if seen = new(ledger.Seen); decodeCursor(r.Seen, seen) != nil {
+			return DecidedMember{}, invalid("seen", "is not from a member's evidence")
+		}
+	}
+	account, err := c.decide(r.ID, kind, r.Reason, seen)
 	decided := DecidedMember{ID: r.ID}
 	if c.who.Can(ScopeRead) {
 		decided.Totals = new(totalsOf(&account))
@@ -60,8 +67,8 @@ func (c call) staffDecide(r *Decision, kind ledger.StepKind) (DecidedMember, err
 	return decided, err
 }
 
-// decide logs the decision before making it, so that none is ever made unlogged.
-func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string) (ledger.Account, error) {
+// decide makes a decision, if the account is still as it was seen.
+func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string, seen *ledger.Seen) (ledger.Account, error) {
 	account, err := askLedger(c.Service, id, ledger.GetMember, &id)
 	if err != nil {
 		return account, err
@@ -70,14 +77,25 @@ func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string) (le
 		kind = ledger.StepBan
 	}
 	d := ledger.Decision{ID: c.act.ID, Member: id, Kind: kind, Actor: c.act.Actor, Reason: reason}
-	// An earlier attempt may have made the decision, which the ledger knows by its id.
-	if err := cmp.Or(directory.CheckText("reason", reason, 1, directory.ReasonBytesMax), d.Check(&account)); err != nil && !c.repeated() {
+	// An earlier attempt may have made the decision, which the ledger knows.
+	err = cmp.Or(directory.CheckText("reason", reason, 1, directory.ReasonBytesMax), seen.Check(kind, &account, c.NowMs()), d.Check(&account))
+	if err != nil && !c.repeated() {
 		return account, err
 	}
-	if err := c.note(); err != nil {
-		return account, err
+	step := func(ticket fsm.Ticket) (err error) {
+		if ticket == 0 {
+			account, err = askLedger(c.Service, id, ledger.Decide, &d)
+		} else {
+			account, err = askLedger(c.Service, id, ledger.DecideOnce, &ledger.FencedDecision{Ticket: ticket, Decision: d, Seen: seen})
+		}
+		return err
 	}
-	if account, err = askLedger(c.Service, id, ledger.Decide, &d); err != nil {
+	if c.atLevel3() {
+		err = c.delegate(c.Layout.MemberGroup(id), step)
+	} else if err = c.note(); err == nil { // without intents, only logging it first leaves none unlogged
+		err = step(0)
+	}
+	if err != nil {
 		return account, err
 	}
 	// This is written even if the copy already agrees, to fence off older ones that are on their way.

@@ -33,8 +33,7 @@ var AddHost = operation("machines.add", "POST /v1/witness-machines", ScopeAdmin,
 		if err := do(c, directory.AddHost, &directory.Credential{Hash: hash, Name: r.Name}); err != nil {
 			return HostToken{}, err
 		}
-		credential, _ := c.Directory.Credential(hash)
-		return HostToken{credential.Host, r.Name, token}, nil
+		return HostToken{c.Directory.HostFirstGiven(hash), r.Name, token}, nil
 	})
 
 // The operations that end a machine's token and keep its evidence.

@@ -58,6 +58,9 @@ func (c call) newToken(holder directory.Holder) string {
 
 // repeated reports whether an earlier attempt at this call has been logged.
 func (c call) repeated() bool {
+	if c.key == nil {
+		return false
+	}
 	ended, _ := c.Directory.Outcome(c.act.ID)
 	return ended
 }
@@ -71,15 +74,19 @@ func (c call) noteIfKeyed() error {
 }
 
 // recordRefusal makes a refusal that depends on the cluster's state hold for all of a
-// call's attempts. It returns the error to answer with.
-func (c call) recordRefusal(err error) error {
+// call's attempts. It returns the error to answer with, and whether the write had begun before that.
+func (c call) recordRefusal(err error) (overruled bool, _ error) {
 	refusal, refused := errors.AsType[*fsm.Refusal](err)
 	if line, bad := errors.AsType[*trace.Error](err); bad {
 		refusal, refused = &fsm.Refusal{Kind: fsm.Invalid, Message: line.Error()}, true
 	}
 	if !refused || c.key == nil || !c.atLevel2() {
-		return err
+		return false, err
 	}
 	_, unrecorded := directory.RecordRefusal.Call(c.Cluster, fsm.Directory, &directory.RefusedAct{ID: c.act.ID, Refusal: *refusal})
-	return cmp.Or(unrecorded, err)
+	if unrecorded = c.catchUpAfter(unrecorded); unrecorded != nil {
+		return false, unrecorded
+	}
+	ended, recorded := c.Directory.Outcome(c.act.ID)
+	return ended && recorded == nil, cmp.Or(recorded, err)
 }

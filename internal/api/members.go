@@ -1,6 +1,7 @@
 package api
 
 import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
@@ -151,12 +152,10 @@ var ChangeMember = operation("members.change", "PATCH /v1/members/{id}", ScopeMa
 		if err := c.needLevel2For(limits != directory.LimitsChange{}, "download_slots and hide_address"); err != nil {
 			return ChangedMember{}, err
 		}
-		err := c.changeNamed(directory.Name{Member: r.ID}, r.Name, func() error {
-			return do(c, directory.ChangeMember, &directory.MemberChange{
-				ID: r.ID, Passkey: r.Passkey, MultiplierChange: directory.MultiplierChange(r.Percentages), CanLeech: r.CanLeech, Disabled: r.Disabled,
-				LimitsChange: limits,
-			})
-		})
+		err := changeNamed(c, directory.ChangeNamedMember, &directory.MemberChange{
+			ID: r.ID, Passkey: r.Passkey, MultiplierChange: directory.MultiplierChange(r.Percentages), CanLeech: r.CanLeech, Disabled: r.Disabled,
+			LimitsChange: limits,
+		}, directory.Name{Member: r.ID}, r.Name)
 		if err != nil {
 			return ChangedMember{}, err
 		}
@@ -173,9 +172,15 @@ var EraseMember = operation("members.erase", "DELETE /v1/members/{id}", ScopeMan
 	"Erase a member's passkey, name, addresses and peer ids for good. History stays, under the id alone.",
 	func(c call, r *MemberRef) (Done, error) {
 		// The passkey goes first, so that no new announce brings an address back.
-		if err := do(c, directory.EraseMember, &r.ID); err != nil {
+		if err := c.catchUpAfter(directory.EraseMember.Do(c.Cluster, c.act, &r.ID)); err != nil {
 			return done(err)
 		}
-		_, err := callEach(c.Service, c.Layout.TorrentGroups(), torrent.EraseMember, &r.ID)
+		_, err := each(c.Layout.TorrentGroups(), func(shard fsm.Group) (codec.Empty, error) {
+			if err := c.unlist(shard); err != nil {
+				return codec.Empty{}, err
+			}
+			// An erasure below level 3 made no unlisting. The id is never used again, so a repeat is harmless.
+			return torrent.EraseMember.Call(c.Cluster, shard, &r.ID)
+		})
 		return done(err)
 	})

@@ -3,6 +3,7 @@ package api
 import (
 	"strings"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -57,21 +58,14 @@ func (s *Service) checkName(name *string) error {
 }
 
 // changeNamed makes a change to a member or torrent, and gives it a name if there is one.
-func (c call) changeNamed(named directory.Name, name *string, change func() error) error {
+func changeNamed[T any, P codec.Pointer[T]](c call, action directory.Carrier[T, P], change *T, named directory.Name, name *string) error {
 	if err := c.checkName(name); err != nil {
 		return err
 	}
-	late := c.repeated()
-	if err := change(); err != nil || name == nil {
-		return err
+	var riders directory.Riders
+	if name != nil {
+		named.Text = *name
+		riders.Names = directory.Names{named}
 	}
-	// An earlier attempt may have ended before the name, but a late one must not undo a newer name.
-	if late && c.Directory.MemberName(named.Member)+c.Directory.TorrentName(named.InfoHash) != "" {
-		return nil
-	}
-	named.Text = *name
-	if _, err := directory.SetNames.Call(c.Cluster, fsm.Directory, &directory.Names{named}); err != nil {
-		return err
-	}
-	return c.Cluster.Barrier(fsm.Directory)
+	return doWith(c, action, change, &riders)
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/api/rest"
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
@@ -105,8 +104,14 @@ func (op *Operation[Req, Resp]) attempt(c call, request *Req) (response Resp, er
 			return response, refusal
 		}
 	}
+	repeated := c.repeated()
 	response, err = op.run(c, request)
-	return response, c.recordRefusal(err)
+	overruled, err := c.recordRefusal(err)
+	if overruled && !repeated {
+		// Another attempt has begun the write meanwhile, so this one is a repeat.
+		return op.run(c, request)
+	}
+	return response, err
 }
 
 // logged reports whether the operation is a write that the audit log shows. The other
@@ -142,19 +147,6 @@ func (op *Operation[Req, Resp]) Fetch(ctx context.Context, c *client.Client, req
 	}
 	return c.Do(ctx, op.Method, message.Target, message.ContentType, message.Body)
 }
-
-// do makes a change in the directory and logs the call. When it returns, this
-// node's copy shows the change.
-func do[T any, P codec.Pointer[T]](c call, action directory.Action[T, P], change *T) error {
-	defer c.unlistSince(c.Directory.LastUnlisting())
-	if err := action.Do(c.Cluster, c.act, change); err != nil {
-		return err
-	}
-	return c.Cluster.Barrier(fsm.Directory)
-}
-
-// note logs a call whose effect lies outside the directory.
-func (c call) note() error { return directory.Note.Do(c.Cluster, c.act, &codec.Empty{}) }
 
 func done(err error) (Done, error) { return Done{OK: err == nil}, err }
 

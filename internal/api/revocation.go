@@ -104,20 +104,19 @@ var RevokeHost = operation("machines.revoke", "POST /v1/witness-machines/{id}/re
 		if err != nil || affected.AlreadyRevoked {
 			return affected, err
 		}
-		if err := do(c, directory.RevokeHost, &directory.HostNote{Host: r.ID, Reason: r.Reason}); err != nil {
-			return affected, err
-		}
-		return affected, c.logEffects(affected.Members)
+		notes := &directory.Riders{Notes: c.effectNotes(affected.Members)}
+		return affected, doWith(c, directory.RevokeNotedHost, &directory.HostNote{Host: r.ID, Reason: r.Reason}, notes)
 	})
 
 // effectsLoggedMax bounds the entries of one revocation. Each member's own history has the rest.
 const effectsLoggedMax = 200
 
-// logEffects keeps, in the audit log, who was lifted, unbanned or paid.
-func (c call) logEffects(effects []RevocationEffect) error {
-	_, err := each(effects[:min(len(effects), effectsLoggedMax)], func(effect RevocationEffect) (None, error) {
-		noted := call{Service: c.Service, act: newAct(c.act.Actor, "members.void_evidence", fmt.Sprintf("/v1/members/%d", effect.Member), effect.Summary())}
-		return None{}, noted.note()
-	})
-	return err
+// effectNotes says, for the audit log, who is lifted, unbanned or paid.
+func (c call) effectNotes(effects []RevocationEffect) (notes []directory.Act) {
+	for _, effect := range effects[:min(len(effects), effectsLoggedMax)] {
+		note := newAct(c.act.Actor, "members.void_evidence", fmt.Sprintf("/v1/members/%d", effect.Member), effect.Summary())
+		note.ID = c.act.ID ^ uint64(effect.Member)<<1 // the same in every attempt
+		notes = append(notes, note)
+	}
+	return notes
 }

@@ -38,9 +38,21 @@ var PutTorrent = operation("torrents.put", "PUT /v1/torrents/{info_hash}", Scope
 		return c.describeTorrent(&t, reason), err
 	}, bodyUpTo(torrentfile.BytesMax))
 
+// storeFile returns once the torrent's shard has had any deletion before this upload, which
+// would otherwise empty the new swarm.
 func (c call) storeFile(r *TorrentUpload, file directory.File) error {
+	if err := c.registerFile(r, file); err != nil || !c.Directory.DeletedLately(r.InfoHash) {
+		return err
+	}
+	return c.unlist(c.Layout.TorrentGroup(r.InfoHash))
+}
+
+func (c call) registerFile(r *TorrentUpload, file directory.File) error {
 	known, _, unknown := c.Directory.Torrent(r.InfoHash)
 	switch {
+	case c.repeated():
+		_, refusal := c.Directory.Outcome(c.act.ID)
+		return refusal
 	case unknown != nil && r.KnownOnly:
 		return unknown
 	case known.Deleted && r.KeepDeleted:
@@ -52,7 +64,7 @@ func (c call) storeFile(r *TorrentUpload, file directory.File) error {
 	default:
 		file.Privacy = directory.PrivacyUnknown
 	}
-	return do(c, directory.PutFile, &file)
+	return c.catchUpAfter(directory.PutFile.Do(c.Cluster, c.act, &file))
 }
 
 // readFile returns a torrent's info dictionary.

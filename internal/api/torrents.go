@@ -96,12 +96,10 @@ var ChangeTorrent = operation("torrents.change", "PATCH /v1/torrents/{info_hash}
 		if err := c.needLevel2For(r.Status != nil, "status"); err != nil {
 			return Torrent{}, err
 		}
-		err := c.changeNamed(directory.Name{InfoHash: r.InfoHash}, r.Name, func() error {
-			return do(c, directory.ChangeTorrent, &directory.TorrentChange{
-				InfoHash: r.InfoHash, SiteID: r.SiteID, MultiplierChange: directory.MultiplierChange(r.Percentages), Freeleech: r.Freeleech, Neutral: r.Neutral,
-				Status: r.Status,
-			})
-		})
+		err := changeNamed(c, directory.ChangeNamedTorrent, &directory.TorrentChange{
+			InfoHash: r.InfoHash, SiteID: r.SiteID, MultiplierChange: directory.MultiplierChange(r.Percentages), Freeleech: r.Freeleech, Neutral: r.Neutral,
+			Status: r.Status,
+		}, directory.Name{InfoHash: r.InfoHash}, r.Name)
 		if err != nil {
 			return Torrent{}, err
 		}
@@ -118,13 +116,17 @@ type TorrentDeletion struct {
 var DeleteTorrent = operation("torrents.delete", "DELETE /v1/torrents/{info_hash}", ScopeManage,
 	"Unregister a torrent. Claims already made still get their verdicts.",
 	func(c call, r *TorrentDeletion) (Done, error) {
-		if err := do(c, directory.DeleteTorrent, &directory.Deletion{InfoHash: r.InfoHash, Reason: r.Reason}); err != nil {
+		shard, queued := c.Layout.TorrentGroup(r.InfoHash), c.atLevel3()
+		if err := c.catchUpAfter(directory.DeleteTorrent.Do(c.Cluster, c.act, &directory.Deletion{InfoHash: r.InfoHash, Reason: r.Reason})); err != nil {
 			return done(err)
+		}
+		if queued {
+			return done(c.unlist(shard))
 		}
 		// A late attempt must leave the swarm of a second upload alone.
-		if t, _, err := c.Directory.Torrent(r.InfoHash); err != nil || !t.Deleted {
-			return done(err)
+		if !c.deleted(r.InfoHash) {
+			return done(nil)
 		}
-		_, err := torrent.DeleteTorrent.Call(c.Cluster, c.Layout.TorrentGroup(r.InfoHash), &r.InfoHash)
+		_, err := torrent.DeleteTorrent.Call(c.Cluster, shard, &r.InfoHash)
 		return done(err)
 	})

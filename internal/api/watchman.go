@@ -66,7 +66,8 @@ func (s *Service) watchConvictions(seen *ledger.Count) error {
 }
 
 // Round does what nobody asks for: it pauses convictions on a spike, flags
-// witness hosts, keeps bans and referrals in step, and expires tokens and orders. Each part
+// witness hosts, keeps bans and referrals in step, logs what a stopped node left unlogged,
+// and expires tokens and orders. Each part
 // compares states, so a round that is cut short or runs twice does no harm.
 func (s *Service) Round() error {
 	if err := s.Cluster.Barrier(fsm.Directory); err != nil {
@@ -77,6 +78,10 @@ func (s *Service) Round() error {
 			return err
 		}
 	}
+	return errors.Join(s.concludeIntents(), s.watchMembers())
+}
+
+func (s *Service) watchMembers() error {
 	copies := s.Directory.Standings()
 	// Listing comes before the switch, so that it has counted everyone who could be banned.
 	flagged, err := ledger.AllMembers(s.Cluster, s.Layout, true)
@@ -141,7 +146,7 @@ func (s *Service) syncStandings(copies map[model.MemberID]directory.Standing, fl
 		var err error
 		if account.Standing == judge.Convicted && !account.Banned && s.bansAutomatically() {
 			c := s.unasked(Ban.Name, fmt.Sprintf("/v1/members/%d/ban", account.Member), "automatic bans are on")
-			_, err = c.decide(account.Member, ledger.StepBan, "Convicted while automatic bans were on.")
+			_, err = c.decide(account.Member, ledger.StepBan, "Convicted while automatic bans were on.", nil)
 		} else if copied.Banned != account.Banned || copied.Referral != account.Referral() {
 			err = s.refreshStanding(copied, account.Member)
 		}

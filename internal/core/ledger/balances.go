@@ -25,22 +25,33 @@ func (b *Balance) Code(c *codec.Coder) {
 
 // SetBalances replaces opening balances, so that a rehearsed move can be made again.
 var SetBalances = fsm.Command(4, func(s *Shard, at fsm.Stamp, balances *Balances) (codec.Empty, error) {
-	seen := map[model.MemberID]bool{}
-	for _, balance := range *balances {
-		if err := s.checkOwner(balance.Member); err != nil {
-			return codec.Empty{}, err
-		}
-		if seen[balance.Member] {
-			return codec.Empty{}, fsm.Refuse(fsm.Invalid, "member %d has two balances", balance.Member)
-		}
-		seen[balance.Member] = true
+	if err := s.checkBalances(*balances); err != nil {
+		return codec.Empty{}, err
 	}
 	for _, balance := range *balances {
-		account := s.accounts.get(balance.Member)
-		if account.OpeningUploaded != balance.Uploaded || account.OpeningDownloaded != balance.Downloaded {
-			account.OpeningUploaded, account.OpeningDownloaded = balance.Uploaded, balance.Downloaded
-			s.save(at.AtMs, &account)
-		}
+		s.setBalance(at, balance)
 	}
 	return codec.Empty{}, nil
 })
+
+func (s *Shard) checkBalances(balances Balances) error {
+	seen := map[model.MemberID]bool{}
+	for _, balance := range balances {
+		if err := s.checkOwner(balance.Member); err != nil {
+			return err
+		}
+		if seen[balance.Member] {
+			return fsm.Refuse(fsm.Invalid, "member %d has two balances", balance.Member)
+		}
+		seen[balance.Member] = true
+	}
+	return nil
+}
+
+func (s *Shard) setBalance(at fsm.Stamp, balance Balance) {
+	account := s.accounts.get(balance.Member)
+	if account.OpeningUploaded != balance.Uploaded || account.OpeningDownloaded != balance.Downloaded {
+		account.OpeningUploaded, account.OpeningDownloaded = balance.Uploaded, balance.Downloaded
+		s.save(at.AtMs, &account)
+	}
+}

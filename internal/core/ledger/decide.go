@@ -51,17 +51,24 @@ var Decide = fsm.Command(3, func(s *Shard, at fsm.Stamp, d *Decision) (Account, 
 	if s.decisions.Has(d.ID) {
 		return account, nil
 	}
+	err := s.decide(at, d, &account)
+	if err == nil {
+		s.decisions.Add(d.ID)
+	}
+	return account, err
+})
+
+func (s *Shard) decide(at fsm.Stamp, d *Decision, account *Account) error {
 	if err := s.checkOwner(d.Member); err != nil {
-		return account, err
+		return err
 	}
 	if d.Kind == StepBanOnJudgment && !s.policy().Has(model.Level2) {
-		return account, errLevelNotReached
+		return errLevelNotReached
 	}
-	if err := d.Check(&account); err != nil {
-		return account, err
+	if err := d.Check(account); err != nil {
+		return err
 	}
-	s.decisions.Add(d.ID)
-	s.take(&account, &Step{Kind: d.Kind, AtMs: at.AtMs, Actor: d.Actor, Reason: d.Reason})
-	s.save(at.AtMs, &account)
-	return account, nil
-})
+	s.take(account, &Step{Kind: d.Kind, AtMs: at.AtMs, Actor: d.Actor, Reason: d.Reason})
+	s.save(at.AtMs, account)
+	return nil
+}

@@ -46,9 +46,11 @@ type state struct {
 	rounds      uint64 // of housekeeping
 	// unpinned holds, for members with a guilty verdict, the history whose
 	// windows the torrent shards have not yet been told to keep.
-	unpinned   map[model.MemberID]span
-	decisions  fsm.RecentIDs // of staff
-	passkeyUse passkeyUseTable
+	unpinned  map[model.MemberID]span
+	decisions fsm.RecentIDs // of staff, below level 3
+	// decided and balanced fence staff's decisions and imported balances.
+	decided, balanced fsm.Fence
+	passkeyUse        passkeyUseTable
 }
 
 // New returns an empty member shard of a cluster founded with the given policy.
@@ -63,6 +65,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 }
 
 var operations = fsm.NewTable[*Shard](
+	DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep,
 	Priors, GetMember, ListMembers, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,
 	Snatchers, Stretches, ReadTransfers, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,
@@ -122,6 +125,10 @@ func (s *state) Code(c *codec.Coder) {
 	s.decisions.Code(c)
 	if c.AtLevel(2) {
 		s.passkeyUse.Code(c)
+	}
+	if c.AtLevel(3) {
+		s.decided.Code(c)
+		s.balanced.Code(c)
 	}
 }
 

@@ -1,0 +1,181 @@
+package api
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/yield"
+)
+
+// commandRowsMax keeps one command short, so that announces do not wait behind it.
+const commandRowsMax = 1000
+
+// pacedCaller spaces a job's calls out on a busy node. Every node applies them, and announces wait meanwhile.
+type pacedCaller struct {
+	fsm.Caller
+	job *yield.Bulk
+}
+
+func (c pacedCaller) Propose(group fsm.Group, command []byte) ([]byte, error) {
+	c.job.Yield()
+	return c.Caller.Propose(group, command)
+}
+
+func (c call) applyImport(in *intake) error {
+	if !c.atLevel3() {
+		return c.importUnfenced(in)
+	}
+	unlisted := c.unlistedBefore()
+	ticket, err := directory.ImportWhole(pacedCaller{c.Cluster, &in.job}, c.act, &in.rows, in.begun)
+	if err := c.catchUpAfter(err); err != nil {
+		return err
+	}
+	if ticket == 0 {
+		return c.importUnfenced(in)
+	}
+	c.unlistSince(unlisted)
+	err = inParts(in.balances, func(group fsm.Group, _ uint64, part []ledger.Balance) error {
+		_, err := ledger.SetBalancesOnce.Call(c.Cluster, group, &ledger.FencedBalances{Ticket: ticket, Request: part})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return in.fillSwarms(ticket)
+}
+
+// fillSwarms cuts the rows into parts before it drops any, so that every attempt has the same parts.
+func (in *intake) fillSwarms(ticket fsm.Ticket) error {
+	// An earlier deletion must not reach a shard after the rows of the torrent's second upload.
+	behind := map[fsm.Group]bool{}
+	for hash := range in.named {
+		if in.Directory.DeletedLately(hash) {
+			behind[in.Layout.TorrentGroup(hash)] = true
+		}
+	}
+	if _, err := each(slices.Sorted(maps.Keys(behind)), func(shard fsm.Group) (None, error) { return None{}, in.unlist(shard) }); err != nil {
+		return err
+	}
+	err := inParts(in.snatches, func(shard fsm.Group, number uint64, part []torrent.SwarmCounts) error {
+		_, err := torrent.ImportOnce.Call(in.Cluster, shard, &torrent.ImportPart{Ticket: ticket, Number: 2 * number, Snatches: in.servedSnatches(part)})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return inParts(in.peers, func(shard fsm.Group, number uint64, part []model.Announce) error {
+		_, err := torrent.ImportOnce.Call(in.Cluster, shard, &torrent.ImportPart{Ticket: ticket, Number: 2*number + 1, Peers: in.servedPeers(part)})
+		return err
+	})
+}
+
+// servedSnatches returns the rows of torrents that are not deleted.
+func (s *Service) servedSnatches(rows []torrent.SwarmCounts) []torrent.SwarmCounts {
+	return slices.DeleteFunc(slices.Clone(rows), func(row torrent.SwarmCounts) bool { return s.deleted(row.InfoHash) })
+}
+
+// servedPeers returns, with their terms, the peers whose torrents are not deleted and whose members are not erased.
+func (s *Service) servedPeers(peers []model.Announce) (served []model.Announce) {
+	for _, peer := range peers {
+		member, _ := s.Directory.Member(peer.Member) // an unknown one has no terms
+		terms, unknown := s.Directory.Terms(peer.Member, peer.InfoHash)
+		if peer.Terms = terms; unknown == nil && !member.Erased && !s.deleted(peer.InfoHash) {
+			served = append(served, peer)
+		}
+	}
+	return served
+}
+
+func (s *Service) deleted(hash model.InfoHash) bool {
+	t, _, _ := s.Directory.Torrent(hash) // an unknown one is not deleted
+	return t.Deleted
+}
+
+// importUnfenced is for an import that began below level 3.
+func (c call) importUnfenced(in *intake) error {
+	if !c.atLevel2() {
+		if err := in.lowerToLevel1(); err != nil {
+			return err
+		}
+	}
+	riders := in.rows.Riders(func(row *directory.TorrentRow) bool { return !in.staysDeleted(row.InfoHash) })
+	steps := func() error {
+		unlisted := c.unlistedBefore()
+		if err := directory.Import(pacedCaller{c.Cluster, &in.job}, c.act, &in.rows); err != nil {
+			return err
+		}
+		if err := scatter(c.Service, directory.NameHybrids, byGroup[directory.Hybrid]{fsm.Directory: riders.Hybrids}); err != nil {
+			return err
+		}
+		if err := c.catchUpAfter(scatter(c.Service, directory.SetNames, byGroup[directory.Name]{fsm.Directory: riders.Names})); err != nil {
+			return err
+		}
+		c.unlistSince(unlisted)
+		if err := scatter(c.Service, ledger.SetBalances, in.balances); err != nil {
+			return err
+		}
+		if err := scatter(c.Service, torrent.ImportSnatches, in.snatches.only(c.servedSnatches)); err != nil {
+			return err
+		}
+		return scatter(c.Service, torrent.ImportPeers, in.peers.only(c.servedPeers))
+	}
+	if len(in.balances)+len(in.peers)+len(in.snatches)+len(riders.Names)+len(riders.Hybrids) == 0 {
+		return steps()
+	}
+	return c.unlessFinished(steps)
+}
+
+// lowerToLevel1 says in the terms of level 1 what can be said in them.
+func (in *intake) lowerToLevel1() error {
+	in.rows.Torrents = slices.DeleteFunc(in.rows.Torrents, func(row directory.TorrentRow) bool { return in.staysDeleted(row.InfoHash) })
+	for i := range in.rows.Torrents {
+		row := &in.rows.Torrents[i]
+		known, _, _ := in.Directory.Torrent(row.InfoHash)
+		row.Freeleech = row.Freeleech || known.Freeleech && !row.Rules.EndFreeleech
+		row.Rules.EndFreeleech, row.Rules.Revive = false, false
+	}
+	if in.rows.HasRules() {
+		return fsm.Refuse(fsm.Conflict, "rules other than freeleech can be imported once every node is upgraded")
+	}
+	return nil
+}
+
+// byGroup is rows sorted by the shard that they are for.
+type byGroup[T any] map[fsm.Group][]T
+
+func (b byGroup[T]) add(group fsm.Group, row T) { b[group] = append(b[group], row) }
+
+func (b byGroup[T]) only(keep func([]T) []T) byGroup[T] {
+	kept := byGroup[T]{}
+	for group, rows := range b {
+		kept[group] = keep(rows)
+	}
+	return kept
+}
+
+// inParts sends each shard its rows, in order, as parts that are numbered from zero.
+func inParts[T any](rows byGroup[T], send func(group fsm.Group, number uint64, part []T) error) error {
+	_, err := each(slices.Sorted(maps.Keys(rows)), func(group fsm.Group) (None, error) {
+		for number, part := range slices.Collect(slices.Chunk(rows[group], commandRowsMax)) {
+			if err := send(group, uint64(number), part); err != nil {
+				return None{}, err
+			}
+		}
+		return None{}, nil
+	})
+	return err
+}
+
+// scatter is inParts for a command that takes the rows alone.
+func scatter[M, T any, List ~[]T](s *Service, op *fsm.Op[M, List, codec.Empty], rows byGroup[T]) error {
+	return inParts(rows, func(group fsm.Group, _ uint64, part []T) error {
+		_, err := op.Call(s.Cluster, group, new(List(part)))
+		return err
+	})
+}
