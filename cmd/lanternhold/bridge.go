@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
@@ -74,14 +72,7 @@ func (f *bridgeFlags) run(ctx context.Context, newSite func(*bridge.Bridge) brid
 		}
 		return err
 	}
-	network := "tcp"
-	if strings.Contains(f.Listen, "/") {
-		network = "unix"
-		if info, err := os.Lstat(f.Listen); err == nil && info.Mode().Type() == os.ModeSocket {
-			_ = os.Remove(f.Listen) // left by a bridge that was killed; Listen reports a failure
-		}
-	}
-	listener, err := new(net.ListenConfig).Listen(ctx, network, f.Listen)
+	listener, err := bridge.Listen(ctx, f.Listen)
 	if err != nil {
 		return fmt.Errorf("listen: %w", err)
 	}

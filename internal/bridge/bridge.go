@@ -6,8 +6,8 @@
 //
 //   - The site's calls are answered (calls.go), and change the tracker at once.
 //   - The reconciler (reconcile.go) makes the tracker agree with the site's tables, since
-//     sites drop calls that fail. It leaves alone what a recent call named, because sites
-//     call before they commit.
+//     sites drop calls that fail. A recent call outranks the row that it is about (notes.go),
+//     because sites call before they commit.
 //   - The exporter (export.go) writes peers and credit to the site's tables. Each page is
 //     written in one transaction with its cursor, and only if the stored cursor is still the
 //     one that it was fetched with. So a page takes effect exactly once, whatever is killed
@@ -22,6 +22,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +36,9 @@ import (
 
 // DefaultReconcileEvery is how often the reconciler reads the site's tables.
 const DefaultReconcileEvery = time.Minute
+
+// retryAfter is the pause after a pass that was cut short.
+const retryAfter = 10 * time.Second
 
 // Bridge joins one site to one cluster.
 type Bridge struct {
@@ -49,26 +54,21 @@ type Bridge struct {
 	site      Site
 	reconcile reconciler
 	wake      chan struct{}
-	// restored is set when the cluster may have been restored from a backup, and so may lack what it was sent.
+	unwritten unwrittenNotes
+	warned    sync.Map
+	// restored is set when the feed says that the cluster was restored from a backup, and so may lack what it was sent.
 	restored atomic.Bool
 }
 
 // Open prepares a bridge to the site's database. newSite may keep the bridge.
 func Open(api *client.Client, dsn, torrents string, log *slog.Logger, newSite func(*Bridge) Site) (*Bridge, error) {
-	config, err := mysql.ParseDSN(dsn)
+	db, err := openDatabase(dsn)
 	if err != nil {
 		return nil, fmt.Errorf("database: %w", err)
 	}
-	// The driver escapes values itself, which saves a round trip for each statement.
-	config.InterpolateParams, config.ParseTime = true, false
-	connector, err := mysql.NewConnector(config)
-	if err != nil {
-		return nil, fmt.Errorf("database: %w", err)
-	}
-	b := &Bridge{API: api, DB: sql.OpenDB(connector), Log: log, Torrents: torrents, ReconcileEvery: DefaultReconcileEvery, wake: make(chan struct{}, 1)}
-	b.DB.SetConnMaxLifetime(time.Minute)
+	b := &Bridge{API: api, DB: db, Log: log, Torrents: torrents, ReconcileEvery: DefaultReconcileEvery, wake: make(chan struct{}, 1)}
 	b.site, b.Announces.Since = newSite(b), time.Now()
-	b.reconcile = reconciler{Bridge: b, sent: map[uint64]Member{}, warned: map[string]bool{}}
+	b.reconcile = reconciler{Bridge: b, sent: map[uint64]Member{}}
 	return b, nil
 }
 
@@ -81,7 +81,7 @@ func (b *Bridge) Run(ctx context.Context, listener net.Listener) error {
 		if err == nil {
 			break
 		}
-		if !passing(err) {
+		if !passing(err) && !errors.Is(err, errOvertaken) {
 			return fmt.Errorf("moving in: %w", err)
 		}
 		b.warn(ctx, "the database or the cluster is away; trying again", err)
@@ -89,7 +89,6 @@ func (b *Bridge) Run(ctx context.Context, listener net.Listener) error {
 			return nil
 		}
 	}
-	b.restored.Store(true) // it may have been, while no bridge ran
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return b.serveCalls(ctx, listener) })
 	group.Go(func() error {
@@ -104,12 +103,18 @@ func (b *Bridge) Run(ctx context.Context, listener net.Listener) error {
 	})
 	group.Go(func() error {
 		for ctx.Err() == nil {
-			err := b.catchUp(ctx)
-			b.warn(ctx, "the tracker could not be reconciled with the site; trying again", err)
+			pause := b.ReconcileEvery
+			if err := b.catchUp(ctx); err != nil && (passing(err) || errors.Is(err, errOvertaken)) {
+				pause = min(pause, retryAfter)
+				b.warn(ctx, "the tracker was not reconciled with the site; trying again", err)
+			} else {
+				b.warn(ctx, "the tracker could not be reconciled with the site", err)
+			}
+			b.warn(ctx, "the members who are owed credit could not be looked for", b.findUnpaid(ctx))
 			select {
 			case <-ctx.Done():
 			case <-b.wake:
-			case <-time.After(b.ReconcileEvery):
+			case <-time.After(pause):
 			}
 		}
 		return nil
@@ -117,28 +122,35 @@ func (b *Bridge) Run(ctx context.Context, listener net.Listener) error {
 	return group.Wait()
 }
 
-// catchUp reconciles. A cluster that may have been restored is sent every member again, and
-// is moving in until it has them.
+// catchUp reconciles. A cluster that was restored is moving in. It is sent every member again,
+// and the move ends with the first whole pass that began during it.
 func (b *Bridge) catchUp(ctx context.Context) error {
-	restored := b.restored.Swap(false)
-	if restored {
+	rules, err := b.Rules(ctx)
+	if err != nil {
+		return err
+	}
+	if b.restored.Swap(false) || rules.MovingIn && !b.reconcile.movingIn {
 		clear(b.reconcile.sent)
 	}
-	_, err := b.reconcile.run(ctx)
-	if restored && err == nil {
-		err = b.Patch(ctx, SettingsPath, map[string]bool{"moving_in": false, "transfer_feed": true})
+	b.reconcile.movingIn = rules.MovingIn
+	if !rules.TransferFeed {
+		if err := b.Patch(ctx, SettingsPath, map[string]bool{"transfer_feed": true}); err != nil {
+			return err
+		}
 	}
-	if restored && err != nil {
-		b.restored.Store(true)
+	if _, err := b.reconcile.run(ctx); err != nil || !rules.MovingIn || b.restored.Load() {
+		return err
 	}
-	return err
+	b.reconcile.movingIn = false
+	return b.setMoving(ctx, false)
 }
 
 // passing reports whether an error says that the database or the cluster is away for now.
 func passing(err error) bool {
 	_, network := errors.AsType[net.Error](err)
 	return network || errors.Is(err, client.ErrUnavailable) || errors.Is(err, mysql.ErrInvalidConn) || errors.Is(err, driver.ErrBadConn) ||
-		errors.Is(err, context.Canceled)
+		errors.Is(err, context.Canceled) || errors.Is(err, sql.ErrTxDone) ||
+		slices.Contains([]uint16{errTooManyConnections, errShuttingDown, errLockWaitTimeout, errDeadlock, errIdleTooLong}, errorNumber(err))
 }
 
 // ReconcileSoon has the reconciler run without waiting for its turn.
@@ -152,5 +164,12 @@ func (b *Bridge) ReconcileSoon() {
 func (b *Bridge) warn(ctx context.Context, message string, err error) {
 	if err != nil && ctx.Err() == nil {
 		b.Log.Warn(message, "error", err)
+	}
+}
+
+// warnOnce logs a message unless this process has done so for the subject.
+func (b *Bridge) warnOnce(subject, message string, attributes ...any) {
+	if _, warned := b.warned.LoadOrStore([2]string{subject, message}, true); !warned {
+		b.Log.Warn(message, attributes...)
 	}
 }

@@ -24,8 +24,6 @@ const (
 	callReadTimeout = 10 * time.Second
 	// callTimeout holds a call through an election. UNIT3D gives up after 30 s.
 	callTimeout = 25 * time.Second
-	// callGraceMs is how long a call outranks the site's tables, whose commit may follow it.
-	callGraceMs = 2 * 60 * 1000
 )
 
 // Reply is the answer to a call.
@@ -45,27 +43,6 @@ var ErrNotFound = &client.Error{Status: http.StatusNotFound, Message: "not found
 // KeyMatches compares a call's secret in constant time.
 func KeyMatches(given, key string) bool {
 	return subtle.ConstantTimeCompare([]byte(given), []byte(key)) == 1
-}
-
-// Called notes, for every bridge's reconciler, that a call is about the subject at an API
-// path, and then makes the change. The change is made even if the database is away.
-func (b *Bridge) Called(ctx context.Context, subject string, change func() error) error {
-	_, err := b.DB.ExecContext(ctx, "REPLACE INTO lanternhold_calls VALUES (?, "+nowMs+")", subject)
-	b.warn(ctx, "a call could not be noted, so it may be undone until the site has saved its change", err)
-	return change()
-}
-
-// recentCalls returns the subjects that the reconciler must leave alone.
-func (b *Bridge) recentCalls(ctx context.Context) (map[string]bool, error) {
-	if _, err := b.DB.ExecContext(ctx, "DELETE FROM lanternhold_calls WHERE at < "+nowMs+" - ?", max(callGraceMs, 2*b.ReconcileEvery.Milliseconds())); err != nil {
-		return nil, err
-	}
-	subjects, err := Strings(ctx, b.DB, "SELECT subject FROM lanternhold_calls")
-	recent := map[string]bool{}
-	for _, subject := range subjects {
-		recent[subject] = true
-	}
-	return recent, err
 }
 
 // serveCalls answers one request on each connection. An http.Server will not do, since
@@ -101,6 +78,9 @@ func (b *Bridge) serveCall(ctx context.Context, conn net.Conn) {
 	defer cancel()
 	var reply Reply
 	request, err := http.ReadRequest(bufio.NewReader(io.LimitReader(conn, callBytesMax)))
+	if errors.Is(err, io.EOF) {
+		return // it only looked whether anyone listens
+	}
 	if err == nil {
 		reply, err = b.site.Answer(request.WithContext(ctx))
 		_ = request.Body.Close() // reads the rest, without which closing would reset the connection

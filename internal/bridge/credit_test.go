@@ -26,7 +26,7 @@ func TestAnHonestRatioNeverDipsAndNoDownloadWaitsForLong(t *testing.T) {
 			if honest.awarded < honest.charged {
 				t.Fatalf("seed %d: at %d the site sees %d up and %d down", seed, now, honest.awarded, honest.charged)
 			}
-			if cheat.awarded != 0 || cheat.charged < moved[now-2*delay] {
+			if cheat.awarded != 0 || cheat.charged < moved[now-delay-delay/4] {
 				t.Fatalf("seed %d: at %d the cheat has %d up and %d down", seed, now, cheat.awarded, cheat.charged)
 			}
 		}

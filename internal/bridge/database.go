@@ -5,29 +5,8 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 )
-
-// schema is the bridge's own tables, which lie beside the site's so that one transaction covers both.
-var schema = []string{
-	`CREATE TABLE IF NOT EXISTS lanternhold_state (
-		id TINYINT PRIMARY KEY, version INT NOT NULL, moved_in BOOL NOT NULL DEFAULT 0, feed TEXT, peers TEXT) ENGINE=InnoDB`,
-	`INSERT IGNORE INTO lanternhold_state (id, version) VALUES (1, 1)`,
-	// awarded and charged are what the site has been given, and the ledger's are the highest seen.
-	`CREATE TABLE IF NOT EXISTS lanternhold_totals (
-		id BIGINT UNSIGNED PRIMARY KEY, standing VARCHAR(16) NOT NULL DEFAULT 'good', banned BOOL NOT NULL DEFAULT 0,
-		held BIGINT NOT NULL DEFAULT 0, pending BIGINT NOT NULL DEFAULT 0, awarded BIGINT NOT NULL DEFAULT 0, charged BIGINT NOT NULL DEFAULT 0,
-		ledger_awarded BIGINT NOT NULL DEFAULT 0, ledger_charged BIGINT NOT NULL DEFAULT 0,
-		deferred BIGINT NOT NULL DEFAULT 0, deferred_until BIGINT NOT NULL DEFAULT 0, settle_at BIGINT, KEY (settle_at)) ENGINE=InnoDB`,
-	`CREATE TABLE IF NOT EXISTS lanternhold_transferred (
-		id BIGINT UNSIGNED PRIMARY KEY, claimed BIGINT NOT NULL, downloaded BIGINT NOT NULL, awarded BIGINT NOT NULL, charged BIGINT NOT NULL) ENGINE=InnoDB`,
-	`CREATE TABLE IF NOT EXISTS lanternhold_doubted (
-		member_id BIGINT UNSIGNED, torrent_id BIGINT UNSIGNED, bytes BIGINT NOT NULL, PRIMARY KEY (member_id, torrent_id)) ENGINE=InnoDB`,
-	`CREATE TABLE IF NOT EXISTS lanternhold_calls (subject VARBINARY(100) PRIMARY KEY, at BIGINT NOT NULL) ENGINE=InnoDB`,
-}
-
-const schemaVersion = 1
 
 // nowMs is the database's clock, which all bridges share.
 const nowMs = "CAST(UNIX_TIMESTAMP(NOW(3)) * 1000 AS SIGNED)"
@@ -70,25 +49,48 @@ func (tx *Tx) each(query string, scan func(*sql.Rows) error) {
 	}
 }
 
+// fail ends the transaction with err, unless that is nil.
+func (tx *Tx) fail(err error) {
+	if tx.err == nil {
+		tx.err = err
+	}
+}
+
+// mark reads a number that all bridges share, with a locking clause if one is given.
+func (tx *Tx) mark(name, locking string) (value int64) {
+	tx.each("SELECT value FROM lanternhold_marks WHERE name = '"+name+"' "+locking, func(rows *sql.Rows) error { return rows.Scan(&value) })
+	return value
+}
+
+func (tx *Tx) setMark(name string, value int64) {
+	tx.Exec("UPDATE lanternhold_marks SET value = ? WHERE name = ?", value, name)
+}
+
 // stagedRowsMax keeps a statement far below the smallest usual max_allowed_packet.
 const stagedRowsMax = 2000
 
 // Stage fills a temporary table, so that one statement can join many rows to the site's.
-// The table must always be given the same columns.
+// The table must always be given the same columns. Its key n numbers the rows.
 //
 // A join must fix its plan with STRAIGHT_JOIN and FORCE INDEX (PRIMARY). InnoDB's statistics
 // can call a large table empty for good, as after a restart that follows the load of a dump.
 // The optimizer then compares each staged row with every row of that table.
 func Stage[T any](tx *Tx, table, columns string, rows []T, values func(*T) []any) {
-	tx.Exec("CREATE TEMPORARY TABLE IF NOT EXISTS " + table + " (" + columns + ") ENGINE=InnoDB")
+	tx.Exec("CREATE TEMPORARY TABLE IF NOT EXISTS " + table + " (n INT PRIMARY KEY, " + columns + ") ENGINE=InnoDB")
 	tx.Exec("DELETE FROM " + table)
-	for chunk := range slices.Chunk(rows, stagedRowsMax) {
+	insert(tx, "INSERT INTO "+table, len(rows), func(i int) []any { return append([]any{i}, values(&rows[i])...) })
+}
+
+// insert completes a statement with the values of count rows.
+func insert(tx *Tx, statement string, count int, values func(i int) []any) {
+	for from := 0; from < count; from += stagedRowsMax {
 		var all []any
-		for i := range chunk {
-			all = append(all, values(&chunk[i])...)
+		size := min(stagedRowsMax, count-from)
+		for i := range size {
+			all = append(all, values(from+i)...)
 		}
-		row := ",(?" + strings.Repeat(",?", len(all)/len(chunk)-1) + ")"
-		tx.Exec("INSERT INTO "+table+" VALUES "+strings.Repeat(row, len(chunk))[1:], all...)
+		row := ",(?" + strings.Repeat(",?", len(all)/size-1) + ")"
+		tx.Exec(statement+" VALUES "+strings.Repeat(row, size)[1:], all...)
 	}
 }
 
@@ -124,14 +126,18 @@ func Strings(ctx context.Context, db Querier, query string, values ...any) ([]st
 	return append([]string{}, all...), err
 }
 
-// ColumnOrEmpty returns an expression for a column of text that not every site has.
-func (b *Bridge) ColumnOrEmpty(ctx context.Context, table, column string) (string, error) {
+func (b *Bridge) hasColumn(ctx context.Context, table, column string) (bool, error) {
 	found, err := Strings(ctx, b.DB, `SELECT column_name FROM information_schema.columns
 		WHERE table_schema = DATABASE() AND table_name = ? AND column_name = ?`, table, column)
-	if len(found) == 0 {
+	return len(found) > 0, err
+}
+
+// ColumnOrEmpty returns an expression for a column of text that not every site has.
+func (b *Bridge) ColumnOrEmpty(ctx context.Context, table, column string) (string, error) {
+	if has, err := b.hasColumn(ctx, table, column); !has {
 		return "''", err
 	}
-	return fmt.Sprintf("COALESCE(%s.%s, '')", table, column), err
+	return fmt.Sprintf("COALESCE(%s.%s, '')", table, column), nil
 }
 
 // Binary scans a column of exactly as many bytes, such as an info hash.

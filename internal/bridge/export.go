@@ -1,24 +1,15 @@
 package bridge
 
 import (
-	"cmp"
 	"context"
 	"database/sql"
 	"errors"
 	"net/url"
-	"slices"
 	"time"
 )
 
 // exportEvery is the pause once the site's tables have caught up.
 const exportEvery = time.Second
-
-type peerPage struct {
-	Peers    []PeerChange  `json:"peers"`
-	Torrents []SwarmChange `json:"torrents"`
-	Next     string        `json:"next"`
-	More     bool          `json:"more"`
-}
 
 type feedPage struct {
 	Members   []memberTotals `json:"members"`
@@ -39,29 +30,21 @@ func afterCursor(cursor string) string {
 // export writes one page of peers and one of the feed. The peers go first, so that a
 // snatch finds its peer's address.
 func (b *Bridge) export(ctx context.Context) (more bool, _ error) {
-	var peers peerPage
-	peersErr := b.exportPage(ctx, "peers", "/v1/peer-changes", &peers, &peers.Next, func(tx *Tx) {
-		// An imported peer's row is the old tracker's, and stays as it is until the peer ends.
-		changed := slices.DeleteFunc(peers.Peers, func(p PeerChange) bool { return p.SiteID == 0 || p.Announces == 0 && p.Active })
-		slices.SortStableFunc(changed, func(a, b PeerChange) int { return cmp.Compare(a.LastAtMs, b.LastAtMs) })
-		if len(changed) > 0 {
-			b.Announces.add(len(changed))
-		}
-		if len(changed)+len(peers.Torrents) > 0 {
-			b.site.WritePeers(tx, changed, latestCounts(peers.Torrents))
-		}
-	})
+	morePeers, peersErr := b.exportPeers(ctx)
 	rules, err := b.Rules(ctx)
 	if err != nil {
 		return false, errors.Join(peersErr, err)
 	}
 	var feed feedPage
 	err = b.exportPage(ctx, "feed", "/v1/feed", &feed, &feed.Next, func(tx *Tx) {
+		if feed.Restored {
+			noteRestore(tx)
+			// The members that the backup has are sent again.
+			tx.Exec("UPDATE lanternhold_totals SET held = 0, pending = 0 WHERE held > 0 OR pending > 0")
+		}
 		noteTotals(tx, feed.Members)
 		b.pay(tx, verdictDelayMs(&rules))
-		if transfers := attribute(tx, unrepeated(tx, feed.Transfers)); len(transfers) > 0 {
-			b.site.WriteTransfers(tx, transfers)
-		}
+		writeRows(b, tx, rowKind[Transfer]{"transfer", (*Transfer).refusedID, b.site.WriteTransfers}, attribute(tx, unrepeated(tx, feed.Transfers)))
 	})
 	if feed.Restored {
 		b.restored.Store(true)
@@ -70,7 +53,7 @@ func (b *Bridge) export(ctx context.Context) (more bool, _ error) {
 	if feed.Gap {
 		b.Log.Warn("the bridge was away for over a week, so some figures by torrent are lost; members' totals are not")
 	}
-	return peers.More || feed.More, errors.Join(peersErr, err)
+	return morePeers || feed.More, errors.Join(peersErr, err)
 }
 
 // exportPage fetches the page after the cursor in a column of the state, and writes it
@@ -92,17 +75,4 @@ func (b *Bridge) exportPage(ctx context.Context, column, path string, page any, 
 			tx.Exec("UPDATE lanternhold_state SET "+column+" = ?", *next)
 		}
 	})
-}
-
-// latestCounts keeps the last row of each torrent of the site.
-func latestCounts(swarms []SwarmChange) []SwarmChange {
-	slices.Reverse(swarms)
-	slices.SortStableFunc(swarms, func(a, b SwarmChange) int { return cmp.Compare(a.SiteID, b.SiteID) })
-	return slices.CompactFunc(swarms, func(a, b SwarmChange) bool { return a.SiteID == b.SiteID })
-}
-
-// StageCounts fills the table lanternhold_counts.
-func StageCounts(tx *Tx, swarms []SwarmChange) {
-	Stage(tx, "lanternhold_counts", "torrent BIGINT UNSIGNED PRIMARY KEY, seeders INT, leechers INT, snatches BIGINT", swarms,
-		func(s *SwarmChange) []any { return []any{s.SiteID, s.Seeders, s.Leechers, s.Snatches} })
 }

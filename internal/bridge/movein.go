@@ -5,10 +5,11 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
-	"github.com/go-sql-driver/mysql"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -21,53 +22,55 @@ const settingsSpreadTime = 2 * time.Second
 // moveIn loads the site into the cluster, once. Every step can be repeated, so a bridge
 // that is killed midway starts again. A lock in the database makes a second bridge wait.
 func (b *Bridge) moveIn(ctx context.Context) error {
-	conn, err := b.DB.Conn(ctx)
+	return b.alone(ctx, func(ctx context.Context) error {
+		if err := b.prepareTables(ctx); err != nil {
+			return err
+		}
+		var movedIn bool
+		var feed sql.NullString
+		if err := b.DB.QueryRowContext(ctx, "SELECT moved_in, feed FROM lanternhold_state").Scan(&movedIn, &feed); err != nil || movedIn {
+			return err
+		}
+		return b.load(ctx, !feed.Valid)
+	})
+}
+
+// setMoving starts or ends the move. During it every announce is told to try again, or before
+// feature level 3 those of unknown members and torrents.
+func (b *Bridge) setMoving(ctx context.Context, moving bool) error {
+	rules, err := b.Rules(ctx)
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
-	const lock = "CONCAT('lanternhold ', MD5(DATABASE()))"
-	if _, err := conn.ExecContext(ctx, "DO GET_LOCK("+lock+", 31536000)"); err != nil {
-		return err
+	change := map[string]bool{"moving_in": moving, "transfer_feed": true}
+	if moving && rules.Level >= model.Level3 {
+		change["loading"] = true
 	}
-	defer func() { _, _ = conn.ExecContext(ctx, "DO RELEASE_LOCK("+lock+")") }() // or the connection's end releases it
-	for _, statement := range schema {
-		if _, err := b.DB.ExecContext(ctx, statement); err != nil {
-			return err
-		}
-	}
-	var version int
-	var movedIn bool
-	var feed sql.NullString
-	if err := b.DB.QueryRowContext(ctx, "SELECT version, moved_in, feed FROM lanternhold_state").Scan(&version, &movedIn, &feed); err != nil {
-		return err
-	}
-	if version > schemaVersion {
-		return fmt.Errorf("the bridge's tables have version %d, and this build reads up to %d", version, schemaVersion)
-	}
-	if movedIn {
-		return nil
-	}
-	return b.load(ctx, !feed.Valid)
+	return b.Patch(ctx, SettingsPath, change)
 }
 
 func (b *Bridge) load(ctx context.Context, firstTry bool) error {
 	began := time.Now()
-	if err := b.Patch(ctx, SettingsPath, map[string]bool{"moving_in": true, "transfer_feed": true}); err != nil {
+	if err := b.setMoving(ctx, true); err != nil {
 		return err
 	}
+	sleep.For(ctx, settingsSpreadTime)
 	if firstTry {
-		if err := b.skipEarlierCredit(ctx); err != nil {
+		if err := b.skipEarlierCredit(ctx); errors.Is(err, errUnsettled) {
+			return errors.Join(err, b.setMoving(ctx, false))
+		} else if err != nil {
 			return err
 		}
 	}
-	sleep.For(ctx, time.Until(began.Add(settingsSpreadTime)))
 	plan, err := b.reconcile.run(ctx)
 	if err != nil {
 		return err
 	}
 	peers, err := b.loadCounters(ctx)
 	if err != nil {
+		return err
+	}
+	if err := b.setMoving(ctx, false); err != nil {
 		return err
 	}
 	b.Log.Info("the site has moved in", "members", len(plan.Members), "torrents", len(plan.Torrents), "peers", peers, "took", time.Since(began).Round(time.Second))
@@ -77,11 +80,14 @@ func (b *Bridge) load(ctx context.Context, firstTry bool) error {
 	})
 }
 
+var errUnsettled = errors.New("the cluster holds earlier upload that is pending or held, which the old tracker has paid and the bridge " +
+	"would pay again; move into a new cluster")
+
 // skipEarlierCredit takes what the cluster counted before the move for paid, since the old
 // tracker paid it during a trial. After the example consumer of earlier releases, its
 // table says what was paid.
 func (b *Bridge) skipEarlierCredit(ctx context.Context) error {
-	var earlier []memberTotals
+	latest := map[uint64]memberTotals{}
 	page := feedPage{More: true}
 	for page.More {
 		after := page.Next
@@ -89,17 +95,22 @@ func (b *Bridge) skipEarlierCredit(ctx context.Context) error {
 		if err := b.Get(ctx, "/v1/feed"+afterCursor(after), &page); err != nil {
 			return err
 		}
-		earlier = append(earlier, page.Members...)
+		for _, m := range page.Members {
+			latest[m.Member] = m
+		}
 	}
+	earlier := slices.Collect(maps.Values(latest))
 	return b.transact(ctx, func(tx *Tx) {
 		noteTotals(tx, earlier)
 		if tx.err != nil {
 			return
 		}
 		tx.Exec("UPDATE lanternhold_members m STRAIGHT_JOIN lanternhold_totals t FORCE INDEX (PRIMARY) USING (id) SET t.awarded = m.awarded, t.charged = m.charged")
-		const noSuchTable = 1146
-		if failure, failed := errors.AsType[*mysql.MySQLError](tx.err); failed && failure.Number == noSuchTable {
+		if errorNumber(tx.err) == errNoSuchTable {
 			tx.err = nil
+			if slices.ContainsFunc(earlier, func(m memberTotals) bool { return m.Pending > 0 || m.Held > 0 }) {
+				tx.fail(errUnsettled)
+			}
 			tx.Exec("UPDATE lanternhold_totals SET awarded = ledger_awarded, charged = ledger_charged")
 		}
 		tx.Exec("UPDATE lanternhold_state SET feed = ?", page.Next)
@@ -119,7 +130,10 @@ func (b *Bridge) loadCounters(ctx context.Context) (peers int, _ error) {
 	flush := func() {
 		batch := lines
 		lines = nil
-		imports.Go(func() error { return b.importLines(importing, batch) })
+		imports.Go(func() error {
+			_, err := b.importLines(importing, batch)
+			return err
+		})
 	}
 	add := func(kind string, member uint64, row any) error {
 		if known.members[member] {
@@ -162,7 +176,7 @@ type served struct {
 // servedRows returns the members and torrents that the tracker serves.
 func (b *Bridge) servedRows(ctx context.Context) (served, error) {
 	known := served{map[uint64]bool{}, map[model.InfoHash]bool{}}
-	members, err := list[Member](ctx, b, "/v1/members", "members")
+	members, err := list[Member](ctx, b, membersPath, "members")
 	for _, m := range members {
 		known.members[m.ID] = !m.Disabled
 	}

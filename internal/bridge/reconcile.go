@@ -6,16 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
+	"strings"
+	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// requestsAtOnce bounds the single requests of one pass that are under way together.
-const requestsAtOnce = 64
+// tokenLapseMs is how long a token outlasts its torrent or its member's account. A client's last
+// announce is refused and still counted, which must be under the token. It is the least time for
+// which the tracker keeps a peer's counters.
+const tokenLapseMs = 3 * model.DayMs
 
 // Plan is what it takes to make the tracker agree with the site.
 type Plan struct {
@@ -29,6 +32,10 @@ type Plan struct {
 	Delete    []model.InfoHash
 	Tokens    []Token
 	Settings  *Settings
+
+	// enabled and listed hold the site's members and torrents.
+	enabled map[uint64]bool
+	listed  map[model.InfoHash]bool
 }
 
 // String says what the plan would change.
@@ -46,38 +53,52 @@ type reconciler struct {
 	*Bridge
 	// sent is each member as this process last sent it.
 	sent map[uint64]Member
-
-	mu     sync.Mutex
-	warned map[string]bool // the files that could not be used
+	// lastPassMs is when the last pass began, and movingIn whether the cluster then was.
+	lastPassMs int64
+	movingIn   bool
 }
 
 // run makes one pass.
 func (r *reconciler) run(ctx context.Context) (*Plan, error) {
+	readAtMs, err := r.beginPass(ctx)
+	if err != nil {
+		return nil, err
+	}
 	plan, err := r.plan(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// This comes after both sides were read, so it has every call that either may lack.
-	recent, err := r.recentCalls(ctx)
-	if err != nil {
-		return nil, err
-	}
-	plan.leaveAlone(recent)
-	for id := range r.sent {
-		if len(recent) > 0 && recent[MemberPath(id)] {
-			delete(r.sent, id) // the site may never save what its call said
-		}
-	}
-	return plan, r.apply(ctx, plan)
+	return plan, (&pass{r, readAtMs, map[model.InfoHash]bool{}}).apply(ctx, plan)
 }
 
 func (r *reconciler) plan(ctx context.Context) (*Plan, error) {
-	var plan Plan
+	plan := Plan{enabled: map[uint64]bool{}, listed: map[model.InfoHash]bool{}}
+	// Tokens are read first, so that one which went with its torrent or member is seen to have.
+	if err := r.planTokens(ctx, &plan); err != nil {
+		return nil, err
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, part := range []func(context.Context, *Plan) error{r.planMembers, r.planTorrents, r.planTokens, r.planSettings} {
+	for _, part := range []func(context.Context, *Plan) error{r.planMembers, r.planTorrents, r.planSettings} {
 		group.Go(func() error { return part(ctx, &plan) })
 	}
-	return &plan, group.Wait()
+	err := group.Wait()
+	plan.letTokensLapse()
+	return &plan, err
+}
+
+// letTokensLapse gives an end to the tokens that would be removed only for lack of their torrent or member.
+func (p *Plan) letTokensLapse() {
+	planned := p.Tokens
+	p.Tokens = nil
+	for _, t := range planned {
+		if t.Remove && (!p.enabled[t.Member] || !p.listed[t.InfoHash]) {
+			if t.ExpiresAtMs != 0 {
+				continue
+			}
+			t.Remove, t.ExpiresAtMs = false, time.Now().UnixMilli()+tokenLapseMs
+		}
+		p.Tokens = append(p.Tokens, t)
+	}
 }
 
 // Each part reads the tracker before the site. The other way round, a row that was added
@@ -89,7 +110,7 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 		Erased bool   `json:"erased"`
 		MemberRules
 	}
-	listed, err := list[row](ctx, r.Bridge, "/v1/members", "members")
+	listed, err := list[row](ctx, r.Bridge, membersPath, "members")
 	if err != nil {
 		return err
 	}
@@ -105,11 +126,18 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 		tracked[m.ID] = m
 	}
 	for _, m := range members {
+		if len(m.Passkey) != len(model.Passkey{}) { // it cannot announce, so its last passkey must not work either
+			if !m.Disabled {
+				r.warnOnce(MemberPath(m.ID), "a member of the site is not served, since its passkey is not 32 characters long", "member", m.ID)
+			}
+			continue
+		}
 		known, isKnown := tracked[m.ID]
 		delete(tracked, m.ID)
+		plan.enabled[m.ID] = !m.Disabled
 		agrees := isKnown && known.MemberRules == m.MemberRules
-		// A member that is disabled and unknown needs no row, and often has no passkey.
-		if known.Erased || !isKnown && m.Disabled || r.sent[m.ID] == m && (agrees || !isKnown && len(m.Passkey) != len(model.Passkey{})) {
+		// A member that is disabled and unknown needs no row.
+		if known.Erased || !isKnown && m.Disabled || agrees && r.sent[m.ID] == m {
 			continue
 		}
 		plan.Members = append(plan.Members, m)
@@ -139,7 +167,7 @@ func (r *reconciler) planTorrents(ctx context.Context, plan *Plan) error {
 	if err != nil {
 		return fmt.Errorf("reading the site's torrents: %w", err)
 	}
-	tracked, seen := make(map[model.InfoHash]row, len(listed)), make(map[model.InfoHash]bool, len(torrents))
+	tracked, seen := make(map[model.InfoHash]row, len(listed)), plan.listed
 	for _, t := range listed {
 		t.Status = cmp.Or(t.Status, Approved)
 		tracked[t.InfoHash] = t
@@ -201,66 +229,22 @@ func (r *reconciler) planSettings(ctx context.Context, plan *Plan) error {
 	if err != nil {
 		return fmt.Errorf("reading the site's client list: %w", err)
 	}
+	wants.Clients, wants.DeniedClients = r.usablePrefixes(wants.Clients), r.usablePrefixes(wants.DeniedClients)
 	if !slices.Equal(has.Clients, wants.Clients) || !slices.Equal(has.DeniedClients, wants.DeniedClients) || has.Multipliers != wants.Multipliers {
 		plan.Settings = &wants
 	}
 	return nil
 }
 
-func (p *Plan) leaveAlone(recent map[string]bool) {
-	p.Members = slices.DeleteFunc(p.Members, func(m Member) bool { return recent[MemberPath(m.ID)] })
-	p.Disable = slices.DeleteFunc(p.Disable, func(id uint64) bool { return recent[MemberPath(id)] })
-	p.Torrents = slices.DeleteFunc(p.Torrents, func(t Torrent) bool { return recent[TorrentPath(t.InfoHash)] })
-	p.Delete = slices.DeleteFunc(p.Delete, func(hash model.InfoHash) bool { return recent[TorrentPath(hash)] })
-	p.Tokens = slices.DeleteFunc(p.Tokens, func(token Token) bool { return recent[token.Path()] })
-	if recent[SettingsPath] {
-		p.Settings = nil
+// usablePrefixes passes over the rows that the tracker would refuse, and with them the whole list.
+func (r *reconciler) usablePrefixes(rows []string) []string {
+	usable := []string{}
+	for _, row := range rows {
+		if prefix := strings.TrimSpace(row); prefix != "" && len(prefix) <= len(model.PeerID{}) && utf8.ValidString(prefix) {
+			usable = append(usable, prefix)
+		} else {
+			r.warnOnce(row, "a row of the site's client list is passed over, since it is not text of 1 to 20 bytes", "prefix", row)
+		}
 	}
-}
-
-func (r *reconciler) apply(ctx context.Context, plan *Plan) error {
-	lines := make([][]byte, 0, len(plan.Members)+len(plan.Torrents))
-	for _, m := range plan.Members {
-		lines = append(lines, m.line())
-	}
-	for _, t := range plan.Torrents {
-		lines = append(lines, t.line())
-	}
-	if err := r.importLines(ctx, lines); err != nil {
-		return err
-	}
-	for _, m := range plan.Members {
-		r.sent[m.ID] = m
-	}
-	var requests errgroup.Group
-	requests.SetLimit(requestsAtOnce)
-	requests.Go(func() error { return r.putTokens(ctx, plan.Tokens) })
-	if plan.Settings != nil {
-		requests.Go(func() error { return r.Patch(ctx, SettingsPath, plan.Settings) })
-	}
-	for _, id := range plan.Disable {
-		requests.Go(func() error { return r.Patch(ctx, MemberPath(id), map[string]bool{"disabled": true}) })
-	}
-	for _, hash := range plan.Delete {
-		requests.Go(func() error { return r.deleteTorrent(ctx, hash, "") })
-	}
-	for i := range plan.Files {
-		requests.Go(func() error { return r.uploadOrWarn(ctx, &plan.Files[i]) })
-	}
-	return requests.Wait()
-}
-
-// uploadOrWarn logs a file that cannot be used, once. Its torrent is served, but never audited.
-func (r *reconciler) uploadOrWarn(ctx context.Context, t *Torrent) error {
-	err := r.uploadFile(ctx, t)
-	if err == nil || errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
-		return err
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !r.warned[t.File] {
-		r.warned[t.File] = true
-		r.Log.Warn("a torrent's file cannot be used, so witnesses cannot audit it", "torrent", t.SiteID, "error", err)
-	}
-	return nil
+	return usable
 }

@@ -23,7 +23,10 @@ type Site interface {
 
 	// ForgetCounts zeroes every torrent's seeders and leechers.
 	ForgetCounts(tx *Tx)
-	WritePeers(tx *Tx, peers []PeerChange, swarms []SwarmChange)
+	// Shown returns queries of the active peers (torrent, member_id, peer) and of the torrents that count any (torrent).
+	Shown() (peers, torrents string)
+	WritePeers(tx *Tx, peers []PeerChange)
+	WriteCounts(tx *Tx, swarms []SwarmChange)
 	WriteTransfers(tx *Tx, transfers []Transfer)
 
 	// Answer serves one call of the site.
@@ -88,6 +91,7 @@ type Token struct {
 	Member       uint64         `json:"member"`
 	InfoHash     model.InfoHash `json:"info_hash"`
 	EndsAtSnatch bool           `json:"ends_at_snatch"`
+	ExpiresAtMs  int64          `json:"expires_at,omitempty"`
 	Remove       bool           `json:"remove,omitempty"`
 }
 
@@ -153,6 +157,8 @@ type Transfer struct {
 	// JudgedHeld is the change in the bytes that verdicts left held.
 	JudgedHeld   int64   `json:"doubted"`
 	MemberTotals Amounts `json:"member_totals"`
+	// Refused names a transfer that waits in lanternhold_refused.
+	Refused string `json:"refused,omitempty"`
 }
 
 // Amounts are upload and download, as announced and as the site is to count them.

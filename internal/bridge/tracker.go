@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
@@ -19,6 +20,7 @@ import (
 )
 
 const (
+	membersPath    = "/v1/members"
 	importLinesMax = 50_000
 	// tokensMax keeps a request inside the limit on a JSON body.
 	tokensMax = 2000
@@ -32,12 +34,12 @@ func (b *Bridge) Get(ctx context.Context, path string, reply any) error {
 }
 
 // Patch sets some fields of a member, a torrent or the settings.
-func (b *Bridge) Patch(ctx context.Context, path string, fields any) error {
-	return b.API.JSON(ctx, http.MethodPatch, path, fields, nil)
+func (b *Bridge) Patch(ctx context.Context, path string, change any) error {
+	return b.API.JSON(ctx, http.MethodPatch, path, change, nil)
 }
 
 // MemberPath and TorrentPath name a row in the API, and the subject of a call.
-func MemberPath(id uint64) string { return fmt.Sprintf("/v1/members/%d", id) }
+func MemberPath(id uint64) string { return fmt.Sprintf("%s/%d", membersPath, id) }
 
 // TorrentPath is MemberPath for a torrent.
 func TorrentPath(hash model.InfoHash) string { return "/v1/torrents/" + hash.String() }
@@ -75,25 +77,28 @@ func line(kind string, row any, more string) []byte {
 	return fmt.Appendf(nil, "{\"type\":%q%s,%s\n", kind, more, fields[1:])
 }
 
-// importLines sends lines. A request with a bad one changes nothing, so it is halved until
-// that line is found, which is then logged and passed over.
-func (b *Bridge) importLines(ctx context.Context, lines [][]byte) error {
-	for chunk := range slices.Chunk(lines, importLinesMax) {
-		err := b.API.Import(ctx, bytes.Join(chunk, nil))
+// importLines sends up to importLinesMax lines, and returns the indexes of those that were refused. A request
+// with a bad line changes nothing, so it is halved until that line is found, which is then logged and passed over.
+func (b *Bridge) importLines(ctx context.Context, lines [][]byte) (refused []int, _ error) {
+	var send func(from, to int) error
+	send = func(from, to int) error {
+		err := b.API.Import(ctx, bytes.Join(lines[from:to], nil))
 		switch {
 		case !HasStatus(err, http.StatusBadRequest):
-		case len(chunk) == 1:
-			row, _, _ := bytes.Cut(chunk[0], []byte(`,"passkey"`))
-			b.Log.Warn("the tracker refused a row of the site", "row", fmt.Sprintf("%.120s", row), "error", err)
-			err = nil
-		default:
-			err = errors.Join(b.importLines(ctx, chunk[:len(chunk)/2]), b.importLines(ctx, chunk[len(chunk)/2:]))
-		}
-		if err != nil {
 			return err
+		case to-from > 1:
+			return errors.Join(send(from, (from+to)/2), send((from+to)/2, to))
 		}
+		row, _, _ := bytes.Cut(lines[from], []byte(`,"passkey"`))
+		b.warnOnce(string(row), "the tracker refused a row of the site", "row", fmt.Sprintf("%.120s", row), "error", err)
+		refused = append(refused, from)
+		return nil
 	}
-	return nil
+	if len(lines) == 0 {
+		return nil, nil
+	}
+	err := send(0, len(lines))
+	return refused, err
 }
 
 // oneLine makes a site's name for something into one that the tracker takes.
@@ -112,15 +117,24 @@ func (t Torrent) line() []byte {
 	return line("torrent", t, fmt.Sprintf(`,"piece_length":%d,"deleted":false`, unknownPieceLength))
 }
 
-// PutMember adds or changes a member for a call of the site.
-func (b *Bridge) PutMember(ctx context.Context, m *Member) error {
-	return b.Called(ctx, MemberPath(m.ID), func() error { return b.API.Import(ctx, m.line()) })
+// PutMember adds or changes a member for a call of the site, which vouches for the named fields.
+func (b *Bridge) PutMember(ctx context.Context, m *Member, named ...string) error {
+	said := fieldsOf(m).only(named...)
+	return b.called(ctx, MemberPath(m.ID), said, func() error {
+		if said["passkey"] == nil { // a line would bring back one that is being replaced
+			if err := b.Patch(ctx, MemberPath(m.ID), said); !HasStatus(err, http.StatusNotFound) {
+				return err
+			}
+		}
+		return b.API.Import(ctx, m.line())
+	})
 }
 
-// PutTorrent adds or changes a torrent for a call of the site. A file that cannot be read
-// yet is left to the reconciler.
-func (b *Bridge) PutTorrent(ctx context.Context, t *Torrent) error {
-	return b.Called(ctx, TorrentPath(t.InfoHash), func() error {
+// PutTorrent is PutMember for a torrent. A file that cannot be read yet is left to the reconciler.
+func (b *Bridge) PutTorrent(ctx context.Context, t *Torrent, named ...string) error {
+	said := fieldsOf(t).only(named...)
+	maps.Copy(said, fieldsOf(presence{Deleted: false}))
+	return b.called(ctx, TorrentPath(t.InfoHash), said, func() error {
 		if err := b.API.Import(ctx, t.line()); err != nil {
 			return err
 		}
@@ -131,13 +145,13 @@ func (b *Bridge) PutTorrent(ctx context.Context, t *Torrent) error {
 
 // Change sets some fields of a member, a torrent or the settings for a call of the site.
 // Like the sites' own trackers it passes over one that is unknown.
-func (b *Bridge) Change(ctx context.Context, path string, fields any) error {
-	return ignoreUnknown(b.Called(ctx, path, func() error { return b.Patch(ctx, path, fields) }))
+func (b *Bridge) Change(ctx context.Context, path string, change any) error {
+	return ignoreUnknown(b.called(ctx, path, fieldsOf(change), func() error { return b.Patch(ctx, path, change) }))
 }
 
 // DeleteTorrent unregisters a torrent for a call of the site.
 func (b *Bridge) DeleteTorrent(ctx context.Context, hash model.InfoHash, reason string) error {
-	return b.Called(ctx, TorrentPath(hash), func() error { return b.deleteTorrent(ctx, hash, reason) })
+	return b.called(ctx, TorrentPath(hash), fieldsOf(presence{Deleted: true}), func() error { return b.deleteTorrent(ctx, hash, reason) })
 }
 
 func (b *Bridge) deleteTorrent(ctx context.Context, hash model.InfoHash, reason string) error {
@@ -146,7 +160,7 @@ func (b *Bridge) deleteTorrent(ctx context.Context, hash model.InfoHash, reason 
 
 // PutToken grants or removes a token for a call of the site.
 func (b *Bridge) PutToken(ctx context.Context, token Token) error {
-	return b.Called(ctx, token.Path(), func() error { return b.putTokens(ctx, []Token{token}) })
+	return b.called(ctx, token.Path(), fieldsOf(map[string]bool{"remove": token.Remove}), func() error { return b.putTokens(ctx, []Token{token}) })
 }
 
 func (b *Bridge) putTokens(ctx context.Context, tokens []Token) error {
@@ -187,9 +201,12 @@ func (b *Bridge) uploadFile(ctx context.Context, t *Torrent) error {
 // Rules is the part of GET /v1/policy that a bridge reads.
 type Rules struct {
 	Settings
-	WindowMs           int64 `json:"window_ms"`
-	IntervalMs         int64 `json:"interval_ms"`
-	AnnounceIntervalMs int64 `json:"announce_interval_ms"`
+	MovingIn           bool        `json:"moving_in"`
+	TransferFeed       bool        `json:"transfer_feed"`
+	Level              model.Level `json:"feature_level"`
+	WindowMs           int64       `json:"window_ms"`
+	IntervalMs         int64       `json:"interval_ms"`
+	AnnounceIntervalMs int64       `json:"announce_interval_ms"`
 }
 
 // Rules reads the tracker's. AnnounceIntervalMs is never zero.

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"crypto/rand"
 	"database/sql"
 	"maps"
 	"slices"
@@ -8,49 +9,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// stageMembers fills the table lanternhold_ids with the members that have a transfer.
-func stageMembers(tx *Tx, transfers []Transfer) {
-	ids := map[uint64]bool{}
-	for i := range transfers {
-		ids[transfers[i].Member] = true
+// refusedID is the transfer's own, since none takes the place of another.
+func (t *Transfer) refusedID() string {
+	if t.Refused == "" {
+		t.Refused = rand.Text()
 	}
-	Stage(tx, "lanternhold_ids", "id BIGINT UNSIGNED PRIMARY KEY", slices.Sorted(maps.Keys(ids)), func(id *uint64) []any { return []any{*id} })
-}
-
-// unrepeated cuts from each transfer what the site was given before a restore: it may add
-// no more than its member's total has risen above the highest seen.
-func unrepeated(tx *Tx, transfers []Transfer) []Transfer {
-	if len(transfers) == 0 {
-		return nil
-	}
-	stageMembers(tx, transfers)
-	highest := map[uint64]Amounts{}
-	tx.each("SELECT t.* FROM lanternhold_ids STRAIGHT_JOIN lanternhold_transferred t FORCE INDEX (PRIMARY) ON t.id = lanternhold_ids.id", func(rows *sql.Rows) error {
-		var id uint64
-		var a Amounts
-		err := rows.Scan(&id, &a.Claimed, &a.Downloaded, &a.Awarded, &a.Charged)
-		highest[id] = a
-		return err
-	})
-	capAt := func(amount, highest *int64, total int64) {
-		*amount, *highest = min(*amount, max(0, total-*highest)), max(*highest, total)
-	}
-	for i := range transfers {
-		t := &transfers[i]
-		seen := highest[t.Member]
-		capAt(&t.Claimed, &seen.Claimed, t.MemberTotals.Claimed)
-		capAt(&t.Downloaded, &seen.Downloaded, t.MemberTotals.Downloaded)
-		capAt(&t.Awarded, &seen.Awarded, t.MemberTotals.Awarded)
-		capAt(&t.Charged, &seen.Charged, t.MemberTotals.Charged)
-		highest[t.Member] = seen
-	}
-	Stage(tx, "lanternhold_highest", "id BIGINT UNSIGNED PRIMARY KEY, claimed BIGINT, downloaded BIGINT, awarded BIGINT, charged BIGINT",
-		slices.Collect(maps.Keys(highest)), func(id *uint64) []any {
-			a := highest[*id]
-			return []any{*id, a.Claimed, a.Downloaded, a.Awarded, a.Charged}
-		})
-	tx.Exec("REPLACE INTO lanternhold_transferred SELECT * FROM lanternhold_highest")
-	return transfers
+	return t.Refused
 }
 
 // hold is a member's bytes on one torrent that verdicts left held.
@@ -61,7 +25,7 @@ type hold struct {
 
 // attribute gives each transfer a torrent, and returns them. A later release belongs to no
 // one torrent, so it is spread over the member's torrents with held bytes. It needs the
-// table of stageMembers.
+// table lanternhold_ids.
 func attribute(tx *Tx, transfers []Transfer) (attributed []Transfer) {
 	if !slices.ContainsFunc(transfers, func(t Transfer) bool { return t.JudgedHeld != 0 }) {
 		return slices.DeleteFunc(transfers, func(t Transfer) bool { return t.SiteID == 0 })
@@ -101,7 +65,7 @@ func attribute(tx *Tx, transfers []Transfer) (attributed []Transfer) {
 	}
 	Stage(tx, "lanternhold_doubts", "member_id BIGINT UNSIGNED, torrent_id BIGINT UNSIGNED, bytes BIGINT", slices.Collect(maps.Keys(changed)),
 		func(d **hold) []any { return []any{(*d).member, (*d).torrent, (*d).bytes} })
-	tx.Exec("REPLACE INTO lanternhold_doubted SELECT * FROM lanternhold_doubts")
+	tx.Exec("REPLACE INTO lanternhold_doubted SELECT member_id, torrent_id, bytes FROM lanternhold_doubts")
 	tx.Exec("DELETE d FROM lanternhold_doubts STRAIGHT_JOIN lanternhold_doubted d FORCE INDEX (PRIMARY) USING (member_id, torrent_id) WHERE d.bytes = 0")
 	return attributed
 }
@@ -129,6 +93,13 @@ func StageTransfers(tx *Tx, transfers []Transfer) {
 		claimed BIGINT, downloaded BIGINT, awarded BIGINT, charged BIGINT`, sums, func(t *Transfer) []any {
 		return []any{t.Member, t.SiteID, t.AtMs / 1000, snatchedAt[key{t.Member, t.SiteID}], t.Claimed, t.Downloaded, t.Awarded, t.Charged}
 	})
+}
+
+// StageSnatches fills the table lanternhold_snatches with one row for each snatch, at Unix seconds.
+func StageSnatches(tx *Tx, transfers []Transfer) {
+	Stage(tx, "lanternhold_snatches", "member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, at BIGINT",
+		slices.DeleteFunc(slices.Clone(transfers), func(t Transfer) bool { return !t.Snatched }),
+		func(t *Transfer) []any { return []any{t.Member, t.SiteID, t.AtMs / 1000} })
 }
 
 // Balances is a query of the change in each torrent's upload less its download, over the

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -98,16 +97,9 @@ func TestCreditIsPaidOnceAcrossARestore(t *testing.T) {
 		}
 		b.trade(0, "started")
 		trade(step, "")
-		file, dir := filepath.Join(t.TempDir(), "backup.zip"), filepath.Join(t.TempDir(), "restored")
-		run(t, "backup", "--api", b.Nodes[0].APIURL, "--token", b.Token, file)
+		file := b.backUp()
 		trade(2*step, "")
-		bridge.kill()
-		b.cluster.Stop()
-
-		run(t, "restore", "--dir", dir, file)
-		b.site, _ = up(t, dir)
-		b.startBridge()
-		b.awaitMoveIn()
+		b.restore(file, bridge)
 		trade(3*step, "stopped")
 	})
 }

@@ -5,15 +5,21 @@ package endtoend_test
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"database/sql"
 	_ "embed"
+	"flag"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,6 +30,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
+
+var mysqld = flag.String("mysqld", "", "the server of MySQL 8, for the bridges' tests to use in place of MariaDB")
 
 const siteKey, reportKey = "ssssssssssssssssssssssssssssssss", "rrrrrrrrrrrrrrrrrrrrrrrrrrrrrrrr"
 
@@ -104,6 +112,8 @@ type bridged struct {
 	dsn, folder  string
 	calls        string // where the latest bridge listens
 	bridgeOption []string
+	markers      int
+	proxyURL     string // if set, bridges reach the API through it
 }
 
 func newBridged(t *testing.T, f family, options local.Options, databaseFlags ...string) *bridged {
@@ -111,14 +121,21 @@ func newBridged(t *testing.T, f family, options local.Options, databaseFlags ...
 	dir, err := os.MkdirTemp("", "db") // a socket's path must be short
 	must(t, err)
 	t.Cleanup(func() { os.RemoveAll(dir) })
-	flags := append([]string{"--no-defaults", "--datadir=" + dir, "--tmpdir=" + t.TempDir(), "--user=root", "--log-warnings=0"}, databaseFlags...)
-	if output, err := exec.Command("mariadb-install-db", flags...).CombinedOutput(); err != nil {
+	flags := append([]string{"--no-defaults", "--datadir=" + dir, "--tmpdir=" + t.TempDir(), "--user=root"}, databaseFlags...)
+	install, server := append([]string{"mariadb-install-db"}, flags...), append([]string{"/usr/sbin/mariadbd"}, append(flags, "--log-warnings=0")...)
+	if *mysqld != "" {
+		setUp := filepath.Join(t.TempDir(), "set-up.sql")
+		must(t, os.WriteFile(setUp, []byte("CREATE DATABASE test;\n"), 0o600))
+		server = append(append([]string{*mysqld}, flags...), "--mysqlx=off")
+		install = append(slices.Clone(server), "--initialize-insecure", "--init-file="+setUp)
+	}
+	if output, err := exec.Command(install[0], install[1:]...).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	socket := filepath.Join(dir, "s")
 	b := &bridged{family: f, dsn: "root@unix(" + socket + ")/test", folder: t.TempDir(), cluster: localtest.Start(t, options)}
 	b.site, b.bridgeOption = newSite(t, &b.cluster.Description), []string{"--reconcile-every", "1s"}
-	b.database = startProcess(t, append(append([]string{"/usr/sbin/mariadbd"}, flags...), "--skip-networking", "--socket="+socket, "--log-error=log")...)
+	b.database = startProcess(t, append(server, "--skip-networking", "--socket="+socket, "--log-error=log")...)
 	b.db, err = sql.Open("mysql", b.dsn+"?multiStatements=true")
 	must(t, err)
 	t.Cleanup(func() { b.db.Close() })
@@ -154,7 +171,7 @@ func (b *bridged) bridgeArgs() []string {
 	must(b.t, err)
 	b.calls = addrs[0]
 	args := []string{
-		"bridge", b.name, "--api", strings.Join(b.APIURLs(), ","), "--token", b.Token, "--database", b.dsn, "--torrents", b.folder,
+		"bridge", b.name, "--api", cmp.Or(b.proxyURL, strings.Join(b.APIURLs(), ",")), "--token", b.Token, "--database", b.dsn, "--torrents", b.folder,
 		"--listen", b.calls, "--site-key", siteKey,
 	}
 	if b.name == "gazelle" {
@@ -165,6 +182,69 @@ func (b *bridged) bridgeArgs() []string {
 
 func (b *bridged) startBridge() *process {
 	return startProcess(b.t, append([]string{localtest.Binary(b.t)}, b.bridgeArgs()...)...)
+}
+
+// newSmallSite has one node, and as many members as torrents, which have no files.
+func newSmallSite(t *testing.T, f family, count int) *bridged {
+	b := newBridged(t, f, local.Options{Cluster: quick, Nodes: 1})
+	b.addMembers(count)
+	for id := 1; id <= count; id++ {
+		b.exec(b.addTorrent, id, fmt.Sprintf("%x", id20(id)), int64(torrentBytes))
+	}
+	return b
+}
+
+func (b *bridged) moveIn() *process {
+	b.t.Helper()
+	bridge := b.startBridge()
+	b.awaitMoveIn()
+	return bridge
+}
+
+// intercept shows see each request of the bridges that start from now on. It is passed on unless see answers it.
+func (b *bridged) intercept(see func(http.ResponseWriter, *http.Request) (answered bool)) {
+	node, err := url.Parse(b.Nodes[0].APIURL)
+	must(b.t, err)
+	onward := httputil.NewSingleHostReverseProxy(node)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !see(w, r) {
+			onward.ServeHTTP(w, r)
+		}
+	}))
+	b.t.Cleanup(proxy.Close)
+	b.proxyURL = proxy.URL
+}
+
+func (b *bridged) backUp() (file string) {
+	file = filepath.Join(b.t.TempDir(), "backup.zip")
+	run(b.t, "backup", "--api", b.Nodes[0].APIURL, "--token", b.Token, file)
+	return file
+}
+
+// restore replaces the cluster and the bridge, and waits for the move to end.
+func (b *bridged) restore(file string, bridge *process) {
+	b.t.Helper()
+	bridge.kill()
+	b.cluster.Stop()
+	dir := filepath.Join(b.t.TempDir(), "restored")
+	run(b.t, "restore", "--dir", dir, file)
+	b.site, _ = up(b.t, dir)
+	b.moveIn()
+}
+
+// awaitPass returns once a pass that began after this call has sent its members, torrents and tokens.
+func (b *bridged) awaitPass() {
+	b.t.Helper()
+	for range 3 {
+		b.markers++
+		b.exec(b.addMember, 1000+b.markers, passkey(1000+b.markers))
+		b.awaitAPI("/v1/passkeys/"+passkey(1000+b.markers), `"id"`)
+	}
+}
+
+func (b *bridged) requireAPI(path, part string) {
+	b.t.Helper()
+	must(b.t, b.shows(path, part))
 }
 
 func (b *bridged) awaitMoveIn() {

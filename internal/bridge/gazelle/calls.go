@@ -105,6 +105,7 @@ func (c *call) hash() (model.InfoHash, error) {
 }
 
 // addUser takes the name and the right to leech from the member's row, if that is committed already.
+// A disabled row is not, and the site gives the right back in the transaction that enables it.
 func (c *call) addUser() error {
 	id, err := c.number("id")
 	if err != nil {
@@ -113,9 +114,10 @@ func (c *call) addUser() error {
 	m := bridge.Member{ID: id, MemberRules: bridge.MemberRules{CanLeech: true, DownloadSlots: bridge.UnlimitedSlots, Percentages: bridge.Plain}}
 	if rows, _ := c.Members(c.ctx, id); len(rows) == 1 { // the reconciler makes up for an error
 		m = rows[0]
+		m.CanLeech = m.CanLeech || m.Disabled
 	}
 	m.Passkey, m.Disabled, m.HideAddress = c.Get("passkey"), false, c.Get("visible") == "0"
-	return c.PutMember(c.ctx, &m)
+	return c.PutMember(c.ctx, &m, "passkey", "disabled", "hide_address")
 }
 
 func (c *call) memberOf(passkey string) (m bridge.Member, _ error) {
@@ -163,7 +165,7 @@ func (c *call) addTorrent() error {
 	if rows, _ := c.Torrents(c.ctx, id); len(rows) == 1 && rows[0].InfoHash == hash { // the reconciler makes up for an error
 		t = rows[0]
 	}
-	return c.PutTorrent(c.ctx, &t)
+	return c.PutTorrent(c.ctx, &t, "site_id")
 }
 
 func leechType(text string) (freeleech, neutral bool) { return text == "1", text != "0" && text != "1" }

@@ -92,10 +92,16 @@ func (*Site) ForgetCounts(tx *bridge.Tx) {
 	tx.Exec("UPDATE torrents_leech_stats SET Seeders = 0, Leechers = 0 WHERE Seeders <> 0 OR Leechers <> 0")
 }
 
+// Shown implements bridge.Site.
+func (*Site) Shown() (peers, torrents string) {
+	return "SELECT fid AS torrent, uid AS member_id, peer_id AS peer FROM xbt_files_users WHERE active",
+		"SELECT TorrentID AS torrent FROM torrents_leech_stats WHERE Seeders <> 0 OR Leechers <> 0"
+}
+
 const userAgentBytesMax = 51
 
-// WritePeers implements bridge.Site. The site makes the rows of torrents_leech_stats, so they are only updated.
-func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange, swarms []bridge.SwarmChange) {
+// WritePeers implements bridge.Site.
+func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	bridge.Stage(tx, "lanternhold_peers", `torrent BIGINT UNSIGNED, member_id BIGINT UNSIGNED, peer BINARY(20), live BOOL, up BIGINT, down BIGINT,
 		lacking BIGINT, seconds INT, announces INT, at BIGINT, address VARCHAR(15), agent VARCHAR(51)`, peers, func(p *bridge.PeerChange) []any {
 		ip := ""
@@ -112,16 +118,22 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange, swarms []bridg
 	}
 	// The assignments run from left to right, so the speeds see the old counters.
 	tx.Exec(`INSERT INTO xbt_files_users (fid, uid, peer_id, active, uploaded, downloaded, remaining, timespent, announced, mtime, ip, useragent, upspeed, downspeed, corrupt)
-		SELECT p.*, 0, 0, 0 FROM lanternhold_peers p WHERE p.announces > 0
+		SELECT p.torrent, p.member_id, p.peer, p.live, p.up, p.down, p.lacking, p.seconds, p.announces, p.at, p.address, p.agent, 0, 0, 0
+		FROM lanternhold_peers p WHERE p.announces > 0 ORDER BY p.n
 		ON DUPLICATE KEY UPDATE ` + speed("upspeed", "p.up", "uploaded") + ", " + speed("downspeed", "p.down", "downloaded") + `,
 			active = p.live, uploaded = p.up, downloaded = p.down, remaining = p.lacking, timespent = p.seconds, announced = p.announces, mtime = p.at,
 			ip = IF(p.live, p.address, ip), useragent = IF(p.agent = '', useragent, p.agent)`)
 	tx.Exec(`UPDATE lanternhold_peers p STRAIGHT_JOIN xbt_files_users x FORCE INDEX (PRIMARY) ON x.fid = p.torrent AND x.uid = p.member_id AND x.peer_id = p.peer
 		SET x.active = 0 WHERE p.announces = 0`)
 	// The reaper deletes a torrent whose last_action is old.
-	tx.Exec(`UPDATE (SELECT torrent, FROM_UNIXTIME(MAX(at)) AS seeded FROM lanternhold_peers WHERE lacking = 0 AND announces > 0 GROUP BY torrent) p
+	tx.Exec(`UPDATE (SELECT torrent, ` + bridge.InSiteZone("FROM_UNIXTIME(MAX(at))") + ` AS seeded
+			FROM lanternhold_peers WHERE lacking = 0 AND announces > 0 GROUP BY torrent) p
 		STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = p.torrent
 		SET t.last_action = p.seeded WHERE t.last_action IS NULL OR t.last_action < p.seeded`)
+}
+
+// WriteCounts implements bridge.Site. The site makes the rows of torrents_leech_stats, so they are only updated.
+func (*Site) WriteCounts(tx *bridge.Tx, swarms []bridge.SwarmChange) {
 	bridge.StageCounts(tx, swarms)
 	tx.Exec(`UPDATE lanternhold_counts c STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = c.torrent
 		SET t.Seeders = c.seeders, t.Leechers = c.leechers, t.Snatched = GREATEST(t.Snatched, c.snatches)`)
@@ -135,8 +147,9 @@ func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 		SET t.Balance = ` + bridge.Sum("t.Balance", "b.rise"))
 	tx.Exec(`UPDATE lanternhold_transfers x STRAIGHT_JOIN users_freeleeches f FORCE INDEX (PRIMARY) ON f.UserID = x.member_id AND f.TorrentID = x.torrent
 		SET f.Downloaded = ` + bridge.Sum("f.Downloaded", "GREATEST(x.downloaded - x.charged, 0)") + `, f.Expired = x.snatched_at IS NOT NULL WHERE NOT f.Expired`)
+	bridge.StageSnatches(tx, transfers)
 	tx.Exec(`INSERT INTO xbt_snatched (uid, fid, tstamp, IP)
-		SELECT member_id, torrent, snatched_at, COALESCE((SELECT ip FROM xbt_files_users FORCE INDEX (PRIMARY)
+		SELECT member_id, torrent, at, COALESCE((SELECT ip FROM xbt_files_users FORCE INDEX (PRIMARY)
 			WHERE fid = x.torrent AND uid = x.member_id ORDER BY mtime DESC LIMIT 1), '')
-		FROM lanternhold_transfers x WHERE snatched_at IS NOT NULL`)
+		FROM lanternhold_snatches x ORDER BY n`)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/bridge"
@@ -71,35 +72,39 @@ func (c *call) readTables() error {
 	return nil
 }
 
-// changeUser sends a member as its row, if there is one yet, stands after a change.
-func (c *call) changeUser(id uint64, change func(*user)) error {
-	if id == 0 {
+// putUser believes the call's passkey only for a new member or in a reset. The site's jobs call with
+// rows that they read long before, and so may a call that comes late.
+func (c *call) putUser() error {
+	f := &c.fields
+	if f.ID == 0 {
 		return bridge.BadCall("the member's id is missing")
 	}
-	users, err := c.users(c.ctx, id)
+	if !c.put {
+		return c.Change(c.ctx, bridge.MemberPath(f.ID), map[string]bool{"disabled": true})
+	}
+	users, err := c.users(c.ctx, f.ID)
 	if err != nil {
 		return err
 	}
-	users = append(users, user{ID: id})[:1]
-	change(&users[0])
+	named := []string{"disabled", "can_leech", "download_slots", "up_percent", "down_percent"}
+	if len(users) == 0 {
+		users, named = []user{{ID: f.ID, Passkey: f.Passkey}}, append(named, "passkey")
+	}
+	u := &users[0]
+	if f.NewPasskey != "" && (u.Passkey == f.Passkey || u.Passkey == f.NewPasskey || !c.replaced(f.Passkey)) {
+		u.Passkey, named = f.NewPasskey, append(named, "passkey")
+	}
+	u.GroupID, u.CanDownload, u.deleted = f.GroupID, f.CanDownload, false
 	members, err := c.members(c.ctx, users)
 	if err != nil {
 		return err
 	}
-	return c.PutMember(c.ctx, &members[0])
+	return c.PutMember(c.ctx, &members[0], named...)
 }
 
-func (c *call) putUser() error {
-	f := &c.fields
-	if !c.put {
-		return c.Change(c.ctx, bridge.MemberPath(f.ID), map[string]bool{"disabled": true})
-	}
-	return c.changeUser(f.ID, func(u *user) {
-		u.GroupID, u.Passkey, u.CanDownload, u.deleted = f.GroupID, f.Passkey, f.CanDownload, false
-		if f.NewPasskey != "" {
-			u.Passkey = f.NewPasskey
-		}
-	})
+// replaced reports whether the tracker surely no longer takes a passkey.
+func (c *call) replaced(passkey string) bool {
+	return bridge.HasStatus(c.Get(c.ctx, "/v1/passkeys/"+url.PathEscape(passkey), nil), http.StatusNotFound)
 }
 
 // personalFreeleech changes only the multiplier, since a passkey reset may not be saved yet.
@@ -145,7 +150,7 @@ func (c *call) putTorrent() error {
 	}
 	t.SiteID, t.InfoHash, t.status, t.Snatches = f.ID, f.InfoHash, f.Status, f.TimesCompleted
 	t.Percentages = bridge.Percentages{UpPercent: f.UploadFactor, DownPercent: f.DownloadFactor}
-	return c.PutTorrent(c.ctx, new(t.tracked()))
+	return c.PutTorrent(c.ctx, new(t.tracked()), "site_id", "status", "up_percent", "down_percent")
 }
 
 // deleteTorrent spares a torrent that is served under another row with the same info hash.

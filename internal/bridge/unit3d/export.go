@@ -7,10 +7,17 @@ import (
 // seedGapSecMax is the gap between two announces from which it earns no seed time.
 const seedGapSecMax = 9000
 
-// utc spells Unix seconds as the site does, in UTC whatever the database's time zone.
+// The site writes UTC's wall time over a connection that is in the database's own time zone.
+
+// utc spells Unix seconds as the site does.
 func utc(seconds string) string {
 	return "(TIMESTAMP '1970-01-01 00:00:00' + INTERVAL " + seconds + " SECOND)"
 }
+
+// timestamp is utc for a column of the type TIMESTAMP, which converts from the connection's zone.
+func timestamp(seconds string) string { return bridge.FromSiteZone(utc(seconds)) }
+
+var now = timestamp("UNIX_TIMESTAMP()")
 
 // known joins a staged table x to its member's group, and leaves out the rows whose
 // member or torrent is gone, which the foreign keys would refuse.
@@ -18,7 +25,7 @@ const known = " STRAIGHT_JOIN users u FORCE INDEX (PRIMARY) ON u.id = x.member_i
 	"STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = x.torrent LEFT JOIN `groups` g FORCE INDEX (PRIMARY) ON g.id = u.group_id"
 
 // WritePeers implements bridge.Site.
-func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange, swarms []bridge.SwarmChange) {
+func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	bridge.Stage(tx, "lanternhold_peers", `member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, peer BINARY(20), address VARBINARY(16), listens INT,
 		client VARCHAR(64), up BIGINT, down BIGINT, lacking BIGINT, live BOOL, any_live BOOL, any_seeding BOOL, announces INT, at BIGINT`,
 		peers, func(p *bridge.PeerChange) []any {
@@ -27,7 +34,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange, swarms []bridg
 				p.Active, p.MemberActive, p.MemberSeeding, p.Announces, p.LastAtMs / 1000,
 			}
 		})
-	at, announced := utc("x.at"), " FROM lanternhold_peers x"+known+" WHERE x.announces > 0"
+	at, announced := timestamp("x.at"), " FROM lanternhold_peers x"+known+" WHERE x.announces > 0 ORDER BY x.n"
 	tx.Exec("INSERT INTO peers (user_id, torrent_id, peer_id, ip, port, agent, uploaded, downloaded, `left`, seeder, active, visible, created_at, updated_at)" + `
 		SELECT x.member_id, x.torrent, x.peer, IF(x.address = '', x'00000000', x.address), x.listens, x.client, x.up, x.down, x.lacking, x.lacking = 0, x.live, x.live, ` +
 		at + ", " + at + announced + `
@@ -35,7 +42,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange, swarms []bridg
 			peers.agent = IF(x.client = '', peers.agent, x.client), peers.uploaded = x.up, peers.downloaded = x.down, peers.left = x.lacking,
 			peers.seeder = x.lacking = 0, peers.active = x.live, peers.visible = x.live, peers.updated_at = ` + at)
 	// The assignments run from left to right, so seed time sees the row as it was.
-	gap := "TIMESTAMPDIFF(SECOND, history.updated_at, " + at + ")"
+	gap := "TIMESTAMPDIFF(SECOND, " + bridge.InSiteZone("history.updated_at") + ", " + utc("x.at") + ")"
 	tx.Exec(`INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at)
 		SELECT x.member_id, x.torrent, x.client, x.up, x.down, x.any_seeding OR x.lacking = 0, x.any_live, COALESCE(g.is_immune, 0), `+at+", "+at+announced+`
 		ON DUPLICATE KEY UPDATE
@@ -48,9 +55,14 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange, swarms []bridg
 		SET p.active = 0, p.visible = 0 WHERE x.announces = 0`)
 	tx.Exec(`UPDATE lanternhold_peers x STRAIGHT_JOIN history h FORCE INDEX (PRIMARY) ON h.user_id = x.member_id AND h.torrent_id = x.torrent
 		SET h.active = 0 WHERE x.announces = 0 AND NOT x.any_live`)
+}
+
+// WriteCounts implements bridge.Site. The site's search indexes only the torrents whose updated_at has moved.
+func (*Site) WriteCounts(tx *bridge.Tx, swarms []bridge.SwarmChange) {
 	bridge.StageCounts(tx, swarms)
 	tx.Exec(`UPDATE lanternhold_counts c STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = c.torrent
-		SET t.seeders = c.seeders, t.leechers = c.leechers, t.times_completed = GREATEST(t.times_completed, c.snatches)`)
+		SET t.seeders = c.seeders, t.leechers = c.leechers, t.times_completed = GREATEST(t.times_completed, c.snatches), t.updated_at = ` + now + `
+		WHERE t.seeders <> c.seeders OR t.leechers <> c.leechers OR t.times_completed < c.snatches`)
 }
 
 // WriteTransfers implements bridge.Site. It leaves updated_at and active alone, or credit
@@ -59,7 +71,7 @@ func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 	bridge.StageTransfers(tx, transfers)
 	tx.Exec(`INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at,
 			uploaded, actual_uploaded, downloaded, actual_downloaded, completed_at)
-		SELECT x.member_id, x.torrent, '', 0, 0, 0, 0, COALESCE(g.is_immune, 0), ` + utc("x.at") + ", " + utc("x.at") + `,
+		SELECT x.member_id, x.torrent, '', 0, 0, 0, 0, COALESCE(g.is_immune, 0), ` + timestamp("x.at") + ", " + timestamp("x.at") + `,
 			x.awarded, x.claimed, x.charged, x.downloaded, ` + utc("x.snatched_at") + " FROM lanternhold_transfers x" + known + `
 		ON DUPLICATE KEY UPDATE history.uploaded = ` + bridge.Sum("history.uploaded", "x.awarded") + `,
 			history.actual_uploaded = ` + bridge.Sum("history.actual_uploaded", "x.claimed") + `,
@@ -67,5 +79,5 @@ func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 			history.actual_downloaded = ` + bridge.Sum("history.actual_downloaded", "x.downloaded") + `,
 			history.completed_at = COALESCE(history.completed_at, ` + utc("x.snatched_at") + ")")
 	tx.Exec("UPDATE " + bridge.Balances + " b STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = b.torrent SET t.balance = " +
-		bridge.Sum("COALESCE(t.balance, 0)", "b.rise"))
+		bridge.Sum("COALESCE(t.balance, 0)", "b.rise") + ", t.updated_at = " + now)
 }

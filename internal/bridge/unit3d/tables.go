@@ -162,5 +162,11 @@ func (*Site) Totals() (table, key string) { return "users", "id" }
 
 // ForgetCounts implements bridge.Site.
 func (*Site) ForgetCounts(tx *bridge.Tx) {
-	tx.Exec("UPDATE torrents SET seeders = 0, leechers = 0 WHERE seeders <> 0 OR leechers <> 0")
+	tx.Exec("UPDATE torrents SET seeders = 0, leechers = 0, updated_at = " + now + " WHERE seeders <> 0 OR leechers <> 0")
+}
+
+// Shown implements bridge.Site.
+func (*Site) Shown() (peers, torrents string) {
+	return "SELECT torrent_id AS torrent, user_id AS member_id, peer_id AS peer FROM peers WHERE active",
+		"SELECT id AS torrent FROM torrents WHERE seeders <> 0 OR leechers <> 0"
 }

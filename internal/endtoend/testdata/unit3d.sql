@@ -11,7 +11,7 @@ CREATE TABLE torrents (id INT UNSIGNED PRIMARY KEY, name VARCHAR(255) NOT NULL, 
 CREATE TABLE freeleech_tokens (user_id INT UNSIGNED, torrent_id INT UNSIGNED);
 CREATE TABLE personal_freeleeches (user_id INT UNSIGNED, KEY (user_id));
 CREATE TABLE featured_torrents (torrent_id INT UNSIGNED, KEY (torrent_id));
-CREATE TABLE blacklist_clients (peer_id_prefix VARBINARY(20));
+CREATE TABLE blacklist_clients (peer_id_prefix VARBINARY(255));
 CREATE TABLE peers (user_id INT UNSIGNED REFERENCES users (id), torrent_id INT UNSIGNED REFERENCES torrents (id) ON DELETE CASCADE, peer_id BINARY(20),
 	ip VARBINARY(16) NOT NULL, port SMALLINT UNSIGNED NOT NULL, agent VARCHAR(64) NOT NULL, uploaded BIGINT UNSIGNED NOT NULL, downloaded BIGINT UNSIGNED NOT NULL,
 	`left` BIGINT UNSIGNED NOT NULL, seeder BOOL NOT NULL, active BOOL NOT NULL, visible BOOL NOT NULL, created_at TIMESTAMP NULL, updated_at TIMESTAMP NULL,

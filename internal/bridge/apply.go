@@ -1,0 +1,175 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const (
+	// requestsAtOnce bounds the single requests of one pass that are under way together.
+	requestsAtOnce = 64
+	// turnRowsMax keeps a call from waiting for long.
+	turnRowsMax = 5000
+)
+
+// pass carries out one plan.
+type pass struct {
+	*reconciler
+	readAtMs int64
+	// unsent holds the torrents whose line was refused or outranked. A file would register them without their rules.
+	unsent map[model.InfoHash]bool
+}
+
+// step is one part of a plan.
+type step func(context.Context) error
+
+// inTurns returns the step that sends rows, at most size in a turn.
+func inTurns[T any](p *pass, rows []T, size int, send func(context.Context, recentCalls, []T) error) step {
+	return func(ctx context.Context) error {
+		for chunk := range slices.Chunk(rows, size) {
+			err := p.inTurn(ctx, p.readAtMs, func(ctx context.Context, calls recentCalls) error { return send(ctx, calls, chunk) })
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func (p *pass) apply(ctx context.Context, plan *Plan) error {
+	var settings []Settings
+	if plan.Settings != nil {
+		settings = append(settings, *plan.Settings)
+	}
+	var refusals error
+	for _, step := range []step{
+		inTurns(p, plan.Members, turnRowsMax, p.sendMembers),
+		inTurns(p, plan.Torrents, turnRowsMax, p.sendTorrents),
+		inTurns(p, plan.Tokens, tokensMax, p.sendTokens),
+		inTurns(p, settings, 1, p.sendSettings),
+		inTurns(p, plan.Disable, requestsAtOnce, p.disableMembers),
+		inTurns(p, plan.Delete, requestsAtOnce, p.deleteTorrents),
+		func(ctx context.Context) error {
+			return together(plan.Files, func(t Torrent) error { return p.upload(ctx, &t) })
+		},
+	} {
+		err := step(ctx)
+		if _, refused := errors.AsType[*client.Error](err); err != nil && !refused {
+			return err
+		}
+		refusals = errors.Join(refusals, err) // one holds up no other step
+	}
+	return refusals
+}
+
+func together[T any](rows []T, send func(T) error) error {
+	var requests errgroup.Group
+	requests.SetLimit(requestsAtOnce)
+	for _, row := range rows {
+		requests.Go(func() error { return send(row) })
+	}
+	return requests.Wait()
+}
+
+func (p *pass) sendMembers(ctx context.Context, calls recentCalls, members []Member) error {
+	lines := make([][]byte, len(members))
+	for i := range members {
+		calls.overlay(MemberPath(members[i].ID), &members[i])
+		lines[i] = members[i].line()
+		delete(p.sent, members[i].ID) // a request that fails may still take effect
+	}
+	refused, err := p.importLines(ctx, lines)
+	for i, m := range members {
+		// A passkey may be refused only because another member has yet to give it up.
+		if err == nil && !slices.Contains(refused, i) {
+			p.sent[m.ID] = m
+		}
+	}
+	return err
+}
+
+// presence is whether a torrent is deleted, as a call's note spells it.
+type presence struct {
+	Deleted bool `json:"deleted"`
+}
+
+// deleted reports whether a torrent is to be deleted, given what the site's table said.
+func (c recentCalls) deleted(hash model.InfoHash, inTable bool) bool {
+	torrent := presence{Deleted: !inTable}
+	c.overlay(TorrentPath(hash), &torrent)
+	return torrent.Deleted
+}
+
+func (p *pass) sendTorrents(ctx context.Context, calls recentCalls, torrents []Torrent) error {
+	var lines [][]byte
+	var hashes []model.InfoHash
+	for _, t := range torrents {
+		if calls.deleted(t.InfoHash, true) {
+			p.unsent[t.InfoHash] = true
+			continue
+		}
+		calls.overlay(TorrentPath(t.InfoHash), &t)
+		lines, hashes = append(lines, t.line()), append(hashes, t.InfoHash)
+	}
+	refused, err := p.importLines(ctx, lines)
+	for _, i := range refused {
+		p.unsent[hashes[i]] = true
+	}
+	if err != nil {
+		for _, hash := range hashes {
+			p.unsent[hash] = true
+		}
+	}
+	return err
+}
+
+func (p *pass) sendTokens(ctx context.Context, calls recentCalls, tokens []Token) error {
+	for i := range tokens {
+		calls.overlay(tokens[i].Path(), &tokens[i])
+	}
+	// The site may delete a torrent's tokens before the torrent.
+	return p.putTokens(ctx, slices.DeleteFunc(tokens, func(t Token) bool { return t.Remove && calls.deleted(t.InfoHash, true) }))
+}
+
+func (p *pass) sendSettings(ctx context.Context, calls recentCalls, settings []Settings) error {
+	calls.overlay(SettingsPath, &settings[0])
+	return p.Patch(ctx, SettingsPath, &settings[0])
+}
+
+func (p *pass) disableMembers(ctx context.Context, calls recentCalls, ids []uint64) error {
+	return together(ids, func(id uint64) error {
+		m := Member{MemberRules: MemberRules{Disabled: true}}
+		if calls.overlay(MemberPath(id), &m); !m.Disabled {
+			return nil
+		}
+		return p.Patch(ctx, MemberPath(id), map[string]bool{"disabled": true})
+	})
+}
+
+func (p *pass) deleteTorrents(ctx context.Context, calls recentCalls, hashes []model.InfoHash) error {
+	return together(hashes, func(hash model.InfoHash) error {
+		if !calls.deleted(hash, false) {
+			return nil
+		}
+		return p.deleteTorrent(ctx, hash, "")
+	})
+}
+
+// upload logs a file that cannot be used, once. Its torrent is served, but never audited.
+func (p *pass) upload(ctx context.Context, t *Torrent) error {
+	if p.unsent[t.InfoHash] {
+		return nil
+	}
+	err := p.uploadFile(ctx, t)
+	if err == nil || errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
+		return err
+	}
+	p.warnOnce(t.File, "a torrent's file cannot be used, so witnesses cannot audit it", "torrent", t.SiteID, "error", err)
+	return nil
+}

@@ -1,0 +1,211 @@
+package bridge
+
+import (
+	"bytes"
+	"context"
+	"database/sql"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// A site calls before or after it commits, so a row that the reconciler has read may be older
+// than a call. Each call therefore leaves a note of the fields that it sets, and the reconciler
+// lays those over the row. It reads the notes and sends its rows in one turn, during which no
+// note is written. So a call either is in what it sends, or is made after that.
+
+const (
+	// tablesReadAt is the mark that a turn locks. It is when the last pass that had one began.
+	tablesReadAt = "tables_read_at"
+	// callGraceMs is how long a call outranks a row that has not changed, whose commit may follow it.
+	callGraceMs = 2 * 60 * 1000
+	// notesKeptMs is how much longer a note tells the bridges which members a call has changed.
+	notesKeptMs = model.DayMs
+	// noteWaitMax is how long a call waits for the database.
+	noteWaitMax = 5 * time.Second
+	// turnMax ends a turn before the database would end its connection, and with that its lock.
+	turnMax = silenceMax - 3*time.Second
+)
+
+var errOvertaken = errors.New("another bridge has read the site's tables since")
+
+// fields is a row as the API spells it.
+type fields map[string]json.RawMessage
+
+func fieldsOf(row any) (all fields) {
+	text, _ := json.Marshal(row) // these types never fail
+	_ = json.Unmarshal(text, &all)
+	return all
+}
+
+// only keeps the named fields.
+func (f fields) only(names ...string) fields {
+	maps.DeleteFunc(f, func(name string, _ json.RawMessage) bool { return !slices.Contains(names, name) })
+	return f
+}
+
+// note is what one call set. was is the site's committed row just before, if that is known.
+type note struct {
+	subject   string
+	said, was fields
+	made      time.Time
+}
+
+func (n *note) write(tx *Tx) {
+	for _, name := range slices.Sorted(maps.Keys(n.said)) {
+		tx.Exec("INSERT INTO lanternhold_calls VALUES (?, ?, ?, ?, "+nowMs+` - ?) ON DUPLICATE KEY UPDATE
+			said = IF(VALUES(at) >= at, VALUES(said), said), was = IF(VALUES(at) >= at, VALUES(was), was), at = GREATEST(VALUES(at), at)`,
+			n.subject, name, []byte(n.said[name]), []byte(n.was[name]), time.Since(n.made).Milliseconds())
+	}
+}
+
+// unwrittenNotes holds the notes of calls that came while the database was away.
+type unwrittenNotes struct {
+	mu    sync.Mutex
+	notes []note
+}
+
+func (u *unwrittenNotes) add(notes ...note) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.notes = append(u.notes, notes...)
+}
+
+func (u *unwrittenNotes) take() (notes []note) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	notes, u.notes = u.notes, nil
+	return notes
+}
+
+// called notes what a call sets of the subject at an API path, and then makes the change.
+// The change is made even if the database is away.
+func (b *Bridge) called(ctx context.Context, subject string, said fields, change func() error) error {
+	noting, cancel := context.WithTimeout(ctx, noteWaitMax)
+	defer cancel()
+	n := note{subject: subject, said: said}
+	if id, isMember := memberAt(subject); isMember {
+		if rows, _ := b.site.Members(noting, id); len(rows) == 1 { // without it the call counts for its whole grace
+			n.was = fieldsOf(rows[0])
+		}
+	}
+	n.made = time.Now()
+	if err := b.writeNotes(noting, n); err != nil {
+		b.warn(ctx, "a call is made before it could be noted", err)
+		defer b.ReconcileSoon() // a turn may have crossed it
+	}
+	return change()
+}
+
+// writeNotes waits for the turn that is under way. It keeps the notes for later if it fails.
+func (b *Bridge) writeNotes(ctx context.Context, notes ...note) error {
+	if len(notes) == 0 {
+		return nil
+	}
+	err := b.transact(ctx, func(tx *Tx) {
+		tx.mark(tablesReadAt, "LOCK IN SHARE MODE")
+		for i := range notes {
+			notes[i].write(tx)
+		}
+	})
+	if err != nil {
+		b.unwritten.add(notes...)
+	}
+	return err
+}
+
+func memberAt(path string) (id uint64, isMember bool) {
+	id, err := strconv.ParseUint(strings.TrimPrefix(path, membersPath+"/"), 10, 64)
+	return id, err == nil && id != 0
+}
+
+func (b *Bridge) graceMs() int64 { return max(callGraceMs, 2*b.ReconcileEvery.Milliseconds()) }
+
+// notedField is one field of a note. newer is set if the call came after the pass began.
+type notedField struct {
+	name      string
+	said, was []byte
+	newer     bool
+}
+
+// recentCalls holds the notes that may outrank the rows of one pass, by subject.
+type recentCalls map[string][]notedField
+
+// overlay sets the fields of a row in which a call is ahead of it.
+func (c recentCalls) overlay(subject string, row any) {
+	if len(c[subject]) == 0 {
+		return
+	}
+	has, ahead := fieldsOf(row), fields{}
+	for _, f := range c[subject] {
+		// A row that has changed since the call holds that call's commit, or a later one.
+		if f.newer || f.was == nil || bytes.Equal(has[f.name], f.was) {
+			ahead[f.name] = f.said
+		}
+	}
+	text, _ := json.Marshal(ahead) // a bridge wrote them
+	_ = json.Unmarshal(text, row)
+}
+
+// inTurn calls send with the calls that rows read since readAtMs may lack. No call is noted meanwhile.
+func (b *Bridge) inTurn(ctx context.Context, readAtMs int64, send func(context.Context, recentCalls) error) error {
+	if err := b.writeNotes(ctx, b.unwritten.take()...); err != nil {
+		return err
+	}
+	return b.transact(ctx, func(tx *Tx) {
+		if tx.mark(tablesReadAt, "FOR UPDATE") > readAtMs {
+			tx.fail(errOvertaken)
+		}
+		tx.setMark(tablesReadAt, readAtMs)
+		sending, cancel := context.WithTimeout(ctx, turnMax)
+		defer cancel()
+		calls := recentCalls{}
+		tx.each(fmt.Sprintf("SELECT subject, field, said, was, at >= %d FROM lanternhold_calls WHERE at > %d", readAtMs, readAtMs-b.graceMs()), func(rows *sql.Rows) error {
+			var subject string
+			var f notedField
+			err := rows.Scan(&subject, &f.name, &f.said, &f.was, &f.newer)
+			calls[subject] = append(calls[subject], f)
+			return err
+		})
+		if tx.err == nil {
+			tx.fail(send(sending, calls))
+		}
+	})
+}
+
+// beginPass returns the database's time. It forgets having sent each member that a call may
+// have changed since the last pass, because the site may never save what that call said.
+func (r *reconciler) beginPass(ctx context.Context) (atMs int64, _ error) {
+	if err := r.writeNotes(ctx, r.unwritten.take()...); err != nil {
+		return 0, err
+	}
+	if err := r.DB.QueryRowContext(ctx, "SELECT "+nowMs).Scan(&atMs); err != nil {
+		return 0, err
+	}
+	subjects, err := Strings(ctx, r.DB, "SELECT subject FROM lanternhold_calls WHERE at > ?", r.lastPassMs-r.graceMs())
+	if err != nil {
+		return 0, err
+	}
+	for _, subject := range subjects {
+		if id, isMember := memberAt(subject); isMember {
+			delete(r.sent, id)
+		}
+	}
+	if atMs-r.lastPassMs > notesKeptMs {
+		clear(r.sent)
+	}
+	r.lastPassMs = atMs
+	_, err = r.DB.ExecContext(ctx, "DELETE FROM lanternhold_calls WHERE at < ?", atMs-r.graceMs()-notesKeptMs)
+	if err == nil { // a mark from before the database's clock was set back would outrank every pass
+		_, err = r.DB.ExecContext(ctx, "UPDATE lanternhold_marks SET value = 0 WHERE name = ? AND value > "+nowMs+" + ?", tablesReadAt, silenceMax.Milliseconds())
+	}
+	return atMs, err
+}

@@ -1,0 +1,104 @@
+package bridge
+
+import (
+	"database/sql"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/go-sql-driver/mysql"
+)
+
+const (
+	// halvingsMax bounds the search for refused rows in one write. Past it, parts are set aside whole.
+	halvingsMax = 64
+	// retriedRowsMax rows take fewer halvings than that, so a sound row is written at its first retry.
+	retriedRowsMax = halvingsMax / 2
+)
+
+// refusesARow reports whether an error is about the values of some row, and not about the
+// statement, the locks or the server.
+func refusesARow(err error) bool {
+	failure, failed := errors.AsType[*mysql.MySQLError](err)
+	if !failed {
+		return false
+	}
+	// The SQL standard's classes of warnings, data exceptions and constraint violations.
+	return slices.Contains([]string{"01", "22", "23"}, string(failure.SQLState[:2])) ||
+		slices.Contains([]uint16{errIncorrectValue, errSignal, errCheckViolated}, failure.Number)
+}
+
+// writeWhatFits writes rows, and hands those that the database refuses to setAside, so that
+// they hold up no others.
+func writeWhatFits[T any](tx *Tx, rows []T, write func(*Tx, []T), setAside func([]T, error)) {
+	halvings := 0
+	var try func([]T)
+	try = func(rows []T) {
+		if tx.Exec("SAVEPOINT part"); tx.err != nil {
+			return
+		}
+		if write(tx, rows); !refusesARow(tx.err) {
+			return
+		}
+		cause := tx.err
+		tx.err = nil
+		tx.Exec("ROLLBACK TO SAVEPOINT part")
+		if len(rows) == 1 || halvings == halvingsMax {
+			setAside(rows, cause)
+			return
+		}
+		halvings++
+		try(rows[:len(rows)/2])
+		try(rows[len(rows)/2:])
+	}
+	if len(rows) > 0 {
+		try(rows)
+	}
+}
+
+// rowKind is one kind of row that the exporter writes to the site's tables.
+type rowKind[T any] struct {
+	name string
+	// id is equal for rows of which the later takes the place of the earlier. It may store itself in the row.
+	id    func(*T) string
+	write func(*Tx, []T)
+}
+
+// writeRows writes rows. One that the database refuses waits in lanternhold_refused, and is
+// tried again with later pages until it is written or replaced.
+func writeRows[T any](b *Bridge, tx *Tx, kind rowKind[T], rows []T) {
+	setAside := func(refused []T, cause error) {
+		b.Log.Warn("the database refused rows, which wait in lanternhold_refused", "kind", kind.name, "rows", len(refused), "error", cause)
+		Stage(tx, "lanternhold_aside", "id VARBINARY(100), content BLOB", refused, func(row *T) []any {
+			id := kind.id(row)
+			content, _ := json.Marshal(row) // these types never fail
+			return []any{id, content}
+		})
+		tx.Exec("REPLACE INTO lanternhold_refused SELECT ?, id, content, ?, "+nowMs+" + ? FROM lanternhold_aside ORDER BY n",
+			kind.name, fmt.Sprintf("%.1000s", cause), b.ReconcileEvery.Milliseconds())
+	}
+	var waiting bool
+	tx.each("SELECT EXISTS (SELECT 1 FROM lanternhold_refused WHERE kind = '"+kind.name+"')", func(rows *sql.Rows) error { return rows.Scan(&waiting) })
+	if !waiting {
+		writeWhatFits(tx, rows, kind.write, setAside)
+		return
+	}
+	writeAndForget := func(tx *Tx, rows []T) {
+		kind.write(tx, rows)
+		Stage(tx, "lanternhold_replaced", "id VARBINARY(100)", rows, func(row *T) []any { return []any{kind.id(row)} })
+		tx.Exec("DELETE r FROM lanternhold_replaced w STRAIGHT_JOIN lanternhold_refused r FORCE INDEX (PRIMARY) ON r.kind = ? AND r.id = w.id", kind.name)
+	}
+	var due []T
+	tx.each(fmt.Sprintf("SELECT content FROM lanternhold_refused WHERE kind = '%s' AND retry_at <= %s ORDER BY retry_at LIMIT %d", kind.name, nowMs, retriedRowsMax),
+		func(rows *sql.Rows) error {
+			var content []byte
+			due = append(due, *new(T))
+			if err := rows.Scan(&content); err != nil {
+				return err
+			}
+			return json.Unmarshal(content, &due[len(due)-1])
+		})
+	writeWhatFits(tx, due, writeAndForget, setAside)
+	writeWhatFits(tx, rows, writeAndForget, setAside)
+}

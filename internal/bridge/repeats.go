@@ -1,0 +1,194 @@
+package bridge
+
+import (
+	"database/sql"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// A restored cluster sends its last day of transfers again, and counts again what clients moved
+// since its backup. The site has both already. So the exporter keeps a log of what it wrote, and
+// at a member's first transfer after a restore, whatever the log has from that point on becomes an
+// advance on its torrent. Transfers pay off their torrent's advance before they reach the site.
+
+const (
+	// writtenKeptMs is how long the log is kept. What an older backup lacks is an advance on anyTorrent.
+	writtenKeptMs = 3 * model.DayMs
+	anyTorrent    = math.MaxInt64
+	// trimmedRowsMax is more than a page adds.
+	trimmedRowsMax = 100_000
+
+	riseColumns = "claimed, downloaded, awarded, charged, doubted, snatches"
+	riseTypes   = "claimed BIGINT, downloaded BIGINT, awarded BIGINT, charged BIGINT, doubted BIGINT, snatches BIGINT"
+)
+
+// rise is what a transfer adds to the site's tables, in the order of riseColumns. The first totalsCount are Amounts.
+type rise [6]int64
+
+const totalsCount = 4
+
+func (a Amounts) rise() rise { return rise{a.Claimed, a.Downloaded, a.Awarded, a.Charged} }
+
+func (t *Transfer) rise() rise {
+	r := t.Amounts.rise()
+	if r[4] = t.JudgedHeld; t.Snatched {
+		r[5] = 1
+	}
+	return r
+}
+
+func (t *Transfer) setRise(r rise) {
+	t.Amounts, t.JudgedHeld, t.Snatched = Amounts{r[0], r[1], r[2], r[3]}, r[4], r[5] > 0
+}
+
+func (r *rise) targets() []any { return []any{&r[0], &r[1], &r[2], &r[3], &r[4], &r[5]} }
+func (r *rise) values() []any  { return []any{r[0], r[1], r[2], r[3], r[4], r[5]} }
+
+// position orders a member's totals.
+func (r *rise) position() int64 { return model.Add(model.Add(r[0], r[1]), model.Add(r[2], r[3])) }
+
+// payOff takes from both what they have in common.
+func (r *rise) payOff(advance *rise) {
+	for i := range r {
+		common := max(0, min(r[i], advance[i])) + min(0, max(r[i], advance[i]))
+		r[i], advance[i] = r[i]-common, advance[i]-common
+	}
+}
+
+// written is an entry of the log. reached is the position of the member's totals with it.
+type written struct {
+	n, atMs, reached int64
+	member, torrent  uint64
+	rise             rise
+}
+
+// books is what the site has been given for one member.
+type books struct {
+	// totals is the ledger's, as of the last transfer.
+	totals rise
+	// log is loaded only for the first transfer after a restore.
+	log      []written
+	advances map[uint64]*rise
+}
+
+func (b *books) advance(torrent uint64) *rise {
+	if b.advances[torrent] == nil {
+		b.advances[torrent] = new(rise)
+	}
+	return b.advances[torrent]
+}
+
+// take cuts from a transfer what the site has already, and returns the entries of the log that the cluster no longer stands by.
+func (b *books) take(t *Transfer) (undone []written) {
+	r, after := t.rise(), t.MemberTotals.rise()
+	var before, fallen rise
+	for i := range totalsCount {
+		before[i] = after[i] - r[i]
+		fallen[i] = max(0, b.totals[i]-before[i])
+	}
+	for _, w := range b.log {
+		if w.atMs >= t.AtMs || w.reached > before.position() {
+			undone = append(undone, w)
+			b.advance(w.torrent).add(w.rise)
+			fallen.payOff(&w.rise)
+		}
+	}
+	if fallen != (rise{}) {
+		b.advance(anyTorrent).add(fallen)
+	}
+	for _, torrent := range []uint64{t.SiteID, anyTorrent} {
+		if advance := b.advances[torrent]; advance != nil {
+			r.payOff(advance)
+		}
+	}
+	b.totals, b.log = after, nil
+	t.setRise(r)
+	return undone
+}
+
+func (r *rise) add(more rise) {
+	for i := range r {
+		if more[i] > 0 {
+			r[i] = min(r[i], math.MaxInt64-more[i])
+		}
+		r[i] += more[i]
+	}
+}
+
+// noteRestore has each member's next transfer look for its place in the log.
+func noteRestore(tx *Tx) {
+	tx.Exec("INSERT IGNORE INTO lanternhold_rewinding SELECT id FROM lanternhold_transferred")
+}
+
+// unrepeated returns the transfers without what the site was given before a restore.
+// It leaves their members in the table lanternhold_ids.
+func unrepeated(tx *Tx, transfers []Transfer) []Transfer {
+	isEmpty := func(t Transfer) bool { return t.rise() == rise{} }
+	if transfers = slices.DeleteFunc(transfers, isEmpty); len(transfers) == 0 {
+		return nil
+	}
+	all := readBooks(tx, transfers)
+	var log, undone []written
+	for i := range transfers {
+		t := &transfers[i]
+		log = append(log, written{atMs: t.AtMs, reached: new(t.MemberTotals.rise()).position(), member: t.Member, torrent: t.SiteID, rise: t.rise()})
+		undone = append(undone, all[t.Member].take(t)...)
+	}
+	writeBooks(tx, all)
+	if len(undone) > 0 {
+		Stage(tx, "lanternhold_undone", "entry BIGINT", undone, func(w *written) []any { return []any{w.n} })
+		tx.Exec("DELETE w FROM lanternhold_undone u STRAIGHT_JOIN lanternhold_written w FORCE INDEX (PRIMARY) ON w.n = u.entry")
+	}
+	insert(tx, "INSERT INTO lanternhold_written (member_id, at, reached, torrent, "+riseColumns+")", len(log), func(i int) []any {
+		return append([]any{log[i].member, log[i].atMs, log[i].reached, log[i].torrent}, log[i].rise.values()...)
+	})
+	tx.Exec("DELETE FROM lanternhold_written WHERE at < ? ORDER BY at LIMIT ?", log[0].atMs-writtenKeptMs, trimmedRowsMax)
+	return slices.DeleteFunc(transfers, isEmpty)
+}
+
+func readBooks(tx *Tx, transfers []Transfer) map[uint64]*books {
+	all := map[uint64]*books{}
+	for i := range transfers {
+		all[transfers[i].Member] = &books{advances: map[uint64]*rise{}}
+	}
+	Stage(tx, "lanternhold_ids", "id BIGINT UNSIGNED", slices.Sorted(maps.Keys(all)), func(id *uint64) []any { return []any{*id} })
+	var w written
+	read := func(query string, targets []any, use func(*books)) {
+		w = written{}
+		tx.each(query, func(rows *sql.Rows) error {
+			err := rows.Scan(append([]any{&w.member}, targets...)...)
+			if err == nil {
+				use(all[w.member])
+			}
+			return err
+		})
+	}
+	const from = " FROM lanternhold_ids i STRAIGHT_JOIN "
+	const rewinding = from + "lanternhold_rewinding r FORCE INDEX (PRIMARY) ON r.id = i.id"
+	read("SELECT t.*"+from+"lanternhold_transferred t FORCE INDEX (PRIMARY) ON t.id = i.id", w.rise.targets()[:totalsCount],
+		func(b *books) { b.totals = w.rise })
+	read("SELECT a.*"+from+"lanternhold_advanced a FORCE INDEX (PRIMARY) ON a.member_id = i.id", append([]any{&w.torrent}, w.rise.targets()...),
+		func(b *books) { *b.advance(w.torrent) = w.rise })
+	read("SELECT w.member_id, w.n, at, reached, torrent, "+riseColumns+rewinding+" STRAIGHT_JOIN lanternhold_written w FORCE INDEX (member_id) ON w.member_id = i.id",
+		append([]any{&w.n, &w.atMs, &w.reached, &w.torrent}, w.rise.targets()...), func(b *books) { b.log = append(b.log, w) })
+	tx.Exec("DELETE r" + rewinding)
+	return all
+}
+
+func writeBooks(tx *Tx, all map[uint64]*books) {
+	ids := slices.Sorted(maps.Keys(all))
+	insert(tx, "REPLACE INTO lanternhold_transferred", len(ids), func(i int) []any { return append([]any{ids[i]}, all[ids[i]].totals.values()[:totalsCount]...) })
+	var advances [][]any
+	for _, id := range ids {
+		for torrent, advance := range all[id].advances {
+			if *advance != (rise{}) {
+				advances = append(advances, append([]any{id, torrent}, advance.values()...))
+			}
+		}
+	}
+	tx.Exec("DELETE a FROM lanternhold_ids i STRAIGHT_JOIN lanternhold_advanced a FORCE INDEX (PRIMARY) ON a.member_id = i.id")
+	insert(tx, "INSERT INTO lanternhold_advanced", len(advances), func(i int) []any { return advances[i] })
+}

@@ -1,0 +1,82 @@
+package bridge
+
+import (
+	"context"
+	"fmt"
+)
+
+const schemaVersion = 2
+
+const stateTable = `CREATE TABLE IF NOT EXISTS lanternhold_state (
+	id TINYINT PRIMARY KEY, version INT NOT NULL, moved_in BOOL NOT NULL DEFAULT 0, feed TEXT, peers TEXT) ENGINE=InnoDB`
+
+// schema is the bridge's own tables, which lie beside the site's so that one transaction covers both.
+var schema = []string{
+	// awarded and charged are what the site has been given, and the ledger's are the highest seen.
+	`CREATE TABLE IF NOT EXISTS lanternhold_totals (
+		id BIGINT UNSIGNED PRIMARY KEY, standing VARCHAR(16) NOT NULL DEFAULT 'good', banned BOOL NOT NULL DEFAULT 0,
+		held BIGINT NOT NULL DEFAULT 0, pending BIGINT NOT NULL DEFAULT 0, awarded BIGINT NOT NULL DEFAULT 0, charged BIGINT NOT NULL DEFAULT 0,
+		ledger_awarded BIGINT NOT NULL DEFAULT 0, ledger_charged BIGINT NOT NULL DEFAULT 0,
+		deferred BIGINT NOT NULL DEFAULT 0, deferred_until BIGINT NOT NULL DEFAULT 0, settle_at BIGINT, KEY (settle_at)) ENGINE=InnoDB`,
+	`CREATE TABLE IF NOT EXISTS lanternhold_doubted (
+		member_id BIGINT UNSIGNED, torrent_id BIGINT UNSIGNED, bytes BIGINT NOT NULL, PRIMARY KEY (member_id, torrent_id)) ENGINE=InnoDB`,
+	// See notes.go.
+	`CREATE TABLE IF NOT EXISTS lanternhold_calls (subject VARBINARY(100), field VARBINARY(20), said MEDIUMBLOB NOT NULL, was BLOB, at BIGINT NOT NULL,
+		PRIMARY KEY (subject, field), KEY (at)) ENGINE=InnoDB`,
+	`CREATE TABLE IF NOT EXISTS lanternhold_marks (name VARBINARY(20) PRIMARY KEY, value BIGINT NOT NULL) ENGINE=InnoDB`,
+	`INSERT IGNORE INTO lanternhold_marks VALUES ('` + tablesReadAt + `', 0), ('` + peerScans + `', 0)`,
+	// See repeats.go.
+	`CREATE TABLE IF NOT EXISTS lanternhold_transferred (
+		id BIGINT UNSIGNED PRIMARY KEY, claimed BIGINT NOT NULL, downloaded BIGINT NOT NULL, awarded BIGINT NOT NULL, charged BIGINT NOT NULL) ENGINE=InnoDB`,
+	`CREATE TABLE IF NOT EXISTS lanternhold_written (n BIGINT AUTO_INCREMENT PRIMARY KEY, member_id BIGINT UNSIGNED NOT NULL, at BIGINT NOT NULL,
+		reached BIGINT NOT NULL, torrent BIGINT UNSIGNED NOT NULL, ` + riseTypes + `, KEY (member_id), KEY (at)) ENGINE=InnoDB`,
+	`CREATE TABLE IF NOT EXISTS lanternhold_advanced (member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, ` + riseTypes + `,
+		PRIMARY KEY (member_id, torrent)) ENGINE=InnoDB`,
+	`CREATE TABLE IF NOT EXISTS lanternhold_rewinding (id BIGINT UNSIGNED PRIMARY KEY) ENGINE=InnoDB`,
+	// See refused.go.
+	`CREATE TABLE IF NOT EXISTS lanternhold_refused (kind VARBINARY(10), id VARBINARY(100), content BLOB NOT NULL, error BLOB NOT NULL, retry_at BIGINT NOT NULL,
+		PRIMARY KEY (kind, id), KEY (retry_at)) ENGINE=InnoDB`,
+	// See peers.go.
+	`CREATE TABLE IF NOT EXISTS lanternhold_scanned (torrent BIGINT UNSIGNED, member_id BIGINT UNSIGNED, peer BINARY(20), live BOOL NOT NULL,
+		PRIMARY KEY (torrent, member_id, peer)) ENGINE=InnoDB`,
+}
+
+// prepareTables makes the bridge's tables, or brings them up to this version. MySQL commits
+// each step by itself, so each can be repeated.
+func (b *Bridge) prepareTables(ctx context.Context) error {
+	if err := b.execAll(ctx, stateTable, "INSERT IGNORE INTO lanternhold_state (id, version) VALUES (1, 1)"); err != nil {
+		return err
+	}
+	var version int
+	if err := b.DB.QueryRowContext(ctx, "SELECT version FROM lanternhold_state").Scan(&version); err != nil {
+		return err
+	}
+	if version > schemaVersion {
+		return fmt.Errorf("the bridge's tables have version %d, and this build reads up to %d", version, schemaVersion)
+	}
+	steps := schema
+	if version < 2 {
+		// Its notes did not say what a call had set, and matter for only two minutes.
+		steps = append([]string{"DROP TABLE IF EXISTS lanternhold_calls"}, schema...)
+	}
+	has, err := b.hasColumn(ctx, "lanternhold_totals", "deferred_later")
+	if err == nil {
+		err = b.execAll(ctx, steps...)
+	}
+	if err == nil && !has {
+		err = b.execAll(ctx, "ALTER TABLE lanternhold_totals ADD deferred_later VARBINARY(1000) NOT NULL DEFAULT '[]'")
+	}
+	if err != nil || version == schemaVersion {
+		return err
+	}
+	return b.execAll(ctx, fmt.Sprint("UPDATE lanternhold_state SET version = ", schemaVersion))
+}
+
+func (b *Bridge) execAll(ctx context.Context, statements ...string) error {
+	for _, statement := range statements {
+		if _, err := b.DB.ExecContext(ctx, statement); err != nil {
+			return err
+		}
+	}
+	return nil
+}

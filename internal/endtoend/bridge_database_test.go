@@ -1,0 +1,137 @@
+//go:build debian
+
+package endtoend_test
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func (b *bridged) download(member, torrent int, bytes int64) {
+	b.t.Helper()
+	b.announce(peer{member: member, hash: id20(torrent), downloaded: bytes, left: torrentBytes - bytes})
+}
+
+func (b *bridged) restartDatabaseIn(zone string) {
+	b.database.kill()
+	b.database.args = append([]string{"env", "TZ=" + zone}, b.database.args...)
+	b.database.start()
+	eventually(b.t, b.db.Ping)
+}
+
+func TestAnHourThatTheDatabasesZoneSkipsStopsNothing(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	skipFrom := time.Now().UTC().Add(-10 * time.Minute)
+	b.restartDatabaseIn(fmt.Sprintf("AAA-1BBB,%d/%s,%d", skipFrom.YearDay()-1, skipFrom.Format(time.TimeOnly), (skipFrom.YearDay()+180)%365))
+	b.moveIn()
+	b.download(1, 1, 0)
+	b.download(1, 1, 1000)
+	b.await("SELECT u.downloaded, h.downloaded, p.downloaded FROM users u, history h, peers p", "1000 1000 1000")
+}
+
+// UNIT3D reads its times as UTC, and Gazelle compares them with NOW().
+func TestTimesAreWrittenAsTheSiteReadsThem(t *testing.T) {
+	forBothSites(t, func(t *testing.T, f family) {
+		b := newSmallSite(t, f, 1)
+		b.restartDatabaseIn("AAA5")
+		b.moveIn()
+		b.announce(peer{member: 1, hash: id20(1)})
+		if f.name == "gazelle" {
+			b.await("SELECT COUNT(*) FROM torrents_leech_stats WHERE ABS(TIMESTAMPDIFF(MINUTE, last_action, NOW())) < 10", "1")
+			return
+		}
+		// The site's search indexes a torrent only when its updated_at moves.
+		for _, table := range []string{"peers", "history", "torrents"} {
+			b.await("SELECT COUNT(*) FROM "+table+" WHERE ABS(TIMESTAMPDIFF(MINUTE, updated_at, UTC_TIMESTAMP())) < 10", "1")
+		}
+	})
+}
+
+func TestTheServersSettingsStopNothing(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	b.exec(`SET sql_mode = ''; INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, immune, created_at, completed_at)
+		VALUES (1, 1, 'old', 0, 0, 1, 0, '0000-00-00', '0000-00-00')`)
+	needKeys := "innodb_force_primary_key"
+	if *mysqld != "" {
+		needKeys = "sql_require_primary_key"
+	}
+	b.exec("SET GLOBAL sql_mode = 'TRADITIONAL,ANSI,ONLY_FULL_GROUP_BY', GLOBAL sql_safe_updates = 1, GLOBAL %s = 1", needKeys)
+	b.moveIn()
+	b.download(1, 1, 0)
+	b.download(1, 1, 1000)
+	b.await("SELECT u.downloaded, h.downloaded, p.downloaded FROM users u, history h, peers p", "1000 1000 1000")
+}
+
+func TestARefusedRowHoldsUpNoOtherAndIsWrittenOnceItCanBe(t *testing.T) {
+	t.Parallel()
+	const written = `SELECT u.downloaded, COALESCE(h.downloaded, 0), COALESCE(p.downloaded, 0) FROM users u
+		LEFT JOIN history h ON h.user_id = u.id LEFT JOIN peers p ON p.user_id = u.id ORDER BY u.id`
+	b := newSmallSite(t, unit3dSite, 3)
+	b.exec("ALTER TABLE users ADD CONSTRAINT no_credit CHECK (username <> 'user2' OR downloaded = 0)")
+	b.exec("CREATE TRIGGER no_history BEFORE INSERT ON history FOR EACH ROW IF NEW.user_id = 2 THEN SIGNAL SQLSTATE '45000'; END IF")
+	b.moveIn()
+	for _, bytes := range []int64{0, 1000, 3000} {
+		for member := 1; member <= 3; member++ {
+			b.download(member, 1, bytes)
+		}
+		b.await(written, fmt.Sprintf("%[1]d %[1]d %[1]d, 0 0 0, %[1]d %[1]d %[1]d", bytes))
+	}
+	b.exec("ALTER TABLE users DROP CONSTRAINT no_credit; DROP TRIGGER no_history")
+	b.await(written, "3000 3000 3000, 3000 3000 3000, 3000 3000 3000")
+	b.await("SELECT COUNT(*) FROM lanternhold_refused", "0")
+}
+
+func TestABridgeThatStopsInATransactionStopsNoOther(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	first := b.moveIn()
+	b.download(1, 1, 0)
+	b.await("SELECT COUNT(*) FROM peers", "1")
+	site, err := b.db.Begin()
+	must(t, err)
+	_, err = site.Exec("UPDATE users SET is_donor = 1")
+	must(t, err)
+	b.download(1, 1, 1000)
+	b.await("SELECT COUNT(*) > 0 FROM information_schema.processlist WHERE time > 0 AND info LIKE '%JOIN users%' AND id <> CONNECTION_ID()", "1")
+	must(t, first.command.Process.Signal(syscall.SIGSTOP))
+	must(t, site.Commit())
+	b.startBridge()
+	b.await("SELECT downloaded FROM users", "1000")
+	must(t, first.command.Process.Signal(syscall.SIGCONT))
+	b.download(1, 1, 3000)
+	b.await("SELECT u.downloaded, h.downloaded FROM users u, history h", "3000 3000")
+}
+
+func TestAMemberWhoseRowIsGoneHoldsUpNoGoingBackAndIsPaidIfItReturns(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	b.moveIn()
+	b.download(1, 1, 0)
+	b.exec("DELETE FROM users_leech_stats")
+	b.download(1, 1, 1000)
+	b.await("SELECT ledger_charged, pending > 0 OR settle_at IS NOT NULL FROM lanternhold_totals", "1000 0")
+	b.exec("INSERT INTO users_leech_stats (UserID) VALUES (1)")
+	b.await(b.totals, "1 0 1000")
+}
+
+func TestTheBridgesFirstTablesAreBroughtUpToDate(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	bridge := b.moveIn()
+	b.download(1, 1, 0)
+	b.download(1, 1, 1000)
+	b.await(b.totals, "1 0 1000")
+	bridge.kill()
+	b.exec(`DROP TABLE lanternhold_calls, lanternhold_marks, lanternhold_written, lanternhold_advanced, lanternhold_rewinding, lanternhold_refused, lanternhold_scanned;
+		CREATE TABLE lanternhold_calls (subject VARBINARY(100) PRIMARY KEY, at BIGINT NOT NULL);
+		ALTER TABLE lanternhold_totals DROP deferred_later; UPDATE lanternhold_state SET version = 1`)
+	b.download(1, 1, 3000)
+	b.startBridge()
+	b.await(b.totals, "1 0 3000")
+	b.await("SELECT Balance FROM torrents_leech_stats", "-3000")
+	b.awaitPass()
+}

@@ -1,0 +1,114 @@
+//go:build debian
+
+package endtoend_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
+	"github.com/lanternhold/lanternhold/internal/load/swarm"
+	"github.com/lanternhold/lanternhold/internal/local"
+	"github.com/lanternhold/lanternhold/internal/local/localtest"
+)
+
+func TestARestoreRepeatsNoSnatchAndLoadsWhatWasJustCalledAbout(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 2)
+	bridge := b.moveIn()
+	b.download(1, 1, 0)
+	b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: "completed"})
+	b.await("SELECT COUNT(*) FROM xbt_snatched", "1")
+	b.exec("INSERT INTO users_freeleeches (UserID, TorrentID, Time) VALUES (1, 1, NOW())")
+	file := b.backUp()
+	b.exec(b.addMember, 3, passkey(3))
+	b.update("add_user&id=3&visible=1&passkey=" + passkey(3))
+	b.restore(file, bridge)
+	b.requireAPI("/v1/passkeys/"+passkey(3), `"id":3`)
+
+	b.download(1, 2, 0)
+	b.download(1, 2, 1000)
+	b.await("SELECT Balance FROM torrents_leech_stats WHERE TorrentID = 2", "-1000") // the repeats came before it
+	b.await("SELECT COUNT(*), (SELECT Expired FROM users_freeleeches) FROM xbt_snatched", "1 0")
+}
+
+func TestARestoreLeavesEachTorrentItsOwnBytes(t *testing.T) {
+	t.Parallel()
+	const history = "SELECT actual_downloaded FROM history ORDER BY torrent_id"
+	b := newSmallSite(t, unit3dSite, 2)
+	bridge := b.moveIn()
+	b.download(1, 1, 0)
+	b.download(1, 2, 0)
+	b.download(1, 1, 100)
+	b.await(history, "100, 0")
+	file := b.backUp()
+	b.download(1, 1, 1000)
+	b.await(history, "1000, 0")
+	b.restore(file, bridge)
+	b.download(1, 2, 5000)
+	b.await(history, "1000, 5000")
+	b.download(1, 1, 1001)
+	b.await(history, "1001, 5000")
+	b.await(b.totals, "1 0 6001, 2 0 0")
+}
+
+func TestPeersThatARestoreLacksEndOnTheSite(t *testing.T) {
+	shown := map[string]string{
+		"gazelle": "SELECT Seeders, (SELECT SUM(active) FROM xbt_files_users WHERE fid = TorrentID) FROM torrents_leech_stats ORDER BY TorrentID",
+		"unit3d":  "SELECT seeders, (SELECT SUM(active) FROM history WHERE torrent_id = id) FROM torrents ORDER BY id",
+	}
+	forBothSites(t, func(t *testing.T, f family) {
+		b := newBridged(t, f, local.Options{Nodes: 1})
+		b.addMembers(2)
+		hashes := []string{b.publish(1, &swarm.Content{Seed: 1, Size: contentBytes}), b.publish(2, &swarm.Content{Seed: 2, Size: contentBytes})}
+		bridge := b.moveIn()
+		b.announce(peer{member: 1, hash: hashes[0], event: "started"})
+		file := b.backUp()
+		b.announce(peer{member: 2, hash: hashes[0], event: "started"})
+		b.announce(peer{member: 2, hash: hashes[1], event: "started"})
+		b.await(shown[f.name], "2 2, 1 1")
+		b.restore(file, bridge)
+		b.await(shown[f.name], "1 1, 0 0")
+		b.await("SELECT COUNT(*) FROM lanternhold_scanned", "0")
+	})
+}
+
+func TestAMoveIsRefusedWhileEarlierUploadIsUnsettled(t *testing.T) {
+	t.Parallel()
+	b := newBridged(t, gazelleSite, local.Options{Nodes: 1})
+	b.addMembers(2)
+	b.register(2, id20(1))
+	b.trade(0, "started")
+	b.trade(1<<20, "")
+	b.awaitMember(1, func(m api.Member) bool { return m.Pending > 0 })
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	if output, err := exec.CommandContext(ctx, localtest.Binary(t), b.bridgeArgs()...).CombinedOutput(); err == nil || !strings.Contains(string(output), "move into a new cluster") {
+		t.Errorf("got %v: %s", err, output)
+	}
+	b.requireAPI("/v1/policy", `"moving_in":false`)
+}
+
+func TestKnownBugATorrentThatIsUploadedAgainGetsTheDeletedOnesCredit(t *testing.T) {
+	t.Parallel()
+	const bytes = 1 << 20
+	b := newSmallSite(t, unit3dSite, 2)
+	bridge := b.moveIn()
+	bridge.kill()
+	b.trade(0, "started")
+	b.trade(bytes, "stopped")
+	b.awaitMember(1, func(m api.Member) bool { return m.Awarded == bytes })
+	b.exec("UPDATE torrents SET deleted_at = NOW() WHERE id = 1")
+	b.exec(b.addTorrent, 3, fmt.Sprintf("%x", id20(1)), int64(torrentBytes))
+	must(t, b.api.JSON(t.Context(), http.MethodPatch, fmt.Sprintf("/v1/torrents/%x", id20(1)), map[string]int{"site_id": 3}, nil))
+	b.startBridge()
+	b.await("SELECT COALESCE(SUM(uploaded), 0) FROM history", fmt.Sprint(bytes))
+	got, err := b.rows("SELECT torrent_id FROM history WHERE uploaded > 0")
+	must(t, err)
+	knownbug.Expect(t, got == "1", "upload on torrent 1 is in the history of torrent %s", got)
+}
