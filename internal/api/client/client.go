@@ -211,12 +211,20 @@ func (c *Client) Stream(ctx context.Context, method, path, contentType string, b
 	}
 }
 
+type waitKey struct{}
+
+// Waiting returns the context of a request whose reply may take a node so long to begin.
+func Waiting(ctx context.Context, wait time.Duration) context.Context {
+	return context.WithValue(ctx, waitKey{}, wait)
+}
+
 var errSilent = errors.New("the node stopped answering")
 
 func (c *Client) try(ctx context.Context, method, target string, header http.Header, body []byte, read func(io.Reader) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(replyTimeout+time.Duration(len(body)/replyBytesPerSec)*time.Second, func() { cancel(errSilent) })
+	wait, _ := ctx.Value(waitKey{}).(time.Duration)
+	silence := time.AfterFunc(max(wait, replyTimeout)+time.Duration(len(body)/replyBytesPerSec)*time.Second, func() { cancel(errSilent) })
 	defer silence.Stop()
 
 	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
