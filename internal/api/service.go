@@ -58,6 +58,7 @@ type Config struct {
 type Service struct {
 	Config
 	operator directory.SecretHash
+	files    witnessFiles
 }
 
 // New returns a Service. Call Run too.
@@ -68,7 +69,7 @@ func New(config Config) *Service {
 	if config.NoteConsumer == nil {
 		config.NoteConsumer = func(string, int64) {}
 	}
-	return &Service{Config: config, operator: directory.HashSecret(config.OperatorToken)}
+	return &Service{Config: config, operator: directory.HashSecret(config.OperatorToken), files: newWitnessFiles()}
 }
 
 // fanOutMax bounds the calls that one request has in flight.

@@ -1,17 +1,31 @@
 package api
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"net/http"
+	"slices"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/memo"
 	"github.com/lanternhold/lanternhold/internal/trace"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
-const witnessEventsBytesMax = 32 << 20
+const (
+	witnessEventsBytesMax = 32 << 20
+	// reportPeersMax is ten times what a witness sends. It is checked here alone, since logs may hold longer reports.
+	reportPeersMax = 10_000
+	// commandEventsMax bounds one command, since each of its reports may have a whole swarm to look through.
+	commandEventsMax = 64
+)
 
 type accepted struct {
 	Events int `json:"events"`
@@ -37,6 +51,9 @@ var witnessEvents = operation("witness.events", "POST /v1/witness/events", Scope
 			if _, err := c.torrent(event.InfoHash); err != nil {
 				return line.Errorf("info_hash", "%v", err)
 			}
+			if event.Report != nil && len(event.Report.Peers) > reportPeersMax {
+				return line.Errorf("peers", "may have at most %d entries", reportPeersMax)
+			}
 			err := events.check(&event)
 			if _, refused := errors.AsType[*fsm.Refusal](err); refused {
 				return line.Errorf("", "%v", err)
@@ -50,8 +67,23 @@ var witnessEvents = operation("witness.events", "POST /v1/witness/events", Scope
 		if err != nil {
 			return reply, err
 		}
-		return reply, scatter(c.Service, torrent.Witness, byShard)
+		return reply, c.recordEvents(byShard)
 	}, bodyUpTo(witnessEventsBytesMax))
+
+// recordEvents goes on past an event that is refused for a quota, and then returns that refusal.
+func (s *Service) recordEvents(byShard byGroup[model.WitnessEvent]) error {
+	refusals, err := each(slices.Sorted(maps.Keys(byShard)), func(shard fsm.Group) (refusal error, _ error) {
+		for events := range slices.Chunk(torrent.WitnessEvents(byShard[shard]), commandEventsMax) {
+			_, err := torrent.Witness.Call(s.Cluster, shard, &events)
+			if _, refused := errors.AsType[*fsm.Refusal](err); err != nil && !refused {
+				return nil, err
+			}
+			refusal = cmp.Or(refusal, err)
+		}
+		return refusal, nil
+	})
+	return cmp.Or(err, cmp.Or(refusals...))
+}
 
 // eventCheck refuses malformed events before any shard has applied part of a request.
 type eventCheck struct {
@@ -76,7 +108,42 @@ func (e *eventCheck) check(event *model.WitnessEvent) error {
 	return e.check(event)
 }
 
+const (
+	// A node keeps fileBytesKeptMax of the torrent files that witnesses asked for, and reads fileReadsMax at once.
+	// Each witness asks for a storm's file within seconds, and reading it crosses the links that carry Raft.
+	fileBytesKeptMax, fileReadsMax = 128 << 20, 2
+	// fileBytesServedMax bounds the replies under way. A request past it is told to try again.
+	fileBytesServedMax = 512 << 20
+)
+
+// witnessFiles is how a node hands out torrent files.
+type witnessFiles struct {
+	kept   *memo.Cache[[]byte]
+	served *semaphore.Weighted
+}
+
+func newWitnessFiles() witnessFiles {
+	return witnessFiles{memo.New[[]byte](fileBytesKeptMax, fileReadsMax), semaphore.NewWeighted(fileBytesServedMax)}
+}
+
 var witnessTorrent = operation("witness.torrent", "GET /v1/witness/torrents/{info_hash}", ScopeWitness, "A torrent's bencoded info dictionary.",
 	func(c call, r *TorrentRef) (http.Handler, error) {
-		return binary(c.readFile(r.InfoHash))
+		t, _, err := c.Directory.Torrent(r.InfoHash)
+		if err != nil {
+			return nil, err
+		}
+		info, err := c.files.kept.Get(context.Background(), fmt.Sprint(r.InfoHash, t.File), func() ([]byte, int, error) {
+			info, err := c.readFile(r.InfoHash)
+			return info, cap(info), err
+		})
+		if err != nil {
+			return nil, err
+		}
+		if !c.files.served.TryAcquire(int64(len(info))) {
+			return nil, fmt.Errorf("%w: too many torrent files are being sent", fsm.ErrUnavailable)
+		}
+		return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			defer c.files.served.Release(int64(len(info)))
+			writeBody(w, http.StatusOK, typeBinary, info)
+		}), nil
 	}, replies(typeBinary))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -19,10 +20,12 @@ type taskRequest struct {
 }
 
 type taskReply struct {
-	Assignments []model.Task                   `json:"assignments"`
-	Shapes      map[model.InfoHash]model.Shape `json:"shapes,omitempty" help:"Those of the trials' torrents, since a trial needs no piece hashes."`
-	IntervalMs  int64                          `json:"interval_ms"`
-	NowMs       int64                          `json:"now_ms" help:"The log's time during this request, by which reports are to be stamped, or zero."`
+	Assignments   []model.Task                   `json:"assignments"`
+	Shapes        map[model.InfoHash]model.Shape `json:"shapes,omitempty" help:"Those of the trials' torrents, since a trial needs no piece hashes."`
+	IntervalMs    int64                          `json:"interval_ms"`
+	NowMs         int64                          `json:"now_ms" help:"The log's time during this request, by which reports are to be stamped, or zero."`
+	TorrentShards int                            `json:"torrent_shards" help:"How many there are. Events that are sent apart for each do not wait for one that is away."`
+	Unanswered    []int                          `json:"unanswered_shards,omitempty" help:"The torrent shards that did not answer in time. Their tasks are left out, and are not over."`
 }
 
 var witnessTasks = operation("witness.tasks", "POST /v1/witness/tasks", ScopeWitness,
@@ -47,7 +50,7 @@ var witnessAssignments = operation("witness.assignments", "POST /v1/witness/assi
 
 func (c call) tasks(r *taskRequest) (taskReply, error) {
 	policy := c.Directory.Policy()
-	reply := taskReply{IntervalMs: policy.IntervalMs}
+	reply := taskReply{IntervalMs: policy.IntervalMs, TorrentShards: c.Layout.TorrentShards}
 	host, err := c.Directory.Host(c.who.host)
 	if err != nil {
 		return reply, err
@@ -61,12 +64,57 @@ func (c call) tasks(r *taskRequest) (taskReply, error) {
 	if policy.Has(model.Level2) && host.Host.Status.Process != r.Status.Process {
 		return reply, fsm.Refuse(fsm.Conflict, "another process, at %v, holds the lease of witness machine %d; give each host a token of its own", host.Addrs(), host.ID)
 	}
-	parts, err := callEach(c.Service, c.Layout.TorrentGroups(), torrent.Tasks, &torrent.TasksRequest{Host: host.ID})
-	reply.Assignments = slices.DeleteFunc(slices.Concat(parts...), func(task model.Task) bool {
+	err = c.gatherTasks(host.ID, &reply)
+	reply.Assignments = slices.DeleteFunc(reply.Assignments, func(task model.Task) bool {
 		return task.Kind.NeedsLevel() > r.Status.Level || host.Host.MayHaveBegun(&task.Assignment)
 	})
 	reply.Shapes = c.shapesOf(reply.Assignments)
 	return reply, err
+}
+
+// slowShardWait is how long after the first torrent shard's answer a poll waits for the others.
+const slowShardWait = time.Second
+
+// gatherTasks fails only if no shard answers, so that one which is away holds up no other's tasks.
+func (s *Service) gatherTasks(host model.HostID, reply *taskReply) (failure error) {
+	type answer struct {
+		shard int
+		tasks torrent.TaskList
+		err   error
+	}
+	shards := s.Layout.TorrentGroups()
+	answers, answered := make(chan answer, len(shards)), map[int]torrent.TaskList{}
+	for i, shard := range shards {
+		go func() {
+			tasks, err := torrent.Tasks.Call(s.Cluster, shard, &torrent.TasksRequest{Host: host})
+			answers <- answer{i, tasks, err}
+		}()
+	}
+	var late <-chan time.Time
+	for awaited := len(shards); awaited > 0; awaited-- {
+		select {
+		case <-late:
+			awaited = 0
+		case a := <-answers:
+			if failure = a.err; failure == nil {
+				answered[a.shard] = a.tasks
+			}
+		}
+		if late == nil && len(answered) > 0 {
+			late = time.After(slowShardWait)
+		}
+	}
+	if len(answered) == 0 {
+		return failure
+	}
+	for i := range shards {
+		tasks, ok := answered[i]
+		reply.Assignments = append(reply.Assignments, tasks...)
+		if !ok {
+			reply.Unanswered = append(reply.Unanswered, i)
+		}
+	}
+	return nil
 }
 
 func (c call) shapesOf(tasks []model.Task) map[model.InfoHash]model.Shape {

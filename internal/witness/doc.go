@@ -22,6 +22,12 @@
 //     per round trip.
 //   - 2 bad pieces, or twice that limit in blocks that nobody asked for: The connection ends, and that
 //     endpoint is not dialled again in this session.
+//   - About 2.3 MB that nobody asked for, from one dialled endpoint or over all of one host's calls: Nothing
+//     more is read from it in this session.
+//   - Twice the take and 32 MiB of payload from all callers together: Their connections end.
+//   - The monthly cap, by blocks that nobody asked for: The session ends at once.
+//   - 1,024 uTP openings or 16 MiB of unread datagrams from one host in two minutes: Its datagrams are dropped.
+//   - 2 torrent files being fetched: Other tasks wait. Tasks share the last 64 MiB of piece hashes.
 //
 // # On the wire
 //

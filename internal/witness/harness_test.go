@@ -49,6 +49,13 @@ type cluster struct {
 	// aheadMs is how far the cluster's clock is from the machine's.
 	aheadMs    int64
 	intervalMs int64
+	// shards is how many torrent shards it says that it has, and unanswered those whose tasks it leaves out.
+	shards     int
+	unanswered []int
+	// holder, if set, is the process that has the lease, which then goes as in a real cluster.
+	holder string
+	// fetches counts the requests for torrent files.
+	fetches int
 	// answer, if set, gives the status for a batch of events.
 	answer func([]model.WitnessEvent) int
 }
@@ -68,6 +75,7 @@ func newCluster(tb testing.TB) *cluster {
 		}
 	})
 	routes.HandleFunc("GET /v1/witness/torrents/{hash}", func(w http.ResponseWriter, r *http.Request) {
+		c.fetches++
 		_, _ = w.Write(c.infos[r.PathValue("hash")])
 	})
 	routes.HandleFunc("POST /v1/witness/events", c.takeEvents)
@@ -94,10 +102,21 @@ func (c *cluster) giveTasks(w http.ResponseWriter, r *http.Request) {
 		model.Offer
 		Status model.HostStatus `json:"status"`
 	}
-	if err := json.NewDecoder(r.Body).Decode(&request); err == nil {
-		c.offer, c.status = request.Offer, request.Status
-		_ = json.NewEncoder(w).Encode(map[string]any{"assignments": c.tasks, "interval_ms": c.intervalMs, "now_ms": time.Now().UnixMilli() + c.aheadMs})
+	if json.NewDecoder(r.Body).Decode(&request) != nil {
+		return
 	}
+	if c.holder != "" {
+		if c.holder != request.Status.Process && c.holder != request.Status.Replaces {
+			refuse(w, http.StatusConflict)
+			return
+		}
+		c.holder = request.Status.Process
+	}
+	c.offer, c.status = request.Offer, request.Status
+	_ = json.NewEncoder(w).Encode(map[string]any{
+		"assignments": c.tasks, "interval_ms": c.intervalMs, "now_ms": time.Now().UnixMilli() + c.aheadMs,
+		"torrent_shards": c.shards, "unanswered_shards": c.unanswered,
+	})
 }
 
 func (c *cluster) takeEvents(w http.ResponseWriter, r *http.Request) {

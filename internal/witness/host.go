@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/memo"
 	"github.com/lanternhold/lanternhold/internal/trace"
 	"github.com/lanternhold/lanternhold/internal/witness/spool"
 	"github.com/lanternhold/lanternhold/internal/witness/wire"
@@ -30,6 +31,8 @@ const (
 	shortestReport, longestReport = 250 * time.Millisecond, 5 * time.Minute
 	// flushTimeout is how long a stopping machine tries to empty its spool.
 	flushTimeout = 3 * time.Second
+	// The machine keeps this much of piece hashes, and fetches this many torrent files at once.
+	torrentBytesMax, torrentFetchesMax = 64 << 20, 2
 )
 
 // Host is the witnesses that share one host and one token.
@@ -44,8 +47,16 @@ type Host struct {
 	meter     meter
 	turns     dialTurns
 	clock     clock
-	// process names this run to the cluster, and replaces the run before it.
-	process, replaces string
+	throttle  wire.Throttle
+	torrents  *memo.Cache[*wire.Torrent]
+	// process names this run to the cluster, and earlier the runs with this spool that may hold the lease.
+	process string
+	earlier []string
+	// unsureUntilMs is the time up to which tasks may have begun that a damaged spool has no note of.
+	// It is negative while the cluster's time is unknown. Only the polling goroutine uses it.
+	unsureUntilMs int64
+	// torrentShards is zero until the cluster has said.
+	torrentShards atomic.Int64
 	// intervalMs is the cluster's announce interval, or zero before its first reply.
 	intervalMs atomic.Int64
 
@@ -60,7 +71,7 @@ func Open(config Config) (_ *Host, err error) {
 	}
 	m := &Host{
 		config: config, log: config.Log, clock: clock{origin: time.Now()}, tasks: map[taskKey]*task{}, process: rand.Text(),
-		turns: dialTurns{busy: map[netip.AddrPort]*turn{}},
+		turns: dialTurns{busy: map[netip.AddrPort]*turn{}}, torrents: memo.New[*wire.Torrent](torrentBytesMax, torrentFetchesMax),
 		// A burst of a twentieth of a second covers the scheduler's delays.
 		budget: rate.NewLimiter(rate.Limit(config.BudgetBytesPerSec), max(wire.BlockBytes, int(config.BudgetBytesPerSec/20))),
 	}
@@ -69,7 +80,7 @@ func Open(config Config) (_ *Host, err error) {
 		return nil, err
 	}
 	for i := range config.Witnesses {
-		m.listeners = append(m.listeners, &listener{name: fmt.Sprintf("w%02d", i+1), sessions: map[model.InfoHash]*session{}})
+		m.listeners = append(m.listeners, &listener{name: fmt.Sprintf("w%02d", i+1), throttle: &m.throttle, sessions: map[model.InfoHash]*session{}})
 	}
 	m.addresses.Store(new(addresses))
 	if err = m.locate(context.Background()); err == nil {
@@ -90,8 +101,12 @@ func (m *Host) openSpool() (err error) {
 	if m.spool, err = spool.Open(vfs.Default, dir); err != nil {
 		return err
 	}
+	if lost := m.spool.LostWrites(); lost > 0 {
+		m.unsureUntilMs = -1
+		m.log.Error("the spool is damaged; the reports behind the damage are lost, and count as missing", "spool", dir, "lost_writes", lost)
+	}
 	if err = os.Chmod(dir, 0o700); err == nil {
-		m.replaces, err = m.spool.Succeed(m.process)
+		m.earlier, err = m.spool.Succeed(m.process)
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("spool: %w", err), m.spool.Close())
@@ -102,11 +117,19 @@ func (m *Host) openSpool() (err error) {
 // Run carries out tasks until ctx ends or the cluster refuses the token. Open
 // stays then drain, and what cannot be delivered stays in the spool.
 func (m *Host) Run(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	work, ctx := errgroup.WithContext(ctx)
 	sending, stopSending := context.WithCancel(context.Background())
-	var background sync.WaitGroup
-	background.Go(func() { m.keepLocating(ctx) })
-	background.Go(func() { m.keepSending(sending) })
+	var background errgroup.Group
+	background.Go(func() error {
+		m.keepLocating(ctx)
+		return nil
+	})
+	background.Go(func() error {
+		defer stop() // it ends early only if the spool cannot be read
+		return m.keepSending(sending)
+	})
 	work.Go(func() error {
 		defer m.withdraw()
 		return m.keepPolling(ctx, work)
@@ -114,11 +137,9 @@ func (m *Host) Run(ctx context.Context) error {
 	err := work.Wait()
 
 	stopSending()
-	background.Wait()
-	flushing, cancel := context.WithTimeout(context.Background(), flushTimeout)
-	defer cancel()
-	if err := m.send(flushing); err != nil {
-		m.log.Warn("reports stay in the spool until the next start", "bytes", m.spool.PendingBytes(), "problem", err)
+	err = errors.Join(err, background.Wait())
+	if bytes := m.spool.PendingBytes(); bytes > 0 {
+		m.log.Warn("reports stay in the spool until the next start", "bytes", bytes)
 	}
 	m.api.close()
 	return errors.Join(err, m.moveTo(addresses{}), m.spool.Close())

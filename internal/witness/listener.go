@@ -21,7 +21,8 @@ const lookupTimeout = 10 * time.Second
 
 // listener is one witness: a name, a port in each family, and at most one session in each swarm.
 type listener struct {
-	name string
+	name     string
+	throttle *wire.Throttle
 
 	mu       sync.Mutex
 	ports    [families]listenerPort
@@ -56,7 +57,7 @@ func (p *listener) move(f family, to address) (err error) {
 	}
 	var port listenerPort
 	if to.local.IsValid() {
-		port.Port, port.public, err = to.listen(func(addr netip.AddrPort) (*wire.Port, error) { return wire.Listen(addr, p.expects) })
+		port.Port, port.public, err = to.listen(func(addr netip.AddrPort) (*wire.Port, error) { return wire.Listen(addr, p.expects, p.throttle) })
 	}
 	if port.Port == nil {
 		port = listenerPort{}
@@ -90,7 +91,7 @@ func (p *listener) openSessions() []*session {
 
 // expects reports whether one of the listener's tasks has named an address.
 func (p *listener) expects(addr netip.Addr) bool {
-	return slices.ContainsFunc(p.openSessions(), func(s *session) bool { return s.knows(addr) })
+	return slices.ContainsFunc(p.openSessions(), func(s *session) bool { return s.knows(addr) && s.hears(addr) })
 }
 
 // swarms hides a closed audit of feature level 1 from all but its member. An enemy who
@@ -98,7 +99,7 @@ func (p *listener) expects(addr netip.Addr) bool {
 // times. A member that calls from elsewhere is refused too, and so has nothing to claim.
 func (p *listener) swarms(caller netip.Addr) (swarms []wire.Identity) {
 	for _, s := range p.openSessions() {
-		if s.task.Kind != model.AuditClosed || s.knows(caller) {
+		if (s.task.Kind != model.AuditClosed || s.knows(caller)) && s.hears(caller) {
 			swarms = append(swarms, s.identity(familyOf(caller)))
 		}
 	}

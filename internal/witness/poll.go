@@ -2,12 +2,15 @@ package witness
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
@@ -25,12 +28,20 @@ type taskReply struct {
 	Shapes     map[model.InfoHash]model.Shape `json:"shapes"`
 	IntervalMs int64                          `json:"interval_ms"`
 	NowMs      int64                          `json:"now_ms"`
+	// The tasks of the torrent shards in Unanswered are left out.
+	TorrentShards int   `json:"torrent_shards"`
+	Unanswered    []int `json:"unanswered_shards"`
+}
+
+// leavesOut reports whether the reply says nothing of a torrent's tasks.
+func (r *taskReply) leavesOut(hash model.InfoHash) bool {
+	return r.TorrentShards > 0 && slices.Contains(r.Unanswered, fsm.Layout{TorrentShards: r.TorrentShards}.TorrentGroup(hash).Index())
 }
 
 // keepPolling returns an error if the token is refused or the spool fails.
 func (m *Host) keepPolling(ctx context.Context, work *errgroup.Group) error {
 	// last is the HTTP status of the previous poll, or zero if no node served it.
-	last, timed, capped := http.StatusOK, false, false
+	last, timed, capped, leased := http.StatusOK, false, false, false
 	for {
 		request, err := m.describe()
 		if err != nil {
@@ -40,14 +51,21 @@ func (m *Host) keepPolling(ctx context.Context, work *errgroup.Group) error {
 			m.log.Warn("the monthly cap is reached; no more tasks until next month", "bytes", request.Status.MonthBytes)
 		}
 		request.WantTime, capped = !timed, request.Status.Capped()
-		reply, err := m.poll(ctx, &request)
+		reply, err := m.pollAsSuccessor(ctx, &request)
 		status := refusal(err)
 		switch {
 		case ctx.Err() != nil:
 			return nil
 		case err == nil:
 			status, timed = http.StatusOK, timed || reply.NowMs > 0
-			if err := m.takeUp(ctx, work, &reply); err != nil {
+			if m.unsureUntilMs < 0 && timed {
+				m.unsureUntilMs = reply.NowMs
+			}
+			if !leased {
+				leased, err = true, m.spool.Leased(m.process)
+				m.earlier = []string{request.Status.Replaces}
+			}
+			if err := errors.Join(err, m.takeUp(ctx, work, &reply)); err != nil {
 				return err
 			}
 		case status == http.StatusUnauthorized || status == http.StatusForbidden:
@@ -72,7 +90,7 @@ func (m *Host) withdraw() {
 	defer cancel()
 	if request, err := m.describe(); err == nil {
 		request.Witnesses = nil
-		_, _ = m.poll(ctx, &request) // if this fails, the machine's silence says the same a little later
+		_, _ = m.pollAsSuccessor(ctx, &request) // if this fails, the machine's silence says the same a little later
 	}
 }
 
@@ -101,7 +119,8 @@ func (m *Host) describe() (taskRequest, error) {
 	request := taskRequest{
 		Offer: model.Offer{BytesPerSec: m.config.BudgetBytesPerSec},
 		Status: model.HostStatus{
-			Process: m.process, Replaces: m.replaces, Version: m.config.Version, Level: model.LevelMax, Addrs: m.addresses.Load().public(),
+			// Level 3 has no new kind of task, and a higher level would take the lease from a running process.
+			Process: m.process, Version: m.config.Version, Level: model.Level2, Addrs: m.addresses.Load().public(),
 		},
 	}
 	err := m.meter.fill(&request.Status)
@@ -111,6 +130,19 @@ func (m *Host) describe() (taskRequest, error) {
 		}
 	}
 	return request, err
+}
+
+// pollAsSuccessor names each earlier process in turn, until the one that holds the lease yields it.
+func (m *Host) pollAsSuccessor(ctx context.Context, request *taskRequest) (reply taskReply, err error) {
+	if len(m.earlier) == 0 {
+		return m.poll(ctx, request)
+	}
+	for _, request.Status.Replaces = range m.earlier {
+		if reply, err = m.poll(ctx, request); refusal(err) != http.StatusConflict {
+			break
+		}
+	}
+	return reply, err
 }
 
 func (m *Host) poll(ctx context.Context, request *taskRequest) (reply taskReply, err error) {
@@ -127,5 +159,8 @@ func (m *Host) poll(ctx context.Context, request *taskRequest) (reply taskReply,
 		m.clock.set(reply.NowMs, askedAt)
 	}
 	m.intervalMs.Store(reply.IntervalMs)
+	if reply.TorrentShards > 0 {
+		m.torrentShards.Store(int64(reply.TorrentShards))
+	}
 	return reply, nil
 }

@@ -6,61 +6,37 @@ import (
 	"errors"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
-	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
 const (
 	batchEventsMax = 500
 	batchBytesMax  = 512 << 10
-	resendAfter    = 500 * time.Millisecond
 )
 
-func (m *Host) keepSending(ctx context.Context) {
-	for failing := false; ctx.Err() == nil; {
-		err := m.send(ctx)
-		if err != nil && !failing && ctx.Err() == nil {
-			m.log.Warn("cannot deliver reports; keeping them in the spool", "problem", err)
-		}
-		failing = err != nil
-		if failing {
-			sleep.For(ctx, resendAfter)
-			continue
-		}
-		select {
-		case <-ctx.Done():
-		case <-m.spool.Added():
-		}
+// send makes one request with the first of some events, and returns how many of them have left the spool.
+// It adapts the most that a request holds.
+func (m *Host) send(ctx context.Context, positions []uint64, eventsMax *int) (settled int, _ error) {
+	lines, err := m.spool.Read(positions, batchBytesMax)
+	if err != nil {
+		return 0, err
 	}
-}
-
-// send delivers the spool in order, until it is empty or the cluster is away.
-func (m *Host) send(ctx context.Context) error {
-	for eventsMax := batchEventsMax; ; {
-		lines, err := m.spool.Peek(eventsMax, batchBytesMax)
-		if err != nil || len(lines) == 0 {
-			return err
-		}
-		_, err = m.api.next().Do(ctx, http.MethodPost, "/v1/witness/events", client.TypeLines, bytes.Join(lines, nil))
-		switch {
-		case err == nil:
-			eventsMax = min(2*eventsMax, batchEventsMax)
-		case len(lines) > 1 && (blamesEvents(err) || client.StatusOf(err) == http.StatusRequestEntityTooLarge): // halve the batch until the culprit is alone
-			eventsMax = len(lines) / 2
-			continue
-		case !blamesEvents(err):
-			return err
-		default:
-			// Keeping it would hold up every later report. Its session now has a gap,
-			// which the cluster treats as missing and never as zero.
-			m.log.Warn("dropping an event that the cluster refuses", "problem", err)
-		}
-		if err := m.spool.Remove(lines); err != nil {
-			return err
-		}
+	_, err = m.api.next().Do(ctx, http.MethodPost, "/v1/witness/events", client.TypeLines, bytes.Join(lines, nil))
+	switch {
+	case err == nil:
+		*eventsMax = min(2**eventsMax, batchEventsMax)
+	case len(lines) > 1 && (blamesEvents(err) || client.StatusOf(err) == http.StatusRequestEntityTooLarge):
+		*eventsMax = len(lines) / 2 // until the culprit is alone
+		return 0, nil
+	case !blamesEvents(err):
+		return 0, err
+	default:
+		// Keeping it would hold up every later report. Its session now has a gap,
+		// which the cluster treats as missing and never as zero.
+		m.log.Warn("dropping an event that the cluster refuses", "problem", err)
 	}
+	return len(lines), m.spool.Remove(positions, lines)
 }
 
 // blamesEvents reports whether the cluster has read a request's events and refused one: it names

@@ -6,10 +6,12 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
 )
@@ -77,5 +79,36 @@ func TestAProxysRefusalEndsNeitherTheProcessNorItsTasks(t *testing.T) {
 	task := c.assign(model.AuditServing, content, content.Size, time.Minute, seed(t, content, content).addr)
 	if session := c.finished(task); session.joins != 1 || session.peers[task.Dial[0]].Received != content.Size {
 		t.Errorf("the cluster has %+v", session)
+	}
+}
+
+func TestAShardThatIsAwayHoldsUpNoOthersEventsAndEndsNoTrial(t *testing.T) {
+	t.Parallel()
+	c, layout := newCluster(t), fsm.Layout{TorrentShards: 12}
+	away, sound := &swarm.Content{Seed: 42, Size: mebibyte}, &swarm.Content{Seed: 43, Size: mebibyte}
+	awayShard := layout.TorrentGroup(away.Torrent().InfoHash)
+	if awayShard == layout.TorrentGroup(sound.Torrent().InfoHash) {
+		t.Fatal("the torrents share a shard")
+	}
+	refused := false
+	c.shards, c.answer = layout.TorrentShards, func(batch []model.WitnessEvent) int {
+		if slices.ContainsFunc(batch, func(e model.WitnessEvent) bool { return layout.TorrentGroup(e.InfoHash) == awayShard }) {
+			refused = true
+			return http.StatusServiceUnavailable
+		}
+		return http.StatusOK
+	}
+	start(t, c.config())
+	listener, addr := listen(t, swarm.Loopback(1))
+	trial, watch := c.assign(model.AuditTrial, away, 64, time.Hour, addr), c.assign(model.AuditWatch, away, 1, 3*time.Second)
+	member := answer(t, listener, away)
+	c.await("an event for that shard", func() bool { return refused })
+	c.with(func() { c.tasks, c.unanswered = []model.Task{{}, {}}, []int{awayShard.Index()} })
+
+	c.finished(c.assign(model.AuditWatch, sound, 1, 3*time.Second))
+	member.takeRequest()
+	c.with(func() { c.answer = nil })
+	if session, reports := c.finished(watch), c.awaitTrial(trial, true); session.joins != 1 || !reports[0].Requested {
+		t.Errorf("once the shard is back it has %+v and %+v", session, reports)
 	}
 }

@@ -1,11 +1,13 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -43,6 +45,8 @@ type session struct {
 	asking, cut        context.Context
 	stopAsking, cutNow context.CancelFunc
 	talks              sync.WaitGroup
+	// callersBytes is the payload that has come over incoming connections.
+	callersBytes atomic.Int64
 
 	mu        sync.Mutex
 	endpoints map[netip.AddrPort]*endpoint
@@ -54,6 +58,11 @@ type session struct {
 	open             int
 	connections      map[netip.Addr]int
 	reached, leaving bool
+	// allowances has one for each wire.HostOf that has called.
+	allowances map[netip.Addr]*wire.Allowance
+	// takeBytes is what the session may ask for. paidBytes is the payload that the month has room for, of which
+	// the meter still holds reservedBytes, and payloadBytes is what has come.
+	takeBytes, paidBytes, reservedBytes, payloadBytes int64
 	// failure is a connection's error from the spool.
 	failure error
 
@@ -63,8 +72,6 @@ type session struct {
 	beganMs    int64
 	seq        uint64
 	reportedMs int64
-	// reservedBytes is what the meter still holds for this session.
-	reservedBytes int64
 }
 
 func newIdentity(torrent *wire.Torrent) wire.Identity {
@@ -74,8 +81,9 @@ func newIdentity(torrent *wire.Torrent) wire.Identity {
 func newSession(host *Host, task *task, torrent *wire.Torrent, takeBytes int64) *session {
 	s := &session{
 		host: host, task: task, self: newIdentity(torrent),
-		needs: wire.NewNeeds(torrent, takeBytes, task.Seed), reservedBytes: takeBytes,
-		endpoints: map[netip.AddrPort]*endpoint{}, hosts: map[netip.Addr]bool{}, connections: map[netip.Addr]int{},
+		needs: wire.NewNeeds(torrent, takeBytes, task.Seed), takeBytes: wire.Quota(torrent, takeBytes), paidBytes: wire.Quota(torrent, takeBytes), reservedBytes: takeBytes,
+		allowances: map[netip.Addr]*wire.Allowance{},
+		endpoints:  map[netip.AddrPort]*endpoint{}, hosts: map[netip.Addr]bool{}, connections: map[netip.Addr]int{},
 	}
 	switch task.Kind {
 	case model.AuditClosed:
@@ -124,7 +132,7 @@ func (s *session) run(ctx context.Context) error {
 	drain := min(length/8, drainMax)
 	err := s.host.record(s.task, model.WitnessEvent{Join: &model.WitnessJoin{PeerID: s.self.PeerID, Addr: s.listedAt(), Assignment: s.task.ID}})
 	if err == nil {
-		s.probe.pay(ctx, s.host.budget, s.reservedBytes, length-drain)
+		s.probe.pay(ctx, s.host.budget, s.takeBytes, length-drain)
 		s.learn(s.task.Dial)
 		err = s.watch(ctx, length-drain-time.Since(s.began))
 	}
@@ -135,7 +143,7 @@ func (s *session) run(ctx context.Context) error {
 	if s.probe != nil && ctx.Err() == nil {
 		drain = probeDrain
 	}
-	s.leave(drain)
+	err = errors.Join(err, s.leaveDrafting(drain))
 	s.host.meter.ended(s.task.Kind, len(s.task.Dial) > 0 && ctx.Err() == nil, s.reached)
 	if err != nil {
 		return err
@@ -154,6 +162,8 @@ func (s *session) watch(ctx context.Context, length time.Duration) error {
 		case <-ctx.Done():
 			return nil
 		case <-s.needs.Done():
+			return nil
+		case <-s.cut.Done():
 			return nil
 		default:
 			s.dialDue()
@@ -192,6 +202,23 @@ func (s *session) beginNothing() {
 	s.leaving = true
 }
 
+// leaveDrafting keeps drafting while the session leaves, which takes a probe up to half a minute.
+func (s *session) leaveDrafting(drain time.Duration) (failure error) {
+	left := make(chan struct{})
+	go func() {
+		defer close(left)
+		s.leave(drain)
+	}()
+	for steps := time.Tick(stepEvery); ; {
+		select {
+		case <-left:
+			return failure
+		case <-steps:
+			failure = cmp.Or(failure, s.draft())
+		}
+	}
+}
+
 // leave gives the pieces in progress half of the time to finish, and the remotes
 // the other half to send what they have already counted and close.
 func (s *session) leave(drain time.Duration) {
@@ -200,6 +227,7 @@ func (s *session) leave(drain time.Duration) {
 	select {
 	case <-s.needs.Done():
 	case <-s.probe.over():
+	case <-s.cut.Done():
 	case <-time.After(min(drain, drainMax) / 2):
 	}
 	s.stopAsking()

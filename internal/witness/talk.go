@@ -36,7 +36,8 @@ type endpoint struct {
 	// dials counts those under way, with their connections.
 	dials int
 	// barred is set for good once it has sent garbage.
-	barred bool
+	barred    bool
+	allowance *wire.Allowance
 }
 
 // learn takes the endpoints of the task's latest copy.
@@ -45,7 +46,7 @@ func (s *session) learn(addrs []netip.AddrPort) {
 	defer s.mu.Unlock()
 	for _, addr := range addrs {
 		if addr := unmapped(addr); s.endpoints[addr] == nil && len(s.endpoints) < endpointsMax {
-			s.endpoints[addr] = &endpoint{wait: firstRedial}
+			s.endpoints[addr] = &endpoint{wait: firstRedial, allowance: wire.NewAllowance(s.self.Torrent, s.takeBytes)}
 			s.hosts[hostOf(addr.Addr())] = true
 		}
 	}
@@ -61,18 +62,14 @@ func (s *session) knows(addr netip.Addr) bool {
 	return s.hosts[hostOf(addr)]
 }
 
-// hostOf is the same for all the addresses from which one client may call. An IPv6
-// host changes its address within a /64. Private addresses all count as one: they
+// hostOf is the same for all the addresses from which one client may call. Private addresses all count as one: they
 // occur only where the members share a network with the tracker, and there an
 // announce often comes through another interface or a local proxy.
 func hostOf(addr netip.Addr) netip.Addr {
-	switch {
-	case addr.IsPrivate() || addr.IsLoopback():
+	if addr.IsPrivate() || addr.IsLoopback() {
 		return netip.Addr{}
-	case addr.Is6():
-		return netip.PrefixFrom(addr, 64).Masked().Addr()
 	}
-	return addr
+	return wire.HostOf(addr)
 }
 
 // dialable refuses what no member can be at: link-local, multicast and unspecified
@@ -89,7 +86,7 @@ func (s *session) dialDue() {
 	now := time.Now()
 	for addr, e := range s.endpoints {
 		self := selves[familyOf(addr.Addr())]
-		if e.dials == 0 && !e.barred && !now.Before(e.dueAt) && dialable(self.Listen.Addr(), addr) && !s.connectedTo(addr) {
+		if e.dials == 0 && !e.barred && !e.allowance.UsedUp() && !now.Before(e.dueAt) && dialable(self.Listen.Addr(), addr) && !s.connectedTo(addr) {
 			s.startDial(self, addr, e)
 		}
 	}
@@ -155,6 +152,7 @@ func (s *session) dial(self wire.Identity, addr netip.AddrPort, e *endpoint) {
 		}
 	}
 	if err == nil {
+		conn.Allowance, conn.AdmitPayload = e.allowance, s.admitPayload
 		err = s.talk(conn)
 	}
 	s.mu.Lock()
@@ -167,7 +165,7 @@ func (s *session) accept(conn *wire.Conn) {
 	defer conn.Close()
 	addr := conn.Remote().Addr()
 	s.mu.Lock()
-	admitted := conn.Self.PeerID == s.self.PeerID && s.admit(addr)
+	admitted := conn.Self.PeerID == s.self.PeerID && s.admitCall(conn) && s.admit(addr)
 	s.mu.Unlock()
 	if admitted {
 		defer s.release(addr)

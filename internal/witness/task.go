@@ -2,6 +2,7 @@ package witness
 
 import (
 	"context"
+	"crypto/sha1"
 	"errors"
 	"net/http"
 	"net/netip"
@@ -76,7 +77,7 @@ func (m *Host) takeUp(ctx context.Context, work *errgroup.Group, reply *taskRepl
 		}
 	}
 	for _, e := range m.tasks {
-		if !listed[e.ID] {
+		if !listed[e.ID] && !reply.leavesOut(e.InfoHash) {
 			e.unlist()
 		}
 	}
@@ -106,8 +107,13 @@ func (m *Host) wants(a *model.Assignment) (bool, error) {
 		a.ToMs < m.clock.nowMs()+shortestSession.Milliseconds() || len(m.tasks) >= tasksMax || m.spool.PendingBytes() >= spoolBytesMax {
 		return false, nil
 	}
-	begun, err := m.spool.Begun(a.ID)
-	return !begun, err
+	if begun, err := m.spool.Begun(a.ID); begun || err != nil || m.unsureUntilMs < 0 {
+		return false, err
+	}
+	if a.FromMs < m.unsureUntilMs {
+		return false, m.spool.Begin(a.ID, a.ToMs) // for the next process, which will not know of the damage
+	}
+	return true, nil
 }
 
 // start is called with mu held.
@@ -142,7 +148,7 @@ func (m *Host) abandonTasks() {
 func (m *Host) carryOut(ctx context.Context, e *task, shape model.Shape) error {
 	log := m.log.With("task", e.ID, "kind", e.Kind, "info_hash", e.InfoHash)
 	torrent, err := m.fetchTorrent(ctx, e.InfoHash, shape, e.Kind)
-	if errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
+	if errors.Is(err, client.ErrUnavailable) || errors.Is(err, context.Canceled) || ctx.Err() != nil {
 		return nil // a later poll tries again
 	}
 	if failure := m.spool.Begin(e.ID, e.ToMs); failure != nil {
@@ -161,7 +167,7 @@ func (m *Host) carryOut(ctx context.Context, e *task, shape model.Shape) error {
 	if e.Kind == model.AuditTrial {
 		return newTrial(m, e, torrent).run(ctx)
 	}
-	takeBytes, err := m.meter.reserve(e.TakeBytes)
+	takeBytes, err := m.meter.reserve(wire.Quota(torrent, e.TakeBytes))
 	if err != nil {
 		return err
 	}
@@ -176,13 +182,18 @@ func (m *Host) fetchTorrent(ctx context.Context, infoHash model.InfoHash, shape 
 	if kind == model.AuditTrial && shape.Size > 0 && shape.PieceLength > 0 {
 		return &wire.Torrent{InfoHash: infoHash, Size: shape.Size, PieceLength: shape.PieceLength}, nil
 	}
-	info, err := m.api.next().Do(ctx, http.MethodGet, "/v1/witness/torrents/"+infoHash.String(), "", nil)
-	if err != nil {
-		return nil, err
-	}
-	torrent, err := wire.ParseInfo(info)
-	if err == nil && torrent.InfoHash != infoHash {
-		return nil, errors.New("the info dictionary does not match its hash")
-	}
-	return torrent, err
+	return m.torrents.Get(ctx, string(infoHash[:]), func() (*wire.Torrent, int, error) {
+		info, err := m.api.next().Do(ctx, http.MethodGet, "/v1/witness/torrents/"+infoHash.String(), "", nil)
+		if err != nil {
+			return nil, 0, err
+		}
+		torrent, err := wire.ParseInfo(info)
+		if err != nil {
+			return nil, 0, err
+		}
+		if torrent.InfoHash != infoHash {
+			return nil, 0, errors.New("the info dictionary does not match its hash")
+		}
+		return torrent, int(torrent.Pieces()) * sha1.Size, nil
+	})
 }

@@ -29,7 +29,7 @@ const (
 // It dials first. Only if that fails does it open a one-time port, which the cluster names
 // in one reply. Someone who shares the member's address could answer in its place
 // there and so learn the length. The port therefore counts every connection for as
-// long as the member's own could come, and the cluster wants exactly one.
+// long as the member's own could come, and the cluster wants exactly one. Even so, such a trial convicts nobody.
 type trial struct {
 	host *Host
 	task *task
@@ -125,6 +125,7 @@ func (t *trial) connectTime() time.Duration {
 // ask sends the request once the member has unchoked us, and resets the connection.
 func (t *trial) ask(asking context.Context, conn *wire.Conn) {
 	defer conn.Reset()
+	conn.Allowance = wire.NewAllowance(t.self.Torrent, 0)
 	request, err := conn.PrepareRequest(asking, t.progress, t.task.Seed)
 	if err != nil {
 		return
@@ -174,7 +175,9 @@ func (t *trial) openPorts(ctx context.Context) (endpoints []netip.AddrPort, clos
 		if !own.local.IsValid() || !slices.ContainsFunc(t.member, func(m netip.AddrPort) bool { return familyOf(m.Addr()) == family(f) }) {
 			continue
 		}
-		port, endpoint, err := own.listen(func(addr netip.AddrPort) (*wire.Port, error) { return wire.ListenSmall(addr, t.isMember) })
+		port, endpoint, err := own.listen(func(addr netip.AddrPort) (*wire.Port, error) {
+			return wire.ListenSmall(addr, t.isMember, &t.host.throttle)
+		})
 		if err != nil {
 			t.host.log.Warn("cannot open a port for a closed audit", "problem", err)
 			continue

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -29,7 +30,7 @@ const (
 // dictionary, which points into file. Tracker URLs, which hold the uploader's
 // passkey, lie outside that dictionary.
 func Parse(file []byte) (directory.File, error) {
-	top, err := dictionary(file)
+	top, err := dictionary(file, "info")
 	if err == nil && !bytes.HasPrefix(top["info"], []byte("d")) {
 		err = errors.New("it has no info dictionary")
 	}
@@ -56,7 +57,7 @@ type Info struct {
 
 // ParseInfo reads and checks a bencoded info dictionary.
 func ParseInfo(encoded []byte) (info Info, _ error) {
-	fields, err := dictionary(encoded)
+	fields, err := dictionary(encoded, "attr", "files", "length", "meta version", "piece length", "pieces", "private")
 	if err == nil {
 		info.Size, err = sizeOf(fields)
 	}
@@ -87,7 +88,7 @@ func sizeOf(fields map[string][]byte) (size int64, _ error) {
 		return lengthOf(fields), nil
 	}
 	for !bytes.HasPrefix(files, []byte("e")) {
-		file, err := dictionary(files)
+		file, err := dictionary(files, "attr", "length")
 		if err != nil {
 			return 0, err
 		}
@@ -112,10 +113,20 @@ func lengthOf(file map[string][]byte) int64 {
 	return integer(file["length"])
 }
 
+// Integers returns some values of any bencoded dictionary, each -1 if it is missing or no integer.
+func Integers(encoded []byte, keys ...string) ([]int64, error) {
+	fields, err := dictionary(encoded, keys...)
+	values := make([]int64, len(keys))
+	for i, key := range keys {
+		values[i] = integer(fields[key])
+	}
+	return values, err
+}
+
 // dictionary returns, still encoded, the values of the dictionary at the start of
-// data. It keeps only the keys that this package reads, and of a repeated key the
+// data. It keeps only the given keys, and of a repeated key the
 // first value, as libtorrent does.
-func dictionary(data []byte) (map[string][]byte, error) {
+func dictionary(data []byte, keys ...string) (map[string][]byte, error) {
 	rest, isDictionary := bytes.CutPrefix(data, []byte("d"))
 	if !isDictionary {
 		return nil, errors.New("a bencoded dictionary was expected")
@@ -130,11 +141,8 @@ func dictionary(data []byte) (map[string][]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		switch key := string(text(rest[:len(rest)-len(value)])); key {
-		case "attr", "info", "files", "length", "meta version", "piece length", "pieces", "private":
-			if values[key] == nil {
-				values[key] = value[:len(value)-len(next)]
-			}
+		if key := string(text(rest[:len(rest)-len(value)])); slices.Contains(keys, key) && values[key] == nil {
+			values[key] = value[:len(value)-len(next)]
 		}
 		rest = next
 	}

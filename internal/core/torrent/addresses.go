@@ -14,6 +14,8 @@ const (
 	addressesIndexedFrom = 256
 	// addressBuckets is chosen: a chain is then about 60 entries long in a storm of 60,000.
 	addressBuckets = 1024
+	// lookupsMax is derived: one chain can hold a whole swarm, and that many walks along it cost about one over the records.
+	lookupsMax = 64
 )
 
 // addressIndex is a chained hash table from an IP address to the records that have it. Without
@@ -97,7 +99,7 @@ func (sw *swarm) indexedAddresses() *addressIndex {
 func (sw *swarm) recordsNear(endpoints []netip.AddrPort) iter.Seq[*peer] {
 	return func(yield func(*peer) bool) {
 		x := sw.indexedAddresses()
-		if x == nil {
+		if x == nil || len(endpoints) > lookupsMax {
 			for i := range sw.peers {
 				if !yield(&sw.peers[i]) {
 					return

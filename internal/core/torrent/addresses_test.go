@@ -49,3 +49,15 @@ func TestTheAddressIndexFindsEveryRecordThatAWalkFinds(t *testing.T) {
 		t.Errorf("%d lookups yielded %d records, of which %d matched", steps, yields, matches)
 	}
 }
+
+func TestManyEndpointsAtOneAddressVisitEachRecordOnce(t *testing.T) {
+	shared, sw := netip.MustParseAddr("192.0.2.1"), &swarm{peers: make([]peer, 2*addressesIndexedFrom)}
+	var sighted []netip.AddrPort
+	for i := range sw.peers {
+		sw.hear(int32(i), netip.AddrPortFrom(shared, uint16(1+i%2)), 1, 90)
+		sighted = append(sighted, netip.AddrPortFrom(shared, uint16(i)))
+	}
+	if visited := slices.Collect(sw.recordsNear(sighted)); len(visited) != len(sw.peers) {
+		t.Errorf("%d visits to %d records", len(visited), len(sw.peers))
+	}
+}

@@ -1,6 +1,7 @@
 package torrent
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -26,36 +27,32 @@ func (m matcher) Match(report *model.WitnessReport) []model.MemberID {
 	if len(members) == 0 {
 		return nil
 	}
-	sighted := make([]netip.AddrPort, len(report.Peers))
-	peerObservations := make(map[netip.Addr][]int, len(report.Peers))
+	// fits has the member behind each endpoint that the report names, so the work is linear in entries and records.
+	fits := make(map[netip.AddrPort]model.MemberID, len(report.Peers))
 	for i := range report.Peers {
-		ip := report.Peers[i].Addr.Addr()
-		peerObservations[ip] = append(peerObservations[ip], i)
-		sighted[i] = report.Peers[i].Addr
+		fits[report.Peers[i].Addr] = 0
 	}
-	slices.SortFunc(sighted, netip.AddrPort.Compare)
-
+	note := func(sighted netip.AddrPort, member model.MemberID) {
+		if known, named := fits[sighted]; named && known == 0 {
+			fits[sighted] = member
+		} else if named && known != member {
+			fits[sighted] = several
+		}
+	}
 	presentSinceMs := report.FromMs - window.ListedMs(m.policy)
 	var addrs [2]netip.AddrPort
-	for p := range m.recordsNear(slices.Compact(sighted)) {
+	for p := range m.recordsNear(slices.SortedFunc(maps.Keys(fits), netip.AddrPort.Compare)) {
 		if !p.listed() && p.heardAtMs < presentSinceMs {
 			continue
 		}
 		for _, addr := range m.appendAddrs(addrs[:0], p) {
-			for _, j := range peerObservations[addr.Addr()] {
-				switch port := report.Peers[j].Addr.Port(); {
-				case port != 0 && port != addr.Port():
-				case members[j] == 0:
-					members[j] = p.member
-				case members[j] != p.member:
-					members[j] = several
-				}
-			}
+			note(addr, p.member)
+			note(netip.AddrPortFrom(addr.Addr(), 0), p.member)
 		}
 	}
-	for i, member := range members {
-		if member == several {
-			members[i] = 0
+	for i := range members {
+		if member := fits[report.Peers[i].Addr]; member != several {
+			members[i] = member
 		}
 	}
 	return members

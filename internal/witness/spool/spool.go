@@ -22,53 +22,111 @@ const (
 	taskPrefix    = 'r' // task id -> when it ends
 	draftPrefix   = 'd' // task id -> the line that stands for its next report, should the process die
 	counterPrefix = 'c' // hash of a name -> its count, and when it was last used
-	processPrefix = 'p' // zero -> the name of the latest process
+	processPrefix = 'p' // zero -> the last process known to have had the lease; one -> those since
+	writesPrefix  = 'w' // zero -> how many durable writes there have been
 )
 
-// Spool is a durable queue. Any goroutine may add to it; one reads and removes.
+// Spool is a durable queue. It is safe for concurrent use.
 type Spool struct {
 	db    *pebble.DB
 	added chan struct{}
+	// lostWrites is how many durable writes were missing at Open.
+	lostWrites uint64
 
 	mu           sync.Mutex
-	head, tail   uint64 // the queue is the positions in [head, tail)
+	tail         uint64 // the position of the next event
 	pendingBytes int64
+	writes       uint64
+	synced       *mark
 
 	counting sync.Mutex // held while a counter is read and written back
 }
 
 // Open opens or creates the spool in dir. It fails if another process has it open.
 func Open(fs vfs.FS, dir string) (*Spool, error) {
-	// Pebble makes the folder itself, and syncs every level that it adds.
-	db, err := pebble.Open(dir, &pebble.Options{FS: fs, Logger: logger{}})
-	if err != nil {
+	// Pebble makes the folder itself, and syncs every level that it adds. It would retry a failed flush
+	// for ever and without a pause, even within Open.
+	db, err := pebble.Open(dir, &pebble.Options{FS: fs, Logger: logger{}, EventListener: &pebble.EventListener{
+		BackgroundError: func(err error) { logger{}.Fatalf("%s: %v", dir, err) },
+	}})
+	if pebble.IsCorruptionError(err) {
+		return nil, fmt.Errorf("spool %s is damaged; move it away to start without its reports: %w", dir, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("spool %s (is this token in use by another process?): %w", dir, err)
 	}
 	s := &Spool{db: db, added: make(chan struct{}, 1)}
-	err = s.scan(eventPrefix, 0, func(position uint64, line []byte) bool {
-		if s.tail == 0 {
-			s.head = position
-		}
-		s.tail = position + 1
-		s.pendingBytes += int64(len(line))
-		return true
-	})
-	if err == nil {
-		err = s.queueDrafts()
-	}
-	if err != nil {
+	if s.synced, err = openMark(fs, dir); err != nil {
 		return nil, errors.Join(err, db.Close())
+	}
+	if err := s.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("spool %s: %w", dir, err), s.Close())
 	}
 	return s, nil
 }
 
+func (s *Spool) load() error {
+	writes, err := s.get(key(writesPrefix, 0))
+	if err != nil {
+		return err
+	}
+	if writes != nil {
+		s.writes = binary.BigEndian.Uint64(writes)
+	}
+	// The count goes on from the mark's, so that the next write ends the report of this loss.
+	s.lostWrites = max(s.writes, s.synced.writes) - s.writes
+	s.writes += s.lostWrites
+	err = s.scan(eventPrefix, 0, func(position uint64, line []byte) bool {
+		s.tail = position + 1
+		s.pendingBytes += int64(len(line))
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return s.queueDrafts()
+}
+
+// LostWrites returns how many writes had been on disk and were gone at Open. If any were, the spool is damaged.
+func (s *Spool) LostWrites() uint64 { return s.lostWrites }
+
 // Close releases the spool.
-func (s *Spool) Close() error { return s.db.Close() }
+func (s *Spool) Close() error { return errors.Join(s.synced.file.Close(), s.db.Close()) }
+
+// write durably applies a batch. Both of its functions are called with mu held, and applied only if it went in.
+func (s *Spool) write(fill func(*pebble.Batch) error, applied func()) error {
+	batch := s.db.NewBatch()
+	defer batch.Close()
+	s.mu.Lock()
+	s.writes++
+	writes := s.writes
+	err := errors.Join(fill(batch), batch.Set(key(writesPrefix, 0), binary.BigEndian.AppendUint64(nil, writes), nil))
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	if err == nil {
+		applied()
+	}
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	// Syncing outside the lock lets concurrent callers share one sync.
+	if err := s.db.LogData(nil, pebble.Sync); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.synced.set(max(writes, s.synced.writes))
+}
+
+func (s *Spool) set(key, value []byte) error {
+	return s.write(func(batch *pebble.Batch) error { return batch.Set(key, value, nil) }, func() {})
+}
 
 // Draft durably keeps a report that is queued at the next Open, unless the task
 // has another draft or an event before that.
 func (s *Spool) Draft(task uint64, line []byte) error {
-	return s.db.Set(key(draftPrefix, task), line, pebble.Sync)
+	return s.set(key(draftPrefix, task), line)
 }
 
 func (s *Spool) queueDrafts() error {
@@ -82,27 +140,16 @@ func (s *Spool) queueDrafts() error {
 
 // Add appends an event of a task in place of its draft, and returns once it is on disk.
 func (s *Spool) Add(task uint64, line []byte) error {
-	batch := s.db.NewBatch()
-	defer batch.Close()
-	s.mu.Lock()
-	err := errors.Join(batch.Delete(key(draftPrefix, task), nil), batch.Set(key(eventPrefix, s.tail), line, nil))
-	if err == nil {
-		err = batch.Commit(pebble.NoSync)
-	}
-	if err == nil {
+	return s.write(func(batch *pebble.Batch) error {
+		return errors.Join(batch.Delete(key(draftPrefix, task), nil), batch.Set(key(eventPrefix, s.tail), line, nil))
+	}, func() {
 		s.tail++
 		s.pendingBytes += int64(len(line))
-	}
-	s.mu.Unlock()
-	if err != nil {
-		return err
-	}
-	select {
-	case s.added <- struct{}{}:
-	default:
-	}
-	// Syncing outside the lock lets concurrent callers share one sync.
-	return s.db.LogData(nil, pebble.Sync)
+		select {
+		case s.added <- struct{}{}:
+		default:
+		}
+	})
 }
 
 // Added receives a value after events have been added.
@@ -115,29 +162,35 @@ func (s *Spool) PendingBytes() int64 {
 	return s.pendingBytes
 }
 
-// Peek returns the oldest events: up to eventsMax, and no more once they fill bytesMax.
-func (s *Spool) Peek(eventsMax, bytesMax int) ([][]byte, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var lines [][]byte
-	err := s.scan(eventPrefix, s.head, func(_ uint64, line []byte) bool {
-		lines = append(lines, bytes.Clone(line))
-		bytesMax -= len(line)
-		return len(lines) < eventsMax && bytesMax > 0
+// Each visits the events from a position on, in order. A line lasts until visit returns.
+func (s *Spool) Each(from uint64, visit func(position uint64, line []byte)) error {
+	return s.scan(eventPrefix, from, func(position uint64, line []byte) bool {
+		visit(position, line)
+		return true
 	})
-	return lines, err
 }
 
-// Remove drops the events that the last Peek returned. A crash may bring them
+// Read returns the events at some positions, but no more once they fill bytesMax.
+func (s *Spool) Read(positions []uint64, bytesMax int) (lines [][]byte, _ error) {
+	for i := 0; i < len(positions) && bytesMax > 0; i++ {
+		line, err := s.get(key(eventPrefix, positions[i]))
+		if err != nil {
+			return nil, err
+		}
+		lines, bytesMax = append(lines, line), bytesMax-len(line)
+	}
+	return lines, nil
+}
+
+// Remove drops the events that Read returned for these positions. A crash may bring them
 // back, which is harmless because the cluster ignores repeats.
-func (s *Spool) Remove(lines [][]byte) error {
+func (s *Spool) Remove(positions []uint64, lines [][]byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, line := range lines {
-		if err := s.db.Delete(key(eventPrefix, s.head), pebble.NoSync); err != nil {
+	for i, line := range lines {
+		if err := s.db.Delete(key(eventPrefix, positions[i]), pebble.NoSync); err != nil {
 			return err
 		}
-		s.head++
 		s.pendingBytes -= int64(len(line))
 	}
 	return nil
@@ -145,23 +198,13 @@ func (s *Spool) Remove(lines [][]byte) error {
 
 // Begin durably notes a task that ends at endMs.
 func (s *Spool) Begin(task uint64, endMs int64) error {
-	return s.db.Set(key(taskPrefix, task), binary.BigEndian.AppendUint64(nil, uint64(endMs)), pebble.Sync)
+	return s.set(key(taskPrefix, task), binary.BigEndian.AppendUint64(nil, uint64(endMs)))
 }
 
 // Begun reports whether Begin has noted a task.
 func (s *Spool) Begun(task uint64) (bool, error) {
 	note, err := s.get(key(taskPrefix, task))
 	return note != nil, err
-}
-
-// Succeed durably notes the name of the process that has opened the spool, and
-// returns that of the one before.
-func (s *Spool) Succeed(process string) (previous string, _ error) {
-	name, err := s.get(key(processPrefix, 0))
-	if err != nil {
-		return "", err
-	}
-	return string(name), s.db.Set(key(processPrefix, 0), []byte(process), pebble.Sync)
 }
 
 // get returns nil for a key that is not there.
@@ -219,7 +262,7 @@ func (logger) Errorf(format string, args ...any) {
 	slog.Error("spool", "problem", fmt.Sprintf(format, args...))
 }
 
-// Fatalf is called when a write or sync fails. Open sessions then end without a final
+// Fatalf is called when a write, sync or flush fails. Open sessions then end without a final
 // report, as in any crash.
 func (l logger) Fatalf(format string, args ...any) {
 	l.Errorf(format, args...)

@@ -1,7 +1,6 @@
 package spool_test
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -26,6 +25,11 @@ func check(t *testing.T, err error) {
 	}
 }
 
+func queued(t *testing.T, s *spool.Spool) (lines string) {
+	check(t, s.Each(0, func(_ uint64, line []byte) { lines += string(line) }))
+	return lines
+}
+
 func TestPowerLossKeepsWhatWasAdded(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	s := open(t, disk)
@@ -33,16 +37,14 @@ func TestPowerLossKeepsWhatWasAdded(t *testing.T) {
 	for i := range 5 {
 		check(t, s.Add(7, fmt.Appendf(nil, "%d", i)))
 	}
-	delivered, err := s.Peek(2, 100)
+	delivered, err := s.Read([]uint64{0, 1, 2}, 2)
 	check(t, err)
-	check(t, s.Remove(delivered))
+	check(t, s.Remove([]uint64{0, 1, 2}, delivered))
 	check(t, s.Add(7, []byte("5")))
 
 	s = open(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	check(t, s.Add(7, []byte("6")))
-	lines, err := s.Peek(100, 100)
-	check(t, err)
-	if got := bytes.Join(lines, nil); string(got) != "23456" || s.PendingBytes() != 5 {
+	if got := queued(t, s); got != "23456" || s.PendingBytes() != 5 {
 		t.Errorf("the queue is %q, of %d bytes", got, s.PendingBytes())
 	}
 	for beforeMs, want := range []bool{true, false} {
@@ -59,9 +61,8 @@ func TestOnlyTheLastDraftOfAnUnreportedSessionIsQueued(t *testing.T) {
 	check(t, errors.Join(s.Draft(1, []byte("a")), s.Draft(2, []byte("b")), s.Add(2, []byte("B")), s.Draft(1, []byte("A"))))
 	for range 2 {
 		disk = disk.CrashClone(vfs.CrashCloneCfg{})
-		lines, err := open(t, disk).Peek(100, 100)
-		if got := bytes.Join(lines, nil); err != nil || string(got) != "BA" {
-			t.Errorf("the queue is %q, error %v", got, err)
+		if got := queued(t, open(t, disk)); got != "BA" {
+			t.Errorf("the queue is %q", got)
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	pp "github.com/anacrolix/torrent/peer_protocol"
 	"github.com/bits-and-blooms/bitset"
 
+	"github.com/lanternhold/lanternhold/internal/api/torrentfile"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -46,6 +47,10 @@ type Conn struct {
 	Self Identity
 	// PeerID is the remote's, as seen on the wire.
 	PeerID model.PeerID
+	// Allowance and AdmitPayload may be set before the first read. Reading ends when the one is used up,
+	// or the other refuses a block.
+	Allowance    *Allowance
+	AdmitPayload func(bytes int) bool
 
 	socket net.Conn
 	window *smallWindow // set for uTP at a port from ListenSmall
@@ -101,7 +106,7 @@ func (c *Conn) greet(have *bitset.BitSet) {
 }
 
 func (c *Conn) decoder() *pp.Decoder {
-	return &pp.Decoder{R: bufio.NewReader(c.stream), Pool: &blockPool, MaxLength: pp.Integer(messageBytesMax + c.Self.Torrent.Pieces()/8)}
+	return &pp.Decoder{R: bufio.NewReader(allowedReader{c.stream, c.Allowance}), Pool: &blockPool, MaxLength: pp.Integer(messageBytesMax + c.Self.Torrent.Pieces()/8)}
 }
 
 // next reads up to the next message of the basic protocol or the Fast extension.
@@ -129,7 +134,7 @@ func (c *Conn) read(messages chan<- *pp.Message) {
 	decoder, sawBitfield := c.decoder(), false
 	for {
 		message, err := c.next(decoder)
-		if err != nil {
+		if err != nil || message.Type == pp.Piece && c.AdmitPayload != nil && !c.AdmitPayload(len(message.Piece)) {
 			return
 		}
 		if message.Type == pp.Bitfield && sawBitfield && len(messages) > 0 {
@@ -147,18 +152,17 @@ func (c *Conn) read(messages chan<- *pp.Message) {
 // noteHello takes the remote's listening port and the length of its queue from its
 // extension handshake (BEP 10). Every other extension message is dropped, peer exchange included.
 func (c *Conn) noteHello(message *pp.Message) {
-	var hello struct {
-		Port  int64 `bencode:"p"`
-		Queue int64 `bencode:"reqq"`
-	}
-	decoder := bencode.NewDecoder(bytes.NewReader(message.ExtendedPayload))
-	decoder.MaxStrLen = messageBytesMax // the default lets ten bytes allocate 128 MiB
-	if message.ExtendedID != pp.HandshakeExtendedID || decoder.Decode(&hello) != nil {
+	if message.ExtendedID != pp.HandshakeExtendedID {
 		return
 	}
-	c.queueBlocks.Store(hello.Queue)
-	if hello.Port > 0 && hello.Port <= math.MaxUint16 {
-		c.port.CompareAndSwap(0, uint32(hello.Port))
+	hello, err := torrentfile.Integers(message.ExtendedPayload, "p", "reqq")
+	if err != nil {
+		return
+	}
+	port, queueBlocks := hello[0], hello[1]
+	c.queueBlocks.Store(max(0, queueBlocks))
+	if port > 0 && port <= math.MaxUint16 {
+		c.port.CompareAndSwap(0, uint32(port))
 	}
 }
 
@@ -176,6 +180,9 @@ func (c *Conn) deepestPipeline() int {
 
 // Send queues a message for the next Flush.
 func (c *Conn) Send(message pp.Message) {
+	if message.Type == pp.Request {
+		c.Allowance.request(int64(message.Length))
+	}
 	_ = message.WriteTo(&c.unsent) // a buffer never fails, and we send only known types
 }
 

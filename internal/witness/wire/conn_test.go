@@ -1,8 +1,12 @@
 package wire
 
 import (
+	"bytes"
+	"io"
 	"net"
 	"net/netip"
+	"runtime/debug"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,4 +59,57 @@ func TestNothingIsWrittenAfterAFailedWrite(t *testing.T) {
 	conn.PreventRedial()
 	conn.Send(pp.Message{Type: pp.Cancel})
 	conn.HangUp()
+}
+
+func hello(payload string) *pp.Message {
+	return &pp.Message{Type: pp.Extended, ExtendedPayload: []byte(payload)}
+}
+
+func TestADeeplyNestedHelloIsIgnored(t *testing.T) {
+	// A parser that recurses needs megabytes for this, and ends the process past the limit.
+	defer debug.SetMaxStack(debug.SetMaxStack(1 << 20))
+	var conn Conn
+	conn.noteHello(hello("d1:a" + strings.Repeat("l", 16_000) + strings.Repeat("e", 16_000) + "1:pi1ee"))
+	conn.noteHello(hello("d1:p" + strings.Repeat("l", 32_000)))
+	conn.noteHello(hello("d1:md6:ut_pexi1ee1:pi6881e4:reqqi7ee"))
+	if conn.Remote().Port() != 6881 || conn.deepestPipeline() != 7 {
+		t.Errorf("it has port %d and a queue of %d", conn.Remote().Port(), conn.deepestPipeline())
+	}
+}
+
+func FuzzHello(f *testing.F) {
+	for _, seed := range []string{"d1:pi6881e4:reqqi250ee", "d1:pi-1e4:reqqi-9ee", "d1:p999999999:", "d1:plllle", "de", "d"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, payload string) {
+		var conn Conn
+		if conn.noteHello(hello(payload)); conn.deepestPipeline() < 1 || conn.deepestPipeline() > DeepPipelineBlocks {
+			t.Errorf("a queue of %d", conn.deepestPipeline())
+		}
+	})
+}
+
+// scripted is a socket whose remote sends some bytes, and reads all.
+type scripted struct {
+	net.Conn
+	io.Reader
+}
+
+func (s scripted) Read(p []byte) (int, error) { return s.Reader.Read(p) }
+func (scripted) Write(p []byte) (int, error)  { return len(p), nil }
+func (scripted) RemoteAddr() net.Addr         { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 1} }
+
+func FuzzHandshake(f *testing.F) {
+	self := Identity{Torrent: &Torrent{InfoHash: model.InfoHash([]byte("the only known hash!")), Size: 1, PieceLength: 1}}
+	var plain bytes.Buffer
+	_ = writeHello(&plain, self)
+	f.Add(plain.Bytes())
+	f.Add(plain.Bytes()[:40])
+	f.Add(bytes.Repeat([]byte{0xff}, 700))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		_, err := respond(scripted{Reader: bytes.NewReader(stream)}, func(netip.Addr) []Identity { return []Identity{self} })
+		if err == nil && !bytes.Contains(stream, self.Torrent.InfoHash[:]) {
+			t.Error("a caller got in without the hash")
+		}
+	})
 }

@@ -30,11 +30,17 @@ func NewNeeds(torrent *Torrent, quotaBytes int64, seed uint64) *Needs {
 		torrent: torrent, free: bitset.New(torrent.Pieces()).Complement(),
 		random: rand.New(rand.NewPCG(seed, 0)), done: make(chan struct{}),
 	}
-	if quotaBytes > 0 {
-		n.quotaBytes = max(quotaBytes, torrent.PieceBytes(0))
-	}
+	n.quotaBytes = Quota(torrent, quotaBytes)
 	n.maybeFinish()
 	return n
+}
+
+// Quota returns the most that Needs claims for a take.
+func Quota(torrent *Torrent, takeBytes int64) int64 {
+	if takeBytes <= 0 {
+		return 0
+	}
+	return max(takeBytes, torrent.PieceBytes(0))
 }
 
 // Done is closed once nothing is being fetched and nothing more will be.

@@ -15,15 +15,17 @@ type Port struct {
 }
 
 // Listen opens a port, whose uTP side hears only the addresses that expected approves.
-func Listen(addr netip.AddrPort, expected func(netip.Addr) bool) (*Port, error) {
-	return new(Port).open(&net.ListenConfig{}, addr, func() (net.Listener, error) { return ListenUTP(addr, expected) })
+func Listen(addr netip.AddrPort, expected func(netip.Addr) bool, throttle *Throttle) (*Port, error) {
+	return new(Port).open(&net.ListenConfig{}, addr, func() (net.Listener, error) {
+		return listenUTP(addr, expected, throttle, func(socket net.PacketConn) net.PacketConn { return socket })
+	})
 }
 
 // ListenSmall is Listen with the smallest receive buffers, for one SingleRequest.
-func ListenSmall(addr netip.AddrPort, expected func(netip.Addr) bool) (*Port, error) {
+func ListenSmall(addr netip.AddrPort, expected func(netip.Addr) bool, throttle *Throttle) (*Port, error) {
 	p := &Port{window: new(smallWindow)}
 	return p.open(&net.ListenConfig{Control: withSmallBuffer(nil)}, addr, func() (net.Listener, error) {
-		return listenUTP(addr, expected, func(socket net.PacketConn) net.PacketConn {
+		return listenUTP(addr, expected, throttle, func(socket net.PacketConn) net.PacketConn {
 			p.window.PacketConn = socket
 			return p.window
 		})

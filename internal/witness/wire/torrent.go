@@ -5,6 +5,7 @@
 package wire
 
 import (
+	"bytes"
 	"crypto/sha1"
 	"fmt"
 
@@ -36,7 +37,7 @@ func ParseInfo(encoded []byte) (*Torrent, error) {
 	if min(info.PieceLength, info.Size) > pieceBytesMax {
 		return nil, fmt.Errorf("the torrent has pieces of more than %d bytes", pieceBytesMax)
 	}
-	return &Torrent{InfoHash: sha1.Sum(encoded), Size: info.Size, PieceLength: info.PieceLength, hashes: info.Pieces}, nil
+	return &Torrent{InfoHash: sha1.Sum(encoded), Size: info.Size, PieceLength: info.PieceLength, hashes: bytes.Clone(info.Pieces)}, nil
 }
 
 // Pieces returns how many pieces the torrent has.

@@ -1,0 +1,89 @@
+package api_test
+
+import (
+	"fmt"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// queryHook is a cluster whose queries pass a test first.
+type queryHook struct {
+	api.Cluster
+	before func(fsm.Group) error
+}
+
+func (h queryHook) Query(group fsm.Group, query []byte) ([]byte, error) {
+	if err := h.before(group); err != nil {
+		return nil, err
+	}
+	return h.Cluster.Query(group, query)
+}
+
+// hooked returns the site as another node serves it.
+func (s site) hooked(before func(fsm.Group) error) func(token, route, body string) (int, string) {
+	config := s.Service.Config
+	config.Cluster = queryHook{config.Cluster, before}
+	handler := api.New(config).Server(config.Metrics).Handler
+	return func(token, route, body string) (int, string) {
+		method, path, _ := strings.Cut(route, " ")
+		request, reply := httptest.NewRequest(method, path, strings.NewReader(body)), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+token)
+		handler.ServeHTTP(reply, request)
+		return reply.Code, reply.Body.String()
+	}
+}
+
+func TestAShardThatIsAwayHoldsUpNoOthersTasks(t *testing.T) {
+	s := start(t)
+	token, body := s.addHost(), poll("203.0.113.1", model.HostStatus{Process: "a"})
+	s.wantAs(token, "POST /v1/witness/tasks", body, 200, "")
+	s.assignHost(7, model.AuditWatch, 0)
+	away := fsm.NewGroup(fsm.KindTorrent, (s.Service.Layout.TorrentGroup(hash).Index()+1)%s.Service.Layout.TorrentShards)
+	for name, fail := range map[string]func(){"at once": func() {}, "never": func() { <-t.Context().Done() }} {
+		status, reply := s.hooked(func(group fsm.Group) error {
+			if group != away {
+				return nil
+			}
+			fail()
+			return fsm.ErrUnavailable
+		})(token, "POST /v1/witness/tasks", body)
+		if status != 200 || !strings.Contains(reply, `"id":7`) || !strings.Contains(reply, fmt.Sprintf(`"unanswered_shards":[%d]`, away.Index())) {
+			t.Errorf("with a shard that fails %s: %d %s", name, status, reply)
+		}
+	}
+	if status, _ := s.hooked(func(fsm.Group) error { return fsm.ErrUnavailable })(token, "POST /v1/witness/tasks", body); status != 503 {
+		t.Errorf("with no shard: %d", status)
+	}
+}
+
+func TestANodeReadsATorrentFileOnceForAllWitnesses(t *testing.T) {
+	s := start(t)
+	var reads atomic.Int32
+	token, send := s.addHost(), s.hooked(func(fsm.Group) error {
+		reads.Add(1)
+		return nil
+	})
+	for range 10 {
+		if status, reply := send(token, "GET /v1/witness/torrents/"+hash.String(), ""); status != 200 || reply != info {
+			t.Fatalf("%d %s", status, reply)
+		}
+	}
+	if reads.Load() != 1 {
+		t.Errorf("the directory was asked %d times", reads.Load())
+	}
+}
+
+func TestAReportWithTooManyEntriesIsRefused(t *testing.T) {
+	s := start(t)
+	token, entry := s.addHost(), fmt.Sprintf(`{"ip":"192.0.2.1","peer_id":"%040d","received":0}`, 1)
+	for entries, status := range map[int]int{10_000: 200, 10_001: 400} {
+		s.wantAs(token, "POST /v1/witness/events", fmt.Sprintf(`{"type":"witness_report","witness":"w","info_hash":"%s","seq":1,"from":%d,"to":%[2]d,"peers":[%s]}`,
+			hash, s.Engine.NowMs(), strings.Repeat(entry+",", entries-1)+entry), status, "")
+	}
+}

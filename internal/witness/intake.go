@@ -1,0 +1,65 @@
+package witness
+
+import (
+	"errors"
+	"net/netip"
+
+	"github.com/lanternhold/lanternhold/internal/witness/wire"
+)
+
+const (
+	// unaskedBytesMax is the payload that all of a session's callers together may send beyond twice its take.
+	unaskedBytesMax = 32 << 20
+	// callersMax bounds the hosts that can call one session. Later ones are refused, unless the task names them.
+	callersMax = 4 * endpointsMax
+)
+
+// allowanceOf returns the one that a host's calls share. An endpoint that is dialled has its own, which
+// no neighbour can use up. The caller holds mu.
+func (s *session) allowanceOf(caller netip.Addr) *wire.Allowance {
+	host := wire.HostOf(caller)
+	if s.allowances[host] == nil {
+		s.allowances[host] = wire.NewAllowance(s.self.Torrent, s.takeBytes)
+	}
+	return s.allowances[host]
+}
+
+// hears reports whether the session still takes calls from an address.
+func (s *session) hears(caller netip.Addr) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.allowances[wire.HostOf(caller)].UsedUp()
+}
+
+// admitCall bounds what a caller can send, and reports whether it may send anything. The caller holds mu.
+func (s *session) admitCall(conn *wire.Conn) bool {
+	addr := conn.Remote().Addr()
+	if len(s.allowances) >= callersMax && !s.hosts[hostOf(addr)] {
+		return false
+	}
+	conn.Allowance, conn.AdmitPayload = s.allowanceOf(addr), s.admitCallersPayload
+	return conn.Allowance.AdmitCall()
+}
+
+func (s *session) admitCallersPayload(bytes int) bool {
+	return s.callersBytes.Add(int64(bytes)) <= 2*min(s.takeBytes, s.self.Torrent.Size)+unaskedBytesMax && s.admitPayload(bytes)
+}
+
+// admitPayload counts a block as it arrives. One that is past the take needs room in the month, and without
+// that the session ends at once.
+func (s *session) admitPayload(bytes int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	total := s.payloadBytes + int64(bytes)
+	if total > s.paidBytes {
+		more, err := s.host.meter.reserve(total - s.paidBytes)
+		s.paidBytes, s.reservedBytes, s.failure = s.paidBytes+more, s.reservedBytes+more, errors.Join(s.failure, err)
+	}
+	if total > s.paidBytes {
+		s.stopAsking()
+		s.cutNow()
+		return false
+	}
+	s.payloadBytes = total
+	return true
+}
