@@ -29,7 +29,12 @@ type offered struct {
 	// The batches in (dropped, last] can be offered again. Those up to committed are surely
 	// the ones that the old cluster delivered under these numbers.
 	dropped, committed, last uint64
+	// skippedAtMs is when the member shard took the last batch that is left out of its copy.
+	skippedAtMs int64
 }
+
+// momentMs is how far apart the logs of nodes that ran to the end may stop. It is chosen.
+const momentMs = 5000
 
 // replay applies every log, and returns what the result may lack.
 func (s *salvage) replay() (mayLack []string, _ error) {
@@ -43,10 +48,14 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 		}
 	}
 	for _, destination := range s.layout.MemberGroups() {
-		if err := s.copies[destination].apply(func(_ fsm.Stamp, command []byte) bool {
+		if err := s.copies[destination].apply(func(at fsm.Stamp, command []byte) bool {
 			batch, isDelivery := deliveryIn(command)
 			known := routes[route{batch.Source, destination}]
-			return !isDelivery || known != nil && batch.Seq <= known.committed
+			if isDelivery && known != nil && batch.Seq > known.committed {
+				known.skippedAtMs = at.AtMs
+				return false
+			}
+			return !isDelivery || known != nil
 		}); err != nil {
 			return nil, err
 		}
@@ -54,6 +63,10 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 			r := route{source, destination}
 			if sentence := s.reconcile(r, routes[r]); sentence != "" {
 				mayLack = append(mayLack, sentence)
+			}
+			if behind := s.copies[source]; routes[r].skippedAtMs > behind.log.Last.AtMs+momentMs {
+				mayLack = append(mayLack, fmt.Sprintf("The copy of %v ends at %s, before that of %v. The upload, credit and verdicts that those members "+
+					"had from those torrents since then are left out. Clients that still run report their upload again.", source, behind.endsAt(), destination))
 			}
 		}
 	}
@@ -111,9 +124,11 @@ func (s *salvage) reconcile(r route, o *offered) (cost string) {
 	members := destination.stateMachine.(*ledger.Shard)
 	cursor := members.Cursor(r.source)
 	if cursor > o.last {
+		// The members have been given upload that the counters in this copy would count again.
+		source.stateMachine.(*torrent.Shard).ForgetCounters(r.destination)
 		members.SetCursor(r.source, source.outbox().Discard(r.destination))
-		return fmt.Sprintf("The copy of %v ends at %s, before that of %v. Upload on those torrents since then may count twice for those members, "+
-			"and replay may differ for it.", r.source, source.endsAt(), r.destination)
+		return fmt.Sprintf("The copy of %v ends at %s, before that of %v. On those torrents, those members lose what they did before their next announce. "+
+			"A window that was open then may be judged twice, and replay may differ for it.", r.source, source.endsAt(), r.destination)
 	}
 	source.outbox().Requeue(r.destination, slices.DeleteFunc(o.batches, func(b outbox.Batch) bool { return b.Seq <= cursor }))
 	if cursor >= o.dropped {

@@ -3,7 +3,9 @@ package backup
 import (
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,8 +15,8 @@ import (
 )
 
 // unevenDisk plays a history, of which each group keeps a snapshot from one moment and a
-// log up to another. It returns that, and what the torrent shards' copies have counted.
-func unevenDisk(t *testing.T, seed uint64, snapshotRounds, logRounds func(*busy) int) (_ *salvage, counted [members + 1]int64) {
+// log up to another. It returns that, and what the torrent shards' copies have counted, and what was announced in all.
+func unevenDisk(t *testing.T, seed uint64, snapshotRounds, logRounds func(*busy) int) (_ *salvage, counted, announced [members + 1]int64) {
 	store, err := archive.Open(vfs.NewMem(), "a", slog.New(slog.DiscardHandler), archive.Serving)
 	must(t, err)
 	t.Cleanup(func() { must(t, store.Close()) })
@@ -31,6 +33,7 @@ func unevenDisk(t *testing.T, seed uint64, snapshotRounds, logRounds func(*busy)
 	b.applied = func(group fsm.Group, command []byte) {
 		if log := s.copies[group].log; round > snapshotAt[group] && round <= endAt[group] {
 			log.Entries = append(log.Entries, replica.KeptEntry{Stamp: b.last, Commands: [][]byte{slices.Clone(command)}})
+			log.Last = b.last
 			if round < endAt[group] {
 				log.Committed = b.last.Index
 			}
@@ -40,7 +43,7 @@ func unevenDisk(t *testing.T, seed uint64, snapshotRounds, logRounds func(*busy)
 		b.work()
 		for group, c := range s.copies {
 			if round == snapshotAt[group] {
-				c.log.Snapshot, c.log.Committed = b.last, b.last.Index
+				c.log.Snapshot, c.log.Last, c.log.Committed = b.last, b.last, b.last.Index
 				must(t, c.stateMachine.Restore(b.stateMachines[group].Snapshot(nil)))
 			}
 		}
@@ -50,7 +53,7 @@ func unevenDisk(t *testing.T, seed uint64, snapshotRounds, logRounds func(*busy)
 			}
 		}
 	}
-	return s, counted
+	return s, counted, b.counters
 }
 
 func (s *salvage) restored(t *testing.T) *busy {
@@ -68,7 +71,7 @@ func between(low, high int) func(*busy) int {
 
 func TestSalvageIsExactWhereverTheLogsEnd(t *testing.T) {
 	for seed := range uint64(20) {
-		s, counted := unevenDisk(t, seed, between(0, 3), between(4, 10))
+		s, counted, _ := unevenDisk(t, seed, between(0, 3), between(4, 10))
 		mayLack, err := s.replay()
 		must(t, err)
 		if got := s.restored(t).claims(); got != counted || len(mayLack) != 1 {
@@ -80,7 +83,7 @@ func TestSalvageIsExactWhereverTheLogsEnd(t *testing.T) {
 func TestSalvageSaysWhereItIsNotExactAndDeliveryGoesOn(t *testing.T) {
 	inexact := 0
 	for seed := range uint64(20) {
-		s, counted := unevenDisk(t, seed, between(0, 10), between(0, 10))
+		s, counted, _ := unevenDisk(t, seed, between(0, 10), between(0, 10))
 		mayLack, err := s.replay()
 		must(t, err)
 		b := s.restored(t)
@@ -103,5 +106,35 @@ func TestSalvageSaysWhereItIsNotExactAndDeliveryGoesOn(t *testing.T) {
 	}
 	if inexact == 0 {
 		t.Error("no seed had a snapshot past the end of another log")
+	}
+}
+
+func TestSalvageCountsNoUploadTwice(t *testing.T) {
+	for seed := range uint64(20) {
+		s, _, announced := unevenDisk(t, seed, between(0, 10), between(0, 10))
+		_, err := s.replay()
+		must(t, err)
+		b := s.restored(t)
+		b.counters = announced
+		for member := 1; member <= members; member++ {
+			b.announce(member, 0) // The clients have run on.
+		}
+		for member, claimed := range b.claims() {
+			if claimed > announced[member] {
+				t.Errorf("seed %d: member %d has announced %d, and is given %d", seed, member, announced[member], claimed)
+			}
+		}
+	}
+}
+
+func TestSalvageNamesATorrentShardThatIsFarBehind(t *testing.T) {
+	s, _, _ := unevenDisk(t, 1, between(0, 0), between(10, 10))
+	behind := s.copies[layout.TorrentGroups()[0]]
+	behind.log.Entries, behind.log.Committed = nil, behind.log.Snapshot.Index
+	behind.log.Last.AtMs -= time.Minute.Milliseconds()
+	mayLack, err := s.replay()
+	must(t, err)
+	if named := strings.Join(mayLack, " "); !strings.Contains(named, "torrent-0 ends") || strings.Contains(named, "torrent-1") {
+		t.Errorf("it says %q", mayLack)
 	}
 }

@@ -1,6 +1,26 @@
 package torrent
 
-import "github.com/lanternhold/lanternhold/internal/core/outbox"
+import (
+	"github.com/lanternhold/lanternhold/internal/core/cold"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+)
 
 // Outbox is for an offline backup, which may change it outside the log. No replica calls it.
 func (s *Shard) Outbox() *outbox.Outbox { return &s.outbox }
+
+// ForgetCounters is for an offline backup too. It drops the peer records of a member shard's members, and all
+// records of clients that have ended, so that each one's next announce is a base and counts nothing.
+func (s *Shard) ForgetCounters(destination fsm.Group) {
+	forgotten := func(p *peer) bool { return s.layout.MemberGroup(p.member) == destination }
+	for _, sw := range s.sweepQueue {
+		sw.release()
+		for i := range sw.peers {
+			if forgotten(&sw.peers[i]) && sw.peers[i].listed() {
+				s.unlist(sw, int32(i))
+			}
+		}
+		s.dropPeers(sw, forgotten)
+	}
+	s.retired = cold.Log{Pages: s.retired.Pages}
+}
