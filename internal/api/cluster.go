@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"strconv"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
@@ -57,18 +59,39 @@ var (
 		})
 	RemoveNode = operation("cluster.remove", "DELETE /v1/cluster/nodes/{id}", ScopeAdmin, "Forget a drained or dead node, once it holds no replicas.",
 		func(c call, r *NodeRef) (NodeList, error) {
-			status, err := c.Cluster.Status()
-			if err != nil {
+			if err := c.checkHoldsNothing(r.ID); err != nil && !c.repeated() {
 				return NodeList{}, err
-			}
-			for _, node := range status.Nodes {
-				if node.ID == r.ID && node.Replicas > 0 && !c.repeated() {
-					return NodeList{}, fsm.Refuse(fsm.Conflict, "node %d still holds %d replicas; drain it, and wait until it has none", node.ID, node.Replicas)
-				}
 			}
 			return c.changeRoster(roster.RemoveOnce, roster.Remove, roster.Node{ID: r.ID})
 		})
 )
+
+// currentStatus is the status once this node has the roster. One that has just started lists only itself.
+// With an error it may be out of date, which is still enough to refuse.
+func (s *Service) currentStatus() (replica.Status, error) {
+	behind := s.Cluster.Barrier(fsm.Roster)
+	status, err := s.Cluster.Status()
+	return status, cmp.Or(err, behind)
+}
+
+// checkHoldsNothing refuses a node that has replicas, or might have.
+func (s *Service) checkHoldsNothing(id roster.NodeID) error {
+	status, err := s.currentStatus()
+	if err != nil {
+		return err
+	}
+	for _, node := range status.Nodes {
+		if node.ID == id && node.Replicas > 0 {
+			return fsm.Refuse(fsm.Conflict, "node %d still holds %d replicas; drain it, and wait until it has none", node.ID, node.Replicas)
+		}
+	}
+	for i := range status.Groups {
+		if group := &status.Groups[i]; group.Unheard() {
+			return fmt.Errorf("%w: no replica of %s has answered, so node %d may hold one", fsm.ErrUnavailable, group.Name, id)
+		}
+	}
+	return nil
+}
 
 // checkPeerAddr refuses an address at which the node cannot be, since shards would be planned onto it.
 func (c call) checkPeerAddr(r *NodeAddress) error {
@@ -76,7 +99,7 @@ func (c call) checkPeerAddr(r *NodeAddress) error {
 	if number, err := strconv.ParseUint(port, 10, 16); host == "" || number == 0 || err != nil {
 		return invalid("peer_addr", "must be HOST:PORT")
 	}
-	status, err := c.Cluster.Status()
+	status, err := c.currentStatus()
 	for _, node := range status.Nodes {
 		if node.ID != r.ID && node.Addr == r.PeerAddr && node.Reachable {
 			return fsm.Refuse(fsm.Conflict, "peer_addr: node %d answers there", node.ID)

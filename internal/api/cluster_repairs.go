@@ -173,7 +173,7 @@ func diskIsNeeded(status *replica.Status, node roster.NodeID) bool {
 	return slices.ContainsFunc(status.Groups, func(group replica.GroupStatus) bool {
 		votes := slices.ContainsFunc(group.Replicas, func(r replica.MemberStatus) bool { return r.Node == node && r.Voter })
 		voters, current := votersOf(&group, func(r replica.MemberStatus) bool { return r.Trust == replica.Current })
-		return votes && 2*current <= voters
+		return group.Unheard() || votes && 2*current <= voters
 	})
 }
 

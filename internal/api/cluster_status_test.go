@@ -48,12 +48,15 @@ func TestOnlyALostMajorityIsToldToRestore(t *testing.T) {
 }
 
 func TestADiskIsCalledSpareOnlyIfTheOthersCanRebuildIt(t *testing.T) {
+	unknown := leaderless(replica.Current, replica.Current, replica.Missing)
+	unknown.Groups = append(unknown.Groups, replica.GroupStatus{Name: "torrent-1"})
 	for name, c := range map[string]struct {
 		status replica.Status
 		want   string
 	}{
 		"one away":                  {leaderless(replica.Current, replica.Current, replica.Missing), "it recovers from the others"},
 		"two away":                  {leaderless(replica.Current, replica.Missing, replica.Missing), "keep its disk"},
+		"a shard's members unknown": {unknown, "keep its disk"},
 		"one away during a rebuild": {leaderless(replica.Current, replica.Empty, replica.Missing), "keep its disk"},
 	} {
 		c.status.Nodes[2].Reachable = false
@@ -98,3 +101,5 @@ func TestANodeWithReplicasIsNotRemovedEvenIfSilent(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func (fixedStatus) Barrier(fsm.Group) error { return nil }

@@ -70,7 +70,12 @@ func (n *stopping) Query(group fsm.Group, query []byte) ([]byte, error) {
 }
 
 func (n *stopping) Barrier(group fsm.Group) error {
-	_, err := n.step(func() ([]byte, error) { return nil, n.Cluster.Barrier(group) })
+	_, err := n.step(func() ([]byte, error) {
+		if group == fsm.Roster && !slices.Contains(n.stage.down, group) {
+			return nil, nil
+		}
+		return nil, n.Cluster.Barrier(group)
+	})
 	return err
 }
 

@@ -85,6 +85,10 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 		}
 		absent := func(r MemberStatus) bool { return r.Voter && (r.Trust == Missing || r.Trust == Stopped) }
 		stuck := group.Leader == 0 && slices.ContainsFunc(group.Replicas, absent)
+		listed := slices.ContainsFunc(group.Replicas, func(r MemberStatus) bool { return r.Node == node.ID })
+		if !status.Reachable && !listed && group.Unheard() {
+			status.Replicas++
+		}
 		for _, member := range group.Replicas {
 			if member.Node != node.ID {
 				continue

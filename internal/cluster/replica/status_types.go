@@ -82,8 +82,8 @@ type NodeStatus struct {
 	// DiskFull is true while it stores nothing, and only passes requests on.
 	DiskFull bool `json:"disk_full"`
 	DiskSpace
-	// Replicas counts the shards that it votes in or is catching up on. A
-	// draining node can be removed once this is zero.
+	// Replicas counts the shards that it votes in or is catching up on and, while it is
+	// silent, those of which no replica answers. A draining node can be removed once this is zero.
 	Replicas int `json:"replicas"`
 	Leads    int `json:"leads"`
 	// NeedsVouch is true if a group has no leader while this node's replica waits
@@ -127,6 +127,12 @@ type GroupStatus struct {
 	Replicas []MemberStatus `json:"replicas"`
 	// ComparedAtMs is when its replicas' checksums were last compared, or zero.
 	ComparedAtMs int64 `json:"compared_at"`
+}
+
+// Unheard reports whether no replica with state answers. Only those tell who the members are,
+// so Replicas may then be empty or out of date.
+func (g *GroupStatus) Unheard() bool {
+	return !slices.ContainsFunc(g.Replicas, func(r MemberStatus) bool { return r.Trust > Empty })
 }
 
 // MemberStatus is one member of a group.

@@ -1,0 +1,44 @@
+package api
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
+
+// startingNode learns what it is given only at a barrier on the roster.
+type startingNode struct {
+	Cluster
+	known, learns replica.Status
+}
+
+func (n *startingNode) Status() (replica.Status, error) { return n.known, nil }
+
+func (n *startingNode) Barrier(group fsm.Group) error {
+	if group == fsm.Roster {
+		n.known = n.learns
+	}
+	return nil
+}
+
+func TestAStartingNodeRemovesNoNodeThatMayHoldReplicas(t *testing.T) {
+	check := func(replicas int, members ...replica.MemberStatus) error {
+		return (&Service{Config: Config{Cluster: &startingNode{learns: replica.Status{
+			Nodes:  []replica.NodeStatus{{Node: roster.Node{ID: 5}, Replicas: replicas}},
+			Groups: []replica.GroupStatus{{Replicas: members}},
+		}}}}).checkHoldsNothing(5)
+	}
+	heard := replica.MemberStatus{Node: 1, Trust: replica.Current}
+	if _, refused := errors.AsType[*fsm.Refusal](check(1, heard, replica.MemberStatus{Node: 5})); !refused {
+		t.Error("a node with a replica is not refused")
+	}
+	if err := check(0); !errors.Is(err, fsm.ErrUnavailable) {
+		t.Errorf("with a shard's members unknown it gave %v", err)
+	}
+	if err := check(0, heard); err != nil {
+		t.Errorf("a drained node gave %v", err)
+	}
+}
