@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -257,6 +258,45 @@ func TestLeadersMoveAroundABrokenLink(t *testing.T) {
 	})
 }
 
+func TestLeadersMoveAroundABrokenLinkBesideANodeOnProbation(t *testing.T) {
+	t.Parallel()
+	for _, cut := range []link{{3, 5}, {3, 4}} {
+		play(t, 5, 1, func(s *task) {
+			s.afflict(s.nodes[3], ailment{delay: 200 * time.Millisecond}, 8*time.Second)
+			s.sleep(12 * time.Second)
+			found := s.nodes[0].statusOf(s.nodes[3]).Sickness
+			s.expect(found != nil && found.Symptom == "", "node 4 is not on probation: %+v", found)
+			s.network.cut[cut] = true
+			s.sleep(3 * time.Second)
+			stream := s.offer(2*time.Second, s.nodes...)
+			s.expect(stream.refused == 0, "with %v cut, %d announces were refused", cut, stream.refused)
+		})
+	}
+}
+
+func TestTheDirectoryFollowsOnAStalledDiskOrItsNodeIsNotReady(t *testing.T) {
+	t.Parallel()
+	play(t, 3, 1, func(s *task) {
+		leads := func(n *node) bool { return n.process.host.Leads(fsm.Directory) }
+		stalled := s.nodes[slices.IndexFunc(s.nodes, leads)]
+		other := s.nodes[int(stalled.id)%len(s.nodes)]
+		stalled.syncDelay = time.Hour
+		s.require("another node leads", func() bool { return !leads(stalled) && slices.ContainsFunc(s.nodes, leads) })
+		follows := func(megabytes int) bool {
+			for range 4 * megabytes {
+				// The directory refuses it, which takes an entry all the same.
+				command := slices.Concat(directory.PresentToken.Encode(new(directory.NodeToken))[:1], make([]byte, 256<<10))
+				s.insist(func() error { _, err := s.via(other).Propose(fsm.Directory, command); return err })
+			}
+			_, err := s.via(stalled).request(fsm.Directory, replica.Barrier, nil)
+			return err == nil
+		}
+		s.expect(follows(3) && stalled.process.host.InService(), "the node does not follow through 3 MiB")
+		s.expect(!follows(20), "the node follows for ever, so this test needs more")
+		s.expect(!stalled.process.host.InService(), "a node that fails its barriers is in service")
+	})
+}
+
 func TestNodeLeftAloneRefuses(t *testing.T) {
 	t.Parallel()
 	for _, ways := range [][2]bool{{true, true}, {true, false}, {false, true}} {
@@ -298,6 +338,20 @@ func TestRebootWithAPeerMissingWaitsForTheOperator(t *testing.T) {
 		vouch(s, rebooted)
 		s.sleep(2 * time.Second)
 		s.expect(s.offer(time.Second, s.nodes[1:]...).refused == 0, "announces are refused after the vouch")
+	})
+}
+
+func TestASilentNodeIsNotSaidToHoldNothingOfAShardThatNobodyKnows(t *testing.T) {
+	t.Parallel()
+	play(t, 7, 1, func(s *task) {
+		held := s.nodes[6].status().Replicas
+		for _, n := range s.nodes {
+			n.kill()
+		}
+		s.nodes[0].start()
+		s.sleep(2 * time.Second)
+		seen := s.nodes[0].statusOf(s.nodes[6]).Replicas
+		s.expect(held > 0 && seen >= held, "a node with %d replicas is said to have %d", held, seen)
 	})
 }
 

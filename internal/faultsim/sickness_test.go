@@ -102,6 +102,41 @@ func (w *world) setDistances(roundTripsMs [3]int) {
 	}
 }
 
+func TestASickNodeIsFoundOnThreeSites(t *testing.T) {
+	t.Parallel()
+	for _, c := range ailments {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			if c.ailment == starved {
+				t.Skip("see TestKnownBugShortStallsHideBehindDistance")
+			}
+			if missed := missedOnThreeSites(t, c.ailment); len(missed) > 0 {
+				t.Errorf("these still lead: %q", missed)
+			}
+		})
+	}
+}
+
+// missedOnThreeSites gives each node an ailment in turn, and lists those that are not relieved in time.
+func missedOnThreeSites(t *testing.T, a ailment) (missed []string) {
+	for _, sites := range [][3]int{{30, 50, 80}, {10, 90, 100}} {
+		for i := range 3 {
+			play(t, 3, *sickSeeds, func(s *task) {
+				s.setDistances(sites)
+				s.sleep(diagnosisMax)
+				sick := s.nodes[i]
+				s.spawn(func(t *task) { t.afflict(sick, a, time.Minute) })
+				s.spawn(func(t *task) { t.offer(time.Minute, t.nodes...) })
+				s.sleep(diagnosisMax)
+				if s.nodes[(i+1)%3].statusOf(sick).Leads > 0 {
+					missed = append(missed, fmt.Sprintf("node %d on sites %v ms apart", sick.id, sites))
+				}
+			})
+		}
+	}
+	return missed
+}
+
 func TestWhatAllShareIsNoSickness(t *testing.T) {
 	t.Parallel()
 	for name, arrange := range map[string]func(*task){

@@ -83,7 +83,8 @@
 // worse than its median link, so distance or overload that all share counts against nobody. A node
 // that a majority finds slow is sick, and the status names the symptom.
 //
-//   - delay: For 3 s no round trip is under 25 ms plus 8 times the median link's. Or it is heard
+//   - delay: For 3 s no round trip is under 25 ms plus 8 times the median link's, or under
+//     100 ms more than a median link of up to 125 ms. Or it is heard
 //     while its probes are 0.6 s overdue, and they stay so for 0.3 s, which is a backlog.
 //   - loss: TCP sends 0.8% of its segments again, at least 12, and 4 times the median (Linux).
 //   - starvation: For 3 s its threads wait for a processor 1.25 times as long as they run, and 4 times

@@ -93,14 +93,14 @@ func (r *replica) standsIn() bool {
 
 // compareLinks is negative if a node reaches more of the others than this one, and positive
 // if fewer. If the link between two nodes is down, a third can serve them both. Only a prompt
-// link to a trusted node is a gain, or leaders would follow whoever last heard a choked one.
+// link to a node that is well is a gain, or leaders would follow whoever last heard a choked one.
 func (h *Host) compareLinks(node roster.NodeID) int {
 	theirs, ours := h.nodeHeartbeatOf(node), h.nodeHeartbeats.last.Links
-	gained := theirs.Links
+	gained := theirs.Links - ours
 	if h.atLevel2() {
-		gained = min(gained, theirs.info.PromptLinks)
+		gained = min(gained, theirs.info.PromptLinks-h.nodeHeartbeats.last.wellLinks)
 	}
-	return max(ours-theirs.Links, 0) - max(gained-ours, 0)
+	return max(ours-theirs.Links, 0) - max(gained, 0)
 }
 
 func (r *replica) maybeHandOver() {

@@ -41,6 +41,10 @@ const (
 	// median peer's. They are chosen so that no site of three stands out, at 10 to 100 ms from each other.
 	distanceFloor  = 25 * time.Millisecond
 	distanceFactor = 8
+	// Between such sites no link is siteSpread longer than another, so that much stands out too. Where
+	// the median link is longer than siteDistanceMax it holds a queue, and those differ by more.
+	siteSpread      = 100 * time.Millisecond
+	siteDistanceMax = 125 * time.Millisecond
 
 	// Probation lasts from firstProbation to probationMax. It doubles with each relapse within
 	// relapseWithin, since a node may be well only for as long as it leads nothing.
@@ -206,7 +210,7 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
 		f := findings[link.peer.id]
 		f.Severe, f.RoundTripMs = link.severe, link.slowest.Milliseconds()
 		switch {
-		case link.fastest > distanceFloor+distanceFactor*usualTrip:
+		case link.fastest > distantFrom(usualTrip):
 			f.Symptom, f.RoundTripMs = Delay, link.fastest.Milliseconds()
 		case link.lossLasts && link.loss >= lossShareMin && link.loss > outlierFactor*usualLoss:
 			f.Symptom = Loss
@@ -226,6 +230,15 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
 			findings[id] = f
 		}
 	}
+}
+
+// distantFrom returns the round trip past which a link stands out from the median one.
+func distantFrom(usual time.Duration) time.Duration {
+	limit := distanceFloor + distanceFactor*usual
+	if usual <= siteDistanceMax {
+		return min(limit, usual+siteSpread)
+	}
+	return limit
 }
 
 func lowMedian[T cmp.Ordered](links []linkQuality, value func(linkQuality) T) T {

@@ -23,7 +23,7 @@ type nodeInfo struct {
 	Checksums map[fsm.Group]checksum
 
 	OutOfService, CatchingUp, DiskFull bool
-	// PromptLinks counts its links to trusted nodes that are answering in time.
+	// PromptLinks counts its links that are answering in time, to nodes that are not sick.
 	PromptLinks int
 	// CPUWaitPercent is how long its threads keep waiting for a processor, against the time that they run.
 	CPUWaitPercent int64
@@ -83,7 +83,7 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 	}
 	h.describeOwnWork(&info)
 	for _, p := range h.peers {
-		if h.prompt(p) && !h.distrusted(p.id) {
+		if h.prompt(p) && !h.sick(p.id) {
 			info.PromptLinks++
 		}
 	}

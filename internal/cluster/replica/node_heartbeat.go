@@ -27,6 +27,8 @@ type nodeHeartbeat struct {
 	Members map[fsm.Group]membership
 
 	info nodeInfo // sent as an item of its own
+	// wellLinks counts the Links to nodes that are not sick. It is not sent.
+	wellLinks int
 }
 
 func (*nodeHeartbeat) tag() tag { return tagNodeHeartbeat }
@@ -96,6 +98,9 @@ func (h *Host) sendNodeHeartbeats() {
 		}
 		if h.reachable(p.id) {
 			out.Links++
+		}
+		if h.reachable(p.id) && !h.sick(p.id) {
+			out.wellLinks++
 		}
 	}
 	for _, g := range h.groups {

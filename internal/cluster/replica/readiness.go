@@ -18,6 +18,9 @@ const (
 	// readyGrace outlasts a change of leader, during which no node is Ready and announces
 	// wait. A load balancer would otherwise drop them all at once.
 	readyGrace = 5 * time.Second
+	// staleAfter is how long this node's directory may lack what its leader has applied. It is
+	// derived: the barriers behind announces fail after requestTimeout, and a report takes time to come.
+	staleAfter = requestTimeout - time.Second
 )
 
 // readiness decides whether a node that can serve would rather not.
@@ -27,6 +30,9 @@ type readiness struct {
 	withdrawnUntil time.Duration
 	// graceUntil is when a node that is in touch with a majority stops counting as Ready.
 	graceUntil time.Duration
+	// owed is an entry that the directory's leader had applied at owedAt, and this node's copy has not. It may be zero.
+	owed   uint64
+	owedAt time.Duration
 	// announces counts those of the last seconds, the newest first.
 	announces [meterSeconds]struct{ all, late int }
 }
@@ -56,7 +62,7 @@ func (r *readiness) tailIsLate() bool {
 // torrent shard. A shard that has stopped does not count, as no node could serve it.
 func (h *Host) Ready() bool {
 	directory := h.groupByName[fsm.Directory].replica
-	if directory == nil || directory.trust() != Current || directory.lagging() {
+	if directory == nil || directory.trust() != Current || directory.lagging() || h.directoryIsStale() {
 		return false
 	}
 	return !slices.ContainsFunc(h.groups, func(g *group) bool {
@@ -65,17 +71,35 @@ func (h *Host) Ready() bool {
 	})
 }
 
+// watchDirectory compares this node's copy with its leader's. The copy's own commit index
+// says nothing once it is sent no more.
+func (h *Host) watchDirectory() {
+	r, g := &h.readiness, h.groupByName[fsm.Directory]
+	if g.replica != nil && g.replica.applied >= r.owed {
+		r.owed = 0
+		if g.route.leader != 0 {
+			r.owed, r.owedAt = h.reportOf(g.route.leader, g).Applied, h.awake
+		}
+	}
+}
+
+func (h *Host) directoryIsStale() bool {
+	r, directory := &h.readiness, h.groupByName[fsm.Directory].replica
+	return directory != nil && directory.applied < r.owed && h.awake-r.owedAt > staleAfter
+}
+
 // InService reports whether this node should be sent announces. It is Ready or
 // was a moment ago, and is neither catching up nor sick with a slow tail while another node
 // could take them.
 func (h *Host) InService() bool {
 	r := &h.readiness
-	inGrace := h.awake < r.graceUntil && 2*(h.nodeHeartbeats.last.Links+1) > len(h.plan.Nodes)
+	inGrace := h.awake < r.graceUntil && !h.directoryIsStale() && 2*(h.nodeHeartbeats.last.Links+1) > len(h.plan.Nodes)
 	return r.caughtUp && h.awake >= r.withdrawnUntil && (inGrace || h.Ready())
 }
 
 func (h *Host) tickReadiness() {
 	r, self := &h.readiness, h.config.Self
+	h.watchDirectory()
 	if h.Ready() {
 		r.graceUntil = h.awake + readyGrace
 	}

@@ -120,6 +120,8 @@ func (r *replica) persist(m *raftpb.Message) {
 			r.host.afterSync(func() { r.step(response) })
 		case kind == raftpb.MsgPreVoteResp:
 			r.send(response) // It promises nothing.
+		case kind == raftpb.MsgAppResp:
+			r.acknowledge(response)
 		default:
 			r.host.afterSync(func() { r.send(response) })
 		}

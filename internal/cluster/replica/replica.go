@@ -57,6 +57,9 @@ type replica struct {
 	// appliesLateUntil is a moment after its Machine last kept awaited entries waiting.
 	appliesLateUntil time.Duration
 
+	// synced is what it can acknowledge again without its disk.
+	synced syncedLog
+
 	snapshots snapshotSchedule
 	checks    checks
 	// damaged is set if its files failed a check although it still runs from memory.
@@ -74,7 +77,7 @@ func (h *Host) newReplica(g *group, saved state) *replica {
 		g.stateMachine = h.env.NewStateMachine(g.name)
 	}
 	r := &replica{host: h, group: g, state: saved, handed: saved.Snapshot, worker: &worker{stateMachine: g.stateMachine}}
-	r.log.base = saved.Snapshot.position
+	r.log.base, r.synced.committed = saved.Snapshot.position, saved.Commit
 	r.rescheduleSnapshot(0)
 	r.checks.loggedAt = h.awake - h.jitter(h.config.CompareEvery*3/4) // so that groups take turns
 	g.replica = r
