@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
@@ -71,7 +73,7 @@ func newBusy(t *testing.T, seed uint64) *busy {
 }
 
 func (b *busy) Layout() fsm.Layout { return layout }
-func (b *busy) Epoch() uint64      { return b.epoch }
+func (b *busy) ClusterID() uint64  { return b.epoch }
 
 func (b *busy) Propose(group fsm.Group, command []byte) ([]byte, error) {
 	b.mu.Lock()
@@ -94,6 +96,11 @@ func (b *busy) Query(group fsm.Group, query []byte) ([]byte, error) {
 
 func (b *busy) History(_ fsm.Group, _ uint64, w io.Writer) error {
 	return disk.Pack(w, func(w io.Writer) error { return disk.WriteRecord(w, nil) })
+}
+
+func (b *busy) StateAndHistory(group fsm.Group, state, history io.Writer) (fsm.Stamp, error) {
+	last, err := b.State(group, state)
+	return last, errors.Join(err, b.History(group, last.Index, history))
 }
 
 func (b *busy) State(group fsm.Group, w io.Writer) (fsm.Stamp, error) {
@@ -351,4 +358,20 @@ func TestAFileThatAppearsMeanwhileIsNotReplaced(t *testing.T) {
 	if kept, _ := os.ReadFile(path); !errors.Is(err, fs.ErrExist) || string(kept) != "the other" {
 		t.Fatalf("the name holds %q after %v", kept, err)
 	}
+}
+
+func TestADownloadThatBreaksOffAfterItsTimeForRetriesStartsAgain(t *testing.T) {
+	var requests atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if requests.Add(1) == 1 {
+			w.Header().Set("Content-Length", "100")
+		}
+		_, _ = io.WriteString(w, "backup")
+	}))
+	defer server.Close()
+	api, err := client.New([]string{server.URL}, "token")
+	must(t, err)
+	defer api.Close()
+	api.RetryTimeout = 0
+	must(t, Download(t.Context(), api, filepath.Join(t.TempDir(), "backup"), func(string) error { return nil }))
 }

@@ -16,23 +16,39 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 )
 
+// downloadsMax is how often a backup is begun that keeps breaking off.
+const downloadsMax = 3
+
 // Download fetches a backup into a new file, as Create does.
 func Download(ctx context.Context, cluster *client.Client, path string, check func(temp string) error) error {
-	return Create(path, func(temp *os.File) error {
-		var localErr error
-		err := cluster.Stream(ctx, http.MethodGet, "/v1/backup", "", nil, func(body io.Reader) error {
-			err := temp.Truncate(0) // a node that broke off may have left a part
-			if err == nil {
-				_, err = io.Copy(io.NewOffsetWriter(temp, 0), body)
+	return Create(path, func(temp *os.File) (err error) {
+		// The client's own time for retries counts from the start, and a backup may outlast it.
+		for range downloadsMax {
+			var begun bool
+			if begun, err = fetch(ctx, cluster, temp); !begun || !errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
+				break
 			}
-			if _, local := errors.AsType[*fs.PathError](err); local {
-				localErr = err
-				return nil // another node would not help
-			}
-			return err
-		})
-		return errors.Join(err, localErr)
+		}
+		return err
 	}, check)
+}
+
+// fetch also reports whether a node began to send.
+func fetch(ctx context.Context, cluster *client.Client, file *os.File) (begun bool, _ error) {
+	var localErr error
+	err := cluster.Stream(ctx, http.MethodGet, "/v1/backup", "", nil, func(body io.Reader) error {
+		begun = true
+		err := file.Truncate(0) // a node that broke off may have left a part
+		if err == nil {
+			_, err = io.Copy(io.NewOffsetWriter(file, 0), body)
+		}
+		if _, local := errors.AsType[*fs.PathError](err); local {
+			localErr = err
+			return nil // another node would not help
+		}
+		return err
+	})
+	return begun, errors.Join(err, localErr)
 }
 
 // Create writes a new private file. That gets its name only once it is whole, has

@@ -30,9 +30,10 @@ const statesAtOnce = 4
 type Cluster interface {
 	fsm.Caller
 	Layout() fsm.Layout
-	Epoch() uint64
+	ClusterID() uint64
 	State(group fsm.Group, packed io.Writer) (last fsm.Stamp, err error)
 	History(group fsm.Group, through uint64, packed io.Writer) error
+	StateAndHistory(group fsm.Group, state, history io.Writer) (last fsm.Stamp, err error)
 }
 
 // shardsInOrder lists the shards in the order that makes a backup consistent.
@@ -47,7 +48,7 @@ func groupsInOrder(layout fsm.Layout) []fsm.Group {
 // Take writes a backup that holds everything acknowledged before the call.
 // What it has written is of no use if it fails.
 func Take(cluster Cluster, w io.Writer) error {
-	t := taker{cluster: cluster, lease: rand.Uint64(), writer: newWriter(w, cluster.Epoch(), cluster.Layout(), time.Now())}
+	t := taker{cluster: cluster, lease: rand.Uint64(), writer: newWriter(w, cluster.ClusterID(), cluster.Layout(), time.Now())}
 	if err := t.writeShardSnapshots(); err != nil {
 		return err
 	}
@@ -144,16 +145,18 @@ func (t *taker) writeShardSnapshot(group fsm.Group) error {
 	return t.writeSnapshot(group, snapshot)
 }
 
-// writeDirectory starts on the history straight after the cut, since a torrent
-// that is deleted between the two fails the backup.
+// writeDirectory takes its state and history together, since a torrent's file may be deleted at any time.
 func (t *taker) writeDirectory() error {
-	snapshot, err := t.cut(fsm.Directory)
+	history, err := t.create(historyName(fsm.Directory))
 	if err != nil {
 		return err
 	}
-	if err := t.writeHistory(fsm.Directory); err != nil {
+	snapshot := new(disk.Gathered)
+	last, err := t.cluster.StateAndHistory(fsm.Directory, snapshot, history)
+	if err != nil {
 		return err
 	}
+	t.notePosition(fsm.Directory, last)
 	return t.writeSnapshot(fsm.Directory, snapshot)
 }
 

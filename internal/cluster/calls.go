@@ -71,8 +71,12 @@ func (n *Node) Spare() *yield.Line { return n.spare }
 // Layout returns the cluster's shard counts.
 func (n *Node) Layout() fsm.Layout { return n.config.Layout }
 
-// Epoch is the cluster's id. A cluster restored from a backup has a new one.
-func (n *Node) Epoch() uint64 { return n.dir.Owner.Cluster }
+// ClusterID is the id of the cluster's credentials.
+func (n *Node) ClusterID() uint64 { return n.dir.Owner.Cluster }
+
+// Epoch names the cluster's history. Each restore has a new one, also with the same credentials and
+// backup. A node knows it by the time that it has passed a Barrier.
+func (n *Node) Epoch() uint64 { return n.ClusterID() ^ n.engine.Load().mesh.Origin().Restore }
 
 // DiskUsage describes the file system that holds the data directory.
 func (n *Node) DiskUsage() (vfs.DiskUsage, error) { return n.dir.Files.GetDiskUsage(n.dir.Path) }

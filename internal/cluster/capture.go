@@ -61,6 +61,64 @@ func (n *Node) History(group fsm.Group, through uint64, w io.Writer) error {
 	return n.engine.Load().copyPart(request, w, func(r io.Reader) error { return archive.Check(r, group, through, nil) })
 }
 
+// StateAndHistory is State and then History for a group that every node keeps. Both are of one moment,
+// so nothing that is deleted meanwhile fails it, unless this node's own archive is out of use.
+func (n *Node) StateAndHistory(group fsm.Group, state, history io.Writer) (last fsm.Stamp, err error) {
+	e := n.engine.Load()
+	if holder, _ := e.holderOf(group); holder != n.self.ID {
+		if last, err = n.State(group, state); err != nil {
+			return last, err
+		}
+		return last, n.History(group, last.Index, history)
+	}
+	if _, err := e.call(group, replica.Barrier, nil); err != nil {
+		return last, err
+	}
+	// The export is one of the engine's tasks, since the store must outlast it.
+	source, w := io.Pipe()
+	defer source.Close()
+	defer context.AfterFunc(e.ctx, func() { w.CloseWithError(errStopped) })()
+	var packed disk.Gathered
+	var taken fsm.Stamp
+	e.inbox.enqueue(func() { e.tasks.Go(func() { w.CloseWithError(e.writeWhole(group, &packed, &taken, w)) }) })
+	if _, err := io.Copy(history, source); err != nil {
+		return last, err
+	}
+	_, err = packed.WriteTo(state)
+	return taken, err
+}
+
+func (e *engine) writeWhole(group fsm.Group, state io.Writer, last *fsm.Stamp, history io.Writer) (err error) {
+	// The executor keeps the view until this returns, also if the engine stops before it is taken.
+	views := make(chan *archive.View)
+	ended, end := context.WithCancel(context.Background())
+	defer end()
+	*last, err = e.writeState(group, state, func() {
+		e.groups[group].archive.Commit()
+		view, err := e.groups[group].archive.View()
+		if err != nil {
+			close(views)
+			return
+		}
+		e.tasks.Go(func() {
+			defer view.Close() // Export has reported a failed read
+			select {
+			case views <- view:
+				<-ended.Done()
+			case <-ended.Done():
+			}
+		})
+	})
+	if err != nil {
+		return err
+	}
+	view := <-views
+	if view == nil {
+		return fmt.Errorf("%w: this node's archive has failed", fsm.ErrUnavailable)
+	}
+	return disk.Pack(yield.BulkWriter(history), func(w io.Writer) error { return view.Export(w, last.Index) })
+}
+
 // copyPart passes on the answer of a node that holds the group, as it was packed
 // there. On the way check reads its contents.
 func (e *engine) copyPart(request transfer.Request, to io.Writer, check func(io.Reader) error) error {
@@ -125,25 +183,33 @@ func (e *engine) writePart(request *transfer.Request, w io.Writer) error {
 		}
 		return transfer.WriteHistory(w, request, e.groups[group].archive)
 	}
+	_, err := e.writeState(group, w, func() {})
+	return err
+}
+
+// writeState writes this node's replica as State does. It calls atCut between two entries, as the state is taken.
+func (e *engine) writeState(group fsm.Group, w io.Writer, atCut func()) (last fsm.Stamp, _ error) {
 	waiting, cancel := context.WithTimeout(e.ctx, captureWaitMax)
 	defer cancel()
 	if err := e.captures.Acquire(waiting, 1); err == nil {
 		defer e.captures.Release(1)
 	}
-	var last fsm.Stamp
 	var pieces iter.Seq[[]byte]
 	inspected := make(chan struct{})
 	e.inbox.enqueue(func() {
-		e.host.Inspect(group, func(m fsm.StateMachine, stamp fsm.Stamp) { last, pieces = stamp, fsm.LazySnapshot(m) })
+		e.host.Inspect(group, func(m fsm.StateMachine, stamp fsm.Stamp) {
+			last, pieces = stamp, fsm.LazySnapshot(m)
+			atCut()
+		})
 		e.groups[group].jobs.push(job{work: func() { close(inspected) }})
 	})
 	select {
 	case <-inspected:
 	case <-e.ctx.Done():
-		return errStopped
+		return fsm.Stamp{}, errStopped
 	}
 	if last.Index == 0 {
-		return errors.New("this node no longer holds the group")
+		return last, errors.New("this node no longer holds the group")
 	}
 	// The record begins with its length, so the pieces are gathered. That comes before the
 	// first write, because a slow reader would keep its snapshot open.
@@ -153,5 +219,5 @@ func (e *engine) writePart(request *transfer.Request, w io.Writer) error {
 		_, _ = snapshot.Write(piece)
 		encoding.Yield()
 	}
-	return packState(w, last, snapshot.WriteRecord)
+	return last, packState(w, last, snapshot.WriteRecord)
 }

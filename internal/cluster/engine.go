@@ -67,10 +67,6 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 		return nil, err
 	}
 	net := newNetwork(e)
-	e.mesh = link.New(link.Config{
-		Identity: n.config.Identity, Store: store.ID, Genesis: n.dir.Owner.Genesis, Origin: store.Origin,
-		Address: n.self.Addr, Level: store.Level(), Overtaken: e.raiseLevel, Handler: net, Logger: e.logger,
-	})
 	err := e.startGroups()
 	if err == nil {
 		net.Meet(new(roster.Plan))
@@ -95,6 +91,7 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 		e.tasks.Go(e.awaitSpace)
 	} else {
 		e.tasks.Go(e.keepScrubbing)
+		e.tasks.Go(e.watchFiles)
 		e.tasks.Go(e.keepHistoryComplete)
 	}
 	return e, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
@@ -54,6 +55,12 @@ func Restore(config Config, source Source) (err error) {
 	return dir.Create(originOf(config.Peers, stamps), func(store *datadir.Store) error {
 		if err := store.RaiseLevel(level); err != nil {
 			return err
+		}
+		// The other founders learn it from the first, since none serves before all have met.
+		if source != nil && !slices.ContainsFunc(config.Peers, func(peer roster.Node) bool { return peer.ID < self.ID }) {
+			if err := store.NoteOrigin(store.Origin, rand.Uint64()|1); err != nil {
+				return err
+			}
 		}
 		for i := range foundings {
 			if err := restoreGroup(store, &foundings[i], source); err != nil {

@@ -38,7 +38,7 @@ func startLogWriter(e *engine) logWriter {
 			}
 		})
 		e.node.metrics.syncSeconds.Observe(time.Since(began).Seconds())
-		e.node.metrics.logBytes.Set(float64(e.store.Log.DiskBytes()))
+		e.node.metrics.logBytes.Set(float64(e.store.LogBytes()))
 		clear(records)
 		records = records[:0]
 	})}

@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"context"
+	"crypto/tls"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -171,5 +173,75 @@ func TestTheLevelRisesOnlyWhenEveryNodeInTheRosterHasIt(t *testing.T) {
 	r.awaitWhole()
 	if !raised(3) {
 		t.Fatal("a wiped node was rebuilt on a store that an older build would open")
+	}
+}
+
+func TestARemovedNodeIsRefusedBeforeTheRosterIsLoaded(t *testing.T) {
+	t.Parallel()
+	if greetsRemovedNode(t, "store/log") { // Without its log the node has no roster at all.
+		t.Fatal("the removed node was greeted")
+	}
+}
+
+// greetsRemovedNode starts a node alone, without a part of its data directory, and calls it with a removed node's certificate.
+func greetsRemovedNode(t *testing.T, lost string) bool {
+	r := newRig(t).found()
+	added := r.describeNode()
+	for _, op := range []*fsm.Op[*roster.StateMachine, roster.Node, roster.Plan]{roster.Add, roster.Drain, roster.Remove} {
+		r.await("a change of the roster", func() bool { _, err := op.Call(r.node(0), fsm.Roster, &added); return err == nil })
+	}
+	r.await("the removal to be noted", func() bool { return len(r.node(0).engine.Load().store.Membership().Removed) > 0 })
+	for i := range 3 {
+		r.kill(i)
+	}
+	must(t, os.RemoveAll(filepath.Join(r.configs[0].DataDir, lost)))
+	r.start(0)
+	conn, err := (&tls.Dialer{Config: r.configs[3].Identity.TLS()}).DialContext(t.Context(), "tcp", r.configs[0].Peers[0].Addr)
+	if err == nil {
+		defer conn.Close()
+		_, err = conn.Read(make([]byte, 1))
+	}
+	return err == nil
+}
+
+// emptyBackup is the Source of a cluster that holds nothing.
+type emptyBackup struct{}
+
+func (emptyBackup) FeatureLevel() model.Level          { return model.LevelMax }
+func (emptyBackup) Stamps() map[fsm.Group]fsm.Stamp    { return map[fsm.Group]fsm.Stamp{} }
+func (emptyBackup) Snapshot(fsm.Group) ([]byte, error) { return nil, nil }
+func (emptyBackup) History(fsm.Group, func(io.Reader) error) error {
+	return nil
+}
+
+func TestEachRestoreHasItsOwnEpochOnEveryNode(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	var epochs []uint64
+	for range 2 {
+		for i := range 3 {
+			must(t, os.RemoveAll(r.configs[i].DataDir))
+			must(t, Restore(r.configs[i], emptyBackup{}))
+			r.start(i)
+		}
+		r.awaitWhole()
+		epoch := r.node(0).Epoch()
+		r.kill(0)
+		r.wipeAndStart(0)
+		r.awaitWhole()
+		for i := range 3 {
+			r.kill(i)
+		}
+		for i := range 3 {
+			r.start(i)
+			if got := r.node(i).Epoch(); got != epoch {
+				t.Errorf("node %d has epoch %x, and the cluster %x", i+1, got, epoch)
+			}
+			r.kill(i)
+		}
+		epochs = append(epochs, epoch)
+	}
+	if epochs[0] == epochs[1] {
+		t.Error("two restores with the same credentials and backup have one epoch")
 	}
 }

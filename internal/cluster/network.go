@@ -3,6 +3,7 @@ package cluster
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -20,10 +21,32 @@ type network struct {
 	*engine
 	snapshots *snapshots
 	unread    *semaphore.Weighted
+	// removed lists the nodes that the mesh refuses. The store keeps it, since a node links before it has loaded its roster.
+	removed   []uint64
+	hasRoster atomic.Bool
 }
 
+// newNetwork also makes the engine's mesh.
 func newNetwork(e *engine) *network {
-	return &network{engine: e, snapshots: newSnapshots(e), unread: semaphore.NewWeighted(unreadBytesMax)}
+	known := e.store.Membership()
+	n := &network{engine: e, snapshots: newSnapshots(e), unread: semaphore.NewWeighted(unreadBytesMax), removed: known.Removed}
+	e.mesh = link.New(link.Config{
+		Identity: e.node.config.Identity, Store: e.store.ID, Genesis: e.node.dir.Owner.Genesis,
+		Origin:  link.Origin{Founding: e.store.Origin, Restore: known.Restore},
+		Learned: func(origin link.Origin) { e.noteWrite(e.store.NoteOrigin(origin.Founding, origin.Restore)) },
+		Address: e.node.self.Addr, Level: e.store.Level(), Overtaken: e.raiseLevel, Handler: n, Logger: e.logger,
+	})
+	for _, id := range n.removed {
+		e.mesh.Revoke(id)
+	}
+	return n
+}
+
+// noteWrite tells the engine if a write to the store has failed.
+func (e *engine) noteWrite(err error) {
+	if err != nil {
+		e.writeFailed(err)
+	}
 }
 
 func (n *network) Send(to roster.NodeID, frame []byte) { n.mesh.Send(uint64(to), frame) }
@@ -39,14 +62,19 @@ func (n *network) Segments(to roster.NodeID) (sent, resent uint64) {
 // Meet keeps dialling the configured addresses too, as the roster's may be out of date.
 func (n *network) Meet(plan *roster.Plan) {
 	for _, id := range plan.Removed {
-		n.mesh.Revoke(uint64(id))
+		if !slices.Contains(n.removed, uint64(id)) {
+			n.removed = append(n.removed, uint64(id))
+			n.mesh.Revoke(uint64(id))
+			n.tasks.Go(func() { n.noteWrite(n.store.NoteRemoved(uint64(id))) })
+		}
 	}
-	for id, stores := range plan.Stores {
-		n.mesh.Pin(uint64(id), stores.Current, stores.Former)
+	for _, node := range plan.Nodes {
+		n.mesh.Pin(uint64(node.ID), node.Addr, plan.Stores[node.ID].Current, plan.Stores[node.ID].Former)
 	}
+	n.hasRoster.Store(len(plan.Nodes) > 0)
 	var addresses []string
 	for _, node := range slices.Concat(plan.Nodes, n.node.config.Peers) {
-		if node.ID != n.node.self.ID && !slices.Contains(plan.Removed, node.ID) {
+		if node.ID != n.node.self.ID && !slices.Contains(n.removed, uint64(node.ID)) {
 			addresses = append(addresses, node.Addr)
 		}
 	}

@@ -2,10 +2,12 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/link"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -32,6 +34,8 @@ func (n *network) Serve(peer link.Peer, stream *link.Stream) {
 			return errors.New("there is no such node or group")
 		case request.Purpose == transfer.Snapshot:
 			return n.snapshots.receive(idOf(peer), request, conn)
+		case !n.hasRoster.Load():
+			return fmt.Errorf("%w: this node does not know yet which nodes were removed", fsm.ErrUnavailable)
 		}
 		return n.writePart(request, conn)
 	})

@@ -14,6 +14,8 @@ import (
 const (
 	tendEvery  = 5 * time.Second
 	fetchEvery = 500 * time.Millisecond
+	// fetchesBeforeJoin is chosen. Usually another node has a whole copy, and joining reads the damaged one many times.
+	fetchesBeforeJoin = 2
 
 	scrubCheckEvery  = time.Hour
 	scrubEvery       = 7 * 24 * time.Hour
@@ -35,19 +37,37 @@ func (e *engine) tendDisk() {
 	}
 }
 
+// watchFiles looks for files that have been cut short or removed.
+func (e *engine) watchFiles() {
+	for sleep.For(e.ctx, tendEvery) && !e.diskFull.Load() {
+		e.checkFiles()
+	}
+}
+
+func (e *engine) checkFiles() {
+	e.noteWrite(e.store.MendLog())
+	for group, index := range e.store.DamagedSnapshots() {
+		e.inbox.enqueue(func() { e.host.SnapshotDamaged(group, index) })
+	}
+	_ = e.store.Archive.CheckFiles() // damage fails the archive, which the node then replaces
+}
+
 // keepHistoryComplete closes each gap in the archive: from the damaged archive itself
-// where that was spared, which is tried once, and otherwise from another node.
+// where that was spared, which is tried once, and otherwise from another node. If no other
+// node has it all, the damaged archive may still hold the end that one of them lacks.
 func (e *engine) keepHistoryComplete() {
-	salvageTried := map[fsm.Group]bool{}
+	failures := map[fsm.Group]int{}
 	for sleep.For(e.ctx, fetchEvery) {
 		for _, group := range e.node.config.Layout.Groups() {
 			if e.ctx.Err() != nil || e.groups[group].archive.Complete() {
 				continue
 			}
-			if !salvageTried[group] && e.store.SalvageHistory(e.ctx, group) || e.fetchHistory(group) {
+			if failures[group] == 0 && e.store.SalvageHistory(e.ctx, group) || e.fetchHistory(group) {
 				e.logger.Info("the history is complete again", "shard", group.String())
+			} else if failures[group] == fetchesBeforeJoin {
+				e.store.SalvageLaterHistory(e.ctx, group)
 			}
-			salvageTried[group] = true
+			failures[group]++
 		}
 	}
 }

@@ -33,12 +33,18 @@ func (g *Group) Require(mark uint64) error {
 // Complete reports whether the history has no gap. Any goroutine may call it.
 func (g *Group) Complete() bool { return g.gap.Load() == 0 }
 
+// Gap returns the entry up to which history is missing, or zero. Any goroutine may call it.
+func (g *Group) Gap() uint64 { return g.gap.Load() }
+
 // Fill closes the gap from an Export of another copy's whole history, while the machine
 // goes on writing. It takes the keys written up to the gap's end, except those that a
 // later entry has deleted here. A Fill that breaks off leaves the gap open.
-func (g *Group) Fill(r io.Reader) error {
+func (g *Group) Fill(r io.Reader) error { return g.FillAfter(r, 0) }
+
+// FillAfter is Fill from an Export of the entries after one, where the gap then ends.
+func (g *Group) FillAfter(r io.Reader, after uint64) error {
 	g.mu.Lock()
-	f := filler{Group: g, end: g.gap.Load(), clearsAtStart: g.clears}
+	f := filler{Group: g, after: after, end: g.gap.Load(), clearsAtStart: g.clears}
 	g.mu.Unlock()
 	f.unreadJournal = g.keys.journal(f.end+1, 0)
 	export := exportReader{from: r, keys: g.keys}
@@ -56,7 +62,7 @@ func (g *Group) Fill(r io.Reader) error {
 
 type filler struct {
 	*Group
-	end, clearsAtStart uint64
+	after, end, clearsAtStart uint64
 	// deleted holds the stored keys that entries after the gap have deleted, as far as
 	// the journal has been read. The journal only ever grows at its end.
 	deleted       rangeSet
@@ -82,7 +88,7 @@ func (f *filler) add(records []record, last bool) error {
 		return errors.Join(err, batch.Close())
 	}
 	if last {
-		f.gap.Store(0)
+		f.gap.Store(min(f.after, f.end))
 	}
 	return f.commit(batch, f.mark)
 }
@@ -100,7 +106,7 @@ func (f *filler) readJournal() error {
 		f.deleted.add(f.keys.bound(nil, d.from), f.keys.bound(nil, d.to))
 		f.unreadJournal = fsm.KeyAfter(iter.Key())
 	}
-	return iter.Close()
+	return f.store.readEnded(iter.Close())
 }
 
 // rangeSet is a union of half-open ranges of keys, kept sorted and disjoint.

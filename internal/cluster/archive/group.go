@@ -211,5 +211,5 @@ func (g *Group) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 			break // Close returns the error
 		}
 	}
-	return iter.Close()
+	return g.store.readEnded(iter.Close())
 }

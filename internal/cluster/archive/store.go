@@ -97,8 +97,14 @@ func Open(files vfs.FS, dir string, logger *slog.Logger, mode Mode) (*Store, err
 	}()
 	select {
 	case err := <-opened:
+		if errors.Is(err, pebble.ErrDBNotPristine) {
+			return nil, disk.Damaged("%s has tables, and has lost the file that names their format", dir)
+		}
 		if err != nil {
 			return nil, cmp.Or(s.Err(), classify(err))
+		}
+		if err := s.CheckFiles(); err != nil {
+			return nil, errors.Join(err, s.Close())
 		}
 		s.awaitDeletions()
 		return s, nil
@@ -126,7 +132,7 @@ func (s *Store) options(files vfs.FS, logger *slog.Logger, mode Mode) *pebble.Op
 	options := &pebble.Options{
 		FS:                          yieldingFiles{fencedFiles{disk.Rereading(files, s.fail), s.wedged}},
 		ReadOnly:                    mode == Salvage,
-		DisableConsistencyCheck:     mode == Salvage,
+		DisableConsistencyCheck:     true, // CheckFiles does that, and says which failure is damage
 		DisableAutomaticCompactions: mode != Serving,
 		DisableTableStats:           mode != Serving,
 		Logger:                      pebbleLogger{s, logger},
@@ -263,6 +269,15 @@ func (s *Store) fail(err error) {
 		s.failure = classify(err)
 		close(s.failed)
 	})
+}
+
+// readEnded takes the error with which a read ended. Pebble itself reports a failed checksum,
+// but not a file that is cut short or gone.
+func (s *Store) readEnded(err error) error {
+	if err = disk.Classify(err); errors.Is(err, disk.ErrDamaged) {
+		s.fail(err)
+	}
+	return err
 }
 
 func classify(err error) error { return fmt.Errorf("archive: %w", disk.Classify(err)) }

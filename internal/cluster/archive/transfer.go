@@ -51,16 +51,44 @@ func (g *Group) Export(w io.Writer, span Span) error {
 
 // ExportPart is Export without the closing record, so that an Export of later entries can follow.
 func (g *Group) ExportPart(w io.Writer, span Span) error {
-	iter, err := g.changesAfter(span.After)
+	view, err := g.view(span.After)
 	if err != nil {
 		return err
 	}
-	// A Store that has failed drops commits while the machines go on, so its history ends early.
-	if err = g.store.Err(); err == nil {
-		err = writePages(w, iter, span)
-	}
-	return errors.Join(err, iter.Close())
+	return errors.Join(writePages(w, view.iter, span), view.Close())
 }
+
+// View is a group's history as it was at one moment, whatever is deleted later.
+type View struct {
+	store *Store
+	iter  *pebble.Iterator
+}
+
+// View returns the committed history. It must be closed before the Store is.
+func (g *Group) View() (*View, error) { return g.view(0) }
+
+func (g *Group) view(after uint64) (*View, error) {
+	iter, err := g.changesAfter(after)
+	if err != nil {
+		return nil, err
+	}
+	// A Store that has failed drops commits while the machines go on, so its history ends early.
+	if err := g.store.Err(); err != nil {
+		return nil, errors.Join(err, iter.Close())
+	}
+	return &View{g.store, iter}, nil
+}
+
+// Export is Group.Export for the entries up to one.
+func (v *View) Export(w io.Writer, through uint64) error {
+	if err := cmp.Or(writePages(w, v.iter, Span{Through: through}), v.iter.Error()); err != nil {
+		return err
+	}
+	return disk.WriteRecord(w, nil)
+}
+
+// Close releases the view.
+func (v *View) Close() error { return v.store.readEnded(v.iter.Close()) }
 
 // changesAfter visits at least the keys written after an entry, and the mark.
 func (g *Group) changesAfter(index uint64) (*pebble.Iterator, error) {
@@ -221,7 +249,7 @@ func (g *Group) deleteIfPresent(batch *pebble.Batch, deleted *deletion) error {
 		return err
 	}
 	present := iter.First()
-	if err := iter.Close(); err != nil || !present {
+	if err := g.store.readEnded(iter.Close()); err != nil || !present {
 		return err
 	}
 	return batch.DeleteRange(from, to, nil)

@@ -1,11 +1,14 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,26 +21,49 @@ import (
 func (s *Store) Verify(sink io.Writer) error {
 	levels, err := s.db.SSTables()
 	if err != nil {
-		return classify(err)
+		return s.readEnded(err)
 	}
 	for _, tables := range levels {
 		for _, table := range tables {
-			err := disk.Classify(s.verifyTable(table.BackingSSTNum.String()+".sst", sink))
-			if errors.Is(err, disk.ErrDamaged) {
-				s.fail(err)
-			}
-			if err != nil {
+			if err := s.readEnded(s.verifyTable(fileOf(&table), sink)); err != nil {
 				return err
 			}
 		}
 	}
-	return s.Err()
+	return cmp.Or(s.CheckFiles(), s.Err())
+}
+
+func fileOf(table *pebble.SSTableInfo) string { return table.BackingSSTNum.String() + ".sst" }
+
+// CheckFiles finds a table that is cut short or gone, without reading any. Damage fails the Store.
+// One that is opened for Salvage passes, since its other tables may be sound.
+func (s *Store) CheckFiles() error {
+	if s.mode == Salvage || s.Err() != nil {
+		return s.Err()
+	}
+	levels, err := s.db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		path := s.files.PathJoin(s.dir, fileOf(&table))
+		switch info, err := s.files.Stat(path); {
+		case errors.Is(err, fs.ErrNotExist) && !s.lists(fileOf(&table)): // A compaction has read it since.
+		case err != nil:
+			return s.readEnded(err)
+		case uint64(info.Size()) != table.Size:
+			return s.readEnded(disk.Damaged("%s has %d bytes, and had %d", path, info.Size(), table.Size))
+		}
+	}
+	return s.readEnded(err)
+}
+
+func (s *Store) lists(file string) bool {
+	levels, _ := s.db.SSTables()
+	return slices.ContainsFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool { return fileOf(&table) == file })
 }
 
 func (s *Store) verifyTable(name string, sink io.Writer) error {
 	file, err := disk.Rereading(s.files, nil).Open(s.files.PathJoin(s.dir, name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil // A compaction has read it since.
+		return nil // A compaction has read it since, or CheckFiles finds it gone.
 	}
 	if err != nil {
 		return err

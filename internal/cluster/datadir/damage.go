@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
+	"sort"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
@@ -88,11 +90,8 @@ func (s *Store) SetAsideArchive(cause error) error {
 // SalvageHistory fills a group's gap from an archive that was set aside, and reports
 // whether it did. That works for each group whose own blocks the damage has spared.
 func (s *Store) SalvageHistory(ctx context.Context, group fsm.Group) bool {
-	for _, name := range []string{s.setAsideArchiveName(), s.setAsideArchiveName() + latestSuffix} {
-		if kept, _ := s.dir.has(damagedDir, name); !kept {
-			continue
-		}
-		err := s.salvageFrom(ctx, s.dir.path(damagedDir, name), group)
+	for _, path := range s.setAsideArchives() {
+		err := s.salvageFrom(ctx, path, group, 0, func(r io.Reader) error { return s.FillHistory(group, r) })
 		if err == nil {
 			return true
 		}
@@ -101,7 +100,38 @@ func (s *Store) SalvageHistory(ctx context.Context, group fsm.Group) bool {
 	return false
 }
 
-func (s *Store) salvageFrom(ctx context.Context, path string, group fsm.Group) error {
+// SalvageLaterHistory shortens a group's gap by all that an archive which was set aside has after its last
+// damage. A replica that has fallen behind can then be brought up to date, and has the rest.
+func (s *Store) SalvageLaterHistory(ctx context.Context, group fsm.Group) {
+	history, err := s.Archive.Group(group)
+	if err != nil {
+		return
+	}
+	for _, path := range s.setAsideArchives() {
+		// An export reads no block that has only earlier entries.
+		gap := history.Gap()
+		after := uint64(sort.Search(int(gap), func(after int) bool {
+			return s.salvageFrom(ctx, path, group, uint64(after), func(r io.Reader) error { return archive.Check(r, group, math.MaxUint64, nil) }) == nil
+		}))
+		if after < gap {
+			err := s.salvageFrom(ctx, path, group, after, func(r io.Reader) error { return history.FillAfter(r, after) })
+			s.dir.Logger.Info("taking the later history from the archive that was set aside", "shard", group.String(), "after", after,
+				"error", errors.Join(err, s.Archive.Flush()))
+		}
+	}
+}
+
+func (s *Store) setAsideArchives() (paths []string) {
+	for _, name := range []string{s.setAsideArchiveName(), s.setAsideArchiveName() + latestSuffix} {
+		if kept, _ := s.dir.has(damagedDir, name); kept {
+			paths = append(paths, s.dir.path(damagedDir, name))
+		}
+	}
+	return paths
+}
+
+// salvageFrom has use read an export of what an archive holds after an entry.
+func (s *Store) salvageFrom(ctx context.Context, path string, group fsm.Group, after uint64, use func(io.Reader) error) error {
 	kept, err := archive.Open(s.dir.Files, path, s.dir.Logger, archive.Salvage)
 	if err != nil {
 		return err
@@ -116,9 +146,9 @@ func (s *Store) salvageFrom(ctx context.Context, path string, group fsm.Group) e
 	exported := make(chan struct{})
 	go func() {
 		defer close(exported)
-		w.CloseWithError(source.Export(w, archive.Since(0)))
+		w.CloseWithError(source.Export(w, archive.Since(after)))
 	}()
-	err = s.FillHistory(group, r)
+	err = use(r)
 	r.CloseWithError(err)
 	<-exported
 	return err

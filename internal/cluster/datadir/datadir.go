@@ -3,6 +3,7 @@
 //
 //	LOCK
 //	store/identity     whose store this is, and its feature level
+//	store/membership   which restore it belongs to, and the nodes that were removed
 //	store/log/         package wal
 //	store/snapshots/
 //	store/archive/     package archive

@@ -23,16 +23,19 @@ func (s *Store) Level() model.Level {
 // without it refuses to start there. It must return before anything of that level
 // is written. The mark never falls. Any goroutine may call it.
 func (s *Store) RaiseLevel(level model.Level) error {
+	return s.changeIdentity(func(id *identity) { id.level = max(id.level, level) })
+}
+
+func (s *Store) changeIdentity(change func(*identity)) error {
 	s.identityMu.Lock()
 	defer s.identityMu.Unlock()
-	if level <= s.identity.level {
+	changed := s.identity
+	if change(&changed); changed == s.identity {
 		return nil
 	}
-	raised := s.identity
-	raised.level = level
-	if err := raised.write(s.dir.Files, s.root); err != nil {
+	if err := changed.write(s.dir.Files, s.root); err != nil {
 		return err
 	}
-	s.identity = raised
+	s.identity = changed
 	return nil
 }

@@ -69,6 +69,7 @@ func (s *Store) SaveSnapshot(group fsm.Group, index uint64, pieces iter.Seq[[]by
 	if s.Level() >= model.Level2 {
 		write = disk.WriteQuick
 	}
+	defer s.noteSnapshot(group, index)
 	return write(s.dir.Files, s.snapshotPath(group, index), func(w io.Writer) error {
 		if err := disk.WriteRecord(w, codec.Encode(&header)); err != nil {
 			return err
@@ -93,6 +94,7 @@ func (s *Store) LoadSnapshot(group fsm.Group, index uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.noteSnapshot(group, index)
 	if history.Mark() < archiveMark {
 		err = errors.Join(s.noteGap(group), history.Require(archiveMark))
 	}
@@ -157,6 +159,7 @@ func (s *Store) Drop(group fsm.Group) error {
 	if err != nil {
 		return err
 	}
+	s.forgetSnapshot(group)
 	if err := errors.Join(s.PruneSnapshots(group, math.MaxUint64), history.Clear()); err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 // Store is everything that a node keeps. Its methods block.
 type Store struct {
 	ID      uint64
-	Origin  uint64 // a digest of how it was founded, or zero if it began empty
+	Origin  uint64 // a digest of how it was founded, or zero if it was opened without knowing
 	Archive *archive.Store
 	Log     *wal.Log // written only through Append
 	// Boot is what was found when the store was opened.
@@ -28,6 +28,14 @@ type Store struct {
 
 	identityMu sync.Mutex
 	identity   identity
+
+	membershipMu sync.Mutex
+
+	logMu      sync.Mutex
+	logFailure error // nothing may follow a write that was lost
+
+	snapshotsMu sync.Mutex
+	snapshots   map[fsm.Group]savedSnapshot
 
 	mu            sync.Mutex
 	restartMarker RestartMarker // nil if this machine cannot keep one
@@ -65,7 +73,7 @@ func (d *Dir) logOptions(store uint64) wal.Options {
 }
 
 func (d *Dir) newStore(root string, id *identity) *Store {
-	return &Store{ID: id.store, Origin: id.origin, dir: d, root: root, identity: *id}
+	return &Store{ID: id.store, Origin: id.origin, dir: d, root: root, identity: *id, snapshots: map[fsm.Group]savedSnapshot{}}
 }
 
 func (s *Store) path(name string) string { return s.dir.Files.PathJoin(s.root, name) }
@@ -157,7 +165,24 @@ func (s *Store) Found(foundings []replica.Founding) error {
 // Append syncs records to the log, and then has the clean-restart marker cover them. Calls
 // must not overlap.
 func (s *Store) Append(records []replica.Record) error {
-	if err := s.Log.Write(records); err != nil {
+	s.logMu.Lock()
+	defer s.logMu.Unlock()
+	if s.logFailure != nil {
+		return s.logFailure
+	}
+	return s.wroteLog(s.Log.Write(records))
+}
+
+// LogBytes estimates the room that the log takes.
+func (s *Store) LogBytes() int {
+	s.logMu.Lock()
+	defer s.logMu.Unlock()
+	return s.Log.DiskBytes()
+}
+
+// wroteLog takes the outcome of a write, under logMu.
+func (s *Store) wroteLog(err error) error {
+	if s.logFailure = err; err != nil {
 		return err
 	}
 	s.mu.Lock()

@@ -11,7 +11,7 @@ import (
 
 const (
 	// formerStoreWait is how long a node must have had no link before a data directory
-	// that it has replaced is admitted. It outlasts a restart of the current one.
+	// that it has replaced is admitted at its address. It outlasts a restart of the current one.
 	formerStoreWait = 15 * time.Second
 	// A process that is refused for lastingRefusal is reported, until it has not tried for
 	// that long. A shorter refusal is usual when a link is replaced, as a dead one takes 2 s to end.
@@ -22,6 +22,8 @@ const (
 type claims struct {
 	pinned uint64
 	former []uint64
+	// address is where the roster says that the node is.
+	address string
 	// displaced is the boot of the last process that lost its link to another.
 	displaced  uint64
 	unlinkedAt time.Time
@@ -45,24 +47,35 @@ func (m *Mesh) claimsOf(node uint64) *claims {
 	return m.claims[node]
 }
 
-// Pin says which store is a node's, and which it has replaced.
-func (m *Mesh) Pin(node, store uint64, former []uint64) {
+// Pin says where a node is, which store is its own, and which it has replaced.
+func (m *Mesh) Pin(node uint64, address string, store uint64, former []uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	known := m.claimsOf(node)
-	known.pinned, known.former = store, former
+	known.address, known.pinned, known.former = address, store, former
+	if p := m.pipe(node); p != nil && known.replaced(p.connection) && p.peer.Address != address {
+		p.close() // It was let in before this node knew better.
+	}
 }
 
-// admits reports whether c should be the node's link in place of old, which may be nil.
-// The pinned store comes first. Otherwise a new process replaces the last, which may have
-// died unnoticed, but never gets replaced by it in turn.
+// replaced reports whether c leads to a machine that has been replaced. A former store at the node's own
+// address is none: it is a disk that was put back, or the machine that the operator has named again.
+func (k *claims) replaced(c *connection) bool {
+	return slices.Contains(k.former, c.peer.Store) && c.reachedAt != k.address
+}
+
+// admits reports whether c should be the node's link in place of old, which may be nil. The machine at the
+// roster's address comes first, and then the pinned store. Otherwise a new process replaces the last, which
+// may have died unnoticed, but never gets replaced by it in turn.
 func (k *claims) admits(c *connection, old *pipe) bool {
 	former := slices.Contains(k.former, c.peer.Store)
 	switch {
 	case old == nil:
-		return !former || time.Since(k.unlinkedAt) > formerStoreWait
+		return !former || !k.replaced(c) && time.Since(k.unlinkedAt) > formerStoreWait
 	case c.boot == old.boot:
 		return c.supersedes(old.connection)
+	case (c.peer.Address == k.address) != (old.peer.Address == k.address):
+		return c.peer.Address == k.address
 	case c.peer.Store != old.peer.Store && (former || c.peer.Store == k.pinned || old.peer.Store == k.pinned):
 		return c.peer.Store == k.pinned
 	}

@@ -35,11 +35,12 @@ const (
 // not in it, since the certificate proves them.
 type hello struct {
 	// level is the protocol's version, so that a build which lacks it refuses the rest.
-	level                        model.Level
-	store, boot, genesis, origin uint64
-	address                      string
-	purpose                      purpose // from the dialling side only
-	dial                         uint64  // likewise: how many dials it has made
+	level                model.Level
+	store, boot, genesis uint64
+	origin               Origin
+	address              string
+	purpose              purpose // from the dialling side only
+	dial                 uint64  // likewise: how many dials it has made
 }
 
 func (h *hello) Code(c *codec.Coder) {
@@ -48,10 +49,13 @@ func (h *hello) Code(c *codec.Coder) {
 	codec.Uint(c, &h.store)
 	codec.Uint(c, &h.boot)
 	codec.Uint(c, &h.genesis)
-	codec.Uint(c, &h.origin)
+	codec.Uint(c, &h.origin.Founding)
 	codec.String(c, &h.address)
 	codec.Uint(c, &h.purpose)
 	codec.Uint(c, &h.dial)
+	if h.level >= model.Level3 {
+		codec.Uint(c, &h.origin.Restore)
+	}
 }
 
 // connection is a TLS connection whose far end has been checked.
@@ -64,6 +68,8 @@ type connection struct {
 	purpose      purpose
 	dial         uint64
 	lowerDialled bool
+	// reachedAt is the address that this node dialled, if it did.
+	reachedAt string
 }
 
 // supersedes picks one of two connections to a process, the same one at both ends
@@ -83,7 +89,11 @@ func (m *Mesh) dial(ctx context.Context, address string, why purpose) (*connecti
 	if err != nil {
 		return nil, err
 	}
-	return m.greet(ctx, raw, why)
+	c, err := m.greet(ctx, raw, why)
+	if err == nil {
+		c.reachedAt = address
+	}
+	return c, err
 }
 
 // greet does the handshake, as the dialling side unless why is zero. It closes
@@ -94,7 +104,7 @@ func (m *Mesh) greet(ctx context.Context, raw net.Conn, why purpose) (*connectio
 	c := &connection{socket: &socket{Conn: raw, in: bufio.NewReaderSize(raw, socketBufferSize)}, level: m.Level()}
 	keep := context.AfterFunc(ctx, c.close)
 	ours := hello{
-		level: c.level, store: m.config.Store, boot: m.boot, genesis: m.config.Genesis, origin: m.config.Origin,
+		level: c.level, store: m.config.Store, boot: m.boot, genesis: m.config.Genesis, origin: m.Origin(),
 		address: m.config.Address, purpose: why,
 	}
 	if why == 0 {
@@ -105,6 +115,9 @@ func (m *Mesh) greet(ctx context.Context, raw net.Conn, why purpose) (*connectio
 	theirs, err := c.exchange(&ours)
 	if !keep() {
 		err = fmt.Errorf("handshake: %w", ctx.Err())
+	}
+	if err == nil {
+		err = m.matchOrigin(c.peer.Node, theirs.origin)
 	}
 	if err == nil {
 		err = m.compareLevels(c, ours.level, theirs.level)
@@ -140,9 +153,6 @@ func (c *connection) exchange(ours *hello) (*hello, error) {
 	}
 	if theirs.genesis != ours.genesis {
 		return nil, fmt.Errorf("node %d has other shard counts or another founding policy than this node", c.peer.Node)
-	}
-	if theirs.origin != ours.origin && theirs.origin != 0 && ours.origin != 0 {
-		return nil, fmt.Errorf("node %d was founded with other nodes, or from another backup, than this node", c.peer.Node)
 	}
 	return theirs, nil
 }

@@ -41,7 +41,7 @@ func start(t *testing.T, authority *pki.Authority, node, store, genesis uint64) 
 	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 	e := &end{t: t, address: listener.Addr().String()}
 	e.Mesh = New(Config{
-		Identity: must(authority.Issue(node)), Store: store, Genesis: genesis, Origin: 1,
+		Identity: must(authority.Issue(node)), Store: store, Genesis: genesis, Origin: Origin{Founding: 1}, Learned: func(Origin) {},
 		Address: e.address, Handler: e, Logger: slog.New(slog.DiscardHandler),
 	})
 	go func() {
@@ -147,7 +147,7 @@ func TestStrangersAreRefused(t *testing.T) {
 	authority := must(pki.NewAuthority())
 	a := start(t, authority, 1, 11, 0)
 	restored := start(t, authority, 2, 22, 0)
-	restored.config.Origin = 2
+	restored.origin.Store(&Origin{Founding: 2})
 	for name, stranger := range map[string]*end{
 		"another origin":  restored,
 		"another cluster": start(t, must(pki.NewAuthority()), 2, 22, 0),
@@ -242,5 +242,34 @@ func TestAProcessThatWasReplacedDoesNotTakeItsLinkBack(t *testing.T) {
 	a.await("a report of the duplicate", func() bool { _, refused := a.Refused(2); return refused })
 	if p := a.pipe(2); p == nil || p.boot != clone.boot || a.downs != 1 {
 		t.Fatalf("the link was lost %d times", a.downs)
+	}
+}
+
+func TestANodeThatBeganEmptyKeepsTheOriginThatItMet(t *testing.T) {
+	authority := must(pki.NewAuthority())
+	first, empty := start(t, authority, 1, 11, 0), start(t, authority, 3, 33, 0)
+	first.origin.Store(&Origin{Founding: 1, Restore: 5})
+	empty.origin.Store(new(Origin))
+	must(empty.dial(t.Context(), first.address, purposeMessages)).close()
+	for _, origin := range []Origin{{Founding: 2}, {Founding: 1, Restore: 6}} {
+		other := start(t, authority, 2, 22, 0)
+		other.origin.Store(&origin)
+		if _, err := empty.dial(t.Context(), other.address, purposeMessages); err == nil {
+			t.Errorf("it links with %+v too", origin)
+		}
+	}
+}
+
+func TestAFormerStoreIsAdmittedOnlyAtItsNodesAddress(t *testing.T) {
+	known := claims{pinned: 2, former: []uint64{1}, address: "new:1", unlinkedAt: time.Now().Add(-time.Hour)}
+	for reachedAt, want := range map[string]bool{"": false, "old:1": false, "new:1": true} {
+		if got := known.admits(&connection{peer: Peer{Store: 1, Address: "new:1"}, reachedAt: reachedAt}, nil); got != want {
+			t.Errorf("reached at %q, it is admitted: %t", reachedAt, got)
+		}
+	}
+	wiped := &pipe{connection: &connection{peer: Peer{Store: 3, Address: "old:1"}, boot: 1}}
+	known.pinned, known.former = 3, []uint64{2, 1}
+	if !known.admits(&connection{peer: Peer{Store: 2, Address: "new:1"}, boot: 2}, wiped) {
+		t.Error("a replaced machine with an empty disk keeps its replacement out")
 	}
 }

@@ -48,9 +48,9 @@ type Config struct {
 	Identity *pki.Identity
 	Store    uint64
 	Genesis  uint64 // a digest of the settings that all nodes must share
-	// Origin is a digest of how this store was founded, or zero if it joined
-	// later. Stores that were founded differently hold different histories.
-	Origin  uint64
+	Origin   Origin
+	// Learned hears of more of the Origin, before any message of the peer that knew it. It should store that.
+	Learned func(Origin)
 	Address string
 	// Level is the store's feature level, by default model.LevelMax.
 	Level model.Level
@@ -72,6 +72,9 @@ type Mesh struct {
 	stop       context.CancelFunc
 	running    sync.WaitGroup
 
+	originMu sync.Mutex // held while origin changes
+	origin   atomic.Pointer[Origin]
+
 	// Counters since the start.
 	SentBytes, ReceivedBytes, Dropped atomic.Uint64
 
@@ -92,6 +95,7 @@ func New(config Config) *Mesh {
 	m.tls.VerifyConnection = m.refuseRevoked
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.pipes.Store(&map[uint64]*pipe{})
+	m.origin.Store(&config.Origin)
 	return m
 }
 
@@ -183,7 +187,7 @@ func (m *Mesh) Accept(raw net.Conn) {
 			m.config.Logger.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)
 		case c.purpose == purposeMessages:
 			m.adopt(c)
-		case m.linkedToAnother(c):
+		case m.displaced(c):
 			c.close()
 		default:
 			stream := m.newStream(c)
@@ -193,10 +197,14 @@ func (m *Mesh) Accept(raw net.Conn) {
 	})
 }
 
-// linkedToAnother reports whether the link to c's node leads to another process.
-func (m *Mesh) linkedToAnother(c *connection) bool {
-	p := m.pipe(c.peer.Node)
-	return p != nil && p.boot != c.boot
+// displaced reports whether the link to c's node leads to another process, or there is none and c's store was replaced.
+func (m *Mesh) displaced(c *connection) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p := m.pipe(c.peer.Node); p != nil {
+		return p.boot != c.boot
+	}
+	return m.claimsOf(c.peer.Node).replaced(c)
 }
 
 // adopt makes c the link to its peer, unless there is a better one.

@@ -53,7 +53,7 @@ func (it *item) Code(c *codec.Coder) {
 func newLog(files vfs.FS, dir string, options Options) *Log {
 	return &Log{segments: segments{
 		files: files, dir: dir, seed: uint32(options.Store) ^ uint32(options.Store>>32),
-		segmentBytes: cmp.Or(options.SegmentBytes, defaultSegmentBytes), readOnly: options.ReadOnly,
+		segmentBytes: cmp.Or(options.SegmentBytes, defaultSegmentBytes), readOnly: options.ReadOnly, sizes: map[uint64]int{},
 	}}
 }
 

@@ -39,6 +39,9 @@ type segments struct {
 	offset   int // where the next frame goes
 	prepared int // the file's size
 	extent   extent
+
+	sizes map[uint64]int // how far each segment has frames
+	cut   bool           // a write has gone on past a part that was cut off
 }
 
 func (s *segments) path(name uint64) string {
@@ -119,6 +122,7 @@ func (s *segments) read(name uint64, data []byte, visit func(uint64, []byte) err
 		}
 		tail = data[s.offset:][:f.size()]
 		s.offset += f.size()
+		s.sizes[name] = min(s.offset, s.prepared)
 		s.beforeLast, s.last, s.oldest = Position{next - 1, f.previous}, f.Position, f.oldest
 	}
 }
@@ -151,7 +155,7 @@ func (s *segments) rotate() error {
 		if err := s.files.Rename(s.path(s.names[0]), s.path(name)); err != nil {
 			return err
 		}
-		s.names = s.names[1:]
+		s.dropOldest()
 	}
 	file, err := s.files.OpenReadWrite(s.path(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -166,6 +170,11 @@ func (s *segments) rotate() error {
 	return disk.SyncDir(s.files, s.dir)
 }
 
+func (s *segments) dropOldest() {
+	delete(s.sizes, s.names[0])
+	s.names = s.names[1:]
+}
+
 func (s *segments) spares() int {
 	count, _ := slices.BinarySearch(s.names, s.oldest)
 	return count
@@ -174,6 +183,9 @@ func (s *segments) spares() int {
 // append seals, writes and syncs a frame, whose buffer starts with room for the
 // header. It returns the buffer, which may have grown.
 func (s *segments) append(buffer []byte, oldest uint64) ([]byte, error) {
+	if err := s.noticeCut(); err != nil {
+		return buffer, err
+	}
 	position := seal(buffer, s.seed, s.last, oldest)
 	size := alignUp(len(buffer), frameAlign)
 	// Writing to the end of a page spares the kernel from reading it first.
@@ -189,6 +201,7 @@ func (s *segments) append(buffer []byte, oldest uint64) ([]byte, error) {
 		return buffer, err
 	}
 	s.offset += size
+	s.sizes[s.current()] = s.offset
 	s.beforeLast, s.last, s.oldest = s.last, position, oldest
 	return buffer, s.noteExtent()
 }
@@ -217,7 +230,7 @@ func (s *segments) trim() error {
 	if err := s.files.Remove(s.path(s.names[0])); err != nil {
 		return err
 	}
-	s.names = s.names[1:]
+	s.dropOldest()
 	return disk.SyncDir(s.files, s.dir)
 }
 

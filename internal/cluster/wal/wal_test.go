@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -263,6 +265,34 @@ func TestALogWithoutAnExtentIsCheckedByItsSize(t *testing.T) {
 	cut(t, files, log.path(log.current()), log.offset-frameAlign-1)
 	if _, _, err := Open(files, "log", reading); !errors.Is(err, disk.ErrDamaged) {
 		t.Errorf("a log that was cut within a sector gave %v", err)
+	}
+}
+
+func TestDamageUnderARunningLogIsMendedFromMemory(t *testing.T) {
+	for name, harm := range map[string]func(*Log){
+		"the last file cut short": func(l *Log) { must(t, os.Truncate(l.path(l.current()), 10)) },
+		"an older file emptied":   func(l *Log) { must(t, os.Truncate(l.path(l.names[len(l.names)-2]), 0)) },
+		"the last file removed":   func(l *Log) { must(t, os.Remove(l.path(l.current()))) },
+	} {
+		dir, m := filepath.Join(t.TempDir(), "log"), model{}
+		must(t, Create(vfs.Default, dir, small))
+		log, _, err := Open(vfs.Default, dir, small)
+		must(t, err)
+		fill(t, log, m, 1, 60)
+		must(t, log.Check())
+		harm(log)
+		fill(t, log, m, 2, 2)
+		if err := log.Check(); !errors.Is(err, disk.ErrDamaged) {
+			t.Errorf("%s gave %v", name, err)
+		}
+		must(t, log.Rewrite())
+		fill(t, log, m, 3, 60)
+		must(t, errors.Join(log.Check(), log.Close()))
+		opened, saved, err := Open(vfs.Default, dir, Options{Store: small.Store, ReadOnly: true})
+		must(t, err)
+		if !bytes.Equal(model(saved).encode(), m.encode()) || opened.Position() != log.Position() {
+			t.Errorf("after %s the contents changed", name)
+		}
 	}
 }
 

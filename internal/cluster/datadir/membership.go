@@ -1,0 +1,61 @@
+package datadir
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+)
+
+const (
+	membershipName     = "membership"
+	membershipBytesMax = 1 << 20
+)
+
+// Membership is what a node must know of its cluster before it links with anyone. The other
+// nodes know it too, so a node that has lost it learns it again.
+type Membership struct {
+	// Restore tells one restore of a backup from another, and is zero in a cluster that was founded.
+	Restore uint64
+	// Removed lists the nodes that are refused for good.
+	Removed []uint64
+}
+
+// Code implements codec.Value.
+func (m *Membership) Code(c *codec.Coder) {
+	codec.Version(c, "membership", 1)
+	codec.Uint(c, &m.Restore)
+	codec.SliceOf(c, &m.Removed, codec.Uint[uint64])
+}
+
+// Membership returns what the store knows.
+func (s *Store) Membership() (m Membership) {
+	record, err := disk.ReadFile(s.dir.Files, s.path(membershipName), membershipBytesMax)
+	if err != nil || codec.Decode(record, &m) != nil {
+		return Membership{}
+	}
+	return m
+}
+
+func (s *Store) changeMembership(change func(*Membership)) error {
+	s.membershipMu.Lock()
+	defer s.membershipMu.Unlock()
+	m := s.Membership()
+	change(&m)
+	return disk.WriteFile(s.dir.Files, s.path(membershipName), codec.Encode(&m))
+}
+
+// NoteRemoved durably adds to the nodes that are refused. Any goroutine may call it.
+func (s *Store) NoteRemoved(nodes ...uint64) error {
+	return s.changeMembership(func(m *Membership) {
+		m.Removed = slices.Compact(slices.Sorted(slices.Values(append(m.Removed, nodes...))))
+	})
+}
+
+// NoteOrigin durably records how the cluster began. Any goroutine may call it.
+func (s *Store) NoteOrigin(founding, restore uint64) error {
+	if err := s.changeIdentity(func(id *identity) { id.origin = founding }); err != nil || restore == 0 {
+		return err
+	}
+	return s.changeMembership(func(m *Membership) { m.Restore = restore })
+}

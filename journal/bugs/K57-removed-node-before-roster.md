@@ -1,0 +1,16 @@
+# A node admitted a removed one until it had loaded its roster
+
+**Found by** reading the code.
+
+**How it showed.** A node that had restarted took a removed node's certificate. After a reboot that lasted until its roster was out of doubt.
+
+**Cause.** The list of removed nodes was only in the roster.
+
+**Fix.** The data directory keeps that list, and it is read before the first link. A node without a roster sends nobody state or history.
+
+**What is left.** A node with an empty disk has nowhere to learn it from but a peer, so it greets a removed node until it has the roster. `TestKnownBugAnEmptyNodeGreetsARemovedOne` shows it.
+What a removed machine has on its disk cannot be taken back.
+
+**Cost.** One small file.
+
+**Test.** `TestARemovedNodeIsRefusedBeforeTheRosterIsLoaded` in `internal/cluster`.
