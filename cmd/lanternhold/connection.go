@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 
@@ -59,8 +61,19 @@ func dialNode(file string) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The certificate bears the node's public name, not the one dialled here.
-	return c, c.Pin(node.API.TLSCertFile)
+	identity, err := node.Identity()
+	if err != nil {
+		return nil, fmt.Errorf("identity_file: %w", err)
+	}
+	// The public certificate does not bear the name dialled here, and may be older than its file.
+	// So the node is asked for its own. One that has yet to restart with this release knows only the public one.
+	own := identity.TLS()
+	pinned := own.Certificates[0].Certificate
+	if public, err := tls.LoadX509KeyPair(node.API.TLSCertFile, node.API.TLSKeyFile); err == nil {
+		pinned = append(pinned, public.Certificate[0])
+	}
+	c.Pin(own.ServerName, pinned...)
+	return c, nil
 }
 
 // action sends one request and returns the JSON reply.

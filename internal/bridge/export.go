@@ -17,6 +17,7 @@ type feedPage struct {
 	Next      string         `json:"next"`
 	More      bool           `json:"more"`
 	Gap       bool           `json:"gap"`
+	Delayed   bool           `json:"delayed"`
 	Restored  bool           `json:"restored"`
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
@@ -94,6 +95,9 @@ func (b *Bridge) skipEarlierCredit(ctx context.Context) error {
 		page = feedPage{}
 		if err := b.Get(ctx, "/v1/feed"+afterCursor(after), &page); err != nil {
 			return err
+		}
+		if page.Delayed {
+			return fmt.Errorf("%w: a member shard is away", client.ErrUnavailable)
 		}
 		for _, m := range page.Members {
 			latest[m.Member] = m

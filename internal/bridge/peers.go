@@ -25,6 +25,7 @@ type peerPage struct {
 	Next     string        `json:"next"`
 	More     bool          `json:"more"`
 	Gap      bool          `json:"gap"`
+	Delayed  bool          `json:"delayed"`
 }
 
 // exportPeers writes one page of peer changes.
@@ -45,7 +46,7 @@ func (b *Bridge) exportPeers(ctx context.Context) (more bool, _ error) {
 		left := scans
 		if page.Gap {
 			left = min(left+1, 2)
-		} else if scans > 0 && !page.More && !b.endGhosts(tx) {
+		} else if scans > 0 && !page.More && !page.Delayed && !b.endGhosts(tx) {
 			tx.Exec("DELETE FROM lanternhold_scanned")
 			left--
 		}
@@ -55,7 +56,7 @@ func (b *Bridge) exportPeers(ctx context.Context) (more bool, _ error) {
 		if left == 1 && scans != 1 {
 			page.Next = ""
 		}
-		page.More = page.More || left > 0
+		page.More = page.More || left > 0 && !page.Delayed
 	})
 	return page.More, err
 }

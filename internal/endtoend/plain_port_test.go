@@ -25,18 +25,9 @@ func TestAPlainPortBesideHTTPSCountsAlikeAndClosesWithIt(t *testing.T) {
 	secureAddr := strings.TrimPrefix(first.Nodes[0].AnnounceURL, "http://")
 	first.Stop()
 
-	key, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
-	must(t, err)
-	pair := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw})
-	pairFile, configFile := filepath.Join(dir, "pair.pem"), filepath.Join(dir, "node-1", "node.toml")
-	must(t, os.WriteFile(pairFile, append(pair, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
 	free, err := local.FreeAddrs("127.0.0.1", 1)
 	must(t, err)
-	text, err := os.ReadFile(configFile)
-	must(t, err)
-	text = regexp.MustCompile(`(?m)^tls_.*\n`).ReplaceAll(text, nil)
-	ports := fmt.Sprintf("[announce]\nplain_listen = '%s'\ntls_cert_file = '%s'\ntls_key_file = '%[2]s'\n", free[0], pairFile)
-	must(t, os.WriteFile(configFile, []byte(strings.Replace(string(text), "[announce]\n", ports, 1)), 0o600))
+	serveTLS(t, dir, "announce", donor, fmt.Sprintf("plain_listen = '%s'\n", free[0]))
 
 	cluster := localtest.Start(t, local.Options{Dir: dir})
 	s := newSite(t, &cluster.Description)
@@ -56,4 +47,20 @@ func TestAPlainPortBesideHTTPSCountsAlikeAndClosesWithIt(t *testing.T) {
 			t.Errorf("%s is still open (closing: %v)", addr, conn.Close())
 		}
 	}
+}
+
+// serveTLS gives a port of the first node in dir the donor's certificate, and more settings.
+func serveTLS(t *testing.T, dir, port string, donor *httptest.Server, more string) (configFile, pairFile string) {
+	key, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
+	must(t, err)
+	pair := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw})
+	pairFile, configFile = filepath.Join(dir, "pair.pem"), filepath.Join(dir, "node-1", "node.toml")
+	must(t, os.WriteFile(pairFile, append(pair, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
+	text, err := os.ReadFile(configFile)
+	must(t, err)
+	text = regexp.MustCompile(`(?m)^tls_.*\n`).ReplaceAll(text, nil)
+	section := "[" + port + "]\n"
+	settings := fmt.Sprintf("%s%stls_cert_file = '%s'\ntls_key_file = '%[3]s'\n", section, more, pairFile)
+	must(t, os.WriteFile(configFile, []byte(strings.Replace(string(text), section, settings, 1)), 0o600))
+	return configFile, pairFile
 }

@@ -8,8 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/node/config"
@@ -98,6 +100,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	}
 	// Whoever waits for the file must not read the last run's process ids.
 	path := filepath.Join(options.Dir, FileName)
+	earlier, _ := os.ReadFile(path) // there may be none
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -120,9 +123,20 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	}
 	if err != nil {
 		c.Stop()
+		if earlier != nil && othersRun(nodes) {
+			err = errors.Join(err, os.WriteFile(path, earlier, 0o600))
+		}
 		return nil, err
 	}
 	return c, nil
+}
+
+// othersRun reports whether any node's port is still taken, as by a node of an earlier start, even a paused one.
+func othersRun(nodes []*config.Node) bool {
+	return slices.ContainsFunc(nodes, func(node *config.Node) bool {
+		listener, err := net.Listen("tcp", node.API.Listen)
+		return err != nil || listener.Close() != nil
+	})
 }
 
 func describe(node *config.Node, file, executable string) Node {

@@ -82,6 +82,11 @@ func (n *node) serveAPI() (*http.Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("api: %w", err)
 	}
+	if secure != nil {
+		if secure, err = n.withOwnCertificate(secure); err != nil {
+			return nil, err
+		}
+	}
 	listener, err := net.Listen("tcp", n.settings.API.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("api.listen: %w", err)
@@ -96,6 +101,23 @@ func (n *node) serveAPI() (*http.Server, error) {
 		}
 	}()
 	return server, nil
+}
+
+// withOwnCertificate shows the node's own certificate to a client that asks for it by name,
+// as the commands on this machine do.
+func (n *node) withOwnCertificate(public *tls.Config) (*tls.Config, error) {
+	identity, err := n.settings.Identity()
+	if err != nil {
+		return nil, err
+	}
+	own := identity.TLS()
+	own.ClientAuth = tls.NoClientCert
+	return &tls.Config{MinVersion: public.MinVersion, GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if hello.ServerName == own.ServerName {
+			return own, nil
+		}
+		return public.GetConfigForClient(hello)
+	}}, nil
 }
 
 // loadTLS returns nil for a plain port.

@@ -8,14 +8,13 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
-	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -114,30 +113,19 @@ func New(urls []string, token string) (*Client, error) {
 	return c, nil
 }
 
-// Pin makes the client accept only the TLS certificate in a PEM file, whatever
-// name it bears. Call it before the first request.
-func (c *Client) Pin(certificateFile string) error {
-	text, err := os.ReadFile(certificateFile)
-	if err != nil {
-		return err
-	}
-	var pinned *pem.Block
-	for pinned == nil || pinned.Type != "CERTIFICATE" {
-		pinned, text = pem.Decode(text)
-		if pinned == nil {
-			return fmt.Errorf("%s holds no certificate", certificateFile)
-		}
-	}
+// Pin makes the client ask for a server name, and accept only the given certificates,
+// whatever names they bear. Call it before the first request.
+func (c *Client) Pin(serverName string, certificates ...[]byte) {
 	c.http.Transport.(*http.Transport).TLSClientConfig = &tls.Config{
+		ServerName:         serverName,
 		InsecureSkipVerify: true, // VerifyConnection takes the place of the usual checks
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if !bytes.Equal(state.PeerCertificates[0].Raw, pinned.Bytes) {
-				return fmt.Errorf("the node's certificate is not the one in %s", certificateFile)
+			if !slices.ContainsFunc(certificates, func(pinned []byte) bool { return bytes.Equal(state.PeerCertificates[0].Raw, pinned) }) {
+				return errors.New("the certificate on that port is not the configured node's")
 			}
 			return nil
 		},
 	}
-	return nil
 }
 
 // Close releases idle connections.

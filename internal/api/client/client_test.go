@@ -1,13 +1,10 @@
 package client
 
 import (
-	"encoding/pem"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -72,12 +69,9 @@ func TestAPinAcceptsOnlyItsCertificate(t *testing.T) {
 	server := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer server.Close()
 	for accepted, certificate := range map[bool][]byte{true: server.Certificate().Raw, false: []byte("another")} {
-		file := filepath.Join(t.TempDir(), "cert.pem")
 		c := newClient(t, server.URL)
 		c.RetryTimeout = 0
-		if err := errors.Join(os.WriteFile(file, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o600), c.Pin(file)); err != nil {
-			t.Fatal(err)
-		}
+		c.Pin("node", certificate)
 		if err := c.JSON(t.Context(), http.MethodGet, "/x", nil, nil); (err == nil) != accepted {
 			t.Errorf("want accepted %v, got %v", accepted, err)
 		}

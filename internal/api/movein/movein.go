@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -36,7 +35,7 @@ const (
 type Report struct {
 	api.Imported
 	Files int `json:"torrent_files"`
-	// Skipped lists the torrent files that could not be used, each with its reason.
+	// Skipped lists the torrent files and folders that could not be used, each with its reason.
 	Skipped []string `json:"skipped"`
 	// Unregistered counts the files in folders that were left out, their torrent being deleted or not listed.
 	Unregistered int `json:"unregistered_files,omitempty"`
@@ -182,30 +181,54 @@ func renumber(message string, offset int) string {
 }
 
 func (l *Loader) torrents(ctx context.Context, root string) error {
-	// WalkDir would not enter a root that is a link.
-	root, err := filepath.EvalSymlinks(root)
+	info, err := os.Stat(root)
 	if err != nil {
 		return err
 	}
 	uploads, ctx := errgroup.WithContext(ctx)
 	uploads.SetLimit(uploadsAtOnce)
 	found := 0
-	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		if ctx.Err() != nil {
-			return fs.SkipAll
-		}
-		if err == nil && !entry.IsDir() && (isTorrent(path) || path == root) {
-			found++
-			uploads.Go(func() error { return l.upload(ctx, path, path == root) })
-		}
-		return err
-	})
+	upload := func(path string) {
+		found++
+		uploads.Go(func() error { return l.upload(ctx, path, path == root) })
+	}
+	if info.IsDir() {
+		err = l.walk(ctx, root, map[string]bool{}, upload)
+	} else {
+		upload(root)
+	}
 	if err == nil && found == 0 {
 		err = fmt.Errorf("%s holds no file named *.torrent", root)
 	}
 	stopped := ctx.Err()
 	if err = errors.Join(err, uploads.Wait()); err == nil {
 		return stopped
+	}
+	return err
+}
+
+// walk visits the torrent files under a folder, through links too, and each folder once.
+// It notes the subfolders that cannot be read, and goes on.
+func (l *Loader) walk(ctx context.Context, folder string, entered map[string]bool, visit func(path string)) error {
+	target, err := filepath.EvalSymlinks(folder)
+	if err != nil || entered[target] {
+		return err
+	}
+	entered[target] = true
+	entries, err := os.ReadDir(folder)
+	for i := 0; i < len(entries) && ctx.Err() == nil; i++ {
+		path := filepath.Join(folder, entries[i].Name())
+		info, unusable := os.Stat(path)
+		switch {
+		case unusable != nil:
+		case info.IsDir():
+			unusable = l.walk(ctx, path, entered, visit)
+		case isTorrent(path):
+			visit(path)
+		}
+		if unusable != nil {
+			l.record(func(r *Report) { r.Skipped = append(r.Skipped, unusable.Error()) })
+		}
 	}
 	return err
 }

@@ -66,6 +66,23 @@ func TestAFolderLoadsDespiteABadFile(t *testing.T) {
 	}
 }
 
+func TestAFolderIsFollowedThroughLinksAndPastWhatCannotBeRead(t *testing.T) {
+	site, folder, elsewhere := apitest.Start(t), t.TempDir(), t.TempDir()
+	for i, path := range []string{filepath.Join(folder, "z.torrent"), filepath.Join(elsewhere, "2.torrent")} {
+		write(t, path, fmt.Sprintf("d4:infod6:lengthi%de4:name1:a12:piece lengthi16e6:pieces20:%020dee", i+1, 0))
+	}
+	for name, target := range map[string]string{"linked": elsewhere, "loop": folder, "unmounted": filepath.Join(elsewhere, "gone")} {
+		if err := os.Symlink(target, filepath.Join(folder, name)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	loader := Loader{Client: site.Client}
+	err := loader.Load(t.Context(), folder)
+	if report := loader.Report(); err != nil || report.Files != 2 || len(report.Skipped) != 1 || !strings.Contains(report.Skipped[0], "unmounted") {
+		t.Errorf("got %+v, %v", report, err)
+	}
+}
+
 func TestFilesThatASiteKeptReviveNothing(t *testing.T) {
 	site, folder := apitest.Start(t), t.TempDir()
 	var hashes []model.InfoHash

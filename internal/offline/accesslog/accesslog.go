@@ -84,7 +84,7 @@ func (c *Converter) Convert(logs []Log) error {
 		r := slices.MinFunc(readers, earlier)
 		if err := c.add(&r.entry); err != nil {
 			c.Malformed++
-			c.FirstMalformed = cmp.Or(c.FirstMalformed, r.blame(err))
+			c.FirstMalformed = cmp.Or(c.FirstMalformed, r.blame(r.entry.line, err))
 		}
 		if err := r.advance(); err != nil {
 			return err

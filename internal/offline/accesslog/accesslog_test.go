@@ -47,8 +47,8 @@ func TestEachLineIsConvertedOrCounted(t *testing.T) {
 	}
 	want := `{"type":"announce","at":1799100010000,"member":7,"info_hash":"222b616161616161616161616161616161616161",` +
 		`"peer_id":"6262626262626262626262626262626262626262","ip":"10.0.0.9","port":1,"uploaded":5,"downloaded":6,"left":0}` + "\n"
-	if text != want+want {
-		t.Errorf("got\n%swant twice\n%s", text, want)
+	if want = strings.Replace(want, "10000,", "09000,", 1) + want; text != want {
+		t.Errorf("got\n%swant\n%s", text, want)
 	}
 	if first := summary.FirstMalformed.Error(); !strings.Contains(first, "line 7") || !strings.Contains(first, "uploaded") {
 		t.Errorf("first malformed: %s", first)
@@ -64,21 +64,23 @@ func TestEveryFormOfALineGivesTheSameAnnounce(t *testing.T) {
 	const target = `/` + passkey + `/announce?info_hash=\"+aaaaaaaaaaaaaaaaaa&peer_id=bbbbbbbbbbbbbbbbbbbb&port=1&uploaded=5&downloaded=6&left=0`
 	const path = "/" + passkey + "/announce?"
 	for name, log := range map[string]string{
-		"a script":            edit(path, "/announce.php?passkey="+passkey+"&"),
-		"a second ?":          edit(path, "/announce.php?passkey="+passkey+"?"),
-		"a prefix":            edit(path, "/tracker/announce/"+passkey+"?"),
-		"the absolute form":   edit("GET /", "GET http://tracker.test:2710/"),
-		"Apache's escape":     edit(`\x22`, `\"`),
-		"a virtual host":      "tracker.test:443 " + logLine,
-		"a socket":            edit("10.0.0.9", "unix:", "\r", ` "10.0.0.9"`),
-		"a proxy":             edit("10.0.0.9", "127.0.0.1", "\r", ` "192.0.2.66, 10.0.0.9"`),
-		"after copytruncate":  strings.Repeat("\x00", trace.LineBytesMax+1) + logLine,
-		"after an error":      "2027/01/04 23:00:09 [error] 7#7: *1 connect() failed, client: 10.0.0.9\n" + logLine,
-		"before a cut line":   logLine + logLine[:170],
-		"after a joined line": strings.Split(logLine, " HTTP")[0] + logLine + logLine,
-		"nginx's JSON":        `{"remote_addr":"10.0.0.9","time_iso8601":"2027-01-04T23:00:10+01:00","request":"GET ` + target + ` HTTP/1.1"}`,
-		"its other variables": `{"remote_addr":"10.0.0.9","msec":"1799100010.000","request_uri":"` + target + `"}`,
-		"Caddy's JSON":        `{"ts":1799100010.0001,"request":{"client_ip":"10.0.0.9","uri":"` + target + `"}}`,
+		"a script":             edit(path, "/announce.php?passkey="+passkey+"&"),
+		"a second ?":           edit(path, "/announce.php?passkey="+passkey+"?"),
+		"a prefix":             edit(path, "/tracker/announce/"+passkey+"?"),
+		"the absolute form":    edit("GET /", "GET http://tracker.test:2710/"),
+		"Apache's escape":      edit(`\x22`, `\"`),
+		"a virtual host":       "tracker.test:443 " + logLine,
+		"a socket":             edit("10.0.0.9", "unix:", "\r", ` "10.0.0.9"`),
+		"a proxy":              edit("10.0.0.9", "127.0.0.1", "\r", ` "192.0.2.66, 10.0.0.9"`),
+		"after copytruncate":   strings.Repeat("\x00", trace.LineBytesMax+1) + logLine,
+		"after an error":       "2027/01/04 23:00:09 [error] 7#7: *1 connect() failed, client: 10.0.0.9\n" + logLine,
+		"before a cut line":    logLine + logLine[:170],
+		"after a joined line":  strings.Split(logLine, " HTTP")[0] + logLine + logLine,
+		"nginx's JSON":         `{"remote_addr":"10.0.0.9","time_iso8601":"2027-01-04T23:00:10+01:00","request":"GET ` + target + ` HTTP/1.1"}`,
+		"its other variables":  `{"remote_addr":"10.0.0.9","msec":"1799100010.000","request_uri":"` + target + `"}`,
+		"Caddy's JSON":         `{"ts":1799100010.0001,"request":{"client_ip":"10.0.0.9","uri":"` + target + `"}}`,
+		"Caddy behind a proxy": `{"ts":1799100010,"request":{"remote_ip":"127.0.0.1","headers":{"X-Forwarded-For":["192.0.2.66","10.0.0.9"]},"uri":"` + target + `"}}`,
+		"Caddy on a socket":    `{"ts":1799100010,"request":{"remote_ip":"@","headers":{"X-Forwarded-For":["10.0.0.9"]},"uri":"` + target + `"}}`,
 	} {
 		if _, got, err := convert(t, log); err != nil || got != want {
 			t.Errorf("%s: got %q, %v", name, got, err)
@@ -98,13 +100,26 @@ func TestLogsAreMergedByTime(t *testing.T) {
 		return edit(":23:", ":"+hour+":", "uploaded=5", "uploaded="+uploaded)
 	}
 	_, text, err := convert(t, at("03", "4")+at("05", "6"), at("02", "2")+at("04", "5"), "", at("01", "1")+at("03", "3"))
-	var order string
+	if order := uploadsOf(text); err != nil || order != "123456" {
+		t.Errorf("got %s, %v", order, err)
+	}
+}
+
+func TestTheLinesOfBufferedWorkersAreSortedByTime(t *testing.T) {
+	var log string
+	for _, line := range [][2]string{{"05", "3"}, {"09", "5"}, {"01", "1"}, {"05", "4"}, {"02", "2"}, {"30", "7"}, {"21", "6"}} {
+		log += edit(":00:", ":"+line[0]+":", "uploaded=5", "uploaded="+line[1])
+	}
+	if _, text, err := convert(t, log); err != nil || uploadsOf(text) != "1234567" {
+		t.Errorf("got %s, %v", uploadsOf(text), err)
+	}
+}
+
+func uploadsOf(text string) (order string) {
 	for _, match := range regexp.MustCompile(`"uploaded":(\d)`).FindAllStringSubmatch(text, -1) {
 		order += match[1]
 	}
-	if err != nil || order != "123456" {
-		t.Errorf("got %s, %v", order, err)
-	}
+	return order
 }
 
 func TestUnusableLogs(t *testing.T) {

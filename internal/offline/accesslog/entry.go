@@ -19,6 +19,7 @@ type entry struct {
 	from   netip.Addr // unspecified if the log does not say
 	atMs   int64
 	target []byte
+	line   int
 }
 
 // quoted is the inside of a quoted field.
@@ -66,7 +67,11 @@ func (p *parser) parseJSON(text []byte) (entry, error) {
 	}
 	first := func(names ...string) []byte {
 		for _, name := range names {
-			switch value := object.Get(strings.Split(name, ".")...); {
+			value := object.Get(strings.Split(name, ".")...)
+			if lines := value.GetArray(); len(lines) > 0 { // a header
+				value = lines[len(lines)-1]
+			}
+			switch {
 			case value != nil && value.Type() == fastjson.TypeNumber:
 				return value.MarshalTo(nil)
 			case len(value.GetStringBytes()) > 0:
@@ -80,7 +85,8 @@ func (p *parser) parseJSON(text []byte) (entry, error) {
 		return entry{}, errors.New(`has no "request" or "request_uri"`)
 	}
 	return newEntry(
-		string(first("remote_addr", "request.client_ip", "request.remote_ip", "ClientHost")), string(first("http_x_forwarded_for")),
+		string(first("remote_addr", "request.client_ip", "request.remote_ip", "ClientHost")),
+		string(first("http_x_forwarded_for", "request.headers.X-Forwarded-For", "request_X-Forwarded-For")),
 		string(first("msec", "time_iso8601", "time_local", "ts", "time", "timestamp", "@timestamp")), request)
 }
 
@@ -97,7 +103,7 @@ func newEntry(remote, forwarded, when string, request []byte) (e entry, err erro
 // is then the site's own proxy.
 func clientOf(remote, forwarded string) (netip.Addr, error) {
 	addr, err := netip.ParseAddr(remote)
-	if strings.HasPrefix(remote, "unix:") {
+	if strings.HasPrefix(remote, "unix:") || remote == "@" { // as nginx and Caddy name a socket
 		addr, err = netip.IPv4Unspecified(), nil
 	}
 	if err != nil {

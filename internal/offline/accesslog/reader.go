@@ -2,7 +2,9 @@ package accesslog
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
+	"container/heap"
 	"fmt"
 	"io"
 	"slices"
@@ -15,7 +17,7 @@ import (
 // write a little out of order; more than this means that logs were joined wrongly.
 const disorderMax = 10 * time.Minute
 
-// reader yields one log's requests with times that never decrease.
+// reader yields one log's requests in order of time, and of line where that is equal.
 type reader struct {
 	name    string
 	lines   *bufio.Scanner
@@ -23,7 +25,12 @@ type reader struct {
 	summary *Summary
 	parser  parser
 
-	entry entry // valid until the next advance
+	// waiting holds the requests that a later line may still come before.
+	waiting  entryHeap
+	latestMs int64
+	ended    bool
+
+	entry entry
 	done  bool
 }
 
@@ -33,9 +40,22 @@ func newReader(log Log, summary *Summary) *reader {
 	return r
 }
 
-// advance moves to the next request, and counts the unreadable lines before it. A log
-// that has only such lines is an error.
+// advance moves to the next request.
 func (r *reader) advance() error {
+	for !r.ended && (len(r.waiting) == 0 || r.latestMs-r.waiting[0].atMs <= disorderMax.Milliseconds()) {
+		if err := r.read(); err != nil {
+			return err
+		}
+	}
+	if r.done = len(r.waiting) == 0; !r.done {
+		r.entry = heap.Pop(&r.waiting).(entry)
+	}
+	return nil
+}
+
+// read takes in one more request, and counts the unreadable lines before it. A log
+// that has only such lines is an error.
+func (r *reader) read() error {
 	var unreadable error
 	for r.lines.Scan() {
 		r.number++
@@ -45,30 +65,50 @@ func (r *reader) advance() error {
 		}
 		next, err := r.parser.parse(text)
 		if err != nil {
-			unreadable = cmp.Or(unreadable, r.blame(err))
+			unreadable = cmp.Or(unreadable, r.blame(r.number, err))
 			r.summary.Unreadable++
 			r.summary.FirstUnreadable = cmp.Or(r.summary.FirstUnreadable, unreadable)
 			continue
 		}
-		if back := time.Duration(r.entry.atMs-next.atMs) * time.Millisecond; r.entry.atMs != 0 && back > disorderMax {
-			return r.blame(fmt.Errorf("time goes back by %v; give each log as a file of its own", back))
+		if back := time.Duration(r.latestMs-next.atMs) * time.Millisecond; r.latestMs != 0 && back > disorderMax {
+			return r.blame(r.number, fmt.Errorf("time goes back by %v; give each log as a file of its own", back))
 		}
-		next.atMs = max(next.atMs, r.entry.atMs)
-		r.entry = next
+		next.line, next.target, r.latestMs = r.number, bytes.Clone(next.target), max(r.latestMs, next.atMs)
+		heap.Push(&r.waiting, next)
 		return nil
 	}
-	r.done = true
+	r.ended = true
 	if err := r.lines.Err(); err != nil {
 		r.number++
-		return r.blame(err)
+		return r.blame(r.number, err)
 	}
-	if r.entry.atMs == 0 && unreadable != nil {
+	if r.latestMs == 0 && unreadable != nil {
 		return fmt.Errorf("%w; no other line is readable either", unreadable)
 	}
 	return nil
 }
 
-func (r *reader) blame(err error) error { return fmt.Errorf("%s: line %d: %w", r.name, r.number, err) }
+func (r *reader) blame(line int, err error) error {
+	return fmt.Errorf("%s: line %d: %w", r.name, line, err)
+}
+
+// entryHeap implements heap.Interface.
+type entryHeap []entry
+
+func (h *entryHeap) Len() int      { return len(*h) }
+func (h *entryHeap) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *entryHeap) Push(e any)    { *h = append(*h, e.(entry)) }
+
+func (h *entryHeap) Less(i, j int) bool {
+	a, b := &(*h)[i], &(*h)[j]
+	return cmp.Or(cmp.Compare(a.atMs, b.atMs), cmp.Compare(a.line, b.line)) < 0
+}
+
+func (h *entryHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
 
 // withoutNULs drops the run of NULs, as long as the old log, that logrotate's
 // copytruncate leaves in a log that is not written in append mode.
