@@ -12,3 +12,11 @@ recording had a million commands, nearly all idle ticks, and took 6 s. Keeping o
 with the same coverage (52% of the core's statements). The logs hold the findings that the old scorer proposed, so the scorer itself is pinned by its own corpus.
 
 A snapshot's format version is the feature level, and the coder carries it (`codec.Coder.AtLevel`), so that nested values need no version of their own.
+
+## Level 2, once it was released
+
+The same guard holds level 2 (`TestLevel2AppliesALogAsTheThirdReleaseDid`). A copy of 79328b7 that wrote down each command it applied recorded four logs: a simulated community with cheats, thieves
+and outages, a simulated storm, real nodes under disorderly announces and writes, and the demo with real witnesses. The unchanged release then wrote the digests. Before each acceptance of findings the
+test also scores the shard's sealed windows, so the same logs pin the scorer. With the switch from level 1 they reach 70% of the core's statements, measured before the community's log was cut from 5.3 to 2.2 MB.
+
+Level 3 copies nothing. The scorer and the judge branch on the level of the recorded policy.
