@@ -16,6 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 // Summary describes a backup that has passed its checks.
@@ -127,15 +128,22 @@ func (f *File) Restore(config cluster.Config) error {
 
 // movingIn is a backup whose directory answers "try again" for unknown passkeys and
 // torrents. The site may have added them since, and members' tools act on a refusal.
+// Its torrent shards use no draw that the lost cluster may have shown.
 type movingIn struct{ *File }
 
 func (b movingIn) Snapshot(group fsm.Group) ([]byte, error) {
-	if group != fsm.Directory {
+	if group != fsm.Directory && group.Kind() != fsm.KindTorrent {
 		return b.File.Snapshot(group)
 	}
 	m, _, err := b.load(group)
 	if err != nil {
 		return nil, err
+	}
+	if shard, ok := m.(*torrent.Shard); ok {
+		if !shard.ForgetDraws() {
+			return b.File.Snapshot(group)
+		}
+		return shard.Snapshot(nil), nil
 	}
 	m.(*directory.Directory).StartMovingIn()
 	m.(*directory.Directory).ForgetNodes()

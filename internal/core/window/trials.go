@@ -318,6 +318,23 @@ func (b *Buffer) ForgetEndpoints(member model.MemberID) {
 	}
 }
 
+// ForgetDraws follows a restore, and reports whether anything changed. A trial that has not opened is
+// discarded. One whose claim is still to come is missing, and so a lost bet. Drawn isolations end.
+func (b *Buffer) ForgetDraws(clock *Clock, policy *model.Policy) (changed bool) {
+	changed = len(b.closed.open)+len(b.closed.drawn) > 0
+	for _, s := range b.closed.subjects {
+		switch t := s.trial; {
+		case t == nil || t.endedAtMs != 0:
+		case t.openedAtMs == 0:
+			b.closeTrial(s, evidence.TrialDiscarded, clock, policy)
+		default:
+			b.closeTrial(s, evidence.TrialMissing, clock, policy)
+		}
+	}
+	b.closed.drawn = nil
+	return changed
+}
+
 // OpenTrials yields the trials that are not closed, in no order.
 func (b *Buffer) OpenTrials() iter.Seq[OpenTrial] {
 	return func(yield func(OpenTrial) bool) {
