@@ -8,8 +8,9 @@
 //
 //   - No task runs twice. It is noted on disk before it begins, and the cluster gives a
 //     new holder of the lease none that an earlier one may have begun.
-//   - A final report is a promise that it is complete. A task that a crash cuts short
-//     never gets one. A session's last draft is delivered, and the rest counts as missing.
+//   - A final report is a promise that it is complete. A session that a crash cuts short
+//     never gets one: its last draft is delivered, and the rest counts as missing. A trial notes on disk
+//     that it is about to send its request, so a crash leaves it a true report.
 //
 // # Limits
 //

@@ -54,6 +54,8 @@ type cluster struct {
 	unanswered []int
 	// holder, if set, is the process that has the lease, which then goes as in a real cluster.
 	holder string
+	// member is the one that new tasks name.
+	member model.MemberID
 	// fetches counts the requests for torrent files.
 	fetches int
 	// answer, if set, gives the status for a batch of events.
@@ -164,7 +166,7 @@ func (c *cluster) assign(kind model.AuditKind, content *swarm.Content, takeBytes
 	c.with(func() {
 		listener, nowMs := c.offer.Witnesses[len(c.tasks)%len(c.offer.Witnesses)], time.Now().UnixMilli()+c.aheadMs
 		task = model.Task{Dial: dial, ConnectMs: connectMs, Assignment: model.Assignment{
-			ID: uint64(len(c.tasks) + 1), Kind: kind, InfoHash: hash, Witness: listener.Name, Addr: listener.Addr, Shown: true,
+			ID: uint64(len(c.tasks) + 1), Kind: kind, Member: c.member, InfoHash: hash, Witness: listener.Name, Addr: listener.Addr, Shown: true,
 			Period: model.Period{FromMs: nowMs, ToMs: nowMs + length.Milliseconds()}, TakeBytes: takeBytes,
 		}}
 		c.tasks, c.infos[hash.String()] = append(c.tasks, task), info

@@ -24,11 +24,19 @@ func (s *session) allowanceOf(caller netip.Addr) *wire.Allowance {
 	return s.allowances[host]
 }
 
-// hears reports whether the session still takes calls from an address.
+// hears reports whether the session takes calls from an address. An audit of one member takes them only from
+// where that member is, if it knows: anyone else could fill the take, and leave the member nothing to serve.
 func (s *session) hears(caller netip.Addr) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return !s.allowances[wire.HostOf(caller)].UsedUp()
+	host := wire.HostOf(caller)
+	invited := s.task.Member == 0 || len(s.endpoints) == 0
+	for endpoint := range s.endpoints {
+		if invited = invited || wire.HostOf(endpoint.Addr()) == host; invited {
+			break
+		}
+	}
+	return invited && !s.allowances[host].UsedUp()
 }
 
 // admitCall bounds what a caller can send, and reports whether it may send anything. The caller holds mu.

@@ -88,3 +88,15 @@ func TestTasksInOneTorrentFetchItsFileOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAuditOfOneMemberTakesNoCallFromElsewhere(t *testing.T) {
+	t.Parallel()
+	c, content := newCluster(t), &swarm.Content{Seed: 65, Size: mebibyte}
+	c.member = 7
+	start(t, c.config())
+	task := c.assign(model.AuditPossession, content, 1, time.Hour, netip.AddrPortFrom(swarm.Loopback(1), 1))
+	c.awaitSession(task, "a report", func(s seen) bool { return s.ToMs > 0 })
+	if push(t, swarm.Loopback(2), task, content, strayBlock, 1) || !push(t, swarm.Loopback(1), task, content, strayBlock, 1) {
+		t.Error("it took a stranger's call, or refused the member's")
+	}
+}

@@ -98,6 +98,7 @@ func newSession(host *Host, task *task, torrent *wire.Torrent, takeBytes int64) 
 	s.seq = 1
 	s.asking, s.stopAsking = context.WithCancel(context.Background())
 	s.cut, s.cutNow = context.WithCancel(context.Background())
+	s.learn(task.Dial)
 	return s
 }
 
@@ -133,7 +134,6 @@ func (s *session) run(ctx context.Context) error {
 	err := s.host.record(s.task, model.WitnessEvent{Join: &model.WitnessJoin{PeerID: s.self.PeerID, Addr: s.listedAt(), Assignment: s.task.ID}})
 	if err == nil {
 		s.probe.pay(ctx, s.host.budget, s.takeBytes, length-drain)
-		s.learn(s.task.Dial)
 		err = s.watch(ctx, length-drain-time.Since(s.began))
 	}
 	s.beginNothing()

@@ -37,6 +37,8 @@ type trial struct {
 	// member lists the announcing peer's endpoints.
 	member   []netip.AddrPort
 	progress *wire.Progress
+	// failure is the spool's.
+	failure error
 
 	mu      sync.Mutex
 	report  model.TrialReport
@@ -66,22 +68,29 @@ func (t *trial) run(ctx context.Context) error {
 	if len(t.member) > 0 && e.TakeBytes > 0 && e.TakeBytes <= model.TrialBytesMax {
 		takenBytes, err := m.meter.tookFrom(t.member[0], t.self.Torrent, 0)
 		t.progress = wire.NewProgress(t.self.Torrent, takenBytes)
-		if err == nil && !t.dial(asking) && asking.Err() == nil {
+		if err == nil && t.draft(model.TrialReport{}) && !t.dial(asking) && asking.Err() == nil {
 			complete, err = t.listen(ctx, asking)
 		}
-		if err != nil {
+		if err := errors.Join(err, t.failure); err != nil {
 			return err
 		}
 	}
 	m.meter.ended(e.Kind, len(t.member) > 0, t.reached)
-	var err error
-	if complete {
-		err = m.record(e, model.WitnessEvent{Trial: &t.report})
+	if !complete {
+		t.report.Connections = 0 // it was not counted to the end, so the bet is lost
 	}
+	err := m.record(e, model.WitnessEvent{Trial: &t.report})
 	if t.report.Requested {
 		err = errors.Join(err, m.meter.took(e.Kind, trialBytesMean))
 	}
 	return err
+}
+
+// draft keeps the final report that the next process delivers if this one dies, and reports whether it could.
+func (t *trial) draft(report model.TrialReport) bool {
+	report.Assignment, report.Final = t.task.ID, true
+	t.failure = errors.Join(t.failure, t.host.spool.Draft(t.task.ID, t.task.line(model.WitnessEvent{Trial: &report})))
+	return t.failure == nil
 }
 
 // dial reports whether the member answered.
@@ -127,12 +136,15 @@ func (t *trial) ask(asking context.Context, conn *wire.Conn) {
 	defer conn.Reset()
 	conn.Allowance = wire.NewAllowance(t.self.Torrent, 0)
 	request, err := conn.PrepareRequest(asking, t.progress, t.task.Seed)
-	if err != nil {
+	t.mu.Lock()
+	called := t.report.Connections > 0
+	t.mu.Unlock()
+	// The draft counts no connection, since a crash would leave that count unfinished.
+	if err != nil || !t.draft(model.TrialReport{Requested: true, Dialled: !called}) {
 		return
 	}
 	t.mu.Lock()
 	t.report.Requested = true
-	called := t.report.Connections > 0
 	t.mu.Unlock()
 	// The time of the reset depends on nothing that happens after this, not even on a failure to send.
 	notice, hold := time.After(trialHold-trialNotice), time.After(trialHold)
@@ -154,6 +166,9 @@ func (t *trial) listen(ctx, asking context.Context) (complete bool, _ error) {
 	}
 	if err := t.host.record(t.task, model.WitnessEvent{Trial: &model.TrialReport{Assignment: t.task.ID, Ports: endpoints}}); err != nil {
 		return false, err
+	}
+	if !t.draft(model.TrialReport{}) { // in place of the one that the event has ended
+		return false, nil
 	}
 	select {
 	case <-asking.Done():

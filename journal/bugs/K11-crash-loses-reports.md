@@ -1,0 +1,17 @@
+# K11: a crash or a refusal loses a witness's reports
+
+**Found by** the developers, who stated it as a limit.
+
+**How it showed.** A crash lost each open closed audit, which then counted as missing. It also lost up to 30 s of a session that was draining.
+
+**Cause.** A trial wrote nothing before its end, and a session drafted nothing while it left.
+
+**Fix.** A trial drafts its final report when it begins, and again before it sends its request, so the next process reports the truth. A called trial whose count of connections was cut short is reported with none, which loses its bet.
+A session goes on drafting while it drains.
+
+Three losses remain. Bytes of the last quarter second cannot be kept without a sync for each block. An event that the cluster refuses for a quota is dropped, since sending it later would open a stay whose time is long past.
+A report that would make a session's 257th gap is dropped, and `TestKnownBugAReportPastTheLastGapIsKept` shows that.
+
+**Cost.** Two more syncs for each trial.
+
+**Tests.** `TestATrialThatACrashCutShortIsNeitherRepeatedNorDiscarded` in `internal/witness`, which asks for the report.
