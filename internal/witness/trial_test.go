@@ -218,8 +218,9 @@ func TestATrialThatACrashCutShortIsNeitherRepeatedNorDiscarded(t *testing.T) {
 	c.finished(c.assign(model.AuditServing, content, 1, time.Hour, seed(t, content, content).addr)) // by now it has seen the trial again
 	_ = listener.SetDeadline(time.Now().Add(100 * time.Millisecond))
 	_, err := listener.Accept()
+	reports := c.awaitTrial(task, true)
 	c.with(func() {
-		if reports := c.trialReports(task); err == nil || len(reports) > 0 || c.status.Replaces != crashed {
+		if err == nil || len(reports) != 1 || !reports[0].Requested || !reports[0].Dialled || c.status.Replaces != crashed {
 			t.Errorf("a second dial gave error %v, the reports are %+v, and the status is %+v", err, reports, c.status)
 		}
 	})
