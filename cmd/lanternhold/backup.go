@@ -15,6 +15,8 @@ import (
 
 // gapsFlag is for the last copy that is left, and for a cluster that was restored from one.
 type gapsFlag struct {
+	// AllowGaps saves what an incomplete backup has, a gain that was not measured. It is off because acknowledged history is then
+	// missing. Give it only if there is no whole backup. See journal/bugs/F04-backup-through-full-disk.md.
 	AllowGaps bool `help:"Accept a backup that lacks some of its history, and say what that is."`
 }
 

@@ -22,6 +22,8 @@ const (
 // Settings is the part of the operator's rules that no shard needs.
 type Settings struct {
 	// MovingIn turns "unknown passkey" and "unregistered torrent" into "try again".
+	// That keeps members' tools from deleting torrents, a gain that was not measured. It is off because it
+	// hides true refusals. Set it for a move; a restore does so itself. See journal/moving-in-rules.md.
 	MovingIn bool `json:"moving_in"`
 	Multipliers
 	// Clients lists the allowed peer id prefixes. An empty list allows all.
@@ -29,6 +31,7 @@ type Settings struct {
 	// DeniedClients lists the prefixes that are refused, even if they are allowed.
 	DeniedClients []string `json:"denied_clients"`
 	// BestMultiplier has the largest upload and the smallest download percentage win, where they would be multiplied.
+	// It gains only agreement with UNIT3D's tracker, and is off because other sites multiply. That site's bridge turns it on. See journal/bridge.md.
 	BestMultiplier bool `json:"-"`
 	// intervalFallsAtMs is when model.Policy.ShorterIntervalMs takes the place of the interval, or zero.
 	intervalFallsAtMs int64
@@ -38,6 +41,8 @@ type Settings struct {
 	// earlier ones, so those do not trip the switch again.
 	ResumedAtMs int64 `json:"convictions_resumed_at"`
 	// Loading turns every answer into "try again", since the rules and the peers may be incomplete. It ends with MovingIn.
+	// Without it 40 of 40 seeders that came early lost their last upload. It is off because nobody is served
+	// meanwhile. Set it for a move that imports peers. See journal/bugs/F88-the-move-serves-too-early.md.
 	Loading bool `json:"loading"`
 }
 

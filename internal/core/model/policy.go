@@ -32,10 +32,15 @@ type Policy struct {
 	Members           int64       `json:"members"`
 	Enforcement       Enforcement `json:"enforcement"`
 	ConvictionsPaused bool        `json:"convictions_paused"`
-	AutomaticBans     bool        `json:"automatic_bans"`
+	// AutomaticBans spares staff the approval of each ban, a gain that was not measured. It is off because
+	// the bound on false convictions rests on assumptions. Turn it on once staff have checked enough
+	// of the site's own cases. See journal/conviction.md and journal/operator-walk.md.
+	AutomaticBans bool `json:"automatic_bans"`
 	// PeersPerMember limits one member's live peers on one torrent.
 	PeersPerMember int64 `json:"peers_per_member"`
 	// HeldExpiryMs forfeits bytes that were held this long. Zero keeps them held.
+	// It closes old cases, a gain that was not measured. It is off because late backing cannot pay forfeited
+	// bytes. Set it if the site wants a last date for held bytes. See journal/late-backing.md.
 	HeldExpiryMs int64 `json:"held_expiry_ms"`
 	// InputsKeptMs is how long a finalized window can be replayed.
 	InputsKeptMs int64 `json:"inputs_kept_ms"`
@@ -44,8 +49,11 @@ type Policy struct {
 	// CompactHistory has the shards store history in the packed formats, and send
 	// seeding time less often. The first release lacks it, so a cluster of that
 	// release turns it on once every node is upgraded. It is never turned off.
+	// It takes a day's history from 2.1 GB to 0.9, and is on in every later cluster. See journal/disk-a-day.md.
 	CompactHistory bool `json:"compact_history"`
-	// TransferFeed has the member shards keep transfers for the feed.
+	// TransferFeed has the member shards keep transfers for the feed, which give a site its totals by
+	// member and torrent. It is off because they take a week of disk, whose size was not measured. Turn it
+	// on for a consumer that keeps such totals; a bridge does so itself. See journal/peer-changes.md.
 	TransferFeed bool `json:"transfer_feed"`
 	// Level is the feature level, or zero for Level1. See Has.
 	Level Level `json:"feature_level,omitempty"`

@@ -79,7 +79,9 @@ type PeerAddress struct {
 
 // Port is a public port.
 type Port struct {
-	Listen      string `toml:"listen"`
+	Listen string `toml:"listen"`
+	// TLS hides passkeys and tokens, at about 400 µs of processor time an announce. It is off because it needs the
+	// operator's certificate. Set it on every port that others can reach. See journal/tls-process.md.
 	TLSCertFile string `toml:"tls_cert_file" comment:"Set both files to serve TLS. They are read again when they change."`
 	TLSKeyFile  string `toml:"tls_key_file"`
 }
@@ -87,7 +89,11 @@ type Port struct {
 // Announce is the announce port.
 type Announce struct {
 	Port
-	PlainListen    string         `toml:"plain_listen,omitempty" comment:"A second address that serves plain HTTP, where listen serves TLS."`
+	// PlainListen keeps serving torrents whose URL is http://, a gain that was not measured. It is off because
+	// passkeys then travel in the clear. Set it while members move to HTTPS. See journal/tls-process.md.
+	PlainListen string `toml:"plain_listen,omitempty" comment:"A second address that serves plain HTTP, where listen serves TLS."`
+	// TrustedProxies gives members behind a proxy their own addresses, a gain that was not measured. It is empty because
+	// anyone can send such a header. List the site's own proxies, if it has any. See journal/moving-in-rules.md.
 	TrustedProxies []netip.Prefix `toml:"trusted_proxies" comment:"Networks, such as \"10.0.0.5/32\", whose connections may name the client in X-Forwarded-For."`
 }
 
