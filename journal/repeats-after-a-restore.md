@@ -13,5 +13,5 @@ Figures by torrent were cut by that same total, which put bytes on the wrong tor
 Only the last was built. At a member's first transfer after a restore, each entry of its log that is as late as that transfer, or past its totals, becomes an advance on its torrent.
 Transfers pay advances off before they are written. Repeats and recounted bytes are then one case.
 
-The log has a row for each transfer that moves bytes or a snatch, for three days. If one peer in twenty moves bytes in an interval, that is about ten million rows a day at
-2 million peers, by calculation; it was not measured. Transfers with only seeding time are no longer written at all. What the log no longer has becomes an advance on any torrent, as before.
+The log has a row for each transfer that moves bytes, a snatch or seeding time, for three days. If one peer in twenty moves bytes in an interval, that is about ten million rows a day at
+2 million peers, by calculation; it was not measured. Seeding time adds about three million. What the log no longer has becomes an advance on any torrent, as before.

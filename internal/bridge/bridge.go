@@ -54,6 +54,7 @@ type Bridge struct {
 	site      Site
 	reconcile reconciler
 	wake      chan struct{}
+	backlog   backlog
 	unwritten unwrittenNotes
 	warned    sync.Map
 	// restored is set when the feed says that the cluster was restored from a backup, and so may lack what it was sent.

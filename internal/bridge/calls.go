@@ -51,6 +51,7 @@ func (b *Bridge) serveCalls(ctx context.Context, listener net.Listener) error {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var calls sync.WaitGroup
 	defer calls.Wait()
+	calls.Go(func() { b.backlog.watch(ctx) })
 	slots := make(chan struct{}, callsMax)
 	for {
 		conn, err := listener.Accept()
@@ -81,11 +82,19 @@ func (b *Bridge) serveCall(ctx context.Context, conn net.Conn) {
 	if errors.Is(err, io.EOF) {
 		return // it only looked whether anyone listens
 	}
+	var body []byte
 	if err == nil {
-		reply, err = b.site.Answer(request.WithContext(ctx))
-		_ = request.Body.Close() // reads the rest, without which closing would reset the connection
-	} else {
+		body, err = io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+	}
+	switch {
+	case err != nil:
 		err = BadCall("this is no HTTP request of at most %d bytes", callBytesMax)
+	case b.backlog.givenUp(conn):
+		err = errors.New("the site gave the call up while it waited, so its tables count instead")
+		b.ReconcileSoon()
+	default:
+		reply, err = b.site.Answer(request.WithContext(ctx))
 	}
 	if refusal, refused := errors.AsType[*client.Error](err); refused {
 		reply = Reply{refusal.Status, []byte(refusal.Message)}

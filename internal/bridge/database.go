@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 )
 
@@ -99,14 +100,17 @@ type Querier interface {
 	QueryContext(ctx context.Context, query string, values ...any) (*sql.Rows, error)
 }
 
-// Each calls scan for each row of a query.
+// Each calls scan for each row of a query. It logs and passes over one with a Binary of the wrong length.
 func Each(ctx context.Context, db Querier, query string, scan func(*sql.Rows) error, values ...any) error {
 	rows, err := db.QueryContext(ctx, query, values...)
 	if err != nil {
 		return err
 	}
 	for err == nil && rows.Next() {
-		err = scan(rows)
+		if err = scan(rows); errors.Is(err, errLength) {
+			slog.Warn("a row of the site is passed over", "error", err)
+			err = nil
+		}
 	}
 	return errors.Join(err, rows.Err(), rows.Close())
 }
@@ -114,8 +118,12 @@ func Each(ctx context.Context, db Querier, query string, scan func(*sql.Rows) er
 // All returns the rows of a query. fields says where the columns of one go.
 func All[T any](ctx context.Context, db Querier, query string, fields func(*T) []any, values ...any) (all []T, _ error) {
 	err := Each(ctx, db, query, func(rows *sql.Rows) error {
-		all = append(all, *new(T))
-		return rows.Scan(fields(&all[len(all)-1])...)
+		var row T
+		err := rows.Scan(fields(&row)...)
+		if err == nil {
+			all = append(all, row)
+		}
+		return err
 	}, values...)
 	return all, err
 }
@@ -140,6 +148,8 @@ func (b *Bridge) ColumnOrEmpty(ctx context.Context, table, column string) (strin
 	return fmt.Sprintf("COALESCE(%s.%s, '')", table, column), nil
 }
 
+var errLength = errors.New("wrong length")
+
 // Binary scans a column of exactly as many bytes, such as an info hash.
 type Binary []byte
 
@@ -147,7 +157,7 @@ type Binary []byte
 func (b Binary) Scan(column any) error {
 	raw, _ := column.([]byte)
 	if len(raw) != len(b) {
-		return fmt.Errorf("has %d bytes, not %d", len(raw), len(b))
+		return fmt.Errorf("%w: %x has %d bytes, not %d", errLength, raw, len(raw), len(b))
 	}
 	copy(b, raw)
 	return nil

@@ -87,7 +87,9 @@ func (b *Bridge) endGhosts(tx *Tx) (found bool) {
 		scanned, activePeers, ghostsMax), func(rows *sql.Rows) error {
 		var p PeerChange
 		err := rows.Scan(&p.SiteID, &p.Member, Binary(p.PeerID[:]), &p.MemberActive)
-		peers = append(peers, p)
+		if err == nil {
+			peers = append(peers, p)
+		}
 		return err
 	})
 	tx.each(fmt.Sprintf("SELECT torrent FROM (%s) shown WHERE NOT %s0) LIMIT %d", countedTorrents, scanned, ghostsMax), func(rows *sql.Rows) error {
@@ -108,6 +110,6 @@ func latestCounts(swarms []SwarmChange) []SwarmChange {
 
 // StageCounts fills the table lanternhold_counts.
 func StageCounts(tx *Tx, swarms []SwarmChange) {
-	Stage(tx, "lanternhold_counts", "torrent BIGINT UNSIGNED, seeders INT, leechers INT, snatches BIGINT", swarms,
-		func(s *SwarmChange) []any { return []any{s.SiteID, s.Seeders, s.Leechers, s.Snatches} })
+	Stage(tx, "lanternhold_counts", "torrent BIGINT UNSIGNED, seeders INT, leechers INT", swarms,
+		func(s *SwarmChange) []any { return []any{s.SiteID, s.Seeders, s.Leechers} })
 }

@@ -21,12 +21,12 @@ const (
 	// trimmedRowsMax is more than a page adds.
 	trimmedRowsMax = 100_000
 
-	riseColumns = "claimed, downloaded, awarded, charged, doubted, snatches"
-	riseTypes   = "claimed BIGINT, downloaded BIGINT, awarded BIGINT, charged BIGINT, doubted BIGINT, snatches BIGINT"
+	riseColumns = "claimed, downloaded, awarded, charged, doubted, snatches, seeded"
+	riseTypes   = "claimed BIGINT, downloaded BIGINT, awarded BIGINT, charged BIGINT, doubted BIGINT, snatches BIGINT, seeded BIGINT"
 )
 
 // rise is what a transfer adds to the site's tables, in the order of riseColumns. The first totalsCount are Amounts.
-type rise [6]int64
+type rise [7]int64
 
 const totalsCount = 4
 
@@ -34,18 +34,18 @@ func (a Amounts) rise() rise { return rise{a.Claimed, a.Downloaded, a.Awarded, a
 
 func (t *Transfer) rise() rise {
 	r := t.Amounts.rise()
-	if r[4] = t.JudgedHeld; t.Snatched {
+	if r[4], r[6] = t.JudgedHeld, t.SeededMs; t.Snatched {
 		r[5] = 1
 	}
 	return r
 }
 
 func (t *Transfer) setRise(r rise) {
-	t.Amounts, t.JudgedHeld, t.Snatched = Amounts{r[0], r[1], r[2], r[3]}, r[4], r[5] > 0
+	t.Amounts, t.JudgedHeld, t.Snatched, t.SeededMs = Amounts{r[0], r[1], r[2], r[3]}, r[4], r[5] > 0, r[6]
 }
 
-func (r *rise) targets() []any { return []any{&r[0], &r[1], &r[2], &r[3], &r[4], &r[5]} }
-func (r *rise) values() []any  { return []any{r[0], r[1], r[2], r[3], r[4], r[5]} }
+func (r *rise) targets() []any { return []any{&r[0], &r[1], &r[2], &r[3], &r[4], &r[5], &r[6]} }
+func (r *rise) values() []any  { return []any{r[0], r[1], r[2], r[3], r[4], r[5], r[6]} }
 
 // position orders a member's totals.
 func (r *rise) position() int64 { return model.Add(model.Add(r[0], r[1]), model.Add(r[2], r[3])) }

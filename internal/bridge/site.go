@@ -154,6 +154,7 @@ type Transfer struct {
 	AtMs     int64  `json:"at"`
 	Snatched bool   `json:"snatched"`
 	Amounts
+	SeededMs int64 `json:"seeded_ms"`
 	// JudgedHeld is the change in the bytes that verdicts left held.
 	JudgedHeld   int64   `json:"doubted"`
 	MemberTotals Amounts `json:"member_totals"`

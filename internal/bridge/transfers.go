@@ -9,6 +9,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
+// seedingSince is the mark of the upgrade from the first tables. Their bridge has written the seeding time up to then.
+const seedingSince = "seeding_since"
+
 // refusedID is the transfer's own, since none takes the place of another.
 func (t *Transfer) refusedID() string {
 	if t.Refused == "" {
@@ -71,15 +74,19 @@ func attribute(tx *Tx, transfers []Transfer) (attributed []Transfer) {
 }
 
 // StageTransfers fills the table lanternhold_transfers with one row for each member and
-// torrent. Its time at is in Unix seconds, and snatched_at is null without a snatch.
+// torrent. Its times are in Unix seconds, and snatched_at is null without a snatch.
 func StageTransfers(tx *Tx, transfers []Transfer) {
 	type key struct{ member, torrent uint64 }
 	var sums []Transfer
-	positions, snatchedAt := map[key]int{}, map[key]any{}
+	positions, snatchedAt, seededAt := map[key]int{}, map[key]any{}, map[key]int64{}
+	sinceMs := tx.mark(seedingSince, "")
 	for _, t := range transfers {
 		k := key{t.Member, t.SiteID}
 		if t.Snatched {
 			snatchedAt[k] = t.AtMs / 1000
+		}
+		if t.SeededMs = min(t.SeededMs, max(0, t.AtMs-sinceMs)); t.SeededMs > 0 {
+			seededAt[k] = t.AtMs / 1000
 		}
 		i, seen := positions[k]
 		if !seen {
@@ -87,11 +94,13 @@ func StageTransfers(tx *Tx, transfers []Transfer) {
 			continue
 		}
 		s := &sums[i]
+		s.SeededMs += t.SeededMs
 		s.Amounts = Amounts{model.Add(s.Claimed, t.Claimed), model.Add(s.Downloaded, t.Downloaded), model.Add(s.Awarded, t.Awarded), model.Add(s.Charged, t.Charged)}
 	}
 	Stage(tx, "lanternhold_transfers", `member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, at BIGINT, snatched_at BIGINT,
-		claimed BIGINT, downloaded BIGINT, awarded BIGINT, charged BIGINT`, sums, func(t *Transfer) []any {
-		return []any{t.Member, t.SiteID, t.AtMs / 1000, snatchedAt[key{t.Member, t.SiteID}], t.Claimed, t.Downloaded, t.Awarded, t.Charged}
+		claimed BIGINT, downloaded BIGINT, awarded BIGINT, charged BIGINT, seeded_ms BIGINT, seeded_at BIGINT`, sums, func(t *Transfer) []any {
+		k := key{t.Member, t.SiteID}
+		return []any{t.Member, t.SiteID, t.AtMs / 1000, snatchedAt[k], t.Claimed, t.Downloaded, t.Awarded, t.Charged, t.SeededMs, seededAt[k]}
 	})
 }
 
@@ -101,6 +110,9 @@ func StageSnatches(tx *Tx, transfers []Transfer) {
 		slices.DeleteFunc(slices.Clone(transfers), func(t Transfer) bool { return !t.Snatched }),
 		func(t *Transfer) []any { return []any{t.Member, t.SiteID, t.AtMs / 1000} })
 }
+
+// Snatches is a query of each torrent's new snatches, over the table of StageSnatches. They are added, since a restore lowers the tracker's count.
+const Snatches = "(SELECT torrent, COUNT(*) AS rise FROM lanternhold_snatches GROUP BY torrent)"
 
 // Balances is a query of the change in each torrent's upload less its download, over the
 // table of StageTransfers.

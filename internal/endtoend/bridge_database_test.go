@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/api"
 )
 
 func (b *bridged) download(member, torrent int, bytes int64) {
@@ -126,7 +128,8 @@ func TestTheBridgesFirstTablesAreBroughtUpToDate(t *testing.T) {
 	b.download(1, 1, 1000)
 	b.await(b.totals, "1 0 1000")
 	bridge.kill()
-	b.exec(`DROP TABLE lanternhold_calls, lanternhold_marks, lanternhold_written, lanternhold_advanced, lanternhold_rewinding, lanternhold_refused, lanternhold_scanned;
+	b.exec(`DROP TABLE lanternhold_calls, lanternhold_marks, lanternhold_written, lanternhold_advanced, lanternhold_rewinding, lanternhold_refused, lanternhold_scanned,
+		lanternhold_seeded;
 		CREATE TABLE lanternhold_calls (subject VARBINARY(100) PRIMARY KEY, at BIGINT NOT NULL);
 		ALTER TABLE lanternhold_totals DROP deferred_later; UPDATE lanternhold_state SET version = 1`)
 	b.download(1, 1, 3000)
@@ -134,4 +137,35 @@ func TestTheBridgesFirstTablesAreBroughtUpToDate(t *testing.T) {
 	b.await(b.totals, "1 0 3000")
 	b.await("SELECT Balance FROM torrents_leech_stats", "-3000")
 	b.awaitPass()
+}
+
+func TestAWriteOfTheSiteInTheMiddleOfAPageIsNoDeadlock(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	b.exec("CREATE TRIGGER slow AFTER INSERT ON history FOR EACH ROW DO SLEEP(2)")
+	b.moveIn()
+	b.announce(peer{member: 1, hash: id20(1)})
+	b.await("SELECT COUNT(*) FROM information_schema.processlist WHERE state = 'User sleep'", "1")
+	b.exec("UPDATE torrents SET free = 100 WHERE id = 1")
+	b.await("SELECT seeders, free FROM torrents", "1 100")
+}
+
+func TestSeedTimeWhileNoBridgeRanIsWritten(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	bridge := b.moveIn()
+	b.download(1, 1, 0)
+	b.await("SELECT seedtime FROM history", "0")
+	bridge.kill()
+	for _, event := range []string{"completed", "", "", "stopped"} {
+		time.Sleep(time.Second)
+		b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: event})
+	}
+	var seededMs int64
+	b.awaitMember(1, func(m api.Member) bool {
+		seededMs = m.SeededMs
+		return seededMs >= 2000
+	})
+	b.startBridge()
+	b.await("SELECT seedtime FROM history", fmt.Sprint(seededMs/1000))
 }

@@ -3,11 +3,15 @@
 package endtoend_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -151,6 +155,7 @@ func TestUnusableRowsHoldUpNoOthers(t *testing.T) {
 	t.Parallel()
 	b := newSmallSite(t, unit3dSite, 2)
 	b.exec("INSERT INTO blacklist_clients VALUES ('-XL'), ('A pasted user agent, which is too long'), (' '), (x'ff')")
+	b.exec(b.addTorrent, 3, "abcd", 1)
 	b.moveIn()
 	b.requireAPI("/v1/policy", `"denied_clients":["-XL"]`)
 	b.exec("UPDATE users SET passkey = '' WHERE id = 1")
@@ -176,4 +181,31 @@ func TestNobodyIsServedUntilThePeersAreLoaded(t *testing.T) {
 		}
 	}
 	b.announce(peer{member: 1, hash: id20(1)})
+}
+
+func TestACallThatTheSiteGaveUpIsNotMade(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	bridge := b.moveIn()
+	must(t, bridge.command.Process.Signal(syscall.SIGSTOP))
+	time.Sleep(3 * time.Second)
+	conn, err := net.Dial("tcp", b.calls)
+	must(t, err)
+	defer conn.Close()
+	_, err = fmt.Fprintf(conn, "GET /%s/update?action=remove_user&passkey=%s HTTP/1.1\r\n\r\n", siteKey, passkey(1))
+	must(t, errors.Join(err, conn.(*net.TCPConn).CloseWrite(), bridge.command.Process.Signal(syscall.SIGCONT)))
+	_, _ = io.ReadAll(conn) // the bridge is done with it, one way or the other
+	b.requireAPI("/v1/members/1", `"disabled":false`)
+}
+
+func TestAClientListThatIsSavedAfterItsCallTakesEffect(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	b.bridgeOption = []string{"--reconcile-every", "1h"}
+	b.moveIn()
+	b.exec("INSERT INTO blacklist_clients VALUES ('-XL')")
+	b.makeCalls("/announce/"+siteKey+"/", []siteCall{{request: "DELETE blacklisted-agents"}})
+	b.awaitAPI("/v1/policy", `"denied_clients":["-XL"]`)
+	b.exec("DELETE FROM blacklist_clients")
+	b.awaitAPI("/v1/policy", `"denied_clients":[]`)
 }

@@ -37,6 +37,38 @@ func TestARestoreRepeatsNoSnatchAndLoadsWhatWasJustCalledAbout(t *testing.T) {
 	b.await("SELECT COUNT(*), (SELECT Expired FROM users_freeleeches) FROM xbt_snatched", "1 0")
 }
 
+func TestSnatchesAfterARestoreAddToThoseThatItLacks(t *testing.T) {
+	count := map[string]string{"gazelle": "SELECT MAX(Snatched) FROM torrents_leech_stats", "unit3d": "SELECT MAX(times_completed) FROM torrents"}
+	forBothSites(t, func(t *testing.T, f family) {
+		b := newSmallSite(t, f, 2)
+		bridge := b.moveIn()
+		snatch := func(member int) {
+			b.download(member, 1, 0)
+			b.announce(peer{member: member, hash: id20(1), downloaded: torrentBytes, event: "completed"})
+			b.await(count[f.name], fmt.Sprint(member))
+		}
+		file := b.backUp()
+		snatch(1)
+		b.restore(file, bridge)
+		snatch(2)
+	})
+}
+
+func TestARestoreLeavesNothingPendingThatItLacks(t *testing.T) {
+	t.Parallel()
+	const pending = "SELECT COUNT(*) FROM lanternhold_totals WHERE pending > 0"
+	b := newBridged(t, gazelleSite, local.Options{Nodes: 1})
+	b.addMembers(2)
+	b.exec(b.addTorrent, 1, fmt.Sprintf("%x", id20(1)), int64(torrentBytes))
+	bridge := b.moveIn()
+	file := b.backUp()
+	b.trade(0, "started")
+	b.trade(1000, "")
+	b.await(pending, "1")
+	b.restore(file, bridge)
+	b.await(pending, "0")
+}
+
 func TestARestoreLeavesEachTorrentItsOwnBytes(t *testing.T) {
 	t.Parallel()
 	const history = "SELECT actual_downloaded FROM history ORDER BY torrent_id"

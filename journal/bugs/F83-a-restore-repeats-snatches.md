@@ -6,6 +6,6 @@
 
 **Cause.** The feed sends its last day again. The bridge cut the repeated bytes, but not the snatches or the held bytes.
 
-**Fix.** All six figures of a transfer are netted against what was written for its torrent. Two snatches of one member and torrent in one page now make two rows too. See [repeats after a restore](../repeats-after-a-restore.md), which has the cost.
+**Fix.** All figures of a transfer are netted against what was written for its torrent. Two snatches of one member and torrent in one page now make two rows too. See [repeats after a restore](../repeats-after-a-restore.md), which has the cost.
 
 **Test.** `TestARestoreRepeatsNoSnatchAndLoadsWhatWasJustCalledAbout`.

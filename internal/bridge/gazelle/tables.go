@@ -136,7 +136,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 func (*Site) WriteCounts(tx *bridge.Tx, swarms []bridge.SwarmChange) {
 	bridge.StageCounts(tx, swarms)
 	tx.Exec(`UPDATE lanternhold_counts c STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = c.torrent
-		SET t.Seeders = c.seeders, t.Leechers = c.leechers, t.Snatched = GREATEST(t.Snatched, c.snatches)`)
+		SET t.Seeders = c.seeders, t.Leechers = c.leechers`)
 }
 
 // WriteTransfers implements bridge.Site. Ocelot asks the site to end a token at the snatch,
@@ -148,6 +148,7 @@ func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 	tx.Exec(`UPDATE lanternhold_transfers x STRAIGHT_JOIN users_freeleeches f FORCE INDEX (PRIMARY) ON f.UserID = x.member_id AND f.TorrentID = x.torrent
 		SET f.Downloaded = ` + bridge.Sum("f.Downloaded", "GREATEST(x.downloaded - x.charged, 0)") + `, f.Expired = x.snatched_at IS NOT NULL WHERE NOT f.Expired`)
 	bridge.StageSnatches(tx, transfers)
+	tx.Exec("UPDATE " + bridge.Snatches + " s STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = s.torrent SET t.Snatched = t.Snatched + s.rise")
 	tx.Exec(`INSERT INTO xbt_snatched (uid, fid, tstamp, IP)
 		SELECT member_id, torrent, at, COALESCE((SELECT ip FROM xbt_files_users FORCE INDEX (PRIMARY)
 			WHERE fid = x.torrent AND uid = x.member_id ORDER BY mtime DESC LIMIT 1), '')

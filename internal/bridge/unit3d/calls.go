@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/bridge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -67,8 +68,11 @@ var updates = map[string]func(*call) error{
 	"groups": (*call).readTables, "blacklisted-agents": (*call).readTables, "config/reload": (*call).readTables,
 }
 
+// readTables does so again a little later, since the site may call before it commits.
 func (c *call) readTables() error {
-	c.ReconcileSoon()
+	for _, after := range []time.Duration{0, 2 * time.Second, 15 * time.Second} {
+		time.AfterFunc(after, c.ReconcileSoon)
+	}
 	return nil
 }
 

@@ -24,6 +24,12 @@ var now = timestamp("UNIX_TIMESTAMP()")
 const known = " STRAIGHT_JOIN users u FORCE INDEX (PRIMARY) ON u.id = x.member_id " +
 	"STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = x.torrent LEFT JOIN `groups` g FORCE INDEX (PRIMARY) ON g.id = u.group_id"
 
+// lockTorrents takes at once the locks that the counts will need. With the shared ones that the joins and
+// foreign keys take, a write of the site that came in between would end in a deadlock.
+func lockTorrents(tx *bridge.Tx, staged string) {
+	tx.Exec("SELECT COUNT(*) FROM " + staged + " x STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = x.torrent FOR UPDATE")
+}
+
 // WritePeers implements bridge.Site.
 func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	bridge.Stage(tx, "lanternhold_peers", `member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, peer BINARY(20), address VARBINARY(16), listens INT,
@@ -34,7 +40,9 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 				p.Active, p.MemberActive, p.MemberSeeding, p.Announces, p.LastAtMs / 1000,
 			}
 		})
-	at, announced := timestamp("x.at"), " FROM lanternhold_peers x"+known+" WHERE x.announces > 0 ORDER BY x.n"
+	lockTorrents(tx, "lanternhold_peers")
+	openSeedTimes(tx, "lanternhold_peers")
+	at, announced := timestamp("x.at"), " FROM lanternhold_peers x"+known+seededOf+" WHERE x.announces > 0 ORDER BY x.n"
 	tx.Exec("INSERT INTO peers (user_id, torrent_id, peer_id, ip, port, agent, uploaded, downloaded, `left`, seeder, active, visible, created_at, updated_at)" + `
 		SELECT x.member_id, x.torrent, x.peer, IF(x.address = '', x'00000000', x.address), x.listens, x.client, x.up, x.down, x.lacking, x.lacking = 0, x.live, x.live, ` +
 		at + ", " + at + announced + `
@@ -46,7 +54,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	tx.Exec(`INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at)
 		SELECT x.member_id, x.torrent, x.client, x.up, x.down, x.any_seeding OR x.lacking = 0, x.any_live, COALESCE(g.is_immune, 0), `+at+", "+at+announced+`
 		ON DUPLICATE KEY UPDATE
-			history.seedtime = history.seedtime + IF(history.seeder AND history.active AND x.lacking = 0 AND `+gap+` BETWEEN 1 AND ? - 1, `+gap+`, 0),
+			history.seedtime = history.seedtime + IF(history.seeder AND history.active AND x.lacking = 0 AND x.at > s.through AND `+gap+` BETWEEN 1 AND ? - 1, `+gap+`, 0),
 			history.agent = IF(x.client = '', history.agent, x.client), history.client_uploaded = x.up, history.client_downloaded = x.down,
 			history.seeder = x.any_seeding OR x.lacking = 0, history.active = x.any_live, history.immune = history.immune AND COALESCE(g.is_immune, 0),
 			history.updated_at = GREATEST(COALESCE(history.updated_at, `+at+"), "+at+")", seedGapSecMax)
@@ -61,14 +69,16 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 func (*Site) WriteCounts(tx *bridge.Tx, swarms []bridge.SwarmChange) {
 	bridge.StageCounts(tx, swarms)
 	tx.Exec(`UPDATE lanternhold_counts c STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = c.torrent
-		SET t.seeders = c.seeders, t.leechers = c.leechers, t.times_completed = GREATEST(t.times_completed, c.snatches), t.updated_at = ` + now + `
-		WHERE t.seeders <> c.seeders OR t.leechers <> c.leechers OR t.times_completed < c.snatches`)
+		SET t.seeders = c.seeders, t.leechers = c.leechers, t.updated_at = ` + now + `
+		WHERE t.seeders <> c.seeders OR t.leechers <> c.leechers`)
 }
 
 // WriteTransfers implements bridge.Site. It leaves updated_at and active alone, or credit
 // that is released later would put off a hit-and-run warning.
 func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 	bridge.StageTransfers(tx, transfers)
+	lockTorrents(tx, "lanternhold_transfers")
+	openSeedTimes(tx, "lanternhold_transfers")
 	tx.Exec(`INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at,
 			uploaded, actual_uploaded, downloaded, actual_downloaded, completed_at)
 		SELECT x.member_id, x.torrent, '', 0, 0, 0, 0, COALESCE(g.is_immune, 0), ` + timestamp("x.at") + ", " + timestamp("x.at") + `,
@@ -80,4 +90,8 @@ func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 			history.completed_at = COALESCE(history.completed_at, ` + utc("x.snatched_at") + ")")
 	tx.Exec("UPDATE " + bridge.Balances + " b STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = b.torrent SET t.balance = " +
 		bridge.Sum("COALESCE(t.balance, 0)", "b.rise") + ", t.updated_at = " + now)
+	settleSeedTimes(tx)
+	bridge.StageSnatches(tx, transfers)
+	tx.Exec("UPDATE " + bridge.Snatches + " s STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = s.torrent " +
+		"SET t.times_completed = t.times_completed + s.rise, t.updated_at = " + now)
 }

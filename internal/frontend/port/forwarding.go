@@ -12,7 +12,7 @@ type ProxyFault string
 // The signs. A client can also cause the last two, by sending such a header itself.
 const (
 	NoProxyFault   ProxyFault = ""
-	ProxySilent    ProxyFault = "a trusted proxy sent neither X-Forwarded-For nor X-Real-IP"
+	ProxySilent    ProxyFault = "a trusted proxy sent no address in X-Forwarded-For or X-Real-IP"
 	ProxyUntrusted ProxyFault = "the address forwarded a request, and is not in trusted_proxies"
 	ProxyDisagrees ProxyFault = "another header names a different client than the one that was believed"
 )
@@ -37,6 +37,9 @@ func (f *forwarding) parseHeader(name, value []byte) {
 	switch {
 	case is(name, "X-Forwarded-For"):
 		for item := range bytes.SplitSeq(value, []byte(",")) {
+			if string(bytes.TrimSpace(item)) == "unix:" {
+				continue // nginx's name for another server on its own machine
+			}
 			if addr := parseAddr(item); !f.hasList || !f.server.trusts(addr) {
 				f.relayed = f.relayed || f.hasList && addr != f.listed
 				f.listed, f.hasList = addr, true
@@ -49,7 +52,7 @@ func (f *forwarding) parseHeader(name, value []byte) {
 	}
 }
 
-// client returns the peer's address, which is invalid if a trusted proxy's header is.
+// client returns the peer's address, or the proxy's if that names none.
 func (f *forwarding) client(remote netip.Addr) (netip.Addr, ProxyFault) {
 	addr := f.realIP
 	if f.hasList {
@@ -62,7 +65,7 @@ func (f *forwarding) client(remote netip.Addr) (netip.Addr, ProxyFault) {
 		return remote, ProxyUntrusted
 	case !f.proxied:
 		return remote, NoProxyFault
-	case !named:
+	case !addr.IsValid():
 		return remote, ProxySilent
 	case f.relayed:
 		return addr, ProxyUntrusted

@@ -12,12 +12,11 @@ type headError struct {
 }
 
 var (
-	errTooLong   = &headError{http.StatusRequestURITooLong, "request: longer than 16 KiB"}
-	errNotHTTP   = &headError{http.StatusBadRequest, "request: not HTTP/1.0 or HTTP/1.1"}
-	errMethod    = &headError{http.StatusMethodNotAllowed, "method: must be GET"}
-	errHasBody   = &headError{http.StatusBadRequest, "request: must have no body"}
-	errHost      = &headError{http.StatusBadRequest, "Host: must be given once"}
-	errForwarded = &headError{http.StatusBadRequest, "forwarded address: not an IP address"}
+	errTooLong = &headError{http.StatusRequestURITooLong, "request: longer than 16 KiB"}
+	errNotHTTP = &headError{http.StatusBadRequest, "request: not HTTP/1.0 or HTTP/1.1"}
+	errMethod  = &headError{http.StatusMethodNotAllowed, "method: must be GET"}
+	errHasBody = &headError{http.StatusBadRequest, "request: must have no body"}
+	errHost    = &headError{http.StatusBadRequest, "Host: must be given once"}
 )
 
 // head is what the lines of one request have said so far.
@@ -57,11 +56,8 @@ func (s *Server) parse(x *Exchange) (complete bool, bad *headError) {
 
 func (h *head) finish(x *Exchange) *headError {
 	x.From, x.ProxyFault = h.client(x.remote)
-	switch {
-	case h.hosts > 1 || h.needsHost && h.hosts == 0:
+	if h.hosts > 1 || h.needsHost && h.hosts == 0 {
 		return errHost
-	case h.proxied && !x.From.IsValid():
-		return errForwarded
 	}
 	return nil
 }

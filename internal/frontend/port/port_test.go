@@ -165,7 +165,8 @@ func TestOnlyTrustedProxiesNameTheClient(t *testing.T) {
 	} {
 		dial(t, proxied, "GET / HTTP/1.0\r\n"+headers+"\r\n\r\n").expect(t, 200, want)
 	}
-	dial(t, proxied, "GET / HTTP/1.0\r\nX-Forwarded-For: 192.0.2.1, unknown\r\n\r\n").expect(t, 400, "forwarded address")
+	dial(t, proxied, "GET / HTTP/1.0\r\nX-Forwarded-For: 192.0.2.1, unknown\r\n\r\n").expect(t, 200, "127.0.0.1")
+	dial(t, proxied, "GET / HTTP/1.0\r\nX-Forwarded-For: 192.0.2.1, unix:\r\n\r\n").expect(t, 200, "192.0.2.1")
 
 	// A proxy sends many clients' requests down one connection.
 	conn := dial(t, proxied, "GET /1 HTTP/1.1\r\nHost: h\r\nX-Forwarded-For: 192.0.2.1\r\n\r\nGET /2 HTTP/1.1\r\nHost: h\r\n\r\n")
