@@ -24,14 +24,14 @@ func (b *bridged) update(action string) (status int) {
 	return status
 }
 
-// putUser makes UNIT3D's call for member 1. A new passkey of 0 is none.
-func (b *bridged) putUser(oldPasskey, newPasskey int) {
+// putUser makes UNIT3D's call for member 1, with its first passkey. A new passkey of 0 is none.
+func (b *bridged) putUser(newPasskey int) {
 	b.t.Helper()
 	reset := "null"
 	if newPasskey != 0 {
 		reset = fmt.Sprintf("%q", passkey(newPasskey))
 	}
-	body := fmt.Sprintf(`{"id":1,"group_id":1,"passkey":%q,"new_passkey":%s,"can_download":true}`, passkey(oldPasskey), reset)
+	body := fmt.Sprintf(`{"id":1,"group_id":1,"passkey":%q,"new_passkey":%s,"can_download":true}`, passkey(1), reset)
 	b.makeCalls("/announce/"+siteKey+"/", []siteCall{{request: "PUT users", body: body}})
 }
 
@@ -83,12 +83,12 @@ func TestALateCallBringsNoReplacedPasskeyBack(t *testing.T) {
 	t.Parallel()
 	b := newSmallSite(t, unit3dSite, 1)
 	b.moveIn()
-	b.putUser(1, 11)
-	b.putUser(1, 0) // from a job that read the row before
+	b.putUser(11)
+	b.putUser(0) // from a job that read the row before
 	b.requireAPI("/v1/passkeys/"+passkey(11), `"id":1`)
 	b.exec("UPDATE users SET passkey = '%s'", passkey(12))
 	b.awaitPass()
-	b.putUser(1, 11)
+	b.putUser(11)
 	b.requireAPI("/v1/passkeys/"+passkey(12), `"id":1`)
 }
 
@@ -101,7 +101,7 @@ func TestAPasskeyThatWasNeverSavedIsUndoneThoughNoPassSawItsCall(t *testing.T) {
 	b.exec(b.addMember, 2, passkey(2))
 	pass()
 	b.awaitAPI("/v1/passkeys/"+passkey(2), `"id":2`)
-	b.putUser(1, 11)
+	b.putUser(11)
 	b.exec("UPDATE lanternhold_calls SET at = at - %d", (2 * time.Hour).Milliseconds())
 	pass()
 	b.awaitAPI("/v1/passkeys/"+passkey(1), `"id":1`)
