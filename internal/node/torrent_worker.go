@@ -7,7 +7,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
-	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 // startTorrentWorker runs three loops for one torrent shard, so that a long
@@ -17,7 +16,7 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 	running.Go(func() {
 		var unlisted model.UnlistingNumber
 		n.whileLeading(ctx, shard, "tick", n.period(), func() error {
-			work, err := torrent.Tick.Call(n.cluster, shard, &torrent.TickRequest{})
+			work, err := pipeline.Tick(n.cluster, n.cluster.Barrier, shard)
 			if err == nil {
 				err = n.spreadPolicy(shard, &work.PolicyRevision)
 			}
