@@ -79,7 +79,7 @@ var operations = fsm.NewTable[*Directory](
 	SetFreeleechTokens.op, EndTokenAtSnatch,
 	SetPrivacy, getFilePart, RecordRefusal,
 	Begin, Conclude, ChangeNamedMember.carrying, ChangeNamedTorrent.carrying, RevokeNotedHost.carrying, importWhole,
-	RenewLease, RotateToken.op, RetireHost.op, CopyStanding.op,
+	RenewLease, RenewServedLease, RotateToken.op, RetireHost.op, CopyStanding.op,
 	PresentToken,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
 )

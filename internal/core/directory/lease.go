@@ -100,20 +100,43 @@ func (r *LeaseRequest) Code(c *codec.Coder) {
 // RenewLease is Heartbeat at feature level 2. It grants the lease if it can, and
 // otherwise notes the rival. The caller reads the outcome from the Host.
 var RenewLease = fsm.Command(100, func(d *Directory, at fsm.Stamp, r *LeaseRequest) (codec.Empty, error) {
+	return codec.Empty{}, d.renewLease(at, r, at.AtMs)
+}).Since(model.Level2)
+
+// ServedLeaseRequest is a LeaseRequest whose sender has counted the holder's silence in served time.
+type ServedLeaseRequest struct {
+	LeaseRequest
+	// LapsedAtMs is the holder's LastSeenMs if its lease has run out since, and otherwise zero.
+	LapsedAtMs int64
+}
+
+// Code implements codec.Value.
+func (r *ServedLeaseRequest) Code(c *codec.Coder) {
+	r.LeaseRequest.Code(c)
+	codec.Int(c, &r.LapsedAtMs)
+}
+
+// RenewServedLease is RenewLease at feature level 3, where no outage runs a lease out.
+var RenewServedLease = fsm.Command(200, func(d *Directory, at fsm.Stamp, r *ServedLeaseRequest) (codec.Empty, error) {
+	return codec.Empty{}, d.renewLease(at, &r.LeaseRequest, r.LapsedAtMs)
+}).Since(model.Level3)
+
+// renewLease lets a rival have the lease only if the holder has not been seen after lapsedAtMs.
+func (d *Directory) renewLease(at fsm.Stamp, r *LeaseRequest, lapsedAtMs int64) error {
 	m, err := d.host(r.Host)
 	if err := cmp.Or(err, checkOffer(&r.Offer), checkStatus(&r.Status)); err != nil {
-		return codec.Empty{}, err
+		return err
 	}
 	h := &m.Host
 	if h.Status.Process != r.Status.Process {
 		// A process of the first level cannot name its successor, which is its upgrade.
 		yields := h.Status.Process == r.Status.Replaces || h.Status.Level < r.Status.Level
-		if !yields && m.SeenLately(&d.policy, at.AtMs) {
+		if !yields && (m.SeenLately(&d.policy, at.AtMs) || m.LastSeenMs > lapsedAtMs) {
 			h.RivalAtMs, h.RivalAddr = at.AtMs, netip.Addr{}
 			if len(r.Status.Addrs) > 0 {
 				h.RivalAddr = r.Status.Addrs[0]
 			}
-			return codec.Empty{}, nil
+			return nil
 		}
 		if h.Status.Process != "" { // otherwise it already had the host when the level rose
 			h.LeasedAtMs = at.AtMs
@@ -129,8 +152,8 @@ var RenewLease = fsm.Command(100, func(d *Directory, at fsm.Stamp, r *LeaseReque
 	r.Status.Work = h.Status.Work.Plus(added...)
 	r.Status.Work = r.Status.Work[:min(len(r.Status.Work), kindsMax)]
 	m.LastSeenMs, m.Offer, h.Status = at.AtMs, r.Offer, r.Status
-	return codec.Empty{}, nil
-}).Since(model.Level2)
+	return nil
+}
 
 func checkStatus(s *model.HostStatus) error {
 	const families = 2

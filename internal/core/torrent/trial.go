@@ -39,10 +39,9 @@ func checkTrialReport(report *model.TrialReport) error {
 // assignTrial records a closed audit, and reports whether it stands.
 func (s *Shard) assignTrial(a *model.Assignment) bool {
 	sw := s.swarmOf(a.InfoHash)
-	latest := sw.latestPeer(a.Member)
 	var seeder window.TrialPeer
-	if latest != nil && latest.role == roleSeeder && !s.refusesHost(sw, a.Host) {
-		seeder = trialPeer{shard: s, swarm: sw, peer: latest}
+	if p := s.auditedPeer(sw, a.Member); p != nil && p.role == roleSeeder && !s.refusesHost(sw, a.Host) {
+		seeder = trialPeer{shard: s, swarm: sw, peer: p}
 	}
 	stands, added := s.openBuffer(sw).AssignTrial(a, seeder, s.scene(sw, a.Member), &s.clock, &s.policy)
 	if added {
@@ -176,10 +175,17 @@ type trialPeer struct {
 
 func (t trialPeer) HeardAtMs() int64 { return t.peer.heardAtMs }
 
-func (t trialPeer) Endpoints() []netip.AddrPort {
-	endpoints := t.swarm.appendAddrs(nil, t.peer)
-	if slices.Index(endpoints, t.announced) > 0 {
-		slices.Reverse(endpoints)
+func (t trialPeer) Endpoints() (endpoints []netip.AddrPort) {
+	peers := []*peer{t.peer}
+	if t.shard.policy.Has(model.Level3) {
+		peers = t.shard.auditedSeeders(t.swarm, t.peer.member)
+	}
+	for _, p := range peers {
+		own := t.swarm.appendAddrs(nil, p)
+		if slices.Index(own, t.announced) > 0 {
+			slices.Reverse(own)
+		}
+		endpoints = append(endpoints, slices.DeleteFunc(own, func(e netip.AddrPort) bool { return slices.Contains(endpoints, e) })...)
 	}
 	return endpoints
 }
