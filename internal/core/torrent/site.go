@@ -1,8 +1,6 @@
 package torrent
 
 import (
-	"slices"
-
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -99,12 +97,7 @@ func (s *Shard) peers(request *PeersRequest) (PeersPage, error) {
 			return PeersPage{}, err
 		}
 	case request.Member != 0:
-		for _, sw := range s.sweepQueue {
-			if sw.newestOf(request.Member) != noPeer {
-				swarms = append(swarms, sw)
-			}
-		}
-		slices.SortFunc(swarms, func(a, b *swarm) int { return a.hash.Compare(b.hash) })
+		swarms = s.swarmsOf(request.Member)
 	default:
 		return PeersPage{}, fsm.Refuse(fsm.Invalid, "info_hash or member must be given")
 	}

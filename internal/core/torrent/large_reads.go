@@ -1,0 +1,156 @@
+package torrent
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// These read what is too large for one reply. Nodes below feature level 3 do not know them.
+var (
+	// ListPeers pages through live peers. One that is live throughout is on some page, and may be on two.
+	ListPeers = fsm.Query(180, (*Shard).listPeers).Since(model.Level3)
+
+	readRecordedPart = fsm.Query(181, (*Shard).recordedPart).Since(model.Level3)
+)
+
+// PeerListing selects a torrent's peers or, if Member is set, that member's in the shard.
+type PeerListing struct {
+	Member model.MemberID
+	// InfoHash is the torrent or, for a member, the first that is still to be read.
+	InfoHash model.InfoHash
+	// Unread is how many of the torrent's records are still to be read, or zero for all. They are read from
+	// the last to the first, and a record only ever moves towards the first, so none slips behind the reader.
+	Unread int
+}
+
+// Code implements codec.Value.
+func (l *PeerListing) Code(c *codec.Coder) {
+	l.Member.Code(c)
+	l.InfoHash.Code(c)
+	codec.Int(c, &l.Unread)
+}
+
+// PeerListPage is ListPeers' reply.
+type PeerListPage struct {
+	Peers []Peer
+	Next  *PeerListing // nil after the last page
+}
+
+// Code implements codec.Value.
+func (p *PeerListPage) Code(c *codec.Coder) {
+	codec.Slice(c, &p.Peers)
+	codec.Optional(c, &p.Next)
+}
+
+func (s *Shard) listPeers(r *PeerListing) (page PeerListPage, _ error) {
+	add := func(sw *swarm, p *peer) {
+		described := s.describe(sw, p)
+		described.Addrs = sw.appendAddrs(nil, p)
+		page.Peers = append(page.Peers, described)
+	}
+	if r.Member != 0 {
+		// A page ends between two swarms, since a member has few listed peers in each.
+		for _, sw := range s.swarmsOf(r.Member) {
+			if sw.hash.Compare(r.InfoHash) < 0 {
+				continue
+			}
+			if len(page.Peers) >= PeersPageMax {
+				page.Next = &PeerListing{Member: r.Member, InfoHash: sw.hash}
+				break
+			}
+			for p := range sw.listedPeers(r.Member) {
+				add(sw, p)
+			}
+		}
+		return page, nil
+	}
+	sw := s.swarms[r.InfoHash]
+	if sw == nil {
+		return page, nil
+	}
+	unread := len(sw.peers)
+	if r.Unread > 0 {
+		unread = min(unread, r.Unread)
+	}
+	for ; unread > 0 && len(page.Peers) < PeersPageMax; unread-- {
+		if p := &sw.peers[unread-1]; p.listed() {
+			add(sw, p)
+		}
+	}
+	if unread > 0 {
+		page.Next = &PeerListing{InfoHash: r.InfoHash, Unread: unread}
+	}
+	return page, nil
+}
+
+// swarmsOf returns, by info hash, the swarms in which a member has a record.
+func (s *Shard) swarmsOf(member model.MemberID) (swarms []*swarm) {
+	for _, sw := range s.sweepQueue {
+		if sw.newestOf(member) != noPeer {
+			swarms = append(swarms, sw)
+		}
+	}
+	slices.SortFunc(swarms, func(a, b *swarm) int { return a.hash.Compare(b.hash) })
+	return swarms
+}
+
+// recordedPartBytes passes a link of 100 Mbit/s well within the time that a query has.
+const recordedPartBytes = 8 << 20
+
+type recordedPartRequest struct {
+	RecordedRequest
+	offset uint64
+}
+
+func (r *recordedPartRequest) Code(c *codec.Coder) {
+	r.RecordedRequest.Code(c)
+	codec.Uint(c, &r.offset)
+}
+
+// recordedPart is a stretch of an encoded RecordedPage, with the size and checksum of the whole.
+type recordedPart struct {
+	total, sum uint64
+	bytes      []byte
+}
+
+func (p *recordedPart) Code(c *codec.Coder) {
+	codec.Uint(c, &p.total)
+	codec.Uint(c, &p.sum)
+	codec.Borrowed(c, &p.bytes)
+}
+
+func (s *Shard) recordedPart(r *recordedPartRequest) (recordedPart, error) {
+	page, err := s.recorded(&r.RecordedRequest)
+	whole := codec.Encode(&page)
+	rest := whole[min(r.offset, uint64(len(whole))):]
+	return recordedPart{uint64(len(whole)), uint64(crc32.ChecksumIEEE(whole)), rest[:min(len(rest), recordedPartBytes)]}, err
+}
+
+// ReadRecorded returns Recorded's page, still encoded, however large its last window is.
+// It calls admit before it reads more than one part, and gives up if that fails.
+func ReadRecorded(caller fsm.Caller, shard fsm.Group, request *RecordedRequest, admit func() error) ([]byte, error) {
+	first, err := readRecordedPart.Call(caller, shard, &recordedPartRequest{RecordedRequest: *request})
+	if err != nil || uint64(len(first.bytes)) == first.total {
+		return first.bytes, err
+	}
+	if err := admit(); err != nil {
+		return nil, err
+	}
+	whole := append(make([]byte, 0, first.total), first.bytes...)
+	for uint64(len(whole)) < first.total {
+		part, err := readRecordedPart.Call(caller, shard, &recordedPartRequest{*request, uint64(len(whole))})
+		if err != nil {
+			return nil, err
+		}
+		if part.total != first.total || part.sum != first.sum {
+			return nil, fmt.Errorf("%w: the recorded windows changed while they were read", fsm.ErrUnavailable)
+		}
+		whole = append(whole, part.bytes...)
+	}
+	return whole, nil
+}
