@@ -58,6 +58,7 @@ type round struct {
 	free      []torrent.Candidate
 	crowds    []torrent.Crowd
 	unprobed  []torrent.Candidate
+	needProof []model.InfoHash
 	reserved  map[witnessInSwarm]bool
 	untried   map[model.MemberID]bool
 	// torrents holds those whose pieces a witness can check.
@@ -93,6 +94,7 @@ func (p *Planner) Run(nowMs int64) ([]model.Assignment, error) {
 	if err := cmp.Or(r.lookUpPasskeys(), r.lookUpTorrents()); err != nil {
 		return nil, err
 	}
+	missed = errors.Join(missed, r.noteWitnesses(), r.passOverProved())
 	r.reserved = r.reserveForProbes()
 	for _, t := range r.targets {
 		r.proposeAudits(t)
@@ -123,6 +125,7 @@ func (r *round) survey() (missed error) {
 		}
 		r.surveyed = append(r.surveyed, group)
 		r.account(&reply)
+		r.needProof = append(r.needProof, reply.NeedProof...)
 		r.promising, r.unprobed = append(r.promising, reply.Promising...), append(r.unprobed, reply.Unprobed...)
 		for _, member := range reply.Untried {
 			r.untried[member] = true
@@ -208,7 +211,7 @@ func (r *round) lookUpPasskeys() error {
 }
 
 func (r *round) lookUpTorrents() error {
-	var hashes directory.Hashes
+	hashes := directory.Hashes(slices.Clone(r.needProof))
 	add := func(candidates []torrent.Candidate) {
 		for i := range candidates {
 			hashes = append(hashes, candidates[i].InfoHash)

@@ -26,6 +26,10 @@ type Inputs struct {
 	Audited bool
 	// Storm is set if the swarm has fixed neighbours. Version 1 lacks it.
 	Storm *Storm
+	// Asked lists the members whose possession audits were still open at the seal, and Unauditable is
+	// set if the torrent lacks the file by which pieces are checked. Both are level 3's.
+	Asked       []model.MemberID
+	Unauditable bool
 
 	// Claims arrived during the window and Later after it, each in arrival order.
 	Claims []Claim
@@ -55,6 +59,7 @@ func (in *Inputs) Code(c *codec.Coder) {
 	in.codeHead(c)
 	if in.Policy.CompactHistory {
 		in.pack(c)
+		in.codeLevel3(c)
 		return
 	}
 	codec.Bool(c, &in.ReportsMissing)
@@ -71,6 +76,14 @@ func (in *Inputs) Code(c *codec.Coder) {
 		codec.Slice(c, &in.Missing)
 		codec.Bool(c, &in.Audited)
 		codec.Optional(c, &in.Storm)
+	}
+	in.codeLevel3(c)
+}
+
+func (in *Inputs) codeLevel3(c *codec.Coder) {
+	if in.Policy.Has(model.Level3) {
+		codec.Slice(c, &in.Asked)
+		codec.Bool(c, &in.Unauditable)
 	}
 }
 

@@ -15,7 +15,8 @@ type (
 	PriorList = codec.List[evidence.Prior, *evidence.Prior]
 )
 
-// Priors returns the priors of the members that have a record, in the order asked.
+// Priors returns the members' priors, in the order asked. Below level 3 it leaves out those without a record.
+// From then on they have a newcomer's, so that a missing prior means that the record was unavailable.
 var Priors = fsm.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) {
 	priors := make(PriorList, 0, len(*members))
 	for i, member := range *members {
@@ -23,6 +24,8 @@ var Priors = fsm.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) 
 		if known := s.accounts.load(member, &s.account); known {
 			s.account.Upgrade(s.policy())
 			priors = append(priors, s.account.Prior(member))
+		} else if s.policy().Has(model.Level3) {
+			priors = append(priors, evidence.Prior{Version: evidence.Version2, Member: member})
 		}
 	}
 	return priors, nil

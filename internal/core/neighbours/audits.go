@@ -80,6 +80,17 @@ func (g *Graph) Unaudited(probesMax, trialsMax int, nowMs int64) (probes, trials
 	return probes, trials
 }
 
+// EarlySeeders returns, until the traffic has died down, the first few members that seed without having downloaded.
+func (g *Graph) EarlySeeders() (members []model.MemberID) {
+	const seedersMax = 16 // derived: the scorer takes no more for first seeders
+	for i := 0; i < len(g.nodes) && len(members) < seedersMax && g.traffic.quietMs == 0; i++ {
+		if n := &g.nodes[i]; n.lacks == 0 && n.downloaded == 0 && !n.stopped {
+			members = append(members, g.record.Members[i])
+		}
+	}
+	return members
+}
+
 type claim struct {
 	bytes int64
 	node  uint32

@@ -46,7 +46,7 @@ func inTurn(calls []func()) {
 }
 
 // read returns the members' priors in order of member. Members of a shard that does
-// not answer go without, which the scorer reads as neutral.
+// not answer go without, and the scorer holds what their records could decide.
 func (r *priorReader) read(members []model.MemberID) ([]evidence.Prior, error) {
 	slices.Sort(members)
 	members = slices.Compact(members)
@@ -90,7 +90,7 @@ func (r *priorReader) readShard(shard fsm.Group, members ledger.MemberIDs) (prio
 }
 
 // fitPriors leaves out priors until the rest encode within bytesMax. Those members
-// are scored as neutral, so the priors that record a conviction, a pardon or a failed
+// are scored without a record, so the priors that record a conviction, a pardon or a failed
 // possession audit are the last to go.
 func fitPriors(priors []evidence.Prior, bytesMax int) []evidence.Prior {
 	var scratch []byte

@@ -84,7 +84,7 @@ var table = fsm.NewTable[*Shard](
 	Witness, Tick, fsm.Command(sealCode, (*Shard).seal), Accept, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
 	Spill, Unspill, ReadGauges, ReadRetention,
 	Scrape, Due, fsm.LongQuery(sealedCode, (*Shard).sealedEncoded), Tasks, fsm.Query(recordedCode, (*Shard).recorded),
-	Peers, ReadStats, Survey, FindCandidates, ReadSpend, WitnessHosts,
+	Peers, ReadStats, Survey, FindCandidates, NoteWitnesses, ReadSpend, WitnessHosts,
 	ReadChanges, ReadLeeching, ImportSnatches, ImportOnce,
 	Unlist, NotePasskeyUse, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadProgress,
 )

@@ -10,7 +10,7 @@ import (
 
 const (
 	// A swarm is a storm from the moment at which it has stormLeechers at once, and no more
-	// seeders than leechers. Fitted: in smaller swarms everyone knows everyone anyway.
+	// seeders than leechers. Level 2 counts peers, and level 3 members. Fitted: in smaller swarms everyone knows everyone anyway.
 	stormLeechers = 128
 	// foundersMax is chosen. A swarm with more peers at that moment, as after an upgrade, has
 	// too many connections that nobody recorded.
@@ -29,6 +29,10 @@ func (s *Shard) followStorm(sw *swarm, self int32, uploaded int64) {
 	leechers, seeders := len(sw.lists[roleLeecher]), len(sw.lists[roleSeeder])
 	starts := sw.storm == nil && leechers >= stormLeechers && seeders <= leechers && leechers+seeders <= foundersMax &&
 		sw.size > 0 && s.policy.Has(model.Level2) && !s.plainLists
+	if starts && s.policy.Has(model.Level3) {
+		leechers, seeders = sw.countMembers(roleLeecher), sw.countMembers(roleSeeder)
+		starts = leechers >= stormLeechers && seeders <= leechers
+	}
 	if sw.storm == nil && !starts {
 		return
 	}
@@ -46,6 +50,16 @@ func (s *Shard) followStorm(sw *swarm, self int32, uploaded int64) {
 		founders = append(founders, s.standing(p))
 	}
 	sw.storm = neighbours.New(founders, sw.size, s.policy.IntervalMs, s.clock.NowMs, seed)
+}
+
+// countMembers returns how many members have a listed peer in a role. One may have dozens.
+func (sw *swarm) countMembers(r role) int {
+	members := make([]model.MemberID, 0, foundersMax)
+	for _, i := range sw.lists[r] {
+		members = append(members, sw.peers[i].member)
+	}
+	slices.Sort(members)
+	return len(slices.Compact(members))
 }
 
 func (s *Shard) standing(p *peer) neighbours.Announce {
@@ -116,6 +130,14 @@ func (s *Shard) stormScene(sw *swarm, member model.MemberID, scene *window.Scene
 
 // surveyStorm adds the members of a storm that await a probe or a closed audit.
 func (s *Shard) surveyStorm(sw *swarm, probesMax int, reply *SurveyReply) {
+	if s.policy.Has(model.Level3) {
+		// A first seeder may leave before the probes begin, and is paid only once it has sent a piece.
+		for _, member := range sw.storm.EarlySeeders() {
+			if candidate, ok := s.candidate(sw, member); ok && !candidate.Audited && sw.buffer.MayAskForPiece(member) {
+				reply.Free = append(reply.Free, candidate)
+			}
+		}
+	}
 	probes, trials := sw.storm.Unaudited(probesMax, stormTrialsMax, s.clock.NowMs)
 	reply.Untried = append(reply.Untried, trials...)
 	for _, member := range probes {

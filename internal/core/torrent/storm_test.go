@@ -194,3 +194,22 @@ func TestAStormSnapshotIgnoresLaterAnnouncesAndSeals(t *testing.T) {
 	}
 	s.restart()
 }
+
+func TestPeerIDsOfAFewMembersMakeNoStorm(t *testing.T) {
+	const seeders = 30
+	s := storm{newRig(t, stormIntervalMs)}
+	for member := 1; member <= seeders; member++ {
+		s.says(member, 0, 0)
+	}
+	for _, event := range []model.Event{model.EventStarted, model.EventStopped} {
+		for n := range 128 {
+			a := seeder(1, 100+n%2)
+			a.Left, a.Event, a.PeerID[0], a.PeerID[1] = terms.Size, event, 'x', byte(n)
+			a.Addr = netip.AddrPortFrom(a.Addr.Addr(), uint16(20_000+n))
+			s.mustAnnounce(a)
+		}
+	}
+	if shown := s.shown(200, terms.Size); len(shown) != seeders {
+		t.Errorf("a leecher is shown %d of %d seeders", len(shown), seeders)
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -37,12 +39,27 @@ func (s *Shard) survey(request *SurveyRequest) (SurveyReply, error) {
 		if sw.storm != nil {
 			s.surveyStorm(sw, request.Witnesses, &reply)
 		}
+		if s.policy.Has(model.Level3) && len(reply.NeedProof) < surveyFreeMax && (sw.storm != nil || sw.buffer.HasFreeDownloads()) {
+			reply.NeedProof = append(reply.NeedProof, sw.hash)
+		}
 		if len(reply.Free) < surveyFreeMax {
 			reply.Free = append(reply.Free, s.freeDownloaders(sw, random.below(1<<30))...)
 		}
 	}
 	return reply, err
 }
+
+// NoteWitnesses tells a shard that the site has witnesses, even if none was assigned to it, and
+// names torrents that they cannot audit for want of a file.
+var NoteWitnesses = fsm.Command(160, func(s *Shard, _ fsm.Stamp, unauditable *Hashes) (codec.Empty, error) {
+	s.assignedAtMs = s.clock.NowMs
+	for _, hash := range *unauditable {
+		if sw := s.changing(hash); sw != nil && sw.buffer != nil {
+			sw.buffer.NoteUnauditable()
+		}
+	}
+	return codec.Empty{}, nil
+}).Since(model.Level3)
 
 func (s *Shard) hostLoads() map[model.HostID]HostLoad {
 	loads := map[model.HostID]HostLoad{}
@@ -89,7 +106,7 @@ func (sw *swarm) crowd(sinceMs int64) Crowd {
 }
 
 func (s *Shard) freeDownloaders(sw *swarm, start int) (free []Candidate) {
-	for member := range sw.buffer.FreeDownloaders(start) {
+	for member := range sw.buffer.FreeDownloaders(start, &s.policy) {
 		if slices.ContainsFunc(free, func(c Candidate) bool { return c.Member == member }) {
 			continue
 		}

@@ -49,12 +49,14 @@ type SurveyReply struct {
 	// own shard hears of that only when the window is final.
 	Promising []model.MemberID
 	// Drawn holds seeders drawn at random, and Free members whose recent downloads cost them
-	// nothing and that have not shown that they hold the data.
+	// nothing, or that first seed a storm, and that have not shown that they hold the data.
 	Drawn, Free []Candidate
 	Crowds      []Crowd
 	// Unprobed and Untried hold the members of storms that await a probe, and a closed audit.
 	Unprobed []Candidate
 	Untried  []model.MemberID
+	// NeedProof lists, from level 3, the storms and the swarms with free downloads, whose credit may wait for pieces.
+	NeedProof []model.InfoHash
 }
 
 // Code implements codec.Value.
@@ -67,6 +69,9 @@ func (r *SurveyReply) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Crowds)
 	codec.Slice(c, &r.Unprobed)
 	codec.Slice(c, &r.Untried)
+	if codec.Tail(c, len(r.NeedProof) > 0) {
+		codec.Slice(c, &r.NeedProof)
+	}
 }
 
 // HostLoad counts a witness host's open trials, the tasks that it was lately assigned, and

@@ -100,7 +100,7 @@ func (b *Buffer) Assign(assignment *model.Assignment, scene *Scene, clock *Clock
 	if a.Kind == model.AuditWatch {
 		b.disturb(0, clock.NowMs)
 	}
-	b.audits, b.index = append(b.audits, a), nil
+	b.audits, b.index, b.unauditable = append(b.audits, a), nil, false
 	return true
 }
 

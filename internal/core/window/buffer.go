@@ -34,6 +34,7 @@ type Buffer struct {
 	outcomes     []memberOutcomes // in order of member
 	closed       closedAudits
 	watchTakes   []watchTake
+	unauditable  bool   // see NoteUnauditable
 	index        *index // or nil; no part of a snapshot
 }
 
@@ -59,6 +60,9 @@ func (b *Buffer) Code(c *codec.Coder) {
 		codec.Slice(c, &b.arrears)
 		b.closed.Code(c)
 		codec.Slice(c, &b.watchTakes)
+	}
+	if c.AtLevel(3) {
+		codec.Bool(c, &b.unauditable)
 	}
 	if c.Decoding() && c.Err() == nil {
 		b.moveToColdStore()

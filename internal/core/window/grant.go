@@ -57,6 +57,29 @@ func (b *Buffer) spendTake(session uint64, observations []evidence.Observation) 
 	}
 }
 
+// denyRevokedTakes ends each assigned session of a revoked host with a report of nothing, since
+// no other will come. The scorer thus learns of the take, which the host's members are then paid.
+func (b *Buffer) denyRevokedTakes(clock *Clock, policy *model.Policy) {
+	for _, s := range b.sessions {
+		if !policy.Revokes(s.host) || s.complete() {
+			continue
+		}
+		g := b.grantOf(s.id)
+		if g.takeBytes == 0 {
+			continue
+		}
+		span := model.Period{FromMs: min(s.startMs, clock.NowMs-1), ToMs: clock.NowMs}
+		report := []evidence.Observation{{Session: s.id, Host: s.host, Period: span, Final: true, WantedMs: -1, UnchokedMs: -1}}
+		if g.member != 0 {
+			report = append(report, report[0])
+			report[1].Member = g.member
+		}
+		g.mark(report)
+		b.noteEvidence(span.FromMs+1, clock, policy)
+		b.observations = append(b.observations, report...)
+	}
+}
+
 func (b *Buffer) findGrant(session uint64) (int, bool) {
 	return slices.BinarySearchFunc(b.grants, session, func(g grant, id uint64) int { return cmp.Compare(g.session, id) })
 }

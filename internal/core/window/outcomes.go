@@ -2,7 +2,6 @@ package window
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -45,15 +44,13 @@ func (h *AuditHistory) count(t *evidence.Trial) {
 	}
 }
 
-// samplesMax is how often a downloader that shows no piece is asked for one. An honest
-// leecher may choke the witness, or leave before its next announce.
-const samplesMax = 2
-
 type memberOutcomes struct {
 	AuditHistory
 	closed closedOutcomes
 	member model.MemberID
 	atMs   int64 // of the latest; they expire at the horizon
+	// free is set from level 3 if a sealed claim of the member's had a free download.
+	free bool
 }
 
 func (o *memberOutcomes) Code(c *codec.Coder) {
@@ -64,6 +61,9 @@ func (o *memberOutcomes) Code(c *codec.Coder) {
 	}
 	o.member.Code(c)
 	codec.Int(c, &o.atMs)
+	if c.AtLevel(3) {
+		codec.Bool(c, &o.free)
+	}
 }
 
 func (b *Buffer) findOutcomes(member model.MemberID) (int, bool) {
@@ -93,22 +93,6 @@ func (b *Buffer) countOutcome(t *evidence.Trial, policy *model.Policy) {
 		o.count(t)
 	} else {
 		o.closed.count(t)
-	}
-}
-
-// FreeDownloaders yields, perhaps more than once, the members whose unsealed claims download
-// at no cost, unless they have shown a piece or failed to. It starts at any claim.
-func (b *Buffer) FreeDownloaders(start int) iter.Seq[model.MemberID] {
-	return func(yield func(model.MemberID) bool) {
-		for i := range b.claims.len() {
-			claim := b.claims.at((start + i) % b.claims.len())
-			if claim.DownPercent > 0 || claim.Downloaded == 0 && claim.LeftAfter >= claim.LeftBefore {
-				continue
-			}
-			if h := b.AuditHistory(claim.Member); h.Verified == 0 && h.Sampled < samplesMax && !yield(claim.Member) {
-				return
-			}
-		}
 	}
 }
 

@@ -38,7 +38,7 @@ func (b *Buffer) Draft(window model.Period, clock *Clock, policy *model.Policy) 
 	return &Draft{claims: b.claims.view(), ownClaims: own, observations: b.observations, laterTrials: laterTrials, Inputs: evidence.Inputs{
 		Version: score.Version(policy), Policy: *policy, Window: window, SealedAtMs: clock.NowMs,
 		ReportsMissing: b.reportsMissing(window, policy), Missing: b.missingReports(window, policy),
-		Trials:  trials,
+		Trials: trials, Asked: b.asked(policy), Unauditable: b.unauditable,
 		Outages: slices.Clone(clock.OutagesAfter(sinceMs)), ScorerState: b.scorerState, PreviousMs: b.lastEndMs,
 	}}
 }
@@ -146,6 +146,9 @@ func (s *Sealed) Code(c *codec.Coder) {
 func (b *Buffer) Seal(d *Draft) (witnessed bool) {
 	b.sealed = &Sealed{window: d.Window, Inputs: sync.OnceValue(d.encode), Bytes: d.Bytes()}
 	b.noteArrears(&d.Inputs)
+	if d.Policy.Has(model.Level3) {
+		b.rememberFreeDownloaders(d.ownClaims)
+	}
 	b.claimsTaken += ClaimID(d.ownClaims)
 	b.claims.drop(d.ownClaims)
 	b.trials, b.scorerState, b.evidenceAtMs, b.revisitAtMs, b.lastEndMs = nil, nil, 0, 0, d.Window.ToMs

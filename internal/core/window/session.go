@@ -302,6 +302,9 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 func (b *Buffer) Advance(clock *Clock, policy *model.Policy, silent func(model.HostID)) (watched bool) {
 	b.index = nil
 	level2 := policy.Has(model.Level2)
+	if policy.Has(model.Level3) {
+		b.denyRevokedTakes(clock, policy)
+	}
 	if level2 {
 		b.sessions = slices.DeleteFunc(b.sessions, func(s *session) bool { return !s.complete() && policy.Revokes(s.host) })
 	}

@@ -59,3 +59,30 @@ func TestASurgeLimitsWhatDatalessAccountsGainTogether(t *testing.T) {
 		t.Errorf("they are credited %d of %d bytes", credited, claimed)
 	}
 }
+
+func TestAStormsFirstSeederMustSendAGoodPiece(t *testing.T) {
+	t.Parallel()
+	scenario, err := simulate.Find("storm-usurped")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scenario.Members, scenario.DurationMs = 1000, model.DayMs/4
+	run := floor{honestCredited: 97, fakeCreditedMax: 0.1}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
+	if first := worstFirstSeeder([]*Run{run}); first.percent() < 99 {
+		t.Errorf("the real first seeder got %v", first)
+	}
+}
+
+func TestAStormWithoutWitnessesPaysEverySeeder(t *testing.T) {
+	t.Parallel()
+	scenario, err := simulate.Find("storm-revived")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scenario.Members, scenario.DurationMs = 1000, model.DayMs/4
+	run := floor{honestCredited: 85}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
+	seeders := tallyOf([]*Run{run}, Product, func(m *Member) bool { return m.Case == "old-seeder" })
+	if seeders.real.percent() < 90 {
+		t.Errorf("the seeders have %v of their bytes", seeders.real)
+	}
+}

@@ -40,6 +40,8 @@ type member struct {
 type conduct struct {
 	// abstains keeps it out of the community's ordinary seeding and downloading.
 	abstains bool
+	// precedes has it seed a storm's torrent before the first seeders.
+	precedes bool
 	// junk ends each probe after one block.
 	junk bool
 	// refuses drops a connection, and chokes keeps one but never serves it.

@@ -30,6 +30,11 @@ func (w *world) stormAfter(delayMs int64) {
 		w.after(stormMs, func() { w.network = network{down: w.network.down} })
 		s := w.newSwarm(2*gB, false)
 		s.releasedMs, w.storm = w.nowMs, s
+		for _, m := range w.members {
+			if m.precedes {
+				w.seed(m, s, forever)
+			}
+		}
 		for _, m := range sources {
 			w.seed(m, s, forever)
 		}

@@ -26,6 +26,25 @@ func stormBluffers(w *world) {
 	}
 }
 
+// stormUsurper announces before the first seeders, connects to nobody, and claims a tenth of the storm's traffic.
+func stormUsurper(w *world) {
+	for _, m := range w.cheats("storm-usurper", 1) {
+		m.reachable = false
+		m.conduct = conduct{abstains: true, precedes: true, chokes: always, refuses: always}
+		m.invents = func(p *peer, _ span) int64 {
+			share := min(1, float64(w.nowMs-p.addedMs)/float64(5*minute))
+			return max(0, int64(share*float64(w.percent(10))*float64(p.swarm.Size))-p.run.invented)
+		}
+	}
+}
+
+// oldSeeders has 40 members seed a storm's torrent from its start.
+func oldSeeders(w *world) {
+	for _, m := range w.hardCases("old-seeder", 40) {
+		m.abstains, m.precedes = true, true
+	}
+}
+
 // lateSeeders has 1% of a storm's members bring the data from elsewhere.
 func lateSeeders(w *world) {
 	for _, m := range w.hardCases("late-seeder", w.percent(1)) {

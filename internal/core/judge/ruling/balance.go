@@ -179,6 +179,46 @@ func (b *Balance) ReleaseAt(entry *Entry, bytes, weighted int64) {
 	b.Release(entry, bytes, weighted)
 }
 
+// HeldPart is some held bytes of the window that starts at WindowMs.
+type HeldPart struct{ WindowMs, Bytes int64 }
+
+// ReleaseParts is ReleaseAt, and leaves all other held bytes as old as they are, so that they
+// expire on time. parts says which windows the bytes are from. Any others are taken to be the newest.
+func (b *Balance) ReleaseParts(entry *Entry, bytes, weighted int64, parts []HeldPart) {
+	ages, rest := slices.Clone(b.ages), max(0, min(bytes, b.JudgedHeld()))
+	if weighted < 0 {
+		b.Release(entry, bytes, weighted)
+	} else {
+		b.ReleaseAt(entry, bytes, weighted)
+	}
+	take := func(a *age, most int64) int64 {
+		taken := max(0, min(most, rest, a.bytes))
+		a.bytes, rest = a.bytes-taken, rest-taken
+		return taken
+	}
+	for _, part := range slices.Backward(parts) {
+		for i := range ages {
+			if ages[i].windowMs >= part.WindowMs {
+				part.Bytes -= take(&ages[i], part.Bytes)
+			}
+		}
+	}
+	for i := range slices.Backward(ages) {
+		take(&ages[i], rest)
+	}
+	b.ages = append([]age(nil), slices.DeleteFunc(ages, func(a age) bool { return a.bytes == 0 })...)
+}
+
+// HeldWorth returns JudgedHeld() with its multipliers.
+func (b *Balance) HeldWorth() int64 { return b.judgedHeldWeighted }
+
+// PayHeldWorth awards some of HeldWorth for bytes that were credited at too low a multiplier.
+func (b *Balance) PayHeldWorth(entry *Entry, weighted int64) {
+	weighted = min(weighted, b.judgedHeldWeighted)
+	b.judgedHeldWeighted -= weighted
+	b.Pay(entry, 0, weighted)
+}
+
 // Pay credits bytes that are not yet held, and awards weighted for them.
 func (b *Balance) Pay(entry *Entry, bytes, weighted int64) {
 	weighted = model.Add(b.Awarded, weighted) - b.Awarded

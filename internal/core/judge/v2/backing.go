@@ -24,15 +24,28 @@ type backing struct {
 	dismissed int64
 	// owed is backed, but was not paid because credit was stopped. owedWeighted is its worth.
 	owed, owedWeighted int64
+	// advancedWeighted is what was awarded for advanced. It is kept once weighsAdvances is set, from level 3.
+	advancedWeighted int64
+	weighsAdvances   bool
 }
 
 func (b *backing) code(c *codec.Coder, lifetimeJudged int64) {
 	codec.Near(c, &b.judged, lifetimeJudged)
-	for _, amount := range [...]*int64{&b.unbacked, &b.excused, &b.advanced, &b.explained, &b.unproved, &b.overCap, &b.overSpeed, &b.dismissed, &b.owed} {
+	advanced := b.advanced
+	if b.weighsAdvances && advanced > 0 {
+		advanced = -advanced // no amount is negative, so the sign says that its worth follows
+	}
+	for _, amount := range [...]*int64{&b.unbacked, &b.excused, &advanced, &b.explained, &b.unproved, &b.overCap, &b.overSpeed, &b.dismissed, &b.owed} {
 		codec.Int(c, amount)
 	}
 	if b.owed != 0 {
 		codec.Int(c, &b.owedWeighted)
+	}
+	if c.Decoding() {
+		b.advanced, b.weighsAdvances = max(advanced, -advanced), advanced < 0
+	}
+	if advanced < 0 {
+		codec.Near(c, &b.advancedWeighted, b.advanced)
 	}
 }
 
@@ -46,6 +59,8 @@ type grant struct {
 	claimed int64
 	// backed is the part of claimed to pay, and released is of earlier claims.
 	backed, released int64
+	// repaid is late backing for bytes that the allowance has paid, and is no part of released.
+	repaid int64
 	// unheld is late backing for bytes that are no longer held, and is no part of released.
 	unheld int64
 	// These are what released and unheld are worth.

@@ -52,7 +52,7 @@ func (r *Record) learn(f *evidence.Finding, policy *model.Policy) {
 	r.belief.Learn(f)
 	r.gaps.Observe(f)
 	r.hosts.observe(f, policy)
-	r.takers.observe(f)
+	r.takers.observe(f, policy)
 }
 
 // restsOnRevokedHost is true of a finding that was scored before a revocation, and arrives after it.
@@ -84,7 +84,7 @@ func (r *Record) back(f *evidence.Finding, policy *model.Policy) grant {
 		r.allowance.earned = model.Add(r.allowance.earned, g.backed+g.released)
 	}
 	r.allowance.refund(repaid)
-	g.released -= repaid
+	g.released, g.repaid = g.released-repaid, repaid
 	r.divideRelease(f, &g, unheldBefore)
 	return g
 }
@@ -96,7 +96,12 @@ func (r *Record) creditStopped(policy *model.Policy) bool {
 // pay credits what is backed and what the allowance covers, and holds the rest.
 func (r *Record) pay(out *ruling.Outcome, f *evidence.Finding, g *grant, policy *model.Policy, nowMs int64) {
 	r.payOwed(&out.Later)
-	r.ReleaseAt(&out.Later, g.released, g.releasedWeighted)
+	level3 := policy.Has(model.Level3)
+	if level3 {
+		r.payEarlier(&out.Later, f, g)
+	} else {
+		r.ReleaseAt(&out.Later, g.released, g.releasedWeighted)
+	}
 	r.Judged += g.claimed
 	advanced := r.advance(g.claimed-g.backed, nowMs)
 	believed := g.backed + advanced
@@ -108,7 +113,12 @@ func (r *Record) pay(out *ruling.Outcome, f *evidence.Finding, g *grant, policy 
 	r.Pay(&out.Credit, credited, weighted)
 	r.HoldFrom(f.WindowStartMs, g.claimed-credited, worth(f, g.claimed)-weighted, policy, nowMs)
 	r.noteObserved(f, credited-believed)
-	r.Release(&out.Later, r.advance(r.JudgedHeld(), nowMs), -1)
+	if level3 {
+		r.backing.advancedWeighted = model.Add(r.backing.advancedWeighted, worth(f, believed)-worth(f, g.backed))
+		r.advanceEarlier(&out.Later, nowMs)
+	} else {
+		r.Release(&out.Later, r.advance(r.JudgedHeld(), nowMs), -1)
+	}
 
 	v := &out.Verdict
 	v.Advanced = advanced > 0
@@ -154,6 +164,7 @@ func (r *Record) withhold(out *ruling.Outcome, f *evidence.Finding, g *grant, ma
 	v := &out.Verdict
 	v.Convicted, v.AtBar = r.Standing == ruling.Convicted, r.Standing != ruling.Convicted
 	guilty := v.Convicted && mayConvict
+	r.backing.repayWorth(g.repaid)
 	r.backing.owe(g.backed+g.released, model.Add(worth(f, g.backed), g.releasedWeighted))
 	if forfeited := within(g.unheld, r.Lost()-r.unheld.owed); v.Convicted {
 		r.backing.owe(forfeited, model.Scale(g.unheldWeighted, forfeited, g.unheld))

@@ -116,3 +116,19 @@ func TestALiftedConvictionLeavesLaterHeldBytesToTheirOwnBacking(t *testing.T) {
 	m.back(heldMs, 7*giB, 100)
 	m.wantAwarded(before + 7*giB)
 }
+
+func TestReleasesDoNotPutOffTheExpiryOfOtherBytes(t *testing.T) {
+	m := newMember(t)
+	m.policy.HeldExpiryMs = 10 * windowMs
+	m.claim(unbacked(giB / 2))
+	dueMs := m.nowMs + m.policy.HeldExpiryMs*5/4
+	for m.nowMs < dueMs {
+		m.claim(unbacked(giB))
+		m.back(m.nowMs, giB, 100)
+	}
+	m.claim(unbacked(giB))
+	m.step(func() []judge.Entry { return []judge.Entry{m.Expire(&m.policy, m.nowMs)} })
+	if m.Forfeited != giB/2 || m.Held() != giB {
+		t.Errorf("the balance is %+v", m.Balance)
+	}
+}

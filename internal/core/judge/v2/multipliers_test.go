@@ -84,3 +84,25 @@ func TestLateBackingPaysItsOwnMultiplierAfterAForfeit(t *testing.T) {
 		})
 	}
 }
+
+// The allowance cannot tell which of the held bytes it pays for.
+func TestAnAdvanceLeavesBackedBytesTheirOwnMultiplier(t *testing.T) {
+	for _, percents := range [][2]int64{{100, 200}, {200, 100}, {0, 200}} {
+		for _, lost := range []evidence.Finding{unbacked(giB), toSilentLeecher(giB)} {
+			lostPercent, latePercent := percents[0], percents[1]
+			m := newMember(t)
+			m.claimAt(lostPercent, lost)
+			m.claimAt(latePercent, toSilentLeecher(giB))
+			lateMs := m.nowMs
+			m.claimAt(100, backed(5*giB))
+			worth := giB * latePercent / 100
+			m.claimAt(0, evidence.Finding{
+				Released: giB, ReleasedWeighted: worth, Excused: -giB,
+				Releases: []evidence.Release{{AgeMs: m.nowMs + windowMs - lateMs, Bytes: giB, Weighted: worth}},
+			})
+			if want := 5*giB + worth + (m.Credited-6*giB)*lostPercent/100; max(m.Awarded-want, want-m.Awarded) > 2 {
+				t.Errorf("at %v%%, %d MiB are awarded, want %d", percents, m.Awarded/miB, want/miB)
+			}
+		}
+	}
+}

@@ -76,6 +76,7 @@ func (r *Record) believe(entry *ruling.Entry, denied int64, policy *model.Policy
 	b.bound()
 	repaid := within(b.advanced-b.payable(), denied)
 	b.advanced -= repaid
+	b.repayWorth(repaid)
 	b.owe(denied-repaid, r.AverageWorth(denied-repaid))
 	r.unheld.owed += within(denied-repaid, forfeited)
 	r.allowance.refund(repaid)

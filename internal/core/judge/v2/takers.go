@@ -22,43 +22,64 @@ type takers struct {
 	// units is all that was claimed since the list started.
 	units int64
 	list  []taker
+	// level3 is set if the list was started by that level's rules.
+	level3 bool
+}
+
+// latestMax returns how many swarms a taker remembers. Level 2 counts a swarm again after two others.
+func (t *takers) latestMax() int {
+	if t.level3 {
+		return 64 // chosen: more torrents than two members trade at once
+	}
+	return 2
 }
 
 type taker struct {
 	member model.MemberID
 	units  int64
 	swarms uint8
-	// latest holds the last two swarms, so that two torrents in turn count as two.
-	latest [2]ruling.Key
+	// latest holds its last swarms, newest first, so that torrents in turn count once each.
+	latest []ruling.Key
 }
 
 func (t *takers) Code(c *codec.Coder) {
-	codec.Int(c, &t.units)
+	units := t.units
+	if t.level3 {
+		units = ^units // no amount is negative, so the sign names the format
+	}
+	codec.Int(c, &units)
+	if c.Decoding() {
+		t.units, t.level3 = max(units, ^units), units < 0
+	}
 	codec.SliceOf(c, &t.list, func(c *codec.Coder, v *taker) {
 		v.member.Code(c)
 		codec.Int(c, &v.units)
 		codec.Uint(c, &v.swarms)
-		for i := range min(int(v.swarms), len(v.latest)) {
+		if c.Decoding() {
+			v.latest = make([]ruling.Key, min(int(v.swarms), t.latestMax()))
+		}
+		for i := range v.latest {
 			codec.Uint(c, &v.latest[i])
 		}
 	})
 }
 
-func (t *takers) observe(f *evidence.Finding) {
+func (t *takers) observe(f *evidence.Finding, policy *model.Policy) {
 	if f.Claimed < takerUnitBytes {
 		return
 	}
 	t.list = slices.Clone(t.list)
-	if t.overflows(f.Takers) && t.unitsOf(2) < t.units/2 {
-		*t = takers{}
+	if level3 := policy.Has(model.Level3); level3 != t.level3 || t.overflows(f.Takers) && t.unitsOf(2) < t.units/2 {
+		*t = takers{level3: level3}
 	}
 	t.units = model.Add(t.units, f.Claimed/takerUnitBytes)
 	swarm := ruling.KeyOf(f.InfoHash, 0)
 	for _, part := range f.Takers {
 		known := t.taker(part.Member)
 		known.units = model.Add(known.units, within(part.Bytes, f.Claimed)/takerUnitBytes)
-		if seen := known.latest[:min(int(known.swarms), len(known.latest))]; !slices.Contains(seen, swarm) {
-			known.swarms, known.latest = min(known.swarms, 254)+1, [2]ruling.Key{swarm, known.latest[0]}
+		if !slices.Contains(known.latest, swarm) {
+			kept := known.latest[:min(len(known.latest), t.latestMax()-1)]
+			known.swarms, known.latest = min(known.swarms, 254)+1, append([]ruling.Key{swarm}, kept...)
 		}
 	}
 }
@@ -86,7 +107,7 @@ func (t *takers) taker(member model.MemberID) *taker {
 	case len(t.list) < evidence.TakersMax:
 		i, t.list = len(t.list), append(t.list, taker{member: member})
 	default:
-		i = slices.Index(t.list, slices.MinFunc(t.list, func(a, b taker) int { return cmp.Compare(a.units, b.units) }))
+		i = t.index(slices.MinFunc(t.list, func(a, b taker) int { return cmp.Compare(a.units, b.units) }).member)
 		t.list[i] = taker{member: member}
 	}
 	return &t.list[i]

@@ -49,12 +49,16 @@ type entry struct {
 	// seen is the evidence of witnesses, which the record gets when the period closes.
 	seen            evidence.Likelihoods
 	uplink, witness evidence.Residual
+	// unknown is set from level 3 if the member's record could not be fetched.
+	unknown bool
+	// ownDownload is set if only the member's own download is left to back it.
+	ownDownload bool
 }
 
 // assess decides how much of each of a period's accounts is backed, and adds the payments
 // and the evidence to the findings. age is zero for the open period.
-func (s *scorer) assess(p *period, gap balance.Gap, age int64) *assessment {
-	a := &assessment{period: p, sources: s.weighSources(p, age)}
+func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age int64) *assessment {
+	a := &assessment{period: p, sources: sources}
 	if len(p.accounts) == 0 {
 		return a
 	}
@@ -109,7 +113,12 @@ func (s *scorer) gather(a *assessment) {
 		}
 		speed := uplink.Residual(uploads[i], a.baseline, e.prior)
 		e.uplink = evidence.NewResidual(speed)
-		a.Claims[i] = e.claim(p, uplink.Likelihood(speed, a.baseline, crowd))
+		likelihood := uplink.Likelihood(speed, a.baseline, crowd)
+		// Anyone can announce first, so where witnesses can ask, that counts only with a good piece.
+		if e.firstSeeder && (!s.level3 || !s.auditable() || e.sendsGoodData()) {
+			likelihood = firstSeeding
+		}
+		a.Claims[i] = e.claim(p, likelihood)
 		a.Payees[i] = payment.Payee{Paid: float64(e.drawn), Convicted: e.prior.Convicted, HoldsData: e.sendsGoodData()}
 		if a.Payees[i].HoldsData {
 			known += e.reached(p)
@@ -121,7 +130,7 @@ func (s *scorer) gather(a *assessment) {
 func (s *scorer) entryOf(p *period, acc *account) entry {
 	s.notePardon(p, acc)
 	prior, known := s.prior(acc.Member)
-	e := entry{account: acc, finding: s.finding(acc.Member), prior: prior}
+	e := entry{account: acc, finding: s.finding(acc.Member), prior: prior, unknown: s.level3 && !known}
 	if known {
 		e.belief = belief.FromPrior(prior, acc.sent)
 	}
@@ -130,8 +139,16 @@ func (s *scorer) entryOf(p *period, acc *account) entry {
 
 // notePardon is called before an account changes. A pardon has paid all that was held, and reset the record.
 func (s *scorer) notePardon(p *period, a *account) {
-	if prior, _ := s.prior(a.Member); a.forgivenMs < prior.ForgivenMs && p.FromMs <= prior.ForgivenMs {
-		a.forgivenMs, a.linked, a.prepaid = prior.ForgivenMs, true, a.claimed-a.paid
+	prior, _ := s.prior(a.Member)
+	covered := a.forgivenMs < prior.ForgivenMs && p.FromMs <= prior.ForgivenMs
+	if s.level3 {
+		a.forgive(prior.ForgivenMs)
+		covered = covered && a.firstMs <= prior.ForgivenMs
+	} else if covered {
+		a.prepaid = a.claimed - a.paid
+	}
+	if covered {
+		a.forgivenMs, a.linked = prior.ForgivenMs, true
 		a.sent, a.excused, a.explained = evidence.Likelihoods{}, 0, 0
 	}
 }
@@ -143,9 +160,6 @@ func (e *entry) claim(p *period, speed belief.Weights) posterior.Claim {
 	c := posterior.Claim{
 		Claimed: max(1, least+float64(e.pooled())), Least: least, Most: least + e.reached(p),
 		Prior: belief.Expected(usual), Repeat: e.repeat, Suspected: usual[belief.Honest] < suspectedBelow,
-	}
-	if e.firstSeeder {
-		speed = firstSeeding
 	}
 	c.Prior = c.Prior.Times(speed)
 	if e.overbooked {
@@ -183,6 +197,13 @@ func (s *scorer) pay(a *assessment) {
 		if share.Backed >= float64(e.pooled()) {
 			more = max(0, e.pooled()-e.drawn) // exactly, however large
 		}
+		if e.unknown && !a.proves(e) {
+			more, share.Believed, a.sources.awaitsRecords = 0, 0, true
+		}
+		if s.lacksProof(a, e) {
+			more = 0
+		}
+		more = s.fromOthers(a, e, more, own+reserve)
 		e.drawn += more
 		if !e.prior.Convicted {
 			s.funds, s.spendable = signed(float64(s.funds)-float64(more)), s.spendable-float64(more)
@@ -191,10 +212,17 @@ func (s *scorer) pay(a *assessment) {
 		if more > 0 {
 			e.finding.Free = append(e.finding.Free, a.sources.parts(more, s.in.Size)...)
 		}
-		e.credit(a.Age == 0, s.in.Window.FromMs)
+		if !e.unknown || a.Age == 0 { // or a pardon may have paid it
+			s.credit(e, a.Age == 0)
+		}
 		e.excuse(share, a)
 	}
 	s.reserve = max(0, s.reserve-exact.Amount(drawn-own))
+}
+
+// proves reports whether the open period's totals leave no room for a claim to be false, whatever its member's record.
+func (a *assessment) proves(e *entry) bool {
+	return a.Age == 0 && a.Gap.Balanced() && float64(e.pooled()) > 2*(a.Gap.Tolerance()+a.Gap.Timing+a.Gap.Excuse)
 }
 
 // sendsGoodData reports whether the member's unverified bytes can be taken for real.
@@ -205,22 +233,23 @@ func (e *entry) sendsGoodData() bool {
 
 // credit reports the rise in what is backed. In the open period this window's claim is paid
 // before the earlier ones.
-func (e *entry) credit(open bool, windowMs int64) {
+func (s *scorer) credit(e *entry, open bool) {
 	backed, f := model.Add(e.drawn, e.witnessed.Verified), e.finding
 	if e.sendsGoodData() {
 		backed = model.Add(backed, e.witnessed.Unverified)
 	}
 	more := max(0, min(backed, e.claimed)-e.paid)
 	e.paid += more
+	var now int64
 	if open {
-		f.Backed = min(more, f.Claimed)
-		more -= f.Backed
+		now = min(more, f.Claimed)
+		f.Backed, more = now, more-now
 	}
 	more, e.prepaid = max(0, more-e.prepaid), max(0, e.prepaid-more)
-	if more > 0 {
-		release := evidence.Release{AgeMs: windowMs - e.heldSinceMs, Bytes: more, Weighted: model.Scale(more, e.weighted, e.claimed)}
-		f.Released, f.ReleasedWeighted = model.Add(f.Released, more), model.Add(f.ReleasedWeighted, release.Weighted)
-		f.Releases = append(f.Releases, release)
+	if windowMs := s.in.Window.FromMs; s.level3 {
+		e.settle(f, now, more, windowMs)
+	} else {
+		release(f, evidence.Release{AgeMs: windowMs - e.heldSinceMs, Bytes: more, Weighted: model.Scale(more, e.weighted, e.claimed)})
 	}
 }
 
@@ -231,6 +260,9 @@ func (e *entry) excuse(share payment.Share, a *assessment) {
 	innocent := min(1, (a.Gap.Excuse+a.Gap.Tolerance())/max(1, a.short))
 	if a.storm.solved() {
 		innocent = 0
+	}
+	if e.unknown {
+		innocent = 1
 	}
 	explained := max(0, unpaid-undrawn) + min(unpaid, exact.Amount(innocent*float64(undrawn)))
 	explained = max(explained, min(unpaid, e.witnessed.Unassigned))

@@ -1,6 +1,7 @@
 package v2
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -9,6 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/lots"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/uplink"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/witness"
 )
@@ -21,6 +23,8 @@ type windowEvents struct {
 	timeline            balance.Timeline
 	// entered sums the window's own backing.
 	entered int64
+	// From level 3, enteredLots says whose that is, and fresh is the part that no closed period took.
+	enteredLots, fresh []lots.Lot
 	// unbacked sums the downloads that only excuse.
 	unbacked float64
 	// pendingExcuses is the excuses that are not in the totals: silent leechers', audits' and foreseen ones.
@@ -36,8 +40,10 @@ type upload struct {
 	// Period covers them all, with room for the announces' own delay.
 	model.Period
 	activeMs int64
-	// possible leaves out what it claims to have sent while it had no piece, or too fast.
+	// possible leaves out what it claims to have sent too fast or, below level 3, while it had no piece.
 	possible int64
+	// receivable is how much of that the others can have received.
+	receivable int64
 	// own is what the member itself downloaded during Period.
 	own float64
 	// ended is set if a claim came with an event, and so may cover the whole run.
@@ -53,12 +59,19 @@ func (s *scorer) enterEvents() *windowEvents {
 	s.open.ToMs = s.in.Window.ToMs
 	fresh := len(s.history)+len(s.closed)+len(s.downloads.Retired) == 0
 	b := &windowEvents{Output: s.downloads.Record(s.in)}
+	if !s.level3 && s.in.Policy.Has(model.Level3) {
+		s.raiseToLevel3(b)
+	}
 	for _, d := range b.Entered {
-		s.enter(b, balance.Transfer{Member: d.Member, Period: d.Period, Bytes: float64(d.Backing)})
+		s.enter(b, d.Period, lots.New(d.Member, d.Backing-d.Free, d.Free))
 		s.open.excuse = model.Add(s.open.excuse, d.Unbacked+d.Wasted)
 		b.unbacked += float64(d.Unbacked)
 	}
 	s.recordWitnesses(b)
+	if s.level3 {
+		s.shelve(b)
+		s.notePossessions(b)
+	}
 	s.foresee(b)
 	s.recordUploads(b)
 	if fresh {
@@ -77,7 +90,8 @@ func (s *scorer) enterEvents() *windowEvents {
 
 // enter books backing. A late download, which its first windows could not see coming, first
 // goes to the closed periods that it overlaps and that lack it.
-func (s *scorer) enter(b *windowEvents, t balance.Transfer) {
+func (s *scorer) enter(b *windowEvents, span model.Period, lot lots.Lot) {
+	t := balance.Transfer{Member: lot.Member, Period: span, Bytes: float64(lot.Bytes())}
 	if t.Bytes == 0 {
 		return
 	}
@@ -88,17 +102,35 @@ func (s *scorer) enter(b *windowEvents, t balance.Transfer) {
 	}
 	s.funds = signed(float64(s.funds) + float64(slack*t.Bytes))
 	rest, dueMs := t.Bytes, s.in.Policy.DueAfterMs()
+	if s.level3 {
+		b.enteredLots, lot = append(b.enteredLots, lot), s.stock.repay(lot)
+	}
 	if t.FromMs < s.in.Window.FromMs && (t.Member == 0 || t.LengthMs() > dueMs) {
 		s.open.late = model.Add(s.open.late, exact.Amount(t.Bytes))
 		for i := range s.closed {
 			// A period's claims reach back before its first window.
 			if p := &s.closed[i]; t.FromMs < p.ToMs && t.ToMs > p.FromMs-dueMs && (t.Member == 0 || t.ToMs > p.ToMs+dueMs) {
 				p.late = model.Add(p.late, exact.Amount(t.Bytes))
-				rest -= s.backfill(p, rest, t.Member)
+				if s.level3 {
+					lot = s.backfillLot(p, lot)
+				} else {
+					rest -= s.backfill(p, rest, t.Member)
+				}
 			}
 		}
 	}
-	s.open.received = signed(float64(s.open.received) + rest)
+	b.fresh, s.open.received = append(b.fresh, lot), signed(float64(s.open.received)+rest)
+}
+
+// backfillLot gives a closed period what it lacks of a lot, and returns the rest.
+func (s *scorer) backfillLot(p *period, lot lots.Lot) lots.Lot {
+	short := exact.Amount(p.short())
+	given, rest := lot.Split(min(short, s.usableOf(p, lot.Member, p.lots, p.pooledSum)))
+	if given.Bytes() > 0 {
+		p.arriving = append(p.arriving, given)
+		s.receive(p, given.Bytes())
+	}
+	return rest
 }
 
 // backfill gives a closed period what it lacks of a member's download, and returns how much that was.
@@ -114,9 +146,14 @@ func (s *scorer) backfill(p *period, bytes float64, from model.MemberID) float64
 	if from != 0 {
 		p.sources = mergeSources(p, &late)
 	}
-	p.received, p.excuse = model.Add(p.received, given), max(0, p.excuse-given)
-	s.revisitSoon(p)
+	s.receive(p, given)
 	return float64(given)
+}
+
+// receive adds to a closed period's backing.
+func (s *scorer) receive(p *period, bytes int64) {
+	p.received, p.excuse = model.Add(p.received, bytes), max(0, p.excuse-bytes)
+	s.revisitSoon(p)
 }
 
 func (s *scorer) revisitSoon(p *period) { p.revisitAtMs = min(p.revisitAtMs, s.in.Window.ToMs+1) }
@@ -124,7 +161,7 @@ func (s *scorer) revisitSoon(p *period) { p.revisitAtMs = min(p.revisitAtMs, s.i
 // foresee lists the downloads that a later window will enter.
 func (s *scorer) foresee(b *windowEvents) {
 	entered := len(b.transfers)
-	s.spendable, b.pendingExcuses = float64(s.funds), model.Add(s.downloads.Silence(), s.witnesses.Unreported())
+	s.spendable, b.pendingExcuses = float64(s.funds), model.Add(s.downloads.Silence(), s.witnesses.Unreported(&s.in.Policy))
 	for _, d := range b.Foreseen {
 		if d.Backing > 0 {
 			b.transfers = append(b.transfers, balance.Transfer{Member: d.Member, Period: d.Period, Bytes: float64(d.Backing)})
@@ -179,7 +216,8 @@ func (s *scorer) sumUploads() []upload {
 		u.FromMs, u.ToMs = min(u.FromMs, claim.FromMs-graceMs), max(u.ToMs, claim.ToMs+graceMs)
 		u.activeMs = model.Add(u.activeMs, max(0, claim.LengthMs()))
 		u.ended = u.ended || claim.Stopped || claim.LeftBefore > 0 && claim.LeftAfter == 0
-		pieceless := claim.LeftBefore == s.size && claim.LeftAfter == s.size && claim.Downloaded == 0
+		// Clients get left wrong, and a faker can announce any, so level 3 does not ask.
+		pieceless := !s.level3 && claim.LeftBefore == s.size && claim.LeftAfter == s.size && claim.Downloaded == 0
 		if (uplink.Upload{Bytes: float64(claim.Uploaded), Ms: float64(claim.LengthMs() + graceMs)}).Impossible() {
 			u.impossible = true
 		} else if !pieceless {
@@ -193,23 +231,31 @@ func (s *scorer) sumUploads() []upload {
 
 func (s *scorer) addUpload(b *windowEvents, a *account, u *upload, f *evidence.Finding) {
 	earlier := s.history.Since(u.FromMs)
-	others := max(0, b.timeline.Most(u.Period)-u.own) + float64(earlier.Received)
+	ownEarlier, ownSpare := s.history.Own(a.Member, u.FromMs)
+	_, allOwnSpare := s.history.Own(a.Member, 0)
+	others := max(0, b.timeline.Most(u.Period)-u.own) + float64(earlier.Received-ownEarlier)
 	fromMs := u.FromMs
-	if older := s.history.Since(0).Spare - earlier.Spare; u.ended && older > 0 && float64(u.possible) > balance.Slack*others {
+	if older := s.history.Since(0).Spare - earlier.Spare - (allOwnSpare - ownSpare); u.ended && older > 0 && float64(u.possible) > balance.Slack*others {
 		// Some clients send their counters only with events. Such a claim may have what
 		// nobody else has claimed, however old.
 		others, fromMs = others+float64(older), s.in.Window.ToMs-s.in.Policy.HorizonMs()
 	}
 	if d := bymember.Find(s.downloads.Active, a.Member); d != nil {
-		if d.ToMs <= s.in.Window.FromMs && d.ToMs > fromMs {
+		if !s.level3 && d.ToMs <= s.in.Window.FromMs && d.ToMs > fromMs {
 			others = max(0, others-float64(d.Backing))
 		}
 		a.joined, d.Uploading = a.joined || !d.Uploading, true
 	}
 	excuses := float64(b.pendingExcuses) + float64(s.open.excuse) + float64(earlier.Excuse)
-	a.reach = model.Add(a.reach, min(u.possible, exact.Amount(balance.Slack*(others+excuses))))
+	u.receivable = min(u.possible, exact.Amount(balance.Slack*(others+excuses)))
+	a.reach = model.Add(a.reach, u.receivable)
 	if a.allPaid() {
 		a.heldSinceMs = s.in.Window.FromMs
+	}
+	if s.level3 {
+		prior, _ := s.prior(a.Member)
+		a.firstMs = cmp.Or(a.firstMs, s.in.Window.FromMs)
+		a.hold(heldClaim{s.in.Window.FromMs, f.Claimed, f.Weighted, prior.ForgivenMs})
 	}
 	a.claimed, a.weighted, a.activeMs = model.Add(a.claimed, f.Claimed), model.Add(a.weighted, f.Weighted), model.Add(a.activeMs, u.activeMs)
 	f.LogRate = exact.Fix(s.uploadOf(f.Claimed, u.activeMs).LogRate())

@@ -59,7 +59,7 @@ func (s *scorer) solveWithoutLeechersExcuses(a *assessment) []posterior.Result {
 		return nil
 	}
 	silence := s.witnesses.Silence(model.Period{FromMs: a.period.reachesMs, ToMs: a.period.ToMs})
-	gap.Excuse = min(gap.Excuse, a.suspected+float64(silence)+float64(s.witnesses.Unreported()))
+	gap.Excuse = min(gap.Excuse, a.suspected+float64(silence)+float64(s.witnesses.Unreported(&s.in.Policy)))
 	if !a.Witnessed && gap.Bytes-gap.Excuse-gap.Timing <= gap.Received/feignedOneIn {
 		return nil
 	}
@@ -188,7 +188,11 @@ func (s *scorer) describe(a *assessment, b *windowEvents, receivable float64) {
 		f.UplinkResidual, f.WitnessResidual = e.uplink, e.witness
 		f.BalanceResidual = evidence.NewResidual(a.Gap.Residual(c.Claimed - c.Most))
 		f.WitnessResidual.Known = f.WitnessResidual.Known || f.Seen
-		f.Takers = shareAmong(takers, e.Member, min(f.Claimed, e.pooled()))
+		shared := min(f.Claimed, e.pooled())
+		if s.level3 {
+			shared = min(shared, b.uploads[i].receivable)
+		}
+		f.Takers = shareAmong(takers, e.Member, shared, s.level3)
 		if f.Backed < f.Claimed {
 			f.Hold = a.hold(i, b, receivable)
 		}
@@ -205,8 +209,10 @@ func (a *assessment) hold(i int, b *windowEvents, receivable float64) evidence.H
 		return evidence.HoldStorm
 	case a.entries[i].mostlyUnverified():
 		return evidence.HoldUnverified
-	case c.Claimed > 2*min(c.Most, c.Least+receivable+gap.Excuse):
+	case a.entries[i].ownDownload || c.Claimed > 2*min(c.Most, c.Least+receivable+gap.Excuse):
 		return evidence.HoldUnreceived
+	case a.entries[i].unknown:
+		return evidence.HoldWaiting
 	case blamed && gap.Balanced():
 		return evidence.HoldRecord
 	case float64(2*(a.sources.suspected+a.sources.refuted)*(gap.Received+gap.Bytes)) > max(0, gap.Bytes):
@@ -240,13 +246,16 @@ func takersOf(b *windowEvents, fromMs, toMs int64) (takers []evidence.Part) {
 	return takers
 }
 
-// shareAmong divides an uploader's claim among the other takers.
-func shareAmong(takers []evidence.Part, uploader model.MemberID, claimed int64) (parts []evidence.Part) {
+// shareAmong divides an uploader's claim among the other takers. If capped, none gets more than it took.
+func shareAmong(takers []evidence.Part, uploader model.MemberID, claimed int64, capped bool) (parts []evidence.Part) {
 	var total int64
 	for _, taker := range takers {
 		if taker.Member != uploader && claimed > balance.InFlightBytes {
 			parts, total = append(parts, taker), model.Add(total, taker.Bytes)
 		}
+	}
+	if capped {
+		claimed = min(claimed, total)
 	}
 	for i := range parts {
 		parts[i].Bytes = model.Scale(claimed, parts[i].Bytes, total)

@@ -59,7 +59,9 @@ func TestAReleaseSaysSinceWhenItsBytesWereHeld(t *testing.T) {
 	var result evidence.Result
 	var released, weighted int64
 	for n := range int64(12) {
-		result = mustScore(t, h.inputs(n, result.ScorerState))
+		in := h.inputs(n, result.ScorerState)
+		in.Priors = []evidence.Prior{{Member: 1}}
+		result = mustScore(t, in)
 		for _, f := range result.Findings {
 			for _, part := range f.Releases {
 				released, weighted = released+part.Bytes, weighted+part.Weighted

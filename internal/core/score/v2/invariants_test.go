@@ -28,11 +28,14 @@ type history struct {
 	random    *rand.Rand
 	size      int64
 	freeleech bool
-	claims    []evidence.Claim
-	reports   []evidence.Observation
-	takes     int64
-	beliefs   map[model.MemberID]*belief.Belief
-	backed    map[model.MemberID]int64
+	// level is the policy's, or zero for the newest. From window switchAt on, unless that is zero, it is the newest.
+	switchAt int64
+	level    model.Level
+	claims   []evidence.Claim
+	reports  []evidence.Observation
+	takes    int64
+	beliefs  map[model.MemberID]*belief.Belief
+	backed   map[model.MemberID]int64
 }
 
 func newHistory(seed uint64, wild bool) *history {
@@ -81,6 +84,9 @@ func (h *history) inputs(n int64, scorerState []byte) *evidence.Inputs {
 	in := &evidence.Inputs{
 		Version: evidence.Version2, Policy: model.DefaultPolicy(windowMs, windowMs), Size: h.size, PieceLength: 1 << 14, ScorerState: scorerState,
 		Window: model.Period{FromMs: firstMs + n*windowMs, ToMs: firstMs + (n+1)*windowMs},
+	}
+	if h.switchAt == 0 || n < h.switchAt {
+		in.Policy.Level = cmp.Or(h.level, in.Policy.Level)
 	}
 	for _, c := range h.claims {
 		if c.ToMs > in.Window.ToMs && c.ToMs <= in.Window.ToMs+in.Policy.DueAfterMs() {
@@ -201,14 +207,19 @@ func TestAStateOfVersion1IsConverted(t *testing.T) {
 
 // A change to this digest changes what recorded windows replay to. After a release it takes a new version.
 func TestGolden(t *testing.T) {
-	digest := sha256.New()
-	for seed := range uint64(60) {
-		digest.Write(newHistory(seed, seed%4 == 0).play(t, int64(seed%3)))
-	}
-	digest.Write(codec.Encode(new(mustScore(t, crowd(300, 120, 11)))))
-	const want = "7b32b2416e92ae48e185c98f"
-	if got := hex.EncodeToString(digest.Sum(nil)[:12]); got != want {
-		t.Errorf("the digest is %s, want %s", got, want)
+	for level, want := range map[model.Level]string{model.Level2: "7b32b2416e92ae48e185c98f", model.Level3: "5469e1fbd0539b2d9e9bb49b"} {
+		digest := sha256.New()
+		for seed := range uint64(60) {
+			h := newHistory(seed, seed%4 == 0)
+			h.level = level
+			digest.Write(h.play(t, int64(seed%3)))
+		}
+		in := crowd(300, 120, 11)
+		in.Policy.Level = level
+		digest.Write(codec.Encode(new(mustScore(t, in))))
+		if got := hex.EncodeToString(digest.Sum(nil)[:12]); got != want {
+			t.Errorf("the digest of level %d is %s, want %s", level, got, want)
+		}
 	}
 }
 
@@ -265,7 +276,7 @@ func TestADamagedStateIsAnError(t *testing.T) {
 			t.Fatalf("a state cut to %d bytes gave %v", cut, err)
 		}
 	}
-	in.ScorerState = append([]byte{3}, scorerState[1:]...)
+	in.ScorerState = append([]byte{4}, scorerState[1:]...)
 	if _, err := Window(in); !errors.Is(err, codec.ErrTooNew) {
 		t.Errorf("a state of a later version gave %v", err)
 	}

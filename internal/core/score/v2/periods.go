@@ -1,6 +1,7 @@
 package v2
 
 import (
+	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -8,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/lots"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/payment"
 )
 
@@ -17,6 +19,8 @@ const (
 	closingError, openAgeMax = 0.03, 6
 	// A closed period is forgotten at closedAgeMax, or at believedAgeMax if it only waits for downloads.
 	closedAgeMax, believedAgeMax = 256, 8
+	// One that waits for a downloader's record or first good piece is kept until awaitedAgeMax.
+	awaitedAgeMax = 2048
 	// An error in one period's estimate comes back with the other sign in a later one. So
 	// within driftAge, one's surplus covers another's gap, unless that is beyond driftShareMax.
 	driftAge, driftShareMax = 12, 0.5
@@ -43,25 +47,45 @@ func (s *scorer) scoreOpen(b *windowEvents) {
 		Timing: estimate.Timing + float64(p.timing) + min(drawn, spare-drawn),
 	}
 	closing := estimate.Timing+float64(p.timing) <= closingError*estimate.Sent || p.LengthMs() >= openAgeMax*s.stepMs || len(s.in.Later) == 0
-	sources := model.Period{FromMs: p.reachesMs, ToMs: p.ToMs + s.in.Policy.GraceMs()}
-	if drawn > gap.Tolerance() {
-		// Spare bytes may have been passed on from the window before their bucket.
-		sources.FromMs = min(sources.FromMs, s.history.SpareSince(spareFromMs)-s.stepMs)
+	var offered *offer
+	var sources sourceShares
+	if s.level3 {
+		offered = s.offerTo(b, estimate.Sent, drawn, spareFromMs)
+		all := lots.Sum(p.lots, offered.all())
+		gap.Received = float64(all.Bytes())
+		gap.Bytes, sources = claimed-gap.Received, s.weighLots(all)
+	} else {
+		span := model.Period{FromMs: p.reachesMs, ToMs: p.ToMs + s.in.Policy.GraceMs()}
+		if drawn > gap.Tolerance() {
+			// Spare bytes may have been passed on from the window before their bucket.
+			span.FromMs = min(span.FromMs, s.history.SpareSince(spareFromMs)-s.stepMs)
+		}
+		p.sources = s.sourcesOf(b.Ahead, span)
+		sources = s.weighSources(p, 0)
 	}
-	p.sources = s.sourcesOf(b.Ahead, sources)
 
-	a := s.assess(p, gap, 0)
+	a := s.assess(p, gap, sources, 0)
 	s.describe(a, b, estimate.Most+spare)
 	s.noteDenials(b)
-	newest := balance.Bucket{Period: s.in.Window, Received: b.entered}
-	if p.closes(closing) {
+	newest := balance.Bucket{Period: s.in.Window, Received: b.entered, Downloads: lots.Sum(b.enteredLots)}
+	switch {
+	case p.closes(closing):
 		s.conclude(a)
 		// The gap uses up the period's own excuses first.
 		unexcused := exact.Amount(gap.Bytes)
 		newest.Excuse, unexcused = max(0, p.excuse-unexcused), max(0, unexcused-p.excuse)
-		s.history.Draw(exact.Amount(drawn), s.downloads.SpendSilence(unexcused))
-		newest.Spare = exact.Amount(s.closeOpen(&gap, estimate.Sent))
+		if unexcused = s.downloads.SpendSilence(unexcused); s.level3 {
+			s.history.Draw(0, unexcused)
+			carried := float64(p.received) - estimate.Sent
+			s.take(offered, exact.Amount(claimed))
+			newest.SetSpares(s.closeWithLots(b, &gap, carried))
+		} else {
+			s.history.Draw(exact.Amount(drawn), unexcused)
+			newest.Spare = exact.Amount(s.closeOpen(&gap, estimate.Sent))
+		}
 		s.open.timing = exact.Amount(estimate.Timing)
+	case s.level3:
+		s.take(offered, exact.Amount(float64(p.drawn())/balance.Slack))
 	}
 	s.history = s.history.Append(newest, s.in.Policy.HorizonMs())
 }
@@ -83,7 +107,9 @@ func (s *scorer) estimate(b *windowEvents, claimed float64) balance.Estimate {
 		}
 	}
 	for i := range s.unclaimed {
-		toWitnesses += float64(s.unclaimed[i].Total())
+		if u := &s.unclaimed[i]; !s.level3 || u.atMs >= s.reportedSinceMs() {
+			toWitnesses += float64(u.Total())
+		}
 	}
 	for i := range s.in.LaterObservations {
 		toWitnesses += float64(float64(s.in.LaterObservations[i].Received) / 2) // about half is within the later claims
@@ -106,21 +132,33 @@ func (s *scorer) closeOpen(gap *balance.Gap, sent float64) (surplus float64) {
 	s.open = period{received: signed(float64(done.received) - sent)}
 	for i := range slices.Backward(s.closed) {
 		p := &s.closed[i]
-		switch {
-		case p.timing > 0 && done.FromMs-p.ToMs < driftAge*s.stepMs && p.short() < driftShareMax*float64(p.received):
-			surplus -= s.backfill(p, surplus, 0)
-		case done.late > 0 && p.late > 0 || p.timing > 0 && p.ToMs == done.FromMs:
-			surplus -= s.backfill(p, min(surplus, float64(max(p.late, p.timing))), 0)
-		}
+		surplus -= s.backfill(p, min(surplus, s.driftTo(p, &done)), 0)
 	}
-	done.received, done.timing, done.excuse = exact.Amount(gap.Received), exact.Amount(gap.Timing), exact.Amount(gap.Excuse)
+	done.received = exact.Amount(gap.Received)
+	s.keepIfHolding(&done, gap)
+	return surplus
+}
+
+// driftTo returns how much of a later period's surplus may belong to a closed one.
+func (s *scorer) driftTo(p, later *period) float64 {
+	switch {
+	case p.timing > 0 && later.FromMs-p.ToMs < driftAge*s.stepMs && p.short() < driftShareMax*float64(p.received):
+		return math.MaxInt64
+	case later.late > 0 && p.late > 0 || p.timing > 0 && p.ToMs == later.FromMs:
+		return float64(max(p.late, p.timing))
+	}
+	return 0
+}
+
+// keepIfHolding adds a period that has just closed to the closed ones, or finishes it.
+func (s *scorer) keepIfHolding(done *period, gap *balance.Gap) {
+	done.timing, done.excuse = exact.Amount(gap.Timing), exact.Amount(gap.Excuse)
 	if !done.holds() {
-		s.finish(&done)
-		return surplus
+		s.finish(done)
+		return
 	}
 	done.revisitAtMs = done.ToMs + 1
-	s.closed = append(s.closed, done)
-	return surplus
+	s.closed = append(s.closed, *done)
 }
 
 // finish forgets a period's accounts, which makes their evidence final. The slack that it
@@ -142,13 +180,23 @@ func (s *scorer) finish(p *period) {
 
 // revisit scores a closed period again.
 func (s *scorer) revisit(p *period) {
+	if s.level3 {
+		s.drawUnclaimed(p)
+	}
 	sinceMs, received := s.in.Window.ToMs-p.ToMs, float64(p.received)
 	age := max(1, sinceMs/s.stepMs)
 	gap := balance.Gap{Bytes: p.reached() - received, Received: received, Timing: float64(p.timing), Excuse: float64(p.excuse), Copy: float64(s.size)}
-	a := s.assess(p, gap, age)
+	var sources sourceShares
+	if s.level3 {
+		sources = s.weighLots(p.lots)
+	} else {
+		sources = s.weighSources(p, age)
+	}
+	a := s.assess(p, gap, sources, age)
+	awaited := (a.sources.awaitsRecords || a.sources.awaitsPieces) && age < awaitedAgeMax
 	waited := sinceMs > max(believedAgeMax*s.stepMs, downloads.SlowestAnnounceMs)
 	// A large debt outlasts the allowance, so it keeps waiting for the download.
-	if age >= closedAgeMax || !p.holds() || waited && !p.holdsUnlikely() && p.short() <= 2*gap.Tolerance() {
+	if !p.holds() || !awaited && (age >= closedAgeMax || waited && !p.holdsUnlikely() && p.short() <= 2*gap.Tolerance()) {
 		s.finish(p)
 	}
 	// Whole multiples of a power of two let a torrent's periods share windows.
@@ -160,28 +208,43 @@ func (s *scorer) revisit(p *period) {
 	if !falls {
 		nextAge = closedAgeMax
 	}
-	if a.sources.awaitsAudits {
+	switch {
+	case a.sources.awaitsAudits:
 		nextAge = min(nextAge, possessionWaitAge)
+	case a.sources.awaitsRecords:
+		nextAge = age + 1
+	case nextAge <= age && awaited:
+		nextAge = age + closedAgeMax
 	}
 	p.revisitAtMs = min((s.in.Window.ToMs/stepMs+2)*stepMs-1, p.ToMs+nextAge*s.stepMs)
 }
 
+// reportedSinceMs returns the time before which a sender that still announces has reported what witnesses took.
+func (s *scorer) reportedSinceMs() int64 {
+	const reportedWithinAge = 4 // chosen: a sender announces within an interval of a report, or soon after
+	return s.in.Window.ToMs - max(reportedWithinAge*s.stepMs, downloads.SlowestAnnounceMs)
+}
+
 // forget bounds the state.
 func (s *scorer) forget() {
-	const reportedWithinAge = 4 // chosen: a sender announces within an interval of a report, or soon after
 	s.closed = slices.DeleteFunc(s.closed, func(p period) bool { return len(p.accounts) == 0 })
 	if len(s.closed) > closedMax {
 		i := s.mergeAt()
 		s.closed[i].absorb(&s.closed[i+1])
 		s.closed = slices.Delete(s.closed, i+1, i+2)
 	}
-	oldMs := s.in.Window.ToMs - max(reportedWithinAge*s.stepMs, downloads.SlowestAnnounceMs)
-	s.unclaimed = slices.DeleteFunc(s.unclaimed, func(u unclaimed) bool { return u.Total() == 0 || u.atMs < oldMs })
+	oldMs := s.reportedSinceMs()
+	unclaimedMs := oldMs
+	if s.level3 {
+		// A sender that is away can be counted for a horizon of served time, and the second one is for outages.
+		unclaimedMs = s.in.Window.ToMs - 2*s.in.Policy.HorizonMs()
+	}
+	s.unclaimed = slices.DeleteFunc(s.unclaimed, func(u unclaimed) bool { return u.Total() == 0 || u.atMs < unclaimedMs })
 	heldSinceMs := oldMs
 	if len(s.closed) > 0 {
 		heldSinceMs = s.closed[0].reachesMs
 	}
-	s.witnesses.Forget(s.in, oldMs, heldSinceMs)
+	s.witnesses.Forget(s.in, oldMs, heldSinceMs, s.hasFreeLot)
 
 	// A downloader stays while its download may still back a claim, so that it can be named.
 	neededMs := s.in.Window.FromMs - s.stepMs

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/lots"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/witness"
 )
 
@@ -18,7 +18,7 @@ func (s *scorer) recordWitnesses(b *windowEvents) {
 		r := &receipts[i]
 		if r.Member == 0 {
 			// Its sender shares an address with another member, or is none.
-			s.enter(b, balance.Transfer{Period: r.Period, Bytes: float64(r.Verified)})
+			s.enter(b, r.Period, lots.New(0, r.Verified, 0))
 			s.open.excuse = model.Add(s.open.excuse, r.Unverified)
 			continue
 		}
@@ -92,6 +92,9 @@ func (s *scorer) claimReceipts(b *windowEvents) {
 	for at, p := range pending {
 		a := &s.open.accounts[at]
 		if waiting := bymember.Find(s.unclaimed, a.Member); waiting != nil {
+			if u := &b.uploads[at]; s.level3 && waiting.atMs < s.reportedSinceMs() && u.FromMs > waiting.atMs && !u.ended {
+				waiting.Bytes = witness.Bytes{} // the member has gone on, and never reported them
+			}
 			// Reports and announces are timed by different clocks, so what fits no later claim is this one's.
 			kept, unreached := min(model.Add(p.after, p.straddling), p.next), a.pooled()-a.reach
 			limit := max(waiting.Total()-kept, min(unreached, waiting.Total()-min(p.after, p.next)))

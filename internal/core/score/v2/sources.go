@@ -11,6 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/lots"
 )
 
 // wholePPM is one whole in millionths.
@@ -92,24 +93,36 @@ type sourceShares struct {
 	capped []source
 	// standsFor is how many times its own share each of them represents.
 	standsFor float64
+
+	// The rest is level 3's.
+
+	// backing is the lots that back uploads.
+	backing lots.List
+	// These are set while a member's record or its first good piece could add to what is paid.
+	awaitsRecords, awaitsPieces bool
 }
 
 // possessionWaitAge is derived: the planner samples within four intervals, and then the report has to arrive.
 const possessionWaitAge = 6
 
-// weighSources decides what a period's downloads back, since an account without data can
+// A member is a known faker from this probability, and has a good record below that. Fitted.
+const fakerFrom, trustedBelow = 0.5, 0.005
+
+func fakerChance(prior *evidence.Prior) float64 {
+	return new(belief.FromPrior(prior, evidence.Likelihoods{})).Usual()[belief.Faker]
+}
+
+// weighSources decides, below level 3, what a period's downloads back, since an account without data can
 // book them too. A charged one counts unless its member is a known faker. A free one counts
 // if its member has ever sent good data. Otherwise that member is taken to be like those of
 // its kind whom this swarm's possession audits sampled.
 func (s *scorer) weighSources(p *period, age int64) (shares sourceShares) {
-	// A member is a known faker from this probability, and has a good record below that. Fitted.
-	const fakerFrom, trustedBelow = 0.5, 0.005
 	var unknown []source
 	var passed, failed int
 	for _, src := range p.sources {
 		prior, known := s.prior(src.Member)
 		audit, share := bymember.Find(s.witnesses.Possessions, src.Member), float64(src.ppm)/wholePPM
-		faker := new(belief.FromPrior(prior, evidence.Likelihoods{})).Usual()[belief.Faker]
+		faker := fakerChance(prior)
 		switch {
 		case !src.free && faker > fakerFrom && !prior.EverVerified:
 			shares.suspected, shares.charged = shares.suspected+share, shares.charged+share

@@ -11,12 +11,13 @@ import (
 // Member 1 claims three copies, which members 2 to 4 say that they downloaded.
 func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 	possession := func(member model.MemberID, verified int64) evidence.Trial {
-		return evidence.Trial{Kind: model.AuditPossession, Member: member, Host: 1, Period: model.Period{ToMs: firstMs}, Received: verified, Verified: verified}
+		return evidence.Trial{Kind: model.AuditPossession, Member: member, Host: 1, Period: model.Period{ToMs: firstMs}, Received: verified, Verified: verified, Reached: true, WantedMs: 60_000}
 	}
 	faker := evidence.Prior{MemberBelief: evidence.MemberBelief{Final: evidence.Likelihoods{4: 9 * exact.One}}}
 	for name, c := range map[string]struct {
 		downPercent uint16
 		audited     bool
+		unauditable bool
 		uploader    evidence.Prior
 		downloader  evidence.Prior
 		audits      []evidence.Trial
@@ -28,7 +29,8 @@ func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 		"known to send good data":    {audited: true, downloader: evidence.Prior{EverVerified: true}, paidAt: 0, capped: true},
 		"seen to by two hosts":       {audited: true, downloader: evidence.Prior{EverVerified: true, Possession: evidence.PossessionProved}, paidAt: 0},
 		"a sample that passes":       {audited: true, audits: []evidence.Trial{possession(2, 1)}, paidAt: 1, capped: true},
-		"no sample in time":          {audited: true, paidAt: possessionWaitAge, capped: true},
+		"no sample in time":          {audited: true, paidAt: -1},
+		"a torrent without its file": {audited: true, unauditable: true, paidAt: 0, capped: true},
 		"a sample that fails":        {audited: true, audits: []evidence.Trial{possession(2, 0)}, paidAt: -1},
 		"refuted elsewhere":          {downloader: evidence.Prior{Possession: evidence.PossessionRefuted}, paidAt: -1},
 		"charged, from one":          {downPercent: 100, audited: true, downloader: evidence.Prior{Possession: evidence.PossessionRefuted}, paidAt: 0},
@@ -46,7 +48,7 @@ func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 		backed, paidAt, capped := int64(0), int64(-1), false
 		for n := range int64(closedAgeMax + 1) {
 			in := h.inputs(n, result.ScorerState)
-			in.Audited, in.Priors = c.audited, priors
+			in.Audited, in.Unauditable, in.Priors = c.audited, c.unauditable, priors
 			if n == 1 {
 				in.Trials = c.audits
 			}

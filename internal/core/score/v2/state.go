@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/lots"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/storm"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/witness"
 )
@@ -27,10 +28,18 @@ type state struct {
 	witnesses witness.State
 	// unclaimed is what witnesses received, and its senders have not reported yet.
 	unclaimed []unclaimed
+	// level3 is set once the swarm is scored by that level's rules, which the stock belongs to.
+	level3 bool
+	stock  stock
 }
 
 func (s *state) Code(c *codec.Coder) {
-	codec.Version(c, "a swarm's scorer state", evidence.Version2)
+	level := model.Level2
+	if s.level3 {
+		level = model.Level3
+	}
+	c.SetLevel(codec.VersionUpTo(c, "a swarm's scorer state", uint8(level), uint8(model.Level3)))
+	s.level3 = c.AtLevel(3)
 	s.open.Code(c)
 	codec.Slice(c, &s.closed)
 	codec.Int(c, &s.funds)
@@ -39,6 +48,9 @@ func (s *state) Code(c *codec.Coder) {
 	s.downloads.Code(c)
 	s.witnesses.Code(c)
 	codec.Slice(c, &s.unclaimed)
+	if s.level3 {
+		s.stock.Code(c)
+	}
 }
 
 func decodeState(in *evidence.Inputs) (*state, error) {
@@ -75,8 +87,12 @@ type period struct {
 	late int64
 	// timing and excuse are as in balance.Gap.
 	timing, excuse int64
-	// sources names the downloaders whose part in received is in doubt.
+	// sources names, below level 3, the downloaders whose part in received is in doubt.
 	sources []source
+	// lots is, from that level, all of received. The open period's has only what it has paid from.
+	lots lots.List
+	// leechers lists, in rising order, those who were downloading during a closed period.
+	leechers []model.MemberID
 	// reachesMs is the earliest time at which its claims may have been sent.
 	reachesMs int64
 	// revisitAtMs is when a closed period is next scored.
@@ -84,7 +100,8 @@ type period struct {
 	// storm is set if the swarm had fixed neighbours.
 	storm *storm.State
 
-	pooledSum float64 // caches pooled in a closed period, since every late download asks
+	arriving  []lots.Lot // the window's late downloads, until they are added to lots
+	pooledSum float64    // caches pooled in a closed period, since every late download asks
 }
 
 func (p *period) Code(c *codec.Coder) {
@@ -97,6 +114,18 @@ func (p *period) Code(c *codec.Coder) {
 	codec.Near(c, &p.reachesMs, p.FromMs)
 	codec.Near(c, &p.revisitAtMs, p.ToMs)
 	codec.Optional(c, &p.storm)
+	if c.AtLevel(3) {
+		p.lots.Code(c)
+		codec.Slice(c, &p.leechers)
+	}
+}
+
+// drawn sums what downloads have backed.
+func (p *period) drawn() (sum int64) {
+	for i := range p.accounts {
+		sum = model.Add(sum, p.accounts[i].drawn)
+	}
+	return sum
 }
 
 // pooled sums the claims that downloads must back.
@@ -134,7 +163,8 @@ func (p *period) holdsUnlikely() bool {
 
 // absorb merges the period after p into it.
 func (p *period) absorb(next *period) {
-	p.sources = mergeSources(p, next)
+	p.sources, p.lots = mergeSources(p, next), lots.Sum(p.lots, next.lots)
+	p.leechers = bymember.Sorted(append(p.leechers, next.leechers...))
 	p.ToMs, p.revisitAtMs, p.timing = next.ToMs, min(p.revisitAtMs, next.revisitAtMs), max(p.timing, next.timing)
 	p.received, p.late, p.excuse = model.Add(p.received, next.received), model.Add(p.late, next.late), model.Add(p.excuse, next.excuse)
 	p.accounts = bymember.Insert(p.accounts, next.members(nil))
@@ -187,6 +217,15 @@ type account struct {
 	joined bool
 	// firstSeeder is set for the only member who had the data when the swarm began.
 	firstSeeder bool
+
+	// The rest is level 3's.
+
+	// firstMs is the start of the window of its first claim.
+	firstMs int64
+	// held adds up to claimed, less paid and prepaid.
+	held []heldClaim
+	// exchanged is the part of drawn that was taken from its own lots: see exchange.
+	exchanged int64
 }
 
 func (a *account) Code(c *codec.Coder) {
@@ -206,6 +245,11 @@ func (a *account) Code(c *codec.Coder) {
 	a.sent.Code(c)
 	codec.Slice(c, (*[]witness.Sum)(&a.observed))
 	codec.Flags(c, &a.overbooked, &a.linked, &a.repeat, &a.joined, &a.firstSeeder)
+	if c.AtLevel(3) {
+		codec.Int(c, &a.firstMs)
+		codec.Slice(c, &a.held)
+		codec.Int(c, &a.exchanged)
+	}
 }
 
 // pardoned reports whether the member's record was reset, so that this account sends no more evidence.
@@ -222,8 +266,8 @@ func (a *account) reached(p *period) float64 {
 	return min(float64(a.pooled()), float64(a.reach)+float64(p.late))
 }
 
-func (a *account) amounts() [9]*int64 {
-	return [...]*int64{&a.claimed, &a.weighted, &a.activeMs, &a.reach, &a.paid, &a.drawn, &a.prepaid, &a.excused, &a.explained}
+func (a *account) amounts() [10]*int64 {
+	return [...]*int64{&a.claimed, &a.weighted, &a.activeMs, &a.reach, &a.paid, &a.drawn, &a.prepaid, &a.excused, &a.explained, &a.exchanged}
 }
 
 // allPaid reports whether the member's record holds nothing of this account.
@@ -233,6 +277,10 @@ func (a *account) absorb(next *account) {
 	if a.allPaid() {
 		a.heldSinceMs = next.heldSinceMs
 	}
+	if a.claimed == 0 {
+		a.firstMs = next.firstMs
+	}
+	a.hold(next.held...)
 	a.repeat = next.repeat && (a.repeat || a.claimed == 0)
 	for i, amount := range a.amounts() {
 		*amount = model.Add(*amount, *next.amounts()[i])

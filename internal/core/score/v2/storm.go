@@ -31,6 +31,7 @@ func (s *scorer) followStorm() {
 		s.open.storm = new(storm.State)
 	}
 	if st := s.open.storm; st != nil {
+		st.Audited = st.Audited || s.level3 && s.in.Audited
 		st.Observe(s.in.Trials, s.size, &s.in.Policy)
 		if !record.Pending() {
 			st.Enter(record, s.in.Policy.IntervalMs, func(member model.MemberID) bool { return bymember.Index(s.open.accounts, member) >= 0 })
@@ -78,6 +79,16 @@ func (s *scorer) assessStorm(a *assessment) {
 	}
 }
 
+// asksForProof reports whether a period is a storm whose members witnesses could ask for pieces.
+func (s *scorer) asksForProof(p *period) bool {
+	return s.level3 && p.storm != nil && (s.in.Audited || p.storm.Audited) && !s.in.Unauditable
+}
+
+// lacksProof reports whether a member has no sign of the data in a storm with a gap, however that is assessed.
+func (s *scorer) lacksProof(a *assessment, e *entry) bool {
+	return s.asksForProof(a.period) && !a.Gap.Balanced() && !e.sendsGoodData() && s.downloads.Backed(e.Member) == 0
+}
+
 func (s *scorer) solveStorm(a *assessment) {
 	// All fitted. Credit cannot be taken back, so the bar is high until the audits are in.
 	const earlyBar, auditedBar, unauditedBar = 1000, 8, 2.5
@@ -94,16 +105,20 @@ func (s *scorer) solveStorm(a *assessment) {
 		}
 	}
 	storm.DropOutlyingAudits(claims)
+	witnessed := storm.Witnessed(claims)
+	if s.level3 {
+		witnessed = witnessed || s.asksForProof(a.period)
+		storm.AskForProof(claims, witnessed)
+	}
 	// The excuses are only bounds, so the whole gap may be false.
 	results := storm.Solve(claims, a.short/size)
 	if results == nil {
 		return
 	}
 	a.storm = &stormAssessment{payees: make([]storm.Payee, len(claims)), bar: unauditedBar, waits: s.in.Audited && a.Age < stormAuditedAge}
-	witnessed := storm.Witnessed(claims)
 	if a.storm.waits {
 		a.storm.bar = earlyBar
-	} else if witnessed {
+	} else if storm.Witnessed(claims) {
 		a.storm.bar = auditedBar
 	}
 	a.Results = make([]posterior.Result, len(claims))
@@ -111,11 +126,15 @@ func (s *scorer) solveStorm(a *assessment) {
 	for i := range claims {
 		levels, c := results[i].Corroborated, &a.Claims[i]
 		a.Results[i] = posterior.Result{Posterior: levels, Likelihood: belief.Each(func(level int) float64 { return (levels[level] + 1e-12) / priors[i][level] })}
+		if claims[i].Awaited {
+			a.Results[i].Likelihood = belief.Even
+			a.sources.awaitsPieces = a.sources.awaitsPieces || claims[i].Copies >= 1
+		}
 		a.storm.payees[i] = storm.Payee{
 			Posterior: &results[i].Posterior, Claimed: c.Claimed - c.Least, Most: c.Most - c.Least, Paid: a.Payees[i].Paid,
 			Source: claims[i].Releases(witnessed), Convicted: a.Payees[i].Convicted,
 		}
-		if p := &a.storm.payees[i]; (witnessed || a.storm.waits) && !claims[i].Served && !p.Source {
+		if p := &a.storm.payees[i]; (witnessed || a.storm.waits && !s.level3) && !claims[i].Served && !p.Source {
 			downloaded := s.downloads.Backed(a.entries[i].Member)
 			p.Most = min(p.Most, float64(unprovedPerDownloaded*downloaded))
 			unproved = append(unproved, storm.Unproved{Payee: p, Downloaded: float64(downloaded)})

@@ -17,6 +17,7 @@
 //   - A member's findings claim exactly its uploads, and never back more than that.
 //   - Apart from convicted members, whom the judge pays nothing, all findings together back
 //     at most balance.Slack times the downloads of stage 1, plus the assigned takes of stage 2.
+//   - From level 3, a byte of backing is given to one period only, with its downloader and its terms.
 //   - The result has the same bits on every CPU: see package exact.
 package v2
 
@@ -31,6 +32,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/lots"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/witness"
 )
 
 // scorer is the work on one window.
@@ -49,6 +52,7 @@ type scorer struct {
 	// spendable is funds, with the downloads that later windows will enter.
 	spendable float64
 	baseline  evidence.Baseline
+	sample    witness.Sample
 }
 
 // Window scores one sealed window. It fails only for a ScorerState that no scorer wrote.
@@ -71,7 +75,7 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 }
 
 // Members returns, in rising order, the members whose priors Window reads. It needs only
-// Window, Claims, Later, Observations, Trials and ScorerState.
+// Window, Claims, Later, Observations, Trials, Asked and ScorerState.
 func Members(in *evidence.Inputs) []model.MemberID {
 	st, err := decodeState(in)
 	if err != nil {
@@ -108,6 +112,11 @@ func (s *state) members(in *evidence.Inputs) []model.MemberID {
 		for _, src := range s.closed[i].sources {
 			members = append(members, src.Member)
 		}
+		members = s.closed[i].lots.Members(members)
+	}
+	members = s.open.lots.Members(s.stock.fresh.Members(append(members, in.Asked...)))
+	for i := range s.history {
+		members = s.history[i].Spares.Map(func(lot lots.Lot) lots.Lot { return lots.New(lot.Member, 0, lot.Free) }).Members(members)
 	}
 	return bymember.Sorted(slices.DeleteFunc(members, func(member model.MemberID) bool { return member == 0 }))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/lots"
 )
 
 // Bucket is the downloads that were reported during some earlier windows.
@@ -15,6 +16,8 @@ type Bucket struct {
 	// Spare and Excuse are the backing and the excuses that no claim has used. One that
 	// reaches back this far still may.
 	Spare, Excuse int64
+	// From level 3, Downloads says whose Received is, and Spares whose Spare is.
+	Downloads, Spares lots.List
 }
 
 // Code implements codec.Value.
@@ -23,7 +26,14 @@ func (b *Bucket) Code(c *codec.Coder) {
 	for _, bytes := range []*int64{&b.Received, &b.Spare, &b.Excuse} {
 		codec.Int(c, bytes)
 	}
+	if c.AtLevel(3) {
+		b.Downloads.Code(c)
+		b.Spares.Code(c)
+	}
 }
+
+// SetSpares replaces the spare bytes.
+func (b *Bucket) SetSpares(spares lots.List) { b.Spares, b.Spare = spares, spares.Bytes() }
 
 func (b *Bucket) add(next *Bucket) {
 	b.ToMs, b.Received = next.ToMs, model.Add(b.Received, next.Received)
@@ -36,7 +46,7 @@ type History []Bucket
 // bucketsMax is chosen. Beyond it, neighbours merge.
 const bucketsMax = 6
 
-// Since sums the buckets that end after a time.
+// Since sums the buckets that end after a time, apart from their lots.
 func (h History) Since(afterMs int64) (sum Bucket) {
 	for i := range h {
 		if h[i].ToMs > afterMs {
@@ -44,6 +54,16 @@ func (h History) Since(afterMs int64) (sum Bucket) {
 		}
 	}
 	return sum
+}
+
+// Own returns a member's part in the Received and the Spare of Since.
+func (h History) Own(member model.MemberID, afterMs int64) (received, spare int64) {
+	for i := range h {
+		if b := &h[i]; b.ToMs > afterMs {
+			received, spare = model.Add(received, b.Downloads.Of(member).Bytes()), model.Add(spare, b.Spares.Of(member).Bytes())
+		}
+	}
+	return received, spare
 }
 
 // Draw uses up spare bytes and excuses, newest first.
@@ -58,7 +78,7 @@ func (h History) Draw(spare, excuse int64) {
 // Append adds the newest bucket, and forgets those that are more than horizonMs older.
 func (h History) Append(newest Bucket, horizonMs int64) History {
 	h = slices.DeleteFunc(h, func(b Bucket) bool { return newest.ToMs-b.ToMs > horizonMs })
-	if newest != (Bucket{Period: newest.Period}) {
+	if newest.Received != 0 || newest.Spare != 0 || newest.Excuse != 0 {
 		h = append(h, newest)
 	}
 	if len(h) <= bucketsMax {
@@ -66,6 +86,7 @@ func (h History) Append(newest Bucket, horizonMs int64) History {
 	}
 	i := MergeAt(len(h), newest.ToMs, func(i int) model.Period { return h[i].Period })
 	h[i].add(&h[i+1])
+	h[i].Downloads, h[i].Spares = lots.Sum(h[i].Downloads, h[i+1].Downloads), lots.Sum(h[i].Spares, h[i+1].Spares)
 	return slices.Delete(h, i+1, i+2)
 }
 

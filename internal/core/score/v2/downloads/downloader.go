@@ -138,7 +138,7 @@ func (t *torrent) back(d *Downloader, download *Download, counted int64, downPer
 	charged := model.Scale(counted, int64(min(downPercent, 100)), 100)
 	download.Backing = max(0, min(charged, chargedCopiesMax*t.size-d.Backed))
 	free := max(0, min(counted-charged, t.oneCopy-d.Backed-download.Backing))
-	download.Backing += free
+	download.Backing, download.Free = download.Backing+free, free
 	d.Backed, d.Backing, d.Free = d.Backed+download.Backing, d.Backing+download.Backing, d.Free+free
 }
 

@@ -55,6 +55,8 @@ type Download struct {
 	model.Period
 	// Backing backs uploads. Unbacked arrived as well and Wasted may have, and they only excuse.
 	Backing, Unbacked, Wasted int64
+	// Free is the part of Backing that was not charged.
+	Free int64
 }
 
 // Output is the result of one window.
@@ -188,6 +190,14 @@ func (s *State) Backed(member model.MemberID) int64 {
 	}
 	if c := bymember.Find(s.Retired, member); c != nil {
 		return c.Backed
+	}
+	return 0
+}
+
+// LastHeardMs returns when an active downloader last announced as one, or zero.
+func (s *State) LastHeardMs(member model.MemberID) int64 {
+	if d := bymember.Find(s.Active, member); d != nil {
+		return d.ToMs
 	}
 	return 0
 }

@@ -77,10 +77,14 @@ func outlyingHosts(hosts map[model.HostID]auditCounts) (outliers []model.HostID)
 
 // unaudited discounts the posterior of a member that has served a witness, but had no probe or closed
 // audit. It rests on the regression alone, in whose tail the fastest honest lines lie.
-func unaudited(posterior Weights) belief.Weights {
+// From level 3 the regression alone makes no such member suspect.
+func unaudited(posterior Weights, level3 bool) belief.Weights {
 	// Derived: the judge suspects at a chance of honesty of 1/4, which then takes 1/10.
-	const discount = 3
+	const discount, leastOdds = 3, 0.5
 	posterior[0] = float64(posterior[0] * discount)
+	if level3 {
+		posterior[0] = max(posterior[0], float64(leastOdds*posterior.lying()))
+	}
 	total := posterior[0] + posterior.lying()
 	return new(each(func(f int) float64 { return posterior[f] / total })).Levels()
 }
@@ -92,7 +96,7 @@ func (r *row) corroborated(priors *[groups]Weights, oddsShift float64) belief.We
 		return best.Levels()
 	}
 	if r.auditGroup() == 0 && r.Served {
-		return unaudited(best)
+		return unaudited(best, r.level3)
 	}
 	for _, host := range r.hosts() {
 		if host == 0 {

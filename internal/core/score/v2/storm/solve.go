@@ -69,10 +69,51 @@ type Claim struct {
 	// Served is set if the member has ever sent a witness a good piece. Nothing less shows that it
 	// has the data: a closed audit reads nothing, and junk can stop short of a piece.
 	Served bool
+	// Awaited is set by AskForProof if the member lacks a piece for which it may never have been asked.
+	// Its bytes wait, and its record is told nothing.
+	Awaited bool
+	// level3 is set by AskForProof, and unasked if no witness could have asked anyone.
+	level3, unasked bool
+}
+
+// probedCopiesMin is derived: the shard has no smaller claim probed.
+const probedCopiesMin = 0.05
+
+// AskForProof applies the rules of level 3 on who has the data. If witnesses can ask for pieces,
+// a first seeder must have sent one like anyone else, and otherwise nobody is blamed for having
+// sent none. A source is free of the bound by its line only if there is no other.
+func AskForProof(claims []Claim, asked bool) {
+	var sources []*Member
+	var first *Claim
+	for i := range claims {
+		c := &claims[i]
+		c.level3, c.unasked = true, !asked
+		if c.Member == nil {
+			continue
+		}
+		c.Awaited = asked && !c.Served && !c.Downloaded && c.Copies <= probedCopiesMin
+		if !c.Source {
+			continue
+		}
+		if c.First {
+			first = c
+		}
+		c.Member = new(*c.Member)
+		c.Source, c.First = c.Served || !asked, false
+		if c.Source {
+			sources = append(sources, c.Member)
+		}
+	}
+	if len(sources) == 1 {
+		sources[0].First = true
+	}
+	if len(sources) == 0 && first != nil {
+		first.Awaited = true // every piece came from someone
+	}
 }
 
 // Releases reports whether the member is taken for a first seeder. A faker can come early
-// too, so where witnesses probe, all sources but the first must have served one.
+// too, so where witnesses probe, a source must have served one. Level 2 excuses the first.
 func (c *Claim) Releases(witnessed bool) bool {
 	return c.Member != nil && c.Source && (c.First || !witnessed || c.Served)
 }
@@ -216,7 +257,7 @@ func newRow(c *Claim, posterior *Weights, witnessed bool) row {
 		r.group, r.fixed = ruled, each(func(int) float64 { return unlikely })
 		r.fixed[first] = 1
 		return r
-	case !c.Downloaded && !c.Served:
+	case !c.Downloaded && !c.Served && !c.unasked:
 		r.group, r.fixed = ruled, each(func(int) float64 { return unlikely })
 		r.fixed[factors-1] = 1
 	}

@@ -25,12 +25,14 @@ import (
 type State struct {
 	// Recorded is set once Enter has had the record.
 	Recorded bool
-	Members  []Member // in order of member
+	// Audited is set from level 3 once witnesses could have asked its members for pieces.
+	Audited bool
+	Members []Member // in order of member
 }
 
 // Code implements codec.Value.
 func (s *State) Code(c *codec.Coder) {
-	codec.Bool(c, &s.Recorded)
+	codec.Flags(c, &s.Recorded, &s.Audited)
 	codec.Slice(c, &s.Members)
 }
 

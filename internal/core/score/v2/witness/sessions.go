@@ -14,7 +14,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
 )
 
 // Session is one witness's visit to the swarm.
@@ -45,22 +44,6 @@ func (s *Session) Code(c *codec.Coder) {
 	codec.Int(c, &s.Unused)
 	codec.Int(c, &s.Excused)
 	codec.Flags(c, &s.Final, &s.Missing, &s.Audit)
-}
-
-// Possession is the latest result of asking a member for a piece of this torrent.
-type Possession struct {
-	bymember.Key
-	Host   model.HostID
-	Passed bool
-	AtMs   int64
-}
-
-// Code implements codec.Value.
-func (p *Possession) Code(c *codec.Coder) {
-	p.Member.Code(c)
-	codec.Uint(c, &p.Host)
-	codec.Bool(c, &p.Passed)
-	codec.Int(c, &p.AtMs)
 }
 
 // State is what a swarm remembers of its witnesses.
@@ -121,11 +104,15 @@ type Observation struct {
 	evidence.HostObservation
 }
 
-// Record enters a window's reports and audits, for a torrent of a size. It ignores revoked hosts.
+// Record enters a window's reports and audits, for a torrent of a size. A revoked host's word counts for nothing.
 func (s *State) Record(in *evidence.Inputs, size int64) (receipts []Receipt, observations []Observation) {
+	level3 := in.Policy.Has(model.Level3)
 	for i := range in.Observations {
 		e := &in.Observations[i]
 		if in.Policy.Revokes(e.Host) {
+			if level3 && e.TakeBytes > 0 {
+				receipts = append(receipts, s.deny(e)...)
+			}
 			continue
 		}
 		if r := s.receive(e, size); r.Total() > 0 {
@@ -143,13 +130,14 @@ func (s *State) Record(in *evidence.Inputs, size int64) (receipts []Receipt, obs
 	}
 	for i := range in.Trials {
 		t := &in.Trials[i]
-		if t.Member == 0 || in.Policy.Revokes(t.Host) {
+		revoked := in.Policy.Revokes(t.Host)
+		if t.Member == 0 || revoked && !level3 {
 			continue
 		}
 		if requested := min(t.Requested(), size); requested > 0 {
 			receipts = append(receipts, Receipt{t.Member, t.Period, Bytes{Verified: requested + evidence.TrialSlackBytes}})
 		}
-		if refuted := s.notePossession(t); refuted {
+		if level3 && !revoked && refutes(t) || !level3 && s.notePossessionAtLevel2(t) {
 			observations = append(observations, Observation{t.Member, evidence.HostObservation{Host: t.Host, Refuted: true}})
 		}
 	}
@@ -199,6 +187,21 @@ func (s *State) receive(e *evidence.Observation, size int64) Receipt {
 	return r
 }
 
+// deny takes a revoked host to have denied its whole take, which the judge then pays to
+// whoever claims it. What the host says that it got only explains its sender's claim.
+func (s *State) deny(e *evidence.Observation) []Receipt {
+	session := s.session(e.Session, e.Host, e.Period)
+	session.use(0, e.TakeBytes)
+	session.Final, session.Audit = true, e.Audit
+	if e.Audit && e.Member != 0 {
+		session.Member = e.Member
+	}
+	if bytes := min(e.Good(), session.Unused); bytes > 0 && e.Member != 0 {
+		return []Receipt{{e.Member, e.Period, Bytes{Unassigned: bytes}}}
+	}
+	return nil
+}
+
 // excuse gives a silent session the rest of its take, once.
 func (s *State) excuse(m *evidence.MissingReport, size int64) Receipt {
 	session, r := s.session(m.Session, m.Host, m.Period), Receipt{Member: m.Member, Period: m.Period}
@@ -214,34 +217,28 @@ func (s *State) excuse(m *evidence.MissingReport, size int64) Receipt {
 	return r
 }
 
-// notePossession reports whether a trial refutes that its member holds the data.
-func (s *State) notePossession(t *evidence.Trial) (refuted bool) {
-	unfinished := t.Verified == 0 && t.Failed == 0 && t.Received > 0
-	if t.Kind != model.AuditPossession || unfinished {
-		return false
-	}
-	s.Possessions = bymember.Insert(s.Possessions, []model.MemberID{t.Member})
-	if p := bymember.Find(s.Possessions, t.Member); !p.Passed {
-		p.Host, p.Passed, p.AtMs = t.Host, t.Verified > 0, t.ToMs
-	}
-	return t.Verified == 0
-}
-
 // Forget drops complete sessions that ended before doneMs, and whatever is older than
-// any report that the shard still accepts. It keeps possession audits from neededMs on.
-func (s *State) Forget(in *evidence.Inputs, doneMs, neededMs int64) {
+// any report that the shard still accepts. It keeps possession audits from neededMs on, and those of needed members.
+func (s *State) Forget(in *evidence.Inputs, doneMs, neededMs int64, needed func(model.MemberID) bool) {
 	oldMs := in.Window.ToMs - in.Policy.HorizonMs()
 	s.Sessions = slices.DeleteFunc(s.Sessions, func(s Session) bool {
 		return s.ToMs < oldMs || s.Final && !s.Missing && s.ToMs < doneMs
 	})
-	s.Possessions = slices.DeleteFunc(s.Possessions, func(p Possession) bool { return p.AtMs < min(oldMs, neededMs) || in.Policy.Revokes(p.Host) })
+	for i := range s.Possessions {
+		if p := &s.Possessions[i]; in.Policy.Has(model.Level3) && in.Policy.Revokes(p.Host) {
+			p.Host, p.Passed, p.Unmet = 0, false, true
+		}
+	}
+	s.Possessions = slices.DeleteFunc(s.Possessions, func(p Possession) bool {
+		return p.AtMs < min(oldMs, neededMs) && !needed(p.Member) || in.Policy.Revokes(p.Host)
+	})
 }
 
 // Unreported returns what finished audits asked for and say that they did not get. Their
-// hosts may be lying, so that much excuses a gap.
-func (s *State) Unreported() (bytes int64) {
+// hosts may be lying, so that much excuses a gap. From level 3 so does any take of a revoked host.
+func (s *State) Unreported(policy *model.Policy) (bytes int64) {
 	for i := range s.Sessions {
-		if session := &s.Sessions[i]; session.Audit && session.Final {
+		if session := &s.Sessions[i]; session.Audit && session.Final || policy.Has(model.Level3) && policy.Revokes(session.Host) {
 			bytes = model.Add(bytes, max(0, session.Unused))
 		}
 	}

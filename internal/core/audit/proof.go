@@ -1,0 +1,63 @@
+package audit
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+// noteWitnesses tells the shards in which credit may wait for a piece whether witnesses can ask for one.
+func (r *round) noteWitnesses() (missed error) {
+	unauditable := map[fsm.Group]torrent.Hashes{}
+	for _, hash := range r.needProof {
+		group := r.Layout.TorrentGroup(hash)
+		hashes := unauditable[group]
+		if r.torrents[hash] == nil {
+			hashes = append(hashes, hash)
+		}
+		unauditable[group] = hashes
+	}
+	for _, group := range r.surveyed {
+		if hashes, waits := unauditable[group]; waits {
+			_, err := torrent.NoteWitnesses.Call(r.Caller, group, &hashes)
+			missed = errors.Join(missed, err)
+		}
+	}
+	return missed
+}
+
+// passOverProved takes out of the free downloaders, from level 3, those of whom another piece would
+// tell nothing. While a member is audited it can have no trial in that swarm.
+func (r *round) passOverProved() (missed error) {
+	if !r.policy.Has(model.Level3) {
+		return nil
+	}
+	priors := map[model.MemberID]evidence.Prior{}
+	for _, group := range r.Layout.MemberGroups() {
+		var members ledger.MemberIDs
+		for i := range r.free {
+			if r.Layout.MemberGroup(r.free[i].Member) == group {
+				members = append(members, r.free[i].Member)
+			}
+		}
+		for page := range slices.Chunk(members, pageItems) {
+			found, err := ledger.Priors.Call(r.Caller, group, &page)
+			if missed = errors.Join(missed, err); err != nil {
+				break
+			}
+			for _, prior := range found {
+				priors[prior.Member] = prior
+			}
+		}
+	}
+	r.free = slices.DeleteFunc(r.free, func(c torrent.Candidate) bool {
+		prior := priors[c.Member]
+		return prior.Possession == evidence.PossessionProved || prior.EverVerified && c.Audits.Sampled > 0
+	})
+	return missed
+}

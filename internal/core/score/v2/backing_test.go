@@ -1,0 +1,161 @@
+package v2_test
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// askForPiece sends a witness to a member for one piece, just after a download.
+func (s *swarm) askForPiece(host model.HostID, member model.MemberID) *visit {
+	first := len(s.lines)
+	v := s.assign(host, member, 21*minute, 16*mB)
+	s.lines[first].Assignment.Kind = model.AuditPossession
+	return v
+}
+
+// refused says that a member kept a witness waiting for a whole report.
+func refused(member model.MemberID) model.PeerObservation {
+	seen := sent(member, 0)
+	seen.WantedMs, seen.UnchokedMs = 5*minute, 0
+	return seen
+}
+
+func TestAFreeDownloadKeepsItsDownloaderIntoTheNextWindow(t *testing.T) {
+	s := newSite(t)
+	for round := range int64(8) {
+		sw, atMs := s.swarm(gB, true), round*hour
+		sw.start(leecher, atMs+minute, gB).announce(atMs+2*minute, model.EventCompleted, 0, gB, 0)
+		sw.start(cheat, atMs+20*minute, 0).announce(atMs+35*minute, model.EventNone, gB, 0, 0)
+	}
+	s.play()
+	s.wantCredit(cheat, 50, 55) // four copies, and the allowance
+}
+
+func TestNobodysDownloadBacksItsOwnUpload(t *testing.T) {
+	for name, play := range map[string]func(*swarm){
+		"that ends with the claim": func(sw *swarm) {
+			sw.start(cheat, minute, gB).announce(25*minute, model.EventNone, 0, gB-mB, mB).announce(50*minute, model.EventCompleted, gB, gB, 0)
+		},
+		"that is reported late": func(sw *swarm) {
+			sw.upload(cheat, 0, gB)
+			sw.start(cheat, minute, gB).announce(5*hour, model.EventCompleted, 0, gB, 0)
+		},
+		"beside a silent leecher": func(sw *swarm) {
+			sw.start(leecher, 0, gB)
+			sw.start(cheat, minute, gB).announce(25*minute, model.EventCompleted, gB, gB, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			play(s.swarm(gB, true))
+			s.play()
+			s.wantCredit(cheat, 0, 0)
+		})
+	}
+}
+
+func TestAMemberThatSeedsRightAfterALongDownloadIsPaid(t *testing.T) {
+	s := newSite(t)
+	sw := s.swarm(gB, false)
+	up, down := sw.start(seeder, 0, 0), sw.start(leecher, minute, gB)
+	for i := int64(1); i <= 4; i++ {
+		up.announce(i*30*minute+11*minute, model.EventNone, i*gB/4, 0, 0)
+		down.announce(i*30*minute+10*minute, model.EventNone, 0, i*gB/4, gB-i*gB/4)
+	}
+	sw.download(50, 2*hour+12*minute, gB)
+	down.announce(2*hour+40*minute, model.EventNone, gB, gB, 0)
+	s.play()
+	s.wantCredit(seeder, 100, 100)
+	s.wantCredit(leecher, 100, 100)
+}
+
+func TestAFreeDownloadWaitsForItsMembersFirstPiece(t *testing.T) {
+	for name, c := range map[string]struct {
+		ends     model.Event
+		audit    func(*swarm)
+		standing judge.Standing
+	}{
+		"it leaves":                    {model.EventStopped, func(*swarm) {}, judge.Good},
+		"nobody asks it":               {model.EventCompleted, func(*swarm) {}, judge.Good},
+		"the witness never meets it":   {model.EventCompleted, func(sw *swarm) { sw.askForPiece(2, leecher).report(true) }, judge.Good},
+		"the witness breaks off":       {model.EventCompleted, func(sw *swarm) { sw.askForPiece(2, leecher).report(true, sent(leecher, 0)) }, judge.Good},
+		"it meets one, and is refused": {model.EventCompleted, func(sw *swarm) { sw.askForPiece(2, leecher).report(true, refused(leecher)) }, judge.Suspect},
+	} {
+		for later, percent := range map[string]float64{"and never sends one": 0, "and sends one elsewhere": 100} {
+			t.Run(name+", "+later, func(t *testing.T) {
+				s := newSite(t)
+				sw := s.swarm(gB, true)
+				sw.assign(1, 0, 0, mB).report(true)
+				sw.upload(seeder, 0, gB)
+				down := sw.start(leecher, minute, gB).announce(20*minute, c.ends, 0, gB, 0)
+				if c.audit(sw); c.ends != model.EventStopped {
+					down.announce(50*minute, model.EventNone, 0, gB, 0)
+				}
+				standing := c.standing
+				if percent > 0 {
+					other := s.swarm(gB, false)
+					other.upload(leecher, 12*hour, 16*mB)
+					other.assign(3, leecher, 12*hour+minute, 16*mB).report(true, sent(leecher, 16*mB, 0))
+					standing = judge.Good
+				}
+				s.play()
+				s.wantCredit(seeder, percent, percent)
+				s.wantStanding(seeder, standing)
+			})
+		}
+	}
+}
+
+func TestAnotherMembersPieceDoesNotSpeakForOneThatWasNotMet(t *testing.T) {
+	for name, avoid := range map[string]func(*swarm, *client){
+		"it leaves": func(_ *swarm, c *client) { c.announce(20*minute, model.EventStopped, 0, gB, 0) },
+		"it goes silent": func(sw *swarm, c *client) {
+			c.announce(20*minute, model.EventCompleted, 0, gB, 0)
+			sw.askForPiece(2, leecher).report(true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			sw := s.swarm(gB, true)
+			sw.upload(cheat, 0, 2*gB)
+			sw.start(50, minute, gB).announce(20*minute, model.EventCompleted, 0, gB, 0).announce(50*minute, model.EventNone, 0, gB, 0)
+			sw.askForPiece(1, 50).report(true, sent(50, 16*mB, 0))
+			avoid(sw, sw.start(leecher, minute, gB))
+			s.play()
+			s.wantCredit(cheat, 0, 57) // one copy, with the slack and the allowance
+		})
+	}
+}
+
+func TestBytesThatAreKnownLateAreStillPaid(t *testing.T) {
+	for name, play := range map[string]func(*swarm){
+		"a leecher that announces for 30 intervals before it reports the rest": func(sw *swarm) {
+			sw.upload(seeder, 0, gB)
+			c := sw.start(leecher, minute, gB)
+			for i := range int64(30) {
+				c.announce((20+30*i)*minute, model.EventNone, 0, 400*mB, gB-400*mB)
+			}
+			c.announce(15*hour+20*minute, model.EventCompleted, 0, gB, 0)
+		},
+		"a seeder that is away for a day after it served a witness": func(sw *swarm) {
+			sw.start(seeder, 0, 0).announce(day, model.EventNone, 32*mB, 0, 0)
+			sw.assign(1, seeder, minute, 32*mB).report(true, sent(seeder, 32*mB, 0, 1))
+			sw.upload(50, 12*hour, mB)
+			sw.download(51, 12*hour, mB)
+		},
+		"a seeder that says that it lacks everything": func(sw *swarm) {
+			sw.start(seeder, 0, gB).announce(25*minute, model.EventNone, gB, 0, gB)
+			sw.download(leecher, 0, gB)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			play(s.swarm(gB, false))
+			s.play()
+			s.wantCredit(seeder, 100, 100)
+			s.wantStanding(seeder, judge.Good)
+		})
+	}
+}

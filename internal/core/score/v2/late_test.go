@@ -1,0 +1,167 @@
+package v2
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// during is a span from the start of one window to just after the start of another.
+func during(from, to int64) model.Period {
+	return model.Period{FromMs: firstMs + from*windowMs, ToMs: firstMs + to*windowMs + 1000}
+}
+
+// follow scores so many windows, in which every member has a newcomer's record unless edit changes that.
+// It returns the findings of member 1.
+func (h *history) follow(t *testing.T, windows int64, edit func(n int64, in *evidence.Inputs)) (findings []evidence.Finding) {
+	t.Helper()
+	slices.SortStableFunc(h.claims, func(a, b evidence.Claim) int { return int(a.ToMs - b.ToMs) })
+	var result evidence.Result
+	for n := range windows {
+		in := h.inputs(n, result.ScorerState)
+		for _, member := range Members(in) {
+			in.Priors = append(in.Priors, evidence.Prior{Member: member})
+		}
+		edit(n, in)
+		result = mustScore(t, in)
+		findings = append(findings, slices.DeleteFunc(result.Findings, func(f evidence.Finding) bool { return f.Member != 1 })...)
+	}
+	return findings
+}
+
+func paid(findings []evidence.Finding) (bytes, weighted int64) {
+	for i := range findings {
+		f := &findings[i]
+		bytes, weighted = bytes+f.Backed+f.Released, weighted+model.Scale(f.Weighted, f.Backed, f.Claimed)+f.ReleasedWeighted
+	}
+	return bytes, weighted
+}
+
+func editPrior(in *evidence.Inputs, member model.MemberID, edit func(*evidence.Prior)) {
+	if i := slices.IndexFunc(in.Priors, func(p evidence.Prior) bool { return p.Member == member }); i >= 0 {
+		edit(&in.Priors[i])
+	}
+}
+
+func dropPrior(in *evidence.Inputs, member model.MemberID) {
+	in.Priors = slices.DeleteFunc(in.Priors, func(p evidence.Prior) bool { return p.Member == member })
+}
+
+func TestAnUnavailableRecordOnlyDelaysCredit(t *testing.T) {
+	const size, backAt = 1 << 30, 300
+	for name, c := range map[string]struct {
+		missing     model.MemberID
+		downPercent uint16
+		claimed     int64
+		record      evidence.Prior
+		// meanwhile and after are the copies that are backed.
+		meanwhile, after int64
+	}{
+		"a free downloader with data":      {2, 0, size, evidence.Prior{EverVerified: true}, 0, 1},
+		"a free downloader without":        {2, 0, size, evidence.Prior{Possession: evidence.PossessionRefuted}, 0, 0},
+		"a charged downloader":             {2, 100, size, evidence.Prior{}, 1, 1},
+		"an uploader whose books balance":  {1, 100, size, evidence.Prior{}, 1, 1},
+		"an uploader that claims too much": {1, 100, size * 11 / 10, evidence.Prior{}, 0, 1},
+	} {
+		h := &history{size: size, claims: []evidence.Claim{
+			{Member: 1, Period: during(0, 0), Uploaded: c.claimed, UpPercent: 100},
+			{Member: 2, Period: during(0, 0), Downloaded: size, LeftBefore: size, DownPercent: c.downPercent},
+			{Member: 3, Period: during(0, 0), LeftBefore: size, LeftAfter: size - (c.claimed - size)},
+		}}
+		findings := h.follow(t, backAt+2, func(n int64, in *evidence.Inputs) {
+			in.Audited, c.record.Member = true, 2
+			editPrior(in, 2, func(p *evidence.Prior) { *p = c.record })
+			if n < backAt {
+				dropPrior(in, c.missing)
+			}
+		})
+		after, _ := paid(findings)
+		meanwhile, _ := paid(slices.DeleteFunc(findings, func(f evidence.Finding) bool { return f.WindowStartMs >= firstMs+backAt*windowMs }))
+		if meanwhile != c.meanwhile*size || after < c.after*size || c.after == 0 && after != 0 {
+			t.Errorf("%s: %d MiB are backed meanwhile, and %d in the end", name, meanwhile>>20, after>>20)
+		}
+	}
+}
+
+// Another member has a few bytes held now and then, so the periods before and after the pardon merge.
+func TestAPardonHasPaidNoLaterClaim(t *testing.T) {
+	h := &history{size: 1 << 30}
+	h.claims = []evidence.Claim{
+		{Member: 1, Period: during(4, 4), Uploaded: h.size, UpPercent: 100},
+		{Member: 2, Period: during(3, 50), Downloaded: h.size, LeftBefore: h.size, DownPercent: 100},
+	}
+	for n := int64(0); n < 45; n += 3 {
+		h.claims = append(h.claims, evidence.Claim{Member: 3, Period: during(n, n), Uploaded: 1 << 20, UpPercent: 100})
+	}
+	bytes, _ := paid(h.follow(t, 120, func(n int64, in *evidence.Inputs) {
+		if n >= 3 {
+			editPrior(in, 1, func(p *evidence.Prior) { p.ForgivenMs = firstMs + windowMs })
+		}
+	}))
+	if bytes != h.size {
+		t.Errorf("%d MiB are backed", bytes>>20)
+	}
+}
+
+func TestLateBackingIsPaidAtItsOwnMultiplier(t *testing.T) {
+	const step, steps = 256 << 20, 12
+	for changeAt := range int64(steps) {
+		h, due := &history{size: steps * step}, int64(0)
+		for n := range int64(steps) {
+			percent := uint16(100 + 100*min(1, max(0, n-changeAt)))
+			due += step * int64(percent) / 100
+			h.claims = append(h.claims,
+				evidence.Claim{Member: 1, Period: during(n, n+1), Uploaded: step, UpPercent: percent},
+				evidence.Claim{Member: 2, Period: during(n, n+1), Downloaded: step / 2, DownPercent: 100})
+			if n%4 == 3 {
+				h.claims = append(h.claims, evidence.Claim{Member: 3, Period: during(n-3, n+1), Downloaded: 2 * step, DownPercent: 100})
+			}
+		}
+		if bytes, weighted := paid(h.follow(t, 80, func(int64, *evidence.Inputs) {})); bytes != steps*step || weighted != due {
+			t.Errorf("with a change after window %d, %d MiB are worth %d, want %d", changeAt, bytes>>20, weighted>>20, due>>20)
+		}
+	}
+}
+
+func TestATakerIsGivenNoMoreThanItTook(t *testing.T) {
+	h := &history{size: 5 << 20, claims: []evidence.Claim{
+		{Member: 1, Period: during(0, 0), Uploaded: 200 << 20, UpPercent: 100},
+		{Member: 2, Period: during(0, 0), Downloaded: 5 << 20, LeftBefore: 5 << 20, DownPercent: 100},
+	}}
+	if takers := h.follow(t, 1, func(int64, *evidence.Inputs) {})[0].Takers; len(takers) != 1 || takers[0].Bytes != h.size {
+		t.Errorf("the takers are %+v", takers)
+	}
+}
+
+func TestARevokedHostHasDeniedItsTake(t *testing.T) {
+	const take = 128 << 20
+	for name, seen := range map[string]evidence.Observation{
+		"a watch that reported": {Member: 1, Received: take, Verified: take},
+		"one that did not":      {},
+		"an audit":              {Member: 1, Audit: true},
+	} {
+		seen.Session, seen.Host, seen.Period, seen.TakeBytes = 1, 7, during(0, 0), take
+		h := &history{size: 1 << 30, reports: []evidence.Observation{seen}, claims: []evidence.Claim{{Member: 1, Period: during(0, 0), Uploaded: take, UpPercent: 100}}}
+		f := h.follow(t, 1, func(_ int64, in *evidence.Inputs) { in.Policy.RevokedHosts = []model.HostID{7} })[0]
+		if !slices.Equal(f.Hosts, []evidence.HostObservation{{Host: 7, Denied: take}}) || f.Seen || f.Backed != 0 || f.ClaimScore.Confidence() > 0.9 {
+			t.Errorf("%s: %+v", name, f)
+		}
+	}
+}
+
+func TestTheSwitchToLevel3LosesAndAddsNoBacking(t *testing.T) {
+	var unswitched, switched float64
+	for seed := range uint64(200) {
+		h, twin := newHistory(seed, false), newHistory(seed, false)
+		h.level, h.switchAt = model.Level2, 1+int64(seed%12)
+		h.play(t, 0)
+		twin.play(t, 0)
+		switched += float64(h.check(t, seed, true)) / float64(h.size)
+		unswitched += float64(twin.check(t, seed, true)) / float64(h.size)
+	}
+	if switched < 0.98*unswitched {
+		t.Errorf("%.0f copies are backed across the switch, and %.0f without it", switched, unswitched)
+	}
+}

@@ -1,0 +1,129 @@
+package v2
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/lots"
+)
+
+// trust is what a member's free download counts for, from level 3.
+type trust uint8
+
+const (
+	// trustProved backs uploads, and trustCapped does so up to the judge's limit between two members.
+	trustProved trust = iota
+	trustCapped
+	// awaitsRecord and awaitsPiece only excuse a gap, until that comes.
+	awaitsRecord
+	awaitsPiece
+	// trustRefuted does not even that.
+	trustRefuted
+)
+
+// trustIn decides on a member's free downloads. Nothing that is missing counts in its favour.
+func (s *scorer) trustIn(member model.MemberID) trust {
+	prior, known := s.prior(member)
+	audit := bymember.Find(s.witnesses.Possessions, member)
+	switch {
+	case !known:
+		return awaitsRecord
+	case prior.Possession == evidence.PossessionProved:
+		return trustProved
+	case prior.EverVerified || audit != nil && audit.Passed:
+		return trustCapped
+	}
+	trusted, overlooked := fakerChance(prior) < trustedBelow, audit == nil || audit.Overlooked()
+	switch {
+	case trusted && overlooked:
+		return trustCapped
+	case trusted:
+		return awaitsPiece // a blocklist fails audits too
+	case audit != nil && audit.Failed() || prior.Possession == evidence.PossessionRefuted:
+		return trustRefuted
+	case !overlooked:
+		return awaitsPiece
+	case s.sample.Passed > 0 && s.sample.Passed >= s.sample.Unproved:
+		return trustCapped // it is taken to be like those who were asked
+	case s.sample.Unproved == 0 && (s.in.Unauditable || audit == nil && !s.in.Audited):
+		return trustCapped // no witness could ever have asked it
+	}
+	return awaitsPiece
+}
+
+// auditable reports whether witnesses can ask this swarm's members for pieces.
+func (s *scorer) auditable() bool { return s.in.Audited && !s.in.Unauditable }
+
+// knownFaker reports whether a member's charged downloads are no evidence for any claim.
+func (s *scorer) knownFaker(member model.MemberID) bool {
+	prior, known := s.prior(member)
+	return known && s.in.Audited && !prior.EverVerified && fakerChance(prior) > fakerFrom
+}
+
+// backingOf returns the part of some lots that backs uploads.
+func (s *scorer) backingOf(all lots.List) lots.List {
+	return all.Map(func(lot lots.Lot) lots.Lot {
+		if lot.Free > 0 && s.trustIn(lot.Member) > trustCapped {
+			lot.Free = 0
+		}
+		return lot
+	})
+}
+
+// weighLots is weighSources for a period's lots.
+func (s *scorer) weighLots(all lots.List) (shares sourceShares) {
+	total := max(1, all.Bytes())
+	var suspected, refuted, charged int64
+	for _, lot := range all {
+		if lot.Charged > 0 && s.knownFaker(lot.Member) {
+			suspected, charged = suspected+lot.Charged, charged+lot.Charged
+		}
+		if lot.Free == 0 {
+			continue
+		}
+		switch s.trustIn(lot.Member) {
+		case trustProved:
+		case trustCapped:
+			shares.capped = append(shares.capped, source{lot.Key, max(1, model.Scale(wholePPM, lot.Free, total)), true})
+		case awaitsRecord:
+			suspected, shares.awaitsRecords = suspected+lot.Free, true
+		case awaitsPiece:
+			suspected, shares.awaitsPieces = suspected+lot.Free, true
+		case trustRefuted:
+			refuted += lot.Free
+		}
+	}
+	whole := float64(total)
+	shares.suspected, shares.refuted, shares.charged = float64(suspected)/whole, float64(refuted)/whole, float64(charged)/whole
+	shares.backing = s.backingOf(all)
+	shares.sample()
+	return shares
+}
+
+// notePossessions follows the swarm's attempts to get a piece from members that have never sent one.
+func (s *scorer) notePossessions(b *windowEvents) {
+	var free, left []model.MemberID
+	for _, claims := range [][]evidence.Claim{s.in.Claims, s.in.Later} {
+		for i := 0; i < len(claims) && s.auditable(); i++ {
+			switch d := bymember.Find(b.Ahead, claims[i].Member); {
+			case d == nil || d.Free == 0:
+			case claims[i].Stopped:
+				left = append(left, d.Member)
+			default:
+				free = append(free, d.Member)
+			}
+		}
+	}
+	passed := s.witnesses.NotePossessions(s.in, free, left, func(member model.MemberID) bool {
+		prior, _ := s.prior(member)
+		return !prior.EverVerified
+	})
+	s.sample = s.witnesses.Sample()
+	for i := range s.closed {
+		if p := &s.closed[i]; slices.ContainsFunc(passed, func(member model.MemberID) bool { return p.lots.Of(member).Free > 0 }) {
+			s.revisitSoon(p)
+		}
+	}
+}
