@@ -78,7 +78,12 @@ func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
 func TestConvictionsLandOnlyWhereNoReportIsMissing(t *testing.T) {
 	t.Parallel()
 	runs := audited(t, "ring-everywhere+flaky", 2, 0)
-	if liars := liarsOf(runs); honestOf(runs).atBar > 0 || 2*liars.convicted < liars.members || runs[0].WindowsMissingReports == 0 {
-		t.Errorf("%d of %d liars are convicted, with %d windows missing reports", liars.convicted, liars.members, runs[0].WindowsMissingReports)
+	dialled, others := liarsThat(runs, true), liarsThat(runs, false)
+	if honestOf(runs).atBar > 0 || dialled.members < 10 || 2*dialled.convicted < dialled.members || runs[0].WindowsMissingReports == 0 {
+		t.Errorf("%d of %d liars that can be dialled are convicted, with %d windows missing reports", dialled.convicted, dialled.members, runs[0].WindowsMissingReports)
+	}
+	if others.atBar > 0 || 2*others.referred < others.members || others.fake.percent() > 5 {
+		t.Errorf("of %d liars that cannot be dialled, %d reach the bar and %d are referred, with %v of their fake bytes paid",
+			others.members, others.atBar, others.referred, others.fake)
 	}
 }
