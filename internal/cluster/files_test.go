@@ -53,6 +53,9 @@ func TestEachKindOfFileIsMendedWhenCutShortOrRemoved(t *testing.T) {
 						r.kill(0)
 					}
 					r.start(0)
+					if running && (pattern == "log/*.log" || pattern == "identity") && r.node(0).dir.SetAsides.Load() > 0 {
+						t.Errorf("%s was not mended while the node ran", pattern)
+					}
 					r.awaitWhole()
 					l.check(0)
 				}

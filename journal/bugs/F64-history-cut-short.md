@@ -7,7 +7,7 @@
 **Cause.** Pebble reports neither as corruption, and a read that ended early did not fail the archive. The scrub took a missing table for one that was compacted.
 
 **Fix.** The archive compares its tables' sizes with Pebble's list itself: at a start, in a scrub, and every 5 s. A read that ends early fails it, so the node replaces it.
-The other files had the same gap while a node ran. A log or identity that is cut short or removed is written again from memory, and a snapshot is taken again.
+The other files had the same gap while a node ran. A log or identity that is cut short or removed is written again from memory, and a replica whose snapshot is spoilt is rebuilt, or takes another if its group needs it.
 Restarting on the damaged log would have been simpler, but throws away the sound copy in memory, which may be the last.
 
 **What is left.** Pebble's manifest and markers are checked only at a start, where they are mended.

@@ -30,3 +30,23 @@ func TestVerifyFindsDamageBehindTheCache(t *testing.T) {
 		t.Fatalf("Verify returned %v, and the store has %v", err, store.Err())
 	}
 }
+
+func TestATableThatIsCutShortIsDamage(t *testing.T) {
+	for name, find := range map[string]func(*Store, *Group) error{
+		"a check": func(s *Store, _ *Group) error { return s.CheckFiles() },
+		"a scan": func(_ *Store, g *Group) error {
+			return g.Scan(nil, []byte{0xff}, func(_, _ []byte) bool { return true })
+		},
+		"an export": func(_ *Store, g *Group) error { return g.Export(io.Discard, Since(0)) },
+	} {
+		dir := t.TempDir()
+		store, g := open(t, vfs.Default, dir)
+		applyLog(g, 1, 1, 200)
+		must(t, store.Flush())
+		tables, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
+		must(t, os.Truncate(tables[0], 100))
+		if err := find(store, g); !errors.Is(err, disk.ErrDamaged) || !errors.Is(store.Err(), disk.ErrDamaged) {
+			t.Errorf("%s gave %v, and the store has %v", name, err, store.Err())
+		}
+	}
+}
