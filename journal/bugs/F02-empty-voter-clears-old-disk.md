@@ -9,6 +9,8 @@ was cleared, and elected a leader without acknowledged writes. With three nodes 
 
 **Fix.** An answer counts only if it comes under the voter's own replica id. That holds for lowering a floor too. A later life of the replica on the same node does not count either.
 
+**A wrong guess.** At first a replica also waited for its own node's earlier life. At level 1 both can be voters, and 4 of 1,200 seeds then never healed. The two were never in one majority, so it need not.
+
 **What is left of K7.** Two old copies on rebooted machines, beside a third that lags, are a state that the cluster once really had, so nothing can tell. A false vouch is the operator's word against the only evidence.
 
 **Cost.** A reboot beside an empty replica, with no leader, needs a vouch. The status asks for it. The simulator's `heal` and its scenario of the old disk assumed otherwise, and vouch for a sound disk when its status asks.

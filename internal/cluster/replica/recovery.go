@@ -87,7 +87,8 @@ func (d *recovery) confirmed() bool {
 // together with the news that the next is committed.
 //
 // Only the voter itself can answer. A node that has lost its disk, or holds a later life
-// of the replica, knows nothing of what the voter acknowledged.
+// of the replica, knows nothing of what the voter acknowledged. Another life on this node need not
+// answer, since the two never ran at once, and so were never in one majority.
 func (r *replica) allAnswered() bool {
 	h, voters := r.host, r.group.members.voting()
 	// A lone voter has nobody to contradict it, yet its group may have grown since.
@@ -96,7 +97,7 @@ func (r *replica) allAnswered() bool {
 	}
 	return !slices.ContainsFunc(voters, func(id ID) bool {
 		in := r.recovery.answers[id.Node()]
-		return id != r.state.ID && (in == nil || in.From != id)
+		return id.Node() != h.config.Self && (in == nil || in.From != id)
 	})
 }
 
