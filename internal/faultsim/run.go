@@ -35,6 +35,10 @@ type Options struct {
 // Run plays the run of one seed. It returns how often each event happened, and
 // the first broken promise.
 func Run(seed uint64, options Options) (counts map[string]uint64, err error) {
+	return run(seed, false, options)
+}
+
+func run(seed uint64, fromLevel2 bool, options Options) (counts map[string]uint64, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
@@ -46,7 +50,8 @@ func Run(seed uint64, options Options) (counts map[string]uint64, err error) {
 		layout:             fsm.Layout{TorrentShards: 1 + random.IntN(3), MemberShards: 1 + random.IntN(2)},
 		snapshotAfterBytes: 2 << (10 + random.IntN(7)),
 		deadAfter:          time.Duration(3+random.IntN(10)) * time.Second,
-		upgrades:           random.IntN(4) == 0,
+		upgrades:           random.IntN(4) == 0 || fromLevel2,
+		fromLevel2:         fromLevel2,
 	}, options)
 	return w.counts, w.direct(func(t *task) {
 		t.startLoad()

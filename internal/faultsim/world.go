@@ -24,6 +24,8 @@ type shape struct {
 	deadAfter          time.Duration
 	// upgrades starts the cluster at feature level 1, which it leaves during the run.
 	upgrades bool
+	// fromLevel2 has it start at level 2 instead.
+	fromLevel2 bool
 }
 
 // world is one run.
@@ -59,7 +61,9 @@ func newWorld(random *rand.Rand, shape shape, options Options) *world {
 		counts:  map[string]uint64{},
 		network: network{cut: map[link]bool{}, arrivals: map[link]time.Duration{}, distance: map[link]time.Duration{}, segments: map[link]segments{}},
 	}
-	if shape.upgrades {
+	if shape.fromLevel2 {
+		w.policy = model.SecondLevelPolicy(w.policy.WindowMs, w.policy.IntervalMs)
+	} else if shape.upgrades {
 		w.policy = model.FirstLevelPolicy(w.policy.WindowMs, w.policy.IntervalMs)
 	}
 	w.checks = newChecks(w)
