@@ -83,9 +83,7 @@ func (s *Service) servedSnatches(rows []torrent.SwarmCounts) []torrent.SwarmCoun
 // servedPeers returns, with their terms, the peers whose torrents are not deleted and whose members are not erased.
 func (s *Service) servedPeers(peers []model.Announce) (served []model.Announce) {
 	for _, peer := range peers {
-		member, _ := s.Directory.Member(peer.Member) // an unknown one has no terms
-		terms, unknown := s.Directory.Terms(peer.Member, peer.InfoHash)
-		if peer.Terms = terms; unknown == nil && !member.Erased && !s.deleted(peer.InfoHash) {
+		if s.Directory.AuthorizeImported(&peer) {
 			served = append(served, peer)
 		}
 	}

@@ -161,8 +161,8 @@ func (b *Bridge) loadCounters(ctx context.Context) (peers int, _ error) {
 			if !known.torrents[p.InfoHash] {
 				return nil
 			}
-			if !p.IP.IsValid() { // hidden by the site; port zero keeps the peer out of lists
-				p.IP, p.Port = netip.AddrFrom4([4]byte{127, 0, 0, 1}), 0
+			if !p.IP.IsValid() { // hidden by the site; the tracker takes this for no endpoint
+				p.IP, p.Port = netip.IPv4Unspecified(), 0
 			}
 			peers++
 			return add("peer", p.Member, p)

@@ -1,7 +1,9 @@
 package frontend
 
 import (
+	"cmp"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -12,18 +14,20 @@ import (
 )
 
 const (
-	// slotsWaitMax bounds the counting of a member's downloads. A shard that has not answered by
-	// then counts as having none, so that an election in one shard refuses nobody in another.
-	slotsWaitMax = 300 * time.Millisecond
-	// turnWaitMax is how long an announce waits for its turn before it is told to try again.
-	turnWaitMax = 2 * time.Second
-	turns       = 4096
+	// slotWaitMax is how long a new download may take to find out whether it has a slot. Then it is
+	// told to try again. It outlasts an election, and with slotHeldMax stays within torrent.ReservationMs.
+	slotWaitMax = 4 * time.Second
+	// slotHeldMax is how long its announce then has to get a place in the log.
+	slotHeldMax = 3 * time.Second
+	// recountEvery is how often it counts again while an earlier start may take the last slot.
+	recountEvery = 20 * time.Millisecond
+	turns        = 4096
 )
 
 var errNoSlot = errors.New("all of this account's download slots are in use")
 
-// slotTurns has a member's new downloads counted one after another on this node, or all that
-// start together would find the same slot free. Members share a turn by their ids' remainder.
+// slotTurns has a member's new downloads counted one after another on this node, so that only one
+// for each node waits among the reservations. Members share a turn by their ids' remainder.
 type slotTurns []chan struct{}
 
 func newSlotTurns() slotTurns {
@@ -35,63 +39,158 @@ func newSlotTurns() slotTurns {
 }
 
 // take returns nil if the turn does not come in time.
-func (t slotTurns) take(member model.MemberID) (end func()) {
+func (t slotTurns) take(member model.MemberID, deadline time.Time) (end func()) {
 	turn := t[member%turns]
 	select {
 	case turn <- struct{}{}:
 		return sync.OnceFunc(func() { <-turn })
-	case <-time.After(turnWaitMax):
+	case <-time.After(time.Until(deadline)):
 		return nil
 	}
 }
 
-// submitWithinSlots submits a leecher's announce, as a refused one if it would begin a download too many.
-func (r *request) submitWithinSlots(group fsm.Group) {
-	s, slots := r.server, int64(r.conditions.DownloadSlots)
-	request := torrent.LeechingRequest{Member: r.announce.Member, InfoHash: r.announce.InfoHash}
-	full, endTurn := slots == 0, func() {}
-	if !full && !s.leeching(request, group).Already {
-		endTurn = s.slotTurns.take(request.Member)
-		if endTurn == nil {
-			r.acknowledge(nil, fsm.ErrUnavailable)
-			return
-		}
-		all := s.leeching(request, s.layout.TorrentGroups()...)
-		full = !all.Already && all.Leechers >= slots
-	}
-	if full {
-		r.announce.CountOnly, r.denial = true, errNoSlot
-		endTurn()
-	}
-	// The turn lasts until the shard has the new leecher, or is plainly held up.
-	heldUp := time.AfterFunc(slotsWaitMax, endTurn)
-	done := func(answer []byte, err error) {
-		heldUp.Stop()
-		endTurn()
-		r.acknowledge(answer, err)
-	}
-	r.submit(group, done)
+// slotSearch is one announce's attempt at a download slot.
+type slotSearch struct {
+	*Server
+	request  torrent.LeechingRequest
+	deadline time.Time
+	endTurn  func()               // or nil
+	reserved *torrent.Reservation // or nil
 }
 
-// leeching adds up what the groups say in time.
-func (s *Server) leeching(request torrent.LeechingRequest, groups ...fsm.Group) (sum torrent.Leeching) {
-	answers := make(chan torrent.Leeching, len(groups))
-	for _, group := range groups {
-		go func() {
-			answer, _ := torrent.ReadLeeching.Call(s.cluster, group, &request) // no answer is no downloads
-			answers <- answer
-		}()
+// submitWithinSlots submits a leecher's announce, as a refused one if it would begin a download too many.
+func (r *request) submitWithinSlots(group fsm.Group) {
+	search := &slotSearch{
+		Server: r.server, request: torrent.LeechingRequest{Member: r.announce.Member, InfoHash: r.announce.InfoHash},
+		deadline: time.Now().Add(slotWaitMax),
 	}
-	late := time.After(slotsWaitMax)
-	for range groups {
-		select {
-		case answer := <-answers:
-			sum.Leechers, sum.Already = sum.Leechers+answer.Leechers, sum.Already || answer.Already
-		case <-late:
-			return sum
+	err := search.find(group, r.conditions)
+	if errors.Is(err, errNoSlot) {
+		// Only a copy of the directory that is newer than the request may refuse it.
+		search.end(true)
+		slots := r.conditions.DownloadSlots
+		if r.server.cluster.Barrier(fsm.Directory) != nil || r.authorize() != nil {
+			err = fsm.ErrUnavailable
+		} else if r.conditions.DownloadSlots != slots {
+			err = search.find(group, r.conditions)
 		}
 	}
-	return sum
+	if err != nil {
+		search.end(true)
+	}
+	switch {
+	case errors.Is(err, errNoSlot):
+		r.announce.CountOnly, r.denial = true, errNoSlot
+	case err != nil:
+		r.acknowledge(nil, fsm.ErrUnavailable)
+		return
+	case search.endTurn != nil && time.Until(r.expiresAt) > slotHeldMax:
+		r.expiresAt = time.Now().Add(slotHeldMax)
+	}
+	r.submit(group, func(answer []byte, err error) {
+		search.end(err == nil)
+		r.acknowledge(answer, err)
+	})
+}
+
+// find returns nil if the torrent has a slot or may take one, errNoSlot if all are in use, and another
+// error if that cannot be told. A shard that is silent may have downloads.
+func (s *slotSearch) find(group fsm.Group, conditions directory.Conditions) error {
+	slots := int64(conditions.DownloadSlots)
+	switch slots {
+	case directory.Unlimited:
+		return nil
+	case 0:
+		return errNoSlot
+	}
+	if own, err := s.leeching(group); err != nil || own.Already {
+		return err
+	}
+	if s.endTurn = s.slotTurns.take(s.request.Member, s.deadline); s.endTurn == nil {
+		return fsm.ErrUnavailable
+	}
+	// The first count needs no reservation, so a client that keeps being refused makes none.
+	var queued torrent.Queued
+	for {
+		all, err := s.leeching(s.layout.TorrentGroups()...)
+		switch {
+		case err != nil || all.Already:
+			return err
+		case all.Torrents >= slots:
+			return errNoSlot
+		case !conditions.ReservesSlots, s.reserved != nil && all.Torrents+queued.Ahead < slots:
+			return nil
+		case s.reserved != nil:
+			time.Sleep(recountEvery)
+		}
+		s.reserved = cmp.Or(s.reserved, &torrent.Reservation{Member: s.request.Member, ID: rand.Uint64()})
+		queue, reservation := s.queue(), s.reserved
+		answers, err := askAll(s.deadline, []fsm.Group{queue}, func(queue fsm.Group) (torrent.Queued, error) {
+			return torrent.ReserveSlot.Call(s.cluster, queue, reservation)
+		})
+		if err != nil {
+			return err
+		}
+		queued = answers[0]
+	}
+}
+
+// queue returns the shard that holds the member's reservations.
+func (s *slotSearch) queue() fsm.Group {
+	groups := s.layout.TorrentGroups()
+	return groups[uint64(s.request.Member)%uint64(len(groups))]
+}
+
+// end gives up the turn. The reservation is left to expire unless the announce is settled, since that may yet list the peer.
+func (s *slotSearch) end(settled bool) {
+	if s.reserved != nil && settled {
+		go s.cluster.Submit(s.queue(), torrent.ReleaseSlot.Encode(s.reserved), func([]byte, error) {})
+	}
+	if s.endTurn != nil {
+		s.endTurn()
+	}
+	s.reserved, s.endTurn = nil, nil
+}
+
+// leeching adds up what the groups say.
+func (s *slotSearch) leeching(groups ...fsm.Group) (sum torrent.Leeching, _ error) {
+	answers, err := askAll(s.deadline, groups, func(group fsm.Group) (torrent.Leeching, error) {
+		return torrent.ReadLeeching.Call(s.cluster, group, new(s.request))
+	})
+	for _, answer := range answers {
+		sum.Torrents, sum.Already = sum.Torrents+answer.Torrents, sum.Already || answer.Already
+	}
+	return sum, err
+}
+
+// askAll asks the groups at once, and fails unless all answer by the deadline.
+func askAll[T any](deadline time.Time, groups []fsm.Group, ask func(fsm.Group) (T, error)) (answers []T, _ error) {
+	type result struct {
+		answer T
+		err    error
+	}
+	if time.Now().After(deadline) {
+		return nil, fsm.ErrUnavailable
+	}
+	results, late := make(chan result, len(groups)), time.After(time.Until(deadline))
+	for _, group := range groups {
+		go func() {
+			answer, err := ask(group)
+			results <- result{answer, err}
+		}()
+	}
+	for range groups {
+		select {
+		case next := <-results:
+			if next.err != nil {
+				return nil, next.err
+			}
+			answers = append(answers, next.answer)
+		case <-late:
+			return nil, fsm.ErrUnavailable
+		}
+	}
+	return answers, nil
 }
 
 // endToken does not wait, since the peer's next announce would ask again.

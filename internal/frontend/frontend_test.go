@@ -95,8 +95,10 @@ type fixture struct {
 }
 
 // start serves a directory that holds two members and torrent A.
-func start(t *testing.T) *fixture {
-	policy, layout := model.DefaultPolicy(1_800_000, 1_800_000), fsm.Layout{TorrentShards: 4, MemberShards: 1}
+func start(t *testing.T) *fixture { return startWith(t, model.DefaultPolicy(1_800_000, 1_800_000)) }
+
+func startWith(t *testing.T, policy model.Policy) *fixture {
+	layout := fsm.Layout{TorrentShards: 4, MemberShards: 1}
 	f := &fixture{T: t, registry: prometheus.NewRegistry(), fakeCluster: &fakeCluster{
 		local:         directory.New(policy, new(fsm.MemoryArchive)),
 		stateMachines: map[fsm.Group]fsm.StateMachine{fsm.Directory: directory.New(policy, new(fsm.MemoryArchive))},

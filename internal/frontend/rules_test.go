@@ -99,8 +99,8 @@ func TestDownloadsThatStartTogetherKeepToTheirSlots(t *testing.T) {
 	f.expect(announce, 200, "5:peers")
 }
 
-func TestATokenEndsAtTheSnatch(t *testing.T) {
-	f := start(t)
+func TestATokenEndsAtTheSnatchAtLevel2(t *testing.T) {
+	f := startWith(t, model.SecondLevelPolicy(1_800_000, 1_800_000))
 	decree(f, directory.SetFreeleechToken, directory.FreeleechToken{Member: 1, InfoHash: model.InfoHash([]byte(hashA)), EndsAtSnatch: true})
 	tokens := func() int {
 		_ = f.Barrier(fsm.Directory)

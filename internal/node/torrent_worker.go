@@ -9,10 +9,10 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 )
 
-// startTorrentWorker runs three loops for one torrent shard, so that a long
+// startTorrentWorker runs separate loops for one torrent shard, so that a long
 // finalization holds up neither its clock nor its outbox.
 func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, shard fsm.Group) {
-	due, queued := make(signal, 1), make(signal, 1)
+	due, queued, spent := make(signal, 1), make(signal, 1), make(signal, 1)
 	running.Go(func() {
 		var unlisted model.UnlistingNumber
 		n.whileLeading(ctx, shard, "tick", n.period(), func() error {
@@ -25,6 +25,7 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 			}
 			due.raiseIf(work.Due || work.Sealed)
 			queued.raiseIf(work.Outbox)
+			spent.raiseIf(work.SpentTokens)
 			return err
 		})
 	})
@@ -32,6 +33,11 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 		for due.await(ctx) {
 			n.report(shard, "finalize", guarded(func() error { return n.finalize(ctx, shard) }))
 			queued.raiseIf(true)
+		}
+	})
+	running.Go(func() {
+		for spent.await(ctx) {
+			n.report(shard, "tokens", pipeline.EndSpentTokens(n.cluster, shard))
 		}
 	})
 	running.Go(func() { n.deliver(ctx, shard, queued) })

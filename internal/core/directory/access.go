@@ -17,8 +17,8 @@ type accessLog struct {
 	last       model.UnlistingNumber
 	// oldPasskeys no longer open anything, but the last reports made with them count.
 	oldPasskeys map[model.Passkey]oldPasskey
-	// deletions counts each torrent's among the unlistings. It is no part of a snapshot.
-	deletions map[model.InfoHash]int
+	// latest is the last of the unlistings for each member, and each torrent. It is no part of a snapshot.
+	latest map[tokenKey]model.UnlistingNumber
 }
 
 type oldPasskey struct {
@@ -37,27 +37,22 @@ func (l *accessLog) Code(c *codec.Coder) {
 	codec.MapFunc(c, &l.oldPasskeys, func(a, b model.Passkey) int { return bytes.Compare(a[:], b[:]) },
 		codeValue[model.Passkey], codeValue[oldPasskey])
 	for i := 0; c.Decoding() && i < len(l.unlistings); i++ {
-		l.count(&l.unlistings[i], +1)
+		l.index(&l.unlistings[i])
 	}
 }
 
-func (l *accessLog) count(u *model.Unlisting, change int) {
-	if !u.Deleted {
-		return
+func (l *accessLog) index(u *model.Unlisting) {
+	if l.latest == nil {
+		l.latest = map[tokenKey]model.UnlistingNumber{}
 	}
-	if l.deletions == nil {
-		l.deletions = map[model.InfoHash]int{}
-	}
-	if l.deletions[u.InfoHash] += change; l.deletions[u.InfoHash] == 0 {
-		delete(l.deletions, u.InfoHash)
-	}
+	l.latest[tokenKey{u.Member, u.InfoHash}] = u.Number
 }
 
 // DeletedLately reports whether the local copy's unlistings have a deletion of the torrent.
 func (d *Directory) DeletedLately(hash model.InfoHash) bool {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return d.access.deletions[hash] > 0
+	return d.access.latest[tokenKey{hash: hash}] != 0
 }
 
 func (m *Member) refused() bool { return m.Disabled || m.Banned }
@@ -95,7 +90,7 @@ func (s *state) unlist(u model.Unlisting) {
 		u.Number = s.access.last + 1
 	}
 	s.access.last, s.access.unlistings = u.Number, append(s.access.unlistings, u)
-	s.access.count(&u, +1)
+	s.access.index(&u)
 }
 
 // hasExpired reports whether expire would change anything. Each old passkey has an unlisting of its age.
@@ -106,8 +101,8 @@ func (l *accessLog) hasExpired(cutoffMs int64) bool {
 func (l *accessLog) expire(cutoffMs int64) {
 	if l.hasExpired(cutoffMs) {
 		l.unlistings = slices.DeleteFunc(l.unlistings, func(u model.Unlisting) bool {
-			if u.AtMs < cutoffMs {
-				l.count(&u, -1)
+			if key := (tokenKey{u.Member, u.InfoHash}); u.AtMs < cutoffMs && l.latest[key] == u.Number {
+				delete(l.latest, key)
 			}
 			return u.AtMs < cutoffMs
 		})
@@ -147,8 +142,8 @@ func (s *state) countOnly(a *model.Announce, passkey model.Passkey) {
 		row, known = s.rowOfID(old.member)
 	}
 	torrent, registered := s.rowOfHash(a.InfoHash)
-	if known && registered && s.policy.Has(model.Level2) {
-		member := s.members.at(row)
-		a.Member, a.Terms, a.CountOnly, a.OldPasskey = member.ID, s.terms(member, s.torrents.at(torrent)), true, !current
+	if known && registered && s.policy.Has(model.Level2) && !s.isSecondHash(a.InfoHash) {
+		s.grant(a, s.members.at(row), s.torrents.at(torrent), &passkey)
+		a.CountOnly, a.OldPasskey = true, !current
 	}
 }

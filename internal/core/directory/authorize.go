@@ -34,8 +34,10 @@ type Conditions struct {
 	// DownloadSlots limits the torrents that the member leeches, if the announce is a leecher's.
 	// Otherwise it is Unlimited.
 	DownloadSlots int32
-	// EndsToken asks for EndTokenAtSnatch once the announce is acknowledged. Each of the peer's
-	// announces asks until that is done, so the command may be lost.
+	// ReservesSlots says that the cluster has the commands for a download to reserve its slot with.
+	ReservesSlots bool
+	// EndsToken asks, at feature level 2, for EndTokenAtSnatch once the announce is acknowledged. Each
+	// of the peer's announces asks until that is done, so the command may be lost.
 	EndsToken bool
 }
 
@@ -44,8 +46,8 @@ type Conditions struct {
 func (d *Directory) Authorize(a *model.Announce, passkey model.Passkey) (Conditions, error) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	a.CountOnly, a.OldPasskey = false, false
-	conditions := Conditions{DownloadSlots: Unlimited}
+	a.CountOnly, a.OldPasskey, a.Authorization = false, false, model.Authorization{}
+	conditions := Conditions{DownloadSlots: Unlimited, ReservesSlots: d.policy.Has(model.Level3)}
 	if !d.policy.Has(model.Level2) {
 		a.UserAgent = model.UserAgent{} // a node of level 1 could not decode it
 	}
@@ -61,6 +63,11 @@ func (d *Directory) authorize(conditions *Conditions, a *model.Announce, passkey
 	if err != nil {
 		return err
 	}
+	return d.admit(conditions, a, member)
+}
+
+// admit is authorize for a member who may use the tracker.
+func (d *Directory) admit(conditions *Conditions, a *model.Announce, member *Member) error {
 	torrent, err := d.servedTorrent(a.InfoHash)
 	if err != nil {
 		return err
@@ -79,9 +86,42 @@ func (d *Directory) authorize(conditions *Conditions, a *model.Announce, passkey
 			conditions.DownloadSlots = member.DownloadSlots
 		}
 	}
-	a.Member, a.Terms = member.ID, d.terms(member, torrent)
-	conditions.EndsToken = a.Left == 0 && a.Downloaded > 0 && a.Terms.DownPercent == 0 && d.freeleechTokens[tokenKey{member.ID, a.InfoHash}].endsAtSnatch
+	d.grant(a, member, torrent, &member.Passkey)
+	conditions.EndsToken = !d.policy.Has(model.Level3) && a.Left == 0 && a.Downloaded > 0 && d.freeleechTokens[tokenKey{member.ID, a.InfoHash}].endsAtSnatch
 	return nil
+}
+
+// grant fills in all that an announce takes from the directory.
+func (s *state) grant(a *model.Announce, member *Member, torrent *Torrent, passkey *model.Passkey) {
+	a.Member, a.Terms = member.ID, s.terms(member, torrent)
+	if !s.policy.Has(model.Level3) {
+		return
+	}
+	a.Authorization = model.Authorization{
+		Passkey: passkey.Hash(), Unlisted: max(s.access.latest[tokenKey{member: member.ID}], s.access.latest[tokenKey{hash: torrent.InfoHash}]),
+	}
+	if token := s.freeleechTokens[tokenKey{member.ID, torrent.InfoHash}]; token.endsAtSnatch {
+		a.Authorization.Grant, a.Authorization.DownPercent = token.number(), s.termsWithoutToken(member, torrent).DownPercent
+	}
+}
+
+// AuthorizeImported is Authorize for a peer that another tracker knew, which names its member. One
+// that would be refused is marked CountOnly. It reports false for a peer that must leave no record.
+func (d *Directory) AuthorizeImported(a *model.Announce) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	member, noMember := d.member(a.Member)
+	torrent, noTorrent := d.torrent(a.InfoHash)
+	if noMember != nil || noTorrent != nil || member.Erased || torrent.Deleted || d.isSecondHash(a.InfoHash) {
+		return false
+	}
+	if a.Event == model.EventCompleted {
+		a.Event = model.EventNone // the other tracker has counted that snatch
+	}
+	refused := member.refused() || d.admit(new(Conditions), a, member) != nil
+	d.grant(a, member, torrent, &member.Passkey)
+	a.CountOnly = refused && d.policy.Has(model.Level2)
+	return !refused || a.CountOnly
 }
 
 // MemberOf returns the owner of a passkey who may use the tracker, for a scrape.
@@ -105,7 +145,7 @@ func (d *Directory) Serves(hash model.InfoHash) error {
 }
 
 // Terms is Authorize for an announce that already names its member, such as one
-// in a trace. It refuses only an unknown member or torrent.
+// in a trace. It refuses only an unknown member or torrent, and a hybrid's second hash.
 func (d *Directory) Terms(id model.MemberID, hash model.InfoHash) (model.Terms, error) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
@@ -116,6 +156,9 @@ func (d *Directory) Terms(id model.MemberID, hash model.InfoHash) (model.Terms, 
 	torrent, err := d.torrent(hash)
 	if err != nil {
 		return model.Terms{}, err
+	}
+	if d.isSecondHash(hash) {
+		return model.Terms{}, ErrHybrid
 	}
 	return d.terms(member, torrent), nil
 }
@@ -134,13 +177,15 @@ func (s *state) memberOf(passkey model.Passkey) (*Member, error) {
 }
 
 func (s *state) servedTorrent(hash model.InfoHash) (*Torrent, error) {
-	row, known := s.rowOfHash(hash)
-	if !known {
-		if v1, hybrid := s.hybrids[hash]; hybrid {
-			_, err := s.servedTorrent(v1)
-			return nil, cmp.Or(err, ErrHybrid)
-		}
+	if s.isSecondHash(hash) {
+		_, err := s.servedRow(s.hybrids[hash])
+		return nil, cmp.Or(err, ErrHybrid)
 	}
+	return s.servedRow(hash)
+}
+
+func (s *state) servedRow(hash model.InfoHash) (*Torrent, error) {
+	row, known := s.rowOfHash(hash)
 	switch {
 	case !known && s.settings.MovingIn:
 		return nil, ErrMovingIn
@@ -157,6 +202,14 @@ func (s *state) servedTorrent(hash model.InfoHash) (*Torrent, error) {
 }
 
 func (s *state) terms(member *Member, torrent *Torrent) model.Terms {
+	terms := s.termsWithoutToken(member, torrent)
+	if _, token := s.freeleechTokens[tokenKey{member.ID, torrent.InfoHash}]; token {
+		terms.DownPercent = 0
+	}
+	return terms
+}
+
+func (s *state) termsWithoutToken(member *Member, torrent *Torrent) model.Terms {
 	terms := model.Terms{Size: torrent.Size, PieceLength: torrent.PieceLength}
 	if torrent.Neutral {
 		return terms
@@ -168,7 +221,7 @@ func (s *state) terms(member *Member, torrent *Torrent) model.Terms {
 		terms.UpPercent = product(site.UpPercent, member.UpPercent, torrent.UpPercent)
 		terms.DownPercent = product(site.DownPercent, member.DownPercent, torrent.DownPercent)
 	}
-	if _, token := s.freeleechTokens[tokenKey{member.ID, torrent.InfoHash}]; token || torrent.Freeleech {
+	if torrent.Freeleech {
 		terms.DownPercent = 0
 	}
 	return terms

@@ -76,7 +76,7 @@ var operations = fsm.NewTable[*Directory](
 	importRows, ChangeMember.op, EraseMember.op, ChangeTorrent.op, DeleteTorrent.op, PutFile.op,
 	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, RaiseToLevel3.op, PutCredential.op, DeleteCredential.op, AddHost.op,
 	RevokeHost.op, FlagHost.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, SetNames, Heartbeat, Expire,
-	SetFreeleechTokens.op, EndTokenAtSnatch,
+	SetFreeleechTokens.op, EndTokenAtSnatch, EndSpentTokens,
 	SetPrivacy, getFilePart, RecordRefusal,
 	Begin, Conclude, ChangeNamedMember.carrying, ChangeNamedTorrent.carrying, RevokeNotedHost.carrying, importWhole,
 	RenewLease, RenewServedLease, RotateToken.op, RetireHost.op, CopyStanding.op,

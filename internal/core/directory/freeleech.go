@@ -27,12 +27,19 @@ func (k tokenKey) compare(other tokenKey) int {
 type tokenTerms struct {
 	expiresAtMs  int64
 	endsAtSnatch bool
+	grant        model.TokenGrant // zero below feature level 3
 }
+
+// number is above zero, and above that of any earlier token of the member on the torrent.
+func (t tokenTerms) number() model.TokenGrant { return t.grant + 1 }
 
 func (t *tokenTerms) Code(c *codec.Coder) {
 	codec.Int(c, &t.expiresAtMs)
 	if c.AtLevel(2) {
 		codec.Bool(c, &t.endsAtSnatch)
+	}
+	if c.AtLevel(3) {
+		codec.Uint(c, &t.grant)
 	}
 }
 
@@ -94,9 +101,13 @@ func (s *state) setToken(t *FreeleechToken, nowMs int64) error {
 	}
 	if t.Remove {
 		delete(s.freeleechTokens, t.key())
-	} else {
-		s.freeleechTokens[t.key()] = tokenTerms{t.ExpiresAtMs, t.EndsAtSnatch}
+		return nil
 	}
+	terms := tokenTerms{expiresAtMs: t.ExpiresAtMs, endsAtSnatch: t.EndsAtSnatch}
+	if t.EndsAtSnatch && s.policy.Has(model.Level3) {
+		terms.grant = model.TokenGrant(s.nextTicket(nowMs))
+	}
+	s.freeleechTokens[t.key()] = terms
 	return nil
 }
 
@@ -107,6 +118,16 @@ var EndTokenAtSnatch = fsm.Command(141, func(d *Directory, _ fsm.Stamp, t *Freel
 	}
 	return codec.Empty{}, nil
 }).Since(model.Level2)
+
+// EndSpentTokens removes tokens whose snatches a torrent shard has counted. It spares one that has been granted again.
+var EndSpentTokens = fsm.Command(220, func(d *Directory, _ fsm.Stamp, spent *model.SpentTokens) (codec.Empty, error) {
+	for _, t := range *spent {
+		if key := (tokenKey{t.Member, t.InfoHash}); d.freeleechTokens[key].endsAtSnatch && d.freeleechTokens[key].number() <= t.Grant {
+			delete(d.freeleechTokens, key)
+		}
+	}
+	return codec.Empty{}, nil
+}).Since(model.Level3)
 
 // TokensAfter returns the local copy's first tokens after a given one, by member and then torrent.
 func (d *Directory) TokensAfter(after *FreeleechToken, limit int) (tokens []FreeleechToken) {

@@ -33,3 +33,23 @@ func (s *state) nameHybrids(hybrids Hybrids) {
 		}
 	}
 }
+
+// isSecondHash reports whether hash is the v2 hash of a hybrid that is tracked by its v1 hash. A row of its
+// own, which it can have got before that was known, is served only while the hybrid is deleted.
+func (s *state) isSecondHash(hash model.InfoHash) bool {
+	v1, hybrid := s.hybrids[hash]
+	if !hybrid || v1 == hash {
+		return false
+	}
+	_, own := s.rowOfHash(hash)
+	return !own || !s.deleted(v1)
+}
+
+// checkNotSecondHash refuses, from feature level 3, to give a hybrid's v2 hash a row. One that it has
+// may be imported again, and counts nothing.
+func (s *state) checkNotSecondHash(hash model.InfoHash) error {
+	if _, own := s.rowOfHash(hash); !own && s.policy.Has(model.Level3) && s.isSecondHash(hash) && !s.deleted(s.hybrids[hash]) {
+		return fsm.Refuse(fsm.Invalid, "info_hash: is the second hash of the hybrid torrent %s, which counts its transfers", s.hybrids[hash])
+	}
+	return nil
+}

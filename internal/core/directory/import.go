@@ -193,7 +193,7 @@ func (s *state) check(rows *Rows) error {
 		}
 	}
 	for _, row := range rows.Torrents {
-		if err := cmp.Or(checkShape(row.Size, row.PieceLength), row.Rules.check()); err != nil {
+		if err := cmp.Or(checkShape(row.Size, row.PieceLength), row.Rules.check(), s.checkNotSecondHash(row.InfoHash)); err != nil {
 			return fsm.Refuse(fsm.Invalid, "line %d: %v", row.Line, err)
 		}
 	}

@@ -15,16 +15,27 @@ import (
 // member's running totals, which makes it unique and shows whether the machine has
 // reached it yet.
 
-// recordActivity archives a usage's snatch and seeding time, which the account already includes.
+// recordActivity archives a usage's snatches and seeding time, which the account already includes.
 func (s *Shard) recordActivity(atMs int64, account *Account, u *outbox.Usage) {
-	if u.Snatches > 0 {
-		snatch := Snatch{N: account.Snatches, InfoHash: u.InfoHash, AtMs: atMs}
+	for later := range s.snatchesIn(u) {
+		snatch := Snatch{N: account.Snatches - later, InfoHash: u.InfoHash, AtMs: atMs}
 		s.put(fsm.Key(snatchPrefix, uint64(u.Member), uint64(snatch.N)), &snatch)
 		s.put(snatcherKey(u.InfoHash, u.Member, uint64(snatch.N)), &milliseconds{atMs})
 	}
 	if u.SeededMs > 0 && account.SeededMs < math.MaxInt64 {
 		s.put(stretchKey(u.Member, u.InfoHash, uint64(account.SeededMs)), &milliseconds{u.SeededMs})
 	}
+}
+
+// snatchesInUsageMax bounds the work for one usage, above what a member can snatch of one torrent while its shard is down.
+const snatchesInUsageMax = 1 << 16
+
+// snatchesIn returns how many of a usage's snatches get a record. Below feature level 3 they share one.
+func (s *Shard) snatchesIn(u *outbox.Usage) int64 {
+	if !s.policy().Has(model.Level3) {
+		return min(u.Snatches, 1)
+	}
+	return min(u.Snatches, snatchesInUsageMax)
 }
 
 func snatcherKey(hash model.InfoHash, member model.MemberID, n uint64) []byte {

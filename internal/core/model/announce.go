@@ -93,7 +93,8 @@ type Announce struct {
 	CountOnly, OldPasskey bool
 
 	// UserAgent is sent from feature level 2.
-	UserAgent UserAgent
+	UserAgent     UserAgent
+	Authorization Authorization
 
 	// NumWant and WantPeerIDs shape the reply and never the state.
 	NumWant     uint16
@@ -115,10 +116,13 @@ func (a *Announce) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Seq)
 	a.Terms.Code(c)
 	codec.Uint(c, &a.NumWant)
-	named := !a.UserAgent.Empty()
-	codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey, &named)
+	named, authorized := !a.UserAgent.Empty(), a.Authorization != Authorization{}
+	codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey, &named, &authorized)
 	if named {
 		a.UserAgent.Code(c)
+	}
+	if authorized {
+		a.Authorization.Code(c)
 	}
 }
 

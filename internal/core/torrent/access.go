@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -19,6 +20,9 @@ var Unlist = fsm.Command(60, (*Shard).unlistMembers).Since(model.Level2)
 func (s *Shard) unlistMembers(at fsm.Stamp, unlistings *model.Unlistings) (model.UnlistingNumber, error) {
 	if !s.policy.Has(model.Level3) && slices.ContainsFunc(*unlistings, model.Unlisting.Withdraws) {
 		return 0, errors.New("this shard has not reached feature level 3 yet")
+	}
+	if s.policy.Has(model.Level3) {
+		s.raiseFences(*unlistings)
 	}
 	leechersOnly := map[model.MemberID]bool{}
 	var members []model.MemberID
@@ -61,11 +65,53 @@ func (s *Shard) cutOff(sw *swarm, i int32, leechersOnly bool) {
 	sw.edit(i).flags |= flagCutOff
 }
 
+// passkeys are the last two that a peer has used while they were current. They are unknown for
+// a peer that has not been heard since feature level 2, and so is the former one for a peer that has.
+type passkeys struct{ latest, former model.PasskeyHash }
+
+func (k *passkeys) code(c *codec.Coder) {
+	codec.Uint(c, &k.latest)
+	codec.Uint(c, &k.former)
+}
+
+func (s *Shard) firstPasskeys(a *model.Announce) passkeys {
+	if !s.policy.Has(model.Level3) {
+		return passkeys{}
+	}
+	return passkeys{a.Authorization.Passkey, model.PasskeyNone}
+}
+
+func (s *Shard) notePasskey(p *peer, a *model.Announce) {
+	if used := a.Authorization.Passkey; used != p.passkeys.latest && used != model.PasskeyUnknown && !a.OldPasskey && s.policy.Has(model.Level3) {
+		p.passkeys = passkeys{used, p.passkeys.latest}
+	}
+}
+
+// movedOn reports whether a has a replaced passkey, and p is known to have used another since.
+func (p *peer) movedOn(a *model.Announce) bool {
+	return a.OldPasskey && p.passkeys.latest != model.PasskeyUnknown && p.passkeys.latest != a.Authorization.Passkey
+}
+
+// superseded reports whether p has been heard under a later authority than a's. Then a may
+// add bytes, but says nothing of where p is, or whether it is listed.
+func (s *Shard) superseded(p *peer, a *model.Announce) bool {
+	return p.movedOn(a) || p.listed() && s.overtaken(a)
+}
+
 // accepts reports whether a may count for p. A replaced passkey may be in a thief's hands,
-// so it does not speak for a peer that has moved on to the new one.
+// so it speaks only for a peer that has used it, and from that peer's address if it has moved on.
 func (s *Shard) accepts(sw *swarm, p *peer, a *model.Announce) bool {
-	if !a.OldPasskey || p.flags&flagCutOff != 0 {
+	switch used := p.passkeys; {
+	case !a.OldPasskey:
 		return true
+	case used.latest == model.PasskeyUnknown:
+		if p.flags&flagCutOff != 0 {
+			return true
+		}
+	case used.latest == a.Authorization.Passkey:
+		return true
+	case used.former != a.Authorization.Passkey && used.former != model.PasskeyUnknown:
+		return false
 	}
 	var buffer [2]netip.AddrPort
 	return slices.ContainsFunc(sw.appendAddrs(buffer[:0], p), func(e netip.AddrPort) bool { return e.Addr() == a.Addr.Addr().Unmap() })

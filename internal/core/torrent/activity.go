@@ -98,12 +98,14 @@ func (t *tombstones) trim(cutoffMs int64) {
 	}
 }
 
-func (t *tombstones) erase(member model.MemberID) {
+// erase returns the time of the latest change that it drops, or zero.
+func (t *tombstones) erase(member model.MemberID) (latestMs int64) {
 	for i := range t.kept {
 		if t.kept[i].Member == member {
-			t.kept[i] = tombstone{}
+			latestMs, t.kept[i] = max(latestMs, t.kept[i].changedAtMs), tombstone{}
 		}
 	}
+	return latestMs
 }
 
 // noteForgotten comes before the unlisted record p is dropped, or given to another peer id.

@@ -19,7 +19,10 @@ func (s *Shard) applyAnnounce(body []byte, wantReply bool) []byte {
 	if err != nil {
 		err = fsm.Refuse(fsm.Invalid, "%v", err)
 	} else {
-		err = checkAnnounce(&a)
+		err = cmp.Or(checkAnnounce(&a), s.checkOrder(&a))
+	}
+	if err == nil {
+		s.dropSpentToken(&a)
 	}
 	var sw *swarm
 	var self int32
@@ -116,6 +119,8 @@ func (s *Shard) join(sw *swarm, self int32, a *model.Announce, before count.Summ
 	nowMs, p := s.clock.NowMs, sw.edit(self)
 	s.noteEndpoint(sw, nil, a)
 	s.noteAnnounce(sw, p, a, true)
+	p.earnedMs, p.passkeys = 0, s.firstPasskeys(a)
+	delete(sw.held, peerKey{p.member, p.id})
 	sw.hear(self, a.Addr, 0, window.ListedMs(&s.policy))
 	s.list(sw, self, a)
 	if a.Left > 0 || before.Left() > 0 {
@@ -124,7 +129,7 @@ func (s *Shard) join(sw *swarm, self int32, a *model.Announce, before count.Summ
 		s.buffer(sw, p, &claim)
 	}
 	if snatch {
-		s.queueUsage(sw, p, a, count.Outcome{}, true)
+		s.queueUsage(sw, p, a, new(newClaim(a, nowMs, nowMs)), true)
 	}
 	s.hear(sw, self, a, window.Heard{Member: a.Member, Leecher: p.role == roleLeecher})
 }
@@ -140,35 +145,50 @@ func (s *Shard) updateAmong(sw *swarm, self int32, a *model.Announce, rivals *co
 	out, before, after := s.count(sw, p, a, rivals)
 	claim.Uploaded, claim.Downloaded, claim.Corrupt, claim.AfterReset = out.Uploaded, out.Downloaded, out.Corrupt, out.AfterReset
 	claim.LeftBefore, claim.LeftAfter, claim.Stopped = before.Left(), after.Left(), claim.Stopped && out.Age != count.Stale
-
-	was, sinceMs, listedMs := p.role, nowMs-p.heardAtMs, window.ListedMs(&s.policy)
-	if was == roleSeeder && after.Left() == 0 && p.heardAtMs >= s.clock.Ago(listedMs) && !s.seedsElsewhere(sw, p) {
-		p.seededMs = clampMs(int64(p.seededMs) + sinceMs)
-	}
-	// An idle peer's announce cannot be told from a copy of its last, so it vouches
-	// for the counters only if it comes about when one is expected.
-	current := out.Age == count.Newest || out.Age == count.Repeated && sinceMs >= s.policy.IntervalMs/2
-	p.heardAtMs, p.staleMs = nowMs, clampMs(int64(p.staleMs)+sinceMs)
-	s.noteAnnounce(sw, p, a, a.Event == model.EventStarted && out.Age != count.Stale && (was == roleGone || out.AfterReset))
-	if current {
-		p.staleMs = 0
-	}
-	if out.Age != count.Stale {
-		sw.hear(self, a.Addr, sinceMs, listedMs)
-		s.list(sw, self, a)
+	if s.policy.Has(model.Level3) && (out.Age != count.Stale || out.Uploaded|out.Downloaded != 0) {
+		s.keepTerms(sw, p, a, before, &claim)
 	}
 
-	if out.Uploaded|out.Downloaded|out.Corrupt != 0 || claim.LeftAfter != claim.LeftBefore || was == roleLeecher && claim.Stopped {
+	was := p.role
+	if s.superseded(p, a) {
+		claim.Stopped = claim.Stopped && !p.listed()
+	} else {
+		s.renew(sw, self, a, out, after)
+	}
+
+	if claim.Uploaded|claim.Downloaded|claim.Corrupt != 0 || claim.LeftAfter != claim.LeftBefore || was == roleLeecher && claim.Stopped {
 		s.buffer(sw, p, &claim)
 	} else if was == roleGone && p.role == roleLeecher && after.Left() > 0 {
 		claim.FromMs, claim.Joined = nowMs, true
 		s.buffer(sw, p, &claim)
 	}
-	s.queueUsage(sw, p, a, out, s.snatches(p, a, before, after))
+	s.queueUsage(sw, p, a, &claim, s.snatches(p, a, before, after))
 	s.hear(sw, self, a, window.Heard{
 		Member: a.Member, Uploaded: out.Uploaded, Leecher: p.role == roleLeecher || was == roleLeecher,
 		Current: out.Age >= count.Repeated,
 	})
+}
+
+// renew records that a known peer has been heard, and lists it as it says. out and after are from counting a.
+func (s *Shard) renew(sw *swarm, self int32, a *model.Announce, out count.Outcome, after count.Summary) {
+	p := sw.edit(self)
+	sinceMs := s.clock.NowMs - p.heardAtMs
+	if after.Left() == 0 {
+		s.seededUntilNow(sw, p)
+	}
+	// An idle peer's announce cannot be told from a copy of its last, so it vouches
+	// for the counters only if it comes about when one is expected.
+	current := out.Age == count.Newest || out.Age == count.Repeated && sinceMs >= s.policy.IntervalMs/2
+	p.heardAtMs, p.staleMs, p.earnedMs = s.clock.NowMs, clampMs(int64(p.staleMs)+sinceMs), 0
+	s.noteAnnounce(sw, p, a, a.Event == model.EventStarted && out.Age != count.Stale && (p.role == roleGone || out.AfterReset))
+	s.notePasskey(p, a)
+	if current {
+		p.staleMs = 0
+	}
+	if out.Age != count.Stale {
+		sw.hear(self, a.Addr, sinceMs, window.ListedMs(&s.policy))
+		s.list(sw, self, a)
+	}
 }
 
 func newClaim(a *model.Announce, fromMs, toMs int64) evidence.Claim {

@@ -35,7 +35,9 @@ func (s *Shard) auditedSeeders(sw *swarm, member model.MemberID) (seeders []*pee
 	return seeders[:min(len(seeders), trialPeersMax)]
 }
 
-func (s *Shard) keepsAnnouncing(p *peer) bool { return p.heardAtMs >= s.clock.Ago(s.policy.DueAfterMs()) }
+func (s *Shard) keepsAnnouncing(p *peer) bool {
+	return p.heardAtMs >= s.clock.Ago(s.policy.DueAfterMs())
+}
 
 // compareAudited puts first a peer that is still there, that seeds, and that claims upload. The
 // one heard last will not do, since any relay can follow each announce with a decoy's.

@@ -20,6 +20,10 @@ func roleOf(a *model.Announce) role {
 // locked out by its own ghosts, and every announce still counts.
 func (s *Shard) list(sw *swarm, self int32, a *model.Announce) {
 	to := roleOf(a)
+	if to != roleGone && s.overtaken(a) {
+		to = roleGone
+		sw.edit(self).flags |= flagCutOff
+	}
 	if to != roleGone && s.policy.Has(model.Level2) {
 		s.replaceOthers(sw, self, a)
 		sw.edit(self).flags &^= flagReplaced | flagCutOff
@@ -60,9 +64,8 @@ func (s *Shard) replaceOthers(sw *swarm, self int32, a *model.Announce) {
 		}
 		other := sw.edit(i)
 		// Two clients behind one NAT can name one port and take turns here, and still seed.
-		if a.Event == model.EventNone && a.Left == 0 && other.role == roleSeeder && other.flags&flagPartial == 0 &&
-			other.heardAtMs >= s.clock.Ago(s.policy.LongestIntervalMs()) {
-			other.seededMs = clampMs(int64(other.seededMs) + s.clock.NowMs - other.heardAtMs)
+		if a.Event == model.EventNone && a.Left == 0 && other.seedsAll() && other.heardAtMs >= s.clock.Ago(s.policy.LongestIntervalMs()) {
+			s.earn(sw, other)
 		}
 		other.flags |= flagReplaced
 		s.unlist(sw, i)
@@ -84,11 +87,16 @@ func (s *Shard) setRole(sw *swarm, i int32, to role) {
 	if sw.peers[i].role == to {
 		return
 	}
+	member, leeched := sw.peers[i].member, sw.peers[i].role == roleLeecher
+	if to == roleLeecher && sw.leecherOf(member) == noPeer {
+		s.countDownload(member, +1)
+	}
 	s.listedPeers -= sw.listed()
-	s.countLeecher(&sw.peers[i], -1)
 	sw.setRole(i, to)
-	s.countLeecher(&sw.peers[i], +1)
 	s.listedPeers += sw.listed()
+	if leeched && sw.leecherOf(member) == noPeer {
+		s.countDownload(member, -1)
+	}
 }
 
 func (sw *swarm) setPartial(p *peer, partial bool) {

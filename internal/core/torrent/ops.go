@@ -34,7 +34,7 @@ var (
 	// Assign records audits, and returns the IDs of those that the shard holds.
 	Assign = fsm.Command(8, (*Shard).assign)
 	// ImportPeers lists peers that another tracker knew. Their counters are the
-	// base and count nothing. A peer that is already known is left alone.
+	// base and count nothing. A peer that has announced here is left alone.
 	ImportPeers = fsm.Command(9, (*Shard).importPeers)
 	// DeleteTorrent empties a torrent's peer list. Its open windows still finalize.
 	DeleteTorrent = fsm.Command(10, (*Shard).deleteTorrent)
@@ -85,6 +85,6 @@ var table = fsm.NewTable[*Shard](
 	Spill, Unspill, ReadGauges, ReadRetention,
 	Scrape, Due, fsm.LongQuery(sealedCode, (*Shard).sealedEncoded), Tasks, fsm.Query(recordedCode, (*Shard).recorded),
 	Peers, ReadStats, Survey, FindCandidates, NoteWitnesses, ReadSpend, WitnessHosts,
-	ReadChanges, ReadLeeching, ImportSnatches, ImportOnce,
+	ReadChanges, ReadLeeching, ReserveSlot, ReleaseSlot, CutSpentTokens, ImportSnatches, ImportOnce, ListPeers, readRecordedPart,
 	Unlist, NotePasskeyUse, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadProgress,
 )

@@ -35,6 +35,8 @@ type peer struct {
 	// current. That is where the span of the next claim begins.
 	staleMs   uint32
 	seededMs  uint32 // not yet in the outbox
+	earnedMs  uint32 // what its member has earned of the time since heardAtMs; see earn
+	passkeys  passkeys
 	claim     window.ClaimID
 	counted   arena.Handle // in Shard.counters
 	activity  activity

@@ -51,6 +51,8 @@ type Work struct {
 	Outbox         bool
 	// Open counts the torrents with a window, session or audit that is not yet final.
 	Open int
+	// SpentTokens says that CutSpentTokens has something to return.
+	SpentTokens bool
 }
 
 // Code implements codec.Value.
@@ -61,6 +63,9 @@ func (w *Work) Code(c *codec.Coder) {
 	codec.Bool(c, &w.Sealed)
 	codec.Bool(c, &w.Outbox)
 	codec.Int(c, &w.Open)
+	if codec.Tail(c, w.SpentTokens) {
+		codec.Bool(c, &w.SpentTokens)
+	}
 }
 
 // Backlog is ReadBacklog's reply.

@@ -43,6 +43,10 @@ type Shard struct {
 	lastUnlisting model.UnlistingNumber
 	withdrawals   model.Unlistings // the erasures and deletions of one horizon
 	imports       fsm.Fence
+	fences        map[subject]fence
+	spentTokens   map[subject]spentToken
+	doubts        []doubt       // oldest first
+	reservations  []reservation // oldest first
 	// sweepQueue holds every swarm, the longest unswept first.
 	sweepQueue []*swarm
 	// dormant holds the torrents whose swarm has expired.
@@ -54,12 +58,13 @@ type Shard struct {
 	watched           []*swarm // those with an open session or audit
 	trials            []listedTrial
 	spares            map[model.MemberID]int   // towards SpareRecordsMax
-	leechers          map[model.MemberID]int32 // the listed ones
+	downloads         map[model.MemberID]int32 // the torrents on which each has a listed leecher
 	listedPeers       int64
 	packing           packing
 	swarmPool         pool[swarm]
 	bufferPool        pool[window.Buffer]
 	scratch           scratch
+	importing         bool // while peers are being imported, from feature level 3
 	plainLists        bool // see AssumePlainLists
 }
 
@@ -69,7 +74,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 		group: group, layout: layout, archive: archive, policy: policy,
 		outbox: outbox.New(group, layout), history: window.NewHistory(archive), counters: newCounters(&policy),
 		dormant: map[model.InfoHash]totals{}, swarms: map[model.InfoHash]*swarm{}, spares: map[model.MemberID]int{},
-		leechers: map[model.MemberID]int32{},
+		downloads: map[model.MemberID]int32{}, fences: map[subject]fence{}, spentTokens: map[subject]spentToken{},
 	}
 }
 

@@ -1,29 +1,13 @@
 package torrent
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
-
-func (s *Shard) importPeers(_ fsm.Stamp, peers *Announces) (codec.Empty, error) {
-	for i := range *peers {
-		if err := checkAnnounce(&(*peers)[i]); err != nil {
-			return codec.Empty{}, err
-		}
-	}
-	for i := range *peers {
-		a := &(*peers)[i]
-		sw := s.swarmOf(a.InfoHash)
-		if sw.find(a.Member, &a.PeerID) == noPeer && !s.isRetired(sw, a) && s.withinQuota(sw, a.Member) {
-			sw.learn(&a.Terms)
-			s.scratch.listDebt = 0
-			self := s.admit(sw, a, noPeer)
-			sw.edit(self).activity.announces = 0
-		}
-	}
-	return codec.Empty{}, nil
-}
 
 // deleteTorrent leaves the records to expire, so that counting stays exact if
 // the torrent is registered again.
@@ -49,8 +33,11 @@ func (s *Shard) deleteTorrent(_ fsm.Stamp, hash *model.InfoHash) (codec.Empty, e
 }
 
 func (s *Shard) eraseMember(_ fsm.Stamp, member *model.MemberID) (codec.Empty, error) {
-	s.tombstones.erase(*member)
+	// No row can tell readers of the end of a peer that has no id any more, so they are told of a gap.
+	forgottenAtMs := s.tombstones.erase(*member)
+	s.doubts = slices.DeleteFunc(s.doubts, func(d doubt) bool { return d.member == *member })
 	for _, sw := range s.sweepQueue {
+		maps.DeleteFunc(sw.held, func(key peerKey, _ heldBytes) bool { return key.member == *member })
 		newest := sw.newestOf(*member)
 		if newest == noPeer {
 			continue
@@ -63,8 +50,12 @@ func (s *Shard) eraseMember(_ fsm.Stamp, member *model.MemberID) (codec.Empty, e
 			if sw.peers[i].listed() {
 				s.unlist(sw, i)
 			}
+			forgottenAtMs = max(forgottenAtMs, sw.peers[i].changedAtMs())
 		}
 		s.dropPeers(sw, func(p *peer) bool { return p.member == *member })
+	}
+	if s.policy.Has(model.Level3) {
+		s.tombstones.forgottenAtMs = max(s.tombstones.forgottenAtMs, forgottenAtMs)
 	}
 	return codec.Empty{}, nil
 }

@@ -1,12 +1,15 @@
 package torrent
 
 import (
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// ReadLeeching says how many of a member's download slots this shard fills. Each listed leecher takes one.
+// ReadLeeching says how many of a member's download slots this shard fills. A torrent takes one, however many
+// of the member's leechers are listed on it.
 var ReadLeeching = fsm.Query(141, (*Shard).readLeeching).Since(model.Level2)
 
 // LeechingRequest names a member and the torrent that it wants to download.
@@ -23,34 +26,93 @@ func (r *LeechingRequest) Code(c *codec.Coder) {
 
 // Leeching is ReadLeeching's reply.
 type Leeching struct {
-	Leechers int64
-	// Already is whether one of them is on the torrent that was named.
+	Torrents int64
+	// Already is whether one of them is the torrent that was named.
 	Already bool
 }
 
 // Code implements codec.Value.
 func (l *Leeching) Code(c *codec.Coder) {
-	codec.Int(c, &l.Leechers)
+	codec.Int(c, &l.Torrents)
 	codec.Bool(c, &l.Already)
 }
 
 func (s *Shard) readLeeching(r *LeechingRequest) (Leeching, error) {
-	reply := Leeching{Leechers: int64(s.leechers[r.Member])}
-	if sw := s.swarms[r.InfoHash]; sw != nil && reply.Leechers > 0 {
-		for p := range sw.listedPeers(r.Member) {
-			reply.Already = reply.Already || p.role == roleLeecher
-		}
-	}
-	return reply, nil
+	sw := s.swarms[r.InfoHash]
+	return Leeching{Torrents: int64(s.downloads[r.Member]), Already: sw != nil && sw.leecherOf(r.Member) != noPeer}, nil
 }
 
-// countLeecher adds p to its member's count, sign times, if it is a leecher.
-func (s *Shard) countLeecher(p *peer, sign int32) {
-	if p.role != roleLeecher {
-		return
+// leecherOf returns the member's newest listed leecher, or noPeer.
+func (sw *swarm) leecherOf(member model.MemberID) int32 {
+	i := sw.newestOf(member)
+	for i != noPeer && sw.peers[i].role != roleLeecher {
+		i = sw.peers[i].older
 	}
-	s.leechers[p.member] += sign
-	if s.leechers[p.member] == 0 {
-		delete(s.leechers, p.member)
+	return i
+}
+
+func (s *Shard) countDownload(member model.MemberID, change int32) {
+	s.downloads[member] += change
+	if s.downloads[member] == 0 {
+		delete(s.downloads, member)
 	}
 }
+
+// A member's downloads lie in many shards, so two that start together could each find the last slot
+// free. Each therefore joins a queue in one shard before it counts, and leaves it once it is listed or
+// refused. A start that came first is then either in the queue or in the count.
+
+// ReservationMs is how long a reservation lasts if it is neither renewed nor released.
+const ReservationMs = 10_000
+
+// Reservation is one announce's place in its member's queue.
+type Reservation struct {
+	Member model.MemberID
+	ID     uint64
+}
+
+// Code implements codec.Value.
+func (r *Reservation) Code(c *codec.Coder) {
+	r.Member.Code(c)
+	codec.Uint(c, &r.ID)
+}
+
+type reservation struct {
+	Reservation
+	atMs int64
+}
+
+func (r *reservation) Code(c *codec.Coder) {
+	r.Reservation.Code(c)
+	codec.Int(c, &r.atMs)
+}
+
+// Queued is ReserveSlot's reply.
+type Queued struct {
+	// Ahead counts the member's earlier reservations.
+	Ahead int64
+}
+
+// Code implements codec.Value.
+func (q *Queued) Code(c *codec.Coder) { codec.Int(c, &q.Ahead) }
+
+// ReserveSlot makes a reservation, or renews it in its place.
+var ReserveSlot = fsm.Command(221, func(s *Shard, _ fsm.Stamp, r *Reservation) (queued Queued, _ error) {
+	s.reservations = slices.DeleteFunc(s.reservations, func(old reservation) bool { return old.atMs < s.clock.NowMs-ReservationMs })
+	for i := range s.reservations {
+		if other := &s.reservations[i]; other.Reservation == *r {
+			other.atMs = s.clock.NowMs
+			return queued, nil
+		} else if other.Member == r.Member {
+			queued.Ahead++
+		}
+	}
+	s.reservations = append(s.reservations, reservation{*r, s.clock.NowMs})
+	return queued, nil
+}).Since(model.Level3)
+
+// ReleaseSlot ends a reservation.
+var ReleaseSlot = fsm.Command(222, func(s *Shard, _ fsm.Stamp, r *Reservation) (codec.Empty, error) {
+	s.reservations = slices.DeleteFunc(s.reservations, func(old reservation) bool { return old.Reservation == *r })
+	return codec.Empty{}, nil
+}).Since(model.Level3)

@@ -24,7 +24,9 @@ func (s *Shard) Restore(snapshot []byte) error {
 		s.listedPeers += sw.listed()
 		s.countSpares(sw, +1)
 		for _, i := range sw.lists[roleLeecher] {
-			s.countLeecher(&sw.peers[i], +1)
+			if member := sw.peers[i].member; sw.leecherOf(member) == i {
+				s.countDownload(member, +1)
+			}
 		}
 		s.reschedule(sw)
 		s.listTrials(sw)
@@ -84,6 +86,11 @@ func (s *Shard) codeHead(c *codec.Coder) {
 	if c.AtLevel(3) {
 		s.withdrawals.Code(c)
 		s.imports.Code(c)
+		codeSubject := func(c *codec.Coder, key *subject) { key.code(c) }
+		codec.MapFunc(c, &s.fences, subject.compare, codeSubject, func(c *codec.Coder, f *fence) { f.code(c) })
+		codec.MapFunc(c, &s.spentTokens, subject.compare, codeSubject, func(c *codec.Coder, t *spentToken) { t.code(c) })
+		codec.Slice(c, &s.doubts)
+		codec.Slice(c, &s.reservations)
 	}
 }
 
@@ -101,6 +108,9 @@ func (sw *swarm) codeHead(c *codec.Coder) {
 	if c.AtLevel(2) {
 		sw.codeLevel2(c)
 	}
+	if c.AtLevel(3) {
+		sw.codeHeld(c)
+	}
 }
 
 func (p *peer) code(c *codec.Coder, counters *counters) {
@@ -116,6 +126,10 @@ func (p *peer) code(c *codec.Coder, counters *counters) {
 	codec.Int(c, &p.heardAtMs)
 	if c.AtLevel(2) {
 		p.activity.code(c)
+	}
+	if c.AtLevel(3) {
+		codec.Uint(c, &p.earnedMs)
+		p.passkeys.code(c)
 	}
 	counters.code(c, p)
 }

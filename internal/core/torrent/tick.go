@@ -33,6 +33,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	})
 	trying := s.closeLateTrials()
 	s.traffic.fade(s.clock.NowMs, &s.policy)
+	s.settleDoubts(request.Served)
 	s.sweep(request.Served)
 	s.pack()
 	if s.policy.InputsKeptMs > 0 {
@@ -41,7 +42,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 
 	work := Work{
 		NowMs: s.clock.NowMs, PolicyRevision: s.policy.Revision, Sealed: len(s.snapshotted) > 0, Outbox: s.outbox.Items() > 0,
-		Open: len(s.open) + len(s.snapshotted),
+		Open: len(s.open) + len(s.snapshotted), SpentTokens: s.expireSpentTokens(),
 	}
 	if trying {
 		work.Open++
@@ -80,6 +81,7 @@ func (s *Shard) sweep(unbounded bool) {
 		s.packing.leaveQueue(sw)
 		sw.preserve()
 		s.expirePeers(sw, listedSinceMs, horizonMs)
+		sw.expireHeld(horizonMs)
 		if sw.storm != nil && sw.storm.Over(s.clock.NowMs) {
 			sw.storm = nil
 		}

@@ -144,7 +144,9 @@ func (s *Shard) reportTrial(event *model.WitnessEvent) {
 func (s *Shard) hear(sw *swarm, self int32, a *model.Announce, heard window.Heard) {
 	s.scratch.trial = window.TrialReply{}
 	heard.Stopped = a.Event == model.EventStopped
-	s.followStorm(sw, self, heard.Uploaded)
+	if sw.storm != nil || !s.importing { // half an import says nothing of a swarm's shape
+		s.followStorm(sw, self, heard.Uploaded)
+	}
 	if sw.watched {
 		sw.buffer.Hear(heard, s.clock.NowMs)
 	}

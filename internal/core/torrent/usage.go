@@ -1,7 +1,10 @@
 package torrent
 
 import (
+	"math"
+
 	"github.com/lanternhold/lanternhold/internal/core/count"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
@@ -15,27 +18,38 @@ const (
 
 // queueUsage tells the ledger what an announce added. Seeding time waits, since
 // each stretch of it is kept for good.
-func (s *Shard) queueUsage(sw *swarm, p *peer, a *model.Announce, out count.Outcome, snatch bool) {
+func (s *Shard) queueUsage(sw *swarm, p *peer, a *model.Announce, claim *evidence.Claim, snatch bool) {
 	intervals := int64(firstSeedingFlushIntervals)
 	if s.policy.CompactHistory {
 		intervals = seedingFlushIntervals
 	}
 	seedingDue := int64(p.seededMs) >= min(intervals*s.policy.IntervalMs, model.DayMs) || p.seededMs > 0 && p.role != roleSeeder
-	if out.Uploaded|out.Downloaded == 0 && !snatch && !seedingDue {
+	if claim.Uploaded|claim.Downloaded == 0 && !snatch && !seedingDue {
 		return
 	}
-	usage := outbox.Usage{
-		Member: a.Member, InfoHash: sw.hash, Uploaded: out.Uploaded, Downloaded: out.Downloaded,
-		UpPercent: a.Terms.UpPercent, DownPercent: a.Terms.DownPercent,
-	}
+	usage := usageOf(sw, claim)
 	if seedingDue || !s.policy.CompactHistory {
 		usage.SeededMs = sw.takeSeededMs(p)
 	}
 	if snatch {
 		p.flags, usage.Snatches = p.flags|flagSnatched, 1
-		sw.snatches++
+		if sw.snatches < math.MaxInt64 || !s.policy.Has(model.Level3) {
+			sw.snatches++
+		}
+		s.spendToken(a)
 	}
-	s.traffic.countDownload(out.Downloaded, sw.size)
+	s.addUsage(sw, usage)
+}
+
+func usageOf(sw *swarm, claim *evidence.Claim) outbox.Usage {
+	return outbox.Usage{
+		Member: claim.Member, InfoHash: sw.hash, Uploaded: claim.Uploaded, Downloaded: claim.Downloaded,
+		UpPercent: claim.UpPercent, DownPercent: claim.DownPercent,
+	}
+}
+
+func (s *Shard) addUsage(sw *swarm, usage outbox.Usage) {
+	s.traffic.countDownload(usage.Downloaded, sw.size)
 	s.outbox.AddUsage(&usage)
 }
 
@@ -77,24 +91,4 @@ func (s *Shard) snatchesAtFirst(sw *swarm, a *model.Announce, latest int32) bool
 		}
 	}
 	return true
-}
-
-// seedsElsewhere reports whether an older peer of p's member seeds too. A member
-// earns seeding time once, however many clients it runs.
-func (s *Shard) seedsElsewhere(sw *swarm, p *peer) bool {
-	for i := p.older; i != noPeer; i = sw.peers[i].older {
-		other := &sw.peers[i]
-		if other.role == roleSeeder && other.heardAtMs >= p.heardAtMs-s.policy.LongestIntervalMs() ||
-			other.role == roleGone && other.heardAtMs > p.heardAtMs && s.counted(other).Left() == 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// takeSeededMs returns the seeding time that p has gathered, for the outbox.
-func (sw *swarm) takeSeededMs(p *peer) int64 {
-	seededMs := int64(p.seededMs)
-	p.seededMs, sw.seededMs = 0, model.Add(sw.seededMs, seededMs)
-	return seededMs
 }

@@ -1,0 +1,26 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+)
+
+func TestEachSnatchOfOneDeliveryIsRecorded(t *testing.T) {
+	f := start(t)
+	f.deliver(outbox.Batch{Usage: []outbox.Usage{{Member: 1, InfoHash: model.InfoHash{1}, Snatches: 3, SeededMs: 70}}})
+	list := call(f, Snatches, SnatchesRequest{Member: 1})
+	if len(list) != 3 || list[0].N != 1 || list[2].N != 3 {
+		t.Errorf("the list is %v", list)
+	}
+	var snatches, seededMs int64
+	for _, activity := range call(f, ReadFeed, FeedCursor{}).Activity {
+		if seededMs += activity.SeededMs; activity.Snatched {
+			snatches++
+		}
+	}
+	if snatches != 3 || seededMs != 70 {
+		t.Errorf("the feed has %d snatches and %d ms", snatches, seededMs)
+	}
+}

@@ -1,0 +1,56 @@
+package model
+
+import "github.com/lanternhold/lanternhold/internal/core/codec"
+
+// Authorization is what an announce says of the copy of the directory that admitted it. That copy
+// may lag, so the shard needs this to put the announce in order with what it has heard since.
+// It is zero below feature level 3, and for an announce from a trace.
+type Authorization struct {
+	Passkey PasskeyHash
+	// Unlisted is the latest unlisting of the member or the torrent that the copy had, or zero.
+	Unlisted UnlistingNumber
+	// Grant is that of a freeleech token which ends at the snatch, or zero.
+	// DownPercent is then the multiplier that applies without the token.
+	Grant       TokenGrant
+	DownPercent uint16
+}
+
+// Code implements codec.Value.
+func (a *Authorization) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Passkey)
+	a.Unlisted.Code(c)
+	codec.Uint(c, &a.Grant)
+	codec.Uint(c, &a.DownPercent)
+}
+
+// PasskeyHash tells one member's passkeys apart. It is too short to identify anyone.
+type PasskeyHash uint16
+
+// The values that no passkey has.
+const (
+	PasskeyUnknown PasskeyHash = iota
+	PasskeyNone
+)
+
+// Hash returns the passkey's hash.
+func (p *Passkey) Hash() PasskeyHash { return max(PasskeyHash(p.Tag()), PasskeyNone+1) }
+
+// TokenGrant numbers the grants of freeleech tokens, in order.
+type TokenGrant uint64
+
+// SpentToken is a freeleech token whose snatch a torrent shard has counted.
+type SpentToken struct {
+	Member   MemberID
+	InfoHash InfoHash
+	Grant    TokenGrant
+}
+
+// Code implements codec.Value.
+func (t *SpentToken) Code(c *codec.Coder) {
+	t.Member.Code(c)
+	t.InfoHash.Code(c)
+	codec.Uint(c, &t.Grant)
+}
+
+// SpentTokens is a list of them.
+type SpentTokens = codec.List[SpentToken, *SpentToken]

@@ -1,0 +1,65 @@
+package torrent
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+func (s *Shard) importPeers(_ fsm.Stamp, peers *Announces) (codec.Empty, error) {
+	for i := range *peers {
+		if err := checkAnnounce(&(*peers)[i]); err != nil {
+			return codec.Empty{}, err
+		}
+	}
+	s.importing, s.scratch.listDebt = s.policy.Has(model.Level3), 0
+	defer func() { s.importing = false }()
+	for i := range *peers {
+		a := &(*peers)[i]
+		sw := s.swarmOf(a.InfoHash)
+		if self := s.importPeer(sw, a); self != noPeer {
+			sw.edit(self).activity.announces = 0
+		}
+	}
+	return codec.Empty{}, nil
+}
+
+// onlyImported reports whether p was imported, at feature level 2 or later, and has not announced here.
+func (p *peer) onlyImported() bool { return p.activity.announces == 0 && p.activity.startedAtSec != 0 }
+
+// importPeer makes a the base of its peer, and returns the index of the record, or noPeer. From feature
+// level 3 it replaces the base of an earlier import, since the other tracker has paid the bytes between.
+func (s *Shard) importPeer(sw *swarm, a *model.Announce) int32 {
+	level3 := s.policy.Has(model.Level3)
+	if level3 && sw.announcedFrom(a) {
+		return noPeer // the row is of an earlier life of that client
+	}
+	if self := sw.find(a.Member, &a.PeerID); self != noPeer {
+		if !level3 || !sw.peers[self].onlyImported() {
+			return noPeer
+		}
+		p := sw.edit(self)
+		sw.learn(&a.Terms)
+		sw.setEndpoints(p, endpoints{})
+		s.counters.begin(p, a, s.clock.NowMs)
+		p.heardAtMs, p.staleMs = s.clock.NowMs, 0
+		s.join(sw, self, a, count.Summary{}, false)
+		return self
+	}
+	if s.isRetired(sw, a) || !s.withinQuota(sw, a.Member) {
+		return noPeer
+	}
+	sw.learn(&a.Terms)
+	return s.admit(sw, a, noPeer)
+}
+
+// announcedFrom reports whether a listed peer of a's member has announced here from a's endpoint.
+func (sw *swarm) announcedFrom(a *model.Announce) bool {
+	for p := range sw.listedPeers(a.Member) {
+		if !p.onlyImported() && a.Addr.Port() != 0 && sw.listensAt(p, a.Addr) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,64 @@
+package torrent
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/window"
+)
+
+// A member earns the time between the announces of each of its listed, complete seeders, and
+// earns it once however many they are.
+
+func (p *peer) seedsAll() bool { return p.role == roleSeeder && p.flags&flagPartial == 0 }
+
+// seededUntilNow comes with an announce of p that says that it lacks nothing, before that changes p.
+func (s *Shard) seededUntilNow(sw *swarm, p *peer) {
+	switch {
+	case p.role != roleSeeder || p.heardAtMs < s.clock.Ago(window.ListedMs(&s.policy)):
+	case s.policy.Has(model.Level3):
+		if p.seedsAll() {
+			s.earn(sw, p)
+		}
+	case !s.seedsElsewhere(sw, p):
+		s.earn(sw, p)
+	}
+}
+
+// earn gives p the time since it was last heard, less what its member has earned of that already.
+//
+// Each seeder's earnedMs says how much that is. All of the new time lies after the last announce of
+// a seeder that was heard before p, and none is left for one that was heard since.
+func (s *Shard) earn(sw *swarm, p *peer) {
+	newMs := s.clock.NowMs - p.heardAtMs - int64(p.earnedMs)
+	p.seededMs = clampMs(int64(p.seededMs) + newMs)
+	if !s.policy.Has(model.Level3) {
+		return
+	}
+	for i := sw.newestOf(p.member); i != noPeer; i = sw.peers[i].older {
+		switch other := &sw.peers[i]; {
+		case other == p || !other.seedsAll():
+		case other.heardAtMs < p.heardAtMs:
+			sw.edit(i).earnedMs = clampMs(int64(other.earnedMs) + newMs)
+		default:
+			sw.edit(i).earnedMs = clampMs(s.clock.NowMs - other.heardAtMs)
+		}
+	}
+}
+
+// seedsElsewhere is the rule below feature level 3, which leaves the time to an older peer of p's member.
+func (s *Shard) seedsElsewhere(sw *swarm, p *peer) bool {
+	for i := p.older; i != noPeer; i = sw.peers[i].older {
+		other := &sw.peers[i]
+		if other.role == roleSeeder && other.heardAtMs >= p.heardAtMs-s.policy.LongestIntervalMs() ||
+			other.role == roleGone && other.heardAtMs > p.heardAtMs && s.counted(other).Left() == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// takeSeededMs returns the seeding time that p has gathered, for the outbox.
+func (sw *swarm) takeSeededMs(p *peer) int64 {
+	seededMs := int64(p.seededMs)
+	p.seededMs, sw.seededMs = 0, model.Add(sw.seededMs, seededMs)
+	return seededMs
+}

@@ -1,0 +1,54 @@
+package torrent_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// The naive twin marks each second that lies between two announces of a listed, complete seeder.
+func TestSeedingTimeIsTheTimeInWhichAnyOfAMembersClientsSeeds(t *testing.T) {
+	const clients, steps = 4, 60
+	for seed := range uint64(200) {
+		r, random := newRig(t, usualIntervalMs), rand.New(rand.NewPCG(seed, 0))
+		seeded, seedsSinceSec := map[int64]bool{}, map[int]int64{}
+		send := func(client int, event model.Event, left int64, refused bool) {
+			a, nowSec := saying(peerOf(1, client), event, 0, 0, left), r.nowMs/1000
+			a.CountOnly = refused
+			r.mustAnnounce(&a)
+			for sec, seeds := seedsSinceSec[client]; seeds && sec < nowSec; sec++ {
+				seeded[sec] = true
+			}
+			if delete(seedsSinceSec, client); left == 0 && event != model.EventStopped && !refused {
+				seedsSinceSec[client] = nowSec
+			}
+		}
+		for range steps {
+			r.pass(1000 * random.Int64N(60))
+			switch client := random.IntN(clients); {
+			case client == 0:
+				send(client, model.EventPaused, 1000, false)
+			case random.IntN(4) == 0:
+				send(client, model.EventStopped, 0, false)
+			default:
+				send(client, model.EventNone, 0, random.IntN(6) == 0)
+			}
+			if random.IntN(10) == 0 {
+				r.restart()
+			}
+		}
+		for client := 1; client < clients; client++ {
+			send(client, model.EventStopped, 0, false)
+		}
+		var gotMs int64
+		for _, batch := range r.deliver() {
+			for _, usage := range batch.Usage {
+				gotMs += usage.SeededMs
+			}
+		}
+		if wantMs := 1000 * int64(len(seeded)); gotMs != wantMs {
+			t.Fatalf("seed %d: %d ms count, of %d", seed, gotMs, wantMs)
+		}
+	}
+}

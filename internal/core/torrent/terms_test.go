@@ -1,0 +1,176 @@
+package torrent_test
+
+import (
+	"maps"
+	"net/netip"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+func (r *siteRig) grantToken() {
+	decree(r, directory.SetFreeleechToken, directory.FreeleechToken{Member: 1, InfoHash: hashOf(1), EndsAtSnatch: true})
+}
+
+// tokens lets the shard's leader do its work, and counts the tokens that are left.
+func (r *siteRig) tokens() int {
+	if r.pass(1000).SpentTokens {
+		r.must(pipeline.EndSpentTokens(r, group))
+	}
+	if r.pass(1000).SpentTokens {
+		r.Error("spent tokens are still waiting")
+	}
+	return len(r.directory.TokensAfter(new(directory.FreeleechToken), 10))
+}
+
+// expectDownloads compares the bytes at each multiplier, in the ledger's usage and in the windows' claims.
+func (r *siteRig) expectDownloads(want map[int64]int64) {
+	r.Helper()
+	used, claimed := map[int64]int64{}, map[int64]int64{}
+	r.pass(4 * usualIntervalMs)
+	for _, inputs := range r.finalize() {
+		for _, claim := range inputs.Claims {
+			claimed[int64(claim.DownPercent)] += claim.Downloaded
+		}
+	}
+	for _, batch := range r.deliver() {
+		for _, usage := range batch.Usage {
+			used[int64(usage.DownPercent)] += usage.Downloaded
+		}
+	}
+	for _, got := range []map[int64]int64{used, claimed} {
+		if maps.DeleteFunc(got, func(_, bytes int64) bool { return bytes == 0 }); !maps.Equal(got, want) {
+			r.Errorf("the bytes by multiplier are %v, and not %v", got, want)
+		}
+	}
+}
+
+func TestATokenEndsWithTheFirstSnatchUnderIt(t *testing.T) {
+	r, seedbox, home, laptop := newSiteRig(t), peerOf(1, 1), peerOf(1, 2), peerOf(1, 3)
+	r.send(saying(seedbox, model.EventStarted, 0, 0, 1000), 0)
+	r.send(saying(seedbox, model.EventCompleted, 0, 1000, 0), 0)
+	r.grantToken()
+	r.send(saying(seedbox, model.EventNone, 0, 1000, 0), 0)
+	if r.tokens() != 1 {
+		t.Fatal("a seeder's routine announce has ended it")
+	}
+	r.send(saying(home, model.EventStarted, 0, 0, 1000), 0)
+	r.send(saying(laptop, model.EventStarted, 0, 0, 1000), 0)
+	r.send(saying(home, model.EventCompleted, 0, 1000, 0), 0)
+	r.send(saying(laptop, model.EventNone, 0, 30, 970), 0) // the directory still has the token
+	if r.tokens() != 0 {
+		t.Error("it has outlived its snatch")
+	}
+	r.expectDownloads(map[int64]int64{0: 1000, 100: 1030})
+}
+
+func TestASnatchAtARestartEndsAToken(t *testing.T) {
+	r, a := newSiteRig(t), peerOf(1, 1)
+	r.grantToken()
+	r.send(saying(a, model.EventStarted, 0, 0, 1000), 0)
+	r.send(saying(a, model.EventNone, 0, 500, 500), 0)
+	a.PeerID[19], a.Key = 'x', 3
+	r.send(started(a), 0)
+	if snatches, tokens := r.totals().snatches, r.tokens(); snatches != 1 || tokens != 0 {
+		t.Errorf("there are %d snatches and %d tokens", snatches, tokens)
+	}
+}
+
+func TestASnatchSparesATokenThatIsGrantedAfterIt(t *testing.T) {
+	r, a := newSiteRig(t), peerOf(1, 1)
+	r.grantToken()
+	r.send(saying(a, model.EventStarted, 0, 0, 1000), 0)
+	r.send(saying(a, model.EventCompleted, 0, 1000, 0), 0)
+	r.grantToken()
+	if r.tokens() != 1 {
+		t.Error("the second token is gone")
+	}
+	r.send(saying(peerOf(1, 2), model.EventStarted, 0, 0, 1000), 0)
+	r.send(saying(peerOf(1, 2), model.EventNone, 0, 10, 990), 0)
+	r.expectDownloads(map[int64]int64{0: 1010})
+}
+
+func (r *siteRig) setDownPercent(percent uint16) {
+	decree(r, directory.ChangeTorrent, directory.TorrentChange{InfoHash: hashOf(1), MultiplierChange: directory.MultiplierChange{DownPercent: &percent}})
+}
+
+func TestHeldBytesKeepTheMultipliersUnderWhichTheyWereAnnounced(t *testing.T) {
+	const mb = 1 << 20
+	r, a := newSiteRig(t), peerOf(1, 1)
+	r.setDownPercent(0)
+	r.send(saying(a, model.EventStarted, 0, 0, 1000*mb), 0)
+	r.pass(usualIntervalMs)
+	r.send(saying(a, model.EventNone, 0, 100*mb, 900*mb), 0)
+	r.pass(usualIntervalMs / 2)
+	// A new port without started may be a second client's, until the first has missed its turn.
+	a.Addr = netip.AddrPortFrom(a.Addr.Addr(), 7000)
+	r.send(saying(a, model.EventNone, 0, 400*mb, 600*mb), 0)
+	r.setDownPercent(50)
+	r.pass(usualIntervalMs / 2)
+	r.send(saying(a, model.EventNone, 0, 420*mb, 580*mb), 0)
+	r.setDownPercent(100)
+	r.nowMs += usualIntervalMs / 2 // with no tick, so that it is the announce which releases them
+	r.send(saying(a, model.EventNone, 0, 421*mb, 579*mb), 0)
+	r.expectDownloads(map[int64]int64{0: 400 * mb, 50: 20 * mb, 100: mb})
+}
+
+func TestAResentStartKeepsItsMultipliers(t *testing.T) {
+	const mb = 1 << 20
+	r, a := newSiteRig(t), peerOf(1, 1)
+	r.setDownPercent(0)
+	r.send(saying(a, model.EventStarted, 0, 0, 1000*mb), 0)
+	r.pass(usualIntervalMs)
+	r.send(saying(a, model.EventNone, 0, 800*mb, 200*mb), 0)
+	r.pass(usualIntervalMs)
+	// Its stopped and its first started were lost.
+	r.send(saying(a, model.EventStarted, 0, 100*mb, 100*mb), 0)
+	r.setDownPercent(100)
+	r.pass(usualIntervalMs)
+	r.send(saying(a, model.EventCompleted, 0, 200*mb, 0), 0)
+	r.expectDownloads(map[int64]int64{0: 900 * mb, 100: 100 * mb})
+}
+
+func TestASlotIsATorrent(t *testing.T) {
+	r := newSiteRig(t)
+	expect := func(want int64) {
+		t.Helper()
+		for range 2 {
+			if got := call(r.rig, torrent.ReadLeeching, torrent.LeechingRequest{Member: 1, InfoHash: hashOf(1)}); got != (torrent.Leeching{Torrents: want, Already: want > 0}) {
+				t.Fatalf("got %+v, for %d torrents", got, want)
+			}
+			r.restart()
+		}
+	}
+	for client := range 2 {
+		r.mustAnnounce(new(saying(peerOf(1, client), model.EventStarted, 0, 0, 5)))
+		expect(1)
+	}
+	r.mustAnnounce(new(saying(peerOf(1, 1), model.EventStopped, 0, 0, 5)))
+	expect(1)
+	r.mustAnnounce(new(saying(peerOf(1, 0), model.EventCompleted, 0, 5, 0)))
+	expect(0)
+}
+
+func TestReservationsQueueInOrderAndExpire(t *testing.T) {
+	r := newSiteRig(t)
+	expect := func(member model.MemberID, id uint64, ahead int64) {
+		t.Helper()
+		if got := call(r.rig, torrent.ReserveSlot, torrent.Reservation{Member: member, ID: id}); got.Ahead != ahead {
+			t.Fatalf("reservation %d has %d ahead of it, and not %d", id, got.Ahead, ahead)
+		}
+		r.restart()
+	}
+	expect(1, 1, 0)
+	expect(2, 2, 0)
+	expect(1, 3, 1)
+	expect(1, 4, 2)
+	expect(1, 1, 0)
+	call(r.rig, torrent.ReleaseSlot, torrent.Reservation{Member: 1, ID: 1})
+	r.pass(torrent.ReservationMs)
+	expect(1, 4, 1)
+	r.pass(1)
+	expect(1, 4, 0)
+}
