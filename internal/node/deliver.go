@@ -33,6 +33,7 @@ func (n *node) deliver(ctx context.Context, shard fsm.Group, queued signal) {
 		err      error
 	}
 	courier := pipeline.Courier{Caller: n.cluster, Shard: shard}
+	courier.BringPolicy(n.layout, n.directory.Policy)
 	outcomes := make(chan outcome, n.layout.MemberShards)
 	busy := map[fsm.Group]bool{}
 	var nextAt time.Time // when the next batch may leave

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -17,6 +18,27 @@ type Courier struct {
 	Shard  fsm.Group
 
 	cursors torrent.Cursors
+	policy  func() model.Policy
+	told    []uint64 // the revision that each member shard is known to have
+}
+
+// BringPolicy has the current policy go ahead of any batch. Otherwise the backlog of a member
+// shard that was down could be judged under rules that were replaced before its claims were made.
+// Only one batch at a time may then be under way to each member shard.
+func (c *Courier) BringPolicy(layout fsm.Layout, current func() model.Policy) {
+	c.policy, c.told = current, make([]uint64, layout.MemberShards)
+}
+
+func (c *Courier) hand(delivery *outbox.Delivery) (outbox.Cursor, error) {
+	if c.policy != nil {
+		if policy, told := c.policy(), &c.told[delivery.Destination.Index()]; policy.Revision > *told {
+			if err := SetPolicy(c.Caller, delivery.Destination, &policy); err != nil {
+				return outbox.Cursor{}, err
+			}
+			*told = policy.Revision
+		}
+	}
+	return ledger.Deliver.Call(c.Caller, delivery.Destination, &delivery.Batch)
 }
 
 // Collect drops the confirmed batches, and returns the next for each member shard.
@@ -34,7 +56,7 @@ func (c *Courier) Deliver(delivery *outbox.Delivery) (outbox.Cursor, error) {
 			return outbox.Cursor{}, err
 		}
 	}
-	cursor, err := ledger.Deliver.Call(c.Caller, delivery.Destination, &delivery.Batch)
+	cursor, err := c.hand(delivery)
 	if errors.Is(err, fsm.ErrUnavailable) {
 		_, _ = torrent.Spill.Call(c.Caller, c.Shard, &previous) // the next failure tries again
 	}
