@@ -34,10 +34,12 @@ type Case struct {
 	Referral  judge.Referral   `json:"referral,omitempty" help:"The most pressing of its members'."`
 	Members   []model.MemberID `json:"members"`
 	Reason    string           `json:"reason"`
+	Seen      string           `json:"seen,omitempty" help:"For a decision on a case of one member, as in its evidence."`
 }
 
 // CaseList is the open cases.
 type CaseList struct {
+	Delay
 	Open     int    `json:"open"`
 	Closed   int    `json:"closed" help:"Cases whose members are all banned."`
 	WithBans int    `json:"with_bans" help:"Cases, open or closed, that have a banned member."`
@@ -55,7 +57,8 @@ type CaseListing struct {
 // ListCases ranks the cases.
 var ListCases = operation("cases.list", "GET /v1/cases", ScopeReview, "Open cases, by withheld bytes. A ring is one case.",
 	func(c call, r *CaseListing) (list CaseList, _ error) {
-		groups, err := c.caseGroups()
+		groups, delay, err := c.caseGroups()
+		list.Delay = delay
 		policy := c.Directory.Policy()
 		for _, group := range groups {
 			summary, referred := caseOf(group, &policy), slices.ContainsFunc(group, waitsForStaff)
@@ -90,8 +93,18 @@ func waitsForStaff(a *ledger.Account) bool {
 	return a.Referral() == ruling.ReferralEarlierConviction || (a.Referral() == ruling.ReferralNewPasskey || a.Referral() == ruling.ReferralNotDialled) && !a.Banned
 }
 
-func (s *Service) caseGroups() ([][]*ledger.Account, error) {
-	flagged, err := ledger.AllMembers(s.Cluster, s.Layout, true)
+// flagged returns each member shard's accounts that are not in good standing, as fromServing does.
+func (s *Service) flagged() ([]*[]ledger.Account, Delay, error) {
+	return fromServing(s.Layout.MemberGroups(), func(group fsm.Group) ([]ledger.Account, error) {
+		return ledger.ReadPages(func(from uint64) (ledger.AccountPage, error) {
+			return ledger.ListMembers.Call(s.Cluster, group, &ledger.ListRequest{From: from, Flagged: true})
+		})
+	})
+}
+
+func (s *Service) caseGroups() ([][]*ledger.Account, Delay, error) {
+	shards, delay, err := s.flagged()
+	flagged := slices.Concat(present(shards)...)
 	accounts, partners := map[model.MemberID]*ledger.Account{}, map[model.MemberID][]model.MemberID{}
 	for i := range flagged {
 		accounts[flagged[i].Member], partners[flagged[i].Member] = &flagged[i], flagged[i].Partners()
@@ -104,7 +117,7 @@ func (s *Service) caseGroups() ([][]*ledger.Account, error) {
 		}
 		groups = append(groups, group)
 	}
-	return groups, err
+	return groups, delay, err
 }
 
 // HasEarlierConviction reports whether staff have yet to decide on a conviction under the earlier rules.
@@ -126,7 +139,9 @@ func caseOf(group []*ledger.Account, policy *model.Policy) Case {
 			summary.Undecided = model.Add(summary.Undecided, a.Withheld())
 		}
 	}
-	if len(group) > 1 {
+	if len(group) == 1 {
+		summary.Seen = seenOf(group[0])
+	} else {
 		summary.Reason = fmt.Sprintf("Upload that nobody received follows these %d members from swarm to swarm. "+
 			"Turning up together convicts nobody: %d of them are convicted, each on evidence of its own.", len(group), summary.Convicted)
 	}
@@ -140,21 +155,26 @@ type Dossier struct {
 	Reason   string           `json:"reason"`
 	Evidence judge.Evidence   `json:"evidence"`
 	Partners []model.MemberID `json:"partners" help:"Members whom the same gaps have followed."`
+	Seen     string           `json:"seen" help:"Give this with a decision, so that it is refused if the member has changed since."`
 }
 
 func dossierOf(a *ledger.Account, policy *model.Policy) Dossier {
-	return Dossier{totalsOf(a), a.Withheld(), a.Reason(policy), a.Evidence(policy), a.Partners()}
+	return Dossier{totalsOf(a), a.Withheld(), a.Reason(policy), a.Evidence(policy), a.Partners(), seenOf(a)}
 }
+
+func seenOf(a *ledger.Account) string { return encodeCursor(new(ledger.SeenOf(a))) }
 
 // SharedSwarm is a torrent in which members of a case had bytes held.
 type SharedSwarm struct {
-	InfoHash model.InfoHash   `json:"info_hash"`
-	Held     int64            `json:"held" help:"What their verdicts did not credit."`
-	Members  []model.MemberID `json:"members"`
+	InfoHash      model.InfoHash   `json:"info_hash"`
+	Held          int64            `json:"held" help:"What their verdicts did not credit."`
+	Members       []model.MemberID `json:"members"`
+	WindowStartMs int64            `json:"window_start" help:"That of the latest such verdict."`
 }
 
 // CaseFile is a case in full.
 type CaseFile struct {
+	Delay
 	Case
 	Standings []Dossier     `json:"standings" help:"Each member's own evidence, by withheld bytes."`
 	Swarms    []SharedSwarm `json:"swarms"`
@@ -163,14 +183,16 @@ type CaseFile struct {
 // GetCase reads the case that a member is in.
 var GetCase = operation("cases.get", "GET /v1/cases/{id}", ScopeReview, "The case that a member is in: each one's evidence, and the swarms that they share.",
 	func(c call, r *MemberRef) (file CaseFile, _ error) {
-		groups, err := c.caseGroups()
-		if err != nil {
+		groups, delay, err := c.caseGroups()
+		if file.Delay = delay; err != nil {
 			return file, err
 		}
 		i := slices.IndexFunc(groups, func(group []*ledger.Account) bool {
 			return slices.ContainsFunc(group, func(a *ledger.Account) bool { return a.Member == r.ID })
 		})
-		if i < 0 {
+		if i < 0 && delay.Delayed {
+			return file, fmt.Errorf("%w: member %d is in no case of the shards that answer", fsm.ErrUnavailable, r.ID)
+		} else if i < 0 {
 			return file, fsm.Refuse(fsm.NotFound, "member %d is in no case", r.ID)
 		}
 		group, policy := groups[i], c.Directory.Policy()
@@ -184,19 +206,20 @@ var GetCase = operation("cases.get", "GET /v1/cases/{id}", ScopeReview, "The cas
 	})
 
 func (s *Service) sharedSwarms(group []*ledger.Account) ([]SharedSwarm, error) {
-	heldBy, err := each(group, func(a *ledger.Account) (map[model.InfoHash]int64, error) {
-		held := map[model.InfoHash]int64{}
+	heldBy, err := each(group, func(a *ledger.Account) (map[model.InfoHash]SharedSwarm, error) {
+		held := map[model.InfoHash]SharedSwarm{}
 		return held, s.walk(a.Member, verdictsBefore(a.Last, ringVerdictsSearched), func(step *ledger.StoredStep) bool {
 			if v := &step.Outcome.Verdict; v.Credited < v.Claimed {
-				held[v.InfoHash] = model.Add(held[v.InfoHash], v.Claimed-v.Credited)
+				held[v.InfoHash] = SharedSwarm{Held: model.Add(held[v.InfoHash].Held, v.Claimed-v.Credited), WindowStartMs: v.WindowStartMs}
 			}
 			return step.Position < a.Last
 		})
 	})
 	swarms := map[model.InfoHash]SharedSwarm{}
 	for i, held := range heldBy {
-		for hash, bytes := range held {
-			swarms[hash] = SharedSwarm{hash, model.Add(swarms[hash].Held, bytes), append(swarms[hash].Members, group[i].Member)}
+		for hash, own := range held {
+			all := swarms[hash]
+			swarms[hash] = SharedSwarm{hash, model.Add(all.Held, own.Held), append(all.Members, group[i].Member), max(all.WindowStartMs, own.WindowStartMs)}
 		}
 	}
 	list := slices.SortedFunc(maps.Values(swarms), func(a, b SharedSwarm) int {

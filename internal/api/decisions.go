@@ -78,7 +78,7 @@ func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string, see
 	}
 	d := ledger.Decision{ID: c.act.ID, Member: id, Kind: kind, Actor: c.act.Actor, Reason: reason}
 	// An earlier attempt may have made the decision, which the ledger knows.
-	err = cmp.Or(directory.CheckText("reason", reason, 1, directory.ReasonBytesMax), seen.Check(kind, &account, c.NowMs()), d.Check(&account))
+	err = cmp.Or(directory.CheckText("reason", reason, 1, directory.ReasonBytesMax), seen.Check(kind, &account), d.Check(&account))
 	if err != nil && !c.repeated() {
 		return account, err
 	}
@@ -117,7 +117,7 @@ func (s *Service) copyStanding(act directory.Act, account *ledger.Account) error
 // referralNotices is what the audit log tells staff of each referral that needs them.
 var referralNotices = map[judge.Referral]string{
 	ruling.ReferralEarlierConviction: "Convicted under the earlier rules, and now a suspect. Pardon, dismiss, or ban on your own judgment.",
-	ruling.ReferralNewPasskey:        "Closed audits reached the bar, and credit is stopped. The passkey may be stolen: give the member a new one.",
+	ruling.ReferralNewPasskey:        "Closed audits reached the bar, which stops credit unless the tracker only observes. The passkey may be stolen: give the member a new one.",
 	ruling.ReferralNotDialled:        "Closed audits that witnesses did not dial reached the bar. A neighbour at its address can cause that. Dismiss, or ban on your own judgment.",
 }
 

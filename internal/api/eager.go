@@ -8,7 +8,7 @@ import (
 
 // eager marks a short read that has no effect and replies in JSON. Sites make these
 // while a member waits for a page.
-func eager(s *spec) { s.eager = true }
+func eager(s *spec) { s.eager, s.room = true, rowsRoom }
 
 // serveEagerly answers a request while this node's copy of the directory is being
 // brought up to date, which halves its round trips. The answer is sent only if that
@@ -26,7 +26,9 @@ func (h *handler) serveEagerly(w http.ResponseWriter, r *http.Request, e endpoin
 	}
 	current := make(chan error, 1)
 	go func() { current <- h.Cluster.Barrier(fsm.Directory) }()
-	response, err := e.answer(h.Service, who, r, nil)
+	c := h.newCall(who)
+	defer c.leave()
+	response, err := e.answer(c, r, nil)
 	if behind := <-current; behind != nil {
 		err = behind
 	} else if h.Directory.Changes() != changes {

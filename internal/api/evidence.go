@@ -26,7 +26,6 @@ type Moment struct {
 type Evidence struct {
 	Dossier
 	PardonPays int64     `json:"pardon_pays" help:"What a pardon would add to awarded."`
-	Seen       string    `json:"seen" help:"Give this with a decision, so that it is refused if the member has changed since."`
 	Timeline   []Moment  `json:"timeline"`
 	Claims     []Verdict `json:"deciding_claims" help:"The claims of which the most was not credited."`
 	Tests      []Test    `json:"tests" help:"The latest audits, up to any conviction."`
@@ -42,8 +41,7 @@ var GetEvidence = operation("members.evidence", "GET /v1/members/{id}/evidence",
 			return e, err
 		}
 		e.Dossier = dossierOf(&account, new(c.Directory.Policy()))
-		seen := ledger.SeenOf(&account, c.NowMs())
-		e.PardonPays, e.Seen = seen.PardonPays, encodeCursor(&seen)
+		e.PardonPays = ledger.SeenOf(&account).PardonPays
 		moments, err := askLedger(c.Service, r.ID, ledger.Timeline, &r.ID)
 		if err != nil {
 			return e, err

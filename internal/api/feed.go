@@ -30,6 +30,7 @@ type Transfer struct {
 
 // FeedPage is what has changed.
 type FeedPage struct {
+	Delay
 	Members   []Totals       `json:"members" help:"The running totals of each member that changed."`
 	Activity  []Activity     `json:"activity"`
 	Outages   []model.Period `json:"outages" help:"Times in which some announces were refused. They may overlap."`
@@ -94,14 +95,18 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 		if err != nil {
 			return feed, err
 		}
-		pages, err := each(c.Layout.MemberGroups(), func(group fsm.Group) (ledger.FeedPage, error) {
+		pages, delay, err := fromServing(c.Layout.MemberGroups(), func(group fsm.Group) (ledger.FeedPage, error) {
 			return ledger.ReadFeed.Call(c.Cluster, group, &cursor.shards[group.Index()])
 		})
 		if err != nil {
 			return feed, err
 		}
-		c.NoteConsumer(StreamFeed, cursor.readThroughMs(pages, c.NowMs()))
+		c.NoteConsumer(StreamFeed, cursor.readThroughMs(present(pages), c.NowMs()))
+		feed.Delay = delay
 		for i, page := range pages {
+			if page == nil {
+				continue // its place in the cursor stays
+			}
 			for j := range page.Accounts {
 				feed.Members = append(feed.Members, totalsOf(&page.Accounts[j]))
 			}
@@ -112,21 +117,28 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 			cursor.shards[i], feed.More, feed.Gap = page.Next, feed.More || page.More, feed.Gap || page.Gap
 		}
 		if c.Directory.Policy().TransferFeed {
-			err = c.addTransfers(&feed, cursor.transfers)
+			err = c.addTransfers(&feed, cursor.transfers, pages)
 		}
 		feed.Next = encodeCursor(&cursor)
 		return feed, err
-	})
+	}, in(streamRoom))
 
-// addTransfers moves the cursors on.
-func (s *Service) addTransfers(feed *FeedPage, cursors []ledger.TransferCursor) error {
-	pages, err := each(s.Layout.MemberGroups(), func(group fsm.Group) (ledger.TransferPage, error) {
+// addTransfers moves the cursors on, of the shards that gave their totals.
+func (s *Service) addTransfers(feed *FeedPage, cursors []ledger.TransferCursor, totals []*ledger.FeedPage) error {
+	pages, delay, err := fromServing(s.Layout.MemberGroups(), func(group fsm.Group) (ledger.TransferPage, error) {
+		if totals[group.Index()] == nil {
+			return ledger.TransferPage{}, fsm.ErrUnavailable
+		}
 		return ledger.ReadTransfers.Call(s.Cluster, group, &cursors[group.Index()])
 	})
 	if err != nil {
 		return err
 	}
+	feed.Delay = delay
 	for i, page := range pages {
+		if page == nil {
+			continue
+		}
 		for _, transfer := range page.Transfers {
 			feed.Transfers = append(feed.Transfers, Transfer{transfer, s.siteID(transfer.InfoHash)})
 		}

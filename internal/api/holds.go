@@ -18,18 +18,20 @@ const (
 
 // Hold is what became of a member's upload on one torrent that was not credited at once.
 type Hold struct {
-	InfoHash    model.InfoHash `json:"info_hash"`
-	Pending     int64          `json:"pending" help:"Claimed, and waiting for its window."`
-	Recovering  int64          `json:"in_doubt" help:"Held after its verdict."`
-	Released    int64          `json:"released" help:"Held at first, and credited since."`
-	Forfeited   int64          `json:"forfeited"`
-	Compensated int64          `json:"compensated" help:"The part of forfeited that a pardon made up for."`
-	Reason      string         `json:"reason,omitempty" help:"That of the latest verdict that did not credit everything, as it read then."`
-	NextLookMs  int64          `json:"next_look_at,omitempty" help:"When the torrent's next window falls due. Without it, the swarm's next traffic brings one."`
+	InfoHash      model.InfoHash `json:"info_hash"`
+	Pending       int64          `json:"pending" help:"Claimed, and waiting for its window."`
+	Recovering    int64          `json:"in_doubt" help:"Held after its verdict."`
+	Released      int64          `json:"released" help:"Held at first, and credited since."`
+	Forfeited     int64          `json:"forfeited"`
+	Compensated   int64          `json:"compensated" help:"The part of forfeited that a pardon or a revocation made up for."`
+	Reason        string         `json:"reason,omitempty" help:"That of the latest verdict that did not credit everything, as it read then."`
+	WindowStartMs int64          `json:"window_start,omitempty" help:"The window of that verdict."`
+	NextLookMs    int64          `json:"next_look_at,omitempty" help:"When the torrent's next window falls due. Without it, the swarm's next traffic brings one."`
 }
 
 // HoldList is a member's holds.
 type HoldList struct {
+	Delay
 	Holds []Hold `json:"holds" help:"Up to 200, by bytes in doubt and then pending."`
 	// Partial is set if older verdicts or further torrents are left out.
 	Partial bool `json:"partial" help:"Whether older verdicts or further torrents are left out."`
@@ -48,8 +50,9 @@ var Holds = operation("members.holds", "GET /v1/members/{id}/holds", ScopeReview
 			holds.add(step)
 			return step.Position < account.Last
 		})
+		holds.compensate(totalsOf(&account).Compensated)
 		if err == nil {
-			err = holds.addOutlooks(c.Service, r.ID)
+			list.Delay, err = holds.addOutlooks(c.Service, r.ID)
 		}
 		slices.SortStableFunc(holds.rows, func(a, b Hold) int {
 			return cmp.Or(cmp.Compare(b.Recovering, a.Recovering), cmp.Compare(b.Pending, a.Pending), cmp.Compare(b.Forfeited, a.Forfeited), a.InfoHash.Compare(b.InfoHash))
@@ -82,6 +85,7 @@ func (b *holdTable) add(step *ledger.StoredStep) {
 	if v := &step.Outcome.Verdict; v.Credited < v.Claimed {
 		row, forfeited := b.row(v.InfoHash), step.Outcome.Credit.Forfeited
 		row.Recovering, row.Forfeited, row.Reason = row.Recovering+v.Claimed-v.Credited-forfeited, row.Forfeited+forfeited, judge.Explain(v)
+		row.WindowStartMs = v.WindowStartMs
 	}
 	for i := 0; i < len(b.rows) && later.Credited+later.Forfeited > 0; i++ {
 		row := &b.rows[i]
@@ -94,6 +98,17 @@ func (b *holdTable) add(step *ledger.StoredStep) {
 	}
 }
 
+// compensate shows, against the torrents held longest, the part of a member's total that no pardon explains.
+func (b *holdTable) compensate(total int64) {
+	for i := range b.rows {
+		total -= b.rows[i].Compensated
+	}
+	for i := 0; i < len(b.rows) && total > 0; i++ {
+		more := min(total, b.rows[i].Forfeited-b.rows[i].Compensated)
+		b.rows[i].Compensated, total = b.rows[i].Compensated+more, total-more
+	}
+}
+
 // release moves up to so many bytes out of doubt, and returns how many it did.
 func (h *Hold) release(bytes int64) int64 {
 	bytes = min(bytes, h.Recovering)
@@ -101,9 +116,9 @@ func (h *Hold) release(bytes int64) int64 {
 	return bytes
 }
 
-func (b *holdTable) addOutlooks(s *Service, member model.MemberID) error {
+func (b *holdTable) addOutlooks(s *Service, member model.MemberID) (Delay, error) {
 	if !s.atLevel2() {
-		return nil
+		return Delay{}, nil
 	}
 	judgedHeld := byGroup[model.InfoHash]{}
 	for _, row := range b.rows {
@@ -111,12 +126,12 @@ func (b *holdTable) addOutlooks(s *Service, member model.MemberID) error {
 			judgedHeld.add(s.Layout.TorrentGroup(row.InfoHash), row.InfoHash)
 		}
 	}
-	parts, err := each(s.Layout.TorrentGroups(), func(group fsm.Group) (torrent.ProgressList, error) {
+	parts, delay, err := fromServing(s.Layout.TorrentGroups(), func(group fsm.Group) (torrent.ProgressList, error) {
 		return torrent.ReadProgress.Call(s.Cluster, group, &torrent.ProgressRequest{Member: member, Hashes: judgedHeld[group]})
 	})
-	for _, progress := range slices.Concat(parts...) {
+	for _, progress := range slices.Concat(present(parts)...) {
 		row := b.row(progress.InfoHash)
 		row.Pending, row.NextLookMs = progress.Unsealed, progress.NextDueMs
 	}
-	return err
+	return delay, err
 }

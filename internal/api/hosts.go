@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"net/netip"
 	"slices"
 
@@ -101,6 +102,7 @@ const (
 
 // HostList is every witness host.
 type HostList struct {
+	Delay
 	Hosts   []Host `json:"machines"`
 	Voiding bool   `json:"voiding" help:"Whether a revoked machine's evidence may still be in force somewhere."`
 }
@@ -108,12 +110,15 @@ type HostList struct {
 // ListHosts lists the witness hosts.
 var ListHosts = operation("machines.list", "GET /v1/witness-machines", ScopeReview, "Witness machines: health, lag, spend and flags.",
 	func(c call, _ *None) (list HostList, _ error) {
-		sums, err := c.ledgerStats(0)
+		sums, delay, err := c.ledgerStats(0)
 		if err != nil {
 			return list, err
 		}
-		list.Voiding = sums.Voiding && len(c.Directory.Policy().RevokedHosts) > 0
+		list.Voiding = (sums.Voiding || delay.Delayed) && len(c.Directory.Policy().RevokedHosts) > 0
 		list.Hosts, err = c.Hosts()
+		if list.Delay = delay; errors.Is(err, fsm.ErrUnavailable) {
+			list.Delayed, err = true, nil
+		}
 		for _, tally := range sums.Tallies {
 			if i := int(tally.Host) - 1; i >= 0 && i < len(list.Hosts) {
 				list.Hosts[i].Compared, list.Hosts[i].Contrary = tally.Samples, tally.Contrary

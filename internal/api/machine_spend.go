@@ -2,10 +2,12 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/audit"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -35,6 +37,7 @@ type SpendRow struct {
 
 // Spend is the fleet's traffic.
 type Spend struct {
+	Delay
 	Budget
 	Days []SpendRow `json:"days"`
 }
@@ -60,7 +63,9 @@ var GetSpend = operation("machines.spend", "GET /v1/witness-spend", ScopeReview,
 				spend.Days = append(spend.Days, SpendRow{startMs, work})
 			}
 		}
-		spend.Budget, err = c.Budget()
+		if spend.Budget, err = c.Budget(); errors.Is(err, fsm.ErrUnavailable) {
+			spend.Delayed, err = true, nil
+		}
 		return spend, err
 	})
 
@@ -74,7 +79,7 @@ func workOn(hosts []directory.WitnessHost, startMs int64) (sum model.Work) {
 	return sum
 }
 
-// Budget reads the sums that the audit planner goes by.
+// Budget reads the sums that the audit planner goes by. With an error, they lack the shards that did not answer.
 func (s *Service) Budget() (budget Budget, _ error) {
 	shards, err := callEach(s, s.Layout.TorrentGroups(), torrent.ReadSpend, &torrent.SpendRequest{})
 	for i := range shards {

@@ -67,7 +67,7 @@ type MemberSettings struct {
 
 // GetMember reads a member.
 var GetMember = operation("members.get", "GET /v1/members/{id}", ScopeRead, "A member's standing and totals.",
-	func(c call, r *MemberRef) (Member, error) { return c.member(r.ID) }, eager)
+	func(c call, r *MemberRef) (Member, error) { return c.member(r.ID) }, eager, in(noRoom))
 
 func (s *Service) member(id model.MemberID) (Member, error) {
 	m, err := s.Directory.Member(id)
@@ -91,7 +91,7 @@ var LookupPasskey = operation("members.lookup", "GET /v1/passkeys/{passkey}", Sc
 			return member, fsm.Refuse(fsm.NotFound, "unknown passkey")
 		}
 		return member, nil
-	})
+	}, in(noRoom))
 
 // askLedger runs an operation on the shard of a member who must be known.
 func askLedger[Req, Resp any](s *Service, id model.MemberID, op *fsm.Op[*ledger.Shard, Req, Resp], request *Req) (Resp, error) {

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -26,6 +28,7 @@ type NamedMember struct {
 type SearchResults struct {
 	Members  []NamedMember `json:"members"`
 	Torrents []Torrent     `json:"torrents"`
+	More     bool          `json:"more" help:"Whether further matches are left out."`
 }
 
 // Search finds members and torrents.
@@ -35,7 +38,12 @@ var Search = operation("search", "GET /v1/search", ScopeRead, "Find up to 50 mem
 		if err := directory.CheckText("q", text, 1, directory.SiteNameBytesMax); err != nil {
 			return results, err
 		}
-		members, torrents := c.Directory.Search(text, searchResultsMax)
+		members, torrents := c.Directory.Search(text, searchResultsMax+1)
+		if id, labelled := c.labelled(text); labelled && !slices.Contains(members, id) {
+			members = slices.Insert(members, 0, id)
+		}
+		results.More = max(len(members), len(torrents)) > searchResultsMax
+		members, torrents = members[:min(len(members), searchResultsMax)], torrents[:min(len(torrents), searchResultsMax)]
 		for _, id := range members {
 			results.Members = append(results.Members, NamedMember{id, c.Directory.MemberName(id)})
 		}
@@ -45,6 +53,16 @@ var Search = operation("search", "GET /v1/search", ScopeRead, "Find up to 50 mem
 		}
 		return results, nil
 	})
+
+// labelled finds the member of a name and a number, as in "ada #17".
+func (s *Service) labelled(text string) (model.MemberID, bool) {
+	end := strings.LastIndex(text, " #")
+	if end < 0 {
+		return 0, false
+	}
+	id, err := strconv.ParseUint(text[end+len(" #"):], 10, 64)
+	return model.MemberID(id), err == nil && strings.EqualFold(strings.TrimSpace(s.Directory.MemberName(model.MemberID(id))), strings.TrimSpace(text[:end]))
+}
 
 // checkName refuses a name, if one is given, that could not be set.
 func (s *Service) checkName(name *string) error {

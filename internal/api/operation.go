@@ -31,14 +31,19 @@ type spec struct {
 	rest.Route
 	needs Scope
 	// offline operations answer from this node alone, also without a quorum.
-	offline      bool
-	eager        bool
+	offline bool
+	eager   bool
+	room    roomKind
+	// slow operations can take a node minutes, so a client waits for them.
+	slow         bool
 	bodyBytesMax int64
 }
 
 type option func(*spec)
 
-func offline(s *spec) { s.offline = true }
+func offline(s *spec) { s.offline, s.room = true, noRoom }
+
+func slow(s *spec) { s.slow = true }
 
 func bodyUpTo(bytesMax int64) option { return func(s *spec) { s.bodyBytesMax = bytesMax } }
 
@@ -65,6 +70,7 @@ func operation[Req, Resp any](
 	if op.logged() {
 		op.Headers = map[string]string{client.IdempotencyHeader: "Random text, the same in all attempts at one request. Only one of them takes effect."}
 	}
+	op.room = op.defaultRoom()
 	for _, set := range options {
 		set(&op.spec)
 	}
@@ -78,11 +84,19 @@ type call struct {
 	// act is how the audit log shows this call, if it changes anything.
 	act directory.Act
 	key requestKey
+	*stay
+}
+
+// newCall returns a call, which must leave once its reply is sent.
+func (s *Service) newCall(who *Principal) call {
+	return call{Service: s, who: who, stay: &stay{rooms: s.rooms}}
 }
 
 // Run runs the operation on this node for a principal from Service.Authenticate.
 func (op *Operation[Req, Resp]) Run(s *Service, who *Principal, request *Req) (Resp, error) {
-	return op.attempt(call{Service: s, who: who}, request)
+	c := s.newCall(who)
+	defer c.leave()
+	return op.attempt(c, request)
 }
 
 func (op *Operation[Req, Resp]) attempt(c call, request *Req) (response Resp, err error) {
@@ -90,6 +104,9 @@ func (op *Operation[Req, Resp]) attempt(c call, request *Req) (response Resp, er
 		return response, err
 	}
 	if !op.logged() {
+		if err := c.enter(op.room); err != nil {
+			return response, err
+		}
 		return op.run(c, request)
 	}
 	message, err := op.Describe(request)
@@ -144,6 +161,9 @@ func (op *Operation[Req, Resp]) Fetch(ctx context.Context, c *client.Client, req
 	message, err := op.Encode(request)
 	if err != nil {
 		return nil, err
+	}
+	if op.slow {
+		ctx = client.Waiting(ctx, writeTimeout)
 	}
 	return c.Do(ctx, op.Method, message.Target, message.ContentType, message.Body)
 }

@@ -33,9 +33,10 @@ type SwarmChange struct {
 
 // PeerChangePage is rows to store in order, each in place of the last with its key. A row may come twice.
 type PeerChangePage struct {
+	Delay
 	Peers       []PeerChange  `json:"peers"`
 	Torrents    []SwarmChange `json:"torrents"`
-	LiveSinceMs int64         `json:"live_since" help:"Once more is false, a peer whose last_at is earlier has ended, even if no row has said so."`
+	LiveSinceMs int64         `json:"live_since" help:"Once more is false, a peer whose last_at is earlier has ended, even if no row has said so. It is 0 while a shard is delayed."`
 	Next        string        `json:"next"`
 	More        bool          `json:"more" help:"Whether more is waiting now."`
 	Gap         bool          `json:"gap" help:"Whether peers may have ended without a row, after a long absence or a restore. No live peer is ever skipped."`
@@ -78,7 +79,7 @@ var PeerChanges = operation("peer_changes", "GET /v1/peer-changes", ScopePeers,
 		if err != nil {
 			return PeerChangePage{}, err
 		}
-		parts, err := each(c.Layout.TorrentGroups(), func(group fsm.Group) (torrent.Changes, error) {
+		parts, delay, err := fromServing(c.Layout.TorrentGroups(), func(group fsm.Group) (torrent.Changes, error) {
 			return torrent.ReadChanges.Call(c.Cluster, group, &torrent.ChangesRequest{
 				After: cursor.shards[group.Index()], Limit: peerChangesPageRows / len(cursor.shards),
 			})
@@ -86,17 +87,21 @@ var PeerChanges = operation("peer_changes", "GET /v1/peer-changes", ScopePeers,
 		if err != nil {
 			return PeerChangePage{}, err
 		}
-		page := PeerChangePage{LiveSinceMs: math.MaxInt64, Gap: restored}
+		page := PeerChangePage{Delay: delay, LiveSinceMs: math.MaxInt64, Gap: restored}
 		readThroughMs := c.NowMs()
 		for i := range parts {
 			readThroughMs = min(readThroughMs, cursor.shards[i].AtMs())
-			c.addChanges(&page, &parts[i])
+			if parts[i] == nil {
+				page.LiveSinceMs = 0 // that shard's peers may have announced, for all that the reader knows
+				continue
+			}
+			c.addChanges(&page, parts[i])
 			cursor.shards[i] = parts[i].Next
 		}
 		c.NoteConsumer(StreamPeers, readThroughMs)
 		page.Next = encodeCursor(&cursor)
 		return page, nil
-	})
+	}, in(streamRoom))
 
 func (s *Service) addChanges(page *PeerChangePage, part *torrent.Changes) {
 	for _, peer := range part.Peers {

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -20,27 +22,61 @@ var TorrentPeers = operation("torrents.peers", "GET /v1/torrents/{info_hash}/pee
 		if _, err := c.torrent(r.InfoHash); err != nil {
 			return PeerList{}, err
 		}
-		return c.peers([]fsm.Group{c.Layout.TorrentGroup(r.InfoHash)}, torrent.PeersRequest{InfoHash: &r.InfoHash})
+		return c.peers([]fsm.Group{c.Layout.TorrentGroup(r.InfoHash)}, torrent.PeerListing{InfoHash: r.InfoHash})
 	})
 
-func (s *Service) peers(groups []fsm.Group, first torrent.PeersRequest) (PeerList, error) {
-	parts, err := each(groups, func(group fsm.Group) (peers []torrent.Peer, _ error) {
-		for request := first; ; request.Offset = len(peers) {
-			page, err := torrent.Peers.Call(s.Cluster, group, &request)
-			peers = append(peers, page.Peers...)
-			if err != nil || !page.More {
-				return peers, err
-			}
-		}
-	})
+func (c call) peers(groups []fsm.Group, first torrent.PeerListing) (PeerList, error) {
+	read := c.readPeersByOffset
+	if c.atLevel3() {
+		read = c.readPeers
+	}
+	parts, err := each(groups, func(group fsm.Group) ([]torrent.Peer, error) { return read(group, first) })
+	if err != nil {
+		return PeerList{}, err
+	}
+	compare := func(a, b torrent.Peer) int {
+		return cmp.Or(a.InfoHash.Compare(b.InfoHash), cmp.Compare(a.Member, b.Member), bytes.Compare(a.PeerID[:], b.PeerID[:]))
+	}
 	list := PeerList{Peers: slices.Concat(parts...)}
+	slices.SortFunc(list.Peers, compare)
+	list.Peers = slices.CompactFunc(list.Peers, func(a, b torrent.Peer) bool { return compare(a, b) == 0 })
 	for i := range list.Peers {
 		if list.Peers[i].Left == 0 {
 			list.Seeding++
 		}
 	}
 	list.Leeching = len(list.Peers) - list.Seeding
-	return list, err
+	return list, nil
+}
+
+func (c call) readPeers(shard fsm.Group, listing torrent.PeerListing) (peers []torrent.Peer, _ error) {
+	for {
+		page, err := torrent.ListPeers.Call(c.Cluster, shard, &listing)
+		if peers = append(peers, page.Peers...); err != nil || page.Next == nil {
+			return peers, err
+		}
+		if err := c.enter(bulkRoom); err != nil {
+			return nil, err
+		}
+		listing = *page.Next
+	}
+}
+
+// readPeersByOffset is all that shards know below level 3. Offsets shift as peers leave, so its pages overlap.
+func (c call) readPeersByOffset(shard fsm.Group, listing torrent.PeerListing) (peers []torrent.Peer, _ error) {
+	request := torrent.PeersRequest{Member: listing.Member}
+	if listing.Member == 0 {
+		request.InfoHash = &listing.InfoHash
+	}
+	for ; ; request.Offset += torrent.PeersPageMax * 9 / 10 {
+		page, err := torrent.Peers.Call(c.Cluster, shard, &request)
+		if peers = append(peers, page.Peers...); err != nil || !page.More {
+			return peers, err
+		}
+		if err := c.enter(bulkRoom); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // MemberPeers lists a member's peers.
@@ -49,5 +85,5 @@ var MemberPeers = operation("members.peers", "GET /v1/members/{id}/peers", Scope
 		if _, err := c.Directory.Member(r.ID); err != nil {
 			return PeerList{}, err
 		}
-		return c.peers(c.Layout.TorrentGroups(), torrent.PeersRequest{Member: r.ID})
+		return c.peers(c.Layout.TorrentGroups(), torrent.PeerListing{Member: r.ID})
 	})

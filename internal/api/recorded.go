@@ -17,6 +17,9 @@ import (
 
 // Recorded inputs travel in the cluster's own encoding, since replay needs them bit for bit.
 
+// scoredInPlaceBytesMax is more than a page of ordinary windows. Scoring takes many times a window's size.
+const scoredInPlaceBytesMax = 2 << 20
+
 // WindowsRequest asks for a page of one torrent shard's finalized windows.
 type WindowsRequest struct {
 	Shard    uint16         `path:"shard" help:"The torrent shard, from 0."`
@@ -37,8 +40,34 @@ var RecordedWindows = operation("recorded.windows", "GET /v1/recorded/windows/{s
 		if r.InfoHash != (model.InfoHash{}) {
 			request.InfoHash = &r.InfoHash
 		}
-		return recorded(c, c.Layout.TorrentGroups(), r.Shard, torrent.Recorded.Encode(&request))
-	}, replies(typeBinary))
+		shard, err := shardAt(c.Layout.TorrentGroups(), r.Shard)
+		if err != nil {
+			return nil, err
+		}
+		return binary(c.readRecorded(shard, &request))
+	}, replies(typeBinary), slow)
+
+// readRecorded returns an encoded torrent.RecordedPage. A storm's last window is too large for one reply between nodes.
+func (c call) readRecorded(shard fsm.Group, request *torrent.RecordedRequest) ([]byte, error) {
+	if !c.atLevel3() {
+		return c.passOn(shard, torrent.Recorded.Encode(request))
+	}
+	return torrent.ReadRecorded(c.Cluster, shard, request, func() error { return c.enter(bulkRoom) })
+}
+
+// replayRecorded scores a torrent's recorded windows again, on this node.
+func (c call) replayRecorded(request torrent.RecordedRequest) iter.Seq2[*window.Replayed, error] {
+	return window.Replay(request, func(r *window.PageRequest) (page window.Page, _ error) {
+		encoded, err := c.readRecorded(c.Layout.TorrentGroup(*request.InfoHash), r)
+		if err == nil && len(encoded) > scoredInPlaceBytesMax {
+			err = c.enter(bulkRoom)
+		}
+		if err == nil {
+			err = codec.Decode(encoded, &page)
+		}
+		return page, err
+	})
+}
 
 // HistoryRequest asks for a page of one member shard's steps.
 type HistoryRequest struct {
@@ -52,19 +81,27 @@ var RecordedHistory = operation("recorded.history", "GET /v1/recorded/history/{s
 	"Verdicts and credit entries with their recorded inputs, by member, for lanternhold replay.",
 	func(c call, r *HistoryRequest) (http.Handler, error) {
 		request := ledger.HistoryRequest{Member: r.Member, After: r.After, Onward: true}
-		return recorded(c, c.Layout.MemberGroups(), r.Shard, ledger.History.Encode(&request))
+		shard, err := shardAt(c.Layout.MemberGroups(), r.Shard)
+		if err != nil {
+			return nil, err
+		}
+		return binary(c.passOn(shard, ledger.History.Encode(&request)))
 	}, replies(typeBinary))
 
-// recorded passes a shard's answer on without decoding it.
-func recorded(c call, groups []fsm.Group, shard uint16, query []byte) (http.Handler, error) {
-	if int(shard) >= len(groups) {
-		return nil, fsm.Refuse(fsm.NotFound, "there are only %d such shards", len(groups))
+func shardAt(groups []fsm.Group, index uint16) (fsm.Group, error) {
+	if int(index) >= len(groups) {
+		return 0, fsm.Refuse(fsm.NotFound, "there are only %d such shards", len(groups))
 	}
-	reply, err := c.Cluster.Query(groups[shard], query)
+	return groups[index], nil
+}
+
+// passOn returns a shard's answer without decoding it.
+func (s *Service) passOn(shard fsm.Group, query []byte) ([]byte, error) {
+	reply, err := s.Cluster.Query(shard, query)
 	if err != nil {
 		return nil, err
 	}
-	return binary(fsm.OpenReply(reply))
+	return fsm.OpenReply(reply)
 }
 
 // ReplayWindows fetches RecordedWindows from the given page on, and scores them again.

@@ -68,7 +68,7 @@ var ReplayMember = operation("members.replay", "GET /v1/members/{id}/replay", Sc
 			}
 		}
 		return report, nil
-	})
+	}, slow)
 
 // replayHistory recomputes the second stage, and returns the steps that had findings.
 func (s *Service) replayHistory(member *MemberRef) (report Replay, findings []ledger.StoredStep, _ error) {
@@ -132,11 +132,11 @@ type runCheck struct {
 }
 
 // replayRun scores the steps' windows again.
-func (s *Service) replayRun(steps []ledger.StoredStep) (check runCheck, _ error) {
+func (c call) replayRun(steps []ledger.StoredStep) (check runCheck, _ error) {
 	first := &steps[0].Finding
-	shard, request := s.Layout.TorrentGroup(first.InfoHash), torrent.RecordedRequest{InfoHash: &first.InfoHash, FromMs: first.WindowStartMs, Limit: len(steps)}
+	shard, request := c.Layout.TorrentGroup(first.InfoHash), torrent.RecordedRequest{InfoHash: &first.InfoHash, FromMs: first.WindowStartMs, Limit: len(steps)}
 	var absent []ledger.StoredStep
-	for replayed, err := range torrent.Replay(s.Cluster, shard, request) {
+	for replayed, err := range c.replayRecorded(request) {
 		if err != nil {
 			return check, err
 		}
@@ -155,7 +155,7 @@ func (s *Service) replayRun(steps []ledger.StoredStep) (check runCheck, _ error)
 	if absent = append(absent, steps...); len(absent) == 0 {
 		return check, nil
 	}
-	keptFromMs, err := s.keptFromMs(shard)
+	keptFromMs, err := c.keptFromMs(shard)
 	for i := range absent {
 		if absent[i].Finding.WindowStartMs < keptFromMs {
 			check.expired++

@@ -2,6 +2,8 @@ package api
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,14 +22,16 @@ type HostRef struct {
 
 // Revocation is what voiding a machine's evidence does.
 type Revocation struct {
+	Delay
 	Host              model.HostID       `json:"machine"`
 	Name              string             `json:"name"`
 	AlreadyRevoked    bool               `json:"already_revoked"`
 	ConvictionsUndone int                `json:"convictions_undone"`
 	BansLifted        int                `json:"bans_lifted"`
-	Awarded           int64              `json:"awarded" help:"The credit given back in all."`
+	Awarded           int64              `json:"awarded" help:"The credit that would be given back now, in all. Each member's entries say what was."`
 	Members           []RevocationEffect `json:"members" help:"The members whose standing changes, and then those who are only paid."`
 	Unchanged         int                `json:"unchanged" help:"The members who lose some evidence, and whose standing and credit stay as they are."`
+	Seen              string             `json:"seen" help:"Give this with the revocation, so that it is refused if it would now lift other convictions or bans."`
 }
 
 // RevocationEffect is what a revocation does for one member.
@@ -36,7 +40,7 @@ type RevocationEffect struct {
 	Unbanned bool `json:"unbanned"`
 }
 
-// Summary puts the effect in a sentence.
+// Summary puts the effect in a sentence. It gives no amount, since verdicts go on until the evidence is void.
 func (e *RevocationEffect) Summary() string {
 	var parts []string
 	if e.Before != e.After {
@@ -46,7 +50,7 @@ func (e *RevocationEffect) Summary() string {
 		parts = append(parts, "its ban is lifted")
 	}
 	if e.Awarded > 0 {
-		parts = append(parts, "is paid "+model.FormatBytes(e.Awarded))
+		parts = append(parts, "is paid what the machine's evidence cost it")
 	}
 	return strings.Join(parts, ", ") + "."
 }
@@ -61,20 +65,26 @@ func (s *Service) previewRevocation(id model.HostID) (Revocation, error) {
 	if err != nil {
 		return Revocation{}, err
 	}
-	parts, err := each(s.Layout.MemberGroups(), func(group fsm.Group) ([]ledger.VoidEffect, error) {
+	parts, delay, err := fromServing(s.Layout.MemberGroups(), func(group fsm.Group) ([]ledger.VoidEffect, error) {
 		return ledger.ReadPages(func(from uint64) (ledger.VoidPage, error) {
 			return ledger.PreviewVoid.Call(s.Cluster, group, &ledger.VoidRequest{Host: id, From: from})
 		})
 	})
-	result := Revocation{Host: id, Name: m.Name, AlreadyRevoked: m.Revoked}
-	for _, effect := range slices.Concat(parts...) {
+	if err != nil {
+		return Revocation{}, err
+	}
+	result := Revocation{Delay: delay, Host: id, Name: m.Name, AlreadyRevoked: m.Revoked}
+	for _, effect := range slices.Concat(present(parts)...) {
 		if effect.Before == effect.After && effect.Awarded == 0 {
 			result.Unchanged++
 			continue
 		}
-		member, _ := s.Directory.Member(effect.Member) // rows are never dropped
-		undone := effect.Before == judge.Convicted && effect.After != judge.Convicted
-		unbanned := undone && member.Banned
+		undone, unbanned := effect.Before == judge.Convicted && effect.After != judge.Convicted, false
+		if undone {
+			if unbanned, err = s.liftsBan(effect.Member, id); err != nil {
+				return Revocation{}, err
+			}
+		}
 		result.Members = append(result.Members, RevocationEffect{effect, unbanned})
 		result.Awarded = model.Add(result.Awarded, effect.Awarded)
 		if undone {
@@ -87,13 +97,28 @@ func (s *Service) previewRevocation(id model.HostID) (Revocation, error) {
 	slices.SortFunc(result.Members, func(a, b RevocationEffect) int {
 		return cmp.Or(cmp.Compare(int(b.Before)-int(b.After), int(a.Before)-int(a.After)), cmp.Compare(a.Member, b.Member))
 	})
-	return result, err
+	digest := sha256.New()
+	for _, effect := range result.Members {
+		if effect.Before == judge.Convicted && effect.After != judge.Convicted {
+			_, _ = fmt.Fprintln(digest, effect.Member, effect.Unbanned) // a hash never fails
+		}
+	}
+	result.Seen = hex.EncodeToString(digest.Sum(nil)[:8])
+	return result, nil
+}
+
+// liftsBan asks the member's own record, since a ban on staff's judgment outlasts a conviction.
+func (s *Service) liftsBan(member model.MemberID, revoked model.HostID) (bool, error) {
+	account, err := askLedger(s, member, ledger.GetMember, &member)
+	account.Void(revoked, new(s.Directory.Policy()))
+	return account.Banned && !account.KeepsBan(), err
 }
 
 // HostRevocation is a machine to revoke, and why.
 type HostRevocation struct {
 	HostRef
 	Reason string `json:"reason" required:"" help:"Why, for the audit log."`
+	Seen   string `json:"seen,omitempty" help:"The seen of the preview that you read."`
 }
 
 // RevokeHost revokes a witness host.
@@ -103,6 +128,9 @@ var RevokeHost = operation("machines.revoke", "POST /v1/witness-machines/{id}/re
 		affected, err := c.previewRevocation(r.ID)
 		if err != nil || affected.AlreadyRevoked {
 			return affected, err
+		}
+		if r.Seen != "" && r.Seen != affected.Seen {
+			return affected, fsm.Refuse(fsm.Conflict, "revoking machine %d would now lift other convictions or bans than you were shown; nothing was changed, so look again", r.ID)
 		}
 		notes := &directory.Riders{Notes: c.effectNotes(affected.Members)}
 		return affected, doWith(c, directory.RevokeNotedHost, &directory.HostNote{Host: r.ID, Reason: r.Reason}, notes)

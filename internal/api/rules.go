@@ -20,7 +20,7 @@ type Rules struct {
 
 // GetRules reads the rules.
 var GetRules = operation("rules.get", "GET /v1/policy", ScopeRead, "The policy and the site's settings.",
-	func(c call, _ *None) (Rules, error) { return c.rules(), nil })
+	func(c call, _ *None) (Rules, error) { return c.rules(), nil }, in(noRoom))
 
 // The ways to combine the multipliers of the site, the member and the torrent.
 const (
@@ -39,6 +39,9 @@ func (s *Service) rules() Rules {
 
 func (c call) changeRules(change *directory.RulesChange) (Rules, error) {
 	err := do(c, directory.ChangeRules, change)
+	if err == nil {
+		err = c.tellLedgers()
+	}
 	return c.rules(), err
 }
 
@@ -156,7 +159,8 @@ func (c call) pause(paused bool) error {
 }
 
 // tellLedgers gives the member shards the policy at once, where it would wait for their housekeeping.
+// One that is down gets it ahead of its next batch.
 func (s *Service) tellLedgers() error {
-	_, err := callEach(s, s.Layout.MemberGroups(), ledger.SetPolicy, new(s.Directory.Policy()))
+	_, _, err := callServing(s, s.Layout.MemberGroups(), ledger.SetPolicy, new(s.Directory.Policy()))
 	return err
 }

@@ -43,19 +43,19 @@ func (s *Service) Server(console http.Handler) *http.Server {
 		Handler: mux, ReadHeaderTimeout: headerTimeout, ReadTimeout: headerTimeout + bodyTimeout, WriteTimeout: writeTimeout,
 		IdleTimeout: idleTimeout, MaxHeaderBytes: headerBytesMax, ErrorLog: slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
-	apiport.Limit(server, apiport.ConnectionsMax)
+	apiport.Limit(server, apiport.ConnectionsMax())
 	return server
 }
 
 // endpoint is an Operation, whatever its types.
 type endpoint interface {
 	describe() *spec
-	answer(s *Service, who *Principal, r *http.Request, body []byte) (any, error)
+	answer(c call, r *http.Request, body []byte) (any, error)
 }
 
 func (s *spec) describe() *spec { return s }
 
-func (op *Operation[Req, Resp]) answer(s *Service, who *Principal, r *http.Request, body []byte) (any, error) {
+func (op *Operation[Req, Resp]) answer(c call, r *http.Request, body []byte) (any, error) {
 	var request Req
 	// Probes and scrapers add parameters of their own, and a read without any has none to misspell.
 	if _, bare := any(request).(None); !bare || op.Method != http.MethodGet {
@@ -63,10 +63,12 @@ func (op *Operation[Req, Resp]) answer(s *Service, who *Principal, r *http.Reque
 			return nil, err
 		}
 	}
-	c := call{Service: s, who: who}
+	if op.room != noRoom {
+		c.Service = c.ReadingFor(r)
+	}
 	if op.logged() {
 		// After a pause, a node finds requests that their clients have long since given up on.
-		if apiport.ClientHasLeft(r) {
+		if apiport.ClientMayHaveLeft(r) {
 			return nil, fmt.Errorf("%w: the client closed its connection before the write began", fsm.ErrUnavailable)
 		}
 		var err error
@@ -99,7 +101,9 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request, e endpoint) {
 		return
 	}
 	defer release()
-	response, err := e.answer(h.Service, who, r, body)
+	c := h.newCall(who)
+	defer c.leave()
+	response, err := e.answer(c, r, body)
 	h.reply(w, r, response, err)
 }
 

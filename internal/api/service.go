@@ -8,6 +8,8 @@ package api
 import (
 	"log/slog"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -57,8 +59,11 @@ type Config struct {
 // Service runs operations on one node.
 type Service struct {
 	Config
-	operator directory.SecretHash
-	files    witnessFiles
+	operator   directory.SecretHash
+	rooms      *rooms
+	down       *sync.Map                         // see reader
+	lastCounts []atomic.Pointer[convictionCount] // by member shard
+	files      witnessFiles
 }
 
 // New returns a Service. Call Run too.
@@ -69,7 +74,8 @@ func New(config Config) *Service {
 	if config.NoteConsumer == nil {
 		config.NoteConsumer = func(string, int64) {}
 	}
-	return &Service{Config: config, operator: directory.HashSecret(config.OperatorToken), files: newWitnessFiles()}
+	return &Service{Config: config, operator: directory.HashSecret(config.OperatorToken), rooms: newRooms(), down: new(sync.Map),
+		lastCounts: make([]atomic.Pointer[convictionCount], config.Layout.MemberShards), files: newWitnessFiles()}
 }
 
 // fanOutMax bounds the calls that one request has in flight.

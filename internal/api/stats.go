@@ -26,8 +26,8 @@ type Stats struct {
 // GetStats reads the totals of the whole cluster.
 var GetStats = operation("cluster.stats", "GET /v1/stats", ScopeReview, "Members, peers, windows, finalization lag and hot torrents.",
 	func(c call, _ *None) (Stats, error) {
-		sums, err := c.ledgerStats(c.NowMs() - model.DayMs)
-		if err != nil {
+		sums, delay, err := c.ledgerStats(c.NowMs() - model.DayMs)
+		if err := cmp.Or(err, delay.failure()); err != nil {
 			return Stats{}, err
 		}
 		stats := Stats{Suspects: sums.Suspects, Convicted: sums.Convicted, RecentConvictions: sums.RecentConvictions, Verdicts: sums.Verdicts}
@@ -36,9 +36,12 @@ var GetStats = operation("cluster.stats", "GET /v1/stats", ScopeReview, "Members
 		return stats, err
 	})
 
-func (s *Service) ledgerStats(sinceMs int64) (sum ledger.Stats, _ error) {
-	revision := s.Directory.Policy().Revision
-	shards, err := callEach(s, s.Layout.MemberGroups(), ledger.ReadStats, &ledger.StatsRequest{SinceMs: sinceMs})
+func (s *Service) ledgerStats(sinceMs int64) (ledger.Stats, Delay, error) {
+	shards, delay, err := callServing(s, s.Layout.MemberGroups(), ledger.ReadStats, &ledger.StatsRequest{SinceMs: sinceMs})
+	return sumStats(shards, s.Directory.Policy().Revision), delay, err
+}
+
+func sumStats(shards []ledger.Stats, revision uint64) (sum ledger.Stats) {
 	for _, shard := range shards {
 		sum.Suspects += shard.Suspects
 		sum.Convicted += shard.Convicted
@@ -47,7 +50,7 @@ func (s *Service) ledgerStats(sinceMs int64) (sum ledger.Stats, _ error) {
 		sum.Voiding = sum.Voiding || shard.Voiding || shard.PolicyRevision < revision
 		sum.Tallies.Merge(shard.Tallies)
 	}
-	return sum, err
+	return sum
 }
 
 func (s *Service) torrentStats() (sum torrent.Stats, _ error) {

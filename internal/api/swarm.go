@@ -72,7 +72,7 @@ var GetSwarm = operation("torrents.swarm", "GET /v1/torrents/{info_hash}/swarm",
 		}
 		members, claims := map[model.MemberID]SwarmMember{}, 0
 		request := torrent.RecordedRequest{InfoHash: &r.InfoHash, FromMs: swarm.From, Limit: swarmWindowsMax}
-		for replayed, err := range torrent.Replay(c.Cluster, c.Layout.TorrentGroup(r.InfoHash), request) {
+		for replayed, err := range c.replayRecorded(request) {
 			if err != nil {
 				return swarm, err
 			}
@@ -88,7 +88,7 @@ var GetSwarm = operation("torrents.swarm", "GET /v1/torrents/{info_hash}/swarm",
 		})
 		swarm.Members = swarm.Members[:min(len(members), swarmMembersListedMax)]
 		return swarm, nil
-	})
+	}, slow)
 
 // latestWindowsFrom returns zero for a torrent that has been idle for a month.
 func (s *Service) latestWindowsFrom(hash model.InfoHash) (int64, error) {

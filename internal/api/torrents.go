@@ -50,7 +50,7 @@ type CountedTorrent struct {
 
 // GetTorrent reads a torrent.
 var GetTorrent = operation("torrents.get", "GET /v1/torrents/{info_hash}", ScopeRead, "A torrent, with its seeders, leechers, snatches and seeding time.",
-	func(c call, r *TorrentRef) (CountedTorrent, error) { return c.countedTorrent(r.InfoHash) })
+	func(c call, r *TorrentRef) (CountedTorrent, error) { return c.countedTorrent(r.InfoHash) }, in(noRoom))
 
 func (s *Service) countedTorrent(hash model.InfoHash) (CountedTorrent, error) {
 	t, err := s.torrent(hash)

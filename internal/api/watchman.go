@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,6 +29,7 @@ const (
 // Run does a Round every few seconds and watches for a spike in between, while
 // this node leads the directory and until ctx ends.
 func (s *Service) Run(ctx context.Context) {
+	s = s.reading(func() bool { return ctx.Err() != nil })
 	interval := time.Duration(s.Directory.Policy().IntervalMs) * time.Millisecond
 	rounds, polls := time.Tick(min(max(interval/10, roundPauseLeast), roundPauseMax)), time.Tick(spikePoll)
 	var convictions ledger.Count
@@ -51,7 +53,7 @@ func (s *Service) Run(ctx context.Context) {
 
 // watchConvictions checks for a spike if there are more convictions than it has seen.
 func (s *Service) watchConvictions(seen *ledger.Count) error {
-	counts, err := callEach(s, s.Layout.MemberGroups(), ledger.CountConvictions, &codec.Empty{})
+	counts, _, err := callServing(s, s.Layout.MemberGroups(), ledger.CountConvictions, &codec.Empty{})
 	var sum ledger.Count
 	for _, count := range counts {
 		sum += count
@@ -59,7 +61,7 @@ func (s *Service) watchConvictions(seen *ledger.Count) error {
 	if err != nil || sum == *seen {
 		return err
 	}
-	if _, err = s.pauseOnSpike(); err == nil {
+	if _, _, err = s.pauseOnSpike(); err == nil {
 		*seen = sum
 	}
 	return err
@@ -84,15 +86,23 @@ func (s *Service) Round() error {
 func (s *Service) watchMembers() error {
 	copies := s.Directory.Standings()
 	// Listing comes before the switch, so that it has counted everyone who could be banned.
-	flagged, err := ledger.AllMembers(s.Cluster, s.Layout, true)
+	shards, _, err := s.flagged()
 	if err != nil {
 		return err
 	}
-	sums, err := s.pauseOnSpike()
+	// A member of a shard that is down is not in good standing for being missing from the list.
+	maps.DeleteFunc(copies, func(id model.MemberID, _ directory.Standing) bool {
+		return shards[s.Layout.MemberGroup(id).Index()] == nil
+	})
+	sums, delay, err := s.pauseOnSpike()
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.flagHosts(sums.Tallies), s.syncStandings(copies, flagged))
+	err = s.syncStandings(copies, slices.Concat(present(shards)...))
+	if delay.Delayed {
+		return err // part of the tallies would flag and unflag machines wrongly
+	}
+	return errors.Join(err, s.flagHosts(sums.Tallies))
 }
 
 func (s *Service) unasked(action, target, detail string) call {
@@ -100,15 +110,31 @@ func (s *Service) unasked(action, target, detail string) call {
 	return call{Service: s, act: newAct(systemActor, action, target, detail)}
 }
 
+// convictionCount is what a member shard last counted towards a spike.
+type convictionCount struct{ resumedAtMs, recent int64 }
+
 // pauseOnSpike throws the switch if it must, and returns the figures that it went by.
-func (s *Service) pauseOnSpike() (ledger.Stats, error) {
+func (s *Service) pauseOnSpike() (ledger.Stats, Delay, error) {
 	rules := s.rules()
-	sums, err := s.ledgerStats(max(s.NowMs()-model.DayMs, rules.ResumedAtMs))
+	request := ledger.StatsRequest{SinceMs: max(s.NowMs()-model.DayMs, rules.ResumedAtMs)}
+	shards, delay, err := fromServing(s.Layout.MemberGroups(), func(group fsm.Group) (ledger.Stats, error) {
+		return ledger.ReadStats.Call(s.Cluster, group, &request)
+	})
+	sums := sumStats(present(shards), rules.Revision)
+	for i, shard := range shards {
+		// A shard that is down convicts nobody, so its last count stands until a resumption.
+		last := &s.lastCounts[i]
+		if shard != nil {
+			last.Store(&convictionCount{rules.ResumedAtMs, shard.RecentConvictions})
+		} else if count := last.Load(); count != nil && count.resumedAtMs == rules.ResumedAtMs {
+			sums.RecentConvictions += count.recent
+		}
+	}
 	if err != nil || rules.ConvictionsPaused || sums.RecentConvictions < rules.SpikeConvictions {
-		return sums, err
+		return sums, delay, err
 	}
 	why := fmt.Sprintf("%d convictions within 24 hours reached the limit of %d", sums.RecentConvictions, rules.SpikeConvictions)
-	return sums, s.unasked(PauseConvictions.Name, PauseConvictions.Path, why).pause(true)
+	return sums, delay, s.unasked(PauseConvictions.Name, PauseConvictions.Path, why).pause(true)
 }
 
 func (s *Service) flagHosts(tallies judge.Tallies) error {

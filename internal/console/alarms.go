@@ -4,7 +4,10 @@ import (
 	"fmt"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
+
+const machinesToConvict = 3
 
 // alarm is a banner for something that weakens the verdicts, and the page that explains it.
 type alarm struct{ Text, Link string }
@@ -20,13 +23,19 @@ func (v *visit) alarms() (alarms []alarm, _ error) {
 		}
 	}
 	hosts, err := run(v, api.ListHosts, &api.None{})
-	var silent, flagged int
+	var live, silent, flagged int
 	for _, host := range hosts.Hosts {
+		if host.State == api.HostLive {
+			live++
+		}
 		if host.State == api.HostSilent {
 			silent++
 		} else if host.State == api.HostLive && (host.Flag != "" || len(host.Problems) > 0) {
 			flagged++
 		}
+	}
+	if live < machinesToConvict && v.Rules.Enforcement == model.EnforceConvict {
+		alarms = append(alarms, alarm{"Fewer than three witness machines are live, so nobody can be convicted on new audits.", "/console/witnesses"})
 	}
 	if silent > 0 {
 		alarms = append(alarms, alarm{fmt.Sprintf("Witness machines that are silent: %d.", silent), "/console/witnesses"})

@@ -92,7 +92,7 @@ func TestAnAppealInChromium(t *testing.T) {
 	c.visit("cases", "Open cases", enter("#token", addStaff(t, site, "admin")+"\r"))
 	c.visit("ring", "Each member's own evidence", click(fmt.Sprintf(`h2 a[href="/console/cases/%d"]`, ring.ID)))
 	c.visit("swarm", "Claims against the baseline", click(".matrix a.hash"))
-	c.visit("member", "Deciding claims", enter(`input[name="q"]`, fmt.Sprint(member, "\r")))
+	c.visit("member", "Largest claims not credited at once", enter(`input[name="q"]`, fmt.Sprint(member, "\r")))
 
 	// Enter in the reason field must not ban anyone.
 	do(c, enter(reason, "Checked the audits.\r"))

@@ -79,7 +79,7 @@ func New(service *api.Service) http.Handler {
 
 // parsePages joins each page with the shared parts, whose names start with "part_".
 func (c *console) parsePages() map[string]*template.Template {
-	labels := template.FuncMap{"memberLabel": c.memberLabel, "torrentLabel": c.torrentLabel}
+	labels := template.FuncMap{"memberLabel": c.memberLabel, "torrentLabel": c.torrentLabel, "leadUp": c.leadUp}
 	shared := template.Must(template.New("").Funcs(formats).Funcs(labels).ParseFS(files, "pages/part_*.html"))
 	names, _ := fs.Glob(files, "pages/*.html") // the pattern is well formed
 	pages := map[string]*template.Template{}
@@ -110,6 +110,9 @@ type visit struct {
 func (c *console) signedIn(handle func(*visit) error, offline bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		v := &visit{console: c, w: w, r: r, Path: r.URL.Path, Notice: c.noticeOf(r)}
+		if r.Method == http.MethodGet {
+			v.console = &console{c.service.ReadingFor(r), c.seals, c.templates}
+		}
 		err := v.resume(offline)
 		if err == nil {
 			v.Rules, err = run(v, api.GetRules, &api.None{})

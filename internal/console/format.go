@@ -18,7 +18,7 @@ var formats = template.FuncMap{
 	"bytes":    func(n any) string { return model.FormatBytes(number(n)) },
 	"count":    count,
 	"percent":  func(part, whole any) string { return fmt.Sprintf("%.1f%%", share(part, whole)) },
-	"share":    func(part, whole any) string { return fmt.Sprintf("%.2f%%", share(part, whole)) },
+	"share":    func(part, whole any) string { return fmt.Sprintf("%.2f%%", min(100, share(part, whole))) },
 	"time":     func(ms int64) string { return time.UnixMilli(ms).UTC().Format("2 Jan 2006 15:04:05") },
 	"duration": duration,
 	"short":    short,
@@ -33,9 +33,7 @@ var formats = template.FuncMap{
 	"residual": residual,
 	// tens turns a natural log into factors of ten, the unit of a verdict's score.
 	"tens": func(logE float64) string { return fmt.Sprintf("%.1f", max(0, logE)/math.Ln10) },
-	// leadUp is where a swarm's page starts, to show what led up to a window.
-	"leadUp": func(startMs int64) int64 { return startMs - model.DayMs/2 },
-	"pair":   func(a, b any) [2]any { return [2]any{a, b} },
+	"pair": func(a, b any) [2]any { return [2]any{a, b} },
 }
 
 func words(name any) string {
@@ -54,13 +52,21 @@ func (c *console) torrentLabel(hash model.InfoHash) string {
 	return cmp.Or(c.service.Directory.TorrentName(hash), short(hash))
 }
 
+// leadUpWindows is how much of a swarm's page shows what led up to a window.
+const leadUpWindows = 24
+
+// leadUp is where a swarm's page starts, to show a window.
+func (c *console) leadUp(startMs int64) int64 {
+	return max(0, startMs-leadUpWindows*c.service.Directory.Policy().WindowMs)
+}
+
 func number(n any) float64 { return reflect.ValueOf(n).Convert(reflect.TypeFor[float64]()).Float() }
 
 func share(part, whole any) float64 {
 	if number(whole) <= 0 {
 		return 0
 	}
-	return 100 * min(1, max(0, number(part)/number(whole)))
+	return 100 * max(0, number(part)/number(whole))
 }
 
 func count(n any) string {

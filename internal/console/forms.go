@@ -1,13 +1,17 @@
 package console
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -17,7 +21,7 @@ var outcomes = map[string]string{
 	"dismiss": "Dismissed: %s. Any ban is lifted, held bytes stay held, and new evidence opens the case again.",
 	"ban":     "The ban is confirmed for %s. Announces are refused from now on.",
 	"judge":   "Banned on your own judgment, and recorded as that: %s. Announces are refused from now on.",
-	"pardon":  "Pardoned: %s. Standing and evidence are reset, and withheld credit is made up.",
+	"pardon":  "Pardoned: %s. Standing and evidence are reset, and the site is paid that for what was withheld.",
 }
 
 // decide acts on exactly the members that the form lists, and not on whoever is
@@ -28,17 +32,18 @@ func (v *visit) decide() error {
 	if len(members) == 0 {
 		return fsm.Refuse(fsm.Invalid, "Choose at least one member.")
 	}
-	var decided, skipped []string
+	decided, skipped := map[string][]string{}, []string{}
 	for _, text := range members {
 		id, err := strconv.ParseUint(text, 10, 64)
 		if err != nil {
 			return fsm.Refuse(fsm.Invalid, "member: must be a member's id")
 		}
-		err = v.act(action, api.Decision{MemberRef: api.MemberRef{ID: model.MemberID(id)}, Reason: reason})
+		decision := api.Decision{MemberRef: api.MemberRef{ID: model.MemberID(id)}, Reason: reason, Seen: v.r.PostFormValue("seen-" + text)}
+		done, detail, err := v.act(action, decision)
 		refusal, refused := errors.AsType[*fsm.Refusal](err)
 		switch {
 		case err == nil:
-			decided = append(decided, v.memberLabel(model.MemberID(id)))
+			decided[done] = append(decided[done], v.memberLabel(decision.ID)+detail)
 		case refused && refusal.Kind == fsm.Conflict:
 			skipped = append(skipped, strings.TrimSuffix(refusal.Message, ", with on_judgment"))
 		default:
@@ -48,40 +53,54 @@ func (v *visit) decide() error {
 	if len(decided) == 0 {
 		return fsm.Refuse(fsm.Conflict, "Nothing changed: %s.", strings.Join(skipped, "; "))
 	}
-	notice := fmt.Sprintf(outcomes[action], strings.Join(decided, ", "))
+	var notice []string
 	if len(skipped) > 0 {
-		notice = fmt.Sprintf("Left as they were: %s. %s", strings.Join(skipped, "; "), notice)
+		notice = append(notice, fmt.Sprintf("Left as they were: %s.", strings.Join(skipped, "; ")))
 	}
-	return v.finish(notice, nil)
+	for _, done := range slices.Sorted(maps.Keys(decided)) {
+		notice = append(notice, fmt.Sprintf(outcomes[done], strings.Join(decided[done], ", ")))
+	}
+	return v.finish(strings.Join(notice, " "), nil)
 }
 
-func (v *visit) act(action string, decision api.Decision) (err error) {
-	switch action {
-	case "audit":
-		_, err = run(v, api.OrderAudit, &api.AuditOrder{MemberRef: decision.MemberRef})
-	case "dismiss":
-		_, err = run(v, api.Dismiss, &decision)
-	case "pardon":
-		_, err = run(v, api.Pardon, &decision)
-	case "ban", "judge":
-		err = v.ban(&api.BanDecision{Decision: decision, OnJudgment: action == "judge"})
-	default:
-		err = fsm.Refuse(fsm.Invalid, "Choose an action.")
+// act returns the key of what it did among the outcomes, and anything that is to follow the member's name there.
+func (v *visit) act(action string, decision api.Decision) (done, detail string, _ error) {
+	if outcomes[action] == "" {
+		return "", "", fsm.Refuse(fsm.Invalid, "Choose an action.")
 	}
-	return err
-}
-
-// ban passes over a member whose ban is decided already, so that it is logged once.
-func (v *visit) ban(decision *api.BanDecision) error {
 	member, err := run(v, api.GetMember, &decision.MemberRef)
 	if err != nil {
-		return err
+		return "", "", err
 	}
-	if member.Banned && !member.HasEarlierConviction() {
-		return fsm.Refuse(fsm.Conflict, "member %d is banned already", member.Member)
+	switch {
+	case action == "audit" && (member.Banned || member.Erased || member.Disabled):
+		err = fsm.Refuse(fsm.Conflict, "member %d is banned, disabled or erased, so it has no peer to audit", member.Member)
+	case action == "audit":
+		_, err = run(v, api.OrderAudit, &api.AuditOrder{MemberRef: decision.MemberRef})
+	case action == "dismiss":
+		_, err = run(v, api.Dismiss, &decision)
+	case action == "pardon":
+		detail, err = v.grantPardon(&decision)
+	case member.Banned && !member.HasEarlierConviction(): // so that a ban is logged once
+		err = fsm.Refuse(fsm.Conflict, "member %d is banned already", member.Member)
+	default:
+		_, err = run(v, api.Ban, &api.BanDecision{Decision: decision, OnJudgment: action == "judge"})
+		if member.Standing == judge.Convicted {
+			action = "ban"
+		}
 	}
-	_, err = run(v, api.Ban, decision)
-	return err
+	return action, detail, err
+}
+
+// grantPardon says what it paid. That is what was seen, or the pardon is refused.
+func (v *visit) grantPardon(decision *api.Decision) (paid string, _ error) {
+	evidence, err := run(v, api.GetEvidence, &decision.MemberRef)
+	if err != nil {
+		return "", err
+	}
+	decision.Seen = cmp.Or(decision.Seen, evidence.Seen)
+	_, err = run(v, api.Pardon, decision)
+	return " (" + model.FormatBytes(evidence.PardonPays) + ")", err
 }
 
 func (v *visit) watch() error {
@@ -94,7 +113,7 @@ func (v *visit) watch() error {
 }
 
 func (v *visit) revoke() error {
-	revocation := api.HostRevocation{Reason: strings.TrimSpace(v.r.PostFormValue("reason"))}
+	revocation := api.HostRevocation{Reason: strings.TrimSpace(v.r.PostFormValue("reason")), Seen: v.r.PostFormValue("seen")}
 	if err := v.bind(&revocation.HostRef); err != nil {
 		return err
 	}
@@ -102,7 +121,7 @@ func (v *visit) revoke() error {
 	if revoked.AlreadyRevoked {
 		return v.finish("The machine was revoked already, so nothing changed.", err)
 	}
-	notice := []string{"The machine is revoked, and its evidence is void."}
+	notice := []string{"The machine is revoked, and its evidence is being voided."}
 	for _, effect := range revoked.Members {
 		notice = append(notice, v.memberLabel(effect.Member)+": "+effect.Summary())
 	}

@@ -21,6 +21,7 @@ const (
 	cookieName      = "lanternhold_session"
 	sessionLifetime = 12 * time.Hour
 	ticketLifetime  = time.Hour
+	linkExpired     = "This link has expired. Sign in with a token."
 )
 
 // sealer signs sessions with a key that every node derives from the operator's
@@ -53,17 +54,18 @@ func (s sealer) seal(purpose string, p pass) string {
 	return text + "." + s.sign(purpose, text)
 }
 
-func (s sealer) open(purpose, sealed string) (p pass, ok bool) {
+func (s sealer) open(purpose, sealed string, now time.Time) (p pass, ok bool) {
 	text, signature, _ := strings.Cut(sealed, ".")
 	raw, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil || !hmac.Equal([]byte(signature), []byte(s.sign(purpose, text))) {
 		return p, false
 	}
 	_, err = binary.Decode(raw, binary.BigEndian, &p)
-	return p, err == nil && time.Now().Unix() < p.UntilUnix
+	return p, err == nil && now.Unix() < p.UntilUnix
 }
 
-// SignInURL returns a link that, for the next hour, signs a browser in as the operator.
+// SignInURL returns a link that, for the next hour, signs a browser in as the operator
+// of a new cluster. It ends once the operator signs out.
 func SignInURL(apiURL, operatorToken string) string {
 	ticket := newSealer(operatorToken).seal("ticket", pass{Token: directory.HashSecret(operatorToken), UntilUnix: time.Now().Add(ticketLifetime).Unix()})
 	return strings.TrimRight(apiURL, "/") + signInPath + "?ticket=" + ticket
@@ -76,7 +78,7 @@ func (v *visit) resume(offline bool) error {
 	if err != nil {
 		return api.ErrUnknownToken
 	}
-	session, ok := v.seals.open("session", cookie.Value)
+	session, ok := v.seals.open("session", cookie.Value, v.now())
 	if !ok {
 		return api.ErrUnknownToken
 	}
@@ -93,6 +95,8 @@ func (v *visit) resume(offline bool) error {
 	return nil
 }
 
+func (c *console) now() time.Time { return time.UnixMilli(c.service.NowMs()) }
+
 func (c *console) signOuts(who *api.Principal) uint64 {
 	return c.service.Directory.SignOuts(directory.Account(who.Name))
 }
@@ -108,10 +112,10 @@ func signInFor(r *http.Request) string {
 func (c *console) signInPage(w http.ResponseWriter, r *http.Request) {
 	v := &visit{console: c, w: w, r: r, Next: r.FormValue("next")}
 	ticket := r.URL.Query().Get("ticket")
-	if link, ok := c.seals.open("ticket", ticket); ok {
-		v.admit(link.Token)
+	if link, ok := c.seals.open("ticket", ticket, time.Now()); ok {
+		v.admit(link.Token, &link)
 	} else if ticket != "" {
-		v.askForToken(http.StatusUnauthorized, "This link has expired. Sign in with a token.")
+		v.askForToken(http.StatusUnauthorized, linkExpired)
 	} else {
 		v.askForToken(http.StatusOK, "")
 	}
@@ -119,7 +123,7 @@ func (c *console) signInPage(w http.ResponseWriter, r *http.Request) {
 
 func (c *console) signIn(w http.ResponseWriter, r *http.Request) {
 	v := &visit{console: c, w: w, r: r, Next: r.FormValue("next")}
-	v.admit(directory.HashSecret(strings.TrimSpace(r.PostFormValue("token"))))
+	v.admit(directory.HashSecret(strings.TrimSpace(r.PostFormValue("token"))), nil)
 }
 
 func (v *visit) askForToken(status int, message string) {
@@ -128,13 +132,16 @@ func (v *visit) askForToken(status int, message string) {
 	}
 }
 
-func (v *visit) admit(token directory.SecretHash) {
+// admit begins a session for a token, which was typed in or came in a link.
+func (v *visit) admit(token directory.SecretHash, link *pass) {
 	// With a quorum, a sign-out just made on another node must be known here first.
 	who, err := v.service.Authenticate(token, !v.service.Cluster.Ready())
 	switch {
+	case err == nil && link != nil && link.SignOuts < v.signOuts(who):
+		v.askForToken(http.StatusUnauthorized, linkExpired)
 	case err == nil && who.Role != "":
 		v.service.Logger.Info("signed in to the console", "actor", who.Name)
-		session := pass{Token: token, UntilUnix: time.Now().Add(sessionLifetime).Unix(), SignOuts: v.signOuts(who)}
+		session := pass{Token: token, UntilUnix: v.now().Add(sessionLifetime).Unix(), SignOuts: v.signOuts(who)}
 		v.setCookie(v.seals.seal("session", session), int(sessionLifetime.Seconds()))
 		first := consolePathOr(v.Next)
 		if !v.service.Cluster.Ready() {

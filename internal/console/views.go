@@ -53,7 +53,7 @@ func (v *visit) cases() (err error) {
 	var request api.CaseListing
 	var page struct {
 		api.CaseList
-		Stats        api.Stats
+		Stats        *api.Stats
 		Next         int
 		OnlyReferred bool
 		OnlyBanned   bool
@@ -72,13 +72,20 @@ func (v *visit) cases() (err error) {
 	if request.Banned {
 		page.OnlyBanned, page.Next = true, nextPage(request.After, len(page.Cases), page.WithBans)
 	}
-	if page.Stats, err = run(v, api.GetStats, &api.None{}); err != nil {
-		return err
-	}
+	page.Stats = v.stats()
 	if page.Alarms, err = v.alarms(); err != nil {
 		return err
 	}
 	return v.show("cases", page)
+}
+
+// stats returns nil while any shard is down. Every page is still of use without them.
+func (v *visit) stats() *api.Stats {
+	stats, err := run(v, api.GetStats, &api.None{})
+	if err != nil {
+		return nil
+	}
+	return &stats
 }
 
 // nextPage returns the after parameter of the page that follows, or zero.
@@ -199,7 +206,7 @@ func (v *visit) witnesses() (err error) {
 	var page struct {
 		api.HostList
 		api.OrderList
-		Stats           api.Stats
+		Stats           *api.Stats
 		Spend           api.Spend
 		Live, Endpoints int
 		LargestSpend    int64
@@ -213,9 +220,7 @@ func (v *visit) witnesses() (err error) {
 	if page.Spend, err = ask(v, api.GetSpend); err != nil {
 		return err
 	}
-	if page.Stats, err = ask(v, api.GetStats); err != nil {
-		return err
-	}
+	page.Stats = v.stats()
 	for _, m := range page.Hosts {
 		if m.State == api.HostLive {
 			page.Live, page.Endpoints = page.Live+1, page.Endpoints+m.Witnesses
@@ -235,9 +240,7 @@ func (v *visit) cluster() (err error) {
 	}
 	// The shards' figures need a quorum, and the page is still of use without them.
 	if page.Ready {
-		if stats, err := ask(v, api.GetStats); err == nil {
-			page.Stats = &stats
-		}
+		page.Stats = v.stats()
 	}
 	return v.show("cluster", page)
 }

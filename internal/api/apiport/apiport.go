@@ -15,10 +15,12 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"time"
 )
 
-// ConnectionsMax is the API port's limit.
-const ConnectionsMax = 4096
+// ConnectionsMax returns the API port's limit. The announce port may take three quarters of the
+// descriptors, and a node that cannot open a file ends, so this takes half of the rest at most.
+func ConnectionsMax() int { return min(4096, descriptorLimit()/8) }
 
 // ipv6SiteBits is the prefix that one holder of IPv6 addresses has at least.
 const ipv6SiteBits = 64
@@ -60,11 +62,40 @@ func Authenticated(r *http.Request) {
 	}
 }
 
-// ClientHasLeft reports whether the client has closed its side of a request's connection.
-// The request's context says so too, but only some time after the body has been read.
+// A client that has given up, and one that has only shut its sending side, both send a FIN. The second
+// sends it right behind its request, and the first after its timeout.
+const (
+	halfCloseGap = 50 * time.Millisecond
+	// halfClosedWait is how long the second can be assumed to wait, since it can give up with no further sign.
+	halfClosedWait = time.Second
+)
+
+// ending is how a client has ended its side of a connection.
+type ending struct {
+	closed, halfClosed bool
+	requestAge         time.Duration // since its last byte came, if it is halfClosed
+}
+
+// endOfRequest does not rest on the request's context, which ends at any FIN, and only some time after
+// the body has been read. Under TLS a close is announced by data, so it cannot be told from a half-close.
+func endOfRequest(r *http.Request) (end ending) {
+	if c, limited := r.Context().Value(contextKey{}).(*connection); limited {
+		end = endOf(c.socket())
+	}
+	end.closed, end.halfClosed = end.closed || r.Context().Err() != nil, end.halfClosed && r.TLS == nil
+	return end
+}
+
+// ClientHasLeft reports whether the client has given up on a request.
 func ClientHasLeft(r *http.Request) bool {
-	c, limited := r.Context().Value(contextKey{}).(*connection)
-	return r.Context().Err() != nil || limited && closedByPeer(c.socket())
+	end := endOfRequest(r)
+	return end.closed && !end.halfClosed
+}
+
+// ClientMayHaveLeft is ClientHasLeft for a write, which must not take effect long after its client gave up.
+func ClientMayHaveLeft(r *http.Request) bool {
+	end := endOfRequest(r)
+	return end.closed && (!end.halfClosed || end.requestAge > halfClosedWait)
 }
 
 // socket lies beneath any TLS, so that closing it never waits.

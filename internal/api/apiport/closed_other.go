@@ -4,4 +4,7 @@ package apiport
 
 import "net"
 
-func closedByPeer(net.Conn) bool { return false }
+func endOf(net.Conn) ending { return ending{} }
+
+// descriptorLimit is a guess that suits the usual hard limits of other systems.
+func descriptorLimit() int { return 10240 }

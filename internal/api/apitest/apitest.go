@@ -42,6 +42,12 @@ type Site struct {
 	Lag atomic.Pointer[func()]
 	// Restores counts how often the cluster has pretended to be restored from a backup.
 	Restores atomic.Uint64
+	// Down, if set, is a group that has no majority.
+	Down atomic.Pointer[fsm.Group]
+	// EditStatus, if set, changes the status of a sound cluster.
+	EditStatus atomic.Pointer[func(*replica.Status)]
+
+	delivered map[fsm.Group]uint64 // by Deliver
 }
 
 // Start serves an empty cluster.
@@ -136,7 +142,7 @@ func (n node) Barrier(group fsm.Group) error {
 }
 
 func (n node) reach(group fsm.Group) error {
-	if n.CutOff.Load() || group == fsm.Roster {
+	if down := n.Down.Load(); n.CutOff.Load() || group == fsm.Roster || down != nil && *down == group {
 		return fsm.ErrUnavailable
 	}
 	return nil
@@ -182,6 +188,9 @@ func (n node) Status() (replica.Status, error) {
 	}
 	for _, group := range backtest.Layout.Groups() {
 		status.Groups = append(status.Groups, replica.GroupStatus{Name: group.String(), Leader: leader, Replicas: replicas})
+	}
+	if edit := n.EditStatus.Load(); edit != nil {
+		(*edit)(&status)
 	}
 	return status, nil
 }

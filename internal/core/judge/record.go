@@ -146,7 +146,7 @@ func (r *Record) Void(host model.HostID, policy *model.Policy) (Entry, bool) {
 // Reason explains the member's standing in a sentence that names no witness.
 func (r *Record) Reason(policy *model.Policy) string {
 	if r.converted {
-		return r.second().Reason()
+		return r.second().Reason(policy)
 	}
 	return r.first().Reason(policy)
 }

@@ -27,17 +27,17 @@ func (s *Seen) Code(c *codec.Coder) {
 }
 
 // SeenOf returns what staff are shown of an account.
-func SeenOf(account *Account, nowMs int64) Seen {
-	return Seen{account.Standing, account.Referral(), account.Banned, new(*account).Pardon(nowMs).Awarded}
+func SeenOf(account *Account) Seen {
+	return Seen{account.Standing, account.Referral(), account.Banned, new(*account).Pardon(0).Awarded} // the time changes no amount
 }
 
 // Check refuses a decision if the account is no longer as it was seen. A nil Seen refuses nothing.
-func (s *Seen) Check(kind StepKind, account *Account, nowMs int64) error {
+func (s *Seen) Check(kind StepKind, account *Account) error {
 	if s == nil {
 		return nil
 	}
 	const again = "; nothing was decided, so look at the member again"
-	switch now := SeenOf(account, nowMs); {
+	switch now := SeenOf(account); {
 	case now.Banned && !s.Banned:
 		return fsm.Refuse(fsm.Conflict, "member %d has been banned since you looked"+again, account.Member)
 	case now.Banned != s.Banned || now.Standing != s.Standing || now.Referral != s.Referral:
@@ -67,7 +67,7 @@ func (d *FencedDecision) Code(c *codec.Coder) {
 var DecideOnce = fsm.Command(180, func(s *Shard, at fsm.Stamp, d *FencedDecision) (Account, error) {
 	err := s.decided.Once(at, fsm.Step{Ticket: d.Ticket, Subject: uint64(d.Member), Kind: uint8(d.Kind)}, func() error {
 		account := s.accounts.get(d.Member)
-		if err := d.Seen.Check(d.Kind, &account, at.AtMs); err != nil {
+		if err := d.Seen.Check(d.Kind, &account); err != nil {
 			return err
 		}
 		return s.decide(at, &d.Decision, &account)

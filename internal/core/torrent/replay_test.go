@@ -40,7 +40,7 @@ func (r *rig) trade(intervals int64) map[window.ID][]byte {
 // replay returns the windows that a request gives, each of which must be as it was scored.
 func (r *rig) replay(request torrent.RecordedRequest, scored map[window.ID][]byte) (ids []window.ID) {
 	r.Helper()
-	for replayed, err := range torrent.Replay(r, group, request) {
+	for replayed, err := range window.Replay(request, func(page *window.PageRequest) (window.Page, error) { return torrent.Recorded.Call(r, group, page) }) {
 		if err != nil {
 			r.Fatal(err)
 		}

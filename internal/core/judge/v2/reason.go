@@ -82,7 +82,7 @@ func proof(logValue float64) string {
 }
 
 // Reason explains the member's standing in a sentence that names no witness.
-func (r *Record) Reason() string {
+func (r *Record) Reason(policy *model.Policy) string {
 	if r.Standing == ruling.Convicted {
 		return fmt.Sprintf("Convicted, because %s.", proof(r.guilt.LogEValue()))
 	}
@@ -94,7 +94,7 @@ func (r *Record) Reason() string {
 	case r.Standing == ruling.Good:
 		return "Nothing speaks against this account's claims."
 	case ground == groundReferral:
-		return r.referralReason()
+		return r.referralReason(policy)
 	case ground == groundAudits:
 		return fmt.Sprintf("%s, and %s; that is not yet proof.", unbacked, steadyMultiple)
 	case ground == groundSpeed:
@@ -106,13 +106,17 @@ func (r *Record) Reason() string {
 	return unbacked + ", and the swarms' gaps follow this account more than its neighbours; that is not proof, since peers from another tracker look the same."
 }
 
-func (r *Record) referralReason() string {
+func (r *Record) referralReason(policy *model.Policy) string {
+	stopped := "Credit is stopped"
+	if !r.creditStopped(policy) {
+		stopped = "Credit goes on only while the tracker observes"
+	}
 	switch r.Referral() {
 	case ruling.ReferralConvictionPending:
-		return fmt.Sprintf("Credit is stopped, and the next verdict that may convict will do so, because %s.", proof(r.guilt.LogEValue()))
+		return fmt.Sprintf("%s, and the next verdict that may convict will do so, because %s.", stopped, proof(r.guilt.LogEValue()))
 	case ruling.ReferralNewPasskey:
-		return fmt.Sprintf("Credit is stopped, because %s. Someone else may be using its passkey, so the account needs a new one, "+
-			"and is convicted only if the same happens under that.", steadyMultiple)
+		return fmt.Sprintf("%s, because %s. Someone else may be using its passkey, so the account needs a new one, "+
+			"and is convicted only if the same happens under that.", stopped, steadyMultiple)
 	case ruling.ReferralRetesting:
 		return "Checks found inflated claims under this account's old passkey, which someone else may have used. Credit goes on under the new one, which is being checked."
 	case ruling.ReferralNotDialled:

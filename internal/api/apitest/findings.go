@@ -1,0 +1,60 @@
+package apitest
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/offline/backtest"
+)
+
+// Deliver gives a member's shard a usage and findings, as if from a torrent shard that the layout lacks.
+func (s *Site) Deliver(t testing.TB, usage outbox.Usage, findings ...evidence.Finding) {
+	t.Helper()
+	shard := backtest.Layout.MemberGroup(usage.Member)
+	if s.delivered == nil {
+		s.delivered = map[fsm.Group]uint64{}
+	}
+	s.delivered[shard]++
+	for i := range findings {
+		findings[i].Version, findings[i].Member = evidence.Version2, usage.Member
+		usage.Uploaded += findings[i].Claimed
+	}
+	batch := outbox.Batch{Source: fsm.NewGroup(fsm.KindTorrent, 99), Seq: s.delivered[shard], Usage: []outbox.Usage{usage}, Findings: findings}
+	if _, err := ledger.Deliver.Call(s.Engine.Caller(), shard, &batch); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// ClaimUnbacked has a member claim 1 GiB that nobody received, on each of so many torrents. Ten make it a suspect.
+func (s *Site) ClaimUnbacked(t testing.TB, member model.MemberID, torrents int) {
+	t.Helper()
+	findings := make([]evidence.Finding, torrents)
+	for i := range findings {
+		findings[i] = evidence.Finding{InfoHash: model.InfoHash{1, byte(i), byte(i >> 8)}, WindowStartMs: s.Engine.NowMs() + int64(i), Claimed: 1 << 30, Weighted: 1 << 30}
+	}
+	s.Deliver(t, outbox.Usage{Member: member}, findings...)
+}
+
+// Inflate has a member claim three times each of 30 closed audits, which the machines 1 to 4 dialled. That
+// reaches the bar. It convicts if the member's passkey has had one endpoint, and otherwise asks for a new one.
+func (s *Site) Inflate(t testing.TB, member model.MemberID, oneEndpoint bool) {
+	t.Helper()
+	const audits, machines, request = 30, 4, 1024
+	usage := outbox.Usage{Member: member, Endpoint: outbox.Endpoint{Address: 1, Port: 1}, Moved: !oneEndpoint}
+	for i := range uint64(audits) {
+		ask := ledger.NumberRequest{ID: uint64(member)<<32 + i + 1, Members: ledger.MemberIDs{member}}
+		numbers, err := ledger.NumberTrials.Call(s.Engine.Caller(), backtest.Layout.MemberGroup(member), &ask)
+		if err != nil {
+			t.Fatal(err)
+		}
+		atMs := s.Engine.NowMs() + int64(i)
+		s.Deliver(t, usage, evidence.Finding{WindowStartMs: s.Engine.NowMs(), Claimed: 3 * request, Weighted: 3 * request, Backed: request, Trials: []evidence.Trial{{
+			Kind: model.AuditTrial, Member: member, Host: model.HostID(1 + i%machines), TakeBytes: request, Claimed: 3 * request,
+			Period: model.Period{FromMs: atMs, ToMs: atMs}, TrialResult: evidence.TrialResult{Number: numbers[0], Passkey: 1, Dialled: true},
+		}}})
+	}
+}

@@ -1,0 +1,68 @@
+package api_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
+)
+
+const intervalsPerDay = model.DayMs / apitest.IntervalMs
+
+func TestKnownBugAnAttemptUnderAForgottenKeyTakesEffectAgain(t *testing.T) {
+	s := start(t)
+	attempt := s.keyed("PATCH /v1/members/1", `{"disabled":false}`)
+	attempt()
+	s.wait(intervalsPerDay + 1)
+	s.want("PATCH /v1/members/1", `{"disabled":true}`, 200, "")
+	attempt()
+	member := call(s, api.GetMember, api.MemberRef{ID: 1})
+	knownbug.Expect(t, member.Disabled, "after an attempt that was a day late, disabled is %v", member.Disabled)
+}
+
+func TestKnownBugAReaderThatIsFarBehindMissesAPeersEnd(t *testing.T) {
+	s := start(t)
+	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
+	cursor := call(s, api.PeerChanges, api.PeerChangesRequest{}).Next
+	s.wait(1)
+	s.announce(model.Announce{Member: 1, Event: model.EventStopped})
+	for range 5 {
+		s.wait(intervalsPerDay)
+		s.announce(model.Announce{Member: 2})
+	}
+	page := call(s, api.PeerChanges, api.PeerChangesRequest{After: cursor})
+	ended := slices.ContainsFunc(page.Peers, func(p api.PeerChange) bool { return p.Member == 1 && !p.Active })
+	knownbug.Expect(t, ended, "the page has %d peers, and gap is %v", len(page.Peers), page.Gap)
+}
+
+func TestKnownBugSeedingTimeLags(t *testing.T) {
+	s := start(t)
+	for range 4 {
+		s.announce(model.Announce{Member: 1})
+		s.wait(1)
+	}
+	seededMs := call(s, api.GetMember, api.MemberRef{ID: 1}).SeededMs
+	knownbug.Expect(t, seededMs > 0, "after three intervals of seeding, seeded_ms is %d", seededMs)
+}
+
+func TestKnownBugReleasedBytesNameNoTorrent(t *testing.T) {
+	s := start(t)
+	s.want("PATCH /v1/settings", `{"transfer_feed":true}`, 200, "")
+	s.ClaimUnbacked(t, 1, 1)
+	s.want("POST /v1/members/1/pardon", `{"reason":"r"}`, 200, "")
+	s.wait(1)
+	feed := call(s, api.Feed, api.FeedRequest{})
+	if len(feed.Members) != 1 || feed.Members[0].Awarded == 0 {
+		t.Fatalf("the pardon paid nothing: %+v", feed)
+	}
+	var named int64
+	for _, transfer := range feed.Transfers {
+		if transfer.InfoHash != (model.InfoHash{}) {
+			named += transfer.Awarded
+		}
+	}
+	knownbug.Expect(t, named == feed.Members[0].Awarded, "of %d awarded bytes, transfers give %d a torrent", feed.Members[0].Awarded, named)
+}

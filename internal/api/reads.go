@@ -1,0 +1,122 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/api/apiport"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
+
+// downShardWait is how long a read waits for a shard that did not answer the last one.
+// The cluster's own patience is seconds, which whatever asks all shards would pay each time.
+const downShardWait = 250 * time.Millisecond
+
+var errClientLeft = errors.New("the client has closed its connection")
+
+// reader is the cluster as a read sees it.
+type reader struct {
+	Cluster
+	down *sync.Map // the groups whose last query failed
+	left func() bool
+}
+
+// Query implements fsm.Caller.
+func (r reader) Query(group fsm.Group, query []byte) ([]byte, error) {
+	if r.left() {
+		return nil, fmt.Errorf("%w: %w", fsm.ErrUnavailable, errClientLeft)
+	}
+	if _, down := r.down.Load(group); !down {
+		return r.ask(group, query)
+	}
+	var reply []byte
+	answered := make(chan error, 1)
+	go func() {
+		var err error
+		reply, err = r.ask(group, query)
+		answered <- err
+	}()
+	select {
+	case err := <-answered:
+		return reply, err
+	case <-time.After(downShardWait):
+		return nil, fmt.Errorf("%w: shard %v does not answer", fsm.ErrUnavailable, group)
+	}
+}
+
+func (r reader) ask(group fsm.Group, query []byte) ([]byte, error) {
+	reply, err := r.Cluster.Query(group, query)
+	if err != nil {
+		r.down.Store(group, true)
+	} else {
+		r.down.Delete(group)
+	}
+	return reply, err
+}
+
+// reading returns the service for reads that stop once left says so.
+func (s *Service) reading(left func() bool) *Service {
+	copied := *s
+	copied.Cluster = reader{s.Cluster, s.down, left}
+	return &copied
+}
+
+// ReadingFor returns the service for a request that changes nothing. Its reads stop when the client leaves.
+func (s *Service) ReadingFor(r *http.Request) *Service {
+	return s.reading(func() bool { return r.Context().Err() != nil && apiport.ClientHasLeft(r) })
+}
+
+// Delay is part of a reply that is made of what the shards that answered said.
+type Delay struct {
+	Delayed bool `json:"delayed,omitempty" help:"Whether a shard did not answer, so that its part is missing until it does."`
+}
+
+// failure is for a reply that would be wrong without some shard's part.
+func (d Delay) failure() error {
+	if d.Delayed {
+		return fmt.Errorf("%w: a shard does not answer", fsm.ErrUnavailable)
+	}
+	return nil
+}
+
+// fromServing asks all the groups of one kind, and returns the answers by their index. That of a group which is
+// down is nil, so that its outage stays its own. It fails if all are down.
+func fromServing[Answer any](groups []fsm.Group, ask func(fsm.Group) (Answer, error)) (answers []*Answer, delay Delay, err error) {
+	failures := make([]error, len(groups))
+	answers, err = each(groups, func(group fsm.Group) (*Answer, error) {
+		answer, err := ask(group)
+		if errors.Is(err, fsm.ErrUnavailable) && !errors.Is(err, errClientLeft) {
+			failures[group.Index()] = err
+			return nil, nil
+		}
+		return &answer, err
+	})
+	down := 0
+	for _, failure := range failures {
+		if failure != nil {
+			down++
+		}
+	}
+	if err == nil && down == len(groups) {
+		err = failures[0]
+	}
+	return answers, Delay{down > 0}, err
+}
+
+// callServing is callEach over the groups that answer.
+func callServing[M, Req, Resp any](s *Service, groups []fsm.Group, op *fsm.Op[M, Req, Resp], request *Req) (answers []Resp, _ Delay, _ error) {
+	all, delay, err := fromServing(groups, func(group fsm.Group) (Resp, error) { return op.Call(s.Cluster, group, request) })
+	return present(all), delay, err
+}
+
+func present[T any](answers []*T) (given []T) {
+	for _, answer := range answers {
+		if answer != nil {
+			given = append(given, *answer)
+		}
+	}
+	return given
+}
