@@ -120,11 +120,11 @@ func TestALostFirstReportIsMissedAfterAnEarlierSession(t *testing.T) {
 		fromMs, toMs int64
 		want         bool
 	}{
-		"numbered from 1, and the first is lost":       {0, 5000, 10_000, true},
-		"the first is lost, and the clock is behind":   {0, -1000, 4000, true},
-		"the first is lost, and the join was delayed":  {7, -1000, 10_000, true},
-		"numbered on, and none is lost":                {0, 0, 10_000, false},
-		"numbered on, and stamped before it was heard": {0, -200, 9900, false},
+		"numbered from 1, and the first is lost":                  {0, 5000, 10_000, true},
+		"the first is lost, and the clock is behind":              {0, -1000, 4000, true},
+		"the first is lost, and the join was delayed":             {7, -1000, 10_000, true},
+		"numbered on, and none is lost":                           {0, 0, 10_000, false},
+		"stamped before it was heard, as if short ones were lost": {0, -200, 9900, true},
 	} {
 		w := newWitnessed(t)
 		w.must(w.join(1, 0))
@@ -147,7 +147,7 @@ func TestAReportIsMissedOnAnyPartOfAClaimsSpan(t *testing.T) {
 	for name, lose := range map[string]func(*witnessed){
 		"given up as silent": func(*witnessed) {},
 		"with a hole":        func(w *witnessed) { w.report(2, w.nowMs-1000, w.nowMs, true) },
-		"with a clock ahead": func(w *witnessed) { w.report(1, w.nowMs+30_000, w.nowMs+40_000, true) },
+		"with a clock ahead": func(w *witnessed) { w.report(1, w.nowMs+30_000, w.nowMs+40_000, false) },
 	} {
 		w := newWitnessed(t)
 		w.must(w.join(1, 0))
