@@ -209,17 +209,17 @@ func (s *Shard) candidate(sw *swarm, member model.MemberID) (Candidate, bool) {
 	if member == 0 {
 		return Candidate{}, false
 	}
-	latest := sw.latestPeer(member)
-	if latest == nil || latest.heardAtMs < s.clock.Ago(window.ListedMs(&s.policy)) {
+	audited := s.auditedPeer(sw, member)
+	if audited == nil || audited.heardAtMs < s.clock.Ago(window.ListedMs(&s.policy)) {
 		return Candidate{}, false
 	}
-	counted := s.counted(latest)
+	counted := s.counted(audited)
 	uploaded, _ := counted.Marks()
 	buffer := cmp.Or(sw.buffer, &noBuffer)
 	return Candidate{
-		Member: member, InfoHash: sw.hash, Addrs: sw.appendAddrs(nil, latest),
-		SwarmAtMs: sw.firstAtMs, HeardAtMs: latest.heardAtMs, RoseAtMs: counted.ChangedAtMs(),
-		Uploaded: uploaded, Left: counted.Left(), Seeds: latest.role == roleSeeder,
+		Member: member, InfoHash: sw.hash, Addrs: sw.appendAddrs(nil, audited),
+		SwarmAtMs: sw.firstAtMs, HeardAtMs: audited.heardAtMs, RoseAtMs: counted.ChangedAtMs(),
+		Uploaded: uploaded, Left: counted.Left(), Seeds: audited.role == roleSeeder,
 		Swarm: sw.counts(), Contested: buffer.Contested(member, s.scene(sw, member)),
 		Audited: buffer.Audited(member) || buffer.OnTrial(member) || buffer.Draws(member), Isolated: buffer.Isolates(member), Watched: buffer.Watched(),
 		InStorm: sw.storm != nil,

@@ -14,6 +14,7 @@ import (
 //
 // A witness whose clock is behind puts its gaps too early. So an incomplete session
 // that seems to have ended over graceMs before it was last heard also lacks the time between.
+// One whose clock is ahead puts them too late, so each begins that much earlier.
 func (s *session) gaps(graceMs int64) iter.Seq[model.Period] {
 	return func(yield func(model.Period) bool) {
 		fromMs, endMs := s.startMs, s.expectedToMs()
@@ -21,15 +22,20 @@ func (s *session) gaps(graceMs int64) iter.Seq[model.Period] {
 			endMs = s.heardAtMs
 		}
 		for _, span := range s.spans {
-			if gap := (model.Period{FromMs: fromMs, ToMs: min(span.FromMs, endMs)}); gap.FromMs < gap.ToMs && !yield(gap) {
+			if gap := (model.Period{FromMs: fromMs, ToMs: min(span.FromMs, endMs)}); gap.FromMs < gap.ToMs && !yield(s.widen(gap)) {
 				return
 			}
 			fromMs = max(fromMs, span.ToMs)
 		}
-		if fromMs < endMs {
-			yield(model.Period{FromMs: fromMs, ToMs: endMs})
+		if gap := s.widen(model.Period{FromMs: fromMs, ToMs: endMs}); fromMs < endMs || !s.final && gap.FromMs < endMs {
+			yield(gap)
 		}
 	}
+}
+
+func (s *session) widen(gap model.Period) model.Period {
+	gap.FromMs -= s.aheadMs
+	return gap
 }
 
 // expectedToMs returns the time up to which reports are expected.

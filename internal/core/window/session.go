@@ -40,6 +40,8 @@ type session struct {
 	// closedAtMs is when the witness was given up for silent, or zero.
 	closedAtMs int64
 	heardAtMs  int64
+	// aheadMs, from feature level 3, is by how much the witness's clock has been seen to be ahead.
+	aheadMs int64
 }
 
 // codeHead codes the start of a session. A decoder stops before the join if that is nil.
@@ -63,7 +65,11 @@ func (s *session) Code(c *codec.Coder) {
 	codec.Int(c, &s.startMs)
 	codec.Slice(c, &s.spans)
 	codec.Uint(c, &s.lastSeq)
-	codec.Bool(c, &s.final)
+	ahead := s.aheadMs != 0
+	codec.Flags(c, &s.final, &ahead)
+	if ahead {
+		codec.Int(c, &s.aheadMs)
+	}
 	codec.Int(c, &s.closedAtMs)
 	codec.Int(c, &s.heardAtMs)
 }
@@ -158,11 +164,11 @@ func (b *Buffer) WithinLimit(event *model.WitnessEvent) bool {
 
 // awaiting returns the session that a join belongs to, if an assignment or a report
 // that overtook the join has opened it.
-func (b *Buffer) awaiting(event *model.WitnessEvent) (awaited *session, repeat bool) {
+func (b *Buffer) awaiting(event *model.WitnessEvent, policy *model.Policy) (awaited *session, repeat bool) {
 	for s := range b.sessionsNamed(event.Witness) {
 		switch {
 		case !s.of(event.Host, event.Witness):
-		case s.joined && s.join.PeerID == event.Join.PeerID:
+		case s.joined && s.join.PeerID == event.Join.PeerID && (s.join.Assignment == event.Join.Assignment || !policy.Has(model.Level3)):
 			return nil, true
 		case s.joined:
 		case s.join.Assignment != 0 && s.join.Assignment == event.Join.Assignment:
@@ -181,7 +187,7 @@ type Admit func() error
 // Join records that a witness entered the swarm. A repeat changes nothing.
 func (b *Buffer) Join(event *model.WitnessEvent, admit Admit, clock *Clock, policy *model.Policy) error {
 	b.index = nil
-	s, repeat := b.awaiting(event)
+	s, repeat := b.awaiting(event, policy)
 	if repeat {
 		return nil
 	}
@@ -194,7 +200,11 @@ func (b *Buffer) Join(event *model.WitnessEvent, admit Admit, clock *Clock, poli
 	}
 	b.takeFromColdStore(s)
 	if len(s.spans) == 0 {
-		s.startMs, s.closedAtMs = clock.NowMs, 0
+		s.closedAtMs = 0
+		// An assigned witness may be at work long before its join is logged, so it owes reports from its assignment.
+		if s.join.Assignment == 0 || !policy.Has(model.Level3) {
+			s.startMs = clock.NowMs
+		}
 	}
 	s.join, s.joined, s.heardAtMs = *event.Join, true, clock.NowMs
 	return nil
@@ -239,16 +249,27 @@ func (b *Buffer) reporting(event *model.WitnessEvent) (s, before *session, repea
 // session. So the number after that session's last fits both a first report and a later
 // one whose predecessors were lost. Level 1 believes the former. Level 2 does so only if
 // the report leaves no time for another: it begins where that session ended, or at the join.
-func isFirst(report *model.WitnessReport, s, before *session, nowMs int64, policy *model.Policy) bool {
+func (b *Buffer) isFirst(report *model.WitnessReport, s, before *session, nowMs int64, policy *model.Policy) bool {
 	switch {
 	case report.Seq <= 1:
 		return true
+	case policy.Has(model.Level3) && s != nil && s.joined && len(s.spans) == 0 && report.FromMs == s.heardAtMs:
+		return true // it begins in the very millisecond of the join
 	case before == nil:
 		return false
 	case !policy.Has(model.Level2) || before.coveredToMs() == report.FromMs:
 		return true
 	}
-	return s != nil && s.joined && s.beginsAtJoin(report.Period, nowMs, policy)
+	if s == nil || !s.joined {
+		return false
+	}
+	// A live witness with a slow clock whose first reports were short and lost sends the very same
+	// events as one whose report was a moment on the way. A trace has one clock.
+	_, granted := b.findGrant(s.id)
+	if traced := granted && s.join.Assignment == 0; policy.Has(model.Level3) && !traced {
+		return report.FromMs == s.startMs
+	}
+	return s.beginsAtJoin(report.Period, nowMs, policy)
 }
 
 // beginsAtJoin reports whether a period that arrives now leaves none of a session before it.
@@ -271,7 +292,11 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 		return nil, nil
 	}
 	report := event.Report
-	first := isFirst(report, s, before, nowMs, policy)
+	first := b.isFirst(report, s, before, nowMs, policy)
+	aheadMs := report.ToMs - nowMs
+	if first && s != nil && s.joined && len(s.spans) == 0 {
+		aheadMs = max(aheadMs, report.FromMs-s.heardAtMs) // it had begun when its join was logged
+	}
 	switch {
 	case s == nil:
 		if err := admit(); err != nil {
@@ -290,8 +315,14 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 	case report.FromMs < s.startMs:
 		s.startMs = report.FromMs - 1 // the join was logged late, and an earlier report is missing
 	}
-	if policy.Has(model.Level2) && s.startMs > nowMs+clockErrorMs {
-		s.startMs = nowMs // a witness whose clock is far ahead owes the time until then
+	level3 := policy.Has(model.Level3)
+	if level3 && aheadMs > clockErrorMs {
+		s.aheadMs = max(s.aheadMs, aheadMs)
+	}
+	// A witness whose clock is far ahead owes the time until then. From level 3 it does so only while its first report is missing.
+	hasFirst := first || len(s.spans) > 0 && s.spans[0].FromMs <= s.startMs
+	if policy.Has(model.Level2) && s.startMs > nowMs+clockErrorMs && (!level3 || !hasFirst) {
+		s.startMs = nowMs
 	}
 	b.takeFromColdStore(s)
 	return s, nil

@@ -1,0 +1,13 @@
+# F49: a second peer id keeps a cheat from every audit
+
+**Found by** the tester of witnesses and conviction.
+
+**How it showed.** A tripling relay followed each announce with one under a second peer id and `left=1`. The member had 0 to 2 closed audits in 18 to 32 intervals under a staff order.
+
+**Cause.** Only the member's peer that was heard last was a candidate, and that one neither seeded nor uploaded.
+
+**Fix.** From feature level 3 the candidate is the peer that still announces, seeds, and has claimed upload most lately. A trial dials up to three of the member's seeders in that order, so a decoy that seeds hides nothing either.
+
+**Cost.** A trial of a member with several seeders in one swarm has less time for each dial.
+
+**Tests.** `TestASecondPeerIDKeepsNoSeederFromItsTrials` in `internal/core/torrent`.

@@ -1,0 +1,14 @@
+# K65: a short first report of a witness with a slow clock is not missed
+
+**Found by** a reader of the rule, and later the checker of promises, whose load got a `guilty` from it.
+
+**How it showed.** An unassigned witness with a slow clock lost first reports that covered under a second. Its next report had the number after its previous session's last, and was taken for the first.
+
+**Cause.** Those events equal the events of a witness that numbers on from its last session, and the rule allowed that witness a second.
+
+**Fix.** No rule can tell the two apart, so the witness must send something else: it numbers each session from 1, as the shipped one does. From feature level 3 a live report with a higher number
+is the first only if it begins exactly at the join or at the end of the last session. A trace without assignments has one clock, and keeps the tolerance.
+
+**Cost.** Another witness program that numbers on gets `insufficient_evidence` for its later sessions until it numbers from 1.
+
+**Tests.** `TestAShortFirstReportOfAWitnessWithASlowClockIsMissed` in `internal/core/torrent`.
