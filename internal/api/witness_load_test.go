@@ -8,8 +8,10 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 // queryHook is a cluster whose queries pass a test first.
@@ -86,4 +88,20 @@ func TestAReportWithTooManyEntriesIsRefused(t *testing.T) {
 		s.wantAs(token, "POST /v1/witness/events", fmt.Sprintf(`{"type":"witness_report","witness":"w","info_hash":"%s","seq":1,"from":%d,"to":%[2]d,"peers":[%s]}`,
 			hash, s.Engine.NowMs(), strings.Repeat(entry+",", entries-1)+entry), status, "")
 	}
+}
+
+func TestNoOutageRunsALeaseOut(t *testing.T) {
+	s := start(t)
+	token, leaseMs := s.addHost(), directory.LeaseMs(new(s.Engine.Directory().Policy()))
+	holder, spare := poll("198.51.100.1", model.HostStatus{Process: "a"}), poll("198.51.100.2", model.HostStatus{Process: "b"})
+	s.wantAs(token, tasksRoute, holder, 200, "")
+	outage := model.Period{FromMs: s.Engine.NowMs(), ToMs: s.Engine.NowMs() + 10*leaseMs}
+	if err := s.Engine.Feed(&trace.Line{Type: trace.TypeOutage, AtMs: outage.ToMs, Outage: outage}); err != nil {
+		t.Fatal(err)
+	}
+	s.wantAs(token, tasksRoute, spare, 409, leaseIsNotYours)
+	s.pass(leaseMs)
+	s.wantAs(token, tasksRoute, spare, 409, leaseIsNotYours)
+	s.pass(1)
+	s.wantAs(token, tasksRoute, spare, 200, "")
 }

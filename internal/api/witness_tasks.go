@@ -56,7 +56,7 @@ func (c call) tasks(r *taskRequest) (taskReply, error) {
 		return reply, err
 	}
 	if heartbeatDue(&host, r, &policy, c.NowMs()) {
-		if host, err = c.heartbeat(r, &policy); err != nil {
+		if host, err = c.heartbeat(r, &host, &policy); err != nil {
 			return reply, err
 		}
 		reply.NowMs = host.LastSeenMs
@@ -64,7 +64,14 @@ func (c call) tasks(r *taskRequest) (taskReply, error) {
 	if policy.Has(model.Level2) && host.Host.Status.Process != r.Status.Process {
 		return reply, fsm.Refuse(fsm.Conflict, "another process, at %v, holds the lease of witness machine %d; give each host a token of its own", host.Addrs(), host.ID)
 	}
-	err = c.gatherTasks(host.ID, &reply)
+	lists, err := askPromptShards(c.Service, torrent.Tasks, &torrent.TasksRequest{Host: host.ID})
+	for shard := range c.Layout.TorrentShards {
+		tasks, answered := lists[shard]
+		reply.Assignments = append(reply.Assignments, tasks...)
+		if !answered {
+			reply.Unanswered = append(reply.Unanswered, shard)
+		}
+	}
 	reply.Assignments = slices.DeleteFunc(reply.Assignments, func(task model.Task) bool {
 		return task.Kind.NeedsLevel() > r.Status.Level || host.Host.MayHaveBegun(&task.Assignment)
 	})
@@ -75,29 +82,30 @@ func (c call) tasks(r *taskRequest) (taskReply, error) {
 // slowShardWait is how long after the first torrent shard's answer a poll waits for the others.
 const slowShardWait = time.Second
 
-// gatherTasks fails only if no shard answers, so that one which is away holds up no other's tasks.
-func (s *Service) gatherTasks(host model.HostID, reply *taskReply) (failure error) {
+// askPromptShards returns the torrent shards' answers by index. It fails only if none answers, so that
+// one which is away holds up no other.
+func askPromptShards[Req, Resp any](s *Service, op *fsm.Op[*torrent.Shard, Req, Resp], request *Req) (_ map[int]Resp, failure error) {
 	type answer struct {
 		shard int
-		tasks torrent.TaskList
+		reply Resp
 		err   error
 	}
 	shards := s.Layout.TorrentGroups()
-	answers, answered := make(chan answer, len(shards)), map[int]torrent.TaskList{}
+	answers, answered := make(chan answer, len(shards)), map[int]Resp{}
 	for i, shard := range shards {
 		go func() {
-			tasks, err := torrent.Tasks.Call(s.Cluster, shard, &torrent.TasksRequest{Host: host})
-			answers <- answer{i, tasks, err}
+			reply, err := op.Call(s.Cluster, shard, new(*request))
+			answers <- answer{i, reply, err}
 		}()
 	}
 	var late <-chan time.Time
-	for awaited := len(shards); awaited > 0; awaited-- {
+	for range shards {
 		select {
 		case <-late:
-			awaited = 0
+			return answered, nil
 		case a := <-answers:
 			if failure = a.err; failure == nil {
-				answered[a.shard] = a.tasks
+				answered[a.shard] = a.reply
 			}
 		}
 		if late == nil && len(answered) > 0 {
@@ -105,16 +113,9 @@ func (s *Service) gatherTasks(host model.HostID, reply *taskReply) (failure erro
 		}
 	}
 	if len(answered) == 0 {
-		return failure
+		return nil, failure
 	}
-	for i := range shards {
-		tasks, ok := answered[i]
-		reply.Assignments = append(reply.Assignments, tasks...)
-		if !ok {
-			reply.Unanswered = append(reply.Unanswered, i)
-		}
-	}
-	return nil
+	return answered, nil
 }
 
 func (c call) shapesOf(tasks []model.Task) map[model.InfoHash]model.Shape {
@@ -137,12 +138,19 @@ func heartbeatDue(host *directory.WitnessHost, r *taskRequest, policy *model.Pol
 }
 
 // heartbeat logs the request, and returns the host as it then stands.
-func (c call) heartbeat(r *taskRequest, policy *model.Policy) (host directory.WitnessHost, err error) {
-	beat := directory.Beat{Host: c.who.host, Offer: r.Offer}
-	if policy.Has(model.Level2) {
-		_, err = directory.RenewLease.Call(c.Cluster, fsm.Directory, &directory.LeaseRequest{Beat: beat, Status: r.Status})
-	} else {
-		_, err = directory.Heartbeat.Call(c.Cluster, fsm.Directory, &beat)
+func (c call) heartbeat(r *taskRequest, before *directory.WitnessHost, policy *model.Policy) (host directory.WitnessHost, err error) {
+	lease := directory.LeaseRequest{Beat: directory.Beat{Host: c.who.host, Offer: r.Offer}, Status: r.Status}
+	switch {
+	case policy.Has(model.Level3):
+		served := directory.ServedLeaseRequest{LeaseRequest: lease}
+		if before.Host.Status.Process != r.Status.Process && c.leaseHasLapsed(before, policy) {
+			served.LapsedAtMs = before.LastSeenMs
+		}
+		_, err = directory.RenewServedLease.Call(c.Cluster, fsm.Directory, &served)
+	case policy.Has(model.Level2):
+		_, err = directory.RenewLease.Call(c.Cluster, fsm.Directory, &lease)
+	default:
+		_, err = directory.Heartbeat.Call(c.Cluster, fsm.Directory, &lease.Beat)
 	}
 	if err != nil {
 		return host, err
@@ -151,4 +159,15 @@ func (c call) heartbeat(r *taskRequest, policy *model.Policy) (host directory.Wi
 		return host, err
 	}
 	return c.Directory.Host(c.who.host)
+}
+
+// leaseHasLapsed reports whether some torrent shard has served for a lease's length since the holder was seen.
+func (s *Service) leaseHasLapsed(host *directory.WitnessHost, policy *model.Policy) bool {
+	times, _ := askPromptShards(s, torrent.ReadServedTime, &model.Period{FromMs: host.LastSeenMs}) // with no answer it has not
+	for _, served := range times {
+		if served.UpTo(s.NowMs()) > directory.LeaseMs(policy) {
+			return true
+		}
+	}
+	return false
 }
