@@ -23,7 +23,7 @@
 //
 // A number seen before is a duplicate. Announces are read in order of number, and again when a
 // missing one arrives. Lower counters open a run if the announce has a starting event, or follows a
-// stopped or a missing number.
+// stopped or a missing number. From feature level 3 the base is the lowest number, whenever it arrives.
 //
 // # Without seq
 //
@@ -33,6 +33,9 @@
 //   - A start comes under a key that the peer has never used.
 //   - A start is followed by an announce that was never seen and cannot belong to the old run: it
 //     is lower, or that run has stopped.
+//
+// From feature level 3 a started with other counters than the stopped before it opens a run too.
+// So do lower counters after an outage, since the shard may have been restored and missed the start.
 //
 // An announce that could be an overtaken request of the old run is held back for the grace, and the
 // next one makes up for it. A start that the run has outgrown was probably a replay, so only
@@ -49,6 +52,7 @@
 //   - A new peer id with the old key and totals, as in Transmission's recheck, carries the old
 //     run's last bytes. Other clients must keep their address and port too. If several runs
 //     are open, such a stopped counts the least that it can add to any (succession.go).
+//   - Transmission counts for each tier of its URLs, and those can fall out of step (tiers.go).
 //   - One peer id at several addresses is read as one client and as up to four. The lower total
 //     counts, until two have overlapped for a grace and one client is impossible.
 package count
@@ -81,6 +85,14 @@ type Record struct {
 	origin []uint32
 	// covered bounds the stragglers whose bytes another peer's record may have counted.
 	covered span
+
+	// The rest is kept from feature level 3.
+	// leftOver is how much more the peer has said that it lacks than its counter knows.
+	leftOver int64
+	repeats  int64 // see noteRepeat
+	// heldBack says that the last entry of the history has counted nothing, though it was new.
+	heldBack bool
+	tiers    tiers
 }
 
 // Summary is where a peer's counters stand.
@@ -91,7 +103,7 @@ type Summary struct {
 
 // Summary returns where r's counters stand.
 func (r *Record) Summary() Summary {
-	return Summary{r.counter.marks, r.counter.left, r.counter.changedAtMs}
+	return Summary{r.counter.marks, r.left(), r.counter.changedAtMs}
 }
 
 // Marks returns the highest counters of the current run.
@@ -164,6 +176,8 @@ type Arrival struct {
 	Policy    *model.Policy
 	// Rivals is set for a stopped that may end any of several peers' runs.
 	Rivals *Rivals
+	// Outage says that the shard has had one since the peer's previous announce.
+	Outage bool
 }
 
 // amounts is a pair of counters, or of their rises.
@@ -197,8 +211,12 @@ type report struct {
 	elsewhere bool
 	// knownOnDisk says that its client is one whose downloaded is what it has on the disk.
 	knownOnDisk bool
+	// knownToReset says that its client is one that resumes from zero.
+	knownToReset bool
 	// young says that the peer may have begun within the last grace.
 	young bool
+	// level3 selects the rules of feature level 3.
+	level3 bool
 	recollection
 	nowMs, graceMs int64
 }
@@ -206,7 +224,7 @@ type report struct {
 func newReport(a *model.Announce, nowMs int64) report {
 	return report{
 		amounts: amounts{a.Uploaded, a.Downloaded}, left: a.Left, event: a.Event,
-		key: keyOf(v1.ShortKey(a.Key), &a.PeerID), nowMs: nowMs, knownOnDisk: reportsDisk(&a.PeerID),
+		key: keyOf(v1.ShortKey(a.Key), &a.PeerID), nowMs: nowMs, knownOnDisk: reportsDisk(&a.PeerID), knownToReset: resets(&a.PeerID),
 	}
 }
 
@@ -214,6 +232,15 @@ func newReport(a *model.Announce, nowMs int64) report {
 func reportsDisk(id *model.PeerID) bool {
 	client := string(id[:3])
 	return client == "-WW" || client == "-WD" || client == "-rQ"
+}
+
+// resets knows libtorrent with qBittorrent and Deluge, Transmission, rTorrent and aria2.
+func resets(id *model.PeerID) bool {
+	switch string(id[:3]) {
+	case "-LT", "-qB", "-DE", "-TR", "-lt", "A2-":
+		return true
+	}
+	return false
 }
 
 // wanted is what the client lacked when its run began, if downloaded counts from
@@ -233,18 +260,27 @@ func keyOf(key uint32, id *model.PeerID) uint32 {
 
 // Begin makes r the record of a peer whose first announce is a. That announce
 // counts nothing, since its counters may be lifetime totals.
-func (r *Record) Begin(a *model.Announce, nowMs int64) {
+func (r *Record) Begin(a *model.Announce, nowMs int64, policy *model.Policy) {
 	x, scratch := newReport(a, nowMs), r.history.bytes[:0]
 	*r = Record{counter: newCounter(&x), corrupt: a.Corrupt, seq: a.Seq}
 	r.midRun = x.volume() > 0 && a.Event != model.EventStarted && a.Event != model.EventStopped
 	r.history.begin(&x)
 	r.history.bytes = scratch
+	if !policy.Has(model.Level3) {
+		return
+	}
+	if a.Seq > 1 {
+		r.gaps = sequence.BeginAt(exactStep(&x, a))
+	}
+	if IsTransmission(&a.PeerID) && (a.Event == model.EventStopped || a.Event == model.EventCompleted) {
+		r.tiers.moreStarts = -1
+	}
 }
 
 // Observe counts a later announce of r's peer.
 func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 	x := newReport(a, at.NowMs)
-	x.graceMs = at.Policy.GraceMs()
+	x.graceMs, x.level3 = at.Policy.GraceMs(), at.Policy.Has(model.Level3)
 	x.young = r.Young() && at.SinceMs <= x.graceMs
 	r.counter.forget(&x, at.HorizonAtMs)
 	if at.NowMs > r.covered.untilMs {
@@ -252,19 +288,16 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 	}
 	var read reading
 	if a.Seq != 0 {
-		read = r.observeNumbered(&x, a.Seq)
+		read = r.observeNumbered(&x, a)
 	} else {
 		r.gaps = nil // the marks are about to move without them
 		r.history.expire(at.HorizonAtMs)
 		x.recollection = r.history.recall(&x, a, r.asksAboutKey(&x))
 		x.moved, x.elsewhere = moved(a.Addr, at.Endpoints)
-		switch {
-		case r.covers(&x):
-			read = reading{age: Ambiguous, novel: true}
-		case at.Rivals != nil:
-			read = reading{rise: x.over(at.Rivals.marks), age: Ambiguous, novel: true}
-		default:
-			read = r.observeEitherWay(&x, a.Addr, at)
+		if x.level3 {
+			read = r.observePresent(&x, a, at)
+		} else {
+			read = r.observeUnnumbered(&x, a, at)
 		}
 		r.notePorts(&x, &read, at.Endpoints)
 		r.noteOrigin(&x, &read, at.Endpoints)
@@ -283,4 +316,19 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 		out.Corrupt, r.corrupt = a.Corrupt-r.corrupt, a.Corrupt
 	}
 	return out
+}
+
+func (r *Record) observeUnnumbered(x *report, a *model.Announce, at *Arrival) reading {
+	if x.level3 && IsTransmission(&a.PeerID) {
+		if read, taken := r.observeTiers(x, a, at); taken {
+			return read
+		}
+	}
+	switch {
+	case r.covers(x):
+		return reading{age: Ambiguous, novel: true}
+	case at.Rivals != nil:
+		return reading{rise: x.over(at.Rivals.marks), age: Ambiguous, novel: true}
+	}
+	return r.observeEitherWay(x, a.Addr, at)
 }

@@ -38,7 +38,7 @@ func (p *peer) feed(arrivals ...arrival) *peer {
 		var r Record
 		r.Decode(p.bytes)
 		if p.bytes == nil {
-			r.Begin(a, nowMs)
+			r.Begin(a, nowMs, &policy)
 		} else {
 			at := Arrival{NowMs: nowMs, SinceMs: nowMs - p.heardAtMs, HorizonAtMs: nowMs - policy.HorizonMs(), Endpoints: p.endpoints, Policy: &policy}
 			p.uploaded = model.Add(p.uploaded, r.Observe(a, &at).Uploaded)

@@ -33,7 +33,7 @@ type counter struct {
 	ended, cutOff span
 }
 
-type flags uint16
+type flags uint32
 
 const (
 	// stopped: the run has sent its stopped.
@@ -68,6 +68,15 @@ const (
 	crossed
 	// disordered: the first run has shown a loss or a delay, so a start may be a late copy of its own.
 	disordered
+	// The rest are set from feature level 3.
+	// resumed: the peer has been heard to go on since the run's stopped.
+	resumed
+	// unheard: an outage has come since the last rise. If the shard was restored, it may have missed a start.
+	unheard
+	// echoed: a started has repeated the totals of a stopped, so the client may be one that keeps them.
+	echoed
+	// rolled: the Record's tiers are already those of the next run.
+	rolled
 
 	lasting = periodic | manyKeys | onDisk
 )
@@ -188,7 +197,7 @@ func (c *counter) observe(x *report) reading {
 	if seen {
 		return reading{age: c.ageOfRepeat(x), novel: newKey || c.is(crossed) && !x.seenWithKey}
 	}
-	if x.event == model.EventStarted && x.amounts == c.marks {
+	if x.event == model.EventStarted && x.amounts == c.marks && (!x.level3 || !c.startsLate(x)) {
 		c.set(keepsTotals, c.is(keepsTotals) || c.is(stopped) && x.up > 0)
 		c.flags &^= stopped // a client that resumes or moves with its totals
 		c.disarm()
@@ -286,6 +295,10 @@ func (c *counter) advance(x *report) reading {
 		return c.shareDownload(x, read)
 	}
 	lower, final := x.below(c.marks), x.event == model.EventStopped
+	late := x.level3 && c.startsLate(x)
+	if late || c.missedStart(x) {
+		c.arm(x)
+	}
 	if c.is(armed) && x.down < c.marks.down {
 		// More than a dip explains, so it is of another run.
 		lower = lower || c.lacksLess(x) || x.wanted() > model.Add(c.left, c.marks.down)
@@ -294,6 +307,8 @@ func (c *counter) advance(x *report) reading {
 	switch {
 	case x.amounts == amounts{} && lower && !c.is(periodic):
 		return reading{age: Ambiguous}
+	case late:
+		return c.restart(x, straggler)
 	case c.marks == amounts{} || final && x.amounts == c.marks:
 	case !lower && x.down < c.marks.down && x.left > c.left && x.up > c.marks.up && x.nowMs-c.changedAtMs <= x.graceMs:
 		return reading{age: Ambiguous} // it has uploaded more and downloaded less, so it is of an earlier run
@@ -329,6 +344,31 @@ func (c *counter) advance(x *report) reading {
 		c.set(outrun, c.is(outrun) || !final)
 	}
 	return read
+}
+
+// startsLate reports whether x is a started that already has a new run's bytes. Clients send that
+// when the first one failed, or was due while their stopped was under way.
+func (c *counter) startsLate(x *report) bool {
+	switch {
+	case x.event != model.EventStarted || c.marks == amounts{}:
+		return false
+	case c.lacksLess(x) && x.left < c.left && !c.is(onDisk):
+		return true
+	case !c.is(stopped) || x.amounts == c.marks:
+		return false
+	case x.down > 0 && x.wanted() == c.wanted && c.marks.down > 0:
+		return x.up < c.marks.up && c.is(onDisk) && c.keepsDownloaded(x)
+	case x.knownToReset:
+		return true
+	}
+	// Any other client may be one that keeps its totals, until it has reset them once.
+	return !c.is(keepsTotals|echoed) && (x.up < c.marks.up || !c.is(first))
+}
+
+// missedStart reports whether x is of a run whose start only a lost cluster has heard.
+func (c *counter) missedStart(x *report) bool {
+	return c.flags&(unheard|armed|undercut) == unheard && (x.below(c.marks) || c.lacksLess(x) && x.left < c.left) &&
+		(x.event == model.EventStopped || !c.mayStraggle(x))
 }
 
 // restart takes the second sign of a new run.
@@ -421,7 +461,7 @@ func (c *counter) raise(x *report) reading {
 	}
 	if risen {
 		read.afterReset = c.is(inferred)
-		c.flags &^= inferred | undercut
+		c.flags &^= inferred | undercut | unheard | resumed | rolled
 		c.set(periodic, c.is(periodic) || x.event == model.EventNone)
 	}
 	return read

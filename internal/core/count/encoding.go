@@ -135,6 +135,10 @@ func (r *Record) codeRare(f *fields) {
 		r.covered.code(&f.Coder)
 	}
 	f.near(&c.sharedDown, 0)
+	f.near(&r.leftOver, 0)
+	f.near(&r.repeats, 0)
+	r.heldBack = f.has(r.heldBack)
+	r.tiers.codeFields(f)
 }
 
 func (a *amounts) code(c *codec.Coder) {
@@ -178,4 +182,41 @@ func (k *client) Code(c *codec.Coder) {
 	for i := range k.endpoints {
 		codec.Uint(c, &k.endpoints[i])
 	}
+}
+
+func (t *tiers) codeFields(f *fields) {
+	f.near(&t.moreStarts, 0)
+	f.near(&t.others, max(0, t.moreStarts))
+	if f.has(t.carried != Carried{}) {
+		t.carried.least.code(&f.Coder)
+		codec.Near(&f.Coder, &t.carried.most.up, t.carried.least.up)
+		codec.Near(&f.Coder, &t.carried.most.down, t.carried.least.down)
+		codec.Int(&f.Coder, &t.carried.tiers)
+		codec.Int(&f.Coder, &t.carried.left)
+		codec.Bool(&f.Coder, &t.carried.refused)
+	}
+	if f.has(t.joining.heardAtMs != 0) {
+		t.joining.Code(&f.Coder)
+	}
+	if f.has(len(t.live) > 0) {
+		coder, live := f.Coder, t.live
+		codec.Slice(&coder, &live)
+		f.Coder, t.live = coder, live
+	}
+	if f.has(t.heldAtMs != 0) {
+		t.held.code(&f.Coder)
+		codec.Int(&f.Coder, &t.held.left)
+		codec.Int(&f.Coder, &t.heldAtMs)
+	}
+	t.refused, t.released = f.has(t.refused), f.has(t.released)
+}
+
+// Code implements codec.Value.
+func (k *tier) Code(c *codec.Coder) {
+	k.lag.code(c)
+	k.last.code(c)
+	codec.Int(c, &k.wanted)
+	codec.Int(c, &k.heardAtMs)
+	codec.Int(c, &k.outrunAtMs)
+	codec.Bool(c, &k.confirmed)
 }

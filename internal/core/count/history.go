@@ -180,6 +180,14 @@ func (known *recollection) note(e, want *entry, last bool) {
 	}
 }
 
+// has reports whether x's counters have come with another event.
+func (h *history) has(x *report, event model.Event) bool {
+	want := entryOf(x)
+	want.event = event
+	known, _ := h.search(&want)
+	return known.seen
+}
+
 func (h *history) recall(x *report, a *model.Announce, askKey bool) (known recollection) {
 	want, oldestKey := entryOf(x), h.last.key
 	if x.volume() <= h.ceiling || askKey {

@@ -14,8 +14,8 @@ func TestAnIndexChangesNoResult(t *testing.T) {
 	random, policy := rand.New(rand.NewPCG(1, 2)), model.DefaultPolicy(60_000, 60_000)
 	var plain, indexed count.Record
 	sent, nowMs := []model.Announce{{Key: 1}}, int64(model.DayMs)
-	plain.Begin(&sent[0], nowMs)
-	indexed.Begin(&sent[0], nowMs)
+	plain.Begin(&sent[0], nowMs, &policy)
+	indexed.Begin(&sent[0], nowMs, &policy)
 	indexed.UseIndex(count.NewIndex(3))
 	replays := 0
 	for step := range 9000 {
@@ -39,8 +39,8 @@ func TestAnIndexChangesNoResult(t *testing.T) {
 		}
 		at := count.Arrival{NowMs: nowMs, HorizonAtMs: nowMs - policy.HorizonMs(), Policy: &policy}
 		if step%50 == 0 {
-			plain.Reassign(&a, nowMs)
-			indexed.Reassign(&a, nowMs)
+			plain.Reassign(&a, nowMs, &policy)
+			indexed.Reassign(&a, nowMs, &policy)
 		} else if got, want := indexed.Observe(&a, &at), plain.Observe(&a, &at); got != want {
 			t.Fatalf("step %d: counted %+v, want %+v", step, got, want)
 		}

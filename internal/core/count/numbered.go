@@ -5,16 +5,35 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-func (r *Record) observeNumbered(x *report, seq uint64) reading {
-	c := &r.counter
+func stepOf(x *report, seq uint64) sequence.Step {
 	step := sequence.Step{First: seq, Last: seq, Uploaded: x.up, Downloaded: x.down, Kind: sequence.Kind(x.event)}
 	if mayStart(x.event) {
 		step.Kind |= sequence.MayStart
 	}
-	if x.down > 0 && x.wanted() == c.wanted {
+	return step
+}
+
+// exactStep is a step of feature level 3, which depends on nothing that arrived before it.
+func exactStep(x *report, a *model.Announce) sequence.Step {
+	step := stepOf(x, a.Seq)
+	step.Kind, step.Left = step.Kind|sequence.Exact, x.left
+	if a.Corrupt > 0 {
+		step.Kind |= sequence.Wasteful
+	}
+	return step
+}
+
+func (r *Record) observeNumbered(x *report, a *model.Announce) reading {
+	c, seq := &r.counter, a.Seq
+	step := stepOf(x, seq)
+	if x.level3 {
+		step = exactStep(x, a)
+	} else if x.down > 0 && x.wanted() == c.wanted {
 		step.Kind |= sequence.MayBeOnDisk
 	}
-	tally := sequence.Tally{Seq: r.seq, Uploaded: c.marks.up, Downloaded: c.marks.down, Stopped: c.is(stopped)}
+	tally := sequence.Tally{
+		Seq: r.seq, Uploaded: c.marks.up, Downloaded: c.marks.down, Left: c.left, Wanted: c.wanted, Stopped: c.is(stopped),
+	}
 	if r.gaps != nil {
 		tally.Runs = r.gaps.Runs()
 	}
@@ -25,7 +44,7 @@ func (r *Record) observeNumbered(x *report, seq uint64) reading {
 	read := reading{rise: amounts{result.Uploaded, result.Downloaded}, opened: result.Tally.Runs != tally.Runs}
 	read.afterReset = read.opened && x.event != model.EventStarted
 	if seq > r.seq {
-		read.age, c.left, c.wanted = Newest, x.left, x.wanted()
+		read.age, c.left, c.wanted, r.leftOver = Newest, x.left, x.wanted(), 0
 	}
 	if read.rise != (amounts{}) || x.event != model.EventNone {
 		c.changedAtMs = x.nowMs

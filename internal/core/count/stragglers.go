@@ -157,7 +157,7 @@ func (c *counter) showsDisorder(x *report) bool {
 		return c.isOwnStart(x)
 	case x.left > c.left && x.wanted() >= c.wanted && (x.down > 0 || !mayStart(x.event)):
 		return true
-	case zeros || c.is(armed) || c.startsAfresh(x):
+	case zeros || c.is(armed) || c.startsAfresh(x) || x.level3 && c.startsLate(x):
 		return false
 	}
 	return x.below(c.marks) || c.is(stopped) && c.marks.up > 0 && x.amounts != c.marks

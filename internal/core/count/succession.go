@@ -20,7 +20,7 @@ func (r *Record) Continues(a *model.Announce) bool {
 	if a.Event == model.EventStarted || a.Seq != 0 || counters == (amounts{}) {
 		return false
 	}
-	return a.Event == model.EventStopped || !r.Stopped() && !counters.below(r.counter.marks)
+	return a.Event == model.EventStopped || !r.Stopped() && !counters.below(r.lowest())
 }
 
 // MarkSuccessor says that the first announce of r's peer ended another record's run. So none was
@@ -29,12 +29,31 @@ func (r *Record) MarkSuccessor() {
 	r.counter.floor, r.counter.changedAtMs = r.counter.marks, r.counter.changedAtMs+1
 }
 
+// Finishes reports whether a, which comes under another peer id, is a completed that Transmission
+// had queued in r's run.
+func (r *Record) Finishes(a *model.Announce) bool {
+	x := newReport(a, 0)
+	c := &r.counter
+	switch {
+	case a.Event != model.EventCompleted || x.down == 0 || x.below(r.lowest()):
+		return false
+	case r.awaitsRun():
+		return true
+	}
+	return (r.lowest() != c.marks || !c.lacksLess(&x)) && (!r.Stopped() || c.left == 0 && x.down == c.marks.down)
+}
+
+// Close says that r's run goes on in another record.
+func (r *Record) Close(nowMs int64) {
+	r.counter.flags, r.counter.changedAtMs = r.counter.flags|stopped, nowMs
+}
+
 // Precedes reports whether a, a stopped under next's peer id, is best read as the end of
 // r's run: next has only just begun, and that reading counts less.
 func (r *Record) Precedes(next *Record, a *model.Announce) bool {
 	x := newReport(a, 0)
 	own := next.counter.marks
-	return next.rounds == 0 && x.volume() > 0 && !r.Stopped() && !x.below(r.counter.marks) &&
+	return next.rounds == 0 && x.volume() > 0 && !r.Stopped() && !x.below(r.lowest()) &&
 		(own.volume() <= r.counter.marks.volume() || next.Stopped() || x.below(own)) && !next.history.recall(&x, a, false).seen
 }
 
@@ -44,7 +63,7 @@ type Rivals struct{ marks amounts }
 // Admit adds r's run if a may end it, and reports whether it is the highest so far.
 func (v *Rivals) Admit(r *Record, a *model.Announce) (highest bool) {
 	marks := r.counter.marks
-	if r.Stopped() || (amounts{a.Uploaded, a.Downloaded}).below(marks) {
+	if r.Stopped() || (amounts{a.Uploaded, a.Downloaded}).below(r.lowest()) {
 		return false
 	}
 	highest = marks.volume() >= v.marks.volume()
@@ -53,11 +72,11 @@ func (v *Rivals) Admit(r *Record, a *model.Announce) (highest bool) {
 }
 
 // Running reports whether r's run has bytes and has not stopped.
-func (r *Record) Running() bool { return !r.Stopped() && r.counter.marks != amounts{} }
+func (r *Record) Running() bool { return !r.Stopped() && r.counter.marks != amounts{} || r.Holds() }
 
 // Exceeds reports whether r's run has gone past a's counters.
 func (r *Record) Exceeds(a *model.Announce) bool {
-	return r.counter.marks.over(amounts{a.Uploaded, a.Downloaded}) != amounts{}
+	return r.tiers.joining.heardAtMs == 0 && r.lowest().over(amounts{a.Uploaded, a.Downloaded}) != amounts{}
 }
 
 // Young reports whether r's peer may have begun within the last grace.
@@ -102,9 +121,10 @@ func (r *Record) Remembers(a *model.Announce) (peer, announce bool) {
 
 // Reassign makes a the first announce of another peer, as Begin does. The history
 // stays, so that replays of the peers that r held before still count nothing.
-func (r *Record) Reassign(a *model.Announce, nowMs int64) {
+func (r *Record) Reassign(a *model.Announce, nowMs int64, policy *model.Policy) {
 	history, x := r.history, newReport(a, nowMs)
-	r.Begin(a, nowMs)
+	r.Begin(a, nowMs, policy)
+	r.gaps = nil // its earlier numbers may have been counted
 	r.history = history
 	r.history.add(&x)
 	r.counter.flags |= keyed

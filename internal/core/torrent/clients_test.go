@@ -30,6 +30,7 @@ type habits struct {
 	stopsUnderNewID          bool // on a recheck
 	addresses                int  // besides the first
 	keyPerAddress, keyPerURL bool
+	startsLate               bool // its first started after a pause can fail, or wait for its stopped
 	announcesMoves           bool // it says started with its totals from a new address and port
 	dips                     bool // downloaded falls a little now and then
 	partial                  bool // it says paused, and never started
@@ -67,6 +68,13 @@ var clients = []habits{
 	{name: "seq, downloaded from disk", numbers: true, reportsDisk: true},
 	{name: "two machines, one key", keyKept: true, copies: 1},
 	{name: "two machines, one peer id", idKept: true, keyKept: true, copies: 1, copiesID: true},
+}
+
+// furtherClients are apart from clients, since a seed picks from those by their number.
+var furtherClients = []habits{
+	{name: "libtorrent, late starts", prefix: libtorrent, startsLate: true, announcesMoves: true, dips: true},
+	{name: "libtorrent, late starts from two addresses", prefix: libtorrent, startsLate: true, addresses: 1},
+	{name: "seq, late starts", startsLate: true, numbers: true, announcesMoves: true},
 }
 
 // request is an announce, and the truth about it.
@@ -188,6 +196,15 @@ func (c *client) transfer(ms int64, idle bool) (finished bool) {
 
 // live plays one run, with up to so many announces.
 func (c *client) live(announces int) {
+	if c.startsLate && c.resumed && c.oneIn(2) {
+		ms := c.random.Int64N(c.periodMs)
+		if c.plain {
+			ms += usualGraceMs
+		}
+		c.transfer(ms, false)
+		// Within the grace it may be a straggler from an address that came up just before the pause.
+		c.ambiguous = c.ambiguous || c.nowMs <= c.pausedAtMs+usualGraceMs
+	}
 	if c.resumesAsStopped && c.run%1000_000 > 1 {
 		c.send(model.EventStopped)
 	} else {

@@ -65,14 +65,14 @@ func (k *counters) set(p *peer, bytes []byte) {
 }
 
 // begin gives p the record of a peer whose first announce is a.
-func (k *counters) begin(p *peer, a *model.Announce, nowMs int64) {
+func (k *counters) begin(p *peer, a *model.Announce, nowMs int64, policy *model.Policy) {
 	if k.v1 != nil {
 		k.v1.begin(p, a, nowMs)
 		return
 	}
 	var r count.Record
 	k.edit(p, &r)
-	r.Begin(a, nowMs)
+	r.Begin(a, nowMs, policy)
 	k.write(p, &r)
 }
 
@@ -119,7 +119,7 @@ func (s *Shard) count(sw *swarm, p *peer, a *model.Announce, rivals *count.Rival
 	before = r.Summary()
 	out = r.Observe(a, &count.Arrival{
 		NowMs: nowMs, SinceMs: nowMs - p.heardAtMs, HorizonAtMs: s.clock.Ago(s.policy.HorizonMs()),
-		Endpoints: sw.appendAddrs(endpoints[:0], p), Policy: &s.policy, Rivals: rivals,
+		Endpoints: sw.appendAddrs(endpoints[:0], p), Policy: &s.policy, Rivals: rivals, Outage: len(s.clock.OutagesAfter(p.heardAtMs)) > 0,
 	})
 	after = r.Summary()
 	s.counters.write(p, &r)

@@ -19,7 +19,7 @@ var (
 	histories      = flag.Int("histories", 1100, "how many histories to generate for each kind of network")
 	historyLongest = flag.Int("history-announces", 150, "the most announces in one history")
 	historyFirst   = flag.Uint64("history-seed", 0, "the seed of the first history")
-	historyLevel1  = flag.Bool("history-level-1", false, "use the counter of feature level 1, for comparison")
+	historyLevel   = flag.Int("history-level", int(model.LevelMax), "the feature level whose rules count, for comparison")
 	historyShown   = flag.Bool("history-show", false, "print each announce and what it counted")
 )
 
@@ -75,14 +75,20 @@ func (t totals) exceeds(o totals) bool { return t.uploaded > o.uploaded || t.dow
 // imitate. The full campaign is
 //
 //	go test ./internal/core/torrent -run GeneratedHistories -v -timeout 0 -histories 110000 -history-announces 5000
-func TestGeneratedHistories(t *testing.T) {
+func TestGeneratedHistories(t *testing.T) { checkHistories(t, clients, *histories) }
+
+func TestGeneratedHistoriesOfFurtherClients(t *testing.T) {
+	checkHistories(t, furtherClients, *histories/4)
+}
+
+func checkHistories(t *testing.T, clients []habits, count int) {
 	const historiesPerHigh = 200 // since an imitation need not count too much
 	for _, n := range networks {
 		t.Run(n.name, func(t *testing.T) {
 			t.Parallel()
 			var all, patient outcomes
 			byClient := make([]outcomes, len(clients))
-			for seed := *historyFirst; seed < *historyFirst+uint64(*histories); seed++ {
+			for seed := *historyFirst; seed < *historyFirst+uint64(count); seed++ {
 				i := seed % uint64(len(clients))
 				want, got, periodMs := checkHistory(t, clients[i], n, seed, *historyLongest)
 				all.add(want, got)
@@ -96,7 +102,7 @@ func TestGeneratedHistories(t *testing.T) {
 			}
 			t.Logf("%-36s %v", "those that keep the interval", &patient)
 			t.Logf("%-36s %v", "all", &all)
-			if all.high > *histories/historiesPerHigh {
+			if all.high > count/historiesPerHigh {
 				t.Errorf("%d histories counted too much", all.high)
 			}
 		})
@@ -177,6 +183,21 @@ func TestAQuickRestartUnderANewKeyAndAddressIsCounted(t *testing.T) {
 	}
 }
 
+func newHistoryRig(t *testing.T) *rig {
+	switch model.Level(*historyLevel) {
+	case model.Level1:
+		return newFirstLevelRig(t)
+	case model.Level2:
+		r := newRig(t, usualIntervalMs)
+		r.policy = model.SecondLevelPolicy(usualIntervalMs, usualIntervalMs)
+		r.shard = torrent.New(group, layout, r.policy, &r.archive)
+		r.pass(0)
+		return r
+	default:
+		return newRig(t, usualIntervalMs)
+	}
+}
+
 func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (want, got totals, periodMs int64) {
 	random := rand.New(rand.NewPCG(seed, 18))
 	announces := int(4 * math.Pow(float64(longest)/4, random.Float64()))
@@ -184,10 +205,7 @@ func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (
 	periodMs = []int64{usualIntervalMs, usualIntervalMs, 600_000, 20_000}[random.IntN(4)]
 	sent, ambiguous := h.history(random, announces, periodMs, random.IntN(4) > 0)
 	arrived := n.deliver(random, sent, periodMs)
-	r := newRig(t, usualIntervalMs)
-	if *historyLevel1 {
-		r = newFirstLevelRig(t)
-	}
+	r := newHistoryRig(t)
 	want, got = reported(arrived), r.play(arrived, random.IntN(len(sent)))
 	if h.reportsDisk && !n.orderly() {
 		// A later run tells of the download that a lost announce had.

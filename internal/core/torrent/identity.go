@@ -1,7 +1,6 @@
 package torrent
 
 import (
-	"bytes"
 	"net/netip"
 	"slices"
 
@@ -55,10 +54,6 @@ func (sw *swarm) listensAt(p *peer, addr netip.AddrPort) bool {
 	return slices.Contains(sw.appendAddrs(buffer[:0], p), unmapped(addr))
 }
 
-// isTransmission reports whether a peer id is of the one client that is known to draw a
-// new id before it sends stopped. It draws its key at each launch, so no copy shares that.
-func isTransmission(id *model.PeerID) bool { return bytes.HasPrefix(id[:], []byte("-TR")) }
-
 // namesakes yields the records of the client that sends a under other peer ids, each decoded
 // into r. The key alone is no proof, since copies of one session share it.
 func (s *Shard) namesakes(sw *swarm, a *model.Announce, r *count.Record, yield func(at int32)) {
@@ -68,7 +63,7 @@ func (s *Shard) namesakes(sw *swarm, a *model.Announce, r *count.Record, yield f
 		if sw.peers[i].role == roleAlias {
 			at = sw.peers[i].position
 		}
-		if *id == a.PeerID || !sw.listensAt(&sw.peers[at], a.Addr) && (!isTransmission(id) || !isTransmission(&a.PeerID)) {
+		if *id == a.PeerID || !sw.listensAt(&sw.peers[at], a.Addr) && (!count.IsTransmission(id) || !count.IsTransmission(&a.PeerID)) {
 			continue
 		}
 		if at != decoded {
@@ -115,34 +110,54 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 		return sw.latestOf(a.Member) // without its record it can count nothing
 	}
 	var earlier count.Record
+	if s.tiered(a) && starts(a) {
+		s.settleHeld(sw, a, true)
+	}
 	previous := s.predecessor(sw, a, &earlier)
 	continues := previous != noPeer && earlier.Continues(a) && s.accepts(sw, &sw.peers[previous], a)
 	switch {
+	case s.superseded(sw, noPeer, a):
+		return previous
 	case continues && a.Event == model.EventStopped:
 		// These are the last totals of the old run. The new id then begins one of its own.
 		certain := s.endRun(sw, previous, noPeer, a)
-		self := s.admit(sw, a, noPeer)
+		self := s.admitAfter(sw, a, previous, noPeer)
 		s.editCounter(sw.edit(self), (*count.Record).MarkSuccessor)
-		if !certain || !isTransmission(&a.PeerID) {
+		if !certain || !count.IsTransmission(&a.PeerID) {
 			s.cover(sw, self, a)
 		}
 		return self
-	case continues && !isTransmission(&a.PeerID):
+	case s.tiered(a) && previous != noPeer && earlier.Finishes(a) && s.accepts(sw, &sw.peers[previous], a):
+		// The stopped that is queued behind it will go on from these totals.
+		s.update(sw, previous, a)
+		s.editCounter(sw.edit(previous), func(r *count.Record) { r.Close(s.clock.NowMs) })
+		self := s.admitAfter(sw, a, previous, previous)
+		s.editCounter(sw.edit(self), (*count.Record).MarkSuccessor)
+		return self
+	case continues && !count.IsTransmission(&a.PeerID):
 		aliased := s.addAlias(sw, a, previous)
 		s.update(sw, previous, a)
 		if aliased || a.CountOnly {
 			return previous
 		}
 		// Past the quota the new id goes on from these totals, in a record that it takes over.
+	case s.tiered(a) && previous != noPeer && a.Event == model.EventStopped && a.Uploaded|a.Downloaded == 0:
+		s.editCounter(sw.edit(previous), func(r *count.Record) { r.NoteEmptyStopped(a, s.clock.NowMs) })
+		if a.CountOnly {
+			return noPeer
+		}
+		self := s.admitAfter(sw, a, previous, sw.latestOf(a.Member))
+		s.editCounter(sw.edit(self), (*count.Record).MarkSuccessor)
+		return self
 	case a.CountOnly:
 		return noPeer
 	}
-	return s.admit(sw, a, sw.latestOf(a.Member))
+	return s.admitAfter(sw, a, previous, sw.latestOf(a.Member))
 }
 
 // continueWith applies the announce of a known peer, if it may speak for it.
 func (s *Shard) continueWith(sw *swarm, self int32, a *model.Announce) {
-	if p := &sw.peers[self]; p.flags&flagReplaced != 0 && isTransmission(&p.id) {
+	if p := &sw.peers[self]; p.flags&flagReplaced != 0 && count.IsTransmission(&p.id) {
 		var r count.Record
 		s.counters.read(p, &r)
 		if _, replay := r.Remembers(a); replay {
@@ -150,8 +165,9 @@ func (s *Shard) continueWith(sw *swarm, self int32, a *model.Announce) {
 		}
 	}
 	switch {
-	case !s.accepts(sw, &sw.peers[self], a):
-	case a.Event == model.EventStopped && a.Seq == 0 && isTransmission(&a.PeerID):
+	case !s.accepts(sw, &sw.peers[self], a), s.superseded(sw, self, a):
+	case s.tiered(a) && s.endsEarlierRun(sw, self, a):
+	case a.Event == model.EventStopped && a.Seq == 0 && count.IsTransmission(&a.PeerID):
 		s.stopTransmission(sw, self, a)
 	default:
 		s.update(sw, self, a)
@@ -226,7 +242,7 @@ func (s *Shard) endRun(sw *swarm, likeliest, self int32, a *model.Announce) (cer
 
 // coverRecalled makes up for the covers that a Transmission record missed while it was in the cold log.
 func (s *Shard) coverRecalled(sw *swarm, self int32, a *model.Announce) {
-	if !isTransmission(&a.PeerID) {
+	if !count.IsTransmission(&a.PeerID) {
 		return
 	}
 	var other count.Record

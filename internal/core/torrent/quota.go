@@ -88,7 +88,7 @@ func (s *Shard) recordFor(sw *swarm, a *model.Announce) int32 {
 	if i == noPeer {
 		i = s.addRecord(sw, &fresh)
 	}
-	s.counters.begin(&sw.peers[i], a, s.clock.NowMs)
+	s.counters.begin(&sw.peers[i], a, s.clock.NowMs, &s.policy)
 	return i
 }
 
@@ -156,7 +156,7 @@ func (s *Shard) reassign(sw *swarm, i int32, a *model.Announce) {
 	sw.setEndpoints(p, endpoints{})
 	s.editCounter(p, func(r *count.Record) {
 		r.Vacate(&p.id, s.clock.NowMs)
-		r.Reassign(a, s.clock.NowMs)
+		r.Reassign(a, s.clock.NowMs, &s.policy)
 	})
 	p.id, p.flags, p.heardAtMs, p.staleMs = a.PeerID, p.flags|flagReassigned, s.clock.NowMs, 0
 }

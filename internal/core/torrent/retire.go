@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"net/netip"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/cold"
@@ -61,7 +63,7 @@ func (s *Shard) mayRetire(p *peer) bool {
 	}
 	var r count.Record
 	s.counters.read(p, &r)
-	return !r.Forked() && (!isTransmission(&p.id) || !r.Running())
+	return !r.Forked() && (!count.IsTransmission(&p.id) || !r.Running())
 }
 
 // retire copies the unlisted record p to the cold log. Erasing a member does not reach the
@@ -173,7 +175,7 @@ func (s *Shard) succeed(sw *swarm, a *model.Announce) int32 {
 
 // awaitsStopped reports whether p's stopped may yet come under a's peer id, or be on its way under another.
 func (s *Shard) awaitsStopped(p *peer, a *model.Announce) bool {
-	if !isTransmission(&p.id) {
+	if !count.IsTransmission(&p.id) {
 		return false
 	}
 	var r count.Record
@@ -185,11 +187,29 @@ func (s *Shard) awaitsStopped(p *peer, a *model.Announce) bool {
 	return p.heardAtMs >= recentMs || p.flags&flagReplaced != 0 || r.HasKey(&p.id, a)
 }
 
+// endsLaunch reports whether p may be a Transmission's latest peer id. Its stopped can come under the
+// next one at any time, and only the swarm is searched for it.
+func (s *Shard) endsLaunch(sw *swarm, p *peer) bool {
+	if !s.policy.Has(model.Level3) || !count.IsTransmission(&p.id) {
+		return false
+	}
+	var buffer [2]netip.AddrPort
+	changedAtMs, endpoints := s.counted(p).ChangedAtMs(), sw.appendAddrs(buffer[:0], p)
+	for i := sw.newestOf(p.member); i != noPeer; i = sw.peers[i].older {
+		other := &sw.peers[i]
+		if other.role != roleAlias && slices.ContainsFunc(endpoints, func(e netip.AddrPort) bool { return sw.listensAt(other, e) }) &&
+			s.counted(other).ChangedAtMs() > changedAtMs {
+			return false
+		}
+	}
+	return len(endpoints) > 0
+}
+
 // idle reports whether a sweep retires p. Its address serves witnesses' reports until
 // unmatchedAtMs, and an unfinished download is the start of the member's next.
 func (s *Shard) idle(sw *swarm, p *peer, unmatchedAtMs int64) bool {
 	switch {
-	case s.counters.v1 != nil || p.role != roleGone:
+	case s.counters.v1 != nil || p.role != roleGone || s.endsLaunch(sw, p):
 		return false
 	case p.flags&flagReplaced != 0:
 		return p.heardAtMs < s.clock.Ago(s.policy.DueAfterMs()) && s.mayRetire(p)

@@ -24,9 +24,15 @@ const (
 	MayStart Kind = 1 << 6
 	// MayBeOnDisk marks a downloaded that could be what the client has on its disk.
 	MayBeOnDisk Kind = 1 << 7
+	// Exact marks a step that has its Left, and is read by the rules of feature level 3 (exact.go).
+	Exact Kind = 1 << 5
+	// Wasteful marks an Exact step of a run in which pieces have failed their check.
+	Wasteful Kind = 1 << 4
 )
 
-func (k Kind) is(event model.Event) bool { return k&^(MayStart|MayBeOnDisk) == Kind(event) }
+func (k Kind) is(event model.Event) bool {
+	return k&^(MayStart|MayBeOnDisk|Exact|Wasteful) == Kind(event)
+}
 
 // Step stands for the announces numbered First to Last, of which only the last
 // one's counters matter.
@@ -34,6 +40,7 @@ type Step struct {
 	First, Last          uint64
 	Uploaded, Downloaded int64
 	Kind                 Kind
+	Left                 int64
 }
 
 // Code implements codec.Value.
@@ -43,6 +50,9 @@ func (s *Step) Code(c *codec.Coder) {
 	codec.Int(c, &s.Uploaded)
 	codec.Int(c, &s.Downloaded)
 	codec.Uint(c, &s.Kind)
+	if s.exact() {
+		codec.Int(c, &s.Left)
+	}
 }
 
 // Tally is the result of reading a peer's announces in order of number.
@@ -50,6 +60,7 @@ type Tally struct {
 	Seq                  uint64
 	Uploaded, Downloaded int64 // the marks of the last run
 	sumUp, sumDown       int64 // what has been counted on the way
+	Left, Wanted         int64 // the last step's left, and that plus its downloaded
 	Stopped              bool
 	Runs                 uint8 // wraps; only a change matters
 }
@@ -72,7 +83,9 @@ func Fell(uploaded, downloaded, markUp, markDown int64) bool {
 // read takes the next step. Counters that fell open a run only if something
 // else points to one too: the event, a stopped before, or a missing number.
 func (t *Tally) read(s Step) {
-	if Fell(s.Uploaded, s.Downloaded, t.Uploaded, t.Downloaded) &&
+	if s.exact() {
+		t.turnTo(&s)
+	} else if Fell(s.Uploaded, s.Downloaded, t.Uploaded, t.Downloaded) &&
 		(s.Kind.is(model.EventStarted) || s.Kind&MayStart != 0 || t.Stopped || s.First != t.Seq+1) {
 		if s.Kind&MayBeOnDisk == 0 || Fell(0, s.Downloaded, 0, t.Downloaded) {
 			t.Downloaded = 0
@@ -100,6 +113,10 @@ func (g *Gaps) Code(c *codec.Coder) {
 	codec.Slice(c, &g.steps)
 	codec.Int(c, &g.countedUp)
 	codec.Int(c, &g.countedDown)
+	if slices.ContainsFunc(g.steps, Step.exact) {
+		codec.Int(c, &g.contiguous.Left)
+		codec.Int(c, &g.contiguous.Wanted)
+	}
 }
 
 // Waiting returns the number of steps behind missing numbers.
@@ -143,7 +160,12 @@ func (g *Gaps) insert(s Step) bool {
 	} else {
 		g.steps = slices.Insert(g.steps, i, s)
 	}
-	for len(g.steps) > StepsMax || len(g.steps) > 0 && g.steps[0].First == g.contiguous.Seq+1 {
+	stepsMax := StepsMax
+	if s.exact() {
+		g.fold()
+		stepsMax = ExactStepsMax
+	}
+	for len(g.steps) > stepsMax || len(g.steps) > 0 && g.steps[0].First == g.contiguous.Seq+1 {
 		g.contiguous.read(g.steps[0])
 		g.steps = slices.Delete(g.steps, 0, 1)
 	}

@@ -1,0 +1,114 @@
+package count
+
+import "github.com/lanternhold/lanternhold/internal/core/model"
+
+// An idle peer's announces are all alike, so a repeat may be a copy from the past or the peer's
+// present. From feature level 3 its timing decides.
+
+// repeatsOfIdle is how many spaced repeats in a row show an idle peer. One may be a replay.
+const repeatsOfIdle = 2
+
+// observePresent is observeUnnumbered, and also tells whether x speaks for the peer's present.
+func (r *Record) observePresent(x *report, a *model.Announce, at *Arrival) reading {
+	if at.Outage {
+		r.counter.flags |= unheard
+		for i := 0; r.split != nil && i < len(r.split.clients); i++ {
+			r.split.clients[i].flags |= unheard
+		}
+	}
+	if x.event == model.EventStarted && x.up > 0 && r.counter.is(stopped) && r.history.has(x, model.EventStopped) {
+		r.counter.flags |= echoed
+	}
+	before, left, again := r.counter, r.left(), r.noteRepeat(x, at)
+	read := r.observeUnnumbered(x, a, at)
+	if read.opened && !before.is(rolled) && IsTransmission(&a.PeerID) {
+		r.tiers = tiers{} // the run began unannounced
+	}
+	if read.novel || x.fading {
+		r.heldBack = read.age < Repeated && read.rise == (amounts{}) && (!x.seen || again)
+	}
+	read.novel = read.novel && !again
+	read.age = r.presentAge(x, &read, &before, at)
+	switch {
+	case read.age == Newest:
+		left = r.counter.left
+	case read.age != Stale && r.saysLeft(x, &before, left):
+		left = x.left
+	case r.counter.left != before.left:
+		left = r.counter.left
+	}
+	r.leftOver = left - r.counter.left
+	return read
+}
+
+// noteRepeat counts x if it repeats the newest announce, or the totals of a run that has stopped.
+// Bytes that were held back as a possible straggler's are read again once the peer idles at them.
+func (r *Record) noteRepeat(x *report, at *Arrival) (again bool) {
+	c := &r.counter
+	newest := r.heldBack && x.seenWithKey && r.history.last.matches(new(entryOf(x)))
+	settled := x.amounts == c.marks && !c.is(stopped) || x.event == model.EventStopped || c.startsAfresh(x)
+	switch {
+	case settled || !newest && (!x.seen || x.amounts != c.marks):
+		r.repeats = 0
+	case at.SinceMs > at.Policy.DueAfterMs():
+		r.repeats = 1
+	case at.SinceMs > x.graceMs*3/4: // aria2 announces once in a grace
+		r.repeats = min(r.repeats+1, repeatsOfIdle)
+	}
+	if !newest || r.repeats < repeatsOfIdle || c.standsAt(x) || x.amounts == (amounts{}) {
+		return false
+	}
+	x.seen, x.seenWithKey = false, false
+	return true
+}
+
+// standsAt reports whether x says what the newest announce of the run said, whose downloaded may have dipped.
+func (c *counter) standsAt(x *report) bool {
+	return x.amounts == c.marks || x.up == c.marks.up && x.down < c.marks.down && x.left == c.left && !x.below(c.marks)
+}
+
+// presentAge corrects the age that the counter gave x. before is the counter as x found it.
+func (r *Record) presentAge(x *report, read *reading, before *counter, at *Arrival) Age {
+	c, halted := &r.counter, before.flags&(stopped|resumed) == stopped
+	starts := x.event == model.EventStarted || x.event == model.EventPaused && before.startsAfresh(x)
+	switch {
+	case x.event == model.EventStopped:
+		if read.age == Newest || read.age == Repeated && c.marks == (amounts{}) {
+			c.flags &^= resumed
+		}
+		return read.age
+	case read.age == Stale && x.seen && c.standsAt(x):
+		read.age = Repeated
+	case read.age == Stale && r.repeats > 0 && !halted:
+		return Ambiguous
+	}
+	switch {
+	case !halted || !c.is(stopped) || read.age == Stale || r.split != nil:
+		return read.age
+	case starts && x.young && x.left > c.left && x.left == c.wanted && (x.seen || c.is(outrun)):
+		return Stale // a late copy of the run's own start
+	case starts, at.SinceMs >= at.Policy.IntervalMs/2, r.repeats == repeatsOfIdle, !x.seen && x.nowMs-c.changedAtMs > x.graceMs:
+		c.flags |= resumed
+		return read.age
+	case c.is(armed) && !c.standsAt(x):
+		return read.age // its start has overtaken the stopped
+	}
+	return Stale
+}
+
+// saysLeft reports whether x, which the counter has not taken for the newest, still says what the peer
+// lacks. A recheck changes that between two runs, and the second may count nothing for long.
+func (r *Record) saysLeft(x *report, before *counter, said int64) bool {
+	idle := x.amounts == amounts{} || before.startsAfresh(x)
+	switch {
+	case !idle && x.amounts != before.marks:
+		return false
+	case !x.seen:
+		return idle && (x.left <= said || before.is(stopped|armed) || !before.mayStraggle(x))
+	}
+	return x.left < said && x.event != model.EventStopped && (idle || !before.is(stopped)) ||
+		idle && mayStart(x.event) && x.event != model.EventStopped && before.flags&(stopped|resumed) == stopped
+}
+
+// left returns what the peer last said that it lacks.
+func (r *Record) left() int64 { return r.counter.left + r.leftOver }

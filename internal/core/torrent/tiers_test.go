@@ -1,0 +1,212 @@
+package torrent_test
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// This file generates the announces of a Transmission with several tiers of URLs. Each tier has its
+// own counters and queue of events, and zeroes the counters when its stopped is acknowledged.
+
+type urlTier struct {
+	up, down      int64
+	queue         []model.Event
+	dueAtMs       int64
+	failures      int
+	downUntilMs   int64
+	hasOldPasskey bool
+}
+
+func (k *urlTier) push(event model.Event, atMs int64) {
+	if event == model.EventStopped {
+		k.queue = slices.DeleteFunc(k.queue, func(e model.Event) bool { return e != model.EventCompleted })
+	}
+	for len(k.queue) > 0 && (k.queue[len(k.queue)-1] == model.EventNone || k.queue[len(k.queue)-1] == event) {
+		k.queue = k.queue[:len(k.queue)-1]
+	}
+	k.queue, k.dueAtMs = append(k.queue, event), atMs
+}
+
+// tierHabits is what the member does to the URLs, and what happens to them.
+type tierHabits struct {
+	name, prefix                   string
+	tiers                          int
+	adds, edits, fails, newPasskey bool
+	verifiesWhenDone               bool
+}
+
+type tieredClient struct {
+	tierHabits
+	random                   *rand.Rand
+	sent                     []request // whose up and down are the truth since the launch
+	tiers                    []*urlTier
+	id                       model.PeerID
+	running                  bool
+	nowMs, servesAtMs        int64
+	up, down, left           int64
+	upPerMs, downPerMs, runs int64
+}
+
+func (c *tieredClient) tell(event model.Event) {
+	for _, k := range c.tiers {
+		k.push(event, c.nowMs)
+	}
+}
+
+func (c *tieredClient) start() {
+	if c.runs++; c.runs == 1 || c.prefix < "-TR4" {
+		copy(c.id[:], c.prefix)
+		binary.BigEndian.PutUint64(c.id[12:], c.random.Uint64())
+	}
+	c.running, c.servesAtMs = true, c.nowMs+10_000
+	c.upPerMs, c.downPerMs = c.random.Int64N(4)*c.random.Int64N(1000), 100+c.random.Int64N(1000)
+	c.tell(model.EventStarted)
+}
+
+func (c *tieredClient) stop() {
+	c.running = false
+	c.tell(model.EventStopped)
+}
+
+// moveTo transfers until atMs.
+func (c *tieredClient) moveTo(atMs int64) {
+	ms := max(0, atMs-max(c.nowMs, c.servesAtMs))
+	if c.nowMs = max(c.nowMs, atMs); !c.running {
+		return
+	}
+	up, down := ms*c.upPerMs, min(c.left, ms*c.downPerMs)
+	c.up, c.down, c.left = c.up+up, c.down+down, c.left-down
+	for _, k := range c.tiers {
+		k.up, k.down = k.up+up, k.down+down
+	}
+	if down > 0 && c.left == 0 {
+		c.tell(model.EventCompleted)
+		if c.verifiesWhenDone {
+			c.stop()
+			c.start()
+		}
+	}
+}
+
+// wait lets the tiers announce for so long.
+func (c *tieredClient) wait(ms int64) {
+	for untilMs := c.nowMs + ms; c.nowMs < untilMs; {
+		atMs := min(untilMs, c.nowMs+60_000)
+		for _, k := range c.tiers {
+			if len(k.queue) > 0 {
+				atMs = min(atMs, k.dueAtMs)
+			}
+		}
+		c.moveTo(atMs + 1)
+		for _, i := range c.random.Perm(len(c.tiers)) {
+			if k := c.tiers[i]; len(k.queue) > 0 && k.dueAtMs <= c.nowMs {
+				c.announce(k)
+			}
+		}
+	}
+}
+
+func (c *tieredClient) announce(k *urlTier) {
+	event, reached := k.queue[0], c.nowMs >= k.downUntilMs
+	k.queue = k.queue[1:]
+	if reached {
+		c.sent = append(c.sent, request{atMs: c.nowMs, up: c.up, down: c.down, Announce: model.Announce{
+			Member: 1, InfoHash: hashOf(1), PeerID: c.id, Key: 1, Addr: netip.MustParseAddrPort("198.50.0.1:51413"), Event: event,
+			Uploaded: k.up, Downloaded: k.down, Left: c.left, Terms: terms, CountOnly: k.hasOldPasskey, OldPasskey: k.hasOldPasskey,
+		}})
+	}
+	if !reached || k.hasOldPasskey {
+		retryMs := []int64{20_000, 330_000, 930_000, 1_830_000, 3_630_000, 7_230_000}
+		k.push(event, c.nowMs+retryMs[min(k.failures, len(retryMs)-1)])
+		k.failures++
+		return
+	}
+	k.failures, k.dueAtMs = 0, c.nowMs+500
+	if event == model.EventStopped {
+		k.up, k.down = 0, 0
+	} else if len(k.queue) == 0 {
+		k.push(model.EventNone, c.nowMs+usualIntervalMs*9/10+c.random.Int64N(usualIntervalMs/5))
+	}
+}
+
+func (c *tieredClient) addTier() {
+	c.tiers = append(c.tiers, &urlTier{queue: []model.Event{model.EventStarted}, dueAtMs: c.nowMs})
+}
+
+// history ends with a start. Unless it is edited or refused, the first tier reports every byte.
+func (h tierHabits) history(random *rand.Rand) *tieredClient {
+	c := &tieredClient{tierHabits: h, random: random, left: terms.Size / 2 * random.Int64N(2)}
+	for range h.tiers {
+		c.addTier()
+	}
+	span := func() int64 {
+		return 20_000 + random.Int64N([]int64{60_000, usualIntervalMs, 4 * usualIntervalMs}[random.IntN(3)])
+	}
+	for run := range 1 + random.IntN(5) {
+		c.start()
+		c.wait(span())
+		switch {
+		case h.newPasskey && run == 0:
+			c.tiers[0].hasOldPasskey = true
+			c.addTier()
+		case h.adds && len(c.tiers) < 3 && random.IntN(2) == 0:
+			c.addTier()
+		case h.edits && random.IntN(2) == 0:
+			last := c.sent[len(c.sent)-1] // what it has moved since is never reported
+			c.tiers, c.up, c.down = nil, last.up, last.down
+			c.addTier()
+		}
+		c.wait(span())
+		if last := c.tiers[len(c.tiers)-1]; h.fails && len(c.tiers) > 1 && len(last.queue) > 0 && last.failures == 0 && random.IntN(2) == 0 {
+			last.downUntilMs = c.nowMs + 1 + random.Int64N([]int64{3000, 60_000, 600_000}[random.IntN(3)])
+		}
+		c.stop()
+		if recheck := random.IntN(3) == 0; !recheck {
+			c.wait(2000 + random.Int64N([]int64{3000, usualIntervalMs}[random.IntN(2)]))
+		}
+	}
+	c.start()
+	c.wait(5000)
+	return c
+}
+
+func TestGeneratedHistoriesOfTiers(t *testing.T) {
+	const third, fourth = "-TR3000-", "-TR4000-"
+	for _, h := range []tierHabits{
+		{name: "one URL, verified when done", prefix: third, tiers: 1, verifiesWhenDone: true},
+		{name: "two URLs", prefix: third, tiers: 2},
+		{name: "two URLs, verified when done", prefix: third, tiers: 2, verifiesWhenDone: true},
+		{name: "one of two URLs fails", prefix: third, tiers: 2, fails: true},
+		{name: "URLs are added", prefix: third, tiers: 1, adds: true},
+		{name: "the URL is edited", prefix: third, tiers: 1, edits: true},
+		{name: "the old passkey is kept", prefix: third, tiers: 1, newPasskey: true},
+		{name: "version 4, two URLs", prefix: fourth, tiers: 2},
+		{name: "version 4, URLs are added", prefix: fourth, tiers: 1, adds: true},
+		{name: "version 4, the URL is edited", prefix: fourth, tiers: 1, edits: true},
+		{name: "version 4, the old passkey is kept", prefix: fourth, tiers: 1, newPasskey: true},
+	} {
+		t.Run(h.name, func(t *testing.T) {
+			t.Parallel()
+			var all outcomes
+			for seed := *historyFirst; seed < *historyFirst+uint64(*histories/10); seed++ {
+				random := rand.New(rand.NewPCG(seed, 27))
+				c := h.history(random)
+				want, got := reported(c.sent), newHistoryRig(t).play(c.sent, random.IntN(len(c.sent)))
+				all.add(want, got)
+				const wrong = "%s seed %d, %d requests: counted %v, want %v"
+				switch finished := c.left == 0 && c.down > 0; {
+				case got.exceeds(want) || got.snatches > 1:
+					t.Errorf(wrong, "HIGH", seed, len(c.sent), got, want)
+				case !h.edits && !h.newPasskey && (want.exceeds(got) || finished && got.snatches == 0):
+					t.Errorf(wrong, "LOW", seed, len(c.sent), got, want)
+				}
+			}
+			t.Logf("%-36s %v", "all", &all)
+		})
+	}
+}
