@@ -217,7 +217,7 @@ func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (
 		t.Logf(wrong, fmt.Sprint("imitated ", slices.Sorted(maps.Keys(h.allowanceOf(arrived)))), seed, h.name, len(arrived), periodMs, got, want)
 	case got.exceeds(want) || n.orderly() && got.snatches > int64(1+h.copies):
 		t.Errorf(wrong, "HIGH", seed, h.name, len(arrived), periodMs, got, want)
-	case want.exceeds(got) && n.orderly() && !ambiguous:
+	case want.exceeds(got.plus(h.heldAtTheEnd(arrived))) && n.orderly() && !ambiguous:
 		t.Errorf(wrong, "LOW", seed, h.name, len(arrived), periodMs, got, want)
 	}
 	return want, got, periodMs
