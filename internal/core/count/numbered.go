@@ -17,6 +17,9 @@ func stepOf(x *report, seq uint64) sequence.Step {
 func exactStep(x *report, a *model.Announce) sequence.Step {
 	step := stepOf(x, a.Seq)
 	step.Kind, step.Left = step.Kind|sequence.Exact, x.left
+	if x.knownToReset {
+		step.Kind |= sequence.Resets
+	}
 	if a.Corrupt > 0 {
 		step.Kind |= sequence.Wasteful
 	}

@@ -74,7 +74,7 @@ var clients = []habits{
 var furtherClients = []habits{
 	{name: "libtorrent, late starts", prefix: libtorrent, startsLate: true, announcesMoves: true, dips: true},
 	{name: "libtorrent, late starts from two addresses", prefix: libtorrent, startsLate: true, addresses: 1},
-	{name: "seq, late starts", startsLate: true, numbers: true, announcesMoves: true},
+	{name: "seq, late starts", prefix: libtorrent, startsLate: true, numbers: true, announcesMoves: true},
 }
 
 // request is an announce, and the truth about it.

@@ -116,7 +116,7 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 	previous := s.predecessor(sw, a, &earlier)
 	continues := previous != noPeer && earlier.Continues(a) && s.accepts(sw, &sw.peers[previous], a)
 	switch {
-	case s.superseded(sw, noPeer, a):
+	case s.leftBehind(sw, noPeer, a):
 		return previous
 	case continues && a.Event == model.EventStopped:
 		// These are the last totals of the old run. The new id then begins one of its own.
@@ -165,7 +165,7 @@ func (s *Shard) continueWith(sw *swarm, self int32, a *model.Announce) {
 		}
 	}
 	switch {
-	case !s.accepts(sw, &sw.peers[self], a), s.superseded(sw, self, a):
+	case !s.accepts(sw, &sw.peers[self], a), s.leftBehind(sw, self, a):
 	case s.tiered(a) && s.endsEarlierRun(sw, self, a):
 	case a.Event == model.EventStopped && a.Seq == 0 && count.IsTransmission(&a.PeerID):
 		s.stopTransmission(sw, self, a)

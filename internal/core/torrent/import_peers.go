@@ -42,7 +42,7 @@ func (s *Shard) importPeer(sw *swarm, a *model.Announce) int32 {
 		p := sw.edit(self)
 		sw.learn(&a.Terms)
 		sw.setEndpoints(p, endpoints{})
-		s.counters.begin(p, a, s.clock.NowMs)
+		s.counters.begin(p, a, s.clock.NowMs, &s.policy)
 		p.heardAtMs, p.staleMs = s.clock.NowMs, 0
 		s.join(sw, self, a, count.Summary{}, false)
 		return self

@@ -32,10 +32,10 @@ func TestWithSeqAnyOrderGivesTheSameTotal(t *testing.T) {
 		history []said
 		want    totals
 	}{
-		"the first is overtaken": {[]said{{0, 1, started, 0, 0, 0}, {0, 1, periodic, 100, 0, 0}, {0, 1, stopped, 150, 0, 0}}, totals{uploaded: 150}},
-		"the first has bytes":    {[]said{{0, 1, started, 70, 0, 0}, {0, 1, periodic, 100, 0, 0}, {0, 1, stopped, 150, 0, 0}}, totals{uploaded: 80}},
+		"the first is overtaken": {[]said{{0, 1, start, 0, 0, 0}, {0, 1, periodic, 100, 0, 0}, {0, 1, stop, 150, 0, 0}}, totals{uploaded: 150}},
+		"the first has bytes":    {[]said{{0, 1, start, 70, 0, 0}, {0, 1, periodic, 100, 0, 0}, {0, 1, stop, 150, 0, 0}}, totals{uploaded: 80}},
 		"a piece fails its check": {[]said{
-			{0, 1, started, 0, 0, 900}, {0, 1, periodic, 100, 4, 900}, {0, 1, periodic, 110, 0, 900}, {0, 1, periodic, 120, 1, 900}, {0, 1, stopped, 130, 1, 900},
+			{0, 1, start, 0, 0, 900}, {0, 1, periodic, 100, 4, 900}, {0, 1, periodic, 110, 0, 900}, {0, 1, periodic, 120, 1, 900}, {0, 1, stop, 130, 1, 900},
 		}, totals{uploaded: 130, downloaded: 4}},
 	} {
 		for range 100 {
@@ -57,9 +57,9 @@ func TestWithSeqAnyOrderGivesTheSameTotal(t *testing.T) {
 
 func TestAMissingNumberCountsHoweverManyRunsFollowIt(t *testing.T) {
 	const runs = 1000
-	history := []said{{0, 1, started, 0, 0, 0}, {0, 1, stopped, 1000, 0, 0}}
+	history := []said{{0, 1, start, 0, 0, 0}, {0, 1, stop, 1000, 0, 0}}
 	for range runs {
-		history = append(history, said{0, 1, started, 0, 0, 0}, said{0, 1, stopped, 10, 0, 0})
+		history = append(history, said{0, 1, start, 0, 0, 0}, said{0, 1, stop, 10, 0, 0})
 	}
 	sent := numbered(history...)
 	if got := newHistoryRig(t).play(slices.Concat(sent[:1], sent[2:], sent[1:9]), runs).uploaded; got != 1000+10*runs {

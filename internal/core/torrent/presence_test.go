@@ -17,20 +17,20 @@ func TestARecheckChangesWhatAPeerLacks(t *testing.T) {
 		left, seededSec, snatches int64
 	}{
 		"the file is put in place": {[]said{
-			{0, 1, started, 0, 0, 1000}, {900, 1, stopped, 0, 40, 960}, {1000, 1, started, 0, 0, 0}, {2800, 1, periodic, 0, 0, 0}, {4600, 1, periodic, 0, 0, 0},
+			{0, 1, start, 0, 0, 1000}, {900, 1, stop, 0, 40, 960}, {1000, 1, start, 0, 0, 0}, {2800, 1, periodic, 0, 0, 0}, {4600, 1, periodic, 0, 0, 0},
 		}, 0, 3600, 1},
 		"the data is lost, and fetched again": {[]said{
-			{0, 1, started, 0, 0, 0}, {900, 1, stopped, 10, 0, 0}, {1000, 1, started, 0, 0, 1000}, {2000, 1, completed, 0, 1000, 0},
+			{0, 1, start, 0, 0, 0}, {900, 1, stop, 10, 0, 0}, {1000, 1, start, 0, 0, 1000}, {2000, 1, completed, 0, 1000, 0},
 		}, 0, 900, 1},
 		"the data is lost, and not wanted": {[]said{
-			{0, 1, started, 0, 0, 0}, {900, 1, stopped, 10, 0, 0}, {1000, 1, started, 0, 0, 1000}, {1001, 1, paused, 0, 0, 1000}, {2800, 1, paused, 0, 0, 1000},
+			{0, 1, start, 0, 0, 0}, {900, 1, stop, 10, 0, 0}, {1000, 1, start, 0, 0, 1000}, {1001, 1, paused, 0, 0, 1000}, {2800, 1, paused, 0, 0, 1000},
 		}, 1000, 900, 0},
 		"the data is lost and found": {[]said{
-			{0, 1, started, 0, 0, 0}, {900, 1, stopped, 0, 0, 0}, {1000, 1, started, 0, 0, 1000}, {1100, 1, stopped, 0, 0, 1000},
-			{1200, 1, started, 0, 0, 0}, {3000, 1, periodic, 0, 0, 0},
+			{0, 1, start, 0, 0, 0}, {900, 1, stop, 0, 0, 0}, {1000, 1, start, 0, 0, 1000}, {1100, 1, stop, 0, 0, 1000},
+			{1200, 1, start, 0, 0, 0}, {3000, 1, periodic, 0, 0, 0},
 		}, 0, 2700, 0},
 		"a replay of the first start": {[]said{
-			{0, 1, started, 0, 0, 1000}, {900, 1, completed, 0, 1000, 0}, {2700, 1, periodic, 5, 1000, 0}, {2800, 1, started, 0, 0, 1000},
+			{0, 1, start, 0, 0, 1000}, {900, 1, completed, 0, 1000, 0}, {2700, 1, periodic, 5, 1000, 0}, {2800, 1, start, 0, 0, 1000},
 			{2801, 1, periodic, 5, 1000, 0},
 		}, 0, 1900, 1},
 	} {
@@ -47,7 +47,7 @@ func TestARecheckChangesWhatAPeerLacks(t *testing.T) {
 
 func TestAnIdlePeerIsHeardThoughItsDownloadedHasDipped(t *testing.T) {
 	r := newHistoryRig(t)
-	requests := requestsOf("", said{0, 1, started, 0, 0, 1000}, said{1800, 1, periodic, 0, 1020, 30}, said{1810, 1, completed, 0, 1000, 0},
+	requests := requestsOf("", said{0, 1, start, 0, 0, 1000}, said{1800, 1, periodic, 0, 1020, 30}, said{1810, 1, completed, 0, 1000, 0},
 		said{3600, 1, periodic, 0, 1000, 0}, said{5400, 1, periodic, 0, 1000, 0})
 	r.play(requests[:4], -1)
 	call(r, torrent.Unlist, model.Unlistings{{Number: 1, Member: 1}})
@@ -59,7 +59,7 @@ func TestAnIdlePeerIsHeardThoughItsDownloadedHasDipped(t *testing.T) {
 }
 
 func TestHeldBytesCountOnceTheirPeerIdlesAtThem(t *testing.T) {
-	held := []said{{0, 1, started, 0, 0, 0}, {900, 1, stopped, 100, 0, 0}, {901, 1, started, 0, 0, 0}, {1000, 1, periodic, 30, 0, 0}}
+	held := []said{{0, 1, start, 0, 0, 0}, {900, 1, stop, 100, 0, 0}, {901, 1, start, 0, 0, 0}, {1000, 1, periodic, 30, 0, 0}}
 	for name, c := range map[string]struct {
 		later []said
 		want  int64
@@ -76,21 +76,21 @@ func TestHeldBytesCountOnceTheirPeerIdlesAtThem(t *testing.T) {
 }
 
 func TestALateCopyListsNoPeerThatHasStopped(t *testing.T) {
-	start, busy, stop := said{0, 1, started, 0, 0, 1000}, said{60, 1, periodic, 0, 50, 950}, said{61, 1, stopped, 0, 50, 950}
-	idle := []said{{0, 1, started, 0, 0, 0}, {1800, 1, periodic, 0, 0, 0}, {1801, 1, stopped, 0, 0, 0}}
+	first, busy, last := said{0, 1, start, 0, 0, 1000}, said{60, 1, periodic, 0, 50, 950}, said{61, 1, stop, 0, 50, 950}
+	idle := []said{{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 0, 0, 0}, {1801, 1, stop, 0, 0, 0}}
 	for name, c := range map[string]struct {
 		before, late []said
 		listed       int
 	}{
-		"a second copy":              {[]said{start, busy, stop}, []said{{63, 1, periodic, 0, 50, 950}}, 0},
-		"a first copy":               {[]said{start, stop}, []said{{63, 1, periodic, 0, 50, 950}}, 0},
-		"an earlier announce":        {[]said{start, stop}, []said{{63, 1, periodic, 0, 20, 980}}, 0},
-		"a copy of the start":        {[]said{start, stop}, []said{{63, 1, started, 0, 0, 1000}}, 0},
+		"a second copy":              {[]said{first, busy, last}, []said{{63, 1, periodic, 0, 50, 950}}, 0},
+		"a first copy":               {[]said{first, last}, []said{{63, 1, periodic, 0, 50, 950}}, 0},
+		"an earlier announce":        {[]said{first, last}, []said{{63, 1, periodic, 0, 20, 980}}, 0},
+		"a copy of the start":        {[]said{first, last}, []said{{63, 1, start, 0, 0, 1000}}, 0},
 		"an idle seeder's":           {idle, []said{{1803, 1, periodic, 0, 0, 0}}, 0},
-		"a resume":                   {[]said{start, stop}, []said{{63, 1, started, 0, 0, 950}}, 1},
-		"an idle seeder's resume":    {idle, []said{{1803, 1, started, 0, 0, 0}}, 1},
+		"a resume":                   {[]said{first, last}, []said{{63, 1, start, 0, 0, 950}}, 1},
+		"an idle seeder's resume":    {idle, []said{{1803, 1, start, 0, 0, 0}}, 1},
 		"the start was before it":    {idle, []said{{3600, 1, periodic, 0, 0, 0}}, 1},
-		"a copy after a second stop": {idle, []said{{1900, 1, started, 0, 0, 0}, {1950, 1, stopped, 0, 0, 0}, {1952, 1, periodic, 0, 0, 0}}, 0},
+		"a copy after a second stop": {idle, []said{{1900, 1, start, 0, 0, 0}, {1950, 1, stop, 0, 0, 0}, {1952, 1, periodic, 0, 0, 0}}, 0},
 	} {
 		r := newHistoryRig(t)
 		r.play(requestsOf("", c.before...), -1)

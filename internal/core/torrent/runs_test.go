@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	periodic, started, completed, stopped, paused = model.EventNone, model.EventStarted, model.EventCompleted, model.EventStopped, model.EventPaused
+	periodic, start, completed, stop, paused = model.EventNone, model.EventStarted, model.EventCompleted, model.EventStopped, model.EventPaused
 
 	libtorrent, transmission = "-LT2080-", "-TR3000-"
 )
@@ -49,56 +49,56 @@ func TestRunsOfStockClients(t *testing.T) {
 		want    totals
 	}{
 		"a seeder's start is late": {libtorrent, []said{
-			{0, 1, started, 0, 0, 0}, {900, 1, stopped, 100, 0, 0}, {2700, 1, started, 300, 0, 0}, {4500, 1, periodic, 400, 0, 0},
+			{0, 1, start, 0, 0, 0}, {900, 1, stop, 100, 0, 0}, {2700, 1, start, 300, 0, 0}, {4500, 1, periodic, 400, 0, 0},
 		}, totals{uploaded: 500}},
 		"a late start with less is the last announce": {libtorrent, []said{
-			{0, 1, started, 0, 0, 0}, {900, 1, stopped, 100, 0, 0}, {2700, 1, started, 30, 0, 0},
+			{0, 1, start, 0, 0, 0}, {900, 1, stop, 100, 0, 0}, {2700, 1, start, 30, 0, 0},
 		}, totals{uploaded: 130}},
 		"a refused start is soon sent again": {libtorrent, []said{
-			{0, 1, started, 0, 0, 0}, {900, 1, stopped, 100, 0, 0}, {920, 1, started, 30, 0, 0}, {2700, 1, stopped, 400, 0, 0},
+			{0, 1, start, 0, 0, 0}, {900, 1, stop, 100, 0, 0}, {920, 1, start, 30, 0, 0}, {2700, 1, stop, 400, 0, 0},
 		}, totals{uploaded: 500}},
 		"a leecher's start is late": {libtorrent, []said{
-			{0, 1, started, 0, 0, 1000}, {900, 1, stopped, 0, 550, 450}, {2700, 1, started, 0, 350, 100}, {3000, 1, completed, 0, 450, 0},
+			{0, 1, start, 0, 0, 1000}, {900, 1, stop, 0, 550, 450}, {2700, 1, start, 0, 350, 100}, {3000, 1, completed, 0, 450, 0},
 		}, totals{downloaded: 1000, snatches: 1}},
 		"a late start has downloaded just as much again": {libtorrent, []said{
-			{0, 1, started, 0, 0, 1000}, {900, 1, stopped, 0, 500, 500}, {2700, 1, started, 0, 500, 0},
+			{0, 1, start, 0, 0, 1000}, {900, 1, stop, 0, 500, 500}, {2700, 1, start, 0, 500, 0},
 		}, totals{downloaded: 1000, snatches: 1}},
 		"a leecher's stopped is refused and its start is late": {libtorrent, []said{
-			{0, 1, started, 0, 0, 1000}, {900, 1, periodic, 0, 550, 450}, {2700, 1, started, 0, 350, 100}, {3000, 1, completed, 0, 450, 0},
+			{0, 1, start, 0, 0, 1000}, {900, 1, periodic, 0, 550, 450}, {2700, 1, start, 0, 350, 100}, {3000, 1, completed, 0, 450, 0},
 		}, totals{downloaded: 1000, snatches: 1}},
 		"the URL is edited after a resume": {libtorrent, []said{
-			{0, 1, started, 0, 0, 0}, {500, 1, periodic, 50, 0, 0}, {900, 1, stopped, 100, 0, 0}, {1000, 1, started, 0, 0, 0},
-			{2000, 1, started, 300, 0, 0}, {3800, 1, periodic, 400, 0, 0},
+			{0, 1, start, 0, 0, 0}, {500, 1, periodic, 50, 0, 0}, {900, 1, stop, 100, 0, 0}, {1000, 1, start, 0, 0, 0},
+			{2000, 1, start, 300, 0, 0}, {3800, 1, periodic, 400, 0, 0},
 		}, totals{uploaded: 500}},
 		"a second tier's stopped is sent again on resuming": {transmission, []said{
-			{0, 1, started, 0, 0, 0}, {900, 1, stopped, 100, 0, 0}, {905, 2, started, 0, 0, 0}, {905, 2, stopped, 100, 0, 0},
-			{906, 2, started, 0, 0, 0}, {2700, 2, periodic, 30, 0, 0}, {2750, 2, periodic, 31, 0, 0},
+			{0, 1, start, 0, 0, 0}, {900, 1, stop, 100, 0, 0}, {905, 2, start, 0, 0, 0}, {905, 2, stop, 100, 0, 0},
+			{906, 2, start, 0, 0, 0}, {2700, 2, periodic, 30, 0, 0}, {2750, 2, periodic, 31, 0, 0},
 		}, totals{uploaded: 131}},
 		"it is sent again with the next run's bytes": {transmission, []said{
-			{0, 1, started, 0, 0, 0}, {0, 1, started, 0, 0, 0}, {900, 1, stopped, 100, 0, 0}, {905, 2, started, 0, 0, 0},
-			{1230, 2, stopped, 110, 0, 0}, {2000, 2, stopped, 150, 0, 0},
+			{0, 1, start, 0, 0, 0}, {0, 1, start, 0, 0, 0}, {900, 1, stop, 100, 0, 0}, {905, 2, start, 0, 0, 0},
+			{1230, 2, stop, 110, 0, 0}, {2000, 2, stop, 150, 0, 0},
 		}, totals{uploaded: 250}},
 		"one URL, and the same upload twice": {transmission, []said{
-			{0, 1, started, 0, 0, 0}, {900, 1, stopped, 100, 0, 0}, {905, 2, started, 0, 0, 0}, {960, 2, stopped, 100, 0, 0},
+			{0, 1, start, 0, 0, 0}, {900, 1, stop, 100, 0, 0}, {905, 2, start, 0, 0, 0}, {960, 2, stop, 100, 0, 0},
 		}, totals{uploaded: 200}},
 		"a start was copied, so the next stopped waits for the start after it": {transmission, []said{
-			{0, 1, started, 0, 0, 0}, {0, 1, started, 0, 0, 0}, {900, 1, stopped, 100, 0, 0}, {905, 2, started, 0, 0, 0},
-			{1230, 2, stopped, 110, 0, 0}, {2000, 3, started, 0, 0, 0},
+			{0, 1, start, 0, 0, 0}, {0, 1, start, 0, 0, 0}, {900, 1, stop, 100, 0, 0}, {905, 2, start, 0, 0, 0},
+			{1230, 2, stop, 110, 0, 0}, {2000, 3, start, 0, 0, 0},
 		}, totals{uploaded: 210}},
 		"a URL is added": {transmission, []said{
-			{0, 1, started, 0, 0, 0}, {1800, 1, periodic, 60, 0, 0}, {2500, 1, started, 0, 0, 0}, {3600, 1, periodic, 90, 0, 0},
-			{4300, 1, periodic, 40, 0, 0}, {5400, 1, periodic, 140, 0, 0}, {6000, 1, stopped, 90, 0, 0}, {6000, 1, stopped, 160, 0, 0},
+			{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 60, 0, 0}, {2500, 1, start, 0, 0, 0}, {3600, 1, periodic, 90, 0, 0},
+			{4300, 1, periodic, 40, 0, 0}, {5400, 1, periodic, 140, 0, 0}, {6000, 1, stop, 90, 0, 0}, {6000, 1, stop, 160, 0, 0},
 		}, totals{uploaded: 160}},
 		"a URL is added while the first is down": {transmission, []said{
-			{0, 1, started, 0, 0, 0}, {1800, 1, periodic, 60, 0, 0}, {4000, 1, started, 0, 0, 0}, {5800, 1, periodic, 10, 0, 0},
-			{7000, 1, periodic, 95, 0, 0}, {7600, 1, periodic, 20, 0, 0}, {9000, 1, stopped, 100, 0, 0}, {9000, 1, stopped, 30, 0, 0},
+			{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 60, 0, 0}, {4000, 1, start, 0, 0, 0}, {5800, 1, periodic, 10, 0, 0},
+			{7000, 1, periodic, 95, 0, 0}, {7600, 1, periodic, 20, 0, 0}, {9000, 1, stop, 100, 0, 0}, {9000, 1, stop, 30, 0, 0},
 		}, totals{uploaded: 100}},
 		"the only URL is edited": {transmission, []said{
-			{0, 1, started, 0, 0, 0}, {1800, 1, periodic, 60, 0, 0}, {2500, 1, started, 0, 0, 0}, {4300, 1, periodic, 40, 0, 0},
-			{6100, 1, periodic, 70, 0, 0}, {7900, 1, periodic, 200, 0, 0}, {8000, 1, stopped, 210, 0, 0},
+			{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 60, 0, 0}, {2500, 1, start, 0, 0, 0}, {4300, 1, periodic, 40, 0, 0},
+			{6100, 1, periodic, 70, 0, 0}, {7900, 1, periodic, 200, 0, 0}, {8000, 1, stop, 210, 0, 0},
 		}, totals{uploaded: 270}},
 		"completed leaves under the next id": {transmission, []said{
-			{0, 1, started, 0, 0, 1000}, {900, 2, completed, 7, 1000, 0}, {901, 2, stopped, 7, 1000, 0}, {902, 2, started, 0, 0, 0},
+			{0, 1, start, 0, 0, 1000}, {900, 2, completed, 7, 1000, 0}, {901, 2, stop, 7, 1000, 0}, {902, 2, start, 0, 0, 0},
 			{2700, 2, periodic, 20, 0, 0}, {2800, 2, completed, 7, 1000, 0},
 		}, totals{27, 1000, 1}},
 	} {
@@ -115,18 +115,18 @@ func TestAResumeThatOnlyALostClusterHeard(t *testing.T) {
 		newKey          bool
 		want            totals
 	}{
-		"a seeder":        {later: []said{{9000, 1, periodic, 20, 0, 0}, {10800, 1, stopped, 920, 0, 0}}, want: totals{uploaded: 920}},
-		"under a new key": {later: []said{{9000, 1, periodic, 20, 0, 0}, {10800, 1, stopped, 920, 0, 0}}, newKey: true, want: totals{uploaded: 920}},
+		"a seeder":        {later: []said{{9000, 1, periodic, 20, 0, 0}, {10800, 1, stop, 920, 0, 0}}, want: totals{uploaded: 920}},
+		"under a new key": {later: []said{{9000, 1, periodic, 20, 0, 0}, {10800, 1, stop, 920, 0, 0}}, newKey: true, want: totals{uploaded: 920}},
 		"idle at first":   {later: []said{{9000, 1, periodic, 0, 0, 0}, {10800, 1, periodic, 920, 0, 0}}, want: totals{uploaded: 920}},
 		"within a grace":  {later: []said{{1900, 1, periodic, 20, 0, 0}, {3700, 1, periodic, 920, 0, 0}}, want: totals{uploaded: 920}},
 		"with no resume":  {later: []said{{9000, 1, periodic, 1020, 0, 0}, {9900, 1, periodic, 500, 0, 0}}, want: totals{uploaded: 20}},
 		"a leecher": {
-			backedUp: []said{{0, 1, started, 0, 0, 1000}, {1800, 1, periodic, 0, 400, 600}},
+			backedUp: []said{{0, 1, start, 0, 0, 1000}, {1800, 1, periodic, 0, 400, 600}},
 			later:    []said{{9000, 1, periodic, 0, 300, 250}, {9900, 1, completed, 0, 550, 0}}, want: totals{downloaded: 550, snatches: 1},
 		},
 	} {
 		if c.backedUp == nil {
-			c.backedUp = []said{{0, 1, started, 0, 0, 0}, {1800, 1, periodic, 1000, 0, 0}}
+			c.backedUp = []said{{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 1000, 0, 0}}
 		}
 		r, later := newHistoryRig(t), requestsOf("", c.later...)
 		r.play(requestsOf("", c.backedUp...), -1)
@@ -145,8 +145,8 @@ func TestAResumeThatOnlyALostClusterHeard(t *testing.T) {
 func TestASilentTransmissionKeepsItsLastBytes(t *testing.T) {
 	const daySec = 86_400
 	for name, history := range map[string][]said{
-		"it stops under its next id": {{0, 1, started, 0, 0, 0}, {daySec, 2, stopped, 30, 0, 0}},
-		"it repeats its stopped":     {{0, 1, started, 0, 0, 0}, {900, 1, stopped, 25, 0, 0}, {daySec, 2, stopped, 30, 0, 0}},
+		"it stops under its next id": {{0, 1, start, 0, 0, 0}, {daySec, 2, stop, 30, 0, 0}},
+		"it repeats its stopped":     {{0, 1, start, 0, 0, 0}, {900, 1, stop, 25, 0, 0}, {daySec, 2, stop, 30, 0, 0}},
 	} {
 		if got := newHistoryRig(t).play(requestsOf(transmission, history...), len(history)-1).uploaded; got != 30 {
 			t.Errorf("%s: counted %d of 30", name, got)

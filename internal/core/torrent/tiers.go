@@ -33,19 +33,19 @@ func (s *Shard) carriedBy(p *peer) count.Carried {
 	return r.Carried()
 }
 
-// superseded reports whether a comes from a tier with a replaced passkey, and its client has begun a run
+// leftBehind reports whether a comes from a tier with a replaced passkey, and its client has begun a run
 // without that tier. self is the record of a's peer id, or noPeer.
-func (s *Shard) superseded(sw *swarm, self int32, a *model.Announce) (superseded bool) {
+func (s *Shard) leftBehind(sw *swarm, self int32, a *model.Announce) (leftBehind bool) {
 	if !a.OldPasskey || !s.tiered(a) {
 		return false
 	}
 	var r count.Record
 	if self != noPeer {
 		s.counters.read(&sw.peers[self], &r)
-		superseded = r.Supersedes()
+		leftBehind = r.Supersedes()
 	}
-	s.namesakes(sw, a, &r, func(int32) { superseded = superseded || r.Supersedes() })
-	return superseded
+	s.namesakes(sw, a, &r, func(int32) { leftBehind = leftBehind || r.Supersedes() })
+	return leftBehind
 }
 
 // endsEarlierRun applies a further tier's announce to the run before, if a's peer id has not begun one of its own.

@@ -34,8 +34,8 @@ func (t *Tally) turnTo(s *Step) {
 	case s.Uploaded < t.Uploaded:
 		opens = s.Kind&MayStart != 0 || t.Stopped || !adjacent
 	case t.Stopped:
-		// A client that keeps its totals resumes with those of its stopped.
-		opens = downFell || started && adjacent && (s.Uploaded > t.Uploaded || s.Left < t.Left && wanted < t.Wanted)
+		// A started can come late, with the new run's bytes.
+		opens = downFell || started && adjacent && (s.Kind&Resets != 0 && s.Uploaded > t.Uploaded || t.Downloaded > 0 && wanted <= t.Wanted-t.Downloaded/2)
 	case downFell && s.Uploaded == 0 && (started || s.Kind&MayStart != 0 && s.Downloaded == 0):
 		opens = true
 	case downFell && !adjacent && s.Downloaded > 0 && s.Left < t.Left && s.Kind&Wasteful == 0:

@@ -28,10 +28,12 @@ const (
 	Exact Kind = 1 << 5
 	// Wasteful marks an Exact step of a run in which pieces have failed their check.
 	Wasteful Kind = 1 << 4
+	// Resets marks an Exact step of a client that is known to resume from zero.
+	Resets Kind = 1 << 3
 )
 
 func (k Kind) is(event model.Event) bool {
-	return k&^(MayStart|MayBeOnDisk|Exact|Wasteful) == Kind(event)
+	return k&^(MayStart|MayBeOnDisk|Exact|Wasteful|Resets) == Kind(event)
 }
 
 // Step stands for the announces numbered First to Last, of which only the last
