@@ -12,8 +12,12 @@ func TestSeedingTimeIsTheTimeInWhichAnyOfAMembersClientsSeeds(t *testing.T) {
 	const clients, steps = 4, 60
 	for seed := range uint64(200) {
 		r, random := newRig(t, usualIntervalMs), rand.New(rand.NewPCG(seed, 0))
-		seeded, seedsSinceSec := map[int64]bool{}, map[int]int64{}
+		seeded, seedsSinceSec, hasStopped := map[int64]bool{}, map[int]int64{}, map[int]bool{}
 		send := func(client int, event model.Event, left int64, refused bool) {
+			if hasStopped[client] && event == model.EventNone {
+				event = model.EventStarted // or it would be a late copy
+			}
+			hasStopped[client] = event == model.EventStopped
 			a, nowSec := saying(peerOf(1, client), event, 0, 0, left), r.nowMs/1000
 			a.CountOnly = refused
 			r.mustAnnounce(&a)
