@@ -352,7 +352,7 @@ func (c *counter) startsLate(x *report) bool {
 	switch {
 	case x.event != model.EventStarted || c.marks == amounts{}:
 		return false
-	case c.lacksLess(x) && x.left < c.left && !c.is(onDisk):
+	case c.lacksLess(x) && x.left < c.left && !c.is(onDisk) && (c.is(stopped) || x.down < c.marks.down):
 		return true
 	case !c.is(stopped) || x.amounts == c.marks:
 		return false

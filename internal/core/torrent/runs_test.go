@@ -89,6 +89,10 @@ func TestRunsOfStockClients(t *testing.T) {
 			{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 60, 0, 0}, {2500, 1, start, 0, 0, 0}, {3600, 1, periodic, 90, 0, 0},
 			{4300, 1, periodic, 40, 0, 0}, {5400, 1, periodic, 140, 0, 0}, {6000, 1, stop, 90, 0, 0}, {6000, 1, stop, 160, 0, 0},
 		}, totals{uploaded: 160}},
+		"a URL is added to a leecher, whose left is ahead of its downloaded": {transmission, []said{
+			{0, 1, start, 0, 0, 1000}, {1800, 1, periodic, 0, 480, 515}, {2400, 1, start, 0, 0, 515}, {3600, 1, periodic, 0, 590, 394},
+			{4200, 1, periodic, 0, 190, 320}, {6000, 1, completed, 0, 520, 0}, {6000, 1, completed, 0, 1000, 0},
+		}, totals{0, 1000, 1}},
 		"a URL is added while the first is down": {transmission, []said{
 			{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 60, 0, 0}, {4000, 1, start, 0, 0, 0}, {5800, 1, periodic, 10, 0, 0},
 			{7000, 1, periodic, 95, 0, 0}, {7600, 1, periodic, 20, 0, 0}, {9000, 1, stop, 100, 0, 0}, {9000, 1, stop, 30, 0, 0},

@@ -114,10 +114,15 @@ func (c *tieredClient) wait(ms int64) {
 func (c *tieredClient) announce(k *urlTier) {
 	event, reached := k.queue[0], c.nowMs >= k.downUntilMs
 	k.queue = k.queue[1:]
+	// Its left is less by the blocks of unfinished pieces, which downloaded lacks.
+	left := c.left
+	if c.running && c.nowMs > c.servesAtMs && left > 1<<20 {
+		left -= c.random.Int64N(1 << 20)
+	}
 	if reached {
 		c.sent = append(c.sent, request{atMs: c.nowMs, up: c.up, down: c.down, Announce: model.Announce{
 			Member: 1, InfoHash: hashOf(1), PeerID: c.id, Key: 1, Addr: netip.MustParseAddrPort("198.50.0.1:51413"), Event: event,
-			Uploaded: k.up, Downloaded: k.down, Left: c.left, Terms: terms, CountOnly: k.hasOldPasskey, OldPasskey: k.hasOldPasskey,
+			Uploaded: k.up, Downloaded: k.down, Left: left, Terms: terms, CountOnly: k.hasOldPasskey, OldPasskey: k.hasOldPasskey,
 		}})
 	}
 	if !reached || k.hasOldPasskey {
