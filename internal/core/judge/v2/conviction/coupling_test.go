@@ -164,3 +164,40 @@ func TestPardonsRevocationsAndLostResultsKeepTheRiskWithinAlpha(t *testing.T) {
 		t.Error("that is more than α")
 	}
 }
+
+// call has the dial of an open trial fail. A neighbour takes the request and wins, and the trial's slot stays vacant.
+func (g *game) call(i int) {
+	if s := &g.swarms[i]; s.open != nil {
+		s.open.Dialled = false
+		g.closed, s.open = append(g.closed, result{Trial: *s.open, swarm: i}), nil
+	}
+}
+
+// A risk within α shows little, since it is far from the bound. This holds each game to its own martingale.
+func TestNoUpsetAndNoNeighbourTakesTheEValuePastTheMartingale(t *testing.T) {
+	const games = 400
+	high := 0
+	for seed := range uint64(games) {
+		g := &game{member: newMember(seed), heads: 0.4 + 0.1*float64(seed%6)}
+		g.hosts, g.policy.Members = 3+seed%40, 1<<60
+		highest := 0.0
+		for range 400 {
+			g.step()
+			if g.random.IntN(10) == 0 {
+				g.call(g.random.IntN(len(g.swarms)))
+			}
+			if len(g.closed) > 0 && !g.closed[0].won && g.random.IntN(60) == 0 {
+				g.upset()
+			}
+			if highest = max(highest, g.LogEValue()); g.LogEValue() > g.logBound()+0.01 {
+				t.Fatalf("seed %d: the log e-value is %v, and its bound %v", seed, g.LogEValue(), g.logBound())
+			}
+		}
+		if highest > math.Log(100) {
+			high++
+		}
+	}
+	if high < games/10 {
+		t.Errorf("only %d games reach a high e-value", high)
+	}
+}
