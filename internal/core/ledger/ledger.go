@@ -14,6 +14,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 // PageRowsMax is the most rows that one query returns. Queries and commands take
@@ -51,6 +52,8 @@ type state struct {
 	// decided and balanced fence staff's decisions and imported balances.
 	decided, balanced fsm.Fence
 	passkeyUse        passkeyUseTable
+	// served knows, from level 3, the outages during which held bytes could expire.
+	served window.Clock
 }
 
 // New returns an empty member shard of a cluster founded with the given policy.
@@ -129,6 +132,7 @@ func (s *state) Code(c *codec.Coder) {
 	if c.AtLevel(3) {
 		s.decided.Code(c)
 		s.balanced.Code(c)
+		s.served.Code(c)
 	}
 }
 
@@ -163,6 +167,9 @@ var SetPolicy = fsm.Command(2, func(s *Shard, at fsm.Stamp, policy *model.Policy
 		if !s.policy().Revokes(id) {
 			s.sweep = sweep{voiding: append(s.sweep.voiding, id)}
 		}
+	}
+	if policy.Has(model.Level3) && (s.policy().HeldExpiryMs == 0 || s.served.NowMs == 0) {
+		s.served.NowMs = at.AtMs // no regular housekeeping has told served time from an outage
 	}
 	switches := policy.FeatureLevel() > s.policy().FeatureLevel()
 	s.policies = append(s.policies, *policy)

@@ -262,6 +262,25 @@ func checkHeldBytesExpireOnlyByPolicy(t *testing.T, f *fixture) {
 	f.checkHistory()
 }
 
+func TestHeldBytesDoNotExpireDuringAnOutage(t *testing.T) {
+	const expiryMs = 60_000
+	f := startWith(t, model.DefaultPolicy(windowMs, windowMs))
+	f.revise(func(p *model.Policy) { p.HeldExpiryMs = expiryMs })
+	f.claim(1, 100*mebibyte, 0)
+	serve := func(ms int64) int64 {
+		for endMs := f.NowMs + ms; f.NowMs < endMs; f.NowMs += 1000 {
+			f.tend()
+		}
+		return call(f, GetMember, 1).Forfeited
+	}
+	serve(expiryMs / 2)
+	f.NowMs += model.DayMs
+	if early, late := serve(expiryMs/3), serve(expiryMs/3); early != 0 || late != 100*mebibyte {
+		t.Errorf("%d bytes are forfeited too early, and %d in the end", early, late)
+	}
+	f.checkHistory()
+}
+
 func TestReplayFindsAnAlteredOrMissingStep(t *testing.T) {
 	atEachLevel(t, checkReplayFindsAnAlteredOrMissingStep)
 }

@@ -139,9 +139,36 @@ var housekeep = fsm.Command(5, func(s *Shard, at fsm.Stamp, r *round) (moreToDo,
 		}
 	}
 	s.trimFeed()
+	s.noteServed(at.AtMs)
 	s.sweepSome(at.AtMs)
 	return moreToDo(s.busy()), nil
 })
+
+// outageMsMin is chosen: housekeeping comes at least every second while held bytes can expire.
+const outageMsMin = 5000
+
+// noteServed takes a long gap between two rounds of housekeeping for an outage.
+func (s *Shard) noteServed(atMs int64) {
+	policy := s.policy()
+	if !policy.Has(model.Level3) || policy.HeldExpiryMs == 0 {
+		return
+	}
+	if s.served.NowMs != 0 && atMs-s.served.NowMs > outageMsMin {
+		s.served.Skip(atMs)
+	}
+	s.served.NowMs = atMs
+	s.served.Forget(s.served.Ago(policy.HeldExpiryMs))
+}
+
+// expires reports whether a member has bytes to forfeit. From level 3 all of those must
+// have been held for long enough while the shard served.
+func (s *Shard) expires(account *Account, atMs int64) bool {
+	policy := s.policy()
+	if expiresAtMs := account.ExpiresAtMs(policy); expiresAtMs == 0 || expiresAtMs > atMs {
+		return false
+	}
+	return !policy.Has(model.Level3) || account.LatestHeldBy(atMs-policy.HeldExpiryMs) <= s.served.Ago(policy.HeldExpiryMs)
+}
 
 func (s *Shard) sweepSome(atMs int64) {
 	rows := s.accounts.rows
@@ -155,7 +182,7 @@ func (s *Shard) sweepSome(atMs int64) {
 		for _, id := range s.sweep.voiding {
 			changed = s.take(&account, &Step{Kind: StepVoid, AtMs: atMs, Host: id}) || changed
 		}
-		if expiresAtMs := account.ExpiresAtMs(s.policy()); expiresAtMs != 0 && expiresAtMs <= atMs {
+		if s.expires(&account, atMs) {
 			changed = s.take(&account, &Step{Kind: StepExpiry, AtMs: atMs}) || changed
 		}
 		if changed {

@@ -103,11 +103,19 @@ func (g *Graph) Deliver(window model.Period, nowMs int64) *evidence.Storm {
 	case g.delivered || window.ToMs < g.record.StartMs:
 		return nil
 	case g.traffic.quietMs == 0 || window.ToMs < g.record.StartMs+g.traffic.quietMs+g.intervalMs:
-		return &evidence.Storm{StartMs: g.record.StartMs}
+		return g.Pending()
 	}
 	record := g.wholeRecord()
 	g.delivered, g.progress.pages, g.progress.len = true, nil, 0
 	return record
+}
+
+// Pending returns what tells a window that the record is still to come, or nil if it is not.
+func (g *Graph) Pending() *evidence.Storm {
+	if g.delivered {
+		return nil
+	}
+	return &evidence.Storm{StartMs: g.record.StartMs}
 }
 
 func (g *Graph) wholeRecord() *evidence.Storm {

@@ -86,6 +86,9 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 		in.AllPriors, in.Audited = priors, s.audited()
 		if sw.storm != nil {
 			in.Storm = sw.storm.Deliver(period, s.clock.NowMs)
+			if in.Storm == nil && s.policy.Has(model.Level3) {
+				in.Storm = sw.storm.Pending() // a claim just before the storm would be paid from its first downloads
+			}
 		}
 		if witnessed := sw.buffer.Seal(in); witnessed {
 			s.traffic.witnessedWindows++

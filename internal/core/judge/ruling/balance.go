@@ -130,6 +130,16 @@ func (b *Balance) LatestWindowHeldBy(atMs int64) (latestMs int64) {
 	return latestMs
 }
 
+// LatestHeldBy returns when the last of the bytes that Expire would take for held by atMs were judged.
+func (b *Balance) LatestHeldBy(atMs int64) (latestMs int64) {
+	for _, a := range b.ages {
+		if a.ToMs <= atMs {
+			latestMs = max(latestMs, a.ToMs)
+		}
+	}
+	return latestMs
+}
+
 // HeldSinceMs returns when the oldest held bytes were judged, and false if there are none.
 func (b *Balance) HeldSinceMs() (int64, bool) {
 	if len(b.ages) == 0 {

@@ -77,7 +77,8 @@ func (b *backing) grant(f *evidence.Finding, pending int64) grant {
 
 // add books a grant. It returns how many of the released bytes the allowance had
 // already paid for, which must not be paid again.
-func (b *backing) add(f *evidence.Finding, g *grant) (repaid int64) {
+func (b *backing) add(f *evidence.Finding, g *grant, policy *model.Policy) (repaid int64) {
+	earlier := b.unbacked - g.released
 	b.judged += g.claimed
 	b.unbacked += g.claimed - g.backed - g.released
 	b.overCap, b.overSpeed = b.overCap+g.overCap, b.overSpeed+g.overSpeed
@@ -88,6 +89,10 @@ func (b *backing) add(f *evidence.Finding, g *grant) (repaid int64) {
 	}
 	b.bound()
 	repaid = within(b.advanced-b.payable(), g.released)
+	if policy.Has(model.Level3) {
+		// This finding's own claim may be excused too, and nothing was advanced for that yet.
+		repaid = max(repaid, within(b.advanced-earlier, g.released))
+	}
 	b.advanced -= repaid
 	return repaid
 }

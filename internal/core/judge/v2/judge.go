@@ -71,7 +71,7 @@ func (r *Record) back(f *evidence.Finding, policy *model.Policy) grant {
 	r.speed.limit(f, &g, policy)
 	r.freeCopies.limit(f, &g)
 	innocentBefore, unheldBefore := r.backing.innocent(), r.unheldBytes()
-	repaid := r.backing.add(f, &g)
+	repaid := r.backing.add(f, &g, policy)
 	switch f.Hold {
 	case evidence.HoldStorm: // which befalls everyone in the storm
 	case evidence.HoldUnproved, evidence.HoldUnverified: // which nobody has without audits

@@ -132,3 +132,12 @@ func TestReleasesDoNotPutOffTheExpiryOfOtherBytes(t *testing.T) {
 		t.Errorf("the balance is %+v", m.Balance)
 	}
 }
+
+func TestAReleaseBesideANewExcusedClaimIsNotLost(t *testing.T) {
+	m := newMember(t)
+	m.claim(backed(20 * giB))
+	m.claim(toSilentLeecher(giB))
+	m.claim(evidence.Finding{Claimed: giB, Released: giB, Releases: []evidence.Release{{AgeMs: windowMs, Bytes: giB, Weighted: giB}}})
+	m.claim(evidence.Finding{Released: giB, Excused: -giB, Releases: []evidence.Release{{AgeMs: windowMs, Bytes: giB, Weighted: giB}}})
+	m.wantAwarded(22 * giB)
+}

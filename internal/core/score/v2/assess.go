@@ -64,7 +64,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 	}
 	suspected, refuted := float64(a.sources.suspected*gap.Received), float64(a.sources.refuted*gap.Received)
 	a.backing = float64(max(0, 1+a.sources.charged-a.sources.suspected-a.sources.refuted) * gap.Received)
-	a.Unlikely = float64(a.sources.charged * gap.Received)
+	a.Level3, a.Unlikely = s.level3, float64(a.sources.charged*gap.Received)
 	gap.Bytes, gap.Received, gap.Excuse = gap.Bytes+suspected+refuted, max(0, gap.Received-suspected-refuted), gap.Excuse+suspected
 	a.Gap, a.Age, a.short, a.suspected = &gap, age, max(0, p.pooled()-gap.Received), suspected
 
@@ -261,7 +261,7 @@ func (e *entry) excuse(share payment.Share, a *assessment) {
 	if a.storm.solved() {
 		innocent = 0
 	}
-	if e.unknown {
+	if e.unknown || e.unrecorded {
 		innocent = 1
 	}
 	explained := max(0, unpaid-undrawn) + min(unpaid, exact.Amount(innocent*float64(undrawn)))

@@ -3,6 +3,7 @@ package v2
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
@@ -49,6 +50,7 @@ type upload struct {
 	// ended is set if a claim came with an event, and so may cover the whole run.
 	ended      bool
 	impossible bool
+	unrecorded bool
 }
 
 // enterEvents enters the window's downloads, reports and uploads.
@@ -216,6 +218,7 @@ func (s *scorer) sumUploads() []upload {
 		u.FromMs, u.ToMs = min(u.FromMs, claim.FromMs-graceMs), max(u.ToMs, claim.ToMs+graceMs)
 		u.activeMs = model.Add(u.activeMs, max(0, claim.LengthMs()))
 		u.ended = u.ended || claim.Stopped || claim.LeftBefore > 0 && claim.LeftAfter == 0
+		u.unrecorded = u.unrecorded || s.spansOutage(claim)
 		// Clients get left wrong, and a faker can announce any, so level 3 does not ask.
 		pieceless := !s.level3 && claim.LeftBefore == s.size && claim.LeftAfter == s.size && claim.Downloaded == 0
 		if (uplink.Upload{Bytes: float64(claim.Uploaded), Ms: float64(claim.LengthMs() + graceMs)}).Impossible() {
@@ -227,6 +230,14 @@ func (s *scorer) sumUploads() []upload {
 		f.ReportsMissing = f.ReportsMissing || s.in.LacksReports(claim.Period)
 	}
 	return uploads
+}
+
+// spansOutage reports whether a leecher can have come and gone unrecorded during a claim: in an
+// outage, in the time that a restore lost, or before the site moved in.
+func (s *scorer) spansOutage(claim *evidence.Claim) bool {
+	return slices.ContainsFunc(s.in.Outages, func(outage model.Period) bool {
+		return outage.LengthMs() >= s.in.Policy.IntervalMs && outage.OverlapMs(claim.Period) > 0
+	})
 }
 
 func (s *scorer) addUpload(b *windowEvents, a *account, u *upload, f *evidence.Finding) {
@@ -254,7 +265,7 @@ func (s *scorer) addUpload(b *windowEvents, a *account, u *upload, f *evidence.F
 	}
 	if s.level3 {
 		prior, _ := s.prior(a.Member)
-		a.firstMs = cmp.Or(a.firstMs, s.in.Window.FromMs)
+		a.firstMs, a.unrecorded = cmp.Or(a.firstMs, s.in.Window.FromMs), a.unrecorded || u.unrecorded
 		a.hold(heldClaim{s.in.Window.FromMs, f.Claimed, f.Weighted, prior.ForgivenMs})
 	}
 	a.claimed, a.weighted, a.activeMs = model.Add(a.claimed, f.Claimed), model.Add(a.weighted, f.Weighted), model.Add(a.activeMs, u.activeMs)

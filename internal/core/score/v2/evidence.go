@@ -37,6 +37,11 @@ func (s *scorer) updateBeliefs(a *assessment) {
 		for level, value := range update {
 			update[level] = min(value, exact.Fix(value.Float()*share))
 		}
+		if e.unrecorded && !e.overbooked {
+			for level, value := range update {
+				update[level] = min(value, 0) // its bytes wait, and say nothing against it
+			}
+		}
 		change := update.Minus(e.sent)
 		if max(slices.Max(change[:]), -slices.Min(change[:])) > slight && !e.pardoned() {
 			e.finding.BeliefUpdate.Revised, e.sent = e.finding.BeliefUpdate.Revised.Plus(change), update
@@ -123,7 +128,7 @@ func linkPartners(a *assessment) {
 	}
 	groups := map[bool][]*entry{}
 	for i := range a.entries {
-		if levels := &a.Results[i].Posterior; levels[belief.Honest] < blamedBelow {
+		if levels := &a.Results[i].Posterior; levels[belief.Honest] < blamedBelow && !a.entries[i].unrecorded {
 			faker := levels[belief.Faker] > 0.5
 			groups[faker] = append(groups[faker], &a.entries[i])
 		}

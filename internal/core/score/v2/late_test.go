@@ -165,3 +165,20 @@ func TestTheSwitchToLevel3LosesAndAddsNoBacking(t *testing.T) {
 		t.Errorf("%.0f copies are backed across the switch, and %.0f without it", switched, unswitched)
 	}
 }
+
+func TestAClaimAcrossAnOutageIsHeldAndBlamesNobody(t *testing.T) {
+	for outageMs, blamed := range map[int64]bool{windowMs / 10: true, 11 * windowMs: false} {
+		h := &history{size: 1 << 30, claims: []evidence.Claim{{Member: 1, Period: during(0, 12), Uploaded: 1 << 30, UpPercent: 100}}}
+		var explained int64
+		var against bool
+		findings := h.follow(t, 80, func(_ int64, in *evidence.Inputs) {
+			in.Outages = []model.Period{{FromMs: firstMs + 1, ToMs: firstMs + 1 + outageMs}}
+		})
+		for _, f := range findings {
+			explained, against = explained+f.Explained, against || slices.Max(f.BeliefUpdate.Revised[:]) > 0
+		}
+		if bytes, _ := paid(findings); bytes != 0 || against != blamed || (explained == h.size) == blamed {
+			t.Errorf("after an outage of %d ms, %d bytes are backed and %d explained, and its record is told: %v", outageMs, bytes, explained, against)
+		}
+	}
+}

@@ -51,9 +51,7 @@ func (s *scorer) noteExchanges(p *period, b *windowEvents) {
 	}
 	present = bymember.Sorted(present)
 	paid := min(p.drawn(), p.lots.Bytes())
-	if paid > 0 {
-		s.stock.exchanges = bymember.Insert(s.stock.exchanges, slices.Clone(present))
-	}
+	s.stock.exchanges = bymember.Insert(s.stock.exchanges, slices.Clone(present))
 	for i := range s.stock.exchanges {
 		e := &s.stock.exchanges[i]
 		if _, is := slices.BinarySearch(present, e.Member); is {
@@ -70,7 +68,7 @@ func (s *scorer) noteExchanges(p *period, b *windowEvents) {
 	s.stock.exchanges = slices.DeleteFunc(s.stock.exchanges, func(e exchange) bool {
 		_, is := slices.BinarySearch(present, e.Member)
 		// One that has gone silent is kept, since its download may still be reported.
-		return e.bytes == 0 || e.day < oldDay || !is && s.downloads.Backed(e.Member) >= s.size
+		return e.day < oldDay || !is && s.downloads.Backed(e.Member) >= s.size
 	})
 }
 

@@ -14,7 +14,10 @@ type honestPeer struct {
 	*client
 	joinsMs, nextMs, leavesMs int64
 	has, sent, bytesPerMinute int64
-	downloads, gone           bool
+	// It cannot reach the tracker for up to awayMs after one announce in missesOneIn.
+	missesOneIn     int
+	awayMs          int64
+	downloads, gone bool
 }
 
 func (p *honestPeer) report(atMs int64, event model.Event, random *rand.Rand) {
@@ -24,16 +27,17 @@ func (p *honestPeer) report(atMs int64, event model.Event, random *rand.Rand) {
 	}
 	p.announce(atMs, event, p.sent, downloaded, p.Size-p.has)
 	p.nextMs, p.gone = atMs+27*minute+random.Int64N(6*minute), event == model.EventStopped
-	if random.IntN(20) == 0 {
-		p.nextMs += 30 * minute // an announce is lost
+	if random.IntN(p.missesOneIn) == 0 {
+		p.nextMs += random.Int64N(p.awayMs)
 	}
 }
 
 // honestSwarm plays one whose members are first and the next few, from a time on.
-func (s *site) honestSwarm(random *rand.Rand, first model.MemberID, fromMs int64) {
+func (s *site) honestSwarm(random *rand.Rand, first model.MemberID, fromMs int64, missesOneIn int, awayMs int64) {
 	sw, peers := s.swarm(gB<<random.IntN(4), false), make([]*honestPeer, 2+random.IntN(6))
 	for i := range peers {
 		p := &honestPeer{joinsMs: fromMs + random.Int64N(4*hour), downloads: i > 0, bytesPerMinute: sw.Size>>random.IntN(8) + 1}
+		p.missesOneIn, p.awayMs = missesOneIn, awayMs
 		if i == 0 {
 			p.joinsMs, p.has = fromMs, sw.Size
 		}
@@ -73,7 +77,7 @@ func TestHonestMembersWithExactBooksArePaidInFull(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s, random := newSite(t), rand.New(rand.NewPCG(seed, 2))
 			for i := range model.MemberID(swarms) {
-				s.honestSwarm(random, 10*(1+i), random.Int64N(hour))
+				s.honestSwarm(random, 10*(1+i), random.Int64N(hour), []int{20, 3}[seed%2], []int64{hour, 9 * hour}[seed%2])
 			}
 			s.play()
 			var uploaders int

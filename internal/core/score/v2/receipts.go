@@ -53,7 +53,9 @@ func (s *scorer) witnessClosed(r *witness.Receipt) {
 	for i := range s.closed {
 		p := &s.closed[i]
 		a := bymember.Find(p.accounts, r.Member)
-		if a == nil || r.ToMs > p.ToMs || r.ToMs <= p.reachesMs {
+		// From level 3 a late report goes by its start, as one on time does.
+		concerns := r.ToMs <= p.ToMs || s.level3 && !r.Trial && r.FromMs < p.ToMs
+		if a == nil || !concerns || r.ToMs <= p.reachesMs {
 			continue
 		}
 		if taken := a.witnessed.Take(&r.Bytes, min(a.pooled(), a.claimed-a.paid)); taken > 0 {

@@ -226,6 +226,8 @@ type account struct {
 	held []heldClaim
 	// exchanged is the part of drawn that was taken from its own lots: see exchange.
 	exchanged int64
+	// unrecorded is set if a claim spans a time whose downloads the shard may never have been told.
+	unrecorded bool
 }
 
 func (a *account) Code(c *codec.Coder) {
@@ -249,6 +251,7 @@ func (a *account) Code(c *codec.Coder) {
 		codec.Int(c, &a.firstMs)
 		codec.Slice(c, &a.held)
 		codec.Int(c, &a.exchanged)
+		codec.Bool(c, &a.unrecorded)
 	}
 }
 
@@ -288,5 +291,5 @@ func (a *account) absorb(next *account) {
 	a.witnessed.Take(&next.witnessed, next.claimed)
 	a.sent = a.sent.Plus(next.sent)
 	a.overbooked, a.linked = a.overbooked || next.overbooked, a.linked || next.linked
-	a.firstSeeder = a.firstSeeder || next.firstSeeder
+	a.firstSeeder, a.unrecorded = a.firstSeeder || next.firstSeeder, a.unrecorded || next.unrecorded
 }

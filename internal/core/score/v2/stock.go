@@ -82,21 +82,19 @@ func (s *state) hasFreeLot(member model.MemberID) bool {
 // offer is the lots that the open period may take beyond those that it has.
 type offer struct {
 	fresh, foreseen lots.List
-	spare           []lots.List // in the order of the history
+	// These are in the order of the history. oldest is spare from within the claims' own span, which
+	// they use first, since a later claim may not reach back so far.
+	oldest, spare []lots.List
 }
 
 func (o *offer) all() lots.List {
-	all := slices.Concat(o.fresh, o.foreseen)
-	for _, spare := range o.spare {
-		all = append(all, spare...)
-	}
-	return lots.Sum(all)
+	return lots.Sum(o.fresh, o.foreseen, slices.Concat(o.oldest...), slices.Concat(o.spare...))
 }
 
 // offerTo finds the lots for what the open period is thought to have received: sent, and drawn
 // from the buckets after spareFromMs. It may find fewer, since nobody's download backs its own claim.
 func (s *scorer) offerTo(b *windowEvents, sent, drawn float64, spareFromMs int64) *offer {
-	p, o := &s.open, &offer{spare: make([]lots.List, len(s.history))}
+	p, o := &s.open, &offer{oldest: make([]lots.List, len(s.history)), spare: make([]lots.List, len(s.history))}
 	claimed, had := p.reached(), p.lots
 	find := func(from lots.List, upTo float64) lots.List {
 		wanted := exact.Amount(upTo) - had.Bytes()
@@ -107,21 +105,35 @@ func (s *scorer) offerTo(b *windowEvents, sent, drawn float64, spareFromMs int64
 		had = lots.Sum(had, found)
 		return found
 	}
+	for i := range s.history {
+		if s.history[i].ToMs > p.reachesMs {
+			o.oldest[i] = find(s.backingOf(s.history[i].Spares), min(sent+drawn, claimed))
+		}
+	}
+	all := max(sent, min(sent+drawn, claimed))
+	sent = min(all, sent+float64(had.Bytes()-p.lots.Bytes()))
 	o.fresh = find(s.stock.fresh, sent)
 	o.foreseen = find(downloadLots(b.Foreseen, s.in.Window.ToMs+s.in.Policy.GraceMs()).Minus(s.stock.borrowed), sent)
 	for i := len(s.history) - 1; i >= 0 && s.history[i].ToMs > spareFromMs; i-- {
-		o.spare[i] = find(s.history[i].Spares, min(sent+drawn, claimed))
+		o.spare[i] = find(s.history[i].Spares.Minus(o.oldest[i]), min(all, claimed))
 	}
 	return o
 }
 
 // take gives the open period lots of an offer until it has so many bytes, first those that back uploads.
 func (s *scorer) take(o *offer, bytes int64) {
+	for i, offered := range o.oldest {
+		if taken := offered.Share(bytes - s.open.lots.Bytes()); len(taken) > 0 {
+			s.open.lots = lots.Sum(s.open.lots, taken)
+			s.history[i].SetSpares(s.history[i].Spares.Minus(taken))
+		}
+	}
+	defer s.countOpen()
 	wanted := bytes - s.open.lots.Bytes()
 	if wanted <= 0 {
 		return
 	}
-	all := o.all()
+	all := lots.Sum(o.fresh, o.foreseen, slices.Concat(o.spare...))
 	good := s.backingOf(all)
 	chosen := good.Share(wanted)
 	chosen = lots.Sum(chosen, all.Minus(good).Share(wanted-chosen.Bytes()))
@@ -136,7 +148,6 @@ func (s *scorer) take(o *offer, bytes int64) {
 		s.history[i].SetSpares(s.history[i].Spares.Minus(part(o.spare[i])))
 	}
 	s.stock.borrowed = lots.Sum(s.stock.borrowed, part(o.foreseen))
-	s.countOpen()
 }
 
 // closeWithLots starts the next period, and returns the lots that nobody has claimed.

@@ -29,6 +29,8 @@ type Input struct {
 	Age int64
 	// Witnessed is set if audits go on, and most of the bytes are claimed by members that hold data.
 	Witnessed bool
+	// Level3 selects that level's bar.
+	Level3 bool
 }
 
 // Payee is what payment needs to know of a member.
@@ -76,8 +78,8 @@ func (in *Input) Bar() float64 {
 	if in.Gap.Balanced() {
 		return 1
 	}
-	age := in.Age
-	if in.convictedPart() >= explainedShare*in.Gap.Bytes {
+	age, convicted := in.Age, in.convictedPart()
+	if convicted >= explainedShare*in.Gap.Bytes {
 		age = max(bars[1].untilAge, explainedHaste*age)
 	}
 	for _, bar := range bars {
@@ -87,7 +89,11 @@ func (in *Input) Bar() float64 {
 	}
 	// A tie between two claims stays unpaid. Where false claims dwarf the swarm, the budget
 	// already denies nearly all of them, and the honest get the benefit of the doubt.
-	return tieOdds * min(1, float64(dilutionScale*(in.Gap.Received+in.Unlikely))/in.Gap.Bytes+dilutionFloor)
+	rivals := in.Gap.Bytes
+	if in.Level3 {
+		rivals = max(1, rivals-convicted) // the convicted take nothing from the budget, so it denies nobody for them
+	}
+	return tieOdds * min(1, float64(dilutionScale*(in.Gap.Received+in.Unlikely))/rivals+dilutionFloor)
 }
 
 // convictedPart returns how much of the gap the convicted members are expected to make up.

@@ -35,6 +35,12 @@ func TestTheLikeliestBytesArePaidFirst(t *testing.T) {
 	// The only download is a known faker's.
 	unlikely := inputOf(0, 200, 0.15)
 	unlikely.Budget, unlikely.Unlikely = 1e8, 1e8
+	// Convicted members make up most of a gap that dwarfs the swarm.
+	crowded := inputOf(1e8, 200, 0.3, 0.001, 0.001, 0.001, 0.001, 0.001, 0.001, 0.001)
+	crowded.Level3 = true
+	for i := 1; i < len(crowded.Payees); i++ {
+		crowded.Payees[i].Convicted = true
+	}
 	small := inputOf(1.01e8, 0, 0.999, 0.1, 0.7)
 	small.Claims[2] = posterior.Claim{Claimed: 1e6, Most: 1e6}
 	for name, c := range map[string]struct {
@@ -47,6 +53,7 @@ func TestTheLikeliestBytesArePaidFirst(t *testing.T) {
 		"a small claim does not wait":          {small, []float64{100, 0, 1}, []float64{100, 0, 1}},
 		"nor with one who serves no witness":   {unseen, []float64{100, 100, 70}, []float64{100, 100, 100}},
 		"a faker gets no benefit of the doubt": {unlikely, []float64{0}, []float64{0}},
+		"nor from the convicted":               {crowded, make([]float64, 8), make([]float64, 8)},
 		"a gap waits":                          {inputOf(1e8, 0, 0.9, 0.1), []float64{0, 0}, []float64{0, 0}},
 		"and then pays":                        {inputOf(1e8, 30, 0.9, 0.1), []float64{100, 0}, []float64{100, 0}},
 		"sooner on a conviction":               {convicted, []float64{100, 0}, []float64{100, 0}},

@@ -96,6 +96,8 @@ type Receipt struct {
 	Member model.MemberID
 	model.Period
 	Bytes
+	// Trial is set for a closed audit's, which belong to the claim that ended it.
+	Trial bool
 }
 
 // Observation is what one host saw of one member.
@@ -135,7 +137,7 @@ func (s *State) Record(in *evidence.Inputs, size int64) (receipts []Receipt, obs
 			continue
 		}
 		if requested := min(t.Requested(), size); requested > 0 {
-			receipts = append(receipts, Receipt{t.Member, t.Period, Bytes{Verified: requested + evidence.TrialSlackBytes}})
+			receipts = append(receipts, Receipt{t.Member, t.Period, Bytes{Verified: requested + evidence.TrialSlackBytes}, true})
 		}
 		if level3 && !revoked && refutes(t) || !level3 && s.notePossessionAtLevel2(t) {
 			observations = append(observations, Observation{t.Member, evidence.HostObservation{Host: t.Host, Refuted: true}})
@@ -197,7 +199,7 @@ func (s *State) deny(e *evidence.Observation) []Receipt {
 		session.Member = e.Member
 	}
 	if bytes := min(e.Good(), session.Unused); bytes > 0 && e.Member != 0 {
-		return []Receipt{{e.Member, e.Period, Bytes{Unassigned: bytes}}}
+		return []Receipt{{Member: e.Member, Period: e.Period, Bytes: Bytes{Unassigned: bytes}}}
 	}
 	return nil
 }
