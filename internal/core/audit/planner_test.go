@@ -209,7 +209,7 @@ func TestEachFreeDownloaderIsAskedForOnePiece(t *testing.T) {
 	s.edit = func(a *model.Announce) {
 		if a.InfoHash == hashOf(2) && a.Member <= 4 {
 			done += pieceLength
-			a.Left, a.Terms.DownPercent = 1<<30-done, uint16(a.Member%2*100)
+			a.Left, a.Terms.DownPercent = 1<<30-done, model.Percent(a.Member%2*100)
 		}
 	}
 	var sampled []model.MemberID

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -215,11 +214,11 @@ func (s *state) termsWithoutToken(member *Member, torrent *Torrent) model.Terms 
 		return terms
 	}
 	if site := &s.settings; site.BestMultiplier {
-		terms.UpPercent = max(site.UpPercent, member.UpPercent, torrent.UpPercent)
-		terms.DownPercent = min(site.DownPercent, member.DownPercent, torrent.DownPercent)
+		terms.UpPercent = model.Percent(max(site.UpPercent, member.UpPercent, torrent.UpPercent))
+		terms.DownPercent = model.Percent(min(site.DownPercent, member.DownPercent, torrent.DownPercent))
 	} else {
-		terms.UpPercent = product(site.UpPercent, member.UpPercent, torrent.UpPercent)
-		terms.DownPercent = product(site.DownPercent, member.DownPercent, torrent.DownPercent)
+		terms.UpPercent = s.product(site.UpPercent, member.UpPercent, torrent.UpPercent)
+		terms.DownPercent = s.product(site.DownPercent, member.DownPercent, torrent.DownPercent)
 	}
 	if torrent.Freeleech {
 		terms.DownPercent = 0
@@ -227,9 +226,13 @@ func (s *state) termsWithoutToken(member *Member, torrent *Torrent) model.Terms 
 	return terms
 }
 
-// product combines three percentages into one.
-func product(a, b, c uint16) uint16 {
-	return uint16(min(uint64(a)*uint64(b)*uint64(c)/(plainPercent*plainPercent), math.MaxUint16))
+// product combines three percentages into one. Nodes below feature level 3 can read only a whole one.
+func (s *state) product(a, b, c uint16) model.Percent {
+	exact := model.PercentOf(int64(a) * int64(b) * int64(c))
+	if !s.policy.Has(model.Level3) {
+		return exact.Whole()
+	}
+	return exact
 }
 
 func hasPrefix(peer *model.PeerID, prefixes []string) bool {

@@ -73,7 +73,7 @@ func (f *fixture) wantAnnounce(key int, edit func(*model.Announce), want error) 
 	}
 }
 
-func (f *fixture) wantPercents(key int, up, down uint16) {
+func (f *fixture) wantPercents(key int, up, down model.Percent) {
 	f.Helper()
 	if terms, err := f.announce(key, nil); err != nil || terms.UpPercent != up || terms.DownPercent != down {
 		f.Errorf("member %d: got %+v, %v; want %d up and %d down", key, terms, err, up, down)

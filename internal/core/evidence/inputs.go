@@ -113,8 +113,8 @@ type Claim struct {
 	Corrupt     int64
 	LeftBefore  int64
 	LeftAfter   int64
-	UpPercent   uint16
-	DownPercent uint16
+	UpPercent   model.Percent
+	DownPercent model.Percent
 	// AfterReset marks the first claim of a run that the shard had to infer.
 	AfterReset bool
 	Stopped    bool

@@ -97,7 +97,7 @@ func (in *Inputs) packClaim(b *codec.Bits, cl *Claim, previousMs int64) {
 		b.Flag(&cl.AfterReset)
 		b.Flag(&cl.Stopped)
 		codec.Small(b, &cl.Corrupt, 0)
-		for _, percent := range [...]*uint16{&cl.UpPercent, &cl.DownPercent} {
+		for _, percent := range [...]*model.Percent{&cl.UpPercent, &cl.DownPercent} {
 			if !codec.Guess(b, percent, 100) {
 				codec.Small(b, percent, 0)
 			}

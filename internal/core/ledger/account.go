@@ -12,10 +12,10 @@ type Account struct {
 	Member model.MemberID
 	judge.Record
 	Downloaded int64
-	// Charged is Downloaded with its multipliers, and chargedHundredths what
+	// Charged is Downloaded with its multipliers, and chargedMillionths what
 	// rounding left over, so that batching cannot change the sum.
 	Charged           int64
-	chargedHundredths int64
+	chargedMillionths int64
 	Snatches          int64
 	SeededMs          int64
 	// OpeningUploaded and OpeningDownloaded came from the previous tracker. They
@@ -44,7 +44,12 @@ func (a *Account) Code(c *codec.Coder) {
 func (a *Account) codeTail(c *codec.Coder) {
 	codec.Int(c, &a.Downloaded)
 	codec.Int(c, &a.Charged)
-	codec.Int(c, &a.chargedHundredths)
+	// Whole hundredths, which are all that feature level 2 has, are coded as their number.
+	const hundredth = model.Million / 100
+	rest := a.chargedMillionths/hundredth + a.chargedMillionths%hundredth*100
+	if codec.Int(c, &rest); c.Decoding() {
+		a.chargedMillionths = rest%100*hundredth + rest/100
+	}
 	codec.Int(c, &a.Snatches)
 	codec.Int(c, &a.SeededMs)
 	codec.Int(c, &a.OpeningUploaded)
@@ -63,9 +68,9 @@ func (a *Account) Decisive() Position {
 	return a.Last
 }
 
-func (a *Account) download(amount int64, percent uint16) {
+func (a *Account) download(amount int64, percent model.Percent) {
 	a.Downloaded = model.Add(a.Downloaded, amount)
-	hundredths := a.chargedHundredths + amount%100*int64(percent)
-	a.Charged = model.Add(model.Add(a.Charged, model.Scale(amount/100, int64(percent), 1)), hundredths/100)
-	a.chargedHundredths = hundredths % 100
+	millionths := a.chargedMillionths + amount%model.Million*percent.Millionths()
+	a.Charged = model.Add(model.Add(a.Charged, percent.Of(amount-amount%model.Million)), millionths/model.Million)
+	a.chargedMillionths = millionths % model.Million
 }

@@ -24,3 +24,16 @@ func TestEachSnatchOfOneDeliveryIsRecorded(t *testing.T) {
 		t.Errorf("the feed has %d snatches and %d ms", snatches, seededMs)
 	}
 }
+
+func TestAFractionOfAPercentIsChargedExactlyInAnyBatches(t *testing.T) {
+	const parts, partBytes = 100, 12_345
+	for _, millionths := range []int64{1, 5000, 125_000, 333_333, 1000 * model.Million} {
+		f := start(t)
+		for range parts {
+			f.deliver(outbox.Batch{Usage: []outbox.Usage{{Member: 1, Downloaded: partBytes, DownPercent: model.PercentOf(millionths)}}})
+		}
+		if got, want := call(f, GetMember, 1).Charged, parts*partBytes*millionths/model.Million; got != want {
+			t.Errorf("at %d millionths, %d bytes are charged, and not %d", millionths, got, want)
+		}
+	}
+}

@@ -57,8 +57,8 @@ type Terms struct {
 	PieceLength int64
 	// UpPercent and DownPercent are the multipliers: 100 is plain, a DownPercent
 	// of 0 is freeleech, and both at 0 is neutral.
-	UpPercent   uint16
-	DownPercent uint16
+	UpPercent   Percent
+	DownPercent Percent
 }
 
 // Code implements codec.Value.

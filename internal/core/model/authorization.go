@@ -12,7 +12,7 @@ type Authorization struct {
 	// Grant is that of a freeleech token which ends at the snatch, or zero.
 	// DownPercent is then the multiplier that applies without the token.
 	Grant       TokenGrant
-	DownPercent uint16
+	DownPercent Percent
 }
 
 // Code implements codec.Value.

@@ -39,8 +39,8 @@ type Usage struct {
 	Downloaded  int64
 	Snatches    int64
 	SeededMs    int64
-	UpPercent   uint16
-	DownPercent uint16
+	UpPercent   model.Percent
+	DownPercent model.Percent
 	// Endpoint, unless zero, is where the member's passkey was used. Such a Usage says nothing
 	// else, but for Moved if it was used elsewhere just before. Feature level 1 has none.
 	Moved    bool

@@ -72,7 +72,7 @@ func TestEverythingArrivesOnceThroughLossesAndRestarts(t *testing.T) {
 		for range random.IntN(2) * random.IntN(5*BatchUsageMax) {
 			member := model.MemberID(1 + random.IntN(50_000))
 			want[member]++
-			o.AddUsage(&Usage{Member: member, Uploaded: 1, UpPercent: uint16(random.IntN(2))})
+			o.AddUsage(&Usage{Member: member, Uploaded: 1, UpPercent: model.Percent(random.IntN(2))})
 			if random.IntN(4) == 0 {
 				o.AddFinding(&evidence.Finding{Member: member, Claimed: 1})
 			}

@@ -28,7 +28,7 @@ type queue struct {
 type usageKey struct {
 	member                 model.MemberID
 	infoHash               model.InfoHash
-	upPercent, downPercent uint16
+	upPercent, downPercent model.Percent
 	endpoint               bool
 }
 

@@ -39,7 +39,7 @@ func (t transfer) over(o transfer) transfer {
 // lot is bytes that were announced under the same multipliers, and not counted then.
 type lot struct {
 	transfer
-	upPercent, downPercent uint16
+	upPercent, downPercent model.Percent
 }
 
 func (l *lot) Code(c *codec.Coder) {

@@ -109,7 +109,7 @@ func (s *scenario) parseAnnounce() *model.Announce {
 	a := seeder(1, int(s.number("member", 1)))
 	a.PeerID[19], a.Key, a.Event = byte(s.number("peer", 0)), uint64(s.number("key", 0)), model.ParseEvent([]byte(s.text("event")))
 	a.Uploaded, a.Downloaded, a.Left = s.number("up", 0), s.number("down", 0), s.number("left", 0)
-	a.Terms.UpPercent = uint16(s.number("percent", 100))
+	a.Terms.UpPercent = model.Percent(s.number("percent", 100))
 	a.Addr = netip.AddrPortFrom(a.Addr.Addr(), a.Addr.Port()+uint16(s.number("peer", 0)))
 	if s.has("addr") {
 		a.Addr = netip.MustParseAddrPort(s.text("addr"))

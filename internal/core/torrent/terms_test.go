@@ -26,19 +26,19 @@ func (r *siteRig) tokens() int {
 	return len(r.directory.TokensAfter(new(directory.FreeleechToken), 10))
 }
 
-// expectDownloads compares the bytes at each multiplier, in the ledger's usage and in the windows' claims.
+// expectDownloads compares the bytes at each multiplier, in millionths, in the ledger's usage and in the windows' claims.
 func (r *siteRig) expectDownloads(want map[int64]int64) {
 	r.Helper()
 	used, claimed := map[int64]int64{}, map[int64]int64{}
 	r.pass(4 * usualIntervalMs)
 	for _, inputs := range r.finalize() {
 		for _, claim := range inputs.Claims {
-			claimed[int64(claim.DownPercent)] += claim.Downloaded
+			claimed[claim.DownPercent.Millionths()] += claim.Downloaded
 		}
 	}
 	for _, batch := range r.deliver() {
 		for _, usage := range batch.Usage {
-			used[int64(usage.DownPercent)] += usage.Downloaded
+			used[usage.DownPercent.Millionths()] += usage.Downloaded
 		}
 	}
 	for _, got := range []map[int64]int64{used, claimed} {
@@ -64,7 +64,7 @@ func TestATokenEndsWithTheFirstSnatchUnderIt(t *testing.T) {
 	if r.tokens() != 0 {
 		t.Error("it has outlived its snatch")
 	}
-	r.expectDownloads(map[int64]int64{0: 1000, 100: 1030})
+	r.expectDownloads(map[int64]int64{0: 1000, model.Million: 1030})
 }
 
 func TestASnatchAtARestartEndsAToken(t *testing.T) {
@@ -114,7 +114,7 @@ func TestHeldBytesKeepTheMultipliersUnderWhichTheyWereAnnounced(t *testing.T) {
 	r.setDownPercent(100)
 	r.nowMs += usualIntervalMs / 2 // with no tick, so that it is the announce which releases them
 	r.send(saying(a, model.EventNone, 0, 421*mb, 579*mb), 0)
-	r.expectDownloads(map[int64]int64{0: 400 * mb, 50: 20 * mb, 100: mb})
+	r.expectDownloads(map[int64]int64{0: 400 * mb, model.Million / 2: 20 * mb, model.Million: mb})
 }
 
 func TestAResentStartKeepsItsMultipliers(t *testing.T) {
@@ -130,7 +130,7 @@ func TestAResentStartKeepsItsMultipliers(t *testing.T) {
 	r.setDownPercent(100)
 	r.pass(usualIntervalMs)
 	r.send(saying(a, model.EventCompleted, 0, 200*mb, 0), 0)
-	r.expectDownloads(map[int64]int64{0: 900 * mb, 100: 100 * mb})
+	r.expectDownloads(map[int64]int64{0: 900 * mb, model.Million: 100 * mb})
 }
 
 func TestASlotIsATorrent(t *testing.T) {
@@ -173,4 +173,16 @@ func TestReservationsQueueInOrderAndExpire(t *testing.T) {
 	expect(1, 4, 1)
 	r.pass(1)
 	expect(1, 4, 0)
+}
+
+func TestTheProductOfThreePercentagesReachesWindowsAndTheLedgerWhole(t *testing.T) {
+	for _, percents := range [][3]uint16{{100, 50, 25}, {100, 5, 10}, {1, 1, 1}, {1000, 1000, 1000}} {
+		r := newSiteRig(t)
+		decree(r, directory.ChangeRules, directory.RulesChange{MultiplierChange: directory.MultiplierChange{DownPercent: &percents[0]}})
+		r.changeMember(directory.MemberChange{ID: 1, MultiplierChange: directory.MultiplierChange{DownPercent: &percents[1]}})
+		r.setDownPercent(percents[2])
+		r.send(saying(peerOf(1, 1), model.EventStarted, 0, 0, 1000), 0)
+		r.send(saying(peerOf(1, 1), model.EventNone, 0, 10, 990), 0)
+		r.expectDownloads(map[int64]int64{int64(percents[0]) * int64(percents[1]) * int64(percents[2]): 10})
+	}
 }

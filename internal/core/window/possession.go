@@ -20,7 +20,9 @@ func downloadsFree(claim *evidence.Claim) bool {
 }
 
 // partlyFree reports whether some of a claim's download waits for proof at level 3.
-func partlyFree(claim *evidence.Claim) bool { return claim.DownPercent < 100 && claim.Downloaded > 0 }
+func partlyFree(claim *evidence.Claim) bool {
+	return claim.DownPercent.Millionths() < model.Million && claim.Downloaded > 0
+}
 
 // FreeDownloaders yields, perhaps more than once, the members whose unsealed claims download
 // at no cost, unless they have shown a piece or failed to. From level 3 it goes on with those of

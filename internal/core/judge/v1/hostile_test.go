@@ -56,7 +56,7 @@ func hostileActions(k *tracker) map[string]func(*rapid.T) {
 			Member: anyMember.Draw(t, "member"), Period: period(t), Uploaded: amount(t), Downloaded: amount(t), Corrupt: amount(t),
 			LeftBefore: amount(t), LeftAfter: amount(t), AfterReset: flag(t), Stopped: flag(t), Joined: flag(t),
 		})
-		c.UpPercent, c.DownPercent = rapid.Uint16().Draw(t, "up"), rapid.Uint16Max(1).Draw(t, "down")
+		c.UpPercent, c.DownPercent = model.Percent(rapid.Uint16().Draw(t, "up")), model.Percent(rapid.Uint16Max(1).Draw(t, "down"))
 	}
 	return map[string]func(*rapid.T){
 		"claim": claim, "another claim": claim,

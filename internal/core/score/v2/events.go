@@ -226,7 +226,7 @@ func (s *scorer) sumUploads() []upload {
 		} else if !pieceless {
 			u.possible = model.Add(u.possible, claim.Uploaded)
 		}
-		f.Claimed, f.Weighted = model.Add(f.Claimed, claim.Uploaded), model.Add(f.Weighted, model.Scale(claim.Uploaded, int64(claim.UpPercent), 100))
+		f.Claimed, f.Weighted = model.Add(f.Claimed, claim.Uploaded), model.Add(f.Weighted, claim.UpPercent.Of(claim.Uploaded))
 		f.ReportsMissing = f.ReportsMissing || s.in.LacksReports(claim.Period)
 	}
 	return uploads

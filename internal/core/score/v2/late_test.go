@@ -53,7 +53,7 @@ func TestAnUnavailableRecordOnlyDelaysCredit(t *testing.T) {
 	const size, backAt = 1 << 30, 300
 	for name, c := range map[string]struct {
 		missing     model.MemberID
-		downPercent uint16
+		downPercent model.Percent
 		claimed     int64
 		record      evidence.Prior
 		// meanwhile and after are the copies that are backed.
@@ -110,7 +110,7 @@ func TestLateBackingIsPaidAtItsOwnMultiplier(t *testing.T) {
 	for changeAt := range int64(steps) {
 		h, due := &history{size: steps * step}, int64(0)
 		for n := range int64(steps) {
-			percent := uint16(100 + 100*min(1, max(0, n-changeAt)))
+			percent := model.Percent(100 + 100*min(1, max(0, n-changeAt)))
 			due += step * int64(percent) / 100
 			h.claims = append(h.claims,
 				evidence.Claim{Member: 1, Period: during(n, n+1), Uploaded: step, UpPercent: percent},

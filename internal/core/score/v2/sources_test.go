@@ -15,7 +15,7 @@ func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 	}
 	faker := evidence.Prior{MemberBelief: evidence.MemberBelief{Final: evidence.Likelihoods{4: 9 * exact.One}}}
 	for name, c := range map[string]struct {
-		downPercent uint16
+		downPercent model.Percent
 		audited     bool
 		unauditable bool
 		uploader    evidence.Prior

@@ -134,8 +134,8 @@ func (t *torrent) take(d *Downloader, claim *evidence.Claim) Download {
 }
 
 // back decides how many of the counted bytes back uploads.
-func (t *torrent) back(d *Downloader, download *Download, counted int64, downPercent uint16) {
-	charged := model.Scale(counted, int64(min(downPercent, 100)), 100)
+func (t *torrent) back(d *Downloader, download *Download, counted int64, downPercent model.Percent) {
+	charged := min(counted, downPercent.Of(counted))
 	download.Backing = max(0, min(charged, chargedCopiesMax*t.size-d.Backed))
 	free := max(0, min(counted-charged, t.oneCopy-d.Backed-download.Backing))
 	download.Backing, download.Free = download.Backing+free, free

@@ -21,7 +21,7 @@ var joins = announce{0, 100, 100}
 func TestWhatDownloadsBack(t *testing.T) {
 	whole := announce{100, 100, 0}
 	for name, c := range map[string]struct {
-		downPercent       uint16
+		downPercent       model.Percent
 		announces         []announce
 		backing, unbacked int64
 	}{
