@@ -22,6 +22,9 @@ const (
 	// spikePoll is how often the pause switch looks for new convictions.
 	spikePoll = 200 * time.Millisecond
 
+	// permitUsedMs is ample for a permit to reach its shard.
+	permitUsedMs = 10_000
+
 	// systemActor is the audit log's name for what the cluster does unasked.
 	systemActor = "cluster"
 )
@@ -130,6 +133,8 @@ func (s *Service) pauseOnSpike() (ledger.Stats, Delay, error) {
 			sums.RecentConvictions += count.recent
 		}
 	}
+	// Permits also count the convictions that were undone. The newest are left out, or the pause would overtake their convictions.
+	sums.RecentConvictions = max(sums.RecentConvictions, s.Directory.PermitsBetween(s.NowMs()-model.DayMs, s.NowMs()-permitUsedMs))
 	if err != nil || rules.ConvictionsPaused || sums.RecentConvictions < rules.SpikeConvictions {
 		return sums, delay, err
 	}

@@ -113,6 +113,11 @@ func (o *offered) observe(box *outbox.Outbox, destination fsm.Group, committed b
 
 // deliveryIn returns the batch of a member shard's command, if that is a delivery.
 func deliveryIn(command []byte) (batch outbox.Batch, _ bool) {
+	var permitted ledger.PermittedBatch
+	if body, found := bytes.CutPrefix(command, ledger.DeliverPermitted.Encode(&permitted)[:1]); found {
+		sound := codec.Decode(body, &permitted) == nil
+		return permitted.Batch, sound
+	}
 	body, isDelivery := bytes.CutPrefix(command, ledger.Deliver.Encode(&batch)[:1])
 	isDelivery = isDelivery && codec.Decode(body, &batch) == nil
 	return batch, isDelivery

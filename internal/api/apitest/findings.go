@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 )
 
@@ -24,7 +25,9 @@ func (s *Site) Deliver(t testing.TB, usage outbox.Usage, findings ...evidence.Fi
 		usage.Uploaded += findings[i].Claimed
 	}
 	batch := outbox.Batch{Source: fsm.NewGroup(fsm.KindTorrent, 99), Seq: s.delivered[shard], Usage: []outbox.Usage{usage}, Findings: findings}
-	if _, err := ledger.Deliver.Call(s.Engine.Caller(), shard, &batch); err != nil {
+	courier := pipeline.Courier{Caller: s.Engine.Caller()}
+	courier.BringPolicy(backtest.Layout, s.Engine.Directory().Policy)
+	if _, err := courier.Deliver(&outbox.Delivery{Destination: shard, Batch: batch}); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -50,6 +50,7 @@ type state struct {
 	hosts       []WitnessHost     // machines[i].ID is i+1
 	orders      []Order
 	lastOrder   uint64
+	permits     []permit // oldest first
 
 	log       actLog
 	access    accessLog
@@ -78,7 +79,7 @@ var operations = fsm.NewTable[*Directory](
 	RevokeHost.op, FlagHost.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, SetNames, Heartbeat, Expire,
 	SetFreeleechTokens.op, EndTokenAtSnatch, EndSpentTokens,
 	SetPrivacy, getFilePart, RecordRefusal,
-	Begin, Conclude, ChangeNamedMember.carrying, ChangeNamedTorrent.carrying, RevokeNotedHost.carrying, importWhole,
+	Begin, Conclude, ChangeNamedMember.carrying, ChangeNamedTorrent.carrying, RevokeNotedHost.carrying, importWhole, PermitConvictions,
 	RenewLease, RenewServedLease, RotateToken.op, RetireHost.op, CopyStanding.op,
 	PresentToken,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
@@ -149,6 +150,9 @@ func (s *state) Code(c *codec.Coder) {
 	codec.Slice(c, &s.orders)
 	codec.Uint(c, &s.lastOrder)
 	s.log.Code(c)
+	if c.AtLevel(3) {
+		codec.Slice(c, &s.permits)
+	}
 	if c.AtLevel(2) {
 		s.fragments.Code(c)
 		s.access.Code(c)

@@ -192,7 +192,7 @@ var ChangeRules = action(8, func(d *Directory, at fsm.Stamp, r *RulesChange) err
 		d.policy.Revision++
 	}
 	if before.ConvictionsPaused && !d.policy.ConvictionsPaused {
-		d.settings.ResumedAtMs = at.AtMs
+		d.settings.ResumedAtMs, d.permits = at.AtMs, nil
 	}
 	change(&d.settings.MovingIn, r.MovingIn)
 	change(&d.settings.Loading, r.Loading)

@@ -12,6 +12,10 @@ import (
 var Deliver = fsm.Command(1, (*Shard).deliver)
 
 func (s *Shard) deliver(at fsm.Stamp, batch *outbox.Batch) (outbox.Cursor, error) {
+	return s.deliverWith(at, batch, func(model.MemberID) bool { return true })
+}
+
+func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, mayConvict func(model.MemberID) bool) (outbox.Cursor, error) {
 	cursor := outbox.Cursor{Destination: s.group, Seq: s.cursors[batch.Source]}
 	if batch.Seq != cursor.Seq+1 {
 		return cursor, nil
@@ -31,11 +35,8 @@ func (s *Shard) deliver(at fsm.Stamp, batch *outbox.Batch) (outbox.Cursor, error
 		account := &s.account
 		s.accounts.load(finding.Member, account)
 		account.Tally(&s.tallies, finding)
-		step = Step{Kind: StepFinding, AtMs: at.AtMs, Finding: *finding}
-		if len(finding.Trials) > 0 {
-			step.PasskeyUse = s.passkeyUse.passkeyUse(finding.Member, at.AtMs)
-		}
-		if taken := s.take(account, &step); taken {
+		step = s.stepOf(at, finding)
+		if taken := s.takeWith(account, &step, mayConvict(finding.Member)); taken {
 			s.saveEncoded(at.AtMs, account)
 		}
 		s.passkeyUse.noteTrials(finding.Member, finding.Trials, at.AtMs)
@@ -43,6 +44,14 @@ func (s *Shard) deliver(at fsm.Stamp, batch *outbox.Batch) (outbox.Cursor, error
 	s.publish(&events)
 	cursor.Seq, s.cursors[batch.Source] = batch.Seq, batch.Seq
 	return cursor, nil
+}
+
+func (s *Shard) stepOf(at fsm.Stamp, finding *evidence.Finding) Step {
+	step := Step{Kind: StepFinding, AtMs: at.AtMs, Finding: *finding}
+	if len(finding.Trials) > 0 {
+		step.PasskeyUse = s.passkeyUse.passkeyUse(finding.Member, at.AtMs)
+	}
+	return step
 }
 
 // checkBatch refuses what no torrent shard sends, since it could lower a total.

@@ -61,7 +61,7 @@ var History = fsm.Query(5, func(s *Shard, r *HistoryRequest) (HistoryPage, error
 	var revisions []uint64
 	err := s.scanHistory(r, func(step *StoredStep) bool {
 		page.Steps = append(page.Steps, *step)
-		revisions = append(revisions, step.PolicyRevision)
+		revisions = append(revisions, step.PolicyRevision&^unpermittedRevision)
 		return len(page.Steps) < pageSize(r.Limit)
 	})
 	slices.Sort(revisions)

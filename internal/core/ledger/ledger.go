@@ -68,7 +68,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 }
 
 var operations = fsm.NewTable[*Shard](
-	DecideOnce, SetBalancesOnce, ReadEndings,
+	DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep,
 	Priors, GetMember, ListMembers, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,
 	Snatchers, Stretches, ReadTransfers, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,
@@ -146,7 +146,7 @@ func (s *state) periods() *model.Policy { return &s.policies[0] }
 
 // policyAt finds a revision in a list that rises by revision.
 func policyAt(policies []model.Policy, revision uint64) *model.Policy {
-	i, found := slices.BinarySearchFunc(policies, revision, func(p model.Policy, r uint64) int { return cmp.Compare(p.Revision, r) })
+	i, found := slices.BinarySearchFunc(policies, revision&^unpermittedRevision, func(p model.Policy, r uint64) int { return cmp.Compare(p.Revision, r) })
 	if !found {
 		return nil
 	}

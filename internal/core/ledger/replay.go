@@ -63,6 +63,9 @@ func (r *Replayer) checkStep(step *StoredStep, policies []model.Policy) error {
 	if step.Before != nil && !bytes.Equal(codec.Encode(step.Before), codec.Encode(&r.record)) {
 		return errors.New("the recorded previous state does not follow from the steps before it")
 	}
+	if step.PolicyRevision&unpermittedRevision != 0 {
+		policy = withConvictionsPaused(policy)
+	}
 	outcome := step.judge(&r.record, policy)
 	r.scratch = codec.Append(r.scratch[:0], &r.record)
 	digest := digestOf(r.scratch, policy)

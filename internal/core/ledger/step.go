@@ -91,7 +91,7 @@ func totalsOf(r *judge.Record) Totals { return Totals{r.Claimed, r.Credited, r.F
 type Step struct {
 	Kind           StepKind
 	AtMs           int64
-	PolicyRevision uint64
+	PolicyRevision uint64                // see also unpermittedRevision
 	Before         *judge.Record         // set at checkpoints
 	Finding        evidence.Finding      // for StepFinding
 	PasskeyUse     conviction.PasskeyUse // for a Finding with trials
@@ -162,10 +162,16 @@ func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 // take runs a step on an account and adds it to the history, unless nothing came
 // of it. It reports whether it did, and then the caller must save the account. It leaves the
 // record's encoding in s.encodedRecord.
-func (s *Shard) take(account *Account, step *Step) bool {
-	before := &s.before
+func (s *Shard) take(account *Account, step *Step) bool { return s.takeWith(account, step, true) }
+
+func (s *Shard) takeWith(account *Account, step *Step, mayConvict bool) bool {
+	before, revision := &s.before, s.policy().Revision
 	*before = account.Record
 	step.Outcome = step.judge(&account.Record, s.policy())
+	if !mayConvict && account.Standing == judge.Convicted && before.Standing != judge.Convicted {
+		account.Record, revision = *before, revision|unpermittedRevision
+		step.Outcome = step.judge(&account.Record, withConvictionsPaused(s.policy()))
+	}
 	s.encodeRecord(&account.Record)
 	if !step.Outcome.HasVerdict && step.Actor == "" {
 		s.scratch = codec.Append(s.scratch[:0], before)
@@ -173,7 +179,7 @@ func (s *Shard) take(account *Account, step *Step) bool {
 			return false
 		}
 	}
-	step.PolicyRevision, step.After = s.policy().Revision, totalsOf(&account.Record)
+	step.PolicyRevision, step.After = revision, totalsOf(&account.Record)
 	step.Digest = digestOf(s.encodedRecord, s.policy())
 	if steps := account.Last.Steps(); steps%checkpointSteps == 0 || steps%firstCheckpointSteps == 0 && !s.policy().CompactHistory {
 		step.Before = new(*before)

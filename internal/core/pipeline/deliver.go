@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -24,21 +25,36 @@ type Courier struct {
 
 // BringPolicy has the current policy go ahead of any batch. Otherwise the backlog of a member
 // shard that was down could be judged under rules that were replaced before its claims were made.
-// Only one batch at a time may then be under way to each member shard.
+// It also has the directory permit each conviction. Only one batch at a time may then be under way to each member shard.
 func (c *Courier) BringPolicy(layout fsm.Layout, current func() model.Policy) {
 	c.policy, c.told = current, make([]uint64, layout.MemberShards)
 }
 
 func (c *Courier) hand(delivery *outbox.Delivery) (outbox.Cursor, error) {
-	if c.policy != nil {
-		if policy, told := c.policy(), &c.told[delivery.Destination.Index()]; policy.Revision > *told {
-			if err := SetPolicy(c.Caller, delivery.Destination, &policy); err != nil {
-				return outbox.Cursor{}, err
-			}
-			*told = policy.Revision
-		}
+	if c.policy == nil {
+		return ledger.Deliver.Call(c.Caller, delivery.Destination, &delivery.Batch)
 	}
-	return ledger.Deliver.Call(c.Caller, delivery.Destination, &delivery.Batch)
+	policy := c.policy()
+	if told := &c.told[delivery.Destination.Index()]; policy.Revision > *told {
+		if err := SetPolicy(c.Caller, delivery.Destination, &policy); err != nil {
+			return outbox.Cursor{}, err
+		}
+		*told = policy.Revision
+	}
+	if !policy.Has(model.Level3) {
+		return ledger.Deliver.Call(c.Caller, delivery.Destination, &delivery.Batch)
+	}
+	request := ledger.PermittedBatch{Batch: delivery.Batch}
+	receipt, err := ledger.DeliverPermitted.Call(c.Caller, delivery.Destination, &request)
+	if err != nil || len(receipt.Wanted) == 0 {
+		return receipt.Cursor, err
+	}
+	if request.Permitted, err = directory.PermitConvictions.Call(c.Caller, fsm.Directory, &receipt.Wanted); err != nil {
+		return outbox.Cursor{}, err
+	}
+	request.Asked = true
+	receipt, err = ledger.DeliverPermitted.Call(c.Caller, delivery.Destination, &request)
+	return receipt.Cursor, err
 }
 
 // Collect drops the confirmed batches, and returns the next for each member shard.

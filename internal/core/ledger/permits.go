@@ -1,0 +1,87 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+)
+
+// The limit on convictions is the whole cluster's, so the directory counts them, by issuing a permit
+// for each. A shard asks for permits before it takes a batch, so that no conviction comes a verdict late.
+
+// unpermittedRevision marks the PolicyRevision of a step that would have convicted without a permit.
+// It was judged under that revision with convictions paused.
+const unpermittedRevision = 1 << 62
+
+func withConvictionsPaused(policy *model.Policy) *model.Policy {
+	paused := *policy
+	paused.ConvictionsPaused = true
+	return &paused
+}
+
+// PermittedBatch is a batch, and the members whom it may convict.
+type PermittedBatch struct {
+	// Asked is set once the directory has been asked for the permits that the shard wanted.
+	Asked     bool
+	Permitted MemberIDs
+	Batch     outbox.Batch
+}
+
+// Code implements codec.Value.
+func (b *PermittedBatch) Code(c *codec.Coder) {
+	codec.Bool(c, &b.Asked)
+	b.Permitted.Code(c)
+	b.Batch.Code(c)
+}
+
+// Receipt is the shard's cursor and, if it has not taken the batch for want of permits, whom that would convict.
+type Receipt struct {
+	Cursor outbox.Cursor
+	Wanted MemberIDs
+}
+
+// Code implements codec.Value.
+func (r *Receipt) Code(c *codec.Coder) {
+	r.Cursor.Code(c)
+	r.Wanted.Code(c)
+}
+
+// DeliverPermitted is Deliver that convicts nobody without a permit. Such a member's conviction stays pending.
+var DeliverPermitted = fsm.Command(182, func(s *Shard, at fsm.Stamp, r *PermittedBatch) (receipt Receipt, err error) {
+	receipt.Cursor = outbox.Cursor{Destination: s.group, Seq: s.cursors[r.Batch.Source]}
+	if !r.Asked && r.Batch.Seq == receipt.Cursor.Seq+1 && s.checkBatch(&r.Batch) == nil {
+		if receipt.Wanted = s.wouldConvict(at, &r.Batch); len(receipt.Wanted) > 0 {
+			return receipt, nil
+		}
+	}
+	receipt.Cursor, err = s.deliverWith(at, &r.Batch, func(member model.MemberID) bool { return slices.Contains(r.Permitted, member) })
+	return receipt, err
+}).Since(model.Level3)
+
+// wouldConvict judges, on copies, the findings of suspects and of members with audits.
+func (s *Shard) wouldConvict(at fsm.Stamp, batch *outbox.Batch) (members MemberIDs) {
+	copies := map[model.MemberID]*Account{}
+	for i := range batch.Findings {
+		finding := &batch.Findings[i]
+		account := copies[finding.Member]
+		if account == nil {
+			if row := s.accounts.find(finding.Member); len(finding.Trials) == 0 && (row == nil || row.standing != judge.Suspect) {
+				continue
+			}
+			account = new(s.accounts.get(finding.Member))
+			copies[finding.Member] = account
+		}
+		if account.Standing == judge.Convicted {
+			continue
+		}
+		account.Claim(finding.Claimed) // its usage may be in this batch
+		if step := s.stepOf(at, finding); step.judge(&account.Record, s.policy()).HasVerdict && account.Standing == judge.Convicted {
+			members = append(members, finding.Member)
+		}
+	}
+	return members
+}
