@@ -46,3 +46,25 @@ func TestWhatARefusedLeecherStillReportsIsCounted(t *testing.T) {
 		s.awaitMember(leecher.member, func(m api.Member) bool { return m.Downloaded == leecher.downloaded })
 	}
 }
+
+func TestASpentTokenLeavesTheListWithoutAnotherAnnounce(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Options{Dir: t.TempDir(), Nodes: 1, Cluster: quick})
+	s := newSite(t, &cluster.Description)
+	s.register(1, id20(1))
+	_, err := s.api.Do(t.Context(), http.MethodPut, fmt.Sprintf("/v1/members/1/freeleech/%x", id20(1)), "application/json", []byte(`{"ends_at_snatch":true}`))
+	must(t, err)
+	s.announce(peer{member: 1, hash: id20(1), left: torrentBytes, event: "started"})
+	s.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: "completed"})
+	s.awaitMember(1, func(m api.Member) bool { return m.Snatches == 1 && m.Charged == 0 })
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		list, err := s.api.Do(t.Context(), http.MethodGet, "/v1/freeleech-tokens", "", nil)
+		must(t, err)
+		if !strings.Contains(string(list), "info_hash") {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("the list is still %s", list)
+		}
+	}
+}

@@ -10,4 +10,4 @@
 
 **Cost.** Three small commands for each tick in which a shard has spent a token. The token leaves the API's list up to a second after it has stopped working.
 
-**Test.** `TestATokenEndsWithTheFirstSnatchUnderIt`, `TestASnatchAtARestartEndsAToken`, `TestASnatchSparesATokenThatIsGrantedAfterIt`, `TestHeldBytesKeepTheMultipliersUnderWhichTheyWereAnnounced` and `TestAResentStartKeepsItsMultipliers`.
+**Test.** `TestATokenEndsWithTheFirstSnatchUnderIt`, `TestASnatchAtARestartEndsAToken`, `TestASpentTokenLeavesTheListWithoutAnotherAnnounce`, `TestASnatchSparesATokenThatIsGrantedAfterIt`, `TestHeldBytesKeepTheMultipliersUnderWhichTheyWereAnnounced` and `TestAResentStartKeepsItsMultipliers`.

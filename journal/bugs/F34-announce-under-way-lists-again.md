@@ -10,4 +10,4 @@
 
 **Cost.** About six bytes in each logged announce, and two map lookups. A member can get a 503 in the moment between a change to its own access and a shard's hearing of it.
 
-**Test.** `TestAnAnnounceThatAnUnlistingOvertookCountsAndListsNobody`, `TestAnOvertakenAnnounceSparesWhatItsUnlistingWould`, `TestALateUnlistingRemovesNoAcknowledgedPeerOfTheNewPasskey` and `TestAnAnnounceUnderWayBringsNothingOfAnErasedMemberBack`.
+**Test.** `TestAnAnnounceThatAnUnlistingOvertookCountsAndListsNobody`, `TestAnOvertakenAnnounceSparesWhatItsUnlistingWould`, `TestAnOvertakenStartDoesNotDisplaceItsClientsNextLife`, `TestALateUnlistingRemovesNoAcknowledgedPeerOfTheNewPasskey` and `TestAnAnnounceUnderWayBringsNothingOfAnErasedMemberBack`.

@@ -10,4 +10,4 @@
 
 **Cost.** One byte in the cold log.
 
-**Test.** `TestASecondImportMovesTheBaseOfAPeerThatHasNotAnnounced` and `TestAnImportLeavesAPeerThatHasAnnouncedAtTheSameEndpointListed`.
+**Test.** `TestASecondImportMovesTheBaseOfAPeerThatHasNotAnnounced`, `TestASecondImportMovesTheBaseOfAPeerInTheColdLog` and `TestAnImportLeavesAPeerThatHasAnnouncedAtTheSameEndpointListed`.

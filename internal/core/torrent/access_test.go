@@ -142,3 +142,40 @@ func TestAReplacedPasskeyCountsOnlyForPeersThatUsedIt(t *testing.T) {
 		t.Errorf("%d bytes count", got.downloaded)
 	}
 }
+
+func TestTheColdLogRemembersAPeersPasskey(t *testing.T) {
+	for generation, want := range []int64{50, 0} {
+		r, a := newSiteRig(t), peerOf(1, 1)
+		replace := func() { r.changeMember(directory.MemberChange{ID: 1, Passkey: new(passkeyOf(1, 1))}) }
+		if generation == 1 {
+			replace()
+		}
+		r.send(started(a), generation)
+		if generation == 1 {
+			r.changeMember(directory.MemberChange{ID: 1, Disabled: new(true)})
+		}
+		for range 10 {
+			r.pass(usualIntervalMs)
+			r.send(peerOf(2, 1), 0)
+		}
+		if r.keeps(a.PeerID[:]) {
+			t.Fatal("the record has not retired")
+		}
+		replace()
+		r.send(saying(a, model.EventNone, 50, 0, 0), 0)
+		if got := r.totals(); got.uploaded != want {
+			t.Errorf("the first passkey counts %d bytes for a peer of passkey %d", got.uploaded, generation)
+		}
+	}
+}
+
+func TestAnOvertakenStartDoesNotDisplaceItsClientsNextLife(t *testing.T) {
+	r, earlier, later := newSiteRig(t), peerOf(1, 1), peerOf(1, 2)
+	later.Addr, later.Key = earlier.Addr, 3
+	late := r.admit(started(earlier), 0)
+	r.changeMember(directory.MemberChange{ID: 1, Passkey: new(passkeyOf(1, 1))})
+	r.send(started(later), 1)
+	if r.mustAnnounce(late); r.listed(1) != 1 {
+		t.Error("the peer of the new passkey is not listed")
+	}
+}

@@ -70,10 +70,17 @@ func (s *Shard) namesakes(sw *swarm, a *model.Announce, r *count.Record, yield f
 			s.counters.read(&sw.peers[at], r)
 			decoded = at
 		}
-		if r.HasKey(id, a) {
+		if r.HasKey(id, a) || s.importedAs(sw, &sw.peers[at], r, a) {
 			yield(at)
 		}
 	}
+}
+
+// importedAs reports whether p, whose record is r, may be the Transmission that sends a under its next
+// peer id. Sites do not store the key that would tell, so the endpoint has to, unless the site hid it.
+func (s *Shard) importedAs(sw *swarm, p *peer, r *count.Record, a *model.Announce) bool {
+	return s.tiered(a) && p.onlyImported() && count.IsTransmission(&p.id) && r.Keyless(&p.id) &&
+		(sw.listensAt(p, a.Addr) || sw.endpointsOf(p) == endpoints{})
 }
 
 // predecessor returns the latest of the namesakes, and decodes it into r.

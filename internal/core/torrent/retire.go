@@ -36,6 +36,9 @@ type retiredPeer struct {
 	staleMs   uint32
 	// counted is the count.Record or, with flagAliased, the retiredKey of an alias's record.
 	counted []byte
+	// The rest is kept from feature level 3.
+	passkeys     passkeys
+	onlyImported bool
 }
 
 func (r *retiredPeer) code(c *codec.Coder) {
@@ -43,6 +46,10 @@ func (r *retiredPeer) code(c *codec.Coder) {
 	codec.Int(c, &r.heardAtMs)
 	codec.Uint(c, &r.staleMs)
 	codec.Borrowed(c, &r.counted)
+	if codec.Tail(c, r.passkeys != passkeys{} || r.onlyImported) {
+		r.passkeys.code(c)
+		codec.Bool(c, &r.onlyImported)
+	}
 }
 
 // retiredBytesMore is more than a retiredPeer adds to its counter's bytes.
@@ -70,7 +77,10 @@ func (s *Shard) mayRetire(p *peer) bool {
 // log, so nothing personal may go there.
 func (s *Shard) retire(sw *swarm, p *peer) {
 	s.noteForgotten(sw, p)
-	r := retiredPeer{p.flags & (flagSnatched | flagCutOff), p.heardAtMs, p.staleMs, count.WithoutEndpoints(s.counters.arena.Get(p.counted))}
+	r := retiredPeer{
+		flags: p.flags & (flagSnatched | flagCutOff), heardAtMs: p.heardAtMs, staleMs: p.staleMs, counted: count.WithoutEndpoints(s.counters.arena.Get(p.counted)),
+		passkeys: p.passkeys, onlyImported: p.onlyImported() && s.policy.Has(model.Level3),
+	}
 	if p.role == roleAlias {
 		r.flags, r.counted = flagAliased, new(retiredKey(sw, p.member, &sw.peers[p.position].id))[:]
 	}
@@ -93,9 +103,10 @@ func (s *Shard) findRetired(sw *swarm, a *model.Announce) (r retiredPeer, found 
 	return r, found && r.heardAtMs >= s.clock.Ago(s.policy.HorizonMs())
 }
 
+// isRetired reports whether the cold log has a record of a's peer id that an import must leave alone.
 func (s *Shard) isRetired(sw *swarm, a *model.Announce) bool {
-	_, found := s.findRetired(sw, a)
-	return found
+	r, found := s.findRetired(sw, a)
+	return found && !r.onlyImported
 }
 
 // recall returns the index of the record of a's peer id, which it brings back from the cold log.
@@ -114,6 +125,7 @@ func (s *Shard) recall(sw *swarm, a *model.Announce) (self int32, known bool) {
 	_, replay := counted.Remembers(a)
 	self = s.insert(sw, &peer{
 		member: a.Member, id: a.PeerID, role: roleGone, flags: r.flags&(flagSnatched|flagCutOff) | flagRecalled, heardAtMs: r.heardAtMs, staleMs: r.staleMs,
+		passkeys: r.passkeys,
 	}, !replay)
 	if self != noPeer {
 		s.counters.set(&sw.peers[self], r.counted)
@@ -162,6 +174,9 @@ func (s *Shard) succeed(sw *swarm, a *model.Announce) int32 {
 			continue
 		}
 		if sw.peers[i].listed() {
+			if (a.CountOnly || s.overtaken(a)) && s.policy.Has(model.Level3) {
+				continue // a has no authority over a peer that was admitted since
+			}
 			s.unlist(sw, i)
 		}
 		p := sw.edit(i)
