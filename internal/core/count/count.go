@@ -99,11 +99,12 @@ type Record struct {
 type Summary struct {
 	marks             amounts
 	left, changedAtMs int64
+	repeating         bool
 }
 
 // Summary returns where r's counters stand.
 func (r *Record) Summary() Summary {
-	return Summary{r.counter.marks, r.left(), r.counter.changedAtMs}
+	return Summary{r.counter.marks, r.left(), r.counter.changedAtMs, r.counter.is(repeating)}
 }
 
 // Marks returns the highest counters of the current run.
@@ -114,6 +115,9 @@ func (s Summary) Downloaded() int64 { return s.marks.down }
 
 // ChangedAtMs returns when the counters last rose, stopped or restarted.
 func (s Summary) ChangedAtMs() int64 { return s.changedAtMs }
+
+// Repeating reports whether the peer's last current announce was a repeat, and so perhaps a copy.
+func (s Summary) Repeating() bool { return s.repeating }
 
 // Left returns what the peer last said that it lacks.
 func (s Summary) Left() int64 { return s.left }

@@ -75,6 +75,8 @@ const (
 	unheard
 	// echoed: a started has repeated the totals of a stopped, so the client may be one that keeps them.
 	echoed
+	// repeating: the last announce that spoke for the peer's present was a repeat.
+	repeating
 	// rolled: the Record's tiers are already those of the next run.
 	rolled
 

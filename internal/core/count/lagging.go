@@ -15,7 +15,7 @@ func (r *Record) observeLagging(x *report, at *Arrival) (read reading, taken boo
 	lags := x.below(c.marks) || x.down < c.marks.down && x.wanted() < c.wanted-t.joining.lag.down/2 ||
 		(c.is(over) || t.joining.confirmed) && c.lacksLess(x)
 	// Transmission's left leaves out parts of pieces, so only a tier that has just begun explains a start that lacks less.
-	joined := c.flags&(over|stopped) == over
+	joined := c.flags&(over|stopped) == over && x.wanted() != c.wanted
 	switch {
 	case r.awaitsRun(), len(t.live) == 0 && (t.joining.heardAtMs == 0 || x.seen || !lags && !joined):
 		return reading{}, false

@@ -37,6 +37,9 @@ func (r *Record) observePresent(x *report, a *model.Announce, at *Arrival) readi
 	case r.counter.left != before.left:
 		left = r.counter.left
 	}
+	if read.age == Newest || read.age == Repeated && at.SinceMs >= at.Policy.IntervalMs/2 {
+		r.counter.set(repeating, read.age == Repeated)
+	}
 	r.leftOver = left - r.counter.left
 	return read
 }

@@ -224,9 +224,15 @@ func (r *Record) fork(x *report, addr netip.AddrPort, at *Arrival) {
 		if c.flags&(stopped|armed) == stopped && x.left == c.left {
 			return // it resumes at another address
 		}
+		if x.level3 && x.event == model.EventStopped && (x.down > 0 || c.marks == amounts{}) {
+			return // it ends a run in which it has uploaded nothing
+		}
 	case x.seen || c.is(armed) && (c.is(stopped) || x.below(c.marks) && !c.owns(x.key)):
 		return
 	case x.below(c.marks) || x.down < c.marks.down && x.left > c.left || x.amounts == c.marks && x.left != c.left:
+		unsure = x.level3 && c.is(armed) // it may have moved since it resumed
+	case x.level3 && !r.midRun && slices.ContainsFunc(at.Endpoints, func(e netip.AddrPort) bool { return e.Addr() == addr.Addr().Unmap() }):
+		return // only its port has changed, as when a gateway maps it anew
 	default:
 		// A client that moves either says started or keeps its port. A second client that is
 		// first heard in mid-run keeps the port too, but comes within an interval of the first.
@@ -313,6 +319,17 @@ func (c *client) distance(x *report, addr netip.AddrPort, at *Arrival) []int64 {
 	return []int64{otherKey, silent, otherPort, otherRun, x.over(c.marks).volume()}
 }
 
+// movedBack reports whether x, from an endpoint of c, is rather of a client that has resumed
+// elsewhere and returned. c has missed its turn and cannot have sent x, and x goes on with the other's run.
+func (s *split) movedBack(c *client, x *report, at *Arrival) bool {
+	if x.seen || c.fits(x) || c.startsAfresh(x) || x.nowMs-c.changedAtMs <= at.Policy.DueAfterMs() {
+		return false
+	}
+	return slices.ContainsFunc(s.clients, func(other client) bool {
+		return other.changedAtMs > c.changedAtMs && other.owns(x.key) && !other.is(stopped) && !x.below(other.marks)
+	})
+}
+
 // clientOf returns the client that x is taken to come from. An unknown endpoint goes to
 // the client whose marks it follows most closely, or else to a new one.
 func (s *split) clientOf(x *report, addr netip.AddrPort, at *Arrival) *client {
@@ -321,7 +338,11 @@ func (s *split) clientOf(x *report, addr netip.AddrPort, at *Arrival) *client {
 	for i := range s.clients {
 		c := &s.clients[i]
 		if slices.Contains(c.endpoints[:], endpoint) {
-			return c
+			if !x.level3 || !s.movedBack(c, x, at) {
+				return c
+			}
+			s.clients, s.unsure = slices.Delete(s.clients, i, i+1), false
+			return s.clientOf(x, addr, at)
 		}
 		if c.fits(x) && (best == nil || slices.Compare(c.distance(x, addr, at), best.distance(x, addr, at)) < 0) {
 			best = c

@@ -48,6 +48,12 @@ func (r *Record) Close(nowMs int64) {
 	r.counter.flags, r.counter.changedAtMs = r.counter.flags|stopped, nowMs
 }
 
+// CloseIfIdle says that r's peer has left, and that its client has begun another run.
+func (r *Record) CloseIfIdle() { r.counter.set(stopped, r.Stopped() || r.counter.marks == amounts{}) }
+
+// MarkImported says that r's first announce was another tracker's, so nothing older is on its way here.
+func (r *Record) MarkImported() { r.counter.floor = r.counter.marks }
+
 // Precedes reports whether a, a stopped under next's peer id, is best read as the end of
 // r's run: next has only just begun, and that reading counts less.
 func (r *Record) Precedes(next *Record, a *model.Announce) bool {
@@ -117,63 +123,4 @@ func (r *Record) Remembers(a *model.Announce) (peer, announce bool) {
 	x := newReport(a, 0)
 	known := r.history.recall(&x, a, true)
 	return known.keyKnown, known.seenWithKey
-}
-
-// Reassign makes a the first announce of another peer, as Begin does. The history
-// stays, so that replays of the peers that r held before still count nothing.
-func (r *Record) Reassign(a *model.Announce, nowMs int64, policy *model.Policy) {
-	history, x := r.history, newReport(a, nowMs)
-	r.Begin(a, nowMs, policy)
-	r.gaps = nil // its earlier numbers may have been counted
-	r.history = history
-	r.history.add(&x)
-	r.counter.flags |= keyed
-}
-
-// Under these keys Vacate notes in the history a peer's marks, its last seq, and until when
-// stragglers of its earlier runs may come.
-const marksKey, seqKey, stragglersKey = ^uint32(0), ^uint32(1), ^uint32(2)
-
-// Vacate comes before a Reassign, and keeps what Former needs of the peer that r has held.
-// That goes by its id alone, since a client may have several keys.
-func (r *Record) Vacate(id *model.PeerID, nowMs int64) {
-	r.history.add(&report{amounts: r.counter.marks, left: r.counter.left, event: model.EventStarted, key: keyOf(marksKey, id), nowMs: nowMs})
-	if r.seq != 0 {
-		r.note(keyOf(seqKey, id), int64(r.seq), nowMs)
-	}
-	if untilMs := max(r.counter.ended.untilMs, r.counter.cutOff.untilMs); untilMs >= nowMs {
-		r.note(keyOf(stragglersKey, id), untilMs, nowMs)
-	}
-}
-
-// note stores a number as the left of an entry that no client sends.
-func (r *Record) note(key uint32, number, nowMs int64) {
-	r.history.add(&report{left: number, event: model.EventCompleted, key: key, nowMs: nowMs})
-}
-
-// noted returns the newest entry under a key.
-func (r *Record) noted(key uint32) recollection {
-	known, _ := r.history.search(&entry{key: key, left: -1})
-	return known
-}
-
-// Former reports whether r held the peer that sends a, before a Reassign. Unless a is a replay
-// or may be a straggler, it also returns the announce from which that peer goes on when it gets r back.
-func (r *Record) Former(a *model.Announce, nowMs int64) (base *model.Announce, held bool) {
-	marks := r.noted(keyOf(marksKey, &a.PeerID))
-	_, replay := r.Remembers(a)
-	if !marks.keyKnown {
-		return nil, replay // r may have counted it under an alias
-	}
-	base = new(*a)
-	base.Uploaded, base.Downloaded, base.Left, base.Event = marks.latest.up, marks.latest.down, marks.latestLeft, model.EventStarted
-	if a.Seq != 0 {
-		last := r.noted(keyOf(seqKey, &a.PeerID))
-		base.Seq = uint64(last.latestLeft)
-		replay = a.Seq <= base.Seq || !last.keyKnown && replay
-	}
-	if replay || nowMs <= r.noted(keyOf(stragglersKey, &a.PeerID)).latestLeft {
-		return nil, true
-	}
-	return base, true
 }

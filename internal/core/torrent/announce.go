@@ -145,6 +145,9 @@ func (s *Shard) updateAmong(sw *swarm, self int32, a *model.Announce, rivals *co
 	out, before, after := s.count(sw, p, a, rivals)
 	claim.Uploaded, claim.Downloaded, claim.Corrupt, claim.AfterReset = out.Uploaded, out.Downloaded, out.Corrupt, out.AfterReset
 	claim.LeftBefore, claim.LeftAfter, claim.Stopped = before.Left(), after.Left(), claim.Stopped && out.Age != count.Stale
+	if s.policy.Has(model.Level3) && out.Uploaded|out.Downloaded != 0 {
+		claim.FromMs = min(claim.FromMs, s.earliestMove(sw, p, a, out, before))
+	}
 	if s.policy.Has(model.Level3) && (out.Age != count.Stale || out.Uploaded|out.Downloaded != 0) {
 		s.keepTerms(sw, p, a, before, &claim)
 	}
@@ -167,6 +170,24 @@ func (s *Shard) updateAmong(sw *swarm, self int32, a *model.Announce, rivals *co
 		Member: a.Member, Uploaded: out.Uploaded, Leecher: p.role == roleLeecher || was == roleLeecher,
 		Current: out.Age >= count.Repeated,
 	})
+}
+
+// earliestMove returns when the bytes that a has counted may have begun to move, if that was before
+// the announce that last vouched for p's counters.
+func (s *Shard) earliestMove(sw *swarm, p *peer, a *model.Announce, out count.Outcome, before count.Summary) int64 {
+	nowMs := s.clock.NowMs
+	if out.Age != count.Newest {
+		return nowMs - s.policy.DueAfterMs() // that one has overtaken a
+	}
+	if h, held := sw.held[peerKey{p.member, p.id}]; held &&
+		(out.Uploaded > riseOf(a.Uploaded, h.counters.up) || out.Downloaded > riseOf(a.Downloaded, h.counters.down)) {
+		return h.span.FromMs
+	}
+	if !before.Repeating() || a.Event != model.EventNone || nowMs-p.currentAtMs() >= s.policy.IntervalMs-s.policy.IntervalMs/8 {
+		return nowMs
+	}
+	// That one was a repeat and a has come early after it for no reason, so it may have been a copy.
+	return max(before.ChangedAtMs(), nowMs-s.policy.LongestIntervalMs())
 }
 
 // renew records that a known peer has been heard, and lists it as it says. out and after are from counting a.

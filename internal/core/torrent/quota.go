@@ -155,7 +155,7 @@ func (s *Shard) reassign(sw *swarm, i int32, a *model.Announce) {
 	s.noteForgotten(sw, p)
 	sw.setEndpoints(p, endpoints{})
 	s.editCounter(p, func(r *count.Record) {
-		r.Vacate(&p.id, s.clock.NowMs)
+		r.Vacate(&p.id, s.clock.NowMs, &s.policy)
 		r.Reassign(a, s.clock.NowMs, &s.policy)
 	})
 	p.id, p.flags, p.heardAtMs, p.staleMs = a.PeerID, p.flags|flagReassigned, s.clock.NowMs, 0
@@ -174,6 +174,7 @@ func (s *Shard) returnToFormer(sw *swarm, a *model.Announce) int32 {
 		base, held := r.Former(a, s.clock.NowMs)
 		if base != nil && !a.CountOnly {
 			s.reassign(sw, i, base)
+			s.editCounter(sw.edit(i), func(r *count.Record) { r.Return(&a.PeerID) })
 			s.join(sw, i, base, count.Summary{}, false)
 			s.update(sw, i, a)
 		}

@@ -257,3 +257,33 @@ func TestAnEarlierRunsStragglerCountsNothingAfterTheRecordWasLost(t *testing.T) 
 		t.Errorf("counted %d bytes, want 1020", got)
 	}
 }
+
+func TestAPeerThatLostItsRecordCanRestart(t *testing.T) {
+	type step struct {
+		key      uint64
+		event    model.Event
+		uploaded int64
+	}
+	for name, steps := range map[string][]step{
+		"under its key":   {{7, start, 0}, {7, stop, 1000}, {7, start, 0}, {7, periodic, 400}, {7, stop, 500}, {7, stop, 1000}, {7, start, 0}},
+		"under a new key": {{7, start, 0}, {7, stop, 1000}, {9, start, 0}, {9, stop, 500}, {7, stop, 1000}, {9, stop, 500}},
+	} {
+		r, ids := newQuotaRig(t, 8), 1
+		send := func(id int, s step) {
+			a := seeder(1, 1)
+			a.PeerID, a.Addr, a.Key, a.Event, a.Uploaded = model.PeerID(hashOf(id)), addrOf(id), s.key, s.event, s.uploaded
+			r.nowMs += 1000
+			r.mustAnnounce(a)
+		}
+		for _, s := range steps {
+			for range 20 {
+				ids++
+				send(ids, step{key: uint64(2*ids + 1), event: start})
+			}
+			send(1, s)
+		}
+		if got := r.totals().uploaded; got != 1500 {
+			t.Errorf("%s: counted %d bytes of 1500", name, got)
+		}
+	}
+}

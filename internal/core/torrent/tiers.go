@@ -21,6 +21,9 @@ func (s *Shard) admitAfter(sw *swarm, a *model.Announce, previous, latest int32)
 	if previous == noPeer || !s.tiered(a) {
 		return s.admit(sw, a, latest)
 	}
+	if p := &sw.peers[previous]; starts(a) && !p.listed() {
+		s.editCounter(sw.edit(previous), (*count.Record).CloseIfIdle)
+	}
 	carried := s.carriedBy(&sw.peers[previous])
 	self := s.admit(sw, a, latest)
 	s.editCounter(sw.edit(self), func(r *count.Record) { r.Inherit(carried) })
