@@ -56,7 +56,7 @@ func (p *pass) apply(ctx context.Context, plan *Plan) error {
 		inTurns(p, plan.Disable, requestsAtOnce, p.disableMembers),
 		inTurns(p, plan.Delete, requestsAtOnce, p.deleteTorrents),
 		func(ctx context.Context) error {
-			return together(plan.Files, func(t Torrent) error { return p.upload(ctx, &t) })
+			return Together(plan.Files, func(t Torrent) error { return p.upload(ctx, &t) })
 		},
 	} {
 		err := step(ctx)
@@ -68,7 +68,8 @@ func (p *pass) apply(ctx context.Context, plan *Plan) error {
 	return refusals
 }
 
-func together[T any](rows []T, send func(T) error) error {
+// Together sends rows, some at a time.
+func Together[T any](rows []T, send func(T) error) error {
 	var requests errgroup.Group
 	requests.SetLimit(requestsAtOnce)
 	for _, row := range rows {
@@ -143,7 +144,7 @@ func (p *pass) sendSettings(ctx context.Context, calls recentCalls, settings []S
 }
 
 func (p *pass) disableMembers(ctx context.Context, calls recentCalls, ids []uint64) error {
-	return together(ids, func(id uint64) error {
+	return Together(ids, func(id uint64) error {
 		m := Member{MemberRules: MemberRules{Disabled: true}}
 		if calls.overlay(MemberPath(id), &m); !m.Disabled {
 			return nil
@@ -153,7 +154,7 @@ func (p *pass) disableMembers(ctx context.Context, calls recentCalls, ids []uint
 }
 
 func (p *pass) deleteTorrents(ctx context.Context, calls recentCalls, hashes []model.InfoHash) error {
-	return together(hashes, func(hash model.InfoHash) error {
+	return Together(hashes, func(hash model.InfoHash) error {
 		if !calls.deleted(hash, false) {
 			return nil
 		}

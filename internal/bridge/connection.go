@@ -18,6 +18,9 @@ import (
 // chosen, well under the 50 s that the site's own statements wait for a lock.
 const silenceMax = 15 * time.Second
 
+// connectionsMax leaves most of a server's usual 151 to the site.
+const connectionsMax = 24
+
 // sessionSettings makes the bridge's statements mean the same on every server. A session in UTC
 // has no hour that is skipped or repeated. The mode refuses a value that does not fit, and
 // accepts the zero dates that a site's old rows may have.
@@ -61,6 +64,8 @@ func openDatabase(dsn string) (*sql.DB, error) {
 		return nil, err
 	}
 	db := sql.OpenDB(connector{plain})
+	db.SetMaxOpenConns(connectionsMax)
+	db.SetMaxIdleConns(connectionsMax)
 	db.SetConnMaxLifetime(time.Minute)
 	db.SetConnMaxIdleTime(silenceMax / 3)
 	return db, nil

@@ -109,8 +109,9 @@ func (b *Bridge) pay(tx *Tx, delayMs int64) {
 	var payments []payment
 	var absent []uint64
 	table, key := b.site.Totals()
-	tx.each(fmt.Sprintf(`SELECT t.id, awarded, charged, ledger_awarded, ledger_charged, pending, deferred, deferred_until, deferred_later, %[1]s, site.%[3]s IS NULL
-		FROM lanternhold_totals t LEFT JOIN %[2]s site FORCE INDEX (PRIMARY) ON site.%[3]s = t.id
+	tx.each(fmt.Sprintf(`SELECT t.id, awarded, charged, ledger_awarded, ledger_charged, pending, deferred, deferred_until, COALESCE(d.later, '[]'),
+		%[1]s, site.%[3]s IS NULL FROM lanternhold_totals t LEFT JOIN %[2]s site FORCE INDEX (PRIMARY) ON site.%[3]s = t.id
+		LEFT JOIN lanternhold_deferred d FORCE INDEX (PRIMARY) ON d.id = t.id
 		WHERE settle_at <= %[1]s LIMIT %[4]d`, nowMs, table, key, paidRowsMax),
 		func(rows *sql.Rows) error {
 			var p payment
@@ -158,7 +159,8 @@ func (b *Bridge) writePayments(tx *Tx, payments []payment) {
 		SET uploaded = %s, downloaded = %s WHERE p.up > 0 OR p.down > 0`, table, key, Sum("uploaded", "p.up"), Sum("downloaded", "p.down")))
 	tx.Exec(`UPDATE lanternhold_payments p STRAIGHT_JOIN lanternhold_totals t FORCE INDEX (PRIMARY) ON t.id = p.id
 		SET awarded = awarded + p.up, charged = charged + p.down,
-		t.deferred = p.deferred, t.deferred_until = p.deferred_until, deferred_later = p.later, settle_at = NULLIF(p.deferred_until, 0)`)
+		t.deferred = p.deferred, t.deferred_until = p.deferred_until, settle_at = NULLIF(p.deferred_until, 0)`)
+	tx.Exec("REPLACE INTO lanternhold_deferred SELECT id, later FROM lanternhold_payments WHERE deferred_until <> 0")
 }
 
 // settleAt sets when pay next looks at some members.

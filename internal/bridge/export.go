@@ -57,10 +57,10 @@ func (b *Bridge) export(ctx context.Context) (more bool, _ error) {
 	return morePeers || feed.More, errors.Join(peersErr, err)
 }
 
-// exportPage fetches the page after the cursor in a column of the state, and writes it
+// exportPage fetches the page after the cursor in a column of lanternhold_cursors, and writes it
 // unless another bridge has moved that cursor meanwhile.
 func (b *Bridge) exportPage(ctx context.Context, column, path string, page any, next *string, write func(*Tx)) error {
-	query := "SELECT COALESCE(" + column + ", '') FROM lanternhold_state WHERE id = 1"
+	query := "SELECT COALESCE(" + column + ", '') FROM lanternhold_cursors WHERE id = 1"
 	var after string
 	if err := b.DB.QueryRowContext(ctx, query).Scan(&after); err != nil {
 		return err
@@ -73,7 +73,7 @@ func (b *Bridge) exportPage(ctx context.Context, column, path string, page any, 
 		tx.each(query+" FOR UPDATE", func(rows *sql.Rows) error { return rows.Scan(&stored) })
 		if tx.err == nil && stored == after {
 			write(tx)
-			tx.Exec("UPDATE lanternhold_state SET "+column+" = ?", *next)
+			tx.Exec("UPDATE lanternhold_cursors SET "+column+" = ?", *next)
 		}
 	})
 }

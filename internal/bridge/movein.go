@@ -29,11 +29,27 @@ func (b *Bridge) moveIn(ctx context.Context) error {
 		}
 		var movedIn bool
 		var feed sql.NullString
-		if err := b.DB.QueryRowContext(ctx, "SELECT moved_in, feed FROM lanternhold_state").Scan(&movedIn, &feed); err != nil || movedIn {
+		if err := b.DB.QueryRowContext(ctx, "SELECT moved_in, (SELECT feed FROM lanternhold_cursors WHERE id = 1) FROM lanternhold_state").Scan(&movedIn, &feed); err != nil || movedIn {
 			return err
 		}
-		return b.load(ctx, !feed.Valid)
+		if _, err := b.DryRun(ctx); err != nil {
+			return err // a site that cannot be read has changed nothing
+		}
+		err := b.load(ctx, !feed.Valid)
+		if err != nil && !passing(err) && !errors.Is(err, errUnsettled) {
+			err = errors.Join(err, b.giveUpMove(ctx))
+		}
+		return err
 	})
+}
+
+// giveUpMove lets a cluster that was in use before serve again. A new one stays closed, since its peers are not loaded.
+func (b *Bridge) giveUpMove(ctx context.Context) error {
+	var page feedPage
+	if err := b.Get(ctx, "/v1/feed", &page); err != nil || len(page.Members) == 0 {
+		return errors.Join(err, errors.New("the cluster stays moving in until a bridge has loaded the site"))
+	}
+	return b.setMoving(ctx, false)
 }
 
 // setMoving starts or ends the move. During it every announce is told to try again, or before
@@ -117,7 +133,7 @@ func (b *Bridge) skipEarlierCredit(ctx context.Context) error {
 			}
 			tx.Exec("UPDATE lanternhold_totals SET awarded = ledger_awarded, charged = ledger_charged")
 		}
-		tx.Exec("UPDATE lanternhold_state SET feed = ?", page.Next)
+		tx.Exec("UPDATE lanternhold_cursors SET feed = ?", page.Next)
 	})
 }
 

@@ -61,7 +61,7 @@ type note struct {
 
 func (n *note) write(tx *Tx) {
 	for _, name := range slices.Sorted(maps.Keys(n.said)) {
-		tx.Exec("INSERT INTO lanternhold_calls VALUES (?, ?, ?, ?, "+nowMs+` - ?) ON DUPLICATE KEY UPDATE
+		tx.Exec("INSERT INTO lanternhold_notes VALUES (?, ?, ?, ?, "+nowMs+` - ?) ON DUPLICATE KEY UPDATE
 			said = IF(VALUES(at) >= at, VALUES(said), said), was = IF(VALUES(at) >= at, VALUES(was), was), at = GREATEST(VALUES(at), at)`,
 			n.subject, name, []byte(n.said[name]), []byte(n.was[name]), time.Since(n.made).Milliseconds())
 	}
@@ -168,7 +168,7 @@ func (b *Bridge) inTurn(ctx context.Context, readAtMs int64, send func(context.C
 		sending, cancel := context.WithTimeout(ctx, turnMax)
 		defer cancel()
 		calls := recentCalls{}
-		tx.each(fmt.Sprintf("SELECT subject, field, said, was, at >= %d FROM lanternhold_calls WHERE at > %d", readAtMs, readAtMs-b.graceMs()), func(rows *sql.Rows) error {
+		tx.each(fmt.Sprintf("SELECT subject, field, said, was, at >= %d FROM lanternhold_notes WHERE at > %d", readAtMs, readAtMs-b.graceMs()), func(rows *sql.Rows) error {
 			var subject string
 			var f notedField
 			err := rows.Scan(&subject, &f.name, &f.said, &f.was, &f.newer)
@@ -190,7 +190,7 @@ func (r *reconciler) beginPass(ctx context.Context) (atMs int64, _ error) {
 	if err := r.DB.QueryRowContext(ctx, "SELECT "+nowMs).Scan(&atMs); err != nil {
 		return 0, err
 	}
-	subjects, err := Strings(ctx, r.DB, "SELECT subject FROM lanternhold_calls WHERE at > ?", r.lastPassMs-r.graceMs())
+	subjects, err := Strings(ctx, r.DB, "SELECT subject FROM lanternhold_notes WHERE at > ?", r.lastPassMs-r.graceMs())
 	if err != nil {
 		return 0, err
 	}
@@ -203,7 +203,7 @@ func (r *reconciler) beginPass(ctx context.Context) (atMs int64, _ error) {
 		clear(r.sent)
 	}
 	r.lastPassMs = atMs
-	_, err = r.DB.ExecContext(ctx, "DELETE FROM lanternhold_calls WHERE at < ?", atMs-r.graceMs()-notesKeptMs)
+	_, err = r.DB.ExecContext(ctx, "DELETE FROM lanternhold_notes WHERE at < ?", atMs-r.graceMs()-notesKeptMs)
 	if err == nil { // a mark from before the database's clock was set back would outrank every pass
 		_, err = r.DB.ExecContext(ctx, "UPDATE lanternhold_marks SET value = 0 WHERE name = ? AND value > "+nowMs+" + ?", tablesReadAt, silenceMax.Milliseconds())
 	}

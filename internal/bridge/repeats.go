@@ -18,6 +18,8 @@ const (
 	// writtenKeptMs is how long the log is kept. What an older backup lacks is an advance on anyTorrent.
 	writtenKeptMs = 3 * model.DayMs
 	anyTorrent    = math.MaxInt64
+	// restores is the mark that counts them.
+	restores = "restores"
 	// trimmedRowsMax is more than a page adds.
 	trimmedRowsMax = 100_000
 
@@ -28,27 +30,37 @@ const (
 // rise is what a transfer adds to the site's tables, in the order of riseColumns. The first totalsCount are Amounts.
 type rise [7]int64
 
-const totalsCount = 4
+const (
+	totalsCount               = 4
+	doubted, snatches, seeded = 4, 5, 6
+)
 
-func (a Amounts) rise() rise { return rise{a.Claimed, a.Downloaded, a.Awarded, a.Charged} }
+func (t Totals) rise() rise {
+	return rise{t.Claimed, t.Downloaded, t.Awarded, t.Charged, 0, 0, t.SeededMs}
+}
 
 func (t *Transfer) rise() rise {
-	r := t.Amounts.rise()
-	if r[4], r[6] = t.JudgedHeld, t.SeededMs; t.Snatched {
-		r[5] = 1
+	r := Totals{t.Amounts, t.SeededMs}.rise()
+	if r[doubted] = t.JudgedHeld; t.Snatched {
+		r[snatches] = 1
 	}
 	return r
 }
 
 func (t *Transfer) setRise(r rise) {
-	t.Amounts, t.JudgedHeld, t.Snatched, t.SeededMs = Amounts{r[0], r[1], r[2], r[3]}, r[4], r[5] > 0, r[6]
+	t.Amounts, t.JudgedHeld, t.Snatched, t.SeededMs = Amounts{r[0], r[1], r[2], r[3]}, r[doubted], r[snatches] > 0, r[seeded]
 }
 
 func (r *rise) targets() []any { return []any{&r[0], &r[1], &r[2], &r[3], &r[4], &r[5], &r[6]} }
 func (r *rise) values() []any  { return []any{r[0], r[1], r[2], r[3], r[4], r[5], r[6]} }
 
 // position orders a member's totals.
-func (r *rise) position() int64 { return model.Add(model.Add(r[0], r[1]), model.Add(r[2], r[3])) }
+func (r *rise) position() (sum int64) {
+	for _, total := range r {
+		sum = model.Add(sum, total)
+	}
+	return sum
+}
 
 // payOff takes from both what they have in common.
 func (r *rise) payOff(advance *rise) {
@@ -63,6 +75,10 @@ type written struct {
 	n, atMs, reached int64
 	member, torrent  uint64
 	rise             rise
+}
+
+func entryOf(t *Transfer) written {
+	return written{atMs: t.AtMs, reached: new(t.MemberTotals.rise()).position(), member: t.Member, torrent: t.SiteID, rise: t.rise()}
 }
 
 // books is what the site has been given for one member.
@@ -84,9 +100,10 @@ func (b *books) advance(torrent uint64) *rise {
 // take cuts from a transfer what the site has already, and returns the entries of the log that the cluster no longer stands by.
 func (b *books) take(t *Transfer) (undone []written) {
 	r, after := t.rise(), t.MemberTotals.rise()
-	var before, fallen rise
+	before, fallen := after, rise{}
+	before[seeded] -= r[seeded]
 	for i := range totalsCount {
-		before[i] = after[i] - r[i]
+		before[i] -= r[i]
 		fallen[i] = max(0, b.totals[i]-before[i])
 	}
 	for _, w := range b.log {
@@ -121,6 +138,7 @@ func (r *rise) add(more rise) {
 // noteRestore has each member's next transfer look for its place in the log.
 func noteRestore(tx *Tx) {
 	tx.Exec("INSERT IGNORE INTO lanternhold_rewinding SELECT id FROM lanternhold_transferred")
+	tx.setMark(restores, tx.mark(restores, "")+1)
 }
 
 // unrepeated returns the transfers without what the site was given before a restore.
@@ -132,10 +150,17 @@ func unrepeated(tx *Tx, transfers []Transfer) []Transfer {
 	}
 	all := readBooks(tx, transfers)
 	var log, undone []written
+	var unloggedBeforeMs int64
+	if tx.mark(restores, "") > 0 {
+		unloggedBeforeMs = tx.mark(upgradedAt, "")
+	}
 	for i := range transfers {
 		t := &transfers[i]
-		log = append(log, written{atMs: t.AtMs, reached: new(t.MemberTotals.rise()).position(), member: t.Member, torrent: t.SiteID, rise: t.rise()})
+		log = append(log, entryOf(t))
 		undone = append(undone, all[t.Member].take(t)...)
+		if t.AtMs < unloggedBeforeMs { // it is a repeat, and only its bytes were netted
+			t.Snatched, t.JudgedHeld = false, 0
+		}
 	}
 	writeBooks(tx, all)
 	if len(undone) > 0 {

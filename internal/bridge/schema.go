@@ -7,6 +7,11 @@ import (
 
 const schemaVersion = 2
 
+// upgradedAt is the mark of when a site that had moved in left version 1. That kept no log of
+// what it wrote, and wrote seeding time from the peers' rows.
+const upgradedAt = "upgraded_at"
+
+// stateTable had the cursors in version 1.
 const stateTable = `CREATE TABLE IF NOT EXISTS lanternhold_state (
 	id TINYINT PRIMARY KEY, version INT NOT NULL, moved_in BOOL NOT NULL DEFAULT 0, feed TEXT, peers TEXT) ENGINE=InnoDB`
 
@@ -18,14 +23,16 @@ var schema = []string{
 		held BIGINT NOT NULL DEFAULT 0, pending BIGINT NOT NULL DEFAULT 0, awarded BIGINT NOT NULL DEFAULT 0, charged BIGINT NOT NULL DEFAULT 0,
 		ledger_awarded BIGINT NOT NULL DEFAULT 0, ledger_charged BIGINT NOT NULL DEFAULT 0,
 		deferred BIGINT NOT NULL DEFAULT 0, deferred_until BIGINT NOT NULL DEFAULT 0, settle_at BIGINT, KEY (settle_at)) ENGINE=InnoDB`,
+	`CREATE TABLE IF NOT EXISTS lanternhold_cursors (id TINYINT PRIMARY KEY, feed TEXT, peers TEXT) ENGINE=InnoDB`,
+	// later is the deferrals after the first, which lanternhold_totals has.
+	`CREATE TABLE IF NOT EXISTS lanternhold_deferred (id BIGINT UNSIGNED PRIMARY KEY, later VARBINARY(1000) NOT NULL) ENGINE=InnoDB`,
 	`CREATE TABLE IF NOT EXISTS lanternhold_doubted (
 		member_id BIGINT UNSIGNED, torrent_id BIGINT UNSIGNED, bytes BIGINT NOT NULL, PRIMARY KEY (member_id, torrent_id)) ENGINE=InnoDB`,
 	// See notes.go.
-	`CREATE TABLE IF NOT EXISTS lanternhold_calls (subject VARBINARY(100), field VARBINARY(20), said MEDIUMBLOB NOT NULL, was BLOB, at BIGINT NOT NULL,
+	`CREATE TABLE IF NOT EXISTS lanternhold_notes (subject VARBINARY(100), field VARBINARY(20), said MEDIUMBLOB NOT NULL, was BLOB, at BIGINT NOT NULL,
 		PRIMARY KEY (subject, field), KEY (at)) ENGINE=InnoDB`,
 	`CREATE TABLE IF NOT EXISTS lanternhold_marks (name VARBINARY(20) PRIMARY KEY, value BIGINT NOT NULL) ENGINE=InnoDB`,
-	`INSERT IGNORE INTO lanternhold_marks VALUES ('` + tablesReadAt + `', 0), ('` + peerScans + `', 0)`,
-	`INSERT IGNORE INTO lanternhold_marks SELECT '` + seedingSince + `', IF(moved_in, ` + nowMs + `, 0) FROM lanternhold_state`,
+	`INSERT IGNORE INTO lanternhold_marks VALUES ('` + tablesReadAt + `', 0), ('` + peerScans + `', 0), ('` + upgradedAt + `', 0), ('` + restores + `', 0)`,
 	`CREATE TABLE IF NOT EXISTS lanternhold_seeded (member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, ms BIGINT NOT NULL, through BIGINT NOT NULL,
 		PRIMARY KEY (member_id, torrent)) ENGINE=InnoDB`,
 	// See repeats.go.
@@ -44,8 +51,8 @@ var schema = []string{
 		PRIMARY KEY (torrent, member_id, peer)) ENGINE=InnoDB`,
 }
 
-// prepareTables makes the bridge's tables, or brings them up to this version. MySQL commits
-// each step by itself, so each can be repeated.
+// prepareTables makes the bridge's tables, or brings them up to this version. It only adds
+// tables, so the account needs no right to drop or alter one.
 func (b *Bridge) prepareTables(ctx context.Context) error {
 	if err := b.execAll(ctx, stateTable, "INSERT IGNORE INTO lanternhold_state (id, version) VALUES (1, 1)"); err != nil {
 		return err
@@ -57,22 +64,16 @@ func (b *Bridge) prepareTables(ctx context.Context) error {
 	if version > schemaVersion {
 		return fmt.Errorf("the bridge's tables have version %d, and this build reads up to %d", version, schemaVersion)
 	}
-	steps := schema
-	if version < 2 {
-		// Its notes did not say what a call had set, and matter for only two minutes.
-		steps = append([]string{"DROP TABLE IF EXISTS lanternhold_calls"}, schema...)
-	}
-	has, err := b.hasColumn(ctx, "lanternhold_totals", "deferred_later")
-	if err == nil {
-		err = b.execAll(ctx, steps...)
-	}
-	if err == nil && !has {
-		err = b.execAll(ctx, "ALTER TABLE lanternhold_totals ADD deferred_later VARBINARY(1000) NOT NULL DEFAULT '[]'")
-	}
-	if err != nil || version == schemaVersion {
+	if err := b.execAll(ctx, schema...); err != nil || version == schemaVersion {
 		return err
 	}
-	return b.execAll(ctx, fmt.Sprint("UPDATE lanternhold_state SET version = ", schemaVersion))
+	return b.transact(ctx, func(tx *Tx) {
+		tx.Exec("UPDATE lanternhold_state SET version = ?", schemaVersion)
+		tx.Exec("INSERT INTO lanternhold_cursors SELECT id, feed, peers FROM lanternhold_state")
+		// A bridge of version 1 that still runs finds no cursor, and so writes no more pages.
+		tx.Exec("UPDATE lanternhold_state SET feed = 'upgrade this bridge', peers = 'upgrade this bridge'")
+		tx.Exec("UPDATE lanternhold_marks SET value = (SELECT IF(moved_in, "+nowMs+", 0) FROM lanternhold_state) WHERE name = ?", upgradedAt)
+	})
 }
 
 func (b *Bridge) execAll(ctx context.Context, statements ...string) error {

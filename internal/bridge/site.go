@@ -156,8 +156,8 @@ type Transfer struct {
 	Amounts
 	SeededMs int64 `json:"seeded_ms"`
 	// JudgedHeld is the change in the bytes that verdicts left held.
-	JudgedHeld   int64   `json:"doubted"`
-	MemberTotals Amounts `json:"member_totals"`
+	JudgedHeld   int64  `json:"doubted"`
+	MemberTotals Totals `json:"member_totals"`
 	// Refused names a transfer that waits in lanternhold_refused.
 	Refused string `json:"refused,omitempty"`
 }
@@ -168,4 +168,10 @@ type Amounts struct {
 	Downloaded int64 `json:"downloaded"`
 	Awarded    int64 `json:"awarded"`
 	Charged    int64 `json:"charged"`
+}
+
+// Totals are a member's running totals.
+type Totals struct {
+	Amounts
+	SeededMs int64 `json:"seeded_ms"`
 }

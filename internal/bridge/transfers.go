@@ -9,9 +9,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// seedingSince is the mark of the upgrade from the first tables. Their bridge has written the seeding time up to then.
-const seedingSince = "seeding_since"
-
 // refusedID is the transfer's own, since none takes the place of another.
 func (t *Transfer) refusedID() string {
 	if t.Refused == "" {
@@ -79,7 +76,7 @@ func StageTransfers(tx *Tx, transfers []Transfer) {
 	type key struct{ member, torrent uint64 }
 	var sums []Transfer
 	positions, snatchedAt, seededAt := map[key]int{}, map[key]any{}, map[key]int64{}
-	sinceMs := tx.mark(seedingSince, "")
+	sinceMs := tx.mark(upgradedAt, "")
 	for _, t := range transfers {
 		k := key{t.Member, t.SiteID}
 		if t.Snatched {

@@ -72,7 +72,7 @@ func TestGazellesCallsChangeTheTrackerAndOutrankItsTables(t *testing.T) {
 		{update + "delete_torrent&id=12345&reason=1&info_hash=" + raw, "", "success", torrent, `"deletion_reason":"Trump"`},
 	})
 	// Once the calls are old, the tables win.
-	b.exec("DELETE FROM lanternhold_calls")
+	b.exec("DELETE FROM lanternhold_notes")
 	b.awaitAPI("/v1/passkeys/"+passkey(1), `"id":1`)
 	b.awaitAPI("/v1/members/7", `"disabled":true`)
 	b.awaitAPI(torrent, `"deleted":false`)

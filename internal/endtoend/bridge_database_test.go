@@ -4,6 +4,8 @@ package endtoend_test
 
 import (
 	"fmt"
+	"net/url"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -120,6 +122,13 @@ func TestAMemberWhoseRowIsGoneHoldsUpNoGoingBackAndIsPaidIfItReturns(t *testing.
 	b.await(b.totals, "1 0 1000")
 }
 
+// goBackToFirstTables leaves the bridge's tables as version 1 would have.
+func (b *bridged) goBackToFirstTables() {
+	b.exec(`UPDATE lanternhold_state s, lanternhold_cursors c SET s.version = 1, s.feed = c.feed, s.peers = c.peers;
+		DROP TABLE lanternhold_notes, lanternhold_marks, lanternhold_written, lanternhold_advanced, lanternhold_rewinding, lanternhold_refused,
+		lanternhold_scanned, lanternhold_seeded, lanternhold_cursors, lanternhold_deferred`)
+}
+
 func TestTheBridgesFirstTablesAreBroughtUpToDate(t *testing.T) {
 	t.Parallel()
 	b := newSmallSite(t, gazelleSite, 1)
@@ -128,15 +137,47 @@ func TestTheBridgesFirstTablesAreBroughtUpToDate(t *testing.T) {
 	b.download(1, 1, 1000)
 	b.await(b.totals, "1 0 1000")
 	bridge.kill()
-	b.exec(`DROP TABLE lanternhold_calls, lanternhold_marks, lanternhold_written, lanternhold_advanced, lanternhold_rewinding, lanternhold_refused, lanternhold_scanned,
-		lanternhold_seeded;
-		CREATE TABLE lanternhold_calls (subject VARBINARY(100) PRIMARY KEY, at BIGINT NOT NULL);
-		ALTER TABLE lanternhold_totals DROP deferred_later; UPDATE lanternhold_state SET version = 1`)
+	b.goBackToFirstTables()
 	b.download(1, 1, 3000)
 	b.startBridge()
 	b.await(b.totals, "1 0 3000")
 	b.await("SELECT Balance FROM torrents_leech_stats", "-3000")
 	b.awaitPass()
+	// An older bridge that still runs can fetch no page.
+	for column, path := range map[string]string{"feed": "/v1/feed", "peers": "/v1/peer-changes"} {
+		cursor, err := b.rows("SELECT " + column + " FROM lanternhold_state")
+		must(t, err)
+		b.requireAPI(path, `"next"`)
+		if b.shows(path+"?after="+url.QueryEscape(cursor), `"next"`) == nil {
+			t.Errorf("the first tables' cursor of %s still works", column)
+		}
+	}
+}
+
+func TestACallScansNoTableOfMembers(t *testing.T) {
+	t.Parallel()
+	const members = 3000
+	b := newSmallSite(t, gazelleSite, 1)
+	b.bridgeOption = []string{"--reconcile-every", "1h"}
+	b.moveIn()
+	var rows []string
+	for id := 2; id <= members; id++ {
+		rows = append(rows, fmt.Sprintf("(%d, '', '', '2')", id))
+	}
+	b.exec("INSERT INTO users_main (ID, Username, torrent_pass, Enabled) VALUES %s", strings.Join(rows, ","))
+	scanned := func() (count int) {
+		var name string
+		must(t, b.db.QueryRow("SHOW GLOBAL STATUS LIKE 'Handler_read_rnd_next'").Scan(&name, &count))
+		return count
+	}
+	const calls = 20
+	before := scanned()
+	for range calls {
+		b.update("update_user&can_leech=1&passkey=" + passkey(1))
+	}
+	if read := scanned() - before; read > calls*members/2 {
+		t.Errorf("%d calls scanned %d rows", calls, read)
+	}
 }
 
 func TestAWriteOfTheSiteInTheMiddleOfAPageIsNoDeadlock(t *testing.T) {

@@ -102,7 +102,7 @@ func TestAPasskeyThatWasNeverSavedIsUndoneThoughNoPassSawItsCall(t *testing.T) {
 	pass()
 	b.awaitAPI("/v1/passkeys/"+passkey(2), `"id":2`)
 	b.putUser(11)
-	b.exec("UPDATE lanternhold_calls SET at = at - %d", (2 * time.Hour).Milliseconds())
+	b.exec("UPDATE lanternhold_notes SET at = at - %d", (2 * time.Hour).Milliseconds())
 	pass()
 	b.awaitAPI("/v1/passkeys/"+passkey(1), `"id":1`)
 }

@@ -69,6 +69,40 @@ func TestARestoreLeavesNothingPendingThatItLacks(t *testing.T) {
 	b.await(pending, "0")
 }
 
+func TestARestoreSoonAfterTheBridgesUpgradeRepeatsNoSnatch(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 2)
+	bridge := b.moveIn()
+	b.download(1, 1, 0)
+	b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: "completed"})
+	b.await("SELECT COUNT(*) FROM xbt_snatched", "1")
+	bridge.kill()
+	b.goBackToFirstTables()
+	bridge = b.startBridge()
+	b.await("SELECT version FROM lanternhold_state", "2")
+	b.restore(b.backUp(), bridge)
+	b.download(1, 2, 0)
+	b.download(1, 2, 1000)
+	b.await("SELECT Balance FROM torrents_leech_stats WHERE TorrentID = 2", "-1000") // the repeats came before it
+	b.await("SELECT COUNT(*) FROM xbt_snatched", "1")
+}
+
+func TestAMoveThatFailsLeavesAClusterInUseServing(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 2)
+	b.register(2, id20(1))
+	b.download(1, 1, 0)
+	b.download(1, 1, 1000)
+	b.awaitMember(1, func(m api.Member) bool { return m.Charged > 0 })
+	for _, table := range []string{"xbt_files_users", "xbt_client_whitelist"} { // read last, and first
+		b.exec("DROP TABLE %s", table)
+		if output, err := exec.CommandContext(t.Context(), localtest.Binary(t), b.bridgeArgs()...).CombinedOutput(); err == nil {
+			t.Fatalf("the move succeeded without %s: %s", table, output)
+		}
+		b.requireAPI("/v1/policy", `"loading":false`)
+	}
+}
+
 func TestARestoreLeavesEachTorrentItsOwnBytes(t *testing.T) {
 	t.Parallel()
 	const history = "SELECT actual_downloaded FROM history ORDER BY torrent_id"

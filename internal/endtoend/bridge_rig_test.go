@@ -141,6 +141,12 @@ func newBridged(t *testing.T, f family, options local.Options, databaseFlags ...
 	t.Cleanup(func() { b.db.Close() })
 	eventually(t, b.db.Ping)
 	b.exec("%s", f.schema)
+	// Bridges get only the rights that the manual asks for.
+	if *mysqld == "" {
+		b.exec("DELETE FROM mysql.db WHERE User = ''; FLUSH PRIVILEGES") // everyone may do anything in the database test
+	}
+	b.exec("CREATE USER bridge@localhost; GRANT SELECT, INSERT, UPDATE, DELETE, CREATE, CREATE TEMPORARY TABLES ON test.* TO bridge@localhost")
+	b.dsn = strings.Replace(b.dsn, "root@", "bridge@", 1)
 	return b
 }
 

@@ -147,10 +147,10 @@ func (c *call) changeUser(passkey string, change fields) error {
 
 func (c *call) removeUsers(name string) error {
 	passkeys, err := c.items(name, len(model.Passkey{}))
-	for i := 0; err == nil && i < len(passkeys); i++ {
-		err = c.changeUser(string(passkeys[i]), fields{"disabled": true})
+	if err != nil {
+		return err
 	}
-	return err
+	return bridge.Together(passkeys, func(passkey []byte) error { return c.changeUser(string(passkey), fields{"disabled": true}) })
 }
 
 // addTorrent believes the row over the call, which says freetorrent=0 also of a free torrent.
@@ -173,10 +173,12 @@ func leechType(text string) (freeleech, neutral bool) { return text == "1", text
 func (c *call) updateTorrents(name string) error {
 	freeleech, neutral := leechType(c.Get("freetorrent"))
 	hashes, err := c.items(name, len(model.InfoHash{}))
-	for i := 0; err == nil && i < len(hashes); i++ {
-		err = c.Change(c.ctx, bridge.TorrentPath(model.InfoHash(hashes[i])), fields{"freeleech": freeleech, "neutral": neutral})
+	if err != nil {
+		return err
 	}
-	return err
+	return bridge.Together(hashes, func(hash []byte) error {
+		return c.Change(c.ctx, bridge.TorrentPath(model.InfoHash(hash)), fields{"freeleech": freeleech, "neutral": neutral})
+	})
 }
 
 // deletionReasons is by the number that the site sends.

@@ -22,10 +22,10 @@ type Site struct {
 // Members implements bridge.Site. The enums are compared as text, since a number would select by position.
 func (s *Site) Members(ctx context.Context, id uint64) ([]bridge.Member, error) {
 	return bridge.All(ctx, s.DB, `SELECT ID, COALESCE(torrent_pass, ''), Username, Enabled <> '1', can_leech <> 0, Visible = '0'
-		FROM users_main WHERE ? IN (0, ID)`, func(m *bridge.Member) []any {
+		FROM users_main WHERE ? = 0 OR ID = ?`, func(m *bridge.Member) []any {
 		m.DownloadSlots, m.Percentages = bridge.UnlimitedSlots, bridge.Plain
 		return []any{&m.ID, &m.Passkey, &m.Name, &m.Disabled, &m.CanLeech, &m.HideAddress}
-	}, id)
+	}, id, id)
 }
 
 // Torrents implements bridge.Site.

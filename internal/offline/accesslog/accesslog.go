@@ -70,26 +70,28 @@ func (c *Converter) Convert(logs []Log) error {
 	var readers []*reader
 	for _, log := range logs {
 		r := newReader(log, &c.Summary)
-		if err := r.advance(); err != nil {
+		if err := r.read(); err != nil {
 			return err
 		}
-		if !r.done {
+		if !r.done() {
 			readers = append(readers, r)
 		}
 	}
 	// Of two logs that share a second, the one that began earlier has its earlier lines.
-	earlier := func(a, b *reader) int { return cmp.Compare(a.entry.atMs, b.entry.atMs) }
+	// A log is read only in its turn, so that those which do not overlap take no memory together.
+	earlier := func(a, b *reader) int { return cmp.Compare(a.earliestMs(), b.earliestMs()) }
 	slices.SortStableFunc(readers, earlier)
 	for len(readers) > 0 {
 		r := slices.MinFunc(readers, earlier)
-		if err := c.add(&r.entry); err != nil {
+		if next, ready := r.take(); !ready {
+			if err := r.read(); err != nil {
+				return err
+			}
+		} else if err := c.add(&next); err != nil {
 			c.Malformed++
-			c.FirstMalformed = cmp.Or(c.FirstMalformed, r.blame(r.entry.line, err))
+			c.FirstMalformed = cmp.Or(c.FirstMalformed, r.blame(next.line, err))
 		}
-		if err := r.advance(); err != nil {
-			return err
-		}
-		readers = slices.DeleteFunc(readers, func(r *reader) bool { return r.done })
+		readers = slices.DeleteFunc(readers, (*reader).done)
 	}
 	if c.Announces == 0 {
 		return errors.New("the logs hold no announce of these members and torrents")

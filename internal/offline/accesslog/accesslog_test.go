@@ -2,9 +2,11 @@ package accesslog
 
 import (
 	"bytes"
+	"io"
 	"regexp"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
@@ -112,6 +114,18 @@ func TestTheLinesOfBufferedWorkersAreSortedByTime(t *testing.T) {
 	}
 	if _, text, err := convert(t, log); err != nil || uploadsOf(text) != "1234567" {
 		t.Errorf("got %s, %v", uploadsOf(text), err)
+	}
+}
+
+func TestALogIsNotReadBeforeItsTurn(t *testing.T) {
+	c, err := New(strings.NewReader(site), trace.NewWriter(io.Discard))
+	if err != nil {
+		t.Fatal(err)
+	}
+	later := strings.NewReader(strings.Repeat(edit("04/Jan", "05/Jan"), 1000))
+	broken := io.MultiReader(strings.NewReader(logLine), iotest.ErrReader(io.ErrUnexpectedEOF))
+	if err := c.Convert([]Log{{"later", later}, {"broken", broken}}); err == nil || later.Len() < int(later.Size()/2) {
+		t.Errorf("got %v, with %d bytes of the later log unread", err, later.Len())
 	}
 }
 

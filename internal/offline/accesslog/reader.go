@@ -29,9 +29,6 @@ type reader struct {
 	waiting  entryHeap
 	latestMs int64
 	ended    bool
-
-	entry entry
-	done  bool
 }
 
 func newReader(log Log, summary *Summary) *reader {
@@ -40,17 +37,26 @@ func newReader(log Log, summary *Summary) *reader {
 	return r
 }
 
-// advance moves to the next request.
-func (r *reader) advance() error {
-	for !r.ended && (len(r.waiting) == 0 || r.latestMs-r.waiting[0].atMs <= disorderMax.Milliseconds()) {
-		if err := r.read(); err != nil {
-			return err
-		}
+func (r *reader) done() bool { return r.ended && len(r.waiting) == 0 }
+
+// earliestMs is the time before which the log has no more requests. The log must not be done.
+func (r *reader) earliestMs() int64 {
+	if r.ended {
+		return r.waiting[0].atMs
 	}
-	if r.done = len(r.waiting) == 0; !r.done {
-		r.entry = heap.Pop(&r.waiting).(entry)
+	unreadMs := r.latestMs - disorderMax.Milliseconds()
+	if len(r.waiting) == 0 {
+		return unreadMs
 	}
-	return nil
+	return min(unreadMs, r.waiting[0].atMs)
+}
+
+// take returns the next request, if no line that is still unread can come before it.
+func (r *reader) take() (_ entry, ready bool) {
+	if len(r.waiting) == 0 || r.waiting[0].atMs > r.earliestMs() {
+		return entry{}, false
+	}
+	return heap.Pop(&r.waiting).(entry), true
 }
 
 // read takes in one more request, and counts the unreadable lines before it. A log
