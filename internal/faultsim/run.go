@@ -103,11 +103,14 @@ func (t *task) heal() {
 	})
 }
 
-// vouchWhereAsked vouches for each node whose own status asks for it, but not for the one that lost data.
+// vouchWhereAsked vouches for each sound node whose own status asks for it, if a leaderless group has lost its voter on the harmed one.
 func (t *task) vouchWhereAsked(harmed *node) {
+	lost := func(r replica.MemberStatus) bool { return r.Node == harmed.id && r.Voter && r.Trust == replica.Missing }
 	for _, n := range t.members() {
-		asks := func(s replica.NodeStatus) bool { return s.ID == n.id && s.NeedsVouch }
-		if n != harmed && slices.ContainsFunc(n.process.host.Status().Nodes, asks) {
+		status := n.process.host.Status()
+		asks := slices.ContainsFunc(status.Nodes, func(s replica.NodeStatus) bool { return s.ID == n.id && s.NeedsVouch })
+		stuck := slices.ContainsFunc(status.Groups, func(g replica.GroupStatus) bool { return g.Leader == 0 && slices.ContainsFunc(g.Replicas, lost) })
+		if n != harmed && asks && stuck {
 			t.note("vouches_needed")
 			vouch(t, n)
 		}
