@@ -6,7 +6,7 @@
 
 **Cause.** Each node trusted its own file, and the cluster knew nothing of the token.
 
-**Fix.** From level 3 a node presents a hash of its token to the directory, and honours it only once that admits it. A token is replaced for good when two nodes, or its only holder, have changed from it.
+**Fix.** From level 3 a node presents a hash of its token to the directory, and honours it only once that admits it. A token is replaced for good when two nodes that shared it have changed from it.
 A new data directory cannot bring a token in, which also keeps out one that was replaced before level 3. A running node keeps the token that was admitted, so the change can go node by node.
 
 | option | verdict |

@@ -10,8 +10,12 @@ import (
 // kit. So a node presents its token to the cluster before it honours it.
 //
 // A node brings a new token in only by changing its own: on the same data directory, it presented
-// another before. A token is replaced, for good, once two nodes or its only holder have changed
-// from it. So a slip in one node's file does not cost the cluster its token.
+// another before. A token is replaced, for good, once two nodes that shared it have changed from it.
+// So neither a slip in one node's file nor a change that is put off costs the cluster a token.
+
+// firstRoundMs is how long after the first presentation the nodes may still disagree on the cluster's token.
+// It is chosen: all nodes run when a cluster is founded or reaches level 3, and each presents within seconds.
+const firstRoundMs = 60_000
 
 // NodeToken is the operator's token as one node has it.
 type NodeToken struct {
@@ -37,15 +41,19 @@ func (a *Admission) Code(c *codec.Coder) { codec.Bool(c, &a.Admitted) }
 type presentedToken struct {
 	NodeToken
 	Admission
+	// first is set if it is the node's first, and came in the first round.
+	first bool
 }
 
 func (p *presentedToken) Code(c *codec.Coder) {
 	p.NodeToken.Code(c)
 	p.Admission.Code(c)
+	codec.Bool(c, &p.first)
 }
 
 type operatorTokens struct {
-	byNode map[uint64]presentedToken
+	byNode    map[uint64]presentedToken
+	firstAtMs int64
 	// leftBy names the one node that has changed from a token which others still hold.
 	leftBy   map[SecretHash]uint64
 	replaced map[SecretHash]bool
@@ -53,18 +61,22 @@ type operatorTokens struct {
 
 func (t *operatorTokens) Code(c *codec.Coder) {
 	codec.Map(c, &t.byNode, codec.Uint[uint64], codeValue[presentedToken])
+	codec.Int(c, &t.firstAtMs)
 	codec.MapFunc(c, &t.leftBy, SecretHash.compare, codeValue[SecretHash], codec.Uint[uint64])
 	codec.MapFunc(c, &t.replaced, SecretHash.compare, codeValue[SecretHash], codec.Bool)
 }
 
 // PresentToken asks whether a node may honour the operator's token that it has.
-var PresentToken = fsm.Command(170, func(d *Directory, _ fsm.Stamp, token *NodeToken) (Admission, error) {
-	return d.operatorTokens.present(*token), nil
+var PresentToken = fsm.Command(170, func(d *Directory, at fsm.Stamp, token *NodeToken) (Admission, error) {
+	return d.operatorTokens.present(at.AtMs, *token), nil
 }).Since(model.Level3)
 
-func (t *operatorTokens) present(token NodeToken) Admission {
+func (t *operatorTokens) present(atMs int64, token NodeToken) Admission {
 	if t.replaced[token.Hash] {
 		return Admission{}
+	}
+	if len(t.byNode) == 0 {
+		t.firstAtMs = atMs
 	}
 	last, known := t.byNode[token.Node]
 	delete(t.byNode, token.Node)
@@ -75,46 +87,37 @@ func (t *operatorTokens) present(token NodeToken) Admission {
 	if t.leftBy[token.Hash] == token.Node {
 		delete(t.leftBy, token.Hash)
 	}
-	answer := Admission{changed || last.Admitted && last.Hash == token.Hash || t.prevails(token.Hash)}
-	put(&t.byNode, token.Node, presentedToken{token, answer})
+	first := !known && atMs < t.firstAtMs+firstRoundMs || last.first && last.NodeToken == token
+	honoured := func(p presentedToken) bool { return p.Admitted && p.Hash == token.Hash }
+	answer := Admission{changed || honoured(last) || t.count(honoured) > 0 || first && t.winsFirstRound(token.Hash)}
+	put(&t.byNode, token.Node, presentedToken{token, answer, first})
 	return answer
 }
 
 func (t *operatorTokens) leave(old NodeToken) {
-	if first, left := t.leftBy[old.Hash]; t.holders()[old.Hash] > 0 && (!left || first == old.Node) {
+	switch earlier, left := t.leftBy[old.Hash]; {
+	case left && earlier != old.Node || len(t.byNode) == 0: // or this is the only node
+		delete(t.leftBy, old.Hash)
+		put(&t.replaced, old.Hash, true)
+	case t.count(func(p presentedToken) bool { return p.Hash == old.Hash }) > 0:
 		put(&t.leftBy, old.Hash, old.Node)
-		return
 	}
-	delete(t.leftBy, old.Hash)
-	put(&t.replaced, old.Hash, true)
 }
 
-// prevails reports whether a newcomer's token is one that another node honours or, with the
-// newcomer, the one that most nodes have. That also keeps out a token from before feature level 3.
-func (t *operatorTokens) prevails(hash SecretHash) bool {
-	for _, other := range t.byNode {
-		if other.Hash == hash && other.Admitted {
-			return true
-		}
-	}
-	holders := t.holders()
-	for _, count := range holders {
-		if count > holders[hash] {
-			return false
-		}
-	}
-	return true
+// winsFirstRound reports whether, with one more node, most have a token. So a node that
+// came to an old token below level 3 does not keep the others out by being the quickest.
+func (t *operatorTokens) winsFirstRound(hash SecretHash) bool {
+	return t.count(func(p presentedToken) bool { return p.first && p.Hash == hash }) >=
+		t.count(func(p presentedToken) bool { return p.Admitted && p.Hash != hash })
 }
 
-// holders counts the nodes that have each token which is not replaced.
-func (t *operatorTokens) holders() map[SecretHash]int {
-	counts := map[SecretHash]int{}
+func (t *operatorTokens) count(counts func(presentedToken) bool) (nodes int) {
 	for _, token := range t.byNode {
-		if !t.replaced[token.Hash] {
-			counts[token.Hash]++
+		if counts(token) {
+			nodes++
 		}
 	}
-	return counts
+	return nodes
 }
 
 // put sets a key of a map that may be nil.
