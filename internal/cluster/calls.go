@@ -76,7 +76,7 @@ func (n *Node) ClusterID() uint64 { return n.dir.Owner.Cluster }
 
 // Epoch names the cluster's history. Each restore has a new one, also with the same credentials and
 // backup. A node knows it by the time that it has passed a Barrier.
-func (n *Node) Epoch() uint64 { return n.ClusterID() ^ n.engine.Load().mesh.Origin().Restore }
+func (n *Node) Epoch() uint64 { return n.ClusterID() ^ n.engine.Load().mesh.Origin().Restore() }
 
 // DiskUsage describes the file system that holds the data directory.
 func (n *Node) DiskUsage() (vfs.DiskUsage, error) { return n.dir.Files.GetDiskUsage(n.dir.Path) }

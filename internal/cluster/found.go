@@ -41,7 +41,8 @@ func Restore(config Config, source Source) (err error) {
 	var stamps map[fsm.Group]fsm.Stamp
 	var level model.Level
 	if source != nil {
-		stamps, level = source.Stamps(), source.FeatureLevel()
+		// Below level 3 the founders could not compare their draws. The backup's rules rise once the cluster runs.
+		stamps, level = source.Stamps(), max(source.FeatureLevel(), model.Level3)
 	}
 	foundings, err := replica.Found(self.ID, config.Peers, config.Layout, stamps)
 	if err != nil {
@@ -56,9 +57,8 @@ func Restore(config Config, source Source) (err error) {
 		if err := store.RaiseLevel(level); err != nil {
 			return err
 		}
-		// The other founders learn it from the first, since none serves before all have met.
-		if source != nil && !slices.ContainsFunc(config.Peers, func(peer roster.Node) bool { return peer.ID < self.ID }) {
-			if err := store.NoteOrigin(store.Origin, rand.Uint64()|1); err != nil {
+		if source != nil {
+			if err := store.NoteOrigin(store.Origin, map[uint64]uint32{uint64(self.ID): rand.Uint32() | 1}); err != nil {
 				return err
 			}
 		}
@@ -89,7 +89,7 @@ func restoreGroup(store *datadir.Store, founding *replica.Founding, source Sourc
 
 // restoreRevision rises whenever a release makes another state of the same backup, so
 // that founders which different releases restored refuse each other.
-const restoreRevision uint8 = 2
+const restoreRevision uint8 = 3
 
 // originOf digests all that the founders must agree on.
 func originOf(founders []roster.Node, stamps map[fsm.Group]fsm.Stamp) uint64 {

@@ -207,7 +207,7 @@ func greetsRemovedNode(t *testing.T, lost string) bool {
 // emptyBackup is the Source of a cluster that holds nothing.
 type emptyBackup struct{}
 
-func (emptyBackup) FeatureLevel() model.Level          { return model.LevelMax }
+func (emptyBackup) FeatureLevel() model.Level          { return model.Level2 }
 func (emptyBackup) Stamps() map[fsm.Group]fsm.Stamp    { return map[fsm.Group]fsm.Stamp{} }
 func (emptyBackup) Snapshot(fsm.Group) ([]byte, error) { return nil, nil }
 func (emptyBackup) History(fsm.Group, func(io.Reader) error) error {
@@ -221,6 +221,7 @@ func TestEachRestoreHasItsOwnEpochOnEveryNode(t *testing.T) {
 	for range 2 {
 		for i := range 3 {
 			must(t, os.RemoveAll(r.configs[i].DataDir))
+			r.configs[i].FoundingLevel = model.Level2
 			must(t, Restore(r.configs[i], emptyBackup{}))
 			r.start(i)
 		}
@@ -243,5 +244,30 @@ func TestEachRestoreHasItsOwnEpochOnEveryNode(t *testing.T) {
 	}
 	if epochs[0] == epochs[1] {
 		t.Error("two restores with the same credentials and backup have one epoch")
+	}
+}
+
+func TestANodeThatIsLeftFromAnEarlierRestoreIsRefused(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for i := range 3 {
+		must(t, Restore(r.configs[i], emptyBackup{}))
+		r.start(i)
+	}
+	r.awaitWhole()
+	earlier := r.node(0).Epoch()
+	for i := range 3 {
+		r.kill(i)
+	}
+	r.start(0)
+	for i := 1; i < 3; i++ {
+		must(t, os.RemoveAll(r.configs[i].DataDir))
+		must(t, Restore(r.configs[i], emptyBackup{}))
+		r.start(i)
+		must(t, r.node(i).Vouch())
+	}
+	r.await("the new founders to serve", func() bool { return r.node(1).Barrier(fsm.Directory) == nil })
+	if r.node(0).engine.Load().mesh.Connected() > 0 || r.node(1).Epoch() == earlier {
+		t.Error("the new founders have joined the earlier restore")
 	}
 }

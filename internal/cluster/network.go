@@ -32,8 +32,8 @@ func newNetwork(e *engine) *network {
 	n := &network{engine: e, snapshots: newSnapshots(e), unread: semaphore.NewWeighted(unreadBytesMax), removed: known.Removed}
 	e.mesh = link.New(link.Config{
 		Identity: e.node.config.Identity, Store: e.store.ID, Genesis: e.node.dir.Owner.Genesis,
-		Origin:  link.Origin{Founding: e.store.Origin, Restore: known.Restore},
-		Learned: func(origin link.Origin) { e.noteWrite(e.store.NoteOrigin(origin.Founding, origin.Restore)) },
+		Origin:  link.Origin{Founding: e.store.Origin, Draws: known.Draws},
+		Learned: func(origin link.Origin) { e.noteWrite(e.store.NoteOrigin(origin.Founding, origin.Draws)) },
 		Address: e.node.self.Addr, Level: e.store.Level(), Overtaken: e.raiseLevel, Handler: n, Logger: e.logger,
 	})
 	for _, id := range n.removed {

@@ -6,7 +6,7 @@
 
 **Cause.** The feed's epoch was the id of the credentials. A store that began empty kept origin zero, which matches any.
 
-**Fix.** A store takes the origin of the first peer that it meets, durably and before any message. The first founder of a restored cluster draws a random number, which spreads the same way, keeps two restores of one backup apart, and is part of the epoch.
+**Fix.** A store takes the origin of the first peer that it meets, durably and before any message. Each founder of a restored cluster draws a random number. Those spread the same way and keep two restores of one backup apart, and the first is part of the epoch.
 
 | option | verdict |
 | --- | --- |
@@ -14,6 +14,6 @@
 | Make the epoch from the backup's stamps | The same backup restored twice, as after a rehearsal, would be invisible still. |
 | Log a random epoch in the directory | An older backup's snapshot has no room to say that it was restored. |
 
-**Cost.** At level 3 the greeting between nodes has one more number. Running `restore` again on the first founder alone makes a node that the others refuse, until it is emptied.
+**Cost.** At level 3 the greeting between nodes has a number for each founder. Running `restore` again on one founder alone makes a node that the others refuse, until it is emptied.
 
 **Test.** `TestEachRestoreHasItsOwnEpochOnEveryNode` in `internal/cluster`, and `TestANodeThatBeganEmptyKeepsTheOriginThatItMet` in `internal/cluster/link`.

@@ -15,8 +15,8 @@ const (
 // Membership is what a node must know of its cluster before it links with anyone. The other
 // nodes know it too, so a node that has lost it learns it again.
 type Membership struct {
-	// Restore tells one restore of a backup from another, and is zero in a cluster that was founded.
-	Restore uint64
+	// Draws tells one restore of a backup from another, as in link.Origin.
+	Draws map[uint64]uint32
 	// Removed lists the nodes that are refused for good.
 	Removed []uint64
 }
@@ -24,7 +24,7 @@ type Membership struct {
 // Code implements codec.Value.
 func (m *Membership) Code(c *codec.Coder) {
 	codec.Version(c, "membership", 1)
-	codec.Uint(c, &m.Restore)
+	codec.Map(c, &m.Draws, codec.Uint[uint64], codec.Uint[uint32])
 	codec.SliceOf(c, &m.Removed, codec.Uint[uint64])
 }
 
@@ -53,9 +53,9 @@ func (s *Store) NoteRemoved(nodes ...uint64) error {
 }
 
 // NoteOrigin durably records how the cluster began. Any goroutine may call it.
-func (s *Store) NoteOrigin(founding, restore uint64) error {
-	if err := s.changeIdentity(func(id *identity) { id.origin = founding }); err != nil || restore == 0 {
+func (s *Store) NoteOrigin(founding uint64, draws map[uint64]uint32) error {
+	if err := s.changeIdentity(func(id *identity) { id.origin = founding }); err != nil || len(draws) == 0 {
 		return err
 	}
-	return s.changeMembership(func(m *Membership) { m.Restore = restore })
+	return s.changeMembership(func(m *Membership) { m.Draws = draws })
 }

@@ -54,7 +54,7 @@ func (h *hello) Code(c *codec.Coder) {
 	codec.Uint(c, &h.purpose)
 	codec.Uint(c, &h.dial)
 	if h.level >= model.Level3 {
-		codec.Uint(c, &h.origin.Restore)
+		codec.Map(c, &h.origin.Draws, codec.Uint[uint64], codec.Uint[uint32])
 	}
 }
 

@@ -248,10 +248,10 @@ func TestAProcessThatWasReplacedDoesNotTakeItsLinkBack(t *testing.T) {
 func TestANodeThatBeganEmptyKeepsTheOriginThatItMet(t *testing.T) {
 	authority := must(pki.NewAuthority())
 	first, empty := start(t, authority, 1, 11, 0), start(t, authority, 3, 33, 0)
-	first.origin.Store(&Origin{Founding: 1, Restore: 5})
+	first.origin.Store(&Origin{Founding: 1, Draws: map[uint64]uint32{1: 5, 2: 5}})
 	empty.origin.Store(new(Origin))
 	must(empty.dial(t.Context(), first.address, purposeMessages)).close()
-	for _, origin := range []Origin{{Founding: 2}, {Founding: 1, Restore: 6}} {
+	for _, origin := range []Origin{{Founding: 2}, {Founding: 1, Draws: map[uint64]uint32{2: 6}}} {
 		other := start(t, authority, 2, 22, 0)
 		other.origin.Store(&origin)
 		if _, err := empty.dial(t.Context(), other.address, purposeMessages); err == nil {

@@ -3,16 +3,26 @@ package link
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 )
 
-// Origin says where a store's history began. Stores of different origins never link. A part that is
-// zero is not known yet, and is taken for good from the first peer that knows it.
+// Origin says where a store's history began. Stores of different origins never link. What a store
+// does not know yet is taken for good from the first peer that knows it.
 type Origin struct {
 	// Founding is a digest of the founders, and of the backup that they were restored from.
 	Founding uint64
-	// Restore is drawn at random by the first founder of a restored cluster, so it tells one
-	// restore of a backup from the next. It is exchanged from feature level 3 on.
-	Restore uint64
+	// Draws holds, by node, a number that each founder of a restored cluster drew at random. So a store that
+	// is left from one restore of a backup conflicts with every founder of the next. It is never changed in place.
+	Draws map[uint64]uint32
+}
+
+// Restore names the restore by its first founder's draw, and is zero in a cluster that was founded.
+func (o Origin) Restore() uint64 {
+	if len(o.Draws) == 0 {
+		return 0
+	}
+	return uint64(o.Draws[slices.Min(slices.Collect(maps.Keys(o.Draws)))])
 }
 
 // Origin returns this node's, as far as it is known.
@@ -23,13 +33,18 @@ func (m *Mesh) matchOrigin(node uint64, theirs Origin) error {
 	m.originMu.Lock()
 	defer m.originMu.Unlock()
 	ours := m.Origin()
-	both := Origin{cmp.Or(ours.Founding, theirs.Founding), cmp.Or(ours.Restore, theirs.Restore)}
-	switch {
-	case theirs.Founding != 0 && theirs.Founding != both.Founding:
+	both := Origin{cmp.Or(ours.Founding, theirs.Founding), map[uint64]uint32{}}
+	if theirs.Founding != 0 && theirs.Founding != both.Founding {
 		return fmt.Errorf("node %d was founded with other nodes, or from another backup, than this node", node)
-	case theirs.Restore != 0 && theirs.Restore != both.Restore:
-		return fmt.Errorf("node %d belongs to another restore of the backup than this node", node)
-	case both != ours:
+	}
+	maps.Copy(both.Draws, ours.Draws)
+	for founder, draw := range theirs.Draws {
+		if known, met := ours.Draws[founder]; met && known != draw {
+			return fmt.Errorf("node %d belongs to another restore of the backup than this node", node)
+		}
+		both.Draws[founder] = draw
+	}
+	if both.Founding != ours.Founding || len(both.Draws) > len(ours.Draws) {
 		m.config.Learned(both)
 		m.origin.Store(&both)
 	}
