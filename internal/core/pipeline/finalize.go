@@ -115,7 +115,7 @@ func (f *Finalizer) seal(due torrent.DueWindows, priors *priorReader) (err error
 		request.Windows = append(request.Windows, w.ID)
 		members = append(members, w.Members...)
 	}
-	if request.Priors, err = priors.read(members); err == nil {
+	if request.Priors, err = priors.read(members, model.Mix(uint64(due[0].StartMs))); err == nil {
 		_, err = torrent.Seal.Call(f.Caller, f.Shard, &request)
 	}
 	return err

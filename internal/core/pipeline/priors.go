@@ -47,7 +47,7 @@ func inTurn(calls []func()) {
 
 // read returns the members' priors in order of member. Members of a shard that does
 // not answer go without, and the scorer holds what their records could decide.
-func (r *priorReader) read(members []model.MemberID) ([]evidence.Prior, error) {
+func (r *priorReader) read(members []model.MemberID, turn uint64) ([]evidence.Prior, error) {
 	slices.Sort(members)
 	members = slices.Compact(members)
 	byShard := make([]ledger.MemberIDs, r.layout.MemberShards)
@@ -73,9 +73,11 @@ func (r *priorReader) read(members []model.MemberID) ([]evidence.Prior, error) {
 		}
 	}
 	priors := slices.Concat(found...)
-	slices.SortFunc(priors, func(a, b evidence.Prior) int { return cmp.Compare(a.Member, b.Member) })
-	return fitPriors(priors, priorsBytesMax), nil
+	slices.SortFunc(priors, byMember)
+	return fitPriors(priors, priorsBytesMax, turn), nil
 }
+
+func byMember(a, b evidence.Prior) int { return cmp.Compare(a.Member, b.Member) }
 
 // readShard returns the priors that it got, also with an error.
 func (r *priorReader) readShard(shard fsm.Group, members ledger.MemberIDs) (priors []evidence.Prior, _ error) {
@@ -91,8 +93,9 @@ func (r *priorReader) readShard(shard fsm.Group, members ledger.MemberIDs) (prio
 
 // fitPriors leaves out priors until the rest encode within bytesMax. Those members
 // are scored without a record, so the priors that record a conviction, a pardon or a failed
-// possession audit are the last to go.
-func fitPriors(priors []evidence.Prior, bytesMax int) []evidence.Prior {
+// possession audit are the last to go. turn chooses where the others start, so that
+// what one window holds for want of a record, a later one can pay.
+func fitPriors(priors []evidence.Prior, bytesMax int, turn uint64) []evidence.Prior {
 	var scratch []byte
 	sizeOf := func(p *evidence.Prior) int {
 		scratch = codec.Append(scratch[:0], p)
@@ -102,6 +105,11 @@ func fitPriors(priors []evidence.Prior, bytesMax int) []evidence.Prior {
 	for i := range priors {
 		excess += sizeOf(&priors[i])
 	}
+	if excess <= 0 {
+		return priors
+	}
+	first := turn % uint64(len(priors))
+	priors = slices.Concat(priors[first:], priors[:first])
 	for _, spareTelling := range []bool{true, false} {
 		if excess <= 0 {
 			break
@@ -114,5 +122,6 @@ func fitPriors(priors []evidence.Prior, bytesMax int) []evidence.Prior {
 			return true
 		})
 	}
+	slices.SortFunc(priors, byMember)
 	return priors
 }

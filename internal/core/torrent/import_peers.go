@@ -20,6 +20,9 @@ func (s *Shard) importPeers(_ fsm.Stamp, peers *Announces) (codec.Empty, error) 
 		sw := s.swarmOf(a.InfoHash)
 		if self := s.importPeer(sw, a); self != noPeer {
 			sw.edit(self).activity.announces = 0
+			if s.importing {
+				sw.importedAtMs = s.clock.NowMs
+			}
 			if s.policy.Has(model.Level3) {
 				s.editCounter(sw.edit(self), (*count.Record).MarkImported)
 			}

@@ -2,6 +2,7 @@ package torrent_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -117,5 +118,27 @@ func TestTheOrderOfAnImportsLinesMakesNoStorm(t *testing.T) {
 	call(r, torrent.ImportPeers, peers)
 	if reply := r.mustAnnounce(&peers[0]); reply.IntervalSec < usualIntervalMs/2000 || len(reply.Peers4) != 50*6 {
 		t.Errorf("a leecher is told %d s, and shown %d peers", reply.IntervalSec, len(reply.Peers4)/6)
+	}
+}
+
+func TestAnImportedPeersFirstClaimReachesIntoUnrecordedTime(t *testing.T) {
+	r := newRig(t, usualIntervalMs)
+	a := seeder(1, 1)
+	call(r, torrent.ImportPeers, torrent.Announces{*a})
+	var unrecorded []bool
+	for range 5 {
+		r.pass(usualIntervalMs)
+		a.Uploaded += 1000
+		r.mustAnnounce(a)
+		for _, in := range r.finalize() {
+			for _, claim := range in.Claims {
+				unrecorded = append(unrecorded, slices.ContainsFunc(in.Outages, func(outage model.Period) bool {
+					return outage.LengthMs() >= usualIntervalMs && outage.OverlapMs(claim.Period) > 0
+				}))
+			}
+		}
+	}
+	if len(unrecorded) < 2 || !unrecorded[0] || slices.Contains(unrecorded[1:], true) {
+		t.Errorf("of its claims these do: %v", unrecorded)
 	}
 }

@@ -110,6 +110,7 @@ func (sw *swarm) codeHead(c *codec.Coder) {
 	}
 	if c.AtLevel(3) {
 		sw.codeHeld(c)
+		codec.Int(c, &sw.importedAtMs)
 	}
 }
 

@@ -39,6 +39,8 @@ type swarm struct {
 	rate        rate
 	// leechedAtMs is when a leecher last finished or stopped.
 	leechedAtMs int64
+	// importedAtMs is when a peer was last imported, from level 3.
+	importedAtMs int64
 	// newLeechers and watches count those that ever came, for the witnesses' coverage.
 	newLeechers, watches int64
 

@@ -61,8 +61,8 @@
 // A torrent with 60,000 members who all upload, 40% of them inflating, reached 18 MiB of inputs after
 // 20 windows. Only the shard's leader can hand out a window above 62 MiB, so replay then needs that
 // node among its URLs. One seal carries the priors of all the window's members, up to 15 MiB or about
-// 300,000 of them. Further members are scored as neutral, and those with a conviction, a pardon or a
-// failed possession audit are the last to be left out.
+// 300,000 of them. What further members' records could decide is held until a later window has them.
+// Those with a conviction, a pardon or a failed possession audit are the last to be left out.
 //
 // # What is kept
 //

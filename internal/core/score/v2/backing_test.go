@@ -153,11 +153,6 @@ func TestBytesThatAreKnownLateAreStillPaid(t *testing.T) {
 				c.announce((21+30*i)*minute, model.EventNone, 0, got, gB-got)
 			}
 		},
-		"a late report that runs past the end of the claim's window": func(sw *swarm) {
-			sw.start(seeder, 0, 0).announce(29*minute, model.EventNone, 32*mB, 0, 0)
-			sw.assign(1, 0, 22*minute, 32*mB).report(false).report(true, sent(seeder, 32*mB, 0, 1))
-			sw.lines[len(sw.lines)-1].AtMs += 4 * hour
-		},
 		"a seeder that says that it lacks everything": func(sw *swarm) {
 			sw.start(seeder, 0, gB).announce(25*minute, model.EventNone, gB, 0, gB)
 			sw.download(leecher, 0, gB)

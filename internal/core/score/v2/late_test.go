@@ -182,3 +182,16 @@ func TestAClaimAcrossAnOutageIsHeldAndBlamesNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestALateReportGoesToTheWindowInWhichItBegins(t *testing.T) {
+	const take = 64 << 20
+	h := &history{size: 1 << 30, claims: []evidence.Claim{{Member: 1, Period: model.Period{FromMs: firstMs, ToMs: firstMs + windowMs - 1}, Uploaded: take, UpPercent: 100}}}
+	bytes, _ := paid(h.follow(t, 40, func(n int64, in *evidence.Inputs) {
+		if span := (model.Period{FromMs: firstMs + windowMs/2, ToMs: firstMs + windowMs + 1000}); n == 5 {
+			in.Observations = []evidence.Observation{{Session: 1, Host: 1, Member: 1, Period: span, Received: take, Verified: take, TakeBytes: take, Final: true}}
+		}
+	}))
+	if bytes != take {
+		t.Errorf("%d MiB are backed", bytes>>20)
+	}
+}

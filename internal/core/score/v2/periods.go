@@ -194,7 +194,7 @@ func (s *scorer) revisit(p *period) {
 	}
 	a := s.assess(p, gap, sources, age)
 	awaited := (a.sources.awaitsRecords || a.sources.awaitsPieces) && age < awaitedAgeMax
-	waited := sinceMs > max(believedAgeMax*s.stepMs, downloads.SlowestAnnounceMs)
+	waited := sinceMs > max(believedAgeMax*s.stepMs, downloads.SlowestAnnounceMs) && !s.awaitsLeecher(p)
 	// A large debt outlasts the allowance, so it keeps waiting for the download.
 	if !p.holds() || !awaited && (age >= closedAgeMax || waited && !p.holdsUnlikely() && p.short() <= 2*gap.Tolerance()) {
 		s.finish(p)
@@ -217,6 +217,11 @@ func (s *scorer) revisit(p *period) {
 		nextAge = age + closedAgeMax
 	}
 	p.revisitAtMs = min((s.in.Window.ToMs/stepMs+2)*stepMs-1, p.ToMs+nextAge*s.stepMs)
+}
+
+// awaitsLeecher reports whether one of a period's leechers has yet to report a whole copy.
+func (s *scorer) awaitsLeecher(p *period) bool {
+	return slices.ContainsFunc(p.leechers, func(member model.MemberID) bool { return s.downloads.Backed(member) < s.size })
 }
 
 // reportedSinceMs returns the time before which a sender that still announces has reported what witnesses took.

@@ -72,8 +72,9 @@ func (p *honestPeer) fetch(from *honestPeer) bool {
 }
 
 func TestHonestMembersWithExactBooksArePaidInFull(t *testing.T) {
-	const sites, swarms = 4, 150
-	for seed := range uint64(sites) {
+	const swarms = 150
+	// Odd seeds have peers that sleep for hours.
+	for _, seed := range []uint64{0, 1, 2, 3, 5, 9, 15} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s, random := newSite(t), rand.New(rand.NewPCG(seed, 2))
 			for i := range model.MemberID(swarms) {

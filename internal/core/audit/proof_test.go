@@ -1,0 +1,33 @@
+package audit_test
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+)
+
+// A free download waits for its member's first piece, unless nobody can ever ask for one.
+func TestShardsLearnWhetherAFreeDownloadCanBeAudited(t *testing.T) {
+	s := newSite(t, 2, 3)
+	s.edit = func(a *model.Announce) {
+		if a.Member == 1 {
+			a.Terms.DownPercent, a.Downloaded = 0, s.nowMs%model.DayMs
+			a.Left = 1<<30 - 1 // too little for a piece, so no audit is assigned for it
+		}
+	}
+	s.rounds(12)
+	var sealed int
+	for _, group := range layout.TorrentGroups() {
+		s.must((&pipeline.Finalizer{Caller: s, Layout: layout, Shard: group, OnScored: func(in *evidence.Inputs, _ *evidence.Result) {
+			sealed++
+			if !in.Audited || in.Unauditable != (in.InfoHash == hashOf(0)) {
+				t.Errorf("torrent %v is audited: %v, and unauditable: %v", in.InfoHash, in.Audited, in.Unauditable)
+			}
+		}}).Run())
+	}
+	if sealed < 3 {
+		t.Errorf("only %d windows were sealed", sealed)
+	}
+}

@@ -1,0 +1,42 @@
+package evaluate
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
+	"github.com/lanternhold/lanternhold/internal/offline/simulate"
+)
+
+// Each limit is what the design or a target allows, and the scorer is far from all of them.
+func TestKnownBugCheatsArePaid(t *testing.T) {
+	for _, c := range []struct {
+		scenario, role string
+		members        int
+		durationMs     int64
+		percentMax     float64
+	}{
+		{"storm-dataless", "storm-charged-8", 1000, model.DayMs / 4, 15}, // the copy that they are charged
+		{"storm-throttled", "", 1000, model.DayMs / 4, 40},
+		{"gleaners", "", 400, model.DayMs, 5},
+		{"fakers-excused-known", "", 400, 2 * model.DayMs, 5},
+	} {
+		t.Run(c.scenario, func(t *testing.T) {
+			t.Parallel()
+			scenario, err := simulate.Find(c.scenario)
+			if err != nil {
+				t.Fatal(err)
+			}
+			scenario.Members, scenario.DurationMs = c.members, c.durationMs
+			run, err := (&Job{Scenario: scenario, Seed: 1, Audits: true}).Do(t.Context(), func(float64) {})
+			if err != nil {
+				t.Fatal(err)
+			}
+			cheats := tallyOf([]*Run{run}, Product, func(m *Member) bool { return m.lied() && (c.role == "" || m.Role == c.role) })
+			if cheats.members == 0 {
+				t.Fatal("nobody lied")
+			}
+			knownbug.Expect(t, cheats.fake.percent() <= c.percentMax, "%v of the fake bytes are paid", cheats.fake)
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# Revoking a machine left the seeders that it had just audited unpaid and suspect
+
+**Found by** the tester of verdicts and credit.
+
+**How it showed.** A libtorrent served two watches, and staff revoked the machine before those windows were final. It was credited 0%.
+
+**Cause.** The scorer skipped the machine's reports, and the shard dropped its open stays, so nothing recorded the takes.
+
+**Fix.** A revoked machine is taken to have denied its whole take, which the judge pays as it does earlier denials. The shard ends each open stay with a report of nothing, and a closed audit's request still backs its bytes.
+
+**Cost.** A cheat that such a machine was sent to is paid that take on its own word. A watch in a swarm with over 16 unpaid uploaders still pays nobody.
+
+**Test.** `TestARevokedHostHasDeniedItsTake` in `internal/core/score/v2`.

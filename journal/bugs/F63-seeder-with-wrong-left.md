@@ -1,0 +1,13 @@
+# A seeder that announced a wrong left was never paid
+
+**Found by** the tester of verdicts and credit.
+
+**How it showed.** Its leecher's charged download matched its claim to the byte, and it was credited 0%.
+
+**Cause.** A claim made with `left` equal to the size was taken for one without pieces.
+
+**Fix.** Level 3 does not ask. A faker can announce any `left`, so the rule stopped only the careless.
+
+**Cost.** None was measured.
+
+**Test.** `TestBytesThatAreKnownLateAreStillPaid` in `internal/core/score/v2`.
