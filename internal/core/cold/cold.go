@@ -42,6 +42,7 @@ type Log struct {
 	tail  []byte // the last page, while it has room
 	// tailAtMs is when the tail was last written.
 	tailAtMs int64
+	shares   map[uint64]share
 
 	// The rest is no part of a snapshot.
 	first   uint16 // the number of pages[0]; it wraps
@@ -156,6 +157,7 @@ func (l *Log) Expire(cutoffMs int64, pagesMost int) {
 		l.pages[0] = page{}
 		l.pages, l.first = l.pages[1:], l.first+1
 	}
+	l.expireShares(cutoffMs)
 	if len(l.pages) == 0 && l.tailAtMs < cutoffMs {
 		*l = Log{Pages: l.Pages}
 	}
@@ -163,6 +165,7 @@ func (l *Log) Expire(cutoffMs int64, pagesMost int) {
 
 // Code implements codec.Value. Decoding needs an empty Log.
 func (l *Log) Code(c *codec.Coder) {
+	l.codeShares(c)
 	if c.Decoding() {
 		l.decode(c)
 		return

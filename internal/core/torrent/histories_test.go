@@ -198,19 +198,33 @@ func newHistoryRig(t *testing.T) *rig {
 	}
 }
 
-func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (want, got totals, periodMs int64) {
+// played is a generated history, and what it counted.
+type played struct {
+	arrived   []request
+	ambiguous bool
+	periodMs  int64
+	want, got totals
+}
+
+func playHistory(t *testing.T, h habits, n network, seed uint64, longest int) played {
 	random := rand.New(rand.NewPCG(seed, 18))
 	announces := int(4 * math.Pow(float64(longest)/4, random.Float64()))
 	// Some clients are impatient, and so have whole runs within one grace.
-	periodMs = []int64{usualIntervalMs, usualIntervalMs, 600_000, 20_000}[random.IntN(4)]
+	periodMs := []int64{usualIntervalMs, usualIntervalMs, 600_000, 20_000}[random.IntN(4)]
 	sent, ambiguous := h.history(random, announces, periodMs, random.IntN(4) > 0)
 	arrived := n.deliver(random, sent, periodMs)
 	r := newHistoryRig(t)
-	want, got = reported(arrived), r.play(arrived, random.IntN(len(sent)))
+	want, got := reported(arrived), r.play(arrived, random.IntN(len(sent)))
 	if h.reportsDisk && !n.orderly() {
 		// A later run tells of the download that a lost announce had.
 		want.downloaded = max(want.downloaded, min(got.downloaded, reported(sent).downloaded))
 	}
+	return played{arrived, ambiguous, periodMs, want, got}
+}
+
+func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (want, got totals, periodMs int64) {
+	p := playHistory(t, h, n, seed, longest)
+	arrived, ambiguous, want, got, periodMs := p.arrived, p.ambiguous, p.want, p.got, p.periodMs
 	const wrong = "%s seed %d, %s, %d requests, period %d: counted %v, want %v"
 	switch {
 	case got.exceeds(want) && !n.orderly() && !got.exceeds(want.plus(h.allowanceOf(arrived).sum())):

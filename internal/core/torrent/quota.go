@@ -36,9 +36,16 @@ const (
 	spent
 )
 
+// busyRecords is the most of a member's share that others' records in the cold log can take.
+func (s *Shard) busyRecords() int { return SpareRecordsMax / s.layout.TorrentShards / 8 }
+
 func (s *Shard) quotaOf(member model.MemberID) quota {
 	share := SpareRecordsMax / s.layout.TorrentShards
-	switch used := s.spares[member] + s.retired.Owned(uint64(member)); {
+	retired := s.retired.Owned(uint64(member))
+	if s.policy.Has(model.Level3) {
+		retired = s.retired.Charged(uint64(member), s.busyRecords())
+	}
+	switch used := s.spares[member] + retired; {
 	case used >= share:
 		return spent
 	case used >= share-share/4 && s.policy.Has(model.Level2):

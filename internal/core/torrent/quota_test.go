@@ -287,3 +287,22 @@ func TestAPeerThatLostItsRecordCanRestart(t *testing.T) {
 		}
 	}
 }
+
+func TestOneMemberCannotUseUpAnothersQuota(t *testing.T) {
+	const share, neighbour, ids = 1000, 1 + 1<<14, 100
+	r := newQuotaRig(t, share)
+	restart := func(member, times int) {
+		for id := range times {
+			a := seeder(member, member)
+			a.PeerID = model.PeerID(hashOf(id))
+			r.mustAnnounce(a)
+		}
+		r.restart()
+	}
+	restart(1, 2*share)
+	before := call(r, torrent.ReadStats, codec.Empty{}).PeerRecords
+	restart(neighbour, ids)
+	if records := call(r, torrent.ReadStats, codec.Empty{}).PeerRecords - before; before > share || records != ids {
+		t.Errorf("one member has %d records, and the other %d for %d peer ids", before, records, ids)
+	}
+}

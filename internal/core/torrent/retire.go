@@ -87,6 +87,9 @@ func (s *Shard) retire(sw *swarm, p *peer) {
 	c := codec.Encoder(s.scratch.encoded[:0])
 	r.code(&c)
 	s.scratch.encoded = c.Buffer()
+	if s.policy.Has(model.Level3) {
+		s.retired.Charge(uint64(p.member), s.busyRecords(), s.clock.NowMs)
+	}
 	s.retired.Put(retiredKey(sw, p.member, &p.id), uint64(p.member), c.Buffer(), s.clock.NowMs)
 }
 

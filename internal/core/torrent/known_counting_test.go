@@ -1,0 +1,142 @@
+package torrent_test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
+)
+
+func expectMiscount(t *testing.T, uploaded int64, requests []request) {
+	t.Helper()
+	got := newRig(t, usualIntervalMs).play(requests, -1).uploaded
+	knownbug.Expect(t, got == uploaded, "counted %d of %d", got, uploaded)
+}
+
+func TestKnownBugARestartUnderTheSameNameCanLookLikeAReplay(t *testing.T) {
+	expectMiscount(t, 130, requestsOf(libtorrent,
+		said{0, 1, start, 0, 0, 0}, said{400, 1, periodic, 50, 0, 0}, said{1200, 1, start, 0, 0, 0}, said{1600, 1, periodic, 80, 0, 0}, said{2000, 1, stop, 80, 0, 0}))
+	expectMiscount(t, 100, requestsOf(libtorrent,
+		said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 50, 0, 0}, said{800, 1, start, 0, 0, 0}, said{1200, 1, stop, 50, 0, 0}))
+}
+
+func TestKnownBugARunThatEndsWhileItIsHeldBackIsLost(t *testing.T) {
+	expectMiscount(t, 170, requestsOf(libtorrent,
+		said{0, 1, start, 0, 0, 0}, said{410, 1, stop, 100, 0, 0}, said{420, 1, periodic, 50, 0, 0}, said{430, 1, start, 0, 0, 0}, said{500, 1, stop, 70, 0, 0}))
+}
+
+func TestKnownBugClaimedLagsWhileAnAnnounceIsHeldBack(t *testing.T) {
+	expectMiscount(t, 110, requestsOf(libtorrent,
+		said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 100, 0, 0}, said{410, 1, start, 0, 0, 0}, said{450, 1, periodic, 10, 0, 0}))
+}
+
+func TestKnownBugTwoMachinesUnderOnePeerIDLoseBytes(t *testing.T) {
+	requests := requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{10, 1, start, 0, 0, 0}, said{400, 1, periodic, 50, 0, 0},
+		said{410, 1, periodic, 60, 0, 0}, said{800, 1, stop, 100, 0, 0}, said{810, 1, stop, 120, 0, 0})
+	for i := 1; i < len(requests); i += 2 {
+		requests[i].Addr = netip.MustParseAddrPort("198.60.0.1:6881")
+	}
+	expectMiscount(t, 220, requests)
+}
+
+func TestKnownBugARestartAfterAFloodOfAnnouncesCountsNothing(t *testing.T) {
+	const announces, last = 40_000, 1000 * 40_000 * 40_000
+	history := []said{{0, 1, start, 0, 0, 0}}
+	for n := int64(1); n < announces; n++ {
+		history = append(history, said{0, 1, periodic, 1000 * n * n, 0, 0})
+	}
+	history = append(history, said{400, 1, stop, last, 0, 0}, said{800, 1, start, 0, 0, 0}, said{1600, 1, stop, 54321, 0, 0})
+	expectMiscount(t, last+54321, requestsOf(libtorrent, history...))
+}
+
+func TestKnownBugAMissingNumberIsGivenUpAfterHundredsOfOthers(t *testing.T) {
+	const gaps = 300
+	sent := numbered(said{0, 1, start, 0, 0, 0}, said{0, 1, stop, 1000, 0, 0}, said{0, 1, start, 0, 0, 0})
+	for n := range int64(gaps) {
+		next := said{0, 1, periodic, n + 1, 0, 0}.request("")
+		next.Seq = uint64(5 + 2*n)
+		sent = append(sent, next)
+	}
+	expectMiscount(t, 1000+gaps, slices.Concat(sent[:1], sent[2:], sent[1:2]))
+}
+
+func TestKnownBugALateStartUnderASecondKeyCountsARunTwice(t *testing.T) {
+	requests := requestsOf("", said{0, 1, start, 0, 0, 0}, said{20, 1, periodic, 50, 0, 0}, said{30, 1, start, 0, 0, 0}, said{40, 1, periodic, 80, 0, 0})
+	requests[2].Key, requests[3].Key = 3, 3
+	expectMiscount(t, 80, requests)
+}
+
+func TestKnownBugAnOldStartInPlaceOfAResumeCountsARunTwice(t *testing.T) {
+	expectMiscount(t, 80, requestsOf("",
+		said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 50, 0, 0}, said{1000, 1, start, 0, 0, 0}, said{2800, 1, periodic, 80, 0, 0}))
+}
+
+func TestKnownBugAStoppedAheadOfItsRunCountsItTwice(t *testing.T) {
+	expectMiscount(t, 70, requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{900, 1, periodic, 20, 0, 0},
+		said{1000, 2, stop, 50, 0, 0}, said{1001, 2, start, 0, 0, 0}, said{1020, 2, periodic, 40, 0, 0}))
+}
+
+func TestKnownBugARequestLaterThanTheGraceCountsTwice(t *testing.T) {
+	expectMiscount(t, 140, requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{400, 1, periodic, 50, 0, 0}, said{800, 1, stop, 120, 0, 0},
+		said{1200, 1, start, 0, 0, 0}, said{1600, 1, periodic, 10, 0, 0}, said{2000, 1, periodic, 100, 0, 0}, said{2400, 1, stop, 20, 0, 0}))
+}
+
+// A seeder's second URL answers again at second 1230, and its stopped has 100 bytes of the first run and 10 of the second.
+func TestKnownBugAnUnknownTiersLateStoppedCountsARunTwice(t *testing.T) {
+	// It has not been heard in the first run.
+	expectMiscount(t, 130, requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
+		said{905, 2, start, 0, 0, 0}, said{1230, 2, stop, 110, 0, 0}, said{2700, 2, periodic, 30, 0, 0}))
+	// Version 4 keeps its peer id, so nothing later shows whose stopped it was.
+	expectMiscount(t, 130, requestsOf("-TR4000-", said{0, 1, start, 0, 0, 0}, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
+		said{905, 1, start, 0, 0, 0}, said{1230, 1, stop, 110, 0, 0}, said{2700, 1, periodic, 30, 0, 0}))
+}
+
+func TestKnownBugTransmissionsLastStoppedCanWaitForEver(t *testing.T) {
+	expectMiscount(t, 210, requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
+		said{905, 2, start, 0, 0, 0}, said{1230, 2, stop, 110, 0, 0}))
+}
+
+func TestKnownBugAnUnknownClientsFirstLateStartLosesTheRunBefore(t *testing.T) {
+	expectMiscount(t, 400, requestsOf("", said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{2700, 1, start, 300, 0, 0}))
+}
+
+// The lost cluster acknowledged the download as free.
+func TestKnownBugADownloadAcrossARestoreIsChargedByTodaysRule(t *testing.T) {
+	r := newRig(t, usualIntervalMs)
+	r.play(requestsOf("", said{0, 1, start, 0, 0, 1000}), -1)
+	r.nowMs += usualIntervalMs
+	r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.Tick.Encode(&torrent.TickRequest{}), false)
+	r.mustAnnounce(new(said{0, 1, periodic, 0, 1000, 0}.request("").Announce))
+	var charged int64
+	for _, batch := range r.deliver() {
+		for _, usage := range batch.Usage {
+			if usage.DownPercent > 0 {
+				charged += usage.Downloaded
+			}
+		}
+	}
+	knownbug.Expect(t, charged == 0, "%d bytes are charged", charged)
+}
+
+func expectTooHigh(t *testing.T, seeds ...uint64) {
+	t.Helper()
+	for _, seed := range seeds {
+		h, high := clients[seed%uint64(len(clients))], false
+		for _, n := range []network{{copied: 20, replayed: 30, delayed: 40}, {copied: 20, replayed: 30, delayed: 35, lost: 20}} {
+			p := playHistory(t, h, n, seed, 80)
+			high = high || p.got.exceeds(p.want.plus(h.allowanceOf(p.arrived).sum()))
+		}
+		knownbug.Expect(t, !high, "seed %d, %s: too high: %t", seed, h.name, high)
+	}
+}
+
+func TestKnownBugTwoMachinesOnABadNetworkCountTooMuch(t *testing.T) {
+	expectTooHigh(t, 24340623, 33628644, 34924947, 41905930, 42920782)
+}
+
+func TestKnownBugKeptTotalsOnABadNetworkCountTooMuch(t *testing.T) {
+	expectTooHigh(t, 34930807, 41211348)
+}
