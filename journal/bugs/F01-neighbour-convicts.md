@@ -9,8 +9,7 @@ or relied on there being none, read t, and downloaded 3 t from the member. The m
 A retest then convicted whether or not it was dialled.
 
 **Fix.** From feature level 3 a record has two books of bets (`journal/called-trials.md`). Only the book of dialled trials stops credit or convicts. The other can make
-the member suspect, and at the bar gives the referral `not_dialled`. The switch removes every win that the record does not show to have been dialled, and
-replays the rest. A conviction that then falls is referred as `earlier_conviction`, and a stop of credit that falls as `not_dialled`.
+the member suspect, and at the bar gives the referral `not_dialled`. The switch removes every win that the record does not show to have been dialled. A conviction that then falls is referred as `earlier_conviction`, and a stop of credit that falls as `not_dialled`.
 
 **Cost.** A cheat who cannot be dialled is never convicted, and a cheat can choose that. In the three simulated communities of
 `TestProxiesAreConvictedAtTheBarOfALargeSite`, 38 of 73 liars are convicted in two days, which is 38 of the 41 that can be dialled. Of the other 32, 28 are referred, and

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -26,22 +27,33 @@ func (r *Record) enterApart(t *turn, policy *model.Policy) {
 	}
 }
 
-// Upgrade brings the record to the rules of feature level 3, once the policy has them.
+// Upgrade brings the record to the rules of feature level 3, once the policy has them. It never raises the status.
 //
 // Until then a bet recorded only whether witnesses had dialled the passkey's sole endpoint. Any other win
-// may have been a neighbour's doing, and is removed. The status is what the remaining bets would have led to.
+// may have been a neighbour's doing, and is removed. It still shows that a thief may have had that passkey.
 func (r *Record) Upgrade(policy *model.Policy) {
 	if r.apart || !policy.Has(model.Level3) {
 		return
 	}
 	r.apart = true
-	doubtful := func(b bet) bool { return b.won && !b.sole }
-	if slices.ContainsFunc(r.bets, doubtful) {
-		r.replay(policy, func(b *bet) {
-			if doubtful(*b) {
-				b.voided, b.sole = true, true // so that it neither counts nor asks for a new passkey
-			}
-		})
+	doubtful := func(b bet) bool { return b.points() > 0 && !b.sole }
+	remove := func(b *bet) { b.voided = b.voided || doubtful(*b) }
+	if !slices.ContainsFunc(r.bets, doubtful) {
+		return
+	}
+	if r.status == Below || r.status == AtBar {
+		r.replay(policy, remove)
+		return
+	}
+	// The passkey has been replaced, and only the bets since then count.
+	retestStands := !slices.ContainsFunc(r.bets[max(r.retestFrom, r.dropped)-r.dropped:], func(b bet) bool { return doubtful(b) && b.passkey != r.stopped })
+	r.bets = slices.Clone(r.bets)
+	for i := range r.bets {
+		remove(&r.bets[i])
+	}
+	if !retestStands {
+		r.status = Retesting
+		r.logValue = exact.Fix(exact.Log(max(1, r.eValue(policy))))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // A neighbour that takes every request wins every bet, under each passkey that staff hand out.
@@ -58,5 +59,29 @@ func TestRevokingHostsLiftsAReferral(t *testing.T) {
 	m.try(steady, 100)
 	if referred := m.CalledAtBar(); !referred || !m.Void(1, &m.policy) || m.CalledAtBar() {
 		t.Errorf("referred %t before, and %t with two hosts left", referred, m.CalledAtBar())
+	}
+}
+
+// One called win among a thief's dialled ones is all that kept the owner from conviction at level 2.
+func TestTheSwitchRaisesNoStatus(t *testing.T) {
+	for _, want := range []conviction.Status{conviction.AtBar, conviction.Retesting} {
+		m := newMember(1)
+		m.policy.Level = model.Level2
+		m.try(steady, 5)
+		m.dialled = false
+		m.try(steady, 1)
+		m.dialled = true
+		m.try(steady, 60)
+		if want == conviction.Retesting {
+			m.passkey = 2
+			m.try(honest, 8)
+		}
+		before := m.Status()
+		m.policy.Level = model.Level3
+		m.Upgrade(&m.policy)
+		after := m.Status()
+		if m.Void(1, &m.policy); before != want || after != want || m.Status() != want {
+			t.Errorf("status %d became %d at the switch, and %d after a revocation", before, after, m.Status())
+		}
 	}
 }
