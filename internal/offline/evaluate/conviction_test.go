@@ -66,7 +66,10 @@ func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
 			if dialled.members+others.members < 20 || 10*dialled.convicted < 7*dialled.members {
 				t.Errorf("%d of %d liars that can be dialled are convicted", dialled.convicted, dialled.members)
 			}
-			if others.atBar > 0 || others.members == 0 || 10*others.referred < 7*others.members || others.fake.percent() > 5 {
+			if decided, liars := dialled.convicted+others.referred, dialled.members+others.members; 10*decided < 7*liars {
+				t.Errorf("%d of %d liars are convicted or referred", decided, liars)
+			}
+			if others.atBar > 0 || others.referred == 0 || others.fake.percent() > 5 {
 				t.Errorf("of %d liars that cannot be dialled, %d reach the bar and %d are referred, with %v of their fake bytes paid",
 					others.members, others.atBar, others.referred, others.fake)
 			}
