@@ -22,7 +22,7 @@ const (
 type pass struct {
 	*reconciler
 	readAtMs int64
-	// unsent holds the torrents whose line was refused or outranked. A file would register them without their rules.
+	// unsent holds the torrents whose line is planned and has not been taken. A file would register them without their rules.
 	unsent map[model.InfoHash]bool
 }
 
@@ -42,15 +42,30 @@ func inTurns[T any](p *pass, rows []T, size int, send func(context.Context, rece
 	}
 }
 
+// importInTurns is inTurns for an import. Each attempt to find a refused row has a turn of its own.
+func importInTurns[T any](p *pass, rows []T, lineOf func(T) []byte, send func(context.Context, recentCalls, []T) error) step {
+	return func(ctx context.Context) error {
+		for chunk := range slices.Chunk(rows, turnRowsMax) {
+			if err := importWhatFits(p.Bridge, chunk, lineOf, func(part []T) error { return inTurns(p, part, len(part), send)(ctx) }); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
 func (p *pass) apply(ctx context.Context, plan *Plan) error {
+	for i := range plan.Torrents {
+		p.unsent[plan.Torrents[i].InfoHash] = true
+	}
 	var settings []Settings
 	if plan.Settings != nil {
 		settings = append(settings, *plan.Settings)
 	}
 	var refusals error
 	for _, step := range []step{
-		inTurns(p, plan.Members, turnRowsMax, p.sendMembers),
-		inTurns(p, plan.Torrents, turnRowsMax, p.sendTorrents),
+		importInTurns(p, plan.Members, Member.line, p.sendMembers),
+		importInTurns(p, plan.Torrents, Torrent.line, p.sendTorrents),
 		inTurns(p, plan.Tokens, tokensMax, p.sendTokens),
 		inTurns(p, settings, 1, p.sendSettings),
 		inTurns(p, plan.Disable, requestsAtOnce, p.disableMembers),
@@ -79,20 +94,20 @@ func Together[T any](rows []T, send func(T) error) error {
 }
 
 func (p *pass) sendMembers(ctx context.Context, calls recentCalls, members []Member) error {
-	lines := make([][]byte, len(members))
+	var lines []byte
+	members = slices.Clone(members)
 	for i := range members {
 		calls.overlay(MemberPath(members[i].ID), &members[i])
-		lines[i] = members[i].line()
+		lines = append(lines, members[i].line()...)
 		delete(p.sent, members[i].ID) // a request that fails may still take effect
 	}
-	refused, err := p.importLines(ctx, lines)
-	for i, m := range members {
-		// A passkey may be refused only because another member has yet to give it up.
-		if err == nil && !slices.Contains(refused, i) {
-			p.sent[m.ID] = m
-		}
+	if err := p.API.Import(ctx, lines); err != nil {
+		return err
 	}
-	return err
+	for _, m := range members {
+		p.sent[m.ID] = m
+	}
+	return nil
 }
 
 // presence is whether a torrent is deleted, as a call's note spells it.
@@ -108,26 +123,22 @@ func (c recentCalls) deleted(hash model.InfoHash, inTable bool) bool {
 }
 
 func (p *pass) sendTorrents(ctx context.Context, calls recentCalls, torrents []Torrent) error {
-	var lines [][]byte
-	var hashes []model.InfoHash
+	torrents = slices.DeleteFunc(slices.Clone(torrents), func(t Torrent) bool { return calls.deleted(t.InfoHash, true) })
+	if len(torrents) == 0 {
+		return nil
+	}
+	var lines []byte
 	for _, t := range torrents {
-		if calls.deleted(t.InfoHash, true) {
-			p.unsent[t.InfoHash] = true
-			continue
-		}
 		calls.overlay(TorrentPath(t.InfoHash), &t)
-		lines, hashes = append(lines, t.line()), append(hashes, t.InfoHash)
+		lines = append(lines, t.line()...)
 	}
-	refused, err := p.importLines(ctx, lines)
-	for _, i := range refused {
-		p.unsent[hashes[i]] = true
+	if err := p.API.Import(ctx, lines); err != nil {
+		return err
 	}
-	if err != nil {
-		for _, hash := range hashes {
-			p.unsent[hash] = true
-		}
+	for i := range torrents {
+		delete(p.unsent, torrents[i].InfoHash)
 	}
-	return err
+	return nil
 }
 
 func (p *pass) sendTokens(ctx context.Context, calls recentCalls, tokens []Token) error {

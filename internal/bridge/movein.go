@@ -150,10 +150,7 @@ func (b *Bridge) loadCounters(ctx context.Context) (peers int, _ error) {
 	flush := func() {
 		batch := lines
 		lines = nil
-		imports.Go(func() error {
-			_, err := b.importLines(importing, batch)
-			return err
-		})
+		imports.Go(func() error { return b.importLines(importing, batch) })
 	}
 	add := func(kind string, member uint64, row any) error {
 		if known.members[member] {

@@ -33,8 +33,8 @@ var schema = []string{
 		PRIMARY KEY (subject, field), KEY (at)) ENGINE=InnoDB`,
 	`CREATE TABLE IF NOT EXISTS lanternhold_marks (name VARBINARY(20) PRIMARY KEY, value BIGINT NOT NULL) ENGINE=InnoDB`,
 	`INSERT IGNORE INTO lanternhold_marks VALUES ('` + tablesReadAt + `', 0), ('` + peerScans + `', 0), ('` + upgradedAt + `', 0), ('` + restores + `', 0)`,
-	`CREATE TABLE IF NOT EXISTS lanternhold_seeded (member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, ms BIGINT NOT NULL, through BIGINT NOT NULL,
-		PRIMARY KEY (member_id, torrent)) ENGINE=InnoDB`,
+	`CREATE TABLE IF NOT EXISTS lanternhold_seeded (member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, estimated BIGINT NOT NULL, rest_ms BIGINT NOT NULL,
+		through BIGINT NOT NULL, PRIMARY KEY (member_id, torrent)) ENGINE=InnoDB`,
 	// See repeats.go.
 	`CREATE TABLE IF NOT EXISTS lanternhold_transferred (
 		id BIGINT UNSIGNED PRIMARY KEY, claimed BIGINT NOT NULL, downloaded BIGINT NOT NULL, awarded BIGINT NOT NULL, charged BIGINT NOT NULL) ENGINE=InnoDB`,

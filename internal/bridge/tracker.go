@@ -77,28 +77,30 @@ func line(kind string, row any, more string) []byte {
 	return fmt.Appendf(nil, "{\"type\":%q%s,%s\n", kind, more, fields[1:])
 }
 
-// importLines sends up to importLinesMax lines, and returns the indexes of those that were refused. A request
-// with a bad line changes nothing, so it is halved until that line is found, which is then logged and passed over.
-func (b *Bridge) importLines(ctx context.Context, lines [][]byte) (refused []int, _ error) {
-	var send func(from, to int) error
-	send = func(from, to int) error {
-		err := b.API.Import(ctx, bytes.Join(lines[from:to], nil))
-		switch {
-		case !HasStatus(err, http.StatusBadRequest):
-			return err
-		case to-from > 1:
-			return errors.Join(send(from, (from+to)/2), send((from+to)/2, to))
-		}
-		row, _, _ := bytes.Cut(lines[from], []byte(`,"passkey"`))
-		b.warnOnce(string(row), "the tracker refused a row of the site", "row", fmt.Sprintf("%.120s", row), "error", err)
-		refused = append(refused, from)
+// importWhatFits has send import rows. A request with a bad line changes nothing, so it is halved
+// until that row is found, which is then logged and passed over.
+func importWhatFits[T any](b *Bridge, rows []T, lineOf func(T) []byte, send func([]T) error) error {
+	if len(rows) == 0 {
 		return nil
 	}
-	if len(lines) == 0 {
-		return nil, nil
+	err := send(rows)
+	if !HasStatus(err, http.StatusBadRequest) {
+		return err
 	}
-	err := send(0, len(lines))
-	return refused, err
+	if len(rows) == 1 {
+		row, _, _ := bytes.Cut(lineOf(rows[0]), []byte(`,"passkey"`))
+		b.warnOnce(string(row), "the tracker refused a row of the site", "row", fmt.Sprintf("%.120s", row), "error", err)
+		return nil
+	}
+	if err := importWhatFits(b, rows[:len(rows)/2], lineOf, send); err != nil {
+		return err
+	}
+	return importWhatFits(b, rows[len(rows)/2:], lineOf, send)
+}
+
+// importLines sends up to importLinesMax lines.
+func (b *Bridge) importLines(ctx context.Context, lines [][]byte) error {
+	return importWhatFits(b, lines, bytes.Clone, func(lines [][]byte) error { return b.API.Import(ctx, bytes.Join(lines, nil)) })
 }
 
 // oneLine makes a site's name for something into one that the tracker takes.

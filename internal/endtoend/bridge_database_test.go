@@ -3,6 +3,7 @@
 package endtoend_test
 
 import (
+	"errors"
 	"fmt"
 	"net/url"
 	"strings"
@@ -100,7 +101,7 @@ func TestABridgeThatStopsInATransactionStopsNoOther(t *testing.T) {
 	_, err = site.Exec("UPDATE users SET is_donor = 1")
 	must(t, err)
 	b.download(1, 1, 1000)
-	b.await("SELECT COUNT(*) > 0 FROM information_schema.processlist WHERE time > 0 AND info LIKE '%JOIN users%' AND id <> CONNECTION_ID()", "1")
+	b.awaitBridgeBehindAMember()
 	must(t, first.command.Process.Signal(syscall.SIGSTOP))
 	must(t, site.Commit())
 	b.startBridge()
@@ -207,6 +208,26 @@ func TestSeedTimeWhileNoBridgeRanIsWritten(t *testing.T) {
 		seededMs = m.SeededMs
 		return seededMs >= 2000
 	})
+	b.exec("UPDATE history SET seedtime = seedtime + 500") // as staff might
 	b.startBridge()
-	b.await("SELECT seedtime FROM history", fmt.Sprint(seededMs/1000))
+	b.await("SELECT seedtime FROM history", fmt.Sprint(500+seededMs/1000))
+}
+
+func TestATransactionOfTheSiteOnAMemberAndThenATorrentIsNoDeadlock(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	b.moveIn()
+	site, err := b.db.Begin()
+	must(t, err)
+	_, err = site.Exec("UPDATE users SET is_donor = 1")
+	must(t, err)
+	b.announce(peer{member: 1, hash: id20(1)})
+	b.awaitBridgeBehindAMember()
+	_, err = site.Exec("UPDATE torrents SET free = 100")
+	must(t, errors.Join(err, site.Commit()))
+	b.await("SELECT seeders, free FROM torrents", "1 100")
+}
+
+func (b *bridged) awaitBridgeBehindAMember() {
+	b.await("SELECT COUNT(*) > 0 FROM information_schema.processlist WHERE time > 0 AND info LIKE '%JOIN users%' AND id <> CONNECTION_ID()", "1")
 }

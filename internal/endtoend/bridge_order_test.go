@@ -209,3 +209,21 @@ func TestAClientListThatIsSavedAfterItsCallTakesEffect(t *testing.T) {
 	b.exec("DELETE FROM blacklist_clients")
 	b.awaitAPI("/v1/policy", `"denied_clients":[]`)
 }
+
+func TestTheSearchForRefusedRowsMayTakeLongerThanATurn(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 8)
+	b.exec("UPDATE users_main SET torrent_pass = '%s' WHERE ID < 8", passkey(1))
+	var slow atomic.Bool
+	slow.Store(true)
+	b.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/v1/import" && slow.Load() {
+			time.Sleep(time.Second) // finding six rows of eight takes fifteen requests
+		}
+		return false
+	})
+	b.startBridge()
+	b.awaitAPI("/v1/passkeys/"+passkey(8), `"id":8`)
+	slow.Store(false)
+	b.awaitMoveIn()
+}

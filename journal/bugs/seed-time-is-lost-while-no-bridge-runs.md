@@ -6,6 +6,6 @@
 
 **Cause.** It was worked out from the peer rows that the bridge saw, which merge announces.
 
-**Fix.** The ledger's figure replaces the estimate at each transfer. The ledger alone would lag by a day for a peer that stays. It costs a table with a row for each member and torrent, and a lookup in it for each announce.
+**Fix.** The ledger's figure replaces the estimate at each transfer. The ledger alone would lag by a day for a peer that stays. It costs a table with a row for each member and torrent, and two writes to it for each announce.
 
 **Test.** `TestSeedTimeWhileNoBridgeRanIsWritten`.

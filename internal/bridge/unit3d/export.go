@@ -24,9 +24,10 @@ var now = timestamp("UNIX_TIMESTAMP()")
 const known = " STRAIGHT_JOIN users u FORCE INDEX (PRIMARY) ON u.id = x.member_id " +
 	"STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = x.torrent LEFT JOIN `groups` g FORCE INDEX (PRIMARY) ON g.id = u.group_id"
 
-// lockTorrents takes at once the locks that the counts will need. With the shared ones that the joins and
-// foreign keys take, a write of the site that came in between would end in a deadlock.
-func lockTorrents(tx *bridge.Tx, staged string) {
+// lockParents takes at once the locks that the counts will need. With the shared ones that the joins and
+// foreign keys take, a write of the site that came in between would end in a deadlock. Members come first, as in a page of credit.
+func lockParents(tx *bridge.Tx, staged string) {
+	tx.Exec("SELECT COUNT(*) FROM " + staged + " x STRAIGHT_JOIN users u FORCE INDEX (PRIMARY) ON u.id = x.member_id LOCK IN SHARE MODE")
 	tx.Exec("SELECT COUNT(*) FROM " + staged + " x STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = x.torrent FOR UPDATE")
 }
 
@@ -40,24 +41,26 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 				p.Active, p.MemberActive, p.MemberSeeding, p.Announces, p.LastAtMs / 1000,
 			}
 		})
-	lockTorrents(tx, "lanternhold_peers")
-	openSeedTimes(tx, "lanternhold_peers")
-	at, announced := timestamp("x.at"), " FROM lanternhold_peers x"+known+seededOf+" WHERE x.announces > 0 ORDER BY x.n"
+	lockParents(tx, "lanternhold_peers")
+	const announced = " WHERE x.announces > 0 ORDER BY x.n"
+	at := timestamp("x.at")
 	tx.Exec("INSERT INTO peers (user_id, torrent_id, peer_id, ip, port, agent, uploaded, downloaded, `left`, seeder, active, visible, created_at, updated_at)" + `
 		SELECT x.member_id, x.torrent, x.peer, IF(x.address = '', x'00000000', x.address), x.listens, x.client, x.up, x.down, x.lacking, x.lacking = 0, x.live, x.live, ` +
-		at + ", " + at + announced + `
+		at + ", " + at + " FROM lanternhold_peers x" + known + announced + `
 		ON DUPLICATE KEY UPDATE peers.ip = IF(x.address = '', peers.ip, x.address), peers.port = IF(x.address = '', peers.port, x.listens),
 			peers.agent = IF(x.client = '', peers.agent, x.client), peers.uploaded = x.up, peers.downloaded = x.down, peers.left = x.lacking,
 			peers.seeder = x.lacking = 0, peers.active = x.live, peers.visible = x.live, peers.updated_at = ` + at)
 	// The assignments run from left to right, so seed time sees the row as it was.
 	gap := "TIMESTAMPDIFF(SECOND, " + bridge.InSiteZone("history.updated_at") + ", " + utc("x.at") + ")"
-	tx.Exec(`INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at)
-		SELECT x.member_id, x.torrent, x.client, x.up, x.down, x.any_seeding OR x.lacking = 0, x.any_live, COALESCE(g.is_immune, 0), `+at+", "+at+announced+`
+	history := `INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at)
+		SELECT x.member_id, x.torrent, x.client, x.up, x.down, x.any_seeding OR x.lacking = 0, x.any_live, COALESCE(g.is_immune, 0), ` + at + ", " + at + `
+		FROM lanternhold_peers x` + known + seededOf + announced + `
 		ON DUPLICATE KEY UPDATE
-			history.seedtime = history.seedtime + IF(history.seeder AND history.active AND x.lacking = 0 AND x.at > s.through AND `+gap+` BETWEEN 1 AND ? - 1, `+gap+`, 0),
+			history.seedtime = history.seedtime + IF(history.seeder AND history.active AND x.lacking = 0 AND x.at > s.through AND ` + gap + ` BETWEEN 1 AND ? - 1, ` + gap + `, 0),
 			history.agent = IF(x.client = '', history.agent, x.client), history.client_uploaded = x.up, history.client_downloaded = x.down,
 			history.seeder = x.any_seeding OR x.lacking = 0, history.active = x.any_live, history.immune = history.immune AND COALESCE(g.is_immune, 0),
-			history.updated_at = GREATEST(COALESCE(history.updated_at, `+at+"), "+at+")", seedGapSecMax)
+			history.updated_at = GREATEST(COALESCE(history.updated_at, ` + at + "), " + at + ")"
+	estimateSeedTimes(tx, func() { tx.Exec(history, seedGapSecMax) })
 	// These were imported, and lapsed without announcing here.
 	tx.Exec(`UPDATE lanternhold_peers x STRAIGHT_JOIN peers p FORCE INDEX (PRIMARY) ON p.user_id = x.member_id AND p.torrent_id = x.torrent AND p.peer_id = x.peer
 		SET p.active = 0, p.visible = 0 WHERE x.announces = 0`)
@@ -77,8 +80,7 @@ func (*Site) WriteCounts(tx *bridge.Tx, swarms []bridge.SwarmChange) {
 // that is released later would put off a hit-and-run warning.
 func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 	bridge.StageTransfers(tx, transfers)
-	lockTorrents(tx, "lanternhold_transfers")
-	openSeedTimes(tx, "lanternhold_transfers")
+	lockParents(tx, "lanternhold_transfers")
 	tx.Exec(`INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at,
 			uploaded, actual_uploaded, downloaded, actual_downloaded, completed_at)
 		SELECT x.member_id, x.torrent, '', 0, 0, 0, 0, COALESCE(g.is_immune, 0), ` + timestamp("x.at") + ", " + timestamp("x.at") + `,

@@ -4,19 +4,34 @@ import "github.com/lanternhold/lanternhold/internal/bridge"
 
 // The ledger's seeding time is exact, but comes only when a peer leaves, or once a day. In between,
 // seedtime grows by the gaps between a peer's rows, which miss whatever happened while no bridge ran.
-// lanternhold_seeded has the exact figure as of the last transfer, which takes the place of that estimate.
+// lanternhold_seeded has the seconds that were so estimated, and the next transfer takes their place.
+// The column is only added to, since the site may change it too.
 
-const seededOf = " STRAIGHT_JOIN lanternhold_seeded s FORCE INDEX (PRIMARY) ON s.member_id = x.member_id AND s.torrent = x.torrent"
+const (
+	seededOf  = " STRAIGHT_JOIN lanternhold_seeded s FORCE INDEX (PRIMARY) ON s.member_id = x.member_id AND s.torrent = x.torrent"
+	historyOf = " STRAIGHT_JOIN history h FORCE INDEX (PRIMARY) ON h.user_id = x.member_id AND h.torrent_id = x.torrent"
+)
 
-// openSeedTimes starts each new member and torrent of a staged table from what the site has.
 func openSeedTimes(tx *bridge.Tx, staged string) {
-	tx.Exec(`INSERT IGNORE INTO lanternhold_seeded SELECT x.member_id, x.torrent, LEAST(COALESCE(h.seedtime, 0), 1e12) * 1000, 0 FROM ` + staged + ` x
-		LEFT JOIN history h FORCE INDEX (PRIMARY) ON h.user_id = x.member_id AND h.torrent_id = x.torrent FOR UPDATE`)
+	tx.Exec("INSERT IGNORE INTO lanternhold_seeded SELECT member_id, torrent, 0, 0, 0 FROM " + staged)
+}
+
+// estimateSeedTimes notes what write adds to the seed time of the staged peers.
+func estimateSeedTimes(tx *bridge.Tx, write func()) {
+	add := func(sign string) {
+		// Each matching row of a table is updated once, however many peers join to it.
+		tx.Exec("UPDATE lanternhold_peers x" + seededOf + historyOf + " SET s.estimated = s.estimated " + sign + " CAST(h.seedtime AS SIGNED)")
+	}
+	openSeedTimes(tx, "lanternhold_peers")
+	add("-")
+	write()
+	add("+")
 }
 
 // settleSeedTimes follows the writing of the staged transfers.
 func settleSeedTimes(tx *bridge.Tx) {
-	tx.Exec("UPDATE lanternhold_transfers x" + seededOf + " SET s.ms = s.ms + x.seeded_ms, s.through = x.seeded_at WHERE x.seeded_ms > 0")
-	tx.Exec("UPDATE lanternhold_transfers x" + seededOf + ` STRAIGHT_JOIN history h FORCE INDEX (PRIMARY) ON h.user_id = x.member_id AND h.torrent_id = x.torrent
-		SET h.seedtime = s.ms DIV 1000 WHERE x.seeded_ms > 0`)
+	openSeedTimes(tx, "lanternhold_transfers")
+	tx.Exec("UPDATE lanternhold_transfers x" + seededOf + historyOf + `
+		SET h.seedtime = GREATEST(CAST(h.seedtime AS SIGNED) - s.estimated + (s.rest_ms + x.seeded_ms) DIV 1000, 0) WHERE x.seeded_ms > 0`)
+	tx.Exec("UPDATE lanternhold_transfers x" + seededOf + " SET s.estimated = 0, s.rest_ms = (s.rest_ms + x.seeded_ms) MOD 1000, s.through = x.seeded_at WHERE x.seeded_ms > 0")
 }
