@@ -1,7 +1,14 @@
 package api_test
 
 import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -21,6 +28,27 @@ func TestKnownBugAnAttemptUnderAForgottenKeyTakesEffectAgain(t *testing.T) {
 	attempt()
 	member := call(s, api.GetMember, api.MemberRef{ID: 1})
 	knownbug.Expect(t, member.Disabled, "after an attempt that was a day late, disabled is %v", member.Disabled)
+}
+
+func TestKnownBugAHalfClosedWriteOverTLSIsRefused(t *testing.T) {
+	s := start(t)
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = s.Service.Server(http.NotFoundHandler())
+	server.StartTLS()
+	defer server.Close()
+	socket, err := net.Dial("tcp", server.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn := tls.Client(socket, &tls.Config{InsecureSkipVerify: true}) // the test's own server
+	defer conn.Close()
+	resume := make(chan struct{})
+	s.Lag.Store(new(func() { <-resume }))
+	fmt.Fprint(conn, disabling)
+	_, _ = conn.CloseWrite(), socket.(*net.TCPConn).CloseWrite()
+	close(resume)
+	status, _ := bufio.NewReader(conn).ReadString('\n')
+	knownbug.Expect(t, strings.Contains(status, " 200 "), "got %q", status)
 }
 
 func TestKnownBugAReaderThatIsFarBehindMissesAPeersEnd(t *testing.T) {

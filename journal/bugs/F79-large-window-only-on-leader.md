@@ -8,6 +8,6 @@
 
 **Fix.** From level 3 a page is read in parts of 8 MiB, each with the size and checksum of the whole. The commands wait five minutes for a replay, a swarm or recorded windows.
 
-**Cost.** The leader reads such a window once for each part.
+**Cost.** The leader keeps such a page until its last part is read, or another large one takes its place. A first version read it whole for each part.
 
 **Test.** `TestAWindowOfAnySizeIsReadInParts` in `internal/core/torrent`.

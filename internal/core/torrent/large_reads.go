@@ -1,6 +1,7 @@
 package torrent
 
 import (
+	"bytes"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -124,11 +125,29 @@ func (p *recordedPart) Code(c *codec.Coder) {
 	codec.Borrowed(c, &p.bytes)
 }
 
+// largePage is the page that is being read in parts, which would otherwise be read whole for each.
+type largePage struct {
+	request, whole []byte
+	sum            uint32
+}
+
 func (s *Shard) recordedPart(r *recordedPartRequest) (recordedPart, error) {
-	page, err := s.recorded(&r.RecordedRequest)
-	whole := codec.Encode(&page)
-	rest := whole[min(r.offset, uint64(len(whole))):]
-	return recordedPart{uint64(len(whole)), uint64(crc32.ChecksumIEEE(whole)), rest[:min(len(rest), recordedPartBytes)]}, err
+	page, request := s.largePage, codec.Encode(&r.RecordedRequest)
+	if r.offset == 0 || !bytes.Equal(request, page.request) {
+		stored, err := s.recorded(&r.RecordedRequest)
+		if err != nil {
+			return recordedPart{}, err
+		}
+		whole := codec.Encode(&stored)
+		page = largePage{request, whole, crc32.ChecksumIEEE(whole)}
+	}
+	rest := page.whole[min(r.offset, uint64(len(page.whole))):]
+	if len(rest) > recordedPartBytes {
+		rest, s.largePage = rest[:recordedPartBytes], page
+	} else if r.offset > 0 {
+		s.largePage = largePage{}
+	}
+	return recordedPart{uint64(len(page.whole)), uint64(page.sum), rest}, nil
 }
 
 // ReadRecorded returns Recorded's page, still encoded, however large its last window is.

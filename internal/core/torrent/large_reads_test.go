@@ -48,7 +48,11 @@ func TestAWindowOfAnySizeIsReadInParts(t *testing.T) {
 	if err != nil || admitted != 1 || !bytes.Equal(got, want) {
 		t.Errorf("got %d of %d bytes, admitted %d times: %v", len(got), len(want), admitted, err)
 	}
-	if _, err := torrent.ReadRecorded(link, group, request, func() error { archive.padding[0]++; return nil }); err == nil {
+	anotherLeader := func() error {
+		archive.padding[0]++
+		return link.shard.Restore(r.shard.Snapshot(nil))
+	}
+	if _, err := torrent.ReadRecorded(link, group, request, anotherLeader); err == nil {
 		t.Error("the parts of two different pages were joined")
 	}
 }

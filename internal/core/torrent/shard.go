@@ -64,6 +64,7 @@ type Shard struct {
 	swarmPool         pool[swarm]
 	bufferPool        pool[window.Buffer]
 	scratch           scratch
+	largePage         largePage
 	importing         bool // while peers are being imported, from feature level 3
 	plainLists        bool // see AssumePlainLists
 }
