@@ -156,7 +156,6 @@ func TestTheColdLogRemembersAPeersPasskey(t *testing.T) {
 		}
 		for range 10 {
 			r.pass(usualIntervalMs)
-			r.send(peerOf(2, 1), 0)
 		}
 		if r.keeps(a.PeerID[:]) {
 			t.Fatal("the record has not retired")

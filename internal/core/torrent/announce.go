@@ -77,7 +77,13 @@ func (s *Shard) countOnly(a *model.Announce) error {
 	if !s.policy.Has(model.Level2) {
 		return fsm.ErrUnavailable // the shard follows the directory within moments
 	}
-	if sw := s.changing(a.InfoHash); sw == nil || s.announce(sw, a) == noPeer {
+	sw := s.changing(a.InfoHash)
+	if sw == nil && s.policy.Has(model.Level3) {
+		if _, retired := s.findRetired(&swarm{hash: a.InfoHash}, a); retired {
+			sw = s.swarmOf(a.InfoHash) // it expired when its last record left for the cold log
+		}
+	}
+	if sw == nil || s.announce(sw, a) == noPeer {
 		s.noteEndpoint(sw, nil, a) // a refused owner is active all the same
 	}
 	return nil
