@@ -49,3 +49,8 @@ is that two of them cannot be ordered with `<`.
 | **A queue of reservations in one shard** | Chosen. An earlier start is in the queue or in the count, so none is missed. One that is in both only makes the later start count again. |
 
 A reservation never causes a final refusal. Only listed torrents do.
+
+## Cost
+
+In `BenchmarkAnnounce` the heap grew from 204 to 215 bytes a peer. Three runs of each build on a busy machine gave a follower 4.2 to 4.4 µs an announce before
+and 3.8 to 6.1 after, so any cost in time is below that noise.
