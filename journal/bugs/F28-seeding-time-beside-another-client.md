@@ -8,6 +8,6 @@
 
 **Fix.** From level 3 each listed seeder remembers how much of the time since its last announce its member has earned already, which gives the exact union. See [the decision](../announce-terms.md#seeding-time).
 
-**Cost.** Four bytes in each peer record. The one interval that spans the switch can count twice for a member with two seeders. The usage scenario expected 180 s where the second client seeded one second longer, and expects 181.
+**Cost.** Four bytes in each peer record. The usage scenario expected 180 s where the second client seeded one second longer, and expects 181.
 
-**Test.** `TestSeedingTimeIsTheTimeInWhichAnyOfAMembersClientsSeeds`, which compares 200 seeded histories with a count of single seconds.
+**Test.** `TestSeedingTimeIsTheTimeInWhichAnyOfAMembersClientsSeeds`, which compares 200 seeded histories with a count of single seconds, and `TestSeedingTimeCountsOnceAcrossTheSwitchToLevel3`.

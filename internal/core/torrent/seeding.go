@@ -56,6 +56,21 @@ func (s *Shard) seedsElsewhere(sw *swarm, p *peer) bool {
 	return false
 }
 
+// noteEarlierSeeding comes when the shard reaches feature level 3. What an older seeder
+// has earned by the rule before must not be earned again by its member's newer ones.
+func (s *Shard) noteEarlierSeeding() {
+	for _, sw := range s.sweepQueue {
+		for _, i := range sw.lists[roleSeeder] {
+			p := &sw.peers[i]
+			for j := p.older; j != noPeer; j = sw.peers[j].older {
+				if older := &sw.peers[j]; older.seedsAll() {
+					sw.edit(i).earnedMs = max(p.earnedMs, clampMs(older.heardAtMs-p.heardAtMs))
+				}
+			}
+		}
+	}
+}
+
 // takeSeededMs returns the seeding time that p has gathered, for the outbox.
 func (sw *swarm) takeSeededMs(p *peer) int64 {
 	seededMs := int64(p.seededMs)

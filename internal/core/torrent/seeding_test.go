@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 // The naive twin marks each second that lies between two announces of a listed, complete seeder.
@@ -45,14 +46,38 @@ func TestSeedingTimeIsTheTimeInWhichAnyOfAMembersClientsSeeds(t *testing.T) {
 		for client := 1; client < clients; client++ {
 			send(client, model.EventStopped, 0, false)
 		}
-		var gotMs int64
-		for _, batch := range r.deliver() {
-			for _, usage := range batch.Usage {
-				gotMs += usage.SeededMs
-			}
-		}
-		if wantMs := 1000 * int64(len(seeded)); gotMs != wantMs {
+		if gotMs, wantMs := r.seededMs(), 1000*int64(len(seeded)); gotMs != wantMs {
 			t.Fatalf("seed %d: %d ms count, of %d", seed, gotMs, wantMs)
 		}
+	}
+}
+
+// seededMs empties the outbox, and sums its seeding time.
+func (r *rig) seededMs() (sum int64) {
+	for _, batch := range r.deliver() {
+		for _, usage := range batch.Usage {
+			sum += usage.SeededMs
+		}
+	}
+	return sum
+}
+
+func TestSeedingTimeCountsOnceAcrossTheSwitchToLevel3(t *testing.T) {
+	r := newRig(t, usualIntervalMs)
+	r.policy = model.SecondLevelPolicy(usualIntervalMs, usualIntervalMs)
+	r.shard = torrent.New(group, layout, r.policy, &r.archive)
+	r.pass(0)
+	r.mustAnnounce(new(started(peerOf(1, 1))))
+	r.mustAnnounce(new(started(peerOf(1, 2))))
+	r.pass(60_000)
+	r.mustAnnounce(new(peerOf(1, 1)))
+	r.policy.Level, r.policy.Revision = model.Level3, r.policy.Revision+1
+	call(r, torrent.SetPolicy, r.policy)
+	r.pass(10_000)
+	for _, client := range []int{2, 1} {
+		r.mustAnnounce(new(saying(peerOf(1, client), model.EventStopped, 0, 0, 0)))
+	}
+	if got := r.seededMs(); got != 70_000 {
+		t.Errorf("%d ms count, of 70,000", got)
 	}
 }

@@ -124,6 +124,9 @@ func (s *Shard) setPolicy(_ fsm.Stamp, policy *model.Policy) (codec.Empty, error
 	if was < model.Level2 && s.policy.Has(model.Level2) {
 		s.raiseToLevel2()
 	}
+	if was < model.Level3 && s.policy.Has(model.Level3) {
+		s.noteEarlierSeeding()
+	}
 	return codec.Empty{}, nil
 }
 
