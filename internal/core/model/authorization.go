@@ -33,7 +33,10 @@ const (
 )
 
 // Hash returns the passkey's hash.
-func (p *Passkey) Hash() PasskeyHash { return max(PasskeyHash(p.Tag()), PasskeyNone+1) }
+func (p *Passkey) Hash() PasskeyHash { return p.Tag().Hash() }
+
+// Hash returns that of the passkey with this tag.
+func (t PasskeyTag) Hash() PasskeyHash { return max(PasskeyHash(t), PasskeyNone+1) }
 
 // TokenGrant numbers the grants of freeleech tokens, in order.
 type TokenGrant uint64

@@ -81,9 +81,14 @@ func (s *Shard) firstPasskeys(a *model.Announce) passkeys {
 	return passkeys{a.Authorization.Passkey, model.PasskeyNone}
 }
 
-func (s *Shard) notePasskey(p *peer, a *model.Announce) {
+// notePasskey follows a peer to a new passkey. It keeps only that announce's endpoint, since a thief
+// with the former one may have added another.
+func (s *Shard) notePasskey(sw *swarm, self int32, a *model.Announce) {
+	p := sw.edit(self)
 	if used := a.Authorization.Passkey; used != p.passkeys.latest && used != model.PasskeyUnknown && !a.OldPasskey && s.policy.Has(model.Level3) {
 		p.passkeys = passkeys{used, p.passkeys.latest}
+		sw.setEndpoints(p, endpoints{})
+		sw.hear(self, a.Addr, 0, 0)
 	}
 }
 

@@ -208,7 +208,7 @@ func (s *Shard) renew(sw *swarm, self int32, a *model.Announce, out count.Outcom
 	current := out.Age == count.Newest || out.Age == count.Repeated && sinceMs >= s.policy.IntervalMs/2
 	p.heardAtMs, p.staleMs, p.earnedMs = s.clock.NowMs, clampMs(int64(p.staleMs)+sinceMs), 0
 	s.noteAnnounce(sw, p, a, a.Event == model.EventStarted && out.Age != count.Stale && (p.role == roleGone || out.AfterReset))
-	s.notePasskey(p, a)
+	s.notePasskey(sw, self, a)
 	if current {
 		p.staleMs = 0
 	}

@@ -24,10 +24,11 @@ func (s *Shard) auditedPeer(sw *swarm, member model.MemberID) *peer {
 	return best
 }
 
-// auditedSeeders returns the member's seeders that a trial dials, in order.
-func (s *Shard) auditedSeeders(sw *swarm, member model.MemberID) (seeders []*peer) {
+// auditedSeeders returns the member's seeders that a trial dials, in order. One that was last heard under
+// another passkey than the trial's may be a thief's.
+func (s *Shard) auditedSeeders(sw *swarm, member model.MemberID, passkey model.PasskeyTag) (seeders []*peer) {
 	for p := range sw.listedPeers(member) {
-		if p.role == roleSeeder && s.keepsAnnouncing(p) {
+		if used := p.passkeys.latest; p.role == roleSeeder && s.keepsAnnouncing(p) && (used == passkey.Hash() || used == model.PasskeyUnknown) {
 			seeders = append(seeders, p)
 		}
 	}

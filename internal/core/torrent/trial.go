@@ -177,10 +177,10 @@ type trialPeer struct {
 
 func (t trialPeer) HeardAtMs() int64 { return t.peer.heardAtMs }
 
-func (t trialPeer) Endpoints() (endpoints []netip.AddrPort) {
+func (t trialPeer) Endpoints(passkey model.PasskeyTag) (endpoints []netip.AddrPort) {
 	peers := []*peer{t.peer}
 	if t.shard.policy.Has(model.Level3) {
-		peers = t.shard.auditedSeeders(t.swarm, t.peer.member)
+		peers = t.shard.auditedSeeders(t.swarm, t.peer.member, passkey)
 	}
 	for _, p := range peers {
 		own := t.swarm.appendAddrs(nil, p)

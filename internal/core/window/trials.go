@@ -97,8 +97,8 @@ func (ca *closedAudits) subject(member model.MemberID) *subject {
 type TrialPeer interface {
 	// HeardAtMs is when it last announced.
 	HeardAtMs() int64
-	// Endpoints returns where it listens, the one that it last announced first.
-	Endpoints() []netip.AddrPort
+	// Endpoints returns where a trial under a passkey may dial the member, the one that it last announced first.
+	Endpoints(passkey model.PasskeyTag) []netip.AddrPort
 	// Shares reports whether another member announces this torrent from one of the endpoints.
 	Shares(endpoints []netip.AddrPort) bool
 	// Contested reports whether the member has had another leecher to serve since a time.
@@ -162,7 +162,10 @@ func (b *Buffer) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, 
 }
 
 func (b *Buffer) openTrial(s *subject, peer TrialPeer, clock *Clock, policy *model.Policy) {
-	endpoints := peer.Endpoints()
+	endpoints := peer.Endpoints(s.trial.Passkey)
+	if len(endpoints) == 0 && policy.Has(model.Level3) {
+		return // an announce under that passkey may yet come
+	}
 	if peer.Shares(endpoints) {
 		b.closeTrial(s, evidence.TrialDiscarded, clock, policy)
 		return
