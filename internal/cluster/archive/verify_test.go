@@ -3,6 +3,7 @@ package archive
 import (
 	"errors"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 func TestVerifyFindsDamageBehindTheCache(t *testing.T) {
@@ -40,7 +42,11 @@ func TestATableThatIsCutShortIsDamage(t *testing.T) {
 		"an export": func(_ *Store, g *Group) error { return g.Export(io.Discard, Since(0)) },
 	} {
 		dir := t.TempDir()
-		store, g := open(t, vfs.Default, dir)
+		store, err := Open(vfs.Default, dir, slog.New(slog.DiscardHandler), Stepped) // so that nothing else reads the table
+		must(t, err)
+		t.Cleanup(func() { must(t, store.Close()) })
+		g, err := store.Group(fsm.Directory)
+		must(t, err)
 		applyLog(g, 1, 1, 200)
 		must(t, store.Flush())
 		tables, _ := filepath.Glob(filepath.Join(dir, "*.sst"))
