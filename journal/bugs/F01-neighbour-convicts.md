@@ -13,7 +13,9 @@ the member suspect, and at the bar gives the referral `not_dialled`. The switch 
 
 **Cost.** A cheat who cannot be dialled is never convicted, and a cheat can choose that. In the three simulated communities of
 `TestProxiesAreConvictedAtTheBarOfALargeSite`, 38 of 73 liars are convicted in two days, which is 38 of the 41 that can be dialled. Of the other 32, 28 are referred, and
-at most 1.5% of their fake bytes are paid. Level 2 recorded only whether a win had dialled the passkey's *sole* endpoint, so the switch also refers a dialled
+at most 1.5% of their fake bytes are paid. On seeds 25000 to 25005, convictions in time fall from 96.8%, 100% and 98.8% to 70.6%, 62.2% and 65.6% in `ring`, `triplers` and `ghosts`, while at least 98.9% are convicted or referred in time.
+Fake bytes paid rise from 0.06%, 0.40% and 0.29% to 0.18%, 1.1% and 2.3%, since a referred cheat goes on earning its backed bytes and its allowance. Those runs also have the other rules of level 3.
+Level 2 recorded only whether a win had dialled the passkey's *sole* endpoint, so the switch also refers a dialled
 retest of a member with several endpoints.
 
 **Tests.** `TestTrialsThatWereNotDialledOnlyRefer`, `TestANeighboursWinsAddNothingToDialledOnes` and `TestARetestConvictsOnlyOnDialledBets` in package `conviction`, and

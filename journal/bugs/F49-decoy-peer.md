@@ -11,3 +11,5 @@
 **Cost.** A trial of a member with several seeders in one swarm has less time for each dial.
 
 **Tests.** `TestASecondPeerIDKeepsNoSeederFromItsTrials` in `internal/core/torrent`.
+
+The tester's cheat then wins 24 bets of 24. Its decoy names a second port, so it reaches `needs_new_passkey`, and is convicted once staff have replaced that.

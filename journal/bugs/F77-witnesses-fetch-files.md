@@ -11,3 +11,5 @@
 **Cost.** Up to 128 MiB on a node, and 64 MiB on a witness machine.
 
 **Tests.** `TestTasksInOneTorrentFetchItsFileOnce` in `internal/witness`, `TestANodeReadsATorrentFileOnceForAllWitnesses` in `internal/api`, and those of `internal/memo`.
+
+With the fix the same run peaks at 153 MiB, with no election and no refused announce.
