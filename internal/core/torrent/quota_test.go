@@ -297,9 +297,12 @@ func TestOneMemberCannotUseUpAnothersQuota(t *testing.T) {
 			a.PeerID = model.PeerID(hashOf(id))
 			r.mustAnnounce(a)
 		}
-		r.restart()
+		if err := r.shard.Restore(r.shard.Snapshot(nil)); err != nil {
+			t.Fatal(err)
+		}
 	}
 	restart(1, 2*share)
+	restart(1, 3*share)
 	before := call(r, torrent.ReadStats, codec.Empty{}).PeerRecords
 	restart(neighbour, ids)
 	if records := call(r, torrent.ReadStats, codec.Empty{}).PeerRecords - before; before > share || records != ids {
