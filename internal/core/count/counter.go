@@ -364,7 +364,7 @@ func (c *counter) startsLate(x *report) bool {
 		return true
 	}
 	// Any other client may be one that keeps its totals, until it has reset them once.
-	return !c.is(keepsTotals|echoed) && (x.up < c.marks.up || !c.is(first))
+	return !c.is(keepsTotals|echoed) && (!c.is(first) || x.up < c.marks.up && !c.mayStraggle(x))
 }
 
 // missedStart reports whether x is of a run whose start only a lost cluster has heard.

@@ -20,7 +20,7 @@ func (r *Record) observeLagging(x *report, at *Arrival) (read reading, taken boo
 	case r.awaitsRun(), len(t.live) == 0 && (t.joining.heardAtMs == 0 || x.seen || !lags && !joined):
 		return reading{}, false
 	case len(t.live) == 0 && (c.is(stopped) && !final || !final && c.mayStraggle(x)),
-		len(t.live) == 0 && !t.joining.confirmed && (c.ended.holds(x) || c.cutOff.admits(x)):
+		len(t.live) == 0 && (c.ended.holds(x) || c.cutOff.admits(x)):
 		return reading{}, false
 	case len(t.live) == 0:
 		t.live = []tier{{last: c.marks, wanted: c.wanted, heardAtMs: c.changedAtMs, confirmed: c.changedAtMs > t.joining.heardAtMs}}

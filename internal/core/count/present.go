@@ -5,8 +5,9 @@ import "github.com/lanternhold/lanternhold/internal/core/model"
 // An idle peer's announces are all alike, so a repeat may be a copy from the past or the peer's
 // present. From feature level 3 its timing decides.
 
-// repeatsOfIdle is how many spaced repeats in a row show an idle peer. One may be a replay.
-const repeatsOfIdle = 2
+// A repeat weighs as many graces as have passed since the announce before it, up to an interval's.
+// repeatsOfIdle is the weight that shows an idle peer. It takes two intervals, since one repeat may be a replay.
+const repeatWeightMax, repeatsOfIdle = 6, 10
 
 // observePresent is observeUnnumbered, and also tells whether x speaks for the peer's present.
 func (r *Record) observePresent(x *report, a *model.Announce, at *Arrival) reading {
@@ -51,12 +52,13 @@ func (r *Record) noteRepeat(x *report, at *Arrival) (again bool) {
 	newest := r.heldBack && x.seenWithKey && r.history.last.matches(new(entryOf(x)))
 	settled := x.amounts == c.marks && !c.is(stopped) || x.event == model.EventStopped || c.startsAfresh(x)
 	switch {
-	case settled || !newest && (!x.seen || x.amounts != c.marks):
+	case settled || !newest && (!x.seen || x.amounts != c.marks || r.heldBack):
 		r.repeats = 0
 	case at.SinceMs > at.Policy.DueAfterMs():
-		r.repeats = 1
-	case at.SinceMs > x.graceMs*3/4: // aria2 announces once in a grace
-		r.repeats = min(r.repeats+1, repeatsOfIdle)
+		r.repeats = repeatWeightMax
+	default:
+		weight := (at.SinceMs + x.graceMs/4) / max(1, x.graceMs) // aria2 announces about once in a grace
+		r.repeats = min(r.repeats+min(weight, repeatWeightMax), repeatsOfIdle)
 	}
 	if !newest || r.repeats < repeatsOfIdle || c.standsAt(x) || x.amounts == (amounts{}) {
 		return false

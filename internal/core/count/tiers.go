@@ -145,6 +145,7 @@ func (r *Record) noteTierStart(x *report, a *model.Announce, at *Arrival) {
 			t.carried.left = x.left
 		}
 	case t.joining.heardAtMs != 0 && x.nowMs-t.joining.heardAtMs <= 2*at.Policy.DueAfterMs():
+	case c.marks.down > 0 && x.left-c.left > c.marks.down/2: // it lacks what the client has had for long, so it is late
 	case x.below(c.marks) && !c.is(stopped):
 		t.joining = tier{lag: c.marks, last: x.amounts, wanted: x.wanted(), heardAtMs: x.nowMs, confirmed: !x.seen}
 		if x.volume() > promptBytesMax || x.nowMs-c.changedAtMs <= promptMs {

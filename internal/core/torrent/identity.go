@@ -138,9 +138,7 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 		// The stopped that is queued behind it will go on from these totals.
 		s.update(sw, previous, a)
 		s.editCounter(sw.edit(previous), func(r *count.Record) { r.Close(s.clock.NowMs) })
-		self := s.admitAfter(sw, a, previous, previous)
-		s.editCounter(sw.edit(self), (*count.Record).MarkSuccessor)
-		return self
+		return s.admitAfter(sw, a, previous, previous)
 	case continues && !count.IsTransmission(&a.PeerID):
 		aliased := s.addAlias(sw, a, previous)
 		s.update(sw, previous, a)
@@ -153,9 +151,6 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 		if a.CountOnly {
 			return noPeer
 		}
-		self := s.admitAfter(sw, a, previous, sw.latestOf(a.Member))
-		s.editCounter(sw.edit(self), (*count.Record).MarkSuccessor)
-		return self
 	case a.CountOnly:
 		return noPeer
 	}

@@ -24,9 +24,13 @@ func (s *Shard) admitAfter(sw *swarm, a *model.Announce, previous, latest int32)
 	if p := &sw.peers[previous]; starts(a) && !p.listed() {
 		s.editCounter(sw.edit(previous), (*count.Record).CloseIfIdle)
 	}
-	carried := s.carriedBy(&sw.peers[previous])
+	carried, changedAtMs := s.carriedBy(&sw.peers[previous]), s.counted(&sw.peers[previous]).ChangedAtMs()
 	self := s.admit(sw, a, latest)
-	s.editCounter(sw.edit(self), func(r *count.Record) { r.Inherit(carried) })
+	s.editCounter(sw.edit(self), func(r *count.Record) {
+		if r.Inherit(carried); changedAtMs >= s.clock.NowMs {
+			r.MarkSuccessor()
+		}
+	})
 	return self
 }
 
