@@ -123,6 +123,12 @@ func (r *Record) observeTiers(x *report, a *model.Announce, at *Arrival) (read r
 	case ends && !x.seen && t.moreStarts >= 0:
 		read, taken = r.observeCarried(x, a, at)
 	}
+	if !ends && !x.seen && len(t.live) > 1 && c.is(stopped) && !c.startsAfresh(x) && !drawsIDs(&a.PeerID) {
+		// All tiers stop together, so the last was the next run, which had overtaken this one's stopped.
+		reached := t.live[len(t.live)-1].last
+		c.open(x)
+		c.marks, *t = reached, tiers{}
+	}
 	if !taken && (ends || !c.startsAfresh(x)) {
 		read, taken = r.observeLagging(x, at)
 	}
