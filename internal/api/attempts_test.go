@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
@@ -120,41 +119,23 @@ func TestEveryAttemptGetsTheTokenThatWorks(t *testing.T) {
 }
 
 func TestAWriteWithoutAKeyIsDroppedOnceItsClientHasLeft(t *testing.T) {
-	for name, c := range map[string]struct {
-		beforeClose, afterClose time.Duration
-	}{"it gives up": {beforeClose: 200 * time.Millisecond}, "it closes at once, and the node is paused": {afterClose: 1100 * time.Millisecond}} {
-		s := start(t)
-		resume := make(chan struct{})
-		s.Lag.Store(new(func() { <-resume }))
-		conn := s.sendDisabling()
-		time.Sleep(c.beforeClose)
-		_ = conn.CloseWrite()
-		time.Sleep(c.afterClose)
-		close(resume)
-		if reply, _ := io.ReadAll(conn); !strings.Contains(string(reply), " 503 ") {
-			t.Errorf("%s: got %q", name, reply)
-		}
-		s.want("GET /v1/members/1", "", 200, `"disabled":false`)
-	}
-}
-
-// dial connects to the API port.
-func (s site) dial() *net.TCPConn {
+	s := start(t)
 	conn, err := net.Dial("tcp", strings.TrimPrefix(s.URL, "http://"))
 	if err != nil {
-		s.Fatal(err)
+		t.Fatal(err)
 	}
-	s.Cleanup(func() { conn.Close() })
-	return conn.(*net.TCPConn)
+	defer conn.Close()
+	resume := make(chan struct{})
+	s.Lag.Store(new(func() { <-resume }))
+	const body = `{"disabled":true}`
+	fmt.Fprintf(conn, "PATCH /v1/members/1 HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", apitest.Token, len(body), body)
+	_ = conn.(*net.TCPConn).CloseWrite()
+	close(resume)
+	if reply, _ := io.ReadAll(conn); !strings.Contains(string(reply), " 503 ") {
+		t.Errorf("got %q", reply)
+	}
+	s.want("GET /v1/members/1", "", 200, `"disabled":false`)
 }
-
-func (s site) sendDisabling() *net.TCPConn {
-	conn := s.dial()
-	fmt.Fprint(conn, disabling)
-	return conn
-}
-
-const disabling = "PATCH /v1/members/1 HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer " + apitest.Token + "\r\nContent-Length: 17\r\n\r\n" + `{"disabled":true}`
 
 func TestASecondAttemptAtADecisionSucceedsAndChangesNothing(t *testing.T) {
 	s := start(t)

@@ -2,11 +2,8 @@ package api_test
 
 import (
 	"bufio"
-	"crypto/tls"
 	"fmt"
 	"net"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -30,22 +27,17 @@ func TestKnownBugAnAttemptUnderAForgottenKeyTakesEffectAgain(t *testing.T) {
 	knownbug.Expect(t, member.Disabled, "after an attempt that was a day late, disabled is %v", member.Disabled)
 }
 
-func TestKnownBugAHalfClosedWriteOverTLSIsRefused(t *testing.T) {
+func TestKnownBugAHalfClosedWriteIsRefused(t *testing.T) {
 	s := start(t)
-	server := httptest.NewUnstartedServer(nil)
-	server.Config = s.Service.Server(http.NotFoundHandler())
-	server.StartTLS()
-	defer server.Close()
-	socket, err := net.Dial("tcp", server.Listener.Addr().String())
+	conn, err := net.Dial("tcp", strings.TrimPrefix(s.URL, "http://"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	conn := tls.Client(socket, &tls.Config{InsecureSkipVerify: true}) // the test's own server
 	defer conn.Close()
 	resume := make(chan struct{})
 	s.Lag.Store(new(func() { <-resume }))
-	fmt.Fprint(conn, disabling)
-	_, _ = conn.CloseWrite(), socket.(*net.TCPConn).CloseWrite()
+	fmt.Fprintf(conn, "DELETE /v1/members/1 HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n", apitest.Token)
+	_ = conn.(*net.TCPConn).CloseWrite()
 	close(resume)
 	status, _ := bufio.NewReader(conn).ReadString('\n')
 	knownbug.Expect(t, strings.Contains(status, " 200 "), "got %q", status)

@@ -68,7 +68,7 @@ func (op *Operation[Req, Resp]) answer(c call, r *http.Request, body []byte) (an
 	}
 	if op.logged() {
 		// After a pause, a node finds requests that their clients have long since given up on.
-		if apiport.ClientMayHaveLeft(r) {
+		if apiport.ClientHasLeft(r) {
 			return nil, fmt.Errorf("%w: the client closed its connection before the write began", fsm.ErrUnavailable)
 		}
 		var err error

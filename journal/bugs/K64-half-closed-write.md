@@ -6,10 +6,10 @@
 
 **Cause.** A FIN was taken for a client that had given up.
 
-**Fix.** The kernel records when the last data and the last segment came. A FIN within 50 ms of the request is a half-close, and the write is served if it is under a second old. A later FIN is a client that gave up. Sending a probe to draw a reset was weighed: HTTP/1.0 has no interim reply, and urgent data does not survive proxies.
+**Tried, and undone.** The kernel records when the last data and the last segment came, so a FIN within 50 ms of a request under a second old was taken for a half-close. That passed the script.
+But a relay that stalls delivers an abandoned request and its FIN together, and [the write was then made over a later one](abandoned-write-lands.md), which is worse. The node sees the same segments in both cases.
+Only a reply can tell them apart, by the reset that it draws, and HTTP/1.0 has no interim reply.
 
-**Still open.** Under TLS a close is announced by data, so a half-close there is still refused. A key is still forgotten after a day or 250,000 writes. Keys are random, so no bounded state can recognize all old ones. An index in the archive could, but a site that derives its keys from the request relies on their end, and would lose writes in silence. That was weighed and not built.
+**Still open.** A half-closed write gets 503, and changes nothing. A key is still forgotten after a day or 250,000 writes. Keys are random, so no bounded state can recognize all old ones. An index in the archive could, but a site that derives its keys from the request relies on their end, and would lose writes in silence. That was weighed and not built.
 
-**Cost.** A client without a key that closes within 50 ms can have its write made up to a second later.
-
-**Test.** `TestAClientThatOnlyShutsItsSendingSideIsServed` in `internal/api`. `TestKnownBugAnAttemptUnderAForgottenKeyTakesEffectAgain` shows what is open.
+**Test.** `TestKnownBugAHalfClosedWriteIsRefused` and `TestKnownBugAnAttemptUnderAForgottenKeyTakesEffectAgain` in `internal/api`.

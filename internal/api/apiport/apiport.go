@@ -15,7 +15,6 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
-	"time"
 )
 
 // ConnectionsMax returns the API port's limit. The announce port may take three quarters of the
@@ -62,40 +61,11 @@ func Authenticated(r *http.Request) {
 	}
 }
 
-// A client that has given up, and one that has only shut its sending side, both send a FIN. The second
-// sends it right behind its request, and the first after its timeout.
-const (
-	halfCloseGap = 50 * time.Millisecond
-	// halfClosedWait is how long the second can be assumed to wait, since it can give up with no further sign.
-	halfClosedWait = time.Second
-)
-
-// ending is how a client has ended its side of a connection.
-type ending struct {
-	closed, halfClosed bool
-	requestAge         time.Duration // since its last byte came, if it is halfClosed
-}
-
-// endOfRequest does not rest on the request's context, which ends at any FIN, and only some time after
-// the body has been read. Under TLS a close is announced by data, so it cannot be told from a half-close.
-func endOfRequest(r *http.Request) (end ending) {
-	if c, limited := r.Context().Value(contextKey{}).(*connection); limited {
-		end = endOf(c.socket())
-	}
-	end.closed, end.halfClosed = end.closed || r.Context().Err() != nil, end.halfClosed && r.TLS == nil
-	return end
-}
-
-// ClientHasLeft reports whether the client has given up on a request.
+// ClientHasLeft reports whether the client has closed its side of a request's connection.
+// The request's context says so too, but only some time after the body has been read.
 func ClientHasLeft(r *http.Request) bool {
-	end := endOfRequest(r)
-	return end.closed && !end.halfClosed
-}
-
-// ClientMayHaveLeft is ClientHasLeft for a write, which must not take effect long after its client gave up.
-func ClientMayHaveLeft(r *http.Request) bool {
-	end := endOfRequest(r)
-	return end.closed && (!end.halfClosed || end.requestAge > halfClosedWait)
+	c, limited := r.Context().Value(contextKey{}).(*connection)
+	return r.Context().Err() != nil || limited && closedByPeer(c.socket())
 }
 
 // socket lies beneath any TLS, so that closing it never waits.

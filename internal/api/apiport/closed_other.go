@@ -4,7 +4,7 @@ package apiport
 
 import "net"
 
-func endOf(net.Conn) ending { return ending{} }
+func closedByPeer(net.Conn) bool { return false }
 
 // descriptorLimit is a guess that suits the usual hard limits of other systems.
 func descriptorLimit() int { return 10240 }
