@@ -33,7 +33,7 @@ type ExportedClaim struct {
 	InfoHash      model.InfoHash `json:"info_hash"`
 	WindowStartMs int64          `json:"window_start"`
 	Claimed       int64          `json:"claimed"`
-	Outcome       string         `json:"outcome" help:"credited, withheld if its verdict did not credit all of it, or pardoned if a pardon has paid for it since."`
+	Outcome       string         `json:"outcome" help:"credited, at once or since; withheld if some of it is held or forfeited; or pardoned. A release counts for a torrent's oldest claims first."`
 }
 
 // ExportedEntry is a change of a member's standing, or an expiry.
@@ -80,18 +80,40 @@ var ExportMember = operation("members.export", "GET /v1/members/{id}/export", Sc
 			Claimed: t.Claimed, Credited: t.Credited, Held: t.Held, Forfeited: t.Forfeited, Compensated: t.Compensated, Awarded: t.Awarded,
 			Downloaded: t.Downloaded, Charged: t.Charged, Snatches: t.Snatches, SeededMs: t.SeededMs,
 		}
-		after := ledger.Position(0)
-		if r.After > 0 {
-			after = ledger.AfterVerdict(uint32(min(r.After, math.MaxUint32)))
-		}
-		err = c.walk(r.ID, after, func(step *ledger.StoredStep) bool {
-			if step.Outcome.HasVerdict && len(export.Claims) == exportVerdictsMax {
-				export.Next = step.Position.Verdicts() - 1
-				return false
+		// The whole history is read for each page, since later steps decide what became of its claims.
+		holds, withheld := holdTable{positions: map[model.InfoHash]int{}}, map[model.InfoHash]int64{}
+		var withheldThrough []int64 // for each claim, on its torrent
+		settle := func() {
+			for i := range export.Claims {
+				if claim := &export.Claims[i]; claim.Outcome == claimWithheld && withheldThrough[i] <= holds.row(claim.InfoHash).Released {
+					claim.Outcome = claimCredited
+				}
 			}
-			export.add(step)
+		}
+		err = c.walk(r.ID, 0, func(step *ledger.StoredStep) bool {
+			v := &step.Outcome.Verdict
+			if step.Kind != ledger.StepPardon {
+				holds.add(step)
+			}
+			withheld[v.InfoHash] = model.Add(withheld[v.InfoHash], v.Claimed-v.Credited)
+			if step.Outcome.HasVerdict && len(export.Claims) == exportVerdictsMax && export.Next == 0 {
+				export.Next = step.Position.Verdicts() - 1
+			}
+			if export.Next == 0 && (r.After == 0 || step.Position > ledger.AfterVerdict(uint32(min(r.After, math.MaxUint32)))) {
+				export.add(step)
+			}
+			if len(withheldThrough) < len(export.Claims) {
+				withheldThrough = append(withheldThrough, withheld[v.InfoHash])
+			}
+			if step.Kind == ledger.StepPardon {
+				settle()
+				export.pardon()
+				clear(withheld)
+				holds = holdTable{positions: map[model.InfoHash]int{}}
+			}
 			return step.Position < account.Last
 		})
+		settle()
 		// A verdict that came out of turn has waited for a witness.
 		slices.SortStableFunc(export.Claims, func(a, b ExportedClaim) int {
 			return cmp.Or(cmp.Compare(a.WindowStartMs, b.WindowStartMs), a.InfoHash.Compare(b.InfoHash))
@@ -107,16 +129,19 @@ func (e *Export) add(step *ledger.StoredStep) {
 		}
 		e.Claims = append(e.Claims, ExportedClaim{v.InfoHash, v.WindowStartMs, v.Claimed, outcome})
 	}
-	for i := len(e.Claims) - 1; step.Kind == ledger.StepPardon && i >= 0 && e.Claims[i].Outcome != claimPardoned; i-- {
-		if e.Claims[i].Outcome == claimWithheld {
-			e.Claims[i].Outcome = claimPardoned
-		}
-	}
 	// A release may be a witness's take or follow its visit, and a voiding says that one came.
 	hidden := []string{ruling.CauseVerdict.String(), ruling.CauseRelease.String(), ledger.StepVoid.String()}
 	for _, entry := range entriesOf(step, false) {
 		if !slices.Contains(hidden, entry.Cause) {
 			e.Entries = append(e.Entries, ExportedEntry{entry.AtMs - entry.AtMs%model.DayMs, entry.Cause, entry.Credited, entry.Forfeited, entry.Awarded})
+		}
+	}
+}
+
+func (e *Export) pardon() {
+	for i := len(e.Claims) - 1; i >= 0 && e.Claims[i].Outcome != claimPardoned; i-- {
+		if e.Claims[i].Outcome == claimWithheld {
+			e.Claims[i].Outcome = claimPardoned
 		}
 	}
 }

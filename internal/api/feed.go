@@ -36,7 +36,7 @@ type FeedPage struct {
 	Outages   []model.Period `json:"outages" help:"Times in which some announces were refused. They may overlap."`
 	Transfers []Transfer     `json:"transfers" help:"Each rise of a member's totals with its torrent, once, while the setting transfer_feed is on."`
 	Next      string         `json:"next"`
-	More      bool           `json:"more" help:"Whether more is waiting now."`
+	More      bool           `json:"more" help:"Whether more is waiting now, or may be in a shard that is delayed."`
 	Gap       bool           `json:"gap" help:"Whether activity or outages older than 30 days, or transfers older than 7, were skipped. Totals never are."`
 	Restored  bool           `json:"restored" help:"Whether the cursor came from before a restore. Every member is then sent again, and totals may be lower."`
 }
@@ -119,7 +119,7 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 		if c.Directory.Policy().TransferFeed {
 			err = c.addTransfers(&feed, cursor.transfers, pages)
 		}
-		feed.Next = encodeCursor(&cursor)
+		feed.Next, feed.More = encodeCursor(&cursor), feed.More || feed.Delayed
 		return feed, err
 	}, in(streamRoom))
 

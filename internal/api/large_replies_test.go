@@ -104,14 +104,20 @@ func TestFewLargeListsAreMadeAtOnce(t *testing.T) {
 	})
 }
 
-func TestAReadStopsWhenItsClientLeaves(t *testing.T) {
-	ctx, leave := context.WithCancel(t.Context())
-	var pages atomic.Int32
-	node := startCrowded(t).watchedNode(func() { pages.Add(1); leave() })
-	request := httptest.NewRequestWithContext(ctx, http.MethodGet, strings.TrimPrefix(crowdsPeers.route, "GET "), nil)
-	request.Header.Set("Authorization", "Bearer "+apitest.Token)
-	node.ServeHTTP(httptest.NewRecorder(), request)
-	if pages.Load() != 1 {
-		t.Errorf("%d pages were read", pages.Load())
+func TestAReadStopsWhenItsClientLeavesAndNotWhenItHalfCloses(t *testing.T) {
+	s := startCrowded(t)
+	for closesAfter, want := range map[time.Duration]int32{time.Second: 1, time.Millisecond: 3} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, closed := context.WithTimeout(t.Context(), closesAfter)
+			defer closed()
+			var pages atomic.Int32
+			node := s.watchedNode(func() { pages.Add(1); time.Sleep(2 * time.Second) })
+			request := httptest.NewRequestWithContext(ctx, http.MethodGet, strings.TrimPrefix(crowdsPeers.route, "GET "), nil)
+			request.Header.Set("Authorization", "Bearer "+apitest.Token)
+			node.ServeHTTP(httptest.NewRecorder(), request)
+			if pages.Load() != want {
+				t.Errorf("with a close after %v, %d pages were read", closesAfter, pages.Load())
+			}
+		})
 	}
 }

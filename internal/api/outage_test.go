@@ -36,7 +36,7 @@ func TestTheFeedGoesOnWithoutOneShardAndSkipsNothing(t *testing.T) {
 	s.wait(1)
 	s.Down.Store(&shard)
 	during := call(s, api.Feed, api.FeedRequest{})
-	if !during.Delayed || len(during.Members) != 1 || during.Members[0].Member != 1 {
+	if !during.Delayed || !during.More || len(during.Members) != 1 || during.Members[0].Member != 1 {
 		t.Errorf("during the outage: %+v", during)
 	}
 	s.want("GET /v1/stats", "", 503, "")
@@ -57,7 +57,7 @@ func TestPeerChangesEndNobodyWhileAShardIsDown(t *testing.T) {
 	during := call(s, api.PeerChanges, api.PeerChangesRequest{})
 	s.Down.Store(nil)
 	after := call(s, api.PeerChanges, api.PeerChangesRequest{After: during.Next})
-	if !during.Delayed || during.LiveSinceMs != 0 || after.Delayed || len(after.Peers) != 1 {
+	if !during.Delayed || !during.More || during.LiveSinceMs != 0 || after.Delayed || len(after.Peers) != 1 {
 		t.Errorf("got %+v, and then %+v", during, after)
 	}
 }
@@ -79,7 +79,8 @@ func TestStaffAndAutomaticBansGoOnWithoutOneShard(t *testing.T) {
 	if !s.refused(api.MemberRef{ID: 1}) || !s.refused(api.MemberRef{ID: other}) {
 		t.Errorf("the bans are %+v", s.Engine.Directory().Standings())
 	}
-	s.want("POST /v1/witness-machines/1/revocation", `{"reason":"r"}`, 200, `"delayed":true`)
+	s.want("POST /v1/witness-machines/1/revocation", `{"reason":"r"}`, 503, "")
+	s.want("GET /v1/witness-machines/1/revocation", "", 200, `"delayed":true,"machine":1,"name":"w","already_revoked":false`)
 }
 
 func TestAShardThatIsDownStillCountsTowardsASpike(t *testing.T) {

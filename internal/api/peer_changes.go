@@ -38,7 +38,7 @@ type PeerChangePage struct {
 	Torrents    []SwarmChange `json:"torrents"`
 	LiveSinceMs int64         `json:"live_since" help:"Once more is false, a peer whose last_at is earlier has ended, even if no row has said so. It is 0 while a shard is delayed."`
 	Next        string        `json:"next"`
-	More        bool          `json:"more" help:"Whether more is waiting now."`
+	More        bool          `json:"more" help:"Whether more is waiting now, or may be in a shard that is delayed."`
 	Gap         bool          `json:"gap" help:"Whether peers may have ended without a row, after a long absence or a restore. No live peer is ever skipped."`
 }
 
@@ -87,7 +87,7 @@ var PeerChanges = operation("peer_changes", "GET /v1/peer-changes", ScopePeers,
 		if err != nil {
 			return PeerChangePage{}, err
 		}
-		page := PeerChangePage{Delay: delay, LiveSinceMs: math.MaxInt64, Gap: restored}
+		page := PeerChangePage{Delay: delay, More: delay.Delayed, LiveSinceMs: math.MaxInt64, Gap: restored}
 		readThroughMs := c.NowMs()
 		for i := range parts {
 			readThroughMs = min(readThroughMs, cursor.shards[i].AtMs())

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api/apiport"
@@ -14,6 +16,10 @@ import (
 // downShardWait is how long a read waits for a shard that did not answer the last one.
 // The cluster's own patience is seconds, which whatever asks all shards would pay each time.
 const downShardWait = 250 * time.Millisecond
+
+// halfCloseGap tells a client that shuts its sending side behind its request, and still reads, from one that
+// gives up. A read that is served in vain does no harm, unlike a write.
+const halfCloseGap = 250 * time.Millisecond
 
 var errClientLeft = errors.New("the client has closed its connection")
 
@@ -66,7 +72,11 @@ func (s *Service) reading(left func() bool) *Service {
 
 // ReadingFor returns the service for a request that changes nothing. Its reads stop when the client leaves.
 func (s *Service) ReadingFor(r *http.Request) *Service {
-	return s.reading(func() bool { return r.Context().Err() != nil && apiport.ClientHasLeft(r) })
+	var left atomic.Bool
+	if began := time.Now(); !apiport.ClientHasLeft(r) {
+		context.AfterFunc(r.Context(), func() { left.Store(time.Since(began) > halfCloseGap) })
+	}
+	return s.reading(left.Load)
 }
 
 // Delay is part of a reply that is made of what the shards that answered said.

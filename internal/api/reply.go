@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api/rest"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -67,6 +68,8 @@ func writeJSON(w http.ResponseWriter, status int, pointer any) {
 }
 
 func writeBody(w http.ResponseWriter, status int, mediaType string, body []byte) {
+	// A reader that stalls keeps its place in a room. Without support for deadlines the server's own still holds.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(bodyTimeout + time.Duration(len(body)/bodyBytesPerSecMin)*time.Second))
 	w.Header().Set("Content-Type", mediaType)
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")

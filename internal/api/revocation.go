@@ -129,6 +129,10 @@ var RevokeHost = operation("machines.revoke", "POST /v1/witness-machines/{id}/re
 		if err != nil || affected.AlreadyRevoked {
 			return affected, err
 		}
+		// What it does to the members of a shard that is down could be neither shown nor logged.
+		if err := affected.failure(); err != nil {
+			return affected, err
+		}
 		if r.Seen != "" && r.Seen != affected.Seen {
 			return affected, fsm.Refuse(fsm.Conflict, "revoking machine %d would now lift other convictions or bans than you were shown; nothing was changed, so look again", r.ID)
 		}

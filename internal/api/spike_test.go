@@ -42,3 +42,20 @@ func TestSimultaneousConvictionsStopAtTheLimit(t *testing.T) {
 		t.Errorf("after resuming, %v are convicted", s.convicted())
 	}
 }
+
+func TestConvictionsFromBeforeTheSwitchCountTowardsTheLimit(t *testing.T) {
+	s := start(t)
+	call(s, api.ChangePolicy, api.PolicyChange{SpikeConvictions: new(int64(3))})
+	for member := model.MemberID(1); member <= 6; member++ {
+		s.want("POST /v1/import", memberLine(int(member)), 200, "")
+		if s.NoPermits = member <= 2; member == 3 {
+			if err := s.Service.RaiseLevel(model.Level3); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.Inflate(t, member, true)
+	}
+	if convicted := s.convicted(); len(convicted) != 3 {
+		t.Errorf("%v are convicted", convicted)
+	}
+}

@@ -298,3 +298,22 @@ func checkForgedFindings(s site) {
 		s.Errorf("the member's own replay gave %+v", got)
 	}
 }
+
+func TestAnExportSaysWhatBecameOfEachClaim(t *testing.T) {
+	s := start(t)
+	want := func(outcomes ...string) {
+		t.Helper()
+		claims := call(s, api.ExportMember, api.MemberListing{MemberRef: api.MemberRef{ID: 1}}).Claims
+		if !slices.EqualFunc(claims, outcomes, func(c api.ExportedClaim, outcome string) bool { return c.Outcome == outcome }) {
+			t.Errorf("got %+v, want %v", claims, outcomes)
+		}
+	}
+	for window := range int64(2) {
+		s.Deliver(t, outbox.Usage{Member: 1}, evidence.Finding{InfoHash: hash, WindowStartMs: window, Claimed: 1 << 30, Weighted: 1 << 30})
+	}
+	want("withheld", "withheld")
+	s.Deliver(t, outbox.Usage{Member: 1}, evidence.Finding{InfoHash: hash, WindowStartMs: 2, Released: 1 << 30})
+	want("credited", "withheld")
+	s.want("POST /v1/members/1/pardon", `{"reason":"r"}`, 200, "")
+	want("credited", "pardoned")
+}

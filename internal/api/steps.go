@@ -37,21 +37,17 @@ func doWith[T any, P codec.Pointer[T]](c call, action directory.Carrier[T, P], c
 		defer c.unlistSince(c.unlistedBefore())
 		return c.catchUpAfter(action.DoWith(c.Cluster, c.act, change, riders))
 	}
-	if len(riders.Names)+len(riders.Notes) == 0 {
-		return do(c, action.Action, change)
+	repeated := c.repeated()
+	if err := do(c, action.Action, change); err != nil || len(riders.Names)+len(riders.Notes) == 0 {
+		return err
 	}
-	return c.unlessFinished(func() error {
-		if err := do(c, action.Action, change); err != nil {
+	for _, name := range riders.Names {
+		if err := c.setNameUnfenced(name, repeated); err != nil {
 			return err
 		}
-		if len(riders.Names) > 0 {
-			if _, err := directory.SetNames.Call(c.Cluster, fsm.Directory, &riders.Names); err != nil {
-				return err
-			}
-		}
-		_, err := each(riders.Notes, func(note directory.Act) (None, error) { return None{}, call{Service: c.Service, act: note}.note() })
-		return c.catchUpAfter(err)
-	})
+	}
+	_, err := each(riders.Notes, func(note directory.Act) (None, error) { return None{}, call{Service: c.Service, act: note}.note() })
+	return c.catchUpAfter(err)
 }
 
 // catchUpAfter makes this node's copy show a change that did not fail.

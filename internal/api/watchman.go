@@ -97,6 +97,9 @@ func (s *Service) watchMembers() error {
 	maps.DeleteFunc(copies, func(id model.MemberID, _ directory.Standing) bool {
 		return shards[s.Layout.MemberGroup(id).Index()] == nil
 	})
+	if err := s.countEarlierConvictions(slices.Concat(present(shards)...)); err != nil {
+		return err
+	}
 	sums, delay, err := s.pauseOnSpike()
 	if err != nil {
 		return err
@@ -111,6 +114,21 @@ func (s *Service) watchMembers() error {
 func (s *Service) unasked(action, target, detail string) call {
 	s.Logger.Warn("automatic action", "action", action, "target", target, "detail", detail)
 	return call{Service: s, act: newAct(systemActor, action, target, detail)}
+}
+
+// countEarlierConvictions tells the directory of the last day's convictions that were made below level 3.
+func (s *Service) countEarlierConvictions(flagged []ledger.Account) error {
+	var recent directory.Convictions
+	for i := range flagged {
+		if a := &flagged[i]; a.Standing == judge.Convicted && a.ConvictedAtMs > s.NowMs()-model.DayMs {
+			recent = append(recent, directory.Conviction{Member: a.Member, AtMs: a.ConvictedAtMs})
+		}
+	}
+	if recent = s.Directory.Unpermitted(recent); len(recent) == 0 || !s.atLevel3() {
+		return nil
+	}
+	_, err := directory.CountConvictions.Call(s.Cluster, fsm.Directory, &recent)
+	return err
 }
 
 // convictionCount is what a member shard last counted towards a spike.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the first command knew the act's id. The node decided whether to send the others from what it had seen before, and checked a repeat against the present state as if it were new.
 
-**Fix.** From level 3, all that a write does in the directory is one command, and its steps elsewhere carry a ticket. See [writes of several steps](../writes-of-several-steps.md). A repeat skips the checks that the first attempt passed. Below level 3 a retry completes a rename, and an attempt that starts after the end repeats nothing; a node that is paused between two steps is fenced only from level 3.
+**Fix.** From level 3, all that a write does in the directory is one command, and its steps elsewhere carry a ticket. See [writes of several steps](../writes-of-several-steps.md). A repeat skips the checks that the first attempt passed. Below level 3 a retry completes a rename, unless a later one has come; a node that is paused between two steps is fenced only from level 3.
 
 **Cost.** A decision takes two commands in the directory and not one. A member shard keeps 24 bytes for each imported balance for a week, up to 24 MB. A decision or a change to a node that a later one overtakes gets 409.
 

@@ -12,4 +12,4 @@ One budget of bytes was weighed. In its queue a large request holds up all small
 
 **Cost.** A node makes two lists of over 5,000 peers at a time.
 
-**Test.** `TestFewLargeListsAreMadeAtOnce` and `TestAReadStopsWhenItsClientLeaves` in `internal/api`.
+**Test.** `TestFewLargeListsAreMadeAtOnce` and `TestAReadStopsWhenItsClientLeavesAndNotWhenItHalfCloses` in `internal/api`.

@@ -10,6 +10,6 @@
 
 Two other ways were weighed and not built. Sharing the limit out among the shards strands permits on one that is down, and delays a conviction by a verdict whenever its shard has none. Holding every conviction until its permit comes delays all of them.
 
-**Cost.** Suspects' findings are judged twice. A batch that convicts takes two more commands, one in the directory. Convictions from before the switch to level 3 have no permits, so on that day only the pause counts them.
+**Cost.** Suspects' findings are judged twice. A batch that convicts takes two more commands, one in the directory.
 
 **Test.** `TestSimultaneousConvictionsStopAtTheLimit` in `internal/api`.

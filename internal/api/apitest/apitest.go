@@ -46,6 +46,8 @@ type Site struct {
 	Down atomic.Pointer[fsm.Group]
 	// EditStatus, if set, changes the status of a sound cluster.
 	EditStatus atomic.Pointer[func(*replica.Status)]
+	// NoPermits has Deliver convict as it is done below level 3.
+	NoPermits bool
 
 	delivered map[fsm.Group]uint64 // by Deliver
 }

@@ -26,7 +26,9 @@ func (s *Site) Deliver(t testing.TB, usage outbox.Usage, findings ...evidence.Fi
 	}
 	batch := outbox.Batch{Source: fsm.NewGroup(fsm.KindTorrent, 99), Seq: s.delivered[shard], Usage: []outbox.Usage{usage}, Findings: findings}
 	courier := pipeline.Courier{Caller: s.Engine.Caller()}
-	courier.BringPolicy(backtest.Layout, s.Engine.Directory().Policy)
+	if !s.NoPermits {
+		courier.BringPolicy(backtest.Layout, s.Engine.Directory().Policy)
+	}
 	if _, err := courier.Deliver(&outbox.Delivery{Destination: shard, Batch: batch}); err != nil {
 		t.Fatal(err)
 	}

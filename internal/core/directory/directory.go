@@ -50,7 +50,7 @@ type state struct {
 	hosts       []WitnessHost     // machines[i].ID is i+1
 	orders      []Order
 	lastOrder   uint64
-	permits     []permit // oldest first
+	permits     []Conviction // see PermitConvictions
 
 	log       actLog
 	access    accessLog
@@ -79,7 +79,7 @@ var operations = fsm.NewTable[*Directory](
 	RevokeHost.op, FlagHost.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, SetNames, Heartbeat, Expire,
 	SetFreeleechTokens.op, EndTokenAtSnatch, EndSpentTokens,
 	SetPrivacy, getFilePart, RecordRefusal,
-	Begin, Conclude, ChangeNamedMember.carrying, ChangeNamedTorrent.carrying, RevokeNotedHost.carrying, importWhole, PermitConvictions,
+	Begin, Conclude, ChangeNamedMember.carrying, ChangeNamedTorrent.carrying, RevokeNotedHost.carrying, importWhole, PermitConvictions, CountConvictions,
 	RenewLease, RenewServedLease, RotateToken.op, RetireHost.op, CopyStanding.op,
 	PresentToken,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,

@@ -70,7 +70,11 @@ var DecideOnce = fsm.Command(180, func(s *Shard, at fsm.Stamp, d *FencedDecision
 		if err := d.Seen.Check(d.Kind, &account); err != nil {
 			return err
 		}
-		return s.decide(at, &d.Decision, &account)
+		err := s.decide(at, &d.Decision, &account)
+		if err == nil {
+			s.decisions.Add(d.ID) // for an attempt that has stalled since before the switch
+		}
+		return err
 	})
 	return s.accounts.get(d.Member), err
 }).Since(model.Level3)
