@@ -10,4 +10,4 @@
 
 **Cost.** A cheat that such a machine was sent to is paid that take on its own word. A watch in a swarm with over 16 unpaid uploaders still pays nobody.
 
-**Test.** `TestARevokedHostHasDeniedItsTake` in `internal/core/score/v2`.
+**Test.** `TestARevokedHostHasDeniedItsTake` in `internal/core/score/v2`, and `TestAStayThatARevocationEndsHasDeniedItsTake` in `internal/core/torrent`.
