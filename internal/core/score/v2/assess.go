@@ -37,6 +37,8 @@ type assessment struct {
 	short float64
 	// suspected is the part of the gap's excuse that is downloads which back nothing for now.
 	suspected float64
+	// unweighed is all downloads, whatever they back.
+	unweighed float64
 }
 
 // entry is what is known of one account apart from the totals.
@@ -62,6 +64,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 	if len(p.accounts) == 0 {
 		return a
 	}
+	a.unweighed = gap.Received
 	suspected, refuted := float64(a.sources.suspected*gap.Received), float64(a.sources.refuted*gap.Received)
 	a.backing = float64(max(0, 1+a.sources.charged-a.sources.suspected-a.sources.refuted) * gap.Received)
 	a.Level3, a.Unlikely = s.level3, float64(a.sources.charged*gap.Received)

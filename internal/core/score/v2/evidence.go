@@ -64,7 +64,7 @@ func (s *scorer) solveWithoutLeechersExcuses(a *assessment) []posterior.Result {
 		return nil
 	}
 	silence := s.witnesses.Silence(model.Period{FromMs: a.period.reachesMs, ToMs: a.period.ToMs})
-	gap.Excuse = min(gap.Excuse, a.suspected+float64(silence)+float64(s.witnesses.Unreported(&s.in.Policy)))
+	gap.Excuse = min(gap.Excuse, a.suspected-float64(a.sources.unmet*a.unweighed)+float64(silence)+float64(s.witnesses.Unreported(&s.in.Policy)))
 	if !a.Witnessed && gap.Bytes-gap.Excuse-gap.Timing <= gap.Received/feignedOneIn {
 		return nil
 	}

@@ -96,6 +96,8 @@ type sourceShares struct {
 
 	// The rest is level 3's.
 
+	// unmet is the part of suspected whose members have yet to send a good piece.
+	unmet float64
 	// backing is the lots that back uploads.
 	backing lots.List
 	// These are set while a member's record or its first good piece could add to what is paid.

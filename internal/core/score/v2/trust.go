@@ -75,7 +75,7 @@ func (s *scorer) backingOf(all lots.List) lots.List {
 // weighLots is weighSources for a period's lots.
 func (s *scorer) weighLots(all lots.List) (shares sourceShares) {
 	total := max(1, all.Bytes())
-	var suspected, refuted, charged int64
+	var suspected, refuted, charged, unmet int64
 	for _, lot := range all {
 		if lot.Charged > 0 && s.knownFaker(lot.Member) {
 			suspected, charged = suspected+lot.Charged, charged+lot.Charged
@@ -90,14 +90,14 @@ func (s *scorer) weighLots(all lots.List) (shares sourceShares) {
 		case awaitsRecord:
 			suspected, shares.awaitsRecords = suspected+lot.Free, true
 		case awaitsPiece:
-			suspected, shares.awaitsPieces = suspected+lot.Free, true
+			suspected, unmet, shares.awaitsPieces = suspected+lot.Free, unmet+lot.Free, true
 		case trustRefuted:
 			refuted += lot.Free
 		}
 	}
 	whole := float64(total)
 	shares.suspected, shares.refuted, shares.charged = float64(suspected)/whole, float64(refuted)/whole, float64(charged)/whole
-	shares.backing = s.backingOf(all)
+	shares.backing, shares.unmet = s.backingOf(all), float64(unmet)/whole
 	shares.sample()
 	return shares
 }
