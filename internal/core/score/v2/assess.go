@@ -206,6 +206,7 @@ func (s *scorer) pay(a *assessment) {
 		if s.lacksProof(a, e) {
 			more = 0
 		}
+		more = s.withoutSlack(a, e, more)
 		more = s.fromOthers(a, e, more, own+reserve)
 		e.drawn += more
 		if !e.prior.Convicted {

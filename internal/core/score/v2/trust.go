@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/lots"
 )
@@ -60,6 +62,24 @@ func (s *scorer) auditable() bool { return s.in.Audited && !s.in.Unauditable }
 func (s *scorer) knownFaker(member model.MemberID) bool {
 	prior, known := s.prior(member)
 	return known && s.in.Audited && !prior.EverVerified && fakerChance(prior) > fakerFrom
+}
+
+// withoutSlack returns how much more an account may draw, up to wanted. A member that witnesses can ask, and
+// that has shown no piece, download or record, gets only what the others' claims leave of the downloads. Its
+// held bytes have it audited, and a good piece releases them.
+func (s *scorer) withoutSlack(a *assessment, e *entry, wanted int64) int64 {
+	if wanted == 0 || !s.level3 || !s.auditable() || a.storm != nil || e.sendsGoodData() ||
+		s.downloads.Backed(e.Member) > 0 || fakerChance(e.prior) < trustedBelow {
+		return wanted
+	}
+	gap := a.Gap.Bytes
+	if a.Age == 0 {
+		gap += a.Gap.Timing
+	}
+	if gap <= (balance.Slack-1)*e.reached(a.period) {
+		return wanted // it is within the slack on its own bytes
+	}
+	return max(0, min(wanted, exact.Amount(e.reached(a.period)-gap)-e.drawn))
 }
 
 // backingOf returns the part of some lots that backs uploads.
