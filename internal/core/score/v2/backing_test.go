@@ -167,3 +167,32 @@ func TestBytesThatAreKnownLateAreStillPaid(t *testing.T) {
 		})
 	}
 }
+
+func TestTheSlackIsOnlyForMembersWithASignOfTheData(t *testing.T) {
+	for name, c := range map[string]struct {
+		uploaded, bySeeder int64
+		servesLater        bool
+		percent            float64
+	}{
+		"a faker beside exact books":       {8 * mB, gB, false, 0},
+		"a seeder that then sends a piece": {8 * mB, gB, true, 100},
+		"one whose own books are exact":    {8 * mB, gB - 8*mB, false, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			sw := s.swarm(gB, false)
+			sw.assign(1, 0, 0, mB).report(true)
+			sw.upload(seeder, 0, c.bySeeder)
+			sw.download(leecher, 0, gB)
+			sw.upload(cheat, 0, c.uploaded)
+			if c.servesLater {
+				other := s.swarm(gB, false)
+				other.upload(cheat, hour, 16*mB)
+				other.assign(2, cheat, hour+minute, 16*mB).report(true, sent(cheat, 16*mB, 0))
+			}
+			s.play()
+			s.wantCredit(cheat, c.percent, c.percent)
+			s.wantCredit(seeder, 100, 100)
+		})
+	}
+}
