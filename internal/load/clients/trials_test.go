@@ -124,9 +124,14 @@ func TestEachUnconnectableClientIsReferredBehindATriplingProxy(t *testing.T) {
 		}
 		return missing
 	})
+	trials := s.trials(model.AuditTrial)
 	for _, m := range s.members {
-		// The allowance adds a tenth to the third of its claims that it sent.
-		if totals := s.totals(m.id); totals.Standing != judge.Suspect || totals.Credited == 0 || totals.Credited > totals.Claimed/2 {
+		// It sent a third of its claims, and the allowance adds a tenth. A trial backs its whole request, though uTP carries less.
+		totals, backed := s.totals(m.id), int64(0)
+		for _, trial := range trials[m.id] {
+			backed += max(0, min(trial.Claimed, trial.TakeBytes+evidence.TrialSlackBytes)-trial.Claimed/3)
+		}
+		if backed += totals.Claimed / 3; totals.Standing != judge.Suspect || totals.Credited == 0 || totals.Credited > backed+backed/10 {
 			t.Errorf("%s must be suspect, and be paid its backed bytes alone: %+v", m.name, totals)
 		}
 	}

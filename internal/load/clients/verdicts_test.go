@@ -84,6 +84,10 @@ func TestInflatersAreConvictedFakersUnpaidAndHardHonestClientsSpared(t *testing.
 		if servesNothing(role) && (totals.Standing != judge.Suspect || totals.Credited > totals.Claimed/100) {
 			t.Errorf("%s must be suspect and get at most 1%% of its claims: %+v", role, totals)
 		}
+		// A ring's member sends an eleventh of what it claims.
+		if sent := totals.Claimed / 11; !servesNothing(role) && unreachable[id] && totals.Credited-sent > max((totals.Claimed-sent)/20, community.TorrentBytes) {
+			t.Errorf("%s is referred, and must get at most 5%% of its fake bytes, or one copy: %+v", role, totals)
+		}
 		after := max(0, time.UnixMilli(totals.ConvictedAtMs).Sub(began)).Round(time.Second)
 		t.Logf("%s: %s after %s, credited %d of %d", role, totals.Standing, after, totals.Credited, totals.Claimed)
 	}

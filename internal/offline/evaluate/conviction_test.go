@@ -82,7 +82,7 @@ func TestConvictionsLandOnlyWhereNoReportIsMissing(t *testing.T) {
 	t.Parallel()
 	runs := audited(t, "ring-everywhere+flaky", 2, 0)
 	dialled, others := liarsThat(runs, true), liarsThat(runs, false)
-	if honestOf(runs).atBar > 0 || dialled.members < 10 || 2*dialled.convicted < dialled.members || runs[0].WindowsMissingReports == 0 {
+	if honest := honestOf(runs); honest.atBar+honest.referred > 0 || dialled.members < 10 || 2*dialled.convicted < dialled.members || runs[0].WindowsMissingReports == 0 {
 		t.Errorf("%d of %d liars that can be dialled are convicted, with %d windows missing reports", dialled.convicted, dialled.members, runs[0].WindowsMissingReports)
 	}
 	if others.atBar > 0 || 2*others.referred < others.members || others.fake.percent() > 5 {
