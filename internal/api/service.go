@@ -64,6 +64,8 @@ type Service struct {
 	down       *sync.Map                         // see reader
 	lastCounts []atomic.Pointer[convictionCount] // by member shard
 	files      witnessFiles
+	// failedPolls says, for each torrent shard, whether the last call for a witness's poll failed.
+	failedPolls *sync.Map
 }
 
 // New returns a Service. Call Run too.
@@ -75,7 +77,7 @@ func New(config Config) *Service {
 		config.NoteConsumer = func(string, int64) {}
 	}
 	return &Service{Config: config, operator: directory.HashSecret(config.OperatorToken), rooms: newRooms(), down: new(sync.Map),
-		lastCounts: make([]atomic.Pointer[convictionCount], config.Layout.MemberShards), files: newWitnessFiles()}
+		lastCounts: make([]atomic.Pointer[convictionCount], config.Layout.MemberShards), files: newWitnessFiles(), failedPolls: new(sync.Map)}
 }
 
 // fanOutMax bounds the calls that one request has in flight.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -47,16 +48,25 @@ func TestAShardThatIsAwayHoldsUpNoOthersTasks(t *testing.T) {
 	s.wantAs(token, "POST /v1/witness/tasks", body, 200, "")
 	s.assignHost(7, model.AuditWatch, 0)
 	away := fsm.NewGroup(fsm.KindTorrent, (s.Service.Layout.TorrentGroup(hash).Index()+1)%s.Service.Layout.TorrentShards)
-	for name, fail := range map[string]func(){"at once": func() {}, "never": func() { <-t.Context().Done() }} {
-		status, reply := s.hooked(func(group fsm.Group) error {
-			if group != away {
-				return nil
-			}
-			fail()
-			return fsm.ErrUnavailable
-		})(token, "POST /v1/witness/tasks", body)
-		if status != 200 || !strings.Contains(reply, `"id":7`) || !strings.Contains(reply, fmt.Sprintf(`"unanswered_shards":[%d]`, away.Index())) {
-			t.Errorf("with a shard that fails %s: %d %s", name, status, reply)
+	behaviour := make(chan func() error, 1)
+	send := s.hooked(func(group fsm.Group) error {
+		if group != away {
+			return nil
+		}
+		return (<-behaviour)()
+	})
+	for i, step := range []struct {
+		act     func() error
+		leftOut bool
+	}{
+		{func() error { time.Sleep(1500 * time.Millisecond); return nil }, false},
+		{func() error { return fsm.ErrUnavailable }, true},
+		{func() error { <-t.Context().Done(); return fsm.ErrUnavailable }, true},
+	} {
+		behaviour <- step.act
+		status, reply := send(token, tasksRoute, body)
+		if status != 200 || !strings.Contains(reply, `"id":7`) || strings.Contains(reply, fmt.Sprintf(`"unanswered_shards":[%d]`, away.Index())) != step.leftOut {
+			t.Errorf("poll %d: %d %s", i+1, status, reply)
 		}
 	}
 	if status, _ := s.hooked(func(fsm.Group) error { return fsm.ErrUnavailable })(token, "POST /v1/witness/tasks", body); status != 503 {

@@ -79,7 +79,8 @@ func (c call) tasks(r *taskRequest) (taskReply, error) {
 	return reply, err
 }
 
-// slowShardWait is how long after the first torrent shard's answer a poll waits for the others.
+// slowShardWait is how much longer a poll waits for those whose last call failed.
+// One that is only slow is waited for, since its deadlines run.
 const slowShardWait = time.Second
 
 // askPromptShards returns the torrent shards' answers by index. It fails only if none answers, so that
@@ -92,9 +93,14 @@ func askPromptShards[Req, Resp any](s *Service, op *fsm.Op[*torrent.Shard, Req, 
 	}
 	shards := s.Layout.TorrentGroups()
 	answers, answered := make(chan answer, len(shards)), map[int]Resp{}
+	sound := map[int]bool{}
 	for i, shard := range shards {
+		if failed, _ := s.failedPolls.Load(shard); failed != true {
+			sound[i] = true
+		}
 		go func() {
 			reply, err := op.Call(s.Cluster, shard, new(*request))
+			s.failedPolls.Store(shard, err != nil)
 			answers <- answer{i, reply, err}
 		}()
 	}
@@ -104,11 +110,12 @@ func askPromptShards[Req, Resp any](s *Service, op *fsm.Op[*torrent.Shard, Req, 
 		case <-late:
 			return answered, nil
 		case a := <-answers:
+			delete(sound, a.shard)
 			if failure = a.err; failure == nil {
 				answered[a.shard] = a.reply
 			}
 		}
-		if late == nil && len(answered) > 0 {
+		if late == nil && len(answered) > 0 && len(sound) == 0 {
 			late = time.After(slowShardWait)
 		}
 	}

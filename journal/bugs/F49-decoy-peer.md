@@ -6,9 +6,10 @@
 
 **Cause.** Only the member's peer that was heard last was a candidate, and that one neither seeded nor uploaded.
 
-**Fix.** From feature level 3 the candidate is the peer that still announces, seeds, and has claimed upload most lately. A trial dials up to three of the member's seeders in that order, so a decoy that seeds hides nothing either.
+**Fix.** From feature level 3 the candidate is the peer that still announces, seeds, and has claimed upload most lately. Only that peer's announce opens a trial, so a decoy that seeds hides nothing either.
+The first version dialled up to three seeders. That included one that had left, whose VPN port a stranger may hold by then.
 
-**Cost.** A trial of a member with several seeders in one swarm has less time for each dial.
+**Cost.** After a client changes its peer id without a stop, trials in that swarm can wait for up to 1.3 intervals.
 
 **Tests.** `TestASecondPeerIDKeepsNoSeederFromItsTrials` in `internal/core/torrent`.
 

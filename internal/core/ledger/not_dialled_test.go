@@ -49,10 +49,15 @@ func TestTheSwitchToLevel3RefersWhatANeighbourMayHaveWon(t *testing.T) {
 			} else if !before.Referral().StopsCredit() {
 				t.Fatalf("at level 2: %s with referral %s", before.Standing, before.Referral())
 			}
+			f.claim(1, mebibyte, mebibyte) // which is withheld
 			f.revise(func(p *model.Policy) { p.Level = model.Level3 })
 			if a := call(f, GetMember, 1); a.Standing != c.standing || a.Referral() != c.referral || a.Banned != convicted {
 				t.Errorf("%s with referral %s, banned %t", a.Standing, a.Referral(), a.Banned)
 			}
+			if a := call(f, GetMember, 1); (a.Awarded > before.Awarded) != (c.standing == judge.Suspect) {
+				t.Errorf("of the withheld bytes: %+v", a.Balance)
+			}
+			before = new(call(f, GetMember, 1))
 			f.claim(1, mebibyte, mebibyte)
 			if a := call(f, GetMember, 1); a.Standing != c.standing || (a.Credited > before.Credited) != (c.standing == judge.Suspect) {
 				t.Errorf("after a backed claim: %s with %+v", a.Standing, a.Balance)

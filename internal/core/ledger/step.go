@@ -155,6 +155,7 @@ func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 	case StepBan, StepBanOnJudgment:
 		record.Ban(s.Kind == StepBanOnJudgment)
 	case StepNewRules:
+		outcome.Later = record.Resume(policy)
 	}
 	return outcome
 }

@@ -7,9 +7,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// trialPeersMax is how many of a member's seeders in one swarm a trial may dial.
-const trialPeersMax = 3
-
 // auditedPeer returns the listed peer by which a member is audited, or nil.
 func (s *Shard) auditedPeer(sw *swarm, member model.MemberID) *peer {
 	if !s.policy.Has(model.Level3) {
@@ -24,16 +21,18 @@ func (s *Shard) auditedPeer(sw *swarm, member model.MemberID) *peer {
 	return best
 }
 
-// auditedSeeders returns the member's seeders that a trial dials, in order. One that was last heard under
-// another passkey than the trial's may be a thief's.
-func (s *Shard) auditedSeeders(sw *swarm, member model.MemberID, passkey model.PasskeyTag) (seeders []*peer) {
-	for p := range sw.listedPeers(member) {
-		if used := p.passkeys.latest; p.role == roleSeeder && s.keepsAnnouncing(p) && (used == passkey.Hash() || used == model.PasskeyUnknown) {
-			seeders = append(seeders, p)
+// isTried reports whether p is the one seeder that a trial under a passkey dials. One that was last heard
+// under another passkey may be a thief's. No second is dialled, since a stranger may have its port by now.
+func (s *Shard) isTried(sw *swarm, p *peer, passkey model.PasskeyTag) bool {
+	fits := func(p *peer) bool {
+		return p.passkeys.latest == passkey.Hash() || p.passkeys.latest == model.PasskeyUnknown
+	}
+	for other := range sw.listedPeers(p.member) {
+		if fits(other) && s.compareAudited(other, p) < 0 {
+			return false
 		}
 	}
-	slices.SortStableFunc(seeders, s.compareAudited)
-	return seeders[:min(len(seeders), trialPeersMax)]
+	return fits(p)
 }
 
 func (s *Shard) keepsAnnouncing(p *peer) bool {
@@ -45,7 +44,8 @@ func (s *Shard) keepsAnnouncing(p *peer) bool {
 func (s *Shard) compareAudited(a, b *peer) int {
 	rank := func(p *peer) (rank int) {
 		uploaded, _ := s.counted(p).Marks()
-		for _, good := range [...]bool{s.keepsAnnouncing(p), p.role == roleSeeder, uploaded > 0} {
+		rose := s.counted(p).ChangedAtMs()/1000 > int64(p.activity.startedAtSec)
+		for _, good := range [...]bool{s.keepsAnnouncing(p), p.role == roleSeeder, rose && uploaded > 0, uploaded > 0} {
 			rank *= 2
 			if good {
 				rank++

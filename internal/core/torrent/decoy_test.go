@@ -2,6 +2,7 @@ package torrent_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -26,7 +27,7 @@ func TestASecondPeerIDKeepsNoSeederFromItsTrials(t *testing.T) {
 				t.Fatalf("the planner is shown %+v, or the trial is declined", found)
 			}
 			both()
-			if tasks := h.tasks(); len(tasks) != 1 || tasks[0].Dial[0] != tried {
+			if tasks := h.tasks(); len(tasks) != 1 || !slices.Equal(tasks[0].Dial, []netip.AddrPort{tried}) {
 				t.Errorf("the witness is told %+v", tasks)
 			}
 		})

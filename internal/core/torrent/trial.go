@@ -177,17 +177,13 @@ type trialPeer struct {
 
 func (t trialPeer) HeardAtMs() int64 { return t.peer.heardAtMs }
 
-func (t trialPeer) Endpoints(passkey model.PasskeyTag) (endpoints []netip.AddrPort) {
-	peers := []*peer{t.peer}
-	if t.shard.policy.Has(model.Level3) {
-		peers = t.shard.auditedSeeders(t.swarm, t.peer.member, passkey)
+func (t trialPeer) Endpoints(passkey model.PasskeyTag) []netip.AddrPort {
+	if t.shard.policy.Has(model.Level3) && !t.shard.isTried(t.swarm, t.peer, passkey) {
+		return nil
 	}
-	for _, p := range peers {
-		own := t.swarm.appendAddrs(nil, p)
-		if slices.Index(own, t.announced) > 0 {
-			slices.Reverse(own)
-		}
-		endpoints = append(endpoints, slices.DeleteFunc(own, func(e netip.AddrPort) bool { return slices.Contains(endpoints, e) })...)
+	endpoints := t.swarm.appendAddrs(nil, t.peer)
+	if slices.Index(endpoints, t.announced) > 0 {
+		slices.Reverse(endpoints)
 	}
 	return endpoints
 }

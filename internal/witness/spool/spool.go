@@ -83,6 +83,9 @@ func (s *Spool) load() error {
 	if err != nil {
 		return err
 	}
+	if s.lostWrites > 0 { // a later draft, which said otherwise, may be among the lost
+		return s.drop(draftPrefix, func(uint64, []byte) bool { return true })
+	}
 	return s.queueDrafts()
 }
 

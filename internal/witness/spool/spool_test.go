@@ -82,3 +82,15 @@ func TestCountersLastWhileTheyAreUsed(t *testing.T) {
 		t.Errorf("the counters are %d and %d", used, idle)
 	}
 }
+
+func TestADraftFromBeforeLostWritesIsNotBelieved(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s := open(t, disk)
+	check(t, errors.Join(s.Add(2, []byte("event")), s.Draft(1, []byte("not requested"))))
+	damaged := disk.CrashClone(vfs.CrashCloneCfg{})
+	check(t, s.Draft(1, []byte("requested")))
+	check(t, vfs.CopyAcrossFS(disk, "state/spool/synced", damaged, "state/spool/synced"))
+	if s = open(t, damaged); s.LostWrites() != 1 || queued(t, s) != "event" {
+		t.Errorf("%d writes are lost, and the queue is %q", s.LostWrites(), queued(t, s))
+	}
+}

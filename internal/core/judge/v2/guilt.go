@@ -33,6 +33,17 @@ func (r *Record) UpgradeBets(policy *model.Policy) {
 	}
 }
 
+// Resume pays what is owed, unless credit is still stopped. The member may never have another finding.
+func (r *Record) Resume(policy *model.Policy) (entry ruling.Entry) {
+	if policy.Has(model.Level3) && !r.creditStopped(policy) {
+		r.payOwed(&entry)
+	}
+	if !entry.Empty() {
+		entry.Cause = ruling.CauseRelease
+	}
+	return entry
+}
+
 // Conviction returns the bets, for reading.
 func (s *State) Conviction() *conviction.Record { return &s.guilt }
 

@@ -41,19 +41,30 @@ func (r *Record) Upgrade(policy *model.Policy) {
 	if !slices.ContainsFunc(r.bets, doubtful) {
 		return
 	}
-	if r.status == Below || r.status == AtBar {
+	if r.status == Below {
 		r.replay(policy, remove)
 		return
 	}
-	// The passkey has been replaced, and only the bets since then count.
-	retestStands := !slices.ContainsFunc(r.bets[max(r.retestFrom, r.dropped)-r.dropped:], func(b bet) bool { return doubtful(b) && b.passkey != r.stopped })
-	r.bets = slices.Clone(r.bets)
-	for i := range r.bets {
-		remove(&r.bets[i])
+	// Once the passkey has been replaced, only the bets since then count.
+	retest := r.bets[max(r.retestFrom, r.dropped)-r.dropped:]
+	if r.status == Proven && !slices.ContainsFunc(retest, func(b bet) bool { return doubtful(b) && b.passkey != r.stopped }) {
+		r.amend(remove)
+		return
 	}
-	if !retestStands {
-		r.status = Retesting
-		r.logValue = exact.Fix(exact.Log(max(1, r.eValue(policy))))
+	replayed := r.stake
+	if replayed.replay(policy, remove); replayed.status == Below || r.status == AtBar {
+		r.stake = replayed
+		return
+	}
+	r.amend(remove)
+	r.status = Retesting
+	r.logValue = exact.Fix(exact.Log(max(1, r.eValue(policy))))
+}
+
+func (s *stake) amend(change func(*bet)) {
+	s.bets = slices.Clone(s.bets)
+	for i := range s.bets {
+		change(&s.bets[i])
 	}
 }
 

@@ -85,3 +85,16 @@ func TestTheSwitchRaisesNoStatus(t *testing.T) {
 		}
 	}
 }
+
+func TestANeighboursVictimIsLeftInNoRetest(t *testing.T) {
+	m := newMember(1)
+	m.policy.Level, m.dialled = model.Level2, false
+	m.until(steady)
+	m.passkey = 2
+	m.try(honest, 3)
+	m.policy.Level, m.dialled, m.passkeyUse.Sole = model.Level3, true, false
+	m.Upgrade(&m.policy)
+	if m.until(steady); m.Status() != conviction.AtBar {
+		t.Errorf("the first theft of its passkey leads to status %d", m.Status())
+	}
+}
