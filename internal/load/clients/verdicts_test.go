@@ -84,8 +84,7 @@ func TestInflatersAreConvictedFakersUnpaidAndHardHonestClientsSpared(t *testing.
 		if servesNothing(role) && (totals.Standing != judge.Suspect || totals.Credited > totals.Claimed/100) {
 			t.Errorf("%s must be suspect and get at most 1%% of its claims: %+v", role, totals)
 		}
-		// A ring's member sends an eleventh of what it claims.
-		if sent := totals.Claimed / 11; !servesNothing(role) && unreachable[id] && totals.Credited-sent > max((totals.Claimed-sent)/20, community.TorrentBytes) {
+		if !servesNothing(role) && unreachable[id] && overpaid(&totals, community.TorrentBytes) {
 			t.Errorf("%s is referred, and must get at most 5%% of its fake bytes, or one copy: %+v", role, totals)
 		}
 		after := max(0, time.UnixMilli(totals.ConvictedAtMs).Sub(began)).Round(time.Second)
@@ -100,11 +99,21 @@ func TestInflatersAreConvictedFakersUnpaidAndHardHonestClientsSpared(t *testing.
 			t.Logf("%s: %s, credited %d of %d", role, totals.Standing, totals.Credited, totals.Claimed)
 		}
 	}
-	for _, m := range []*member{blocker, crossSeeder, s.members[len(programs)]} {
+	s.requireClaims(honest, blocker, crossSeeder, s.members[len(programs)])
+}
+
+func (s *site) requireClaims(roles map[model.MemberID]string, members ...*member) {
+	for _, m := range members {
 		if s.totals(m.id).Claimed == 0 {
-			t.Errorf("%s claimed nothing, so was never at risk", honest[m.id])
+			s.t.Errorf("%s claimed nothing, so was never at risk", roles[m.id])
 		}
 	}
+}
+
+// overpaid is for a member of the ring, which sends an eleventh of what it claims.
+func overpaid(totals *api.Totals, copyBytes int64) bool {
+	sent := totals.Claimed / 11
+	return totals.Credited-sent > max((totals.Claimed-sent)/20, copyBytes)
 }
 
 func servesNothing(role string) bool { return cheat.Tools[role] != nil && cheat.Tools[role].Fakes }
