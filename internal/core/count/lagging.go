@@ -46,6 +46,8 @@ func (r *Record) observeLagging(x *report, at *Arrival) (read reading, taken boo
 	c.disarm()
 	read = c.raise(&y)
 	c.flags |= ended
+	// The next run must expect the stragglers of every tier.
+	c.floor, c.wanted = amounts{}, min(x.wanted(), t.live[len(t.live)-1].wanted)
 	read.novel = true
 	return read, true
 }

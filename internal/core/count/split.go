@@ -224,8 +224,8 @@ func (r *Record) fork(x *report, addr netip.AddrPort, at *Arrival) {
 		if c.flags&(stopped|armed) == stopped && x.left == c.left {
 			return // it resumes at another address
 		}
-		if x.level3 && x.event == model.EventStopped && (x.down > 0 || c.marks == amounts{}) {
-			return // it ends a run in which it has uploaded nothing
+		if x.level3 && x.event == model.EventStopped && (x.down > 0 || c.marks == amounts{} && x.knownToReset) {
+			return // it ends a run in which it has uploaded nothing; the known clients draw an id at each launch, so copies rarely share one
 		}
 	case x.seen || c.is(armed) && (c.is(stopped) || x.below(c.marks) && !c.owns(x.key)):
 		return

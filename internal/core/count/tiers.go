@@ -132,7 +132,7 @@ func (r *Record) observeTiers(x *report, a *model.Announce, at *Arrival) (read r
 	if !taken && (ends || !c.startsAfresh(x)) {
 		read, taken = r.observeLagging(x, at)
 	}
-	if !taken && x.event == model.EventStopped && !x.seen && c.is(stopped) && !r.awaitsRun() && t.several() {
+	if !taken && x.event == model.EventStopped && !x.seen && c.is(stopped) && !r.awaitsRun() && t.several() && !c.cutOff.admits(x) {
 		read, taken = c.raise(x), true // each tier ends the run
 		read.novel = true
 	}
@@ -141,7 +141,9 @@ func (r *Record) observeTiers(x *report, a *model.Announce, at *Arrival) (read r
 
 func (r *Record) noteTierStart(x *report, a *model.Announce, at *Arrival) {
 	t, c := &r.tiers, &r.counter
-	switch {
+	switch last := len(t.live) - 1; {
+	case last > 0 && t.live[last].last.down > 0 && x.left >= t.live[last].wanted:
+		return // it is from before what that tier has downloaded
 	case c.is(stopped) && !r.awaitsRun() && (t.moreStarts < 0 || !drawsIDs(&a.PeerID)) && (x.amounts != c.marks || x.volume() == 0):
 		r.roll(x, a)
 		c.set(rolled, c.marks != amounts{})
@@ -153,7 +155,8 @@ func (r *Record) noteTierStart(x *report, a *model.Announce, at *Arrival) {
 	case t.joining.heardAtMs != 0 && x.nowMs-t.joining.heardAtMs <= 2*at.Policy.DueAfterMs():
 	case c.marks.down > 0 && x.left-c.left > c.marks.down/2: // it lacks what the client has had for long, so it is late
 	case x.below(c.marks) && !c.is(stopped):
-		t.joining = tier{lag: c.marks, last: x.amounts, wanted: x.wanted(), heardAtMs: x.nowMs, confirmed: !x.seen}
+		t.joining = tier{lag: c.marks, last: x.amounts, wanted: x.wanted(), heardAtMs: x.nowMs}
+		t.joining.confirmed = !x.seen && (x.volume() > 0 || x.left != c.wanted) // or it is the run's own, and late
 		if x.volume() > promptBytesMax || x.nowMs-c.changedAtMs <= promptMs {
 			t.joining.lag = c.marks.over(x.amounts).higher(c.floor) // the marks may have some of its bytes
 		}
