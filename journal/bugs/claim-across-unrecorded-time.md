@@ -6,7 +6,7 @@
 
 **Cause.** Their leechers had reported where this cluster never heard them, and nothing told the scorer.
 
-**Fix.** A claim across an outage of an interval or more counts as explained, and tells the member's record nothing against it. A restore leaves such an outage in the log, and an import is treated as the end of one.
+**Fix.** In a period with a claim across an outage of a grace or more, what is unbacked counts as explained, and tells no record anything against its member. The first version asked for a whole interval and spared only that claim's member, and a new tester made suspects past both limits. A restore leaves such an outage in the log, and an import is treated as the end of one.
 
 **The bytes stay held, so this is half a fix.** Nothing that the cluster has tells such a claim from a faker's: both are a rise in one counter, with no download behind it. Paying would let anyone mint credit after each restore, move or outage, and credit cannot be taken back. A pardon pays them.
 

@@ -13,18 +13,20 @@ import (
 
 // noteWitnesses tells the shards in which credit may wait for a piece whether witnesses can ask for one.
 func (r *round) noteWitnesses() (missed error) {
-	unauditable := map[fsm.Group]torrent.Hashes{}
+	byShard := map[fsm.Group]torrent.AuditableTorrents{}
 	for _, hash := range r.needProof {
 		group := r.Layout.TorrentGroup(hash)
-		hashes := unauditable[group]
+		torrents := byShard[group]
 		if r.torrents[hash] == nil {
-			hashes = append(hashes, hash)
+			torrents.Without = append(torrents.Without, hash)
+		} else {
+			torrents.With = append(torrents.With, hash)
 		}
-		unauditable[group] = hashes
+		byShard[group] = torrents
 	}
 	for _, group := range r.surveyed {
-		if hashes, waits := unauditable[group]; waits {
-			_, err := torrent.NoteWitnesses.Call(r.Caller, group, &hashes)
+		if torrents, waits := byShard[group]; waits {
+			_, err := torrent.NoteWitnesses.Call(r.Caller, group, &torrents)
 			missed = errors.Join(missed, err)
 		}
 	}

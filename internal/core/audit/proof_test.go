@@ -3,6 +3,7 @@ package audit_test
 import (
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
@@ -12,22 +13,29 @@ import (
 func TestShardsLearnWhetherAFreeDownloadCanBeAudited(t *testing.T) {
 	s := newSite(t, 2, 3)
 	s.edit = func(a *model.Announce) {
+		a.Left = 1 << 30 // nobody seeds, so no assignment shows that a torrent has its file
 		if a.Member == 1 {
 			a.Terms.DownPercent, a.Downloaded = 0, s.nowMs%model.DayMs
 			a.Left = 1<<30 - 1 // too little for a piece, so no audit is assigned for it
 		}
 	}
+	check := func(hasFile bool) {
+		var sealed int
+		for _, group := range layout.TorrentGroups() {
+			s.must((&pipeline.Finalizer{Caller: s, Layout: layout, Shard: group, OnScored: func(in *evidence.Inputs, _ *evidence.Result) {
+				sealed++
+				if !in.Audited || in.Unauditable != (in.InfoHash == hashOf(0) && !hasFile) {
+					t.Errorf("torrent %v is audited: %v, and unauditable: %v", in.InfoHash, in.Audited, in.Unauditable)
+				}
+			}}).Run())
+		}
+		if sealed < 3 {
+			t.Errorf("only %d windows were sealed", sealed)
+		}
+	}
 	s.rounds(12)
-	var sealed int
-	for _, group := range layout.TorrentGroups() {
-		s.must((&pipeline.Finalizer{Caller: s, Layout: layout, Shard: group, OnScored: func(in *evidence.Inputs, _ *evidence.Result) {
-			sealed++
-			if !in.Audited || in.Unauditable != (in.InfoHash == hashOf(0)) {
-				t.Errorf("torrent %v is audited: %v, and unauditable: %v", in.InfoHash, in.Audited, in.Unauditable)
-			}
-		}}).Run())
-	}
-	if sealed < 3 {
-		t.Errorf("only %d windows were sealed", sealed)
-	}
+	check(false)
+	s.must(directory.PutFile.Do(s, directory.Act{}, &directory.File{InfoHash: hashOf(0), Size: 1 << 30, PieceLength: pieceLength}))
+	s.rounds(8)
+	check(true)
 }

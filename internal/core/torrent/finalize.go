@@ -84,6 +84,9 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 		in.InfoHash, in.Size, in.PieceLength = sw.hash, sw.size, sw.pieceLength
 		in.Silent = s.silentLeechers(sw, model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: period.ToMs})
 		in.AllPriors, in.Audited, in.Outages = priors, s.audited(), s.withTimeBeforeImport(sw, in.Outages)
+		if s.policy.Has(model.Level3) && in.Audited && !in.Unauditable {
+			in.Asked = append(in.Asked, s.goneUnasked(sw)...)
+		}
 		if sw.storm != nil {
 			in.Storm = sw.storm.Deliver(period, s.clock.NowMs)
 			if in.Storm == nil && s.policy.Has(model.Level3) {

@@ -49,17 +49,38 @@ func (s *Shard) survey(request *SurveyRequest) (SurveyReply, error) {
 	return reply, err
 }
 
+// AuditableTorrents says of some torrents whether they have the file by which witnesses check pieces.
+type AuditableTorrents struct{ With, Without []model.InfoHash }
+
+// Code implements codec.Value.
+func (t *AuditableTorrents) Code(c *codec.Coder) {
+	codec.Slice(c, &t.With)
+	codec.Slice(c, &t.Without)
+}
+
 // NoteWitnesses tells a shard that the site has witnesses, even if none was assigned to it, and
-// names torrents that they cannot audit for want of a file.
-var NoteWitnesses = fsm.Command(160, func(s *Shard, _ fsm.Stamp, unauditable *Hashes) (codec.Empty, error) {
+// which of its torrents they can audit.
+var NoteWitnesses = fsm.Command(160, func(s *Shard, _ fsm.Stamp, torrents *AuditableTorrents) (codec.Empty, error) {
 	s.assignedAtMs = s.clock.NowMs
-	for _, hash := range *unauditable {
+	for i, hash := range slices.Concat(torrents.With, torrents.Without) {
 		if sw := s.changing(hash); sw != nil && sw.buffer != nil {
-			sw.buffer.NoteUnauditable()
+			sw.buffer.NoteAuditable(i < len(torrents.With))
 		}
 	}
 	return codec.Empty{}, nil
 }).Since(model.Level3)
+
+// goneUnasked lists the free downloaders that have left without showing a piece. The scorer
+// treats them like those whom an audit has not met.
+func (s *Shard) goneUnasked(sw *swarm) (members []model.MemberID) {
+	for member := range sw.buffer.FreeDownloaders(0, &s.policy) {
+		if sw.latestPeer(member) == nil {
+			members = append(members, member)
+		}
+	}
+	slices.Sort(members)
+	return slices.Compact(members)
+}
 
 func (s *Shard) hostLoads() map[model.HostID]HostLoad {
 	loads := map[model.HostID]HostLoad{}

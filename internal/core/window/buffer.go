@@ -34,7 +34,7 @@ type Buffer struct {
 	outcomes     []memberOutcomes // in order of member
 	closed       closedAudits
 	watchTakes   []watchTake
-	unauditable  bool   // see NoteUnauditable
+	unauditable  bool   // see NoteAuditable
 	index        *index // or nil; no part of a snapshot
 }
 

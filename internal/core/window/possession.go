@@ -63,8 +63,8 @@ func (b *Buffer) HasFreeDownloads() bool {
 	return false
 }
 
-// NoteUnauditable records that witnesses cannot check this torrent's pieces. An assignment undoes it.
-func (b *Buffer) NoteUnauditable() { b.unauditable = true }
+// NoteAuditable records whether witnesses can check this torrent's pieces. An assignment also shows that they can.
+func (b *Buffer) NoteAuditable(auditable bool) { b.unauditable = !auditable }
 
 // asked lists the members whose possession audits are open.
 func (b *Buffer) asked(policy *model.Policy) (members []model.MemberID) {

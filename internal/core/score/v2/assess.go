@@ -37,6 +37,8 @@ type assessment struct {
 	short float64
 	// suspected is the part of the gap's excuse that is downloads which back nothing for now.
 	suspected float64
+	// unrecorded is set if any account is, since the gap that its claim opens falls on all.
+	unrecorded bool
 	// unweighed is all downloads, whatever they back.
 	unweighed float64
 }
@@ -64,7 +66,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 	if len(p.accounts) == 0 {
 		return a
 	}
-	a.unweighed = gap.Received
+	a.unweighed, a.unrecorded = gap.Received, slices.ContainsFunc(p.accounts, func(acc account) bool { return acc.unrecorded })
 	suspected, refuted := float64(a.sources.suspected*gap.Received), float64(a.sources.refuted*gap.Received)
 	a.backing = float64(max(0, 1+a.sources.charged-a.sources.suspected-a.sources.refuted) * gap.Received)
 	a.Level3, a.Unlikely = s.level3, float64(a.sources.charged*gap.Received)
@@ -265,7 +267,7 @@ func (e *entry) excuse(share payment.Share, a *assessment) {
 	if a.storm.solved() {
 		innocent = 0
 	}
-	if e.unknown || e.unrecorded {
+	if e.unknown || a.unrecorded {
 		innocent = 1
 	}
 	explained := max(0, unpaid-undrawn) + min(unpaid, exact.Amount(innocent*float64(undrawn)))

@@ -111,6 +111,9 @@ func TestAFreeDownloadWaitsForItsMembersFirstPiece(t *testing.T) {
 func TestAnotherMembersPieceDoesNotSpeakForOneThatWasNotMet(t *testing.T) {
 	for name, avoid := range map[string]func(*swarm, *client){
 		"it leaves": func(_ *swarm, c *client) { c.announce(20*minute, model.EventStopped, 0, gB, 0) },
+		"it completes, and then leaves": func(_ *swarm, c *client) {
+			c.announce(20*minute, model.EventCompleted, 0, gB, 0).announce(21*minute, model.EventStopped, 0, gB, 0)
+		},
 		"it goes silent": func(sw *swarm, c *client) {
 			c.announce(20*minute, model.EventCompleted, 0, gB, 0)
 			sw.askForPiece(2, leecher).report(true)
@@ -195,4 +198,32 @@ func TestTheSlackIsOnlyForMembersWithASignOfTheData(t *testing.T) {
 			s.wantCredit(seeder, 100, 100)
 		})
 	}
+}
+
+func TestARecordIsNoProofOfAFreeDownload(t *testing.T) {
+	s := newSite(t)
+	for i := range int64(8) {
+		s.trade(leecher, i*hour, 4*mB)
+	}
+	sw := s.swarm(gB, true)
+	sw.assign(1, 0, 11*hour, mB).report(true)
+	sw.upload(cheat, 12*hour, gB)
+	sw.start(leecher, 12*hour+minute, gB).announce(12*hour+20*minute, model.EventCompleted, 0, gB, 0)
+	s.play()
+	s.wantCredit(cheat, 0, 0)
+}
+
+func TestALaterDownloadBacksNoClaimThatItsLeecherGotNothingOf(t *testing.T) {
+	s := newSite(t)
+	sw := s.swarm(gB, false)
+	sw.upload(cheat, 0, gB)
+	c := sw.start(leecher, minute, gB)
+	for i := range int64(16) {
+		got := min(i/7, 1) * gB
+		c.announce((20+30*i)*minute, model.EventNone, 0, got, gB-got)
+	}
+	sw.start(seeder, 3*hour+25*minute, 0).announce(7*hour, model.EventNone, gB, 0, 0)
+	s.play()
+	s.wantCredit(cheat, 0, 0)
+	s.wantCredit(seeder, 100, 100)
 }

@@ -236,7 +236,7 @@ func (s *scorer) sumUploads() []upload {
 // outage, in the time that a restore lost, or before the site moved in.
 func (s *scorer) spansOutage(claim *evidence.Claim) bool {
 	return slices.ContainsFunc(s.in.Outages, func(outage model.Period) bool {
-		return outage.LengthMs() >= s.in.Policy.IntervalMs && outage.OverlapMs(claim.Period) > 0
+		return outage.LengthMs() >= s.in.Policy.GraceMs() && outage.OverlapMs(claim.Period) > 0
 	})
 }
 

@@ -37,7 +37,7 @@ func (s *scorer) updateBeliefs(a *assessment) {
 		for level, value := range update {
 			update[level] = min(value, exact.Fix(value.Float()*share))
 		}
-		if e.unrecorded && !e.overbooked {
+		if a.unrecorded && !e.overbooked {
 			for level, value := range update {
 				update[level] = min(value, 0) // its bytes wait, and say nothing against it
 			}
@@ -123,12 +123,12 @@ func (s *scorer) weighAttendance(a *assessment) {
 // who turn up in any busy swarm, are linked only to fakers.
 func linkPartners(a *assessment) {
 	const partnersMax, blamedBelow = 3, 0.25 // fitted
-	if a.excused() {
+	if a.excused() || a.unrecorded {
 		return
 	}
 	groups := map[bool][]*entry{}
 	for i := range a.entries {
-		if levels := &a.Results[i].Posterior; levels[belief.Honest] < blamedBelow && !a.entries[i].unrecorded {
+		if levels := &a.Results[i].Posterior; levels[belief.Honest] < blamedBelow {
 			faker := levels[belief.Faker] > 0.5
 			groups[faker] = append(groups[faker], &a.entries[i])
 		}

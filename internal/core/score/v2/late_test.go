@@ -167,7 +167,7 @@ func TestTheSwitchToLevel3LosesAndAddsNoBacking(t *testing.T) {
 }
 
 func TestAClaimAcrossAnOutageIsHeldAndBlamesNobody(t *testing.T) {
-	for outageMs, blamed := range map[int64]bool{windowMs / 10: true, 11 * windowMs: false} {
+	for outageMs, blamed := range map[int64]bool{windowMs / 10: true, windowMs / 2: false, 11 * windowMs: false} {
 		h := &history{size: 1 << 30, claims: []evidence.Claim{{Member: 1, Period: during(0, 12), Uploaded: 1 << 30, UpPercent: 100}}}
 		var explained int64
 		var against bool
@@ -193,5 +193,18 @@ func TestALateReportGoesToTheWindowInWhichItBegins(t *testing.T) {
 	}))
 	if bytes != take {
 		t.Errorf("%d MiB are backed", bytes>>20)
+	}
+}
+
+func TestAnotherMembersClaimAcrossAnOutageBlamesNoBystander(t *testing.T) {
+	h := &history{size: 1 << 30, claims: []evidence.Claim{
+		{Member: 1, Period: during(11, 12), Uploaded: 1 << 30, UpPercent: 100},
+		{Member: 2, Period: during(0, 12), Uploaded: 1 << 30, UpPercent: 100},
+		{Member: 3, Period: during(11, 12), Downloaded: 1 << 30, LeftBefore: 1 << 30, DownPercent: 100},
+	}}
+	for _, f := range h.follow(t, 80, func(_ int64, in *evidence.Inputs) { in.Outages = []model.Period{during(0, 10)} }) {
+		if slices.Max(f.BeliefUpdate.Revised[:]) > 0 || f.Claimed-f.Backed > max(0, f.Explained) {
+			t.Errorf("the bystander has %+v", f)
+		}
 	}
 }

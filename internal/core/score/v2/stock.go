@@ -196,7 +196,7 @@ func (s *scorer) handOver(p *period, from lots.List, bytes float64) lots.List {
 // unclaimedAge is derived: by then a download's real sender has announced, unless it is overdue.
 const unclaimedAge = 2
 
-// drawUnclaimed gives a closed period what it lacks of the downloads that its own leechers reported
+// drawUnclaimed gives a closed period what it lacks of the downloads that its own downloaders reported
 // later, and that nobody has claimed since. A client may report long after the bytes moved.
 func (s *scorer) drawUnclaimed(p *period) {
 	for i := range s.history {
@@ -216,10 +216,14 @@ func (s *scorer) drawUnclaimed(p *period) {
 	}
 }
 
-// fromLeechers returns the lots of the members that were downloading during a closed period.
+// fromLeechers returns the lots of the members that a closed period's only uploader was sending to. If
+// it has several, or a member got nothing then, nothing ties a later download to an earlier claim.
 func (p *period) fromLeechers(all lots.List) lots.List {
+	if len(p.accounts) != 1 {
+		return nil
+	}
 	return all.Map(func(lot lots.Lot) lots.Lot {
-		if _, was := slices.BinarySearch(p.leechers, lot.Member); was {
+		if lot.Member != 0 && p.lots.Of(lot.Member).Bytes() > 0 {
 			return lot
 		}
 		return lots.Lot{}

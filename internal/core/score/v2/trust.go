@@ -39,11 +39,11 @@ func (s *scorer) trustIn(member model.MemberID) trust {
 	}
 	trusted, overlooked := fakerChance(prior) < trustedBelow, audit == nil || audit.Overlooked()
 	switch {
-	case trusted && overlooked:
-		return trustCapped
-	case trusted:
+	case trusted && audit == nil:
+		return trustCapped // it downloaded while no witness could ask
+	case trusted && !overlooked:
 		return awaitsPiece // a blocklist fails audits too
-	case audit != nil && audit.Failed() || prior.Possession == evidence.PossessionRefuted:
+	case audit != nil && audit.Failed() || !trusted && prior.Possession == evidence.PossessionRefuted:
 		return trustRefuted
 	case !overlooked:
 		return awaitsPiece
