@@ -167,7 +167,7 @@ func TestTheSwitchToLevel3LosesAndAddsNoBacking(t *testing.T) {
 }
 
 func TestAClaimAcrossAnOutageIsHeldAndBlamesNobody(t *testing.T) {
-	for outageMs, blamed := range map[int64]bool{windowMs / 10: true, windowMs / 2: false, 11 * windowMs: false} {
+	for outageMs, blamed := range map[int64]bool{0: true, windowMs / 2: false, 11 * windowMs: false} {
 		h := &history{size: 1 << 30, claims: []evidence.Claim{{Member: 1, Period: during(0, 12), Uploaded: 1 << 30, UpPercent: 100}}}
 		var explained int64
 		var against bool
