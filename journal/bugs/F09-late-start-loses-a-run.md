@@ -8,7 +8,7 @@
 
 **Fix.** From level 3 a `started` whose counters differ from the `stopped` before it opens a run, and so does one that lacks less by the old run's download. With `seq` too.
 
-The first form applied to every client, and 8 of 4,000 disturbed histories of a client that keeps its totals went too high: a lost resume imitates a late start. So in its first run a higher `started` opens a run only if the peer id is of a client that is known to reset.
+The first form applied to every client, and 9 of 4,000 disturbed histories of a client that keeps its totals went too high: a lost resume imitates a late start. So in its first run a higher `started` opens a run only if the peer id is of a client that is known to reset.
 
 **Cost.** An unknown client still loses its first run this way. A lower `started` within the grace waits for the next announce.
 

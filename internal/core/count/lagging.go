@@ -24,6 +24,9 @@ func (r *Record) observeLagging(x *report, at *Arrival) (read reading, taken boo
 		return reading{}, false
 	case len(t.live) == 0:
 		t.live = []tier{{last: c.marks, wanted: c.wanted, heardAtMs: c.changedAtMs, confirmed: c.changedAtMs > t.joining.heardAtMs}}
+		if c.is(unheard) {
+			t.live[0].heardAtMs = max(c.changedAtMs, x.nowMs-x.graceMs-1)
+		}
 		if !c.is(stopped) {
 			c.cutOff.cover(c.span(x.nowMs+x.graceMs), x.nowMs) // in case that its stopped is overtaken by the next run
 		}
@@ -118,4 +121,16 @@ func (t *tiers) join() int {
 	}
 	t.live, t.joining = append(t.live, t.joining), tier{}
 	return len(t.live) - 1
+}
+
+// noteOutage follows an outage, in which no tier could be heard. If the shard was restored, lower
+// counters may be of a tier whose start it has missed. They count from where they stand.
+func (r *Record) noteOutage(x *report, at *Arrival) {
+	t, c := &r.tiers, &r.counter
+	for i := 0; at.Outage && i < len(t.live); i++ {
+		t.live[i].heardAtMs = max(t.live[i].heardAtMs, x.nowMs-x.graceMs-1)
+	}
+	if !x.seen && len(t.live) == 0 && t.joining.heardAtMs == 0 && !c.is(stopped) && !c.startsAfresh(x) && c.missedStart(x) {
+		t.joining = tier{lag: c.marks.over(x.amounts), last: x.amounts, wanted: x.wanted(), heardAtMs: x.nowMs, confirmed: true}
+	}
 }

@@ -21,12 +21,13 @@ func (r *Record) observePresent(x *report, a *model.Announce, at *Arrival) readi
 		r.counter.flags |= echoed
 	}
 	before, left, again := r.counter, r.left(), r.noteRepeat(x, at)
+	overdue := r.ReleaseOverdue(x.nowMs, at.Policy)
 	read := r.observeUnnumbered(x, a, at)
 	if read.opened && !before.is(rolled) && IsTransmission(&a.PeerID) {
 		r.tiers = tiers{} // the run began unannounced
 	}
 	if read.novel || x.fading {
-		r.heldBack = read.age < Repeated && read.rise == (amounts{}) && (!x.seen || again)
+		r.heldBack = read.age < Repeated && read.rise == (amounts{}) && (!x.seen || again) && before.flags&(stopped|armed) != stopped
 	}
 	read.novel = read.novel && !again
 	read.age = r.presentAge(x, &read, &before, at)
@@ -41,7 +42,7 @@ func (r *Record) observePresent(x *report, a *model.Announce, at *Arrival) readi
 	if read.age == Newest || read.age == Repeated && at.SinceMs >= at.Policy.IntervalMs/2 {
 		r.counter.set(repeating, read.age == Repeated)
 	}
-	r.leftOver = left - r.counter.left
+	r.leftOver, read.rise = left-r.counter.left, read.rise.plus(amounts{overdue.Uploaded, overdue.Downloaded})
 	return read
 }
 

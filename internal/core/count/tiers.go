@@ -33,7 +33,7 @@ func drawsIDs(id *model.PeerID) bool { return id[3] >= '0' && id[3] < '4' }
 type tiers struct {
 	// moreStarts is the number of starts in this run, less one. Each tier sends one, and so does a retry.
 	moreStarts int64
-	// others is how many of those were probably a further tier's: they came together with another, or differed.
+	// others is how many of those were probably a further tier's: they came together with another. A retry comes later.
 	others int64
 	// live is empty while all tiers report the marks. Otherwise it is in order of lag.
 	live []tier
@@ -114,6 +114,9 @@ func (r *Record) observeTiers(x *report, a *model.Announce, at *Arrival) (read r
 	case r.awaitsRun() && x.event == model.EventStopped && zeros && !drawsIDs(&a.PeerID):
 		t.others = 0 // the next starts are of another run
 	}
+	if at.Outage || c.is(unheard) {
+		r.noteOutage(x, at)
+	}
 	t.refused = t.refused || a.OldPasskey
 	switch {
 	case x.seen && x.event == model.EventStopped && c.marks == amounts{} && drawsIDs(&a.PeerID):
@@ -163,7 +166,7 @@ func (r *Record) noteTierStart(x *report, a *model.Announce, at *Arrival) {
 	case !x.seen && (x.amounts != amounts{} || x.left != c.left) && (!c.is(stopped) || r.awaitsRun()):
 		t.joining = tier{last: x.amounts, wanted: x.wanted(), heardAtMs: x.nowMs, confirmed: true} // it lags by what is not yet reported
 	}
-	if t.moreStarts >= 0 && (!x.seen && !x.moved && !x.below(c.marks) || r.justStarted(x)) {
+	if t.moreStarts >= 0 && r.justStarted(x) {
 		t.others++
 	}
 	t.moreStarts++

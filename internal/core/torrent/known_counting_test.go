@@ -140,3 +140,22 @@ func TestKnownBugTwoMachinesOnABadNetworkCountTooMuch(t *testing.T) {
 func TestKnownBugKeptTotalsOnABadNetworkCountTooMuch(t *testing.T) {
 	expectTooHigh(t, 34930807, 41211348)
 }
+
+// The second URL is added when 100 bytes have moved, of which 60 are announced.
+func TestKnownBugRemovingTransmissionsFirstURLLosesBytes(t *testing.T) {
+	expectMiscount(t, 200, requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 60, 0, 0}, said{3000, 1, start, 0, 0, 0},
+		said{3600, 1, periodic, 120, 0, 0}, said{4800, 1, periodic, 50, 0, 0}, said{6600, 1, stop, 100, 0, 0}))
+}
+
+// A copy of the start comes before the overtaken announce, and two copies of that come an interval apart.
+func TestKnownBugRegularReplaysOfAStragglerCountARunTwice(t *testing.T) {
+	expectMiscount(t, 1010, requestsOf("", said{0, 1, start, 0, 0, 0}, said{1800, 1, stop, 1010, 0, 0}, said{1801, 1, start, 0, 0, 0},
+		said{1802, 1, periodic, 1000, 0, 0}, said{3600, 1, periodic, 1000, 0, 0}, said{5400, 1, periodic, 1000, 0, 0}))
+}
+
+func TestKnownBugTransmissionsCrossedRunsCanCountTooMuch(t *testing.T) {
+	const seed, delays = 100044669, 2
+	h := clients[seed%len(clients)]
+	p := playHistory(t, h, networks[delays], seed, 100)
+	knownbug.Expect(t, !p.got.exceeds(p.want.plus(h.allowanceOf(p.arrived).sum())), "counted %v of %v", p.got, p.want)
+}

@@ -8,7 +8,7 @@ import (
 )
 
 func TestOneClientThatMovesLosesNoByte(t *testing.T) {
-	endpoints := map[rune]string{'A': "198.50.0.1:6881", 'B': "198.60.0.1:6881", 'p': "198.50.0.1:7777"}
+	endpoints := map[rune]string{'A': "198.50.0.1:6881", 'B': "198.60.0.1:6881", 'p': "198.50.0.1:7777", 'V': "198.60.0.1:7777"}
 	afterALostStopped := []said{
 		{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 1000, 0, 0}, {3600, 1, start, 0, 0, 0}, {5400, 1, periodic, 200, 0, 0},
 		{7200, 1, periodic, 300, 0, 0}, {9000, 1, periodic, 400, 0, 0}, {9900, 1, stop, 800, 0, 0},
@@ -24,6 +24,10 @@ func TestOneClientThatMovesLosesNoByte(t *testing.T) {
 		}, totals{uploaded: 1001}},
 		"it moves after resuming":              {"AAABBBB", nil, afterALostStopped, totals{uploaded: 1800}},
 		"it resumes elsewhere, and comes back": {"AABBAAA", nil, afterALostStopped, totals{uploaded: 1800}},
+		"it moves, is paused and is resumed": {"AAVVVVV", nil, []said{
+			{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 4, 0, 0}, {3600, 1, periodic, 1004, 0, 0}, {3700, 1, stop, 1005, 0, 0},
+			{4200, 1, start, 0, 0, 0}, {5000, 1, periodic, 10, 0, 0}, {6800, 1, stop, 30, 0, 0},
+		}, totals{uploaded: 1035}},
 		"it stops elsewhere with no upload": {"AAAB", nil, []said{
 			{0, 1, start, 0, 0, 4096}, {1500, 1, stop, 50, 0, 4096}, {3000, 1, start, 0, 0, 4096}, {4500, 1, stop, 0, 1095, 3001},
 		}, totals{uploaded: 50, downloaded: 1095}},

@@ -100,3 +100,11 @@ func TestALateCopyListsNoPeerThatHasStopped(t *testing.T) {
 		}
 	}
 }
+
+func TestReplaysOfAnOvertakenAnnounceOpenNoRun(t *testing.T) {
+	history := requestsOf("", said{0, 1, start, 0, 0, 0}, said{1800, 1, stop, 1010, 0, 0}, said{1801, 1, periodic, 1000, 0, 0},
+		said{1900, 1, start, 0, 0, 0}, said{3700, 1, periodic, 1000, 0, 0}, said{5500, 1, periodic, 1000, 0, 0})
+	if got := newHistoryRig(t).play(history, 4).uploaded; got != 1010 {
+		t.Errorf("counted %d of 1010", got)
+	}
+}

@@ -85,6 +85,9 @@ func TestRunsOfStockClients(t *testing.T) {
 			{0, 1, start, 0, 0, 0}, {0, 1, start, 0, 0, 0}, {900, 1, stop, 100, 0, 0}, {905, 2, start, 0, 0, 0},
 			{1230, 2, stop, 110, 0, 0}, {2000, 3, start, 0, 0, 0},
 		}, totals{uploaded: 210}},
+		"the reply to a start is lost": {transmission, []said{
+			{0, 1, start, 0, 0, 0}, {20, 1, start, 3, 0, 0}, {900, 1, stop, 100, 0, 0}, {905, 2, start, 0, 0, 0}, {1230, 2, stop, 110, 0, 0},
+		}, totals{uploaded: 210}},
 		"a URL is added": {transmission, []said{
 			{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 60, 0, 0}, {2500, 1, start, 0, 0, 0}, {3600, 1, periodic, 90, 0, 0},
 			{4300, 1, periodic, 40, 0, 0}, {5400, 1, periodic, 140, 0, 0}, {6000, 1, stop, 90, 0, 0}, {6000, 1, stop, 160, 0, 0},
@@ -142,6 +145,24 @@ func TestAResumeThatOnlyALostClusterHeard(t *testing.T) {
 		}
 		if got := r.play(later, 1); got != c.want {
 			t.Errorf("%s: counted %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestAnOutageDoesNotConfuseTiers(t *testing.T) {
+	running := []said{{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 1000, 0, 0}}
+	for name, c := range map[string]struct{ before, after []said }{
+		"only a lost cluster heard the second": {nil, []said{{9000, 1, periodic, 20, 0, 0}, {9100, 1, periodic, 1100, 0, 0}, {9200, 1, stop, 1200, 0, 0}}},
+		"the first seems silent": {
+			[]said{{1900, 1, start, 0, 0, 0}, {3700, 1, periodic, 20, 0, 0}}, []said{{9000, 1, stop, 150, 0, 0}, {9000, 1, stop, 1200, 0, 0}},
+		},
+	} {
+		r := newHistoryRig(t)
+		got := r.play(requestsOf(transmission, append(running[:2:2], c.before...)...), -1)
+		r.nowMs = epochMs + 1000*c.after[0].atSec - 1
+		r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.Tick.Encode(&torrent.TickRequest{}), false)
+		if got = got.plus(r.play(requestsOf(transmission, c.after...), 1)); got.uploaded != 1200 {
+			t.Errorf("%s: counted %d of 1200", name, got.uploaded)
 		}
 	}
 }
