@@ -45,8 +45,8 @@ func (b *Bridge) moveIn(ctx context.Context) error {
 
 // giveUpMove lets a cluster that was in use before serve again. A new one stays closed, since its peers are not loaded.
 func (b *Bridge) giveUpMove(ctx context.Context) error {
-	var page feedPage
-	if err := b.Get(ctx, "/v1/feed", &page); err != nil || len(page.Members) == 0 {
+	var inUse bool // skipEarlierCredit has listed the members that it had
+	if err := b.DB.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM lanternhold_totals)").Scan(&inUse); err != nil || !inUse {
 		return errors.Join(err, errors.New("the cluster stays moving in until a bridge has loaded the site"))
 	}
 	return b.setMoving(ctx, false)

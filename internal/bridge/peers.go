@@ -56,7 +56,7 @@ func (b *Bridge) exportPeers(ctx context.Context) (more bool, _ error) {
 		if left == 1 && scans != 1 {
 			page.Next = ""
 		}
-		page.More = page.More || left > 0 && !page.Delayed
+		page.More = (page.More || left > 0) && !page.Delayed
 	})
 	return page.More, err
 }

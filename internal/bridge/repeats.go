@@ -158,7 +158,7 @@ func unrepeated(tx *Tx, transfers []Transfer) []Transfer {
 		t := &transfers[i]
 		log = append(log, entryOf(t))
 		undone = append(undone, all[t.Member].take(t)...)
-		if t.AtMs < unloggedBeforeMs { // it is a repeat, and only its bytes were netted
+		if t.AtMs < unloggedBeforeMs && t.Amounts == (Amounts{}) { // it is a repeat, of which only the bytes were netted
 			t.Snatched, t.JudgedHeld = false, 0
 		}
 	}

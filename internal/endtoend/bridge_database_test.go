@@ -192,6 +192,18 @@ func TestAWriteOfTheSiteInTheMiddleOfAPageIsNoDeadlock(t *testing.T) {
 	b.await("SELECT seeders, free FROM torrents", "1 100")
 }
 
+func TestAWriteOfTheSiteToHistoryInTheMiddleOfAPageIsNoDeadlock(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	b.exec("INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, immune) VALUES (1, 1, '', 0, 0, 0, 0)")
+	b.exec("CREATE TRIGGER slow BEFORE INSERT ON history FOR EACH ROW DO SLEEP(2)")
+	b.moveIn()
+	b.announce(peer{member: 1, hash: id20(1)})
+	b.await("SELECT COUNT(*) FROM information_schema.processlist WHERE state = 'User sleep'", "1")
+	b.exec("UPDATE history SET uploaded = 7 WHERE user_id = 1 AND torrent_id = 1")
+	b.await("SELECT seeder, uploaded FROM history", "1 7")
+}
+
 func TestSeedTimeWhileNoBridgeRanIsWritten(t *testing.T) {
 	t.Parallel()
 	b := newSmallSite(t, unit3dSite, 1)

@@ -103,6 +103,31 @@ func TestAMoveThatFailsLeavesAClusterInUseServing(t *testing.T) {
 	}
 }
 
+func TestAMoveThatFailsLeavesANewClusterClosed(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	b.exec("UPDATE users_leech_stats SET Uploaded = 5; DROP TABLE xbt_files_users")
+	if output, err := exec.CommandContext(t.Context(), localtest.Binary(t), b.bridgeArgs()...).CombinedOutput(); err == nil {
+		t.Fatalf("the move succeeded: %s", output)
+	}
+	b.requireAPI("/v1/policy", `"loading":true`)
+}
+
+func TestASnatchBetweenARestoreAndTheBridgesUpgradeIsWritten(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	bridge := b.moveIn()
+	b.await("SELECT peers IS NOT NULL FROM lanternhold_cursors", "1")
+	bridge.kill()
+	b.goBackToFirstTables()
+	b.restoreCluster(b.backUp())
+	b.download(1, 1, 0)
+	b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: "completed"})
+	b.awaitMember(1, func(m api.Member) bool { return m.Snatches == 1 })
+	b.startBridge()
+	b.await("SELECT COUNT(*) FROM xbt_snatched", "1")
+}
+
 func TestARestoreLeavesEachTorrentItsOwnBytes(t *testing.T) {
 	t.Parallel()
 	const history = "SELECT actual_downloaded FROM history ORDER BY torrent_id"

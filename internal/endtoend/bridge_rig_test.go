@@ -231,11 +231,16 @@ func (b *bridged) backUp() (file string) {
 func (b *bridged) restore(file string, bridge *process) {
 	b.t.Helper()
 	bridge.kill()
+	b.restoreCluster(file)
+	b.moveIn()
+}
+
+func (b *bridged) restoreCluster(file string) {
+	b.t.Helper()
 	b.cluster.Stop()
 	dir := filepath.Join(b.t.TempDir(), "restored")
 	run(b.t, "restore", "--dir", dir, file)
 	b.site, _ = up(b.t, dir)
-	b.moveIn()
 }
 
 // awaitPass returns once a pass that began after this call has sent its members, torrents and tokens.

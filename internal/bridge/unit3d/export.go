@@ -24,11 +24,12 @@ var now = timestamp("UNIX_TIMESTAMP()")
 const known = " STRAIGHT_JOIN users u FORCE INDEX (PRIMARY) ON u.id = x.member_id " +
 	"STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = x.torrent LEFT JOIN `groups` g FORCE INDEX (PRIMARY) ON g.id = u.group_id"
 
-// lockParents takes at once the locks that the counts will need. With the shared ones that the joins and
+// lockRows takes at once the locks that the counts and the history will need. With the shared ones that the joins and
 // foreign keys take, a write of the site that came in between would end in a deadlock. Members come first, as in a page of credit.
-func lockParents(tx *bridge.Tx, staged string) {
+func lockRows(tx *bridge.Tx, staged string) {
 	tx.Exec("SELECT COUNT(*) FROM " + staged + " x STRAIGHT_JOIN users u FORCE INDEX (PRIMARY) ON u.id = x.member_id LOCK IN SHARE MODE")
 	tx.Exec("SELECT COUNT(*) FROM " + staged + " x STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = x.torrent FOR UPDATE")
+	tx.Exec("SELECT COUNT(*) FROM " + staged + " x" + historyOf + " FOR UPDATE")
 }
 
 // WritePeers implements bridge.Site.
@@ -41,7 +42,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 				p.Active, p.MemberActive, p.MemberSeeding, p.Announces, p.LastAtMs / 1000,
 			}
 		})
-	lockParents(tx, "lanternhold_peers")
+	lockRows(tx, "lanternhold_peers")
 	const announced = " WHERE x.announces > 0 ORDER BY x.n"
 	at := timestamp("x.at")
 	tx.Exec("INSERT INTO peers (user_id, torrent_id, peer_id, ip, port, agent, uploaded, downloaded, `left`, seeder, active, visible, created_at, updated_at)" + `
@@ -80,7 +81,7 @@ func (*Site) WriteCounts(tx *bridge.Tx, swarms []bridge.SwarmChange) {
 // that is released later would put off a hit-and-run warning.
 func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 	bridge.StageTransfers(tx, transfers)
-	lockParents(tx, "lanternhold_transfers")
+	lockRows(tx, "lanternhold_transfers")
 	tx.Exec(`INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at,
 			uploaded, actual_uploaded, downloaded, actual_downloaded, completed_at)
 		SELECT x.member_id, x.torrent, '', 0, 0, 0, 0, COALESCE(g.is_immune, 0), ` + timestamp("x.at") + ", " + timestamp("x.at") + `,
