@@ -12,3 +12,7 @@ is the first only if it begins exactly at the join or at the end of the last ses
 **Cost.** Another witness program that numbers on gets `insufficient_evidence` for its later sessions until it numbers from 1.
 
 **Tests.** `TestAShortFirstReportOfAWitnessWithASlowClockIsMissed` in `internal/core/torrent`.
+
+A later tester found that a clock which is behind by less than the grace also moved a known gap to before the claim that began during it, and the checker got `guilty`. From level 3 each gap ends later by the time
+between the end of the session's last report and its arrival, which bounds how far the clock is behind. A session that has a gap and reports late thus marks more verdicts.
+`TestALostReportTouchesTheClaimThatBeganDuringItThoughTheClockIsALittleSlow` shows it. `TestKnownBugAWitnessThatNumbersOnOwesNothingOnceAllHasCome` shows the cost to a witness that numbers on.

@@ -46,3 +46,16 @@ func TestKnownBugAMissingReportOfNoLengthIsWaitedFor(t *testing.T) {
 	w.wait(600)
 	knownbug.Expect(t, w.lacksReports(atMs), "reports 1 and 3 meet, so number 2 is not missed")
 }
+
+func TestKnownBugAWitnessThatNumbersOnOwesNothingOnceAllHasCome(t *testing.T) {
+	w := newWitnessed(t)
+	for seq := uint64(1); seq <= 2; seq++ {
+		w.wait(5)
+		w.must(w.join(1, 0))
+		w.wait(5)
+		w.report(seq, w.nowMs-5100, w.nowMs, true)
+	}
+	atMs := w.claim()
+	w.wait(600)
+	knownbug.Expect(t, !w.lacksReports(atMs), "its second session looks like one whose first report was lost")
+}

@@ -82,3 +82,26 @@ func TestAJoinForANewAssignmentIsNoRepeatUnderTheSamePeerID(t *testing.T) {
 		t.Error("the second stay is not waited for")
 	}
 }
+
+func TestALostReportTouchesTheClaimThatBeganDuringItThoughTheClockIsALittleSlow(t *testing.T) {
+	const behindMs = 3000
+	for _, lost := range []uint64{0, 1, 2} {
+		w := newWitnessed(t)
+		w.wait(shortIntervalMs/1000 - 2*int(max(1, lost))) // so that the claim begins in a window after the gap's stamps
+		w.must(w.join(1, 0))
+		for seq := uint64(1); seq <= 3; seq++ {
+			w.wait(1)
+			if seq == max(1, lost) {
+				w.claim()
+			}
+			if w.wait(1); seq != lost {
+				w.report(seq, w.nowMs-2000-behindMs, w.nowMs-behindMs, seq == 3)
+			}
+		}
+		w.wait(shortIntervalMs / 1000)
+		atMs := w.claim()
+		if w.wait(600); w.lacksReports(atMs) != (lost != 0) {
+			t.Errorf("report %d is lost; the claim lacks one: %t", lost, lost == 0)
+		}
+	}
+}

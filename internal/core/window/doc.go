@@ -37,7 +37,8 @@
 //   - The earliest report of a session has a seq above 1: An earlier report is missing, unless this
 //     one continues the numbering of the witness's last session and begins exactly at that session's
 //     end or at the join (see isFirst).
-//   - The witness's clock is seen to be ahead: Each of its gaps begins that much earlier.
+//   - The witness's clock is seen to be ahead: Each of its gaps begins that much earlier. Each also ends
+//     later by the time that the session's last report took to arrive, since the clock may be behind.
 //   - A gap overlaps the window, or the span of a claim in it, however old: The window waits until its
 //     deadline. The verdicts that the gap touches are insufficient_evidence, and never guilty.
 //   - A report arrives after its window was sealed: It goes to a later window. One older than the

@@ -14,28 +14,30 @@ import (
 //
 // A witness whose clock is behind puts its gaps too early. So an incomplete session
 // that seems to have ended over graceMs before it was last heard also lacks the time between.
-// One whose clock is ahead puts them too late, so each begins that much earlier.
-func (s *session) gaps(graceMs int64) iter.Seq[model.Period] {
+//
+// From feature level 3 each gap is widened by all that the clock can be off. No report arrives
+// before it ends, so the time from the end of the last to its arrival bounds how far it is behind.
+func (s *session) gaps(policy *model.Policy) iter.Seq[model.Period] {
 	return func(yield func(model.Period) bool) {
 		fromMs, endMs := s.startMs, s.expectedToMs()
-		if s.final && !s.complete() && endMs < s.heardAtMs-graceMs {
+		if s.final && !s.complete() && endMs < s.heardAtMs-policy.GraceMs() {
 			endMs = s.heardAtMs
 		}
+		var aheadMs, behindMs int64
+		if lagMs := s.heardAtMs - s.coveredToMs(); policy.Has(model.Level3) && len(s.spans) > 0 {
+			aheadMs, behindMs = max(s.aheadMs, -lagMs), max(0, lagMs)
+		}
 		for _, span := range s.spans {
-			if gap := (model.Period{FromMs: fromMs, ToMs: min(span.FromMs, endMs)}); gap.FromMs < gap.ToMs && !yield(s.widen(gap)) {
+			toMs := min(span.FromMs, endMs)
+			if fromMs < toMs && !yield(model.Period{FromMs: fromMs - aheadMs, ToMs: toMs + behindMs}) {
 				return
 			}
 			fromMs = max(fromMs, span.ToMs)
 		}
-		if gap := s.widen(model.Period{FromMs: fromMs, ToMs: endMs}); fromMs < endMs || !s.final && gap.FromMs < endMs {
-			yield(gap)
+		if fromMs < endMs || !s.final && fromMs-aheadMs < endMs {
+			yield(model.Period{FromMs: fromMs - aheadMs, ToMs: endMs})
 		}
 	}
-}
-
-func (s *session) widen(gap model.Period) model.Period {
-	gap.FromMs -= s.aheadMs
-	return gap
 }
 
 // expectedToMs returns the time up to which reports are expected.
@@ -55,7 +57,7 @@ func (b *Buffer) missing(window model.Period, policy *model.Policy) iter.Seq2[*s
 	return func(yield func(*session, model.Period) bool) {
 		sinceMs, claimsRead := window.FromMs, false
 		for _, s := range b.sessions {
-			for gap := range s.gaps(policy.GraceMs()) {
+			for gap := range s.gaps(policy) {
 				if gap.ToMs <= sinceMs && !claimsRead {
 					sinceMs, claimsRead = b.claimedSinceMs(window), true
 				}
