@@ -1,6 +1,7 @@
 package faultsim
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -13,6 +14,9 @@ import (
 // stampLeadMsMax is how far ahead of true time a stamp may be, whatever one clock says.
 const stampLeadMsMax = 2000
 
+// overdueWindowsMax is how many of a torrent's windows a host must leave without reports before it may be refused.
+const overdueWindowsMax = 16
+
 // finalityCheck is promise 2. It knows which reports the witnesses owe and when
 // each entered the log, and holds every sealed window against that. It also
 // checks logged time, since one stamp from the future would pass every deadline.
@@ -24,6 +28,20 @@ type finalityCheck struct {
 	incomplete map[window.ID]bool
 	// incompleteClaims holds the claims whose span lacks a report from before their window.
 	incompleteClaims map[claimant]bool
+	// overdue holds, by their starts, when the windows were sealed that lacked a host's reports.
+	overdue  map[debtor]map[int64]int64
+	refusals []witnessRefusal
+}
+
+type witnessRefusal struct {
+	debtor
+	atMs int64
+	err  error
+}
+
+type debtor struct {
+	host    model.HostID
+	torrent model.InfoHash
 }
 
 type claimant struct {
@@ -43,7 +61,10 @@ type owed struct {
 }
 
 func newFinalityCheck(w *world) finalityCheck {
-	return finalityCheck{world: w, byCommand: map[uint64]*owed{}, incomplete: map[window.ID]bool{}, incompleteClaims: map[claimant]bool{}}
+	return finalityCheck{
+		world: w, byCommand: map[uint64]*owed{}, incomplete: map[window.ID]bool{}, incompleteClaims: map[claimant]bool{},
+		overdue: map[debtor]map[int64]int64{},
+	}
 }
 
 func (c *finalityCheck) newSession(torrent model.InfoHash) *session {
@@ -129,6 +150,7 @@ func (c *finalityCheck) lacksReport(in *evidence.Inputs, span model.Period) bool
 
 func (c *finalityCheck) checkWindow(in *evidence.Inputs) {
 	w, id := c.world, window.ID{InfoHash: in.InfoHash, StartMs: in.Window.FromMs}
+	c.noteOverdue(in)
 	lacking := c.lacksReport(in, in.Window)
 	if lacking {
 		w.counts["windows_without_reports"]++
@@ -146,6 +168,43 @@ func (c *finalityCheck) checkWindow(in *evidence.Inputs) {
 	}
 	if in.SealedAtMs < earliestMs {
 		w.fail(finality, "window %v was sealed %d ms early (a report is owed: %t)", id, earliestMs-in.SealedAtMs, lacking)
+	}
+}
+
+func (c *finalityCheck) noteOverdue(in *evidence.Inputs) {
+	for _, missing := range in.Missing {
+		if missing.OverlapMs(in.Window) == 0 {
+			continue
+		}
+		who := debtor{missing.Host, in.InfoHash}
+		if c.overdue[who] == nil {
+			c.overdue[who] = map[int64]int64{}
+		}
+		c.overdue[who][in.Window.FromMs] = in.SealedAtMs
+	}
+}
+
+// noteRefusal reports whether err refuses an event's host, which checkRefusals then holds to account.
+func (c *finalityCheck) noteRefusal(event *model.WitnessEvent, err error) bool {
+	if refusal, refused := errors.AsType[*fsm.Refusal](err); !refused || refusal.Kind != fsm.Conflict {
+		return false
+	}
+	c.refusals = append(c.refusals, witnessRefusal{debtor{event.Host, event.InfoHash}, c.world.unixMs(), err})
+	return true
+}
+
+// checkRefusals requires, once every window is checked, that each refused host had earned that.
+func (c *finalityCheck) checkRefusals() {
+	for _, refusal := range c.refusals {
+		windows := 0
+		for _, sealedAtMs := range c.overdue[refusal.debtor] {
+			if sealedAtMs <= refusal.atMs+stampLeadMsMax {
+				windows++
+			}
+		}
+		if windows < overdueWindowsMax {
+			c.world.fail(progress, "host %d owed only %d windows at time %d: %v", refusal.host, windows, refusal.atMs, refusal.err)
+		}
 	}
 }
 

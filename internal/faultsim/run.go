@@ -146,6 +146,7 @@ func (t *task) conclude() {
 			}
 		}
 	}
+	t.checks.finality.checkRefusals()
 	t.compareReplicas()
 }
 

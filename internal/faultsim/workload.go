@@ -115,7 +115,8 @@ func (t *task) insist(call func() error) {
 	}
 }
 
-// sessionAsWitness is one session, some of whose reports come late or never.
+// sessionAsWitness is one session, some of whose reports come late or never. A host
+// that has owed too many is refused, and then drops the event as a real one does.
 func (t *task) sessionAsWitness() {
 	id, addr := t.newEndpoint()
 	event := model.WitnessEvent{
@@ -123,19 +124,25 @@ func (t *task) sessionAsWitness() {
 		Join: &model.WitnessJoin{PeerID: id, Addr: addr},
 	}
 	session := t.checks.finality.newSession(event.InfoHash)
+	refused := false
 	prepare := func() func(*task) {
 		events := torrent.WitnessEvents{event}
 		session.expect(torrent.Witness.Encode(&events), event.Report)
 		return func(t *task) {
 			t.insist(func() error {
 				_, err := torrent.Witness.Call(t.anywhere(), t.layout.TorrentGroup(events[0].InfoHash), &events)
+				if t.checks.finality.noteRefusal(&events[0], err) {
+					t.note("witnesses_refused")
+					refused = true
+					return nil
+				}
 				return err
 			})
 		}
 	}
 	prepare()(t)
 	event.Join = nil
-	for seq, count, fromMs := 1, 2+t.random.IntN(8), t.unixMs(); seq <= count; seq++ {
+	for seq, count, fromMs := 1, 2+t.random.IntN(8), t.unixMs(); seq <= count && !refused; seq++ {
 		t.sleep(time.Second)
 		event.Report = &model.WitnessReport{Seq: uint64(seq), Period: model.Period{FromMs: fromMs, ToMs: t.unixMs()}, Final: seq == count}
 		fromMs = event.Report.ToMs
