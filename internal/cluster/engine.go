@@ -85,6 +85,7 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 	e.diskFull.Store(store.InMemory)
 	e.tasks.Go(e.loop)
 	e.tasks.Go(e.awaitUpgrade)
+	e.tasks.Go(e.settleEpoch)
 	e.tasks.Go(e.tendDisk)
 	e.tasks.Go(e.watchCPU)
 	if store.InMemory {

@@ -247,6 +247,31 @@ func TestEachRestoreHasItsOwnEpochOnEveryNode(t *testing.T) {
 	}
 }
 
+func TestAFounderThatStartsLateKeepsTheEpoch(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for i := range 3 {
+		must(t, Restore(r.configs[i], emptyBackup{}))
+	}
+	for i := 1; i < 3; i++ {
+		r.start(i)
+		must(t, r.node(i).Vouch())
+	}
+	for i := 1; i < 3; i++ {
+		r.await("a settled epoch", func() bool { return r.node(i).engine.Load().mesh.Origin().Settled() })
+	}
+	epoch := r.node(1).Epoch()
+	r.kill(1)
+	r.start(1)
+	r.start(0)
+	r.awaitWhole()
+	for i := range 3 {
+		if got := r.node(i).Epoch(); got != epoch {
+			t.Errorf("node %d has epoch %x, and the cluster had %x", i+1, got, epoch)
+		}
+	}
+}
+
 func TestANodeThatIsLeftFromAnEarlierRestoreIsRefused(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

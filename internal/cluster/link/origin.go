@@ -14,10 +14,20 @@ type Origin struct {
 	Founding uint64
 	// Draws holds, by node, a number that each founder of a restored cluster drew at random. So a store that
 	// is left from one restore of a backup conflicts with every founder of the next. It is never changed in place.
+	// The number that the cluster has agreed on is kept with them, under agreedDraw.
 	Draws map[uint64]uint32
 }
 
-// Restore names the restore by its first founder's draw, and is zero in a cluster that was founded.
+// agreedDraw is no node's id, and sorts before them all.
+const agreedDraw = 0
+
+// Settled reports whether Restore is final.
+func (o Origin) Settled() bool {
+	return o.Draws[agreedDraw] != 0 || o.Founding != 0 && len(o.Draws) == 0
+}
+
+// Restore names the restore by the agreed draw, and until there is one by that of the first
+// founder that is known. It is zero in a cluster that was founded.
 func (o Origin) Restore() uint64 {
 	if len(o.Draws) == 0 {
 		return 0
@@ -27,6 +37,11 @@ func (o Origin) Restore() uint64 {
 
 // Origin returns this node's, as far as it is known.
 func (m *Mesh) Origin() Origin { return *m.origin.Load() }
+
+// Settle records the draw that the cluster has agreed on. Every peer that links later learns it.
+func (m *Mesh) Settle(draw uint32) error {
+	return m.matchOrigin(agreedDraw, Origin{Draws: map[uint64]uint32{agreedDraw: draw}})
+}
 
 // matchOrigin refuses a peer of another origin, and otherwise learns what that knows.
 func (m *Mesh) matchOrigin(node uint64, theirs Origin) error {

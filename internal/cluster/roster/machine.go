@@ -21,7 +21,7 @@ var (
 	// SetDead records Dead for node ID. The roster's leader sends it.
 	SetDead = fsm.Command(4, change((*Plan).setDead))
 
-	operations = fsm.NewTable[*StateMachine](Add, Drain, Remove, SetDead, PinStore, AddOnce, DrainOnce, RemoveOnce, ReadEndings)
+	operations = fsm.NewTable[*StateMachine](Add, Drain, Remove, SetDead, PinStore, NameRestore, AddOnce, DrainOnce, RemoveOnce, ReadEndings)
 )
 
 // StateMachine is the roster's state machine.

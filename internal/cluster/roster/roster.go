@@ -50,16 +50,25 @@ type Plan struct {
 	Placement map[fsm.Group][]NodeID
 	// Stores is empty below feature level 2.
 	Stores map[NodeID]Stores
+	// Restore names the restore that began this cluster. It is zero in one that was founded, and until NameRestore.
+	Restore uint32
 }
 
 // Code implements codec.Value.
 func (p *Plan) Code(c *codec.Coder) {
-	version := codec.VersionUpTo(c, "roster", uint8(1+min(len(p.Stores), 1)), 2)
+	needed := uint8(1 + min(len(p.Stores), 1))
+	if p.Restore != 0 {
+		needed = 3
+	}
+	version := codec.VersionUpTo(c, "roster", needed, 3)
 	codec.Slice(c, &p.Nodes)
 	codeIDs(c, &p.Removed)
 	codec.Map(c, &p.Placement, codec.Uint[fsm.Group], codeIDs)
 	if version >= 2 {
 		codec.Map(c, &p.Stores, codec.Uint[NodeID], func(c *codec.Coder, s *Stores) { s.Code(c) })
+	}
+	if version >= 3 {
+		codec.Uint(c, &p.Restore)
 	}
 }
 
@@ -114,7 +123,7 @@ func (p *Plan) find(id NodeID) (int, bool) {
 
 func (p *Plan) clone() *Plan {
 	next := &Plan{
-		Nodes: slices.Clone(p.Nodes), Removed: slices.Clone(p.Removed), Stores: maps.Clone(p.Stores),
+		Nodes: slices.Clone(p.Nodes), Removed: slices.Clone(p.Removed), Stores: maps.Clone(p.Stores), Restore: p.Restore,
 		Placement: make(map[fsm.Group][]NodeID, len(p.Placement)),
 	}
 	for group, voters := range p.Placement {
