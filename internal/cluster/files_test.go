@@ -64,49 +64,63 @@ func TestEachKindOfFileIsMendedWhenCutShortOrRemoved(t *testing.T) {
 	}
 }
 
-// Node 1 finds damage in old history when node 3 has lost its disk and node 2 is behind.
-func TestTwoPartialHistoriesAreJoined(t *testing.T) {
-	t.Parallel()
-	const old, late, count = 2000, 3000, 90
-	r, group := newRig(t), fsm.Directory
-	r.found()
-	write := func(first uint64) { // a few blocks of history, and more than the log keeps
-		var writers sync.WaitGroup
-		for writer := first; writer < first+30; writer++ {
-			writers.Go(func() {
-				for next := (numbered{writer, 1}); next.number <= count && t.Context().Err() == nil; {
-					if _, err := add.Call(r.node(0), group, &next); err == nil {
-						next.number++
-					}
+const historyCommands = 90
+
+// writeHistory has 30 writers add a few blocks to the directory's history, and more than the log keeps.
+func (r *rig) writeHistory(first uint64) {
+	var writers sync.WaitGroup
+	for writer := first; writer < first+30; writer++ {
+		writers.Go(func() {
+			for next := (numbered{writer, 1}); next.number <= historyCommands && r.t.Context().Err() == nil; {
+				if _, err := add.Call(r.node(0), fsm.Directory, &next); err == nil {
+					next.number++
 				}
-			})
-		}
-		writers.Wait()
-		must(t, r.node(0).Barrier(group))
+			}
+		})
 	}
-	write(old)
-	r.tables(0)
-	must(t, r.node(0).engine.Load().store.Archive.Compact())
-	r.await("one table", func() bool { return len(r.tables(0)) == 1 })
-	spoilt := r.tables(0)[0]
-	write(old + 100) // Node 2 learns of a commit only with later entries.
-	r.await("node 2 to have the old history", func() bool { return r.node(1).Barrier(group) == nil })
-	r.kill(1)
-	write(late)
+	writers.Wait()
+	must(r.t, r.node(0).Barrier(fsm.Directory))
+}
+
+// onlyTable compacts a node's history into one table, and returns its path.
+func (r *rig) onlyTable(i int) string {
+	r.tables(i)
+	must(r.t, r.node(i).engine.Load().store.Archive.Compact())
+	r.await("one table", func() bool { return len(r.tables(i)) == 1 })
+	return r.tables(i)[0]
+}
+
+// spoilBesideALostDisk damages a table of node 1, empties node 3's disk, and starts them and node 2, which is down.
+func (r *rig) spoilBesideALostDisk(path string) {
 	r.kill(0)
 	r.kill(2)
-	table, err := os.ReadFile(spoilt)
-	must(t, err)
+	table, err := os.ReadFile(path)
+	must(r.t, err)
 	table[len(table)/2] ^= 1
-	must(t, os.WriteFile(spoilt, table, 0o600))
+	must(r.t, os.WriteFile(path, table, 0o600))
 	r.start(0)
 	r.node(0).engine.Load().scrubSoon()
 	r.await("the archive set aside", r.node(0).dir.HasSetAside)
 	r.start(1)
 	r.wipeAndStart(2)
+}
+
+// Node 1 finds damage in old history when node 3 has lost its disk and node 2 is behind.
+func TestTwoPartialHistoriesAreJoined(t *testing.T) {
+	t.Parallel()
+	const old, late = 2000, 3000
+	r, group := newRig(t), fsm.Directory
+	r.found()
+	r.writeHistory(old)
+	spoilt := r.onlyTable(0)
+	r.writeHistory(old + 100) // Node 2 learns of a commit only with later entries.
+	r.await("node 2 to have the old history", func() bool { return r.node(1).Barrier(group) == nil })
+	r.kill(1)
+	r.writeHistory(late)
+	r.spoilBesideALostDisk(spoilt)
 	r.awaitWhole()
 	for _, writer := range []uint64{old, late} {
-		if got, err := audit.Call(r.node(2), group, &numbered{writer: writer}); err != nil || got.number != count {
+		if got, err := audit.Call(r.node(2), group, &numbered{writer: writer}); err != nil || got.number != historyCommands {
 			t.Errorf("writer %d has %d commands: %v", writer, got.number, err)
 		}
 	}

@@ -41,3 +41,38 @@ func TestKnownBugTwoOldDisksGoOnWithoutTheirLastWrites(t *testing.T) {
 	}
 	knownbug.Expect(t, err == nil, "%v", err)
 }
+
+// The leader's machine reboots while another node runs on a full disk. No disk has lost anything.
+func TestKnownBugARebootBesideAFullDiskStopsService(t *testing.T) {
+	t.Parallel()
+	play(t, 3, 1, func(s *task) {
+		rebooted, full := s.nodes[0], s.nodes[2]
+		full.diskFull = true
+		full.process.enqueue(full.process.host.DiskFull)
+		s.sleep(5 * time.Second)
+		s.expect(s.offer(time.Second, s.nodes[:2]...).refused == 0, "a full disk alone stops service")
+		rebooted.cutPower()
+		rebooted.start()
+		s.sleep(20 * time.Second)
+		stream := s.offer(time.Second, s.nodes[:2]...)
+		knownbug.Expect(t, stream.refused == 0, "20 s after the reboot %d of %d announces are refused", stream.refused, len(stream.latencies))
+	})
+}
+
+// The manual says that a cluster which is fully replicated can lose another node.
+func TestKnownBugOneOrTwoNodesAreCalledFullyReplicated(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{1, 2} {
+		w := newWorld(rand.New(rand.NewPCG(0, 1)), shape{
+			nodes: nodes, layout: fsm.Layout{TorrentShards: 1, MemberShards: 1}, snapshotAfterBytes: 32 << 10, deadAfter: 30 * time.Second,
+		}, Options{})
+		if err := w.direct(func(s *task) {
+			s.sleep(10 * time.Second)
+			status := s.nodes[0].process.host.Status()
+			s.expect(status.Ready, "the cluster has not started")
+			knownbug.Expect(t, !status.FullyReplicated, "a cluster of %d is fully replicated", nodes)
+		}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

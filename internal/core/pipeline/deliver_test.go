@@ -34,9 +34,11 @@ func (p *pair) Propose(group fsm.Group, command []byte) ([]byte, error) {
 	return bytes.Clone(p.shards[group.Kind()].Apply(fsm.Stamp{AtMs: p.nowMs}, command, true)), nil
 }
 
-// The member shard is down twice, for 30 windows each time. Every round has a new
-// courier and a restored torrent shard, as after a change of leader.
-func TestFindingsForAShardThatIsDownLeaveMemoryAndAllArrive(t *testing.T) {
+func TestFindingsForAShardThatIsDownLeaveMemoryAndAllArrive(t *testing.T) { spillAndDeliver(t) }
+
+// spillAndDeliver has the member shard down twice, for 30 windows each time. Every round
+// has a new courier and a restored torrent shard, as after a change of leader.
+func spillAndDeliver(t *testing.T) *pair {
 	const members, periodMs, rounds, trading = outbox.SpillFindingsMin / 3, 60_000, 74, 70
 	source, destination := layout.TorrentGroup(model.InfoHash{}), layout.MemberGroups()[0]
 	p := &pair{shards: map[fsm.Kind]fsm.StateMachine{}, nowMs: model.DayMs}
@@ -67,4 +69,5 @@ func TestFindingsForAShardThatIsDownLeaveMemoryAndAllArrive(t *testing.T) {
 			t.Fatalf("member %d claimed %d, and has %d verdicts on %d, %v", member, a.Claimed, a.Last.Verdicts(), a.Judged, err)
 		}
 	}
+	return p
 }
