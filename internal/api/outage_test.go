@@ -35,7 +35,11 @@ func TestTheFeedGoesOnWithoutOneShardAndSkipsNothing(t *testing.T) {
 	s.ClaimUnbacked(t, other, 1)
 	s.wait(1)
 	s.Down.Store(&shard)
+	asked := time.Now()
 	during := call(s, api.Feed, api.FeedRequest{})
+	if waited := time.Since(asked); waited < 500*time.Millisecond {
+		t.Errorf("a reader that asks again at once would spin: the page came in %v", waited)
+	}
 	if !during.Delayed || !during.More || len(during.Members) != 1 || during.Members[0].Member != 1 {
 		t.Errorf("during the outage: %+v", during)
 	}

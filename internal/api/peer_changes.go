@@ -87,7 +87,7 @@ var PeerChanges = operation("peer_changes", "GET /v1/peer-changes", ScopePeers,
 		if err != nil {
 			return PeerChangePage{}, err
 		}
-		page := PeerChangePage{Delay: delay, More: delay.Delayed, LiveSinceMs: math.MaxInt64, Gap: restored}
+		page := PeerChangePage{Delay: delay, LiveSinceMs: math.MaxInt64, Gap: restored}
 		readThroughMs := c.NowMs()
 		for i := range parts {
 			readThroughMs = min(readThroughMs, cursor.shards[i].AtMs())
@@ -99,7 +99,7 @@ var PeerChanges = operation("peer_changes", "GET /v1/peer-changes", ScopePeers,
 			cursor.shards[i] = parts[i].Next
 		}
 		c.NoteConsumer(StreamPeers, readThroughMs)
-		page.Next = encodeCursor(&cursor)
+		page.Next, page.More = encodeCursor(&cursor), delay.more(page.More)
 		return page, nil
 	}, in(streamRoom))
 

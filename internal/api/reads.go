@@ -116,6 +116,18 @@ func fromServing[Answer any](groups []fsm.Group, ask func(fsm.Group) (Answer, er
 	return answers, Delay{down > 0}, err
 }
 
+// delayedPause paces the readers of a stream, who ask again at once while there is more.
+const delayedPause = 500 * time.Millisecond
+
+// more reports whether a stream has more, given whether the serving shards have. If
+// only a delayed one may, it first waits.
+func (d Delay) more(serving bool) bool {
+	if d.Delayed && !serving {
+		time.Sleep(delayedPause)
+	}
+	return serving || d.Delayed
+}
+
 // callServing is callEach over the groups that answer.
 func callServing[M, Req, Resp any](s *Service, groups []fsm.Group, op *fsm.Op[M, Req, Resp], request *Req) (answers []Resp, _ Delay, _ error) {
 	all, delay, err := fromServing(groups, func(group fsm.Group) (Resp, error) { return op.Call(s.Cluster, group, request) })
