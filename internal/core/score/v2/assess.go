@@ -41,6 +41,9 @@ type assessment struct {
 	unrecorded bool
 	// unweighed is all downloads, whatever they back.
 	unweighed float64
+	// aside is each account's part of the gap that the others need not explain, or nil: see setAside.
+	aside    []float64
+	asideSum float64
 }
 
 // entry is what is known of one account apart from the totals.
@@ -76,7 +79,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 	s.gather(a)
 	s.assessStorm(a)
 	if a.storm == nil {
-		a.Results = posterior.Solve(a.Claims, a.Gap)
+		s.weighClaims(a)
 	}
 	s.pay(a)
 	s.updateBeliefs(a)
@@ -102,7 +105,7 @@ func (s *scorer) gather(a *assessment) {
 	a.baseline = uplink.Baseline(uploads, min(a.Gap.Received+a.Gap.Excuse, reached)+witnessed)
 	witnesses := witness.Fit(sums, s.in.PieceLength, reached/(a.Gap.Received+1))
 	crowd := float64(n)
-	if a.Gap.Bytes <= a.Gap.Tolerance()/5 {
+	if a.Gap.Bytes-a.asideSum <= a.Gap.Tolerance()/5 {
 		crowd = 0 // with no gap at all, the crowd's fastest are as fast as they say
 	}
 	a.entries, a.Claims, a.Payees = make([]entry, n), make([]posterior.Claim, n), make([]payment.Payee, n)

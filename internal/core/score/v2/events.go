@@ -43,6 +43,8 @@ type upload struct {
 	activeMs int64
 	// possible leaves out what it claims to have sent too fast or, below level 3, while it had no piece.
 	possible int64
+	// pieceless is what it claims to have sent while it had no piece.
+	pieceless int64
 	// receivable is how much of that the others can have received.
 	receivable int64
 	// own is what the member itself downloaded during Period.
@@ -219,12 +221,14 @@ func (s *scorer) sumUploads() []upload {
 		u.activeMs = model.Add(u.activeMs, max(0, claim.LengthMs()))
 		u.ended = u.ended || claim.Stopped || claim.LeftBefore > 0 && claim.LeftAfter == 0
 		u.unrecorded = u.unrecorded || s.spansOutage(claim)
-		// Clients get left wrong, and a faker can announce any, so level 3 does not ask.
-		pieceless := !s.level3 && claim.LeftBefore == s.size && claim.LeftAfter == s.size && claim.Downloaded == 0
+		pieceless := claim.LeftBefore == s.size && claim.LeftAfter == s.size && claim.Downloaded == 0
 		if (uplink.Upload{Bytes: float64(claim.Uploaded), Ms: float64(claim.LengthMs() + graceMs)}).Impossible() {
 			u.impossible = true
-		} else if !pieceless {
+		} else if !pieceless || s.level3 { // clients get left wrong, so level 3 only puts such a claim last
 			u.possible = model.Add(u.possible, claim.Uploaded)
+		}
+		if pieceless {
+			u.pieceless = model.Add(u.pieceless, claim.Uploaded)
 		}
 		f.Claimed, f.Weighted = model.Add(f.Claimed, claim.Uploaded), model.Add(f.Weighted, claim.UpPercent.Of(claim.Uploaded))
 		f.ReportsMissing = f.ReportsMissing || s.in.LacksReports(claim.Period)
@@ -266,6 +270,7 @@ func (s *scorer) addUpload(b *windowEvents, a *account, u *upload, f *evidence.F
 	if s.level3 {
 		prior, _ := s.prior(a.Member)
 		a.firstMs, a.unrecorded = cmp.Or(a.firstMs, s.in.Window.FromMs), a.unrecorded || u.unrecorded
+		a.pieceless = model.Add(a.pieceless, u.pieceless)
 		a.hold(heldClaim{s.in.Window.FromMs, f.Claimed, f.Weighted, prior.ForgivenMs})
 	}
 	a.claimed, a.weighted, a.activeMs = model.Add(a.claimed, f.Claimed), model.Add(a.weighted, f.Weighted), model.Add(a.activeMs, u.activeMs)

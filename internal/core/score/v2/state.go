@@ -228,6 +228,8 @@ type account struct {
 	exchanged int64
 	// unrecorded is set if a claim spans a time whose downloads the shard may never have been told.
 	unrecorded bool
+	// pieceless is what it claims to have sent while it announced that it had no piece.
+	pieceless int64
 }
 
 func (a *account) Code(c *codec.Coder) {
@@ -252,6 +254,7 @@ func (a *account) Code(c *codec.Coder) {
 		codec.Slice(c, &a.held)
 		codec.Int(c, &a.exchanged)
 		codec.Bool(c, &a.unrecorded)
+		codec.Int(c, &a.pieceless)
 	}
 }
 
@@ -289,7 +292,7 @@ func (a *account) absorb(next *account) {
 		*amount = model.Add(*amount, *next.amounts()[i])
 	}
 	a.witnessed.Take(&next.witnessed, next.claimed)
-	a.sent = a.sent.Plus(next.sent)
+	a.sent, a.pieceless = a.sent.Plus(next.sent), model.Add(a.pieceless, next.pieceless)
 	a.overbooked, a.linked = a.overbooked || next.overbooked, a.linked || next.linked
 	a.firstSeeder, a.unrecorded = a.firstSeeder || next.firstSeeder, a.unrecorded || next.unrecorded
 }

@@ -150,7 +150,7 @@ func (a *stormAssessment) solved() bool { return a != nil && a.payees != nil }
 // shares divides the period's Budget.
 func (a *assessment) shares() []payment.Share {
 	if a.storm == nil {
-		return payment.Pay(&a.Input)
+		return payment.Pay(a.withoutAside())
 	}
 	shares := make([]payment.Share, len(a.Claims))
 	backed, believed := storm.Pay(a.storm.payees, a.storm.bar, a.Budget)
