@@ -11,3 +11,5 @@
 **Cost.** In `storm-unwatched` with 2,000 members, honest credit fell from 96.5 to 95.1%, and the inflaters' fake bytes paid from 17.1 to 13.5%. With 6,000 members it fell from 96.8 to 93.3%, which misses the target of 95%.
 
 **Test.** `TestAStormWithoutWitnessesPaysEverySeeder` in `internal/offline/evaluate`. Level 2 pays the seeders 30% there.
+
+**Still open.** `TestKnownBugALargeStormWithoutWitnessesShortsItsSeeders` plays a quarter of a day with 3,000 members, in which the seeders get 80%.

@@ -13,3 +13,5 @@ The first version gave them to any period in which the member had been leeching.
 **Cost.** In a period with several uploaders such bytes still stay held. A sole claimant that overstated can be backed by such a download in place of a seeder that reports more than two intervals late.
 
 **Test.** `TestBytesThatAreKnownLateAreStillPaid` in `internal/core/score/v2`, which plays the report's steps as a trace.
+
+**Still open.** `TestKnownBugALateDownloadReleasesNothingOfSeveralUploaders` has the same steps with two uploaders, which get 448 MiB of 1,024.

@@ -11,3 +11,5 @@
 **Cost.** After a long outage, bytes may wait for later ones of the same member to be due as well. An outage of a torrent shard alone does not stop the time.
 
 **Test.** `TestHeldBytesDoNotExpireDuringAnOutage` in `internal/core/ledger`.
+
+**Still open.** A member shard counts only its own outages, so held bytes expire while only their torrent's shard is down. The tester of the changes to credit found that, and `TestKnownBugHeldBytesExpireWhileTheirTorrentShardIsDown` in `internal/core/ledger` shows it.

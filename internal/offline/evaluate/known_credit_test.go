@@ -40,3 +40,22 @@ func TestKnownBugCheatsArePaid(t *testing.T) {
 		})
 	}
 }
+
+// Without witnesses nothing measures their lines, so they bear more than their share of a gap of a tenth.
+func TestKnownBugALargeStormWithoutWitnessesShortsItsSeeders(t *testing.T) {
+	t.Parallel()
+	scenario, err := simulate.Find("storm-revived")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scenario.Members, scenario.DurationMs = 3000, model.DayMs/4
+	run, err := (&Job{Scenario: scenario, Seed: 1, Audits: true}).Do(t.Context(), func(float64) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	seeders := tallyOf([]*Run{run}, Product, func(m *Member) bool { return m.Case == "old-seeder" })
+	if seeders.members == 0 {
+		t.Fatal("the storm has no old seeder")
+	}
+	knownbug.Expect(t, seeders.real.percent() >= 90, "the seeders have %v of their bytes", seeders.real)
+}

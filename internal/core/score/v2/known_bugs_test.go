@@ -3,6 +3,7 @@ package v2_test
 import (
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
@@ -36,4 +37,49 @@ func TestKnownBugUnseenLeechersBreakTheConfidence(t *testing.T) {
 		}
 	}
 	knownbug.Expect(t, past <= swarms/10, "%d of %d honest claims pass a confidence of 0.9", past, swarms)
+}
+
+// A download that comes after the period is tied to it only if the period has one uploader.
+func TestKnownBugALateDownloadReleasesNothingOfSeveralUploaders(t *testing.T) {
+	const other = 4
+	s := newSite(t)
+	sw := s.swarm(gB, false)
+	sw.upload(seeder, 0, gB/2)
+	sw.upload(other, 0, gB/2)
+	c := sw.start(leecher, minute, gB)
+	for i := range int64(30) {
+		c.announce((20+30*i)*minute, model.EventNone, 0, 400*mB, gB-400*mB)
+	}
+	c.announce(15*hour+20*minute, model.EventCompleted, 0, gB, 0)
+	s.play()
+	credited := s.results[seeder].Credited + s.results[other].Credited
+	knownbug.Expect(t, credited == gB, "%d MiB of a reported download of 1,024 are credited", credited/mB)
+}
+
+// Each swarm has one leecher that reports its copy, and one that never announces.
+func TestKnownBugUnseenLeechersMakeAnHonestSeederSuspect(t *testing.T) {
+	const swarms = 20
+	s := newSite(t)
+	for i := range int64(swarms) {
+		sw := s.swarm(gB, false)
+		sw.upload(seeder, i*hour, 2*gB)
+		sw.download(model.MemberID(100+i), i*hour, gB)
+	}
+	s.play()
+	r := s.results[seeder]
+	knownbug.Expect(t, r.Standing == judge.Good && r.Credited >= swarms*gB, "the seeder is %s, with %d MiB for %d reported GiB", r.Standing, r.Credited/mB, swarms)
+}
+
+// The machine vouches for its accomplice, which sends nothing, whenever it is assigned a watch.
+func TestKnownBugALyingMachineMintsItsTakes(t *testing.T) {
+	const swarms, take = 10, 128 * mB
+	s := newSite(t)
+	for i := range int64(swarms) {
+		sw := s.swarm(gB, false)
+		sw.upload(cheat, i*hour, take)
+		sw.assign(1, 0, i*hour+minute, take).report(true, vouched(cheat, take))
+	}
+	s.play()
+	credited := s.results[cheat].Credited
+	knownbug.Expect(t, credited == 0, "%d MiB are credited, and nobody is charged", credited/mB)
 }
