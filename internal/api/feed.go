@@ -119,7 +119,7 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 		if c.Directory.Policy().TransferFeed {
 			err = c.addTransfers(&feed, cursor.transfers, pages)
 		}
-		feed.Next, feed.More = encodeCursor(&cursor), feed.Delay.more(feed.More)
+		feed.Next, feed.More = encodeCursor(&cursor), feed.more(r.After, feed.More)
 		return feed, err
 	}, in(streamRoom))
 

@@ -35,8 +35,9 @@ func TestTheFeedGoesOnWithoutOneShardAndSkipsNothing(t *testing.T) {
 	s.ClaimUnbacked(t, other, 1)
 	s.wait(1)
 	s.Down.Store(&shard)
-	asked := time.Now()
 	during := call(s, api.Feed, api.FeedRequest{})
+	asked := time.Now()
+	call(s, api.Feed, api.FeedRequest{After: during.Next})
 	if waited := time.Since(asked); waited < 500*time.Millisecond {
 		t.Errorf("a reader that asks again at once would spin: the page came in %v", waited)
 	}

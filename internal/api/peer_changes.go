@@ -99,7 +99,7 @@ var PeerChanges = operation("peer_changes", "GET /v1/peer-changes", ScopePeers,
 			cursor.shards[i] = parts[i].Next
 		}
 		c.NoteConsumer(StreamPeers, readThroughMs)
-		page.Next, page.More = encodeCursor(&cursor), delay.more(page.More)
+		page.Next, page.More = encodeCursor(&cursor), delay.more(r.After, page.More)
 		return page, nil
 	}, in(streamRoom))
 

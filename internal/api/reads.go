@@ -120,9 +120,9 @@ func fromServing[Answer any](groups []fsm.Group, ask func(fsm.Group) (Answer, er
 const delayedPause = 500 * time.Millisecond
 
 // more reports whether a stream has more, given whether the serving shards have. If
-// only a delayed one may, it first waits.
-func (d Delay) more(serving bool) bool {
-	if d.Delayed && !serving {
+// only a delayed one may, a reader that has come back waits.
+func (d Delay) more(cursor string, serving bool) bool {
+	if d.Delayed && !serving && cursor != "" {
 		time.Sleep(delayedPause)
 	}
 	return serving || d.Delayed
