@@ -120,7 +120,7 @@ func checkExport(s site) {
 		if rows, _, _ = strings.Cut(rows, `"entries"`); strings.Contains(rows, `"credited":`) || strings.Contains(rows, "forfeited") {
 			s.Errorf("the export tells one window's credit: %.200s", rows)
 		}
-		claims := call(s, api.ExportMember, api.MemberListing{MemberRef: member}).Claims
+		claims, largeBefore := call(s, api.ExportMember, api.MemberListing{MemberRef: member}).Claims, large
 		for _, v := range call(s, api.Verdicts, api.MemberListing{MemberRef: member}).Verdicts {
 			shown := slices.ContainsFunc(claims, func(c api.ExportedClaim) bool { return c.InfoHash == v.InfoHash && c.WindowStartMs == v.WindowStartMs })
 			if v.Claimed < 2<<20 {
@@ -131,6 +131,9 @@ func checkExport(s site) {
 			if shown != (v.Claimed >= 2<<20) {
 				s.Errorf("a claim of %d bytes is exported: %v", v.Claimed, shown)
 			}
+		}
+		if len(claims) != large-largeBefore {
+			s.Errorf("the export has %d rows for %d large claims", len(claims), large-largeBefore)
 		}
 	}
 	if small == 0 || large == 0 {
