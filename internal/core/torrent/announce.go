@@ -110,7 +110,11 @@ func (s *Shard) admit(sw *swarm, a *model.Announce, latest int32) int32 {
 	if latest != noPeer {
 		before = s.counted(&sw.peers[latest])
 	}
-	snatch := s.snatchesAtFirst(sw, a, latest)
+	finished := s.finishesAtFirst(sw, a, latest)
+	if finished {
+		s.spendToken(a)
+	}
+	snatch := finished && s.snatchesAtFirst(sw, latest)
 	self := s.recordFor(sw, a)
 	if a.Left > 0 && latest == noPeer && !a.CountOnly && (a.Event != model.EventStopped || !s.policy.Has(model.Level2)) {
 		sw.newLeechers++
@@ -135,7 +139,7 @@ func (s *Shard) join(sw *swarm, self int32, a *model.Announce, before count.Summ
 		s.buffer(sw, p, &claim)
 	}
 	if snatch {
-		s.queueUsage(sw, p, a, new(newClaim(a, nowMs, nowMs)), true)
+		s.queueUsage(sw, p, new(newClaim(a, nowMs, nowMs)), true)
 	}
 	s.hear(sw, self, a, window.Heard{Member: a.Member, Leecher: p.role == roleLeecher})
 }
@@ -171,7 +175,11 @@ func (s *Shard) updateAmong(sw *swarm, self int32, a *model.Announce, rivals *co
 		claim.FromMs, claim.Joined = nowMs, true
 		s.buffer(sw, p, &claim)
 	}
-	s.queueUsage(sw, p, a, &claim, s.snatches(p, a, before, after))
+	snatch := s.snatches(p, a, before, after)
+	if snatch || finishesAgain(out, before, after) {
+		s.spendToken(a)
+	}
+	s.queueUsage(sw, p, &claim, snatch)
 	s.hear(sw, self, a, window.Heard{
 		Member: a.Member, Uploaded: out.Uploaded, Leecher: p.role == roleLeecher || was == roleLeecher,
 		Current: out.Age >= count.Repeated,

@@ -79,6 +79,54 @@ func TestASnatchAtARestartEndsAToken(t *testing.T) {
 	}
 }
 
+func TestATokenEndsWithTheDownloadOfAPeerThatHasSnatchedBefore(t *testing.T) {
+	for name, c := range map[string]struct {
+		play   func(r *siteRig, a model.Announce)
+		tokens int
+		want   map[int64]int64
+	}{
+		"in a new run": {func(r *siteRig, a model.Announce) {
+			r.send(saying(a, model.EventStopped, 0, 1000, 0), 0)
+			r.pass(usualIntervalMs)
+			a.Key = 3
+			r.send(saying(a, model.EventStarted, 0, 0, 1000), 0)
+			r.send(saying(a, model.EventCompleted, 0, 1000, 0), 0)
+		}, 0, map[int64]int64{0: 1000, model.Million: 1030}},
+		"in the same run": {func(r *siteRig, a model.Announce) {
+			r.send(saying(a, model.EventNone, 0, 1000, 1000), 0)
+			r.send(saying(a, model.EventNone, 0, 2000, 0), 0)
+		}, 0, map[int64]int64{0: 1000, model.Million: 1030}},
+		"at a restart": {func(r *siteRig, a model.Announce) {
+			r.send(saying(a, model.EventNone, 0, 1500, 500), 0)
+			a.PeerID[19], a.Key = 'x', 3
+			r.send(started(a), 0)
+		}, 0, map[int64]int64{0: 500, model.Million: 1030}},
+		"but not with its recheck": {func(r *siteRig, a model.Announce) {
+			r.send(saying(a, model.EventNone, 0, 1000, 1000), 0)
+			r.pass(usualIntervalMs)
+			r.send(saying(a, model.EventNone, 0, 1000, 0), 0)
+		}, 1, map[int64]int64{0: 30, model.Million: 1000}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, a, laptop := newSiteRig(t), peerOf(1, 1), peerOf(1, 2)
+			r.send(saying(a, model.EventStarted, 0, 0, 1000), 0)
+			r.send(saying(a, model.EventCompleted, 0, 1000, 0), 0)
+			r.pass(usualIntervalMs)
+			r.grantToken()
+			c.play(r, a)
+			r.send(saying(laptop, model.EventStarted, 0, 0, 1000), 0)
+			r.send(saying(laptop, model.EventNone, 0, 30, 970), 0)
+			if tokens := r.tokens(); tokens != c.tokens {
+				t.Errorf("there are %d tokens", tokens)
+			}
+			r.expectDownloads(c.want)
+			if snatches := call(r.rig, torrent.Peers, torrent.PeersRequest{InfoHash: new(hashOf(1))}).Counts.Snatches; snatches != 1 {
+				t.Errorf("there are %d snatches", snatches)
+			}
+		})
+	}
+}
+
 func TestASnatchSparesATokenThatIsGrantedAfterIt(t *testing.T) {
 	r, a := newSiteRig(t), peerOf(1, 1)
 	r.grantToken()

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// From feature level 3 a token that ends at the snatch ends when the shard counts one under it.
+// From feature level 3 a token that ends at the snatch ends when a download finishes under it.
 // The directory hears of that later, so until then the shard takes the token out of each announce.
 
 // spentToken is kept until no copy of the directory can have the token.
@@ -44,7 +44,7 @@ func (s *Shard) cutSpentTokens(_ fsm.Stamp, ended *model.SpentTokens) (next mode
 	return next, nil
 }
 
-// spendToken comes with a's snatch.
+// spendToken comes with an announce that finishes a download.
 func (s *Shard) spendToken(a *model.Announce) {
 	if a.Authorization.Grant != 0 {
 		s.spentTokens[subject{a.Member, a.InfoHash}] = spentToken{grant: a.Authorization.Grant}

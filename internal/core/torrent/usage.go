@@ -18,7 +18,7 @@ const (
 
 // queueUsage tells the ledger what an announce added. Seeding time waits, since
 // each stretch of it is kept for good.
-func (s *Shard) queueUsage(sw *swarm, p *peer, a *model.Announce, claim *evidence.Claim, snatch bool) {
+func (s *Shard) queueUsage(sw *swarm, p *peer, claim *evidence.Claim, snatch bool) {
 	intervals := int64(firstSeedingFlushIntervals)
 	if s.policy.CompactHistory {
 		intervals = seedingFlushIntervals
@@ -36,7 +36,6 @@ func (s *Shard) queueUsage(sw *swarm, p *peer, a *model.Announce, claim *evidenc
 		if sw.snatches < math.MaxInt64 || !s.policy.Has(model.Level3) {
 			sw.snatches++
 		}
-		s.spendToken(a)
 	}
 	s.addUsage(sw, usage)
 }
@@ -63,9 +62,21 @@ func (s *Shard) snatches(p *peer, a *model.Announce, before, after count.Summary
 	return finished && before.Downloaded()|after.Downloaded() > 0 && p.flags&flagSnatched == 0
 }
 
-// snatchesAtFirst is snatches for a peer's first announce. latest is the member's record that was
-// heard last, whose client may have finished and restarted before it could say so.
-func (s *Shard) snatchesAtFirst(sw *swarm, a *model.Announce, latest int32) bool {
+// finishesAgain reports whether an announce finishes a download, also for a peer that has had its one
+// snatch. Such a peer's counter may still show the first download, so only new bytes tell this from a recheck.
+func finishesAgain(out count.Outcome, before, after count.Summary) bool {
+	fetched := out.Downloaded > 0 || after.Downloaded() > 0 && after.Downloaded() != before.Downloaded()
+	return fetched && before.Left() > 0 && after.Left() == 0
+}
+
+// snatchesAtFirst is snatches for a peer's first announce that finishes a download.
+func (s *Shard) snatchesAtFirst(sw *swarm, latest int32) bool {
+	return !s.policy.Has(model.Level2) || latest == noPeer || sw.peers[latest].flags&flagSnatched == 0
+}
+
+// finishesAtFirst reports whether a peer's first announce finishes a download. latest is the member's
+// record that was heard last, whose client may have finished and restarted before it could say so.
+func (s *Shard) finishesAtFirst(sw *swarm, a *model.Announce, latest int32) bool {
 	completed := a.Event == model.EventCompleted
 	switch {
 	case !s.policy.Has(model.Level2):
@@ -77,7 +88,7 @@ func (s *Shard) snatchesAtFirst(sw *swarm, a *model.Announce, latest int32) bool
 	}
 	p := &sw.peers[latest]
 	before := s.counted(p)
-	if before.Left() == 0 || before.Downloaded() == 0 || p.flags&(flagSnatched|flagRecalled|flagReplaced) != 0 || !sw.listensAt(p, a.Addr) {
+	if before.Left() == 0 || before.Downloaded() == 0 || p.flags&(flagRecalled|flagReplaced) != 0 || !sw.listensAt(p, a.Addr) {
 		return false
 	}
 	var r count.Record
