@@ -1,17 +1,16 @@
-# Held bytes that a late download backed were never released
+# Held bytes that a late download backs are never released (open)
 
 **Found by** the tester of the console.
 
-**How it showed.** A leecher reported the missing 60 MB about 30 intervals later, and nothing was released.
+**How it shows.** A leecher announces on time, and reports the missing 60 MB about 30 intervals later. Nothing is released.
 
-**Cause.** The report's span began at the leecher's last announce, so it overlapped no period that held bytes.
+**Cause.** The report's span begins at the leecher's last announce, so it overlaps no period that holds bytes.
 
-**Fix.** A period with one uploader gets its own downloaders' later downloads, once nobody has claimed them for two ages.
+**Two fixes failed, and both are undone.**
 
-The first version gave them to any period in which the member had been leeching. A new tester showed that this paid a faker that had left, and left a sleeping honest seeder suspect. `TestALaterDownloadBacksNoClaimThatItsLeecherGotNothingOf` has that case.
+1. A period got the later downloads of any member that had been leeching in it, once nobody had claimed them for two ages. The tester of the credit fixes showed that this paid a faker that had left, and left a sleeping honest seeder suspect.
+2. Only a period with one uploader got them, and only from a member that had received something in it. The tester of the follow-up fixes got round that with [one block](one-block-takes-a-sleepers-download.md).
 
-**Cost.** In a period with several uploaders such bytes still stay held. A sole claimant that overstated can be backed by such a download in place of a seeder that reports more than two intervals late.
+**Why there is no third.** Until the real sender reports, the tracker sees the same announces whether the leecher reported late or the first claimant inflated and someone else sent the rest. A least share of the claim only sets the inflater's price: one that sends a quarter was paid in full too. A longer wait only sets how long the seeder must sleep. Asking that no other member was listed fails where the sender's own announces were lost, and was not built. Held bytes can still be paid by a pardon, and paid ones cannot be taken back.
 
-**Test.** `TestBytesThatAreKnownLateAreStillPaid` in `internal/core/score/v2`, which plays the report's steps as a trace.
-
-**Still open.** `TestKnownBugALateDownloadReleasesNothingOfSeveralUploaders` has the same steps with two uploaders, which get 448 MiB of 1,024.
+**Tests.** `TestKnownBugALateDownloadReleasesNothingOfSeveralUploaders` in `internal/core/score/v2` plays the report's steps with one uploader and with two, and is expected to fail. A fix must also pass `TestALaterDownloadBacksNoEarlierClaim`, which has both attacks.

@@ -134,14 +134,6 @@ func TestAnotherMembersPieceDoesNotSpeakForOneThatWasNotMet(t *testing.T) {
 
 func TestBytesThatAreKnownLateAreStillPaid(t *testing.T) {
 	for name, play := range map[string]func(*swarm){
-		"a leecher that announces for 30 intervals before it reports the rest": func(sw *swarm) {
-			sw.upload(seeder, 0, gB)
-			c := sw.start(leecher, minute, gB)
-			for i := range int64(30) {
-				c.announce((20+30*i)*minute, model.EventNone, 0, 400*mB, gB-400*mB)
-			}
-			c.announce(15*hour+20*minute, model.EventCompleted, 0, gB, 0)
-		},
 		"a seeder that is away for a day after it served a witness": func(sw *swarm) {
 			sw.start(seeder, 0, 0).announce(day, model.EventNone, 32*mB, 0, 0)
 			sw.assign(1, seeder, minute, 32*mB).report(true, sent(seeder, 32*mB, 0, 1))
@@ -213,17 +205,23 @@ func TestARecordIsNoProofOfAFreeDownload(t *testing.T) {
 	s.wantCredit(cheat, 0, 0)
 }
 
-func TestALaterDownloadBacksNoClaimThatItsLeecherGotNothingOf(t *testing.T) {
-	s := newSite(t)
-	sw := s.swarm(gB, false)
-	sw.upload(cheat, 0, gB)
-	c := sw.start(leecher, minute, gB)
-	for i := range int64(16) {
-		got := min(i/7, 1) * gB
-		c.announce((20+30*i)*minute, model.EventNone, 0, got, gB-got)
+// The later download is the work of a seeder that reports late, whatever the earlier claimant sent.
+func TestALaterDownloadBacksNoEarlierClaim(t *testing.T) {
+	for name, sentByCheat := range map[string]int64{"nothing": 0, "one block": 16 << 10, "a quarter": gB / 4} {
+		t.Run("its claimant sent "+name, func(t *testing.T) {
+			s := newSite(t)
+			sw := s.swarm(gB, false)
+			sw.upload(cheat, 0, gB)
+			c := sw.start(leecher, minute, gB)
+			for i := range int64(16) {
+				got := max(sentByCheat, min(i/7, 1)*gB)
+				c.announce((20+30*i)*minute, model.EventNone, 0, got, gB-got)
+			}
+			sw.start(seeder, 3*hour+25*minute, 0).announce(7*hour, model.EventNone, gB-sentByCheat, 0, 0)
+			s.play()
+			s.wantCredit(cheat, 0, 120*float64(sentByCheat)/gB)
+			s.wantCredit(seeder, 100, 100)
+			s.wantStanding(seeder, judge.Good)
+		})
 	}
-	sw.start(seeder, 3*hour+25*minute, 0).announce(7*hour, model.EventNone, gB, 0, 0)
-	s.play()
-	s.wantCredit(cheat, 0, 0)
-	s.wantCredit(seeder, 100, 100)
 }

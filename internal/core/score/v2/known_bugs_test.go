@@ -39,21 +39,30 @@ func TestKnownBugUnseenLeechersBreakTheConfidence(t *testing.T) {
 	knownbug.Expect(t, past <= swarms/10, "%d of %d honest claims pass a confidence of 0.9", past, swarms)
 }
 
-// A download that comes after the period is tied to it only if the period has one uploader.
+// The report's span begins at the leecher's last announce, so it looks like a download from someone who
+// has yet to report: see TestALaterDownloadBacksNoEarlierClaim. A sole uploader fares no better than several.
 func TestKnownBugALateDownloadReleasesNothingOfSeveralUploaders(t *testing.T) {
 	const other = 4
-	s := newSite(t)
-	sw := s.swarm(gB, false)
-	sw.upload(seeder, 0, gB/2)
-	sw.upload(other, 0, gB/2)
-	c := sw.start(leecher, minute, gB)
-	for i := range int64(30) {
-		c.announce((20+30*i)*minute, model.EventNone, 0, 400*mB, gB-400*mB)
+	for name, uploaders := range map[string][]model.MemberID{"two uploaders": {seeder, other}, "one uploader": {seeder}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			sw := s.swarm(gB, false)
+			for _, member := range uploaders {
+				sw.upload(member, 0, gB/int64(len(uploaders)))
+			}
+			c := sw.start(leecher, minute, gB)
+			for i := range int64(30) {
+				c.announce((20+30*i)*minute, model.EventNone, 0, 400*mB, gB-400*mB)
+			}
+			c.announce(15*hour+20*minute, model.EventCompleted, 0, gB, 0)
+			s.play()
+			var credited int64
+			for _, member := range uploaders {
+				credited += s.results[member].Credited
+			}
+			knownbug.Expect(t, credited == gB, "%d MiB of a reported download of 1,024 are credited", credited/mB)
+		})
 	}
-	c.announce(15*hour+20*minute, model.EventCompleted, 0, gB, 0)
-	s.play()
-	credited := s.results[seeder].Credited + s.results[other].Credited
-	knownbug.Expect(t, credited == gB, "%d MiB of a reported download of 1,024 are credited", credited/mB)
 }
 
 // Each swarm has one leecher that reports its copy, and one that never announces.

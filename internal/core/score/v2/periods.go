@@ -180,9 +180,6 @@ func (s *scorer) finish(p *period) {
 
 // revisit scores a closed period again.
 func (s *scorer) revisit(p *period) {
-	if s.level3 {
-		s.drawUnclaimed(p)
-	}
 	sinceMs, received := s.in.Window.ToMs-p.ToMs, float64(p.received)
 	age := max(1, sinceMs/s.stepMs)
 	gap := balance.Gap{Bytes: p.reached() - received, Received: received, Timing: float64(p.timing), Excuse: float64(p.excuse), Copy: float64(s.size)}

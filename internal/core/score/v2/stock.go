@@ -172,11 +172,6 @@ func (s *scorer) closeWithLots(b *windowEvents, gap *balance.Gap, carried float6
 		}
 	}
 	s.keepIfHolding(&done, gap)
-	for i := range s.closed {
-		if p := &s.closed[i]; len(p.fromLeechers(surplus)) > 0 {
-			p.revisitAtMs = min(p.revisitAtMs, s.in.Window.ToMs+unclaimedAge*s.stepMs)
-		}
-	}
 	return surplus
 }
 
@@ -191,41 +186,4 @@ func (s *scorer) handOver(p *period, from lots.List, bytes float64) lots.List {
 		s.receive(p, given.Bytes())
 	}
 	return given
-}
-
-// unclaimedAge is derived: by then a download's real sender has announced, unless it is overdue.
-const unclaimedAge = 2
-
-// drawUnclaimed gives a closed period what it lacks of the downloads that its own downloaders reported
-// later, and that nobody has claimed since. A client may report long after the bytes moved.
-func (s *scorer) drawUnclaimed(p *period) {
-	for i := range s.history {
-		bucket := &s.history[i]
-		if bucket.ToMs <= p.ToMs || bucket.ToMs > s.in.Window.ToMs-unclaimedAge*s.stepMs {
-			continue
-		}
-		late := p.fromLeechers(bucket.Spares)
-		if len(late) == 0 {
-			continue
-		}
-		good := s.backingOf(late)
-		given := s.handOver(p, good, p.pooled()-float64(s.backingOf(p.lots).Bytes()))
-		given = lots.Sum(given, s.handOver(p, late.Minus(good), p.short()))
-		p.late = model.Add(p.late, given.Bytes())
-		bucket.SetSpares(bucket.Spares.Minus(given))
-	}
-}
-
-// fromLeechers returns the lots of the members that a closed period's only uploader was sending to. If
-// it has several, or a member got nothing then, nothing ties a later download to an earlier claim.
-func (p *period) fromLeechers(all lots.List) lots.List {
-	if len(p.accounts) != 1 {
-		return nil
-	}
-	return all.Map(func(lot lots.Lot) lots.Lot {
-		if lot.Member != 0 && p.lots.Of(lot.Member).Bytes() > 0 {
-			return lot
-		}
-		return lots.Lot{}
-	})
 }
