@@ -7,8 +7,10 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/lots"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/posterior"
 )
 
 // trust is what a member's free download counts for, from level 3.
@@ -65,21 +67,35 @@ func (s *scorer) knownFaker(member model.MemberID) bool {
 }
 
 // withoutSlack returns how much more an account may draw, up to wanted. A member that witnesses can ask, and
-// that has shown no piece, download or record, gets only what the others' claims leave of the downloads. Its
-// held bytes have it audited, and a good piece releases them.
+// that has shown no piece, download or record, gets only what the others' claims leave of the downloads. Those
+// may be the bytes of a seeder that has yet to report, so it gets none if it claims far more, or if its other
+// claims are a faker's. Its held bytes have it audited, and a good piece releases them.
 func (s *scorer) withoutSlack(a *assessment, e *entry, wanted int64) int64 {
 	if wanted == 0 || !s.level3 || !s.auditable() || a.storm != nil || e.sendsGoodData() ||
 		s.downloads.Backed(e.Member) > 0 || fakerChance(e.prior) < trustedBelow {
 		return wanted
 	}
-	gap := a.Gap.Bytes
-	if a.Age == 0 {
+	gap, reached := a.Gap.Bytes, e.reached(a.period)
+	left := posterior.Claim{Claimed: float64(e.pooled()), Most: max(0, reached-gap)}
+	if s.mayHideInTiming(a, e) {
 		gap += a.Gap.Timing
 	}
-	if gap <= (balance.Slack-1)*e.reached(a.period) {
-		return wanted // it is within the slack on its own bytes
+	if gap > (balance.Slack-1)*reached { // or it is within the slack on its own bytes
+		wanted = max(0, min(wanted, exact.Amount(reached-gap)-e.drawn))
 	}
-	return max(0, min(wanted, exact.Amount(e.reached(a.period)-gap)-e.drawn))
+	if wanted > 0 && (!left.NearlyReceived() || e.belief.Usual()[belief.Faker] > fakerFrom) {
+		a.sources.awaitsPieces = true
+		return 0
+	}
+	return wanted
+}
+
+// mayHideInTiming reports whether the open period's timing error could pass other members' bytes off as most of a claim.
+func (s *scorer) mayHideInTiming(a *assessment, e *entry) bool {
+	if a.Age > 0 || e.reached(a.period) > 2*a.Gap.Timing {
+		return false
+	}
+	return len(a.entries) > 1 || slices.ContainsFunc(s.in.Later, func(c evidence.Claim) bool { return c.Uploaded > 0 && c.Member != e.Member })
 }
 
 // backingOf returns the part of some lots that backs uploads.

@@ -1,0 +1,104 @@
+package v2_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Transfers straddle every window's end, so each has a timing error beyond the slack.
+func TestSeedersThatNoWitnessHasMetArePaidAtOnceWhereTheBooksAreExact(t *testing.T) {
+	for _, seeders := range []int64{1, 2} {
+		t.Run(fmt.Sprint(seeders), func(t *testing.T) {
+			const step, steps = 64 * mB, 8
+			s := newSite(t)
+			sw := s.swarm(4*gB, false)
+			sw.assign(1, 0, 0, mB).report(true)
+			taker := sw.start(leecher, 10*minute, sw.Size)
+			for i := range int64(steps) {
+				moved := (i + 1) * step * seeders
+				taker.announce((25+15*i)*minute, model.EventNone, 0, moved, sw.Size-moved)
+			}
+			for n := range model.MemberID(seeders) {
+				sender := sw.start(100+n, 10*minute, 0)
+				for i := range int64(steps) {
+					sender.announce((25+15*i)*minute, model.EventNone, (i+1)*step, 0, 0)
+				}
+			}
+			s.play()
+			for n := range model.MemberID(seeders) {
+				s.wantCredit(100+n, 100, 100)
+				for _, v := range s.verdicts[100+n] {
+					if v.Kind != ruling.Plausible {
+						t.Errorf("an honest claim is not paid at once: %+v", v)
+					}
+				}
+			}
+		})
+	}
+}
+
+// awaitedDays outlasts the wait for a good piece.
+const awaitedDays = 52
+
+// lateSeeder has a leecher take one copy from a seeder that reports it only after two windows.
+// The swarm's shard has witnesses for so many days.
+func (s *site) lateSeeder(atMs, days int64) *swarm {
+	sw := s.swarm(gB, false)
+	for sinceMs := int64(0); sinceMs < days*day; sinceMs += 22 * hour {
+		sw.assign(1, 0, atMs+sinceMs, mB).report(true)
+	}
+	sw.start(model.MemberID(1000+s.serial), atMs, 0).announce(atMs+70*minute, model.EventStopped, gB, 0, 0)
+	sw.download(leecher, atMs, gB)
+	return sw
+}
+
+// The books balance, because a claim counts in them only as far as anyone can have received it.
+func TestAFakerDoesNotGetTheCopyOfASeederThatReportsLate(t *testing.T) {
+	for _, copies := range []int64{2, 10} {
+		t.Run(fmt.Sprint(copies), func(t *testing.T) {
+			s := newSite(t)
+			s.lateSeeder(0, awaitedDays).upload(cheat, 0, copies*gB)
+			s.play()
+			s.wantCredit(cheat, 0, 0)
+		})
+	}
+}
+
+// Its claim fits the books exactly, and only its record speaks against it.
+func TestAKnownFakerGetsWhatOthersLeaveOnlyAfterAGoodPiece(t *testing.T) {
+	for name, servesLater := range map[string]bool{"no piece": false, "a piece days later": true} {
+		t.Run(name, func(t *testing.T) {
+			const idle = 6
+			s := newSite(t)
+			for i := range int64(idle) {
+				s.swarm(gB, false).upload(cheat, i*hour, gB)
+			}
+			days, percent := int64(awaitedDays), 0.0
+			if servesLater {
+				days, percent = 4, 100.0/(idle+1)
+				s.sendPiece(cheat, 3*day)
+			}
+			s.lateSeeder(idle*hour, days).upload(cheat, idle*hour, gB)
+			s.play()
+			s.wantCredit(cheat, percent, 1.2*percent)
+		})
+	}
+}
+
+func TestASeederWithUnseenLeechersGetsTheSeenCopyAfterAGoodPiece(t *testing.T) {
+	s := newSite(t)
+	s.lateSeeder(0, 1).upload(seeder, 0, 2*gB)
+	s.sendPiece(seeder, hour)
+	s.play()
+	s.wantCredit(seeder, 50, 56)
+}
+
+// sendPiece has a member serve a witness in a new swarm.
+func (s *site) sendPiece(member model.MemberID, atMs int64) {
+	sw := s.swarm(gB, false)
+	sw.upload(member, atMs, 16*mB)
+	sw.assign(2, member, atMs+minute, 16*mB).report(true, sent(member, 16*mB, 0))
+}
