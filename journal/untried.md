@@ -1,0 +1,26 @@
+# Open bugs without an attempt, and leads that nobody has followed
+
+The README's known issues lists every open bug with its test. Those with an attempt have a file in `bugs/`. This page has the rest, as of feature level 3's first landing.
+
+## No new attempt
+
+- K3 to K5, K6 without `seq`, and K12 to K17. The trial of `tracker id` is still to do. So are the recordings of real clients as a test, and K73's allowances.
+- K42 and K43. The test shows only their cause, that no leader is kept behind a queue of seconds. K67's resets have not been tried against real clients.
+- K56's spilled findings. A backup copies the archive long after the queue, so deleting them needs a time of delivery in the snapshot.
+- K10, K54, K64's forgotten key, and K69.
+- A download across a restore is charged by today's rule. The tester of the operator's tools found it. A shard cannot tell a restore from an outage.
+
+## Leads
+
+Each is from reading, or was seen once.
+
+- Once a machine's sessions are closed for owing reports, a window can be sealed with some of a session's reports and no gap listed.
+- A second peer whose upload rises just after a trial opens ends it before the witness is told, which counts against that machine.
+- Mending damaged history took over 60 s on contended cores. Pebble's search for a flipped bit, once for each block, is the suspect.
+- A longer interval may strand held bytes, since a late download is judged by the present time to fall due. A shorter one takes hold by the clock, also through an outage.
+- A torrent shard that is down stops a member shard's voiding and expiry while a pin waits for it.
+- With download slots, the waits of one announce can add up to over 10 s.
+- A replaced operator's token opens status, metrics, profiles and vouching on a node that has no quorum and has not heard of the change.
+- Two edits of Gazelle's client list at once lose one until the calls are old. A snatch with no bytes that a restore loses may be written twice.
+- `import --revive` with lines and a folder revives deleted torrents that no line lists.
+- The evaluation's tests of one seed are drawn anew by any change to the planner, and `TestProxiesAreConvictedAtTheBarOfALargeSite` sits near its floors.
