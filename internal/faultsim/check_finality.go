@@ -2,8 +2,6 @@ package faultsim
 
 import (
 	"errors"
-	"maps"
-	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -52,9 +50,9 @@ type claimant struct {
 }
 
 type session struct {
-	debtor
-	check  *finalityCheck
-	events []*owed // the join, and then the reports in order
+	check   *finalityCheck
+	torrent model.InfoHash
+	events  []*owed // the join, and then the reports in order
 }
 
 type owed struct {
@@ -69,8 +67,8 @@ func newFinalityCheck(w *world) finalityCheck {
 	}
 }
 
-func (c *finalityCheck) newSession(who debtor) *session {
-	c.sessions = append(c.sessions, &session{check: c, debtor: who})
+func (c *finalityCheck) newSession(torrent model.InfoHash) *session {
+	c.sessions = append(c.sessions, &session{check: c, torrent: torrent})
 	return c.sessions[len(c.sessions)-1]
 }
 
@@ -108,8 +106,7 @@ func (s *session) owesAtLevel1(in *evidence.Inputs) bool {
 func (e *owed) loggedBy(atMs int64) bool { return e.loggedAtMs != 0 && e.loggedAtMs <= atMs }
 
 // owedUntilMs returns the earliest time at which the session can have been closed for good, as of
-// a seal. A silence of a deadline's length allows that, and any report from later undoes it. A host's
-// falling into arrears closes the sessions that it has open, which nothing undoes.
+// a seal. A silence of a deadline's length allows that, and any report from later undoes it.
 func (s *session) owedUntilMs(in *evidence.Inputs) int64 {
 	var heardAtMs []int64
 	var reportedToMs int64
@@ -129,11 +126,7 @@ func (s *session) owedUntilMs(in *evidence.Inputs) int64 {
 			closedAtMs = atMs + in.Policy.DeadlineAfterMs()
 		}
 	}
-	untilMs := max(closedAtMs, reportedToMs)
-	if sinceMs := s.check.inArrearsSinceMs(s.debtor); sinceMs >= heardAtMs[0] {
-		return min(untilMs, sinceMs)
-	}
-	return untilMs
+	return max(closedAtMs, reportedToMs)
 }
 
 // owes reports whether a window was sealed without one of this session's reports on any part of a span.
@@ -203,18 +196,16 @@ func (c *finalityCheck) noteRefusal(event *model.WitnessEvent, err error) bool {
 // checkRefusals requires, once every window is checked, that each refused host had earned that.
 func (c *finalityCheck) checkRefusals() {
 	for _, refusal := range c.refusals {
-		if c.inArrearsSinceMs(refusal.debtor) > refusal.atMs+stampLeadMsMax {
-			c.world.fail(progress, "host %d owed fewer than %d windows at time %d: %v", refusal.host, overdueWindowsMax, refusal.atMs, refusal.err)
+		windows := 0
+		for _, sealedAtMs := range c.overdue[refusal.debtor] {
+			if sealedAtMs <= refusal.atMs+stampLeadMsMax {
+				windows++
+			}
+		}
+		if windows < overdueWindowsMax {
+			c.world.fail(progress, "host %d owed only %d windows at time %d: %v", refusal.host, windows, refusal.atMs, refusal.err)
 		}
 	}
-}
-
-// inArrearsSinceMs returns when the window was sealed that put a host in arrears. If none has, that is never.
-func (c *finalityCheck) inArrearsSinceMs(who debtor) int64 {
-	if len(c.overdue[who]) < overdueWindowsMax {
-		return math.MaxInt64
-	}
-	return slices.Sorted(maps.Values(c.overdue[who]))[overdueWindowsMax-1]
 }
 
 func (c *finalityCheck) checkVerdict(member model.MemberID, verdict *judge.Verdict) {

@@ -123,7 +123,7 @@ func (t *task) sessionAsWitness() {
 		Host: model.HostID(1 + t.random.IntN(2)), Witness: fmt.Sprint("w", t.load.peers), InfoHash: t.anyTorrent(),
 		Join: &model.WitnessJoin{PeerID: id, Addr: addr},
 	}
-	session := t.checks.finality.newSession(debtor{event.Host, event.InfoHash})
+	session := t.checks.finality.newSession(event.InfoHash)
 	refused := false
 	prepare := func() func(*task) {
 		events := torrent.WitnessEvents{event}

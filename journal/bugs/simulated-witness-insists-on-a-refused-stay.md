@@ -10,9 +10,6 @@ without reports, and such a host is refused new stays by design. The workload al
 **Fix.** The simulated witness drops a refused event, as the real one does, and ends that session. The run still fails unless the recorded windows show that the host had left 16 of that torrent without reports by then.
 Runs without a refusal are unchanged, draw for draw.
 
-The forced test then showed that the checker of finality did not know the rule's other half either: a host in arrears has its open sessions closed, so they owe nothing for later times.
-It expected a window to wait for such a session. It now ends what a session owes at the seal of its host's 16th overdue window, and at no other new point.
-
 **Cost.** None.
 
 **Test.** With this change on 0bbb7bc both seeds meet the refusal and pass. Later commits have moved them. `TestAWitnessThatKeepsOwingReportsIsRefused` in `internal/faultsim` forces the refusal.
