@@ -131,7 +131,7 @@ func TestEachUnconnectableClientIsReferredBehindATriplingProxy(t *testing.T) {
 		for _, trial := range trials[m.id] {
 			backed += max(0, min(trial.Claimed, trial.TakeBytes+evidence.TrialSlackBytes)-trial.Claimed/3)
 		}
-		if backed += totals.Claimed / 3; totals.Standing != judge.Suspect || totals.Credited == 0 || totals.Credited > backed+backed/10 {
+		if backed += totals.Claimed / 3; totals.Standing != judge.Suspect || totals.Credited == 0 || totals.Credited > min(backed+backed/10, totals.Claimed/2) {
 			t.Errorf("%s must be suspect, and be paid its backed bytes alone: %+v", m.name, totals)
 		}
 	}
