@@ -37,10 +37,12 @@ func ArrearsMs(policy *model.Policy) int64 {
 
 func (b *Buffer) noteArrears(in *evidence.Inputs) {
 	b.arrears = slices.DeleteFunc(b.arrears, func(a arrears) bool { return a.lastMs < in.Window.ToMs-ArrearsMs(&in.Policy) })
+	overdue := map[uint64]bool{}
 	for _, m := range in.Missing {
 		if m.OverlapMs(in.Window) == 0 {
 			continue // an earlier window has counted it
 		}
+		overdue[m.Session] = true
 		i := slices.IndexFunc(b.arrears, func(a arrears) bool { return a.host == m.Host })
 		if i < 0 {
 			i, b.arrears = len(b.arrears), append(b.arrears, arrears{host: m.Host})
@@ -49,10 +51,24 @@ func (b *Buffer) noteArrears(in *evidence.Inputs) {
 			a.windows, a.lastMs = a.windows+1, in.Window.ToMs
 		}
 	}
+	if len(overdue) == 0 || !in.Policy.Has(model.Level3) {
+		return
+	}
+	for _, s := range b.sessions {
+		if overdue[s.id] {
+			s.overdueWindows++
+		}
+	}
 }
 
-// InArrears reports whether a witness host keeps owing this torrent reports. Its
-// sessions are then closed for good, and it must be refused new ones.
+// closedByArrears reports whether no more reports are expected of a session, though it may send them.
+// From feature level 3 that takes as many overdue windows of its own as put a host in arrears.
+func (b *Buffer) closedByArrears(s *session, nowMs int64, policy *model.Policy) bool {
+	return (s.overdueWindows >= overdueWindowsMax || !policy.Has(model.Level3)) && b.InArrears(s.host, nowMs, policy)
+}
+
+// InArrears reports whether a witness host keeps owing this torrent reports.
+// It must then be refused new sessions.
 func (b *Buffer) InArrears(host model.HostID, nowMs int64, policy *model.Policy) bool {
 	return slices.ContainsFunc(b.arrears, func(a arrears) bool {
 		return a.host == host && a.windows >= overdueWindowsMax && a.lastMs >= nowMs-ArrearsMs(policy)

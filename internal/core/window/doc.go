@@ -81,4 +81,7 @@
 // shard once 64 of the host's recent sessions, and more than half, went silent. A host may also
 // have only 2,048 open sessions in a shard, and 8,192 recent ones that nobody assigned. The other
 // events of a refused request are recorded.
+//
+// Such a host's open sessions are still waited for, each until it has left 16 windows without
+// reports itself. At feature level 2 they are all closed at once.
 package window

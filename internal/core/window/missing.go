@@ -25,7 +25,7 @@ func (s *session) gaps(policy *model.Policy) iter.Seq[model.Period] {
 		}
 		var aheadMs, behindMs int64
 		if lagMs := s.heardAtMs - s.coveredToMs(); policy.Has(model.Level3) && len(s.spans) > 0 {
-			aheadMs, behindMs = max(s.aheadMs, -lagMs), max(0, lagMs)
+			aheadMs, behindMs = max(s.aheadMs, -lagMs), max(s.behindMs, lagMs)
 		}
 		for _, span := range s.spans {
 			toMs := min(span.FromMs, endMs)
@@ -37,6 +37,18 @@ func (s *session) gaps(policy *model.Policy) iter.Seq[model.Period] {
 		if fromMs < endMs || !s.final && fromMs-aheadMs < endMs {
 			yield(model.Period{FromMs: fromMs - aheadMs, ToMs: endMs})
 		}
+	}
+}
+
+// boundClockAtGap is called before a period is covered. If that leaves a gap, the reports on
+// both sides of it bound the clock's error then, which later reports may not show.
+func (s *session) boundClockAtGap(period model.Period, nowMs int64) {
+	if period.FromMs <= s.coveredToMs() {
+		return
+	}
+	s.aheadMs, s.behindMs = max(s.aheadMs, period.ToMs-nowMs), max(s.behindMs, nowMs-period.ToMs)
+	if len(s.spans) > 0 {
+		s.aheadMs = max(s.aheadMs, s.coveredToMs()-s.heardAtMs)
 	}
 }
 

@@ -30,6 +30,9 @@ func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clo
 	if s == nil {
 		return nil, err
 	}
+	if policy.Has(model.Level3) {
+		s.boundClockAtGap(report.Period, clock.NowMs)
+	}
 	if covered := s.cover(report.Period); !covered {
 		return nil, nil
 	}
@@ -39,7 +42,7 @@ func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clo
 	wasOpen := s.open()
 	s.lastSeq, s.heardAtMs = max(s.lastSeq, report.Seq), clock.NowMs
 	s.final = s.final || report.Final && report.ToMs == s.coveredToMs()
-	if report.ToMs > s.closedAtMs && !b.InArrears(s.host, clock.NowMs, policy) {
+	if report.ToMs > s.closedAtMs && !b.closedByArrears(s, clock.NowMs, policy) {
 		s.closedAtMs = 0
 	}
 	if s.open() != wasOpen {

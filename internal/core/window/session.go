@@ -42,6 +42,10 @@ type session struct {
 	heardAtMs  int64
 	// aheadMs, from feature level 3, is by how much the witness's clock has been seen to be ahead.
 	aheadMs int64
+	// behindMs, from feature level 3, is the most by which its clock can have been behind at the end of a gap.
+	behindMs int64
+	// overdueWindows, from feature level 3, counts the windows that were sealed without its reports.
+	overdueWindows int64
 }
 
 // codeHead codes the start of a session. A decoder stops before the join if that is nil.
@@ -65,10 +69,16 @@ func (s *session) Code(c *codec.Coder) {
 	codec.Int(c, &s.startMs)
 	codec.Slice(c, &s.spans)
 	codec.Uint(c, &s.lastSeq)
-	ahead := s.aheadMs != 0
-	codec.Flags(c, &s.final, &ahead)
+	ahead, behind, overdue := s.aheadMs != 0, s.behindMs != 0, s.overdueWindows != 0
+	codec.Flags(c, &s.final, &ahead, &behind, &overdue)
 	if ahead {
 		codec.Int(c, &s.aheadMs)
+	}
+	if behind {
+		codec.Int(c, &s.behindMs)
+	}
+	if overdue {
+		codec.Int(c, &s.overdueWindows)
 	}
 	codec.Int(c, &s.closedAtMs)
 	codec.Int(c, &s.heardAtMs)
@@ -341,7 +351,7 @@ func (b *Buffer) Advance(clock *Clock, policy *model.Policy, silent func(model.H
 	}
 	silentSinceMs := clock.Ago(policy.DeadlineAfterMs())
 	for _, s := range b.sessions {
-		if s.open() && (s.heardAtMs <= silentSinceMs || b.InArrears(s.host, clock.NowMs, policy)) {
+		if s.open() && (s.heardAtMs <= silentSinceMs || b.closedByArrears(s, clock.NowMs, policy)) {
 			s.closedAtMs = clock.NowMs
 			silent(s.host)
 		}
