@@ -1,0 +1,49 @@
+package torrent_test
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
+)
+
+const transmission4 = "-TR4060-"
+
+// The second URL's start arrives at its retry, and its first stopped has 100 bytes of the first run and 10 of the second.
+// Up to that stopped, one URL that lost the reply to its start sends the same (TestRunsOfStockClients).
+func TestKnownBugASecondURLsRetriedStartCountsARunTwice(t *testing.T) {
+	history := func(secondStart said) []request {
+		return requestsOf(transmission, said{0, 1, start, 0, 0, 0}, secondStart, said{900, 1, stop, 100, 0, 0}, said{905, 2, start, 0, 0, 0},
+			said{1230, 2, stop, 110, 0, 0}, said{1231, 2, start, 0, 0, 0}, said{2000, 2, stop, 30, 0, 0}, said{2000, 2, stop, 20, 0, 0})
+	}
+	if got := newRig(t, usualIntervalMs).play(history(said{0, 1, start, 0, 0, 0}), -1).uploaded; got != 130 {
+		t.Fatalf("counted %d of 130 with no retry", got)
+	}
+	expectMiscount(t, 130, history(said{20, 1, start, 3, 0, 0}))
+}
+
+// afterARestore returns the upload that is counted in all, if the backup has 1,000 bytes of a run.
+func afterARestore(t *testing.T, prefix string, later ...said) int64 {
+	r := newRig(t, usualIntervalMs)
+	backedUp := r.play(requestsOf(prefix, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 1000, 0, 0}), -1)
+	r.restart()
+	r.nowMs = epochMs + 1000*later[0].atSec - 1
+	r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.Tick.Encode(&torrent.TickRequest{}), false)
+	return backedUp.plus(r.play(requestsOf(prefix, later...), -1)).uploaded
+}
+
+// Only the lost cluster heard that the client got a second URL, or that it resumed. A fix must keep the first exact.
+func TestKnownBugTransmissionsResumeLooksLikeASecondURLAfterARestore(t *testing.T) {
+	secondURL := []said{{9000, 1, periodic, 20, 0, 0}, {10700, 1, periodic, 1100, 0, 0}, {10800, 1, periodic, 30, 0, 0}, {12500, 1, stop, 1300, 0, 0}}
+	if got := afterARestore(t, transmission4, secondURL...); got != 1300 {
+		t.Errorf("counted %d of 1300 with a second URL", got)
+	}
+	resumed := []said{{9000, 1, periodic, 20, 0, 0}, {10800, 1, periodic, 1100, 0, 0}, {12600, 1, periodic, 1200, 0, 0}, {14400, 1, stop, 1300, 0, 0}}
+	right := func(got int64) bool { return got >= 2280 && got <= 2300 } // the first 20 may be lost
+	if got := afterARestore(t, libtorrent, resumed...); !right(got) {
+		t.Errorf("counted %d of libtorrent's 2300", got)
+	}
+	got := afterARestore(t, transmission4, resumed...)
+	knownbug.Expect(t, right(got), "counted %d of 2300", got)
+}
