@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -111,7 +112,7 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 				feed.Members = append(feed.Members, totalsOf(&page.Accounts[j]))
 			}
 			for _, activity := range page.Activity {
-				feed.Activity = append(feed.Activity, Activity{activity, c.siteID(activity.InfoHash)})
+				feed.Activity = append(feed.Activity, Activity{activity, c.Directory.SiteIDs(activity.InfoHash).At(activity.AtMs)})
 			}
 			feed.Outages = append(feed.Outages, page.Outages...)
 			cursor.shards[i], feed.More, feed.Gap = page.Next, feed.More || page.More, feed.Gap || page.Gap
@@ -124,12 +125,12 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 	}, in(streamRoom))
 
 // addTransfers moves the cursors on, of the shards that gave their totals.
-func (s *Service) addTransfers(feed *FeedPage, cursors []ledger.TransferCursor, totals []*ledger.FeedPage) error {
-	pages, delay, err := fromServing(s.Layout.MemberGroups(), func(group fsm.Group) (ledger.TransferPage, error) {
+func (c call) addTransfers(feed *FeedPage, cursors []ledger.TransferCursor, totals []*ledger.FeedPage) error {
+	pages, delay, err := fromServing(c.Layout.MemberGroups(), func(group fsm.Group) (ledger.TransferPage, error) {
 		if totals[group.Index()] == nil {
 			return ledger.TransferPage{}, fsm.ErrUnavailable
 		}
-		return ledger.ReadTransfers.Call(s.Cluster, group, &cursors[group.Index()])
+		return ledger.ReadTransfers.Call(c.Cluster, group, &cursors[group.Index()])
 	})
 	if err != nil {
 		return err
@@ -139,15 +140,16 @@ func (s *Service) addTransfers(feed *FeedPage, cursors []ledger.TransferCursor, 
 		if page == nil {
 			continue
 		}
-		for _, transfer := range page.Transfers {
-			feed.Transfers = append(feed.Transfers, Transfer{transfer, s.siteID(transfer.InfoHash)})
+		transfers, err := c.withSiteIDs(page.Transfers)
+		if errors.Is(err, fsm.ErrUnavailable) {
+			feed.Delayed = true
+			continue
 		}
+		if err != nil {
+			return err
+		}
+		feed.Transfers = append(feed.Transfers, transfers...)
 		cursors[i], feed.More, feed.Gap = page.Next, feed.More || page.More, feed.Gap || page.Gap
 	}
 	return nil
-}
-
-func (s *Service) siteID(hash model.InfoHash) uint64 {
-	t, _, _ := s.Directory.Torrent(hash) // rows are never dropped, and a newer torrent only lacks its id
-	return t.SiteID
 }

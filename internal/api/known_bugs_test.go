@@ -86,3 +86,15 @@ func TestKnownBugReleasedBytesNameNoTorrent(t *testing.T) {
 	}
 	knownbug.Expect(t, named == feed.Members[0].Awarded, "of %d awarded bytes, transfers give %d a torrent", feed.Members[0].Awarded, named)
 }
+
+func TestKnownBugUsageThatIsDeliveredLateNamesTheTorrentsNextID(t *testing.T) {
+	s := start(t)
+	s.want("PATCH /v1/settings", `{"transfer_feed":true}`, 200, "")
+	s.want("PATCH /v1/torrents/"+hash.String(), `{"site_id":7}`, 200, "")
+	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
+	s.pass(50_000)
+	s.announce(model.Announce{Member: 1, Event: model.EventStopped, Uploaded: oldBytes})
+	s.uploadAgain(`{"site_id":8}`) // nothing is delivered until time passes
+	got := s.seedersUpload(call(s, api.Feed, api.FeedRequest{}).Transfers)
+	knownbug.Expect(t, got[7].Claimed == oldBytes, "upload under id 7 is reported as %+v", got)
+}

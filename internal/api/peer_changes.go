@@ -108,10 +108,10 @@ func (s *Service) addChanges(page *PeerChangePage, part *torrent.Changes) {
 		if s.Directory.HidesAddress(peer.Member) {
 			peer.Addrs = nil
 		}
-		page.Peers = append(page.Peers, PeerChange{peer, s.siteID(peer.InfoHash)})
+		page.Peers = append(page.Peers, PeerChange{peer, s.siteIDOfPeer(&peer)})
 	}
 	for _, swarm := range part.Swarms {
-		page.Torrents = append(page.Torrents, SwarmChange{swarm, s.siteID(swarm.InfoHash)})
+		page.Torrents = append(page.Torrents, SwarmChange{swarm, s.Directory.SiteIDs(swarm.InfoHash).Current})
 	}
 	page.LiveSinceMs = min(page.LiveSinceMs, part.LiveSinceMs)
 	page.More, page.Gap = page.More || part.Next.More(), page.Gap || part.Gap

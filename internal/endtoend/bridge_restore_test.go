@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
@@ -185,7 +184,7 @@ func TestAMoveIsRefusedWhileEarlierUploadIsUnsettled(t *testing.T) {
 	b.requireAPI("/v1/policy", `"moving_in":false`)
 }
 
-func TestKnownBugATorrentThatIsUploadedAgainGetsTheDeletedOnesCredit(t *testing.T) {
+func TestADeletedTorrentKeepsItsCreditWhenItIsUploadedAgain(t *testing.T) {
 	t.Parallel()
 	const bytes = 1 << 20
 	b := newSmallSite(t, unit3dSite, 2)
@@ -201,5 +200,7 @@ func TestKnownBugATorrentThatIsUploadedAgainGetsTheDeletedOnesCredit(t *testing.
 	b.await("SELECT COALESCE(SUM(uploaded), 0) FROM history", fmt.Sprint(bytes))
 	got, err := b.rows("SELECT torrent_id FROM history WHERE uploaded > 0")
 	must(t, err)
-	knownbug.Expect(t, got == "1", "upload on torrent 1 is in the history of torrent %s", got)
+	if got != "1" {
+		t.Errorf("upload on torrent 1 is in the history of torrent %s", got)
+	}
 }

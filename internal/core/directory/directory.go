@@ -40,6 +40,7 @@ type state struct {
 	torrents                  table[Torrent, *Torrent]
 	byHash                    rowIndex
 	deletionReasons           map[model.InfoHash]string
+	formerIDs                 map[model.InfoHash][]FormerID
 	memberNames, torrentNames nameTable                         // by row
 	hybrids                   map[model.InfoHash]model.InfoHash // the v1 hash, by the v2 hash
 	files                     uint64                            // how many info dictionaries were ever stored
@@ -162,6 +163,7 @@ func (s *state) Code(c *codec.Coder) {
 	}
 	if c.AtLevel(3) {
 		s.operatorTokens.Code(c)
+		codec.MapFunc(c, &s.formerIDs, model.InfoHash.Compare, codeValue[model.InfoHash], codec.Slice[FormerID])
 	}
 }
 

@@ -265,7 +265,7 @@ func (s *state) importTorrent(at fsm.Stamp, row *TorrentRow) {
 		return
 	}
 	torrent := s.register(at, row.InfoHash)
-	torrent.SiteID = cmp.Or(row.SiteID, torrent.SiteID)
+	s.setSiteID(torrent, cmp.Or(row.SiteID, torrent.SiteID), at.AtMs)
 	torrent.Freeleech = row.Freeleech || torrent.Freeleech && !rules.EndFreeleech
 	rules.applyTo(&torrent.Multipliers)
 	change(&torrent.Neutral, rules.Neutral)

@@ -93,6 +93,7 @@ func (s *state) register(at fsm.Stamp, hash model.InfoHash) *Torrent {
 	}
 	if s.torrents.at(row).Deleted && s.policy.Has(model.Level2) {
 		// To the site a second upload is a new torrent, with a new id and none of the old rules.
+		s.setSiteID(s.torrents.at(row), 0, at.AtMs)
 		*s.torrents.at(row) = Torrent{InfoHash: hash, AddedAtMs: at.AtMs, Multipliers: plain()}
 		maps.DeleteFunc(s.freeleechTokens, func(key tokenKey, _ tokenTerms) bool { return key.hash == hash })
 	}
@@ -146,13 +147,15 @@ func (t *TorrentChange) Code(c *codec.Coder) {
 }
 
 // ChangeTorrent changes a registered torrent.
-var ChangeTorrent = action(4, func(d *Directory, _ fsm.Stamp, r *TorrentChange) error {
+var ChangeTorrent = action(4, func(d *Directory, at fsm.Stamp, r *TorrentChange) error {
 	torrent, err := d.torrent(r.InfoHash)
 	if err := cmp.Or(err, r.check()); err != nil {
 		return err
 	}
 	r.applyTo(&torrent.Multipliers)
-	change(&torrent.SiteID, r.SiteID)
+	if r.SiteID != nil {
+		d.setSiteID(torrent, *r.SiteID, at.AtMs)
+	}
 	change(&torrent.Freeleech, r.Freeleech)
 	change(&torrent.Neutral, r.Neutral)
 	change(&torrent.Status, r.Status)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -53,9 +54,11 @@ type Transfer struct {
 	JudgedHeld   int64   `json:"doubted" help:"The bytes that a verdict left held. It is negative where such bytes are released or forfeited."`
 	Snatched     bool    `json:"snatched"`
 	MemberTotals Amounts `json:"member_totals" help:"The member's running totals with this transfer. They tell a consumer how much of it is new after a restore."`
+	// WindowStartMs is that of a verdict's window, from feature level 3.
+	WindowStartMs int64 `json:"-"`
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value, but for what codeWindows adds.
 func (t *Transfer) Code(c *codec.Coder) {
 	t.Member.Code(c)
 	t.InfoHash.Code(c)
@@ -66,11 +69,23 @@ func (t *Transfer) Code(c *codec.Coder) {
 	t.MemberTotals.Code(c)
 }
 
+// codeWindows ends a message that holds transfers.
+func codeWindows(c *codec.Coder, transfers []Transfer) {
+	if codec.Tail(c, slices.ContainsFunc(transfers, func(t Transfer) bool { return t.WindowStartMs != 0 })) {
+		var previous int64
+		for i := range transfers {
+			codec.Near(c, &transfers[i].WindowStartMs, previous)
+			previous = transfers[i].WindowStartMs
+		}
+	}
+}
+
 type transferBlock []Transfer
 
 func (b *transferBlock) Code(c *codec.Coder) {
 	codec.Version(c, "feed transfers", transferBlockVersion)
 	codec.Slice(c, (*[]Transfer)(b))
+	codeWindows(c, *b)
 }
 
 func (s *Shard) noteTransfer(t *Transfer) {
@@ -100,6 +115,9 @@ func (s *Shard) noteStep(account *Account, before *judge.Record, step *Step) {
 		JudgedHeld: account.Judged - before.Judged - credit.Credited - credit.Forfeited,
 	}
 	verdict.MemberTotals.Credited, verdict.MemberTotals.Awarded = before.Credited+credit.Credited, before.Awarded+credit.Awarded
+	if s.policy().Has(model.Level3) {
+		verdict.WindowStartMs = step.Finding.WindowStartMs
+	}
 	s.noteTransfer(&verdict)
 	s.noteTransfer(&Transfer{
 		Member: account.Member, AtMs: step.AtMs, MemberTotals: after, JudgedHeld: account.JudgedHeld() - before.JudgedHeld() - verdict.JudgedHeld,
@@ -141,6 +159,7 @@ func (p *TransferPage) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Transfers)
 	p.Next.Code(c)
 	codec.Flags(c, &p.More, &p.Gap)
+	codeWindows(c, p.Transfers)
 }
 
 // ReadTransfers returns the transfers after a cursor.

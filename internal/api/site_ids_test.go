@@ -1,0 +1,114 @@
+package api_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/offline/backtest"
+)
+
+// sendBytes has member 1 send to member 2, in runs of their own that take a minute.
+func (s site) sendBytes(run uint64, bytes int64) {
+	s.Helper()
+	s.announce(model.Announce{Member: 1, Key: run, Event: model.EventStarted})
+	s.announce(model.Announce{Member: 2, Key: run, Event: model.EventStarted, Left: torrentBytes})
+	s.pass(50_000)
+	s.announce(model.Announce{Member: 2, Key: run, Event: model.EventStopped, Downloaded: bytes, Left: torrentBytes - bytes})
+	s.announce(model.Announce{Member: 1, Key: run, Event: model.EventStopped, Uploaded: bytes})
+	s.pass(10_000)
+}
+
+// uploadAgain deletes the torrent, and gives its hash a new id.
+func (s site) uploadAgain(rules string) {
+	s.Helper()
+	s.want("DELETE /v1/torrents/"+hash.String(), "", 200, "")
+	s.want("PUT /v1/torrents/"+hash.String(), torrentFile, 200, "")
+	s.want("PATCH /v1/torrents/"+hash.String(), rules, 200, "")
+	s.pass(10_000)
+}
+
+// seedersUpload sums member 1's transfers by site id.
+func (s site) seedersUpload(transfers []api.Transfer) map[uint64]ledger.Amounts {
+	s.Helper()
+	sums, awarded := map[uint64]ledger.Amounts{}, int64(0)
+	for _, t := range transfers {
+		if t.Member != 1 {
+			continue
+		}
+		sum := sums[t.SiteID]
+		sums[t.SiteID] = ledger.Amounts{Claimed: sum.Claimed + t.Claimed, Credited: sum.Credited + t.Credited, Awarded: sum.Awarded + t.Awarded}
+		if awarded += t.Awarded; t.MemberTotals.Awarded != awarded {
+			s.Errorf("the transfers award %d, and the totals of %+v differ", awarded, t)
+		}
+	}
+	return sums
+}
+
+const oldBytes, newBytes = torrentBytes / 4, torrentBytes / 2
+
+var uploadByID = map[uint64]ledger.Amounts{
+	7: {Claimed: oldBytes, Credited: oldBytes, Awarded: oldBytes},
+	8: {Claimed: newBytes, Credited: newBytes, Awarded: 2 * newBytes},
+}
+
+func startUnderTwoIDs(t *testing.T, apartMs int64) site {
+	s := start(t)
+	s.want("PATCH /v1/settings", `{"transfer_feed":true}`, 200, "")
+	s.want("PATCH /v1/torrents/"+hash.String(), `{"site_id":7}`, 200, "")
+	s.sendBytes(1, oldBytes)
+	s.pass(apartMs)
+	s.uploadAgain(`{"site_id":8,"up_percent":200}`)
+	s.sendBytes(3, newBytes)
+	s.wait(4)
+	return s
+}
+
+func TestBytesKeepTheSiteIDUnderWhichTheyWereAnnounced(t *testing.T) {
+	for name, apartMs := range map[string]int64{"in one window": 0, "before the verdict": apitest.IntervalMs, "after it": 5 * apitest.IntervalMs} {
+		t.Run(name, func(t *testing.T) {
+			s := startUnderTwoIDs(t, apartMs)
+			feed := call(s, api.Feed, api.FeedRequest{})
+			if got := s.seedersUpload(feed.Transfers); !maps.Equal(got, uploadByID) {
+				t.Errorf("got %+v", got)
+			}
+			if len(feed.Activity) != 2 || feed.Activity[0].SiteID != 7 || feed.Activity[1].SiteID != 8 {
+				t.Errorf("the seeding times are %+v", feed.Activity)
+			}
+		})
+	}
+}
+
+func TestAVerdictUnderTwoSiteIDsWaitsForItsTorrentShard(t *testing.T) {
+	s := startUnderTwoIDs(t, 0)
+	s.Down.Store(new(backtest.Layout.TorrentGroup(hash)))
+	first := call(s, api.Feed, api.FeedRequest{})
+	if !first.Delayed || len(first.Members) != 2 {
+		t.Errorf("got %+v", first)
+	}
+	s.Down.Store(nil)
+	transfers := slices.Concat(first.Transfers, call(s, api.Feed, api.FeedRequest{After: first.Next}).Transfers)
+	if got := s.seedersUpload(transfers); !maps.Equal(got, uploadByID) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAPeerOfADeletedTorrentEndsUnderItsSiteID(t *testing.T) {
+	s := start(t)
+	s.want("PATCH /v1/torrents/"+hash.String(), `{"site_id":7}`, 200, "")
+	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
+	cursor := call(s, api.PeerChanges, api.PeerChangesRequest{}).Next
+	s.uploadAgain(`{"site_id":8}`)
+	s.announce(model.Announce{Member: 2, Event: model.EventStarted})
+	ids := map[model.MemberID]uint64{}
+	for _, peer := range call(s, api.PeerChanges, api.PeerChangesRequest{After: cursor}).Peers {
+		ids[peer.Member] = peer.SiteID
+	}
+	if ids[1] != 7 || ids[2] != 8 {
+		t.Errorf("got %v", ids)
+	}
+}
