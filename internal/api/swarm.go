@@ -53,6 +53,7 @@ type Swarm struct {
 	CountedTorrent
 	Windows []SwarmWindow `json:"windows"`
 	Members []SwarmMember `json:"members" help:"Up to 200, by upload that is not backed."`
+	Partial bool          `json:"partial" help:"Whether these windows have more members than are listed."`
 	From    int64         `json:"from" help:"Where these windows were looked for."`
 	Next    int64         `json:"next,omitempty" help:"The from that shows later windows, if there may be any."`
 }
@@ -86,7 +87,7 @@ var GetSwarm = operation("torrents.swarm", "GET /v1/torrents/{info_hash}/swarm",
 		swarm.Members = slices.SortedFunc(maps.Values(members), func(a, b SwarmMember) int {
 			return cmp.Or(cmp.Compare(b.Uploaded-b.Backed, a.Uploaded-a.Backed), cmp.Compare(b.Uploaded, a.Uploaded), cmp.Compare(a.Member, b.Member))
 		})
-		swarm.Members = swarm.Members[:min(len(members), swarmMembersListedMax)]
+		swarm.Members, swarm.Partial = swarm.Members[:min(len(members), swarmMembersListedMax)], len(members) > swarmMembersListedMax
 		return swarm, nil
 	}, slow)
 

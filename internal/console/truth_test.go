@@ -19,7 +19,10 @@ import (
 
 // startSignedIn serves members from 1 to count, named "user 1" and so on, to the operator's browser.
 func startSignedIn(t *testing.T, count int) (browser, *apitest.Site) {
-	site := apitest.Start(t)
+	return signInTo(t, apitest.Start(t), count)
+}
+
+func signInTo(t *testing.T, site *apitest.Site, count int) (browser, *apitest.Site) {
 	var lines strings.Builder
 	for id := 1; id <= count; id++ {
 		fmt.Fprintf(&lines, `{"type":"member","id":%d,"passkey":"%032[1]d","name":"user %[1]d"}`+"\n", id)

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/console"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
@@ -55,7 +56,13 @@ type Site struct {
 // Start serves an empty cluster.
 func Start(t testing.TB) *Site {
 	t.Helper()
-	s := start(t)
+	return StartUnder(t, model.DefaultPolicy)
+}
+
+// StartUnder serves an empty cluster that was founded with another policy.
+func StartUnder(t testing.TB, founding func(windowMs, intervalMs int64) model.Policy) *Site {
+	t.Helper()
+	s := start(t, founding)
 	if err := s.Engine.Advance(1_800_000_000_000); err != nil {
 		t.Fatal(err)
 	}
@@ -66,12 +73,18 @@ func Start(t testing.TB) *Site {
 // a ring and some fakers have been at work. It also returns the truth.
 func StartWithCheats(t testing.TB) (*Site, []truth.Member) {
 	t.Helper()
-	s := start(t)
-	scenario, err := simulate.Find("fakers+ring-everywhere")
+	return StartAfter(t, "fakers+ring-everywhere", 250, 48*IntervalMs)
+}
+
+// StartAfter is StartWithCheats for any scenario.
+func StartAfter(t testing.TB, name string, members int, durationMs int64) (*Site, []truth.Member) {
+	t.Helper()
+	s := start(t, model.DefaultPolicy)
+	scenario, err := simulate.Find(name)
 	if err != nil {
 		t.Fatal(err)
 	}
-	scenario.Members, scenario.DurationMs, scenario.IntervalMs = 250, 48*IntervalMs, IntervalMs
+	scenario.Members, scenario.DurationMs, scenario.IntervalMs = members, durationMs, IntervalMs
 	outcome, err := simulate.Run(t.Context(), simulate.Config{Scenario: scenario, Seed: 1, Auditor: s.Engine})
 	if err != nil {
 		t.Fatal(err)
@@ -79,9 +92,9 @@ func StartWithCheats(t testing.TB) (*Site, []truth.Member) {
 	return s, outcome.Members
 }
 
-func start(t testing.TB) *Site {
+func start(t testing.TB, founding func(windowMs, intervalMs int64) model.Policy) *Site {
 	inMemory := func(fsm.Group) fsm.Archive { return new(fsm.MemoryArchive) }
-	engine, err := backtest.New(backtest.Options{WindowMs: IntervalMs, IntervalMs: IntervalMs, Archives: inMemory})
+	engine, err := backtest.New(backtest.Options{WindowMs: IntervalMs, IntervalMs: IntervalMs, Founding: founding, Archives: inMemory})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -48,18 +48,30 @@ func (s *Site) ClaimUnbacked(t testing.TB, member model.MemberID, torrents int) 
 // reaches the bar. It convicts if the member's passkey has had one endpoint, and otherwise asks for a new one.
 func (s *Site) Inflate(t testing.TB, member model.MemberID, oneEndpoint bool) {
 	t.Helper()
+	s.inflate(t, member, oneEndpoint, evidence.TrialResult{Passkey: 1, Dialled: true})
+}
+
+// InflateUndialled is Inflate for a member that called the witnesses, under one passkey.
+func (s *Site) InflateUndialled(t testing.TB, member model.MemberID, passkey model.PasskeyTag) {
+	t.Helper()
+	s.inflate(t, member, true, evidence.TrialResult{Passkey: passkey})
+}
+
+func (s *Site) inflate(t testing.TB, member model.MemberID, oneEndpoint bool, result evidence.TrialResult) {
+	t.Helper()
 	const audits, machines, request = 30, 4, 1024
 	usage := outbox.Usage{Member: member, Endpoint: outbox.Endpoint{Address: 1, Port: 1}, Moved: !oneEndpoint}
 	for i := range uint64(audits) {
-		ask := ledger.NumberRequest{ID: uint64(member)<<32 + i + 1, Members: ledger.MemberIDs{member}}
+		ask := ledger.NumberRequest{ID: uint64(member)<<32 + uint64(result.Passkey)<<16 + i, Members: ledger.MemberIDs{member}}
 		numbers, err := ledger.NumberTrials.Call(s.Engine.Caller(), backtest.Layout.MemberGroup(member), &ask)
 		if err != nil {
 			t.Fatal(err)
 		}
 		atMs := s.Engine.NowMs() + int64(i)
+		result.Number = numbers[0]
 		s.Deliver(t, usage, evidence.Finding{WindowStartMs: s.Engine.NowMs(), Claimed: 3 * request, Weighted: 3 * request, Backed: request, Trials: []evidence.Trial{{
 			Kind: model.AuditTrial, Member: member, Host: model.HostID(1 + i%machines), TakeBytes: request, Claimed: 3 * request,
-			Period: model.Period{FromMs: atMs, ToMs: atMs}, TrialResult: evidence.TrialResult{Number: numbers[0], Passkey: 1, Dialled: true},
+			Period: model.Period{FromMs: atMs, ToMs: atMs}, TrialResult: result,
 		}}})
 	}
 }

@@ -25,6 +25,8 @@ type Options struct {
 	OnWindow func(*evidence.Inputs, *evidence.Result)
 	// OnStep, if set, sees each verdict and credit entry, in order for each member.
 	OnStep func(*ledger.StoredStep)
+	// Founding, if set, stands in for model.DefaultPolicy, as to begin at an earlier feature level.
+	Founding func(windowMs, intervalMs int64) model.Policy
 	// Archives, if set, gives each shard somewhere to keep its history. It does not go with OnStep.
 	Archives func(fsm.Group) fsm.Archive
 }
@@ -63,7 +65,10 @@ func New(options Options) (*Engine, error) {
 	if err := model.CheckPeriods(options.WindowMs, options.IntervalMs); err != nil {
 		return nil, err
 	}
-	policy := model.DefaultPolicy(options.WindowMs, options.IntervalMs)
+	if options.Founding == nil {
+		options.Founding = model.DefaultPolicy
+	}
+	policy := options.Founding(options.WindowMs, options.IntervalMs)
 	policy.Members = max(policy.Members, options.BarMembers)
 	policy.CompactHistory = options.Archives != nil // packing changes no result, and would keep steps from OnStep
 	e := &Engine{
