@@ -69,7 +69,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 
 var operations = fsm.NewTable[*Shard](
 	DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
-	Deliver, SetPolicy, Decide, SetBalances, housekeep,
+	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage,
 	Priors, GetMember, ListMembers, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,
 	Snatchers, Stretches, ReadTransfers, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,
 )

@@ -130,11 +130,21 @@ func (f *fixture) revise(edit func(*model.Policy)) {
 	call(f, SetPolicy, f.policy)
 }
 
+// keeper stands in for torrent shards that serve.
+type keeper []window.ID
+
+func (k *keeper) Keep(ids []window.ID) bool {
+	*k = append(*k, ids...)
+	return true
+}
+
+func (*keeper) Serve() bool { return true }
+
 func (f *fixture) tend() (kept []window.ID) {
 	f.Helper()
 	for more := true; more; {
 		var err error
-		if more, err = Tend(f.Twins, group, func(ids []window.ID) error { kept = append(kept, ids...); return nil }); err != nil {
+		if more, err = Tend(f.Twins, group, (*keeper)(&kept)); err != nil {
 			f.Fatal(err)
 		}
 	}

@@ -13,21 +13,30 @@ import (
 // sweepRowsMax is how many accounts one command or query of a sweep looks at.
 const sweepRowsMax = 5000
 
+// TorrentShards is what housekeeping needs of the torrent shards.
+type TorrentShards interface {
+	// Keep has windows outlive retention, and reports whether they all will.
+	Keep([]window.ID) bool
+	// Serve reports whether they can all take announces.
+	Serve() bool
+}
+
 // Tend does a bounded share of a shard's housekeeping, and reports whether more
 // is waiting. It voids revoked evidence, expires held bytes, trims the feed, and
-// passes to keep the windows behind guilty verdicts, which must then outlive
-// retention. When there is nothing to do it costs one read.
-func Tend(caller fsm.Caller, group fsm.Group, keep func([]window.ID) error) (more bool, err error) {
+// has the windows behind guilty verdicts kept. When there is nothing to do it costs one read.
+func Tend(caller fsm.Caller, group fsm.Group, torrents TorrentShards) (more bool, err error) {
 	todo, err := chores.Call(caller, group, &codec.Empty{})
 	if err != nil || !todo.any {
 		return false, err
 	}
-	if len(todo.windows) > 0 {
-		if err := keep(todo.windows); err != nil {
-			return false, err
-		}
+	if len(todo.windows) > 0 && !torrents.Keep(todo.windows) {
+		todo.marks = nil
 	}
-	left, err := housekeep.Call(caller, group, &todo.round)
+	command := housekeep
+	if todo.countsServedTime && !torrents.Serve() {
+		command = housekeepInOutage
+	}
+	left, err := command.Call(caller, group, &todo.round)
 	return bool(left), err
 }
 
@@ -87,16 +96,19 @@ type choreList struct {
 	any     bool
 	windows []window.ID
 	round
+	// countsServedTime is set, from level 3, while held bytes can expire.
+	countsServedTime bool
 }
 
 func (l *choreList) Code(c *codec.Coder) {
-	codec.Bool(c, &l.any)
+	codec.Flags(c, &l.any, &l.countsServedTime)
 	codec.Slice(c, &l.windows)
 	l.round.Code(c)
 }
 
 var chores = fsm.Query(11, func(s *Shard, _ *codec.Empty) (choreList, error) {
 	list := choreList{any: s.busy() || s.policy().HeldExpiryMs != 0 || s.feed.needsTrim(), round: round{number: s.rounds + 1}}
+	list.countsServedTime = s.countsServedTime()
 	budget := PageRowsMax
 	for _, member := range slices.Sorted(maps.Keys(s.unpinned)) {
 		pending := s.unpinned[member]
@@ -127,8 +139,18 @@ type moreToDo bool
 func (m *moreToDo) Code(c *codec.Coder) { codec.Bool(c, (*bool)(m)) }
 
 var housekeep = fsm.Command(5, func(s *Shard, at fsm.Stamp, r *round) (moreToDo, error) {
+	return s.housekeep(at.AtMs, r, true), nil
+})
+
+// housekeepInOutage is housekeep while a torrent shard is down. The download that would back
+// held bytes may be waiting for it, and a member shard does not know which torrents those are from.
+var housekeepInOutage = fsm.Command(6, func(s *Shard, at fsm.Stamp, r *round) (moreToDo, error) {
+	return s.housekeep(at.AtMs, r, false), nil
+}).Since(model.Level3)
+
+func (s *Shard) housekeep(atMs int64, r *round, served bool) moreToDo {
 	if r.number != s.rounds+1 {
-		return moreToDo(s.busy()), nil
+		return moreToDo(s.busy())
 	}
 	s.rounds++
 	for _, mark := range r.marks {
@@ -139,29 +161,31 @@ var housekeep = fsm.Command(5, func(s *Shard, at fsm.Stamp, r *round) (moreToDo,
 		}
 	}
 	s.trimFeed()
-	s.noteServed(at.AtMs)
-	s.sweepSome(at.AtMs)
-	return moreToDo(s.busy()), nil
-})
+	if served && s.countsServedTime() {
+		s.noteServed(atMs)
+	}
+	s.sweepSome(atMs)
+	return moreToDo(s.busy())
+}
+
+func (s *Shard) countsServedTime() bool {
+	return s.policy().Has(model.Level3) && s.policy().HeldExpiryMs != 0
+}
 
 // outageMsMin is chosen: housekeeping comes at least every second while held bytes can expire.
 const outageMsMin = 5000
 
 // noteServed takes a long gap between two rounds of housekeeping for an outage.
 func (s *Shard) noteServed(atMs int64) {
-	policy := s.policy()
-	if !policy.Has(model.Level3) || policy.HeldExpiryMs == 0 {
-		return
-	}
 	if s.served.NowMs != 0 && atMs-s.served.NowMs > outageMsMin {
 		s.served.Skip(atMs)
 	}
 	s.served.NowMs = atMs
-	s.served.Forget(s.served.Ago(policy.HeldExpiryMs))
+	s.served.Forget(s.served.Ago(s.policy().HeldExpiryMs))
 }
 
 // expires reports whether a member has bytes to forfeit. From level 3 all of those must
-// have been held for long enough while the shard served.
+// have been held for long enough while this shard and all torrent shards served.
 func (s *Shard) expires(account *Account, atMs int64) bool {
 	policy := s.policy()
 	if expiresAtMs := account.ExpiresAtMs(policy); expiresAtMs == 0 || expiresAtMs > atMs {

@@ -41,16 +41,9 @@ func (k *keeper) Propose(group fsm.Group, command []byte) ([]byte, error) {
 	return []byte{fsm.ReplyOK}, err
 }
 
-// A node spreads the policy between calls of Tend. In a spike of convictions the
-// pause switch must not wait until all their windows are kept.
-func TestTendIsShortAfterAConviction(t *testing.T) {
-	const windows, callsMax = 20_000, 50
-	shard := layout.MemberGroups()[0]
-	k := &keeper{
-		ledger: ledger.New(shard, layout, model.FirstLevelPolicy(60_000, 60_000), new(fsm.MemoryArchive)),
-		kept:   map[model.InfoHash]fsm.Group{},
-	}
-	batch := outbox.Batch{Seq: 1, Usage: []outbox.Usage{{Member: 1, Uploaded: windows << 23}}}
+// convicting returns so many findings of level 1, which convict member 1.
+func convicting(windows int) outbox.Batch {
+	batch := outbox.Batch{Seq: 1, Usage: []outbox.Usage{{Member: 1, Uploaded: int64(windows) << 23}}}
 	for i := range windows {
 		finding := evidence.Finding{Member: 1, Claimed: 1 << 23, Samples: []evidence.Sample{{
 			Test: evidence.TestClosed, Adverse: true, Host: model.HostID(1 + i%2), Shown: true, ShownPercent: 25, Excess: 1 << 23,
@@ -58,12 +51,20 @@ func TestTendIsShortAfterAConviction(t *testing.T) {
 		binary.BigEndian.PutUint64(finding.InfoHash[:], uint64(i))
 		batch.Findings = append(batch.Findings, finding)
 	}
-	_, err := ledger.Deliver.Call(k, shard, &batch)
-	if account, _ := ledger.GetMember.Call(k, shard, new(model.MemberID(1))); err != nil || account.Standing != judge.Convicted {
+	return batch
+}
+
+// keepsAll checks that short calls of Tend have every window of a convicting batch kept.
+func keepsAll(t *testing.T, k *keeper, batch *outbox.Batch) {
+	t.Helper()
+	const callsMax = 50
+	shard := layout.MemberGroups()[0]
+	if account, err := ledger.GetMember.Call(k, shard, new(model.MemberID(1))); err != nil || account.Standing != judge.Convicted {
 		t.Fatalf("standing %v, error %v", account.Standing, err)
 	}
-	for k.calls > 0 {
-		k.calls = 0
+	k.kept = map[model.InfoHash]fsm.Group{}
+	for kept := -1; kept < len(k.kept); {
+		kept, k.calls = len(k.kept), 0
 		if err := Tend(k, layout, shard); err != nil || k.calls > callsMax {
 			t.Fatalf("one call made %d commands, error %v", k.calls, err)
 		}
@@ -73,4 +74,100 @@ func TestTendIsShortAfterAConviction(t *testing.T) {
 			t.Fatalf("the window of %v is not kept in its shard", finding.InfoHash)
 		}
 	}
+}
+
+// A node spreads the policy between calls of Tend. In a spike of convictions the
+// pause switch must not wait until all their windows are kept.
+func TestTendIsShortAfterAConviction(t *testing.T) {
+	shard, batch := layout.MemberGroups()[0], convicting(20_000)
+	k := &keeper{ledger: ledger.New(shard, layout, model.FirstLevelPolicy(60_000, 60_000), new(fsm.MemoryArchive))}
+	if _, err := ledger.Deliver.Call(k, shard, &batch); err != nil {
+		t.Fatal(err)
+	}
+	keepsAll(t, k, &batch)
+	k.calls = 0
+	if err := Tend(k, layout, shard); err != nil || k.calls > 0 {
+		t.Errorf("%d commands follow, error %v", k.calls, err)
+	}
+}
+
+// site hosts all shards, of which one may be down.
+type site struct {
+	*testing.T
+	machines map[fsm.Group]fsm.StateMachine
+	policy   model.Policy
+	nowMs    int64
+	down     fsm.Group
+}
+
+func newSite(t *testing.T, policy model.Policy) *site {
+	s := &site{T: t, machines: map[fsm.Group]fsm.StateMachine{}, policy: policy, nowMs: model.DayMs}
+	for _, group := range append(layout.TorrentGroups(), layout.MemberGroups()...) {
+		s.machines[group] = StateMachines(layout, policy)(group, new(fsm.MemoryArchive))
+	}
+	return s
+}
+
+func (s *site) Query(group fsm.Group, query []byte) ([]byte, error) {
+	if group == s.down {
+		return nil, fsm.ErrUnavailable
+	}
+	return s.machines[group].Query(query), nil
+}
+
+func (s *site) Propose(group fsm.Group, command []byte) ([]byte, error) {
+	if group == s.down {
+		return nil, fsm.ErrUnavailable
+	}
+	return bytes.Clone(s.machines[group].Apply(fsm.Stamp{AtMs: s.nowMs}, command, true)), nil
+}
+
+const expiryMs = 60_000
+
+// hold turns expiry on, and delivers a batch with an unbacked claim of member 2.
+func (s *site) hold(batch outbox.Batch) {
+	s.policy.Revision, s.policy.HeldExpiryMs = s.policy.Revision+1, expiryMs
+	batch.Seq, batch.Usage = 1, append(batch.Usage, outbox.Usage{Member: 2, Uploaded: 1000})
+	batch.Findings = append(batch.Findings, evidence.Finding{Member: 2, Claimed: 1000})
+	failure := SetPolicy(s, layout.MemberGroups()[0], &s.policy)
+	if _, err := ledger.Deliver.Call(s, layout.MemberGroups()[0], &batch); err != nil || failure != nil {
+		s.Fatal(err, failure)
+	}
+}
+
+// tendFor returns what member 2 has then forfeited.
+func (s *site) tendFor(ms int64) int64 {
+	shard := layout.MemberGroups()[0]
+	for endMs := s.nowMs + ms; s.nowMs < endMs; s.nowMs += 1000 {
+		if err := Tend(s, layout, shard); (err != nil) != (s.down != 0) {
+			s.Fatalf("with shard %v down, the error is %v", s.down, err)
+		}
+	}
+	account, _ := ledger.GetMember.Call(s, shard, new(model.MemberID(2)))
+	return account.Forfeited
+}
+
+func TestHeldBytesDoNotExpireWhileATorrentShardIsDown(t *testing.T) {
+	for _, shard := range layout.TorrentGroups() {
+		s := newSite(t, model.DefaultPolicy(60_000, 60_000))
+		s.hold(outbox.Batch{})
+		s.tendFor(expiryMs / 2)
+		s.down = shard
+		s.tendFor(2 * expiryMs)
+		s.down = 0
+		if early, late := s.tendFor(expiryMs/3), s.tendFor(expiryMs/3); early != 0 || late != 1000 {
+			t.Errorf("%d bytes are forfeited too early, and %d in the end", early, late)
+		}
+	}
+}
+
+// Below level 3 expiry goes by the clock, so it shows that the sweep, which also voids evidence, goes on.
+func TestWindowsThatCannotBeKeptYetStopNoOtherHousekeeping(t *testing.T) {
+	s, batch := newSite(t, model.FirstLevelPolicy(60_000, 60_000)), convicting(200)
+	s.hold(batch)
+	s.down = layout.TorrentGroups()[1]
+	if forfeited := s.tendFor(2 * expiryMs); forfeited != 1000 {
+		t.Errorf("%d bytes have expired", forfeited)
+	}
+	keepsAll(t, &keeper{ledger: s.machines[layout.MemberGroups()[0]]}, &batch)
 }
