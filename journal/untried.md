@@ -19,7 +19,5 @@ Each is from reading, or was seen once.
 - Mending damaged history took over 60 s on contended cores. Pebble's search for a flipped bit, once for each block, is the suspect.
 - A longer interval may strand held bytes, since a late download is judged by the present time to fall due. A shorter one takes hold by the clock, also through an outage.
 - With download slots, the waits of one announce can add up to over 10 s.
-- A replaced operator's token opens status, metrics, profiles and vouching on a node that has no quorum and has not heard of the change.
-- Two edits of Gazelle's client list at once lose one until the calls are old. A snatch with no bytes that a restore loses may be written twice.
-- `import --revive` with lines and a folder revives deleted torrents that no line lists.
+- A snatch with no bytes that a restore loses may be written twice.
 - The evaluation's tests of one seed are drawn anew by any change to the planner, and `TestProxiesAreConvictedAtTheBarOfALargeSite` sits near its floors.

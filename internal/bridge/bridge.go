@@ -57,6 +57,7 @@ type Bridge struct {
 	backlog   backlog
 	unwritten unwrittenNotes
 	warned    sync.Map
+	editing   sync.Mutex
 	// restored is set when the feed says that the cluster was restored from a backup, and so may lack what it was sent.
 	restored atomic.Bool
 }

@@ -32,7 +32,7 @@ var schema = []string{
 	`CREATE TABLE IF NOT EXISTS lanternhold_notes (subject VARBINARY(100), field VARBINARY(20), said MEDIUMBLOB NOT NULL, was BLOB, at BIGINT NOT NULL,
 		PRIMARY KEY (subject, field), KEY (at)) ENGINE=InnoDB`,
 	`CREATE TABLE IF NOT EXISTS lanternhold_marks (name VARBINARY(20) PRIMARY KEY, value BIGINT NOT NULL) ENGINE=InnoDB`,
-	`INSERT IGNORE INTO lanternhold_marks VALUES ('` + tablesReadAt + `', 0), ('` + peerScans + `', 0), ('` + upgradedAt + `', 0), ('` + restores + `', 0)`,
+	`INSERT IGNORE INTO lanternhold_marks VALUES ('` + tablesReadAt + `', 0), ('` + peerScans + `', 0), ('` + upgradedAt + `', 0), ('` + restores + `', 0), ('` + editTurn + `', 0)`,
 	`CREATE TABLE IF NOT EXISTS lanternhold_seeded (member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, estimated BIGINT NOT NULL, rest_ms BIGINT NOT NULL,
 		through BIGINT NOT NULL, PRIMARY KEY (member_id, torrent)) ENGINE=InnoDB`,
 	// See repeats.go.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -116,5 +117,24 @@ func TestUnit3dsCallsChangeTheTracker(t *testing.T) {
 		if status, _ := b.call(http.MethodGet, target, ""); status != http.StatusNotFound {
 			t.Errorf("%s: got %d", target, status)
 		}
+	}
+}
+
+func TestEditsOfGazellesClientListAtOnceAllCount(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	b.moveIn()
+	const edits = 8
+	var calls sync.WaitGroup
+	for i := range edits {
+		calls.Go(func() {
+			if status, answer := b.call(http.MethodGet, fmt.Sprintf("/%s/update?action=add_whitelist&peer_id=-qB%d", siteKey, i), ""); status != http.StatusOK {
+				t.Errorf("got %d %q", status, answer)
+			}
+		})
+	}
+	calls.Wait()
+	for i := range edits {
+		b.requireAPI("/v1/policy", fmt.Sprintf(`"-qB%d"`, i))
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/api/torrentfile"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
@@ -49,13 +50,15 @@ type Report struct {
 // and once torrent lines have said which torrents exist, a file adds none.
 type Loader struct {
 	Client *client.Client
-	// Revive lets a file register a deleted torrent again.
+	// Revive lets a file register a deleted torrent again. After torrent lines, a file in a folder must be among them.
 	Revive bool
 	// KnownOnly keeps files from adding torrents even if no lines were loaded.
 	KnownOnly bool
 
 	mu     sync.Mutex
 	report Report
+	// listed holds the torrents of the lines, under Revive.
+	listed map[model.InfoHash]bool
 }
 
 // Report returns what has been loaded so far.
@@ -163,10 +166,26 @@ func (l *Loader) lines(ctx context.Context, path string) error {
 			return err
 		}
 		sent += count
+		l.noteListed(body.Bytes())
 		l.record(func(r *Report) {
 			r.Members, r.Torrents, r.Balances, r.Peers = r.Members+n.Members, r.Torrents+n.Torrents, r.Balances+n.Balances, r.Peers+n.Peers
 			r.LeftDeleted += n.LeftDeleted
 		})
+	}
+}
+
+// noteListed reads lines that the cluster has taken.
+func (l *Loader) noteListed(lines []byte) {
+	if !l.Revive {
+		return
+	}
+	for line, err := range trace.Lines(bytes.NewReader(lines)) {
+		if err == nil && line.Type == trace.TypeTorrent {
+			if l.listed == nil {
+				l.listed = map[model.InfoHash]bool{}
+			}
+			l.listed[line.Torrent.InfoHash] = true
+		}
 	}
 }
 
@@ -241,7 +260,8 @@ func (l *Loader) upload(ctx context.Context, path string, named bool) error {
 		return nil
 	}
 	loaded := l.Report()
-	upload.KeepDeleted, upload.KnownOnly = !l.Revive, l.KnownOnly || loaded.Torrents+loaded.LeftDeleted > 0
+	revive := l.Revive && (named || l.listed == nil || l.listed[upload.InfoHash])
+	upload.KeepDeleted, upload.KnownOnly = !revive, l.KnownOnly || loaded.Torrents+loaded.LeftDeleted > 0
 	torrent, err := api.PutTorrent.Call(ctx, l.Client, upload)
 	why := whyUnregistered(err)
 	if err != nil && why == "" {

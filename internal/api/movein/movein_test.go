@@ -120,3 +120,26 @@ func TestFilesThatASiteKeptReviveNothing(t *testing.T) {
 		t.Errorf("served %q after %+v", served, r)
 	}
 }
+
+func TestReviveWithLinesRevivesOnlyWhatTheyList(t *testing.T) {
+	site, folder := apitest.Start(t), t.TempDir()
+	var hashes []model.InfoHash
+	for i := range 2 {
+		info := fmt.Sprintf("d6:lengthi%de4:name1:a12:piece lengthi16e6:pieces20:%020de", i+1, 0)
+		write(t, filepath.Join(folder, fmt.Sprint(i, ".torrent")), "d4:info"+info+"e")
+		hashes = append(hashes, sha1.Sum([]byte(info)))
+	}
+	if err := (&Loader{Client: site.Client}).LoadAll(t.Context(), []string{folder}); err != nil {
+		t.Fatal(err)
+	}
+	for _, hash := range hashes {
+		apitest.Call(t, site, api.DeleteTorrent, api.TorrentDeletion{TorrentRef: api.TorrentRef{InfoHash: hash}})
+	}
+	export := write(t, filepath.Join(t.TempDir(), "site.jsonl"), fmt.Sprintf(`{"type":"torrent","info_hash":"%s","size":1,"piece_length":16}`, hashes[0]))
+	if err := (&Loader{Client: site.Client, Revive: true}).LoadAll(t.Context(), []string{folder, export}); err != nil {
+		t.Fatal(err)
+	}
+	if listed, other := site.Engine.Directory().Serves(hashes[0]), site.Engine.Directory().Serves(hashes[1]); listed != nil || other == nil {
+		t.Errorf("the listed torrent gets %v, and the other %v", listed, other)
+	}
+}

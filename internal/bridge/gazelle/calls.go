@@ -210,13 +210,15 @@ func (c *call) putToken(remove bool) error {
 }
 
 func (c *call) editClients(remove, add string) error {
-	rules, err := c.Rules(c.ctx)
-	if err != nil {
-		return err
-	}
-	clients := slices.DeleteFunc(append([]string{}, rules.Clients...), func(prefix string) bool { return prefix == remove || prefix == add })
-	if add != "" {
-		clients = append(clients, add)
-	}
-	return c.Change(c.ctx, bridge.SettingsPath, fields{"clients": clients})
+	return c.Edit(c.ctx, func() error {
+		rules, err := c.Rules(c.ctx)
+		if err != nil {
+			return err
+		}
+		clients := slices.DeleteFunc(append([]string{}, rules.Clients...), func(prefix string) bool { return prefix == remove || prefix == add })
+		if add != "" {
+			clients = append(clients, add)
+		}
+		return c.Change(c.ctx, bridge.SettingsPath, fields{"clients": clients})
+	})
 }
