@@ -25,7 +25,9 @@ func TestARestoredClusterHoldsNoTrialThatWasDrawnBeforeTheBackup(t *testing.T) {
 	if !stands() {
 		t.Fatal("the trial was not open in the backup")
 	}
-	snapshot, err := movingIn{file}.Snapshot(shard)
+	restored, err := file.movingIn()
+	must(t, err)
+	snapshot, err := restored.Snapshot(shard)
 	must(t, err)
 	must(t, b.stateMachines[shard].Restore(snapshot))
 	if stands() {

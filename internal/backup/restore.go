@@ -123,29 +123,43 @@ func (f *File) Restore(config cluster.Config) error {
 	if err := f.eachGroup(func(group fsm.Group) error { _, _, err := f.load(group); return err }); err != nil {
 		return err
 	}
-	return cluster.Restore(config, movingIn{f})
+	backup, err := f.movingIn()
+	if err != nil {
+		return err
+	}
+	return cluster.Restore(config, backup)
 }
 
 // movingIn is a backup whose directory answers "try again" for unknown passkeys and
 // torrents. The site may have added them since, and members' tools act on a refusal.
-// Its torrent shards use no draw that the lost cluster may have shown.
-type movingIn struct{ *File }
+// Its torrent shards are told of the restore.
+type movingIn struct {
+	*File
+	directory *directory.Directory
+}
+
+func (f *File) movingIn() (movingIn, error) {
+	m, _, err := f.load(fsm.Directory)
+	if err != nil {
+		return movingIn{}, err
+	}
+	d := m.(*directory.Directory)
+	d.StartMovingIn()
+	d.ForgetNodes()
+	return movingIn{f, d}, nil
+}
 
 func (b movingIn) Snapshot(group fsm.Group) ([]byte, error) {
-	if group != fsm.Directory && group.Kind() != fsm.KindTorrent {
+	if group == fsm.Directory {
+		return b.directory.Snapshot(nil), nil
+	}
+	if group.Kind() != fsm.KindTorrent {
 		return b.File.Snapshot(group)
 	}
 	m, _, err := b.load(group)
 	if err != nil {
 		return nil, err
 	}
-	if shard, ok := m.(*torrent.Shard); ok {
-		if !shard.ForgetDraws() {
-			return b.File.Snapshot(group)
-		}
-		return shard.Snapshot(nil), nil
-	}
-	m.(*directory.Directory).StartMovingIn()
-	m.(*directory.Directory).ForgetNodes()
+	m.(*torrent.Shard).NoteRestore(b.directory.Terms)
 	return m.Snapshot(nil), nil
 }

@@ -14,4 +14,4 @@
 
 **Test.** `TestAClaimAcrossAnOutageIsHeldAndBlamesNobody` in `internal/core/score/v2`, and `TestAnImportedPeersFirstClaimReachesIntoUnrecordedTime` in `internal/core/torrent`. `TestKnownBugUploadWhoseDownloadWasLostStaysHeld` shows the rest.
 
-**Still open.** A restore that loses less than a grace, or less than the five seconds that make an outage, is not told from a hiccup, and its seeders still turn suspect. The restore would have to mark the torrent shards. `TestKnownBugARestoreOfAFreshBackupBlamesSeeders` shows it.
+A restore that lost less than a grace needed [a fix of its own](a-fresh-restore-blames-seeders.md).

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -101,24 +99,6 @@ func TestKnownBugTransmissionsLastStoppedCanWaitForEver(t *testing.T) {
 
 func TestKnownBugAnUnknownClientsFirstLateStartLosesTheRunBefore(t *testing.T) {
 	expectMiscount(t, 400, requestsOf("", said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{2700, 1, start, 300, 0, 0}))
-}
-
-// The lost cluster acknowledged the download as free.
-func TestKnownBugADownloadAcrossARestoreIsChargedByTodaysRule(t *testing.T) {
-	r := newRig(t, usualIntervalMs)
-	r.play(requestsOf("", said{0, 1, start, 0, 0, 1000}), -1)
-	r.nowMs += usualIntervalMs
-	r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.Tick.Encode(&torrent.TickRequest{}), false)
-	r.mustAnnounce(new(said{0, 1, periodic, 0, 1000, 0}.request("").Announce))
-	var charged int64
-	for _, batch := range r.deliver() {
-		for _, usage := range batch.Usage {
-			if usage.DownPercent > 0 {
-				charged += usage.Downloaded
-			}
-		}
-	}
-	knownbug.Expect(t, charged == 0, "%d bytes are charged", charged)
 }
 
 func expectTooHigh(t *testing.T, seeds ...uint64) {

@@ -1,14 +1,59 @@
 package torrent
 
-// ForgetDraws makes sure that no secret draw in a backup is used, since it may have been shown after the
-// backup was taken. It reports whether there was any. It is for the state from which every founder of a
-// restored cluster starts, and never for a running replica.
-func (s *Shard) ForgetDraws() (changed bool) {
+import "github.com/lanternhold/lanternhold/internal/core/model"
+
+// NoteRestore tells the state in a backup that another cluster may have gone on from it. terms gives the
+// multipliers at the backup. It is for the state from which every founder of a restored cluster starts, and
+// never for a running replica.
+func (s *Shard) NoteRestore(terms func(model.MemberID, model.InfoHash) (model.Terms, error)) {
+	discounts := map[subject]model.Percent{}
 	for _, sw := range s.sweepQueue {
+		// A secret draw may have been shown after the backup was taken.
 		if sw.buffer != nil && sw.buffer.ForgetDraws(&s.clock, &s.policy) {
 			s.reschedule(sw)
-			changed = true
+		}
+		for i := 0; i < len(sw.peers) && s.policy.Has(model.Level3); i++ {
+			p := &sw.peers[i]
+			if p.role == roleAlias || s.counted(p).Left() == 0 {
+				continue
+			}
+			key := subject{p.member, sw.hash}
+			if t, err := terms(p.member, sw.hash); err == nil {
+				if percent := s.downPercentSince(p.currentAtMs(), key, t.DownPercent); percent.Millionths() < model.Million {
+					discounts[key] = percent
+				}
+			}
 		}
 	}
-	return changed
+	s.discounts = discounts
+	s.clock.MarkRestore()
+}
+
+// downPercentSince returns the multiplier of a download that began at a time, given today's. The lost
+// cluster may have taken a download across a restore under the backup's, so the lower one applies.
+func (s *Shard) downPercentSince(fromMs int64, key subject, today model.Percent) model.Percent {
+	then, had := s.discounts[key]
+	if !had || then.Millionths() >= today.Millionths() {
+		return today
+	}
+	if lost := s.clock.Restores(0); len(lost) > 0 && fromMs <= lost[len(lost)-1].FromMs {
+		return then
+	}
+	return today
+}
+
+// forgetDiscounts drops them once no record is from before the restore.
+func (s *Shard) forgetDiscounts() {
+	if len(s.discounts) > 0 && len(s.clock.Restores(0)) == 0 {
+		s.discounts = nil
+	}
+}
+
+// withTimeLostToRestores adds to a window's outages each time in which downloads were reported to a cluster
+// that is lost. It lasts until all clients are heard again, since one that began meanwhile counts only from then.
+func (s *Shard) withTimeLostToRestores(outages []model.Period) []model.Period {
+	if !s.policy.Has(model.Level3) {
+		return outages
+	}
+	return append(outages, s.clock.Restores(s.policy.DueAfterMs())...)
 }

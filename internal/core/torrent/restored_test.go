@@ -1,10 +1,99 @@
 package torrent_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
+
+func chargedAt(percent model.Percent) func(model.MemberID, model.InfoHash) (model.Terms, error) {
+	return func(model.MemberID, model.InfoHash) (model.Terms, error) {
+		return model.Terms{DownPercent: percent}, nil
+	}
+}
+
+// restore goes on from a backup of the present state, which had that multiplier, after so long.
+func (r *rig) restore(downPercent model.Percent, gapMs int64) {
+	r.shard.NoteRestore(chargedAt(downPercent))
+	r.restart()
+	r.nowMs += gapMs
+	r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.Tick.Encode(&torrent.TickRequest{}), false)
+}
+
+// charged empties the outbox, and returns what its downloads cost.
+func (r *rig) charged() (bytes int64) {
+	for _, batch := range r.deliver() {
+		for _, usage := range batch.Usage {
+			bytes += usage.DownPercent.Of(usage.Downloaded)
+		}
+	}
+	return bytes
+}
+
+// The seeder's second claim begins before every leecher that started after the backup has been heard.
+func TestClaimsAcrossARestoreBlameNobodyHoweverFreshItsBackup(t *testing.T) {
+	for _, gapMs := range []int64{0, 1000, usualIntervalMs / 10, 20 * usualIntervalMs} {
+		t.Run(fmt.Sprint(gapMs), func(t *testing.T) {
+			r, a := newRig(t, usualIntervalMs), seeder(1, 1)
+			r.mustAnnounce(a)
+			r.restore(100, gapMs)
+			var explained []bool
+			for range 7 {
+				r.pass(usualIntervalMs)
+				a.Uploaded += 1 << 30
+				r.mustAnnounce(a)
+				for _, in := range r.finalize() {
+					in.Priors = []evidence.Prior{{Member: 1}}
+					result, err := score.Window(&in)
+					if err != nil {
+						t.Fatal(err)
+					}
+					if f := result.Findings[0]; f.Backed == 0 {
+						explained = append(explained, f.Explained == f.Claimed)
+					}
+				}
+			}
+			if want := []bool{true, true, false, false}; len(explained) < 4 || !slices.Equal(explained[:4], want) {
+				t.Errorf("of its held claims these are explained: %v, want %v", explained, want)
+			}
+		})
+	}
+}
+
+func TestADownloadAcrossARestoreIsChargedByTheLowerOfTheBackupsRuleAndTodays(t *testing.T) {
+	for _, c := range []struct {
+		backups     []model.Percent
+		today, want model.Percent
+	}{
+		{[]model.Percent{0}, 100, 0},
+		{[]model.Percent{50}, 100, 50},
+		{[]model.Percent{50}, 0, 0},
+		{[]model.Percent{100}, 100, 100},
+		{[]model.Percent{0, 100}, 100, 0},
+	} {
+		r, a := newRig(t, usualIntervalMs), seeder(1, 1)
+		a.Left = 1000
+		r.mustAnnounce(a)
+		for _, percent := range c.backups {
+			r.restore(percent, usualIntervalMs)
+		}
+		a.Terms.DownPercent = c.today
+		for _, want := range []model.Percent{c.want, c.today} {
+			a.Downloaded, a.Left = a.Downloaded+100, a.Left-100
+			r.mustAnnounce(a)
+			if got := r.charged(); got != want.Of(100) {
+				t.Errorf("%+v: 100 bytes cost %d, want %d", c, got, want.Of(100))
+			}
+			r.pass(usualIntervalMs)
+		}
+	}
+}
 
 // The lost cluster may have shown the draw after the backup, at whichever stage the trial was.
 func TestARestoredShardAsksForNoLengthThatWasDrawnBefore(t *testing.T) {
@@ -21,7 +110,7 @@ func TestARestoredShardAsksForNoLengthThatWasDrawnBefore(t *testing.T) {
 				h.says(0)
 			}
 			h.pass(1)
-			h.shard.ForgetDraws()
+			h.shard.NoteRestore(chargedAt(100))
 			h.announceAs(1, tried, 0, 0)
 			if tasks := h.tasks(); len(tasks) > 0 {
 				t.Errorf("the witness is sent to the member: %+v", tasks)

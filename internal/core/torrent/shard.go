@@ -47,6 +47,8 @@ type Shard struct {
 	spentTokens   map[subject]spentToken
 	doubts        []doubt       // oldest first
 	reservations  []reservation // oldest first
+	// discounts holds the multipliers under 100% that unfinished downloads had in a restored backup.
+	discounts map[subject]model.Percent
 	// sweepQueue holds every swarm, the longest unswept first.
 	sweepQueue []*swarm
 	// dormant holds the torrents whose swarm has expired.

@@ -91,6 +91,7 @@ func (s *Shard) codeHead(c *codec.Coder) {
 		codec.MapFunc(c, &s.spentTokens, subject.compare, codeSubject, func(c *codec.Coder, t *spentToken) { t.code(c) })
 		codec.Slice(c, &s.doubts)
 		codec.Slice(c, &s.reservations)
+		codec.MapFunc(c, &s.discounts, subject.compare, codeSubject, codec.Uint[model.Percent])
 	}
 }
 

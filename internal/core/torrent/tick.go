@@ -65,6 +65,7 @@ func (s *Shard) sweep(unbounded bool) {
 	listedMs := window.ListedMs(&s.policy)
 	listedSinceMs, horizonMs := s.clock.Ago(listedMs), s.clock.Ago(s.policy.HorizonMs())
 	s.clock.Forget(horizonMs)
+	s.forgetDiscounts()
 	s.tombstones.trim(s.clock.NowMs - tombstoneKeptMs)
 	if unbounded {
 		s.retired.Expire(horizonMs, math.MaxInt)

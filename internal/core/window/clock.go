@@ -15,7 +15,7 @@ const outagesMax = 256
 // time in which the shard served, so that an outage runs none of them out.
 type Clock struct {
 	NowMs   int64
-	outages []model.Period // oldest first
+	outages []model.Period // oldest first; an empty one marks the backup of a restore
 }
 
 // Code implements codec.Value.
@@ -34,6 +34,30 @@ func (k *Clock) Skip(atMs int64) model.Period {
 	k.outages = append(k.outages, outage)
 	k.NowMs = atMs
 	return outage
+}
+
+// MarkRestore notes that the shard goes on from a backup that was taken at its present time.
+func (k *Clock) MarkRestore() {
+	if k.NowMs != 0 {
+		k.Skip(k.NowMs)
+	}
+}
+
+// Restores returns, for each restore, the time from its backup until the shard had served again for servedMs.
+func (k *Clock) Restores(servedMs int64) (lost []model.Period) {
+	for i, mark := range k.outages {
+		if mark.LengthMs() != 0 {
+			continue
+		}
+		mark.ToMs += servedMs
+		for _, outage := range k.outages[i+1:] {
+			if outage.FromMs <= mark.ToMs {
+				mark.ToMs += outage.LengthMs()
+			}
+		}
+		lost = append(lost, mark)
+	}
+	return lost
 }
 
 // Ago returns the latest time since which the shard has served for servedMs.

@@ -33,12 +33,3 @@ func TestKnownBugUploadWhoseDownloadWasLostStaysHeld(t *testing.T) {
 	bytes, _ := paid(h.follow(t, 80, func(_ int64, in *evidence.Inputs) { in.Outages = []model.Period{during(0, 11)} }))
 	knownbug.Expect(t, bytes == h.size, "%d MiB are backed", bytes>>20)
 }
-
-// The shard knows a restore only by its gap in time, and a short one passes for a change of leader.
-func TestKnownBugARestoreOfAFreshBackupBlamesSeeders(t *testing.T) {
-	h := &history{size: 1 << 30, claims: []evidence.Claim{{Member: 1, Period: during(0, 1), Uploaded: 1 << 30, UpPercent: 100}}}
-	f := h.follow(t, 2, func(_ int64, in *evidence.Inputs) {
-		in.Outages = []model.Period{{FromMs: firstMs + 1, ToMs: firstMs + windowMs/10}}
-	})[0]
-	knownbug.Expect(t, f.Explained == f.Claimed, "%d of %d bytes count as explained", f.Explained, f.Claimed)
-}
