@@ -45,8 +45,17 @@ func (b *Bridge) moveIn(ctx context.Context) error {
 
 // giveUpMove lets a cluster that was in use before serve again. A new one stays closed, since its peers are not loaded.
 func (b *Bridge) giveUpMove(ctx context.Context) error {
-	var inUse bool // skipEarlierCredit has listed the members that it had
-	if err := b.DB.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM lanternhold_totals)").Scan(&inUse); err != nil || !inUse {
+	// Until skipEarlierCredit has listed the members that the cluster had, no bridge has added any.
+	var inUse, untouched bool
+	err := b.DB.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM lanternhold_totals), feed IS NULL FROM lanternhold_cursors WHERE id = 1").Scan(&inUse, &untouched)
+	if err == nil && untouched {
+		var page struct {
+			Members []Member `json:"members"`
+		}
+		err = b.Get(ctx, membersPath, &page)
+		inUse = len(page.Members) > 0
+	}
+	if err != nil || !inUse {
 		return errors.Join(err, errors.New("the cluster stays moving in until a bridge has loaded the site"))
 	}
 	return b.setMoving(ctx, false)

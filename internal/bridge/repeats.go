@@ -88,6 +88,8 @@ type books struct {
 	// log is loaded only for the first transfer after a restore.
 	log      []written
 	advances map[uint64]*rise
+	// repeating is set while the page's last transfer with bytes had no new ones.
+	repeating bool
 }
 
 func (b *books) advance(torrent uint64) *rise {
@@ -144,7 +146,7 @@ func noteRestore(tx *Tx) {
 // unrepeated returns the transfers without what the site was given before a restore.
 // It leaves their members in the table lanternhold_ids.
 func unrepeated(tx *Tx, transfers []Transfer) []Transfer {
-	isEmpty := func(t Transfer) bool { return t.rise() == rise{} }
+	isEmpty := func(t Transfer) bool { return t.rise() == rise{} && !t.TokenSpent }
 	if transfers = slices.DeleteFunc(transfers, isEmpty); len(transfers) == 0 {
 		return nil
 	}
@@ -157,8 +159,13 @@ func unrepeated(tx *Tx, transfers []Transfer) []Transfer {
 	for i := range transfers {
 		t := &transfers[i]
 		log = append(log, entryOf(t))
-		undone = append(undone, all[t.Member].take(t)...)
-		if t.AtMs < unloggedBeforeMs && t.Amounts == (Amounts{}) { // it is a repeat, of which only the bytes were netted
+		b, hadBytes := all[t.Member], t.Amounts != Amounts{}
+		undone = append(undone, b.take(t)...)
+		if hadBytes {
+			b.repeating = t.Amounts == Amounts{}
+		}
+		// Without a log only bytes are netted, so the rest is a repeat as long as they are.
+		if t.AtMs < unloggedBeforeMs && (b.repeating || !hadBytes && b.advance(anyTorrent).position() > 0) {
 			t.Snatched, t.JudgedHeld = false, 0
 		}
 	}

@@ -149,10 +149,11 @@ type SwarmChange struct {
 
 // Transfer is what one member has moved on one torrent since the last page.
 type Transfer struct {
-	Member   uint64 `json:"member"`
-	SiteID   uint64 `json:"site_id"`
-	AtMs     int64  `json:"at"`
-	Snatched bool   `json:"snatched"`
+	Member     uint64 `json:"member"`
+	SiteID     uint64 `json:"site_id"`
+	AtMs       int64  `json:"at"`
+	Snatched   bool   `json:"snatched"`
+	TokenSpent bool   `json:"token_spent"`
 	Amounts
 	SeededMs int64 `json:"seeded_ms"`
 	// JudgedHeld is the change in the bytes that verdicts left held.

@@ -112,9 +112,22 @@ func TestAMoveThatFailsLeavesANewClusterClosed(t *testing.T) {
 	b.requireAPI("/v1/policy", `"loading":true`)
 }
 
+func TestATakeoverThatFailsAtItsFirstStepLeavesTheClusterServing(t *testing.T) {
+	t.Parallel()
+	b := newBridged(t, gazelleSite, local.Options{Cluster: quick, Nodes: 1})
+	b.addMembers(2)
+	b.register(2, id20(1))
+	b.trade(0, "started")
+	b.exec("CREATE TABLE lanternhold_members (id BIGINT PRIMARY KEY)") // lacks the totals
+	if output, err := exec.CommandContext(t.Context(), localtest.Binary(t), b.bridgeArgs()...).CombinedOutput(); err == nil {
+		t.Fatalf("the move succeeded: %s", output)
+	}
+	b.requireAPI("/v1/policy", `"moving_in":false`)
+}
+
 func TestASnatchBetweenARestoreAndTheBridgesUpgradeIsWritten(t *testing.T) {
 	t.Parallel()
-	b := newSmallSite(t, gazelleSite, 1)
+	b := newSmallSite(t, gazelleSite, 2)
 	bridge := b.moveIn()
 	b.await("SELECT peers IS NOT NULL FROM lanternhold_cursors", "1")
 	bridge.kill()
@@ -123,8 +136,14 @@ func TestASnatchBetweenARestoreAndTheBridgesUpgradeIsWritten(t *testing.T) {
 	b.download(1, 1, 0)
 	b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: "completed"})
 	b.awaitMember(1, func(m api.Member) bool { return m.Snatches == 1 })
+	// The second member's last announce brings no bytes.
+	b.download(2, 1, 0)
+	b.announce(peer{member: 2, hash: id20(1), downloaded: torrentBytes, left: 1})
+	b.awaitMember(2, func(m api.Member) bool { return m.Downloaded > 0 })
+	b.announce(peer{member: 2, hash: id20(1), downloaded: torrentBytes, event: "completed"})
+	b.awaitMember(2, func(m api.Member) bool { return m.Snatches == 1 })
 	b.startBridge()
-	b.await("SELECT COUNT(*) FROM xbt_snatched", "1")
+	b.await("SELECT COUNT(*) FROM xbt_snatched", "2")
 }
 
 func TestARestoreLeavesEachTorrentItsOwnBytes(t *testing.T) {

@@ -147,10 +147,23 @@ func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 		SET t.Balance = ` + bridge.Sum("t.Balance", "b.rise"))
 	tx.Exec(`UPDATE lanternhold_transfers x STRAIGHT_JOIN users_freeleeches f FORCE INDEX (PRIMARY) ON f.UserID = x.member_id AND f.TorrentID = x.torrent
 		SET f.Downloaded = ` + bridge.Sum("f.Downloaded", "GREATEST(x.downloaded - x.charged, 0)") + `, f.Expired = x.snatched_at IS NOT NULL WHERE NOT f.Expired`)
+	endSpentTokens(tx, transfers)
 	bridge.StageSnatches(tx, transfers)
 	tx.Exec("UPDATE " + bridge.Snatches + " s STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = s.torrent SET t.Snatched = t.Snatched + s.rise")
 	tx.Exec(`INSERT INTO xbt_snatched (uid, fid, tstamp, IP)
 		SELECT member_id, torrent, at, COALESCE((SELECT ip FROM xbt_files_users FORCE INDEX (PRIMARY)
 			WHERE fid = x.torrent AND uid = x.member_id ORDER BY mtime DESC LIMIT 1), '')
 		FROM lanternhold_snatches x ORDER BY n`)
+}
+
+// endSpentTokens spares a token that was bought since, as the feed repeats itself after a restore.
+func endSpentTokens(tx *bridge.Tx, transfers []bridge.Transfer) {
+	spent := slices.DeleteFunc(slices.Clone(transfers), func(t bridge.Transfer) bool { return !t.TokenSpent })
+	if len(spent) == 0 {
+		return
+	}
+	bridge.Stage(tx, "lanternhold_spent", "member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, at BIGINT", spent,
+		func(t *bridge.Transfer) []any { return []any{t.Member, t.SiteID, t.AtMs / 1000} })
+	tx.Exec(`UPDATE lanternhold_spent x STRAIGHT_JOIN users_freeleeches f FORCE INDEX (PRIMARY) ON f.UserID = x.member_id AND f.TorrentID = x.torrent
+		SET f.Expired = 1 WHERE f.Time <= ` + bridge.InSiteZone("FROM_UNIXTIME(x.at)"))
 }

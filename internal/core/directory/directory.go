@@ -43,6 +43,7 @@ type state struct {
 	formerIDs                 map[model.InfoHash][]FormerID
 	memberNames, torrentNames nameTable                         // by row
 	hybrids                   map[model.InfoHash]model.InfoHash // the v1 hash, by the v2 hash
+	secondHashes              map[model.InfoHash]model.InfoHash // the reverse
 	files                     uint64                            // how many info dictionaries were ever stored
 	freeleechTokens           map[tokenKey]tokenTerms
 

@@ -62,7 +62,7 @@ var PutFile = action(6, func(d *Directory, at fsm.Stamp, f *File) error {
 		torrent.Privacy = cmp.Or(f.Privacy, torrent.Privacy)
 	}
 	if f.V2Hash != (model.InfoHash{}) {
-		d.hybrids[f.V2Hash] = f.InfoHash
+		d.pair(Hybrid{f.InfoHash, f.V2Hash})
 	}
 	if !torrent.HasPieces() {
 		d.files++

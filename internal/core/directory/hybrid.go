@@ -29,9 +29,21 @@ var NameHybrids = fsm.Command(19, func(d *Directory, _ fsm.Stamp, hybrids *Hybri
 func (s *state) nameHybrids(hybrids Hybrids) {
 	for _, h := range hybrids {
 		if _, known := s.rowOfHash(h.V1); known {
-			s.hybrids[h.V2] = h.V1
+			s.pair(h)
 		}
 	}
+}
+
+func (s *state) pair(h Hybrid) { s.hybrids[h.V2], s.secondHashes[h.V1] = h.V1, h.V2 }
+
+// yieldsToSecondHash reports whether hash is that of a deleted hybrid whose v2 hash is served in its place.
+func (s *state) yieldsToSecondHash(hash model.InfoHash) bool {
+	v2, hybrid := s.secondHashes[hash]
+	if !hybrid || !s.deleted(hash) {
+		return false
+	}
+	_, own := s.rowOfHash(v2)
+	return own && v2 != hash && s.hybrids[v2] == hash
 }
 
 // isSecondHash reports whether hash is the v2 hash of a hybrid that is tracked by its v1 hash. A row of its

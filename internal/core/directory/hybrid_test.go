@@ -33,3 +33,29 @@ func TestAHybridsSecondHashIsNoTorrentOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestADeletedHybridCountsUnderOneHash(t *testing.T) {
+	second := model.InfoHash{2}
+	for _, ownRow := range []bool{true, false} {
+		f := start(t)
+		if ownRow {
+			f.must(Import(f.Twins, f.act(), &Rows{Torrents: []TorrentRow{{InfoHash: second, Size: 100, PieceLength: 10}}}))
+		}
+		_, err := NameHybrids.Call(f.Twins, fsm.Directory, &Hybrids{{V1: hash, V2: second}})
+		f.must(err)
+		f.must(DeleteTorrent.Do(f.Twins, f.act(), &Deletion{InfoHash: hash}))
+		for range 2 {
+			counted := 0
+			for _, h := range []model.InfoHash{hash, second} {
+				a := model.Announce{Member: 1, InfoHash: h}
+				if _, err := f.Authorize(&a, passkey(1)); err == nil || a.CountOnly {
+					counted++
+				}
+			}
+			if counted != 1 {
+				t.Errorf("the second hash has a row: %v, and %d hashes count", ownRow, counted)
+			}
+			f.must(f.Restore(f.Snapshot(nil)))
+		}
+	}
+}

@@ -116,7 +116,10 @@ func (s *state) rowOfHash(hash model.InfoHash) (row uint32, known bool) {
 
 // index builds the lookup tables, which snapshots leave out.
 func (s *state) index() {
-	s.banned = map[model.MemberID]bool{}
+	s.banned, s.secondHashes = map[model.MemberID]bool{}, map[model.InfoHash]model.InfoHash{}
+	for v2, v1 := range s.hybrids {
+		s.secondHashes[v1] = v2
+	}
 	for row := range uint32(s.members.rows) {
 		member := s.members.at(row)
 		s.byID.add(hashOfID(member.ID), row)

@@ -53,12 +53,13 @@ type Transfer struct {
 	Amounts
 	JudgedHeld   int64   `json:"doubted" help:"The bytes that a verdict left held. It is negative where such bytes are released or forfeited."`
 	Snatched     bool    `json:"snatched"`
+	TokenSpent   bool    `json:"token_spent,omitempty" help:"Whether a finished download has ended a freeleech token. A second download under one peer id does that without a snatch."`
 	MemberTotals Amounts `json:"member_totals" help:"The member's running totals with this transfer. They tell a consumer how much of it is new after a restore."`
 	// WindowStartMs is that of a verdict's window, from feature level 3.
 	WindowStartMs int64 `json:"-"`
 }
 
-// Code implements codec.Value, but for what codeWindows adds.
+// Code implements codec.Value, but for what codeLevel3 adds.
 func (t *Transfer) Code(c *codec.Coder) {
 	t.Member.Code(c)
 	t.InfoHash.Code(c)
@@ -69,12 +70,13 @@ func (t *Transfer) Code(c *codec.Coder) {
 	t.MemberTotals.Code(c)
 }
 
-// codeWindows ends a message that holds transfers.
-func codeWindows(c *codec.Coder, transfers []Transfer) {
-	if codec.Tail(c, slices.ContainsFunc(transfers, func(t Transfer) bool { return t.WindowStartMs != 0 })) {
+// codeLevel3 ends a message that holds transfers.
+func codeLevel3(c *codec.Coder, transfers []Transfer) {
+	if codec.Tail(c, slices.ContainsFunc(transfers, func(t Transfer) bool { return t.WindowStartMs != 0 || t.TokenSpent })) {
 		var previous int64
 		for i := range transfers {
 			codec.Near(c, &transfers[i].WindowStartMs, previous)
+			codec.Bool(c, &transfers[i].TokenSpent)
 			previous = transfers[i].WindowStartMs
 		}
 	}
@@ -85,11 +87,11 @@ type transferBlock []Transfer
 func (b *transferBlock) Code(c *codec.Coder) {
 	codec.Version(c, "feed transfers", transferBlockVersion)
 	codec.Slice(c, (*[]Transfer)(b))
-	codeWindows(c, *b)
+	codeLevel3(c, *b)
 }
 
 func (s *Shard) noteTransfer(t *Transfer) {
-	if s.policy().TransferFeed && (t.Amounts != Amounts{} || t.JudgedHeld != 0 || t.Snatched) {
+	if s.policy().TransferFeed && (t.Amounts != Amounts{} || t.JudgedHeld != 0 || t.Snatched || t.TokenSpent) {
 		s.transfers = append(s.transfers, *t)
 	}
 }
@@ -98,7 +100,7 @@ func (s *Shard) noteTransfer(t *Transfer) {
 func (s *Shard) noteUsage(atMs int64, account *Account, before Amounts, u *outbox.Usage) {
 	after := account.amounts()
 	s.noteTransfer(&Transfer{
-		Member: u.Member, InfoHash: u.InfoHash, AtMs: atMs, Snatched: u.Snatches > 0, MemberTotals: after,
+		Member: u.Member, InfoHash: u.InfoHash, AtMs: atMs, Snatched: u.Snatches > 0, TokenSpent: u.TokenSpent, MemberTotals: after,
 		Amounts: Amounts{
 			Claimed: after.Claimed - before.Claimed, Downloaded: after.Downloaded - before.Downloaded,
 			Charged: after.Charged - before.Charged, SeededMs: after.SeededMs - before.SeededMs,
@@ -159,7 +161,7 @@ func (p *TransferPage) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Transfers)
 	p.Next.Code(c)
 	codec.Flags(c, &p.More, &p.Gap)
-	codeWindows(c, p.Transfers)
+	codeLevel3(c, p.Transfers)
 }
 
 // ReadTransfers returns the transfers after a cursor.

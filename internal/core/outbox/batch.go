@@ -41,6 +41,8 @@ type Usage struct {
 	SeededMs    int64
 	UpPercent   model.Percent
 	DownPercent model.Percent
+	// TokenSpent says, from feature level 3, that a download has ended a freeleech token.
+	TokenSpent bool
 	// Endpoint, unless zero, is where the member's passkey was used. Such a Usage says nothing
 	// else, but for Moved if it was used elsewhere just before. Feature level 1 has none.
 	Moved    bool
@@ -49,20 +51,20 @@ type Usage struct {
 
 // Code implements codec.Value.
 func (u *Usage) Code(c *codec.Coder) {
-	// Zero is no member's id, so it can mark an endpoint.
-	first := u.Member
-	if u.Endpoint.Address != 0 {
-		first = 0
+	// Zero is no member's id, so one zero before the member marks an endpoint, and two a spent token.
+	zeros := 0
+	if u.TokenSpent {
+		zeros = 2
+	} else if u.Endpoint.Address != 0 {
+		zeros = 1
 	}
-	first.Code(c)
-	if first == 0 {
-		u.Member.Code(c)
+	switch zeros = u.codeMember(c, zeros); {
+	case zeros == 1:
 		u.Endpoint.Code(c)
 		codec.Bool(c, &u.Moved)
 		return
-	}
-	if c.Decoding() {
-		u.Member = first
+	case c.Decoding():
+		u.TokenSpent = zeros == 2
 	}
 	u.InfoHash.Code(c)
 	codec.Int(c, &u.Uploaded)
@@ -71,4 +73,20 @@ func (u *Usage) Code(c *codec.Coder) {
 	codec.Int(c, &u.SeededMs)
 	codec.Uint(c, &u.UpPercent)
 	codec.Uint(c, &u.DownPercent)
+}
+
+// codeMember codes the member after up to two zeros, and returns how many there were.
+func (u *Usage) codeMember(c *codec.Coder, zeros int) int {
+	for coded := 0; ; coded++ {
+		id := u.Member
+		if coded < zeros {
+			id = 0
+		}
+		if id.Code(c); id != 0 || coded == 2 {
+			if c.Decoding() {
+				u.Member = id
+			}
+			return coded
+		}
+	}
 }

@@ -74,6 +74,7 @@ func (q *queue) addUsage(u *Usage) {
 		sum.Downloaded = model.Add(sum.Downloaded, u.Downloaded)
 		sum.Snatches = model.Add(sum.Snatches, u.Snatches)
 		sum.SeededMs = model.Add(sum.SeededMs, u.SeededMs)
+		sum.TokenSpent = sum.TokenSpent || u.TokenSpent
 		latest, moved := sum.Endpoint.Then(u.Endpoint)
 		sum.Endpoint, sum.Moved = latest, sum.Moved || moved
 		return

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
 // From feature level 3 a token that ends at the snatch ends when a download finishes under it.
@@ -48,6 +49,7 @@ func (s *Shard) cutSpentTokens(_ fsm.Stamp, ended *model.SpentTokens) (next mode
 func (s *Shard) spendToken(a *model.Announce) {
 	if a.Authorization.Grant != 0 {
 		s.spentTokens[subject{a.Member, a.InfoHash}] = spentToken{grant: a.Authorization.Grant}
+		s.outbox.AddUsage(&outbox.Usage{Member: a.Member, InfoHash: a.InfoHash, UpPercent: a.Terms.UpPercent, DownPercent: a.Terms.DownPercent, TokenSpent: true})
 	}
 }
 

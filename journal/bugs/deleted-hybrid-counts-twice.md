@@ -1,0 +1,11 @@
+# A hybrid counted twice once its first hash was deleted
+
+**Found by** the second tester of the clients and connectors.
+
+**How it showed.** A site had registered both hashes, and deleted the first as the duplicate. Stock libtorrent's 8.4 MB were claimed and charged as 16.6.
+
+**Cause.** The second hash's row is served while the hybrid is deleted, and the refused announces of a deleted torrent still count.
+
+**Fix.** They do not count for a hybrid whose second hash has a row. That leaves out up to an interval before the second hash's first counted announce, none of which was acknowledged.
+
+**Test.** `TestADeletedHybridCountsUnderOneHash`.
