@@ -45,7 +45,7 @@ func (b *Bridge) export(ctx context.Context) (more bool, _ error) {
 		}
 		noteTotals(tx, feed.Members)
 		b.pay(tx, verdictDelayMs(&rules))
-		writeRows(b, tx, rowKind[Transfer]{"transfer", (*Transfer).refusedID, b.site.WriteTransfers}, attribute(tx, unrepeated(tx, feed.Transfers)))
+		writeRows(b, tx, rowKind[Transfer]{"transfer", (*Transfer).refusedID, b.site.WriteTransfers}, attribute(tx, unrepeated(tx, b.site, feed.Transfers)))
 	})
 	if feed.Restored {
 		b.restored.Store(true)

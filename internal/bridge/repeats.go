@@ -145,7 +145,7 @@ func noteRestore(tx *Tx) {
 
 // unrepeated returns the transfers without what the site was given before a restore.
 // It leaves their members in the table lanternhold_ids.
-func unrepeated(tx *Tx, transfers []Transfer) []Transfer {
+func unrepeated(tx *Tx, site Site, transfers []Transfer) []Transfer {
 	isEmpty := func(t Transfer) bool { return t.rise() == rise{} && !t.TokenSpent }
 	if transfers = slices.DeleteFunc(transfers, isEmpty); len(transfers) == 0 {
 		return nil
@@ -165,8 +165,9 @@ func unrepeated(tx *Tx, transfers []Transfer) []Transfer {
 			b.repeating = t.Amounts == Amounts{}
 		}
 		// Without a log only bytes are netted, so the rest is a repeat as long as they are.
+		// A snatch without bytes may also be the first news, which only the site's tables can tell.
 		if t.AtMs < unloggedBeforeMs && (b.repeating || !hadBytes && b.advance(anyTorrent).position() > 0) {
-			t.Snatched, t.JudgedHeld = false, 0
+			t.Snatched, t.JudgedHeld = t.Snatched && !hadBytes && !hasRows(tx, site.Snatched(t.Member, t.SiteID)), 0
 		}
 	}
 	writeBooks(tx, all)
@@ -179,6 +180,11 @@ func unrepeated(tx *Tx, transfers []Transfer) []Transfer {
 	})
 	tx.Exec("DELETE FROM lanternhold_written WHERE at < ? ORDER BY at LIMIT ?", log[0].atMs-writtenKeptMs, trimmedRowsMax)
 	return slices.DeleteFunc(transfers, isEmpty)
+}
+
+func hasRows(tx *Tx, query string) (found bool) {
+	tx.each("SELECT EXISTS ("+query+")", func(rows *sql.Rows) error { return rows.Scan(&found) })
+	return found
 }
 
 func readBooks(tx *Tx, transfers []Transfer) map[uint64]*books {

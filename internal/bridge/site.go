@@ -25,6 +25,8 @@ type Site interface {
 	ForgetCounts(tx *Tx)
 	// Shown returns queries of the active peers (torrent, member_id, peer) and of the torrents that count any (torrent).
 	Shown() (peers, torrents string)
+	// Snatched returns a query that has a row if the site knows of a member's snatch of a torrent.
+	Snatched(member, torrent uint64) string
 	WritePeers(tx *Tx, peers []PeerChange)
 	WriteCounts(tx *Tx, swarms []SwarmChange)
 	WriteTransfers(tx *Tx, transfers []Transfer)

@@ -223,3 +223,26 @@ func TestADeletedTorrentKeepsItsCreditWhenItIsUploadedAgain(t *testing.T) {
 		t.Errorf("upload on torrent 1 is in the history of torrent %s", got)
 	}
 }
+
+func TestAfterARestoreAnUpgradedBridgeWritesEachSnatchWithoutBytesOnce(t *testing.T) {
+	count := map[string]string{"gazelle": "SELECT MAX(Snatched) FROM torrents_leech_stats", "unit3d": "SELECT MAX(times_completed) FROM torrents"}
+	forBothSites(t, func(t *testing.T, f family) {
+		b := newSmallSite(t, f, 2)
+		bridge := b.moveIn()
+		for member := 1; member <= 2; member++ {
+			b.download(member, 1, 0)
+			b.announce(peer{member: member, hash: id20(1), downloaded: torrentBytes, left: 1})
+		}
+		b.await("SELECT COUNT(*) FROM lanternhold_transferred", "2")
+		b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: "completed"})
+		b.await(count[f.name], "1")
+		bridge.kill()
+		b.goBackToFirstTables()
+		b.restoreCluster(b.backUp())
+		b.announce(peer{member: 2, hash: id20(1), downloaded: torrentBytes, event: "completed"})
+		b.awaitMember(2, func(m api.Member) bool { return m.Snatches == 1 })
+		b.startBridge()
+		b.await("SELECT COUNT(DISTINCT member_id) FROM lanternhold_written WHERE snatches > 0", "2")
+		b.await(count[f.name], "2")
+	})
+}

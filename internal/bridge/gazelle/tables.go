@@ -98,6 +98,11 @@ func (*Site) Shown() (peers, torrents string) {
 		"SELECT TorrentID AS torrent FROM torrents_leech_stats WHERE Seeders <> 0 OR Leechers <> 0"
 }
 
+// Snatched implements bridge.Site.
+func (*Site) Snatched(member, torrent uint64) string {
+	return fmt.Sprintf("SELECT 1 FROM xbt_snatched WHERE uid = %d AND fid = %d", member, torrent)
+}
+
 const userAgentBytesMax = 51
 
 // WritePeers implements bridge.Site.

@@ -170,3 +170,8 @@ func (*Site) Shown() (peers, torrents string) {
 	return "SELECT torrent_id AS torrent, user_id AS member_id, peer_id AS peer FROM peers WHERE active",
 		"SELECT id AS torrent FROM torrents WHERE seeders <> 0 OR leechers <> 0"
 }
+
+// Snatched implements bridge.Site.
+func (*Site) Snatched(member, torrent uint64) string {
+	return fmt.Sprintf("SELECT 1 FROM history WHERE user_id = %d AND torrent_id = %d AND completed_at IS NOT NULL", member, torrent)
+}
