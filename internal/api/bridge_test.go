@@ -47,9 +47,7 @@ func TestTransfersShowHeldBytesAndTheirRelease(t *testing.T) {
 	for _, transfer := range call(s, api.Feed, api.FeedRequest{}).Transfers {
 		credited += transfer.Credited
 		if transfer.InfoHash == hash {
-			judgedHeld += transfer.JudgedHeld
-		} else {
-			released -= transfer.JudgedHeld
+			judgedHeld, released = judgedHeld+max(0, transfer.JudgedHeld), released+max(0, -transfer.JudgedHeld)
 		}
 	}
 	if held == 0 || judgedHeld != held || released != held || credited != 1<<40 {

@@ -68,25 +68,6 @@ func TestKnownBugSeedingTimeLags(t *testing.T) {
 	knownbug.Expect(t, seededMs > 0, "after three intervals of seeding, seeded_ms is %d", seededMs)
 }
 
-func TestKnownBugReleasedBytesNameNoTorrent(t *testing.T) {
-	s := start(t)
-	s.want("PATCH /v1/settings", `{"transfer_feed":true}`, 200, "")
-	s.ClaimUnbacked(t, 1, 1)
-	s.want("POST /v1/members/1/pardon", `{"reason":"r"}`, 200, "")
-	s.wait(1)
-	feed := call(s, api.Feed, api.FeedRequest{})
-	if len(feed.Members) != 1 || feed.Members[0].Awarded == 0 {
-		t.Fatalf("the pardon paid nothing: %+v", feed)
-	}
-	var named int64
-	for _, transfer := range feed.Transfers {
-		if transfer.InfoHash != (model.InfoHash{}) {
-			named += transfer.Awarded
-		}
-	}
-	knownbug.Expect(t, named == feed.Members[0].Awarded, "of %d awarded bytes, transfers give %d a torrent", feed.Members[0].Awarded, named)
-}
-
 func TestKnownBugUsageThatIsDeliveredLateNamesTheTorrentsNextID(t *testing.T) {
 	s := start(t)
 	s.want("PATCH /v1/settings", `{"transfer_feed":true}`, 200, "")

@@ -112,3 +112,24 @@ func TestAPeerOfADeletedTorrentEndsUnderItsSiteID(t *testing.T) {
 		t.Errorf("got %v", ids)
 	}
 }
+
+func TestReleasedBytesNameTheirTorrent(t *testing.T) {
+	s := start(t)
+	s.want("PATCH /v1/settings", `{"transfer_feed":true}`, 200, "")
+	s.ClaimUnbacked(t, 1, 1)
+	s.want("POST /v1/members/1/pardon", `{"reason":"r"}`, 200, "")
+	s.wait(1)
+	feed := call(s, api.Feed, api.FeedRequest{})
+	if len(feed.Members) != 1 || feed.Members[0].Awarded == 0 {
+		t.Fatalf("the pardon paid nothing: %+v", feed)
+	}
+	var named int64
+	for _, transfer := range feed.Transfers {
+		if transfer.InfoHash != (model.InfoHash{}) {
+			named += transfer.Awarded
+		}
+	}
+	if named != feed.Members[0].Awarded {
+		t.Errorf("of %d awarded bytes, transfers give %d a torrent", feed.Members[0].Awarded, named)
+	}
+}

@@ -23,9 +23,8 @@ type hold struct {
 	bytes           int64
 }
 
-// attribute gives each transfer a torrent, and returns them. A later release belongs to no
-// one torrent, so it is spread over the member's torrents with held bytes. It needs the
-// table lanternhold_ids.
+// attribute gives each transfer a torrent, and returns them. A later release that names
+// none is spread over the member's torrents with held bytes. It needs the table lanternhold_ids.
 func attribute(tx *Tx, transfers []Transfer) (attributed []Transfer) {
 	if !slices.ContainsFunc(transfers, func(t Transfer) bool { return t.JudgedHeld != 0 }) {
 		return slices.DeleteFunc(transfers, func(t Transfer) bool { return t.SiteID == 0 })
@@ -43,8 +42,13 @@ func attribute(tx *Tx, transfers []Transfer) (attributed []Transfer) {
 		if t.SiteID != 0 {
 			attributed = append(attributed, t)
 		}
+		i := slices.IndexFunc(holds[t.Member], func(d *hold) bool { return d.torrent == t.SiteID })
+		if t.JudgedHeld < 0 && i >= 0 && t.SiteID != 0 {
+			d := holds[t.Member][i]
+			bytes := min(d.bytes, -t.JudgedHeld)
+			d.bytes, t.JudgedHeld, changed[d] = d.bytes-bytes, t.JudgedHeld+bytes, true
+		}
 		if t.JudgedHeld > 0 {
-			i := slices.IndexFunc(holds[t.Member], func(d *hold) bool { return d.torrent == t.SiteID })
 			if i < 0 {
 				i, holds[t.Member] = len(holds[t.Member]), append(holds[t.Member], &hold{member: t.Member, torrent: t.SiteID})
 			}

@@ -54,6 +54,7 @@ type state struct {
 	passkeyUse        passkeyUseTable
 	// served knows, from level 3, the outages during which held bytes could expire.
 	served window.Clock
+	holds  map[model.MemberID]holds
 }
 
 // New returns an empty member shard of a cluster founded with the given policy.
@@ -62,6 +63,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 	s.policies = []model.Policy{policy}
 	s.cursors = map[fsm.Group]uint64{}
 	s.unpinned = map[model.MemberID]span{}
+	s.holds = map[model.MemberID]holds{}
 	s.accounts.encoded = new(arena.Arena)
 	s.accounts.index()
 	return s
@@ -95,7 +97,7 @@ func (s *Shard) LazySnapshot() iter.Seq[[]byte] {
 
 // Restore implements fsm.StateMachine.
 func (s *Shard) Restore(snapshot []byte) error {
-	var restored state
+	restored := state{holds: map[model.MemberID]holds{}}
 	if err := codec.Decode(snapshot, &restored); err != nil {
 		return err
 	}
@@ -133,6 +135,7 @@ func (s *state) Code(c *codec.Coder) {
 		s.decided.Code(c)
 		s.balanced.Code(c)
 		s.served.Code(c)
+		codec.Map(c, &s.holds, codec.Uint[model.MemberID], func(c *codec.Coder, h *holds) { h.code(c) })
 	}
 }
 

@@ -48,14 +48,14 @@ func (a *Account) amounts() Amounts {
 // Transfer is one rise of a member's totals.
 type Transfer struct {
 	Member   model.MemberID `json:"member"`
-	InfoHash model.InfoHash `json:"info_hash,omitzero" help:"Absent from a later release, pardon or forfeit, which belongs to no one torrent."`
+	InfoHash model.InfoHash `json:"info_hash,omitzero" help:"Absent from a later release, pardon or forfeit of bytes whose torrent the ledger has not kept."`
 	AtMs     int64          `json:"at"`
 	Amounts
 	JudgedHeld   int64   `json:"doubted" help:"The bytes that a verdict left held. It is negative where such bytes are released or forfeited."`
 	Snatched     bool    `json:"snatched"`
 	TokenSpent   bool    `json:"token_spent,omitempty" help:"Whether a finished download has ended a freeleech token. A second download under one peer id does that without a snatch."`
 	MemberTotals Amounts `json:"member_totals" help:"The member's running totals with this transfer. They tell a consumer how much of it is new after a restore."`
-	// WindowStartMs is that of a verdict's window, from feature level 3.
+	// WindowStartMs is that of the window whose verdict judged the bytes, from feature level 3.
 	WindowStartMs int64 `json:"-"`
 }
 
@@ -108,8 +108,12 @@ func (s *Shard) noteUsage(atMs int64, account *Account, before Amounts, u *outbo
 	})
 }
 
-// noteStep follows a step. What its verdict did not move belongs to no one torrent.
+// noteStep follows a step. Below level 3, what its verdict did not move names no torrent.
 func (s *Shard) noteStep(account *Account, before *judge.Record, step *Step) {
+	if !s.policy().TransferFeed {
+		delete(s.holds, account.Member)
+		return
+	}
 	after, credit := account.amounts(), &step.Outcome.Credit
 	verdict := Transfer{
 		Member: account.Member, InfoHash: step.Finding.InfoHash, AtMs: step.AtMs, MemberTotals: after,
@@ -121,6 +125,15 @@ func (s *Shard) noteStep(account *Account, before *judge.Record, step *Step) {
 		verdict.WindowStartMs = step.Finding.WindowStartMs
 	}
 	s.noteTransfer(&verdict)
+	if s.policy().Has(model.Level3) {
+		totals := verdict.MemberTotals
+		for _, t := range s.laterTransfers(account, before, step) {
+			totals.Credited, totals.Awarded = totals.Credited+t.Credited, totals.Awarded+t.Awarded
+			t.Member, t.AtMs, t.MemberTotals = account.Member, step.AtMs, totals
+			s.noteTransfer(&t)
+		}
+		return
+	}
 	s.noteTransfer(&Transfer{
 		Member: account.Member, AtMs: step.AtMs, MemberTotals: after, JudgedHeld: account.JudgedHeld() - before.JudgedHeld() - verdict.JudgedHeld,
 		Amounts: Amounts{Credited: after.Credited - verdict.MemberTotals.Credited, Awarded: after.Awarded - verdict.MemberTotals.Awarded},
