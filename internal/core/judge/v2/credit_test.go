@@ -72,6 +72,23 @@ func TestOneDownloadersFreeCopiesBackFourOfOneMembers(t *testing.T) {
 	}
 }
 
+func TestFreeCopiesAreCappedHoweverManyAccomplicesTakeTurns(t *testing.T) {
+	for _, accomplices := range []int64{33, 80, 1000} {
+		m := newMember(t)
+		for n := range 12 * accomplices {
+			f := backed(giB)
+			f.Free = []evidence.Part{{Member: model.MemberID(100 + n%accomplices), Bytes: giB, CopyPPM: 1e6}}
+			if m.claim(f); n+1 == 3*accomplices {
+				m.wantAwarded(m.Claimed)
+			}
+		}
+		// The allowance adds a tenth, and the count is an estimate.
+		if copies := float64(m.Credited) / giB / float64(accomplices); copies > 5 {
+			t.Errorf("each of %d accomplices backs %.1f copies", accomplices, copies)
+		}
+	}
+}
+
 func TestSharesOfManyFreeCopiesAreNotCapped(t *testing.T) {
 	m := newMember(t)
 	for swarm := range 300 {

@@ -13,7 +13,7 @@ import (
 // and belief, and its samples are ignored.
 func (r *Record) Apply(f *evidence.Finding, policy *model.Policy, nowMs int64) ruling.Outcome {
 	r.learn(f, policy)
-	g := r.back(f, policy)
+	g := r.back(f, policy, nowMs)
 
 	// A conviction always comes with a verdict, and never with one that lacks a report.
 	// Proof stays meanwhile, so silence only delays it.
@@ -66,10 +66,10 @@ func restsOnRevokedHost(f *evidence.Finding, policy *model.Policy) bool {
 }
 
 // back applies the limits to a finding, and records what is left as backed.
-func (r *Record) back(f *evidence.Finding, policy *model.Policy) grant {
+func (r *Record) back(f *evidence.Finding, policy *model.Policy, nowMs int64) grant {
 	g := r.backing.grant(f, r.Pending())
 	r.speed.limit(f, &g, policy)
-	r.freeCopies.limit(f, &g)
+	r.freeCopies.limit(f, &g, policy, nowMs)
 	innocentBefore, unheldBefore := r.backing.innocent(), r.unheldBytes()
 	repaid := r.backing.add(f, &g, policy)
 	switch f.Hold {

@@ -1,9 +1,6 @@
 package v2
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
@@ -86,66 +83,4 @@ func (s *speed) fill(prior *evidence.Prior) {
 	// The newest window's findings may not all have arrived.
 	total := max(1, s.windows[0].bytesPerSec, s.windows[1].bytesPerSec)
 	prior.TotalLogRate = exact.Fix(exact.Log(float64(total))) &^ (exact.One/2 - 1)
-}
-
-const (
-	// freeCopyPPMMax is chosen: one downloader's free downloads back four copies of one member's upload.
-	freeCopyPPMMax = 4 * wholeCopyPPM
-	wholeCopyPPM   = 1_000_000
-	// freeSourcesMax bounds the record. Those who backed the least are forgotten first.
-	freeSourcesMax = 32
-)
-
-// freeCopies holds how many copies each downloader's free downloads have backed, for the
-// downloaders that have not shown that they hold data.
-type freeCopies []freeSource
-
-type freeSource struct {
-	member  model.MemberID
-	copyPPM int64
-}
-
-func (fc *freeCopies) Code(c *codec.Coder) {
-	codec.SliceOf(c, (*[]freeSource)(fc), func(c *codec.Coder, v *freeSource) {
-		v.member.Code(c)
-		codec.Int(c, &v.copyPPM)
-	})
-}
-
-// limit adds a finding, and withdraws the backing that passes a downloader's cap.
-func (fc *freeCopies) limit(f *evidence.Finding, g *grant) {
-	if len(f.Free) == 0 {
-		return
-	}
-	*fc = slices.Clone(*fc)
-	var over int64
-	for _, part := range f.Free {
-		copyPPM := within(part.CopyPPM, freeCopyPPMMax)
-		if f.Version < evidence.Version2 {
-			copyPPM = wholeCopyPPM
-		}
-		source := fc.source(part.Member)
-		overPPM := max(0, source.copyPPM+copyPPM-freeCopyPPMMax)
-		source.copyPPM += copyPPM - overPPM
-		over = model.Add(over, model.Scale(max(0, part.Bytes), overPPM, copyPPM))
-	}
-	fromBacked := min(over, g.backed)
-	fromReleased := min(over-fromBacked, g.released)
-	g.backed, g.released, g.overCap = g.backed-fromBacked, g.released-fromReleased, fromBacked+fromReleased
-}
-
-// source finds or adds a downloader, in place.
-func (fc *freeCopies) source(member model.MemberID) *freeSource {
-	i := slices.IndexFunc(*fc, func(s freeSource) bool { return s.member == member })
-	if i >= 0 {
-		return &(*fc)[i]
-	}
-	if len(*fc) < freeSourcesMax {
-		*fc = append(*fc, freeSource{member: member})
-		return &(*fc)[len(*fc)-1]
-	}
-	least := slices.MinFunc(*fc, func(a, b freeSource) int { return cmp.Compare(a.copyPPM, b.copyPPM) })
-	i = slices.Index(*fc, least)
-	(*fc)[i] = freeSource{member: member}
-	return &(*fc)[i]
 }

@@ -223,3 +223,19 @@ func TestAPuppetsHiddenDownloadTakesNothingFromTheHonest(t *testing.T) {
 	s.wantCredit(seeder, 100, 100)
 	s.wantCredit(cheat, 0, 2.3)
 }
+
+// The judge remembers 32 downloaders for each uploader.
+func TestManyAccomplicesInTurnDoNotLiftTheLimitOnFreeCopies(t *testing.T) {
+	const accomplices, rounds = 80, 8
+	s := newSite(t)
+	for i := range int64(accomplices * rounds) {
+		sw := s.swarm(gB, true)
+		sw.upload(cheat, i*hour/4, gB)
+		sw.download(model.MemberID(100+i%accomplices), i*hour/4, gB)
+	}
+	s.play()
+	copies := float64(s.results[cheat].Credited) / gB / accomplices
+	if copies > 4.5 {
+		t.Errorf("each accomplice's free downloads backed %.1f copies", copies)
+	}
+}
