@@ -13,7 +13,6 @@ The README's known issues lists every open bug with its test. Those with an atte
 
 Each is from reading, or was seen once.
 
-- Once a machine's sessions are closed for owing reports, a window can be sealed with some of a session's reports and no gap listed.
 - A second peer whose upload rises just after a trial opens ends it before the witness is told, which counts against that machine.
 - Mending damaged history took over 60 s on contended cores. Pebble's search for a flipped bit, once for each block, is the suspect.
 - A longer interval may strand held bytes, since a late download is judged by the present time to fall due. A shorter one takes hold by the clock, also through an outage.

@@ -9,8 +9,9 @@
 **Fix.** A trial drafts its final report when it begins, and again before it sends its request, so the next process reports the truth. A called trial whose count of connections was cut short is reported with none, which loses its bet.
 A session goes on drafting while it drains.
 
-Three losses remain. Bytes of the last quarter second cannot be kept without a sync for each block. An event that the cluster refuses for a quota is dropped, since sending it later would open a stay whose time is long past.
-A report that would make a session's 257th gap is dropped, and `TestKnownBugAReportPastTheLastGapIsKept` shows that.
+Bytes of the last quarter second cannot be kept without a sync for each block. An event that the cluster refuses for a quota is dropped, since sending it later would open a stay whose time is long past.
+A report that would make a session's 257th gap was acknowledged and dropped. From feature level 3 a session has room for 1,024, and the next is refused with status 409, so that it can be sent again
+(`TestNoAcknowledgedReportIsLostAmongManyGaps`). Some limit must stay, since knowing a repeat takes state for each gap.
 
 **Cost.** Two more syncs for each trial.
 

@@ -15,4 +15,9 @@ is the first only if it begins exactly at the join or at the end of the last ses
 
 A later tester found that a clock which is behind by less than the grace also moved a known gap to before the claim that began during it, and the checker got `guilty`. From level 3 each gap ends later by the time
 between the end of the session's last report and its arrival, which bounds how far the clock is behind. A session that has a gap and reports late thus marks more verdicts.
-`TestALostReportTouchesTheClaimThatBeganDuringItThoughTheClockIsALittleSlow` shows it. `TestKnownBugAWitnessThatNumbersOnOwesNothingOnceAllHasCome` shows the cost to a witness that numbers on.
+`TestALostReportTouchesTheClaimThatBeganDuringItThoughTheClockIsALittleSlow` shows it. 
+
+That rule asked too much of a witness that numbers on, which the trace format allows. A report of length L that arrives now began by now − L, whatever the clock says. If that is no later than the join of an
+unassigned witness, no earlier report is owed (`TestAWitnessThatNumbersOnOwesNothingIfItsReportLeavesNoTimeForAnother`). For a slower report no fix is possible. One witness numbers on, and its report 2 is
+400 ms longer on the way than its join. Another numbers from 1, has a clock that is 400 ms behind, and loses a first report of 400 ms. Their events and arrivals are equal, and only the second owes a report.
+Both get `insufficient_evidence`, which `TestKnownBugAWitnessThatNumbersOnOwesNothingAfterASlowFirstReport` shows.

@@ -9,12 +9,11 @@ The window did not wait, and the verdict was `plausible`, or `guilty` for a trip
 
 **Fix.** From feature level 3 each session counts the windows that were sealed without its own reports. Arrears close it only once it has 16. New sessions are refused as before.
 
-**Still open.** The session that has itself left 16 windows is closed although it reports on, so its later gaps are not seen. That breaks promise 2 as written.
-Never closing it, or expecting reports up to its last, would let one session that always leaves a gap block a conviction until staff revoke its machine,
-which `TestSilenceShieldsNobodyForLong` forbids. Neither was built. Refusing its reports might keep both rules, and is untried.
+**The rest of it.** The session that had itself left 16 windows was still closed while its reports were acknowledged, so its later gaps were not seen. Waiting for it for ever would let one session
+block a conviction for ever. So a session that arrears have ended is refused its further reports, with status 409. Late reports about the time before are taken, and so is a final one, whose gap is then listed.
+A host that opened many sessions beforehand could use each for 16 windows in turn. All are ended once the host has left 64. `../gaps.md` has the options.
 
-**Cost.** A hostile machine that opened several sessions before it fell into arrears can block convictions in that swarm for 16 windows with each in turn, until it is revoked.
-A session with overdue windows stores one more number.
+**Cost.** Reports of such a session are lost, but its whole take has been excused by then. One machine can mark about 20 of a torrent's windows with one session, and about 68 with many.
 
-**Tests.** `TestArrearsCloseNoOtherSessionOfTheHost` and `TestKnownBugASessionThatOwedSixteenWindowsIsNotWaitedFor` in `internal/core/torrent`,
+**Tests.** `TestArrearsCloseNoOtherSessionOfTheHost` and `TestASessionIsWaitedForUntilItsReportsAreRefused` in `internal/core/torrent`,
 and `TestAWitnessThatKeepsOwingReportsIsRefused` in `internal/faultsim`.

@@ -1,10 +1,14 @@
 # Two missing reports that give an early `plausible`
 
-**Found by** the tester of the core. Both need a witness other than the shipped one, and both are open.
+**Found by** the tester of the core. Both need a witness other than the shipped one.
 
-**A second stay under the same peer id.** Its join is taken for a repeat, so its reports are not waited for. A join has no time of its own, and a retry of the first join
-can arrive after the first stay has ended, so the two events are equal byte for byte. From feature level 3 a join that names another assignment is a new stay. For the rest no rule
-can tell them apart, and the promise asks for a new peer id. `TestKnownBugASecondStayUnderOnePeerIDIsWaitedFor` shows it.
+**A missing report of no length.** Reports 1 and 3 met, so number 2 was not missed, since gaps were kept as periods alone. If it came late, it was dropped as a repeat.
+From feature level 3 a session keeps its runs of numbers too, and a skipped number is a gap. That also shows a report that was lost while the clock was set back.
+It costs about 15 bytes for each session. `TestAMissingNumberIsWaitedForThoughThePeriodsLeaveNoGap` shows it.
 
-**A missing report of no length.** Reports 1 and 3 meet, so number 2 is not missed. Gaps are kept as periods alone. A fix needs each session to keep its numbers too,
-and was not tried. `TestKnownBugAMissingReportOfNoLengthIsWaitedFor` shows it.
+**A second stay under the same peer id.** Its join was taken for a repeat. From level 3 it is a new stay if it names another assignment, or another endpoint once the first has ended
+(`TestASecondStayAtAnotherEndpointIsNoRepeatUnderTheSamePeerID`). Any report of the second stay opens it too.
+
+No fix is possible for the rest. In one history a witness joins, sends its final report, and a retry of its join then arrives. In the other it joins again with the same fields, and dies.
+A join has no time or number, so the logs are equal byte for byte. The first must change nothing, since events are idempotent, and the second must mark the verdicts. Only the witness can
+tell them apart, and the peer id is the field for that. `TestKnownBugASecondStayUnderOnePeerIDIsWaitedFor` shows it.

@@ -1,25 +1,25 @@
 package torrent_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// claimAfterArrears lets one session of a host leave gaps for 25 windows. The session "w", which is that
-// one or another, reports on and then loses two reports. It says whether the claim that they cover lacks them.
-func claimAfterArrears(t *testing.T, lossy string) bool {
+// One session of a host leaves gaps for 25 windows. Another reports on, and then loses two reports.
+func TestArrearsCloseNoOtherSessionOfTheHost(t *testing.T) {
 	w := newWitnessed(t)
 	w.must(w.join(1, 0))
 	var atMs int64
 	for seq := uint64(1); seq <= 45; seq++ {
 		w.wait(60)
 		if seq <= 25 {
-			w.must(w.send(model.WitnessEvent{Host: 1, Witness: lossy, Report: &model.WitnessReport{
-				Seq: seq, Period: model.Period{FromMs: w.nowMs - 1000, ToMs: w.nowMs}, Final: seq == 25 && lossy != "w",
-			}}))
+			_ = w.send(model.WitnessEvent{Host: 1, Witness: "lossy", Report: &model.WitnessReport{ // it is refused in the end
+				Seq: seq, Period: model.Period{FromMs: w.nowMs - 1000, ToMs: w.nowMs}, Final: seq == 25,
+			}})
 		}
-		if (seq > 25 || lossy != "w") && seq != 35 && seq != 36 {
+		if seq != 35 && seq != 36 {
 			w.report(seq, w.nowMs-60_000, w.nowMs, false)
 		}
 		if claimedMs := w.claim(); seq == 36 {
@@ -29,11 +29,7 @@ func claimAfterArrears(t *testing.T, lossy string) bool {
 	if w.join(1, 0) == nil {
 		t.Fatal("the host is not in arrears")
 	}
-	return w.lacksReports(atMs)
-}
-
-func TestArrearsCloseNoOtherSessionOfTheHost(t *testing.T) {
-	if !claimAfterArrears(t, "lossy") {
+	if !w.lacksReports(atMs) {
 		t.Error("two reports on the claim never came, and it lacks none")
 	}
 }
@@ -46,8 +42,9 @@ func TestAGapIsWidenedByTheClockErrorBesideIt(t *testing.T) {
 		offsetMs                  func(seq uint64) int64
 		lastDelay                 int
 	}{
-		"behind, and set right later":     {20, 65, 75, 4, func(seq uint64) int64 { return -30_000 * int64(1-min(1, seq/6)) }, 0},
-		"ahead, with a slow final report": {29, 30, 59, 3, func(uint64) int64 { return 1800 }, 2},
+		"behind, and set right later":           {20, 65, 75, 4, func(seq uint64) int64 { return -30_000 * int64(1-min(1, seq/6)) }, 0},
+		"behind, and set right during the next": {20, 65, 75, 4, func(seq uint64) int64 { return -30_000 * int64(1-min(1, seq/5)) }, 0},
+		"ahead, with a slow final report":       {29, 30, 59, 3, func(uint64) int64 { return 1800 }, 2},
 	} {
 		for _, lose := range []bool{true, false} {
 			const last = 8
@@ -75,5 +72,124 @@ func TestAGapIsWidenedByTheClockErrorBesideIt(t *testing.T) {
 				t.Errorf("%s: a report is lost: %t; the claim lacks one: %t", name, lose, got)
 			}
 		}
+	}
+}
+
+// Each session leaves a gap in every window once its turn has come, and reports without one until then.
+func TestASessionIsWaitedForUntilItsReportsAreRefused(t *testing.T) {
+	for sessions, shieldedMax := range map[int]int{1: 24, 8: 72} {
+		const rounds = 110
+		w, turn, refused := newWitnessed(t), 0, map[int]bool{}
+		gapAcked := map[int64]bool{} // by claim
+		for round := range uint64(rounds) {
+			w.wait(60)
+			atMs := w.claim()
+			for i := turn; i < sessions; i++ {
+				report := &model.WitnessReport{Seq: round + 1, Period: model.Period{FromMs: w.nowMs - 60_000, ToMs: w.nowMs}}
+				if i == turn {
+					report.Seq, report.FromMs = 2*round+2, w.nowMs-1000
+				}
+				refused[i] = w.send(model.WitnessEvent{Host: 1, Witness: fmt.Sprint(i), Report: report}) != nil
+			}
+			if gapAcked[atMs] = turn < sessions && !refused[turn]; refused[turn] {
+				turn++
+			}
+		}
+		w.wait(300)
+		shielded := 0
+		for atMs, gap := range gapAcked {
+			if w.lacksReports(atMs) {
+				shielded++
+			} else if gap {
+				t.Errorf("of %d sessions one left a gap at %d, was acknowledged, and is not waited for", sessions, atMs-epochMs)
+			}
+		}
+		if shielded < 16 || shielded > shieldedMax {
+			t.Errorf("%d sessions leave %d of %d claims without reports", sessions, shielded, rounds)
+		}
+	}
+}
+
+func TestNoAcknowledgedReportIsLostAmongManyGaps(t *testing.T) {
+	for reports, wantRefused := range map[int64]int{600: 0, 2200: 76} {
+		w := newWitnessed(t)
+		w.must(w.join(1, 0))
+		beganMs := w.nowMs
+		w.wait(5)
+		atMs := w.claim()
+		var refused []int64
+		for _, first := range []int64{1, 2} { // the odd ones, and then the even ones
+			for seq := first; seq <= reports; seq += 2 {
+				if w.tryReport(uint64(seq), beganMs+seq-1, beganMs+seq, seq == reports) != nil {
+					refused = append(refused, seq)
+				}
+			}
+		}
+		for _, seq := range refused {
+			w.report(uint64(seq), beganMs+seq-1, beganMs+seq, seq == reports)
+		}
+		if w.wait(300); w.lacksReports(atMs) || len(refused) != wantRefused || len(w.windows[0].Observations) != 2*int(reports) {
+			t.Errorf("of %d reports %d were refused at first, and the window has %d observations and lacks %+v",
+				reports, len(refused), len(w.windows[0].Observations), w.windows[0].Missing)
+		}
+	}
+}
+
+func TestAMissingNumberIsWaitedForThoughThePeriodsLeaveNoGap(t *testing.T) {
+	for name, c := range map[string]struct {
+		setBackMs int64
+		comes     bool
+	}{"it covers no time": {0, false}, "the clock was set back": {2000, false}, "it comes last": {0, true}} {
+		w := newWitnessed(t)
+		w.must(w.join(1, 0))
+		w.wait(10)
+		atMs := w.claim()
+		w.report(1, atMs-10_000, atMs-5000, false)
+		w.report(3, atMs-5000-c.setBackMs, atMs, true)
+		if w.wait(1); c.comes {
+			w.report(2, atMs-5000, atMs-5000, false)
+		}
+		if w.wait(600); w.lacksReports(atMs) == c.comes {
+			t.Errorf("%s: the claim lacks a report: %t", name, c.comes)
+		}
+	}
+}
+
+// lacksReportsOfAWitnessThatNumbersOn has two stays of one report each, which is delayMs on the way. Each join takes 100 ms.
+func lacksReportsOfAWitnessThatNumbersOn(t *testing.T, delayMs int64) bool {
+	w := newWitnessed(t)
+	for seq := uint64(1); seq <= 2; seq++ {
+		w.wait(5)
+		w.must(w.join(1, 0))
+		w.wait(5)
+		w.report(seq, w.nowMs-5100, w.nowMs-delayMs, true)
+	}
+	atMs := w.claim()
+	w.wait(600)
+	return w.lacksReports(atMs)
+}
+
+func TestAWitnessThatNumbersOnOwesNothingIfItsReportLeavesNoTimeForAnother(t *testing.T) {
+	if lacksReportsOfAWitnessThatNumbersOn(t, 0) {
+		t.Error("its second session is taken for one whose first report was lost")
+	}
+}
+
+// lacksReportsOfASecondStay has a witness come back under the same peer id, and never report.
+func lacksReportsOfASecondStay(t *testing.T, addr int) bool {
+	w := newWitnessed(t)
+	w.must(w.send(model.WitnessEvent{Host: 1, Witness: "w", Join: &model.WitnessJoin{Addr: addrOf(1000)}}))
+	w.wait(1)
+	w.report(1, w.nowMs-1000, w.nowMs, true)
+	w.must(w.send(model.WitnessEvent{Host: 1, Witness: "w", Join: &model.WitnessJoin{Addr: addrOf(addr)}}))
+	w.wait(5)
+	atMs := w.claim()
+	w.wait(600)
+	return w.lacksReports(atMs)
+}
+
+func TestASecondStayAtAnotherEndpointIsNoRepeatUnderTheSamePeerID(t *testing.T) {
+	if !lacksReportsOfASecondStay(t, 1001) {
+		t.Error("the second stay is not waited for")
 	}
 }

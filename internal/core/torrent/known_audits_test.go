@@ -9,10 +9,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-func TestKnownBugASessionThatOwedSixteenWindowsIsNotWaitedFor(t *testing.T) {
-	knownbug.Expect(t, claimAfterArrears(t, "w"), "a claim is sealed as complete without two reports of a session that reports on")
-}
-
 func TestKnownBugADecoyThatClaimsAByteEndsEveryTrial(t *testing.T) {
 	h := &hearing{rig: newRig(t, trialIntervalMs), drawn: 64}
 	decoy := model.Announce{Member: 1, PeerID: model.PeerID{0xde}, Key: 0xdec0, Addr: netip.AddrPortFrom(tried.Addr(), 6999), Terms: terms}

@@ -64,9 +64,14 @@ func (w *witnessed) must(err error) {
 }
 
 func (w *witnessed) report(seq uint64, fromMs, toMs int64, final bool) {
-	w.must(w.send(model.WitnessEvent{Host: 1, Witness: "w", Report: &model.WitnessReport{
+	w.Helper()
+	w.must(w.tryReport(seq, fromMs, toMs, final))
+}
+
+func (w *witnessed) tryReport(seq uint64, fromMs, toMs int64, final bool) error {
+	return w.send(model.WitnessEvent{Host: 1, Witness: "w", Report: &model.WitnessReport{
 		Seq: seq, Period: model.Period{FromMs: fromMs, ToMs: toMs}, Final: final, Peers: []model.PeerObservation{{Addr: w.seeder.Addr, Received: 500}},
-	}}))
+	}})
 }
 
 func (w *witnessed) assignWatch(id uint64, host model.HostID) (held bool) {
@@ -124,7 +129,8 @@ func TestALostFirstReportIsMissedAfterAnEarlierSession(t *testing.T) {
 		"the first is lost, and the clock is behind":              {0, -1000, 4000, true},
 		"the first is lost, and the join was delayed":             {7, -1000, 10_000, true},
 		"numbered on, and none is lost":                           {0, 0, 10_000, false},
-		"stamped before it was heard, as if short ones were lost": {0, -200, 9900, true},
+		"stamped before it was heard, as if short ones were lost": {0, -200, 9700, true},
+		"numbered on, and begun before the join by any clock":     {0, -200, 9900, false},
 	} {
 		w := newWitnessed(t)
 		w.must(w.join(1, 0))
@@ -201,10 +207,27 @@ func TestARevokedHostIsUnlistedAndOwesNothing(t *testing.T) {
 }
 
 func TestSilenceShieldsNobodyForLong(t *testing.T) {
+	// Each is refused in the end.
 	for name, owe := range map[string]func(w *witnessed, round int){
-		"joins and never reports": func(w *witnessed, _ int) { _ = w.join(1, 0) }, // it is refused in the end
-		"always leaves a gap":     func(w *witnessed, round int) { w.report(uint64(2*round+2), w.nowMs-1000, w.nowMs, false) },
-		"reports too late":        func(w *witnessed, round int) { w.report(uint64(round+1), w.nowMs-460_000, w.nowMs-400_000, false) },
+		"joins and never reports": func(w *witnessed, _ int) { _ = w.join(1, 0) },
+		"always leaves a gap":     func(w *witnessed, round int) { _ = w.tryReport(uint64(2*round+2), w.nowMs-1000, w.nowMs, false) },
+		"reports too late": func(w *witnessed, round int) {
+			_ = w.tryReport(uint64(round+1), w.nowMs-460_000, w.nowMs-400_000, false)
+		},
+		"leaves one gap with a slow clock": func(w *witnessed, round int) {
+			if behindMs := int64(20 * 3_600_000); round < 2 {
+				w.report(uint64(2*round+1), w.nowMs-behindMs-1000, w.nowMs-behindMs, false)
+			} else {
+				w.report(uint64(round+2), w.nowMs-60_000-behindMs*int64(1-min(1, round-2)), w.nowMs, false)
+			}
+		},
+		"fills an old gap little by little": func(w *witnessed, round int) {
+			if round == 0 {
+				w.report(1, epochMs-2000, epochMs-1000, false)
+				w.report(1000, epochMs, epochMs+1000, true)
+			}
+			_ = w.tryReport(uint64(round+2), epochMs-1000+int64(round), epochMs-999+int64(round), false)
+		},
 	} {
 		w := newWitnessed(t)
 		var claims []int64

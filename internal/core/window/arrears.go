@@ -13,6 +13,9 @@ const (
 	// without reports. No verdict of such a window can be guilty, so without a limit a
 	// host could shield a cheat for good. Derived: a crash costs about four windows.
 	overdueWindowsMax = 16
+	// hostOverdueWindowsMax ends the host's sound sessions too. Otherwise each that it had
+	// opened beforehand could leave gaps in turn. Chosen: four sessions' worth.
+	hostOverdueWindowsMax = 4 * overdueWindowsMax
 	// arrearsIntervals is how long a host must owe nothing to be forgiven: by default, a day.
 	arrearsIntervals = 48
 )
@@ -61,16 +64,30 @@ func (b *Buffer) noteArrears(in *evidence.Inputs) {
 	}
 }
 
-// closedByArrears reports whether no more reports are expected of a session, though it may send them.
-// From feature level 3 that takes as many overdue windows of its own as put a host in arrears.
+// closedByArrears reports whether a session owes too much to go on. From feature level 3 that
+// takes as many overdue windows of its own as put a host in arrears, or many more of its host's.
 func (b *Buffer) closedByArrears(s *session, nowMs int64, policy *model.Policy) bool {
-	return (s.overdueWindows >= overdueWindowsMax || !policy.Has(model.Level3)) && b.InArrears(s.host, nowMs, policy)
+	windows := b.overdueWindows(s.host, nowMs, policy)
+	return windows >= hostOverdueWindowsMax || windows >= overdueWindowsMax && (s.overdueWindows >= overdueWindowsMax || !policy.Has(model.Level3))
+}
+
+// isCutOff reports whether a session is closed and no report may reopen it.
+func (b *Buffer) isCutOff(s *session, nowMs int64, policy *model.Policy) bool {
+	return !s.final && s.closedAtMs != 0 && b.closedByArrears(s, nowMs, policy)
 }
 
 // InArrears reports whether a witness host keeps owing this torrent reports.
 // It must then be refused new sessions.
 func (b *Buffer) InArrears(host model.HostID, nowMs int64, policy *model.Policy) bool {
-	return slices.ContainsFunc(b.arrears, func(a arrears) bool {
-		return a.host == host && a.windows >= overdueWindowsMax && a.lastMs >= nowMs-ArrearsMs(policy)
-	})
+	return b.overdueWindows(host, nowMs, policy) >= overdueWindowsMax
+}
+
+// overdueWindows returns how many windows are held against a host.
+func (b *Buffer) overdueWindows(host model.HostID, nowMs int64, policy *model.Policy) int64 {
+	for _, a := range b.arrears {
+		if a.host == host && a.lastMs >= nowMs-ArrearsMs(policy) {
+			return a.windows
+		}
+	}
+	return 0
 }

@@ -33,18 +33,18 @@
 // that no report covers.
 //
 //   - Reports arrive out of order, before their join, or twice: They are put in place by their
-//     periods. A repeat changes nothing.
+//     numbers and periods. A repeat changes nothing. A skipped number is a gap even if no time is.
+//   - The witness has had several sessions: A report goes to the one that it fits best. If a first
+//     report could be either's, the other owes the time of both (see bestFit and shareDebt).
 //   - The earliest report of a session has a seq above 1: An earlier report is missing, unless this
-//     one continues the numbering of the witness's last session and begins exactly at that session's
-//     end or at the join (see isFirst).
-//   - The witness's clock is seen to be ahead: Each of its gaps begins that much earlier. Each also ends
-//     later by the time that the session's last report took to arrive, since the clock may be behind.
+//     one continues the numbering of the witness's last session and leaves no time for
+//     another (see isFirst).
+//   - The witness's clock may be wrong: Each gap begins earlier by all that the clock can be ahead. It ends
+//     later by the delay of the reports beside it, but never after the arrival of the one that follows it.
 //   - A gap overlaps the window, or the span of a claim in it, however old: The window waits until its
 //     deadline. The verdicts that the gap touches are insufficient_evidence, and never guilty.
 //   - A report arrives after its window was sealed: It goes to a later window. One older than the
 //     horizon is ignored.
-//   - A session with a gap says that it ended over a grace before its last report arrived: The
-//     witness's clock may be behind, so the time between is a gap too.
 //   - A witness is silent for as long as the deadline: A log entry closes its session, and the time
 //     until then is a gap. A newer report reopens it.
 //   - Nobody assigned the session: It is waited for and weighed, but it is never listed and backs no
@@ -57,7 +57,8 @@
 // stranger's. Other witnesses are left out. So recorded inputs name members by id, and hold no
 // address, peer id or passkey.
 //
-// A session can have 256 gaps, and a report that would make another is dropped.
+// A session can have 1,024 gaps. A report that would make another is refused with status 409, and can
+// be sent again once one is filled.
 //
 // A torrent with 60,000 members who all upload, 40% of them inflating, reached 18 MiB of inputs after
 // 20 windows. Only the shard's leader can hand out a window above 62 MiB, so replay then needs that
@@ -82,6 +83,7 @@
 // have only 2,048 open sessions in a shard, and 8,192 recent ones that nobody assigned. The other
 // events of a refused request are recorded.
 //
-// Such a host's open sessions are still waited for, each until it has left 16 windows without
-// reports itself. At feature level 2 they are all closed at once.
+// Such a host's open sessions are still waited for, each until it has left 16 windows without reports
+// itself, or its host 64. It is then ended, and its reports about later times are refused with status 409, so that no window
+// is sealed on some of a session's reports without waiting for the rest. Until the host's 64th window it may still send its final one.
 package window

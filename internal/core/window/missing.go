@@ -2,66 +2,11 @@ package window
 
 import (
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
-
-// gaps yields, in order, the parts of a session that no report covers. An open
-// session's last gap has no end.
-//
-// A witness whose clock is behind puts its gaps too early. So an incomplete session
-// that seems to have ended over graceMs before it was last heard also lacks the time between.
-//
-// From feature level 3 each gap is widened by all that the clock can be off. No report arrives
-// before it ends, so the time from the end of the last to its arrival bounds how far it is behind.
-func (s *session) gaps(policy *model.Policy) iter.Seq[model.Period] {
-	return func(yield func(model.Period) bool) {
-		fromMs, endMs := s.startMs, s.expectedToMs()
-		if s.final && !s.complete() && endMs < s.heardAtMs-policy.GraceMs() {
-			endMs = s.heardAtMs
-		}
-		var aheadMs, behindMs int64
-		if lagMs := s.heardAtMs - s.coveredToMs(); policy.Has(model.Level3) && len(s.spans) > 0 {
-			aheadMs, behindMs = max(s.aheadMs, -lagMs), max(s.behindMs, lagMs)
-		}
-		for _, span := range s.spans {
-			toMs := min(span.FromMs, endMs)
-			if fromMs < toMs && !yield(model.Period{FromMs: fromMs - aheadMs, ToMs: toMs + behindMs}) {
-				return
-			}
-			fromMs = max(fromMs, span.ToMs)
-		}
-		if fromMs < endMs || !s.final && fromMs-aheadMs < endMs {
-			yield(model.Period{FromMs: fromMs - aheadMs, ToMs: endMs})
-		}
-	}
-}
-
-// boundClockAtGap is called before a period is covered. If that leaves a gap, the reports on
-// both sides of it bound the clock's error then, which later reports may not show.
-func (s *session) boundClockAtGap(period model.Period, nowMs int64) {
-	if period.FromMs <= s.coveredToMs() {
-		return
-	}
-	s.aheadMs, s.behindMs = max(s.aheadMs, period.ToMs-nowMs), max(s.behindMs, nowMs-period.ToMs)
-	if len(s.spans) > 0 {
-		s.aheadMs = max(s.aheadMs, s.coveredToMs()-s.heardAtMs)
-	}
-}
-
-// expectedToMs returns the time up to which reports are expected.
-func (s *session) expectedToMs() int64 {
-	switch {
-	case s.final:
-		return s.coveredToMs()
-	case s.closedAtMs != 0:
-		return s.closedAtMs
-	}
-	return math.MaxInt64
-}
 
 // missing yields the gaps that overlap a window or the span of one of its claims of
 // upload, however old. A revoked host's reports are not expected.

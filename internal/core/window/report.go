@@ -30,18 +30,13 @@ func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clo
 	if s == nil {
 		return nil, err
 	}
-	if policy.Has(model.Level3) {
-		s.boundClockAtGap(report.Period, clock.NowMs)
-	}
-	if covered := s.cover(report.Period); !covered {
+	wasOpen := s.open()
+	if taken := s.take(report, b.isCutOff(s, clock.NowMs, policy), clock.NowMs, policy); !taken {
 		return nil, nil
 	}
 	if waiting {
 		b.waitedAtMs = clock.NowMs
 	}
-	wasOpen := s.open()
-	s.lastSeq, s.heardAtMs = max(s.lastSeq, report.Seq), clock.NowMs
-	s.final = s.final || report.Final && report.ToMs == s.coveredToMs()
 	if report.ToMs > s.closedAtMs && !b.closedByArrears(s, clock.NowMs, policy) {
 		s.closedAtMs = 0
 	}

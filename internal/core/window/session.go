@@ -1,11 +1,11 @@
 package window
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -13,9 +13,11 @@ const (
 	// SessionsMax bounds, at level 1, the sessions that one torrent has seen within the horizon.
 	// Level 2 has quotas for each witness host instead.
 	SessionsMax = 16384
-	// spansMax bounds the holes in one session's reports. A report that would make
-	// another is dropped, and so stays missing.
-	spansMax = 256
+	// spansMax bounds the holes in one session's reports. A report that would make another is refused.
+	// It is more than the reports of a horizon, at the usual three in half an hour.
+	spansMax = 1024
+	// spansMaxAtLevel2 is that bound before feature level 3, where such a report is acknowledged and dropped.
+	spansMaxAtLevel2 = 256
 	// reportTransitMs is how much longer than its join a prompt report may take to be logged.
 	// It is derived from the time that an election takes.
 	reportTransitMs = 1000
@@ -35,15 +37,18 @@ type session struct {
 	public  bool
 	startMs int64
 	spans   []model.Period // what reports cover, in order and apart
+	// numbers is kept if the first report came from feature level 3 on.
+	numbers numberRuns
 	lastSeq uint64
 	final   bool // then the session ended with its last span
 	// closedAtMs is when the witness was given up for silent, or zero.
 	closedAtMs int64
-	heardAtMs  int64
-	// aheadMs, from feature level 3, is by how much the witness's clock has been seen to be ahead.
+	// heardAtMs is when its last event came. From feature level 3 it stops once the session is over.
+	heardAtMs int64
+	// aheadMs, from feature level 3, is the most by which the witness's clock can be ahead.
 	aheadMs int64
-	// behindMs, from feature level 3, is the most by which its clock can have been behind at the end of a gap.
-	behindMs int64
+	// gapEnds, from feature level 3, has one for each gap that a later report shows, in order.
+	gapEnds []gapEnd
 	// overdueWindows, from feature level 3, counts the windows that were sealed without its reports.
 	overdueWindows int64
 }
@@ -69,13 +74,16 @@ func (s *session) Code(c *codec.Coder) {
 	codec.Int(c, &s.startMs)
 	codec.Slice(c, &s.spans)
 	codec.Uint(c, &s.lastSeq)
-	ahead, behind, overdue := s.aheadMs != 0, s.behindMs != 0, s.overdueWindows != 0
-	codec.Flags(c, &s.final, &ahead, &behind, &overdue)
+	ahead, gapped, overdue, numbered := s.aheadMs != 0, len(s.gapEnds) > 0, s.overdueWindows != 0, len(s.numbers) > 0
+	codec.Flags(c, &s.final, &ahead, &gapped, &overdue, &numbered)
+	if numbered {
+		codec.Slice(c, (*[]numberRun)(&s.numbers))
+	}
 	if ahead {
 		codec.Int(c, &s.aheadMs)
 	}
-	if behind {
-		codec.Int(c, &s.behindMs)
+	if gapped {
+		codec.Slice(c, &s.gapEnds)
 	}
 	if overdue {
 		codec.Int(c, &s.overdueWindows)
@@ -102,9 +110,11 @@ func (s *session) coveredToMs() int64 {
 // lastAtMs is the time from which the session is kept for a horizon.
 func (s *session) lastAtMs() int64 { return max(s.heardAtMs, s.coveredToMs()) }
 
+func (s *session) hasFirst() bool { return len(s.spans) > 0 && s.spans[0].FromMs <= s.startMs }
+
 // complete reports whether the session has ended and no report of it is missing.
 func (s *session) complete() bool {
-	return s.final && len(s.spans) == 1 && s.spans[0].FromMs <= s.startMs
+	return s.final && len(s.spans) == 1 && s.hasFirst() && !s.numbers.skipsAny()
 }
 
 // lacks reports whether part of period lies in the session and in no report.
@@ -122,6 +132,12 @@ func (s *session) covers(period model.Period) bool {
 // repeats reports whether the session has had this report already. The period
 // decides, since a witness that joins again may number its reports afresh.
 func (s *session) repeats(report *model.WitnessReport) bool {
+	if report.Seq < s.lastSeq && s.numbers.lacks(report.Seq) {
+		return false
+	}
+	if i, had := s.numbers.find(report.Seq); had && report.LengthMs() == 0 && (report.ToMs < s.numbers[i].FromMs || report.ToMs > s.numbers[i].ToMs) {
+		return false // another session's, under the same number
+	}
 	if report.LengthMs() == 0 {
 		return report.Seq <= s.lastSeq && s.covers(report.Period) && (s.final || !report.Final)
 	}
@@ -129,8 +145,37 @@ func (s *session) repeats(report *model.WitnessReport) bool {
 		slices.ContainsFunc(s.spans, func(span model.Period) bool { return span.OverlapMs(report.Period) > 0 })
 }
 
-// cover adds a report's period, unless that makes too many holes.
-func (s *session) cover(period model.Period) bool {
+// hasRoomFor reports whether a report leaves the session within spansMax.
+func (s *session) hasRoomFor(report *model.WitnessReport) bool {
+	touches := func(span model.Period) bool { return span.FromMs <= report.ToMs && report.FromMs <= span.ToMs }
+	return (len(s.spans) < spansMax || slices.ContainsFunc(s.spans, touches)) &&
+		(len(s.numbers) < spansMax || len(s.numbers.with(report)) <= spansMax)
+}
+
+// take enters a report that is no repeat, and reports whether it did.
+func (s *session) take(report *model.WitnessReport, cutOff bool, nowMs int64, policy *model.Policy) bool {
+	heardAtMs, limit := nowMs, spansMaxAtLevel2
+	if policy.Has(model.Level3) {
+		limit = spansMax
+		defer s.noteGapEnds(report, s.beganByMs(report, nowMs))
+		if len(s.spans) == 0 || len(s.numbers) > 0 {
+			s.numbers = s.numbers.with(report)
+		}
+		// A stream of late reports must neither keep the session nor stretch a gap that level 2 left.
+		if s.final || cutOff && !report.Final {
+			heardAtMs = max(s.heardAtMs, s.closedAtMs)
+		}
+	}
+	if covered := s.cover(report.Period, limit); !covered {
+		return false
+	}
+	s.lastSeq, s.heardAtMs = max(s.lastSeq, report.Seq), heardAtMs
+	s.final = s.final || report.Final && report.ToMs == s.coveredToMs()
+	return true
+}
+
+// cover adds a report's period, unless that makes more spans than a limit.
+func (s *session) cover(period model.Period, limit int) bool {
 	first := 0
 	for first < len(s.spans) && s.spans[first].ToMs < period.FromMs {
 		first++
@@ -139,7 +184,7 @@ func (s *session) cover(period model.Period) bool {
 	for ; end < len(s.spans) && s.spans[end].FromMs <= period.ToMs; end++ {
 		period = model.Period{FromMs: min(period.FromMs, s.spans[end].FromMs), ToMs: max(period.ToMs, s.spans[end].ToMs)}
 	}
-	if end == first && len(s.spans) == spansMax {
+	if end == first && len(s.spans) == limit {
 		return false
 	}
 	s.spans = slices.Replace(s.spans, first, end, period)
@@ -178,7 +223,7 @@ func (b *Buffer) awaiting(event *model.WitnessEvent, policy *model.Policy) (awai
 	for s := range b.sessionsNamed(event.Witness) {
 		switch {
 		case !s.of(event.Host, event.Witness):
-		case s.joined && s.join.PeerID == event.Join.PeerID && (s.join.Assignment == event.Join.Assignment || !policy.Has(model.Level3)):
+		case s.joined && s.isRetriedBy(event.Join, policy):
 			return nil, true
 		case s.joined:
 		case s.join.Assignment != 0 && s.join.Assignment == event.Join.Assignment:
@@ -188,6 +233,15 @@ func (b *Buffer) awaiting(event *model.WitnessEvent, policy *model.Policy) (awai
 		}
 	}
 	return awaited, false
+}
+
+// isRetriedBy reports whether a join may be the session's own again. Only one that
+// equals it can be, and a join under its peer id while it is open adds nothing.
+func (s *session) isRetriedBy(join *model.WitnessJoin, policy *model.Policy) bool {
+	if s.join.PeerID != join.PeerID {
+		return false
+	}
+	return !policy.Has(model.Level3) || s.join.Assignment == join.Assignment && (s.join.Addr == join.Addr || s.open())
 }
 
 // Admit is asked before an event opens a session that nobody assigned. If it returns
@@ -220,92 +274,37 @@ func (b *Buffer) Join(event *model.WitnessEvent, admit Admit, clock *Clock, poli
 	return nil
 }
 
-// reporting returns the session that a report belongs to, or nil if there is none yet.
-// Reports name only their witness, which may have been here several times. before is the
-// ended session whose numbering the report continues, if any.
-func (b *Buffer) reporting(event *model.WitnessEvent) (s, before *session, repeat bool) {
-	report := event.Report
-	var adjoining, begun, upcoming *session
-	for s := range b.sessionsNamed(event.Witness) {
-		// A witness may have moved to another host since its last session.
-		if s.final && s.lastSeq+1 == report.Seq && s.coveredToMs() <= report.FromMs {
-			before = s
-		}
-		if !s.of(event.Host, event.Witness) {
-			continue
-		}
-		if s.repeats(report) {
-			return nil, nil, true
-		}
-		switch {
-		case s.final && report.ToMs > s.coveredToMs():
-		case slices.ContainsFunc(s.spans, func(span model.Period) bool { return span.ToMs == report.FromMs }):
-			adjoining = s
-		case s.startMs < report.ToMs:
-			begun = s
-		case upcoming == nil:
-			upcoming = s
-		}
-	}
-	if adjoining == nil && begun != nil && begun.closedAtMs != 0 && upcoming != nil && len(upcoming.spans) == 0 {
-		return upcoming, before, false // the join of a spooled session was logged after all that it reports
-	}
-	return cmp.Or(adjoining, begun, upcoming), before, false
-}
-
-// isFirst reports whether no earlier report of the session s, which may be nil, can be missing.
-//
-// A witness either numbers each session's reports from 1, or numbers on from its last
-// session. So the number after that session's last fits both a first report and a later
-// one whose predecessors were lost. Level 1 believes the former. Level 2 does so only if
-// the report leaves no time for another: it begins where that session ended, or at the join.
-func (b *Buffer) isFirst(report *model.WitnessReport, s, before *session, nowMs int64, policy *model.Policy) bool {
+// admitReport refuses a report that its session cannot take. The witness is told, since
+// windows are sealed without regard to it.
+func (b *Buffer) admitReport(s *session, report *model.WitnessReport, nowMs int64, policy *model.Policy) error {
+	// A final report lets a session that was cut off list one last gap, which a host gets only so often.
+	owed := report.FromMs < s.closedAtMs && !report.Final
 	switch {
-	case report.Seq <= 1:
-		return true
-	case policy.Has(model.Level3) && s != nil && s.joined && len(s.spans) == 0 && report.FromMs == s.heardAtMs:
-		return true // it begins in the very millisecond of the join
-	case before == nil:
-		return false
-	case !policy.Has(model.Level2) || before.coveredToMs() == report.FromMs:
-		return true
+	case !s.hasRoomFor(report):
+		return fsm.Refuse(fsm.Conflict, "this stay has %d gaps; send this report again after those that are missing", spansMax)
+	case b.isCutOff(s, nowMs, policy) && !owed && (!report.Final || b.overdueWindows(s.host, nowMs, policy) >= hostOverdueWindowsMax):
+		return fsm.Refuse(fsm.Conflict, "this stay kept owing reports, so it was ended at %d", s.closedAtMs)
 	}
-	if s == nil || !s.joined {
-		return false
-	}
-	// A live witness with a slow clock whose first reports were short and lost sends the very same
-	// events as one whose report was a moment on the way. A trace has one clock.
-	_, granted := b.findGrant(s.id)
-	if traced := granted && s.join.Assignment == 0; policy.Has(model.Level3) && !traced {
-		return report.FromMs == s.startMs
-	}
-	return s.beginsAtJoin(report.Period, nowMs, policy)
-}
-
-// beginsAtJoin reports whether a period that arrives now leaves none of a session before it.
-//
-// A witness that serves an assignment may be at work before its join is logged, so only
-// the very same time will do. Any other owes reports from the logged join on. Its clock
-// may be behind, but its period cannot have begun later than its length before now.
-func (s *session) beginsAtJoin(period model.Period, nowMs int64, policy *model.Policy) bool {
-	if period.FromMs == s.startMs {
-		return true
-	}
-	stampedInTime := period.FromMs < s.startMs && period.FromMs >= s.startMs-policy.GraceMs()
-	return s.join.Assignment == 0 && stampedInTime && nowMs-period.LengthMs() <= s.startMs+reportTransitMs
+	return nil
 }
 
 // sessionFor returns the session that a report belongs to, or nil for a repeat.
 func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64, policy *model.Policy) (*session, error) {
-	s, before, repeat := b.reporting(event)
+	s, before, repeat := b.reporting(event, policy)
 	if repeat {
 		return nil, nil
 	}
-	report := event.Report
+	report, level3 := event.Report, policy.Has(model.Level3)
+	if level3 && s != nil {
+		if err := b.admitReport(s, report, nowMs, policy); err != nil {
+			return nil, err
+		}
+	}
 	first := b.isFirst(report, s, before, nowMs, policy)
 	aheadMs := report.ToMs - nowMs
-	if first && s != nil && s.joined && len(s.spans) == 0 {
-		aheadMs = max(aheadMs, report.FromMs-s.heardAtMs) // it had begun when its join was logged
+	if first && s != nil && level3 {
+		b.shareDebt(s, report)
+		aheadMs = max(aheadMs, report.FromMs-s.startMs) // it may have begun as soon as it was expected
 	}
 	switch {
 	case s == nil:
@@ -317,21 +316,20 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 		if !first {
 			s.startMs-- // it overtook its join, and perhaps other reports, which are then missing
 		}
-	case len(s.spans) > 0 && report.FromMs >= s.spans[0].FromMs:
+	case len(s.spans) > 0 && report.FromMs > s.spans[0].FromMs:
+	case len(s.spans) > 0 && report.FromMs == s.spans[0].FromMs && (!level3 || !first):
 	case first:
 		// The join was timed by our clock and the report by the witness's. Only the
 		// number can tell a gap between the two from a report that is missing.
 		s.startMs = report.FromMs
-	case report.FromMs < s.startMs:
+	case report.FromMs < s.startMs || level3 && report.FromMs == s.startMs:
 		s.startMs = report.FromMs - 1 // the join was logged late, and an earlier report is missing
 	}
-	level3 := policy.Has(model.Level3)
-	if level3 && aheadMs > clockErrorMs {
+	if level3 {
 		s.aheadMs = max(s.aheadMs, aheadMs)
 	}
 	// A witness whose clock is far ahead owes the time until then. From level 3 it does so only while its first report is missing.
-	hasFirst := first || len(s.spans) > 0 && s.spans[0].FromMs <= s.startMs
-	if policy.Has(model.Level2) && s.startMs > nowMs+clockErrorMs && (!level3 || !hasFirst) {
+	if policy.Has(model.Level2) && s.startMs > nowMs+clockErrorMs && (!level3 || !first && !s.hasFirst()) {
 		s.startMs = nowMs
 	}
 	b.takeFromColdStore(s)

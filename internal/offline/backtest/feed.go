@@ -129,14 +129,14 @@ func (e *Engine) witness(line *trace.Line) error {
 		return nil
 	}
 	group := Layout.TorrentGroup(line.Witness.InfoHash)
-	if !e.witnesses.assigned {
-		declared, _, err := e.directory.Torrent(line.Witness.InfoHash)
-		if err == nil {
-			_, err = torrent.WitnessFromTrace.Call(&e.host, group, &torrent.TracedEvents{Events: events, TakeBytes: declared.Size})
-		}
-		return blame(line, err)
+	var err error
+	if e.witnesses.assigned {
+		_, err = torrent.Witness.Call(&e.host, group, &events)
+	} else if declared, _, unknown := e.directory.Torrent(line.Witness.InfoHash); unknown != nil {
+		return blame(line, unknown)
+	} else {
+		_, err = torrent.WitnessFromTrace.Call(&e.host, group, &torrent.TracedEvents{Events: events, TakeBytes: declared.Size})
 	}
-	_, err := torrent.Witness.Call(&e.host, group, &events)
 	if refusal, ok := errors.AsType[*fsm.Refusal](err); ok && refusal.Kind == fsm.Conflict {
 		return nil // past its host's quota, as it would have been on a cluster
 	}

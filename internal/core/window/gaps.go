@@ -1,0 +1,136 @@
+package window
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// gapEnd places the end of one gap in the shard's time. It is fixed when the gap first
+// shows, so that nothing which the witness sends later can stretch the gap.
+type gapEnd struct {
+	// stampMs is where the report after the gap begins by the witness's clock, and byMs the latest that this can have been.
+	stampMs, byMs int64
+}
+
+func (g *gapEnd) Code(c *codec.Coder) {
+	codec.Int(c, &g.stampMs)
+	codec.Near(c, &g.byMs, g.stampMs)
+}
+
+func (s *session) findGapEnd(stampMs int64) (int, bool) {
+	return slices.BinarySearchFunc(s.gapEnds, stampMs, func(g gapEnd, ms int64) int { return cmp.Compare(g.stampMs, ms) })
+}
+
+// gaps yields the parts of a session that no report covers. An open session's last gap has no end.
+// From feature level 3 they are in the shard's time, and take in all that the witness's clock leaves in doubt.
+func (s *session) gaps(policy *model.Policy) iter.Seq[model.Period] {
+	if !policy.Has(model.Level3) {
+		return s.gapsAtLevel2(policy)
+	}
+	return func(yield func(model.Period) bool) {
+		aheadMs := s.mostAheadMs()
+		place := func(fromMs, toMs int64) model.Period {
+			byMs := min(s.heardAtMs, toMs+max(0, s.heardAtMs-s.coveredToMs())) // for a gap from before level 3
+			if i, found := s.findGapEnd(toMs); found {
+				byMs = s.gapEnds[i].byMs
+			}
+			fromMs = max(fromMs-aheadMs, min(fromMs, s.startMs-s.aheadMs))
+			return model.Period{FromMs: min(fromMs, byMs-1), ToMs: byMs}
+		}
+		fromMs := s.startMs
+		for _, span := range s.spans {
+			if fromMs < span.FromMs && !yield(place(fromMs, span.FromMs)) {
+				return
+			}
+			fromMs = max(fromMs, span.ToMs)
+		}
+		for atMs := range s.numbers.skips() {
+			if !yield(place(atMs-1, atMs)) {
+				return
+			}
+		}
+		if endMs := s.expectedToMs(); !s.final && fromMs-aheadMs < endMs {
+			yield(model.Period{FromMs: fromMs - aheadMs, ToMs: endMs})
+		}
+	}
+}
+
+// gapsAtLevel2 believes the witness's clock, except that an incomplete session which seems to
+// have ended over a grace before it was last heard also lacks the time between.
+func (s *session) gapsAtLevel2(policy *model.Policy) iter.Seq[model.Period] {
+	return func(yield func(model.Period) bool) {
+		fromMs, endMs := s.startMs, s.expectedToMs()
+		if s.final && !s.complete() && endMs < s.heardAtMs-policy.GraceMs() {
+			endMs = s.heardAtMs
+		}
+		for _, span := range s.spans {
+			toMs := min(span.FromMs, endMs)
+			if fromMs < toMs && !yield(model.Period{FromMs: fromMs, ToMs: toMs}) {
+				return
+			}
+			fromMs = max(fromMs, span.ToMs)
+		}
+		if fromMs < endMs {
+			yield(model.Period{FromMs: fromMs, ToMs: endMs})
+		}
+	}
+}
+
+// mostAheadMs returns how far the witness's clock can be ahead. No report arrives
+// before it ends, and none begins before its session is expected.
+func (s *session) mostAheadMs() int64 {
+	if len(s.spans) == 0 {
+		return 0
+	}
+	return max(s.aheadMs, s.coveredToMs()-s.heardAtMs, s.spans[0].FromMs-s.startMs)
+}
+
+// beganByMs returns the latest time at which a report that arrives now can have begun. It
+// is called before the report is taken.
+//
+// A report's delay bounds how far the clock is behind. The clock may have been set during this
+// one, so the delay of the one before counts too, and without any the arrival is all that is known.
+func (s *session) beganByMs(report *model.WitnessReport, nowMs int64) int64 {
+	if i, _ := s.findGapEnd(report.FromMs); i < len(s.gapEnds) { // it lies in that gap
+		return s.gapEnds[i].byMs - (s.gapEnds[i].stampMs - report.FromMs)
+	}
+	if len(s.spans) == 0 {
+		return nowMs
+	}
+	return min(nowMs, report.FromMs+max(nowMs-report.ToMs, s.heardAtMs-s.coveredToMs()))
+}
+
+// noteGapEnds follows a report that has been taken, which may have closed gaps and may end one.
+func (s *session) noteGapEnds(report *model.WitnessReport, beganByMs int64) {
+	if i, found := s.findGapEnd(report.FromMs); !found {
+		s.gapEnds = slices.Insert(s.gapEnds, i, gapEnd{report.FromMs, beganByMs})
+	}
+	s.gapEnds = shrink(slices.DeleteFunc(s.gapEnds, func(g gapEnd) bool {
+		return report.FromMs <= g.stampMs && g.stampMs <= report.ToMs && !s.hasGapEndingAt(g.stampMs)
+	}))
+}
+
+func (s *session) hasGapEndingAt(stampMs int64) bool {
+	for atMs := range s.numbers.skips() {
+		if atMs == stampMs {
+			return true
+		}
+	}
+	return stampMs > s.startMs && slices.ContainsFunc(s.spans, func(span model.Period) bool { return span.FromMs == stampMs })
+}
+
+// expectedToMs returns the time up to which reports are expected.
+func (s *session) expectedToMs() int64 {
+	switch {
+	case s.final:
+		return s.coveredToMs()
+	case s.closedAtMs != 0:
+		return s.closedAtMs
+	}
+	return math.MaxInt64
+}
