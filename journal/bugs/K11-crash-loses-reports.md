@@ -9,7 +9,11 @@
 **Fix.** A trial drafts its final report when it begins, and again before it sends its request, so the next process reports the truth. A called trial whose count of connections was cut short is reported with none, which loses its bet.
 A session goes on drafting while it drains.
 
-Bytes of the last quarter second cannot be kept without a sync for each block. An event that the cluster refuses for a quota is dropped, since sending it later would open a stay whose time is long past.
+The last bytes of a session cannot be kept. A member that sent a block into the socket of a dying process, and one that sent nothing, leave the same spool, however often it is synced.
+So the session is left without a final report, and its take is excused. `TestKnownBugACrashLosesTheLastBytesOfASession` shows the loss.
+
+An event that is refused for a quota breaks no promise. It belongs to a stay that nobody assigned, which pays nobody and is not waited for, and keeping it would undo the quota.
+
 A report that would make a session's 257th gap was acknowledged and dropped. From feature level 3 a session has room for 1,024, and the next is refused with status 409, so that it can be sent again
 (`TestNoAcknowledgedReportIsLostAmongManyGaps`). Some limit must stay, since knowing a repeat takes state for each gap.
 

@@ -6,6 +6,18 @@
 
 **Cause.** The bound on convictions assumes at most two lying machines and a secret length. After 90 days a thief's endpoint is the passkey's only one.
 
-**Fix.** None. Three machines must be able to convict, and the judge cannot tell three that lie from three that do not. The design asks that credit stop at the bar.
+**The absent owner is fixed.** From feature level 3 a passkey's second endpoint never ages out, so staff are asked for a new passkey first, which the thief does not get.
+The cost is that a cheat who has ever moved needs that step too. Its credit stops at the bar all the same. `TestASecondEndpointAsksForANewPasskey` in `internal/core/ledger` shows it.
 
-**Test.** None is expected to fail, since the design prescribes each outcome. `TestTwoHostsConvictNobody` in `internal/core/judge/v2/conviction` pins the limit: two machines never convict, and three do.
+**No fix is possible for three parts.** In each, the honest member's history equals, event for event, that of a tripler who must be convicted.
+
+| the honest member | what the cluster sees | test, expected to fail |
+| --- | --- | --- |
+| never announced, and a thief triples under its passkey | one endpoint, dialled in every bet, that claims 3 t | `AThiefConvictsAnOwnerWhoNeverAnnounced` |
+| is asked for 3 t by three machines that report t | three machines' bets won | `ThreeLyingMachinesConvictAnHonestMember` |
+| serves t to the witness, and 2 t to an enemy who has learned t | a claim of 3 t in every trial | `AnEnemyWhoLearnsTheLengthConvictsAnHonestMember` |
+
+Asking for a new passkey before every conviction would mend the first, but no conviction would then come without staff, which the design requires. Leaving out three machines in place of two would move
+the second to four liars, and a site with three machines could convict nobody. For the third, the witness already reads nothing and keeps its buffer small, and the rest of the leak is outside the cluster.
+
+**Stopped credit breaks no promise.** The design stops credit at the bar. The backed bytes that are withheld are paid after the first trial under the new passkey, so the owner's credit is delayed and not lost.

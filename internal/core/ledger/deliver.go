@@ -49,7 +49,7 @@ func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, mayConvict func(m
 func (s *Shard) stepOf(at fsm.Stamp, finding *evidence.Finding) Step {
 	step := Step{Kind: StepFinding, AtMs: at.AtMs, Finding: *finding}
 	if len(finding.Trials) > 0 {
-		step.PasskeyUse = s.passkeyUse.passkeyUse(finding.Member, at.AtMs)
+		step.PasskeyUse = s.passkeyUse.passkeyUse(finding.Member, at.AtMs, s.policy())
 	}
 	return step
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
-// soleEndpointMs is how long a passkey must have been used from one endpoint alone for
-// its trials to convict at once: 90 days, and the day by which a torrent shard's word of
-// an endpoint can be behind.
+// soleEndpointMs is how long a passkey must have been used from one endpoint alone for its trials to convict
+// at once at feature level 2: 90 days, and the day by which a torrent shard's word of an endpoint can be behind.
+// From level 3 no time is enough, since the other endpoint may be an owner's who has been away since.
 const soleEndpointMs = 91 * model.DayMs
 
 // passkeyUseRow is what closed audits need to know of a member beside its evidence. It is no
@@ -110,13 +110,13 @@ func (t *passkeyUseTable) seeEndpoint(u *outbox.Usage, atMs int64) {
 	row.endpoint = latest
 }
 
-func (t *passkeyUseTable) passkeyUse(member model.MemberID, atMs int64) conviction.PasskeyUse {
+func (t *passkeyUseTable) passkeyUse(member model.MemberID, atMs int64, policy *model.Policy) conviction.PasskeyUse {
 	i, known := t.byID[member]
 	if !known {
 		return conviction.PasskeyUse{}
 	}
 	row := &t.rows[i]
-	sole := row.endpoint.Port != 0 && (row.otherAtMs == 0 || atMs-row.otherAtMs > soleEndpointMs)
+	sole := row.endpoint.Port != 0 && (row.otherAtMs == 0 || !policy.Has(model.Level3) && atMs-row.otherAtMs > soleEndpointMs)
 	return conviction.PasskeyUse{Sole: sole, OtherAtMs: row.otherAtMs, Numbered: row.numbered}
 }
 

@@ -43,18 +43,24 @@ func (f *fixture) tripleTrialsOf(passkey model.PasskeyTag, dialled bool) *Accoun
 }
 
 // Version 1 convicted the owner of a stolen passkey.
-func TestASecondEndpointInNinetyDaysAsksForANewPasskey(t *testing.T) {
+func TestASecondEndpointAsksForANewPasskey(t *testing.T) {
 	for _, c := range []struct {
+		level   model.Level
 		daysAgo int64
 		want    conviction.Status
-	}{{0, conviction.AtBar}, {90, conviction.AtBar}, {92, conviction.Proven}} {
-		f := start(t)
+	}{
+		{model.Level2, 0, conviction.AtBar}, {model.Level2, 90, conviction.AtBar}, {model.Level2, 92, conviction.Proven},
+		{model.Level3, 0, conviction.AtBar}, {model.Level3, 92, conviction.AtBar}, {model.Level3, 1000, conviction.AtBar},
+	} {
+		policy := model.DefaultPolicy(windowMs, windowMs)
+		policy.Level = c.level
+		f := startWith(t, policy)
 		f.announceFrom(homeEndpoint)
 		f.announceFrom(thiefEndpoint)
 		f.NowMs += c.daysAgo * model.DayMs
 		f.announceFrom(thiefEndpoint)
 		if a := f.tripleTrials(1); a.Conviction().Status() != c.want || (a.Standing == judge.Convicted) != (c.want == conviction.Proven) {
-			t.Errorf("with the owner seen %d days ago: status %d, and %v", c.daysAgo, a.Conviction().Status(), a.Standing)
+			t.Errorf("at level %d, with the owner seen %d days ago: status %d, and %v", c.level, c.daysAgo, a.Conviction().Status(), a.Standing)
 		}
 		if a := f.tripleTrials(2); a.Standing != judge.Convicted {
 			t.Errorf("under a new passkey: %v", a.Standing)
@@ -91,8 +97,8 @@ func TestAnEndpointIsKeptAsAKeyedHash(t *testing.T) {
 		shard.Apply(fsm.Stamp{AtMs: 2}, NumberTrials.Encode(&NumberRequest{Key: [16]byte{1, key}}), false)
 		shard.passkeyUse.seeEndpoint(&outbox.Usage{Member: 1, Endpoint: homeEndpoint}, 3)
 	}
-	if bare := bytes.Contains(shard.Snapshot(nil), binary.AppendUvarint(nil, homeEndpoint.Address)); bare || !shard.passkeyUse.passkeyUse(1, 4).Sole {
-		t.Errorf("the digest is in the snapshot: %v; custody %+v", bare, shard.passkeyUse.passkeyUse(1, 4))
+	if bare := bytes.Contains(shard.Snapshot(nil), binary.AppendUvarint(nil, homeEndpoint.Address)); bare || !shard.passkeyUse.passkeyUse(1, 4, shard.policy()).Sole {
+		t.Errorf("the digest is in the snapshot: %v; custody %+v", bare, shard.passkeyUse.passkeyUse(1, 4, shard.policy()))
 	}
 }
 

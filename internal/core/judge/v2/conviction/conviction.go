@@ -82,7 +82,7 @@ const (
 
 // PasskeyUse is what the member's shard knows when a trial's result arrives.
 type PasskeyUse struct {
-	// Sole is set if all announces in the last 90 days came from one address and port.
+	// Sole is set if all announces came from one address and port. Feature level 2 looks back 90 days.
 	Sole bool
 	// OtherAtMs is when an endpoint other than the latest was last seen, or zero.
 	OtherAtMs int64
