@@ -43,15 +43,20 @@ func TestSeedersThatNoWitnessHasMetArePaidAtOnceWhereTheBooksAreExact(t *testing
 // awaitedDays outlasts the wait for a good piece.
 const awaitedDays = 52
 
-// lateSeeder has a leecher take one copy from a seeder that reports it only after two windows.
-// The swarm's shard has witnesses for so many days.
-func (s *site) lateSeeder(atMs, days int64) *swarm {
+// spareCopy has a leecher report a copy that nobody has claimed so far. The swarm's shard has witnesses for so many days.
+func (s *site) spareCopy(atMs, days int64) *swarm {
 	sw := s.swarm(gB, false)
 	for sinceMs := int64(0); sinceMs < days*day; sinceMs += 22 * hour {
 		sw.assign(1, 0, atMs+sinceMs, mB).report(true)
 	}
-	sw.start(model.MemberID(1000+s.serial), atMs, 0).announce(atMs+70*minute, model.EventStopped, gB, 0, 0)
 	sw.download(leecher, atMs, gB)
+	return sw
+}
+
+// lateSeeder adds the seeder that sent it, which reports only after two windows.
+func (s *site) lateSeeder(atMs, days int64) *swarm {
+	sw := s.spareCopy(atMs, days)
+	sw.start(model.MemberID(1000+s.serial), atMs, 0).announce(atMs+70*minute, model.EventStopped, gB, 0, 0)
 	return sw
 }
 
@@ -81,7 +86,7 @@ func TestAKnownFakerGetsWhatOthersLeaveOnlyAfterAGoodPiece(t *testing.T) {
 				days, percent = 4, 100.0/(idle+1)
 				s.sendPiece(cheat, 3*day)
 			}
-			s.lateSeeder(idle*hour, days).upload(cheat, idle*hour, gB)
+			s.spareCopy(idle*hour, days).upload(cheat, idle*hour, gB)
 			s.play()
 			s.wantCredit(cheat, percent, 1.2*percent)
 		})
@@ -90,7 +95,7 @@ func TestAKnownFakerGetsWhatOthersLeaveOnlyAfterAGoodPiece(t *testing.T) {
 
 func TestASeederWithUnseenLeechersGetsTheSeenCopyAfterAGoodPiece(t *testing.T) {
 	s := newSite(t)
-	s.lateSeeder(0, 1).upload(seeder, 0, 2*gB)
+	s.spareCopy(0, 1).upload(seeder, 0, 2*gB)
 	s.sendPiece(seeder, hour)
 	s.play()
 	s.wantCredit(seeder, 50, 56)
