@@ -17,8 +17,8 @@ forfeits. Writing the test showed three more ways: the observing stage, the allo
 
 How many such bytes there are needs no state: it is what is unbacked and neither held nor advanced. So it is right for a converted record too.
 
-One accounting period can hold a member's bytes from both sides of that span's end. Its release then goes to the forfeited bytes first. That errs toward
-holding, which a pardon can undo.
+One accounting period can hold a member's bytes from both sides of that span's end. Its release then goes to the forfeited bytes first, unless
+[its download began after them](bugs/K39-late-backing-in-a-merged-period.md). That errs toward holding, which a pardon can undo.
 
 ## A fall in `left` outlived version 1
 

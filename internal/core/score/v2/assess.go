@@ -222,7 +222,7 @@ func (s *scorer) pay(a *assessment) {
 			e.finding.Free = append(e.finding.Free, a.sources.parts(more, s.in.Size)...)
 		}
 		if !e.unknown || a.Age == 0 { // or a pardon may have paid it
-			s.credit(e, a.Age == 0)
+			s.credit(a.period, e, a.Age == 0)
 		}
 		e.excuse(share, a)
 	}
@@ -242,7 +242,7 @@ func (e *entry) sendsGoodData() bool {
 
 // credit reports the rise in what is backed. In the open period this window's claim is paid
 // before the earlier ones.
-func (s *scorer) credit(e *entry, open bool) {
+func (s *scorer) credit(p *period, e *entry, open bool) {
 	backed, f := model.Add(e.drawn, e.witnessed.Verified), e.finding
 	if e.sendsGoodData() {
 		backed = model.Add(backed, e.witnessed.Unverified)
@@ -254,6 +254,7 @@ func (s *scorer) credit(e *entry, open bool) {
 		now = min(more, f.Claimed)
 		f.Backed, more = now, more-now
 	}
+	more = s.releaseOverdue(p, e, more)
 	more, e.prepaid = max(0, more-e.prepaid), max(0, e.prepaid-more)
 	if windowMs := s.in.Window.FromMs; s.level3 {
 		e.settle(f, now, more, windowMs)

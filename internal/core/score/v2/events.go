@@ -40,7 +40,8 @@ type windowEvents struct {
 type upload struct {
 	// Period covers them all, with room for the announces' own delay.
 	model.Period
-	activeMs int64
+	// activeMs sums their lengths.
+	activeMs, longestMs int64
 	// possible leaves out what it claims to have sent too fast or, below level 3, while it had no piece.
 	possible int64
 	// pieceless is what it claims to have sent while it had no piece.
@@ -65,6 +66,9 @@ func (s *scorer) enterEvents() *windowEvents {
 	b := &windowEvents{Output: s.downloads.Record(s.in)}
 	if !s.level3 && s.in.Policy.Has(model.Level3) {
 		s.raiseToLevel3(b)
+	}
+	if s.level3 {
+		s.open.dueMs = s.open.dueWithin(s.in.Policy.DueAfterMs())
 	}
 	for _, d := range b.Entered {
 		s.enter(b, d.Period, lots.New(d.Member, d.Backing-d.Free, d.Free))
@@ -109,14 +113,16 @@ func (s *scorer) enter(b *windowEvents, span model.Period, lot lots.Lot) {
 	if s.level3 {
 		b.enteredLots, lot = append(b.enteredLots, lot), s.stock.repay(lot)
 	}
-	if t.FromMs < s.in.Window.FromMs && (t.Member == 0 || t.LengthMs() > dueMs) {
-		s.open.late = model.Add(s.open.late, exact.Amount(t.Bytes))
+	if t.FromMs < s.in.Window.FromMs {
+		if t.Member == 0 || t.LengthMs() > s.open.dueWithin(dueMs) {
+			s.open.late = model.Add(s.open.late, exact.Amount(t.Bytes))
+		}
 		for i := range s.closed {
 			// A period's claims reach back before its first window.
-			if p := &s.closed[i]; t.FromMs < p.ToMs && t.ToMs > p.FromMs-dueMs && (t.Member == 0 || t.ToMs > p.ToMs+dueMs) {
+			if p := &s.closed[i]; t.FromMs < p.ToMs && t.ToMs > p.FromMs-dueMs && (t.Member == 0 || t.ToMs > p.ToMs+p.dueWithin(dueMs)) {
 				p.late = model.Add(p.late, exact.Amount(t.Bytes))
 				if s.level3 {
-					lot = s.backfillLot(p, lot)
+					lot = s.backfillLot(p, lot, t.FromMs)
 				} else {
 					rest -= s.backfill(p, rest, t.Member)
 				}
@@ -126,12 +132,13 @@ func (s *scorer) enter(b *windowEvents, span model.Period, lot lots.Lot) {
 	b.fresh, s.open.received = append(b.fresh, lot), signed(float64(s.open.received)+rest)
 }
 
-// backfillLot gives a closed period what it lacks of a lot, and returns the rest.
-func (s *scorer) backfillLot(p *period, lot lots.Lot) lots.Lot {
+// backfillLot gives a closed period what it lacks of a download that began at a time, and returns the rest.
+func (s *scorer) backfillLot(p *period, lot lots.Lot, fromMs int64) lots.Lot {
 	short := exact.Amount(p.short())
 	given, rest := lot.Split(min(short, s.usableOf(p, lot.Member, p.lots, p.pooledSum)))
 	if given.Bytes() > 0 {
 		p.arriving = append(p.arriving, given)
+		p.overdue.add(overdue{fromMs, given.Bytes()})
 		s.receive(p, given.Bytes())
 	}
 	return rest
@@ -218,7 +225,7 @@ func (s *scorer) sumUploads() []upload {
 			u.FromMs = claim.FromMs - graceMs
 		}
 		u.FromMs, u.ToMs = min(u.FromMs, claim.FromMs-graceMs), max(u.ToMs, claim.ToMs+graceMs)
-		u.activeMs = model.Add(u.activeMs, max(0, claim.LengthMs()))
+		u.activeMs, u.longestMs = model.Add(u.activeMs, max(0, claim.LengthMs())), max(u.longestMs, claim.LengthMs())
 		u.ended = u.ended || claim.Stopped || claim.LeftBefore > 0 && claim.LeftAfter == 0
 		u.unrecorded = u.unrecorded || s.spansOutage(claim)
 		pieceless := claim.LeftBefore == s.size && claim.LeftAfter == s.size && claim.Downloaded == 0
@@ -270,7 +277,10 @@ func (s *scorer) addUpload(b *windowEvents, a *account, u *upload, f *evidence.F
 	if s.level3 {
 		prior, _ := s.prior(a.Member)
 		a.firstMs, a.unrecorded = cmp.Or(a.firstMs, s.in.Window.FromMs), a.unrecorded || u.unrecorded
-		a.pieceless = model.Add(a.pieceless, u.pieceless)
+		a.pieceless, a.faker = model.Add(a.pieceless, u.pieceless), fakerChance(prior) > fakerFrom
+		if u.longestMs > s.open.dueMs {
+			a.lateFromMs = min(cmp.Or(a.lateFromMs, math.MaxInt64), u.FromMs+s.in.Policy.GraceMs())
+		}
 		a.hold(heldClaim{s.in.Window.FromMs, f.Claimed, f.Weighted, prior.ForgivenMs})
 	}
 	a.claimed, a.weighted, a.activeMs = model.Add(a.claimed, f.Claimed), model.Add(a.weighted, f.Weighted), model.Add(a.activeMs, u.activeMs)

@@ -67,6 +67,43 @@ func (a *account) forgive(forgivenMs int64) {
 	})
 }
 
+// overdue is late downloads, none of which began before fromMs.
+type overdue struct{ fromMs, bytes int64 }
+
+func (o *overdue) Code(c *codec.Coder) {
+	codec.Int(c, &o.bytes)
+	if o.bytes != 0 {
+		codec.Int(c, &o.fromMs)
+	}
+}
+
+func (o *overdue) add(more overdue) {
+	if o.bytes == 0 {
+		*o = more
+	} else if more.bytes > 0 {
+		*o = overdue{min(o.fromMs, more.fromMs), model.Add(o.bytes, more.bytes)}
+	}
+}
+
+// releaseOverdue pays the part of a rise in backing that late downloads account for, and returns the rest. It passes
+// over the claims that ended before those began, which a pardon may have paid, or which may have expired.
+func (s *scorer) releaseOverdue(p *period, e *entry, rise int64) int64 {
+	bytes := min(rise, p.overdue.bytes)
+	p.overdue.bytes -= bytes
+	passed := func(windowMs int64) bool { return windowMs+s.in.Window.LengthMs() <= p.overdue.fromMs }
+	if e.prepaid > 0 && !passed(e.prior.ForgivenMs) {
+		return rise
+	}
+	for i := 0; i < len(e.held) && bytes > 0; i++ {
+		if h := &e.held[i]; !passed(h.windowMs) {
+			taken, weighted := h.take(bytes)
+			release(e.finding, evidence.Release{AgeMs: s.in.Window.FromMs - h.windowMs, Bytes: taken, Weighted: weighted})
+			bytes, rise = bytes-taken, rise-taken
+		}
+	}
+	return rise
+}
+
 // settle takes a finding's backed bytes out of the newest held claim, and releases so many of the oldest.
 func (a *account) settle(f *evidence.Finding, backed, released, windowMs int64) {
 	if last := len(a.held) - 1; last >= 0 {

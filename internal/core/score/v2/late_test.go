@@ -208,3 +208,52 @@ func TestAnotherMembersClaimAcrossAnOutageBlamesNoBystander(t *testing.T) {
 		}
 	}
 }
+
+// Past six periods that hold bytes, neighbours merge. Member 1's first claim is at half the multiplier of its second.
+func TestALateDownloadPassesOverClaimsThatEndedBeforeIt(t *testing.T) {
+	const size = 1 << 30
+	for name, c := range map[string]struct {
+		pardoned bool
+		download model.Period
+		bytes    int64
+	}{
+		"a pardoned claim":              {true, during(3, 50), size},
+		"one that may have expired":     {false, during(3, 50), size},
+		"a pardoned one that it covers": {true, during(0, 50), 0},
+	} {
+		h := &history{size: size, claims: []evidence.Claim{
+			{Member: 1, Period: during(0, 0), Uploaded: size, UpPercent: 100},
+			{Member: 1, Period: during(4, 4), Uploaded: size, UpPercent: 200},
+			{Member: 2, Period: c.download, Downloaded: size, LeftBefore: size, DownPercent: 100},
+		}}
+		for n := int64(6); n < 45; n += 3 {
+			h.claims = append(h.claims, evidence.Claim{Member: 3, Period: during(n, n), Uploaded: 1 << 20, UpPercent: 100})
+		}
+		bytes, weighted := paid(h.follow(t, 120, func(n int64, in *evidence.Inputs) {
+			if n >= 3 && c.pardoned {
+				editPrior(in, 1, func(p *evidence.Prior) { p.ForgivenMs = firstMs + windowMs })
+			}
+		}))
+		// Member 3's claims lie within the download's span too.
+		if rivals := int64(13 << 20); bytes < c.bytes-rivals || bytes > c.bytes || weighted < 2*(c.bytes-rivals) || weighted > 2*bytes {
+			t.Errorf("%s: %d MiB are backed, and worth %d", name, bytes>>20, weighted>>20)
+		}
+	}
+}
+
+func TestALongerIntervalStrandsNoHeldBytes(t *testing.T) {
+	for changeAt := int64(1); changeAt <= 4; changeAt++ {
+		h := &history{size: 1 << 30, claims: []evidence.Claim{
+			{Member: 1, Period: during(0, 0), Uploaded: 1 << 30, UpPercent: 100},
+			{Member: 2, Period: during(0, 4), Downloaded: 1 << 30, LeftBefore: 1 << 30, DownPercent: 100},
+		}}
+		bytes, _ := paid(h.follow(t, 80, func(n int64, in *evidence.Inputs) {
+			if n >= changeAt {
+				in.Policy.IntervalMs = 6 * windowMs
+			}
+		}))
+		if bytes != h.size {
+			t.Errorf("with a change before window %d, %d MiB are backed", changeAt, bytes>>20)
+		}
+	}
+}

@@ -159,6 +159,9 @@ func (s *scorer) keepIfHolding(done *period, gap *balance.Gap) {
 	}
 	done.revisitAtMs = done.ToMs + 1
 	s.closed = append(s.closed, *done)
+	if s.level3 {
+		s.rejoin()
+	}
 }
 
 // finish forgets a period's accounts, which makes their evidence final. The slack that it

@@ -1,6 +1,7 @@
 package v2
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -99,6 +100,10 @@ type period struct {
 	revisitAtMs int64
 	// storm is set if the swarm had fixed neighbours.
 	storm *storm.State
+	// dueMs is, from level 3, the shortest time for which one of its windows waited for downloads.
+	dueMs int64
+	// overdue is the late downloads that it has yet to pay out.
+	overdue overdue
 
 	arriving  []lots.Lot // the window's late downloads, until they are added to lots
 	pooledSum float64    // caches pooled in a closed period, since every late download asks
@@ -117,8 +122,13 @@ func (p *period) Code(c *codec.Coder) {
 	if c.AtLevel(3) {
 		p.lots.Code(c)
 		codec.Slice(c, &p.leechers)
+		codec.Int(c, &p.dueMs)
+		p.overdue.Code(c)
 	}
 }
+
+// dueWithin returns how long after its end a download can have come unforeseen, given how long windows wait today.
+func (p *period) dueWithin(todayMs int64) int64 { return min(cmp.Or(p.dueMs, todayMs), todayMs) }
 
 // drawn sums what downloads have backed.
 func (p *period) drawn() (sum int64) {
@@ -167,6 +177,8 @@ func (p *period) absorb(next *period) {
 	p.leechers = bymember.Sorted(append(p.leechers, next.leechers...))
 	p.ToMs, p.revisitAtMs, p.timing = next.ToMs, min(p.revisitAtMs, next.revisitAtMs), max(p.timing, next.timing)
 	p.received, p.late, p.excuse = model.Add(p.received, next.received), model.Add(p.late, next.late), model.Add(p.excuse, next.excuse)
+	p.dueMs, p.pooledSum = p.dueWithin(cmp.Or(next.dueMs, p.dueMs)), 0
+	p.overdue.add(next.overdue)
 	p.accounts = bymember.Insert(p.accounts, next.members(nil))
 	for i := range next.accounts {
 		a, later := bymember.Find(p.accounts, next.accounts[i].Member), &next.accounts[i]
@@ -230,6 +242,10 @@ type account struct {
 	unrecorded bool
 	// pieceless is what it claims to have sent while it announced that it had no piece.
 	pieceless int64
+	// lateFromMs is the start of its earliest claim that took longer than a window waits, or zero.
+	lateFromMs int64
+	// faker is set if its member's record was a faker's at its last claim.
+	faker bool
 }
 
 func (a *account) Code(c *codec.Coder) {
@@ -253,8 +269,9 @@ func (a *account) Code(c *codec.Coder) {
 		codec.Int(c, &a.firstMs)
 		codec.Slice(c, &a.held)
 		codec.Int(c, &a.exchanged)
-		codec.Bool(c, &a.unrecorded)
+		codec.Flags(c, &a.unrecorded, &a.faker)
 		codec.Int(c, &a.pieceless)
+		codec.Int(c, &a.lateFromMs)
 	}
 }
 
@@ -287,6 +304,7 @@ func (a *account) absorb(next *account) {
 		a.firstMs = next.firstMs
 	}
 	a.hold(next.held...)
+	a.faker = next.faker
 	a.repeat = next.repeat && (a.repeat || a.claimed == 0)
 	for i, amount := range a.amounts() {
 		*amount = model.Add(*amount, *next.amounts()[i])
