@@ -13,8 +13,6 @@ import (
 const (
 	// missesMax is how many requests may wait for a barrier. More are shed.
 	missesMax = 4096
-	// missWaitMax leaves the shard enough of the 10 s within which we must answer.
-	missWaitMax = 5 * time.Second
 	// renewEvery is how often the lease is renewed when no request misses.
 	renewEvery = 500 * time.Millisecond
 	// barrierSpacing keeps a flood of unknown passkeys from becoming a flood of
@@ -47,7 +45,7 @@ func (s *Server) keepCurrent(ctx context.Context) {
 		err := s.cluster.Barrier(fsm.Directory)
 		if err == nil {
 			s.fresh.renew(began)
-		} else if time.Since(began) > missWaitMax/2 {
+		} else if time.Since(began) > waitMax/2 {
 			waiting = s.takeMisses(waiting) // they have no time for another such wait
 		}
 		if reached != (err == nil) {
@@ -79,7 +77,7 @@ func (s *Server) takeMisses(waiting []*request) []*request {
 
 // decide decides a request after its barrier.
 func (r *request) decide(barrier error) {
-	if barrier != nil || time.Since(r.exchange.Arrived) > missWaitMax {
+	if barrier != nil || time.Now().After(r.lastCallBy()) {
 		r.tryAgain(outcomeUnavailable)
 		return
 	}

@@ -62,14 +62,14 @@ type slotSearch struct {
 func (r *request) submitWithinSlots(group fsm.Group) {
 	search := &slotSearch{
 		Server: r.server, request: torrent.LeechingRequest{Member: r.announce.Member, InfoHash: r.announce.InfoHash},
-		deadline: time.Now().Add(slotWaitMax),
+		deadline: time.Now().Add(min(slotWaitMax, time.Until(r.lastCallBy()))),
 	}
 	err := search.find(group, r.conditions)
 	if errors.Is(err, errNoSlot) {
 		// Only a copy of the directory that is newer than the request may refuse it.
 		search.end(true)
 		slots := r.conditions.DownloadSlots
-		if r.server.cluster.Barrier(fsm.Directory) != nil || r.authorize() != nil {
+		if search.confirmDirectory() != nil || r.authorize() != nil {
 			err = fsm.ErrUnavailable
 		} else if r.conditions.DownloadSlots != slots {
 			err = search.find(group, r.conditions)
@@ -133,6 +133,13 @@ func (s *slotSearch) find(group fsm.Group, conditions directory.Conditions) erro
 		}
 		queued = answers[0]
 	}
+}
+
+func (s *slotSearch) confirmDirectory() error {
+	_, err := askAll(s.deadline, []fsm.Group{fsm.Directory}, func(group fsm.Group) (none struct{}, _ error) {
+		return none, s.cluster.Barrier(group)
+	})
+	return err
 }
 
 // queue returns the shard that holds the member's reservations.

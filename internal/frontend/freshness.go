@@ -32,8 +32,9 @@ type freshness struct {
 	flushUntil  atomic.Int64
 
 	// From the policy.
-	grace       atomic.Int64
-	intervalSec atomic.Int64
+	grace        atomic.Int64
+	intervalSec  atomic.Int64
+	takesOverdue atomic.Bool
 }
 
 func (f *freshness) start(policy model.Policy) {
@@ -43,6 +44,7 @@ func (f *freshness) start(policy model.Policy) {
 
 func (f *freshness) follow(policy model.Policy) {
 	f.grace.Store(int64(max(graceFloor, time.Duration(policy.GraceMs())*time.Millisecond)))
+	f.takesOverdue.Store(policy.Has(model.Level3))
 	f.intervalSec.Store(max(1, policy.AnnounceIntervalMs()/1000))
 }
 
@@ -52,10 +54,10 @@ func (f *freshness) renew(began time.Time) { f.leasedUntil.Store(f.offset(began.
 
 func (f *freshness) leased(now time.Time) bool { return f.offset(now) < f.leasedUntil.Load() }
 
-// expiry returns when a request that was read at arrived will have waited for a grace. Counting
+// lifetime returns when a request that was read at arrived may have been sent, and when it will have waited for a grace. Counting
 // without seq could take a later one for part of a newer run, and count too much. One that is
 // read just after a pause of the process may have lain in the kernel since that began.
-func (f *freshness) expiry(arrived time.Time) time.Time {
+func (f *freshness) lifetime(arrived time.Time) (sentAt, expiresAt time.Time) {
 	at := f.offset(arrived)
 	switch beat := f.beat.Load(); {
 	case at-beat > int64(shortestPause):
@@ -63,7 +65,8 @@ func (f *freshness) expiry(arrived time.Time) time.Time {
 	case at < f.flushUntil.Load():
 		at = min(at, f.pausedAt.Load())
 	}
-	return f.origin.Add(time.Duration(at + f.grace.Load()))
+	sentAt = f.origin.Add(time.Duration(at))
+	return sentAt, sentAt.Add(time.Duration(f.grace.Load()))
 }
 
 func (f *freshness) pulse(now time.Time) {

@@ -87,6 +87,8 @@ func (c *fakeCluster) Ready() bool { return !c.down.Load() }
 
 func (*fakeCluster) Distance() time.Duration { return 0 }
 
+func (*fakeCluster) NearestTrip() time.Duration { return 0 }
+
 type fixture struct {
 	*testing.T
 	*fakeCluster
@@ -229,7 +231,10 @@ func TestRequestsOlderThanTheGraceAreDropped(t *testing.T) {
 	var f freshness
 	f.start(model.DefaultPolicy(12_000, 12_000)) // a grace of 2 s
 	at := func(ms int) time.Time { return f.origin.Add(time.Duration(ms) * time.Millisecond) }
-	tooOld := func(arrived, now time.Time) bool { return now.After(f.expiry(arrived)) }
+	tooOld := func(arrived, now time.Time) bool {
+		_, expiresAt := f.lifetime(arrived)
+		return now.After(expiresAt)
+	}
 	f.pulse(at(1500))
 	f.pulse(at(3000))
 	if tooOld(at(1100), at(3000)) || !tooOld(at(900), at(3000)) {

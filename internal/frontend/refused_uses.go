@@ -133,11 +133,23 @@ func (r *request) noteUse(parsedAnnounce bool, done func(error)) {
 
 // onceUseIsNoted answers a parsed request only when its passkey's use is safe from a crash.
 func (r *request) onceUseIsNoted(answer func()) {
-	r.noteUse(r.target.Action == query.ActionAnnounce, func(err error) {
+	noted := make(chan error, 1)
+	r.noteUse(r.target.Action == query.ActionAnnounce, func(err error) { noted <- err })
+	await := func() {
+		err := fsm.ErrUnavailable
+		select {
+		case err = <-noted:
+		case <-time.After(time.Until(r.exchange.Arrived.Add(answerMax))):
+		}
 		if err != nil {
 			r.tryAgain(outcomeUnavailable)
 			return
 		}
 		answer()
-	})
+	}
+	if len(noted) > 0 {
+		await()
+	} else {
+		go await()
+	}
 }

@@ -23,14 +23,21 @@ const (
 	retrySecMax = 60
 )
 
+// A request is answered within 10 s. One call to the cluster takes at most 4 s, so all that comes
+// before the last call shares waitMax. Where calls queue behind each other, answerMax ends the wait.
+const (
+	waitMax   = 5 * time.Second
+	answerMax = 9 * time.Second
+)
+
 // request is an announce or a scrape on its way. It is reused after finish.
 type request struct {
 	server   *Server
 	exchange *port.Exchange
 	target   query.Target
 	ticket   admit.Ticket
-	// expiresAt is a grace after the client may be taken to have read its counters.
-	expiresAt time.Time
+	// sentAt is when the client may be taken to have read its counters. expiresAt is at first a grace later.
+	sentAt, expiresAt time.Time
 
 	announce   model.Announce
 	conditions directory.Conditions
@@ -39,20 +46,27 @@ type request struct {
 	result     model.AnnounceReply
 	denial     error               // to be shown once the announce is counted
 	onReply    func([]byte, error) // acknowledge, bound once
+	onAttempt  func([]byte, error) // attemptEnded, likewise
+	group      fsm.Group
+	submitted  func([]byte, error)
 
 	hashes []model.InfoHash // a scrape's
 }
 
 func newRequest(s *Server) *request {
 	r := &request{server: s}
-	r.onReply = r.acknowledge
+	r.onReply, r.onAttempt = r.acknowledge, r.attemptEnded
 	return r
 }
+
+// lastCallBy is when the request's last call to the cluster must have begun.
+func (r *request) lastCallBy() time.Time { return r.exchange.Arrived.Add(waitMax) }
 
 // serve is the port's handler.
 func (s *Server) serve(x *port.Exchange) {
 	r, _ := s.pool.Get().(*request)
-	r.exchange, r.expiresAt = x, s.fresh.expiry(x.Arrived.Add(-x.Handshake))
+	r.exchange = x
+	r.sentAt, r.expiresAt = s.fresh.lifetime(x.Arrived.Add(-x.Handshake))
 	var err error
 	r.target, err = query.ParseTarget(x.Target)
 	if err == nil && r.target.Action == query.ActionScrape {
@@ -152,11 +166,6 @@ func (r *request) proceed() {
 	r.submit(group, r.onReply)
 }
 
-func (r *request) submit(group fsm.Group, done func([]byte, error)) {
-	r.command = torrent.AppendAnnounce(r.command[:0], &r.announce)
-	r.server.cluster.SubmitBy(group, r.command, r.expiresAt, done)
-}
-
 func (r *request) acknowledge(answer []byte, err error) {
 	r.server.gate.Leave(r.ticket)
 	if err == nil {
@@ -231,7 +240,7 @@ func (s *Server) retrySec() int64 {
 func (r *request) finish(why outcome, status int) {
 	s, x := r.server, r.exchange
 	s.metrics.requests[r.target.Action][why].Inc()
-	r.exchange, r.hashes, r.denial = nil, nil, nil
+	r.exchange, r.hashes, r.denial, r.submitted = nil, nil, nil, nil
 	s.pool.Put(r)
 	x.Finish(status)
 }

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,10 @@ const scrapesInFlightMax = 2048
 
 func (r *request) startScrape() {
 	s := r.server
+	if time.Now().After(r.lastCallBy()) {
+		r.tryAgain(outcomeUnavailable)
+		return
+	}
 	var admitted bool
 	r.ticket, admitted = s.scrapes.Enter(s.layout.TorrentGroup(r.announce.InfoHash), &r.announce)
 	if !admitted {
@@ -25,7 +30,7 @@ func (r *request) startScrape() {
 	go func() {
 		var files []reply.File
 		var err error
-		served := s.limits.InTurn(r.announce.Member, len(r.hashes), func() { files, err = s.scrape(r.hashes) })
+		served := s.limits.InTurn(r.announce.Member, len(r.hashes), r.lastCallBy(), func() { files, err = s.scrape(r.hashes) })
 		s.scrapes.Leave(r.ticket)
 		if !served {
 			r.tryAgain(outcomeShed)

@@ -44,8 +44,12 @@ func (c *hookedCluster) SubmitBy(group fsm.Group, command []byte, expiresAt time
 
 // through starts a further node.
 func (f *fixture) through(cluster *hookedCluster) *fixture {
-	node := *f
 	cluster.fakeCluster = f.fakeCluster
+	return f.on(cluster)
+}
+
+func (f *fixture) on(cluster Cluster) *fixture {
+	node := *f
 	var err error
 	if node.server, err = Start(Config{Listen: "127.0.0.1:0", Layout: f.server.layout, Logger: slog.New(slog.DiscardHandler)}, f.local, cluster); err != nil {
 		f.Fatal(err)

@@ -14,8 +14,6 @@ const (
 	// ScrapedAtOnce is how many torrents one member's scrapes may be asking the shards about. It is
 	// chosen: a whole burst then takes a few seconds and a fraction of a core.
 	ScrapedAtOnce = 200
-	// scrapeWaitMax leaves the shards enough of the 10 s within which a node must answer.
-	scrapeWaitMax = 5 * time.Second
 	// queues is how many sets of members wait apart.
 	queues = 1024
 )
@@ -30,10 +28,10 @@ func newTurns() (t turns) {
 }
 
 // InTurn calls scrape once few enough of the member's others are under way. It reports
-// false if that took too long. A scrape may name up to ScrapedAtOnce torrents.
-func (m *Members) InTurn(member model.MemberID, torrents int, scrape func()) bool {
+// false if that was not by the deadline. A scrape may name up to ScrapedAtOnce torrents.
+func (m *Members) InTurn(member model.MemberID, torrents int, deadline time.Time, scrape func()) bool {
 	queue := m.turns[maphash.Comparable(m.seed, member)%queues]
-	waiting, cancel := context.WithTimeout(context.Background(), scrapeWaitMax)
+	waiting, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	if err := queue.Acquire(waiting, int64(torrents)); err != nil {
 		return false

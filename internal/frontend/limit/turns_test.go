@@ -12,18 +12,20 @@ import (
 
 func TestABurstOfScrapesWaitsAndHoldsUpNoOtherMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const each, burst = 300 * time.Millisecond, 40
+		const each, scrapeWaitMax, burst = 300 * time.Millisecond, 5 * time.Second, 40
 		m, start := New(), time.Now()
 		var scrapes sync.WaitGroup
 		served := make([]bool, burst)
 		for i := range served {
-			scrapes.Go(func() { served[i] = m.InTurn(1, ScrapedAtOnce/2, func() { time.Sleep(each) }) })
+			scrapes.Go(func() {
+				served[i] = m.InTurn(1, ScrapedAtOnce/2, start.Add(scrapeWaitMax), func() { time.Sleep(each) })
+			})
 		}
 		synctest.Wait()
 		prompt := 0
 		for member := range model.MemberID(5) { // one may share the queue
 			scrapes.Go(func() {
-				m.InTurn(2+member, 1, func() {
+				m.InTurn(2+member, 1, start.Add(scrapeWaitMax), func() {
 					m.mu.Lock()
 					defer m.mu.Unlock()
 					if time.Since(start) == 0 {

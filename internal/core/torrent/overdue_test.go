@@ -1,0 +1,88 @@
+package torrent_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+const (
+	briefIntervalMs = 6000 // a grace of 1 s
+	electionMs      = 2000
+)
+
+func qBittorrent(event model.Event, uploaded int64) *model.Announce {
+	a := seeder(1, 1)
+	a.Event, a.Uploaded = event, uploaded
+	copy(a.PeerID[:], "-qB4520-")
+	return a
+}
+
+// overdue applies an announce that was sent just before an election.
+func (r *rig) overdue(a *model.Announce) error {
+	r.pass(electionMs)
+	_, err := torrent.AnnounceOverdue.Call(r, group, &torrent.OverdueAnnounce{AgeMs: electionMs + 100, Announce: *a})
+	return err
+}
+
+func newBriefRig(t *testing.T) *rig {
+	r := newRig(t, briefIntervalMs)
+	r.mustAnnounce(qBittorrent(model.EventStarted, 0))
+	r.pass(briefIntervalMs)
+	r.mustAnnounce(qBittorrent(model.EventNone, 100))
+	r.pass(briefIntervalMs)
+	return r
+}
+
+func TestAnOverdueAnnounceCountsOnce(t *testing.T) {
+	for _, committedBefore := range []bool{false, true} {
+		r, a := newBriefRig(t), qBittorrent(model.EventStopped, 300)
+		if committedBefore { // by the leader that died before it could answer
+			r.mustAnnounce(a)
+		}
+		r.restart()
+		if err, sum := r.overdue(a), r.totals(); err != nil || sum.uploaded != 300 {
+			t.Errorf("committed before: %t: %v, and %d bytes of 300", committedBefore, err, sum.uploaded)
+		}
+	}
+}
+
+// The client has stopped and resumed through another node, while its regular announce was held.
+func TestAnOvertakenOverdueAnnounceIsRefused(t *testing.T) {
+	for _, newID := range []bool{false, true} {
+		r, resumed := newBriefRig(t), qBittorrent(model.EventStarted, 0)
+		if newID {
+			resumed.PeerID[19]++
+		} else {
+			r.mustAnnounce(qBittorrent(model.EventStopped, 300))
+		}
+		r.mustAnnounce(resumed)
+		before := r.totals()
+		if err, more := r.overdue(qBittorrent(model.EventNone, 250)), r.totals(); !errors.Is(err, fsm.ErrUnavailable) || more != (totals{}) {
+			t.Errorf("under a new id: %t: %v, and %+v after %+v", newID, err, more, before)
+		}
+	}
+}
+
+func TestAnOverdueAnnounceWithSeqMayBeOvertaken(t *testing.T) {
+	r := newRig(t, briefIntervalMs)
+	numbered := func(seq uint64, uploaded int64) *model.Announce {
+		a := qBittorrent(model.EventNone, uploaded)
+		a.Seq = seq
+		return a
+	}
+	r.mustAnnounce(numbered(1, 0))
+	r.mustAnnounce(numbered(3, 300))
+	if err, sum := r.overdue(numbered(2, 200)), r.totals(); err != nil || sum.uploaded != 300 {
+		t.Errorf("%v, and %d bytes of 300", err, sum.uploaded)
+	}
+}
+
+func TestAnOverdueAnnounceNeedsLevel3(t *testing.T) {
+	if err := newFirstLevelRig(t).overdue(qBittorrent(model.EventStarted, 0)); !errors.Is(err, fsm.ErrUnavailable) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,46 @@
+package frontend
+
+import (
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+// Where the grace is shorter than an election, an announce that outlives it is submitted again as
+// an overdue one. That states its greatest age, so the shard can tell whether it has been overtaken.
+const (
+	// holdMax is how long an announce is held in that way. It outlasts an election, and is within slotHeldMax.
+	holdMax = 3 * time.Second
+	// overdueAttempt is how long each such attempt has to reach a leader. It covers the longest way
+	// between sites. The age is overstated by up to as much.
+	overdueAttempt = 400 * time.Millisecond
+	// stampLagMax is ample for the time from a leader's taking a command to its stamping it.
+	stampLagMax = 100 * time.Millisecond
+)
+
+// submit sends the announce to its shard, and calls done once with the outcome.
+func (r *request) submit(group fsm.Group, done func([]byte, error)) {
+	r.group, r.submitted = group, done
+	r.command = torrent.AppendAnnounce(r.command[:0], &r.announce)
+	r.server.cluster.SubmitBy(group, r.command, r.expiresAt, r.onAttempt)
+}
+
+func (r *request) attemptEnded(answer []byte, err error) {
+	if err == nil || !r.mayHold(time.Now()) {
+		r.submitted(answer, err)
+		return
+	}
+	go r.submitOverdue() // This is the cluster's own goroutine.
+}
+
+// mayHold reports whether the announce has outlived its last attempt, and has time for another.
+func (r *request) mayHold(now time.Time) bool {
+	return now.After(r.expiresAt) && now.Add(overdueAttempt).Before(r.sentAt.Add(holdMax)) && r.server.fresh.takesOverdue.Load()
+}
+
+func (r *request) submitOverdue() {
+	r.expiresAt = time.Now().Add(overdueAttempt)
+	overdue := torrent.OverdueAnnounce{AgeMs: (r.expiresAt.Sub(r.sentAt) + stampLagMax).Milliseconds(), Announce: r.announce}
+	r.server.cluster.SubmitBy(r.group, torrent.AnnounceOverdue.Encode(&overdue), r.expiresAt, r.onAttempt)
+}

@@ -1,0 +1,128 @@
+package frontend
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/frontend/port"
+	"github.com/lanternhold/lanternhold/internal/frontend/query"
+)
+
+// electingCluster lets the first attempts at an announce expire.
+type electingCluster struct {
+	*fakeCluster
+	expiring atomic.Int64
+}
+
+func (c *electingCluster) SubmitBy(group fsm.Group, command []byte, expiresAt time.Time, done func([]byte, error)) {
+	if c.expiring.Add(-1) >= 0 {
+		time.AfterFunc(time.Until(expiresAt)+time.Millisecond, func() { done(nil, fsm.ErrUnavailable) })
+		return
+	}
+	c.fakeCluster.SubmitBy(group, command, expiresAt, done)
+}
+
+func TestAnAnnounceIsHeldThroughAnElectionThatOutlastsTheGrace(t *testing.T) {
+	t.Parallel()
+	policy := model.DefaultPolicy(6000, 6000)
+	level2 := policy
+	level2.Level = model.Level2
+	for name, c := range map[string]struct {
+		policy   model.Policy
+		expiring int64
+		status   int
+	}{
+		"an election":        {policy, 1, http.StatusOK},
+		"no leader at all":   {policy, 1000, http.StatusServiceUnavailable},
+		"at feature level 2": {level2, 1, http.StatusServiceUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startWith(t, c.policy)
+			cluster := &electingCluster{fakeCluster: f.fakeCluster}
+			cluster.expiring.Store(c.expiring)
+			f.on(cluster).expect(announce, c.status, "8:intervali")
+		})
+	}
+}
+
+// stuckCluster never answers the calls that it is told to keep.
+type stuckCluster struct {
+	*fakeCluster
+	barriers, queries, uses atomic.Bool
+	ended                   chan struct{}
+}
+
+func (c *stuckCluster) Barrier(group fsm.Group) error {
+	if c.barriers.Load() {
+		<-c.ended
+	}
+	return c.fakeCluster.Barrier(group)
+}
+
+func (c *stuckCluster) Query(group fsm.Group, query []byte) ([]byte, error) {
+	if c.queries.Load() {
+		<-c.ended
+	}
+	return c.fakeCluster.Query(group, query)
+}
+
+func (c *stuckCluster) Submit(group fsm.Group, command []byte, done func([]byte, error)) {
+	if !c.uses.Load() || command[0] != torrent.NotePasskeyUse.Encode(new(torrent.PasskeyUse))[0] {
+		c.fakeCluster.Submit(group, command, done)
+	}
+}
+
+// A request that has used up its time on the way begins no further wait.
+func TestTheWaitsOfOneRequestShareADeadline(t *testing.T) {
+	scrape := "/" + passkey + "/scrape?info_hash=" + hashA
+	for name, c := range map[string]struct {
+		slots  int32
+		target string
+		waited time.Duration
+		stuck  func(*stuckCluster) *atomic.Bool
+	}{
+		"confirming that there is no slot": {0, announce, waitMax, func(c *stuckCluster) *atomic.Bool { return &c.barriers }},
+		"counting downloads":               {1, announce, waitMax, func(c *stuckCluster) *atomic.Bool { return &c.queries }},
+		"scraping":                         {1, scrape, waitMax, func(c *stuckCluster) *atomic.Bool { return &c.queries }},
+		"noting a passkey's use":           {1, scrape, answerMax, func(c *stuckCluster) *atomic.Bool { return &c.uses }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, _ := startWithSlots(t, c.slots)
+			cluster := &stuckCluster{fakeCluster: f.fakeCluster, ended: make(chan struct{})}
+			node := f.on(cluster)
+			defer close(cluster.ended)
+			if err := cluster.Barrier(fsm.Directory); err != nil {
+				t.Fatal(err)
+			}
+			c.stuck(cluster).Store(true)
+			door, err := port.Listen(port.Config{Listen: "127.0.0.1:0"}, func(x *port.Exchange) {
+				r := newRequest(node.server)
+				x.Arrived = x.Arrived.Add(-c.waited)
+				r.exchange, r.expiresAt = x, time.Now().Add(time.Minute)
+				r.target, _ = query.ParseTarget(x.Target)
+				if r.parseQuery() != nil || r.authorize() != nil {
+					t.Error("the request is bad")
+				}
+				r.proceed()
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			response, err := (&http.Client{Timeout: slotWaitMax - time.Second}).Get("http://" + door.Addr().String() + c.target)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer door.Close()
+			defer response.Body.Close()
+			if response.StatusCode != http.StatusServiceUnavailable {
+				t.Errorf("got %s", response.Status)
+			}
+		})
+	}
+}
