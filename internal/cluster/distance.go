@@ -12,3 +12,10 @@ func (n *Node) Distance() time.Duration {
 	distance, _ := ask(n.engine.Load(), (*replica.Host).Distance) // fails only on a stopped node
 	return distance
 }
+
+// NearestTrip is the present round trip to the nearest node, queueing included. A silent
+// node's is as long as its silence. It is zero if there is no other node.
+func (n *Node) NearestTrip() time.Duration {
+	trip, _ := ask(n.engine.Load(), (*replica.Host).NearestTrip) // fails only on a stopped node
+	return trip
+}

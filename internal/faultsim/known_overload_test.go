@@ -7,8 +7,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-// A full link that announces share with replication delays every frame and loses none. Clients that
-// are refused come back at once and keep it full, so a cluster that cannot serve through it stays down.
+// A full link delays every frame and loses none. The announce port's throttle drains a queue that
+// new connections cause. This one stays, as it would under other traffic.
 func TestKnownBugAQueueOfSecondsLeavesNoLeader(t *testing.T) {
 	t.Parallel()
 	var stream *traffic

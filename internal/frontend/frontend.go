@@ -55,6 +55,8 @@ type Cluster interface {
 	Ready() bool
 	// Distance is the round trip to the farthest node, without any queueing.
 	Distance() time.Duration
+	// NearestTrip is the present round trip to the nearest node, queueing included.
+	NearestTrip() time.Duration
 }
 
 // Config describes a front end.
@@ -118,6 +120,7 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 	s.background.Go(func() { s.keepTime(ctx) })
 	s.background.Go(func() { s.keepCurrent(ctx) })
 	s.background.Go(func() { s.followDistance(ctx) })
+	s.background.Go(func() { s.throttlePorts(ctx) })
 	if config.Metrics != nil {
 		if err := s.register(config.Metrics); err != nil {
 			_ = s.Close()
@@ -158,7 +161,9 @@ func (s *Server) portStatus() (status port.Status) {
 		status = s.tlsPort.Status()
 	}
 	if s.port != nil {
-		status.Connections += int64(s.port.Connections())
+		plain := s.port.Status()
+		status.Connections, status.DroppedSYNs = status.Connections+plain.Connections, status.DroppedSYNs+plain.DroppedSYNs
+		status.Throttled = status.Throttled || plain.Throttled
 	}
 	return status
 }

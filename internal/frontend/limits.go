@@ -6,16 +6,47 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/query"
+	"github.com/lanternhold/lanternhold/internal/frontend/throttle"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
 // distanceEvery is how often the gate is told how far the other nodes are.
 const distanceEvery = time.Second
 
+// throttledTrip is what a full link adds to a round trip while the ports are throttled. The gate
+// allows for it, since a refusal would only add to that link's load.
+const throttledTrip = 150 * time.Millisecond
+
 // followDistance has a goroutine of its own, since asking waits for the cluster's loop.
 func (s *Server) followDistance(ctx context.Context) {
 	for sleep.For(ctx, distanceEvery) {
-		s.gate.SetDistance(s.cluster.Distance())
+		distance := s.cluster.Distance()
+		if s.portStatus().Throttled {
+			distance += throttledTrip
+		}
+		s.gate.SetDistance(distance)
+	}
+}
+
+// throttlePorts keeps new connections from filling the network link, and logs when it begins and ends.
+func (s *Server) throttlePorts(ctx context.Context) {
+	for throttled := false; sleep.For(ctx, throttle.Every); {
+		nodeTrip := s.cluster.NearestTrip()
+		if s.port != nil {
+			s.port.Throttle(nodeTrip)
+		}
+		if s.tlsPort != nil {
+			s.tlsPort.Throttle(nodeTrip)
+		}
+		if s.portStatus().Throttled == throttled {
+			continue
+		}
+		throttled = !throttled
+		if throttled {
+			s.logger.Warn("the network link is full, so the announce port takes fewer connections")
+		} else {
+			s.logger.Info("the announce port takes all connections again")
+		}
 	}
 }
 

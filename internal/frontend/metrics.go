@@ -71,6 +71,9 @@ func (s *Server) register(registry prometheus.Registerer) error {
 		ended("failed", func() int64 { return s.portStatus().Failed }),
 		ended("refused", func() int64 { return s.portStatus().Refused }),
 		gauge("lanternhold_tls_handshakes_queued", "Connections that wait for a handshake.", func() int { return int(s.portStatus().Queued) }),
+		registry.Register(prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "lanternhold_syns_dropped_total", Help: "Attempts to connect to the announce port that were ignored, since the network link was full.",
+		}, func() float64 { return float64(s.portStatus().DroppedSYNs) })),
 		registry.Register(s.metrics.byLabel),
 		registry.Register(s.metrics.latency),
 		registry.Register(s.metrics.proxyFaults),

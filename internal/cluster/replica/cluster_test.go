@@ -58,6 +58,8 @@ type testNode struct {
 	stuck []func()
 	// jams lists the nodes to which its links are congested.
 	jams []roster.NodeID
+	// queue, if set, gets the delivery of each frame that it sends.
+	queue func(to roster.NodeID, deliver func())
 }
 
 func newTestCluster(tb testing.TB, torrentShards int) *testCluster {
@@ -146,7 +148,14 @@ func (n *testNode) Congested(to roster.NodeID, _ int) bool { return slices.Conta
 func (n *testNode) Send(to roster.NodeID, frame []byte) {
 	if int(to) <= len(n.cluster.nodes) {
 		receiver, frame := n.cluster.nodes[to-1], bytes.Clone(frame)
-		receiver.inputs = append(receiver.inputs, func() { _ = receiver.Receive(n.config.Self, frame) })
+		deliver := func() {
+			receiver.inputs = append(receiver.inputs, func() { _ = receiver.Receive(n.config.Self, frame) })
+		}
+		if n.queue == nil {
+			deliver()
+		} else {
+			n.queue(to, deliver)
+		}
 	}
 }
 

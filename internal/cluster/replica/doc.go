@@ -30,9 +30,9 @@
 // at most 4 ms apart, or 7 ms with 15 nodes, since a frame costs more than the commands in it. Reads
 // and Raft's own messages do not wait for a beat.
 //
-// A batch is sent again when the leader changes or has been silent for 1.5 s, and fails after 4 s. So
-// a command can be applied twice, and every command is idempotent. It is never applied after its
-// caller has been told that it succeeded.
+// A batch is sent again when the leader changes or has been silent for 1.5 s, not counting the time
+// in a link's queue, and fails after 4 s. So a command can be applied twice, and every command is
+// idempotent. It is never applied after its caller has been told that it succeeded.
 //
 // Reads go to the leader too. It confirms with a majority that it still leads, once for all the reads
 // that wait, and then runs them behind the entries committed so far. No lease or clock is trusted. A

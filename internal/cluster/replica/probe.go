@@ -59,8 +59,8 @@ type sample struct {
 // meter measures the link to one peer.
 type meter struct {
 	samples [meterSeconds]sample // the newest first; that one is still open
-	// answeredAt is when the latest probe to be answered was sent.
-	answeredAt time.Duration
+	// answeredAt is when the latest probe to be answered was sent, and latest its round trip.
+	answeredAt, latest time.Duration
 	// segments and resent are the Network's counts when the last sample was closed.
 	segments, resent uint64
 	backlog          backlog
@@ -107,6 +107,7 @@ func (m *meter) add(sentAt, trip time.Duration) {
 		s.fastest = trip
 	}
 	s.echoes++
+	m.latest = trip
 	s.slowest, m.answeredAt = max(s.slowest, trip), max(m.answeredAt, sentAt)
 	base := m.fastest(2) // so that a new route's longer trip is soon no stall
 	excess := trip - base

@@ -223,7 +223,7 @@ func (h *Host) tickRequests() {
 		case h.leaderless(b.group):
 			h.finish(b, nil, errNoLeader)
 		case b.attempt != 0 && h.expired(b): // The copy that is under way may have been in time.
-		case b.unanswered() && (b.attempt == 0 || h.now.Elapsed-b.sentAt >= resendAfter) && !h.holdsBack(b):
+		case b.unanswered() && (b.attempt == 0 || h.silentOn(b)) && !h.holdsBack(b):
 			h.attempt(b)
 		}
 	}
@@ -231,6 +231,17 @@ func (h *Host) tickRequests() {
 	for _, g := range h.groups {
 		h.releaseBarriers(g)
 	}
+}
+
+// silentOn reports whether a leader has had a batch for resendAfter, and not answered. Time in a link's
+// queues does not count, since a copy would lengthen them and void the answer that is on its way.
+// Links keep order, so the echo of a later probe shows how far they have come.
+func (h *Host) silentOn(b *batch) bool {
+	heardUntil := h.now.Elapsed
+	if leader := b.group.route.leader; leader != 0 && leader != h.config.Self && h.atLevel2() {
+		heardUntil = h.peer(leader).meter.answeredAt
+	}
+	return heardUntil-b.sentAt >= resendAfter
 }
 
 // receiveResponse takes a leader's answer, and keeps its replies.

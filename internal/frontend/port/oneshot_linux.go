@@ -38,8 +38,10 @@ func (s *Server) serve(listener net.Listener) error {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s.finished = make(chan *Exchange, s.config.openMax())
+	s.intake.start(fd)
 	s.stopAccepting = func() {
 		stop()
+		s.intake.stop()
 		_ = unix.Shutdown(fd, unix.SHUT_RD) // wakes the acceptors
 		s.acceptors.Wait()
 		_ = unix.Close(fd)
@@ -98,6 +100,7 @@ func (s *Server) accept(ctx context.Context, listener int) {
 		switch {
 		case errno == 0:
 			found = true
+			s.intake.noteAccepted(fd)
 			s.receive(fd, s.newExchange(remote))
 		case errno == unix.ECONNABORTED:
 		case errno != unix.EAGAIN:

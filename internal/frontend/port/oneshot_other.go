@@ -45,3 +45,8 @@ func (s *Server) serveConn(conn net.Conn) {
 
 // descriptorLimit is a guess that suits the usual hard limits of other systems.
 func descriptorLimit() int { return 10240 }
+
+// intake takes every connection.
+type intake struct{ throttling }
+
+func (*intake) adapt(time.Duration) {}

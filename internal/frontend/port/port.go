@@ -69,6 +69,7 @@ type Server struct {
 	connections *connections
 	floods      *floods
 	handshakes  handshakeCounts
+	intake      intake
 
 	stopAccepting func()
 	acceptors     sync.WaitGroup
@@ -80,6 +81,12 @@ type Server struct {
 
 // handshakeCounts has the live values of a Status.
 type handshakeCounts struct{ Queued, Completed, Failed, Refused, Delayed atomic.Int64 }
+
+// throttling has those that describe the throttle.
+type throttling struct {
+	engaged atomic.Bool
+	dropped atomic.Int64
+}
 
 // DefaultConnectionsMax leaves a quarter of the descriptors to the rest of the process.
 func DefaultConnectionsMax() int { return min(descriptorLimit()/4*3, 1<<16) }
@@ -112,8 +119,13 @@ func (s *Server) Status() Status {
 	return Status{
 		Connections: int64(s.Connections()), Queued: h.Queued.Load(), Completed: h.Completed.Load(),
 		Failed: h.Failed.Load(), Refused: h.Refused.Load(), Delayed: h.Delayed.Load(),
+		Throttled: s.intake.engaged.Load(), DroppedSYNs: s.intake.dropped.Load(),
 	}
 }
+
+// Throttle decides how many new connections to take, given the round trip to the nearest other
+// node. It should be called at the interval throttle.Every. Only Linux throttles.
+func (s *Server) Throttle(nodeTrip time.Duration) { s.intake.adapt(nodeTrip) }
 
 // Close stops accepting, and returns once every request that was read is answered.
 func (s *Server) Close() {

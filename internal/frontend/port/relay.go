@@ -23,8 +23,9 @@ const (
 type Relay struct {
 	handler Handler
 	// finished has space for all of the Forwarder's connections, so Finish never blocks.
-	finished chan *Exchange
-	closing  chan struct{}
+	finished  chan *Exchange
+	closing   chan struct{}
+	nodeTrips chan time.Duration
 
 	// heard is when the last batch was sent. The Forwarder was last silent from pausedAt to resumedAt.
 	heard, pausedAt, resumedAt time.Time
@@ -36,7 +37,10 @@ type Relay struct {
 
 // NewRelay returns the Relay for a Forwarder that has the same config.
 func NewRelay(config Config, handler Handler) *Relay {
-	return &Relay{handler: handler, finished: make(chan *Exchange, config.openMax()), closing: make(chan struct{}, 1), heard: time.Now()}
+	return &Relay{
+		handler: handler, finished: make(chan *Exchange, config.openMax()), heard: time.Now(),
+		closing: make(chan struct{}, 1), nodeTrips: make(chan time.Duration, 1),
+	}
 }
 
 // Status returns what the Forwarder's port last said.
@@ -55,6 +59,14 @@ func (r *Relay) Heartbeats() uint64 {
 
 // ClosePort asks the Forwarder to close its port, after which Run returns. It may be called once.
 func (r *Relay) ClosePort() { r.closing <- struct{}{} }
+
+// Throttle is Server.Throttle for the Forwarder's port. It does nothing while the last call is still on its way.
+func (r *Relay) Throttle(nodeTrip time.Duration) {
+	select {
+	case r.nodeTrips <- nodeTrip:
+	default:
+	}
+}
 
 // Run handles the requests from conn until that ends, and returns why it did.
 func (r *Relay) Run(conn io.ReadWriter) error {
@@ -111,16 +123,18 @@ func (r *Relay) reply(to io.Writer, ended <-chan struct{}) {
 	var reply relayedReply
 	for {
 		var x *Exchange
-		var closing bool
+		var header repliesHeader
 		select {
 		case x = <-r.finished:
 		case <-r.closing:
-			closing = true
+			header.closing = true
+		case header.nodeTrip = <-r.nodeTrips:
+			header.throttles = true
 		case <-ended:
 			return
 		}
 		w.begin()
-		codec.Bool(&w.Coder, &closing)
+		header.Code(&w.Coder)
 		for ; x != nil; x = w.next(r.finished) {
 			reply = relayedReply{id: x.relayID, status: x.status, limited: x.limited, body: x.Body}
 			reply.Code(&w.Coder)

@@ -42,9 +42,12 @@ func (f *Forwarder) Run(conn io.ReadWriter) error {
 	go func() {
 		var reply relayedReply
 		ended <- readBatches(conn, func(c *codec.Coder) {
-			var closing bool
-			codec.Bool(c, &closing)
-			if closing {
+			var header repliesHeader
+			header.Code(c)
+			if header.throttles {
+				f.server.Throttle(header.nodeTrip)
+			}
+			if header.closing {
 				go func() {
 					f.server.Close()
 					ended <- nil

@@ -27,6 +27,9 @@ type Status struct {
 	Connections int64
 	// CPU is all that the port's process has used. Only a Relay says.
 	CPU time.Duration
+	// Throttled is set while the network link is full. DroppedSYNs counts the attempts to connect that were ignored for that.
+	Throttled   bool
+	DroppedSYNs int64
 	// The rest count a TLS port's connections, on Linux.
 	Queued    int64 // now waiting for a handshake
 	Completed int64
@@ -44,7 +47,8 @@ type requestsHeader struct {
 func (h *requestsHeader) Code(c *codec.Coder) {
 	codec.Int(c, &h.sentAt)
 	codec.Int(c, &h.CPU)
-	for _, count := range [...]*int64{&h.Connections, &h.Queued, &h.Completed, &h.Failed, &h.Refused, &h.Delayed} {
+	codec.Bool(c, &h.Throttled)
+	for _, count := range [...]*int64{&h.Connections, &h.DroppedSYNs, &h.Queued, &h.Completed, &h.Failed, &h.Refused, &h.Delayed} {
 		codec.Int(c, count)
 	}
 }
@@ -59,6 +63,20 @@ func (x *Exchange) codeRequest(c *codec.Coder, age *time.Duration) {
 	codec.String(c, &x.ProxyFault)
 	codec.Borrowed(c, &x.Target)
 	codec.Borrowed(c, &x.UserAgent)
+}
+
+// repliesHeader begins a batch of replies.
+type repliesHeader struct {
+	closing bool
+	// throttles is set if the port should call Throttle with nodeTrip.
+	throttles bool
+	nodeTrip  time.Duration
+}
+
+func (h *repliesHeader) Code(c *codec.Coder) {
+	codec.Bool(c, &h.closing)
+	codec.Bool(c, &h.throttles)
+	codec.Int(c, &h.nodeTrip)
 }
 
 // relayedReply is a finished Exchange on its way back.

@@ -3,6 +3,7 @@ package port
 import (
 	"container/list"
 	"io"
+	"net/http"
 	"slices"
 	"time"
 )
@@ -41,6 +42,9 @@ func (c *stream) serve() {
 		}
 		c.server.dispatch(x, bad)
 		<-x.own
+		if x.status == http.StatusServiceUnavailable && c.server.intake.engaged.Load() {
+			x.keepAlive = false // so that the next attempt has to pass the throttle
+		}
 		if !c.write(x.response()) {
 			return
 		}

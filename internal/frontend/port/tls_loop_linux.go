@@ -131,6 +131,7 @@ func (l *handshakeLoop) accept(now time.Time) {
 			time.Sleep(acceptRetryAfter)
 			return
 		case l.server.connections.add():
+			l.server.intake.noteAccepted(fd)
 			l.server.handshakes.Queued.Add(1)
 			queue := l.queue
 			if l.server.floods.has(remote, now) {

@@ -109,6 +109,9 @@ func newTerminator(config Config, handler port.Handler, logger *slog.Logger) (*T
 // Status describes the port. Its counts begin again with each child.
 func (t *Terminator) Status() port.Status { return t.current.Load().relay.Status() }
 
+// Throttle is port.Server's.
+func (t *Terminator) Throttle(nodeTrip time.Duration) { t.current.Load().relay.Throttle(nodeTrip) }
+
 // Close stops accepting, and returns once every request that was read is answered.
 func (t *Terminator) Close() {
 	t.stop()

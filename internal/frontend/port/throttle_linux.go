@@ -1,0 +1,111 @@
+package port
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/socket"
+	"github.com/lanternhold/lanternhold/internal/frontend/throttle"
+)
+
+const (
+	// tripsMeasuredMax is how many handshakes of each reading are asked for their round trip, which takes a system call.
+	tripsMeasuredMax = 16
+	// switchEvery is short, so that what the listener lets in at once is no queue of its own.
+	switchEvery = time.Millisecond
+)
+
+// intake applies a throttle to the listening socket.
+type intake struct {
+	accepted atomic.Int64 // since the last reading
+
+	mu       sync.Mutex
+	listener int
+	open     bool
+	fastest  time.Duration
+	throttle throttle.Throttle
+	readAt   time.Time
+	drops    uint32 // the listener's count at readAt
+	// dropShare is the throttle's last answer, and switching is set while keepSwitching runs.
+	dropShare float64
+	switching bool
+
+	throttling
+}
+
+func (in *intake) start(listener int) { in.listener, in.open, in.readAt = listener, true, time.Now() }
+
+// stop must come before the listener is closed, since its descriptor may be reused.
+func (in *intake) stop() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.open = false
+}
+
+func (in *intake) noteAccepted(fd int) {
+	if in.engaged.Load() {
+		socket.IgnorePackets(fd, false)
+	}
+	if in.accepted.Add(1) > tripsMeasuredMax {
+		return
+	}
+	trip := socket.RoundTrip(fd)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if trip > 0 && (in.fastest == 0 || trip < in.fastest) {
+		in.fastest = trip
+	}
+}
+
+func (in *intake) adapt(nodeTrip time.Duration) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if !in.open {
+		return
+	}
+	now, drops := time.Now(), socket.Drops(in.listener)
+	reading := throttle.Reading{Elapsed: now.Sub(in.readAt), Accepted: in.accepted.Swap(0), ClientTrip: in.fastest, NodeTrip: nodeTrip}
+	if in.dropShare > 0 {
+		// With TCP_DEFER_ACCEPT the kernel also counts the last packet of each handshake as dropped.
+		reading.Dropped = max(0, int64(drops-in.drops)-reading.Accepted)
+		in.dropped.Add(reading.Dropped)
+	}
+	in.readAt, in.drops, in.fastest = now, drops, 0
+	in.dropShare = in.throttle.Update(reading)
+	in.engaged.Store(in.throttle.Engaged())
+	if in.dropShare > 0 && !in.switching {
+		in.switching = true
+		go in.keepSwitching()
+	}
+}
+
+// keepSwitching has the listener ignore SYNs for dropShare of the time, until that is zero.
+func (in *intake) keepSwitching() {
+	var owed time.Duration // how much longer it should have been ignoring them
+	for {
+		ignoring := owed > 0
+		share := in.setIgnoring(ignoring)
+		if share == 0 {
+			return
+		}
+		began := time.Now()
+		time.Sleep(switchEvery)
+		slept := min(time.Since(began), throttle.Every)
+		if owed += time.Duration(share * float64(slept)); ignoring {
+			owed -= slept
+		}
+	}
+}
+
+// setIgnoring returns dropShare. If that is zero, the listener is left open.
+func (in *intake) setIgnoring(ignoring bool) (dropShare float64) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if !in.open {
+		return 0
+	}
+	in.switching = in.dropShare > 0
+	socket.IgnorePackets(in.listener, ignoring && in.switching)
+	return in.dropShare
+}

@@ -1,0 +1,76 @@
+package port
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+)
+
+// The port is another process's, as for HTTPS. A client that waits before its request stands in for a
+// queue, since the kernel ends a handshake only then.
+func TestAPortBehindAQueueDropsSYNsUntilThatHasGone(t *testing.T) {
+	const request = "GET /a HTTP/1.0\r\n\r\n"
+	config := Config{Listen: "127.0.0.1:0"}
+	forwarder, err := NewForwarder(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, relay := forwarder.server, NewRelay(config, func(x *Exchange) { x.Finish(http.StatusServiceUnavailable) })
+	near, far := net.Pipe()
+	defer near.Close()
+	defer relay.ClosePort()
+	go func() { _ = relay.Run(far) }()
+	go func() { _ = forwarder.Run(near) }()
+	read := func(nodeTrip time.Duration) {
+		readAt := func() time.Time {
+			s.intake.mu.Lock()
+			defer s.intake.mu.Unlock()
+			return s.intake.readAt
+		}
+		last := readAt()
+		for relay.Throttle(nodeTrip); readAt().Equal(last); {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	kept := dial(t, s, "GET /a HTTP/1.1\r\nHost: t\r\n\r\n")
+	kept.expect(t, http.StatusServiceUnavailable, "")
+
+	read(0)
+	s.intake.accepted.Add(100_000) // a busy port
+	read(0)
+	slow := dial(t, s)
+	time.Sleep(400 * time.Millisecond)
+	_, _ = io.WriteString(slow, request)
+	slow.expect(t, http.StatusServiceUnavailable, "")
+	s.intake.accepted.Add(100_000)
+	read(time.Minute)
+	if !s.Status().Throttled {
+		t.Fatal("it is not throttled")
+	}
+
+	for range 40 { // Nearly all are dropped.
+		if conn, err := net.DialTimeout("tcp", s.Addr().String(), 5*time.Millisecond); err == nil {
+			_ = conn.Close()
+		}
+	}
+	read(time.Minute)
+	if dropped := s.Status().DroppedSYNs; dropped < 10 {
+		t.Errorf("%d SYNs were dropped", dropped)
+	}
+	_, _ = io.WriteString(kept, "GET /a HTTP/1.1\r\nHost: t\r\n\r\n")
+	kept.expect(t, http.StatusServiceUnavailable, "")
+	kept.expectClosed(t)
+
+	for range 40 {
+		read(0)
+	}
+	before := s.Status().DroppedSYNs
+	for range 20 {
+		dial(t, s, request).expect(t, http.StatusServiceUnavailable, "")
+	}
+	if read(0); s.Status().DroppedSYNs != before {
+		t.Error("it still drops SYNs")
+	}
+}

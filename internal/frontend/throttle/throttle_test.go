@@ -1,0 +1,103 @@
+package throttle
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+const (
+	usualRate     = 3000
+	packetsPerSec = 30_000 // which carries 3,750 connections
+	// A connection takes packetsEach, its SYN included.
+	packetsEach = 8
+	patience    = 10 * time.Second
+)
+
+// link is a fluid model of one node's link with an unbounded queue, and of peers that keep trying.
+type link struct {
+	throttle    Throttle
+	unthrottled bool
+	// packets is what it carries in a second. distance is added to every round trip, and is no queue.
+	packets  float64
+	distance time.Duration
+	// queued counts packets, and waiting the peers that repeat their SYN each second.
+	queued, waiting, dropShare float64
+}
+
+// run returns the connections a second that were served, and how many SYNs were dropped in all.
+func (l *link) run(length time.Duration) (servedPerSec, dropped float64) {
+	const peers, seconds = usualRate * 10, float64(Every) / float64(time.Second)
+	for range length / Every {
+		fresh := (peers - l.waiting) / 10 * seconds
+		syns := fresh + l.waiting*seconds*0.7
+		passed := syns * (1 - l.dropShare)
+		// A node answers only what its link has carried.
+		carried := min(1, l.packets*seconds/(syns+passed*(packetsEach-1)))
+		l.queued = max(0, l.queued+syns+passed*carried*(packetsEach-1)+min(l.queued, passed*(1-carried)*(packetsEach-1))-l.packets*seconds)
+		trip := l.distance + time.Duration(2*l.queued/l.packets*float64(time.Second))
+		served := passed * carried
+		if trip > patience/4 {
+			served = 0
+		}
+		l.waiting += fresh - served
+		servedPerSec, dropped = servedPerSec+served/length.Seconds(), dropped+syns-passed
+		if !l.unthrottled {
+			l.dropShare = l.throttle.Update(Reading{
+				Elapsed: Every, Accepted: int64(served), Dropped: int64((syns - passed) * carried), ClientTrip: trip + time.Millisecond, NodeTrip: 2 * trip,
+			})
+		}
+	}
+	return servedPerSec, dropped
+}
+
+func TestAFullLinkRecoversOnlyWhenThrottled(t *testing.T) {
+	for _, unthrottled := range []bool{false, true} {
+		l := link{packets: packetsPerSec * 1.25, unthrottled: unthrottled}
+		l.run(20 * time.Second)
+		l.packets /= 10
+		l.run(10 * time.Second)
+		l.packets *= 10
+		l.run(10 * time.Second)
+		if served, _ := l.run(10 * time.Second); served > usualRate*0.9 == unthrottled {
+			t.Errorf("unthrottled: %t: it serves %.0f a second of %d", unthrottled, served, usualRate)
+		}
+		if l.run(time.Minute); l.throttle.Engaged() {
+			t.Error("the throttle is still engaged")
+		}
+	}
+}
+
+func TestALongerRouteIsSoonPutUpWith(t *testing.T) {
+	l := link{packets: 10 * packetsPerSec}
+	l.run(20 * time.Second)
+	for _, l.distance = range []time.Duration{200 * time.Millisecond, 380 * time.Millisecond} {
+		l.run(30 * time.Second)
+		if _, dropped := l.run(10 * time.Second); dropped > 0 {
+			t.Errorf("at %v it has dropped %.0f", l.distance, dropped)
+		}
+	}
+}
+
+func TestOnlyAQueueOnBothPathsEngages(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for name, reading := range map[string]func(since time.Duration) Reading{
+		"a node that is cut off": func(since time.Duration) Reading {
+			return Reading{Accepted: 300, ClientTrip: time.Duration(20+random.IntN(60)) * time.Millisecond, NodeTrip: since}
+		},
+		"slow clients": func(since time.Duration) Reading {
+			return Reading{Accepted: 300, ClientTrip: since, NodeTrip: 100 * time.Millisecond}
+		},
+		"too few to fill a link": func(since time.Duration) Reading {
+			return Reading{Accepted: 5, ClientTrip: since, NodeTrip: since}
+		},
+	} {
+		var throttle Throttle
+		for since := -time.Minute; since < time.Minute; since += Every {
+			r := reading(max(since, time.Millisecond))
+			if r.Elapsed = Every; throttle.Update(r) > 0 || throttle.Engaged() {
+				t.Fatalf("%s: engaged after %v", name, since)
+			}
+		}
+	}
+}
