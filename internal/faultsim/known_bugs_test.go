@@ -9,12 +9,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-func TestKnownBugShortStallsHideBehindDistance(t *testing.T) {
-	t.Parallel()
-	missed := missedOnThreeSites(t, starved)
-	knownbug.Expect(t, len(missed) == 0, "with stalls of up to 120 ms these still lead: %q", missed)
-}
-
 // A and B acknowledge while C is down, and both return rebooted, with copies of their disks from before that.
 func TestKnownBugTwoOldDisksGoOnWithoutTheirLastWrites(t *testing.T) {
 	t.Parallel()

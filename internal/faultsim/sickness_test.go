@@ -107,9 +107,6 @@ func TestASickNodeIsFoundOnThreeSites(t *testing.T) {
 	for _, c := range ailments {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			if c.ailment == starved {
-				t.Skip("see TestKnownBugShortStallsHideBehindDistance")
-			}
 			if missed := missedOnThreeSites(t, c.ailment); len(missed) > 0 {
 				t.Errorf("these still lead: %q", missed)
 			}

@@ -8,8 +8,10 @@
 
 **Fix.** Sites are taken to be 10 to 100 ms apart, so a link that is 100 ms longer than the median stands out too. That holds only while the median is at most 125 ms, since queues under a shared overload differ by more.
 
-**What is left.** Stalls shorter than a link's round trip plus 40 ms are not seen, since a burst costs TCP one more round trip on a well link too. `TestKnownBugShortStallsHideBehindDistance` shows it. Lowering that limit was not tried.
+**Short stalls.** Those shorter than a link's round trip plus 40 ms were still not seen, since a burst costs TCP one more round trip on a well link too. Lowering that limit would blame such links.
+But a node sends a probe every 50 ms and stamps it with its own clock, so a gap between two stamps is a stall that no link has a part in. A second now counts the larger of the two kinds of stall.
+No message changed. With stalls of up to 120 ms, each node of two layouts of sites was relieved within 10 s in four seeds, and nobody was found sick when all three stalled alike. This was simulated only.
 
 **Cost.** A site that is 100 ms farther from both others than they are from each other leads nothing.
 
-**Test.** `TestASickNodeIsFoundOnThreeSites` in `internal/faultsim`.
+**Test.** `TestASickNodeIsFoundOnThreeSites`, with its case `starved`, in `internal/faultsim`.

@@ -89,7 +89,8 @@
 //   - loss: TCP sends 0.8% of its segments again, at least 12, and 4 times the median (Linux).
 //   - starvation: For 3 s its threads wait for a processor 1.25 times as long as they run, and 4 times
 //     the median (Linux).
-//   - stalls: For 7 s, 3% of round trips are 40 ms and one round trip late, and 4 times the median.
+//   - stalls: For 7 s, 3% of round trips are 40 ms and one round trip late, and 4 times the median. Or as many
+//     of its own probes leave 40 ms late, which no distance hides.
 //
 // A node's own work does not count against it. The seconds in which it imports, catches up or moves a
 // snapshot are left out. While it uses half its cores it does not starve, and stalls only if it was paused.

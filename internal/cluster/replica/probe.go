@@ -49,7 +49,9 @@ func (p *probe) Code(c *codec.Coder) {
 type sample struct {
 	echoes, stalls, severe int
 	// late counts the round trips that would be stalls on a short link.
-	late             int
+	late int
+	// pauses counts the peer's own probes that it sent stallExcess late.
+	pauses           int
 	fastest, slowest time.Duration
 	segments, resent uint64
 	// bulkWork is set if either end did some, and saturated if the peer was. See ownWork.
@@ -61,6 +63,8 @@ type meter struct {
 	samples [meterSeconds]sample // the newest first; that one is still open
 	// answeredAt is when the latest probe to be answered was sent, and latest its round trip.
 	answeredAt, latest time.Duration
+	// askedAt is when the peer sent its latest probe, by its own clock.
+	askedAt time.Duration
 	// segments and resent are the Network's counts when the last sample was closed.
 	segments, resent uint64
 	backlog          backlog
@@ -88,6 +92,7 @@ func (h *Host) sendProbes() {
 
 func (h *Host) receiveProbe(from *peer, in *probe) {
 	if !in.Echo {
+		from.meter.noteAsked(in.SentAt, h.probeInterval())
 		in.Echo = true
 		h.hold(from, in)
 		return
@@ -99,6 +104,15 @@ func (h *Host) receiveProbe(from *peer, in *probe) {
 	from.meter.add(in.SentAt, trip)
 	// Its clock was read within this round trip, which bounds how far behind it can really be.
 	from.clockBaseMs = min(from.clockBaseMs, from.frameUnixMs-in.SentAt.Milliseconds())
+}
+
+// noteAsked finds stalls by the gaps between a peer's own probes. No link has a part in those, so
+// they show the stalls that a long round trip hides.
+func (m *meter) noteAsked(sentAt, interval time.Duration) {
+	if m.askedAt != 0 && sentAt-m.askedAt > interval+stallExcess {
+		m.samples[0].pauses++
+	}
+	m.askedAt = max(m.askedAt, sentAt)
 }
 
 func (m *meter) add(sentAt, trip time.Duration) {
@@ -151,6 +165,7 @@ func (h *Host) closeSample(p *peer) {
 		missed := int(time.Second / h.probeInterval())
 		s.echoes, s.late, s.stalls, s.severe, s.fastest, s.slowest = missed, missed, missed, missed, waited, waited
 	}
+	s.stalls = max(s.stalls, s.pauses)
 	segments, resent := h.env.Network.Segments(p.id)
 	if segments >= m.segments && resent >= m.resent { // A new connection counts from zero.
 		s.segments, s.resent = segments-m.segments, resent-m.resent
