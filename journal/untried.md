@@ -13,8 +13,6 @@ The README's known issues lists every open bug with its test. Those with an atte
 
 Each is from reading, or was seen once.
 
-- A second peer whose upload rises just after a trial opens ends it before the witness is told, which counts against that machine.
 - Mending damaged history took over 60 s on contended cores. Pebble's search for a flipped bit, once for each block, is the suspect.
 - With download slots, the waits of one announce can add up to over 10 s.
 - A snatch with no bytes that a restore loses may be written twice.
-- The evaluation's tests of one seed are drawn anew by any change to the planner, and `TestProxiesAreConvictedAtTheBarOfALargeSite` sits near its floors.

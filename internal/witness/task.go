@@ -87,6 +87,9 @@ func (m *Host) takeUp(ctx context.Context, work *errgroup.Group, reply *taskRepl
 }
 
 func (e *task) update(sent *model.Task) {
+	if sent.HasEnded() {
+		e.unlist()
+	}
 	if e.ID == sent.ID {
 		select {
 		case e.lists <- sent.Dial:

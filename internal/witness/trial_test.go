@@ -191,12 +191,29 @@ func TestAOneTimePortTakesLittleByUTP(t *testing.T) {
 
 func TestATrialThatHasEndedSendsNoRequest(t *testing.T) {
 	t.Parallel()
+	t.Run("unlisted", func(t *testing.T) { checkNoRequestAfter(t, func(c *cluster) { c.tasks = nil }) })
+	t.Run("listed as ended", func(t *testing.T) {
+		checkNoRequestAfter(t, func(c *cluster) { c.tasks[0].TakeBytes, c.tasks[0].Dial = 0, nil })
+	})
+}
+
+func TestATrialThatHadEndedWhenItWasFetchedIsReported(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	start(t, c.config())
+	task := c.assign(model.AuditTrial, &swarm.Content{Seed: 45, Size: mebibyte}, 0, time.Hour)
+	if reports := c.awaitTrial(task, true); len(reports) != 1 || reports[0].Requested {
+		t.Errorf("it reported %+v", reports)
+	}
+}
+
+func checkNoRequestAfter(t *testing.T, end func(*cluster)) {
 	c, content := newCluster(t), &swarm.Content{Seed: 43, Size: mebibyte}
 	start(t, c.config())
 	listener, addr := listen(t, swarm.Loopback(1))
 	task := c.assign(model.AuditTrial, content, 64, time.Hour, addr)
 	member := answer(t, listener, content)
-	c.with(func() { c.tasks = nil })
+	c.with(func() { end(c) })
 	reports := c.awaitTrial(task, true)
 	member.send(pp.Message{Type: pp.Unchoke})
 	if request, err := member.until(pp.Request); err == nil || len(reports) != 1 || reports[0].Requested {

@@ -6,7 +6,7 @@
 
 **Cause.** Only the member's peer that was heard last was a candidate, and that one neither seeded nor uploaded.
 
-**Fix.** From feature level 3 the candidate is the peer that still announces, seeds, and has claimed upload most lately. Only that peer's announce opens a trial, so a decoy that seeds and claims nothing new hides nothing either. One that does is still open: see `decoy-that-claims-a-byte.md`.
+**Fix.** From feature level 3 the candidate is the peer that still announces, seeds, and has claimed upload most lately. Only that peer's announce opens a trial, so a decoy that seeds and claims nothing new hides nothing either. For one that does, see `decoy-that-claims-a-byte.md`.
 The first version dialled up to three seeders. That included one that had left, whose VPN port a stranger may hold by then.
 
 **Cost.** After a client changes its peer id without a stop, trials in that swarm can wait for up to 1.3 intervals.

@@ -7,7 +7,18 @@
 **Cause.** A trial opens at the real peer's announce, and `HearTrial` ends it at the member's next rise under any peer id. The decoy's byte follows at once, before the witness has polled.
 The first guess was that the decoy is dialled, since `compareAudited` prefers the peer whose counters changed last. That can happen too, but in the test the trial names the real peer.
 
-**Not fixed,** and no fix was built. Ending a trial only at the dialled peer's rise changes which claim a bet reads, and nobody has shown that safe for an honest client that changes its peer id.
-Dialling several peers reaches a port that a stranger may hold, which can convict an honest member.
+A decoy that announces just before the real peer was dialled every time.
 
-**Test.** `TestKnownBugADecoyThatClaimsAByteEndsEveryTrial` in `internal/core/torrent`, which is expected to fail.
+**Fix.** From feature level 3 the trial's secret seed draws the peer among those that seed and claim upload, and later trials stay with one that has shown an excess. Only a rise under that peer's id,
+or at one of its endpoints, ends the trial. The tester's cheat is then convicted, after 48 closed audits.
+
+**The bound stands.** The seed is drawn apart from the length, and the choice is made before the request, so it is part of the past that the null hypothesis is given. C is still one client's first rise after the opening.
+The site shows every rise, so the danger is a rise that holds t and ends nothing, after which an enemy could feed the tried peer a multiple. The request goes to the tried endpoint, so whoever
+claims it has that endpoint or that peer id, or holds the member's address and port under another name, which the assumptions exclude. A client that changes both id and endpoint leaves a missing trial, which is a lost bet.
+
+**Cost.** With k decoys, one trial in k + 1 reaches the cheat until one has. A swarm is left alone for 48 intervals after three that reach nobody.
+
+**What no rule can mend.** The cheat can send the small rise under its own id. Up to that announce it equals an honest client with two URLs and some outside traffic. That rise may hold t, and after it t may be known,
+so no later claim can be a bet. A floor on the rise only moves the cheat to 32 bytes. It earns nothing by this, like a proxy that inflates late.
+
+**Tests.** `TestADecoyThatClaimsUploadKeepsNoTriplerFromItsBets` and `TestARiseUnderTheTriedIDOrEndpointEndsATrial` in `internal/core/torrent`. `TestKnownBugACheatThatAnnouncesAgainAtOnceEndsEveryTrial` is expected to fail.

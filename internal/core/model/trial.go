@@ -67,3 +67,6 @@ func (r *TrialReport) Code(c *codec.Coder) {
 	codec.Int(c, &r.Connections)
 	codec.Int(c, &r.ConnectedAtMs)
 }
+
+// HasEnded reports whether the task is a trial that only awaits its report, and may send no request.
+func (e *Task) HasEnded() bool { return e.Kind == AuditTrial && e.TakeBytes == 0 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -31,5 +33,92 @@ func TestASecondPeerIDKeepsNoSeederFromItsTrials(t *testing.T) {
 				t.Errorf("the witness is told %+v", tasks)
 			}
 		})
+	}
+}
+
+// A tripler's relay sends a decoy's announce beside each of its own. The decoy seeds at a dead port, and claims a little more each time.
+func TestADecoyThatClaimsUploadKeepsNoTriplerFromItsBets(t *testing.T) {
+	for _, decoyFirst := range []bool{false, true} {
+		h := &hearing{rig: newRig(t, trialIntervalMs), drawn: 64}
+		decoy := model.Announce{Member: 1, PeerID: model.PeerID{0xde}, Key: 0xdec0, Addr: netip.AddrPortFrom(tried.Addr(), 6999), Terms: terms}
+		both := func(rise int64) {
+			h.pass(trialIntervalMs)
+			h.uploaded += rise
+			for _, isDecoy := range []bool{decoyFirst, !decoyFirst} {
+				if h.pass(2); isDecoy {
+					decoy.Uploaded += 1000
+					h.mustAnnounce(&decoy)
+				} else {
+					h.announceAs(1, tried, h.uploaded, 0)
+				}
+			}
+		}
+		both(100)
+		both(100)
+		reached := 0
+		for range 12 {
+			if h.assign(); len(h.tasks()) == 0 {
+				both(0)
+			}
+			switch tasks := h.tasks(); {
+			case len(tasks) == 1 && slices.Equal(tasks[0].Dial, []netip.AddrPort{tried}):
+				reached++
+				h.dialled()
+				both(3 * h.drawn)
+			case len(tasks) == 1 && reached == 0:
+				h.report(model.TrialReport{Final: true})
+			default:
+				t.Fatalf("after %d trials that reached the tripler the witness is told %+v", reached, tasks)
+			}
+		}
+		trials, _ := h.results()
+		trials = slices.DeleteFunc(trials, func(trial evidence.Trial) bool {
+			return trial.End != evidence.TrialFinished || trial.Claimed != 3*h.drawn
+		})
+		if reached < 8 || len(trials) != reached {
+			t.Errorf("the decoy is first: %t; %d of 12 trials reach the tripler, and %d read its claim", decoyFirst, reached, len(trials))
+		}
+	}
+}
+
+// Such a rise may hold the request, and whoever reads it on the site could then feed the tried peer a multiple.
+func TestARiseUnderTheTriedIDOrEndpointEndsATrial(t *testing.T) {
+	elsewhere := netip.MustParseAddrPort("10.0.0.9:7000")
+	for name, c := range map[string]struct {
+		other   model.Announce
+		claimed int64
+	}{
+		"its endpoint":        {model.Announce{PeerID: model.PeerID{9}, Key: 9, Addr: tried}, 64},
+		"its id":              {model.Announce{PeerID: model.PeerID{1}, Addr: elsewhere}, 64},
+		"another client's id": {model.Announce{PeerID: model.PeerID{9}, Key: 9, Addr: elsewhere}, 192},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHearing(t, 64)
+			h.says(0)
+			c.other.Member, c.other.Terms = 1, terms
+			h.mustAnnounce(&c.other)
+			h.dialled()
+			h.pass(trialIntervalMs / 2)
+			c.other.Uploaded = 64
+			h.mustAnnounce(&c.other)
+			h.says(192)
+			h.want(evidence.TrialResult{Dialled: true}, c.claimed)
+		})
+	}
+}
+
+func TestATrialThatEndsBeforeTheWitnessPollsIsNotHeldAgainstIt(t *testing.T) {
+	h := newHearing(t, 64)
+	h.says(0)
+	h.pass(2)
+	h.announceAs(1, tried, 100, 0)
+	h.pass(trialIntervalMs)
+	if tasks := h.tasks(); len(tasks) != 1 || !tasks[0].HasEnded() || len(tasks[0].Dial) > 0 || tasks[0].ToMs <= h.nowMs {
+		t.Fatalf("the witness is told %+v", tasks)
+	}
+	h.report(model.TrialReport{Final: true})
+	trials, windows := h.results()
+	if len(trials) != 1 || trials[0].End != evidence.TrialDiscarded || windows[0].ReportsMissing || len(call(h.rig, torrent.WitnessHosts, codec.Empty{})) > 0 {
+		t.Errorf("got %+v, with %+v missing", trials, windows[0].Missing)
 	}
 }

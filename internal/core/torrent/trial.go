@@ -177,8 +177,16 @@ type trialPeer struct {
 
 func (t trialPeer) HeardAtMs() int64 { return t.peer.heardAtMs }
 
-func (t trialPeer) Endpoints(passkey model.PasskeyTag) []netip.AddrPort {
-	if t.shard.policy.Has(model.Level3) && !t.shard.isTried(t.swarm, t.peer, passkey) {
+func (t trialPeer) Tag() uint64 { return tagOf(t.peer) }
+
+func (t trialPeer) IsAt(endpoints []netip.AddrPort) bool {
+	return slices.ContainsFunc(t.swarm.appendAddrs([]netip.AddrPort{t.announced}, t.peer), func(own netip.AddrPort) bool {
+		return slices.Contains(endpoints, own)
+	})
+}
+
+func (t trialPeer) Endpoints(choice window.PeerChoice) []netip.AddrPort {
+	if t.shard.policy.Has(model.Level3) && !t.shard.isTried(t.swarm, t.peer, choice) {
 		return nil
 	}
 	endpoints := t.swarm.appendAddrs(nil, t.peer)

@@ -37,7 +37,7 @@ func newHearing(t *testing.T, drawn int64) *hearing {
 
 func (h *hearing) assignment() model.Assignment {
 	return model.Assignment{
-		ID: 100 + h.number, Kind: model.AuditTrial, Member: 1, Host: 7, Witness: "w", Shown: true, Number: h.number, Follows: max(1, h.number) - 1, TakeBytes: h.drawn,
+		ID: 100 + h.number, Kind: model.AuditTrial, Member: 1, Host: 7, Witness: "w", Shown: true, Seed: model.Mix(h.number), Number: h.number, Follows: max(1, h.number) - 1, TakeBytes: h.drawn,
 		Period: model.Period{FromMs: h.nowMs, ToMs: h.nowMs + trialIntervalMs},
 	}
 }

@@ -63,10 +63,10 @@ func (b *Buffer) isFirst(report *model.WitnessReport, s, before *session, nowMs 
 	switch {
 	case report.Seq <= 1:
 		return true
-	case policy.Has(model.Level3) && s != nil && s.joined && len(s.spans) == 0 && report.FromMs == s.heardAtMs:
-		return true // it begins in the very millisecond of the join
 	case before == nil:
 		return false
+	case policy.Has(model.Level3) && s != nil && s.joined && len(s.spans) == 0 && report.FromMs == s.heardAtMs:
+		return true // it begins in the very millisecond of the join
 	case !policy.Has(model.Level2) || before.coveredToMs() == report.FromMs:
 		return true
 	}

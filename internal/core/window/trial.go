@@ -11,7 +11,7 @@ import (
 
 // trial is a closed audit on its way to a result. It is assigned, then opened by a
 // reply that counts TrialLeechers, then ended by the first later announce that raises
-// the member's upload. It is finished once it has both that announce and the witness's
+// the tried peer's upload. It is finished once it has both that announce and the witness's
 // final report.
 //
 // The draw is Assignment.TakeBytes. Nothing here branches on it, so no reply, deadline
@@ -22,6 +22,8 @@ type trial struct {
 	openedAtMs, endedAtMs int64 // zero until then
 	// dial holds the endpoints of the peer that the opening reply went to.
 	dial []netip.AddrPort
+	// peer is that peer's TrialPeer.Tag. It is zero if the trial opened before feature level 3.
+	peer uint64
 	// claimed is the rise of the upload in the announce that ended the trial.
 	claimed int64
 	// ports is the witness's one-time port, and namedAtMs is when a reply named it.
@@ -42,6 +44,17 @@ func (t *trial) Code(c *codec.Coder) {
 	codec.SliceOf(c, &t.ports, codec.AddrPort)
 	t.report.Code(c)
 	codec.Flags(c, &t.shared, &t.disturbed, &t.stale)
+	if c.AtLevel(3) {
+		codec.Uint(c, &t.peer)
+	}
+}
+
+// isEndedBy reports whether a rise of a peer's upload ends the trial.
+//
+// The site shows each rise, so one that holds the request gives its length away, and no later claim may
+// count. That can be the rise of any peer with the tried one's id or endpoint. Another's holds no request.
+func (t *trial) isEndedBy(peer TrialPeer) bool {
+	return t.peer == 0 || t.peer == peer.Tag() || peer.IsAt(t.dial)
 }
 
 // unreported reports whether the witness has been told of the trial, and owes its report.

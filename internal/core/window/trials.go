@@ -70,6 +70,8 @@ type subject struct {
 	// reply that ended this one for its opening. countedAtMs is when the latest such reply left.
 	countsUntilMs, countedAtMs int64
 	keptUntilMs                int64
+	// excessPeer, from feature level 3, is the peer whose trial last showed an excess.
+	excessPeer uint64
 	TrialHistory
 }
 
@@ -80,6 +82,9 @@ func (s *subject) Code(c *codec.Coder) {
 	codec.Near(c, &s.countsUntilMs, s.keptUntilMs)
 	codec.Near(c, &s.countedAtMs, s.countsUntilMs)
 	s.TrialHistory.Code(c)
+	if c.AtLevel(3) {
+		codec.Uint(c, &s.excessPeer)
+	}
 }
 
 func (ca *closedAudits) find(member model.MemberID) (int, bool) {
@@ -97,12 +102,23 @@ func (ca *closedAudits) subject(member model.MemberID) *subject {
 type TrialPeer interface {
 	// HeardAtMs is when it last announced.
 	HeardAtMs() int64
-	// Endpoints returns where a trial under a passkey may dial the member, the one that it last announced first.
-	Endpoints(passkey model.PasskeyTag) []netip.AddrPort
+	// Tag is a hash of its peer id, and never zero.
+	Tag() uint64
+	// Endpoints returns where a trial may dial it, the one that it last announced first. There are none if the choice falls on another peer.
+	Endpoints(choice PeerChoice) []netip.AddrPort
+	// IsAt reports whether it has one of some endpoints.
+	IsAt(endpoints []netip.AddrPort) bool
 	// Shares reports whether another member announces this torrent from one of the endpoints.
 	Shares(endpoints []netip.AddrPort) bool
 	// Contested reports whether the member has had another leecher to serve since a time.
 	Contested(sinceMs int64) bool
+}
+
+// PeerChoice picks the one of a member's peers that a trial dials.
+type PeerChoice struct {
+	Passkey model.PasskeyTag
+	// Of peers that are equally fit, the one with the tag Preferred is taken, or else Seed draws one.
+	Preferred, Seed uint64
 }
 
 // OnTrial reports whether a member has a trial here that is not closed.
@@ -162,7 +178,7 @@ func (b *Buffer) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, 
 }
 
 func (b *Buffer) openTrial(s *subject, peer TrialPeer, clock *Clock, policy *model.Policy) {
-	endpoints := peer.Endpoints(s.trial.Passkey)
+	endpoints := peer.Endpoints(PeerChoice{Passkey: s.trial.Passkey, Preferred: s.excessPeer, Seed: s.trial.Seed})
 	if len(endpoints) == 0 && policy.Has(model.Level3) {
 		return // an announce under that passkey may yet come
 	}
@@ -171,6 +187,9 @@ func (b *Buffer) openTrial(s *subject, peer TrialPeer, clock *Clock, policy *mod
 		return
 	}
 	s.trial.openedAtMs, s.trial.dial = peer.HeardAtMs(), endpoints
+	if policy.Has(model.Level3) {
+		s.trial.peer = peer.Tag()
+	}
 }
 
 // TrialReply is what a trial adds to the reply to an announce.
@@ -213,7 +232,7 @@ func (b *Buffer) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy)
 		if a.Current && a.Seeds {
 			b.openTrial(s, a.Peer, clock, policy)
 		}
-	case a.Uploaded > 0:
+	case a.Uploaded > 0 && t.isEndedBy(a.Peer):
 		t.endedAtMs, t.claimed = clock.NowMs, a.Uploaded
 		t.shared, t.disturbed = a.OldPasskey || a.Peer.Shares(t.dial), a.Peer.Contested(t.openedAtMs)
 		b.closeIfEnded(s, clock, policy)
@@ -256,6 +275,9 @@ func (b *Buffer) closeTrial(s *subject, end evidence.TrialEnd, clock *Clock, pol
 		b.closed.unreported = append(b.closed.unreported, s.trial.missingReport(result.ToMs))
 	}
 	s.count(&result)
+	if _, usable := result.Multiple(); usable {
+		s.excessPeer = s.trial.peer
+	}
 	s.countsUntilMs = clock.NowMs + policy.TrialIntervalMs()/2
 	s.keptUntilMs = clock.NowMs + historyIntervals*policy.TrialIntervalMs()
 	if s.trial.Routine && s.Usable == 0 {
@@ -317,7 +339,7 @@ func (b *Buffer) ExpireTrials(nowMs, cutoffMs int64) {
 // ForgetEndpoints drops the addresses that a member's trial holds. The trial then cannot win.
 func (b *Buffer) ForgetEndpoints(member model.MemberID) {
 	if s := b.closed.subject(member); s != nil && s.trial != nil {
-		s.trial.dial = nil
+		s.trial.dial, s.trial.peer = nil, 0
 	}
 }
 
@@ -350,14 +372,21 @@ func (b *Buffer) OpenTrials() iter.Seq[OpenTrial] {
 }
 
 // TrialTask returns what the witness is told of a trial, while that is running.
+//
+// From feature level 3 it is also told of one that has ended without its report, with no length and
+// nothing to dial. A member can end a trial before the witness has polled, which would then never report.
 func (b *Buffer) TrialTask(open OpenTrial, policy *model.Policy) (model.Task, bool) {
 	t := b.trialOf(open)
-	if t == nil || !t.running() {
+	if t == nil || !t.running() && (!t.unreported() || !policy.Has(model.Level3)) {
 		return model.Task{}, false
 	}
 	task := model.Task{Assignment: t.Assignment, Dial: t.dial, ConnectMs: policy.TrialConnectMs()}
 	task.Period = model.Period{FromMs: t.openedAtMs, ToMs: t.namesUntilMs(policy) + task.ConnectMs}
 	task.Number, task.Follows, task.Passkey, task.Routine = 0, 0, 0, false
+	if !t.running() {
+		sinceMs, limitMs := t.limit(policy)
+		task.TakeBytes, task.Dial, task.ToMs = 0, nil, sinceMs+limitMs
+	}
 	return task, true
 }
 

@@ -128,6 +128,7 @@ func (a *auditor) offerHosts() error {
 func (a *auditor) fetchTasks() error {
 	begun := make(map[uint64]*peer, len(a.begun))
 	running := make(map[uint64]*trial, len(a.trials))
+	listed := make(map[uint64]bool, len(a.trials))
 	for _, t := range a.trials {
 		running[t.task.ID], t.withdrawn = t, true
 	}
@@ -138,11 +139,12 @@ func (a *auditor) fetchTasks() error {
 				return err
 			}
 			for i := range tasks {
+				listed[tasks[i].ID] = true
 				switch task := &tasks[i]; {
 				case task.Kind != model.AuditTrial:
 					begun[task.ID] = a.carryOut(witnessOf(crew, task), task)
 				case running[task.ID] != nil:
-					running[task.ID].withdrawn = false
+					running[task.ID].withdrawn = task.HasEnded()
 				default:
 					a.beginTrial(witnessOf(crew, task), task)
 				}
@@ -154,7 +156,7 @@ func (a *auditor) fetchTasks() error {
 		if t.withdrawn {
 			a.world.endIfIdle(t)
 		}
-		return t.withdrawn
+		return !listed[t.task.ID]
 	})
 	return nil
 }
@@ -166,6 +168,9 @@ func witnessOf(crew []*witness, task *model.Task) *witness {
 func (a *auditor) beginTrial(v *witness, task *model.Task) {
 	t := a.world.beginTrial(v, a.swarms[task.InfoHash], task)
 	a.trials = append(a.trials, t)
+	if t.withdrawn {
+		return
+	}
 	for _, tell := range a.world.onTrial {
 		tell(t)
 	}

@@ -19,14 +19,16 @@ type trial struct {
 	report  model.TrialReport
 	// port is the one-time port, once a dial has failed.
 	port netip.AddrPort
-	// withdrawn is set once the cluster no longer lists the task.
+	// withdrawn is set once the cluster no longer lists the task, or says that it has ended.
 	withdrawn bool
 }
 
 // beginTrial dials the member and, if that fails, opens a one-time port.
 func (w *world) beginTrial(v *witness, s *swarm, task *model.Task) *trial {
 	t := &trial{task: *task, visitor: &peer{member: v.host, swarm: s, session: &session{closed: true}}}
-	t.report.Assignment = task.ID
+	if t.report.Assignment, t.withdrawn = task.ID, task.HasEnded(); t.withdrawn {
+		return t
+	}
 	w.after(max(0, task.ToMs-w.nowMs), func() { w.endIfIdle(t) })
 	for _, addr := range task.Dial {
 		if remote := s.listening[addr]; addr.Addr().Is4() && remote != nil && t.meets(remote) {

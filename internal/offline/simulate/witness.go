@@ -31,7 +31,6 @@ type witness struct {
 	host   *member
 	name   string
 	hostID model.HostID
-	seqs   map[*swarm]uint64
 	// edits, if set, falsifies what it reports of a peer.
 	edits func(*model.PeerObservation)
 	// asks, if set, returns what it really requests in a trial. silent keeps it from reporting one.
@@ -46,6 +45,7 @@ type session struct {
 	untilMs, reportedMs int64
 	peerObservations    []*peerObservation
 	nextPiece           uint32
+	seq                 uint64
 	// closed is set in a closed audit.
 	closed bool
 	probe  bool
@@ -73,7 +73,7 @@ func (w *world) hire(hosts int) {
 			}
 			host.witness = &witness{
 				host: host, name: fmt.Sprintf("m%d-w%d", hostID, i+1),
-				hostID: model.HostID(hostID), seqs: map[*swarm]uint64{},
+				hostID: model.HostID(hostID),
 			}
 			w.witnesses = append(w.witnesses, host.witness)
 		}
@@ -179,10 +179,10 @@ func (w *world) tend(p *peer) bool {
 	if !final && w.nowMs-p.session.reportedMs < w.IntervalMs/reportsPerInterval {
 		return true
 	}
-	p.witness.seqs[p.swarm]++
+	p.session.seq++
 	event := p.witnessEvent()
 	event.Report = &model.WitnessReport{
-		Seq: p.witness.seqs[p.swarm], Period: model.Period{FromMs: p.session.reportedMs, ToMs: w.nowMs}, Final: final,
+		Seq: p.session.seq, Period: model.Period{FromMs: p.session.reportedMs, ToMs: w.nowMs}, Final: final,
 	}
 	event.Report.Peers, p.session.forged, p.session.reportedMs = p.session.forged, nil, w.nowMs
 	p.session.peerObservations = slices.DeleteFunc(p.session.peerObservations, func(s *peerObservation) bool {

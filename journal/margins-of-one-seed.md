@@ -1,0 +1,14 @@
+# How much margin the test of proxies has
+
+`TestProxiesAreConvictedAtTheBarOfALargeSite` plays three scenarios on seed 1. It is deterministic, so it cannot fail now and then, but any change to the planner draws its runs anew. We ran it on seeds 1 to 6.
+
+| check | limit | 18 runs | past the limit |
+| --- | --- | --- | --- |
+| honest members at the bar or referred | 0 | 0 | 0 |
+| liars that can be dialled and are convicted | 70% | 83 to 100% | 0 |
+| all liars convicted or referred | 70% | 73 to 100% | 0 |
+| fake bytes paid to liars that cannot be dialled | 5% | 0.04 to 29% | 7 |
+
+So the weak check is the last, and it has nothing to do with trials. That group has 4 to 12 members, and one claim can be a sixth of its fake bytes. In the two runs that we traced, a ring member with a slow line
+and no record was paid an elevenfold claim in a fresh swarm, of 5.5 copies in one and of one copy in the other. Such a claim looks like a fast line's, and the swarm's downloads cover it. This is the known limit of estimation
+in a ring's first swarm. If the test fails on that check after a change to the planner, compare several seeds before and after the change.
