@@ -90,6 +90,7 @@ func TestAStrangerCannotFindAClosedAudit(t *testing.T) {
 func TestTakesWholePiecesWithinItsDraw(t *testing.T) {
 	t.Parallel()
 	c, content := newCluster(t), &swarm.Content{Seed: 2, Size: 4 * mebibyte}
+	c.member = 7
 	start(t, c.config())
 	member, pieceBytes := seed(t, content, content), content.Torrent().PieceLength
 	for takeBytes, pieces := range map[int64]int{1: 1, 3*pieceBytes + pieceBytes/2: 3, 2 * content.Size: 32} {
