@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/audit"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/panics"
 )
@@ -39,7 +40,8 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 			})
 		})
 	}
-	running.Go(func() { n.planAudits(ctx) })
+	running.Go(func() { n.planAudits(ctx, "audit", audit.PeriodMs, (*audit.Planner).Run) })
+	running.Go(func() { n.planAudits(ctx, "storm audit", audit.StormPeriodMs, (*audit.Planner).RunStorms) })
 	running.Go(func() {
 		n.whileLeading(ctx, fsm.Directory, "privacy", 10*n.period(), func() error { return n.service.ReadStoredPrivacy(ctx) })
 	})
@@ -49,14 +51,16 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	n.metrics.MustRegister(shardCollector{n}, witnessCollector{n}, n.panicked)
 }
 
-func (n *node) planAudits(ctx context.Context) {
+func (n *node) planAudits(
+	ctx context.Context, name string, periodMs func(*model.Policy) int64, run func(*audit.Planner, int64) ([]model.Assignment, error),
+) {
 	// Members must not be able to predict the draws.
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // it never fails
 	planner := audit.Planner{Caller: n.cluster, Layout: n.layout, Random: rand.New(rand.NewChaCha8(seed))}
-	period := time.Duration(audit.PeriodMs(new(n.settings.Cluster.Policy()))) * time.Millisecond
-	n.whileLeading(ctx, fsm.Directory, "audit", period, func() error {
-		_, err := planner.Run(time.Now().UnixMilli())
+	period := time.Duration(periodMs(new(n.settings.Cluster.Policy()))) * time.Millisecond
+	n.whileLeading(ctx, fsm.Directory, name, period, func() error {
+		_, err := run(&planner, time.Now().UnixMilli())
 		return err
 	})
 }

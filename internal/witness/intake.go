@@ -50,7 +50,11 @@ func (s *session) admitCall(conn *wire.Conn) bool {
 }
 
 func (s *session) admitCallersPayload(bytes int) bool {
-	return s.callersBytes.Add(int64(bytes)) <= 2*min(s.takeBytes, s.self.Torrent.Size)+unaskedBytesMax && s.admitPayload(bytes)
+	takeBytes := s.takeBytes
+	if !s.task.IsTour() { // which may take one piece many times
+		takeBytes = min(takeBytes, s.self.Torrent.Size)
+	}
+	return s.callersBytes.Add(int64(bytes)) <= 2*takeBytes+unaskedBytesMax && s.admitPayload(bytes)
 }
 
 // admitPayload counts a block as it arrives. One that is past the take needs room in the month, and without

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -38,6 +39,8 @@ type endpoint struct {
 	// barred is set for good once it has sent garbage.
 	barred    bool
 	allowance *wire.Allowance
+	// share is what a tour wants from it.
+	share *wire.Needs
 }
 
 // learn takes the endpoints of the task's latest copy.
@@ -49,6 +52,9 @@ func (s *session) learn(addrs []netip.AddrPort) {
 			s.endpoints[addr] = &endpoint{wait: firstRedial, allowance: wire.NewAllowance(s.self.Torrent, s.takeBytes)}
 			s.hosts[hostOf(addr.Addr())] = true
 		}
+	}
+	if s.task.IsTour() {
+		s.followTour(addrs)
 	}
 }
 
@@ -86,7 +92,7 @@ func (s *session) dialDue() {
 	now := time.Now()
 	for addr, e := range s.endpoints {
 		self := selves[familyOf(addr.Addr())]
-		if e.dials == 0 && !e.barred && !e.allowance.UsedUp() && !now.Before(e.dueAt) && dialable(self.Listen.Addr(), addr) && !s.connectedTo(addr) {
+		if e.dials == 0 && s.wantsDial(e) && !e.barred && !e.allowance.UsedUp() && !now.Before(e.dueAt) && dialable(self.Listen.Addr(), addr) && !s.connectedTo(addr) {
 			s.startDial(self, addr, e)
 		}
 	}
@@ -153,7 +159,7 @@ func (s *session) dial(self wire.Identity, addr netip.AddrPort, e *endpoint) {
 	}
 	if err == nil {
 		conn.Allowance, conn.AdmitPayload = e.allowance, s.admitPayload
-		err = s.talk(conn)
+		err = s.talk(conn, cmp.Or(e.share, s.needs))
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -167,10 +173,17 @@ func (s *session) accept(conn *wire.Conn) {
 	s.mu.Lock()
 	admitted := conn.Self.PeerID == s.self.PeerID && s.admitCall(conn) && s.admit(addr)
 	s.mu.Unlock()
-	if admitted {
-		defer s.release(addr)
-		s.host.meter.awaitedCall(addr, true)
-		_ = s.talk(conn) // the tally holds all that matters of how it ended
+	if !admitted {
+		return
+	}
+	defer s.release(addr)
+	s.host.meter.awaitedCall(addr, true)
+	needs := s.needs
+	if s.task.IsTour() {
+		needs = s.awaitShare(addr)
+	}
+	if needs != nil {
+		_ = s.talk(conn, needs) // the tally holds all that matters of how it ended
 	}
 }
 
@@ -189,14 +202,14 @@ func (s *session) listener(conn *wire.Conn) netip.AddrPort {
 }
 
 // newFetch begins the tally and the download of a connection.
-func (s *session) newFetch(conn *wire.Conn) (*wire.Fetch, *tally) {
+func (s *session) newFetch(conn *wire.Conn, needs *wire.Needs) (*wire.Fetch, *tally) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	tally := &tally{conn: conn, remote: s.listener(conn), probe: s.probe}
 	takenBytes, err := s.host.meter.tookFrom(tally.remote, s.self.Torrent, 0)
 	s.tallies, s.reached, s.failure = append(s.tallies, tally), true, errors.Join(s.failure, err)
 	options := wire.FetchOptions{
-		Needs: s.needs, Observer: tally, Budget: s.host.budget, InFlight: s.inFlight, RetryTimeout: timeout,
+		Needs: needs, Observer: tally, Budget: s.host.budget, InFlight: s.inFlight, RetryTimeout: timeout,
 		Progress: wire.NewProgress(s.self.Torrent, takenBytes),
 	}
 	if s.probe != nil {
@@ -207,8 +220,8 @@ func (s *session) newFetch(conn *wire.Conn) (*wire.Fetch, *tally) {
 
 // talk downloads from one remote until the connection ends. The witness never
 // unchokes, since it keeps no payload.
-func (s *session) talk(conn *wire.Conn) error {
-	fetch, tally := s.newFetch(conn)
+func (s *session) talk(conn *wire.Conn, needs *wire.Needs) error {
+	fetch, tally := s.newFetch(conn, needs)
 	defer tally.end()
 	defer conn.Close()
 	defer context.AfterFunc(s.cut, conn.Close)()
@@ -248,6 +261,9 @@ func (s *session) download(conn *wire.Conn, fetch *wire.Fetch, tally *tally, mes
 			if err := fetch.Handle(message, time.Now()); err != nil {
 				return err
 			}
+		}
+		if s.task.IsTour() && fetch.Needs.Finished() {
+			return nil
 		}
 		waiting, delay := fetch.Pump(time.Now())
 		tally.wait(waiting)

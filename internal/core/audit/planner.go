@@ -59,6 +59,7 @@ type round struct {
 	crowds    []torrent.Crowd
 	unprobed  []torrent.Candidate
 	needProof []model.InfoHash
+	storms    []torrent.Storm
 	reserved  map[witnessInSwarm]bool
 	untried   map[model.MemberID]bool
 	// torrents holds those whose pieces a witness can check.
@@ -76,20 +77,13 @@ type round struct {
 // does not answer is left out, and its error is returned with them. Below feature level 2
 // it plans nothing, since that level's closed audits can convict honest members.
 func (p *Planner) Run(nowMs int64) ([]model.Assignment, error) {
-	plan, err := directory.Planning.Call(p.Caller, fsm.Directory, &codec.Empty{})
-	if err != nil || !plan.Policy.Has(model.Level2) {
+	r, err := p.newRound(nowMs)
+	if err != nil || !r.policy.Has(model.Level2) {
 		return nil, err
-	}
-	r := &round{Planner: p, nowMs: nowMs, policy: &plan.Policy, assigned: map[witnessInSwarm]bool{}, untried: map[model.MemberID]bool{}}
-	for i := range plan.Hosts {
-		if m := &plan.Hosts[i]; m.Live(r.policy, nowMs) && !m.Host.Status.Capped() {
-			r.hosts = append(r.hosts, &host{WitnessHost: m})
-		}
 	}
 	if len(r.hosts) == 0 {
 		return nil, r.numberTrials() // which brings the member shards their keys
 	}
-	r.orders = slices.DeleteFunc(plan.Orders, func(o directory.Order) bool { return o.ToMs <= nowMs })
 	missed := errors.Join(r.survey(), r.findTargets(), r.findCandidates())
 	if err := cmp.Or(r.lookUpPasskeys(), r.lookUpTorrents()); err != nil {
 		return nil, err
@@ -101,11 +95,27 @@ func (p *Planner) Run(nowMs int64) ([]model.Assignment, error) {
 	}
 	r.proposeOthers()
 	r.proposeProbes()
+	r.proposeTours()
 	missed = errors.Join(missed, r.numberTrials())
 	r.assignTrials()
 	r.assignJobs()
 	sent, err := r.send()
 	return sent, errors.Join(missed, err)
+}
+
+func (p *Planner) newRound(nowMs int64) (*round, error) {
+	plan, err := directory.Planning.Call(p.Caller, fsm.Directory, &codec.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	r := &round{Planner: p, nowMs: nowMs, policy: &plan.Policy, assigned: map[witnessInSwarm]bool{}, untried: map[model.MemberID]bool{}}
+	for i := range plan.Hosts {
+		if m := &plan.Hosts[i]; m.Live(r.policy, nowMs) && !m.Host.Status.Capped() {
+			r.hosts = append(r.hosts, &host{WitnessHost: m})
+		}
+	}
+	r.orders = slices.DeleteFunc(plan.Orders, func(o directory.Order) bool { return o.ToMs <= nowMs })
+	return r, nil
 }
 
 func (r *round) freshSinceMs() int64 { return r.nowMs - freshIntervals*r.policy.IntervalMs }
@@ -125,8 +135,8 @@ func (r *round) survey() (missed error) {
 		}
 		r.surveyed = append(r.surveyed, group)
 		r.account(&reply)
-		r.needProof = append(r.needProof, reply.NeedProof...)
-		r.promising, r.unprobed = append(r.promising, reply.Promising...), append(r.unprobed, reply.Unprobed...)
+		r.noteStorms(&reply)
+		r.promising = append(r.promising, reply.Promising...)
 		for _, member := range reply.Untried {
 			r.untried[member] = true
 		}

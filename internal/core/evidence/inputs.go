@@ -84,6 +84,8 @@ func (in *Inputs) codeLevel3(c *codec.Coder) {
 	if in.Policy.Has(model.Level3) {
 		codec.Slice(c, &in.Asked)
 		codec.Bool(c, &in.Unauditable)
+		CodeTours(c, in.Observations)
+		CodeTours(c, in.LaterObservations)
 	}
 }
 
@@ -169,6 +171,7 @@ type Observation struct {
 	UnchokedMs int64 // -1 when not timed
 	Final      bool  // the session ended here
 	Audit      bool  // the session audits one member, and also yields a Trial
+	Tour       bool  // the session asks many members for one piece each, from feature level 3
 	// TakeBytes is the session's whole assigned take, or zero if nobody assigned it. In an
 	// audit only the audited member's observation and the strangers' have it. Version 1 lacks it.
 	TakeBytes int64
@@ -197,6 +200,16 @@ func (e *Observation) Code(c *codec.Coder) {
 	codec.Flags(c, &e.Final, &e.Audit)
 	if c.AtLevel(2) {
 		codec.Int(c, &e.TakeBytes)
+	}
+}
+
+// CodeTours codes the field that feature level 3 adds to observations, after they have been coded.
+func CodeTours(c *codec.Coder, observations []Observation) {
+	for i := range observations {
+		tour := observations[i].Tour
+		if codec.Bool(c, &tour); c.Decoding() {
+			observations[i].Tour = tour
+		}
 	}
 }
 

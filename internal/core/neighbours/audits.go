@@ -37,12 +37,20 @@ func (g *Graph) NoteAudit(member model.MemberID, kind model.AuditKind) {
 // RepeatProbes has members whose probe got nothing await another. One that cannot be dialled
 // often has no connection to spare when it is shown the witness.
 func (g *Graph) RepeatProbes(members []model.MemberID) {
-	const repeatsMax = 2 // chosen: it bounds the turns that a blocklist takes from others
 	for _, member := range members {
-		if self, known := g.byMember[member]; known && g.nodes[self].missedProbes < repeatsMax {
+		if self, known := g.byMember[member]; known && g.nodes[self].missedProbes < model.ProbesMax-1 {
 			g.nodes[self].missedProbes++
 			g.nodes[self].probed = false
 		}
+	}
+}
+
+// DoubtProbe has a member await another probe if its line, by this one, cannot have carried
+// its claim in all the time before the calm. Otherwise one machine's word would hold its bytes.
+func (g *Graph) DoubtProbe(member model.MemberID, bytes, ms int64) {
+	if self, known := g.byMember[member]; known && model.Scale(bytes, g.traffic.quietMs, max(1, ms)) < g.nodes[self].uploaded {
+		g.nodes[self].doubted = true
+		g.RepeatProbes([]model.MemberID{member})
 	}
 }
 
@@ -60,7 +68,10 @@ func (g *Graph) Unaudited(probesMax, trialsMax int, nowMs int64) (probes, trials
 		if !g.worthAuditing(n) || !g.present(n, atMs) {
 			continue
 		}
-		if !n.probed {
+		const doubtedOneIn = 16 // chosen: most such claims are false, so first probes of large ones come before them
+		if !n.probed && n.doubted {
+			unprobed = append(unprobed, claim{n.uploaded / doubtedOneIn, uint32(i)})
+		} else if !n.probed {
 			unprobed = append(unprobed, claim{n.uploaded, uint32(i)})
 		}
 		if !n.tried && n.left == 0 {

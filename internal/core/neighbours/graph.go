@@ -81,6 +81,14 @@ type node struct {
 	changed          bool
 	missedProbes     uint8
 	samples, rescues uint16
+
+	// The rest is level 3's. charged is the download that it was charged for, served is set once
+	// it has sent a witness a good piece here, and tours counts those that it was booked on.
+	charged int64
+	served  bool
+	// doubted is set by DoubtProbe.
+	doubted bool
+	tours   uint8
 }
 
 func (n *node) Code(c *codec.Coder) {
@@ -96,6 +104,11 @@ func (n *node) Code(c *codec.Coder) {
 	codec.Uint(c, &n.missedProbes)
 	codec.Uint(c, &n.samples)
 	codec.Uint(c, &n.rescues)
+	if c.AtLevel(3) {
+		codec.Int(c, &n.charged)
+		codec.Flags(c, &n.served, &n.doubted)
+		codec.Uint(c, &n.tours)
+	}
 }
 
 // Code implements codec.Value.
@@ -133,6 +146,8 @@ type Announce struct {
 	Member model.MemberID
 	// Uploaded is what it newly claims.
 	Uploaded, Left int64
+	// Charged is the download that it is newly charged for, from feature level 3.
+	Charged int64
 	// Seeds is set if it wants nothing, whatever is left.
 	Seeds, Stopped bool
 	// Downloaded is set if it has downloaded here before. Only a member's first announce is asked.

@@ -68,6 +68,7 @@ func (g *Graph) update(self uint32, a *Announce, atMs uint32) {
 	}
 	n.changed = n.changed || ended || a.Uploaded > 0 || lacks != n.lacks
 	n.uploaded, n.downloaded = model.Add(n.uploaded, a.Uploaded), n.downloaded+fell
+	n.charged = model.Add(n.charged, a.Charged)
 	n.left, n.lacks, n.stopped, n.heardMs = left, lacks, a.Stopped, atMs
 	g.traffic.bytes = model.Add(g.traffic.bytes, fell)
 

@@ -182,7 +182,7 @@ func (s *Shard) updateAmong(sw *swarm, self int32, a *model.Announce, rivals *co
 	s.queueUsage(sw, p, &claim, snatch)
 	s.hear(sw, self, a, window.Heard{
 		Member: a.Member, Uploaded: out.Uploaded, Leecher: p.role == roleLeecher || was == roleLeecher,
-		Current: out.Age >= count.Repeated,
+		Charged: min(claim.Downloaded, claim.DownPercent.Of(claim.Downloaded)), Current: out.Age >= count.Repeated,
 	})
 }
 

@@ -23,7 +23,7 @@ func checkAssignment(a *model.Assignment, nowMs int64, policy *model.Policy) err
 		return fsm.Refuse(fsm.Invalid, "id must be positive")
 	case !slices.Contains(kinds, a.Kind):
 		return fsm.Refuse(fsm.Invalid, "kind must be one of %v", kinds)
-	case (a.Member == 0) != (a.Kind == model.AuditWatch):
+	case (a.Member == 0) != (a.Kind == model.AuditWatch || a.IsTour() && policy.Has(model.Level3)):
 		return fsm.Refuse(fsm.Invalid, "member must be set, unless kind is watch")
 	case a.Kind == model.AuditIsolation && a.ToMs <= nowMs+model.DayMs*7:
 		return nil
@@ -124,8 +124,11 @@ func (s *Shard) tasks(request *TasksRequest) (TaskList, error) {
 	return tasks, nil
 }
 
-// dial returns the audited member's endpoints or, for a watch, a peer list.
+// dial returns the audited members' endpoints or, for a watch, a peer list.
 func (sw *swarm) dial(a *model.Assignment, nowMs int64) []netip.AddrPort {
+	if a.IsTour() {
+		return sw.tourStops(a)
+	}
 	var addrs []netip.AddrPort
 	if a.Member != 0 {
 		for p := range sw.listedPeers(a.Member) {

@@ -43,7 +43,7 @@ func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 	t := &s.scratch
 	t.witnesses, t.v4, t.v6, t.ids4, t.ids6 = nil, t.v4[:0], t.v6[:0], t.ids4[:0], t.ids6[:0]
 	if sw.watched {
-		t.witnesses = sw.buffer.Witnesses(a.Member, s.clock.NowMs)
+		t.witnesses = s.witnessesFor(sw, a.Member)
 	}
 	random := draws(model.Mix(uint64(s.clock.NowMs)+model.Mix(uint64(a.Member))) ^
 		binary.LittleEndian.Uint64(a.PeerID[12:]) ^ model.Mix(binary.LittleEndian.Uint64(a.InfoHash[:])))

@@ -25,7 +25,7 @@ const (
 func (s *Shard) AssumePlainLists(plain bool) { s.plainLists = plain }
 
 // followStorm gives an announce to the swarm's neighbours, and starts them if it makes a storm.
-func (s *Shard) followStorm(sw *swarm, self int32, uploaded int64) {
+func (s *Shard) followStorm(sw *swarm, self int32, news *window.Heard) {
 	leechers, seeders := len(sw.lists[roleLeecher]), len(sw.lists[roleSeeder])
 	starts := sw.storm == nil && leechers >= stormLeechers && seeders <= leechers && leechers+seeders <= foundersMax &&
 		sw.size > 0 && s.policy.Has(model.Level2) && !s.plainLists
@@ -41,8 +41,12 @@ func (s *Shard) followStorm(sw *swarm, self int32, uploaded int64) {
 	if !starts {
 		p := &sw.peers[self]
 		heard := s.standing(p)
-		heard.Uploaded, heard.Stopped = uploaded, !p.listed() && sw.latestPeer(p.member) == nil
+		heard.Uploaded, heard.Stopped = news.Uploaded, !p.listed() && sw.latestPeer(p.member) == nil
+		if s.policy.Has(model.Level3) {
+			heard.Charged = news.Charged
+		}
 		sw.storm.Hear(&heard, s.clock.NowMs, seed)
+		s.bookTour(sw, p.member, seed)
 		return
 	}
 	var founders []neighbours.Announce
@@ -94,7 +98,7 @@ func (t *scratch) pickNeighbours(sw *swarm, p *peer, want int, random *draws) {
 		return
 	}
 	witness := len(t.witnesses) - 1
-	if !sw.buffer.UnderAudit(p.member) {
+	if !sw.buffer.UnderAudit(p.member) && !sw.buffer.Toured(p.member) {
 		witness = random.below(len(t.witnesses))
 	}
 	t.picks = append(t.picks[:min(want-1, len(t.picks))], ^int32(witness))
@@ -117,7 +121,7 @@ func (sw *swarm) shownTo(p *peer, i int32) int32 {
 // busyInStorm reports whether a member gets the short interval.
 func (s *Shard) busyInStorm(sw *swarm, member model.MemberID) bool {
 	return sw.storm != nil && (sw.storm.Busy(member, s.clock.NowMs, s.audited()) ||
-		sw.watched && (sw.buffer.UnderAudit(member) || sw.buffer.OnTrial(member)))
+		sw.watched && (sw.buffer.UnderAudit(member) || sw.buffer.OnTrial(member) || s.policy.Has(model.Level3) && sw.storm.OwesPiece(member)))
 }
 
 // stormScene completes a scene in which a member has only its neighbours to upload to.
@@ -137,12 +141,37 @@ func (s *Shard) surveyStorm(sw *swarm, probesMax int, reply *SurveyReply) {
 				reply.Free = append(reply.Free, candidate)
 			}
 		}
+		reply.Storms = append(reply.Storms, s.describeStorm(sw))
 	}
 	probes, trials := sw.storm.Unaudited(probesMax, stormTrialsMax, s.clock.NowMs)
 	reply.Untried = append(reply.Untried, trials...)
 	for _, member := range probes {
 		if candidate, ok := s.candidate(sw, member); ok && !candidate.Audited {
 			reply.Unprobed = append(reply.Unprobed, candidate)
+		}
+	}
+}
+
+// surveyStorms is a survey of nothing else, which is cheap while there is none.
+func (s *Shard) surveyStorms(request *SurveyRequest) (reply SurveyReply, err error) {
+	for _, sw := range s.sweepQueue {
+		if sw.storm != nil && sw.buffer != nil {
+			s.surveyStorm(sw, request.Witnesses, &reply)
+			reply.NeedProof = append(reply.NeedProof, sw.hash)
+		}
+	}
+	reply.Spend = s.traffic.Spend
+	reply.Hosts, err = s.witnessHosts(nil)
+	return reply, err
+}
+
+// repeatProbes looks at those that have just ended. From level 3 one that speaks against its member is repeated too.
+func (s *Shard) repeatProbes(sw *swarm, endedBefore int) {
+	for probe := range sw.buffer.EndedProbes(endedBefore) {
+		if probe.Received == 0 {
+			sw.storm.RepeatProbes([]model.MemberID{probe.Member})
+		} else if s.policy.Has(model.Level3) {
+			sw.storm.DoubtProbe(probe.Member, probe.Received, probe.UnchokedMs)
 		}
 	}
 }

@@ -21,6 +21,9 @@ const (
 )
 
 func (s *Shard) survey(request *SurveyRequest) (SurveyReply, error) {
+	if request.StormsOnly {
+		return s.surveyStorms(request)
+	}
 	hosts, err := s.witnessHosts(nil)
 	random := draws(request.Seed)
 	reply := SurveyReply{
@@ -242,9 +245,9 @@ func (s *Shard) candidate(sw *swarm, member model.MemberID) (Candidate, bool) {
 		SwarmAtMs: sw.firstAtMs, HeardAtMs: audited.heardAtMs, RoseAtMs: counted.ChangedAtMs(),
 		Uploaded: uploaded, Left: counted.Left(), Seeds: audited.role == roleSeeder,
 		Swarm: sw.counts(), Contested: buffer.Contested(member, s.scene(sw, member)),
-		Audited: buffer.Audited(member) || buffer.OnTrial(member) || buffer.Draws(member), Isolated: buffer.Isolates(member), Watched: buffer.Watched(),
-		InStorm: sw.storm != nil,
-		Trials:  buffer.TrialHistory(member), Audits: buffer.AuditHistory(member),
+		Audited: buffer.Audited(member) || buffer.OnTrial(member) || buffer.Draws(member), Isolated: buffer.Isolates(member),
+		Watched: buffer.Watched() || sw.watched && buffer.Toured(member), InStorm: sw.storm != nil,
+		Trials: buffer.TrialHistory(member), Audits: buffer.AuditHistory(member),
 	}, true
 }
 

@@ -18,6 +18,8 @@ type SurveyRequest struct {
 	Ordered      []WatchOrder
 	// Witnesses is how many there are, which bounds the probes of one storm.
 	Witnesses int
+	// StormsOnly, from level 3, asks only for what tours and probes need.
+	StormsOnly bool
 }
 
 // Code implements codec.Value.
@@ -27,6 +29,9 @@ func (r *SurveyRequest) Code(c *codec.Coder) {
 	codec.Int(c, &r.FreshSinceMs)
 	codec.Slice(c, &r.Ordered)
 	codec.Int(c, &r.Witnesses)
+	if codec.Tail(c, r.StormsOnly) {
+		codec.Bool(c, &r.StormsOnly)
+	}
 }
 
 // WatchOrder names a torrent that staff have had watched since a time.
@@ -57,6 +62,8 @@ type SurveyReply struct {
 	Untried  []model.MemberID
 	// NeedProof lists, from level 3, the storms and the swarms with free downloads, whose credit may wait for pieces.
 	NeedProof []model.InfoHash
+	// Storms is from that level too.
+	Storms []Storm
 }
 
 // Code implements codec.Value.
@@ -71,7 +78,28 @@ func (r *SurveyReply) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Untried)
 	if codec.Tail(c, len(r.NeedProof) > 0) {
 		codec.Slice(c, &r.NeedProof)
+		codec.Slice(c, &r.Storms)
 	}
+}
+
+// Storm is what the planner needs to know of one to share its witnesses between tours and probes.
+type Storm struct {
+	InfoHash model.InfoHash
+	// Calm is set once probes have begun.
+	Calm bool
+	// Tours counts those under way, and Unplaced the members that owe a piece, or soon will, and fit on none of them.
+	Tours, Unplaced int64
+	// Busy lists the witnesses that can take no other task there.
+	Busy []window.WitnessName
+}
+
+// Code implements codec.Value.
+func (s *Storm) Code(c *codec.Coder) {
+	s.InfoHash.Code(c)
+	codec.Bool(c, &s.Calm)
+	codec.Int(c, &s.Tours)
+	codec.Int(c, &s.Unplaced)
+	codec.Slice(c, &s.Busy)
 }
 
 // HostLoad counts a witness host's open trials, the tasks that it was lately assigned, and

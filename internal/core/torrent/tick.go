@@ -23,7 +23,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 		ended := sw.buffer.EndedAudits()
 		sw.watched = sw.buffer.Advance(&s.clock, &s.policy, s.noteSilent)
 		if sw.storm != nil {
-			sw.storm.RepeatProbes(sw.buffer.MissedProbes(ended))
+			s.repeatProbes(sw, ended)
 		}
 		s.reschedule(sw)
 		if !sw.watched {

@@ -40,7 +40,7 @@ func checkTrialReport(report *model.TrialReport) error {
 func (s *Shard) assignTrial(a *model.Assignment) bool {
 	sw := s.swarmOf(a.InfoHash)
 	var seeder window.TrialPeer
-	if p := s.auditedPeer(sw, a.Member); p != nil && p.role == roleSeeder && !s.refusesHost(sw, a.Host) {
+	if p := s.auditedPeer(sw, a.Member); p != nil && p.role == roleSeeder && !s.refusesHost(sw, a.Host) && !s.openBuffer(sw).Toured(a.Member) {
 		seeder = trialPeer{shard: s, swarm: sw, peer: p}
 	}
 	stands, added := s.openBuffer(sw).AssignTrial(a, seeder, s.scene(sw, a.Member), &s.clock, &s.policy)
@@ -145,7 +145,7 @@ func (s *Shard) hear(sw *swarm, self int32, a *model.Announce, heard window.Hear
 	s.scratch.trial = window.TrialReply{}
 	heard.Stopped = a.Event == model.EventStopped
 	if sw.storm != nil || !s.importing { // half an import says nothing of a swarm's shape
-		s.followStorm(sw, self, heard.Uploaded)
+		s.followStorm(sw, self, &heard)
 	}
 	if sw.watched {
 		sw.buffer.Hear(heard, s.clock.NowMs)

@@ -80,6 +80,7 @@ func (s *Shard) recordEvent(sw *swarm, event *model.WitnessEvent, admit window.A
 	observations, err := sw.buffer.Report(event, matcher{sw, &s.policy}, admit, &s.clock, &s.policy)
 	if len(observations) > 0 {
 		s.traffic.countReport(observations, s.clock.NowMs)
+		s.notePieces(sw, observations)
 	}
 	return err
 }

@@ -31,6 +31,8 @@ type audit struct {
 	// lingerMs, from feature level 2, keeps a serving audit of an idle swarm open for one more
 	// announce, at least that much later. A proxy may add its share an announce late.
 	lingerMs, lingersUntilMs int64
+	// booked lists a tour's members.
+	booked []model.MemberID
 }
 
 func (a *audit) Code(c *codec.Coder) {
@@ -41,6 +43,9 @@ func (a *audit) Code(c *codec.Coder) {
 	if c.AtLevel(2) {
 		codec.Int(c, &a.lingerMs)
 		codec.Int(c, &a.lingersUntilMs)
+	}
+	if a.IsTour() {
+		codec.Slice(c, &a.booked)
 	}
 }
 
@@ -148,12 +153,14 @@ func (b *Buffer) Tasks(nowMs int64) iter.Seq[*model.Assignment] {
 }
 
 // CancelAudits drops the open audits, which then give no trial.
-func (b *Buffer) CancelAudits() { b.audits, b.isolations, b.index = nil, nil, nil }
+func (b *Buffer) CancelAudits() { b.audits, b.isolations, b.index, b.toured = nil, nil, nil, nil }
 
 // Heard is an announce as audits see it.
 type Heard struct {
 	Member   model.MemberID
 	Uploaded int64
+	// Charged is the download that it is charged for.
+	Charged int64
 	// Leecher is set if the peer leeches, or did until this announce.
 	Leecher bool
 	// Current is set when the counters are the peer's latest, so can end a trial.
@@ -238,6 +245,9 @@ func (b *Buffer) endAudits(clock *Clock, policy *model.Policy) {
 		s := b.sessionOf(a)
 		if s != nil && !s.joined && len(s.spans) == 0 && s.open() {
 			s.closedAtMs = clock.NowMs // the witness never came
+		}
+		if a.IsTour() {
+			return b.endTour(a, voidBeforeMs)
 		}
 		if a.Kind == model.AuditWatch && policy.Has(model.Level2) {
 			if s != nil && s.open() && a.ToMs > clock.Ago(2*policy.IntervalMs) {

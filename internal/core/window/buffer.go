@@ -34,8 +34,9 @@ type Buffer struct {
 	outcomes     []memberOutcomes // in order of member
 	closed       closedAudits
 	watchTakes   []watchTake
-	unauditable  bool   // see NoteAuditable
-	index        *index // or nil; no part of a snapshot
+	unauditable  bool                        // see NoteAuditable
+	index        *index                      // or nil; no part of a snapshot
+	toured       map[model.MemberID][]*audit // see bookings; no part of a snapshot
 }
 
 // Code implements codec.Value.
@@ -63,6 +64,7 @@ func (b *Buffer) Code(c *codec.Coder) {
 	}
 	if c.AtLevel(3) {
 		codec.Bool(c, &b.unauditable)
+		evidence.CodeTours(c, b.observations)
 	}
 	if c.Decoding() && c.Err() == nil {
 		b.moveToColdStore()

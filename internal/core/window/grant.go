@@ -20,6 +20,7 @@ type grant struct {
 	listedToMs int64
 	// usedBytes is the part of the take that its reports have spent.
 	usedBytes int64
+	tour      bool
 }
 
 func (g *grant) Code(c *codec.Coder) {
@@ -28,6 +29,9 @@ func (g *grant) Code(c *codec.Coder) {
 	codec.Int(c, &g.takeBytes)
 	codec.Int(c, &g.listedToMs)
 	codec.Int(c, &g.usedBytes)
+	if c.AtLevel(3) {
+		codec.Bool(c, &g.tour)
+	}
 }
 
 // mark tells the scorer, in each observation of one report, what the session was assigned.
@@ -95,7 +99,7 @@ func (b *Buffer) grantOf(session uint64) grant {
 // grant records that the session numbered so serves an assignment.
 func (b *Buffer) grant(session uint64, a *model.Assignment) {
 	if i, found := b.findGrant(session); !found {
-		b.grants = slices.Insert(b.grants, i, grant{session: session, member: a.Member, takeBytes: a.TakeBytes, listedToMs: a.ToMs})
+		b.grants = slices.Insert(b.grants, i, grant{session: session, member: a.Member, takeBytes: a.TakeBytes, listedToMs: a.ToMs, tour: a.IsTour()})
 	}
 }
 

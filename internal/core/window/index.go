@@ -13,6 +13,7 @@ type index struct {
 	shown       []Witness                 // to everyone
 	audits      map[model.MemberID]*audit // a member has at most one
 	undisturbed []*audit
+	tours       []*audit
 }
 
 func (b *Buffer) indexed() *index {
@@ -31,6 +32,9 @@ func (b *Buffer) indexed() *index {
 				b.index.audits = map[model.MemberID]*audit{}
 			}
 			b.index.audits[a.Member] = a
+		}
+		if a.IsTour() {
+			b.index.tours = append(b.index.tours, a)
 		}
 		if !a.trial.Disturbed {
 			b.index.undisturbed = append(b.index.undisturbed, a)

@@ -1,16 +1,22 @@
 package window
 
-import "github.com/lanternhold/lanternhold/internal/core/model"
+import (
+	"iter"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
 
 // EndedAudits counts those that await their window. Advance only adds to them.
 func (b *Buffer) EndedAudits() int { return len(b.trials) }
 
-// MissedProbes returns the members whose probe got nothing, among the ended audits after the first so many.
-func (b *Buffer) MissedProbes(after int) (members []model.MemberID) {
-	for i := after; i < len(b.trials); i++ {
-		if t := &b.trials[i]; t.Kind == model.AuditProbe && t.Received == 0 {
-			members = append(members, t.Member)
+// EndedProbes yields the probes among the ended audits after the first so many.
+func (b *Buffer) EndedProbes(after int) iter.Seq[*evidence.Trial] {
+	return func(yield func(*evidence.Trial) bool) {
+		for i := after; i < len(b.trials); i++ {
+			if t := &b.trials[i]; t.Kind == model.AuditProbe && !yield(t) {
+				return
+			}
 		}
 	}
-	return members
 }

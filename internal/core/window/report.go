@@ -50,6 +50,7 @@ func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clo
 	b.observations, fromWitnesses = b.appendObservations(b.observations, s, report, swarm)
 	if policy.Has(model.Level2) {
 		b.grantOf(s.id).mark(b.observations[first:])
+		b.markTour(s.id, b.observations[first:])
 	}
 	for _, a := range b.audits {
 		if a.session == s.id {

@@ -40,6 +40,24 @@ func TestAStormPaysNothingForABareFallInLeft(t *testing.T) {
 	}
 }
 
+func TestAStormOfNewcomersPaysDatalessAccountsNoMoreThanTheyAreCharged(t *testing.T) {
+	t.Parallel()
+	for _, members := range []int{250, 1000} { // the regression needs 300
+		scenario, err := simulate.Find("storm-dataless")
+		if err != nil {
+			t.Fatal(err)
+		}
+		scenario.Members, scenario.DurationMs = members, model.DayMs/4
+		run := floor{honestCredited: 96, fakeCreditedMax: 20}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
+		copies := map[string]int64{"storm-charged-2": 2, "storm-charged-8": 8}
+		for _, m := range run.Members {
+			if claimed := copies[m.Role]; claimed > 0 && m.By[Product].Credited > m.Claimed/claimed {
+				t.Errorf("among %d, a %s is credited %d of %d bytes", members, m.Role, m.By[Product].Credited, m.Claimed)
+			}
+		}
+	}
+}
+
 // With a limit on each member alone, two thirds of these claims were paid.
 func TestASurgeLimitsWhatDatalessAccountsGainTogether(t *testing.T) {
 	t.Parallel()

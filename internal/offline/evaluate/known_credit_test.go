@@ -11,15 +11,14 @@ import (
 // Each limit is what the design or a target allows, and the scorer is far from all of them.
 func TestKnownBugCheatsArePaid(t *testing.T) {
 	for _, c := range []struct {
-		scenario, role string
-		members        int
-		durationMs     int64
-		percentMax     float64
+		scenario   string
+		members    int
+		durationMs int64
+		percentMax float64
 	}{
-		{"storm-dataless", "storm-charged-8", 1000, model.DayMs / 4, 15}, // the copy that they are charged
-		{"storm-throttled", "", 1000, model.DayMs / 4, 40},
-		{"gleaners", "", 400, model.DayMs, 5},
-		{"fakers-excused-known", "", 400, 2 * model.DayMs, 5},
+		{"storm-throttled", 1000, model.DayMs / 4, 40},
+		{"gleaners", 400, model.DayMs, 5},
+		{"fakers-excused-known", 400, 2 * model.DayMs, 5},
 	} {
 		t.Run(c.scenario, func(t *testing.T) {
 			t.Parallel()
@@ -32,7 +31,7 @@ func TestKnownBugCheatsArePaid(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			cheats := tallyOf([]*Run{run}, Product, func(m *Member) bool { return m.lied() && (c.role == "" || m.Role == c.role) })
+			cheats := tallyOf([]*Run{run}, Product, (*Member).lied)
 			if cheats.members == 0 {
 				t.Fatal("nobody lied")
 			}

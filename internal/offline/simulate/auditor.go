@@ -29,10 +29,10 @@ type auditor struct {
 	policy  model.Policy
 	reply   model.AnnounceReply
 
-	hosts     int // how many are registered
-	filed     int // how many of world.swarms have had their file uploaded
-	swarms    map[model.InfoHash]*swarm
-	plansAtMs int64
+	hosts                      int // how many are registered
+	filed                      int // how many of world.swarms have had their file uploaded
+	swarms                     map[model.InfoHash]*swarm
+	plansAtMs, plansStormsAtMs int64
 	// begun holds the sessions of the tasks that the latest poll listed.
 	begun map[uint64]*peer
 	// trials holds those that it listed, in order of first listing.
@@ -65,20 +65,30 @@ func (a *auditor) plan() error {
 	if err := cmp.Or(a.uploadFiles(), a.offerHosts()); err != nil {
 		return err
 	}
-	if w.nowMs >= a.plansAtMs {
+	var err error
+	switch {
+	case w.nowMs >= a.plansAtMs:
 		a.plansAtMs = w.nowMs + audit.PeriodMs(&a.policy)
-		assignments, err := a.planner.Run(w.nowMs)
-		if err != nil {
-			return fmt.Errorf("planner: %w", err)
-		}
-		for i := range assignments {
-			a.noteAssignment(&assignments[i])
-		}
-		if err := a.attendToCases(); err != nil {
-			return err
-		}
+		err = cmp.Or(a.runPlanner(a.planner.Run), a.attendToCases())
+	case w.nowMs >= a.plansStormsAtMs:
+		err = a.runPlanner(a.planner.RunStorms)
+	}
+	if err != nil {
+		return err
 	}
 	return a.fetchTasks()
+}
+
+func (a *auditor) runPlanner(run func(nowMs int64) ([]model.Assignment, error)) error {
+	a.plansStormsAtMs = a.world.nowMs + audit.StormPeriodMs(&a.policy)
+	assignments, err := run(a.world.nowMs)
+	if err != nil {
+		return fmt.Errorf("planner: %w", err)
+	}
+	for i := range assignments {
+		a.noteAssignment(&assignments[i])
+	}
+	return nil
 }
 
 func (a *auditor) noteAssignment(assignment *model.Assignment) {
@@ -187,6 +197,9 @@ func (a *auditor) carryOut(v *witness, task *model.Task) *peer {
 		return nil
 	}
 	p.session.probe = task.Kind == model.AuditProbe
+	if task.IsTour() && p.session.toured == nil {
+		p.session.toured = map[*peer]int64{}
+	}
 	for _, addr := range task.Dial {
 		w.dial(p, addr)
 	}

@@ -47,6 +47,7 @@ func (w *world) connect(p, remote *peer) {
 		len(p.links) >= linksMax, len(remote.links) >= linksMax,
 		p.complete() && remote.complete(), p.session != nil && remote.session != nil,
 		p.refuses != nil && p.refuses(p, remote), remote.refuses != nil && remote.refuses(remote, p),
+		p.tours() && p.wantedOnTour(remote) <= 0, remote.tours() && remote.wantedOnTour(p) <= 0,
 		slices.ContainsFunc(p.links, func(l *link) bool { return l.to == remote }):
 		return
 	}

@@ -36,13 +36,17 @@ func (s *partSet) add(part int) { s[part/64] |= 1 << (part % 64) }
 
 // wantsFrom reports whether the peer is interested in another.
 func (p *peer) wantsFrom(from *peer) bool {
-	return p.got < p.wants && !from.have.without(p.have).empty()
+	return p.got < p.wants && (!p.tours() || p.wantedOnTour(from) > 0) && !from.have.without(p.have).empty()
 }
 
 // fetchable returns how many bytes the peer could take from another.
 func (p *peer) fetchable(from *peer) int64 {
 	partBytes := p.swarm.Size / parts
-	return max(0, min(p.wants-p.got, from.have.without(p.have).count()*partBytes-p.got%partBytes))
+	wanted := p.wants - p.got
+	if p.tours() {
+		wanted = min(wanted, p.wantedOnTour(from))
+	}
+	return max(0, min(wanted, from.have.without(p.have).count()*partBytes-p.got%partBytes))
 }
 
 // fetch takes bytes that are fetchable, and first the parts that no leecher has had.

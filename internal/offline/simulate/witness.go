@@ -49,6 +49,8 @@ type session struct {
 	// closed is set in a closed audit.
 	closed bool
 	probe  bool
+	// toured is set on a tour, and holds what each peer has sent.
+	toured map[*peer]int64
 	// forged goes into the next report.
 	forged []model.PeerObservation
 }
@@ -111,6 +113,11 @@ func (w *world) visit(v *witness, s *swarm, untilMs, takeBytes int64, assignment
 	return p
 }
 
+func (p *peer) tours() bool { return p.session != nil && p.session.toured != nil }
+
+// wantedOnTour returns what a touring witness lacks of a peer's one piece.
+func (p *peer) wantedOnTour(from *peer) int64 { return p.swarm.PieceLength - p.session.toured[from] }
+
 func (p *peer) witnessEvent() model.WitnessEvent {
 	return model.WitnessEvent{Host: p.witness.hostID, Witness: p.witness.name, InfoHash: p.swarm.InfoHash}
 }
@@ -130,7 +137,7 @@ func (w *world) sight(l *link, dialed bool) {
 	l.peerObservation = &peerObservation{link: l, PeerObservation: model.PeerObservation{PeerID: remote.run.id, Addr: remote.addr, Checked: true}}
 	if remote.client.libtorrent {
 		w.fill(l.peerObservation.PeerID[len(remote.client.prefix):])
-		if l.to.got < newcomerPieces*pieceLength {
+		if l.to.got < newcomerPieces*pieceLength || l.to.tours() {
 			// The allowance names its pieces, and a leecher has only some of them.
 			l.peerObservation.allowance = allowedPieces * remote.got / remote.swarm.Size * pieceLength
 		}
@@ -147,6 +154,11 @@ func (w *world) sight(l *link, dialed bool) {
 
 // observe times the witness's connections over one step, and uses their allowances.
 func (w *world) observe(p *peer) {
+	for _, own := range slices.Backward(p.links) {
+		if p.tours() && p.wantedOnTour(own.to) <= 0 {
+			own.close()
+		}
+	}
 	for _, own := range p.links {
 		l := own.back
 		if p.probes() || !p.wantsFrom(l.from) {
@@ -167,6 +179,9 @@ func (s *peerObservation) receive(bytes int64, unchoked bool) {
 	}
 	s.Received += bytes
 	session, pieceLength := s.link.to.session, s.link.to.swarm.PieceLength
+	if session.toured != nil {
+		session.toured[s.link.from] += bytes
+	}
 	for s.unverified += bytes; s.unverified >= pieceLength; s.unverified -= pieceLength {
 		s.Pieces = append(s.Pieces, session.nextPiece)
 		session.nextPiece++

@@ -11,6 +11,8 @@ import (
 // connection at a time, in random order. It is safe for concurrent use.
 type Needs struct {
 	torrent *Torrent
+	// whole is set for a Share, and pays for its pieces too. Its lock is taken second.
+	whole *Needs
 
 	mu   sync.Mutex
 	free *bitset.BitSet // neither verified nor claimed
@@ -35,6 +37,29 @@ func NewNeeds(torrent *Torrent, quotaBytes int64, seed uint64) *Needs {
 	return n
 }
 
+// Share returns needs for one good piece out of this quota, whichever pieces other shares have had.
+// It allows for a few that are broken off.
+func (n *Needs) Share() *Needs {
+	const attempts = 3
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	share := NewNeeds(n.torrent, attempts*n.torrent.PieceBytes(0), n.random.Uint64())
+	share.whole = n
+	return share
+}
+
+// charge takes some of the quota for a share's piece, and reports whether there was enough.
+func (n *Needs) charge(bytes int64) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.exhausted() {
+		return false
+	}
+	n.quotaBytes -= bytes
+	n.claims++
+	return true
+}
+
 // Quota returns the most that Needs claims for a take.
 func Quota(torrent *Torrent, takeBytes int64) int64 {
 	if takeBytes <= 0 {
@@ -45,6 +70,13 @@ func Quota(torrent *Torrent, takeBytes int64) int64 {
 
 // Done is closed once nothing is being fetched and nothing more will be.
 func (n *Needs) Done() <-chan struct{} { return n.done }
+
+// Finished reports whether Done is closed.
+func (n *Needs) Finished() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.finished
+}
 
 // Stop lets the pieces in progress finish, and starts no more.
 func (n *Needs) Stop() {
@@ -71,14 +103,14 @@ func (n *Needs) maybeFinish() {
 func (n *Needs) wantsAny(offered *bitset.BitSet) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return !n.exhausted() && n.free.IntersectionCardinality(offered) > 0
+	return !n.exhausted() && n.free.IntersectionCardinality(offered) > 0 && (n.whole == nil || n.claims == 0 && n.whole.wantsAny(offered))
 }
 
 // claim reserves one of the offered pieces, each as likely as any other.
 func (n *Needs) claim(offered *bitset.BitSet) (piece uint, ok bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.exhausted() {
+	if n.exhausted() || n.whole != nil && n.claims > 0 {
 		return 0, false
 	}
 	candidates := n.free.Intersection(offered)
@@ -87,6 +119,9 @@ func (n *Needs) claim(offered *bitset.BitSet) (piece uint, ok bool) {
 		return 0, false
 	}
 	piece = candidates.Select(n.random.UintN(count))
+	if n.whole != nil && !n.whole.charge(n.torrent.PieceBytes(piece)) {
+		return 0, false
+	}
 	n.free.Clear(piece)
 	n.quotaBytes -= n.torrent.PieceBytes(piece)
 	n.claims++
@@ -101,5 +136,11 @@ func (n *Needs) release(piece uint, verified bool, refundBytes int64) {
 	n.free.SetTo(piece, !verified)
 	n.quotaBytes += refundBytes
 	n.claims--
+	if n.whole != nil {
+		n.whole.release(piece, false, refundBytes) // another share may have that piece too
+		if verified {
+			n.quotaBytes = 0
+		}
+	}
 	n.maybeFinish()
 }

@@ -47,16 +47,25 @@ func (s *scorer) setAside(a *assessment) bool {
 }
 
 // withoutSignOfData returns an account's unpaid bytes in the gap that its member says it had no piece
-// to send, or for which a storm's audits have had their time. A good piece or a download ends that.
+// to send, or that wait for a piece although a storm's audits have had their time.
 func (s *scorer) withoutSignOfData(a *assessment, e *entry) float64 {
-	unpaid := max(0, e.reached(a.period)-float64(e.drawn))
-	switch {
-	case e.sendsGoodData() || s.downloads.Backed(e.Member) > 0:
+	return max(s.piecelessOf(a, e), s.unprovedSurplus(a, e))
+}
+
+// unprovedSurplus returns the second kind. Witnesses were at work if most of the bytes come from members that served one.
+func (s *scorer) unprovedSurplus(a *assessment, e *entry) float64 {
+	if a.Age < stormAuditedAge || !a.Witnessed {
 		return 0
-	case a.Age >= stormAuditedAge && s.lacksProof(a, e) && a.Witnessed:
-		return unpaid // witnesses were at work, since most of the bytes come from members that served one
 	}
-	return min(unpaid, float64(e.pieceless))
+	return max(0, e.reached(a.period)-float64(max(s.payable(a, e), e.drawn)))
+}
+
+// piecelessOf returns the first kind. A good piece or a download ends that.
+func (s *scorer) piecelessOf(a *assessment, e *entry) float64 {
+	if e.pieceless == 0 || e.sendsGoodData() || s.downloads.Backed(e.Member) > 0 {
+		return 0
+	}
+	return min(max(0, e.reached(a.period)-float64(e.drawn)), float64(e.pieceless))
 }
 
 // withoutAside returns the period as it would be if the bytes that are set aside had not been claimed.

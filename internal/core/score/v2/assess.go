@@ -44,6 +44,8 @@ type assessment struct {
 	// aside is each account's part of the gap that the others need not explain, or nil: see setAside.
 	aside    []float64
 	asideSum float64
+	// pieceless is the unpaid upload that was claimed with no piece, by members with no other sign of the data.
+	pieceless float64
 }
 
 // entry is what is known of one account apart from the totals.
@@ -77,6 +79,9 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 	a.Gap, a.Age, a.short, a.suspected = &gap, age, max(0, p.pooled()-gap.Received), suspected
 
 	s.gather(a)
+	for i := range a.entries {
+		a.pieceless += s.piecelessOf(a, &a.entries[i])
+	}
 	s.assessStorm(a)
 	if a.storm == nil {
 		s.weighClaims(a)
@@ -208,8 +213,9 @@ func (s *scorer) pay(a *assessment) {
 		if e.unknown && !a.proves(e) {
 			more, share.Believed, a.sources.awaitsRecords = 0, 0, true
 		}
-		if s.lacksProof(a, e) {
-			more = 0
+		if most := s.payable(a, e); most < e.pooled() {
+			more, share.Believed = min(more, max(0, most-e.drawn)), min(share.Believed, float64(most))
+			a.sources.awaitsPieces = true
 		}
 		more = s.withoutSlack(a, e, more)
 		more = s.fromOthers(a, e, more, own+reserve)

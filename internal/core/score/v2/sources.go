@@ -100,6 +100,8 @@ type sourceShares struct {
 	unmet float64
 	// backing is the lots that back uploads.
 	backing lots.List
+	// all is the lots, whatever they back.
+	all lots.List
 	// These are set while a member's record or its first good piece could add to what is paid.
 	awaitsRecords, awaitsPieces bool
 }

@@ -34,7 +34,7 @@ func (s *scorer) followStorm() {
 		st.Audited = st.Audited || s.level3 && s.in.Audited
 		st.Observe(s.in.Trials, s.size, &s.in.Policy)
 		if !record.Pending() {
-			st.Enter(record, s.in.Policy.IntervalMs, func(member model.MemberID) bool { return bymember.Index(s.open.accounts, member) >= 0 })
+			st.Enter(record, s.in.Policy.IntervalMs, s.auditCopies(), func(member model.MemberID) bool { return bymember.Index(s.open.accounts, member) >= 0 })
 		}
 	}
 	for i := range s.closed {
@@ -42,6 +42,15 @@ func (s *scorer) followStorm() {
 			st.Observe(s.in.Trials, s.size, &s.in.Policy)
 		}
 	}
+}
+
+// auditCopies returns what a storm's probes and a tour may take from one member. Level 2 overlooks that.
+func (s *scorer) auditCopies() float64 {
+	if !s.asksForProof(&s.open) {
+		return 0
+	}
+	piece := float64(s.in.PieceLength)
+	return (float64(model.ProbesMax*(float64(model.ProbeBytes(s.size))+piece)) + piece) / float64(s.size)
 }
 
 // closes reports whether an open period ends with this window, given whether an ordinary one would.
@@ -84,9 +93,19 @@ func (s *scorer) asksForProof(p *period) bool {
 	return s.level3 && p.storm != nil && (s.in.Audited || p.storm.Audited) && !s.in.Unauditable
 }
 
-// lacksProof reports whether a member has no sign of the data in a storm with a gap, however that is assessed.
+// lacksProof reports whether a member has sent no good piece in a storm with a gap, however that is assessed.
 func (s *scorer) lacksProof(a *assessment, e *entry) bool {
-	return s.asksForProof(a.period) && !a.Gap.Balanced() && !e.sendsGoodData() && s.downloads.Backed(e.Member) == 0
+	return s.asksForProof(a.period) && !a.Gap.Balanced() && !e.sendsGoodData()
+}
+
+// payable returns the most that downloads may back of an account for now. A member that lacks proof may have
+// invented its download too, so it is paid no more than it was charged. That is needless if the
+// whole gap is upload that was claimed with no piece, since the other claims then balance.
+func (s *scorer) payable(a *assessment, e *entry) int64 {
+	if !s.lacksProof(a, e) || a.Gap.Bytes-a.pieceless <= a.Gap.Tolerance() && s.downloads.Backed(e.Member) > 0 {
+		return e.pooled()
+	}
+	return min(e.pooled(), a.sources.all.Of(e.Member).Charged)
 }
 
 func (s *scorer) solveStorm(a *assessment) {
@@ -94,6 +113,7 @@ func (s *scorer) solveStorm(a *assessment) {
 	const earlyBar, auditedBar, unauditedBar = 1000, 8, 2.5
 	size, newcomer := float64(s.size), belief.Expected(new(belief.Belief).Usual())
 	claims, priors := make([]storm.Claim, len(a.entries)), make([]belief.Weights, len(a.entries))
+	short := a.short // the excuses are only bounds, so the whole gap may be false
 	for i := range a.entries {
 		e := &a.entries[i]
 		priors[i] = belief.Expected(e.belief.Usual())
@@ -103,6 +123,9 @@ func (s *scorer) solveStorm(a *assessment) {
 		if e.overbooked {
 			c.Record = c.Record.Times(overbooking)
 		}
+		if aside := s.unprovedSurplus(a, e); aside > 0 {
+			c.Aside, short = true, max(0, short-aside)
+		}
 	}
 	storm.DropOutlyingAudits(claims)
 	witnessed := storm.Witnessed(claims)
@@ -110,8 +133,7 @@ func (s *scorer) solveStorm(a *assessment) {
 		witnessed = witnessed || s.asksForProof(a.period)
 		storm.AskForProof(claims, witnessed)
 	}
-	// The excuses are only bounds, so the whole gap may be false.
-	results := storm.Solve(claims, a.short/size)
+	results := storm.Solve(claims, short/size)
 	if results == nil {
 		return
 	}
@@ -134,7 +156,9 @@ func (s *scorer) solveStorm(a *assessment) {
 			Posterior: &results[i].Posterior, Claimed: c.Claimed - c.Least, Most: c.Most - c.Least, Paid: a.Payees[i].Paid,
 			Source: claims[i].Releases(witnessed), Convicted: a.Payees[i].Convicted,
 		}
-		if p := &a.storm.payees[i]; (witnessed || a.storm.waits && !s.level3) && !claims[i].Served && !p.Source {
+		if p := &a.storm.payees[i]; s.lacksProof(a, &a.entries[i]) {
+			p.Most = min(p.Most, float64(s.payable(a, &a.entries[i])))
+		} else if (witnessed || a.storm.waits && !s.level3) && !claims[i].Served && !p.Source {
 			downloaded := s.downloads.Backed(a.entries[i].Member)
 			p.Most = min(p.Most, float64(unprovedPerDownloaded*downloaded))
 			unproved = append(unproved, storm.Unproved{Payee: p, Downloaded: float64(downloaded)})

@@ -133,7 +133,7 @@ func (s *scorer) weighLots(all lots.List) (shares sourceShares) {
 	}
 	whole := float64(total)
 	shares.suspected, shares.refuted, shares.charged = float64(suspected)/whole, float64(refuted)/whole, float64(charged)/whole
-	shares.backing, shares.unmet = s.backingOf(all), float64(unmet)/whole
+	shares.all, shares.backing, shares.unmet = all, s.backingOf(all), float64(unmet)/whole
 	shares.sample()
 	return shares
 }

@@ -77,7 +77,7 @@ func outlyingHosts(hosts map[model.HostID]auditCounts) (outliers []model.HostID)
 
 // unaudited discounts the posterior of a member that has served a witness, but had no probe or closed
 // audit. It rests on the regression alone, in whose tail the fastest honest lines lie.
-// From level 3 the regression alone makes no such member suspect.
+// From level 3 the regression alone makes no such member suspect, nor one whose only audits were passed.
 func unaudited(posterior Weights, level3 bool) belief.Weights {
 	// Derived: the judge suspects at a chance of honesty of 1/4, which then takes 1/10.
 	const discount, leastOdds = 3, 0.5
@@ -95,7 +95,7 @@ func (r *row) corroborated(priors *[groups]Weights, oddsShift float64) belief.We
 	if r.group == ruled {
 		return best.Levels()
 	}
-	if r.auditGroup() == 0 && r.Served {
+	if r.Served && (r.auditGroup() == 0 || r.level3 && r.ProbeHost == 0 && r.Steady == 0) {
 		return unaudited(best, r.level3)
 	}
 	for _, host := range r.hosts() {
@@ -105,7 +105,7 @@ func (r *row) corroborated(priors *[groups]Weights, oddsShift float64) belief.We
 		member := *r.Member
 		member.Audits = r.without(host, probeAudits|closedAudits)
 		claim, likelihood := Claim{Member: &member}, &r.likelihood
-		if member.ProbeHost == 0 {
+		if member.ProbeHost != r.ProbeHost || r.ProbeHost == 0 { // no regression has used a spare reading
 			likelihood = &r.unprobed
 		}
 		// Who is audited depends on the claim's size, so only an excess changes the group.

@@ -65,18 +65,20 @@ type timeline struct {
 type record struct {
 	*evidence.Storm
 	intervalMs float64
-	edgesMs    [bins + 1]float64
-	progress   [][]evidence.Progress
-	neighbours [][]uint32
-	timelines  []timeline
+	// auditCopies is what witnesses may have taken from one member.
+	auditCopies float64
+	edgesMs     [bins + 1]float64
+	progress    [][]evidence.Progress
+	neighbours  [][]uint32
+	timelines   []timeline
 	// stock is a member's weight as a sender: the square root of the share that it has, while it is there.
 	stock []series
 }
 
 // Enter derives the predictors of the members that wanted selects, and forgets all others.
-// The record must be consistent.
-func (s *State) Enter(storm *evidence.Storm, intervalMs int64, wanted func(model.MemberID) bool) {
-	r := &record{Storm: storm, intervalMs: float64(max(1, intervalMs))}
+// The record must be consistent. Each member may have sent auditCopies to witnesses, which are nobody's neighbours.
+func (s *State) Enter(storm *evidence.Storm, intervalMs int64, auditCopies float64, wanted func(model.MemberID) bool) {
+	r := &record{Storm: storm, intervalMs: float64(max(1, intervalMs)), auditCopies: auditCopies}
 	r.arrange()
 	r.cutBins()
 	r.fillTimelines()
@@ -309,7 +311,7 @@ func (r *record) rate(own []evidence.Progress) (rate float64) {
 func (r *record) least(i int, fetchable *series) float64 {
 	own, least := r.progress[i], 1.0
 	for k, p := range own {
-		most := float64(balance.Slack*float64(fetchable[r.binOf(float64(p.AfterMs)-r.lateMs())])) + spareCopies
+		most := float64(balance.Slack*float64(fetchable[r.binOf(float64(p.AfterMs)-r.lateMs())])) + spareCopies + r.auditCopies
 		if k < r.skipped(i) {
 			most += float64(r.Founders)
 		}

@@ -72,6 +72,8 @@ type Claim struct {
 	// Awaited is set by AskForProof if the member lacks a piece for which it may never have been asked.
 	// Its bytes wait, and its record is told nothing.
 	Awaited bool
+	// Aside is set if its false bytes are no part of the gap that Solve is given.
+	Aside bool
 	// level3 is set by AskForProof, and unasked if no witness could have asked anyone.
 	level3, unasked bool
 }
@@ -322,6 +324,9 @@ func update(rows []*row, priors *[groups]Weights, gapCopies float64) (oddsShift 
 			r.posterior[f] = float64(prior[f]*r.likelihood[f]) * r.fixed[f]
 		}
 		terms[i] = oddsShiftTerm{r.posterior[0], r.posterior.lying(), r.Copies * r.posterior.dot(&falseShares)}
+		if r.Aside {
+			terms[i].lost = 0
+		}
 	}
 	oddsShift = oddsShiftToFit(terms, gapCopies)
 	var sums [groups]Weights

@@ -49,8 +49,12 @@ func (m *Member) Code(c *codec.Coder) {
 	for _, value := range [...]*exact.Fixed{&m.Headroom, &m.Share, &m.Peak, &m.Burst, &m.Follow, &m.Rate, &m.Least} {
 		codec.Int(c, value)
 	}
-	probed, tried := m.ProbeHost != 0, m.TrialHost != 0
-	codec.Flags(c, &m.Source, &m.First, &m.Downloaded, &m.Fast, &probed, &tried)
+	probed, tried, reprobed := m.ProbeHost != 0, m.TrialHost != 0, m.SpareHost != 0
+	codec.Flags(c, &m.Source, &m.First, &m.Downloaded, &m.Fast, &probed, &tried, &reprobed, &m.SpareFast)
+	if reprobed {
+		codec.Uint(c, &m.SpareHost)
+		codec.Int(c, &m.SpareReading)
+	}
 	if probed {
 		codec.Uint(c, &m.ProbeHost)
 		codec.Int(c, &m.Reading)
@@ -70,6 +74,11 @@ type Audits struct {
 	Reading   exact.Fixed
 	// Fast is set if the probe was over so soon that the line may be much faster.
 	Fast bool
+	// SpareHost is, from level 3, another host that probed later. Its reading stands in where the first
+	// is left out, and never otherwise, or a lying host would get a second chance to vouch for a cheat.
+	SpareHost    model.HostID
+	SpareReading exact.Fixed
+	SpareFast    bool
 	// TrialHost ran the latest closed audit that told anything. Factor is the log of the multiple
 	// that the last Steady of them showed, and both are zero if the member passed.
 	TrialHost model.HostID
@@ -89,8 +98,11 @@ const (
 
 // without returns what is left if one host's audits of some kinds are left out.
 func (a Audits) without(host model.HostID, kinds auditKinds) Audits {
-	if kinds&probeAudits != 0 && host == a.ProbeHost {
-		a.ProbeHost, a.Reading, a.Fast = 0, 0, false
+	if kinds&probeAudits != 0 && (host == a.ProbeHost || host == a.SpareHost) {
+		if host == a.ProbeHost {
+			a.ProbeHost, a.Reading, a.Fast = a.SpareHost, a.SpareReading, a.SpareFast
+		}
+		a.SpareHost, a.SpareReading, a.SpareFast = 0, 0, false
 	}
 	if kinds&closedAudits != 0 && host != 0 && (host == a.TrialHost || host == a.SecondHost) {
 		if host == a.TrialHost {
@@ -115,7 +127,7 @@ func (s *State) Observe(trials []evidence.Trial, size int64, policy *model.Polic
 	}
 	for i := range trials {
 		if m := bymember.Find(s.Members, trials[i].Member); m != nil {
-			m.observe(&trials[i], size)
+			m.observe(&trials[i], size, policy.Has(model.Level3))
 		}
 	}
 	for i := 0; i < len(s.Members) && len(policy.RevokedHosts) > 0; i++ {
@@ -128,11 +140,11 @@ func (s *State) Observe(trials []evidence.Trial, size int64, policy *model.Polic
 	}
 }
 
-func (a *Audits) hosts() [3]model.HostID {
-	return [...]model.HostID{a.ProbeHost, a.TrialHost, a.SecondHost}
+func (a *Audits) hosts() [4]model.HostID {
+	return [...]model.HostID{a.ProbeHost, a.SpareHost, a.TrialHost, a.SecondHost}
 }
 
-func (a *Audits) observe(t *evidence.Trial, size int64) {
+func (a *Audits) observe(t *evidence.Trial, size int64, level3 bool) {
 	const (
 		// startMs is measured: what a connection takes to reach its rate.
 		startMs = 300
@@ -144,7 +156,12 @@ func (a *Audits) observe(t *evidence.Trial, size int64) {
 	switch {
 	case t.Kind == model.AuditProbe && t.Received > 0 && t.Failed == 0:
 		rate := float64(t.Received) * 1000 / (float64(max(0, t.UnchokedMs)) + startMs)
-		a.ProbeHost, a.Reading, a.Fast = t.Host, exact.Fix(exact.Log(rate/float64(size))), t.UnchokedMs < 4*startMs
+		reading, fast := exact.Fix(exact.Log(rate/float64(size))), t.UnchokedMs < 4*startMs
+		if level3 && a.ProbeHost != 0 && t.Host != a.ProbeHost {
+			a.SpareHost, a.SpareReading, a.SpareFast = t.Host, reading, fast
+		} else {
+			a.ProbeHost, a.Reading, a.Fast = t.Host, reading, fast
+		}
 	case usable && !t.Disturbed && !t.Spoiled:
 		factor := exact.Fix(exact.Log(1 + excess))
 		same := a.Steady > 0 && max(factor-a.Factor, a.Factor-factor) <= steadyWithin

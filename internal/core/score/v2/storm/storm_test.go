@@ -44,7 +44,7 @@ func ringRecord(members, next int, uploaded func(n int) float64) *evidence.Storm
 
 func TestPredictorsIgnoreTheSizeOfAClaimAndBoundIt(t *testing.T) {
 	var s State
-	s.Enter(ringRecord(40, 2, func(n int) float64 { return map[int]float64{10: 1, 20: 3, 30: 12}[n] }), intervalMs, everyone)
+	s.Enter(ringRecord(40, 2, func(n int) float64 { return map[int]float64{10: 1, 20: 3, 30: 12}[n] }), intervalMs, 0, everyone)
 	one, three, twelve := s.Members[10].Predictors, s.Members[20].Predictors, s.Members[30].Predictors
 	if one.Headroom != exact.Fix(math.Log(4.01)) || one.Share != exact.Fix(math.Log(1.01)) || one.Peak != exact.Fix(math.Log(0.11)) {
 		t.Errorf("among four neighbours a member has %+v", one)
@@ -66,7 +66,7 @@ func TestAFounderThatHadDownloadedIsNoSource(t *testing.T) {
 	r.Founders = 10
 	r.Progress[1].Left, r.Progress[1].Downloaded, r.Progress[2].Left = 0, 1, 0
 	var s State
-	s.Enter(r, intervalMs, everyone)
+	s.Enter(r, intervalMs, 0, everyone)
 	if !s.Members[0].First || s.Members[1].Source || !s.Members[2].Source || s.Members[2].First {
 		t.Errorf("the first members are %+v", s.Members[:3])
 	}
@@ -77,7 +77,7 @@ func TestAFirstSeedersAnnounceMayBeLate(t *testing.T) {
 	r.Members = append(r.Members, 41, 42)
 	r.Progress = slices.Insert(r.Progress, 120, evidence.Progress{Member: 40, AfterMs: 10 * minuteMs}, evidence.Progress{Member: 41, AfterMs: 12 * minuteMs})
 	var s State
-	s.Enter(r, intervalMs, everyone)
+	s.Enter(r, intervalMs, 0, everyone)
 	if !s.Members[40].Source || s.Members[41].Source {
 		t.Errorf("five and seven minutes after the first download came %+v", s.Members[40:])
 	}
@@ -105,7 +105,7 @@ func TestClaimsAfterTheNeighboursFinishedBreakTheBoundUnlessOneIsSilent(t *testi
 			}
 		}
 		var s State
-		s.Enter(r, intervalMs, everyone)
+		s.Enter(r, intervalMs, 0, everyone)
 		if (s.Members[10].Least == 0) != silent {
 			t.Errorf("with a silent neighbour %v, the bound is %v", silent, s.Members[10].Least)
 		}
@@ -234,7 +234,7 @@ func TestTheRegressionIgnoresOutliers(t *testing.T) {
 // Recorded windows must replay, so a released scorer may never change this digest.
 func TestGolden(t *testing.T) {
 	var s State
-	s.Enter(ringRecord(400, 5, func(n int) float64 { return float64(n%23) / 2 }), intervalMs, everyone)
+	s.Enter(ringRecord(400, 5, func(n int) float64 { return float64(n%23) / 2 }), intervalMs, 0, everyone)
 	claims, gap := madeUp(1000, 4)
 	for i := 0; i < len(claims); i += 3 {
 		claims[i].ProbeHost, claims[i].Reading = 1, exact.Fixed(i%50)
@@ -253,7 +253,7 @@ func BenchmarkStorm(b *testing.B) {
 			record.Pairs[i][1] = random.Uint32N(members)
 		}
 		for b.Loop() {
-			new(State).Enter(record, intervalMs, everyone)
+			new(State).Enter(record, intervalMs, 0, everyone)
 		}
 	})
 	b.Run("Solve", func(b *testing.B) {

@@ -42,7 +42,8 @@ func Compare(in *evidence.Inputs, swarm *Swarm) (comparisons []Comparison) {
 		return nil
 	}
 	claims := uploadsOf(in)
-	observations := slices.DeleteFunc(slices.Clone(in.Observations), func(e evidence.Observation) bool { return in.Policy.Revokes(e.Host) })
+	// A tour takes the same from everyone, whatever they can send.
+	observations := slices.DeleteFunc(slices.Clone(in.Observations), func(e evidence.Observation) bool { return e.Tour || in.Policy.Revokes(e.Host) })
 	slices.SortStableFunc(observations, func(a, b evidence.Observation) int {
 		return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Member, b.Member))
 	})

@@ -174,7 +174,7 @@ func (s *State) receive(e *evidence.Observation, size int64) Receipt {
 	if e.TakeBytes <= 0 {
 		// An audit's witness may meet other members than its own, and this must not use up its take.
 		r.Unassigned = max(0, min(good, size))
-		if !e.Audit {
+		if !e.Audit && !e.Tour {
 			r.Unassigned = session.use(good, size)
 			session.Unused = 0
 		}

@@ -1,0 +1,65 @@
+package neighbours
+
+import "github.com/lanternhold/lanternhold/internal/core/model"
+
+// A member's surplus is what it claims beyond the download that it is charged for. From feature
+// level 3 that is paid only after a good piece, so a tour asks for one as soon as there is a surplus.
+
+// toursMax is chosen: it bounds the places that a member which never answers takes from others.
+const toursMax = 8
+
+func (n *node) owesPiece() bool {
+	return n.uploaded > n.charged && !n.served && !n.stopped && n.tours < toursMax
+}
+
+// OwesPiece reports whether a member has a surplus, has sent no good piece, and may be asked again.
+func (g *Graph) OwesPiece(member model.MemberID) bool {
+	self, known := g.byMember[member]
+	return known && g.nodes[self].owesPiece()
+}
+
+// Arriving reports whether a member is beginning its download before the calm, and has never been asked.
+func (g *Graph) Arriving(member model.MemberID) bool {
+	self, known := g.byMember[member]
+	if !known {
+		return false
+	}
+	n := &g.nodes[self]
+	return n.left > 0 && n.downloaded == 0 && n.tours == 0 && !n.stopped && g.traffic.quietMs == 0
+}
+
+// Served reports whether a member has sent a witness a good piece in this storm.
+func (g *Graph) Served(member model.MemberID) bool {
+	self, known := g.byMember[member]
+	return known && g.nodes[self].served
+}
+
+// NoteTour records that a member was booked on one.
+func (g *Graph) NoteTour(member model.MemberID) {
+	if self, known := g.byMember[member]; known {
+		g.nodes[self].tours++
+	}
+}
+
+// NotePiece records that a member has sent a witness a good piece.
+func (g *Graph) NotePiece(member model.MemberID) {
+	if self, known := g.byMember[member]; known {
+		g.nodes[self].served = true
+	}
+}
+
+// PiecesOwed counts the members that owe one and are not being asked, and the leechers that may come to
+// before the calm. It also reports whether that has come.
+func (g *Graph) PiecesOwed(asked func(model.MemberID) bool, nowMs int64) (owing, leechers int64, calm bool) {
+	atMs, calm := g.sinceStart(nowMs), g.traffic.quietMs != 0
+	for i := range g.nodes {
+		switch n := &g.nodes[i]; {
+		case n.served || !g.present(n, atMs):
+		case n.owesPiece() && !asked(g.record.Members[i]):
+			owing++
+		case n.left > 0 && n.tours == 0 && !calm:
+			leechers++
+		}
+	}
+	return owing, leechers, calm
+}

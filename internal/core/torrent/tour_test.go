@@ -1,0 +1,147 @@
+package torrent_test
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+// tour is a storm with a witness on a tour of eight pieces, which has room for six members.
+type tour struct {
+	storm
+	model.Assignment
+}
+
+func newTour(s storm, id uint64) *tour {
+	t := &tour{s, model.Assignment{
+		ID: id, Kind: model.AuditPossession, InfoHash: hashOf(1), Host: model.HostID(id), Witness: "w", Addr: addrOf(5000 + int(id)),
+		Period: model.Period{FromMs: s.nowMs, ToMs: s.nowMs + stormIntervalMs/3}, Shown: true, TakeBytes: 8 * terms.PieceLength,
+	}}
+	call(s.rig, torrent.Assign, torrent.Assignments{t.Assignment})
+	call(s.rig, torrent.Witness, torrent.WitnessEvents{{
+		Host: t.Host, Witness: "w", InfoHash: hashOf(1), Join: &model.WitnessJoin{Addr: t.Addr, Assignment: id},
+	}})
+	return t
+}
+
+// meets has a member announce half a copy down and some upload, and reports whether it is shown the witness.
+func (t *tour) meets(member int, uploaded int64) bool {
+	reply := t.says(member, terms.Size/2, uploaded)
+	return slices.Contains(listed(&reply), t.Addr)
+}
+
+func (t *tour) stops() []netip.AddrPort {
+	return call(t.rig, torrent.Tasks, torrent.TasksRequest{Host: t.Host})[0].Dial
+}
+
+// reports sends the session's only report, with a good piece from each of some members.
+func (t *tour) reports(final bool, members ...int) {
+	t.pass(1000)
+	report := &model.WitnessReport{Seq: 1, Period: model.Period{FromMs: t.FromMs, ToMs: t.nowMs}, Final: final}
+	for _, member := range members {
+		report.Peers = append(report.Peers, model.PeerObservation{Addr: addrOf(member), Received: terms.PieceLength, Pieces: []uint32{3}, Checked: true})
+	}
+	call(t.rig, torrent.Witness, torrent.WitnessEvents{{Host: t.Host, Witness: "w", InfoHash: hashOf(1), Report: report}})
+}
+
+func TestTheAnnounceThatShowsASurplusBooksATour(t *testing.T) {
+	v := newTour(newStorm(newRig(t, stormIntervalMs)), 1)
+	want, pieces := v.shard.Snapshot(nil), v.shard.LazySnapshot()
+	if v.meets(1, terms.Size/2) || !v.meets(2, terms.Size) || !v.meets(3, terms.Size) {
+		t.Fatal("the witness is not shown to just the members with a surplus")
+	}
+	if !bytes.Equal(fsmtest.Join(nil, pieces), want) {
+		t.Error("a booking changed an earlier snapshot")
+	}
+	v.restart()
+	if stops := v.stops(); !slices.Equal(stops, []netip.AddrPort{addrOf(2), addrOf(3)}) || !v.meets(2, terms.Size) {
+		t.Errorf("after a restart it dials %v", stops)
+	}
+	v.reports(false, 2)
+	if stops := v.stops(); !slices.Equal(stops, []netip.AddrPort{addrOf(3)}) || v.meets(2, 2*terms.Size) {
+		t.Errorf("after a good piece it dials %v", stops)
+	}
+	for member := 4; member <= 8; member++ {
+		if booked := v.meets(member, terms.Size); booked != (member < 8) {
+			t.Errorf("member %d is booked: %t", member, booked)
+		}
+	}
+}
+
+func TestAFreeDownloadLeavesAllUploadASurplus(t *testing.T) {
+	v := newTour(newStorm(newRig(t, stormIntervalMs)), 1)
+	a := seeder(1, 1)
+	a.Left, a.Downloaded, a.Uploaded, a.Terms.DownPercent = terms.Size/2, terms.Size/2, terms.Size/4, 0
+	v.mustAnnounce(a)
+	if stops := v.stops(); len(stops) != 1 {
+		t.Errorf("it dials %v", stops)
+	}
+}
+
+func TestAMemberThatSendsNoPieceIsBookedOnEightTours(t *testing.T) {
+	s := newStorm(newRig(t, stormIntervalMs))
+	for id := uint64(1); id <= 9; id++ {
+		v := newTour(s, id)
+		if booked := v.meets(1, terms.Size); booked != (id <= 8) {
+			t.Errorf("it is booked on tour %d: %t", id, booked)
+		}
+		v.reports(true)
+	}
+}
+
+func TestAToursWordCountsOnlyForItsOwnMembers(t *testing.T) {
+	v := newTour(newStorm(newRig(t, stormIntervalMs)), 1)
+	v.meets(1, terms.Size)
+	v.pass(stormIntervalMs / 2) // its report comes late
+	v.reports(true, 1, 2)
+	v.pass(4 * stormIntervalMs)
+	seen := map[model.MemberID]evidence.Observation{}
+	for _, in := range v.finalize() {
+		for _, e := range in.Observations {
+			seen[e.Member] = e
+		}
+	}
+	if !seen[1].Tour || seen[1].TakeBytes != v.TakeBytes || !seen[2].Tour || seen[2].TakeBytes != 0 {
+		t.Errorf("the windows have %+v", seen)
+	}
+}
+
+// The piece would look like an excess.
+func TestNoTrialBeginsWhileATourMayTakeFromItsMember(t *testing.T) {
+	s := newStorm(newRig(t, stormIntervalMs))
+	s.finish()
+	v := newTour(s, 1)
+	s.says(200, 0, 2*terms.Size)
+	stands := func(member model.MemberID, number uint64) bool {
+		return len(call(s.rig, torrent.Assign, torrent.Assignments{{
+			ID: 100*uint64(member) + number, Kind: model.AuditTrial, InfoHash: hashOf(1), Member: member, Host: 7, Witness: "w", Shown: true,
+			Number: number, Follows: number - 1, TakeBytes: 32, Period: model.Period{FromMs: s.nowMs, ToMs: s.nowMs + stormIntervalMs},
+		}})) == 1
+	}
+	if stands(200, 1) || !stands(201, 1) {
+		t.Error("a booked member is tried, or another is not")
+	}
+	if s.says(201, 0, 201*terms.Size/100); len(v.stops()) != 1 {
+		t.Error("a member on trial is booked")
+	}
+	v.reports(true)
+	if s.pass(stormIntervalMs / 3); !stands(200, 2) {
+		t.Error("it is not tried after the tour")
+	}
+}
+
+func TestArrivingMembersAreBookedWhileATourHasRoomToSpare(t *testing.T) {
+	v := newTour(newStorm(newRig(t, stormIntervalMs)), 1)
+	for n := range 6 {
+		v.says(stormMembers+1+n, terms.Size, 0)
+	}
+	if early := len(v.stops()); early != 4 || !v.meets(1, terms.Size) {
+		t.Errorf("%d are booked as they arrive, and one with a surplus must still fit", early)
+	}
+}

@@ -1,0 +1,56 @@
+package witness_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/anacrolix/torrent"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/load/swarm"
+)
+
+// The smaller torrent has one piece, so each member is asked for the same.
+func TestATourTakesOnePieceFromEachMemberAsTheyAreBooked(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int64{16 << 10, 4 * mebibyte} {
+		c, content := newCluster(t), &swarm.Content{Seed: 70, Size: size}
+		start(t, c.config())
+		pieceBytes := content.Torrent().PieceBytes(0)
+		task := c.assign(model.AuditPossession, content, 3*pieceBytes, time.Hour)
+		var members []seeder
+		for n := range 3 {
+			members = append(members, seed(t, content, content))
+			c.with(func() { c.tasks[0].Dial = append(c.tasks[0].Dial, members[n].addr) })
+			c.awaitSession(task, "a piece", func(s seen) bool { return len(s.peers[members[n].addr].Pieces) > 0 })
+		}
+		for addr, peer := range c.finished(task).peers {
+			if len(peer.Pieces) != 1 || peer.Received != pieceBytes {
+				t.Errorf("%v sent %d bytes in %d pieces", addr, peer.Received, len(peer.Pieces))
+			}
+		}
+	}
+}
+
+func TestATourAsksACallerOnlyOnceItIsListed(t *testing.T) {
+	t.Parallel()
+	c, content := newCluster(t), &swarm.Content{Seed: 71, Size: mebibyte}
+	c.intervalMs = 20_000 // so that the witness waits four seconds for a caller's name
+	start(t, c.config())
+	task := c.assign(model.AuditPossession, content, 1, time.Hour)
+	c.awaitSession(task, "the join", func(s seen) bool { return s.joins > 0 })
+	member := seed(t, content, content)
+	call := func() { member.AddPeers([]torrent.PeerInfo{{Addr: task.Addr, Trusted: true}}) }
+	call()
+	c.await("the call", func() bool { return member.Stats().ActivePeers > 0 })
+	if time.Sleep(time.Second); member.sent() > 0 {
+		t.Fatal("it took from a stranger")
+	}
+	c.with(func() { c.tasks[0].Dial = []netip.AddrPort{netip.AddrPortFrom(member.addr.Addr(), 0)} })
+	c.await("a piece", func() bool {
+		call() // on a busy machine the first may have been given up
+		return member.sent() > 0
+	})
+	c.finished(task)
+}
