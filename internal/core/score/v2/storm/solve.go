@@ -138,13 +138,14 @@ type row struct {
 	posterior *Weights
 	// group says which audits it has had. Each group learns its own prior, since cheats may
 	// dodge or pass. It is exposed after an excess, and ruled for a claim that the fixed rules decide.
+	// It is seeding for a member that downloaded nothing where no witness could ask, or fakers would spoil the crowd's prior.
 	group int
 	// sampled is set if it is among those that the model is learned from.
 	sampled bool
 }
 
 const (
-	exposed, ruled, groups = 4, 5, 6
+	exposed, seeding, ruled, groups = 4, 5, 6, 7
 	// crowdMin is fitted: with fewer claims than that, the regression holds too many honest ones.
 	crowdMin = 300
 	// sampleMax is chosen: the most claims that the model is learned from, which bounds the time.
@@ -220,7 +221,7 @@ func raiseToCrowd(priors *[groups]Weights, sample []*row) {
 	var sums Weights
 	var count float64
 	for _, r := range sample {
-		if r.group != ruled {
+		if r.group < seeding {
 			sums, count = each(func(f int) float64 { return sums[f] + r.posterior[f] }), count+1
 		}
 	}
@@ -262,6 +263,8 @@ func newRow(c *Claim, posterior *Weights, witnessed bool) row {
 	case !c.Downloaded && !c.Served && !c.unasked:
 		r.group, r.fixed = ruled, each(func(int) float64 { return unlikely })
 		r.fixed[factors-1] = 1
+	case !c.Downloaded && c.unasked:
+		r.group = seeding
 	}
 	for f := range factors {
 		r.fixed[f] = float64(r.fixed[f] * c.Record[levelOf[f]])
@@ -340,6 +343,8 @@ func update(rows []*row, priors *[groups]Weights, gapCopies float64) (oddsShift 
 		}
 		counts[r.group]++
 	}
+	// The regression knows nothing of a seeder's line, so seeders alone would learn that most of them lie.
+	sums[seeding], counts[seeding] = each(func(f int) float64 { return sums[seeding][f] + sums[0][f] }), counts[seeding]+counts[0]
 	for g := range ruled {
 		priors[g] = each(func(f int) float64 {
 			return (sums[g][f] + float64(priorWeight*startPrior[f])) / (counts[g] + priorWeight)
