@@ -26,7 +26,7 @@ have run only in the worst moments. With state and no events, a repeated row is 
 - **A client that restarts takes over its old record at once**, so the old peer id would have stayed active in the site's table, where Gazelle pays
   bonus for each row. Such peers leave a tombstone for 30 minutes, 8,192 to a shard. Past that the page says `gap`, and `live_since` ends the row.
 - **User agents** are kept once in each shard. An entry is reused after a horizon without use, so there are no reference counts. A member that
-  invents 8,192 of them blanks new ones in that shard for three days, and harms nothing else.
+  invents 8,192 of them blanks new ones in that shard for three days, and harms nothing else. [Level 3 bounds each member](bugs/K60-invented-user-agents.md).
 
 There is no index of changed swarms. A read walks the shard's swarms, which needs nothing on the announce path and nothing to rebuild.
 

@@ -41,7 +41,11 @@ func (s *Shard) noteAnnounce(sw *swarm, p *peer, a *model.Announce, begins bool)
 		*run = activity{startedAtSec: uint32(s.clock.NowMs / 1000)}
 	}
 	if run.agent == 0 && !a.UserAgent.Empty() {
-		run.agent = s.agents.intern(&a.UserAgent, s.clock.Ago(s.policy.HorizonMs()))
+		var charged model.MemberID
+		if s.policy.Has(model.Level3) {
+			charged = a.Member
+		}
+		run.agent = s.agents.intern(&a.UserAgent, charged, s.clock.Ago(s.policy.HorizonMs()))
 	}
 	s.agents.use(run.agent, s.clock.NowMs)
 	run.announces, run.unlistedSec, run.listDebt = min(run.announces, math.MaxUint16-1)+1, 0, s.scratch.listDebt

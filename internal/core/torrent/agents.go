@@ -8,6 +8,9 @@ import (
 const (
 	// agentsMax bounds a shard's different user agents. Past it a new one is left blank.
 	agentsMax = 8192
+	// From feature level 3 one member may have brought in agentsPerMember of those that are in use, so that
+	// it cannot blank the others'. It is chosen, far above the clients that anyone runs within a horizon.
+	agentsPerMember = 64
 	// agentProbes is how many entries a new user agent tries to take over in a full table.
 	agentProbes = 8
 )
@@ -26,12 +29,17 @@ type agentTable struct {
 type agentEntry struct {
 	text     model.UserAgent
 	usedAtMs int64
-	shown    string // text, which tombstones then share
+	// firstUser is the member that brought it in, from feature level 3.
+	firstUser model.MemberID
+	shown     string // text, which tombstones then share
 }
 
 func (e *agentEntry) Code(c *codec.Coder) {
 	e.text.Code(c)
 	codec.Int(c, &e.usedAtMs)
+	if c.AtLevel(3) {
+		e.firstUser.Code(c)
+	}
 }
 
 func (t *agentTable) Code(c *codec.Coder) {
@@ -46,13 +54,16 @@ func (t *agentTable) Code(c *codec.Coder) {
 }
 
 // intern returns the id of a user agent, which may take an entry last used before horizonMs.
-// The caller must then use it.
-func (t *agentTable) intern(text *model.UserAgent, horizonMs int64) agentID {
+// The caller must then use it. A new one is charged to member, unless that is zero.
+func (t *agentTable) intern(text *model.UserAgent, member model.MemberID, horizonMs int64) agentID {
 	if text.Empty() {
 		return 0
 	}
 	if id, known := t.byText[*text]; known {
 		return id
+	}
+	if member != 0 && t.broughtInBy(member, horizonMs) >= agentsPerMember {
+		return 0
 	}
 	id := t.vacancy(horizonMs)
 	if id != 0 {
@@ -60,8 +71,18 @@ func (t *agentTable) intern(text *model.UserAgent, horizonMs int64) agentID {
 			t.byText = map[model.UserAgent]agentID{}
 		}
 		t.entries[id-1].text, t.entries[id-1].shown, t.byText[*text] = *text, text.String(), id
+		t.entries[id-1].firstUser = member
 	}
 	return id
+}
+
+func (t *agentTable) broughtInBy(member model.MemberID, horizonMs int64) (count int) {
+	for i := range t.entries {
+		if entry := &t.entries[i]; entry.firstUser == member && entry.usedAtMs >= horizonMs {
+			count++
+		}
+	}
+	return count
 }
 
 func (t *agentTable) vacancy(horizonMs int64) agentID {
