@@ -6,7 +6,6 @@ The README's known issues lists every open bug with its test. Those with an atte
 
 - K3 to K5, K6 without `seq`, and K12 to K17. The trial of `tracker id` is still to do. So are the recordings of real clients as a test, and K73's allowances.
 - K42 and K43. The test shows only their cause, that no leader is kept behind a queue of seconds. K67's resets have not been tried against real clients.
-- K56's spilled findings. A backup copies the archive long after the queue, so deleting them needs a time of delivery in the snapshot.
 - K54, K64's forgotten key, and the rest of K69.
 
 ## Leads

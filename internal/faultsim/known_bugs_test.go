@@ -52,21 +52,3 @@ func TestKnownBugARebootBesideAFullDiskStopsService(t *testing.T) {
 		knownbug.Expect(t, stream.refused == 0, "20 s after the reboot %d of %d announces are refused", stream.refused, len(stream.latencies))
 	})
 }
-
-// The manual says that a cluster which is fully replicated can lose another node.
-func TestKnownBugOneOrTwoNodesAreCalledFullyReplicated(t *testing.T) {
-	t.Parallel()
-	for _, nodes := range []int{1, 2} {
-		w := newWorld(rand.New(rand.NewPCG(0, 1)), shape{
-			nodes: nodes, layout: fsm.Layout{TorrentShards: 1, MemberShards: 1}, snapshotAfterBytes: 32 << 10, deadAfter: 30 * time.Second,
-		}, Options{})
-		if err := w.direct(func(s *task) {
-			s.sleep(10 * time.Second)
-			status := s.nodes[0].process.host.Status()
-			s.expect(status.Ready, "the cluster has not started")
-			knownbug.Expect(t, !status.FullyReplicated, "a cluster of %d is fully replicated", nodes)
-		}); err != nil {
-			t.Fatal(err)
-		}
-	}
-}

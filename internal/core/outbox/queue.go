@@ -18,6 +18,8 @@ type queue struct {
 	usageCut uint64 // how many usages were ever sealed
 	findings []queuedFinding
 	outages  []model.Period
+	// confirmed is renewed every SpillKeptMs.
+	confirmed confirmation
 
 	// positions holds the position of each waiting usage, counted like usageCut.
 	positions map[usageKey]uint64
@@ -56,6 +58,9 @@ func (q *queue) Code(c *codec.Coder) {
 	codec.Uint(c, &q.usageCut)
 	codec.Immutable(c, &q.findings)
 	codec.Slice(c, &q.outages)
+	if c.AtLevel(3) {
+		q.confirmed.Code(c)
+	}
 	if c.Decoding() {
 		q.positions = make(map[usageKey]uint64, len(q.usage))
 		for i := range q.usage {

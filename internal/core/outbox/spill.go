@@ -7,16 +7,20 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // Findings cannot be added up, so those for a destination that stays down would fill
 // memory. They are sealed into batches and moved to the archive instead. One empty
 // batch stays in the queue for each run of them, under the number of the last.
 //
-// They are never deleted, since a backup copies the archive long after the queue.
+// They stay for a while after their delivery, since a backup copies the archive long after the queue.
 const (
 	// SpillFindingsMin is how many findings may wait in memory for a destination that is down.
 	SpillFindingsMin = 8 * BatchFindingsMax
+
+	// SpillKeptMs is the least time for which a delivered batch stays in the archive. The most is twice that.
+	SpillKeptMs = 7 * model.DayMs
 
 	spillPrefix  = 'o'
 	spillVersion = 1
@@ -54,6 +58,36 @@ func (o *Outbox) Spill(destination fsm.Group, archive fsm.Archive) {
 		q.sealed = q.sealed[:last:last]
 	}
 	q.sealed = append(q.sealed, Batch{Source: o.source, Seq: q.seq})
+}
+
+// confirmation says that a destination had applied the batches through seq by a time.
+type confirmation struct {
+	seq  uint64
+	atMs int64
+}
+
+func (f *confirmation) Code(c *codec.Coder) {
+	codec.Uint(c, &f.seq)
+	codec.Int(c, &f.atMs)
+}
+
+// TrimSpilled deletes the spilled batches that were confirmed SpillKeptMs ago. It needs feature level 3.
+func (o *Outbox) TrimSpilled(nowMs int64, archive fsm.Archive) {
+	for i := range o.queues {
+		q, destination := &o.queues[i], fsm.NewGroup(fsm.KindMember, i)
+		if nowMs-q.confirmed.atMs < SpillKeptMs {
+			continue
+		}
+		if q.confirmed.seq > 0 {
+			archive.DeleteRange(spillKey(destination, 0), spillKey(destination, q.confirmed.seq+1))
+		}
+		switch q.confirmed.atMs = nowMs; {
+		case len(q.sealed) == 0:
+			q.confirmed.seq = q.seq
+		case !q.sealed[0].Spilled(): // the start of a spilled run is unknown
+			q.confirmed.seq = q.sealed[0].Seq - 1
+		}
+	}
 }
 
 // Unspill returns the first spilled batch past a cursor. If the cursor is out of

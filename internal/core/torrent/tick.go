@@ -36,6 +36,9 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	s.settleDoubts(request.Served)
 	s.sweep(request.Served)
 	s.pack()
+	if s.policy.Has(model.Level3) {
+		s.outbox.TrimSpilled(s.clock.NowMs, s.archive)
+	}
 	if s.policy.InputsKeptMs > 0 {
 		s.history.Expire(s.clock.NowMs-s.policy.InputsKeptMs, &s.policy)
 	}
