@@ -155,9 +155,9 @@ func TestAnnounceAndScrapeUnderBothPaths(t *testing.T) {
 	f := start(t)
 	f.expect(announce, 200, "10:incompletei1e8:intervali", "5:peers0:")
 	second := "/announce/" + otherKey + "?info_hash=" + hashA + strings.NewReplacer("001", "002", "6881", "6882", "left=5", "left=0").Replace(peer)
-	f.expect(second, 200, "d8:completei1e", "5:peers6:\x7f\x00\x00\x01\x1a\xe1e")
-	f.expect(second+"&compact=0", 200, "5:peersld2:ip9:127.0.0.17:peer id20:-LT2080-0000000000014:porti6881eee")
-	f.expect(second+"&compact=0&no_peer_id=1", 200, "5:peersld2:ip9:127.0.0.14:porti6881eee")
+	f.expect(second, 200, "d8:completei1e", "5:peers6:\x7f\x00\x00\x01\x1a\xe110:tracker id")
+	f.expect(second+"&compact=0", 200, "5:peersld2:ip9:127.0.0.17:peer id20:-LT2080-0000000000014:porti6881eee10:tracker id")
+	f.expect(second+"&compact=0&no_peer_id=1", 200, "5:peersld2:ip9:127.0.0.14:porti6881eee10:tracker id")
 	for _, path := range []string{"/" + passkey + "/scrape", "/scrape/" + passkey} {
 		f.expect(path+"?info_hash="+hashB+"&info_hash="+hashA, 200, "d5:filesd20:"+hashA+"d8:completei1e10:downloadedi0e11:downloadersi1e10:incompletei1eeee")
 	}

@@ -100,6 +100,7 @@ func (r *request) parseQuery() (err error) {
 	switch r.target.Action {
 	case query.ActionAnnounce:
 		r.compact, err = query.Announce(r.target.Query, r.exchange.From, &r.announce)
+		r.announce.URL = query.URL(r.exchange.Host, r.exchange.Target)
 		if err == nil {
 			err = query.UserAgent(r.exchange.UserAgent, &r.announce)
 		}

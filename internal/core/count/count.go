@@ -93,6 +93,7 @@ type Record struct {
 	// heldBack says that the last entry of the history has counted nothing, though it was new.
 	heldBack bool
 	tiers    tiers
+	chain    Chain
 }
 
 // Summary is where a peer's counters stand.
@@ -166,6 +167,8 @@ type Outcome struct {
 	Age        Age
 	// AfterReset marks the first rise of a run whose beginning was inferred.
 	AfterReset bool
+	// TrackerID is for the reply.
+	TrackerID model.TrackerID
 }
 
 // Arrival is what the shard knows of an announce besides its content.
@@ -180,8 +183,10 @@ type Arrival struct {
 	Policy    *model.Policy
 	// Rivals is set for a stopped that may end any of several peers' runs.
 	Rivals *Rivals
-	// Outage says that the shard has had one since the peer's previous announce.
-	Outage bool
+	// OwnID says that the announce has the record's peer id.
+	OwnID bool
+	// Outage says that the shard has had one since the peer's previous announce, and Restored that it went on from a backup.
+	Outage, Restored bool
 }
 
 // amounts is a pair of counters, or of their rises.
@@ -278,6 +283,8 @@ func (r *Record) Begin(a *model.Announce, nowMs int64, policy *model.Policy) {
 	}
 	if IsTransmission(&a.PeerID) && (a.Event == model.EventStopped || a.Event == model.EventCompleted) {
 		r.tiers.moreStarts = -1
+	} else if IsTransmission(&a.PeerID) {
+		r.tiers.startURL = a.URL
 	}
 }
 
@@ -291,12 +298,15 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 		r.covered = span{}
 	}
 	var read reading
+	var repeated bool
+	forked, newest := r.split != nil, a.Seq == 0 && r.provesNewest(a, at)
 	if a.Seq != 0 {
 		read = r.observeNumbered(&x, a)
 	} else {
 		r.gaps = nil // the marks are about to move without them
 		r.history.expire(at.HorizonAtMs)
 		x.recollection = r.history.recall(&x, a, r.asksAboutKey(&x))
+		repeated = x.seen
 		x.moved, x.elsewhere = moved(a.Addr, at.Endpoints)
 		if x.level3 {
 			read = r.observePresent(&x, a, at)
@@ -312,7 +322,14 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 	if r.rounds < roundsEstablished && at.SinceMs >= at.Policy.IntervalMs/2 {
 		r.rounds++
 	}
-	out := Outcome{Uploaded: read.rise.up, Downloaded: read.rise.down, Age: read.age, AfterReset: read.afterReset}
+	var trackerID model.TrackerID
+	if x.level3 {
+		trackerID = r.followChain(&x, a, &read, repeated, forked || r.split != nil)
+	}
+	if newest && read.age < Repeated {
+		read.age, r.leftOver = Newest, x.left-r.counter.left
+	}
+	out := Outcome{Uploaded: read.rise.up, Downloaded: read.rise.down, Age: read.age, AfterReset: read.afterReset, TrackerID: trackerID}
 	if read.opened {
 		r.corrupt = 0
 	}

@@ -71,7 +71,7 @@ const (
 	// The rest are set from feature level 3.
 	// resumed: the peer has been heard to go on since the run's stopped.
 	resumed
-	// unheard: an outage has come since the last rise. If the shard was restored, it may have missed a start.
+	// unheard: an outage has come since the last rise.
 	unheard
 	// echoed: a started has repeated the totals of a stopped, so the client may be one that keeps them.
 	echoed
@@ -79,6 +79,8 @@ const (
 	repeating
 	// rolled: the Record's tiers are already those of the next run.
 	rolled
+	// restored: a restore has come since the last rise, so the shard may have missed a start.
+	restored
 
 	lasting = periodic | manyKeys | onDisk
 )
@@ -173,7 +175,7 @@ func (c *counter) observe(x *report) reading {
 		seen = x.seenWithKey || x.seen && c.is(shared)
 	}
 	newKey := c.asksAboutKey(x) && !x.keyKnown
-	if c.is(first) && !x.seen && c.showsDisorder(x) {
+	if c.is(first) && !x.seen && (!x.level3 || !x.knownToReset) && c.showsDisorder(x) {
 		c.flags |= disordered
 	}
 	c.noteStart(x)
@@ -369,7 +371,7 @@ func (c *counter) startsLate(x *report) bool {
 
 // missedStart reports whether x is of a run whose start only a lost cluster has heard.
 func (c *counter) missedStart(x *report) bool {
-	return c.flags&(unheard|armed|undercut) == unheard && (x.below(c.marks) || c.lacksLess(x) && x.left < c.left) &&
+	return c.flags&(restored|armed|undercut) == restored && (x.below(c.marks) || c.lacksLess(x) && x.left < c.left) &&
 		(x.event == model.EventStopped || !c.mayStraggle(x))
 }
 
@@ -463,7 +465,7 @@ func (c *counter) raise(x *report) reading {
 	}
 	if risen {
 		read.afterReset = c.is(inferred)
-		c.flags &^= inferred | undercut | unheard | resumed | rolled
+		c.flags &^= inferred | undercut | unheard | restored | resumed | rolled
 		c.set(periodic, c.is(periodic) || x.event == model.EventNone)
 	}
 	return read

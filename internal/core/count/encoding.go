@@ -139,6 +139,33 @@ func (r *Record) codeRare(f *fields) {
 	f.near(&r.repeats, 0)
 	r.heldBack = f.has(r.heldBack)
 	r.tiers.codeFields(f)
+	h.keptStops = f.has(h.keptStops)
+	r.chain.codeFields(f, c)
+}
+
+func (c *Chain) codeFields(f *fields, beside *counter) {
+	if f.key(&c.name, 0); c.name == 0 {
+		return
+	}
+	f.near(&c.mark.up, beside.marks.up)
+	f.near(&c.mark.down, beside.marks.down)
+	f.near(&c.byCounter.up, c.mark.up)
+	f.near(&c.byCounter.down, c.mark.down)
+	if f.has(c.roseAtMs != 0) {
+		codec.Near(&f.Coder, &c.roseAtMs, beside.changedAtMs)
+	}
+	if f.has(c.echoedAtMs != 0) {
+		codec.Near(&f.Coder, &c.echoedAtMs, beside.changedAtMs)
+	}
+	if h := &c.head; f.has(*h != head{}) {
+		codec.Near(&f.Coder, &h.totals.up, c.mark.up)
+		codec.Near(&f.Coder, &h.totals.down, c.mark.down)
+		codec.Near(&f.Coder, &h.counters.up, beside.marks.up)
+		codec.Near(&f.Coder, &h.counters.down, beside.marks.down)
+		codec.Bool(&f.Coder, &h.stopped)
+		codec.Uint(&f.Coder, &h.url)
+	}
+	c.stopped, c.renewed, c.branched = f.has(c.stopped), f.has(c.renewed), f.has(c.branched)
 }
 
 func (a *amounts) code(c *codec.Coder) {
@@ -207,6 +234,9 @@ func (t *tiers) codeFields(f *fields) {
 		t.held.code(&f.Coder)
 		codec.Int(&f.Coder, &t.held.left)
 		codec.Int(&f.Coder, &t.heldAtMs)
+	}
+	if f.has(t.startURL != 0) {
+		codec.Uint(&f.Coder, &t.startURL)
 	}
 	t.refused, t.released = f.has(t.refused), f.has(t.released)
 }

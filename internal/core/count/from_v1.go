@@ -51,5 +51,5 @@ func SummaryOfV1(r *v1.Record) Summary {
 
 // OutcomeOfV1 converts an outcome of feature level 1, whose ages are the same.
 func OutcomeOfV1(out v1.Outcome) Outcome {
-	return Outcome{out.Uploaded, out.Downloaded, out.Corrupt, Age(out.Age), out.AfterReset}
+	return Outcome{Uploaded: out.Uploaded, Downloaded: out.Downloaded, Corrupt: out.Corrupt, Age: Age(out.Age), AfterReset: out.AfterReset}
 }

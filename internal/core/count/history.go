@@ -35,6 +35,8 @@ type history struct {
 	// Announces up to the volume of forgotten count as seen until forgottenHour expires.
 	// They stand for the entries that did not fit.
 	forgotten, forgottenHour int64
+	// keptStops says, from feature level 3, that no stopped is among those.
+	keptStops bool
 
 	index *Index // or nil; it is not encoded
 }
@@ -118,8 +120,9 @@ func (h *history) add(x *report) {
 	}
 	h.bytes, h.last, h.ceiling = h.last.appendBefore(h.bytes, &e), e, max(h.ceiling, x.volume())
 	if len(h.entries()) > historyBytesMax {
-		h.forgottenHour = e.hour
-		h.forgotten = max(h.forgotten, h.keep(func(_ *entry, keptBytes int) bool { return keptBytes < historyBytesMax*3/4 }))
+		volume, stop := h.keep(func(_ *entry, keptBytes int) bool { return keptBytes < historyBytesMax*3/4 })
+		h.keptStops = x.level3 && !stop && (h.keptStops || h.forgottenHour == 0)
+		h.forgotten, h.forgottenHour = max(h.forgotten, volume), e.hour
 	}
 }
 
@@ -127,7 +130,7 @@ func (h *history) add(x *report) {
 func (h *history) expire(horizonAtMs int64) {
 	hour := horizonAtMs/hourMs - refreshHours
 	if h.forgottenHour < hour {
-		h.forgotten, h.forgottenHour = 0, 0
+		h.forgotten, h.forgottenHour, h.keptStops = 0, 0, false
 	}
 	if len(h.bytes) > 0 && h.expiresHour < hour {
 		h.bytes, h.legacyBytes = h.bytes[h.legacyBytes:], 0
@@ -136,8 +139,8 @@ func (h *history) expire(horizonAtMs int64) {
 }
 
 // keep walks back from the last entry while wanted agrees to the one before next. It
-// drops the rest, and returns the highest volume among them.
-func (h *history) keep(wanted func(next *entry, keptBytes int) bool) (dropped int64) {
+// drops the rest, and returns the highest volume among them, and whether one was a stopped.
+func (h *history) keep(wanted func(next *entry, keptBytes int) bool) (dropped int64, stop bool) {
 	all := h.entries()
 	e, rest, expiresHour := h.last, all, int64(0)
 	for len(rest) > 0 && wanted(&e, len(all)-len(rest)) {
@@ -147,14 +150,14 @@ func (h *history) keep(wanted func(next *entry, keptBytes int) bool) (dropped in
 	cut := len(rest)
 	for len(rest) > 0 {
 		rest = e.stepBack(rest)
-		dropped = max(dropped, e.volume())
+		dropped, stop = max(dropped, e.volume()), stop || e.event == model.EventStopped
 	}
 	h.bytes = append(h.bytes[:h.legacyBytes], all[cut:]...)
 	h.index.reset()
 	if h.legacyBytes == 0 {
 		h.expiresHour = expiresHour
 	}
-	return dropped
+	return dropped, stop
 }
 
 // recollection is what the history knows of an announce.
@@ -193,7 +196,7 @@ func (h *history) recall(x *report, a *model.Announce, askKey bool) (known recol
 	if x.volume() <= h.ceiling || askKey {
 		known, oldestKey = h.search(&want)
 	}
-	if h.forgottenHour != 0 && x.volume() <= h.forgotten {
+	if h.forgottenHour != 0 && x.volume() <= h.forgotten && (!h.keptStops || x.event != model.EventStopped) {
 		known.seen = true
 		known.seenWithKey = known.seenWithKey || oldestKey == want.key
 		known.keyKnown = true

@@ -12,16 +12,20 @@ const repeatWeightMax, repeatsOfIdle = 6, 10
 // observePresent is observeUnnumbered, and also tells whether x speaks for the peer's present.
 func (r *Record) observePresent(x *report, a *model.Announce, at *Arrival) reading {
 	if at.Outage {
-		r.counter.flags |= unheard
+		missed := unheard
+		if at.Restored {
+			missed |= restored
+		}
+		r.counter.flags |= missed
 		for i := 0; r.split != nil && i < len(r.split.clients); i++ {
-			r.split.clients[i].flags |= unheard
+			r.split.clients[i].flags |= missed
 		}
 	}
 	if x.event == model.EventStarted && x.up > 0 && r.counter.is(stopped) && r.history.has(x, model.EventStopped) {
 		r.counter.flags |= echoed
 	}
 	before, left, again := r.counter, r.left(), r.noteRepeat(x, at)
-	overdue := r.ReleaseOverdue(x.nowMs, at.Policy)
+	overdue := r.releaseOverdue(x.nowMs, at.Policy)
 	read := r.observeUnnumbered(x, a, at)
 	if read.opened && !before.is(rolled) && IsTransmission(&a.PeerID) {
 		r.tiers = tiers{} // the run began unannounced
@@ -42,7 +46,7 @@ func (r *Record) observePresent(x *report, a *model.Announce, at *Arrival) readi
 	if read.age == Newest || read.age == Repeated && at.SinceMs >= at.Policy.IntervalMs/2 {
 		r.counter.set(repeating, read.age == Repeated)
 	}
-	r.leftOver, read.rise = left-r.counter.left, read.rise.plus(amounts{overdue.Uploaded, overdue.Downloaded})
+	r.leftOver, read.rise = left-r.counter.left, read.rise.plus(overdue)
 	return read
 }
 
@@ -61,11 +65,17 @@ func (r *Record) noteRepeat(x *report, at *Arrival) (again bool) {
 		weight := (at.SinceMs + x.graceMs/4) / max(1, x.graceMs) // aria2 announces about once in a grace
 		r.repeats = min(r.repeats+min(weight, repeatWeightMax), repeatsOfIdle)
 	}
-	if !newest || r.repeats < repeatsOfIdle || c.standsAt(x) || x.amounts == (amounts{}) {
+	if !newest || r.repeats < repeatsOfIdle || c.standsAt(x) || x.amounts == (amounts{}) || c.endsNear(x) {
 		return false
 	}
 	x.seen, x.seenWithKey = false, false
 	return true
+}
+
+// endsNear reports whether x is closer to the end of a run that has stopped than to zero. A straggler of
+// that run then takes fewer bytes within the grace than a new run does.
+func (c *counter) endsNear(x *report) bool {
+	return c.is(stopped) && x.volume() > c.marks.volume()/2 && !c.marks.below(x.amounts) && !c.lacksLess(x)
 }
 
 // standsAt reports whether x says what the newest announce of the run said, whose downloaded may have dipped.

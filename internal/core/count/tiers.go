@@ -35,6 +35,8 @@ type tiers struct {
 	moreStarts int64
 	// others is how many of those were probably a further tier's: they came together with another. A retry comes later.
 	others int64
+	// startURL is where the last start went, until something else comes.
+	startURL uint32
 	// live is empty while all tiers report the marks. Otherwise it is in order of lag.
 	live []tier
 	// joining is the tier that a start in mid-run has added, unless that was a replay.
@@ -105,10 +107,14 @@ func (r *Record) observeTiers(x *report, a *model.Announce, at *Arrival) (read r
 	if t.heldAtMs != 0 && !x.seen && (x.event == model.EventStopped || x.nowMs-t.heldAtMs > x.graceMs) {
 		r.Discard() // the run went on
 	}
-	zeros := x.amounts == amounts{}
+	zeros, startURL := x.amounts == amounts{}, t.startURL
+	t.startURL = 0
 	switch {
+	case x.seen && a.URL == startURL && a.URL != 0 && r.justStarted(x) && x.event != model.EventStopped:
+		t.startURL = a.URL // a copy, since each tier has URLs of its own
 	case x.event == model.EventStarted, x.event == model.EventPaused && zeros && (c.marks != amounts{} || at.SinceMs <= promptMs || r.Unstarted()):
 		r.noteTierStart(x, a, at)
+		t.startURL = a.URL
 	case r.Unstarted() && !ends:
 		t.moreStarts = 0 // the start is lost
 	case r.awaitsRun() && x.event == model.EventStopped && zeros && !drawsIDs(&a.PeerID):

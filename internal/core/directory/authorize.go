@@ -50,6 +50,9 @@ func (d *Directory) Authorize(a *model.Announce, passkey model.Passkey) (Conditi
 	if !d.policy.Has(model.Level2) {
 		a.UserAgent = model.UserAgent{} // a node of level 1 could not decode it
 	}
+	if !d.policy.Has(model.Level3) {
+		a.TrackerID, a.URL = model.TrackerID{}, 0 // nor one of level 2 these
+	}
 	err := d.authorize(&conditions, a, passkey)
 	if err != nil && !errors.Is(err, ErrMovingIn) {
 		d.countOnly(a, passkey)

@@ -96,6 +96,11 @@ type Announce struct {
 	UserAgent     UserAgent
 	Authorization Authorization
 
+	// TrackerID and URL are sent from feature level 3. URL is a hash of the host and path
+	// that the client asked, or zero if those are not known.
+	TrackerID TrackerID
+	URL       uint32
+
 	// NumWant and WantPeerIDs shape the reply and never the state.
 	NumWant     uint16
 	WantPeerIDs bool
@@ -117,12 +122,19 @@ func (a *Announce) Code(c *codec.Coder) {
 	a.Terms.Code(c)
 	codec.Uint(c, &a.NumWant)
 	named, authorized := !a.UserAgent.Empty(), a.Authorization != Authorization{}
-	codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey, &named, &authorized)
+	echoes, addressed := a.TrackerID.Chain != 0, a.URL != 0
+	codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey, &named, &authorized, &echoes, &addressed)
 	if named {
 		a.UserAgent.Code(c)
 	}
 	if authorized {
 		a.Authorization.Code(c)
+	}
+	if echoes {
+		a.TrackerID.Code(c)
+	}
+	if addressed {
+		codec.Uint(c, &a.URL)
 	}
 }
 
@@ -150,6 +162,7 @@ type AnnounceReply struct {
 	Peers4      []byte // compact, 6 bytes each
 	Peers6      []byte // compact, 18 bytes each
 	PeerIDs     []byte // 20 bytes for each of Peers4 then Peers6, if wanted
+	TrackerID   TrackerID
 }
 
 // Code implements codec.Value.
@@ -159,4 +172,9 @@ func (r *AnnounceReply) Code(c *codec.Coder) {
 	codec.Borrowed(c, &r.Peers4)
 	codec.Borrowed(c, &r.Peers6)
 	codec.Borrowed(c, &r.PeerIDs)
+	if codec.Tail(c, r.TrackerID.Chain != 0) {
+		r.TrackerID.Code(c)
+	} else if c.Decoding() {
+		r.TrackerID = TrackerID{}
+	}
 }

@@ -63,12 +63,15 @@ func checkAnnounce(a *model.Announce) error {
 func (s *Shard) announce(sw *swarm, a *model.Announce) int32 {
 	s.countAnnounce(sw, a)
 	s.scratch.trial, s.scratch.listDebt = window.TrialReply{}, s.chargeList(sw, a)
+	s.openChain(sw, a)
 	self := sw.find(a.Member, &a.PeerID)
 	if self == noPeer {
-		return s.meet(sw, a)
+		self = s.meet(sw, a)
+	} else {
+		self = s.resolve(sw, self)
+		s.continueWith(sw, self, a)
 	}
-	self = s.resolve(sw, self)
-	s.continueWith(sw, self, a)
+	s.closeChain(sw, self, a)
 	return self
 }
 

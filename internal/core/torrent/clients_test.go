@@ -42,6 +42,8 @@ type habits struct {
 	numbers                  bool
 	copies                   int // further machines that run a copy of its session
 	copiesID                 bool
+	forgetsTrackerID         bool // at a pause too
+	echo                     echoing
 }
 
 var clients = []habits{
@@ -53,7 +55,7 @@ var clients = []habits{
 	{name: "Transmission 3, partial seed", prefix: "-TR3000-", idPerRun: true, silentExit: true, stopsUnderNewID: true, partial: true},
 	{name: "Transmission 4", prefix: "-TR4000-", silentExit: true, addresses: 1},
 	{name: "rTorrent", keyKept: true},
-	{name: "aria2"},
+	{name: "aria2", forgetsTrackerID: true},
 	{name: "a key that rotates", rotatesKey: true},
 	{name: "one id, a key for each run", idKept: true, keyPerRun: true},
 	{name: "one id, three keys for each run", idKept: true, keyPerRun: true, addresses: 2, keyPerURL: true},
@@ -86,6 +88,9 @@ type request struct {
 	again    bool // it has arrived before
 	run      int
 	up, down int64 // moved in the run so far, as far as the announce reports it
+	// line is shared by the requests that echo the same tracker ids, and is zero if none is echoed.
+	line      int
+	replyLost bool
 }
 
 // client is one running program.
@@ -103,7 +108,7 @@ type client struct {
 	key, seq             uint64
 	keyAtMs              int64
 	addr                 netip.AddrPort
-	run                  int
+	run, launch          int
 	up, down, dip, left  int64
 	wantsLeft            int64
 	secondKnown, resumed bool
@@ -125,6 +130,9 @@ func (c *client) send(event model.Event) {
 		c.drawKey()
 	}
 	r := request{atMs: c.nowMs, run: c.run, up: c.up, down: c.down - c.dip}
+	if c.echo != never {
+		r.line = 10 * c.launch
+	}
 	switch {
 	case event == model.EventStopped:
 	case c.partial:
@@ -137,7 +145,7 @@ func (c *client) send(event model.Event) {
 	c.seq++
 	r.Announce = model.Announce{
 		Member: 1, InfoHash: hashOf(1), PeerID: c.id, Key: c.key, Addr: c.addr, Event: event,
-		Uploaded: r.up, Downloaded: r.down, Left: c.left, Terms: terms,
+		Uploaded: r.up, Downloaded: r.down, Left: c.left, Terms: terms, URL: 1,
 	}
 	if c.reportsDisk {
 		r.Downloaded = terms.Size - c.left
@@ -167,6 +175,9 @@ func (c *client) sendCopies(r request) {
 	for i := range c.addresses {
 		if c.keyPerAddress || c.keyPerURL {
 			r.Key += 2
+		}
+		if c.keyPerURL {
+			r.URL, r.line = r.URL+1, r.line+min(1, r.line)
 		}
 		r.atMs += c.random.Int64N(60)
 		if i == 0 && !c.keyPerURL {
@@ -267,6 +278,9 @@ func (c *client) end() {
 	if how >= exit && !c.keyKept || c.keyPerRun {
 		c.drawKey()
 	}
+	if how >= exit || c.forgetsTrackerID {
+		c.launch++
+	}
 	c.nowMs += 200 + c.random.Int64N(2000)
 	if how != recheck {
 		c.nowMs += c.random.Int64N(2 * c.periodMs)
@@ -281,7 +295,7 @@ func (c *client) end() {
 func (h habits) history(random *rand.Rand, announces int, periodMs int64, plain bool) (sent []request, ambiguous bool) {
 	var first *client
 	for host := range 1 + h.copies {
-		c := &client{habits: h, random: random, plain: plain, periodMs: periodMs, run: host*1000_000 + 1}
+		c := &client{habits: h, random: random, plain: plain, periodMs: periodMs, run: host*1000_000 + 1, launch: host*1000_000 + 1}
 		c.addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, byte(50 + host), 0, 1}), uint16(6881+host*random.IntN(2)))
 		c.drawID()
 		c.drawKey()

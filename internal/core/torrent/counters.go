@@ -117,11 +117,23 @@ func (s *Shard) count(sw *swarm, p *peer, a *model.Announce, rivals *count.Rival
 	var endpoints [2]netip.AddrPort
 	s.counters.edit(p, &r)
 	before = r.Summary()
+	s.shareChain(&r)
 	out = r.Observe(a, &count.Arrival{
 		NowMs: nowMs, SinceMs: nowMs - p.heardAtMs, HorizonAtMs: s.clock.Ago(s.policy.HorizonMs()),
 		Endpoints: sw.appendAddrs(endpoints[:0], p), Policy: &s.policy, Rivals: rivals, Outage: len(s.clock.OutagesAfter(p.heardAtMs)) > 0,
+		Restored: s.restoredSince(p.heardAtMs), OwnID: p.id == a.PeerID,
 	})
 	after = r.Summary()
+	s.scratch.echo.note(&r, a, out.TrackerID)
 	s.counters.write(p, &r)
 	return out, before, after
+}
+
+// restoredSince reports whether the shard has gone on from a backup after a time.
+func (s *Shard) restoredSince(atMs int64) bool {
+	if len(s.clock.OutagesAfter(atMs)) == 0 {
+		return false
+	}
+	lost := s.clock.Restores(0)
+	return len(lost) > 0 && lost[len(lost)-1].ToMs >= atMs
 }

@@ -26,6 +26,7 @@ var (
 // play applies requests at their times, with a restart of the shard before the one at restartAt.
 func (r *rig) play(requests []request, restartAt int) (sum totals) {
 	var command []byte
+	heard := replies{keepsFirst: r.keepsFirstTrackerID}
 	for i := range requests {
 		if q := &requests[i]; epochMs+q.atMs-r.nowMs > torrent.OutageGapMs {
 			r.pass(epochMs + q.atMs - r.nowMs)
@@ -34,13 +35,18 @@ func (r *rig) play(requests []request, restartAt int) (sum totals) {
 		if i == restartAt {
 			r.restart()
 		}
-		command = torrent.AppendAnnounce(command[:0], &requests[i].Announce)
-		r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, command, false)
+		if requests[i].line != 0 {
+			heard.exchange(r, &requests[i])
+		} else {
+			command = torrent.AppendAnnounce(command[:0], &requests[i].Announce)
+			r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, command, false)
+		}
 		if q := &requests[i]; *historyShown {
 			sum = sum.plus(r.totals())
-			fmt.Printf("%9.1f s run %d %x key %03x %v %-9v up %d down %d left %d seq %d: off by %d and %d\n",
-				float64(q.atMs)/1000, q.run, q.PeerID[18:], q.Key%4096, q.Addr, q.Event, q.Uploaded, q.Downloaded, q.Left, q.Seq,
-				sum.uploaded-reported(requests[:i+1]).uploaded, sum.downloaded-reported(requests[:i+1]).downloaded)
+			fmt.Printf("%9.1f s run %d %x key %03x %v URL %d %-9v up %d down %d left %d seq %d, echoes %.1f at %d: off by %d and %d, %d snatches\n",
+				float64(q.atMs)/1000, q.run, q.PeerID[18:], q.Key%4096, q.Addr, q.URL, q.Event, q.Uploaded, q.Downloaded, q.Left, q.Seq,
+				float64(max(0, q.TrackerID.AtMs-epochMs))/1000, q.TrackerID.TotalUp,
+				sum.uploaded-reported(requests[:i+1]).uploaded, sum.downloaded-reported(requests[:i+1]).downloaded, sum.snatches)
 		}
 	}
 	return sum.plus(r.totals())
@@ -219,7 +225,9 @@ func playHistory(t *testing.T, h habits, n network, seed uint64, longest int) pl
 	periodMs := []int64{usualIntervalMs, usualIntervalMs, 600_000, 20_000}[random.IntN(4)]
 	sent, ambiguous := h.history(random, announces, periodMs, random.IntN(4) > 0)
 	arrived := n.deliver(random, sent, periodMs)
+	n.loseReplies(seed, arrived)
 	r := newHistoryRig(t)
+	r.keepsFirstTrackerID = h.echo == firstOnly
 	want, got := reported(arrived), r.play(arrived, random.IntN(len(sent)))
 	if h.reportsDisk && !n.orderly() {
 		// A later run tells of the download that a lost announce had.
@@ -237,7 +245,7 @@ func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (
 		t.Logf(wrong, fmt.Sprint("imitated ", slices.Sorted(maps.Keys(h.allowanceOf(arrived)))), seed, h.name, len(arrived), periodMs, got, want)
 	case got.exceeds(want) || n.orderly() && got.snatches > int64(1+h.copies):
 		t.Errorf(wrong, "HIGH", seed, h.name, len(arrived), periodMs, got, want)
-	case want.exceeds(got.plus(h.heldAtTheEnd(arrived))) && n.orderly() && !ambiguous:
+	case want.exceeds(got) && n.orderly() && !ambiguous:
 		t.Errorf(wrong, "LOW", seed, h.name, len(arrived), periodMs, got, want)
 	}
 	return want, got, periodMs

@@ -3,7 +3,6 @@ package torrent_test
 import (
 	"cmp"
 	"net/netip"
-	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -160,26 +159,6 @@ func (a allowance) findEarlyStoppeds(arrived []request, runs map[int]totals) {
 		}
 		begun[r.run] = true
 	}
-}
-
-// heldAtTheEnd is how much too low a history may count because a prompt copy of a start has imitated
-// a second tier of URLs. The last run's stopped may then be that tier's, and no later start tells.
-func (h habits) heldAtTheEnd(arrived []request) totals {
-	if !h.stopsUnderNewID {
-		return totals{}
-	}
-	last := slices.MaxFunc(arrived, func(a, b request) int { return cmp.Compare(a.serial, b.serial) })
-	firstAtMs := map[model.PeerID]int64{}
-	for i := range arrived {
-		r := &arrived[i]
-		if atMs, again := firstAtMs[r.PeerID]; !r.startsAtZero() || r.Event == model.EventStopped {
-			continue
-		} else if again && r.atMs-atMs <= 5000 && r.Key == last.Key && r.run < last.run && last.Event == model.EventStopped {
-			return last.moved()
-		}
-		firstAtMs[r.PeerID] = r.atMs
-	}
-	return totals{}
 }
 
 // step is one request of a pair of histories that arrive alike.

@@ -22,8 +22,7 @@ func TestKnownBugARestartUnderTheSameNameCanLookLikeAReplay(t *testing.T) {
 }
 
 func TestKnownBugARunThatEndsWhileItIsHeldBackIsLost(t *testing.T) {
-	expectMiscount(t, 170, requestsOf(libtorrent,
-		said{0, 1, start, 0, 0, 0}, said{410, 1, stop, 100, 0, 0}, said{420, 1, periodic, 50, 0, 0}, said{430, 1, start, 0, 0, 0}, said{500, 1, stop, 70, 0, 0}))
+	expectMiscount(t, 170, requestsOf("", aShortRunAfterAStraggler...))
 }
 
 func TestKnownBugClaimedLagsWhileAnAnnounceIsHeldBack(t *testing.T) {
@@ -41,24 +40,20 @@ func TestKnownBugTwoMachinesUnderOnePeerIDLoseBytes(t *testing.T) {
 }
 
 func TestKnownBugARestartAfterAFloodOfAnnouncesCountsNothing(t *testing.T) {
-	const announces, last = 40_000, 1000 * 40_000 * 40_000
-	history := []said{{0, 1, start, 0, 0, 0}}
-	for n := int64(1); n < announces; n++ {
-		history = append(history, said{0, 1, periodic, 1000 * n * n, 0, 0})
-	}
-	history = append(history, said{400, 1, stop, last, 0, 0}, said{800, 1, start, 0, 0, 0}, said{1600, 1, stop, 54321, 0, 0})
-	expectMiscount(t, last+54321, requestsOf(libtorrent, history...))
+	requests, before := aRestartAfterAFlood(periodic)
+	expectMiscount(t, before+54321, requests)
 }
 
+// Each missing number is a stopped with 5 bytes more than the announce before it.
 func TestKnownBugAMissingNumberIsGivenUpAfterHundredsOfOthers(t *testing.T) {
-	const gaps = 300
-	sent := numbered(said{0, 1, start, 0, 0, 0}, said{0, 1, stop, 1000, 0, 0}, said{0, 1, start, 0, 0, 0})
-	for n := range int64(gaps) {
-		next := said{0, 1, periodic, n + 1, 0, 0}.request("")
-		next.Seq = uint64(5 + 2*n)
-		sent = append(sent, next)
+	const runs = 600
+	var history []said
+	for range runs {
+		history = append(history, said{0, 1, start, 0, 0, 0}, said{0, 1, periodic, 10, 0, 0}, said{0, 1, stop, 15, 0, 0})
 	}
-	expectMiscount(t, 1000+gaps, slices.Concat(sent[:1], sent[2:], sent[1:2]))
+	sent := numbered(history...)
+	late := sent[2]
+	expectMiscount(t, 10*runs+5, append(slices.DeleteFunc(sent, func(q request) bool { return q.Event == stop }), late))
 }
 
 func TestKnownBugALateStartUnderASecondKeyCountsARunTwice(t *testing.T) {
@@ -92,9 +87,11 @@ func TestKnownBugAnUnknownTiersLateStoppedCountsARunTwice(t *testing.T) {
 		said{905, 1, start, 0, 0, 0}, said{1230, 1, stop, 110, 0, 0}, said{2700, 1, periodic, 30, 0, 0}))
 }
 
+// The copy has gone to another node's name.
 func TestKnownBugTransmissionsLastStoppedCanWaitForEver(t *testing.T) {
-	expectMiscount(t, 210, requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
-		said{905, 2, start, 0, 0, 0}, said{1230, 2, stop, 110, 0, 0}))
+	requests := aCopiedStart()
+	requests[1].URL++
+	expectMiscount(t, 210, requests)
 }
 
 func TestKnownBugAnUnknownClientsFirstLateStartLosesTheRunBefore(t *testing.T) {
@@ -127,10 +124,9 @@ func TestKnownBugRemovingTransmissionsFirstURLLosesBytes(t *testing.T) {
 		said{3600, 1, periodic, 120, 0, 0}, said{4800, 1, periodic, 50, 0, 0}, said{6600, 1, stop, 100, 0, 0}))
 }
 
-// A copy of the start comes before the overtaken announce, and two copies of that come an interval apart.
+// An honest client that resumes and soon idles sends the same (TestHeldBytesCountOnceTheirPeerIdlesAtThem).
 func TestKnownBugRegularReplaysOfAStragglerCountARunTwice(t *testing.T) {
-	expectMiscount(t, 1010, requestsOf("", said{0, 1, start, 0, 0, 0}, said{1800, 1, stop, 1010, 0, 0}, said{1801, 1, start, 0, 0, 0},
-		said{1802, 1, periodic, 1000, 0, 0}, said{3600, 1, periodic, 1000, 0, 0}, said{5400, 1, periodic, 1000, 0, 0}))
+	expectMiscount(t, 1010, requestsOf("", regularReplaysOf(300)...))
 }
 
 func TestKnownBugTransmissionsCrossedRunsCanCountTooMuch(t *testing.T) {

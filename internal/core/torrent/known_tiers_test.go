@@ -3,8 +3,6 @@ package torrent_test
 import (
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -27,9 +25,7 @@ func TestKnownBugASecondURLsRetriedStartCountsARunTwice(t *testing.T) {
 func afterARestore(t *testing.T, prefix string, later ...said) int64 {
 	r := newRig(t, usualIntervalMs)
 	backedUp := r.play(requestsOf(prefix, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 1000, 0, 0}), -1)
-	r.restart()
-	r.nowMs = epochMs + 1000*later[0].atSec - 1
-	r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.Tick.Encode(&torrent.TickRequest{}), false)
+	r.isDownUntil(later[0].atSec, true)
 	return backedUp.plus(r.play(requestsOf(prefix, later...), -1)).uploaded
 }
 

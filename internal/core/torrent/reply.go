@@ -26,6 +26,7 @@ type scratch struct {
 	ids4, ids6 []byte
 	encoded    []byte
 	listDebt   uint16 // of the announce that is being applied
+	echo       echo
 }
 
 // draws is a SplitMix64 sequence. It is seeded from the log, so a backtest hands
@@ -74,7 +75,7 @@ func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 	t.ids4 = append(t.ids4, t.ids6...)
 	reply := model.AnnounceReply{
 		Counts: sw.counts(), IntervalSec: max(1, min(intervalMs+500, toldMs+spreadMs)/1000),
-		Peers4: t.v4, Peers6: t.v6, PeerIDs: t.ids4,
+		Peers4: t.v4, Peers6: t.v6, PeerIDs: t.ids4, TrackerID: t.echo.trackerID,
 	}
 	if sw.isolates(a.Member) {
 		reply.Leechers, reply.PartialSeeds = 0, 0

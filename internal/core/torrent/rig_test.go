@@ -34,6 +34,8 @@ type rig struct {
 	policy  model.Policy
 	nowMs   int64
 	cursors torrent.Cursors
+	// keepsFirstTrackerID is a habit of the clients that play stands in for.
+	keepsFirstTrackerID bool
 	// record, if set, sees every command.
 	record func(atMs int64, command []byte)
 }

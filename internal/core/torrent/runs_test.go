@@ -3,6 +3,7 @@ package torrent_test
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -115,7 +116,6 @@ func TestRunsOfStockClients(t *testing.T) {
 	}
 }
 
-// A restored shard sees the time since its backup as an outage.
 func TestAResumeThatOnlyALostClusterHeard(t *testing.T) {
 	for name, c := range map[string]struct {
 		backedUp, later []said
@@ -137,9 +137,7 @@ func TestAResumeThatOnlyALostClusterHeard(t *testing.T) {
 		}
 		r, later := newHistoryRig(t), requestsOf("", c.later...)
 		r.play(requestsOf("", c.backedUp...), -1)
-		r.restart()
-		r.nowMs = epochMs + later[0].atMs - 1
-		r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.Tick.Encode(&torrent.TickRequest{}), false)
+		r.isDownUntil(c.later[0].atSec, true)
 		for i := 0; c.newKey && i < len(later); i++ {
 			later[i].Key = 3
 		}
@@ -157,13 +155,33 @@ func TestAnOutageDoesNotConfuseTiers(t *testing.T) {
 			[]said{{1900, 1, start, 0, 0, 0}, {3700, 1, periodic, 20, 0, 0}}, []said{{9000, 1, stop, 150, 0, 0}, {9000, 1, stop, 1200, 0, 0}},
 		},
 	} {
-		r := newHistoryRig(t)
-		got := r.play(requestsOf(transmission, append(running[:2:2], c.before...)...), -1)
-		r.nowMs = epochMs + 1000*c.after[0].atSec - 1
-		r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.Tick.Encode(&torrent.TickRequest{}), false)
-		if got = got.plus(r.play(requestsOf(transmission, c.after...), 1)); got.uploaded != 1200 {
-			t.Errorf("%s: counted %d of 1200", name, got.uploaded)
+		for _, restored := range []bool{false, true} {
+			r := newHistoryRig(t)
+			got := r.play(requestsOf(transmission, append(running[:2:2], c.before...)...), -1)
+			r.isDownUntil(c.after[0].atSec, restored)
+			if got = got.plus(r.play(requestsOf(transmission, c.after...), 1)); got.uploaded != 1200 {
+				t.Errorf("%s, restored %t: counted %d of 1200", name, restored, got.uploaded)
+			}
 		}
+	}
+}
+
+// isDownUntil lets an outage pass, after which the shard may go on from a backup of its present state.
+func (r *rig) isDownUntil(atSec int64, restored bool) {
+	if restored {
+		r.shard.NoteRestore(chargedAt(100))
+	}
+	r.restart()
+	r.nowMs = epochMs + 1000*atSec - 1
+	r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.Tick.Encode(&torrent.TickRequest{}), false)
+}
+
+func TestARefusedRequestThatComesAgainAfterAnOutageOpensNoRun(t *testing.T) {
+	r := newHistoryRig(t)
+	got := r.play(requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 900, 0, 0}, said{5400, 1, periodic, 1100, 0, 0}), -1)
+	r.isDownUntil(6000, false)
+	if got = got.plus(r.play(requestsOf(libtorrent, said{6000, 1, periodic, 1000, 0, 0}, said{7200, 1, periodic, 1300, 0, 0}), -1)); got.uploaded != 1300 {
+		t.Errorf("counted %d of 1300", got.uploaded)
 	}
 }
 
@@ -175,6 +193,62 @@ func TestASilentTransmissionKeepsItsLastBytes(t *testing.T) {
 	} {
 		if got := newHistoryRig(t).play(requestsOf(transmission, history...), len(history)-1).uploaded; got != 30 {
 			t.Errorf("%s: counted %d of 30", name, got)
+		}
+	}
+}
+
+var aShortRunAfterAStraggler = []said{
+	{0, 1, start, 0, 0, 0}, {410, 1, stop, 100, 0, 0}, {420, 1, periodic, 50, 0, 0}, {430, 1, start, 0, 0, 0}, {500, 1, stop, 70, 0, 0},
+}
+
+// aRestartAfterAFlood ends with an announce of 54,321 bytes. It also returns the bytes of the run before.
+func aRestartAfterAFlood(event model.Event) (requests []request, before int64) {
+	const announces, last = 40_000, 1000 * 40_000 * 40_000
+	history := []said{{0, 1, start, 0, 0, 0}}
+	for n := int64(1); n < announces; n++ {
+		history = append(history, said{0, 1, periodic, 1000 * n * n, 0, 0})
+	}
+	history = append(history, said{400, 1, stop, last, 0, 0}, said{800, 1, start, 0, 0, 0}, said{1600, 1, event, 54321, 0, 0})
+	return requestsOf(libtorrent, history...), last
+}
+
+// regularReplaysOf has a copy of the start before an overtaken announce, and two copies of that an interval apart.
+func regularReplaysOf(up int64) []said {
+	return []said{
+		{0, 1, start, 0, 0, 0}, {1800, 1, stop, 1010, 0, 0}, {1801, 1, start, 0, 0, 0},
+		{1802, 1, periodic, up, 0, 0}, {3600, 1, periodic, up, 0, 0}, {5400, 1, periodic, up, 0, 0},
+	}
+}
+
+func aCopiedStart() []request {
+	requests := requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
+		said{905, 2, start, 0, 0, 0}, said{1230, 2, stop, 110, 0, 0})
+	for i := range requests {
+		requests[i].URL = 1
+	}
+	return requests
+}
+
+func TestDisturbedRunsWithoutTrackerIDs(t *testing.T) {
+	flood, before := aRestartAfterAFlood(stop)
+	gaps := numbered(said{0, 1, start, 0, 0, 0}, said{0, 1, stop, 1000, 0, 0}, said{0, 1, start, 0, 0, 0})
+	for n := range int64(2000) {
+		next := said{0, 1, periodic, n + 1, 0, 0}.request("")
+		next.Seq = uint64(5 + 2*n)
+		gaps = append(gaps, next)
+	}
+	for name, c := range map[string]struct {
+		requests []request
+		want     int64
+	}{
+		"a known client's short run follows a straggler": {requestsOf(libtorrent, aShortRunAfterAStraggler...), 170},
+		"a run after a flood stops":                      {flood, before + 54321},
+		"a straggler from a run's end is replayed":       {requestsOf("", regularReplaysOf(1000)...), 1010},
+		"Transmission's start is copied":                 {aCopiedStart(), 210},
+		"a stopped comes after thousands of gaps":        {slices.Concat(gaps[:1], gaps[2:], gaps[1:2]), 3000},
+	} {
+		if got := newHistoryRig(t).play(c.requests, len(c.requests)-1).uploaded; got != c.want {
+			t.Errorf("%s: counted %d, want %d", name, got, c.want)
 		}
 	}
 }

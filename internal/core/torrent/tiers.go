@@ -97,7 +97,7 @@ func (s *Shard) settleHeld(sw *swarm, a *model.Announce, counts bool) {
 			return
 		}
 		if held := *a; counts {
-			held.PeerID = sw.peers[at].id
+			held.PeerID, held.TrackerID = sw.peers[at].id, model.TrackerID{}
 			s.editCounter(sw.edit(at), func(r *count.Record) { r.Release(&held) })
 			s.update(sw, at, &held)
 		} else {

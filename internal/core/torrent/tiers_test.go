@@ -20,6 +20,8 @@ type urlTier struct {
 	failures      int
 	downUntilMs   int64
 	hasOldPasskey bool
+	// url counts on at each failure. Each of a tier's URLs has a tracker id of its own.
+	firstURL, url int
 }
 
 func (k *urlTier) push(event model.Event, atMs int64) {
@@ -38,6 +40,9 @@ type tierHabits struct {
 	tiers                          int
 	adds, edits, fails, newPasskey bool
 	verifiesWhenDone               bool
+	echoes                         bool
+	// backups is how many further URLs a tier has, and trouble the percentage of requests or replies that are lost.
+	backups, trouble int
 }
 
 type tieredClient struct {
@@ -47,6 +52,7 @@ type tieredClient struct {
 	tiers                    []*urlTier
 	id                       model.PeerID
 	running                  bool
+	urls, edition            int
 	nowMs, servesAtMs        int64
 	up, down, left           int64
 	upPerMs, downPerMs, runs int64
@@ -114,21 +120,27 @@ func (c *tieredClient) wait(ms int64) {
 func (c *tieredClient) announce(k *urlTier) {
 	event, reached := k.queue[0], c.nowMs >= k.downUntilMs
 	k.queue = k.queue[1:]
+	troubled := c.trouble > 0 && c.random.IntN(100) < c.trouble && len(c.sent) > 0
+	reached = reached && (!troubled || c.random.IntN(2) == 0)
+	url, line := k.firstURL+k.url%(1+c.backups), 0
+	if c.echoes {
+		line = 1000*c.edition + url
+	}
 	// Its left is less by the blocks of unfinished pieces, which downloaded lacks.
 	left := c.left
 	if c.running && c.nowMs > c.servesAtMs && left > 1<<20 {
 		left -= c.random.Int64N(1 << 20)
 	}
 	if reached {
-		c.sent = append(c.sent, request{atMs: c.nowMs, up: c.up, down: c.down, Announce: model.Announce{
+		c.sent = append(c.sent, request{atMs: c.nowMs, sentAtMs: c.nowMs, serial: len(c.sent), line: line, replyLost: troubled, up: c.up, down: c.down, Announce: model.Announce{
 			Member: 1, InfoHash: hashOf(1), PeerID: c.id, Key: 1, Addr: netip.MustParseAddrPort("198.50.0.1:51413"), Event: event,
-			Uploaded: k.up, Downloaded: k.down, Left: left, Terms: terms, CountOnly: k.hasOldPasskey, OldPasskey: k.hasOldPasskey,
+			Uploaded: k.up, Downloaded: k.down, Left: left, Terms: terms, CountOnly: k.hasOldPasskey, OldPasskey: k.hasOldPasskey, URL: uint32(url),
 		}})
 	}
-	if !reached || k.hasOldPasskey {
+	if !reached || troubled || k.hasOldPasskey {
 		retryMs := []int64{20_000, 330_000, 930_000, 1_830_000, 3_630_000, 7_230_000}
 		k.push(event, c.nowMs+retryMs[min(k.failures, len(retryMs)-1)])
-		k.failures++
+		k.failures, k.url = k.failures+1, k.url+1
 		return
 	}
 	k.failures, k.dueAtMs = 0, c.nowMs+500
@@ -140,7 +152,9 @@ func (c *tieredClient) announce(k *urlTier) {
 }
 
 func (c *tieredClient) addTier() {
-	c.tiers = append(c.tiers, &urlTier{queue: []model.Event{model.EventStarted}, dueAtMs: c.nowMs})
+	c.urls += 1 + c.backups
+	c.edition++ // any change of the URLs loses all tracker ids
+	c.tiers = append(c.tiers, &urlTier{firstURL: c.urls, queue: []model.Event{model.EventStarted}, dueAtMs: c.nowMs})
 }
 
 // history ends with a start. Unless it is edited or refused, the first tier reports every byte.
@@ -177,24 +191,48 @@ func (h tierHabits) history(random *rand.Rand) *tieredClient {
 	}
 	c.start()
 	c.wait(5000)
+	if h.trouble > 0 {
+		c.trouble = 0
+		c.wait(4 * 7_230_000)
+	}
 	return c
 }
 
-func TestGeneratedHistoriesOfTiers(t *testing.T) {
-	const third, fourth = "-TR3000-", "-TR4000-"
-	for _, h := range []tierHabits{
-		{name: "one URL, verified when done", prefix: third, tiers: 1, verifiesWhenDone: true},
-		{name: "two URLs", prefix: third, tiers: 2},
-		{name: "two URLs, verified when done", prefix: third, tiers: 2, verifiesWhenDone: true},
-		{name: "one of two URLs fails", prefix: third, tiers: 2, fails: true},
-		{name: "URLs are added", prefix: third, tiers: 1, adds: true},
-		{name: "the URL is edited", prefix: third, tiers: 1, edits: true},
-		{name: "the old passkey is kept", prefix: third, tiers: 1, newPasskey: true},
-		{name: "version 4, two URLs", prefix: fourth, tiers: 2},
-		{name: "version 4, URLs are added", prefix: fourth, tiers: 1, adds: true},
-		{name: "version 4, the URL is edited", prefix: fourth, tiers: 1, edits: true},
-		{name: "version 4, the old passkey is kept", prefix: fourth, tiers: 1, newPasskey: true},
-	} {
+const third, fourth = "-TR3000-", "-TR4000-"
+
+var tieredClients = []tierHabits{
+	{name: "one URL, verified when done", prefix: third, tiers: 1, verifiesWhenDone: true},
+	{name: "two URLs", prefix: third, tiers: 2},
+	{name: "two URLs, verified when done", prefix: third, tiers: 2, verifiesWhenDone: true},
+	{name: "one of two URLs fails", prefix: third, tiers: 2, fails: true},
+	{name: "URLs are added", prefix: third, tiers: 1, adds: true},
+	{name: "the URL is edited", prefix: third, tiers: 1, edits: true},
+	{name: "the old passkey is kept", prefix: third, tiers: 1, newPasskey: true},
+	{name: "version 4, two URLs", prefix: fourth, tiers: 2},
+	{name: "version 4, URLs are added", prefix: fourth, tiers: 1, adds: true},
+	{name: "version 4, the URL is edited", prefix: fourth, tiers: 1, edits: true},
+	{name: "version 4, the old passkey is kept", prefix: fourth, tiers: 1, newPasskey: true},
+}
+
+func TestGeneratedHistoriesOfTiers(t *testing.T) { checkTieredHistories(t, tieredClients) }
+
+func TestGeneratedHistoriesOfTiersWithTrackerIDs(t *testing.T) {
+	clients := append(slices.Clone(tieredClients),
+		tierHabits{name: "version 4, one of two URLs fails", prefix: fourth, tiers: 2, fails: true},
+		tierHabits{name: "one URL in trouble", prefix: third, tiers: 1, trouble: 20},
+		tierHabits{name: "two URLs in trouble", prefix: third, tiers: 2, trouble: 20},
+		tierHabits{name: "a URL and its backup in trouble", prefix: third, tiers: 1, backups: 1, trouble: 20},
+		tierHabits{name: "version 4, two URLs in trouble", prefix: fourth, tiers: 2, trouble: 20},
+		tierHabits{name: "version 4, a URL and its backup in trouble", prefix: fourth, tiers: 1, backups: 1, trouble: 20},
+	)
+	for i := range clients {
+		clients[i].echoes = true
+	}
+	checkTieredHistories(t, clients)
+}
+
+func checkTieredHistories(t *testing.T, clients []tierHabits) {
+	for _, h := range clients {
 		t.Run(h.name, func(t *testing.T) {
 			t.Parallel()
 			var all outcomes
@@ -207,7 +245,7 @@ func TestGeneratedHistoriesOfTiers(t *testing.T) {
 				switch finished := c.left == 0 && c.down > 0; {
 				case got.exceeds(want) || got.snatches > 1:
 					t.Errorf(wrong, "HIGH", seed, len(c.sent), got, want)
-				case !h.edits && !h.newPasskey && (want.exceeds(got) || finished && got.snatches == 0):
+				case !h.edits && !h.newPasskey && h.backups == 0 && (want.exceeds(got) || finished && got.snatches == 0):
 					t.Errorf(wrong, "LOW", seed, len(c.sent), got, want)
 				}
 			}

@@ -17,6 +17,7 @@ const bufferBytes = 1024
 type Exchange struct {
 	Target    []byte     // the path and query
 	UserAgent []byte     // the header's value, or nil
+	Host      uint32     // a hash of the header's value, or zero
 	From      netip.Addr // the client, behind any trusted proxy
 	Arrived   time.Time  // when the first byte was read
 	Body      []byte     // empty; the handler appends the reply's body

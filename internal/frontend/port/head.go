@@ -2,6 +2,7 @@ package port
 
 import (
 	"bytes"
+	"hash/crc32"
 	"net/http"
 )
 
@@ -30,7 +31,7 @@ type head struct {
 // line has arrived, or once it is known to be bad.
 func (s *Server) parse(x *Exchange) (complete bool, bad *headError) {
 	h := head{forwarding: forwarding{server: s, proxied: s.trusts(x.remote)}}
-	x.headOnly, x.UserAgent = false, nil
+	x.headOnly, x.UserAgent, x.Host = false, nil, 0
 	// RFC 9112 section 2.2 lets empty lines precede a request.
 	line, rest, found := cutLine(bytes.TrimLeft(x.in, "\r\n"))
 	if found {
@@ -112,6 +113,7 @@ func (h *head) parseHeader(x *Exchange, line []byte) *headError {
 		x.UserAgent = bytes.TrimSpace(value)
 	case is(name, "Host"):
 		h.hosts++
+		x.Host = crc32.ChecksumIEEE(bytes.TrimSpace(value))
 	default:
 		h.forwarding.parseHeader(name, value)
 	}

@@ -60,6 +60,7 @@ func (x *Exchange) codeRequest(c *codec.Coder, age *time.Duration) {
 	codec.Int(c, age)
 	codec.Int(c, &x.Handshake)
 	codec.Addr(c, &x.From)
+	codec.Uint(c, &x.Host)
 	codec.String(c, &x.ProxyFault)
 	codec.Borrowed(c, &x.Target)
 	codec.Borrowed(c, &x.UserAgent)

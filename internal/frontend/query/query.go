@@ -46,12 +46,13 @@ const (
 	fieldCompact
 	fieldNoPeerID
 	fieldCryptoPort
+	fieldTrackerID
 	fieldCount
 )
 
 var fieldNames = [fieldCount]string{
 	"info_hash", "peer_id", "port", "uploaded", "downloaded", "left", "event", "seq",
-	"key", "corrupt", "numwant", "compact", "no_peer_id", "cryptoport",
+	"key", "corrupt", "numwant", "compact", "no_peer_id", "cryptoport", "trackerid",
 }
 
 // fieldNamed returns fieldCount for a parameter that the tracker ignores.
@@ -119,6 +120,9 @@ func Announce(raw []byte, from netip.Addr, a *model.Announce) (compact bool, err
 	var buf [valueBytesMax]byte
 	event, _ := unescape(&buf, v[fieldEvent])
 	a.Event = model.ParseEvent(event)
+	if trackerID, _ := unescape(&buf, v[fieldTrackerID]); len(trackerID) > 0 {
+		a.TrackerID = model.ParseTrackerID(trackerID)
+	}
 	a.NumWant = uint16(min(decimalOr(v[fieldNumWant], NumWantDefault), model.NumWantMax))
 	if a.Event == model.EventStopped {
 		a.NumWant = 0

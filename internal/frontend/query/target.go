@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"hash/crc32"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -53,6 +54,15 @@ func ParseTarget(target []byte) (Target, error) {
 		return t, &FieldError{Field: "passkey", Problem: err.Error()}
 	}
 	return t, nil
+}
+
+// URL returns Announce.URL from the hash of a request's Host, which is zero if it had none.
+func URL(host uint32, target []byte) uint32 {
+	if host == 0 {
+		return 0
+	}
+	path, _, _ := bytes.Cut(target, []byte("?"))
+	return crc32.Update(host, crc32.IEEETable, path) | 1
 }
 
 func cutLast(path []byte) (before, segment []byte) {

@@ -31,13 +31,16 @@ func Announce(dst []byte, r *model.AnnounceReply, compact bool) []byte {
 	dst = appendInt(append(dst, "12:min interval"...), min(r.IntervalSec, minIntervalSecMax))
 	dst = append(dst, "5:peers"...)
 	if !compact {
-		dst, ids := appendPeers(append(dst, 'l'), r.Peers4, peer4Bytes, r.PeerIDs)
+		var ids []byte
+		dst, ids = appendPeers(append(dst, 'l'), r.Peers4, peer4Bytes, r.PeerIDs)
 		dst, _ = appendPeers(dst, r.Peers6, peer6Bytes, ids)
-		return append(dst, "ee"...)
-	}
-	dst = appendString(dst, r.Peers4)
-	if len(r.Peers6) > 0 {
+		dst = append(dst, 'e')
+	} else if dst = appendString(dst, r.Peers4); len(r.Peers6) > 0 {
 		dst = appendString(append(dst, "6:peers6"...), r.Peers6)
+	}
+	if r.TrackerID.Chain != 0 {
+		var text [model.TrackerIDTextMax]byte
+		dst = appendString(append(dst, "10:tracker id"...), r.TrackerID.Append(text[:0]))
 	}
 	return append(dst, 'e')
 }

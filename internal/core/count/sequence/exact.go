@@ -10,7 +10,7 @@ import (
 // numbers that their arrival could disprove, and a peer's base is its lowest number, whenever that comes.
 
 // ExactStepsMax is StepsMax for Exact steps. Each stretch of missing numbers takes two to six, however much follows it.
-const ExactStepsMax = 256
+const ExactStepsMax = 512
 
 // noBase is the Uploaded of a Tally that has read nothing.
 const noBase = -1
@@ -77,5 +77,19 @@ func (g *Gaps) fold() {
 			g.steps, i = slices.Delete(g.steps, from, i), from
 		}
 		from = i
+	}
+}
+
+// closePlainGaps makes room by giving up old numbers that are missing in mid-run, where the counters went on.
+// Those hardly ever add a byte, unlike one beside a start or a stop.
+func (g *Gaps) closePlainGaps() {
+	for i := 2; len(g.steps) > ExactStepsMax && i < ExactStepsMax/2; {
+		first, middle, last := g.steps[i-2], g.steps[i-1], g.steps[i]
+		if !goesOn(first, middle) || !goesOn(middle, last) {
+			i++
+			continue
+		}
+		last.First = middle.First
+		g.steps = slices.Replace(g.steps, i-1, i+1, last)
 	}
 }

@@ -165,6 +165,7 @@ func (g *Gaps) insert(s Step) bool {
 	stepsMax := StepsMax
 	if s.exact() {
 		g.fold()
+		g.closePlainGaps()
 		stepsMax = ExactStepsMax
 	}
 	for len(g.steps) > stepsMax || len(g.steps) > 0 && g.steps[0].First == g.contiguous.Seq+1 {
@@ -176,7 +177,12 @@ func (g *Gaps) insert(s Step) bool {
 
 // continues reports whether next plainly follows previous in the same run.
 func continues(previous, next Step) bool {
-	return next.First == previous.Last+1 && !next.Kind.is(model.EventStarted) && !previous.Kind.is(model.EventStopped) &&
+	return next.First == previous.Last+1 && goesOn(previous, next)
+}
+
+// goesOn is continues for steps between which numbers may be missing.
+func goesOn(previous, next Step) bool {
+	return !next.Kind.is(model.EventStarted) && !previous.Kind.is(model.EventStopped) &&
 		next.Uploaded >= previous.Uploaded && next.Downloaded >= previous.Downloaded
 }
 

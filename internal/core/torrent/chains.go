@@ -1,0 +1,89 @@
+package torrent
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/count"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// A tracker id outlasts Transmission's peer ids, so all the records of one launch hold the same
+// count.Chain. Any other client's lies in its one record.
+
+// echo is what the announce that is being applied has done with its chain.
+type echo struct {
+	peerID    model.PeerID
+	echoed    model.TrackerID
+	shared    bool
+	chain     count.Chain // if it is shared
+	counted   bool
+	snatches  int64           // the swarm's before it
+	trackerID model.TrackerID // for the reply
+}
+
+// openChain comes before a is applied, which may retire the records that hold its chain.
+func (s *Shard) openChain(sw *swarm, a *model.Announce) {
+	e := &s.scratch.echo
+	if *e = (echo{peerID: a.PeerID, echoed: a.TrackerID, shared: s.tiered(a), snatches: sw.snatches}); e.shared {
+		var r count.Record
+		s.namesakes(sw, a, &r, func(int32) { e.chain = e.chain.Or(r.Chain(), &e.echoed) })
+	}
+}
+
+// shareChain comes before r counts an announce.
+func (s *Shard) shareChain(r *count.Record) {
+	if e := &s.scratch.echo; e.shared {
+		e.chain = r.Chain().Or(e.chain, &e.echoed)
+		if !s.restoredSince(e.echoed.AtMs) {
+			e.chain.Recover(&e.echoed)
+		}
+		r.Share(e.chain)
+	}
+}
+
+// note comes after r has counted a, which is either that announce or a stopped that was held for an earlier peer id.
+func (e *echo) note(r *count.Record, a *model.Announce, trackerID model.TrackerID) {
+	if e.chain = r.Chain(); a.PeerID == e.peerID {
+		e.counted, e.trackerID = true, trackerID
+	}
+}
+
+// closeChain comes after a has gone to the record self.
+func (s *Shard) closeChain(sw *swarm, self int32, a *model.Announce) {
+	e := &s.scratch.echo
+	own := self != noPeer && sw.peers[self].id == a.PeerID && !a.CountOnly
+	if own && !e.counted && s.policy.Has(model.Level3) {
+		var gains bool
+		s.editCounter(sw.edit(self), func(r *count.Record) {
+			s.shareChain(r)
+			if gains = e.shared && e.chain.Gains(a); !gains {
+				e.note(r, a, r.Greet(a, s.clock.NowMs, &s.policy))
+			}
+		})
+		if gains {
+			s.update(sw, self, a) // a new peer id's first announce has bytes of its own
+		}
+	}
+	if e.shared && (e.counted || own) {
+		var r count.Record
+		share := func(at int32) {
+			p := sw.edit(at)
+			if sw.snatches != e.snatches {
+				p.flags |= flagSnatched // the download may end in any of them
+			}
+			s.editCounter(p, func(r *count.Record) { r.Share(e.chain) })
+			s.counters.read(&sw.peers[at], &r)
+		}
+		if s.namesakes(sw, a, &r, share); own {
+			share(self)
+		}
+	}
+	e.shared = false
+}
+
+// admitLateStart is admitAfter for a start that has bytes of its own run, since its first try failed.
+func (s *Shard) admitLateStart(sw *swarm, a *model.Announce, previous int32) int32 {
+	first := *a
+	first.Uploaded, first.Downloaded, first.Corrupt, first.Left = 0, 0, 0, model.Add(a.Left, a.Downloaded)
+	self := s.admitAfter(sw, &first, previous, sw.latestOf(a.Member))
+	s.update(sw, self, a)
+	return self
+}
