@@ -37,11 +37,13 @@ const (
 	// releaseAfter is how long the port must have taken all comers for the overload to be over.
 	releaseAfter = 10 * time.Second
 
-	// A delay that stays within steadyWithin for steadyFor, while the port is closed, is not of the
-	// port's making. It is then taken as the usual one.
-	steadyWithin = 50 * time.Millisecond
-	steadyFor    = 1500 * time.Millisecond
-	// usualMax bounds that, since no announce can be served through a longer one.
+	// A delay that stays within steadyWithin of itself for steadyFor, while the port takes less than
+	// nearlyClosed of its usual rate, is not of the port's making. It is then taken as the usual one.
+	// That is undone if the throttle engages again within releaseAfter.
+	steadyWithin = 1.0 / 3
+	steadyFor    = 2 * time.Second
+	nearlyClosed = 1.0 / 8
+	// usualMax is the longest round trip that may be usual, since no announce is served through more.
 	usualMax = 800 * time.Millisecond
 	// usualOver is the time over which the usual rate and round trips are averaged.
 	usualOver = 2 * time.Second
@@ -63,8 +65,8 @@ type Reading struct {
 	NodeTrip time.Duration
 }
 
-// trip is one kind of round trip.
-type trip struct{ now, usual time.Duration }
+// trip is one kind of round trip. former is what was usual before a longer one was put up with.
+type trip struct{ now, usual, former time.Duration }
 
 func (t *trip) excess() time.Duration { return t.now - t.usual }
 
@@ -76,48 +78,60 @@ func (t *trip) learn(weight float64) {
 	t.usual += time.Duration(weight * float64(min(t.now, usualMax)-t.usual))
 }
 
+func (t *trip) putUpWith() { t.former, t.usual = t.usual, min(t.now, usualMax) }
+
 // Throttle is a delay-based rate control. The zero value takes every connection.
 type Throttle struct {
 	client, node trip
-	// capacity is in connections a second. Until the throttle engages, it is the usual rate.
-	capacity, growth float64
-	offered          float64 // SYNs a second
-	dropping         float64 // the share of SYNs
+	// The rates are in connections a second, and offered in SYNs.
+	usualRate, capacity, offered float64
+	growth                       float64
+	dropping                     float64 // the share of SYNs
 	// engagedFor is how much longer it stays engaged, unless there is more to drop.
 	engagedFor time.Duration
 	// steadyAt is the queue that has now lasted for steady.
 	steadyAt, steady time.Duration
+	// doubtFor is how much longer it is in doubt whether a delay was rightly put up with.
+	doubtFor time.Duration
 }
 
 // Engaged reports whether the link is full, or was a moment ago.
 func (t *Throttle) Engaged() bool { return t.engagedFor > 0 }
 
+func (t *Throttle) queue() time.Duration { return min(clientFactor*t.client.excess(), t.node.excess()) }
+
 // Update returns the share of SYNs to drop until the next reading.
 func (t *Throttle) Update(r Reading) (dropShare float64) {
 	t.client.now, t.node.now = cmp.Or(r.ClientTrip, t.client.now), r.NodeTrip
 	seconds := max(r.Elapsed, Every/2).Seconds()
-	offered := float64(r.Accepted) / seconds
-	queue := min(clientFactor*t.client.excess(), t.node.excess())
-	if !t.Engaged() && (queue < engageAt || t.capacity < rateMin) {
+	accepted, dropped := float64(r.Accepted)/seconds, float64(r.Dropped)/seconds
+	switch {
+	case t.Engaged():
+	case t.queue() >= engageAt && t.usualRate >= rateMin:
+		t.engage(accepted)
+	default:
 		weight := min(1, seconds/usualOver.Seconds())
-		t.capacity += weight * (offered - t.capacity)
-		t.offered = offered
+		t.usualRate += weight * (accepted - t.usualRate)
 		t.client.learn(weight)
 		t.node.learn(weight)
+		t.doubtFor = max(0, t.doubtFor-r.Elapsed)
 		return 0
 	}
-	rate := t.rate(queue)
-	closed, dropped := rate == rateMin && queue > target, float64(r.Dropped)/seconds
-	if offered += dropped; closed && t.dropping >= countedShare {
+	rate := t.rate()
+	if t.isForeign(rate, r.Elapsed) {
+		t.client.putUpWith()
+		t.node.putUpWith()
+		t.engagedFor, t.dropping, t.doubtFor = 0, 0, releaseAfter
+		return 0
+	}
+	offered, closed := accepted+dropped, rate == rateMin && t.queue() > target
+	if closed && t.dropping >= countedShare {
 		offered = max(offered, dropped/t.dropping) // Those that were let in may never finish their handshake.
 	}
 	t.offered += offeredWeight * (offered - t.offered)
 	t.dropping = max(0, 1-rate/max(t.offered, rateMin))
 	if closed {
 		t.dropping = max(t.dropping, countedShare)
-		t.noteClosed(queue, r.Elapsed)
-	} else {
-		t.steady = 0
 	}
 	if t.engagedFor -= r.Elapsed; t.dropping > 0 {
 		t.engagedFor = releaseAfter
@@ -125,10 +139,17 @@ func (t *Throttle) Update(r Reading) (dropShare float64) {
 	return t.dropping
 }
 
+func (t *Throttle) engage(accepted float64) {
+	t.engagedFor, t.capacity, t.offered, t.growth, t.steady = releaseAfter, t.usualRate, accepted, 0, 0
+	if t.doubtFor > 0 {
+		t.client.usual, t.node.usual, t.doubtFor = t.client.former, t.node.former, 0
+	}
+}
+
 // rate returns how many connections a second to take. The estimate moves only while that can have
 // an effect, so it neither grows on a port that takes all comers, nor decays on a closed one.
-func (t *Throttle) rate(queue time.Duration) float64 {
-	excess := max(0, float64(queue-target)/float64(closedAt-target))
+func (t *Throttle) rate() float64 {
+	excess := max(0, float64(t.queue()-target)/float64(closedAt-target))
 	switch {
 	case excess == 0 && t.dropping > 0:
 		t.growth = min(t.growth+growthStep, growthMax)
@@ -139,10 +160,14 @@ func (t *Throttle) rate(queue time.Duration) float64 {
 	return max(t.capacity*(1-excess), rateMin)
 }
 
-func (t *Throttle) noteClosed(queue, elapsed time.Duration) {
-	if (queue - t.steadyAt).Abs() > steadyWithin {
+// isForeign reports whether the delay has outlasted the port's closing.
+func (t *Throttle) isForeign(rate float64, elapsed time.Duration) bool {
+	queue := t.queue()
+	change := float64((queue - t.steadyAt).Abs())
+	if rate > max(rateMin, nearlyClosed*t.usualRate) || queue <= target || t.client.now > usualMax || change > steadyWithin*float64(t.steadyAt) {
 		t.steadyAt, t.steady = queue, 0
-	} else if t.steady += elapsed; t.steady >= steadyFor {
-		t.client.usual, t.node.usual = min(t.client.now, usualMax), min(t.node.now, usualMax)
+		return false
 	}
+	t.steady += elapsed
+	return t.steady >= steadyFor
 }

@@ -68,13 +68,34 @@ func TestAFullLinkRecoversOnlyWhenThrottled(t *testing.T) {
 	}
 }
 
-func TestALongerRouteIsSoonPutUpWith(t *testing.T) {
-	l := link{packets: 10 * packetsPerSec}
-	l.run(20 * time.Second)
-	for _, l.distance = range []time.Duration{200 * time.Millisecond, 380 * time.Millisecond} {
-		l.run(30 * time.Second)
-		if _, dropped := l.run(10 * time.Second); dropped > 0 {
-			t.Errorf("at %v it has dropped %.0f", l.distance, dropped)
+func TestADelayThatThePortDoesNotCauseIsSoonPutUpWith(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for _, delay := range []time.Duration{200 * time.Millisecond, 350 * time.Millisecond, 600 * time.Millisecond} {
+		l := link{packets: 10 * packetsPerSec}
+		l.run(20 * time.Second)
+		for since := time.Duration(0); since < time.Minute; since += Every {
+			l.distance = delay*9/10 + time.Duration(random.Int64N(int64(delay/5)))
+			if _, dropped := l.run(Every); dropped > 0 && since > 8*time.Second {
+				t.Fatalf("%v after %v were added it still drops", since, delay)
+			}
+		}
+	}
+}
+
+// The link is so narrow that SYNs alone keep its queue, which is bounded, at the same length.
+func TestAFullBufferOfSecondsIsNotPutUpWith(t *testing.T) {
+	var throttle Throttle
+	for since := -10 * time.Second; since < 11*time.Second; since += Every {
+		r := Reading{Elapsed: Every, Accepted: 300, ClientTrip: time.Millisecond}
+		switch {
+		case since > 10*time.Second: // It has widened, and the queue is draining.
+			r.Accepted, r.Dropped, r.ClientTrip = 10, 1000, 700*time.Millisecond
+		case since > 0:
+			r.Accepted, r.Dropped, r.ClientTrip = 10, 1000, 3*time.Second
+		}
+		r.NodeTrip = r.ClientTrip
+		if share := throttle.Update(r); since > time.Second && share < 0.9 {
+			t.Fatalf("after %v it drops %.2f", since, share)
 		}
 	}
 }
