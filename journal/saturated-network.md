@@ -59,8 +59,8 @@ These were tried behind an unbounded queue, which is how the tunnels behave. Unc
 | Shedding makes it worse: never shrink the room | 33 s. |
 | Mark the links' packets for priority | Not built. An operator can already tell them by their port, or give them another network. |
 
-With round trips above a second Raft has no leader, whatever the links do. Longer election timeouts would break the 2 s failover, so that case stays open: stock peers
-end it themselves by backing off, and a private network avoids it.
+With round trips above a second Raft has no leader, whatever the links do. Longer election timeouts would break the 2 s failover, so the queue itself has to go,
+which [a later entry](throttling-connections.md) does.
 
 ## At full size
 

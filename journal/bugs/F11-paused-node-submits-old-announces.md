@@ -10,6 +10,6 @@
 
 Checking in the state machine was rejected. Stamps may be 2 s from a node's clock, and never go back, so one clock that ran ahead would refuse every announce.
 
-**Cost.** With an interval under 30 s, an announce that meets an election can get a 503 where it used to wait. Below level 3 a frame that waits on a cut link is still not judged.
+**Cost.** With an interval under 30 s, an announce that meets an election can get a 503 where it used to wait, which [level 3 mends](an-election-outlasts-the-grace.md). Below level 3 a frame that waits on a cut link is still not judged.
 
 **Tests.** `expiry_test.go` in `internal/cluster/replica`, and `TestRequestsOlderThanTheGraceAreDropped` and `TestAnAnnounceTakesItsExpiryToTheCluster` in `internal/frontend`.
