@@ -118,6 +118,8 @@ func (s *session) fit(report *model.WitnessReport) fit {
 		return fitNone
 	case len(s.numbers) == 0 && len(s.spans) > 0 && s.adjoins(report):
 		return fitExact
+	case len(s.numbers) == 0 && len(s.spans) > 0 && report.Seq <= s.lastSeq && report.FromMs > s.coveredToMs():
+		return fitNone // of a session from before level 3 only the last number is known
 	case len(s.numbers) == 0:
 		return fitPossible
 	case had && s.adjoins(report):

@@ -33,13 +33,16 @@ func (s *session) gaps(policy *model.Policy) iter.Seq[model.Period] {
 		return s.gapsAtLevel2(policy)
 	}
 	return func(yield func(model.Period) bool) {
-		aheadMs := s.mostAheadMs()
+		aheadMs, earliestMs := s.mostAheadMs(), s.startMs
+		if s.hasFirst() {
+			earliestMs -= s.aheadMs // it is then by the witness's clock
+		}
 		place := func(fromMs, toMs int64) model.Period {
 			byMs := min(s.heardAtMs, toMs+max(0, s.heardAtMs-s.coveredToMs())) // for a gap from before level 3
 			if i, found := s.findGapEnd(toMs); found {
 				byMs = s.gapEnds[i].byMs
 			}
-			fromMs = max(fromMs-aheadMs, min(fromMs, s.startMs-s.aheadMs))
+			fromMs = max(fromMs-aheadMs, min(fromMs, earliestMs))
 			return model.Period{FromMs: min(fromMs, byMs-1), ToMs: byMs}
 		}
 		fromMs := s.startMs
