@@ -14,7 +14,7 @@ type importCommand struct {
 	// Neither gain was measured, and journal/moving-in-rules.md has both rules. Revive restores a torrent that was deleted by mistake,
 	// and is off because sites keep deleted torrents' files. KnownOnly leaves such files out, and is off because a folder
 	// may be the only list of torrents. Give it when the torrents were registered in an earlier run.
-	Revive    bool     `help:"Let torrent files register deleted torrents again."`
+	Revive    bool     `help:"Let torrent lines, or without them torrent files, register deleted torrents again."`
 	KnownOnly bool     `help:"Take only the files of torrents that are registered. That is implied when torrent lines are imported too."`
 	Paths     []string `arg:"" name:"path" help:"Files of member, torrent, balance and peer lines (- for standard input), torrent files, or folders of them."`
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"strconv"
+	"strings"
 
 	"github.com/alecthomas/kong"
 )
@@ -56,7 +57,13 @@ func appendToList(ctx *kong.DecodeContext, target reflect.Value) error {
 	if !target.IsNil() {
 		list = append(list, *target.Interface().(*[]string)...)
 	}
-	target.Set(reflect.ValueOf(new(append(list, kong.SplitEscaped(text, ctx.Value.Tag.Sep)...))))
+	for _, item := range kong.SplitEscaped(text, ctx.Value.Tag.Sep) {
+		if len(strings.Fields(item)) > 1 {
+			return fmt.Errorf("%q has a space or a line break in it; separate the items with commas", item)
+		}
+		list = append(list, item)
+	}
+	target.Set(reflect.ValueOf(&list))
 	return nil
 }
 

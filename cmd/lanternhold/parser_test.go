@@ -83,3 +83,12 @@ func TestAccessLogSparesItsInputsAndHidesItsOutput(t *testing.T) {
 		t.Errorf("the trace is %v (%v): %q", info.Mode(), err, written)
 	}
 }
+
+func TestAListThatIsNotSeparatedByCommasIsRefused(t *testing.T) {
+	for list, refused := range map[string]bool{"-qB4\n-TR4": true, "-qB4\r\n-TR4": true, "-qB4 -TR4": true, "-qB4, -TR4\r": false} {
+		parser := kong.Must(&commands{}, append(parserOptions(t.Context()), kong.Vars{"version": ""})...)
+		if _, err := parser.Parse([]string{"policy", "site", "--clients=" + list}); (err != nil && strings.Contains(err.Error(), "commas")) != refused {
+			t.Errorf("%q: got %v", list, err)
+		}
+	}
+}

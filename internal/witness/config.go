@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math"
 	"net/netip"
@@ -81,7 +82,9 @@ func (c *Config) complete() (err error) {
 		c.advertised = append(c.advertised, parsed)
 	}
 	if c.SpoolDir == "" {
-		c.SpoolDir = defaultSpoolDir(c.Token)
+		var err error
+		c.SpoolDir, err = defaultSpoolDir(c.Token)
+		return err
 	}
 	return nil
 }
@@ -114,9 +117,19 @@ func spoolName(token string) string {
 }
 
 // defaultSpoolDir follows the token, so a restart finds its spool from any working
-// directory and on any port.
-func defaultSpoolDir(token string) string {
-	name := "witness-" + spoolName(token)
+// directory and on any port. It moves one that a release named after the token with space around it.
+func defaultSpoolDir(token string) (string, error) {
+	dir, untrimmed := stateDir(spoolName(strings.TrimSpace(token))), stateDir(spoolName(token))
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		if err := os.Rename(untrimmed, dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", fmt.Errorf("spool: %w", err)
+		}
+	}
+	return dir, nil
+}
+
+func stateDir(spool string) string {
+	name := "witness-" + spool
 	if dir := os.Getenv("STATE_DIRECTORY"); dir != "" { // systemd's
 		return filepath.Join(dir, name)
 	}

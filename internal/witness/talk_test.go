@@ -1,7 +1,10 @@
 package witness
 
 import (
+	"crypto/sha256"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -63,5 +66,20 @@ func TestARotatedTokenFindsTheSameSpool(t *testing.T) {
 	}
 	if got := spoolName("lh_witness_X./../../../../etc"); strings.Contains(got, "/") {
 		t.Errorf("the spool is %q", got)
+	}
+}
+
+func TestSpaceAroundATokenKeepsItsSpool(t *testing.T) {
+	t.Setenv("STATE_DIRECTORY", t.TempDir())
+	const clean = "lh_witness_FIRST"
+	untrimmed := filepath.Join(os.Getenv("STATE_DIRECTORY"), "witness-"+model.SpoolName(sha256.Sum256([]byte(clean+"\r"))))
+	if err := os.MkdirAll(filepath.Join(untrimmed, "reports"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	for _, token := range []string{clean + "\r", clean, "lh_witness_SECOND." + spoolName(clean) + "\r"} {
+		dir, err := defaultSpoolDir(token)
+		if _, missing := os.Stat(filepath.Join(dir, "reports")); err != nil || missing != nil {
+			t.Errorf("%q: %v, %v", token, err, missing)
+		}
 	}
 }

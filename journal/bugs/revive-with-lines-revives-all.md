@@ -6,6 +6,7 @@
 
 **Cause.** Lines keep files from adding unknown torrents, and a deleted torrent is known.
 
-**Fix.** After lines, a file in a folder revives only a torrent that they list.
+**Fix.** The lines revive their torrents, and a folder then revives none. A first fix let the listed files do it. The second tester of the operator's tools showed that those torrents
+then lacked their lines' rules, as in the release, so their leechers were charged on freeleech.
 
 **Test.** `TestReviveWithLinesRevivesOnlyWhatTheyList`.

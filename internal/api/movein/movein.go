@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,7 +24,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/api/torrentfile"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
@@ -50,15 +51,13 @@ type Report struct {
 // and once torrent lines have said which torrents exist, a file adds none.
 type Loader struct {
 	Client *client.Client
-	// Revive lets a file register a deleted torrent again. After torrent lines, a file in a folder must be among them.
+	// Revive lets a line or a file register a deleted torrent again. After torrent lines, a file in a folder does not.
 	Revive bool
 	// KnownOnly keeps files from adding torrents even if no lines were loaded.
 	KnownOnly bool
 
 	mu     sync.Mutex
 	report Report
-	// listed holds the torrents of the lines, under Revive.
-	listed map[model.InfoHash]bool
 }
 
 // Report returns what has been loaded so far.
@@ -150,7 +149,11 @@ func (l *Loader) lines(ctx context.Context, path string) error {
 		var body bytes.Buffer
 		count := 0
 		for ; count < requestLines && body.Len() < requestBytes && scanner.Scan(); count++ {
-			body.Write(scanner.Bytes())
+			line := scanner.Bytes()
+			if l.Revive {
+				line = reviving(line)
+			}
+			body.Write(line)
 			body.WriteByte('\n')
 		}
 		if err := scanner.Err(); err != nil || (count == 0 && sent > 0) {
@@ -166,7 +169,6 @@ func (l *Loader) lines(ctx context.Context, path string) error {
 			return err
 		}
 		sent += count
-		l.noteListed(body.Bytes())
 		l.record(func(r *Report) {
 			r.Members, r.Torrents, r.Balances, r.Peers = r.Members+n.Members, r.Torrents+n.Torrents, r.Balances+n.Balances, r.Peers+n.Peers
 			r.LeftDeleted += n.LeftDeleted
@@ -174,19 +176,16 @@ func (l *Loader) lines(ctx context.Context, path string) error {
 	}
 }
 
-// noteListed reads lines that the cluster has taken.
-func (l *Loader) noteListed(lines []byte) {
-	if !l.Revive {
-		return
+// reviving returns a torrent's line with "deleted":false, and any other as it is.
+func reviving(line []byte) []byte {
+	var given struct {
+		Type    string          `json:"type"`
+		Deleted json.RawMessage `json:"deleted"`
 	}
-	for line, err := range trace.Lines(bytes.NewReader(lines)) {
-		if err == nil && line.Type == trace.TypeTorrent {
-			if l.listed == nil {
-				l.listed = map[model.InfoHash]bool{}
-			}
-			l.listed[line.Torrent.InfoHash] = true
-		}
+	if json.Unmarshal(line, &given) != nil || given.Type != "torrent" || given.Deleted != nil {
+		return line
 	}
+	return slices.Concat(line[:bytes.LastIndexByte(line, '}')], []byte(`,"deleted":false}`))
 }
 
 var lineNumber = regexp.MustCompile(`\bline \d+`)
@@ -260,8 +259,8 @@ func (l *Loader) upload(ctx context.Context, path string, named bool) error {
 		return nil
 	}
 	loaded := l.Report()
-	revive := l.Revive && (named || l.listed == nil || l.listed[upload.InfoHash])
-	upload.KeepDeleted, upload.KnownOnly = !revive, l.KnownOnly || loaded.Torrents+loaded.LeftDeleted > 0
+	listed := loaded.Torrents+loaded.LeftDeleted > 0
+	upload.KeepDeleted, upload.KnownOnly = !l.Revive || listed && !named, l.KnownOnly || listed
 	torrent, err := api.PutTorrent.Call(ctx, l.Client, upload)
 	why := whyUnregistered(err)
 	if err != nil && why == "" {

@@ -135,11 +135,14 @@ func TestReviveWithLinesRevivesOnlyWhatTheyList(t *testing.T) {
 	for _, hash := range hashes {
 		apitest.Call(t, site, api.DeleteTorrent, api.TorrentDeletion{TorrentRef: api.TorrentRef{InfoHash: hash}})
 	}
-	export := write(t, filepath.Join(t.TempDir(), "site.jsonl"), fmt.Sprintf(`{"type":"torrent","info_hash":"%s","size":1,"piece_length":16}`, hashes[0]))
+	export := write(t, filepath.Join(t.TempDir(), "site.jsonl"), fmt.Sprintf(`{"type":"torrent","info_hash":"%s","size":1,"piece_length":16,"freeleech":true,"site_id":7}`, hashes[0]))
 	if err := (&Loader{Client: site.Client, Revive: true}).LoadAll(t.Context(), []string{folder, export}); err != nil {
 		t.Fatal(err)
 	}
 	if listed, other := site.Engine.Directory().Serves(hashes[0]), site.Engine.Directory().Serves(hashes[1]); listed != nil || other == nil {
 		t.Errorf("the listed torrent gets %v, and the other %v", listed, other)
+	}
+	if revived, _, _ := site.Engine.Directory().Torrent(hashes[0]); !revived.Freeleech || revived.SiteID != 7 || !revived.HasPieces() {
+		t.Errorf("the listed torrent is %+v", revived)
 	}
 }
