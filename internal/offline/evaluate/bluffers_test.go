@@ -91,6 +91,17 @@ func TestAStormsFirstSeederMustSendAGoodPiece(t *testing.T) {
 	}
 }
 
+// Fakers that share the crowd's prior cost it about three points.
+func TestFakersDoNotSpoilThePriorOfAStormWithoutWitnesses(t *testing.T) {
+	t.Parallel()
+	scenario, err := simulate.Find("storm-unwatched")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scenario.Members, scenario.DurationMs = 6000, 2*hourMs
+	floor{honestCredited: 96, fakeCreditedMax: 15}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
+}
+
 func TestAStormWithoutWitnessesPaysEverySeeder(t *testing.T) {
 	t.Parallel()
 	scenario, err := simulate.Find("storm-revived")

@@ -17,7 +17,6 @@ func TestKnownBugCheatsArePaid(t *testing.T) {
 		percentMax float64
 	}{
 		{"storm-throttled", 1000, model.DayMs / 4, 40},
-		{"gleaners", 400, model.DayMs, 5},
 		{"fakers-excused-known", 400, 2 * model.DayMs, 5},
 	} {
 		t.Run(c.scenario, func(t *testing.T) {

@@ -71,6 +71,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 	if len(p.accounts) == 0 {
 		return a
 	}
+	p.auditable = p.auditable || s.level3 && s.auditable()
 	a.unweighed, a.unrecorded = gap.Received, slices.ContainsFunc(p.accounts, func(acc account) bool { return acc.unrecorded })
 	suspected, refuted := float64(a.sources.suspected*gap.Received), float64(a.sources.refuted*gap.Received)
 	a.backing = float64(max(0, 1+a.sources.charged-a.sources.suspected-a.sources.refuted) * gap.Received)

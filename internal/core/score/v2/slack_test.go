@@ -72,6 +72,13 @@ func TestAFakerDoesNotGetTheCopyOfASeederThatReportsLate(t *testing.T) {
 	}
 }
 
+func TestAnOutageOfTheWitnessesPaysNoClaimThatWaitsForAPiece(t *testing.T) {
+	s := newSite(t)
+	s.lateSeeder(0, 1).upload(cheat, 0, 2*gB)
+	s.play()
+	s.wantCredit(cheat, 0, 0)
+}
+
 // Its claim fits the books exactly, and only its record speaks against it.
 func TestAKnownFakerGetsWhatOthersLeaveOnlyAfterAGoodPiece(t *testing.T) {
 	for name, servesLater := range map[string]bool{"no piece": false, "a piece days later": true} {

@@ -100,6 +100,8 @@ type period struct {
 	revisitAtMs int64
 	// storm is set if the swarm had fixed neighbours.
 	storm *storm.State
+	// auditable is set from level 3 once witnesses could have asked its members for pieces. Their outage then releases nothing.
+	auditable bool
 	// dueMs is, from level 3, the shortest time for which one of its windows waited for downloads.
 	dueMs int64
 	// overdue is the late downloads that it has yet to pay out.
@@ -122,6 +124,7 @@ func (p *period) Code(c *codec.Coder) {
 	if c.AtLevel(3) {
 		p.lots.Code(c)
 		codec.Slice(c, &p.leechers)
+		codec.Bool(c, &p.auditable)
 		codec.Int(c, &p.dueMs)
 		p.overdue.Code(c)
 	}
@@ -174,7 +177,7 @@ func (p *period) holdsUnlikely() bool {
 // absorb merges the period after p into it.
 func (p *period) absorb(next *period) {
 	p.sources, p.lots = mergeSources(p, next), lots.Sum(p.lots, next.lots)
-	p.leechers = bymember.Sorted(append(p.leechers, next.leechers...))
+	p.leechers, p.auditable = bymember.Sorted(append(p.leechers, next.leechers...)), p.auditable || next.auditable
 	p.ToMs, p.revisitAtMs, p.timing = next.ToMs, min(p.revisitAtMs, next.revisitAtMs), max(p.timing, next.timing)
 	p.received, p.late, p.excuse = model.Add(p.received, next.received), model.Add(p.late, next.late), model.Add(p.excuse, next.excuse)
 	p.dueMs, p.pooledSum = p.dueWithin(cmp.Or(next.dueMs, p.dueMs)), 0

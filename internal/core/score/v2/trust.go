@@ -71,17 +71,18 @@ func (s *scorer) knownFaker(member model.MemberID) bool {
 // may be the bytes of a seeder that has yet to report, so it gets none if it claims far more, or if its other
 // claims are a faker's. Its held bytes have it audited, and a good piece releases them.
 func (s *scorer) withoutSlack(a *assessment, e *entry, wanted int64) int64 {
-	if wanted == 0 || !s.level3 || !s.auditable() || a.storm != nil || e.sendsGoodData() ||
+	if wanted == 0 || !a.period.auditable || s.in.Unauditable || a.storm != nil || e.sendsGoodData() ||
 		s.downloads.Backed(e.Member) > 0 || fakerChance(e.prior) < trustedBelow {
 		return wanted
 	}
 	gap, reached := a.Gap.Bytes, e.reached(a.period)
 	left := posterior.Claim{Claimed: float64(e.pooled()), Most: max(0, reached-gap)}
 	if s.mayHideInTiming(a, e) {
-		gap += a.Gap.Timing
+		gap = max(0, gap) + a.Gap.Timing
 	}
 	if gap > (balance.Slack-1)*reached { // or it is within the slack on its own bytes
-		wanted = max(0, min(wanted, exact.Amount(reached-gap)-e.drawn))
+		most := max(0, exact.Amount(reached-gap)-e.drawn)
+		wanted, a.sources.awaitsPieces = min(wanted, most), a.sources.awaitsPieces || most < wanted
 	}
 	if wanted > 0 && (!left.NearlyReceived() || e.belief.Usual()[belief.Faker] > fakerFrom) {
 		a.sources.awaitsPieces = true
@@ -90,12 +91,13 @@ func (s *scorer) withoutSlack(a *assessment, e *entry, wanted int64) int64 {
 	return wanted
 }
 
-// mayHideInTiming reports whether the open period's timing error could pass other members' bytes off as most of a claim.
+// mayHideInTiming reports whether a period's timing error could pass other members' bytes off as most of a claim.
 func (s *scorer) mayHideInTiming(a *assessment, e *entry) bool {
-	if a.Age > 0 || e.reached(a.period) > 2*a.Gap.Timing {
+	if e.reached(a.period) > 2*a.Gap.Timing {
 		return false
 	}
-	return len(a.entries) > 1 || slices.ContainsFunc(s.in.Later, func(c evidence.Claim) bool { return c.Uploaded > 0 && c.Member != e.Member })
+	return len(a.entries) > 1 ||
+		a.Age == 0 && slices.ContainsFunc(s.in.Later, func(c evidence.Claim) bool { return c.Uploaded > 0 && c.Member != e.Member })
 }
 
 // backingOf returns the part of some lots that backs uploads.
