@@ -15,7 +15,7 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 	due, queued, spent := make(signal, 1), make(signal, 1), make(signal, 1)
 	running.Go(func() {
 		var unlisted model.UnlistingNumber
-		n.whileLeading(ctx, shard, "tick", n.period(), func() error {
+		n.whileLeading(ctx, shard, "tick", n.period, func() error {
 			work, err := pipeline.Tick(n.cluster, n.cluster.Barrier, shard)
 			if err == nil {
 				err = n.spreadPolicy(shard, &work.PolicyRevision)

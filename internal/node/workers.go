@@ -17,6 +17,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/panics"
+	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
 // startWorkers runs the pipeline's steps for whichever groups this node leads.
@@ -25,14 +26,14 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	n.panicked = prometheus.NewCounter(prometheus.CounterOpts{
 		Name: "lanternhold_pipeline_panics_total", Help: "Steps of the pipeline that ended in a panic, and are tried again.",
 	})
-	running.Go(func() { n.whileLeading(ctx, fsm.Directory, "raise level", n.period(), n.raiseLevel) })
+	running.Go(func() { n.whileLeading(ctx, fsm.Directory, "raise level", n.period, n.raiseLevel) })
 	for _, group := range n.layout.TorrentGroups() {
 		n.startTorrentWorker(ctx, running, group)
 	}
 	for _, group := range n.layout.MemberGroups() {
 		var sentRevision uint64
 		running.Go(func() {
-			n.whileLeading(ctx, group, "housekeeping", n.period(), func() error {
+			n.whileLeading(ctx, group, "housekeeping", n.period, func() error {
 				if err := n.spreadPolicy(group, &sentRevision); err != nil {
 					return err
 				}
@@ -43,7 +44,8 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	running.Go(func() { n.planAudits(ctx, "audit", audit.PeriodMs, (*audit.Planner).Run) })
 	running.Go(func() { n.planAudits(ctx, "storm audit", audit.StormPeriodMs, (*audit.Planner).RunStorms) })
 	running.Go(func() {
-		n.whileLeading(ctx, fsm.Directory, "privacy", 10*n.period(), func() error { return n.service.ReadStoredPrivacy(ctx) })
+		seldom := func() time.Duration { return 10 * n.period() }
+		n.whileLeading(ctx, fsm.Directory, "privacy", seldom, func() error { return n.service.ReadStoredPrivacy(ctx) })
 	})
 	running.Go(func() { n.token.presentSoon(ctx) })
 	running.Go(func() { collectEarly(ctx) })
@@ -58,7 +60,7 @@ func (n *node) planAudits(
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // it never fails
 	planner := audit.Planner{Caller: n.cluster, Layout: n.layout, Random: rand.New(rand.NewChaCha8(seed))}
-	period := time.Duration(periodMs(new(n.settings.Cluster.Policy()))) * time.Millisecond
+	period := func() time.Duration { return time.Duration(periodMs(new(n.directory.Policy()))) * time.Millisecond }
 	n.whileLeading(ctx, fsm.Directory, name, period, func() error {
 		_, err := run(&planner, time.Now().UnixMilli())
 		return err
@@ -67,24 +69,28 @@ func (n *node) planAudits(
 
 // period is how often the workers look for work.
 func (n *node) period() time.Duration {
-	shortest := time.Duration(min(n.settings.Cluster.Window, n.settings.Cluster.Interval))
+	policy := n.directory.Policy()
+	shortest := time.Duration(min(policy.WindowMs, policy.IntervalMs)) * time.Millisecond
 	return min(max(shortest/20, 100*time.Millisecond), time.Second)
 }
 
 // whileLeading runs step once a period, whenever this node leads the group.
-func (n *node) whileLeading(ctx context.Context, group fsm.Group, name string, period time.Duration, step func() error) {
-	// A random phase keeps the shards' entries from all landing at once.
-	timer := time.NewTimer(rand.N(period))
-	defer timer.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-timer.C:
-		}
-		timer.Reset(period)
+func (n *node) whileLeading(ctx context.Context, group fsm.Group, name string, period func() time.Duration, step func() error) {
+	repeat(ctx, period, func() {
 		if n.cluster.Leads(group) {
 			n.report(group, name, guarded(step))
+		}
+	})
+}
+
+// repeat calls f once a period. Staff can change the announce interval, so it asks for the period each second.
+func repeat(ctx context.Context, period func() time.Duration, f func()) {
+	// A random phase keeps the shards' entries from all landing at once.
+	last := time.Now().Add(-rand.N(period()))
+	for sleep.For(ctx, min(period()-time.Since(last), time.Second)) {
+		if time.Since(last) >= period() {
+			last = time.Now()
+			f()
 		}
 	}
 }
