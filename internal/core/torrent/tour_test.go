@@ -145,3 +145,29 @@ func TestArrivingMembersAreBookedWhileATourHasRoomToSpare(t *testing.T) {
 		t.Errorf("%d are booked as they arrive, and one with a surplus must still fit", early)
 	}
 }
+
+func TestAProbeThatCannotExplainAClaimIsRepeated(t *testing.T) {
+	for received, repeated := range map[int64]bool{16 << 10: true, 1 << 30: false} {
+		s := newStorm(newRig(t, stormIntervalMs))
+		s.finish()
+		probe := model.Assignment{
+			ID: 1, Kind: model.AuditProbe, InfoHash: hashOf(1), Member: stormMembers, Host: 1, Witness: "w", Addr: addrOf(5000),
+			Period: model.Period{FromMs: s.nowMs, ToMs: s.nowMs + stormIntervalMs/4}, Shown: true, TakeBytes: 1 << 30,
+		}
+		call(s.rig, torrent.Assign, torrent.Assignments{probe})
+		s.pass(10_000)
+		call(s.rig, torrent.Witness, torrent.WitnessEvents{
+			{Host: 1, Witness: "w", InfoHash: hashOf(1), Join: &model.WitnessJoin{Addr: probe.Addr, Assignment: 1}},
+			{Host: 1, Witness: "w", InfoHash: hashOf(1), Report: &model.WitnessReport{
+				Seq: 1, Period: model.Period{FromMs: probe.FromMs, ToMs: s.nowMs}, Final: true,
+				Peers: []model.PeerObservation{{Addr: addrOf(stormMembers), Received: received, UnchokedMs: 5000}},
+			}},
+		})
+		s.pass(1000)
+		s.restart()
+		unprobed := call(s.rig, torrent.Survey, torrent.SurveyRequest{Witnesses: stormMembers, StormsOnly: true}).Unprobed
+		if slices.ContainsFunc(unprobed, func(c torrent.Candidate) bool { return c.Member == stormMembers }) != repeated {
+			t.Errorf("after %d bytes, a repeat is not %t", received, repeated)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package evaluate
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -17,6 +18,7 @@ func TestKnownBugCheatsArePaid(t *testing.T) {
 		percentMax float64
 	}{
 		{"storm-throttled", 1000, model.DayMs / 4, 40},
+		{"ring-leeching", 400, model.DayMs, 5},
 		{"fakers-excused-known", 400, 2 * model.DayMs, 5},
 	} {
 		t.Run(c.scenario, func(t *testing.T) {
@@ -37,6 +39,21 @@ func TestKnownBugCheatsArePaid(t *testing.T) {
 			knownbug.Expect(t, cheats.fake.percent() <= c.percentMax, "%v of the fake bytes are paid", cheats.fake)
 		})
 	}
+}
+
+// The recording has only witnesses that came by chance, from whose reports a member with a blocklist is absent too.
+func TestKnownBugFakersThatNoAuditWasSentToArePaid(t *testing.T) {
+	t.Parallel()
+	job := Job{Trace: filepath.Join(recordings, "real-c-phantom.jsonl.gz"), WindowMs: recordedIntervalMs, IntervalMs: recordedIntervalMs}
+	run, err := job.Do(t.Context(), func(float64) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	fakers := liarsOf([]*Run{run})
+	if fakers.members == 0 {
+		t.Fatal("nobody lied")
+	}
+	knownbug.Expect(t, fakers.fake.percent() <= 5, "%v of the fake bytes are paid", fakers.fake)
 }
 
 // Without witnesses nothing measures their lines, so they bear more than their share of a gap of a tenth.

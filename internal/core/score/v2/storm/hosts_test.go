@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
@@ -67,5 +68,16 @@ func TestOneHostAloneCannotMarkARecord(t *testing.T) {
 		if honest := results[i].Corroborated[belief.Honest]; honest > 0.01 {
 			t.Fatalf("inflater %d is honest with probability %v", i, honest)
 		}
+	}
+}
+
+func TestARepeatedProbeStandsInOnlyWhereTheFirstIsLeftOut(t *testing.T) {
+	var a Audits
+	for host, received := range []int64{1: 1 << 14, 2: 1 << 25} {
+		a.observe(&evidence.Trial{Kind: model.AuditProbe, Host: model.HostID(host), Received: received, UnchokedMs: 5000}, 1<<30, true)
+	}
+	first, second := a.without(2, probeAudits), a.without(1, probeAudits)
+	if a.ProbeHost != 1 || first.Reading != a.Reading || second.ProbeHost != 2 || second.Reading <= a.Reading || first.SpareHost+second.SpareHost != 0 {
+		t.Errorf("%+v leaves %+v without the second host, and %+v without the first", a, first, second)
 	}
 }

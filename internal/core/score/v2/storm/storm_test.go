@@ -42,6 +42,17 @@ func ringRecord(members, next int, uploaded func(n int) float64) *evidence.Storm
 	return r
 }
 
+func TestWhatAuditsTakeBreaksNoBound(t *testing.T) {
+	const neighbours, probes = 4, 3.0 / 16
+	for auditCopies, breaks := range map[float64]bool{0: true, probes: false} {
+		var s State
+		s.Enter(ringRecord(40, neighbours/2, func(int) float64 { return neighbours + probes }), intervalMs, auditCopies, everyone)
+		if least := s.Members[10].Least; least > 0 != breaks {
+			t.Errorf("with %v copies for audits, the bound is %v", auditCopies, least)
+		}
+	}
+}
+
 func TestPredictorsIgnoreTheSizeOfAClaimAndBoundIt(t *testing.T) {
 	var s State
 	s.Enter(ringRecord(40, 2, func(n int) float64 { return map[int]float64{10: 1, 20: 3, 30: 12}[n] }), intervalMs, 0, everyone)
