@@ -36,7 +36,7 @@ var GetCluster = operation("cluster.status", "GET /v1/cluster", ScopeReview, "No
 
 func canLoseANode(status *replica.Status) bool {
 	return len(status.Groups) > 0 && !slices.ContainsFunc(status.Groups, func(group replica.GroupStatus) bool {
-		voters, current := votersOf(&group, func(r replica.MemberStatus) bool { return r.Trust == replica.Current })
+		voters, current := votersOf(&group, func(r replica.MemberStatus) bool { return r.KeepsUp })
 		return group.Leader == 0 || current-1 <= voters/2
 	})
 }

@@ -103,3 +103,17 @@ func TestANodeWithReplicasIsNotRemovedEvenIfSilent(t *testing.T) {
 }
 
 func (fixedStatus) Barrier(fsm.Group) error { return nil }
+
+func TestANodeCanBeLostOnlyOnceTheOthersHaveCaughtUp(t *testing.T) {
+	status := leaderless(replica.Current, replica.Current, replica.Current)
+	status.Groups[0].Leader = 1
+	for i := range status.Groups[0].Replicas {
+		if canLoseANode(&status) {
+			t.Errorf("a node can be lost while %d of 3 replicas keep up", i)
+		}
+		status.Groups[0].Replicas[i].KeepsUp = true
+	}
+	if !canLoseANode(&status) {
+		t.Error("no node can be lost although all keep up")
+	}
+}

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -38,9 +40,13 @@ const momentMs = 5000
 
 // replay applies every log, and returns what the result may lack.
 func (s *salvage) replay() (mayLack []string, _ error) {
+	if err := s.copies[fsm.Directory].apply(func(fsm.Stamp, []byte) bool { return true }); err != nil {
+		return nil, err
+	}
 	mayLack = []string{"This backup was salvaged from disks. It lacks whatever the other nodes acknowledged without them: " +
 		"moments if these nodes ran to the end, and otherwise all since they stopped or fell behind. " +
-		"It may hold announces and changes that were answered with an error."}
+		"It may hold announces and changes that were answered with an error. " +
+		"Its members, passkeys, torrents, tokens and settings are those of " + s.copies[fsm.Directory].endsAt() + "."}
 	routes := map[route]*offered{}
 	for _, source := range s.layout.TorrentGroups() {
 		if err := s.replayTorrentShard(s.copies[source], routes); err != nil {
@@ -70,7 +76,20 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 			}
 		}
 	}
-	return mayLack, s.copies[fsm.Directory].apply(func(fsm.Stamp, []byte) bool { return true })
+	policyOf := func(shard fsm.Group) model.Policy { return s.copies[shard].stateMachine.(policyHolder).Policy() }
+	if c := s.copies[fsm.Directory]; catchUp(c.stateMachine.(*directory.Directory), s.layout, policyOf, s.lastMs()) {
+		mayLack = append(mayLack, fmt.Sprintf("The copy of %v ends at %s, before changes that the shards had seen. It is given their policy and revoked machines. "+
+			"Repeat all other changes since then, such as bans, new passkeys, deleted tokens and multipliers.", c.group, c.endsAt()))
+	}
+	return mayLack, nil
+}
+
+// lastMs is when the newest copy ends.
+func (s *salvage) lastMs() (lastMs int64) {
+	for _, c := range s.copies {
+		lastMs = max(lastMs, c.log.Last.AtMs)
+	}
+	return lastMs
 }
 
 func (c *groupCopy) outbox() *outbox.Outbox { return c.stateMachine.(*torrent.Shard).Outbox() }

@@ -120,9 +120,6 @@ func (f *File) Restore(config cluster.Config) error {
 	if clusterName(config.Identity.Cluster()) == f.Cluster {
 		return errors.New("these credentials are those of the cluster that was backed up; a restore needs new ones, from `lanternhold init`")
 	}
-	if err := f.eachGroup(func(group fsm.Group) error { _, _, err := f.load(group); return err }); err != nil {
-		return err
-	}
 	backup, err := f.movingIn()
 	if err != nil {
 		return err
@@ -138,12 +135,27 @@ type movingIn struct {
 	directory *directory.Directory
 }
 
+// movingIn loads every group, so that a restore fails before it writes.
 func (f *File) movingIn() (movingIn, error) {
-	m, _, err := f.load(fsm.Directory)
-	if err != nil {
+	var d *directory.Directory
+	var noting sync.Mutex
+	policies := map[fsm.Group]model.Policy{}
+	if err := f.eachGroup(func(group fsm.Group) error {
+		m, _, err := f.load(group)
+		if err != nil {
+			return err
+		}
+		noting.Lock()
+		defer noting.Unlock()
+		if policies[group] = m.(policyHolder).Policy(); group == fsm.Directory {
+			d = m.(*directory.Directory)
+		}
+		return nil
+	}); err != nil {
 		return movingIn{}, err
 	}
-	d := m.(*directory.Directory)
+	// An earlier release's salvage has not done this.
+	catchUp(d, f.Layout, func(shard fsm.Group) model.Policy { return policies[shard] }, f.TakenAt.UnixMilli())
 	d.StartMovingIn()
 	d.ForgetNodes()
 	return movingIn{f, d}, nil

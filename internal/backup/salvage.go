@@ -43,7 +43,6 @@ func Salvage(config cluster.Config, founding model.Policy, dataDirs []string, w 
 		}
 		level = max(level, survivor.Level())
 	}
-	var lastMs int64
 	for _, group := range groupsInOrder(s.layout) {
 		c := s.copies[group]
 		if c == nil {
@@ -52,9 +51,8 @@ func Salvage(config cluster.Config, founding model.Policy, dataDirs []string, w 
 		if err := c.load(pipeline.StateMachines(s.layout, founding), recent); err != nil {
 			return fmt.Errorf("%v: %w", group, err)
 		}
-		lastMs = max(lastMs, c.log.Last.AtMs)
 	}
-	out := newWriter(w, config.Identity.Cluster(), s.layout, time.UnixMilli(lastMs))
+	out := newWriter(w, config.Identity.Cluster(), s.layout, time.UnixMilli(s.lastMs()))
 	out.manifest.setLevel(level)
 	if out.manifest.MayLack, err = s.replay(); err != nil {
 		return err

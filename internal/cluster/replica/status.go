@@ -40,11 +40,16 @@ func (h *Host) copiesKept(g *group) bool {
 func (h *Host) groupStatus(g *group) GroupStatus {
 	status := GroupStatus{Group: g.name, Name: g.name.String(), Leader: g.route.leader, Term: g.route.term, ComparedAtMs: g.comparison.atMs}
 	var furthest uint64
+	var leader report
+	if g.route.leader != 0 {
+		leader = h.reportOf(g.route.leader, g)
+	}
 	for _, id := range g.members.all() {
 		member := MemberStatus{Node: id.Node(), Voter: g.members.votes(id), Differs: g.differs(id), StopReason: h.stoppedOn(id.Node(), g)}
 		if report := h.reportOf(id.Node(), g); report.ID == id {
 			member.Trust, member.Applied, member.Damaged = report.Trust, report.Applied, report.Damaged
 		}
+		member.KeepsUp = leader.Leads && h.keepsUp(g, id, leader.Behind)
 		if member.StopReason != "" {
 			member.Trust = Stopped
 		}

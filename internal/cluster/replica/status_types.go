@@ -144,6 +144,8 @@ type MemberStatus struct {
 	// Lag is how many entries it had applied fewer than the leader, as last reported.
 	// It is zero if that is not known.
 	Lag uint64 `json:"lag"`
+	// KeepsUp is true if it is Current and has caught up with its leader, so a majority can rest on it.
+	KeepsUp bool `json:"-"`
 	// Damaged is true while it votes, but cannot rebuild another replica: it is fetching
 	// its history again, or its snapshot is spoilt.
 	Damaged bool `json:"damaged"`

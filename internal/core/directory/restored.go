@@ -1,5 +1,41 @@
 package directory
 
-// StartMovingIn sets Settings.MovingIn outside the log. It is for the state from which
-// every founder of a restored cluster starts, and never for a running replica.
+import (
+	"bytes"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// These work outside the log. They are for the state in a backup, from which every founder
+// of a restored cluster starts, and never for a running replica.
+
+// StartMovingIn sets Settings.MovingIn.
 func (d *Directory) StartMovingIn() { d.settings.MovingIn = true }
+
+// CatchUpWith takes over a shard's policy if this copy has missed it, and reports whether it had.
+// The shard would otherwise pass over every change until the revisions had met.
+func (d *Directory) CatchUpWith(policy model.Policy, nowMs int64) (missed bool) {
+	policy.Level, policy.CompactHistory = max(policy.Level, d.policy.Level), policy.CompactHistory || d.policy.CompactHistory
+	if policy.Revision < d.policy.Revision || bytes.Equal(codec.Encode(&policy), codec.Encode(&d.policy)) {
+		return false
+	}
+	if d.policy.ConvictionsPaused && !policy.ConvictionsPaused {
+		d.settings.ResumedAtMs, d.permits = nowMs, nil
+	}
+	d.policy, d.settings.intervalFallsAtMs = policy, 0
+	if policy.ShorterIntervalMs != 0 {
+		d.settings.intervalFallsAtMs = nowMs + 2*policy.DueAfterMs()
+	}
+	for _, id := range policy.RevokedHosts {
+		// A new machine under a revoked id would have all its evidence voided, so the ids stay taken.
+		for len(d.hosts) < int(id) {
+			d.hosts = append(d.hosts, WitnessHost{ID: model.HostID(len(d.hosts) + 1), Name: "lost with a disk", CreatedAtMs: nowMs, Host: Host{Retired: true}})
+		}
+		if m := &d.hosts[id-1]; !m.Revoked {
+			m.Revoked, m.Flag = true, "revoked after the salvaged directory ends"
+			d.endTokens(id)
+		}
+	}
+	return true
+}

@@ -16,7 +16,7 @@ const (
 	ticketsPerMs = 1000
 	// stepKeptMs outlasts a ticket, so that whoever lost a step's answer can still ask for it.
 	stepKeptMs = 7 * model.DayMs
-	// stepsMax bounds a Fence, at 24 MB. Tickets older than those that it holds are refused.
+	// stepsMax bounds a Fence, at 32 MB. Tickets older than those that it holds are refused.
 	stepsMax = 1 << 20
 )
 
@@ -43,7 +43,7 @@ type Step struct {
 	Subject uint64
 	// Kind tells apart the steps that would undo each other. Those of one kind may come in any order.
 	Kind    uint8
-	refusal RefusalKind
+	refusal *Refusal // nil if it was made
 }
 
 // Code implements codec.Value.
@@ -51,7 +51,16 @@ func (s *Step) Code(c *codec.Coder) {
 	s.Ticket.Code(c)
 	codec.Uint(c, &s.Subject)
 	codec.Uint(c, &s.Kind)
-	codec.Uint(c, &s.refusal)
+	var refusal Refusal
+	if s.refusal != nil {
+		refusal = *s.refusal
+	}
+	if codec.Uint(c, &refusal.Kind); refusal.Kind != 0 {
+		codec.String(c, &refusal.Message)
+		if c.Decoding() {
+			s.refusal = new(refusal)
+		}
+	}
 }
 
 // Fence is the part of a machine's state that lets each step of a write take effect once,
@@ -77,11 +86,11 @@ func (f *Fence) Once(at Stamp, step Step, run func() error) error {
 	for _, other := range f.steps[f.find(step.Ticket):] {
 		switch {
 		case other.Subject != step.Subject:
-		case other.Ticket == step.Ticket && other.refusal != 0:
-			return Refuse(other.refusal, "an earlier attempt at this request was refused")
+		case other.Ticket == step.Ticket && other.refusal != nil:
+			return other.refusal
 		case other.Ticket == step.Ticket:
 			return nil
-		case other.refusal == 0 && (other.Kind != step.Kind || step.Kind == Replaces):
+		case other.refusal == nil && (other.Kind != step.Kind || step.Kind == Replaces):
 			err = Refuse(Conflict, "a later request has overtaken this one, which changed nothing")
 		}
 	}
@@ -91,10 +100,7 @@ func (f *Fence) Once(at Stamp, step Step, run func() error) error {
 	if err == nil {
 		err = run()
 	}
-	step.refusal = 0
-	if refusal, refused := errors.AsType[*Refusal](err); refused {
-		step.refusal = refusal.Kind
-	} else if err != nil {
+	if step.refusal, _ = errors.AsType[*Refusal](err); err != nil && step.refusal == nil {
 		return err
 	}
 	f.add(at, step)
@@ -171,7 +177,7 @@ type Endings = codec.List[Ending, *Ending]
 func (f *Fence) Endings(tickets Tickets) (endings Endings) {
 	for _, ticket := range tickets {
 		if i := f.find(ticket); i < len(f.steps) && f.steps[i].Ticket == ticket {
-			endings = append(endings, Ending{ticket, f.steps[i].refusal == 0})
+			endings = append(endings, Ending{ticket, f.steps[i].refusal == nil})
 		}
 	}
 	return endings

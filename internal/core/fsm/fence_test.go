@@ -63,3 +63,15 @@ func TestAFenceKeepsTheLatestValue(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryAttemptAtARefusedStepIsToldWhy(t *testing.T) {
+	var fence, restored fsm.Fence
+	refusal, step := fsm.Refuse(fsm.Conflict, "add a node first"), fsm.Step{Ticket: 1}
+	_ = fence.Once(fsm.Stamp{}, step, func() error { return refusal })
+	if err := codec.Decode(codec.Encode(&fence), &restored); err != nil {
+		t.Fatal(err)
+	}
+	if err := restored.Once(fsm.Stamp{}, step, func() error { return nil }); err == nil || err.Error() != refusal.Error() {
+		t.Errorf("the second attempt is told %v", err)
+	}
+}

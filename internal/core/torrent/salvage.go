@@ -3,8 +3,12 @@ package torrent
 import (
 	"github.com/lanternhold/lanternhold/internal/core/cold"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
+
+// Policy returns the policy in force.
+func (s *Shard) Policy() model.Policy { return s.policy }
 
 // Outbox is for an offline backup, which may change it outside the log. No replica calls it.
 func (s *Shard) Outbox() *outbox.Outbox { return &s.outbox }
