@@ -198,7 +198,7 @@ func (n node) Status() (replica.Status, error) {
 		})
 		replicas = append(replicas, replica.MemberStatus{Node: id, Voter: true})
 		if n.Ready() {
-			replicas[id-1].Trust, leader = replica.Current, 1
+			replicas[id-1].Trust, replicas[id-1].KeepsUp, leader = replica.Current, true, 1
 		}
 	}
 	for _, group := range backtest.Layout.Groups() {
