@@ -39,7 +39,7 @@ type ExportedClaim struct {
 // ExportedEntry is a change of a member's standing, or an expiry.
 type ExportedEntry struct {
 	AtMs      int64  `json:"at" help:"The start of its day, in UTC."`
-	Cause     string `json:"cause" help:"conviction, expiry, pardon, dismissal, ban, ban_on_judgment or new_rules."`
+	Cause     string `json:"cause" help:"conviction, expiry, pardon, dismissal, ban, ban_on_judgment or new_rules. A conviction gives no amounts."`
 	Credited  int64  `json:"credited"`
 	Forfeited int64  `json:"forfeited"`
 	Awarded   int64  `json:"awarded"`
@@ -82,6 +82,7 @@ var ExportMember = operation("members.export", "GET /v1/members/{id}/export", Sc
 		}
 		// The whole history is read for each page, since later steps decide what became of its claims.
 		holds, withheld := holdTable{positions: map[model.InfoHash]int{}}, map[model.InfoHash]int64{}
+		var convicted bool
 		var withheldThrough []int64 // for each claim, on its torrent
 		settle := func() {
 			for i := range export.Claims {
@@ -100,8 +101,9 @@ var ExportMember = operation("members.export", "GET /v1/members/{id}/export", Sc
 				export.Next = step.Position.Verdicts() - 1
 			}
 			if export.Next == 0 && (r.After == 0 || step.Position > ledger.AfterVerdict(uint32(min(r.After, math.MaxUint32)))) {
-				export.add(step)
+				export.add(step, convicted)
 			}
+			convicted = staysConvicted(convicted, step)
 			if len(withheldThrough) < len(export.Claims) {
 				withheldThrough = append(withheldThrough, withheld[v.InfoHash])
 			}
@@ -121,7 +123,8 @@ var ExportMember = operation("members.export", "GET /v1/members/{id}/export", Sc
 		return export, err
 	})
 
-func (e *Export) add(step *ledger.StoredStep) {
+// add takes a step, and whether the member was convicted before it.
+func (e *Export) add(step *ledger.StoredStep, convicted bool) {
 	if v := &step.Outcome.Verdict; step.Outcome.HasVerdict && v.Claimed >= exportedClaimBytesMin {
 		outcome := claimCredited
 		if v.Credited < v.Claimed {
@@ -132,10 +135,24 @@ func (e *Export) add(step *ledger.StoredStep) {
 	// A release may be a witness's take or follow its visit, and a voiding says that one came.
 	hidden := []string{ruling.CauseVerdict.String(), ruling.CauseRelease.String(), ledger.StepVoid.String()}
 	for _, entry := range entriesOf(step, false) {
-		if !slices.Contains(hidden, entry.Cause) {
-			e.Entries = append(e.Entries, ExportedEntry{entry.AtMs - entry.AtMs%model.DayMs, entry.Cause, entry.Credited, entry.Forfeited, entry.Awarded})
+		exported := ExportedEntry{AtMs: entry.AtMs - entry.AtMs%model.DayMs, Cause: entry.Cause}
+		switch {
+		case slices.Contains(hidden, entry.Cause):
+		case entry.Cause != ruling.CauseConviction.String():
+			exported.Credited, exported.Forfeited, exported.Awarded = entry.Credited, entry.Forfeited, entry.Awarded
+			e.Entries = append(e.Entries, exported)
+		case !convicted: // its amount would tell after which claim the convicting audit came
+			e.Entries = append(e.Entries, exported)
 		}
 	}
+}
+
+// staysConvicted reports whether a conviction that has an entry certainly stands after a step.
+func staysConvicted(before bool, step *ledger.StoredStep) bool {
+	if step.Kind == ledger.StepFinding {
+		return before || step.Outcome.Later.Cause == ruling.CauseConviction && !step.Outcome.Later.Empty()
+	}
+	return before && (step.Kind == ledger.StepBan || step.Kind == ledger.StepExpiry)
 }
 
 func (e *Export) pardon() {

@@ -120,7 +120,11 @@ func checkExport(s site) {
 		if rows, _, _ = strings.Cut(rows, `"entries"`); strings.Contains(rows, `"credited":`) || strings.Contains(rows, "forfeited") {
 			s.Errorf("the export tells one window's credit: %.200s", rows)
 		}
-		claims, largeBefore := call(s, api.ExportMember, api.MemberListing{MemberRef: member}).Claims, large
+		export := call(s, api.ExportMember, api.MemberListing{MemberRef: member})
+		if e := export.Entries; len(e) > 1 || len(e) == 1 && e[0] != (api.ExportedEntry{AtMs: e[0].AtMs, Cause: "conviction"}) {
+			s.Errorf("the entries tell more than the day of one conviction: %+v", e)
+		}
+		claims, largeBefore := export.Claims, large
 		for _, v := range call(s, api.Verdicts, api.MemberListing{MemberRef: member}).Verdicts {
 			shown := slices.ContainsFunc(claims, func(c api.ExportedClaim) bool { return c.InfoHash == v.InfoHash && c.WindowStartMs == v.WindowStartMs })
 			if v.Claimed < 2<<20 {

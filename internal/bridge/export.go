@@ -54,7 +54,7 @@ func (b *Bridge) export(ctx context.Context) (more bool, _ error) {
 	if feed.Gap {
 		b.Log.Warn("the bridge was away for over a week, so some figures by torrent are lost; members' totals are not")
 	}
-	return morePeers || feed.More && !feed.Delayed, errors.Join(peersErr, err)
+	return morePeers || feed.More && (!feed.Delayed || len(feed.Members)+len(feed.Transfers) > 0), errors.Join(peersErr, err)
 }
 
 // exportPage fetches the page after the cursor in a column of lanternhold_cursors, and writes it

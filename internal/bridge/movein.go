@@ -35,6 +35,12 @@ func (b *Bridge) moveIn(ctx context.Context) error {
 		if _, err := b.DryRun(ctx); err != nil {
 			return err // a site that cannot be read has changed nothing
 		}
+		if !feed.Valid {
+			// The cluster may be serving, and is not closed until all its totals can be read.
+			if _, err := b.completeFeedPage(ctx, ""); err != nil {
+				return err
+			}
+		}
 		err := b.load(ctx, !feed.Valid)
 		if err != nil && !passing(err) && !errors.Is(err, errUnsettled) {
 			err = errors.Join(err, b.giveUpMove(ctx))
@@ -116,13 +122,9 @@ func (b *Bridge) skipEarlierCredit(ctx context.Context) error {
 	latest := map[uint64]memberTotals{}
 	page := feedPage{More: true}
 	for page.More {
-		after := page.Next
-		page = feedPage{}
-		if err := b.Get(ctx, "/v1/feed"+afterCursor(after), &page); err != nil {
+		var err error
+		if page, err = b.completeFeedPage(ctx, page.Next); err != nil {
 			return err
-		}
-		if page.Delayed {
-			return fmt.Errorf("%w: a member shard is away", client.ErrUnavailable)
 		}
 		for _, m := range page.Members {
 			latest[m.Member] = m
@@ -144,6 +146,13 @@ func (b *Bridge) skipEarlierCredit(ctx context.Context) error {
 		}
 		tx.Exec("UPDATE lanternhold_cursors SET feed = ?", page.Next)
 	})
+}
+
+func (b *Bridge) completeFeedPage(ctx context.Context, after string) (page feedPage, err error) {
+	if err = b.Get(ctx, "/v1/feed"+afterCursor(after), &page); err == nil && page.Delayed {
+		err = fmt.Errorf("%w: a member shard is away", client.ErrUnavailable)
+	}
+	return page, err
 }
 
 // loadCounters imports opening balances and live peers, whose counters are their base.

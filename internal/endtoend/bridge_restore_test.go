@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -245,4 +246,21 @@ func TestAfterARestoreAnUpgradedBridgeWritesEachSnatchWithoutBytesOnce(t *testin
 		b.await("SELECT COUNT(DISTINCT member_id) FROM lanternhold_written WHERE snatches > 0", "2")
 		b.await(count[f.name], "2")
 	})
+}
+
+func TestATakeoverKeepsTheClusterServingWhileAMemberShardIsAway(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	var asked atomic.Int32
+	b.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/v1/feed" && asked.Add(1) <= 2 {
+			if err := b.shows("/v1/policy", `"moving_in":false`); err != nil {
+				t.Error(err)
+			}
+			fmt.Fprint(w, `{"delayed":true,"more":true}`)
+			return true
+		}
+		return false
+	})
+	b.moveIn()
 }

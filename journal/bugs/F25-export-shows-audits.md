@@ -10,6 +10,9 @@
 
 Rounding each row's credit was weighed and dropped: a serving audit takes whole pieces, which survive any rounding.
 
+The second tester of the clients and connectors then found that `credited` plus a conviction's exact amount was what the member had claimed before the convicting verdict, which dated it for 10 of 10 members.
+A conviction's entry therefore has no amounts. Later forfeits of held bytes, which were listed as further convictions, are left out.
+
 **Cost.** The export's fields changed, and it no longer adds up to the totals. The totals are exact, as the site shows them.
 
 **Test.** `checkExport` in `internal/api/staff_test.go`, on a simulated day with audits.
