@@ -30,7 +30,8 @@ type Chain struct {
 	renewed bool
 	// branched says that a line may have counters of its own: it has begun at a second endpoint, or is a further tier's.
 	branched bool
-	head     head
+	// heads has one for each of a Transmission's URLs, newest first. It is never changed in place.
+	heads []head
 }
 
 // Chain returns r's.
@@ -68,8 +69,8 @@ func (c *Chain) Gains(a *model.Announce) bool {
 		p.echoed = &a.TrackerID
 		totals = totalsOf(new(extend(p.echoed, p.report, true)))
 	}
-	if c.followsHead(&p) && !c.head.showsAnotherTier(p.report, p.echoed != nil, false) {
-		totals = totals.higher(c.head.totalsAt(p.report))
+	if c.followsHead(&p) && !c.head().showsAnotherTier(p.report, p.echoed != nil, false) {
+		totals = totals.higher(c.head().totalsAt(p.report))
 	}
 	return totals.over(c.mark) != amounts{}
 }
@@ -136,7 +137,7 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 	known := c.knows(&a.TrackerID) && a.Seq == 0
 	p := passage{report: x, before: *c, url: a.URL, transmission: IsTransmission(&a.PeerID) && a.Seq == 0, repeated: repeated}
 	if p.transmission {
-		c.branched = c.branched || !first && c.head.showsAnotherTier(x, known, repeated)
+		c.noteTier(&p, known, first)
 	} else {
 		c.branched = c.branched || !known && forked
 		p.forked = forked && c.branched
@@ -163,8 +164,8 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 	}
 	totals := reached.higher(totalsOf(&next))
 	next.AtMs, next.TotalUp, next.TotalDown, next.Offered = x.nowMs, totals.up, totals.down, totals.over(c.mark) != amounts{}
-	if p.transmission && !c.branched && totals == c.mark && (!repeated || known && p.echoed.AtMs > p.before.echoedAtMs) {
-		c.head = head{totals, countersOf(&next), next.Stopped, a.URL}
+	if p.transmission && (!repeated || known && p.echoed.AtMs > p.before.echoedAtMs || c.branched) {
+		c.advanceHead(head{totals, countersOf(&next), next.Stopped, a.URL}, &p)
 	}
 	return next
 }
@@ -173,7 +174,9 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 func (r *Record) countUnechoed(p *passage) (rise amounts) {
 	c := &r.chain
 	totals := c.takeCounted(p.found)
-	if c.followsHead(p) {
+	if own := c.lostHead(p); own != nil && !p.repeated {
+		totals = own.totalsAt(p.report)
+	} else if c.followsHead(p) {
 		totals = c.byHead(p)
 	}
 	rise = c.reach(totals, p.nowMs)
@@ -221,13 +224,17 @@ func (r *Record) reachedWhenSent(p *passage, line amounts, age Age) (totals amou
 	if t != nil && p.transmission {
 		inTurn = inTurn && p.event == model.EventNone // the counter may take one tier's event for another's
 	}
-	switch {
+	switch own := c.lostHead(p); {
 	case p.tellsNothing():
 		return totals, false
+	case own != nil && settled:
+		return own.totalsAt(p.report).higher(c.mark), true
+	case own != nil:
+		return own.totalsAt(p.report), true
 	case c.followsHead(p) && settled:
-		return c.head.totalsAt(p.report).higher(c.mark), true
+		return c.head().totalsAt(p.report).higher(c.mark), true
 	case c.followsHead(p):
-		return c.head.totalsAt(p.report), true
+		return c.head().totalsAt(p.report), true
 	case t != nil && !p.transmission && p.before.stopped && !t.Stopped && p.event != model.EventStopped && beginsAgain(t, p.report, false) && !mayReportDisk(t, p.report) &&
 		(settled || p.event == model.EventStarted && t.AtMs >= p.before.echoedAtMs):
 		return p.before.mark.plus(line.over(totalsOf(t))), true // it has missed the reply to that stopped

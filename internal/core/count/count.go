@@ -6,12 +6,14 @@
 // to tell when a new run began, and whether one peer id hides two clients:
 //
 //   - With seq the announces are put back in order (numbered.go).
-//   - Without it, a history of the distinct announces tells a replay from a new
+//   - From feature level 3 each reply has a tracker id, which most clients echo. It shows what an announce
+//     follows, and holds the client's running totals (chain.go, line.go and, for Transmission, head.go).
+//   - For the rest, a history of the distinct announces tells a replay from a new
 //     announce, exactly (history.go), and a counter follows the runs (counter.go).
 //   - When one peer id speaks from two endpoints, the announces are read both as one
 //     client's and as several, and the lower total counts (split.go).
 //
-// The one assumption is that a request first arrives within a grace of being sent.
+// The last two rest on one assumption, that a request first arrives within a grace of being sent.
 // Copies of it may come at any time. Counting too much invents guilt, so a history
 // that can be read two ways counts the lower, unless the higher is what a stock client
 // sends when nothing is lost or delayed.
@@ -25,7 +27,7 @@
 // missing one arrives. Lower counters open a run if the announce has a starting event, or follows a
 // stopped or a missing number. From feature level 3 the base is the lowest number, whenever it arrives.
 //
-// # Without seq
+// # Without seq or a tracker id
 //
 // A start is a started, paused or stopped with nothing uploaded, since clients resume with all
 // three. A run opens in one of two ways:
@@ -35,13 +37,13 @@
 //     is lower, or that run has stopped.
 //
 // From feature level 3 a started with other counters than the stopped before it opens a run too.
-// So do lower counters after an outage, since the shard may have been restored and missed the start.
+// So do lower counters after a restore, since the shard may have missed the start.
 //
 // An announce that could be an overtaken request of the old run is held back for the grace, and the
 // next one makes up for it. A start that the run has outgrown was probably a replay, so only
 // lower counters confirm it. The same holds for a client that has resumed with its totals.
 //
-// Until a client has reset its counters once, it may be one that keeps them. So if its first run has
+// Until an unknown client has reset its counters once, it may be one that keeps them. So if its first run has
 // shown a loss or a delay, a possible straggler opens no run, and a download that adds up goes on.
 //
 // # Clients' habits

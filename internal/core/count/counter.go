@@ -311,8 +311,8 @@ func (c *counter) advance(x *report) reading {
 	switch {
 	case x.amounts == amounts{} && lower && !c.is(periodic):
 		return reading{age: Ambiguous}
-	case late:
-		return c.restart(x, straggler)
+	case late, x.level3 && x.amounts == c.marks && c.flags&(stopped|armed) == stopped|armed && x.left < c.left && c.lacksLess(x):
+		return c.restart(x, straggler) // equal counters are another run's if it lacks that much less
 	case c.marks == amounts{} || final && x.amounts == c.marks:
 	case !lower && x.down < c.marks.down && x.left > c.left && x.up > c.marks.up && x.nowMs-c.changedAtMs <= x.graceMs:
 		return reading{age: Ambiguous} // it has uploaded more and downloaded less, so it is of an earlier run

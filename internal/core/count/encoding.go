@@ -157,13 +157,10 @@ func (c *Chain) codeFields(f *fields, beside *counter) {
 	if f.has(c.echoedAtMs != 0) {
 		codec.Near(&f.Coder, &c.echoedAtMs, beside.changedAtMs)
 	}
-	if h := &c.head; f.has(*h != head{}) {
-		codec.Near(&f.Coder, &h.totals.up, c.mark.up)
-		codec.Near(&f.Coder, &h.totals.down, c.mark.down)
-		codec.Near(&f.Coder, &h.counters.up, beside.marks.up)
-		codec.Near(&f.Coder, &h.counters.down, beside.marks.down)
-		codec.Bool(&f.Coder, &h.stopped)
-		codec.Uint(&f.Coder, &h.url)
+	if f.has(len(c.heads) > 0) {
+		coder, heads := f.Coder, c.heads
+		codec.Slice(&coder, &heads)
+		f.Coder, c.heads = coder, heads
 	}
 	c.stopped, c.renewed, c.branched = f.has(c.stopped), f.has(c.renewed), f.has(c.branched)
 }
@@ -249,4 +246,13 @@ func (k *tier) Code(c *codec.Coder) {
 	codec.Int(c, &k.heardAtMs)
 	codec.Int(c, &k.outrunAtMs)
 	codec.Bool(c, &k.confirmed)
+}
+
+// Code implements codec.Value.
+func (h *head) Code(c *codec.Coder) {
+	h.counters.code(c)
+	codec.Near(c, &h.totals.up, h.counters.up)
+	codec.Near(c, &h.totals.down, h.counters.down)
+	codec.Bool(c, &h.stopped)
+	codec.Uint(c, &h.url)
 }

@@ -24,6 +24,10 @@ func (r *Record) observePresent(x *report, a *model.Announce, at *Arrival) readi
 	if x.event == model.EventStarted && x.up > 0 && r.counter.is(stopped) && r.history.has(x, model.EventStopped) {
 		r.counter.flags |= echoed
 	}
+	if x.event == model.EventStopped && x.up > 0 && x.up < r.counter.marks.up && !x.knownToReset && !x.seen &&
+		r.history.last.amounts != x.amounts && r.history.has(x, model.EventStarted) {
+		r.counter.flags |= keepsTotals // its resume has overtaken it
+	}
 	before, left, again := r.counter, r.left(), r.noteRepeat(x, at)
 	overdue := r.releaseOverdue(x.nowMs, at.Policy)
 	read := r.observeUnnumbered(x, a, at)

@@ -16,8 +16,9 @@ func (r *Record) Reassign(a *model.Announce, nowMs int64, policy *model.Policy) 
 }
 
 // Under these keys Vacate notes in the history a peer's marks, its last seq, until when
-// stragglers of its earlier runs may come and, from feature level 3, its counter's key and flags.
-const marksKey, seqKey, stragglersKey, stateKey = ^uint32(0), ^uint32(1), ^uint32(2), ^uint32(3)
+// stragglers of its earlier runs may come and, from feature level 3, its counter's key and flags,
+// and what its tracker ids have counted ahead of that.
+const marksKey, seqKey, stragglersKey, stateKey, aheadKey = ^uint32(0), ^uint32(1), ^uint32(2), ^uint32(3), ^uint32(4)
 
 // parked are the flags that a peer keeps while another has its record.
 const parked = stopped | armed | over | fromZero | keyed | shared | inferred | keepsTotals | lasting
@@ -40,6 +41,9 @@ func (r *Record) Vacate(id *model.PeerID, nowMs int64, policy *model.Policy) {
 	if _, _, noted := r.parkedState(id); noted || c.is(stopped|armed) || max(c.ended.untilMs, c.cutOff.untilMs) >= nowMs {
 		r.note(keyOf(stateKey, id), int64(c.flags&parked)<<32|int64(c.key), nowMs)
 	}
+	if ahead := r.chain.mark.over(r.chain.byCounter); ahead != (amounts{}) || r.noted(keyOf(aheadKey, id)).keyKnown {
+		r.history.add(&report{amounts: ahead, left: -2, event: model.EventCompleted, key: keyOf(aheadKey, id), nowMs: nowMs})
+	}
 }
 
 func (r *Record) parkedState(id *model.PeerID) (state flags, key uint32, noted bool) {
@@ -48,7 +52,11 @@ func (r *Record) parkedState(id *model.PeerID) (state flags, key uint32, noted b
 }
 
 // Return comes after a Reassign to a peer that r has held before, and gives it its counter's state back.
-func (r *Record) Return(id *model.PeerID) {
+func (r *Record) Return(a *model.Announce, nowMs int64) {
+	id := &a.PeerID
+	if ahead := r.noted(keyOf(aheadKey, id)).latest; ahead != (amounts{}) {
+		r.chain = Chain{name: nameOf(a, nowMs), mark: ahead}
+	}
 	if state, key, noted := r.parkedState(id); noted {
 		c := &r.counter
 		c.flags, c.key = state, key

@@ -1,12 +1,14 @@
 package torrent_test
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 // echoing is what a client does with the tracker ids of its replies.
@@ -80,4 +82,178 @@ func TestGeneratedHistoriesWithOneTrackerID(t *testing.T) {
 	// Transmission is known to take each.
 	others := slices.DeleteFunc(slices.Concat(clients, furtherClients), func(h habits) bool { return strings.HasPrefix(h.prefix, "-TR") })
 	checkHistories(t, echoingAs(firstOnly, others...), *histories/4)
+}
+
+// echoed is requestsOf for a client with one URL that reads each reply.
+func echoed(prefix string, history ...said) []request {
+	return inOneLine(requestsOf(prefix, history...))
+}
+
+func inOneLine(requests []request) []request {
+	for i := range requests {
+		q := &requests[i]
+		q.line, q.URL, q.serial, q.sentAtMs = 1, 1, i, q.atMs-1
+		if i > 0 && q.atMs <= requests[i-1].atMs {
+			q.atMs = requests[i-1].atMs + 2
+			q.sentAtMs = q.atMs - 1
+		}
+	}
+	return requests
+}
+
+// A mishap changes what has happened to some requests.
+type mishap func([]request)
+
+func sentAt(i int, sec int64) mishap {
+	return func(all []request) { all[i].sentAtMs, all[i].replyLost = 1000*sec, true }
+}
+
+func copyOf(original int, copies ...int) mishap {
+	return func(all []request) {
+		for _, i := range copies {
+			all[i].serial = original
+		}
+	}
+}
+
+func replyLost(i int) mishap { return func(all []request) { all[i].replyLost = true } }
+
+func toURL(url int, some ...int) mishap {
+	return func(all []request) {
+		for _, i := range some {
+			all[i].line, all[i].URL = url, uint32(url)
+		}
+	}
+}
+
+// Most of these are miscounted for a client that echoes nothing, and are among the known bugs.
+func TestTrackerIDsTellHistoriesApart(t *testing.T) {
+	flood, before := aRestartAfterAFlood(periodic)
+	for name, c := range map[string]struct {
+		requests []request
+		mishaps  []mishap
+		want     int64
+	}{
+		"a restart sends no stopped": {echoed(libtorrent,
+			said{0, 1, start, 0, 0, 0}, said{400, 1, periodic, 50, 0, 0}, said{1200, 1, start, 0, 0, 0}, said{1600, 1, periodic, 80, 0, 0}), nil, 130},
+		"that start is a copy": {echoed(libtorrent,
+			said{0, 1, start, 0, 0, 0}, said{400, 1, periodic, 50, 0, 0}, said{1200, 1, start, 0, 0, 0}, said{1600, 1, periodic, 80, 0, 0}), []mishap{copyOf(0, 2)}, 80},
+		"a run repeats the counters of another": {echoed(libtorrent,
+			said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 50, 0, 0}, said{800, 1, start, 0, 0, 0}, said{1200, 1, stop, 50, 0, 0}), nil, 100},
+		"that run is a copy": {echoed(libtorrent,
+			said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 50, 0, 0}, said{800, 1, start, 0, 0, 0}, said{1200, 1, stop, 50, 0, 0}), []mishap{copyOf(0, 2), copyOf(1, 3)}, 50},
+		"a short run follows a straggler": {echoed("", aShortRunAfterAStraggler...), []mishap{sentAt(2, 400)}, 170},
+		"an announce comes soon after a resume": {echoed(libtorrent,
+			said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 100, 0, 0}, said{410, 1, start, 0, 0, 0}, said{450, 1, periodic, 10, 0, 0}), nil, 110},
+		"a restart follows a flood": {inOneLine(flood), nil, before + 54321},
+		"an old start takes the place of a resume with totals": {echoed("",
+			said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 50, 0, 0}, said{1000, 1, start, 0, 0, 0}, said{2800, 1, periodic, 80, 0, 0}), []mishap{copyOf(0, 2)}, 80},
+		"a stopped overtakes its run": {echoed(transmission, said{0, 1, start, 0, 0, 0}, said{900, 1, periodic, 20, 0, 0},
+			said{1000, 2, stop, 50, 0, 0}, said{1001, 2, start, 0, 0, 0}, said{1020, 2, periodic, 40, 0, 0}), []mishap{sentAt(3, 950), sentAt(4, 980)}, 50},
+		"a request is later than the grace": {echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{400, 1, periodic, 50, 0, 0}, said{800, 1, stop, 120, 0, 0},
+			said{1200, 1, start, 0, 0, 0}, said{1600, 1, periodic, 10, 0, 0}, said{2000, 1, periodic, 100, 0, 0}, said{2400, 1, stop, 20, 0, 0}), []mishap{sentAt(5, 700)}, 140},
+		"a straggler is replayed regularly": {echoed("", regularReplaysOf(300)...), []mishap{copyOf(0, 2), sentAt(3, 1799), copyOf(3, 4, 5)}, 1010},
+		"a start overtakes the stopped before it": {echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 60, 0, 0},
+			said{2000, 1, start, 0, 0, 0}, said{2100, 1, stop, 100, 0, 0}, said{3800, 1, periodic, 30, 0, 0}), []mishap{sentAt(3, 1990)}, 130},
+		"a failover loses the reply to a stopped, and the next start": {echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 60, 0, 0},
+			said{2000, 1, stop, 100, 0, 0}, said{2020, 1, start, 30, 0, 0}, said{3800, 1, periodic, 90, 0, 0}), []mishap{replyLost(2)}, 190},
+		"Transmission's first start under an id has bytes": {echoed(transmission,
+			said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{1000, 2, start, 30, 0, 0}), nil, 130},
+		"its start is copied to another node": {inOneLine(aCopiedStart()), []mishap{copyOf(0, 1), toURL(2, 1)}, 210},
+		"one of its URLs misses a start": {echoed(transmission, said{0, 1, start, 0, 0, 0}, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
+			said{900, 1, stop, 100, 0, 0}, said{905, 2, start, 0, 0, 0}, said{1230, 2, stop, 110, 0, 0}), []mishap{toURL(2, 1, 3)}, 210},
+		"its second URL retries a start, and misses a stopped": {inOneLine(aRetriedStart(said{20, 1, start, 3, 0, 0})), []mishap{toURL(2, 1, 4, 5, 7)}, 130},
+		"version 4's second URL misses a stopped": {echoed(transmission4, said{0, 1, start, 0, 0, 0}, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
+			said{905, 1, start, 0, 0, 0}, said{1230, 1, stop, 110, 0, 0}, said{2700, 1, periodic, 30, 0, 0}), []mishap{toURL(2, 1, 4)}, 130},
+		"it returns to a URL of an earlier run": {echoed(transmission, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{905, 2, start, 0, 0, 0},
+			said{2700, 2, periodic, 200, 0, 0}, said{3000, 2, stop, 250, 0, 0}), []mishap{toURL(2, 1, 2, 3)}, 350},
+		"rTorrent returns to one": {echoed("-lt0D80-", said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{905, 1, start, 0, 0, 0},
+			said{2700, 1, periodic, 200, 0, 0}, said{4500, 1, periodic, 250, 0, 0}, said{6300, 1, periodic, 260, 0, 0}), []mishap{toURL(2, 1, 2, 3)}, 360},
+	} {
+		for _, happen := range c.mishaps {
+			happen(c.requests)
+		}
+		if got := newHistoryRig(t).play(c.requests, len(c.requests)-1).uploaded; got != c.want {
+			t.Errorf("%s: counted %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+// converse sends announces that each echo the last reply, and returns the id to echo next.
+func (r *rig) converse(id model.TrackerID, prefix string, history ...said) model.TrackerID {
+	r.Helper()
+	for _, q := range requestsOf(prefix, history...) {
+		r.pass(epochMs + q.atMs - r.nowMs)
+		q.TrackerID = id
+		id = cmp.Or(r.mustAnnounce(&q.Announce).TrackerID, id)
+	}
+	return id
+}
+
+func TestTrackerIDsCarryWhatOnlyALostClusterHeard(t *testing.T) {
+	for prefix, resumedAs := range map[string]byte{libtorrent: 1, transmission: 2, transmission4: 1} {
+		lost := newHistoryRig(t)
+		id := lost.converse(model.TrackerID{}, prefix, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 1000, 0, 0})
+		r := newHistoryRig(t)
+		if err := r.shard.Restore(lost.shard.Snapshot(nil)); err != nil {
+			t.Fatal(err)
+		}
+		id = lost.converse(id, prefix, said{2000, 1, stop, 1050, 0, 0}, said{2100, resumedAs, start, 0, 0, 0})
+		r.isDownUntil(9000, true)
+		r.converse(id, prefix, said{9000, resumedAs, periodic, 20, 0, 0}, said{10800, resumedAs, periodic, 1100, 0, 0}, said{12600, resumedAs, stop, 1300, 0, 0})
+		if got := r.totals().uploaded; got != 2350 {
+			t.Errorf("%s: counted %d of 2350", prefix, got)
+		}
+	}
+}
+
+func TestAnotherChainsTrackerIDCountsNothing(t *testing.T) {
+	id := newHistoryRig(t).converse(model.TrackerID{}, libtorrent, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 1000, 0, 0})
+	r := newHistoryRig(t)
+	r.converse(model.TrackerID{}, libtorrent, said{1000, 1, start, 0, 0, 0})
+	r.converse(id, libtorrent, said{2800, 1, periodic, 20, 0, 0}, said{4600, 1, periodic, 30, 0, 0})
+	if got := r.totals().uploaded; got != 30 {
+		t.Errorf("counted %d of 30", got)
+	}
+}
+
+// The switch comes before each announce in turn, also while one is held back.
+func TestTrackerIDsTakeOverAtTheSwitchOfLevel(t *testing.T) {
+	history := []said{
+		{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 60, 0, 0}, {2000, 1, stop, 100, 0, 0}, {2010, 1, start, 0, 0, 0},
+		{2050, 1, periodic, 10, 0, 0}, {2100, 1, periodic, 15, 0, 0}, {3900, 1, periodic, 40, 0, 0}, {5700, 1, stop, 70, 0, 0},
+	}
+	for at := range history {
+		r := newSecondLevelRig(t)
+		if id := r.converse(model.TrackerID{}, libtorrent, history[:at]...); id != (model.TrackerID{}) {
+			t.Fatalf("level 2 has issued %+v", id)
+		}
+		r.policy = model.DefaultPolicy(usualIntervalMs, usualIntervalMs)
+		r.policy.Revision++
+		call(r, torrent.SetPolicy, r.policy)
+		id := r.converse(model.TrackerID{}, libtorrent, history[at:]...)
+		if got := r.totals().uploaded; got != 170 || !id.Stopped {
+			t.Errorf("with the switch before announce %d: counted %d of 170, and the last id is %+v", at, got, id)
+		}
+	}
+}
+
+// The counter holds back the 10 bytes that the tracker id has counted, and would count them with the 30.
+func TestAPeerThatLosesItsRecordKeepsWhatItsTrackerIDsCounted(t *testing.T) {
+	r := newQuotaRig(t, 8)
+	others := func(first int) {
+		for id := first; id < first+20; id++ {
+			a := seeder(1, 1)
+			a.PeerID, a.Addr, a.Key, a.Event = model.PeerID(hashOf(id)), addrOf(id), uint64(2*id+1), start
+			r.nowMs += 1000
+			r.mustAnnounce(a)
+		}
+	}
+	others(100)
+	id := r.converse(model.TrackerID{}, libtorrent, said{100, 1, start, 0, 0, 0}, said{400, 1, stop, 100, 0, 0}, said{410, 1, start, 0, 0, 0}, said{450, 1, periodic, 10, 0, 0})
+	others(200)
+	r.converse(id, libtorrent, said{2200, 1, periodic, 30, 0, 0}, said{4000, 1, periodic, 50, 0, 0})
+	if got := r.totals().uploaded; got != 150 {
+		t.Errorf("counted %d of 150", got)
+	}
 }

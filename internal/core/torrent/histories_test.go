@@ -148,17 +148,30 @@ func TestRareHistories(t *testing.T) {
 // These counted too much on networks that delay and lose twice as many requests.
 func TestRareHistoriesOnWorseNetworks(t *testing.T) {
 	for n, seeds := range map[network][]uint64{
-		{copied: 20, replayed: 30, delayed: 40}: {
+		worseNetworks[0]: {
 			20041267, 20132649, 20207357, 20576663, 20589065, 20723804, 20842682, 20906083, 21529084, 22315179, 22946197, 23152102, 23345598, 23967526,
 			24765957, 26600292, 26760464, 26880770, 29292158,
 		},
-		{copied: 20, replayed: 30, delayed: 35, lost: 20}: {
+		worseNetworks[1]: {
 			20039292, 20209791, 20229548, 20296280, 20432651, 20992067, 21152147, 21180414, 21388610, 21445111, 21489179, 23636503,
 			24517060, 24926736, 25250149, 29665915, 34068050,
 		},
 	} {
 		for _, seed := range seeds {
 			checkHistory(t, clients[seed%uint64(len(clients))], n, seed, 80)
+		}
+	}
+}
+
+var worseNetworks = []network{{copied: 20, replayed: 30, delayed: 40}, {copied: 20, replayed: 30, delayed: 35, lost: 20}}
+
+// In these a resume with the totals overtakes its stopped.
+func TestKeptTotalsOnWorseNetworks(t *testing.T) {
+	for _, seed := range []uint64{34930807, 41211348} {
+		h := clients[seed%uint64(len(clients))]
+		for _, n := range worseNetworks {
+			checkHistory(t, h, n, seed, 80)
+			checkHistory(t, echoingAs(latest, h)[0], n, seed, 80)
 		}
 	}
 }
@@ -195,16 +208,20 @@ func TestAQuickRestartUnderANewKeyAndAddressIsCounted(t *testing.T) {
 	}
 }
 
+func newSecondLevelRig(t *testing.T) *rig {
+	r := newRig(t, usualIntervalMs)
+	r.policy = model.SecondLevelPolicy(usualIntervalMs, usualIntervalMs)
+	r.shard = torrent.New(group, layout, r.policy, &r.archive)
+	r.pass(0)
+	return r
+}
+
 func newHistoryRig(t *testing.T) *rig {
 	switch model.Level(*historyLevel) {
 	case model.Level1:
 		return newFirstLevelRig(t)
 	case model.Level2:
-		r := newRig(t, usualIntervalMs)
-		r.policy = model.SecondLevelPolicy(usualIntervalMs, usualIntervalMs)
-		r.shard = torrent.New(group, layout, r.policy, &r.archive)
-		r.pass(0)
-		return r
+		return newSecondLevelRig(t)
 	default:
 		return newRig(t, usualIntervalMs)
 	}
@@ -212,10 +229,10 @@ func newHistoryRig(t *testing.T) *rig {
 
 // played is a generated history, and what it counted.
 type played struct {
-	arrived   []request
-	ambiguous bool
-	periodMs  int64
-	want, got totals
+	arrived         []request
+	ambiguous       bool
+	periodMs        int64
+	sent, want, got totals
 }
 
 func playHistory(t *testing.T, h habits, n network, seed uint64, longest int) played {
@@ -226,14 +243,19 @@ func playHistory(t *testing.T, h habits, n network, seed uint64, longest int) pl
 	sent, ambiguous := h.history(random, announces, periodMs, random.IntN(4) > 0)
 	arrived := n.deliver(random, sent, periodMs)
 	n.loseReplies(seed, arrived)
+	p := played{arrived: arrived, ambiguous: ambiguous, periodMs: periodMs, sent: reported(sent)}
+	p.count(t, h, n, random.IntN(len(sent)))
+	return p
+}
+
+func (p *played) count(t *testing.T, h habits, n network, restartAt int) {
 	r := newHistoryRig(t)
 	r.keepsFirstTrackerID = h.echo == firstOnly
-	want, got := reported(arrived), r.play(arrived, random.IntN(len(sent)))
+	p.want, p.got = reported(p.arrived), r.play(p.arrived, restartAt)
 	if h.reportsDisk && !n.orderly() {
 		// A later run tells of the download that a lost announce had.
-		want.downloaded = max(want.downloaded, min(got.downloaded, reported(sent).downloaded))
+		p.want.downloaded = max(p.want.downloaded, min(p.got.downloaded, p.sent.downloaded))
 	}
-	return played{arrived, ambiguous, periodMs, want, got}
 }
 
 func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (want, got totals, periodMs int64) {
@@ -243,6 +265,10 @@ func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (
 	switch {
 	case got.exceeds(want) && !n.orderly() && !got.exceeds(want.plus(h.allowanceOf(arrived).sum())):
 		t.Logf(wrong, fmt.Sprint("imitated ", slices.Sorted(maps.Keys(h.allowanceOf(arrived)))), seed, h.name, len(arrived), periodMs, got, want)
+		p.arrived = h.withoutImitations(arrived)
+		if p.count(t, h, n, -1); p.got.exceeds(p.want) {
+			t.Errorf(wrong, "HIGH without its imitations", seed, h.name, len(p.arrived), periodMs, p.got, p.want)
+		}
 	case got.exceeds(want) || n.orderly() && got.snatches > int64(1+h.copies):
 		t.Errorf(wrong, "HIGH", seed, h.name, len(arrived), periodMs, got, want)
 	case want.exceeds(got) && n.orderly() && !ambiguous:

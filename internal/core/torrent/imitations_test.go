@@ -2,7 +2,9 @@ package torrent_test
 
 import (
 	"cmp"
+	"maps"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -27,17 +29,38 @@ const (
 )
 
 // allowance is how much too high a history may count, by kind: the bytes of each imitated run, once.
-type allowance map[imitation]totals
+type allowance map[imitation]imitated
 
-func (a allowance) add(kind imitation, bytes totals) {
+// imitated is the bytes of one kind, and the arrival that made the first of its imitations.
+type imitated struct {
+	totals
+	culprit request
+}
+
+func (a allowance) add(kind imitation, bytes totals, culprit *request) {
 	if bytes != (totals{}) {
-		a[kind] = a[kind].plus(bytes)
+		sum, known := a[kind]
+		if !known {
+			sum.culprit = *culprit
+		}
+		a[kind] = imitated{sum.plus(bytes), sum.culprit}
 	}
+}
+
+// withoutImitations returns the requests less each arrival that makes one. What is left gets no allowance,
+// so a fault elsewhere in the history cannot hide behind one.
+func (h habits) withoutImitations(arrived []request) []request {
+	arrived = slices.Clone(arrived)
+	for allowed := h.allowanceOf(arrived); len(allowed) > 0; allowed = h.allowanceOf(arrived) {
+		culprit := allowed[slices.Min(slices.Collect(maps.Keys(allowed)))].culprit
+		arrived = slices.DeleteFunc(arrived, func(q request) bool { return q.serial == culprit.serial && q.atMs >= culprit.atMs })
+	}
+	return arrived
 }
 
 func (a allowance) sum() (sum totals) {
 	for _, bytes := range a {
-		sum = sum.plus(bytes)
+		sum = sum.plus(bytes.totals)
 	}
 	return sum
 }
@@ -85,15 +108,15 @@ func (a allowance) findCrossedKeys(requests []request, runs map[int]totals) {
 		case !known && i > 0 && r.startsAtZero():
 			openers[r.Key] = r
 			if r.serial < newest.serial && r.atMs > r.sentAtMs {
-				a.add(crossedKey, runs[newest.run])
+				a.add(crossedKey, runs[newest.run], r)
 				if r.run != newest.run {
-					a.add(crossedKey, runs[r.run])
+					a.add(crossedKey, runs[r.run], r)
 				}
 			}
 		case !known:
 			openers[r.Key] = nil
 		case opener != nil && r.run < opener.run && r.moved() != (totals{}):
-			a.add(crossedKey, runs[r.run])
+			a.add(crossedKey, runs[r.run], r)
 			openers[r.Key] = nil
 		}
 		if r.serial > newest.serial {
@@ -106,22 +129,22 @@ func (a allowance) findReplacedResumes(requests []request) {
 	var stopped *request
 	var highest totals
 	resumed := map[totals]bool{}
-	var started bool // a start has come since the last rise
+	var start *request // one that has come since the last rise
 	for i := range requests {
 		r := &requests[i]
 		switch {
 		case r.startsAtZero():
-			started = true
+			start = r
 		case r.again:
 		case stopped != nil && r.Event == model.EventStarted && r.moved() == highest && !resumed[highest]:
 			return // the client has shown its habit
-		case stopped != nil && started && (r.moved() != highest || r.Event == model.EventNone):
-			a.add(replacedResume, highest)
+		case stopped != nil && start != nil && (r.moved() != highest || r.Event == model.EventNone):
+			a.add(replacedResume, highest, start)
 			stopped = nil
-		case started && r.Event == model.EventStopped && highest.exceeds(r.moved()):
-			a.add(replacedResume, r.moved())
+		case start != nil && r.Event == model.EventStopped && highest.exceeds(r.moved()):
+			a.add(replacedResume, r.moved(), start)
 		case r.Event != model.EventStopped && r.moved().exceeds(highest):
-			started, stopped = false, nil
+			start, stopped = nil, nil
 		}
 		if !r.again && r.Event == model.EventStopped {
 			stopped = r
@@ -131,19 +154,19 @@ func (a allowance) findReplacedResumes(requests []request) {
 }
 
 func (a allowance) findReplacedDiskResumes(requests []request) {
-	var started bool // a start with an empty disk has come after a download
+	var start *request // one with an empty disk that has come after a download
 	var onDisk int64
 	run, excused := requests[0].run, requests[0].run
 	for i := range requests {
 		r := &requests[i]
 		switch {
-		case r.startsAtZero():
-			started = started || onDisk > 0
-		case r.again:
+		case r.startsAtZero() && onDisk > 0:
+			start = r
+		case r.startsAtZero(), r.again:
 		case r.run > run && r.Event == model.EventStarted && r.Downloaded == onDisk:
 			return // the client has shown its habit
-		case r.run > excused && started:
-			a.add(replacedResume, totals{downloaded: onDisk})
+		case r.run > excused && start != nil:
+			a.add(replacedResume, totals{downloaded: onDisk}, start)
 			excused = r.run
 		}
 		run, onDisk = max(run, r.run), max(onDisk, r.Downloaded)
@@ -155,7 +178,7 @@ func (a allowance) findEarlyStoppeds(arrived []request, runs map[int]totals) {
 	for i := range arrived {
 		r := &arrived[i]
 		if r.Event == model.EventStopped && !begun[r.run] {
-			a.add(earlyStopped, runs[r.run])
+			a.add(earlyStopped, runs[r.run], r)
 		}
 		begun[r.run] = true
 	}
@@ -237,7 +260,7 @@ func TestImitationsCannotBeToldApart(t *testing.T) {
 			undisturbed[i], disturbed[i] = s.requests(pair.prefix)
 		}
 		got, truth, allowed := newRig(t, usualIntervalMs).play(undisturbed, 0), reported(disturbed), pair.allowanceOf(disturbed)
-		if got != reported(undisturbed) || !got.exceeds(truth) || len(allowed) != 1 || got.exceeds(truth.plus(allowed[pair.kind])) {
+		if got != reported(undisturbed) || !got.exceeds(truth) || len(allowed) != 1 || got.exceeds(truth.plus(allowed[pair.kind].totals)) {
 			t.Errorf("%s: counted %v of %v, or of %v with %v allowed", name, got, reported(undisturbed), truth, allowed)
 		}
 	}

@@ -98,24 +98,15 @@ func TestKnownBugAnUnknownClientsFirstLateStartLosesTheRunBefore(t *testing.T) {
 	expectMiscount(t, 400, requestsOf("", said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{2700, 1, start, 300, 0, 0}))
 }
 
-func expectTooHigh(t *testing.T, seeds ...uint64) {
-	t.Helper()
-	for _, seed := range seeds {
+func TestKnownBugTwoMachinesOnABadNetworkCountTooMuch(t *testing.T) {
+	for _, seed := range []uint64{24340623, 33628644, 34924947, 41905930, 42920782} {
 		h, high := clients[seed%uint64(len(clients))], false
-		for _, n := range []network{{copied: 20, replayed: 30, delayed: 40}, {copied: 20, replayed: 30, delayed: 35, lost: 20}} {
+		for _, n := range worseNetworks {
 			p := playHistory(t, h, n, seed, 80)
 			high = high || p.got.exceeds(p.want.plus(h.allowanceOf(p.arrived).sum()))
 		}
 		knownbug.Expect(t, !high, "seed %d, %s: too high: %t", seed, h.name, high)
 	}
-}
-
-func TestKnownBugTwoMachinesOnABadNetworkCountTooMuch(t *testing.T) {
-	expectTooHigh(t, 24340623, 33628644, 34924947, 41905930, 42920782)
-}
-
-func TestKnownBugKeptTotalsOnABadNetworkCountTooMuch(t *testing.T) {
-	expectTooHigh(t, 34930807, 41211348)
 }
 
 // The second URL is added when 100 bytes have moved, of which 60 are announced.
@@ -134,4 +125,12 @@ func TestKnownBugTransmissionsCrossedRunsCanCountTooMuch(t *testing.T) {
 	h := clients[seed%len(clients)]
 	p := playHistory(t, h, networks[delays], seed, 100)
 	knownbug.Expect(t, !p.got.exceeds(p.want.plus(h.allowanceOf(p.arrived).sum())), "counted %v of %v", p.got, p.want)
+}
+
+// The stopped with 100 bytes could be the second run's, whose replies were lost.
+func TestKnownBugAStoppedThatComesAfterTheNextRunLosesBytes(t *testing.T) {
+	requests := echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 60, 0, 0}, said{2000, 1, start, 0, 0, 0},
+		said{2100, 1, stop, 90, 0, 0}, said{2200, 1, stop, 100, 0, 0})
+	sentAt(4, 1990)(requests)
+	expectMiscount(t, 190, requests)
 }

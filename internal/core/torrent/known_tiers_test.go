@@ -10,15 +10,16 @@ const transmission4 = "-TR4060-"
 
 // The second URL's start arrives at its retry, and its first stopped has 100 bytes of the first run and 10 of the second.
 // Up to that stopped, one URL that lost the reply to its start sends the same (TestRunsOfStockClients).
+func aRetriedStart(secondStart said) []request {
+	return requestsOf(transmission, said{0, 1, start, 0, 0, 0}, secondStart, said{900, 1, stop, 100, 0, 0}, said{905, 2, start, 0, 0, 0},
+		said{1230, 2, stop, 110, 0, 0}, said{1231, 2, start, 0, 0, 0}, said{2000, 2, stop, 30, 0, 0}, said{2000, 2, stop, 20, 0, 0})
+}
+
 func TestKnownBugASecondURLsRetriedStartCountsARunTwice(t *testing.T) {
-	history := func(secondStart said) []request {
-		return requestsOf(transmission, said{0, 1, start, 0, 0, 0}, secondStart, said{900, 1, stop, 100, 0, 0}, said{905, 2, start, 0, 0, 0},
-			said{1230, 2, stop, 110, 0, 0}, said{1231, 2, start, 0, 0, 0}, said{2000, 2, stop, 30, 0, 0}, said{2000, 2, stop, 20, 0, 0})
-	}
-	if got := newRig(t, usualIntervalMs).play(history(said{0, 1, start, 0, 0, 0}), -1).uploaded; got != 130 {
+	if got := newRig(t, usualIntervalMs).play(aRetriedStart(said{0, 1, start, 0, 0, 0}), -1).uploaded; got != 130 {
 		t.Fatalf("counted %d of 130 with no retry", got)
 	}
-	expectMiscount(t, 130, history(said{20, 1, start, 3, 0, 0}))
+	expectMiscount(t, 130, aRetriedStart(said{20, 1, start, 3, 0, 0}))
 }
 
 // afterARestore returns the upload that is counted in all, if the backup has 1,000 bytes of a run.
@@ -42,4 +43,17 @@ func TestKnownBugTransmissionsResumeLooksLikeASecondURLAfterARestore(t *testing.
 	}
 	got := afterARestore(t, transmission4, resumed...)
 	knownbug.Expect(t, right(got), "counted %d of 2300", got)
+}
+
+// The second URL is added while the first one's stopped is unanswered, so its start looks like that tier's resume.
+func TestKnownBugAURLThatIsAddedAmidFailuresCountsTooMuch(t *testing.T) {
+	_, want, got := addsInTrouble.play(t, 237)
+	knownbug.Expect(t, !got.exceeds(want), "counted %v of %v", got, want)
+}
+
+// The second run's start fails, so its stopped goes to the backup URL. A retry of the first stopped would look the same.
+func TestKnownBugABackupURLWithAnOldTrackerIDLosesBytes(t *testing.T) {
+	requests := echoed(transmission4, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{2000, 1, stop, 130, 0, 0})
+	toURL(2, 2)(requests)
+	expectMiscount(t, 230, requests)
 }

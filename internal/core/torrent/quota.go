@@ -181,7 +181,7 @@ func (s *Shard) returnToFormer(sw *swarm, a *model.Announce) int32 {
 		base, held := r.Former(a, s.clock.NowMs)
 		if base != nil && !a.CountOnly {
 			s.reassign(sw, i, base)
-			s.editCounter(sw.edit(i), func(r *count.Record) { r.Return(&a.PeerID) })
+			s.editCounter(sw.edit(i), func(r *count.Record) { r.Return(a, s.clock.NowMs) })
 			s.join(sw, i, base, count.Summary{}, false)
 			s.update(sw, i, a)
 		}

@@ -105,6 +105,9 @@ func TestRunsOfStockClients(t *testing.T) {
 			{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 60, 0, 0}, {2500, 1, start, 0, 0, 0}, {4300, 1, periodic, 40, 0, 0},
 			{6100, 1, periodic, 70, 0, 0}, {7900, 1, periodic, 200, 0, 0}, {8000, 1, stop, 210, 0, 0},
 		}, totals{uploaded: 270}},
+		"the run after a recheck downloads just as much": {transmission, []said{
+			{0, 1, start, 0, 0, 1000}, {1800, 1, periodic, 0, 70, 930}, {1950, 2, stop, 0, 70, 930}, {2100, 2, start, 0, 0, 930}, {3600, 2, stop, 0, 70, 860},
+		}, totals{downloaded: 140}},
 		"completed leaves under the next id": {transmission, []said{
 			{0, 1, start, 0, 0, 1000}, {900, 2, completed, 7, 1000, 0}, {901, 2, stop, 7, 1000, 0}, {902, 2, start, 0, 0, 0},
 			{2700, 2, periodic, 20, 0, 0}, {2800, 2, completed, 7, 1000, 0},

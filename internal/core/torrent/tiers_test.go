@@ -216,6 +216,25 @@ var tieredClients = []tierHabits{
 
 func TestGeneratedHistoriesOfTiers(t *testing.T) { checkTieredHistories(t, tieredClients) }
 
+// addsInTrouble is still miscounted now and then, and is among the known bugs.
+var addsInTrouble = tierHabits{prefix: third, tiers: 1, adds: true, trouble: 20, echoes: true}
+
+// play returns what a seed's client has reported, and what was counted.
+func (h tierHabits) play(t *testing.T, seed uint64) (c *tieredClient, want, got totals) {
+	random := rand.New(rand.NewPCG(seed, 27))
+	c = h.history(random)
+	return c, reported(c.sent), newHistoryRig(t).play(c.sent, random.IntN(len(c.sent)))
+}
+
+// In each of these the first URL's stopped fails after a second was added, and has lost its tracker id.
+func TestATierThatHasLostItsTrackerIDGoesOnFromItsLastAnnounce(t *testing.T) {
+	for _, seed := range []uint64{55, 119, 437, 750} {
+		if _, want, got := addsInTrouble.play(t, seed); got.exceeds(want) {
+			t.Errorf("seed %d: counted %v, want %v", seed, got, want)
+		}
+	}
+}
+
 func TestGeneratedHistoriesOfTiersWithTrackerIDs(t *testing.T) {
 	clients := append(slices.Clone(tieredClients),
 		tierHabits{name: "version 4, one of two URLs fails", prefix: fourth, tiers: 2, fails: true},
@@ -237,9 +256,7 @@ func checkTieredHistories(t *testing.T, clients []tierHabits) {
 			t.Parallel()
 			var all outcomes
 			for seed := *historyFirst; seed < *historyFirst+uint64(*histories/10); seed++ {
-				random := rand.New(rand.NewPCG(seed, 27))
-				c := h.history(random)
-				want, got := reported(c.sent), newHistoryRig(t).play(c.sent, random.IntN(len(c.sent)))
+				c, want, got := h.play(t, seed)
 				all.add(want, got)
 				const wrong = "%s seed %d, %d requests: counted %v, want %v"
 				switch finished := c.left == 0 && c.down > 0; {
