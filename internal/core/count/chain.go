@@ -56,7 +56,7 @@ func (c Chain) Or(other Chain, t *model.TrackerID) Chain {
 // Recover is for a chain that lies in several records, of which the newest may have left their swarm.
 // Unless the shard has lost its past since, what t holds has been counted.
 func (c *Chain) Recover(t *model.TrackerID) {
-	if c.knows(t) && t.Offered {
+	if c.knows(t) && !t.Offered {
 		c.mark = c.mark.higher(totalsOf(t))
 	}
 }
@@ -72,7 +72,7 @@ func (c *Chain) Gains(a *model.Announce) bool {
 	if c.followsHead(&p) && !c.head().showsAnotherTier(p.report, p.echoed != nil, false) {
 		totals = totals.higher(c.head().totalsAt(p.report))
 	}
-	return false
+	return totals.over(c.mark) != amounts{}
 }
 
 func (c *Chain) knows(t *model.TrackerID) bool { return c.name != 0 && t.Chain == c.name }
@@ -101,7 +101,7 @@ func (c *Chain) reach(totals amounts, nowMs int64) (rise amounts) {
 func (r *Record) Greet(a *model.Announce, nowMs int64, policy *model.Policy) model.TrackerID {
 	x := newReport(a, nowMs)
 	x.graceMs = policy.GraceMs()
-	return r.sign(&x, a)
+	return r.followChain(&x, a, &reading{age: Newest}, false, false)
 }
 
 // passage is one announce on its way through a chain.

@@ -300,14 +300,15 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 		r.covered = span{}
 	}
 	var read reading
-	newest := a.Seq == 0 && r.provesNewest(a, at)
+	var repeated bool
+	forked, newest := r.split != nil, a.Seq == 0 && r.provesNewest(a, at)
 	if a.Seq != 0 {
 		read = r.observeNumbered(&x, a)
 	} else {
 		r.gaps = nil // the marks are about to move without them
 		r.history.expire(at.HorizonAtMs)
 		x.recollection = r.history.recall(&x, a, r.asksAboutKey(&x))
-		r.heedTrackerID(&x, a)
+		repeated = x.seen
 		x.moved, x.elsewhere = moved(a.Addr, at.Endpoints)
 		if x.level3 {
 			read = r.observePresent(&x, a, at)
@@ -325,7 +326,7 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 	}
 	var trackerID model.TrackerID
 	if x.level3 {
-		trackerID = r.sign(&x, a)
+		trackerID = r.followChain(&x, a, &read, repeated, forked || r.split != nil)
 	}
 	if newest && read.age < Repeated {
 		read.age, r.leftOver = Newest, x.left-r.counter.left

@@ -7,7 +7,7 @@ import "github.com/lanternhold/lanternhold/internal/core/model"
 // count it too, but one that has stopped or crashed sends none.
 func (r *Record) ReleaseOverdue(nowMs int64, policy *model.Policy) Outcome {
 	rise := r.releaseOverdue(nowMs, policy)
-	if c := &r.chain; c.mark != (amounts{}) {
+	if c := &r.chain; c.name != 0 {
 		rise = c.reach(c.takeCounted(rise), nowMs)
 	}
 	return Outcome{Uploaded: rise.up, Downloaded: rise.down}
