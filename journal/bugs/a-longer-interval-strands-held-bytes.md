@@ -1,6 +1,6 @@
 # A longer interval stranded held bytes
 
-**Found by** reading.
+**Found by** reading, and on real processes by the second tester of the operator's tools.
 
 **How it showed.** A leecher reported its GiB four intervals late, and the interval was made six times as long meanwhile. Its seeder was never paid.
 
