@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -54,6 +55,9 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 		}
 	}
 	for _, destination := range s.layout.MemberGroups() {
+		if err := s.noteJudged(s.copies[destination], routes); err != nil {
+			return nil, fmt.Errorf("%v: %w", destination, err)
+		}
 		if err := s.copies[destination].apply(func(at fsm.Stamp, command []byte) bool {
 			batch, isDelivery := deliveryIn(command)
 			known := routes[route{batch.Source, destination}]
@@ -82,6 +86,22 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 			"Repeat all other changes since then, such as bans, new passkeys, deleted tokens and multipliers.", c.group, c.endsAt()))
 	}
 	return mayLack, nil
+}
+
+// noteJudged tells each torrent shard that ends before a member shard's snapshot what that has judged.
+func (s *salvage) noteJudged(destination *groupCopy, routes map[route]*offered) error {
+	members := destination.stateMachine.(*ledger.Shard)
+	for _, source := range s.layout.TorrentGroups() {
+		if members.Cursor(source) <= routes[route{source, destination.group}].last {
+			continue
+		}
+		if err := s.copies[source].stateMachine.(*torrent.Shard).NoteJudged(func(visit func(*evidence.Finding)) error {
+			return members.EachFinding(destination.stored, visit)
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // lastMs is when the newest copy ends.
@@ -151,8 +171,12 @@ func (s *salvage) reconcile(r route, o *offered) (cost string) {
 		// The members have been given upload that the counters in this copy would count again.
 		source.stateMachine.(*torrent.Shard).ForgetCounters(r.destination)
 		members.SetCursor(r.source, source.outbox().Discard(r.destination))
-		return fmt.Sprintf("The copy of %v ends at %s, before that of %v. On those torrents, those members lose what they did before their next announce. "+
-			"A window that was open then may be judged twice, and replay may differ for it.", r.source, source.endsAt(), r.destination)
+		windows := "Replay may differ for a window that was open then."
+		if !new(source.stateMachine.(policyHolder).Policy()).Has(model.Level3) {
+			windows = "A window that was open then may be judged twice, and replay may differ for it."
+		}
+		return fmt.Sprintf("The copy of %v ends at %s, before that of %v. On those torrents, those members lose what they did before their next announce. %s",
+			r.source, source.endsAt(), r.destination, windows)
 	}
 	source.outbox().Requeue(r.destination, slices.DeleteFunc(o.batches, func(b outbox.Batch) bool { return b.Seq <= cursor }))
 	if cursor >= o.dropped {

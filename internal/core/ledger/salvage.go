@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -13,3 +14,14 @@ func (s *Shard) Cursor(source fsm.Group) uint64 { return s.cursors[source] }
 
 // SetCursor is for an offline backup, and works outside the log. No replica calls it.
 func (s *Shard) SetCursor(source fsm.Group, seq uint64) { s.cursors[source] = seq }
+
+// EachFinding visits all that it has taken, given an archive that has its whole history. It is for an offline backup too.
+func (s *Shard) EachFinding(history fsm.Archive, visit func(*evidence.Finding)) error {
+	reader := Shard{archive: history, state: s.state}
+	return reader.scanHistory(&HistoryRequest{Onward: true}, func(step *StoredStep) bool {
+		if step.Kind == StepFinding {
+			visit(&step.Finding)
+		}
+		return true
+	})
+}

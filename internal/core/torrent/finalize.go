@@ -171,7 +171,9 @@ func (s *Shard) accept(_ fsm.Stamp, chunks *Chunks) (codec.Empty, error) {
 		}
 		if accepted := sw.buffer.Accept(chunk, &s.history); accepted {
 			for j := range chunk.Findings {
-				s.outbox.AddFinding(&chunk.Findings[j])
+				if finding := &chunk.Findings[j]; !s.judgedBefore(finding) {
+					s.outbox.AddFinding(finding)
+				}
 			}
 			s.reschedule(sw)
 		}

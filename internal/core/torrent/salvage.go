@@ -1,6 +1,8 @@
 package torrent
 
 import (
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/cold"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -9,6 +11,11 @@ import (
 
 // Policy returns the policy in force.
 func (s *Shard) Policy() model.Policy { return s.policy }
+
+// HeldBy reports whether the outbox is held under a lease.
+func (s *Shard) HeldBy(id uint64) bool {
+	return slices.ContainsFunc(s.leases, func(l lease) bool { return l.ID == id && l.renewedAtMs > s.clock.Ago(l.ForMs) })
+}
 
 // Outbox is for an offline backup, which may change it outside the log. No replica calls it.
 func (s *Shard) Outbox() *outbox.Outbox { return &s.outbox }

@@ -69,6 +69,7 @@ func (s *Shard) sweep(unbounded bool) {
 	listedSinceMs, horizonMs := s.clock.Ago(listedMs), s.clock.Ago(s.policy.HorizonMs())
 	s.clock.Forget(horizonMs)
 	s.forgetDiscounts()
+	s.forgetJudged(horizonMs)
 	s.tombstones.trim(s.clock.NowMs - tombstoneKeptMs)
 	if unbounded {
 		s.retired.Expire(horizonMs, math.MaxInt)

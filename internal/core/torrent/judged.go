@@ -1,0 +1,60 @@
+package torrent
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// A salvaged copy may have windows open whose findings a member shard has taken from a later
+// copy. Those windows are scored again, for the other members, and the findings are not sent twice.
+
+// judgment names a finding.
+type judgment struct {
+	windowStartMs int64
+	subject
+}
+
+func judgmentOf(f *evidence.Finding) judgment {
+	return judgment{f.WindowStartMs, subject{f.Member, f.InfoHash}}
+}
+
+func (j *judgment) Code(c *codec.Coder) {
+	codec.Int(c, &j.windowStartMs)
+	j.code(c)
+}
+
+func (j judgment) compare(other judgment) int {
+	return cmp.Or(cmp.Compare(j.windowStartMs, other.windowStartMs), j.subject.compare(other.subject))
+}
+
+// NoteJudged tells the state in a backup of findings that a member shard has. It is for an offline
+// backup, and does nothing below feature level 3, whose snapshots cannot keep them.
+func (s *Shard) NoteJudged(findings func(func(*evidence.Finding)) error) error {
+	if !s.policy.Has(model.Level3) {
+		return nil
+	}
+	err := findings(func(f *evidence.Finding) {
+		if sw := s.swarms[f.InfoHash]; sw != nil && sw.buffer != nil {
+			if atMs, pending := sw.buffer.PendingAtMs(); pending && f.WindowStartMs+s.policy.WindowMs >= atMs {
+				s.judged = append(s.judged, judgmentOf(f))
+			}
+		}
+	})
+	slices.SortFunc(s.judged, judgment.compare)
+	return err
+}
+
+func (s *Shard) judgedBefore(f *evidence.Finding) bool {
+	_, found := slices.BinarySearchFunc(s.judged, judgmentOf(f), judgment.compare)
+	return found
+}
+
+func (s *Shard) forgetJudged(horizonMs int64) {
+	if n := len(s.judged); n > 0 && s.judged[n-1].windowStartMs+s.policy.WindowMs < horizonMs {
+		s.judged = nil
+	}
+}
