@@ -327,7 +327,7 @@ func TestDownloadStartsAgainAndLeavesOnlyAWholeFile(t *testing.T) {
 	b.beforeState = func(group fsm.Group) error {
 		if group == layout.TorrentGroups()[2] && failures < 17 { // more than the holds that a shard takes
 			failures++
-			return fsm.ErrUnavailable
+			return errors.New("a failure that is not tried again")
 		}
 		return nil
 	}

@@ -147,15 +147,21 @@ func (f *File) Stamps() map[fsm.Group]fsm.Stamp {
 // Snapshot implements cluster.Source.
 func (f *File) Snapshot(group fsm.Group) (snapshot []byte, err error) {
 	err = f.read(snapshotName(group), func(packed io.Reader) error {
-		return disk.Unpack(packed, func(r io.Reader) error {
-			if f.Version > 1 {
-				_, err = disk.ReadRecord(r, nil, stampBytesMax) // the manifest has it too
-			}
-			if err == nil {
-				snapshot, err = disk.ReadRecord(r, nil, datadir.SnapshotBytesMax)
-			}
-			return err
-		})
+		snapshot, err = unpackState(packed, f.Version > 1)
+		return err
+	})
+	return snapshot, err
+}
+
+func unpackState(packed io.Reader, stamped bool) (snapshot []byte, _ error) {
+	err := disk.Unpack(packed, func(r io.Reader) (err error) {
+		if stamped {
+			_, err = disk.ReadRecord(r, nil, stampBytesMax) // the manifest has it too
+		}
+		if err == nil {
+			snapshot, err = disk.ReadRecord(r, nil, datadir.SnapshotBytesMax)
+		}
+		return err
 	})
 	return snapshot, err
 }

@@ -93,12 +93,17 @@ func (f *File) load(group fsm.Group) (fsm.StateMachine, int, error) {
 	if err != nil {
 		return nil, 0, err
 	}
+	m, err := restoreMachine(f.Layout, group, snapshot)
+	return m, len(snapshot), err
+}
+
+func restoreMachine(layout fsm.Layout, group fsm.Group, snapshot []byte) (fsm.StateMachine, error) {
 	// The snapshot replaces the policy that the machine is made with.
-	m := pipeline.StateMachines(f.Layout, model.DefaultPolicy(model.DayMs, model.DayMs))(group, new(fsm.MemoryArchive))
+	m := pipeline.StateMachines(layout, model.DefaultPolicy(model.DayMs, model.DayMs))(group, new(fsm.MemoryArchive))
 	if err := m.Restore(snapshot); err != nil {
-		return nil, 0, fmt.Errorf("%s: %w", snapshotName(group), err)
+		return nil, fmt.Errorf("%s: %w", snapshotName(group), err)
 	}
-	return m, len(snapshot), nil
+	return m, nil
 }
 
 // Policy returns the policy that was in force.

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -25,6 +27,13 @@ const holdMs = 5 * 60 * 1000
 
 // statesAtOnce is how many shards are cut together. Each waits in memory, packed, for its turn in the file.
 const statesAtOnce = 4
+
+// A step that finds its group unavailable is tried again, every retryEvery, for retryFor. That is
+// chosen to outlast an election, and to end with its last call before a reader gives a silent node up.
+const (
+	retryFor   = 8 * time.Second
+	retryEvery = 100 * time.Millisecond
+)
 
 // Cluster is the part of a cluster.Node that a backup reads.
 type Cluster interface {
@@ -56,17 +65,34 @@ func Take(cluster Cluster, w io.Writer) error {
 		return err
 	}
 	// The directory's level never falls, and no shard's is ever above it.
-	plan, err := directory.Planning.Call(cluster, fsm.Directory, new(codec.Empty))
-	if err != nil {
+	if err := retry(io.Discard, func(io.Writer) error {
+		plan, err := directory.Planning.Call(cluster, fsm.Directory, new(codec.Empty))
+		t.manifest.setLevel(plan.Policy.FeatureLevel())
+		return err
+	}); err != nil {
 		return err
 	}
-	t.manifest.setLevel(plan.Policy.FeatureLevel())
 	for _, shard := range shardsInOrder(t.manifest.Layout) {
 		if err := t.writeHistory(shard); err != nil {
 			return err
 		}
 	}
 	return t.finish()
+}
+
+// retry runs a step until its group is available. Once the step has written to w it cannot be repeated.
+func retry(w io.Writer, step func(io.Writer) error) error {
+	var giveUp time.Time
+	for ; ; time.Sleep(retryEvery) {
+		var written byteCount
+		err := step(io.MultiWriter(&written, w))
+		if giveUp.IsZero() {
+			giveUp = time.Now().Add(retryFor)
+		}
+		if !errors.Is(err, fsm.ErrUnavailable) || written > 0 || time.Now().After(giveUp) {
+			return err
+		}
+	}
 }
 
 type taker struct {
@@ -88,7 +114,9 @@ func (t *taker) writeShardSnapshots() (err error) {
 	}()
 	var holds errgroup.Group
 	for _, shard := range shards {
-		holds.Go(func() error { _, err := t.hold(shard, holdMs); return err })
+		holds.Go(func() error {
+			return retry(io.Discard, func(io.Writer) error { _, err := t.hold(shard, holdMs); return err })
+		})
 	}
 	if err := holds.Wait(); err != nil {
 		return err
@@ -123,10 +151,13 @@ func (t *taker) hold(shard fsm.Group, forMs int64) (wasHeld bool, _ error) {
 }
 
 // cut returns a group's packed state, and notes its position.
-func (t *taker) cut(group fsm.Group) (*disk.Gathered, error) {
-	packed := new(disk.Gathered)
-	last, err := t.cluster.State(group, packed)
-	t.notePosition(group, last)
+func (t *taker) cut(group fsm.Group) (packed *disk.Gathered, err error) {
+	err = retry(io.Discard, func(io.Writer) error {
+		packed = new(disk.Gathered)
+		last, err := t.cluster.State(group, packed)
+		t.notePosition(group, last)
+		return err
+	})
 	return packed, err
 }
 
@@ -135,14 +166,35 @@ func (t *taker) writeShardSnapshot(group fsm.Group) error {
 	if err != nil {
 		return err
 	}
-	if group.Kind() == fsm.KindTorrent {
-		if wasHeld, err := t.hold(group, 0); err != nil {
-			return err
-		} else if !wasHeld {
-			return fmt.Errorf("%w: the outbox may not have been held until its snapshot", fsm.ErrUnavailable)
-		}
+	if group.Kind() != fsm.KindTorrent {
+		return t.writeSnapshot(group, snapshot)
 	}
-	return t.writeSnapshot(group, snapshot)
+	var wasHeld bool
+	if err := retry(io.Discard, func(io.Writer) (err error) { wasHeld, err = t.hold(group, 0); return err }); err != nil {
+		return err
+	}
+	if wasHeld {
+		return t.writeSnapshot(group, snapshot)
+	}
+	// The hold has lapsed, or a change of leader has had the release applied twice. The snapshot tells which.
+	var packed bytes.Buffer
+	_, _ = snapshot.WriteTo(&packed) // never fails
+	if err := t.checkHeld(group, packed.Bytes()); err != nil {
+		return err
+	}
+	return t.writeSnapshot(group, &packed)
+}
+
+func (t *taker) checkHeld(group fsm.Group, packed []byte) error {
+	snapshot, err := unpackState(bytes.NewReader(packed), true)
+	if err != nil {
+		return err
+	}
+	m, err := restoreMachine(t.manifest.Layout, group, snapshot)
+	if err == nil && !m.(*torrent.Shard).HeldBy(t.lease) {
+		return fmt.Errorf("%w: the outbox was not held until its snapshot", fsm.ErrUnavailable)
+	}
+	return err
 }
 
 // writeDirectory takes its state and history together, since a torrent's file may be deleted at any time.
@@ -151,12 +203,15 @@ func (t *taker) writeDirectory() error {
 	if err != nil {
 		return err
 	}
-	snapshot := new(disk.Gathered)
-	last, err := t.cluster.StateAndHistory(fsm.Directory, snapshot, history)
-	if err != nil {
+	var snapshot *disk.Gathered
+	if err := retry(history, func(history io.Writer) error {
+		snapshot = new(disk.Gathered)
+		last, err := t.cluster.StateAndHistory(fsm.Directory, snapshot, history)
+		t.notePosition(fsm.Directory, last)
+		return err
+	}); err != nil {
 		return err
 	}
-	t.notePosition(fsm.Directory, last)
 	return t.writeSnapshot(fsm.Directory, snapshot)
 }
 
@@ -165,5 +220,5 @@ func (t *taker) writeHistory(group fsm.Group) error {
 	if err != nil {
 		return err
 	}
-	return t.cluster.History(group, t.manifest.Shards[group.String()].Index, entry)
+	return retry(entry, func(w io.Writer) error { return t.cluster.History(group, t.manifest.Shards[group.String()].Index, w) })
 }

@@ -154,7 +154,7 @@ func (s *sink) Write(data []byte) (n int, _ error) {
 	return n, s.err
 }
 
-// holderOf prefers this node while its archive is sound, and then the leader.
+// holderOf prefers this node while its replica and archive are sound, and then the leader.
 func (e *engine) holderOf(group fsm.Group) (roster.NodeID, error) {
 	status, err := ask(e, (*replica.Host).Status)
 	for _, g := range status.Groups {
@@ -162,7 +162,7 @@ func (e *engine) holderOf(group fsm.Group) (roster.NodeID, error) {
 			continue
 		}
 		if !e.diskFull.Load() && e.store.Archive.Err() == nil && e.groups[group].archive.Complete() && slices.ContainsFunc(g.Replicas, func(r replica.MemberStatus) bool {
-			return r.Node == status.Self && r.Trust == replica.Current
+			return r.Node == status.Self && r.Trust == replica.Current && !r.Differs
 		}) {
 			return status.Self, nil
 		}

@@ -8,8 +8,11 @@
 
 **Fix.** The node takes a view of its archive between the same two entries as the state, and exports that. A download that breaks off is begun up to three times.
 
+**Elections.** Any step that met a shard without a leader failed the whole backup, and so did a release of the outbox that a new leader applied twice, since its second answer was "not held".
+Each step is tried again for 8 s, unless it has sent bytes. Where the release says "not held", the node looks for its lease in the snapshot. A replica that differs from the others is no source either.
+
 **What is left.** Through a node with a full disk the directory is copied from its leader in two steps. A backup still fails, openly, while a shard has no leader for long, or if its snapshots take over 5 minutes.
 
 **Cost.** The view keeps deleted files on the disk until the export ends.
 
-**Test.** `TestTheDirectoryIsCopiedWholeWhateverItDeletesMeanwhile` in `internal/cluster`, and `TestADownloadThatBreaksOffAfterItsTimeForRetriesStartsAgain` in `internal/backup`.
+**Test.** `TestTheDirectoryIsCopiedWholeWhateverItDeletesMeanwhile` in `internal/cluster`, and `TestADownloadThatBreaksOffAfterItsTimeForRetriesStartsAgain` and `TestABackupRidesThroughAnElectionAtEveryStep` in `internal/backup`.
