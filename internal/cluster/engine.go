@@ -74,7 +74,7 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 			Log: startLogWriter(e), Snapshots: net.snapshots, Network: net, RestartMarker: store, Executor: executor{e},
 			NewStateMachine: e.newStateMachine, Logger: e.logger,
 		}, store.Boot, e.now())
-		store.Boot.Saved = nil // so that entries are freed once they are compacted
+		store.Boot.Saved, store.Boot.Shelved = nil, nil // so that entries are freed once they are compacted
 	}
 	if err != nil {
 		e.stop(err)

@@ -35,20 +35,3 @@ func TestKnownBugTwoOldDisksGoOnWithoutTheirLastWrites(t *testing.T) {
 	}
 	knownbug.Expect(t, err == nil, "%v", err)
 }
-
-// The leader's machine reboots while another node runs on a full disk. No disk has lost anything.
-func TestKnownBugARebootBesideAFullDiskStopsService(t *testing.T) {
-	t.Parallel()
-	play(t, 3, 1, func(s *task) {
-		rebooted, full := s.nodes[0], s.nodes[2]
-		full.diskFull = true
-		full.process.enqueue(full.process.host.DiskFull)
-		s.sleep(5 * time.Second)
-		s.expect(s.offer(time.Second, s.nodes[:2]...).refused == 0, "a full disk alone stops service")
-		rebooted.cutPower()
-		rebooted.start()
-		s.sleep(20 * time.Second)
-		stream := s.offer(time.Second, s.nodes[:2]...)
-		knownbug.Expect(t, stream.refused == 0, "20 s after the reboot %d of %d announces are refused", stream.refused, len(stream.latencies))
-	})
-}

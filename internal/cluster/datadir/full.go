@@ -7,6 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/wal"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -35,7 +38,7 @@ func (d *Dir) HasSpace() bool {
 }
 
 // OpenInMemory returns an empty store that stands in for one on a full disk, under that
-// one's id. It keeps no history, and touches neither the disk nor the restart marker.
+// one's id. It keeps no history, and changes neither the disk nor the restart marker.
 func (d *Dir) OpenInMemory() (*Store, error) {
 	id, err := d.readIdentity()
 	if errors.Is(err, disk.ErrDamaged) { // or missing
@@ -50,7 +53,7 @@ func (d *Dir) OpenInMemory() (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("a store in memory: %w", err)
 	}
-	store.InMemory = true
+	store.InMemory, store.Boot.Shelved = true, d.readShelved(id)
 	for _, group := range d.Layout.Groups() {
 		history, err := store.Archive.Group(group)
 		if err == nil {
@@ -61,4 +64,20 @@ func (d *Dir) OpenInMemory() (*Store, error) {
 		}
 	}
 	return store, nil
+}
+
+// readShelved returns what the log on a full disk holds, or nil if that is unreadable or known to be an older copy.
+func (d *Dir) readShelved(id *identity) map[fsm.Group]*replica.Saved {
+	s := d.newStore(d.path("store"), id)
+	if s.readLog() != nil {
+		return nil
+	}
+	marker, record, err := d.OpenRestartMarker()
+	if err != nil || marker.Close() != nil {
+		return nil
+	}
+	if _, age := s.compareRestartMarker(record); age == wal.Older {
+		return nil
+	}
+	return s.Boot.Saved
 }

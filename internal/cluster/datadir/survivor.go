@@ -38,9 +38,7 @@ func OpenSurvivor(options Options) (_ *Survivor, err error) {
 		return nil, err
 	}
 	s := d.newStore(d.path("store"), id)
-	logOptions := d.logOptions(s.ID)
-	logOptions.ReadOnly = true
-	if s.Log, s.Boot.Saved, err = wal.Open(d.Files, s.path("log"), logOptions); err != nil {
+	if err := s.readLog(); err != nil {
 		return nil, err
 	}
 	record, err := restartmarker.Read(restartmarker.DefaultDir(), d.Path)
@@ -54,6 +52,14 @@ func OpenSurvivor(options Options) (_ *Survivor, err error) {
 		return nil, errors.Join(err, s.Log.Close())
 	}
 	return &Survivor{s}, nil
+}
+
+// readLog is openLog that changes no file, and keeps none open.
+func (s *Store) readLog() (err error) {
+	options := s.dir.logOptions(s.ID)
+	options.ReadOnly = true
+	s.Log, s.Boot.Saved, err = wal.Open(s.dir.Files, s.path("log"), options)
+	return err
 }
 
 // Load returns a snapshot, and a history that is complete at least up to it.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
 // fullDiskHandover is how long a node whose disk is full has to hand its shards over.
@@ -17,7 +18,42 @@ const fullDiskHandover = 500 * time.Millisecond
 func (h *Host) DiskFull() {
 	if !h.diskFull {
 		h.diskFull, h.diskFullAt = true, h.awake
+		for _, g := range h.groups {
+			if r := g.replica; r != nil && r.trust() != Empty {
+				r.shelve()
+			}
+		}
 		h.Resign()
+	}
+}
+
+// shelve notes how far a replica had got when it stopped writing. It has acknowledged
+// no later entry and cast no later vote, so that is all that a replica in doubt needs of it.
+func (r *replica) shelve() {
+	r.recallMembers()
+	r.group.shelved = r.knowledge()
+}
+
+// recallShelved does the same for a replica on the disk that this Host runs without.
+func (h *Host) recallShelved(g *group, saved *Saved) {
+	r := &replica{host: h, group: g}
+	if codec.Decode(saved.State, &r.state) != nil || r.state.ID.Node() != h.config.Self || r.trust() == Empty {
+		return
+	}
+	entries := saved.Entries[saved.countBelow(r.state.Snapshot.Index+1):]
+	if r.state.check(entries) == nil {
+		r.handed, r.log.base = r.state.Snapshot, r.state.Snapshot.position
+		r.log.append(entries)
+		r.shelve()
+	}
+}
+
+// answerFromFullDisk waits for no sync. If it tells of an entry that was never synced, the
+// floor is too high, which is safe, and the next leader's first entry is above it.
+func (h *Host) answerFromFullDisk(g *group, out answer) {
+	if g.shelved.From != 0 {
+		out.knowledge, out.Members = g.shelved, g.members
+		h.addToFrame(out.Asker.Node(), &out)
 	}
 }
 

@@ -112,6 +112,8 @@ type Boot struct {
 	Cleared []ID
 	// Old is true if the Proof survived and shows that the disk is an older copy.
 	Old bool
+	// Shelved is the content of the Log on a full disk, for a Host that runs in memory.
+	Shelved map[fsm.Group]*Saved
 }
 
 // Config is a Host's settings. A zero duration or size takes its default.

@@ -74,6 +74,8 @@ type group struct {
 	// stopped says why its replica has stopped, if it has. See replica.fail.
 	stopped    string
 	comparison comparison
+	// shelved describes its replica on a full disk, if there is one.
+	shelved knowledge
 }
 
 // NewHost starts a node from what it found on its disk. The first turn has
@@ -117,6 +119,9 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 			if err := h.reopen(g, saved, &boot); err != nil {
 				return nil, fmt.Errorf("%v: %w", g.name, err)
 			}
+		}
+		if saved := boot.Shelved[g.name]; saved != nil {
+			h.recallShelved(g, saved)
 		}
 	}
 	h.publishCleared()

@@ -179,7 +179,7 @@ func (f forger) item(from *testNode, r *replica) item {
 	case 3:
 		return &ask
 	case 4:
-		return &answer{question: ask, Boot: r.host.boot, Term: f.near(r.state.Term), Last: f.position(r), Members: f.members(r), Match: f.position(r)}
+		return &answer{question: ask, Boot: r.host.boot, knowledge: knowledge{Term: f.near(r.state.Term), Last: f.position(r)}, Members: f.members(r), Match: f.position(r)}
 	default:
 		return f.message(from, r)
 	}

@@ -21,16 +21,25 @@ func (q *question) Code(c *codec.Coder) {
 	codec.Uint(c, &q.Asker)
 }
 
+// knowledge is how far a replica has got.
+type knowledge struct {
+	From ID
+	Term uint64
+	// Last is the end of the log, and Committed the last entry known to be committed.
+	Last, Committed position
+}
+
+func (r *replica) knowledge() knowledge {
+	return knowledge{r.state.ID, r.state.Term, r.log.last(), later(r.state.Needed, position{r.log.term(r.state.Commit), r.state.Commit})}
+}
+
 // answer is what a node knows. One without a replica knows only Members, if that.
 type answer struct {
 	question
 	// Boot is the asker's, so that it takes no answer from before its restart.
 	Boot uint64
-	From ID
-	Term uint64
-	// Last is the end of the log, and Committed the last entry known to be committed.
-	Last, Committed position
-	Members         membership
+	knowledge
+	Members membership
 	// Match is the last entry that the asker has acknowledged to this leader.
 	Match position
 	// Confirmed is set by a leader that a majority has followed since the question
@@ -61,10 +70,14 @@ func (h *Host) receiveQuestion(from *peer, in *question) {
 		h.counters[messagesRejected]++
 		return
 	}
-	if g.stopped != "" || h.diskFull {
+	if g.stopped != "" {
 		return // It must not pass for a node that has nothing.
 	}
 	blank := answer{question: *in, Boot: from.boot}
+	if h.diskFull {
+		h.answerFromFullDisk(g, blank)
+		return
+	}
 	h.answer(g, blank)
 	if r := g.replica; r != nil && r.lead != nil {
 		blank.Confirmed = true
@@ -78,8 +91,7 @@ func (h *Host) receiveQuestion(from *peer, in *question) {
 func (h *Host) answer(g *group, out answer) {
 	if r := g.replica; r != nil && r.trust() != Empty {
 		r.recallMembers()
-		out.From, out.Term, out.Last = r.state.ID, r.state.Term, r.log.last()
-		out.Committed = later(r.state.Needed, position{r.log.term(r.state.Commit), r.state.Commit})
+		out.knowledge = r.knowledge()
 		match := r.match(out.Asker)
 		out.Match = position{r.log.term(match), match}
 	}

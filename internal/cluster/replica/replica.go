@@ -209,6 +209,9 @@ func (r *replica) giveUp(why counter, reason string) {
 	r.host.counters[why]++
 	r.retire(reason)
 	r.group.leftover = true
+	if r.group.shelved.From == r.state.ID {
+		r.group.shelved = knowledge{}
+	}
 	r.host.write(Record{Group: r.group.name, State: tombstone(r.group.members)})
 	r.host.publishCleared()
 }
