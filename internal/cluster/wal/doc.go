@@ -21,7 +21,8 @@
 //   - offset 32: records: group, state, what to discard, entries.
 //
 // Segments are reused, and old frames are told apart by their lower counters. A bad frame with a good
-// one after it is damage. A bad last frame is taken as torn; if it had been synced after all, the
+// one after it is damage. The last frame is followed by its parity, which restores any one sector of it.
+// With more than that wrong it is taken as torn; if it had been synced after all, the
 // proof or the node's peers show that the log is short.
 //
 // An empty file named SEGMENT-BYTES.extent says which segment is the last, and how long it is. A log

@@ -107,9 +107,13 @@ func (s *segments) read(name uint64, data []byte, visit func(uint64, []byte) err
 	for {
 		next := s.last.Counter + 1
 		f, ok := parse(data[s.offset:], s.seed, next, next)
+		if !ok && name == s.current() {
+			if holdsLaterFrame(data[s.offset:], s.seed, next) {
+				return nil, disk.Damaged("frame %d fails its checksum", next)
+			}
+			f, ok = restoreFrame(data[s.offset:], s.offset, s.seed, next)
+		}
 		switch {
-		case !ok && name == s.current() && holdsLaterFrame(data[s.offset:], s.seed, next):
-			return nil, disk.Damaged("frame %d fails its checksum", next)
 		case !ok:
 			return tail, nil
 		case f.version != formatVersion:
@@ -188,8 +192,9 @@ func (s *segments) append(buffer []byte, oldest uint64) ([]byte, error) {
 	}
 	position := seal(buffer, s.seed, s.last, oldest)
 	size := alignUp(len(buffer), frameAlign)
+	buffer = appendParity(append(buffer, make([]byte, size-len(buffer))...), s.offset, s.seed, s.last)
 	// Writing to the end of a page spares the kernel from reading it first.
-	end := alignUp(s.offset+size, pageBytes)
+	end := alignUp(s.offset+len(buffer), pageBytes)
 	buffer = append(buffer, make([]byte, end-s.offset-len(buffer))...)
 	if _, err := s.file.WriteAt(buffer, int64(s.offset)); err != nil {
 		return buffer, err

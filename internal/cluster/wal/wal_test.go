@@ -209,8 +209,9 @@ func TestDamageBeforeTheTailIsReported(t *testing.T) {
 	if _, _, err := Open(original, "log", Options{Store: 8}); !errors.Is(err, disk.ErrDamaged) {
 		t.Errorf("another store's log gave %v", err)
 	}
-	// Damage to the last frame looks like a tear. Only the noted position tells.
+	// Damage to the last frame and its parity looks like a tear. Only the noted position tells.
 	flip(original, log.current(), lastFrameAt)
+	flip(original, log.current(), log.offset)
 	shorter, _, err := Open(original, "log", small)
 	must(t, err)
 	if shorter.Compare(log.Position()) != Older {

@@ -1,0 +1,83 @@
+package wal
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"hash/crc32"
+	"iter"
+	"slices"
+)
+
+// Nothing after the last frame shows that it was synced, so damage to it would pass for a torn write.
+// Each frame is therefore followed by its parity, which the next frame overwrites. That can restore
+// any one of the frame's sectors. Restoring a frame that was torn is harmless, since it is then whole.
+//
+// The parity is laid out as a frame with the same counter and another seed. Its payload is the XOR
+// of the frame's sectors, and then the CRC-32C of each.
+
+const sumBytes = 4
+
+// sectorsOf yields the parts of a frame at an offset in its file, each with its place in its sector.
+func sectorsOf(frame []byte, offset int) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for place := offset % sectorBytes; len(frame) > 0; place = 0 {
+			n := min(sectorBytes-place, len(frame))
+			if !yield(place, frame[:n]) {
+				return
+			}
+			frame = frame[n:]
+		}
+	}
+}
+
+// appendParity appends to a sealed and padded frame, which follows last at an offset in its file.
+func appendParity(frame []byte, offset int, seed uint32, last Position) []byte {
+	size := len(frame)
+	buffer := append(frame, make([]byte, headerBytes+sectorBytes)...)
+	for place, part := range sectorsOf(buffer[:size], offset) {
+		column := buffer[size+headerBytes+place:]
+		subtle.XORBytes(column, column, part)
+		buffer = binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(part, castagnoli))
+	}
+	seal(buffer[size:], ^seed, last, 0)
+	return buffer
+}
+
+// restoreFrame is parse for a last frame that has failed its checksum. It mends data, which starts at an offset in its file.
+func restoreFrame(data []byte, offset int, seed uint32, counter uint64) (frame, bool) {
+	for size := headerBytes; size < len(data); size += frameAlign {
+		parity, found := parse(data[size:], ^seed, counter, counter)
+		if !found {
+			continue
+		}
+		if mended := slices.Clone(data[:size]); restoreSector(mended, offset, parity.payload) {
+			if f, ok := parse(mended, seed, counter, counter); ok {
+				copy(data, mended)
+				return f, true
+			}
+		}
+	}
+	return frame{}, false
+}
+
+// restoreSector reports whether exactly one sector failed its sum.
+func restoreSector(frame []byte, offset int, parity []byte) bool {
+	sectors := alignUp(offset%sectorBytes+len(frame), sectorBytes) / sectorBytes
+	if len(parity) != sectorBytes+sectors*sumBytes {
+		return false
+	}
+	rest, sums := slices.Clone(parity[:sectorBytes]), parity[sectorBytes:]
+	var bad, restored []byte
+	for place, part := range sectorsOf(frame, offset) {
+		switch {
+		case crc32.Checksum(part, castagnoli) == binary.LittleEndian.Uint32(sums):
+			subtle.XORBytes(rest[place:], rest[place:], part)
+		case bad != nil:
+			return false
+		default:
+			bad, restored = part, rest[place:]
+		}
+		sums = sums[sumBytes:]
+	}
+	return copy(bad, restored) > 0
+}

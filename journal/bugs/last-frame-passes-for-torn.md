@@ -1,0 +1,23 @@
+# Damage to the log's last frame passed for a torn write
+
+**Found by** the developer who mended logs that were cut short.
+
+**How it showed.** A byte changed in the last frame, and the log opened without it. After a reboot, a vouch or `salvage` then lost an acknowledged write.
+
+**Cause.** Only a later frame shows that a frame was synced.
+
+**Fix.** The same write puts the frame's parity behind it, and the next frame overwrites that. Any one sector of the last frame is restored from it. The last release takes it for unused space.
+
+| option | verdict |
+| --- | --- |
+| A second sync with a commit mark | Tells all damage from a tear, and doubles the wait of every announce. |
+| An empty frame once the log is idle | A power cut under load still ends on a frame with data. |
+| Find the changed byte by the frame's own CRC | Of torn frames of 64 KiB, 1 in 260 would pass by chance. |
+| **Parity** | Chosen. It need not tell damage from a tear, since restoring a torn frame is harmless. |
+
+**What is left.** Damage to two sectors, or to the frame and its parity, is dropped as a tear. With one sync nothing can tell: a crash in the write of a frame that was never acknowledged can leave those same bytes.
+The restart marker or the peers show it, and only a vouch or `salvage` after a reboot does not.
+
+**Cost.** Each write is longer by 544 bytes and 0.8%, and passes over its bytes twice more. It needs no more syncs.
+
+**Test.** `TestDamageToASectorOfTheLastFrameLosesNothing` in `internal/cluster/wal`.
