@@ -31,9 +31,9 @@ func sectorsOf(frame []byte, offset int) iter.Seq2[int, []byte] {
 }
 
 // appendParity appends to a sealed and padded frame, which follows last at an offset in its file.
-func appendParity(frame []byte, offset int, seed uint32, last Position) []byte {
-	size := len(frame)
-	buffer := append(frame, make([]byte, headerBytes+sectorBytes)...)
+func appendParity(buffer []byte, offset int, seed uint32, last Position) []byte {
+	size := len(buffer)
+	buffer = append(buffer, make([]byte, headerBytes+sectorBytes)...)
 	for place, part := range sectorsOf(buffer[:size], offset) {
 		column := buffer[size+headerBytes+place:]
 		subtle.XORBytes(column, column, part)
