@@ -111,10 +111,10 @@ type passage struct {
 	before       Chain
 	url          uint32
 	transmission bool
-	// repeated says that the history had it.
-	repeated bool
-	// forked says that the announces are read as several clients' too, whose sum no line knows.
-	forked bool
+	// repeated says that the history had it, and refused that its reply will have no id.
+	repeated, refused bool
+	// serial says that its client is aria2, which has one request under way at a time, and one id for all URLs.
+	serial bool
 	// found is the rise that the counter has found in it. followed says that the next will be from its counters.
 	found    amounts
 	followed bool
@@ -126,6 +126,7 @@ func (p *passage) settled() bool {
 }
 
 // followChain corrects the counter's reading of x, and returns the tracker id for its reply, if any.
+// forked says that the counter reads the announces as several clients' too.
 func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeated, forked bool) (next model.TrackerID) {
 	c, first := &r.chain, r.chain.name == 0
 	if first && a.Seq != 0 {
@@ -135,14 +136,19 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 		c.name = nameOf(a, x.nowMs)
 	}
 	known := c.knows(&a.TrackerID) && a.Seq == 0
-	p := passage{report: x, before: *c, url: a.URL, transmission: IsTransmission(&a.PeerID) && a.Seq == 0, repeated: repeated}
+	p := passage{report: x, before: *c, url: a.URL, transmission: IsTransmission(&a.PeerID) && a.Seq == 0, repeated: repeated, refused: a.CountOnly}
+	p.serial = string(a.PeerID[:3]) == "A2-"
 	if p.transmission {
 		c.noteTier(&p, known, first)
 	} else {
-		c.branched = c.branched || !known && forked
-		p.forked = forked && c.branched
+		c.branched = c.branched || !known && (forked || x.moved)
+		if forked && c.branched {
+			// No line knows the sum of several clients, so the counter has it alone.
+			read.rise = c.reach(c.takeCounted(read.rise), x.nowMs)
+			return next
+		}
 	}
-	if known && !p.forked && r.split != nil {
+	if known && r.split != nil {
 		read.rise, r.split = read.rise.plus(r.split.surplusOfOne), nil // one line is one client, wherever it goes
 	}
 	p.found, p.followed = read.rise, !forked && read.age >= Repeated && (r.counter.standsAt(x) || read.rise != amounts{})
@@ -158,9 +164,8 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 	if a.Seq != 0 || !known && !bound {
 		return model.TrackerID{} // the counter has the next one too
 	}
-	if own := &r.counter; reached.down > next.TotalDown && !p.transmission && !own.lacksLess(x) &&
-		(!x.below(own.marks) || !x.knownToReset && x.wanted() == own.wanted) {
-		next.Downloaded = max(next.Downloaded, own.marks.down) // it may have dipped from there, or be what was on the disk
+	if reached.down > next.TotalDown {
+		next.Downloaded = r.downloadedAt(&p)
 	}
 	totals := reached.higher(totalsOf(&next))
 	next.AtMs, next.TotalUp, next.TotalDown, next.Offered = x.nowMs, totals.up, totals.down, totals.over(c.mark) != amounts{}
@@ -168,6 +173,15 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 		c.advanceHead(head{totals, countersOf(&next), next.Stopped, a.URL}, &p)
 	}
 	return next
+}
+
+// downloadedAt returns the highest downloaded of p's run, for a line that has missed some of it.
+func (r *Record) downloadedAt(p *passage) int64 {
+	own := &r.counter
+	if !p.transmission && !own.lacksLess(p.report) && (!p.below(own.marks) || !p.knownToReset && p.wanted() == own.wanted) {
+		return max(p.down, own.marks.down) // it may have dipped from there, or be what was on the disk
+	}
+	return p.down
 }
 
 // countUnechoed counts an announce that has no id of the chain.
@@ -189,17 +203,17 @@ func (r *Record) countLine(p *passage, totals amounts) (rise amounts) {
 	c, t := &r.chain, p.echoed
 	leads, byCounter := c.mark.over(totals) == amounts{}, c.takeCounted(p.found)
 	// A client that has missed a reply may have reset unseen by its line. Transmission waits for each.
-	missedReply := t.AtMs == c.echoedAtMs || t.AtMs < c.echoedAtMs && !c.renewed
+	missedReply := p.refused || t.AtMs == c.echoedAtMs || t.AtMs < c.echoedAtMs && !c.renewed
 	// A start may have overtaken the stopped before it, so that its id lacks that one's bytes.
 	began := countersOf(t) == amounts{} && t.AtMs >= c.echoedAtMs && p.found.up == p.up
-	if p.forked || !p.repeated && !p.transmission && (began || missedReply) {
+	if !p.repeated && !p.transmission && (began || missedReply) {
 		totals = totals.higher(byCounter)
 	}
 	if c.followsHead(p) {
 		totals = totals.higher(c.byHead(p))
 	}
 	rise = c.reach(totals, p.nowMs)
-	if leads && !p.forked && (t.AtMs > c.echoedAtMs || p.transmission) {
+	if leads && (t.AtMs > c.echoedAtMs || p.transmission) {
 		c.byCounter = c.byCounter.lower(c.mark)
 	}
 	if leads && p.followed && r.counter.marks == p.amounts && (!p.transmission || !c.branched) {
@@ -235,12 +249,14 @@ func (r *Record) reachedWhenSent(p *passage, line amounts, age Age) (totals amou
 		return c.head().totalsAt(p.report).higher(c.mark), true
 	case c.followsHead(p):
 		return c.head().totalsAt(p.report), true
+	case t != nil && !p.transmission && p.before.stopped && p.knownToReset && settled && p.event != model.EventStopped && !p.repeated:
+		return p.before.mark.plus(p.amounts), true // it has resumed, though its start may be lost
 	case t != nil && !p.transmission && p.before.stopped && !t.Stopped && p.event != model.EventStopped && beginsAgain(t, p.report, false) && !mayReportDisk(t, p.report) &&
 		(settled || p.event == model.EventStarted && t.AtMs >= p.before.echoedAtMs):
 		return p.before.mark.plus(line.over(totalsOf(t))), true // it has missed the reply to that stopped
 	case p.followed && inTurn && c.mark.over(c.byCounter) == amounts{}:
 		return c.byCounter, true
-	case settled && (t != nil || starts || age >= Repeated), starts && c.stopped && p.knownToReset && !p.transmission:
+	case settled && (t != nil || starts || age >= Repeated), starts && (p.serial || c.stopped && p.knownToReset && !p.transmission):
 		return c.mark, true
 	}
 	return totals, false

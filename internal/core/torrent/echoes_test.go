@@ -118,10 +118,18 @@ func copyOf(original int, copies ...int) mishap {
 
 func replyLost(i int) mishap { return func(all []request) { all[i].replyLost = true } }
 
-func toURL(url int, some ...int) mishap {
+func forgetsID(from int) mishap {
+	return func(all []request) {
+		for i := range all[from:] {
+			all[from+i].line++
+		}
+	}
+}
+
+func toSecondURL(some ...int) mishap {
 	return func(all []request) {
 		for _, i := range some {
-			all[i].line, all[i].URL = url, uint32(url)
+			all[i].line, all[i].URL = 2, 2
 		}
 	}
 }
@@ -159,16 +167,20 @@ func TestTrackerIDsTellHistoriesApart(t *testing.T) {
 			said{2000, 1, stop, 100, 0, 0}, said{2020, 1, start, 30, 0, 0}, said{3800, 1, periodic, 90, 0, 0}), []mishap{replyLost(2)}, 190},
 		"Transmission's first start under an id has bytes": {echoed(transmission,
 			said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{1000, 2, start, 30, 0, 0}), nil, 130},
-		"its start is copied to another node": {inOneLine(aCopiedStart()), []mishap{copyOf(0, 1), toURL(2, 1)}, 210},
+		"its start is copied to another node": {inOneLine(aCopiedStart()), []mishap{copyOf(0, 1), toSecondURL(1)}, 210},
 		"one of its URLs misses a start": {echoed(transmission, said{0, 1, start, 0, 0, 0}, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
-			said{900, 1, stop, 100, 0, 0}, said{905, 2, start, 0, 0, 0}, said{1230, 2, stop, 110, 0, 0}), []mishap{toURL(2, 1, 3)}, 210},
-		"its second URL retries a start, and misses a stopped": {inOneLine(aRetriedStart(said{20, 1, start, 3, 0, 0})), []mishap{toURL(2, 1, 4, 5, 7)}, 130},
+			said{900, 1, stop, 100, 0, 0}, said{905, 2, start, 0, 0, 0}, said{1230, 2, stop, 110, 0, 0}), []mishap{toSecondURL(1, 3)}, 210},
+		"its second URL retries a start, and misses a stopped": {inOneLine(aRetriedStart(said{20, 1, start, 3, 0, 0})), []mishap{toSecondURL(1, 4, 5, 7)}, 130},
 		"version 4's second URL misses a stopped": {echoed(transmission4, said{0, 1, start, 0, 0, 0}, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
-			said{905, 1, start, 0, 0, 0}, said{1230, 1, stop, 110, 0, 0}, said{2700, 1, periodic, 30, 0, 0}), []mishap{toURL(2, 1, 4)}, 130},
+			said{905, 1, start, 0, 0, 0}, said{1230, 1, stop, 110, 0, 0}, said{2700, 1, periodic, 30, 0, 0}), []mishap{toSecondURL(1, 4)}, 130},
 		"it returns to a URL of an earlier run": {echoed(transmission, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{905, 2, start, 0, 0, 0},
-			said{2700, 2, periodic, 200, 0, 0}, said{3000, 2, stop, 250, 0, 0}), []mishap{toURL(2, 1, 2, 3)}, 350},
-		"rTorrent returns to one": {echoed("-lt0D80-", said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{905, 1, start, 0, 0, 0},
-			said{2700, 1, periodic, 200, 0, 0}, said{4500, 1, periodic, 250, 0, 0}, said{6300, 1, periodic, 260, 0, 0}), []mishap{toURL(2, 1, 2, 3)}, 360},
+			said{2700, 2, periodic, 200, 0, 0}, said{3000, 2, stop, 250, 0, 0}), []mishap{toSecondURL(1, 2, 3)}, 350},
+		"rTorrent's start is lost, and it is back at its first URL": {echoed("-lt0D80-", said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 32, 0, 0},
+			said{3600, 1, periodic, 131, 0, 0}, said{3700, 1, stop, 131, 0, 0}, said{5600, 1, periodic, 163, 0, 0}, said{7400, 1, periodic, 278, 0, 0}), []mishap{toSecondURL(2, 3)}, 409},
+		"aria2's stopped is refused, and it resumes at once": {echoed("A2-1-36-", said{0, 1, start, 0, 0, 0}, said{300, 1, periodic, 32, 0, 0},
+			said{310, 1, start, 0, 0, 0}, said{610, 1, periodic, 163, 0, 0}), []mishap{forgetsID(2)}, 195},
+		"rTorrent returns to a URL of an earlier run": {echoed("-lt0D80-", said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{905, 1, start, 0, 0, 0},
+			said{2700, 1, periodic, 200, 0, 0}, said{4500, 1, periodic, 250, 0, 0}, said{6300, 1, periodic, 260, 0, 0}), []mishap{toSecondURL(1, 2, 3)}, 360},
 	} {
 		for _, happen := range c.mishaps {
 			happen(c.requests)

@@ -54,6 +54,6 @@ func TestKnownBugAURLThatIsAddedAmidFailuresCountsTooMuch(t *testing.T) {
 // The second run's start fails, so its stopped goes to the backup URL. A retry of the first stopped would look the same.
 func TestKnownBugABackupURLWithAnOldTrackerIDLosesBytes(t *testing.T) {
 	requests := echoed(transmission4, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{2000, 1, stop, 130, 0, 0})
-	toURL(2, 2)(requests)
+	toSecondURL(2)(requests)
 	expectMiscount(t, 230, requests)
 }
