@@ -96,6 +96,7 @@ type Record struct {
 	heldBack bool
 	tiers    tiers
 	chain    Chain
+	fetching fetching
 }
 
 // Summary is where a peer's counters stand.
@@ -103,11 +104,12 @@ type Summary struct {
 	marks             amounts
 	left, changedAtMs int64
 	repeating         bool
+	fetching          fetching
 }
 
 // Summary returns where r's counters stand.
 func (r *Record) Summary() Summary {
-	return Summary{r.counter.marks, r.left(), r.counter.changedAtMs, r.counter.is(repeating)}
+	return Summary{r.counter.marks, r.left(), r.counter.changedAtMs, r.counter.is(repeating), r.fetching}
 }
 
 // Marks returns the highest counters of the current run.
@@ -169,6 +171,8 @@ type Outcome struct {
 	Age        Age
 	// AfterReset marks the first rise of a run whose beginning was inferred.
 	AfterReset bool
+	// Finished says, from feature level 3, that the peer lacks nothing any more, and has fetched some of it.
+	Finished bool
 	// TrackerID is for the reply.
 	TrackerID model.TrackerID
 }
@@ -301,6 +305,7 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 	}
 	var read reading
 	var repeated bool
+	before := r.Summary()
 	forked, newest := r.split != nil, a.Seq == 0 && r.provesNewest(a, at)
 	if a.Seq != 0 {
 		read = r.observeNumbered(&x, a)
@@ -332,6 +337,7 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 		read.age, r.leftOver = Newest, x.left-r.counter.left
 	}
 	out := Outcome{Uploaded: read.rise.up, Downloaded: read.rise.down, Age: read.age, AfterReset: read.afterReset, TrackerID: trackerID}
+	out.Finished = x.level3 && r.noteFetching(before, out.Downloaded)
 	if read.opened {
 		r.corrupt = 0
 	}

@@ -140,6 +140,7 @@ func (r *Record) codeRare(f *fields) {
 	r.heldBack = f.has(r.heldBack)
 	r.tiers.codeFields(f)
 	h.keptStops = f.has(h.keptStops)
+	f.near((*int64)(&r.fetching), int64(unsure))
 	r.chain.codeFields(f, c)
 }
 

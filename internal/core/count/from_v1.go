@@ -46,7 +46,7 @@ func FromV1(old *v1.Export, id *model.PeerID, nowMs, graceMs int64) Record {
 // SummaryOfV1 is Record.Summary for a record of feature level 1.
 func SummaryOfV1(r *v1.Record) Summary {
 	up, down := r.Marks()
-	return Summary{amounts{up, down}, r.Left(), r.ChangedAtMs(), false}
+	return Summary{amounts{up, down}, r.Left(), r.ChangedAtMs(), false, unsure}
 }
 
 // OutcomeOfV1 converts an outcome of feature level 1, whose ages are the same.

@@ -118,6 +118,9 @@ func (s *Shard) admit(sw *swarm, a *model.Announce, latest int32) int32 {
 		s.spendToken(a)
 	}
 	snatch := finished && s.snatchesAtFirst(sw, latest)
+	if snatch && latest != noPeer && s.policy.Has(model.Level3) {
+		sw.edit(latest).flags |= flagSnatched // its own word of that may still come
+	}
 	self := s.recordFor(sw, a)
 	if a.Left > 0 && latest == noPeer && !a.CountOnly && (a.Event != model.EventStopped || !s.policy.Has(model.Level2)) {
 		sw.newLeechers++
@@ -178,8 +181,8 @@ func (s *Shard) updateAmong(sw *swarm, self int32, a *model.Announce, rivals *co
 		claim.FromMs, claim.Joined = nowMs, true
 		s.buffer(sw, p, &claim)
 	}
-	snatch := s.snatches(p, a, before, after)
-	if snatch || finishesAgain(out, before, after) {
+	snatch := s.snatches(p, a, out, before, after)
+	if snatch || out.Finished {
 		s.spendToken(a)
 	}
 	s.queueUsage(sw, p, &claim, snatch)

@@ -79,6 +79,19 @@ func TestASnatchAtARestartEndsAToken(t *testing.T) {
 	}
 }
 
+func TestARestartThatOvertakesItsCompletedMakesOneSnatch(t *testing.T) {
+	r, a := newSiteRig(t), peerOf(1, 1)
+	r.send(saying(a, model.EventStarted, 0, 0, 1000), 0)
+	r.send(saying(a, model.EventNone, 0, 500, 500), 0)
+	restarted := a
+	restarted.PeerID[19], restarted.Key = 'x', 3
+	r.send(started(restarted), 0)
+	r.send(saying(a, model.EventCompleted, 0, 1000, 0), 0)
+	if got := r.totals(); got != (totals{downloaded: 1000, snatches: 1}) {
+		t.Errorf("counted %v", got)
+	}
+}
+
 func TestATokenEndsWithTheDownloadOfAPeerThatHasSnatchedBefore(t *testing.T) {
 	for name, c := range map[string]struct {
 		play   func(r *siteRig, a model.Announce)
@@ -101,6 +114,15 @@ func TestATokenEndsWithTheDownloadOfAPeerThatHasSnatchedBefore(t *testing.T) {
 			a.PeerID[19], a.Key = 'x', 3
 			r.send(started(a), 0)
 		}, 0, map[int64]int64{0: 500, model.Million: 1030}},
+		"whose last byte is reported early": {func(r *siteRig, a model.Announce) {
+			r.send(saying(a, model.EventNone, 0, 2000, 10), 0)
+			r.send(saying(a, model.EventNone, 0, 2000, 0), 0)
+		}, 0, map[int64]int64{0: 1000, model.Million: 1030}},
+		"but not with a restart during its recheck": {func(r *siteRig, a model.Announce) {
+			r.send(saying(a, model.EventNone, 0, 1000, 1000), 0)
+			a.PeerID[19], a.Key = 'x', 3
+			r.send(started(a), 0)
+		}, 1, map[int64]int64{0: 30, model.Million: 1000}},
 		"but not with its recheck": {func(r *siteRig, a model.Announce) {
 			r.send(saying(a, model.EventNone, 0, 1000, 1000), 0)
 			r.pass(usualIntervalMs)

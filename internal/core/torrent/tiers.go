@@ -25,7 +25,11 @@ func (s *Shard) admitAfter(sw *swarm, a *model.Announce, previous, latest int32)
 		s.editCounter(sw.edit(previous), (*count.Record).CloseIfIdle)
 	}
 	carried, changedAtMs := s.carriedBy(&sw.peers[previous]), s.counted(&sw.peers[previous]).ChangedAtMs()
+	snatched := sw.peers[previous].flags & flagSnatched
 	self := s.admit(sw, a, latest)
+	if a.Left < sw.size {
+		sw.edit(self).flags |= snatched // a repair is no second download
+	}
 	s.editCounter(sw.edit(self), func(r *count.Record) {
 		if r.Inherit(carried); changedAtMs >= s.clock.NowMs {
 			r.MarkSuccessor()

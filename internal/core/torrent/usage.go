@@ -54,19 +54,12 @@ func (s *Shard) addUsage(sw *swarm, usage outbox.Usage) {
 
 // snatches reports whether an announce of p finishes a download. The event is no proof:
 // clients say completed after a recheck too, and some say it early or never.
-func (s *Shard) snatches(p *peer, a *model.Announce, before, after count.Summary) bool {
+func (s *Shard) snatches(p *peer, a *model.Announce, out count.Outcome, before, after count.Summary) bool {
 	finished := before.Left() > 0 && after.Left() == 0
 	if !s.policy.Has(model.Level2) {
 		return (a.Event == model.EventCompleted || finished && after.Downloaded() > 0) && p.flags&flagSnatched == 0
 	}
-	return finished && before.Downloaded()|after.Downloaded() > 0 && p.flags&flagSnatched == 0
-}
-
-// finishesAgain reports whether an announce finishes a download, also for a peer that has had its one
-// snatch. Such a peer's counter may still show the first download, so only new bytes tell this from a recheck.
-func finishesAgain(out count.Outcome, before, after count.Summary) bool {
-	fetched := out.Downloaded > 0 || after.Downloaded() > 0 && after.Downloaded() != before.Downloaded()
-	return fetched && before.Left() > 0 && after.Left() == 0
+	return (out.Finished || finished && before.Downloaded()|after.Downloaded() > 0) && p.flags&flagSnatched == 0
 }
 
 // snatchesAtFirst is snatches for a peer's first announce that finishes a download.
@@ -88,7 +81,7 @@ func (s *Shard) finishesAtFirst(sw *swarm, a *model.Announce, latest int32) bool
 	}
 	p := &sw.peers[latest]
 	before := s.counted(p)
-	if before.Left() == 0 || before.Downloaded() == 0 || p.flags&(flagRecalled|flagReplaced) != 0 || !sw.listensAt(p, a.Addr) {
+	if before.Left() == 0 || before.Downloaded() == 0 || before.Rechecking() || p.flags&(flagRecalled|flagReplaced) != 0 || !sw.listensAt(p, a.Addr) {
 		return false
 	}
 	var r count.Record
