@@ -269,3 +269,13 @@ func TestAPeerThatLosesItsRecordKeepsWhatItsTrackerIDsCounted(t *testing.T) {
 		t.Errorf("counted %d of 150", got)
 	}
 }
+
+// At this interval the grace is 1 s, and the client waits far longer for a reply.
+func TestASecondURLsSlowStartIsNoResume(t *testing.T) {
+	requests := echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{6, 1, periodic, 50, 0, 0}, said{20, 1, start, 0, 0, 0}, said{26, 1, periodic, 80, 0, 0})
+	toSecondURL(2, 3)(requests)
+	requests[2].sentAtMs = 0
+	if got := newRig(t, 6000).play(requests, -1).uploaded; got != 80 {
+		t.Errorf("counted %d of 80", got)
+	}
+}
