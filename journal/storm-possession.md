@@ -1,7 +1,7 @@
 # Can a storm ask for a piece before it pays?
 
 **Problem.** A storm pays an account with no data about 96% of a claim of one copy down and eight up ([third-adversary.md](third-adversary.md)). A member is **unproved** until it has sent
-a witness a good piece, and its **surplus** is what it claims beyond its download. The aim is that unproved surpluses add up to at most the 2% of slack. For a storm of newcomers it is still missed.
+a witness a good piece, and its **surplus** is what it claims beyond its download. The aim is that unproved surpluses add up to at most the 2% of slack. For a storm of newcomers it was missed until [tours](storm-tours.md).
 
 ## One piece before the calm: it fails
 

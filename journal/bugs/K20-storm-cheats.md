@@ -1,11 +1,16 @@
-# Cheats in a storm keep much of what they claim (K20, K21, K22)
+# Accounts with no data were paid eight copies for one in a storm (K20)
 
-**Found by** simulation. The tester of verdicts and credit repeated K20 on a real cluster.
+**Found by** simulation. The tester of verdicts and credit repeated it on a real cluster.
 
-**How it showed.** Accounts with no data that report one copy down are paid up to eight up. Members that inflate up to three times, or throttle a fast line, keep half to nearly all of their false bytes.
+**How it showed.** Accounts with no data that reported one copy down were paid up to eight up, out of honest members' pay.
 
-**Cause.** Audits reach too few members of a storm, and such claims lie within the spread of honest ones.
+**Cause.** Audits of one member reached too few of a storm, so members that had sent no piece had to be paid.
 
-**Fix.** None; they are open. Earlier attempts are in [storm-possession.md](../storm-possession.md) and [storm-neighbours.md](../storm-neighbours.md). Level 3 brought no new one.
+**Fix.** At level 3, [tours](../storm-tours.md) ask every member with a surplus for a piece, and the surplus is held until one comes. Such accounts get what they were charged, and nothing on freeleech. The tester's script passes, with the honest crowd at 100%.
 
-**Test.** `TestKnownBugCheatsArePaid` in `internal/offline/evaluate`, expected to fail.
+**Cost.** Members that leave within minutes have their surplus held until they serve a witness, which takes `storm-harsh` from 97.4 to 96.4%. If no witness works during a storm with a gap, about half of its bytes wait for later audits.
+The planner makes one more query of each torrent shard sixteen times an interval, and level 3's snapshots and inputs gain a few fields.
+
+**Still open.** A storm whose gap is within the slack pays everyone. An account that has once sent a good piece is judged like any other member: `TestKnownBugOneEarlierPieceLetsADatalessAccountGainInAStorm`. K21 and K22 are in [the limits of estimation](../limits-of-estimation.md).
+
+**Tests.** `TestAStormHoldsASurplusUntilAGoodPieceComes` in `internal/core/score/v2` and `TestAStormOfNewcomersPaysDatalessAccountsNoMoreThanTheyAreCharged` in `internal/offline/evaluate` fail without the fix. `tour_test.go` in `internal/core/torrent` and in `internal/witness` test the tours.

@@ -6,6 +6,6 @@
 
 **Cause.** Upload to an unseen leecher and a false claim give the tracker the same announces.
 
-**Fix.** None; it is open. Paying such bytes would pay every inflater. No attempt was made to keep the member in good standing.
+**Fix.** None; it is open. Paying such bytes would pay every inflater. Expecting unseen leechers five times as often [changed little](../limits-of-estimation.md).
 
 **Test.** `TestKnownBugUnseenLeechersMakeAnHonestSeederSuspect` and `TestKnownBugUnseenLeechersBreakTheConfidence` in `internal/core/score/v2`, expected to fail.

@@ -15,7 +15,8 @@ Undoing F63's fix would have left its seeder unpaid again. Setting unproved seed
 **Cost.** One more number in each account of level 3's state, and a second posterior for periods with such claims. A seeder with a wrong `left` that has sent no good piece loses to a faker that announces `left=0`, as at level 2.
 In a small storm, inflaters can be paid from the backing of an honest seeder that has served no witness by age 4.
 
-**Still open.** Where witnesses have had pieces from few members, or there are none, fakers that announce `left=0` hold honest bytes for many intervals, and about 2% for good.
+**Still open.** [Tours](../storm-tours.md) ask every member with a surplus, so witnesses seldom have pieces from few. Where they do, the honest surpluses wait for a piece. That is half the bytes in the test, where nobody ever sends one and 98% was once paid.
+No rule can do better. Fakers that seed beside an honest crowd announce exactly what honest seeders do beside accounts that invent a download and an upload, and only a piece tells which side has the data.
 
 **Tests.** `TestFakersHoldNoHonestUploadInASmallStorm` and `TestAClaimWithoutPiecesGetsOnlyWhatTheOthersLeave` in `internal/core/score/v2` fail without the fix.
 `TestKnownBugFakeSeedersHoldHonestUploadInASmallStormWithFewAudits` shows the rest.
