@@ -22,4 +22,4 @@ two may be wrong, and a rebuild would destroy the evidence.
 - A stopped replica is silent to a peer that asks about its own disk. Answering "I have nothing" would pass for a wiped disk, and could clear an old one.
 - The archive skips entries at or below its mark when the log is applied again. Half an entry's writes would have passed for all of them, so they are dropped.
 - A query that panics is only answered with an error. It is retried at the next leader, so stopping would let one read end the shard.
-- `/readyz` ignores a shard that has stopped. Otherwise the load balancer would drop every node for one shard.
+- `/readyz` at first ignored a shard that had stopped, lest the load balancer drop every node for one shard. [It no longer does](bugs/K54-ready-beside-a-stopped-shard.md).

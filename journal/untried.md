@@ -5,11 +5,10 @@ The README's known issues lists every open bug with its test. Those with an atte
 ## No new attempt
 
 - K3 to K5, K6 without `seq`, and K12 to K17. The trial of `tracker id` is still to do. So are the recordings of real clients as a test, and K73's allowances.
-- K54, K64's forgotten key, and the rest of K69.
+- K64's forgotten key, and the rest of K69.
 
 ## Leads
 
 Each is from reading, or was seen once.
 
-- Mending damaged history took over 60 s on contended cores. Pebble's search for a flipped bit, once for each block, is the suspect.
 - A snatch with no bytes that a restore loses may be written twice.

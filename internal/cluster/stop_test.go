@@ -70,6 +70,9 @@ func TestACommandThatCannotBeAppliedStopsItsGroupAlone(t *testing.T) {
 				})
 				return len(stopped) >= 2 && r.node(0).Ready()
 			})
+			for i := range 3 {
+				r.await("every node to say that announces fail", func() bool { return !r.node(i).InService() && !r.statusOn(i).Ready && r.node(i).Ready() })
+			}
 			for _, other := range testLayout.Groups()[1:] {
 				if other != group {
 					r.awaitService(other)

@@ -15,7 +15,7 @@ const (
 	tendEvery  = 5 * time.Second
 	fetchEvery = 500 * time.Millisecond
 	// fetchesBeforeJoin is chosen. Usually another node has a whole copy, and joining reads the damaged one many times.
-	fetchesBeforeJoin = 2
+	fetchesBeforeJoin = 4
 
 	scrubCheckEvery  = time.Hour
 	scrubEvery       = 7 * 24 * time.Hour
@@ -62,7 +62,7 @@ func (e *engine) keepHistoryComplete() {
 			if e.ctx.Err() != nil || e.groups[group].archive.Complete() {
 				continue
 			}
-			if failures[group] == 0 && e.store.SalvageHistory(e.ctx, group) || e.fetchHistory(group) {
+			if failures[group] == 0 && e.store.SalvageHistory(e.ctx, group) || e.fetchHistory(group, failures[group] > fetchesBeforeJoin) {
 				e.logger.Info("the history is complete again", "shard", group.String())
 			} else if failures[group] == fetchesBeforeJoin {
 				e.store.SalvageLaterHistory(e.ctx, group)
@@ -72,9 +72,13 @@ func (e *engine) keepHistoryComplete() {
 	}
 }
 
-func (e *engine) fetchHistory(group fsm.Group) (filled bool) {
+// fetchHistory asks a replica that is behind only as a last resort, since that holds all groups up for seconds.
+func (e *engine) fetchHistory(group fsm.Group, lastResort bool) (filled bool) {
 	status, _ := ask(e, (*replica.Host).Status)
-	sources := status.OtherHolders(group)
+	sources := status.PromptHolders(group)
+	if len(sources) == 0 && lastResort {
+		sources = status.OtherHolders(group)
+	}
 	if len(sources) == 0 {
 		return false
 	}

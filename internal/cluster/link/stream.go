@@ -17,13 +17,25 @@ func (m *Mesh) Open(node uint64) (*Stream, error) {
 	if p == nil {
 		return nil, fmt.Errorf("node %d is not linked", node)
 	}
-	c, err := m.dial(m.ctx, p.peer.Address, purposeStream)
+	m.mu.Lock()
+	listed := m.claimsOf(node).address
+	m.mu.Unlock()
+	stream, err := m.openAt(p.peer.Address, p.peer)
+	if err != nil && listed != "" && listed != p.peer.Address {
+		// A node that has moved may still name its old address.
+		return m.openAt(listed, p.peer)
+	}
+	return stream, err
+}
+
+func (m *Mesh) openAt(address string, peer Peer) (*Stream, error) {
+	c, err := m.dial(m.ctx, address, purposeStream)
 	if err != nil {
 		return nil, err
 	}
-	if c.peer != p.peer {
+	if c.peer != peer {
 		c.close()
-		return nil, fmt.Errorf("%s is no longer the same store of node %d", p.peer.Address, node)
+		return nil, fmt.Errorf("%s is no longer the same store of node %d", address, peer.Node)
 	}
 	return m.newStream(c), nil
 }

@@ -59,7 +59,7 @@ func (r *readiness) tailIsLate() bool {
 
 // Ready reports whether this node can get announces acknowledged: it has a
 // current copy of the directory, and reaches the leaders of that and of every
-// torrent shard. A shard that has stopped does not count, as no node could serve it.
+// torrent shard. A shard that has stopped does not count, so that the node goes on serving the others.
 func (h *Host) Ready() bool {
 	directory := h.groupByName[fsm.Directory].replica
 	if directory == nil || directory.trust() != Current || directory.lagging() || h.directoryIsStale() {
@@ -90,11 +90,11 @@ func (h *Host) directoryIsStale() bool {
 
 // InService reports whether this node should be sent announces. It is Ready or
 // was a moment ago, and is neither catching up nor sick with a slow tail while another node
-// could take them.
+// could take them. No torrent shard has stopped.
 func (h *Host) InService() bool {
 	r := &h.readiness
 	inGrace := h.awake < r.graceUntil && !h.directoryIsStale() && 2*(h.nodeHeartbeats.last.Links+1) > len(h.plan.Nodes)
-	return r.caughtUp && h.awake >= r.withdrawnUntil && (inGrace || h.Ready())
+	return r.caughtUp && h.awake >= r.withdrawnUntil && !h.torrentShardHalted() && (inGrace || h.Ready())
 }
 
 func (h *Host) tickReadiness() {

@@ -14,7 +14,7 @@ func (h *Host) SetDiskSpace(freeBytes, totalBytes uint64) {
 
 // Status describes the cluster.
 func (h *Host) Status() Status {
-	status := Status{Self: h.config.Self, Ready: h.Ready(), FullyReplicated: len(h.plan.Nodes) > 0}
+	status := Status{Self: h.config.Self, Ready: h.Ready() && !h.torrentShardHalted(), FullyReplicated: len(h.plan.Nodes) > 0}
 	for _, g := range h.groups {
 		status.Groups = append(status.Groups, h.groupStatus(g))
 		status.FullyReplicated = status.FullyReplicated && h.whole(g) && h.copiesKept(g)
