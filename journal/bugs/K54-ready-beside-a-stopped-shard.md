@@ -13,7 +13,7 @@ A stopped member shard refuses no announce, so it is only named. A backup is no 
 
 **Why a lone replica is not rebuilt.** No rebuild was built, for these reasons.
 
-- One replica differs if its memory failed. It also differs if the other two run a build that applies a command wrongly, as happened in an upgrade (F14). The checksums are
+- One replica differs if its memory failed. It also differs if the other two run a build that applies a command wrongly, as they may in an upgrade. The checksums are
   the same in both cases, and in the second a rebuild replaces the only right state with the wrong one.
 - The replica has written its own history into the archive, so a snapshot alone would not mend it. All shards share that archive, and the evidence can be kept only for the whole node.
   Under a bug that depends on map order, each node is the odd one in some shard, and all three would set their stores aside.

@@ -11,6 +11,6 @@ after 4 s, and all shards waited in one queue.
 
 **Fix.** Until it has tried its own archive, the node asks only replicas that keep up.
 
-**Cost.** It turns to its own archive after 2.5 s without such a replica.
+**Cost.** None in that test, which takes 6 s. It turns to its own archive after 2.5 s without such a replica.
 
 **Test.** `TestAReplicaThatIsBehindIsNoPromptSourceOfHistory` in `internal/cluster/replica`. `TestTwoPartialHistoriesAreJoined` runs the whole.
