@@ -32,7 +32,7 @@ Announces were refused, the peers came back at once, and the rest went as in the
 | Reset new connections | Two packets, but Transmission's second failure costs it five minutes, where a repeated SYN costs a second. Not built. |
 | Loss-based TCP between the nodes | It would keep its window behind a queue, and do worse under loss. It does nothing for the squeeze. Not built. |
 | Drop a random share of SYNs with a socket filter | Built first, and it worked. This kernel allows such a filter only to a privileged process, which a node should not be. |
-| **Have the listener ignore SYNs for a share of the time** | Chosen. It switches `IP_MINTTL` each millisecond, which any process may set on its own socket. The results were the same. |
+| **Have the listener ignore SYNs for a share of the time** | Chosen. It switches `IP_MINTTL` each millisecond, which any process may set on its own socket. The lost leader and the squeeze recovered as well with it. |
 
 A signal must not be open to fakes or to other faults. Silent nodes alone would close a node that is cut off, which owes its clients a 503. Slow handshakes alone could be staged by anyone, without a passkey.
 A queue on the node's own link lengthens both, so the throttle goes by the lesser.
@@ -45,8 +45,9 @@ A queue on the node's own link lengthens both, so the throttle goes by the lesse
 | Near 15 ms, and engage at 100 ms | 6,019 | Recovered, and fell back 35 s later. |
 | Smooth the count of SYNs, and weigh a client's trip three times | 5,942 | One run of two passed. |
 | Switch `IP_MINTTL`, and correct the count | 5,935 | Never recovered, in one run. |
-| Send no batch again while its answer is queued, and let the room shrink again | | Under 5% failed from 6 s after the squeeze on. |
+| Send no batch again while its answer is queued, and let the room shrink again | 5,984 | One run of three passed. |
 
+The lost leader's cause ends 15 s after the loss, when the last peers that waited for it have come back. The former rate returned at once in two runs, and after 10 s in two.
 The squeeze recovered from the first step on. Its queues were empty 3 s after the links were restored, and from 5 s on the peers had their former rate.
 
 The last step was two faults of our own. A follower sent a batch again after 1.5 s and ignored the answer to the first copy, so a link that was 1.5 s behind carried replies that nobody took. And the first build had stopped
@@ -69,5 +70,13 @@ the room from shrinking while throttled, so a follower whose own link was free q
 
 Other traffic can keep a queue of seconds, and so can clients that never open a connection, or a proxy that hides their round trips. `TestKnownBugAQueueOfSecondsLeavesNoLeader` shows that no leader is kept then.
 
-The narrow case has little margin. The storm's leader is found to stall, since its link is nearly full, and its shards move every 10 s until all nodes are on probation. Each move had up to 5% of a second's announces refused.
-Excusing a node with a full link would also excuse a choked one. Nothing here has run on separate machines.
+**The narrow case is not fixed.** It used to stay down in two runs of two. With the last step it passed once, and twice was back at 9,000 a second or near it only for moments, and then stayed at 4,000 to 8,000.
+Without the squeeze 79328b7 carries that load, with a p99 of 100 to 300 ms. The link that fills is the leader's, with entries and the replies for the other nodes' clients. Their own links are free, so their throttles see
+no queue, and they go on forwarding. The leader is found slow, its shards move, and the next leader fares the same. `TestKnownBugFollowersOverrunALeadersFullLink` shows this without sockets: a link that carries two thirds of the load acknowledges nothing.
+
+| tried for it | result |
+| --- | --- |
+| At most 1,024 announces under way on a link, for 10 s after it had a backlog | Failed, in one run, and that test still acknowledged nothing. Removed. |
+| That, and a throttled node finds nobody slow | Failed in two runs. The followers' throttles let go, and they then judged the leader as before. Removed. |
+
+The next thing to try is a throttle that, once engaged, also goes by the wait of the node's own announces. Nothing here has run on separate machines.

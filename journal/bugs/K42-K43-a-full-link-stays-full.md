@@ -9,5 +9,7 @@
 **Fix.** While its clients and the other nodes are both behind a queue, the port ignores a share of SYNs. A batch is sent again only once a probe that left 1.5 s after it has been answered.
 [The design](../throttling-connections.md) has the options, the figures, the costs and what is left.
 
+**Still open.** A storm's leader whose link has almost no bandwidth to spare can stay behind, since the other nodes do not throttle for it. Two attempts at that failed. `TestKnownBugFollowersOverrunALeadersFullLink` shows it.
+
 **Tests.** `TestAFullLinkRecoversOnlyWhenThrottled` and the others in `internal/frontend/throttle`, `TestAPortBehindAQueueDropsSYNsUntilThatHasGone` in `internal/frontend/port`, and
 `TestABatchIsNotSentAgainWhileItsAnswerIsInAQueue` in `internal/cluster/replica`.

@@ -17,7 +17,9 @@ within that age, if it has `seq`, or if it is a copy of one that was counted. Th
 
 600 clients that stop and resume went through a pause, an isolation, a kill and a cut link at an interval of 6 s. Before, 75 of 8,600 requests got a 503. Now none did, and every total was exact.
 
-**Cost.** A new command. An announce that may have been overtaken still gets a 503, as does the second of two that a member sends for one torrent in one election. So does any at intervals of about a second, or below level 3.
+**Cost.** A new command. An announce that may have been overtaken still gets a 503, as does the second of two that a member sends for one torrent in one election. `TestKnownBugTheSecondOfTwoOverdueAnnouncesIsRefused` shows that.
+In a later tester's record 52 of 63,403 were still refused, against 656 of 81,638 before. We take them to be these, and have not traced them.
+Any is refused at intervals of about a second, or below level 3.
 A new leader whose clock is ahead of the old one's makes an overtaking announce look that much older, as it does for the grace.
 
 **Tests.** `overdue_test.go` in `internal/core/torrent`, and `TestAnAnnounceIsHeldThroughAnElectionThatOutlastsTheGrace` in `internal/frontend`.

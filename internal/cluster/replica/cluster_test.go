@@ -59,7 +59,7 @@ type testNode struct {
 	// jams lists the nodes to which its links are congested.
 	jams []roster.NodeID
 	// queue, if set, gets the delivery of each frame that it sends.
-	queue func(to roster.NodeID, deliver func())
+	queue func(to roster.NodeID, bytes int, deliver func())
 }
 
 func newTestCluster(tb testing.TB, torrentShards int) *testCluster {
@@ -154,7 +154,7 @@ func (n *testNode) Send(to roster.NodeID, frame []byte) {
 		if n.queue == nil {
 			deliver()
 		} else {
-			n.queue(to, deliver)
+			n.queue(to, len(frame), deliver)
 		}
 	}
 }

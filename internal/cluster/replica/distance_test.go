@@ -15,7 +15,7 @@ func (c *testCluster) queueUp(from, to *testNode, length time.Duration) (run fun
 	}
 	var queue []queued
 	began := c.now
-	from.queue = func(node roster.NodeID, deliver func()) {
+	from.queue = func(node roster.NodeID, _ int, deliver func()) {
 		if node != to.config.Self {
 			deliver()
 			return
@@ -53,7 +53,7 @@ func TestTheNearestTripIsLongOnlyIfAllLinksAre(t *testing.T) {
 	if trip := n.NearestTrip(); trip > 2*tickInterval {
 		t.Errorf("beside a prompt link it is %v", trip)
 	}
-	n.queue = func(roster.NodeID, func()) {}
+	n.queue = func(roster.NodeID, int, func()) {}
 	c.run(time.Second, tickInterval)
 	if trip := n.NearestTrip(); trip < time.Second-2*tickInterval {
 		t.Errorf("after a second of silence it is %v", trip)
