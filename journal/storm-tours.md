@@ -61,5 +61,7 @@ These are 46000 to 46004, at 6,000 members and one day.
 
 The harsh storms lose the surplus of fast members that leave within two minutes of finishing, 1.2 to 1.5% of the honest bytes. It is held, and is paid when they serve a witness anywhere, which these scenarios never let them do.
 
+At 60,000 members, five hours and seed 48000, `storm` went from 99.06/1.4 to 99.07/1.8, and `storm-dataless` paid 98.6% and 12.5%. Fakers are flagged later: 170 of 600 by then, against 365. At 6,000 members it is 98% either way after a day.
+
 On a real cluster with eight witness machines, eight dataless accounts were credited 7.9 copies for 8 charged, and 501 scripted honest members 100%.
 Among 170 libtorrent clients, a third of them firewalled, witnesses had 243 pieces before the first probe. The clients were credited 97 to 99%, the firewalled ones 100%, and four dataless accounts nothing.

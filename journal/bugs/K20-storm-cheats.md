@@ -14,3 +14,5 @@ The planner makes one more query of each torrent shard sixteen times an interval
 **Still open.** A storm whose gap is within the slack pays everyone. An account that has once sent a good piece is judged like any other member: `TestKnownBugOneEarlierPieceLetsADatalessAccountGainInAStorm`. K21 and K22 are in [the limits of estimation](../limits-of-estimation.md).
 
 **Tests.** `TestAStormHoldsASurplusUntilAGoodPieceComes` in `internal/core/score/v2` and `TestAStormOfNewcomersPaysDatalessAccountsNoMoreThanTheyAreCharged` in `internal/offline/evaluate` fail without the fix. `tour_test.go` in `internal/core/torrent` and in `internal/witness` test the tours.
+
+**At the switch.** The first build held all the upload of unproved members in a storm that began at level 2, whose charged downloads have no names. It now goes by each member's own total there. `TestAStormAcrossTheSwitchPaysUnprovedMembersUpToTheirDownload` failed before that.

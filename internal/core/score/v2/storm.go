@@ -105,7 +105,13 @@ func (s *scorer) payable(a *assessment, e *entry) int64 {
 	if !s.lacksProof(a, e) || a.Gap.Bytes-a.pieceless <= a.Gap.Tolerance() && s.downloads.Backed(e.Member) > 0 {
 		return e.pooled()
 	}
-	return min(e.pooled(), a.sources.all.Of(e.Member).Charged)
+	// Level 2 left charged downloads unnamed. Otherwise only witnesses' takes from strangers are, which are far less.
+	const unnamedOneIn = 10 // chosen
+	lot := a.sources.all.Of(e.Member)
+	if float64(a.sources.all.Of(0).Charged) > a.unweighed/unnamedOneIn {
+		lot.Charged = max(lot.Charged, s.downloads.Backed(e.Member)-lot.Free)
+	}
+	return min(e.pooled(), lot.Charged)
 }
 
 func (s *scorer) solveStorm(a *assessment) {

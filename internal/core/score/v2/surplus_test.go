@@ -52,3 +52,36 @@ func TestAStormHoldsASurplusUntilAGoodPieceComes(t *testing.T) {
 		}
 	}
 }
+
+// Level 2 does not remember whose charged download backs a period.
+func TestAStormAcrossTheSwitchPaysUnprovedMembersUpToTheirDownload(t *testing.T) {
+	const members, size = 200, 1 << 30
+	h := &history{size: size, claims: crowd(members, 0, 1).Claims, level: model.Level2, switchAt: 1}
+	h.claims = append(h.claims, evidence.Claim{Member: 9999, Period: during(0, 0), Uploaded: 40 * size, UpPercent: 100})
+	record := &evidence.Storm{StartMs: firstMs}
+	for i := range h.claims {
+		record.Members = append(record.Members, h.claims[i].Member)
+	}
+	var result evidence.Result
+	paid := map[model.MemberID]int64{}
+	for n := range int64(80) {
+		in := h.inputs(n, result.ScorerState)
+		if in.Audited = true; n == 0 {
+			in.Storm = &evidence.Storm{StartMs: firstMs}
+		} else if n == 1 {
+			in.Storm = record
+		}
+		for _, member := range Members(in) {
+			in.Priors = append(in.Priors, evidence.Prior{Member: member})
+		}
+		result = mustScore(t, in)
+		for i := range result.Findings {
+			paid[result.Findings[i].Member] += result.Findings[i].Backed + result.Findings[i].Released
+		}
+	}
+	for _, claim := range h.claims[:members] {
+		if want := min(claim.Uploaded, size); paid[claim.Member] != want {
+			t.Fatalf("member %d has %d bytes, and not %d", claim.Member, paid[claim.Member], want)
+		}
+	}
+}
