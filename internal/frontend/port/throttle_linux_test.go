@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/socket"
 )
 
 // The port is another process's, as for HTTPS. A client that waits before its request stands in for a
@@ -41,7 +43,7 @@ func TestAPortBehindAQueueDropsSYNsUntilThatHasGone(t *testing.T) {
 	s.intake.accepted.Add(100_000) // a busy port
 	read(0)
 	slow := dial(t, s)
-	time.Sleep(400 * time.Millisecond)
+	time.Sleep(150 * time.Millisecond)
 	_, _ = io.WriteString(slow, request)
 	slow.expect(t, http.StatusServiceUnavailable, "")
 	s.intake.accepted.Add(100_000)
@@ -50,7 +52,11 @@ func TestAPortBehindAQueueDropsSYNsUntilThatHasGone(t *testing.T) {
 		t.Fatal("it is not throttled")
 	}
 
-	for range 40 { // Nearly all are dropped.
+	// A connection that is made counts as a drop too, so there must be clearly more of those.
+	for began := time.Now(); int64(socket.Drops(s.intake.listener)-s.intake.drops) < s.intake.accepted.Load()+30; {
+		if time.Since(began) > time.Minute {
+			t.Fatal("all connections are taken")
+		}
 		if conn, err := net.DialTimeout("tcp", s.Addr().String(), 5*time.Millisecond); err == nil {
 			_ = conn.Close()
 		}
