@@ -18,7 +18,7 @@ type Chain struct {
 	name uint32 // zero if there is none yet
 	// mark is what has been counted, and byCounter is where the counter would have it.
 	mark, byCounter amounts
-	roseAtMs        int64 // of the mark
+	roseAtMs        int64 // of the mark, or of the stopped that has reached it
 	// echoedAtMs is the time of the newest tracker id that has come back.
 	echoedAtMs int64
 	// stopped says that a stopped has reached the mark.
@@ -27,7 +27,8 @@ type Chain struct {
 	renewed bool
 	// branched says that a line may have counters of its own: it has begun at a second endpoint, or is a further tier's.
 	branched bool
-	// heads has one for each of a Transmission's URLs, newest first. It is never changed in place.
+	// heads has one for each of a Transmission's URLs, newest first. For aria2 it has the totals of the last
+	// announce with an id. It is never changed in place.
 	heads []head
 }
 

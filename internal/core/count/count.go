@@ -228,6 +228,8 @@ type report struct {
 	knownOnDisk bool
 	// knownToReset says that its client is one that resumes from zero.
 	knownToReset bool
+	// addsUp says that its client is rTorrent, whose downloaded is just what left has fallen by in the run.
+	addsUp bool
 	// young says that the peer may have begun within the last grace.
 	young bool
 	// level3 selects the rules of feature level 3.
@@ -240,6 +242,7 @@ func newReport(a *model.Announce, nowMs int64) report {
 	return report{
 		amounts: amounts{a.Uploaded, a.Downloaded}, left: a.Left, event: a.Event,
 		key: keyOf(v1.ShortKey(a.Key), &a.PeerID), nowMs: nowMs, knownOnDisk: reportsDisk(&a.PeerID), knownToReset: resets(&a.PeerID),
+		addsUp: string(a.PeerID[:3]) == "-lt",
 	}
 }
 

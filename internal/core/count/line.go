@@ -38,6 +38,8 @@ func beginsAgain(t *model.TrackerID, x *report, transmission bool) bool {
 		return true
 	case x.event == model.EventStarted && lacksLess && !x.knownOnDisk && (t.Stopped || x.down < t.Downloaded):
 		return true
+	case x.addsUp && lacksLess && x.wanted() <= t.Left:
+		return true
 	case !t.Stopped || x.up == t.Uploaded && x.down <= t.Downloaded && x.left == t.Left:
 		return false
 	case transmission:

@@ -61,16 +61,26 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 		next = model.TrackerID{Chain: c.name, Uploaded: x.up, Downloaded: x.down, Left: x.left, Stopped: x.event == model.EventStopped}
 		read.rise = r.countUnechoed(&p)
 	}
-	reached, bound := r.reachedWhenSent(&p, totalsOf(&next), read.age)
+	if c.stopped && !p.before.stopped && !p.transmission {
+		c.roseAtMs = x.nowMs // a request to another URL may have left before this stopped
+	}
+	line := totalsOf(&next)
+	if p.serial && known {
+		c.heads = []head{{totals: line.higher(c.head().totals)}}
+	}
+	reached, bound := r.reachedWhenSent(&p, line, read.age)
 	if a.Seq != 0 || !known && !bound {
 		return model.TrackerID{} // the counter has the next one too
 	}
-	if reached.down > next.TotalDown {
+	if reached.down > line.down {
 		next.Downloaded = r.downloadedAt(&p)
 	}
-	totals := reached.higher(totalsOf(&next))
+	totals := reached.higher(line)
 	next.AtMs, next.TotalUp, next.TotalDown, next.Offered = x.nowMs, totals.up, totals.down, totals.over(c.mark) != amounts{}
-	if p.transmission && (!repeated || known && p.echoed.AtMs > p.before.echoedAtMs || c.branched) {
+	if fresh := !repeated || known && p.echoed.AtMs > p.before.echoedAtMs; p.transmission && (fresh || c.branched) {
+		if !fresh {
+			totals = line // the rest holds only if somebody reads this reply
+		}
 		c.advanceHead(head{totals, countersOf(&next), next.Stopped, a.URL}, &p)
 	}
 	return next
@@ -144,6 +154,8 @@ func (r *Record) reachedWhenSent(p *passage, line amounts, age Age) (totals amou
 	switch own := c.lostHead(p); {
 	case p.tellsNothing():
 		return totals, false
+	case p.serial && t == nil && p.event == model.EventStarted && !starts && len(c.heads) > 0:
+		return c.head().totals.plus(p.amounts), true // it drops its id only with its counters
 	case own != nil && long:
 		return own.totalsAt(p.report).higher(c.mark), true
 	case own != nil:

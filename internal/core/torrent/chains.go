@@ -49,11 +49,13 @@ func (e *echo) note(r *count.Record, a *model.Announce, trackerID model.TrackerI
 // closeChain comes after a has gone to the record self.
 func (s *Shard) closeChain(sw *swarm, self int32, a *model.Announce) {
 	e := &s.scratch.echo
-	own := self != noPeer && sw.peers[self].id == a.PeerID && !a.CountOnly
+	own := self != noPeer && sw.peers[self].id == a.PeerID
 	if own && !e.counted && s.policy.Has(model.Level3) {
 		var gains bool
 		s.editCounter(sw.edit(self), func(r *count.Record) {
-			s.shareChain(r)
+			if s.shareChain(r); a.CountOnly {
+				return // its record must hold the chain all the same, since it may replace the last that did
+			}
 			if gains = e.shared && e.chain.Gains(a); !gains {
 				e.note(r, a, r.Greet(a, s.clock.NowMs, &s.policy))
 			}

@@ -177,6 +177,8 @@ func TestTrackerIDsTellHistoriesApart(t *testing.T) {
 			said{2700, 2, periodic, 200, 0, 0}, said{3000, 2, stop, 250, 0, 0}), []mishap{toSecondURL(1, 2, 3)}, 350},
 		"rTorrent's start is lost, and it is back at its first URL": {echoed("-lt0D80-", said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 32, 0, 0},
 			said{3600, 1, periodic, 131, 0, 0}, said{3700, 1, stop, 131, 0, 0}, said{5600, 1, periodic, 163, 0, 0}, said{7400, 1, periodic, 278, 0, 0}), []mishap{toSecondURL(2, 3)}, 409},
+		"a stopped overtakes an announce to another URL": {echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{1, 1, start, 0, 0, 0}, said{1800, 1, model.EventCompleted, 50, 0, 0},
+			said{3600, 1, stop, 50, 0, 0}, said{3601, 1, periodic, 50, 0, 0}, said{3602, 1, stop, 50, 0, 0}), []mishap{toSecondURL(1, 3)}, 50},
 		"aria2's stopped is refused, and it resumes at once": {echoed("A2-1-36-", said{0, 1, start, 0, 0, 0}, said{300, 1, periodic, 32, 0, 0},
 			said{310, 1, start, 0, 0, 0}, said{610, 1, periodic, 163, 0, 0}), []mishap{forgetsID(2)}, 195},
 		"rTorrent returns to a URL of an earlier run": {echoed("-lt0D80-", said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{905, 1, start, 0, 0, 0},
