@@ -11,3 +11,9 @@
 **Cost.** A `stopped` in doubt counts in part, and the rest waits for the client's next start. If none comes it is lost. A record that follows another of its client is about 12 bytes larger.
 
 **Tests.** `TestRunsOfStockClients` and `TestGeneratedHistoriesOfTiers` in `internal/core/torrent`.
+
+**With [the tracker id](../tracker-id.md)** each tier has a line of its own, and version 4 is exact too. Three cases remain for stock clients:
+
+- A tier that was never answered sends its late `stopped` without an id. A backup URL's first use sends the same, and needs 210 where this needs 110.
+- A URL is added while requests fail. With a fifth of them lost, 7 histories of 920 are too high, against 56 of 500 without ids. Those that were read took the new tier's start for the first one's resume.
+- The first URL is removed. The second's counters began somewhere between two announces of the first, and no request says where.

@@ -13,3 +13,5 @@ The first form applied to every client, and 9 of 4,000 disturbed histories of a 
 **Cost.** An unknown client still loses its first run this way. A lower `started` within the grace waits for the next announce.
 
 **Tests.** `TestRunsOfStockClients` and `TestGeneratedHistoriesOfFurtherClients` in `internal/core/torrent`.
+
+**With [the tracker id](../tracker-id.md)** Transmission 3's late start under a new peer id counts too. An unknown client's first one does not: if it keeps its totals and its resume was late, it sends the same ids and counters.

@@ -11,3 +11,5 @@
 **Cost.** After any outage, a second machine behind the same address and port, under the same id, can be taken for a restart once.
 
 **Tests.** `TestAResumeThatOnlyALostClusterHeard` in `internal/core/torrent`.
+
+**Later.** The rule now [needs a restore](an-outage-opens-a-run.md), and [the tracker id](../tracker-id.md) also carries the runs that only the lost cluster heard (`TestTrackerIDsCarryWhatOnlyALostClusterHeard`).

@@ -11,3 +11,6 @@
 **Cost.** Those bytes lag by two intervals.
 
 **Tests.** `TestAnIdlePeerIsHeardThoughItsDownloadedHasDipped` and `TestHeldBytesCountOnceTheirPeerIdlesAtThem` in `internal/core/torrent`.
+
+**Later.** A straggler that was replayed regularly counted twice by this rule. With [the tracker id](../tracker-id.md) nothing is held. Without one, an announce with over half of the stopped run's bytes is no longer read again, since a straggler
+explains it with fewer bytes in a grace. Below half, the honest history above and the replayed one are equal: `TestKnownBugRegularReplaysOfAStragglerCountARunTwice`.

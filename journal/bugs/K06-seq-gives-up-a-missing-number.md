@@ -11,3 +11,7 @@
 **Cost.** A peer that loses many requests has a record of up to about 6 kB.
 
 **Tests.** `TestAMissingNumberCountsHoweverManyRunsFollowIt` in `internal/core/torrent`.
+
+**Second fix.** The oldest gap was given up even if all the later ones lay in mid-run, where a missing number hardly ever adds a byte. Those now go first, and there are 512 places,
+so the newest 256 are as safe as before. A `stopped` counts after 2,000 such gaps (`TestDisturbedRunsWithoutTrackerIDs`). The record can reach about 12 kB.
+Hundreds of missing starts or stops still push out the oldest, since each needs its own state in a bounded record: `TestKnownBugAMissingNumberIsGivenUpAfterHundredsOfOthers`.

@@ -21,3 +21,5 @@ The first change passed the existing tests of tiers, because those of outages us
 No rule is exact for both. A client whose second URL is heard once and then fails sends the same requests, and has uploaded 1,300. Doubt takes the lower total, so the rule stays.
 
 **Test.** `TestKnownBugTransmissionsResumeLooksLikeASecondURLAfterARestore`, expected to fail.
+
+**Fixed for stock Transmission** by [the tracker id](../tracker-id.md), which makes the two histories differ. It stays open for a client with that peer id that echoes nothing. The tests are in `echoes_test.go`.

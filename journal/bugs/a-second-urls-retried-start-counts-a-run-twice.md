@@ -20,3 +20,5 @@ outstanding, and the release has it too. The choice goes against the rule that d
 **Not tried.** Hold the `stopped`, and release it at the next launch's start or after a long silence. That changes when the one-URL history counts, and so its test.
 
 **Test.** `TestKnownBugASecondURLsRetriedStartCountsARunTwice`, expected to fail.
+
+**Fixed for stock Transmission** by [the tracker id](../tracker-id.md), which makes the two histories differ. It stays open for a client with that peer id that echoes nothing. The tests are in `echoes_test.go`.
