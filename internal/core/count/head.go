@@ -40,7 +40,7 @@ func (h *head) showsAnotherTier(x *report, known, repeated bool) bool {
 // followsHead reports whether p is of a Transmission that echoes, has one tier, and has changed its URL.
 func (c *Chain) followsHead(p *passage) bool {
 	return p.transmission && !c.branched && p.url != p.before.head().url && p.before.echoedAtMs != 0 &&
-		(p.echoed == nil || p.echoed.AtMs < p.before.echoedAtMs)
+		(p.echoed == nil || p.echoed.AtMs < p.before.echoedAtMs && !p.complete)
 }
 
 // byHead returns the totals that count for p at once. It may be a straggler, so the counter has to agree.

@@ -19,6 +19,8 @@ type passage struct {
 	// found is the rise that the counter has found in it. followed says that the next will be from its counters.
 	found    amounts
 	followed bool
+	// complete says that its own line has reached the mark.
+	complete bool
 }
 
 // settled reports whether the client had reached the mark when it sent p, if p was under way for at most so long.
@@ -112,7 +114,11 @@ func (r *Record) countUnechoed(p *passage) (rise amounts) {
 // countLine counts an announce that has brought its line to totals.
 func (r *Record) countLine(p *passage, totals amounts) (rise amounts) {
 	c, t := &r.chain, p.echoed
-	leads, byCounter := c.mark.over(totals) == amounts{}, c.takeCounted(p.found)
+	if p.event == model.EventStopped && t.AtMs < c.echoedAtMs && c.renewed && !p.refused && !p.transmission {
+		p.found = amounts{} // the counter may take a late stopped for a whole run
+	}
+	p.complete = c.mark.over(totals) == amounts{}
+	leads, byCounter := p.complete, c.takeCounted(p.found)
 	// A client that has missed a reply may have reset unseen by its line. Transmission waits for each.
 	missedReply := p.refused || t.AtMs == c.echoedAtMs || t.AtMs < c.echoedAtMs && !c.renewed
 	// A start may have overtaken the stopped before it, so that its id lacks that one's bytes.

@@ -242,9 +242,7 @@ func TestTrackerIDsTakeOverAtTheSwitchOfLevel(t *testing.T) {
 		if id := r.converse(model.TrackerID{}, libtorrent, history[:at]...); id != (model.TrackerID{}) {
 			t.Fatalf("level 2 has issued %+v", id)
 		}
-		r.policy = model.DefaultPolicy(usualIntervalMs, usualIntervalMs)
-		r.policy.Revision++
-		call(r, torrent.SetPolicy, r.policy)
+		r.raiseToLevel3()
 		id := r.converse(model.TrackerID{}, libtorrent, history[at:]...)
 		if got := r.totals().uploaded; got != 170 || !id.Stopped {
 			t.Errorf("with the switch before announce %d: counted %d of 170, and the last id is %+v", at, got, id)
@@ -279,5 +277,31 @@ func TestASecondURLsSlowStartIsNoResume(t *testing.T) {
 	requests[2].sentAtMs = 0
 	if got := newRig(t, 6000).play(requests, -1).uploaded; got != 80 {
 		t.Errorf("counted %d of 80", got)
+	}
+}
+
+// Both starts were heard at level 2, so the chain does not know that there are two tiers.
+func TestASecondTierIsNoBackupURLAfterTheSwitchOfLevel(t *testing.T) {
+	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 10, 0, 0}, said{1900, 1, periodic, 40, 0, 0},
+		said{2700, 2, stop, 85, 0, 0}, said{2701, 2, start, 0, 0, 0}, said{2702, 2, stop, 85, 0, 0}, said{2703, 2, start, 0, 0, 0}, said{4500, 2, periodic, 30, 0, 0})
+	toSecondURL(1, 2, 6, 7, 8)(requests)
+	r := newSecondLevelRig(t)
+	got := r.play(requests[:2], -1)
+	r.raiseToLevel3()
+	if got = got.plus(r.play(requests[2:], -1)); got.uploaded != 115 {
+		t.Errorf("counted %d of 115", got.uploaded)
+	}
+}
+
+func (r *rig) raiseToLevel3() {
+	r.policy = model.DefaultPolicy(usualIntervalMs, usualIntervalMs)
+	r.policy.Revision++
+	call(r, torrent.SetPolicy, r.policy)
+}
+
+// In each of these a stopped comes after the next run's, and the counter takes it for a whole run.
+func TestRareHistoriesWithTrackerIDs(t *testing.T) {
+	for _, seed := range []uint64{300013135, 300079024} {
+		checkHistory(t, echoingAs(latest, clients[seed%uint64(len(clients))])[0], networks[2], seed, 150)
 	}
 }
