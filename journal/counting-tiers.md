@@ -38,3 +38,7 @@ Larger runs still find about one low total in 1,000 where a URL fails, or where 
   in this and in the other new rules. They are in `TestRareHistories`. The fourth found one, which is a known bug.
 - **That a later start with other counters shows a second tier.** It is also the retry after one lost reply, and a client with one URL then lost a run. The tester of this change found it.
 - **That lower counters after an outage are a new run,** for Transmission too, and that a tier which was silent through an outage has gone. The same tester showed both counting a run twice.
+
+## Later
+
+[The tracker id](tracker-id.md) settles most of this for the real client, and URLs are told apart by `Host` and path. The loosened test is strict again.

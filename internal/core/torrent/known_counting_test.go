@@ -134,3 +134,9 @@ func TestKnownBugAStoppedThatComesAfterTheNextRunLosesBytes(t *testing.T) {
 	sentAt(4, 1990)(requests)
 	expectMiscount(t, 190, requests)
 }
+
+func TestKnownBugCrossedRunsWithTrackerIDsCanCountTooMuch(t *testing.T) {
+	const seed, delays = 300076413, 2
+	p := playHistory(t, echoingAs(latest, clients[seed%len(clients)])[0], networks[delays], seed, 150)
+	knownbug.Expect(t, !p.got.exceeds(p.want), "counted %v of %v", p.got, p.want)
+}
