@@ -140,3 +140,9 @@ func TestKnownBugCrossedRunsWithTrackerIDsCanCountTooMuch(t *testing.T) {
 	p := playHistory(t, echoingAs(latest, clients[seed%len(clients)])[0], networks[delays], seed, 150)
 	knownbug.Expect(t, !p.got.exceeds(p.want), "counted %v of %v", p.got, p.want)
 }
+
+func TestKnownBugReplaysCanCostAClientWithSeveralAddressesBytes(t *testing.T) {
+	const seed, replays = 320091069, 1
+	p := playHistory(t, echoingAs(latest, clients[seed%len(clients)])[0], networks[replays], seed, 150)
+	knownbug.Expect(t, !p.want.exceeds(p.got), "counted %v of %v", p.got, p.want)
+}
