@@ -27,8 +27,8 @@ type bug struct {
 
 var bugs = []bug{
 	{
-		"an acknowledgement before the sync", durability, "cluster/replica/ready.go",
-		"r.host.afterSync(func() { r.send(response) })", "r.send(response)",
+		"an acknowledgement before the sync", durability, "cluster/replica/acknowledge.go",
+		"h.afterSync(func() {\n\t\tr.synced.committed", "func(now func()) { now() }(func() {\n\t\tr.synced.committed",
 	},
 	{
 		"a skipped duplicate check on announces", durability, "core/count/sequence/sequence.go",
@@ -59,7 +59,7 @@ var bugs = []bug{
 		"sinceMs, claimsRead = b.claimedSinceMs(window), true", "claimsRead = true",
 	},
 	{
-		"a witness that was given up owing nothing", finality, "core/window/missing.go",
+		"a witness that was given up owing nothing", finality, "core/window/gaps.go",
 		"return s.closedAtMs", "return s.coveredToMs()",
 	},
 	{

@@ -56,6 +56,8 @@ type testNode struct {
 	files   map[string][]byte
 	// stuck holds the Executor's work on the shard, unless it is nil.
 	stuck []func()
+	// unsynced holds the ends of its writes, unless it is nil.
+	unsynced []func()
 	// jams lists the nodes to which its links are congested.
 	jams []roster.NodeID
 	// queue, if set, gets the delivery of each frame that it sends.
@@ -129,7 +131,14 @@ func (c *testCluster) roles() (leader, follower *testNode) {
 	return leader, follower
 }
 
-func (n *testNode) Append(_ []Record, done func())                      { n.inputs = append(n.inputs, done) }
+func (n *testNode) Append(_ []Record, done func()) {
+	if n.unsynced != nil {
+		n.unsynced = append(n.unsynced, done)
+	} else {
+		n.inputs = append(n.inputs, done)
+	}
+}
+
 func (*testNode) SetCleared([]ID)                                       {}
 func (*testNode) Meet(*roster.Plan)                                     {}
 func (n *testNode) RunAtLowPriority(group fsm.Group, work, done func()) { n.Run(group, work, done) }
