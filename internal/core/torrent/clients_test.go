@@ -43,6 +43,10 @@ type habits struct {
 	copies                   int // further machines that run a copy of its session
 	copiesID                 bool
 	forgetsTrackerID         bool // at a pause too
+	serial                   bool // it gives up a request before it sends the next
+	twoURLs                  bool // its further address is a URL, under the same key
+	backupURL                bool // some announces go there, and a stopped goes to both
+	reconnects               bool // it says started with its totals when its interface returns
 	echo                     echoing
 }
 
@@ -77,6 +81,15 @@ var furtherClients = []habits{
 	{name: "libtorrent, late starts", prefix: libtorrent, startsLate: true, announcesMoves: true, dips: true},
 	{name: "libtorrent, late starts from two addresses", prefix: libtorrent, startsLate: true, addresses: 1},
 	{name: "seq, late starts", prefix: libtorrent, startsLate: true, numbers: true, announcesMoves: true},
+}
+
+// recordedClients do what testdata/recordings shows, under their own peer ids.
+var recordedClients = []habits{
+	{name: "libtorrent, two URLs", prefix: libtorrent, addresses: 1, twoURLs: true, startsLate: true},
+	{name: "libtorrent, reconnects", prefix: libtorrent, reconnects: true, startsLate: true, dips: true},
+	{name: "rTorrent", prefix: "-lt0D80-"},
+	{name: "rTorrent, a backup URL", prefix: "-lt0D80-", backupURL: true},
+	{name: "aria2, late starts", prefix: "A2-1-36-", forgetsTrackerID: true, startsLate: true, serial: true},
 }
 
 // request is an announce, and the truth about it.
@@ -159,9 +172,17 @@ func (c *client) send(event model.Event) {
 	if last := len(c.sent) - 1; last >= 0 && r.up > c.sent[last].up {
 		c.roseAtMs = c.nowMs
 	}
+	if c.backupURL && event == model.EventStopped {
+		c.sent = append(c.sent, r)
+	}
+	if c.backupURL && (event == model.EventStopped || c.oneIn(4)) {
+		r.toNextURL()
+	}
 	c.sent = append(c.sent, r)
 	c.sendCopies(r)
 }
+
+func (r *request) toNextURL() { r.URL, r.line = r.URL+1, r.line+min(1, r.line) }
 
 // sendCopies repeats r from the client's other addresses or for its other URL. Those may come up late.
 func (c *client) sendCopies(r request) {
@@ -176,13 +197,13 @@ func (c *client) sendCopies(r request) {
 		if c.keyPerAddress || c.keyPerURL {
 			r.Key += 2
 		}
-		if c.keyPerURL {
-			r.URL, r.line = r.URL+1, r.line+min(1, r.line)
-		}
 		r.atMs += c.random.Int64N(60)
-		if i == 0 && !c.keyPerURL {
+		switch {
+		case c.keyPerURL || c.twoURLs:
+			r.toNextURL()
+		case i == 0:
 			r.Addr = netip.AddrPortFrom(netip.AddrFrom16([16]byte{0x20, 1, 15: 1}), c.addr.Port())
-		} else if !c.keyPerURL {
+		default:
 			r.Addr = netip.AddrPortFrom(c.addr.Addr().Next(), c.addr.Port())
 		}
 		c.sent = append(c.sent, r)
@@ -227,10 +248,13 @@ func (c *client) live(announces int) {
 		if c.oneIn(10) && !c.plain {
 			ms = c.random.Int64N(ms) // a forced announce, or a retry with fresh counters
 		}
-		if c.transfer(ms, c.oneIn(idleness)) {
+		switch {
+		case c.transfer(ms, c.oneIn(idleness)):
 			event = model.EventCompleted
-		} else if c.oneIn(40) && !c.copiesID { // two copies that move cannot be told apart
+		case c.oneIn(40) && !c.copiesID: // two copies that move cannot be told apart
 			event = c.move()
+		case c.reconnects && c.oneIn(10):
+			event = model.EventStarted
 		}
 		c.send(event)
 	}

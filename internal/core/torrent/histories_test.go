@@ -243,6 +243,11 @@ func playHistory(t *testing.T, h habits, n network, seed uint64, longest int) pl
 	sent, ambiguous := h.history(random, announces, periodMs, random.IntN(4) > 0)
 	arrived := n.deliver(random, sent, periodMs)
 	n.loseReplies(seed, arrived)
+	for i, q := range arrived {
+		if next := q.serial + 1; h.serial && next < len(sent) && sent[next].atMs < q.atMs {
+			arrived[i].replyLost = true
+		}
+	}
 	p := played{arrived: arrived, ambiguous: ambiguous, periodMs: periodMs, sent: reported(sent)}
 	p.count(t, h, n, random.IntN(len(sent)))
 	return p

@@ -232,3 +232,7 @@ func TestAnUnheardResumeLooksLikeOneRun(t *testing.T) {
 		}
 	}
 }
+
+func TestGeneratedHistoriesOfRecordedHabits(t *testing.T) {
+	checkHistories(t, echoingAs(latest, recordedClients...), *histories/4)
+}
