@@ -16,7 +16,7 @@
 | **Parity** | Chosen. It need not tell damage from a tear, since restoring a torn frame is harmless. |
 
 **What is left.** Damage to two sectors, or to the frame and its parity, is dropped as a tear. With one sync nothing can tell: a crash in the write of a frame that was never acknowledged can leave those same bytes.
-The restart marker or the peers show it, and only a vouch or `salvage` after a reboot does not.
+The restart marker or the peers show it, and only a vouch or `salvage` after a reboot does not. `TestKnownBugWideDamageToTheLastFramePassesForATornWrite` shows it.
 
 **Cost.** Each write is longer by 544 bytes and 0.8%, and passes over its bytes twice more. It needs no more syncs.
 
