@@ -9,10 +9,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 var disturbances = flag.Int("disturbances", 6, "how often to disturb each replay of a recording")
@@ -90,8 +92,12 @@ type replayed struct {
 	trace   string
 }
 
-func (p replay) play(t *testing.T, lines []happening) (got replayed) {
-	r := &siteRig{rig: newRig(t, p.intervalMs)}
+func (p replay) play(t *testing.T, lines []happening) replayed {
+	return p.playOn(newRig(t, p.intervalMs), lines)
+}
+
+func (p replay) playOn(shard *rig, lines []happening) (got replayed) {
+	r := &siteRig{rig: shard}
 	r.directory = directory.New(r.policy, new(fsm.MemoryArchive))
 	r.must(directory.Import(r, directory.Act{}, &directory.Rows{
 		Members:  []directory.MemberRow{{ID: 1, Passkey: passkeyOf(1, 1)}},
@@ -105,6 +111,10 @@ func (p replay) play(t *testing.T, lines []happening) (got replayed) {
 			r.pass(gapMs)
 		}
 		switch h.text {
+		case "upgrade":
+			decree(r, directory.RaiseToLevel3, codec.Empty{})
+			r.policy = r.directory.Policy()
+			call(r.rig, torrent.SetPolicy, r.policy)
 		case "new-passkey":
 			r.changeMember(directory.MemberChange{ID: 1, Passkey: new(passkeyOf(1, 2))})
 		case "disable", "enable":
@@ -189,6 +199,27 @@ func TestRecordedClientsAreCountedExactly(t *testing.T) {
 			t.Errorf("%s: %s\n%s", name, r.describe(wrong, &got), got.trace)
 		}
 	})
+}
+
+// The switch comes before each request in turn. It may count only as wrongly as one of the two levels does alone.
+func TestRecordedClientsAreCountedAcrossTheSwitchOfLevel(t *testing.T) {
+	t.Parallel()
+	p := replays[1]
+	for _, r := range readRecordings(t, "*") {
+		lines := p.paced(&r)
+		second, third := p.playOn(newSecondLevelRig(t), lines), p.play(t, lines)
+		for i, h := range lines {
+			if !h.arrives {
+				continue
+			}
+			got := p.playOn(newSecondLevelRig(t), slices.Insert(slices.Clone(lines), i, happening{atMs: h.atMs, text: "upgrade"}))
+			high := got.exceeds(r.moved.higher(second.totals)) || got.snatches > max(r.moved.snatches, second.snatches)
+			low := second.exceeds(got.totals) && third.exceeds(got.totals) || got.snatches < min(second.snatches, third.snatches)
+			if high || low || h.number == 1 && got.totals != third.totals {
+				t.Errorf("%s, before #%d: %s; level 2 counts %v\n%s", r.name, h.number, r.describe("wrong", &got), second.totals, got.trace)
+			}
+		}
+	}
 }
 
 // disturbed plays a recording with a seed's copies. An odd seed adds delays.
