@@ -34,3 +34,10 @@ What is still lost with the echo:
 - The first delays let a request echo a reply that came after it had been sent. Three of five reports of double counts were that. A delay now ends before the first echo was sent, also by a request that was lost.
 - The first peer asked again at each unchoke, and libtorrent sends two.
 - rTorrent could not be made to repair spoiled pieces: after the recheck it sent nothing more.
+
+## Campaigns after those fixes
+
+- 320,400 replays with copies and delays, on seeds that no fix had seen: two counted bytes too high outside the listed exceptions. Both are known bugs.
+- Every recording with the switch from level 2 before each request: none is worse than both levels alone. Level 2 counts six of the recordings too high, and 32 differently.
+- The generator got the recorded habits under the clients' real peer ids, which select rules that its earlier clients never reached. Of 15,000 histories on each network, two with delays and two with losses counted too much.
+  Without either, two lost bytes that are not ambiguous. Before aria2 was made to give up a request when it sends the next, 19 of its 2,000 disturbed histories counted too much.

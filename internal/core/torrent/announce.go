@@ -164,6 +164,9 @@ func (s *Shard) updateAmong(sw *swarm, self int32, a *model.Announce, rivals *co
 	if s.policy.Has(model.Level3) && out.Uploaded|out.Downloaded != 0 {
 		claim.FromMs = min(claim.FromMs, s.earliestMove(sw, p, a, out, before))
 	}
+	if out.Downloaded > 0 && s.overtakenBySnatch(sw, p, before) {
+		claim.DownPercent = 0
+	}
 	if s.policy.Has(model.Level3) && (out.Age != count.Stale || out.Uploaded|out.Downloaded != 0) {
 		s.keepTerms(sw, p, a, before, &claim)
 	}

@@ -56,7 +56,8 @@ var missingTier, crossedRuns = anyOf(`transmission-seeder-two-tiers-(one-down|st
 
 // isKnownToExceed reports whether a disturbed replay may be wrong in this way.
 func isKnownToExceed(name, wrong string, delays bool) bool {
-	return wrong == overcharged && delays || wrong == tooManyBytes && (missingTier.MatchString(name) || delays && crossedRuns.MatchString(name))
+	return wrong == overcharged && delays && strings.HasSuffix(name, "within-a-grace") ||
+		wrong == tooManyBytes && (missingTier.MatchString(name) || delays && crossedRuns.MatchString(name))
 }
 
 func expectExcess(t *testing.T, name string, p replay, seed uint64) {
@@ -67,19 +68,29 @@ func expectExcess(t *testing.T, name string, p replay, seed uint64) {
 
 func TestKnownBugACopiedStartHidesATierThatMissedItsStopped(t *testing.T) {
 	expectExcess(t, "transmission-seeder-two-tiers-one-down", replays[4], 2)
+	expectExcess(t, "transmission-seeder-added-url", replays[4], 1031)
 }
 
-// The last launch's start overtakes the completed of the one before, and ends the token.
+// A copy of the last start comes between the completed and the late stopped, so the peer seems to be downloading again.
 func TestKnownBugBytesThatTheirSnatchOvertakesAreCharged(t *testing.T) {
-	r, a := newSiteRig(t), peerOf(1, 1)
-	r.grantToken()
-	r.send(saying(a, start, 0, 0, 1000), 0)
-	r.send(saying(a, periodic, 0, 500, 500), 0)
-	late := saying(a, stop, 0, 1000, 0)
-	a.PeerID[19], a.Key = 'x', 3
-	r.send(started(a), 0)
-	r.send(late, 0)
-	var got replayed
-	got.add(r.deliver())
-	knownbug.Expect(t, got.charged == 0, "%d of %d bytes are charged", got.charged, got.downloaded)
+	expectExcess(t, "libtorrent-leecher-two-addresses", replays[2], 9)
+}
+
+func TestKnownBugAnAnnounceThatALaterRunOvertakesCanCountTooMuch(t *testing.T) {
+	expectExcess(t, "libtorrent-seeder-two-addresses", replays[2], 1025)
+	const delays, losses = 2, 3
+	for seed, network := range map[uint64]int{1194: losses, 14986: losses, 7449: delays, 12719: delays} {
+		p := playRecordedHabit(t, networks[network], seed)
+		knownbug.Expect(t, !p.got.exceeds(p.want), "seed %d: counted %v of %v", seed, p.got, p.want)
+	}
+}
+
+// The backup URL hears only each run's stopped, and cannot tell a higher one from a retry.
+func TestKnownBugABackupURLThatHearsOnlyStopsLosesARun(t *testing.T) {
+	p := playRecordedHabit(t, networks[0], 488)
+	knownbug.Expect(t, !p.want.exceeds(p.got), "counted %v of %v", p.got, p.want)
+}
+
+func playRecordedHabit(t *testing.T, n network, seed uint64) played {
+	return playHistory(t, echoingAs(latest, recordedClients...)[seed%uint64(len(recordedClients))], n, seed, 150)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -132,6 +133,9 @@ func (p replay) playOn(shard *rig, lines []happening) (got replayed) {
 				trackerIDs[h.number] = cmp.Or(reply.TrackerID, a.TrackerID)
 			}
 			got.add(r.deliver())
+			if r.pass(0).SpentTokens {
+				r.must(pipeline.EndSpentTokens(r, group))
+			}
 		}
 		fmt.Fprintf(&trace, "%8d %-5s %-75s %v\n", h.atMs, map[bool]string{true: "copy"}[h.copied], h.text, got.totals)
 	}

@@ -92,6 +92,22 @@ func TestARestartThatOvertakesItsCompletedMakesOneSnatch(t *testing.T) {
 	}
 }
 
+func TestBytesThatTheirSnatchHasOvertakenStayFreeForAGrace(t *testing.T) {
+	for lateMs, want := range map[int64]map[int64]int64{1000: {0: 1000}, usualGraceMs + 1: {0: 500, model.Million: 500}} {
+		r, a := newSiteRig(t), peerOf(1, 1)
+		r.grantToken()
+		r.send(saying(a, model.EventStarted, 0, 0, 1000), 0)
+		r.send(saying(a, model.EventNone, 0, 500, 500), 0)
+		late := saying(a, model.EventStopped, 0, 1000, 0)
+		a.PeerID[19], a.Key = 'x', 3
+		r.send(started(a), 0)
+		r.tokens()
+		r.pass(lateMs)
+		r.send(late, 0)
+		r.expectDownloads(want)
+	}
+}
+
 func TestATokenEndsWithTheDownloadOfAPeerThatHasSnatchedBefore(t *testing.T) {
 	for name, c := range map[string]struct {
 		play   func(r *siteRig, a model.Announce)

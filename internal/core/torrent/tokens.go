@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
@@ -73,4 +74,14 @@ func (s *Shard) expireSpentTokens() (waiting bool) {
 		return t.endedAtMs != 0 && t.endedAtMs < beforeMs
 	})
 	return waiting
+}
+
+// overtakenBySnatch reports whether bytes that p has just counted belong to a download that has ended a token
+// within the last grace. Either p has finished it, or a later launch of its client has been heard first.
+func (s *Shard) overtakenBySnatch(sw *swarm, p *peer, before count.Summary) bool {
+	if finished := p.flags&flagSnatched != 0 && before.Left() == 0; !finished && p.flags&(flagReplaced|flagRecalled) == 0 {
+		return false
+	}
+	t, spent := s.spentTokens[subject{p.member, sw.hash}]
+	return spent && (t.endedAtMs == 0 || s.clock.NowMs-t.endedAtMs <= s.policy.GraceMs())
 }
