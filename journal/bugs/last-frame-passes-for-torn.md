@@ -15,9 +15,12 @@
 | Find the changed byte by the frame's own CRC | Of torn frames of 64 KiB, 1 in 260 would pass by chance. |
 | **Parity** | Chosen. It need not tell damage from a tear, since restoring a torn frame is harmless. |
 
+**A wrong guess.** The parity at first began right behind the frame, and a tester spoilt the one sector that held both. It starts a sector of its own. A sector can also hold the end of the
+frame before, so the parity of a later frame counts as proof of damage, as that frame would.
+
 **What is left.** Damage to two sectors, or to the frame and its parity, is dropped as a tear. With one sync nothing can tell: a crash in the write of a frame that was never acknowledged can leave those same bytes.
 The restart marker or the peers show it, and only a vouch or `salvage` after a reboot does not. `TestKnownBugWideDamageToTheLastFramePassesForATornWrite` shows it.
 
-**Cost.** Each write is longer by 544 bytes and 0.8%, and passes over its bytes twice more. It needs no more syncs.
+**Cost.** Each write is longer by 544 to 1,024 bytes and 0.8%, and passes over its bytes twice more. It needs no more syncs.
 
-**Test.** `TestDamageToASectorOfTheLastFrameLosesNothing` in `internal/cluster/wal`.
+**Test.** `TestDamageToASectorOfTheLastFrameLosesNothing` and `TestNoSpoiltSectorSilentlyShortensTheLog` in `internal/cluster/wal`.

@@ -79,13 +79,15 @@ func mayRunPast(data []byte, counter uint64) bool {
 		alignUp(headerBytes+int(binary.LittleEndian.Uint32(data[4:])), frameAlign) >= len(data)
 }
 
-// holdsLaterFrame reports whether a frame newer than counter lies anywhere in
+// holdsLaterFrame reports whether a frame newer than counter, or its parity, lies anywhere in
 // data. A frame is written only after the one before it is synced, so a bad
 // frame with a good one after it was not torn by a crash: it is damaged.
 func holdsLaterFrame(data []byte, seed uint32, counter uint64) bool {
 	for at := 0; at < len(data); at += frameAlign {
-		if _, ok := parse(data[at:], seed, counter+1, counter+uint64(len(data))); ok {
-			return true
+		for _, seed := range [...]uint32{seed, ^seed} {
+			if _, ok := parse(data[at:], seed, counter+1, counter+uint64(len(data))); ok {
+				return true
+			}
 		}
 	}
 	return false

@@ -12,8 +12,8 @@ import (
 // Each frame is therefore followed by its parity, which the next frame overwrites. That can restore
 // any one of the frame's sectors. Restoring a frame that was torn is harmless, since it is then whole.
 //
-// The parity is laid out as a frame with the same counter and another seed. Its payload is the XOR
-// of the frame's sectors, and then the CRC-32C of each.
+// The parity starts a sector of its own. It is laid out as a frame with the same counter and another seed, and with
+// the frame's size in place of the oldest segment. Its payload is the XOR of the frame's sectors, and then the CRC-32C of each.
 
 const sumBytes = 4
 
@@ -33,24 +33,25 @@ func sectorsOf(frame []byte, offset int) iter.Seq2[int, []byte] {
 // appendParity appends to a sealed and padded frame, which follows last at an offset in its file.
 func appendParity(buffer []byte, offset int, seed uint32, last Position) []byte {
 	size := len(buffer)
-	buffer = append(buffer, make([]byte, headerBytes+sectorBytes)...)
+	start := alignUp(offset+size, sectorBytes) - offset
+	buffer = append(buffer, make([]byte, start-size+headerBytes+sectorBytes)...)
 	for place, part := range sectorsOf(buffer[:size], offset) {
-		column := buffer[size+headerBytes+place:]
+		column := buffer[start+headerBytes+place:]
 		subtle.XORBytes(column, column, part)
 		buffer = binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(part, castagnoli))
 	}
-	seal(buffer[size:], ^seed, last, 0)
+	seal(buffer[start:], ^seed, last, uint64(size))
 	return buffer
 }
 
 // restoreFrame is parse for a last frame that has failed its checksum. It mends data, which starts at an offset in its file.
 func restoreFrame(data []byte, offset int, seed uint32, counter uint64) (frame, bool) {
-	for size := headerBytes; size < len(data); size += frameAlign {
-		parity, found := parse(data[size:], ^seed, counter, counter)
-		if !found {
+	for start := sectorBytes - offset%sectorBytes; start < len(data); start += sectorBytes {
+		parity, found := parse(data[start:], ^seed, counter, counter)
+		if !found || parity.oldest > uint64(start) {
 			continue
 		}
-		if mended := slices.Clone(data[:size]); restoreSector(mended, offset, parity.payload) {
+		if mended := slices.Clone(data[:parity.oldest]); restoreSector(mended, offset, parity.payload) {
 			if f, ok := parse(mended, seed, counter, counter); ok {
 				copy(data, mended)
 				return f, true

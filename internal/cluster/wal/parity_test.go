@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 )
 
@@ -29,7 +30,7 @@ func TestDamageToASectorOfTheLastFrameLosesNothing(t *testing.T) {
 		for at := from; at < log.offset; at++ {
 			harm := []byte{data[at] ^ 4}
 			if at%frameAlign == 1 {
-				harm = bytes.Repeat(harm, min(alignUp(at, sectorBytes), log.offset)-at)
+				harm = bytes.Repeat(harm, alignUp(at, sectorBytes)-at)
 			}
 			files := original.CrashClone(vfs.CrashCloneCfg{})
 			file, err := files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -45,6 +46,27 @@ func TestDamageToASectorOfTheLastFrameLosesNothing(t *testing.T) {
 				must(t, opened.Write(nil))
 				_, _, err = Open(files, "log", small)
 				must(t, err)
+			}
+		}
+	}
+}
+
+// A sector may hold several frames, so one that is spoilt can take the last two with it.
+func TestNoSpoiltSectorSilentlyShortensTheLog(t *testing.T) {
+	original := vfs.NewCrashableMem()
+	log := create(t, original)
+	for size := 0; size < 900; size += 37 {
+		must(t, log.Write([]replica.Record{{State: bytes.Repeat([]byte{1}, size)}}))
+		for at := 0; at < log.offset+3*sectorBytes; at += sectorBytes {
+			for _, filler := range []byte{0, 0xa5} {
+				files := original.CrashClone(vfs.CrashCloneCfg{})
+				file, err := files.OpenReadWrite(log.path(log.current()), vfs.WriteCategoryUnspecified)
+				must(t, err)
+				_, err = file.WriteAt(bytes.Repeat([]byte{filler}, sectorBytes), int64(at))
+				must(t, errors.Join(err, file.Close()))
+				if opened, _, err := Open(files, "log", small); !errors.Is(err, disk.ErrDamaged) && (err != nil || opened.Position() != log.Position()) {
+					t.Fatalf("a log of %d bytes, with the sector at %d spoilt, lost frames or gave %v", log.offset, at, err)
+				}
 			}
 		}
 	}

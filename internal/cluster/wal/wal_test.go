@@ -211,7 +211,7 @@ func TestDamageBeforeTheTailIsReported(t *testing.T) {
 	}
 	// Damage to the last frame and its parity looks like a tear. Only the noted position tells.
 	flip(original, log.current(), lastFrameAt)
-	flip(original, log.current(), log.offset)
+	flip(original, log.current(), alignUp(log.offset, sectorBytes))
 	shorter, _, err := Open(original, "log", small)
 	must(t, err)
 	if shorter.Compare(log.Position()) != Older {
