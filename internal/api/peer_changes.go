@@ -108,7 +108,7 @@ func (s *Service) addChanges(page *PeerChangePage, part *torrent.Changes) {
 		if s.Directory.HidesAddress(peer.Member) {
 			peer.Addrs = nil
 		}
-		page.Peers = append(page.Peers, PeerChange{peer, s.siteIDOfPeer(&peer)})
+		page.Peers = append(page.Peers, PeerChange{peer, s.Directory.SiteIDs(peer.InfoHash).At(peer.LastAtMs)})
 	}
 	for _, swarm := range part.Swarms {
 		page.Torrents = append(page.Torrents, SwarmChange{swarm, s.Directory.SiteIDs(swarm.InfoHash).Current})

@@ -90,12 +90,3 @@ func divide(rest ledger.Transfer, claims []idClaims) []Transfer {
 	parts[0] = Transfer{rest, claims[0].siteID}
 	return parts
 }
-
-// siteIDOfPeer is the torrent's present id, unless the peer ended under an earlier one.
-func (s *Service) siteIDOfPeer(peer *torrent.PeerState) uint64 {
-	ids := s.Directory.SiteIDs(peer.InfoHash)
-	if peer.Active {
-		return ids.Current
-	}
-	return ids.At(peer.LastAtMs)
-}

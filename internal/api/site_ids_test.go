@@ -133,3 +133,15 @@ func TestReleasedBytesNameTheirTorrent(t *testing.T) {
 		t.Errorf("of %d awarded bytes, transfers give %d a torrent", feed.Members[0].Awarded, named)
 	}
 }
+
+func TestAPeerKeepsItsSiteIDUntilItAnnouncesAgain(t *testing.T) {
+	s := start(t)
+	s.want("PATCH /v1/torrents/"+hash.String(), `{"site_id":7}`, 200, "")
+	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
+	s.pass(1000)
+	s.want("PATCH /v1/torrents/"+hash.String(), `{"site_id":8}`, 200, "")
+	s.want("GET /v1/peer-changes", "", 200, `"member_seeding":true,"site_id":7`)
+	s.pass(1000)
+	s.announce(model.Announce{Member: 1})
+	s.want("GET /v1/peer-changes", "", 200, `"member_seeding":true,"site_id":8`)
+}

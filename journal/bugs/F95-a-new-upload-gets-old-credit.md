@@ -7,7 +7,7 @@
 **Cause.** The feed looked the site's id up when it was read. So did the activity, and the ends of peers.
 
 **Fix.** At level 3 the directory keeps a hash's earlier ids for 32 days, each with the time at which it ended. A verdict's transfer records its window.
-Usage, activity and ended peers take the id of their time. A verdict takes that of its window. For the window in which the id changed, the feed reads the
+Usage, activity and peers take the id of their time. At first an active peer took the present id, and the tester of the change showed that its end then came under another. A verdict takes that of its window. For the window in which the id changed, the feed reads the
 recorded inputs, and divides the verdict's bytes in proportion to the claims under each id.
 
 **Weighed.** Giving that window to the old id would move the new torrent's first half hour, which is its busiest. Giving it to the new id fails the tester's script.

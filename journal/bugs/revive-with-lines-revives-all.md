@@ -7,6 +7,6 @@
 **Cause.** Lines keep files from adding unknown torrents, and a deleted torrent is known.
 
 **Fix.** The lines revive their torrents, and a folder then revives none. A first fix let the listed files do it. The second tester of the operator's tools showed that those torrents
-then lacked their lines' rules, as in the release, so their leechers were charged on freeleech.
+then lacked their lines' rules, as in the release, so their leechers were charged on freeleech. The tester of the second fix found that it passed over a first line with a byte order mark.
 
 **Test.** `TestReviveWithLinesRevivesOnlyWhatTheyList`.

@@ -182,7 +182,7 @@ func reviving(line []byte) []byte {
 		Type    string          `json:"type"`
 		Deleted json.RawMessage `json:"deleted"`
 	}
-	if json.Unmarshal(line, &given) != nil || given.Type != "torrent" || given.Deleted != nil {
+	if json.Unmarshal(trace.Trim(line), &given) != nil || given.Type != "torrent" || given.Deleted != nil {
 		return line
 	}
 	return slices.Concat(line[:bytes.LastIndexByte(line, '}')], []byte(`,"deleted":false}`))

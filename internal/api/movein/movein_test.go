@@ -135,7 +135,7 @@ func TestReviveWithLinesRevivesOnlyWhatTheyList(t *testing.T) {
 	for _, hash := range hashes {
 		apitest.Call(t, site, api.DeleteTorrent, api.TorrentDeletion{TorrentRef: api.TorrentRef{InfoHash: hash}})
 	}
-	export := write(t, filepath.Join(t.TempDir(), "site.jsonl"), fmt.Sprintf(`{"type":"torrent","info_hash":"%s","size":1,"piece_length":16,"freeleech":true,"site_id":7}`, hashes[0]))
+	export := write(t, filepath.Join(t.TempDir(), "site.jsonl"), "\uFEFF"+fmt.Sprintf(`{"type":"torrent","info_hash":"%s","size":1,"piece_length":16,"freeleech":true,"site_id":7}`, hashes[0]))
 	if err := (&Loader{Client: site.Client, Revive: true}).LoadAll(t.Context(), []string{folder, export}); err != nil {
 		t.Fatal(err)
 	}

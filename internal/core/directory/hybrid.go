@@ -36,14 +36,15 @@ func (s *state) nameHybrids(hybrids Hybrids) {
 
 func (s *state) pair(h Hybrid) { s.hybrids[h.V2], s.secondHashes[h.V1] = h.V1, h.V2 }
 
-// yieldsToSecondHash reports whether hash is that of a deleted hybrid whose v2 hash is served in its place.
+// yieldsToSecondHash reports whether hash is that of a deleted hybrid whose v2 hash is served in its place, or was until its own deletion.
 func (s *state) yieldsToSecondHash(hash model.InfoHash) bool {
 	v2, hybrid := s.secondHashes[hash]
 	if !hybrid || !s.deleted(hash) {
 		return false
 	}
 	_, own := s.rowOfHash(v2)
-	return own && v2 != hash && s.hybrids[v2] == hash
+	outlived := !s.deleted(v2) || s.access.latest[tokenKey{hash: v2}] > s.access.latest[tokenKey{hash: hash}]
+	return own && outlived && v2 != hash && s.hybrids[v2] == hash
 }
 
 // isSecondHash reports whether hash is the v2 hash of a hybrid that is tracked by its v1 hash. A row of its

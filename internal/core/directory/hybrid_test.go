@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 func TestAHybridsSecondHashIsNoTorrentOfItsOwn(t *testing.T) {
@@ -58,4 +59,31 @@ func TestADeletedHybridCountsUnderOneHash(t *testing.T) {
 			f.must(f.Restore(f.Snapshot(nil)))
 		}
 	}
+}
+
+// deleteHybrid registers both hashes, deletes some in turn, and reports whether an announce of the first would count.
+func deleteHybrid(t *testing.T, second model.InfoHash, deleted ...model.InfoHash) (firstCounts bool) {
+	f := start(t)
+	f.must(Import(f.Twins, f.act(), &Rows{Torrents: []TorrentRow{{InfoHash: second, Size: 100, PieceLength: 10}}}))
+	_, err := NameHybrids.Call(f.Twins, fsm.Directory, &Hybrids{{V1: hash, V2: second}})
+	f.must(err)
+	for _, h := range deleted {
+		f.must(DeleteTorrent.Do(f.Twins, f.act(), &Deletion{InfoHash: h}))
+	}
+	a := model.Announce{Member: 1, InfoHash: hash}
+	_, _ = f.Authorize(&a, passkey(1)) // it is refused either way
+	return a.CountOnly
+}
+
+func TestAHybridsLastReportsCountUnderTheHashThatWasDeletedLast(t *testing.T) {
+	second := model.InfoHash{2}
+	if last, earlier := deleteHybrid(t, second, second, hash), deleteHybrid(t, second, hash, second); !last || earlier {
+		t.Errorf("the first hash counts: %v if it was deleted last, and %v if not", last, earlier)
+	}
+}
+
+// The client may be one that knows only the first hash.
+func TestKnownBugAHybridThatIsServedByItsSecondHashLosesTheFirstsLastReports(t *testing.T) {
+	counts := deleteHybrid(t, model.InfoHash{2}, hash)
+	knownbug.Expect(t, counts, "the last report under the first hash does not count")
 }
