@@ -2,6 +2,7 @@ package torrent_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -191,5 +192,72 @@ func lacksReportsOfASecondStay(t *testing.T, addr int) bool {
 func TestASecondStayAtAnotherEndpointIsNoRepeatUnderTheSamePeerID(t *testing.T) {
 	if !lacksReportsOfASecondStay(t, 1001) {
 		t.Error("the second stay is not waited for")
+	}
+}
+
+// A stay reports every minute, loses every second report for some time, and then dies.
+func TestASlowClockDoesNotOutlastItsArrears(t *testing.T) {
+	for _, c := range []struct {
+		behindMs       int64
+		lossy, reports int
+	}{{0, 30, 40}, {3_600_000, 30, 40}, {3_600_000, 60, 60}} {
+		w := newWitnessed(t)
+		w.must(w.join(1, 0))
+		var claims []int64
+		var lastAckedMs int64
+		for seq := 1; seq <= c.reports; seq++ {
+			w.wait(60)
+			claims = append(claims, w.claim())
+			if toMs := w.nowMs - c.behindMs; (seq%2 == 1 || seq > c.lossy) && w.tryReport(uint64(seq), toMs-60_000, toMs, false) == nil {
+				lastAckedMs = w.nowMs
+			}
+		}
+		w.wait(300)
+		shielded := slices.DeleteFunc(claims, func(atMs int64) bool { return !w.lacksReports(atMs) })
+		if len(shielded) < 16 || len(shielded) > 24 || !slices.Contains(shielded, lastAckedMs-60_000) {
+			t.Errorf("%+v: %d claims lack reports, and the last report was acknowledged at %d", c, len(shielded), lastAckedMs-epochMs)
+		}
+	}
+}
+
+func TestAStayThatWasGivenUpIsWaitedForAgainWhateverItsClock(t *testing.T) {
+	for _, behindMs := range []int64{0, 3_600_000} {
+		w := newWitnessed(t)
+		w.must(w.join(1, 0))
+		w.wait(5)
+		silentMs := w.nowMs - behindMs
+		w.report(1, silentMs-5000, silentMs, false)
+		w.wait(600)
+		w.report(2, silentMs, w.nowMs-behindMs, false)
+		w.claim()
+		w.wait(70)
+		atMs := w.claim()
+		w.wait(600)
+		if !w.lacksReports(atMs) {
+			t.Errorf("with a clock %d ms behind, its next report is not missed", behindMs)
+		}
+	}
+}
+
+// Its reports lay in a spool, while other stays of the machine used up its arrears.
+func TestAStayThatWasEndedMayStillSendWhatItOwed(t *testing.T) {
+	w := newWitnessed(t)
+	w.must(w.join(1, 0))
+	joinedMs := w.nowMs
+	for round := range uint64(100) {
+		w.wait(60)
+		w.claim()
+		for i := round / 20; i < 5; i++ {
+			report := &model.WitnessReport{Seq: round + 1, Period: model.Period{FromMs: w.nowMs - 60_000, ToMs: w.nowMs}}
+			if i == round/20 {
+				report.Seq, report.FromMs = 2*round+2, w.nowMs-1000
+			}
+			_ = w.send(model.WitnessEvent{Host: 1, Witness: fmt.Sprint(i), Report: report}) // each is refused in the end
+		}
+	}
+	w.report(1, joinedMs, joinedMs+30_000, false)
+	w.report(2, joinedMs+30_000, joinedMs+60_000, false)
+	if w.tryReport(3, w.nowMs-1000, w.nowMs, false) == nil {
+		t.Error("the stay has not been ended")
 	}
 }

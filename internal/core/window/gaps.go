@@ -93,6 +93,26 @@ func (s *session) mostAheadMs() int64 {
 	return max(s.aheadMs, s.coveredToMs()-s.heardAtMs, s.spans[0].FromMs-s.startMs)
 }
 
+// mostBehindMs returns how far the witness's clock can be behind, given a report that is about to be
+// taken. No report arrives before it ends, and the first begins before its join is logged.
+func (s *session) mostBehindMs(report *model.WitnessReport, first bool, nowMs int64) int64 {
+	behindMs := nowMs - report.ToMs
+	switch {
+	case s.behindMs != 0:
+		behindMs = min(behindMs, s.behindMs)
+	case len(s.spans) > 0: // it is from before feature level 3
+		behindMs = min(behindMs, s.heardAtMs-s.coveredToMs())
+	case first && s.joined:
+		behindMs = min(behindMs, s.heardAtMs-report.FromMs)
+	}
+	return max(1, behindMs)
+}
+
+// fillsGap reports whether a report is one that a later report has shown to be missing.
+func (s *session) fillsGap(report *model.WitnessReport) bool {
+	return len(s.spans) > 0 && report.ToMs <= s.coveredToMs()
+}
+
 // beganByMs returns the latest time at which a report that arrives now can have begun. It
 // is called before the report is taken.
 //

@@ -37,7 +37,7 @@ func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clo
 	if waiting {
 		b.waitedAtMs = clock.NowMs
 	}
-	if report.ToMs > s.closedAtMs && !b.closedByArrears(s, clock.NowMs, policy) {
+	if report.ToMs+s.behindMs > s.closedAtMs && !b.closedByArrears(s, clock.NowMs, policy) {
 		s.closedAtMs = 0
 	}
 	if s.open() != wasOpen {

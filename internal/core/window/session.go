@@ -47,6 +47,8 @@ type session struct {
 	heardAtMs int64
 	// aheadMs, from feature level 3, is the most by which the witness's clock can be ahead.
 	aheadMs int64
+	// behindMs, from feature level 3, is the most by which it can be behind, or zero while that is unknown.
+	behindMs int64
 	// gapEnds, from feature level 3, has one for each gap that a later report shows, in order.
 	gapEnds []gapEnd
 	// overdueWindows, from feature level 3, counts the windows that were sealed without its reports.
@@ -75,7 +77,11 @@ func (s *session) Code(c *codec.Coder) {
 	codec.Slice(c, &s.spans)
 	codec.Uint(c, &s.lastSeq)
 	ahead, gapped, overdue, numbered := s.aheadMs != 0, len(s.gapEnds) > 0, s.overdueWindows != 0, len(s.numbers) > 0
-	codec.Flags(c, &s.final, &ahead, &gapped, &overdue, &numbered)
+	behind := s.behindMs != 0
+	codec.Flags(c, &s.final, &ahead, &gapped, &overdue, &numbered, &behind)
+	if behind {
+		codec.Int(c, &s.behindMs)
+	}
 	if numbered {
 		codec.Slice(c, (*[]numberRun)(&s.numbers))
 	}
@@ -157,7 +163,11 @@ func (s *session) take(report *model.WitnessReport, cutOff bool, nowMs int64, po
 	heardAtMs, limit := nowMs, spansMaxAtLevel2
 	if policy.Has(model.Level3) {
 		limit = spansMax
-		defer s.noteGapEnds(report, s.beganByMs(report, nowMs))
+		beganByMs := s.beganByMs(report, nowMs)
+		if cutOff && !report.Final {
+			beganByMs = min(beganByMs, s.closedAtMs) // nothing later is owed
+		}
+		defer s.noteGapEnds(report, beganByMs)
 		if len(s.spans) == 0 || len(s.numbers) > 0 {
 			s.numbers = s.numbers.with(report)
 		}
@@ -276,9 +286,9 @@ func (b *Buffer) Join(event *model.WitnessEvent, admit Admit, clock *Clock, poli
 
 // admitReport refuses a report that its session cannot take. The witness is told, since
 // windows are sealed without regard to it.
-func (b *Buffer) admitReport(s *session, report *model.WitnessReport, nowMs int64, policy *model.Policy) error {
+func (b *Buffer) admitReport(s *session, report *model.WitnessReport, first bool, nowMs int64, policy *model.Policy) error {
 	// A final report lets a session that was cut off list one last gap, which a host gets only so often.
-	owed := report.FromMs < s.closedAtMs && !report.Final
+	owed := !report.Final && (report.FromMs+s.mostBehindMs(report, first, nowMs) < s.closedAtMs || s.fillsGap(report))
 	switch {
 	case !s.hasRoomFor(report):
 		return fsm.Refuse(fsm.Conflict, "this stay has %d gaps; send this report again after those that are missing", spansMax)
@@ -295,12 +305,12 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 		return nil, nil
 	}
 	report, level3 := event.Report, policy.Has(model.Level3)
+	first := b.isFirst(report, s, before, nowMs, policy)
 	if level3 && s != nil {
-		if err := b.admitReport(s, report, nowMs, policy); err != nil {
+		if err := b.admitReport(s, report, first, nowMs, policy); err != nil {
 			return nil, err
 		}
 	}
-	first := b.isFirst(report, s, before, nowMs, policy)
 	aheadMs := report.ToMs - nowMs
 	if first && s != nil && level3 {
 		b.shareDebt(s, report)
@@ -326,7 +336,7 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 		s.startMs = report.FromMs - 1 // the join was logged late, and an earlier report is missing
 	}
 	if level3 {
-		s.aheadMs = max(s.aheadMs, aheadMs)
+		s.aheadMs, s.behindMs = max(s.aheadMs, aheadMs), s.mostBehindMs(report, first, nowMs)
 	}
 	// A witness whose clock is far ahead owes the time until then. From level 3 it does so only while its first report is missing.
 	if policy.Has(model.Level2) && s.startMs > nowMs+clockErrorMs && (!level3 || !first && !s.hasFirst()) {
