@@ -15,4 +15,4 @@ The planner makes one more query of each torrent shard sixteen times an interval
 
 **Tests.** `TestAStormHoldsASurplusUntilAGoodPieceComes` in `internal/core/score/v2` and `TestAStormOfNewcomersPaysDatalessAccountsNoMoreThanTheyAreCharged` in `internal/offline/evaluate` fail without the fix. `tour_test.go` in `internal/core/torrent` and in `internal/witness` test the tours.
 
-**At the switch.** The first build held all the upload of unproved members in a storm that began at level 2, whose charged downloads have no names. It now goes by each member's own total there. `TestAStormAcrossTheSwitchPaysUnprovedMembersUpToTheirDownload` failed before that.
+**At the switch.** The rule leaves out [a storm that began at level 2](switch-holds-a-storms-upload.md).

@@ -86,6 +86,9 @@ func (in *Inputs) codeLevel3(c *codec.Coder) {
 		codec.Bool(c, &in.Unauditable)
 		CodeTours(c, in.Observations)
 		CodeTours(c, in.LaterObservations)
+		if in.Storm != nil {
+			codec.Bool(c, &in.Storm.Toured)
+		}
 	}
 }
 

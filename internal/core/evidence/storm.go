@@ -20,6 +20,8 @@ type Storm struct {
 	Pairs    []Pair
 	// Progress is in order of time, and has at least one entry for each member.
 	Progress []Progress
+	// Toured is set if it began at feature level 3, so that tours could ask all its members for a piece. Code leaves it out.
+	Toured bool
 }
 
 // Pending reports whether the record is still to come.

@@ -123,6 +123,9 @@ func (g *Graph) Code(c *codec.Coder) {
 	codec.Bulk(c, &g.nodes)
 	g.traffic.Code(c)
 	codec.Bool(c, &g.delivered)
+	if c.AtLevel(3) {
+		codec.Bool(c, &g.record.Toured)
+	}
 	if !c.Decoding() || c.Err() != nil {
 		return
 	}

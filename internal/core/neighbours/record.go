@@ -116,7 +116,7 @@ func (g *Graph) Pending() *evidence.Storm {
 	if g.delivered {
 		return nil
 	}
-	return &evidence.Storm{StartMs: g.record.StartMs}
+	return &evidence.Storm{StartMs: g.record.StartMs, Toured: g.record.Toured}
 }
 
 func (g *Graph) wholeRecord() *evidence.Storm {

@@ -12,6 +12,9 @@ func (n *node) owesPiece() bool {
 	return n.uploaded > n.charged && !n.served && !n.stopped && n.tours < toursMax
 }
 
+// NoteToursFromStart records that the storm began at a level that has tours.
+func (g *Graph) NoteToursFromStart() { g.record.Toured = true }
+
 // OwesPiece reports whether a member has a surplus, has sent no good piece, and may be asked again.
 func (g *Graph) OwesPiece(member model.MemberID) bool {
 	self, known := g.byMember[member]

@@ -54,6 +54,9 @@ func (s *Shard) followStorm(sw *swarm, self int32, news *window.Heard) {
 		founders = append(founders, s.standing(p))
 	}
 	sw.storm = neighbours.New(founders, sw.size, s.policy.IntervalMs, s.clock.NowMs, seed)
+	if s.policy.Has(model.Level3) {
+		sw.storm.NoteToursFromStart()
+	}
 }
 
 // countMembers returns how many members have a listed peer in a role. One may have dozens.

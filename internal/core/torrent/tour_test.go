@@ -171,3 +171,23 @@ func TestAProbeThatCannotExplainAClaimIsRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestAStormIsTouredOnlyIfItBeganAtLevel3(t *testing.T) {
+	for _, level := range []model.Level{model.Level2, model.Level3} {
+		r := newRig(t, stormIntervalMs)
+		if level == model.Level2 {
+			r.policy = model.SecondLevelPolicy(stormIntervalMs, stormIntervalMs)
+			r.shard = torrent.New(group, layout, r.policy, &r.archive)
+			r.pass(0)
+		}
+		s := newStorm(r)
+		s.says(1, terms.Size/2, terms.Size)
+		r.policy.Level, r.policy.Revision = model.Level3, r.policy.Revision+1
+		call(r, torrent.SetPolicy, r.policy)
+		r.restart()
+		r.pass(4 * stormIntervalMs)
+		if got := r.finalize()[0].Storm.Toured; got != (level == model.Level3) {
+			t.Errorf("begun at level %d, it is toured: %t", level, got)
+		}
+	}
+}

@@ -18,7 +18,7 @@ type smallStorm struct {
 func (s smallStorm) play(t *testing.T, windows int64) (honest, fake float64) {
 	t.Helper()
 	const members, fakers, copies = 200, 2, 10
-	h, record := &history{size: 1 << 30, claims: crowd(members, 0, 1).Claims}, &evidence.Storm{StartMs: firstMs}
+	h, record := &history{size: 1 << 30, claims: crowd(members, 0, 1).Claims}, &evidence.Storm{StartMs: firstMs, Toured: true}
 	for n := range model.MemberID(fakers) {
 		h.claims = append(h.claims, evidence.Claim{
 			Member: members + 1 + n, Period: model.Period{FromMs: firstMs, ToMs: firstMs + windowMs},

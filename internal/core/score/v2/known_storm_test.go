@@ -17,7 +17,7 @@ func TestKnownBugFakeSeedersHoldHonestUploadInASmallStormWithFewAudits(t *testin
 // Each of ten accounts reports one copy down and two up, which is within the spread of the honest claims.
 func TestKnownBugOneEarlierPieceLetsADatalessAccountGainInAStorm(t *testing.T) {
 	const members, accounts, size = 200, 10, 1 << 30
-	h, record := &history{size: size, claims: crowd(members, 0, 1).Claims}, &evidence.Storm{StartMs: firstMs}
+	h, record := &history{size: size, claims: crowd(members, 0, 1).Claims}, &evidence.Storm{StartMs: firstMs, Toured: true}
 	for n := range model.MemberID(accounts) {
 		claim := h.claims[0]
 		claim.Member, claim.Uploaded = members+1+n, 2*size

@@ -31,7 +31,7 @@ func (s *scorer) followStorm() {
 		s.open.storm = new(storm.State)
 	}
 	if st := s.open.storm; st != nil {
-		st.Audited = st.Audited || s.level3 && s.in.Audited
+		st.Audited, st.Toured = st.Audited || s.level3 && s.in.Audited, record.Toured
 		st.Observe(s.in.Trials, s.size, &s.in.Policy)
 		if !record.Pending() {
 			st.Enter(record, s.in.Policy.IntervalMs, s.auditCopies(), func(member model.MemberID) bool { return bymember.Index(s.open.accounts, member) >= 0 })
@@ -94,8 +94,10 @@ func (s *scorer) asksForProof(p *period) bool {
 }
 
 // lacksProof reports whether a member has sent no good piece in a storm with a gap, however that is assessed.
+// A download will do in a storm that began before there were tours, since nobody asked those who left.
 func (s *scorer) lacksProof(a *assessment, e *entry) bool {
-	return s.asksForProof(a.period) && !a.Gap.Balanced() && !e.sendsGoodData()
+	return s.asksForProof(a.period) && !a.Gap.Balanced() && !e.sendsGoodData() &&
+		(a.period.storm.Toured || s.downloads.Backed(e.Member) == 0)
 }
 
 // payable returns the most that downloads may back of an account for now. A member that lacks proof may have
@@ -105,13 +107,7 @@ func (s *scorer) payable(a *assessment, e *entry) int64 {
 	if !s.lacksProof(a, e) || a.Gap.Bytes-a.pieceless <= a.Gap.Tolerance() && s.downloads.Backed(e.Member) > 0 {
 		return e.pooled()
 	}
-	// Level 2 left charged downloads unnamed. Otherwise only witnesses' takes from strangers are, which are far less.
-	const unnamedOneIn = 10 // chosen
-	lot := a.sources.all.Of(e.Member)
-	if float64(a.sources.all.Of(0).Charged) > a.unweighed/unnamedOneIn {
-		lot.Charged = max(lot.Charged, s.downloads.Backed(e.Member)-lot.Free)
-	}
-	return min(e.pooled(), lot.Charged)
+	return min(e.pooled(), a.sources.all.Of(e.Member).Charged)
 }
 
 func (s *scorer) solveStorm(a *assessment) {

@@ -16,7 +16,7 @@ func TestAStormHoldsASurplusUntilAGoodPieceComes(t *testing.T) {
 		downPercent model.Percent
 		most        int64
 	}{{200, 100, size}, {200, 50, size / 2}, {200, 0, 0}, {400, 100, size}, {400, 0, 0}} {
-		h, record := &history{size: size, claims: crowd(c.members, 0, 1).Claims}, &evidence.Storm{StartMs: firstMs}
+		h, record := &history{size: size, claims: crowd(c.members, 0, 1).Claims}, &evidence.Storm{StartMs: firstMs, Toured: true}
 		for i := range unproved {
 			h.claims[i].DownPercent = c.downPercent
 		}
@@ -53,35 +53,37 @@ func TestAStormHoldsASurplusUntilAGoodPieceComes(t *testing.T) {
 	}
 }
 
-// Level 2 does not remember whose charged download backs a period.
-func TestAStormAcrossTheSwitchPaysUnprovedMembersUpToTheirDownload(t *testing.T) {
-	const members, size = 200, 1 << 30
-	h := &history{size: size, claims: crowd(members, 0, 1).Claims, level: model.Level2, switchAt: 1}
-	h.claims = append(h.claims, evidence.Claim{Member: 9999, Period: during(0, 0), Uploaded: 40 * size, UpPercent: 100})
-	record := &evidence.Storm{StartMs: firstMs}
-	for i := range h.claims {
-		record.Members = append(record.Members, h.claims[i].Member)
-	}
-	var result evidence.Result
-	paid := map[model.MemberID]int64{}
-	for n := range int64(80) {
-		in := h.inputs(n, result.ScorerState)
-		if in.Audited = true; n == 0 {
-			in.Storm = &evidence.Storm{StartMs: firstMs}
-		} else if n == 1 {
-			in.Storm = record
+// Its members have left, and no tour could have asked them. One faker keeps the gap open.
+func TestTheSwitchToLevel3HoldsNoUploadOfAStormThatHadNoTours(t *testing.T) {
+	const size, faker = 1 << 30, 9999
+	for _, members := range []int{200, 400} {
+		h := &history{size: size, claims: crowd(members, 0, 1).Claims, level: model.Level2, switchAt: 1}
+		h.claims = append(h.claims, evidence.Claim{Member: faker, Period: during(0, 0), Uploaded: 40 * size, UpPercent: 100})
+		record := &evidence.Storm{StartMs: firstMs}
+		for i := range h.claims {
+			record.Members = append(record.Members, h.claims[i].Member)
 		}
-		for _, member := range Members(in) {
-			in.Priors = append(in.Priors, evidence.Prior{Member: member})
+		var result evidence.Result
+		paid := map[model.MemberID]int64{}
+		for n := range int64(80) {
+			in := h.inputs(n, result.ScorerState)
+			if in.Audited = true; n == 0 {
+				in.Storm = &evidence.Storm{StartMs: firstMs}
+			} else if n == 1 {
+				in.Storm = record
+			}
+			for _, member := range Members(in) {
+				in.Priors = append(in.Priors, evidence.Prior{Member: member})
+			}
+			result = mustScore(t, in)
+			for i := range result.Findings {
+				paid[result.Findings[i].Member] += result.Findings[i].Backed + result.Findings[i].Released
+			}
 		}
-		result = mustScore(t, in)
-		for i := range result.Findings {
-			paid[result.Findings[i].Member] += result.Findings[i].Backed + result.Findings[i].Released
-		}
-	}
-	for _, claim := range h.claims[:members] {
-		if want := min(claim.Uploaded, size); paid[claim.Member] != want {
-			t.Fatalf("member %d has %d bytes, and not %d", claim.Member, paid[claim.Member], want)
+		for _, claim := range h.claims[:members] {
+			if paid[claim.Member] != claim.Uploaded || paid[faker] > 0 {
+				t.Fatalf("member %d of %d has %d of %d bytes, and the faker %d", claim.Member, members, paid[claim.Member], claim.Uploaded, paid[faker])
+			}
 		}
 	}
 }

@@ -27,12 +27,14 @@ type State struct {
 	Recorded bool
 	// Audited is set from level 3 once witnesses could have asked its members for pieces.
 	Audited bool
+	// Toured is as in the record.
+	Toured  bool
 	Members []Member // in order of member
 }
 
 // Code implements codec.Value.
 func (s *State) Code(c *codec.Coder) {
-	codec.Flags(c, &s.Recorded, &s.Audited)
+	codec.Flags(c, &s.Recorded, &s.Audited, &s.Toured)
 	codec.Slice(c, &s.Members)
 }
 
