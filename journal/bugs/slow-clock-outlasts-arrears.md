@@ -10,6 +10,7 @@ The same comparison decided whether a report reopens a stay that was given up as
 
 **Fix.** From feature level 3 a session keeps the most by which its clock can be behind: the least delay of a report, or the time from the start of its first report to its join. Both comparisons add that.
 No gap of an ended stay reaches past its end, whatever is stamped.
+The tester's script then still had 38 marks, since the stay came back when its machine was forgiven, with any clock. An ended stay is therefore barred for good.
 
 Refusing every report past the last one needs no state, but loses the spool of a sound stay whose machine has used up its arrears.
 

@@ -200,7 +200,7 @@ func TestASlowClockDoesNotOutlastItsArrears(t *testing.T) {
 	for _, c := range []struct {
 		behindMs       int64
 		lossy, reports int
-	}{{0, 30, 40}, {3_600_000, 30, 40}, {3_600_000, 60, 60}} {
+	}{{0, 30, 40}, {3_600_000, 30, 40}, {3_600_000, 110, 110}, {0, 110, 110}} {
 		w := newWitnessed(t)
 		w.must(w.join(1, 0))
 		var claims []int64

@@ -61,6 +61,7 @@ func (b *Buffer) noteArrears(in *evidence.Inputs) {
 		if overdue[s.id] {
 			s.overdueWindows++
 		}
+		s.barred = !s.final && b.closedByArrears(s, in.SealedAtMs, &in.Policy)
 	}
 }
 
@@ -68,7 +69,7 @@ func (b *Buffer) noteArrears(in *evidence.Inputs) {
 // takes as many overdue windows of its own as put a host in arrears, or many more of its host's.
 func (b *Buffer) closedByArrears(s *session, nowMs int64, policy *model.Policy) bool {
 	windows := b.overdueWindows(s.host, nowMs, policy)
-	return windows >= hostOverdueWindowsMax || windows >= overdueWindowsMax && (s.overdueWindows >= overdueWindowsMax || !policy.Has(model.Level3))
+	return s.barred || windows >= hostOverdueWindowsMax || windows >= overdueWindowsMax && (s.overdueWindows >= overdueWindowsMax || !policy.Has(model.Level3))
 }
 
 // isCutOff reports whether a session is closed and no report may reopen it.

@@ -53,6 +53,8 @@ type session struct {
 	gapEnds []gapEnd
 	// overdueWindows, from feature level 3, counts the windows that were sealed without its reports.
 	overdueWindows int64
+	// barred, from feature level 3, is set once arrears have ended it. That stands when its host is forgiven.
+	barred bool
 }
 
 // codeHead codes the start of a session. A decoder stops before the join if that is nil.
@@ -78,7 +80,7 @@ func (s *session) Code(c *codec.Coder) {
 	codec.Uint(c, &s.lastSeq)
 	ahead, gapped, overdue, numbered := s.aheadMs != 0, len(s.gapEnds) > 0, s.overdueWindows != 0, len(s.numbers) > 0
 	behind := s.behindMs != 0
-	codec.Flags(c, &s.final, &ahead, &gapped, &overdue, &numbered, &behind)
+	codec.Flags(c, &s.final, &ahead, &gapped, &overdue, &numbered, &behind, &s.barred)
 	if behind {
 		codec.Int(c, &s.behindMs)
 	}
