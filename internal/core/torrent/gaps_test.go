@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 // One session of a host leaves gaps for 25 windows. Another reports on, and then loses two reports.
@@ -259,5 +260,28 @@ func TestAStayThatWasEndedMayStillSendWhatItOwed(t *testing.T) {
 	w.report(2, joinedMs+30_000, joinedMs+60_000, false)
 	if w.tryReport(3, w.nowMs-1000, w.nowMs, false) == nil {
 		t.Error("the stay has not been ended")
+	}
+}
+
+func TestSliversInAGapOfLevel2MarkNoLaterClaim(t *testing.T) {
+	r := newRig(t, shortIntervalMs)
+	r.policy = model.SecondLevelPolicy(shortIntervalMs, shortIntervalMs)
+	r.shard = torrent.New(group, layout, r.policy, &r.archive)
+	w := watchSeeder(r)
+	w.must(w.join(1, 0))
+	joinedMs := w.nowMs
+	w.wait(10)
+	w.report(1, joinedMs, joinedMs+1000, false)
+	w.report(1000, joinedMs+9000, w.nowMs, true)
+	w.policy.Level, w.policy.Revision = model.Level3, w.policy.Revision+1
+	call(r, torrent.SetPolicy, w.policy)
+	w.wait(300)
+	w.claim()
+	w.wait(120)
+	w.report(500, joinedMs+5000, joinedMs+5001, false)
+	atMs := w.claim()
+	w.wait(300)
+	if w.lacksReports(atMs) {
+		t.Error("a claim from long after the stay lacks a report")
 	}
 }

@@ -19,8 +19,10 @@ type witnessed struct {
 	windows []evidence.Inputs
 }
 
-func newWitnessed(t *testing.T) *witnessed {
-	w := &witnessed{rig: newRig(t, shortIntervalMs), seeder: seeder(1, 1)}
+func newWitnessed(t *testing.T) *witnessed { return watchSeeder(newRig(t, shortIntervalMs)) }
+
+func watchSeeder(r *rig) *witnessed {
+	w := &witnessed{rig: r, seeder: seeder(1, 1)}
 	w.pass(1000)
 	w.mustAnnounce(w.seeder)
 	w.seeder.Event = model.EventNone
@@ -207,7 +209,6 @@ func TestARevokedHostIsUnlistedAndOwesNothing(t *testing.T) {
 }
 
 func TestSilenceShieldsNobodyForLong(t *testing.T) {
-	// Each is refused in the end.
 	for name, owe := range map[string]func(w *witnessed, round int){
 		"joins and never reports": func(w *witnessed, _ int) { _ = w.join(1, 0) },
 		"always leaves a gap":     func(w *witnessed, round int) { _ = w.tryReport(uint64(2*round+2), w.nowMs-1000, w.nowMs, false) },

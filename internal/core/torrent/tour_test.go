@@ -191,3 +191,25 @@ func TestAStormIsTouredOnlyIfItBeganAtLevel3(t *testing.T) {
 		}
 	}
 }
+
+// Its machine was down, and delivers its spool long after the tour.
+func TestAToursLateReportCountsForItsMembers(t *testing.T) {
+	v := newTour(newStorm(newRig(t, stormIntervalMs)), 1)
+	v.meets(1, terms.Size)
+	for range 10 {
+		v.pass(stormIntervalMs)
+		v.finalize()
+	}
+	v.restart()
+	v.reports(true, 1, 2)
+	v.pass(4 * stormIntervalMs)
+	takes := map[model.MemberID]int64{}
+	for _, in := range v.finalize() {
+		for _, e := range in.Observations {
+			takes[e.Member] = e.TakeBytes
+		}
+	}
+	if other, seen := takes[2]; takes[1] != v.TakeBytes || other != 0 || !seen {
+		t.Errorf("the takes are %v", takes)
+	}
+}

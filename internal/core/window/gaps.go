@@ -38,7 +38,7 @@ func (s *session) gaps(policy *model.Policy) iter.Seq[model.Period] {
 			earliestMs -= s.aheadMs // it is then by the witness's clock
 		}
 		place := func(fromMs, toMs int64) model.Period {
-			byMs := min(s.heardAtMs, toMs+max(0, s.heardAtMs-s.coveredToMs())) // for a gap from before level 3
+			byMs := s.heardByMs(toMs)
 			if i, found := s.findGapEnd(toMs); found {
 				byMs = s.gapEnds[i].byMs
 			}
@@ -125,7 +125,15 @@ func (s *session) beganByMs(report *model.WitnessReport, nowMs int64) int64 {
 	if len(s.spans) == 0 {
 		return nowMs
 	}
+	if s.fillsGap(report) {
+		return s.heardByMs(report.FromMs)
+	}
 	return min(nowMs, report.FromMs+max(nowMs-report.ToMs, s.heardAtMs-s.coveredToMs()))
+}
+
+// heardByMs returns the latest time for a stamp in a gap from before feature level 3, which has no gapEnd.
+func (s *session) heardByMs(stampMs int64) int64 {
+	return min(s.heardAtMs, stampMs+max(0, s.heardAtMs-s.coveredToMs()))
 }
 
 // noteGapEnds follows a report that has been taken, which may have closed gaps and may end one.

@@ -21,6 +21,8 @@ type grant struct {
 	// usedBytes is the part of the take that its reports have spent.
 	usedBytes int64
 	tour      bool
+	// booked is a tour's members once the tour is forgotten, for the reports that are still to come. It never changes.
+	booked []model.MemberID
 }
 
 func (g *grant) Code(c *codec.Coder) {
@@ -30,7 +32,9 @@ func (g *grant) Code(c *codec.Coder) {
 	codec.Int(c, &g.listedToMs)
 	codec.Int(c, &g.usedBytes)
 	if c.AtLevel(3) {
-		codec.Bool(c, &g.tour)
+		if codec.Bool(c, &g.tour); g.tour {
+			codec.Slice(c, &g.booked)
+		}
 	}
 }
 

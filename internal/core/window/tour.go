@@ -132,20 +132,25 @@ func (b *Buffer) markTour(session uint64, observations []evidence.Observation) {
 	if !g.tour {
 		return
 	}
-	at := slices.IndexFunc(b.audits, func(a *audit) bool { return a.session == session })
+	if at := slices.IndexFunc(b.audits, func(a *audit) bool { return a.session == session }); at >= 0 {
+		g.booked = b.audits[at].booked
+	}
 	for i := range observations {
 		e := &observations[i]
-		if e.Tour = true; e.Member != 0 && (at < 0 || !slices.Contains(b.audits[at].booked, e.Member)) {
+		if e.Tour = true; e.Member != 0 && !slices.Contains(g.booked, e.Member) {
 			e.TakeBytes = 0
 		}
 	}
 }
 
-// endTour forgets a tour that is past its time, and reports whether it did. It keeps one whose
-// reports are still to come, since those name its members.
+// endTour forgets a tour that is past its time, and reports whether it did. It keeps one for a while if
+// its reports are still to come, and then leaves its members to the session's grant.
 func (b *Buffer) endTour(a *audit, voidBeforeMs int64) bool {
 	if s := b.sessionOf(a); s != nil && s.joined && !s.complete() && a.ToMs >= voidBeforeMs {
 		return false
+	}
+	if at, found := b.findGrant(a.session); found {
+		b.grants[at].booked = a.booked
 	}
 	for _, member := range a.booked {
 		if tours := slices.DeleteFunc(b.toured[member], func(other *audit) bool { return other == a }); len(tours) > 0 {
