@@ -21,6 +21,8 @@ The other was [a lapse in audits](outage-of-witnesses-pays-fakers.md). Now the t
 
 On the new seeds 46000 to 46004, `gleaners` went from 79 to 0.4% and from none to 8 of 10 suspect, and `fakers-excused` from 65 to 37%. Members with a blocklist went from 99.8 to 99.3%, and one of 60 was suspect.
 
+That [held small honest seeders](small-honest-seeders-held-for-timing.md) for good, so the wait was then limited, and `gleaners` keep about 8%.
+
 **What is left.** A faker that earns a record keeps the slack, and nothing tells it from a member with a blocklist. Much of the pay in `fakers-excused-known` is backed by its charged puppet, which the design allows. `TestKnownBugCheatsArePaid` shows it.
 `skimmers` and `ring-one-copy` hold the data, and the design names them as beyond proof.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The timing error counts against a claim only if it could be half of it or more, and another member uploads in the swarm. Both phases of the script pass.
 
-**Cost.** A claim of over twice the timing error may be paid that error too much. A smaller honest claim, beside other uploaders, may still wait until its period closes.
+**Cost.** A claim of over twice the timing error may be paid that error too much. A smaller honest claim, beside other uploaders, may still [wait until age 8](small-honest-seeders-held-for-timing.md).
 
 **Test.** `TestSeedersThatNoWitnessHasMetArePaidAtOnceWhereTheBooksAreExact` in `internal/core/score/v2`.

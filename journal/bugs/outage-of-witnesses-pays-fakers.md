@@ -10,4 +10,4 @@
 
 **Cost.** One flag in each period. If a site gives up its witnesses for good, such bytes stay held until a pardon.
 
-**Test.** `TestAnOutageOfTheWitnessesPaysNoClaimThatWaitsForAPiece` in `internal/core/score/v2`. `TestAKnownFakerLeavesALateSeederItsBacking` had passed only through this fault, and its seeder now sends a piece.
+**Test.** `TestAnOutageOfTheWitnessesPaysNoClaimThatWaitsForAPiece` in `internal/core/score/v2`. `TestAKnownFakerLeavesALateSeederItsBacking` had passed only through this fault. Having its seeder send a piece [hid a loss](small-honest-seeders-held-for-timing.md), and was undone.

@@ -177,6 +177,7 @@ const (
 	HoldImpossible      // no line is that fast
 	HoldStorm           // the swarm is a storm, whose evidence is not yet in
 	HoldUnverified      // witnesses asked for the bytes, which made no piece that they could check
+	HoldTiming          // from level 3: the totals balance, too loosely for so small a claim of a member that no witness has met
 )
 
 // Residual is a check's result in units of its scale, where the check had data.

@@ -74,7 +74,7 @@ func (r *Record) back(f *evidence.Finding, policy *model.Policy, nowMs int64) gr
 	repaid := r.backing.add(f, &g, policy)
 	switch f.Hold {
 	case evidence.HoldStorm: // which befalls everyone in the storm
-	case evidence.HoldUnproved, evidence.HoldUnverified: // which nobody has without audits
+	case evidence.HoldUnproved, evidence.HoldUnverified, evidence.HoldTiming: // which nobody has without audits
 		r.streak.release(g.released)
 	default:
 		r.streak.add(f.WindowStartMs, &g, r.backing.innocent()-innocentBefore)

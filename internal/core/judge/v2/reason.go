@@ -32,6 +32,8 @@ func holdReason(hold evidence.Hold) string {
 		return "this release drew a crowd, whose claims are judged together once its downloads and the checks on it have ended"
 	case evidence.HoldUnverified:
 		return "no download accounts for it, and this account has not yet been seen to send a whole good piece"
+	case evidence.HoldTiming:
+		return "this claim is too small for the swarm's totals to confirm, so it waits a while for this account to be seen sending a good piece"
 	case evidence.HoldNone:
 	}
 	return "nothing backs it yet"

@@ -46,6 +46,8 @@ type assessment struct {
 	asideSum float64
 	// pieceless is the unpaid upload that was claimed with no piece, by members with no other sign of the data.
 	pieceless float64
+	// fakers is the unpaid upload of members whose other claims are a faker's.
+	fakers float64
 }
 
 // entry is what is known of one account apart from the totals.
@@ -62,6 +64,8 @@ type entry struct {
 	unknown bool
 	// ownDownload is set if only the member's own download is left to back it.
 	ownDownload bool
+	// waitsForTiming is set if only the timing error holds it back, which is no cause for suspicion.
+	waitsForTiming bool
 }
 
 // assess decides how much of each of a period's accounts is backed, and adds the payments
@@ -82,6 +86,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 	s.gather(a)
 	for i := range a.entries {
 		a.pieceless += s.piecelessOf(a, &a.entries[i])
+		a.fakers += a.entries[i].unpaidFakery(p)
 	}
 	s.assessStorm(a)
 	if a.storm == nil {
@@ -278,7 +283,7 @@ func (e *entry) excuse(share payment.Share, a *assessment) {
 	if a.storm.solved() {
 		innocent = 0
 	}
-	if e.unknown || a.unrecorded {
+	if e.unknown || a.unrecorded || e.waitsForTiming {
 		innocent = 1
 	}
 	explained := max(0, unpaid-undrawn) + min(unpaid, exact.Amount(innocent*float64(undrawn)))

@@ -218,6 +218,8 @@ func (a *assessment) hold(i int, b *windowEvents, receivable float64) evidence.H
 		return evidence.HoldUnreceived
 	case a.entries[i].unknown:
 		return evidence.HoldWaiting
+	case a.entries[i].waitsForTiming:
+		return evidence.HoldTiming
 	case blamed && gap.Balanced():
 		return evidence.HoldRecord
 	case float64(2*(a.sources.suspected+a.sources.refuted)*(gap.Received+gap.Bytes)) > max(0, gap.Bytes):

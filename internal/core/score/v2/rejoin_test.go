@@ -36,7 +36,7 @@ func TestALateClaimTakesNothingFromAnEqualEarlierOne(t *testing.T) {
 	s.wantCredit(cheat, 0, 0)
 }
 
-// The faker's claim fits the download exactly, and both send a good piece days later.
+// The faker's claim fits the download exactly, and it sends a good piece days later.
 func TestAKnownFakerLeavesALateSeederItsBacking(t *testing.T) {
 	const idle = 6
 	s := newSite(t)
@@ -47,7 +47,6 @@ func TestAKnownFakerLeavesALateSeederItsBacking(t *testing.T) {
 	sw := s.spareCopy(idle*hour, 4)
 	sw.upload(cheat, idle*hour, gB)
 	sw.start(seeder, idle*hour, 0).announce(idle*hour+70*minute, model.EventStopped, gB, 0, 0)
-	s.sendPiece(seeder, 3*day)
 	s.play()
 	s.wantCredit(seeder, 100, 100)
 	s.wantCredit(cheat, 0, 1)

@@ -2,6 +2,7 @@ package v2_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
@@ -35,6 +36,33 @@ func TestSeedersThatNoWitnessHasMetArePaidAtOnceWhereTheBooksAreExact(t *testing
 						t.Errorf("an honest claim is not paid at once: %+v", v)
 					}
 				}
+			}
+		})
+	}
+}
+
+// The small seeder sends a hundredth in each swarm, which is less than the timing error.
+func TestASmallSeederThatNoWitnessHasMetIsPaidWhereTheBooksAreExact(t *testing.T) {
+	for _, swarms := range []int64{1, 5, 20} {
+		t.Run(fmt.Sprint(swarms), func(t *testing.T) {
+			const step, steps, small = 100 * mB, 24, 101
+			s := newSite(t)
+			for n := range swarms {
+				sw, fromMs := s.swarm(4*gB, false), n*hour+10*minute
+				sw.assign(1, 0, n*hour, mB).report(true)
+				taker, large, little := sw.start(leecher, fromMs, sw.Size), sw.start(seeder, fromMs, 0), sw.start(small, fromMs, 0)
+				for i := int64(1); i <= steps; i++ {
+					atMs := fromMs + 15*i*minute
+					taker.announce(atMs, model.EventNone, 0, i*step, sw.Size-i*step)
+					large.announce(atMs, model.EventNone, i*(step-mB), 0, 0)
+					little.announce(atMs, model.EventNone, i*mB, 0, 0)
+				}
+			}
+			s.play()
+			s.wantCredit(seeder, 100, 100)
+			s.wantCredit(small, 100, 100)
+			if slices.ContainsFunc(s.verdicts[small], func(v ruling.Verdict) bool { return v.Suspect }) {
+				t.Error("it is suspect while it waits")
 			}
 		})
 	}

@@ -70,14 +70,16 @@ func (s *scorer) knownFaker(member model.MemberID) bool {
 // that has shown no piece, download or record, gets only what the others' claims leave of the downloads. Those
 // may be the bytes of a seeder that has yet to report, so it gets none if it claims far more, or if its other
 // claims are a faker's. Its held bytes have it audited, and a good piece releases them.
+// A faker's unpaid claim takes nothing from what is left for others.
 func (s *scorer) withoutSlack(a *assessment, e *entry, wanted int64) int64 {
 	if wanted == 0 || !a.period.auditable || s.in.Unauditable || a.storm != nil || e.sendsGoodData() ||
 		s.downloads.Backed(e.Member) > 0 || fakerChance(e.prior) < trustedBelow {
 		return wanted
 	}
-	gap, reached := a.Gap.Bytes, e.reached(a.period)
+	gap, reached := a.Gap.Bytes-a.fakers+e.unpaidFakery(a.period), e.reached(a.period)
 	left := posterior.Claim{Claimed: float64(e.pooled()), Most: max(0, reached-gap)}
 	if s.mayHideInTiming(a, e) {
+		e.waitsForTiming = gap <= (balance.Slack-1)*reached && !e.doubtful()
 		gap = max(0, gap) + a.Gap.Timing
 	}
 	if gap > (balance.Slack-1)*reached { // or it is within the slack on its own bytes
@@ -91,9 +93,26 @@ func (s *scorer) withoutSlack(a *assessment, e *entry, wanted int64) int64 {
 	return wanted
 }
 
+// unpaidFakery returns the part of the gap that is this account's, if its member's other claims are a faker's.
+func (e *entry) unpaidFakery(p *period) float64 {
+	if e.belief.Usual()[belief.Faker] <= fakerFrom {
+		return 0
+	}
+	return max(0, e.reached(p)-float64(e.drawn))
+}
+
+// Both are chosen. A small honest seeder may leave before a witness has met it, so a claim within the
+// timing error waits only until this age, unless its member's other claims and audits make it doubtful.
+const timingWaitAge, timingDoubtFrom = 8, 0.05
+
+func (e *entry) doubtful() bool { return e.belief.Usual()[belief.Faker] > timingDoubtFrom }
+
 // mayHideInTiming reports whether a period's timing error could pass other members' bytes off as most of a claim.
 func (s *scorer) mayHideInTiming(a *assessment, e *entry) bool {
 	if e.reached(a.period) > 2*a.Gap.Timing {
+		return false
+	}
+	if a.Age >= timingWaitAge && !e.doubtful() {
 		return false
 	}
 	return len(a.entries) > 1 ||
