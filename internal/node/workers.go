@@ -30,6 +30,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	for _, group := range n.layout.TorrentGroups() {
 		n.startTorrentWorker(ctx, running, group)
 	}
+	housekeeper := pipeline.Housekeeper{Caller: n.cluster, Layout: n.layout, Admits: n.admitsAll, Concurrent: true}
 	for _, group := range n.layout.MemberGroups() {
 		var sentRevision uint64
 		running.Go(func() {
@@ -37,7 +38,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 				if err := n.spreadPolicy(group, &sentRevision); err != nil {
 					return err
 				}
-				return pipeline.Tend(n.cluster, n.layout, group)
+				return housekeeper.Tend(group)
 			})
 		})
 	}
@@ -51,6 +52,11 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	running.Go(func() { collectEarly(ctx) })
 	running.Go(func() { n.service.Run(ctx) })
 	n.metrics.MustRegister(shardCollector{n}, witnessCollector{n}, n.panicked)
+}
+
+// admitsAll reports whether the directory has a majority, and tells no member to try again.
+func (n *node) admitsAll() bool {
+	return n.cluster.Barrier(fsm.Directory) == nil && !n.directory.Settings().MovingIn
 }
 
 func (n *node) planAudits(

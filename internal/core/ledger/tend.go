@@ -142,7 +142,7 @@ var housekeep = fsm.Command(5, func(s *Shard, at fsm.Stamp, r *round) (moreToDo,
 	return s.housekeep(at.AtMs, r, true), nil
 })
 
-// housekeepInOutage is housekeep while a torrent shard is down. The download that would back
+// housekeepInOutage is housekeep while some announces cannot be taken. The download that would back
 // held bytes may be waiting for it, and a member shard does not know which torrents those are from.
 var housekeepInOutage = fsm.Command(6, func(s *Shard, at fsm.Stamp, r *round) (moreToDo, error) {
 	return s.housekeep(at.AtMs, r, false), nil
@@ -185,7 +185,7 @@ func (s *Shard) noteServed(atMs int64) {
 }
 
 // expires reports whether a member has bytes to forfeit. From level 3 all of those must
-// have been held for long enough while this shard and all torrent shards served.
+// have been held for long enough while this shard served, and all announces could be taken.
 func (s *Shard) expires(account *Account, atMs int64) bool {
 	policy := s.policy()
 	if expiresAtMs := account.ExpiresAtMs(policy); expiresAtMs == 0 || expiresAtMs > atMs {

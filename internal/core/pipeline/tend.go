@@ -1,7 +1,9 @@
 package pipeline
 
 import (
+	"cmp"
 	"errors"
+	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
@@ -10,47 +12,80 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
-// tendRoundsMax keeps one call of Tend short. The rest waits for the next, so that
-// a spike of convictions cannot hold back the policy that would pause them.
+// tendRoundsMax keeps one call of Tend short. Its caller also spreads the
+// policy, and the pause switch must not wait behind a backlog.
 const tendRoundsMax = 8
+
+// Housekeeper tends member shards.
+type Housekeeper struct {
+	Caller fsm.Caller
+	Layout fsm.Layout
+	// Admits, unless nil, reports whether the directory lets every member announce.
+	Admits func() bool
+	// Concurrent calls all torrent shards at once, so that a round takes no longer with many distant ones.
+	// A long round counts as an outage. It is off only for a simulator, whose Caller is for one goroutine.
+	Concurrent bool
+}
+
+// Tend is Housekeeper.Tend for a simulator.
+func Tend(caller fsm.Caller, layout fsm.Layout, shard fsm.Group) error {
+	return Housekeeper{Caller: caller, Layout: layout}.Tend(shard)
+}
 
 // Tend does a share of a member shard's housekeeping, and has the torrent shards
 // keep the windows behind its guilty verdicts.
-func Tend(caller fsm.Caller, layout fsm.Layout, shard fsm.Group) (err error) {
-	torrents := &torrentShards{caller: caller, layout: layout}
+func (h Housekeeper) Tend(shard fsm.Group) (err error) {
+	torrents := &torrentShards{Housekeeper: h}
 	for round, more := 0, true; round < tendRoundsMax && more && err == nil; round++ {
-		more, err = ledger.Tend(caller, shard, torrents)
+		more, err = ledger.Tend(h.Caller, shard, torrents)
 	}
 	return errors.Join(err, torrents.failure)
 }
 
 // torrentShards implements ledger.TorrentShards. After a failure it calls none, since each call may wait for a timeout.
 type torrentShards struct {
-	caller  fsm.Caller
-	layout  fsm.Layout
+	Housekeeper
 	failure error
+	refused bool
+}
+
+// each reports whether call succeeds for all shards.
+func (t *torrentShards) each(call func(fsm.Group) error) bool {
+	var running sync.WaitGroup
+	failures := make([]error, t.Layout.TorrentShards)
+	for i, shard := range t.Layout.TorrentGroups() {
+		switch {
+		case t.failure != nil:
+		case t.Concurrent:
+			running.Go(func() { failures[i] = call(shard) })
+		default:
+			t.failure = call(shard)
+		}
+	}
+	running.Wait()
+	t.failure = cmp.Or(t.failure, cmp.Or(failures...))
+	return t.failure == nil
 }
 
 func (t *torrentShards) Keep(windows []window.ID) bool {
-	byShard := make([]torrent.WindowIDs, t.layout.TorrentShards)
+	byShard := make([]torrent.WindowIDs, t.Layout.TorrentShards)
 	for _, id := range windows {
-		i := t.layout.TorrentGroup(id.InfoHash).Index()
+		i := t.Layout.TorrentGroup(id.InfoHash).Index()
 		byShard[i] = append(byShard[i], id)
 	}
-	for i, shard := range t.layout.TorrentGroups() {
-		if len(byShard[i]) > 0 && t.failure == nil {
-			_, t.failure = torrent.Keep.Call(t.caller, shard, &byShard[i])
+	return t.each(func(shard fsm.Group) (err error) {
+		if ids := &byShard[shard.Index()]; len(*ids) > 0 {
+			_, err = torrent.Keep.Call(t.Caller, shard, ids)
 		}
-	}
-	return t.failure == nil
+		return err
+	})
 }
 
 // Serve rests on a read, which only a leader with a majority answers.
 func (t *torrentShards) Serve() bool {
-	for _, shard := range t.layout.TorrentGroups() {
-		if t.failure == nil {
-			_, t.failure = torrent.ReadServedTime.Call(t.caller, shard, new(model.Period))
-		}
-	}
-	return t.failure == nil
+	t.refused = t.refused || t.failure != nil || t.Admits != nil && !t.Admits()
+	return !t.refused && t.each(func(shard fsm.Group) error {
+		_, err := torrent.ReadServedTime.Call(t.Caller, shard, new(model.Period))
+		return err
+	})
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -98,6 +100,7 @@ type site struct {
 	policy   model.Policy
 	nowMs    int64
 	down     fsm.Group
+	refusing bool
 }
 
 func newSite(t *testing.T, policy model.Policy) *site {
@@ -138,8 +141,9 @@ func (s *site) hold(batch outbox.Batch) {
 // tendFor returns what member 2 has then forfeited.
 func (s *site) tendFor(ms int64) int64 {
 	shard := layout.MemberGroups()[0]
+	housekeeper := Housekeeper{Caller: s, Layout: layout, Admits: func() bool { return !s.refusing }, Concurrent: true}
 	for endMs := s.nowMs + ms; s.nowMs < endMs; s.nowMs += 1000 {
-		if err := Tend(s, layout, shard); (err != nil) != (s.down != 0) {
+		if err := housekeeper.Tend(shard); (err != nil) != (s.down != 0) {
 			s.Fatalf("with shard %v down, the error is %v", s.down, err)
 		}
 	}
@@ -170,4 +174,51 @@ func TestWindowsThatCannotBeKeptYetStopNoOtherHousekeeping(t *testing.T) {
 		t.Errorf("%d bytes have expired", forfeited)
 	}
 	keepsAll(t, &keeper{ledger: s.machines[layout.MemberGroups()[0]]}, &batch)
+}
+
+func TestHeldBytesDoNotExpireWhileTheDirectoryRefusesAnnounces(t *testing.T) {
+	s := newSite(t, model.DefaultPolicy(60_000, 60_000))
+	s.hold(outbox.Batch{})
+	s.tendFor(expiryMs / 2)
+	s.refusing = true
+	s.tendFor(2 * expiryMs)
+	s.refusing = false
+	if early, late := s.tendFor(expiryMs/3), s.tendFor(expiryMs/3); early != 0 || late != 1000 {
+		t.Errorf("%d bytes are forfeited too early, and %d in the end", early, late)
+	}
+}
+
+// farSite has any number of torrent shards, each a round trip away.
+type farSite struct{ *site }
+
+func (s farSite) Query(group fsm.Group, query []byte) ([]byte, error) {
+	if group.Kind() == fsm.KindTorrent {
+		time.Sleep(160 * time.Millisecond)
+		group = layout.TorrentGroups()[0]
+	}
+	return s.site.Query(group, query)
+}
+
+func (s farSite) Propose(group fsm.Group, command []byte) ([]byte, error) {
+	s.nowMs = time.Now().UnixMilli()
+	return s.site.Propose(group, command)
+}
+
+func TestHeldBytesExpireWithManyDistantTorrentShards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, shard := farSite{newSite(t, model.DefaultPolicy(60_000, 60_000))}, layout.MemberGroups()[0]
+		s.nowMs = time.Now().UnixMilli()
+		s.hold(outbox.Batch{})
+		housekeeper := Housekeeper{Caller: s, Layout: layout, Concurrent: true}
+		housekeeper.Layout.TorrentShards = 48
+		for range expiryMs / 1000 {
+			if err := housekeeper.Tend(shard); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Second)
+		}
+		if account, _ := ledger.GetMember.Call(s, shard, new(model.MemberID(2))); account.Forfeited != 1000 {
+			t.Errorf("%d bytes are forfeited", account.Forfeited)
+		}
+	})
 }
