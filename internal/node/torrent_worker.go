@@ -23,6 +23,9 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 			if err == nil {
 				err = pipeline.Unlist(n.cluster, n.directory, shard, &unlisted)
 			}
+			if err == nil {
+				err = pipeline.NoteMovingIn(n.cluster, n.directory, shard)
+			}
 			due.raiseIf(work.Due || work.Sealed)
 			queued.raiseIf(work.Outbox)
 			spent.raiseIf(work.SpentTokens)

@@ -1,7 +1,10 @@
 package pipeline
 
 import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -13,4 +16,12 @@ func Tick(caller fsm.Caller, barrier func(fsm.Group) error, shard fsm.Group) (to
 		return torrent.Work{}, err
 	}
 	return torrent.Tick.Call(caller, shard, &torrent.TickRequest{})
+}
+
+// NoteMovingIn tells a torrent shard if the cluster is moving in, which prolongs the time that a restore has lost.
+func NoteMovingIn(caller fsm.Caller, local *directory.Directory, shard fsm.Group) (err error) {
+	if policy := local.Policy(); policy.Has(model.Level3) && local.Settings().MovingIn {
+		_, err = torrent.NoteMovingIn.Call(caller, shard, &codec.Empty{})
+	}
+	return err
 }

@@ -1,6 +1,16 @@
 package torrent
 
-import "github.com/lanternhold/lanternhold/internal/core/model"
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// NoteMovingIn says that members and torrents which a restored backup lacks are still told to try again.
+var NoteMovingIn = fsm.Command(161, func(s *Shard, _ fsm.Stamp, _ *codec.Empty) (codec.Empty, error) {
+	s.movingInAtMs = s.clock.NowMs
+	return codec.Empty{}, nil
+}).Since(model.Level3)
 
 // NoteRestore tells the state in a backup that another cluster may have gone on from it. terms gives the
 // multipliers at the backup. It is for the state from which every founder of a restored cluster starts, and
@@ -51,9 +61,14 @@ func (s *Shard) forgetDiscounts() {
 
 // withTimeLostToRestores adds to a window's outages each time in which downloads were reported to a cluster
 // that is lost. It lasts until all clients are heard again, since one that began meanwhile counts only from then.
+// Members that are newer than the backup can be heard only once the site has moved in again.
 func (s *Shard) withTimeLostToRestores(outages []model.Period) []model.Period {
 	if !s.policy.Has(model.Level3) {
 		return outages
 	}
-	return append(outages, s.clock.Restores(s.policy.DueAfterMs())...)
+	lost := s.clock.Restores(s.policy.DueAfterMs())
+	if last := len(lost) - 1; last >= 0 && s.movingInAtMs > lost[last].FromMs {
+		lost[last].ToMs = max(lost[last].ToMs, s.clock.After(s.movingInAtMs, s.policy.DueAfterMs()))
+	}
+	return append(outages, lost...)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -36,6 +37,44 @@ func (r *rig) charged() (bytes int64) {
 	return bytes
 }
 
+// claimUnbacked has a seeder claim once an interval, and returns which of its held claims have an innocent cause.
+// The cluster is moving in for the first intervals.
+func (r *rig) claimUnbacked(t *testing.T, a *model.Announce, intervals, movingIn int) (explained []bool) {
+	t.Helper()
+	for n := range intervals {
+		if r.pass(usualIntervalMs); n < movingIn {
+			r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.NoteMovingIn.Encode(&codec.Empty{}), false)
+			r.restart()
+		}
+		a.Uploaded += 1 << 30
+		r.mustAnnounce(a)
+		for _, in := range r.finalize() {
+			in.Priors = []evidence.Prior{{Member: 1}}
+			result, err := score.Window(&in)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if f := result.Findings[0]; f.Backed == 0 {
+				explained = append(explained, f.Explained == f.Claimed)
+			}
+		}
+	}
+	return explained
+}
+
+// Its leechers may be newer than the backup, and are then told to try again.
+func TestClaimsBlameNobodyUntilARestoredClusterHasMovedIn(t *testing.T) {
+	for restored, want := range map[bool]int{true: 6, false: 0} {
+		r, a := newRig(t, usualIntervalMs), seeder(1, 1)
+		if r.mustAnnounce(a); restored {
+			r.restore(100, 1000)
+		}
+		if explained := r.claimUnbacked(t, a, 11, 4); slices.Index(explained, false) != want || slices.Contains(explained[want:], true) {
+			t.Errorf("of its held claims these are explained: %v, want the first %d", explained, want)
+		}
+	}
+}
+
 // The seeder's second claim begins before every leecher that started after the backup has been heard.
 func TestClaimsAcrossARestoreBlameNobodyHoweverFreshItsBackup(t *testing.T) {
 	for _, gapMs := range []int64{0, 1000, usualIntervalMs / 10, 20 * usualIntervalMs} {
@@ -43,22 +82,7 @@ func TestClaimsAcrossARestoreBlameNobodyHoweverFreshItsBackup(t *testing.T) {
 			r, a := newRig(t, usualIntervalMs), seeder(1, 1)
 			r.mustAnnounce(a)
 			r.restore(100, gapMs)
-			var explained []bool
-			for range 7 {
-				r.pass(usualIntervalMs)
-				a.Uploaded += 1 << 30
-				r.mustAnnounce(a)
-				for _, in := range r.finalize() {
-					in.Priors = []evidence.Prior{{Member: 1}}
-					result, err := score.Window(&in)
-					if err != nil {
-						t.Fatal(err)
-					}
-					if f := result.Findings[0]; f.Backed == 0 {
-						explained = append(explained, f.Explained == f.Claimed)
-					}
-				}
-			}
+			explained := r.claimUnbacked(t, a, 7, 0)
 			if want := []bool{true, true, false, false}; len(explained) < 4 || !slices.Equal(explained[:4], want) {
 				t.Errorf("of its held claims these are explained: %v, want %v", explained, want)
 			}

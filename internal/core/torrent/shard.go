@@ -49,6 +49,8 @@ type Shard struct {
 	reservations  []reservation // oldest first
 	// discounts holds the multipliers under 100% that unfinished downloads had in a restored backup.
 	discounts map[subject]model.Percent
+	// movingInAtMs is when the cluster was last known to be moving in.
+	movingInAtMs int64
 	// judged lists, in order, the findings that a member shard had before this shard was salvaged.
 	judged []judgment
 	// sweepQueue holds every swarm, the longest unswept first.

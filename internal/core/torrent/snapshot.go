@@ -93,6 +93,7 @@ func (s *Shard) codeHead(c *codec.Coder) {
 		codec.Slice(c, &s.reservations)
 		codec.MapFunc(c, &s.discounts, subject.compare, codeSubject, codec.Uint[model.Percent])
 		codec.Slice(c, &s.judged)
+		codec.Int(c, &s.movingInAtMs)
 	}
 }
 

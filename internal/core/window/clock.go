@@ -45,19 +45,23 @@ func (k *Clock) MarkRestore() {
 
 // Restores returns, for each restore, the time from its backup until the shard had served again for servedMs.
 func (k *Clock) Restores(servedMs int64) (lost []model.Period) {
-	for i, mark := range k.outages {
-		if mark.LengthMs() != 0 {
-			continue
+	for _, mark := range k.outages {
+		if mark.LengthMs() == 0 {
+			lost = append(lost, model.Period{FromMs: mark.FromMs, ToMs: k.After(mark.ToMs, servedMs)})
 		}
-		mark.ToMs += servedMs
-		for _, outage := range k.outages[i+1:] {
-			if outage.FromMs <= mark.ToMs {
-				mark.ToMs += outage.LengthMs()
-			}
-		}
-		lost = append(lost, mark)
 	}
 	return lost
+}
+
+// After returns the time by which the shard has served for servedMs since atMs, if no further outage comes.
+func (k *Clock) After(atMs, servedMs int64) int64 {
+	endMs := atMs + servedMs
+	for _, outage := range k.OutagesAfter(atMs) {
+		if outage.FromMs <= endMs {
+			endMs += outage.ToMs - max(outage.FromMs, atMs)
+		}
+	}
+	return endMs
 }
 
 // Ago returns the latest time since which the shard has served for servedMs.
