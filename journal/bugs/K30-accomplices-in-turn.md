@@ -14,8 +14,14 @@
 | Every pair | Unbounded, and every finding encodes the record. |
 | Sums in hashed buckets | An honest seeder's many downloaders fill them. |
 | A sample by hash, whose excess stands for the rest | Accomplices who come once dilute it, and one friend in the sample holds strangers' bytes. |
-| **A count of different downloaders** | Chosen. It bounds the ring's gain whatever the order. |
+| **A count of different downloaders** | Chosen. It bounds the sum over all of a member's downloaders, ordinary ones included. |
 
 **Cost.** About 140 bytes in the record of a member with 32 such downloaders. Past 32 the limit holds for their sum and not for each, and only to within the count's error of 6.5%. The hash is salted with the time at which the list filled, so no fixed set of ids inflates the count.
+
+**What is left.** The second tester of the changes to credit found that each ordinary downloader adds room for four copies, which accomplices can use. After 600 of those, 80 accomplices back 9.8 copies each on real processes, as before the fix.
+
+Counting a downloader with a chance equal to its share of a copy was tried. Where the ordinary ones took a sixteenth of a copy, that gave 7.1 copies against 9.0. Where they took a whole small torrent, which costs the cheat no more, it gave 12 either way, so it was dropped.
+No record of bounded size keeps the limit for each pair exactly. After N downloaders have backed four copies each, a further copy must be refused if it is from one of them and paid otherwise, so the record must tell every such set from every other. A table of pairs outside the record could do it, and was not built.
+`TestKnownBugOrdinaryDownloadersLiftTheLimitOnFreeCopies` in `internal/core/judge/v2` shows it.
 
 **Test.** `TestFreeCopiesAreCappedHoweverManyAccomplicesTakeTurns` in `internal/core/judge/v2`, and `TestManyAccomplicesInTurnDoNotLiftTheLimitOnFreeCopies` in `internal/core/score/v2`.

@@ -6,7 +6,7 @@
 
 **Cause.** Version 1's state does not say which claims a download has backed, and forgets a leecher in the window after it finishes.
 
-**Fix.** None; it is open. Level 2 is released, and the switch from level 2 to 3 adds no backing. For a switch from 1 straight to 3, version 1's state cannot settle either case.
+**Fix.** None; it is open. Level 2 is released, and the switch from level 2 to 3 adds no backing. For a switch from 1 straight to 3, two conversions were tried and failed. Nothing here proves a fix impossible. What is proved is only that version 1's state alone cannot settle the second case.
 
 Thirteen leechers finish, and version 1 scores one more window. Its state is then the same to the byte whether they reported their downloads or only let `left` fall. (It lists up to twelve uncharged downloaders, and forgets a larger crowd.) The stopping client must be paid in the first history, and not in the second.
 

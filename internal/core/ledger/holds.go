@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -33,7 +34,7 @@ type holdList []hold
 // holdsMax is chosen: a member who is not suspect seldom has bytes held on ten torrents.
 const holdsMax = 128
 
-// add merges the two oldest holds of one torrent to make room, or else forgets the smallest.
+// add merges two holds of one torrent to make room, or else forgets the smallest.
 func (l *holdList) add(holds ...hold) {
 	for _, h := range holds {
 		if h.bytes > 0 && h.hash != (model.InfoHash{}) {
@@ -46,17 +47,27 @@ func (l *holdList) add(holds ...hold) {
 	}
 }
 
-// fold returns the position of a hold that the list can do without.
+// fold returns the position of a hold that the list can do without. A merged hold has one window, by which
+// the feed finds the torrent's site id, so it moves the fewest bytes over the shortest time.
 func (l holdList) fold() int {
-	first := map[model.InfoHash]*hold{}
+	last, from, into, least := map[model.InfoHash]int{}, -1, -1, math.Inf(1)
 	for i := range l {
-		if into := first[l[i].hash]; into != nil {
-			into.bytes, into.weighted = into.bytes+l[i].bytes, model.Add(into.weighted, l[i].weighted)
-			return i
+		if larger, seen := last[l[i].hash]; seen {
+			smaller := i
+			if l[smaller].bytes > l[larger].bytes {
+				smaller, larger = larger, smaller
+			}
+			if cost := float64(l[smaller].bytes) * math.Abs(float64(l[smaller].windowMs-l[larger].windowMs)); cost < least {
+				from, into, least = smaller, larger, cost
+			}
 		}
-		first[l[i].hash] = &l[i]
+		last[l[i].hash] = i
 	}
-	return slices.Index(l, slices.MinFunc(l, func(a, b hold) int { return cmp.Compare(a.bytes, b.bytes) }))
+	if from < 0 {
+		return slices.Index(l, slices.MinFunc(l, func(a, b hold) int { return cmp.Compare(a.bytes, b.bytes) }))
+	}
+	l[into].bytes, l[into].weighted = l[into].bytes+l[from].bytes, model.Add(l[into].weighted, l[from].weighted)
+	return from
 }
 
 func (l holdList) bytes() (sum int64) {

@@ -111,3 +111,33 @@ func TestTransfersAddUpPastTheLimitOnHolds(t *testing.T) {
 		}
 	}
 }
+
+// pardonedLater holds two claims of one torrent and fills the list with others. It returns what a pardon
+// then credits to the second one's window, by which the feed finds a site id.
+func pardonedLater(t *testing.T, bytes, othersBytes int64) (credited int64) {
+	f := startWithTransfers(t)
+	f.holdOn(1, 2*bytes, 1)
+	f.NowMs += windowMs
+	laterMs := f.NowMs
+	f.holdOn(1, bytes, 1)
+	for n := range holdsMax + 20 {
+		f.NowMs += windowMs
+		f.holdOn(byte(2+n%10), othersBytes, 1)
+	}
+	f.pardon()
+	for page := (TransferPage{More: true}); page.More; {
+		page = call(f, ReadTransfers, page.Next)
+		for _, t := range page.Transfers {
+			if t.WindowStartMs == laterMs {
+				credited += t.Credited
+			}
+		}
+	}
+	return credited
+}
+
+func TestSmallHoldsAreMergedBeforeLargeOnes(t *testing.T) {
+	if credited := pardonedLater(t, 100*mebibyte, mebibyte); credited != 100*mebibyte {
+		t.Errorf("the later window is credited %d bytes", credited)
+	}
+}
