@@ -39,8 +39,9 @@ type endpoint struct {
 	// barred is set for good once it has sent garbage.
 	barred    bool
 	allowance *wire.Allowance
-	// share is what a tour wants from it.
-	share *wire.Needs
+	// share is what a tour wants from it, and unlisted is set if that was given up unfinished.
+	share    *wire.Needs
+	unlisted bool
 }
 
 // learn takes the endpoints of the task's latest copy.

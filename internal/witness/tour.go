@@ -14,13 +14,15 @@ import (
 // tourDialsMax leaves a tour room for callers, since each dial of a firewalled member takes the whole timeout.
 const tourDialsMax = connectionsMax * 2 / 3
 
-// followTour gives each new endpoint its share of the take, and gives up those that are no longer listed. The caller holds mu.
+// followTour gives each new endpoint its share of the take, and gives up those that are not listed until they are again. The caller holds mu.
 func (s *session) followTour(listed []netip.AddrPort) {
 	for addr, e := range s.endpoints {
-		if e.share == nil {
-			e.share = s.needs.Share()
+		isListed := slices.ContainsFunc(listed, func(other netip.AddrPort) bool { return unmapped(other) == addr })
+		if e.share == nil || isListed && e.unlisted && e.dials == 0 { // a dial reads its share without the lock
+			e.share, e.unlisted = s.needs.Share(), false
 		}
-		if !slices.ContainsFunc(listed, func(other netip.AddrPort) bool { return unmapped(other) == addr }) {
+		if !isListed && !e.share.Finished() {
+			e.unlisted = true
 			e.share.Stop()
 		}
 	}

@@ -54,3 +54,24 @@ func TestATourAsksACallerOnlyOnceItIsListed(t *testing.T) {
 	})
 	c.finished(task)
 }
+
+// A member is off the list while another audit has it, or while its client restarts.
+func TestATourAsksAMemberThatIsListedAgain(t *testing.T) {
+	t.Parallel()
+	c, content := newCluster(t), &swarm.Content{Seed: 72, Size: mebibyte}
+	start(t, c.config())
+	task := c.assign(model.AuditPossession, content, 3*content.Torrent().PieceBytes(0), time.Hour)
+	member := seed(t, content, content)
+	caller := []netip.AddrPort{netip.AddrPortFrom(member.addr.Addr(), 0)}
+	for _, listed := range [][]netip.AddrPort{caller, nil} {
+		other := seed(t, content, content).addr // its piece shows that the list has arrived
+		c.with(func() { c.tasks[0].Dial = append([]netip.AddrPort{other}, listed...) })
+		c.awaitSession(task, "a piece", func(s seen) bool { return len(s.peers[other].Pieces) > 0 })
+	}
+	c.with(func() { c.tasks[0].Dial = caller })
+	c.await("a piece", func() bool {
+		member.AddPeers([]torrent.PeerInfo{{Addr: task.Addr, Trusted: true}})
+		return member.sent() > 0
+	})
+	c.finished(task)
+}
