@@ -11,6 +11,7 @@ A session goes on drafting while it drains.
 
 The last bytes of a session cannot be kept. A member that sent a block into the socket of a dying process, and one that sent nothing, leave the same spool, however often it is synced.
 So the session is left without a final report, and its take is excused. `TestKnownBugACrashLosesTheLastBytesOfASession` shows the loss.
+The argument covers only bytes in flight. The quarter second between two drafts is a choice, and more frequent ones would lose less at the price of more syncs.
 
 An event that is refused for a quota breaks no promise. It belongs to a stay that nobody assigned, which pays nobody and is not waited for, and keeping it would undo the quota.
 

@@ -16,3 +16,6 @@ The planner makes one more query of each torrent shard sixteen times an interval
 **Tests.** `TestAStormHoldsASurplusUntilAGoodPieceComes` in `internal/core/score/v2` and `TestAStormOfNewcomersPaysDatalessAccountsNoMoreThanTheyAreCharged` in `internal/offline/evaluate` fail without the fix. `tour_test.go` in `internal/core/torrent` and in `internal/witness` test the tours.
 
 **At the switch.** The rule leaves out [a storm that began at level 2](switch-holds-a-storms-upload.md).
+
+**Members that no witness reaches.** A tester's honest members that took no call and made none were paid 71%, against 90% by the release, with no faker present. Such a member and an account with no data can send the same announces and the same silence,
+so no rule pays one surplus and holds the other. We hold both, since a piece can still release the one. `TestKnownBugAStormHoldsTheSurplusOfMembersThatNoWitnessReaches` shows it.

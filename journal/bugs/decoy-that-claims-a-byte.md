@@ -18,7 +18,10 @@ claims it has that endpoint or that peer id, or holds the member's address and p
 
 **Cost.** With k decoys, one trial in k + 1 reaches the cheat until one has. A swarm is left alone for 48 intervals after three that reach nobody.
 
-**What no rule can mend.** The cheat can send the small rise under its own id. Up to that announce it equals an honest client with two URLs and some outside traffic. That rise may hold t, and after it t may be known,
+**Still open.** The cheat can send the small rise under its own id. Up to that announce it equals an honest client with two URLs and some outside traffic. Once a witness can have had the task, that rise may hold t, and after it t may be known,
 so no later claim can be a bet. A floor on the rise only moves the cheat to 32 bytes. It earns nothing by this, like a proxy that inflates late.
+
+This is less than a proof, as a tester pointed out. A shard that withheld the task for a moment could take an earlier rise, such as the known test's, for the opening. The cheat would then wait that moment, or announce continually,
+so we did not build it. The argument rules out only a conviction of that cheat. A referral after many trials that end before their request is untried.
 
 **Tests.** `TestADecoyThatClaimsUploadKeepsNoTriplerFromItsBets` and `TestARiseUnderTheTriedIDOrEndpointEndsATrial` in `internal/core/torrent`. `TestKnownBugACheatThatAnnouncesAgainAtOnceEndsEveryTrial` is expected to fail.

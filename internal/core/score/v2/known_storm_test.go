@@ -1,6 +1,7 @@
 package v2
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -45,4 +46,33 @@ func TestKnownBugOneEarlierPieceLetsADatalessAccountGainInAStorm(t *testing.T) {
 	}
 	const slack = members / 50
 	knownbug.Expect(t, paid <= (accounts+slack)*size, "they are paid %d copies for %d", paid/size, accounts)
+}
+
+// Nobody lies. The slowest eighth of the leechers vanish before they report their download.
+func TestKnownBugAStormHoldsTheSurplusOfMembersThatNoWitnessReaches(t *testing.T) {
+	const members = 200
+	h, record := &history{size: 1 << 30, claims: crowd(members, 0, 1).Claims}, &evidence.Storm{StartMs: firstMs, Toured: true}
+	for i := range h.claims {
+		record.Members = append(record.Members, h.claims[i].Member)
+	}
+	unreached := h.claims[1]
+	h.claims = slices.DeleteFunc(h.claims, func(c evidence.Claim) bool { return c.Member%8 == 1 })
+	var result evidence.Result
+	var paid int64
+	for n := range int64(closedAgeMax) {
+		in := h.inputs(n, result.ScorerState)
+		if in.Audited = true; n == 0 {
+			in.Storm = record
+		}
+		for _, member := range Members(in) {
+			in.Priors = append(in.Priors, evidence.Prior{Member: member, EverVerified: member != unreached.Member})
+		}
+		result = mustScore(t, in)
+		for i := range result.Findings {
+			if f := &result.Findings[i]; f.Member == unreached.Member {
+				paid += f.Backed + f.Released
+			}
+		}
+	}
+	knownbug.Expect(t, paid > unreached.Downloaded, "it is paid %d of %d bytes", paid, unreached.Uploaded)
 }
