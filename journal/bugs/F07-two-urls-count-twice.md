@@ -15,5 +15,5 @@
 **With [the tracker id](../tracker-id.md)** each tier has a line of its own, and version 4 is exact too. Three cases remain for stock clients:
 
 - A tier that was never answered sends its late `stopped` without an id. A backup URL's first use sends the same, and needs 210 where this needs 110.
-- A URL is added while requests fail. With a fifth of them lost, 7 histories of 920 are too high, against 56 of 500 without ids. Those that were read took the new tier's start for the first one's resume.
+- A URL is added while requests fail. With a fifth of them lost, about 10 histories of 1,000 are too high, against 56 of 500 without ids. Several that were read took the new tier's start for a retry at a backup URL.
 - The first URL is removed. The second's counters began somewhere between two announces of the first, and no request says where.

@@ -14,4 +14,4 @@ The first form applied to every client, and 9 of 4,000 disturbed histories of a 
 
 **Tests.** `TestRunsOfStockClients` and `TestGeneratedHistoriesOfFurtherClients` in `internal/core/torrent`.
 
-**With [the tracker id](../tracker-id.md)** Transmission 3's late start under a new peer id counts too. An unknown client's first one does not: if it keeps its totals and its resume was late, it sends the same ids and counters.
+**With [the tracker id](../tracker-id.md)** Transmission 3's late start under a new peer id counts too, and so it does without an id once the run before has stopped. An unknown client's first one does not: if it keeps its totals and its resume was late, it sends the same ids and counters.

@@ -8,7 +8,6 @@
 
 **Fix.** From level 3 it echoes an old id, and its line lies below the mark: see [the tracker id](../tracker-id.md).
 
-**What is left.** Without ids a run that goes from 10 to 100, restarts unheard and stops at 20 sends the same. A later tester showed a variant with keys, in which a replayed
-start lets a refused request under an old key count (250 of 170). That one was not attempted.
+**What is left.** Without ids a run that goes from 10 to 100, restarts unheard and stops at 20 sends the same. A [variant with keys](a-replayed-start-revives-an-old-key.md) is fixed.
 
 **Tests.** `TestTrackerIDsTellHistoriesApart` and `TestKnownBugARequestLaterThanTheGraceCountsTwice`.

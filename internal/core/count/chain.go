@@ -30,6 +30,12 @@ type Chain struct {
 	// heads has one for each of a Transmission's URLs, newest first. For aria2 it has the totals of the last
 	// announce with an id. It is never changed in place.
 	heads []head
+	// unsure says that a Transmission may have a second tier with the same counters.
+	unsure bool
+	// stoppedAtMs is the time of its last stopped that was no late tier's.
+	stoppedAtMs int64
+	// unechoed has the times of its newest ids that have not come back. It is never changed in place.
+	unechoed []int64
 }
 
 // Chain returns r's.
@@ -67,8 +73,9 @@ func (c *Chain) Gains(a *model.Announce) bool {
 		p.echoed = &a.TrackerID
 		totals = totalsOf(new(extend(p.echoed, p.report, true)))
 	}
-	if c.followsHead(&p) && !c.head().showsAnotherTier(p.report, p.echoed != nil, false) {
-		totals = totals.higher(c.head().totalsAt(p.report))
+	p.complete = c.mark.over(totals) == amounts{}
+	if h := c.head(); c.followsHead(&p) && (h.stopped || !p.startsTier()) {
+		totals = totals.higher(h.totalsAt(p.report))
 	}
 	return totals.over(c.mark) != amounts{}
 }

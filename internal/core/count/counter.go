@@ -240,7 +240,9 @@ func (c *counter) start(x *report, seen, newKey bool) reading {
 		return read
 	}
 	if c.is(keyed) && !c.owns(x.key) && !newKey {
-		c.flags |= shared
+		if !x.level3 || !x.seenWithKey || c.is(stopped) { // or it is a replay, and that key's run is still over
+			c.flags |= shared
+		}
 		return reading{age: Stale}
 	}
 	c.arm(x)

@@ -158,12 +158,18 @@ func (c *Chain) codeFields(f *fields, beside *counter) {
 	if f.has(c.echoedAtMs != 0) {
 		codec.Near(&f.Coder, &c.echoedAtMs, beside.changedAtMs)
 	}
-	if f.has(len(c.heads) > 0) {
-		coder, heads := f.Coder, c.heads
+	if f.has(len(c.heads)+len(c.unechoed) > 0) {
+		coder, heads, unechoed := f.Coder, c.heads, c.unechoed
 		codec.Slice(&coder, &heads)
-		f.Coder, c.heads = coder, heads
+		usualMs := beside.changedAtMs
+		codec.SliceOf(&coder, &unechoed, func(c *codec.Coder, atMs *int64) { codec.Near(c, atMs, usualMs) })
+		f.Coder, c.heads, c.unechoed = coder, heads, unechoed
 	}
 	c.stopped, c.renewed, c.branched = f.has(c.stopped), f.has(c.renewed), f.has(c.branched)
+	c.unsure = f.has(c.unsure)
+	if f.has(c.stoppedAtMs != 0) {
+		codec.Near(&f.Coder, &c.stoppedAtMs, beside.changedAtMs)
+	}
 }
 
 func (a *amounts) code(c *codec.Coder) {
@@ -254,6 +260,8 @@ func (h *head) Code(c *codec.Coder) {
 	h.counters.code(c)
 	codec.Near(c, &h.totals.up, h.counters.up)
 	codec.Near(c, &h.totals.down, h.counters.down)
-	codec.Bool(c, &h.stopped)
+	codec.Int(c, &h.atMs)
+	codec.Near(c, &h.echoedAtMs, h.atMs)
+	codec.Flags(c, &h.started, &h.stopped)
 	codec.Uint(c, &h.url)
 }

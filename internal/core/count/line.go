@@ -32,6 +32,8 @@ func beginsAgain(t *model.TrackerID, x *report, transmission bool) bool {
 	before, final := countersOf(t), x.event == model.EventStopped
 	lacksLess := t.Downloaded > 0 && x.left < t.Left && x.wanted() <= model.Add(t.Left, t.Downloaded)-t.Downloaded/2
 	switch {
+	case transmission && x.down < t.Downloaded:
+		return true // its downloaded never dips
 	case x.amounts == amounts{}:
 		return !x.tellsNothing() && (mayStart(x.event) || t.Uploaded > 0)
 	case x.up < t.Uploaded:
@@ -45,7 +47,7 @@ func beginsAgain(t *model.TrackerID, x *report, transmission bool) bool {
 	case transmission:
 		return true // it zeroes its counters on reading the reply
 	case final:
-		return x.below(before) && lacksLess
+		return x.addsUp || x.below(before) && lacksLess // rTorrent moves nothing once it has stopped
 	}
 	return x.knownToReset || t.Resets && x.up > t.Uploaded || x.below(before) && lacksLess
 }

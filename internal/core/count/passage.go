@@ -41,8 +41,11 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 	known := c.knows(&a.TrackerID) && a.Seq == 0
 	p := passage{report: x, before: *c, url: a.URL, transmission: IsTransmission(&a.PeerID) && a.Seq == 0, repeated: repeated, refused: a.CountOnly}
 	p.serial = string(a.PeerID[:3]) == "A2-"
+	if known {
+		p.echoed = &a.TrackerID
+	}
 	if p.transmission {
-		c.noteTier(&p, known, first)
+		c.noteTier(&p, first)
 	} else {
 		c.branched = c.branched || !known && (forked || x.moved)
 		if forked && c.branched {
@@ -56,7 +59,6 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 	}
 	p.found, p.followed = read.rise, !forked && read.age >= Repeated && (r.counter.standsAt(x) || read.rise != amounts{})
 	if known {
-		p.echoed = &a.TrackerID
 		next = extend(p.echoed, x, p.transmission)
 		read.rise = r.countLine(&p, totalsOf(&next))
 	} else {
@@ -79,11 +81,8 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 	}
 	totals := reached.higher(line)
 	next.AtMs, next.TotalUp, next.TotalDown, next.Offered = x.nowMs, totals.up, totals.down, totals.over(c.mark) != amounts{}
-	if fresh := !repeated || known && p.echoed.AtMs > p.before.echoedAtMs; p.transmission && (fresh || c.branched) {
-		if !fresh {
-			totals = line // the rest holds only if somebody reads this reply
-		}
-		c.advanceHead(head{totals, countersOf(&next), next.Stopped, a.URL}, &p)
+	if p.transmission {
+		c.noteReply(&p, &next, line)
 	}
 	return next
 }
@@ -101,9 +100,12 @@ func (r *Record) downloadedAt(p *passage) int64 {
 func (r *Record) countUnechoed(p *passage) (rise amounts) {
 	c := &r.chain
 	totals := c.takeCounted(p.found)
-	if own := c.lostHead(p); own != nil && !p.repeated {
+	switch own := c.lostHead(p); {
+	case c.resumes(p) && !p.repeated && c.followsHead(p):
+		totals = c.mark.plus(p.amounts)
+	case own != nil && !p.repeated:
 		totals = own.totalsAt(p.report)
-	} else if c.followsHead(p) {
+	case c.followsHead(p):
 		totals = c.byHead(p)
 	}
 	rise = c.reach(totals, p.nowMs)
@@ -114,13 +116,14 @@ func (r *Record) countUnechoed(p *passage) (rise amounts) {
 // countLine counts an announce that has brought its line to totals.
 func (r *Record) countLine(p *passage, totals amounts) (rise amounts) {
 	c, t := &r.chain, p.echoed
-	if p.event == model.EventStopped && t.AtMs < c.echoedAtMs && c.renewed && !p.refused && !p.transmission {
+	renews := c.renewed || p.knownToReset
+	if p.event == model.EventStopped && t.AtMs < c.echoedAtMs && renews && !p.refused && !p.transmission {
 		p.found = amounts{} // the counter may take a late stopped for a whole run
 	}
 	p.complete = c.mark.over(totals) == amounts{}
 	leads, byCounter := p.complete, c.takeCounted(p.found)
 	// A client that has missed a reply may have reset unseen by its line. Transmission waits for each.
-	missedReply := p.refused || t.AtMs == c.echoedAtMs || t.AtMs < c.echoedAtMs && !c.renewed
+	missedReply := p.refused || t.AtMs == c.echoedAtMs || t.AtMs < c.echoedAtMs && !renews
 	// A start may have overtaken the stopped before it, so that its id lacks that one's bytes.
 	began := countersOf(t) == amounts{} && t.AtMs >= c.echoedAtMs && p.found.up == p.up
 	if !p.repeated && !p.transmission && (began || missedReply) {
@@ -155,21 +158,28 @@ func (r *Record) reachedWhenSent(p *passage, line amounts, age Age) (totals amou
 	starts := p.amounts == amounts{} && mayStart(p.event) && p.event != model.EventStopped
 	inTurn := settled || t == nil && p.found != amounts{} || !p.transmission && (t == nil || t.AtMs >= p.before.echoedAtMs)
 	if t != nil && p.transmission {
-		inTurn = inTurn && p.event == model.EventNone // the counter may take one tier's event for another's
+		// The counter may take one tier for another, so it speaks only for a URL that has slept through a stop.
+		inTurn = inTurn && p.event == model.EventNone && t.AtMs < c.stoppedAtMs
 	}
 	switch own := c.lostHead(p); {
 	case p.tellsNothing():
 		return totals, false
 	case p.serial && t == nil && p.event == model.EventStarted && !starts && len(c.heads) > 0:
 		return c.head().totals.plus(p.amounts), true // it drops its id only with its counters
+	case c.resumes(p):
+		return p.before.mark.plus(p.amounts), true
 	case own != nil && long:
 		return own.totalsAt(p.report).higher(c.mark), true
 	case own != nil:
 		return own.totalsAt(p.report), true
-	case c.followsHead(p) && long:
-		return c.head().totalsAt(p.report).higher(c.mark), true
 	case c.followsHead(p):
-		return c.head().totalsAt(p.report), true
+		if totals = c.head().totalsAt(p.report); p.url == c.head().url && (!p.startsTier() || p.repeated) {
+			totals = c.byHead(p)
+		}
+		if long {
+			totals = totals.higher(c.mark)
+		}
+		return totals, true
 	case t != nil && !p.transmission && p.before.stopped && p.knownToReset && settled && p.event != model.EventStopped && !p.repeated:
 		return p.before.mark.plus(p.amounts), true // it has resumed, though its start may be lost
 	case t != nil && !p.transmission && p.before.stopped && !t.Stopped && p.event != model.EventStopped && beginsAgain(t, p.report, false) && !mayReportDisk(t, p.report) &&

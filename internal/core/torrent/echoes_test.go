@@ -305,3 +305,24 @@ func TestRareHistoriesWithTrackerIDs(t *testing.T) {
 		checkHistory(t, echoingAs(latest, clients[seed%uint64(len(clients))])[0], networks[2], seed, 150)
 	}
 }
+
+// In the first, rTorrent's backup URL hears only each run's stopped. In the others a stopped of aria2 is late.
+func TestRareHistoriesOfRecordedHabits(t *testing.T) {
+	const perfect, delays = 0, 2
+	for seed, n := range map[uint64]int{488: perfect, 7449: delays, 12719: delays} {
+		if p := playRecordedHabit(t, networks[n], seed); p.got.exceeds(p.want) || n == perfect && p.want.exceeds(p.got) {
+			t.Errorf("seed %d: counted %v of %v", seed, p.got, p.want)
+		}
+	}
+}
+
+// The URLs are one tier's. Each is down once, and every start is answered in the end.
+func TestALostReplySpoilsNoLaterFailover(t *testing.T) {
+	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{1, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
+		said{1000, 2, start, 0, 0, 0}, said{1900, 2, stop, 80, 0, 0}, said{2000, 3, start, 0, 0, 0}, said{2900, 3, stop, 10, 0, 0})
+	replyLost(0)(requests)
+	toSecondURL(1, 4, 5, 6)(requests)
+	if got := newHistoryRig(t).play(requests, 4).uploaded; got != 190 {
+		t.Errorf("counted %d of 190", got)
+	}
+}

@@ -20,7 +20,7 @@ var (
 	hastyEdits     = anyOf(`transmission-seeder-(edited-url|new-passkey|removed-url)/echoed(-within-a-grace)?`)
 	withoutEchoes  = anyOf(
 		`(aria2|libtorrent|rtorrent)-(\w+-outage|seeder-stop-shed)/stripped.*`,
-		`(rtorrent|transmission)-\w+-resume-shed/stripped.*`,
+		`rtorrent-\w+-resume-shed/stripped.*`,
 		`rtorrent-\w+-two-tiers-one-down/stripped.*`,
 		`transmission-seeder-(edited-url|new-passkey|removed-url)/stripped.*`,
 		`((aria2|libtorrent|rtorrent)-leecher-stop-shed|libtorrent-seeder-(pauses|recheck)|rtorrent-seeder-added-passkey|transmission-\w+-(disabled|outage))/stripped-within-a-grace`,
@@ -78,17 +78,11 @@ func TestKnownBugBytesThatTheirSnatchOvertakesAreCharged(t *testing.T) {
 
 func TestKnownBugAnAnnounceThatALaterRunOvertakesCanCountTooMuch(t *testing.T) {
 	expectExcess(t, "libtorrent-seeder-two-addresses", replays[2], 1025)
-	const delays, losses = 2, 3
-	for seed, network := range map[uint64]int{1194: losses, 14986: losses, 7449: delays, 12719: delays} {
-		p := playRecordedHabit(t, networks[network], seed)
+	const losses = 3
+	for _, seed := range []uint64{1194, 14986} {
+		p := playRecordedHabit(t, networks[losses], seed)
 		knownbug.Expect(t, !p.got.exceeds(p.want), "seed %d: counted %v of %v", seed, p.got, p.want)
 	}
-}
-
-// The backup URL hears only each run's stopped, and cannot tell a higher one from a retry.
-func TestKnownBugABackupURLThatHearsOnlyStopsLosesARun(t *testing.T) {
-	p := playRecordedHabit(t, networks[0], 488)
-	knownbug.Expect(t, !p.want.exceeds(p.got), "counted %v of %v", p.got, p.want)
 }
 
 func playRecordedHabit(t *testing.T, n network, seed uint64) played {

@@ -45,9 +45,9 @@ func TestKnownBugTransmissionsResumeLooksLikeASecondURLAfterARestore(t *testing.
 	knownbug.Expect(t, right(got), "counted %d of 2300", got)
 }
 
-// The second URL is added while the first one's stopped is unanswered, so its start looks like that tier's resume.
+// The second URL is added within a minute of the first one's start, so its own looks like a retry at a backup URL.
 func TestKnownBugAURLThatIsAddedAmidFailuresCountsTooMuch(t *testing.T) {
-	_, want, got := addsInTrouble.play(t, 237)
+	_, want, got := addsInTrouble.play(t, 106)
 	knownbug.Expect(t, !got.exceeds(want), "counted %v of %v", got, want)
 }
 
@@ -56,4 +56,11 @@ func TestKnownBugABackupURLWithAnOldTrackerIDLosesBytes(t *testing.T) {
 	requests := echoed(transmission4, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{2000, 1, stop, 130, 0, 0})
 	toSecondURL(2)(requests)
 	expectMiscount(t, 230, requests)
+}
+
+// The backup's first start repeats the first URL's under the same name, as a second tier's would.
+// Its later stopped has enough bytes to be that tier's too.
+func TestKnownBugABackupURLThatMayBeASecondTierLosesBytes(t *testing.T) {
+	_, want, got := tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true, echoes: true}.play(t, 1486)
+	knownbug.Expect(t, !want.exceeds(got), "counted %v of %v", got, want)
 }

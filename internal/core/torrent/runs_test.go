@@ -255,3 +255,15 @@ func TestDisturbedRunsWithoutTrackerIDs(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplayedStartRevivesNoOldKey(t *testing.T) {
+	requests := requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 30, 0, 0}, said{800, 1, start, 0, 0, 0}, said{1200, 1, periodic, 50, 0, 0},
+		said{2800, 1, stop, 120, 0, 0}, said{3200, 1, start, 0, 0, 0}, said{3600, 1, periodic, 10, 0, 0}, said{4000, 1, start, 0, 0, 0},
+		said{4400, 1, periodic, 15, 0, 0}, said{4800, 1, periodic, 100, 0, 0}, said{5200, 1, stop, 20, 0, 0})
+	for i, key := range []uint64{1, 1, 3, 3, 3, 5, 5, 1, 5, 3, 5} {
+		requests[i].Key = key
+	}
+	if got := newHistoryRig(t).play(requests, len(requests)-1).uploaded; got != 170 {
+		t.Errorf("counted %d of 170", got)
+	}
+}

@@ -20,6 +20,7 @@ type urlTier struct {
 	failures      int
 	downUntilMs   int64
 	hasOldPasskey bool
+	reset         bool // the last request that was heard was a stopped, and was answered
 	// url counts on at each failure. Each of a tier's URLs has a tracker id of its own.
 	firstURL, url int
 }
@@ -43,16 +44,24 @@ type tierHabits struct {
 	echoes                         bool
 	// backups is how many further URLs a tier has, and trouble the percentage of requests or replies that are lost.
 	backups, trouble int
+	// failsOver says that the URL in use is down now and then, and oneName that all have the same Host and path.
+	failsOver, oneName bool
+	// editsBack makes each edit return to the URL before the last, and togglesSecond adds and removes a second tier.
+	// Both also happen in pauses.
+	editsBack, togglesSecond bool
 }
 
 type tieredClient struct {
 	tierHabits
-	random                   *rand.Rand
-	sent                     []request // whose up and down are the truth since the launch
-	tiers                    []*urlTier
-	id                       model.PeerID
-	running                  bool
-	urls, edition            int
+	random        *rand.Rand
+	sent          []request // whose up and down are the truth since the launch
+	tiers         []*urlTier
+	id            model.PeerID
+	running       bool
+	urls, edition int
+	// ambiguous is set once it has sent what a retry or a second tier sends too.
+	ambiguous                bool
+	answered                 map[int]bool // by line
 	nowMs, servesAtMs        int64
 	up, down, left           int64
 	upPerMs, downPerMs, runs int64
@@ -126,6 +135,18 @@ func (c *tieredClient) announce(k *urlTier) {
 	if c.echoes {
 		line = 1000*c.edition + url
 	}
+	if c.oneName {
+		url = 1
+	}
+	// A URL that is heard and has no id, or is heard and followed by the next, is like a further tier.
+	c.ambiguous = c.ambiguous || c.backups > 0 && reached && troubled && (event == model.EventStarted || !c.answered[line])
+	if last := len(c.sent) - 1; c.backups > 0 && reached && last >= 0 {
+		c.ambiguous = c.ambiguous || c.sent[last].line != line && c.nowMs-c.sent[last].atMs < 250 // as two tiers are heard
+	}
+	// With nothing heard between them, what follows a stopped that was answered may have its bytes, like a retry.
+	c.ambiguous = c.ambiguous || c.backups > 0 && reached && event != model.EventStarted && k.reset
+	k.reset = reached && !troubled && event == model.EventStopped || k.reset && !reached
+	c.answered[line] = c.answered[line] || reached && !troubled
 	// Its left is less by the blocks of unfinished pieces, which downloaded lacks.
 	left := c.left
 	if c.running && c.nowMs > c.servesAtMs && left > 1<<20 {
@@ -139,6 +160,9 @@ func (c *tieredClient) announce(k *urlTier) {
 	}
 	if !reached || troubled || k.hasOldPasskey {
 		retryMs := []int64{20_000, 330_000, 930_000, 1_830_000, 3_630_000, 7_230_000}
+		if c.backups > 0 {
+			retryMs[0] = 500 // the backup has not failed yet
+		}
 		k.push(event, c.nowMs+retryMs[min(k.failures, len(retryMs)-1)])
 		k.failures, k.url = k.failures+1, k.url+1
 		return
@@ -157,9 +181,39 @@ func (c *tieredClient) addTier() {
 	c.tiers = append(c.tiers, &urlTier{firstURL: c.urls, queue: []model.Event{model.EventStarted}, dueAtMs: c.nowMs})
 }
 
+// meddle may change the URLs, or take the one in use down for its next request.
+func (c *tieredClient) meddle() {
+	if !c.failsOver && !c.editsBack && !c.togglesSecond || c.random.IntN(2) == 0 {
+		return
+	}
+	const otherURL = 77
+	first := c.tiers[0]
+	switch {
+	case c.failsOver:
+		first.url++
+		return
+	case c.togglesSecond && len(c.tiers) > 1:
+		c.tiers, c.edition = c.tiers[:1], c.edition+1
+		return
+	case c.editsBack:
+		last := c.sent[len(c.sent)-1] // what it has moved since is never reported
+		c.tiers, c.up, c.down = nil, last.up, last.down
+		// So soon after bytes, the new URL's start may be a second tier's that is late.
+		c.ambiguous = c.ambiguous || c.running && c.nowMs-last.atMs <= usualGraceMs
+	}
+	c.addTier()
+	added := c.tiers[len(c.tiers)-1]
+	if added.firstURL = otherURL; first.firstURL == otherURL {
+		added.firstURL = 1
+	}
+	if !c.running {
+		added.queue = nil
+	}
+}
+
 // history ends with a start. Unless it is edited or refused, the first tier reports every byte.
 func (h tierHabits) history(random *rand.Rand) *tieredClient {
-	c := &tieredClient{tierHabits: h, random: random, left: terms.Size / 2 * random.Int64N(2)}
+	c := &tieredClient{tierHabits: h, random: random, answered: map[int]bool{}, left: terms.Size / 2 * random.Int64N(2)}
 	for range h.tiers {
 		c.addTier()
 	}
@@ -180,6 +234,7 @@ func (h tierHabits) history(random *rand.Rand) *tieredClient {
 			c.tiers, c.up, c.down = nil, last.up, last.down
 			c.addTier()
 		}
+		c.meddle()
 		c.wait(span())
 		if last := c.tiers[len(c.tiers)-1]; h.fails && len(c.tiers) > 1 && len(last.queue) > 0 && last.failures == 0 && random.IntN(2) == 0 {
 			last.downUntilMs = c.nowMs + 1 + random.Int64N([]int64{3000, 60_000, 600_000}[random.IntN(3)])
@@ -187,6 +242,7 @@ func (h tierHabits) history(random *rand.Rand) *tieredClient {
 		c.stop()
 		if recheck := random.IntN(3) == 0; !recheck {
 			c.wait(2000 + random.Int64N([]int64{3000, usualIntervalMs}[random.IntN(2)]))
+			c.meddle()
 		}
 	}
 	c.start()
@@ -228,7 +284,7 @@ func (h tierHabits) play(t *testing.T, seed uint64) (c *tieredClient, want, got 
 
 // In each of these the first URL's stopped fails after a second was added, and has lost its tracker id.
 func TestATierThatHasLostItsTrackerIDGoesOnFromItsLastAnnounce(t *testing.T) {
-	for _, seed := range []uint64{55, 119, 437, 750} {
+	for _, seed := range []uint64{55, 119, 237, 437, 750} {
 		if _, want, got := addsInTrouble.play(t, seed); got.exceeds(want) {
 			t.Errorf("seed %d: counted %v, want %v", seed, got, want)
 		}
@@ -244,6 +300,14 @@ func TestGeneratedHistoriesOfTiersWithTrackerIDs(t *testing.T) {
 		tierHabits{name: "version 4, two URLs in trouble", prefix: fourth, tiers: 2, trouble: 20},
 		tierHabits{name: "version 4, a URL and its backup in trouble", prefix: fourth, tiers: 1, backups: 1, trouble: 20},
 	)
+	for _, prefix := range []string{third, fourth} {
+		clients = append(clients,
+			tierHabits{name: prefix + " fails over", prefix: prefix, tiers: 1, backups: 1, failsOver: true},
+			tierHabits{name: prefix + " fails over under one name", prefix: prefix, tiers: 1, backups: 1, failsOver: true, oneName: true},
+			tierHabits{name: prefix + " is edited back", prefix: prefix, tiers: 1, editsBack: true},
+			tierHabits{name: prefix + " has a second URL now and then", prefix: prefix, tiers: 1, togglesSecond: true},
+		)
+	}
 	for i := range clients {
 		clients[i].echoes = true
 	}
@@ -255,18 +319,22 @@ func checkTieredHistories(t *testing.T, clients []tierHabits) {
 		t.Run(h.name, func(t *testing.T) {
 			t.Parallel()
 			var all outcomes
+			var ambiguous int
 			for seed := *historyFirst; seed < *historyFirst+uint64(*histories/10); seed++ {
 				c, want, got := h.play(t, seed)
 				all.add(want, got)
+				if c.ambiguous {
+					ambiguous++
+				}
 				const wrong = "%s seed %d, %d requests: counted %v, want %v"
 				switch finished := c.left == 0 && c.down > 0; {
 				case got.exceeds(want) || got.snatches > 1:
 					t.Errorf(wrong, "HIGH", seed, len(c.sent), got, want)
-				case !h.edits && !h.newPasskey && h.backups == 0 && (want.exceeds(got) || finished && got.snatches == 0):
+				case !h.edits && !h.newPasskey && !c.ambiguous && (want.exceeds(got) || finished && got.snatches == 0):
 					t.Errorf(wrong, "LOW", seed, len(c.sent), got, want)
 				}
 			}
-			t.Logf("%-36s %v", "all", &all)
+			t.Logf("%-36s %v, %d ambiguous", "all", &all, ambiguous)
 		})
 	}
 }
