@@ -3,16 +3,21 @@ package main
 import (
 	"crypto/x509"
 	"encoding/json"
+	"flag"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/pelletier/go-toml/v2"
 
 	"github.com/lanternhold/lanternhold/blackbox/client"
 )
@@ -21,6 +26,7 @@ import (
 type cluster struct {
 	t      *testing.T
 	binary string
+	dir    string
 	Token  string
 	Nodes  []struct {
 		AnnounceURL string `json:"announce_url"`
@@ -39,7 +45,12 @@ func execute(t *testing.T, words ...string) {
 	}
 }
 
+var given = flag.String("binary", "", "check this binary in place of a new build")
+
 func build(t *testing.T) string {
+	if *given != "" {
+		return *given
+	}
 	binary := filepath.Join(t.TempDir(), "lanternhold")
 	execute(t, "go", "build", "-o", binary, "../cmd/lanternhold")
 	return binary
@@ -50,7 +61,7 @@ func newCluster(t *testing.T, binary string, flags ...string) *cluster {
 }
 
 func up(t *testing.T, binary, dir string, flags ...string) *cluster {
-	c := &cluster{t: t, binary: binary}
+	c := &cluster{t: t, binary: binary, dir: dir}
 	c.spawn(syscall.SIGTERM, append([]string{binary, "up", "--dir", dir}, flags...)...)
 	c.await("cluster.json", func() bool {
 		text, err := os.ReadFile(filepath.Join(dir, "cluster.json"))
@@ -111,6 +122,18 @@ func (c *cluster) start(node int) {
 	c.Nodes[node].PID = c.spawn(syscall.SIGKILL, c.Nodes[node].Command...)
 }
 
+// configure changes settings in one section of a node's configuration file.
+func (c *cluster) configure(file, section string, settings map[string]any) {
+	text, err := os.ReadFile(file)
+	c.must(err)
+	var config map[string]any
+	c.must(toml.Unmarshal(text, &config))
+	maps.Copy(config[section].(map[string]any), settings)
+	text, err = toml.Marshal(config)
+	c.must(err)
+	c.must(os.WriteFile(file, text, 0o600))
+}
+
 // copyDisk returns a copy of a stopped node's data directory.
 func (c *cluster) copyDisk(node int) string {
 	disk := filepath.Join(c.t.TempDir(), "disk")
@@ -166,6 +189,11 @@ type status struct {
 func (c *cluster) status(node int) (s status) {
 	_ = json.Unmarshal(c.api(node, http.MethodGet, "/v1/cluster", ""), &s) // a silent node's status is empty
 	return s
+}
+
+// reports says whether the first node's status names a problem with these words.
+func (c *cluster) reports(words string) bool {
+	return slices.ContainsFunc(c.status(0).Repairs, func(r struct{ Problem string }) bool { return strings.Contains(r.Problem, words) })
 }
 
 // awaitReplicated asks every node, since one alone may not yet know of another's loss.

@@ -28,11 +28,11 @@ func (n *nemesis) during(fault record.Fault, breakIt func()) {
 	n.faults = append(n.faults, fault)
 }
 
-func (n *nemesis) pause(node int) {
+func (n *nemesis) pause(node int, meanwhile func()) {
 	n.during(record.Fault{Kind: "pause", Down: []int{node}}, func() {
 		n.signal(node, syscall.SIGSTOP)
 		defer n.signal(node, syscall.SIGCONT)
-		time.Sleep(2 * time.Second)
+		meanwhile()
 	})
 }
 
@@ -124,7 +124,7 @@ var small = workload.Config{Members: 200, Torrents: 100, Peers: 2000, AnnouncesP
 func (n *nemesis) breakEveryWay() {
 	var oldDisks [2]string
 	n.restart("kill", func() { oldDisks[0] = n.copyDisk(0); time.Sleep(time.Second) }, 0)
-	n.pause(2)
+	n.pause(2, func() { time.Sleep(2 * time.Second) })
 	n.stutter(1)
 	n.restart("kill all", func() { oldDisks[1] = n.copyDisk(1) }, 0, 1, 2)
 	n.restart("empty disk", func() { n.swapDisk(2, n.t.TempDir()) }, 2)

@@ -11,8 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/pelletier/go-toml/v2"
 )
 
 // serveHTTPS restarts a node with a certificate on its announce port.
@@ -29,16 +27,8 @@ func (c *cluster) serveHTTPS(node int) {
 	c.must(err)
 
 	command := c.Nodes[node].Command
-	configFile := command[slices.Index(command, "--config")+1]
-	text, err := os.ReadFile(configFile)
-	c.must(err)
-	var config map[string]any
-	c.must(toml.Unmarshal(text, &config))
-	announce := config["announce"].(map[string]any)
-	announce["tls_cert_file"], announce["tls_key_file"] = certificateFile, c.writePEM("PRIVATE KEY", secret)
-	text, err = toml.Marshal(config)
-	c.must(err)
-	c.must(os.WriteFile(configFile, text, 0o600))
+	c.configure(command[slices.Index(command, "--config")+1], "announce",
+		map[string]any{"tls_cert_file": certificateFile, "tls_key_file": c.writePEM("PRIVATE KEY", secret)})
 	c.kill(node)
 	c.start(node)
 	c.awaitReplicated()

@@ -35,6 +35,7 @@ type runCommand struct {
 	Torrents  int           `default:"150000" help:"Torrents to import."`
 	Peers     int           `default:"2000000" help:"Seeders to import."`
 	Rate      int           `default:"20000" help:"Announces a second."`
+	Upgrades  bool          `help:"The cluster starts at an earlier feature level, and is upgraded during the load."`
 	Drain     time.Duration `default:"10m" help:"Time allowed for the import, and for the cluster to finish its work after the load."`
 }
 
@@ -49,7 +50,7 @@ func (c *runCommand) Run() error {
 		return fmt.Errorf("--members, --torrents, --peers and --rate must be at least %d", populationMin)
 	}
 	config := workload.Config{Token: c.Token, Binary: c.Binary, Members: c.Members, Torrents: c.Torrents, Peers: c.Peers,
-		AnnouncesPerSec: c.Rate, Drain: c.Drain, Audits: true}
+		AnnouncesPerSec: c.Rate, Drain: c.Drain, Audits: true, Upgrades: c.Upgrades}
 	if c.Database != "" {
 		var err error
 		if config.Site, err = openSite(c.Database); err != nil {

@@ -27,7 +27,7 @@ func TestTwoNodesServeWhileTheThirdDiesInItsRebuild(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(1, 0))
 	_, r := n.record(size, func() {
-		n.during(record.Fault{Kind: "two down", Down: []int{1, 2}}, n.leaveAlone)
+		n.leaveAlone()
 		for round := range rounds {
 			n.killDuringRebuild(round%len(n.Nodes), random)
 		}
@@ -49,12 +49,13 @@ func TestTwoNodesServeWhileTheThirdDiesInItsRebuild(t *testing.T) {
 
 // leaveAlone makes the first node a minority for a while, which the checks of promise 5 need.
 func (n *nemesis) leaveAlone() {
-	n.kill(1)
-	n.kill(2)
-	n.during(record.Fault{Kind: "alone", CutOff: []int{0}}, func() { time.Sleep(4 * time.Second) })
-	n.start(1)
-	n.start(2)
-	n.awaitReplicated()
+	var others []int
+	for node := 1; node < len(n.Nodes); node++ {
+		others = append(others, node)
+	}
+	n.restart("all others down", func() {
+		n.during(record.Fault{Kind: "alone", CutOff: []int{0}}, func() { time.Sleep(4 * time.Second) })
+	}, others...)
 }
 
 // killDuringRebuild wipes a node, and kills it once a random number of its replicas vote

@@ -9,16 +9,16 @@ import (
 	"maps"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lanternhold/lanternhold/blackbox/workload"
 )
 
 var previous = flag.String("previous", "", "the binary of an earlier release, from which to upgrade under load")
 
-// newestLevel is the feature level of this build.
-const newestLevel = 3
+const newestLevel = workload.NewestLevel
 
 func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 	if *previous == "" {
@@ -34,7 +34,9 @@ func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 		time.Sleep(stepLength)
 		n.restart(kind, func() { n.Nodes[node].Command[0] = binary }, node)
 	}
-	n.judge(small, func() {
+	size := small
+	size.Upgrades = true
+	n.judge(size, func() {
 		install("upgrade", n.binary, 0)
 		install("upgrade", n.binary, 1)
 		install("roll back", *previous, 0)
@@ -92,9 +94,7 @@ func (c *cluster) joinWithPrevious(node int) {
 	c.swapDisk(node, c.t.TempDir())
 	c.Nodes[node].Command[0] = *previous
 	c.start(node)
-	c.await("a report of the outdated node", func() bool {
-		return slices.ContainsFunc(c.status(0).Repairs, func(r struct{ Problem string }) bool { return strings.Contains(r.Problem, "Upgrade it") })
-	})
+	c.await("a report of the outdated node", func() bool { return c.reports("Upgrade it") })
 	for path := range c.digests(c.Nodes[node].DataDir) {
 		if strings.Contains(path, "snapshots") {
 			c.t.Errorf("the outdated node was sent %s", path)

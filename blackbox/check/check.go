@@ -87,6 +87,7 @@ var checks = []check{
 	{"5 a minority serves nothing", (*run).minorityServesNothing},
 	{"5 a minority is unready within 2 s", (*run).minorityIsUnready},
 	{"5 a running node answers within 10 s", (*run).answersInTime},
+	{"5 a running node breaks no connection", (*run).keepsConnections},
 	{"5 no final refusal or malformed answer", (*run).noSurprises},
 	{"C an impossible speed makes a suspect", (*run).speedersSuspect},
 }
@@ -96,6 +97,9 @@ func All(r *record.Record, faults []record.Fault, clockSlack time.Duration) []Re
 	all := slices.Clone(checks)
 	if r.HasAudits {
 		all = append(all, auditChecks...)
+	}
+	if r.HasEdits {
+		all = append(all, editChecks...)
 	}
 	if r.HasSite {
 		all = append(all, siteChecks...)

@@ -100,12 +100,15 @@ func withoutAudits() *record.Record {
 			{Span: span(2, 3), Scrape: true, Count: 1},
 			{Span: span(3.5, 5), Scrape: true, Count: 1},
 		},
+		HasEdits: true,
+		Edits:    []record.Edit{{Member: 1, Want: record.Settings{Name: "b", DownPercent: 50}, Got: record.Settings{Name: "b", DownPercent: 50}}},
 		Speeders: []record.Speeder{{Member: 1, Standing: "suspect"}},
 		Replays:  []record.Replay{{Windows: 2, Verdicts: 2}},
 		Readiness: []record.Attempt{
 			{Span: span(101.9, 102), Outcome: record.Served},
 			{Span: span(102, 102.1), Outcome: record.TryAgain},
 			{Span: span(241, 241.1), Node: 1, Outcome: record.Served},
+			{Span: span(205.5, 205.6), Outcome: record.TryAgain},
 		},
 		Attempts: []record.Attempt{
 			{Span: span(99, 100), Outcome: record.Served},
@@ -113,6 +116,7 @@ func withoutAudits() *record.Record {
 			{Span: span(101, 102), Node: 1, Outcome: record.TryAgain},
 			{Span: span(102, 103), Node: 1, Outcome: record.Served},
 			{Span: span(201, 201.1), Outcome: record.Unreachable},
+			{Span: span(220, 220.1), Connected: at(199), Outcome: record.Broken},
 		},
 	}
 }
@@ -166,6 +170,10 @@ var doctorings = []struct {
 	{"a robbed member is convicted", "stolen passkey", func(r *record.Record) { r.Audited[1].Standing = "convicted" }},
 	{"an impossible speed is let pass", "impossible speed", func(r *record.Record) { r.Speeders[0].Standing = "good" }},
 	{"an inflater is paid", "paid only", func(r *record.Record) { r.Reads[5].Credited = 400 }},
+	{"the site pays few members", "site ends level", func(r *record.Record) {
+		r.Claims = append(r.Claims, record.Claim{Member: 3, Uploaded: 1})
+		r.Payments = append(r.Payments, record.Payment{Member: 3, Read: true})
+	}},
 	{"the site pays twice", "site ends level", func(r *record.Record) { r.Payments[0].Site.Awarded *= 2 }},
 	{"neither ledger nor site charges", "site ends level", func(r *record.Record) { r.Payments[0].Site.Charged, r.Payments[0].Ledger.Charged = 0, 0 }},
 	{"a sickness leaves no node ready", "stays ready", func(r *record.Record) { r.Readiness[2].Outcome = record.TryAgain }},
@@ -203,6 +211,18 @@ var doctorings = []struct {
 	{"a node is never ready", "unready", func(r *record.Record) { r.Readiness[0].Outcome = record.TryAgain }},
 	{"a refusal is slow", "within 10 s", func(r *record.Record) { r.Attempts[1].To = at(111.5) }},
 	{"a node dies by itself", "within 10 s", func(r *record.Record) { r.Attempts[4].Node = 1 }},
+	{"a connection breaks that was made after the restart", "breaks no connection", func(r *record.Record) { r.Attempts[5].Connected = at(206) }},
+	{"a connection breaks beside another node's death", "breaks no connection", func(r *record.Record) { r.Attempts[5].Node = 1 }},
+	{"a sick node breaks an API call", "breaks no connection", func(r *record.Record) {
+		r.Attempts[5] = record.Attempt{Span: span(235, 236), Connected: at(231), Torrent: record.NoTorrent, Outcome: record.Broken}
+	}},
+	{"a sick node does not answer", "within 10 s", func(r *record.Record) { r.Attempts[5] = record.Attempt{Span: span(230, 242), Outcome: record.TimedOut} }},
+	{"a late attempt brings back a name", "write takes effect", func(r *record.Record) { r.Edits[0].Got.Name = "a" }},
+	{"half of a write is lost", "write takes effect", func(r *record.Record) { r.Edits[0].Got.DownPercent = 100 }},
+	{"a witness owes a report because its clock is ahead", "other verdicts", func(r *record.Record) {
+		r.Trials[1].ClockError = time.Hour
+		editVerdict(r, 1, func(v *record.Verdict) { v.Kind = record.Insufficient })
+	}},
 	{"a passkey is called unknown", "no final refusal", func(r *record.Record) { r.Surprises = []record.Surprise{{Text: "unknown passkey"}} }},
 }
 
@@ -228,7 +248,7 @@ func TestEachCheckRejectsADoctoredRecord(t *testing.T) {
 			t.Errorf("%s, and %q lets it pass", c.fraud, c.caughtBy)
 		}
 	}
-	for _, check := range slices.Concat(checks, auditChecks, siteChecks, sicknessChecks) {
+	for _, check := range slices.Concat(checks, auditChecks, editChecks, siteChecks, sicknessChecks) {
 		if !proven[check.name] {
 			t.Errorf("no doctored record tests %q", check.name)
 		}
@@ -236,7 +256,7 @@ func TestEachCheckRejectsADoctoredRecord(t *testing.T) {
 }
 
 func TestACheckWithoutCasesFails(t *testing.T) {
-	for _, result := range All(&record.Record{HasAudits: true, HasSite: true}, nil, 0) {
+	for _, result := range All(&record.Record{HasAudits: true, HasSite: true, HasEdits: true}, nil, 0) {
 		if result.Passed() {
 			t.Errorf("%q passes an empty record", result.Name)
 		}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -49,8 +50,7 @@ func (x *run) minorityIsUnready(result *Result) {
 	}
 }
 
-// answersInTime also catches a node that has died by itself. A broken
-// connection is let pass: a kept one may date from before any earlier restart.
+// answersInTime also catches a node that has died by itself. Broken connections are left to keepsConnections.
 func (x *run) answersInTime(result *Result) {
 	for _, attempt := range x.Attempts {
 		if attempt.Torrent == record.NoTorrent {
@@ -64,6 +64,36 @@ func (x *run) answersInTime(result *Result) {
 			result.expect(answered, func() string { return fmt.Sprintf("%+v", attempt) })
 		}
 	}
+}
+
+// keepsConnections excuses a broken connection only if its own node was down at some time since it was made.
+func (x *run) keepsConnections(result *Result) {
+	outages := x.outages()
+	for _, attempt := range slices.Concat(x.Attempts, x.Readiness) {
+		since := cmp.Or(attempt.Connected, attempt.From)
+		excused := slices.ContainsFunc(outages[int(attempt.Node)], func(s record.Span) bool { return s.From <= attempt.To && since <= s.To })
+		if !excused {
+			result.expect(attempt.Outcome != record.Broken, func() string { return fmt.Sprintf("%+v", attempt) })
+		}
+	}
+}
+
+// outages returns when each node was down. That lasts until it answers again, since
+// the TLS process of a killed node may accept connections for a moment longer.
+func (x *run) outages() map[int][]record.Span {
+	outages := map[int][]record.Span{}
+	for _, fault := range x.faults {
+		for _, node := range fault.Down {
+			back := fault.To.Add(recovery)
+			for _, a := range x.Readiness {
+				if int(a.Node) == node && a.From > fault.To && (a.Outcome == record.Served || a.Outcome == record.TryAgain) {
+					back = min(back, a.To)
+				}
+			}
+			outages[node] = append(outages[node], record.Span{From: fault.From, To: back})
+		}
+	}
+	return outages
 }
 
 func (x *run) noSurprises(result *Result) {

@@ -66,9 +66,9 @@ func printCoverage(out io.Writer, r *record.Record) {
 			outcomes[attempt.Outcome]++
 		}
 	}
-	fmt.Fprintf(out, "\nannounces in %v: %d acknowledged, %d told to try again, %d wrong, %d unreachable, %d broken, %d timed out, %d unsent\n",
+	fmt.Fprintf(out, "\nannounces in %v: %d acknowledged, %d told to try again, %d wrong, %d unreachable, %d broken, %d timed out, %d hung up, %d unsent\n",
 		r.Load.Length().Round(time.Second), outcomes[record.Served], outcomes[record.TryAgain], outcomes[record.Wrong],
-		outcomes[record.Unreachable], outcomes[record.Broken], outcomes[record.TimedOut], outcomes[record.Unsent])
+		outcomes[record.Unreachable], outcomes[record.Broken], outcomes[record.TimedOut], outcomes[record.HungUp], outcomes[record.Unsent])
 
 	history := firstPeerObservations(r.Pages)
 	kinds := map[string]int{}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/blackbox/record"
 )
@@ -12,14 +13,20 @@ var siteChecks = []check{{"B the site ends level with the ledger", (*run).siteEn
 // siteEndsLevel also compares with the totals that other checks have judged. The workload sets no multiplier.
 func (x *run) siteEndsLevel(result *Result) {
 	payments := groupBy(x.Payments, func(p record.Payment) int32 { return p.Member })
-	paid := false
-	for member := range x.claims {
+	uploaders, paid := 0, 0
+	for member, claims := range x.claims {
 		read, _ := x.lastRead(member, record.Final)
 		p := append(payments[member], record.Payment{})[0]
 		result.expect(p.Read && p.Site == p.Ledger && p.Site.Charged == read.Downloaded && p.Site.Awarded >= read.Credited, func() string {
 			return fmt.Sprintf("%+v, against %s", p, describeRead(read))
 		})
-		paid = paid || p.Site.Awarded > 0
+		if slices.ContainsFunc(claims, func(c record.Claim) bool { return c.Uploaded > 0 }) {
+			uploaders++
+		}
+		if p.Site.Awarded > 0 {
+			paid++
+		}
 	}
-	result.expect(paid, func() string { return "the site paid nobody" })
+	// Balances that stay at zero are level too. Most of the workload's uploaders are honest and backed.
+	result.expect(paid > 0 && 2*paid >= uploaders, func() string { return fmt.Sprintf("the site paid %d of %d uploaders", paid, uploaders) })
 }

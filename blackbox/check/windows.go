@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/lanternhold/lanternhold/blackbox/record"
 )
@@ -63,12 +64,13 @@ func (x *run) insufficientWithoutReports(result *Result) {
 }
 
 // reported calls visit with each verdict of a trial at level 2 that nothing can have lacked: both claims arrived in
-// its window, and the reports were acknowledged before the deadline. Those of a witness whose clock is ahead
-// leave the time from its join uncovered, so they are not complete.
+// its window, and the reports were acknowledged before the deadline. Below level 3, those of a witness
+// whose clock is over 2 s ahead leave the time from its join uncovered, so they are not complete.
 func (x *run) reported(visit func(trial record.Trial, verdict peerObservation)) {
 	x.trialVerdicts(func(trial record.Trial, verdict peerObservation) {
 		inTime := trial.Reported.To != 0 && trial.Reported.To.Add(x.clockSlack) < verdict.WindowStart.Add(x.Due()+x.Deadline())
-		if !trial.Level1 && !trial.Shared && trial.ClockError <= 0 && inTime && x.inWindow(trial.Claimed, verdict) {
+		uncovered := trial.BelowLevel3 && trial.ClockError > 2*time.Second
+		if !trial.Level1 && !trial.Shared && !uncovered && inTime && x.inWindow(trial.Claimed, verdict) {
 			visit(trial, verdict)
 		}
 	})

@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"syscall"
 	"time"
 
@@ -64,9 +63,7 @@ func newPort(address string, connections int) *fasthttp.HostClient {
 		// A hidden retry would be a request that the record lacks.
 		MaxIdemponentCallAttempts: 1,
 		DisablePathNormalizing:    true,
-		DialTimeout: func(address string, timeout time.Duration) (net.Conn, error) {
-			return net.DialTimeout("tcp", address, timeout)
-		},
+		DialTimeout:               dial,
 	}
 }
 
@@ -97,8 +94,15 @@ func (c *Client) try(port *fasthttp.HostClient, e exchange) record.Attempt {
 
 	err := port.DoTimeout(request, response, retryTimeout)
 	attempt := record.Attempt{Span: record.Span{From: e.from, To: record.Now()}, Torrent: e.torrent, Node: uint8(e.node)}
+	conn, _ := response.LocalAddr().(*connection)
+	if conn != nil {
+		attempt.Connected = conn.made
+	}
 	if err != nil {
 		attempt.Outcome = failure(err)
+		if attempt.Outcome == record.Broken && port.IsTLS && conn.shed() {
+			attempt.Outcome = record.TryAgain
+		}
 	} else if attempt.Outcome = e.judge(response.StatusCode(), response.Body()); attempt.Outcome == record.Wrong {
 		text := fmt.Sprintf("%s: %d %.300q", request.RequestURI(), response.StatusCode(), response.Body())
 		c.Surprises.Add(record.Surprise{At: attempt.To, Node: attempt.Node, Text: text})

@@ -14,16 +14,16 @@ import (
 	"github.com/lanternhold/lanternhold/blackbox/record"
 )
 
-// Announce is one announce. Seq, Key and Event are left out when they are zero.
+// Announce is one announce. Seq, Key, Event and TrackerID are left out when they are zero.
 type Announce struct {
 	Member, Torrent            int32
 	Peer                       int64
 	Port                       int
-	Event                      string
+	Event, TrackerID           string
 	Seq, Key                   int
 	Uploaded, Downloaded, Left int64
-	// Hangup closes the connection afterwards, as most real clients do.
-	Hangup bool
+	// Close ends the connection afterwards, as most real clients do.
+	Close bool
 }
 
 func (a Announce) uri() []byte {
@@ -38,19 +38,40 @@ func (a Announce) uri() []byte {
 	if a.Key != 0 {
 		uri = fmt.Appendf(uri, "&key=%08x", a.Key)
 	}
+	if a.TrackerID != "" {
+		uri = fmt.Appendf(uri, "&trackerid=%s", a.TrackerID)
+	}
 	return uri
 }
 
 // Announce sends an announce to a node once. It is timed from due.
 func (c *Client) Announce(node int, a Announce, due record.Time) record.Attempt {
+	return c.announceAndRead(node, a, due, func([]byte) {})
+}
+
+var trackerID = regexp.MustCompile(`10:tracker id(\d{1,2}):`)
+
+// AnnounceForID is Announce, and also returns the reply's tracker id, if it has one.
+func (c *Client) AnnounceForID(node int, a Announce) (id string, attempt record.Attempt) {
+	attempt = c.announceAndRead(node, a, record.Now(), func(body []byte) {
+		if match := trackerID.FindSubmatchIndex(body); match != nil {
+			length, _ := strconv.Atoi(string(body[match[2]:match[3]])) // it is digits
+			id = string(body[match[1]:min(match[1]+length, len(body))])
+		}
+	})
+	return id, attempt
+}
+
+func (c *Client) announceAndRead(node int, a Announce, due record.Time, read func(body []byte)) record.Attempt {
 	return c.do(c.announce[node], exchange{node: node, torrent: a.Torrent, from: due,
 		prepare: func(request *fasthttp.Request) {
 			request.SetRequestURIBytes(a.uri())
-			if a.Hangup {
+			if a.Close {
 				request.SetConnectionClose()
 			}
 		},
 		judge: func(status int, body []byte) record.Outcome {
+			read(body)
 			return trackerOutcome(status, body, bytes.Contains(body, []byte("8:intervali")))
 		}})
 }

@@ -42,6 +42,7 @@ const (
 	Unreachable                // nothing listened
 	Broken                     // the connection ended without an answer
 	TimedOut                   // no answer within the client's timeout
+	HungUp                     // the client left without reading the answer
 	Unsent                     // too many requests to that node were waiting
 )
 
@@ -51,9 +52,11 @@ const NoTorrent = -1
 // Attempt is one request to one node. An announce of the open loop is timed from when it was due.
 type Attempt struct {
 	Span
-	Torrent int32
-	Node    uint8
-	Outcome Outcome
+	// Connected is when the connection was made, which for a kept one is long before. It is 0 if none was.
+	Connected Time
+	Torrent   int32
+	Node      uint8
+	Outcome   Outcome
 }
 
 // Claim is a rise of a peer's counters that must count exactly once. Its span
@@ -144,8 +147,8 @@ type Trial struct {
 	// Witness names the witness's habit, and ClockError is how far its clock is ahead.
 	Witness    string
 	ClockError time.Duration
-	// Level1 is set if the trial began before the cluster had feature level 2.
-	Level1 bool
+	// Level1 is set if the trial began before the cluster had feature level 2, and BelowLevel3 if before level 3.
+	Level1, BelowLevel3 bool
 }
 
 // Role is what an audited member does.
@@ -202,6 +205,22 @@ type Decision struct {
 	InHistory bool
 }
 
+// Edit is one read of a member's settings, which one client alone writes, each time under a new idempotency key.
+type Edit struct {
+	At     Time
+	Member int32
+	// After describes the request that was last acknowledged, which may be a late attempt at an old write.
+	After string
+	// Want is what the newest write set.
+	Want, Got Settings
+}
+
+// Settings are the fields of a member that an Edit follows.
+type Settings struct {
+	Name        string `json:"name"`
+	DownPercent int    `json:"down_percent"`
+}
+
 // Speeder is the standing of a member whose claim of an impossible speed has been judged, and not yet pardoned.
 type Speeder struct {
 	At       Time
@@ -244,8 +263,8 @@ type Record struct {
 	Window, Interval time.Duration
 	// Members is how many the cluster had before the load.
 	Members int
-	// HasAudits and HasSite say whether the run had closed audits, and a bridge.
-	HasAudits, HasSite bool
+	// HasAudits, HasSite and HasEdits say whether the run had closed audits, a bridge, and editors of members.
+	HasAudits, HasSite, HasEdits bool
 	// Load is when the open loop ran.
 	Load Span
 	// Probes is how many torrents, from number 0, were announced to at short and even steps.
@@ -262,6 +281,7 @@ type Record struct {
 	Repairs    []Repair
 	Decisions  []Decision
 	Accesses   []Access
+	Edits      []Edit
 	Speeders   []Speeder
 	Snatches   []Snatch
 	Replays    []Replay

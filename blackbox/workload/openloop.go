@@ -26,7 +26,9 @@ const (
 	// One in so many traders is in the storm.
 	tradersPerStormer = 4
 	// One in so many announces is a replay of an old one, goes to two nodes at once, or ends its connection.
-	replayOdds, twinOdds, hangupOdds = 20, 20, 10
+	replayOdds, twinOdds, closeOdds = 20, 20, 10
+	// One in so many seeders hangs up before the reply, and so does every second twin.
+	hangUpOdds = 30
 	// Once the load is over, a request waits at a time for every so many announces a second, and at least workersMin.
 	ratePerWorker, workersMin = 10, 256
 )
@@ -95,7 +97,7 @@ func (w *Workload) fill(slot int, due record.Time, traders, longLived chan *trad
 		return
 	case position < probeShare+traderShare:
 		idle = traders
-	case position < probeShare+traderShare+longLivedShare && w.level2.Load():
+	case position < probeShare+traderShare+longLivedShare && w.level.Load() >= 2:
 		idle = longLived
 	}
 	select {
@@ -106,7 +108,11 @@ func (w *Workload) fill(slot int, due record.Time, traders, longLived chan *trad
 	default: // the slot is a seeder's, or all traders wait for answers
 	}
 	a := w.seeder(rand.IntN(w.Peers))
-	a.Hangup = rand.IntN(hangupOdds) == 0
+	if rand.IntN(hangUpOdds) == 0 {
+		w.client.HangUp(w.anyNode(), a)
+		return
+	}
+	a.Close = rand.IntN(closeOdds) == 0
 	w.client.Announce(w.anyNode(), a, due)
 }
 
@@ -123,7 +129,13 @@ func (w *Workload) trade(t *trader, due record.Time) {
 	if rand.IntN(twinOdds) == 0 {
 		var twin sync.WaitGroup
 		defer twin.Wait()
-		twin.Go(func() { w.client.Announce(w.anyNode(), a, due) })
+		twin.Go(func() {
+			if rand.IntN(2) == 0 {
+				w.client.HangUp(w.anyNode(), a)
+			} else {
+				w.client.Announce(w.anyNode(), a, due)
+			}
+		})
 	}
 	if attempt := w.client.Announce(w.anyNode(), a, due); attempt.Outcome == record.Served && t.acknowledge(attempt.To) {
 		w.claims.Add(t.claim)

@@ -32,10 +32,12 @@ const (
 	clockBehind = "clock behind"
 	// rejoinsBehind has a clock that is behind by less than the grace, and by more than its first report is long.
 	rejoinsBehind = "rejoins, behind"
-	assignedLate  = "assigned, joins late"
+	// rejoinsAhead has a clock that is ahead by less than any node would notice.
+	rejoinsAhead = "rejoins, ahead"
+	assignedLate = "assigned, joins late"
 )
 
-var habits = []string{steady, steady, rejoins, rejoins, rejoinsBehind, clockAhead, clockBehind}
+var habits = []string{steady, steady, rejoins, rejoins, rejoinsBehind, rejoinsAhead, clockAhead, clockBehind}
 
 const (
 	// One in so many seeders claims only long after the witness's session.
@@ -90,11 +92,14 @@ func (w *Workload) holdTrials(load context.Context) {
 // holdTrial has a cheat claim what it did not send or, if that is 0, a new member what it did.
 func (w *Workload) holdTrial(load context.Context, cheat int32, way reporting, longSpan bool) {
 	t := &trial{Workload: w, machine: rand.IntN(witnessMachines)}
-	t.Member, t.Cheat, t.Level1, t.Witness = cheat, cheat != 0, !w.level2.Load(), steady
+	level := w.level.Load()
+	t.Member, t.Cheat, t.Witness = cheat, cheat != 0, steady
+	t.Level1, t.BelowLevel3 = level < 2, level < 3
 	if !t.Level1 {
 		t.Witness = habits[rand.IntN(len(habits))]
 	}
-	t.ClockError = map[string]time.Duration{clockAhead: time.Hour, clockBehind: -time.Hour, rejoinsBehind: -w.record.Interval / 7}[t.Witness]
+	t.ClockError = map[string]time.Duration{clockAhead: time.Hour, clockBehind: -time.Hour,
+		rejoinsBehind: -w.record.Interval / 7, rejoinsAhead: 200 * time.Millisecond}[t.Witness]
 	if t.open() && t.play(load, way, longSpan && !t.Level1) {
 		w.trials.Add(t.Trial)
 	}
@@ -111,7 +116,7 @@ func (t *trial) open() bool {
 	t.leecher, leeching = t.start(leecherID, t.Torrent, seederPort+1, torrentBytes)
 	t.seeder, seeding = t.start(t.Member, t.Torrent, portOf(t.Member), 0)
 	joined := t.join()
-	if t.Witness == rejoins || t.Witness == rejoinsBehind {
+	if t.Witness == rejoins || t.Witness == rejoinsBehind || t.Witness == rejoinsAhead {
 		t.postReport(1, t.began, record.Now().Add(time.Millisecond), true)
 		joined = joined && sleep(t.ctx, t.record.Interval/20) && t.join()
 		// A report from before the join would read as the first of a witness that numbers on.

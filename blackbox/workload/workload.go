@@ -4,23 +4,27 @@
 // # The clients
 //
 //   - Idle seeders send 60% of announces. Swarm sizes follow Zipf, and one announce in ten ends its
-//     connection.
+//     connection. One in thirty hangs up before the reply, half of them with a reset.
 //   - Traders send 20%. They move random amounts, with or without seq, retry on any node, replay
 //     old announces, and send some to two nodes at once. Most stop every few announces, so that no
 //     later counter hides a loss. A quarter of them join one new torrent, which makes a storm.
 //   - Long-lived traders send 10%. They keep one peer id, send no seq, stop or crash, and restart
 //     under a new key. Half send each announce under two keys. A few share one member and torrent,
 //     and draw a peer id for each run, which takes that member past its limit of peer records.
+//   - Restarters keep one peer id and one key through all runs. Those that echo the tracker id also
+//     crash, repeat an earlier run's counters and replay old announces. The others always stop.
 //   - Probes send 10%, to 64 torrents at even steps, so that a stalled shard shows as a gap.
 //   - Readers poll totals, verdicts, credit entries, the feed, scrapes and /readyz through every
 //     node.
 //   - Four witnesses a second join a new swarm, and report promptly, late, with a hole or never.
-//     Some rejoin and number from 1, or have a clock that is seconds or an hour off. A third of the
+//     Some rejoin and number from 1, or have a clock that is a little or an hour off. A third of the
 //     claims come long after the session. Half are unbacked, and once there are convicts, theirs.
 //   - Eight more witness machines take tasks, and lose some reports. Their closed audits meet members
 //     that are honest, triple their upload, are framed by two machines, or have a stolen passkey.
 //   - Staff ban, pardon, disable and enable members who keep announcing to every node. Each write
 //     is sent twice at once under one key, and again after its opposite.
+//   - Editors rename members and change their multipliers, by a change or an import. They try the next
+//     node while earlier attempts are open, repeat old writes, and read the member after each.
 //
 // At the end every open announce is retried until it is acknowledged, every member is read, and
 // lanternhold replay --all runs through each node.
@@ -46,6 +50,8 @@ const (
 	retryPause = 50 * time.Millisecond
 	// switchLag is the time that shards are given to follow the directory to a new feature level.
 	switchLag = 10 * time.Second
+	// NewestLevel is the feature level whose promises the manuals state.
+	NewestLevel = 3
 )
 
 // Config sizes a run.
@@ -58,8 +64,11 @@ type Config struct {
 	AnnouncesPerSec          int
 	// Audits adds closed audits. The run then goes on until the cheats' cases are decided.
 	Audits bool
+	// Upgrades says that the cluster may start at an earlier feature level. The clients that a level is known to
+	// get wrong then wait for the next. Otherwise the cluster is held to the newest promises, whatever it runs.
+	Upgrades bool
 	// Site, unless it is nil, is the database of a UNIT3D site with the rows of WriteSiteRows.
-	// A bridge keeps the members as the site has them, so the workload disables none.
+	// A bridge keeps the members as the site has them, so the workload disables and edits none.
 	Site *sql.DB
 	// Drain is how long the cluster may take, after the load, to answer everything and finalize every window.
 	Drain time.Duration
@@ -76,9 +85,8 @@ type Workload struct {
 	witnesses []string
 	// ip is this machine's address as the tracker sees it.
 	ip string
-	// level2 is set once the cluster follows the rules of feature level 2. The clients
-	// that level 1 is known to get wrong wait for it.
-	level2 atomic.Bool
+	// level is the feature level to whose rules the cluster is held.
+	level atomic.Int32
 
 	// The last numbers that were given out.
 	lastMember, lastTorrent atomic.Int32
@@ -92,6 +100,7 @@ type Workload struct {
 	snatches   record.Log[record.Snatch]
 	decisions  record.Log[record.Decision]
 	accesses   record.Log[record.Access]
+	edits      record.Log[record.Edit]
 	audited    record.Log[record.Audited]
 	audits     record.Log[record.Audit]
 	payments   record.Log[record.Payment]
@@ -109,7 +118,11 @@ func Prepare(ctx context.Context, config Config) (*Workload, error) {
 		return nil, fmt.Errorf("the cluster did not take the population; unexpected answers: %v", w.client.Surprises.All())
 	}
 	w.record.Members, w.record.HasAudits, w.record.HasSite = w.Members, w.Audits, w.Site != nil
-	w.level2.Store(w.hasLevel2())
+	w.record.HasEdits = w.Site == nil
+	w.level.Store(NewestLevel)
+	if w.Upgrades {
+		w.level.Store(w.readLevel())
+	}
 	return w, nil
 }
 
@@ -126,8 +139,18 @@ func (w *Workload) Run(load context.Context) *record.Record {
 	clients.Go(func() { every(load, statementPause, func() { w.readStatement(1 + rand.Int32N(statementMembers)) }) })
 	clients.Go(func() { w.countSnatches(load) })
 	clients.Go(func() { w.holdTrials(load) })
+	clients.Go(func() { w.followLevel(load) })
 	clients.Go(func() {
-		if !w.awaitLevel2(load) {
+		if !w.awaitLevel(load, 3) {
+			return
+		}
+		if w.record.HasEdits {
+			clients.Go(func() { w.editMembers(load) })
+		}
+		w.restartClients(load)
+	})
+	clients.Go(func() {
+		if !w.awaitLevel(load, 2) {
 			return
 		}
 		if w.Audits {
@@ -171,24 +194,35 @@ func (w *Workload) collect() *record.Record {
 	r.Claims, r.Reads, r.Pages = w.claims.All(), w.reads.All(), w.pages.All()
 	r.Statements, r.Trials, r.Snatches = w.statements.All(), w.trials.All(), w.snatches.All()
 	r.Decisions, r.Accesses, r.Speeders = w.decisions.All(), w.accesses.All(), w.speeders.All()
+	r.Edits = w.edits.All()
 	r.Audited, r.Audits, r.Payments, r.Repairs = w.audited.All(), w.audits.All(), w.payments.All(), w.repairs.All()
 	return r
 }
 
-func (w *Workload) hasLevel2() bool {
+func (w *Workload) readLevel() int32 {
 	var status struct {
-		FeatureLevel int `json:"feature_level"`
+		FeatureLevel int32 `json:"feature_level"`
 	}
 	w.call(client.Call{Token: w.Token, Path: "/v1/cluster", Reply: &status})
-	return status.FeatureLevel >= 2
+	return max(1, status.FeatureLevel) // the first releases name none
 }
 
-// awaitLevel2 reports whether the cluster had level 2 before the load ended.
-func (w *Workload) awaitLevel2(load context.Context) bool {
-	for !w.level2.Load() && sleep(load, drainPause) {
-		w.level2.Store(w.hasLevel2() && sleep(load, switchLag))
+func (w *Workload) followLevel(load context.Context) {
+	for w.level.Load() < NewestLevel && sleep(load, drainPause) {
+		if level := w.readLevel(); level > w.level.Load() && sleep(load, switchLag) {
+			w.level.Store(level)
+		}
 	}
-	return w.level2.Load()
+}
+
+// awaitLevel reports whether the cluster had the level before the load ended.
+func (w *Workload) awaitLevel(load context.Context, level int32) bool {
+	for w.level.Load() < level {
+		if !sleep(load, drainPause) {
+			return false
+		}
+	}
+	return true
 }
 
 func addressTowards(node client.Node) string {
@@ -224,9 +258,13 @@ func (w *Workload) announce(a client.Announce) (record.Span, bool) {
 }
 
 func (w *Workload) announceRise(a client.Announce, uploaded, downloaded int64) (record.Span, bool) {
+	return w.claimRise(a, uploaded, downloaded, w.send)
+}
+
+func (w *Workload) claimRise(a client.Announce, uploaded, downloaded int64, send func(client.Announce) (record.Attempt, bool)) (record.Span, bool) {
 	claim := record.Claim{Member: a.Member, Torrent: a.Torrent, Uploaded: uploaded, Downloaded: downloaded}
 	claim.From = record.Now()
-	attempt, ok := w.send(a)
+	attempt, ok := send(a)
 	if ok {
 		claim.To = attempt.To
 	}

@@ -1,0 +1,82 @@
+package workload
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/lanternhold/lanternhold/blackbox/client"
+	"github.com/lanternhold/lanternhold/blackbox/record"
+)
+
+const (
+	restarters   = 24
+	restartPause = 200 * time.Millisecond
+)
+
+// restarter is a seeder without seq that keeps one peer id and one key through all its runs, as a stock client does
+// when it is paused and resumed. It does only what the manuals promise to count exactly.
+type restarter struct {
+	*Workload
+	echoes bool
+	last   client.Announce
+	// rise is what the last announce with bytes added.
+	rise int64
+	past []client.Announce
+}
+
+func (w *Workload) restartClients(load context.Context) {
+	var all sync.WaitGroup
+	for i := range restarters {
+		r := &restarter{Workload: w, echoes: i%2 == 0, last: client.Announce{
+			Member: w.lastMember.Add(1), Torrent: int32(probes + i), Peer: w.lastPeer.Add(1), Port: seederPort, Key: 1}}
+		all.Go(func() {
+			for ok := w.importLines(memberLine(nil, r.last.Member)); ok && load.Err() == nil; {
+				ok = r.run()
+			}
+		})
+	}
+	all.Wait()
+}
+
+// run goes from one start to the next. Without the tracker id, a run that lacks its `stopped` or has
+// an earlier one's counters could not be told from a replay.
+func (r *restarter) run() bool {
+	r.last.Uploaded = 0
+	ok := r.step("started", 0)
+	for range 1 + rand.IntN(2) {
+		if r.rise == 0 || !r.echoes || rand.IntN(2) == 0 {
+			r.rise = 1 + rand.Int64N(riseBytesMax)
+		}
+		ok = ok && r.step("", r.rise)
+	}
+	if r.echoes && rand.IntN(2) == 0 {
+		return ok
+	}
+	return ok && r.step("stopped", 1+rand.Int64N(riseBytesMax))
+}
+
+func (r *restarter) step(event string, rise int64) bool {
+	r.last.Event, r.last.Uploaded = event, r.last.Uploaded+rise
+	_, ok := r.claimRise(r.last, rise, 0, r.sendAndEcho)
+	if !r.echoes {
+		// Bytes that come within the grace of a restart may be held back.
+		return ok && sleep(r.ctx, max(time.Second, r.record.Interval/6)+restartPause)
+	}
+	if rand.IntN(4) == 0 {
+		r.client.Announce(r.anyNode(), r.past[rand.IntN(len(r.past))], record.Now())
+	}
+	return ok && sleep(r.ctx, restartPause)
+}
+
+func (r *restarter) sendAndEcho(a client.Announce) (record.Attempt, bool) {
+	r.past = append(r.past, a)
+	return r.insist(func(node int) record.Attempt {
+		id, attempt := r.client.AnnounceForID(node, a)
+		if r.echoes && id != "" {
+			r.last.TrackerID = id
+		}
+		return attempt
+	})
+}
