@@ -168,7 +168,7 @@ func (c *Chain) advanceHead(next head, p *passage) {
 	if p.echoed != nil {
 		next.echoedAtMs = p.echoed.AtMs
 	}
-	if next.stopped && p.echoed != nil && p.echoed.AtMs >= c.head().atMs {
+	if next.stopped && (p.echoed != nil && p.echoed.AtMs >= c.stoppedAtMs || c.followsHead(p)) {
 		c.stoppedAtMs = next.atMs
 	}
 	others := slices.DeleteFunc(slices.Clone(c.heads), func(h head) bool { return h.url == next.url })

@@ -326,3 +326,14 @@ func TestALostReplySpoilsNoLaterFailover(t *testing.T) {
 		t.Errorf("counted %d of 190", got)
 	}
 }
+
+// After the lost reply there may be two tiers, but the first URL's periodic announce shows that it slept through the pause.
+func TestALostReplySpoilsNoReturnInMidRun(t *testing.T) {
+	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{1, 1, start, 0, 0, 0}, said{1800, 1, periodic, 40, 0, 0}, said{3600, 1, periodic, 90, 0, 0},
+		said{4000, 1, stop, 110, 0, 0}, said{4100, 2, start, 0, 0, 0}, said{5900, 2, periodic, 80, 0, 0}, said{6500, 2, stop, 100, 0, 0})
+	replyLost(0)(requests)
+	toSecondURL(1, 4, 5)(requests)
+	if got := newHistoryRig(t).play(requests, 4).uploaded; got != 210 {
+		t.Errorf("counted %d of 210", got)
+	}
+}
