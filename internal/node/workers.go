@@ -12,6 +12,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternhold/lanternhold/internal/core/audit"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -30,7 +32,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	for _, group := range n.layout.TorrentGroups() {
 		n.startTorrentWorker(ctx, running, group)
 	}
-	housekeeper := pipeline.Housekeeper{Caller: n.cluster, Layout: n.layout, Admits: n.admitsAll, Concurrent: true}
+	housekeeper := pipeline.Housekeeper{Caller: n.cluster, Layout: n.layout, Admits: n.admitsAll, AtOnce: atOnce}
 	for _, group := range n.layout.MemberGroups() {
 		var sentRevision uint64
 		running.Go(func() {
@@ -146,4 +148,13 @@ func (n *node) spreadPolicy(shard fsm.Group, known *uint64) error {
 		*known = policy.Revision
 	}
 	return err
+}
+
+// atOnce implements pipeline.Housekeeper.AtOnce.
+func atOnce(shards []fsm.Group, call func(fsm.Group) error) error {
+	var calls errgroup.Group
+	for _, shard := range shards {
+		calls.Go(func() error { return call(shard) })
+	}
+	return calls.Wait()
 }

@@ -1,9 +1,7 @@
 package pipeline
 
 import (
-	"cmp"
 	"errors"
-	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
@@ -22,9 +20,9 @@ type Housekeeper struct {
 	Layout fsm.Layout
 	// Admits, unless nil, reports whether the directory lets every member announce.
 	Admits func() bool
-	// Concurrent calls all torrent shards at once, so that a round takes no longer with many distant ones.
-	// A long round counts as an outage. It is off only for a simulator, whose Caller is for one goroutine.
-	Concurrent bool
+	// AtOnce calls all torrent shards side by side, so that a round takes no longer with many distant ones.
+	// A long round counts as an outage. It is nil only for a simulator, whose Caller is for one goroutine.
+	AtOnce func(shards []fsm.Group, call func(fsm.Group) error) error
 }
 
 // Tend is Housekeeper.Tend for a simulator.
@@ -51,19 +49,13 @@ type torrentShards struct {
 
 // each reports whether call succeeds for all shards.
 func (t *torrentShards) each(call func(fsm.Group) error) bool {
-	var running sync.WaitGroup
-	failures := make([]error, t.Layout.TorrentShards)
-	for i, shard := range t.Layout.TorrentGroups() {
-		switch {
-		case t.failure != nil:
-		case t.Concurrent:
-			running.Go(func() { failures[i] = call(shard) })
-		default:
-			t.failure = call(shard)
-		}
+	shards := t.Layout.TorrentGroups()
+	if t.AtOnce != nil && t.failure == nil {
+		t.failure = t.AtOnce(shards, call)
 	}
-	running.Wait()
-	t.failure = cmp.Or(t.failure, cmp.Or(failures...))
+	for i := 0; t.AtOnce == nil && t.failure == nil && i < len(shards); i++ {
+		t.failure = call(shards[i])
+	}
 	return t.failure == nil
 }
 

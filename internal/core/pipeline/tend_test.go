@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -141,7 +143,7 @@ func (s *site) hold(batch outbox.Batch) {
 // tendFor returns what member 2 has then forfeited.
 func (s *site) tendFor(ms int64) int64 {
 	shard := layout.MemberGroups()[0]
-	housekeeper := Housekeeper{Caller: s, Layout: layout, Admits: func() bool { return !s.refusing }, Concurrent: true}
+	housekeeper := Housekeeper{Caller: s, Layout: layout, Admits: func() bool { return !s.refusing }, AtOnce: atOnce}
 	for endMs := s.nowMs + ms; s.nowMs < endMs; s.nowMs += 1000 {
 		if err := housekeeper.Tend(shard); (err != nil) != (s.down != 0) {
 			s.Fatalf("with shard %v down, the error is %v", s.down, err)
@@ -209,7 +211,7 @@ func TestHeldBytesExpireWithManyDistantTorrentShards(t *testing.T) {
 		s, shard := farSite{newSite(t, model.DefaultPolicy(60_000, 60_000))}, layout.MemberGroups()[0]
 		s.nowMs = time.Now().UnixMilli()
 		s.hold(outbox.Batch{})
-		housekeeper := Housekeeper{Caller: s, Layout: layout, Concurrent: true}
+		housekeeper := Housekeeper{Caller: s, Layout: layout, AtOnce: atOnce}
 		housekeeper.Layout.TorrentShards = 48
 		for range expiryMs / 1000 {
 			if err := housekeeper.Tend(shard); err != nil {
@@ -221,4 +223,13 @@ func TestHeldBytesExpireWithManyDistantTorrentShards(t *testing.T) {
 			t.Errorf("%d bytes are forfeited", account.Forfeited)
 		}
 	})
+}
+
+// atOnce implements Housekeeper.AtOnce.
+func atOnce(shards []fsm.Group, call func(fsm.Group) error) error {
+	var calls errgroup.Group
+	for _, shard := range shards {
+		calls.Go(func() error { return call(shard) })
+	}
+	return calls.Wait()
 }
