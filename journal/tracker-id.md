@@ -55,6 +55,23 @@ With delays, more histories are low with ids than without, though fewer bytes ar
 - Without ids: 300056739 is low, and 300020585, 300024764, 300027437 and 300031142 are high. All but 300024764 have Transmission's peer id.
 - With ids: 320058340 and 320091069 are low. 320010674, 320075588 and 320096627 are high with delays, and 320022332, 320028429, 320089008 and 320096545 with losses. Six of those seven announce every 20 s. They were not read.
 
+### After the fixes for failovers
+
+[Those fixes](bugs/failover-loses-a-run.md) changed both ways of counting, so both ran again on the final code, from seed 340,000,000. **Neither passed.**
+
+| network | no echo: low, high, lost | failures | echo: low, high, lost | failures |
+| --- | --- | --- | --- | --- |
+| perfect | 1,362, 0, 0.19% | 0 | 924, 0, 0.16% | 0 |
+| copied and replayed | 1,343, 0, 0.18% | 0 | 914, 0, 0.15% | 0 |
+| also delayed | 9,358, 50, 1.11% | 1 high | 10,633, 29, 0.92% | 3 high |
+| also lost | 25,708, 62, 2.88% | 1 high | 25,292, 42, 2.32% | 4 high |
+
+Without ids the seeds are 340027611 and 340098193. With ids they are 340001301, 340024747 and 340092013 under delays, and 340001673, 340024747, 340028626 and 340060039 under losses.
+All of those with ids announce every 20 s.
+
+The 25 habits of Transmission's tiers had 10,000 histories each, with ids, and 22 failures. Seven are high, with two URLs and a fifth of requests or replies lost.
+Fifteen are low: nine failovers under one name, five edits back, and one with a single URL in trouble. None of this campaign's failures was read.
+
 ## Cost
 
 A reply grows by about 40 to 70 bytes, and so does the next request. A logged announce grows by about 25 to 45. In `BenchmarkAnnounce`, whose clients do not echo, a peer takes 235 bytes of heap against 226.

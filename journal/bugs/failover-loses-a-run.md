@@ -19,11 +19,12 @@ though 1% are low. It also has failovers without losses, one name, edits back, a
 **Wrong guesses.**
 
 - That a retry takes 20 s. The client moves to its backup in half a second, so the first fix passed our generator and failed with the real client.
+- That only a `stopped` with the newest id marks a pause. One at the backup does too, as the real client showed.
 - That its `downloaded` may dip. It never does, and allowing for it left ids with an old run's download.
 
 **What is left.** While the chain is unsure, a `stopped` with enough bytes may be a second tier's that carries the earlier runs, and counts as that.
-Two tiers whose second is down at a pause send the same. That is `TestKnownBugABackupURLThatMayBeASecondTierLosesBytes`, 4 of 2,300 failovers of version 4 under one name.
+Two tiers whose second is down at a pause send the same. That is `TestKnownBugABackupURLThatMayBeASecondTierLosesBytes`, and about one history in 2,000 of failovers under one name is low.
 
 **Cost.** A Transmission's record keeps the times of up to six ids.
 
-**Tests.** `TestGeneratedHistoriesOfTiersWithTrackerIDs` and `TestALostReplySpoilsNoLaterFailover` in `internal/core/torrent`.
+**Tests.** `TestGeneratedHistoriesOfTiersWithTrackerIDs`, `TestALostReplySpoilsNoLaterFailover` and `TestALostReplySpoilsNoReturnInMidRun` in `internal/core/torrent`.
