@@ -201,7 +201,7 @@ func (r *request) refuse(err error) {
 		r.fail(outcomeRefused, http.StatusOK, refusal.Message)
 		return
 	}
-	if r.target.Action == query.ActionAnnounce && time.Now().After(r.expiresAt) {
+	if r.target.Action == query.ActionAnnounce && r.hasExpired(err) {
 		r.tryAgain(outcomeTooOld)
 		return
 	}

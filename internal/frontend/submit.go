@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"errors"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -27,16 +28,21 @@ func (r *request) submit(group fsm.Group, done func([]byte, error)) {
 }
 
 func (r *request) attemptEnded(answer []byte, err error) {
-	if err == nil || !r.mayHold(time.Now()) {
+	if err == nil || !r.hasExpired(err) || !r.mayHold() {
 		r.submitted(answer, err)
 		return
 	}
 	go r.submitOverdue() // This is the cluster's own goroutine.
 }
 
-// mayHold reports whether the announce has outlived its last attempt, and has time for another.
-func (r *request) mayHold(now time.Time) bool {
-	return now.After(r.expiresAt) && now.Add(overdueAttempt).Before(r.sentAt.Add(holdMax)) && r.server.fresh.takesOverdue.Load()
+// hasExpired reports whether the attempt that ended with err ran out of time. It may do so early, with its batch.
+func (r *request) hasExpired(err error) bool {
+	return errors.Is(err, fsm.ErrExpired) || time.Now().After(r.expiresAt)
+}
+
+// mayHold reports whether the announce has time for another attempt.
+func (r *request) mayHold() bool {
+	return time.Now().Add(overdueAttempt).Before(r.sentAt.Add(holdMax)) && r.server.fresh.takesOverdue.Load()
 }
 
 func (r *request) submitOverdue() {

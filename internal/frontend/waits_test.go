@@ -17,11 +17,14 @@ import (
 type electingCluster struct {
 	*fakeCluster
 	expiring atomic.Int64
+	// early is how much sooner than its own time an attempt expires, with the rest of its batch.
+	early time.Duration
+	err   error
 }
 
 func (c *electingCluster) SubmitBy(group fsm.Group, command []byte, expiresAt time.Time, done func([]byte, error)) {
 	if c.expiring.Add(-1) >= 0 {
-		time.AfterFunc(time.Until(expiresAt)+time.Millisecond, func() { done(nil, fsm.ErrUnavailable) })
+		time.AfterFunc(time.Until(expiresAt)+time.Millisecond-c.early, func() { done(nil, c.err) })
 		return
 	}
 	c.fakeCluster.SubmitBy(group, command, expiresAt, done)
@@ -35,16 +38,19 @@ func TestAnAnnounceIsHeldThroughAnElectionThatOutlastsTheGrace(t *testing.T) {
 	for name, c := range map[string]struct {
 		policy   model.Policy
 		expiring int64
+		early    time.Duration
+		err      error
 		status   int
 	}{
-		"an election":        {policy, 1, http.StatusOK},
-		"no leader at all":   {policy, 1000, http.StatusServiceUnavailable},
-		"at feature level 2": {level2, 1, http.StatusServiceUnavailable},
+		"an election":                {policy, 1, 0, fsm.ErrUnavailable, http.StatusOK},
+		"a batch that expires early": {policy, 1, time.Second, fsm.ErrExpired, http.StatusOK},
+		"no leader at all":           {policy, 1000, 0, fsm.ErrExpired, http.StatusServiceUnavailable},
+		"at feature level 2":         {level2, 1, 0, fsm.ErrExpired, http.StatusServiceUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startWith(t, c.policy)
-			cluster := &electingCluster{fakeCluster: f.fakeCluster}
+			cluster := &electingCluster{fakeCluster: f.fakeCluster, early: c.early, err: c.err}
 			cluster.expiring.Store(c.expiring)
 			f.on(cluster).expect(announce, c.status, "8:intervali")
 		})

@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"fmt"
 	"math"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -19,9 +17,6 @@ const Never = time.Duration(math.MaxInt64)
 
 // expirySpread is how much earlier than its own time a request may expire with its batch.
 const expirySpread = 100 * time.Millisecond
-
-// errExpired ends a request whose time has passed. An earlier attempt may have been in time.
-var errExpired = fmt.Errorf("%w: the request has expired", fsm.ErrUnavailable)
 
 // expiringRequest is a request with its ExpiresAtMs, from feature level 3.
 type expiringRequest request

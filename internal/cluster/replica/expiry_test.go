@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -28,7 +29,7 @@ func TestARequestThatExpiredWhileItsNodeWasPausedIsNotSent(t *testing.T) {
 	}
 	served := leader.counters[commandsServed]
 	c.run(tickInterval, time.Millisecond)
-	if served = leader.counters[commandsServed] - served; old.refused[errExpired] != 2 || fresh.served != 2 || served != 2 {
+	if served = leader.counters[commandsServed] - served; old.refused[fsm.ErrExpired] != 2 || fresh.served != 2 || served != 2 {
 		t.Fatalf("old: %+v; fresh: %+v; %d were applied", old, fresh, served)
 	}
 }
@@ -63,7 +64,7 @@ func TestALeaderRefusesARequestThatExpiredOnItsWay(t *testing.T) {
 		c.run(wait, time.Millisecond)
 		leader.inputs = append(leader.inputs, onItsWay...)
 		c.run(wait, time.Millisecond)
-		if applied := leader.counters[commandsServed] - served; applied != wantApplied || got.served+got.refused[errExpired] != 1 {
+		if applied := leader.counters[commandsServed] - served; applied != wantApplied || got.served+got.refused[fsm.ErrExpired] != 1 {
 			t.Errorf("a request that lasts %v was applied %d times, and ended with %+v", lasts, applied, got)
 		}
 	}

@@ -170,7 +170,7 @@ func (h *Host) dispatch(due bool) {
 // attempt sends a batch to its leader, if it has one, and forgets any earlier copy.
 func (h *Host) attempt(b *batch) {
 	if h.expired(b) {
-		h.finish(b, nil, errExpired)
+		h.finish(b, nil, fsm.ErrExpired)
 		return
 	}
 	if b.sentAt != 0 {

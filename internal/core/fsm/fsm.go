@@ -4,12 +4,16 @@ package fsm
 
 import (
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 )
 
 // ErrUnavailable means "try again". A command that ends with it may still commit.
 var ErrUnavailable = errors.New("unavailable, try again")
+
+// ErrExpired ends a command whose time has passed, or that of another in its batch. An earlier attempt may have been in time.
+var ErrExpired = fmt.Errorf("%w: the request has expired", ErrUnavailable)
 
 // ErrDamaged marks a machine's stored log, snapshot or archive that fails its checks.
 var ErrDamaged = errors.New("stored data is damaged")
