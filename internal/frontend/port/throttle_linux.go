@@ -82,20 +82,28 @@ func (in *intake) adapt(nodeTrip time.Duration) {
 
 // keepSwitching has the listener ignore SYNs for dropShare of the time, until that is zero.
 func (in *intake) keepSwitching() {
-	var owed time.Duration // how much longer it should have been ignoring them
+	var cycle dutyCycle
 	for {
-		ignoring := owed > 0
-		share := in.setIgnoring(ignoring)
+		share := in.setIgnoring(cycle.ignoring())
 		if share == 0 {
 			return
 		}
 		began := time.Now()
 		time.Sleep(switchEvery)
-		slept := min(time.Since(began), throttle.Every)
-		if owed += time.Duration(share * float64(slept)); ignoring {
-			owed -= slept
-		}
+		cycle.pass(min(time.Since(began), throttle.Every), share)
 	}
+}
+
+// dutyCycle says when to ignore SYNs, so that a share of the time is met however long each turn takes.
+type dutyCycle struct{ owed time.Duration }
+
+func (c *dutyCycle) ignoring() bool { return c.owed > 0 }
+
+func (c *dutyCycle) pass(turn time.Duration, share float64) {
+	if c.ignoring() {
+		c.owed -= turn
+	}
+	c.owed += time.Duration(share * float64(turn))
 }
 
 // setIgnoring returns dropShare. If that is zero, the listener is left open.

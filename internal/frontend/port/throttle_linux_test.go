@@ -2,8 +2,11 @@ package port
 
 import (
 	"io"
+	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,14 +46,19 @@ func TestAPortBehindAQueueDropsSYNsUntilThatHasGone(t *testing.T) {
 	s.intake.accepted.Add(100_000) // a busy port
 	read(0)
 	slow := dial(t, s)
-	time.Sleep(150 * time.Millisecond)
+	time.Sleep(400 * time.Millisecond)
 	_, _ = io.WriteString(slow, request)
 	slow.expect(t, http.StatusServiceUnavailable, "")
 	s.intake.accepted.Add(100_000)
-	read(time.Minute)
+	read(time.Second)
 	if !s.Status().Throttled {
 		t.Fatal("it is not throttled")
 	}
+	s.intake.mu.Lock()
+	if s.intake.dropShare < 0.9 {
+		t.Errorf("it means to drop %.2f", s.intake.dropShare)
+	}
+	s.intake.mu.Unlock()
 
 	// A connection that is made counts as a drop too, so there must be clearly more of those.
 	for began := time.Now(); int64(socket.Drops(s.intake.listener)-s.intake.drops) < s.intake.accepted.Load()+30; {
@@ -61,7 +69,7 @@ func TestAPortBehindAQueueDropsSYNsUntilThatHasGone(t *testing.T) {
 			_ = conn.Close()
 		}
 	}
-	read(time.Minute)
+	read(time.Second)
 	if dropped := s.Status().DroppedSYNs; dropped < 10 {
 		t.Errorf("%d SYNs were dropped", dropped)
 	}
@@ -78,5 +86,47 @@ func TestAPortBehindAQueueDropsSYNsUntilThatHasGone(t *testing.T) {
 	}
 	if read(0); s.Status().DroppedSYNs != before {
 		t.Error("it still drops SYNs")
+	}
+}
+
+func TestAListenerThatIsToDropAllSYNsTakesNone(t *testing.T) {
+	forwarder, err := NewForwarder(Config{Listen: "127.0.0.1:0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := forwarder.server
+	defer s.Close()
+	s.intake.mu.Lock()
+	s.intake.dropShare, s.intake.switching = 1, true
+	s.intake.mu.Unlock()
+	go s.intake.keepSwitching()
+	for began, ttl := time.Now(), 0; ttl == 0; time.Sleep(time.Millisecond) {
+		if ttl, err = syscall.GetsockoptInt(s.intake.listener, syscall.IPPROTO_IP, syscall.IP_MINTTL); err != nil || time.Since(began) > time.Minute {
+			t.Fatalf("the listener was not switched: %v", err)
+		}
+	}
+	for i := range 40 {
+		if conn, err := net.DialTimeout("tcp", s.Addr().String(), 5*time.Millisecond); err == nil {
+			_ = conn.Close()
+			t.Fatalf("connection %d was taken", i)
+		}
+	}
+}
+
+func TestSYNsAreIgnoredForTheShareOfTimeAskedFor(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, share := range []float64{0.05, 0.5, 0.99} {
+		var cycle dutyCycle
+		var ignored, all time.Duration
+		for range 10_000 {
+			turn := switchEvery + time.Duration(random.Int64N(int64(10*switchEvery)))
+			if all += turn; cycle.ignoring() {
+				ignored += turn
+			}
+			cycle.pass(turn, share)
+		}
+		if got := ignored.Seconds() / all.Seconds(); math.Abs(got-share) > 0.001 {
+			t.Errorf("%.3f for %.2f", got, share)
+		}
 	}
 }

@@ -8,6 +8,9 @@
 // The queue lies in every round trip of this node, so it is no longer than the shortest to a client,
 // or the shortest to another node. Both must be long. So neither slow clients nor lost nodes can
 // close the port, and a node that is cut off goes on answering 503.
+//
+// A longer route lengthens both as well, and dropping SYNs does nothing for that. So the throttle
+// engages only on a sign of overload besides, and checks whether a delay that stays is the port's own.
 package throttle
 
 import (
@@ -24,7 +27,11 @@ const (
 	// below are on the node's scale.
 	clientFactor = 3
 	// engageAt is well short of the second after which followers give up a leader, and TCP repeats a SYN.
-	engageAt = 300 * time.Millisecond
+	// It applies in a surge, when connections come at surgeFactor times the usual rate.
+	engageAt    = 300 * time.Millisecond
+	surgeFactor = 1.3
+	// Without a surge the link must have stalled: both round trips have been stalledAt longer for stalledFor.
+	stalledAt, stalledFor = 800 * time.Millisecond, 500 * time.Millisecond
 	// From then on the queue is held near target. The rate falls in proportion above that, to rateMin at closedAt.
 	target   = 30 * time.Millisecond
 	closedAt = 700 * time.Millisecond
@@ -34,20 +41,16 @@ const (
 	// finds no queue. A queue takes from it in proportion, decayMax at closedAt.
 	growthStep, growthMax = 0.01, 0.1
 	decayMax              = 0.1
-	// releaseAfter is how long the port must have taken all comers for the overload to be over.
+	// releaseAfter is how long there must have been no sign of overload for that to be over.
 	releaseAfter = 10 * time.Second
+	// Nothing is dropped for the last openBeforeRelease of that, since a port undoes what its connections inherit only while engaged.
+	openBeforeRelease = 2 * time.Second
+	// A check begins once SYNs have been dropped for a queue during checkAfter in all. It leaves many clients waiting. So after
+	// one that drained the queue, the next takes a queue that stays for recheckAfter, or that has halved the estimate.
+	checkAfter, recheckAfter = 500 * time.Millisecond, 3 * time.Second
 
-	// A delay that stays within steadyWithin of itself for steadyFor, while the port takes less than
-	// nearlyClosed of its usual rate, is not of the port's making. It is then taken as the usual one.
-	// That is undone if the throttle engages again within releaseAfter.
-	steadyWithin = 1.0 / 3
-	steadyFor    = 2 * time.Second
-	nearlyClosed = 1.0 / 8
-	// usualMax is the longest round trip that may be usual, since no announce is served through more.
-	usualMax = 800 * time.Millisecond
-	// usualOver is the time over which the usual rate and round trips are averaged.
-	usualOver = 2 * time.Second
-
+	// The rates are averaged over these times. recentOver spans the gap that a hiccup leaves, and the bunch after it.
+	recentOver, usualOver = 2 * time.Second, 20 * time.Second
 	// offeredWeight smooths the count of SYNs. Repeated ones come in bunches, since the kernel rounds its timers.
 	offeredWeight = 0.3
 	// countedShare is dropped from a closed port in any case, since only dropped SYNs can be counted.
@@ -65,34 +68,23 @@ type Reading struct {
 	NodeTrip time.Duration
 }
 
-// trip is one kind of round trip. former is what was usual before a longer one was put up with.
-type trip struct{ now, usual, former time.Duration }
-
-func (t *trip) excess() time.Duration { return t.now - t.usual }
-
-// learn moves usual towards now. It rises ten times as slowly as it falls, so that a growing queue stands out.
-func (t *trip) learn(weight float64) {
-	if t.excess() > 0 {
-		weight /= 10
-	}
-	t.usual += time.Duration(weight * float64(min(t.now, usualMax)-t.usual))
-}
-
-func (t *trip) putUpWith() { t.former, t.usual = t.usual, min(t.now, usualMax) }
-
 // Throttle is a delay-based rate control. The zero value takes every connection.
 type Throttle struct {
 	client, node trip
 	// The rates are in connections a second, and offered in SYNs.
-	usualRate, capacity, offered float64
-	growth                       float64
-	dropping                     float64 // the share of SYNs
-	// engagedFor is how much longer it stays engaged, unless there is more to drop.
+	recentRate, usualRate, capacity, offered float64
+	engagedRate                              float64 // when it engaged
+	growth                                   float64
+	dropping                                 float64 // the share of SYNs
+	// engagedFor is how much longer it stays engaged, unless there is more overload.
 	engagedFor time.Duration
-	// steadyAt is the queue that has now lasted for steady.
-	steadyAt, steady time.Duration
-	// doubtFor is how much longer it is in doubt whether a delay was rightly put up with.
-	doubtFor time.Duration
+	// stalled is how long both round trips have been stalledAt longer.
+	stalled time.Duration
+	// check is set while one is under way. checkedCapacity is the estimate after the last, or at the start.
+	check           *check
+	checkIn         time.Duration
+	drained         bool // by the last check
+	checkedCapacity float64
 }
 
 // Engaged reports whether the link is full, or was a moment ago.
@@ -103,71 +95,113 @@ func (t *Throttle) queue() time.Duration { return min(clientFactor*t.client.exce
 // Update returns the share of SYNs to drop until the next reading.
 func (t *Throttle) Update(r Reading) (dropShare float64) {
 	t.client.now, t.node.now = cmp.Or(r.ClientTrip, t.client.now), r.NodeTrip
-	seconds := max(r.Elapsed, Every/2).Seconds()
-	accepted, dropped := float64(r.Accepted)/seconds, float64(r.Dropped)/seconds
-	switch {
-	case t.Engaged():
-	case t.queue() >= engageAt && t.usualRate >= rateMin:
-		t.engage(accepted)
-	default:
-		weight := min(1, seconds/usualOver.Seconds())
-		t.usualRate += weight * (accepted - t.usualRate)
-		t.client.learn(weight)
-		t.node.learn(weight)
-		t.doubtFor = max(0, t.doubtFor-r.Elapsed)
-		return 0
+	elapsed := max(r.Elapsed, Every/2)
+	accepted, dropped := float64(r.Accepted)/elapsed.Seconds(), float64(r.Dropped)/elapsed.Seconds()
+	t.recentRate += weight(elapsed, recentOver) * (accepted - t.recentRate)
+	if t.stalled += elapsed; min(t.client.rise(), t.node.rise()) < stalledAt {
+		t.stalled = 0
 	}
-	rate := t.rate()
-	if t.isForeign(rate, r.Elapsed) {
-		t.client.putUpWith()
-		t.node.putUpWith()
-		t.engagedFor, t.dropping, t.doubtFor = 0, 0, releaseAfter
-		return 0
+	if !t.Engaged() && t.isOverloaded() {
+		t.engagedRate = max(t.recentRate, t.usualRate)
+		t.engagedFor, t.capacity, t.offered, t.growth = releaseAfter, t.engagedRate, accepted, 0
+		t.checkedCapacity, t.checkIn, t.drained = t.engagedRate, checkAfter, false
 	}
-	offered, closed := accepted+dropped, rate == rateMin && t.queue() > target
-	if closed && t.dropping >= countedShare {
-		offered = max(offered, dropped/t.dropping) // Those that were let in may never finish their handshake.
+	if !t.Engaged() || t.queue() >= engageAt {
+		t.client.jitter, t.node.jitter = 0, 0 // What a check took for jitter may have been the port's own bursts.
 	}
-	t.offered += offeredWeight * (offered - t.offered)
-	t.dropping = max(0, 1-rate/max(t.offered, rateMin))
-	if closed {
-		t.dropping = max(t.dropping, countedShare)
+	if t.Engaged() {
+		t.dropping = t.share(t.rate(r), accepted, dropped)
+		t.engagedFor -= elapsed
+		if t.dropping > 0 && (t.offered >= surgeFactor*t.usualRate || t.stalled > 0 && r.Accepted+r.Dropped > 0) {
+			t.engagedFor = releaseAfter
+		}
 	}
-	if t.engagedFor -= r.Elapsed; t.dropping > 0 {
-		t.engagedFor = releaseAfter
+	if t.engagedFor < openBeforeRelease {
+		t.dropping, t.check = 0, nil
+	}
+	if !t.Engaged() {
+		t.usualRate += weight(elapsed, usualOver) * (accepted - t.usualRate)
+	}
+	if !t.Engaged() || t.dropping == 0 && t.queue() <= target {
+		t.client.learn(elapsed)
+		t.node.learn(elapsed)
 	}
 	return t.dropping
 }
 
-func (t *Throttle) engage(accepted float64) {
-	t.engagedFor, t.capacity, t.offered, t.growth, t.steady = releaseAfter, t.usualRate, accepted, 0, 0
-	if t.doubtFor > 0 {
-		t.client.usual, t.node.usual, t.doubtFor = t.client.former, t.node.former, 0
+// isOverloaded takes no surge into account on a node that is cut off, since its own refusals cause one.
+func (t *Throttle) isOverloaded() bool {
+	surges := t.recentRate >= surgeFactor*t.usualRate && t.node.now <= usualMax && min(clientFactor*t.client.rise(), t.node.rise()) >= engageAt
+	return t.usualRate >= rateMin && (surges || t.stalled >= stalledFor)
+}
+
+// share returns how many of the SYNs to drop, so that connections come at rate.
+func (t *Throttle) share(rate, accepted, dropped float64) float64 {
+	offered, closed := accepted+dropped, rate == rateMin
+	if closed && t.dropping >= countedShare {
+		offered = max(offered, dropped/t.dropping) // Those that were let in may never finish their handshake.
 	}
+	t.offered += offeredWeight * (offered - t.offered)
+	share := max(0, 1-rate/max(t.offered, rateMin))
+	if closed {
+		return max(share, countedShare)
+	}
+	return share
 }
 
 // rate returns how many connections a second to take. The estimate moves only while that can have
 // an effect, so it neither grows on a port that takes all comers, nor decays on a closed one.
-func (t *Throttle) rate() float64 {
+func (t *Throttle) rate(r Reading) float64 {
+	if t.checks(r) {
+		if t.queue() > target || t.client.now >= engageAt { // A long trip may hold a queue that was put up with.
+			return rateMin
+		}
+		return max(min(t.capacity/2, t.recentRate), rateMin)
+	}
 	excess := max(0, float64(t.queue()-target)/float64(closedAt-target))
 	switch {
-	case excess == 0 && t.dropping > 0:
+	case t.dropping == 0:
+	case excess == 0:
 		t.growth = min(t.growth+growthStep, growthMax)
 		t.capacity *= 1 + t.growth
 	case t.capacity*(1-excess) > rateMin:
-		t.growth, t.capacity = 0, t.capacity*(1-decayMax*excess)
+		// A queue shows two readings late, so the growth in those was too much.
+		t.growth, t.capacity = 0, t.capacity*(1-decayMax*excess)/((1+t.growth)*(1+t.growth))
 	}
 	return max(t.capacity*(1-excess), rateMin)
 }
 
-// isForeign reports whether the delay has outlasted the port's closing.
-func (t *Throttle) isForeign(rate float64, elapsed time.Duration) bool {
-	queue := t.queue()
-	change := float64((queue - t.steadyAt).Abs())
-	if rate > max(rateMin, nearlyClosed*t.usualRate) || queue <= target || t.client.now > usualMax || change > steadyWithin*float64(t.steadyAt) {
-		t.steadyAt, t.steady = queue, 0
-		return false
+// checks reports whether a check is under way. A delay that outlasts one becomes usual, as does
+// the rate that was suspected of it, and the port takes all comers.
+func (t *Throttle) checks(r Reading) bool {
+	if t.check == nil {
+		if t.dropping > 0 && t.queue() > target {
+			t.checkIn -= r.Elapsed
+		} else if t.drained {
+			t.checkIn = recheckAfter
+		}
+		if t.checkIn > 0 && t.capacity > t.checkedCapacity/2 {
+			return false
+		}
+		t.check = new(check)
 	}
-	t.steady += elapsed
-	return t.steady >= steadyFor
+	t.node.noteFall()
+	if t.client.noteFall() {
+		t.check.gone = 0 // It may be draining still.
+	}
+	over, foreign := t.check.judge(r, t.queue() > target)
+	if !over {
+		return true
+	}
+	if t.checkIn, t.drained = recheckAfter, !foreign; foreign {
+		t.usualRate = max(t.usualRate, t.engagedRate)
+		t.client.putUpWith(t.check.client)
+		t.node.putUpWith(t.check.node)
+		t.capacity, t.growth, t.checkIn = max(t.capacity, t.checkedCapacity, t.offered), growthMax, checkAfter
+	}
+	t.check, t.checkedCapacity = nil, t.capacity
+	return false
 }
+
+// weight is that of a new value in an average over a time.
+func weight(elapsed, over time.Duration) float64 { return min(1, elapsed.Seconds()/over.Seconds()) }

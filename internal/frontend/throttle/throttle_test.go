@@ -122,3 +122,20 @@ func TestOnlyAQueueOnBothPathsEngages(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueueThatWasTakenForARouteIsDrainedLater(t *testing.T) {
+	l := link{packets: packetsPerSec * 1.25}
+	l.run(time.Minute)
+	l.distance = 1500 * time.Millisecond
+	l.run(8 * time.Second)
+	if l.throttle.client.usual < time.Second {
+		t.Fatal("the delay was not put up with")
+	}
+	l.distance, l.packets = 0, packetsPerSec*3/4
+	l.run(20 * time.Second)
+	for range 100 {
+		if l.run(Every); l.queued/l.packets > 0.25 {
+			t.Fatalf("%.2f s are queued", l.queued/l.packets)
+		}
+	}
+}
