@@ -60,6 +60,8 @@ type Bridge struct {
 	editing   sync.Mutex
 	// restored is set when the feed says that the cluster was restored from a backup, and so may lack what it was sent.
 	restored atomic.Bool
+	// feedReadAt is when the last round of the exporter began that wrote the feed to its end.
+	feedReadAt atomic.Pointer[time.Time]
 }
 
 // Open prepares a bridge to the site's database. newSite may keep the bridge.
@@ -140,7 +142,7 @@ func (b *Bridge) catchUp(ctx context.Context) error {
 			return err
 		}
 	}
-	if _, err := b.reconcile.run(ctx); err != nil || !rules.MovingIn || b.restored.Load() {
+	if _, err := b.reconcile.run(ctx, rules.MovingIn); err != nil || !rules.MovingIn || b.restored.Load() {
 		return err
 	}
 	b.reconcile.movingIn = false

@@ -37,6 +37,7 @@ func (b *Bridge) export(ctx context.Context) (more bool, _ error) {
 		return false, errors.Join(peersErr, err)
 	}
 	var feed feedPage
+	began := time.Now()
 	err = b.exportPage(ctx, "feed", "/v1/feed", &feed, &feed.Next, func(tx *Tx) {
 		if feed.Restored {
 			noteRestore(tx)
@@ -47,6 +48,9 @@ func (b *Bridge) export(ctx context.Context) (more bool, _ error) {
 		b.pay(tx, verdictDelayMs(&rules))
 		writeRows(b, tx, rowKind[Transfer]{"transfer", (*Transfer).refusedID, b.site.WriteTransfers}, attribute(tx, unrepeated(tx, b.site, feed.Transfers)))
 	})
+	if err == nil && !feed.More {
+		b.feedReadAt.Store(&began)
+	}
 	if feed.Restored {
 		b.restored.Store(true)
 		b.ReconcileSoon()

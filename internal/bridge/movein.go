@@ -94,7 +94,7 @@ func (b *Bridge) load(ctx context.Context, firstTry bool) error {
 			return err
 		}
 	}
-	plan, err := b.reconcile.run(ctx)
+	plan, err := b.reconcile.run(ctx, true)
 	if err != nil {
 		return err
 	}

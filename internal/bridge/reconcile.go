@@ -58,13 +58,16 @@ type reconciler struct {
 	movingIn   bool
 }
 
-// run makes one pass.
-func (r *reconciler) run(ctx context.Context) (*Plan, error) {
+// run makes one pass. During a move the site's tokens are all granted, without waiting for the feed.
+func (r *reconciler) run(ctx context.Context, moving bool) (*Plan, error) {
 	readAtMs, err := r.beginPass(ctx)
 	if err != nil {
 		return nil, err
 	}
 	plan, err := r.plan(ctx)
+	if err == nil && !moving {
+		err = r.dropSpentTokens(ctx, plan)
+	}
 	if err != nil {
 		return nil, err
 	}

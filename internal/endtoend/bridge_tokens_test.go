@@ -4,8 +4,12 @@ package endtoend_test
 
 import (
 	"fmt"
+	"net/http"
 	"net/url"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 )
 
 func TestATokenThatASecondDownloadSpendsEndsOnTheSite(t *testing.T) {
@@ -21,4 +25,33 @@ func TestATokenThatASecondDownloadSpendsEndsOnTheSite(t *testing.T) {
 	b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes + 1, left: torrentBytes - 1})
 	b.announce(peer{member: 1, hash: id20(1), downloaded: 2 * torrentBytes, event: "completed"})
 	b.await("SELECT Expired, Downloaded, (SELECT COUNT(*) FROM xbt_snatched) FROM users_freeleeches", fmt.Sprint("1 ", torrentBytes, " 1"))
+}
+
+func TestATokenThatIsSpentWhileNoBridgeRunsIsNotGrantedAgain(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	b.exec("INSERT INTO users_freeleeches (UserID, TorrentID, Time) VALUES (1, 1, NOW())")
+	b.moveIn().kill()
+	b.download(1, 1, 0)
+	b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: "completed"})
+	b.awaitAPI("/v1/freeleech-tokens", `"tokens":[]`)
+
+	// The feed is slower than the reconciler, which has listed the tokens by the time that it answers.
+	listed := make(chan struct{})
+	noteListed := sync.OnceFunc(func() { close(listed) })
+	b.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+		switch {
+		case r.URL.Path == "/v1/feed":
+			<-listed
+			time.Sleep(time.Second)
+		case r.URL.Path == "/v1/freeleech-tokens" && r.Method == http.MethodGet:
+			noteListed()
+		case strings.Contains(r.URL.Path, "freeleech"):
+			t.Errorf("the bridge sent %s %s", r.Method, r.URL.Path)
+		}
+		return false
+	})
+	b.startBridge()
+	b.await("SELECT Expired FROM users_freeleeches", "1")
+	b.awaitPass()
 }

@@ -1,0 +1,53 @@
+package bridge
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/sleep"
+)
+
+// A token that the site has and the tracker lacks was either never granted, or is spent
+// and its row not yet ended. Only the feed can tell.
+
+const (
+	// spendingSpreadTime is twice what a spent token takes to reach the feed.
+	spendingSpreadTime = 2 * time.Second
+	// feedWaitMax is how long a pass waits for the feed. The grants are otherwise left to the next.
+	feedWaitMax = 10 * time.Second
+)
+
+// dropSpentTokens takes out of a plan each grant that the site no longer has once the feed is written.
+func (r *reconciler) dropSpentTokens(ctx context.Context, plan *Plan) error {
+	doubtful := func(t Token) bool { return t.EndsAtSnatch && !t.Remove && t.ExpiresAtMs == 0 }
+	if !slices.ContainsFunc(plan.Tokens, doubtful) {
+		return nil
+	}
+	unspent := map[Token]bool{}
+	if r.awaitFeed(ctx, time.Now().Add(spendingSpreadTime)) {
+		tokens, err := r.site.Tokens(ctx)
+		if err != nil {
+			return err
+		}
+		for _, t := range tokens {
+			unspent[t] = true
+		}
+	}
+	plan.Tokens = slices.DeleteFunc(plan.Tokens, func(t Token) bool { return doubtful(t) && !unspent[t] })
+	return nil
+}
+
+// awaitFeed reports whether this bridge has soon read the feed to its end, in a round that began after a time.
+func (b *Bridge) awaitFeed(ctx context.Context, after time.Time) bool {
+	ctx, cancel := context.WithTimeout(ctx, feedWaitMax)
+	defer cancel()
+	for {
+		if at := b.feedReadAt.Load(); at != nil && at.After(after) {
+			return true
+		}
+		if !sleep.For(ctx, exportEvery/10) {
+			return false
+		}
+	}
+}
