@@ -1,11 +1,15 @@
 # Open bugs without an attempt, and leads that nobody has followed
 
-The README's known issues lists every open bug with its test. Those with an attempt have a file in `bugs/`. This page has the rest, as of feature level 3's first landing.
+The README's known issues lists every open bug with its test. Those with an attempt or a proof have a file in `bugs/`. This page has the rest.
 
-## No new attempt
+## No attempt
 
-- K3 to K5, K6 without `seq`, and K12 to K17. The trial of `tracker id` is still to do. So are the recordings of real clients as a test, and K73's allowances.
-- K64's forgotten key, and the rest of K69.
+- A backup of level 1 or 2 loses a running download's freeleech. Its snapshots have no place for the multipliers.
+- Advances award one torrent another's multiplier. Members' totals are right.
+- Usage that is delivered after a torrent was deleted and uploaded again names the new id.
+- Several losses that the recordings of real clients show, most of them only with the `tracker id` stripped.
+- K10 outside its proofs: a torrent or member that is newer than the backup, and a claim that begins after the restore while the site is still ahead of the ledger.
+- K64's forgotten key was weighed, and nothing was built.
 
 ## Leads
 
@@ -14,3 +18,11 @@ Each is from reading, or was seen once.
 - A snatch with no bytes that a restore loses may be written twice.
 - A cheat that ends each trial before its request could be referred to staff: see [the decoy](bugs/decoy-that-claims-a-byte.md).
 - A witness program from before tours is given them, and is not listed as `outdated`, since both report feature level 2. In one storm of 250 such witnesses got the members that stayed 97.5%, against 100%.
+- Nodes in doubt showed an old roster, and told the operator to start nodes that had been removed.
+- A proxy that changes `Host` with each request and drops the `tracker id` left 11 of 36 torrents low.
+- A member shard that goes away in the 2 s after a takeover has closed the cluster leaves it closed until it returns.
+- The feed scores the window of a change of `site_id` again for each page that needs it, which may hold up transfers in a storm.
+- On one seed, members with a blocklist were paid 60% once small claims waited for a piece, against 94%.
+- On one core, a storm that was cut off paid its honest members 59 to 88%, and one of 520 turned suspect.
+- After a steep shortening of the interval, each witness machine had four to six silent stays. The wait for a shorter interval runs in logged time, not served time.
+- With a hybrid torrent, aria2 announced a hash that the tracker does not know, and Transmission 3.00 announced nothing.
