@@ -1,24 +1,25 @@
-# One machine's probe makes an honest storm member suspect
+# One machine's probe makes an honest storm member suspect (open)
 
 **Found by** the developer of tours, who saw `TestOneLyingHostMakesNoStormMemberSuspect` fail on other seeds.
 
-**Cause.** The regression alone makes no member suspect that has served a witness and had no probe or excess. For an audited member each host is left out in turn, but what remained did not get that protection.
-So one probe, true or false, exposed a member to the regression's tail, where the fastest honest lines lie. In the new test a false probe took the chance of honesty from a third to 0.0003.
+**Cause.** The regression alone makes no member suspect that has served a witness and had no probe or excess. For an audited member each host is left out in turn, but what remains does not get that protection.
+So one probe, true or false, exposes a member to the regression's tail, where the fastest honest lines lie. In the known test a false probe takes the chance of honesty from a third to 0.0003.
 
-**Fix.** From feature level 3, a member that has no probe and no excess once a host is left out is treated like an unaudited one. The payment uses another posterior, which is unchanged.
+**Attempts.** Each gave that protection to what remains once a host is left out. The first two columns are seeds 51000 to 51015 with 1,500 members and six hours, and give the honest suspects of 22,784.
+The others are `evaluate --storms --members 4000` on seeds 53000 to 53002, and give the mean share of fake bytes whose owners are flagged. Its target in `storm` is 90%.
 
-These are seeds 51000 to 51015 with 1,500 members and six hours. Each cell gives the honest suspects of 22,784, and the inflaters that are suspect of 1,200.
+| | `storm-lying-host` | `storm-framing-host` | `storm` | `storm-informed` |
+| --- | --- | --- | --- | --- |
+| As it is | 4 | 6 | 93.7% | 57% |
+| Only where the audit that is left out accuses | 4 | 4 | 89.7% | 45% |
+| Wherever no audit remains | 0 | 1 | 88.0% | 27% |
+| The same, and a doubted probe is repeated at a quarter of its claim's rank, not a sixteenth | | | 89.5% | 24% |
+| The same, at its full rank | | | 86.1% | 31% |
+| Wherever no accusing audit remains | 0 | 1 | | |
 
-| | `storm-lying-host` | `storm-framing-host` |
-| --- | --- | --- |
-| Before | 4, 279 | 6, 349 |
-| Only where the audit that is left out accuses | 4, 201 | 4, 297 |
-| **Wherever no audit remains** | 0, 132 | 1, 220 |
-| Wherever no accusing audit remains | 0, 115 | 1, 153 |
+The third row was landed and then undone, since it misses that target. Most inflaters that it spared had one slow probe and no second one, which is just what a framed fast member has. Only a second machine's probe can tell them apart,
+and earlier repeats won little back. No variant that we compared changed a conviction.
 
-The one that is left had a slow reading from each of two machines. With no liar, `storm-informed` had 3 honest suspects before the fix, so most came from true probes. We had first taken them all for the liar's work.
+With no liar, `storm-informed` has 3 honest suspects on the same seeds. So the evaluation test fails on other seeds mostly through true probes, and not through the liar, as we had first thought.
 
-**Cost.** Fewer inflaters are flagged, and they are paid as little as before. With 3,000 members after a day (seeds 52000 and 52001), 82% are suspect or convicted in `storm` against 85%, 50% in `storm-harsh` against 55%,
-and 23% in `storm-informed` against 37%. Convictions are equal, and the shares of honest and fake bytes paid move by at most 0.3 points.
-
-**Test.** `TestOneHostsAuditsMakeNoMemberSuspectThatIsSparedWithoutThem` in `internal/core/score/v2/storm` fails without the fix.
+**Test.** `TestKnownBugOneFalseProbeMakesAFastStormMemberSuspect` in `internal/core/score/v2/storm` is expected to fail.

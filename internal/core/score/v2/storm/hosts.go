@@ -78,7 +78,7 @@ func outlyingHosts(hosts map[model.HostID]auditCounts) (outliers []model.HostID)
 // unaudited discounts the posterior of a member that has served a witness, but had no probe or closed
 // audit. It rests on the regression alone, in whose tail the fastest honest lines lie.
 // From level 3 the regression alone makes no such member suspect, nor one whose only audits were passed.
-func unaudited(posterior Weights, level3 bool) Weights {
+func unaudited(posterior Weights, level3 bool) belief.Weights {
 	// Derived: the judge suspects at a chance of honesty of 1/4, which then takes 1/10.
 	const discount, leastOdds = 3, 0.5
 	posterior[0] = float64(posterior[0] * discount)
@@ -86,7 +86,7 @@ func unaudited(posterior Weights, level3 bool) Weights {
 		posterior[0] = max(posterior[0], float64(leastOdds*posterior.lying()))
 	}
 	total := posterior[0] + posterior.lying()
-	return each(func(f int) float64 { return posterior[f] / total })
+	return new(each(func(f int) float64 { return posterior[f] / total })).Levels()
 }
 
 // corroborated returns the posterior that is kindest to a row, of those that leave out one host or none.
@@ -96,7 +96,7 @@ func (r *row) corroborated(priors *[groups]Weights, oddsShift float64) belief.We
 		return best.Levels()
 	}
 	if r.Served && (r.auditGroup() == 0 || r.level3 && r.ProbeHost == 0 && r.Steady == 0) {
-		return new(unaudited(best, r.level3)).Levels()
+		return unaudited(best, r.level3)
 	}
 	for _, host := range r.hosts() {
 		if host == 0 {
@@ -117,9 +117,6 @@ func (r *row) corroborated(priors *[groups]Weights, oddsShift float64) belief.We
 			return float64(prior[f]*likelihood[f]) * float64(claim.byRules(f)*r.Record[levelOf[f]])
 		})
 		other[0] /= oddsShift
-		if r.level3 && r.Served && member.Steady == 0 && member.ProbeHost == 0 {
-			other = unaudited(other, true) // or this host could lift that protection by auditing
-		}
 		if total := other[0] + other.lying(); other[0] > float64(best[0]*total) {
 			best = each(func(f int) float64 { return other[f] / total })
 		}

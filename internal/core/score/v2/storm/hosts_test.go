@@ -81,22 +81,3 @@ func TestARepeatedProbeStandsInOnlyWhereTheFirstIsLeftOut(t *testing.T) {
 		t.Errorf("%+v leaves %+v without the second host, and %+v without the first", a, first, second)
 	}
 }
-
-// The member's line is as fast as an inflater claims to be.
-func TestOneHostsAuditsMakeNoMemberSuspectThatIsSparedWithoutThem(t *testing.T) {
-	const fast, suspectBelow = 20, 0.25
-	for name, audits := range map[string]Audits{
-		"none":          {},
-		"a slow probe":  {ProbeHost: 2, Reading: -5 * exact.One},
-		"a fast probe":  {ProbeHost: 2, Fast: true},
-		"an excess":     {TrialHost: 2, Factor: exact.Fix(math.Log(11)), Steady: 1},
-		"beside a pass": {ProbeHost: 2, Reading: -5 * exact.One, TrialHost: 3},
-	} {
-		claims, gap := audited()
-		claims[fast].Audits, claims[fast].Served = audits, true
-		AskForProof(claims, true)
-		if honest := Solve(claims, gap)[fast].Corroborated[belief.Honest]; honest < suspectBelow {
-			t.Errorf("%s: it is honest with probability %v", name, honest)
-		}
-	}
-}
