@@ -70,7 +70,7 @@ Without ids the seeds are 340027611 and 340098193. With ids they are 340001301, 
 All of those with ids announce every 20 s.
 
 The 25 habits of Transmission's tiers had 10,000 histories each, with ids, and 22 failures. Seven are high, with two URLs and a fifth of requests or replies lost.
-Fifteen are low: nine failovers under one name, five edits back, and one with a single URL in trouble. None of this campaign's failures was read.
+Fifteen are low: nine failovers under one name, five edits back, and one with a single URL in trouble. [All 31 failures](campaign-failures.md) are sorted by cause.
 
 ## Cost
 

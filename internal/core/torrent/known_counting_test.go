@@ -14,6 +14,16 @@ func expectMiscount(t *testing.T, uploaded int64, requests []request) {
 	knownbug.Expect(t, got == uploaded, "counted %d of %d", got, uploaded)
 }
 
+// expectTooMuch requires an excess of each seed's history, beyond what its imitations allow.
+func expectTooMuch(t *testing.T, echo echoing, n network, longest int, seeds ...uint64) {
+	t.Helper()
+	for _, seed := range seeds {
+		h := echoingAs(echo, clients[seed%uint64(len(clients))])[0]
+		p := playHistory(t, h, n, seed, longest)
+		knownbug.Expect(t, !p.got.exceeds(p.want.plus(h.allowanceOf(p.arrived).sum())), "seed %d, %s: counted %v of %v", seed, h.name, p.got, p.want)
+	}
+}
+
 func TestKnownBugARestartUnderTheSameNameCanLookLikeAReplay(t *testing.T) {
 	expectMiscount(t, 130, requestsOf(libtorrent,
 		said{0, 1, start, 0, 0, 0}, said{400, 1, periodic, 50, 0, 0}, said{1200, 1, start, 0, 0, 0}, said{1600, 1, periodic, 80, 0, 0}, said{2000, 1, stop, 80, 0, 0}))
@@ -85,6 +95,9 @@ func TestKnownBugAnUnknownTiersLateStoppedCountsARunTwice(t *testing.T) {
 	// Version 4 keeps its peer id, so nothing later shows whose stopped it was.
 	expectMiscount(t, 130, requestsOf("-TR4000-", said{0, 1, start, 0, 0, 0}, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
 		said{905, 1, start, 0, 0, 0}, said{1230, 1, stop, 110, 0, 0}, said{2700, 1, periodic, 30, 0, 0}))
+	// With tracker ids, the second URL passes for the first one's backup, or has been heard but has read no id.
+	expectTiersWrong(t, tierHabits{prefix: third, tiers: 2, trouble: 20}, tooHigh, 340002906, 340005075, 340006420)
+	expectTiersWrong(t, tierHabits{prefix: fourth, tiers: 2, trouble: 20}, tooHigh, 340003503, 340003702, 340009069)
 }
 
 // The copy has gone to another node's name.
@@ -107,6 +120,8 @@ func TestKnownBugTwoMachinesOnABadNetworkCountTooMuch(t *testing.T) {
 		}
 		knownbug.Expect(t, !high, "seed %d, %s: too high: %t", seed, h.name, high)
 	}
+	const losses = 3
+	expectTooMuch(t, never, networks[losses], 150, 340098193)
 }
 
 // The second URL is added when 100 bytes have moved, of which 60 are announced.
@@ -121,10 +136,9 @@ func TestKnownBugRegularReplaysOfAStragglerCountARunTwice(t *testing.T) {
 }
 
 func TestKnownBugTransmissionsCrossedRunsCanCountTooMuch(t *testing.T) {
-	const seed, delays = 100044669, 2
-	h := clients[seed%len(clients)]
-	p := playHistory(t, h, networks[delays], seed, 100)
-	knownbug.Expect(t, !p.got.exceeds(p.want.plus(h.allowanceOf(p.arrived).sum())), "counted %v of %v", p.got, p.want)
+	const delays = 2
+	expectTooMuch(t, never, networks[delays], 100, 100044669)
+	expectTooMuch(t, never, networks[delays], 150, 340027611)
 }
 
 // The stopped with 100 bytes could be the second run's, whose replies were lost.
@@ -145,4 +159,17 @@ func TestKnownBugReplaysCanCostAClientWithSeveralAddressesBytes(t *testing.T) {
 	const seed, replays = 320091069, 1
 	p := playHistory(t, echoingAs(latest, clients[seed%len(clients)])[0], networks[replays], seed, 150)
 	knownbug.Expect(t, !p.want.exceeds(p.got), "counted %v of %v", p.got, p.want)
+}
+
+// An earlier run's request over the other address family is answered with the totals of the current run, and that reply is read.
+func TestKnownBugALateReplyToTransmissionCountsBytesTwice(t *testing.T) {
+	const delays = 2
+	expectTooMuch(t, latest, networks[delays], 150, 340001301, 340092013)
+}
+
+// A replay of the first start, from the old address, passes for a second machine. From then on the tracker ids are not used.
+func TestKnownBugAReplayFromAnOldAddressLetsALateStoppedCountTwice(t *testing.T) {
+	const delays, losses = 2, 3
+	expectTooMuch(t, latest, networks[delays], 150, 340024747)
+	expectTooMuch(t, latest, networks[losses], 150, 340024747, 340060039)
 }

@@ -83,6 +83,7 @@ func TestKnownBugAnAnnounceThatALaterRunOvertakesCanCountTooMuch(t *testing.T) {
 		p := playRecordedHabit(t, networks[losses], seed)
 		knownbug.Expect(t, !p.got.exceeds(p.want), "seed %d: counted %v of %v", seed, p.got, p.want)
 	}
+	expectTooMuch(t, latest, networks[losses], 150, 340001673, 340028626)
 }
 
 func playRecordedHabit(t *testing.T, n network, seed uint64) played {

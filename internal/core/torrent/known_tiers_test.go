@@ -45,10 +45,23 @@ func TestKnownBugTransmissionsResumeLooksLikeASecondURLAfterARestore(t *testing.
 	knownbug.Expect(t, right(got), "counted %d of 2300", got)
 }
 
+func tooHigh(want, got totals) bool { return got.exceeds(want) }
+
+func tooLow(want, got totals) bool { return want.exceeds(got) }
+
+// expectTiersWrong requires each seed's history, with tracker ids, to be wrong in one way.
+func expectTiersWrong(t *testing.T, h tierHabits, wrong func(want, got totals) bool, seeds ...uint64) {
+	t.Helper()
+	h.echoes = true
+	for _, seed := range seeds {
+		_, want, got := h.play(t, seed)
+		knownbug.Expect(t, !wrong(want, got), "seed %d: counted %v of %v", seed, got, want)
+	}
+}
+
 // The second URL is added within a minute of the first one's start, so its own looks like a retry at a backup URL.
 func TestKnownBugAURLThatIsAddedAmidFailuresCountsTooMuch(t *testing.T) {
-	_, want, got := addsInTrouble.play(t, 106)
-	knownbug.Expect(t, !got.exceeds(want), "counted %v of %v", got, want)
+	expectTiersWrong(t, addsInTrouble, tooHigh, 106)
 }
 
 // The second run's start fails, so its stopped goes to the backup URL. A retry of the first stopped would look the same.
@@ -58,9 +71,28 @@ func TestKnownBugABackupURLWithAnOldTrackerIDLosesBytes(t *testing.T) {
 	expectMiscount(t, 230, requests)
 }
 
-// The backup's first start repeats the first URL's under the same name, as a second tier's would.
-// Its later stopped has enough bytes to be that tier's too.
+// The backup's first announce repeats the first URL's under the same name, as a copy or a second tier's would.
+// In all but the first seed that is in a run without bytes. It is later measured from its own old id.
 func TestKnownBugABackupURLThatMayBeASecondTierLosesBytes(t *testing.T) {
-	_, want, got := tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true, echoes: true}.play(t, 1486)
-	knownbug.Expect(t, !want.exceeds(got), "counted %v of %v", got, want)
+	h := tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true}
+	expectTiersWrong(t, h, tooLow, 1486, 340005448, 340005688, 340008681, 340009670)
+	h.prefix = third
+	expectTiersWrong(t, h, tooLow, 340002783, 340005264, 340006133, 340006294, 340007942)
+}
+
+// The start after an edit has no id, so the counter decides, and that has fallen behind the lines at an earlier edit.
+func TestKnownBugRepeatedEditsOfTransmissionsURLLoseAStartsBytes(t *testing.T) {
+	expectTiersWrong(t, tierHabits{prefix: fourth, tiers: 1, editsBack: true}, tooLow, 340004797, 340005995, 340006075)
+	expectTiersWrong(t, tierHabits{prefix: third, tiers: 1, editsBack: true}, tooLow, 340004724, 340008197)
+}
+
+// The backup URL has no id yet, and the reply to its stopped is lost. The client resumes, so the retry has more bytes.
+func TestKnownBugARetriedStoppedAtABackupURLCountsARunTwice(t *testing.T) {
+	expectTiersWrong(t, tierHabits{prefix: fourth, tiers: 1, backups: 1, trouble: 20}, tooHigh, 340007932)
+}
+
+// A stopped that fails takes the resume's start out of the queue, so the completed is the first that is heard of its run.
+func TestKnownBugACompletedWithoutItsStartIsNoSnatchYet(t *testing.T) {
+	noSnatch := func(_, got totals) bool { return got.snatches == 0 }
+	expectTiersWrong(t, tierHabits{prefix: third, tiers: 1, trouble: 20}, noSnatch, 340003042)
 }
