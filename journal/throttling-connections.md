@@ -53,6 +53,38 @@ The squeeze recovered from the first step on. Its queues were empty 3 s after th
 The last step was two faults of our own. A follower sent a batch again after 1.5 s and ignored the answer to the first copy, so a link that was 1.5 s behind carried replies that nobody took. And the first build had stopped
 the room from shrinking while throttled, so a follower whose own link was free queued seconds of announces for a leader whose link was full. The room now only allows for 150 ms more of round trip. The two were not measured apart.
 
+## Telling a queue from a route
+
+The first throttle went by delay alone, and [shut healthy ports](bugs/throttle-shuts-a-healthy-port.md). Two things now stand between a delay and a dropped SYN.
+It needs a sign of overload: a surge of connections, or a stall of 0.8 s. And a check nearly closes the port, and waits until the delay has gone or has stopped setting records. What is left is put up with.
+
+| option | result |
+| --- | --- |
+| Never go below the rate lately served | Not built. In the squeeze the repeated SYNs and that rate together leave almost nothing to drain the queue with. |
+| End a check after 0.3 s without a queue, and check after each second of queue | Jitter's dips ended checks, and in a model a surge on such a route was throttled for up to a minute. The lost leader ended at 4,954 a second. |
+| A check of a full second with a closed port, repeated only after 3 s of queue or at half the estimate | The lost leader fell to 4,137. A closed second piles up peers whose SYNs fill the link. |
+| Take half the estimate during a check, once the queue has gone | 4,667. |
+| Learn no usual trip from a growing queue | The squeeze had taught it 105 ms. But one blip in a check passed for a route, and the lost leader fell to 3,782. |
+| Take back the last two steps of growth when a queue shows | 5,377. The estimate had overshot by half. |
+| A foreign delay must last a third of the check, and its jitter is forgotten if a queue follows | 5,556, where the first throttle gave 5,330. |
+
+The first figure is of the last 30 s of 110, the second of 90, and the rest of 85, which include the recovery. Each is one run on a busy machine, and each row builds on the one before.
+At full length the lost leader ends at 6,011 and the squeeze at 5,968. The lost leader's former rate is back 15 s after the last waiting peers return, against 20 s for the first throttle on that day. The squeeze's is back after 5 to 10 s.
+
+A model of a route without a limit gave the following, in 40 runs each at 370 announces a second. A client is lost if it is not connected within 10 s.
+
+| hiccup | then | runs with a dropped SYN | runs with a lost client | most lost |
+| --- | --- | --- | --- | --- |
+| 0.6 s | steady, or jitter of up to 600 ms | 0 | 0 | 0 |
+| 0.6 s | 0 to 1,500 ms | 4 | 0 | 0 |
+| 2.5 s for 4 s | 50 ms, or 0 to 120 ms | 40, for up to 5 s | 0 | 0 |
+| 2.5 s for 4 s | jitter of 500 or 600 ms | 40, for up to 11 s | 8 | 16 |
+| 0.6 s, as the load doubles | steady, or jitter of up to 600 ms | 32 to 40, for up to 8 s | 1 | 30 |
+| 2.5 s for 4 s, as the load doubles | the same | 40, for up to 17 s | 10 | 967 |
+| the stall, the doubled load, or both | 0 to 1,500 ms | 40, for up to a minute | 5 to 25 | 6,466 |
+
+The lost clients are `TestKnownBugAFalseAlarmOnAJitteryRouteLosesClients`. Keeping the jitter after two foreign verdicts in a row changed nothing, and was removed.
+
 ## Wrong guesses
 
 - We took a queue of 100 ms to be harmless. At that length the peers that waited piled up on one node until their SYNs alone nearly filled its link.
@@ -63,7 +95,7 @@ the room from shrinking while throttled, so a follower whose own link was free q
 
 - A dropped SYN costs its client a second or more, and `stopped` cannot be told from the rest. That wait is part of a request's way to the node, which counting assumes to be within the grace. So is the wait in a full queue.
 - A connection that is made while the listener ignores SYNs inherits that until it is accepted, about a millisecond later. The second packet of a long ClientHello can be lost to it. HTTPS was not measured on a full link.
-- When a node's clients and the other nodes all move 100 and 300 ms farther away at once, it drops SYNs for up to 8 s, by a model of the link.
+- A stall that is no overload costs some seconds of dropped SYNs after it. A delay that stays above 2 s keeps the port at 100 connections a second.
 - A healthy port asks for the round trip of 160 handshakes a second at most.
 
 ## What is left
@@ -78,5 +110,6 @@ no queue, and they go on forwarding. The leader is found slow, its shards move, 
 | --- | --- |
 | At most 1,024 announces under way on a link, for 10 s after it had a backlog | Failed, in one run, and that test still acknowledged nothing. Removed. |
 | That, and a throttled node finds nobody slow | Failed in two runs. The followers' throttles let go, and they then judged the leader as before. Removed. |
+| Once engaged, the throttle also takes its own announces' mean wait over 100 ms for a queue | Failed in two runs. The 503s nearly ended, but 1,500 to 3,000 attempts a second still broke off, and 7,000 to 9,000 were acknowledged. Not kept. |
 
-The next thing to try is a throttle that, once engaged, also goes by the wait of the node's own announces. Nothing here has run on separate machines.
+The throttle that checks its delay failed the narrow case in two runs of two, at about 7,000 a second. Nothing here has run on separate machines.

@@ -6,10 +6,10 @@
 
 **Cause.** The port answered every SYN, however long the link's queue. Refusals and TCP's repeats then kept that seconds deep, and no shard kept a leader. Followers also sent batches again whose answers were only queued.
 
-**Fix.** While its clients and the other nodes are both behind a queue, the port ignores a share of SYNs. A batch is sent again only once a probe that left 1.5 s after it has been answered.
+**Fix.** While a surge or a stall has put its clients and the other nodes behind a queue, the port ignores a share of SYNs. A batch is sent again only once a probe that left 1.5 s after it has been answered.
 [The design](../throttling-connections.md) has the options, the figures, the costs and what is left.
 
-**Still open.** A storm's leader whose link has almost no bandwidth to spare can stay behind, since the other nodes do not throttle for it. Two attempts at that failed. `TestKnownBugFollowersOverrunALeadersFullLink` shows it.
+**Still open.** A storm's leader whose link has almost no bandwidth to spare can stay behind, since the other nodes do not throttle for it. Three attempts at that failed. `TestKnownBugFollowersOverrunALeadersFullLink` shows it.
 
 **Tests.** `TestAFullLinkRecoversOnlyWhenThrottled` and the others in `internal/frontend/throttle`, `TestAPortBehindAQueueDropsSYNsUntilThatHasGone` in `internal/frontend/port`, and
 `TestABatchIsNotSentAgainWhileItsAnswerIsInAQueue` in `internal/cluster/replica`.
