@@ -142,7 +142,7 @@ func (b *Bridge) catchUp(ctx context.Context) error {
 			return err
 		}
 	}
-	if _, err := b.reconcile.run(ctx, rules.MovingIn); err != nil || !rules.MovingIn || b.restored.Load() {
+	if _, err := b.reconcile.run(ctx, true); err != nil || !rules.MovingIn || b.restored.Load() {
 		return err
 	}
 	b.reconcile.movingIn = false

@@ -94,7 +94,7 @@ func (b *Bridge) load(ctx context.Context, firstTry bool) error {
 			return err
 		}
 	}
-	plan, err := b.reconcile.run(ctx, true)
+	plan, err := b.reconcile.run(ctx, false)
 	if err != nil {
 		return err
 	}

@@ -58,14 +58,14 @@ type reconciler struct {
 	movingIn   bool
 }
 
-// run makes one pass. During a move the site's tokens are all granted, without waiting for the feed.
-func (r *reconciler) run(ctx context.Context, moving bool) (*Plan, error) {
+// run makes one pass. The first, which loads the site, has no exporter beside it.
+func (r *reconciler) run(ctx context.Context, exporting bool) (*Plan, error) {
 	readAtMs, err := r.beginPass(ctx)
 	if err != nil {
 		return nil, err
 	}
 	plan, err := r.plan(ctx)
-	if err == nil && !moving {
+	if err == nil && exporting {
 		err = r.dropSpentTokens(ctx, plan)
 	}
 	if err != nil {

@@ -33,6 +33,8 @@ func (r *reconciler) dropSpentTokens(ctx context.Context, plan *Plan) error {
 		for _, t := range tokens {
 			unspent[t] = true
 		}
+	} else if r.movingIn {
+		return nil // this pass ends the move after a restore, and must leave no token out
 	}
 	plan.Tokens = slices.DeleteFunc(plan.Tokens, func(t Token) bool { return doubtful(t) && !unspent[t] })
 	return nil

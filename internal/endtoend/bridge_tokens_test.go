@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/api"
 )
 
 func TestATokenThatASecondDownloadSpendsEndsOnTheSite(t *testing.T) {
@@ -29,12 +31,25 @@ func TestATokenThatASecondDownloadSpendsEndsOnTheSite(t *testing.T) {
 
 func TestATokenThatIsSpentWhileNoBridgeRunsIsNotGrantedAgain(t *testing.T) {
 	t.Parallel()
+	for _, restored := range []bool{false, true} {
+		t.Run(fmt.Sprint("restored: ", restored), func(t *testing.T) {
+			t.Parallel()
+			spendTokenWithoutBridge(t, restored)
+		})
+	}
+}
+
+func spendTokenWithoutBridge(t *testing.T, restored bool) {
 	b := newSmallSite(t, gazelleSite, 1)
 	b.exec("INSERT INTO users_freeleeches (UserID, TorrentID, Time) VALUES (1, 1, NOW())")
 	b.moveIn().kill()
 	b.download(1, 1, 0)
 	b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: "completed"})
 	b.awaitAPI("/v1/freeleech-tokens", `"tokens":[]`)
+	if restored {
+		b.awaitMember(1, func(m api.Member) bool { return m.Snatches == 1 })
+		b.restoreCluster(b.backUp())
+	}
 
 	// The feed is slower than the reconciler, which has listed the tokens by the time that it answers.
 	listed := make(chan struct{})

@@ -7,6 +7,7 @@
 **Cause.** The reconciler and the exporter start together. The reconciler saw a token on the site that the tracker lacked, before the feed had ended its row.
 
 **Fix.** Before it grants such a token, a pass waits until the feed has been written to its end, and reads the site's tokens again. If the feed does not catch up in 10 s, the next pass tries.
+The first fix skipped this after a restore, as its tester showed. That pass waits too, and grants all if the feed is slow.
 
 **Cost.** A pass that repairs a lost grant takes about 3 s longer, and repairs none while a member shard is down.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The second hash's row is served while the hybrid is deleted, and the refused announces of a deleted torrent still count.
 
-**Fix.** They do not count for a hybrid whose second hash has a row that is served, or that was deleted later. The first fix asked only whether it had a row. The tester of that change showed that this lost the last reports of a torrent whose duplicate had been deleted long before. That leaves out up to an interval before the second hash's first counted announce, none of which was acknowledged.
+**Fix.** They do not count for a hybrid whose second hash has a row that is served, or that was deleted later. The first fix asked only whether it had a row. The tester of that change showed that this lost the last reports of a torrent whose duplicate had been deleted long before. The next tester showed that both hashes then counted, so exactly one of the two now does. That leaves out up to an interval before the second hash's first counted announce, none of which was acknowledged.
 
 **Still open.** A client that knows only the first hash loses its last report while the second is served. Its request equals that of a client which announces both, and the two hashes are in different shards.
 

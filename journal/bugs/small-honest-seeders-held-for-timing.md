@@ -24,3 +24,7 @@ These are the options, on 400 members for a day, seeds 61000 to 61004.
 Single runs vary widely, since any change draws other audits: on seed 62002 the members with a blocklist had 60% against 94%, which was not traced. A small honest seeder that no witness meets is paid eight intervals late.
 
 **Test.** `TestASmallSeederThatNoWitnessHasMetIsPaidWhereTheBooksAreExact`, and `TestAKnownFakerLeavesALateSeederItsBacking` as it first was, in `internal/core/score/v2`.
+
+**Still open.** The tester of this fix showed that it holds only where the books are exact. With an innocent gap of 2%, such seeders were paid 5 to 17%, and 73% where a quarter of the leechers were killed. The release pays 98 to 99%.
+That is the price of denying the slack to members that never sent a piece: an honest small seeder that has left sends what a small faker sends. The bytes are held, and paid after a good piece on any torrent. Their reason, that downloads are still to be reported, is untrue.
+Giving the slack back to members that no witness was sent to has not been tried. `TestKnownBugASmallSeederThatNoWitnessHasMetBearsTheWholeGap` shows it.

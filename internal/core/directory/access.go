@@ -142,7 +142,7 @@ func (s *state) countOnly(a *model.Announce, passkey model.Passkey) {
 		row, known = s.rowOfID(old.member)
 	}
 	torrent, registered := s.rowOfHash(a.InfoHash)
-	if known && registered && s.policy.Has(model.Level2) && !s.isSecondHash(a.InfoHash) && !s.yieldsToSecondHash(a.InfoHash) {
+	if known && registered && s.policy.Has(model.Level2) && !s.isCountedElsewhere(a.InfoHash) {
 		s.grant(a, s.members.at(row), s.torrents.at(torrent), &passkey)
 		a.CountOnly, a.OldPasskey = true, !current
 	}

@@ -47,6 +47,14 @@ func (s *state) yieldsToSecondHash(hash model.InfoHash) bool {
 	return own && outlived && v2 != hash && s.hybrids[v2] == hash
 }
 
+// isCountedElsewhere reports whether a refused announce's bytes count under the hybrid's other hash.
+func (s *state) isCountedElsewhere(hash model.InfoHash) bool {
+	if v1, second := s.hybrids[hash]; second && v1 != hash {
+		return !s.yieldsToSecondHash(v1)
+	}
+	return s.yieldsToSecondHash(hash)
+}
+
 // isSecondHash reports whether hash is the v2 hash of a hybrid that is tracked by its v1 hash. A row of its
 // own, which it can have got before that was known, is served only while the hybrid is deleted.
 func (s *state) isSecondHash(hash model.InfoHash) bool {

@@ -61,8 +61,8 @@ func TestADeletedHybridCountsUnderOneHash(t *testing.T) {
 	}
 }
 
-// deleteHybrid registers both hashes, deletes some in turn, and reports whether an announce of the first would count.
-func deleteHybrid(t *testing.T, second model.InfoHash, deleted ...model.InfoHash) (firstCounts bool) {
+// deleteInTurn registers both hashes, and deletes some.
+func deleteInTurn(t *testing.T, second model.InfoHash, deleted ...model.InfoHash) *fixture {
 	f := start(t)
 	f.must(Import(f.Twins, f.act(), &Rows{Torrents: []TorrentRow{{InfoHash: second, Size: 100, PieceLength: 10}}}))
 	_, err := NameHybrids.Call(f.Twins, fsm.Directory, &Hybrids{{V1: hash, V2: second}})
@@ -70,20 +70,34 @@ func deleteHybrid(t *testing.T, second model.InfoHash, deleted ...model.InfoHash
 	for _, h := range deleted {
 		f.must(DeleteTorrent.Do(f.Twins, f.act(), &Deletion{InfoHash: h}))
 	}
-	a := model.Announce{Member: 1, InfoHash: hash}
+	return f
+}
+
+func (f *fixture) countsOnly(h model.InfoHash) bool {
+	a := model.Announce{Member: 1, InfoHash: h}
 	_, _ = f.Authorize(&a, passkey(1)) // it is refused either way
 	return a.CountOnly
 }
 
 func TestAHybridsLastReportsCountUnderTheHashThatWasDeletedLast(t *testing.T) {
 	second := model.InfoHash{2}
-	if last, earlier := deleteHybrid(t, second, second, hash), deleteHybrid(t, second, hash, second); !last || earlier {
+	if last, earlier := deleteInTurn(t, second, second, hash).countsOnly(hash), deleteInTurn(t, second, hash, second).countsOnly(hash); !last || earlier {
 		t.Errorf("the first hash counts: %v if it was deleted last, and %v if not", last, earlier)
 	}
 }
 
 // The client may be one that knows only the first hash.
 func TestKnownBugAHybridThatIsServedByItsSecondHashLosesTheFirstsLastReports(t *testing.T) {
-	counts := deleteHybrid(t, model.InfoHash{2}, hash)
+	counts := deleteInTurn(t, model.InfoHash{2}, hash).countsOnly(hash)
 	knownbug.Expect(t, counts, "the last report under the first hash does not count")
+}
+
+func TestAHybridWhoseHashesAreBothDeletedCountsUnderOne(t *testing.T) {
+	second := model.InfoHash{2}
+	for _, order := range [][]model.InfoHash{{hash, second}, {second, hash}} {
+		f := deleteInTurn(t, second, order...)
+		if first, other := f.countsOnly(hash), f.countsOnly(second); first == other {
+			t.Errorf("after the deletion of %v, both count or neither: %v", order, first)
+		}
+	}
 }

@@ -78,3 +78,21 @@ func TestKnownBugALyingMachineMintsItsTakes(t *testing.T) {
 	credited := s.results[cheat].Credited
 	knownbug.Expect(t, credited == 0, "%d MiB are credited, and nobody is charged", credited/mB)
 }
+
+// The leecher reports 2% less than it was sent, as with duplicate blocks. The small seeder leaves before a witness has met it.
+func TestKnownBugASmallSeederThatNoWitnessHasMetBearsTheWholeGap(t *testing.T) {
+	const step, steps, small = 100 * mB, 24, 101
+	s := newSite(t)
+	sw := s.swarm(4*gB, false)
+	sw.assign(1, 0, 0, mB).report(true)
+	taker, large, little := sw.start(leecher, 10*minute, sw.Size), sw.start(seeder, 10*minute, 0), sw.start(small, 10*minute, 0)
+	for i := int64(1); i <= steps; i++ {
+		atMs := (10 + 15*i) * minute
+		taker.announce(atMs, model.EventNone, 0, i*(step-2*mB), sw.Size-i*(step-2*mB))
+		large.announce(atMs, model.EventNone, i*(step-mB), 0, 0)
+		little.announce(atMs, model.EventNone, i*mB, 0, 0)
+	}
+	s.play()
+	paid := s.results[small].Credited
+	knownbug.Expect(t, paid >= steps*mB*95/100, "it is paid %d of %d", paid, steps*mB)
+}
