@@ -23,7 +23,8 @@ though 1% are low. It also has failovers without losses, one name, edits back, a
 - That its `downloaded` may dip. It never does, and allowing for it left ids with an old run's download.
 
 **What is left.** While the chain is unsure, a `stopped` with enough bytes may be a second tier's that carries the earlier runs, and counts as that.
-Two tiers whose second is down at a pause send the same. That is `TestKnownBugABackupURLThatMayBeASecondTierLosesBytes`, and about one history in 2,000 of failovers under one name is low.
+Two tiers whose second is down at a pause send the same. That is `TestKnownBugABackupURLThatMayBeASecondTierLosesBytes`, and about one history in 2,000 of failovers under one name was low.
+[A later fix](../campaign-failures.md#the-fixes) left one in 5,000.
 
 **Cost.** A Transmission's record keeps the times of up to six ids.
 

@@ -94,6 +94,13 @@ func (c *Chain) resumes(p *passage) bool {
 		slices.ContainsFunc(p.before.heads, func(h head) bool { return h.stopped && h.totals == p.before.mark })
 }
 
+// idles reports whether p has no id and no bytes, in a run of Transmission that has reported none.
+// It then repeats the run's other announces, though it may be a backup URL's first.
+func (p *passage) idles() bool {
+	h := p.before.head()
+	return p.transmission && p.echoed == nil && p.echoes() && p.amounts == amounts{} && h.counters == amounts{} && h.totals == p.before.mark
+}
+
 // followsHead reports whether p is of a Transmission with one tier that has changed its URL.
 func (c *Chain) followsHead(p *passage) bool {
 	h, t := p.before.head(), p.echoed
@@ -103,7 +110,9 @@ func (c *Chain) followsHead(p *passage) bool {
 	case c.unsure && h.stopped && !p.startsTier():
 		return false // it may be the same end of a tier that began later
 	case t == nil:
-		return p.url != h.url
+		// A URL that still has no id has not read the reply to its stopped, so the tier has kept its counters.
+		ends := p.event == model.EventStopped || p.event == model.EventCompleted
+		return p.url != h.url || ends && h.stopped && h.echoedAtMs == 0 && !p.fellFrom(h.counters)
 	case t.AtMs >= h.atMs:
 		return false
 	case t.Stopped && h.stopped && (c.unsure || h.echoedAtMs == 0) && h.totals.over(totalsOf(t)) == h.counters.over(countersOf(t)):
@@ -133,7 +142,7 @@ func (c *Chain) byHead(p *passage) amounts {
 // isFresh reports whether p is no copy, or is one that would do no harm as a head.
 func (c *Chain) isFresh(p *passage) bool {
 	t, i := p.echoed, c.headOf(p.url)
-	return !p.repeated || c.resumes(p) ||
+	return !p.repeated || c.resumes(p) || p.idles() ||
 		t != nil && (t.AtMs > p.before.echoedAtMs || slices.Contains(c.unechoed, t.AtMs) || i >= 0 && t.AtMs == c.heads[i].atMs)
 }
 

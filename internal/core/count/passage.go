@@ -172,6 +172,8 @@ func (r *Record) reachedWhenSent(p *passage, line amounts, age Age) (totals amou
 		return own.totalsAt(p.report).higher(c.mark), true
 	case own != nil:
 		return own.totalsAt(p.report), true
+	case c.followsHead(p) && p.repeated && !long && p.url == c.head().url && p.amounts != amounts{} && p.amounts != c.head().counters:
+		return totals, false // it may be of an earlier run, and its counters must not get this run's totals
 	case c.followsHead(p):
 		if totals = c.head().totalsAt(p.report); p.url == c.head().url && (!p.startsTier() || p.repeated) {
 			totals = c.byHead(p)
@@ -187,7 +189,7 @@ func (r *Record) reachedWhenSent(p *passage, line amounts, age Age) (totals amou
 		return p.before.mark.plus(line.over(totalsOf(t))), true // it has missed the reply to that stopped
 	case p.followed && inTurn && c.mark.over(c.byCounter) == amounts{}:
 		return c.byCounter, true
-	case long && (t != nil || starts || age >= Repeated), starts && (p.serial || c.stopped && p.knownToReset && !p.transmission):
+	case long && (t != nil || starts || age >= Repeated || p.idles()), starts && (p.serial || c.stopped && p.knownToReset && !p.transmission):
 		return c.mark, true
 	}
 	return totals, false

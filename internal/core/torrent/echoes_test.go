@@ -306,6 +306,13 @@ func TestRareHistoriesWithTrackerIDs(t *testing.T) {
 	}
 }
 
+// An earlier run's request over the other address family comes late, and its reply is read.
+func TestALateReplyToTransmissionCountsNothingTwice(t *testing.T) {
+	for _, seed := range []uint64{340001301, 340092013} {
+		checkHistory(t, echoingAs(latest, clients[seed%uint64(len(clients))])[0], networks[2], seed, 150)
+	}
+}
+
 // In the first, rTorrent's backup URL hears only each run's stopped. In the others a stopped of aria2 is late.
 func TestRareHistoriesOfRecordedHabits(t *testing.T) {
 	const perfect, delays = 0, 2

@@ -153,18 +153,15 @@ func TestKnownBugCrossedRunsWithTrackerIDsCanCountTooMuch(t *testing.T) {
 	const seed, delays = 300076413, 2
 	p := playHistory(t, echoingAs(latest, clients[seed%len(clients)])[0], networks[delays], seed, 150)
 	knownbug.Expect(t, !p.got.exceeds(p.want), "counted %v of %v", p.got, p.want)
+	expectTooMuch(t, latest, networks[delays], 150, 360001272)
 }
 
 func TestKnownBugReplaysCanCostAClientWithSeveralAddressesBytes(t *testing.T) {
-	const seed, replays = 320091069, 1
-	p := playHistory(t, echoingAs(latest, clients[seed%len(clients)])[0], networks[replays], seed, 150)
-	knownbug.Expect(t, !p.want.exceeds(p.got), "counted %v of %v", p.got, p.want)
-}
-
-// An earlier run's request over the other address family is answered with the totals of the current run, and that reply is read.
-func TestKnownBugALateReplyToTransmissionCountsBytesTwice(t *testing.T) {
-	const delays = 2
-	expectTooMuch(t, latest, networks[delays], 150, 340001301, 340092013)
+	const replays = 1
+	for _, seed := range []uint64{320091069, 360008006} {
+		p := playHistory(t, echoingAs(latest, clients[seed%uint64(len(clients))])[0], networks[replays], seed, 150)
+		knownbug.Expect(t, !p.want.exceeds(p.got), "seed %d: counted %v of %v", seed, p.got, p.want)
+	}
 }
 
 // A replay of the first start, from the old address, passes for a second machine. From then on the tracker ids are not used.

@@ -72,27 +72,36 @@ func TestKnownBugABackupURLWithAnOldTrackerIDLosesBytes(t *testing.T) {
 }
 
 // The backup's first announce repeats the first URL's under the same name, as a copy or a second tier's would.
-// In all but the first seed that is in a run without bytes. It is later measured from its own old id.
+// That is in a run without bytes and shorter than a grace. It is later measured from its own old id.
 func TestKnownBugABackupURLThatMayBeASecondTierLosesBytes(t *testing.T) {
 	h := tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true}
-	expectTiersWrong(t, h, tooLow, 1486, 340005448, 340005688, 340008681, 340009670)
+	expectTiersWrong(t, h, tooLow, 360005099, 360015561)
 	h.prefix = third
-	expectTiersWrong(t, h, tooLow, 340002783, 340005264, 340006133, 340006294, 340007942)
+	expectTiersWrong(t, h, tooLow, 360004692, 360011257, 360011945, 360017187, 360017418, 360018289)
 }
 
 // The start after an edit has no id, so the counter decides, and that has fallen behind the lines at an earlier edit.
-func TestKnownBugRepeatedEditsOfTransmissionsURLLoseAStartsBytes(t *testing.T) {
+func TestKnownBugRepeatedEditsOfTransmissionsURLsLoseBytes(t *testing.T) {
 	expectTiersWrong(t, tierHabits{prefix: fourth, tiers: 1, editsBack: true}, tooLow, 340004797, 340005995, 340006075)
 	expectTiersWrong(t, tierHabits{prefix: third, tiers: 1, editsBack: true}, tooLow, 340004724, 340008197)
+	expectTiersWrong(t, tierHabits{prefix: third, tiers: 1, togglesSecond: true}, tooLow, 360006570) // it is a stopped there
 }
 
-// The backup URL has no id yet, and the reply to its stopped is lost. The client resumes, so the retry has more bytes.
-func TestKnownBugARetriedStoppedAtABackupURLCountsARunTwice(t *testing.T) {
-	expectTiersWrong(t, tierHabits{prefix: fourth, tiers: 1, backups: 1, trouble: 20}, tooHigh, 340007932)
+// The first tier gets its first id for a retried stopped, and its line stays short of the second one's.
+func TestKnownBugClaimedLagsAtATierThatGotItsTrackerIDLate(t *testing.T) {
+	expectTiersWrong(t, tierHabits{prefix: third, tiers: 2, trouble: 20}, tooLow, 360017173)
 }
 
-// A stopped that fails takes the resume's start out of the queue, so the completed is the first that is heard of its run.
-func TestKnownBugACompletedWithoutItsStartIsNoSnatchYet(t *testing.T) {
-	noSnatch := func(_, got totals) bool { return got.snatches == 0 }
-	expectTiersWrong(t, tierHabits{prefix: third, tiers: 1, trouble: 20}, noSnatch, 340003042)
+// The first of two URLs is edited when 100 bytes have moved, so both tiers lose their ids. The second is slow, and its
+// stopped with the first run's 290 bytes arrives after the other's resume.
+func TestKnownBugASlowTiersStoppedAfterAnEditCountsARunTwice(t *testing.T) {
+	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{3, 1, start, 0, 0, 0}, said{28, 1, start, 0, 0, 0},
+		said{52, 1, stop, 190, 0, 0}, said{53, 2, start, 0, 0, 0}, said{55, 1, stop, 290, 0, 0}, said{59, 2, start, 0, 0, 0},
+		said{67, 2, stop, 95, 0, 0}, said{70, 2, stop, 95, 0, 0})
+	toSecondURL(1, 5, 6, 8)(requests)
+	forgetsID(2)(requests)
+	for _, edited := range []int{2, 3, 4, 7} {
+		requests[edited].URL = 3
+	}
+	expectMiscount(t, 385, requests)
 }

@@ -291,6 +291,40 @@ func TestATierThatHasLostItsTrackerIDGoesOnFromItsLastAnnounce(t *testing.T) {
 	}
 }
 
+// requireExact requires the bytes of each seed's history with tracker ids, and a snatch if it has finished a download.
+func (h tierHabits) requireExact(t *testing.T, seeds ...uint64) {
+	t.Helper()
+	h.echoes = true
+	for _, seed := range seeds {
+		c, want, got := h.play(t, seed)
+		if c.left == 0 && c.down > 0 {
+			want.snatches = 1
+		}
+		if got != want {
+			t.Errorf("seed %d: counted %v, want %v", seed, got, want)
+		}
+	}
+}
+
+// Both URLs have one name, so the backup's zeros repeat the first one's.
+func TestABackupURLThatIsFirstHeardInAnIdleRunIsFollowed(t *testing.T) {
+	h := tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true}
+	h.requireExact(t, 1486, 340005448, 340005688, 340008681, 340009670)
+	h.prefix = third
+	h.requireExact(t, 340002783, 340005264, 340006133, 340006294, 340007942)
+}
+
+// The backup URL has no id yet, and the reply to its stopped is lost. The client resumes, so its next request has more bytes.
+func TestARetriedStoppedAtABackupURLCountsOnce(t *testing.T) {
+	tierHabits{prefix: fourth, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 340007932, 360001946)
+}
+
+// A stopped that fails takes the resume's start out of the queue, so the completed is the first that is heard of its run.
+func TestACompletedWithoutItsStartIsASnatch(t *testing.T) {
+	tierHabits{prefix: third, tiers: 1, trouble: 20}.requireExact(t, 340003042, 360003299, 360009139, 360019949)
+	tierHabits{prefix: third, tiers: 2, trouble: 20}.requireExact(t, 360003572, 360008465, 360012625, 360014847, 360017996)
+}
+
 func TestGeneratedHistoriesOfTiersWithTrackerIDs(t *testing.T) {
 	clients := append(slices.Clone(tieredClients),
 		tierHabits{name: "version 4, one of two URLs fails", prefix: fourth, tiers: 2, fails: true},

@@ -59,7 +59,9 @@ func (s *Shard) snatches(p *peer, a *model.Announce, out count.Outcome, before, 
 	if !s.policy.Has(model.Level2) {
 		return (a.Event == model.EventCompleted || finished && after.Downloaded() > 0) && p.flags&flagSnatched == 0
 	}
-	return (out.Finished || finished && before.Downloaded()|after.Downloaded() > 0) && p.flags&flagSnatched == 0
+	// Transmission's completed may be the first of its run, which the counter holds back while its tracker id counts it.
+	byLine := s.tiered(a) && a.TrackerID.Left > 0 && a.Left == 0 && out.Downloaded > 0
+	return (out.Finished || byLine || finished && before.Downloaded()|after.Downloaded() > 0) && p.flags&flagSnatched == 0
 }
 
 // snatchesAtFirst is snatches for a peer's first announce that finishes a download.
