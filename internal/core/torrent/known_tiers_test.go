@@ -92,16 +92,36 @@ func TestKnownBugClaimedLagsAtATierThatGotItsTrackerIDLate(t *testing.T) {
 	expectTiersWrong(t, tierHabits{prefix: third, tiers: 2, trouble: 20}, tooLow, 360017173)
 }
 
-// The first of two URLs is edited when 100 bytes have moved, so both tiers lose their ids. The second is slow, and its
-// stopped with the first run's 290 bytes arrives after the other's resume.
-func TestKnownBugASlowTiersStoppedAfterAnEditCountsARunTwice(t *testing.T) {
-	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{3, 1, start, 0, 0, 0}, said{28, 1, start, 0, 0, 0},
+// aSlowTierAfterAnEdit has 385 bytes. The first of two URLs is edited when 100 have moved, so both tiers lose their ids.
+// The second is slow, and its stopped with the first run's 290 arrives after the other's resume.
+func aSlowTierAfterAnEdit(secondStartSec int64) []request {
+	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{secondStartSec, 1, start, 0, 0, 0}, said{28, 1, start, 0, 0, 0},
 		said{52, 1, stop, 190, 0, 0}, said{53, 2, start, 0, 0, 0}, said{55, 1, stop, 290, 0, 0}, said{59, 2, start, 0, 0, 0},
 		said{67, 2, stop, 95, 0, 0}, said{70, 2, stop, 95, 0, 0})
 	toSecondURL(1, 5, 6, 8)(requests)
 	forgetsID(2)(requests)
 	for _, edited := range []int{2, 3, 4, 7} {
 		requests[edited].URL = 3
+	}
+	return requests
+}
+
+// The second tier is slow from the launch, so its start passes for a retry at a backup URL.
+func TestKnownBugASlowTiersStoppedAfterAnEditCountsARunTwice(t *testing.T) {
+	expectMiscount(t, 385, aSlowTierAfterAnEdit(3))
+}
+
+func TestKnownBugASlowTiersStoppedAfterAnEditLosesTheNextRun(t *testing.T) {
+	expectMiscount(t, 385, aSlowTierAfterAnEdit(0))
+}
+
+// A tier is added when 100 bytes have moved. At the pause the first tier's URL is down, so its backup gets the stopped.
+func TestKnownBugABackupURLsStoppedBesideAnAddedTierCountsARunTwice(t *testing.T) {
+	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{28, 1, start, 0, 0, 0}, said{52, 1, stop, 190, 0, 0}, said{53, 1, stop, 290, 0, 0},
+		said{60, 2, start, 0, 0, 0}, said{60, 2, start, 0, 0, 0}, said{77, 2, stop, 95, 0, 0}, said{77, 2, stop, 95, 0, 0})
+	toSecondURL(3, 5, 7)(requests)
+	for _, added := range []int{1, 2, 4, 6} {
+		requests[added].line, requests[added].URL = 3, 3
 	}
 	expectMiscount(t, 385, requests)
 }
