@@ -55,13 +55,3 @@ No seed fails that passed before. The other 17 habits and the four networks came
 
 The failures that remain there have the causes above, or are in `CrossedRunsWithTrackerIDsCanCountTooMuch` (360001272), `ReplaysCanCostAClientWithSeveralAddressesBytes` (360008006) and `ClaimedLagsAtATierThatGotItsTrackerIDLate` (360017173).
 In 360006570 the counter's debt takes 125 MB of a `stopped`, after a second URL was added, removed and added again. Level 2 counts that one exactly. None of these four is proved ambiguous.
-
-## A slow tier after an edit
-
-The tester of the later fixes found this with stock Transmission, and 79328b7 has it too. One of two URLs is edited, so both tiers lose their ids. At a quick pause and resume, the slower tier's `stopped` arrives after the other's `started`.
-The bytes that both have reported count twice: 5.8 MB for 3.8. It is `ASlowTiersStoppedAfterAnEditCountsARunTwice`. No fix was tried. One to try is to measure that `stopped` from its own URL's last announce, and never to lift it to the mark.
-
-The same tester found two more after a change of URLs, both wrong in 79328b7 too. No fix was tried, and neither is proved ambiguous. Their tests are written from the tester's account, and are wrong by the same shares.
-
-- If the slow tier was prompt at the launch, the next run is lost instead: 2.9 of 3.8 MB. That is `ASlowTiersStoppedAfterAnEditLosesTheNextRun`.
-- A tier is added, and the first tier's `stopped` goes to its backup URL: 5.5 of 3.7 MiB. That is `ABackupURLsStoppedBesideAnAddedTierCountsARunTwice`.

@@ -1,0 +1,11 @@
+# A backup URL's stopped beside an added tier counts a run twice
+
+**Found by** the tester of the later fixes, with stock Transmission 3.00.
+
+**How it showed.** A tier is added to one with two URLs. At the pause the URL in use is down, so its backup gets the `stopped`, 1 s after the new tier's. It counted 5.5 MiB for 3.7, in 5 of 5. The release 79328b7 is too high as well.
+
+**Cause, by reading.** It was not isolated. The `stopped` has no id and its URL has no head, and the added tier's bytes count again.
+
+**It is open.** No fix was tried, and it is not proved ambiguous. One to try is to read a second `stopped` within a grace as the end of the same run.
+
+**Test.** `TestKnownBugABackupURLsStoppedBesideAnAddedTierCountsARunTwice` in `internal/core/torrent`. Its history is written by hand, and is wrong by the same share.
