@@ -95,7 +95,7 @@ The lost clients are `TestKnownBugAFalseAlarmOnAJitteryRouteLosesClients`. Keepi
 
 - A dropped SYN costs its client a second or more, and `stopped` cannot be told from the rest. That wait is part of a request's way to the node, which counting assumes to be within the grace. So is the wait in a full queue.
 - A connection that is made while the listener ignores SYNs inherits that until it is accepted, about a millisecond later. The second packet of a long ClientHello can be lost to it. HTTPS was not measured on a full link.
-- A stall that is no overload costs some seconds of dropped SYNs after it. A delay that stays above 2 s keeps the port at 100 connections a second.
+- A stall that is no overload costs some seconds of dropped SYNs after it. A delay that stays above 2 s keeps the port at 100 connections a second [for 10 s](bugs/throttle-stays-shut-past-two-seconds.md).
 - A healthy port asks for the round trip of 160 handshakes a second at most.
 
 ## What is left

@@ -20,3 +20,20 @@ func TestKnownBugAFalseAlarmOnAJitteryRouteLosesClients(t *testing.T) {
 	}
 	knownbug.Expect(t, lost == 0, "%d clients gave up on a link that was never full", lost)
 }
+
+// Such a route looks like a full buffer, which the port stays nearly shut for.
+func TestKnownBugARouteOfSecondsLosesItsFirstClients(t *testing.T) {
+	r := newRoute(1)
+	r.run(time.Minute, 370, 0, 0)
+	r.run(time.Minute, 370, 2100, 2100)
+	knownbug.Expect(t, r.lost == 0, "%d clients gave up on a link that was never full", r.lost)
+}
+
+// A round trip that swings so widely is never at a standstill.
+func TestKnownBugALoneNodeWithWidelySpreadClientsStaysShut(t *testing.T) {
+	lost := 0
+	for seed := range uint64(20) {
+		lost += inheritClients(seed, 7, 900).lost
+	}
+	knownbug.Expect(t, lost == 0, "%d clients gave up on a link that was never full", lost)
+}

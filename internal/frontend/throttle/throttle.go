@@ -79,7 +79,8 @@ type Throttle struct {
 	// engagedFor is how much longer it stays engaged, unless there is more overload.
 	engagedFor time.Duration
 	// stalled is how long both round trips have been stalledAt longer.
-	stalled time.Duration
+	stalled    time.Duration
+	standstill standstill
 	// check is set while one is under way. checkedCapacity is the estimate after the last, or at the start.
 	check           *check
 	checkIn         time.Duration
@@ -109,7 +110,15 @@ func (t *Throttle) Update(r Reading) (dropShare float64) {
 	if !t.Engaged() || t.queue() >= engageAt {
 		t.client.jitter, t.node.jitter = 0, 0 // What a check took for jitter may have been the port's own bursts.
 	}
-	if t.Engaged() {
+	t.standstill.note(r)
+	switch {
+	case !t.Engaged():
+	case t.standstill.futile():
+		t.dropping, t.check = 0, nil
+		if t.engagedFor -= elapsed; t.stalled > 0 {
+			t.engagedFor = releaseAfter // If this is a full buffer, it must be drained once the link has widened.
+		}
+	default:
 		t.dropping = t.share(t.rate(r), accepted, dropped)
 		t.engagedFor -= elapsed
 		if t.dropping > 0 && (t.offered >= surgeFactor*t.usualRate || t.stalled > 0 && r.Accepted+r.Dropped > 0) {
