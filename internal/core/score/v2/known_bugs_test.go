@@ -96,3 +96,23 @@ func TestKnownBugASmallSeederThatNoWitnessHasMetBearsTheWholeGap(t *testing.T) {
 	paid := s.results[small].Credited
 	knownbug.Expect(t, paid >= steps*mB*95/100, "it is paid %d of %d", paid, steps*mB)
 }
+
+// The faker invents a hundredth of the swarm's traffic, which is within the timing error, and sends witnesses nothing.
+func TestKnownBugASmallFakerIsPaidOnceItHasWaited(t *testing.T) {
+	const step, steps, small = 100 * mB, 24, 101
+	s := newSite(t)
+	sw := s.swarm(4*gB, false)
+	sw.assign(1, 0, 0, mB).report(true)
+	taker, large, faker := sw.start(leecher, 10*minute, sw.Size), sw.start(seeder, 10*minute, 0), sw.start(small, 10*minute, 0)
+	for i := int64(1); i <= steps; i++ {
+		atMs := (10 + 15*i) * minute
+		// The seeder's last report never comes, which leaves room in the books.
+		if taker.announce(atMs, model.EventNone, 0, i*step, sw.Size-i*step); i < steps {
+			large.announce(atMs, model.EventNone, i*step, 0, 0)
+		}
+		faker.announce(atMs, model.EventNone, i*mB, 0, 0)
+	}
+	s.play()
+	r := s.results[small]
+	knownbug.Expect(t, r.Credited == 0, "it is paid %d of %d, and is %s", r.Credited, r.Claimed, r.Standing)
+}
