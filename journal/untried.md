@@ -9,6 +9,8 @@ The README's known issues lists every open bug with its test. Those with an atte
 - Usage that is delivered after a torrent was deleted and uploaded again names the new id.
 - Several losses that the recordings of real clients show, most of them only with the `tracker id` stripped.
 - K10 outside its proofs: a torrent or member that is newer than the backup, and a claim that begins after the restore while the site is still ahead of the ledger.
+- Giving the slack back to small seeders that no witness was sent to, and keeping it from small fakers that were asked.
+- The black-box check reads each statement twice at the end. That satisfies its guard against having no cases of "credit entries never change", which should count only readings under load.
 - K64's forgotten key was weighed, and nothing was built.
 
 ## Leads

@@ -29,3 +29,6 @@ That [held small honest seeders](small-honest-seeders-held-for-timing.md) for go
 **Cost.** A seeder that no witness has met waits for its first audit where its swarm has a gap. On 400 members and seeds 33000 and 33001, honest uploaders paid in time went from 100 to 99.7% in `ordinary`, and from 87 to 81% in `hard`, which varies by several points between runs.
 
 **Test.** `TestTheSlackIsOnlyForMembersWithASignOfTheData` in `internal/core/score/v2`, and `TestFakersThatHideInTheTimingErrorAreNotPaid` in `internal/offline/evaluate`.
+
+**Open again.** The tester's script fails: its two fakers stayed `good`, and kept up to 5.8%, in one run. It had passed while every small claim waited for a piece.
+The likely cause is that [small honest seeders](small-honest-seeders-held-for-timing.md) are paid after eight intervals. The two bugs pull one rule in opposite directions. `TestKnownBugASmallFakerIsPaidOnceItHasWaited` shows this side.

@@ -11,3 +11,5 @@
 **Still open.** A client that knows only the first hash loses its last report while the second is served. Its request equals that of a client which announces both, and the two hashes are in different shards.
 
 **Test.** `TestAHybridsLastReportsCountUnderTheHashThatWasDeletedLast`, a known bug beside it, and `TestADeletedHybridCountsUnderOneHash`.
+
+**Also open.** If the second hash was served before the tracker knew the hybrid, its old record is the base when it is served again, so the bytes in between count twice. The tester of the second fix found it, and no fix was tried. `TestKnownBugASecondHashThatIsServedAgainRecountsBytes` shows it.
