@@ -90,13 +90,13 @@ func (r *rig) onlyTable(i int) string {
 	return r.tables(i)[0]
 }
 
-// spoilBesideALostDisk damages a table of node 1, empties node 3's disk, and starts them and node 2, which is down.
-func (r *rig) spoilBesideALostDisk(path string) {
+// spoilBesideALostDisk damages the middle of the first of a table's equal parts on node 1, empties node 3's disk, and starts them and node 2, which is down.
+func (r *rig) spoilBesideALostDisk(path string, parts int) {
 	r.kill(0)
 	r.kill(2)
 	table, err := os.ReadFile(path)
 	must(r.t, err)
-	table[len(table)/2] ^= 1
+	table[len(table)/parts/2] ^= 1
 	must(r.t, os.WriteFile(path, table, 0o600))
 	r.start(0)
 	r.node(0).engine.Load().scrubSoon()
@@ -112,12 +112,11 @@ func TestTwoPartialHistoriesAreJoined(t *testing.T) {
 	r, group := newRig(t), fsm.Directory
 	r.found()
 	r.writeHistory(old)
-	spoilt := r.onlyTable(0)
 	r.writeHistory(old + 100) // Node 2 learns of a commit only with later entries.
 	r.await("node 2 to have the old history", func() bool { return r.node(1).Barrier(group) == nil })
 	r.kill(1)
 	r.writeHistory(late)
-	r.spoilBesideALostDisk(spoilt)
+	r.spoilBesideALostDisk(r.onlyTable(0), 3) // Keys sort by writer, so the old history comes first.
 	r.awaitWhole()
 	for _, writer := range []uint64{old, late} {
 		if got, err := audit.Call(r.node(2), group, &numbered{writer: writer}); err != nil || got.number != historyCommands {

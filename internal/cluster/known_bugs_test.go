@@ -19,9 +19,8 @@ func TestKnownBugHistoryWithNoSoundCopyIsNeverMended(t *testing.T) {
 	r := newRig(t).found()
 	r.kill(1)
 	r.writeHistory(2000)
-	spoilt := r.onlyTable(0)
 	r.writeHistory(3000)
-	r.spoilBesideALostDisk(spoilt)
+	r.spoilBesideALostDisk(r.onlyTable(0), 2)
 	mended := func() bool { return r.node(0).engine.Load().groups[fsm.Directory].archive.Complete() }
 	r.await("the gap in the history", func() bool { return !mended() })
 	time.Sleep(4 * fetchesBeforeJoin * fetchEvery)
