@@ -6,7 +6,6 @@ The README's known issues lists every open bug with its test. Those with an atte
 
 - A backup of level 1 or 2 loses a running download's freeleech. Its snapshots have no place for the multipliers.
 - Advances award one torrent another's multiplier. Members' totals are right.
-- Usage that is delivered after a torrent was deleted and uploaded again names the new id.
 - Several losses that the recordings of real clients show, most of them only with the `tracker id` stripped.
 - K10 outside its proofs: a torrent or member that is newer than the backup, and a claim that begins after the restore while the site is still ahead of the ledger.
 - Giving the slack back to small seeders that no witness was sent to, and keeping it from small fakers that were asked.

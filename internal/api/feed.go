@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -112,7 +113,8 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 				feed.Members = append(feed.Members, totalsOf(&page.Accounts[j]))
 			}
 			for _, activity := range page.Activity {
-				feed.Activity = append(feed.Activity, Activity{activity, c.Directory.SiteIDs(activity.InfoHash).At(activity.AtMs)})
+				siteID := cmp.Or(activity.AnnouncedUnder, c.Directory.SiteIDs(activity.InfoHash).At(activity.AtMs))
+				feed.Activity = append(feed.Activity, Activity{activity, siteID})
 			}
 			feed.Outages = append(feed.Outages, page.Outages...)
 			cursor.shards[i], feed.More, feed.Gap = page.Next, feed.More || page.More, feed.Gap || page.Gap

@@ -69,18 +69,6 @@ func TestKnownBugSeedingTimeLags(t *testing.T) {
 	knownbug.Expect(t, seededMs > 0, "after three intervals of seeding, seeded_ms is %d", seededMs)
 }
 
-func TestKnownBugUsageThatIsDeliveredLateNamesTheTorrentsNextID(t *testing.T) {
-	s := start(t)
-	s.want("PATCH /v1/settings", `{"transfer_feed":true}`, 200, "")
-	s.want("PATCH /v1/torrents/"+hash.String(), `{"site_id":7}`, 200, "")
-	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
-	s.pass(50_000)
-	s.announce(model.Announce{Member: 1, Event: model.EventStopped, Uploaded: oldBytes})
-	s.uploadAgain(`{"site_id":8}`) // nothing is delivered until time passes
-	got := s.seedersUpload(call(s, api.Feed, api.FeedRequest{}).Transfers)
-	knownbug.Expect(t, got[7].Claimed == oldBytes, "upload under id 7 is reported as %+v", got)
-}
-
 func TestKnownBugASecondHashThatIsServedAgainRecountsBytes(t *testing.T) {
 	s, second := start(t), model.InfoHash{2}
 	report := func(under model.InfoHash, uploaded int64) {

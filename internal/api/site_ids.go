@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -16,7 +17,7 @@ func (c call) withSiteIDs(transfers []ledger.Transfer) (named []Transfer, _ erro
 	for _, t := range transfers {
 		ids := c.Directory.SiteIDs(t.InfoHash)
 		if t.WindowStartMs == 0 {
-			named = append(named, Transfer{t, ids.At(t.AtMs)})
+			named = append(named, Transfer{t, cmp.Or(t.AnnouncedUnder, ids.At(t.AtMs))})
 			continue
 		}
 		key := windowKey{t.InfoHash, t.WindowStartMs}

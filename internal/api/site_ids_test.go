@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -77,6 +78,45 @@ func TestBytesKeepTheSiteIDUnderWhichTheyWereAnnounced(t *testing.T) {
 				t.Errorf("got %+v", got)
 			}
 			if len(feed.Activity) != 2 || feed.Activity[0].SiteID != 7 || feed.Activity[1].SiteID != 8 {
+				t.Errorf("the seeding times are %+v", feed.Activity)
+			}
+		})
+	}
+}
+
+// Nothing is delivered until time passes, as while a member shard is down.
+func TestUsageThatIsDeliveredLateKeepsItsSiteID(t *testing.T) {
+	for name, change := range map[string]func(s site){
+		"uploaded again": func(s site) {
+			s.want("DELETE /v1/torrents/"+hash.String(), "", 200, "")
+			s.want("PUT /v1/torrents/"+hash.String(), torrentFile, 200, "")
+		},
+		"renumbered": func(site) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t)
+			announce := func(a model.Announce) {
+				a.InfoHash = hash
+				if _, err := s.Engine.Directory().Authorize(&a, model.Passkey([]byte(fmt.Sprintf("%032d", 1)))); err != nil {
+					t.Fatal(err)
+				}
+				s.announce(a)
+			}
+			s.want("PATCH /v1/settings", `{"transfer_feed":true}`, 200, "")
+			s.want("PATCH /v1/torrents/"+hash.String(), `{"site_id":7}`, 200, "")
+			announce(model.Announce{Key: 1, Event: model.EventStarted})
+			s.pass(50_000)
+			announce(model.Announce{Key: 1, Event: model.EventStopped, Uploaded: oldBytes})
+			change(s)
+			s.want("PATCH /v1/torrents/"+hash.String(), `{"site_id":8}`, 200, "")
+			announce(model.Announce{Key: 2, Event: model.EventStarted})
+			announce(model.Announce{Key: 2, Uploaded: newBytes})
+			s.pass(10_000)
+			feed := call(s, api.Feed, api.FeedRequest{})
+			if got := s.seedersUpload(feed.Transfers); got[7].Claimed != oldBytes || got[8].Claimed != newBytes {
+				t.Errorf("got %+v", got)
+			}
+			if len(feed.Activity) != 1 || feed.Activity[0].SiteID != 7 {
 				t.Errorf("the seeding times are %+v", feed.Activity)
 			}
 		})

@@ -11,12 +11,12 @@ Usage, activity and peers take the id of their time. At first an active peer too
 recorded inputs, and divides the verdict's bytes in proportion to the claims under each id.
 
 **Weighed.** Giving that window to the old id would move the new torrent's first half hour, which is its busiest. Giving it to the new id fails the tester's script.
-Carrying the id with each claim would change the announce, the window's inputs, the finding and the scorer, for something that no verdict depends on.
+Carrying the id with each claim would change the window's inputs, the finding and the scorer, for something that no verdict depends on.
 
 **Cost.** A few bytes for each verdict in the feed. While the torrent's shard is down, a page of transfers that needs such a window is `delayed`. Totals are not.
 
-**Still open.** Usage has only the time of its delivery. If the deletion and the new upload both come before that, the last `claimed`, `downloaded` and seeding time name the new id.
-That takes a member shard that is down, or both within about a second. A mark on queued usage would mend it, and was not built: the outbox merges usage in place, and seals some that may have been applied.
+**Usage that is delivered late.** Usage at first had only the time of its delivery. If the deletion and the new upload both came before that, as while a member shard is down, the last `claimed`, `downloaded`
+and seeding time named the new id. Giving usage the time of its first announce was built and dropped: the outbox adds usage up in place, a mark at the deletion can stop that, but no shard hears of an id that changes without one.
+So an announce carries the id, as it does its multipliers, and usage adds up only under one id. That costs up to 3 bytes for each logged announce and 6 for each usage, on sites with a million torrents.
 
-**Test.** `TestBytesKeepTheSiteIDUnderWhichTheyWereAnnounced` and its neighbours in `internal/api`, `TestADeletedTorrentKeepsItsCreditWhenItIsUploadedAgain` with UNIT3D's tables,
-and `TestKnownBugUsageThatIsDeliveredLateNamesTheTorrentsNextID`.
+**Test.** `TestBytesKeepTheSiteIDUnderWhichTheyWereAnnounced`, `TestUsageThatIsDeliveredLateKeepsItsSiteID` and their neighbours in `internal/api`, and `TestADeletedTorrentKeepsItsCreditWhenItIsUploadedAgain` with UNIT3D's tables.

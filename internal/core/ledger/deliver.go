@@ -105,7 +105,10 @@ func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 	s.saveTotals(events.atMs, account, rest)
 	s.recordActivity(events.atMs, account, u)
 	s.noteUsage(events.atMs, account, before, u)
-	activity := Activity{Member: u.Member, InfoHash: u.InfoHash, Snatched: u.Snatches > 0, SeededMs: u.SeededMs, MemberSeededMs: account.SeededMs}
+	activity := Activity{
+		Member: u.Member, InfoHash: u.InfoHash, AnnouncedUnder: u.SiteID,
+		Snatched: u.Snatches > 0, SeededMs: u.SeededMs, MemberSeededMs: account.SeededMs,
+	}
 	for range max(s.snatchesIn(u), min(u.SeededMs, 1)) {
 		events.activity, activity.SeededMs = append(events.activity, activity), 0
 	}

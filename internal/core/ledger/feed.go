@@ -65,9 +65,11 @@ type Activity struct {
 	// MemberSeededMs is the member's total with this stretch. It tells a consumer
 	// how much of the stretch is new.
 	MemberSeededMs int64 `json:"member_seeded_ms"`
+	// AnnouncedUnder is the site id of its usage, from feature level 3.
+	AnnouncedUnder uint64 `json:"-"`
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value, but for what codeSiteIDs adds.
 func (a *Activity) Code(c *codec.Coder) {
 	a.Member.Code(c)
 	a.InfoHash.Code(c)
@@ -75,6 +77,15 @@ func (a *Activity) Code(c *codec.Coder) {
 	codec.Bool(c, &a.Snatched)
 	codec.Int(c, &a.SeededMs)
 	codec.Int(c, &a.MemberSeededMs)
+}
+
+// codeSiteIDs ends a message that holds activity.
+func codeSiteIDs(c *codec.Coder, activity []Activity) {
+	if codec.Tail(c, slices.ContainsFunc(activity, func(a Activity) bool { return a.AnnouncedUnder != 0 })) {
+		for i := range activity {
+			codec.Uint(c, &activity[i].AnnouncedUnder)
+		}
+	}
 }
 
 // eventBlock is the events of one delivery. Its activities leave AtMs to the block.
@@ -89,6 +100,7 @@ func (b *eventBlock) Code(c *codec.Coder) {
 	codec.Int(c, &b.atMs)
 	codec.Slice(c, &b.activity)
 	codec.Slice(c, &b.outages)
+	codeSiteIDs(c, b.activity)
 }
 
 func (s *Shard) publish(block *eventBlock) {
@@ -137,6 +149,7 @@ func (p *FeedPage) Code(c *codec.Coder) {
 	p.Next.Code(c)
 	codec.Bool(c, &p.More)
 	codec.Bool(c, &p.Gap)
+	codeSiteIDs(c, p.Activity)
 }
 
 // ReadFeed returns the changes after a cursor.

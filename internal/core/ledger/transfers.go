@@ -57,6 +57,8 @@ type Transfer struct {
 	MemberTotals Amounts `json:"member_totals" help:"The member's running totals with this transfer. They tell a consumer how much of it is new after a restore."`
 	// WindowStartMs is that of the window whose verdict judged the bytes, from feature level 3.
 	WindowStartMs int64 `json:"-"`
+	// AnnouncedUnder is the site id of the usage that it reports, likewise.
+	AnnouncedUnder uint64 `json:"-"`
 }
 
 // Code implements codec.Value, but for what codeLevel3 adds.
@@ -72,10 +74,11 @@ func (t *Transfer) Code(c *codec.Coder) {
 
 // codeLevel3 ends a message that holds transfers.
 func codeLevel3(c *codec.Coder, transfers []Transfer) {
-	if codec.Tail(c, slices.ContainsFunc(transfers, func(t Transfer) bool { return t.WindowStartMs != 0 || t.TokenSpent })) {
+	if codec.Tail(c, slices.ContainsFunc(transfers, func(t Transfer) bool { return t.WindowStartMs != 0 || t.AnnouncedUnder != 0 || t.TokenSpent })) {
 		var previous int64
 		for i := range transfers {
 			codec.Near(c, &transfers[i].WindowStartMs, previous)
+			codec.Uint(c, &transfers[i].AnnouncedUnder)
 			codec.Bool(c, &transfers[i].TokenSpent)
 			previous = transfers[i].WindowStartMs
 		}
@@ -100,7 +103,8 @@ func (s *Shard) noteTransfer(t *Transfer) {
 func (s *Shard) noteUsage(atMs int64, account *Account, before Amounts, u *outbox.Usage) {
 	after := account.amounts()
 	s.noteTransfer(&Transfer{
-		Member: u.Member, InfoHash: u.InfoHash, AtMs: atMs, Snatched: u.Snatches > 0, TokenSpent: u.TokenSpent, MemberTotals: after,
+		Member: u.Member, InfoHash: u.InfoHash, AnnouncedUnder: u.SiteID, AtMs: atMs,
+		Snatched: u.Snatches > 0, TokenSpent: u.TokenSpent, MemberTotals: after,
 		Amounts: Amounts{
 			Claimed: after.Claimed - before.Claimed, Downloaded: after.Downloaded - before.Downloaded,
 			Charged: after.Charged - before.Charged, SeededMs: after.SeededMs - before.SeededMs,

@@ -13,6 +13,8 @@ type Authorization struct {
 	// DownPercent is then the multiplier that applies without the token.
 	Grant       TokenGrant
 	DownPercent Percent
+	// SiteID is the site's id for the torrent, or zero.
+	SiteID uint64
 }
 
 // Code implements codec.Value.
@@ -21,6 +23,7 @@ func (a *Authorization) Code(c *codec.Coder) {
 	a.Unlisted.Code(c)
 	codec.Uint(c, &a.Grant)
 	codec.Uint(c, &a.DownPercent)
+	codec.Uint(c, &a.SiteID)
 }
 
 // PasskeyHash tells one member's passkeys apart. It is too short to identify anyone.

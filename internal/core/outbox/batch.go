@@ -31,7 +31,7 @@ func (b *Batch) Code(c *codec.Coder) {
 
 func (b *Batch) items() int { return len(b.Usage) + len(b.Findings) + len(b.Outages) }
 
-// Usage sums what one member did on one torrent under the same multipliers.
+// Usage sums what one member did on one torrent under the same multipliers and site id.
 type Usage struct {
 	Member      model.MemberID
 	InfoHash    model.InfoHash
@@ -41,7 +41,9 @@ type Usage struct {
 	SeededMs    int64
 	UpPercent   model.Percent
 	DownPercent model.Percent
-	// TokenSpent says, from feature level 3, that a download has ended a freeleech token.
+	// SiteID is the one under which it was announced, if the torrent had one. Like TokenSpent, it exists from feature level 3.
+	SiteID uint64
+	// TokenSpent says that a download has ended a freeleech token.
 	TokenSpent bool
 	// Endpoint, unless zero, is where the member's passkey was used. Such a Usage says nothing
 	// else, but for Moved if it was used elsewhere just before. Feature level 1 has none.
@@ -51,20 +53,21 @@ type Usage struct {
 
 // Code implements codec.Value.
 func (u *Usage) Code(c *codec.Coder) {
-	// Zero is no member's id, so one zero before the member marks an endpoint, and two a spent token.
+	// Zero is no member's id, so one zero before the member marks an endpoint, and two the fields of level 3.
 	zeros := 0
-	if u.TokenSpent {
+	if u.SiteID != 0 || u.TokenSpent {
 		zeros = 2
 	} else if u.Endpoint.Address != 0 {
 		zeros = 1
 	}
-	switch zeros = u.codeMember(c, zeros); {
-	case zeros == 1:
+	switch u.codeMember(c, zeros) {
+	case 1:
 		u.Endpoint.Code(c)
 		codec.Bool(c, &u.Moved)
 		return
-	case c.Decoding():
-		u.TokenSpent = zeros == 2
+	case 2:
+		codec.Uint(c, &u.SiteID)
+		codec.Bool(c, &u.TokenSpent)
 	}
 	u.InfoHash.Code(c)
 	codec.Int(c, &u.Uploaded)

@@ -5,7 +5,7 @@
 // findings is sealed in the log before it first leaves, and is offered until the member shard's cursor
 // has passed it. A finding never overtakes the usage that it judges.
 //
-// While a member shard is down, usage of the same member, torrent and multipliers adds up in place.
+// While a member shard is down, usage of the same member, torrent, site id and multipliers adds up in place.
 // Findings cannot be added up: at full size about 115,000 an hour come for each of four member shards.
 // Once 4,096 wait in one queue and a delivery fails, they are sealed into batches and moved to the
 // archive, from which they are delivered in order. That disk is not given back. Announces and other

@@ -31,11 +31,12 @@ type usageKey struct {
 	member                 model.MemberID
 	infoHash               model.InfoHash
 	upPercent, downPercent model.Percent
+	siteID                 uint64
 	endpoint               bool
 }
 
 func (u *Usage) key() usageKey {
-	return usageKey{u.Member, u.InfoHash, u.UpPercent, u.DownPercent, u.Endpoint.Address != 0}
+	return usageKey{u.Member, u.InfoHash, u.UpPercent, u.DownPercent, u.SiteID, u.Endpoint.Address != 0}
 }
 
 type queuedFinding struct {

@@ -95,15 +95,18 @@ func (s *Shard) countOnly(a *model.Announce) error {
 func (s *Shard) countAnnounce(sw *swarm, a *model.Announce) {
 	s.announces++
 	sw.rate.count(s.clock.NowMs)
-	sw.learn(&a.Terms)
+	s.learn(sw, a)
 }
 
-func (sw *swarm) learn(terms *model.Terms) {
-	if terms.Size != 0 {
-		sw.size = terms.Size
+func (s *Shard) learn(sw *swarm, a *model.Announce) {
+	if a.Terms.Size != 0 {
+		sw.size = a.Terms.Size
 	}
-	if terms.PieceLength != 0 {
-		sw.pieceLength = terms.PieceLength
+	if a.Terms.PieceLength != 0 {
+		sw.pieceLength = a.Terms.PieceLength
+	}
+	if s.policy.Has(model.Level3) {
+		sw.siteID = a.Authorization.SiteID
 	}
 }
 

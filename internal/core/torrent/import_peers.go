@@ -46,7 +46,7 @@ func (s *Shard) importPeer(sw *swarm, a *model.Announce) int32 {
 			return noPeer
 		}
 		p := sw.edit(self)
-		sw.learn(&a.Terms)
+		s.learn(sw, a)
 		sw.setEndpoints(p, endpoints{})
 		s.counters.begin(p, a, s.clock.NowMs, &s.policy)
 		p.heardAtMs, p.staleMs = s.clock.NowMs, 0
@@ -56,7 +56,7 @@ func (s *Shard) importPeer(sw *swarm, a *model.Announce) int32 {
 	if s.isRetired(sw, a) || !s.withinQuota(sw, a.Member) {
 		return noPeer
 	}
-	sw.learn(&a.Terms)
+	s.learn(sw, a)
 	return s.admit(sw, a, noPeer)
 }
 

@@ -114,6 +114,7 @@ func (sw *swarm) codeHead(c *codec.Coder) {
 	if c.AtLevel(3) {
 		sw.codeHeld(c)
 		codec.Int(c, &sw.importedAtMs)
+		codec.Uint(c, &sw.siteID)
 	}
 }
 

@@ -41,6 +41,8 @@ type swarm struct {
 	leechedAtMs int64
 	// importedAtMs is when a peer was last imported, from level 3.
 	importedAtMs int64
+	// siteID is that of the latest announce, likewise.
+	siteID uint64
 	// newLeechers and watches count those that ever came, for the witnesses' coverage.
 	newLeechers, watches int64
 

@@ -50,7 +50,10 @@ func (s *Shard) cutSpentTokens(_ fsm.Stamp, ended *model.SpentTokens) (next mode
 func (s *Shard) spendToken(a *model.Announce) {
 	if a.Authorization.Grant != 0 {
 		s.spentTokens[subject{a.Member, a.InfoHash}] = spentToken{grant: a.Authorization.Grant}
-		s.outbox.AddUsage(&outbox.Usage{Member: a.Member, InfoHash: a.InfoHash, UpPercent: a.Terms.UpPercent, DownPercent: a.Terms.DownPercent, TokenSpent: true})
+		s.outbox.AddUsage(&outbox.Usage{
+			Member: a.Member, InfoHash: a.InfoHash, SiteID: a.Authorization.SiteID,
+			UpPercent: a.Terms.UpPercent, DownPercent: a.Terms.DownPercent, TokenSpent: true,
+		})
 	}
 }
 

@@ -42,7 +42,7 @@ func (s *Shard) queueUsage(sw *swarm, p *peer, claim *evidence.Claim, snatch boo
 
 func usageOf(sw *swarm, claim *evidence.Claim) outbox.Usage {
 	return outbox.Usage{
-		Member: claim.Member, InfoHash: sw.hash, Uploaded: claim.Uploaded, Downloaded: claim.Downloaded,
+		Member: claim.Member, InfoHash: sw.hash, SiteID: sw.siteID, Uploaded: claim.Uploaded, Downloaded: claim.Downloaded,
 		UpPercent: claim.UpPercent, DownPercent: claim.DownPercent,
 	}
 }
