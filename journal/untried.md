@@ -19,9 +19,7 @@ Each is from reading, or was seen once.
 - A snatch with no bytes that a restore loses may be written twice.
 - A cheat that ends each trial before its request could be referred to staff: see [the decoy](bugs/decoy-that-claims-a-byte.md).
 - A witness program from before tours is given them, and is not listed as `outdated`, since both report feature level 2. In one storm of 250 such witnesses got the members that stayed 97.5%, against 100%.
-- Nodes in doubt showed an old roster, and told the operator to start nodes that had been removed.
 - A proxy that changes `Host` with each request and drops the `tracker id` left 11 of 36 torrents low.
-- A member shard that goes away in the 2 s after a takeover has closed the cluster leaves it closed until it returns.
 - The feed scores the window of a change of `site_id` again for each page that needs it, which may hold up transfers in a storm.
 - On one seed, members with a blocklist were paid 60% once small claims waited for a piece, against 94%.
 - On one core, a storm that was cut off paid its honest members 59 to 88%, and one of 520 turned suspect.

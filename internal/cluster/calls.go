@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,6 +52,10 @@ func (n *Node) InService() bool { return n.engine.Load().inService.Load() }
 func (n *Node) Status() (replica.Status, error) {
 	e := n.engine.Load()
 	status, err := ask(e, (*replica.Host).Status)
+	// While its roster is in doubt a node has only the last snapshot, which may be older than a removal.
+	status.Nodes = slices.DeleteFunc(status.Nodes, func(node replica.NodeStatus) bool {
+		return node.ID != status.Self && e.mesh.Revoked(uint64(node.ID))
+	})
 	for i, node := range status.Nodes {
 		if refusal, refused := e.mesh.Refused(uint64(node.ID)); refused {
 			status.Nodes[i].Refused = &replica.Refused{Addr: refusal.Host, Outdated: refusal.Outdated}

@@ -183,6 +183,24 @@ func TestARemovedNodeIsRefusedBeforeTheRosterIsLoaded(t *testing.T) {
 	}
 }
 
+func TestTheStatusLeavesOutARemovedNodeThatAnOldRosterLists(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).found()
+	added := r.describeNode()
+	listed := func() bool {
+		return slices.ContainsFunc(r.statusOn(0).Nodes, func(n replica.NodeStatus) bool { return n.ID == added.ID })
+	}
+	r.await("a change of the roster", func() bool { _, err := roster.Add.Call(r.node(0), fsm.Roster, &added); return err == nil })
+	r.await("the new node", listed)
+	must(t, r.node(0).engine.Load().store.NoteRemoved(uint64(added.ID)))
+	r.kill(0)
+	r.start(0)
+	r.await("the roster", func() bool { return len(r.statusOn(0).Nodes) >= 3 && r.node(0).Ready() })
+	if listed() {
+		t.Error("the removed node is listed")
+	}
+}
+
 // greetsRemovedNode starts a node alone, without a part of its data directory, and calls it with a removed node's certificate.
 func greetsRemovedNode(t *testing.T, lost string) bool {
 	r := newRig(t).found()

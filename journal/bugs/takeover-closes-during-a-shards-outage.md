@@ -9,3 +9,6 @@
 **Fix.** The move first waits for a page that every shard has answered. The exporter rests only after a delayed page that is empty.
 
 **Test.** `TestATakeoverKeepsTheClusterServingWhileAMemberShardIsAway`. The rest is a speed, and has none.
+
+**What is left.** A member shard that goes away during the move, which takes under a minute, keeps the cluster closed until it returns. The move cannot end without that shard's opening balances,
+and nobody may be served before the move has ended. Clients are told to try again, so no answer is wrong.

@@ -137,11 +137,16 @@ func (m *Mesh) Revoke(node uint64) {
 	}
 }
 
-func (m *Mesh) refuseRevoked(state tls.ConnectionState) error {
-	node, err := pki.PeerNode(state)
+// Revoked reports whether Revoke was called for a node.
+func (m *Mesh) Revoked(node uint64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.revoked[node] {
+	return m.revoked[node]
+}
+
+func (m *Mesh) refuseRevoked(state tls.ConnectionState) error {
+	node, err := pki.PeerNode(state)
+	if m.Revoked(node) {
 		return fmt.Errorf("node %d was removed from the cluster", node)
 	}
 	return err
