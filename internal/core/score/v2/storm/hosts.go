@@ -20,9 +20,12 @@ type auditCounts struct{ all, against float64 }
 // DropOutlyingAudits removes from the claims a host's probes, or its closed audits, if they speak against
 // their members far more or far less often than the median host's. No host chooses whom it audits.
 func DropOutlyingAudits(claims []Claim) {
-	dropOutlying(claims, probeAudits, func(m *Member) (model.HostID, bool) { return m.ProbeHost, !m.Fast && m.Rate > m.Reading })
+	dropOutlying(claims, probeAudits, func(m *Member) (model.HostID, bool) { return m.ProbeHost, m.outrunsProbe() })
 	dropOutlying(claims, closedAudits, func(m *Member) (model.HostID, bool) { return m.TrialHost, m.Steady == 1 })
 }
+
+// outrunsProbe reports whether the member claims more than its probed line carries.
+func (m *Member) outrunsProbe() bool { return m.ProbeHost != 0 && !m.Fast && m.Rate > m.Reading }
 
 func dropOutlying(claims []Claim, kind auditKinds, audit func(*Member) (_ model.HostID, against bool)) {
 	hosts := map[model.HostID]auditCounts{}
@@ -75,18 +78,18 @@ func outlyingHosts(hosts map[model.HostID]auditCounts) (outliers []model.HostID)
 	return outliers
 }
 
-// unaudited discounts the posterior of a member that has served a witness, but had no probe or closed
-// audit. It rests on the regression alone, in whose tail the fastest honest lines lie.
-// From level 3 the regression alone makes no such member suspect, nor one whose only audits were passed.
-func unaudited(posterior Weights, level3 bool) belief.Weights {
+// unaccused discounts the posterior of a member that has served a witness, and that no audit speaks against.
+// It rests on the regression, in whose tail the fastest honest lines lie. From level 3 such a
+// member becomes suspect only if it claims more than its neighbours can have fetched.
+func (r *row) unaccused(posterior Weights) Weights {
 	// Derived: the judge suspects at a chance of honesty of 1/4, which then takes 1/10.
 	const discount, leastOdds = 3, 0.5
 	posterior[0] = float64(posterior[0] * discount)
-	if level3 {
+	if r.level3 && r.Least == 0 {
 		posterior[0] = max(posterior[0], float64(leastOdds*posterior.lying()))
 	}
 	total := posterior[0] + posterior.lying()
-	return new(each(func(f int) float64 { return posterior[f] / total })).Levels()
+	return each(func(f int) float64 { return posterior[f] / total })
 }
 
 // corroborated returns the posterior that is kindest to a row, of those that leave out one host or none.
@@ -96,7 +99,7 @@ func (r *row) corroborated(priors *[groups]Weights, oddsShift float64) belief.We
 		return best.Levels()
 	}
 	if r.Served && (r.auditGroup() == 0 || r.level3 && r.ProbeHost == 0 && r.Steady == 0) {
-		return unaudited(best, r.level3)
+		return new(r.unaccused(best)).Levels()
 	}
 	for _, host := range r.hosts() {
 		if host == 0 {
@@ -117,6 +120,9 @@ func (r *row) corroborated(priors *[groups]Weights, oddsShift float64) belief.We
 			return float64(prior[f]*likelihood[f]) * float64(claim.byRules(f)*r.Record[levelOf[f]])
 		})
 		other[0] /= oddsShift
+		if r.level3 && r.Served && member.Steady == 0 && !member.outrunsProbe() {
+			other = r.unaccused(other) // or this host could lift that protection by auditing
+		}
 		if total := other[0] + other.lying(); other[0] > float64(best[0]*total) {
 			best = each(func(f int) float64 { return other[f] / total })
 		}

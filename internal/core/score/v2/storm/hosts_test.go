@@ -81,3 +81,39 @@ func TestARepeatedProbeStandsInOnlyWhereTheFirstIsLeftOut(t *testing.T) {
 		t.Errorf("%+v leaves %+v without the second host, and %+v without the first", a, first, second)
 	}
 }
+
+// The member's line is as fast as an inflater claims to be, and it may leave before a second probe.
+func TestOneHostsAuditsMakeNoMemberSuspectThatIsSparedWithoutThem(t *testing.T) {
+	const fast, suspectBelow = 20, 0.25
+	slow, elevenfold := -5*exact.One, exact.Fix(math.Log(11))
+	for name, c := range map[string]struct {
+		Audits
+		least   exact.Fixed
+		suspect bool
+	}{
+		"no audit":                      {},
+		"a slow probe":                  {Audits: Audits{ProbeHost: 2, Reading: slow}},
+		"a fast probe":                  {Audits: Audits{ProbeHost: 2, Fast: true}},
+		"an excess":                     {Audits: Audits{TrialHost: 2, Factor: elevenfold, Steady: 1}},
+		"both from one host":            {Audits: Audits{ProbeHost: 2, Reading: slow, TrialHost: 2, Factor: elevenfold, Steady: 1}},
+		"a slow probe beside a pass":    {Audits: Audits{ProbeHost: 2, Reading: slow, TrialHost: 3}},
+		"an excess beside a fast probe": {Audits: Audits{ProbeHost: 3, Fast: true, TrialHost: 2, Factor: elevenfold, Steady: 1}},
+		"two slow probes":               {Audits: Audits{ProbeHost: 2, Reading: slow, SpareHost: 3, SpareReading: slow}, suspect: true},
+		"a slow probe and an excess":    {Audits: Audits{ProbeHost: 2, Reading: slow, TrialHost: 3, Factor: elevenfold, Steady: 1}, suspect: true},
+		"over its neighbours' bound":    {least: exact.One, suspect: true},
+		"the same with a slow probe":    {Audits: Audits{ProbeHost: 2, Reading: slow}, least: exact.One, suspect: true},
+	} {
+		gaps := []float64{1, 2}
+		if c.suspect {
+			gaps = gaps[1:] // where the others' lies fill the gap, one more is unlikely
+		}
+		for _, times := range gaps {
+			claims, gap := audited()
+			claims[fast].Audits, claims[fast].Least, claims[fast].Served = c.Audits, c.least, true
+			AskForProof(claims, true)
+			if honest := Solve(claims, times*gap)[fast].Corroborated[belief.Honest]; (honest < suspectBelow) != c.suspect {
+				t.Errorf("%s, with %v times the gap: it is honest with probability %v", name, times, honest)
+			}
+		}
+	}
+}
