@@ -21,3 +21,6 @@ That rule asked too much of a witness that numbers on, which the trace format al
 unassigned witness, no earlier report is owed (`TestAWitnessThatNumbersOnOwesNothingIfItsReportLeavesNoTimeForAnother`). For a slower report no fix is possible. One witness numbers on, and its report 2 is
 400 ms longer on the way than its join. Another numbers from 1, has a clock that is 400 ms behind, and loses a first report of 400 ms. Their events and arrivals are equal, and only the second owes a report.
 Both get `insufficient_evidence`, which `TestKnownBugAWitnessThatNumbersOnOwesNothingAfterASlowFirstReport` shows.
+
+We also tried to take the clock's error from the witness's previous session, which makes that test pass. A clock that is set back between the sessions then hides a lost first report again, and two tests of that fail.
+It would trade a needless `insufficient_evidence` for a `guilty` with a report missing, so we dropped it.

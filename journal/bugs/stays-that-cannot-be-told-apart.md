@@ -12,3 +12,12 @@ It costs about 15 bytes for each session. `TestAMissingNumberIsWaitedForThoughTh
 No fix is possible for the rest. In one history a witness joins, sends its final report, and a retry of its join then arrives. In the other it joins again with the same fields, and dies.
 A join has no time or number, so the logs are equal byte for byte. The first must change nothing, since events are idempotent, and the second must mark the verdicts. Only the witness can
 tell them apart, and the peer id is the field for that. `TestKnownBugASecondStayUnderOnePeerIDIsWaitedFor` shows it.
+
+We built both other answers to an equal join that follows the end of an unassigned stay, and ran the 300 histories of [the model](../gaps.md), with 946 stays. Each makes the known test pass, at the cost of a witness that follows the manual.
+
+| the equal join is | what goes wrong |
+| --- | --- |
+| A new stay | In 15 histories a retry marks verdicts for which every report has come. |
+| Refused with status 409, so that no report is expected | No verdict is wrong, but 78 retries of acknowledged joins are refused. A repeated announce never is. |
+
+A time limit on retries does not separate the two, since a spool may send an event again after any outage. We kept the rule that costs only the witness which reuses its peer id.
