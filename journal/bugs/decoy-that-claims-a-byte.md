@@ -18,10 +18,27 @@ claims it has that endpoint or that peer id, or holds the member's address and p
 
 **Cost.** With k decoys, one trial in k + 1 reaches the cheat until one has. A swarm is left alone for 48 intervals after three that reach nobody.
 
-**Still open.** The cheat can send the small rise under its own id. Up to that announce it equals an honest client with two URLs and some outside traffic. Once a witness can have had the task, that rise may hold t, and after it t may be known,
-so no later claim can be a bet. A floor on the rise only moves the cheat to 32 bytes. It earns nothing by this, like a proxy that inflates late.
+**Tests.** `TestADecoyThatClaimsUploadKeepsNoTriplerFromItsBets` and `TestARiseUnderTheTriedIDOrEndpointEndsATrial` in `internal/core/torrent`.
 
-This is less than a proof, as a tester pointed out. A shard that withheld the task for a moment could take an earlier rise, such as the known test's, for the opening. The cheat would then wait that moment, or announce continually,
-so we did not build it. The argument rules out only a conviction of that cheat. A referral after many trials that end before their request is untried.
+## The small rise under the cheat's own id (open in part)
 
-**Tests.** `TestADecoyThatClaimsUploadKeepsNoTriplerFromItsBets` and `TestARiseUnderTheTriedIDOrEndpointEndsATrial` in `internal/core/torrent`. `TestKnownBugACheatThatAnnouncesAgainAtOnceEndsEveryTrial` is expected to fail.
+We had listed the cheat that follows each announce with a second one as never convicted, from a unit test of one trial. That was wrong. The next trial opens at the second announce as soon as the planner
+assigns it, and the cheat cannot know when that is (`TestATriplerThatAnnouncesAgainAtOnceEndsOnlyItsFirstTrial`). We ran stock libtorrent seeders of eight torrents behind tripling relays, with six witness machines and a staff order.
+
+| the relay also claims 32 bytes | at an interval of 5 s | of 16 s |
+| --- | --- | --- |
+| Never | Convicted in interval 7 | 6 |
+| 2 ms after each announce | 7 | 7 |
+| 150 ms after | 7 | 8 |
+| A fifth of an interval after | 21 | 10 |
+| Just before each announce | Suspect; it passed its last 100 trials | The same |
+| Ten times a second | Suspect; it ended 81 of its last 100 before the request | |
+
+**A referral was tried for the last two, and failed.** The rule was a run of trials that a rise ended before their request. It never fires for the cheat that claims its 32 bytes first. Honest members have such runs when the witness cannot
+reach them and they upload meanwhile: among 400 in two days of `hard`, nine had three or more in a row and one had seven.
+
+**No rule can refer these cheats and no honest member.** A cheat can claim the true t, and the other 2 t in its next announce. An honest client sends the same two announces if an enemy reads the first on the site and downloads 2 t
+without announcing. A cheat that claims a little every few seconds equals an impatient honest client with such a leecher. The witness sees the same in each pair. A floor on the rise, or withholding the task for a moment, only moves the cheat to the first form.
+It earns nothing, since no download backs the rest.
+
+`TestKnownBugACheatThatSplitsItsClaimsPassesEveryTrial` and `TestKnownBugACheatThatKeepsAnnouncingEndsEveryTrial` are expected to fail.

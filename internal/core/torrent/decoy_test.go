@@ -122,3 +122,37 @@ func TestATrialThatEndsBeforeTheWitnessPollsIsNotHeldAgainstIt(t *testing.T) {
 		t.Errorf("got %+v, with %+v missing", trials, windows[0].Missing)
 	}
 }
+
+// The planner comes four times an interval, so the next trial opens at the second announce and outlasts it.
+func TestATriplerThatAnnouncesAgainAtOnceEndsOnlyItsFirstTrial(t *testing.T) {
+	h := newHearing(t, 64)
+	twice := func(rise int64) {
+		h.uploaded += rise
+		for _, more := range []int64{0, 32} {
+			h.uploaded += more
+			h.announceAs(1, tried, h.uploaded, 0)
+			h.pass(2)
+		}
+	}
+	h.pass(trialIntervalMs)
+	twice(100)
+	h.report(model.TrialReport{Final: true})
+	for range 3 {
+		h.pass(trialIntervalMs / 4)
+		h.assign()
+		if tasks := h.tasks(); len(tasks) != 1 || tasks[0].HasEnded() {
+			t.Fatalf("the witness is told %+v", tasks)
+		}
+		h.dialled()
+		h.pass(trialIntervalMs * 3 / 4)
+		twice(3 * h.drawn)
+	}
+	trials, _ := h.results()
+	unusable := func(trial evidence.Trial) bool {
+		_, usable := trial.Multiple()
+		return !usable || !trial.Dialled || trial.Spoiled
+	}
+	if len(trials) != 4 || trials[0].End != evidence.TrialDiscarded || slices.ContainsFunc(trials[1:], unusable) {
+		t.Errorf("got %+v", trials)
+	}
+}
