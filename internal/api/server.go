@@ -67,17 +67,24 @@ func (op *Operation[Req, Resp]) answer(c call, r *http.Request, body []byte) (an
 		c.Service = c.ReadingFor(r)
 	}
 	if op.logged() {
-		// After a pause, a node finds requests that their clients have long since given up on.
-		if apiport.ClientHasLeft(r) {
-			return nil, fmt.Errorf("%w: the client closed its connection before the write began", fsm.ErrUnavailable)
+		err := CheckAwaited(r)
+		if err != nil {
+			return nil, err
 		}
-		var err error
 		if c.key, err = keyOf(r, body); err != nil {
 			return nil, err
 		}
 	}
 	response, err := op.attempt(c, &request)
 	return &response, err
+}
+
+// CheckAwaited comes before a write. After a pause, a node finds requests that their clients have long since given up on.
+func CheckAwaited(r *http.Request) error {
+	if apiport.ClientHasLeft(r) {
+		return fmt.Errorf("%w: the client closed its connection before the write began", fsm.ErrUnavailable)
+	}
+	return nil
 }
 
 type handler struct {

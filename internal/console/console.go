@@ -128,7 +128,12 @@ func (c *console) signedIn(handle func(*visit) error, offline bool) http.Handler
 	})
 }
 
-func run[Req, Resp any](v *visit, op *api.Operation[Req, Resp], request *Req) (Resp, error) {
+func run[Req, Resp any](v *visit, op *api.Operation[Req, Resp], request *Req) (response Resp, _ error) {
+	if op.Method != http.MethodGet {
+		if err := api.CheckAwaited(v.r); err != nil {
+			return response, err
+		}
+	}
 	return op.Run(v.service, v.Who, request)
 }
 

@@ -3,8 +3,10 @@ package console_test
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/cookiejar"
+	"net/http/httptest"
 	"net/url"
 	"regexp"
 	"strings"
@@ -221,5 +223,27 @@ func TestBanningARingGivesAPlainAccountOnce(t *testing.T) {
 	b.want(b.open("/console/members/"+suspect, nil), 200, "What an honest member could change")
 	if forged := b.open("/console/?done=Forged&seal=x", nil); strings.Contains(forged.text, "Forged") {
 		t.Error("a link made the console say something")
+	}
+}
+
+func TestAFormIsDroppedOnceItsBrowserHasLeft(t *testing.T) {
+	site := apitest.Start(t)
+	b := newBrowser(t, site)
+	form := url.Values{"enforcement": {"observe"}, "csrf": {b.signIn(addStaff(t, site, "admin"))}}
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, site.URL+"/console/enforcement", nil)
+	conn, err := net.Dial("tcp", request.Host)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	resume := make(chan struct{})
+	site.Lag.Store(new(func() { <-resume }))
+	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: %s\r\nCookie: %s\r\nContent-Type: application/x-www-form-urlencoded\r\nContent-Length: %d\r\n\r\n%s",
+		request.URL.Path, request.Host, b.client.Jar.Cookies(request.URL)[0], len(form.Encode()), form.Encode())
+	_ = conn.(*net.TCPConn).CloseWrite()
+	close(resume)
+	reply, _ := io.ReadAll(conn)
+	if got := site.Engine.Directory().Policy().Enforcement; got == "observe" || !strings.Contains(string(reply), " 503 ") {
+		t.Errorf("enforcement is %s after the reply %.100q", got, reply)
 	}
 }
