@@ -101,7 +101,7 @@ func (s *state) grant(a *model.Announce, member *Member, torrent *Torrent, passk
 	}
 	a.Authorization = model.Authorization{
 		Passkey: passkey.Hash(), Unlisted: max(s.access.latest[tokenKey{member: member.ID}], s.access.latest[tokenKey{hash: torrent.InfoHash}]),
-		SiteID: torrent.SiteID,
+		SiteID: torrent.SiteID, MovingIn: s.settings.MovingIn,
 	}
 	if token := s.freeleechTokens[tokenKey{member.ID, torrent.InfoHash}]; token.endsAtSnatch {
 		a.Authorization.Grant, a.Authorization.DownPercent = token.number(), s.termsWithoutToken(member, torrent).DownPercent
@@ -190,8 +190,8 @@ func (s *state) servedTorrent(hash model.InfoHash) (*Torrent, error) {
 func (s *state) servedRow(hash model.InfoHash) (*Torrent, error) {
 	row, known := s.rowOfHash(hash)
 	switch {
-	case !known && s.settings.MovingIn:
-		return nil, ErrMovingIn
+	case s.settings.MovingIn && (!known || s.torrents.at(row).Deleted):
+		return nil, ErrMovingIn // a deleted one may have been uploaded again
 	case !known:
 		return nil, ErrUnregistered
 	case !s.torrents.at(row).Deleted && s.torrents.at(row).Status != Approved:

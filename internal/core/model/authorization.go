@@ -15,6 +15,8 @@ type Authorization struct {
 	DownPercent Percent
 	// SiteID is the site's id for the torrent, or zero.
 	SiteID uint64
+	// MovingIn says that the site may still lack some of its rules.
+	MovingIn bool
 }
 
 // Code implements codec.Value.
@@ -24,6 +26,7 @@ func (a *Authorization) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Grant)
 	codec.Uint(c, &a.DownPercent)
 	codec.Uint(c, &a.SiteID)
+	codec.Bool(c, &a.MovingIn)
 }
 
 // PasskeyHash tells one member's passkeys apart. It is too short to identify anyone.

@@ -19,7 +19,7 @@ func (s *Shard) applyAnnounce(body []byte, wantReply bool) []byte {
 	if err != nil {
 		err = fsm.Refuse(fsm.Invalid, "%v", err)
 	} else {
-		err = cmp.Or(checkAnnounce(&a), s.checkOrder(&a))
+		err = cmp.Or(checkAnnounce(&a), s.checkOrder(&a), s.checkRulesRepeated(&a))
 	}
 	if err == nil {
 		s.dropSpentToken(&a)
@@ -220,7 +220,7 @@ func (s *Shard) earliestMove(sw *swarm, p *peer, a *model.Announce, out count.Ou
 func (s *Shard) renew(sw *swarm, self int32, a *model.Announce, out count.Outcome, after count.Summary) {
 	p := sw.edit(self)
 	sinceMs := s.clock.NowMs - p.heardAtMs
-	if after.Left() == 0 {
+	if after.Left() == 0 && !s.mayHaveStoppedUnseen(p, a) {
 		s.seededUntilNow(sw, p)
 	}
 	// An idle peer's announce cannot be told from a copy of its last, so it vouches

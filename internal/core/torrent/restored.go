@@ -46,10 +46,40 @@ func (s *Shard) downPercentSince(fromMs int64, key subject, today model.Percent)
 	if !had || then.Millionths() >= today.Millionths() {
 		return today
 	}
-	if lost := s.clock.Restores(0); len(lost) > 0 && fromMs <= lost[len(lost)-1].FromMs {
+	if s.beforeRestore(fromMs) {
 		return then
 	}
 	return today
+}
+
+// beforeRestore reports whether a time is in the backup of the latest restore.
+func (s *Shard) beforeRestore(atMs int64) bool {
+	lost := s.clock.Restores(0)
+	return len(lost) > 0 && atMs <= lost[len(lost)-1].FromMs
+}
+
+// checkRulesRepeated has a download that ran across a restore try again while the site repeats its later changes.
+// A freeleech may be among them, and a charge is never taken back. The wait ends after half an interval,
+// so that the download still backs its uploaders' claims. A stopped is not sent again.
+func (s *Shard) checkRulesRepeated(a *model.Announce) error {
+	if !a.Authorization.MovingIn || a.Event == model.EventStopped || a.CountOnly || a.Terms.DownPercent == 0 || !s.beforeRestore(s.clock.Ago(s.policy.IntervalMs/2)) {
+		return nil
+	}
+	sw := s.swarms[a.InfoHash]
+	if sw == nil {
+		return nil
+	}
+	if i := sw.find(a.Member, &a.PeerID); i != noPeer && sw.peers[i].role != roleAlias {
+		if p := &sw.peers[i]; s.beforeRestore(p.currentAtMs()) && a.Downloaded > 0 && a.Left < s.counted(p).Left() {
+			return fsm.ErrUnavailable
+		}
+	}
+	return nil
+}
+
+// mayHaveStoppedUnseen reports whether a starts a run of a peer whose stopped a restore may have lost.
+func (s *Shard) mayHaveStoppedUnseen(p *peer, a *model.Announce) bool {
+	return a.Event == model.EventStarted && s.policy.Has(model.Level3) && s.beforeRestore(p.heardAtMs)
 }
 
 // forgetDiscounts drops them once no record is from before the restore.

@@ -1,6 +1,7 @@
 package torrent_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -115,6 +116,47 @@ func TestADownloadAcrossARestoreIsChargedByTheLowerOfTheBackupsRuleAndTodays(t *
 				t.Errorf("%+v: 100 bytes cost %d, want %d", c, got, want.Of(100))
 			}
 			r.pass(usualIntervalMs)
+		}
+	}
+}
+
+func TestADownloadAcrossARestoreWaitsForTheSitesRules(t *testing.T) {
+	for name, c := range map[string]struct {
+		edit     func(*model.Announce)
+		servedMs int64
+		waits    bool
+	}{
+		"while moving in":        {func(*model.Announce) {}, usualIntervalMs / 4, true},
+		"after the move":         {func(a *model.Announce) { a.Authorization.MovingIn = false }, 0, false},
+		"after half an interval": {func(*model.Announce) {}, usualIntervalMs * 3 / 4, false},
+		"a stopped":              {func(a *model.Announce) { a.Event = model.EventStopped }, 0, false},
+		"a free download":        {func(a *model.Announce) { a.Terms.DownPercent = 0 }, 0, false},
+		"no download":            {func(a *model.Announce) { a.Downloaded, a.Left = 0, 1000 }, 0, false},
+	} {
+		r, a := newRig(t, usualIntervalMs), seeder(1, 1)
+		a.Left = 1000
+		r.mustAnnounce(a)
+		r.restore(100, 20*usualIntervalMs)
+		r.pass(c.servedMs)
+		a.Downloaded, a.Left, a.Terms.DownPercent, a.Authorization.MovingIn = 100, 900, 100, true
+		c.edit(a)
+		if _, err := r.announce(a); errors.Is(err, fsm.ErrUnavailable) != c.waits {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestASeederThatStartsAfterARestoreEarnsNothingForTheLostTime(t *testing.T) {
+	const lostMs = 10 * usualIntervalMs
+	for event, wantMs := range map[model.Event]int64{model.EventStarted: 0, model.EventNone: lostMs} {
+		r, a := newRig(t, usualIntervalMs), seeder(1, 1)
+		r.mustAnnounce(a)
+		r.restore(100, lostMs)
+		for _, a.Event = range []model.Event{event, model.EventStopped} {
+			r.mustAnnounce(a)
+		}
+		if gotMs := r.seededMs(); gotMs != wantMs {
+			t.Errorf("after event %v it has earned %d ms, want %d", event, gotMs, wantMs)
 		}
 	}
 }

@@ -1,0 +1,26 @@
+# A restored cluster charged a free download before the site could repeat the rule
+
+**Found by** the third tester of the operator's tools.
+
+**How it showed.** A freeleech began after the backup. A client had been retrying through the outage, was served as soon as the nodes started, and was charged 6 GiB for good.
+
+**Cause.** The site can repeat its changes only once the cluster serves, and one announce settles the whole gap.
+
+**Options.** None but the last was built.
+
+| option | why not |
+| --- | --- |
+| Serve nobody until the move ends | The release promises that known members are served, and rehearsals and drills rely on it. |
+| Charge nothing for the gap | Up to a day of downloads would be free. |
+| Count the download, and charge it later | The later multiplier comes only with a further announce, which a client that stops never sends. |
+| **Tell just those downloads to try again** | Built. |
+
+**Fix.** While the cluster is moving in, a shard refuses an announce that would be charged for a download across the restore. The wait ends half an interval after the restore,
+because a later report would no longer back its uploaders' claims. A bridge ends the move in about a minute.
+
+**What is left.** A `stopped` is served, since no client would send it again, and a rule that is repeated later than that comes too late. Upload across the restore has the backup's multiplier until the rule is repeated.
+`TestKnownBugADownloadUnderALostRuleIsCharged` shows a rule that the restored cluster does not have.
+
+**Cost.** One byte in each logged announce. Leechers get no peer list during the wait.
+
+**Test.** `TestADownloadAcrossARestoreWaitsForTheSitesRules` in `internal/core/torrent`.
