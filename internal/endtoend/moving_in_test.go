@@ -19,7 +19,7 @@ func TestARestoredClusterCallsNothingUnknownUntilTheSiteHasCaughtUp(t *testing.T
 	s.register(1, id20(1))
 	deleted := id20(3)
 	s.register(1, deleted)
-	_, err := s.api.Do(t.Context(), http.MethodDelete, fmt.Sprintf("/v1/torrents/%x", deleted[:]), "", nil)
+	_, err := s.api.Do(t.Context(), http.MethodDelete, fmt.Sprintf("/v1/torrents/%x", deleted), "", nil)
 	must(t, err)
 	file, dir := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "restored")
 	eventually(t, func() error { return fetchBackup(s, 0, file) })
