@@ -12,4 +12,4 @@ Every lead counts, from the assignment or the join to the earliest report.
 
 **Cost.** Two numbers for each gap. A lost first report marks the time until the next one arrived.
 
-**Tests.** `TestSilenceShieldsNobodyForLong`, `TestAGapIsWidenedByTheClockErrorBesideIt` and `TestNoClaimIsSealedAsCompleteWhileAReportOnItIsMissing` in `internal/core/torrent`.
+**Tests.** `TestOneOldGapShieldsNobodyForLong`, `TestAGapIsWidenedByTheClockErrorBesideIt` and `TestNoClaimIsSealedAsCompleteWhileAReportOnItIsMissing` in `internal/core/torrent`.

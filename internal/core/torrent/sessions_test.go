@@ -1,12 +1,14 @@
 package torrent_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -20,6 +22,13 @@ type witnessed struct {
 }
 
 func newWitnessed(t *testing.T) *witnessed { return watchSeeder(newRig(t, shortIntervalMs)) }
+
+func newWitnessedAt(t *testing.T, level model.Level) *witnessed {
+	r := newRig(t, shortIntervalMs)
+	r.policy.Level = level
+	r.shard = torrent.New(group, layout, r.policy, &r.archive)
+	return watchSeeder(r)
+}
 
 func watchSeeder(r *rig) *witnessed {
 	w := &witnessed{rig: r, seeder: seeder(1, 1)}
@@ -74,6 +83,22 @@ func (w *witnessed) tryReport(seq uint64, fromMs, toMs int64, final bool) error 
 	return w.send(model.WitnessEvent{Host: 1, Witness: "w", Report: &model.WitnessReport{
 		Seq: seq, Period: model.Period{FromMs: fromMs, ToMs: toMs}, Final: final, Peers: []model.PeerObservation{{Addr: w.seeder.Addr, Received: 500}},
 	}})
+}
+
+// reportUnlessInArrears takes a refusal only from level 3, and once sixteen windows were sealed without the host's reports.
+func (w *witnessed) reportUnlessInArrears(seq uint64, fromMs, toMs int64) {
+	w.Helper()
+	overdue := 0
+	for i := range w.windows {
+		in := &w.windows[i]
+		if slices.ContainsFunc(in.Missing, func(m evidence.MissingReport) bool { return m.OverlapMs(in.Window) > 0 }) {
+			overdue++
+		}
+	}
+	err := w.tryReport(seq, fromMs, toMs, false)
+	if refusal, refused := errors.AsType[*fsm.Refusal](err); !refused || refusal.Kind != fsm.Conflict || overdue < 16 || !w.policy.Has(model.Level3) {
+		w.must(err)
+	}
 }
 
 func (w *witnessed) assignWatch(id uint64, host model.HostID) (held bool) {
@@ -152,22 +177,34 @@ func TestALostFirstReportIsMissedAfterAnEarlierSession(t *testing.T) {
 }
 
 func TestAReportIsMissedOnAnyPartOfAClaimsSpan(t *testing.T) {
-	for name, lose := range map[string]func(*witnessed){
-		"given up as silent": func(*witnessed) {},
-		"with a hole":        func(w *witnessed) { w.report(2, w.nowMs-1000, w.nowMs, true) },
-		"with a clock ahead": func(w *witnessed) { w.report(1, w.nowMs+30_000, w.nowMs+40_000, false) },
+	ahead := func(seq uint64, final bool) func(*witnessed) {
+		return func(w *witnessed) { w.report(seq, w.nowMs+30_000, w.nowMs+40_000, final) }
+	}
+	for name, test := range map[string]struct {
+		lose func(*witnessed)
+		// completeFrom is the level, if any, from which the session is known to have lost nothing.
+		completeFrom model.Level
+	}{
+		"given up as silent":                      {lose: func(*witnessed) {}},
+		"with a hole":                             {lose: func(w *witnessed) { w.report(2, w.nowMs-1000, w.nowMs, true) }},
+		"with a clock ahead, and the last lost":   {lose: ahead(1, false)},
+		"with a clock ahead, and the first lost":  {lose: ahead(2, true)},
+		"with a clock ahead, and its only report": {lose: ahead(1, true), completeFrom: model.Level3},
 	} {
-		w := newWitnessed(t)
-		w.must(w.join(1, 0))
-		w.wait(5)
-		lose(w)
-		w.wait(600)
-		spanningMs := w.claim()
-		w.wait(120)
-		laterMs := w.claim()
-		w.wait(300)
-		if !w.lacksReports(spanningMs) || w.lacksReports(laterMs) {
-			t.Errorf("%s: the claim over the gap lacks reports: %v; the next: %v", name, w.lacksReports(spanningMs), w.lacksReports(laterMs))
+		for level := model.Level2; level <= model.LevelMax; level++ {
+			w := newWitnessedAt(t, level)
+			w.must(w.join(1, 0))
+			w.wait(5)
+			test.lose(w)
+			w.wait(600)
+			spanningMs := w.claim()
+			w.wait(120)
+			laterMs := w.claim()
+			w.wait(300)
+			if want := test.completeFrom == 0 || level < test.completeFrom; w.lacksReports(spanningMs) != want || w.lacksReports(laterMs) {
+				t.Errorf("%s, at level %d: the claim over the gap lacks reports: %v; the next: %v",
+					name, level, w.lacksReports(spanningMs), w.lacksReports(laterMs))
+			}
 		}
 	}
 }
@@ -208,13 +245,37 @@ func TestARevokedHostIsUnlistedAndOwesNothing(t *testing.T) {
 	}
 }
 
+// requireAShortShield has a host owe something in each of 60 windows.
+func (w *witnessed) requireAShortShield(name string, owe func(w *witnessed, round int)) {
+	var claims []int64
+	for round := range 60 {
+		owe(w, round)
+		claims = append(claims, w.claim())
+		w.wait(60)
+	}
+	w.wait(300)
+	// Sixteen windows put a host in arrears, and a few more are open by then.
+	if shielded := len(slices.DeleteFunc(claims, func(atMs int64) bool { return !w.lacksReports(atMs) })); shielded == 0 || shielded > 24 {
+		w.Errorf("%s, at level %d: %d of 60 claims lack reports", name, w.policy.Level, shielded)
+	}
+}
+
 func TestSilenceShieldsNobodyForLong(t *testing.T) {
 	for name, owe := range map[string]func(w *witnessed, round int){
-		"joins and never reports": func(w *witnessed, _ int) { _ = w.join(1, 0) },
-		"always leaves a gap":     func(w *witnessed, round int) { _ = w.tryReport(uint64(2*round+2), w.nowMs-1000, w.nowMs, false) },
+		"joins and never reports": func(w *witnessed, _ int) { _ = w.join(1, 0) }, // it is refused in the end
+		"always leaves a gap":     func(w *witnessed, round int) { w.reportUnlessInArrears(uint64(2*round+2), w.nowMs-1000, w.nowMs) },
 		"reports too late": func(w *witnessed, round int) {
-			_ = w.tryReport(uint64(round+1), w.nowMs-460_000, w.nowMs-400_000, false)
+			w.reportUnlessInArrears(uint64(round+1), w.nowMs-460_000, w.nowMs-400_000)
 		},
+	} {
+		for level := model.Level2; level <= model.LevelMax; level++ {
+			newWitnessedAt(t, level).requireAShortShield(name, owe)
+		}
+	}
+}
+
+func TestOneOldGapShieldsNobodyForLong(t *testing.T) {
+	for name, owe := range map[string]func(w *witnessed, round int){
 		"leaves one gap with a slow clock": func(w *witnessed, round int) {
 			if behindMs := int64(20 * 3_600_000); round < 2 {
 				w.report(uint64(2*round+1), w.nowMs-behindMs-1000, w.nowMs-behindMs, false)
@@ -227,21 +288,10 @@ func TestSilenceShieldsNobodyForLong(t *testing.T) {
 				w.report(1, epochMs-2000, epochMs-1000, false)
 				w.report(1000, epochMs, epochMs+1000, true)
 			}
-			_ = w.tryReport(uint64(round+2), epochMs-1000+int64(round), epochMs-999+int64(round), false)
+			w.reportUnlessInArrears(uint64(round+2), epochMs-1000+int64(round), epochMs-999+int64(round))
 		},
 	} {
-		w := newWitnessed(t)
-		var claims []int64
-		for round := range 60 {
-			owe(w, round)
-			claims = append(claims, w.claim())
-			w.wait(60)
-		}
-		w.wait(300)
-		// Sixteen windows put a host in arrears, and a few more are open by then.
-		if shielded := len(slices.DeleteFunc(claims, func(atMs int64) bool { return !w.lacksReports(atMs) })); shielded == 0 || shielded > 24 {
-			t.Errorf("%s: %d of 60 claims lack reports", name, shielded)
-		}
+		newWitnessed(t).requireAShortShield(name, owe)
 	}
 }
 
