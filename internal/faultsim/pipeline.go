@@ -24,7 +24,7 @@ func (w *world) runPipeline(p *process) {
 			}
 		})
 	}
-	if w.upgrades {
+	if w.upgrades.planned() {
 		everyRound(fsm.Directory, caller.switchRules)
 	}
 	for _, group := range w.layout.TorrentGroups() {

@@ -1,6 +1,7 @@
 package faultsim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -35,24 +36,28 @@ type Options struct {
 // Run plays the run of one seed. It returns how often each event happened, and
 // the first broken promise.
 func Run(seed uint64, options Options) (counts map[string]uint64, err error) {
-	return run(seed, false, options)
+	return run(seed, levelSwitch{}, options)
 }
 
-func run(seed uint64, fromLevel2 bool, options Options) (counts map[string]uint64, err error) {
+// run leaves it to the seed whether the level rises, if upgrades is zero.
+func run(seed uint64, upgrades levelSwitch, options Options) (counts map[string]uint64, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
 	random := rand.New(rand.NewPCG(seed, 0))
-	w := newWorld(random, shape{
+	drawn := shape{
 		nodes:              []int{3, 3, 3, 4, 5}[random.IntN(5)],
 		layout:             fsm.Layout{TorrentShards: 1 + random.IntN(3), MemberShards: 1 + random.IntN(2)},
 		snapshotAfterBytes: 2 << (10 + random.IntN(7)),
 		deadAfter:          time.Duration(3+random.IntN(10)) * time.Second,
-		upgrades:           random.IntN(4) == 0 || fromLevel2,
-		fromLevel2:         fromLevel2,
-	}, options)
+		upgrades:           upgrades,
+	}
+	if random.IntN(4) == 0 {
+		drawn.upgrades = cmp.Or(upgrades, levelSwitch{model.Level1, model.LevelMax})
+	}
+	w := newWorld(random, drawn, options)
 	return w.counts, w.direct(func(t *task) {
 		t.startLoad()
 		t.spawn((*task).upgrade)

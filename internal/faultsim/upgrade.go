@@ -10,10 +10,15 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 )
 
+// levelSwitch takes a cluster from the feature level that it is founded at to a higher one.
+type levelSwitch struct{ from, to model.Level }
+
+func (s levelSwitch) planned() bool { return s != levelSwitch{} }
+
 // upgrade has one node raise its level, at any moment among the faults. The others follow
 // when they hear from it. It tries again, since that node may lose its disk first.
 func (t *task) upgrade() {
-	for t.sleep(t.between(0, faultPhase)); t.upgrades; t.sleep(5 * time.Second) {
+	for t.sleep(t.between(0, faultPhase)); t.upgrades.planned(); t.sleep(5 * time.Second) {
 		if p := pick(t.world, t.members()).process; p != nil {
 			p.enqueue(p.raiseLevel)
 		}
@@ -21,30 +26,30 @@ func (t *task) upgrade() {
 }
 
 func (p *process) raiseLevel() {
-	if p.store.Level() < model.LevelMax {
+	if level := p.world.upgrades.to; p.store.Level() < level {
 		p.world.note("levels_raised", p.id)
-		p.world.must(p.store.RaiseLevel(model.LevelMax))
-		p.host.SetLevel(model.LevelMax)
+		p.world.must(p.store.RaiseLevel(level))
+		p.host.SetLevel(level)
 	}
 }
 
-// upgraded reports whether every node runs, and has the newest level.
+// upgraded reports whether every node runs, and has the level that the run ends at.
 func (w *world) upgraded() bool {
-	return !w.upgrades || !slices.ContainsFunc(w.members(), func(n *node) bool {
-		return n.process == nil || n.process.store.Level() < model.LevelMax
+	return !w.upgrades.planned() || !slices.ContainsFunc(w.members(), func(n *node) bool {
+		return n.process == nil || n.process.store.Level() < w.upgrades.to
 	})
 }
 
 // switchRules takes the directory to the nodes' level, and then a shard to the directory's.
 func (c caller) switchRules() error {
-	policy := c.process.directory.Policy()
+	policy, level := c.process.directory.Policy(), c.task.upgrades.to
 	switch {
-	case policy.Has(model.LevelMax):
+	case policy.Has(level):
 		shards := slices.Concat(c.task.layout.TorrentGroups(), c.task.layout.MemberGroups())
 		return pipeline.SetPolicy(c, pick(c.task.world, shards), &policy)
-	case c.process.store.Level() >= model.LevelMax:
+	case c.process.store.Level() >= level:
 		c.task.counts["rules_switched"]++
-		return directory.RaiseTo(model.LevelMax).Do(c, directory.Act{}, &codec.Empty{})
+		return directory.RaiseTo(level).Do(c, directory.Act{}, &codec.Empty{})
 	}
 	return nil
 }

@@ -3,16 +3,21 @@ package faultsim
 import (
 	"fmt"
 	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// A quarter of TestSeeds' runs begin at level 1. These are as many that begin at level 2.
-func TestSeedsThroughASwitchFromLevel2(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/4); seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			if counts, err := run(seed, true, Options{}); err != nil || counts["levels_raised"] == 0 {
-				t.Errorf("%d nodes raised their level: %v", counts["levels_raised"], err)
-			}
-		})
+// A quarter of TestSeeds' runs go from level 1 to the newest. These are as many for each other switch.
+// A cluster stops at level 2 if one of its nodes runs the release of that level.
+func TestSeedsThroughEachSwitchOfLevel(t *testing.T) {
+	for _, upgrades := range []levelSwitch{{model.Level1, model.Level2}, {model.Level2, model.Level3}} {
+		for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/4); seed++ {
+			t.Run(fmt.Sprintf("from %d to %d, seed %d", upgrades.from, upgrades.to, seed), func(t *testing.T) {
+				t.Parallel()
+				if counts, err := run(seed, upgrades, Options{}); err != nil || counts["levels_raised"] == 0 || counts["rules_switched"] == 0 {
+					t.Errorf("%d nodes raised their level, and %d switched the rules: %v", counts["levels_raised"], counts["rules_switched"], err)
+				}
+			})
+		}
 	}
 }

@@ -22,10 +22,8 @@ type shape struct {
 	layout             fsm.Layout
 	snapshotAfterBytes int
 	deadAfter          time.Duration
-	// upgrades starts the cluster at feature level 1, which it leaves during the run.
-	upgrades bool
-	// fromLevel2 has it start at level 2 instead.
-	fromLevel2 bool
+	// upgrades, unless zero, is the switch of feature level that falls in the run.
+	upgrades levelSwitch
 }
 
 // world is one run.
@@ -61,9 +59,10 @@ func newWorld(random *rand.Rand, shape shape, options Options) *world {
 		counts:  map[string]uint64{},
 		network: network{cut: map[link]bool{}, arrivals: map[link]time.Duration{}, distance: map[link]time.Duration{}, segments: map[link]segments{}},
 	}
-	if shape.fromLevel2 {
+	switch shape.upgrades.from {
+	case model.Level2:
 		w.policy = model.SecondLevelPolicy(w.policy.WindowMs, w.policy.IntervalMs)
-	} else if shape.upgrades {
+	case model.Level1:
 		w.policy = model.FirstLevelPolicy(w.policy.WindowMs, w.policy.IntervalMs)
 	}
 	w.checks = newChecks(w)
