@@ -70,7 +70,7 @@ func (n *node) cutPower() {
 		p.tearWrite()
 	}
 	n.halt()
-	n.disk, n.restartMarker = n.disk.synced(), restartMarker{}
+	n.disk, n.restartMarker, n.settled = n.disk.synced(), restartMarker{}, false
 }
 
 // awaitWrite times a crash to fall inside a sync, if one comes soon.

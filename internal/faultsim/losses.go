@@ -20,6 +20,8 @@ type loss struct {
 	// harmed is the node, if any, that has lost data and is not yet made whole.
 	harmed   *node
 	harmedAt time.Duration
+	// intact is set if that node has lost nothing, and is only being replaced.
+	intact bool
 	// repeatable is set if that node may lose its data again. Level 1 does not survive that.
 	repeatable bool
 	// unfinished counts the faults that have yet to show the damage that they did.
@@ -31,7 +33,7 @@ func (t *task) harm(n *node) bool {
 	if n.gone || t.harmed != nil && (t.harmed != n || !t.repeatable || t.retiring != nil) {
 		return false
 	}
-	t.harmedAt = t.now
+	t.harmedAt, t.intact = t.now, false
 	if t.harmed == n {
 		t.note("losses_repeated", n.id)
 		return true
@@ -66,6 +68,17 @@ func (w *world) whole() bool {
 		return !status.FullyReplicated || !status.Ready ||
 			slices.ContainsFunc(status.Nodes, func(s replica.NodeStatus) bool { return w.nodes[s.ID-1].gone && s.Replicas > 0 })
 	})
+}
+
+// noteSettled keeps node.settled up to date.
+func (t *task) noteSettled() {
+	for ; ; t.sleep(time.Second) {
+		if unsettled := slices.DeleteFunc(t.members(), func(n *node) bool { return n.settled }); len(unsettled) > 0 && t.whole() {
+			for _, n := range unsettled {
+				n.settled = true
+			}
+		}
+	}
 }
 
 func wipe(t *task, n *node) {
@@ -169,10 +182,11 @@ func addNode(t *task, _ *node) {
 
 // replaceNode follows the operator's procedure: add, drain, wait, remove.
 func replaceNode(t *task, n *node) {
+	intact := t.harmed == nil
 	if len(t.nodes) >= nodesMax || n.joining || !t.harm(n) {
 		return
 	}
-	t.retiring = n
+	t.retiring, t.intact = n, intact
 	addNode(t, n)
 	t.administer(roster.Drain, n)
 	t.note("nodes_drained", n.id)

@@ -25,6 +25,8 @@ type node struct {
 	disk          *disk
 	restartMarker restartMarker // empty after a reboot
 	process       *process
+	// settled is set if the cluster has been whole since the machine last booted. It must then need no vouch.
+	settled bool
 	// copies are the operator's earlier copies of the disk.
 	copies []*disk
 	// gone is set once the machine has been destroyed or retired.

@@ -60,6 +60,7 @@ func run(seed uint64, upgrades levelSwitch, options Options) (counts map[string]
 	w := newWorld(random, drawn, options)
 	return w.counts, w.direct(func(t *task) {
 		t.startLoad()
+		t.spawn((*task).noteSettled)
 		t.spawn((*task).upgrade)
 		t.injectFaults(faultPhase)
 		t.heal()
@@ -92,7 +93,7 @@ func (w *world) describe() string {
 }
 
 // heal requires that the cluster becomes whole by itself. The operator vouches
-// only where the status asks for it, and only for a sound disk while another has lost its data.
+// only in the one case that may need it: a machine has rebooted while another has lost its data.
 func (t *task) heal() {
 	t.note("heals")
 	t.healNetwork()
@@ -101,21 +102,27 @@ func (t *task) heal() {
 	}
 	healedAt := t.now
 	t.require("the cluster is whole", func() bool {
-		if t.harmed != nil && t.now > healedAt+newsDelay {
+		if t.harmed != nil && !t.intact && t.now > healedAt+newsDelay {
 			t.vouchWhereAsked(t.harmed)
 		}
 		return t.harmed == nil && t.whole() && t.upgraded()
 	})
 }
 
-// vouchWhereAsked vouches for each sound node whose own status asks for it, if a leaderless group has lost its voter on the harmed one.
+// vouchWhereAsked vouches for each sound node that has rebooted and whose own status asks for it,
+// if it waits in a leaderless group that has lost its voter on the harmed one.
 func (t *task) vouchWhereAsked(harmed *node) {
 	lost := func(r replica.MemberStatus) bool { return r.Node == harmed.id && r.Voter && r.Trust == replica.Missing }
 	for _, n := range t.members() {
 		status := n.process.host.Status()
 		asks := slices.ContainsFunc(status.Nodes, func(s replica.NodeStatus) bool { return s.ID == n.id && s.NeedsVouch })
-		stuck := slices.ContainsFunc(status.Groups, func(g replica.GroupStatus) bool { return g.Leader == 0 && slices.ContainsFunc(g.Replicas, lost) })
-		if n != harmed && asks && stuck {
+		waits := func(r replica.MemberStatus) bool {
+			return r.Node == n.id && (r.Trust == replica.Recovering || r.Trust == replica.BelowFloor)
+		}
+		stuck := slices.ContainsFunc(status.Groups, func(g replica.GroupStatus) bool {
+			return g.Leader == 0 && slices.ContainsFunc(g.Replicas, lost) && slices.ContainsFunc(g.Replicas, waits)
+		})
+		if n != harmed && !n.settled && asks && stuck {
 			t.note("vouches_needed")
 			vouch(t, n)
 		}
