@@ -79,7 +79,13 @@ func StartWithCheats(t testing.TB) (*Site, []truth.Member) {
 // StartAfter is StartWithCheats for any scenario.
 func StartAfter(t testing.TB, name string, members int, durationMs int64) (*Site, []truth.Member) {
 	t.Helper()
-	s := start(t, model.DefaultPolicy)
+	return StartAfterUnder(t, model.DefaultPolicy, name, members, durationMs)
+}
+
+// StartAfterUnder is StartAfter for a cluster that was founded with another policy.
+func StartAfterUnder(t testing.TB, founding func(windowMs, intervalMs int64) model.Policy, name string, members int, durationMs int64) (*Site, []truth.Member) {
+	t.Helper()
+	s := start(t, founding)
 	scenario, err := simulate.Find(name)
 	if err != nil {
 		t.Fatal(err)
