@@ -9,14 +9,18 @@ import (
 )
 
 // audited plays a scenario in the smallest community, with twelve witness hosts.
-func audited(t *testing.T, name string, days, barMembers int64) []*Run {
+func audited(t *testing.T, name string, days, barMembers int64, changes ...func(*Job)) []*Run {
 	t.Helper()
 	scenario, err := simulate.Find(name)
 	if err != nil {
 		t.Fatal(err)
 	}
 	scenario.Members, scenario.DurationMs, scenario.WitnessHosts = simulate.MembersMin, days*model.DayMs, 12
-	run, err := (&Job{Scenario: scenario, Seed: 1, Audits: true, BarMembers: barMembers}).Do(t.Context(), func(float64) {})
+	job := Job{Scenario: scenario, Seed: 1, Audits: true, BarMembers: barMembers}
+	for _, change := range changes {
+		change(&job)
+	}
+	run, err := job.Do(t.Context(), func(float64) {})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -24,6 +28,14 @@ func audited(t *testing.T, name string, days, barMembers int64) []*Run {
 		t.Errorf("%d guilty verdicts without their reports", run.GuiltyMissingReports)
 	}
 	return []*Run{run}
+}
+
+func atLevel2(job *Job) { job.founding = model.SecondLevelPolicy }
+
+// everyLiarConvictable names the settings in which audits may convict every liar. From level 3 only dialled ones do.
+var everyLiarConvictable = map[string]func(*Job){
+	"at level 2":      atLevel2,
+	"with open ports": func(job *Job) { job.Scenario.OpenCheatsPorts() },
 }
 
 // An earlier design convicted most victims of each kind. The bar here is that of 200 members,
@@ -54,8 +66,32 @@ func TestEnemiesGetNobodyConvicted(t *testing.T) {
 	}
 }
 
+func TestAThiefWithTheDataTakesAPasskeyToTheBarAtLevel2(t *testing.T) {
+	t.Parallel()
+	const name = "stolen+stolen-proxy+stolen-neighbour+slandered-2"
+	runs := audited(t, name, 2, 0, atLevel2)
+	if honest := honestOf(runs); honest.convicted > 0 {
+		t.Errorf("%d honest members are convicted", honest.convicted)
+	}
+	for kind := range strings.SplitSeq(name, "+") {
+		victims := tallyOf(runs, Product, func(m *Member) bool { return m.Case == kind })
+		if thiefServes := kind == "stolen-proxy" || kind == "stolen-neighbour"; victims.members != 10 || thiefServes != (victims.atBar > 0) {
+			t.Errorf("%s: %d of %d victims reach the bar", kind, victims.atBar, victims.members)
+		}
+	}
+}
+
 func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
 	for _, name := range []string{"triplers+ghosts+ring-everywhere", "triplers+ring-everywhere+silent-host", "triplers+ring-everywhere+flaky+silent-host"} {
+		for setting, change := range everyLiarConvictable {
+			t.Run(name+" "+setting, func(t *testing.T) {
+				t.Parallel()
+				runs := audited(t, name, 2, 400_000, change)
+				if honest, liars := honestOf(runs), liarsOf(runs); honest.atBar+honest.referred > 0 || liars.members < 20 || 10*liars.convicted < 7*liars.members {
+					t.Errorf("%d of %d liars are convicted, and %d honest members reach a bar", liars.convicted, liars.members, honest.atBar+honest.referred)
+				}
+			})
+		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runs := audited(t, name, 2, 400_000)
@@ -80,6 +116,15 @@ func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
 // A fifth of the trials go missing here, and each is a lost bet, so convictions take longer.
 func TestConvictionsLandOnlyWhereNoReportIsMissing(t *testing.T) {
 	t.Parallel()
+	for setting, change := range everyLiarConvictable {
+		t.Run(setting, func(t *testing.T) {
+			t.Parallel()
+			runs := audited(t, "ring-everywhere+flaky", 2, 0, change)
+			if liars := liarsOf(runs); honestOf(runs).atBar > 0 || 2*liars.convicted < liars.members || runs[0].WindowsMissingReports == 0 {
+				t.Errorf("%d of %d liars are convicted, with %d windows missing reports", liars.convicted, liars.members, runs[0].WindowsMissingReports)
+			}
+		})
+	}
 	runs := audited(t, "ring-everywhere+flaky", 2, 0)
 	dialled, others := liarsThat(runs, true), liarsThat(runs, false)
 	if honest := honestOf(runs); honest.atBar+honest.referred > 0 || dialled.members < 10 || 2*dialled.convicted < dialled.members || runs[0].WindowsMissingReports == 0 {

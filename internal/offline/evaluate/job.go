@@ -30,6 +30,8 @@ type Job struct {
 	truthful bool
 	// plainLists keeps a storm from getting fixed neighbours, for comparison.
 	plainLists bool
+	// founding, if set, gives the rules of an earlier feature level.
+	founding func(windowMs, intervalMs int64) model.Policy
 }
 
 // subject names the job, apart from its seed.
@@ -56,7 +58,9 @@ func (j *Job) Do(ctx context.Context, progress func(float64)) (*Run, error) {
 		members: map[model.MemberID]*Member{},
 		truths:  newTrueClaims(j.Scenario.IntervalMs),
 	}
-	options := backtest.Options{WindowMs: j.WindowMs, IntervalMs: j.IntervalMs, BarMembers: j.BarMembers, OnWindow: c.window, OnStep: c.step}
+	options := backtest.Options{
+		WindowMs: j.WindowMs, IntervalMs: j.IntervalMs, BarMembers: j.BarMembers, Founding: j.founding, OnWindow: c.window, OnStep: c.step,
+	}
 	play := c.readFile
 	if j.Trace == "" {
 		play = c.simulate
