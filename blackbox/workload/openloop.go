@@ -27,7 +27,7 @@ const (
 	tradersPerStormer = 4
 	// One in so many announces is a replay of an old one, goes to two nodes at once, or ends its connection.
 	replayOdds, twinOdds, closeOdds = 20, 20, 10
-	// One in so many seeders hangs up before the reply, and so does every second twin.
+	// Beside one announce in so many, the same is sent by a client that hangs up before the reply.
 	hangUpOdds = 30
 	// Once the load is over, a request waits at a time for every so many announces a second, and at least workersMin.
 	ratePerWorker, workersMin = 10, 256
@@ -108,12 +108,17 @@ func (w *Workload) fill(slot int, due record.Time, traders, longLived chan *trad
 	default: // the slot is a seeder's, or all traders wait for answers
 	}
 	a := w.seeder(rand.IntN(w.Peers))
-	if rand.IntN(hangUpOdds) == 0 {
-		w.client.HangUp(w.anyNode(), a)
-		return
-	}
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	w.maybeHangUp(&beside, a)
 	a.Close = rand.IntN(closeOdds) == 0
 	w.client.Announce(w.anyNode(), a, due)
+}
+
+func (w *Workload) maybeHangUp(beside *sync.WaitGroup, a client.Announce) {
+	if rand.IntN(hangUpOdds) == 0 {
+		beside.Go(func() { w.client.HangUp(w.anyNode(), a) })
+	}
 }
 
 // trade gives a trader one turn. An announce that fails is sent again at its next turn, to any node.
@@ -126,16 +131,11 @@ func (w *Workload) trade(t *trader, due record.Time) {
 		t.begin(func() int64 { return w.lastPeer.Add(1) })
 	}
 	a := t.unacknowledged[0]
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	w.maybeHangUp(&beside, a)
 	if rand.IntN(twinOdds) == 0 {
-		var twin sync.WaitGroup
-		defer twin.Wait()
-		twin.Go(func() {
-			if rand.IntN(2) == 0 {
-				w.client.HangUp(w.anyNode(), a)
-			} else {
-				w.client.Announce(w.anyNode(), a, due)
-			}
-		})
+		beside.Go(func() { w.client.Announce(w.anyNode(), a, due) })
 	}
 	if attempt := w.client.Announce(w.anyNode(), a, due); attempt.Outcome == record.Served && t.acknowledge(attempt.To) {
 		w.claims.Add(t.claim)

@@ -4,9 +4,9 @@
 // # The clients
 //
 //   - Idle seeders send 60% of announces. Swarm sizes follow Zipf, and one announce in ten ends its
-//     connection. One in thirty hangs up before the reply, half of them with a reset.
+//     connection. One in thirty is also sent by a client that hangs up, half of them with a reset.
 //   - Traders send 20%. They move random amounts, with or without seq, retry on any node, replay
-//     old announces, and send some to two nodes at once. Most stop every few announces, so that no
+//     old announces, hang up, and send some to two nodes at once. Most stop every few announces, so that no
 //     later counter hides a loss. A quarter of them join one new torrent, which makes a storm.
 //   - Long-lived traders send 10%. They keep one peer id, send no seq, stop or crash, and restart
 //     under a new key. Half send each announce under two keys. A few share one member and torrent,
