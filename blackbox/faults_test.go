@@ -97,7 +97,7 @@ func (n *nemesis) record(size workload.Config, breakIt func()) (*workload.Worklo
 	go func() { recorded <- w.Run(load) }()
 	time.Sleep(2 * time.Second)
 	breakIt()
-	w.AwaitConviction()
+	w.AwaitCases()
 	stop()
 
 	r := <-recorded

@@ -255,6 +255,18 @@ func TestEachCheckRejectsADoctoredRecord(t *testing.T) {
 	}
 }
 
+func TestStatementsThatWereReadOnlyAfterTheLoadAreNoCase(t *testing.T) {
+	r := sound()
+	last, again := r.Statements[2], r.Statements[2]
+	again.Span = span(312, 313)
+	r.Statements = []record.Statement{last, again}
+	for _, result := range All(r, faults, 0) {
+		if strings.Contains(result.Name, "entries never change") == result.Passed() {
+			t.Errorf("got %+v", result)
+		}
+	}
+}
+
 func TestACheckWithoutCasesFails(t *testing.T) {
 	for _, result := range All(&record.Record{HasAudits: true, HasSite: true, HasEdits: true}, nil, 0) {
 		if result.Passed() {

@@ -15,6 +15,7 @@ func describeStatement(s record.Statement) string {
 		s.Member, len(s.Digests), s.From, s.To, s.Credited, s.Forfeited)
 }
 
+// entriesOnlyGrow counts a case only if the earlier reading was taken under load. Any other can still fail.
 func (x *run) entriesOnlyGrow(result *Result) {
 	for _, statements := range x.statements {
 		var longest record.Statement
@@ -23,8 +24,9 @@ func (x *run) entriesOnlyGrow(result *Result) {
 				longest = s
 			}
 		}, statements, statementBegan, func(s record.Statement) {
-			if shown := len(longest.Digests); shown > 0 {
-				result.expect(len(s.Digests) >= shown && slices.Equal(s.Digests[:shown], longest.Digests), func() string {
+			shown := len(longest.Digests)
+			if kept := len(s.Digests) >= shown && slices.Equal(s.Digests[:shown], longest.Digests); !kept || shown > 0 && longest.To < x.Load.To {
+				result.expect(kept, func() string {
 					return fmt.Sprintf("%s, do not begin with %s", describeStatement(s), describeStatement(longest))
 				})
 			}

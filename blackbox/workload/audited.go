@@ -76,15 +76,6 @@ func (w *Workload) holdAudits(load context.Context) {
 	machines.Wait()
 }
 
-// AwaitConviction waits until closed audits have convicted a member, or for the time of Drain.
-func (w *Workload) AwaitConviction() {
-	waiting, done := context.WithTimeout(w.ctx, w.Drain)
-	defer done()
-	for w.Audits && len(w.convicts.All()) == 0 && waiting.Err() == nil {
-		sleep(waiting, drainPause)
-	}
-}
-
 func (m *audited) register(fleet *fleet, firstTorrent int32) bool {
 	outside := m.lastTorrent.Add(1)
 	if !m.importLines(torrentLine(memberLine(nil, m.Member), outside)) {

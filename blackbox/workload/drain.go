@@ -54,8 +54,6 @@ func (w *Workload) drainMember(member int32) {
 		}
 	}
 	if totals.Claimed > 0 {
-		// The second reading must begin with the first, however few the faults let through before.
-		w.readStatement(member)
 		w.readStatement(member)
 	}
 	if w.Site != nil {

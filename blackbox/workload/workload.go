@@ -37,6 +37,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -136,7 +137,9 @@ func (w *Workload) Run(load context.Context) *record.Record {
 	var clients sync.WaitGroup
 	clients.Go(func() { w.openLoop(load) })
 	clients.Go(func() { w.pollMembers(load) })
-	clients.Go(func() { every(load, statementPause, func() { w.readStatement(1 + rand.Int32N(statementMembers)) }) })
+	for member := range int32(statementMembers) {
+		clients.Go(func() { every(load, statementPause, func() { w.readStatement(1 + member) }) })
+	}
 	clients.Go(func() { w.countSnatches(load) })
 	clients.Go(func() { w.holdTrials(load) })
 	clients.Go(func() { w.followLevel(load) })
@@ -171,6 +174,17 @@ func (w *Workload) Run(load context.Context) *record.Record {
 	slog.Info("replaying")
 	w.replay()
 	return w.collect()
+}
+
+// AwaitCases waits until a credit entry has been read and any closed audits have convicted a member,
+// or for the time of Drain. The load must go on meanwhile.
+func (w *Workload) AwaitCases() {
+	waiting, done := context.WithTimeout(w.ctx, w.Drain)
+	defer done()
+	hasEntries := func(s record.Statement) bool { return len(s.Digests) > 0 }
+	for (!slices.ContainsFunc(w.statements.All(), hasEntries) || w.Audits && len(w.convicts.All()) == 0) && waiting.Err() == nil {
+		sleep(waiting, drainPause)
+	}
 }
 
 // Inspect reads every member of another cluster, which was restored from a backup
