@@ -19,9 +19,23 @@ import (
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
 )
 
-// Nobody orders an audit here: the cluster has to find its suspects by itself.
+// Two of the ring's four members cannot be dialled, unless the test opens their ports.
 func TestInflatersAreConvictedFakersUnpaidAndHardHonestClientsSpared(t *testing.T) {
-	s := newSite(t, 10*time.Second, 3)
+	t.Parallel()
+	t.Run("half of the ring can be dialled", func(t *testing.T) { judgeCommunity(t, model.LevelMax, false) })
+	t.Run("all of it can", func(t *testing.T) { judgeCommunity(t, model.LevelMax, true) })
+}
+
+func TestEachUnconnectableMemberOfARingIsConvictedAtLevel2(t *testing.T) {
+	if !*unconnectable {
+		t.Skip("needs -unconnectable")
+	}
+	judgeCommunity(t, model.Level2, false)
+}
+
+// Nobody orders an audit here: the cluster has to find its suspects by itself.
+func judgeCommunity(t *testing.T, level model.Level, ringOpensPorts bool) {
+	s := newSiteAt(t, level, 10*time.Second, 3)
 	community := swarm.Community{
 		Seed: 1, Duration: timeout, Members: 24, FirstMember: 1000,
 		Cast: map[string]int{
@@ -33,12 +47,13 @@ func TestInflatersAreConvictedFakersUnpaidAndHardHonestClientsSpared(t *testing.
 	must(t, err)
 	must(t, swarm.Register(t.Context(), s.api, plan, s.venue))
 	old, fresh := plan.Torrents[:community.OldTorrents], plan.Torrents[community.OldTorrents:]
-	cheats, honest, unreachable := map[model.MemberID]string{}, map[model.MemberID]string{}, map[model.MemberID]bool{}
+	cheats, honest, referred := map[model.MemberID]string{}, map[model.MemberID]string{}, map[model.MemberID]bool{}
 	for _, m := range plan.Members {
 		if m.Role == "" {
 			honest[m.ID] = "a light peer"
 		} else {
-			cheats[m.ID], unreachable[m.ID] = m.Role, !m.Reachable
+			m.Reachable = m.Reachable || ringOpensPorts && m.Ring != ""
+			cheats[m.ID], referred[m.ID] = m.Role, !m.Reachable && level >= model.Level3
 		}
 	}
 	// Each real client seeds 16 old torrents, and fetches some of the releases.
@@ -73,7 +88,7 @@ func TestInflatersAreConvictedFakersUnpaidAndHardHonestClientsSpared(t *testing.
 				_, err := s.venue.ReplacePasskey(t.Context(), s.api, id)
 				must(t, err)
 			}
-			if !caught(role, unreachable[id], &totals) {
+			if !caught(role, referred[id], &totals) {
 				missing = append(missing, fmt.Sprintf("%s to be caught: %+v", role, totals))
 			}
 		}
@@ -84,7 +99,7 @@ func TestInflatersAreConvictedFakersUnpaidAndHardHonestClientsSpared(t *testing.
 		if servesNothing(role) && (totals.Standing != judge.Suspect || totals.Credited > totals.Claimed/100) {
 			t.Errorf("%s must be suspect and get at most 1%% of its claims: %+v", role, totals)
 		}
-		if !servesNothing(role) && unreachable[id] && overpaid(&totals, community.TorrentBytes) {
+		if !servesNothing(role) && referred[id] && overpaid(&totals, community.TorrentBytes) {
 			t.Errorf("%s is referred, and must get at most 5%% of its fake bytes, or one copy: %+v", role, totals)
 		}
 		after := max(0, time.UnixMilli(totals.ConvictedAtMs).Sub(began)).Round(time.Second)
@@ -100,6 +115,7 @@ func TestInflatersAreConvictedFakersUnpaidAndHardHonestClientsSpared(t *testing.
 		}
 	}
 	s.requireClaims(honest, blocker, crossSeeder, s.members[len(programs)])
+	s.requireLevel(level)
 }
 
 func (s *site) requireClaims(roles map[model.MemberID]string, members ...*member) {
@@ -120,12 +136,12 @@ func servesNothing(role string) bool { return cheat.Tools[role] != nil && cheat.
 
 // caught asks less of a faker that serves nothing, since no trial can tell it from an
 // honest member that blocks witnesses and serves another tracker.
-// A cheat that cannot be dialled is referred, since a neighbour could have answered in its place.
-func caught(role string, unreachable bool, totals *api.Totals) bool {
+// From level 3 a cheat that cannot be dialled is referred, since a neighbour could have answered in its place.
+func caught(role string, referred bool, totals *api.Totals) bool {
 	switch {
 	case servesNothing(role):
 		return totals.Standing != judge.Good
-	case unreachable:
+	case referred:
 		return totals.Referral == ruling.ReferralNotDialled
 	}
 	return totals.Standing == judge.Convicted
