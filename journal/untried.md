@@ -17,7 +17,6 @@ The README's known issues lists every open bug with its test. Those with an atte
 Each is from reading, or was seen once.
 
 - A snatch with no bytes that a restore loses may be written twice.
-- A witness program from before tours is given them, and is not listed as `outdated`, since both report feature level 2. In one storm of 250 such witnesses got the members that stayed 97.5%, against 100%.
 - A proxy that changes `Host` with each request and drops the `tracker id` left 11 of 36 torrents low.
 - The feed scores the window of a change of `site_id` again for each page that needs it, which may hold up transfers in a storm.
 - On one seed, members with a blocklist were paid 60% once small claims waited for a piece, against 94%.

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/netip"
@@ -24,7 +25,7 @@ const (
 
 // poll returns the body with which a process at an address asks for tasks.
 func poll(addr string, status model.HostStatus) string {
-	status.Level, status.Version, status.Addrs = model.Level2, "v2", []netip.Addr{netip.MustParseAddr(addr)}
+	status.Level, status.Version, status.Addrs = cmp.Or(status.Level, model.Level3), "v2", []netip.Addr{netip.MustParseAddr(addr)}
 	text, _ := json.Marshal(status)
 	return fmt.Sprintf(`{"witnesses":[{"name":"w","addr":"%s:1"}],"bytes_per_sec":9,"want_time":true,"status":%s}`, addr, text)
 }
@@ -97,6 +98,16 @@ func TestAnOldProcessGetsNoNewKindOfTaskAndYieldsToItsUpgrade(t *testing.T) {
 	s.wantAs(token, levelOneRoute, levelOneOffer, 200, `"assignments":[]`)
 	s.wantAs(token, tasksRoute, poll("198.51.100.1", model.HostStatus{Process: "a"}), 200, `"kind":"probe"`)
 	s.wantProblems()
+}
+
+func TestAProcessFromBeforeToursIsOutdatedAndYieldsOnlyToItsSuccessor(t *testing.T) {
+	s := start(t)
+	token := s.addHost()
+	s.wantAs(token, tasksRoute, poll("198.51.100.1", model.HostStatus{Process: "a", Level: model.Level2}), 200, "")
+	s.wantProblems("outdated")
+	s.wantAs(token, tasksRoute, poll("198.51.100.2", model.HostStatus{Process: "b"}), 409, leaseIsNotYours)
+	s.wantAs(token, tasksRoute, poll("198.51.100.1", model.HostStatus{Process: "c", Replaces: "a"}), 200, "")
+	s.wantProblems("shared_token")
 }
 
 func TestAHostThatReachesNobodyIsNoticed(t *testing.T) {

@@ -119,8 +119,7 @@ func (m *Host) describe() (taskRequest, error) {
 	request := taskRequest{
 		Offer: model.Offer{BytesPerSec: m.config.BudgetBytesPerSec},
 		Status: model.HostStatus{
-			// Level 3 has no new kind of task, and a higher level would take the lease from a running process.
-			Process: m.process, Version: m.config.Version, Level: model.Level2, Addrs: m.addresses.Load().public(),
+			Process: m.process, Version: m.config.Version, Level: model.Level3, Addrs: m.addresses.Load().public(),
 		},
 	}
 	err := m.meter.fill(&request.Status)

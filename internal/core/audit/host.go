@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -67,8 +68,14 @@ type witnessInSwarm struct {
 // chooseWitness draws one that can do a job, and that this round has not sent to its swarm.
 func (r *round) chooseWitness(j *job) (*host, model.Endpoint, bool) {
 	firstHost := r.Random.IntN(len(r.hosts))
-	for i := range r.hosts {
-		h := r.hosts[(firstHost+i)%len(r.hosts)]
+	hosts := slices.Concat(r.hosts[firstHost:], r.hosts[:firstHost])
+	if j.kind == model.AuditPossession && j.member == 0 {
+		// A process from before tours spends the whole take on the fastest members, so it is the last choice.
+		slices.SortStableFunc(hosts, func(a, b *host) int {
+			return cmp.Compare(min(b.Host.Status.Level, model.Level3), min(a.Host.Status.Level, model.Level3))
+		})
+	}
+	for _, h := range hosts {
 		if !h.withinQuota(r.policy) || !h.runs(j.kind, j.endpoints) {
 			continue
 		}

@@ -1,6 +1,13 @@
 package audit
 
-import "testing"
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
 
 func TestABadNetworkHidesNoSilentHost(t *testing.T) {
 	for _, usual := range []int64{0, 25, 50} {
@@ -13,6 +20,23 @@ func TestABadNetworkHidesNoSilentHost(t *testing.T) {
 			if h.unreliable != (i == 0) {
 				t.Errorf("among hosts that lose %d%% of their reports: %+v", usual, h)
 			}
+		}
+	}
+}
+
+func TestAProcessFromBeforeToursIsTheLastToBeGivenOne(t *testing.T) {
+	for seed := range uint64(10) {
+		r := &round{Planner: &Planner{Random: rand.New(rand.NewPCG(seed, 0))}, policy: new(model.DefaultPolicy(60_000, 60_000)), assigned: map[witnessInSwarm]bool{}}
+		for i, level := range []model.Level{model.Level2, model.Level3, model.Level2} {
+			m := &directory.WitnessHost{ID: model.HostID(i + 1)}
+			m.Witnesses, m.Host.Status.Level = []model.Endpoint{{Name: "a"}, {Name: "b"}}, level
+			r.hosts = append(r.hosts, &host{WitnessHost: m})
+		}
+		for r.assign(&job{kind: model.AuditPossession, takeBytes: 1}) {
+		}
+		isOld := func(a model.Assignment) bool { return a.Host != 2 }
+		if len(r.assignments) != 6 || slices.ContainsFunc(r.assignments[:2], isOld) {
+			t.Fatalf("the tours are %+v", r.assignments)
 		}
 	}
 }
