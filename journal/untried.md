@@ -21,5 +21,4 @@ Each is from reading, or was seen once.
 - The feed scores the window of a change of `site_id` again for each page that needs it, which may hold up transfers in a storm.
 - On one seed, members with a blocklist were paid 60% once small claims waited for a piece, against 94%.
 - On one core, a storm that was cut off paid its honest members 59 to 88%, and one of 520 turned suspect.
-- After a steep shortening of the interval, each witness machine had four to six silent stays. The wait for a shorter interval runs in logged time, not served time.
 - With a hybrid torrent, aria2 announced a hash that the tracker does not know, and Transmission 3.00 announced nothing.

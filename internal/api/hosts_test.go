@@ -110,6 +110,13 @@ func TestAProcessFromBeforeToursIsOutdatedAndYieldsOnlyToItsSuccessor(t *testing
 	s.wantProblems("shared_token")
 }
 
+func TestWitnessesAreToldAShorterIntervalBeforeItsDeadlinesHold(t *testing.T) {
+	s := start(t)
+	token := s.addHost()
+	s.want("PATCH /v1/settings", `{"announce_interval_ms":1000}`, 200, fmt.Sprintf(`"interval_ms":%d`, apitest.IntervalMs))
+	s.wantAs(token, tasksRoute, poll("198.51.100.1", model.HostStatus{Process: "a"}), 200, `"interval_ms":1000,`)
+}
+
 func TestAHostThatReachesNobodyIsNoticed(t *testing.T) {
 	s := start(t)
 	token := s.addHost()

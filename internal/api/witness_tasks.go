@@ -50,7 +50,8 @@ var witnessAssignments = operation("witness.assignments", "POST /v1/witness/assi
 
 func (c call) tasks(r *taskRequest) (taskReply, error) {
 	policy := c.Directory.Policy()
-	reply := taskReply{IntervalMs: policy.IntervalMs, TorrentShards: c.Layout.TorrentShards}
+	// A shorter interval shortens the deadlines later, and witnesses must keep its pace by then.
+	reply := taskReply{IntervalMs: policy.AnnounceIntervalMs(), TorrentShards: c.Layout.TorrentShards}
 	host, err := c.Directory.Host(c.who.host)
 	if err != nil {
 		return reply, err

@@ -155,8 +155,13 @@ func (s *session) run(ctx context.Context) error {
 func (s *session) watch(ctx context.Context, length time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, length)
 	defer cancel()
-	steps, reports := time.Tick(stepEvery), time.Tick(s.host.reportEvery())
+	every := s.host.reportEvery()
+	steps, reports := time.Tick(stepEvery), time.NewTicker(every)
 	for {
+		if wanted := s.host.reportEvery(); wanted != every {
+			every = wanted
+			reports.Reset(every)
+		}
 		var err error
 		select {
 		case <-ctx.Done():
@@ -177,7 +182,7 @@ func (s *session) watch(ctx context.Context, length time.Duration) error {
 			s.learn(addrs)
 		case <-steps:
 			err = s.draft()
-		case <-reports:
+		case <-reports.C:
 			err = s.report(false)
 		}
 		if err != nil {

@@ -65,7 +65,7 @@ func (m *Host) takeUp(ctx context.Context, work *errgroup.Group, reply *taskRepl
 	for _, sent := range reply.Tasks {
 		listed[sent.ID] = true
 		if e := m.tasks[taskKeyOf(&sent.Assignment)]; e != nil {
-			e.update(&sent)
+			e.update(&sent, m.clock.nowMs())
 			continue
 		}
 		wanted, err := m.wants(&sent.Assignment)
@@ -86,8 +86,9 @@ func (m *Host) takeUp(ctx context.Context, work *errgroup.Group, reply *taskRepl
 	return errors.Join(m.spool.Forget(func(id uint64, endMs int64) bool { return endMs < longAgoMs && !listed[id] }), m.meter.forget())
 }
 
-func (e *task) update(sent *model.Task) {
-	if sent.HasEnded() {
+func (e *task) update(sent *model.Task, nowMs int64) {
+	// A shorter interval brings a trial's end forward.
+	if sent.HasEnded() || sent.Kind == model.AuditTrial && sent.ToMs <= nowMs {
 		e.unlist()
 	}
 	if e.ID == sent.ID {

@@ -192,6 +192,9 @@ func TestAOneTimePortTakesLittleByUTP(t *testing.T) {
 func TestATrialThatHasEndedSendsNoRequest(t *testing.T) {
 	t.Parallel()
 	t.Run("unlisted", func(t *testing.T) { checkNoRequestAfter(t, func(c *cluster) { c.tasks = nil }) })
+	t.Run("its end is brought forward", func(t *testing.T) {
+		checkNoRequestAfter(t, func(c *cluster) { c.tasks[0].ToMs = c.tasks[0].FromMs })
+	})
 	t.Run("listed as ended", func(t *testing.T) {
 		checkNoRequestAfter(t, func(c *cluster) { c.tasks[0].TakeBytes, c.tasks[0].Dial = 0, nil })
 	})

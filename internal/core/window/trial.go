@@ -100,7 +100,11 @@ func (t *trial) limit(policy *model.Policy) (sinceMs, limitMs int64) {
 	if t.openedAtMs == 0 {
 		return t.FromMs, policy.TrialIntervalMs() + policy.GraceMs()
 	}
-	return t.openedAtMs, 2*policy.TrialIntervalMs() + policy.GraceMs()
+	intervalMs := policy.TrialIntervalMs()
+	if policy.Has(model.Level3) && !t.report.Final {
+		intervalMs = max(intervalMs, t.LengthMs()) // its witness was given that long, though the interval has fallen since
+	}
+	return t.openedAtMs, 2*intervalMs + policy.GraceMs()
 }
 
 // end returns how the trial ends, if that is closed.
