@@ -37,7 +37,11 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 		var sentRevision uint64
 		running.Go(func() {
 			n.whileLeading(ctx, group, "housekeeping", n.period, func() error {
-				if err := n.spreadPolicy(group, &sentRevision); err != nil {
+				// Below level 3 held bytes expire by the clock, which a restore has put forward. This is
+				// read first, so that a shard has the new level by the time that it is tended.
+				policy := n.directory.Policy()
+				waits := !policy.Has(model.Level3) && policy.HeldExpiryMs != 0 && n.directory.Settings().MovingIn
+				if err := n.spreadPolicy(group, &sentRevision); err != nil || waits {
 					return err
 				}
 				return housekeeper.Tend(group)

@@ -171,7 +171,11 @@ var SetPolicy = fsm.Command(2, func(s *Shard, at fsm.Stamp, policy *model.Policy
 			s.sweep = sweep{voiding: append(s.sweep.voiding, id)}
 		}
 	}
-	if policy.Has(model.Level3) && (s.policy().HeldExpiryMs == 0 || s.served.NowMs == 0) {
+	switch {
+	case !policy.Has(model.Level3):
+	case s.policy().HeldExpiryMs != 0 && !s.policy().Has(model.Level3):
+		s.served.Skip(at.AtMs) // any of the earlier time may have been an outage, or lost to a restore
+	case s.policy().HeldExpiryMs == 0 || s.served.NowMs == 0:
 		s.served.NowMs = at.AtMs // no regular housekeeping has told served time from an outage
 	}
 	switches := policy.FeatureLevel() > s.policy().FeatureLevel()

@@ -167,6 +167,21 @@ func TestHeldBytesDoNotExpireWhileATorrentShardIsDown(t *testing.T) {
 	}
 }
 
+func TestTimeBeforeTheSwitchToLevel3ExpiresNothingAfterIt(t *testing.T) {
+	s := newSite(t, model.SecondLevelPolicy(60_000, 60_000))
+	s.hold(outbox.Batch{})
+	s.nowMs += 2 * expiryMs // as between a backup and its restore
+	s.policy.Revision, s.policy.Level = s.policy.Revision+1, model.Level3
+	for group := range s.machines {
+		if err := SetPolicy(s, group, &s.policy); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if early, late := s.tendFor(expiryMs*2/3), s.tendFor(expiryMs*2/3); early != 0 || late != 1000 {
+		t.Errorf("%d bytes are forfeited too early, and %d in the end", early, late)
+	}
+}
+
 // Below level 3 expiry goes by the clock, so it shows that the sweep, which also voids evidence, goes on.
 func TestWindowsThatCannotBeKeptYetStopNoOtherHousekeeping(t *testing.T) {
 	s, batch := newSite(t, model.FirstLevelPolicy(60_000, 60_000)), convicting(200)

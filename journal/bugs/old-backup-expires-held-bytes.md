@@ -1,0 +1,13 @@
+# Restoring a backup of level 2 forfeited held bytes at once
+
+**Found by** the third tester of the operator's tools.
+
+**How it showed.** Held bytes were to expire after 30 s, and had been held for 2 at the backup. It was restored 35 s later. They were forfeited before their leecher could report.
+
+**Cause.** Below level 3 expiry goes by the clock, and at the switch all earlier time passed for served.
+
+**Fix.** Below level 3 a node does no housekeeping while the cluster is moving in with expiry on. At the switch all earlier time counts as an outage.
+
+**Cost.** After the upgrade, nothing expires for one `held_expiry_ms`.
+
+**Test.** `TestTimeBeforeTheSwitchToLevel3ExpiresNothingAfterIt` in `internal/core/pipeline`. The wait for the switch has only the tester's script.
