@@ -98,14 +98,14 @@ func failedSample(trial int) []evidence.Sample {
 	}}
 }
 
-// convict has a member fail closed audits by the fewest machines that can convict.
+// convict has a member fail closed audits by the fewest machines that can convict, until it is convicted or would be but for a pause.
 func (f *fixture) convict(member model.MemberID) {
 	f.Helper()
 	if f.policy.Has(model.Level2) {
 		f.deliver(outbox.Batch{Usage: []outbox.Usage{{Member: member, Endpoint: outbox.Endpoint{Address: 1, Port: 1}}}})
 	}
 	for trial := range 200 {
-		if call(f, GetMember, member).Standing == judge.Convicted {
+		if account := call(f, GetMember, member); account.Standing == judge.Convicted || f.policy.ConvictionsPaused && account.Referral().StopsCredit() {
 			return
 		}
 		finding := f.finding(member, 8*mebibyte, 0)
@@ -234,6 +234,15 @@ func checkConvictionBanAndPardon(t *testing.T, f *fixture) {
 		t.Errorf("a second pardon paid %d more", again.Awarded-pardoned.Awarded)
 	}
 	f.checkHistory()
+}
+
+func TestTheAuditsBehindAPendingConvictionAreKept(t *testing.T) {
+	f := startWith(t, model.DefaultPolicy(windowMs, windowMs))
+	f.revise(func(p *model.Policy) { p.ConvictionsPaused = true })
+	f.convict(2)
+	if kept, account := f.tend(), call(f, GetMember, 2); account.Standing == judge.Convicted || len(kept) != int(account.Last.Verdicts()) {
+		t.Errorf("%d windows are kept behind %+v", len(kept), account)
+	}
 }
 
 func TestRevocationDoesWhatItsPreviewSaid(t *testing.T) {

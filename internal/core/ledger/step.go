@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -200,6 +201,8 @@ func (s *Shard) takeWith(account *Account, step *Step, mayConvict bool) bool {
 	}
 	if convicted && (account.convicting == account.Last || step.Outcome.Verdict.Kind == judge.Guilty) {
 		s.wantPins(account)
+	} else if (len(step.Finding.Trials) > 0 || step.Kind == StepNewRules) && s.policy().Has(model.Level3) && account.Referral() != ruling.ReferralNone {
+		s.wantPins(account) // staff may take longer than the inputs are kept
 	}
 	return true
 }
