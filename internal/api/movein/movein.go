@@ -14,7 +14,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -179,13 +178,14 @@ func (l *Loader) lines(ctx context.Context, path string) error {
 // reviving returns a torrent's line with "deleted":false, and any other as it is.
 func reviving(line []byte) []byte {
 	var given struct {
-		Type    string          `json:"type"`
-		Deleted json.RawMessage `json:"deleted"`
+		Type    string `json:"type"`
+		Deleted *bool  `json:"deleted"`
 	}
 	if json.Unmarshal(trace.Trim(line), &given) != nil || given.Type != "torrent" || given.Deleted != nil {
 		return line
 	}
-	return slices.Concat(line[:bytes.LastIndexByte(line, '}')], []byte(`,"deleted":false}`))
+	// It goes first, because that is the one that counts beside a null.
+	return bytes.Replace(line, []byte("{"), []byte(`{"deleted":false,`), 1)
 }
 
 var lineNumber = regexp.MustCompile(`\bline \d+`)

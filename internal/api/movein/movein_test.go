@@ -122,6 +122,11 @@ func TestFilesThatASiteKeptReviveNothing(t *testing.T) {
 }
 
 func TestReviveWithLinesRevivesOnlyWhatTheyList(t *testing.T) {
+	checkReviveWithLines(t, "")
+	checkReviveWithLines(t, `,"deleted":null`)
+}
+
+func checkReviveWithLines(t *testing.T, more string) {
 	site, folder := apitest.Start(t), t.TempDir()
 	var hashes []model.InfoHash
 	for i := range 2 {
@@ -135,7 +140,7 @@ func TestReviveWithLinesRevivesOnlyWhatTheyList(t *testing.T) {
 	for _, hash := range hashes {
 		apitest.Call(t, site, api.DeleteTorrent, api.TorrentDeletion{TorrentRef: api.TorrentRef{InfoHash: hash}})
 	}
-	export := write(t, filepath.Join(t.TempDir(), "site.jsonl"), "\uFEFF"+fmt.Sprintf(`{"type":"torrent","info_hash":"%s","size":1,"piece_length":16,"freeleech":true,"site_id":7}`, hashes[0]))
+	export := write(t, filepath.Join(t.TempDir(), "site.jsonl"), "\uFEFF"+fmt.Sprintf(`{"type":"torrent","info_hash":"%s","size":1,"piece_length":16,"freeleech":true,"site_id":7%s}`, hashes[0], more))
 	if err := (&Loader{Client: site.Client, Revive: true}).LoadAll(t.Context(), []string{folder, export}); err != nil {
 		t.Fatal(err)
 	}
