@@ -16,6 +16,7 @@ func TestBadSettingsCreateNothing(t *testing.T) {
 		"--nodes":        (&upCommand{Dir: dir, Nodes: new(0)}).Run(t.Context()),
 		"without a port": (&initCommand{Dir: dir, Hosts: []string{"a:7003", "b", "c"}}).Run(t.Context()),
 		"3 to 64 nodes":  (&initCommand{Dir: dir, Hosts: []string{"a", "b"}}).Run(t.Context()),
+		`"a\r:0" is not`: (&initCommand{Dir: dir, Hosts: []string{"a\r", "b\r", "c\r"}}).Run(t.Context()),
 		"given twice":    (&initCommand{Dir: dir, Hosts: []string{"a", "b", "a"}}).Run(t.Context()),
 	} {
 		if err == nil || !strings.Contains(err.Error(), want) {

@@ -63,6 +63,7 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 		{"torrent snatchers " + hash + " --after 3", "snatchers: -"}, {"member seeding 7 --info-hash " + hash, "torrents: -"},
 		{"torrent delete " + hash + " --reason dupe", "ok: true"},
 		{"policy site --moving-in --clients=-qB5,-TR4", "moving_in: true up_percent: 100 down_percent: 100 clients: -qB5, -TR4"},
+		{"policy site --clients=\uFEFF-qB4", "clients: -qB4"},
 		{"policy site --moving-in=false --clients=", "moving_in: false up_percent: 100 down_percent: 100 clients: - "},
 		{"policy set --enforcement hold", "enforcement: hold"}, {"policy pause", "convictions_paused: true"},
 		{"policy resume", "convictions_paused: false"}, {"policy show", "enforcement: hold"},

@@ -96,7 +96,7 @@ func (s *Service) checkHoldsNothing(id roster.NodeID) error {
 // checkPeerAddr refuses an address at which the node cannot be, since shards would be planned onto it.
 func (c call) checkPeerAddr(r *NodeAddress) error {
 	host, port, _ := net.SplitHostPort(r.PeerAddr)
-	if number, err := strconv.ParseUint(port, 10, 16); host == "" || number == 0 || err != nil {
+	if number, err := strconv.ParseUint(port, 10, 16); !roster.IsHost(host) || number == 0 || err != nil {
 		return invalid("peer_addr", "must be HOST:PORT")
 	}
 	status, err := c.currentStatus()

@@ -80,11 +80,11 @@ func (s *Service) needLevel2For(given bool, fields string) error {
 	return nil
 }
 
-// trimPrefixes is there because the space in "-qB5, -TR4" would lock every Transmission out.
+// trimPrefixes is there because the space in "-qB5, -TR4" would lock every Transmission out, as would a file's byte order mark.
 func trimPrefixes(prefixes *[]string) *[]string {
 	if prefixes != nil {
 		for i, prefix := range *prefixes {
-			(*prefixes)[i] = strings.TrimSpace(prefix)
+			(*prefixes)[i] = strings.TrimSpace(strings.TrimPrefix(prefix, "\uFEFF"))
 		}
 	}
 	return prefixes

@@ -221,6 +221,7 @@ func TestSlipsAreUnderstoodOrRefused(t *testing.T) {
 	s.want("POST /v1/members/1/pardon", `{"reason":"  "}`, 400, "reason: is required")
 	s.want("POST /v1/witness-machines", `{"name":" "}`, 400, "name: is required")
 	s.want("PUT /v1/cluster/nodes/4", `{"peer_addr":":7003"}`, 400, "peer_addr")
+	s.want("PUT /v1/cluster/nodes/4", `{"peer_addr":"node\r:7003"}`, 400, "peer_addr")
 	s.want("PUT /v1/cluster/nodes/4", `{"peer_addr":"node:70003"}`, 400, "peer_addr")
 	s.want("PUT /v1/cluster/nodes/4", `{"peer_addr":"node:7003"}`, 409, "node 1 answers there")
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -181,8 +182,7 @@ func CheckPeers(nodes []PeerAddress) error {
 		return errors.New("there are none")
 	}
 	for i, node := range nodes {
-		host, _, err := net.SplitHostPort(node.Address)
-		if _, notIP := netip.ParseAddr(host); err != nil || host == "" || (notIP != nil && strings.ContainsAny(host, ":/, ")) {
+		if host, _, err := net.SplitHostPort(node.Address); err != nil || !roster.IsHost(host) {
 			return fmt.Errorf("%q is not one host and a port", node.Address)
 		}
 		if slices.ContainsFunc(nodes[:i], func(other PeerAddress) bool { return other.ID == node.ID || other.Address == node.Address }) {
