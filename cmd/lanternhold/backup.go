@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/backup"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/node"
@@ -38,6 +39,9 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		return err
 	}); err != nil {
 		return err
+	}
+	if _, err := api.ConfirmBackup.Call(ctx, cluster, &api.None{}); err != nil {
+		fmt.Fprintln(os.Stderr, "The backup is stored, but the cluster's metrics may not show that:", err)
 	}
 	return c.report(summary, nil)
 }

@@ -15,6 +15,15 @@ type profileRequest struct {
 	GC      uint8  `query:"gc"`
 }
 
+// ConfirmBackup follows a backup that was fetched with ?confirm.
+var ConfirmBackup = operation("backup.confirm", "POST /v1/backup/stored", ScopeBackup, "Tell the metrics that a backup has been verified and stored.",
+	func(c call, _ *None) (Done, error) {
+		if c.NoteBackup != nil {
+			c.NoteBackup()
+		}
+		return done(nil)
+	})
+
 // endpoints lists everything that the API port serves.
 func endpoints() []endpoint {
 	all := []endpoint{
@@ -29,7 +38,9 @@ func endpoints() []endpoint {
 		ListStaff, PutStaff, DeleteStaff, ListTokens, PutToken, DeleteToken, AuditLog,
 		GetCluster, GetStats, Vouch, AddNode, DrainNode, RemoveNode, RecordedWindows, RecordedHistory, RecordedRetention,
 
-		operation("backup", "GET /v1/backup", ScopeBackup, "Stream a consistent backup of the whole cluster.",
+		ConfirmBackup,
+		operation("backup", "GET /v1/backup", ScopeBackup,
+			"Stream a consistent backup of the whole cluster. With ?confirm, the metrics count it only after POST /v1/backup/stored.",
 			func(c call, _ *None) (http.Handler, error) {
 				c.act = newAct(c.who.Name, "backup", "/v1/backup", "")
 				return c.Backup, c.note()

@@ -52,6 +52,8 @@ type Config struct {
 	Serving func() bool
 	// NoteConsumer, if set, is told the time up to which a reader of a stream had read.
 	NoteConsumer func(stream string, atMs int64)
+	// NoteBackup, if set, is told that a backup has been stored.
+	NoteBackup func()
 	// NowMs tells the time. The default is the system clock.
 	NowMs func() int64
 }

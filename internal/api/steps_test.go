@@ -370,8 +370,9 @@ func TestEveryWritingRouteIsRaced(t *testing.T) {
 	for path, methods := range document.Paths {
 		for method := range methods {
 			route := regexp.MustCompile("^" + strings.ToUpper(method) + " " + regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, `\w+`) + "$")
-			// Witnesses number their writes, and a vouch is one node's own.
-			if method != "get" && !strings.HasPrefix(path, "/v1/witness/") && path != api.Vouch.Path && !slices.ContainsFunc(raced, route.MatchString) {
+			// Witnesses number their writes, and a vouch or a metric is one node's own.
+			own := path == api.Vouch.Path || path == api.ConfirmBackup.Path
+			if method != "get" && !strings.HasPrefix(path, "/v1/witness/") && !own && !slices.ContainsFunc(raced, route.MatchString) {
 				t.Errorf("%s %s is in no race", method, path)
 			}
 		}

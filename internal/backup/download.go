@@ -36,7 +36,7 @@ func Download(ctx context.Context, cluster *client.Client, path string, check fu
 // fetch also reports whether a node began to send.
 func fetch(ctx context.Context, cluster *client.Client, file *os.File) (begun bool, _ error) {
 	var localErr error
-	err := cluster.Stream(ctx, http.MethodGet, "/v1/backup", "", nil, func(body io.Reader) error {
+	err := cluster.Stream(ctx, http.MethodGet, "/v1/backup?confirm", "", nil, func(body io.Reader) error {
 		begun = true
 		err := file.Truncate(0) // a node that broke off may have left a part
 		if err == nil {

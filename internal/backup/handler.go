@@ -13,10 +13,10 @@ import (
 const stallMax = time.Minute
 
 // Handler streams a backup, one at a time. It checks no credential, and what it
-// sends holds every passkey. It calls finished after each whole one.
+// sends holds every passkey. It calls finished after each whole one, unless its reader is to confirm it.
 func Handler(cluster Cluster, logger *slog.Logger, finished func()) http.Handler {
 	var running sync.Mutex
-	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !running.TryLock() {
 			refuse(w, errors.New("this node is sending a backup already"))
 			return
@@ -27,7 +27,9 @@ func Handler(cluster Cluster, logger *slog.Logger, finished func()) http.Handler
 		body := &download{w: w}
 		err := Take(cluster, body)
 		if err == nil {
-			finished()
+			if !r.URL.Query().Has("confirm") {
+				finished()
+			}
 			return
 		}
 		logger.Warn("a backup failed", "error", err)

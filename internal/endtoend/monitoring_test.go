@@ -1,12 +1,15 @@
 package endtoend_test
 
 import (
+	"errors"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/backup"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
@@ -28,5 +31,22 @@ func TestTheExampleAlertsNameRealMetrics(t *testing.T) {
 		if text := string(metrics); !strings.Contains(text, "\n"+name+" ") && !strings.Contains(text, "\n"+name+"{") {
 			t.Errorf("there is no metric %s", name)
 		}
+	}
+}
+
+func TestOnlyAStoredBackupMovesTheMetric(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, &localtest.Start(t, local.Options{Nodes: 1}).Description)
+	counted := func() bool {
+		metrics, err := s.api.Do(t.Context(), http.MethodGet, "/metrics", "", nil)
+		must(t, err)
+		return !strings.Contains(string(metrics), "\nlanternhold_backup_finished_timestamp_seconds 0\n")
+	}
+	file, unsound := filepath.Join(t.TempDir(), "backup.zip"), errors.New("unsound")
+	if err := backup.Download(t.Context(), s.api, file, func(string) error { return unsound }); !errors.Is(err, unsound) || counted() {
+		t.Errorf("after the error %v, the metric has moved: %v", err, counted())
+	}
+	if run(t, "backup", "--api", s.Nodes[0].APIURL, "--token", s.Token, file); !counted() {
+		t.Error("a stored backup has not moved the metric")
 	}
 }

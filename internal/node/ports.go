@@ -30,7 +30,7 @@ func (n *node) newService(token string) *api.Service {
 	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	backedUp := prometheus.NewGauge(prometheus.GaugeOpts{
-		Name: "lanternhold_backup_finished_timestamp_seconds", Help: "When this process last sent a whole backup, or 0.",
+		Name: "lanternhold_backup_finished_timestamp_seconds", Help: "When this process last knew of a whole backup, or 0.",
 	})
 	consumers := prometheus.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "lanternhold_consumer_position_timestamp_seconds", Help: "How far the last reader that asked this process had read, or 0.",
@@ -40,7 +40,7 @@ func (n *node) newService(token string) *api.Service {
 	return api.New(api.Config{
 		Cluster: n.cluster, Directory: n.directory, Layout: n.layout, OperatorToken: token, ConfigFile: n.settings.Path,
 		Metrics: promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}), Backup: backup.Handler(n.cluster, n.logger, backedUp.SetToCurrentTime),
-		Profiles: profiles, Logger: n.logger,
+		Profiles: profiles, NoteBackup: backedUp.SetToCurrentTime, Logger: n.logger,
 		NoteConsumer: func(stream string, atMs int64) { consumers.WithLabelValues(stream).Set(float64(atMs) / 1000) },
 	})
 }
