@@ -80,12 +80,27 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 			}
 		}
 	}
+	mayLack = append(mayLack, s.lostDecisions()...)
 	policyOf := func(shard fsm.Group) model.Policy { return s.copies[shard].stateMachine.(policyHolder).Policy() }
 	if c := s.copies[fsm.Directory]; catchUp(c.stateMachine.(*directory.Directory), s.layout, policyOf, s.lastMs()) {
 		mayLack = append(mayLack, fmt.Sprintf("The copy of %v ends at %s, before changes that the shards had seen. It is given their policy and revoked machines. "+
 			"Repeat all other changes since then, such as bans, new passkeys, deleted tokens and multipliers.", c.group, c.endsAt()))
 	}
 	return mayLack, nil
+}
+
+// lostDecisions names the members of whom the directory knows more than their shards' copies do.
+func (s *salvage) lostDecisions() (sentences []string) {
+	members := s.copies[fsm.Directory].stateMachine.(*directory.Directory).DecidedAfter(func(member model.MemberID) uint32 {
+		return s.copies[s.layout.MemberGroup(member)].stateMachine.(*ledger.Shard).Steps(member)
+	})
+	for _, group := range s.layout.MemberGroups() {
+		if own := slices.DeleteFunc(slices.Clone(members), func(m model.MemberID) bool { return s.layout.MemberGroup(m) != group }); len(own) > 0 {
+			sentences = append(sentences, fmt.Sprintf("The copy of %v ends at %s, before decisions about the members %v. "+
+				"Repeat their bans, pardons and dismissals since then, which the audit log shows.", group, s.copies[group].endsAt(), own))
+		}
+	}
+	return sentences
 }
 
 // noteJudged tells each torrent shard that ends before a member shard's snapshot what that has judged.

@@ -11,7 +11,9 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // unevenDisk plays a history, of which each group keeps a snapshot from one moment and a
@@ -135,6 +137,21 @@ func TestSalvageNamesATorrentShardThatIsFarBehind(t *testing.T) {
 	mayLack, err := s.replay()
 	must(t, err)
 	if named := strings.Join(mayLack, " "); !strings.Contains(named, "torrent-0 ends") || strings.Contains(named, "torrent-1") {
+		t.Errorf("it says %q", mayLack)
+	}
+}
+
+func TestSalvageNamesMembersWhoseDecisionsAreLost(t *testing.T) {
+	s, _, _ := unevenDisk(t, 1, between(0, 0), between(10, 10))
+	b := newBusy(t, 0)
+	b.stateMachines[fsm.Directory] = s.copies[fsm.Directory].stateMachine
+	rows := directory.Rows{Members: []directory.MemberRow{{ID: 1, Passkey: model.Passkey{'a'}}, {ID: 2, Passkey: model.Passkey{'b'}}}}
+	must(t, directory.Import(b, directory.Act{ID: 1}, &rows))
+	must(t, directory.CopyStanding.Do(b, directory.Act{ID: 2}, &directory.Standing{Member: 1}))
+	must(t, directory.CopyStanding.Do(b, directory.Act{ID: 3}, &directory.Standing{Member: 2, Banned: true, Steps: 1 << 20}))
+	mayLack, err := s.replay()
+	must(t, err)
+	if len(mayLack) != 2 || !strings.Contains(mayLack[1], layout.MemberGroup(2).String()) || !strings.Contains(mayLack[1], "members [2].") {
 		t.Errorf("it says %q", mayLack)
 	}
 }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -12,6 +13,17 @@ import (
 
 // StartMovingIn sets Settings.MovingIn.
 func (d *Directory) StartMovingIn() { d.settings.MovingIn = true }
+
+// DecidedAfter returns, in order, the members whose Standing was copied after more steps than a ledger has.
+func (d *Directory) DecidedAfter(steps func(model.MemberID) uint32) (members []model.MemberID) {
+	for id, standing := range d.standings {
+		if standing.Steps > steps(id) {
+			members = append(members, id)
+		}
+	}
+	slices.Sort(members)
+	return members
+}
 
 // CatchUpWith takes over a shard's policy if this copy has missed it, and reports whether it had.
 // The shard would otherwise pass over every change until the revisions had met.

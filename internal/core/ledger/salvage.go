@@ -12,6 +12,9 @@ func (s *Shard) Policy() model.Policy { return *s.policy() }
 // Cursor returns the Seq of the last batch that was taken from a torrent shard.
 func (s *Shard) Cursor(source fsm.Group) uint64 { return s.cursors[source] }
 
+// Steps returns the length of a member's history.
+func (s *Shard) Steps(member model.MemberID) uint32 { return s.accounts.get(member).Last.Steps() }
+
 // SetCursor is for an offline backup, and works outside the log. No replica calls it.
 func (s *Shard) SetCursor(source fsm.Group, seq uint64) { s.cursors[source] = seq }
 
