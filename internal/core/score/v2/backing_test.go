@@ -180,6 +180,7 @@ func TestTheSlackIsOnlyForMembersWithASignOfTheData(t *testing.T) {
 			sw.upload(seeder, 0, c.bySeeder)
 			sw.download(leecher, 0, gB)
 			sw.upload(cheat, 0, c.uploaded)
+			s.askInVain(cheat, 30*minute, 1, 2)
 			if c.servesLater {
 				other := s.swarm(gB, false)
 				other.upload(cheat, hour, 16*mB)
@@ -189,6 +190,16 @@ func TestTheSlackIsOnlyForMembersWithASignOfTheData(t *testing.T) {
 			s.wantCredit(cheat, c.percent, c.percent)
 			s.wantCredit(seeder, 100, 100)
 		})
+	}
+}
+
+// askInVain has a member seed another torrent, where each host asks it for a piece and gets none.
+func (s *site) askInVain(member model.MemberID, atMs int64, hosts ...model.HostID) {
+	for _, host := range hosts {
+		sw := s.swarm(gB, false)
+		c := sw.start(member, atMs, 0)
+		sw.assign(host, member, atMs+minute, mB).report(true)
+		c.announce(atMs+25*minute, model.EventStopped, 0, 0, 0)
 	}
 }
 
