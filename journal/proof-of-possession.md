@@ -22,6 +22,6 @@
 | `ring-dataless`: fake bytes paid, and suspects of 80 | 12.8%, 41 | 15.9%, 2 |
 | `minters-free`: fake bytes paid, and suspects of 4 | 0%, 4 | 0%, 0 |
 
-An account that refuses every connection cannot be told from an honest one that is offline. Its download excuses a gap, so a ring of such accounts is not suspect, and in a swarm with real leechers it shares their backing. On 1,000 members and seeds 31000 and 31001 its pay rose from 2.8 to 13.3%. Weighing that excuse as a feigned one, against claimants that have never sent a piece, brought it to 8.4%, and the later rules on the slack and on records to 5.4%.
+An account that refuses every connection cannot be told from an honest one that is offline. Its download excuses a gap, so a ring of such accounts is not suspect, and in a swarm with real leechers it shares their backing. On 1,000 members and seeds 31000 and 31001 its pay rose from 2.8 to 13.3%. Weighing that excuse as a feigned one, against claimants that have never sent a piece, brought it to 8.4%, and the later rules on the slack and on records to 5.4%. [No longer taking its free download for a sign of the data](who-gets-the-slack.md) brought it under 1%.
 
 **Storms' suspects.** Two storm tests each found one honest suspect once the audits' draws had changed. One was a seeder whose claim was too small ever to be probed, which is now held without blame. The other had sent a good piece and had no audit that counted, as in [unaudited suspects](unaudited-suspects.md). The regression alone now leaves such a member odds of honesty of at least one to two.

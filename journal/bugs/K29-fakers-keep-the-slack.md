@@ -30,5 +30,4 @@ That [held small honest seeders](small-honest-seeders-held-for-timing.md) for go
 
 **Test.** `TestTheSlackIsOnlyForMembersWithASignOfTheData` in `internal/core/score/v2`, and `TestFakersThatHideInTheTimingErrorAreNotPaid` in `internal/offline/evaluate`.
 
-**Open again.** The tester's script fails: its two fakers stayed `good`, and kept up to 5.8%, in one run. It had passed while every small claim waited for a piece.
-The likely cause is that [small honest seeders](small-honest-seeders-held-for-timing.md) are paid after eight intervals. The two bugs pull one rule in opposite directions. `TestKnownBugASmallFakerIsPaidOnceItHasWaited` shows this side.
+**The script failed again** once small honest seeders were paid after eight intervals. [Who gets the slack](../who-gets-the-slack.md) has the causes and the fix.

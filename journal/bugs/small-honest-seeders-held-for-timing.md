@@ -25,6 +25,5 @@ Single runs vary widely, since any change draws other audits: on seed 62002 the 
 
 **Test.** `TestASmallSeederThatNoWitnessHasMetIsPaidWhereTheBooksAreExact`, and `TestAKnownFakerLeavesALateSeederItsBacking` as it first was, in `internal/core/score/v2`.
 
-**Still open.** The tester of this fix showed that it holds only where the books are exact. With an innocent gap of 2%, such seeders were paid 5 to 17%, and 73% where a quarter of the leechers were killed. The release pays 98 to 99%.
-That is the price of denying the slack to members that never sent a piece: an honest small seeder that has left sends what a small faker sends. The bytes are held, and paid after a good piece on any torrent. Their reason, that downloads are still to be reported, is untrue.
-Giving the slack back to members that no witness was sent to has not been tried. `TestKnownBugASmallSeederThatNoWitnessHasMetBearsTheWholeGap` shows it.
+**That held only where the books are exact**, as the tester of this fix showed. With an innocent gap of 2%, such seeders were paid 5 to 17%, and 73% where a quarter of the leechers were killed. The release pays 98 to 99%.
+The whole gap was taken off each small claim, at every age. [Who gets the slack](../who-gets-the-slack.md) has the fix, which also moved the age to 12.

@@ -29,6 +29,8 @@ type Prior struct {
 	// FailedPiece once one has not.
 	EverVerified bool
 	FailedPiece  bool
+	// Unanswered is set from level 3 if witnesses have asked it for a piece more than once, and it is not known to send good ones.
+	Unanswered bool
 }
 
 // Possession says whether a member has lately been seen to hold what it downloads.
@@ -51,7 +53,7 @@ func (p *Prior) Code(c *codec.Coder) {
 	codec.Int(c, &p.ForgivenMs)
 	if p.Version >= Version2 {
 		codec.Int(c, &p.TotalLogRate)
-		codec.Flags(c, &p.EverVerified, &p.FailedPiece)
+		codec.Flags(c, &p.EverVerified, &p.FailedPiece, &p.Unanswered)
 	}
 }
 
@@ -177,7 +179,7 @@ const (
 	HoldImpossible      // no line is that fast
 	HoldStorm           // the swarm is a storm, whose evidence is not yet in
 	HoldUnverified      // witnesses asked for the bytes, which made no piece that they could check
-	HoldTiming          // from level 3: the totals balance, too loosely for so small a claim of a member that no witness has met
+	HoldTiming          // from level 3: the claim waits a while for a good piece, since the totals cannot confirm it
 )
 
 // Residual is a check's result in units of its scale, where the check had data.

@@ -202,7 +202,7 @@ func (p *Prior) pack(b *codec.Bits, previous model.MemberID) {
 	for i := range h.Final {
 		rounded |= h.Final[i] | h.Witness[i]
 	}
-	if !b.Is(rounded%quarter == 0 && h.Pending == Likelihoods{} && !p.Convicted && p.ForgivenMs == 0) {
+	if !b.Is(rounded%quarter == 0 && h.Pending == Likelihoods{} && !p.Convicted && p.ForgivenMs == 0 && !p.Unanswered) {
 		p.Code(b.Coder)
 		return
 	}

@@ -87,6 +87,12 @@ func (t *Trial) Multiple() (x float64, usable bool) {
 	return x, x >= usableMultipleMin && x <= usableMultipleMax
 }
 
+// Unanswered reports whether an audit asked its member for a piece, and got no good one. A member
+// that has left before the witness came gives no Trial.
+func (t *Trial) Unanswered() bool {
+	return (t.Kind == model.AuditServing || t.Kind == model.AuditPossession) && t.Shown && t.Verified == 0
+}
+
 // Passed reports whether a trial finished with no excess to speak of.
 func (t *Trial) Passed() bool {
 	x, _ := t.Multiple()

@@ -14,6 +14,8 @@ const (
 	hostsToAgree = 2
 	// hostsRemembered is derived: enough still agree after one of them is revoked.
 	hostsRemembered = hostsToAgree + 1
+	// unansweredMin is derived: a busy client leaves a third of its audits unanswered, and a busy swarm gets two.
+	unansweredMin = 2
 	// observationWindows is chosen: an observation lasts a week of default windows.
 	observationWindows = 7 * 48
 	// denialsMax bounds the record. It is more than twice the hosts of a large site.
@@ -31,7 +33,10 @@ type hosts struct {
 	passed observers
 	// everVerified keeps verified's hosts after their observations have expired.
 	everVerified observers
-	denials      []denial
+	// unanswered asked for a piece in vain, and may name one host unansweredMin times. It is kept
+	// from level 3, while the member is not known to send good data.
+	unanswered observers
+	denials    []denial
 }
 
 // denial is held bytes that a host was assigned to take, and says that it did not get.
@@ -49,16 +54,25 @@ type observation struct {
 	window int64
 }
 
-func (h *hosts) lists() [5]*observers {
-	return [...]*observers{&h.verified, &h.failed, &h.refuted, &h.passed, &h.everVerified}
+// unansweredWindow marks the observations of unanswered, which are coded after those of everVerified.
+const unansweredWindow = -1
+
+func (h *hosts) lists() [6]*observers {
+	return [...]*observers{&h.verified, &h.failed, &h.refuted, &h.passed, &h.everVerified, &h.unanswered}
 }
 
 func (h *hosts) Code(c *codec.Coder) {
-	for _, list := range h.lists() {
+	last := append(slices.Clip(h.everVerified), h.unanswered...)
+	for _, list := range [...]*observers{&h.verified, &h.failed, &h.refuted, &h.passed, &last} {
 		codec.SliceOf(c, (*[]observation)(list), func(c *codec.Coder, v *observation) {
 			codec.Uint(c, &v.host)
 			codec.Int(c, &v.window)
 		})
+	}
+	if c.Decoding() {
+		h.everVerified, h.unanswered = last, last
+		h.everVerified.remove(func(seen observation) bool { return seen.window == unansweredWindow })
+		h.unanswered.remove(func(seen observation) bool { return seen.window != unansweredWindow })
 	}
 	codec.SliceOf(c, &h.denials, func(c *codec.Coder, v *denial) {
 		codec.Uint(c, &v.host)
@@ -71,13 +85,24 @@ func (o *observers) remove(matches func(observation) bool) bool {
 	if !slices.ContainsFunc(*o, matches) {
 		return false
 	}
-	*o = slices.DeleteFunc(slices.Clone(*o), matches)
+	if *o = slices.DeleteFunc(slices.Clone(*o), matches); len(*o) == 0 {
+		*o = nil
+	}
 	return true
 }
 
 func (o *observers) add(host model.HostID, window int64) {
 	o.remove(func(seen observation) bool { return seen.host == host })
-	*o = append(slices.Clip((*o)[max(0, len(*o)+1-hostsRemembered):]), observation{host, window})
+	o.push(observation{host, window})
+}
+
+// push is add for a list that may name a host more than once.
+func (o *observers) push(seen observation) {
+	*o = append(slices.Clip((*o)[max(0, len(*o)+1-hostsRemembered):]), seen)
+}
+
+func (o observers) has(host model.HostID) bool {
+	return slices.ContainsFunc(o, func(seen observation) bool { return seen.host == host })
 }
 
 func (o observers) anyBut(host model.HostID) bool {
@@ -106,9 +131,16 @@ func (h *hosts) observe(f *evidence.Finding, policy *model.Policy) {
 		}
 	}
 	for i := range f.Trials {
-		if trial := &f.Trials[i]; trial.Passed() && !policy.Revokes(trial.Host) {
+		switch trial := &f.Trials[i]; {
+		case policy.Revokes(trial.Host):
+		case trial.Passed():
 			h.passed.add(trial.Host, 0)
+		case trial.Unanswered() && policy.Has(model.Level3) && (len(h.unanswered) < unansweredMin || !h.unanswered.has(trial.Host)):
+			h.unanswered.push(observation{trial.Host, unansweredWindow})
 		}
+	}
+	if len(h.everVerified) > 0 && len(h.failed) == 0 {
+		h.unanswered = nil
 	}
 }
 
@@ -149,8 +181,13 @@ func (h *hosts) void(host model.HostID) (denied int64, observed bool) {
 // served reports whether the member has passed an audit of any kind.
 func (h *hosts) served() bool { return len(h.everVerified)+len(h.passed) > 0 }
 
+// shunsWitnesses reports whether more than one host has asked the member for a piece in vain.
+func (h *hosts) shunsWitnesses() bool {
+	return len(h.unanswered) > 0 && h.unanswered.anyBut(h.unanswered[0].host)
+}
+
 func (h *hosts) fill(prior *evidence.Prior) {
-	prior.EverVerified, prior.FailedPiece = len(h.everVerified) > 0, len(h.failed) > 0
+	prior.EverVerified, prior.FailedPiece, prior.Unanswered = len(h.everVerified) > 0, len(h.failed) > 0, len(h.unanswered) >= unansweredMin
 	switch {
 	case len(h.refuted) >= hostsToAgree:
 		prior.Possession = evidence.PossessionRefuted

@@ -33,7 +33,7 @@ func holdReason(hold evidence.Hold) string {
 	case evidence.HoldUnverified:
 		return "no download accounts for it, and this account has not yet been seen to send a whole good piece"
 	case evidence.HoldTiming:
-		return "this claim is too small for the swarm's totals to confirm, so it waits a while for this account to be seen sending a good piece"
+		return "the swarm's totals cannot confirm this claim, so it waits a while for this account to be seen sending a good piece"
 	case evidence.HoldNone:
 	}
 	return "nothing backs it yet"

@@ -22,6 +22,8 @@ const (
 	// Whatever is believed, so does having nearly everything held for window after window.
 	nearlyAllPercent                    = 90
 	newcomerWindows, establishedWindows = 8, 24
+	// Fewer will do for a newcomer whom two witness machines have asked for a piece in vain.
+	shunningWindows = 5
 	// A member has a record when more than one of its bytes in recordOneIn is backed, not
 	// counting those with an innocent gap behind them.
 	recordOneIn = 10
@@ -75,7 +77,7 @@ func (r *Record) ground() ground {
 		return groundSpeed
 	case unexplained >= unexplainedBytesMin && !onlyUnproved && r.gapsFollow(float64(unexplained)):
 		return groundGaps
-	case r.streak.lasts(r.hasRecord() || r.hosts.served()):
+	case r.streak.lasts(r.hasRecord() || r.hosts.served(), r.hosts.shunsWitnesses()):
 		return groundStreak
 	}
 	return noGround
@@ -135,10 +137,12 @@ func (s *streak) release(bytes int64) {
 
 // lasts reports whether nearly all has been held for long. A leecher's silence never counts
 // against an established member. It does against others, since a faker can arrange for it.
-func (s *streak) lasts(established bool) bool {
+func (s *streak) lasts(established, shunsWitnesses bool) bool {
 	unexplained, windowsMin := s.unbacked, int64(newcomerWindows)
 	if established {
 		unexplained, windowsMin = s.unbacked-s.innocent, establishedWindows
+	} else if shunsWitnesses {
+		windowsMin = shunningWindows
 	}
 	return s.windows >= windowsMin && unexplained >= max(unexplainedBytesMin, model.Scale(s.claimed, nearlyAllPercent, 100))
 }

@@ -49,6 +49,41 @@ func TestSilentLeechersMakeNoEstablishedMemberSuspect(t *testing.T) {
 	}
 }
 
+func TestANewcomerThatSendsTwoMachinesNothingIsSuspectSooner(t *testing.T) {
+	ask := func(m *member, hosts ...model.HostID) {
+		for _, host := range hosts {
+			m.claim(evidence.Finding{Trials: []evidence.Trial{{Kind: model.AuditServing, Member: 1, Host: host, Shown: true}}})
+		}
+	}
+	for name, c := range map[string]struct {
+		past       func(*member)
+		unanswered bool
+		want       judge.Standing
+	}{
+		"one audit":              {func(m *member) { ask(m, 1) }, false, judge.Good},
+		"one machine":            {func(m *member) { ask(m, 1, 1, 1) }, true, judge.Good},
+		"two machines":           {func(m *member) { ask(m, 2, 1, 1, 1, 1) }, true, judge.Suspect},
+		"one of them is revoked": {func(m *member) { ask(m, 1, 2); m.revoke(2) }, false, judge.Good},
+		"a pardon":               {func(m *member) { ask(m, 1, 2); m.pardon() }, false, judge.Good},
+		"level 2":                {func(m *member) { m.policy.Level = model.Level2; ask(m, 1, 2) }, false, judge.Good},
+		"a good piece": {func(m *member) {
+			ask(m, 1, 2)
+			m.claim(observed(evidence.HostObservation{Host: 3, Verified: miB}))
+			ask(m, 1, 2)
+		}, false, judge.Good},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMember(t)
+			c.past(m)
+			m.repeat(5, toSilentLeecher(giB))
+			m.wantStanding(c.want, "")
+			if prior := m.Prior(1); prior.Unanswered != c.unanswered {
+				t.Errorf("its prior is %+v", prior)
+			}
+		})
+	}
+}
+
 func TestPassedAuditsCostNoStanding(t *testing.T) {
 	m := newMember(t)
 	m.claim(unbacked(giB))

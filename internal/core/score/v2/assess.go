@@ -64,8 +64,8 @@ type entry struct {
 	unknown bool
 	// ownDownload is set if only the member's own download is left to back it.
 	ownDownload bool
-	// waitsForTiming is set if only the timing error holds it back, which is no cause for suspicion.
-	waitsForTiming bool
+	// onlyWaits is set if withoutSlack holds it for a while only, which is no cause for suspicion.
+	onlyWaits bool
 }
 
 // assess decides how much of each of a period's accounts is backed, and adds the payments
@@ -283,7 +283,7 @@ func (e *entry) excuse(share payment.Share, a *assessment) {
 	if a.storm.solved() {
 		innocent = 0
 	}
-	if e.unknown || a.unrecorded || e.waitsForTiming {
+	if e.unknown || a.unrecorded || e.onlyWaits {
 		innocent = 1
 	}
 	explained := max(0, unpaid-undrawn) + min(unpaid, exact.Amount(innocent*float64(undrawn)))

@@ -218,7 +218,7 @@ func (a *assessment) hold(i int, b *windowEvents, receivable float64) evidence.H
 		return evidence.HoldUnreceived
 	case a.entries[i].unknown:
 		return evidence.HoldWaiting
-	case a.entries[i].waitsForTiming:
+	case a.entries[i].onlyWaits:
 		return evidence.HoldTiming
 	case blamed && gap.Balanced():
 		return evidence.HoldRecord

@@ -213,6 +213,8 @@ func (s *scorer) revisit(p *period) {
 		nextAge = min(nextAge, possessionWaitAge)
 	case a.sources.awaitsRecords:
 		nextAge = age + 1
+	case a.sources.awaitsUnasked:
+		nextAge = min(nextAge, unaskedAge)
 	case nextAge <= age && awaited:
 		nextAge = age + closedAgeMax
 	}

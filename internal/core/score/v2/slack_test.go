@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -141,4 +142,117 @@ func (s *site) sendPiece(member model.MemberID, atMs int64) {
 	sw := s.swarm(gB, false)
 	sw.upload(member, atMs, 16*mB)
 	sw.assign(2, member, atMs+minute, 16*mB).report(true, sent(member, 16*mB, 0))
+}
+
+// smallClaims has a leecher report steps of 100 MiB less some waste, beside a large seeder and one that claims a hundredth.
+type smallClaims struct {
+	// wasted is what the leecher does not report of each step, and bySeeder what the large seeder claims of it.
+	wasted, bySeeder int64
+	// seederSteps is how many steps that seeder reports.
+	seederSteps int64
+	// asks lists the hosts that ask the small claimant for a piece in vain, an hour apart.
+	asks []model.HostID
+}
+
+const smallClaimant, smallClaimSteps = 101, 24
+
+func (c smallClaims) write(s *site) {
+	const step = 100 * mB
+	sw := s.swarm(4*gB, false)
+	sw.assign(1, 0, 0, mB).report(true)
+	taker, large, little := sw.start(leecher, 10*minute, sw.Size), sw.start(seeder, 10*minute, 0), sw.start(smallClaimant, 10*minute, 0)
+	for i := int64(1); i <= smallClaimSteps; i++ {
+		atMs := (10 + 15*i) * minute
+		if taker.announce(atMs, model.EventNone, 0, i*(step-c.wasted), sw.Size-i*(step-c.wasted)); i <= c.seederSteps {
+			large.announce(atMs, model.EventNone, i*c.bySeeder, 0, 0)
+		}
+		little.announce(atMs, model.EventNone, i*mB, 0, 0)
+	}
+	for i, host := range c.asks {
+		sw.assign(host, smallClaimant, int64(1+i)*hour, mB).report(true)
+	}
+}
+
+// The leecher reports 2% less than it was sent, as with duplicate blocks.
+func TestASmallSeederThatLeavesBeforeItWasAskedTwiceHasItsShareOfTheSlack(t *testing.T) {
+	for name, asks := range map[string][]model.HostID{"never asked": nil, "asked once while busy": {1}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			smallClaims{wasted: 2 * mB, bySeeder: 99 * mB, seederSteps: smallClaimSteps, asks: asks}.write(s)
+			s.play()
+			s.wantCredit(smallClaimant, 95, 100)
+			s.wantCredit(seeder, 99, 100)
+			if slices.ContainsFunc(s.verdicts[smallClaimant], func(v ruling.Verdict) bool { return v.Suspect }) {
+				t.Error("it is suspect while it waits")
+			}
+		})
+	}
+}
+
+// The faker's claims are within the timing error, and the seeder's last report never comes, which leaves room in the books.
+func TestASmallFakerThatWasAskedStaysUnpaidAndSuspect(t *testing.T) {
+	for name, asks := range map[string][]model.HostID{"by two machines": {1, 2}, "by the only machine": {1, 1}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			smallClaims{bySeeder: 100 * mB, seederSteps: smallClaimSteps - 1, asks: asks}.write(s)
+			s.play()
+			s.wantCredit(smallClaimant, 0, 0)
+			s.wantStanding(smallClaimant, judge.Suspect)
+		})
+	}
+}
+
+func TestASmallSeederThatRefusedWitnessesIsPaidAfterAGoodPiece(t *testing.T) {
+	s := newSite(t)
+	smallClaims{wasted: 2 * mB, bySeeder: 99 * mB, seederSteps: smallClaimSteps, asks: []model.HostID{1, 2}}.write(s)
+	s.sendPiece(smallClaimant, 3*day)
+	s.play()
+	s.wantCredit(smallClaimant, 95, 100)
+	s.wantStanding(smallClaimant, judge.Good)
+}
+
+// The gap is excused by the faker's own free download, for which it never shows a piece.
+func TestAnUnprovedFreeDownloadGivesNoShareInOthersBacking(t *testing.T) {
+	s := newSite(t)
+	s.askInVain(cheat, 0, 1, 2)
+	sw := s.swarm(gB, true)
+	sw.assign(1, 0, hour, mB).report(true)
+	sw.start(cheat, hour, gB).announce(hour+25*minute, model.EventStopped, gB/2, gB, 0)
+	for n := range model.MemberID(20) {
+		s.sendPiece(100+n, 0)
+		sw.start(100+n, hour, gB).announce(hour+25*minute, model.EventStopped, gB*99/100, gB, 0)
+	}
+	s.play()
+	s.wantCredit(cheat, 0, 0)
+}
+
+// The seeder's counter lags at first, so for some windows the faker's claims fit the books.
+func TestAFakerThatWasAskedIsNotPaidByAnOpenPeriodsEstimate(t *testing.T) {
+	const step, steps, lagging = 100 * mB, 8, 4
+	s := newSite(t)
+	s.askInVain(cheat, 0, 1, 2)
+	sw, fromMs := s.swarm(4*gB, false), int64(2*hour+10*minute)
+	sw.assign(1, 0, 2*hour, mB).report(true)
+	taker, sender, faker := sw.start(leecher, fromMs, sw.Size), sw.start(seeder, fromMs, 0), sw.start(cheat, fromMs, 0)
+	for i := int64(1); i <= steps; i++ {
+		atMs, reported := fromMs+15*i*minute, i*step
+		if i <= lagging {
+			reported = reported * 3 / 4
+		}
+		taker.announce(atMs, model.EventNone, 0, i*step, sw.Size-i*step)
+		sender.announce(atMs, model.EventNone, reported, 0, 0)
+		faker.announce(atMs, model.EventNone, i*step/4, 0, 0)
+	}
+	s.play()
+	s.wantCredit(cheat, 0, 0)
+}
+
+// Its claims are within the timing error, and it sends no witness anything.
+func TestASeederWithABlocklistIsPaidOnceItsSwarmsHaveBalanced(t *testing.T) {
+	s := newSite(t)
+	smallClaims{bySeeder: 99 * mB, seederSteps: smallClaimSteps, asks: []model.HostID{1}}.write(s)
+	s.askInVain(smallClaimant, 0, 2)
+	s.trade(smallClaimant, 9*hour, 4*mB)
+	s.play()
+	s.wantCredit(smallClaimant, 100, 100)
 }

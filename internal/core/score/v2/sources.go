@@ -104,6 +104,8 @@ type sourceShares struct {
 	all lots.List
 	// These are set while a member's record or its first good piece could add to what is paid.
 	awaitsRecords, awaitsPieces bool
+	// awaitsUnasked is set while a claim is held that unaskedAge may release.
+	awaitsUnasked bool
 }
 
 // possessionWaitAge is derived: the planner samples within four intervals, and then the report has to arrive.

@@ -67,30 +67,67 @@ func (s *scorer) knownFaker(member model.MemberID) bool {
 }
 
 // withoutSlack returns how much more an account may draw, up to wanted. A member that witnesses can ask, and
-// that has shown no piece, download or record, gets only what the others' claims leave of the downloads. Those
-// may be the bytes of a seeder that has yet to report, so it gets none if it claims far more, or if its other
-// claims are a faker's. Its held bytes have it audited, and a good piece releases them.
-// A faker's unpaid claim takes nothing from what is left for others.
+// that has shown no piece, charged download or record, gets only what the others' claims leave of the downloads. Its
+// held bytes have it audited, and a good piece releases them.
+//
+// An honest seeder may leave before a witness comes. So the claim of a member that was not asked twice, and that
+// nothing else makes doubtful, waits only until unaskedAge, and is then paid like any other.
 func (s *scorer) withoutSlack(a *assessment, e *entry, wanted int64) int64 {
 	if wanted == 0 || !a.period.auditable || s.in.Unauditable || a.storm != nil || e.sendsGoodData() ||
-		s.downloads.Backed(e.Member) > 0 || fakerChance(e.prior) < trustedBelow {
+		s.downloads.Charged(e.Member) || fakerChance(e.prior) < trustedBelow {
 		return wanted
 	}
+	claim := posterior.Claim{Claimed: float64(e.pooled()), Most: e.reached(a.period)}
+	unasked := !e.prior.Unanswered && !e.doubtful() && claim.NearlyReceived()
+	if unasked && a.Age >= unaskedAge {
+		return wanted
+	}
+	now := min(wanted, s.leftByOthers(a, e))
+	later := now
+	if unasked {
+		later = wanted
+	}
+	// An open period is estimated anew in each window, and a faker would be paid by the kindest estimate.
+	if a.Age == 0 && a.Gap.Timing > 0 && s.besideOthers(a, e) && (!unasked || claim.Most < estimateErrorMax*a.Gap.Received) {
+		now = 0
+	}
+	if now < wanted {
+		e.onlyWaits = later > now && 2*(e.drawn+later) > e.pooled()
+		a.sources.awaitsPieces, a.sources.awaitsUnasked = true, a.sources.awaitsUnasked || unasked
+	}
+	return now
+}
+
+// unaskedAge is measured: closed audits come first, so a faker's second unanswered audit is in its record by age 9.
+const unaskedAge = 12
+
+// estimateErrorMax is measured: a client's lagging counter can take this share off an open period's claims.
+const estimateErrorMax = 0.3
+
+// doubtFrom is chosen: it is about three times a newcomer's chance of being a faker.
+const doubtFrom = 0.05
+
+func (e *entry) doubtful() bool { return e.belief.Usual()[belief.Faker] > doubtFrom }
+
+// leftByOthers returns how much more of the downloads the other claims leave for an account. Those may be the bytes
+// of a seeder that has yet to report, so it gets none if it claims far more, or if its other claims are a faker's.
+// A faker's unpaid claim takes nothing from what is left for others.
+func (s *scorer) leftByOthers(a *assessment, e *entry) int64 {
 	gap, reached := a.Gap.Bytes-a.fakers+e.unpaidFakery(a.period), e.reached(a.period)
 	left := posterior.Claim{Claimed: float64(e.pooled()), Most: max(0, reached-gap)}
-	if s.mayHideInTiming(a, e) {
-		e.waitsForTiming = gap <= (balance.Slack-1)*reached && !e.doubtful()
-		gap = max(0, gap) + a.Gap.Timing
-	}
-	if gap > (balance.Slack-1)*reached { // or it is within the slack on its own bytes
-		most := max(0, exact.Amount(reached-gap)-e.drawn)
-		wanted, a.sources.awaitsPieces = min(wanted, most), a.sources.awaitsPieces || most < wanted
-	}
-	if wanted > 0 && (!left.NearlyReceived() || e.belief.Usual()[belief.Faker] > fakerFrom) {
-		a.sources.awaitsPieces = true
+	if !left.NearlyReceived() || e.belief.Usual()[belief.Faker] > fakerFrom {
 		return 0
 	}
-	return wanted
+	// The timing error could pass their bytes off as most of a small claim. A member with a blocklist
+	// never sends a piece, so in time it is enough that the totals of its swarms outweigh its refusals.
+	cleared := a.Age >= unaskedAge && fakerChance(e.prior) < fakerChance(new(evidence.Prior))
+	if reached <= 2*a.Gap.Timing && s.besideOthers(a, e) && !cleared {
+		gap = max(0, gap) + a.Gap.Timing
+	}
+	if gap <= (balance.Slack-1)*reached { // the slack on its own bytes
+		return e.pooled()
+	}
+	return max(0, exact.Amount(reached-gap)-e.drawn)
 }
 
 // unpaidFakery returns the part of the gap that is this account's, if its member's other claims are a faker's.
@@ -101,20 +138,8 @@ func (e *entry) unpaidFakery(p *period) float64 {
 	return max(0, e.reached(p)-float64(e.drawn))
 }
 
-// Both are chosen. A small honest seeder may leave before a witness has met it, so a claim within the
-// timing error waits only until this age, unless its member's other claims and audits make it doubtful.
-const timingWaitAge, timingDoubtFrom = 8, 0.05
-
-func (e *entry) doubtful() bool { return e.belief.Usual()[belief.Faker] > timingDoubtFrom }
-
-// mayHideInTiming reports whether a period's timing error could pass other members' bytes off as most of a claim.
-func (s *scorer) mayHideInTiming(a *assessment, e *entry) bool {
-	if e.reached(a.period) > 2*a.Gap.Timing {
-		return false
-	}
-	if a.Age >= timingWaitAge && !e.doubtful() {
-		return false
-	}
+// besideOthers reports whether other members claim upload in an account's period.
+func (s *scorer) besideOthers(a *assessment, e *entry) bool {
 	return len(a.entries) > 1 ||
 		a.Age == 0 && slices.ContainsFunc(s.in.Later, func(c evidence.Claim) bool { return c.Uploaded > 0 && c.Member != e.Member })
 }

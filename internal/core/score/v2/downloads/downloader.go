@@ -14,6 +14,8 @@ type Copies struct {
 	Backed, Arrived int64
 	// Day is when either last rose, in days since 1970.
 	Day int64
+	// Uncharged is set if all of Backed was free. It is kept from level 3.
+	Uncharged bool
 }
 
 // Downloader is a member that is downloading, or lately was.
@@ -49,7 +51,7 @@ func (d *Downloader) Code(c *codec.Coder) {
 	codec.Int(c, &d.Free)
 	codec.Int(c, &d.Left)
 	codec.Near(c, &d.NextBytes, d.Left)
-	codec.Flags(c, &d.Silent, &d.Uploading, &d.Exact)
+	codec.Flags(c, &d.Silent, &d.Uploading, &d.Exact, &d.Uncharged)
 }
 
 const (
@@ -138,6 +140,7 @@ func (t *torrent) back(d *Downloader, download *Download, counted int64, downPer
 	charged := min(counted, downPercent.Of(counted))
 	download.Backing = max(0, min(charged, chargedCopiesMax*t.size-d.Backed))
 	free := max(0, min(counted-charged, t.oneCopy-d.Backed-download.Backing))
+	d.Uncharged = t.policy.Has(model.Level3) && download.Backing == 0 && (d.Uncharged || d.Backed == 0 && free > 0)
 	download.Backing, download.Free = download.Backing+free, free
 	d.Backed, d.Backing, d.Free = d.Backed+download.Backing, d.Backing+download.Backing, d.Free+free
 }

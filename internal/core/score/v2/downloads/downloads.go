@@ -45,6 +45,9 @@ func (s *State) Code(c *codec.Coder) {
 		codec.Near(c, &r.Backed, previous.Backed)
 		codec.Near(c, &r.Arrived, r.Backed)
 		codec.Near(c, &r.Day, previous.Day)
+		if c.AtLevel(3) {
+			codec.Bool(c, &r.Uncharged)
+		}
 		previous = *r
 	})
 }
@@ -184,14 +187,22 @@ func (s *State) Retire(in *evidence.Inputs, neededMs, freeNeededMs int64) {
 }
 
 // Backed returns how much of a member's downloads has backed uploads.
-func (s *State) Backed(member model.MemberID) int64 {
+func (s *State) Backed(member model.MemberID) int64 { return s.copiesOf(member).Backed }
+
+// Charged reports whether a member was charged for any of that.
+func (s *State) Charged(member model.MemberID) bool {
+	c := s.copiesOf(member)
+	return c.Backed > 0 && !c.Uncharged
+}
+
+func (s *State) copiesOf(member model.MemberID) Copies {
 	if d := bymember.Find(s.Active, member); d != nil {
-		return d.Backed
+		return d.Copies
 	}
 	if c := bymember.Find(s.Retired, member); c != nil {
-		return c.Backed
+		return *c
 	}
-	return 0
+	return Copies{}
 }
 
 // LastHeardMs returns when an active downloader last announced as one, or zero.
