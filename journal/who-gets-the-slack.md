@@ -22,7 +22,7 @@ The first two columns are the testers' scripts on real processes: small seeders 
 | Before | 5 to 17% | some | 8.3% | 41% | 99.5% |
 | One unanswered audit denies the slack | 0% | 3 of 10 | 3.7% | 25% | 98.8% |
 | Two do, and two machines shorten the streak | 98% | 13 of 14 | | | |
-| An asked member waits for its period to close | | 1 of 12 failed | 14% | 35% | 99.3% |
+| An asked member waits for its period to close | | 10 of 12 | 14% | 35% | 99.3% |
 | So does a small claim of any other, and the age is 12 and not 8 | | 10 of 10 | 5.1% | 23% | 96.4% |
 | **A record better than a newcomer's ends the timing error's hold** | | | 5.1% | 30% | 97.7% |
 
