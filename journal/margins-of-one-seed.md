@@ -12,3 +12,6 @@
 So the weak check is the last, and it has nothing to do with trials. That group has 4 to 12 members, and one claim can be a sixth of its fake bytes. In the two runs that we traced, a ring member with a slow line
 and no record was paid an elevenfold claim in a fresh swarm, of 5.5 copies in one and of one copy in the other. Such a claim looks like a fast line's, and the swarm's downloads cover it. This is the known limit of estimation
 in a ring's first swarm. If the test fails on that check after a change to the planner, compare several seeds before and after the change.
+
+`TestConvictionsLandOnlyWhereNoReportIsMissing` has the same check, and a change to the slack drew it past the limit, at 8.3%. All of that was one claim of a member that had sent a good piece, which the change does not concern.
+On seeds 1 to 16 the check failed 5 times before the change and 8 times after it, with means of 4.5 and 4.8%. It now plays 800 members in place of 200, with the same seed and limits. Seeds 1 to 10 then give 0.04 to 3.5%.

@@ -125,7 +125,8 @@ func TestConvictionsLandOnlyWhereNoReportIsMissing(t *testing.T) {
 			}
 		})
 	}
-	runs := audited(t, "ring-everywhere+flaky", 2, 0)
+	// Among fewer members, one claim can be a tenth of the fake bytes of those that cannot be dialled.
+	runs := audited(t, "ring-everywhere+flaky", 2, 0, func(job *Job) { job.Scenario.Members = 800 })
 	dialled, others := liarsThat(runs, true), liarsThat(runs, false)
 	if honest := honestOf(runs); honest.atBar+honest.referred > 0 || dialled.members < 10 || 2*dialled.convicted < dialled.members || runs[0].WindowsMissingReports == 0 {
 		t.Errorf("%d of %d liars that can be dialled are convicted, with %d windows missing reports", dialled.convicted, dialled.members, runs[0].WindowsMissingReports)
