@@ -55,6 +55,8 @@ the room from shrinking while throttled, so a follower whose own link was free q
 
 ## Telling a queue from a route
 
+This section describes the second throttle. [The third](queue-or-route.md) replaced its checks.
+
 The first throttle went by delay alone, and [shut healthy ports](bugs/throttle-shuts-a-healthy-port.md). Two things now stand between a delay and a dropped SYN.
 It needs a sign of overload: a surge of connections, or a stall of 0.8 s. And a check nearly closes the port, and waits until the delay has gone or has stopped setting records. What is left is put up with.
 
@@ -83,7 +85,7 @@ A model of a route without a limit gave the following, in 40 runs each at 370 an
 | 2.5 s for 4 s, as the load doubles | the same | 40, for up to 17 s | 10 | 967 |
 | the stall, the doubled load, or both | 0 to 1,500 ms | 40, for up to a minute | 5 to 25 | 6,466 |
 
-The lost clients are `TestKnownBugAFalseAlarmOnAJitteryRouteLosesClients`. Keeping the jitter after two foreign verdicts in a row changed nothing, and was removed.
+Keeping the jitter after two foreign verdicts in a row changed nothing, and was removed.
 
 ## Wrong guesses
 
@@ -95,7 +97,7 @@ The lost clients are `TestKnownBugAFalseAlarmOnAJitteryRouteLosesClients`. Keepi
 
 - A dropped SYN costs its client a second or more, and `stopped` cannot be told from the rest. That wait is part of a request's way to the node, which counting assumes to be within the grace. So is the wait in a full queue.
 - A connection that is made while the listener ignores SYNs inherits that until it is accepted, about a millisecond later. The second packet of a long ClientHello can be lost to it. HTTPS was not measured on a full link.
-- A stall that is no overload costs some seconds of dropped SYNs after it. A delay that stays above 2 s keeps the port at 100 connections a second [for 10 s](bugs/throttle-stays-shut-past-two-seconds.md).
+- Other traffic that fills a buffer on the way can cost [some seconds of dropped SYNs](queue-or-route.md#what-no-reading-can-tell).
 - A healthy port asks for the round trip of 160 handshakes a second at most.
 
 ## What is left

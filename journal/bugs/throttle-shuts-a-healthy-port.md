@@ -13,7 +13,4 @@ It asked whether a delay was its own only once the port was nearly closed, which
 
 **Cost.** Without a surge, a narrowed link is throttled about 2 s later. Each check leaves clients waiting for one or two seconds.
 
-**Still open.** After a real stall, or a hiccup in a surge, jitter of half a second can still cost some clients their 10 s. `TestKnownBugAFalseAlarmOnAJitteryRouteLosesClients` shows it.
-
-**Tests.** In `internal/frontend/throttle`: `TestAHiccupAndALongerRouteCostNoSYN`, `TestALongerRouteIsPutUpWithAfterAFalseAlarm`, `TestOneLongerRouteAfterAnotherIsPutUpWith`,
-`TestACutOffNodeWithFewNearClientsStaysOpen` and `TestAQueueThatWasTakenForARouteIsDrainedLater`. All fail on the first throttle.
+**What followed.** This left false alarms, so [it was replaced](throttle-takes-a-route-for-a-queue.md), and its tests with it.

@@ -1,6 +1,6 @@
 # The throttle stays shut while a round trip is over 2 s
 
-**Found by** a tester of the changed throttle, before it was released. **Partly fixed.**
+**Found by** a tester of the changed throttle, before it was released.
 
 **How it showed.** A node that lost its peers and got their clients, one in ten of them near, left up to 73% without an answer in 10 s, in four runs of eleven.
 On a route that was 2.1 s longer, 78% had none for as long as that lasted. 79328b7 answers all in both.
@@ -24,6 +24,4 @@ The backstop first took 3 s. In the traced lost leader a standstill reached 1.9 
 
 **Cost.** A buffer that stays full at over 2 s for 10 s is not drained until its delay changes by 0.8 s. On such a route the log goes on saying that the link is full.
 
-**Still open.** `TestKnownBugARouteOfSecondsLosesItsFirstClients` and `TestKnownBugALoneNodeWithWidelySpreadClientsStaysShut`.
-
-**Tests.** `TestANodeThatGetsItsLostPeersClientsAnswersThem`, `TestARouteOfSecondsDoesNotKeepThePortShut` and `TestAFullBufferThatWasGivenUpOnIsDrainedOnceTheLinkWidens` fail without the backstop.
+**What followed.** This left false alarms, so [it was replaced](throttle-takes-a-route-for-a-queue.md), and its tests with it.

@@ -49,8 +49,19 @@ func TestAPortBehindAQueueDropsSYNsUntilThatHasGone(t *testing.T) {
 	time.Sleep(400 * time.Millisecond)
 	_, _ = io.WriteString(slow, request)
 	slow.expect(t, http.StatusServiceUnavailable, "")
-	s.intake.accepted.Add(100_000)
-	read(time.Second)
+	s.intake.mu.Lock()
+	measured := s.intake.fastest
+	s.intake.mu.Unlock()
+	if measured < 400*time.Millisecond {
+		t.Fatalf("its handshake took %v", measured)
+	}
+	for step := range 10 { // The queue grows to that length in a surge.
+		s.intake.accepted.Add(100_000)
+		s.intake.mu.Lock()
+		s.intake.fastest = time.Microsecond + measured*time.Duration(step)/9
+		s.intake.mu.Unlock()
+		read(time.Microsecond + time.Second*time.Duration(step)/9)
+	}
 	if !s.Status().Throttled {
 		t.Fatal("it is not throttled")
 	}

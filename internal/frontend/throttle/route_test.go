@@ -16,16 +16,25 @@ type route struct {
 	clientTrip func() time.Duration
 	now        time.Duration
 	dropShare  float64
+	// ordered makes a packet wait for those before it. lastLeft is when the latest is through.
+	ordered  bool
+	lastLeft time.Duration
+	// growth is what the delay gains within a reading.
+	growth time.Duration
 	// syns holds when each client first tried, and handshakes each one's round trip, by the reading that they arrive in.
 	syns, handshakes map[time.Duration][]time.Duration
 	// dropped counts SYNs, and lost the clients that were not connected within their patience.
 	dropped, lost int
 	lastDrop      time.Duration
+	probes        []probe // under way
+	answered      probe
 }
+
+type probe struct{ sentAt, trip time.Duration }
 
 func newRoute(seed uint64) *route {
 	r := &route{random: rand.New(rand.NewPCG(seed, 1)), syns: map[time.Duration][]time.Duration{}, handshakes: map[time.Duration][]time.Duration{}}
-	r.clientTrip = func() time.Duration { return r.between(20, 120) }
+	r.clientTrip, r.ordered = func() time.Duration { return r.between(20, 120) }, seed%2 == 0
 	return r
 }
 
@@ -40,8 +49,21 @@ func (r *route) run(length time.Duration, perSec, lowMs, highMs int) {
 		if i%3 == 0 {
 			delay = r.between(lowMs, highMs)
 		}
-		r.step(perSec, delay, 20*time.Millisecond+delay)
+		r.delay(perSec, delay)
 	}
+}
+
+// delay plays one reading, in which the nearest node is probed once.
+func (r *route) delay(perSec int, delay time.Duration) {
+	if r.ordered {
+		delay = max(delay, r.lastLeft-r.now)
+	}
+	r.lastLeft = r.now + delay
+	r.probes = append(r.probes, probe{r.now, 20*time.Millisecond + delay})
+	for len(r.probes) > 0 && r.probes[0].sentAt+r.probes[0].trip <= r.now+Every {
+		r.answered, r.probes = r.probes[0], r.probes[1:]
+	}
+	r.step(perSec, delay, max(r.answered.trip, r.now-r.answered.sentAt))
 }
 
 func (r *route) step(perSec int, delay, nodeTrip time.Duration) {
@@ -53,8 +75,9 @@ func (r *route) step(perSec int, delay, nodeTrip time.Duration) {
 		again := 2*r.now - began + time.Second
 		switch {
 		case r.random.Float64() >= r.dropShare:
-			trip := delay + r.clientTrip()
-			ends := r.now + trip.Truncate(Every)
+			at := r.random.Float64()
+			trip := delay + time.Duration(at*float64(r.growth)) + r.clientTrip()
+			ends := r.now + (time.Duration(at*float64(Every)) + trip).Truncate(Every)
 			r.handshakes[ends] = append(r.handshakes[ends], trip)
 			continue
 		case again-began > patience:
@@ -96,74 +119,123 @@ func forEachRoute(t *testing.T, routes [][2]int, try func(t *testing.T, r *route
 func TestAHiccupAndALongerRouteCostNoSYN(t *testing.T) {
 	forEachRoute(t, longerRoutes, func(t *testing.T, r *route, perSec, lowMs, highMs int) {
 		r.run(time.Second, perSec, 600, 600)
-		if r.run(time.Minute, perSec, lowMs, highMs); r.dropped > 0 {
-			t.Errorf("%d SYNs were dropped, and %d clients gave up", r.dropped, r.lost)
-		}
+		r.run(time.Minute, perSec, lowMs, highMs)
+		r.wantUntouched(t)
 	})
 }
 
-// falseAlarm is a hiccup that looks like overload, at surge times the usual load.
-type falseAlarm struct {
-	hiccupMs, surge int
-	length          time.Duration
+// hiccup looks like overload by its length, at surge times the usual load.
+type hiccup struct {
+	delayMs, surge int
+	length         time.Duration
 }
 
-var falseAlarms = map[string]falseAlarm{"stall": {2500, 1, 4 * time.Second}, "surge": {600, 2, time.Second}}
+var hiccups = map[string]hiccup{"stall": {2500, 1, 4 * time.Second}, "surge": {600, 2, time.Second}, "both": {2500, 2, 4 * time.Second}}
 
-// run returns for how long SYNs were dropped after the hiccup.
-func (a falseAlarm) run(r *route, perSec, lowMs, highMs int) time.Duration {
-	perSec *= a.surge
-	r.run(2*time.Second, perSec, 0, 0)
-	r.run(a.length, perSec, a.hiccupMs, a.hiccupMs)
-	changed := r.now
-	r.run(time.Minute, perSec, lowMs, highMs)
-	return r.lastDrop - changed
-}
-
-func TestALongerRouteIsPutUpWithAfterAFalseAlarm(t *testing.T) {
-	for name, alarm := range falseAlarms {
+func TestAStallOrASurgeAndALongerRouteCostNoSYN(t *testing.T) {
+	for name, h := range hiccups {
 		t.Run(name, func(t *testing.T) {
-			forEachRoute(t, append([][2]int{{1200, 1200}}, longerRoutes...), func(t *testing.T, r *route, perSec, lowMs, highMs int) {
-				droppedFor := alarm.run(r, perSec, lowMs, highMs)
-				// For wide jitter, see TestKnownBugAFalseAlarmOnAJitteryRouteLosesClients.
-				if r.lost > 0 && highMs-lowMs < 500 || droppedFor > patience || r.throttle.Engaged() {
-					t.Errorf("%d SYNs were dropped, the last after %v, and %d clients gave up", r.dropped, droppedFor, r.lost)
-				}
+			forEachRoute(t, append([][2]int{{1200, 1200}, {0, 1500}}, longerRoutes...), func(t *testing.T, r *route, perSec, lowMs, highMs int) {
+				perSec *= h.surge
+				r.run(2*time.Second, perSec, 0, 0)
+				r.run(h.length, perSec, h.delayMs, h.delayMs)
+				r.run(time.Minute, perSec, lowMs, highMs)
+				r.wantUntouched(t)
 			})
 		})
 	}
 }
 
-func TestOneLongerRouteAfterAnotherIsPutUpWith(t *testing.T) {
+func (r *route) wantUntouched(t *testing.T) {
+	t.Helper()
+	if r.dropped > 0 || r.throttle.Engaged() {
+		t.Errorf("%d SYNs were dropped, the last at %v, and %d clients gave up", r.dropped, r.lastDrop, r.lost)
+	}
+}
+
+func TestARouteOfSecondsCostsNoSYN(t *testing.T) {
+	forEachRoute(t, [][2]int{{2100, 2100}, {2100, 2600}, {4000, 4000}}, func(t *testing.T, r *route, perSec, lowMs, highMs int) {
+		r.run(time.Minute, perSec, lowMs, highMs)
+		r.run(30*time.Second, 2*perSec, 0, 0)
+		r.wantUntouched(t)
+	})
+}
+
+func TestOneLongerRouteAfterAnotherCostsNoSYN(t *testing.T) {
 	for _, hiccupMs := range []int{0, 2500} {
 		r := newRoute(1)
 		r.run(time.Minute, 3000, 0, 0)
 		for _, delayMs := range []int{200, 380, 1200} {
 			r.run(4*time.Second, 3000, hiccupMs, hiccupMs)
-			changed := r.now
-			if r.run(40*time.Second, 3000, delayMs, delayMs); r.lost > 0 || r.lastDrop > changed+8*time.Second {
-				t.Errorf("at %d ms, SYNs were dropped for %v, and %d clients gave up", delayMs, r.lastDrop-changed, r.lost)
-			}
+			r.run(40*time.Second, 3000, delayMs, delayMs)
 		}
+		r.wantUntouched(t)
 	}
 }
 
-// The shortest of a few handshakes varies widely when few clients are near. Refused ones come back, which is a surge.
-func TestACutOffNodeWithFewNearClientsStaysOpen(t *testing.T) {
-	for _, oneIn := range []int{5, 10, 20, 100} {
-		r := newRoute(1)
-		r.clientTrip = func() time.Duration {
-			if r.random.IntN(oneIn) == 0 {
-				return r.between(10, 40)
+// fill lengthens the delay evenly, as other traffic does that fills a buffer on the way.
+func (r *route) fill(length time.Duration, perSec int, to time.Duration) {
+	r.growth = to / (length / Every)
+	for i := range int(length / Every) {
+		r.delay(perSec, time.Duration(i)*r.growth)
+	}
+	r.growth = 0
+}
+
+func TestABufferThatOtherTrafficKeepsFillingCostsNoSYN(t *testing.T) {
+	forEachRoute(t, [][2]int{{500, 600}, {2000, 700}, {5000, 900}, {20_000, 900}}, func(t *testing.T, r *route, perSec, overMs, toMs int) {
+		for range 3 {
+			r.fill(time.Duration(overMs)*time.Millisecond, perSec, time.Duration(toMs)*time.Millisecond)
+			r.run(4*time.Second, perSec, 0, 0)
+		}
+		r.wantUntouched(t)
+	})
+}
+
+// Until SYNs are refused, these readings are those of a link that the port fills.
+func TestAQueueThatRefusingDoesNotMoveLosesNoClient(t *testing.T) {
+	for name, c := range map[string]struct {
+		surge, toMs int
+		over        time.Duration
+	}{"steep": {1, 1500, time.Second}, "in a surge": {2, 600, 2 * time.Second}, "slow": {1, 1500, 5 * time.Second}, "long": {1, 3000, 20 * time.Second}, "long, in a surge": {2, 3000, 20 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			dropped := 0
+			forEachRoute(t, [][2]int{{c.toMs, c.toMs}, {0, c.toMs}, {0, 0}}, func(t *testing.T, r *route, perSec, lowMs, highMs int) {
+				perSec *= c.surge
+				r.run(2*time.Second, perSec, 0, 0)
+				r.fill(c.over, perSec, time.Duration(c.toMs)*time.Millisecond)
+				filled := r.now
+				if r.run(time.Minute, perSec, lowMs, highMs); r.lost > 0 || r.lastDrop > filled+patience || r.throttle.Engaged() {
+					t.Errorf("%d SYNs were dropped, the last after %v, and %d clients gave up", r.dropped, r.lastDrop-filled, r.lost)
+				}
+				dropped += r.dropped
+			})
+			if dropped == 0 {
+				t.Error("the throttle never engaged")
 			}
-			return r.between(130, 250)
-		}
-		r.run(time.Minute, 370, 0, 0)
-		for silent := Every; silent < time.Minute; silent += Every {
-			r.step(2*370, 0, silent)
-		}
-		if r.dropped > 0 {
-			t.Errorf("with one in %d near, %d SYNs were dropped", oneIn, r.dropped)
+		})
+	}
+}
+
+// The shortest of a few handshakes varies widely when few clients are near. Refused ones come
+// back, and so do the lost nodes', which is a surge.
+func TestACutOffNodeWithFewNearClientsStaysOpen(t *testing.T) {
+	for _, farMs := range []int{130, 200, 900} {
+		for _, oneIn := range []int{5, 7, 10, 20, 100} {
+			for seed := range uint64(20) {
+				r := newRoute(seed)
+				r.clientTrip = func() time.Duration {
+					if r.random.IntN(oneIn) == 0 {
+						return r.between(10, 40)
+					}
+					return r.between(farMs, farMs+120)
+				}
+				r.run(30*time.Second, 370, 0, 0)
+				for silent := Every; silent < time.Minute; silent += Every {
+					r.step((2+int(seed%2))*370, 0, silent)
+				}
+				r.wantUntouched(t)
+			}
 		}
 	}
 }

@@ -6,33 +6,22 @@
 // none, so the port leaves some SYNs unanswered. Their clients' kernels send them again.
 //
 // The queue lies in every round trip of this node, so it is no longer than the shortest to a client,
-// or the shortest to another node. Both must be long. So neither slow clients nor lost nodes can
-// close the port, and a node that is cut off goes on answering 503.
+// or the shortest to another node. So neither slow clients nor lost nodes can close the port.
 //
-// A longer route lengthens both as well, and dropping SYNs does nothing for that. So the throttle
-// engages only on a sign of overload besides, and checks whether a delay that stays is the port's own.
+// A delay's length says nothing of its cause, but its shape does. A link that is offered more than it
+// carries goes on delivering, and each packet has waited a little longer than the one before. So the
+// throttle acts on the gradient, as WebRTC's congestion control does. It also asks whether the port's
+// traffic can be the cause: that has surged, or the link carries far less than it did. And it lets go
+// of a queue that refusing does not move.
 package throttle
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // Every is how often a Throttle should get a Reading.
 const Every = 100 * time.Millisecond
 
 const (
-	// A queue adds more to a node's round trip than to a client's, since replication's bytes then wait for
-	// TCP's window too. BBR sizes that by the shortest round trip. The factor is measured, and the times
-	// below are on the node's scale.
-	clientFactor = 3
-	// engageAt is well short of the second after which followers give up a leader, and TCP repeats a SYN.
-	// It applies in a surge, when connections come at surgeFactor times the usual rate.
-	engageAt    = 300 * time.Millisecond
-	surgeFactor = 1.3
-	// Without a surge the link must have stalled: both round trips have been stalledAt longer for stalledFor.
-	stalledAt, stalledFor = 800 * time.Millisecond, 500 * time.Millisecond
-	// From then on the queue is held near target. The rate falls in proportion above that, to rateMin at closedAt.
+	// The queue is held near target, on the node's scale. The rate falls in proportion above that, to rateMin at closedAt.
 	target   = 30 * time.Millisecond
 	closedAt = 700 * time.Millisecond
 	// rateMin is the connections a second that are always taken. They measure the queue.
@@ -45,9 +34,6 @@ const (
 	releaseAfter = 10 * time.Second
 	// Nothing is dropped for the last openBeforeRelease of that, since a port undoes what its connections inherit only while engaged.
 	openBeforeRelease = 2 * time.Second
-	// A check begins once SYNs have been dropped for a queue during checkAfter in all. It leaves many clients waiting. So after
-	// one that drained the queue, the next takes a queue that stays for recheckAfter, or that has halved the estimate.
-	checkAfter, recheckAfter = 500 * time.Millisecond, 3 * time.Second
 
 	// The rates are averaged over these times. recentOver spans the gap that a hiccup leaves, and the bunch after it.
 	recentOver, usualOver = 2 * time.Second, 20 * time.Second
@@ -70,89 +56,70 @@ type Reading struct {
 
 // Throttle is a delay-based rate control. The zero value takes every connection.
 type Throttle struct {
-	client, node trip
-	// The rates are in connections a second, and offered in SYNs.
-	recentRate, usualRate, capacity, offered float64
-	engagedRate                              float64 // when it engaged
-	growth                                   float64
-	dropping                                 float64 // the share of SYNs
+	queue queue
+	// The rates are in connections a second, and offered in SYNs. engagedRate is the one at which it engaged.
+	recentRate, usualRate, engagedRate, capacity, taking, offered float64
+	growth                                                        float64
+	dropping                                                      float64 // the share of SYNs
 	// engagedFor is how much longer it stays engaged, unless there is more overload.
 	engagedFor time.Duration
-	// stalled is how long both round trips have been stalledAt longer.
-	stalled    time.Duration
-	standstill standstill
-	// check is set while one is under way. checkedCapacity is the estimate after the last, or at the start.
-	check           *check
-	checkIn         time.Duration
-	drained         bool // by the last check
-	checkedCapacity float64
+	// These count down. While trusted is left the delay is taken for a queue, and a closed port has patience to move it.
+	trusted, patience, doubted time.Duration
+	proven                     bool
 }
 
 // Engaged reports whether the link is full, or was a moment ago.
 func (t *Throttle) Engaged() bool { return t.engagedFor > 0 }
 
-func (t *Throttle) queue() time.Duration { return min(clientFactor*t.client.excess(), t.node.excess()) }
+func (t *Throttle) limits() bool { return t.engagedFor > openBeforeRelease }
+
+func (t *Throttle) closed() bool { return t.taking == rateMin }
 
 // Update returns the share of SYNs to drop until the next reading.
 func (t *Throttle) Update(r Reading) (dropShare float64) {
-	t.client.now, t.node.now = cmp.Or(r.ClientTrip, t.client.now), r.NodeTrip
 	elapsed := max(r.Elapsed, Every/2)
 	accepted, dropped := float64(r.Accepted)/elapsed.Seconds(), float64(r.Dropped)/elapsed.Seconds()
 	t.recentRate += weight(elapsed, recentOver) * (accepted - t.recentRate)
-	if t.stalled += elapsed; min(t.client.rise(), t.node.rise()) < stalledAt {
-		t.stalled = 0
+	t.engagedFor = max(0, t.engagedFor-elapsed)
+	t.doubted = max(0, t.doubted-elapsed)
+	t.queue.note(r, t.dropping == 0)
+	if t.limits() {
+		t.weighEvidence(r)
+	} else if t.isOverloaded() {
+		t.engagedFor, t.capacity, t.offered, t.growth = releaseAfter, max(t.recentRate, t.usualRate), accepted, 0
+		t.engagedRate, t.proven, t.trusted = t.capacity, false, 0
+		t.trust()
 	}
-	if !t.Engaged() && t.isOverloaded() {
-		t.engagedRate = max(t.recentRate, t.usualRate)
-		t.engagedFor, t.capacity, t.offered, t.growth = releaseAfter, t.engagedRate, accepted, 0
-		t.checkedCapacity, t.checkIn, t.drained = t.engagedRate, checkAfter, false
-	}
-	if !t.Engaged() || t.queue() >= engageAt {
-		t.client.jitter, t.node.jitter = 0, 0 // What a check took for jitter may have been the port's own bursts.
-	}
-	t.standstill.note(r)
-	switch {
-	case !t.Engaged():
-	case t.standstill.futile():
-		t.dropping, t.check = 0, nil
-		if t.engagedFor -= elapsed; t.stalled > 0 {
-			t.engagedFor = releaseAfter // If this is a full buffer, it must be drained once the link has widened.
-		}
-	default:
-		t.dropping = t.share(t.rate(r), accepted, dropped)
-		t.engagedFor -= elapsed
-		if t.dropping > 0 && (t.offered >= surgeFactor*t.usualRate || t.stalled > 0 && r.Accepted+r.Dropped > 0) {
-			t.engagedFor = releaseAfter
-		}
-	}
-	if t.engagedFor < openBeforeRelease {
-		t.dropping, t.check = 0, nil
-	}
-	if !t.Engaged() {
+	if !t.limits() {
+		t.queue.client.floorAge += elapsed
+		t.queue.node.floorAge += elapsed
 		t.usualRate += weight(elapsed, usualOver) * (accepted - t.usualRate)
+		t.dropping = 0
+		return 0
 	}
-	if !t.Engaged() || t.dropping == 0 && t.queue() <= target {
-		t.client.learn(elapsed)
-		t.node.learn(elapsed)
+	var queue time.Duration
+	if t.trusted > 0 {
+		queue = t.queue.length()
 	}
+	if queue > target && r.Accepted+r.Dropped > 0 {
+		t.engagedFor = releaseAfter
+	}
+	if t.taking = t.rate(queue); t.closed() {
+		t.recentRate = min(t.recentRate, 2*rateMin) // so that it soon shows what comes of those
+	}
+	t.dropping = t.share(accepted, dropped)
 	return t.dropping
 }
 
-// isOverloaded takes no surge into account on a node that is cut off, since its own refusals cause one.
-func (t *Throttle) isOverloaded() bool {
-	surges := t.recentRate >= surgeFactor*t.usualRate && t.node.now <= usualMax && min(clientFactor*t.client.rise(), t.node.rise()) >= engageAt
-	return t.usualRate >= rateMin && (surges || t.stalled >= stalledFor)
-}
-
-// share returns how many of the SYNs to drop, so that connections come at rate.
-func (t *Throttle) share(rate, accepted, dropped float64) float64 {
-	offered, closed := accepted+dropped, rate == rateMin
-	if closed && t.dropping >= countedShare {
+// share returns how many of the SYNs to drop, so that connections come at the rate that is taken.
+func (t *Throttle) share(accepted, dropped float64) float64 {
+	offered := accepted + dropped
+	if t.closed() && t.dropping >= countedShare {
 		offered = max(offered, dropped/t.dropping) // Those that were let in may never finish their handshake.
 	}
 	t.offered += offeredWeight * (offered - t.offered)
-	share := max(0, 1-rate/max(t.offered, rateMin))
-	if closed {
+	share := max(0, 1-t.taking/max(t.offered, rateMin))
+	if t.closed() {
 		return max(share, countedShare)
 	}
 	return share
@@ -160,14 +127,8 @@ func (t *Throttle) share(rate, accepted, dropped float64) float64 {
 
 // rate returns how many connections a second to take. The estimate moves only while that can have
 // an effect, so it neither grows on a port that takes all comers, nor decays on a closed one.
-func (t *Throttle) rate(r Reading) float64 {
-	if t.checks(r) {
-		if t.queue() > target || t.client.now >= engageAt { // A long trip may hold a queue that was put up with.
-			return rateMin
-		}
-		return max(min(t.capacity/2, t.recentRate), rateMin)
-	}
-	excess := max(0, float64(t.queue()-target)/float64(closedAt-target))
+func (t *Throttle) rate(queue time.Duration) float64 {
+	excess := max(0, float64(queue-target)/float64(closedAt-target))
 	switch {
 	case t.dropping == 0:
 	case excess == 0:
@@ -178,38 +139,6 @@ func (t *Throttle) rate(r Reading) float64 {
 		t.growth, t.capacity = 0, t.capacity*(1-decayMax*excess)/((1+t.growth)*(1+t.growth))
 	}
 	return max(t.capacity*(1-excess), rateMin)
-}
-
-// checks reports whether a check is under way. A delay that outlasts one becomes usual, as does
-// the rate that was suspected of it, and the port takes all comers.
-func (t *Throttle) checks(r Reading) bool {
-	if t.check == nil {
-		if t.dropping > 0 && t.queue() > target {
-			t.checkIn -= r.Elapsed
-		} else if t.drained {
-			t.checkIn = recheckAfter
-		}
-		if t.checkIn > 0 && t.capacity > t.checkedCapacity/2 {
-			return false
-		}
-		t.check = new(check)
-	}
-	t.node.noteFall()
-	if t.client.noteFall() {
-		t.check.gone = 0 // It may be draining still.
-	}
-	over, foreign := t.check.judge(r, t.queue() > target)
-	if !over {
-		return true
-	}
-	if t.checkIn, t.drained = recheckAfter, !foreign; foreign {
-		t.usualRate = max(t.usualRate, t.engagedRate)
-		t.client.putUpWith(t.check.client)
-		t.node.putUpWith(t.check.node)
-		t.capacity, t.growth, t.checkIn = max(t.capacity, t.checkedCapacity, t.offered), growthMax, checkAfter
-	}
-	t.check, t.checkedCapacity = nil, t.capacity
-	return false
 }
 
 // weight is that of a new value in an average over a time.

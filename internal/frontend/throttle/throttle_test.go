@@ -14,13 +14,17 @@ const (
 	patience    = 10 * time.Second
 )
 
-// link is a fluid model of one node's link with an unbounded queue, and of peers that keep trying.
+// link is a fluid model of one node's link, and of peers that keep trying.
 type link struct {
 	throttle    Throttle
 	unthrottled bool
 	// packets is what it carries in a second. distance is added to every round trip, and is no queue.
 	packets  float64
 	distance time.Duration
+	// buffer is how many packets can wait, or zero if any number can.
+	buffer float64
+	// seen is the queue's part of the latest handshakes, which cannot grow faster than time passes.
+	seen time.Duration
 	// queued counts packets, and waiting the peers that repeat their SYN each second.
 	queued, waiting, dropShare float64
 }
@@ -35,9 +39,14 @@ func (l *link) run(length time.Duration) (servedPerSec, dropped float64) {
 		// A node answers only what its link has carried.
 		carried := min(1, l.packets*seconds/(syns+passed*(packetsEach-1)))
 		l.queued = max(0, l.queued+syns+passed*carried*(packetsEach-1)+min(l.queued, passed*(1-carried)*(packetsEach-1))-l.packets*seconds)
-		trip := l.distance + time.Duration(2*l.queued/l.packets*float64(time.Second))
+		if l.buffer > 0 {
+			l.queued = min(l.queued, l.buffer)
+		}
+		waits := time.Duration(2 * l.queued / l.packets * float64(time.Second))
+		l.seen = min(waits, l.seen+Every*9/10)
+		trip := l.distance + l.seen
 		served := passed * carried
-		if trip > patience/4 {
+		if l.distance+waits > patience/4 {
 			served = 0
 		}
 		l.waiting += fresh - served
@@ -68,35 +77,35 @@ func TestAFullLinkRecoversOnlyWhenThrottled(t *testing.T) {
 	}
 }
 
-func TestADelayThatThePortDoesNotCauseIsSoonPutUpWith(t *testing.T) {
+func TestADelayThatThePortDoesNotCauseIsPutUpWith(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for _, delay := range []time.Duration{200 * time.Millisecond, 350 * time.Millisecond, 600 * time.Millisecond} {
 		l := link{packets: 10 * packetsPerSec}
 		l.run(20 * time.Second)
 		for since := time.Duration(0); since < time.Minute; since += Every {
 			l.distance = delay*9/10 + time.Duration(random.Int64N(int64(delay/5)))
-			if _, dropped := l.run(Every); dropped > 0 && since > 8*time.Second {
-				t.Fatalf("%v after %v were added it still drops", since, delay)
+			if _, dropped := l.run(Every); dropped > 0 {
+				t.Fatalf("%v after %v were added it drops", since, delay)
 			}
 		}
 	}
 }
 
-// The link is so narrow that SYNs alone keep its queue, which is bounded, at the same length.
+// The link is so narrow that SYNs alone keep its buffer full, so its delay stands still as a route's does.
 func TestAFullBufferOfSecondsIsNotPutUpWith(t *testing.T) {
-	var throttle Throttle
-	for since := -10 * time.Second; since < 11*time.Second; since += Every {
-		r := Reading{Elapsed: Every, Accepted: 300, ClientTrip: time.Millisecond}
-		switch {
-		case since > 10*time.Second: // It has widened, and the queue is draining.
-			r.Accepted, r.Dropped, r.ClientTrip = 10, 1000, 700*time.Millisecond
-		case since > 0:
-			r.Accepted, r.Dropped, r.ClientTrip = 10, 1000, 3*time.Second
+	l := link{packets: packetsPerSec * 1.25, buffer: packetsPerSec / 10}
+	l.run(time.Minute)
+	l.packets /= 20
+	l.run(3 * time.Second)
+	for since := time.Duration(0); since < time.Minute; since += Every {
+		if l.run(Every); !l.throttle.closed() || l.dropShare == 0 {
+			t.Fatalf("after %v it drops %.2f", since, l.dropShare)
 		}
-		r.NodeTrip = r.ClientTrip
-		if share := throttle.Update(r); since > time.Second && share < 0.9 {
-			t.Fatalf("after %v it drops %.2f", since, share)
-		}
+	}
+	l.packets *= 20
+	l.run(10 * time.Second)
+	if served, _ := l.run(10 * time.Second); served < usualRate*0.9 {
+		t.Errorf("once the link has widened it serves %.0f a second of %d", served, usualRate)
 	}
 }
 
@@ -127,8 +136,7 @@ func TestAQueueThatWasTakenForARouteIsDrainedLater(t *testing.T) {
 	l := link{packets: packetsPerSec * 1.25}
 	l.run(time.Minute)
 	l.distance = 1500 * time.Millisecond
-	l.run(8 * time.Second)
-	if l.throttle.client.usual < time.Second {
+	if _, dropped := l.run(8 * time.Second); dropped > 0 {
 		t.Fatal("the delay was not put up with")
 	}
 	l.distance, l.packets = 0, packetsPerSec*3/4

@@ -1,57 +1,60 @@
 package throttle
 
-import "time"
-
-const (
-	// usualMax is the longest round trip that may be usual. Beyond it TCP repeats most of what it sends.
-	usualMax = 2 * time.Second
-	// Each bound is an average that follows a trip outwards sooner than inwards.
-	usualFallsOver, usualRisesOver = 2 * time.Second, 20 * time.Second
-	highRisesOver, highFallsOver   = 8 * time.Second, 40 * time.Second
+import (
+	"slices"
+	"time"
 )
 
-// trip is one kind of round trip. It has lately varied between usual and high.
+const (
+	// A slope is judged over so many steps. A step takes one reading, or up to strideMax.
+	steps, strideMax = 8, 5
+	// A round trip's shortest is remembered for between one and two floorLasts.
+	floorLasts = time.Minute
+)
+
+// trip is one kind of round trip.
 type trip struct {
-	now, usual, high time.Duration
-	// jitter is how much a check has found it to vary above usual.
-	jitter time.Duration
+	now time.Duration
+	// recent has the latest readings, the newest last.
+	recent []time.Duration
+	// floors has the shortest in the present span of floorLasts, which began floorAge ago, and in the one before.
+	floors   [2]time.Duration
+	floorAge time.Duration
 }
 
-// excess is what a queue may have added.
-func (t *trip) excess() time.Duration { return t.now - t.usual - t.jitter }
-
-// rise is what jitter does not explain.
-func (t *trip) rise() time.Duration { return t.now - t.high }
-
-// learn leaves usual alone while the trip is beyond high, as it is all the while that a queue grows.
-func (t *trip) learn(elapsed time.Duration) {
-	now := min(t.now, usualMax)
-	follow := func(bound *time.Duration, over time.Duration) {
-		*bound += time.Duration(weight(elapsed, over) * float64(now-*bound))
-	}
+func (t *trip) add(reading time.Duration) {
 	switch {
-	case now > t.high:
-		follow(&t.high, highRisesOver)
-	case now > t.usual:
-		follow(&t.high, highFallsOver)
-		follow(&t.usual, usualRisesOver)
-	default:
-		follow(&t.high, highFallsOver)
-		follow(&t.usual, usualFallsOver)
+	case t.now == 0: // Nothing was measured so far.
+		t.floors, t.recent = [2]time.Duration{reading, reading}, nil
+	case t.floorAge >= floorLasts:
+		t.floors, t.floorAge = [2]time.Duration{reading, t.floors[0]}, 0
 	}
+	t.now, t.floors[0] = reading, min(t.floors[0], reading)
+	t.recent = append(t.recent[max(0, len(t.recent)+1-(steps+1)*strideMax):], reading)
 }
 
-// putUpWith allows for more than a check has seen, which is only a part of the jitter.
-func (t *trip) putUpWith(seen span) {
-	t.usual = max(t.usual, min(seen.shortest, usualMax))
-	t.jitter = max(t.jitter, min(2*(seen.longest-t.usual), usualMax-t.usual))
-	t.high = max(t.high, t.usual+t.jitter/2)
-}
+// excess is the most that a queue may have added.
+func (t *trip) excess() time.Duration { return t.now - min(t.floors[0], t.floors[1]) }
 
-// noteFall takes back what was put up with, if it has gone. A queue can stand still for as long as a check takes.
-func (t *trip) noteFall() (fallen bool) {
-	if fallen = t.usual-t.now >= fallenBy; fallen {
-		t.usual, t.jitter = t.now, 0
+// change returns how the trip has changed over the last steps, of stride readings each, and whether it did so evenly.
+// A queue changes a little with every step. A route changes in jumps and is level between them, and jitter goes both ways.
+func (t *trip) change(stride int) (total time.Duration, even bool) {
+	first := len(t.recent) - (steps+1)*stride
+	if first < 0 {
+		return 0, false
 	}
-	return fallen
+	at := func(step int) time.Duration { return slices.Min(t.recent[first+step*stride:][:stride]) }
+	if total = at(steps) - at(0); total == 0 {
+		return 0, false
+	}
+	level := 0 // Noise may hide one step.
+	for step := range steps {
+		switch part := float64(at(step+1)-at(step)) / float64(total); {
+		case part > 0.5 || part < -0.25/steps:
+			return total, false
+		case part < 0.25/steps:
+			level++
+		}
+	}
+	return total, level <= 1
 }

@@ -1,0 +1,60 @@
+package throttle
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// A queue adds more to a node's round trip than to a client's, since replication's bytes then wait for
+	// TCP's window too. BBR sizes that by the shortest round trip. The factor is measured.
+	clientFactor = 3
+	// gentleGrowth is the least that a slope must add to the clients' round trip. That is well short of
+	// the second after which followers give up a leader, and TCP repeats a SYN.
+	gentleGrowth = 100 * time.Millisecond
+	// A steep one adds steepGrowth in 1.6 s. It takes a link that is offered twice what it carries,
+	// or a third more where both directions share it.
+	steepGrowth, steepStride = 800 * time.Millisecond, 2
+)
+
+// queue is what the round trips show of the link's queue.
+type queue struct {
+	client, node trip
+	// gap counts the readings since the last handshake.
+	gap int
+}
+
+// note takes a reading. A full link never stops delivering, so a gap on an open port ends any slope.
+func (q *queue) note(r Reading, open bool) {
+	if q.gap++; r.ClientTrip > 0 {
+		q.gap = 0
+	}
+	q.client.add(cmp.Or(r.ClientTrip, q.client.now))
+	q.node.add(r.NodeTrip)
+	if open && q.gap > 1 {
+		q.client.recent = nil
+	}
+}
+
+// length is on the node's scale.
+func (q *queue) length() time.Duration { return min(clientFactor*q.client.excess(), q.node.excess()) }
+
+// grows looks at the last second, and for a slope that noise hides there, at the last four.
+func (q *queue) grows() bool {
+	_, nodeEven := q.node.change(1)
+	return nodeEven && q.hasGrown(1, gentleGrowth) || q.hasGrown(strideMax, gentleGrowth)
+}
+
+func (q *queue) growsSteeply() bool { return q.hasGrown(steepStride, steepGrowth) }
+
+func (q *queue) hasGrown(stride int, least time.Duration) bool {
+	client, even := q.client.change(stride)
+	node, _ := q.node.change(stride)
+	return even && client >= least && node >= client/2
+}
+
+// drains leaves the other nodes out, whose links may have broken by then.
+func (q *queue) drains() bool {
+	client, even := q.client.change(1)
+	return even && client <= -gentleGrowth
+}
