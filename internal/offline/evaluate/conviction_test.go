@@ -1,12 +1,15 @@
 package evaluate
 
 import (
+	"flag"
 	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 )
+
+var communitySeed = flag.Uint64("seed", 1, "the seed of the tests of conviction and of a lying host, whose limits do not hold on every other")
 
 // audited plays a scenario in the smallest community, with twelve witness hosts.
 func audited(t *testing.T, name string, days, barMembers int64, changes ...func(*Job)) []*Run {
@@ -16,7 +19,7 @@ func audited(t *testing.T, name string, days, barMembers int64, changes ...func(
 		t.Fatal(err)
 	}
 	scenario.Members, scenario.DurationMs, scenario.WitnessHosts = simulate.MembersMin, days*model.DayMs, 12
-	job := Job{Scenario: scenario, Seed: 1, Audits: true, BarMembers: barMembers}
+	job := Job{Scenario: scenario, Seed: *communitySeed, Audits: true, BarMembers: barMembers}
 	for _, change := range changes {
 		change(&job)
 	}

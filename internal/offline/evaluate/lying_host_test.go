@@ -15,7 +15,7 @@ func TestOneLyingHostMakesNoStormMemberSuspect(t *testing.T) {
 		t.Fatal(err)
 	}
 	scenario.Members, scenario.DurationMs = 1500, model.DayMs/4
-	run := floor{honestCredited: 93, fakeCreditedMax: 20}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
+	run := floor{honestCredited: 93, fakeCreditedMax: 20}.check(t, Job{Scenario: scenario, Seed: *communitySeed, Audits: true})
 	if suspect := honestOf([]*Run{run}).suspect; suspect > 0 {
 		t.Errorf("%d honest members are suspect", suspect)
 	}
