@@ -49,6 +49,12 @@ func (c call) storeFile(r *TorrentUpload, file directory.File) error {
 
 func (c call) registerFile(r *TorrentUpload, file directory.File) error {
 	known, _, unknown := c.Directory.Torrent(r.InfoHash)
+	if known.HasPieces() && !known.Deleted && c.atLevel3() {
+		var err error
+		if file.Missing, err = directory.FileIsMissing(c.Cluster, r.InfoHash); err != nil {
+			return err
+		}
+	}
 	switch {
 	case c.repeated():
 		_, refusal := c.Directory.Outcome(c.act.ID)
@@ -57,7 +63,7 @@ func (c call) registerFile(r *TorrentUpload, file directory.File) error {
 		return unknown
 	case known.Deleted && r.KeepDeleted:
 		return directory.ErrDeleted
-	case known.HasPieces():
+	case known.HasPieces() && !file.Missing:
 		return c.noteIfKeyed() // a repeat would put the whole file through the log again
 	case c.atLevel2():
 		file.KeepDeleted = r.KeepDeleted

@@ -208,6 +208,28 @@ func TestAFileOutranksImportsAndStaysOutOfSnapshots(t *testing.T) {
 	}
 }
 
+func TestAFileThatABackupLackedIsStoredAgain(t *testing.T) {
+	f := start(t)
+	file := File{InfoHash: hash, Size: 77, PieceLength: 128, Info: []byte("d6:pieces20:aaaaaaaaaaaaaaaaaaaae")}
+	f.must(PutFile.Do(f.Twins, f.act(), &file))
+	if missing, err := FileIsMissing(f.Twins, hash); missing || err != nil {
+		t.Fatalf("a stored file is missing: %v, %v", missing, err)
+	}
+	snapshot := f.Snapshot(nil)
+	restored := fsmtest.New(func(archive fsm.Archive) fsm.StateMachine {
+		d := newDirectory(archive)
+		f.must(d.Restore(snapshot))
+		return d
+	})
+	var err error
+	file.Missing, err = FileIsMissing(restored, hash)
+	f.must(err)
+	f.must(PutFile.Do(restored, f.act(), &file))
+	if info, err := ReadFile(restored, model.Level3, hash); err != nil || !bytes.Equal(info, file.Info) {
+		t.Errorf("got %q, %v", info, err)
+	}
+}
+
 func TestRevokingEndsTheTokenAndRevisesThePolicy(t *testing.T) {
 	f := start(t)
 	for _, token := range []string{"a", "b"} {

@@ -3,6 +3,7 @@ package directory
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -30,6 +31,8 @@ type File struct {
 	Privacy Privacy
 	// KeepDeleted refuses the file of a deleted torrent, which would otherwise be registered again.
 	KeepDeleted bool
+	// Missing, from level 3, says that the torrent had this file, and that the backup from which the cluster was restored lacked it.
+	Missing bool
 }
 
 // Code implements codec.Value.
@@ -39,8 +42,11 @@ func (f *File) Code(c *codec.Coder) {
 	codec.Int(c, &f.Size)
 	codec.Int(c, &f.PieceLength)
 	codec.Borrowed(c, &f.Info)
-	if codec.Tail(c, f.KeepDeleted || f.Privacy != PrivacyUnknown) {
+	if codec.Tail(c, f.KeepDeleted || f.Privacy != PrivacyUnknown || f.Missing) {
 		codeFlagAndPrivacy(c, &f.KeepDeleted, &f.Privacy)
+	}
+	if codec.Tail(c, f.Missing) {
+		codec.Bool(c, &f.Missing)
 	}
 }
 
@@ -64,7 +70,7 @@ var PutFile = action(6, func(d *Directory, at fsm.Stamp, f *File) error {
 	if f.V2Hash != (model.InfoHash{}) {
 		d.pair(Hybrid{f.InfoHash, f.V2Hash})
 	}
-	if !torrent.HasPieces() {
+	if !torrent.HasPieces() || f.Missing {
 		d.files++
 		torrent.File, torrent.Size, torrent.PieceLength = d.files, f.Size, f.PieceLength
 		d.storeFile(d.files, f.Info)
@@ -97,6 +103,15 @@ func ReadFile(caller fsm.Caller, level model.Level, hash model.InfoHash) ([]byte
 			return info, err
 		}
 	}
+}
+
+// FileIsMissing reports whether the archive lacks the file of a torrent that has pieces.
+func FileIsMissing(caller fsm.Caller, hash model.InfoHash) (bool, error) {
+	_, err := getFilePart.Call(caller, fsm.Directory, &filePart{InfoHash: hash})
+	if refusal, refused := errors.AsType[*fsm.Refusal](err); refused && refusal.Kind == fsm.NotFound {
+		return true, nil
+	}
+	return false, err
 }
 
 type filePart struct {
