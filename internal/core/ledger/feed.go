@@ -28,6 +28,15 @@ type feedState struct {
 	// cluster handed out.
 	position uint64
 	trimmed  uint64 // the events up to here are gone
+	// quiet is the latest day or more without a change, by the positions around it. It is kept from feature level 3.
+	quiet quietSpan
+}
+
+type quietSpan struct{ after, before uint64 }
+
+func (q *quietSpan) Code(c *codec.Coder) {
+	codec.Uint(c, &q.after)
+	codec.Uint(c, &q.before)
 }
 
 func (f *feedState) Code(c *codec.Coder) {
@@ -36,8 +45,17 @@ func (f *feedState) Code(c *codec.Coder) {
 }
 
 func (f *feedState) advance(atMs int64) uint64 {
-	f.position = max(f.position+1, uint64(max(atMs, 0))*positionsPerMs)
+	last := f.position
+	if f.position = max(last+1, uint64(max(atMs, 0))*positionsPerMs); f.position > last+model.DayMs*positionsPerMs {
+		f.quiet = quietSpan{last, f.position}
+	}
 	return f.position
+}
+
+// hasGap reports whether a reader may have missed something that was trimmed. Its cursor does not move while the shard is quiet.
+func (s *Shard) hasGap(cursor, trimmed uint64) bool {
+	quiet := s.policy().Has(model.Level3) && s.feed.quiet.after <= cursor && trimmed < s.feed.quiet.before
+	return cursor != 0 && cursor < trimmed && !quiet
 }
 
 func (f *feedState) needsTrim() bool {
@@ -155,7 +173,7 @@ func (p *FeedPage) Code(c *codec.Coder) {
 // ReadFeed returns the changes after a cursor.
 var ReadFeed = fsm.Query(8, func(s *Shard, after *FeedCursor) (FeedPage, error) {
 	head := s.feed.position
-	page := FeedPage{Next: FeedCursor{head, head}, Gap: after.Events != 0 && after.Events < s.feed.trimmed}
+	page := FeedPage{Next: FeedCursor{head, head}, Gap: s.hasGap(after.Events, s.feed.trimmed)}
 	changes := s.accounts.changes
 	first, _ := slices.BinarySearchFunc(changes, min(after.Accounts, head)+1, func(c rowChange, position uint64) int {
 		return cmp.Compare(c.position, position)

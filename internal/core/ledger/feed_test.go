@@ -107,3 +107,18 @@ func TestOldEventsAreTrimmedAndTotalsAreNot(t *testing.T) {
 		t.Errorf("got %+v", page)
 	}
 }
+
+func TestAReaderOfAQuietShardHasNoGap(t *testing.T) {
+	f := startWith(t, model.DefaultPolicy(windowMs, windowMs))
+	seeding := outbox.Batch{Usage: []outbox.Usage{{Member: 1, SeededMs: 5}}}
+	f.deliver(seeding)
+	behind := call(f, ReadFeed, FeedCursor{}).Next
+	f.deliver(seeding)
+	cursor, transfers := call(f, ReadFeed, FeedCursor{}).Next, call(f, ReadTransfers, 0).Next
+	f.NowMs += EventsKeptMs + 2*model.DayMs
+	f.deliver(seeding)
+	f.tend()
+	if call(f, ReadFeed, cursor).Gap || call(f, ReadTransfers, transfers).Gap || !call(f, ReadFeed, behind).Gap {
+		t.Error("a reader that was current has a gap, or one that was behind has none")
+	}
+}

@@ -133,6 +133,7 @@ func (s *state) Code(c *codec.Coder) {
 	}
 	if c.AtLevel(3) {
 		s.decided.Code(c)
+		s.feed.quiet.Code(c)
 		s.balanced.Code(c)
 		s.served.Code(c)
 		codec.Map(c, &s.holds, codec.Uint[model.MemberID], func(c *codec.Coder, h *holds) { h.code(c) })
@@ -181,6 +182,7 @@ var SetPolicy = fsm.Command(2, func(s *Shard, at fsm.Stamp, policy *model.Policy
 	switches := policy.FeatureLevel() > s.policy().FeatureLevel()
 	s.policies = append(s.policies, *policy)
 	if switches {
+		s.feed.quiet = quietSpan{} // earlier snapshots lack it
 		s.reopenConvictions(at.AtMs)
 	}
 	return codec.Empty{}, nil

@@ -184,7 +184,7 @@ func (p *TransferPage) Code(c *codec.Coder) {
 // ReadTransfers returns the transfers after a cursor.
 var ReadTransfers = fsm.Query(140, func(s *Shard, after *TransferCursor) (TransferPage, error) {
 	head, from := s.feed.position, uint64(*after)
-	page := TransferPage{Next: TransferCursor(head), Gap: from != 0 && from < s.feed.transfersTrimmed()}
+	page := TransferPage{Next: TransferCursor(head), Gap: s.hasGap(from, s.feed.transfersTrimmed())}
 	err := fsm.Scan(s.archive, fsm.Key(transfersPrefix, min(from, head)), fsm.Key(transfersPrefix, head), func(key []byte, block *transferBlock) bool {
 		page.Transfers = append(page.Transfers, *block...)
 		if len(page.Transfers) >= PageRowsMax {
