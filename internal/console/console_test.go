@@ -247,3 +247,13 @@ func TestAFormIsDroppedOnceItsBrowserHasLeft(t *testing.T) {
 		t.Errorf("enforcement is %s after the reply %.100q", got, reply)
 	}
 }
+
+func TestADecisionThatFailsMidwaySaysWhatWasDone(t *testing.T) {
+	site := apitest.Start(t)
+	apitest.Call(t, site, api.Import, api.Lines{Body: []byte(`{"type":"member","id":1,"passkey":"` + strings.Repeat("a", 32) + `"}`)})
+	b := newBrowser(t, site)
+	form := url.Values{"action": {"audit"}, "member": {"1", "2"}, "csrf": {b.signIn(addStaff(t, site, "admin"))}}
+	done := b.open("/console/decide", form)
+	b.want(done, 200, "An audit is ordered for")
+	b.want(done, 200, "The decision failed at")
+}

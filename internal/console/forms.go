@@ -33,6 +33,7 @@ func (v *visit) decide() error {
 		return fsm.Refuse(fsm.Invalid, "Choose at least one member.")
 	}
 	decided, skipped := map[string][]string{}, []string{}
+	var failure string
 	for _, text := range members {
 		id, err := strconv.ParseUint(text, 10, 64)
 		if err != nil {
@@ -46,14 +47,23 @@ func (v *visit) decide() error {
 			decided[done] = append(decided[done], v.memberLabel(decision.ID)+detail)
 		case refused && refusal.Kind == fsm.Conflict:
 			skipped = append(skipped, strings.TrimSuffix(refusal.Message, ", with on_judgment"))
-		default:
+		case len(decided) == 0:
 			return err
+		default:
+			_, cause := v.service.Explain(err)
+			failure = fmt.Sprintf("The decision failed at %s, so check that member and those after it: %s.", v.memberLabel(decision.ID), cause)
+		}
+		if failure != "" {
+			break
 		}
 	}
 	if len(decided) == 0 {
 		return fsm.Refuse(fsm.Conflict, "Nothing changed: %s.", strings.Join(skipped, "; "))
 	}
 	var notice []string
+	if failure != "" {
+		notice = append(notice, failure)
+	}
 	if len(skipped) > 0 {
 		notice = append(notice, fmt.Sprintf("Left as they were: %s.", strings.Join(skipped, "; ")))
 	}
