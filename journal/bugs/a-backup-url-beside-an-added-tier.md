@@ -6,6 +6,6 @@
 
 **Cause, by reading.** It was not isolated. The `stopped` has no id and its URL has no head, and the added tier's bytes count again.
 
-**It is open.** No fix was tried, and it is not proved ambiguous. One to try is to read a second `stopped` within a grace as the end of the same run.
+**Fix.** An announce at a URL that has no head follows the live head that gives it the least. That is part of [placing announces by their heads](../placing-transmission.md), which has the cost. The tester's script passes with stock Transmission.
 
-**Test.** `TestKnownBugABackupURLsStoppedBesideAnAddedTierCountsARunTwice` in `internal/core/torrent`. Its history is written by hand, and is wrong by the same share.
+**Test.** `TestABackupURLsStoppedBesideAnAddedTierCountsOnce` in `internal/core/torrent`.

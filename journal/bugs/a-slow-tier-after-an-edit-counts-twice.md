@@ -6,6 +6,6 @@
 
 **Cause, by reading.** The slow tier's first start came 3 s after the other's, and passed for a retry at a backup URL. Its `stopped` without an id is then measured from the other URL's head.
 
-**It is open.** No fix was tried, and it is not proved ambiguous. One to try is to measure that `stopped` from its own URL's last announce.
+**Fix.** A start that repeats another URL's gets a head of its own, and an announce without an id follows its own URL's head. That is part of [placing announces by their heads](../placing-transmission.md), which has the cost. The tester's script passes with stock Transmission.
 
-**Test.** `TestKnownBugASlowTiersStoppedAfterAnEditCountsARunTwice` in `internal/core/torrent`. Its history is written by hand, and is wrong by the same share.
+**Test.** `TestASlowTiersStoppedAfterAnEditCountsOnce` in `internal/core/torrent`.

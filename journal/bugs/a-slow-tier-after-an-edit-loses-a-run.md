@@ -6,6 +6,6 @@
 
 **Cause, by reading.** The edited tier's line stays below the mark, and the slow tier does not get an id again.
 
-**It is open.** No fix was tried, and it is not proved ambiguous. One to try is to give the slow tier an id for the start that follows its `stopped`.
+**Fix.** Each tier's resume goes on from the totals of the pause, whichever tier has reported them. That is part of [placing announces by their heads](../placing-transmission.md), which has the cost. The tester's script passes with stock Transmission.
 
-**Test.** `TestKnownBugASlowTiersStoppedAfterAnEditLosesTheNextRun` in `internal/core/torrent`. Its history is written by hand, and is wrong by the same share.
+**Test.** `TestASlowTiersStoppedAfterAnEditCountsOnce` in `internal/core/torrent`.

@@ -27,15 +27,10 @@ type Chain struct {
 	renewed bool
 	// branched says that a line may have counters of its own: it has begun at a second endpoint, or is a further tier's.
 	branched bool
-	// heads has one for each of a Transmission's URLs, newest first. For aria2 it has the totals of the last
+	// heads has one for each of a Transmission's lines, newest first. For aria2 it has the totals of the last
 	// announce with an id. It is never changed in place.
 	heads []head
-	// unsure says that a Transmission may have a second tier with the same counters.
-	unsure bool
-	// stoppedAtMs is the time of its last stopped that was no late tier's.
-	stoppedAtMs int64
-	// unechoed has the times of its newest ids that have not come back. It is never changed in place.
-	unechoed []int64
+	lines
 }
 
 // Chain returns r's.
@@ -66,16 +61,16 @@ func (c *Chain) Recover(t *model.TrackerID) {
 }
 
 // Gains reports whether a, a Transmission's first announce under a peer id, passes the mark.
-func (c *Chain) Gains(a *model.Announce) bool {
-	p := passage{report: new(newReport(a, 0)), before: *c, url: a.URL, transmission: true}
+func (c *Chain) Gains(a *model.Announce, nowMs int64, policy *model.Policy) bool {
+	p := passage{report: new(newReport(a, nowMs)), before: *c, url: a.URL, refused: a.CountOnly}
+	p.graceMs = policy.GraceMs()
 	var totals amounts
 	if c.knows(&a.TrackerID) {
 		p.echoed = &a.TrackerID
 		totals = totalsOf(new(extend(p.echoed, p.report, true)))
 	}
-	p.complete = c.mark.over(totals) == amounts{}
-	if h := c.head(); c.followsHead(&p) && (h.stopped || !p.startsTier()) {
-		totals = totals.higher(h.totalsAt(p.report))
+	if p.echoes() {
+		totals = new(*c).place(&p, totals).totals
 	}
 	return totals.over(c.mark) != amounts{}
 }

@@ -7,7 +7,7 @@
 //
 //   - With seq the announces are put back in order (numbered.go).
 //   - From feature level 3 each reply has a tracker id, which most clients echo. It shows what an announce
-//     follows, and holds the client's running totals (chain.go, line.go and, for Transmission, head.go).
+//     follows, and holds the client's running totals (chain.go, line.go and, for Transmission, placement.go).
 //   - For the rest, a history of the distinct announces tells a replay from a new
 //     announce, exactly (history.go), and a counter follows the runs (counter.go).
 //   - When one peer id speaks from two endpoints, the announces are read both as one
@@ -207,6 +207,9 @@ func (a amounts) plus(b amounts) amounts {
 // over returns by how much each of a's amounts exceeds b's, if it does.
 func (a amounts) over(b amounts) amounts { return amounts{max(0, a.up-b.up), max(0, a.down-b.down)} }
 
+// covers reports whether a is at least b, in both.
+func (a amounts) covers(b amounts) bool { return a.up >= b.up && a.down >= b.down }
+
 func (a amounts) higher(b amounts) amounts { return amounts{max(a.up, b.up), max(a.down, b.down)} }
 
 func (a amounts) lower(b amounts) amounts { return amounts{min(a.up, b.up), min(a.down, b.down)} }
@@ -305,6 +308,9 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 	r.counter.forget(&x, at.HorizonAtMs)
 	if at.NowMs > r.covered.untilMs {
 		r.covered = span{}
+	}
+	if x.level3 && r.chain.name == 0 && IsTransmission(&a.PeerID) {
+		r.inheritRun()
 	}
 	var read reading
 	var repeated bool

@@ -158,17 +158,25 @@ func (c *Chain) codeFields(f *fields, beside *counter) {
 	if f.has(c.echoedAtMs != 0) {
 		codec.Near(&f.Coder, &c.echoedAtMs, beside.changedAtMs)
 	}
-	if f.has(len(c.heads)+len(c.unechoed) > 0) {
-		coder, heads, unechoed := f.Coder, c.heads, c.unechoed
+	if f.has(len(c.heads) > 0) {
+		coder, heads := f.Coder, c.heads
 		codec.Slice(&coder, &heads)
-		usualMs := beside.changedAtMs
-		codec.SliceOf(&coder, &unechoed, func(c *codec.Coder, atMs *int64) { codec.Near(c, atMs, usualMs) })
-		f.Coder, c.heads, c.unechoed = coder, heads, unechoed
+		f.Coder, c.heads = coder, heads
 	}
 	c.stopped, c.renewed, c.branched = f.has(c.stopped), f.has(c.renewed), f.has(c.branched)
-	c.unsure = f.has(c.unsure)
-	if f.has(c.stoppedAtMs != 0) {
-		codec.Near(&f.Coder, &c.stoppedAtMs, beside.changedAtMs)
+	c.unsure, c.crowded = f.has(c.unsure), f.has(c.crowded)
+	for _, m := range [...]*moment{&c.paused, &c.changed} {
+		if f.has(m.atMs != 0) {
+			codec.Near(&f.Coder, &m.mark.up, c.mark.up)
+			codec.Near(&f.Coder, &m.mark.down, c.mark.down)
+			codec.Near(&f.Coder, &m.atMs, beside.changedAtMs)
+		}
+	}
+	if f.has(c.startedAtMs != 0) {
+		codec.Near(&f.Coder, &c.startedAtMs, beside.changedAtMs)
+	}
+	if f.has(c.inherited != amounts{}) {
+		c.inherited.code(&f.Coder)
 	}
 }
 
@@ -262,6 +270,8 @@ func (h *head) Code(c *codec.Coder) {
 	codec.Near(c, &h.totals.down, h.counters.down)
 	codec.Int(c, &h.atMs)
 	codec.Near(c, &h.echoedAtMs, h.atMs)
-	codec.Flags(c, &h.started, &h.stopped)
+	codec.Flags(c, &h.started, &h.stopped, &h.superseded, &h.resumed, &h.tookOver, &h.lagging)
 	codec.Uint(c, &h.url)
+	codec.Int(c, &h.pauses)
+	h.withheld.code(c)
 }

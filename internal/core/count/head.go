@@ -7,27 +7,69 @@ import (
 )
 
 // Transmission's counters belong to a tier and its tracker ids to that tier's URLs. So after a failure
-// it goes on with an old id or none, and an edit of the URLs loses them all. Such an announce follows
-// a head, as others follow the id that they echo.
+// it goes on with an old id or none, and a change of the URLs loses them all. Its chain keeps the
+// head of each line, and such an announce follows one of those (placement.go).
 
 const (
 	// retryMaxMs is the longest wait for a reply, and the pause before a retry with some slack.
 	retryMaxMs = replyWaitMs + 30_000
+	// stopWaitMs is the same for a stopped, which is given up sooner, and a move to the backup URL.
+	stopWaitMs = 30_000
+	// shortestRunMs is chosen. Two stops that are closer are two tiers' reports of one pause.
+	shortestRunMs = 10_000
 	// togetherMs is half of the shortest time in which the client moves to a backup URL. Two URLs that are heard within it are of two tiers.
 	togetherMs = 250
-	// unechoedMax is chosen, above the URLs of a tier.
-	unechoedMax = 6
+	// headsMax is chosen, above the URLs that a torrent has for one tracker.
+	headsMax = 6
+	// dueGraces is an interval and a grace.
+	dueGraces = 7
 )
 
-// head is the newest announce to one URL. A tier resets its counters only once its stopped
+// lines is what a chain knows of a Transmission's.
+type lines struct {
+	// paused is the last pause, and changed the last change of the URLs that an announce has shown.
+	paused, changed moment
+	// startedAtMs is the time of the last start that may have a slow twin at another tier.
+	startedAtMs int64
+	// unsure says that the chain has begun in mid-run, so that it may not know all tiers. inherited are that run's counters.
+	unsure    bool
+	inherited amounts
+	// crowded says that several tiers may have one name, so that the heads cannot tell them apart.
+	crowded bool
+}
+
+// moment is a time, and the mark at it.
+type moment struct {
+	mark amounts
+	atMs int64
+}
+
+// head is the newest announce of a line. A tier resets its counters only once its stopped
 // is acknowledged, and then sends a start.
 type head struct {
 	totals, counters amounts
-	atMs             int64
-	url              uint32
-	started, stopped bool
+	// withheld is what the totals of a start lack if its tier has just been added.
+	withheld amounts
+	atMs     int64
 	// echoedAtMs is the time of the id that the announce had, or zero.
 	echoedAtMs int64
+	// pauses counts those that only other lines have reported, up to two.
+	pauses           int64
+	url              uint32
+	started, stopped bool
+	// superseded says that its tier has gone on in another line, and resumed that it has done so with a start.
+	superseded, resumed bool
+	// tookOver says that the announce has followed another line than that of its id.
+	tookOver bool
+	// lagging says that the line may have begun after bytes that nobody had reported, so that its totals fall short.
+	lagging bool
+}
+
+// inheritRun comes before a record of an earlier level gets its chain.
+func (r *Record) inheritRun() {
+	if r.chain.unsure = true; !r.Stopped() {
+		r.chain.inherited = r.counter.marks
+	}
 }
 
 // startsTier reports whether x is what a tier of Transmission begins or resumes with.
@@ -35,12 +77,20 @@ func (x *report) startsTier() bool {
 	return x.event == model.EventStarted || x.event == model.EventPaused && x.amounts == amounts{}
 }
 
-// totalsAt returns what the client has reached at least, if x is of h's tier and follows it.
-func (h *head) totalsAt(x *report) amounts {
-	if h.stopped && (x.startsTier() || x.event == model.EventStopped && x.fellFrom(h.counters) || x.event == model.EventCompleted && x.down < h.counters.down) {
-		return h.totals.plus(x.amounts)
+// mayCarry reports whether x is what a tier that has missed a pause sends first, with the earlier run on its counters.
+func (x *report) mayCarry() bool {
+	return x.event == model.EventStopped || x.event == model.EventCompleted
+}
+
+func (x *report) fellFrom(counters amounts) bool { return !x.covers(counters) }
+
+// totalsAt returns what the client has reached at least if x is of h's tier and follows it, and whether it can.
+func (h *head) totalsAt(x *report) (totals amounts, follows bool) {
+	fell := x.fellFrom(h.counters)
+	if h.stopped && (x.startsTier() || fell && x.mayCarry() && x.nowMs-h.atMs > stopWaitMs) {
+		return h.totals.plus(x.amounts), true
 	}
-	return h.totals.plus(x.over(h.counters))
+	return h.totals.plus(x.over(h.counters)), !fell
 }
 
 // head returns the newest one.
@@ -51,142 +101,120 @@ func (c *Chain) head() *head {
 	return &c.heads[0]
 }
 
-// headOf returns the position of a URL's head, or -1.
-func (c *Chain) headOf(url uint32) int {
-	return slices.IndexFunc(c.heads, func(h head) bool { return h.url == url && url != 0 })
-}
-
-// noteTier looks for a further tier in p. first says that it begins the chain.
-func (c *Chain) noteTier(p *passage, first bool) {
-	h, i := c.head(), c.headOf(p.url)
-	sinceMs := p.nowMs - h.atMs
-	switch {
-	case first:
-		c.unsure = !p.startsTier()
-	case p.url != h.url && sinceMs < togetherMs, p.echoed == nil && i > 0 && c.heads[i].echoedAtMs != 0:
-		c.branched = true
-	case !p.startsTier():
-		c.branched = c.branched || !p.repeated && !h.stopped && p.fellFrom(h.counters)
-	case p.echoed != nil || h.stopped:
-	case p.repeated && i >= 0, h.started && sinceMs <= retryMaxMs:
-		c.unsure = true // a copy or a retry
-	default:
-		c.branched = true
+// headOfLine returns the position of the head of the line whose id p echoes, or -1.
+func (c *Chain) headOfLine(p *passage) int {
+	t := p.echoed
+	answered := func(h *head) bool { return h.atMs == t.AtMs }
+	missedReply := func(h *head) bool { return h.echoedAtMs != 0 && h.echoedAtMs <= t.AtMs && t.AtMs < h.atMs }
+	// The id has answered a repeat, or only a lost cluster knew it.
+	passed := func(h *head) bool {
+		return h.atMs < t.AtMs && !h.superseded && (t.Renewed && t.AtMs > c.echoedAtMs || t.AtMs-h.atMs <= promptMs)
 	}
-	if p.echoed == nil && p.startsTier() && i >= 0 && !c.resumes(p) && (c.branched || i > 0) {
-		// Its URL may have a new tier. An empty head still shows that the URLs have several names.
-		if c.heads = slices.Clone(c.heads); len(c.heads) > 1 {
-			c.heads[i] = head{}
-		} else {
-			c.heads = nil
+	for _, fits := range [...]func(*head) bool{answered, missedReply, passed} {
+		for i := range c.heads {
+			if h := &c.heads[i]; h.url == p.url && fits(h) {
+				return i
+			}
 		}
 	}
+	return -1
 }
 
-func (x *report) fellFrom(counters amounts) bool { return counters.over(x.amounts) != amounts{} }
-
-// echoes reports whether the client has sent an id back.
-func (p *passage) echoes() bool { return p.echoed != nil || p.before.echoedAtMs != 0 }
-
-// resumes reports whether p is a start without an id, and nothing has counted since a tier stopped.
-func (c *Chain) resumes(p *passage) bool {
-	return p.transmission && p.echoed == nil && p.startsTier() && p.echoes() &&
-		slices.ContainsFunc(p.before.heads, func(h head) bool { return h.stopped && h.totals == p.before.mark })
+// headOfURL returns the position of the newest head of a URL, or -1.
+func (c *Chain) headOfURL(url uint32) int {
+	return slices.IndexFunc(c.heads, func(h head) bool { return h.url == url })
 }
 
-// idles reports whether p has no id and no bytes, in a run of Transmission that has reported none.
-// It then repeats the run's other announces, though it may be a backup URL's first.
-func (p *passage) idles() bool {
-	h := p.before.head()
-	return p.transmission && p.echoed == nil && p.echoes() && p.amounts == amounts{} && h.counters == amounts{} && h.totals == p.before.mark
+// hasOneName reports whether all lines have p's URL, as http and https do. Otherwise each URL is taken to have one line.
+func (c *Chain) hasOneName(p *passage) bool {
+	return !slices.ContainsFunc(c.heads, func(h head) bool { return h.url != p.url })
 }
 
-// followsHead reports whether p is of a Transmission with one tier that has changed its URL.
-func (c *Chain) followsHead(p *passage) bool {
-	h, t := p.before.head(), p.echoed
+// isLive reports whether h may be the last announce of the tier that sends p.
+func (c *Chain) isLive(h *head, p *passage) bool {
 	switch {
-	case !p.transmission || c.branched || !p.echoes(), !h.stopped && p.fellFrom(h.counters):
+	case h.superseded && (h.resumed || !c.branched), h.pauses > 1:
 		return false
-	case c.unsure && h.stopped && !p.startsTier():
-		return false // it may be the same end of a tier that began later
-	case t == nil:
-		// A URL that still has no id has not read the reply to its stopped, so the tier has kept its counters.
-		ends := p.event == model.EventStopped || p.event == model.EventCompleted
-		return p.url != h.url || ends && h.stopped && h.echoedAtMs == 0 && !p.fellFrom(h.counters)
-	case t.AtMs >= h.atMs:
-		return false
-	case t.Stopped && h.stopped && (c.unsure || h.echoedAtMs == 0) && h.totals.over(totalsOf(t)) == h.counters.over(countersOf(t)):
-		return false // the head may be a second tier's end of the same run
-	case h.stopped && p.startsTier():
-		return true
-	case c.unsure && p.event == model.EventNone && p.nowMs-c.stoppedAtMs <= p.graceMs:
-		return false // a second tier's announce may have crossed the first one's pause
-	case c.unsure && p.complete && (p.event == model.EventStopped || p.event == model.EventCompleted || t.AtMs >= c.stoppedAtMs):
-		return false // only a backup URL goes on without a stopped of its own
+	case h.pauses == 1:
+		pausing := p.nowMs-c.paused.atMs <= stopWaitMs || c.startedAtMs < c.paused.atMs
+		return p.mayCarry() && pausing && c.paused.atMs-h.atMs <= dueGraces*p.graceMs
+	case h.stopped:
+		return p.mayCarry() || p.startsTier() || h.atMs >= c.startedAtMs
 	}
-	// Two URLs can have one hash. The id of a straggler has come back before, with the request after it,
-	// but so has that of a retry of the head.
-	return p.url != h.url || t.AtMs == h.echoedAtMs && (!h.started || p.event != model.EventNone) || slices.Contains(p.before.unechoed, t.AtMs)
+	return c.head().atMs-h.atMs <= dueGraces*p.graceMs
 }
 
-// byHead returns the totals that the newest head gives p. Where p may be a straggler, the counter has to agree.
-func (c *Chain) byHead(p *passage) amounts {
-	h := p.before.head()
-	totals := h.totalsAt(p.report)
-	if p.url == h.url || p.repeated || p.event == model.EventNone {
-		return totals.lower(p.before.mark.plus(p.found))
+// lowest returns the position of the head that gives p the lowest totals, those, and how many of the chosen live ones p can follow.
+func (c *Chain) lowest(p *passage, chosen func(*head) bool) (position int, least amounts, fitting int) {
+	for i := range c.heads {
+		h := &c.heads[i]
+		totals, follows := h.totalsAt(p.report)
+		if !follows || !chosen(h) || !c.isLive(h, p) {
+			continue
+		}
+		if fitting++; fitting == 1 {
+			position, least = i, totals
+		} else if !totals.covers(least) {
+			position, least = i, least.lower(totals)
+		}
 	}
-	return totals
+	return position, least, fitting
 }
 
-// isFresh reports whether p is no copy, or is one that would do no harm as a head.
-func (c *Chain) isFresh(p *passage) bool {
-	t, i := p.echoed, c.headOf(p.url)
-	return !p.repeated || c.resumes(p) || p.idles() ||
-		t != nil && (t.AtMs > p.before.echoedAtMs || slices.Contains(c.unechoed, t.AtMs) || i >= 0 && t.AtMs == c.heads[i].atMs)
-}
-
-// lostHead returns the head of p's URL, if p is of one of several tiers and has lost its id.
-func (c *Chain) lostHead(p *passage) *head {
-	if i := c.headOf(p.url); i >= 0 && p.transmission && c.branched && len(c.heads) > 1 && !p.startsTier() && p.echoed == nil && p.echoes() {
-		return &c.heads[i]
-	}
-	return nil
-}
-
-// noteReply notes the id that p is answered with. line is the totals that its own line had reached.
-func (c *Chain) noteReply(p *passage, id *model.TrackerID, line amounts) {
-	next := head{totals: totalsOf(id), counters: countersOf(id), atMs: p.nowMs, url: p.url, started: p.startsTier(), stopped: id.Stopped}
-	switch {
-	case c.isFresh(p):
-		c.noteIDs(p)
-		c.advanceHead(next, p)
-	case p.echoed != nil && c.branched:
-		next.totals = line // the rest holds only if somebody reads this reply
-		c.advanceHead(next, p)
+// noteTiers looks for a second tier in p, whose line has the head at own, or -1.
+func (c *Chain) noteTiers(p *passage, own int) {
+	switch newest := c.head(); {
+	case p.url == newest.url:
+	case p.nowMs-newest.atMs < togetherMs, p.event == model.EventStopped && newest.started && p.nowMs-c.paused.atMs <= shortestRunMs:
+		c.branched = true
+	case own >= 0 && p.echoed.AtMs == c.heads[own].atMs && c.heads[own].pauses == 0:
+		// It has read that reply, so the same event at another URL was no retry. Nor do a tier's counters fall.
+		h := &c.heads[own]
+		twice := newest.atMs-h.atMs <= retryMaxMs && (h.started && newest.started || h.stopped && newest.stopped)
+		c.branched = c.branched || twice || !newest.stopped && !h.stopped && !p.repeated && p.fellFrom(newest.counters)
 	}
 }
 
-// advanceHead makes next the newest head, unless it is behind.
-func (c *Chain) advanceHead(next head, p *passage) {
-	i := slices.IndexFunc(c.heads, func(h head) bool { return h.url == next.url })
-	if h := c.head(); !c.branched && (next.totals != c.mark || !h.stopped && p.fellFrom(h.counters)) ||
-		i >= 0 && c.heads[i].totals.over(next.totals) != (amounts{}) {
-		return
-	}
+// advance makes the announce that id answers the newest head.
+func (c *Chain) advance(p *passage, at *placement, id *model.TrackerID) {
+	next := at.head
+	next.counters, next.atMs, next.url, next.started, next.stopped = countersOf(id), p.nowMs, p.url, p.startsTier(), id.Stopped
 	if p.echoed != nil {
 		next.echoedAtMs = p.echoed.AtMs
 	}
-	if next.stopped && (p.echoed != nil && p.echoed.AtMs >= c.stoppedAtMs || c.followsHead(p)) {
-		c.stoppedAtMs = next.atMs
+	if !p.repeated || next.started { // or the rest holds only if somebody reads this reply
+		next.totals = totalsOf(id)
 	}
-	others := slices.DeleteFunc(slices.Clone(c.heads), func(h head) bool { return h.url == next.url })
-	c.heads = slices.Insert(others[:min(len(others), tiersMax-1)], 0, next)
+	replaces := at.replaces
+	if replaces < 0 && !c.hasOneName(p) {
+		replaces = c.headOfURL(p.url)
+	}
+	c.heads = slices.Clone(c.heads)
+	if at.supersedes >= 0 {
+		c.heads[at.supersedes].superseded, c.heads[at.supersedes].resumed = true, next.started
+	}
+	if next.stopped && !at.late {
+		c.pause(p.nowMs)
+	}
+	if next.stopped && p.nowMs-c.paused.atMs <= shortestRunMs {
+		c.paused.mark = c.paused.mark.higher(next.totals.lower(c.mark))
+	}
+	if replaces >= 0 {
+		c.heads = slices.Delete(c.heads, replaces, replaces+1)
+	}
+	c.heads = slices.Insert(c.heads[:min(len(c.heads), headsMax-1)], 0, next)
 }
 
-// noteIDs notes that p has spent the id that it echoes, and that its reply has another.
-func (c *Chain) noteIDs(p *passage) {
-	ids := slices.DeleteFunc(slices.Clone(c.unechoed), func(atMs int64) bool { return p.echoed != nil && atMs == p.echoed.AtMs })
-	ids = append(ids, p.nowMs)
-	c.unechoed = ids[max(0, len(ids)-unechoedMax):]
+// pause begins one. Every tier that can be reached has been heard since the one before.
+func (c *Chain) pause(nowMs int64) {
+	var heard int
+	for i := range c.heads {
+		h := &c.heads[i]
+		if h.pauses == 0 && !h.resumed {
+			heard++
+		}
+		h.pauses = min(2, h.pauses+1)
+	}
+	c.branched, c.unsure, c.inherited = c.branched && heard > 1, c.unsure && c.paused.atMs == 0, amounts{}
+	c.paused.atMs = nowMs
 }

@@ -56,7 +56,7 @@ func (s *Shard) closeChain(sw *swarm, self int32, a *model.Announce) {
 			if s.shareChain(r); a.CountOnly {
 				return // its record must hold the chain all the same, since it may replace the last that did
 			}
-			if gains = e.shared && e.chain.Gains(a); !gains {
+			if gains = e.shared && e.chain.Gains(a, s.clock.NowMs, &s.policy); !gains {
 				e.note(r, a, r.Greet(a, s.clock.NowMs, &s.policy))
 			}
 		})

@@ -43,10 +43,14 @@ func (r *rig) play(requests []request, restartAt int) (sum totals) {
 		}
 		if q := &requests[i]; *historyShown {
 			sum = sum.plus(r.totals())
+			want := reported(requests[:i+1])
+			if q.run == 0 {
+				want = told(requests[:i+1]) // it is of tiers_test.go
+			}
 			fmt.Printf("%9.1f s run %d %x key %03x %v URL %d %-9v up %d down %d left %d seq %d, echoes %.1f at %d: off by %d and %d, %d snatches\n",
 				float64(q.atMs)/1000, q.run, q.PeerID[18:], q.Key%4096, q.Addr, q.URL, q.Event, q.Uploaded, q.Downloaded, q.Left, q.Seq,
 				float64(max(0, q.TrackerID.AtMs-epochMs))/1000, q.TrackerID.TotalUp,
-				sum.uploaded-reported(requests[:i+1]).uploaded, sum.downloaded-reported(requests[:i+1]).downloaded, sum.snatches)
+				sum.uploaded-want.uploaded, sum.downloaded-want.downloaded, sum.snatches)
 		}
 	}
 	return sum.plus(r.totals())

@@ -153,7 +153,7 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 		}
 	case a.CountOnly:
 		return noPeer
-	case s.tiered(a) && previous != noPeer && starts(a) && (s.scratch.echo.chain.Gains(a) || a.Event == model.EventStarted && a.Uploaded|a.Downloaded != 0 && earlier.Stopped()):
+	case s.tiered(a) && previous != noPeer && starts(a) && (s.scratch.echo.chain.Gains(a, s.clock.NowMs, &s.policy) || a.Event == model.EventStarted && a.Uploaded|a.Downloaded != 0 && earlier.Stopped()):
 		return s.admitLateStart(sw, a, previous)
 	}
 	return s.admitAfter(sw, a, previous, sw.latestOf(a.Member))

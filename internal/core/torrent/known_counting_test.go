@@ -95,9 +95,9 @@ func TestKnownBugAnUnknownTiersLateStoppedCountsARunTwice(t *testing.T) {
 	// Version 4 keeps its peer id, so nothing later shows whose stopped it was.
 	expectMiscount(t, 130, requestsOf("-TR4000-", said{0, 1, start, 0, 0, 0}, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
 		said{905, 1, start, 0, 0, 0}, said{1230, 1, stop, 110, 0, 0}, said{2700, 1, periodic, 30, 0, 0}))
-	// With tracker ids, the second URL passes for the first one's backup, or has been heard but has read no id.
-	expectTiersWrong(t, tierHabits{prefix: third, tiers: 2, trouble: 20}, tooHigh, 340002906, 340005075, 340006420)
-	expectTiersWrong(t, tierHabits{prefix: fourth, tiers: 2, trouble: 20}, tooHigh, 340003503, 340003702, 340009069)
+	// With tracker ids, the second URL passes for the first one's backup.
+	expectTiersWrong(t, tierHabits{prefix: third, tiers: 2, trouble: 20}, tooHigh, 340005075, 340006420)
+	expectTiersWrong(t, tierHabits{prefix: fourth, tiers: 2, trouble: 20}, tooHigh, 340009069)
 }
 
 // The copy has gone to another node's name.
@@ -122,12 +122,6 @@ func TestKnownBugTwoMachinesOnABadNetworkCountTooMuch(t *testing.T) {
 	}
 	const losses = 3
 	expectTooMuch(t, never, networks[losses], 150, 340098193)
-}
-
-// The second URL is added when 100 bytes have moved, of which 60 are announced.
-func TestKnownBugRemovingTransmissionsFirstURLLosesBytes(t *testing.T) {
-	expectMiscount(t, 200, requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 60, 0, 0}, said{3000, 1, start, 0, 0, 0},
-		said{3600, 1, periodic, 120, 0, 0}, said{4800, 1, periodic, 50, 0, 0}, said{6600, 1, stop, 100, 0, 0}))
 }
 
 // An honest client that resumes and soon idles sends the same (TestHeldBytesCountOnceTheirPeerIdlesAtThem).

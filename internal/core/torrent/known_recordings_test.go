@@ -17,7 +17,6 @@ func anyOf(patterns ...string) *regexp.Regexp {
 var (
 	// TestAnUnheardResumeLooksLikeOneRun shows that a seeder's outage cannot be counted.
 	unheardResumes = anyOf(`(libtorrent-\w+|rtorrent-seeder)-outage/echoed.*`, `rtorrent-(\w+-two-tiers-one-down|seeder-added-passkey)/echoed-within-a-grace`)
-	hastyEdits     = anyOf(`transmission-seeder-(edited-url|new-passkey|removed-url)/echoed(-within-a-grace)?`)
 	withoutEchoes  = anyOf(
 		`(aria2|libtorrent|rtorrent)-(\w+-outage|seeder-stop-shed)/stripped.*`,
 		`rtorrent-\w+-resume-shed/stripped.*`,
@@ -28,7 +27,7 @@ var (
 )
 
 func isKnownToLose(name string) bool {
-	return slices.ContainsFunc([]*regexp.Regexp{unheardResumes, hastyEdits, withoutEchoes}, func(known *regexp.Regexp) bool { return known.MatchString(name) })
+	return slices.ContainsFunc([]*regexp.Regexp{unheardResumes, withoutEchoes}, func(known *regexp.Regexp) bool { return known.MatchString(name) })
 }
 
 // expectLosses requires a loss of each replay, so that a pattern excuses no more than it must.
@@ -42,10 +41,6 @@ func expectLosses(t *testing.T, known *regexp.Regexp) {
 }
 
 func TestKnownBugAResumeWhoseRequestsFailLosesBytes(t *testing.T) { expectLosses(t, unheardResumes) }
-
-func TestKnownBugEditingTransmissionsURLsSoonAfterAnAnnounceLosesBytes(t *testing.T) {
-	expectLosses(t, hastyEdits)
-}
 
 func TestKnownBugStockClientsWithoutTheirTrackerIDsLoseRuns(t *testing.T) {
 	expectLosses(t, withoutEchoes)

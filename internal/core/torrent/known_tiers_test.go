@@ -47,8 +47,6 @@ func TestKnownBugTransmissionsResumeLooksLikeASecondURLAfterARestore(t *testing.
 
 func tooHigh(want, got totals) bool { return got.exceeds(want) }
 
-func tooLow(want, got totals) bool { return want.exceeds(got) }
-
 // expectTiersWrong requires each seed's history, with tracker ids, to be wrong in one way.
 func expectTiersWrong(t *testing.T, h tierHabits, wrong func(want, got totals) bool, seeds ...uint64) {
 	t.Helper()
@@ -59,9 +57,9 @@ func expectTiersWrong(t *testing.T, h tierHabits, wrong func(want, got totals) b
 	}
 }
 
-// The second URL is added within a minute of the first one's start, so its own looks like a retry at a backup URL.
+// A tier is added while the first one's stopped or start still fails, so it passes for that one's backup URL.
 func TestKnownBugAURLThatIsAddedAmidFailuresCountsTooMuch(t *testing.T) {
-	expectTiersWrong(t, addsInTrouble, tooHigh, 106)
+	expectTiersWrong(t, addsInTrouble, tooHigh, 1153, 1734)
 }
 
 // The second run's start fails, so its stopped goes to the backup URL. A retry of the first stopped would look the same.
@@ -71,57 +69,21 @@ func TestKnownBugABackupURLWithAnOldTrackerIDLosesBytes(t *testing.T) {
 	expectMiscount(t, 230, requests)
 }
 
-// The backup's first announce repeats the first URL's under the same name, as a copy or a second tier's would.
-// That is in a run without bytes and shorter than a grace. It is later measured from its own old id.
+// The reply to a start is lost, so the backup URL may be a second tier. Its stopped in a later run may then carry the earlier ones.
 func TestKnownBugABackupURLThatMayBeASecondTierLosesBytes(t *testing.T) {
-	h := tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true}
-	expectTiersWrong(t, h, tooLow, 360005099, 360015561)
-	h.prefix = third
-	expectTiersWrong(t, h, tooLow, 360004692, 360011257, 360011945, 360017187, 360017418, 360018289)
+	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{1, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
+		said{1000, 2, start, 0, 0, 0}, said{1900, 2, stop, 180, 0, 0})
+	replyLost(0)(requests)
+	toSecondURL(1, 4)(requests)
+	expectMiscount(t, 280, requests)
 }
 
-// The start after an edit has no id, so the counter decides, and that has fallen behind the lines at an earlier edit.
-func TestKnownBugRepeatedEditsOfTransmissionsURLsLoseBytes(t *testing.T) {
-	expectTiersWrong(t, tierHabits{prefix: fourth, tiers: 1, editsBack: true}, tooLow, 340004797, 340005995, 340006075)
-	expectTiersWrong(t, tierHabits{prefix: third, tiers: 1, editsBack: true}, tooLow, 340004724, 340008197)
-	expectTiersWrong(t, tierHabits{prefix: third, tiers: 1, togglesSecond: true}, tooLow, 360006570) // it is a stopped there
+// The second URL is added when 100 bytes have moved, of which 60 are announced. Had it been added at 70, the requests would be the same.
+func TestKnownBugRemovingTransmissionsFirstURLLosesBytes(t *testing.T) {
+	expectMiscount(t, 200, aRemovedFirstURL())
 }
 
-// The first tier gets its first id for a retried stopped, and its line stays short of the second one's.
-func TestKnownBugClaimedLagsAtATierThatGotItsTrackerIDLate(t *testing.T) {
-	expectTiersWrong(t, tierHabits{prefix: third, tiers: 2, trouble: 20}, tooLow, 360017173)
-}
-
-// aSlowTierAfterAnEdit has 385 bytes. The first of two URLs is edited when 100 have moved, so both tiers lose their ids.
-// The second is slow, and its stopped with the first run's 290 arrives after the other's resume.
-func aSlowTierAfterAnEdit(secondStartSec int64) []request {
-	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{secondStartSec, 1, start, 0, 0, 0}, said{28, 1, start, 0, 0, 0},
-		said{52, 1, stop, 190, 0, 0}, said{53, 2, start, 0, 0, 0}, said{55, 1, stop, 290, 0, 0}, said{59, 2, start, 0, 0, 0},
-		said{67, 2, stop, 95, 0, 0}, said{70, 2, stop, 95, 0, 0})
-	toSecondURL(1, 5, 6, 8)(requests)
-	forgetsID(2)(requests)
-	for _, edited := range []int{2, 3, 4, 7} {
-		requests[edited].URL = 3
-	}
-	return requests
-}
-
-// The second tier is slow from the launch, so its start passes for a retry at a backup URL.
-func TestKnownBugASlowTiersStoppedAfterAnEditCountsARunTwice(t *testing.T) {
-	expectMiscount(t, 385, aSlowTierAfterAnEdit(3))
-}
-
-func TestKnownBugASlowTiersStoppedAfterAnEditLosesTheNextRun(t *testing.T) {
-	expectMiscount(t, 385, aSlowTierAfterAnEdit(0))
-}
-
-// A tier is added when 100 bytes have moved. At the pause the first tier's URL is down, so its backup gets the stopped.
-func TestKnownBugABackupURLsStoppedBesideAnAddedTierCountsARunTwice(t *testing.T) {
-	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{28, 1, start, 0, 0, 0}, said{52, 1, stop, 190, 0, 0}, said{53, 1, stop, 290, 0, 0},
-		said{60, 2, start, 0, 0, 0}, said{60, 2, start, 0, 0, 0}, said{77, 2, stop, 95, 0, 0}, said{77, 2, stop, 95, 0, 0})
-	toSecondURL(3, 5, 7)(requests)
-	for _, added := range []int{1, 2, 4, 6} {
-		requests[added].line, requests[added].URL = 3, 3
-	}
-	expectMiscount(t, 385, requests)
+// A second tier whose start takes 40 s sends the same, if the first one fails from then on.
+func TestKnownBugEditingTransmissionsURLsSoonAfterAStartLosesBytes(t *testing.T) {
+	expectMiscount(t, 130, anEditAfterAStart(40))
 }

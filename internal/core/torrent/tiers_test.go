@@ -1,6 +1,7 @@
 package torrent_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
@@ -23,6 +24,8 @@ type urlTier struct {
 	reset         bool // the last request that was heard was a stopped, and was answered
 	// url counts on at each failure. Each of a tier's URLs has a tracker id of its own.
 	firstURL, url int
+	// Its requests take delayMs to arrive, and it sends none before busyUntilMs.
+	delayMs, busyUntilMs int64
 }
 
 func (k *urlTier) push(event model.Event, atMs int64) {
@@ -32,7 +35,7 @@ func (k *urlTier) push(event model.Event, atMs int64) {
 	for len(k.queue) > 0 && (k.queue[len(k.queue)-1] == model.EventNone || k.queue[len(k.queue)-1] == event) {
 		k.queue = k.queue[:len(k.queue)-1]
 	}
-	k.queue, k.dueAtMs = append(k.queue, event), atMs
+	k.queue, k.dueAtMs = append(k.queue, event), max(atMs, k.busyUntilMs)
 }
 
 // tierHabits is what the member does to the URLs, and what happens to them.
@@ -49,6 +52,8 @@ type tierHabits struct {
 	// editsBack makes each edit return to the URL before the last, and togglesSecond adds and removes a second tier.
 	// Both also happen in pauses.
 	editsBack, togglesSecond bool
+	// rearranges adds, edits and removes any of up to three tiers, at any time. If slow, some take seconds to reach.
+	rearranges, slow bool
 }
 
 type tieredClient struct {
@@ -153,11 +158,12 @@ func (c *tieredClient) announce(k *urlTier) {
 		left -= c.random.Int64N(1 << 20)
 	}
 	if reached {
-		c.sent = append(c.sent, request{atMs: c.nowMs, sentAtMs: c.nowMs, serial: len(c.sent), line: line, replyLost: troubled, up: c.up, down: c.down, Announce: model.Announce{
+		c.sent = append(c.sent, request{atMs: c.nowMs + k.delayMs, sentAtMs: c.nowMs, serial: len(c.sent), line: line, replyLost: troubled, up: c.up, down: c.down, Announce: model.Announce{
 			Member: 1, InfoHash: hashOf(1), PeerID: c.id, Key: 1, Addr: netip.MustParseAddrPort("198.50.0.1:51413"), Event: event,
 			Uploaded: k.up, Downloaded: k.down, Left: left, Terms: terms, CountOnly: k.hasOldPasskey, OldPasskey: k.hasOldPasskey, URL: uint32(url),
 		}})
 	}
+	k.busyUntilMs = c.nowMs + k.delayMs
 	if !reached || troubled || k.hasOldPasskey {
 		retryMs := []int64{20_000, 330_000, 930_000, 1_830_000, 3_630_000, 7_230_000}
 		if c.backups > 0 {
@@ -167,7 +173,7 @@ func (c *tieredClient) announce(k *urlTier) {
 		k.failures, k.url = k.failures+1, k.url+1
 		return
 	}
-	k.failures, k.dueAtMs = 0, c.nowMs+500
+	k.failures, k.dueAtMs = 0, k.busyUntilMs+500
 	if event == model.EventStopped {
 		k.up, k.down = 0, 0
 	} else if len(k.queue) == 0 {
@@ -178,11 +184,37 @@ func (c *tieredClient) announce(k *urlTier) {
 func (c *tieredClient) addTier() {
 	c.urls += 1 + c.backups
 	c.edition++ // any change of the URLs loses all tracker ids
-	c.tiers = append(c.tiers, &urlTier{firstURL: c.urls, queue: []model.Event{model.EventStarted}, dueAtMs: c.nowMs})
+	k := &urlTier{firstURL: c.urls, queue: []model.Event{model.EventStarted}, dueAtMs: c.nowMs}
+	if c.slow {
+		k.delayMs = []int64{0, 100, 3000, 8000}[c.random.IntN(4)]
+	}
+	c.tiers = append(c.tiers, k)
+}
+
+// rearrange may change one tier, or take the URL that it uses down for its next request.
+func (c *tieredClient) rearrange() {
+	const add, edit, remove, failOver = 0, 1, 2, 3
+	i := c.random.IntN(len(c.tiers))
+	switch change := c.random.IntN(6); {
+	case change == failOver:
+		c.tiers[i].url++
+	case change == remove && len(c.tiers) > 1:
+		c.tiers, c.edition = slices.Delete(c.tiers, i, i+1), c.edition+1
+	case change == edit:
+		c.tiers = slices.Delete(c.tiers, i, i+1)
+		fallthrough
+	case change == add && len(c.tiers) < 3:
+		if c.addTier(); !c.running {
+			c.tiers[len(c.tiers)-1].queue = nil
+		}
+	}
 }
 
 // meddle may change the URLs, or take the one in use down for its next request.
 func (c *tieredClient) meddle() {
+	if c.rearranges {
+		c.rearrange()
+	}
 	if !c.failsOver && !c.editsBack && !c.togglesSecond || c.random.IntN(2) == 0 {
 		return
 	}
@@ -247,10 +279,14 @@ func (h tierHabits) history(random *rand.Rand) *tieredClient {
 	}
 	c.start()
 	c.wait(5000)
+	if h.slow {
+		c.wait(20_000)
+	}
 	if h.trouble > 0 {
 		c.trouble = 0
 		c.wait(4 * 7_230_000)
 	}
+	slices.SortStableFunc(c.sent, byTime)
 	return c
 }
 
@@ -279,12 +315,12 @@ var addsInTrouble = tierHabits{prefix: third, tiers: 1, adds: true, trouble: 20,
 func (h tierHabits) play(t *testing.T, seed uint64) (c *tieredClient, want, got totals) {
 	random := rand.New(rand.NewPCG(seed, 27))
 	c = h.history(random)
-	return c, reported(c.sent), newHistoryRig(t).play(c.sent, random.IntN(len(c.sent)))
+	return c, told(c.sent), newHistoryRig(t).play(c.sent, random.IntN(len(c.sent)))
 }
 
 // In each of these the first URL's stopped fails after a second was added, and has lost its tracker id.
 func TestATierThatHasLostItsTrackerIDGoesOnFromItsLastAnnounce(t *testing.T) {
-	for _, seed := range []uint64{55, 119, 237, 437, 750} {
+	for _, seed := range []uint64{55, 106, 119, 237, 437, 750} {
 		if _, want, got := addsInTrouble.play(t, seed); got.exceeds(want) {
 			t.Errorf("seed %d: counted %v, want %v", seed, got, want)
 		}
@@ -309,9 +345,15 @@ func (h tierHabits) requireExact(t *testing.T, seeds ...uint64) {
 // Both URLs have one name, so the backup's zeros repeat the first one's.
 func TestABackupURLThatIsFirstHeardInAnIdleRunIsFollowed(t *testing.T) {
 	h := tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true}
-	h.requireExact(t, 1486, 340005448, 340005688, 340008681, 340009670)
+	h.requireExact(t, 1486, 340005448, 340005688, 340008681, 340009670, 360005099, 360015561)
 	h.prefix = third
-	h.requireExact(t, 340002783, 340005264, 340006133, 340006294, 340007942)
+	h.requireExact(t, 340002783, 340005264, 340006133, 340006294, 340007942, 360004692, 360011257, 360011945, 360017187, 360017418, 360018289)
+}
+
+// One tier's announces have only repeated the other's, or it gets its first id for a retried stopped.
+func TestATierThatHasReadNoTrackerIDHasALineOfItsOwn(t *testing.T) {
+	tierHabits{prefix: third, tiers: 2, trouble: 20}.requireExact(t, 340002906, 360017173)
+	tierHabits{prefix: fourth, tiers: 2, trouble: 20}.requireExact(t, 340003503, 340003702)
 }
 
 // The backup URL has no id yet, and the reply to its stopped is lost. The client resumes, so its next request has more bytes.
@@ -340,6 +382,8 @@ func TestGeneratedHistoriesOfTiersWithTrackerIDs(t *testing.T) {
 			tierHabits{name: prefix + " fails over under one name", prefix: prefix, tiers: 1, backups: 1, failsOver: true, oneName: true},
 			tierHabits{name: prefix + " is edited back", prefix: prefix, tiers: 1, editsBack: true},
 			tierHabits{name: prefix + " has a second URL now and then", prefix: prefix, tiers: 1, togglesSecond: true},
+			tierHabits{name: prefix + " is rearranged", prefix: prefix, tiers: 1, rearranges: true},
+			tierHabits{name: prefix + " has a slow URL", prefix: prefix, tiers: 2, slow: true},
 		)
 	}
 	for i := range clients {
@@ -370,5 +414,26 @@ func checkTieredHistories(t *testing.T, clients []tierHabits) {
 			}
 			t.Logf("%-36s %v, %d ambiguous", "all", &all, ambiguous)
 		})
+	}
+}
+
+// told returns the bytes that lie on the counters of some request. What a tier has moved since its last is lost with it.
+func told(requests []request) totals {
+	covered := func(span func(q *request) (end, length int64)) (sum int64) {
+		var spans [][2]int64
+		for i := range requests {
+			end, length := span(&requests[i])
+			spans = append(spans, [2]int64{end - length, end})
+		}
+		slices.SortFunc(spans, func(a, b [2]int64) int { return cmp.Compare(a[0], b[0]) })
+		var reached int64
+		for _, s := range spans {
+			sum, reached = sum+max(0, s[1]-max(s[0], reached)), max(reached, s[1])
+		}
+		return sum
+	}
+	return totals{
+		uploaded:   covered(func(q *request) (int64, int64) { return q.up, q.Uploaded }),
+		downloaded: covered(func(q *request) (int64, int64) { return q.down, q.Downloaded }),
 	}
 }

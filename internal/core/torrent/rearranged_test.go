@@ -1,0 +1,103 @@
+package torrent_test
+
+import "testing"
+
+// This file is about a Transmission whose URLs are added, edited or removed.
+
+func requireCount(t *testing.T, uploaded int64, requests []request) {
+	t.Helper()
+	if got := newRig(t, usualIntervalMs).play(requests, len(requests)-1).uploaded; got != uploaded {
+		t.Errorf("counted %d of %d", got, uploaded)
+	}
+}
+
+// aSlowTierAfterAnEdit has 385 bytes. The first of two URLs is edited when 100 have moved, so both tiers lose their ids.
+// The second is slow, and its stopped with the first run's 290 arrives after the other's resume.
+func aSlowTierAfterAnEdit(secondStartSec int64) []request {
+	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{secondStartSec, 1, start, 0, 0, 0}, said{28, 1, start, 0, 0, 0},
+		said{52, 1, stop, 190, 0, 0}, said{53, 2, start, 0, 0, 0}, said{55, 1, stop, 290, 0, 0}, said{59, 2, start, 0, 0, 0},
+		said{67, 2, stop, 95, 0, 0}, said{70, 2, stop, 95, 0, 0})
+	toSecondURL(1, 5, 6, 8)(requests)
+	forgetsID(2)(requests)
+	for _, edited := range []int{2, 3, 4, 7} {
+		requests[edited].URL = 3
+	}
+	return requests
+}
+
+// If the second tier is slow from the launch, its start passes for a retry at a backup URL.
+func TestASlowTiersStoppedAfterAnEditCountsOnce(t *testing.T) {
+	requireCount(t, 385, aSlowTierAfterAnEdit(3))
+	requireCount(t, 385, aSlowTierAfterAnEdit(0))
+}
+
+// A tier is added when 100 bytes have moved. At the pause the first tier's URL is down, so its backup gets the stopped.
+func TestABackupURLsStoppedBesideAnAddedTierCountsOnce(t *testing.T) {
+	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{28, 1, start, 0, 0, 0}, said{52, 1, stop, 190, 0, 0}, said{53, 1, stop, 290, 0, 0},
+		said{60, 2, start, 0, 0, 0}, said{60, 2, start, 0, 0, 0}, said{77, 2, stop, 95, 0, 0}, said{77, 2, stop, 95, 0, 0})
+	toSecondURL(3, 5, 7)(requests)
+	for _, added := range []int{1, 2, 4, 6} {
+		requests[added].line, requests[added].URL = 3, 3
+	}
+	requireCount(t, 385, requests)
+}
+
+// After the lost reply the URLs may be two tiers. But no announce of the first run is on its way for 40 s, at this interval.
+func TestAPeriodicAnnounceAfterAPauseIsOfTheNextRun(t *testing.T) {
+	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{1, 1, start, 0, 0, 0}, said{20, 1, periodic, 80, 0, 0}, said{30, 1, stop, 100, 0, 0},
+		said{35, 2, start, 0, 0, 0}, said{70, 2, periodic, 82, 0, 0}, said{75, 2, stop, 100, 0, 0})
+	replyLost(0)(requests)
+	toSecondURL(1, 3, 4)(requests)
+	if got := newRig(t, 20_000).play(requests, -1).uploaded; got != 200 {
+		t.Errorf("counted %d of 200", got)
+	}
+}
+
+// anEditAfterAStart has 50 bytes at the first URL, which is edited 10 s after they are announced, and 80 at the second.
+func anEditAfterAStart(editSec int64) []request {
+	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{editSec - 10, 1, periodic, 50, 0, 0}, said{editSec, 1, start, 0, 0, 0}, said{editSec + 900, 1, stop, 80, 0, 0})
+	toSecondURL(2, 3)(requests)
+	return requests
+}
+
+func TestAnEditSoonAfterAnAnnounceLosesNothing(t *testing.T) {
+	requireCount(t, 130, anEditAfterAStart(1810))
+
+	// So soon after the launch the start may be a second tier's, until it is seen to lag.
+	lagging := anEditAfterAStart(40)
+	lagging[3].Uploaded = 30
+	requireCount(t, 80, lagging)
+}
+
+func aRemovedFirstURL() []request {
+	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 60, 0, 0}, said{3000, 1, start, 0, 0, 0},
+		said{3600, 1, periodic, 120, 0, 0}, said{4800, 1, periodic, 50, 0, 0}, said{6600, 1, stop, 100, 0, 0})
+	forgetsID(3)(requests)
+	for i, line := range map[int]int{2: 3, 4: 4, 5: 4} {
+		requests[i].line, requests[i].URL = line, 2
+	}
+	return requests
+}
+
+// The second URL has been added when 70 bytes had moved, and its 50 are all that the first has reported since.
+func TestRemovingTheFirstURLLosesNothingThatTheRequestsShow(t *testing.T) {
+	requireCount(t, 170, aRemovedFirstURL())
+}
+
+func TestRepeatedEditsLoseNothing(t *testing.T) {
+	tierHabits{prefix: fourth, tiers: 1, editsBack: true}.requireExact(t, 340004797, 340005995, 340006075)
+	tierHabits{prefix: third, tiers: 1, editsBack: true}.requireExact(t, 340004724, 340008197)
+	tierHabits{prefix: third, tiers: 1, togglesSecond: true}.requireExact(t, 360006570)
+}
+
+// Seconds on the way may cost a tier's bytes when the URLs change within them, but add none.
+func TestSlowTiersAndFailoversAmidChangesCountNothingTwice(t *testing.T) {
+	for _, prefix := range []string{third, fourth} {
+		h := tierHabits{prefix: prefix, tiers: 2, backups: 1, rearranges: true, slow: true, echoes: true}
+		for seed := *historyFirst; seed < *historyFirst+uint64(*histories/10); seed++ {
+			if _, want, got := h.play(t, seed); got.exceeds(want) {
+				t.Errorf("%s HIGH seed %d: counted %v, want %v", prefix, seed, got, want)
+			}
+		}
+	}
+}
