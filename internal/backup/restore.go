@@ -14,6 +14,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -134,7 +135,7 @@ func (f *File) Restore(config cluster.Config) error {
 
 // movingIn is a backup whose directory answers "try again" for unknown passkeys and
 // torrents. The site may have added them since, and members' tools act on a refusal.
-// Its torrent shards are told of the restore.
+// Its shards are told of the restore.
 type movingIn struct {
 	*File
 	directory *directory.Directory
@@ -170,13 +171,15 @@ func (b movingIn) Snapshot(group fsm.Group) ([]byte, error) {
 	if group == fsm.Directory {
 		return b.directory.Snapshot(nil), nil
 	}
-	if group.Kind() != fsm.KindTorrent {
-		return b.File.Snapshot(group)
-	}
 	m, _, err := b.load(group)
 	if err != nil {
 		return nil, err
 	}
-	m.(*torrent.Shard).NoteRestore(b.directory.Terms)
+	switch shard := m.(type) {
+	case *torrent.Shard:
+		shard.NoteRestore(b.directory.Terms)
+	case *ledger.Shard:
+		shard.NoteRestore()
+	}
 	return m.Snapshot(nil), nil
 }

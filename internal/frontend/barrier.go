@@ -91,11 +91,11 @@ func (r *request) decide(barrier error) {
 	switch {
 	case err == nil:
 		r.proceed()
-	case errors.Is(err, directory.ErrMovingIn):
-		r.tryAgain(outcomeUnavailable)
 	case r.announce.CountOnly:
 		r.denial = err
 		r.proceed()
+	case errors.Is(err, directory.ErrMovingIn):
+		r.deny(err)
 	default:
 		r.onceUseIsNoted(func() { r.deny(err) })
 	}
@@ -103,9 +103,12 @@ func (r *request) decide(barrier error) {
 
 // deny shows the client why the directory refuses it.
 func (r *request) deny(err error) {
-	if errors.Is(err, directory.ErrUnregistered) || errors.Is(err, directory.ErrNotApproved) || errors.Is(err, errNoSlot) {
+	switch {
+	case errors.Is(err, directory.ErrMovingIn):
+		r.tryAgain(outcomeUnavailable)
+	case errors.Is(err, directory.ErrUnregistered), errors.Is(err, directory.ErrNotApproved), errors.Is(err, errNoSlot):
 		r.unregistered(err)
-		return
+	default:
+		r.fail(outcomeRefused, http.StatusOK, err.Error())
 	}
-	r.fail(outcomeRefused, http.StatusOK, err.Error())
 }

@@ -7,5 +7,6 @@
 **Cause.** Moving in covered only torrents without a row.
 
 **Fix.** It covers deleted ones too. Other refusals stay final, since a ban must hold and clients come back after them.
+At first that left a deleted torrent's last reports uncounted, which the tester of the change showed. They are counted before the answer.
 
-**Test.** `TestARestoredClusterCallsNothingUnknownUntilTheSiteHasCaughtUp` in `internal/endtoend`.
+**Test.** `TestARestoredClusterCallsNothingUnknownUntilTheSiteHasCaughtUp` in `internal/endtoend`, and `TestADeletedTorrentsReportsAreCountedWhileMovingIn` in `internal/core/directory`.

@@ -54,10 +54,19 @@ func (d *Directory) Authorize(a *model.Announce, passkey model.Passkey) (Conditi
 		a.TrackerID, a.URL = model.TrackerID{}, 0 // nor one of level 2 these
 	}
 	err := d.authorize(&conditions, a, passkey)
-	if err != nil && !errors.Is(err, ErrMovingIn) {
+	switch {
+	case err == nil && d.mayLackFreeleech(a):
+		err = ErrMovingIn
+	case err != nil && !d.settings.Loading && (!errors.Is(err, ErrMovingIn) || d.deleted(a.InfoHash)):
 		d.countOnly(a, passkey)
 	}
 	return conditions, err
+}
+
+// mayLackFreeleech covers the seconds in which a cluster that was restored from an earlier level has not
+// switched yet. From level 3 the shard knows which downloads must wait for the site's later rules.
+func (s *state) mayLackFreeleech(a *model.Announce) bool {
+	return s.settings.MovingIn && !s.policy.Has(model.Level3) && a.Event != model.EventStopped && a.Downloaded > 0 && a.Terms.DownPercent != 0
 }
 
 func (d *Directory) authorize(conditions *Conditions, a *model.Announce, passkey model.Passkey) error {

@@ -80,6 +80,25 @@ func (f *fixture) wantPercents(key int, up, down model.Percent) {
 	}
 }
 
+func TestADeletedTorrentsReportsAreCountedWhileMovingIn(t *testing.T) {
+	f := start(t)
+	f.must(DeleteTorrent.Do(f.Twins, f.act(), &Deletion{InfoHash: hash}))
+	f.must(ChangeRules.Do(f.Twins, f.act(), &RulesChange{MovingIn: new(true)}))
+	a := model.Announce{InfoHash: hash, Event: model.EventStopped}
+	if _, err := f.Authorize(&a, passkey(1)); !errors.Is(err, ErrMovingIn) || !a.CountOnly {
+		t.Errorf("got %v for %+v", err, a)
+	}
+}
+
+func TestADownloadWaitsWhileAClusterOfLevel2MovesIn(t *testing.T) {
+	f := start(t)
+	f.policy.Level = model.Level2
+	f.StartMovingIn()
+	f.wantAnnounce(1, nil, nil)
+	f.wantAnnounce(1, func(a *model.Announce) { a.Downloaded = 1 }, ErrMovingIn)
+	f.wantAnnounce(1, func(a *model.Announce) { a.Downloaded, a.Event = 1, model.EventStopped }, nil)
+}
+
 func TestWhoIsRefused(t *testing.T) {
 	f := start(t)
 	elsewhere := func(a *model.Announce) { a.InfoHash = model.InfoHash{2} }

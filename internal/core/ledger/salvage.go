@@ -12,6 +12,15 @@ func (s *Shard) Policy() model.Policy { return *s.policy() }
 // Cursor returns the Seq of the last batch that was taken from a torrent shard.
 func (s *Shard) Cursor(source fsm.Group) uint64 { return s.cursors[source] }
 
+// NoteRestore is for the state from which every founder of a restored cluster starts. While expiry is off
+// no housekeeping sees the time that the restore has lost, so it is marked for SetPolicy.
+func (s *Shard) NoteRestore() {
+	if s.policy().HeldExpiryMs == 0 {
+		s.served.NowMs = max(s.served.NowMs, 1)
+		s.served.MarkRestore()
+	}
+}
+
 // Steps returns the length of a member's history.
 func (s *Shard) Steps(member model.MemberID) uint32 { return s.accounts.get(member).Last.Steps() }
 

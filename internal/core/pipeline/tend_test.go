@@ -182,6 +182,20 @@ func TestTimeBeforeTheSwitchToLevel3ExpiresNothingAfterIt(t *testing.T) {
 	}
 }
 
+func TestExpiryThatIsTurnedOnAfterARestoreSkipsTheLostTime(t *testing.T) {
+	s, shard := newSite(t, model.DefaultPolicy(60_000, 60_000)), layout.MemberGroups()[0]
+	batch := outbox.Batch{Seq: 1, Usage: []outbox.Usage{{Member: 2, Uploaded: 1000}}, Findings: []evidence.Finding{{Member: 2, Claimed: 1000}}}
+	if _, err := ledger.Deliver.Call(s, shard, &batch); err != nil {
+		t.Fatal(err)
+	}
+	s.machines[shard].(*ledger.Shard).NoteRestore()
+	s.nowMs += 2 * expiryMs
+	s.hold(outbox.Batch{}) // whose batch is a repeat
+	if early, late := s.tendFor(expiryMs*2/3), s.tendFor(expiryMs*2/3); early != 0 || late != 1000 {
+		t.Errorf("%d bytes are forfeited too early, and %d in the end", early, late)
+	}
+}
+
 // Below level 3 expiry goes by the clock, so it shows that the sweep, which also voids evidence, goes on.
 func TestWindowsThatCannotBeKeptYetStopNoOtherHousekeeping(t *testing.T) {
 	s, batch := newSite(t, model.FirstLevelPolicy(60_000, 60_000)), convicting(200)
