@@ -89,15 +89,20 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 	return mayLack, nil
 }
 
-// lostDecisions names the members of whom the directory knows more than their shards' copies do.
+// lostDecisions says what the directory has acknowledged and the member shards' copies may lack.
 func (s *salvage) lostDecisions() (sentences []string) {
 	members := s.copies[fsm.Directory].stateMachine.(*directory.Directory).DecidedAfter(func(member model.MemberID) uint32 {
 		return s.copies[s.layout.MemberGroup(member)].stateMachine.(*ledger.Shard).Steps(member)
 	})
 	for _, group := range s.layout.MemberGroups() {
-		if own := slices.DeleteFunc(slices.Clone(members), func(m model.MemberID) bool { return s.layout.MemberGroup(m) != group }); len(own) > 0 {
+		c, own := s.copies[group], slices.DeleteFunc(slices.Clone(members), func(m model.MemberID) bool { return s.layout.MemberGroup(m) != group })
+		if len(own) > 0 {
 			sentences = append(sentences, fmt.Sprintf("The copy of %v ends at %s, before decisions about the members %v. "+
-				"Repeat their bans, pardons and dismissals since then, which the audit log shows.", group, s.copies[group].endsAt(), own))
+				"Repeat their bans, pardons and dismissals since then, which the audit log shows.", group, c.endsAt(), own))
+		}
+		if c.log.Last.AtMs+momentMs < s.copies[fsm.Directory].log.Last.AtMs {
+			sentences = append(sentences, fmt.Sprintf("The copy of %v ends at %s, before that of the directory. "+
+				"If opening balances were imported since then, import them again.", group, c.endsAt()))
 		}
 	}
 	return sentences

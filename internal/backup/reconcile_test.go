@@ -155,3 +155,13 @@ func TestSalvageNamesMembersWhoseDecisionsAreLost(t *testing.T) {
 		t.Errorf("it says %q", mayLack)
 	}
 }
+
+func TestSalvageNamesAMemberShardThatEndsBeforeTheDirectory(t *testing.T) {
+	s, _, _ := unevenDisk(t, 1, between(0, 0), between(10, 10))
+	s.copies[layout.MemberGroups()[1]].log.Last.AtMs -= time.Minute.Milliseconds()
+	mayLack, err := s.replay()
+	must(t, err)
+	if len(mayLack) != 2 || !strings.Contains(mayLack[1], "member-1 ends") {
+		t.Errorf("it says %q", mayLack)
+	}
+}
