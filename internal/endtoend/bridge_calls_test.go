@@ -4,6 +4,7 @@ package endtoend_test
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -123,12 +124,29 @@ func TestUnit3dsCallsChangeTheTracker(t *testing.T) {
 func TestEditsOfGazellesClientListAtOnceAllCount(t *testing.T) {
 	t.Parallel()
 	b := newSmallSite(t, gazelleSite, 1)
+	// Each edit reads the list and writes it back. A slow write gives the others time to read the old one.
+	b.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPatch {
+			time.Sleep(50 * time.Millisecond)
+		}
+		return false
+	})
 	b.moveIn()
+	first := *b
+	b.startBridge()
+	eventually(t, func() error {
+		conn, err := net.Dial("tcp", b.calls)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
 	const edits = 8
 	var calls sync.WaitGroup
 	for i := range edits {
+		through := []*bridged{&first, b}[i%2]
 		calls.Go(func() {
-			if status, answer := b.call(http.MethodGet, fmt.Sprintf("/%s/update?action=add_whitelist&peer_id=-qB%d", siteKey, i), ""); status != http.StatusOK {
+			if status, answer := through.call(http.MethodGet, fmt.Sprintf("/%s/update?action=add_whitelist&peer_id=-qB%d", siteKey, i), ""); status != http.StatusOK {
 				t.Errorf("got %d %q", status, answer)
 			}
 		})
