@@ -15,6 +15,28 @@ import (
 // The default outlasts the 10 s in which a request must be answered, and the clients' patience.
 var longPause = flag.Duration("pause", 13*time.Second, "how long to pause one of five nodes; past 30 s its replicas are rebuilt on others")
 
+// deadAfter is how long a node may be silent before its replicas are rebuilt on others.
+const deadAfter = 30 * time.Second
+
+// rebuiltWithout reports whether the first node sees three current voters in every shard, and none on the given node.
+func (c *cluster) rebuiltWithout(node int) bool {
+	shards := c.status(0).Shards
+	for _, shard := range shards {
+		current := 0
+		for _, replica := range shard.Replicas {
+			if replica.Voter && replica.Node == node+1 {
+				return false
+			} else if replica.Voter && replica.Standing == "current" {
+				current++
+			}
+		}
+		if current < 3 {
+			return false
+		}
+	}
+	return len(shards) > 0
+}
+
 // manage runs a `lanternhold cluster` command through the first node.
 func (c *cluster) manage(words ...string) {
 	c.t.Helper()
@@ -56,6 +78,9 @@ func TestPromisesHoldThroughChangesOfMembership(t *testing.T) {
 		n.pause(4, func() {
 			n.manage("drain", fmt.Sprint(added+1))
 			time.Sleep(*longPause)
+			if *longPause > deadAfter {
+				n.await("the paused node's replicas to be rebuilt", func() bool { return n.rebuiltWithout(4) })
+			}
 		})
 		n.during(record.Fault{Kind: "remove"}, func() {
 			n.await("the drain", func() bool { return n.reports("is drained") })
