@@ -30,3 +30,19 @@ They guard against changes on their own seed, and are no evidence for their limi
 
 - `TestProxiesAreConvictedAtTheBarOfALargeSite` failed on three of the seeds 47001 to 47005, in 5 of 15 cases. Each time the liars that cannot be dialled were paid over 5%, up to 31%. The floors on convictions held in all 15, and no honest member reached the bar.
 - `TestOneLyingHostMakesNoStormMemberSuspect` asks for 93% and no suspect. Of the seeds 47001 to 47015, ten met both before tours and seven after. Four or five honest members of 21,000 were suspect either way. Its seed was again in view while tours were built.
+
+`-seed N` runs both on another seed. These were measured later, once a lone probe made no member suspect.
+
+| test and seeds | held | did not hold |
+| --- | --- | --- |
+| Proxies, 2 to 9, in 24 cases | At least 85% of the liars that can be dialled were convicted. With every cheat's port open it was at least 75%. No honest member reached either bar. | In 8 cases the others kept over 5% of their fake bytes. That is [an open bug](bugs/cheats-that-cannot-be-dialled-are-paid.md), with a test of its own. |
+| The lying host, 1 to 12 | No honest member was suspect, and at most 18% of fake bytes were paid. | Honest credit was under 93% on four, and as low as 90.1%. No promise names that figure. |
+
+## K78: the floors that were lowered
+
+They break no promise, since a download that is not reported backs nothing by design.
+
+- `underreport` is credited 75 and 81% of its claims, which is 114% of the downloads that were reported. We wrote a test of the old 97% against those downloads, and dropped it: the floor of 70% is stricter.
+- `hard+outage` is credited 97.4%. The same cases without hidden downloads keep the old floor of 98%.
+- Every kind of file is still tested on a full disk. Serving is the stronger demand, and a write that fails for another reason must still stop the node.
+- The eased tests of level 1 were not looked at again. Its results are pinned to its release's, byte for byte.

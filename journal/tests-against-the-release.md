@@ -41,7 +41,17 @@ We used 2 where it compiles, then 3, then 1. The swaps were made in scratch copi
 The restore's fault had been fixed with no test at all. It has one now.
 
 Seven faults have tests that none of the three ways can run on the release, since they drive the new judge, planner or witness directly: a node's wrong clock, bans that are
-briefly undone, a pardoned faker, a revoked host's victims, repeated watches, a witness's new address, and the example consumer, which the bridge replaced. For those the evidence
-is the reproduction in the original report.
+briefly undone, a pardoned faker, a revoked host's victims, repeated watches, a witness's new address, and the example consumer, which the bridge replaced. So each
+fix was taken out of today's code instead, through the compiler's overlay (K79). That shows that the test guards the fix, though not that the release had the fault.
+
+| fault | what was taken out | test | it gave |
+| --- | --- | --- | --- |
+| A node's wrong clock | The reply has the node's time, not the log's | `TestANodesWrongClockReachesNoWitness` | a time an hour off |
+| Bans briefly undone | An older copy replaces a newer one | `TestALateCopyUndoesNoDecision` | the banned member let in, and the pardoned one refused |
+| A pardoned faker | The judged bytes outlast the pardon | `TestAPardonedOrDismissedFakerIsJudgedAfresh` | `good`, with 8.6 GB held |
+| A revoked host's victims | Denied bytes are not believed | `TestRevokingALyingHostPaysItsVictims` | 0 of 1,800 MiB paid |
+| Repeated watches | What was taken is not counted | `TestAnOrderedWatcherTakesItsShareOnceAndStarvesNothing` | 6,731 shares for 40 |
+| A witness's new address | The first address is kept | `TestAWitnessFollowsItsAddress` | still waiting for the new one when it was stopped after 100 s |
+| The example consumer, which stopped others when it was paused | The session's short `wait_timeout` | `TestABridgeThatStopsInATransactionStopsNoOther` | nothing written in 90 s |
 
 One trace went the other way. With 26% of duplicate blocks among twenty newcomers, the release paid 4.74 MB of 5.28, which is more than the slack and the allowance permit. Level 2 pays 4.50.

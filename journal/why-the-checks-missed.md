@@ -46,10 +46,11 @@ records, so they judged well what they were sent. The causes in [bugs](bugs) say
 | A site is a set of quiet tables in UTC. | The site's own calls during a pass, summer time, one row that the database refuses | F21, F22, F80, F96, F104 |
 | Libraries and operators do the expected thing. | Octal numbers, a repeated flag, Pebble's silence about a short table or a damaged last log | F24, F53, F64, F72, F99 |
 
-Two habits made it worse.
+Three habits made it worse.
 
 - **An excuse was wider than its reason.** A kept connection may break after a restart, so every broken connection passed. The hour-ahead witness failed the control, so it was left out, and that was K66.
 - **Faults hid each other.** A node is excused for 10 s after it was down, and the quick test strikes every few seconds. Little of its time could show a healthy node failing.
+- **A limit was tried on one seed, or on a sum.** That went on at level 3. Cheats that cannot be dialled kept 35% of their fake bytes two seeds further on, while all cheats together kept under 1%. The fixes also [weakened tests](tests-that-had-weakened.md).
 
 ### What the black-box check has gained
 
@@ -73,14 +74,14 @@ until it notices. The excuse therefore lasts until the new process first answers
 | gap | closed | left, and whether one machine could close it |
 | --- | --- | --- |
 | K74: no passing run on separate machines | On one machine the check passes with three and five nodes, HTTPS, upgrades, a spill and a bridge. A tester's own checker passed twice with five nodes in network namespaces, once with disk faults, but without the requests that set off open bugs. | **It cannot.** Real links, disks and clocks that differ, and 20,000 announces a second, need separate machines. |
-| K75: requests and faults that the black-box check lacks | Hang-ups, restarts under one key with and without the `tracker id`, late writes of several steps, a long pause, five nodes, adding, draining and removing one, and a clock 200 ms ahead | It could, and this was not reached: the witness program, revocations, expiry, vouching, overload, several URLs and deadlines. It still trusts replay's comparison, and no client uses the added node. |
+| K75: requests and faults that the black-box check lacks | Hang-ups, restarts under one key with and without the `tracker id`, late writes of several steps, a long pause with its rebuild, five nodes, adding, draining and removing one, and a clock 200 ms ahead | It could, and this was not reached: the witness program, revocations, expiry, vouching, overload, several URLs and deadlines. It still trusts replay's comparison, and no client uses the added node. |
 | K76: excuses | A broken connection fails unless its node was down. Clocks that are ahead are judged, but for over 2 s below level 3. Half of a site's uploaders must be paid. A node that is journaled as sick must answer in 10 s, which a doctored record tests. | No run with a lossy or choked link was repeated under that rule. One machine could. |
-| K77: tests that pass on their own seed | [Measured on other seeds](limits-of-estimation.md#k77-the-tests-of-one-seed-do-not-hold-on-others) | Open. Both fail on many of them, which is a limit of the rules and not of the machine. |
-| K78: lowered floors | Nothing | Open. The floors of 70% and 95% stand. The first is what the rules pay when three leechers in ten report no download. |
-| K79: seven tests never seen to fail on 36a7eba | Nothing | They [cannot run on that release](tests-against-the-release.md). One machine could plant each fault in today's code. |
+| K77: tests that pass on their own seed | A flag runs them [on other seeds](limits-of-estimation.md#k77-the-tests-of-one-seed-do-not-hold-on-others). The floors on convictions held on all, and the limit that fails has a known-bug test. | Cheats that cannot be dialled [are paid](bugs/cheats-that-cannot-be-dialled-are-paid.md), and a storm's floor of 93% holds on two seeds of three. |
+| K78: lowered floors | They [break no promise](limits-of-estimation.md#k78-the-floors-that-were-lowered). | The floors of 70% and 95% stand, and so do the eased tests of level 1. |
+| K79: seven tests never seen to fail on 36a7eba | [Each fails](tests-against-the-release.md#what-it-found) with its fix taken out of today's code. | They still cannot run on that release. |
 | K80: the bound's test passes without the slots | [A second test fails without them](bugs/K80-bound-test-passes-without-slots.md). | Giving up slots, the bounds on memory and the conversion from version 1 still rest mostly on reading. |
 | K81: no real site | The bridges' tests also run on MySQL 8. Both kinds of site move in with 100,000 peers and catch up with a burst. | No site's PHP was run, nor a ten-minute storm through a bridge, and the black-box check has only UNIT3D. One machine could do all three. |
 | K82: container, units and alerts | Once, by hand: Prometheus 2.42's `promtool check rules` accepts all 25 alerts, and `systemd-analyze verify` misses only the installed binary. | No alert was made to fire, and PeerBanHelper was not run. The container and the units' sandbox need a container engine and a running systemd. |
-| K83: tests behind flags | `-spill`, `-awkward`, `-unconnectable` and `-bridge-members` were run at level 3, and pass. The choked link passed 40 more seeds. | The cause of its one reported failure is unknown. The simulator still has no ports, TLS, threads, spills or slow reads. |
+| K83: tests behind flags | CI runs `-spill`, `-pause 45s`, `-awkward`, `-unconnectable` and `-bridge-members`. The choked link passed 40 more seeds. | The cause of its one reported failure is unknown. The simulator still has no ports, TLS, threads, spills or slow reads. |
 | K84: old figures | [One table](../docs/evaluation.md#feature-level-3) compares credit at level 3 with the old ones. | Faults on followers need separate machines to be timed. Further ratio tools with real bytes were not reached. |
 | K85: beliefs about libraries | The versions of raft and Pebble are those that [were read](library-assumptions.md), and of the two beliefs that guard data, the simulator's power cuts test one and `TestCrashLeavesTheArchiveAtItsMark` the other. | **No test can** make them promises. They must be read again at each upgrade. |
