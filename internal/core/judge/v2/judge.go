@@ -2,6 +2,7 @@ package v2
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
@@ -49,10 +50,21 @@ func (r *Record) learn(f *evidence.Finding, policy *model.Policy) {
 		f = new(*f)
 		f.BeliefUpdate.Witness = evidence.Likelihoods{}
 	}
-	r.belief.Learn(f)
+	r.belief.Learn(withoutSharedTrials(f, policy))
 	r.gaps.Observe(f)
 	r.hosts.observe(f, policy)
 	r.takers.observe(f, policy)
+}
+
+// withoutSharedTrials leaves out, from level 3, the trials during which the member had others to upload to. Their excess
+// repeats its multiple by chance, which the bets allow for and the belief does not.
+func withoutSharedTrials(f *evidence.Finding, policy *model.Policy) *evidence.Finding {
+	shared := func(t evidence.Trial) bool { return t.Kind == model.AuditTrial && (t.Disturbed || t.Spoiled) }
+	if policy.Has(model.Level3) && slices.ContainsFunc(f.Trials, shared) {
+		f = new(*f)
+		f.Trials = slices.DeleteFunc(slices.Clone(f.Trials), shared)
+	}
+	return f
 }
 
 // restsOnRevokedHost is true of a finding that was scored before a revocation, and arrives after it.

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
 )
 
 func TestAFakerOnOneTorrentIsSuspectAndUnpaidAndNeverConvicted(t *testing.T) {
@@ -81,6 +82,24 @@ func TestANewcomerThatSendsTwoMachinesNothingIsSuspectSooner(t *testing.T) {
 				t.Errorf("its prior is %+v", prior)
 			}
 		})
+	}
+}
+
+// A slow leecher takes as much as three audits in a row happen to ask for.
+func TestAnExcessBesideOtherLeechersIsNoSteadyMultiple(t *testing.T) {
+	for disturbed, want := range map[bool]judge.Standing{true: judge.Good, false: judge.Suspect} {
+		m := newMember(t)
+		m.repeat(3, backed(giB))
+		m.claim(unbacked(100 * miB))
+		for range 4 {
+			f := m.audited(3)
+			f.Trials[0].Disturbed = disturbed
+			m.claim(f)
+		}
+		m.wantStanding(want, "")
+		if honest := new(belief.FromPrior(new(m.Prior(1)), evidence.Likelihoods{})).Honest(); disturbed && honest < 0.9 {
+			t.Errorf("it is honest with probability %.2f", honest)
+		}
 	}
 }
 
