@@ -32,7 +32,7 @@ func (n *node) deliver(ctx context.Context, shard fsm.Group, queued signal) {
 		cursor   outbox.Cursor
 		err      error
 	}
-	courier := pipeline.Courier{Caller: n.cluster, Shard: shard}
+	courier := pipeline.Courier{Caller: n.cluster, Shard: shard, SiteIDChangedMs: n.directory.SiteIDChangedMs}
 	courier.BringPolicy(n.layout, n.directory.Policy)
 	outcomes := make(chan outcome, n.layout.MemberShards)
 	busy := map[fsm.Group]bool{}

@@ -25,7 +25,7 @@ func (s *Site) Deliver(t testing.TB, usage outbox.Usage, findings ...evidence.Fi
 		usage.Uploaded += findings[i].Claimed
 	}
 	batch := outbox.Batch{Source: fsm.NewGroup(fsm.KindTorrent, 99), Seq: s.delivered[shard], Usage: []outbox.Usage{usage}, Findings: findings}
-	courier := pipeline.Courier{Caller: s.Engine.Caller()}
+	courier := pipeline.Courier{Caller: s.Engine.Caller(), SiteIDChangedMs: s.Engine.Directory().SiteIDChangedMs}
 	if !s.NoPermits {
 		courier.BringPolicy(backtest.Layout, s.Engine.Directory().Policy)
 	}

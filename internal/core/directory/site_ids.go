@@ -50,6 +50,16 @@ func (ids SiteIDs) ChangedIn(period model.Period) bool {
 	return slices.ContainsFunc(ids.Former, func(f FormerID) bool { return period.FromMs <= f.UntilMs && f.UntilMs < period.ToMs })
 }
 
+// SiteIDChangedMs returns when a torrent's id last changed, by the local copy, or zero.
+func (d *Directory) SiteIDChangedMs(hash model.InfoHash) int64 {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if former := d.formerIDs[hash]; len(former) > 0 {
+		return former[len(former)-1].UntilMs
+	}
+	return 0
+}
+
 // SiteIDs returns a torrent's ids from the local copy. One that the copy lacks has none.
 func (d *Directory) SiteIDs(hash model.InfoHash) SiteIDs {
 	d.mu.RLock()

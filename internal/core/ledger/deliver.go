@@ -12,10 +12,10 @@ import (
 var Deliver = fsm.Command(1, (*Shard).deliver)
 
 func (s *Shard) deliver(at fsm.Stamp, batch *outbox.Batch) (outbox.Cursor, error) {
-	return s.deliverWith(at, batch, func(model.MemberID) bool { return true })
+	return s.deliverWith(at, batch, nil, func(model.MemberID) bool { return true })
 }
 
-func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, mayConvict func(model.MemberID) bool) (outbox.Cursor, error) {
+func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, siteIDChangedMs map[model.InfoHash]int64, mayConvict func(model.MemberID) bool) (outbox.Cursor, error) {
 	cursor := outbox.Cursor{Destination: s.group, Seq: s.cursors[batch.Source]}
 	if batch.Seq != cursor.Seq+1 {
 		return cursor, nil
@@ -36,6 +36,7 @@ func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, mayConvict func(m
 		s.accounts.load(finding.Member, account)
 		account.Tally(&s.tallies, finding)
 		step = s.stepOf(at, finding)
+		step.siteIDChangedMs = siteIDChangedMs[finding.InfoHash]
 		if taken := s.takeWith(account, &step, mayConvict(finding.Member)); taken {
 			s.saveEncoded(at.AtMs, account)
 		}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -19,13 +20,19 @@ type hold struct {
 	hash            model.InfoHash
 	windowMs        int64
 	bytes, weighted int64
+	// siteIDChangedMs is when the torrent's site id last changed before the verdict, or zero.
+	siteIDChangedMs int64
 }
+
+// percent returns the multiplier, rounded.
+func (h *hold) percent() int64 { return (model.Scale(h.weighted, 200, h.bytes) + 1) / 2 }
 
 func (h *hold) Code(c *codec.Coder) {
 	h.hash.Code(c)
 	codec.Int(c, &h.windowMs)
 	codec.Int(c, &h.bytes)
 	codec.Near(c, &h.weighted, h.bytes)
+	codec.Int(c, &h.siteIDChangedMs)
 }
 
 // holdList is in the order of the verdicts.
@@ -34,7 +41,7 @@ type holdList []hold
 // holdsMax is chosen: a member who is not suspect seldom has bytes held on ten torrents.
 const holdsMax = 128
 
-// add merges two holds of one torrent to make room, or else forgets the smallest.
+// add merges two holds of one torrent and site id to make room, or else forgets the smallest.
 func (l *holdList) add(holds ...hold) {
 	for _, h := range holds {
 		if h.bytes > 0 && h.hash != (model.InfoHash{}) {
@@ -48,11 +55,11 @@ func (l *holdList) add(holds ...hold) {
 }
 
 // fold returns the position of a hold that the list can do without. A merged hold has one window, by which
-// the feed finds the torrent's site id, so it moves the fewest bytes over the shortest time.
+// the feed finds the torrent's site id and late backing its bytes. It moves the fewest bytes over the shortest time.
 func (l holdList) fold() int {
 	last, from, into, least := map[model.InfoHash]int{}, -1, -1, math.Inf(1)
 	for i := range l {
-		if larger, seen := last[l[i].hash]; seen {
+		if larger, seen := last[l[i].hash]; seen && max(l[i].siteIDChangedMs, l[larger].siteIDChangedMs) < min(l[i].windowMs, l[larger].windowMs) {
 			smaller := i
 			if l[smaller].bytes > l[larger].bytes {
 				smaller, larger = larger, smaller
@@ -67,6 +74,7 @@ func (l holdList) fold() int {
 		return slices.Index(l, slices.MinFunc(l, func(a, b hold) int { return cmp.Compare(a.bytes, b.bytes) }))
 	}
 	l[into].bytes, l[into].weighted = l[into].bytes+l[from].bytes, model.Add(l[into].weighted, l[from].weighted)
+	l[into].siteIDChangedMs = max(l[into].siteIDChangedMs, l[from].siteIDChangedMs)
 	return from
 }
 
@@ -81,7 +89,8 @@ func (l holdList) bytes() (sum int64) {
 func (l *holdList) takeIf(taken holdList, bytes int64, fits func(*hold) bool) holdList {
 	for i := 0; i < len(*l) && bytes > 0; i++ {
 		if h := &(*l)[i]; fits(h) {
-			part := hold{h.hash, h.windowMs, min(bytes, h.bytes), model.Scale(h.weighted, min(bytes, h.bytes), h.bytes)}
+			part := *h
+			part.bytes, part.weighted = min(bytes, h.bytes), model.Scale(h.weighted, min(bytes, h.bytes), h.bytes)
 			h.bytes, h.weighted, bytes, taken = h.bytes-part.bytes, h.weighted-part.weighted, bytes-part.bytes, append(taken, part)
 		}
 	}
@@ -89,12 +98,38 @@ func (l *holdList) takeIf(taken holdList, bytes int64, fits func(*hold) bool) ho
 	return taken
 }
 
-// take removes so many bytes of a pool, which leaves rest. Those that the list lacks count as the oldest.
-func (l *holdList) take(bytes, rest int64) (taken holdList) {
-	if unlisted := min(bytes, bytes+rest-l.bytes()); unlisted > 0 {
-		taken, bytes = holdList{{bytes: unlisted, weighted: unlisted}}, bytes-unlisted
+func anyHold(*hold) bool { return true }
+
+// unlisted returns the part of so many bytes of a pool, which leaves rest, that the list lacks. Those count as the oldest.
+func (l holdList) unlisted(bytes, rest int64) holdList {
+	if bytes = min(bytes, bytes+rest-l.bytes()); bytes > 0 {
+		return holdList{{bytes: bytes, weighted: bytes}}
 	}
-	return l.takeIf(taken, bytes, func(*hold) bool { return true })
+	return nil
+}
+
+// take removes the oldest bytes of a pool, which leaves rest.
+func (l *holdList) take(bytes, rest int64) holdList {
+	taken := l.unlisted(bytes, rest)
+	return l.takeIf(taken, bytes-taken.bytes(), anyHold)
+}
+
+// takeEvenly is take with the same share of the bytes at each multiplier, so that they are worth the pool's average.
+func (l *holdList) takeEvenly(bytes, rest int64) holdList {
+	taken := l.unlisted(bytes, rest)
+	if bytes -= taken.bytes(); bytes <= 0 {
+		return taken
+	}
+	total, byPercent := l.bytes(), map[int64]int64{}
+	for i := range *l {
+		byPercent[(*l)[i].percent()] += (*l)[i].bytes
+	}
+	for _, percent := range slices.Sorted(maps.Keys(byPercent)) {
+		share := model.Scale(bytes, byPercent[percent], total)
+		taken = l.takeIf(taken, share, func(h *hold) bool { return h.percent() == percent })
+		bytes, total = bytes-share, total-byPercent[percent]
+	}
+	return taken
 }
 
 // takeReleased removes up to so many of the bytes that a finding backs late.
@@ -107,44 +142,40 @@ func (l *holdList) takeReleased(f *evidence.Finding, bytes int64) (taken holdLis
 }
 
 // holds is one member's bytes that are held, and that were forfeited without compensation.
-type holds struct{ held, lost holdList }
+type holds struct {
+	held, lost holdList
+	// owed has, as its bytes, the worth that credited bytes have yet to be awarded.
+	owed holdList
+}
 
 func (h *holds) code(c *codec.Coder) {
 	codec.Slice(c, (*[]hold)(&h.held))
 	codec.Slice(c, (*[]hold)(&h.lost))
+	codec.Slice(c, (*[]hold)(&h.owed))
 }
 
 // divide follows a step, and returns the transfers of what it moved apart from its verdict.
 func (h *holds) divide(before, after *judge.Record, step *Step) (transfers []Transfer) {
 	f, credit, later := &step.Finding, &step.Outcome.Credit, &step.Outcome.Later
 	ofVerdict := func(bytes int64) hold {
-		return hold{f.InfoHash, f.WindowStartMs, bytes, model.Scale(max(0, f.Weighted), bytes, f.Claimed)}
+		return hold{f.InfoHash, f.WindowStartMs, bytes, model.Scale(max(0, f.Weighted), bytes, f.Claimed), step.siteIDChangedMs}
 	}
 	paid := h.held.takeReleased(f, later.Credited)
 	h.held.add(ofVerdict(after.Judged - before.Judged - credit.Credited - credit.Forfeited))
-	paid = append(paid, h.held.take(later.Credited-paid.bytes(), after.JudgedHeld()+later.Forfeited)...)
+	paid = append(paid, h.held.takeEvenly(later.Credited-paid.bytes(), after.JudgedHeld()+later.Forfeited)...)
 	forfeited := h.held.take(later.Forfeited, after.JudgedHeld())
 	h.lost.add(append(forfeited, ofVerdict(credit.Forfeited))...)
 	released := len(paid)
 	paid = append(paid, h.lost.take(before.Lost()+later.Forfeited+credit.Forfeited-after.Lost(), after.Lost())...)
-	if len(paid) == 0 {
-		paid = holdList{ofVerdict(0)} // a finding may only correct a multiplier
-	}
-
-	// The judge says what all of it is worth, so the holds' own worth only gives the shares.
-	awarded, weighted := later.Awarded, int64(0)
-	for i := range paid {
-		weighted = model.Add(weighted, paid[i].weighted)
-	}
-	for i, part := range paid {
-		t := Transfer{InfoHash: part.hash, WindowStartMs: part.windowMs, Amounts: Amounts{Awarded: awarded}}
-		if i < len(paid)-1 {
-			t.Awarded = model.Scale(awarded, part.weighted, max(weighted, part.weighted))
-		}
+	for i, part := range h.award(paid, later.Awarded, ofVerdict(0)) {
+		t := Transfer{InfoHash: part.hash, WindowStartMs: part.windowMs, Amounts: Amounts{Awarded: part.weighted}}
 		if i < released {
 			t.Credited, t.JudgedHeld = part.bytes, -part.bytes
 		}
-		awarded, weighted, transfers = awarded-t.Awarded, weighted-part.weighted, append(transfers, t)
+		transfers = append(transfers, t)
+	}
+	if after.Withheld() == 0 {
+		h.owed = nil
 	}
 	for _, part := range forfeited {
 		transfers = append(transfers, Transfer{InfoHash: part.hash, WindowStartMs: part.windowMs, JudgedHeld: -part.bytes})
@@ -152,11 +183,47 @@ func (h *holds) divide(before, after *judge.Record, step *Step) (transfers []Tra
 	return transfers
 }
 
+// award sets the worth of the parts that are paid, and adds others, so that all come to what the judge awards. That may
+// be an average, which it corrects later. So no hold gets more than its own worth, and one that gets less is owed the rest.
+func (h *holds) award(paid holdList, awarded int64, otherwise hold) holdList {
+	var worth int64
+	for i := range paid {
+		worth = model.Add(worth, paid[i].weighted)
+	}
+	if at := slices.IndexFunc(paid, func(part hold) bool { return part.hash == model.InfoHash{} }); at >= 0 {
+		// The worth of unlisted bytes is not known, so it is what the others leave.
+		worth -= paid[at].weighted
+		paid[at].weighted = max(0, awarded-worth)
+		worth += paid[at].weighted
+	}
+	for i := range paid {
+		part, debt := &paid[i], paid[i]
+		part.weighted = model.Scale(min(awarded, worth), debt.weighted, max(worth, debt.weighted))
+		awarded, worth = awarded-part.weighted, max(0, worth-debt.weighted)
+		debt.bytes, debt.weighted = debt.weighted-part.weighted, debt.weighted-part.weighted
+		h.owed.add(debt)
+	}
+	settled := h.owed.takeIf(nil, awarded, anyHold)
+	paid, awarded = append(paid, settled...), awarded-settled.bytes()
+	for _, list := range []holdList{h.held, h.lost} {
+		for i := 0; i < len(list) && awarded > 0; i++ {
+			early := list[i]
+			early.weighted = min(awarded, early.weighted)
+			paid, list[i].weighted, awarded = append(paid, early), list[i].weighted-early.weighted, awarded-early.weighted
+		}
+	}
+	if len(paid) == 0 {
+		paid = holdList{otherwise}
+	}
+	paid[0].weighted += awarded // what rounding leaves
+	return paid
+}
+
 // laterTransfers returns what a step moved apart from its verdict, without the fields that all its transfers share.
 func (s *Shard) laterTransfers(account *Account, before *judge.Record, step *Step) []Transfer {
 	h := s.holds[account.Member]
 	transfers := h.divide(before, &account.Record, step)
-	if s.holds[account.Member] = h; len(h.held)+len(h.lost) == 0 {
+	if s.holds[account.Member] = h; len(h.held)+len(h.lost)+len(h.owed) == 0 {
 		delete(s.holds, account.Member)
 	}
 	return transfers

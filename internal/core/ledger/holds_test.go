@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
 // byTorrent sums member 1's transfers, and checks them against its running totals.
@@ -114,12 +115,20 @@ func TestTransfersAddUpPastTheLimitOnHolds(t *testing.T) {
 
 // pardonedLater holds two claims of one torrent and fills the list with others. It returns what a pardon
 // then credits to the second one's window, by which the feed finds a site id.
-func pardonedLater(t *testing.T, bytes, othersBytes int64) (credited int64) {
+func pardonedLater(t *testing.T, bytes, othersBytes int64, idChanges bool) (credited int64) {
 	f := startWithTransfers(t)
 	f.holdOn(1, 2*bytes, 1)
 	f.NowMs += windowMs
-	laterMs := f.NowMs
-	f.holdOn(1, bytes, 1)
+	laterMs, later := f.NowMs, f.finding(1, bytes, 0)
+	later.InfoHash, later.Weighted = model.InfoHash{1}, bytes
+	f.seq++
+	request := PermittedBatch{Batch: outbox.Batch{
+		Source: source, Seq: f.seq, Usage: []outbox.Usage{{Member: 1, InfoHash: later.InfoHash, Uploaded: bytes}}, Findings: []evidence.Finding{later},
+	}}
+	if idChanges {
+		request.NoteSiteIDs(func(model.InfoHash) int64 { return laterMs - 1 })
+	}
+	call(f, DeliverPermitted, request)
 	for n := range holdsMax + 20 {
 		f.NowMs += windowMs
 		f.holdOn(byte(2+n%10), othersBytes, 1)
@@ -137,7 +146,74 @@ func pardonedLater(t *testing.T, bytes, othersBytes int64) (credited int64) {
 }
 
 func TestSmallHoldsAreMergedBeforeLargeOnes(t *testing.T) {
-	if credited := pardonedLater(t, 100*mebibyte, mebibyte); credited != 100*mebibyte {
+	if credited := pardonedLater(t, 100*mebibyte, mebibyte, false); credited != 100*mebibyte {
 		t.Errorf("the later window is credited %d bytes", credited)
+	}
+}
+
+func TestHoldsAreNotMergedAcrossAChangeOfSiteID(t *testing.T) {
+	if credited := pardonedLater(t, mebibyte, 100*mebibyte, true); credited != mebibyte {
+		t.Errorf("the later window is credited %d bytes", credited)
+	}
+}
+
+// excuseOn leaves a claim of member 1 to the allowance.
+func (f *fixture) excuseOn(torrent byte, bytes, multiplier int64) {
+	finding := f.finding(1, bytes, 0)
+	finding.InfoHash, finding.Weighted, finding.Excused = model.InfoHash{torrent}, multiplier*bytes, bytes
+	f.deliverFinding(finding)
+}
+
+// wantOwnMultipliers checks that torrents 1 to 3 are awarded that many times their credit, give or take so many bytes.
+func (f *fixture) wantOwnMultipliers(within int64) {
+	f.Helper()
+	sums := f.byTorrent()
+	for torrent := byte(1); torrent <= 3; torrent++ {
+		if sum := sums[model.InfoHash{torrent}]; max(sum.Awarded-int64(torrent)*sum.Credited, int64(torrent)*sum.Credited-sum.Awarded) > within {
+			f.Errorf("torrent %d is credited %d bytes, and awarded %d", torrent, sum.Credited, sum.Awarded)
+		}
+	}
+}
+
+// The backed claim earns an allowance, which pays some held bytes at the average multiplier.
+func TestAdvancesAwardEachTorrentItsOwnMultiplier(t *testing.T) {
+	const bytes = 100 * mebibyte
+	f := startWithTransfers(t)
+	f.excuseOn(1, bytes, 1)
+	f.excuseOn(3, bytes, 3)
+	f.deliverFinding(f.finding(1, 5*bytes, 5*bytes))
+	f.wantOwnMultipliers(2)
+	f.releaseOn(3, bytes, 3)
+	f.wantOwnMultipliers(2)
+	f.releaseOn(1, bytes, 1)
+	f.wantOwnMultipliers(0)
+	if sums := f.byTorrent(); sums[model.InfoHash{1}].Credited != bytes || sums[model.InfoHash{3}].Credited != bytes {
+		t.Errorf("the torrents have %+v", sums)
+	}
+}
+
+func TestEachTorrentEndsWithItsOwnMultiplierWhateverWasAdvanced(t *testing.T) {
+	for seed := range uint64(40) {
+		f, random := startWithTransfers(t), rand.New(rand.NewPCG(seed, 2))
+		var unbacked [4]int64
+		for range 40 {
+			torrent, bytes := 1+random.Int64N(3), 1+random.Int64N(100*mebibyte)
+			switch random.IntN(4) {
+			case 0:
+				f.deliverFinding(f.finding(1, 3*bytes, 3*bytes))
+			case 1:
+				bytes = min(bytes, unbacked[torrent])
+				f.releaseOn(byte(torrent), bytes, torrent)
+				unbacked[torrent] -= bytes
+			default:
+				f.excuseOn(byte(torrent), bytes, torrent)
+				unbacked[torrent] += bytes
+			}
+		}
+		for torrent := int64(1); torrent <= 3 && seed%2 == 0; torrent++ {
+			f.releaseOn(byte(torrent), unbacked[torrent], torrent)
+		}
+		f.pardon()
+		f.wantOwnMultipliers(0)
 	}
 }

@@ -29,6 +29,19 @@ type PermittedBatch struct {
 	Asked     bool
 	Permitted MemberIDs
 	Batch     outbox.Batch
+	// siteIDChangedMs says, for the findings' torrents that have had another site id, until when.
+	siteIDChangedMs map[model.InfoHash]int64
+}
+
+// NoteSiteIDs adds when the site ids of the findings' torrents last changed. changedMs returns zero for never.
+func (b *PermittedBatch) NoteSiteIDs(changedMs func(model.InfoHash) int64) {
+	b.siteIDChangedMs = map[model.InfoHash]int64{}
+	for i := range b.Batch.Findings {
+		hash := b.Batch.Findings[i].InfoHash
+		if atMs := changedMs(hash); atMs != 0 {
+			b.siteIDChangedMs[hash] = atMs
+		}
+	}
 }
 
 // Code implements codec.Value.
@@ -36,6 +49,7 @@ func (b *PermittedBatch) Code(c *codec.Coder) {
 	codec.Bool(c, &b.Asked)
 	b.Permitted.Code(c)
 	b.Batch.Code(c)
+	codec.MapFunc(c, &b.siteIDChangedMs, model.InfoHash.Compare, func(c *codec.Coder, hash *model.InfoHash) { hash.Code(c) }, codec.Int[int64])
 }
 
 // Receipt is the shard's cursor and, if it has not taken the batch for want of permits, whom that would convict.
@@ -58,7 +72,7 @@ var DeliverPermitted = fsm.Command(182, func(s *Shard, at fsm.Stamp, r *Permitte
 			return receipt, nil
 		}
 	}
-	receipt.Cursor, err = s.deliverWith(at, &r.Batch, func(member model.MemberID) bool { return slices.Contains(r.Permitted, member) })
+	receipt.Cursor, err = s.deliverWith(at, &r.Batch, r.siteIDChangedMs, func(member model.MemberID) bool { return slices.Contains(r.Permitted, member) })
 	return receipt, err
 }).Since(model.Level3)
 

@@ -102,6 +102,8 @@ type Step struct {
 	Outcome judge.Outcome
 	After   Totals
 	Digest  uint32 // of the record after the step
+
+	siteIDChangedMs int64 // as in hold, and no part of the history
 }
 
 // Code implements codec.Value.

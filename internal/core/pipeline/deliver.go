@@ -17,6 +17,8 @@ import (
 type Courier struct {
 	Caller fsm.Caller
 	Shard  fsm.Group
+	// SiteIDChangedMs, if set, is the directory's.
+	SiteIDChangedMs func(model.InfoHash) int64
 
 	cursors torrent.Cursors
 	policy  func() model.Policy
@@ -45,6 +47,9 @@ func (c *Courier) hand(delivery *outbox.Delivery) (outbox.Cursor, error) {
 		return ledger.Deliver.Call(c.Caller, delivery.Destination, &delivery.Batch)
 	}
 	request := ledger.PermittedBatch{Batch: delivery.Batch}
+	if policy.TransferFeed && c.SiteIDChangedMs != nil {
+		request.NoteSiteIDs(c.SiteIDChangedMs)
+	}
 	receipt, err := ledger.DeliverPermitted.Call(c.Caller, delivery.Destination, &request)
 	if err != nil || len(receipt.Wanted) == 0 {
 		return receipt.Cursor, err
