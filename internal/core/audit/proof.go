@@ -11,7 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-// noteWitnesses tells the shards in which credit may wait for a piece whether witnesses can ask for one.
+// noteWitnesses tells the shards that witnesses are at work, and in which torrents that wait for a piece they can ask for one.
 func (r *round) noteWitnesses() (missed error) {
 	byShard := map[fsm.Group]torrent.AuditableTorrents{}
 	for _, hash := range r.needProof {
@@ -25,7 +25,7 @@ func (r *round) noteWitnesses() (missed error) {
 		byShard[group] = torrents
 	}
 	for _, group := range r.surveyed {
-		if torrents, waits := byShard[group]; waits {
+		if torrents := byShard[group]; r.policy.Has(model.Level3) {
 			_, err := torrent.NoteWitnesses.Call(r.Caller, group, &torrents)
 			missed = errors.Join(missed, err)
 		}

@@ -39,3 +39,26 @@ func TestShardsLearnWhetherAFreeDownloadCanBeAudited(t *testing.T) {
 	s.rounds(8)
 	check(true)
 }
+
+func TestWindowsRecordWhenWitnessesWereLastAway(t *testing.T) {
+	s := newSite(t, 2, 3)
+	awayMs := func() (latestMs int64) {
+		for _, group := range layout.TorrentGroups() {
+			s.must((&pipeline.Finalizer{Caller: s, Layout: layout, Shard: group, OnScored: func(in *evidence.Inputs, _ *evidence.Result) {
+				latestMs = max(latestMs, in.WitnessesAwayMs)
+			}}).Run())
+		}
+		return latestMs
+	}
+	s.edit = func(a *model.Announce) { a.Uploaded = s.nowMs % model.DayMs }
+	s.rounds(12)
+	if atMs := awayMs(); atMs != 0 {
+		t.Errorf("they were away at %d", atMs)
+	}
+	s.nowMs += 3 * intervalMs
+	backMs := s.nowMs
+	s.rounds(12)
+	if atMs := awayMs(); atMs < backMs || atMs > backMs+intervalMs {
+		t.Errorf("they were last away at %d, and back at %d", atMs, backMs)
+	}
+}

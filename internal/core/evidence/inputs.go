@@ -30,6 +30,8 @@ type Inputs struct {
 	// set if the torrent lacks the file by which pieces are checked. Both are level 3's.
 	Asked       []model.MemberID
 	Unauditable bool
+	// WitnessesAwayMs is when the site's witnesses were last out of work, or zero. It is level 3's too.
+	WitnessesAwayMs int64
 
 	// Claims arrived during the window and Later after it, each in arrival order.
 	Claims []Claim
@@ -84,6 +86,7 @@ func (in *Inputs) codeLevel3(c *codec.Coder) {
 	if in.Policy.Has(model.Level3) {
 		codec.Slice(c, &in.Asked)
 		codec.Bool(c, &in.Unauditable)
+		codec.Int(c, &in.WitnessesAwayMs)
 		CodeTours(c, in.Observations)
 		CodeTours(c, in.LaterObservations)
 		if in.Storm != nil {

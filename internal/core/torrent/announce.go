@@ -170,6 +170,7 @@ func (s *Shard) updateAmong(sw *swarm, self int32, a *model.Announce, rivals *co
 	if out.Downloaded > 0 && s.overtakenBySnatch(sw, p, before) {
 		claim.DownPercent = 0
 	}
+	claim.DownPercent = s.downPercentSince(claim.FromMs, subject{p.member, sw.hash}, claim.DownPercent)
 	if s.policy.Has(model.Level3) && (out.Age != count.Stale || out.Uploaded|out.Downloaded != 0) {
 		s.keepTerms(sw, p, a, before, &claim)
 	}

@@ -84,6 +84,7 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 		in.InfoHash, in.Size, in.PieceLength = sw.hash, sw.size, sw.pieceLength
 		in.Silent = s.silentLeechers(sw, model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: period.ToMs})
 		in.AllPriors, in.Audited, in.Outages = priors, s.audited(), s.withTimeBeforeImport(sw, s.withTimeLostToRestores(in.Outages))
+		in.WitnessesAwayMs = s.witnessesLastAwayMs()
 		if s.policy.Has(model.Level3) && in.Audited && !in.Unauditable {
 			in.Asked = append(in.Asked, s.goneUnasked(sw)...)
 		}

@@ -128,7 +128,6 @@ func riseOf(counter, previous int64) int64 {
 // keepTerms follows the counting of a, which gave claim. It books those of the claim's bytes that were
 // announced under other multipliers, and takes them out of the claim.
 func (s *Shard) keepTerms(sw *swarm, p *peer, a *model.Announce, before count.Summary, claim *evidence.Claim) {
-	claim.DownPercent = s.downPercentSince(claim.FromMs, subject{p.member, sw.hash}, claim.DownPercent)
 	key, counters := peerKey{p.member, p.id}, transfer{a.Uploaded, a.Downloaded}
 	h, known := sw.held[key]
 	if !known {

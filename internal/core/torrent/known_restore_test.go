@@ -3,8 +3,6 @@ package torrent_test
 import (
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -13,20 +11,6 @@ func TestKnownBugADownloadUnderALostRuleIsCharged(t *testing.T) {
 	r := newRig(t, usualIntervalMs)
 	r.play(requestsOf("", said{0, 1, start, 0, 0, 1000}), -1)
 	r.restore(100, usualIntervalMs)
-	r.mustAnnounce(new(said{0, 1, periodic, 0, 1000, 0}.request("").Announce))
-	charged := r.charged()
-	knownbug.Expect(t, charged == 0, "%d bytes are charged", charged)
-}
-
-// A snapshot of level 2 has no place for the backup's multipliers.
-func TestKnownBugABackupOfLevel2LosesADownloadsFreeleech(t *testing.T) {
-	r := newRig(t, usualIntervalMs)
-	r.policy.Level = model.Level2
-	r.shard = torrent.New(group, layout, r.policy, &r.archive)
-	r.play(requestsOf("", said{0, 1, start, 0, 0, 1000}), -1)
-	r.restore(0, usualIntervalMs)
-	r.policy.Revision, r.policy.Level = r.policy.Revision+1, model.Level3
-	call(r, torrent.SetPolicy, r.policy)
 	r.mustAnnounce(new(said{0, 1, periodic, 0, 1000, 0}.request("").Announce))
 	charged := r.charged()
 	knownbug.Expect(t, charged == 0, "%d bytes are charged", charged)

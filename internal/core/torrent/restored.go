@@ -22,7 +22,7 @@ func (s *Shard) NoteRestore(terms func(model.MemberID, model.InfoHash) (model.Te
 		if sw.buffer != nil && sw.buffer.ForgetDraws(&s.clock, &s.policy) {
 			s.reschedule(sw)
 		}
-		for i := 0; i < len(sw.peers) && s.policy.Has(model.Level3); i++ {
+		for i := range sw.peers {
 			p := &sw.peers[i]
 			if p.role == roleAlias || s.counted(p).Left() == 0 {
 				continue
@@ -37,6 +37,18 @@ func (s *Shard) NoteRestore(terms func(model.MemberID, model.InfoHash) (model.Te
 	}
 	s.discounts = discounts
 	s.clock.MarkRestore()
+}
+
+func (s *Shard) codeDiscounts(c *codec.Coder) {
+	codec.MapFunc(c, &s.discounts, subject.compare, func(c *codec.Coder, key *subject) { key.code(c) }, codec.Uint[model.Percent])
+}
+
+// codeTail ends a snapshot. Below level 3 it has the discounts, if there are any. Only this release's restore
+// makes those, so no replica of an earlier one has to read them, and its cluster switches within seconds.
+func (s *Shard) codeTail(c *codec.Coder) {
+	if !s.policy.Has(model.Level3) && codec.Tail(c, len(s.discounts) > 0) {
+		s.codeDiscounts(c)
+	}
 }
 
 // downPercentSince returns the multiplier of a download that began at a time, given today's. The lost
@@ -70,7 +82,7 @@ func (s *Shard) checkRulesRepeated(a *model.Announce) error {
 		return nil
 	}
 	if i := sw.find(a.Member, &a.PeerID); i != noPeer && sw.peers[i].role != roleAlias {
-		if p := &sw.peers[i]; s.beforeRestore(p.currentAtMs()) && a.Downloaded > 0 && a.Left < s.counted(p).Left() {
+		if p := &sw.peers[i]; s.beforeRestore(p.currentAtMs()) && a.Downloaded > 0 && (a.Left < s.counted(p).Left() || a.Downloaded != s.counted(p).Downloaded()) {
 			return fsm.ErrUnavailable
 		}
 	}

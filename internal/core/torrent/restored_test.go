@@ -1,6 +1,7 @@
 package torrent_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -120,6 +122,35 @@ func TestADownloadAcrossARestoreIsChargedByTheLowerOfTheBackupsRuleAndTodays(t *
 	}
 }
 
+// The client may announce before the restored cluster has switched, or after.
+func TestABackupOfAnEarlierLevelKeepsADownloadsFreeleech(t *testing.T) {
+	for _, level := range []model.Level{model.Level1, model.Level2} {
+		for _, switches := range []bool{false, true} {
+			r := newRig(t, usualIntervalMs)
+			r.policy.Level = level
+			r.shard = torrent.New(group, layout, r.policy, &r.archive)
+			r.play(requestsOf("", said{0, 1, start, 0, 0, 1000}), -1)
+			r.restore(0, usualIntervalMs)
+			if !bytes.Equal(fsmtest.Join(nil, r.shard.LazySnapshot()), r.shard.Snapshot(nil)) {
+				t.Errorf("at level %d the two kinds of snapshot differ", level)
+			}
+			if switches {
+				r.policy.Revision, r.policy.Level = r.policy.Revision+1, model.Level3
+				call(r, torrent.SetPolicy, r.policy)
+				r.restart()
+			}
+			for i, want := range []int64{0, 400} {
+				done := 400 * int64(i+1)
+				r.mustAnnounce(new(said{0, 1, periodic, 0, done, 1000 - done}.request("").Announce))
+				if charged := r.charged(); charged != want {
+					t.Errorf("level %d, switched: %t: %d bytes are charged, want %d", level, switches, charged, want)
+				}
+				r.pass(usualIntervalMs)
+			}
+		}
+	}
+}
+
 func TestADownloadAcrossARestoreWaitsForTheSitesRules(t *testing.T) {
 	for name, c := range map[string]struct {
 		edit     func(*model.Announce)
@@ -131,6 +162,7 @@ func TestADownloadAcrossARestoreWaitsForTheSitesRules(t *testing.T) {
 		"after half an interval": {func(*model.Announce) {}, usualIntervalMs * 3 / 4, false},
 		"a stopped":              {func(a *model.Announce) { a.Event = model.EventStopped }, 0, false},
 		"a free download":        {func(a *model.Announce) { a.Terms.DownPercent = 0 }, 0, false},
+		"more files selected":    {func(a *model.Announce) { a.Left = 5000 }, 0, true},
 		"no download":            {func(a *model.Announce) { a.Downloaded, a.Left = 0, 1000 }, 0, false},
 	} {
 		r, a := newRig(t, usualIntervalMs), seeder(1, 1)

@@ -26,27 +26,29 @@ type Shard struct {
 	layout  fsm.Layout
 	archive fsm.Archive
 
-	policy        model.Policy
-	clock         window.Clock
-	outbox        outbox.Outbox
-	leases        []lease
-	history       window.History
-	counters      *counters
-	traffic       traffic
-	announces     int64
-	fragments     fsm.Assembler
-	hosts         []hostConduct // in order of id
-	assignedAtMs  int64         // when it last took an assignment
-	retired       cold.Log
-	agents        agentTable
-	tombstones    tombstones
-	lastUnlisting model.UnlistingNumber
-	withdrawals   model.Unlistings // the erasures and deletions of one horizon
-	imports       fsm.Fence
-	fences        map[subject]fence
-	spentTokens   map[subject]spentToken
-	doubts        []doubt       // oldest first
-	reservations  []reservation // oldest first
+	policy       model.Policy
+	clock        window.Clock
+	outbox       outbox.Outbox
+	leases       []lease
+	history      window.History
+	counters     *counters
+	traffic      traffic
+	announces    int64
+	fragments    fsm.Assembler
+	hosts        []hostConduct // in order of id
+	assignedAtMs int64         // when it last took an assignment
+	// From level 3, witnessesAtWorkMs is the time of the last NoteWitnesses, and witnessesAwayMs that of the last after a pause.
+	witnessesAtWorkMs, witnessesAwayMs int64
+	retired                            cold.Log
+	agents                             agentTable
+	tombstones                         tombstones
+	lastUnlisting                      model.UnlistingNumber
+	withdrawals                        model.Unlistings // the erasures and deletions of one horizon
+	imports                            fsm.Fence
+	fences                             map[subject]fence
+	spentTokens                        map[subject]spentToken
+	doubts                             []doubt       // oldest first
+	reservations                       []reservation // oldest first
 	// discounts holds the multipliers under 100% that unfinished downloads had in a restored backup.
 	discounts map[subject]model.Percent
 	// movingInAtMs is when the cluster was last known to be moving in.

@@ -62,6 +62,7 @@ func (s *Shard) Code(c *codec.Coder) {
 			c.Fail("torrent %v is inconsistent", sw.hash)
 		}
 	})
+	s.codeTail(c)
 }
 
 // codeHead codes all but the swarms.
@@ -91,9 +92,11 @@ func (s *Shard) codeHead(c *codec.Coder) {
 		codec.MapFunc(c, &s.spentTokens, subject.compare, codeSubject, func(c *codec.Coder, t *spentToken) { t.code(c) })
 		codec.Slice(c, &s.doubts)
 		codec.Slice(c, &s.reservations)
-		codec.MapFunc(c, &s.discounts, subject.compare, codeSubject, codec.Uint[model.Percent])
+		s.codeDiscounts(c)
 		codec.Slice(c, &s.judged)
 		codec.Int(c, &s.movingInAtMs)
+		codec.Int(c, &s.witnessesAtWorkMs)
+		codec.Int(c, &s.witnessesAwayMs)
 	}
 }
 

@@ -61,10 +61,13 @@ func (t *AuditableTorrents) Code(c *codec.Coder) {
 	codec.Slice(c, &t.Without)
 }
 
-// NoteWitnesses tells a shard that the site has witnesses, even if none was assigned to it, and
-// which of its torrents they can audit.
+// NoteWitnesses tells a shard, in each of the planner's rounds, that witnesses are at work, and which of its
+// torrents they can audit. A shard with such a torrent then counts as audited, even if none was assigned to it.
 var NoteWitnesses = fsm.Command(160, func(s *Shard, _ fsm.Stamp, torrents *AuditableTorrents) (codec.Empty, error) {
-	s.assignedAtMs = s.clock.NowMs
+	s.witnessesAwayMs, s.witnessesAtWorkMs = s.witnessesLastAwayMs(), s.clock.NowMs
+	if len(torrents.With)+len(torrents.Without) > 0 {
+		s.assignedAtMs = s.clock.NowMs
+	}
 	for i, hash := range slices.Concat(torrents.With, torrents.Without) {
 		if sw := s.changing(hash); sw != nil && sw.buffer != nil {
 			sw.buffer.NoteAuditable(i < len(torrents.With))
@@ -72,6 +75,15 @@ var NoteWitnesses = fsm.Command(160, func(s *Shard, _ fsm.Stamp, torrents *Audit
 	}
 	return codec.Empty{}, nil
 }).Since(model.Level3)
+
+// witnessesLastAwayMs returns when the witnesses or their planner were last out of work, or zero.
+func (s *Shard) witnessesLastAwayMs() int64 {
+	const missedMsMin = 5000 // chosen: a shorter pause is a failover
+	if s.witnessesAtWorkMs != 0 && s.clock.NowMs-s.witnessesAtWorkMs > max(2*s.policy.IntervalMs, missedMsMin) {
+		return s.clock.NowMs
+	}
+	return s.witnessesAwayMs
+}
 
 // goneUnasked lists the free downloaders that have left without showing a piece. The scorer
 // treats them like those whom an audit has not met.
