@@ -1,15 +1,17 @@
-# An inflater that announces first is paid (open)
+# An inflater that announces first was paid
 
 **Found by** the developer of the tests. `TestInflatersAreConvictedFakersUnpaidAndHardHonestClientsSpared` failed in one of nine runs with real clients.
 
 **How it showed.** A referred member of the ring had 2.3 MB of fake bytes credited, against a limit of 2.1. The failed run kept no verdicts. In a later one, that member's first verdict paid 9.45 MB of a claim of 24.9, for 2.26 sent,
 and its later held claims hid that. In a written trace an inflater gets 6.4 of 11 fake copies, and four honest seeders 68% of their upload. If they announce before the window's end, it gets none and they get all. Level 2 gives the same figures.
 
-**Cause.** By the reading of the scorer's developer, the open period is paid from an estimate that lacks the next window's claims, so part of a claim without a record reaches the odds of 30. Credit cannot be taken back.
+**Cause.** The open period's estimate cuts all claims alike, those after the window included. The inflater was the period's only account, so its share of that estimate passed for proved.
 
-**Attempts.** None. No small and safe mend was seen.
+**Fix.** From level 3, where a claim is larger than the gap, the scorer works out what uploaders with no account yet may lack. If that is over a tenth of what the totals seem to prove, the period stays open for them, and pays only what they cannot take.
+Their share of the estimated gap alone was tried first. It left the inflater 34 and 83% of its claim when the seeders announced 5 and 25 minutes after the window, since an even rate puts their bytes after the downloads had ended. So it also counts what no download to come can cover.
 
-**The test with real clients.** Its limit is one that the product does not keep, so it failed by the order of announces. It leaves out the excess that verdicts paid in the member's first swarm, and holds all else to the same limit.
-That is weaker, by this bug. Take `firstSwarmsExcess` out with the fix.
+**Cost.** Such a swarm's first credit comes a window later. Without audits, on 400 members and seeds 83000 to 83011, `ring` went from 98.16/4.37 to 98.26/4.38, and `hard` from 92.83 to 92.81%. So the bug was no large part of what rings are paid.
 
-**Test.** `TestKnownBugAnInflaterThatAnnouncesFirstIsPaid` in `internal/core/score/v2` is expected to fail.
+**The test with real clients** leaves out the excess that verdicts paid in a ring member's first swarm, because of this bug. Whether it holds without `firstSwarmsExcess` takes many runs to tell.
+
+**Test.** `TestAnInflaterGainsNothingByAnnouncingFirst` in `internal/core/score/v2`.

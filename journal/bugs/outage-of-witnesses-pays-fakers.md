@@ -11,3 +11,6 @@
 **Cost.** One flag in each period. If a site gives up its witnesses for good, such bytes stay held until a pardon.
 
 **Test.** `TestAnOutageOfTheWitnessesPaysNoClaimThatWaitsForAPiece` in `internal/core/score/v2`. `TestAKnownFakerLeavesALateSeederItsBacking` had passed only through this fault. Having its seeder send a piece [hid a loss](small-honest-seeders-held-for-timing.md), and was undone.
+
+**The wait for a first audit** would have brought this back, since [a member that nobody has asked is paid at age 12](../who-gets-the-slack.md). So the planner tells every torrent shard in each round that witnesses are at work, and a window records the last pause of over two intervals. The wait starts again from there.
+A message that witnesses are away would miss an outage of the planner itself. The cost is one small command for each shard and round. `TestAnOutageOfTheWitnessesDoesNotEndTheWaitForThem` in `internal/core/score/v2` and `TestWindowsRecordWhenWitnessesWereLastAway` in `internal/core/audit` show it.

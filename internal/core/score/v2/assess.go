@@ -223,6 +223,7 @@ func (s *scorer) pay(a *assessment) {
 			more, share.Believed = min(more, max(0, most-e.drawn)), min(share.Believed, float64(most))
 			a.sources.awaitsPieces = true
 		}
+		more = s.beyondDispute(a, e, more)
 		more = s.withoutSlack(a, e, more)
 		more = s.fromOthers(a, e, more, own+reserve)
 		e.drawn += more

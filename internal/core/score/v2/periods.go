@@ -54,6 +54,8 @@ func (s *scorer) scoreOpen(b *windowEvents) {
 		all := lots.Sum(p.lots, offered.all())
 		gap.Received = float64(all.Bytes())
 		gap.Bytes, sources = claimed-gap.Received, s.weighLots(all)
+		s.deferred = s.deferredGap(b, &gap)
+		closing = closing && s.deferred == 0
 	} else {
 		span := model.Period{FromMs: p.reachesMs, ToMs: p.ToMs + s.in.Policy.GraceMs()}
 		if drawn > gap.Tolerance() {
@@ -204,7 +206,8 @@ func (s *scorer) revisit(p *period) {
 	for stepMs <= age*s.stepMs {
 		stepMs *= 2
 	}
-	nextAge, falls := payment.BarFallsAt(age)
+	barAge, falls := payment.BarFallsAt(age)
+	nextAge := barAge
 	if !falls {
 		nextAge = closedAgeMax
 	}
@@ -214,7 +217,10 @@ func (s *scorer) revisit(p *period) {
 	case a.sources.awaitsRecords:
 		nextAge = age + 1
 	case a.sources.awaitsUnasked:
-		nextAge = min(nextAge, unaskedAge)
+		nextAge = s.askedByAge(p)
+		if falls {
+			nextAge = min(nextAge, barAge)
+		}
 	case nextAge <= age && awaited:
 		nextAge = age + closedAgeMax
 	}

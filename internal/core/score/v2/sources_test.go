@@ -65,3 +65,26 @@ func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 		}
 	}
 }
+
+// The first member claims a hundredth more than the books have room for. Witnesses are away until some window.
+func TestAnOutageOfTheWitnessesDoesNotEndTheWaitForThem(t *testing.T) {
+	const size, windows = 1 << 30, 80
+	for _, backAt := range []int64{0, 40, windows} {
+		h := &history{size: size, claims: []evidence.Claim{
+			{Member: 1, Period: during(0, 0), Uploaded: size / 100, UpPercent: 100},
+			{Member: 2, Period: during(0, 0), Downloaded: size, LeftBefore: size, DownPercent: 100},
+			{Member: 3, Period: during(0, 0), Uploaded: size, UpPercent: 100},
+		}}
+		paidAt := int64(windows)
+		for _, f := range h.follow(t, windows, func(n int64, in *evidence.Inputs) {
+			in.Audited, in.WitnessesAwayMs = true, firstMs+(1+min(n, backAt))*windowMs
+		}) {
+			if f.Backed+f.Released > 0 {
+				paidAt = min(paidAt, (f.WindowStartMs-firstMs)/windowMs)
+			}
+		}
+		if want := min(windows, backAt+unaskedAge); paidAt != want {
+			t.Errorf("with witnesses back in window %d, it is paid in %d, want %d", backAt, paidAt, want)
+		}
+	}
+}

@@ -71,7 +71,7 @@ func (s *scorer) knownFaker(member model.MemberID) bool {
 // held bytes have it audited, and a good piece releases them.
 //
 // An honest seeder may leave before a witness comes. So the claim of a member that was not asked twice, and that
-// nothing else makes doubtful, waits only until unaskedAge, and is then paid like any other.
+// nothing else makes doubtful, waits only until witnesses have had unaskedAge ages, and is then paid like any other.
 func (s *scorer) withoutSlack(a *assessment, e *entry, wanted int64) int64 {
 	if wanted == 0 || !a.period.auditable || s.in.Unauditable || a.storm != nil || e.sendsGoodData() ||
 		s.downloads.Charged(e.Member) || fakerChance(e.prior) < trustedBelow {
@@ -79,7 +79,7 @@ func (s *scorer) withoutSlack(a *assessment, e *entry, wanted int64) int64 {
 	}
 	claim := posterior.Claim{Claimed: float64(e.pooled()), Most: e.reached(a.period)}
 	unasked := !e.prior.Unanswered && !e.doubtful() && claim.NearlyReceived()
-	if unasked && a.Age >= unaskedAge {
+	if unasked && a.Age >= s.askedByAge(a.period) {
 		return wanted
 	}
 	now := min(wanted, s.leftByOthers(a, e))
@@ -100,6 +100,11 @@ func (s *scorer) withoutSlack(a *assessment, e *entry, wanted int64) int64 {
 
 // unaskedAge is measured: closed audits come first, so a faker's second unanswered audit is in its record by age 9.
 const unaskedAge = 12
+
+// askedByAge returns a period's age once witnesses will have been at work for unaskedAge ages on end.
+func (s *scorer) askedByAge(p *period) int64 {
+	return unaskedAge + max(0, s.in.WitnessesAwayMs-p.ToMs)/s.stepMs
+}
 
 // estimateErrorMax is measured: a client's lagging counter can take this share off an open period's claims.
 const estimateErrorMax = 0.3

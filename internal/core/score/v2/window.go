@@ -51,8 +51,10 @@ type scorer struct {
 	priors   []*evidence.Prior
 	// spendable is funds, with the downloads that later windows will enter.
 	spendable float64
-	baseline  evidence.Baseline
-	sample    witness.Sample
+	// deferred is the open period's deferredGap.
+	deferred float64
+	baseline evidence.Baseline
+	sample   witness.Sample
 }
 
 // Window scores one sealed window. It fails only for a ScorerState that no scorer wrote.
