@@ -4,11 +4,7 @@ The README's known issues lists every open bug with its test. Those with an atte
 
 ## No attempt
 
-- A backup of level 1 or 2 loses a running download's freeleech. Its snapshots have no place for the multipliers.
-- Advances award one torrent another's multiplier. Members' totals are right.
 - Several losses that the recordings of real clients show, most of them only with the `tracker id` stripped.
-- K10 outside its proofs: a torrent or member that is newer than the backup, and a claim that begins after the restore while the site is still ahead of the ledger.
-- Giving the slack back to small seeders that no witness was sent to, and keeping it from small fakers that were asked.
 - The black-box check reads each statement twice at the end. That satisfies its guard against having no cases of "credit entries never change", which should count only readings under load.
 - K64's forgotten key was weighed, and nothing was built.
 
@@ -19,6 +15,5 @@ Each is from reading, or was seen once.
 - A snatch with no bytes that a restore loses may be written twice.
 - A proxy that changes `Host` with each request and drops the `tracker id` left 11 of 36 torrents low.
 - The feed scores the window of a change of `site_id` again for each page that needs it, which may hold up transfers in a storm.
-- On one seed, members with a blocklist were paid 60% once small claims waited for a piece, against 94%.
 - On one core, a storm that was cut off paid its honest members 59 to 88%, and one of 520 turned suspect.
 - With a hybrid torrent, aria2 announced a hash that the tracker does not know, and Transmission 3.00 announced nothing.

@@ -19,3 +19,14 @@ The planner makes one more query of each torrent shard sixteen times an interval
 
 **Members that no witness reaches.** A tester's honest members that took no call and made none were paid 71%, against 90% by the release, with no faker present. Such a member and an account with no data can send the same announces and the same silence,
 so no rule pays one surplus and holds the other. We hold both, since a piece can still release the one. `TestKnownBugAStormHoldsTheSurplusOfMembersThatNoWitnessReaches` shows it.
+
+**Can the honest figures be won back?** These are 6,000 members, two days and seeds 82000 to 82005. The hold on surpluses is the whole of the loss in `storm-harsh`, and nothing else fell.
+
+| | honest in `storm-harsh` | eight for one, in `storm-dataless` |
+| --- | --- | --- |
+| The release | 97.8% | 98% |
+| Level 3 without the hold | 97.9% | 98% |
+| Unproved surpluses share the slack | 97.9% | 45%, or 3.6 copies for one charged |
+| **The hold** | 96.7% | 12.5%, or what was charged |
+
+Giving the slack only to those who left before a tour came, as [other swarms do](../who-gets-the-slack.md), was weighed. An account with no data can leave as quickly as a fast member, and would then get the third row.

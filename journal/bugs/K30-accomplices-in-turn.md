@@ -21,7 +21,11 @@
 **What is left.** The second tester of the changes to credit found that each ordinary downloader adds room for four copies, which accomplices can use. After 600 of those, 80 accomplices back 9.8 copies each on real processes, as before the fix.
 
 Counting a downloader with a chance equal to its share of a copy was tried. Where the ordinary ones took a sixteenth of a copy, that gave 7.1 copies against 9.0. Where they took a whole small torrent, which costs the cheat no more, it gave 12 either way, so it was dropped.
-No record of bounded size keeps the limit for each pair exactly. After N downloaders have backed four copies each, a further copy must be refused if it is from one of them and paid otherwise, so the record must tell every such set from every other. A table of pairs outside the record could do it, and was not built.
+No record of bounded size keeps the limit for each pair exactly. After N downloaders have backed four copies each, a further copy must be refused if it is from one of them and paid otherwise, so the record must tell every such set from every other.
+
+Keeping every pair was then built and measured. The accomplices back 4.1 copies each, and an honest freeleech site of 200 members is paid as before over 30 days. But each pair adds 6 bytes to a record that every finding decodes, digests and encodes, and history copies.
+With 600, 5,000 and 20,000 downloaders a finding takes 0.07, 0.36 and 1.3 ms, against 0.01, and nothing bounds that. A seeder of a thousand torrents would stop its member shard for over a second in each window, so it was dropped.
+A table outside the record would spare that time, and would still grow for good with every pair on a site without witnesses.
 `TestKnownBugOrdinaryDownloadersLiftTheLimitOnFreeCopies` in `internal/core/judge/v2` shows it.
 
 **Test.** `TestFreeCopiesAreCappedHoweverManyAccomplicesTakeTurns` in `internal/core/judge/v2`, and `TestManyAccomplicesInTurnDoNotLiftTheLimitOnFreeCopies` in `internal/core/score/v2`.
