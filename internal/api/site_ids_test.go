@@ -84,6 +84,33 @@ func TestBytesKeepTheSiteIDUnderWhichTheyWereAnnounced(t *testing.T) {
 	}
 }
 
+// announceAdmitted sends member 1's announce with all that the directory adds to it.
+func (s site) announceAdmitted(a model.Announce) {
+	s.Helper()
+	a.InfoHash = hash
+	if _, err := s.Engine.Directory().Authorize(&a, model.Passkey([]byte(fmt.Sprintf("%032d", 1)))); err != nil {
+		s.Fatal(err)
+	}
+	s.announce(a)
+}
+
+func TestAPeersClaimsAreNotMergedAcrossAChangeOfSiteID(t *testing.T) {
+	s := start(t)
+	s.want("PATCH /v1/settings", `{"transfer_feed":true}`, 200, "")
+	s.want("PATCH /v1/torrents/"+hash.String(), `{"site_id":7}`, 200, "")
+	s.announceAdmitted(model.Announce{Event: model.EventStarted})
+	s.announce(model.Announce{Member: 2, Event: model.EventStarted, Left: torrentBytes})
+	s.pass(50_000)
+	s.announce(model.Announce{Member: 2, Event: model.EventStopped, Downloaded: torrentBytes})
+	s.announceAdmitted(model.Announce{Uploaded: oldBytes})
+	s.uploadAgain(`{"site_id":8}`)
+	s.announceAdmitted(model.Announce{Event: model.EventStopped, Uploaded: oldBytes + 1000})
+	s.wait(4)
+	if got := s.seedersUpload(call(s, api.Feed, api.FeedRequest{}).Transfers); got[7].Credited != oldBytes || got[8].Credited != 1000 {
+		t.Errorf("got %+v", got)
+	}
+}
+
 // Nothing is delivered until time passes, as while a member shard is down.
 func TestUsageThatIsDeliveredLateKeepsItsSiteID(t *testing.T) {
 	for name, change := range map[string]func(s site){
@@ -95,22 +122,15 @@ func TestUsageThatIsDeliveredLateKeepsItsSiteID(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := start(t)
-			announce := func(a model.Announce) {
-				a.InfoHash = hash
-				if _, err := s.Engine.Directory().Authorize(&a, model.Passkey([]byte(fmt.Sprintf("%032d", 1)))); err != nil {
-					t.Fatal(err)
-				}
-				s.announce(a)
-			}
 			s.want("PATCH /v1/settings", `{"transfer_feed":true}`, 200, "")
 			s.want("PATCH /v1/torrents/"+hash.String(), `{"site_id":7}`, 200, "")
-			announce(model.Announce{Key: 1, Event: model.EventStarted})
+			s.announceAdmitted(model.Announce{Key: 1, Event: model.EventStarted})
 			s.pass(50_000)
-			announce(model.Announce{Key: 1, Event: model.EventStopped, Uploaded: oldBytes})
+			s.announceAdmitted(model.Announce{Key: 1, Event: model.EventStopped, Uploaded: oldBytes})
 			change(s)
 			s.want("PATCH /v1/torrents/"+hash.String(), `{"site_id":8}`, 200, "")
-			announce(model.Announce{Key: 2, Event: model.EventStarted})
-			announce(model.Announce{Key: 2, Uploaded: newBytes})
+			s.announceAdmitted(model.Announce{Key: 2, Event: model.EventStarted})
+			s.announceAdmitted(model.Announce{Key: 2, Uploaded: newBytes})
 			s.pass(10_000)
 			feed := call(s, api.Feed, api.FeedRequest{})
 			if got := s.seedersUpload(feed.Transfers); got[7].Claimed != oldBytes || got[8].Claimed != newBytes {

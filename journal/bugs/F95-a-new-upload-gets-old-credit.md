@@ -18,5 +18,6 @@ Carrying the id with each claim would change the window's inputs, the finding an
 **Usage that is delivered late.** Usage at first had only the time of its delivery. If the deletion and the new upload both came before that, as while a member shard is down, the last `claimed`, `downloaded`
 and seeding time named the new id. Giving usage the time of its first announce was built and dropped: the outbox adds usage up in place, a mark at the deletion can stop that, but no shard hears of an id that changes without one.
 So an announce carries the id, as it does its multipliers, and usage adds up only under one id. That costs up to 3 bytes for each logged announce and 6 for each usage, on sites with a million torrents.
+The tester of that change found that a window merged a peer's early announces across the change, which moved their credit. A change of id ends the merging.
 
 **Test.** `TestBytesKeepTheSiteIDUnderWhichTheyWereAnnounced`, `TestUsageThatIsDeliveredLateKeepsItsSiteID` and their neighbours in `internal/api`, and `TestADeletedTorrentKeepsItsCreditWhenItIsUploadedAgain` with UNIT3D's tables.

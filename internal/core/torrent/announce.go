@@ -106,8 +106,18 @@ func (s *Shard) learn(sw *swarm, a *model.Announce) {
 		sw.pieceLength = a.Terms.PieceLength
 	}
 	if s.policy.Has(model.Level3) {
-		sw.siteID = a.Authorization.SiteID
+		sw.setSiteID(a.Authorization.SiteID)
 	}
+}
+
+// setSiteID keeps later claims from being merged with those under an earlier id, whose credit is that id's.
+func (sw *swarm) setSiteID(id uint64) {
+	for i := 0; sw.siteID != 0 && sw.siteID != id && i < len(sw.peers); i++ {
+		if sw.peers[i].claim != 0 {
+			sw.edit(int32(i)).claim = 0
+		}
+	}
+	sw.siteID = id
 }
 
 // admit records an unknown peer. latest is the member's record that was heard last.
