@@ -128,4 +128,8 @@ func TestAReplicaThatDiffersIsNamedAndGivesUpTheLead(t *testing.T) {
 	}
 	r.await("another leader", func() bool { return !r.node(leader).Leads(group) })
 	r.awaitService(group)
+	r.await("its node to take backups from another", func() bool {
+		holder, err := r.node(leader).engine.Load().holderOf(group)
+		return err == nil && int(holder)-1 != leader
+	})
 }
