@@ -112,14 +112,17 @@ type layer struct{ bytes, odds float64 }
 
 type layers [belief.Faker]layer
 
-func layersOf(c *posterior.Claim, weights *belief.Weights, gap *balance.Gap) (l layers) {
+func (in *Input) layersOf(c *posterior.Claim, weights *belief.Weights) (l layers) {
 	// A cheat's true part is taken low in its level's range, which leaves room for the honest.
 	const caution = 0.15 // fitted
 	// Whatever the others sent, this member sent what their claims leave over. A known cheat
-	// does not get the benefit of the totals' noise.
-	leftOver := c.Most - gap.Bytes
+	// does not get the benefit of the totals' noise. With no others' claims there is none.
+	leftOver, noise := c.Most-in.Gap.Bytes, in.Gap.Tolerance()
+	if in.Level3 && len(in.Claims) == 1 {
+		noise = 0
+	}
 	if c.Suspected {
-		leftOver -= gap.Tolerance() + gap.Timing
+		leftOver -= noise + in.Gap.Timing
 	}
 	below, worse := c.Least, 0.0
 	for level := belief.Faker - 1; level >= belief.Honest; level-- {
@@ -161,7 +164,7 @@ func Pay(in *Input) []Share {
 	rank := in.rank()
 	for i := range in.Claims {
 		c, s := &in.Claims[i], &shares[i]
-		all[i] = layersOf(c, &in.Results[i].Posterior, in.Gap)
+		all[i] = in.layersOf(c, &in.Results[i].Posterior)
 		rank(i, &all[i])
 		s.Backed = all[i].reaching(bar)
 		s.Believed = s.Backed
