@@ -125,13 +125,25 @@ func (s *session) listedAt() netip.AddrPort {
 	return s.task.Addr // the machine has just lost its address
 }
 
+// join spools the join. A tour joins in each family, since its members are not known yet.
+func (s *session) join() (err error) {
+	addrs := []netip.AddrPort{s.listedAt()}
+	if other := s.task.listener.port(1 - familyOf(addrs[0].Addr())); s.task.IsTour() && other.Port != nil {
+		addrs = append(addrs, other.public)
+	}
+	for i := 0; i < len(addrs) && err == nil; i++ {
+		err = s.host.record(s.task, model.WitnessEvent{Join: &model.WitnessJoin{PeerID: s.self.PeerID, Addr: addrs[i], Assignment: s.task.ID}})
+	}
+	return err
+}
+
 // run joins the swarm, and stays until the witness has taken its bytes, its time is
 // up or ctx ends. Then it drains its connections and spools the final report.
 func (s *session) run(ctx context.Context) error {
 	defer func() { s.host.meter.release(s.reservedBytes) }()
 	length := time.Duration(s.task.ToMs-s.reportedMs) * time.Millisecond
 	drain := min(length/8, drainMax)
-	err := s.host.record(s.task, model.WitnessEvent{Join: &model.WitnessJoin{PeerID: s.self.PeerID, Addr: s.listedAt(), Assignment: s.task.ID}})
+	err := s.join()
 	if err == nil {
 		s.probe.pay(ctx, s.host.budget, s.takeBytes, length-drain)
 		err = s.watch(ctx, length-drain-time.Since(s.began))

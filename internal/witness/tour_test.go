@@ -75,3 +75,29 @@ func TestATourAsksAMemberThatIsListedAgain(t *testing.T) {
 	})
 	c.finished(task)
 }
+
+func TestAMemberCanCallATourOverIPv6(t *testing.T) {
+	t.Parallel()
+	c, content, home := newCluster(t), &swarm.Content{Seed: 73, Size: mebibyte}, netip.IPv6Loopback()
+	start(t, c.config())
+	c.assign(model.AuditPossession, content, 1, time.Hour)
+	var joins []model.WitnessJoin
+	c.await("a report", func() bool {
+		joins = nil
+		for _, e := range c.events {
+			if e.Join != nil {
+				joins = append(joins, *e.Join)
+			}
+		}
+		return len(c.events) > len(joins)
+	})
+	if len(joins) != 2 || !joins[0].Addr.Addr().Is4() || !joins[1].Addr.Addr().Is6() || joins[0].PeerID != joins[1].PeerID {
+		t.Fatalf("it joins with %+v", joins)
+	}
+	c.with(func() { c.tasks[0].Dial = []netip.AddrPort{netip.AddrPortFrom(home, 0)} })
+	member, err := callFrom(t, home, joins[1].Addr, content)
+	if err != nil {
+		t.Fatal(err)
+	}
+	member.takeRequest()
+}

@@ -34,7 +34,7 @@ func (e *WitnessEvent) Code(c *codec.Coder) {
 }
 
 // WitnessJoin says that a witness entered a swarm, so its reports are expected.
-// Each session has its own PeerID, which makes a repeated join recognizable.
+// Each session has its own PeerID, which makes a repeated join recognizable. An assigned one may join once in each address family.
 type WitnessJoin struct {
 	PeerID     PeerID
 	Addr       netip.AddrPort

@@ -62,7 +62,7 @@ func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 			}
 		}
 		t.nameTrialPort(a.WantPeerIDs)
-		t.spell(sw, s.scopeOf(a), a.WantPeerIDs)
+		t.spell(sw, a, s.scopeOf(a))
 	}
 
 	// Jitter of a tenth either way keeps a storm from coming back all at once.
@@ -160,7 +160,8 @@ func (sw *swarm) isolates(member model.MemberID) bool {
 }
 
 // spell writes the picks as compact lists.
-func (t *scratch) spell(sw *swarm, asker scope, withIDs bool) {
+func (t *scratch) spell(sw *swarm, a *model.Announce, asker scope) {
+	withIDs := a.WantPeerIDs
 	for _, i := range t.picks {
 		if i >= 0 && !withIDs {
 			if c := sw.contact(i); c.kind&contactWide == 0 {
@@ -176,7 +177,7 @@ func (t *scratch) spell(sw *swarm, asker scope, withIDs bool) {
 			e, id = sw.endpointsOf(&sw.peers[i]), &sw.peers[i].id
 			e.narrow(asker)
 		} else {
-			e.hear(t.witnesses[^i].Addr, 0, 0)
+			e.hear(t.witnesses[^i].AddrFor(a.Addr.Addr()), 0, 0)
 			id = &t.witnesses[^i].PeerID
 		}
 		t.add(&e, id, withIDs)

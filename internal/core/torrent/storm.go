@@ -46,7 +46,7 @@ func (s *Shard) followStorm(sw *swarm, self int32, news *window.Heard) {
 			heard.Charged = news.Charged
 		}
 		sw.storm.Hear(&heard, s.clock.NowMs, seed)
-		s.bookTour(sw, p.member, seed)
+		s.bookTour(sw, p, seed)
 		return
 	}
 	var founders []neighbours.Announce

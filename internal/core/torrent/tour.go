@@ -35,12 +35,14 @@ func (s *Shard) describeStorm(sw *swarm) Storm {
 }
 
 // bookTour has a member of a storm asked for a piece, if its announce shows that it owes one.
-func (s *Shard) bookTour(sw *swarm, member model.MemberID, draw uint64) {
+func (s *Shard) bookTour(sw *swarm, p *peer, draw uint64) {
 	if !sw.watched {
 		return
 	}
+	var endpoints [2]netip.AddrPort
+	member := p.member
 	if owes := sw.storm.OwesPiece(member); (owes || sw.asksEarly() && sw.storm.Arriving(member)) &&
-		sw.buffer.Book(member, owes, draw, sw.pieceLength, s.clock.NowMs) {
+		sw.buffer.Book(member, sw.appendAddrs(endpoints[:0], p), owes, draw, sw.pieceLength, s.clock.NowMs) {
 		sw.storm.NoteTour(member)
 	}
 }

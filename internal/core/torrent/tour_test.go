@@ -2,6 +2,7 @@ package torrent_test
 
 import (
 	"bytes"
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -211,5 +212,37 @@ func TestAToursLateReportCountsForItsMembers(t *testing.T) {
 	}
 	if other, seen := takes[2]; takes[1] != v.TakeBytes || other != 0 || !seen {
 		t.Errorf("the takes are %v", takes)
+	}
+}
+
+func TestAMemberIsShownATourInItsOwnAddressFamily(t *testing.T) {
+	s := newStorm(newRig(t, stormIntervalMs))
+	newTour(s, 1)
+	v, addr6 := newTour(s, 2), netip.MustParseAddrPort("[2001:db8::5]:5002")
+	again := torrent.WitnessEvents{{Host: v.Host, Witness: "w", InfoHash: hashOf(1), Join: &model.WitnessJoin{Addr: addr6, Assignment: v.ID}}}
+	call(s.rig, torrent.Witness, again)
+	v.restart()
+	for member := 1; member <= 4; member++ {
+		a := seeder(1, member)
+		a.Addr, a.Uploaded, a.NumWant = netip.MustParseAddrPort(fmt.Sprintf("[2001:db8:%d::1]:6881", member)), 2*terms.Size, 50
+		a.PeerID[0]++ // a peer that has no other address
+		v.mustAnnounce(a)
+		a.Event, a.Uploaded = model.EventNone, 4*terms.Size
+		if reply := v.mustAnnounce(a); !slices.Contains(listed(&reply), addr6) || slices.Contains(listed(&reply), v.Addr) {
+			t.Errorf("member %d is shown %v", member, listed(&reply))
+		}
+	}
+	var shown []netip.AddrPort
+	for member := 5; member <= 12; member++ {
+		reply := v.says(member, terms.Size/2, terms.Size)
+		shown = append(shown, listed(&reply)...)
+	}
+	if !slices.Contains(shown, v.Addr) || slices.Contains(shown, addr6) {
+		t.Errorf("members on IPv4 are shown %v", shown)
+	}
+	v.reports(true)
+	want := v.shard.Snapshot(nil)
+	if call(s.rig, torrent.Witness, again); !bytes.Equal(v.shard.Snapshot(nil), want) {
+		t.Error("a late copy of the second join changed the shard")
 	}
 }

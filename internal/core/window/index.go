@@ -23,7 +23,7 @@ func (b *Buffer) indexed() *index {
 	b.index = &index{}
 	for _, s := range b.sessions {
 		if s.present() && s.public {
-			b.index.shown = append(b.index.shown, Witness{s.join.PeerID, s.join.Addr})
+			b.index.shown = append(b.index.shown, s.witnessShown())
 		}
 	}
 	for _, a := range b.audits {
@@ -45,8 +45,24 @@ func (b *Buffer) indexed() *index {
 
 // Witness is a witness as a peer list shows it.
 type Witness struct {
-	PeerID model.PeerID
-	Addr   netip.AddrPort
+	PeerID          model.PeerID
+	addr, otherAddr netip.AddrPort
+}
+
+func (s *session) witnessShown() Witness { return Witness{s.join.PeerID, s.join.Addr, s.otherAddr} }
+
+// AddrFor returns its endpoint in a member's address family, if it has one. The member is not
+// shown both, since a call from an address that it has not announced would be a stranger's.
+func (w Witness) AddrFor(member netip.Addr) netip.AddrPort {
+	if w.otherAddr.IsValid() && w.otherAddr.Addr().Is4() == member.Unmap().Is4() {
+		return w.otherAddr
+	}
+	return w.addr
+}
+
+// reaches reports whether it has the address family of one of some endpoints.
+func (w Witness) reaches(endpoints []netip.AddrPort) bool {
+	return slices.ContainsFunc(endpoints, func(e netip.AddrPort) bool { return w.AddrFor(e.Addr()).Addr().Is4() == e.Addr().Is4() })
 }
 
 // Witnesses returns those that a member is shown, which the caller must not change.
@@ -57,7 +73,7 @@ func (b *Buffer) Witnesses(member model.MemberID, nowMs int64) (shown []Witness)
 	}
 	if a := b.indexed().audits[member]; a != nil && a.Shown && nowMs < a.ToMs {
 		if s := b.sessionOf(a); s != nil && s.present() && !s.public {
-			return append(slices.Clip(shown), Witness{s.join.PeerID, s.join.Addr})
+			return append(slices.Clip(shown), s.witnessShown())
 		}
 	}
 	return shown

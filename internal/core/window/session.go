@@ -2,6 +2,7 @@ package window
 
 import (
 	"iter"
+	"net/netip"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -33,6 +34,8 @@ type session struct {
 	witness string
 	join    model.WitnessJoin
 	joined  bool
+	// otherAddr, from feature level 3, is where a second join says that it listens in the other address family.
+	otherAddr netip.AddrPort
 	// public is set when everyone is shown the witness, and not one member alone.
 	public  bool
 	startMs int64
@@ -79,8 +82,11 @@ func (s *session) Code(c *codec.Coder) {
 	codec.Slice(c, &s.spans)
 	codec.Uint(c, &s.lastSeq)
 	ahead, gapped, overdue, numbered := s.aheadMs != 0, len(s.gapEnds) > 0, s.overdueWindows != 0, len(s.numbers) > 0
-	behind := s.behindMs != 0
-	codec.Flags(c, &s.final, &ahead, &gapped, &overdue, &numbered, &behind, &s.barred)
+	behind, dualStack := s.behindMs != 0, s.otherAddr.IsValid()
+	codec.Flags(c, &s.final, &ahead, &gapped, &overdue, &numbered, &behind, &s.barred, &dualStack)
+	if dualStack {
+		codec.AddrPort(c, &s.otherAddr)
+	}
 	if behind {
 		codec.Int(c, &s.behindMs)
 	}
@@ -230,13 +236,13 @@ func (b *Buffer) WithinLimit(event *model.WitnessEvent) bool {
 }
 
 // awaiting returns the session that a join belongs to, if an assignment or a report
-// that overtook the join has opened it.
+// that overtook the join has opened it, or if that session has joined already.
 func (b *Buffer) awaiting(event *model.WitnessEvent, policy *model.Policy) (awaited *session, repeat bool) {
 	for s := range b.sessionsNamed(event.Witness) {
 		switch {
 		case !s.of(event.Host, event.Witness):
 		case s.joined && s.isRetriedBy(event.Join, policy):
-			return nil, true
+			return s, true
 		case s.joined:
 		case s.join.Assignment != 0 && s.join.Assignment == event.Join.Assignment:
 			awaited = s
@@ -253,7 +259,12 @@ func (s *session) isRetriedBy(join *model.WitnessJoin, policy *model.Policy) boo
 	if s.join.PeerID != join.PeerID {
 		return false
 	}
-	return !policy.Has(model.Level3) || s.join.Assignment == join.Assignment && (s.join.Addr == join.Addr || s.open())
+	return !policy.Has(model.Level3) || s.join.Assignment == join.Assignment && (s.join.Addr == join.Addr || s.open() || s.isWidenedBy(join))
+}
+
+// isWidenedBy reports whether a join under the session's peer id and assignment is for its other address family.
+func (s *session) isWidenedBy(join *model.WitnessJoin) bool {
+	return join.Assignment != 0 && join.Addr.Addr().Is4() != s.join.Addr.Addr().Is4()
 }
 
 // Admit is asked before an event opens a session that nobody assigned. If it returns
@@ -265,6 +276,9 @@ func (b *Buffer) Join(event *model.WitnessEvent, admit Admit, clock *Clock, poli
 	b.index = nil
 	s, repeat := b.awaiting(event, policy)
 	if repeat {
+		if policy.Has(model.Level3) && !s.final && !s.otherAddr.IsValid() && s.isWidenedBy(event.Join) {
+			s.otherAddr = event.Join.Addr
+		}
 		return nil
 	}
 	if s == nil {

@@ -1,6 +1,8 @@
 package window
 
 import (
+	"cmp"
+	"net/netip"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -29,21 +31,27 @@ func (b *Buffer) touring(a *audit, nowMs int64) bool {
 }
 
 // Book puts a member that has no other audit on a tour, which the draw chooses, and reports whether it did.
-// A third of the places are kept for urgent bookings.
-func (b *Buffer) Book(member model.MemberID, urgent bool, draw uint64, pieceLength, nowMs int64) bool {
+// A third of the places are kept for urgent bookings. A witness that has joined in the family of one of the member's endpoints comes first.
+func (b *Buffer) Book(member model.MemberID, endpoints []netip.AddrPort, urgent bool, draw uint64, pieceLength, nowMs int64) bool {
 	tours := b.indexed().tours
 	if len(tours) == 0 || b.tourOf(member, nowMs) != nil || b.UnderAudit(member) || b.OnTrial(member) {
 		return false
 	}
+	var chosen *audit
 	for i := range tours {
 		a := tours[(draw%uint64(len(tours))+uint64(i))%uint64(len(tours))]
 		if places := a.places(pieceLength, nowMs); (places > int64(len(a.booked))/2 || urgent && places > 0) && b.touring(a, nowMs) && !slices.Contains(a.booked, member) {
-			a.booked = append(a.booked, member)
-			b.bookings()[member] = append(b.bookings()[member], a)
-			return true
+			if chosen = cmp.Or(chosen, a); b.sessionOf(a).witnessShown().reaches(endpoints) {
+				chosen = a
+				break
+			}
 		}
 	}
-	return false
+	if chosen != nil {
+		chosen.booked = append(chosen.booked, member)
+		b.bookings()[member] = append(b.bookings()[member], chosen)
+	}
+	return chosen != nil
 }
 
 // bookings returns each member's tours. It is kept apart from the index, which every tick drops.
@@ -79,8 +87,7 @@ func (b *Buffer) TourWitness(member model.MemberID, nowMs int64) (_ Witness, boo
 	if a == nil {
 		return Witness{}, false
 	}
-	join := &b.sessionOf(a).join
-	return Witness{join.PeerID, join.Addr}, true
+	return b.sessionOf(a).witnessShown(), true
 }
 
 // Booked returns the members of the tour with this ID, which the caller must not change.
