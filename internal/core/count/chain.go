@@ -23,6 +23,8 @@ type Chain struct {
 	echoedAtMs int64
 	// stopped says that a stopped has reached the mark.
 	stopped bool
+	// final is then its counters.
+	final amounts
 	// renewed says that the client has shown that it takes more ids than its first.
 	renewed bool
 	// branched says that a line may have counters of its own: it has begun at a second endpoint, or is a further tier's.

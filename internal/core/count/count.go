@@ -235,6 +235,8 @@ type report struct {
 	addsUp bool
 	// young says that the peer may have begun within the last grace.
 	young bool
+	// crossing says that a run has begun lately, so that requests of the one before may still come.
+	crossing bool
 	// level3 selects the rules of feature level 3.
 	level3 bool
 	recollection
@@ -306,6 +308,7 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 	x.graceMs, x.level3 = at.Policy.GraceMs(), at.Policy.Has(model.Level3)
 	x.young = r.Young() && at.SinceMs <= x.graceMs
 	r.counter.forget(&x, at.HorizonAtMs)
+	x.crossing = at.NowMs <= max(r.counter.ended.untilMs, r.counter.cutOff.untilMs)
 	if at.NowMs > r.covered.untilMs {
 		r.covered = span{}
 	}

@@ -301,7 +301,7 @@ func (c *counter) advance(x *report) reading {
 		return c.shareDownload(x, read)
 	}
 	lower, final := x.below(c.marks), x.event == model.EventStopped
-	late := x.level3 && c.startsLate(x)
+	late := x.level3 && (c.startsLate(x) || c.resumesUnheard(x))
 	if late || c.missedStart(x) {
 		c.arm(x)
 	}
@@ -311,7 +311,7 @@ func (c *counter) advance(x *report) reading {
 	}
 	straggler := c.mayStraggle(x)
 	switch {
-	case x.amounts == amounts{} && lower && !c.is(periodic):
+	case x.amounts == amounts{} && lower && !c.is(periodic) && !late:
 		return reading{age: Ambiguous}
 	case late, x.level3 && x.amounts == c.marks && c.flags&(stopped|armed) == stopped|armed && x.left < c.left && c.lacksLess(x):
 		return c.restart(x, straggler) // equal counters are another run's if it lacks that much less
@@ -369,6 +369,11 @@ func (c *counter) startsLate(x *report) bool {
 	}
 	// Any other client may be one that keeps its totals, until it has reset them once.
 	return !c.is(keepsTotals|echoed) && (!c.is(first) || x.up < c.marks.up && !c.mayStraggle(x))
+}
+
+// resumesUnheard reports whether x is of an rTorrent that has gone on after its stopped. It never repeats a start that fails.
+func (c *counter) resumesUnheard(x *report) bool {
+	return x.addsUp && c.is(stopped) && x.event != model.EventStopped && x.amounts != c.marks && c.marks != amounts{} && !c.mayStraggle(x)
 }
 
 // missedStart reports whether x is of a run whose start only a lost cluster has heard.

@@ -164,6 +164,10 @@ func (c *Chain) codeFields(f *fields, beside *counter) {
 		f.Coder, c.heads = coder, heads
 	}
 	c.stopped, c.renewed, c.branched = f.has(c.stopped), f.has(c.renewed), f.has(c.branched)
+	if c.stopped {
+		f.near(&c.final.up, beside.marks.up)
+		f.near(&c.final.down, beside.marks.down)
+	}
 	c.unsure, c.crowded = f.has(c.unsure), f.has(c.crowded)
 	for _, m := range [...]*moment{&c.paused, &c.changed} {
 		if f.has(m.atMs != 0) {

@@ -36,7 +36,7 @@ func beginsAgain(t *model.TrackerID, x *report, transmission bool) bool {
 		return true // its downloaded never dips
 	case x.amounts == amounts{}:
 		return !x.tellsNothing() && (mayStart(x.event) || t.Uploaded > 0)
-	case x.up < t.Uploaded:
+	case x.up < t.Uploaded, transmission && t.Stopped && x.event == model.EventStarted:
 		return true
 	case x.event == model.EventStarted && lacksLess && !x.knownOnDisk && (t.Stopped || x.down < t.Downloaded):
 		return true

@@ -18,6 +18,8 @@ type passage struct {
 	// found is the rise that the counter has found in it. followed says that the next will be from its counters.
 	found    amounts
 	followed bool
+	// opened says that it has found a new run.
+	opened bool
 }
 
 // settled reports whether the client had reached the mark when it sent p, if p was under way for at most so long.
@@ -28,6 +30,21 @@ func (p *passage) settled(delayMs int64) bool {
 // waited reports whether the mark has stood for the grace, and for as long as a client waits for a reply.
 func (p *passage) waited() bool { return p.settled(max(p.graceMs, replyWaitMs)) }
 
+// followsStoppedRun reports whether p is new, and echoes an id of the run whose stopped has reached the mark.
+func (p *passage) followsStoppedRun() bool {
+	t := p.echoed
+	return t != nil && !t.Stopped && p.knownToReset && p.before.stopped && !p.repeated && p.event != model.EventStopped &&
+		totalsOf(t).plus(p.before.final) == p.before.mark.plus(countersOf(t))
+}
+
+// outlivesStop reports whether p is also of the next run. rTorrent never repeats a start, and goes on at any URL.
+func (p *passage) outlivesStop() bool {
+	if !p.followsStoppedRun() || !p.addsUp && p.event != model.EventStarted {
+		return false
+	}
+	return p.up > p.before.final.up || p.opened && (p.settled(p.graceMs) && p.event == model.EventStarted || p.addsUp && beginsAgain(p.echoed, p.report, false))
+}
+
 // followChain corrects the counter's reading of x, and returns the tracker id for its reply, if any.
 // forked says that the counter reads the announces as several clients' too.
 func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeated, forked bool) (next model.TrackerID) {
@@ -35,16 +52,19 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 	if first && a.Seq != 0 {
 		return next
 	}
+	p := passage{report: x, before: *c, url: a.URL, repeated: repeated, refused: a.CountOnly, serial: string(a.PeerID[:3]) == "A2-"}
 	if first {
 		c.name = nameOf(a, x.nowMs)
 	}
 	known := c.knows(&a.TrackerID) && a.Seq == 0
-	p := passage{report: x, before: *c, url: a.URL, repeated: repeated, refused: a.CountOnly, serial: string(a.PeerID[:3]) == "A2-"}
 	transmission := IsTransmission(&a.PeerID) && a.Seq == 0
 	if !transmission {
 		c.branched = c.branched || !known && (forked || x.moved)
 		if forked && c.branched {
 			// No line knows the sum of several clients, so the counter has it alone.
+			if t := &a.TrackerID; known && x.event == model.EventStopped && t.AtMs < c.echoedAtMs && x.nowMs-c.echoedAtMs <= x.graceMs && !beginsAgain(t, x, false) {
+				read.rise = read.rise.lower(x.over(countersOf(t))) // the second may be a replay, and this stopped late
+			}
 			read.rise = c.reach(c.takeCounted(read.rise), x.nowMs)
 			return next
 		}
@@ -53,6 +73,7 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 		read.rise, r.split = read.rise.plus(r.split.surplusOfOne), nil // one line is one client, wherever it goes
 	}
 	p.found, p.followed = read.rise, !forked && read.age >= Repeated && (r.counter.standsAt(x) || read.rise != amounts{})
+	p.opened = read.opened
 	next = model.TrackerID{Chain: c.name, Uploaded: x.up, Downloaded: x.down, Left: x.left, Stopped: x.event == model.EventStopped}
 	if known {
 		p.echoed = &a.TrackerID
@@ -83,8 +104,16 @@ func (r *Record) followLine(p *passage, next *model.TrackerID, age Age) (rise am
 	if c.stopped && !p.before.stopped {
 		c.roseAtMs = p.nowMs // a request to another URL may have left before this stopped
 	}
-	if p.serial && p.echoed != nil {
-		c.heads = []head{{totals: line.higher(c.head().totals)}}
+	if c.stopped && (!p.before.stopped || rise != amounts{}) {
+		c.final = countersOf(next)
+	}
+	if p.serial {
+		rise = rise.plus(c.countSerial(p, line))
+	}
+	if p.knownToReset && (p.echoed == nil || p.opened || p.event == model.EventStarted) {
+		c.startedAtMs = p.nowMs
+	} else if p.nowMs-c.startedAtMs > max(p.graceMs, replyWaitMs) {
+		c.startedAtMs = 0
 	}
 	reached, bound := r.reachedWhenSent(p, line, age)
 	if reached.down > line.down {
@@ -105,11 +134,15 @@ func (r *Record) downloadedAt(p *passage) int64 {
 }
 
 // countLine counts an announce that has brought its line to totals.
-func (r *Record) countLine(p *passage, totals amounts) (rise amounts) {
-	c, t := &r.chain, p.echoed
+func (r *Record) countLine(p *passage, line amounts) (rise amounts) {
+	c, t, totals := &r.chain, p.echoed, line
 	renews := c.renewed || p.knownToReset
-	if p.event == model.EventStopped && t.AtMs < c.echoedAtMs && renews && !p.refused {
+	overtaken := (p.crossing || !line.covers(c.mark) && !p.settled(p.graceMs)) && c.renewed && !beginsAgain(t, p.report, false)
+	if p.event == model.EventStopped && !p.refused && (t.AtMs < c.echoedAtMs && renews || overtaken) {
 		p.found = amounts{} // the counter may take a late stopped for a whole run
+	}
+	if p.opened && p.event != model.EventStarted && c.renewed && !c.stopped && !p.refused && !line.covers(c.mark) && !beginsAgain(t, p.report, false) {
+		p.found = amounts{} // it may be a failed try of its line that is sent again, after a replay of the start
 	}
 	leads, byCounter := c.mark.over(totals) == amounts{}, c.takeCounted(p.found)
 	// A client that has missed a reply may have reset unseen by its line.
@@ -119,6 +152,12 @@ func (r *Record) countLine(p *passage, totals amounts) (rise amounts) {
 	if !p.repeated && (began || missedReply) {
 		totals = totals.higher(byCounter)
 	}
+	if p.outlivesStop() {
+		totals = totals.higher(c.mark.plus(p.amounts))
+	} else if p.followsStoppedRun() && p.up < t.Uploaded {
+		// Should that stopped be of p's run and not t's, the mark lacks t's counters.
+		totals = totals.higher(c.mark.plus(p.lower(countersOf(t))))
+	}
 	rise = c.reach(totals, p.nowMs)
 	if leads && t.AtMs > c.echoedAtMs {
 		c.byCounter = c.byCounter.lower(c.mark)
@@ -127,7 +166,7 @@ func (r *Record) countLine(p *passage, totals amounts) (rise amounts) {
 		c.byCounter = c.byCounter.higher(c.mark) // what it has missed, it will not find later
 	}
 	if leads && (t.AtMs > c.echoedAtMs || rise != amounts{}) {
-		c.stopped = p.event == model.EventStopped
+		c.stopped = p.event == model.EventStopped && (p.followed || line.covers(c.mark))
 	}
 	c.echoedAtMs, c.renewed = max(c.echoedAtMs, t.AtMs), c.renewed || t.Renewed
 	return rise
@@ -140,12 +179,13 @@ func (r *Record) reachedWhenSent(p *passage, line amounts, age Age) (totals amou
 	// The counter assumes the grace. Without its word the mark must also have stood for as long as a client waits.
 	settled, long := p.settled(p.graceMs), p.waited()
 	starts := p.amounts == amounts{} && mayStart(p.event) && p.event != model.EventStopped
-	inTurn := settled || t == nil || t.AtMs >= p.before.echoedAtMs
+	inTurn := settled || t == nil || p.outlivesStop() || t.AtMs >= p.before.echoedAtMs
+	if totals, late := c.startsLate(p); late {
+		return totals, true
+	}
 	switch {
 	case p.tellsNothing():
 		return totals, false
-	case p.serial && t == nil && p.event == model.EventStarted && !starts && len(c.heads) > 0:
-		return c.head().totals.plus(p.amounts), true // it drops its id only with its counters
 	case t != nil && p.before.stopped && p.knownToReset && settled && p.event != model.EventStopped && !p.repeated:
 		return p.before.mark.plus(p.amounts), true // it has resumed, though its start may be lost
 	case t != nil && p.before.stopped && !t.Stopped && p.event != model.EventStopped && beginsAgain(t, p.report, false) && !mayReportDisk(t, p.report) &&
@@ -153,7 +193,7 @@ func (r *Record) reachedWhenSent(p *passage, line amounts, age Age) (totals amou
 		return p.before.mark.plus(line.over(totalsOf(t))), true // it has missed the reply to that stopped
 	case p.followed && inTurn && c.mark.over(c.byCounter) == amounts{}:
 		return c.byCounter, true
-	case long && (t != nil || starts || age >= Repeated), starts && (p.serial || c.stopped && p.knownToReset):
+	case long && (t != nil || starts || age >= Repeated), starts && (p.serial || p.knownToReset && (c.stopped || t == nil && p.nowMs-p.before.startedAtMs > replyWaitMs)):
 		return c.mark, true
 	}
 	return totals, false

@@ -161,6 +161,8 @@ func TestTrackerIDsTellHistoriesApart(t *testing.T) {
 		"a request is later than the grace": {echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{400, 1, periodic, 50, 0, 0}, said{800, 1, stop, 120, 0, 0},
 			said{1200, 1, start, 0, 0, 0}, said{1600, 1, periodic, 10, 0, 0}, said{2000, 1, periodic, 100, 0, 0}, said{2400, 1, stop, 20, 0, 0}), []mishap{sentAt(5, 700)}, 140},
 		"a straggler is replayed regularly": {echoed("", regularReplaysOf(300)...), []mishap{copyOf(0, 2), sentAt(3, 1799), copyOf(3, 4, 5)}, 1010},
+		"a refused request is sent again after a replay of the start": {echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{900, 1, periodic, 50, 0, 0}, said{1800, 1, periodic, 100, 0, 0},
+			said{3610, 1, periodic, 210, 0, 0}, said{3700, 1, start, 0, 0, 0}, said{4000, 1, periodic, 200, 0, 0}, said{4400, 1, stop, 300, 0, 0}), []mishap{copyOf(0, 4), sentAt(5, 3600)}, 300},
 		"a start overtakes the stopped before it": {echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 60, 0, 0},
 			said{2000, 1, start, 0, 0, 0}, said{2100, 1, stop, 100, 0, 0}, said{3800, 1, periodic, 30, 0, 0}), []mishap{sentAt(3, 1990)}, 130},
 		"a failover loses the reply to a stopped, and the next start": {echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 60, 0, 0},
@@ -181,6 +183,22 @@ func TestTrackerIDsTellHistoriesApart(t *testing.T) {
 			said{3600, 1, stop, 50, 0, 0}, said{3601, 1, periodic, 50, 0, 0}, said{3602, 1, stop, 50, 0, 0}), []mishap{toSecondURL(1, 3)}, 50},
 		"aria2's stopped is refused, and it resumes at once": {echoed("A2-1-36-", said{0, 1, start, 0, 0, 0}, said{300, 1, periodic, 32, 0, 0},
 			said{310, 1, start, 0, 0, 0}, said{610, 1, periodic, 163, 0, 0}), []mishap{forgetsID(2)}, 195},
+		"libtorrent's stopped fails, and it resumes at its backup URL": {echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 100, 0, 0},
+			said{1830, 1, start, 0, 0, 0}, said{3630, 1, periodic, 200, 0, 0}, said{4000, 1, stop, 300, 0, 0}), []mishap{toSecondURL(2, 3, 4)}, 400},
+		"rTorrent's start fails, and it goes on at its backup URL": {echoed("-lt0D80-", said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 60, 0, 0},
+			said{2400, 1, stop, 100, 0, 0}, said{2420, 1, periodic, 0, 0, 0}, said{4000, 1, stop, 300, 0, 0}), []mishap{toSecondURL(3, 4)}, 400},
+		"the reply to rTorrent's stopped is lost, and its start fails": {echoed("-lt0D80-", said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 100, 0, 0},
+			said{2000, 1, stop, 300, 0, 0}, said{2040, 1, periodic, 40, 0, 0}), []mishap{replyLost(2)}, 340},
+		"Transmission's repeated start has just the bytes of the run before": {echoed(transmission4, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
+			said{1300, 1, start, 100, 0, 0}, said{1400, 1, stop, 150, 0, 0}), nil, 250},
+		"libtorrent's second URL misses a stopped and a start": {echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{1, 1, start, 0, 0, 0}, said{900, 1, periodic, 10, 0, 0},
+			said{901, 1, periodic, 10, 0, 0}, said{1000, 1, stop, 120, 0, 0}, said{1400, 1, start, 46, 0, 0}), []mishap{toSecondURL(1, 3, 5)}, 166},
+		"rTorrent goes on at its backup URL with more bytes than before": {echoed("-lt0D80-", said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 100, 0, 0},
+			said{440, 1, periodic, 150, 0, 0}), []mishap{toSecondURL(2)}, 250},
+		"aria2's stopped fails, and its repeated start has bytes": {echoed("A2-1-36-", said{0, 1, start, 0, 0, 0}, said{300, 1, periodic, 100, 0, 0},
+			said{450, 1, start, 70, 0, 0}), []mishap{forgetsID(2)}, 170},
+		"two of aria2's runs begin with a repeated start": {echoed("A2-1-36-", said{0, 1, start, 0, 0, 0}, said{300, 1, stop, 100, 0, 0}, said{450, 1, start, 50, 0, 0},
+			said{600, 1, start, 30, 0, 0}, said{900, 1, stop, 300, 0, 0}), []mishap{forgetsID(2), forgetsID(3)}, 450},
 		"rTorrent returns to a URL of an earlier run": {echoed("-lt0D80-", said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{905, 1, start, 0, 0, 0},
 			said{2700, 1, periodic, 200, 0, 0}, said{4500, 1, periodic, 250, 0, 0}, said{6300, 1, periodic, 260, 0, 0}), []mishap{toSecondURL(1, 2, 3)}, 360},
 	} {
@@ -303,6 +321,20 @@ func (r *rig) raiseToLevel3() {
 func TestRareHistoriesWithTrackerIDs(t *testing.T) {
 	for _, seed := range []uint64{300013135, 300079024} {
 		checkHistory(t, echoingAs(latest, clients[seed%uint64(len(clients))])[0], networks[2], seed, 150)
+	}
+}
+
+// In each a stopped is overtaken by a later run. In some a replay from an old address passes for a second machine.
+func TestAnOvertakenStoppedIsNoWholeRun(t *testing.T) {
+	const delays, losses = 2, 3
+	for n, seeds := range map[int][]uint64{delays: {300076413, 340024747}, losses: {340024747, 340060039, 340028626, 5035, 5430}} {
+		for _, seed := range seeds {
+			checkHistory(t, echoingAs(latest, clients[seed%uint64(len(clients))])[0], networks[n], seed, 150)
+		}
+	}
+	r := readRecording(t, "libtorrent-seeder-two-addresses")
+	if got, _ := replays[2].disturbed(t, &r, 1025); r.excess(&got) != "" {
+		t.Error(r.describe(r.excess(&got), &got))
 	}
 }
 

@@ -144,9 +144,7 @@ func TestKnownBugAStoppedThatComesAfterTheNextRunLosesBytes(t *testing.T) {
 }
 
 func TestKnownBugCrossedRunsWithTrackerIDsCanCountTooMuch(t *testing.T) {
-	const seed, delays = 300076413, 2
-	p := playHistory(t, echoingAs(latest, clients[seed%len(clients)])[0], networks[delays], seed, 150)
-	knownbug.Expect(t, !p.got.exceeds(p.want), "counted %v of %v", p.got, p.want)
+	const delays = 2
 	expectTooMuch(t, latest, networks[delays], 150, 360001272)
 }
 
@@ -156,11 +154,4 @@ func TestKnownBugReplaysCanCostAClientWithSeveralAddressesBytes(t *testing.T) {
 		p := playHistory(t, echoingAs(latest, clients[seed%uint64(len(clients))])[0], networks[replays], seed, 150)
 		knownbug.Expect(t, !p.want.exceeds(p.got), "seed %d: counted %v of %v", seed, p.got, p.want)
 	}
-}
-
-// A replay of the first start, from the old address, passes for a second machine. From then on the tracker ids are not used.
-func TestKnownBugAReplayFromAnOldAddressLetsALateStoppedCountTwice(t *testing.T) {
-	const delays, losses = 2, 3
-	expectTooMuch(t, latest, networks[delays], 150, 340024747)
-	expectTooMuch(t, latest, networks[losses], 150, 340024747, 340060039)
 }

@@ -15,12 +15,10 @@ func anyOf(patterns ...string) *regexp.Regexp {
 
 // These replays of recordings lose bytes.
 var (
-	// TestAnUnheardResumeLooksLikeOneRun shows that a seeder's outage cannot be counted.
-	unheardResumes = anyOf(`(libtorrent-\w+|rtorrent-seeder)-outage/echoed.*`, `rtorrent-(\w+-two-tiers-one-down|seeder-added-passkey)/echoed-within-a-grace`)
+	// TestAnUnheardResumeLooksLikeOneRun and TestARefusedResumeLooksLikeAStraggler show that these cannot be counted.
+	unheardResumes = anyOf(`(libtorrent-\w+|rtorrent-seeder)-outage/echoed.*`, `rtorrent-seeder-added-passkey/echoed-within-a-grace`)
 	withoutEchoes  = anyOf(
 		`(aria2|libtorrent|rtorrent)-(\w+-outage|seeder-stop-shed)/stripped.*`,
-		`rtorrent-\w+-resume-shed/stripped.*`,
-		`rtorrent-\w+-two-tiers-one-down/stripped.*`,
 		`transmission-seeder-(edited-url|new-passkey|removed-url)/stripped.*`,
 		`((aria2|libtorrent|rtorrent)-leecher-stop-shed|libtorrent-seeder-(pauses|recheck)|rtorrent-seeder-added-passkey|transmission-\w+-(disabled|outage))/stripped-within-a-grace`,
 	)
@@ -72,15 +70,21 @@ func TestKnownBugBytesThatTheirSnatchOvertakesAreCharged(t *testing.T) {
 }
 
 func TestKnownBugAnAnnounceThatALaterRunOvertakesCanCountTooMuch(t *testing.T) {
-	expectExcess(t, "libtorrent-seeder-two-addresses", replays[2], 1025)
 	const losses = 3
 	for _, seed := range []uint64{1194, 14986} {
 		p := playRecordedHabit(t, networks[losses], seed)
 		knownbug.Expect(t, !p.got.exceeds(p.want), "seed %d: counted %v of %v", seed, p.got, p.want)
 	}
-	expectTooMuch(t, latest, networks[losses], 150, 340001673, 340028626)
+	expectTooMuch(t, latest, networks[losses], 150, 14937, 340001673)
 }
 
 func playRecordedHabit(t *testing.T, n network, seed uint64) played {
 	return playHistory(t, echoingAs(latest, recordedClients...)[seed%uint64(len(recordedClients))], n, seed, 150)
+}
+
+// The first URL's stopped fails. A second URL whose start is slow sends the same (TestASecondURLsSlowStartIsNoResume).
+func TestKnownBugAResumeAtABackupURLSoonAfterAStartLosesBytes(t *testing.T) {
+	requests := echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{6, 1, periodic, 50, 0, 0}, said{20, 1, start, 0, 0, 0}, said{26, 1, periodic, 80, 0, 0})
+	toSecondURL(2, 3)(requests)
+	expectMiscount(t, 130, requests)
 }

@@ -268,6 +268,18 @@ func TestAnUnheardResumeLooksLikeOneRun(t *testing.T) {
 	}
 }
 
+// rTorrent's last announce has the second run's bytes, and an id of the first. So has one of the first run that is delayed.
+func TestARefusedResumeLooksLikeAStraggler(t *testing.T) {
+	r := readRecording(t, "rtorrent-seeder-added-passkey")
+	requests := slices.DeleteFunc(r.lines, func(h happening) bool { return !h.arrives })
+	last, next := requests[len(requests)-1], requests[2]
+	answered := requests[last.echoed-1].announce
+	if a, b := &last.announce, &next.announce; last.echoed != next.echoed || a.Event != b.Event || a.URL != b.URL || a.PeerID != b.PeerID ||
+		a.Uploaded < answered.Uploaded || a.Uploaded > b.Uploaded || last.atMs-next.atMs > usualGraceMs {
+		t.Errorf("%s cannot have been sent just before %s", last.text, next.text)
+	}
+}
+
 func TestGeneratedHistoriesOfRecordedHabits(t *testing.T) {
 	checkHistories(t, echoingAs(latest, recordedClients...), *histories/4)
 }
