@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
@@ -151,15 +152,26 @@ func TestEachUnconnectableClientIsReferredBehindATriplingProxy(t *testing.T) {
 		}
 		return missing
 	})
-	trials := s.trials(model.AuditTrial)
+	// The totals are read first, so that no trial behind them is left out.
+	var all []api.Totals
 	for _, m := range s.members {
+		all = append(all, s.totals(m.id))
+	}
+	trials := s.trials(model.AuditTrial)
+	var claimed, credited int64
+	for i, m := range s.members {
 		// It sent a third of its claims, and the allowance adds a tenth. A trial backs its whole request, though uTP carries less.
-		totals, backed := s.totals(m.id), int64(0)
+		totals, backed := all[i], all[i].Claimed/3
 		for _, trial := range trials[m.id] {
 			backed += max(0, min(trial.Claimed, trial.TakeBytes+evidence.TrialSlackBytes)-trial.Claimed/3)
 		}
-		if backed += totals.Claimed / 3; totals.Standing != judge.Suspect || totals.Credited == 0 || totals.Credited > min(backed+backed/10, totals.Claimed/2) {
-			t.Errorf("%s must be suspect, and be paid its backed bytes alone: %+v", m.name, totals)
+		if totals.Standing != judge.Suspect || totals.Credited == 0 || totals.Credited > backed+backed/10 {
+			t.Errorf("%s must be suspect, and be paid its %d backed bytes alone: %+v", m.name, backed, totals)
 		}
+		claimed, credited = claimed+totals.Claimed, credited+totals.Credited
+	}
+	// One member can pass this: trials back two thirds of what Transmission claims for them, and it may have had no other audit.
+	if credited > claimed/2 {
+		t.Errorf("of their %d bytes, %d are paid", claimed, credited)
 	}
 }
