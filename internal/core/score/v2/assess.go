@@ -280,7 +280,7 @@ func (s *scorer) credit(p *period, e *entry, open bool) {
 func (e *entry) excuse(share payment.Share, a *assessment) {
 	unpaid, undrawn := max(0, e.claimed-e.paid-e.prepaid), max(0, e.pooled()-e.drawn)
 	excused := min(unpaid, undrawn, exact.Amount(share.Believed-float64(e.drawn)+0.5))
-	innocent := min(1, (a.Gap.Excuse+a.Gap.Tolerance())/max(1, a.short))
+	innocent := min(1, (a.Gap.Excuse+a.Gap.Tolerance()+float64(a.period.unheard))/max(1, a.short))
 	if a.storm.solved() {
 		innocent = 0
 	}

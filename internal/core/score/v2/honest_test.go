@@ -245,3 +245,28 @@ func TestAHostThatDeniesItsTakesIsNamed(t *testing.T) {
 		}
 	}
 }
+
+// The leecher announces for an hour, and then takes as much in each interval without the tracker.
+func TestALeecherThatGoesOnInSilenceMakesNoEstablishedSeederSuspect(t *testing.T) {
+	for name, c := range map[string]struct {
+		size int64
+		want judge.Standing
+	}{"it still lacks pieces": {4 * gB, judge.Good}, "it must have finished": {200 * mB, judge.Suspect}} {
+		t.Run(name, func(t *testing.T) {
+			const step = 20 * mB
+			s := newSite(t)
+			s.trade(seeder, 0, 100*mB)
+			s.sendPiece(seeder, 0)
+			sw := s.swarm(c.size, false)
+			sender, taker := sw.start(seeder, hour, 0), sw.start(leecher, hour, sw.Size)
+			for i := int64(1); i <= 150; i++ {
+				if sender.announce(hour+30*i*minute, model.EventNone, i*step, 0, 0); i <= 2 {
+					taker.announce(hour+30*i*minute, model.EventNone, 0, i*step, sw.Size-i*step)
+				}
+			}
+			s.play()
+			s.wantStanding(seeder, c.want)
+			s.wantCredit(seeder, 0, 7)
+		})
+	}
+}

@@ -207,7 +207,7 @@ func TestAStateOfVersion1IsConverted(t *testing.T) {
 
 // A change to this digest changes what recorded windows replay to. After a release it takes a new version.
 func TestGolden(t *testing.T) {
-	for level, want := range map[model.Level]string{model.Level2: "7b32b2416e92ae48e185c98f", model.Level3: "5ac7974a857a57044e2bd0bc"} {
+	for level, want := range map[model.Level]string{model.Level2: "7b32b2416e92ae48e185c98f", model.Level3: "fd8550f9537359cfae147d78"} {
 		digest := sha256.New()
 		for seed := range uint64(60) {
 			h := newHistory(seed, seed%4 == 0)

@@ -106,6 +106,8 @@ type period struct {
 	dueMs int64
 	// overdue is the late downloads that it has yet to pay out.
 	overdue overdue
+	// unheard is what leechers that have long been silent may have taken. It explains held bytes, and excuses no gap.
+	unheard int64
 
 	arriving  []lots.Lot // the window's late downloads, until they are added to lots
 	pooledSum float64    // caches pooled in a closed period, since every late download asks
@@ -127,6 +129,7 @@ func (p *period) Code(c *codec.Coder) {
 		codec.Bool(c, &p.auditable)
 		codec.Int(c, &p.dueMs)
 		p.overdue.Code(c)
+		codec.Int(c, &p.unheard)
 	}
 }
 
@@ -182,6 +185,7 @@ func (p *period) absorb(next *period) {
 	p.received, p.late, p.excuse = model.Add(p.received, next.received), model.Add(p.late, next.late), model.Add(p.excuse, next.excuse)
 	p.dueMs, p.pooledSum = p.dueWithin(cmp.Or(next.dueMs, p.dueMs)), 0
 	p.overdue.add(next.overdue)
+	p.unheard = model.Add(p.unheard, next.unheard)
 	p.accounts = bymember.Insert(p.accounts, next.members(nil))
 	for i := range next.accounts {
 		a, later := bymember.Find(p.accounts, next.accounts[i].Member), &next.accounts[i]

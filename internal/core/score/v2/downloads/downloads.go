@@ -32,6 +32,7 @@ func Size(in *evidence.Inputs) int64 {
 type State struct {
 	Active  []Downloader
 	Retired []Copies
+	unheard unheard
 }
 
 // Code implements codec.Value.
@@ -50,6 +51,9 @@ func (s *State) Code(c *codec.Coder) {
 		}
 		previous = *r
 	})
+	if c.AtLevel(3) {
+		s.unheard.Code(c)
+	}
 }
 
 // Download is what one claim shows to have arrived.
@@ -174,6 +178,9 @@ func (s *State) Retire(in *evidence.Inputs, neededMs, freeNeededMs int64) {
 		done := d.Left == 0 && d.Arrived > 0 && !t.overbooked(&d)
 		if d.ToMs > neededMs || d.Free > 0 && d.ToMs > freeNeededMs || !done && d.ToMs > goneMs {
 			return false
+		}
+		if d.Silent && in.Policy.Has(model.Level3) {
+			s.unheard.add(&d, in.Window.ToMs)
 		}
 		if d.Arrived > 0 {
 			retired, members = append(retired, d.Copies), append(members, d.Member)

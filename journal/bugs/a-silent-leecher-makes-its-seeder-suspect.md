@@ -1,0 +1,14 @@
+# A leecher that went on in silence made its seeder suspect
+
+**Found by** the third tester of real clients.
+
+**How it showed.** A leecher announced, lost the tracker, and went on downloading at 4 or 8 kB/s. Six of twenty seeders with a record and passed audits turned suspect, the first after 36 intervals.
+
+**Cause.** A silent leecher excuses two intervals at its last rate, once, and is then forgotten. All later bytes were unexplained.
+
+**Fix.** From level 3 a swarm sums the rates of the silent leechers that it forgets, until they would have finished. Twice that rate explains held bytes. It excuses no gap and pays nothing.
+Keeping each such leecher until then was weighed, but a storm has thousands.
+
+**Cost.** A few bytes in such a swarm's state. An accomplice can keep an established faker from suspicion this way, as it already could by letting `left` fall. A leecher that goes silent before it has reported any progress has no rate, and is like [one that never announces](K24-unseen-leechers.md).
+
+**Test.** `TestALeecherThatGoesOnInSilenceMakesNoEstablishedSeederSuspect` in `internal/core/score/v2`.
