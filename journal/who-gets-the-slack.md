@@ -43,3 +43,10 @@ Two seeds on which they fared worst were traced. In one, a newcomer with 5% of a
 In the other, their own free downloads backed nothing, for want of a piece, and that gap fell first on the members that had sent none. That is the history of `ring-dataless`, so it cannot be paid. It is also the likely cause of the 60% that was once seen, and of their 66% in `hard`, against 84% for the release.
 
 **Tests.** `slack_test.go` in `internal/core/score/v2` has one for each row, and `TestANewcomerThatSendsTwoMachinesNothingIsSuspectSooner` is in `internal/core/judge/v2`.
+
+## What its tester found
+
+- **A faker could stay and never be asked.** In a busy swarm the planner asked only a member whose last announce had raised its upload, so repeating each announce got a faker paid at age 12.
+- **An honest seeder that missed two audits was never asked again**, and stayed unpaid and suspect. The release paid it.
+
+The planner now asks any member with held bytes and no good piece twice in each swarm, whatever it announces. After n audits it asks again with a chance of 1/n² in each round. `TestAMemberWithHeldBytesIsAskedEverMoreSeldomWhateverItAnnounces` in `internal/core/audit` shows both.

@@ -7,11 +7,16 @@ and its later held claims hid that. In a written trace an inflater gets 6.4 of 1
 
 **Cause.** The open period's estimate cuts all claims alike, those after the window included. The inflater was the period's only account, so its share of that estimate passed for proved.
 
-**Fix.** From level 3, where a claim is larger than the gap, the scorer works out what uploaders with no account yet may lack. If that is over a tenth of what the totals seem to prove, the period stays open for them, and pays only what they cannot take.
+**Fix.** From level 3, where a claim is larger than the gap, the scorer works out what the other members' later claims may lack. If that is over a tenth of what the totals seem to prove, the period stays open for them, and pays only what they cannot take.
 Their share of the estimated gap alone was tried first. It left the inflater 34 and 83% of its claim when the seeders announced 5 and 25 minutes after the window, since an even rate puts their bytes after the downloads had ended. So it also counts what no download to come can cover.
 
-**Cost.** Such a swarm's first credit comes a window later. Without audits, on 400 members and seeds 83000 to 83011, `ring` went from 98.16/4.37 to 98.26/4.38, and `hard` from 92.83 to 92.81%. So the bug was no large part of what rings are paid.
+It first counted only uploaders with no account in the period, and its tester showed that one earlier report of 1 MiB undid it.
+
+**Cost.** Such a swarm's first credit comes a window later. Without audits, on 400 members and seeds 83000 to 83011, `ring` went from 98.16/4.37 to 98.23/4.32, and `hard` from 92.83 to 92.87%. So the bug was no large part of what rings are paid.
 
 **The test with real clients** leaves out the excess that verdicts paid in a ring member's first swarm, because of this bug. Whether it holds without `firstSwarmsExcess` takes many runs to tell.
 
 **Test.** `TestAnInflaterGainsNothingByAnnouncingFirst` in `internal/core/score/v2`.
+
+**A neighbour of this bug is open.** If the other seeders announce with no upload after the first leecher came, their claims begin after it, and the inflater passes for the swarm's only first seeder. A claim does not say since when its member has seeded.
+Counting every other seeder would let any faker take a real first seeder's protection away, so that was not built. `TestKnownBugAnInflaterCanPassForTheOnlyFirstSeeder` shows it.

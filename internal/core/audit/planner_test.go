@@ -38,6 +38,8 @@ type site struct {
 	hosts    []model.HostID // those that send heartbeats
 	// edit, if set, changes each announce.
 	edit func(*model.Announce)
+	// choking is set if members send witnesses nothing.
+	choking bool
 }
 
 func addrOf(id model.MemberID) netip.AddrPort {
@@ -143,6 +145,9 @@ func (s *site) rounds(count int) (all []model.Assignment) {
 				continue
 			}
 			seen := model.PeerObservation{Addr: addrOf(max(1, a.Member)), Received: a.TakeBytes}
+			if s.choking {
+				seen.Received = 0
+			}
 			join := model.WitnessEvent{Host: a.Host, Witness: a.Witness, InfoHash: a.InfoHash}
 			report := join
 			join.Join = &model.WitnessJoin{PeerID: model.PeerID(fmt.Appendf(nil, "%020d", a.ID)), Addr: a.Addr, Assignment: a.ID}

@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -60,5 +61,37 @@ func TestWindowsRecordWhenWitnessesWereLastAway(t *testing.T) {
 	s.rounds(12)
 	if atMs := awayMs(); atMs < backMs || atMs > backMs+intervalMs {
 		t.Errorf("they were last away at %d, and back at %d", atMs, backMs)
+	}
+}
+
+// Member 1 claims once, and then stays with its counter at rest. Nobody sends a good piece.
+func TestAMemberWithHeldBytesIsAskedEverMoreSeldomWhateverItAnnounces(t *testing.T) {
+	for _, left := range []int64{0, 1 << 30} {
+		s, startMs := newSite(t, 2, 3), int64(0)
+		s.choking = true
+		s.edit = func(a *model.Announce) {
+			if startMs = cmp.Or(startMs, s.nowMs); a.Member == 2 {
+				a.Left = left // which makes the swarm busy, or not
+			} else if a.InfoHash == hashOf(1) && s.nowMs > startMs {
+				a.Uploaded = 1 << 20
+			}
+			if a.InfoHash != hashOf(1) {
+				a.Event = model.EventStopped
+			}
+		}
+		var asked int
+		for range 60 * 4 {
+			for _, a := range s.rounds(1) {
+				if a.Member == 1 && a.Kind == model.AuditServing {
+					asked++
+				}
+			}
+			for _, group := range layout.TorrentGroups() {
+				s.must((&pipeline.Finalizer{Caller: s, Layout: layout, Shard: group}).Run())
+			}
+		}
+		if asked < 5 || asked > 15 {
+			t.Errorf("beside a member that lacks %d bytes, it is asked %d times in 60 intervals", left, asked)
+		}
 	}
 }

@@ -80,7 +80,8 @@ func (r *round) proposeAudits(t *target) {
 		c := &t.candidates[i]
 		isolated := isolate && c.SwarmAtMs > r.freshSinceMs() && canSpare(c)
 		// A serving audit comes once trials have nothing more to tell.
-		servingFirst := c.Trials.Conclusive() && r.wantsServing(c, t.ordered)
+		wantsServing := r.wantsServing(c, t.ordered) || r.wantsFirstPiece(t, c)
+		servingFirst := c.Trials.Conclusive() && wantsServing
 		switch {
 		case c.Audited, r.reserved[witnessInSwarm{infoHash: c.InfoHash, member: c.Member}]:
 			capacity--
@@ -90,7 +91,7 @@ func (r *round) proposeAudits(t *target) {
 		case trials > 0 && !servingFirst && r.wantsTrial(t, c, isolated):
 			r.proposeTrial(t, c, isolated)
 			trials, capacity = trials-1, capacity-1
-		case servings > 0 && !c.Trials.Promising() && r.wantsServing(c, t.ordered):
+		case servings > 0 && !c.Trials.Promising() && wantsServing:
 			r.proposeServing(t, c)
 			servings, capacity = servings-1, capacity-1
 		}
@@ -114,6 +115,17 @@ func (r *round) wantsTrial(t *target, c *torrent.Candidate, isolated bool) bool 
 		return r.nowMs-t.TriedAtMs >= restIntervals*r.policy.IntervalMs
 	}
 	return (isolated || !c.Contested) && (t.ordered || t.Due && !t.suspected() || !c.Trials.Conclusive())
+}
+
+// wantsFirstPiece reports whether to ask a member whose held bytes may wait for a good piece. They are paid if it is not
+// asked twice, so that must not depend on what it announces now. An honest one may have been busy, so it is asked
+// again, ever more seldom: about nine times in 60 intervals, and 26 times in a month.
+func (r *round) wantsFirstPiece(t *target, c *torrent.Candidate) bool {
+	if !t.Unproved || t.Held == 0 || r.torrents[c.InfoHash] == nil || c.InStorm || !c.Seeds && c.Uploaded == 0 || c.Audits.Verified > 0 {
+		return false
+	}
+	asked := c.Audits.Idle + c.Audits.Busy
+	return asked < busyAuditsMax || r.Random.Int64N(asked*asked) == 0
 }
 
 func (r *round) wantsServing(c *torrent.Candidate, ordered bool) bool {

@@ -55,6 +55,8 @@ type Target struct {
 	Usable, Due bool
 	// Referred is set if staff have its case because it cannot be dialled, so that more trials add little.
 	Referred bool
+	// Unproved is set from level 3 if it is not known to send good pieces.
+	Unproved bool
 	// TriedAtMs is when its last trial was assigned, or zero.
 	TriedAtMs int64
 	Bets      conviction.Status
@@ -68,7 +70,7 @@ func (t *Target) Code(c *codec.Coder) {
 	codec.Uint(c, &t.Standing)
 	codec.Int(c, &t.Held)
 	codec.Int(c, &t.Judged)
-	codec.Flags(c, &t.Usable, &t.Due, &t.Referred)
+	codec.Flags(c, &t.Usable, &t.Due, &t.Referred, &t.Unproved)
 	codec.Int(c, &t.TriedAtMs)
 	codec.Uint(c, &t.Bets)
 	codec.Uint(c, &t.Stopped)
@@ -90,7 +92,7 @@ type picked struct {
 }
 
 func (s *Shard) auditTargets(r *TargetsRequest) func() Targets {
-	intervalMs := s.policy().IntervalMs
+	intervalMs, level3 := s.policy().IntervalMs, s.policy().Has(model.Level3)
 	usable := func(c *passkeyUseRow) bool { return c.usableAtMs > max(0, r.NowMs-recentIntervals*intervalMs) }
 	due := func(c *passkeyUseRow) bool {
 		return c.uploadedAtMs > max(c.triedAtMs, r.NowMs-recentIntervals*intervalMs) && r.NowMs-c.triedAtMs >= routineIntervals*intervalMs
@@ -118,6 +120,8 @@ func (s *Shard) auditTargets(r *TargetsRequest) func() Targets {
 				target.Standing, target.Held, target.Judged = account.Standing, account.JudgedHeld(), account.Judged
 				target.Bets, target.Stopped = account.Conviction().Status(), account.Conviction().StoppedPasskey()
 				target.Referred = account.Conviction().CalledAtBar() && account.Conviction().OnlyCalled()
+				prior := account.Prior(p.member)
+				target.Unproved = level3 && (!prior.EverVerified || prior.FailedPiece)
 			}
 			targets = append(targets, target)
 		}

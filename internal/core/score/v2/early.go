@@ -1,29 +1,30 @@
 package v2
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
-	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
 )
 
 // The open period's estimate cuts all claims alike, also those that are reported after the window. A claim that is
 // larger than the gap then looks partly proved, although the later claims may be true and the whole cut its own.
 // So from level 3 such a period stays open for them, and meanwhile pays only what they cannot take.
 
-// deferredGap returns the part of the gap that the estimate has left to uploaders with no account yet,
+// deferredGap returns the part of the gap that the estimate has left to the later claims of all but the largest claimant,
 // or zero if that would change little.
 func (s *scorer) deferredGap(b *windowEvents, gap *balance.Gap) float64 {
 	const provedShareMin = 0.1 // chosen
 	p, claimed := &s.open, gap.Received+gap.Bytes
-	if p.storm != nil || claimed == 0 || p.LengthMs() >= openAgeMax*s.stepMs {
+	if p.storm != nil || len(p.accounts) == 0 || claimed == 0 || p.LengthMs() >= openAgeMax*s.stepMs {
 		return 0
 	}
-	// Of those uploaders' bytes, absent may have been sent in the period, and likely would have been at an even rate.
+	largest := slices.MaxFunc(p.accounts, func(a, b account) int { return cmp.Compare(a.reached(p), b.reached(p)) })
+	// Of those claims, absent may have been sent in the period, and likely would have been at an even rate.
 	var absent, likely float64
 	for i := range s.in.Later {
-		if c := &s.in.Later[i]; c.Uploaded > 0 && c.FromMs < p.ToMs && bymember.Index(p.accounts, c.Member) < 0 {
+		if c := &s.in.Later[i]; c.Uploaded > 0 && c.FromMs < p.ToMs && c.Member != largest.Member {
 			sent := balance.Transfer{Period: c.Period, Bytes: float64(c.Uploaded)}
 			absent, likely = absent+sent.Bytes, likely+sent.Within(model.Period{FromMs: c.FromMs, ToMs: p.ToMs})
 		}
@@ -37,10 +38,7 @@ func (s *scorer) deferredGap(b *windowEvents, gap *balance.Gap) float64 {
 		receivable += float64(b.Ahead[i].NextBytes)
 	}
 	deferred := max(float64(likely*(gap.Bytes-gap.Excuse))/claimed, min(absent, claimed+absent-receivable-max(0, gap.Bytes)))
-	if deferred > gap.Tolerance() && slices.ContainsFunc(p.accounts, func(a account) bool {
-		proved := a.reached(p) - gap.Bytes
-		return proved > gap.Tolerance() && deferred > provedShareMin*proved
-	}) {
+	if proved := largest.reached(p) - gap.Bytes; min(deferred, proved) > gap.Tolerance() && deferred > provedShareMin*proved {
 		return deferred
 	}
 	return 0

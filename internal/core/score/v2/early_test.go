@@ -7,24 +7,34 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Nobody has a record. The inflater sends one copy of seventeen and claims twelve, and four seeders send the rest.
-// The first window ends at minute 30.
+// inflaterFirst has an inflater send one copy of seventeen and claim twelve, before the first window ends at minute 30.
+// Four seeders send the rest, and announce as they are told. Nobody has a record.
+func inflaterFirst(t *testing.T, announce func(seeder *client, sent int64)) *site {
+	const seeders, leechers = 4, 17
+	s := newSite(t)
+	sw := s.swarm(gB, false)
+	for i := range model.MemberID(leechers) {
+		sw.start(100+i, 6*minute, gB).announce(20*minute, model.EventCompleted, 0, gB, 0)
+	}
+	sw.start(cheat, minute, 0).announce(28*minute, model.EventNone, 12*gB, 0, 0)
+	for i := range model.MemberID(seeders) {
+		announce(sw.start(200+i, 5*minute, 0), (leechers-1)*gB/seeders)
+	}
+	s.play()
+	return s
+}
+
 func TestAnInflaterGainsNothingByAnnouncingFirst(t *testing.T) {
-	for _, seedersAt := range []int64{29, 31, 35, 55} {
-		t.Run(fmt.Sprint(seedersAt), func(t *testing.T) {
-			const seeders, leechers, fake = 4, 17, 11 * gB
-			s := newSite(t)
-			sw := s.swarm(gB, false)
-			for i := range model.MemberID(leechers) {
-				sw.start(100+i, 6*minute, gB).announce(20*minute, model.EventCompleted, 0, gB, 0)
-			}
-			sw.start(cheat, minute, 0).announce(28*minute, model.EventNone, gB+fake, 0, 0)
-			for i := range model.MemberID(seeders) {
-				sw.start(200+i, 5*minute, 0).announce(seedersAt*minute, model.EventNone, (leechers-1)*gB/seeders, 0, 0)
-			}
-			s.play()
+	for _, c := range []struct{ seedersAt, reportedEarlier int64 }{{29, 0}, {31, 0}, {35, 0}, {55, 0}, {31, mB}, {35, 256 * mB}, {55, mB}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := inflaterFirst(t, func(seeder *client, sent int64) {
+				if c.reportedEarlier > 0 {
+					seeder.announce(8*minute, model.EventNone, c.reportedEarlier, 0, 0)
+				}
+				seeder.announce(c.seedersAt*minute, model.EventNone, sent, 0, 0)
+			})
 			s.wantCredit(cheat, 0, 100.0*2/12)
-			for i := range model.MemberID(seeders) {
+			for i := range model.MemberID(4) {
 				s.wantCredit(200+i, 95, 100)
 			}
 		})

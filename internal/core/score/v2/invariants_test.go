@@ -207,7 +207,7 @@ func TestAStateOfVersion1IsConverted(t *testing.T) {
 
 // A change to this digest changes what recorded windows replay to. After a release it takes a new version.
 func TestGolden(t *testing.T) {
-	for level, want := range map[model.Level]string{model.Level2: "7b32b2416e92ae48e185c98f", model.Level3: "fd8550f9537359cfae147d78"} {
+	for level, want := range map[model.Level]string{model.Level2: "7b32b2416e92ae48e185c98f", model.Level3: "257aa888fbd5b0a326a6ad0f"} {
 		digest := sha256.New()
 		for seed := range uint64(60) {
 			h := newHistory(seed, seed%4 == 0)
