@@ -10,6 +10,7 @@
 
 **Cost.** Five bytes in each logged announce. Behind a proxy that rewrites `Host`, a client that echoes nothing has its two tiers taken for one, as at level 2.
 
-**What is left.** Without ids, a copy that goes to another node's name is two tiers, request for request.
+**Later.** Without ids, a copy that goes to another node's name is two tiers, request for request, and level 2 counted its last `stopped`. But a tier sends a start only once its `stopped` is acknowledged.
+So a `stopped` at a URL that has been heard since the last pause carries nothing, and counts at once: `TestAStoppedAtTheURLOfTheResumeWaitsForNoStart`.
 
 **Tests.** `TestGeneratedHistories` and `TestDisturbedRunsWithoutTrackerIDs`.

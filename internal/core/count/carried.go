@@ -140,7 +140,7 @@ func (r *Record) observeCarried(x *report, a *model.Announce, at *Arrival) (read
 	excess := x.wanted() - from.left
 	downloaded := from.most.down > 0 && (excess > cmp.Or(from.least.down, min(x.down, from.most.down))/2 && excess/2 <= from.most.down ||
 		x.event == model.EventCompleted && x.down == from.most.down && x.up <= from.most.up)
-	missed := from.least.down == 0 && x.event == model.EventStopped && !x.below(from.least.plus(floor)) &&
+	missed := from.least.down == 0 && x.event == model.EventStopped && !x.below(from.least.plus(floor)) && !r.chain.hasResumed(a.URL) &&
 		(t.moreStarts+1 < from.tiers || own == amounts{} && x.amounts == from.most && at.SinceMs <= promptMs && drawsIDs(&a.PeerID))
 	ended := c.is(stopped) && !r.awaitsRun()
 	doubtful := missed && !ended

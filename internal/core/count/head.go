@@ -108,7 +108,7 @@ func (c *Chain) headOfLine(p *passage) int {
 	missedReply := func(h *head) bool { return h.echoedAtMs != 0 && h.echoedAtMs <= t.AtMs && t.AtMs < h.atMs }
 	// The id has answered a repeat, or only a lost cluster knew it.
 	passed := func(h *head) bool {
-		return h.atMs < t.AtMs && !h.superseded && (t.Renewed && t.AtMs > c.echoedAtMs || t.AtMs-h.atMs <= promptMs)
+		return h.atMs < t.AtMs && (!h.superseded && t.Renewed && t.AtMs > c.echoedAtMs || t.AtMs-h.atMs <= promptMs)
 	}
 	for _, fits := range [...]func(*head) bool{answered, missedReply, passed} {
 		for i := range c.heads {
@@ -128,6 +128,12 @@ func (c *Chain) headOfURL(url uint32) int {
 // hasOneName reports whether all lines have p's URL, as http and https do. Otherwise each URL is taken to have one line.
 func (c *Chain) hasOneName(p *passage) bool {
 	return !slices.ContainsFunc(c.heads, func(h head) bool { return h.url != p.url })
+}
+
+// hasResumed reports whether the tier of one of several URLs has been heard since the last pause, and so carries nothing from before.
+func (c *Chain) hasResumed(url uint32) bool {
+	i := c.headOfURL(url)
+	return i >= 0 && len(c.heads) > 1 && !c.crowded && c.paused.atMs != 0 && c.heads[i].pauses == 0 && !c.heads[i].stopped && !c.heads[i].lagging
 }
 
 // isLive reports whether h may be the last announce of the tier that sends p.

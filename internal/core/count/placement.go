@@ -125,6 +125,9 @@ func (c *Chain) placeAfter(p *passage, own *head, at *placement) {
 		at.pauses = own.pauses // a second tier's announce may have crossed the first one's pause
 		return
 	case c.branched, p.mayCarry() && (own.lagging || at.totals.covers(c.mark)):
+		if p.event == model.EventCompleted {
+			at.pauses = own.pauses
+		}
 		return // it may be a tier that has missed that pause
 	}
 	c.takeOver(p, own, at)
@@ -133,7 +136,7 @@ func (c *Chain) placeAfter(p *passage, own *head, at *placement) {
 // retries reports whether p may repeat h's stopped. A start that has come between them was then an added tier's, or a copy.
 func (h *head) retries(p *passage) bool {
 	unread := p.echoed == nil || p.echoed.AtMs < h.atMs
-	return h.stopped && p.mayCarry() && (p.amounts == h.counters && h.pauses == 0 || h.resumed && unread && !p.fellFrom(h.counters))
+	return h.stopped && h.resumed && p.mayCarry() && (p.amounts == h.counters && h.pauses == 0 || unread && !p.fellFrom(h.counters))
 }
 
 // takeOver places an announce to a backup URL, which goes on from another line than own.
@@ -151,7 +154,7 @@ func (c *Chain) takeOver(p *passage, own *head, at *placement) {
 	at.totals, at.known, at.behind, at.tookOver, at.lagging = at.totals.higher(totals), true, false, true, h.lagging
 	at.late = h.pauses > 0 || h.stopped && !p.fellFrom(h.counters)
 	at.doubtful = oneName || p.event == model.EventNone && own != nil
-	at.fresh = at.fresh || p.amounts == h.counters && (!h.stopped || h.url != p.url)
+	at.fresh = at.fresh || !p.repeated || p.amounts == h.counters && (!h.stopped || h.url != p.url)
 	if at.supersedes = -1; fitting == 1 && !c.branched && !c.unsure && (returns || !p.mayCarry()) {
 		at.supersedes = i
 	}

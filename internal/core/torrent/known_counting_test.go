@@ -100,13 +100,6 @@ func TestKnownBugAnUnknownTiersLateStoppedCountsARunTwice(t *testing.T) {
 	expectTiersWrong(t, tierHabits{prefix: fourth, tiers: 2, trouble: 20}, tooHigh, 340009069)
 }
 
-// The copy has gone to another node's name.
-func TestKnownBugTransmissionsLastStoppedCanWaitForEver(t *testing.T) {
-	requests := aCopiedStart()
-	requests[1].URL++
-	expectMiscount(t, 210, requests)
-}
-
 func TestKnownBugAnUnknownClientsFirstLateStartLosesTheRunBefore(t *testing.T) {
 	expectMiscount(t, 400, requestsOf("", said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{2700, 1, start, 300, 0, 0}))
 }

@@ -76,6 +76,8 @@ func TestKnownBugABackupURLThatMayBeASecondTierLosesBytes(t *testing.T) {
 	replyLost(0)(requests)
 	toSecondURL(1, 4)(requests)
 	expectMiscount(t, 280, requests)
+	tooLow := func(want, got totals) bool { return want.exceeds(got) }
+	expectTiersWrong(t, tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}, tooLow, 423, 1160, 4105)
 }
 
 // The second URL is added when 100 bytes have moved, of which 60 are announced. Had it been added at 70, the requests would be the same.

@@ -101,3 +101,16 @@ func TestSlowTiersAndFailoversAmidChangesCountNothingTwice(t *testing.T) {
 		}
 	}
 }
+
+// A deaf client's start is copied to another node's name. Its last stopped goes where its resume went, so it carries nothing.
+func TestAStoppedAtTheURLOfTheResumeWaitsForNoStart(t *testing.T) {
+	requests := aCopiedStart()
+	requests[1].URL++
+	requireCount(t, 210, requests)
+}
+
+// The backup URL's last reply was lost in an earlier run, and it takes a stopped.
+func TestAURLThatReturnsAfterALostReplyBecomesTheHead(t *testing.T) {
+	tierHabits{prefix: fourth, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 109, 653, 974, 1691, 2243, 2813)
+	tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 1969, 2194)
+}
