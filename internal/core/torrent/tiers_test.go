@@ -64,9 +64,14 @@ type tieredClient struct {
 	id            model.PeerID
 	running       bool
 	urls, edition int
-	// ambiguous is set once it has sent what a retry or a second tier sends too.
-	ambiguous                bool
-	answered                 map[int]bool // by line
+	// ambiguous bounds the bytes that a retry or a second tier would send the same requests without.
+	ambiguous totals
+	// likeTwo is set once a backup URL has been heard as a second tier is.
+	likeTwo  bool
+	answered map[int]bool // by line
+	// bases has, by line, what had moved before the counters of its last request that was heard.
+	bases                    map[int]totals
+	startedAtMs              int64
 	nowMs, servesAtMs        int64
 	up, down, left           int64
 	upPerMs, downPerMs, runs int64
@@ -83,7 +88,7 @@ func (c *tieredClient) start() {
 		copy(c.id[:], c.prefix)
 		binary.BigEndian.PutUint64(c.id[12:], c.random.Uint64())
 	}
-	c.running, c.servesAtMs = true, c.nowMs+10_000
+	c.running, c.startedAtMs, c.servesAtMs = true, c.nowMs, c.nowMs+10_000
 	c.upPerMs, c.downPerMs = c.random.Int64N(4)*c.random.Int64N(1000), 100+c.random.Int64N(1000)
 	c.tell(model.EventStarted)
 }
@@ -143,13 +148,9 @@ func (c *tieredClient) announce(k *urlTier) {
 	if c.oneName {
 		url = 1
 	}
-	// A URL that is heard and has no id, or is heard and followed by the next, is like a further tier.
-	c.ambiguous = c.ambiguous || c.backups > 0 && reached && troubled && (event == model.EventStarted || !c.answered[line])
-	if last := len(c.sent) - 1; c.backups > 0 && reached && last >= 0 {
-		c.ambiguous = c.ambiguous || c.sent[last].line != line && c.nowMs-c.sent[last].atMs < 250 // as two tiers are heard
+	if c.backups > 0 && reached {
+		c.noteAmbiguity(k, event, line, troubled)
 	}
-	// With nothing heard between them, what follows a stopped that was answered may have its bytes, like a retry.
-	c.ambiguous = c.ambiguous || c.backups > 0 && reached && event != model.EventStarted && k.reset
 	k.reset = reached && !troubled && event == model.EventStopped || k.reset && !reached
 	c.answered[line] = c.answered[line] || reached && !troubled
 	// Its left is less by the blocks of unfinished pieces, which downloaded lacks.
@@ -178,6 +179,42 @@ func (c *tieredClient) announce(k *urlTier) {
 		k.up, k.down = 0, 0
 	} else if len(k.queue) == 0 {
 		k.push(model.EventNone, c.nowMs+usualIntervalMs*9/10+c.random.Int64N(usualIntervalMs/5))
+	}
+}
+
+// noteAmbiguity comes before a request of a tier with a backup URL is heard.
+func (c *tieredClient) noteAmbiguity(k *urlTier, event model.Event, line int, replyLost bool) {
+	base, counters := totals{uploaded: c.up - k.up, downloaded: c.down - k.down}, totals{uploaded: k.up, downloaded: k.down}
+	var last request
+	if len(c.sent) > 0 {
+		last = c.sent[len(c.sent)-1]
+		c.likeTwo = c.likeTwo || last.line != line && c.nowMs-last.atMs < 250
+	}
+	// With nothing heard between them, what follows a stopped that was answered may have its bytes, like a retry.
+	if k.reset && event != model.EventStarted {
+		c.ambiguous = c.ambiguous.plus(counters.lower(totals{uploaded: last.Uploaded, downloaded: last.Downloaded}))
+	}
+	// A second tier may carry the runs since its URL was last heard.
+	if old, heard := c.bases[line]; heard && c.likeTwo && (event == model.EventStopped || event == model.EventCompleted) {
+		c.ambiguous = c.ambiguous.plus(counters.lower(totals{uploaded: base.uploaded - old.uploaded, downloaded: base.downloaded - old.downloaded}))
+	}
+	// A URL that is heard and has no id, or whose start is repeated at the next, is like a further tier.
+	c.likeTwo = c.likeTwo || replyLost && (event == model.EventStarted || !c.answered[line])
+	// So is one whose first request is a start in mid-run.
+	c.bases[line], c.likeTwo = base, c.likeTwo || event == model.EventStarted && !c.answered[line] && counters != totals{}
+}
+
+func (t totals) lower(o totals) totals {
+	return totals{uploaded: min(t.uploaded, o.uploaded), downloaded: min(t.downloaded, o.downloaded)}
+}
+
+// edit drops the only tier. What it has moved since its last request is never reported.
+func (c *tieredClient) edit() {
+	last := c.sent[len(c.sent)-1]
+	c.tiers, c.up, c.down = nil, last.up, last.down
+	// So soon after a start, the new URL's may be a second tier's that is slow.
+	if c.running && c.nowMs-c.startedAtMs <= patienceMs+1000 {
+		c.ambiguous = c.ambiguous.plus(totals{uploaded: last.Uploaded, downloaded: last.Downloaded})
 	}
 }
 
@@ -228,10 +265,7 @@ func (c *tieredClient) meddle() {
 		c.tiers, c.edition = c.tiers[:1], c.edition+1
 		return
 	case c.editsBack:
-		last := c.sent[len(c.sent)-1] // what it has moved since is never reported
-		c.tiers, c.up, c.down = nil, last.up, last.down
-		// So soon after bytes, the new URL's start may be a second tier's that is late.
-		c.ambiguous = c.ambiguous || c.running && c.nowMs-last.atMs <= usualGraceMs
+		c.edit()
 	}
 	c.addTier()
 	added := c.tiers[len(c.tiers)-1]
@@ -245,7 +279,7 @@ func (c *tieredClient) meddle() {
 
 // history ends with a start. Unless it is edited or refused, the first tier reports every byte.
 func (h tierHabits) history(random *rand.Rand) *tieredClient {
-	c := &tieredClient{tierHabits: h, random: random, answered: map[int]bool{}, left: terms.Size / 2 * random.Int64N(2)}
+	c := &tieredClient{tierHabits: h, random: random, answered: map[int]bool{}, bases: map[int]totals{}, left: terms.Size / 2 * random.Int64N(2)}
 	for range h.tiers {
 		c.addTier()
 	}
@@ -262,8 +296,7 @@ func (h tierHabits) history(random *rand.Rand) *tieredClient {
 		case h.adds && len(c.tiers) < 3 && random.IntN(2) == 0:
 			c.addTier()
 		case h.edits && random.IntN(2) == 0:
-			last := c.sent[len(c.sent)-1] // what it has moved since is never reported
-			c.tiers, c.up, c.down = nil, last.up, last.down
+			c.edit()
 			c.addTier()
 		}
 		c.meddle()
@@ -398,21 +431,23 @@ func checkTieredHistories(t *testing.T, clients []tierHabits) {
 			t.Parallel()
 			var all outcomes
 			var ambiguous int
+			var ambiguousBytes float64
 			for seed := *historyFirst; seed < *historyFirst+uint64(*histories/10); seed++ {
 				c, want, got := h.play(t, seed)
 				all.add(want, got)
-				if c.ambiguous {
-					ambiguous++
+				if c.ambiguous != (totals{}) {
+					ambiguous, ambiguousBytes = ambiguous+1, ambiguousBytes+float64(c.ambiguous.uploaded)
 				}
 				const wrong = "%s seed %d, %d requests: counted %v, want %v"
 				switch finished := c.left == 0 && c.down > 0; {
 				case got.exceeds(want) || got.snatches > 1:
 					t.Errorf(wrong, "HIGH", seed, len(c.sent), got, want)
-				case !h.edits && !h.newPasskey && !c.ambiguous && (want.exceeds(got) || finished && got.snatches == 0):
+				case !h.echoes && (h.edits || h.newPasskey):
+				case want.exceeds(got.plus(c.ambiguous)) || finished && got.snatches == 0 && c.ambiguous.downloaded == 0:
 					t.Errorf(wrong, "LOW", seed, len(c.sent), got, want)
 				}
 			}
-			t.Logf("%-36s %v, %d ambiguous", "all", &all, ambiguous)
+			t.Logf("%-36s %v, %d with %.2f%% ambiguous", "all", &all, ambiguous, 100*ambiguousBytes/max(1, all.bytes))
 		})
 	}
 }
