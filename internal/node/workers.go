@@ -39,8 +39,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 			n.whileLeading(ctx, group, "housekeeping", n.period, func() error {
 				// Below level 3 held bytes expire by the clock, which a restore has put forward. This is
 				// read first, so that a shard has the new level by the time that it is tended.
-				policy := n.directory.Policy()
-				waits := !policy.Has(model.Level3) && policy.HeldExpiryMs != 0 && n.directory.Settings().MovingIn
+				waits := n.directory.AwaitsSwitch()
 				if err := n.spreadPolicy(group, &sentRevision); err != nil || waits {
 					return err
 				}

@@ -63,10 +63,27 @@ func (d *Directory) Authorize(a *model.Announce, passkey model.Passkey) (Conditi
 	return conditions, err
 }
 
-// mayLackFreeleech covers the seconds in which a cluster that was restored from an earlier level has not
-// switched yet. From level 3 the shard knows which downloads must wait for the site's later rules.
-func (s *state) mayLackFreeleech(a *model.Announce) bool {
-	return s.settings.MovingIn && !s.policy.Has(model.Level3) && a.Event != model.EventStopped && a.Downloaded > 0 && a.Terms.DownPercent != 0
+// mayLackFreeleech holds charged downloads back until the switch. From level 3 the shard knows which must wait for the site's later rules.
+func (d *Directory) mayLackFreeleech(a *model.Announce) bool {
+	return d.awaitsSwitch() && a.Event != model.EventStopped && a.Downloaded > 0 && a.Terms.DownPercent != 0
+}
+
+// AwaitsSwitch reports whether the cluster is in the seconds between its restore from a backup of an earlier level and its switch to level 3.
+func (d *Directory) AwaitsSwitch() bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.awaitsSwitch()
+}
+
+func (d *Directory) awaitsSwitch() bool {
+	return d.settings.MovingIn && !d.policy.Has(model.Level3) && d.wasRestored != nil && d.wasRestored()
+}
+
+// UseOrigin gives the local copy a way to ask whether the cluster was restored from a backup.
+func (d *Directory) UseOrigin(wasRestored func() bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.wasRestored = wasRestored
 }
 
 func (d *Directory) authorize(conditions *Conditions, a *model.Announce, passkey model.Passkey) error {
