@@ -15,5 +15,4 @@ Each is from reading, or was seen once.
 - A snatch with no bytes that a restore loses may be written twice.
 - A proxy that changes `Host` with each request and drops the `tracker id` left 11 of 36 torrents low.
 - The feed scores the window of a change of `site_id` again for each page that needs it, which may hold up transfers in a storm.
-- On one core, a storm that was cut off paid its honest members 59 to 88%, and one of 520 turned suspect.
 - With a hybrid torrent, aria2 announced a hash that the tracker does not know, and Transmission 3.00 announced nothing.

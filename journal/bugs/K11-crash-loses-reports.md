@@ -11,7 +11,8 @@ A session goes on drafting while it drains.
 
 The last bytes of a session cannot be kept. A member that sent a block into the socket of a dying process, and one that sent nothing, leave the same spool, however often it is synced.
 So the session is left without a final report, and its take is excused. `TestKnownBugACrashLosesTheLastBytesOfASession` shows the loss.
-The argument covers only bytes in flight. The quarter second between two drafts is a choice, and more frequent ones would lose less at the price of more syncs.
+The argument covers only bytes in flight. The quarter second between two drafts is a choice, so we tried 10 ms. In ten crashes beside a seeder of 4 MB/s the mean loss fell from 552 to 43 kB, for 25 times the syncs.
+Every session still lost bytes and lacked its final report, so no verdict's label would change, and we dropped it.
 
 An event that is refused for a quota breaks no promise. It belongs to a stay that nobody assigned, which pays nobody and is not waited for, and keeping it would undo the quota.
 
