@@ -22,4 +22,15 @@ In a later tester's record 52 of 63,403 were still refused, against 656 of 81,63
 Any is refused at intervals of about a second, or below level 3.
 A new leader whose clock is ahead of the old one's makes an overtaking announce look that much older, as it does for the grace.
 
+**Tried for the second of two, and not kept.** The ages cannot order two such announces, since each is overstated by up to 0.5 s. But a shard stamps nothing during an election. So we took an announce without asking, if it was sent
+within the log's last gap and that ended less than a grace ago: whatever overtook it did so within the grace. That passed the test. We then played seven histories of two or three announces in each order, 30 runs for each of four kinds of client.
+
+| | runs with a 503 | counted too little | counted too much |
+| --- | --- | --- | --- |
+| As it is | 112 | 84, if the client never repeats a refused announce | 0 |
+| With the gap | 0 | 18, with every announce acknowledged | 1: 400 bytes of 350, for a Transmission that stopped twice |
+
+An election shuffles all that waited for it, which the way to a node seldom does. The attempt trades a refusal that the client can repeat for wrong totals that it cannot see.
+It would also miss the announces whose overstated age reaches back before the gap.
+
 **Tests.** `overdue_test.go` in `internal/core/torrent`, and `TestAnAnnounceIsHeldThroughAnElectionThatOutlastsTheGrace` in `internal/frontend`.
