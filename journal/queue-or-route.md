@@ -21,7 +21,7 @@ A link that is offered more than it carries keeps delivering, and each packet ha
 | **Even growth of both round trips** | Chosen, over 0.8 s, 1.6 s and 4 s. |
 | **The port's traffic is enough to be the cause** | Kept: a surge, or growth so steep that the link must carry far less than it did. |
 | **Refusing lowers the delay** | Kept as the way out. As the way in it costs the very clients that it should spare. |
-| A least rate, such as 1,000 a second, below which nothing is dropped | Not built. It would pass the testers' scripts, at 370 a second, and help no busier node. |
+| A least rate below which nothing is dropped | Not alone. A narrow link fills at 400 a second. |
 | Repeated SYNs or segments | Not built. A route of over a second has them too. |
 
 ## What each step did
@@ -37,15 +37,36 @@ A link that is offered more than it carries keeps delivering, and each packet ha
 A true queue stands still for seconds while it is being held, so the 2 s kept running out, and each time the port overshot. Opening the port is the one test that harms no client of a route, so it is made once, and its answer is kept.
 The run with Reno, at a load average of 240, showed a queue that grew by 5 ms a reading. Noise hid that for 8 s, which is why there is a slope over 4 s. The squeeze ends at 5,979, and is back 5 to 10 s after the links are.
 
-In twelve hours of modelled jitter, 100 to 1,500 ms wide and beginning with a doubled load, chance drew an even slope three times.
+## Where the shape was not enough
+
+The first build went by the shape alone, and later runs showed what that misses.
+
+| what showed | change |
+| --- | --- |
+| On a link that stayed narrow, all three ports drained their queues, saw 2 s without growth, took that for a false alarm and let go. | A queue that has gone is trusted for 6 s more. Opening the port wide at that point was tried, and the overshoot cost a lost leader its recovery. |
+| On a machine with a load average of 150 to 250, four lost leaders of five ended near 0, where the second throttle passed its one run. The nodes stalled for 0.2 s at a time, so no slope was even until SYNs alone filled the link. | Slopes over 1.6 s count too, and two uneven steps in a tall one. That was not enough. From 2,200 connections a second, a surge needs no slope. |
+| A tester stalled a link for 10 s. Nothing is delivered while such a buffer fills, and it then stood at 4.6 s for good. | A delay of 3 s is tried once, whatever its shape. |
+| The same tester let a route swell to 1.5 s and ebb every 10 s. Up to 1,514 of 22,000 clients had no answer in time. | Gentle growth without a surge counted from 1 s, and no longer does. |
+
+So the size of the node's own traffic is evidence after all. Below 2,200 connections a second and 3 s of delay, no jump or stall costs a SYN. Wide jitter still can by chance:
+of 1,000 modelled minutes that each began with a doubled load, about 10 drew a slope.
+
+## HTTPS
+
+1,200 handshakes a second, each tried six times, met links of 4 Mbit/s for 15 s and then of 20. The ports engaged at once, and about 1,100 a second were acknowledged afterwards, but attempts still failed 35 s later.
+At 900 a second, 2 Mbit/s and 12, the rate was back 20 s after the links, where 79328b7 stayed at 0. There the 100 connections a second that are always taken are more than the narrow link carries, so the ports gave up once and engaged again.
+Each is one run on five busy cores, and both fail the bound of 10 s.
 
 ## What no reading can tell
 
 Let other traffic fill a buffer on the node's way, so that every round trip grows evenly by a second. Or let the link narrow, so that the port's own traffic does the same. Until a SYN is refused, the node sends and receives
 the same packets at the same times in both. The second stays down for good unless it refuses, so the first must pay for a trial.
 
-That lasts 2 s and the queue's length. `TestAQueueThatRefusingDoesNotMoveLosesNoClient` shows that it costs no client its 10 s. In a wider sweep one run of 270 lost 17 clients, where jitter of 1.5 s followed.
-Other traffic that fills and empties a buffer again and again during a surge passes for the port's own, for as long as it does so.
+That lasts 2 s and the queue's length. `TestAQueueThatRefusingDoesNotMoveLosesNoClient` shows that it costs no client its 10 s. But a dip in jitter looks like the effect of refusing, and the trial then lasts 6 to 20 s:
+`TestKnownBugJitterAfterAFalseAlarmInASurgeLosesClients`. An earlier build, which ended every such trial after 2 s, lost no client there, and lost the storm on a busy machine instead.
+
+The buffer that a stall leaves full and a route that has become as long also give the same readings: `TestKnownBugARouteOfOverThreeSecondsLosesItsFirstClients`.
+Below 3 s we take it for a route, so a buffer of 1 to 3 s that fills gently or in a stall, without a surge, is not drained, as in 79328b7.
 
 ## Wrong guesses
 

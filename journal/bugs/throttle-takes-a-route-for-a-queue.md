@@ -7,9 +7,9 @@ and on a lone node with near and far clients. 79328b7 answers all of them.
 
 **Cause.** The throttle engaged on the length of a delay, and only then asked whether that was its own, by closing the port.
 
-**Fix.** It engages only on a delay that grows evenly while handshakes keep ending, which no change of route does. [The design](../queue-or-route.md) has the options and the figures.
+**Fix.** It engages on a delay that grows evenly while handshakes keep ending, which no change of route does. Any other delay counts only in a surge of over 2,200 connections a second, or from 3 s. [The design](../queue-or-route.md) has the options and the figures.
 
-**Cost.** Other traffic that fills a buffer on the way can still close the port for some seconds. The design says why that cannot be told apart.
+**Still open.** Those two cases, and other traffic that fills a buffer on the way, can close the port for some seconds. The design says why they cannot be told apart, and names their tests.
 
-**Tests.** In `internal/frontend/throttle`: `TestAStallOrASurgeAndALongerRouteCostNoSYN`, `TestARouteOfSecondsCostsNoSYN`, `TestOneLongerRouteAfterAnotherCostsNoSYN` and `TestACutOffNodeWithFewNearClientsStaysOpen`.
-They allow no dropped SYN, and all fail on the second throttle.
+**Tests.** In `internal/frontend/throttle`: `TestALongerRouteIsPutUpWithAfterAStallOrInASurge`, `TestARouteOfSecondsCostsNoSYN`, `TestOneLongerRouteAfterAnotherIsPutUpWith` and `TestACutOffNodeWithFewNearClientsStaysOpen`.
+At usual loads they allow no dropped SYN, and all fail on the second throttle.

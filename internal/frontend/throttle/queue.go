@@ -22,6 +22,8 @@ type queue struct {
 	client, node trip
 	// gap counts the readings since the last handshake.
 	gap int
+	// collapsed is how long handshakes have taken collapsedAt longer, as have probes.
+	collapsed time.Duration
 }
 
 // note takes a reading. A full link never stops delivering, so a gap on an open port ends any slope.
@@ -31,6 +33,11 @@ func (q *queue) note(r Reading, open bool) {
 	}
 	q.client.add(cmp.Or(r.ClientTrip, q.client.now))
 	q.node.add(r.NodeTrip)
+	if min(q.client.excess(), q.node.excess()) < collapsedAt {
+		q.collapsed = 0
+	} else if q.gap == 0 {
+		q.collapsed += r.Elapsed
+	}
 	if open && q.gap > 1 {
 		q.client.recent = nil
 	}
@@ -39,10 +46,10 @@ func (q *queue) note(r Reading, open bool) {
 // length is on the node's scale.
 func (q *queue) length() time.Duration { return min(clientFactor*q.client.excess(), q.node.excess()) }
 
-// grows looks at the last second, and for a slope that noise hides there, at the last four.
+// grows looks at the last second, and for a slope that noise hides there, at up to four.
 func (q *queue) grows() bool {
 	_, nodeEven := q.node.change(1)
-	return nodeEven && q.hasGrown(1, gentleGrowth) || q.hasGrown(strideMax, gentleGrowth)
+	return nodeEven && (q.hasGrown(1, gentleGrowth) || q.hasGrown(2, gentleGrowth)) || q.hasGrown(strideMax, gentleGrowth)
 }
 
 func (q *queue) growsSteeply() bool { return q.hasGrown(steepStride, steepGrowth) }

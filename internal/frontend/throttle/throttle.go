@@ -12,7 +12,7 @@
 // carries goes on delivering, and each packet has waited a little longer than the one before. So the
 // throttle acts on the gradient, as WebRTC's congestion control does. It also asks whether the port's
 // traffic can be the cause: that has surged, or the link carries far less than it did. And it lets go
-// of a queue that refusing does not move.
+// of a queue that refusing does not move. Only a heavy surge or a delay of seconds needs no slope.
 package throttle
 
 import "time"
@@ -65,7 +65,12 @@ type Throttle struct {
 	engagedFor time.Duration
 	// These count down. While trusted is left the delay is taken for a queue, and a closed port has patience to move it.
 	trusted, patience, doubted time.Duration
-	proven                     bool
+	// These bound the queue's length since it last changed evenly.
+	shortest, longest time.Duration
+	// gaveUpAt is the length of a delay that refusing did not move, for as long as that lasts.
+	gaveUpAt time.Duration
+	// eased is set once the queue has gone, and proven if it has grown again since.
+	eased, proven bool
 }
 
 // Engaged reports whether the link is full, or was a moment ago.
@@ -83,11 +88,15 @@ func (t *Throttle) Update(r Reading) (dropShare float64) {
 	t.engagedFor = max(0, t.engagedFor-elapsed)
 	t.doubted = max(0, t.doubted-elapsed)
 	t.queue.note(r, t.dropping == 0)
+	if t.queue.collapsed == 0 {
+		t.gaveUpAt = 0
+	}
 	if t.limits() {
 		t.weighEvidence(r)
 	} else if t.isOverloaded() {
 		t.engagedFor, t.capacity, t.offered, t.growth = releaseAfter, max(t.recentRate, t.usualRate), accepted, 0
-		t.engagedRate, t.proven, t.trusted = t.capacity, false, 0
+		t.engagedRate, t.eased, t.proven, t.trusted = t.capacity, false, false, 0
+		t.shortest, t.longest = t.queue.client.excess(), t.queue.client.excess()
 		t.trust()
 	}
 	if !t.limits() {

@@ -147,3 +147,74 @@ func TestAQueueThatWasTakenForARouteIsDrainedLater(t *testing.T) {
 		}
 	}
 }
+
+// Refusing has worked, so the lull that follows shows no false alarm.
+func TestAQueueThatComesBackAfterALullIsThrottledAgain(t *testing.T) {
+	var throttle Throttle
+	play := func(length time.Duration, accepted, dropped int64, from, to time.Duration) (share float64) {
+		for since := Every; since <= length; since += Every {
+			trip := time.Millisecond + from + time.Duration(float64(to-from)*float64(since)/float64(length))
+			share = throttle.Update(Reading{Elapsed: Every, Accepted: accepted, Dropped: dropped, ClientTrip: trip, NodeTrip: 3 * trip})
+		}
+		return share
+	}
+	const queue = 200 * time.Millisecond
+	play(time.Minute, 300, 0, 0, 0)
+	play(2*time.Second, 600, 0, 0, 0)
+	play(time.Second, 600, 0, 0, queue)
+	play(time.Second, 100, 900, queue, queue)
+	play(time.Second/2, 100, 900, queue, 0)
+	play(time.Second, 100, 900, 0, 0)
+	if share := play(time.Second, 600, 400, 0, queue); share < 0.5 {
+		t.Errorf("it drops %.2f", share)
+	}
+}
+
+// The delays follow those of a real node that was short of processor time.
+func TestAQueueThatGrowsUnevenlyOnABusyMachineEngages(t *testing.T) {
+	var throttle Throttle
+	for range time.Minute / Every {
+		throttle.Update(Reading{Elapsed: Every, Accepted: 80, ClientTrip: time.Millisecond, NodeTrip: time.Millisecond})
+	}
+	for _, ms := range []time.Duration{5, 54, 123, 162, 284, 273, 306, 306, 439} {
+		for range strideMax {
+			throttle.Update(Reading{Elapsed: Every, Accepted: 200, ClientTrip: ms * 1e6, NodeTrip: ms * 3e6})
+		}
+	}
+	if !throttle.Engaged() {
+		t.Error("it is not engaged")
+	}
+}
+
+// The link delivered nothing while its buffer filled, so no reading shows the queue grow.
+func TestAQueueThatAStallLeftIsDrained(t *testing.T) {
+	var throttle Throttle
+	play := func(length time.Duration, accepted int64, trip time.Duration) (share float64) {
+		for range length / Every {
+			share = throttle.Update(Reading{Elapsed: Every, Accepted: accepted, Dropped: 200, ClientTrip: trip, NodeTrip: max(trip, time.Millisecond)})
+		}
+		return share
+	}
+	play(time.Minute, 40, time.Millisecond)
+	play(10*time.Second, 0, 0)
+	play(3*time.Second, 10, 4600*time.Millisecond)
+	for trip := 4600 * time.Millisecond; trip > time.Second; trip -= 300 * time.Millisecond {
+		if share := play(2*time.Second, 10, trip); share < 0.9 {
+			t.Fatalf("at %v it drops %.2f", trip, share)
+		}
+	}
+}
+
+// These are a real node's readings, which stalled for want of processor time while its link filled.
+func TestAHeavySurgeEngagesWithoutASlope(t *testing.T) {
+	var throttle Throttle
+	for since := -time.Minute; since < 3*time.Second; since += Every {
+		throttle.Update(Reading{Elapsed: Every, Accepted: map[bool]int64{true: 200, false: 400}[since < 0], ClientTrip: time.Millisecond, NodeTrip: time.Millisecond})
+	}
+	for _, r := range [][3]int64{{0, 0, 182}, {0, 0, 133}, {71, 37, 114}, {169, 88, 200}, {1042, 156, 341}, {509, 253, 358}} {
+		throttle.Update(Reading{Elapsed: Every, Accepted: r[0], ClientTrip: time.Duration(r[1] * 1e6), NodeTrip: time.Duration(r[2] * 1e6)})
+	}
+	if !throttle.Engaged() {
+		t.Error("it is not engaged")
+	}
+}

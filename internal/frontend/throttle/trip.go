@@ -8,6 +8,8 @@ import (
 const (
 	// A slope is judged over so many steps. A step takes one reading, or up to strideMax.
 	steps, strideMax = 8, 5
+	// Noise may hide one step, and on a busy machine two of a slope that takes longest and adds tallSlope.
+	tallSlope = 300 * time.Millisecond
 	// A round trip's shortest is remembered for between one and two floorLasts.
 	floorLasts = time.Minute
 )
@@ -47,14 +49,17 @@ func (t *trip) change(stride int) (total time.Duration, even bool) {
 	if total = at(steps) - at(0); total == 0 {
 		return 0, false
 	}
-	level := 0 // Noise may hide one step.
+	hidden, fallMax := 1, 0.25/steps
+	if stride == strideMax && total >= tallSlope {
+		hidden, fallMax = 2, 1.0/steps
+	}
 	for step := range steps {
 		switch part := float64(at(step+1)-at(step)) / float64(total); {
-		case part > 0.5 || part < -0.25/steps:
+		case part > 0.5 || part < -fallMax:
 			return total, false
 		case part < 0.25/steps:
-			level++
+			hidden--
 		}
 	}
-	return total, level <= 1
+	return total, hidden >= 0
 }
