@@ -168,7 +168,9 @@ func (c *Chain) codeFields(f *fields, beside *counter) {
 		f.near(&c.final.up, beside.marks.up)
 		f.near(&c.final.down, beside.marks.down)
 	}
-	c.unsure, c.crowded = f.has(c.unsure), f.has(c.crowded)
+	if f.has(c.unsure || c.crowded || c.unmet || c.rerun) {
+		codec.Flags(&f.Coder, &c.unsure, &c.crowded, &c.unmet, &c.rerun)
+	}
 	for _, m := range [...]*moment{&c.paused, &c.changed} {
 		if f.has(m.atMs != 0) {
 			codec.Near(&f.Coder, &m.mark.up, c.mark.up)

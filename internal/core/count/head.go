@@ -36,6 +36,10 @@ type lines struct {
 	inherited amounts
 	// crowded says that several tiers may have one name, so that the heads cannot tell them apart.
 	crowded bool
+	// unmet says that the URLs have changed, and no new one has been heard since.
+	unmet bool
+	// rerun says that a start has followed a pause. A client that has not echoed an id by then is deaf.
+	rerun bool
 }
 
 // moment is a time, and the mark at it.
@@ -191,6 +195,8 @@ func (c *Chain) advance(p *passage, at *placement, id *model.TrackerID) {
 	if !p.repeated || next.started { // or the rest holds only if somebody reads this reply
 		next.totals = totalsOf(id)
 	}
+	c.unmet = c.unmet && c.headOfURL(p.url) >= 0
+	c.rerun = c.rerun || next.started && c.paused.atMs != 0
 	replaces := at.replaces
 	if replaces < 0 && !c.hasOneName(p) {
 		replaces = c.headOfURL(p.url)
@@ -200,7 +206,7 @@ func (c *Chain) advance(p *passage, at *placement, id *model.TrackerID) {
 		c.heads[at.supersedes].superseded, c.heads[at.supersedes].resumed = true, next.started
 	}
 	if next.stopped && !at.late {
-		c.pause(p.nowMs)
+		c.pause(p)
 	}
 	if next.stopped && p.nowMs-c.paused.atMs <= shortestRunMs {
 		c.paused.mark = c.paused.mark.higher(next.totals.lower(c.mark))
@@ -212,7 +218,7 @@ func (c *Chain) advance(p *passage, at *placement, id *model.TrackerID) {
 }
 
 // pause begins one. Every tier that can be reached has been heard since the one before.
-func (c *Chain) pause(nowMs int64) {
+func (c *Chain) pause(p *passage) {
 	var heard int
 	for i := range c.heads {
 		h := &c.heads[i]
@@ -221,6 +227,7 @@ func (c *Chain) pause(nowMs int64) {
 		}
 		h.pauses = min(2, h.pauses+1)
 	}
-	c.branched, c.unsure, c.inherited = c.branched && heard > 1, c.unsure && c.paused.atMs == 0, amounts{}
-	c.paused.atMs = nowMs
+	soon := p.nowMs-c.paused.atMs <= max(retryMaxMs, p.graceMs) // a report of that one may still come
+	c.branched, c.unsure, c.inherited = c.branched && (heard > 1 || soon), c.unsure && c.paused.atMs == 0, amounts{}
+	c.paused.atMs = p.nowMs
 }

@@ -30,11 +30,15 @@ func (p *passage) settled(delayMs int64) bool {
 // waited reports whether the mark has stood for the grace, and for as long as a client waits for a reply.
 func (p *passage) waited() bool { return p.settled(max(p.graceMs, replyWaitMs)) }
 
-// followsStoppedRun reports whether p is new, and echoes an id of the run whose stopped has reached the mark.
-func (p *passage) followsStoppedRun() bool {
+// echoesStoppedRun reports whether p has an id of the run whose stopped has reached the mark.
+func (p *passage) echoesStoppedRun() bool {
 	t := p.echoed
-	return t != nil && !t.Stopped && p.knownToReset && p.before.stopped && !p.repeated && p.event != model.EventStopped &&
-		totalsOf(t).plus(p.before.final) == p.before.mark.plus(countersOf(t))
+	return t != nil && !t.Stopped && p.before.stopped && totalsOf(t).plus(p.before.final) == p.before.mark.plus(countersOf(t))
+}
+
+// followsStoppedRun reports whether p is also new, and says that its client runs.
+func (p *passage) followsStoppedRun() bool {
+	return p.echoesStoppedRun() && p.knownToReset && !p.repeated && p.event != model.EventStopped
 }
 
 // outlivesStop reports whether p is also of the next run. rTorrent never repeats a start, and goes on at any URL.
@@ -137,7 +141,8 @@ func (r *Record) downloadedAt(p *passage) int64 {
 func (r *Record) countLine(p *passage, line amounts) (rise amounts) {
 	c, t, totals := &r.chain, p.echoed, line
 	renews := c.renewed || p.knownToReset
-	overtaken := (p.crossing || !line.covers(c.mark) && !p.settled(p.graceMs)) && c.renewed && !beginsAgain(t, p.report, false)
+	overtaken := (p.crossing || !line.covers(c.mark) && !p.settled(p.graceMs)) && c.renewed && !beginsAgain(t, p.report, false) &&
+		(!p.echoesStoppedRun() || !p.fellFrom(c.final)) // that run has had its stopped
 	if p.event == model.EventStopped && !p.refused && (t.AtMs < c.echoedAtMs && renews || overtaken) {
 		p.found = amounts{} // the counter may take a late stopped for a whole run
 	}

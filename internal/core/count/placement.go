@@ -6,8 +6,8 @@ import "github.com/lanternhold/lanternhold/internal/core/model"
 type placement struct {
 	// Its totals are what the client has reached at least, unless the announce is a copy or a straggler.
 	head
-	// known says that it has a place. Otherwise the counter decides, but no higher than its totals if those are a cap.
-	known, capped bool
+	// known says that it has a place. Otherwise the counter decides.
+	known bool
 	// doubtful says that it may well be a straggler, so that only what the counter finds too counts at once.
 	// behind says that its counters may then be of another run than its totals.
 	doubtful, behind bool
@@ -98,10 +98,17 @@ func (c *Chain) placeAtURL(p *passage, at *placement) {
 }
 
 func (c *Chain) placeAtNewURL(p *passage, at *placement) {
-	if at.fresh = true; !c.unsure {
-		c.takeOver(p, nil, at)
-	} else if len(c.heads) > 0 && c.inherited != (amounts{}) && !p.fellFrom(c.inherited) {
-		at.totals, at.known, at.capped = p.over(c.inherited), true, true
+	switch at.fresh = true; {
+	case !c.unsure:
+		if !c.unmet || !p.mayCarry() || p.nowMs-c.changed.atMs > dueGraces*p.graceMs {
+			c.takeOver(p, nil, at)
+		}
+		if !at.known && p.mayCarry() && len(c.heads) > 0 {
+			// It may be an added tier whose start has failed, with bytes that the others have reported.
+			at.totals, at.known, at.lagging, at.late = c.mark, true, true, true
+		}
+	case len(c.heads) > 0 && c.inherited != (amounts{}) && !p.fellFrom(c.inherited):
+		at.totals, at.known = p.over(c.inherited), true
 	}
 }
 
@@ -142,7 +149,11 @@ func (h *head) retries(p *passage) bool {
 // takeOver places an announce to a backup URL, which goes on from another line than own.
 func (c *Chain) takeOver(p *passage, own *head, at *placement) {
 	returns := own == nil || own.superseded
-	i, totals, fitting := c.lowest(p, func(h *head) bool { return h != own && (h.url != p.url || returns && !c.crowded) })
+	i, totals, fitting := c.lowest(p, func(h *head) bool {
+		// Only a URL that is known to be a backup ends a run whose start nobody has heard.
+		wholeRun := h.stopped && p.mayCarry() && p.fellFrom(h.counters)
+		return h != own && (h.url != p.url || returns && !c.crowded) && (!wholeRun || own != nil && own.superseded)
+	})
 	if fitting == 0 {
 		return
 	}
@@ -183,17 +194,17 @@ func (r *Record) followHeads(p *passage, next *model.TrackerID, age Age) (rise a
 	return rise, true
 }
 
-// countPlaced counts p. Until its client has echoed an id, it may be deaf.
+// countPlaced counts p. Until its client has echoed an id it may be deaf, so in its first run its place only caps the counter.
 func (r *Record) countPlaced(p *passage, at *placement, line amounts) (rise amounts) {
 	c := &r.chain
 	totals, placed := c.takeCounted(p.found), at.known && p.echoes()
 	switch {
-	case at.capped:
-		totals = totals.lower(at.totals)
 	case placed && (p.repeated || at.doubtful):
 		totals = at.totals.lower(c.mark.plus(p.found)).higher(line)
 	case placed:
 		totals = at.totals
+	case at.known && !c.rerun && !c.hasOneName(p) && !p.startsTier():
+		totals = totals.lower(at.totals)
 	}
 	leads := line.covers(c.mark)
 	rise = c.reach(totals, p.nowMs)

@@ -61,7 +61,6 @@ func expectExcess(t *testing.T, name string, p replay, seed uint64) {
 
 func TestKnownBugACopiedStartHidesATierThatMissedItsStopped(t *testing.T) {
 	expectExcess(t, "transmission-seeder-two-tiers-one-down", replays[4], 2)
-	expectExcess(t, "transmission-seeder-added-url", replays[4], 1031)
 }
 
 // A copy of the last start comes between the completed and the late stopped, so the peer seems to be downloading again.

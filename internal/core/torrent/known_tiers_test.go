@@ -89,3 +89,13 @@ func TestKnownBugRemovingTransmissionsFirstURLLosesBytes(t *testing.T) {
 func TestKnownBugEditingTransmissionsURLsSoonAfterAStartLosesBytes(t *testing.T) {
 	expectMiscount(t, 130, anEditAfterAStart(40))
 }
+
+// The first URL's stopped has timed out. If the second run ends there with 100 bytes, the requests are the same.
+func TestKnownBugAStoppedThatOutlastsAFailoverCountsTwice(t *testing.T) {
+	expectMiscount(t, 140<<20, stepsOf(t, transmission4, "0 a started 0, 20 a - 60, 37 b stopped 110, 38 b started 0, 50 a stopped 100 @27, 65 b stopped 30"))
+}
+
+// The start is a retry. Had its tier been added earlier, the first URL would have reported its 40 bytes.
+func TestKnownBugAnEditedURLWhoseStartFailsLosesBytes(t *testing.T) {
+	expectMiscount(t, 200<<20, stepsOf(t, transmission4, "0 a started 0, 125 a - 100, edit, 146 b started 40, 160 b stopped 100"))
+}

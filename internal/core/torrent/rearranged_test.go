@@ -114,3 +114,10 @@ func TestAURLThatReturnsAfterALostReplyBecomesTheHead(t *testing.T) {
 	tierHabits{prefix: fourth, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 109, 653, 974, 1691, 2243, 2813)
 	tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 1969, 2194)
 }
+
+func TestADeafClientsAddedURLCountsOnceInItsFirstRun(t *testing.T) {
+	r := readRecording(t, "transmission-seeder-added-url")
+	if got, _ := replays[4].disturbed(t, &r, 1031); r.excess(&got) != "" {
+		t.Error(r.describe(r.excess(&got), &got))
+	}
+}

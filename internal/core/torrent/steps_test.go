@@ -1,0 +1,64 @@
+package torrent_test
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// stepsOf returns the requests of a client that echoes. A step is "SECOND URL EVENT UPLOADED", where the event may be "-". After it,
+// "lost" loses the reply, and "@SECOND" says when it was sent, and that nobody waits for it. "edit" loses all ids, and "id" draws a peer id.
+func stepsOf(t *testing.T, prefix, steps string) (requests []request) {
+	number := func(text string) float64 {
+		n, err := strconv.ParseFloat(text, 64)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return n
+	}
+	id, edition := byte(1), 1
+	for step := range strings.SplitSeq(steps, ", ") {
+		switch words := strings.Fields(step); {
+		case step == "edit":
+			edition++
+		case step == "id" && prefix == transmission:
+			id++
+		case step != "id":
+			q := said{0, id, model.ParseEvent([]byte(words[2])), int64(number(words[3])) << 20, 0, 0}.request(prefix)
+			q.atMs, q.URL, q.serial = int64(1000*number(words[0]))+10, uint32(words[1][0]), len(requests)
+			q.sentAtMs, q.line, q.replyLost = q.atMs-1, 1000*edition+int(q.URL), len(words) > 4
+			if sent, late := strings.CutPrefix(words[len(words)-1], "@"); late {
+				q.sentAtMs = int64(1000*number(sent)) + 9
+			}
+			requests = append(requests, q)
+		}
+	}
+	return requests
+}
+
+func TestStoppedsThatComeLateOrFromAnAddedTierCountOnce(t *testing.T) {
+	const twoTiers = "0 a started 0, .6 b started 0, "
+	for name, c := range map[string]struct {
+		mebibytes int64
+		steps     string
+	}{
+		"two URLs are added before the first id comes back": {150, "0 a started 0, edit, 20 b started 0, edit, 30 c started 0, 40 b stopped 60, 40.1 a stopped 150, 40.2 c stopped 20"},
+		"the reply to the added one's start is lost":        {150, "0 a started 0, edit, 20 b started 0 lost, 30 a stopped 150, 30.4 b stopped 50"},
+		"one is added at once, and its stopped fails":       {150, "0 a started 0, edit, 4 b started 0, 30 a stopped 150, 65 b stopped 148"},
+		"the added one is down until after the pause":       {150, "0 a started 0, 125 a - 100, edit, 140 a stopped 150, 175 b stopped 50"},
+		"it is down until after the resume": {190, "0 a started 0, 10 a - 100, edit, 25 a stopped 150, id, 28 a started 0, 45 a - 30, 46 b stopped 81, " +
+			"60 a stopped 40, 60.1 b stopped 9"},
+		"a second tier hangs through two pauses": {130, twoTiers + "10 a stopped 100, id, 13 a started 0, 25 a stopped 30, 50 b stopped 100 @10, 50.1 b stopped 130 @25"},
+	} {
+		for _, prefix := range []string{transmission, transmission4} {
+			t.Run(name+prefix, func(t *testing.T) { requireCount(t, c.mebibytes<<20, stepsOf(t, prefix, c.steps)) })
+		}
+	}
+}
+
+// The first run has had its stopped, so the second one is not that run's.
+func TestAShortRunAfterLostRepliesCounts(t *testing.T) {
+	requireCount(t, 160<<20, stepsOf(t, libtorrent, "0 a started 0, 5 a - 20, 10 a - 40, 12 a stopped 100 lost, 15 a started 0 lost, 30 a stopped 60"))
+}

@@ -1,0 +1,22 @@
+# A `stopped` from an added or hanging tier counted twice
+
+**Found by** the tester of [placing by heads](../placing-transmission.md), with scripted requests on real processes. Three of these came with that change or the one after it, and were in no release.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Two URLs are added within the first interval: 210 MiB of 150, with no fault. | No id had come back yet, so the counter decided alone. | In the first run the heads cap the counter. |
+| An added tier's `stopped` comes 35 s after the first one's: 298 of 150, or 200 if it was never heard. | Lower counters after a `stopped` passed for a whole run at a backup URL. | Only a URL that is known to be a backup ends a run whose start nobody heard. |
+| An added tier is first heard after the resume: 240 of 190. | It passed for a backup URL. | For an interval after a change that no new URL explains, a new URL's `stopped` adds nothing. |
+| A second tier hangs through two pauses: 230 of 130. | The chain forgot that tier at the second one. | It keeps it while a report of the first pause may still come. |
+| libtorrent loses the replies to a `stopped` and a start: 100 of 160. | Its next `stopped` passed for the overtaken end of the first run. | Not if that run has had one with more bytes. |
+
+**Cost.** With slow tiers, backups and changes of the URLs together, 4.9% of generated histories are low, against 3.6%.
+
+**What is left.**
+
+- A `stopped` times out, the backup URL takes its retry and the resume, and it then arrives: 210 of 140, as in the release 79328b7. A short run that ends back at the first URL sends the same requests.
+  Only offering those bytes would tell the two apart, but would lose a last run. That was not built.
+- An edited URL's start fails and is repeated with over 1 MiB. Those bytes are lost, since its tier may be older. That the first URL had echoed an id until then is a sign left to try.
+
+**Tests.** `TestStoppedsThatComeLateOrFromAnAddedTierCountOnce` and `TestAShortRunAfterLostRepliesCounts` in `internal/core/torrent`.
+What is left is `TestKnownBugAStoppedThatOutlastsAFailoverCountsTwice` and `TestKnownBugAnEditedURLWhoseStartFailsLosesBytes`.
