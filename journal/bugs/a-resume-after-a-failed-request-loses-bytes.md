@@ -5,7 +5,7 @@
 | how it showed | cause | fix |
 | --- | --- | --- |
 | libtorrent's `stopped` fails and it resumes at its backup URL: 16 MiB of 24. | Within a grace of new bytes the start got no id, since it might be a second URL's slow one. | That can be only within 2 minutes of the run's start. Later its reply offers the mark. |
-| rTorrent's `started` fails and it goes on at any URL: 300 of 400. | The counter opened no run without a start, which rTorrent never repeats. | After its `stopped`, what cannot be a straggler opens one. |
+| rTorrent's `started` fails and it goes on at any URL: 300 of 400. | The counter opened no run without a start, which rTorrent does not repeat in the recordings. Left alone it does so after 5 s, as a later tester saw. | After its `stopped`, what cannot be a straggler opens one. |
 | It or libtorrent goes on with an id from before the `stopped`: the bytes were only offered. | The line could not see that stop. | The chain keeps the stop's counters. An announce with an id of that run counts from the mark if it cannot be of that run. |
 | aria2's repeated `started` was only offered, and a second one lost the first: 400 of 450. | Only an announce with an id moved its head. | Such a start counts at once and becomes the head, unless another without an id came within a grace. |
 | Transmission's repeated `started` has just the bytes of the run before: 150 of 250. | Equal counters were taken for a repeat. | A start that echoes its `stopped` always begins a run. |

@@ -371,7 +371,7 @@ func (c *counter) startsLate(x *report) bool {
 	return !c.is(keepsTotals|echoed) && (!c.is(first) || x.up < c.marks.up && !c.mayStraggle(x))
 }
 
-// resumesUnheard reports whether x is of an rTorrent that has gone on after its stopped. It never repeats a start that fails.
+// resumesUnheard reports whether x is of an rTorrent that has gone on after its stopped. It does not always repeat a start that fails.
 func (c *counter) resumesUnheard(x *report) bool {
 	return x.addsUp && c.is(stopped) && x.event != model.EventStopped && x.amounts != c.marks && c.marks != amounts{} && !c.mayStraggle(x)
 }

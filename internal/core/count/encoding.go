@@ -276,7 +276,7 @@ func (h *head) Code(c *codec.Coder) {
 	codec.Near(c, &h.totals.down, h.counters.down)
 	codec.Int(c, &h.atMs)
 	codec.Near(c, &h.echoedAtMs, h.atMs)
-	codec.Flags(c, &h.started, &h.stopped, &h.superseded, &h.resumed, &h.tookOver, &h.lagging)
+	codec.Flags(c, &h.started, &h.stopped, &h.superseded, &h.resumed, &h.twinned, &h.tookOver, &h.lagging)
 	codec.Uint(c, &h.url)
 	codec.Int(c, &h.pauses)
 	h.withheld.code(c)

@@ -63,6 +63,8 @@ type head struct {
 	started, stopped bool
 	// superseded says that its tier has gone on in another line, and resumed that it has done so with a start.
 	superseded, resumed bool
+	// twinned says that it is the launch's start, and that another URL has had the same a moment later.
+	twinned bool
 	// tookOver says that the announce has followed another line than that of its id.
 	tookOver bool
 	// lagging says that the line may have begun after bytes that nobody had reported, so that its totals fall short.
@@ -202,6 +204,9 @@ func (c *Chain) advance(p *passage, at *placement, id *model.TrackerID) {
 		replaces = c.headOfURL(p.url)
 	}
 	c.heads = slices.Clone(c.heads)
+	if len(c.heads) == 1 && replaces < 0 && next.started && !next.lagging && c.paused.atMs == 0 {
+		c.heads[0].twinned = c.heads[0].started
+	}
 	if at.supersedes >= 0 {
 		c.heads[at.supersedes].superseded, c.heads[at.supersedes].resumed = true, next.started
 	}

@@ -41,7 +41,7 @@ func (p *passage) followsStoppedRun() bool {
 	return p.echoesStoppedRun() && p.knownToReset && !p.repeated && p.event != model.EventStopped
 }
 
-// outlivesStop reports whether p is also of the next run. rTorrent never repeats a start, and goes on at any URL.
+// outlivesStop reports whether p is also of the next run. rTorrent may skip a start that fails, and go on at any URL.
 func (p *passage) outlivesStop() bool {
 	if !p.followsStoppedRun() || !p.addsUp && p.event != model.EventStarted {
 		return false

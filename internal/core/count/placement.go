@@ -131,6 +131,8 @@ func (c *Chain) placeAfter(p *passage, own *head, at *placement) {
 	case p.event == model.EventNone && p.nowMs-c.paused.atMs <= max(shortestRunMs, p.graceMs):
 		at.pauses = own.pauses // a second tier's announce may have crossed the first one's pause
 		return
+	case !c.branched && len(c.heads) == 2 && p.echoed == nil && own.twinned:
+		// The reply to its start was lost, so the other URL's was the retry.
 	case c.branched, p.mayCarry() && (own.lagging || at.totals.covers(c.mark)):
 		if p.event == model.EventCompleted {
 			at.pauses = own.pauses

@@ -50,6 +50,8 @@ func TestStoppedsThatComeLateOrFromAnAddedTierCountOnce(t *testing.T) {
 		"the added one is down until after the pause":       {150, "0 a started 0, 125 a - 100, edit, 140 a stopped 150, 175 b stopped 50"},
 		"it is down until after the resume": {190, "0 a started 0, 10 a - 100, edit, 25 a stopped 150, id, 28 a started 0, 45 a - 30, 46 b stopped 81, " +
 			"60 a stopped 40, 60.1 b stopped 9"},
+		"the first one is down through the pause": {190, "0 a started 0, edit, 20 b started 0, 30 b stopped 50, id, 33 b started 0, 50 b - 20, 51 a stopped 171, " +
+			"60 b stopped 40, 60.1 a stopped 19"},
 		"a second tier hangs through two pauses": {130, twoTiers + "10 a stopped 100, id, 13 a started 0, 25 a stopped 30, 50 b stopped 100 @10, 50.1 b stopped 130 @25"},
 	} {
 		for _, prefix := range []string{transmission, transmission4} {
@@ -61,4 +63,8 @@ func TestStoppedsThatComeLateOrFromAnAddedTierCountOnce(t *testing.T) {
 // The first run has had its stopped, so the second one is not that run's.
 func TestAShortRunAfterLostRepliesCounts(t *testing.T) {
 	requireCount(t, 160<<20, stepsOf(t, libtorrent, "0 a started 0, 5 a - 20, 10 a - 40, 12 a stopped 100 lost, 15 a started 0 lost, 30 a stopped 60"))
+}
+
+func TestTheURLWhoseFirstReplyWasLostTakesALaterRunsStopped(t *testing.T) {
+	requireCount(t, 280<<20, stepsOf(t, transmission, "0 a started 0 lost, 1 b started 0, 20 b stopped 100, id, 25 b started 0, 60 a stopped 180"))
 }
