@@ -1,7 +1,7 @@
 # Tests that had weakened since 79328b7
 
 A reviewer compared every test with the release's. Where level 3 changed a rule, the test had usually moved to the new rule, and left level 2 untested. A cluster runs level 2 until its last node is upgraded.
-Every restored assertion passed, so no fault was hiding behind them.
+Every restored assertion passed.
 
 | test | what it had lost | what it requires |
 | --- | --- | --- |
@@ -21,6 +21,13 @@ Every restored assertion passed, so no fault was hiding behind them.
 **Holding real nodes at level 2.** They raise the level within a second of seeing each other. A setting to stop that would exist for tests alone, and the released binary would test the old code. So one of three founders never starts, and the others are vouched for.
 
 **A wrong guess.** We first forbade a vouch while the harmed node is being replaced. Seed 28 replaces a node that was wiped before, so the run records whether it has lost anything.
+
+## Tests that failed now and then
+
+- **A referred member of the ring was overpaid** in one run of nine. That was [a bug](bugs/an-inflater-that-announces-first.md).
+- **Transmission behind a tripling proxy was paid over half of its claims** in one run of five. By uTP it counts at most 2,764 bytes of a request, and a trial backs the whole request by design. That is two thirds of its claims until another audit comes.
+  The cap of one half therefore holds for the four clients together, and each keeps the bound of its own backed bytes. The test also read the trials before the totals, so it could miss one. The failed run did not print that bound, so it may have exceeded that too.
+- **`TestRefusalsCountAgainstTheRunAndAreRepeated`** failed once, on two cores that it shared with four swarms of real clients. Its run lasts a second, half of its requests took over 2.4 s, and no read was made. It is unchanged.
 
 ## Tests that had never been seen to fail
 

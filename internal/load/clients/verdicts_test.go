@@ -128,7 +128,7 @@ func (s *site) requireClaims(roles map[model.MemberID]string, members ...*member
 }
 
 // firstSwarmsExcess returns the fake bytes that verdicts paid a member of the ring in the first swarm where it claimed a whole copy.
-// Nobody has a record then, so it depends on the order of announces.
+// Nobody has a record then, so it depends on the order of announces: see TestKnownBugAnInflaterCanPassForTheOnlyFirstSeeder.
 func (s *site) firstSwarmsExcess(id model.MemberID) (excess int64) {
 	page, err := api.Verdicts.Call(s.t.Context(), s.api, &api.MemberListing{MemberRef: api.MemberRef{ID: id}})
 	must(s.t, err)
