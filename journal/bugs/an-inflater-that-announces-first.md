@@ -10,7 +10,7 @@ and its later held claims hid that. In a written trace an inflater gets 6.4 of 1
 **Fix.** From level 3, where a claim is larger than the gap, the scorer works out what the other members' later claims may lack. If that is over a tenth of what the totals seem to prove, the period stays open for them, and pays only what they cannot take.
 Their share of the estimated gap alone was tried first. It left the inflater 34 and 83% of its claim when the seeders announced 5 and 25 minutes after the window, since an even rate puts their bytes after the downloads had ended. So it also counts what no download to come can cover.
 
-It first counted only uploaders with no account in the period, and its tester showed that one earlier report of 1 MiB undid it.
+It first counted only uploaders with no account in the period, and its tester showed that one earlier report of 1 MiB undid it. It then weighed only the largest account, which the same tester made an honest seeder.
 
 **Cost.** Such a swarm's first credit comes a window later. Without audits, on 400 members and seeds 83000 to 83011, `ring` went from 98.16/4.37 to 98.23/4.32, and `hard` from 92.83 to 92.87%. So the bug was no large part of what rings are paid.
 

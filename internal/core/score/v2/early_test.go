@@ -40,3 +40,18 @@ func TestAnInflaterGainsNothingByAnnouncingFirst(t *testing.T) {
 		})
 	}
 }
+
+// The seeder's first report is the period's largest claim, and its second comes after the window.
+func TestAnInflaterGainsNothingByAnnouncingBetweenALargerSeedersReports(t *testing.T) {
+	const leechers = 27
+	s := newSite(t)
+	sw := s.swarm(gB, false)
+	for i := range model.MemberID(leechers) {
+		sw.start(100+i, 6*minute, gB).announce(20*minute, model.EventCompleted, 0, gB, 0)
+	}
+	sw.start(cheat, minute, 0).announce(28*minute, model.EventNone, 10*gB, 0, 0)
+	sw.start(seeder, 5*minute, 0).announce(12*minute, model.EventNone, 12*gB, 0, 0).announce(42*minute, model.EventNone, (leechers-1)*gB, 0, 0)
+	s.play()
+	s.wantCredit(cheat, 0, 20)
+	s.wantCredit(seeder, 95, 100)
+}
