@@ -16,3 +16,4 @@ Each is from reading, or was seen once.
 - A proxy that changes `Host` with each request and drops the `tracker id` left 11 of 36 torrents low.
 - The feed scores the window of a change of `site_id` again for each page that needs it, which may hold up transfers in a storm.
 - With a hybrid torrent, aria2 announced a hash that the tracker does not know, and Transmission 3.00 announced nothing.
+- A seeder whose first claim in a swarm was backed, and whose next 150 had no download at all, stayed `good`, since its belief stopped near 4%. Its bytes were held. A faker could do that.

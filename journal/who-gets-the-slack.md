@@ -51,4 +51,4 @@ In the other, their own free downloads backed nothing, for want of a piece, and 
 
 The planner now asks any member with held bytes and no good piece twice in each swarm, whatever it announces. After n audits it asks again with a chance of 1/n² in each round. `TestAMemberWithHeldBytesIsAskedEverMoreSeldomWhateverItAnnounces` in `internal/core/audit` shows both.
 
-A faker that announces over IPv6 where witnesses have only IPv4 is never asked, and is paid as in the release. An honest seeder there sends the same announces, and could never send a piece, so holding one holds the other for good. It is a case of `TestKnownBugFakersThatNoAuditWasSentToArePaid`.
+A faker that announces over IPv6 where witnesses have only IPv4 is never asked, and is paid as in the release. An honest seeder there sends the same announces, and could never send a piece, so holding one holds the other for good. `TestKnownBugAFakerThatNoWitnessCanAskKeepsTheSlack` stands for it and for the faker that leaves.

@@ -9,6 +9,8 @@
 **Fix.** From level 3 a swarm sums the rates of the silent leechers that it forgets, until they would have finished. Twice that rate explains held bytes. It excuses no gap and pays nothing.
 Keeping each such leecher until then was weighed, but a storm has thousands.
 
-**Cost.** A few bytes in such a swarm's state. An accomplice can keep an established faker from suspicion this way, as it already could by letting `left` fall. A leecher that goes silent before it has reported any progress has no rate, and is like [one that never announces](K24-unseen-leechers.md).
+**Cost.** A few bytes in such a swarm's state. An accomplice can keep an established faker from suspicion this way, as it already could by letting `left` fall.
 
 **Test.** `TestALeecherThatGoesOnInSilenceMakesNoEstablishedSeederSuspect` in `internal/core/score/v2`.
+
+**What is left.** The tester's script still made one seeder of eight suspect, which was not traced. A leecher that reported far less than its later rate does that. `TestKnownBugASilentLeecherThatSpeedsUpMakesItsSeederSuspect` shows it.

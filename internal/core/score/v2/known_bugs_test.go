@@ -87,3 +87,38 @@ func TestKnownBugAnInflaterCanPassForTheOnlyFirstSeeder(t *testing.T) {
 	paid := s.results[cheat].Credited
 	knownbug.Expect(t, paid <= 2*gB, "it is paid %d MiB for 1,024, and each seeder %d of 4,096", paid/mB, s.results[200].Credited/mB)
 }
+
+// The books are exact without its claim. It sends what a small honest seeder sends beside duplicate blocks.
+func TestKnownBugAFakerThatNoWitnessCanAskKeepsTheSlack(t *testing.T) {
+	s := newSite(t)
+	sw := s.swarm(gB, false)
+	sw.assign(1, 0, 0, mB).report(true)
+	sw.upload(seeder, 0, gB)
+	sw.download(leecher, 0, gB)
+	sw.upload(cheat, 0, 8*mB)
+	s.play()
+	r := s.results[cheat]
+	knownbug.Expect(t, r.Credited == 0, "it is paid %d of %d", r.Credited, r.Claimed)
+}
+
+// The leecher reports a slow start, loses the tracker, and goes on far faster.
+func TestKnownBugASilentLeecherThatSpeedsUpMakesItsSeederSuspect(t *testing.T) {
+	s := newSite(t)
+	s.trade(seeder, 0, 100*mB)
+	s.sendPiece(seeder, 0)
+	sw := s.swarm(4*gB, false)
+	sender, taker := sw.start(seeder, hour, 0), sw.start(leecher, hour, sw.Size)
+	var sent int64
+	for i := int64(1); i <= 150; i++ {
+		if i <= 2 {
+			sent += mB / 2
+			taker.announce(hour+30*i*minute, model.EventNone, 0, sent, sw.Size-sent)
+		} else {
+			sent += 20 * mB
+		}
+		sender.announce(hour+30*i*minute, model.EventNone, sent, 0, 0)
+	}
+	s.play()
+	standing := s.results[seeder].Standing
+	knownbug.Expect(t, standing == judge.Good, "the seeder is %s", standing)
+}
