@@ -235,8 +235,9 @@ func (s *Shard) renew(sw *swarm, self int32, a *model.Announce, out count.Outcom
 		s.seededUntilNow(sw, p)
 	}
 	// An idle peer's announce cannot be told from a copy of its last, so it vouches
-	// for the counters only if it comes about when one is expected.
-	current := out.Age == count.Newest || out.Age == count.Repeated && sinceMs >= s.policy.IntervalMs/2
+	// for the counters only if it comes about when one is expected. No repeat of a start is.
+	expected := sinceMs >= s.policy.IntervalMs/2 && (a.Event != model.EventStarted || !s.policy.Has(model.Level3))
+	current := out.Age == count.Newest || out.Age == count.Repeated && expected
 	p.heardAtMs, p.staleMs, p.earnedMs = s.clock.NowMs, clampMs(int64(p.staleMs)+sinceMs), 0
 	s.noteAnnounce(sw, p, a, a.Event == model.EventStarted && out.Age != count.Stale && (p.role == roleGone || out.AfterReset))
 	s.notePasskey(sw, self, a)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // One session of a host leaves gaps for 25 windows. Another reports on, and then loses two reports.
@@ -284,4 +285,32 @@ func TestSliversInAGapOfLevel2MarkNoLaterClaim(t *testing.T) {
 	if w.lacksReports(atMs) {
 		t.Error("a claim from long after the stay lacks a report")
 	}
+}
+
+// lacksReportsAfterALateCopy has an idle seeder's request arrive again after a gap, and the seeder then stop with upload.
+// A paused node's full queue of connections can deliver a request long after its client has sent it elsewhere.
+func lacksReportsAfterALateCopy(t *testing.T, event model.Event) bool {
+	w := newWitnessed(t)
+	w.seeder.Event = event
+	w.mustAnnounce(w.seeder)
+	w.must(w.join(1, 0))
+	w.wait(30)
+	w.report(2, w.nowMs-15_000, w.nowMs, true)
+	w.wait(300)
+	w.mustAnnounce(w.seeder)
+	w.wait(240)
+	w.seeder.Event = model.EventStopped
+	atMs := w.claim()
+	w.wait(400)
+	return w.lacksReports(atMs)
+}
+
+func TestALateCopyOfAStartDoesNotShortenTheNextClaim(t *testing.T) {
+	if !lacksReportsAfterALateCopy(t, model.EventStarted) {
+		t.Error("a report on the claim never came, and it lacks none")
+	}
+}
+
+func TestKnownBugALateCopyOfAnIdleAnnounceHidesAGap(t *testing.T) {
+	knownbug.Expect(t, lacksReportsAfterALateCopy(t, model.EventNone), "a report on the claim never came, and it lacks none")
 }
