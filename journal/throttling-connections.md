@@ -104,9 +104,9 @@ Keeping the jitter after two foreign verdicts in a row changed nothing, and was 
 
 Other traffic can keep a queue of seconds, and so can clients that never open a connection, or a proxy that hides their round trips. `TestKnownBugAQueueOfSecondsLeavesNoLeader` shows that no leader is kept then.
 
-**The narrow case is not fixed.** It used to stay down in two runs of two. With the last step it passed once, and twice was back at 9,000 a second or near it only for moments, and then stayed at 4,000 to 8,000.
+**The narrow case was not fixed by any of this,** and [a later entry](leader-window.md) takes it further. It used to stay down in two runs of two. With the last step it passed once, and twice was back at 9,000 a second or near it only for moments, and then stayed at 4,000 to 8,000.
 Without the squeeze 79328b7 carries that load, with a p99 of 100 to 300 ms. The link that fills is the leader's, with entries and the replies for the other nodes' clients. Their own links are free, so their throttles see
-no queue, and they go on forwarding. The leader is found slow, its shards move, and the next leader fares the same. `TestKnownBugFollowersOverrunALeadersFullLink` shows this without sockets: a link that carries two thirds of the load acknowledges nothing.
+no queue, and they go on forwarding. The leader is found slow, its shards move, and the next leader fares the same. Without sockets, a link that carried two thirds of the load acknowledged nothing.
 
 | tried for it | result |
 | --- | --- |

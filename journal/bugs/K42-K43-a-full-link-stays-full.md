@@ -9,7 +9,8 @@
 **Fix.** While a surge or a stall has put its clients and the other nodes behind a queue, the port ignores a share of SYNs. A batch is sent again only once a probe that left 1.5 s after it has been answered.
 [The design](../throttling-connections.md) has the options, the figures, the costs and what is left.
 
-**Still open.** A storm's leader whose link has almost no bandwidth to spare can stay behind, since the other nodes do not throttle for it. Three attempts at that failed. `TestKnownBugFollowersOverrunALeadersFullLink` shows it.
+**Partly fixed.** A storm's leader whose link has almost no bandwidth to spare was overrun by its followers, and its shards moved from node to node. [A window for each leader](../leader-window.md) ends that, and the former rate
+of acknowledgements returns. Over 5% of attempts can still fail for long afterwards, so the tester's script still fails. `TestKnownBugALeaderWithLittleRoomRecoversSlowly` shows the slow recovery.
 
 **Tests.** `TestAFullLinkRecoversOnlyWhenThrottled` and the others in `internal/frontend/throttle`, `TestAPortBehindAQueueDropsSYNsUntilThatHasGone` in `internal/frontend/port`, and
-`TestABatchIsNotSentAgainWhileItsAnswerIsInAQueue` in `internal/cluster/replica`.
+`TestABatchIsNotSentAgainWhileItsAnswerIsInAQueue` in `internal/cluster/replica`. `window_test.go` there has the window's.

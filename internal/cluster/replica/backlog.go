@@ -62,7 +62,7 @@ func (h *Host) findBacklogs() {
 	}
 	for _, p := range h.peers {
 		f := h.health.findings[p.id]
-		if p.meter.backlog.lasts && balance >= 0 && f.Symptom == "" && !h.doesBulkWork(p) {
+		if p.meter.backlog.lasts && balance >= 0 && f.Symptom == "" && !h.doesBulkWork(p) && !h.carriesFullLink(p) {
 			f.Symptom, f.Severe, f.RoundTripMs = Delay, true, (h.now.Elapsed - p.meter.answeredAt).Milliseconds()
 			h.health.findings[p.id], h.nodeHeartbeats.urgent = f, true
 		}

@@ -52,6 +52,8 @@
 //   - A leader's unanswered reads: 4,096 batches or 32 MiB; try again.
 //   - Bytes waiting for a link whose last half second is unacknowledged (Linux): 32 KiB; announces
 //     wait, and fail after 4 s; all else is sent.
+//   - Announces under way to a leader whose link has had a queue in the last minute: a window of 512
+//     or more; they wait, and fail after 4 s.
 //   - Entries waiting for a node's disk: 128 MiB; its leaders say try again.
 //   - Committed entries waiting for a follower's machine: 96 MiB; it takes no more, and catches up
 //     later.

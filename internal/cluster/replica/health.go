@@ -118,7 +118,10 @@ type linkQuality struct {
 	fastest, worstFastest, slowest time.Duration
 	lateShare, stallShare, loss    float64
 	// excused is set if only its network may count against the peer. See troubleIsShared.
-	excused                       bool
+	excused bool
+	// full is set if the peer's own traffic explains its delay. See carriesFullLink. overrun is
+	// set if it does not, and the window keeps the delay short only by holding announces back.
+	full, overrun                 bool
 	cpuWaitPercent                int64
 	stallsLast, lossLasts, severe bool
 }
@@ -138,6 +141,7 @@ func (h *Host) judge() {
 	findings := map[roster.NodeID]finding{}
 	var links []linkQuality
 	shared := h.troubleIsShared()
+	h.closeWindowSecond()
 	for _, p := range h.peers {
 		h.closeSample(p)
 		link, sent, measured := h.qualityOf(p)
@@ -145,6 +149,8 @@ func (h *Host) judge() {
 			findings[p.id] = sent
 		}
 		link.excused = shared && !h.health.findings[p.id].Distrusted
+		link.full = h.carriesFullLink(p)
+		link.overrun = !link.full && p.window.behindFor(h.now.Elapsed) >= lastingSeconds*time.Second
 		if measured {
 			links = append(links, link)
 		}
@@ -210,7 +216,7 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
 		f := findings[link.peer.id]
 		f.Severe, f.RoundTripMs = link.severe, link.slowest.Milliseconds()
 		switch {
-		case link.fastest > distantFrom(usualTrip):
+		case link.overrun, link.fastest > distantFrom(usualTrip) && (!link.full || link.fastest > usualTrip+queueLate):
 			f.Symptom, f.RoundTripMs = Delay, link.fastest.Milliseconds()
 		case link.lossLasts && link.loss >= lossShareMin && link.loss > outlierFactor*usualLoss:
 			f.Symptom = Loss
@@ -218,7 +224,7 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
 			continue
 		case link.cpuWaitPercent >= cpuWaitPercentMin && link.cpuWaitPercent > outlierFactor*usualWait && !link.peer.nodeHeartbeat.info.busy():
 			f.Symptom = Starvation
-		case link.stallsLast && link.stallShare >= stallShareMin && link.stallShare > outlierFactor*usualStalls:
+		case !link.full && link.stallsLast && link.stallShare >= stallShareMin && link.stallShare > outlierFactor*usualStalls:
 			f.Symptom = Stalls
 		default:
 			continue

@@ -33,6 +33,7 @@ type peer struct {
 	frameUnixMs   int64
 	throttle      throttle
 	meter         meter
+	window        window
 	probation     probation
 	nodeHeartbeat nodeHeartbeat
 	reports       map[fsm.Group]report

@@ -60,6 +60,9 @@ type batch struct {
 	// that they name, so no copy of a batch is applied after its answer.
 	attempt uint64
 	sentAt  time.Duration
+	// window counts an attempt at announces. waitsSince is when one first had no room for them.
+	window     *window
+	waitsSince time.Duration
 	// index is what a Barrier's replica must reach, once the leader has said.
 	index uint64
 }
@@ -72,6 +75,8 @@ type route struct {
 	heardAt, servedAt time.Duration
 	// changed is set until the batches under way have been sent to the new leader.
 	changed bool
+	// window is the one that its announces last went through.
+	window *window
 
 	open   [kindCount]*batch
 	queued [kindCount]int
@@ -90,6 +95,9 @@ type router struct {
 	rerouted    bool
 	endings     []ending // of this turn
 	spareBodies []packed
+	ownWindow   window // for the groups that this node leads
+	// bestAnswers is the most announces a second that another node has lately answered without a queue.
+	bestAnswers int
 }
 
 // Submit starts a request, and copies its body.
@@ -173,13 +181,17 @@ func (h *Host) attempt(b *batch) {
 		h.finish(b, nil, fsm.ErrExpired)
 		return
 	}
+	h.forgetAttempt(b)
+	route := &b.group.route
+	if route.leader == 0 || h.holdsBack(b) || h.waitsForWindow(b) {
+		return
+	}
 	if b.sentAt != 0 {
 		h.counters[batchesResent]++
 	}
-	h.forgetAttempt(b)
-	route := &b.group.route
-	if route.leader == 0 || h.holdsBack(b) {
-		return
+	if b.kind == Bulk {
+		b.window = route.window
+		b.window.underWay += len(b.dones)
 	}
 	h.router.attempts++
 	b.attempt, b.sentAt = h.router.attempts, h.now.Elapsed
@@ -194,7 +206,10 @@ func (h *Host) attempt(b *batch) {
 
 func (h *Host) forgetAttempt(b *batch) {
 	delete(h.router.sent, b.attempt)
-	b.attempt = 0
+	if b.window != nil {
+		b.window.underWay -= len(b.dones)
+	}
+	b.attempt, b.window = 0, nil
 }
 
 // unanswered reports whether a batch still needs its leader.
@@ -214,6 +229,7 @@ func (h *Host) reroute() {
 }
 
 func (h *Host) tickRequests() {
+	h.tickWindows()
 	for _, b := range h.router.pending {
 		switch {
 		case b.dones == nil:
@@ -249,6 +265,9 @@ func (h *Host) receiveResponse(in *response) {
 	b := h.router.sent[in.Attempt]
 	if b == nil || in.Boot != h.boot {
 		return
+	}
+	if b.window != nil && in.Outcome == served {
+		b.window.answers[0] += len(b.dones)
 	}
 	h.forgetAttempt(b)
 	switch {
