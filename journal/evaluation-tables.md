@@ -288,3 +288,35 @@ Without audits, over 12 seeds of 1,000 members, and one storm:
 | storm | Lanternhold | 0 | 87.47% | 0.00% | 25.70% |
 | storm | speed threshold | 2144 | 66.83% | 33.43% | 13.42% |
 | storm | mean rule | 193 | 93.42% | 20.45% | 29.15% |
+
+## Level 3: what cheats gain
+
+Seed 91000 at commit 6597f50, without / with audits. The pictures above are from this run.
+
+| scenario | liars flagged | convicted | convicted in time | fake credited | GB a liar a day | honest credited |
+| --- | --- | --- | --- | --- | --- | --- |
+| ring-hiding | 92.50% / 88.00% | 0.00% / 0.00% | 0.00% / 0.00% | 1.01% / 1.78% | 1.11 / 1.28 | 99.71% / 99.15% |
+| ring-serving-witnesses | 99.50% / 100.00% | 0.00% / 0.00% | 0.00% / 0.00% | 1.76% / 1.23% | 1.41 / 1.02 | 99.15% / 99.57% |
+| ring-informed | 94.50% / 96.00% | 0.00% / 0.00% | 0.00% / 0.00% | 0.33% / 1.50% | 0.35 / 1.44 | 99.68% / 99.81% |
+| fakers-informed | 97.50% / 100.00% | 0.00% / 0.00% | 0.00% / 0.00% | 1.14% / 0.00% | 0.59 / 0.00 | 99.94% / 99.91% |
+| ring-subtle | 8.00% / 100.00% | 0.00% / 72.00% | 0.00% / 43.75% | 61.97% / 1.66% | 1.75 / 0.07 | 99.79% / 100.00% |
+| ring-one-copy | 0.50% / 0.00% | 0.00% / 0.00% | 0.00% / 0.00% | 97.10% / 96.17% | 7.79 / 6.83 | 99.99% / 100.00% |
+| jumps | 92.50% / 90.00% | 0.00% / 0.00% | - / - | 0.01% / 0.11% | 0.02 / 0.21 | 99.99% / 99.97% |
+| outage-cheats | 0.00% / 0.00% | 0.00% / 0.00% | 0.00% / - | 3.38% / 1.38% | 1.73 / 0.70 | 99.85% / 99.87% |
+| ring-leeching | 82.00% / 50.00% | 0.00% / 0.00% | 0.00% / 0.00% | 7.69% / 5.14% | 5.12 / 3.30 | 98.49% / 99.41% |
+| ring-unfinished | 98.00% / 100.00% | 0.00% / 0.00% | 0.00% / 0.00% | 0.09% / 0.63% | 0.09 / 0.88 | 99.56% / 99.43% |
+| decoys | 65.00% / 90.00% | 0.00% / 30.00% | 0.00% / 15.38% | 0.70% / 0.19% | 0.42 / 0.11 | 99.99% / 99.97% |
+| chaff | 90.00% / 100.00% | 0.00% / 0.00% | 0.00% / 0.00% | 1.19% / 1.31% | 0.19 / 0.18 | 99.99% / 99.98% |
+| fakers-restless | 100.00% / 100.00% | 0.00% / 0.00% | 0.00% / 0.00% | 0.04% / 0.00% | 0.03 / 0.00 | 100.00% / 100.00% |
+| fakers-resetting | 100.00% / 100.00% | 0.00% / 0.00% | 0.00% / 0.00% | 0.03% / 0.00% | 0.04 / 0.00 | 100.00% / 100.00% |
+| ring-turncoat | 89.80% / 100.00% | 0.00% / 72.00% | - / - | 0.81% / 0.31% | 0.39 / 0.09 | 99.94% / 99.89% |
+| ring-rotating | 39.58% / 78.26% | 0.00% / 54.35% | - / - | 7.18% / 3.61% | 2.06 / 1.12 | 99.20% / 99.83% |
+| skimmers | 0.00% / 0.00% | 0.00% / 0.00% | 0.00% / 0.00% | 100.00% / 100.00% | 0.60 / 0.23 | 99.99% / 99.99% |
+| gleaners | 0.00% / 0.00% | 0.00% / 0.00% | 0.00% / 0.00% | 90.89% / 1.83% | 2.69 / 0.02 | 99.97% / 100.00% |
+| fakers-excused | 0.00% / 20.00% | 0.00% / 0.00% | 0.00% / 0.00% | 77.94% / 11.08% | 6.73 / 0.75 | 99.93% / 99.99% |
+| fakers-excused-known | 0.00% / 0.00% | 0.00% / 0.00% | 0.00% / 0.00% | 99.51% / 84.05% | 16.67 / 9.23 | 99.92% / 99.99% |
+| minters-free | 66.67% / 0.00% | 0.00% / 0.00% | 0.00% / 0.00% | 33.49% / 0.00% | 24.80 / 0.00 | 100.00% / 100.00% |
+| minters-paid | 0.00% / 0.00% | 0.00% / 0.00% | 0.00% / 0.00% | 100.00% / 100.00% | 9.82 / 7.75 | 100.00% / 100.00% |
+| minters-quiet | 50.00% / 50.00% | 0.00% / 0.00% | 0.00% / 0.00% | 39.04% / 38.40% | 3.21 / 3.05 | 100.00% / 100.00% |
+| vouched | 0.00% / 33.33% | 0.00% / 0.00% | 0.00% / 0.00% | 100.00% / 2.48% | 25.65 / 0.48 | 99.99% / 100.00% |
+| flaky+hard+fakers+ring | 91.00% / 100.00% | 0.00% / 40.00% | 0.00% / 34.04% | 0.84% / 0.22% | 0.39 / 0.12 | 96.40% / 97.97% |
