@@ -159,7 +159,7 @@ func (h *Host) judge() {
 	findSlow(links, findings)
 	for _, p := range h.peers {
 		// A choked link keeps breaking, which leaves too little to measure and is no recovery.
-		if last := h.health.findings[p.id]; last.Distrusted && last.Symptom != "" && findings[p.id].Symptom == "" && !h.steady(p) {
+		if last := h.health.findings[p.id]; last.Distrusted && last.Symptom != "" && findings[p.id].Symptom == "" && !h.recovered(p) {
 			findings[p.id] = last
 		}
 	}
@@ -168,6 +168,15 @@ func (h *Host) judge() {
 		h.updateProbation(p)
 	}
 	h.readiness.openSecond()
+}
+
+// recovered reports whether a link that was slow, and no longer stands out, can be believed. While
+// no link is steady, as under pauses that all share, it is enough that this one holds and has no backlog.
+func (h *Host) recovered(p *peer) bool {
+	if slices.ContainsFunc(h.peers, h.steady) {
+		return h.steady(p)
+	}
+	return h.reachable(p.id) && h.awake-p.lostAt >= meterSeconds*time.Second && !p.meter.backlog.lasts
 }
 
 // troubleIsShared reports whether so many nodes are on probation that stalls and starvation say little about any one.

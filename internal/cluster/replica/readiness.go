@@ -108,12 +108,13 @@ func (h *Host) tickReadiness() {
 	if !r.caughtUp && (h.catchUp() || !relieved || h.awake > catchUpMax) {
 		r.caughtUp, h.nodeHeartbeats.urgent = h.Ready(), h.nodeHeartbeats.urgent || h.Ready()
 	}
-	// A choked node's links keep breaking, and it then has no word of who could relieve it.
+	// A choked node's links keep breaking, and it then has no word of who could relieve it,
+	// or of what the others find. Late echoes alone prolong nothing: any pause has those, also one that all share.
 	linked := slices.ContainsFunc(h.peers, func(p *peer) bool { return h.reachable(p.id) })
 	switch {
 	case linked && !relieved:
 		r.withdrawnUntil = 0
-	case h.withdrawnAndCutOff(), h.ownLinkIsBehind(),
+	case !linked && h.awake < r.withdrawnUntil, h.ownLinkIsBehind(),
 		h.sick(self) && (r.tailIsLate() || h.majorityFinds(self, func(f finding) bool { return f.Severe })):
 		r.withdrawnUntil = h.awake + shortestWithdrawal
 	}

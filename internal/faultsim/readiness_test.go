@@ -1,0 +1,89 @@
+package faultsim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// playSharedPauses lets trouble take the first node out of service, and then expects it back although all keep pausing.
+func playSharedPauses(t *testing.T, trouble func(*task, *node)) {
+	for name, shared := range map[string]ailment{
+		"short":               {pause: 300 * time.Millisecond, pauseEvery: 2 * time.Second},
+		"long":                {pause: 2 * time.Second, pauseEvery: 5 * time.Second},
+		"with little between": {pause: 250 * time.Millisecond, pauseEvery: 260 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, 3, *sickSeeds, func(s *task) {
+				n := s.nodes[0]
+				trouble(s, n)
+				s.expect(!n.process.host.InService(), "the node has not withdrawn")
+				afflictAll(shared)(s)
+				s.sleep(45 * time.Second)
+				s.expect(n.process.host.InService(), "a node that is no worse than the others is %+v", n.status())
+			})
+		})
+	}
+}
+
+// fallBehindUnnoticed gives a node one backlog. The link between the others has just been late too, so they find nothing.
+func fallBehindUnnoticed(s *task, n *node) {
+	s.afflict(s.nodes[1], ailment{delay: 300 * time.Millisecond}, 500*time.Millisecond)
+	s.afflict(n, ailment{delay: 600 * time.Millisecond}, 100*time.Millisecond)
+	s.afflict(n, ailment{delay: 1300 * time.Millisecond}, 100*time.Millisecond)
+	s.sleep(2 * time.Second)
+	s.expect(s.total("nodes_found_sick") == 0, "a node was found sick")
+}
+
+func TestSharedPausesDoNotProlongAWithdrawal(t *testing.T) {
+	t.Parallel()
+	playSharedPauses(t, fallBehindUnnoticed)
+}
+
+func TestSharedPausesDoNotProlongASickness(t *testing.T) {
+	t.Parallel()
+	playSharedPauses(t, func(s *task, n *node) {
+		s.afflict(n, ailment{delay: 200 * time.Millisecond}, diagnosisMax)
+		s.expect(n.status().Sickness != nil, "the node was not found sick")
+	})
+}
+
+func TestLinksThatKeepBreakingProlongAWithdrawal(t *testing.T) {
+	t.Parallel()
+	play(t, 3, *sickSeeds, func(s *task) {
+		n := s.nodes[0]
+		fallBehindUnnoticed(s, n)
+		for range 4 {
+			s.cutOff(n, true, true)
+			s.breakConnections(n)
+			s.sleep(2 * time.Second)
+			s.healNetwork()
+			s.sleep(4 * time.Second)
+			s.expect(n.process.host.Ready() && !n.process.host.InService(), "between two breaks the node is %+v", n.status())
+		}
+		s.sleep(diagnosisMax)
+		s.expect(n.process.host.InService(), "a node whose links hold is %+v", n.status())
+	})
+}
+
+func TestAChokedNodeStaysOutOfService(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{3, 5} {
+		for _, rate := range []int{300, 5_000} {
+			t.Run(fmt.Sprint(nodes, " nodes at ", rate, " bytes a second"), func(t *testing.T) {
+				t.Parallel()
+				play(t, nodes, *sickSeeds, func(s *task) {
+					n := s.nodes[0]
+					n.sickness.bytesPerSec = rate
+					s.spawn(func(t *task) { t.offer(time.Minute, n) })
+					s.sleep(diagnosisMax)
+					for range 400 {
+						s.sleep(100 * time.Millisecond)
+						s.expect(!n.process.host.InService(), "the choked node is in service")
+					}
+				})
+			})
+		}
+	}
+}
