@@ -48,6 +48,8 @@ The first build went by the shape alone, and later runs showed what that misses.
 | A tester stalled a link for 10 s. Nothing is delivered while such a buffer fills, and it then stood at 4.6 s for good. | A delay of 3 s is tried once, whatever its shape. |
 | The same tester let a route swell to 1.5 s and ebb every 10 s. Up to 1,514 of 22,000 clients had no answer in time. | Gentle growth without a surge counted from 1 s, and no longer does. |
 
+At full length the final build's lost leader ends at 5,920 and its squeeze at 5,978, at a load average of about 200. Three shorter runs of the lost leader passed too.
+
 So the size of the node's own traffic is evidence after all. Below 2,200 connections a second and 3 s of delay, no jump or stall costs a SYN. Wide jitter still can by chance:
 of 1,000 modelled minutes that each began with a doubled load, about 10 drew a slope.
 
@@ -55,7 +57,7 @@ of 1,000 modelled minutes that each began with a doubled load, about 10 drew a s
 
 1,200 handshakes a second, each tried six times, met links of 4 Mbit/s for 15 s and then of 20. The ports engaged at once, and about 1,100 a second were acknowledged afterwards, but attempts still failed 35 s later.
 At 900 a second, 2 Mbit/s and 12, the rate was back 20 s after the links, where 79328b7 stayed at 0. There the 100 connections a second that are always taken are more than the narrow link carries, so the ports gave up once and engaged again.
-Each is one run on five busy cores, and both fail the bound of 10 s.
+Each is one run of the first build on five busy cores, and both fail the bound of 10 s. A run of the final build failed after 24 s, but it was short of processor time before the fault, and shows little.
 
 ## What no reading can tell
 
