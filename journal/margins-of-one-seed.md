@@ -15,3 +15,4 @@ in a ring's first swarm. If the test fails on that check after a change to the p
 
 `TestConvictionsLandOnlyWhereNoReportIsMissing` has the same check, and a change to the slack drew it past the limit, at 8.3%. All of that was one claim of a member that had sent a good piece, which the change does not concern.
 On seeds 1 to 16 the check failed 5 times before the change and 8 times after it, with means of 4.5 and 4.8%. It now plays 800 members in place of 200, with the same seed and limits. Seeds 1 to 10 then give 0.04 to 3.5%.
+The check of that change found that the test was not wrong, since such pay is an open bug. Later fixes had drawn the run of 200 members within the limit again, so it is back beside the larger one.

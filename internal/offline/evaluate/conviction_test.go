@@ -2,6 +2,7 @@ package evaluate
 
 import (
 	"flag"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -128,14 +129,19 @@ func TestConvictionsLandOnlyWhereNoReportIsMissing(t *testing.T) {
 			}
 		})
 	}
-	// Among fewer members, one claim can be a tenth of the fake bytes of those that cannot be dialled.
-	runs := audited(t, "ring-everywhere+flaky", 2, 0, func(job *Job) { job.Scenario.Members = 800 })
-	dialled, others := liarsThat(runs, true), liarsThat(runs, false)
-	if honest := honestOf(runs); honest.atBar+honest.referred > 0 || dialled.members < 10 || 2*dialled.convicted < dialled.members || runs[0].WindowsMissingReports == 0 {
-		t.Errorf("%d of %d liars that can be dialled are convicted, with %d windows missing reports", dialled.convicted, dialled.members, runs[0].WindowsMissingReports)
-	}
-	if others.atBar > 0 || 2*others.referred < others.members || others.fake.percent() > 5 {
-		t.Errorf("of %d liars that cannot be dialled, %d reach the bar and %d are referred, with %v of their fake bytes paid",
-			others.members, others.atBar, others.referred, others.fake)
+	// Among the fewest members, one claim can be a tenth of the fake bytes of those that cannot be dialled.
+	for _, members := range []int{simulate.MembersMin, 800} {
+		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
+			t.Parallel()
+			runs := audited(t, "ring-everywhere+flaky", 2, 0, func(job *Job) { job.Scenario.Members = members })
+			dialled, others := liarsThat(runs, true), liarsThat(runs, false)
+			if honest := honestOf(runs); honest.atBar+honest.referred > 0 || dialled.members < 10 || 2*dialled.convicted < dialled.members || runs[0].WindowsMissingReports == 0 {
+				t.Errorf("%d of %d liars that can be dialled are convicted, with %d windows missing reports", dialled.convicted, dialled.members, runs[0].WindowsMissingReports)
+			}
+			if others.atBar > 0 || 2*others.referred < others.members || others.fake.percent() > 5 {
+				t.Errorf("of %d liars that cannot be dialled, %d reach the bar and %d are referred, with %v of their fake bytes paid",
+					others.members, others.atBar, others.referred, others.fake)
+			}
+		})
 	}
 }
