@@ -53,7 +53,7 @@ func (s *scorer) scoreOpen(b *windowEvents) {
 		offered = s.offerTo(b, estimate.Sent, drawn, spareFromMs)
 		all := lots.Sum(p.lots, offered.all())
 		gap.Received = float64(all.Bytes())
-		gap.Bytes, sources = claimed-gap.Received, s.weighLots(all)
+		gap.Bytes, sources = claimed-gap.Received, s.weighLots(p, all)
 		s.deferred = s.deferredGap(b, &gap)
 		closing = closing && s.deferred == 0
 	} else {
@@ -190,7 +190,7 @@ func (s *scorer) revisit(p *period) {
 	gap := balance.Gap{Bytes: p.reached() - received, Received: received, Timing: float64(p.timing), Excuse: float64(p.excuse), Copy: float64(s.size)}
 	var sources sourceShares
 	if s.level3 {
-		sources = s.weighLots(p.lots)
+		sources = s.weighLots(p, p.lots)
 	} else {
 		sources = s.weighSources(p, age)
 	}

@@ -256,3 +256,23 @@ func TestASeederWithABlocklistIsPaidOnceItsSwarmsHaveBalanced(t *testing.T) {
 	s.play()
 	s.wantCredit(smallClaimant, 100, 100)
 }
+
+// Two known fakers each report a charged copy, and claim the other's. Witnesses are at work for a day.
+func TestAnOutageOfTheWitnessesLetsNoKnownFakersBackEachOther(t *testing.T) {
+	const idle = 6
+	s, fakers := newSite(t), []model.MemberID{cheat, cheat + 1}
+	for i := range int64(idle) {
+		for _, faker := range fakers {
+			s.swarm(gB, false).upload(faker, i*hour, gB)
+		}
+	}
+	sw := s.swarm(gB, false)
+	sw.assign(1, 0, idle*hour, mB).report(true)
+	for _, faker := range fakers {
+		sw.start(faker, (idle+2)*hour, gB).announce((idle+2)*hour+25*minute, model.EventStopped, gB, gB, 0)
+	}
+	s.play()
+	for _, faker := range fakers {
+		s.wantCredit(faker, 0, 0)
+	}
+}

@@ -60,10 +60,10 @@ func (s *scorer) trustIn(member model.MemberID) trust {
 // auditable reports whether witnesses can ask this swarm's members for pieces.
 func (s *scorer) auditable() bool { return s.in.Audited && !s.in.Unauditable }
 
-// knownFaker reports whether a member's charged downloads are no evidence for any claim.
-func (s *scorer) knownFaker(member model.MemberID) bool {
+// knownFaker reports whether a member's charged downloads are no evidence for any of a period's claims.
+func (s *scorer) knownFaker(p *period, member model.MemberID) bool {
 	prior, known := s.prior(member)
-	return known && s.in.Audited && !prior.EverVerified && fakerChance(prior) > fakerFrom
+	return known && (s.in.Audited || p.auditable) && !prior.EverVerified && fakerChance(prior) > fakerFrom
 }
 
 // withoutSlack returns how much more an account may draw, up to wanted. A member that witnesses can ask, and
@@ -160,11 +160,11 @@ func (s *scorer) backingOf(all lots.List) lots.List {
 }
 
 // weighLots is weighSources for a period's lots.
-func (s *scorer) weighLots(all lots.List) (shares sourceShares) {
+func (s *scorer) weighLots(p *period, all lots.List) (shares sourceShares) {
 	total := max(1, all.Bytes())
 	var suspected, refuted, charged, unmet int64
 	for _, lot := range all {
-		if lot.Charged > 0 && s.knownFaker(lot.Member) {
+		if lot.Charged > 0 && s.knownFaker(p, lot.Member) {
 			suspected, charged = suspected+lot.Charged, charged+lot.Charged
 		}
 		if lot.Free == 0 {
