@@ -1,5 +1,7 @@
 # The 31 failures of the last campaign
 
+[Placing by heads](placing-transmission.md) and [a later fix](bugs/an-overtaken-stopped-counts-a-run-twice.md) have since mended most of what is left here.
+
 These are the failures of [the campaign from seed 340,000,000](tracker-id.md#after-the-fixes-for-failovers). Each was read with `-history-show`, and with the chain's state printed at each announce.
 They have ten causes. All were found by the generator, and none has been shown with a real client. Seeds are given less 340,000,000, and the tests of open bugs without `TestKnownBug`.
 

@@ -14,3 +14,61 @@ A tier's counters are the client's totals less a base, and a base only rises. So
 - A change of the URLs loses all ids, so what has none because of it was sent after the lines before.
 
 The counter still decides for a client that has never echoed, and for two tiers under one name. Where an announce may be a straggler it has to agree, or the reply only offers the bytes.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| Add the order of a change, and the lowest of the heads, to the two flags | Tried first. With slow tiers 7 to 9 of 1,000 histories stayed too high, and edits lost their start's bytes. |
+| **A head for each line, which knows its pauses and whether it was superseded** | Kept. |
+| Give each line a number in its id | Not built. The time in the id finds its head. |
+| Release withheld bytes once the first URL falls silent | Not built. A slow start and a dead node would count twice. |
+
+These are the same 3,000 histories of version 3 for each habit, from seed 500,000,000, as "too high, too low, bytes lost". To rearrange is to add, edit and remove any of up to three tiers, also in a pause. A slow tier takes up to 8 s.
+
+| habit | before | after |
+| --- | --- | --- |
+| the URL is edited | 0, 22, 0.13% | 0, 0, 0% |
+| it is edited back | 0, 14, 0.09% | 0, 0, 0% |
+| rearranges | 0, 6, 0.01% | 0, 0, 0% |
+| rearranges, with slow tiers | 72, 54, 0.06% | 0, 71, 0.06% |
+| rearranges, with backups | 0, 18, 0.04% | 0, 17, 0.03% |
+| rearranges, with both | 119, 93, 0.15% | 1, 135, 0.20% |
+| rearranges, and a twentieth of requests or replies are lost | 5, 57, 0.01% | 0, 47, 0.01% |
+| URLs are added, and a fifth are lost | 29, 131, 0.04% | 6, 161, 0.04% |
+| a URL and its backup, and a fifth are lost | 0, 23, 0.03% | 0, 17, 0.03% |
+
+So the excess is nearly gone, and where changes meet faults more histories are low. Of those with slow tiers, the ones that were read resume at an edited URL before the old one's `stopped` has arrived.
+
+## Wrong guesses
+
+- That an announce whose reply was missed follows the newest head of its line. A start that overtook it made that count a run twice. It does so only after a failover.
+- That a repeat is a copy. A further tier repeats what another has reported, and without a head of its own its next announce was misplaced.
+- That an announce may cross a pause for 150 s. At an interval of 20 s stock Transmission then lost a run, so it is the grace.
+- That a late `stopped` of its own line shows two tiers. With a backup URL and losses that made half as many histories again too low.
+- That the heads can cap the counter for a deaf client. They go stale without ids, so they do so only in its first run.
+
+## The test's excuse
+
+A history of tiers was excused any loss once it was marked ambiguous, which was up to 59% of a client's, and edits and new passkeys excused all. With tracker ids the generator now adds up the bytes that another history could lack.
+That is about 0.5% of the bytes, in 14% of histories, for a backup URL with losses, and under 0.01% for edits. It found [one more bug](bugs/a-backup-url-returns-after-a-lost-reply.md).
+
+## Cost
+
+A Transmission's record keeps up to six heads in place of four, and the time and mark of its last pause and change. It no longer keeps the times of six ids. Speed was not measured.
+
+## The deaf clients' cases
+
+Nine cases of the testers' script for known limits still fail, since its clients echo nothing. Eight send the requests of a history with another total, and the ninth has had real attempts.
+
+| case | the other history |
+| --- | --- |
+| K3, twice | [One run, with copies of its own announces](bugs/K03-restart-looks-like-a-replay.md) |
+| K5 | [One client with two addresses](bugs/K05-K15-two-machines.md) |
+| K12, K13, K14 | [Another client, undisturbed](counting-too-high.md) |
+| K15 | None. [Three attempts failed](bugs/K05-K15-two-machines.md). |
+| K17 | [A run that restarts unheard](bugs/K17-later-than-the-grace.md) |
+| K67 | [A straggler behind a copy of the start](bugs/K67-claimed-lags.md) |
+
+Two known bugs remain that level 2 counted. It was right there only by being wrong for the twin, whose requests are the same.
+A regular replay of a straggler is [a client that resumes and idles](bugs/F32-idle-peer-taken-for-stale.md). A backup URL that takes a later run's `stopped` after a lost reply is a second tier that missed the pause, if the URLs were changed in between.

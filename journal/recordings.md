@@ -12,7 +12,7 @@ against a real cluster. There are 178 recordings of 29 scripts, in 171 kB.
 
 ## What the clients do
 
-- rTorrent never repeats a failed `started`, and goes on without an event. It returns to its first URL at every start, even if that refuses its passkey, and keeps its counters through a recheck.
+- rTorrent did not repeat a failed `started` here, and went on without an event. A later tester saw it repeat one after 5 s. It returns to its first URL at every start, even if that refuses its passkey, and keeps its counters through a recheck.
 - libtorrent holds a `started` back for seconds after a quick resume, so it can carry a whole download. After its interface returns it says `started` with its totals and its id.
 - aria2 repeats a failed `started` two minutes later, with bytes and no id.
 - Transmission repeats a failed `stopped` under its next peer id with the next run's bytes. Where it was asked to announce meanwhile, no `started` followed.
@@ -22,7 +22,7 @@ against a real cluster. There are 178 recordings of 29 scripts, in 171 kB.
 The build that first counted by tracker ids counted no undisturbed recording's bytes too high. It made a second snatch for one script, and lost bytes in several with the echo.
 With 100 seeds of copies and delays, six scripts counted bytes twice with the echo. bugs/copies-and-refusals-mislead-the-chain.md and bugs/second-download-misreads-its-tokens-end.md have the fixes.
 
-What is still lost with the echo:
+What was still lost with the echo, before [these fixes](bugs/a-resume-after-a-failed-request-loses-bytes.md) and [those of edits](bugs/an-edit-after-an-announce-loses-a-run.md):
 
 - A seeder pauses and resumes within an outage, and passes its old total. No fix is possible. The recordings `libtorrent-seeder-reconnect` and `rtorrent-seeder-recheck` send the same requests from one run.
 - A libtorrent leecher does so. Its `left` shows the resume, and that sign was taken for rTorrent, whose `downloaded` is derived from `left`. libtorrent's two are kept apart, and no recording

@@ -9,3 +9,5 @@
 **Fix.** An announce whose own line reaches the mark follows no other URL's.
 
 **Test.** `TestASecondTierIsNoBackupURLAfterTheSwitchOfLevel` in `internal/core/torrent`.
+
+**Later.** [Placing by heads](../placing-transmission.md) fixed the tiers whose announces had only been repeats. Where a launch's start is repeated at a second URL a moment later, and the first then has no id, they are one tier: `TestTheURLWhoseFirstReplyWasLostTakesALaterRunsStopped`.

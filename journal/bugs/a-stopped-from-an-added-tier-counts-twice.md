@@ -6,11 +6,13 @@
 | --- | --- | --- |
 | Two URLs are added within the first interval: 210 MiB of 150, with no fault. | No id had come back yet, so the counter decided alone. | In the first run the heads cap the counter. |
 | An added tier's `stopped` comes 35 s after the first one's: 298 of 150, or 200 if it was never heard. | Lower counters after a `stopped` passed for a whole run at a backup URL. | Only a URL that is known to be a backup ends a run whose start nobody heard. |
-| An added tier is first heard after the resume: 240 of 190. | It passed for a backup URL. | For an interval after a change that no new URL explains, a new URL's `stopped` adds nothing. |
 | A second tier hangs through two pauses: 230 of 130. | The chain forgot that tier at the second one. | It keeps it while a report of the first pause may still come. |
-| libtorrent loses the replies to a `stopped` and a start: 100 of 160. | Its next `stopped` passed for the overtaken end of the first run. | Not if that run has had one with more bytes. |
+| libtorrent loses the replies to a `stopped` and a start: 100 of 160. | Its next `stopped` passed for the overtaken end of the first run. | Not if that run has had one. Asking for one with more bytes was too little, as the next tester showed. |
 
-**Cost.** With slow tiers, backups and changes of the URLs together, 4.9% of generated histories are low, against 3.6%.
+**Undone.** An added tier that is first heard after the resume passes for a backup URL: 240 of 190, and 231 in the release. For a while a new URL's `stopped` added nothing after a change that no new URL explained.
+The next tester showed with stock Transmission that this loses a whole run when a backup URL is edited, which is likelier. The two send the same requests.
+
+**Cost.** A backup URL that first hears the `stopped` of a run whose start failed everywhere loses that run, as in the release. With slow tiers, backups and changes of the URLs together, 4.5% of generated histories were low against 3.8%, before that rule was undone.
 
 **What is left.**
 

@@ -168,8 +168,8 @@ func (c *Chain) codeFields(f *fields, beside *counter) {
 		f.near(&c.final.up, beside.marks.up)
 		f.near(&c.final.down, beside.marks.down)
 	}
-	if f.has(c.unsure || c.crowded || c.unmet || c.rerun) {
-		codec.Flags(&f.Coder, &c.unsure, &c.crowded, &c.unmet, &c.rerun)
+	if f.has(c.unsure || c.crowded || c.rerun) {
+		codec.Flags(&f.Coder, &c.unsure, &c.crowded, &c.rerun)
 	}
 	for _, m := range [...]*moment{&c.paused, &c.changed} {
 		if f.has(m.atMs != 0) {

@@ -36,8 +36,6 @@ type lines struct {
 	inherited amounts
 	// crowded says that several tiers may have one name, so that the heads cannot tell them apart.
 	crowded bool
-	// unmet says that the URLs have changed, and no new one has been heard since.
-	unmet bool
 	// rerun says that a start has followed a pause. A client that has not echoed an id by then is deaf.
 	rerun bool
 }
@@ -197,7 +195,6 @@ func (c *Chain) advance(p *passage, at *placement, id *model.TrackerID) {
 	if !p.repeated || next.started { // or the rest holds only if somebody reads this reply
 		next.totals = totalsOf(id)
 	}
-	c.unmet = c.unmet && c.headOfURL(p.url) >= 0
 	c.rerun = c.rerun || next.started && c.paused.atMs != 0
 	replaces := at.replaces
 	if replaces < 0 && !c.hasOneName(p) {

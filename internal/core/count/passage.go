@@ -142,7 +142,7 @@ func (r *Record) countLine(p *passage, line amounts) (rise amounts) {
 	c, t, totals := &r.chain, p.echoed, line
 	renews := c.renewed || p.knownToReset
 	overtaken := (p.crossing || !line.covers(c.mark) && !p.settled(p.graceMs)) && c.renewed && !beginsAgain(t, p.report, false) &&
-		(!p.echoesStoppedRun() || !p.fellFrom(c.final)) // that run has had its stopped
+		!t.Stopped && !p.echoesStoppedRun() // or that run has had its stopped
 	if p.event == model.EventStopped && !p.refused && (t.AtMs < c.echoedAtMs && renews || overtaken) {
 		p.found = amounts{} // the counter may take a late stopped for a whole run
 	}

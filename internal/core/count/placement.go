@@ -100,9 +100,7 @@ func (c *Chain) placeAtURL(p *passage, at *placement) {
 func (c *Chain) placeAtNewURL(p *passage, at *placement) {
 	switch at.fresh = true; {
 	case !c.unsure:
-		if !c.unmet || !p.mayCarry() || p.nowMs-c.changed.atMs > dueGraces*p.graceMs {
-			c.takeOver(p, nil, at)
-		}
+		c.takeOver(p, nil, at)
 		if !at.known && p.mayCarry() && len(c.heads) > 0 {
 			// It may be an added tier whose start has failed, with bytes that the others have reported.
 			at.totals, at.known, at.lagging, at.late = c.mark, true, true, true

@@ -1,7 +1,5 @@
 package count
 
-import "slices"
-
 // This file is about a Transmission whose URLs are added, edited or removed. That loses all of its tracker ids,
 // which puts its announces in order: one that has none because of it was sent after those of the lines before.
 
@@ -17,7 +15,6 @@ func (c *Chain) placeAfterChange(p *passage, own *head, at *placement) {
 	hadID := own.echoedAtMs >= max(1, c.changed.atMs) || own.started && own.atMs >= c.changed.atMs
 	if c.noteChange(p.nowMs); hadID && at.known && !at.doubtful && !own.superseded {
 		c.changed, at.totals = moment{c.mark, p.nowMs}, at.totals.higher(c.mark)
-		c.unmet = !slices.ContainsFunc(c.heads, func(h head) bool { return h.lagging && h.atMs > own.atMs })
 	}
 }
 

@@ -97,7 +97,7 @@ func TestKnownBugAnUnknownTiersLateStoppedCountsARunTwice(t *testing.T) {
 		said{905, 1, start, 0, 0, 0}, said{1230, 1, stop, 110, 0, 0}, said{2700, 1, periodic, 30, 0, 0}))
 	// With tracker ids, the second URL passes for the first one's backup.
 	expectTiersWrong(t, tierHabits{prefix: third, tiers: 2, trouble: 20}, tooHigh, 340005075, 340006420)
-	expectTiersWrong(t, tierHabits{prefix: fourth, tiers: 2, trouble: 20}, tooHigh, 340009069)
+	expectTiersWrong(t, tierHabits{prefix: fourth, tiers: 2, trouble: 20}, tooHigh, 340009069, 610005579)
 }
 
 func TestKnownBugAnUnknownClientsFirstLateStartLosesTheRunBefore(t *testing.T) {
@@ -115,6 +115,7 @@ func TestKnownBugTwoMachinesOnABadNetworkCountTooMuch(t *testing.T) {
 	}
 	const losses = 3
 	expectTooMuch(t, never, networks[losses], 150, 340098193)
+	expectTooMuch(t, latest, networks[losses], 150, 610073458)
 }
 
 // An honest client that resumes and soon idles sends the same (TestHeldBytesCountOnceTheirPeerIdlesAtThem).
@@ -137,14 +138,21 @@ func TestKnownBugAStoppedThatComesAfterTheNextRunLosesBytes(t *testing.T) {
 }
 
 func TestKnownBugCrossedRunsWithTrackerIDsCanCountTooMuch(t *testing.T) {
-	const delays = 2
+	const delays, losses = 2, 3
 	expectTooMuch(t, latest, networks[delays], 150, 360001272)
+	expectTooMuch(t, latest, networks[losses], 150, 610016974)
 }
 
 func TestKnownBugReplaysCanCostAClientWithSeveralAddressesBytes(t *testing.T) {
 	const replays = 1
-	for _, seed := range []uint64{320091069, 360008006} {
+	for _, seed := range []uint64{320091069, 360008006, 610032634} {
 		p := playHistory(t, echoingAs(latest, clients[seed%uint64(len(clients))])[0], networks[replays], seed, 150)
 		knownbug.Expect(t, !p.want.exceeds(p.got), "seed %d: counted %v of %v", seed, p.got, p.want)
 	}
+}
+
+// A replay of the first start, from the old address, passes for a second machine. From then on the tracker ids are not used.
+func TestKnownBugAReplayFromAnOldAddressLetsAStragglerCountTwice(t *testing.T) {
+	const delays = 2
+	expectTooMuch(t, latest, networks[delays], 150, 610098104)
 }

@@ -47,6 +47,8 @@ func TestKnownBugTransmissionsResumeLooksLikeASecondURLAfterARestore(t *testing.
 
 func tooHigh(want, got totals) bool { return got.exceeds(want) }
 
+func tooLow(want, got totals) bool { return want.exceeds(got) }
+
 // expectTiersWrong requires each seed's history, with tracker ids, to be wrong in one way.
 func expectTiersWrong(t *testing.T, h tierHabits, wrong func(want, got totals) bool, seeds ...uint64) {
 	t.Helper()
@@ -60,6 +62,8 @@ func expectTiersWrong(t *testing.T, h tierHabits, wrong func(want, got totals) b
 // A tier is added while the first one's stopped or start still fails, so it passes for that one's backup URL.
 func TestKnownBugAURLThatIsAddedAmidFailuresCountsTooMuch(t *testing.T) {
 	expectTiersWrong(t, addsInTrouble, tooHigh, 1153, 1734)
+	// Here the added one is down until after the resume. A backup URL that takes the second run's stopped sends the same.
+	expectMiscount(t, 190<<20, stepsOf(t, transmission4, "0 a started 0, 10 a - 100, edit, 25 a stopped 150, 28 a started 0, 45 a - 30, 46 b stopped 81, 60 a stopped 40, 60.1 b stopped 9"))
 }
 
 // The second run's start fails, so its stopped goes to the backup URL. A retry of the first stopped would look the same.
@@ -76,8 +80,12 @@ func TestKnownBugABackupURLThatMayBeASecondTierLosesBytes(t *testing.T) {
 	replyLost(0)(requests)
 	toSecondURL(1, 4)(requests)
 	expectMiscount(t, 280, requests)
-	tooLow := func(want, got totals) bool { return want.exceeds(got) }
 	expectTiersWrong(t, tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}, tooLow, 423, 1160, 4105)
+}
+
+// A URL returns in a later run, and is measured from its own old id.
+func TestKnownBugFailoversUnderOneNameCanLoseARun(t *testing.T) {
+	expectTiersWrong(t, tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true}, tooLow, 610002109, 610004610, 610009479)
 }
 
 // The second URL is added when 100 bytes have moved, of which 60 are announced. Had it been added at 70, the requests would be the same.

@@ -48,8 +48,7 @@ func TestStoppedsThatComeLateOrFromAnAddedTierCountOnce(t *testing.T) {
 		"the reply to the added one's start is lost":        {150, "0 a started 0, edit, 20 b started 0 lost, 30 a stopped 150, 30.4 b stopped 50"},
 		"one is added at once, and its stopped fails":       {150, "0 a started 0, edit, 4 b started 0, 30 a stopped 150, 65 b stopped 148"},
 		"the added one is down until after the pause":       {150, "0 a started 0, 125 a - 100, edit, 140 a stopped 150, 175 b stopped 50"},
-		"it is down until after the resume": {190, "0 a started 0, 10 a - 100, edit, 25 a stopped 150, id, 28 a started 0, 45 a - 30, 46 b stopped 81, " +
-			"60 a stopped 40, 60.1 b stopped 9"},
+		"a backup is added, and takes the stopped":          {180, "0 a started 0, 10 a - 40, edit, 25 a - 100, 50 b stopped 180"},
 		"the first one is down through the pause": {190, "0 a started 0, edit, 20 b started 0, 30 b stopped 50, id, 33 b started 0, 50 b - 20, 51 a stopped 171, " +
 			"60 b stopped 40, 60.1 a stopped 19"},
 		"a second tier hangs through two pauses": {130, twoTiers + "10 a stopped 100, id, 13 a started 0, 25 a stopped 30, 50 b stopped 100 @10, 50.1 b stopped 130 @25"},
@@ -60,9 +59,11 @@ func TestStoppedsThatComeLateOrFromAnAddedTierCountOnce(t *testing.T) {
 	}
 }
 
-// The first run has had its stopped, so the second one is not that run's.
+// The run of the echoed id has had its stopped, so the last one is not that run's.
 func TestAShortRunAfterLostRepliesCounts(t *testing.T) {
 	requireCount(t, 160<<20, stepsOf(t, libtorrent, "0 a started 0, 5 a - 20, 10 a - 40, 12 a stopped 100 lost, 15 a started 0 lost, 30 a stopped 60"))
+	requireCount(t, 160<<20, stepsOf(t, libtorrent, "0 a started 0, 10 a stopped 100, 20 a started 0, 48 a stopped 25 @30, 48.3 a started 0 @35, 62 a stopped 35"))
+	requireCount(t, 155<<20, stepsOf(t, libtorrent, "0 a started 0, 5 a stopped 100, 8 a started 0, 18 a stopped 12, 50 a started 0 @22, 52 a stopped 43"))
 }
 
 func TestTheURLWhoseFirstReplyWasLostTakesALaterRunsStopped(t *testing.T) {
