@@ -1,13 +1,35 @@
-# Cheats that cannot be dialled are paid (open)
+# Cheats that cannot be dialled keep fake bytes
 
-**Found by** the developer of the tests, who ran `TestProxiesAreConvictedAtTheBarOfALargeSite` on the seeds 2 to 9 (K77).
+**Found by** the developer who ran the tests of conviction [on other seeds](../limits-of-estimation.md). It is open. All figures are from the simulator, and none from real clients.
 
-**How it showed.** In 8 of 24 runs the liars that cannot be dialled kept over 5% of their fake bytes, and up to 35%. Those that can kept under 0.5% in all runs but one, which had 3.1%.
-Most of it goes to one or two members: one of the ring was paid 9,539 MB of a claim of 9,749, for 886 sent. In the three runs that were looked at, all liars together kept 0.4 to 1.6%.
-At level 2, which convicts such cheats, those three gave 0.4, 2.2 and 5.5% for 19.8, 14.8 and 34.9%. A run at another level draws another community, so that is no paired comparison.
+**How it showed.** In communities of 200, over two days, such cheats kept over 5% of their fake bytes in 32 of 108 runs, and at worst 46%. The runs mix triplers and a ring with ghosts, a silent host, a flaky network or impostors.
 
-**Cause.** Not traced. A referral stops no credit, so such a cheat still shares in a release. Our guess is the release that follows its partners' convictions.
+**Wrong guess.** We blamed the step from conviction to referral. But most of the large payments come before the member is referred, while its record is still like a newcomer's.
+Level 2, which convicts these members, passes 5% in 5 of 36 runs, at worst with 59%. Level 3 does so in 13 of the same 36. Over all of them, the levels pay 2.3% and 2.7%.
 
-**Attempts.** None.
+**Causes.** We traced the large payments of those 13 runs. They are seeds 2 to 19 of `triplers+ghosts+ring-everywhere` (g) and `triplers+ring-everywhere+silent-host` (s).
 
-**Test.** `TestKnownBugCheatsThatCannotBeDialledArePaid` in `internal/offline/evaluate` is expected to fail. It takes the first of 19 seeds that shows the bug, so a change that only moves the draws does not make it pass.
+| rule | what happens | runs where it paid the cheat that gained most |
+| --- | --- | --- |
+| The bar falls sooner if convicted members explain 80% of the gap (`payment.Input.Bar`) | It is 5 at once, in place of 30, and a newcomer starts at odds of about 11. What the convicted really sent is known only roughly, so a claim of a few percent of the gap hides in that error. A ring's next member is paid in full within two windows. | g4, g10, g11, g12, g19, s8, s13, s14, s15, s18 |
+| The last bar is 1.3, from age 64, or from 16 under the rule above | The member is known to inflate, but the belief has drifted to a milder level than the true one. One that claimed 4.8 times its upload was given 0.6 for the level of 1.3 times. A conviction would have stopped this payment. | g5 |
+| A claim with a newcomer's record is paid its likely layers | The gap is small beside the swarm, or the other claims seem to leave that much. | s10, s19 |
+
+**What was tried.** None of these is in the product. The audits follow the payments, so one seed plays out differently under each rule, and small differences are noise.
+
+| change at level 3 | runs over 5%, of 108 | fake GB paid | honest bytes paid at age 4 or later |
+| --- | --- | --- | --- |
+| None | 32 | 216 | 9% |
+| Convictions lower the bar only to 12 | 19 | 126 | 10 to 11% |
+| Convictions do not lower the bar | 10 | 124 | 15 to 16% |
+
+Honest members' total pay stayed between 99.6 and 99.84% under all three. But a claim that waits can lose its odds later. On 48 runs we also worked out what the old bar would have paid in the same history.
+The last change withheld at most 0.06% of honest bytes, and over a tenth of the claims of at most 12 of 8,224 honest members. The milder one had 0.07% and 7.
+
+We also kept the bar at 5 for a member with a bad record, where the convicted explain the gap. Beside the milder change, it took a further 15% off the fake bytes in 60 runs. It also took 12% off the pay of
+honest members whose neighbour answers their audits, since they have the same record. So we dropped it.
+
+**What is left.** With no early fall of the bar, a newcomer's odds still reach 12 or 30 beside the convicted. Their claims can explain more than the whole gap, and the posterior then favours everyone else.
+We did not try to keep the totals from raising the odds of a claim that is smaller than the error in the convicted members' part.
+
+**Test.** `TestKnownBugCheatsThatCannotBeDialledArePaid` in `internal/offline/evaluate`.
