@@ -11,7 +11,7 @@ Level 2, which convicts these members, passes 5% in 5 of 36 runs, at worst with 
 
 | rule | what happens | runs where it paid the cheat that gained most |
 | --- | --- | --- |
-| The bar falls sooner if convicted members explain 80% of the gap (`payment.Input.Bar`) | It is 5 at once, in place of 30, and a newcomer starts at odds of about 11. What the convicted really sent is known only roughly, so a claim of a few percent of the gap hides in that error. A ring's next member is paid in full within two windows. | g4, g10, g11, g12, g19, s8, s13, s14, s15, s18 |
+| The bar falls sooner if convicted members explain 80% of the gap (`payment.Input.Bar`) | It is 5 at once, in place of 30, and a newcomer starts at odds of about 11. What the convicted really sent is known only roughly, so a claim of up to a fifth of the gap hides in that error. A ring's next member is paid most or all of its claim within two windows. | g4, g10, g11, g12, g19, s8, s13, s14, s15, s18 |
 | The last bar is 1.3, from age 64, or from 16 under the rule above | The member is known to inflate, but the belief has drifted to a milder level than the true one. One that claimed 4.8 times its upload was given 0.6 for the level of 1.3 times. A conviction would have stopped this payment. | g5 |
 | A claim with a newcomer's record is paid its likely layers | The gap is small beside the swarm, or the other claims seem to leave that much. | s10, s19 |
 
@@ -26,7 +26,7 @@ Level 2, which convicts these members, passes 5% in 5 of 36 runs, at worst with 
 Honest members' total pay stayed between 99.6 and 99.84% under all three. But a claim that waits can lose its odds later. On 48 runs we also worked out what the old bar would have paid in the same history.
 The last change withheld at most 0.06% of honest bytes, and over a tenth of the claims of at most 12 of 8,224 honest members. The milder one had 0.07% and 7.
 
-We also kept the bar at 5 for a member with a bad record, where the convicted explain the gap. Beside the milder change, it took a further 15% off the fake bytes in 60 runs. It also took 12% off the pay of
+We also kept the bar at 5 for a member with a bad record, where the convicted explain the gap. Beside the milder change, it took a further 13% off the fake bytes in 60 runs. It also took 12% off the pay of
 honest members whose neighbour answers their audits, since they have the same record. So we dropped it.
 
 **What is left.** With no early fall of the bar, a newcomer's odds still reach 12 or 30 beside the convicted. Their claims can explain more than the whole gap, and the posterior then favours everyone else.
