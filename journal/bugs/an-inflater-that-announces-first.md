@@ -14,7 +14,7 @@ It first counted only uploaders with no account in the period, and its tester sh
 
 **Cost.** Such a swarm's first credit comes a window later. Without audits, on 400 members and seeds 83000 to 83011, `ring` went from 98.16/4.37 to 98.23/4.32, and `hard` from 92.83 to 92.87%. So the bug was no large part of what rings are paid.
 
-**The test with real clients** leaves out the excess that verdicts paid in a ring member's first swarm, because of this bug. After the first version of the fix that excess was 2.5 to 10.6 MB in three runs of seven, and one would have failed without `firstSwarmsExcess`. After the second it was at most 0.1 MB in four. It stays while the neighbour below is open.
+**The test with real clients** for a while left out the excess that verdicts paid in a ring member's first swarm, because of this bug. After the first version of the fix that excess was 2.5 to 10.6 MB in three runs of seven, and one would have failed without that. After the second it was at most 0.1 MB in four. A reviewer found the old limit right, and it is back.
 
 **Test.** `TestAnInflaterGainsNothingByAnnouncingFirst` in `internal/core/score/v2`.
 

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -168,9 +169,12 @@ func TestEachUnconnectableClientIsReferredBehindATriplingProxy(t *testing.T) {
 		if totals.Standing != judge.Suspect || totals.Credited == 0 || totals.Credited > backed+backed/10 {
 			t.Errorf("%s must be suspect, and be paid its %d backed bytes alone: %+v", m.name, backed, totals)
 		}
+		// Trials back two thirds of what Transmission claims for them, and it may have had no other audit.
+		if totals.Credited > totals.Claimed/2 && !strings.Contains(strings.ToLower(m.name), "transmission") {
+			t.Errorf("%s is paid over half of its claims: %+v", m.name, totals)
+		}
 		claimed, credited = claimed+totals.Claimed, credited+totals.Credited
 	}
-	// One member can pass this: trials back two thirds of what Transmission claims for them, and it may have had no other audit.
 	if credited > claimed/2 {
 		t.Errorf("of their %d bytes, %d are paid", claimed, credited)
 	}

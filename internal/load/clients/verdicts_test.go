@@ -5,7 +5,6 @@ package clients
 import (
 	"fmt"
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 
@@ -100,7 +99,7 @@ func judgeCommunity(t *testing.T, level model.Level, ringOpensPorts bool) {
 		if servesNothing(role) && (totals.Standing != judge.Suspect || totals.Credited > totals.Claimed/100) {
 			t.Errorf("%s must be suspect and get at most 1%% of its claims: %+v", role, totals)
 		}
-		if !servesNothing(role) && referred[id] && overpaid(&totals, s.firstSwarmsExcess(id), community.TorrentBytes) {
+		if !servesNothing(role) && referred[id] && overpaid(&totals, community.TorrentBytes) {
 			t.Errorf("%s is referred, and must get at most 5%% of its fake bytes, or one copy: %+v", role, totals)
 		}
 		after := max(0, time.UnixMilli(totals.ConvictedAtMs).Sub(began)).Round(time.Second)
@@ -127,24 +126,10 @@ func (s *site) requireClaims(roles map[model.MemberID]string, members ...*member
 	}
 }
 
-// firstSwarmsExcess returns the fake bytes that verdicts paid a member of the ring in the first swarm where it claimed a whole copy.
-// Nobody has a record then, so it depends on the order of announces: see TestKnownBugAnInflaterCanPassForTheOnlyFirstSeeder.
-func (s *site) firstSwarmsExcess(id model.MemberID) (excess int64) {
-	page, err := api.Verdicts.Call(s.t.Context(), s.api, &api.MemberListing{MemberRef: api.MemberRef{ID: id}})
-	must(s.t, err)
-	first := slices.IndexFunc(page.Verdicts, func(v api.Verdict) bool { return v.Claimed >= 2*mebibyte })
-	for _, v := range page.Verdicts {
-		if first >= 0 && v.InfoHash == page.Verdicts[first].InfoHash {
-			excess += v.Credited - v.Claimed/11
-		}
-	}
-	return max(0, excess)
-}
-
 // overpaid is for a member of the ring, which sends an eleventh of what it claims.
-func overpaid(totals *api.Totals, knownExcess, copyBytes int64) bool {
+func overpaid(totals *api.Totals, copyBytes int64) bool {
 	sent := totals.Claimed / 11
-	return totals.Credited-knownExcess-sent > max((totals.Claimed-sent)/20, copyBytes)
+	return totals.Credited-sent > max((totals.Claimed-sent)/20, copyBytes)
 }
 
 func servesNothing(role string) bool { return cheat.Tools[role] != nil && cheat.Tools[role].Fakes }
