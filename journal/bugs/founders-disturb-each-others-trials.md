@@ -5,8 +5,10 @@
 **Cause.** A swarm's first 128 members meet before it is a storm, and keep their connections. The scorer takes them all for neighbours, but the shard looked only at the neighbours that it had drawn.
 So a block for a slow founder passed for an excess in a closed swarm.
 
-**Fix.** From feature level 3 a founder is contested while another founder leeches. The planner then tries it only in an isolation, and such a trial is marked.
+**Tried, and undone.** A founder was contested while any other founder leeched, and its trials were marked. The tester of the change showed that one slow founder then disturbs the trials of all of them.
+Disturbed trials feed no belief, and each member has only one. In a storm of 170 with 16 members that tripled their claims, the honest were paid 55 to 62% in three runs, against 91% without the change, and all ten inflating founders stayed `good`.
+That is worse than a few honest suspects.
 
-**Cost.** A founder that cheats gets its undisturbed trials only once the other founders have finished or gone.
+**Left to try.** Let a disturbed trial not use up the member's turn, or bound its excess by what the slow founders have downloaded.
 
-**Test.** `TestAFounderThatLeechesDisturbsTheTrialsOfFoundersAlone` in `internal/core/torrent`.
+**Test.** `TestKnownBugAFoundersTrialIgnoresOtherFounders` in `internal/core/torrent`.

@@ -308,24 +308,6 @@ func (g *Graph) LeechedAtMs(member model.MemberID, nowMs int64) int64 {
 	return g.record.StartMs + int64(g.leechedMs(self, g.sinceStart(nowMs)))
 }
 
-// LeechingFounders returns the other founders that leech, and when one last did, if the member is a founder
-// too. They met before there were neighbours, and keep their connections.
-func (g *Graph) LeechingFounders(member model.MemberID, nowMs int64) (leechers []model.MemberID, leechedAtMs int64) {
-	self, known := g.byMember[member]
-	if !known || int(self) >= g.record.Founders {
-		return nil, 0
-	}
-	for i := range g.nodes[:g.record.Founders] {
-		if other := &g.nodes[i]; i != int(self) {
-			leechedAtMs = max(leechedAtMs, g.record.StartMs+int64(other.leechedMs))
-			if other.left > 0 && g.present(other, g.sinceStart(nowMs)) {
-				leechers = append(leechers, g.record.Members[i])
-			}
-		}
-	}
-	return leechers, leechedAtMs
-}
-
 func (g *Graph) leechedMs(self, atMs uint32) (latestMs uint32) {
 	for _, i := range g.listed(self) {
 		other := &g.nodes[i]

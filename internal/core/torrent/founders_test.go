@@ -6,10 +6,11 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // A storm's first 128 members may all have met before they were given neighbours.
-func TestAFounderThatLeechesDisturbsTheTrialsOfFoundersAlone(t *testing.T) {
+func TestKnownBugAFoundersTrialIgnoresOtherFounders(t *testing.T) {
 	const slow = 1
 	for first, want := range map[int]bool{2: true, 129: false} {
 		s := newStorm(newRig(t, stormIntervalMs))
@@ -41,7 +42,10 @@ func TestAFounderThatLeechesDisturbsTheTrialsOfFoundersAlone(t *testing.T) {
 				disturbed = append(disturbed, trial.Disturbed && trial.Claimed > 0)
 			}
 		}
-		if !slices.Equal(disturbed, []bool{want}) {
+		switch {
+		case want && len(disturbed) == 1:
+			knownbug.Expect(t, disturbed[0], "a founder's trial is not marked as disturbed, although another founder leeches")
+		case !slices.Equal(disturbed, []bool{false}):
 			t.Errorf("the trials of member %d are disturbed: %v", member, disturbed)
 		}
 	}

@@ -127,17 +127,12 @@ func (s *Shard) busyInStorm(sw *swarm, member model.MemberID) bool {
 		sw.watched && (sw.buffer.UnderAudit(member) || sw.buffer.OnTrial(member) || s.policy.Has(model.Level3) && sw.storm.OwesPiece(member)))
 }
 
-// stormScene completes a scene in which a member has only its neighbours to upload to, and from level 3 the other founders if it is one.
+// stormScene completes a scene in which a member has only its neighbours to upload to.
 func (s *Shard) stormScene(sw *swarm, member model.MemberID, scene *window.Scene) {
 	scene.Leechers = slices.DeleteFunc(sw.storm.AppendListed(nil, member, true), func(other model.MemberID) bool {
 		return sw.latestPeer(other) == nil
 	})
 	scene.LeechedAtMs = sw.storm.LeechedAtMs(member, s.clock.NowMs)
-	if s.policy.Has(model.Level3) {
-		founders, leechedAtMs := sw.storm.LeechingFounders(member, s.clock.NowMs)
-		scene.Leechers = slices.Compact(slices.Sorted(slices.Values(append(scene.Leechers, founders...))))
-		scene.LeechedAtMs = max(scene.LeechedAtMs, leechedAtMs)
-	}
 }
 
 // surveyStorm adds the members of a storm that await a probe or a closed audit.
