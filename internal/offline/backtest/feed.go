@@ -55,6 +55,9 @@ func (e *Engine) assign(line *trace.Line) error {
 		return err
 	}
 	e.ExpectAssignments()
+	if err := e.noteWitnesses(); err != nil {
+		return err
+	}
 	if _, err := torrent.Assign.Call(&e.host, Layout.TorrentGroup(a.InfoHash), &torrent.Assignments{*a}); err != nil || a.Kind != model.AuditTrial {
 		return blame(line, err)
 	}
@@ -64,6 +67,19 @@ func (e *Engine) assign(line *trace.Line) error {
 		return nil // the line is a repeat
 	}
 	return blame(line, err)
+}
+
+// noteWitnesses stands in for the planner's round, of which a trace has only the assignments.
+func (e *Engine) noteWitnesses() error {
+	if !new(e.directory.Policy()).Has(model.Level3) {
+		return nil
+	}
+	for _, group := range Layout.TorrentGroups() {
+		if _, err := torrent.NoteWitnesses.Call(&e.host, group, &torrent.AuditableTorrents{}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (e *Engine) declare(line trace.Line) error {
