@@ -48,9 +48,16 @@ The first build went by the shape alone, and later runs showed what that misses.
 | A tester stalled a link for 10 s. Nothing is delivered while such a buffer fills, and it then stood at 4.6 s for good. | A delay of 3 s is tried once, whatever its shape. |
 | The same tester let a route swell to 1.5 s and ebb every 10 s. Up to 1,514 of 22,000 clients had no answer in time. | Gentle growth without a surge counted from 1 s, and no longer does. |
 
-At full length the final build's lost leader ends at 5,920 and its squeeze at 5,978, at a load average of about 200. Three shorter runs of the lost leader passed too.
+At full length that build's lost leader ends at 5,920 and its squeeze at 5,978, at a load average of about 200. Three shorter runs of the lost leader passed too.
 
-So the size of the node's own traffic is evidence after all. Below 2,200 connections a second and 3 s of delay, no jump or stall costs a SYN. Wide jitter still can by chance:
+A check of the tests then showed what that rule cost: a hiccup in a heavy surge, followed by jitter of only 0 to 120 ms, kept the port throttled for 42 s and lost 56,024 clients in the model.
+
+| option | result |
+| --- | --- |
+| End every trial 3 s after the queue has gone, unless a slope comes | The model lost nearly nobody. The lost leader collapsed in two runs of two. |
+| **Take a heavy surge's queue only while it is young**: 300 ms to the nearest node, and under 270 ms to the clients for the last 5 s | Chosen. A route adds the same to both at once, and none of the modelled hiccups engages. Without BBR a queue also adds about the same to both, so there it needs a slope. The lost leader passed two runs of two and the squeeze its one, at a load average of 60 to 140. |
+
+So the size of the node's own traffic is evidence after all. Below 3 s of delay, no modelled jump or stall costs a SYN. Wide jitter still can by chance:
 of 1,000 modelled minutes that each began with a doubled load, about 10 drew a slope.
 
 ## HTTPS
@@ -64,11 +71,11 @@ Each is one run of the first build on five busy cores, and both fail the bound o
 Let other traffic fill a buffer on the node's way, so that every round trip grows evenly by a second. Or let the link narrow, so that the port's own traffic does the same. Until a SYN is refused, the node sends and receives
 the same packets at the same times in both. The second stays down for good unless it refuses, so the first must pay for a trial.
 
-That lasts 2 s and the queue's length. `TestAQueueThatRefusingDoesNotMoveLosesNoClient` shows that it costs no client its 10 s. But a dip in jitter looks like the effect of refusing, and the trial then lasts 6 to 20 s:
+That lasts 2 s and the queue's length. `TestAQueueThatRefusingDoesNotMoveLosesNoClient` shows that it costs no client its 10 s. But a dip in jitter looks like the effect of refusing, and the trial then lasts up to 37 s, which cost up to 55,000 clients at 3,000 a second:
 `TestKnownBugJitterAfterAFalseAlarmInASurgeLosesClients`. An earlier build, which ended every such trial after 2 s, lost no client there, and lost the storm on a busy machine instead.
 
 The buffer that a stall leaves full and a route that has become as long also give the same readings: `TestKnownBugARouteOfOverThreeSecondsLosesItsFirstClients`.
-Below 3 s we take it for a route, so a buffer of 1 to 3 s that fills gently or in a stall, without a surge, is not drained, as in 79328b7.
+Below 3 s we take it for a route, so a buffer of 1 to 3 s that fills gently or in a stall, without a surge, is not drained, as in 79328b7. The second throttle did drain it.
 
 ## Wrong guesses
 

@@ -7,9 +7,9 @@ and on a lone node with near and far clients. 79328b7 answers all of them.
 
 **Cause.** The throttle engaged on the length of a delay, and only then asked whether that was its own, by closing the port.
 
-**Fix.** It engages on a delay that grows evenly while handshakes keep ending, which no change of route does. Any other delay counts only in a surge of over 2,200 connections a second, or from 3 s. [The design](../queue-or-route.md) has the options and the figures.
+**Fix.** It engages on a delay that grows evenly while handshakes keep ending, which no change of route does. Any other delay counts only from 3 s, or in a surge of over 2,200 connections a second if it holds up the nodes more than the clients. [The design](../queue-or-route.md) has the options and the figures.
 
-**Still open.** Those two cases, and other traffic that fills a buffer on the way, can close the port for some seconds. The design says why they cannot be told apart, and names their tests.
+**Still open.** A route of over 3 s, and other traffic that fills a buffer on the way, can close the port for some seconds. The design says why they cannot be told apart, and names their tests.
 
 **Tests.** In `internal/frontend/throttle`: `TestALongerRouteIsPutUpWithAfterAStallOrInASurge`, `TestARouteOfSecondsCostsNoSYN`, `TestOneLongerRouteAfterAnotherIsPutUpWith` and `TestACutOffNodeWithFewNearClientsStaysOpen`.
-At usual loads they allow no dropped SYN, and all fail on the second throttle.
+They allow no dropped SYN, and all fail on the second throttle.

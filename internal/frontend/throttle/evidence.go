@@ -8,8 +8,8 @@ const (
 	surgeFactor = 1.3
 	cutOffAfter = 2 * time.Second
 	// From heavyRate connections a second, which is twice a whole site's average, a surge can fill a link. It may also starve the node,
-	// whose readings are then too uneven to show a slope. So a queue of heavyQueue is enough, and so is its going once SYNs are refused.
-	heavyRate, heavyQueue = 2200, clientFactor * gentleGrowth
+	// whose readings are then too uneven to show a slope. So a young queue is enough, and so is its going once SYNs are refused.
+	heavyRate = 2200
 	// A link that stalls delivers nothing while its buffer fills, and the queue then stands as still as a route. Such a delay is
 	// tried once it has been collapsedAt for collapsedFor. A client has hardly the time for two of those and an answer anyway.
 	collapsedAt, collapsedFor = 3 * time.Second, 2 * time.Second
@@ -26,7 +26,7 @@ const (
 func (t *Throttle) isOverloaded() bool {
 	q := &t.queue
 	surges := t.recentRate >= surgeFactor*t.usualRate && q.node.now <= cutOffAfter
-	suspect := surges && (q.grows() || t.recentRate >= heavyRate && q.length() >= heavyQueue) ||
+	suspect := surges && (q.grows() || t.recentRate >= heavyRate && q.isYoung()) ||
 		q.collapsed >= collapsedFor && (q.client.excess()-t.gaveUpAt).Abs() >= steepGrowth
 	return t.usualRate >= rateMin && (suspect && t.doubted == 0 || q.growsSteeply())
 }

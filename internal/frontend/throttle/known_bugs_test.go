@@ -9,16 +9,19 @@ import (
 
 // The delay grows as the port's own queue would, and a dip in the jitter then looks like the effect of refusing.
 func TestKnownBugJitterAfterAFalseAlarmInASurgeLosesClients(t *testing.T) {
-	lost := 0
-	for seed := range uint64(5) {
-		r := newRoute(seed)
-		r.run(time.Minute, 1500, 0, 0)
-		r.run(2*time.Second, 3000, 0, 0)
-		r.fill(2*time.Second, 3000, 600*time.Millisecond)
-		r.run(time.Minute, 3000, 0, 600)
-		lost += r.lost
+	lost, longest := 0, time.Duration(0)
+	for _, c := range [][2]int{{370, 600}, {1500, 600}, {1500, 120}} {
+		for seed := range uint64(5) {
+			r, surge := newRoute(seed), 2*c[0]
+			r.run(time.Minute, c[0], 0, 0)
+			r.run(2*time.Second, surge, 0, 0)
+			r.fill(2*time.Second, surge, 600*time.Millisecond)
+			filled := r.now
+			r.run(time.Minute, surge, 0, c[1])
+			lost, longest = max(lost, r.lost), max(longest, r.lastDrop-filled)
+		}
 	}
-	knownbug.Expect(t, lost == 0, "%d clients gave up on a link that the port never filled", lost)
+	knownbug.Expect(t, lost == 0, "on a link that the port never filled, SYNs were dropped for up to %v, and up to %d clients gave up", longest, lost)
 }
 
 // Such a route gives the readings of the full buffer that a stall leaves.
@@ -26,5 +29,10 @@ func TestKnownBugARouteOfOverThreeSecondsLosesItsFirstClients(t *testing.T) {
 	r := newRoute(1)
 	r.run(time.Minute, 370, 0, 0)
 	r.run(time.Minute, 370, 4000, 4000)
-	knownbug.Expect(t, r.dropped == 0, "%d SYNs were dropped on a link that was never full, and %d clients gave up", r.dropped, r.lost)
+	swelled := newRoute(1)
+	swelled.run(time.Minute, 1500, 0, 0)
+	swelled.run(2*time.Second, 3000, 0, 0)
+	swelled.fill(20*time.Second, 3000, 3*time.Second)
+	swelled.run(time.Minute, 3000, 3000, 3000)
+	knownbug.Expect(t, r.lost+swelled.lost == 0, "%d clients gave up after a jump, and %d after a slow rise in a surge", r.lost, swelled.lost)
 }

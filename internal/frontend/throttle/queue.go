@@ -12,6 +12,8 @@ const (
 	// gentleGrowth is the least that a slope must add to the clients' round trip. That is well short of
 	// the second after which followers give up a leader, and TCP repeats a SYN.
 	gentleGrowth = 100 * time.Millisecond
+	// A queue of youngQueue is young if no client has met nine tenths of that for calmFor.
+	youngQueue, calmFor = clientFactor * gentleGrowth, 5 * time.Second
 	// A steep one adds steepGrowth in 1.6 s. It takes a link that is offered twice what it carries,
 	// or a third more where both directions share it.
 	steepGrowth, steepStride = 800 * time.Millisecond, 2
@@ -24,6 +26,7 @@ type queue struct {
 	gap int
 	// collapsed is how long handshakes have taken collapsedAt longer, as have probes.
 	collapsed time.Duration
+	calm      time.Duration
 }
 
 // note takes a reading. A full link never stops delivering, so a gap on an open port ends any slope.
@@ -38,6 +41,9 @@ func (q *queue) note(r Reading, open bool) {
 	} else if q.gap == 0 {
 		q.collapsed += r.Elapsed
 	}
+	if q.calm += r.Elapsed; q.client.excess() >= youngQueue*9/10 {
+		q.calm = 0
+	}
 	if open && q.gap > 1 {
 		q.client.recent = nil
 	}
@@ -50,6 +56,12 @@ func (q *queue) length() time.Duration { return min(clientFactor*q.client.excess
 func (q *queue) grows() bool {
 	_, nodeEven := q.node.change(1)
 	return nodeEven && (q.hasGrown(1, gentleGrowth) || q.hasGrown(2, gentleGrowth)) || q.hasGrown(strideMax, gentleGrowth)
+}
+
+// isYoung reports whether a delay holds up the other nodes as a queue does, while no client has lately met as much.
+// A change of route adds the same to both, and reaches the clients in one jump.
+func (q *queue) isYoung() bool {
+	return q.gap == 0 && q.length() >= youngQueue && q.calm >= calmFor
 }
 
 func (q *queue) growsSteeply() bool { return q.hasGrown(steepStride, steepGrowth) }

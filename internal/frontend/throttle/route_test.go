@@ -139,15 +139,8 @@ func TestALongerRouteIsPutUpWithAfterAStallOrInASurge(t *testing.T) {
 				perSec *= h.surge
 				r.run(2*time.Second, perSec, 0, 0)
 				r.run(h.length, perSec, h.delayMs, h.delayMs)
-				changed := r.now
-				switch r.run(time.Minute, perSec, lowMs, highMs); {
-				case 2*perSec/h.surge < heavyRate: // The bunch after a stall is a surge too.
-					r.wantUntouched(t)
-				case lowMs > 0 || highMs == 0: // For jitter that dips to nothing, see TestKnownBugJitterAfterAFalseAlarmInASurgeLosesClients.
-					if r.lost > 0 || r.lastDrop > changed+patience || r.throttle.Engaged() {
-						t.Errorf("%d SYNs were dropped, the last after %v, and %d clients gave up", r.dropped, r.lastDrop-changed, r.lost)
-					}
-				}
+				r.run(time.Minute, perSec, lowMs, highMs)
+				r.wantUntouched(t)
 			})
 		})
 	}
@@ -180,9 +173,7 @@ func TestOneLongerRouteAfterAnotherIsPutUpWith(t *testing.T) {
 					t.Errorf("at %d ms, SYNs were dropped for %v, and %d clients gave up", delayMs, r.lastDrop-changed, r.lost)
 				}
 			}
-			if perSec < heavyRate {
-				r.wantUntouched(t)
-			}
+			r.wantUntouched(t)
 		}
 	}
 }
@@ -219,7 +210,8 @@ func TestABufferThatOtherTrafficKeepsFillingCostsNoSYN(t *testing.T) {
 	})
 }
 
-// Until SYNs are refused, these readings are those of a link that the port fills.
+// Until SYNs are refused, these readings are those of a link that the port fills. From 3 s, see
+// TestKnownBugARouteOfOverThreeSecondsLosesItsFirstClients.
 func TestAQueueThatRefusingDoesNotMoveLosesNoClient(t *testing.T) {
 	for name, c := range map[string]struct {
 		surge, toMs int
@@ -227,13 +219,16 @@ func TestAQueueThatRefusingDoesNotMoveLosesNoClient(t *testing.T) {
 	}{"steep": {1, 1500, time.Second}, "in a surge": {2, 600, 2 * time.Second}, "long, in a surge": {2, 2900, 20 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
 			dropped := 0
-			// For jitter afterwards, see TestKnownBugJitterAfterAFalseAlarmInASurgeLosesClients.
-			forEachRoute(t, [][2]int{{c.toMs, c.toMs}, {0, 0}}, func(t *testing.T, r *route, perSec, lowMs, highMs int) {
+			forEachRoute(t, [][2]int{{c.toMs, c.toMs}, {0, c.toMs}, {0, 0}}, func(t *testing.T, r *route, perSec, lowMs, highMs int) {
 				perSec *= c.surge
 				r.run(2*time.Second, perSec, 0, 0)
 				r.fill(c.over, perSec, time.Duration(c.toMs)*time.Millisecond)
 				filled := r.now
-				if r.run(time.Minute, perSec, lowMs, highMs); r.lost > 0 || r.lastDrop > filled+patience || r.throttle.Engaged() {
+				limit, known := patience, highMs-lowMs == 600 // For its lost clients, see TestKnownBugJitterAfterAFalseAlarmInASurgeLosesClients.
+				if known {
+					limit = 40 * time.Second
+				}
+				if r.run(time.Minute, perSec, lowMs, highMs); r.lost > 0 && !known || r.lastDrop > filled+limit || r.throttle.Engaged() {
 					t.Errorf("%d SYNs were dropped, the last after %v, and %d clients gave up", r.dropped, r.lastDrop-filled, r.lost)
 				}
 				dropped += r.dropped

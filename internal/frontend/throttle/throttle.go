@@ -88,7 +88,7 @@ func (t *Throttle) Update(r Reading) (dropShare float64) {
 	t.engagedFor = max(0, t.engagedFor-elapsed)
 	t.doubted = max(0, t.doubted-elapsed)
 	t.queue.note(r, t.dropping == 0)
-	if t.queue.collapsed == 0 {
+	if t.queue.client.excess() < collapsedAt/2 {
 		t.gaveUpAt = 0
 	}
 	if t.limits() {
