@@ -41,6 +41,10 @@ func TestSearchFindsNamesIdsAndShortHashes(t *testing.T) {
 
 func TestHoldsByTorrentAddUpToTheTotals(t *testing.T) {
 	site, members := apitest.StartWithCheats(t)
+	// The last announces are pending in their torrent shards before the ledger has them.
+	if err := site.Engine.Advance(site.Engine.NowMs() + 10_000); err != nil {
+		t.Fatal(err)
+	}
 	var all api.Hold
 	for i, m := range members {
 		ref := api.MemberRef{ID: m.Member}
