@@ -36,3 +36,24 @@ func TestKnownBugARouteOfOverThreeSecondsLosesItsFirstClients(t *testing.T) {
 	swelled.run(time.Minute, 3000, 3000, 3000)
 	knownbug.Expect(t, r.lost+swelled.lost == 0, "%d clients gave up after a jump, and %d after a slow rise in a surge", r.lost, swelled.lost)
 }
+
+// Its delay stands still, as a route's does. So does that of a longer buffer, once refusing has not moved it and the link has widened.
+func TestKnownBugAFullBufferOfUnderThreeSecondsIsNotDrained(t *testing.T) {
+	var shares []float64
+	for _, trips := range [][]time.Duration{{2 * time.Second}, {3 * time.Second, 700 * time.Millisecond}} {
+		var throttle Throttle
+		play := func(length time.Duration, accepted, dropped int64, trip time.Duration) (share float64) {
+			for range length / Every {
+				share = throttle.Update(Reading{Elapsed: Every, Accepted: accepted, Dropped: dropped, ClientTrip: trip, NodeTrip: trip})
+			}
+			return share
+		}
+		play(time.Minute, 300, 0, time.Millisecond)
+		last := len(trips) - 1
+		for _, trip := range trips[:last] {
+			play(time.Minute, 10, 1000, trip)
+		}
+		shares = append(shares, play(1100*time.Millisecond, 10, 1000, trips[last]))
+	}
+	knownbug.Expect(t, min(shares[0], shares[1]) >= 0.9, "it drops %.2f of SYNs", shares)
+}
