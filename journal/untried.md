@@ -4,9 +4,9 @@ The README's known issues lists every open bug with its test. Those with an atte
 
 ## No attempt
 
-- Several losses that the recordings of real clients show, most of them only with the `tracker id` stripped.
-- The black-box check reads each statement twice at the end. That satisfies its guard against having no cases of "credit entries never change", which should count only readings under load.
-- K64's forgotten key was weighed, and nothing was built.
+- Several losses that the recordings of real clients show with the `tracker id` stripped.
+- K40: a seal at the switch that brings version 1's open windows along.
+- An inflater that passes for a swarm's only first seeder.
 
 ## Leads
 
@@ -17,3 +17,10 @@ Each is from reading, or was seen once.
 - The feed scores the window of a change of `site_id` again for each page that needs it, which may hold up transfers in a storm.
 - With a hybrid torrent, aria2 announced a hash that the tracker does not know, and Transmission 3.00 announced nothing.
 - A seeder whose first claim in a swarm was backed, and whose next 150 had no download at all, stayed `good`, since its belief stopped near 4%. Its bytes were held. A faker could do that.
+- Since disturbed trials feed no belief, the honest members of a storm with inflaters and one slow founder are paid later: 83 and 91% in two runs, where they had 97 and 99%.
+- A leader whose link is too narrow from a storm's start can keep its shards for up to 30 s, since the followers bound what they forward. The manual says about 10 s.
+- On a route that became 2.1 s longer during a threefold surge, 269 and 832 announces were answered after 10 s, with no SYN dropped. The release had none, in one run.
+- Over HTTPS a full link recovered after 24 s or more, on too few cores.
+- A renewal with only the first of two intermediate certificates is taken, and clients then refuse both ports.
+- A feed reader that is away across two quiet periods of a shard gets a false `gap`.
+- `TestEachUnconnectableClientIsConvictedBehindATriplingProxyAtLevel2` failed once in four runs, at a load average of 450 on 32 cores. libtorrent had reached the bar once in 8 minutes, and must do so twice. The passing runs took 4 to 5.5 minutes.
