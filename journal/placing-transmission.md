@@ -24,7 +24,7 @@ The counter still decides for a client that has never echoed, and for two tiers 
 | Give each line a number in its id | Not built. The time in the id finds its head. |
 | Release withheld bytes once the first URL falls silent | Not built. A slow start and a dead node would count twice. |
 
-These are the same 3,000 histories of version 3 for each habit, from seed 500,000,000, as "too high, too low, bytes lost". To rearrange is to add, edit and remove any of up to three tiers, also in a pause. A slow tier takes up to 8 s.
+These are the same 3,000 histories of version 3 for each habit, from seed 500,000,000 and before [one rule was undone](bugs/a-stopped-from-an-added-tier-counts-twice.md), as "too high, too low, bytes lost". To rearrange is to add, edit and remove any of up to three tiers, also in a pause. A slow tier takes up to 8 s.
 
 | habit | before | after |
 | --- | --- | --- |
@@ -53,6 +53,28 @@ So the excess is nearly gone, and where changes meet faults more histories are l
 A history of tiers was excused any loss once it was marked ambiguous, which was up to 59% of a client's, and edits and new passkeys excused all. With tracker ids the generator now adds up the bytes that another history could lack.
 That is about 0.5% of the bytes, in 14% of histories, for a backup URL with losses, and under 0.01% for edits. It found [one more bug](bugs/a-backup-url-returns-after-a-lost-reply.md).
 
+## The campaign
+
+It had 100,000 histories of up to 150 announces on each network. Those with ids ran from seed 620,000,000 on the final rules. The deaf ones ran from 610,000,000, before a last mend that they do not reach. **Neither passed.**
+
+| network | no echo: low, high, lost | failures | echo: low, high, lost | failures |
+| --- | --- | --- | --- | --- |
+| perfect | 1,323, 0, 0.18% | 0 | 933, 0, 0.14% | 0 |
+| copied and replayed | 1,312, 0, 0.18% | 0 | 919, 0, 0.14% | 2 low |
+| also delayed | 9,424, 48, 1.12% | 1 high | 11,035, 22, 0.92% | 3 high |
+| also lost | 25,520, 61, 2.82% | 1 high | 25,628, 32, 2.28% | 4 high |
+
+So there are no fewer failures than [before](tracker-id.md#after-the-fixes-for-failovers), though fewer histories with ids are high: 54 against 71.
+
+- Without ids the seeds are 610072934, a Transmission, and 610073458, two machines.
+- With ids 620018797 and 620082967 are low. 620021386, 620086394 on both networks, 620025098 and 620069626 are high. All of those fail under the earlier rules too.
+- **620065446 and 620072554 are high, and were not under the earlier rules.** Both are a Transmission that announces every 20 s.
+
+None of these was read, so their known-bug tests group them by client and network alone.
+
+An earlier run with ids, from seed 610,000,000 and before the last two mends, had one low failure and four high. One of those is a straggler after a replay from an old address.
+The habits of tiers ran on those seeds, 10,000 each, and were stopped for lack of time after 17 of 29. They had six low failures under one name, of which the one that was compared is new, nine low with a backup URL and losses, and one high with two tiers and losses.
+
 ## Cost
 
 A Transmission's record keeps up to six heads in place of four, and the time and mark of its last pause and change. It no longer keeps the times of six ids. Speed was not measured.
@@ -70,5 +92,6 @@ Nine cases of the testers' script for known limits still fail, since its clients
 | K17 | [A run that restarts unheard](bugs/K17-later-than-the-grace.md) |
 | K67 | [A straggler behind a copy of the start](bugs/K67-claimed-lags.md) |
 
-Two known bugs remain that level 2 counted. It was right there only by being wrong for the twin, whose requests are the same.
+A tier's first start that arrives after its whole run counts that run twice, which level 2 did not. It was found after the rules were closed, and no fix was tried.
+Two more known bugs remain that level 2 counted. It was right there only by being wrong for the twin, whose requests are the same.
 A regular replay of a straggler is [a client that resumes and idles](bugs/F32-idle-peer-taken-for-stale.md). A backup URL that takes a later run's `stopped` after a lost reply is a second tier that missed the pause, if the URLs were changed in between.

@@ -18,6 +18,7 @@ The next tester showed with stock Transmission that this loses a whole run when 
 
 - A `stopped` times out, the backup URL takes its retry and the resume, and it then arrives: 210 of 140, as in the release 79328b7. A short run that ends back at the first URL sends the same requests.
   Only offering those bytes would tell the two apart, but would lose a last run. That was not built.
+- A tier is removed, and within 30 s of the next pause a later run ends at a backup URL. Stock Transmission lost 1.7 of 8.9 MiB, which it did not before placing by heads. The removed tier's `stopped` would come there too after a time-out, with fewer bytes moved, so the lower counts.
 - An edited URL's start fails and is repeated with over 1 MiB. Those bytes are lost, since its tier may be older. That the first URL had echoed an id until then is a sign left to try.
 
 **Tests.** `TestStoppedsThatComeLateOrFromAnAddedTierCountOnce` and `TestAShortRunAfterLostRepliesCounts` in `internal/core/torrent`.

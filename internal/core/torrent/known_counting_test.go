@@ -115,7 +115,7 @@ func TestKnownBugTwoMachinesOnABadNetworkCountTooMuch(t *testing.T) {
 	}
 	const losses = 3
 	expectTooMuch(t, never, networks[losses], 150, 340098193)
-	expectTooMuch(t, latest, networks[losses], 150, 610073458)
+	expectTooMuch(t, latest, networks[losses], 150, 610073458, 620025098, 620069626)
 }
 
 // An honest client that resumes and soon idles sends the same (TestHeldBytesCountOnceTheirPeerIdlesAtThem).
@@ -126,7 +126,7 @@ func TestKnownBugRegularReplaysOfAStragglerCountARunTwice(t *testing.T) {
 func TestKnownBugTransmissionsCrossedRunsCanCountTooMuch(t *testing.T) {
 	const delays = 2
 	expectTooMuch(t, never, networks[delays], 100, 100044669)
-	expectTooMuch(t, never, networks[delays], 150, 340027611)
+	expectTooMuch(t, never, networks[delays], 150, 340027611, 610072934)
 }
 
 // The stopped with 100 bytes could be the second run's, whose replies were lost.
@@ -139,13 +139,13 @@ func TestKnownBugAStoppedThatComesAfterTheNextRunLosesBytes(t *testing.T) {
 
 func TestKnownBugCrossedRunsWithTrackerIDsCanCountTooMuch(t *testing.T) {
 	const delays, losses = 2, 3
-	expectTooMuch(t, latest, networks[delays], 150, 360001272)
-	expectTooMuch(t, latest, networks[losses], 150, 610016974)
+	expectTooMuch(t, latest, networks[delays], 150, 360001272, 620021386, 620086394)
+	expectTooMuch(t, latest, networks[losses], 150, 610016974, 620086394)
 }
 
 func TestKnownBugReplaysCanCostAClientWithSeveralAddressesBytes(t *testing.T) {
 	const replays = 1
-	for _, seed := range []uint64{320091069, 360008006, 610032634} {
+	for _, seed := range []uint64{320091069, 360008006, 610032634, 620018797, 620082967} {
 		p := playHistory(t, echoingAs(latest, clients[seed%uint64(len(clients))])[0], networks[replays], seed, 150)
 		knownbug.Expect(t, !p.want.exceeds(p.got), "seed %d: counted %v of %v", seed, p.got, p.want)
 	}

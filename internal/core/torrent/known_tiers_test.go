@@ -107,3 +107,26 @@ func TestKnownBugAStoppedThatOutlastsAFailoverCountsTwice(t *testing.T) {
 func TestKnownBugAnEditedURLWhoseStartFailsLosesBytes(t *testing.T) {
 	expectMiscount(t, 200<<20, stepsOf(t, transmission4, "0 a started 0, 125 a - 100, edit, 146 b started 40, 160 b stopped 100"))
 }
+
+// The second tier's first start passes for a resume at a backup URL.
+func TestKnownBugATiersStartThatOutlastsTheRunCountsItTwice(t *testing.T) {
+	expectMiscount(t, 100<<20, stepsOf(t, transmission4, "0 a started 0, 20 a stopped 100, 35 b started 0, 36 b stopped 100"))
+}
+
+// The first URL has no id, after a lost reply or a change of the URLs. Its stopped fails, and carries the first run.
+func TestKnownBugATierThatStartsAMomentLaterPassesForABackupURL(t *testing.T) {
+	expectMiscount(t, 130<<20, stepsOf(t, transmission4, "0 a started 0 lost, .6 b started 0, 15 b stopped 100, 18 b started 0, 40 a stopped 130, 60 b stopped 30"))
+}
+
+// The removed tier may be there still. Its stopped has then timed out, and gone to its backup URL with both runs.
+func TestKnownBugAShortRunAfterARemovedTierLosesBytesAtABackupURL(t *testing.T) {
+	const steps = "0 c started 0, .1 a started 0, edit, 20 a stopped 20, 24 a started 0, "
+	requireCount(t, 70<<20, stepsOf(t, transmission4, steps+"51 b stopped 50"))
+	expectMiscount(t, 70<<20, stepsOf(t, transmission4, steps+"45 b stopped 50"))
+}
+
+func TestKnownBugTransmissionsStragglersCanFollowTheWrongHead(t *testing.T) {
+	const delays, losses = 2, 3
+	expectTooMuch(t, latest, networks[delays], 150, 620065446)
+	expectTooMuch(t, latest, networks[losses], 150, 620072554)
+}
