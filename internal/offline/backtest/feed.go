@@ -55,9 +55,6 @@ func (e *Engine) assign(line *trace.Line) error {
 		return err
 	}
 	e.ExpectAssignments()
-	if err := e.noteWitnesses(); err != nil {
-		return err
-	}
 	if _, err := torrent.Assign.Call(&e.host, Layout.TorrentGroup(a.InfoHash), &torrent.Assignments{*a}); err != nil || a.Kind != model.AuditTrial {
 		return blame(line, err)
 	}
@@ -69,9 +66,9 @@ func (e *Engine) assign(line *trace.Line) error {
 	return blame(line, err)
 }
 
-// noteWitnesses stands in for the planner's round, of which a trace has only the assignments.
+// noteWitnesses stands in for a round of the planner, if witnesses are assigned.
 func (e *Engine) noteWitnesses() error {
-	if !new(e.directory.Policy()).Has(model.Level3) {
+	if !e.witnesses.assigned || !new(e.directory.Policy()).Has(model.Level3) {
 		return nil
 	}
 	for _, group := range Layout.TorrentGroups() {

@@ -39,6 +39,7 @@ func Run(ctx context.Context, text io.Reader, options Options) ([]Result, error)
 		return nil, err
 	}
 	gaps := silences{intervalMs: options.IntervalMs}
+	var notedMs int64
 	for line, err := range trace.Lines(text) {
 		if err == nil && line.Number%linesPerCheck == 0 {
 			err = ctx.Err()
@@ -48,6 +49,10 @@ func Run(ctx context.Context, text io.Reader, options Options) ([]Result, error)
 		}
 		if err == nil {
 			err = e.Feed(line)
+		}
+		// A trace has no lines for the planner's rounds. Witnesses are taken to be at work for as long as it goes on.
+		if err == nil && (line.Type == trace.TypeAssignment || e.NowMs() >= notedMs+options.IntervalMs) {
+			notedMs, err = e.NowMs(), e.noteWitnesses()
 		}
 		if err != nil {
 			return nil, err
