@@ -24,3 +24,4 @@ Each is from reading, or was seen once.
 - A renewal with only the first of two intermediate certificates is taken, and clients then refuse both ports.
 - A feed reader that is away across two quiet periods of a shard gets a false `gap`.
 - `TestEachUnconnectableClientIsConvictedBehindATriplingProxyAtLevel2` failed once in four runs, at a load average of 450 on 32 cores. libtorrent had reached the bar once in 8 minutes, and must do so twice. The passing runs took 4 to 5.5 minutes.
+- `TestEachUnconnectableClientIsReferredBehindATriplingProxy` failed once in six runs, on a quiet machine. Transmission was paid 1,539,329 of 3,792,195 bytes, against a bound of 1,527,692. It may be a case of [cheats that cannot be dialled](bugs/cheats-that-cannot-be-dialled-are-paid.md). The test is unchanged, and CI leaves it out.
