@@ -10,7 +10,6 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -93,13 +92,13 @@ type Source struct {
 	certFile, keyFile string
 	logger            *slog.Logger
 	now               func() time.Time
+	roots             *x509.CertPool // nil for this machine's
 
 	mu             sync.Mutex
 	checked        time.Time
 	pair           Pair
 	modern, legacy *tls.Config
-	chained        bool // whether the certificate in use came with its issuer's
-	expires        time.Time
+	chain          chain
 }
 
 func (s *Source) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -144,9 +143,15 @@ func (s *Source) use(encoded Pair) error {
 	if err != nil {
 		return fmt.Errorf("TLS certificate %s with key %s: %w", s.certFile, s.keyFile, err)
 	}
-	if err := checkChain(&pair, s.chained, s.now()); err != nil {
+	certificates, err := parseChain(pair.Certificate)
+	if err == nil {
+		err = certificates.check(s.chain, s.roots, s.now())
+	} else {
+		certificates = chain{pair.Leaf}
+	}
+	if err != nil {
 		err = fmt.Errorf("TLS certificate %s: %w", s.certFile, err)
-		if s.modern != nil && s.now().Before(s.expires) {
+		if s.chain != nil && s.now().Before(s.chain[0].NotAfter) {
 			return err
 		}
 		s.logger.Warn("clients will refuse the TLS certificate, and there is no better one", "error", err)
@@ -154,29 +159,9 @@ func (s *Source) use(encoded Pair) error {
 	if key, ok := pair.PrivateKey.(*ecdsa.PrivateKey); ok {
 		pair.PrivateKey = deterministicSigner{key}
 	}
-	s.pair = encoded
-	s.chained, s.expires = len(pair.Certificate) > 1, pair.Leaf.NotAfter
+	s.pair, s.chain = encoded, certificates
 	s.modern = &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair}, CurvePreferences: keyExchanges}
 	s.legacy = &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{pair}, CurvePreferences: keyExchanges}
-	return nil
-}
-
-// checkChain finds what clients would refuse, whichever roots they trust. A lone certificate
-// may come straight from a private root, so it is a fault only in place of a chain.
-func checkChain(pair *tls.Certificate, wasChained bool, now time.Time) error {
-	leaf := pair.Leaf
-	if now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
-		return fmt.Errorf("it is valid only from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
-	}
-	for _, encoded := range pair.Certificate[1:] {
-		issuer, err := x509.ParseCertificate(encoded)
-		if err == nil && leaf.CheckSignatureFrom(issuer) == nil && now.Before(issuer.NotAfter) {
-			return nil
-		}
-	}
-	if wasChained || len(pair.Certificate) > 1 {
-		return errors.New("its issuer's certificate is missing or expired; give the full chain")
-	}
 	return nil
 }
 
