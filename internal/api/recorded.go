@@ -57,16 +57,19 @@ func (c call) readRecorded(shard fsm.Group, request *torrent.RecordedRequest) ([
 
 // replayRecorded scores a torrent's recorded windows again, on this node.
 func (c call) replayRecorded(request torrent.RecordedRequest) iter.Seq2[*window.Replayed, error] {
-	return window.Replay(request, func(r *window.PageRequest) (page window.Page, _ error) {
-		encoded, err := c.readRecorded(c.Layout.TorrentGroup(*request.InfoHash), r)
-		if err == nil && len(encoded) > scoredInPlaceBytesMax {
-			err = c.enter(bulkRoom)
-		}
-		if err == nil {
-			err = codec.Decode(encoded, &page)
-		}
-		return page, err
-	})
+	return window.Replay(request, c.recordedPage)
+}
+
+// recordedPage reads a page of one torrent's windows.
+func (c call) recordedPage(request *torrent.RecordedRequest) (page window.Page, _ error) {
+	encoded, err := c.readRecorded(c.Layout.TorrentGroup(*request.InfoHash), request)
+	if err == nil && len(encoded) > scoredInPlaceBytesMax {
+		err = c.enter(bulkRoom)
+	}
+	if err == nil {
+		err = codec.Decode(encoded, &page)
+	}
+	return page, err
 }
 
 // HistoryRequest asks for a page of one member shard's steps.

@@ -66,6 +66,7 @@ type Service struct {
 	down       *sync.Map                         // see reader
 	lastCounts []atomic.Pointer[convictionCount] // by member shard
 	files      witnessFiles
+	divided    *dividedWindows
 	// failedPolls says, for each torrent shard, whether the last call for a witness's poll failed.
 	failedPolls *sync.Map
 }
@@ -79,7 +80,7 @@ func New(config Config) *Service {
 		config.NoteConsumer = func(string, int64) {}
 	}
 	return &Service{Config: config, operator: directory.HashSecret(config.OperatorToken), rooms: newRooms(), down: new(sync.Map),
-		lastCounts: make([]atomic.Pointer[convictionCount], config.Layout.MemberShards), files: newWitnessFiles(), failedPolls: new(sync.Map)}
+		lastCounts: make([]atomic.Pointer[convictionCount], config.Layout.MemberShards), files: newWitnessFiles(), divided: new(dividedWindows), failedPolls: new(sync.Map)}
 }
 
 // fanOutMax bounds the calls that one request has in flight.

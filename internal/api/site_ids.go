@@ -3,8 +3,10 @@ package api
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -13,7 +15,7 @@ import (
 // withSiteIDs gives each transfer the id that its torrent had when the bytes were announced.
 // A verdict on the window in which the id changed is divided between the ids.
 func (c call) withSiteIDs(transfers []ledger.Transfer) (named []Transfer, _ error) {
-	windowMs, read := c.Directory.Policy().WindowMs, map[windowKey]map[model.MemberID][]idClaims{}
+	windowMs, read := c.Directory.Policy().WindowMs, map[windowKey]memberClaims{}
 	for _, t := range transfers {
 		ids := c.Directory.SiteIDs(t.InfoHash)
 		if t.WindowStartMs == 0 {
@@ -48,28 +50,82 @@ type idClaims struct {
 	claimed, weighted int64
 }
 
-// claimsByID reads a window's recorded inputs.
-func (c call) claimsByID(key windowKey, ids directory.SiteIDs) (map[model.MemberID][]idClaims, error) {
-	byMember := map[model.MemberID][]idClaims{}
-	for replayed, err := range c.replayRecorded(torrent.RecordedRequest{InfoHash: &key.hash, FromMs: key.startMs, Limit: 1}) {
-		if err != nil || replayed.Inputs.Window.FromMs != key.startMs {
-			return byMember, err
-		}
-		for _, claim := range replayed.Inputs.Claims {
-			if claim.Uploaded == 0 {
-				continue
-			}
-			id, claims := ids.At(claim.ToMs), byMember[claim.Member]
-			i := slices.IndexFunc(claims, func(c idClaims) bool { return c.siteID == id })
-			if i < 0 {
-				i, claims = len(claims), append(claims, idClaims{siteID: id})
-			}
-			claims[i] = idClaims{id, model.Add(claims[i].claimed, claim.Uploaded), model.Add(claims[i].weighted, claim.UpPercent.Of(claim.Uploaded))}
-			byMember[claim.Member] = claims
-		}
-		break
+type memberClaims map[model.MemberID][]idClaims
+
+// claimsByID reads a window's recorded inputs, unless this node has lately done so. Expired ones give no claims.
+func (c call) claimsByID(key windowKey, ids directory.SiteIDs) (memberClaims, error) {
+	if claims := c.divided.find(key, ids); claims != nil {
+		return claims, nil
 	}
-	return byMember, nil
+	request := torrent.RecordedRequest{InfoHash: &key.hash, FromMs: key.startMs, Limit: 1}
+	for {
+		page, err := c.recordedPage(&request)
+		if err != nil {
+			return nil, err
+		}
+		for i := range page.Records {
+			switch inputs := &page.Records[i].Inputs; {
+			case inputs.Window.FromMs > key.startMs:
+				return memberClaims{}, nil
+			case inputs.Window.FromMs == key.startMs:
+				claims := sumByID(inputs.Claims, ids)
+				c.divided.add(dividedWindow{key, ids, claims})
+				return claims, nil
+			}
+		}
+		if request.After = page.Next; len(page.Next) == 0 {
+			return memberClaims{}, nil
+		}
+	}
+}
+
+func sumByID(all []evidence.Claim, ids directory.SiteIDs) memberClaims {
+	byMember := memberClaims{}
+	for _, claim := range all {
+		if claim.Uploaded == 0 {
+			continue
+		}
+		id, claims := ids.At(claim.ToMs), byMember[claim.Member]
+		i := slices.IndexFunc(claims, func(c idClaims) bool { return c.siteID == id })
+		if i < 0 {
+			i, claims = len(claims), append(claims, idClaims{siteID: id})
+		}
+		claims[i] = idClaims{id, model.Add(claims[i].claimed, claim.Uploaded), model.Add(claims[i].weighted, claim.UpPercent.Of(claim.Uploaded))}
+		byMember[claim.Member] = claims
+	}
+	return byMember
+}
+
+// dividedWindowsMax bounds dividedWindows. A storm's window takes about 5 MB there.
+const dividedWindowsMax = 8
+
+// dividedWindows has the latest results of claimsByID, since a storm's verdicts fill many pages.
+type dividedWindows struct {
+	mu     sync.Mutex
+	latest []dividedWindow
+}
+
+type dividedWindow struct {
+	key    windowKey
+	ids    directory.SiteIDs
+	claims memberClaims
+}
+
+func (d *dividedWindows) find(key windowKey, ids directory.SiteIDs) memberClaims {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, w := range d.latest {
+		if w.key == key && w.ids.Current == ids.Current && slices.Equal(w.ids.Former, ids.Former) {
+			return w.claims
+		}
+	}
+	return nil
+}
+
+func (d *dividedWindows) add(w dividedWindow) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.latest = append(d.latest[max(0, len(d.latest)+1-dividedWindowsMax):], w)
 }
 
 // divide shares a verdict's transfer in proportion to the claims. The first part keeps what is left, so they add up.

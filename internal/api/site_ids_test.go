@@ -205,3 +205,14 @@ func TestAPeerKeepsItsSiteIDUntilItAnnouncesAgain(t *testing.T) {
 	s.announce(model.Announce{Member: 1})
 	s.want("GET /v1/peer-changes", "", 200, `"member_seeding":true,"site_id":8`)
 }
+
+// A storm's window is large, and its verdicts fill many pages.
+func TestAWindowUnderTwoSiteIDsIsReadOnce(t *testing.T) {
+	s := startUnderTwoIDs(t, 0)
+	call(s, api.Feed, api.FeedRequest{})
+	s.Down.Store(new(backtest.Layout.TorrentGroup(hash)))
+	again := call(s, api.Feed, api.FeedRequest{})
+	if got := s.seedersUpload(again.Transfers); again.Delayed || !maps.Equal(got, uploadByID) {
+		t.Errorf("without the torrent's shard, delayed is %v and the upload %+v", again.Delayed, got)
+	}
+}
