@@ -6,6 +6,9 @@
 
 **Cause.** A cursor moves only with changes, and trimming goes by time.
 
-**Fix.** From level 3 the shard remembers its latest quiet period, and a cursor from its start has no gap.
+**Fix.** The first fix remembered the latest quiet period, so a reader that was away across two still had a false `gap`. From level 3 the shard now trims whole days, and keeps the position of
+each day's last block, for events and transfers apart. A reader has a gap exactly if such a position lies between its cursor and the trimmed part. A cursor from before the switch of level is judged by its age.
 
-**Test.** `TestAReaderOfAQuietShardHasNoGap` in `internal/core/ledger`.
+**Cost.** Up to 64 numbers in a member shard's snapshot. Events are kept for up to 32 days, in place of 31.
+
+**Tests.** `TestAReaderOfAQuietShardHasNoGap` and `TestAReaderHasAGapOnlyIfItMissedSomething` in `internal/core/ledger`.

@@ -19,6 +19,7 @@ const (
 	EventsKeptMs = 30 * model.DayMs
 
 	positionsPerMs    = 1000
+	positionsPerDay   = model.DayMs * positionsPerMs
 	eventBlockVersion = 1
 )
 
@@ -28,15 +29,28 @@ type feedState struct {
 	// cluster handed out.
 	position uint64
 	trimmed  uint64 // the events up to here are gone
-	// quiet is the latest day or more without a change, by the positions around it. It is kept from feature level 3.
-	quiet quietSpan
+	// From feature level 3, events and transfers say where their blocks were. Any position up to unmarked may have had one.
+	events, transfers dayEnds
+	unmarked          uint64
 }
 
-type quietSpan struct{ after, before uint64 }
+// dayEnds has the position of each day's last block in one stream. Whole days are trimmed, so
+// it tells what a reader has missed. A cursor's age does not, since it stands still while the shard is quiet.
+type dayEnds []uint64
 
-func (q *quietSpan) Code(c *codec.Coder) {
-	codec.Uint(c, &q.after)
-	codec.Uint(c, &q.before)
+func (d *dayEnds) Code(c *codec.Coder) { codec.SliceOf(c, (*[]uint64)(d), codec.Uint[uint64]) }
+
+// mark notes a block, and forgets all but the latest of the days that are trimmed.
+func (d *dayEnds) mark(position, trimmed uint64) {
+	ends := *d
+	if n := len(ends); n > 0 && ends[n-1]/positionsPerDay == position/positionsPerDay {
+		ends = ends[:n-1]
+	}
+	for len(ends) > 1 && ends[1] <= trimmed {
+		ends = ends[1:]
+	}
+	ends = append(ends, position)
+	*d = ends
 }
 
 func (f *feedState) Code(c *codec.Coder) {
@@ -45,17 +59,26 @@ func (f *feedState) Code(c *codec.Coder) {
 }
 
 func (f *feedState) advance(atMs int64) uint64 {
-	last := f.position
-	if f.position = max(last+1, uint64(max(atMs, 0))*positionsPerMs); f.position > last+model.DayMs*positionsPerMs {
-		f.quiet = quietSpan{last, f.position}
-	}
+	f.position = max(f.position+1, uint64(max(atMs, 0))*positionsPerMs)
 	return f.position
 }
 
-// hasGap reports whether a reader may have missed something that was trimmed. Its cursor does not move while the shard is quiet.
-func (s *Shard) hasGap(cursor, trimmed uint64) bool {
-	quiet := s.policy().Has(model.Level3) && s.feed.quiet.after <= cursor && trimmed < s.feed.quiet.before
-	return cursor != 0 && cursor < trimmed && !quiet
+// nextBlock returns the position for a new block of a stream.
+func (s *Shard) nextBlock(stream *dayEnds, atMs int64) uint64 {
+	position := s.feed.advance(atMs)
+	if s.policy().Has(model.Level3) {
+		stream.mark(position, s.feed.trimmed)
+	}
+	return position
+}
+
+// hasGap reports whether a reader may have missed a block that was trimmed.
+func (s *Shard) hasGap(stream dayEnds, cursor, trimmed uint64) bool {
+	if cursor == 0 || cursor >= trimmed {
+		return false
+	}
+	return !s.policy().Has(model.Level3) || cursor < s.feed.unmarked ||
+		slices.ContainsFunc(stream, func(end uint64) bool { return cursor < end && end <= trimmed })
 }
 
 func (f *feedState) needsTrim() bool {
@@ -65,6 +88,9 @@ func (f *feedState) needsTrim() bool {
 func (s *Shard) trimFeed() {
 	if s.feed.needsTrim() {
 		through := s.feed.position - EventsKeptMs*positionsPerMs
+		if s.policy().Has(model.Level3) {
+			through -= (through + 1) % positionsPerDay
+		}
 		s.archive.DeleteRange(fsm.Key(eventsPrefix, s.feed.trimmed), fsm.Key(eventsPrefix, through+1))
 		s.feed.trimmed = through
 		if s.policy().Has(model.Level2) {
@@ -123,7 +149,7 @@ func (b *eventBlock) Code(c *codec.Coder) {
 
 func (s *Shard) publish(block *eventBlock) {
 	if len(block.activity)+len(block.outages) > 0 {
-		s.put(fsm.Key(eventsPrefix, s.feed.advance(block.atMs)), block)
+		s.put(fsm.Key(eventsPrefix, s.nextBlock(&s.feed.events, block.atMs)), block)
 	}
 }
 
@@ -145,7 +171,7 @@ func (f *FeedCursor) AtMs() int64 { return int64(f.Accounts / positionsPerMs) }
 // from. Every account is sent again, since any may have gone back. Events start a
 // day earlier, in case the new machines' clocks are behind the old ones'.
 func (f *FeedCursor) RewindForRestore() {
-	f.Accounts, f.Events = 0, f.Events-min(f.Events, model.DayMs*positionsPerMs)
+	f.Accounts, f.Events = 0, f.Events-min(f.Events, positionsPerDay)
 }
 
 // FeedPage is what has changed since a cursor.
@@ -173,7 +199,7 @@ func (p *FeedPage) Code(c *codec.Coder) {
 // ReadFeed returns the changes after a cursor.
 var ReadFeed = fsm.Query(8, func(s *Shard, after *FeedCursor) (FeedPage, error) {
 	head := s.feed.position
-	page := FeedPage{Next: FeedCursor{head, head}, Gap: s.hasGap(after.Events, s.feed.trimmed)}
+	page := FeedPage{Next: FeedCursor{head, head}, Gap: s.hasGap(s.feed.events, after.Events, s.feed.trimmed)}
 	changes := s.accounts.changes
 	first, _ := slices.BinarySearchFunc(changes, min(after.Accounts, head)+1, func(c rowChange, position uint64) int {
 		return cmp.Compare(c.position, position)

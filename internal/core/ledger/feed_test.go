@@ -122,3 +122,41 @@ func TestAReaderOfAQuietShardHasNoGap(t *testing.T) {
 		t.Error("a reader that was current has a gap, or one that was behind has none")
 	}
 }
+
+// Each reader stops after another change. The shard is quiet for any time between two, and may begin at level 2.
+func TestAReaderHasAGapOnlyIfItMissedSomething(t *testing.T) {
+	type reader struct {
+		feed      FeedCursor
+		transfers TransferCursor
+	}
+	const changes = 24
+	for seed := range uint64(20) {
+		random, policy := rand.New(rand.NewPCG(seed, 3)), model.DefaultPolicy(windowMs, windowMs)
+		switchAt := int(seed % 2 * 4)
+		if policy.TransferFeed = true; switchAt > 0 {
+			policy.Level = model.Level2
+		}
+		f, readers := startWith(t, policy), []reader{}
+		for change := range changes {
+			if change == switchAt {
+				policy.Revision, policy.Level = policy.Revision+1, model.Level3
+				call(f, SetPolicy, policy)
+			}
+			f.NowMs += random.Int64N([]int64{1, 3, 20, 40}[random.IntN(4)] * model.DayMs)
+			f.deliver(outbox.Batch{Usage: []outbox.Usage{{Member: 1, SeededMs: 5}}})
+			f.tend()
+			for i, r := range readers {
+				events, transfers := call(f, ReadFeed, r.feed), call(f, ReadTransfers, r.transfers)
+				for _, got := range []struct {
+					rows int
+					gap  bool
+				}{{len(events.Activity), events.Gap}, {len(transfers.Transfers), transfers.Gap}} {
+					if missed := got.rows < change-i; missed && !got.gap || !missed && got.gap && i >= switchAt-1 && change >= switchAt {
+						t.Fatalf("seed %d: reader %d is sent %d rows of %d, and gap is %v", seed, i, got.rows, change-i, got.gap)
+					}
+				}
+			}
+			readers = append(readers, reader{call(f, ReadFeed, FeedCursor{}).Next, call(f, ReadTransfers, 0).Next})
+		}
+	}
+}

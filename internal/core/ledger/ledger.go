@@ -133,7 +133,9 @@ func (s *state) Code(c *codec.Coder) {
 	}
 	if c.AtLevel(3) {
 		s.decided.Code(c)
-		s.feed.quiet.Code(c)
+		s.feed.events.Code(c)
+		s.feed.transfers.Code(c)
+		codec.Uint(c, &s.feed.unmarked)
 		s.balanced.Code(c)
 		s.served.Code(c)
 		codec.Map(c, &s.holds, codec.Uint[model.MemberID], func(c *codec.Coder, h *holds) { h.code(c) })
@@ -181,9 +183,11 @@ var SetPolicy = fsm.Command(2, func(s *Shard, at fsm.Stamp, policy *model.Policy
 		s.served.NowMs = at.AtMs // no regular housekeeping has told served time from an outage
 	}
 	switches := policy.FeatureLevel() > s.policy().FeatureLevel()
+	if policy.Has(model.Level3) && !s.policy().Has(model.Level3) {
+		s.feed.unmarked = s.feed.position
+	}
 	s.policies = append(s.policies, *policy)
 	if switches {
-		s.feed.quiet = quietSpan{} // earlier snapshots lack it
 		s.reopenConvictions(at.AtMs)
 	}
 	return codec.Empty{}, nil

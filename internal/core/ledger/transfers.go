@@ -147,7 +147,7 @@ func (s *Shard) noteStep(account *Account, before *judge.Record, step *Step) {
 // publishTransfers ends every command.
 func (s *Shard) publishTransfers(atMs int64) {
 	if len(s.transfers) > 0 {
-		s.put(fsm.Key(transfersPrefix, s.feed.advance(atMs)), &s.transfers)
+		s.put(fsm.Key(transfersPrefix, s.nextBlock(&s.feed.transfers, atMs)), &s.transfers)
 		s.transfers = s.transfers[:0]
 	}
 }
@@ -164,7 +164,7 @@ type TransferCursor uint64
 func (t *TransferCursor) Code(c *codec.Coder) { codec.Uint(c, t) }
 
 // RewindForRestore is FeedCursor's.
-func (t *TransferCursor) RewindForRestore() { *t -= min(*t, model.DayMs*positionsPerMs) }
+func (t *TransferCursor) RewindForRestore() { *t -= min(*t, positionsPerDay) }
 
 // TransferPage is the transfers after a cursor.
 type TransferPage struct {
@@ -184,7 +184,7 @@ func (p *TransferPage) Code(c *codec.Coder) {
 // ReadTransfers returns the transfers after a cursor.
 var ReadTransfers = fsm.Query(140, func(s *Shard, after *TransferCursor) (TransferPage, error) {
 	head, from := s.feed.position, uint64(*after)
-	page := TransferPage{Next: TransferCursor(head), Gap: s.hasGap(from, s.feed.transfersTrimmed())}
+	page := TransferPage{Next: TransferCursor(head), Gap: s.hasGap(s.feed.transfers, from, s.feed.transfersTrimmed())}
 	err := fsm.Scan(s.archive, fsm.Key(transfersPrefix, min(from, head)), fsm.Key(transfersPrefix, head), func(key []byte, block *transferBlock) bool {
 		page.Transfers = append(page.Transfers, *block...)
 		if len(page.Transfers) >= PageRowsMax {
