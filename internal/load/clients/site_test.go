@@ -5,6 +5,7 @@ package clients
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -197,16 +198,26 @@ func (s *site) totals(id model.MemberID) api.Totals {
 	return member.Totals
 }
 
+// windows yields the inputs of every window that has been scored.
+func (s *site) windows() iter.Seq[*evidence.Inputs] {
+	return func(yield func(*evidence.Inputs) bool) {
+		for shard := range uint16(torrentShards) {
+			for replayed, err := range api.ReplayWindows(s.t.Context(), s.api, api.WindowsRequest{Shard: shard}) {
+				if must(s.t, err); !yield(replayed.Inputs) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // trials returns, by member, the finished audits to which a witness went.
 func (s *site) trials(kind model.AuditKind) map[model.MemberID][]evidence.Trial {
 	trials := map[model.MemberID][]evidence.Trial{}
-	for shard := range uint16(torrentShards) {
-		for replayed, err := range api.ReplayWindows(s.t.Context(), s.api, api.WindowsRequest{Shard: shard}) {
-			must(s.t, err)
-			for _, trial := range replayed.Inputs.Trials {
-				if trial.Kind == kind && trial.End != evidence.TrialDiscarded {
-					trials[trial.Member] = append(trials[trial.Member], trial)
-				}
+	for in := range s.windows() {
+		for _, trial := range in.Trials {
+			if trial.Kind == kind && trial.End != evidence.TrialDiscarded {
+				trials[trial.Member] = append(trials[trial.Member], trial)
 			}
 		}
 	}

@@ -153,19 +153,16 @@ func TestEachUnconnectableClientIsReferredBehindATriplingProxy(t *testing.T) {
 		}
 		return missing
 	})
-	// The totals are read first, so that no trial behind them is left out.
+	// The totals are read first, so that no window behind them is left out.
 	var all []api.Totals
 	for _, m := range s.members {
 		all = append(all, s.totals(m.id))
 	}
-	trials := s.trials(model.AuditTrial)
+	backing := s.triplersBacking()
 	var claimed, credited int64
 	for i, m := range s.members {
-		// It sent a third of its claims, and the allowance adds a tenth. A trial backs its whole request, though uTP carries less.
-		totals, backed := all[i], all[i].Claimed/3
-		for _, trial := range trials[m.id] {
-			backed += max(0, min(trial.Claimed, trial.TakeBytes+evidence.TrialSlackBytes)-trial.Claimed/3)
-		}
+		// The allowance adds a tenth.
+		totals, backed := all[i], backing[m.id]
 		if totals.Standing != judge.Suspect || totals.Credited == 0 || totals.Credited > backed+backed/10 {
 			t.Errorf("%s must be suspect, and be paid its %d backed bytes alone: %+v", m.name, backed, totals)
 		}
@@ -178,4 +175,29 @@ func TestEachUnconnectableClientIsReferredBehindATriplingProxy(t *testing.T) {
 	if credited > claimed/2 {
 		t.Errorf("of their %d bytes, %d are paid", claimed, credited)
 	}
+}
+
+// triplersBacking returns the most that audits back of each tripler's scored claims. It sent a third of them. A trial backs
+// its whole request, though uTP carries less, and what its own claim leaves goes to the member's next in that swarm.
+func (s *site) triplersBacking() map[model.MemberID]int64 {
+	type seeder struct {
+		member   model.MemberID
+		infoHash model.InfoHash
+	}
+	claimed, unsent := map[seeder]int64{}, map[seeder]int64{}
+	for in := range s.windows() {
+		for _, claim := range in.Claims {
+			claimed[seeder{claim.Member, in.InfoHash}] += claim.Uploaded
+		}
+		for _, trial := range in.Trials {
+			if requested := trial.Requested(); requested > 0 {
+				unsent[seeder{trial.Member, in.InfoHash}] += max(0, requested+evidence.TrialSlackBytes-trial.Claimed/3)
+			}
+		}
+	}
+	backing := map[model.MemberID]int64{}
+	for of, bytes := range claimed {
+		backing[of.member] += min(bytes, bytes/3+unsent[of])
+	}
+	return backing
 }
