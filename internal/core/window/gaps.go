@@ -15,11 +15,19 @@ import (
 type gapEnd struct {
 	// stampMs is where the report after the gap begins by the witness's clock, and byMs the latest that this can have been.
 	stampMs, byMs int64
+	// behindMs is the most by which that clock can have been behind during the gap.
+	behindMs int64
+}
+
+// at returns the end of what is left of the gap once a report has filled it from stampMs on.
+func (g gapEnd) at(stampMs int64) gapEnd {
+	return gapEnd{stampMs, min(g.byMs, stampMs+g.behindMs), g.behindMs}
 }
 
 func (g *gapEnd) Code(c *codec.Coder) {
 	codec.Int(c, &g.stampMs)
 	codec.Near(c, &g.byMs, g.stampMs)
+	codec.Int(c, &g.behindMs)
 }
 
 func (s *session) findGapEnd(stampMs int64) (int, bool) {
@@ -43,7 +51,8 @@ func (s *session) gaps(policy *model.Policy) iter.Seq[model.Period] {
 				byMs = s.gapEnds[i].byMs
 			}
 			fromMs = max(fromMs-aheadMs, min(fromMs, earliestMs))
-			return model.Period{FromMs: min(fromMs, byMs-1), ToMs: byMs}
+			// A clock that seems to be a little ahead may be right, and logged time behind.
+			return model.Period{FromMs: min(fromMs, byMs-1), ToMs: max(byMs, min(toMs, byMs+clockErrorMs))}
 		}
 		fromMs := s.startMs
 		for _, span := range s.spans {
@@ -113,22 +122,24 @@ func (s *session) fillsGap(report *model.WitnessReport) bool {
 	return len(s.spans) > 0 && report.ToMs <= s.coveredToMs()
 }
 
-// beganByMs returns the latest time at which a report that arrives now can have begun. It
+// gapEndAt returns the end of the gap, if any, before a report that arrives now. It
 // is called before the report is taken.
 //
-// A report's delay bounds how far the clock is behind. The clock may have been set during this
+// A report's delay bounds how far the clock is behind. Either clock may have been set during this
 // one, so the delay of the one before counts too, and without any the arrival is all that is known.
-func (s *session) beganByMs(report *model.WitnessReport, nowMs int64) int64 {
+// Logged time can stand still, so what else has the time of that arrival may lie in the gap.
+func (s *session) gapEndAt(report *model.WitnessReport, nowMs int64) gapEnd {
 	if i, _ := s.findGapEnd(report.FromMs); i < len(s.gapEnds) { // it lies in that gap
-		return s.gapEnds[i].byMs - (s.gapEnds[i].stampMs - report.FromMs)
+		return s.gapEnds[i].at(report.FromMs)
 	}
-	if len(s.spans) == 0 {
-		return nowMs
+	end := gapEnd{byMs: nowMs + 1, behindMs: nowMs + 1} // no stamp is below zero
+	switch {
+	case s.fillsGap(report):
+		end = gapEnd{byMs: s.heardAtMs, behindMs: max(0, s.heardAtMs-s.coveredToMs())}
+	case len(s.spans) > 0:
+		end.behindMs = max(nowMs-report.ToMs, s.heardAtMs-s.coveredToMs())
 	}
-	if s.fillsGap(report) {
-		return s.heardByMs(report.FromMs)
-	}
-	return min(nowMs, report.FromMs+max(nowMs-report.ToMs, s.heardAtMs-s.coveredToMs()))
+	return end.at(report.FromMs)
 }
 
 // heardByMs returns the latest time for a stamp in a gap from before feature level 3, which has no gapEnd.
@@ -137,9 +148,9 @@ func (s *session) heardByMs(stampMs int64) int64 {
 }
 
 // noteGapEnds follows a report that has been taken, which may have closed gaps and may end one.
-func (s *session) noteGapEnds(report *model.WitnessReport, beganByMs int64) {
+func (s *session) noteGapEnds(report *model.WitnessReport, end gapEnd) {
 	if i, found := s.findGapEnd(report.FromMs); !found {
-		s.gapEnds = slices.Insert(s.gapEnds, i, gapEnd{report.FromMs, beganByMs})
+		s.gapEnds = slices.Insert(s.gapEnds, i, end)
 	}
 	s.gapEnds = shrink(slices.DeleteFunc(s.gapEnds, func(g gapEnd) bool {
 		return report.FromMs <= g.stampMs && g.stampMs <= report.ToMs && !s.hasGapEndingAt(g.stampMs)
