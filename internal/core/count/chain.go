@@ -79,6 +79,12 @@ func (c *Chain) Gains(a *model.Announce, nowMs int64, policy *model.Policy) bool
 
 func (c *Chain) knows(t *model.TrackerID) bool { return c.name != 0 && t.Chain == c.name }
 
+// isLastHeard reports whether t, which x echoes, is from the last reply that its client has heard.
+// It may not be if the client keeps its first id, or has come back to a URL that it left.
+func (c *Chain) isLastHeard(t *model.TrackerID, x *report) bool {
+	return c.knows(t) && t.AtMs >= c.echoedAtMs && (t.Renewed || x.knownToReset)
+}
+
 // nameOf draws a name. Totals of another origin must not fit it, also those from before a restore.
 func nameOf(a *model.Announce, nowMs int64) uint32 {
 	h := model.Mix(model.Mix(uint64(nowMs)+model.Mix(uint64(a.Member))) + binary.LittleEndian.Uint64(a.InfoHash[:]))

@@ -175,6 +175,8 @@ type Outcome struct {
 	Finished bool
 	// TrackerID is for the reply.
 	TrackerID model.TrackerID
+	// AnsweredAtMs is the time of the last reply that the client has heard, or zero if that is not known.
+	AnsweredAtMs int64
 }
 
 // Arrival is what the shard knows of an announce besides its content.
@@ -342,6 +344,7 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 		r.rounds++
 	}
 	var trackerID model.TrackerID
+	heardLast := r.chain.isLastHeard(&a.TrackerID, &x)
 	if x.level3 {
 		trackerID = r.followChain(&x, a, &read, repeated, forked || r.split != nil)
 	}
@@ -349,6 +352,9 @@ func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 		read.age, r.leftOver = Newest, x.left-r.counter.left
 	}
 	out := Outcome{Uploaded: read.rise.up, Downloaded: read.rise.down, Age: read.age, AfterReset: read.afterReset, TrackerID: trackerID}
+	if heardLast && trackerID.Chain != 0 { // a client that is given no ids keeps an old one
+		out.AnsweredAtMs = a.TrackerID.AtMs
+	}
 	out.Finished = x.level3 && r.noteFetching(before, out.Downloaded)
 	if read.opened {
 		r.corrupt = 0

@@ -220,11 +220,15 @@ func (s *Shard) earliestMove(sw *swarm, p *peer, a *model.Announce, out count.Ou
 		(out.Uploaded > riseOf(a.Uploaded, h.counters.up) || out.Downloaded > riseOf(a.Downloaded, h.counters.down)) {
 		return h.span.FromMs
 	}
-	if !before.Repeating() || a.Event != model.EventNone || nowMs-p.currentAtMs() >= s.policy.IntervalMs-s.policy.IntervalMs/8 {
+	if !before.Repeating() {
 		return nowMs
 	}
-	// That one was a repeat and a has come early after it for no reason, so it may have been a copy.
-	return max(before.ChangedAtMs(), nowMs-s.policy.LongestIntervalMs())
+	// That one was a repeat, and so perhaps a copy. Nobody hears the reply to a copy.
+	fromMs := cmp.Or(out.AnsweredAtMs, nowMs)
+	if a.Event == model.EventNone && nowMs-p.currentAtMs() < s.policy.IntervalMs-s.policy.IntervalMs/8 {
+		fromMs = min(fromMs, nowMs-s.policy.LongestIntervalMs()) // a has come early after it for no reason
+	}
+	return max(before.ChangedAtMs(), fromMs)
 }
 
 // renew records that a known peer has been heard, and lists it as it says. out and after are from counting a.

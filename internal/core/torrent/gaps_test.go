@@ -287,17 +287,41 @@ func TestSliversInAGapOfLevel2MarkNoLaterClaim(t *testing.T) {
 	}
 }
 
-// lacksReportsAfterALateCopy has an idle seeder's request arrive again after a gap, and the seeder then stop with upload.
-// A paused node's full queue of connections can deliver a request long after its client has sent it elsewhere.
-func lacksReportsAfterALateCopy(t *testing.T, event model.Event) bool {
-	w := newWitnessed(t)
-	w.seeder.Event = event
-	w.mustAnnounce(w.seeder)
+// idleSeeder announces in a swarm whose witness has lost a report, and then stops with upload.
+type idleSeeder struct {
+	client string
+	// hears is how many replies' tracker ids it takes.
+	hears int
+	// earlier is how many regular announces follow its start before the gap.
+	earlier int
+	// copied says that the request after the gap is the last one again, whose reply nobody hears.
+	// A paused node's full queue of connections can deliver it long after its client has sent it elsewhere.
+	copied bool
+}
+
+func (c idleSeeder) lacksReports(t *testing.T) bool {
+	w := &witnessed{rig: newRig(t, shortIntervalMs), seeder: seeder(1, 1)}
+	copy(w.seeder.PeerID[:], c.client)
+	var last model.Announce
+	announce := func() {
+		last = *w.seeder
+		if reply := w.mustAnnounce(w.seeder); c.hears > 0 {
+			w.seeder.TrackerID, c.hears = reply.TrackerID, c.hears-1
+		}
+		w.seeder.Event = model.EventNone
+	}
+	for range 1 + c.earlier {
+		w.wait(60)
+		announce()
+	}
 	w.must(w.join(1, 0))
 	w.wait(30)
 	w.report(2, w.nowMs-15_000, w.nowMs, true)
-	w.wait(300)
-	w.mustAnnounce(w.seeder)
+	if w.wait(300); c.copied {
+		w.mustAnnounce(&last)
+	} else {
+		announce()
+	}
 	w.wait(240)
 	w.seeder.Event = model.EventStopped
 	atMs := w.claim()
@@ -306,11 +330,26 @@ func lacksReportsAfterALateCopy(t *testing.T, event model.Event) bool {
 }
 
 func TestALateCopyOfAStartDoesNotShortenTheNextClaim(t *testing.T) {
-	if !lacksReportsAfterALateCopy(t, model.EventStarted) {
+	if !(idleSeeder{copied: true}).lacksReports(t) {
 		t.Error("a report on the claim never came, and it lacks none")
 	}
 }
 
+func TestAClaimReachesBackToTheReplyThatItsClientLastHeard(t *testing.T) {
+	const all = 100
+	cases := []idleSeeder{{hears: 0, earlier: 3}, {hears: 1, earlier: 3}}
+	for _, client := range []string{"-LT2080-", "-TR4060-", "-lt0D80-", "A2-1-36-", "-XX0100-"} {
+		for _, earlier := range []int{1, 3} {
+			cases = append(cases, idleSeeder{client, all, earlier, false}, idleSeeder{client, all, earlier, true})
+		}
+	}
+	for _, c := range cases {
+		if c.lacksReports(t) != c.copied {
+			t.Errorf("%+v: the claim lacks a report: %t", c, !c.copied)
+		}
+	}
+}
+
 func TestKnownBugALateCopyOfAnIdleAnnounceHidesAGap(t *testing.T) {
-	knownbug.Expect(t, lacksReportsAfterALateCopy(t, model.EventNone), "a report on the claim never came, and it lacks none")
+	knownbug.Expect(t, idleSeeder{earlier: 1, copied: true}.lacksReports(t), "a report on a deaf client's claim never came, and it lacks none")
 }
