@@ -18,6 +18,23 @@ For the double backing, two stricter conversions were tried on 400 random swarms
 | The last window's claims are taken to have used its reported downloads | 13 | 100% |
 | Only what the remembered leechers reported, less all claims | 1 | 71.6% |
 
-The second passes the test below and leaves its kind, so it was dropped. The third holds honest bytes in every busy swarm, to deny a claim that level 1 would have paid as well. The archive has version 1's windows, and a seal that brought them could settle both cases. That was not built.
+The second passes the test below and leaves its kind, so it was dropped. The third holds honest bytes in every busy swarm, to deny a claim that level 1 would have paid as well.
+
+**With version 1's windows.** The archive has them, and a seal could bring their sums. We built three such conversions in the scorer, which was handed the claims directly, and ran each on 400 new swarms twice.
+Half have a late claim that is inflated, and leechers that report nothing. In the first run the honest half has a seeder that reports only when it stops, up to 11 windows after its bytes moved.
+In the second that seeder's bytes are recent, and a quarter of the earlier leechers only let `left` fall.
+
+| what stays as backing | of 200, back over 103% | honest bytes backed, of the claim that spans the switch | the two tests |
+| --- | --- | --- | --- |
+| As it is | 33 and 89 | 66.4 and 99.9% | both fail |
+| All reported downloads, less all that was used | 7 and 19 | 100 and 85.8% | both pass |
+| What was reported, of the newest bytes | 127 and 146 | 100 and 100% | both pass |
+| The higher of the first two | 34 and 89 | 100 and 99.9% | the stopping client's passes |
+
+The second passes both tests, but takes what level 1 paid against a bare fall in `left` from whoever claims next. It left 50 honest swarms over 3% short, where there is now one. The third backs far more twice.
+So the windows do not settle the double backing: they do not say either whose claim a bare fall has paid.
+
+The fourth would pay the stopping client, in a cluster that goes from level 1 straight to 3. It is a fix that works in the scorer, and we did not build the rest. That needs a new kind of seal, a new field in every window's inputs, and
+a read of up to three days of the archive for nearly every active torrent at the moment of the switch, with a fallback for an archive that is away. Free downloads would need their downloaders too. We judged that too much to add, for good, for one switch.
 
 **Test.** `TestKnownBugADownloadBacksClaimsOnBothSidesOfTheSwitchFromLevel1` and `TestKnownBugAClientThatReportsOnStoppingLosesItsBackingAtTheSwitchFromLevel1` in `internal/core/score/v2`, expected to fail.

@@ -287,6 +287,36 @@ func TestSliversInAGapOfLevel2MarkNoLaterClaim(t *testing.T) {
 	}
 }
 
+// lacksReportsAfterASlowJoin has a join that takes 3 s, reports that take 6 s, and a claim during the second report.
+func lacksReportsAfterASlowJoin(t *testing.T, aheadMs int64, lost bool) bool {
+	w := newWitnessed(t)
+	w.wait(55)
+	beganMs := w.nowMs + aheadMs
+	w.wait(3)
+	w.must(w.join(1, 0))
+	w.wait(1)
+	atMs := w.claim()
+	w.wait(5)
+	w.report(1, beganMs, beganMs+3000, false)
+	if w.wait(2); !lost {
+		w.report(2, beganMs+3000, beganMs+5000, false)
+	}
+	w.wait(8)
+	w.report(3, beganMs+5000, beganMs+13_000, true)
+	w.wait(600)
+	return w.lacksReports(atMs)
+}
+
+func TestASlowJoinMovesNoGapOfAClockThatIsSeenToBeAhead(t *testing.T) {
+	for _, aheadMs := range []int64{6000, 3_600_000} {
+		for _, lost := range []bool{true, false} {
+			if lacksReportsAfterASlowJoin(t, aheadMs, lost) != lost {
+				t.Errorf("a clock is %d ms ahead; its report is lost: %t; the claim lacks one: %t", aheadMs, lost, !lost)
+			}
+		}
+	}
+}
+
 // idleSeeder announces in a swarm whose witness has lost a report, and then stops with upload.
 type idleSeeder struct {
 	client string

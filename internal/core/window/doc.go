@@ -40,7 +40,9 @@
 //     one continues the numbering of the witness's last session and leaves no time for
 //     another (see isFirst).
 //   - The witness's clock may be wrong: Each gap begins earlier by all that the clock can be ahead. It ends
-//     later by the delay of the reports beside it, but never after the arrival of the one that follows it.
+//     later by the delay of the reports beside it, up to the arrival of the one that follows it.
+//   - Logged time stands still, or is a little behind: A gap includes the millisecond of that arrival, and
+//     up to 2 s more of the period that its stamps name.
 //   - A gap overlaps the window, or the span of a claim in it, however old: The window waits until its
 //     deadline. The verdicts that the gap touches are insufficient_evidence, and never guilty.
 //   - A report arrives after its window was sealed: It goes to a later window. One older than the

@@ -41,7 +41,7 @@ func (s *session) gaps(policy *model.Policy) iter.Seq[model.Period] {
 		return s.gapsAtLevel2(policy)
 	}
 	return func(yield func(model.Period) bool) {
-		aheadMs, earliestMs := s.mostAheadMs(), s.startMs
+		aheadMs, hiddenMs, earliestMs := s.mostAheadMs(), s.hiddenAheadMs(policy), s.startMs
 		if s.hasFirst() {
 			earliestMs -= s.aheadMs // it is then by the witness's clock
 		}
@@ -50,7 +50,7 @@ func (s *session) gaps(policy *model.Policy) iter.Seq[model.Period] {
 			if i, found := s.findGapEnd(toMs); found {
 				byMs = s.gapEnds[i].byMs
 			}
-			fromMs = max(fromMs-aheadMs, min(fromMs, earliestMs))
+			fromMs = max(fromMs-aheadMs-hiddenMs, min(fromMs, earliestMs))
 			// A clock that seems to be a little ahead may be right, and logged time behind.
 			return model.Period{FromMs: min(fromMs, byMs-1), ToMs: max(byMs, min(toMs, byMs+clockErrorMs))}
 		}
@@ -66,8 +66,9 @@ func (s *session) gaps(policy *model.Policy) iter.Seq[model.Period] {
 				return
 			}
 		}
-		if endMs := s.expectedToMs(); !s.final && fromMs-aheadMs < endMs {
-			yield(model.Period{FromMs: fromMs - aheadMs, ToMs: endMs})
+		fromMs = max(fromMs-aheadMs-hiddenMs, min(fromMs-aheadMs, earliestMs))
+		if endMs := s.expectedToMs(); !s.final && fromMs < endMs {
+			yield(model.Period{FromMs: fromMs, ToMs: endMs})
 		}
 	}
 }
@@ -100,6 +101,15 @@ func (s *session) mostAheadMs() int64 {
 		return 0
 	}
 	return max(s.aheadMs, s.coveredToMs()-s.heardAtMs, s.spans[0].FromMs-s.startMs)
+}
+
+// hiddenAheadMs returns how much further ahead a clock can be that has been seen to be ahead. A witness
+// that nobody assigned may begin before its join is logged, which like any request takes up to a grace.
+func (s *session) hiddenAheadMs(policy *model.Policy) int64 {
+	if s.join.Assignment != 0 || s.aheadMs <= clockErrorMs {
+		return 0
+	}
+	return policy.GraceMs()
 }
 
 // mostBehindMs returns how far the witness's clock can be behind, given a report that is about to be
