@@ -5,7 +5,6 @@ The README's known issues lists every open bug with its test. Those with an atte
 ## No attempt
 
 - Several losses that the recordings of real clients show with the `tracker id` stripped.
-- K40: a seal at the switch that brings version 1's open windows along.
 - An inflater that passes for a swarm's only first seeder.
 
 ## Leads
