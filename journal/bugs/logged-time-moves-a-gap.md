@@ -14,9 +14,11 @@
 
 We considered making the checker compare true times, which would have excused those three. Nobody outside the simulator has the true times, and the promise is made about the record. So the checker is unchanged.
 
-**Fix.** From feature level 3 a gap includes the millisecond in which the report after it arrived. It keeps how far the witness's clock can have been behind, and what is left of it after a late report is placed by that.
+**Fix.** From feature level 3 a gap includes the millisecond in which the report after it arrived. What is left of it after a late report [keeps that end](reordered-reports-move-a-gap.md).
 A gap that ends before its own stamps is extended towards them, by up to the 2 s that logged time may be wrong.
 
-**Cost.** One more number for each gap. The gap of a witness whose clock is ahead ends up to 2 s later. A lost first report marks the time until the next one arrived, even if those between come later.
+With clock jumps as most of the simulator's faults, 5 of about 480 seeds failed before, and none of 1,500 after.
+
+**Cost.** The gap of a witness whose clock is ahead ends up to 2 s later.
 
 **Tests.** `TestAGapTouchesTheClaimThatBeganInItWhileLoggedTimeStood` and `TestAGapKeepsItsStampsWhileLoggedTimeIsALittleBehind` in `internal/core/torrent`.

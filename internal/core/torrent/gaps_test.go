@@ -78,6 +78,36 @@ func TestAGapIsWidenedByTheClockErrorBesideIt(t *testing.T) {
 	}
 }
 
+// The second report is lost, the fifth overtakes the third and fourth, and the clock is set right during the fourth.
+func TestAReportThatOvertakesSaysNothingOfTheClockBeforeIt(t *testing.T) {
+	const reportMs, behindMs = 10_000, 6000
+	for name, firstBehindMs := range map[string]int64{"from the start": behindMs, "since the lost report": 0} {
+		for _, lost := range []bool{true, false} {
+			w := newWitnessed(t)
+			w.must(w.join(1, 0))
+			atMs := w.nowMs
+			stamps := []int64{-firstBehindMs, reportMs - firstBehindMs, 2*reportMs - behindMs, 3*reportMs - behindMs, 4 * reportMs, 4*reportMs + 1000}
+			report := func(seq uint64) { w.report(seq, atMs+stamps[seq-1], atMs+stamps[seq], seq == 5) }
+			w.wait(10)
+			report(1)
+			w.wait(8)
+			w.claim()
+			w.wait(23)
+			report(5)
+			w.wait(1)
+			report(4)
+			if report(3); !lost {
+				report(2)
+			}
+			w.wait(40)
+			claimedMs := w.claim()
+			if w.wait(600); w.lacksReports(claimedMs) != lost {
+				t.Errorf("the clock is behind %s; a report is lost: %t; the claim lacks one: %t", name, lost, !lost)
+			}
+		}
+	}
+}
+
 // Each session leaves a gap in every window once its turn has come, and reports without one until then.
 func TestASessionIsWaitedForUntilItsReportsAreRefused(t *testing.T) {
 	for sessions, shieldedMax := range map[int]int{1: 24, 8: 72} {

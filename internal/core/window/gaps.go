@@ -15,19 +15,11 @@ import (
 type gapEnd struct {
 	// stampMs is where the report after the gap begins by the witness's clock, and byMs the latest that this can have been.
 	stampMs, byMs int64
-	// behindMs is the most by which that clock can have been behind during the gap.
-	behindMs int64
-}
-
-// at returns the end of what is left of the gap once a report has filled it from stampMs on.
-func (g gapEnd) at(stampMs int64) gapEnd {
-	return gapEnd{stampMs, min(g.byMs, stampMs+g.behindMs), g.behindMs}
 }
 
 func (g *gapEnd) Code(c *codec.Coder) {
 	codec.Int(c, &g.stampMs)
 	codec.Near(c, &g.byMs, g.stampMs)
-	codec.Int(c, &g.behindMs)
 }
 
 func (s *session) findGapEnd(stampMs int64) (int, bool) {
@@ -132,24 +124,23 @@ func (s *session) fillsGap(report *model.WitnessReport) bool {
 	return len(s.spans) > 0 && report.ToMs <= s.coveredToMs()
 }
 
-// gapEndAt returns the end of the gap, if any, before a report that arrives now. It
+// beganByMs returns the latest time at which a report that arrives now can have begun. It
 // is called before the report is taken.
 //
 // A report's delay bounds how far the clock is behind. Either clock may have been set during this
 // one, so the delay of the one before counts too, and without any the arrival is all that is known.
-// Logged time can stand still, so what else has the time of that arrival may lie in the gap.
-func (s *session) gapEndAt(report *model.WitnessReport, nowMs int64) gapEnd {
-	if i, _ := s.findGapEnd(report.FromMs); i < len(s.gapEnds) { // it lies in that gap
-		return s.gapEnds[i].at(report.FromMs)
+// Logged time can stand still, so what else has the time of that arrival may be earlier.
+func (s *session) beganByMs(report *model.WitnessReport, nowMs int64) int64 {
+	if i, _ := s.findGapEnd(report.FromMs); i < len(s.gapEnds) {
+		return s.gapEnds[i].byMs // it lies in that gap, anywhere in which a clock may have been set
 	}
-	end := gapEnd{byMs: nowMs + 1, behindMs: nowMs + 1} // no stamp is below zero
-	switch {
-	case s.fillsGap(report):
-		end = gapEnd{byMs: s.heardAtMs, behindMs: max(0, s.heardAtMs-s.coveredToMs())}
-	case len(s.spans) > 0:
-		end.behindMs = max(nowMs-report.ToMs, s.heardAtMs-s.coveredToMs())
+	if len(s.spans) == 0 {
+		return nowMs + 1
 	}
-	return end.at(report.FromMs)
+	if s.fillsGap(report) {
+		return s.heardByMs(report.FromMs)
+	}
+	return min(nowMs+1, report.FromMs+max(nowMs-report.ToMs, s.heardAtMs-s.coveredToMs()))
 }
 
 // heardByMs returns the latest time for a stamp in a gap from before feature level 3, which has no gapEnd.
@@ -158,9 +149,9 @@ func (s *session) heardByMs(stampMs int64) int64 {
 }
 
 // noteGapEnds follows a report that has been taken, which may have closed gaps and may end one.
-func (s *session) noteGapEnds(report *model.WitnessReport, end gapEnd) {
+func (s *session) noteGapEnds(report *model.WitnessReport, beganByMs int64) {
 	if i, found := s.findGapEnd(report.FromMs); !found {
-		s.gapEnds = slices.Insert(s.gapEnds, i, end)
+		s.gapEnds = slices.Insert(s.gapEnds, i, gapEnd{report.FromMs, beganByMs})
 	}
 	s.gapEnds = shrink(slices.DeleteFunc(s.gapEnds, func(g gapEnd) bool {
 		return report.FromMs <= g.stampMs && g.stampMs <= report.ToMs && !s.hasGapEndingAt(g.stampMs)

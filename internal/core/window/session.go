@@ -171,11 +171,11 @@ func (s *session) take(report *model.WitnessReport, cutOff bool, nowMs int64, po
 	heardAtMs, limit := nowMs, spansMaxAtLevel2
 	if policy.Has(model.Level3) {
 		limit = spansMax
-		end := s.gapEndAt(report, nowMs)
+		beganByMs := s.beganByMs(report, nowMs)
 		if cutOff && !report.Final {
-			end.byMs = min(end.byMs, s.closedAtMs) // nothing later is owed
+			beganByMs = min(beganByMs, s.closedAtMs) // nothing later is owed
 		}
-		defer s.noteGapEnds(report, end)
+		defer s.noteGapEnds(report, beganByMs)
 		if len(s.spans) == 0 || len(s.numbers) > 0 {
 			s.numbers = s.numbers.with(report)
 		}
