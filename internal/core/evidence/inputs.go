@@ -32,6 +32,8 @@ type Inputs struct {
 	Unauditable bool
 	// WitnessesAwayMs is when the site's witnesses were last out of work, or zero. It is level 3's too.
 	WitnessesAwayMs int64
+	// SeveralSeeders is set from level 3 if the swarm's first leecher found more than one member seeding.
+	SeveralSeeders bool
 
 	// Claims arrived during the window and Later after it, each in arrival order.
 	Claims []Claim
@@ -85,7 +87,7 @@ func (in *Inputs) Code(c *codec.Coder) {
 func (in *Inputs) codeLevel3(c *codec.Coder) {
 	if in.Policy.Has(model.Level3) {
 		codec.Slice(c, &in.Asked)
-		codec.Bool(c, &in.Unauditable)
+		codec.Flags(c, &in.Unauditable, &in.SeveralSeeders)
 		codec.Int(c, &in.WitnessesAwayMs)
 		CodeTours(c, in.Observations)
 		CodeTours(c, in.LaterObservations)
