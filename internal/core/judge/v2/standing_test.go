@@ -86,14 +86,16 @@ func TestANewcomerThatSendsTwoMachinesNothingIsSuspectSooner(t *testing.T) {
 }
 
 // A slow leecher takes as much as three audits in a row happen to ask for.
+// A leecher takes one block or two during each trial, which happens to be twice the request.
 func TestAnExcessBesideOtherLeechersIsNoSteadyMultiple(t *testing.T) {
 	for disturbed, want := range map[bool]judge.Standing{true: judge.Good, false: judge.Suspect} {
 		m := newMember(t)
 		m.repeat(3, backed(giB))
 		m.claim(unbacked(100 * miB))
-		for range 4 {
+		for _, take := range []int64{8192, 16384, 16384, 8192} {
 			f := m.audited(3)
-			f.Trials[0].Disturbed = disturbed
+			trial := &f.Trials[0]
+			trial.TakeBytes, trial.Claimed, trial.Disturbed = take, 3*take, disturbed
 			m.claim(f)
 		}
 		m.wantStanding(want, "")
