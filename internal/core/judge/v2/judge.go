@@ -57,9 +57,14 @@ func (r *Record) learn(f *evidence.Finding, policy *model.Policy) {
 }
 
 // withoutSharedTrials leaves out, from level 3, the trials during which the member had others to upload to. Their excess
-// repeats its multiple by chance, which the bets allow for and the belief does not.
+// repeats its multiple by chance, which the bets allow for and the belief does not. Leechers take whole blocks, so an
+// excess of far less than one is not theirs.
 func withoutSharedTrials(f *evidence.Finding, policy *model.Policy) *evidence.Finding {
-	shared := func(t evidence.Trial) bool { return t.Kind == model.AuditTrial && (t.Disturbed || t.Spoiled) }
+	// Measured: a block can be counted a few bytes short. The largest request is one block.
+	const leecherBytesMin = model.TrialBytesMax / 2
+	shared := func(t evidence.Trial) bool {
+		return t.Kind == model.AuditTrial && (t.Spoiled || t.Disturbed && t.Claimed-t.TakeBytes >= leecherBytesMin)
+	}
 	if policy.Has(model.Level3) && slices.ContainsFunc(f.Trials, shared) {
 		f = new(*f)
 		f.Trials = slices.DeleteFunc(slices.Clone(f.Trials), shared)

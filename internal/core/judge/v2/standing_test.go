@@ -105,6 +105,32 @@ func TestAnExcessBesideOtherLeechersIsNoSteadyMultiple(t *testing.T) {
 	}
 }
 
+// The member's claims triple every request, and a leecher is there that takes nothing.
+func TestAnExcessOfFarLessThanABlockCountsBesideOtherLeechers(t *testing.T) {
+	for name, c := range map[string]struct {
+		takes   []int64
+		spoiled bool
+		want    judge.Standing
+	}{
+		"small requests":           {[]int64{32, 2048, 256, 1024}, false, judge.Suspect},
+		"half a block and more":    {[]int64{4096, 8192, 16384, 4096}, false, judge.Good},
+		"someone else may have it": {[]int64{32, 2048, 256, 1024}, true, judge.Good},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMember(t)
+			m.repeat(3, backed(giB))
+			m.claim(unbacked(100 * miB))
+			for _, take := range c.takes {
+				f := m.audited(3)
+				trial := &f.Trials[0]
+				trial.TakeBytes, trial.Claimed, trial.Disturbed, trial.Spoiled = take, 3*take, true, c.spoiled
+				m.claim(f)
+			}
+			m.wantStanding(c.want, "")
+		})
+	}
+}
+
 func TestPassedAuditsCostNoStanding(t *testing.T) {
 	m := newMember(t)
 	m.claim(unbacked(giB))
