@@ -11,6 +11,9 @@ Keeping each such leecher until then was weighed, but a storm has thousands.
 
 **Cost.** A few bytes in such a swarm's state. An accomplice can keep an established faker from suspicion this way, as it already could by letting `left` fall.
 
+We followed a lead that a seeder with one backed claim and 150 unbacked ones stays `good`. In 54 hand-written histories that happened only where the leecher had gone silent with bytes left, which is this cost.
+Wherever the leecher had stopped or finished, the seeder turned suspect.
+
 **Test.** `TestALeecherThatGoesOnInSilenceMakesNoEstablishedSeederSuspect` in `internal/core/score/v2`.
 
 **What is left.** The tester's script still made one seeder of eight suspect, which was not traced. A leecher that reported far less than its later rate does that. `TestKnownBugASilentLeecherThatSpeedsUpMakesItsSeederSuspect` shows it.

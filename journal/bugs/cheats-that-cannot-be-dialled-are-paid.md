@@ -29,6 +29,20 @@ The last change withheld at most 0.06% of honest bytes, and over a tenth of the 
 We also kept the bar at 5 for a member with a bad record, where the convicted explain the gap. Beside the milder change, it took a further 13% off the fake bytes in 60 runs. It also took 12% off the pay of
 honest members whose neighbour answers their audits, since they have the same record. So we dropped it.
 
+**Why waiting shorts honest members.** We traced the four largest such losses. Each member was a fast uploader in a ring's swarms, and began at odds of 5 or more. It kept turning up beside large gaps, and its odds fell,
+mostly to under 1, though its record never became a cheat's. With no early fall of the bar, honest members had 99.67% of their bytes in 180 runs, against 99.74% in 240.
+
+**A second attempt: defer, and keep the odds.** Each account recorded what the lowered bar would have paid. That was paid at age 24, whatever the odds were by then, unless the member's record had become a cheat's. These are the same 180 runs, on seeds 201 to 245 of four scenarios.
+
+| rule | runs over 5% | fake bytes paid | honest bytes paid | honest members under 90% | honest bytes paid at age 24 or later |
+| --- | --- | --- | --- | --- | --- |
+| The product's | 45 | 2.45% | 99.761% | 287 | 1.4% |
+| Deferred | 32 | 1.79% | 99.756% | 273 | 3.4% |
+
+That shorts nobody, but it mends only a quarter of the bug, and `TestProxiesAreConvictedAtTheBarOfALargeSite` failed with it, at 6.04% against 5%. There a ring's member was never exposed by an audit. Its odds fell from over 5 to 2.2 and 0.4,
+just as those of the honest members above did. So a rule on the odds either pays it or shorts them. We left the test's limit and seed alone, and dropped the change.
+In the other runs that still passed 5%, the largest payments mostly went to newcomers that reached the usual bar, or whose claims lay within the timing error.
+
 **What is left.** With no early fall of the bar, a newcomer's odds still reach 12 or 30 beside the convicted. Their claims can explain more than the whole gap, and the posterior then favours everyone else.
 We did not try to keep the totals from raising the odds of a claim that is smaller than the error in the convicted members' part.
 

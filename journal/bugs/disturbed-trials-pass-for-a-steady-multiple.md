@@ -8,6 +8,6 @@
 
 **Fix.** From level 3 the belief leaves out disturbed and spoiled trials. The bets are unchanged, since their bound allows for any outside traffic.
 
-**Cost.** None was seen. On 400 members and seeds 85000 to 85007, `ring` was paid 1.34% against 1.33%, `ring-subtle` 30% against 33%, and `triplers` 2.6% against 2.5%.
+**Cost.** It [hid a storm's inflaters](disturbed-trials-hide-a-storms-inflaters.md), so the rule was narrowed. Outside storms no cost was seen. On 400 members and seeds 85000 to 85007, `ring` was paid 1.34% against 1.33%, `ring-subtle` 30% against 33%, and `triplers` 2.6% against 2.5%.
 
 **Test.** `TestAnExcessBesideOtherLeechersIsNoSteadyMultiple` in `internal/core/judge/v2`.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
@@ -26,4 +27,15 @@ func TestKnownBugOrdinaryDownloadersLiftTheLimitOnFreeCopies(t *testing.T) {
 	}
 	copies := float64(m.Credited) / giB / accomplices
 	knownbug.Expect(t, copies <= 5, "each accomplice backs %.1f copies", copies)
+}
+
+// Two machines have asked it for a piece in vain, and all its claims rest on free downloads by accounts like itself.
+func TestKnownBugARingWithoutDataIsNotSuspected(t *testing.T) {
+	m := newMember(t)
+	for _, host := range []model.HostID{1, 2} {
+		m.claim(evidence.Finding{Trials: []evidence.Trial{{Kind: model.AuditPossession, Member: 1, Host: host, Shown: true}}})
+	}
+	m.repeat(50, evidence.Finding{Claimed: giB, Explained: giB, Hold: evidence.HoldUnproved})
+	m.wantAwarded(0)
+	knownbug.Expect(t, m.Standing == judge.Suspect, "it is %s", m.Standing)
 }
