@@ -29,5 +29,5 @@ A wrong turn: ending every gap at the time that its session was last heard. That
 
 - An unassigned witness whose clock is ahead, and whose join and reports are all as late, equals one with a right clock. Its gaps are placed where it says.
 - Until its join arrives, a new stay's first report equals a silent earlier stay's from such a clock. The shipped witness sends in order and takes its time from the cluster.
-- A report whose predecessors are missing may fit two unfinished stays. A wrong guess leaves both with gaps, which is the safe error.
+- A report whose predecessors are missing may fit two unfinished stays. A wrong guess leaves both with gaps, though with a wrong clock [not always in the right place](bugs/a-report-goes-to-the-wrong-stay.md).
 - A session that is open at the switch keeps what level 2 recorded of it, which lacks the time of its assignment and its clock's lead. With a switch drawn into the model, those were the only owed reports that went unseen.

@@ -108,6 +108,26 @@ func TestAReportThatOvertakesSaysNothingOfTheClockBeforeIt(t *testing.T) {
 	}
 }
 
+// The first stay's last report is nearer to the second stay, whose own reports then go to the first.
+func TestAFirstReportThatWasOvertakenClearsNoOtherStaysDebt(t *testing.T) {
+	const behindMs = 1700
+	w := newWitnessed(t)
+	w.wait(47)
+	w.must(w.join(1, 0))
+	w.wait(5)
+	atMs := w.claim()
+	w.wait(17)
+	w.must(w.join(1, 0))
+	beganMs := w.nowMs - behindMs
+	w.report(2, beganMs-2000, beganMs-2000, true)
+	w.wait(40)
+	w.report(2, beganMs+20_000, beganMs+40_000, true)
+	w.report(1, beganMs, beganMs+20_000, false)
+	if w.wait(600); !w.lacksReports(atMs) {
+		t.Error("the first stay's first report never came, and the claim made in it lacks none")
+	}
+}
+
 // Each session leaves a gap in every window once its turn has come, and reports without one until then.
 func TestASessionIsWaitedForUntilItsReportsAreRefused(t *testing.T) {
 	for sessions, shieldedMax := range map[int]int{1: 24, 8: 72} {

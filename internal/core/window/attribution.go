@@ -181,7 +181,11 @@ func bestFit(sessions []*session, report *model.WitnessReport) (best *session) {
 // the stamps single s out, the report may be that of another session that lacks its first. That one
 // then owes what either would have, until a report of its own shows that both have begun.
 func (b *Buffer) shareDebt(s *session, report *model.WitnessReport) {
-	if len(s.spans) > 0 || s.distanceMs(report) <= clockErrorMs {
+	distanceMs := report.FromMs - s.startMs // the reports that overtook it may be another's too
+	if len(s.spans) == 0 {
+		distanceMs = s.distanceMs(report)
+	}
+	if s.hasFirst() || distanceMs <= clockErrorMs {
 		return
 	}
 	for _, other := range b.sessions {
