@@ -38,7 +38,7 @@ One that does is also excused for stalls, and for a delay of under 150 ms. That 
 
 ## Cost
 
-- A leader whose link alone is too narrow for a storm that has just begun keeps it for up to 30 s.
+- A leader whose link alone was too narrow kept its storm, until [that was mended](bugs/a-narrow-leader-keeps-its-storm.md).
 - For a minute after such a queue, stalls of a busy leader's link do not make it sick. Pauses of its process, loss and starvation still do.
 - With pauses at 12,000 announces a second the running nodes refused 3,949, and 4,195 without the window. The lost leader ends at 5,726 of 6,000 after 85 s, and at 5,620 and 5,937 without. Nothing was run on separate machines.
 

@@ -120,7 +120,7 @@ type linkQuality struct {
 	// excused is set if only its network may count against the peer. See troubleIsShared.
 	excused bool
 	// full is set if the peer's own traffic explains its delay. See carriesFullLink. overrun is
-	// set if it does not, and the window keeps the delay short only by holding announces back.
+	// set if it does not, and the delay is short only since announces are held back or shed.
 	full, overrun                 bool
 	cpuWaitPercent                int64
 	stallsLast, lossLasts, severe bool
@@ -150,7 +150,8 @@ func (h *Host) judge() {
 		}
 		link.excused = shared && !h.health.findings[p.id].Distrusted
 		link.full = h.carriesFullLink(p)
-		link.overrun = !link.full && p.window.behindFor(h.now.Elapsed) >= lastingSeconds*time.Second
+		// A busy leader's queue may be for its processors.
+		link.overrun = h.aloneIsFull(p) && !p.nodeHeartbeat.info.busy() || !link.full && p.window.behind.length(h.now.Elapsed) >= lastingSeconds*time.Second
 		if measured {
 			links = append(links, link)
 		}

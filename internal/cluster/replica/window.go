@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -20,6 +21,8 @@ const (
 	windowLasts = time.Minute
 	// A leader is behind while announces wait behindAfter for the window. It has behindMax to work that off.
 	behindAfter, behindMax = time.Second, 20 * time.Second
+	// filledMemory is how long a link that has been full speaks against moving a load there. It outlasts firstProbation.
+	filledMemory = 2 * time.Minute
 	// The best rate of answers is forgotten over bestRateSeconds.
 	bestRateSeconds = 300
 )
@@ -33,14 +36,47 @@ type window struct {
 	cutAt time.Duration
 	// answers counts the announces that were answered in this second, and in the last two.
 	answers [3]int
-	// The leader has been behind from behindSince to behindAt, without a second's break.
-	behindSince, behindAt time.Duration
+	// The leader is loaded while it is behind, or has windowMin announces under way. The front end sheds at
+	// little more than that, so a leader can be far too slow and never be behind.
+	behind, loaded spell
+	// filledUntil is when it is forgotten that this link was full.
+	filledUntil time.Duration
+	// floor is the link's round trip before it was loaded, and trip its mean over about a second. The
+	// fastest of a second says little, since batches pass in bursts.
+	floor, trip time.Duration
+}
+
+// spell is a time in which something has held without a second's break.
+type spell struct{ since, at time.Duration }
+
+func (s *spell) note(now time.Duration) {
+	if now-s.at > time.Second {
+		s.since = now
+	}
+	s.at = now
+}
+
+func (s *spell) length(now time.Duration) time.Duration {
+	if now-s.at > time.Second {
+		return 0
+	}
+	return s.at - s.since
 }
 
 // adapt takes the measurements of the link that leads to the leader.
 func (w *window) adapt(h *Host, p *peer) {
 	now, m := h.now.Elapsed, &p.meter
 	queued := min(h.overdue(p), m.latest-m.fastest(lastingSeconds)) >= queueLate
+	w.trip += (m.latest - w.trip) / (time.Second / tickInterval)
+	if w.underWay >= windowMin {
+		w.loaded.note(now)
+	}
+	if w.loaded.length(now) == 0 {
+		w.floor = m.fastest(meterSeconds)
+	}
+	if w.staysFull(now) || m.backlog.lasts {
+		w.filledUntil = now + filledMemory
+	}
 	switch {
 	case queued && m.answeredAt >= w.cutAt && w.underWay >= windowMin:
 		if w.size == 0 || w.size > w.underWay {
@@ -56,11 +92,11 @@ func (w *window) adapt(h *Host, p *peer) {
 	w.full = false
 }
 
-func (w *window) behindFor(now time.Duration) time.Duration {
-	if now-w.behindAt > time.Second {
-		return 0
-	}
-	return w.behindAt - w.behindSince
+// holdsQueue allows for the round trip more that TCP takes for a burst.
+func (w *window) holdsQueue() bool { return w.trip > 2*w.floor+stallExcess }
+
+func (w *window) staysFull(now time.Duration) bool {
+	return w.loaded.length(now) >= lastingSeconds*time.Second && w.holdsQueue()
 }
 
 // tickWindows judges the way to this node's own shards by its best link, since they need only a majority.
@@ -107,10 +143,8 @@ func (h *Host) waitsForWindow(b *batch) bool {
 	}
 	w.full, b.waitsSince = true, cmp.Or(b.waitsSince, now)
 	if stale {
-		if now-w.behindAt > time.Second {
-			w.behindSince = now
-		}
-		w.behindAt = now
+		w.behind.note(now)
+		w.loaded.note(now)
 	}
 	return true
 }
@@ -132,5 +166,17 @@ func (h *Host) closeWindowSecond() {
 // leader has kept up. They would fill the next leader's link too, and each move leaves a backlog that such a link has no room for.
 func (h *Host) carriesFullLink(p *peer) bool {
 	w, now := &p.window, h.now.Elapsed
-	return w.size > 0 && w.behindFor(now) < behindMax && !p.nodeHeartbeat.info.Paused && 3*max(w.answers[0], w.answers[1], w.answers[2]) >= 2*h.router.bestAnswers
+	full := w.size > 0 || w.staysFull(now)
+	return full && !h.aloneIsFull(p) && w.behind.length(now) < behindMax && !p.nodeHeartbeat.info.Paused && 3*slices.Max(w.answers[:]) >= 2*h.router.bestAnswers
+}
+
+// aloneIsFull reports whether a leader's link stays full, while another is free and none has lately been full. Its rate
+// then proves nothing, since the next leader may have room for far more.
+func (h *Host) aloneIsFull(p *peer) bool {
+	now := h.now.Elapsed
+	if !p.window.staysFull(now) || now < h.router.ownWindow.filledUntil {
+		return false
+	}
+	return slices.ContainsFunc(h.peers, func(o *peer) bool { return h.prompt(o) && !o.window.holdsQueue() }) &&
+		!slices.ContainsFunc(h.peers, func(o *peer) bool { return o != p && now < o.window.filledUntil })
 }

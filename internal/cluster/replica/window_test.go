@@ -18,19 +18,24 @@ type storm struct {
 	*testCluster
 	leader, follower *testNode
 	byteTime         map[*testNode]time.Duration
-	arrivals         map[time.Duration][]func() // by tick
+	arrivals         map[time.Duration][]func() // by step
+	// admitted, unless zero, bounds the announces that one node has unanswered.
+	admitted int
+	// perStep announces are offered in each step, and frames arrive at its end.
+	step    time.Duration
+	perStep int
 }
 
 func newStorm(t *testing.T, byteTime time.Duration) *storm {
-	s := &storm{testCluster: newTestCluster(t, 1), byteTime: map[*testNode]time.Duration{}, arrivals: map[time.Duration][]func(){}}
+	s := &storm{testCluster: newTestCluster(t, 1), step: tickInterval, perStep: stormPerTick, byteTime: map[*testNode]time.Duration{}, arrivals: map[time.Duration][]func(){}}
 	s.leader, s.follower = s.roles()
 	for _, n := range s.nodes {
 		var busyUntil time.Duration
 		s.byteTime[n] = byteTime
 		n.queue = func(_ roster.NodeID, bytes int, deliver func()) {
 			busyUntil = max(busyUntil, s.now) + time.Duration(bytes)*s.byteTime[n]
-			tick := busyUntil/tickInterval + 1
-			s.arrivals[tick] = append(s.arrivals[tick], deliver)
+			step := busyUntil/s.step + 1
+			s.arrivals[step] = append(s.arrivals[step], deliver)
 		}
 	}
 	return s
@@ -39,14 +44,16 @@ func newStorm(t *testing.T, byteTime time.Duration) *storm {
 // offer spreads the announces evenly over the nodes that are asked.
 func (s *storm) offer(length time.Duration, asked ...*testNode) (got *outcomes, offered int) {
 	got = new(outcomes)
-	for ; length > 0; length, offered = length-tickInterval, offered+stormPerTick {
-		for i := range stormPerTick {
-			asked[i%len(asked)].Submit(shard, Bulk, make([]byte, stormCommandBytes), got.done)
+	for ; length > 0; length, offered = length-s.step, offered+s.perStep {
+		for i := range s.perStep {
+			if n := asked[i%len(asked)]; s.admitted == 0 || n.groupByName[shard].route.queued[Bulk] < s.admitted {
+				n.Submit(shard, Bulk, make([]byte, stormCommandBytes), got.done)
+			}
 		}
-		for _, deliver := range s.arrivals[s.now/tickInterval] {
+		for _, deliver := range s.arrivals[s.now/s.step] {
 			deliver()
 		}
-		s.run(tickInterval, tickInterval)
+		s.run(s.step, s.step)
 	}
 	return got, offered
 }
@@ -58,6 +65,13 @@ func (s *storm) followers() (others []*testNode) {
 		}
 	}
 	return others
+}
+
+func (s *storm) moves() (sum uint64) {
+	for _, n := range s.nodes {
+		sum += n.counters[electionsWon]
+	}
+	return sum
 }
 
 func TestFollowersDoNotOverrunALeadersFullLink(t *testing.T) {
@@ -86,15 +100,9 @@ func squeezed(t *testing.T) *storm {
 
 func TestALeaderWithLittleRoomWorksOffABacklog(t *testing.T) {
 	s := squeezed(t)
-	moves := func() (sum uint64) {
-		for _, n := range s.nodes {
-			sum += n.counters[electionsWon]
-		}
-		return sum
-	}
-	before := moves()
-	if got, offered := s.offer(20*time.Second, s.followers()...); got.served < offered*9/10 || moves() > before+1 {
-		t.Errorf("%d of %d announces were acknowledged, with %d changes of leader", got.served, offered, moves()-before)
+	before := s.moves()
+	if got, offered := s.offer(20*time.Second, s.followers()...); got.served < offered*9/10 || s.moves() > before+1 {
+		t.Errorf("%d of %d announces were acknowledged, with %d changes of leader", got.served, offered, s.moves()-before)
 	}
 }
 
@@ -103,7 +111,7 @@ func TestALeaderWhoseLinkAloneIsNarrowGivesWay(t *testing.T) {
 	for _, c := range []struct {
 		factor       int
 		well, within time.Duration
-	}{{2, 5 * time.Second, 10 * time.Second}, {4, 5 * time.Second, 10 * time.Second}, {20, 5 * time.Second, 5 * time.Second}, {2, 0, 30 * time.Second}} {
+	}{{2, 5 * time.Second, 10 * time.Second}, {4, 5 * time.Second, 10 * time.Second}, {20, 5 * time.Second, 5 * time.Second}, {2, 0, 10 * time.Second}, {4, 0, 10 * time.Second}} {
 		s := newStorm(t, stormByteTime/10)
 		s.offer(c.well, s.followers()...)
 		s.byteTime[s.leader] = stormByteTime * time.Duration(c.factor)
@@ -113,5 +121,40 @@ func TestALeaderWhoseLinkAloneIsNarrowGivesWay(t *testing.T) {
 		if got, offered := s.offer(10*time.Second, s.followers()...); got.served < offered*9/10 {
 			t.Errorf("%+v: then %d of %d announces were acknowledged", c, got.served, offered)
 		}
+	}
+}
+
+// shedStorm has four times the rate, and front ends that shed what is past their bound. So nothing waits long.
+func shedStorm(t *testing.T) (_ *storm, justCarries time.Duration) {
+	s := newStorm(t, stormByteTime/40)
+	s.admitted, s.step, s.perStep = 900, tickInterval/10, 4*stormPerTick/10
+	return s, stormByteTime / 4
+}
+
+func TestANarrowLeaderGivesWayWhileTheFrontEndsShed(t *testing.T) {
+	for _, well := range []time.Duration{0, 5 * time.Second} {
+		s, justCarries := shedStorm(t)
+		if s.offer(well, s.followers()...); !s.leader.Leads(shard) {
+			t.Fatal("it gave way on a wide link")
+		}
+		s.byteTime[s.leader] = justCarries * 7 / 5
+		if s.offer(10*time.Second, s.followers()...); s.leader.Leads(shard) {
+			t.Errorf("after %v on a wide link: it still leads", well)
+		}
+		if got, offered := s.offer(5*time.Second, s.followers()...); got.served < offered*9/10 {
+			t.Errorf("after %v on a wide link: then %d of %d announces were acknowledged", well, got.served, offered)
+		}
+	}
+}
+
+func TestAStormThatFillsEveryLinkDoesNotKeepMoving(t *testing.T) {
+	s, justCarries := shedStorm(t)
+	for _, n := range s.nodes {
+		s.byteTime[n] = justCarries * 7 / 5
+	}
+	before := s.moves()
+	// The first leader's two groups move away, and come back after its probation.
+	if got, offered := s.offer(90*time.Second, s.nodes...); got.served < offered*6/10 || s.moves() > before+4 {
+		t.Errorf("%d of %d announces were acknowledged, with %d changes of leader", got.served, offered, s.moves()-before)
 	}
 }
