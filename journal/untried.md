@@ -4,14 +4,11 @@ The README's known issues lists every open bug with its test. Those with an atte
 
 ## No attempt
 
-- Several losses that the recordings of real clients show with the `tracker id` stripped.
+- Several losses that the recordings of real clients show with the `tracker id` stripped. They are `TestKnownBugStockClientsWithoutTheirTrackerIDsLoseRuns`.
 
 ## Leads
 
 Each is from reading, or was seen once.
 
-- A snatch with no bytes that a restore loses may be written twice.
-- A proxy that changes `Host` with each request and drops the `tracker id` left 11 of 36 torrents low.
-- With a hybrid torrent, aria2 announced a hash that the tracker does not know, and Transmission 3.00 announced nothing.
 - On a route that became 2.1 s longer during a threefold surge, 269 and 832 announces were answered after 10 s, with no SYN dropped. The release had none, in one run.
 - Over HTTPS a full link recovered after 24 s or more, on too few cores.

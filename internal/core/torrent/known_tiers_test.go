@@ -71,6 +71,8 @@ func TestKnownBugABackupURLWithAnOldTrackerIDLosesBytes(t *testing.T) {
 	requests := echoed(transmission4, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{2000, 1, stop, 130, 0, 0})
 	toSecondURL(2)(requests)
 	expectMiscount(t, 230, requests)
+	// A shorter run may be the bytes of a tier that was added while a reply was under way.
+	expectMiscount(t, 140<<20, stepsOf(t, transmission4, "0 a started 0, 10 a stopped 100, 60 b stopped 40"))
 }
 
 // The reply to a start is lost, so the backup URL may be a second tier. Its stopped in a later run may then carry the earlier ones.
@@ -101,6 +103,8 @@ func TestKnownBugEditingTransmissionsURLsSoonAfterAStartLosesBytes(t *testing.T)
 // The first URL's stopped has timed out. If the second run ends there with 100 bytes, the requests are the same.
 func TestKnownBugAStoppedThatOutlastsAFailoverCountsTwice(t *testing.T) {
 	expectMiscount(t, 140<<20, stepsOf(t, transmission4, "0 a started 0, 20 a - 60, 37 b stopped 110, 38 b started 0, 50 a stopped 100 @27, 65 b stopped 30"))
+	// A recheck stops and starts at once, so the retry has 10 s of the next run, whose start is dropped.
+	expectMiscount(t, 1004<<20, stepsOf(t, transmission, "0 a started 0, 1800 a - 600, id, 3010 b stopped 1004, 3100 a stopped 1000 @3000"))
 }
 
 // The start is a retry. Had its tier been added earlier, the first URL would have reported its 40 bytes.
@@ -129,4 +133,20 @@ func TestKnownBugTransmissionsStragglersCanFollowTheWrongHead(t *testing.T) {
 	const delays, losses = 2, 3
 	expectTooMuch(t, latest, networks[delays], 150, 620065446)
 	expectTooMuch(t, latest, networks[losses], 150, 620072554)
+}
+
+// With no id, the second stopped passes for a copy of the first, or for its retry if the start between them has failed.
+func TestKnownBugAStoppedAfterAChangeOfURLsCanPassForTheOneBefore(t *testing.T) {
+	expectMiscount(t, 200<<20, stepsOf(t, transmission4, "0 a started 0, 900 a stopped 100, 1000 a started 0, edit, 1900 a stopped 100"))
+	expectMiscount(t, 280<<20, stepsOf(t, transmission4, "0 a started 0, .1 b started 0, 900 a stopped 100, 900.1 b stopped 100, edit, 1900 a stopped 180, 1900.1 b stopped 180"))
+}
+
+// Each request has a name of its own, so it has no id either. The second run's start has come back with one.
+func TestKnownBugAProxyThatChangesHostAndDropsIDsLosesBytes(t *testing.T) {
+	requests := stepsOf(t, transmission4, "0 a started 0, 900 a stopped 100, 1000 a started 0, edit, 1900 a stopped 180, edit, 2000 a started 0, edit, 2900 a stopped 300")
+	requireCount(t, 580<<20, requests)
+	for i := range requests {
+		requests[i].URL = uint32(i + 1)
+	}
+	expectMiscount(t, 580<<20, requests)
 }
