@@ -11,7 +11,9 @@
 | 3,000 and 8 Mbit/s, from the start | | 19 s | 7 s |
 | 3,000 and 16 Mbit/s on every link, which is nine tenths full | | | no move and no failure in 40 s |
 
-The last column was measured before two small changes, which cover busy leaders and those without a window.
+The last column was measured before two small changes, which cover busy leaders and those without a window. Its first row was repeated after them.
+K42's script passes on the final code, with 5,974 of 6,000 after a lost leader and 6,005 after a squeeze.
+After those nearly full links had carried a quarter for 15 s, no build recovered within 35 s. The last 30 s acknowledged about 600 a second with 79328b7, 2,100 and 2,900 with the window, and 1,900 now.
 
 **Cause.** A leader was excused while it answered two thirds of the best rate of late, and a storm's first leader sets that rate itself. The excuse was to end after 20 s in which announces waited a second for the window.
 But the front end sheds at little more than the window's size, so none waited that long. The model had no front end.
