@@ -75,6 +75,27 @@ None of these was read, so their known-bug tests group them by client and networ
 An earlier run with ids, from seed 610,000,000 and before the last two mends, had one low failure and four high. One of those is a straggler after a replay from an old address.
 The habits of tiers ran on those seeds, 10,000 each, and were stopped for lack of time after 17 of 29. They had six low failures under one name, of which the one that was compared is new, nine low with a backup URL and losses, and one high with two tiers and losses.
 
+### The last campaign
+
+It had 100,000 histories of up to 150 announces on each network, from seed 730,000,000, on the final counter. Its rules are those above. **Neither run passed.** The habits of tiers were not run at this size.
+
+    go test ./internal/core/torrent -run '^TestGeneratedHistories(WithTrackerIDs)?$' -v -timeout 0 -histories 100000 -history-seed 730000000
+
+| network | no echo: low, high, lost | failures | echo: low, high, lost | failures |
+| --- | --- | --- | --- | --- |
+| perfect | 1,396, 0, 0.19% | 0 | 955, 0, 0.16% | 0 |
+| copied and replayed | 1,394, 0, 0.19% | 0 | 966, 0, 0.16% | 5 low |
+| also delayed | 9,416, 44, 1.15% | 0 | 11,116, 15, 0.96% | 1 high |
+| also lost | 25,627, 56, 2.84% | 2 high | 25,507, 23, 2.33% | 4 high |
+
+The failures were not read. Each seed is in the known-bug test of its client and network.
+
+| seeds, less 730,000,000 | client | test |
+| --- | --- | --- |
+| 10685, 15768, 39504, 80651, 80927 | libtorrent with three addresses | `ReplaysCanCostAClientWithSeveralAddressesBytes` |
+| 20850, 45759, with and without ids | two machines under one peer id | `TwoMachinesOnABadNetworkCountTooMuch` |
+| 25955 on two networks, 91210 | two machines under one key, and a partial seed, that announce every 20 s | `CrossedRunsWithTrackerIDsCanCountTooMuch` |
+
 ## Cost
 
 A Transmission's record keeps up to six heads in place of four, and the time and mark of its last pause and change. It no longer keeps the times of six ids. Speed was not measured.

@@ -114,8 +114,8 @@ func TestKnownBugTwoMachinesOnABadNetworkCountTooMuch(t *testing.T) {
 		knownbug.Expect(t, !high, "seed %d, %s: too high: %t", seed, h.name, high)
 	}
 	const losses = 3
-	expectTooMuch(t, never, networks[losses], 150, 340098193)
-	expectTooMuch(t, latest, networks[losses], 150, 610073458, 620025098, 620069626)
+	expectTooMuch(t, never, networks[losses], 150, 340098193, 730020850, 730045759)
+	expectTooMuch(t, latest, networks[losses], 150, 610073458, 620025098, 620069626, 730020850, 730045759)
 }
 
 // An honest client that resumes and soon idles sends the same (TestHeldBytesCountOnceTheirPeerIdlesAtThem).
@@ -139,13 +139,13 @@ func TestKnownBugAStoppedThatComesAfterTheNextRunLosesBytes(t *testing.T) {
 
 func TestKnownBugCrossedRunsWithTrackerIDsCanCountTooMuch(t *testing.T) {
 	const delays, losses = 2, 3
-	expectTooMuch(t, latest, networks[delays], 150, 360001272, 620021386, 620086394)
-	expectTooMuch(t, latest, networks[losses], 150, 610016974, 620086394)
+	expectTooMuch(t, latest, networks[delays], 150, 360001272, 620021386, 620086394, 730025955)
+	expectTooMuch(t, latest, networks[losses], 150, 610016974, 620086394, 730025955, 730091210)
 }
 
 func TestKnownBugReplaysCanCostAClientWithSeveralAddressesBytes(t *testing.T) {
 	const replays = 1
-	for _, seed := range []uint64{320091069, 360008006, 610032634, 620018797, 620082967} {
+	for _, seed := range []uint64{320091069, 360008006, 610032634, 620018797, 620082967, 730010685, 730015768, 730039504, 730080651, 730080927} {
 		p := playHistory(t, echoingAs(latest, clients[seed%uint64(len(clients))])[0], networks[replays], seed, 150)
 		knownbug.Expect(t, !p.want.exceeds(p.got), "seed %d: counted %v of %v", seed, p.got, p.want)
 	}
