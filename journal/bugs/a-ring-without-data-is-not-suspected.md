@@ -16,5 +16,6 @@ Demanding also that none of the member's bytes had ever been backed changed none
 The ring is unpaid either way, so we kept the honest members' standing.
 
 **Late proxies have no part in this.** One seed had paid `proxies-late` 14.6%, against an earlier 6.0%. On seeds 83000 to 83011, with 400 members, level 3 pays 6.2% and level 2 pays 7.1%. They flag 89 and 93 of 96.
+Eight further seeds gave 4.2% and 1.7%, so a few large claims decide this figure, and we cannot tell the levels apart.
 
 **Test.** `TestKnownBugARingWithoutDataIsNotSuspected` in `internal/core/judge/v2`.
