@@ -16,7 +16,7 @@ func parserOptions(ctx context.Context) []kong.Option {
 	options := []kong.Option{
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.TypeMapper(reflect.TypeFor[*[]string](), kong.MapperFunc(appendToList)),
-		kong.WithBeforeApply(refuseIgnoredFlags),
+		kong.WithBeforeApply(func(parsed *kong.Context) error { return errors.Join(refuseIgnoredFlags(parsed), refuseStreams(parsed)) }),
 	}
 	for kind := reflect.Int; kind <= reflect.Uint64; kind++ {
 		options = append(options, kong.KindMapper(kind, kong.MapperFunc(decodeDecimal)))
@@ -82,6 +82,20 @@ func refuseIgnoredFlags(parsed *kong.Context) error {
 	}
 	if given["config"] && (given["api"] || given["token"]) {
 		return errors.New("--config gives the address and the token, so it cannot be used with --api or --token")
+	}
+	return nil
+}
+
+// refuseStreams refuses "-" where only a path will do. The parser passes it on, and it would name a file.
+func refuseStreams(parsed *kong.Context) error {
+	for _, step := range parsed.Path {
+		value := step.Positional
+		if step.Flag != nil {
+			value = step.Flag.Value
+		}
+		if value != nil && (value.Tag.Type == "path" || value.Tag.Type == "existingfile") && parsed.Value(step).String() == "-" {
+			return fmt.Errorf("%s must be a path: standard input and output cannot be used here", value.ShortSummary())
+		}
 	}
 	return nil
 }

@@ -44,6 +44,7 @@ func TestACommandLineThatCouldBeMisreadIsRefused(t *testing.T) {
 		"member set 1 --up-percent 1 --up-percent 2":            "--up-percent is given twice",
 		"member set 1 --disabled --disabled=false":              "--disabled is given twice",
 		"cluster vouch --config parser.go --api http://node:70": "cannot be used with",
+		"backup -": "must be a path", "salvage --config node.toml -": "must be a path", "verify -": "must be a path", "up --dir=-": "must be a path",
 	} {
 		parser := kong.Must(&commands{}, append(parserOptions(t.Context()), kong.Vars{"version": ""})...)
 		if _, err := parser.Parse(strings.Fields(line)); err == nil || !strings.Contains(err.Error(), want) {
