@@ -36,6 +36,8 @@ type Plan struct {
 	// enabled and listed hold the site's members and torrents.
 	enabled map[uint64]bool
 	listed  map[model.InfoHash]bool
+	// tracked holds the members that the tracker has, or is about to.
+	tracked map[uint64]bool
 }
 
 // String says what the plan would change.
@@ -75,7 +77,7 @@ func (r *reconciler) run(ctx context.Context, exporting bool) (*Plan, error) {
 }
 
 func (r *reconciler) plan(ctx context.Context) (*Plan, error) {
-	plan := Plan{enabled: map[uint64]bool{}, listed: map[model.InfoHash]bool{}}
+	plan := Plan{enabled: map[uint64]bool{}, tracked: map[uint64]bool{}, listed: map[model.InfoHash]bool{}}
 	// Tokens are read first, so that one which went with its torrent or member is seen to have.
 	if err := r.planTokens(ctx, &plan); err != nil {
 		return nil, err
@@ -86,6 +88,8 @@ func (r *reconciler) plan(ctx context.Context) (*Plan, error) {
 	}
 	err := group.Wait()
 	plan.letTokensLapse()
+	// The tracker would skip these, and be sent them again in each pass.
+	plan.Tokens = slices.DeleteFunc(plan.Tokens, func(t Token) bool { return !t.Remove && !plan.tracked[t.Member] })
 	return &plan, err
 }
 
@@ -126,7 +130,7 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 	}
 	tracked := make(map[uint64]row, len(listed))
 	for _, m := range listed {
-		tracked[m.ID] = m
+		tracked[m.ID], plan.tracked[m.ID] = m, !m.Erased
 	}
 	for _, m := range members {
 		if len(m.Passkey) != len(model.Passkey{}) { // it cannot announce, so its last passkey must not work either
@@ -143,7 +147,7 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 		if known.Erased || !isKnown && m.Disabled || agrees && r.sent[m.ID] == m {
 			continue
 		}
-		plan.Members = append(plan.Members, m)
+		plan.Members, plan.tracked[m.ID] = append(plan.Members, m), true
 		if agrees {
 			plan.Unchanged++
 		}

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,4 +70,24 @@ func spendTokenWithoutBridge(t *testing.T, restored bool) {
 	b.startBridge()
 	b.await("SELECT Expired FROM users_freeleeches", "1")
 	b.awaitPass()
+}
+
+func TestTheTokenOfAMemberThatTheTrackerLacksWaitsForIt(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 2)
+	b.exec("UPDATE users SET group_id = 2 WHERE id = 2; INSERT INTO freeleech_tokens VALUES (2, 1)")
+	var grants atomic.Int32
+	b.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/v1/freeleech-tokens" && r.Method == http.MethodPost {
+			grants.Add(1)
+		}
+		return false
+	})
+	b.moveIn()
+	b.awaitPass()
+	if n := grants.Load(); n > 0 {
+		t.Errorf("a banned member's token was sent %d times", n)
+	}
+	b.exec("UPDATE users SET group_id = 1 WHERE id = 2")
+	b.awaitAPI("/v1/freeleech-tokens", `"member":2`)
 }
