@@ -52,7 +52,7 @@ var gazelleSite = family{
 	addTorrent: "INSERT INTO torrents (ID, info_hash, Size) VALUES (%[1]d, x'%[2]s', %[3]d); INSERT INTO torrents_leech_stats (TorrentID) VALUES (%[1]d);",
 	schema: `
 CREATE TABLE users_main (ID INT PRIMARY KEY, Username VARCHAR(20) NOT NULL, torrent_pass CHAR(32) NOT NULL, Enabled ENUM('0','1','2') NOT NULL DEFAULT '1',
-	can_leech TINYINT NOT NULL DEFAULT 1, Visible ENUM('1','0') NOT NULL DEFAULT '1');
+	can_leech TINYINT NOT NULL DEFAULT 1, Visible ENUM('1','0') NOT NULL DEFAULT '1', IP VARCHAR(15) NOT NULL DEFAULT '0.0.0.0');
 CREATE TABLE users_leech_stats (UserID INT PRIMARY KEY REFERENCES users_main (ID), Uploaded BIGINT NOT NULL DEFAULT 0, Downloaded BIGINT NOT NULL DEFAULT 0);
 CREATE TABLE torrents (ID INT PRIMARY KEY, info_hash BINARY(20) NOT NULL UNIQUE, Size BIGINT NOT NULL, FreeTorrent ENUM('0','1','2') NOT NULL DEFAULT '0');
 CREATE TABLE torrents_leech_stats (TorrentID INT PRIMARY KEY REFERENCES torrents (ID) ON DELETE CASCADE, Seeders INT NOT NULL DEFAULT 0,

@@ -3,6 +3,7 @@ package gazelle
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -43,10 +44,8 @@ func (c *call) Get(name string) string { return c.Values.Get(name) }
 type fields = map[string]any
 
 var updates = map[string]func(*call) error{
-	"add_user": (*call).addUser,
-	"update_user": func(c *call) error {
-		return c.changeUser(c.Get("passkey"), fields{"can_leech": c.Get("can_leech") != "0", "hide_address": c.Get("visible") == "0"})
-	},
+	"add_user":    (*call).addUser,
+	"update_user": (*call).updateUser,
 	// Removing means disabling: the same id comes back when the member is enabled again.
 	"remove_user":    func(c *call) error { return c.removeUsers("passkey") },
 	"remove_users":   func(c *call) error { return c.removeUsers("passkeys") },
@@ -116,8 +115,28 @@ func (c *call) addUser() error {
 		m = rows[0]
 		m.CanLeech = m.CanLeech || m.Disabled
 	}
-	m.Passkey, m.Disabled, m.HideAddress = c.Get("passkey"), false, c.Get("visible") == "0"
+	m.Passkey, m.Disabled, m.HideAddress = c.Get("passkey"), false, c.hides(id)
 	return c.PutMember(c.ctx, &m, "passkey", "disabled", "hide_address")
+}
+
+func (c *call) updateUser() error {
+	return c.withUser(c.Get("passkey"), func(id uint64) error {
+		return c.Change(c.ctx, bridge.MemberPath(id), fields{"can_leech": c.Get("can_leech") != "0", "hide_address": c.hides(id)})
+	})
+}
+
+// hides reports whether a member's addresses are to be hidden. The call tells only of its visibility.
+// After an error they are, until the reconciler knows better.
+func (c *call) hides(id uint64) bool {
+	if c.Get("visible") == "0" {
+		return true
+	}
+	protected, err := c.protected(c.ctx)
+	if err != nil {
+		return true
+	}
+	rows, err := bridge.Strings(c.ctx, c.DB, fmt.Sprintf("SELECT ID FROM users_main WHERE ID = %d AND %s", id, protected))
+	return err != nil || len(rows) > 0
 }
 
 func (c *call) memberOf(passkey string) (m bridge.Member, _ error) {
@@ -135,6 +154,11 @@ func (c *call) memberOf(passkey string) (m bridge.Member, _ error) {
 }
 
 func (c *call) changeUser(passkey string, change fields) error {
+	return c.withUser(passkey, func(id uint64) error { return c.Change(c.ctx, bridge.MemberPath(id), change) })
+}
+
+// withUser passes over a passkey that is unknown.
+func (c *call) withUser(passkey string, do func(id uint64) error) error {
 	m, err := c.memberOf(passkey)
 	if errors.Is(err, bridge.ErrNotFound) {
 		return nil
@@ -142,7 +166,7 @@ func (c *call) changeUser(passkey string, change fields) error {
 	if err != nil {
 		return err
 	}
-	return c.Change(c.ctx, bridge.MemberPath(m.ID), change)
+	return do(m.ID)
 }
 
 func (c *call) removeUsers(name string) error {

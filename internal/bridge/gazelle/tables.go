@@ -21,11 +21,21 @@ type Site struct {
 
 // Members implements bridge.Site. The enums are compared as text, since a number would select by position.
 func (s *Site) Members(ctx context.Context, id uint64) ([]bridge.Member, error) {
-	return bridge.All(ctx, s.DB, `SELECT ID, COALESCE(torrent_pass, ''), Username, Enabled <> '1', can_leech <> 0, Visible = '0'
+	protected, err := s.protected(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return bridge.All(ctx, s.DB, `SELECT ID, COALESCE(torrent_pass, ''), Username, Enabled <> '1', can_leech <> 0, Visible = '0' OR `+protected+`
 		FROM users_main WHERE ? = 0 OR ID = ?`, func(m *bridge.Member) []any {
 		m.DownloadSlots, m.Percentages = bridge.UnlimitedSlots, bridge.Plain
 		return []any{&m.ID, &m.Passkey, &m.Name, &m.Disabled, &m.CanLeech, &m.HideAddress}
 	}, id, id)
+}
+
+// protected returns the condition on a member whose addresses the site does not record. Ocelot hides those as if it were invisible.
+func (s *Site) protected(ctx context.Context) (string, error) {
+	ip, err := s.ColumnOrEmpty(ctx, "users_main", "IP")
+	return ip + " = '127.0.0.1'", err
 }
 
 // Torrents implements bridge.Site.
