@@ -16,7 +16,9 @@ func parserOptions(ctx context.Context) []kong.Option {
 	options := []kong.Option{
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.TypeMapper(reflect.TypeFor[*[]string](), kong.MapperFunc(appendToList)),
-		kong.WithBeforeApply(func(parsed *kong.Context) error { return errors.Join(refuseIgnoredFlags(parsed), refuseStreams(parsed)) }),
+		kong.WithBeforeApply(func(parsed *kong.Context) error {
+			return errors.Join(refuseIgnoredFlags(parsed), refuseStreams(parsed))
+		}),
 	}
 	for kind := reflect.Int; kind <= reflect.Uint64; kind++ {
 		options = append(options, kong.KindMapper(kind, kong.MapperFunc(decodeDecimal)))
