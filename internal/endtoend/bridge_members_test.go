@@ -31,3 +31,16 @@ func TestANegativeLimitOnSlotsIsNoLimit(t *testing.T) {
 	b.requireAPI("/v1/members/1", `"download_slots":5`)
 	b.requireAPI("/v1/members/2", `"download_slots":-1`)
 }
+
+func TestARowOfOcelotWithoutCountersIsNoBase(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 2)
+	b.exec(`INSERT INTO xbt_files_users (fid, uid, peer_id, active, announced, mtime, useragent)
+		VALUES (1, 1, '%s', 1, 9, UNIX_TIMESTAMP(), ''), (1, 2, '%s', 1, 9, UNIX_TIMESTAMP(), 'hidden')`, id20(1), id20(2))
+	b.moveIn()
+	for member := 1; member <= 2; member++ {
+		b.announce(peer{member: member, hash: id20(1), downloaded: 1000})
+		b.announce(peer{member: member, hash: id20(1), downloaded: 1007, event: "stopped"})
+	}
+	b.await(b.totals+" ORDER BY id", "1 0 7, 2 0 1007")
+}

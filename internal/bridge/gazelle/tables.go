@@ -81,9 +81,11 @@ func (s *Site) Settings(ctx context.Context) (bridge.Settings, error) {
 }
 
 // LivePeers implements bridge.Site. No table holds a port, so each peer is listed once it has announced again.
+// Ocelot writes an idle peer's row without its client or counters, so one that has been made anew is no base.
 func (s *Site) LivePeers(ctx context.Context, yield func(*bridge.LivePeer) error) error {
 	return bridge.Each(ctx, s.DB, `SELECT uid, info_hash, peer_id, ip, GREATEST(uploaded, 0), GREATEST(downloaded, 0), GREATEST(remaining, 0)
-		FROM xbt_files_users STRAIGHT_JOIN (SELECT ID, info_hash FROM torrents FORCE INDEX (PRIMARY)) t ON t.ID = fid WHERE active`, func(rows *sql.Rows) error {
+		FROM xbt_files_users STRAIGHT_JOIN (SELECT ID, info_hash FROM torrents FORCE INDEX (PRIMARY)) t ON t.ID = fid
+		WHERE active AND (useragent <> '' OR ip <> '' OR uploaded <> 0 OR downloaded <> 0 OR remaining <> 0)`, func(rows *sql.Rows) error {
 		var p bridge.LivePeer
 		var ip string
 		if err := rows.Scan(&p.Member, bridge.Binary(p.InfoHash[:]), bridge.Binary(p.PeerID[:]), &ip, &p.Uploaded, &p.Downloaded, &p.Left); err != nil {
