@@ -15,5 +15,6 @@ Refusing every shorter chain was weighed. Authorities do shorten theirs, when a 
 The names in a certificate are not checked, since the node does not know its own, and the new file may be the correction of a wrong one.
 
 **Cost.** A move to an authority that the machine does not trust needs a restart, if the old one was trusted or the new chain is shorter. So does a renewal whose file holds a certificate that Go cannot parse.
+The tester of the changes found that a root which is added to the machine later needs one too, since Go reads the roots once in a process. The log and the manual now say so. The new pair is taken anyway when the old one expires.
 
 **Test.** `TestARenewalNeedsItsWholeChain` in `internal/frontend/certs`.

@@ -44,7 +44,7 @@ func (c chain) check(inUse chain, roots *x509.CertPool, now time.Time) error {
 	case len(path) == 1 && len(inUse) > 1, path.stopsShortOf(inUse.path(now)):
 		return errIncomplete
 	case inUse.trusted(roots, now):
-		return errors.New("unlike the one in use, it leads to no root that this machine trusts; give the full chain")
+		return errors.New("unlike the one in use, it leads to no root that this machine trusts; give the full chain, or restart the node if its root is new here")
 	}
 	return nil
 }
