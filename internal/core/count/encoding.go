@@ -168,8 +168,8 @@ func (c *Chain) codeFields(f *fields, beside *counter) {
 		f.near(&c.final.up, beside.marks.up)
 		f.near(&c.final.down, beside.marks.down)
 	}
-	if f.has(c.unsure || c.crowded || c.rerun) {
-		codec.Flags(&f.Coder, &c.unsure, &c.crowded, &c.rerun)
+	if f.has(c.unsure || c.crowded || c.rerun || c.multihomed) {
+		codec.Flags(&f.Coder, &c.unsure, &c.crowded, &c.rerun, &c.multihomed)
 	}
 	for _, m := range [...]*moment{&c.paused, &c.changed} {
 		if f.has(m.atMs != 0) {
@@ -183,6 +183,13 @@ func (c *Chain) codeFields(f *fields, beside *counter) {
 	}
 	if f.has(c.inherited != amounts{}) {
 		c.inherited.code(&f.Coder)
+	}
+	if f.has(c.runKey != 0 || c.wanted != 0 || len(c.ended) > 0) {
+		coder, ended := f.Coder, c.ended
+		codec.Uint(&coder, &c.runKey)
+		codec.Near(&coder, &c.wanted, c.mark.down)
+		codec.Slice(&coder, &ended)
+		f.Coder, c.ended = coder, ended
 	}
 }
 
@@ -276,8 +283,18 @@ func (h *head) Code(c *codec.Coder) {
 	codec.Near(c, &h.totals.down, h.counters.down)
 	codec.Int(c, &h.atMs)
 	codec.Near(c, &h.echoedAtMs, h.atMs)
-	codec.Flags(c, &h.started, &h.stopped, &h.superseded, &h.resumed, &h.twinned, &h.tookOver, &h.lagging)
+	codec.Flags(c, &h.started, &h.stopped, &h.superseded, &h.resumed, &h.twinned, &h.tookOver, &h.lagging, &h.debut)
 	codec.Uint(c, &h.url)
 	codec.Int(c, &h.pauses)
 	h.withheld.code(c)
+}
+
+// Code implements codec.Value.
+func (e *endedRun) Code(c *codec.Coder) {
+	e.base.code(c)
+	codec.Int(c, &e.left)
+	codec.Uint(c, &e.key)
+	codec.Int(c, &e.pausedAtMs)
+	codec.Near(c, &e.startedAtMs, e.pausedAtMs)
+	codec.Bool(c, &e.resumed)
 }

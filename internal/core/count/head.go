@@ -38,6 +38,13 @@ type lines struct {
 	crowded bool
 	// rerun says that a start has followed a pause. A client that has not echoed an id by then is deaf.
 	rerun bool
+	// multihomed is for other clients. It says that a branched chain has had one announce from two addresses at once.
+	multihomed bool
+	// ended are the last runs, oldest first (ended.go). It is never changed in place. runKey is the key of the newest run's peer id.
+	ended  []endedRun
+	runKey uint32
+	// wanted is the most that left and the total download have added up to (lacking.go).
+	wanted int64
 }
 
 // moment is a time, and the mark at it.
@@ -67,6 +74,8 @@ type head struct {
 	tookOver bool
 	// lagging says that the line may have begun after bytes that nobody had reported, so that its totals fall short.
 	lagging bool
+	// debut says that it is a start without bytes, and the first that was heard at its URL.
+	debut bool
 }
 
 // inheritRun comes before a record of an earlier level gets its chain.
@@ -95,6 +104,11 @@ func (h *head) totalsAt(x *report) (totals amounts, follows bool) {
 		return h.totals.plus(x.amounts), true
 	}
 	return h.totals.plus(x.over(h.counters)), !fell
+}
+
+// isRunAhead reports whether p can follow h only as the end of a run whose start nobody has heard.
+func (h *head) isRunAhead(p *passage) bool {
+	return h.stopped && p.mayCarry() && p.fellFrom(h.counters)
 }
 
 // head returns the newest one.
@@ -195,6 +209,9 @@ func (c *Chain) advance(p *passage, at *placement, id *model.TrackerID) {
 	if !p.repeated || next.started { // or the rest holds only if somebody reads this reply
 		next.totals = totalsOf(id)
 	}
+	next.debut = next.started && p.amounts == amounts{} && c.headOfURL(p.url) < 0
+	c.noteRunKey(p)
+	c.noteWanted(p, &next)
 	c.rerun = c.rerun || next.started && c.paused.atMs != 0
 	replaces := at.replaces
 	if replaces < 0 && !c.hasOneName(p) {
@@ -221,6 +238,7 @@ func (c *Chain) advance(p *passage, at *placement, id *model.TrackerID) {
 
 // pause begins one. Every tier that can be reached has been heard since the one before.
 func (c *Chain) pause(p *passage) {
+	c.endRun(p)
 	var heard int
 	for i := range c.heads {
 		h := &c.heads[i]

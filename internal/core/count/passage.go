@@ -15,6 +15,9 @@ type passage struct {
 	repeated, refused bool
 	// serial says that its client is aria2, which has one request under way at a time, and one id for all URLs.
 	serial bool
+	// drawsIDs says, of a Transmission, that it has a new peer id for each run.
+	drawsIDs    bool
+	pieceLength int64
 	// found is the rise that the counter has found in it. followed says that the next will be from its counters.
 	found    amounts
 	followed bool
@@ -27,8 +30,11 @@ func (p *passage) settled(delayMs int64) bool {
 	return p.nowMs-p.before.roseAtMs > delayMs || p.echoed != nil && p.echoed.AtMs >= p.before.roseAtMs
 }
 
-// waited reports whether the mark has stood for the grace, and for as long as a client waits for a reply.
-func (p *passage) waited() bool { return p.settled(max(p.graceMs, replyWaitMs)) }
+// longestWayMs is the grace, or as long as a client waits for a reply.
+func (p *passage) longestWayMs() int64 { return max(p.graceMs, replyWaitMs) }
+
+// waited reports whether the mark has stood for that long.
+func (p *passage) waited() bool { return p.settled(p.longestWayMs()) }
 
 // echoesStoppedRun reports whether p has an id of the run whose stopped has reached the mark.
 func (p *passage) echoesStoppedRun() bool {
@@ -57,19 +63,26 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 		return next
 	}
 	p := passage{report: x, before: *c, url: a.URL, repeated: repeated, refused: a.CountOnly, serial: string(a.PeerID[:3]) == "A2-"}
+	p.drawsIDs, p.pieceLength = drawsIDs(&a.PeerID), a.Terms.PieceLength
 	if first {
 		c.name = nameOf(a, x.nowMs)
 	}
 	known := c.knows(&a.TrackerID) && a.Seq == 0
 	transmission := IsTransmission(&a.PeerID) && a.Seq == 0
 	if !transmission {
-		c.branched = c.branched || !known && (forked || x.moved)
+		resumes := p.serial && x.event == model.EventStarted // aria2 drops its id at each pause, wherever it goes
+		c.branched = c.branched || !known && !resumes && (forked || x.moved)
+		c.multihomed = c.multihomed || c.branched && known && r.split == nil && p.isSentTwice(&a.TrackerID)
 		if forked && c.branched {
 			// No line knows the sum of several clients, so the counter has it alone.
 			if t := &a.TrackerID; known && x.event == model.EventStopped && t.AtMs < c.echoedAtMs && x.nowMs-c.echoedAtMs <= x.graceMs && !beginsAgain(t, x, false) {
 				read.rise = read.rise.lower(x.over(countersOf(t))) // the second may be a replay, and this stopped late
 			}
-			read.rise = c.reach(c.takeCounted(read.rise), x.nowMs)
+			totals := c.takeCounted(read.rise)
+			if c.multihomed && known && (!repeated || x.event != model.EventStopped) { // a late copy of a stopped must not take the client back to its run
+				next = c.followLeadingLine(&a.TrackerID, x)
+			}
+			read.rise = c.reach(totals.higher(totalsOf(&next)), x.nowMs)
 			return next
 		}
 	}
@@ -96,6 +109,22 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 	return next
 }
 
+// isSentTwice reports whether p, which echoes t, repeats from another address what has just raised the mark. Two machines do not.
+func (p *passage) isSentTwice(t *model.TrackerID) bool {
+	return p.elsewhere && p.repeated && t.AtMs >= p.before.echoedAtMs && p.nowMs-p.before.roseAtMs <= promptMs
+}
+
+// followLeadingLine is for a peer that is read as several clients and may be one. It returns the id that follows t,
+// unless that line lags. No line is too high for either reading.
+func (c *Chain) followLeadingLine(t *model.TrackerID, x *report) model.TrackerID {
+	next := extend(t, x, false)
+	if t.AtMs < c.echoedAtMs || !totalsOf(&next).covers(c.mark) {
+		return model.TrackerID{}
+	}
+	next.AtMs = x.nowMs
+	return next
+}
+
 // followLine counts p, and raises next, the id for its reply, to what the client has reached. It reports whether that is known.
 func (r *Record) followLine(p *passage, next *model.TrackerID, age Age) (rise amounts, known bool) {
 	c, line := &r.chain, totalsOf(next)
@@ -116,7 +145,7 @@ func (r *Record) followLine(p *passage, next *model.TrackerID, age Age) (rise am
 	}
 	if p.knownToReset && (p.echoed == nil || p.opened || p.event == model.EventStarted) {
 		c.startedAtMs = p.nowMs
-	} else if p.nowMs-c.startedAtMs > max(p.graceMs, replyWaitMs) {
+	} else if p.nowMs-c.startedAtMs > p.longestWayMs() {
 		c.startedAtMs = 0
 	}
 	reached, bound := r.reachedWhenSent(p, line, age)
@@ -183,7 +212,8 @@ func (r *Record) reachedWhenSent(p *passage, line amounts, age Age) (totals amou
 	c, t := &r.chain, p.echoed
 	// The counter assumes the grace. Without its word the mark must also have stood for as long as a client waits.
 	settled, long := p.settled(p.graceMs), p.waited()
-	starts := p.amounts == amounts{} && mayStart(p.event) && p.event != model.EventStopped
+	// rTorrent may skip a start that fails, and go on at a backup URL.
+	starts := p.amounts == amounts{} && (mayStart(p.event) || p.addsUp && t == nil) && p.event != model.EventStopped
 	inTurn := settled || t == nil || p.outlivesStop() || t.AtMs >= p.before.echoedAtMs
 	if totals, late := c.startsLate(p); late {
 		return totals, true

@@ -15,6 +15,8 @@ type placement struct {
 	fresh bool
 	// late says that the pause which it reports is known already.
 	late bool
+	// missed says that it is of a further tier that has missed a pause, whatever its id holds.
+	missed bool
 	// replaces and supersedes are positions of heads, or -1.
 	replaces, supersedes int
 }
@@ -30,6 +32,7 @@ func (c *Chain) place(p *passage, line amounts) placement {
 	default:
 		c.placeAtURL(p, &at)
 	}
+	c.placeByLeft(p, &at)
 	return at
 }
 
@@ -120,8 +123,21 @@ func (c *Chain) placeAfter(p *passage, own *head, at *placement) {
 		at.totals = at.totals.plus(own.withheld) // a tier that had begun with the run would have reached those
 	}
 	switch {
+	case c.followsSlowStart(p, own) && at.totals.covers(c.mark):
+		at.totals, at.missed, at.late = c.mark, true, true
+		return
 	case own.retries(p):
 		return
+	case at.known && c.hasTimedOut(p, own, at.totals):
+		at.fresh, at.late = false, true // its tier has gone on without it
+		return
+	case own.stopped && p.event == model.EventNone && !p.repeated && p.echoed != nil && p.echoed.AtMs < own.atMs &&
+		p.nowMs-own.atMs > p.longestWayMs() && !at.totals.covers(own.totals.plus(p.amounts)):
+		// Its tier runs, so a backup URL has answered that stopped.
+		at.totals, at.tookOver, at.fresh = at.totals.higher(own.totals.plus(p.amounts)), true, true
+		if own.pauses == 0 && !own.superseded {
+			return
+		}
 	case own.superseded && !c.branched:
 	case own.pauses == 0:
 		return
@@ -151,8 +167,7 @@ func (c *Chain) takeOver(p *passage, own *head, at *placement) {
 	returns := own == nil || own.superseded
 	i, totals, fitting := c.lowest(p, func(h *head) bool {
 		// Only a URL that is known to be a backup ends a run whose start nobody has heard.
-		wholeRun := h.stopped && p.mayCarry() && p.fellFrom(h.counters)
-		return h != own && (h.url != p.url || returns && !c.crowded) && (!wholeRun || own != nil && own.superseded)
+		return h != own && (h.url != p.url || returns && !c.crowded) && (!h.isRunAhead(p) || own != nil && own.superseded)
 	})
 	if fitting == 0 {
 		return
@@ -177,7 +192,11 @@ func (r *Record) followHeads(p *passage, next *model.TrackerID, age Age) (rise a
 	if len(c.heads) == 0 && c.echoedAtMs == 0 { // it is the chain's first
 		c.unsure, c.startedAtMs = c.unsure || !p.startsTier(), p.nowMs
 	}
+	c.forgetEndedRuns(p)
 	at := c.place(p, line)
+	if at.missed {
+		line, c.branched = line.lower(at.totals), true
+	}
 	at.known = at.known && (p.echoes() || !c.hasOneName(p) || p.startsTier() && len(c.heads) > 0 && c.paused.atMs == 0)
 	rise = r.countPlaced(p, &at, line)
 	totals, known := c.reachedAt(p, &at, line, age)

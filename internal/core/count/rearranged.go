@@ -33,6 +33,9 @@ func (c *Chain) placeStart(p *passage, at *placement) {
 		at.replaces, at.lagging, at.withheld = i, own.lagging, own.withheld
 		return
 	}
+	if c.placeEndedStart(p, i, at) {
+		return
+	}
 	// A tier sends a start only once its stopped has been acknowledged.
 	at.totals, at.fresh = c.paused.mark.plus(p.amounts), at.fresh || i < 0 || own.stopped
 	if c.startedAtMs < c.paused.atMs && c.mark == c.paused.mark {

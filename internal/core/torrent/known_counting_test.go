@@ -96,7 +96,7 @@ func TestKnownBugAnUnknownTiersLateStoppedCountsARunTwice(t *testing.T) {
 	expectMiscount(t, 130, requestsOf("-TR4000-", said{0, 1, start, 0, 0, 0}, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
 		said{905, 1, start, 0, 0, 0}, said{1230, 1, stop, 110, 0, 0}, said{2700, 1, periodic, 30, 0, 0}))
 	// With tracker ids, the second URL passes for the first one's backup.
-	expectTiersWrong(t, tierHabits{prefix: third, tiers: 2, trouble: 20}, tooHigh, 340005075, 340006420)
+	expectTiersWrong(t, tierHabits{prefix: third, tiers: 2, trouble: 20}, tooHigh, 340006420)
 	expectTiersWrong(t, tierHabits{prefix: fourth, tiers: 2, trouble: 20}, tooHigh, 340009069, 610005579)
 }
 

@@ -2,14 +2,11 @@ package torrent_test
 
 import (
 	"fmt"
-	"net/netip"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
-
-var secondAddress = netip.MustParseAddrPort("198.50.0.2:6881")
 
 // libtorrent sends each request from both addresses at once. The first start of its second run has failed, or the stopped before it.
 func TestKnownBugLibtorrentWithTwoAddressesLosesARun(t *testing.T) {

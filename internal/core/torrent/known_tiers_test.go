@@ -82,7 +82,7 @@ func TestKnownBugABackupURLThatMayBeASecondTierLosesBytes(t *testing.T) {
 	replyLost(0)(requests)
 	toSecondURL(1, 4)(requests)
 	expectMiscount(t, 280, requests)
-	expectTiersWrong(t, tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}, tooLow, 423, 1160, 4105)
+	expectTiersWrong(t, tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}, tooLow, 423, 1160)
 }
 
 // A URL returns in a later run, and is measured from its own old id.

@@ -9,7 +9,8 @@ import (
 )
 
 // stepsOf returns the requests of a client that echoes. A step is "SECOND URL EVENT UPLOADED", where the event may be "-". After it,
-// "lost" loses the reply, and "@SECOND" says when it was sent, and that nobody waits for it. "edit" loses all ids, and "id" draws a peer id.
+// "lost" loses the reply, and "@SECOND" says when it was sent, and that nobody waits for it. "edit" loses all ids, "id" draws a peer id,
+// and "back" returns to the one before.
 func stepsOf(t *testing.T, prefix, steps string) (requests []request) {
 	number := func(text string) float64 {
 		n, err := strconv.ParseFloat(text, 64)
@@ -25,6 +26,8 @@ func stepsOf(t *testing.T, prefix, steps string) (requests []request) {
 			edition++
 		case step == "id" && prefix == transmission:
 			id++
+		case step == "back":
+			id--
 		case step != "id":
 			q := said{0, id, model.ParseEvent([]byte(words[2])), int64(number(words[3])) << 20, 0, 0}.request(prefix)
 			q.atMs, q.URL, q.serial = int64(1000*number(words[0]))+10, uint32(words[1][0]), len(requests)

@@ -1,0 +1,111 @@
+package torrent_test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+)
+
+// Version 3 draws a peer id at each start, which shows what a request was sent before.
+func TestARequestUnderAnEndedRunsPeerIDAddsNoRun(t *testing.T) {
+	for name, c := range map[string]struct {
+		mebibytes int64
+		steps     string
+	}{
+		"a tier's first start outlasts the run":  {100, "0 a started 0, 20 a stopped 100, 35 b started 0, 36 b stopped 100"},
+		"it outlasts the resume too":             {130, "0 a started 0, 20 a stopped 100, id, 25 a started 0, back, 35 b started 0, id, 36 b stopped 110, 60 a stopped 30"},
+		"a later start is slow, and has no id":   {150, "0 a started 0, .1 b started 0, 9 a stopped 100, 9.1 b stopped 100, edit, id, 20 a started 0, 40 a stopped 50, 55 b started 0, 56 b stopped 50"},
+		"a stopped outlasts a failover":          {140, "0 a started 0, 20 a - 60, id, 37 b stopped 110, 38 b started 0, back, 50 a stopped 100 @27, id, 65 b stopped 30"},
+		"a resume at a backup URL is a new run":  {200, "0 a started 0, 20 a stopped 100, id, 35 b started 0, 36 b stopped 100"},
+		"so is one that ends at the first again": {210, "0 a started 0, 20 a - 60, id, 37 b stopped 110, 38 b started 0, 50 a stopped 100"},
+	} {
+		t.Run(name, func(t *testing.T) { requireCount(t, c.mebibytes<<20, stepsOf(t, transmission, c.steps)) })
+	}
+}
+
+// A recheck stops and starts at once. The first URL hangs, so its backup takes the stopped, with 10 s of the next run.
+func TestAStoppedThatTimesOutAtARecheckCountsOnce(t *testing.T) {
+	for _, prefix := range []string{transmission, transmission4} {
+		const steps = "0 a started 0, 1800 a - 600, id, 3010 b stopped 1004, "
+		requireCount(t, 1004<<20, stepsOf(t, prefix, steps+"3100 a stopped 1000 @3000"))
+		requireCount(t, 1024<<20, stepsOf(t, prefix, steps+"3100 a stopped 20"))
+	}
+}
+
+// asLeecher makes each request's bytes a download, and gives it the next of the lefts, in MiB.
+func asLeecher(requests []request, lefts ...int64) []request {
+	for i := range requests {
+		q := &requests[i]
+		q.Uploaded, q.Downloaded, q.Left = 0, q.Uploaded, lefts[i]<<20
+	}
+	return requests
+}
+
+func TestLeftShowsATierThatHasMissedAPause(t *testing.T) {
+	const unheard, slow = "0 a started 0, 900 a stopped 100, 905 a started 0, 1230 b stopped 130", "0 a started 0, 20 a stopped 4, 35 b started 0, 36 b stopped 4"
+	for name, c := range map[string]struct {
+		mebibytes int64
+		requests  []request
+	}{
+		"it is first heard in the second run": {130, asLeecher(stepsOf(t, transmission4, unheard), 900, 800, 800, 768)},
+		"that URL is a backup":                {230, asLeecher(stepsOf(t, transmission4, unheard), 900, 800, 800, 668)},
+		"its start outlasts the run":          {4, asLeecher(stepsOf(t, transmission4, slow), 900, 896, 900, 896)},
+		"that start is a resume":              {8, asLeecher(stepsOf(t, transmission4, slow), 900, 896, 896, 892)},
+	} {
+		if got := newRig(t, usualIntervalMs).play(c.requests, len(c.requests)-1).downloaded; got != c.mebibytes<<20 {
+			t.Errorf("%s: counted %d MiB of %d", name, got>>20, c.mebibytes)
+		}
+	}
+	tierHabits{prefix: third, tiers: 2, trouble: 20}.requireExact(t, 340005075)
+}
+
+// The URLs may be two tiers. But a tier sends nothing else until its stopped is answered, and the first URL's reply was lost.
+func TestAPeriodicAnnounceAfterAnUnansweredStoppedIsOfTheNextRun(t *testing.T) {
+	tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 4105)
+}
+
+var secondAddress = netip.MustParseAddrPort("198.50.0.2:6881")
+
+// libtorrent sends each request from both addresses at once. Here the first start of its second run has failed, or the stopped before it.
+func TestLibtorrentWithTwoAddressesResumesAfterAFailedRequest(t *testing.T) {
+	for steps, mebibytes := range map[string]int64{
+		"0 a started 0, 1800 a - 60, 2000 a stopped 100, 2500 a started 6, 4300 a - 200, 5000 a stopped 300": 400,
+		"0 a started 0, 1800 a - 60, 2500 a started 0, 4300 a - 200, 5000 a stopped 300":                     360,
+	} {
+		var requests []request
+		for _, q := range stepsOf(t, libtorrent, steps) {
+			twin := q
+			twin.Addr, twin.atMs, twin.serial = secondAddress, q.atMs+2, q.serial+100
+			requests = append(requests, q, twin)
+		}
+		requireCount(t, mebibytes<<20, requests)
+	}
+}
+
+// Its first start at the new address has failed, and the repeat has bytes and no id.
+func TestAria2ResumesAtANewAddress(t *testing.T) {
+	for steps, mebibytes := range map[string]int64{
+		"0 a started 0, 1000 a stopped 100, edit, 2000 a started 40, 3800 a - 70, 4000 a stopped 90":                          190,
+		"0 a started 0, 1000 a stopped 100, edit, 2000 a started 40, 3800 a - 90, edit, 4500 a started 0, 6000 a stopped 200": 390,
+	} {
+		requests := stepsOf(t, "A2-1-36-", steps)
+		for i := slices.IndexFunc(requests, func(q request) bool { return q.Event == stop }) + 1; i < len(requests); i++ {
+			requests[i].Addr = secondAddress
+		}
+		requireCount(t, mebibytes<<20, requests)
+	}
+}
+
+func TestReplaysCostLibtorrentWithSeveralAddressesNothing(t *testing.T) {
+	const replays = 1
+	for _, seed := range []uint64{360008006, 610032634, 620018797, 620082967} {
+		if p := playHistory(t, echoingAs(latest, clients[seed%uint64(len(clients))])[0], networks[replays], seed, 150); p.want.exceeds(p.got) || p.got.exceeds(p.want) {
+			t.Errorf("seed %d: counted %v of %v", seed, p.got, p.want)
+		}
+	}
+}
+
+// Its stopped and its start have failed, and it passes its old total.
+func TestRTorrentResumesWithoutAnEventAtABackupURL(t *testing.T) {
+	requireCount(t, 400<<20, stepsOf(t, "-lt0D80-", "0 a started 0, 1800 a - 100, 1830 b - 0, 3630 b - 200, 4000 b stopped 300"))
+}
