@@ -145,7 +145,7 @@ func TestKnownBugCrossedRunsWithTrackerIDsCanCountTooMuch(t *testing.T) {
 
 func TestKnownBugReplaysCanCostAClientWithSeveralAddressesBytes(t *testing.T) {
 	const replays = 1
-	for _, seed := range []uint64{320091069, 360008006, 610032634, 620018797, 620082967, 730010685, 730015768, 730039504, 730080651, 730080927} {
+	for _, seed := range []uint64{320091069, 730015768} {
 		p := playHistory(t, echoingAs(latest, clients[seed%uint64(len(clients))])[0], networks[replays], seed, 150)
 		knownbug.Expect(t, !p.want.exceeds(p.got), "seed %d: counted %v of %v", seed, p.got, p.want)
 	}

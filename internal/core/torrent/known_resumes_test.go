@@ -8,37 +8,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-// libtorrent sends each request from both addresses at once. The first start of its second run has failed, or the stopped before it.
-func TestKnownBugLibtorrentWithTwoAddressesLosesARun(t *testing.T) {
-	for steps, mebibytes := range map[string]int64{
-		"0 a started 0, 1800 a - 60, 2000 a stopped 100, 2500 a started 6, 4300 a - 200, 5000 a stopped 300": 400,
-		"0 a started 0, 1800 a - 60, 2500 a started 0, 4300 a - 200, 5000 a stopped 300":                     360,
-	} {
-		requireCount(t, mebibytes<<20, stepsOf(t, libtorrent, steps))
-		var requests []request
-		for _, q := range stepsOf(t, libtorrent, steps) {
-			twin := q
-			twin.Addr, twin.atMs, twin.serial = secondAddress, q.atMs+2, q.serial+100
-			requests = append(requests, q, twin)
-		}
-		expectMiscount(t, mebibytes<<20, requests)
-	}
-}
-
-// Its first start at the new address has failed, and the repeat has bytes and no id.
-func TestKnownBugAria2ThatResumesAtANewAddressLosesBytes(t *testing.T) {
-	const steps = "0 a started 0, 1000 a stopped 100, edit, 2000 a started 40, 3800 a - 70, 4000 a stopped 90"
-	requireCount(t, 190<<20, stepsOf(t, "A2-1-36-", steps))
-	requests := stepsOf(t, "A2-1-36-", steps)
-	for i := 2; i < len(requests); i++ {
-		requests[i].Addr = secondAddress
-	}
-	expectMiscount(t, 190<<20, requests)
-}
-
-// The stopped has failed. rTorrent's start has too, and libtorrent is not heard at the backup again.
+// The stopped has failed, and libtorrent is not heard at the backup again.
 func TestKnownBugAResumeThatOnlyABackupURLHearsLosesARun(t *testing.T) {
-	expectMiscount(t, 400<<20, stepsOf(t, "-lt0D80-", "0 a started 0, 1800 a - 100, 1830 b - 0, 3630 b - 200, 4000 b stopped 300"))
 	expectMiscount(t, 400<<20, stepsOf(t, libtorrent, "0 a started 0, 1800 a - 100, 1830 b started 0, 3630 a started 200, 4000 a stopped 300"))
 }
 

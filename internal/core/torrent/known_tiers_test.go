@@ -103,8 +103,6 @@ func TestKnownBugEditingTransmissionsURLsSoonAfterAStartLosesBytes(t *testing.T)
 // The first URL's stopped has timed out. If the second run ends there with 100 bytes, the requests are the same.
 func TestKnownBugAStoppedThatOutlastsAFailoverCountsTwice(t *testing.T) {
 	expectMiscount(t, 140<<20, stepsOf(t, transmission4, "0 a started 0, 20 a - 60, 37 b stopped 110, 38 b started 0, 50 a stopped 100 @27, 65 b stopped 30"))
-	// A recheck stops and starts at once, so the retry has 10 s of the next run, whose start is dropped.
-	expectMiscount(t, 1004<<20, stepsOf(t, transmission, "0 a started 0, 1800 a - 600, id, 3010 b stopped 1004, 3100 a stopped 1000 @3000"))
 }
 
 // The start is a retry. Had its tier been added earlier, the first URL would have reported its 40 bytes.

@@ -72,6 +72,7 @@ func TestLibtorrentWithTwoAddressesResumesAfterAFailedRequest(t *testing.T) {
 		"0 a started 0, 1800 a - 60, 2000 a stopped 100, 2500 a started 6, 4300 a - 200, 5000 a stopped 300": 400,
 		"0 a started 0, 1800 a - 60, 2500 a started 0, 4300 a - 200, 5000 a stopped 300":                     360,
 	} {
+		requireCount(t, mebibytes<<20, stepsOf(t, libtorrent, steps))
 		var requests []request
 		for _, q := range stepsOf(t, libtorrent, steps) {
 			twin := q
@@ -88,6 +89,7 @@ func TestAria2ResumesAtANewAddress(t *testing.T) {
 		"0 a started 0, 1000 a stopped 100, edit, 2000 a started 40, 3800 a - 70, 4000 a stopped 90":                          190,
 		"0 a started 0, 1000 a stopped 100, edit, 2000 a started 40, 3800 a - 90, edit, 4500 a started 0, 6000 a stopped 200": 390,
 	} {
+		requireCount(t, mebibytes<<20, stepsOf(t, "A2-1-36-", steps))
 		requests := stepsOf(t, "A2-1-36-", steps)
 		for i := slices.IndexFunc(requests, func(q request) bool { return q.Event == stop }) + 1; i < len(requests); i++ {
 			requests[i].Addr = secondAddress
@@ -98,7 +100,7 @@ func TestAria2ResumesAtANewAddress(t *testing.T) {
 
 func TestReplaysCostLibtorrentWithSeveralAddressesNothing(t *testing.T) {
 	const replays = 1
-	for _, seed := range []uint64{360008006, 610032634, 620018797, 620082967} {
+	for _, seed := range []uint64{360008006, 610032634, 620018797, 620082967, 730010685, 730039504, 730080651, 730080927} {
 		if p := playHistory(t, echoingAs(latest, clients[seed%uint64(len(clients))])[0], networks[replays], seed, 150); p.want.exceeds(p.got) || p.got.exceeds(p.want) {
 			t.Errorf("seed %d: counted %v of %v", seed, p.got, p.want)
 		}
