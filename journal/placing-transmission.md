@@ -113,6 +113,6 @@ Nine cases of the testers' script for known limits still fail, since its clients
 | K17 | [A run that restarts unheard](bugs/K17-later-than-the-grace.md) |
 | K67 | [A straggler behind a copy of the start](bugs/K67-claimed-lags.md) |
 
-A tier's first start that arrives after its whole run counts that run twice, which level 2 did not. [A later attempt](late-requests.md) did not land.
+A tier's first start that arrives after its whole run counts that run twice, which level 2 did not. [Later rules](late-requests.md) mend that for version 3 and for leechers, and a seeding version 4 has a twin.
 Two more known bugs remain that level 2 counted. It was right there only by being wrong for the twin, whose requests are the same.
 A regular replay of a straggler is [a client that resumes and idles](bugs/F32-idle-peer-taken-for-stale.md). A backup URL that takes a later run's `stopped` after a lost reply is a second tier that missed the pause, if the URLs were changed in between.

@@ -1,4 +1,4 @@
-# A resume that only a backup URL hears loses a run (open)
+# A resume that only a backup URL hears loses a run (open for libtorrent)
 
 **Found by** the fourth tester of the record, with scripted requests on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** rTorrent's zeros have no event, so they get no id. libtorrent gets one, and returns to its first URL without echoing it.
 
-**What was tried.** [A rule](../late-requests.md#other-clients) that mends rTorrent was finished too late to land. Nothing was tried for libtorrent.
+**Fix for rTorrent.** [Its zeros at a new URL are a start](../late-requests.md#other-clients).
 
-**Test.** `TestKnownBugAResumeThatOnlyABackupURLHearsLosesARun` in `internal/core/torrent`.
+**Tests.** `TestRTorrentResumesWithoutAnEventAtABackupURL` and `TestKnownBugAResumeThatOnlyABackupURLHearsLosesARun` in `internal/core/torrent`.
