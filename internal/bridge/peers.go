@@ -38,6 +38,11 @@ func (b *Bridge) exportPeers(ctx context.Context) (more bool, _ error) {
 		}
 		// An imported peer's row is the old tracker's, and stays as it is until the peer ends.
 		changed := slices.DeleteFunc(page.Peers, func(p PeerChange) bool { return p.SiteID == 0 || p.Announces == 0 && p.Active })
+		for i := range changed {
+			if changed[i].Refused {
+				changed[i].Announces = 0 // its row is only ended, or the site's jobs would take it for activity
+			}
+		}
 		slices.SortStableFunc(changed, func(a, b PeerChange) int { return cmp.Compare(a.LastAtMs, b.LastAtMs) })
 		if len(changed) > 0 {
 			b.Announces.add(len(changed))

@@ -133,6 +133,7 @@ type PeerChange struct {
 	Active        bool   `json:"active"`
 	MemberActive  bool   `json:"member_active"`
 	MemberSeeding bool   `json:"member_seeding"`
+	Refused       bool   `json:"refused"`
 }
 
 // Addr returns the peer's IPv4 endpoint if it has one, and none if it is hidden.

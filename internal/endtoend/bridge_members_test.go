@@ -2,7 +2,13 @@
 
 package endtoend_test
 
-import "testing"
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+)
 
 func TestGazellesProtectedMembersLeaveNoAddressOnTheSite(t *testing.T) {
 	t.Parallel()
@@ -43,4 +49,36 @@ func TestARowOfOcelotWithoutCountersIsNoBase(t *testing.T) {
 		b.announce(peer{member: member, hash: id20(1), downloaded: 1007, event: "stopped"})
 	}
 	b.await(b.totals+" ORDER BY id", "1 0 7, 2 0 1007")
+}
+
+func TestARefusedAnnounceIsNoActivityOnTheSite(t *testing.T) {
+	forBothSites(t, func(t *testing.T, f family) {
+		sql := map[string]struct{ active, disable, backdate, recent string }{
+			"gazelle": {
+				"SELECT SUM(active) FROM xbt_files_users", "UPDATE users_main SET Enabled = '2' WHERE ID = 1",
+				"UPDATE xbt_files_users SET mtime = 1; UPDATE torrents_leech_stats SET last_action = '2001-01-01'",
+				"SELECT fid FROM xbt_files_users WHERE mtime > 1 UNION SELECT TorrentID FROM torrents_leech_stats WHERE last_action > '2002-01-01'",
+			},
+			"unit3d": {
+				"SELECT SUM(active) FROM history", "UPDATE users SET group_id = 2 WHERE id = 1",
+				"UPDATE history SET updated_at = '2001-01-01'", "SELECT torrent_id FROM history WHERE updated_at > '2002-01-01'",
+			},
+		}[f.name]
+		b := newSmallSite(t, f, 2)
+		b.moveIn()
+		b.announce(peer{member: 1, hash: id20(1), event: "started"})
+		b.await(sql.active, "1")
+		b.exec("%s", sql.disable)
+		b.await(sql.active, "0")
+		b.exec("%s", sql.backdate)
+
+		target := fmt.Sprintf("%s/%s/announce?info_hash=%s&peer_id=%s&port=6881&uploaded=7&downloaded=0&left=0", b.Nodes[0].AnnounceURL, passkey(1), escapeHash(id20(1)), id20(1))
+		if acknowledged(getWith(t.Context(), http.DefaultClient, target)) {
+			t.Fatal("the announce was not refused")
+		}
+		b.awaitMember(1, func(m api.Member) bool { return m.Claimed == 7 })
+		b.announce(peer{member: 2, hash: id20(2), event: "started"})
+		b.await(sql.active, "1")
+		b.await(sql.recent, "2")
+	})
 }

@@ -62,7 +62,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 			history.seeder = x.any_seeding OR x.lacking = 0, history.active = x.any_live, history.immune = history.immune AND COALESCE(g.is_immune, 0),
 			history.updated_at = GREATEST(COALESCE(history.updated_at, ` + at + "), " + at + ")"
 	estimateSeedTimes(tx, func() { tx.Exec(history, seedGapSecMax) })
-	// These were imported, and lapsed without announcing here.
+	// These are refused, or were imported and lapsed without announcing here.
 	tx.Exec(`UPDATE lanternhold_peers x STRAIGHT_JOIN peers p FORCE INDEX (PRIMARY) ON p.user_id = x.member_id AND p.torrent_id = x.torrent AND p.peer_id = x.peer
 		SET p.active = 0, p.visible = 0 WHERE x.announces = 0`)
 	tx.Exec(`UPDATE lanternhold_peers x STRAIGHT_JOIN history h FORCE INDEX (PRIMARY) ON h.user_id = x.member_id AND h.torrent_id = x.torrent

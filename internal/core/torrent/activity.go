@@ -36,6 +36,10 @@ func (s *Shard) noteAnnounce(sw *swarm, p *peer, a *model.Announce, begins bool)
 	if !s.policy.Has(model.Level2) {
 		return
 	}
+	// The flag would let a replaced passkey speak from anywhere for a peer whose own is unknown.
+	if a.CountOnly && !p.listed() && s.policy.Has(model.Level3) && (!a.OldPasskey || p.passkeys.latest != model.PasskeyUnknown) {
+		p.flags |= flagCutOff
+	}
 	run := &p.activity
 	if begins || run.startedAtSec == 0 {
 		*run = activity{startedAtSec: uint32(s.clock.NowMs / 1000)}

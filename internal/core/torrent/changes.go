@@ -67,6 +67,7 @@ type PeerState struct {
 	Active        bool   `json:"active" help:"False once the peer has stopped, lapsed or been refused."`
 	MemberActive  bool   `json:"member_active" help:"Whether any peer of the member is active on this torrent."`
 	MemberSeeding bool   `json:"member_seeding" help:"Whether any of those has the whole torrent."`
+	Refused       bool   `json:"refused,omitempty" help:"True if the peer has lost its access or been refused since it was last active. A refused announce still moves last_at."`
 }
 
 // Code implements codec.Value.
@@ -75,7 +76,7 @@ func (p *PeerState) Code(c *codec.Coder) {
 	codec.String(c, &p.UserAgent)
 	codec.Int(c, &p.StartedAtMs)
 	codec.Int(c, &p.Announces)
-	codec.Flags(c, &p.Active, &p.MemberActive, &p.MemberSeeding)
+	codec.Flags(c, &p.Active, &p.MemberActive, &p.MemberSeeding, &p.Refused)
 }
 
 // SwarmCounts is the size of one torrent's swarm, witnesses apart.
@@ -206,6 +207,7 @@ func (s *Shard) stateOf(sw *swarm, p *peer) PeerState {
 	state := PeerState{
 		Peer: s.describe(sw, p), UserAgent: s.agents.text(p.activity.agent), StartedAtMs: int64(p.activity.startedAtSec) * 1000,
 		Announces: int(p.activity.announces), Active: p.listed(),
+		Refused: p.flags&flagCutOff != 0 && !p.listed() && s.policy.Has(model.Level3),
 	}
 	if state.StartedAtMs == 0 {
 		state.StartedAtMs = p.heardAtMs // it has not announced since the upgrade

@@ -181,3 +181,24 @@ func TestAMemberIsNotShownItsOwnPeers(t *testing.T) {
 		t.Errorf("shown %v", listed(&reply))
 	}
 }
+
+func TestAChangeSaysThatItsPeerIsRefused(t *testing.T) {
+	r, m := newRig(t, usualIntervalMs), newMirror()
+	for n, step := range []struct {
+		event   model.Event
+		refused bool
+	}{
+		{model.EventStarted, false}, {model.EventNone, true}, {model.EventNone, true}, {model.EventNone, false},
+		{model.EventStopped, false}, {model.EventStarted, true}, {model.EventStarted, true},
+	} {
+		a := seeder(1, 1)
+		a.Event, a.CountOnly = step.event, step.refused
+		r.pass(usualIntervalMs)
+		r.mustAnnounce(a)
+		r.restart()
+		m.catchUp(r, 10)
+		if p := m.peers[peerKey{1, a.InfoHash, a.PeerID}]; p.Refused != step.refused || p.LastAtMs != r.nowMs {
+			t.Errorf("step %d: got %+v", n, p)
+		}
+	}
+}

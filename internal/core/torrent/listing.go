@@ -79,7 +79,7 @@ func (s *Shard) unlist(sw *swarm, i int32) {
 	sw.setPartial(p, false)
 	s.noteUnlisted(sw, p)
 	if p.seededMs > 0 {
-		s.outbox.AddUsage(&outbox.Usage{Member: p.member, InfoHash: sw.hash, SiteID: sw.siteID, SeededMs: sw.takeSeededMs(p)})
+		s.outbox.AddUsage(&outbox.Usage{Member: p.member, InfoHash: sw.hash, SiteID: sw.siteID, SeededMs: s.takeSeededMs(sw, p)})
 	}
 }
 

@@ -50,7 +50,7 @@ const (
 	flagWide                 // has been heard over IPv6
 	flagPartial              // is listed with the seeders, but lacks some of the torrent
 	flagReplaced             // was unlisted by another peer of its member at the same endpoint
-	flagCutOff               // was unlisted because its member lost its access
+	flagCutOff               // was unlisted because its member lost its access, or has been refused since
 	flagReassigned           // has held other peer ids
 	flagRecalled             // has come back from the cold log
 	flagAliased              // has an alias, from feature level 2

@@ -71,9 +71,19 @@ func (s *Shard) noteEarlierSeeding() {
 	}
 }
 
-// takeSeededMs returns the seeding time that p has gathered, for the outbox.
-func (sw *swarm) takeSeededMs(p *peer) int64 {
+// takeSeededMs returns the seeding time that p has gathered, for the outbox. From feature level 3 that of its
+// member's other peers goes with it, so that the ledger then has all that the member has earned on the torrent.
+func (s *Shard) takeSeededMs(sw *swarm, p *peer) int64 {
 	seededMs := int64(p.seededMs)
-	p.seededMs, sw.seededMs = 0, model.Add(sw.seededMs, seededMs)
+	p.seededMs = 0
+	if seededMs > 0 && s.policy.Has(model.Level3) {
+		for i := sw.newestOf(p.member); i != noPeer; i = sw.peers[i].older {
+			if sw.peers[i].seededMs > 0 {
+				other := sw.edit(i)
+				seededMs, other.seededMs = seededMs+int64(other.seededMs), 0
+			}
+		}
+	}
+	sw.seededMs = model.Add(sw.seededMs, seededMs)
 	return seededMs
 }

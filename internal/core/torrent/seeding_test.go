@@ -81,3 +81,23 @@ func TestSeedingTimeCountsOnceAcrossTheSwitchToLevel3(t *testing.T) {
 		t.Errorf("%d ms count, of 70,000", got)
 	}
 }
+
+// A site replaces its estimate of a member's time on a torrent by what the ledger reports.
+func TestSeedingTimeIsReportedForAllOfAMembersClientsAtOnce(t *testing.T) {
+	r := newRig(t, usualIntervalMs)
+	send := func(client int, event model.Event) { r.mustAnnounce(new(saying(peerOf(1, client), event, 0, 0, 0))) }
+	send(1, model.EventStarted)
+	r.pass(usualIntervalMs)
+	send(1, model.EventNone)
+	send(2, model.EventStarted)
+	r.pass(1000)
+	send(2, model.EventStopped)
+	if gotMs := r.seededMs(); gotMs != usualIntervalMs+1000 {
+		t.Errorf("%d ms are reported", gotMs)
+	}
+	r.pass(1000)
+	send(1, model.EventStopped)
+	if gotMs := r.seededMs(); gotMs != 1000 {
+		t.Errorf("%d ms more are reported", gotMs)
+	}
+}

@@ -29,7 +29,7 @@ func (s *Shard) queueUsage(sw *swarm, p *peer, claim *evidence.Claim, snatch boo
 	}
 	usage := usageOf(sw, claim)
 	if seedingDue || !s.policy.CompactHistory {
-		usage.SeededMs = sw.takeSeededMs(p)
+		usage.SeededMs = s.takeSeededMs(sw, p)
 	}
 	if snatch {
 		p.flags, usage.Snatches = p.flags|flagSnatched, 1
