@@ -163,6 +163,11 @@ func TestAnnounceAndScrapeUnderBothPaths(t *testing.T) {
 	}
 }
 
+func TestAReplyEndsWithItsPeersAtLevel2(t *testing.T) {
+	f := startWith(t, model.SecondLevelPolicy(1_800_000, 1_800_000))
+	f.expect(announce, 200, "5:peers0:e")
+}
+
 func TestRefusalsReachNoSwarm(t *testing.T) {
 	f := start(t)
 	// This comes first, since it waits until the node's copy of the directory knows the members.

@@ -48,6 +48,7 @@ type habits struct {
 	backupURL                bool // some announces go there, and a stopped goes to both
 	reconnects               bool // it says started with its totals when its interface returns
 	echo                     echoing
+	atLevel2                 bool // its tracker has not left that feature level
 }
 
 var clients = []habits{

@@ -87,6 +87,14 @@ func (t totals) exceeds(o totals) bool { return t.uploaded > o.uploaded || t.dow
 //	go test ./internal/core/torrent -run GeneratedHistories -v -timeout 0 -histories 110000 -history-announces 5000
 func TestGeneratedHistories(t *testing.T) { checkHistories(t, clients, *histories) }
 
+func TestGeneratedHistoriesAtLevel2(t *testing.T) {
+	released := slices.Clone(clients)
+	for i := range released {
+		released[i].atLevel2 = true
+	}
+	checkHistories(t, released, *histories)
+}
+
 func TestGeneratedHistoriesOfFurtherClients(t *testing.T) {
 	checkHistories(t, furtherClients, *histories/4)
 }
@@ -144,7 +152,7 @@ func TestRareHistories(t *testing.T) {
 		{losses, 120, []uint64{1024354, 1118595, 1138618, 668084, 675647, 886200, 116972, 134094, 152144, 210110, 348510, 359770}},
 	} {
 		for _, seed := range rare.seeds {
-			checkHistory(t, clients[seed%uint64(len(clients))], networks[rare.network], seed, rare.longest)
+			checkFromLevel2(t, clients[seed%uint64(len(clients))], networks[rare.network], seed, rare.longest)
 		}
 	}
 }
@@ -162,7 +170,7 @@ func TestRareHistoriesOnWorseNetworks(t *testing.T) {
 		},
 	} {
 		for _, seed := range seeds {
-			checkHistory(t, clients[seed%uint64(len(clients))], n, seed, 80)
+			checkFromLevel2(t, clients[seed%uint64(len(clients))], n, seed, 80)
 		}
 	}
 }
@@ -183,13 +191,13 @@ func TestKeptTotalsOnWorseNetworks(t *testing.T) {
 // A replay from an old address must not make a run's other keys look like keys that rotate.
 func TestAReplayFromElsewhereLeavesTwinKeysTrusted(t *testing.T) {
 	threeKeys := habits{idKept: true, keyPerRun: true, addresses: 2, keyPerURL: true}
-	checkHistory(t, threeKeys, networks[1], 5055066, 5000)
-	checkHistory(t, threeKeys, networks[1], 5065094, 5000)
+	checkFromLevel2(t, threeKeys, networks[1], 5055066, 5000)
+	checkFromLevel2(t, threeKeys, networks[1], 5065094, 5000)
 }
 
 // The replay makes the restart seem to come from elsewhere, so its new key only arms the counter.
 func TestANewKeyThatOnlyArmsIsStillCounted(t *testing.T) {
-	checkHistory(t, habits{idKept: true, keyPerRun: true}, networks[1], 5093084, 5000)
+	checkFromLevel2(t, habits{idKept: true, keyPerRun: true}, networks[1], 5093084, 5000)
 }
 
 func TestAQuickRestartUnderANewKeyAndAddressIsCounted(t *testing.T) {
@@ -258,13 +266,24 @@ func playHistory(t *testing.T, h habits, n network, seed uint64, longest int) pl
 }
 
 func (p *played) count(t *testing.T, h habits, n network, restartAt int) {
-	r := newHistoryRig(t)
+	newRig := newHistoryRig
+	if h.atLevel2 {
+		newRig = newSecondLevelRig
+	}
+	r := newRig(t)
 	r.keepsFirstTrackerID = h.echo == firstOnly
 	p.want, p.got = reported(p.arrived), r.play(p.arrived, restartAt)
 	if h.reportsDisk && !n.orderly() {
 		// A later run tells of the download that a lost announce had.
 		p.want.downloaded = max(p.want.downloaded, min(p.got.downloaded, p.sent.downloaded))
 	}
+}
+
+// checkFromLevel2 is for a history that level 2 counts rightly too.
+func checkFromLevel2(t *testing.T, h habits, n network, seed uint64, longest int) {
+	checkHistory(t, h, n, seed, longest)
+	h.name, h.atLevel2 = h.name+" at level 2", true
+	checkHistory(t, h, n, seed, longest)
 }
 
 func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (want, got totals, periodMs int64) {

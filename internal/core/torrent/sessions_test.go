@@ -150,28 +150,31 @@ func TestALostFirstReportIsMissedAfterAnEarlierSession(t *testing.T) {
 		assignment uint64
 		// fromMs and toMs are the times of report 2, counted from the join, which was logged 10 s before it.
 		fromMs, toMs int64
-		want         bool
+		// missedFrom is the level, if any, from which the report counts as lost.
+		missedFrom model.Level
 	}{
-		"numbered from 1, and the first is lost":                  {0, 5000, 10_000, true},
-		"the first is lost, and the clock is behind":              {0, -1000, 4000, true},
-		"the first is lost, and the join was delayed":             {7, -1000, 10_000, true},
-		"numbered on, and none is lost":                           {0, 0, 10_000, false},
-		"stamped before it was heard, as if short ones were lost": {0, -200, 9700, true},
-		"numbered on, and begun before the join by any clock":     {0, -200, 9900, false},
+		"numbered from 1, and the first is lost":                  {0, 5000, 10_000, model.Level2},
+		"the first is lost, and the clock is behind":              {0, -1000, 4000, model.Level2},
+		"the first is lost, and the join was delayed":             {7, -1000, 10_000, model.Level2},
+		"numbered on, and none is lost":                           {0, 0, 10_000, 0},
+		"stamped before it was heard, as if short ones were lost": {0, -200, 9700, model.Level3},
+		"numbered on, and begun before the join by any clock":     {0, -200, 9900, 0},
 	} {
-		w := newWitnessed(t)
-		w.must(w.join(1, 0))
-		w.wait(5)
-		w.report(1, w.nowMs-5000, w.nowMs, true)
-		w.wait(5)
-		w.must(w.join(1, test.assignment))
-		joinedMs := w.nowMs
-		w.wait(10)
-		w.report(2, joinedMs+test.fromMs, joinedMs+test.toMs, true)
-		atMs := w.claim()
-		w.wait(300)
-		if got := w.lacksReports(atMs); got != test.want {
-			t.Errorf("%s: lacks reports is %v", name, got)
+		for level := model.Level2; level <= model.LevelMax; level++ {
+			w := newWitnessedAt(t, level)
+			w.must(w.join(1, 0))
+			w.wait(5)
+			w.report(1, w.nowMs-5000, w.nowMs, true)
+			w.wait(5)
+			w.must(w.join(1, test.assignment))
+			joinedMs := w.nowMs
+			w.wait(10)
+			w.report(2, joinedMs+test.fromMs, joinedMs+test.toMs, true)
+			atMs := w.claim()
+			w.wait(300)
+			if got := w.lacksReports(atMs); got != (test.missedFrom != 0 && level >= test.missedFrom) {
+				t.Errorf("%s, at level %d: lacks reports is %v", name, level, got)
+			}
 		}
 	}
 }

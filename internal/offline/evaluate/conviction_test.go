@@ -36,6 +36,24 @@ func audited(t *testing.T, name string, days, barMembers int64, changes ...func(
 
 func atLevel2(job *Job) { job.founding = model.SecondLevelPolicy }
 
+func foundingAt(level model.Level) func(windowMs, intervalMs int64) model.Policy {
+	return func(windowMs, intervalMs int64) model.Policy {
+		policy := model.DefaultPolicy(windowMs, intervalMs)
+		policy.Level = level
+		return policy
+	}
+}
+
+// fromLevel2 runs a case in parallel at each level from 2, which a cluster keeps until its last node is upgraded.
+func fromLevel2(t *testing.T, name string, test func(*testing.T, model.Level)) {
+	for level := model.Level2; level <= model.LevelMax; level++ {
+		t.Run(fmt.Sprint(name, " at level ", level), func(t *testing.T) {
+			t.Parallel()
+			test(t, level)
+		})
+	}
+}
+
 // everyLiarConvictable names the settings in which audits may convict every liar. From level 3 only dialled ones do.
 var everyLiarConvictable = map[string]func(*Job){
 	"at level 2":      atLevel2,
@@ -51,37 +69,24 @@ func TestEnemiesGetNobodyConvicted(t *testing.T) {
 		"stolen+stolen-proxy+stolen-neighbour+slandered-2":                      2,
 		"steered+selective+forged+padded+lagging+rounded+twinned+stolen-absent": 1,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			runs := audited(t, name, days, 0)
+		fromLevel2(t, name, func(t *testing.T, level model.Level) {
+			runs := audited(t, name, days, 0, func(job *Job) { job.founding = foundingAt(level) })
 			if honest := honestOf(runs); honest.convicted > 0 {
 				t.Errorf("%d honest members are convicted", honest.convicted)
 			}
 			for kind := range strings.SplitSeq(name, "+") {
 				victims := tallyOf(runs, Product, func(m *Member) bool { return m.Case == kind })
 				// Only a thief with the data can take the passkey to the bar, and it must, or nothing is tested.
-				// One that cannot be dialled gets the owner referred instead.
+				// From level 3, one that cannot be dialled gets the owner referred instead.
 				thiefIsDialled, thiefCalls := kind == "stolen-proxy" || kind == "stolen-absent", kind == "stolen-neighbour"
+				if level == model.Level2 {
+					thiefIsDialled, thiefCalls = thiefIsDialled || thiefCalls, false
+				}
 				if victims.members != 10 || thiefIsDialled != (victims.atBar > 0) || thiefCalls != (victims.referred > 0) {
 					t.Errorf("%s: of %d victims, %d reach the bar and %d are referred", kind, victims.members, victims.atBar, victims.referred)
 				}
 			}
 		})
-	}
-}
-
-func TestAThiefWithTheDataTakesAPasskeyToTheBarAtLevel2(t *testing.T) {
-	t.Parallel()
-	const name = "stolen+stolen-proxy+stolen-neighbour+slandered-2"
-	runs := audited(t, name, 2, 0, atLevel2)
-	if honest := honestOf(runs); honest.convicted > 0 {
-		t.Errorf("%d honest members are convicted", honest.convicted)
-	}
-	for kind := range strings.SplitSeq(name, "+") {
-		victims := tallyOf(runs, Product, func(m *Member) bool { return m.Case == kind })
-		if thiefServes := kind == "stolen-proxy" || kind == "stolen-neighbour"; victims.members != 10 || thiefServes != (victims.atBar > 0) {
-			t.Errorf("%s: %d of %d victims reach the bar", kind, victims.atBar, victims.members)
-		}
 	}
 }
 

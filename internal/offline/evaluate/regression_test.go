@@ -43,9 +43,8 @@ func TestRecordedTraces(t *testing.T) {
 	} {
 		for _, set := range []string{"a", "c"} {
 			name := fmt.Sprintf("real-%s-%s", set, edit)
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				job := Job{Trace: filepath.Join(recordings, name+".jsonl.gz"), WindowMs: recordedIntervalMs, IntervalMs: recordedIntervalMs}
+			fromLevel2(t, name, func(t *testing.T, level model.Level) {
+				job := Job{Trace: filepath.Join(recordings, name+".jsonl.gz"), WindowMs: recordedIntervalMs, IntervalMs: recordedIntervalMs, founding: foundingAt(level)}
 				for _, m := range limits.check(t, job).Members {
 					if m.Claimed != m.ClaimedUploaded {
 						t.Errorf("member %d is counted %d bytes, and announced %d", m.Member.Member, m.Claimed, m.ClaimedUploaded)
@@ -75,14 +74,13 @@ func TestScenarios(t *testing.T) {
 		{"flaky+fakers", true, floor{honestCredited: 98, fakeCreditedMax: 1, liarsFlagged: 70}},
 		{"racers+ring-everywhere", true, floor{honestCredited: 95, fakeCreditedMax: 5, liarsFlagged: 65, liarsConvicted: 40}},
 	} {
-		t.Run(c.name, func(t *testing.T) {
-			t.Parallel()
+		fromLevel2(t, c.name, func(t *testing.T, level model.Level) {
 			scenario, err := simulate.Find(c.name)
 			if err != nil {
 				t.Fatal(err)
 			}
 			scenario.Members, scenario.DurationMs = max(400, scenario.Members/30), min(scenario.DurationMs, 2*model.DayMs)
-			run := c.check(t, Job{Scenario: scenario, Seed: 1, Audits: c.audits})
+			run := c.check(t, Job{Scenario: scenario, Seed: 1, Audits: c.audits, founding: foundingAt(level)})
 			if taken := witnessShare([]*Run{run}); c.audits && taken.percent() > 1.2 {
 				t.Errorf("witnesses took %v of the bytes", taken)
 			}

@@ -180,28 +180,34 @@ func (h *history) check(t *testing.T, seed uint64, minting bool) (backed int64) 
 }
 
 func TestNothingIsBackedBeyondDownloadsAndTakes(t *testing.T) {
-	var backed int64
-	for seed := range uint64(400) {
-		h := newHistory(seed, seed%4 == 0)
-		h.play(t, 0)
-		backed += min(1, h.check(t, seed, true))
-	}
-	if backed < 300 {
-		t.Errorf("only %d histories backed anything", backed)
+	for level := model.Level2; level <= model.LevelMax; level++ {
+		var backed int64
+		for seed := range uint64(400) {
+			h := newHistory(seed, seed%4 == 0)
+			h.level = level
+			h.play(t, 0)
+			backed += min(1, h.check(t, seed, true))
+		}
+		if backed < 300 {
+			t.Errorf("at level %d, only %d histories backed anything", level, backed)
+		}
 	}
 }
 
 func TestAStateOfVersion1IsConverted(t *testing.T) {
-	var unswitched, switched float64
-	for seed := range uint64(100) {
-		h, twin := newHistory(seed, false), newHistory(seed, false)
-		h.play(t, 1+int64(seed%12))
-		twin.play(t, 0)
-		switched += float64(h.check(t, seed, false)) / float64(h.size)
-		unswitched += float64(twin.check(t, seed, true)) / float64(h.size)
-	}
-	if switched < 0.95*unswitched {
-		t.Errorf("%.0f copies are backed across the switch, and %.0f without it", switched, unswitched)
+	for level := model.Level2; level <= model.LevelMax; level++ {
+		var unswitched, switched float64
+		for seed := range uint64(100) {
+			h, twin := newHistory(seed, false), newHistory(seed, false)
+			h.level, twin.level = level, level
+			h.play(t, 1+int64(seed%12))
+			twin.play(t, 0)
+			switched += float64(h.check(t, seed, false)) / float64(h.size)
+			unswitched += float64(twin.check(t, seed, true)) / float64(h.size)
+		}
+		if switched < 0.95*unswitched {
+			t.Errorf("%.0f copies are backed across the switch to level %d, and %.0f without it", switched, level, unswitched)
+		}
 	}
 }
 

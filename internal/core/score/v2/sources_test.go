@@ -15,6 +15,7 @@ func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 	}
 	faker := evidence.Prior{MemberBelief: evidence.MemberBelief{Final: evidence.Likelihoods{4: 9 * exact.One}}}
 	for name, c := range map[string]struct {
+		level       model.Level
 		downPercent model.Percent
 		audited     bool
 		unauditable bool
@@ -30,13 +31,14 @@ func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 		"seen to by two hosts":       {audited: true, downloader: evidence.Prior{EverVerified: true, Possession: evidence.PossessionProved}, paidAt: 0},
 		"a sample that passes":       {audited: true, audits: []evidence.Trial{possession(2, 1)}, paidAt: 1, capped: true},
 		"no sample in time":          {audited: true, paidAt: -1},
+		"none in time, at level 2":   {level: model.Level2, audited: true, paidAt: possessionWaitAge, capped: true},
 		"a torrent without its file": {audited: true, unauditable: true, paidAt: 0, capped: true},
 		"a sample that fails":        {audited: true, audits: []evidence.Trial{possession(2, 0)}, paidAt: -1},
 		"refuted elsewhere":          {downloader: evidence.Prior{Possession: evidence.PossessionRefuted}, paidAt: -1},
 		"charged, from one":          {downPercent: 100, audited: true, downloader: evidence.Prior{Possession: evidence.PossessionRefuted}, paidAt: 0},
 		"charged, among known fakes": {downPercent: 100, audited: true, uploader: faker, downloader: faker, paidAt: -1},
 	} {
-		h, span := &history{size: 1 << 30}, model.Period{FromMs: firstMs, ToMs: firstMs + windowMs/2}
+		h, span := &history{size: 1 << 30, level: c.level}, model.Period{FromMs: firstMs, ToMs: firstMs + windowMs/2}
 		h.claims = []evidence.Claim{{Member: 1, Period: span, Uploaded: 3 * h.size, UpPercent: 100}}
 		c.uploader.Member = 1
 		priors := []evidence.Prior{c.uploader}

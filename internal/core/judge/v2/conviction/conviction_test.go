@@ -2,6 +2,7 @@ package conviction_test
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -259,12 +260,20 @@ func TestANumberWithNoResultIsMissingForGood(t *testing.T) {
 }
 
 func TestAPasskeyThatAThiefMayHoldMustBeReplaced(t *testing.T) {
-	for name, redial := range map[string]func(*member){
+	redials := map[string]func(*member){
 		"another endpoint":            func(m *member) { m.passkeyUse = conviction.PasskeyUse{OtherAtMs: 5} },
 		"a move since the first wins": func(m *member) { m.passkeyUse.OtherAtMs = 5 },
-	} {
-		t.Run(name, func(t *testing.T) {
+	}
+	replacesAt(t, model.LevelMax, redials)
+	redials["one win that was not dialled"] = func(m *member) { m.dialled = false; m.try(steady, 1); m.dialled = true }
+	replacesAt(t, model.Level2, redials)
+}
+
+func replacesAt(t *testing.T, level model.Level, redials map[string]func(*member)) {
+	for name, redial := range redials {
+		t.Run(fmt.Sprint(name, " at level ", level), func(t *testing.T) {
 			cheat := newMember(1)
+			cheat.policy.Level = level
 			cheat.try(steady, 5)
 			redial(cheat)
 			cheat.until(steady)
