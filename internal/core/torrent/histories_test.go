@@ -220,9 +220,11 @@ func TestAQuickRestartUnderANewKeyAndAddressIsCounted(t *testing.T) {
 	}
 }
 
-func newSecondLevelRig(t *testing.T) *rig {
-	r := newRig(t, usualIntervalMs)
-	r.policy = model.SecondLevelPolicy(usualIntervalMs, usualIntervalMs)
+func newSecondLevelRig(t *testing.T) *rig { return newRigAt(t, model.Level2, usualIntervalMs) }
+
+func newRigAt(t *testing.T, level model.Level, intervalMs int64) *rig {
+	r := newRig(t, intervalMs)
+	r.policy.Level = level
 	r.shard = torrent.New(group, layout, r.policy, &r.archive)
 	r.pass(0)
 	return r

@@ -3,6 +3,8 @@ package torrent_test
 import (
 	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,16 +25,31 @@ import (
 // Regenerate the expected output with -rewrite, and read the difference.
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
-		s := &scenario{rig: newRig(t, 60_000)}
-		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
-			s.TB = t
-			s.out.Reset()
-			for line := range strings.Lines(d.Input) {
-				s.run(strings.Fields(line))
-				s.restart()
-			}
-			return s.out.String()
-		})
+		runScenario(t, model.LevelMax, path)
+	})
+}
+
+// A scenario whose output differs at level 2 has a copy for it, which must not be rewritten.
+func TestScenariosAtLevel2(t *testing.T) {
+	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
+		own := filepath.Join("testdata/level2-scenarios", filepath.Base(path))
+		if _, err := os.Stat(own); err == nil {
+			path = own
+		}
+		runScenario(t, model.Level2, path)
+	})
+}
+
+func runScenario(t *testing.T, level model.Level, path string) {
+	s := &scenario{rig: newRigAt(t, level, 60_000)}
+	datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+		s.TB = t
+		s.out.Reset()
+		for line := range strings.Lines(d.Input) {
+			s.run(strings.Fields(line))
+			s.restart()
+		}
+		return s.out.String()
 	})
 }
 

@@ -28,8 +28,10 @@ type hearing struct {
 	replies  [][]byte
 }
 
-func newHearing(t *testing.T, drawn int64) *hearing {
-	h := &hearing{rig: newRig(t, trialIntervalMs), drawn: drawn}
+func newHearing(t *testing.T, drawn int64) *hearing { return newHearingAt(t, model.LevelMax, drawn) }
+
+func newHearingAt(t *testing.T, level model.Level, drawn int64) *hearing {
+	h := &hearing{rig: newRigAt(t, level, trialIntervalMs), drawn: drawn}
 	h.says(0)
 	h.assign()
 	return h
@@ -204,12 +206,16 @@ func TestNobodyButTheWitnessCanHaveATrialDiscarded(t *testing.T) {
 		}, evidence.TrialResult{Dialled: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newHearing(t, 64)
-			h.says(0)
-			c.meddle(h)
-			h.dialled()
-			h.says(64)
-			h.want(c.want, 64)
+			for level := model.Level2; level <= model.LevelMax; level++ {
+				h, want := newHearingAt(t, level, 64), c.want
+				h.says(0)
+				c.meddle(h)
+				h.dialled()
+				h.says(64)
+				// Level 2 takes no spoiled trial for dialled.
+				want.Dialled = want.Dialled && (level > model.Level2 || !want.Spoiled)
+				h.want(want, 64)
+			}
 		})
 	}
 }
