@@ -16,6 +16,15 @@ Every restored assertion passed.
 | Black box: credit entries | Its guard against having no case | Only a reading under load counts. The test of membership has six or seven, so the load goes on until there is one. |
 | Black box: hang-ups | Half of the answered copies of an announce | Hang-ups come beside the old announces. |
 
+A later review found more that ran only at level 3. These run at level 2 again, with the release's seeds and limits, and all passed:
+
+- the generated and rare histories of counting, and the torrent shard's scripted scenarios
+- a lost first report, a spoiled trial, a win that was not dialled, a free download without a sample, and the end of a reply
+- the scorer's limit on minting, and its conversion from version 1
+- the evaluation's enemies, scenarios and recorded traces
+
+Most other tests still run only at the newest level. Level 2 is also pinned by the release's logs and the scorer's digest.
+
 `configure` in the black-box check's HTTPS set-up only moved.
 
 **Holding real nodes at level 2.** They raise the level within a second of seeing each other. A setting to stop that would exist for tests alone, and the released binary would test the old code. So one of three founders never starts, and the others are vouched for.
