@@ -5,23 +5,25 @@ The K numbers were on record at release 79328b7, and testers found the F numbers
 A bug that is partly fixed takes the state of what is left, or the worst state if several cases are left. An attempt counts only if its code was run, and a proof only if it covers the very case.
 So "not reached" can stand beside a fix that mended most of a bug. The tests of what is left are named without `TestKnownBug`, and [the last table](#open-cases) has the state of each.
 
+A remainder that is said to have no test is not among the README's known issues either.
+
 K73 to K85 are gaps in the tests. Those that were not reached break no promise that we know of, since none is a fault of the product.
 
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
-| fixed | F1-F6, F8, F11-F40, F42-F57, F59-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 147 | 0 |
-| tried and failed | F7 | K5, K9, K11, K15, K21-K22, K29-K32, K34-K35, K40, K42-K43, K48, K77 | 16 | 30 |
-| shown to be impossible | F9-F10, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 11 | 43 |
-| breaks no promise | none | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 1 | 2 |
-| not reached | none | K20, K44-K46, K50-K52, K73-K76, K80-K84 | 25 | 26 |
+| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 139 | 0 |
+| tried and failed | F7 | K5, K9, K11, K15, K21-K22, K29-K32, K34-K35, K40, K42-K43, K48, K77 | 14 | 27 |
+| shown to be impossible | F9-F10, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 13 | 45 |
+| breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 4 | 2 |
+| not reached | F12, F42, F84 | K20, K44-K46, K50-K52, K73-K76, K80-K84 | 30 | 25 |
 
 ## F numbers
 
 | bug | state | test of the fix | what is left |
 | --- | --- | --- | --- |
 | [F1](bugs/F01-neighbour-convicts.md) | fixed | `TestTrialsThatWereNotDialledOnlyRefer` | |
-| [F2](bugs/F02-empty-voter-clears-old-disk.md) | fixed | `TestAnEmptyVoterClearsNoOldDisk` | |
-| [F3](bugs/F03-log-cut-short.md) | fixed | `TestALogThatEndsEarlyIsDamaged` | |
+| [F2](bugs/F02-empty-voter-clears-old-disk.md) | fixed | `TestAnEmptyVoterClearsNoOldDisk` | What is left is K7. |
+| [F3](bugs/F03-log-cut-short.md) | fixed | `TestALogThatEndsEarlyIsDamaged` | Damage to the last frame is a later bug. |
 | [F4](bugs/F04-backup-through-full-disk.md) | fixed | `TestAStoreThatDropsCommitsExportsNothing` | |
 | [F5](bugs/F05-roster-change-lost.md) | fixed | `TestAWriteFailsForAsLongAsItsGroupIsDown` | |
 | [F6](bugs/F06-key-guards-only-first-step.md) | fixed | `TestEveryWritingRouteIsRaced` | |
@@ -30,7 +32,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [F9](bugs/F09-late-start-loses-a-run.md) | shown to be impossible | `TestRunsOfStockClients` | `AnUnknownClientsFirstLateStartLosesTheRunBefore` |
 | [F10](bugs/F10-resume-after-backup.md) | shown to be impossible | `TestAResumeThatOnlyALostClusterHeard` | `TransmissionsResumeLooksLikeASecondURLAfterARestore` |
 | [F11](bugs/F11-paused-node-submits-old-announces.md) | fixed | `TestRequestsOlderThanTheGraceAreDropped` | |
-| [F12](bugs/F12-seq-order-changes-total.md) | fixed | `TestWithSeqAnyOrderGivesTheSameTotal` | |
+| [F12](bugs/F12-seq-order-changes-total.md) | not reached | `TestWithSeqAnyOrderGivesTheSameTotal` | A client whose `uploaded` falls with no start still depends on the order. It has no test. |
 | [F13](bugs/F13-a-hang-up-kills-the-https-port.md) | fixed | `TestAClientThatHangsUpEndsOnlyItsConnection` | |
 | [F14](bugs/F14-a-shorter-interval-makes-replicas-differ.md) | fixed | `TestACopyThatIsRestoredAtRandomStaysEqual` | |
 | [F15](bugs/F15-free-download-loses-its-source.md) | fixed | `TestAFreeDownloadKeepsItsDownloaderIntoTheNextWindow` | |
@@ -41,7 +43,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [F20](bugs/F20-any-400-deletes-reports.md) | fixed | `TestOnlyTheClustersRefusalOfAnEventDropsIt` | |
 | [F21](bugs/F21-the-reconciler-undoes-calls.md) | fixed | `TestACallOutlastsAPassThatReadItsRowBefore` | |
 | [F22](bugs/F22-summer-time-stops-credit.md) | fixed | `TestAnHourThatTheDatabasesZoneSkipsStopsNothing` | |
-| [F23](bugs/F23-replaced-operator-token.md) | fixed | `TestWhichOperatorsTokenANodeMayHonour` | |
+| [F23](bugs/F23-replaced-operator-token.md) | breaks no promise | `TestWhichOperatorsTokenANodeMayHonour` | A node without a quorum takes its file's token for the status and a vouch, which is a promised exception. |
 | [F24](bugs/F24-leading-zero-is-octal.md) | fixed | `TestPaddedNumbersAreDecimal` | |
 | [F25](bugs/F25-export-shows-audits.md) | fixed | `TestStaffWork` | |
 | [F26](bugs/F26-missing-record-pays.md) | fixed | `TestAnUnavailableRecordOnlyDelaysCredit` | |
@@ -60,7 +62,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [F39](bugs/F39-erased-peers-never-end.md) | fixed | `TestAReaderOfChangesLearnsThatAnErasedMembersPeersAreGone` | |
 | [F40](bugs/F40-silent-peer-loses-last-bytes.md) | fixed | `TestASilentTransmissionKeepsItsLastBytes` | |
 | [F41](bugs/F41-storm-old-seeders.md) | shown to be impossible | `TestAStormWithoutWitnessesPaysEverySeeder` | `ALargeStormWithoutWitnessesShortsItsSeeders` |
-| [F42](bugs/F42-revoked-machine.md) | fixed | `TestARevokedHostHasDeniedItsTake` | |
+| [F42](bugs/F42-revoked-machine.md) | not reached | `TestARevokedHostHasDeniedItsTake` | A watch in a swarm with over 16 unpaid uploaders still pays nobody. It has no test. |
 | [F43](bugs/F43-witness-bytes-forgotten.md) | fixed | `TestBytesThatAreKnownLateAreStillPaid` | |
 | [F44](bugs/F44-pardon-eats-later-bytes.md) | fixed | `TestAPardonHasPaidNoLaterClaim` | |
 | [F45](bugs/F45-late-join.md) | fixed | `TestAnAssignedWitnessOwesReportsFromItsAssignmentHoweverLateItJoins` | |
@@ -102,7 +104,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [F81](bugs/F81-search-never-learns-of-seeders.md) | fixed | `TestTimesAreWrittenAsTheSiteReadsThem` | |
 | [F82](bugs/F82-a-restore-ends-the-move-early.md) | fixed | `TestARestoreRepeatsNoSnatchAndLoadsWhatWasJustCalledAbout` | |
 | [F83](bugs/F83-a-restore-repeats-snatches.md) | fixed | `TestARestoreRepeatsNoSnatchAndLoadsWhatWasJustCalledAbout` | |
-| [F84](bugs/F84-a-restore-moves-history.md) | fixed | `TestARestoreLeavesEachTorrentItsOwnBytes` | |
+| [F84](bugs/F84-a-restore-moves-history.md) | not reached | `TestARestoreLeavesEachTorrentItsOwnBytes` | What a backup of over three days lacks is still cut from any torrent. It has no test. |
 | [F85](bugs/F85-a-deletion-charges-token-holders.md) | fixed | `TestATokenOutlastsItsTorrentAndItsMembersAccount` | |
 | [F86](bugs/F86-a-failed-call-registers-a-bare-torrent.md) | fixed | `TestATorrentWhoseCallFailedIsLoadedWithItsRules` | |
 | [F87](bugs/F87-second-import-keeps-the-old-base.md) | fixed | `TestASecondImportMovesTheBaseOfAPeerThatHasNotAnnounced` | |
@@ -220,7 +222,6 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | --- | --- | --- | --- |
 | [a copied start hides a tier](recordings.md) | not reached | | `ACopiedStartHidesATierThatMissedItsStopped` |
 | [a replay from an old address](campaign-failures.md) | not reached | | `AReplayFromAnOldAddressLetsAStragglerCountTwice` |
-| [a start that outlasts its run](late-requests.md) | tried and failed | | `ATiersStartThatOutlastsTheRunCountsItTwice` |
 | [a tier that starts a moment later](placing-transmission.md) | not reached | | `ATierThatStartsAMomentLaterPassesForABackupURL` |
 | [a-backup-url-beside-an-added-tier](bugs/a-backup-url-beside-an-added-tier.md) | fixed | `TestABackupURLsStoppedBesideAnAddedTierCountsOnce` | |
 | [a-backup-url-returns-after-a-lost-reply](bugs/a-backup-url-returns-after-a-lost-reply.md) | fixed | `TestAURLThatReturnsAfterALostReplyBecomesTheHead` | |
@@ -235,17 +236,18 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-failed-move-closes-a-live-tracker](bugs/a-failed-move-closes-a-live-tracker.md) | fixed | `TestAMoveThatFailsLeavesAClusterInUseServing` | |
 | [a-failed-move-opens-a-new-cluster](bugs/a-failed-move-opens-a-new-cluster.md) | fixed | `TestAMoveThatFailsLeavesANewClusterClosed` | |
 | [a-failed-takeover-stays-closed](bugs/a-failed-takeover-stays-closed.md) | fixed | `TestATakeoverThatFailsAtItsFirstStepLeavesTheClusterServing` | |
-| [a-faker-keeps-a-late-seeders-backing](bugs/a-faker-keeps-a-late-seeders-backing.md) | fixed | `TestAnUnpaidFakerLeavesALateSeederItsBacking` | |
+| [a-faker-keeps-a-late-seeders-backing](bugs/a-faker-keeps-a-late-seeders-backing.md) | not reached | `TestAnUnpaidFakerLeavesALateSeederItsBacking` | A late seeder stays held behind plausible claims that use up the download. It has no test. |
 | [a-fresh-restore-blames-seeders](bugs/a-fresh-restore-blames-seeders.md) | fixed | `TestClaimsAcrossARestoreBlameNobodyHoweverFreshItsBackup` | |
 | [a-gap-grows-after-it-is-seen](bugs/a-gap-grows-after-it-is-seen.md) | fixed | `TestOneOldGapShieldsNobodyForLong` | |
 | [a-given-up-call-undoes-later-ones](bugs/a-given-up-call-undoes-later-ones.md) | fixed | `TestACallThatTheSiteGaveUpIsNotMade` | |
 | [a-late-reload-after-a-restore-blames-seeders](bugs/a-late-reload-after-a-restore-blames-seeders.md) | fixed | `TestClaimsBlameNobodyUntilARestoredClusterHasMovedIn` | |
 | [a-late-reply-to-transmission](bugs/a-late-reply-to-transmission.md) | fixed | `TestALateReplyToTransmissionCountsNothingTwice` | |
+| [a-late-request-passes-for-a-further-run](bugs/a-late-request-passes-for-a-further-run.md) | shown to be impossible | `TestARequestUnderAnEndedRunsPeerIDAddsNoRun` | `ATiersStartThatOutlastsTheRunCountsItTwice`, `AStoppedThatOutlastsAFailoverCountsTwice` |
 | [a-late-stopped-is-offered-again](bugs/a-late-stopped-is-offered-again.md) | fixed | `TestRareHistoriesWithTrackerIDs` | |
 | [a-longer-interval-strands-held-bytes](bugs/a-longer-interval-strands-held-bytes.md) | fixed | `TestALongerIntervalStrandsNoHeldBytes` | |
 | [a-lost-snatch-without-bytes-is-written-twice](bugs/a-lost-snatch-without-bytes-is-written-twice.md) | not reached | | `ASnatchWithoutBytesThatARestoreLosesIsWrittenTwice` |
 | [a-moved-node-never-catches-up](bugs/a-moved-node-never-catches-up.md) | fixed | `TestAStreamReachesANodeThatNamesItsOldAddress` | |
-| [a-narrow-leader-keeps-its-storm](bugs/a-narrow-leader-keeps-its-storm.md) | fixed | `TestANarrowLeaderGivesWayWhileTheFrontEndsShed` | |
+| [a-narrow-leader-keeps-its-storm](bugs/a-narrow-leader-keeps-its-storm.md) | not reached | `TestANarrowLeaderGivesWayWhileTheFrontEndsShed` | It can keep a storm for 2 minutes after another node's link was full. It has no test. |
 | [a-pin-stops-housekeeping](bugs/a-pin-stops-housekeeping.md) | fixed | `TestWindowsThatCannotBeKeptYetStopNoOtherHousekeeping` | |
 | [a-proxy-that-changes-host-loses-bytes](bugs/a-proxy-that-changes-host-loses-bytes.md) | not reached | | `AProxyThatChangesHostAndDropsIDsLosesBytes` |
 | [a-refused-request-counts-a-run-twice](bugs/a-refused-request-counts-a-run-twice.md) | fixed | `TestTrackerIDsTellHistoriesApart` | |
@@ -260,7 +262,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-restore-leaves-pending-behind](bugs/a-restore-leaves-pending-behind.md) | fixed | `TestARestoreLeavesNothingPendingThatItLacks` | |
 | [a-resume-after-a-failed-request-loses-bytes](bugs/a-resume-after-a-failed-request-loses-bytes.md) | tried and failed | `TestTrackerIDsTellHistoriesApart` | `AResumeWhoseRequestsFailLosesBytes`, `AResumeAtABackupURLSoonAfterAStartLosesBytes` |
 | [a-resume-looks-like-a-second-url-after-a-restore](bugs/a-resume-looks-like-a-second-url-after-a-restore.md) | shown to be impossible | | `TransmissionsResumeLooksLikeASecondURLAfterARestore` |
-| [a-resume-that-only-a-backup-url-hears](bugs/a-resume-that-only-a-backup-url-hears.md) | not reached | | `AResumeThatOnlyABackupURLHearsLosesARun` |
+| [a-resume-that-only-a-backup-url-hears](bugs/a-resume-that-only-a-backup-url-hears.md) | not reached | `TestRTorrentResumesWithoutAnEventAtABackupURL` | `AResumeThatOnlyABackupURLHearsLosesARun` |
 | [a-retried-stopped-at-a-backup-url](bugs/a-retried-stopped-at-a-backup-url.md) | fixed | `TestARetriedStoppedAtABackupURLCountsOnce` | |
 | [a-ring-without-data-is-not-suspected](bugs/a-ring-without-data-is-not-suspected.md) | tried and failed | | `ARingWithoutDataIsNotSuspected` |
 | [a-row-without-counters-is-a-base](bugs/a-row-without-counters-is-a-base.md) | fixed | `TestARowOfOcelotWithoutCountersIsNoBase` | |
@@ -288,11 +290,11 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [an-inflater-passes-for-the-only-first-seeder](bugs/an-inflater-passes-for-the-only-first-seeder.md) | fixed | `TestAnInflaterDoesNotPassForTheOnlyFirstSeeder` | |
 | [an-inflater-that-announces-first](bugs/an-inflater-that-announces-first.md) | fixed | `TestAnInflaterGainsNothingByAnnouncingFirst` | |
 | [an-old-witness-is-not-outdated](bugs/an-old-witness-is-not-outdated.md) | fixed | `TestAProcessFromBeforeToursIsOutdatedAndYieldsOnlyToItsSuccessor` | |
-| [an-outage-opens-a-run](bugs/an-outage-opens-a-run.md) | fixed | `TestARefusedRequestThatComesAgainAfterAnOutageOpensNoRun` | |
+| [an-outage-opens-a-run](bugs/an-outage-opens-a-run.md) | not reached | `TestARefusedRequestThatComesAgainAfterAnOutageOpensNoRun` | After a restore the repeat still counts twice for a deaf client. It has no test. |
 | [an-overtaken-stopped-counts-a-run-twice](bugs/an-overtaken-stopped-counts-a-run-twice.md) | not reached | `TestAnOvertakenStoppedIsNoWholeRun` | `AnAnnounceThatALaterRunOvertakesCanCountTooMuch` |
 | [an-unparsed-forwarded-address-refuses-all](bugs/an-unparsed-forwarded-address-refuses-all.md) | fixed | `TestOnlyTrustedProxiesNameTheClient` | |
 | [anyone-fills-an-audits-take](bugs/anyone-fills-an-audits-take.md) | fixed | `TestAnAuditOfOneMemberTakesNoCallFromElsewhere` | |
-| [aria2-at-a-new-address-loses-bytes](bugs/aria2-at-a-new-address-loses-bytes.md) | tried and failed | | `Aria2ThatResumesAtANewAddressLosesBytes` |
+| [aria2-at-a-new-address-loses-bytes](bugs/aria2-at-a-new-address-loses-bytes.md) | fixed | `TestAria2ResumesAtANewAddress` | |
 | [arrears-close-a-reporting-session](bugs/arrears-close-a-reporting-session.md) | fixed | `TestArrearsCloseNoOtherSessionOfTheHost` | |
 | [backtest-misses-the-witnesses-absence](bugs/backtest-misses-the-witnesses-absence.md) | fixed | `TestBacktestOfAnAuditedTraceEndsWhereTheLoopDid` | |
 | [batch-expires-early](bugs/batch-expires-early.md) | fixed | `TestAnAnnounceIsHeldThroughAnElectionThatOutlastsTheGrace` | |
@@ -314,7 +316,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [deleted-hybrid-counts-twice](bugs/deleted-hybrid-counts-twice.md) | not reached | `TestAHybridsLastReportsCountUnderTheHashThatWasDeletedLast` | `AHybridThatIsServedByItsSecondHashLosesTheFirstsLastReports`, `ASecondHashThatIsServedAgainRecountsBytes` |
 | [disturbed-trials-hide-a-storms-inflaters](bugs/disturbed-trials-hide-a-storms-inflaters.md) | fixed | `TestAnExcessOfFarLessThanABlockCountsBesideOtherLeechers` | |
 | [disturbed-trials-pass-for-a-steady-multiple](bugs/disturbed-trials-pass-for-a-steady-multiple.md) | tried and failed | `TestAnExcessBesideOtherLeechersIsNoSteadyMultiple` | The fix was narrowed, so the tails of blocks can still pass for one. No test shows that. |
-| [epoch-changes-with-a-late-founder](bugs/epoch-changes-with-a-late-founder.md) | fixed | `TestAFounderThatStartsLateKeepsTheEpoch` | |
+| [epoch-changes-with-a-late-founder](bugs/epoch-changes-with-a-late-founder.md) | breaks no promise | `TestAFounderThatStartsLateKeepsTheEpoch` | A reader may be told `restored` once more, and is then only sent the totals again. |
 | [equal-runs-after-a-recheck](bugs/equal-runs-after-a-recheck.md) | fixed | `TestRunsOfStockClients` | |
 | [exact-books-held-for-timing](bugs/exact-books-held-for-timing.md) | fixed | `TestSeedersThatNoWitnessHasMetArePaidAtOnceWhereTheBooksAreExact` | |
 | [expiry-never-comes-on-distant-sites](bugs/expiry-never-comes-on-distant-sites.md) | fixed | `TestHeldBytesExpireWithManyDistantTorrentShards` | |
@@ -323,7 +325,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [export-says-withheld-after-release](bugs/export-says-withheld-after-release.md) | fixed | `TestAnExportSaysWhatBecameOfEachClaim` | |
 | [failed-backup-moves-the-metric](bugs/failed-backup-moves-the-metric.md) | fixed | `TestOnlyAStoredBackupMovesTheMetric` | |
 | [failover-loses-a-run](bugs/failover-loses-a-run.md) | not reached | `TestGeneratedHistoriesOfTiersWithTrackerIDs` | `ABackupURLThatMayBeASecondTierLosesBytes`, `FailoversUnderOneNameCanLoseARun` |
-| [faker-gets-a-late-seeders-copy](bugs/faker-gets-a-late-seeders-copy.md) | fixed | `TestAFakerDoesNotGetTheCopyOfASeederThatReportsLate` | |
+| [faker-gets-a-late-seeders-copy](bugs/faker-gets-a-late-seeders-copy.md) | shown to be impossible | `TestAFakerDoesNotGetTheCopyOfASeederThatReportsLate` | A newcomer whose false claim fits the late seeder's bytes sends what that seeder would. It has no test. |
 | [fakers-hold-a-small-storm](bugs/fakers-hold-a-small-storm.md) | shown to be impossible | `TestFakersHoldNoHonestUploadInASmallStorm` | `FakeSeedersHoldHonestUploadInASmallStormWithFewAudits` |
 | [findings-overtake-the-policy](bugs/findings-overtake-the-policy.md) | fixed | `TestABacklogDoesNotOvertakeThePolicy` | |
 | [founders-disturb-each-others-trials](bugs/founders-disturb-each-others-trials.md) | tried and failed | | `AFoundersTrialIgnoresOtherFounders` |
@@ -340,7 +342,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [late-report-across-a-window](bugs/late-report-across-a-window.md) | fixed | `TestALateReportGoesToTheWindowInWhichItBegins` | |
 | [late-start-hides-a-gap](bugs/late-start-hides-a-gap.md) | shown to be impossible | `TestALateCopyOfAStartDoesNotShortenTheNextClaim` | `ALateCopyOfAnIdleAnnounceHidesAGap` |
 | [late-tour-report-and-old-gap](bugs/late-tour-report-and-old-gap.md) | fixed | `TestAToursLateReportCountsForItsMembers` | |
-| [libtorrent-with-two-addresses-loses-a-run](bugs/libtorrent-with-two-addresses-loses-a-run.md) | tried and failed | | `LibtorrentWithTwoAddressesLosesARun` |
+| [libtorrent-with-two-addresses-loses-a-run](bugs/libtorrent-with-two-addresses-loses-a-run.md) | fixed | `TestLibtorrentWithTwoAddressesResumesAfterAFailedRequest` | Replays at several addresses have a row of their own. |
 | [limit-forgets-earlier-convictions](bugs/limit-forgets-earlier-convictions.md) | fixed | `TestConvictionsFromBeforeTheSwitchCountTowardsTheLimit` | |
 | [logged-time-moves-a-gap](bugs/logged-time-moves-a-gap.md) | fixed | `TestAGapTouchesTheClaimThatBeganInItWhileLoggedTimeStood` | |
 | [members-behind-a-proxy-are-never-seen-to-serve](bugs/members-behind-a-proxy-are-never-seen-to-serve.md) | not reached | | `MembersAtOneEndpointNeverProveTheirDownloads`, `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker` |
@@ -356,20 +358,20 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [one-block-takes-a-sleepers-download](bugs/one-block-takes-a-sleepers-download.md) | fixed | `TestALaterDownloadBacksNoEarlierClaim` | |
 | [one-probe-makes-a-member-suspect](bugs/one-probe-makes-a-member-suspect.md) | fixed | `TestOneHostsAuditsMakeNoMemberSuspectThatIsSparedWithoutThem` | |
 | [outage-of-witnesses-pays-fakers](bugs/outage-of-witnesses-pays-fakers.md) | fixed | `TestAnOutageOfTheWitnessesPaysNoClaimThatWaitsForAPiece` | |
-| [pending-conviction-loses-its-inputs](bugs/pending-conviction-loses-its-inputs.md) | fixed | `TestTheAuditsBehindAPendingConvictionAreKept` | |
+| [pending-conviction-loses-its-inputs](bugs/pending-conviction-loses-its-inputs.md) | not reached | `TestTheAuditsBehindAPendingConvictionAreKept` | Audits that expire before the evidence reaches the bar are lost to replay. It has no test. |
 | [planner-keeps-the-founding-interval](bugs/planner-keeps-the-founding-interval.md) | fixed | `TestAWorkerFollowsAChangeOfItsPeriod` | |
 | [planted-bug-missed-its-aim](bugs/planted-bug-missed-its-aim.md) | fixed | `TestPlantedBugsAreCaught` | |
 | [probes-break-the-neighbours-bound](bugs/probes-break-the-neighbours-bound.md) | fixed | `TestWhatAuditsTakeBreaksNoBound` | |
 | [quiet-shard-reports-a-gap](bugs/quiet-shard-reports-a-gap.md) | fixed | `TestAReaderOfAQuietShardHasNoGap` | |
 | [readers-spin-on-delayed-pages](bugs/readers-spin-on-delayed-pages.md) | fixed | `TestTheFeedGoesOnWithoutOneShardAndSkipsNothing` | |
-| [reboot-beside-a-full-disk](bugs/reboot-beside-a-full-disk.md) | fixed | `TestARebootBesideAFullDiskKeepsService` | |
+| [reboot-beside-a-full-disk](bugs/reboot-beside-a-full-disk.md) | breaks no promise | `TestARebootBesideAFullDiskKeepsService` | The shard waits if only the full disk has entries that may be acknowledged, which keeps them. |
 | [refusals-lose-their-reason](bugs/refusals-lose-their-reason.md) | fixed | `TestEveryAttemptAtARefusedStepIsToldWhy` | |
 | [refused-rows-outlast-a-turn](bugs/refused-rows-outlast-a-turn.md) | fixed | `TestTheSearchForRefusedRowsMayTakeLongerThanATurn` | |
 | [release-beside-an-excused-claim](bugs/release-beside-an-excused-claim.md) | fixed | `TestAReleaseBesideANewExcusedClaimIsNotLost` | |
 | [remove-drops-unseen-replicas](bugs/remove-drops-unseen-replicas.md) | fixed | `TestASilentNodeIsNotSaidToHoldNothingOfAShardThatNobodyKnows` | |
 | [reordered-reports-move-a-gap](bugs/reordered-reports-move-a-gap.md) | fixed | `TestAReportThatOvertakesSaysNothingOfTheClockBeforeIt` | |
 | [repeat-undoes-rename-in-upgrade](bugs/repeat-undoes-rename-in-upgrade.md) | fixed | `TestAtLevel2ARepeatCompletesARenameAndUndoesNone` | |
-| [replays at several addresses](campaign-failures.md) | not reached | | `ReplaysCanCostAClientWithSeveralAddressesBytes` |
+| [replays at several addresses](bugs/libtorrent-with-two-addresses-loses-a-run.md) | tried and failed | `TestReplaysCostLibtorrentWithSeveralAddressesNothing` | `ReplaysCanCostAClientWithSeveralAddressesBytes` |
 | [restore-charges-before-the-rules](bugs/restore-charges-before-the-rules.md) | not reached | `TestADownloadAcrossARestoreWaitsForTheSitesRules` | `ADownloadUnderALostRuleIsCharged` |
 | [restore-invents-seeding-time](bugs/restore-invents-seeding-time.md) | fixed | `TestASeederThatStartsAfterARestoreEarnsNothingForTheLostTime` | |
 | [restore-refuses-a-second-upload](bugs/restore-refuses-a-second-upload.md) | fixed | `TestARestoredClusterCallsNothingUnknownUntilTheSiteHasCaughtUp` | |
@@ -398,8 +400,8 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [switch-convicts-owner](bugs/switch-convicts-owner.md) | fixed | `TestTheSwitchRaisesNoStatus` | |
 | [switch-holds-a-storms-upload](bugs/switch-holds-a-storms-upload.md) | fixed | `TestTheSwitchToLevel3HoldsNoUploadOfAStormThatHadNoTours` | |
 | [switch-leaves-withheld-bytes-unpaid](bugs/switch-leaves-withheld-bytes-unpaid.md) | fixed | `TestTheSwitchToLevel3RefersWhatANeighbourMayHaveWon` | |
-| [takeover-closes-during-a-shards-outage](bugs/takeover-closes-during-a-shards-outage.md) | fixed | `TestATakeoverKeepsTheClusterServingWhileAMemberShardIsAway` | |
-| [the-bridge-deadlocks-the-sites-writes](bugs/the-bridge-deadlocks-the-sites-writes.md) | fixed | `TestAWriteOfTheSiteInTheMiddleOfAPageIsNoDeadlock` | |
+| [takeover-closes-during-a-shards-outage](bugs/takeover-closes-during-a-shards-outage.md) | breaks no promise | `TestATakeoverKeepsTheClusterServingWhileAMemberShardIsAway` | A shard that goes away during the move prolongs it, and clients are promised "try again" until it ends. |
+| [the-bridge-deadlocks-the-sites-writes](bugs/the-bridge-deadlocks-the-sites-writes.md) | not reached | `TestAWriteOfTheSiteInTheMiddleOfAPageIsNoDeadlock` | A transaction that locks several rows in another order can still meet a deadlock. It has no test. |
 | [the-bridge-locks-torrents-before-members](bugs/the-bridge-locks-torrents-before-members.md) | fixed | `TestATransactionOfTheSiteOnAMemberAndThenATorrentIsNoDeadlock` | |
 | [the-bridge-needs-undocumented-rights](bugs/the-bridge-needs-undocumented-rights.md) | fixed | `TestCreditIsPaidOnceAcrossARestore` | |
 | [the-feed-scores-a-window-for-each-page](bugs/the-feed-scores-a-window-for-each-page.md) | fixed | `TestAWindowUnderTwoSiteIDsIsReadOnce` | |
@@ -416,7 +418,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [two-tests-of-unconnectable-clients-fail-now-and-then](bugs/two-tests-of-unconnectable-clients-fail-now-and-then.md) | breaks no promise | `TestEachUnconnectableClientIsReferredBehindATriplingProxy` | One had a wrong bound. The other depends on chance, and no time is promised for that conviction. |
 | [upgraded-bridge-drops-a-snatch-without-bytes](bugs/upgraded-bridge-drops-a-snatch-without-bytes.md) | fixed | `TestASnatchBetweenARestoreAndTheBridgesUpgradeIsWritten` | |
 | [utp-flood](bugs/utp-flood.md) | fixed | `TestAFloodOfUTPOpeningsGetsNoMoreConnections` | |
-| [waits-add-up](bugs/waits-add-up.md) | fixed | `TestTheWaitsOfOneRequestShareADeadline` | |
+| [waits-add-up](bugs/waits-add-up.md) | not reached | `TestTheWaitsOfOneRequestShareADeadline` | A wait of up to 3 s for a TLS handshake still comes on top. It has no test. |
 | [witness-token-with-a-carriage-return](bugs/witness-token-with-a-carriage-return.md) | fixed | `TestSpaceAroundATokenKeepsItsSpool` | |
 
 ## Open cases
@@ -430,15 +432,13 @@ These are the tests of the README's known issues, in its order. Each state links
 | `AStoppedThatComesAfterTheNextRunLosesBytes` | [shown to be impossible](bugs/K04-held-run-is-lost.md) | |
 | `ClaimedLagsWhileAnAnnounceIsHeldBack` | [shown to be impossible](bugs/K67-claimed-lags.md) | |
 | `TwoMachinesUnderOnePeerIDLoseBytes` | [tried and failed](bugs/K05-K15-two-machines.md) | |
-| `ReplaysCanCostAClientWithSeveralAddressesBytes` | [not reached](campaign-failures.md) | |
-| `LibtorrentWithTwoAddressesLosesARun` | [tried and failed](late-requests.md) | |
-| `Aria2ThatResumesAtANewAddressLosesBytes` | [tried and failed](late-requests.md) | A rule mends the test, and is not in the product. |
+| `ReplaysCanCostAClientWithSeveralAddressesBytes` | [tried and failed](bugs/libtorrent-with-two-addresses-loses-a-run.md) | A fix mended eight seeds of ten. |
 | `ARestartAfterAFloodOfAnnouncesCountsNothing` | [shown to be impossible](bugs/K06-restart-after-a-flood.md) | In bounded state. |
 | `AMissingNumberIsGivenUpAfterHundredsOfOthers` | [shown to be impossible](bugs/K06-seq-gives-up-a-missing-number.md) | In bounded state. |
 | `AnUnknownClientsFirstLateStartLosesTheRunBefore` | [shown to be impossible](bugs/F09-late-start-loses-a-run.md) | |
 | `AResumeWhoseRequestsFailLosesBytes` | [tried and failed](bugs/a-resume-after-a-failed-request-loses-bytes.md) | The proof leaves out pieces of one block. |
 | `AResumeAtABackupURLSoonAfterAStartLosesBytes` | [shown to be impossible](bugs/a-resume-after-a-failed-request-loses-bytes.md) | |
-| `AResumeThatOnlyABackupURLHearsLosesARun` | [not reached](bugs/a-resume-that-only-a-backup-url-hears.md) | A rule was tried for rTorrent, and none for libtorrent. |
+| `AResumeThatOnlyABackupURLHearsLosesARun` | [not reached](bugs/a-resume-that-only-a-backup-url-hears.md) | rTorrent is fixed, and nothing was tried for libtorrent. |
 | `EditingTransmissionsURLsSoonAfterAStartLosesBytes` | [shown to be impossible](bugs/an-edit-after-an-announce-loses-a-run.md) | |
 | `StockClientsWithoutTheirTrackerIDsLoseRuns` | [not reached](untried.md) | |
 | `ABackupURLWithAnOldTrackerIDLosesBytes` | [tried and failed](late-requests.md) | The proof covers only the short run. |
@@ -456,9 +456,9 @@ These are the tests of the README's known issues, in its order. Each state links
 | `AStoppedAheadOfItsRunCountsItTwice` | [shown to be impossible](bugs/K12-K14-imitations.md) | |
 | `TransmissionsCrossedRunsCanCountTooMuch` | [not reached](campaign-failures.md) | |
 | `AnUnknownTiersLateStoppedCountsARunTwice` | [tried and failed](late-requests.md) | The proof covers only seeders. |
-| `AStoppedThatOutlastsAFailoverCountsTwice` | [tried and failed](late-requests.md) | The proof covers only a seeding version 4. |
+| `AStoppedThatOutlastsAFailoverCountsTwice` | [shown to be impossible](late-requests.md) | |
 | `AReplayFromAnOldAddressLetsAStragglerCountTwice` | [not reached](campaign-failures.md) | |
-| `ATiersStartThatOutlastsTheRunCountsItTwice` | [tried and failed](late-requests.md) | The proof covers only a seeding version 4. |
+| `ATiersStartThatOutlastsTheRunCountsItTwice` | [shown to be impossible](late-requests.md) | |
 | `ATierThatStartsAMomentLaterPassesForABackupURL` | [not reached](placing-transmission.md) | |
 | `TransmissionsStragglersCanFollowTheWrongHead` | [not reached](placing-transmission.md) | |
 | `AURLThatIsAddedAmidFailuresCountsTooMuch` | [tried and failed](late-requests.md) | |
