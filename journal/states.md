@@ -11,7 +11,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
-| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 139 | 0 |
+| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 141 | 0 |
 | tried and failed | F7 | K5, K9, K11, K15, K21-K22, K29-K32, K34-K35, K40, K42-K43, K48, K77 | 14 | 27 |
 | shown to be impossible | F9-F10, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 13 | 45 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 4 | 2 |
@@ -266,6 +266,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-retried-stopped-at-a-backup-url](bugs/a-retried-stopped-at-a-backup-url.md) | fixed | `TestARetriedStoppedAtABackupURLCountsOnce` | |
 | [a-ring-without-data-is-not-suspected](bugs/a-ring-without-data-is-not-suspected.md) | tried and failed | | `ARingWithoutDataIsNotSuspected` |
 | [a-row-without-counters-is-a-base](bugs/a-row-without-counters-is-a-base.md) | fixed | `TestARowOfOcelotWithoutCountersIsNoBase` | |
+| [a-second-client-drops-seed-time](bugs/a-second-client-drops-seed-time.md) | fixed | `TestSeedingTimeIsReportedForAllOfAMembersClientsAtOnce` | |
 | [a-second-tier-passes-for-a-backup-url](bugs/a-second-tier-passes-for-a-backup-url.md) | fixed | `TestASecondTierIsNoBackupURLAfterTheSwitchOfLevel` | |
 | [a-second-up-deletes-the-description](bugs/a-second-up-deletes-the-description.md) | fixed | `TestAStartThatFailsLeavesARunningClusterItsDescription` | |
 | [a-second-urls-retried-start-counts-a-run-twice](bugs/a-second-urls-retried-start-counts-a-run-twice.md) | tried and failed | | `ASecondURLsRetriedStartCountsARunTwice` |
@@ -366,6 +367,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [readers-spin-on-delayed-pages](bugs/readers-spin-on-delayed-pages.md) | fixed | `TestTheFeedGoesOnWithoutOneShardAndSkipsNothing` | |
 | [reboot-beside-a-full-disk](bugs/reboot-beside-a-full-disk.md) | breaks no promise | `TestARebootBesideAFullDiskKeepsService` | The shard waits if only the full disk has entries that may be acknowledged, which keeps them. |
 | [refusals-lose-their-reason](bugs/refusals-lose-their-reason.md) | fixed | `TestEveryAttemptAtARefusedStepIsToldWhy` | |
+| [refused-announces-are-activity](bugs/refused-announces-are-activity.md) | fixed | `TestAChangeSaysThatItsPeerIsRefused` | |
 | [refused-rows-outlast-a-turn](bugs/refused-rows-outlast-a-turn.md) | fixed | `TestTheSearchForRefusedRowsMayTakeLongerThanATurn` | |
 | [release-beside-an-excused-claim](bugs/release-beside-an-excused-claim.md) | fixed | `TestAReleaseBesideANewExcusedClaimIsNotLost` | |
 | [remove-drops-unseen-replicas](bugs/remove-drops-unseen-replicas.md) | fixed | `TestASilentNodeIsNotSaidToHoldNothingOfAShardThatNobodyKnows` | |
