@@ -128,7 +128,7 @@ func (d *dividedWindows) add(w dividedWindow) {
 	d.latest = append(d.latest[max(0, len(d.latest)+1-dividedWindowsMax):], w)
 }
 
-// divide shares a verdict's transfer in proportion to the claims. The first part keeps what is left, so they add up.
+// divide shares the transfer of a verdict or a release in proportion to the claims. The first part keeps what is left, so they add up.
 func divide(rest ledger.Transfer, claims []idClaims) []Transfer {
 	var all idClaims
 	for _, c := range claims {
@@ -137,7 +137,8 @@ func divide(rest ledger.Transfer, claims []idClaims) []Transfer {
 	parts := make([]Transfer, len(claims))
 	for i := len(claims) - 1; i > 0; i-- {
 		part, c := rest, claims[i]
-		part.Credited, part.JudgedHeld = model.Scale(rest.Credited, c.claimed, all.claimed), model.Scale(max(0, rest.JudgedHeld), c.claimed, all.claimed)
+		share := func(bytes int64) int64 { return model.Scale(max(0, bytes), c.claimed, all.claimed) }
+		part.Credited, part.JudgedHeld = share(rest.Credited), share(rest.JudgedHeld)-share(-rest.JudgedHeld)
 		part.Awarded = model.Scale(rest.Awarded, c.weighted, all.weighted)
 		parts[i] = Transfer{part, c.siteID}
 		rest.Credited, rest.JudgedHeld, rest.Awarded = rest.Credited-part.Credited, rest.JudgedHeld-part.JudgedHeld, rest.Awarded-part.Awarded

@@ -216,3 +216,25 @@ func TestAWindowUnderTwoSiteIDsIsReadOnce(t *testing.T) {
 		t.Errorf("without the torrent's shard, delayed is %v and the upload %+v", again.Delayed, got)
 	}
 }
+
+func TestAReleaseIsDividedAsItsVerdictWas(t *testing.T) {
+	s := start(t)
+	s.want("PATCH /v1/settings", `{"transfer_feed":true}`, 200, "")
+	s.want("PATCH /v1/torrents/"+hash.String(), `{"site_id":7}`, 200, "")
+	s.announceAdmitted(model.Announce{Event: model.EventStarted})
+	s.pass(50_000)
+	s.announceAdmitted(model.Announce{Uploaded: 1 << 30})
+	s.uploadAgain(`{"site_id":8}`)
+	s.announceAdmitted(model.Announce{Event: model.EventStopped, Uploaded: 3 << 30})
+	s.wait(4)
+	s.want("POST /v1/members/1/pardon", `{"reason":"test"}`, 200, "")
+	s.wait(1)
+	held, released := map[uint64]int64{}, map[uint64]int64{}
+	for _, transfer := range call(s, api.Feed, api.FeedRequest{}).Transfers {
+		held[transfer.SiteID] += max(0, transfer.JudgedHeld)
+		released[transfer.SiteID] -= min(0, transfer.JudgedHeld)
+	}
+	if held[7] == 0 || held[8] == 0 || !maps.Equal(held, released) {
+		t.Errorf("%v were held, and %v released", held, released)
+	}
+}
