@@ -11,6 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 )
 
 const (
@@ -96,9 +97,7 @@ func waitsForStaff(a *ledger.Account) bool {
 // flagged returns each member shard's accounts that are not in good standing, as fromServing does.
 func (s *Service) flagged() ([]*[]ledger.Account, Delay, error) {
 	return fromServing(s.Layout.MemberGroups(), func(group fsm.Group) ([]ledger.Account, error) {
-		return ledger.ReadPages(func(from uint64) (ledger.AccountPage, error) {
-			return ledger.ListMembers.Call(s.Cluster, group, &ledger.ListRequest{From: from, Flagged: true})
-		})
+		return pipeline.Flagged(s.Cluster, group)
 	})
 }
 

@@ -43,7 +43,7 @@ func canLoseANode(status *replica.Status) bool {
 
 // RaiseLevel switches the cluster to a feature level. Every node must have it.
 func (s *Service) RaiseLevel(level model.Level) error {
-	act := directory.Act{ID: uint64(level), Actor: systemActor, Action: "cluster.raise_level", Detail: fmt.Sprintf("every node has feature level %d", level)}
+	act := directory.RaisingAct(level, fmt.Sprintf("every node has feature level %d", level))
 	// The convictions are listed first, so that they count from the switch on. A later round adds any that are missed.
 	shards, _, _ := s.flagged()
 	if err := do(call{Service: s, act: act}, directory.RaiseTo(level), &codec.Empty{}); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 )
 
 const (
@@ -24,9 +25,6 @@ const (
 
 	// permitUsedMs is ample for a permit to reach its shard.
 	permitUsedMs = 10_000
-
-	// systemActor is the audit log's name for what the cluster does unasked.
-	systemActor = "cluster"
 )
 
 // Run does a Round every few seconds and watches for a spike in between, while
@@ -113,18 +111,13 @@ func (s *Service) watchMembers() error {
 
 func (s *Service) unasked(action, target, detail string) call {
 	s.Logger.Warn("automatic action", "action", action, "target", target, "detail", detail)
-	return call{Service: s, act: newAct(systemActor, action, target, detail)}
+	return call{Service: s, act: newAct(directory.SystemActor, action, target, detail)}
 }
 
 // countEarlierConvictions tells the directory of the last day's convictions that were made below level 3.
 func (s *Service) countEarlierConvictions(flagged []ledger.Account) error {
-	var recent directory.Convictions
-	for i := range flagged {
-		if a := &flagged[i]; a.Standing == judge.Convicted && a.ConvictedAtMs > s.NowMs()-model.DayMs {
-			recent = append(recent, directory.Conviction{Member: a.Member, AtMs: a.ConvictedAtMs})
-		}
-	}
-	if recent = s.Directory.Unpermitted(recent); len(recent) == 0 || !s.atLevel3() {
+	recent := s.Directory.Unpermitted(pipeline.RecentConvictions(flagged, s.NowMs()))
+	if len(recent) == 0 || !s.atLevel3() {
 		return nil
 	}
 	_, err := directory.CountConvictions.Call(s.Cluster, fsm.Directory, &recent)

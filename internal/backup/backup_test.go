@@ -149,7 +149,7 @@ func (b *busy) work() {
 // deliver gives up after a few rounds, since a gap would never be filled.
 func (b *busy) deliver(shard fsm.Group) {
 	courier := pipeline.Courier{Caller: b, Shard: shard}
-	courier.BringPolicy(layout, func() model.Policy { return model.DefaultPolicy(60_000, 60_000) })
+	courier.BringPolicy(layout, b.stateMachines[fsm.Directory].(policyHolder).Policy)
 	for range 50 {
 		deliveries, err := courier.Collect()
 		must(b.t, err)

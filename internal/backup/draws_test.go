@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -27,7 +28,7 @@ func TestARestoredClusterHoldsNoTrialThatWasDrawnBeforeTheBackup(t *testing.T) {
 	}
 	restored, err := file.movingIn()
 	must(t, err)
-	snapshot, err := restored.Snapshot(shard)
+	snapshot, err := restored.State(shard, new(fsm.MemoryArchive))
 	must(t, err)
 	must(t, b.stateMachines[shard].Restore(snapshot))
 	if stands() {

@@ -46,9 +46,6 @@ type Manifest struct {
 	MayLack []string `json:"may_lack,omitempty"`
 }
 
-// FeatureLevel implements cluster.Source.
-func (m *Manifest) FeatureLevel() model.Level { return max(m.Level, model.Level1) }
-
 func (m *Manifest) setLevel(level model.Level) {
 	m.Version = level1Version
 	if level > model.Level1 {
@@ -134,17 +131,7 @@ func (f *File) read(name string, read func(io.Reader) error) error {
 	return nil
 }
 
-// Stamps implements cluster.Source.
-func (f *File) Stamps() map[fsm.Group]fsm.Stamp {
-	stamps := map[fsm.Group]fsm.Stamp{}
-	for _, group := range groupsInOrder(f.Layout) {
-		position := f.Shards[group.String()]
-		stamps[group] = fsm.Stamp{Index: position.Index, AtMs: position.AtMs}
-	}
-	return stamps
-}
-
-// Snapshot implements cluster.Source.
+// Snapshot returns the state of a group, as it was copied.
 func (f *File) Snapshot(group fsm.Group) (snapshot []byte, err error) {
 	err = f.read(snapshotName(group), func(packed io.Reader) error {
 		snapshot, err = unpackState(packed, f.Version > 1)

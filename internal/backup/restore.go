@@ -14,10 +14,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
-	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 // Summary describes a backup that has passed its checks.
@@ -94,13 +92,13 @@ func (f *File) load(group fsm.Group) (fsm.StateMachine, int, error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	m, err := restoreMachine(f.Layout, group, snapshot)
+	m, err := restoreMachine(f.Layout, group, snapshot, new(fsm.MemoryArchive))
 	return m, len(snapshot), err
 }
 
-func restoreMachine(layout fsm.Layout, group fsm.Group, snapshot []byte) (fsm.StateMachine, error) {
+func restoreMachine(layout fsm.Layout, group fsm.Group, snapshot []byte, history fsm.Archive) (fsm.StateMachine, error) {
 	// The snapshot replaces the policy that the machine is made with.
-	m := pipeline.StateMachines(layout, model.DefaultPolicy(model.DayMs, model.DayMs))(group, new(fsm.MemoryArchive))
+	m := pipeline.StateMachines(layout, model.DefaultPolicy(model.DayMs, model.DayMs))(group, history)
 	if err := m.Restore(snapshot); err != nil {
 		return nil, fmt.Errorf("%s: %w", snapshotName(group), err)
 	}
@@ -131,55 +129,4 @@ func (f *File) Restore(config cluster.Config) error {
 		return err
 	}
 	return cluster.Restore(config, backup)
-}
-
-// movingIn is a backup whose directory answers "try again" for unknown passkeys and
-// torrents. The site may have added them since, and members' tools act on a refusal.
-// Its shards are told of the restore.
-type movingIn struct {
-	*File
-	directory *directory.Directory
-}
-
-// movingIn loads every group, so that a restore fails before it writes.
-func (f *File) movingIn() (movingIn, error) {
-	var d *directory.Directory
-	var noting sync.Mutex
-	policies := map[fsm.Group]model.Policy{}
-	if err := f.eachGroup(func(group fsm.Group) error {
-		m, _, err := f.load(group)
-		if err != nil {
-			return err
-		}
-		noting.Lock()
-		defer noting.Unlock()
-		if policies[group] = m.(policyHolder).Policy(); group == fsm.Directory {
-			d = m.(*directory.Directory)
-		}
-		return nil
-	}); err != nil {
-		return movingIn{}, err
-	}
-	// An earlier release's salvage has not done this.
-	catchUp(d, f.Layout, func(shard fsm.Group) model.Policy { return policies[shard] }, f.TakenAt.UnixMilli())
-	d.StartMovingIn()
-	d.ForgetNodes()
-	return movingIn{f, d}, nil
-}
-
-func (b movingIn) Snapshot(group fsm.Group) ([]byte, error) {
-	if group == fsm.Directory {
-		return b.directory.Snapshot(nil), nil
-	}
-	m, _, err := b.load(group)
-	if err != nil {
-		return nil, err
-	}
-	switch shard := m.(type) {
-	case *torrent.Shard:
-		shard.NoteRestore(b.directory.Terms)
-	case *ledger.Shard:
-		shard.NoteRestore()
-	}
-	return m.Snapshot(nil), nil
 }

@@ -190,7 +190,7 @@ func (t *taker) checkHeld(group fsm.Group, packed []byte) error {
 	if err != nil {
 		return err
 	}
-	m, err := restoreMachine(t.manifest.Layout, group, snapshot)
+	m, err := restoreMachine(t.manifest.Layout, group, snapshot, new(fsm.MemoryArchive))
 	if err == nil && !m.(*torrent.Shard).HeldBy(t.lease) {
 		return fmt.Errorf("%w: the outbox was not held until its snapshot", fsm.ErrUnavailable)
 	}

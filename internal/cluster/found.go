@@ -17,13 +17,12 @@ import (
 )
 
 // Source is the state from which Restore founds a cluster: that of every group
-// but the roster, as Node.State and Node.History gave it.
+// but the roster, at this build's feature level.
 type Source interface {
-	// FeatureLevel is the highest that any group may have reached.
-	FeatureLevel() model.Level
 	Stamps() map[fsm.Group]fsm.Stamp
-	Snapshot(group fsm.Group) ([]byte, error)
 	History(group fsm.Group, read func(io.Reader) error) error
+	// State is given the archive that holds that History, and may add to it under the group's stamp.
+	State(group fsm.Group, history fsm.Archive) (snapshot []byte, _ error)
 }
 
 // Found writes the data directory of one founder of a new cluster. It is called
@@ -41,8 +40,7 @@ func Restore(config Config, source Source) (err error) {
 	var stamps map[fsm.Group]fsm.Stamp
 	var level model.Level
 	if source != nil {
-		// Below level 3 the founders could not compare their draws. The backup's rules rise once the cluster runs.
-		stamps, level = source.Stamps(), max(source.FeatureLevel(), model.Level3)
+		stamps, level = source.Stamps(), model.LevelMax
 	}
 	foundings, err := replica.Found(self.ID, config.Peers, config.Layout, stamps)
 	if err != nil {
@@ -83,13 +81,15 @@ func restoreGroup(store *datadir.Store, founding *replica.Founding, source Sourc
 	if err := source.History(group, func(r io.Reader) error { return history.Import(r, 0) }); err != nil {
 		return err
 	}
-	founding.Snapshot, err = source.Snapshot(group)
+	history.Enter(founding.Index)
+	founding.Snapshot, err = source.State(group, history)
+	history.Commit()
 	return err
 }
 
 // restoreRevision rises whenever a release makes another state of the same backup, so
 // that founders which different releases restored refuse each other.
-const restoreRevision uint8 = 3
+const restoreRevision uint8 = 4
 
 // originOf digests all that the founders must agree on.
 func originOf(founders []roster.Node, stamps map[fsm.Group]fsm.Stamp) uint64 {

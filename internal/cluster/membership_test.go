@@ -225,9 +225,8 @@ func greetsRemovedNode(t *testing.T, lost string) bool {
 // emptyBackup is the Source of a cluster that holds nothing.
 type emptyBackup struct{}
 
-func (emptyBackup) FeatureLevel() model.Level          { return model.Level2 }
-func (emptyBackup) Stamps() map[fsm.Group]fsm.Stamp    { return map[fsm.Group]fsm.Stamp{} }
-func (emptyBackup) Snapshot(fsm.Group) ([]byte, error) { return nil, nil }
+func (emptyBackup) Stamps() map[fsm.Group]fsm.Stamp              { return map[fsm.Group]fsm.Stamp{} }
+func (emptyBackup) State(fsm.Group, fsm.Archive) ([]byte, error) { return nil, nil }
 func (emptyBackup) History(fsm.Group, func(io.Reader) error) error {
 	return nil
 }

@@ -59,7 +59,6 @@ func (n *node) openPorts() (closePorts func(), err error) {
 			TrustedProxies: settings.TrustedProxies, LogLevel: n.settings.LogLevel,
 		}
 	}
-	n.directory.UseOrigin(func() bool { return n.cluster.Epoch() != n.cluster.ClusterID() })
 	announces, err := frontend.Start(ports, n.directory, n.cluster)
 	if err != nil {
 		return nil, fmt.Errorf("announce.listen: %w", err)

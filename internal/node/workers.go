@@ -37,10 +37,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 		var sentRevision uint64
 		running.Go(func() {
 			n.whileLeading(ctx, group, "housekeeping", n.period, func() error {
-				// Below level 3 held bytes expire by the clock, which a restore has put forward. This is
-				// read first, so that a shard has the new level by the time that it is tended.
-				waits := n.directory.AwaitsSwitch()
-				if err := n.spreadPolicy(group, &sentRevision); err != nil || waits {
+				if err := n.spreadPolicy(group, &sentRevision); err != nil {
 					return err
 				}
 				return housekeeper.Tend(group)

@@ -54,36 +54,10 @@ func (d *Directory) Authorize(a *model.Announce, passkey model.Passkey) (Conditi
 		a.TrackerID, a.URL = model.TrackerID{}, 0 // nor one of level 2 these
 	}
 	err := d.authorize(&conditions, a, passkey)
-	switch {
-	case err == nil && d.mayLackFreeleech(a):
-		err = ErrMovingIn
-	case err != nil && !d.settings.Loading && (!errors.Is(err, ErrMovingIn) || d.deleted(a.InfoHash)):
+	if err != nil && !d.settings.Loading && (!errors.Is(err, ErrMovingIn) || d.deleted(a.InfoHash)) {
 		d.countOnly(a, passkey)
 	}
 	return conditions, err
-}
-
-// mayLackFreeleech holds charged downloads back until the switch. From level 3 the shard knows which must wait for the site's later rules.
-func (d *Directory) mayLackFreeleech(a *model.Announce) bool {
-	return d.awaitsSwitch() && a.Event != model.EventStopped && a.Downloaded > 0 && a.Terms.DownPercent != 0
-}
-
-// AwaitsSwitch reports whether the cluster is in the seconds between its restore from a backup of an earlier level and its switch to level 3.
-func (d *Directory) AwaitsSwitch() bool {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	return d.awaitsSwitch()
-}
-
-func (d *Directory) awaitsSwitch() bool {
-	return d.settings.MovingIn && !d.policy.Has(model.Level3) && d.wasRestored != nil && d.wasRestored()
-}
-
-// UseOrigin gives the local copy a way to ask whether the cluster was restored from a backup.
-func (d *Directory) UseOrigin(wasRestored func() bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.wasRestored = wasRestored
 }
 
 func (d *Directory) authorize(conditions *Conditions, a *model.Announce, passkey model.Passkey) error {

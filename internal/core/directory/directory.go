@@ -17,8 +17,6 @@ import (
 
 // Directory implements fsm.StateMachine.
 type Directory struct {
-	// wasRestored is the node's knowledge, and no command may ask it.
-	wasRestored func() bool
 	// mu lets other goroutines read. The host never overlaps its own calls, so
 	// Query and Snapshot need no lock.
 	mu sync.RWMutex

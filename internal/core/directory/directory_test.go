@@ -90,15 +90,12 @@ func TestADeletedTorrentsReportsAreCountedWhileMovingIn(t *testing.T) {
 	}
 }
 
-func TestADownloadWaitsUntilARestoredClusterHasSwitched(t *testing.T) {
+// One node of an earlier release can keep a cluster that it restored at level 2 for any time.
+func TestADownloadIsServedWhileAClusterOfLevel2MovesIn(t *testing.T) {
 	f := start(t)
 	f.policy.Level = model.Level2
 	f.StartMovingIn()
 	f.wantAnnounce(1, func(a *model.Announce) { a.Downloaded = 1 }, nil)
-	f.UseOrigin(func() bool { return true })
-	f.wantAnnounce(1, nil, nil)
-	f.wantAnnounce(1, func(a *model.Announce) { a.Downloaded = 1 }, ErrMovingIn)
-	f.wantAnnounce(1, func(a *model.Announce) { a.Downloaded, a.Event = 1, model.EventStopped }, nil)
 }
 
 func TestWhoIsRefused(t *testing.T) {

@@ -24,12 +24,17 @@ func RaiseTo(level model.Level) Action[codec.Empty, *codec.Empty] {
 	return RaiseToLevel3
 }
 
+// SystemActor is the audit log's name for what the cluster does unasked.
+const SystemActor = "cluster"
+
+// RaisingAct returns the audit log's entry for the switch to a level.
+func RaisingAct(level model.Level, why string) Act {
+	return Act{ID: uint64(level), Actor: SystemActor, Action: "cluster.raise_level", Detail: why}
+}
+
 func raiseTo(code byte, level model.Level) Action[codec.Empty, *codec.Empty] {
 	return action(code, func(d *Directory, _ fsm.Stamp, _ *codec.Empty) error {
-		if !d.policy.Has(level) {
-			d.policy.Level, d.policy.CompactHistory = level, true
-			d.policy.Revision++
-		}
+		d.policy.Raise(level)
 		return nil
 	})
 }

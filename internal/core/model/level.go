@@ -24,6 +24,14 @@ func (p *Policy) FeatureLevel() Level { return max(p.Level, Level1) }
 // Has reports whether the rules of a level apply.
 func (p *Policy) Has(level Level) bool { return p.FeatureLevel() >= level }
 
+// Raise makes p the next revision, with the rules of a level, unless it has those.
+func (p *Policy) Raise(level Level) {
+	if !p.Has(level) {
+		p.Level, p.CompactHistory = level, true
+		p.Revision++
+	}
+}
+
 // FirstLevelPolicy returns the rules that the second release gave a new cluster.
 func FirstLevelPolicy(windowMs, intervalMs int64) Policy {
 	policy := DefaultPolicy(windowMs, intervalMs)

@@ -22,8 +22,6 @@ func (s *Shard) LazySnapshot() iter.Seq[[]byte] {
 	f := &shardSnapshot{
 		counters: s.counters, level: uint8(s.policy.FeatureLevel()), out: codec.NewLazySnapshotter(), swarms: make([]swarmSnapshot, len(s.sweepQueue)),
 	}
-	f.tail = codec.NewLazySnapshotter()
-	s.codeTail(&f.tail.Coder)
 	s.codeHead(&f.out.Coder)
 	codec.Len(&f.out.Coder, len(s.sweepQueue))
 	for i, sw := range s.sweepQueue {
@@ -38,10 +36,10 @@ func (s *Shard) LazySnapshot() iter.Seq[[]byte] {
 
 // shardSnapshot is a snapshot in the making.
 type shardSnapshot struct {
-	counters  *counters // not a later one, if the shard is restored meanwhile
-	level     uint8
-	out, tail *codec.LazySnapshotter
-	swarms    []swarmSnapshot
+	counters *counters // not a later one, if the shard is restored meanwhile
+	level    uint8
+	out      *codec.LazySnapshotter
+	swarms   []swarmSnapshot
 }
 
 // swarmSnapshot is the part of a swarm that a snapshot has yet to yield.
@@ -70,9 +68,6 @@ func (f *shardSnapshot) writePieces(yield func([]byte) bool) {
 			}
 		}
 		*snapshotted = swarmSnapshot{}
-	}
-	if wanted {
-		f.tail.WritePieces(yield)
 	}
 }
 

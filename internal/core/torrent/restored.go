@@ -13,8 +13,8 @@ var NoteMovingIn = fsm.Command(161, func(s *Shard, _ fsm.Stamp, _ *codec.Empty) 
 }).Since(model.Level3)
 
 // NoteRestore tells the state in a backup that another cluster may have gone on from it. terms gives the
-// multipliers at the backup. It is for the state from which every founder of a restored cluster starts, and
-// never for a running replica.
+// multipliers at the backup. It is for the state from which every founder of a restored cluster starts, which has
+// feature level 3, and never for a running replica.
 func (s *Shard) NoteRestore(terms func(model.MemberID, model.InfoHash) (model.Terms, error)) {
 	discounts := map[subject]model.Percent{}
 	for _, sw := range s.sweepQueue {
@@ -41,14 +41,6 @@ func (s *Shard) NoteRestore(terms func(model.MemberID, model.InfoHash) (model.Te
 
 func (s *Shard) codeDiscounts(c *codec.Coder) {
 	codec.MapFunc(c, &s.discounts, subject.compare, func(c *codec.Coder, key *subject) { key.code(c) }, codec.Uint[model.Percent])
-}
-
-// codeTail ends a snapshot. Below level 3 it has the discounts, if there are any. Only this release's restore
-// makes those, so no replica of an earlier one has to read them, and its cluster switches within seconds.
-func (s *Shard) codeTail(c *codec.Coder) {
-	if !s.policy.Has(model.Level3) && codec.Tail(c, len(s.discounts) > 0) {
-		s.codeDiscounts(c)
-	}
 }
 
 // downPercentSince returns the multiplier of a download that began at a time, given today's. The lost

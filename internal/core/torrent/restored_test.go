@@ -122,31 +122,25 @@ func TestADownloadAcrossARestoreIsChargedByTheLowerOfTheBackupsRuleAndTodays(t *
 	}
 }
 
-// The client may announce before the restored cluster has switched, or after.
 func TestABackupOfAnEarlierLevelKeepsADownloadsFreeleech(t *testing.T) {
 	for _, level := range []model.Level{model.Level1, model.Level2} {
-		for _, switches := range []bool{false, true} {
-			r := newRig(t, usualIntervalMs)
-			r.policy.Level = level
-			r.shard = torrent.New(group, layout, r.policy, &r.archive)
-			r.play(requestsOf("", said{0, 1, start, 0, 0, 1000}), -1)
-			r.restore(0, usualIntervalMs)
-			if !bytes.Equal(fsmtest.Join(nil, r.shard.LazySnapshot()), r.shard.Snapshot(nil)) {
-				t.Errorf("at level %d the two kinds of snapshot differ", level)
+		r := newRig(t, usualIntervalMs)
+		r.policy.Level = level
+		r.shard = torrent.New(group, layout, r.policy, &r.archive)
+		r.play(requestsOf("", said{0, 1, start, 0, 0, 1000}), -1)
+		r.policy.Raise(model.Level3) // as a restore does first
+		call(r, torrent.SetPolicy, r.policy)
+		r.restore(0, usualIntervalMs)
+		if !bytes.Equal(fsmtest.Join(nil, r.shard.LazySnapshot()), r.shard.Snapshot(nil)) {
+			t.Errorf("from level %d the two kinds of snapshot differ", level)
+		}
+		for i, want := range []int64{0, 400} {
+			done := 400 * int64(i+1)
+			r.mustAnnounce(new(said{0, 1, periodic, 0, done, 1000 - done}.request("").Announce))
+			if charged := r.charged(); charged != want {
+				t.Errorf("from level %d: %d bytes are charged, want %d", level, charged, want)
 			}
-			if switches {
-				r.policy.Revision, r.policy.Level = r.policy.Revision+1, model.Level3
-				call(r, torrent.SetPolicy, r.policy)
-				r.restart()
-			}
-			for i, want := range []int64{0, 400} {
-				done := 400 * int64(i+1)
-				r.mustAnnounce(new(said{0, 1, periodic, 0, done, 1000 - done}.request("").Announce))
-				if charged := r.charged(); charged != want {
-					t.Errorf("level %d, switched: %t: %d bytes are charged, want %d", level, switches, charged, want)
-				}
-				r.pass(usualIntervalMs)
-			}
+			r.pass(usualIntervalMs)
 		}
 	}
 }

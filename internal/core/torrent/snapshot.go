@@ -62,7 +62,6 @@ func (s *Shard) Code(c *codec.Coder) {
 			c.Fail("torrent %v is inconsistent", sw.hash)
 		}
 	})
-	s.codeTail(c)
 }
 
 // codeHead codes all but the swarms.

@@ -1,0 +1,129 @@
+package backup
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+// movingIn is the cluster.Source that a backup becomes. Its directory answers "try again" for unknown passkeys
+// and torrents. The site may have added them since, and members' tools act on a refusal. Its shards are told of
+// the restore. Earlier feature levels have no rules for one, so each group first switches, as if that had
+// been the last entry before the backup.
+type movingIn struct {
+	*File
+	// directory has not switched yet, since that adds to its history.
+	directory *directory.Directory
+	// convictions are the recent ones of the member shards that have yet to switch.
+	convictions map[fsm.Group]directory.Convictions
+}
+
+// movingIn loads every group, so that a restore fails before it writes.
+func (f *File) movingIn() (*movingIn, error) {
+	b := &movingIn{File: f, convictions: map[fsm.Group]directory.Convictions{}}
+	var noting sync.Mutex
+	policies := map[fsm.Group]model.Policy{}
+	if err := f.eachGroup(func(group fsm.Group) error {
+		m, _, err := f.load(group)
+		if err != nil {
+			return err
+		}
+		noting.Lock()
+		defer noting.Unlock()
+		switch policies[group] = m.(policyHolder).Policy(); {
+		case group == fsm.Directory:
+			b.directory = m.(*directory.Directory)
+		case group.Kind() == fsm.KindMember && mustSwitch(m):
+			var flagged []ledger.Account
+			flagged, err = pipeline.Flagged(offline{machine: m}, group)
+			b.convictions[group] = pipeline.RecentConvictions(flagged, f.TakenAt.UnixMilli())
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	// An earlier release's salvage has not done this.
+	catchUp(b.directory, f.Layout, func(shard fsm.Group) model.Policy { return policies[shard] }, f.TakenAt.UnixMilli())
+	b.directory.StartMovingIn()
+	b.directory.ForgetNodes()
+	return b, nil
+}
+
+func mustSwitch(m fsm.StateMachine) bool { return !new(m.(policyHolder).Policy()).Has(model.LevelMax) }
+
+// Stamps implements cluster.Source.
+func (b *movingIn) Stamps() map[fsm.Group]fsm.Stamp {
+	stamps := map[fsm.Group]fsm.Stamp{}
+	for _, group := range groupsInOrder(b.Layout) {
+		stamps[group] = b.stamp(group)
+	}
+	return stamps
+}
+
+// stamp gives the restore an entry of its own, at the time of the group's last.
+func (b *movingIn) stamp(group fsm.Group) fsm.Stamp {
+	last := b.Shards[group.String()]
+	return fsm.Stamp{Index: last.Index + 1, AtMs: last.AtMs}
+}
+
+// State implements cluster.Source.
+func (b *movingIn) State(group fsm.Group, history fsm.Archive) (snapshot []byte, err error) {
+	if group == fsm.Directory {
+		snapshot = b.directory.Snapshot(nil)
+	} else if snapshot, err = b.Snapshot(group); err != nil {
+		return nil, err
+	}
+	m, err := restoreMachine(b.Layout, group, snapshot, history)
+	if err != nil {
+		return nil, err
+	}
+	if mustSwitch(m) {
+		if err := b.switchLevel(offline{m, b.stamp(group)}, group); err != nil {
+			return nil, fmt.Errorf("switching to feature level %d: %w", model.LevelMax, err)
+		}
+	}
+	switch shard := m.(type) {
+	case *torrent.Shard:
+		shard.NoteRestore(b.directory.Terms)
+	case *ledger.Shard:
+		shard.NoteRestore()
+	}
+	return m.Snapshot(nil), nil
+}
+
+func (b *movingIn) switchLevel(caller fsm.Caller, group fsm.Group) error {
+	if group != fsm.Directory {
+		policy := b.directory.Policy()
+		policy.Raise(model.LevelMax)
+		return pipeline.SetPolicy(caller, group, &policy)
+	}
+	act := directory.RaisingAct(model.LevelMax, fmt.Sprintf("restored with feature level %d", model.LevelMax))
+	if err := directory.RaiseTo(model.LevelMax).Do(caller, act, &codec.Empty{}); err != nil {
+		return err
+	}
+	var recent directory.Convictions
+	for _, shard := range b.Layout.MemberGroups() {
+		recent = append(recent, b.convictions[shard]...)
+	}
+	_, err := directory.CountConvictions.Call(caller, group, &recent)
+	return err
+}
+
+// offline is a fsm.Caller for one machine that no cluster runs. All its commands make one entry.
+type offline struct {
+	machine fsm.StateMachine
+	at      fsm.Stamp
+}
+
+func (o offline) Propose(_ fsm.Group, command []byte) ([]byte, error) {
+	return o.machine.Apply(o.at, command, true), nil
+}
+
+func (o offline) Query(_ fsm.Group, query []byte) ([]byte, error) { return o.machine.Query(query), nil }
