@@ -23,6 +23,8 @@ type passage struct {
 	followed bool
 	// opened says that it has found a new run.
 	opened bool
+	// fellAtRestore says that it has less than the counter had before a restore. Unless it is a copy, only the lost cluster heard its run begin.
+	fellAtRestore bool
 }
 
 // settled reports whether the client had reached the mark when it sent p, if p was under way for at most so long.
@@ -90,7 +92,7 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 		read.rise, r.split = read.rise.plus(r.split.surplusOfOne), nil // one line is one client, wherever it goes
 	}
 	p.found, p.followed = read.rise, !forked && read.age >= Repeated && (r.counter.standsAt(x) || read.rise != amounts{})
-	p.opened = read.opened
+	p.opened, p.fellAtRestore = read.opened, r.counter.is(restored) && x.below(r.counter.marks) && !r.counter.mayStraggle(x)
 	next = model.TrackerID{Chain: c.name, Uploaded: x.up, Downloaded: x.down, Left: x.left, Stopped: x.event == model.EventStopped}
 	if known {
 		p.echoed = &a.TrackerID
@@ -228,7 +230,7 @@ func (r *Record) reachedWhenSent(p *passage, line amounts, age Age) (totals amou
 		return p.before.mark.plus(line.over(totalsOf(t))), true // it has missed the reply to that stopped
 	case p.followed && inTurn && c.mark.over(c.byCounter) == amounts{}:
 		return c.byCounter, true
-	case long && (t != nil || starts || age >= Repeated), starts && (p.serial || p.knownToReset && (c.stopped || t == nil && p.nowMs-p.before.startedAtMs > replyWaitMs)):
+	case long && (t != nil || starts || age >= Repeated || p.fellAtRestore), starts && (p.serial || p.knownToReset && (c.stopped || t == nil && p.nowMs-p.before.startedAtMs > replyWaitMs)):
 		return c.mark, true
 	}
 	return totals, false

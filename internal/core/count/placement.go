@@ -250,7 +250,7 @@ func (c *Chain) reachedAt(p *passage, at *placement, line amounts, age Age) (tot
 	case at.known:
 	case p.followed && (p.settled(p.graceMs) || p.found != amounts{}) && c.byCounter.covers(c.mark):
 		at.totals, at.fresh = c.byCounter, true
-	case p.waited() && (p.startsTier() || age >= Repeated):
+	case p.waited() && (p.startsTier() || age >= Repeated || p.fellAtRestore):
 		at.totals = c.mark
 	default:
 		return totals, false
