@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -54,7 +53,7 @@ type Imported struct {
 }
 
 // Import loads members, torrents, opening balances and live peers.
-var Import = operation("import", "POST /v1/import", ScopeManage,
+var Import = operation(directory.ImportAction, "POST /v1/import", ScopeManage,
 	"Import member, torrent, balance and peer lines, up to 100,000. Idempotent. A bad line changes nothing.",
 	func(c call, r *Lines) (Imported, error) {
 		in := intake{
@@ -66,7 +65,7 @@ var Import = operation("import", "POST /v1/import", ScopeManage,
 			return Imported{}, err
 		}
 		n := in.counts
-		c.act.Detail = fmt.Sprintf("%d members, %d torrents, %d balances, %d peers", n.Members, n.Torrents, n.Balances, n.Peers)
+		c.act.Detail = directory.ImportDetail(n.Members, n.Torrents, n.Balances, n.Peers)
 		return n, c.applyImport(&in)
 	}, bodyUpTo(LinesBytesMax))
 

@@ -80,7 +80,11 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 			}
 		}
 	}
-	mayLack = append(mayLack, s.lostDecisions()...)
+	lostBalances, err := s.lostBalances()
+	if err != nil {
+		return nil, fmt.Errorf("%v: %w", fsm.Directory, err)
+	}
+	mayLack = slices.Concat(mayLack, s.lostDecisions(), lostBalances)
 	policyOf := func(shard fsm.Group) model.Policy { return s.copies[shard].stateMachine.(policyHolder).Policy() }
 	if c := s.copies[fsm.Directory]; catchUp(c.stateMachine.(*directory.Directory), s.layout, policyOf, s.lastMs()) {
 		mayLack = append(mayLack, fmt.Sprintf("The copy of %v ends at %s, before changes that the shards had seen. It is given their policy and revoked machines. "+
@@ -89,7 +93,7 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 	return mayLack, nil
 }
 
-// lostDecisions says what the directory has acknowledged and the member shards' copies may lack.
+// lostDecisions names the members of whom the directory knows more than their shards' copies do.
 func (s *salvage) lostDecisions() (sentences []string) {
 	members := s.copies[fsm.Directory].stateMachine.(*directory.Directory).DecidedAfter(func(member model.MemberID) uint32 {
 		return s.copies[s.layout.MemberGroup(member)].stateMachine.(*ledger.Shard).Steps(member)
@@ -100,12 +104,28 @@ func (s *salvage) lostDecisions() (sentences []string) {
 			sentences = append(sentences, fmt.Sprintf("The copy of %v ends at %s, before decisions about the members %v. "+
 				"Repeat their bans, pardons and dismissals since then, which the audit log shows.", group, c.endsAt(), own))
 		}
-		if c.log.Last.AtMs+momentMs < s.copies[fsm.Directory].log.Last.AtMs {
-			sentences = append(sentences, fmt.Sprintf("The copy of %v ends at %s, before that of the directory. "+
-				"If opening balances were imported since then, import them again.", group, c.endsAt()))
-		}
 	}
 	return sentences
+}
+
+// lostBalances names the member shards whose copies end before an import of opening balances.
+// Their ends alone say nothing, since a quiet shard logs nothing.
+func (s *salvage) lostBalances() (sentences []string, _ error) {
+	var importedMs int64
+	for _, history := range []fsm.Archive{s.copies[fsm.Directory].stored, s.copies[fsm.Directory].recent} {
+		atMs, err := directory.BalancesImportedMs(history)
+		if err != nil {
+			return nil, err
+		}
+		importedMs = max(importedMs, atMs)
+	}
+	for _, group := range s.layout.MemberGroups() {
+		if c := s.copies[group]; c.log.Last.AtMs < importedMs {
+			sentences = append(sentences, fmt.Sprintf("The copy of %v ends at %s, before an import of opening balances. "+
+				"If that had any of its members, import them again.", group, c.endsAt()))
+		}
+	}
+	return sentences, nil
 }
 
 // noteJudged tells each torrent shard that ends before a member shard's snapshot what that has judged.

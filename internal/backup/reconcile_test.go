@@ -156,12 +156,24 @@ func TestSalvageNamesMembersWhoseDecisionsAreLost(t *testing.T) {
 	}
 }
 
-func TestSalvageNamesAMemberShardThatEndsBeforeTheDirectory(t *testing.T) {
-	s, _, _ := unevenDisk(t, 1, between(0, 0), between(10, 10))
-	s.copies[layout.MemberGroups()[1]].log.Last.AtMs -= time.Minute.Milliseconds()
-	mayLack, err := s.replay()
-	must(t, err)
-	if len(mayLack) != 2 || !strings.Contains(mayLack[1], "member-1 ends") {
-		t.Errorf("it says %q", mayLack)
+func TestSalvageNamesAQuietMemberShardOnlyIfBalancesWereImportedSince(t *testing.T) {
+	for name, c := range map[string]struct {
+		balances     int
+		afterMs      int64 // the shard's end
+		wantSentence bool
+	}{"later balances": {1, 1000, true}, "earlier balances": {1, -1000, false}, "a later import without any": {0, 1000, false}} {
+		s, _, _ := unevenDisk(t, 1, between(0, 0), between(10, 10))
+		quiet, d := s.copies[layout.MemberGroups()[1]].log, s.copies[fsm.Directory]
+		quiet.Last.AtMs -= time.Minute.Milliseconds()
+		d.recent.Enter(1)
+		logging := offline{directory.New(model.DefaultPolicy(60_000, 60_000), d.recent), fsm.Stamp{Index: 1, AtMs: quiet.Last.AtMs + c.afterMs}}
+		act := directory.Act{ID: 1, Action: directory.ImportAction, Detail: directory.ImportDetail(2, 3, c.balances, 4)}
+		must(t, directory.Import(logging, act, &directory.Rows{Members: []directory.MemberRow{{ID: 1, Passkey: model.Passkey{'a'}}}}))
+		d.recent.Commit()
+		mayLack, err := s.replay()
+		must(t, err)
+		if said := strings.Join(mayLack[1:], " "); strings.Count(said, "ends") > 1 || strings.Contains(said, "member-1 ends") != c.wantSentence {
+			t.Errorf("%s: it says %q", name, said)
+		}
 	}
 }
