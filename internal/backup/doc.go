@@ -6,12 +6,13 @@
 // delivers. Then come the member shards, the torrent shards, and the directory.
 // So whatever a member shard's copy lacks is still in an outbox's copy, and
 // whatever it has is refused by its cursor when the outbox offers it again.
+// The directory is also copied before all else, for the multipliers of the downloads that end meanwhile.
 // Archives are copied afterwards, each up to its snapshot's entry, with nothing held.
 //
 // # The file
 //
 // It is a zip file. manifest.json gives the format version, the cluster id, the time, the shard counts
 // and each shard's last entry. Each group has GROUP.snapshot.zst and GROUP.history.zst, which are zstd
-// frames with checksums. Version 3 adds the feature level, and is written from level 2 on, so earlier
-// releases refuse it. Versions 1 and 2 are still read.
+// frames with checksums. directory.earlier.zst is that first copy. Version 3 adds the feature level, and is
+// written from level 2 on, so earlier releases refuse it. Versions 1 and 2 are still read.
 package backup

@@ -24,6 +24,7 @@ const (
 	formatVersion    = 3
 	level1Version    = 2
 	manifestName     = "manifest.json"
+	earlierName      = "directory.earlier.zst"
 	manifestBytesMax = 1 << 20
 	stampBytesMax    = 64
 )
@@ -42,6 +43,8 @@ type Manifest struct {
 	TakenAt time.Time           `json:"taken_at"`
 	Layout  fsm.Layout          `json:"layout"`
 	Shards  map[string]Position `json:"shards"`
+	// HasEarlier says that the file also has the directory as it was before any torrent shard was copied. Earlier releases pass over that.
+	HasEarlier bool `json:"has_earlier_directory,omitempty"`
 	// MayLack says, in sentences, how a backup that was salvaged from disks falls short of that.
 	MayLack []string `json:"may_lack,omitempty"`
 }
@@ -59,7 +62,7 @@ type Position struct {
 	AtMs  int64  `json:"at"`
 }
 
-// File is an open backup, and a cluster.Source.
+// File is an open backup.
 type File struct {
 	Manifest
 	zip      *zip.ReadCloser
@@ -132,8 +135,10 @@ func (f *File) read(name string, read func(io.Reader) error) error {
 }
 
 // Snapshot returns the state of a group, as it was copied.
-func (f *File) Snapshot(group fsm.Group) (snapshot []byte, err error) {
-	err = f.read(snapshotName(group), func(packed io.Reader) error {
+func (f *File) Snapshot(group fsm.Group) ([]byte, error) { return f.readState(snapshotName(group)) }
+
+func (f *File) readState(name string) (snapshot []byte, err error) {
+	err = f.read(name, func(packed io.Reader) error {
 		snapshot, err = unpackState(packed, f.Version > 1)
 		return err
 	})

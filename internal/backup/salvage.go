@@ -57,6 +57,15 @@ func Salvage(config cluster.Config, founding model.Policy, dataDirs []string, w 
 	if out.manifest.MayLack, err = s.replay(); err != nil {
 		return err
 	}
+	return s.write(out)
+}
+
+func (s *salvage) write(out *writer) error {
+	if s.earlier != nil {
+		if err := out.writeEarlierDirectory(s.earlier); err != nil {
+			return err
+		}
+	}
 	for _, group := range groupsInOrder(s.layout) {
 		if err := s.copies[group].write(out); err != nil {
 			return fmt.Errorf("%v: %w", group, err)
@@ -68,6 +77,8 @@ func Salvage(config cluster.Config, founding model.Policy, dataDirs []string, w 
 type salvage struct {
 	layout fsm.Layout
 	copies map[fsm.Group]*groupCopy
+	// earlier is the directory's packed state when the first torrent shard's copy ends, if it has changed since.
+	earlier *bytes.Buffer
 }
 
 // consider takes each of a store's replicas that is the best so far.

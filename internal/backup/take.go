@@ -58,6 +58,13 @@ func groupsInOrder(layout fsm.Layout) []fsm.Group {
 // What it has written is of no use if it fails.
 func Take(cluster Cluster, w io.Writer) error {
 	t := taker{cluster: cluster, lease: rand.Uint64(), writer: newWriter(w, cluster.ClusterID(), cluster.Layout(), time.Now())}
+	earlier, err := t.cut(fsm.Directory)
+	if err == nil {
+		err = t.writeEarlierDirectory(earlier)
+	}
+	if err != nil {
+		return fmt.Errorf("%v: %w", fsm.Directory, err)
+	}
 	if err := t.writeShardSnapshots(); err != nil {
 		return err
 	}

@@ -30,9 +30,18 @@ func (w *writer) notePosition(group fsm.Group, last fsm.Stamp) {
 }
 
 func (w *writer) writeSnapshot(group fsm.Group, packed io.WriterTo) error {
+	return w.writeState(snapshotName(group), packed)
+}
+
+func (w *writer) writeEarlierDirectory(packed io.WriterTo) error {
+	w.manifest.HasEarlier = true
+	return w.writeState(earlierName, packed)
+}
+
+func (w *writer) writeState(name string, packed io.WriterTo) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	entry, err := w.create(snapshotName(group))
+	entry, err := w.create(name)
 	if err == nil {
 		_, err = packed.WriteTo(entry)
 	}

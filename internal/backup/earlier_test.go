@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"bytes"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+const downloadBytes = 1 << 30
+
+var token = directory.FreeleechToken{Member: members + 1, InfoHash: model.InfoHash{0xd7}, EndsAtSnatch: true}
+
+// download has the token's holder announce, under the directory's present terms.
+func (b *busy) download(done int64) {
+	terms, err := b.stateMachines[fsm.Directory].(*directory.Directory).Terms(token.Member, token.InfoHash)
+	must(b.t, err)
+	_, err = b.Propose(layout.TorrentGroup(token.InfoHash), torrent.AppendAnnounce(nil, &model.Announce{
+		Member: token.Member, InfoHash: token.InfoHash, Addr: netip.MustParseAddrPort("192.0.2.1:1"), Downloaded: done, Left: downloadBytes - done, Terms: terms,
+	}))
+	must(b.t, err)
+}
+
+func (b *busy) beginDownloadUnderToken() {
+	must(b.t, directory.Import(b, directory.Act{ID: 1}, &directory.Rows{
+		Members:  []directory.MemberRow{{ID: token.Member, Passkey: model.Passkey{'a'}}},
+		Torrents: []directory.TorrentRow{{InfoHash: token.InfoHash, Size: downloadBytes, PieceLength: 1 << 20}},
+	}))
+	must(b.t, directory.SetFreeleechToken.Do(b, directory.Act{ID: 2}, &token))
+	b.download(0)
+}
+
+// chargedAfterRestore has the client report its whole download to a restored cluster.
+func chargedAfterRestore(t *testing.T, data []byte) int64 {
+	file, err := open(t, data)
+	must(t, err)
+	b := newBusy(t, 0)
+	b.stateMachines, b.last.AtMs = restoredMachines(t, file), b.last.AtMs+600_000
+	b.download(downloadBytes)
+	b.claims()
+	account, err := ledger.GetMember.Call(b, layout.MemberGroup(token.Member), &token.Member)
+	must(t, err)
+	if account.Downloaded != downloadBytes {
+		t.Fatalf("%d bytes are counted", account.Downloaded)
+	}
+	return account.Charged
+}
+
+func TestADownloadThatSpendsItsTokenDuringABackupStaysFree(t *testing.T) {
+	for name, c := range map[string]struct {
+		endsAtCopy int
+		want       int64
+	}{"before the backup": {0, downloadBytes}, "after its shard's copy": {1, 0}} {
+		b, copies := newBusy(t, 1), 0
+		b.beginDownloadUnderToken()
+		b.beforeState = func(group fsm.Group) (err error) {
+			if group == layout.TorrentGroup(token.InfoHash) {
+				copies++
+			} else if copies == c.endsAtCopy {
+				_, err = directory.EndTokenAtSnatch.Call(b, fsm.Directory, &token)
+			}
+			return err
+		}
+		if got := chargedAfterRestore(t, b.take()); got != c.want {
+			t.Errorf("with a token that ends %s, %d bytes are charged", name, got)
+		}
+	}
+}
+
+func TestADownloadThatSpendsItsTokenAfterASalvagedShardsEndStaysFree(t *testing.T) {
+	s, _, _ := unevenDisk(t, 1, between(10, 10), between(10, 10))
+	b, log := newBusy(t, 0), s.copies[fsm.Directory].log
+	for group, c := range s.copies {
+		b.stateMachines[group] = c.stateMachine
+	}
+	b.last = log.Last
+	b.beginDownloadUnderToken()
+	log.Last = fsm.Stamp{Index: b.last.Index + 1, AtMs: b.last.AtMs + 1000}
+	log.Entries = append(log.Entries, replica.KeptEntry{Stamp: log.Last, Commands: [][]byte{directory.EndTokenAtSnatch.Encode(&token)}})
+	_, err := s.replay()
+	must(t, err)
+	var out bytes.Buffer
+	w := newWriter(&out, 1, layout, time.UnixMilli(s.lastMs()))
+	w.manifest.setLevel(model.LevelMax)
+	must(t, s.write(w))
+	if got := chargedAfterRestore(t, out.Bytes()); got != 0 {
+		t.Errorf("%d bytes are charged", got)
+	}
+}
