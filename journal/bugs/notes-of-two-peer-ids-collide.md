@@ -1,11 +1,13 @@
-# Past the quota, the notes of two peer ids can collide (open)
+# Past the quota, the notes of two peer ids could collide
 
 **Found by** the fourth tester of the record, with scripted requests on real processes.
 
-**How it shows.** A replay counts again, for 330 MiB of 300, as in the release 79328b7.
+**How it showed.** A replay counted again, for 330 MiB of 300, as in the release 79328b7.
 
-**Cause.** A record finds its notes of former peers by a hash of 31 bits.
+**Cause.** A record found its notes of former peers by a hash of 31 bits.
 
-**What was tried.** Nothing. A wider key changes the format of the history.
+**Fix.** From level 3 a note has 16 more bits, above the key in the same varint. So older histories decode as they did. A record that level 2 has already given to a second peer goes on with 31 bits until it expires, since its old notes must be found.
 
-**Test.** `TestKnownBugNotesOfTwoPeerIDsCanCollidePastTheQuota` in `internal/core/torrent`.
+**Cost.** Two bytes for each change of key in such a history, which has 128 KiB. Two of 10,000 notes still collide about once in three million histories, against once in 40.
+
+**Test.** `TestNotesOfTwoPeerIDsDoNotCollidePastTheQuota` in `internal/core/torrent`.

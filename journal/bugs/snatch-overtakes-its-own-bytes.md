@@ -11,7 +11,8 @@ The same befell a `stopped` that the next run's `completed` overtook.
 
 **Cost.** A second client of the member that was replaced, or recalled from the cold log, also has its announces of that grace free.
 
-**Still open.** If a stale `started` comes between the snatch and the late announce, the peer seems to be downloading again, and is charged. That was 16 of 32,000 replays with delays, all with several runs in one grace.
-Freeing every peer that has snatched would mend it, but would free a repair that follows the snatch too.
+**Later.** If a stale `started` came between the snatch and the late announce, the peer seemed to be downloading again, and was charged. So were bytes that the counter had held back in that grace.
+Now an announce of a peer that has snatched is free for that grace if it is not the peer's newest, or is a `stopped`, unless it echoes the last reply. Of 128,160 replays with copies and delays, 35 were charged too much before and none after. No other changed.
+The cost is that a deaf or refused client's repair is free if it begins and stops within a grace of the snatch.
 
-**Test.** `TestBytesThatTheirSnatchHasOvertakenStayFreeForAGrace` in `internal/core/torrent`.
+**Tests.** `TestBytesThatTheirSnatchHasOvertakenStayFreeForAGrace`, `TestAStaleStartGetsNoOvertakenBytesCharged` and `TestARepairRightAfterTheSnatchIsCharged` in `internal/core/torrent`.

@@ -225,6 +225,7 @@ type report struct {
 	left  int64
 	event model.Event
 	key   uint32
+	check uint32 // of a note (turns.go)
 	// moved says that it comes from another address or port than the peer's last.
 	moved bool
 	// elsewhere is moved, or from a further address family.

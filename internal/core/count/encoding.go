@@ -141,6 +141,7 @@ func (r *Record) codeRare(f *fields) {
 	r.tiers.codeFields(f)
 	h.keptStops = f.has(h.keptStops)
 	f.near((*int64)(&r.fetching), int64(unsure))
+	h.checked = f.has(h.checked)
 	r.chain.codeFields(f, c)
 }
 

@@ -37,6 +37,8 @@ type history struct {
 	forgotten, forgottenHour int64
 	// keptStops says, from feature level 3, that no stopped is among those.
 	keptStops bool
+	// checked says, from feature level 3, that the notes of former peers have a check beside their key (turns.go).
+	checked bool
 
 	index *Index // or nil; it is not encoded
 }
@@ -46,11 +48,12 @@ type entry struct {
 	left  int64
 	hour  int64 // of Unix time
 	key   uint32
+	check uint32 // zero but in a note
 	event model.Event
 }
 
 func entryOf(x *report) entry {
-	e := entry{amounts: x.amounts, left: x.left, hour: x.nowMs / hourMs, key: x.key, event: x.event}
+	e := entry{amounts: x.amounts, left: x.left, hour: x.nowMs / hourMs, key: x.key, check: x.check, event: x.event}
 	if e.event > model.EventStopped {
 		e.event = model.EventNone
 	}
@@ -72,7 +75,7 @@ func (e *entry) appendBefore(dst []byte, next *entry) []byte {
 	header := uint64(e.event)
 	down := next.down - e.down
 	for i, difference := range [differences]int64{
-		next.up - e.up, down, next.left - e.left + down, next.hour - e.hour, int64(int32(next.key ^ e.key)),
+		next.up - e.up, down, next.left - e.left + down, next.hour - e.hour, int64(next.check^e.check)<<32 | int64(next.key^e.key),
 	} {
 		if difference != 0 {
 			dst, header = binary.AppendVarint(dst, difference), header|1<<(eventBits+i)
@@ -93,7 +96,7 @@ func (e *entry) stepBack(bytes []byte) []byte {
 		}
 	}
 	e.up, e.down, e.left, e.hour = e.up-d[0], e.down-d[1], e.left+d[1]-d[2], e.hour-d[3]
-	e.key, e.event = e.key^uint32(d[4]), model.Event(header%(1<<eventBits))
+	e.key, e.check, e.event = e.key^uint32(d[4]), e.check^uint32(d[4]>>32), model.Event(header%(1<<eventBits))
 	return bytes
 }
 
@@ -173,7 +176,7 @@ type recollection struct {
 
 // note takes in one entry, from the newest back.
 func (known *recollection) note(e, want *entry, last bool) {
-	sameKey := e.key == want.key
+	sameKey := e.key == want.key && e.check == want.check
 	if sameKey && !known.keyKnown {
 		known.keyKnown, known.latest, known.latestLeft = true, e.amounts, e.left
 	}

@@ -24,14 +24,15 @@ const marksKey, seqKey, stragglersKey, stateKey, aheadKey = ^uint32(0), ^uint32(
 const parked = stopped | armed | over | fromZero | keyed | shared | inferred | keepsTotals | lasting
 
 // Vacate comes before a Reassign, and keeps what Former needs of the peer that r has held.
-// That goes by its id alone, since a client may have several keys.
-func (r *Record) Vacate(id *model.PeerID, nowMs int64, policy *model.Policy) {
-	r.history.add(&report{amounts: r.counter.marks, left: r.counter.left, event: model.EventStarted, key: keyOf(marksKey, id), nowMs: nowMs})
+// That goes by its id alone, since a client may have several keys. first says that r has held no other.
+func (r *Record) Vacate(id *model.PeerID, first bool, nowMs int64, policy *model.Policy) {
+	r.history.checked = r.history.checked || first && policy.Has(model.Level3)
+	r.addNote(marksKey, id, &report{amounts: r.counter.marks, left: r.counter.left, event: model.EventStarted, nowMs: nowMs})
 	if r.seq != 0 {
-		r.note(keyOf(seqKey, id), int64(r.seq), nowMs)
+		r.note(seqKey, id, int64(r.seq), nowMs)
 	}
 	if untilMs := max(r.counter.ended.untilMs, r.counter.cutOff.untilMs); untilMs >= nowMs {
-		r.note(keyOf(stragglersKey, id), untilMs, nowMs)
+		r.note(stragglersKey, id, untilMs, nowMs)
 	}
 	// A run that simply goes on needs only its marks, and the history's room is better used for those.
 	c := &r.counter
@@ -39,22 +40,22 @@ func (r *Record) Vacate(id *model.PeerID, nowMs int64, policy *model.Policy) {
 		return
 	}
 	if _, _, noted := r.parkedState(id); noted || c.is(stopped|armed) || max(c.ended.untilMs, c.cutOff.untilMs) >= nowMs {
-		r.note(keyOf(stateKey, id), int64(c.flags&parked)<<32|int64(c.key), nowMs)
+		r.note(stateKey, id, int64(c.flags&parked)<<32|int64(c.key), nowMs)
 	}
-	if ahead := r.chain.mark.over(r.chain.byCounter); ahead != (amounts{}) || r.noted(keyOf(aheadKey, id)).keyKnown {
-		r.history.add(&report{amounts: ahead, left: -2, event: model.EventCompleted, key: keyOf(aheadKey, id), nowMs: nowMs})
+	if ahead := r.chain.mark.over(r.chain.byCounter); ahead != (amounts{}) || r.noted(aheadKey, id).keyKnown {
+		r.addNote(aheadKey, id, &report{amounts: ahead, left: -2, event: model.EventCompleted, nowMs: nowMs})
 	}
 }
 
 func (r *Record) parkedState(id *model.PeerID) (state flags, key uint32, noted bool) {
-	note := r.noted(keyOf(stateKey, id))
+	note := r.noted(stateKey, id)
 	return flags(note.latestLeft>>32) & parked, uint32(note.latestLeft), note.keyKnown
 }
 
 // Return comes after a Reassign to a peer that r has held before, and gives it its counter's state back.
 func (r *Record) Return(a *model.Announce, nowMs int64) {
 	id := &a.PeerID
-	if ahead := r.noted(keyOf(aheadKey, id)).latest; ahead != (amounts{}) {
+	if ahead := r.noted(aheadKey, id).latest; ahead != (amounts{}) {
 		r.chain = Chain{name: nameOf(a, nowMs), mark: ahead}
 	}
 	if state, key, noted := r.parkedState(id); noted {
@@ -68,20 +69,34 @@ func (r *Record) Return(a *model.Announce, nowMs int64) {
 }
 
 // note stores a number as the left of an entry that no client sends.
-func (r *Record) note(key uint32, number, nowMs int64) {
-	r.history.add(&report{left: number, event: model.EventCompleted, key: key, nowMs: nowMs})
+func (r *Record) note(kind uint32, id *model.PeerID, number, nowMs int64) {
+	r.addNote(kind, id, &report{left: number, event: model.EventCompleted, nowMs: nowMs})
 }
 
-// noted returns the newest entry under a key.
-func (r *Record) noted(key uint32) recollection {
-	known, _ := r.history.search(&entry{key: key, left: -1})
+func (r *Record) addNote(kind uint32, id *model.PeerID, note *report) {
+	note.key, note.check = r.keyOfNote(kind, id)
+	r.history.add(note)
+}
+
+// noted returns a peer's newest note of a kind.
+func (r *Record) noted(kind uint32, id *model.PeerID) recollection {
+	key, check := r.keyOfNote(kind, id)
+	known, _ := r.history.search(&entry{key: key, check: check, left: -1})
 	return known
+}
+
+// keyOfNote returns 47 bits, since a history has thousands of notes. Where an earlier level has begun them it returns 31.
+func (r *Record) keyOfNote(kind uint32, id *model.PeerID) (key, check uint32) {
+	if r.history.checked {
+		check = max(1, keyOf(^kind, id)>>(keyBits-16))
+	}
+	return keyOf(kind, id), check
 }
 
 // Former reports whether r held the peer that sends a, before a Reassign. Unless a is a replay
 // or may be a straggler, it also returns the announce from which that peer goes on when it gets r back.
 func (r *Record) Former(a *model.Announce, nowMs int64) (base *model.Announce, held bool) {
-	marks := r.noted(keyOf(marksKey, &a.PeerID))
+	marks := r.noted(marksKey, &a.PeerID)
 	_, replay := r.Remembers(a)
 	if !marks.keyKnown {
 		return nil, replay // r may have counted it under an alias
@@ -89,7 +104,7 @@ func (r *Record) Former(a *model.Announce, nowMs int64) (base *model.Announce, h
 	base = new(*a)
 	base.Uploaded, base.Downloaded, base.Left, base.Event = marks.latest.up, marks.latest.down, marks.latestLeft, model.EventStarted
 	if a.Seq != 0 {
-		last := r.noted(keyOf(seqKey, &a.PeerID))
+		last := r.noted(seqKey, &a.PeerID)
 		base.Seq = uint64(last.latestLeft)
 		replay = a.Seq <= base.Seq || !last.keyKnown && replay
 	}
@@ -103,7 +118,7 @@ func (r *Record) Former(a *model.Announce, nowMs int64) (base *model.Announce, h
 	}
 	// A new key has opened the run, so what comes under it is no earlier run's.
 	trusted := noted && state&(keyed|shared|manyKeys) == keyed && key == x.key
-	if replay || !trusted && nowMs <= r.noted(keyOf(stragglersKey, &a.PeerID)).latestLeft {
+	if replay || !trusted && nowMs <= r.noted(stragglersKey, &a.PeerID).latestLeft {
 		return nil, true
 	}
 	return base, true

@@ -177,7 +177,7 @@ func (s *Shard) updateAmong(sw *swarm, self int32, a *model.Announce, rivals *co
 	if s.policy.Has(model.Level3) && out.Uploaded|out.Downloaded != 0 {
 		claim.FromMs = min(claim.FromMs, s.earliestMove(sw, p, a, out, before))
 	}
-	if out.Downloaded > 0 && s.overtakenBySnatch(sw, p, before) {
+	if (out.Downloaded > 0 || out.Age == count.Ambiguous && a.Downloaded > 0) && s.overtakenBySnatch(sw, p, a, before, out) {
 		claim.DownPercent = 0
 	}
 	claim.DownPercent = s.downPercentSince(claim.FromMs, subject{p.member, sw.hash}, claim.DownPercent)

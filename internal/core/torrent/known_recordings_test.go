@@ -49,8 +49,7 @@ var missingTier, crossedRuns = anyOf(`transmission-seeder-two-tiers-(one-down|st
 
 // isKnownToExceed reports whether a disturbed replay may be wrong in this way.
 func isKnownToExceed(name, wrong string, delays bool) bool {
-	return wrong == overcharged && delays && strings.HasSuffix(name, "within-a-grace") ||
-		wrong == tooManyBytes && (missingTier.MatchString(name) || delays && crossedRuns.MatchString(name))
+	return wrong == tooManyBytes && (missingTier.MatchString(name) || delays && crossedRuns.MatchString(name))
 }
 
 func expectExcess(t *testing.T, name string, p replay, seed uint64) {
@@ -61,11 +60,6 @@ func expectExcess(t *testing.T, name string, p replay, seed uint64) {
 
 func TestKnownBugACopiedStartHidesATierThatMissedItsStopped(t *testing.T) {
 	expectExcess(t, "transmission-seeder-two-tiers-one-down", replays[4], 2)
-}
-
-// A copy of the last start comes between the completed and the late stopped, so the peer seems to be downloading again.
-func TestKnownBugBytesThatTheirSnatchOvertakesAreCharged(t *testing.T) {
-	expectExcess(t, "libtorrent-leecher-two-addresses", replays[2], 9)
 }
 
 func TestKnownBugAnAnnounceThatALaterRunOvertakesCanCountTooMuch(t *testing.T) {

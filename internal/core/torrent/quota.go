@@ -162,7 +162,7 @@ func (s *Shard) reassign(sw *swarm, i int32, a *model.Announce) {
 	s.noteForgotten(sw, p)
 	sw.setEndpoints(p, endpoints{})
 	s.editCounter(p, func(r *count.Record) {
-		r.Vacate(&p.id, s.clock.NowMs, &s.policy)
+		r.Vacate(&p.id, p.flags&flagReassigned == 0, s.clock.NowMs, &s.policy)
 		r.Reassign(a, s.clock.NowMs, &s.policy)
 	})
 	p.id, p.flags, p.heardAtMs, p.staleMs = a.PeerID, p.flags|flagReassigned, s.clock.NowMs, 0

@@ -1,6 +1,7 @@
 package torrent_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -307,5 +308,34 @@ func TestOneMemberCannotUseUpAnothersQuota(t *testing.T) {
 	restart(neighbour, ids)
 	if records := call(r, torrent.ReadStats, codec.Empty{}).PeerRecords - before; before > share || records != ids {
 		t.Errorf("one member has %d records, and the other %d for %d peer ids", before, records, ids)
+	}
+}
+
+// The note of the first id's seq has the same 31-bit key as that of the second one's marks.
+func TestNotesOfTwoPeerIDsDoNotCollidePastTheQuota(t *testing.T) {
+	count := func(second int) int64 {
+		r := newQuotaRig(t, 8)
+		say := func(id int, seq uint64, event model.Event, uploaded int64) {
+			a := seeder(1, 1)
+			copy(a.PeerID[:], fmt.Sprintf("-qB4520-%012d", id))
+			a.Key, a.Seq, a.Event, a.Uploaded = uint64(id), seq, event, uploaded
+			r.nowMs += 1000
+			r.mustAnnounce(a)
+		}
+		for id := range 20 {
+			say(id+1, 0, start, 0)
+		}
+		for _, id := range []int{44312, second, 50000} {
+			say(id, 1, start, 0)
+			say(id, 2, periodic, 30)
+			say(id, 3, stop, 100)
+		}
+		say(44312, 2, periodic, 30)
+		return r.totals().uploaded
+	}
+	for _, second := range []int{46823, 46824} {
+		if got := count(second); got != 300 {
+			t.Errorf("counted %d of 300 beside id %d", got, second)
+		}
 	}
 }

@@ -108,6 +108,40 @@ func TestBytesThatTheirSnatchHasOvertakenStayFreeForAGrace(t *testing.T) {
 	}
 }
 
+// A stale start or announce comes between the snatch and a late stopped, so the peer seems to be downloading again.
+func TestAStaleStartGetsNoOvertakenBytesCharged(t *testing.T) {
+	for name, c := range map[string]struct {
+		replay replay
+		seed   uint64
+	}{
+		"libtorrent-leecher-two-addresses":     {replays[2], 9},
+		"libtorrent-leecher-disabled-for-good": {replays[2], 33},
+		"aria2-leecher-short-runs":             {replays[5], 9},
+		"rtorrent-leecher-disabled":            {replays[5], 31},
+	} {
+		r := readRecording(t, name)
+		if got, _ := c.replay.disturbed(t, &r, c.seed); got.charged != 0 {
+			t.Errorf("%s: %s", name, r.describe(overcharged, &got))
+		}
+	}
+}
+
+func TestARepairRightAfterTheSnatchIsCharged(t *testing.T) {
+	for _, last := range []model.Event{model.EventNone, model.EventStopped} {
+		r, a := newSiteRig(t), peerOf(1, 1)
+		r.grantToken()
+		for _, next := range []model.Announce{
+			saying(a, model.EventStarted, 0, 0, 1000), saying(a, model.EventCompleted, 0, 1000, 0), saying(a, model.EventStopped, 0, 1000, 0),
+			saying(a, model.EventStarted, 0, 0, 300), saying(a, last, 0, 200, 100),
+		} {
+			r.pass(1000)
+			next.TrackerID = a.TrackerID
+			a.TrackerID = r.mustAnnounce(r.admit(next, 0)).TrackerID
+		}
+		r.expectDownloads(map[int64]int64{0: 1000, model.Million: 200})
+	}
+}
+
 func TestATokenEndsWithTheDownloadOfAPeerThatHasSnatchedBefore(t *testing.T) {
 	for name, c := range map[string]struct {
 		play   func(r *siteRig, a model.Announce)

@@ -81,8 +81,11 @@ func (s *Shard) expireSpentTokens() (waiting bool) {
 
 // overtakenBySnatch reports whether bytes that p has just counted belong to a download that has ended a token
 // within the last grace. Either p has finished it, or a later launch of its client has been heard first.
-func (s *Shard) overtakenBySnatch(sw *swarm, p *peer, before count.Summary) bool {
-	if finished := p.flags&flagSnatched != 0 && before.Left() == 0; !finished && p.flags&(flagReplaced|flagRecalled) == 0 {
+func (s *Shard) overtakenBySnatch(sw *swarm, p *peer, a *model.Announce, before count.Summary, out count.Outcome) bool {
+	// A stale start makes p seem to download again, and a late stopped then passes for that run's unless its tracker id refutes it.
+	late := (out.AnsweredAtMs == 0 || a.CountOnly) && (out.Age < count.Repeated || a.Event == model.EventStopped)
+	finished := p.flags&flagSnatched != 0 && (before.Left() == 0 || late)
+	if !finished && p.flags&(flagReplaced|flagRecalled) == 0 {
 		return false
 	}
 	t, spent := s.spentTokens[subject{p.member, sw.hash}]
