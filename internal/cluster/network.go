@@ -22,7 +22,10 @@ type network struct {
 	snapshots *snapshots
 	unread    *semaphore.Weighted
 	// removed lists the nodes that the mesh refuses. The store keeps it, since a node links before it has loaded its roster.
-	removed   []uint64
+	removed []uint64
+	// addresses has every place at which a node is known to have been. The store keeps them, since a
+	// replica of the roster that is in doubt applies nothing until its peers are reached.
+	addresses []roster.Node
 	hasRoster atomic.Bool
 }
 
@@ -38,6 +41,10 @@ func newNetwork(e *engine) *network {
 	})
 	for _, id := range n.removed {
 		e.mesh.Revoke(id)
+	}
+	n.addresses = slices.Clone(e.node.config.Peers)
+	for address, id := range known.Addresses {
+		n.addresses = append(n.addresses, roster.Node{ID: idOf(link.Peer{Node: id}), Addr: address})
 	}
 	return n
 }
@@ -59,7 +66,7 @@ func (n *network) Segments(to roster.NodeID) (sent, resent uint64) {
 	return n.mesh.Segments(uint64(to))
 }
 
-// Meet keeps dialling the configured addresses too, as the roster's may be out of date.
+// Meet keeps dialling the earlier addresses too, as the roster's may be out of date.
 func (n *network) Meet(plan *roster.Plan) {
 	for _, id := range plan.Removed {
 		if !slices.Contains(n.removed, uint64(id)) {
@@ -70,10 +77,14 @@ func (n *network) Meet(plan *roster.Plan) {
 	}
 	for _, node := range plan.Nodes {
 		n.mesh.Pin(uint64(node.ID), node.Addr, plan.Stores[node.ID].Current, plan.Stores[node.ID].Former)
+		if !slices.ContainsFunc(n.addresses, func(known roster.Node) bool { return known.ID == node.ID && known.Addr == node.Addr }) {
+			n.addresses = append(n.addresses, node)
+			n.tasks.Go(func() { n.noteWrite(n.store.NoteAddress(uint64(node.ID), node.Addr)) })
+		}
 	}
 	n.hasRoster.Store(len(plan.Nodes) > 0)
 	var addresses []string
-	for _, node := range slices.Concat(plan.Nodes, n.node.config.Peers) {
+	for _, node := range n.addresses {
 		if node.ID != n.node.self.ID && !slices.Contains(n.removed, uint64(node.ID)) {
 			addresses = append(addresses, node.Addr)
 		}

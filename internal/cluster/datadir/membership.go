@@ -19,6 +19,8 @@ type Membership struct {
 	Draws map[uint64]uint32
 	// Removed lists the nodes that are refused for good.
 	Removed []uint64
+	// Addresses gives the node for each address that the roster has named and the configuration did not.
+	Addresses map[string]uint64
 }
 
 // Code implements codec.Value.
@@ -26,6 +28,7 @@ func (m *Membership) Code(c *codec.Coder) {
 	codec.Version(c, "membership", 1)
 	codec.Map(c, &m.Draws, codec.Uint[uint64], codec.Uint[uint32])
 	codec.SliceOf(c, &m.Removed, codec.Uint[uint64])
+	codec.Map(c, &m.Addresses, codec.String, codec.Uint[uint64])
 }
 
 // Membership returns what the store knows.
@@ -49,6 +52,16 @@ func (s *Store) changeMembership(change func(*Membership)) error {
 func (s *Store) NoteRemoved(nodes ...uint64) error {
 	return s.changeMembership(func(m *Membership) {
 		m.Removed = slices.Compact(slices.Sorted(slices.Values(append(m.Removed, nodes...))))
+	})
+}
+
+// NoteAddress durably records where a node has been. Any goroutine may call it.
+func (s *Store) NoteAddress(node uint64, address string) error {
+	return s.changeMembership(func(m *Membership) {
+		if m.Addresses == nil {
+			m.Addresses = map[string]uint64{}
+		}
+		m.Addresses[address] = node
 	})
 }
 
