@@ -6,11 +6,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-// The member's totals hold no snatches, so they do not show that the restore has lost one.
-func TestKnownBugASnatchWithoutBytesThatARestoreLosesIsWrittenTwice(t *testing.T) {
-	snatch := func(atMs int64) Transfer { return Transfer{Member: 1, SiteID: 7, AtMs: atMs, Snatched: true} }
-	lost, again := snatch(200), snatch(300)
-	b := books{advances: map[uint64]*rise{}, log: []written{entryOf(&lost)}}
-	b.take(&again)
-	knownbug.Expect(t, !again.Snatched, "the snatch is written again: %t", again.Snatched)
+// The log no longer says on which torrent the site has the 1,000 bytes that the backup lacks.
+func TestKnownBugABackupOfOverThreeDaysMovesBytesBetweenTorrents(t *testing.T) {
+	b := books{totals: Totals{Amounts: Amounts{Downloaded: 1000}}.rise(), advances: map[uint64]*rise{}}
+	other := Transfer{Member: 1, SiteID: 8, AtMs: 2 * writtenKeptMs, Amounts: Amounts{Downloaded: 5000}}
+	other.MemberTotals.Amounts = other.Amounts
+	b.take(&other)
+	knownbug.Expect(t, other.Downloaded == 5000, "%d of another torrent's 5000 new bytes are written", other.Downloaded)
 }

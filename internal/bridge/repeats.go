@@ -109,7 +109,8 @@ func (b *books) take(t *Transfer) (undone []written) {
 		fallen[i] = max(0, b.totals[i]-before[i])
 	}
 	for _, w := range b.log {
-		if w.atMs >= t.AtMs || w.reached > before.position() {
+		// A snatch without bytes moves no total, so one at the very point of the backup may be lost too.
+		if w.atMs >= t.AtMs || w.reached > before.position() || w.reached == before.position() && w.rise == (rise{snatches: 1}) {
 			undone = append(undone, w)
 			b.advance(w.torrent).add(w.rise)
 			fallen.payOff(&w.rise)

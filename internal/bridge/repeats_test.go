@@ -13,3 +13,16 @@ func TestSeedingTimeThatARestoreLostIsNotWrittenTwice(t *testing.T) {
 		t.Errorf("%d entries are undone, and %d ms are new", len(undone), again.SeededMs)
 	}
 }
+
+func TestASnatchWithoutBytesThatARestoreLosesIsWrittenOnce(t *testing.T) {
+	snatch := func(torrent uint64, atMs int64) Transfer {
+		return Transfer{Member: 1, SiteID: torrent, AtMs: atMs, Snatched: true}
+	}
+	lost, other, again := snatch(7, 200), snatch(8, 300), snatch(7, 400)
+	b := books{advances: map[uint64]*rise{}, log: []written{entryOf(&lost)}}
+	b.take(&other)
+	b.take(&again)
+	if !other.Snatched || again.Snatched {
+		t.Errorf("the new snatch is written: %t, and the lost one again: %t", other.Snatched, again.Snatched)
+	}
+}

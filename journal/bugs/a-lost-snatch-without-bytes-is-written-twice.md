@@ -1,4 +1,4 @@
-# A snatch without bytes that a restore loses is written twice (open)
+# A snatch without bytes that a restore loses is written twice
 
 **Found by** the tester of the changes to the bridges, by reading. It was shown on the books of the bridge, not on a site.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The bridge finds what a restore has lost by the member's totals, which hold no snatches.
 
-**What was tried.** Nothing.
+**Fix.** A snatch without bytes that was written at just the restored totals is taken for lost, so the next one on that torrent is not written.
 
-**Test.** `TestKnownBugASnatchWithoutBytesThatARestoreLosesIsWrittenTwice` in `internal/bridge`.
+**Cost.** If the backup did have it, a true second snatch of that torrent by that member would be left out.
+
+**Test.** `TestASnatchWithoutBytesThatARestoreLosesIsWrittenOnce` in `internal/bridge`.
