@@ -8,8 +8,7 @@
 
 **Fix.** `restore` gives each torrent shard the multiplier that every unfinished download had at the backup, where that is under 100%. The first claim across the restore is charged by the lower of that and today's. Only a peer that the backup knows has such a claim, so the backup's rule is the likeliest one under which the lost cluster took it.
 
-At first that needed a backup of level 3, as the second tester of the operator's tools found. Below that level the multipliers now follow the end of the snapshot, and only if a restore has made some. An earlier release refuses such a snapshot, but the restored cluster would switch within seconds anyway, and the backup itself is unchanged.
-Raising the level in `restore` was the other way. It would have run every group's switch outside the log. `TestABackupOfAnEarlierLevelKeepsADownloadsFreeleech` shows it.
+At first that needed a backup of level 3, as the second tester of the operator's tools found. [`restore` now raises the level first](an-old-backup-is-served-by-old-rules.md). `TestABackupOfAnEarlierLevelKeepsADownloadsFreeleech` shows it.
 
 **Cost.** If a freeleech ended in the lost time, what such a peer took after its end is free too. Its uploaders are then paid by the rules for free downloads, so nothing is minted.
 

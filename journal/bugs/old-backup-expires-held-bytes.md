@@ -6,8 +6,8 @@
 
 **Cause.** Below level 3 expiry goes by the clock, and at the switch all earlier time passed for served.
 
-**Fix.** Below level 3 a node does no housekeeping while a restored cluster is moving in. At the switch all earlier time counts as an outage. The tester of the change found the same when expiry was turned on again after a restore, so a restore marks the shard for that.
+**Fix.** A restored cluster [starts at level 3](an-old-backup-is-served-by-old-rules.md). At the switch all earlier time counts as an outage. The tester of the change found the same when expiry was turned on again after a restore, so a restore marks the shard for that.
 
 **Cost.** After the upgrade, nothing expires for one `held_expiry_ms`.
 
-**Test.** `TestTimeBeforeTheSwitchToLevel3ExpiresNothingAfterIt` and `TestExpiryThatIsTurnedOnAfterARestoreSkipsTheLostTime` in `internal/core/pipeline`. The wait for the switch has only the tester's script.
+**Test.** `TestTimeBeforeTheSwitchToLevel3ExpiresNothingAfterIt` and `TestExpiryThatIsTurnedOnAfterARestoreSkipsTheLostTime` in `internal/core/pipeline`.

@@ -17,8 +17,8 @@
 
 **Fix.** While the cluster is moving in, a shard refuses an announce that would be charged for a download across the restore. The wait ends half an interval after the restore,
 because a later report would no longer back its uploaders' claims. A bridge ends the move in about a minute.
-The tester of the change found that a backup of level 2 serves for a second or two before the switch. Until then the node itself refuses every charged download.
-That at first held for any cluster of level 2 that was moving in, for as long as one node lacked the upgrade, which the next tester showed. It needs a restore.
+The tester of the change found that a backup of level 2 serves for a second or two before the switch. Until then the node itself refused every charged download.
+That at first held for any cluster of level 2 that was moving in, for as long as one node lacked the upgrade, which the next tester showed. It then needed a restore, and went when [`restore` took over the switch](an-old-backup-is-served-by-old-rules.md).
 
 **What is left.** A `stopped` is served, since no client would send it again, and a rule that is repeated later than that comes too late. Upload across the restore has the backup's multiplier until the rule is repeated.
 `TestKnownBugADownloadUnderALostRuleIsCharged` shows a rule that the restored cluster does not have.

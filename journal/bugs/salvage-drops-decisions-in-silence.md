@@ -7,6 +7,6 @@
 **Cause.** Decisions live in the member shard. It was named only if it lacked batches.
 
 **Fix.** The directory's copy of a standing says how long the member's history was. `salvage` lists the members whose history is shorter. It cannot repeat a decision, which rested on verdicts that may be lost too.
-The tester of the change showed that an opening balance was dropped in the same way, so any member shard that ends before the directory is named.
+The tester of the change showed that an opening balance was dropped in the same way, so a member shard that [ends before an import of balances](salvage-names-quiet-shards.md) is named.
 
 **Test.** `TestSalvageNamesMembersWhoseDecisionsAreLost` in `internal/backup`.
