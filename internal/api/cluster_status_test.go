@@ -82,7 +82,10 @@ func TestRepairsNameWhatIsWrong(t *testing.T) {
 		"torrent-0 differs on node 3":                      func(s *replica.Status) { s.Groups[0].Replicas[2].Differs = true },
 		"Node 2 () has a duplicate":                        func(s *replica.Status) { s.Nodes[1].Refused = &replica.Refused{Addr: "192.0.2.7"} },
 		"Node 2 () is refused at":                          func(s *replica.Status) { s.Nodes[1].Refused = &replica.Refused{Outdated: true} },
-		"Node 3 () runs an earlier re":                     func(s *replica.Status) { s.Nodes[0].Level, s.Nodes[1].Level, s.Nodes[2].Level = 2, 2, 1 },
+		"Node 2 () runs, and is refused": func(s *replica.Status) {
+			s.Nodes[1].Reachable, s.Nodes[1].Refused = false, &replica.Refused{Foreign: true}
+		},
+		"Node 3 () runs an earlier re": func(s *replica.Status) { s.Nodes[0].Level, s.Nodes[1].Level, s.Nodes[2].Level = 2, 2, 1 },
 	} {
 		status := leaderless(replica.Current, replica.Current, replica.Current)
 		spoil(&status)

@@ -58,7 +58,7 @@ func (n *Node) Status() (replica.Status, error) {
 	})
 	for i, node := range status.Nodes {
 		if refusal, refused := e.mesh.Refused(uint64(node.ID)); refused {
-			status.Nodes[i].Refused = &replica.Refused{Addr: refusal.Host, Outdated: refusal.Outdated}
+			status.Nodes[i].Refused = &replica.Refused{Addr: refusal.Host, Outdated: refusal.Outdated, Foreign: refusal.Foreign}
 		}
 	}
 	return status, err

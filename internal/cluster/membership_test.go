@@ -312,4 +312,5 @@ func TestANodeThatIsLeftFromAnEarlierRestoreIsRefused(t *testing.T) {
 	if r.node(0).engine.Load().mesh.Connected() > 0 || r.node(1).Epoch() == earlier {
 		t.Error("the new founders have joined the earlier restore")
 	}
+	r.await("a report of the refusal", func() bool { refused := r.statusOn(1).Nodes[0].Refused; return refused != nil && refused.Foreign })
 }

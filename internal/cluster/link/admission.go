@@ -35,8 +35,8 @@ type claims struct {
 // Refusal describes a process that is not let in.
 type Refusal struct {
 	Host string
-	// Outdated is true if it lacks this Mesh's feature level, and false if it is a duplicate.
-	Outdated bool
+	// Outdated is true if it lacks this Mesh's feature level, and Foreign if it has another Origin. Otherwise it is a duplicate.
+	Outdated, Foreign bool
 }
 
 // claimsOf needs mu.
@@ -82,13 +82,20 @@ func (k *claims) admits(c *connection, old *pipe) bool {
 	return c.boot != k.displaced
 }
 
-func (k *claims) noteRefusal(c *connection, outdated bool) {
-	host, _, _ := net.SplitHostPort(c.RemoteAddr().String())
+func (k *claims) noteRefusal(c *connection, why Refusal) {
+	why.Host, _, _ = net.SplitHostPort(c.RemoteAddr().String())
 	now := time.Now()
 	if now.Sub(k.refusedUntil) > lastingRefusal {
 		k.refusedSince = now
 	}
-	k.refusal, k.refusedUntil = Refusal{Host: host, Outdated: outdated}, now
+	k.refusal, k.refusedUntil = why, now
+}
+
+// refuse notes why a greeting has failed.
+func (m *Mesh) refuse(c *connection, why Refusal) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.claimsOf(c.peer.Node).noteRefusal(c, why)
 }
 
 // Refused returns the process, if any, that keeps claiming to be a node and is not let in.
@@ -128,9 +135,7 @@ func (m *Mesh) compareLevels(c *connection, ours, theirs model.Level) error {
 	case theirs > ours:
 		m.config.Overtaken(theirs)
 	default:
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.claimsOf(c.peer.Node).noteRefusal(c, true)
+		m.refuse(c, Refusal{Outdated: true})
 	}
 	return fmt.Errorf("node %d is at feature level %d, and this node at %d", c.peer.Node, theirs, ours)
 }

@@ -117,7 +117,9 @@ func (m *Mesh) greet(ctx context.Context, raw net.Conn, why purpose) (*connectio
 		err = fmt.Errorf("handshake: %w", ctx.Err())
 	}
 	if err == nil {
-		err = m.matchOrigin(c.peer.Node, theirs.origin)
+		if err = m.matchOrigin(c.peer.Node, theirs.origin); err != nil {
+			m.refuse(c, Refusal{Foreign: true})
+		}
 	}
 	if err == nil {
 		err = m.compareLevels(c, ours.level, theirs.level)

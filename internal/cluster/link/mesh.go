@@ -225,7 +225,7 @@ func (m *Mesh) adopt(c *connection) {
 	known, rival := m.claimsOf(node), old == nil || old.boot != c.boot
 	if !known.admits(c, old) {
 		if rival {
-			known.noteRefusal(c, false)
+			known.noteRefusal(c, Refusal{})
 		}
 		c.close()
 		return

@@ -106,9 +106,10 @@ type Sickness struct {
 type Refused struct {
 	// Addr is the address that it connects from or was reached at.
 	Addr string `json:"addr"`
-	// Outdated is true if its build lacks the cluster's feature level. Otherwise it is
-	// a duplicate: another process, or another data directory, has the node's place.
+	// Outdated is true if its build lacks the cluster's feature level, and Foreign if it was founded with other nodes, or from
+	// another backup or restore. Otherwise it is a duplicate: another process, or another data directory, has the node's place.
 	Outdated bool `json:"outdated"`
+	Foreign  bool `json:"foreign"`
 }
 
 // DiskSpace describes the file system of a node's data directory.
