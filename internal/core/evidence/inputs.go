@@ -49,6 +49,8 @@ type Inputs struct {
 	Trials []Trial
 	// Outages are the periods in which the shard did not serve.
 	Outages []model.Period
+	// Elsewhere lists, from level 3, those in which another tracker served: a cluster that a restore replaced, or the one that the site left.
+	Elsewhere []model.Period
 	// Priors is in order of member. A member without one is neutral.
 	Priors []Prior
 	// ScorerState is the Result.ScorerState of this torrent's previous window.
@@ -87,7 +89,10 @@ func (in *Inputs) Code(c *codec.Coder) {
 func (in *Inputs) codeLevel3(c *codec.Coder) {
 	if in.Policy.Has(model.Level3) {
 		codec.Slice(c, &in.Asked)
-		codec.Flags(c, &in.Unauditable, &in.SeveralSeeders)
+		elsewhere := len(in.Elsewhere) > 0
+		if codec.Flags(c, &in.Unauditable, &in.SeveralSeeders, &elsewhere); elsewhere {
+			codec.Slice(c, &in.Elsewhere)
+		}
 		codec.Int(c, &in.WitnessesAwayMs)
 		CodeTours(c, in.Observations)
 		CodeTours(c, in.LaterObservations)

@@ -83,7 +83,7 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 		in := sw.buffer.Draft(period, &s.clock, &s.policy)
 		in.InfoHash, in.Size, in.PieceLength = sw.hash, sw.size, sw.pieceLength
 		in.Silent = s.silentLeechers(sw, model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: period.ToMs})
-		in.AllPriors, in.Audited, in.Outages = priors, s.audited(), s.withTimeBeforeImport(sw, s.withTimeLostToRestores(in.Outages))
+		in.AllPriors, in.Audited, in.Elsewhere = priors, s.audited(), s.withTimeLostToRestores(s.timeBeforeImport(sw))
 		in.WitnessesAwayMs = s.witnessesLastAwayMs()
 		if s.policy.Has(model.Level3) && in.Audited && !in.Unauditable {
 			in.Asked = append(in.Asked, s.goneUnasked(sw)...)
@@ -102,13 +102,13 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 	return codec.Empty{}, nil
 }
 
-// withTimeBeforeImport adds to a window's outages the interval before the swarm's latest import, in
+// timeBeforeImport returns the interval before the swarm's latest import, in
 // which leechers reported to another tracker. The first claim of an imported peer reaches into it.
-func (s *Shard) withTimeBeforeImport(sw *swarm, outages []model.Period) []model.Period {
+func (s *Shard) timeBeforeImport(sw *swarm) []model.Period {
 	if sw.importedAtMs == 0 || sw.importedAtMs < s.clock.Ago(2*s.policy.HorizonMs()) {
-		return outages
+		return nil
 	}
-	return append(outages, model.Period{FromMs: sw.importedAtMs - s.policy.IntervalMs, ToMs: sw.importedAtMs + 1})
+	return []model.Period{{FromMs: sw.importedAtMs - s.policy.IntervalMs, ToMs: sw.importedAtMs + 1}}
 }
 
 // silentLeechers lists the leechers whose counters were last known in period.

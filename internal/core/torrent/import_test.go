@@ -132,7 +132,7 @@ func TestAnImportedPeersFirstClaimReachesIntoUnrecordedTime(t *testing.T) {
 		r.mustAnnounce(a)
 		for _, in := range r.finalize() {
 			for _, claim := range in.Claims {
-				unrecorded = append(unrecorded, slices.ContainsFunc(in.Outages, func(outage model.Period) bool {
+				unrecorded = append(unrecorded, slices.ContainsFunc(in.Elsewhere, func(outage model.Period) bool {
 					return outage.LengthMs() >= usualIntervalMs && outage.OverlapMs(claim.Period) > 0
 				}))
 			}

@@ -223,6 +223,9 @@ func (s *scorer) pay(a *assessment) {
 			more, share.Believed = min(more, max(0, most-e.drawn)), min(share.Believed, float64(most))
 			a.sources.awaitsPieces = true
 		}
+		if e.unserved && !a.excused() {
+			share.Believed = 0 // such a gap never lowers the record, so the record must not pay for it
+		}
 		more = s.beyondDispute(a, e, more)
 		more = s.withoutSlack(a, e, more)
 		more = s.fromOthers(a, e, more, own+reserve)

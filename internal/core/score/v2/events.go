@@ -53,7 +53,8 @@ type upload struct {
 	// ended is set if a claim came with an event, and so may cover the whole run.
 	ended      bool
 	impossible bool
-	unrecorded bool
+	// unrecorded and unserved are as in an account.
+	unrecorded, unserved bool
 }
 
 // enterEvents enters the window's downloads, reports and uploads.
@@ -228,7 +229,8 @@ func (s *scorer) sumUploads() []upload {
 		u.FromMs, u.ToMs = min(u.FromMs, claim.FromMs-graceMs), max(u.ToMs, claim.ToMs+graceMs)
 		u.activeMs, u.longestMs = model.Add(u.activeMs, max(0, claim.LengthMs())), max(u.longestMs, claim.LengthMs())
 		u.ended = u.ended || claim.Stopped || claim.LeftBefore > 0 && claim.LeftAfter == 0
-		u.unrecorded = u.unrecorded || s.spansOutage(claim)
+		outage, elsewhere := s.spans(claim, s.in.Outages), s.spans(claim, s.in.Elsewhere)
+		u.unrecorded, u.unserved = u.unrecorded || outage || elsewhere, u.unserved || outage && !elsewhere
 		pieceless := claim.LeftBefore == s.size && claim.LeftAfter == s.size && claim.Downloaded == 0
 		if (uplink.Upload{Bytes: float64(claim.Uploaded), Ms: float64(claim.LengthMs() + graceMs)}).Impossible() {
 			u.impossible = true
@@ -244,11 +246,10 @@ func (s *scorer) sumUploads() []upload {
 	return uploads
 }
 
-// spansOutage reports whether a leecher can have come and gone unrecorded during a claim: in an
-// outage, in the time that a restore lost, or before the site moved in.
-func (s *scorer) spansOutage(claim *evidence.Claim) bool {
-	return slices.ContainsFunc(s.in.Outages, func(outage model.Period) bool {
-		return outage.LengthMs() >= s.in.Policy.GraceMs() && outage.OverlapMs(claim.Period) > 0
+// spans reports whether a claim overlaps one of some times that is long enough for a download to go unrecorded.
+func (s *scorer) spans(claim *evidence.Claim, times []model.Period) bool {
+	return slices.ContainsFunc(times, func(time model.Period) bool {
+		return time.LengthMs() >= s.in.Policy.GraceMs() && time.OverlapMs(claim.Period) > 0
 	})
 }
 
@@ -277,7 +278,8 @@ func (s *scorer) addUpload(b *windowEvents, a *account, u *upload, f *evidence.F
 	}
 	if s.level3 {
 		prior, _ := s.prior(a.Member)
-		a.firstMs, a.unrecorded = cmp.Or(a.firstMs, s.in.Window.FromMs), a.unrecorded || u.unrecorded
+		a.firstMs = cmp.Or(a.firstMs, s.in.Window.FromMs)
+		a.unrecorded, a.unserved = a.unrecorded || u.unrecorded, a.unserved || u.unserved
 		a.pieceless, a.faker = model.Add(a.pieceless, u.pieceless), fakerChance(prior) > fakerFrom
 		if u.longestMs > s.open.dueMs {
 			a.lateFromMs = min(cmp.Or(a.lateFromMs, math.MaxInt64), u.FromMs+s.in.Policy.GraceMs())

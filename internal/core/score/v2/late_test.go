@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -254,6 +255,35 @@ func TestALongerIntervalStrandsNoHeldBytes(t *testing.T) {
 		}))
 		if bytes != h.size {
 			t.Errorf("with a change before window %d, %d MiB are backed", changeAt, bytes>>20)
+		}
+	}
+}
+
+// The member has a good record, and claims a copy that nobody reports. Across an outage that costs its record nothing, so it could do so in each.
+func TestARecordEarnsNoAllowanceAcrossAnOutage(t *testing.T) {
+	gap := []model.Period{during(0, 11)}
+	for name, c := range map[string]struct {
+		outages, elsewhere []model.Period
+		believed           bool
+	}{
+		"no outage": {nil, nil, true},
+		"an outage": {gap, nil, false},
+		"a restore": {gap, gap, true},
+		"a move":    {nil, gap, true},
+	} {
+		h := &history{size: 1 << 30, claims: []evidence.Claim{{Member: 1, Period: during(0, 12), Uploaded: 1 << 30, UpPercent: 100}}}
+		var excused, most int64
+		for _, f := range h.follow(t, 80, func(_ int64, in *evidence.Inputs) {
+			in.Outages, in.Elsewhere, in.Priors = c.outages, c.elsewhere, []evidence.Prior{{Member: 1}}
+			for level := range in.Priors[0].MemberBelief.Final {
+				in.Priors[0].MemberBelief.Final[level] = -5 * exact.One
+			}
+		}) {
+			excused += f.Excused
+			most = max(most, excused)
+		}
+		if (most > 0) != c.believed {
+			t.Errorf("with %s, the allowance may pay %d MiB", name, most>>20)
 		}
 	}
 }

@@ -247,6 +247,8 @@ type account struct {
 	exchanged int64
 	// unrecorded is set if a claim spans a time whose downloads the shard may never have been told.
 	unrecorded bool
+	// unserved is set if no tracker served then, so that no new leecher was given peers.
+	unserved bool
 	// pieceless is what it claims to have sent while it announced that it had no piece.
 	pieceless int64
 	// lateFromMs is the start of its earliest claim that took longer than a window waits, or zero.
@@ -276,7 +278,7 @@ func (a *account) Code(c *codec.Coder) {
 		codec.Int(c, &a.firstMs)
 		codec.Slice(c, &a.held)
 		codec.Int(c, &a.exchanged)
-		codec.Flags(c, &a.unrecorded, &a.faker)
+		codec.Flags(c, &a.unrecorded, &a.faker, &a.unserved)
 		codec.Int(c, &a.pieceless)
 		codec.Int(c, &a.lateFromMs)
 	}
@@ -320,4 +322,5 @@ func (a *account) absorb(next *account) {
 	a.sent, a.pieceless = a.sent.Plus(next.sent), model.Add(a.pieceless, next.pieceless)
 	a.overbooked, a.linked = a.overbooked || next.overbooked, a.linked || next.linked
 	a.firstSeeder, a.unrecorded = a.firstSeeder || next.firstSeeder, a.unrecorded || next.unrecorded
+	a.unserved = a.unserved || next.unserved
 }
