@@ -80,7 +80,7 @@ func Open(config Config) (_ *Host, err error) {
 		return nil, err
 	}
 	for i := range config.Witnesses {
-		m.listeners = append(m.listeners, &listener{name: fmt.Sprintf("w%02d", i+1), throttle: &m.throttle, sessions: map[model.InfoHash]*session{}})
+		m.listeners = append(m.listeners, newListener(fmt.Sprintf("w%02d", i+1), &m.throttle))
 	}
 	m.addresses.Store(new(addresses))
 	if err = m.locate(context.Background()); err == nil {

@@ -26,11 +26,12 @@ func (s *session) allowanceOf(caller netip.Addr) *wire.Allowance {
 
 // hears reports whether the session takes calls from an address. An audit of one member takes them only from
 // where that member is, if it knows: anyone else could fill the take, and leave the member nothing to serve.
+// A port that only the member is told takes them from anywhere.
 func (s *session) hears(caller netip.Addr) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	host := wire.HostOf(caller)
-	invited := s.task.Member == 0 || len(s.endpoints) == 0
+	invited := s.task.Member == 0 || s.task.invites || len(s.endpoints) == 0
 	for endpoint := range s.endpoints {
 		if invited = invited || wire.HostOf(endpoint.Addr()) == host; invited {
 			break

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/anacrolix/torrent"
 	pp "github.com/anacrolix/torrent/peer_protocol"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -98,5 +99,23 @@ func TestAnAuditOfOneMemberTakesNoCallFromElsewhere(t *testing.T) {
 	c.awaitSession(task, "a report", func(s seen) bool { return s.ToMs > 0 })
 	if push(t, swarm.Loopback(2), task, content, strayBlock, 1) || !push(t, swarm.Loopback(1), task, content, strayBlock, 1) {
 		t.Error("it took a stranger's call, or refused the member's")
+	}
+}
+
+func TestAnInvitedMemberCallsAPortOfItsOwnFromAnywhere(t *testing.T) {
+	t.Parallel()
+	c, content := newCluster(t), &swarm.Content{Seed: 66, Size: mebibyte}
+	c.member = 7
+	start(t, c.config())
+	anywhere := model.Anywhere(swarm.Loopback(1))
+	task := c.assign(model.AuditPossession, content, 1, time.Hour, netip.AddrPortFrom(swarm.Loopback(2), 1), anywhere)
+	c.awaitSession(task, "the join", func(s seen) bool { return s.joins > 0 })
+	if push(t, swarm.Loopback(2), task, content, strayBlock, 1) {
+		t.Error("it took a call at the port that earlier members know")
+	}
+	c.with(func() { task.Addr = c.events[0].Join.Addr })
+	seed(t, content, content).AddPeers([]torrent.PeerInfo{{Addr: task.Addr, Trusted: true}})
+	if peers := c.finished(task).peers; len(peers) != 1 || len(peers[anywhere].Pieces) != 1 {
+		t.Errorf("it reports %+v", peers)
 	}
 }

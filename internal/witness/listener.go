@@ -29,6 +29,10 @@ type listener struct {
 	sessions map[model.InfoHash]*session
 }
 
+func newListener(name string, throttle *wire.Throttle) *listener {
+	return &listener{name: name, throttle: throttle, sessions: map[model.InfoHash]*session{}}
+}
+
 // listenerPort is where a listener listens in one family. The zero value is nowhere.
 type listenerPort struct {
 	*wire.Port
@@ -115,6 +119,27 @@ func (p *listener) host(s *session) (leave func()) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		delete(p.sessions, s.task.InfoHash)
+	}
+}
+
+// invite gives a task that lists model.Anywhere a listener of its own, whose port only its member is told, and returns
+// what closes that. A witness's usual port will not do, since members of earlier tasks remember it.
+func (m *Host) invite(e *task) (closePorts func()) {
+	own := newListener(e.listener.name, &m.throttle)
+	for f, at := range m.addresses.Load() {
+		if e.Member == 0 || !at.local.IsValid() || !slices.Contains(e.Dial, model.Anywhere(at.local)) {
+			continue
+		}
+		if err := own.move(family(f), at); err != nil {
+			m.log.Warn("cannot open a port for an audit", "problem", err)
+			continue
+		}
+		e.listener, e.invites = own, true
+	}
+	return func() {
+		for f := range families {
+			_ = own.move(f, address{}) // closing cannot fail
+		}
 	}
 }
 

@@ -202,11 +202,19 @@ func (s *session) listener(conn *wire.Conn) netip.AddrPort {
 	return found
 }
 
+// names reports whether the task lists an endpoint to dial. The caller holds mu.
+func (s *session) names(remote netip.AddrPort) bool {
+	return remote.Port() != 0 && s.endpoints[remote] != nil
+}
+
 // newFetch begins the tally and the download of a connection.
 func (s *session) newFetch(conn *wire.Conn, needs *wire.Needs) (*wire.Fetch, *tally) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	tally := &tally{conn: conn, remote: s.listener(conn), probe: s.probe}
+	if s.task.invites {
+		tally.named = s.names
+	}
 	takenBytes, err := s.host.meter.tookFrom(tally.remote, s.self.Torrent, 0)
 	s.tallies, s.reached, s.failure = append(s.tallies, tally), true, errors.Join(s.failure, err)
 	options := wire.FetchOptions{

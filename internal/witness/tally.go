@@ -20,6 +20,8 @@ type tally struct {
 	// remote is the endpoint under which the meter keeps what this connection takes.
 	remote netip.AddrPort
 	probe  *probe
+	// named is set if the session has a port of its own. Any remote that it denies has called there.
+	named func(netip.AddrPort) bool
 
 	mu               sync.Mutex
 	received, failed int64
@@ -112,6 +114,9 @@ func (s *peerObservations) collect(tallies []*tally, took func(remote netip.Addr
 	}
 	return slices.DeleteFunc(tallies, func(t *tally) bool {
 		key := remote{addr: t.conn.Remote()}
+		if t.named != nil && !t.named(key.addr) {
+			key.addr = model.Anywhere(key.addr.Addr())
+		}
 		if key.addr.Port() == 0 {
 			key.peerID = t.conn.PeerID
 		}

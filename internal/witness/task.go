@@ -50,6 +50,8 @@ func taskKeyOf(a *model.Assignment) taskKey {
 type task struct {
 	model.Task
 	listener *listener
+	// invites is set if the listener is the task's own.
+	invites bool
 	// lists holds the latest list of endpoints until the session takes it.
 	lists chan []netip.AddrPort
 	// unlisted ends once the cluster no longer lists the task, and abandon ends the task itself.
@@ -175,6 +177,7 @@ func (m *Host) carryOut(ctx context.Context, e *task, shape model.Shape) error {
 	if err != nil {
 		return err
 	}
+	defer m.invite(e)()
 	s := newSession(m, e, torrent, takeBytes)
 	// Members learn of the witness from its join, so the door opens first.
 	defer e.listener.host(s)()

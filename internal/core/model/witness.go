@@ -48,6 +48,18 @@ func (j *WitnessJoin) Code(c *codec.Coder) {
 	codec.Uint(c, &j.Assignment)
 }
 
+// Anywhere returns the endpoint that stands, from feature level 3, for an audited member whose own does not single it out.
+// A task that lists it asks for a port that only this member is told, and reports name the callers at that port by it.
+func Anywhere(family netip.Addr) netip.AddrPort {
+	if family.Is4() {
+		return netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
+	}
+	return netip.AddrPortFrom(netip.IPv6Unspecified(), 0)
+}
+
+// IsAnywhere reports whether an endpoint is a result of Anywhere.
+func IsAnywhere(endpoint netip.AddrPort) bool { return endpoint == Anywhere(endpoint.Addr()) }
+
 // WitnessReport is what a witness exchanged during one period of its session.
 type WitnessReport struct {
 	Seq uint64 // counts per witness and torrent; a retry repeats it

@@ -116,12 +116,33 @@ func (s *Shard) tasks(request *TasksRequest) (TaskList, error) {
 	for _, sw := range s.watched {
 		for a := range sw.buffer.Tasks(s.clock.NowMs) {
 			if a.Host == request.Host {
-				tasks = append(tasks, model.Task{Assignment: *a, Dial: sw.dial(a, s.clock.NowMs)})
+				tasks = append(tasks, model.Task{Assignment: *a, Dial: s.endpointsFor(sw, a)})
 			}
 		}
 	}
 	slices.SortFunc(tasks, func(a, b model.Task) int { return cmp.Compare(a.ID, b.ID) })
 	return tasks, nil
+}
+
+// endpointsFor returns a task's endpoints. A member that shares one is not dialled there, since its neighbour may answer.
+// It is invited to call from anywhere, as is one that has sent no piece, in every second audit. The others keep strangers out.
+func (s *Shard) endpointsFor(sw *swarm, a *model.Assignment) []netip.AddrPort {
+	addrs := sw.dial(a, s.clock.NowMs)
+	if !s.policy.Has(model.Level3) || a.Member == 0 || a.Kind != model.AuditServing && a.Kind != model.AuditPossession {
+		return addrs
+	}
+	invited := sw.buffer.AuditHistory(a.Member).InvitesNext()
+	for i, addr := range addrs {
+		if s.sharedByAnother(sw, a.Member, addrs[i:i+1]) {
+			addrs[i], invited = netip.AddrPortFrom(addr.Addr(), 0), true
+		}
+	}
+	if p := sw.latestPeer(a.Member); invited && p != nil {
+		for _, addr := range sw.appendAddrs(nil, p) {
+			addrs = append(addrs, model.Anywhere(addr.Addr()))
+		}
+	}
+	return addrs
 }
 
 // dial returns the audited members' endpoints or, for a watch, a peer list.

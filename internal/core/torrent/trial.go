@@ -206,10 +206,15 @@ func (t trialPeer) Endpoints(choice window.PeerChoice) []netip.AddrPort {
 }
 
 func (t trialPeer) Shares(endpoints []netip.AddrPort) bool {
-	sw, sinceMs := t.swarm, t.shard.clock.Ago(2*window.ListedMs(&t.shard.policy))
+	return t.shard.sharedByAnother(t.swarm, t.peer.member, endpoints)
+}
+
+// sharedByAnother reports whether another member has lately announced from one of a member's endpoints.
+func (s *Shard) sharedByAnother(sw *swarm, member model.MemberID, endpoints []netip.AddrPort) bool {
+	sinceMs := s.clock.Ago(2 * window.ListedMs(&s.policy))
 	var others [2]netip.AddrPort
 	for p := range sw.recordsNear(endpoints) {
-		if p.member == t.peer.member || p.heardAtMs < sinceMs {
+		if p.member == member || p.heardAtMs < sinceMs {
 			continue
 		}
 		for _, other := range sw.appendAddrs(others[:0], p) {

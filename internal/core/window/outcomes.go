@@ -27,6 +27,11 @@ func (h *AuditHistory) Code(c *codec.Coder) {
 	}
 }
 
+// InvitesNext reports whether the next audit is the second, fourth and so on of a member that has sent no piece.
+func (h AuditHistory) InvitesNext() bool {
+	return h.Verified == 0 && (h.Idle+h.Busy+h.Sampled)%2 == 1
+}
+
 func (h *AuditHistory) count(t *evidence.Trial) {
 	if t.Verified > 0 {
 		h.Verified++

@@ -47,7 +47,7 @@ func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clo
 	b.noteEvidence(report.FromMs+1, clock, policy)
 	first := len(b.observations)
 	var fromWitnesses int64
-	b.observations, fromWitnesses = b.appendObservations(b.observations, s, report, swarm)
+	b.observations, fromWitnesses = b.appendObservations(b.observations, s, report, swarm, policy)
 	if policy.Has(model.Level2) {
 		b.grantOf(s.id).mark(b.observations[first:])
 		b.markTour(s.id, b.observations[first:])
@@ -63,7 +63,9 @@ func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clo
 
 // appendObservations appends one observation for each member that the report saw,
 // after the one for strangers. It also returns what came from other witnesses.
-func (b *Buffer) appendObservations(dst []evidence.Observation, s *session, report *model.WitnessReport, swarm Swarm) ([]evidence.Observation, int64) {
+func (b *Buffer) appendObservations(
+	dst []evidence.Observation, s *session, report *model.WitnessReport, swarm Swarm, policy *model.Policy,
+) ([]evidence.Observation, int64) {
 	blank := evidence.Observation{
 		Session: s.id, Host: s.host, Period: report.Period, Final: report.Final, WantedMs: -1, UnchokedMs: -1,
 		Audit: s.join.Assignment != 0 && !s.public,
@@ -75,6 +77,9 @@ func (b *Buffer) appendObservations(dst []evidence.Observation, s *session, repo
 	var witnesses map[netip.AddrPort]bool
 	for i, member := range swarm.Match(report) {
 		seen := &report.Peers[i]
+		if policy.Has(model.Level3) && model.IsAnywhere(seen.Addr) {
+			member, seen = invitedCaller(b.grantOf(s.id).member, *seen)
+		}
 		if member == 0 && witnesses == nil {
 			witnesses = b.witnessAddrs()
 		}
@@ -96,6 +101,16 @@ func (b *Buffer) appendObservations(dst []evidence.Observation, s *session, repo
 		e.UnchokedMs = max(e.UnchokedMs, min(seen.UnchokedMs, report.LengthMs()))
 	}
 	return dst, fromWitnesses
+}
+
+// invitedCaller takes a caller at the port that only the audited member was told for that member. A stranger
+// can still find the port, so junk and waiting there count against nobody.
+func invitedCaller(audited model.MemberID, seen model.PeerObservation) (model.MemberID, *model.PeerObservation) {
+	if seen.Failed > 0 || seen.Received == 0 && len(seen.Pieces) == 0 {
+		return 0, &seen
+	}
+	seen.WantedMs, seen.UnchokedMs = -1, -1
+	return audited, &seen
 }
 
 // witnessAddrs returns the address of every session, with its port and with zero, which

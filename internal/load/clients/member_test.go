@@ -3,6 +3,8 @@
 package clients
 
 import (
+	"cmp"
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -27,10 +29,12 @@ import (
 // the client announces.
 type member struct {
 	program
-	site      *site
-	id        model.MemberID
-	addr      netip.AddrPort
-	dir       string
+	site *site
+	id   model.MemberID
+	addr netip.AddrPort
+	dir  string
+	// proxy, if set, is the endpoint that its announces give in place of addr.
+	proxy     netip.AddrPort
 	relayURL  string
 	uplinkKiB int64
 	// factor multiplies the upload in its announces, as a rewriting proxy does.
@@ -59,7 +63,7 @@ func (s *site) enrol(p program) *member {
 
 func (m *member) path(names ...string) string { return filepath.Join(m.dir, filepath.Join(names...)) }
 
-var uploadedParameter = regexp.MustCompile(`\buploaded=\d+`)
+var uploadedParameter, portParameter = regexp.MustCompile(`\buploaded=\d+`), regexp.MustCompile(`\bport=\d+`)
 
 // startRelay passes announces on byte for byte, from the member's own address.
 func (m *member) startRelay() {
@@ -71,7 +75,10 @@ func (m *member) startRelay() {
 		return value
 	}
 	relay := httptest.NewUnstartedServer(&httputil.ReverseProxy{
-		Transport: &http.Transport{DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: m.addr.Addr().AsSlice()}}).DialContext},
+		Transport: &http.Transport{DialContext: func(ctx context.Context, network, to string) (net.Conn, error) {
+			from := &net.TCPAddr{IP: cmp.Or(m.proxy, m.addr).Addr().AsSlice()}
+			return (&net.Dialer{LocalAddr: from}).DialContext(ctx, network, to)
+		}},
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.SetURL(node)
 			// A real member would put a new passkey into its torrents.
@@ -82,6 +89,9 @@ func (m *member) startRelay() {
 				claimed += m.outside(r.In.URL, uploaded(r.In.URL))
 			}
 			r.Out.URL.RawQuery = uploadedParameter.ReplaceAllString(r.In.URL.RawQuery, "uploaded="+strconv.FormatInt(claimed, 10))
+			if m.proxy.IsValid() {
+				r.Out.URL.RawQuery = portParameter.ReplaceAllString(r.Out.URL.RawQuery, "port="+strconv.Itoa(int(m.proxy.Port())))
+			}
 		},
 		ModifyResponse: func(r *http.Response) error {
 			if u := r.Request.URL; r.StatusCode == http.StatusOK {

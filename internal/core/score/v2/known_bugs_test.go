@@ -114,34 +114,7 @@ func TestKnownBugASilentLeecherThatSpeedsUpMakesItsSeederSuspect(t *testing.T) {
 	knownbug.Expect(t, standing == judge.Good, "the seeder is %s", standing)
 }
 
-// Two members download for free, and each sends a piece to the witness that audits it. One proxy gives both the same endpoint.
-func TestKnownBugMembersAtOneEndpointNeverProveTheirDownloads(t *testing.T) {
-	for name, shared := range map[string]bool{"one proxy": true, "a proxy each": false} {
-		t.Run(name, func(t *testing.T) {
-			s := newSite(t)
-			sw := s.swarm(gB, true)
-			sw.upload(seeder, 0, 2*gB)
-			for i := range model.MemberID(2) {
-				endpointOf := 100 + i
-				if shared {
-					endpointOf = 100
-				}
-				c := sw.start(100+i, minute, gB)
-				c.Addr = addressOf(endpointOf)
-				c.announce(20*minute, model.EventCompleted, 0, gB, 0).announce(50*minute, model.EventNone, 16*mB, gB, 0)
-				sw.assign(1, 100+i, 21*minute, 16*mB).report(true, sent(endpointOf, 16*mB, 0))
-			}
-			s.play()
-			if credited := s.results[seeder].Credited; shared {
-				knownbug.Expect(t, credited == 2*gB, "their seeder is paid %d MiB of 2,048", credited/mB)
-			} else {
-				s.wantCredit(seeder, 100, 100)
-			}
-		})
-	}
-}
-
-// Witnesses know the seeder only by the proxy that its announces come from, so they ask it in vain, as they do the faker.
+// The seeder neither takes a witness's call nor makes one, so they ask it in vain, as they do the faker.
 func TestKnownBugASeederThatNoWitnessReachesIsUnpaidBesideAFaker(t *testing.T) {
 	s := newSite(t)
 	s.askInVain(seeder, 0, 1, 2)
