@@ -32,8 +32,6 @@ type Inputs struct {
 	Unauditable bool
 	// WitnessesAwayMs is when the site's witnesses were last out of work, or zero. It is level 3's too.
 	WitnessesAwayMs int64
-	// SeveralSeeders is set from level 3 if the swarm's first leecher found more than one member seeding.
-	SeveralSeeders bool
 
 	// Claims arrived during the window and Later after it, each in arrival order.
 	Claims []Claim
@@ -90,7 +88,7 @@ func (in *Inputs) codeLevel3(c *codec.Coder) {
 	if in.Policy.Has(model.Level3) {
 		codec.Slice(c, &in.Asked)
 		elsewhere := len(in.Elsewhere) > 0
-		if codec.Flags(c, &in.Unauditable, &in.SeveralSeeders, &elsewhere); elsewhere {
+		if codec.Flags(c, &in.Unauditable, &elsewhere); elsewhere {
 			codec.Slice(c, &in.Elsewhere)
 		}
 		codec.Int(c, &in.WitnessesAwayMs)

@@ -152,9 +152,6 @@ func (s *Shard) hear(sw *swarm, self int32, a *model.Announce, heard window.Hear
 	}
 	if sw.buffer != nil {
 		s.hearDrawn(sw, self, a, heard)
-		if heard.Leecher && s.policy.Has(model.Level3) {
-			sw.buffer.NoteLeecher(sw.severalSeed)
-		}
 	}
 	if sw.buffer == nil || !sw.buffer.Tries(a.Member, s.clock.NowMs) {
 		return
@@ -164,12 +161,6 @@ func (s *Shard) hear(sw *swarm, self int32, a *model.Announce, heard window.Hear
 		Heard: heard, Addr: addr, Seeds: p.role == roleSeeder, OldPasskey: a.OldPasskey, Peer: trialPeer{s, sw, p, addr},
 	}, &s.clock, &s.policy)
 	s.reschedule(sw)
-}
-
-// severalSeed reports whether more than one member is listed as a seeder.
-func (sw *swarm) severalSeed() bool {
-	seeders := sw.lists[roleSeeder]
-	return slices.ContainsFunc(seeders, func(i int32) bool { return sw.peers[i].member != sw.peers[seeders[0]].member })
 }
 
 func unmapped(addr netip.AddrPort) netip.AddrPort {

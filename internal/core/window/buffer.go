@@ -34,11 +34,9 @@ type Buffer struct {
 	outcomes     []memberOutcomes // in order of member
 	closed       closedAudits
 	watchTakes   []watchTake
-	unauditable  bool // see NoteAuditable
-	// leeched is set once a leecher has come, and severalSeeders if it found more than one member seeding. Both are level 3's.
-	leeched, severalSeeders bool
-	index                   *index                      // or nil; no part of a snapshot
-	toured                  map[model.MemberID][]*audit // see bookings; no part of a snapshot
+	unauditable  bool                        // see NoteAuditable
+	index        *index                      // or nil; no part of a snapshot
+	toured       map[model.MemberID][]*audit // see bookings; no part of a snapshot
 }
 
 // Code implements codec.Value.
@@ -65,7 +63,7 @@ func (b *Buffer) Code(c *codec.Coder) {
 		codec.Slice(c, &b.watchTakes)
 	}
 	if c.AtLevel(3) {
-		codec.Flags(c, &b.unauditable, &b.leeched, &b.severalSeeders)
+		codec.Bool(c, &b.unauditable)
 		evidence.CodeTours(c, b.observations)
 	}
 	if c.Decoding() && c.Err() == nil {
@@ -80,13 +78,6 @@ func codePointers[T any, P codec.Pointer[T]](c *codec.Coder, v *[]*T) {
 		}
 		P(*item).Code(c)
 	})
-}
-
-// NoteLeecher follows a leecher's announce. For the first it asks whether more than one member seeds, since an idle seeder makes no claim.
-func (b *Buffer) NoteLeecher(severalSeeders func() bool) {
-	if !b.leeched {
-		b.leeched, b.severalSeeders = true, severalSeeders()
-	}
 }
 
 // ClaimID numbers a Buffer's claims. It wraps, and zero is none.

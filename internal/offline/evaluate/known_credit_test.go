@@ -19,7 +19,6 @@ func TestKnownBugCheatsArePaid(t *testing.T) {
 	}{
 		{"storm-throttled", 1000, model.DayMs / 4, 40},
 		{"ring-leeching", 400, model.DayMs, 5},
-		{"outage-cheats", 400, 3 * model.DayMs, 5},
 		{"fakers-excused-known", 400, 2 * model.DayMs, 5},
 	} {
 		t.Run(c.scenario, func(t *testing.T) {

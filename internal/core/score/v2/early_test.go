@@ -41,34 +41,26 @@ func TestAnInflaterGainsNothingByAnnouncingFirst(t *testing.T) {
 	}
 }
 
-// The other seeders announce once with no upload after the first leecher came, so their claims begin after it.
-func TestAnInflaterDoesNotPassForTheOnlyFirstSeeder(t *testing.T) {
-	for _, seedersAt := range []int64{29, 35} {
-		t.Run(fmt.Sprint(seedersAt), func(t *testing.T) {
-			s := inflaterFirst(t, func(seeder *client, sent int64) {
-				seeder.announce(8*minute, model.EventNone, 0, 0, 0).announce(seedersAt*minute, model.EventNone, sent, 0, 0)
-			})
-			s.wantCredit(cheat, 0, 100.0*2/12)
-			for i := range model.MemberID(4) {
-				s.wantCredit(200+i, 95, 100)
+// The claim that came first is true. Another seeder was there too and has announced again, and three fakers come after the leechers.
+func TestLateSeedersDoNotUnseatTheFirstSeeder(t *testing.T) {
+	for name, idle := range map[string]bool{"alone": false, "beside an idle seeder": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			sw := s.swarm(gB, false)
+			for i := range model.MemberID(12) {
+				sw.start(100+i, 6*minute, gB).announce(20*minute, model.EventCompleted, 0, gB, 0)
 			}
+			sw.start(seeder, minute, 0).announce(28*minute, model.EventNone, 12*gB, 0, 0)
+			if idle {
+				sw.start(199, 2*minute, 0).announce(8*minute, model.EventNone, 0, 0, 0)
+			}
+			for i := range model.MemberID(3) {
+				sw.start(200+i, 8*minute, 0).announce(29*minute, model.EventNone, 4*gB, 0, 0)
+			}
+			s.play()
+			s.wantCredit(seeder, 95, 100)
 		})
 	}
-}
-
-// The claims are like those above, but the one that came first is true, and the others came after the leechers.
-func TestLateSeedersDoNotUnseatTheOnlyFirstSeeder(t *testing.T) {
-	s := newSite(t)
-	sw := s.swarm(gB, false)
-	for i := range model.MemberID(12) {
-		sw.start(100+i, 6*minute, gB).announce(20*minute, model.EventCompleted, 0, gB, 0)
-	}
-	sw.start(seeder, minute, 0).announce(28*minute, model.EventNone, 12*gB, 0, 0)
-	for i := range model.MemberID(3) {
-		sw.start(200+i, 8*minute, 0).announce(29*minute, model.EventNone, 4*gB, 0, 0)
-	}
-	s.play()
-	s.wantCredit(seeder, 95, 100)
 }
 
 // The seeder's first report is the period's largest claim, and its second comes after the window.

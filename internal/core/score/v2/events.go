@@ -307,22 +307,19 @@ func (s *scorer) markFirstSeeder() {
 		}
 	}
 	var first model.MemberID
-	var seenEarly bool
 	for _, claims := range [][]evidence.Claim{s.in.Claims, s.in.Later} {
 		for i := range claims {
 			c := &claims[i]
-			// A seeder that was there may have announced again before it sent anything.
-			early, mayBeEarly := c.FromMs <= firstLeecherMs, s.in.SeveralSeeders && bymember.Find(s.downloads.Active, c.Member) == nil
-			if c.Uploaded <= 0 || downloads.Concerns(c) || !early && !mayBeEarly {
+			if c.Uploaded <= 0 || c.FromMs > firstLeecherMs || downloads.Concerns(c) || c.Member == first {
 				continue
 			}
-			if first != 0 && c.Member != first {
+			if first != 0 {
 				return
 			}
-			first, seenEarly = c.Member, seenEarly || early
+			first = c.Member
 		}
 	}
-	if a := bymember.Find(s.open.accounts, first); a != nil && seenEarly && len(s.downloads.Active) >= crowdMin {
+	if a := bymember.Find(s.open.accounts, first); a != nil && len(s.downloads.Active) >= crowdMin {
 		a.firstSeeder = true
 	}
 }

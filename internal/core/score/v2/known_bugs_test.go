@@ -79,6 +79,15 @@ func TestKnownBugALyingMachineMintsItsTakes(t *testing.T) {
 	knownbug.Expect(t, credited == 0, "%d MiB are credited, and nobody is charged", credited/mB)
 }
 
+// The other seeders announce once with no upload after the first leecher came, so their claims begin after it.
+func TestKnownBugAnInflaterCanPassForTheOnlyFirstSeeder(t *testing.T) {
+	s := inflaterFirst(t, func(seeder *client, sent int64) {
+		seeder.announce(8*minute, model.EventNone, 0, 0, 0).announce(29*minute, model.EventNone, sent, 0, 0)
+	})
+	paid := s.results[cheat].Credited
+	knownbug.Expect(t, paid <= 2*gB, "it is paid %d MiB for 1,024, and each seeder %d of 4,096", paid/mB, s.results[200].Credited/mB)
+}
+
 // The books are exact without its claim. It sends what a small honest seeder sends beside duplicate blocks.
 func TestKnownBugAFakerThatNoWitnessCanAskKeepsTheSlack(t *testing.T) {
 	s := newSite(t)
