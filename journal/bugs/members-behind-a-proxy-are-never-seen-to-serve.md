@@ -1,13 +1,26 @@
-# Members behind a proxy are never seen to serve
+# Members behind a proxy were never seen to serve
 
-**Found by** the fourth tester of real clients. Both cases are open, and no code was tried.
+**Found by** the fourth tester of real clients.
 
 **One endpoint for two members.** libtorrent announces port 1 behind a SOCKS5 proxy, and Transmission 51413 behind a VPN. Two such members sent witnesses good pieces of a free torrent, and their seeder kept 49 of about 60 MB held.
-The design says that an endpoint that fits several members is no evidence. Giving the piece to the audited member would let one real client prove every account at its endpoint, and would let a neighbour's bad piece count against it.
-A safe mend needs a port that only one member was told, as closed audits have.
 
-**A proxy for announces alone.** A witness dials the proxy, and takes calls only from the announced address. So a firewalled member is asked in vain. It sent 25 MB beside a faker that claimed 8, was paid nothing, and turned suspect.
-Its claim is over 1.3 times what the other leaves, and neither has shown a piece. A faker that claims 25 MB, beside a true 8 and a seeder that crashed with 17, sends the same announces.
-Taking calls from any address would tell them apart, but changes whom a witness trusts.
+**A proxy for announces alone.** A witness dials the proxy, and took calls only from the announced address. So a firewalled member was asked in vain. It sent 25 MB beside a faker that claimed 8, was paid nothing, and turned suspect.
 
-**Tests.** `TestKnownBugMembersAtOneEndpointNeverProveTheirDownloads` and `TestKnownBugASeederThatNoWitnessReachesIsUnpaidBesideAFaker` in `internal/core/score/v2`.
+**Cause.** A member was known only by its endpoint, and one that fits several members or none is no evidence.
+
+**Fix.** From level 3 an audit can know its member by a port that nobody else is told. The shard asks for that if the member shares an endpoint, and in every second audit of a member that has sent no piece in that swarm.
+Task and report use the unspecified endpoint for this, so no format changes, and an older witness carries on as before. Only good pieces count.
+
+| option | verdict |
+| --- | --- |
+| Give a piece from a shared endpoint to the audited member | A stock faker could name its neighbour's port, and the neighbour's junk would count against an honest member. |
+| Take calls from anywhere at the witness's usual port | Members of earlier tasks remember it and call again, which would prove a faker by chance. |
+| A port of its own in every audit | A stranger who scans the machine could keep any firewalled member from serving. Now it can spoil only every second audit. |
+
+**Cost.** One more port for each such audit. An accomplice that is told the port can send the piece, as it already could through a relay at the member's own port.
+
+**What is left.** A member that neither takes a call nor makes one sends what a faker sends. Its claim of 25 MB beside a false 8 equals a false 25 beside a true 8 and a seeder that crashed with 17, and neither shows a piece. So no rule pays the one and not the other.
+Transmission 3 calls only the first port that it is told at an address, so each witness machine has one try in a swarm until it restarts.
+
+**Tests.** `invited_test.go` in `internal/core/torrent`, `proxies_test.go` in `internal/core/score/v2`, and `TestAnInvitedMemberCallsAPortOfItsOwnFromAnywhere` in `internal/witness`.
+`TestKnownBugASeederThatNoWitnessReachesIsUnpaidBesideAFaker` shows the rest.

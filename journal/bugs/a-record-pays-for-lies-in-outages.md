@@ -1,0 +1,27 @@
+# A good record paid for lies in every outage
+
+**Found by** the developer who measured level 3 against level 2. It came from the fix for [claims across unrecorded time](claim-across-unrecorded-time.md).
+
+**How it showed.** `outage-cheats` kept 15% of their fake bytes, against 5.6% at level 2.
+
+**Cause.** The allowance pays a claim that nobody received if its member's record is good, and at level 2 that claim then lowered the record. Level 3 takes no evidence from a period with an outage, so the record stayed good and paid for the next lie too.
+Most of the gain was such bytes, up to a tenth of all that the cheat really sent.
+
+**Fix.** The allowance pays nothing of a claim across an outage, unless known causes cover the gap. No tracker gives out peers in an outage, so few honest bytes go unrecorded then. After a restore or a move many do, so a window's inputs now list those times apart, and the allowance still pays for them.
+
+These are fake bytes paid and honest bytes credited, on 400 members and seeds 183000 to 183007.
+
+| | without audits | with audits |
+| --- | --- | --- |
+| Level 2 | 16.2%, 99.97% | 10.0%, 99.95% |
+| Level 3 before | 24.1%, 99.94% | 16.9%, 99.94% |
+| The gap is evidence again | 20.1%, 99.95% | not run |
+| Such a claim is weighed like a newcomer's | 18.6%, 99.95% | not run |
+| **No allowance** | 10.8%, 99.92% | 5.5%, 99.93% |
+| No allowance, and the gap is evidence again | not run | 3.5%, 99.95%, and 5% are flagged |
+
+**They are still not flagged,** where level 2 flagged about one in eight. That takes evidence from an outage, and a fault must never count against a member: a leecher that finishes and leaves in one gives its seeder the same claim.
+
+**Cost.** An honest seeder whose leecher took more in an outage than its silence excuses, and never announced again, has those bytes held until a pardon. That is 0.01 to 0.02% of the honest bytes above.
+
+**Tests.** `TestARecordEarnsNoAllowanceAcrossAnOutage` in `internal/core/score/v2`, and `TestCheatsWhoLieOnlyDuringOutagesKeepLittle` in `internal/offline/evaluate`, which was a known bug's case.
