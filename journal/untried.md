@@ -5,7 +5,6 @@ The README's known issues lists every open bug with its test. Those with an atte
 ## No attempt
 
 - Several losses that the recordings of real clients show with the `tracker id` stripped. They are `TestKnownBugStockClientsWithoutTheirTrackerIDsLoseRuns`.
-- Cheats that lie only while the tracker is down keep 15% of their fake bytes, against 5.6% at level 2 on the same eight seeds, and none is flagged. It was not traced. It is a case of `TestKnownBugCheatsArePaid`.
 
 ## Leads
 
