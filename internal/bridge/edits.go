@@ -16,7 +16,7 @@ func (b *Bridge) Edit(ctx context.Context, edit func() error) (err error) {
 	// A context that ends rolls the transaction back, so only the wait may be bounded by one.
 	holding, release := context.WithCancel(ctx)
 	defer release()
-	giveUp, ran := time.AfterFunc(noteWaitMax, release), false
+	giveUp, ran := time.AfterFunc(DatabaseWaitMax, release), false
 	locking := b.transact(holding, func(tx *Tx) {
 		if tx.mark(editTurn, "FOR UPDATE"); tx.err == nil && giveUp.Stop() {
 			ran, err = true, edit()

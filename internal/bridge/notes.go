@@ -29,8 +29,8 @@ const (
 	callGraceMs = 2 * 60 * 1000
 	// notesKeptMs is how much longer a note tells the bridges which members a call has changed.
 	notesKeptMs = model.DayMs
-	// noteWaitMax is how long a call waits for the database.
-	noteWaitMax = 5 * time.Second
+	// DatabaseWaitMax is how long a call waits for the database.
+	DatabaseWaitMax = 5 * time.Second
 	// turnMax ends a turn before the database would end its connection, and with that its lock.
 	turnMax = silenceMax - 3*time.Second
 )
@@ -89,7 +89,7 @@ func (u *unwrittenNotes) take() (notes []note) {
 // called notes what a call sets of the subject at an API path, and then makes the change.
 // The change is made even if the database is away.
 func (b *Bridge) called(ctx context.Context, subject string, said fields, change func() error) error {
-	noting, cancel := context.WithTimeout(ctx, noteWaitMax)
+	noting, cancel := context.WithTimeout(ctx, DatabaseWaitMax)
 	defer cancel()
 	n := note{subject: subject, said: said}
 	if id, isMember := memberAt(subject); isMember {

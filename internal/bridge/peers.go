@@ -40,7 +40,7 @@ func (b *Bridge) exportPeers(ctx context.Context) (more bool, _ error) {
 		changed := slices.DeleteFunc(page.Peers, func(p PeerChange) bool { return p.SiteID == 0 || p.Announces == 0 && p.Active })
 		for i := range changed {
 			if changed[i].Refused {
-				changed[i].Announces = 0 // its row is only ended, or the site's jobs would take it for activity
+				changed[i].Announces = 0 // its row keeps its times, which the site's jobs take for activity
 			}
 		}
 		slices.SortStableFunc(changed, func(a, b PeerChange) int { return cmp.Compare(a.LastAtMs, b.LastAtMs) })

@@ -5,7 +5,9 @@ package endtoend_test
 import (
 	"fmt"
 	"net/http"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 )
@@ -81,4 +83,36 @@ func TestARefusedAnnounceIsNoActivityOnTheSite(t *testing.T) {
 		b.await(sql.active, "1")
 		b.await(sql.recent, "2")
 	})
+}
+
+func TestWhatAPeerSaidBeforeItWasRefusedReachesTheSite(t *testing.T) {
+	forBothSites(t, func(t *testing.T, f family) {
+		state := map[string]string{
+			"gazelle": "SELECT active, downloaded, remaining = 0 AND last_action IS NOT NULL FROM xbt_files_users, torrents_leech_stats",
+			"unit3d":  "SELECT h.active, client_downloaded, h.seeder AND p.seeder AND p.left = 0 FROM history h, peers p",
+		}[f.name]
+		b := newSmallSite(t, f, 1)
+		bridge := b.moveIn()
+		b.download(1, 1, 0)
+		b.await(state, "1 0 0")
+		bridge.kill()
+		for _, event := range []string{"completed", ""} {
+			time.Sleep(time.Second)
+			b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: event})
+		}
+		must(t, b.api.JSON(t.Context(), http.MethodPatch, "/v1/members/1", map[string]bool{"disabled": true}, nil))
+		b.awaitAPI("/v1/peer-changes", `"refused":true`)
+		b.startBridge()
+		b.await(state, fmt.Sprint("0 ", torrentBytes, " 1"))
+	})
+}
+
+func TestGazellesCallIsMadeWhileTheDatabaseHangs(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	b.moveIn()
+	must(t, b.database.command.Process.Signal(syscall.SIGSTOP))
+	b.update("update_user&can_leech=0&visible=1&passkey=" + passkey(1))
+	b.requireAPI("/v1/members/1", `"can_leech":false`)
+	b.requireAPI("/v1/members/1", `"hide_address":false`)
 }

@@ -8,4 +8,6 @@
 
 **Fix.** Such a member has `hide_address`. A call that says `visible=1` no longer lifts that, although Ocelot's does until its next reload. Addresses that are already stored stay, so the changelog has a step for them.
 
-**Test.** `TestGazellesProtectedMembersLeaveNoAddressOnTheSite` in `internal/endtoend`.
+The tester of that fix found that the call then waited for a database that hung, and hid an ordinary member while it was down. Now Gazelle's calls wait 5 s for each look at a row, and leave the rest to the reconciler.
+
+**Tests.** `TestGazellesProtectedMembersLeaveNoAddressOnTheSite` and `TestGazellesCallIsMadeWhileTheDatabaseHangs` in `internal/endtoend`.

@@ -111,32 +111,44 @@ func (c *call) addUser() error {
 		return err
 	}
 	m := bridge.Member{ID: id, MemberRules: bridge.MemberRules{CanLeech: true, DownloadSlots: bridge.UnlimitedSlots, Percentages: bridge.Plain}}
-	if rows, _ := c.Members(c.ctx, id); len(rows) == 1 { // the reconciler makes up for an error
+	ctx, cancel := context.WithTimeout(c.ctx, bridge.DatabaseWaitMax)
+	defer cancel()
+	if rows, _ := c.Members(ctx, id); len(rows) == 1 { // the reconciler makes up for an error
 		m = rows[0]
 		m.CanLeech = m.CanLeech || m.Disabled
 	}
-	m.Passkey, m.Disabled, m.HideAddress = c.Get("passkey"), false, c.hides(id)
-	return c.PutMember(c.ctx, &m, "passkey", "disabled", "hide_address")
+	m.Passkey, m.Disabled = c.Get("passkey"), false
+	named := []string{"passkey", "disabled"}
+	if hides, known := c.hides(id); known {
+		m.HideAddress, named = hides, append(named, "hide_address")
+	}
+	return c.PutMember(c.ctx, &m, named...)
 }
 
 func (c *call) updateUser() error {
 	return c.withUser(c.Get("passkey"), func(id uint64) error {
-		return c.Change(c.ctx, bridge.MemberPath(id), fields{"can_leech": c.Get("can_leech") != "0", "hide_address": c.hides(id)})
+		change := fields{"can_leech": c.Get("can_leech") != "0"}
+		if hides, known := c.hides(id); known {
+			change["hide_address"] = hides
+		}
+		return c.Change(c.ctx, bridge.MemberPath(id), change)
 	})
 }
 
 // hides reports whether a member's addresses are to be hidden. The call tells only of its visibility.
-// After an error they are, until the reconciler knows better.
-func (c *call) hides(id uint64) bool {
+// What the database does not tell in time is left to the reconciler.
+func (c *call) hides(id uint64) (hides, known bool) {
 	if c.Get("visible") == "0" {
-		return true
+		return true, true
 	}
-	protected, err := c.protected(c.ctx)
+	ctx, cancel := context.WithTimeout(c.ctx, bridge.DatabaseWaitMax)
+	defer cancel()
+	protected, err := c.protected(ctx)
 	if err != nil {
-		return true
+		return false, false
 	}
-	rows, err := bridge.Strings(c.ctx, c.DB, fmt.Sprintf("SELECT ID FROM users_main WHERE ID = %d AND %s", id, protected))
-	return err != nil || len(rows) > 0
+	rows, err := bridge.Strings(ctx, c.DB, fmt.Sprintf("SELECT ID FROM users_main WHERE ID = %d AND %s", id, protected))
+	return len(rows) > 0, err == nil
 }
 
 func (c *call) memberOf(passkey string) (m bridge.Member, _ error) {
@@ -186,7 +198,9 @@ func (c *call) addTorrent() error {
 	}
 	t := bridge.Torrent{InfoHash: hash, File: FileOf(id), TorrentRules: bridge.TorrentRules{SiteID: id, Status: bridge.Approved, Percentages: bridge.Plain}}
 	t.Freeleech, t.Neutral = leechType(c.Get("freetorrent"))
-	if rows, _ := c.Torrents(c.ctx, id); len(rows) == 1 && rows[0].InfoHash == hash { // the reconciler makes up for an error
+	ctx, cancel := context.WithTimeout(c.ctx, bridge.DatabaseWaitMax)
+	defer cancel()
+	if rows, _ := c.Torrents(ctx, id); len(rows) == 1 && rows[0].InfoHash == hash { // the reconciler makes up for an error
 		t = rows[0]
 	}
 	return c.PutTorrent(c.ctx, &t, "site_id")

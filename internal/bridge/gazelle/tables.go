@@ -120,14 +120,14 @@ const userAgentBytesMax = 51
 // WritePeers implements bridge.Site.
 func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	bridge.Stage(tx, "lanternhold_peers", `torrent BIGINT UNSIGNED, member_id BIGINT UNSIGNED, peer BINARY(20), live BOOL, up BIGINT, down BIGINT,
-		lacking BIGINT, seconds INT, announces INT, at BIGINT, address VARCHAR(15), agent VARCHAR(51)`, peers, func(p *bridge.PeerChange) []any {
+		lacking BIGINT, seconds INT, announces INT, at BIGINT, address VARCHAR(15), agent VARCHAR(51), refused BOOL`, peers, func(p *bridge.PeerChange) []any {
 		ip := ""
 		if addr := p.Addr().Addr(); addr.Is4() && addr.String() != "127.0.0.1" { // an IPv6 address would not fit
 			ip = addr.String()
 		}
 		return []any{
 			p.SiteID, p.Member, p.PeerID[:], p.Active, p.Uploaded, p.Downloaded, p.Left, max(0, p.LastAtMs-p.StartedAtMs) / 1000,
-			p.Announces, p.LastAtMs / 1000, ip, p.UserAgent[:min(len(p.UserAgent), userAgentBytesMax)],
+			p.Announces, p.LastAtMs / 1000, ip, p.UserAgent[:min(len(p.UserAgent), userAgentBytesMax)], p.Refused,
 		}
 	})
 	speed := func(column, now, before string) string {
@@ -141,7 +141,8 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 			active = p.live, uploaded = p.up, downloaded = p.down, remaining = p.lacking, timespent = p.seconds, announced = p.announces, mtime = p.at,
 			ip = IF(p.live, p.address, ip), useragent = IF(p.agent = '', useragent, p.agent)`)
 	tx.Exec(`UPDATE lanternhold_peers p STRAIGHT_JOIN xbt_files_users x FORCE INDEX (PRIMARY) ON x.fid = p.torrent AND x.uid = p.member_id AND x.peer_id = p.peer
-		SET x.active = 0 WHERE p.announces = 0`)
+		SET x.active = 0, x.uploaded = IF(p.refused, p.up, x.uploaded), x.downloaded = IF(p.refused, p.down, x.downloaded),
+			x.remaining = IF(p.refused, p.lacking, x.remaining) WHERE p.announces = 0`)
 	// The reaper deletes a torrent whose last_action is old.
 	tx.Exec(`UPDATE (SELECT torrent, ` + bridge.InSiteZone("FROM_UNIXTIME(MAX(at))") + ` AS seeded
 			FROM lanternhold_peers WHERE lacking = 0 AND announces > 0 GROUP BY torrent) p
@@ -164,6 +165,9 @@ func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 		SET t.Balance = ` + bridge.Sum("t.Balance", "b.rise"))
 	tx.Exec(`UPDATE lanternhold_transfers x STRAIGHT_JOIN users_freeleeches f FORCE INDEX (PRIMARY) ON f.UserID = x.member_id AND f.TorrentID = x.torrent
 		SET f.Downloaded = ` + bridge.Sum("f.Downloaded", "GREATEST(x.downloaded - x.charged, 0)") + `, f.Expired = x.snatched_at IS NOT NULL WHERE NOT f.Expired`)
+	// A peer that was refused before the bridge saw it seed has left no other sign.
+	tx.Exec(`UPDATE lanternhold_transfers x STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = x.torrent
+		SET t.last_action = ` + bridge.InSiteZone("FROM_UNIXTIME(x.seeded_at)") + ` WHERE x.seeded_ms > 0 AND t.last_action IS NULL`)
 	endSpentTokens(tx, transfers)
 	bridge.StageSnatches(tx, transfers)
 	tx.Exec("UPDATE " + bridge.Snatches + " s STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = s.torrent SET t.Snatched = t.Snatched + s.rise")

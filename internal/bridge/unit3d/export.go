@@ -35,11 +35,11 @@ func lockRows(tx *bridge.Tx, staged string) {
 // WritePeers implements bridge.Site.
 func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	bridge.Stage(tx, "lanternhold_peers", `member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, peer BINARY(20), address VARBINARY(16), listens INT,
-		client VARCHAR(64), up BIGINT, down BIGINT, lacking BIGINT, live BOOL, any_live BOOL, any_seeding BOOL, announces INT, at BIGINT`,
+		client VARCHAR(64), up BIGINT, down BIGINT, lacking BIGINT, live BOOL, any_live BOOL, any_seeding BOOL, announces INT, at BIGINT, refused BOOL`,
 		peers, func(p *bridge.PeerChange) []any {
 			return []any{
 				p.Member, p.SiteID, p.PeerID[:], append([]byte{}, p.Addr().Addr().AsSlice()...), p.Addr().Port(), p.UserAgent, p.Uploaded, p.Downloaded, p.Left,
-				p.Active, p.MemberActive, p.MemberSeeding, p.Announces, p.LastAtMs / 1000,
+				p.Active, p.MemberActive, p.MemberSeeding, p.Announces, p.LastAtMs / 1000, p.Refused,
 			}
 		})
 	lockRows(tx, "lanternhold_peers")
@@ -64,9 +64,11 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	estimateSeedTimes(tx, func() { tx.Exec(history, seedGapSecMax) })
 	// These are refused, or were imported and lapsed without announcing here.
 	tx.Exec(`UPDATE lanternhold_peers x STRAIGHT_JOIN peers p FORCE INDEX (PRIMARY) ON p.user_id = x.member_id AND p.torrent_id = x.torrent AND p.peer_id = x.peer
-		SET p.active = 0, p.visible = 0 WHERE x.announces = 0`)
+		SET p.active = 0, p.visible = 0, p.uploaded = IF(x.refused, x.up, p.uploaded), p.downloaded = IF(x.refused, x.down, p.downloaded),
+			p.left = IF(x.refused, x.lacking, p.left), p.seeder = IF(x.refused, x.lacking = 0, p.seeder) WHERE x.announces = 0`)
 	tx.Exec(`UPDATE lanternhold_peers x STRAIGHT_JOIN history h FORCE INDEX (PRIMARY) ON h.user_id = x.member_id AND h.torrent_id = x.torrent
-		SET h.active = 0 WHERE x.announces = 0 AND NOT x.any_live`)
+		SET h.active = 0, h.client_uploaded = IF(x.refused, x.up, h.client_uploaded), h.client_downloaded = IF(x.refused, x.down, h.client_downloaded),
+			h.seeder = IF(x.refused, x.lacking = 0, h.seeder) WHERE x.announces = 0 AND NOT x.any_live`)
 }
 
 // WriteCounts implements bridge.Site. The site's search indexes only the torrents whose updated_at has moved.
