@@ -2,6 +2,8 @@ package certs
 
 import (
 	"bytes"
+	"crypto/ecdsa"
+	"crypto/rsa"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -34,6 +36,9 @@ func (c chain) check(inUse chain, roots *x509.CertPool, now time.Time) error {
 	}
 	if uses := leaf.ExtKeyUsage; len(uses) > 0 && !slices.Contains(uses, x509.ExtKeyUsageServerAuth) && !slices.Contains(uses, x509.ExtKeyUsageAny) {
 		return errors.New("it is not for servers")
+	}
+	if hasShortKey(leaf) {
+		return errors.New("its key is too short; use ECDSA P-256, or RSA of at least 2048 bits")
 	}
 	path := c.path(now)
 	switch {
@@ -85,6 +90,16 @@ func (c chain) trusted(roots *x509.CertPool, now time.Time) bool {
 	}
 	paths, _ := c[0].Verify(options) // there are none after an error
 	return slices.ContainsFunc(paths, func(path []*x509.Certificate) bool { return len(path) > 1 && isRoot(chain(path).top()) })
+}
+
+func hasShortKey(c *x509.Certificate) bool {
+	switch key := c.PublicKey.(type) {
+	case *rsa.PublicKey:
+		return key.N.BitLen() < 2048
+	case *ecdsa.PublicKey:
+		return key.Params().BitSize < 256
+	}
+	return false
 }
 
 func isRoot(c *x509.Certificate) bool { return bytes.Equal(c.RawSubject, c.RawIssuer) }

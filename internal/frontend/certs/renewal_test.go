@@ -2,8 +2,12 @@ package certs
 
 import (
 	"bytes"
+	"crypto"
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/rsa"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -17,7 +21,7 @@ import (
 
 type issued struct {
 	*x509.Certificate
-	key ed25519.PrivateKey
+	key crypto.Signer
 }
 
 // issue makes an authority's certificate, which signs itself if by is nil.
@@ -72,6 +76,14 @@ func TestARenewalNeedsItsWholeChain(t *testing.T) {
 	early := likeUpper(root, func(c *issued) { c.NotBefore = time.Now().Add(time.Minute) })
 	upperAsRoot := likeUpper(nil, func(*issued) {})
 	forClients := func(c *issued) { c.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth} }
+	withKey := func(key crypto.Signer, err error) func(*issued) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		return func(c *issued) { c.key = key }
+	}
+	withRSA := func(bits int) func(*issued) { return withKey(rsa.GenerateKey(rand.Reader, bits)) }
+	withP224 := withKey(ecdsa.GenerateKey(elliptic.P224(), rand.Reader))
 	garbled := &issued{Certificate: &x509.Certificate{Raw: upper.Raw[:100]}}
 	whole := file{leaf(lower), lower, upper}
 
@@ -101,6 +113,9 @@ func TestARenewalNeedsItsWholeChain(t *testing.T) {
 		"an expired second":                    {whole, file{leaf(lower), lower, expired}, nil, false, false},
 		"a second that is not valid yet":       {whole, file{leaf(lower), lower, early}, nil, false, false},
 		"a garbled second":                     {whole, file{leaf(lower), lower, garbled}, nil, false, false},
+		"with RSA-2048":                        {whole, file{leaf(lower, withRSA(2048)), lower, upper}, nil, true, true},
+		"with RSA-1024":                        {whole, file{leaf(lower, withRSA(1024)), lower, upper}, nil, false, false},
+		"with P-224":                           {whole, file{leaf(lower, withP224), lower, upper}, nil, false, false},
 		"for clients":                          {whole, file{leaf(lower, forClients), lower, upper}, nil, false, false},
 	} {
 		for known, want := range map[bool]bool{true: c.takenKnown, false: c.takenUnknown} {
