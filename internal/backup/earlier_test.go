@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
@@ -74,23 +75,36 @@ func TestADownloadThatSpendsItsTokenDuringABackupStaysFree(t *testing.T) {
 	}
 }
 
-func TestADownloadThatSpendsItsTokenAfterASalvagedShardsEndStaysFree(t *testing.T) {
-	s, _, _ := unevenDisk(t, 1, between(10, 10), between(10, 10))
-	b, log := newBusy(t, 0), s.copies[fsm.Directory].log
-	for group, c := range s.copies {
-		b.stateMachines[group] = c.stateMachine
-	}
-	b.last = log.Last
-	b.beginDownloadUnderToken()
-	log.Last = fsm.Stamp{Index: b.last.Index + 1, AtMs: b.last.AtMs + 1000}
-	log.Entries = append(log.Entries, replica.KeptEntry{Stamp: log.Last, Commands: [][]byte{directory.EndTokenAtSnatch.Encode(&token)}})
-	_, err := s.replay()
-	must(t, err)
-	var out bytes.Buffer
-	w := newWriter(&out, 1, layout, time.UnixMilli(s.lastMs()))
-	w.manifest.setLevel(model.LevelMax)
-	must(t, s.write(w))
-	if got := chargedAfterRestore(t, out.Bytes()); got != 0 {
-		t.Errorf("%d bytes are charged", got)
+// The token ends after a minute.
+func TestASalvagedDownloadIsFreeIfItsTokenOutlastedItsOwnShard(t *testing.T) {
+	const minuteMs = 60_000
+	for name, c := range map[string]struct{ ownEndMs, othersEndMs, want int64 }{
+		"all end first": {0, 0, 0}, "its own ends first": {0, 2 * minuteMs, 0}, "the others end first": {2 * minuteMs, 0, downloadBytes},
+		"the others end long before its own": {minuteMs - 1, 0, 0},
+	} {
+		s, _, _ := unevenDisk(t, 1, between(10, 10), between(10, 10))
+		b, log := newBusy(t, 0), s.copies[fsm.Directory].log
+		for group, c := range s.copies {
+			b.stateMachines[group] = c.stateMachine
+		}
+		b.last = log.Last
+		b.beginDownloadUnderToken()
+		for _, shard := range layout.TorrentGroups() {
+			s.copies[shard].log.Last.AtMs = b.last.AtMs + c.othersEndMs
+		}
+		s.copies[layout.TorrentGroup(token.InfoHash)].log.Last.AtMs = b.last.AtMs + c.ownEndMs
+		for i, command := range [][]byte{directory.Expire.Encode(new(codec.Empty)), directory.EndTokenAtSnatch.Encode(&token)} {
+			log.Last = fsm.Stamp{Index: b.last.Index + uint64(i) + 1, AtMs: b.last.AtMs + int64(i)*minuteMs}
+			log.Entries = append(log.Entries, replica.KeptEntry{Stamp: log.Last, Commands: [][]byte{command}})
+		}
+		_, err := s.replay()
+		must(t, err)
+		var out bytes.Buffer
+		w := newWriter(&out, 1, layout, time.UnixMilli(s.lastMs()))
+		w.manifest.setLevel(model.LevelMax)
+		must(t, s.write(w))
+		if got := chargedAfterRestore(t, out.Bytes()); got != c.want {
+			t.Errorf("if %s, %d bytes are charged", name, got)
+		}
 	}
 }

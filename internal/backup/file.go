@@ -24,7 +24,6 @@ const (
 	formatVersion    = 3
 	level1Version    = 2
 	manifestName     = "manifest.json"
-	earlierName      = "directory.earlier.zst"
 	manifestBytesMax = 1 << 20
 	stampBytesMax    = 64
 )
@@ -43,8 +42,8 @@ type Manifest struct {
 	TakenAt time.Time           `json:"taken_at"`
 	Layout  fsm.Layout          `json:"layout"`
 	Shards  map[string]Position `json:"shards"`
-	// HasEarlier says that the file also has the directory as it was before any torrent shard was copied. Earlier releases pass over that.
-	HasEarlier bool `json:"has_earlier_directory,omitempty"`
+	// Earlier names, by torrent shard, an entry with the directory as it was just before that shard's copy. Earlier releases pass over it.
+	Earlier map[string]string `json:"earlier_directories,omitempty"`
 	// MayLack says, in sentences, how a backup that was salvaged from disks falls short of that.
 	MayLack []string `json:"may_lack,omitempty"`
 }

@@ -21,15 +21,14 @@ type movingIn struct {
 	*File
 	// directory has not switched yet, since that adds to its history.
 	directory *directory.Directory
-	// earlier is nil unless the backup has one.
-	earlier *directory.Directory
+	earlier   map[fsm.Group]*directory.Directory
 	// convictions are the recent ones of the member shards that have yet to switch.
 	convictions map[fsm.Group]directory.Convictions
 }
 
 // movingIn loads every group, so that a restore fails before it writes.
 func (f *File) movingIn() (*movingIn, error) {
-	earlier, err := f.loadEarlierDirectory()
+	earlier, err := f.loadEarlier()
 	if err != nil {
 		return nil, err
 	}
@@ -102,19 +101,6 @@ func (b *movingIn) State(group fsm.Group, history fsm.Archive) (snapshot []byte,
 		shard.NoteRestore()
 	}
 	return m.Snapshot(nil), nil
-}
-
-// terms returns those of a download that a torrent shard's copy has as unfinished. It may have ended,
-// and its token or freeleech with it, before the directory was copied. So the lower of the two copies' applies.
-func (b *movingIn) terms(member model.MemberID, hash model.InfoHash) (model.Terms, error) {
-	terms, err := b.directory.Terms(member, hash)
-	if b.earlier == nil {
-		return terms, err
-	}
-	if then, unknown := b.earlier.Terms(member, hash); unknown == nil && (err != nil || then.DownPercent.Millionths() < terms.DownPercent.Millionths()) {
-		return then, nil
-	}
-	return terms, err
 }
 
 func (b *movingIn) switchLevel(caller fsm.Caller, group fsm.Group) error {

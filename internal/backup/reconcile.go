@@ -2,12 +2,10 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -93,22 +91,6 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 			"Repeat all other changes since then, such as bans, new passkeys, deleted tokens and multipliers.", c.group, c.endsAt()))
 	}
 	return mayLack, nil
-}
-
-func (s *salvage) replayDirectory() error {
-	c, firstEndMs := s.copies[fsm.Directory], s.lastMs()
-	for _, shard := range s.layout.TorrentGroups() {
-		firstEndMs = min(firstEndMs, s.copies[shard].log.Last.AtMs)
-	}
-	var packing error
-	err := c.apply(func(at fsm.Stamp, _ []byte) bool {
-		if s.earlier == nil && at.AtMs >= firstEndMs {
-			s.earlier = new(bytes.Buffer)
-			packing = cluster.PackState(s.earlier, at, c.stateMachine.Snapshot(nil))
-		}
-		return true
-	})
-	return cmp.Or(err, packing)
 }
 
 // lostDecisions names the members of whom the directory knows more than their shards' copies do.

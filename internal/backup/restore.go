@@ -52,7 +52,7 @@ var ErrIncomplete = errors.New("the backup is incomplete")
 // With ErrIncomplete, the Summary is valid and says what is missing.
 func (f *File) Verify(checked func(fsm.Group)) (*Summary, error) {
 	summary := &Summary{Cluster: f.Cluster, TakenAt: f.TakenAt, Layout: f.Layout, MayLack: f.MayLack}
-	if _, err := f.loadEarlierDirectory(); err != nil {
+	if _, err := f.loadEarlier(); err != nil {
 		return summary, err
 	}
 	var summing sync.Mutex
@@ -97,22 +97,6 @@ func (f *File) load(group fsm.Group) (fsm.StateMachine, int, error) {
 	}
 	m, err := restoreMachine(f.Layout, group, snapshot, new(fsm.MemoryArchive))
 	return m, len(snapshot), err
-}
-
-// loadEarlierDirectory returns nil if the backup has none.
-func (f *File) loadEarlierDirectory() (*directory.Directory, error) {
-	if !f.HasEarlier {
-		return nil, nil
-	}
-	snapshot, err := f.readState(earlierName)
-	if err != nil {
-		return nil, err
-	}
-	m, err := restoreMachine(f.Layout, fsm.Directory, snapshot, new(fsm.MemoryArchive))
-	if err != nil {
-		return nil, err
-	}
-	return m.(*directory.Directory), nil
 }
 
 func restoreMachine(layout fsm.Layout, group fsm.Group, snapshot []byte, history fsm.Archive) (fsm.StateMachine, error) {

@@ -61,10 +61,8 @@ func Salvage(config cluster.Config, founding model.Policy, dataDirs []string, w 
 }
 
 func (s *salvage) write(out *writer) error {
-	if s.earlier != nil {
-		if err := out.writeEarlierDirectory(s.earlier); err != nil {
-			return err
-		}
+	if err := out.writeEarlier(s.earlier...); err != nil {
+		return err
 	}
 	for _, group := range groupsInOrder(s.layout) {
 		if err := s.copies[group].write(out); err != nil {
@@ -75,10 +73,9 @@ func (s *salvage) write(out *writer) error {
 }
 
 type salvage struct {
-	layout fsm.Layout
-	copies map[fsm.Group]*groupCopy
-	// earlier is the directory's packed state when the first torrent shard's copy ends, if it has changed since.
-	earlier *bytes.Buffer
+	layout  fsm.Layout
+	copies  map[fsm.Group]*groupCopy
+	earlier []earlierCopy
 }
 
 // consider takes each of a store's replicas that is the best so far.

@@ -60,7 +60,7 @@ func Take(cluster Cluster, w io.Writer) error {
 	t := taker{cluster: cluster, lease: rand.Uint64(), writer: newWriter(w, cluster.ClusterID(), cluster.Layout(), time.Now())}
 	earlier, err := t.cut(fsm.Directory)
 	if err == nil {
-		err = t.writeEarlierDirectory(earlier)
+		err = t.writeEarlier(earlierCopy{earlier, cluster.Layout().TorrentGroups()})
 	}
 	if err != nil {
 		return fmt.Errorf("%v: %w", fsm.Directory, err)

@@ -33,11 +33,6 @@ func (w *writer) writeSnapshot(group fsm.Group, packed io.WriterTo) error {
 	return w.writeState(snapshotName(group), packed)
 }
 
-func (w *writer) writeEarlierDirectory(packed io.WriterTo) error {
-	w.manifest.HasEarlier = true
-	return w.writeState(earlierName, packed)
-}
-
 func (w *writer) writeState(name string, packed io.WriterTo) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
