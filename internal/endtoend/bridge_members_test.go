@@ -116,3 +116,22 @@ func TestGazellesCallIsMadeWhileTheDatabaseHangs(t *testing.T) {
 	b.requireAPI("/v1/members/1", `"can_leech":false`)
 	b.requireAPI("/v1/members/1", `"hide_address":false`)
 }
+
+// The ledger earns nothing for it, so an estimate would later be taken back.
+func TestARunsFirstAnnounceAddsNoSeedTime(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	b.moveIn()
+	b.announce(peer{member: 1, hash: id20(1), event: "started"})
+	b.await("SELECT COUNT(*) FROM peers", "1")
+	b.exec("UPDATE history SET updated_at = updated_at - INTERVAL 1000 SECOND")
+	second := fmt.Sprintf("%s/%s/announce?info_hash=%s&peer_id=%s&port=6882&uploaded=0&downloaded=0&left=0&event=started",
+		b.Nodes[0].AnnounceURL, passkey(1), escapeHash(id20(1)), id20(2))
+	if !acknowledged(getWith(t.Context(), http.DefaultClient, second)) {
+		t.Fatal("the second client was not acknowledged")
+	}
+	b.await("SELECT COUNT(*) FROM peers", "2")
+	if got, err := b.rows("SELECT seedtime FROM history"); got != "0" {
+		t.Errorf("the seed time is %s (%v)", got, err)
+	}
+}

@@ -57,7 +57,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 		SELECT x.member_id, x.torrent, x.client, x.up, x.down, x.any_seeding OR x.lacking = 0, x.any_live, COALESCE(g.is_immune, 0), ` + at + ", " + at + `
 		FROM lanternhold_peers x` + known + seededOf + announced + `
 		ON DUPLICATE KEY UPDATE
-			history.seedtime = history.seedtime + IF(history.seeder AND history.active AND x.lacking = 0 AND x.at > s.through AND ` + gap + ` BETWEEN 1 AND ? - 1, ` + gap + `, 0),
+			history.seedtime = history.seedtime + IF(history.seeder AND history.active AND x.lacking = 0 AND x.announces > 1 AND x.at > s.through AND ` + gap + ` BETWEEN 1 AND ? - 1, ` + gap + `, 0),
 			history.agent = IF(x.client = '', history.agent, x.client), history.client_uploaded = x.up, history.client_downloaded = x.down,
 			history.seeder = x.any_seeding OR x.lacking = 0, history.active = x.any_live, history.immune = history.immune AND COALESCE(g.is_immune, 0),
 			history.updated_at = GREATEST(COALESCE(history.updated_at, ` + at + "), " + at + ")"
