@@ -12,7 +12,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
-	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 const intervalsPerDay = model.DayMs / apitest.IntervalMs
@@ -67,26 +66,4 @@ func TestKnownBugSeedingTimeLags(t *testing.T) {
 	}
 	seededMs := call(s, api.GetMember, api.MemberRef{ID: 1}).SeededMs
 	knownbug.Expect(t, seededMs > 0, "after three intervals of seeding, seeded_ms is %d", seededMs)
-}
-
-func TestKnownBugASecondHashThatIsServedAgainRecountsBytes(t *testing.T) {
-	s, second := start(t), model.InfoHash{2}
-	report := func(under model.InfoHash, uploaded int64) {
-		s.pass(60_000)
-		a := model.Announce{Member: 1, InfoHash: under, PeerID: model.PeerID{1}, Uploaded: uploaded}
-		if err := s.Engine.Feed(&trace.Line{Type: trace.TypeAnnounce, AtMs: s.Engine.NowMs(), Announce: a}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	const line = `{"type":"torrent","info_hash":"%s","size":9,"piece_length":9%s}`
-	s.want("POST /v1/import", fmt.Sprintf(line, second, ""), 200, "")
-	report(hash, 0)
-	report(second, 0)
-	s.want("POST /v1/import", fmt.Sprintf(line, hash, fmt.Sprintf(`,"info_hash_v2":"%s"`, second)), 200, "")
-	report(hash, 1000)
-	s.want("DELETE /v1/torrents/"+hash.String(), "", 200, "")
-	report(second, 1000)
-	s.wait(1)
-	claimed := call(s, api.GetMember, api.MemberRef{ID: 1}).Claimed
-	knownbug.Expect(t, claimed == 1000, "of 1000 bytes, %d are claimed", claimed)
 }

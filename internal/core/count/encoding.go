@@ -169,8 +169,8 @@ func (c *Chain) codeFields(f *fields, beside *counter) {
 		f.near(&c.final.up, beside.marks.up)
 		f.near(&c.final.down, beside.marks.down)
 	}
-	if f.has(c.unsure || c.crowded || c.rerun || c.multihomed) {
-		codec.Flags(&f.Coder, &c.unsure, &c.crowded, &c.rerun, &c.multihomed)
+	if f.has(c.unsure || c.crowded || c.rerun || c.multihomed || c.bareStop) {
+		codec.Flags(&f.Coder, &c.unsure, &c.crowded, &c.rerun, &c.multihomed, &c.bareStop)
 	}
 	for _, m := range [...]*moment{&c.paused, &c.changed} {
 		if f.has(m.atMs != 0) {
@@ -192,6 +192,7 @@ func (c *Chain) codeFields(f *fields, beside *counter) {
 		codec.Slice(&coder, &ended)
 		f.Coder, c.ended = coder, ended
 	}
+	f.key(&c.firstURL, 0)
 }
 
 func (a *amounts) code(c *codec.Coder) {

@@ -40,6 +40,10 @@ type lines struct {
 	rerun bool
 	// multihomed is for other clients. It says that a branched chain has had one announce from two addresses at once.
 	multihomed bool
+	// firstURL is for libtorrent, for which paused is a pause that only a backup URL has shown (backups.go).
+	firstURL uint32
+	// bareStop says that the history may have a stopped that came without an id.
+	bareStop bool
 	// ended are the last runs, oldest first (ended.go). It is never changed in place. runKey is the key of the newest run's peer id.
 	ended  []endedRun
 	runKey uint32
@@ -80,7 +84,7 @@ type head struct {
 
 // inheritRun comes before a record of an earlier level gets its chain.
 func (r *Record) inheritRun() {
-	if r.chain.unsure = true; !r.Stopped() {
+	if r.chain.unsure, r.chain.bareStop = true, true; !r.Stopped() {
 		r.chain.inherited = r.counter.marks
 	}
 }

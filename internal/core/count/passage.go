@@ -2,8 +2,12 @@ package count
 
 import "github.com/lanternhold/lanternhold/internal/core/model"
 
-// replyWaitMs is the longest that a measured client waits for a reply.
-const replyWaitMs = 120_000
+const (
+	// replyWaitMs is the longest that a measured client waits for a reply.
+	replyWaitMs = 120_000
+	// allAddressesMs covers the requests that libtorrent sends from all its addresses at once, with one lost SYN.
+	allAddressesMs = 1500
+)
 
 // passage is one announce on its way through a chain.
 type passage struct {
@@ -72,8 +76,7 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 	known := c.knows(&a.TrackerID) && a.Seq == 0
 	transmission := IsTransmission(&a.PeerID) && a.Seq == 0
 	if !transmission {
-		resumes := p.serial && x.event == model.EventStarted // aria2 drops its id at each pause, wherever it goes
-		c.branched = c.branched || !known && !resumes && (forked || x.moved)
+		c.branched = c.branched || !known && (forked || x.moved) && !p.isOwnStart()
 		c.multihomed = c.multihomed || c.branched && known && r.split == nil && p.isSentTwice(&a.TrackerID)
 		if forked && c.branched {
 			// No line knows the sum of several clients, so the counter has it alone.
@@ -81,7 +84,8 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 				read.rise = read.rise.lower(x.over(countersOf(t))) // the second may be a replay, and this stopped late
 			}
 			totals := c.takeCounted(read.rise)
-			if c.multihomed && known && (!repeated || x.event != model.EventStopped) { // a late copy of a stopped must not take the client back to its run
+			// A late copy of a stopped must not take the client back to its run.
+			if c.multihomed && known && (!repeated || x.event != model.EventStopped || p.isSentTwice(&a.TrackerID)) {
 				next = c.followLeadingLine(&a.TrackerID, x)
 			}
 			read.rise = c.reach(totals.higher(totalsOf(&next)), x.nowMs)
@@ -111,6 +115,17 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 	return next
 }
 
+// isOwnStart reports whether p, which has no id, is of the chain's client and no second machine's, wherever it comes from.
+func (p *passage) isOwnStart() bool {
+	if p.serial { // aria2 drops its id at each pause. A further machine's first start has no bytes.
+		return p.event == model.EventStarted && (!p.moved || p.before.stopped && p.volume() > 0)
+	}
+	return p.isLibtorrent() && p.repeated && p.elsewhere && p.nowMs-p.before.startedAtMs <= allAddressesMs
+}
+
+// isLibtorrent is for a passage that is not Transmission's.
+func (p *passage) isLibtorrent() bool { return p.knownToReset && !p.serial && !p.addsUp }
+
 // isSentTwice reports whether p, which echoes t, repeats from another address what has just raised the mark. Two machines do not.
 func (p *passage) isSentTwice(t *model.TrackerID) bool {
 	return p.elsewhere && p.repeated && t.AtMs >= p.before.echoedAtMs && p.nowMs-p.before.roseAtMs <= promptMs
@@ -131,6 +146,7 @@ func (c *Chain) followLeadingLine(t *model.TrackerID, x *report) model.TrackerID
 func (r *Record) followLine(p *passage, next *model.TrackerID, age Age) (rise amounts, known bool) {
 	c, line := &r.chain, totalsOf(next)
 	if p.echoed != nil {
+		line = line.higher(c.afterResume(p))
 		rise = r.countLine(p, line)
 	} else {
 		rise = c.reach(c.takeCounted(p.found), p.nowMs)
@@ -156,6 +172,7 @@ func (r *Record) followLine(p *passage, next *model.TrackerID, age Age) (rise am
 	}
 	totals := reached.higher(line)
 	next.TotalUp, next.TotalDown = totals.up, totals.down
+	c.noteResume(p, totals)
 	return rise, bound || p.echoed != nil
 }
 

@@ -193,6 +193,7 @@ func (r *Record) followHeads(p *passage, next *model.TrackerID, age Age) (rise a
 		c.unsure, c.startedAtMs = c.unsure || !p.startsTier(), p.nowMs
 	}
 	c.forgetEndedRuns(p)
+	c.noteBareStop(p)
 	at := c.place(p, line)
 	if at.missed {
 		line, c.branched = line.lower(at.totals), true

@@ -1,5 +1,7 @@
 package count
 
+import "github.com/lanternhold/lanternhold/internal/core/model"
+
 // This file is about a Transmission whose URLs are added, edited or removed. That loses all of its tracker ids,
 // which puts its announces in order: one that has none because of it was sent after those of the lines before.
 
@@ -8,6 +10,17 @@ func (c *Chain) noteChange(nowMs int64) {
 	if nowMs-c.changed.atMs > replyWaitMs {
 		c.changed = moment{c.mark, nowMs}
 	}
+}
+
+// noteBareStop looks for a stopped without an id. The first is no copy of one that had an id, nor its retry if a start has echoed the reply.
+func (c *Chain) noteBareStop(p *passage) {
+	if p.event != model.EventStopped || p.echoed != nil {
+		return
+	}
+	if own := c.headOfURL(p.url); !c.bareStop && own >= 0 && len(c.heads) == 1 && c.heads[own].started && c.heads[own].echoedAtMs >= max(1, c.paused.atMs) {
+		p.repeated, p.found = false, p.found.higher(p.over(c.heads[own].counters))
+	}
+	c.bareStop = true
 }
 
 // placeAfterChange lifts p, which has no id and follows own, to the mark if its URL has had an id since the last change.

@@ -101,7 +101,7 @@ func (s *state) grant(a *model.Announce, member *Member, torrent *Torrent, passk
 	}
 	a.Authorization = model.Authorization{
 		Passkey: passkey.Hash(), Unlisted: max(s.access.latest[tokenKey{member: member.ID}], s.access.latest[tokenKey{hash: torrent.InfoHash}]),
-		SiteID: torrent.SiteID, MovingIn: s.settings.MovingIn,
+		SiteID: torrent.SiteID, MovingIn: s.settings.MovingIn, TookOverAtMs: s.tookOverAtMs(torrent),
 	}
 	if token := s.freeleechTokens[tokenKey{member.ID, torrent.InfoHash}]; token.endsAtSnatch {
 		a.Authorization.Grant, a.Authorization.DownPercent = token.number(), s.termsWithoutToken(member, torrent).DownPercent

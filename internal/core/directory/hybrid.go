@@ -47,6 +47,29 @@ func (s *state) yieldsToSecondHash(hash model.InfoHash) bool {
 	return own && outlived && v2 != hash && s.hybrids[v2] == hash
 }
 
+// TookOverAtMs returns that field of an Authorization, from the local copy.
+func (d *Directory) TookOverAtMs(hash model.InfoHash) int64 {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if t, err := d.torrent(hash); err == nil {
+		return d.tookOverAtMs(t)
+	}
+	return 0
+}
+
+// tookOverAtMs returns when t began to count in place of a hybrid's other hash: at that one's deletion, or at its own second upload.
+func (s *state) tookOverAtMs(t *Torrent) int64 {
+	if v1, second := s.hybrids[t.InfoHash]; second && s.yieldsToSecondHash(v1) {
+		return fsm.Ticket(s.access.latest[tokenKey{hash: v1}]).IssuedAtMs()
+	}
+	if v2, first := s.secondHashes[t.InfoHash]; first && s.access.latest[tokenKey{hash: t.InfoHash}] != 0 && !t.Deleted && v2 != t.InfoHash {
+		if _, own := s.rowOfHash(v2); own && !s.deleted(v2) {
+			return t.AddedAtMs
+		}
+	}
+	return 0
+}
+
 // isCountedElsewhere reports whether a refused announce's bytes count under the hybrid's other hash.
 func (s *state) isCountedElsewhere(hash model.InfoHash) bool {
 	if v1, second := s.hybrids[hash]; second && v1 != hash {

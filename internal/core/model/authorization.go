@@ -17,6 +17,8 @@ type Authorization struct {
 	SiteID uint64
 	// MovingIn says that the site may still lack some of its rules.
 	MovingIn bool
+	// TookOverAtMs is when this hash of a hybrid began to count in place of the other, or zero.
+	TookOverAtMs int64
 }
 
 // Code implements codec.Value.
@@ -26,7 +28,10 @@ func (a *Authorization) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Grant)
 	codec.Uint(c, &a.DownPercent)
 	codec.Uint(c, &a.SiteID)
-	codec.Bool(c, &a.MovingIn)
+	tookOver := a.TookOverAtMs != 0
+	if codec.Flags(c, &a.MovingIn, &tookOver); tookOver {
+		codec.Int(c, &a.TookOverAtMs)
+	}
 }
 
 // PasskeyHash tells one member's passkeys apart. It is too short to identify anyone.

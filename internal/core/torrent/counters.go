@@ -123,6 +123,9 @@ func (s *Shard) count(sw *swarm, p *peer, a *model.Announce, rivals *count.Rival
 		Endpoints: sw.appendAddrs(endpoints[:0], p), Policy: &s.policy, Rivals: rivals, Outage: len(s.clock.OutagesAfter(p.heardAtMs)) > 0,
 		Restored: s.restoredSince(p.heardAtMs), OwnID: p.id == a.PeerID,
 	})
+	if p.heardAtMs < a.Authorization.TookOverAtMs {
+		out.Uploaded, out.Downloaded, out.Corrupt = 0, 0, 0 // the hybrid's other hash has counted since, so this is a new base
+	}
 	after = r.Summary()
 	s.scratch.echo.note(&r, a, out.TrackerID)
 	s.counters.write(p, &r)

@@ -133,9 +133,8 @@ func TestKnownBugTransmissionsStragglersCanFollowTheWrongHead(t *testing.T) {
 	expectTooMuch(t, latest, networks[losses], 150, 620072554)
 }
 
-// With no id, the second stopped passes for a copy of the first, or for its retry if the start between them has failed.
+// The start between them has failed, so the second stopped passes for a retry of the first.
 func TestKnownBugAStoppedAfterAChangeOfURLsCanPassForTheOneBefore(t *testing.T) {
-	expectMiscount(t, 200<<20, stepsOf(t, transmission4, "0 a started 0, 900 a stopped 100, 1000 a started 0, edit, 1900 a stopped 100"))
 	expectMiscount(t, 280<<20, stepsOf(t, transmission4, "0 a started 0, .1 b started 0, 900 a stopped 100, 900.1 b stopped 100, edit, 1900 a stopped 180, 1900.1 b stopped 180"))
 }
 

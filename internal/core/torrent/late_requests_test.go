@@ -73,14 +73,35 @@ func TestLibtorrentWithTwoAddressesResumesAfterAFailedRequest(t *testing.T) {
 		"0 a started 0, 1800 a - 60, 2500 a started 0, 4300 a - 200, 5000 a stopped 300":                     360,
 	} {
 		requireCount(t, mebibytes<<20, stepsOf(t, libtorrent, steps))
-		var requests []request
-		for _, q := range stepsOf(t, libtorrent, steps) {
-			twin := q
-			twin.Addr, twin.atMs, twin.serial = secondAddress, q.atMs+2, q.serial+100
-			requests = append(requests, q, twin)
-		}
-		requireCount(t, mebibytes<<20, requests)
+		requireCount(t, mebibytes<<20, fromTwoAddresses(stepsOf(t, libtorrent, steps), 2))
 	}
+}
+
+// fromTwoAddresses sends each request from a second address too, where it takes so much longer.
+func fromTwoAddresses(requests []request, laterMs int64) (both []request) {
+	for _, q := range requests {
+		twin := q
+		twin.Addr, twin.atMs, twin.serial = secondAddress, q.atMs+laterMs, q.serial+100
+		both = append(both, q, twin)
+	}
+	return both
+}
+
+// Its first bytes come with a stopped. In the second history only one address gets that through.
+func TestLibtorrentWithTwoAddressesPausesBeforeItsFirstPeriodicAnnounce(t *testing.T) {
+	const steps = "0 a started 0, 100 a stopped 2, 110 a started 0, 1900 a - 4, 2000 a stopped 7"
+	for _, laterMs := range []int64{2, 1100, 3000} {
+		requireCount(t, 9<<20, fromTwoAddresses(stepsOf(t, libtorrent, steps), laterMs))
+	}
+	requireCount(t, 9<<20, slices.Delete(fromTwoAddresses(stepsOf(t, libtorrent, steps), 1100), 3, 4))
+}
+
+func TestASecondMachineWithAria2sPeerIDIsNoResume(t *testing.T) {
+	requests := stepsOf(t, "A2-1-36-", "0 a started 0, 300 a started 0, 1800 a - 10, 2100 a - 100, 3600 a - 20, 3900 a - 200, 5000 a stopped 40, 5300 a stopped 400")
+	for i := 1; i < len(requests); i += 2 {
+		requests[i].Addr, requests[i].line = secondAddress, 2
+	}
+	requireCount(t, 440<<20, requests)
 }
 
 // Its first start at the new address has failed, and the repeat has bytes and no id.
@@ -110,4 +131,17 @@ func TestReplaysCostLibtorrentWithSeveralAddressesNothing(t *testing.T) {
 // Its stopped and its start have failed, and it passes its old total.
 func TestRTorrentResumesWithoutAnEventAtABackupURL(t *testing.T) {
 	requireCount(t, 400<<20, stepsOf(t, "-lt0D80-", "0 a started 0, 1800 a - 100, 1830 b - 0, 3630 b - 200, 4000 b stopped 300"))
+}
+
+// The first URL is down for the stopped and the start. It is back for the next announce, which is a start with the new run's bytes.
+func TestLibtorrentResumesAtABackupURLAndReturnsToItsFirst(t *testing.T) {
+	const once = "0 a started 0, 1800 a - 100, 1830 b started 0, 3630 a started 200"
+	requireCount(t, 400<<20, stepsOf(t, libtorrent, once+", 4000 a stopped 300"))
+	requireCount(t, 800<<20, stepsOf(t, libtorrent, once+", 4000 b started 0, 5800 a started 500"))
+	// After a copy of a start, at either URL, it is the start that follows the return of an interface.
+	for original, url := range []string{"a", "b"} {
+		requests := stepsOf(t, libtorrent, "0 a started 0, .1 b started 0, 1800 a - 100, 1830 "+url+" started 0, 3630 a started 200")
+		copyOf(original, 3)(requests)
+		requireCount(t, 200<<20, requests)
+	}
 }

@@ -121,3 +121,12 @@ func TestADeafClientsAddedURLCountsOnceInItsFirstRun(t *testing.T) {
 		t.Error(r.describe(r.excess(&got), &got))
 	}
 }
+
+// The first stopped had an id, so one without is no copy of it. After another without one, it may be.
+func TestAStoppedThatHasLostItsIDIsNoCopyOfOneThatHadIt(t *testing.T) {
+	const first = "0 a started 0, 900 a stopped 100, 1000 a started 0, edit, 1900 a stopped 100"
+	requireCount(t, 200<<20, stepsOf(t, transmission4, first))
+	requests := stepsOf(t, transmission4, first+", 2000 a started 0, 2900 a stopped 100")
+	copyOf(3, 5)(requests)
+	requireCount(t, 200<<20, requests)
+}

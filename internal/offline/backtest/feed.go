@@ -107,6 +107,7 @@ func (e *Engine) Announce(line *trace.Line, reply *model.AnnounceReply) (err err
 	if announce.Terms, err = e.directory.Terms(announce.Member, announce.InfoHash); err != nil {
 		return e.unknown(line, reply != nil)
 	}
+	announce.Authorization.TookOverAtMs = e.directory.TookOverAtMs(announce.InfoHash)
 	e.command = torrent.AppendAnnounce(e.command[:0], &announce)
 	shard := e.host.find(Layout.TorrentGroup(announce.InfoHash))
 	if reply == nil {
