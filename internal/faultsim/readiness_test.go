@@ -87,3 +87,32 @@ func TestAChokedNodeStaysOutOfService(t *testing.T) {
 		}
 	}
 }
+
+// The choked node's last word is that it is well, and a pause makes the one sound link late for a moment.
+func TestPausesBesideAChokedNodeLeaveTheOthersInService(t *testing.T) {
+	t.Parallel()
+	for name, arrange := range map[string]func(*task){
+		"all pause": afflictAll(ailment{pause: 300 * time.Millisecond, pauseEvery: 550 * time.Millisecond}),
+		"one pauses": func(s *task) {
+			s.spawn(func(t *task) {
+				t.afflict(t.nodes[1], ailment{pause: 500 * time.Millisecond, pauseEvery: 700 * time.Millisecond}, 4*time.Second)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, 3, 3**sickSeeds, func(s *task) {
+				choked := s.nodes[0]
+				arrange(s)
+				s.sleep(s.between(time.Millisecond, time.Second))
+				choked.sickness.bytesPerSec = 5_000
+				s.spawn(func(t *task) { t.offer(diagnosisMax, choked) })
+				for range 80 {
+					s.sleep(100 * time.Millisecond)
+					s.expect(s.nodes[2].process.host.InService(), "a sound node is %+v", s.nodes[2].status())
+				}
+				s.expect(!choked.process.host.InService(), "the choked node is in service")
+			})
+		})
+	}
+}

@@ -1,6 +1,9 @@
 package replica
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A link that cannot carry its traffic falls further behind every second, while its frames
 // keep arriving. No election timer runs out, and announces pile up as they would behind a
@@ -53,6 +56,8 @@ func (h *Host) findBacklogs() {
 		h.measureBacklog(p)
 		if !h.prompt(p) {
 			p.meter.lateAt = h.awake
+		} else {
+			h.health.promptAt = h.awake
 		}
 		if p.meter.backlog.lasts {
 			balance--
@@ -72,15 +77,12 @@ func (h *Host) findBacklogs() {
 	}
 }
 
-// ownLinkIsBehind reports whether this node's side is at fault: no link is prompt, and one has
-// a backlog although that peer is in service and has a prompt link elsewhere. The others'
-// findings would wait in the same backlog.
-func (h *Host) ownLinkIsBehind() (behind bool) {
-	for _, p := range h.peers {
-		if h.prompt(p) {
-			return false
-		}
-		behind = behind || p.meter.backlog.lasts && !p.nodeHeartbeat.info.OutOfService && p.nodeHeartbeat.info.PromptLinks > 0
-	}
-	return behind
+// ownLinkIsBehind reports whether this node's side is at fault: no link has been prompt in the time that a backlog
+// takes to show, and one has a backlog although that peer is in service and has a prompt link elsewhere. The
+// others' findings would wait in the same backlog. So does the word of a choked peer, and any pause
+// makes the sound links late for a moment.
+func (h *Host) ownLinkIsBehind() bool {
+	return h.awake-h.health.promptAt >= backlogOverdue-severeExcess+backlogLasts && slices.ContainsFunc(h.peers, func(p *peer) bool {
+		return p.meter.backlog.lasts && !p.nodeHeartbeat.info.OutOfService && p.nodeHeartbeat.info.PromptLinks > 0
+	})
 }

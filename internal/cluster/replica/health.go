@@ -104,8 +104,10 @@ func (f *finding) Code(c *codec.Coder) {
 // health is a node's part in the judging.
 type health struct {
 	probeAt, judgeAt time.Duration
-	findings         map[roster.NodeID]finding
-	ownWork          ownWork
+	// promptAt is when any link was last prompt.
+	promptAt time.Duration
+	findings map[roster.NodeID]finding
+	ownWork  ownWork
 }
 
 // probation is how long one node goes on distrusting another.
