@@ -40,7 +40,7 @@ func (s *Server) keepCurrent(ctx context.Context) {
 	defer renew.Stop()
 	var waiting []*request
 	for reached := true; ; {
-		waiting = s.takeMisses(waiting)
+		waiting = refuseLate(s.takeMisses(waiting))
 		began := time.Now()
 		err := s.cluster.Barrier(fsm.Directory)
 		if err == nil {
@@ -73,6 +73,19 @@ func (s *Server) takeMisses(waiting []*request) []*request {
 		waiting = append(waiting, <-s.misses)
 	}
 	return waiting
+}
+
+// refuseLate answers the requests that no barrier can come in time for, and returns the others.
+func refuseLate(waiting []*request) []*request {
+	now, timely := time.Now(), waiting[:0]
+	for _, r := range waiting {
+		if now.After(r.lastCallBy()) {
+			r.tryAgain(outcomeUnavailable)
+		} else {
+			timely = append(timely, r)
+		}
+	}
+	return timely
 }
 
 // decide decides a request after its barrier.

@@ -139,7 +139,7 @@ func (r *request) onceUseIsNoted(answer func()) {
 		err := fsm.ErrUnavailable
 		select {
 		case err = <-noted:
-		case <-time.After(time.Until(r.exchange.Arrived.Add(answerMax))):
+		case <-time.After(time.Until(r.exchange.WaitingSince().Add(answerMax))):
 		}
 		if err != nil {
 			r.tryAgain(outcomeUnavailable)

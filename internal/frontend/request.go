@@ -23,8 +23,8 @@ const (
 	retrySecMax = 60
 )
 
-// A request is answered within 10 s. One call to the cluster takes at most 4 s, so all that comes
-// before the last call shares waitMax. Where calls queue behind each other, answerMax ends the wait.
+// A request is answered within 10 s. One call to the cluster takes at most 4 s, so all that comes before
+// the last call shares waitMax, a TLS handshake too. Where calls queue behind each other, answerMax ends the wait.
 const (
 	waitMax   = 5 * time.Second
 	answerMax = 9 * time.Second
@@ -60,7 +60,7 @@ func newRequest(s *Server) *request {
 }
 
 // lastCallBy is when the request's last call to the cluster must have begun.
-func (r *request) lastCallBy() time.Time { return r.exchange.Arrived.Add(waitMax) }
+func (r *request) lastCallBy() time.Time { return r.exchange.WaitingSince().Add(waitMax) }
 
 // serve is the port's handler.
 func (s *Server) serve(x *port.Exchange) {

@@ -1,7 +1,9 @@
 package frontend
 
 import (
+	"cmp"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -98,7 +100,7 @@ func TestTheWaitsOfOneRequestShareADeadline(t *testing.T) {
 		"scraping":                         {1, scrape, waitMax, func(c *stuckCluster) *atomic.Bool { return &c.queries }},
 		"noting a passkey's use":           {1, scrape, answerMax, func(c *stuckCluster) *atomic.Bool { return &c.uses }},
 	} {
-		t.Run(name, func(t *testing.T) {
+		play := func(t *testing.T, handshake time.Duration) {
 			f, _ := startWithSlots(t, c.slots)
 			cluster := &stuckCluster{fakeCluster: f.fakeCluster, ended: make(chan struct{})}
 			node := f.on(cluster)
@@ -109,7 +111,7 @@ func TestTheWaitsOfOneRequestShareADeadline(t *testing.T) {
 			c.stuck(cluster).Store(true)
 			door, err := port.Listen(port.Config{Listen: "127.0.0.1:0"}, func(x *port.Exchange) {
 				r := newRequest(node.server)
-				x.Arrived = x.Arrived.Add(-c.waited)
+				x.Arrived, x.Handshake = x.Arrived.Add(handshake-c.waited), handshake
 				r.exchange, r.expiresAt = x, time.Now().Add(time.Minute)
 				r.target, _ = query.ParseTarget(x.Target)
 				if r.parseQuery() != nil || r.authorize() != nil {
@@ -120,7 +122,7 @@ func TestTheWaitsOfOneRequestShareADeadline(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			response, err := (&http.Client{Timeout: slotWaitMax - time.Second}).Get("http://" + door.Addr().String() + c.target)
+			response, err := (&http.Client{Timeout: min(slotWaitMax-time.Second, cmp.Or(handshake, time.Minute))}).Get("http://" + door.Addr().String() + c.target)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -129,6 +131,61 @@ func TestTheWaitsOfOneRequestShareADeadline(t *testing.T) {
 			if response.StatusCode != http.StatusServiceUnavailable {
 				t.Errorf("got %s", response.Status)
 			}
-		})
+		}
+		t.Run(name, func(t *testing.T) { play(t, 0) })
+		t.Run(name+" after a handshake", func(t *testing.T) { play(t, 3*time.Second) })
+	}
+}
+
+// behindDoor returns the status that the node gives a request which has so far taken these times.
+func behindDoor(t *testing.T, node *fixture, target string, handshake, waited time.Duration, served func()) int {
+	t.Helper()
+	door, err := port.Listen(port.Config{Listen: "127.0.0.1:0"}, func(x *port.Exchange) {
+		x.Arrived, x.Handshake = x.Arrived.Add(-waited), handshake
+		node.server.serve(x)
+		served()
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	response, err := (&http.Client{Timeout: time.Minute}).Get("http://" + door.Addr().String() + target)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer door.Close()
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+func TestAClientWithASlowHandshakeIsStillServed(t *testing.T) {
+	if got := behindDoor(t, start(t), "/"+passkey+"/scrape?info_hash="+hashA, answerMax, 0, func() {}); got != http.StatusOK {
+		t.Errorf("got %d", got)
+	}
+}
+
+// steppedCluster lets a barrier end only when it is told to.
+type steppedCluster struct {
+	*fakeCluster
+	began, step chan struct{}
+}
+
+func (c *steppedCluster) Barrier(group fsm.Group) error {
+	select {
+	case c.began <- struct{}{}:
+	default:
+	}
+	<-c.step
+	return c.fakeCluster.Barrier(group)
+}
+
+func TestARequestThatIsOutOfTimeWaitsForNoFurtherBarrier(t *testing.T) {
+	f := start(t)
+	cluster := &steppedCluster{fakeCluster: f.fakeCluster, began: make(chan struct{}, 1), step: make(chan struct{})}
+	node := f.on(cluster)
+	defer close(cluster.step)
+	<-cluster.began
+	unknown := "/" + strings.Repeat("f", len(passkey)) + "/scrape?info_hash=" + hashA
+	if got := behindDoor(t, node, unknown, 0, waitMax, func() { cluster.step <- struct{}{} }); got != http.StatusServiceUnavailable {
+		t.Errorf("got %d", got)
 	}
 }

@@ -13,6 +13,10 @@ import (
 // bufferBytes holds a usual announce or its reply. Buffers grow for rarer ones.
 const bufferBytes = 1024
 
+// queueWaitMax is how long a connection may wait for its TLS handshake. It is under the 5 s that
+// libtorrent gives a `stopped`, which it never resends.
+const queueWaitMax = 3 * time.Second
+
 // Exchange is one request and its reply. It is reused after Finish.
 type Exchange struct {
 	Target    []byte     // the path and query
@@ -95,3 +99,7 @@ func (x *Exchange) response() []byte {
 	x.out = out
 	return out
 }
+
+// WaitingSince returns from when the client may have been waiting for this node. What a
+// handshake takes beyond the longest wait in the queue is the client's own time.
+func (x *Exchange) WaitingSince() time.Time { return x.Arrived.Add(-min(x.Handshake, queueWaitMax)) }

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// queueWaitMax is under the 5 s that libtorrent gives a `stopped`, which it never resends.
-	queueWaitMax = 3 * time.Second
 	// newestFirstAfter is the wait after which a connection is late, and goes behind all that are not.
 	// So a shortage of processor time makes some announces late and not all of them. It is
 	// derived: the rest of an announce takes up to 30 ms, of the 50 that it should.
