@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -20,4 +21,25 @@ func TestKnownBugAQueueOfSecondsLeavesNoLeader(t *testing.T) {
 		stream = s.offer(5*time.Second, s.nodes...)
 	})
 	knownbug.Expect(t, stream.refused < len(stream.latencies), "%d of %d announces were refused", stream.refused, len(stream.latencies))
+}
+
+// An import causes delay too, so its seconds are not judged.
+func TestKnownBugANodeThatFallsSickDuringAnImportKeepsItsShards(t *testing.T) {
+	t.Parallel()
+	var leads int
+	play(t, 3, 1, func(s *task) {
+		leader := s.leaderOf(fsm.Directory)
+		sick := s.nodes[int(leader.id)%len(s.nodes)]
+		s.keepDoing(1, 3*diagnosisMax, func(t *task) {
+			filler := make([]byte, 400<<10)
+			filler[0] = 1 // It is logged and refused.
+			t.spawn(func(t *task) { _, _ = t.via(leader).Propose(fsm.Directory, filler) })
+			t.sleep(250 * time.Millisecond)
+		})
+		s.sleep(2 * time.Second)
+		sick.sickness.delay = 200 * time.Millisecond
+		s.offer(2*diagnosisMax, s.nodes...)
+		leads = sick.status().Leads
+	})
+	knownbug.Expect(t, leads == 0, "20 s after it gained 200 ms of delay, the node leads %d shards", leads)
 }
