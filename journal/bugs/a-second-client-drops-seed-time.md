@@ -11,6 +11,6 @@
 The tester proposed that the bridge take back no more than was reported while the member is active. But the two feeds have no common order, so it cannot know that at the right moment.
 
 The tester of that fix saw a smaller fall, of up to an interval. The home client's first announce had made the bridge estimate time that the ledger had not yet earned. A run's first announce now adds no estimate.
-That part of an interval reaches the site with the seedbox's next report, which is the [known lag](K69-released-bytes-name-no-torrent.md) of seeding time.
+That part of an interval reaches the site with the seedbox's next report, which is the [known lag](../limits-that-break-no-promise.md) of seeding time.
 
 **Tests.** `TestSeedingTimeIsReportedForAllOfAMembersClientsAtOnce` in `internal/core/torrent`, and `TestARunsFirstAnnounceAddsNoSeedTime` in `internal/endtoend`.
