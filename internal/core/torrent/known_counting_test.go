@@ -156,3 +156,26 @@ func TestKnownBugAReplayFromAnOldAddressLetsAStragglerCountTwice(t *testing.T) {
 	const delays = 2
 	expectTooMuch(t, latest, networks[delays], 150, 610098104)
 }
+
+// A resume that only the backup URL hears sends the same (TestLibtorrentResumesAtABackupURLAndReturnsToItsFirst).
+func TestKnownBugACopiedStartAtAnotherNameAndAReconnectCountARunTwice(t *testing.T) {
+	requests := stepsOf(t, libtorrent, "0 a started 0, 1800 a - 100, 1830 b started 0, 3630 a started 200")
+	copyOf(0, 2)(requests)
+	expectMiscount(t, 200<<20, requests)
+}
+
+// The announce with 1,000 bytes was refused before the one with 1,100. A client whose resume only the lost cluster heard sends the same.
+func TestKnownBugARepeatAfterARestoreOpensARun(t *testing.T) {
+	r := newRig(t, usualIntervalMs)
+	got := r.play(requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 900, 0, 0}, said{5400, 1, periodic, 1100, 0, 0}), -1)
+	r.isDownUntil(6000, true)
+	got = got.plus(r.play(requestsOf(libtorrent, said{6000, 1, periodic, 1000, 0, 0}, said{7200, 1, periodic, 1300, 0, 0}), -1))
+	knownbug.Expect(t, got.uploaded == 1300, "counted %d of 1300", got.uploaded)
+}
+
+// Until number 3 arrives, it may be a start that is lost.
+func TestKnownBugAFallOfUploadedBehindAGapOpensARun(t *testing.T) {
+	sent := numbered(said{0, 1, start, 0, 0, 0}, said{0, 1, periodic, 100, 0, 0}, said{0, 1, periodic, 120, 0, 0}, said{0, 1, periodic, 50, 0, 0})
+	requireCount(t, 120, sent)
+	expectMiscount(t, 120, []request{sent[0], sent[1], sent[3], sent[2]})
+}
