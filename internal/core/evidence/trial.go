@@ -63,6 +63,10 @@ const (
 	trialSlackShare = 0.05
 )
 
+// FitsALeecher reports whether what a trial's member claims beyond the request can have gone to a leecher, which takes
+// whole blocks. The line is half of one, since a block can be counted a few bytes short. The largest request is one block.
+func FitsALeecher(claimed, takeBytes int64) bool { return claimed-takeBytes >= model.TrialBytesMax/2 }
+
 // A proxy could have a multiple in this range (chosen: the public ratio tools add 2 to 10 times).
 const (
 	usableMultipleMin = 0.1

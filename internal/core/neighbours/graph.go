@@ -308,6 +308,19 @@ func (g *Graph) LeechedAtMs(member model.MemberID, nowMs int64) int64 {
 	return g.record.StartMs + int64(g.leechedMs(self, g.sinceStart(nowMs)))
 }
 
+// FounderLeeched reports whether a member is a founder, and another has leeched since a time. They met before
+// there were neighbours, and keep their connections.
+func (g *Graph) FounderLeeched(member model.MemberID, sinceMs, nowMs int64) bool {
+	self, known := g.byMember[member]
+	for i := 0; i < g.record.Founders && known && int(self) < g.record.Founders; i++ {
+		other := &g.nodes[i]
+		if i != int(self) && (g.record.StartMs+int64(other.leechedMs) > sinceMs || other.left > 0 && g.present(other, g.sinceStart(nowMs))) {
+			return true
+		}
+	}
+	return false
+}
+
 func (g *Graph) leechedMs(self, atMs uint32) (latestMs uint32) {
 	for _, i := range g.listed(self) {
 		other := &g.nodes[i]

@@ -6,15 +6,18 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // A storm's first 128 members may all have met before they were given neighbours.
-func TestKnownBugAFoundersTrialIgnoresOtherFounders(t *testing.T) {
+func TestAFounderThatLeechesDisturbsTheTrialsOfFoundersThatClaimABlock(t *testing.T) {
 	const slow = 1
-	for first, want := range map[int]bool{2: true, 129: false} {
+	for _, c := range []struct {
+		first  int
+		excess int64
+		want   bool
+	}{{2, 16384, true}, {2, 4096, false}, {129, 16384, false}} {
 		s := newStorm(newRig(t, stormIntervalMs))
-		neighbours, member := s.shown(slow, terms.Size), first
+		neighbours, member := s.shown(slow, terms.Size), c.first
 		for slices.Contains(neighbours, addrOf(member)) {
 			member++
 		}
@@ -34,7 +37,7 @@ func TestKnownBugAFoundersTrialIgnoresOtherFounders(t *testing.T) {
 		}})
 		s.pass(1000)
 		s.restart()
-		s.says(member, 0, 4096+16384)
+		s.says(member, 0, 4096+c.excess)
 		s.pass(4 * stormIntervalMs)
 		var disturbed []bool
 		for _, in := range s.finalize() {
@@ -42,11 +45,8 @@ func TestKnownBugAFoundersTrialIgnoresOtherFounders(t *testing.T) {
 				disturbed = append(disturbed, trial.Disturbed && trial.Claimed > 0)
 			}
 		}
-		switch {
-		case want && len(disturbed) == 1:
-			knownbug.Expect(t, disturbed[0], "a founder's trial is not marked as disturbed, although another founder leeches")
-		case !slices.Equal(disturbed, []bool{false}):
-			t.Errorf("the trials of member %d are disturbed: %v", member, disturbed)
+		if !slices.Equal(disturbed, []bool{c.want}) {
+			t.Errorf("with an excess of %d, the trials of member %d are disturbed: %v", c.excess, member, disturbed)
 		}
 	}
 }

@@ -223,6 +223,10 @@ func (t trialPeer) Contested(sinceMs int64) bool {
 	return t.swarm.buffer.Contested(t.peer.member, scene)
 }
 
+func (t trialPeer) FounderLeeched(sinceMs int64) bool {
+	return t.swarm.storm != nil && t.swarm.storm.FounderLeeched(t.peer.member, sinceMs, t.shard.clock.NowMs)
+}
+
 // nameTrialPort puts a witness's one-time port first in the peer list, where a client
 // that dials only a few finds it. Its peer id is made up from the port.
 func (t *scratch) nameTrialPort(withIDs bool) {

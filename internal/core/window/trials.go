@@ -112,6 +112,8 @@ type TrialPeer interface {
 	Shares(endpoints []netip.AddrPort) bool
 	// Contested reports whether the member has had another leecher to serve since a time.
 	Contested(sinceMs int64) bool
+	// FounderLeeched reports whether the member is among a storm's founders, and another has leeched since a time.
+	FounderLeeched(sinceMs int64) bool
 }
 
 // PeerChoice picks the one of a member's peers that a trial dials.
@@ -235,6 +237,8 @@ func (b *Buffer) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy)
 	case a.Uploaded > 0 && t.isEndedBy(a.Peer):
 		t.endedAtMs, t.claimed = clock.NowMs, a.Uploaded
 		t.shared, t.disturbed = a.OldPasskey || a.Peer.Shares(t.dial), a.Peer.Contested(t.openedAtMs)
+		// One slow founder would disturb the trials of all, so it counts only where the excess can be its own.
+		t.disturbed = t.disturbed || policy.Has(model.Level3) && evidence.FitsALeecher(t.claimed, t.TakeBytes) && a.Peer.FounderLeeched(t.openedAtMs)
 		b.closeIfEnded(s, clock, policy)
 	case a.Current && a.Seeds:
 		if port, named := t.name(a.Addr, clock.NowMs, policy); named {

@@ -60,10 +60,8 @@ func (r *Record) learn(f *evidence.Finding, policy *model.Policy) {
 // repeats its multiple by chance, which the bets allow for and the belief does not. Leechers take whole blocks, so an
 // excess of far less than one is not theirs.
 func withoutSharedTrials(f *evidence.Finding, policy *model.Policy) *evidence.Finding {
-	// Measured: a block can be counted a few bytes short. The largest request is one block.
-	const leecherBytesMin = model.TrialBytesMax / 2
 	shared := func(t evidence.Trial) bool {
-		return t.Kind == model.AuditTrial && (t.Spoiled || t.Disturbed && t.Claimed-t.TakeBytes >= leecherBytesMin)
+		return t.Kind == model.AuditTrial && (t.Spoiled || t.Disturbed && evidence.FitsALeecher(t.Claimed, t.TakeBytes))
 	}
 	if policy.Has(model.Level3) && slices.ContainsFunc(f.Trials, shared) {
 		f = new(*f)
