@@ -50,24 +50,29 @@ func (r *Record) learn(f *evidence.Finding, policy *model.Policy) {
 		f = new(*f)
 		f.BeliefUpdate.Witness = evidence.Likelihoods{}
 	}
-	r.belief.Learn(withoutSharedTrials(f, policy))
+	r.updateBelief(f, policy)
 	r.gaps.Observe(f)
 	r.hosts.observe(f, policy)
 	r.takers.observe(f, policy)
 }
 
-// withoutSharedTrials leaves out, from level 3, the trials during which the member had others to upload to. Their excess
-// repeats its multiple by chance, which the bets allow for and the belief does not. Leechers take whole blocks, so an
-// excess of far less than one is not theirs.
-func withoutSharedTrials(f *evidence.Finding, policy *model.Policy) *evidence.Finding {
-	shared := func(t evidence.Trial) bool {
-		return t.Kind == model.AuditTrial && (t.Spoiled || t.Disturbed && evidence.FitsALeecher(t.Claimed, t.TakeBytes))
+// updateBelief adds a finding to the belief. From level 3 it sets apart the trials during which the member had others to upload to.
+// Their excess repeats its multiple by chance, which the bets allow for and the belief does not. Only one of far less than
+// a block is seldom a leecher's.
+func (r *Record) updateBelief(f *evidence.Finding, policy *model.Policy) {
+	shared := func(t evidence.Trial) bool { return t.Kind == model.AuditTrial && (t.Spoiled || t.Disturbed) }
+	if !policy.Has(model.Level3) || !slices.ContainsFunc(f.Trials, shared) {
+		r.belief.Learn(f)
+		return
 	}
-	if policy.Has(model.Level3) && slices.ContainsFunc(f.Trials, shared) {
-		f = new(*f)
-		f.Trials = slices.DeleteFunc(slices.Clone(f.Trials), shared)
+	alone := *f
+	alone.Trials = slices.DeleteFunc(slices.Clone(f.Trials), shared)
+	r.belief.Learn(&alone)
+	for _, t := range f.Trials {
+		if shared(t) && !t.Spoiled && !evidence.FitsALeecher(t.Claimed, t.TakeBytes) {
+			r.belief.LearnDisturbed(&t)
+		}
 	}
-	return f
 }
 
 // restsOnRevokedHost is true of a finding that was scored before a revocation, and arrives after it.

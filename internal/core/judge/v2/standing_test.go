@@ -85,7 +85,6 @@ func TestANewcomerThatSendsTwoMachinesNothingIsSuspectSooner(t *testing.T) {
 	}
 }
 
-// A slow leecher takes as much as three audits in a row happen to ask for.
 // A leecher takes one block or two during each trial, which happens to be twice the request.
 func TestAnExcessBesideOtherLeechersIsNoSteadyMultiple(t *testing.T) {
 	for disturbed, want := range map[bool]judge.Standing{true: judge.Good, false: judge.Suspect} {
@@ -105,16 +104,15 @@ func TestAnExcessBesideOtherLeechersIsNoSteadyMultiple(t *testing.T) {
 	}
 }
 
-// The member's claims triple every request, and a leecher is there that takes nothing.
-func TestAnExcessOfFarLessThanABlockCountsBesideOtherLeechers(t *testing.T) {
+// The member's claims triple every request, and a leecher is there. It may have taken nothing, or the tail of a block each time.
+func TestAnExcessOfFarLessThanABlockLowersTheBeliefAndMakesNoSuspect(t *testing.T) {
 	for name, c := range map[string]struct {
-		takes   []int64
-		spoiled bool
-		want    judge.Standing
+		takes            []int64
+		spoiled, doubted bool
 	}{
-		"small requests":           {[]int64{32, 2048, 256, 1024}, false, judge.Suspect},
-		"half a block and more":    {[]int64{4096, 8192, 16384, 4096}, false, judge.Good},
-		"someone else may have it": {[]int64{32, 2048, 256, 1024}, true, judge.Good},
+		"small requests":           {[]int64{32, 2048, 256, 1024}, false, true},
+		"half a block and more":    {[]int64{4096, 8192, 16384, 4096}, false, false},
+		"someone else may have it": {[]int64{32, 2048, 256, 1024}, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMember(t)
@@ -126,7 +124,10 @@ func TestAnExcessOfFarLessThanABlockCountsBesideOtherLeechers(t *testing.T) {
 				trial.TakeBytes, trial.Claimed, trial.Disturbed, trial.Spoiled = take, 3*take, true, c.spoiled
 				m.claim(f)
 			}
-			m.wantStanding(c.want, "")
+			m.wantStanding(judge.Good, "")
+			if honest := new(belief.FromPrior(new(m.Prior(1)), evidence.Likelihoods{})).Honest(); c.doubted && honest > 0.25 || !c.doubted && honest < 0.9 {
+				t.Errorf("it is honest with probability %.2f", honest)
+			}
 		})
 	}
 }

@@ -46,22 +46,33 @@ func (a *audits) learn(f *evidence.Finding) {
 		a.logOdds = max(0, a.logOdds+cleanClaim)
 	}
 	for i := range f.Trials {
-		multiple, excessive := claimOverTake(&f.Trials[i])
-		if !excessive {
-			continue
-		}
-		// Derived: the public ratio tools vary their multiple by less than this factor's log.
-		const steadyWithin = exact.One / 2
-		newest, change := exact.Fix(exact.Log(multiple)), unsteadyExcess
-		if a.logMultiple != 0 && max(newest-a.logMultiple, a.logMultiple-newest) <= min(steadyWithin, newest/2) {
-			change = steadyExcess
-		}
-		if a.hosts&^hostBit(f.Trials[i].Host) == 0 {
-			change = 0 // a host can take more than it reports, as often as it is sent
-		}
-		a.logOdds, a.logMultiple = max(firstExcess, min(a.logOdds+change, auditOddsMax)), newest
-		a.hosts |= hostBit(f.Trials[i].Host)
+		a.observe(&f.Trials[i], auditOddsMax)
 	}
+}
+
+// observe adds one audit, which takes the log odds no higher than most.
+func (a *audits) observe(t *evidence.Trial, most exact.Fixed) {
+	multiple, excessive := claimOverTake(t)
+	if !excessive {
+		return
+	}
+	// Derived: the public ratio tools vary their multiple by less than this factor's log.
+	const steadyWithin = exact.One / 2
+	newest, change := exact.Fix(exact.Log(multiple)), unsteadyExcess
+	if a.logMultiple != 0 && max(newest-a.logMultiple, a.logMultiple-newest) <= min(steadyWithin, newest/2) {
+		change = steadyExcess
+	}
+	if a.hosts&^hostBit(t.Host) == 0 {
+		change = 0 // a host can take more than it reports, as often as it is sent
+	}
+	a.logOdds, a.logMultiple = max(firstExcess, min(a.logOdds+change, most)), newest
+	a.hosts |= hostBit(t.Host)
+}
+
+// LearnDisturbed adds a trial whose excess may be the tail of a leecher's block. Any number of
+// those count as two like multiples at most, so they can hold bytes and are no steady multiple.
+func (b *Belief) LearnDisturbed(t *evidence.Trial) {
+	b.audits.observe(t, max(b.audits.logOdds, firstExcess+steadyExcess))
 }
 
 // claimOverTake returns the multiple that an audit showed, and whether a proxy could have it.
