@@ -70,7 +70,6 @@ func (s *scorer) enterEvents() *windowEvents {
 	}
 	if s.level3 {
 		s.open.dueMs = s.open.dueWithin(s.in.Policy.DueAfterMs())
-		s.open.unheard = model.Add(s.open.unheard, s.downloads.Unheard(s.in))
 	}
 	for _, d := range b.Entered {
 		s.enter(b, d.Period, lots.New(d.Member, d.Backing-d.Free, d.Free))

@@ -246,12 +246,15 @@ func TestAHostThatDeniesItsTakesIsNamed(t *testing.T) {
 	}
 }
 
-// The leecher announces for an hour, and then takes as much in each interval without the tracker.
+// The leecher announces for an hour, and then takes 20 MiB in each interval without the tracker.
 func TestALeecherThatGoesOnInSilenceMakesNoEstablishedSeederSuspect(t *testing.T) {
 	for name, c := range map[string]struct {
-		size int64
-		want judge.Standing
-	}{"it still lacks pieces": {4 * gB, judge.Good}, "it must have finished": {200 * mB, judge.Suspect}} {
+		size, firstStep int64
+		want            judge.Standing
+	}{
+		"it still lacks pieces": {4 * gB, 20 * mB, judge.Good}, "it must have finished": {200 * mB, 20 * mB, judge.Suspect},
+		"it speeds up": {4 * gB, mB / 2, judge.Good}, "it speeds up, and must have finished": {200 * mB, mB / 2, judge.Suspect},
+	} {
 		t.Run(name, func(t *testing.T) {
 			const step = 20 * mB
 			s := newSite(t)
@@ -260,8 +263,9 @@ func TestALeecherThatGoesOnInSilenceMakesNoEstablishedSeederSuspect(t *testing.T
 			sw := s.swarm(c.size, false)
 			sender, taker := sw.start(seeder, hour, 0), sw.start(leecher, hour, sw.Size)
 			for i := int64(1); i <= 150; i++ {
-				if sender.announce(hour+30*i*minute, model.EventNone, i*step, 0, 0); i <= 2 {
-					taker.announce(hour+30*i*minute, model.EventNone, 0, i*step, sw.Size-i*step)
+				sent := min(i, 2)*c.firstStep + max(0, i-2)*step
+				if sender.announce(hour+30*i*minute, model.EventNone, sent, 0, 0); i <= 2 {
+					taker.announce(hour+30*i*minute, model.EventNone, 0, sent, sw.Size-sent)
 				}
 			}
 			s.play()

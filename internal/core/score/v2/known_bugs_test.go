@@ -101,28 +101,6 @@ func TestKnownBugAFakerThatNoWitnessCanAskKeepsTheSlack(t *testing.T) {
 	knownbug.Expect(t, r.Credited == 0, "it is paid %d of %d", r.Credited, r.Claimed)
 }
 
-// The leecher reports a slow start, loses the tracker, and goes on far faster.
-func TestKnownBugASilentLeecherThatSpeedsUpMakesItsSeederSuspect(t *testing.T) {
-	s := newSite(t)
-	s.trade(seeder, 0, 100*mB)
-	s.sendPiece(seeder, 0)
-	sw := s.swarm(4*gB, false)
-	sender, taker := sw.start(seeder, hour, 0), sw.start(leecher, hour, sw.Size)
-	var sent int64
-	for i := int64(1); i <= 150; i++ {
-		if i <= 2 {
-			sent += mB / 2
-			taker.announce(hour+30*i*minute, model.EventNone, 0, sent, sw.Size-sent)
-		} else {
-			sent += 20 * mB
-		}
-		sender.announce(hour+30*i*minute, model.EventNone, sent, 0, 0)
-	}
-	s.play()
-	standing := s.results[seeder].Standing
-	knownbug.Expect(t, standing == judge.Good, "the seeder is %s", standing)
-}
-
 // The seeder neither takes a witness's call nor makes one, so they ask it in vain, as they do the faker.
 func TestKnownBugASeederThatNoWitnessReachesIsUnpaidBesideAFaker(t *testing.T) {
 	s := newSite(t)

@@ -56,6 +56,8 @@ func (s *scorer) scoreOpen(b *windowEvents) {
 		gap.Bytes, sources = claimed-gap.Received, s.weighLots(p, all)
 		s.deferred = s.deferredGap(b, &gap)
 		closing = closing && s.deferred == 0
+		unexplained := p.pooled() - gap.Received - gap.Excuse - gap.Tolerance() - float64(p.unheard)
+		p.unheard = model.Add(p.unheard, s.downloads.Unheard(s.in, exact.Amount(unexplained)))
 	} else {
 		span := model.Period{FromMs: p.reachesMs, ToMs: p.ToMs + s.in.Policy.GraceMs()}
 		if drawn > gap.Tolerance() {
