@@ -70,6 +70,12 @@ func (n *Node) Vouch() error {
 	return err
 }
 
+// SnapshotSoon is replica.Host.SnapshotSoon.
+func (n *Node) SnapshotSoon(group fsm.Group) {
+	e := n.engine.Load()
+	e.inbox.enqueue(func() { e.host.SnapshotSoon(group) })
+}
+
 // Spare returns the line in which this node's work waits for a spare processor.
 func (n *Node) Spare() *yield.Line { return n.spare }
 

@@ -51,6 +51,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 		n.whileLeading(ctx, fsm.Directory, "privacy", seldom, func() error { return n.service.ReadStoredPrivacy(ctx) })
 	})
 	running.Go(func() { n.token.presentSoon(ctx) })
+	running.Go(func() { n.keepCredentials(ctx) })
 	running.Go(func() { collectEarly(ctx) })
 	running.Go(func() { n.service.Run(ctx) })
 	n.metrics.MustRegister(shardCollector{n}, witnessCollector{n}, n.panicked)

@@ -48,6 +48,8 @@ type snapshotSchedule struct {
 	quietDueBytes         int // takes the place of dueBytes after snapshotHaste
 	takenAt               time.Duration
 	wanted, saving        bool
+	// through is an entry that a snapshot should hold soon. One that is under way may not.
+	through uint64
 }
 
 func (r *replica) rescheduleSnapshot(lastBytes int) {
@@ -76,6 +78,14 @@ func (s *snapshotSchedule) urgency(awake time.Duration) int {
 
 // quiet reports whether a snapshot that is due can wait for its turn.
 func (s *snapshotSchedule) quiet() bool { return !s.wanted && s.loggedBytes < 2*s.dueBytes }
+
+// SnapshotSoon asks for a snapshot of all that this node has applied of a group. After a restart it
+// may have no more than that until it hears from a majority.
+func (h *Host) SnapshotSoon(group fsm.Group) {
+	if r := h.groupByName[group].replica; r != nil && r.handed.Index > r.state.Snapshot.Index {
+		r.snapshots.wanted, r.snapshots.through = true, r.handed.Index
+	}
+}
 
 // maybeSnapshot takes one snapshot at a time, which bounds the memory for them.
 func (h *Host) maybeSnapshot() {
@@ -133,7 +143,7 @@ func (r *replica) takeSnapshot() {
 func (r *replica) compact(point checkpoint) {
 	h := r.host
 	h.counters[snapshotsTaken]++
-	r.state.Snapshot, r.snapshots.wanted, r.damaged = point, false, false
+	r.state.Snapshot, r.snapshots.wanted, r.damaged = point, point.Index < r.snapshots.through, false
 	r.save(Record{Compact: point.Index})
 	r.pruneAfterSync()
 
