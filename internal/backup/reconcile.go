@@ -108,21 +108,26 @@ func (s *salvage) lostDecisions() (sentences []string) {
 	return sentences
 }
 
-// lostBalances names the member shards whose copies end before an import of opening balances.
-// Their ends alone say nothing, since a quiet shard logs nothing.
+// importMs is ample for an import's balances to reach their shards.
+const importMs = 5 * 60 * 1000
+
+// lostBalances names the member shards whose copies end before an import of opening balances, or during one of
+// which some are missing. Their ends alone say nothing, since a quiet shard logs nothing.
 func (s *salvage) lostBalances() (sentences []string, _ error) {
-	var importedMs int64
-	for _, history := range []fsm.Archive{s.copies[fsm.Directory].stored, s.copies[fsm.Directory].recent} {
-		atMs, err := directory.BalancesImportedMs(history)
-		if err != nil {
-			return nil, err
-		}
-		importedMs = max(importedMs, atMs)
+	d := s.copies[fsm.Directory]
+	last, err := directory.LastBalanceImport(d.stored, d.recent)
+	if err != nil {
+		return nil, err
+	}
+	missing := last.Balances
+	for _, group := range s.layout.MemberGroups() {
+		missing -= s.copies[group].stateMachine.(*ledger.Shard).BalancesSince(last.AtMs)
 	}
 	for _, group := range s.layout.MemberGroups() {
-		if c := s.copies[group]; c.log.Last.AtMs < importedMs {
-			sentences = append(sentences, fmt.Sprintf("The copy of %v ends at %s, before an import of opening balances. "+
-				"If that had any of its members, import them again.", group, c.endsAt()))
+		c := s.copies[group]
+		if endMs := c.log.Last.AtMs; endMs < last.AtMs || missing > 0 && endMs < min(last.AtMs+importMs, s.lastMs()-momentMs) {
+			sentences = append(sentences, fmt.Sprintf("The copy of %v ends at %s, and may lack the opening balances that were imported then or later. "+
+				"If it has any of those members, import them again.", group, c.endsAt()))
 		}
 	}
 	return sentences, nil

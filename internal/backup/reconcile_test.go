@@ -13,6 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -158,10 +159,14 @@ func TestSalvageNamesMembersWhoseDecisionsAreLost(t *testing.T) {
 
 func TestSalvageNamesAQuietMemberShardOnlyIfBalancesWereImportedSince(t *testing.T) {
 	for name, c := range map[string]struct {
-		balances     int
-		afterMs      int64 // the shard's end
-		wantSentence bool
-	}{"later balances": {1, 1000, true}, "earlier balances": {1, -1000, false}, "a later import without any": {0, 1000, false}} {
+		balances, arrived int
+		afterMs           int64 // the shard's end
+		wantSentence      bool
+	}{
+		"later balances": {1, 0, 1000, true}, "a later import without any": {0, 0, 1000, false},
+		"earlier balances": {2, 2, -1000, false}, "earlier balances of which one has not arrived": {2, 1, -1000, true},
+		"balances that it no longer remembers": {2, 0, -model.DayMs, false},
+	} {
 		s, _, _ := unevenDisk(t, 1, between(0, 0), between(10, 10))
 		quiet, d := s.copies[layout.MemberGroups()[1]].log, s.copies[fsm.Directory]
 		quiet.Last.AtMs -= time.Minute.Milliseconds()
@@ -170,6 +175,14 @@ func TestSalvageNamesAQuietMemberShardOnlyIfBalancesWereImportedSince(t *testing
 		act := directory.Act{ID: 1, Action: directory.ImportAction, Detail: directory.ImportDetail(2, 3, c.balances, 4)}
 		must(t, directory.Import(logging, act, &directory.Rows{Members: []directory.MemberRow{{ID: 1, Passkey: model.Passkey{'a'}}}}))
 		d.recent.Commit()
+		arrived := ledger.FencedBalances{Ticket: fsm.Ticket(0).Next(logging.at.AtMs)}
+		for member := model.MemberID(1); len(arrived.Request) < c.arrived; member++ {
+			if layout.MemberGroup(member) == layout.MemberGroups()[1] {
+				arrived.Request = append(arrived.Request, ledger.Balance{Member: member, Uploaded: 1})
+			}
+		}
+		_, err := ledger.SetBalancesOnce.Call(offline{s.copies[layout.MemberGroups()[1]].stateMachine, logging.at}, 0, &arrived)
+		must(t, err)
 		mayLack, err := s.replay()
 		must(t, err)
 		if said := strings.Join(mayLack[1:], " "); strings.Count(said, "ends") > 1 || strings.Contains(said, "member-1 ends") != c.wantSentence {

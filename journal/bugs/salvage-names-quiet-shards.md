@@ -8,6 +8,9 @@
 
 **Fix.** It names a member shard only if the audit log has an import of balances after that shard's end.
 
-**Cost.** A shard that had no member in that import is named too, and the sentence says so. One whose copy stopped in the middle of an import is not, and falls under the first sentence, about all that the others acknowledged without this disk.
+The tester of the change killed a busy node in the middle of an import, and 6 of 40 balances were lost in silence. So it also counts the balances that the shards have from that import.
+If some are missing, it names the shards that end in the next five minutes, and before the others.
+
+**Cost.** A shard that had no member in that import can be named too, and the sentence says so. Below level 3 nothing can be counted, so there a shard that has been quiet since an import is still named.
 
 **Test.** `TestSalvageNamesAQuietMemberShardOnlyIfBalancesWereImportedSince` in `internal/backup`.

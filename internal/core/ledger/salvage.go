@@ -24,6 +24,9 @@ func (s *Shard) NoteRestore() {
 // Steps returns the length of a member's history.
 func (s *Shard) Steps(member model.MemberID) uint32 { return s.accounts.get(member).Last.Steps() }
 
+// BalancesSince counts the opening balances that it has from imports since a time. It knows none below feature level 3.
+func (s *Shard) BalancesSince(atMs int64) int { return s.balanced.StepsSince(atMs) }
+
 // SetCursor is for an offline backup, and works outside the log. No replica calls it.
 func (s *Shard) SetCursor(source fsm.Group, seq uint64) { s.cursors[source] = seq }
 
