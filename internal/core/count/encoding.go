@@ -42,6 +42,9 @@ type fields struct {
 
 // has codes whether the next field is present.
 func (f *fields) has(unusual bool) bool {
+	if f.next == 64 {
+		panic("count: a record has more than 64 fields")
+	}
 	bit := uint64(1) << f.next
 	f.next++
 	if unusual && !f.Decoding() {
@@ -58,6 +61,7 @@ func (f *fields) near(v *int64, usual int64) {
 	}
 }
 
+// key is for values of keyBits.
 func (f *fields) key(v *uint32, usual uint32) {
 	if !f.has(*v != usual) {
 		*v = usual
@@ -192,7 +196,9 @@ func (c *Chain) codeFields(f *fields, beside *counter) {
 		codec.Slice(&coder, &ended)
 		f.Coder, c.ended = coder, ended
 	}
-	f.key(&c.firstURL, 0)
+	if f.has(c.firstURL != 0) {
+		codec.Uint(&f.Coder, &c.firstURL)
+	}
 }
 
 func (a *amounts) code(c *codec.Coder) {

@@ -145,3 +145,16 @@ func TestLibtorrentResumesAtABackupURLAndReturnsToItsFirst(t *testing.T) {
 		requireCount(t, 200<<20, requests)
 	}
 }
+
+// A record is read from its end, so its last field must not end in a byte with the top bit set.
+func TestAnyURLsHashLeavesTheRecordReadable(t *testing.T) {
+	for _, prefix := range []string{libtorrent, transmission4, "-lt0D80-", "A2-1-36-", ""} {
+		for _, url := range []uint32{1, 1<<31 - 1, 1 << 31, 1<<32 - 1} {
+			requests := stepsOf(t, prefix, "0 a started 0, 900 a stopped 70, 1000 a started 0, 2800 a - 110, 4600 a - 230, 5000 a stopped 450")
+			for i := range requests {
+				requests[i].URL = url
+			}
+			requireCount(t, 520<<20, requests)
+		}
+	}
+}

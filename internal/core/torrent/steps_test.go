@@ -30,8 +30,8 @@ func stepsOf(t *testing.T, prefix, steps string) (requests []request) {
 			id--
 		case step != "id":
 			q := said{0, id, model.ParseEvent([]byte(words[2])), int64(number(words[3])) << 20, 0, 0}.request(prefix)
-			q.atMs, q.URL, q.serial = int64(1000*number(words[0]))+10, uint32(words[1][0]), len(requests)
-			q.sentAtMs, q.line, q.replyLost = q.atMs-1, 1000*edition+int(q.URL), len(words) > 4
+			q.atMs, q.URL, q.serial = int64(1000*number(words[0]))+10, ^uint32(words[1][0]), len(requests) // a URL's hash has all 32 bits
+			q.sentAtMs, q.line, q.replyLost = q.atMs-1, 1000*edition+int(words[1][0]), len(words) > 4
 			if sent, late := strings.CutPrefix(words[len(words)-1], "@"); late {
 				q.sentAtMs = int64(1000*number(sent)) + 9
 			}
