@@ -115,3 +115,14 @@ func TestKnownBugASeederThatNoWitnessReachesIsUnpaidBesideAFaker(t *testing.T) {
 	credited := s.results[seeder].Credited
 	knownbug.Expect(t, credited >= gB*2/3, "it is paid %d MiB of the 1,024 that its leecher was charged", credited/mB)
 }
+
+// The seeder sent the copy, and reports it two windows late. Neither has a record, or is asked for a piece.
+func TestKnownBugAFakerWhoseClaimFitsTakesALateSeedersCopy(t *testing.T) {
+	s := newSite(t)
+	sw := s.spareCopy(0, 1)
+	sw.upload(cheat, 0, gB)
+	sw.start(seeder, 0, 0).announce(70*minute, model.EventStopped, gB, 0, 0)
+	s.play()
+	faker, sender := s.results[cheat].Credited, s.results[seeder].Credited
+	knownbug.Expect(t, faker == 0 && sender == gB, "the faker is paid %d MiB, and the seeder %d", faker/mB, sender/mB)
+}
