@@ -12,6 +12,6 @@ The first version joined any period with downloads left. A faker that reported s
 
 **Figures.** Thirteen scenarios with audits and four without, on 400 members and seeds 52000 and 52001, together with [K39](K39-late-backing-in-a-merged-period.md). Two of them moved at all, both with audits. In `fakers`, honest bytes went from 99.98 to 99.97%, and its five cheats from 0, 0.01, 4.67, 0.02 and 0.08% of their fake bytes to 0, 0, 4.51, 0.01 and 0.13%. In `outage-cheats`, honest bytes went from 99.94 to 99.95%, and fake ones from 29.3 to 27.8%.
 
-**Cost.** The earlier claims start their wait for a lower bar again, for 256 intervals at most. A late seeder still stays held behind plausible claims that use up the download.
+**Cost.** The earlier claims start their wait for a lower bar again, for 256 intervals at most. A late seeder still stays held behind plausible claims that use up the download. Those are paid before it reports, and paying it too would mint a copy for any late faker. `TestKnownBugAFakerWhoseClaimFitsTakesALateSeedersCopy` shows it.
 
 **Test.** `TestAnUnpaidFakerLeavesALateSeederItsBacking`, `TestAKnownFakerLeavesALateSeederItsBacking` and `TestALateClaimTakesNothingFromAnEqualEarlierOne` in `internal/core/score/v2`.

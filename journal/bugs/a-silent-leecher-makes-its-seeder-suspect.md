@@ -16,4 +16,6 @@ Wherever the leecher had stopped or finished, the seeder turned suspect.
 
 **Test.** `TestALeecherThatGoesOnInSilenceMakesNoEstablishedSeederSuspect` in `internal/core/score/v2`.
 
-**What is left.** The tester's script still made one seeder of eight suspect, which was not traced. A leecher that reported far less than its later rate does that. `TestKnownBugASilentLeecherThatSpeedsUpMakesItsSeederSuspect` shows it.
+**A leecher that speeds up.** The tester's script still made one seeder of eight suspect, which was not traced. A leecher that reported far less than its later rate does that.
+So what such leechers still lack now explains held bytes at any rate, once. Explaining pays nothing, and an accomplice gains at most a copy's worth of good standing by it.
+On 400 members and seeds 211000 to 211004 without audits, `vanishing` beside `ring`, `fakers`, `fakers-weighted` and `triplers` flagged and paid exactly as before. The same test has this case.

@@ -18,5 +18,4 @@ It first counted only uploaders with no account in the period, and its tester sh
 
 **Test.** `TestAnInflaterGainsNothingByAnnouncingFirst` in `internal/core/score/v2`.
 
-**A neighbour of this bug is open.** If the other seeders announce with no upload after the first leecher came, their claims begin after it, and the inflater passes for the swarm's only first seeder. A claim does not say since when its member has seeded.
-Counting every other seeder would let any faker take a real first seeder's protection away, so that was not built. `TestKnownBugAnInflaterCanPassForTheOnlyFirstSeeder` shows it.
+**A neighbour of this bug is open:** [an inflater can pass for the only first seeder](an-inflater-passes-for-the-only-first-seeder.md).

@@ -10,7 +10,7 @@
 
 **The bytes stay held, so this is half a fix.** Nothing that the cluster has tells such a claim from a faker's: both are a rise in one counter, with no download behind it. Paying would let anyone mint credit after each restore, move or outage, and credit cannot be taken back. A pardon pays them.
 
-**Cost.** Cheats who lie only during outages are unpaid and no longer suspect for it.
+**Cost.** Cheats who lie only during outages are no longer suspect for it. That also [had them paid](a-record-pays-for-lies-in-outages.md), which is fixed.
 
 **Test.** `TestAClaimAcrossAnOutageIsHeldAndBlamesNobody` in `internal/core/score/v2`, and `TestAnImportedPeersFirstClaimReachesIntoUnrecordedTime` in `internal/core/torrent`. `TestKnownBugUploadWhoseDownloadWasLostStaysHeld` shows the rest.
 

@@ -11,6 +11,6 @@ We first drew the line at a whole block, but real libtorrent showed an innocent 
 
 **Result.** On real processes the honest had 100% at interval 14, in one run with each line. The storm of 141 honest libtorrent clients with slow lines had no suspect, in one run with the wider line.
 
-**Cost.** The tail of a block can fall into an honest member's trial, and one of 78 bytes was seen. Two such trials from different machines lower its odds, and it takes three like multiples to make it suspect.
+**Cost.** The tail of a block can fall into an honest member's trial, and one of 78 bytes was seen. Two such trials from different machines lower its odds. Three like multiples made it suspect, which has [a fix of its own](tails-of-blocks-make-a-suspect.md).
 
-**Tests.** `TestAnExcessOfFarLessThanABlockCountsBesideOtherLeechers` in `internal/core/judge/v2`. `TestAnExcessBesideOtherLeechersIsNoSteadyMultiple` had excesses as small as 128 bytes, and now has whole blocks.
+**Tests.** `TestAnExcessOfFarLessThanABlockLowersTheBeliefAndMakesNoSuspect` in `internal/core/judge/v2`. `TestAnExcessBesideOtherLeechersIsNoSteadyMultiple` had excesses as small as 128 bytes, and now has whole blocks.

@@ -18,7 +18,7 @@
 
 The limit alone is what stops a newcomer, which has no record yet. I guessed wrongly that the balanced swarm gave the faker a good record, and built a stricter test of records. It changed nothing, and was dropped.
 
-**What is left.** A newcomer whose false claim happens to fit the late seeder's bytes is paid, since nothing tells it from that seeder. That the faker's period kept the download from a later seeder has [a fix of its own](a-faker-keeps-a-late-seeders-backing.md).
+**What is left.** A newcomer whose false claim happens to fit the late seeder's bytes is paid, since nothing tells it from that seeder: a true claim on time and a false one later give the same announces. `TestKnownBugAFakerWhoseClaimFitsTakesALateSeedersCopy` shows it. That the faker's period kept the download from a later seeder has [a fix of its own](a-faker-keeps-a-late-seeders-backing.md).
 
 **Cost.** A seeder that no witness has met, and much of whose upload went to unseen leechers, waits for its first good piece for the seen part too. Such a period is kept for up to 2,048 intervals.
 

@@ -1,4 +1,4 @@
-# A trial of a storm's founder is not marked as disturbed by another founder
+# A trial of a storm's founder was not marked as disturbed by another founder
 
 **Found by** the tester of the clients and connectors, by reading, beside [disturbed trials](disturbed-trials-pass-for-a-steady-multiple.md). In that tester's storm of 141 nearly everyone was a founder.
 
@@ -9,6 +9,17 @@ So a block for a slow founder passed for an excess in a closed swarm.
 Disturbed trials fed no belief then, and each member has only one. In a storm of 170 with 16 members that tripled their claims, the honest were paid 55 to 62% in three runs, against 91% without the change, and all ten inflating founders stayed `good`.
 In one long run the honest had all their pay by interval 30, against 14. That delay for a whole storm was judged worse than a few honest suspects.
 
-**Left to try.** [Small excesses now count](disturbed-trials-hide-a-storms-inflaters.md) in the belief, but not in a storm's own rules, and the marking was not tried again. Let a disturbed trial not use up the member's turn, or bound its excess by what the slow founders have downloaded.
+**Fix.** From level 3 a founder's trial is marked only if another founder has leeched meanwhile, and the excess is half a block or more. Seven of a tripler's ten excesses are smaller, and count as before. The planner still takes a founder for uncontested, so no trial is put off.
 
-**Test.** `TestKnownBugAFoundersTrialIgnoresOtherFounders` in `internal/core/torrent`.
+We played a storm of 170 scripted members on real processes, with 16 triplers and one slow founder, on two seeds. The second row also has [the rule on the tails of blocks](tails-of-blocks-make-a-suspect.md).
+
+| | honest bytes paid by intervals 14, 20 and 30 | triplers suspect by then | the triplers' claims paid, of which a third is true |
+| --- | --- | --- | --- |
+| Before | 70 to 75, 68 to 72, 98 to 100% | 14 to 16, 16, 16 | 12 to 14% |
+| After | 70 to 74, 67 to 73, 100% | 8 to 14, 13 to 16, 16 | 14% |
+
+A storm of 141 honest members with eight slow founders had no suspect with either build, so the harm itself is shown only by the test.
+
+**Cost.** Some inflating founders turn suspect a few intervals later.
+
+**Test.** `TestAFounderThatLeechesDisturbsTheTrialsOfFoundersThatClaimABlock` in `internal/core/torrent`.

@@ -17,10 +17,13 @@ Task and report use the unspecified endpoint for this, so no format changes, and
 | Take calls from anywhere at the witness's usual port | Members of earlier tasks remember it and call again, which would prove a faker by chance. |
 | A port of its own in every audit | A stranger who scans the machine could keep any firewalled member from serving. Now it can spoil only every second audit. |
 
+**With real clients,** whose relays announced from a proxy's address, libtorrent, aria2, rTorrent and Transmission all sent good pieces from behind a shared endpoint, and the first three from behind a proxy of their own.
+Transmission did that in one case of four. An announce-only proxy takes longer, since closed audits are tried first. A real SOCKS5 proxy was not run.
+
 **Cost.** One more port for each such audit. An accomplice that is told the port can send the piece, as it already could through a relay at the member's own port.
 
 **What is left.** A member that neither takes a call nor makes one sends what a faker sends. Its claim of 25 MB beside a false 8 equals a false 25 beside a true 8 and a seeder that crashed with 17, and neither shows a piece. So no rule pays the one and not the other.
 Transmission 3 calls only the first port that it is told at an address, so each witness machine has one try in a swarm until it restarts.
 
-**Tests.** `invited_test.go` in `internal/core/torrent`, `proxies_test.go` in `internal/core/score/v2`, and `TestAnInvitedMemberCallsAPortOfItsOwnFromAnywhere` in `internal/witness`.
+**Tests.** `invited_test.go` in `internal/core/torrent`, `proxies_test.go` in `internal/core/score/v2`, and `TestAnInvitedMemberCallsAPortOfItsOwnFromAnywhere` in `internal/witness`. `TestClientsBehindAProxyAreSeenToServe` in `internal/load/clients` has the real clients.
 `TestKnownBugASeederThatNoWitnessReachesIsUnpaidBesideAFaker` shows the rest.
