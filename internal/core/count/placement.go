@@ -103,7 +103,9 @@ func (c *Chain) placeAtURL(p *passage, at *placement) {
 func (c *Chain) placeAtNewURL(p *passage, at *placement) {
 	switch at.fresh = true; {
 	case !c.unsure:
-		c.takeOver(p, nil, at)
+		if !c.precedes(p) {
+			c.takeOver(p, nil, at)
+		}
 		if !at.known && p.mayCarry() && len(c.heads) > 0 {
 			// It may be an added tier whose start has failed, with bytes that the others have reported.
 			at.totals, at.known, at.lagging, at.late = c.mark, true, true, true
@@ -111,6 +113,11 @@ func (c *Chain) placeAtNewURL(p *passage, at *placement) {
 	case len(c.heads) > 0 && c.inherited != (amounts{}) && !p.fellFrom(c.inherited):
 		at.totals, at.known = p.over(c.inherited), true
 	}
+}
+
+// precedes reports whether p repeats the end of a run that was counted before the chain began, as a slow tier does at the switch of level.
+func (c *Chain) precedes(p *passage) bool {
+	return p.repeated && p.mayCarry() && c.paused.atMs == 0 && !c.mark.covers(p.amounts)
 }
 
 // isFound reports whether the counter finds in p what takes the mark to totals.
