@@ -13,6 +13,6 @@ At first `salvage` kept one copy, from the earliest end. The tester of the chang
 **Cost.** A backup holds the directory's snapshot twice, and a restore loads both. The file's version is unchanged, and earlier releases pass over the new entry.
 
 **What cannot be mended.** A backup of an earlier release has one copy. A spent token leaves no trace in it, not even in the audit log, so it is the same file as that of a member who never had one. The same goes for a salvaged directory whose snapshot is past the shard's end.
-Those are [downloads under a lost rule](a-download-across-a-restore.md).
+Those are [downloads under a lost rule](a-download-across-a-restore.md), and so is one whose token is granted and spent between the two copies. `TestKnownBugATokenThatNoCopyOfTheDirectoryHasIsLost` shows that one.
 
 **Tests.** `TestADownloadThatSpendsItsTokenDuringABackupStaysFree` and `TestASalvagedDownloadIsFreeIfItsTokenOutlastedItsOwnShard` in `internal/backup`.

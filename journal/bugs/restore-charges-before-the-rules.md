@@ -23,6 +23,17 @@ That at first held for any cluster of level 2 that was moving in, for as long as
 **What is left.** A `stopped` is served, since no client would send it again, and a rule that is repeated later than that comes too late. Upload across the restore has the backup's multiplier until the rule is repeated.
 `TestKnownBugADownloadUnderALostRuleIsCharged` shows a rule that the restored cluster does not have.
 
+Three changes for that were run on a shard. A download of 1 GiB is reported just after the restore, and the site repeats its rules four intervals later.
+
+| change | it mends | it breaks |
+| --- | --- | --- |
+| Refuse the `stopped` too | Nothing is charged. | The download is never counted, with or without a freeleech, and its seeder is backed for nothing. |
+| Wait until the move ends | A client that runs on is not charged. | Its seeder is backed for nothing, also without a freeleech. A `stopped` is still charged. |
+| Charge nothing across the restore while moving in | Both are free. | So is every download that had no freeleech. |
+
+Each spoils the common case for the rare one, so none was kept. One exact way was not built: the shard keeps such a download from the ledger until the move ends, and then asks the directory for its multiplier.
+It needs new state and a command, and would deliver downloads after a bridge has reconciled its totals.
+
 **Cost.** One byte in each logged announce. Leechers get no peer list during the wait.
 
 **Test.** `TestADownloadAcrossARestoreWaitsForTheSitesRules` in `internal/core/torrent`.
