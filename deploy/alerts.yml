@@ -69,7 +69,7 @@ groups:
         expr: max(lanternhold_cluster_refused_nodes) > 0
         for: 1m
         labels: {severity: ticket}
-        annotations: {summary: 'A duplicate of a node, or an outdated one, keeps connecting. "lanternhold cluster status" says from where.'}
+        annotations: {summary: 'A duplicate of a node, an outdated one, or one from another founding or restore keeps connecting. "lanternhold cluster status" says from where.'}
 
       - alert: LanternholdPipelinePanics
         expr: increase(lanternhold_pipeline_panics_total[10m]) > 0

@@ -50,7 +50,8 @@ func (s *Service) outageOf(status *replica.Status, node *replica.NodeStatus) Rep
 		return Repair{Problem: fmt.Sprintf("has a duplicate: a second process with its certificate connects from %s, and is refused. Stop that one for good.", node.Refused.Addr)}
 	case node.Refused != nil && node.Refused.Foreign:
 		return Repair{Problem: fmt.Sprintf("runs, and is refused: it and node %d were founded with different nodes, or from different backups or restores. "+
-			"Stop the one that differs from the rest, move its data directory aside, and prepare it as they were.", status.Self)}
+			"Stop the one that differs from the rest, and move its data directory aside. If the rest have served, start it with an empty one. "+
+			"Otherwise prepare it as they were.", status.Self)}
 	case node.NeedsVouch:
 		return Repair{"restarted while another replica was away or empty, and cannot prove that its disk is current. " +
 			"Bring the missing node back with its disk or, if this disk was not restored from a copy, vouch for it on that machine.",

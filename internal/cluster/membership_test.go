@@ -313,4 +313,12 @@ func TestANodeThatIsLeftFromAnEarlierRestoreIsRefused(t *testing.T) {
 		t.Error("the new founders have joined the earlier restore")
 	}
 	r.await("a report of the refusal", func() bool { refused := r.statusOn(1).Nodes[0].Refused; return refused != nil && refused.Foreign })
+
+	r.kill(0)
+	must(t, os.RemoveAll(r.configs[0].DataDir))
+	r.start(0)
+	r.await("the emptied node", func() bool { return r.statusOn(1).Nodes[0].Reachable })
+	if refused := r.statusOn(1).Nodes[0].Refused; refused != nil {
+		t.Errorf("a node that has joined is refused: %+v", refused)
+	}
 }

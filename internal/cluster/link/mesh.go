@@ -230,6 +230,9 @@ func (m *Mesh) adopt(c *connection) {
 		c.close()
 		return
 	}
+	if known.refusal.Foreign || known.refusal.Outdated {
+		known.refusal, known.refusedUntil = Refusal{}, time.Time{} // it has been mended, or will be refused again
+	}
 	if rival && old != nil {
 		known.displaced = old.boot
 	}
