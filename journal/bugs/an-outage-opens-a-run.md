@@ -8,6 +8,7 @@
 
 **Fix.** The shard's clock marks restores, and only those do so.
 
-**Cost.** None. After a restore the same repeat still counts twice for a client that echoes no id.
+**Cost.** None. After a restore the same repeat still counts twice for a client that echoes no id: `TestKnownBugARepeatAfterARestoreOpensARun`.
+No fix is possible. A client whose resume only the lost cluster heard sends the same 1,100, 1,000 and 1,300 with no other fault, and has moved 2,400. That is [F10](F10-resume-after-backup.md).
 
 **Test.** `TestARefusedRequestThatComesAgainAfterAnOutageOpensNoRun` in `internal/core/torrent`.

@@ -6,8 +6,9 @@
 
 **Cause.** Its repeated start has bytes, no id and another address, so it passes for a second machine.
 
-**Fix.** aria2 drops its id at every pause, so [a start without one is no second machine](../late-requests.md#other-clients). Stock aria2 now counts 9 MiB of 9, and counted 7.
+**Fix.** aria2 drops its id at every pause. So a start without one is no second machine if it comes from the same address, or has bytes and follows a `stopped`. Stock aria2 now counts 9 MiB of 9, and counted 7.
 
-**Cost.** Up to one history in 5,000 that was too low lost more.
+**A first fix counted too much.** It took any start of aria2 for a resume. The tester of the fix showed that two machines under one peer id then counted 919 MiB of 710, with no fault.
+Of 3,000 scripted pairs 187 were too high. Asking for a `stopped` left 24, and asking for bytes too leaves one, as without the rule. No release had that.
 
-**Test.** `TestAria2ResumesAtANewAddress` in `internal/core/torrent`.
+**Tests.** `TestAria2ResumesAtANewAddress` and `TestASecondMachineWithAria2sPeerIDIsNoResume` in `internal/core/torrent`.

@@ -12,4 +12,6 @@
 
 **Test.** `TestAHybridsLastReportsCountUnderTheHashThatWasDeletedLast`, a known bug beside it, and `TestADeletedHybridCountsUnderOneHash`.
 
-**Also open.** If the second hash was served before the tracker knew the hybrid, its old record is the base when it is served again, so the bytes in between count twice. The tester of the second fix found it, and no fix was tried. `TestKnownBugASecondHashThatIsServedAgainRecountsBytes` shows it.
+**A second hash that was served again recounted bytes.** If it was served before the tracker knew the hybrid, its old record was the base, so the bytes in between counted twice. The tester of the second fix found it. A second upload of the first hash did the same.
+Now an announce says when its hash took over from the other, and a peer's first announce since then is a new base. That can leave out up to an interval.
+The tests are `TestASecondHashThatIsServedAgainRecountsNothing` in `internal/api` and `TestAHybridsHashesTakeTurnsWithoutRecounting` in `internal/core/torrent`.

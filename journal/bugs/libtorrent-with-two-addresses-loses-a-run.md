@@ -11,4 +11,14 @@ Stock libtorrent whose `stopped` fails now counts 10 MiB of 10, and counted 8. E
 
 **Cost.** Of 44,000 histories, about 135 went from low to exact and one from exact to low.
 
-**Tests.** `TestLibtorrentWithTwoAddressesResumesAfterAFailedRequest` and `TestReplaysCostLibtorrentWithSeveralAddressesNothing` in `internal/core/torrent`.
+**The rest of it.** The tester of that fix showed with stock libtorrent that a pause before the first periodic announce still lost a run with no fault: 7 MiB of 9, against 9 in the release. Neither `stopped` got an id.
+Now a start that libtorrent repeats from another address within 1.5 s is no second machine, and a `stopped` that is sent twice gets an id. The real client counts 9.
+
+| scripted histories with two addresses | too low at level 2 | after the first fix | now |
+| --- | --- | --- | --- |
+| 4,512 with one fault | 140 | 274 | 0 |
+| 1,460 with two | 70 | 98 | 15 |
+
+None is too high. Six of the 15 were exact at level 2. Two machines that are launched within 1.5 s under one libtorrent peer id now pass for one, and lose bytes: 36 of the tester's 300 pairs went from exact to low, of which the release counted 10 exactly. Stock libtorrent draws its peer id anew, so it shares none.
+
+**Tests.** `TestLibtorrentWithTwoAddressesResumesAfterAFailedRequest`, `TestLibtorrentWithTwoAddressesPausesBeforeItsFirstPeriodicAnnounce` and `TestReplaysCostLibtorrentWithSeveralAddressesNothing` in `internal/core/torrent`.
