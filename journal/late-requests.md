@@ -46,7 +46,7 @@ The kept rules together had 524,468 histories, with the recordings, the switch o
 | Once libtorrent has sent one announce from two addresses, follow its ids as for one address | 30 low to exact and 5 exact to low, of 24,000 |
 | Do so only at a start | 14 and 5 |
 | Let the counter go on, and let a line that has reached the mark raise it too | About 135 low to exact and 1 exact to low, of 44,000. Each further guard mended one seed and broke another. A late request's reply takes the client back to an older id. |
-| An aria2's start without an id is no second machine | It mends its test. Up to one history in 5,000 that was low lost more. |
+| An aria2's start without an id is no second machine | It mends its test. It counted two machines too high, and was [narrowed](bugs/aria2-at-a-new-address-loses-bytes.md). |
 | rTorrent's zeros at a new URL are a start | It mends its test, and made no history wrong. |
 
 ## Proofs
@@ -64,4 +64,4 @@ In each pair the requests are the same, and the totals are not.
 The third rests on a trial with Transmission 3.00. A URL that is added loses the others' ids, but not the id of a reply that is under way. So an unbroken line of ids does not show that no tier was added.
 
 `AURLThatIsAddedAmidFailuresCountsTooMuch` has its twin in its test. A one-sided rule on `left` mended its seed 1153 and nothing else in 105,000 histories, and would lose bytes where a recheck finds damage at a failover.
-`AnAnnounceThatALaterRunOvertakesCanCountTooMuch` had no new attempt.
+[Further attempts](last-counting-attempts.md) followed.

@@ -1,10 +1,6 @@
 # Open bugs without an attempt, and leads that nobody has followed
 
-The README's known issues lists every open bug with its test. Those with an attempt or a proof have a file in `bugs/`. This page has the rest.
-
-## No attempt
-
-- Several losses that the recordings of real clients show with the `tracker id` stripped. They are `TestKnownBugStockClientsWithoutTheirTrackerIDsLoseRuns`.
+The README's known issues lists every open bug with its test. Those with an attempt or a proof have a file in `bugs/`, or a row in [the last attempts at counting](last-counting-attempts.md). This page has the rest.
 
 ## Leads
 

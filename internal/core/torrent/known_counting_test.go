@@ -179,3 +179,14 @@ func TestKnownBugAFallOfUploadedBehindAGapOpensARun(t *testing.T) {
 	requireCount(t, 120, sent)
 	expectMiscount(t, 120, []request{sent[0], sent[1], sent[3], sent[2]})
 }
+
+// Its start has no id and another address, like a second machine's.
+func TestKnownBugAria2WhoseStoppedFailsLosesARunAtANewAddress(t *testing.T) {
+	const steps = "0 a started 0, 1800 a - 2, edit, 2500 a started 0, 4300 a - 5, 4400 a stopped 5"
+	requireCount(t, 7<<20, stepsOf(t, "A2-1-36-", steps))
+	requests := stepsOf(t, "A2-1-36-", steps)
+	for i := 2; i < len(requests); i++ {
+		requests[i].Addr = secondAddress
+	}
+	expectMiscount(t, 7<<20, requests)
+}
