@@ -3,6 +3,7 @@ package witness
 import (
 	"errors"
 	"net/netip"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/witness/wire"
 )
@@ -12,6 +13,8 @@ const (
 	unaskedBytesMax = 32 << 20
 	// callersMax bounds the hosts that can call one session. Later ones are refused, unless the task names them.
 	callersMax = 4 * endpointsMax
+	// guestsMax is chosen. A datagram's sender can be forged, and the throttle bounds only what each host ties up.
+	guestsMax = 4
 )
 
 // allowanceOf returns the one that a host's calls share. An endpoint that is dialled has its own, which
@@ -38,6 +41,17 @@ func (s *session) hears(caller netip.Addr) bool {
 		}
 	}
 	return invited && !s.allowances[host].UsedUp()
+}
+
+// admitGuest reports whether a session that invites hears uTP from an address that its task does not name.
+func (s *session) admitGuest(caller netip.Addr) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	host := wire.HostOf(caller)
+	if s.task.invites && len(s.guests) < guestsMax && !slices.Contains(s.guests, host) {
+		s.guests = append(s.guests, host)
+	}
+	return slices.Contains(s.guests, host)
 }
 
 // admitCall bounds what a caller can send, and reports whether it may send anything. The caller holds mu.

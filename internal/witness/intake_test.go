@@ -108,14 +108,15 @@ func TestAnInvitedMemberCallsAPortOfItsOwnFromAnywhere(t *testing.T) {
 	c.member = 7
 	start(t, c.config())
 	anywhere := model.Anywhere(swarm.Loopback(1))
-	task := c.assign(model.AuditPossession, content, 1, time.Hour, netip.AddrPortFrom(swarm.Loopback(2), 1), anywhere)
-	c.awaitSession(task, "the join", func(s seen) bool { return s.joins > 0 })
-	if push(t, swarm.Loopback(2), task, content, strayBlock, 1) {
+	neighbour := seed(t, content, content)
+	task := c.assign(model.AuditPossession, content, 1, time.Hour, neighbour.addr, netip.AddrPortFrom(neighbour.addr.Addr(), 0), anywhere)
+	c.awaitSession(task, "a report", func(s seen) bool { return s.ToMs > 0 })
+	if push(t, neighbour.addr.Addr(), task, content, strayBlock, 1) {
 		t.Error("it took a call at the port that earlier members know")
 	}
 	c.with(func() { task.Addr = c.events[0].Join.Addr })
 	seed(t, content, content).AddPeers([]torrent.PeerInfo{{Addr: task.Addr, Trusted: true}})
-	if peers := c.finished(task).peers; len(peers) != 1 || len(peers[anywhere].Pieces) != 1 {
-		t.Errorf("it reports %+v", peers)
+	if peers := c.finished(task).peers; len(peers) != 1 || len(peers[anywhere].Pieces) != 1 || neighbour.sent() > 0 {
+		t.Errorf("it reports %+v, and took %d bytes at the shared endpoint", peers, neighbour.sent())
 	}
 }

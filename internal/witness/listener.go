@@ -93,9 +93,9 @@ func (p *listener) openSessions() []*session {
 	return slices.Collect(maps.Values(p.sessions))
 }
 
-// expects reports whether one of the listener's tasks has named an address.
+// expects reports whether one of the listener's tasks has named an address, or admits it as a guest.
 func (p *listener) expects(addr netip.Addr) bool {
-	return slices.ContainsFunc(p.openSessions(), func(s *session) bool { return s.knows(addr) && s.hears(addr) })
+	return slices.ContainsFunc(p.openSessions(), func(s *session) bool { return (s.knows(addr) || s.admitGuest(addr)) && s.hears(addr) })
 }
 
 // swarms hides a closed audit of feature level 1 from all but its member. An enemy who

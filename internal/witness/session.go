@@ -52,6 +52,8 @@ type session struct {
 	endpoints map[netip.AddrPort]*endpoint
 	hosts     map[netip.Addr]bool // hostOf each endpoint
 	tallies   []*tally
+	// guests lists the other hosts whose datagrams a session that invites has heard.
+	guests []netip.Addr
 	// seen is what the next report holds so far.
 	seen peerObservations
 	// open counts connections and dials, and connections does so by address.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 
 	pp "github.com/anacrolix/torrent/peer_protocol"
@@ -49,6 +50,9 @@ func (s *session) learn(addrs []netip.AddrPort) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, addr := range addrs {
+		if s.task.invites && addr.Port() != 0 && slices.Contains(addrs, netip.AddrPortFrom(addr.Addr(), 0)) {
+			continue // another member has this endpoint too, and may answer
+		}
 		if addr := unmapped(addr); s.endpoints[addr] == nil && len(s.endpoints) < endpointsMax {
 			s.endpoints[addr] = &endpoint{wait: firstRedial, allowance: wire.NewAllowance(s.self.Torrent, s.takeBytes)}
 			s.hosts[hostOf(addr.Addr())] = true

@@ -83,3 +83,20 @@ func TestSpaceAroundATokenKeepsItsSpool(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnInvitationHearsUTPFromAFewUnnamedHosts(t *testing.T) {
+	for invites, want := range map[bool]int{false: 0, true: guestsMax} {
+		audit := &task{Task: model.Task{Assignment: model.Assignment{Kind: model.AuditServing, Member: 7}}, listener: new(listener), invites: invites}
+		s, member := newSession(new(Host), audit, &wire.Torrent{Size: 1, PieceLength: 1}, 0), netip.MustParseAddrPort("203.0.113.1:1")
+		s.learn([]netip.AddrPort{member}) // the session never runs, so dials nobody
+		p, heard := &listener{sessions: map[model.InfoHash]*session{{}: s}}, 0
+		for n := range byte(100) {
+			if caller := netip.AddrFrom4([4]byte{198, 51, 100, n}); p.expects(caller) {
+				heard++
+			}
+		}
+		if heard != want || !p.expects(member.Addr()) {
+			t.Errorf("it hears %d of 100 hosts, want %d and the member", heard, want)
+		}
+	}
+}

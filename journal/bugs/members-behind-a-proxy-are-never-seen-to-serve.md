@@ -22,6 +22,9 @@ Transmission did that in one case of four. An announce-only proxy takes longer, 
 
 **Cost.** One more port for each such audit. An accomplice that is told the port can send the piece, as it already could through a relay at the member's own port.
 
+**Its tester found two faults.** The port heard uTP only from the announced address, and Transmission does not get through by TCP after that. It now hears four other hosts, and no more, since a datagram's sender can be forged (`TestOnlyAnInvitationHearsUTPFromAFewUnnamedHosts`).
+And the shard took a shared endpoint out of the task even for a witness of release 79328b7, which cannot invite, and 5 to 7 of 9 honest clients turned suspect. The task now only marks it, and a witness that invites leaves it alone.
+
 **What is left.** A member that neither takes a call nor makes one sends what a faker sends. Its claim of 25 MB beside a false 8 equals a false 25 beside a true 8 and a seeder that crashed with 17, and neither shows a piece. So no rule pays the one and not the other.
 Transmission 3 calls only the first port that it is told at an address, so each witness machine has one try in a swarm until it restarts.
 

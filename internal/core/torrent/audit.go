@@ -124,8 +124,9 @@ func (s *Shard) tasks(request *TasksRequest) (TaskList, error) {
 	return tasks, nil
 }
 
-// endpointsFor returns a task's endpoints. A member that shares one is not dialled there, since its neighbour may answer.
-// It is invited to call from anywhere, as is one that has sent no piece, in every second audit. The others keep strangers out.
+// endpointsFor returns a task's endpoints. A member that shares one is invited to call from anywhere, and so is one that has sent
+// no piece, in every second audit. The others keep strangers out. A shared address is listed once more with port zero,
+// which tells a witness that invites not to dial it, since the neighbour may answer.
 func (s *Shard) endpointsFor(sw *swarm, a *model.Assignment) []netip.AddrPort {
 	addrs := sw.dial(a, s.clock.NowMs)
 	if !s.policy.Has(model.Level3) || a.Member == 0 || a.Kind != model.AuditServing && a.Kind != model.AuditPossession {
@@ -134,7 +135,7 @@ func (s *Shard) endpointsFor(sw *swarm, a *model.Assignment) []netip.AddrPort {
 	invited := sw.buffer.AuditHistory(a.Member).InvitesNext()
 	for i, addr := range addrs {
 		if s.sharedByAnother(sw, a.Member, addrs[i:i+1]) {
-			addrs[i], invited = netip.AddrPortFrom(addr.Addr(), 0), true
+			addrs, invited = append(addrs, netip.AddrPortFrom(addr.Addr(), 0)), true
 		}
 	}
 	if p := sw.latestPeer(a.Member); invited && p != nil {

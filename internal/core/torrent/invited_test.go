@@ -58,7 +58,7 @@ func TestEverySecondAuditInvitesAMemberUntilItSendsAPiece(t *testing.T) {
 	}
 }
 
-func TestAMemberAtASharedEndpointIsInvitedAndNotDialled(t *testing.T) {
+func TestAMemberAtASharedEndpointIsInvited(t *testing.T) {
 	for _, level := range []model.Level{model.Level2, model.Level3} {
 		r, member, neighbour := newRig(t, usualIntervalMs), seeder(1, 1), seeder(1, 2)
 		r.policy.Level, neighbour.Addr = level, member.Addr
@@ -66,7 +66,7 @@ func TestAMemberAtASharedEndpointIsInvitedAndNotDialled(t *testing.T) {
 		r.mustAnnounce(neighbour)
 		want := []netip.AddrPort{member.Addr}
 		if level == model.Level3 {
-			want = []netip.AddrPort{netip.AddrPortFrom(member.Addr.Addr(), 0), anywhere}
+			want = append(want, netip.AddrPortFrom(member.Addr.Addr(), 0), anywhere)
 		}
 		dial, result := r.askForPiece(member, 1, pieceFrom(anywhere))
 		if !slices.Equal(dial, want) || result.Assignment != 1 || (result.Verified > 0) != (level == model.Level3) {

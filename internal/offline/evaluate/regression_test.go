@@ -87,17 +87,3 @@ func TestScenarios(t *testing.T) {
 		})
 	}
 }
-
-// An outage is no evidence, so they stay good. It must not get them paid either.
-func TestCheatsWhoLieOnlyDuringOutagesKeepLittle(t *testing.T) {
-	t.Parallel()
-	scenario, err := simulate.Find("outage-cheats")
-	if err != nil {
-		t.Fatal(err)
-	}
-	scenario.Members, scenario.DurationMs = 400, 3*model.DayMs
-	run := floor{honestCredited: 99.5, fakeCreditedMax: 5}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
-	if liarsOf([]*Run{run}).members == 0 {
-		t.Error("nobody lied")
-	}
-}

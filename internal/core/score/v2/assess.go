@@ -37,8 +37,8 @@ type assessment struct {
 	short float64
 	// suspected is the part of the gap's excuse that is downloads which back nothing for now.
 	suspected float64
-	// unrecorded is set if any account is, since the gap that its claim opens falls on all.
-	unrecorded bool
+	// unrecorded and unserved are set if any account is, since the gap that its claim opens falls on all.
+	unrecorded, unserved bool
 	// unweighed is all downloads, whatever they back.
 	unweighed float64
 	// aside is each account's part of the gap that the others need not explain, or nil: see setAside.
@@ -77,6 +77,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 	}
 	p.auditable = p.auditable || s.level3 && s.auditable()
 	a.unweighed, a.unrecorded = gap.Received, slices.ContainsFunc(p.accounts, func(acc account) bool { return acc.unrecorded })
+	a.unserved = slices.ContainsFunc(p.accounts, func(acc account) bool { return acc.unserved })
 	suspected, refuted := float64(a.sources.suspected*gap.Received), float64(a.sources.refuted*gap.Received)
 	a.backing = float64(max(0, 1+a.sources.charged-a.sources.suspected-a.sources.refuted) * gap.Received)
 	a.Level3, a.Unlikely = s.level3, float64(a.sources.charged*gap.Received)
@@ -223,7 +224,7 @@ func (s *scorer) pay(a *assessment) {
 			more, share.Believed = min(more, max(0, most-e.drawn)), min(share.Believed, float64(most))
 			a.sources.awaitsPieces = true
 		}
-		if e.unserved && !a.excused() {
+		if a.unserved && !a.excused() {
 			share.Believed = 0 // such a gap never lowers the record, so the record must not pay for it
 		}
 		more = s.beyondDispute(a, e, more)

@@ -263,15 +263,20 @@ func TestALongerIntervalStrandsNoHeldBytes(t *testing.T) {
 func TestARecordEarnsNoAllowanceAcrossAnOutage(t *testing.T) {
 	gap := []model.Period{during(0, 11)}
 	for name, c := range map[string]struct {
-		outages, elsewhere []model.Period
-		believed           bool
+		outages, elsewhere  []model.Period
+		believed, bystander bool
 	}{
-		"no outage": {nil, nil, true},
-		"an outage": {gap, nil, false},
-		"a restore": {gap, gap, true},
-		"a move":    {nil, gap, true},
+		"no outage":                           {nil, nil, true, false},
+		"an outage":                           {gap, nil, false, false},
+		"an outage in another member's claim": {gap, nil, false, true},
+		"a restore":                           {gap, gap, true, false},
+		"a move":                              {nil, gap, true, false},
 	} {
 		h := &history{size: 1 << 30, claims: []evidence.Claim{{Member: 1, Period: during(0, 12), Uploaded: 1 << 30, UpPercent: 100}}}
+		if c.bystander {
+			h.claims[0].FromMs = gap[0].ToMs + 1
+			h.claims = append(h.claims, evidence.Claim{Member: 2, Period: during(0, 12), Uploaded: 1 << 10, UpPercent: 100})
+		}
 		var excused, most int64
 		for _, f := range h.follow(t, 80, func(_ int64, in *evidence.Inputs) {
 			in.Outages, in.Elsewhere, in.Priors = c.outages, c.elsewhere, []evidence.Prior{{Member: 1}}
