@@ -20,7 +20,7 @@ These are fake bytes paid and honest bytes credited, on 400 members and seeds 18
 | **No allowance** | 10.8%, 99.92% | 5.5%, 99.93% |
 | No allowance, and the gap is evidence again | not run | 3.5%, 99.95%, and 5% are flagged |
 
-The table has the first version, which denied only the claim that spans the outage. Its tester showed that a cheat who lies just after one is shielded by any other member's claim across it, and was paid 2.0 of 2.5 GiB. So the rule now covers the whole period, as the shield does.
+The table has the first version, which denied only the claim that spans the outage. Its tester showed that a cheat who lies just after one is shielded by any other member's claim across it, and was paid 2.0 of 2.5 GiB. So the rule now covers the whole period, as the shield does. That cheat now gets 0.8 GiB, which is the slack. The release gives it 0.02, since its record falls there.
 
 **What is left.** Such a cheat's record also wins it backing that is in dispute, as against another cheat's claim. On the seed of the known test that was 4.9% with the first version and 5.5% with the second, against a limit of 5%, and small communities differ widely. Weighing the claim like a newcomer's as well gave 9.5% without audits and 6.4% with them, and cost honest members more, so it was dropped.
 

@@ -18,7 +18,7 @@ Task and report use the unspecified endpoint for this, so no format changes, and
 | A port of its own in every audit | A stranger who scans the machine could keep any firewalled member from serving. Now it can spoil only every second audit. |
 
 **With real clients,** whose relays announced from a proxy's address, libtorrent, aria2, rTorrent and Transmission all sent good pieces from behind a shared endpoint, and the first three from behind a proxy of their own.
-Transmission did that in one case of four. An announce-only proxy takes longer, since closed audits are tried first. A real SOCKS5 proxy was not run.
+Transmission did that in one case of four, and in three of four once uTP was heard. An announce-only proxy takes longer, since closed audits are tried first. A real SOCKS5 proxy was not run.
 
 **Cost.** One more port for each such audit. An accomplice that is told the port can send the piece, as it already could through a relay at the member's own port.
 

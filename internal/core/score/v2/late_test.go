@@ -261,7 +261,7 @@ func TestALongerIntervalStrandsNoHeldBytes(t *testing.T) {
 
 // The member has a good record, and claims a copy that nobody reports. Across an outage that costs its record nothing, so it could do so in each.
 func TestARecordEarnsNoAllowanceAcrossAnOutage(t *testing.T) {
-	gap := []model.Period{during(0, 11)}
+	gap := []model.Period{during(0, 1)}
 	for name, c := range map[string]struct {
 		outages, elsewhere  []model.Period
 		believed, bystander bool
