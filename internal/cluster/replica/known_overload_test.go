@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -29,4 +30,44 @@ func TestKnownBugANarrowLeaderKeepsItsStormAfterAnotherLinkWasFull(t *testing.T)
 	s.offer(10*time.Second, s.followers()...)
 	got, offered := s.offer(10*time.Second, s.followers()...)
 	knownbug.Expect(t, got.served >= offered*9/10, "10 s after the second leader's link alone had narrowed, %d of %d announces were acknowledged", got.served, offered)
+}
+
+// The announces that it answered before it was choked excuse its backlog, for up to two seconds.
+func TestKnownBugAStormsChokedLeaderIsFoundLate(t *testing.T) {
+	s := newStorm(t, stormByteTime/10)
+	s.offer(5*time.Second, s.followers()...)
+	s.byteTime[s.leader] = 5 * stormByteTime
+	s.offer(1500*time.Millisecond, s.followers()...)
+	knownbug.Expect(t, s.follower.sick(s.leader.config.Self), "1.5 s after its link was choked, the leader is not yet found sick")
+}
+
+// shareInbound has all frames to one node wait in one queue, in place of their senders'.
+func (s *storm) shareInbound(receiver *testNode, byteTime *time.Duration) {
+	var busyUntil time.Duration
+	for _, n := range s.nodes {
+		outbound := n.queue
+		n.queue = func(to roster.NodeID, bytes int, deliver func()) {
+			if to != receiver.config.Self {
+				outbound(to, bytes, deliver)
+				return
+			}
+			busyUntil = max(busyUntil, s.now) + time.Duration(bytes)**byteTime
+			step := busyUntil/s.step + 1
+			s.arrivals[step] = append(s.arrivals[step], deliver)
+		}
+	}
+}
+
+// The entries that it has missed fill its link, and the answers to its announces wait behind them.
+func TestKnownBugAFollowerThatCatchesUpOnANarrowLinkAcknowledgesLittle(t *testing.T) {
+	s, byteTime := newStorm(t, stormByteTime/10), stormByteTime
+	s.shareInbound(s.follower, &byteTime)
+	if got, offered := s.offer(5*time.Second, s.followers()...); got.served < offered*9/10 {
+		t.Fatalf("the link carries only %d of %d announces", got.served, offered)
+	}
+	for _, byteTime = range []time.Duration{6 * stormByteTime, stormByteTime} {
+		s.offer(15*time.Second, s.followers()...)
+	}
+	got, offered := s.offer(10*time.Second, s.followers()...)
+	knownbug.Expect(t, got.served >= offered*9/10, "15 s after one follower's link had widened, %d of both followers' %d announces were acknowledged", got.served, offered)
 }
