@@ -43,3 +43,20 @@ func TestKnownBugANodeThatFallsSickDuringAnImportKeepsItsShards(t *testing.T) {
 	})
 	knownbug.Expect(t, leads == 0, "20 s after it gained 200 ms of delay, the node leads %d shards", leads)
 }
+
+// For a second the sound node has no prompt link, and the choked node's last word is that it is well.
+func TestKnownBugALongPauseBesideAChokedNodeWithdrawsTheThird(t *testing.T) {
+	t.Parallel()
+	var inService bool
+	play(t, 3, 1, func(s *task) {
+		const pause = 2 * time.Second
+		choked := s.nodes[0]
+		choked.sickness.bytesPerSec = 5_000
+		s.spawn(func(t *task) { t.offer(diagnosisMax, choked) })
+		s.sleep(500 * time.Millisecond)
+		s.afflict(s.nodes[1], ailment{pause: pause, pauseEvery: pause}, pause)
+		s.sleep(5 * time.Second)
+		inService = s.nodes[2].process.host.InService()
+	})
+	knownbug.Expect(t, inService, "5 s after another node's pause, the sound node is out of service")
+}

@@ -13,6 +13,15 @@ Three real nodes shared a few cores with their load, on a busy machine.
 | K51 | Three kills of all nodes with their restart markers lost, at 3,000 a second | Every shard served 0.9 to 1.1 s after the start. |
 | K51 | Three times: C is down, A returns with an old disk, and B comes back later | Every shard served 1.0 to 1.2 s after B's return. The state had 20,000 peers, so this says nothing of the restart of 18.9 s on aged state. |
 
+## K50 on busy cores
+
+The same eight pauses were run again on four cores that other work shared. Running nodes refused 1,705 and 679 announces in two runs of 79328b7, and 3,234, 0 and 0 in three of the present code.
+In the one such run that counted by node, all were refused by the node whose own pause had just ended, in the first second of the next one.
+
+By reading, that node's last replies were late, so its gate takes it to be overloaded and does not open the room for elections. `TestKnownBugANodeThatIsStillBehindShedsDuringAnElection` in `internal/frontend/admit` shows that much. The real refusals were not traced to it.
+
+We tried opening that room for any silent shard. It mends the test, but in the model an overloaded node then held 31,700 announces and answered after up to 3.9 s, and two tests of overload failed. It was not kept.
+
 ## Which promise each breaks
 
 | | promise | state |
@@ -20,7 +29,7 @@ Three real nodes shared a few cores with their load, on a busy machine.
 | K44, a storm's audits began a collapse | The storm must be withstood, and announces must not starve replication. | Broken then. The audits were made cheaper, [witnesses' fetches](F77-witnesses-fetch-files.md) are bounded, and the collapse itself is [K42](K42-K43-a-full-link-stays-full.md). The run on 1,000 machines has not been repeated. |
 | K45, 2.2% unacknowledged over HTTPS with one node dead | The design's target of 20,000 a second on nodes of 4 cores. None of the five. | Still missed. Only cheaper handshakes would meet it, which is speed work. The manual asks for 6 cores. |
 | K46, 0.3 to 0.5% shed on three sites | Other nodes hold announces through a failover of about 2 s. | Those runs had 20,000 descriptors, and so 14,532 places, which 7,500 a second fill in 1.94 s. The manual's 65,536 give 32,768 places, or about 4 s. That is arithmetic, and was not run. |
-| K48, a node that falls sick during an import | The others take over within about 10 s. | The manual calls a node sick only if its own work does not explain it. An import causes delay, loss and stalls too, so the probes of the two cases are alike, and [judging them](../own-work.md) found well nodes sick. A dead leader is replaced as usual. Unchanged. |
+| K48, a node that falls sick during an import | The others take over within about 10 s. | The manual calls a node sick only if its own work does not explain it. An import causes delay, loss and stalls too, so the probes of the two cases are alike, and [judging them](../own-work.md) found well nodes sick. A dead leader is replaced as usual. It is unchanged, and `TestKnownBugANodeThatFallsSickDuringAnImportKeepsItsShards` shows it. |
 | K52, refusals at 50,000 a second on one torrent, and at tenfold | The first is beyond the stated size. The second misses the design's target for tenfold. None of the five. | Still unmeasured, and speed work. |
 | K53, a reboot beside a missing replica, or two clocks that disagree | None. | Both waits keep a promise. Without them an old disk could lose acknowledged writes, or a clock that runs ahead could end every deadline. |
 | K60, a flood that names 200,000 torrents | None. | It is within the stated rate, and [looks like a seedbox's restart](../rate-limit.md). |

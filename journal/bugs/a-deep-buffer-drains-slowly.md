@@ -9,11 +9,24 @@
 | HTTP | 2,250 of 4,300 | 25 s |
 | HTTPS | 3,225 of 7,000 | 5 s |
 
-So the slow recovery is not peculiar to HTTPS. It goes with the buffer's length and the link's room. The manual says 10 to 15 s.
+So the slow recovery is not peculiar to HTTPS. It goes with the buffer's length and the link's room. The manual said 10 to 15 s, and now names this case.
 
 **Cause,** by the model. A SYN crosses the link before the port can drop it, and repeated ones take most of the room that would drain the buffer.
 
-**Open.** No fix was tried. `TestKnownBugADeepBufferDrainsSlowly` in `internal/frontend/throttle` shows it.
+**Failed attempts,** all in the model. The test asks for 2,700 a second from 15 s after the link has widened.
+
+| change to the throttle | served from 15 to 20 s | 2,700 again after | other tests that fail |
+| --- | --- | --- | --- |
+| None | about 2,200 | 23 s | |
+| A closed port takes 20 connections a second, and not 100 | 2,418 | 21 s | 2 |
+| It closes at a queue of 2.5 s, and not of 0.7 s | 2,186 | 23 s | 1 |
+| The same, and it aims at a queue of 0.6 s | 2,221 | 22 s | 2 |
+| Its estimate grows five times as fast | 2,149 | 24 s | 0 |
+
+A rule that was told the true queue, took nothing until that was short, and then filled the link exactly, needed 22 s. It needed 18 s if it kept a queue of a second, at which real shards lose their leaders.
+So the throttle is within about a second of what dropping SYNs can do there.
+
+**Open.** `TestKnownBugADeepBufferDrainsSlowly` in `internal/frontend/throttle` shows it.
 
 ## Late answers on a longer route in a surge
 

@@ -24,6 +24,6 @@ A leader that uses half its cores is left to the other symptoms, since its queue
 The fastest round trip of a second was tried first. Batches pass in bursts, so it swung between 20 and 80 ms. Asking for a window was tried too, and one follower of two never had one.
 
 **Cost.** A storm that fills every link alike moves once before that is known, comes back after the probation, and is tried again 2 minutes later. In 400 s of the model that made 10 elections. Before it made 141, since the excuse ended with the window.
-A narrow leader can still keep a storm for 2 minutes after another node's link was full, if it answers two thirds of the best rate.
+A narrow leader can still keep a storm for 2 minutes after another node's link was full, if it answers two thirds of the best rate. `TestKnownBugANarrowLeaderKeepsItsStormAfterAnotherLinkWasFull` shows that, with 69% acknowledged. No further fix was tried.
 
 **Tests.** `TestANarrowLeaderGivesWayWhileTheFrontEndsShed`, `TestALeaderWhoseLinkAloneIsNarrowGivesWay` and `TestAStormThatFillsEveryLinkDoesNotKeepMoving` in `internal/cluster/replica`.

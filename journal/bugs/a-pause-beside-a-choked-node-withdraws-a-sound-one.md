@@ -1,0 +1,18 @@
+# A pause beside a choked node took a sound one out of service
+
+**Found by** a tester of the last changes. Release 79328b7 has it too.
+
+**How it showed.** One node's link to the others was cut to 200 kbit/s, while all nodes paused for 0.3 s of each second. In 2 of 9 runs a sound node failed `/readyz` for 12 s, and the choked one passed again.
+
+**Cause.** A node blamed its own link if one link had a backlog, that peer said that it was well, and no link was prompt at that instant. The choked peer's later word waits in the backlog, and a pause of 200 ms makes the sound link late.
+The choked node then heard of no node that could relieve it, and ended its own withdrawal.
+
+**Fix.** No link may have been prompt for 750 ms, which is as long as a backlog takes to show. A node's own pause adds at most 200 ms to that time.
+
+With pauses of 0.3 s that came every 0.5 to 1 s, a sound node withdrew in 6 of 25 runs on real processes before, and in none of 25 after. In one of the latter a node had been found starved before the choke, since 24 nodes shared four cores.
+
+**Cost.** None was measured. A choked node failed `/readyz` after 1.1 to 1.4 s before, and after 1.1 to 1.3 s now, with the queue on either side of it.
+
+**Partly fixed.** In the simulator a pause of 0.9 s does no harm. One of 1.2 s or more still withdraws the third node for 10 s, if it begins within about a second of the choke. That node then has no prompt link for as long as a choked one. Nothing was tried for this.
+
+**Tests.** `TestPausesBesideAChokedNodeLeaveTheOthersInService` in `internal/faultsim` fails without the fix, in its case with one pausing node. `TestKnownBugALongPauseBesideAChokedNodeWithdrawsTheThird` shows what is left.
