@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/sleep"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
@@ -70,10 +71,24 @@ func (n *Node) Vouch() error {
 	return err
 }
 
-// SnapshotSoon is replica.Host.SnapshotSoon.
-func (n *Node) SnapshotSoon(group fsm.Group) {
-	e := n.engine.Load()
-	e.inbox.enqueue(func() { e.host.SnapshotSoon(group) })
+// SnapshotDirectorySoon is replica.Host.SnapshotSoon for the directory.
+func (n *Node) SnapshotDirectorySoon() {
+	n.snapshotAsked.Store(true)
+	n.engine.Load().snapshotDirectorySoon()
+}
+
+func (e *engine) snapshotDirectorySoon() {
+	e.inbox.enqueue(func() { e.host.SnapshotSoon(fsm.Directory) })
+}
+
+// repeatSnapshot asks again, once the directory has caught up, for a snapshot that an earlier engine may not have written.
+func (e *engine) repeatSnapshot() {
+	for sleep.For(e.ctx, time.Second) && e.node.snapshotAsked.Load() {
+		if _, err := e.call(fsm.Directory, replica.Barrier, nil); err == nil {
+			e.snapshotDirectorySoon()
+			return
+		}
+	}
 }
 
 // Spare returns the line in which this node's work waits for a spare processor.

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
@@ -175,4 +176,24 @@ func (r *rig) crash(i int) {
 	if err := r.node(i).Close(); err != nil && !errors.Is(err, syscall.ENOSPC) {
 		r.t.Fatal(err)
 	}
+}
+
+func TestASnapshotThatWasAskedForOnAFullDiskIsTakenOnceThereIsSpace(t *testing.T) {
+	t.Parallel()
+	r, files := newRig(t), newFillable(".log", syscall.ENOSPC)
+	r.configs[0].files = files
+	r.found().awaitWhole()
+	full := r.node(0).engine.Load()
+	files.full.Store(true)
+	r.await("the disk to be found full", func() bool {
+		_, _ = add.Call(r.node(1), fsm.Directory, &numbered{writer: 1, number: 1}) // its leader may be the full node
+		return full.diskFull.Load()
+	})
+	r.node(0).SnapshotDirectorySoon()
+	files.full.Store(false)
+	r.await("a snapshot", func() bool {
+		e := r.node(0).engine.Load()
+		counters, err := ask(e, (*replica.Host).Counters)
+		return err == nil && !e.diskFull.Load() && counters["snapshots_taken"] > 0
+	})
 }

@@ -92,6 +92,7 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 		e.tasks.Go(e.awaitSpace)
 	} else {
 		e.tasks.Go(e.keepScrubbing)
+		e.tasks.Go(e.repeatSnapshot)
 		e.tasks.Go(e.watchFiles)
 		e.tasks.Go(e.keepHistoryComplete)
 	}

@@ -47,6 +47,8 @@ type Node struct {
 	engine    atomic.Pointer[engine] // replaced when a damaged archive is, and after a full disk
 	// diskRetries counts the recent returns to a disk that had been full.
 	diskRetries atomic.Int32
+	// snapshotAsked is set by SnapshotDirectorySoon, and outlasts an engine.
+	snapshotAsked atomic.Bool
 
 	// emptyDirectory is the snapshot of the directory before its first entry.
 	emptyDirectory []byte

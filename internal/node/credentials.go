@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // keepCredentials has each change of the staff's and the site's tokens reach this node's snapshot. The metrics and
@@ -15,7 +14,7 @@ func (n *node) keepCredentials(ctx context.Context) {
 	repeat(ctx, n.period, func() {
 		present := slices.Concat(n.directory.Credentials(directory.HolderStaff), n.directory.Credentials(directory.HolderSite))
 		if !slices.EqualFunc(present, kept, func(a, b directory.Credential) bool { return a.Hash == b.Hash }) {
-			n.cluster.SnapshotSoon(fsm.Directory)
+			n.cluster.SnapshotDirectorySoon()
 			kept = present
 		}
 	})

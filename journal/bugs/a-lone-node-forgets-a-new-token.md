@@ -8,8 +8,10 @@
 
 **Fix.** A node takes a snapshot of the directory within a second of a change to the staff's or the site's tokens. Applying the log of a replica in doubt was the other way, and would have changed recovery itself.
 
+The tester of the change replaced a token while a node's disk was full. That snapshot was never written, so the node later took the old token and not the new. It now asks again whenever it reopens its store.
+
 A node that was cut off before the token was made cannot know it, and answers 503 as before.
 
 **Cost.** One snapshot of the directory for each such change, and at most one for each start.
 
-**Test.** `TestANodeThatStartsAloneKnowsTheNewestMetricsToken` in `internal/endtoend`.
+**Test.** `TestANodeThatStartsAloneKnowsTheNewestMetricsToken` in `internal/endtoend`, and `TestASnapshotThatWasAskedForOnAFullDiskIsTakenOnceThereIsSpace` in `internal/cluster`.
