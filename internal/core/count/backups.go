@@ -52,3 +52,24 @@ func (c *Chain) afterResume(p *passage) (totals amounts) {
 	c.paused = moment{}
 	return totals
 }
+
+// noteStop keeps the mark at a stopped that has reached it, in c as it is or as p found it. A URL that misses the
+// stopped, or the next start, has an id from before.
+func (c *Chain) noteStop(p *passage) {
+	for _, at := range [...]*Chain{&p.before, c} {
+		if p.isLibtorrent() && len(c.heads) > 0 && at.stopped && at.mark.covers(at.final) {
+			c.changed = moment{at.mark, at.roseAtMs}
+		}
+	}
+}
+
+// afterStop returns p's totals if it is such a URL's start in a later run. It may be a straggler only if those add nothing.
+func (c *Chain) afterStop(p *passage) amounts {
+	last := &c.changed
+	totals := last.mark.plus(p.amounts)
+	later := p.nowMs-last.atMs > p.longestWayMs() || p.up > last.mark.up || c.mark.covers(totals)
+	if last.atMs == 0 || p.event != model.EventStarted || p.volume() == 0 || p.repeated || c.branched || !later {
+		return amounts{}
+	}
+	return totals
+}

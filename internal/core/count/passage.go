@@ -145,9 +145,10 @@ func (c *Chain) followLeadingLine(t *model.TrackerID, x *report) model.TrackerID
 // followLine counts p, and raises next, the id for its reply, to what the client has reached. It reports whether that is known.
 func (r *Record) followLine(p *passage, next *model.TrackerID, age Age) (rise amounts, known bool) {
 	c, line := &r.chain, totalsOf(next)
+	least := line
 	if p.echoed != nil {
-		line = line.higher(c.afterResume(p))
-		rise = r.countLine(p, line)
+		least = line.higher(c.afterResume(p)).higher(c.afterStop(p))
+		rise = r.countLine(p, least)
 	} else {
 		rise = c.reach(c.takeCounted(p.found), p.nowMs)
 		c.stopped = c.stopped || p.event == model.EventStopped && p.followed
@@ -170,9 +171,10 @@ func (r *Record) followLine(p *passage, next *model.TrackerID, age Age) (rise am
 	if reached.down > line.down {
 		next.Downloaded = r.downloadedAt(p)
 	}
-	totals := reached.higher(line)
+	totals := reached.higher(least)
 	next.TotalUp, next.TotalDown = totals.up, totals.down
 	c.noteResume(p, totals)
+	c.noteStop(p)
 	return rise, bound || p.echoed != nil
 }
 

@@ -158,3 +158,17 @@ func TestAnyURLsHashLeavesTheRecordReadable(t *testing.T) {
 		}
 	}
 }
+
+// The backup URL has heard a whole run and a resume. The first URL then gets a start, just after the backup has had the same bytes or fewer.
+func TestLibtorrentReturnsToItsFirstURLBesideAnAnnounceToItsBackup(t *testing.T) {
+	for _, steps := range []string{
+		"0 a started 0, 1800 b started 4, 2000 b stopped 15, 2010 b started 0, 3810 b - 8, 3810.1 a started 8, 4000 a stopped 27",
+		"0 a started 0, 1800 b started 4, 2000 b stopped 15, 2010 b started 0, 3810 b - 8, 3830 a started 9, 4000 a stopped 27",
+		"0 a started 0, 900 a stopped 15 lost, 2000 b started 0, 3800 b - 8, 3820 a started 9, 4000 a stopped 27",
+		"0 a started 0, 20 b started 4, 30 b stopped 15, 35 b started 0, 60 b - 8, 60.1 a started 8, 80 a stopped 27",
+	} {
+		requireCount(t, 42<<20, stepsOf(t, libtorrent, steps))
+	}
+	// It announces to both, and the second is down through the pause.
+	requireCount(t, 31<<20, stepsOf(t, libtorrent, "0 a started 0, .1 b started 0, 120 a stopped 10, 150 a started 0, 170 b started 21"))
+}
