@@ -26,7 +26,7 @@ A rule was measured alone, on the same histories with and without it. Counting t
 | `AHybridThatIsServedByItsSecondHashLosesTheFirstsLastReports` | The deleted hash counts one more report of each peer. | A client that knows only that hash. | One that announces both, half an interval apart, counts 400 of 350. |
 | `Aria2WhoseStoppedFailsLosesARunAtANewAddress` | [See its file](bugs/aria2-at-a-new-address-loses-bytes.md). | | |
 
-A further rule gave an id to libtorrent's `started` with bytes at a backup URL, after a first URL had kept it waiting. Of 40,000 scripted histories it made 40 exact ones low. Adding those bytes to the offer made over 200 high.
+A further rule gave an id to libtorrent's `started` with bytes at a backup URL, after a first URL had kept it waiting. Of 40,000 scripted histories it made 44 exact ones low. Adding those bytes to the offer made over 200 high.
 
 ## Twins
 

@@ -190,3 +190,9 @@ func TestKnownBugAria2WhoseStoppedFailsLosesARunAtANewAddress(t *testing.T) {
 	}
 	expectMiscount(t, 7<<20, requests)
 }
+
+func TestKnownBugLibtorrentsURLThatMissedAPauseCanLoseBytes(t *testing.T) {
+	// The last start may be a straggler, so its bytes are only offered.
+	expectMiscount(t, 181<<20, stepsOf(t, libtorrent, "0 a started 0, .1 b started 0, 2965 a stopped 172, 2968 a started 0, 3040 b started 9"))
+	expectMiscount(t, 42<<20, stepsOf(t, libtorrent, "0 a started 0, 10 b started 4, 20 b stopped 15, 22 b started 0, 35 a started 8, 45 a stopped 27"))
+}
