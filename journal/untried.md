@@ -6,3 +6,15 @@ The README's known issues lists every open bug with its test. Those with an atte
 
 Each is from reading, or was seen once.
 
+- A move skips UNIT3D's inactive peers, so one that had only lapsed loses what it moved since its last announce there.
+- The lapse of an old leecher rewrites UNIT3D's `history.seeder` and `agent`.
+- Ocelot takes an empty prefix in its client list for all clients, and the bridge drops that row.
+- At an interval of 10 s, five of six Transmission clients that could not be dialled sent an audit no piece, and so did a slow leecher with pieces of 16 MiB. Their seeders' free bytes stayed held.
+- Beside a large lie after an outage, an honest seeder was paid 30 of 40 GiB, where 79328b7 paid 38.
+- Two small fakers at shared endpoints kept 5 and 9% with invitations, and nothing before.
+- An invitation opens only the address family of a member's latest peer.
+- A node stores one id for each address, so an old snapshot of the roster might overwrite an address that another node has taken over.
+- On starved cores, nodes that shared one clock logged that they were up to 60 s ahead. The machine's own clock had stepped at about that time.
+- SIGHUP leaves the temporary file of `backup` behind.
+- The memory for a backup's second copy of the directory was not measured at 400,000 members.
+- The fourth tester of the record had failed runs that were not traced: a stale row in the peer changes, 62 wrong totals in one upgrade, and about 800 of 12,000 wrong at the real pace. Its scripts are lost. The fifth tester's runs showed none of these, at shorter intervals.
