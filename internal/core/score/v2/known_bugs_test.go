@@ -1,6 +1,7 @@
 package v2_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/judge"
@@ -81,11 +82,15 @@ func TestKnownBugALyingMachineMintsItsTakes(t *testing.T) {
 
 // The other seeders announce once with no upload after the first leecher came, so their claims begin after it.
 func TestKnownBugAnInflaterCanPassForTheOnlyFirstSeeder(t *testing.T) {
-	s := inflaterFirst(t, func(seeder *client, sent int64) {
-		seeder.announce(8*minute, model.EventNone, 0, 0, 0).announce(29*minute, model.EventNone, sent, 0, 0)
-	})
-	paid := s.results[cheat].Credited
-	knownbug.Expect(t, paid <= 2*gB, "it is paid %d MiB for 1,024, and each seeder %d of 4,096", paid/mB, s.results[200].Credited/mB)
+	for _, seedersAt := range []int64{29, 35} {
+		t.Run(fmt.Sprint(seedersAt), func(t *testing.T) {
+			s := inflaterFirst(t, func(seeder *client, sent int64) {
+				seeder.announce(8*minute, model.EventNone, 0, 0, 0).announce(seedersAt*minute, model.EventNone, sent, 0, 0)
+			})
+			paid := s.results[cheat].Credited
+			knownbug.Expect(t, paid <= 2*gB, "it is paid %d MiB for 1,024, and each seeder %d of 4,096", paid/mB, s.results[200].Credited/mB)
+		})
+	}
 }
 
 // The books are exact without its claim. It sends what a small honest seeder sends beside duplicate blocks.

@@ -35,6 +35,18 @@ func TestMembersAtOneEndpointProveTheirDownloadsByCalling(t *testing.T) {
 	}
 }
 
+func TestMembersWithAProxyEachProveTheirDownloadsAtTheirEndpoints(t *testing.T) {
+	s := newSite(t)
+	sw := s.swarm(gB, true)
+	sw.upload(seeder, 0, 2*gB)
+	for i := range model.MemberID(2) {
+		sw.start(100+i, minute, gB).announce(20*minute, model.EventCompleted, 0, gB, 0).announce(50*minute, model.EventNone, 16*mB, gB, 0)
+		sw.assign(1, 100+i, 21*minute, 16*mB).report(true, sent(100+i, 16*mB, 0))
+	}
+	s.play()
+	s.wantCredit(seeder, 100, 100)
+}
+
 func TestASeederThatCallsFromElsewhereIsPaidBesideAFaker(t *testing.T) {
 	s := newSite(t)
 	s.askInVain(seeder, 0, 1, 2)
