@@ -250,8 +250,11 @@ func (s *scenario) printWindows() {
 			s.printf("  trial %d %s member=%d %s claimed=%d received=%d%s", t.Assignment, t.Kind, t.Member, span(t.Period), t.Claimed,
 				t.Received, flags(map[string]bool{"shown": t.Shown, "reached": t.Reached, "disturbed": t.Disturbed}))
 		}
-		for _, outage := range slices.Concat(in.Outages, in.Elsewhere) {
+		for _, outage := range in.Outages {
 			s.printf("  outage %s", span(outage))
+		}
+		for _, period := range in.Elsewhere {
+			s.printf("  elsewhere %s", span(period))
 		}
 	}
 }
