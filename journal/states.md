@@ -2,7 +2,7 @@
 
 The K numbers were on record at release 79328b7, and testers found the F numbers in it. The later bugs were found since, many of them in our own fixes.
 
-A bug that is partly fixed takes the state of what is left, or the worst state if several cases are left. An attempt counts only if its code was run, and a proof only if it covers the very case.
+A bug that is partly fixed takes the state of what is left, or the worst state if several cases are left. An attempt counts only if its code was run, and a proof only if it covers the very case. A fix that is known to work and was not made counts as not reached.
 So "not reached" can stand beside a fix that mended most of a bug. The tests of what is left are named without `TestKnownBug`, and [the last table](#open-cases) has the state of each.
 
 A remainder that is said to have no test is not among the README's known issues either.
@@ -11,11 +11,11 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
-| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 141 | 0 |
-| tried and failed | F7 | K5, K9, K11, K15, K21-K22, K29-K32, K34-K35, K40, K42-K43, K48, K77 | 14 | 27 |
-| shown to be impossible | F9-F10, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 13 | 45 |
-| breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 4 | 2 |
-| not reached | F12, F42, F84 | K20, K44-K46, K50-K52, K73-K76, K80-K84 | 30 | 25 |
+| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 154 | 0 |
+| tried and failed | F7, F42 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K42-K43, K48, K50, K77 | 32 | 46 |
+| shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 20 | 54 |
+| breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
+| not reached | F84 | K40, K44-K46, K51-K52, K73-K76, K80-K84 | 7 | 8 |
 
 ## F numbers
 
@@ -32,7 +32,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [F9](bugs/F09-late-start-loses-a-run.md) | shown to be impossible | `TestRunsOfStockClients` | `AnUnknownClientsFirstLateStartLosesTheRunBefore` |
 | [F10](bugs/F10-resume-after-backup.md) | shown to be impossible | `TestAResumeThatOnlyALostClusterHeard` | `TransmissionsResumeLooksLikeASecondURLAfterARestore` |
 | [F11](bugs/F11-paused-node-submits-old-announces.md) | fixed | `TestRequestsOlderThanTheGraceAreDropped` | |
-| [F12](bugs/F12-seq-order-changes-total.md) | not reached | `TestWithSeqAnyOrderGivesTheSameTotal` | A client whose `uploaded` falls with no start still depends on the order. It has no test. |
+| [F12](bugs/F12-seq-order-changes-total.md) | shown to be impossible | `TestWithSeqAnyOrderGivesTheSameTotal` | `AFallOfUploadedBehindAGapOpensARun` |
 | [F13](bugs/F13-a-hang-up-kills-the-https-port.md) | fixed | `TestAClientThatHangsUpEndsOnlyItsConnection` | |
 | [F14](bugs/F14-a-shorter-interval-makes-replicas-differ.md) | fixed | `TestACopyThatIsRestoredAtRandomStaysEqual` | |
 | [F15](bugs/F15-free-download-loses-its-source.md) | fixed | `TestAFreeDownloadKeepsItsDownloaderIntoTheNextWindow` | |
@@ -62,7 +62,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [F39](bugs/F39-erased-peers-never-end.md) | fixed | `TestAReaderOfChangesLearnsThatAnErasedMembersPeersAreGone` | |
 | [F40](bugs/F40-silent-peer-loses-last-bytes.md) | fixed | `TestASilentTransmissionKeepsItsLastBytes` | |
 | [F41](bugs/F41-storm-old-seeders.md) | shown to be impossible | `TestAStormWithoutWitnessesPaysEverySeeder` | `ALargeStormWithoutWitnessesShortsItsSeeders` |
-| [F42](bugs/F42-revoked-machine.md) | not reached | `TestARevokedHostHasDeniedItsTake` | A watch in a swarm with over 16 unpaid uploaders still pays nobody. It has no test. |
+| [F42](bugs/F42-revoked-machine.md) | tried and failed | `TestARevokedHostHasDeniedItsTake` | `ARevokedWatchInACrowdPaysNobody` |
 | [F43](bugs/F43-witness-bytes-forgotten.md) | fixed | `TestBytesThatAreKnownLateAreStillPaid` | |
 | [F44](bugs/F44-pardon-eats-later-bytes.md) | fixed | `TestAPardonHasPaidNoLaterClaim` | |
 | [F45](bugs/F45-late-join.md) | fixed | `TestAnAssignedWitnessOwesReportsFromItsAssignmentHoweverLateItJoins` | |
@@ -104,7 +104,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [F81](bugs/F81-search-never-learns-of-seeders.md) | fixed | `TestTimesAreWrittenAsTheSiteReadsThem` | |
 | [F82](bugs/F82-a-restore-ends-the-move-early.md) | fixed | `TestARestoreRepeatsNoSnatchAndLoadsWhatWasJustCalledAbout` | |
 | [F83](bugs/F83-a-restore-repeats-snatches.md) | fixed | `TestARestoreRepeatsNoSnatchAndLoadsWhatWasJustCalledAbout` | |
-| [F84](bugs/F84-a-restore-moves-history.md) | not reached | `TestARestoreLeavesEachTorrentItsOwnBytes` | What a backup of over three days lacks is still cut from any torrent. It has no test. |
+| [F84](bugs/F84-a-restore-moves-history.md) | not reached | `TestARestoreLeavesEachTorrentItsOwnBytes` | `ABackupOfOverThreeDaysMovesBytesBetweenTorrents` |
 | [F85](bugs/F85-a-deletion-charges-token-holders.md) | fixed | `TestATokenOutlastsItsTorrentAndItsMembersAccount` | |
 | [F86](bugs/F86-a-failed-call-registers-a-bare-torrent.md) | fixed | `TestATorrentWhoseCallFailedIsLoadedWithItsRules` | |
 | [F87](bugs/F87-second-import-keeps-the-old-base.md) | fixed | `TestASecondImportMovesTheBaseOfAPeerThatHasNotAnnounced` | |
@@ -149,7 +149,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [K17](bugs/K17-later-than-the-grace.md) | shown to be impossible | `TestTrackerIDsTellHistoriesApart` | `ARequestLaterThanTheGraceCountsTwice` |
 | [K18](bugs/K18-hybrid-counts-twice.md) | shown to be impossible | `TestAHybridsSecondHashIsNoTorrentOfItsOwn` | A second hash that the site never gave cannot be computed from the first. |
 | [K19](bugs/K19-a-move-pays-a-trial-again.md) | shown to be impossible | `TestAMoveIsRefusedWhileEarlierUploadIsUnsettled` | The bridges refuse. The tracker cannot know what another consumer has paid. |
-| [K20](bugs/K20-storm-cheats.md) | not reached | `TestAStormHoldsASurplusUntilAGoodPieceComes` | `OneEarlierPieceLetsADatalessAccountGainInAStorm`, `AStormHoldsTheSurplusOfMembersThatNoWitnessReaches` |
+| [K20](bugs/K20-storm-cheats.md) | tried and failed | `TestAStormHoldsASurplusUntilAGoodPieceComes` | `OneEarlierPieceLetsADatalessAccountGainInAStorm`, `AStormHoldsTheSurplusOfMembersThatNoWitnessReaches` |
 | [K21](limits-of-estimation.md) | tried and failed | | `CheatsArePaid` |
 | [K22](limits-of-estimation.md) | tried and failed | | `CheatsArePaid` |
 | [K23](limits-of-estimation.md) | breaks no promise | | These are targets. Confidence is promised only for honest claims. |
@@ -169,7 +169,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [K37](bugs/K37-assumptions-of-conviction.md) | shown to be impossible | `TestASecondEndpointAsksForANewPasskey` | `ThreeLyingMachinesConvictAnHonestMember`, `AnEnemyWhoLearnsTheLengthConvictsAnHonestMember`, `AThiefConvictsAnOwnerWhoNeverAnnounced` |
 | [K38](limits-of-estimation.md) | breaks no promise | | A held take waits for a good piece, as promised. Circles with only freeleech were not run again. |
 | [K39](bugs/K39-late-backing-in-a-merged-period.md) | fixed | `TestALateDownloadPassesOverClaimsThatEndedBeforeIt` | |
-| [K40](bugs/K40-switch-from-level-1.md) | tried and failed | | `ADownloadBacksClaimsOnBothSidesOfTheSwitchFromLevel1`, `AClientThatReportsOnStoppingLosesItsBackingAtTheSwitchFromLevel1` |
+| [K40](bugs/K40-switch-from-level-1.md) | not reached | | `ADownloadBacksClaimsOnBothSidesOfTheSwitchFromLevel1`, `AClientThatReportsOnStoppingLosesItsBackingAtTheSwitchFromLevel1` |
 | [K41](bugs/K41-priors-that-do-not-fit.md) | fixed | `TestEachPriorFitsInSomeTurn` | |
 | [K42](bugs/K42-K43-a-full-link-stays-full.md) | tried and failed | `TestAFullLinkRecoversOnlyWhenThrottled` | `ALeaderWithLittleRoomRecoversSlowly` |
 | [K43](bugs/K42-K43-a-full-link-stays-full.md) | tried and failed | `TestAFullLinkRecoversOnlyWhenThrottled` | `AQueueOfSecondsLeavesNoLeader`, `ALeaderWithLittleRoomRecoversSlowly`, `AFullBufferOfUnderThreeSecondsIsNotDrained` |
@@ -177,9 +177,9 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [K45](bugs/K44-K53-K60-limits-under-load.md) | not reached | | It misses the promised rate on 4 cores, which is speed work. It has no test. |
 | [K46](bugs/K44-K53-K60-limits-under-load.md) | not reached | | More descriptors should hold those announces, but that was not run. It has no test. |
 | [K47](bugs/K47-slow-node-on-three-sites.md) | fixed | `TestASickNodeIsFoundOnThreeSites` | |
-| [K48](bugs/K44-K53-K60-limits-under-load.md) | tried and failed | | Judging those seconds, before 79328b7, found well nodes sick. It has no test. |
+| [K48](bugs/K44-K53-K60-limits-under-load.md) | tried and failed | | `ANodeThatFallsSickDuringAnImportKeepsItsShards` |
 | [K49](bugs/K44-K53-K60-limits-under-load.md) | breaks no promise | | Only the sick node refuses, which it may. |
-| [K50](bugs/K44-K53-K60-limits-under-load.md) | not reached | | It did not show in eight pauses, and is untraced. It has no test and no known issue. |
+| [K50](bugs/K44-K53-K60-limits-under-load.md) | tried and failed | | `ANodeThatIsStillBehindShedsDuringAnElection`. It shows on busy cores. That the test has its cause is from reading. |
 | [K51](bugs/K44-K53-K60-limits-under-load.md) | not reached | | It did not show in six runs, and the restart on aged state was not repeated. It has no test. |
 | [K52](bugs/K44-K53-K60-limits-under-load.md) | not reached | | One torrent at that rate is beyond the promised size. The miss at tenfold is speed work, and has no test. |
 | [K53](bugs/K44-K53-K60-limits-under-load.md) | breaks no promise | | Both waits are promised, and each protects data or a deadline. |
@@ -220,9 +220,10 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 
 | bug | state | test of the fix | what is left |
 | --- | --- | --- | --- |
-| [a copied start hides a tier](recordings.md) | not reached | | `ACopiedStartHidesATierThatMissedItsStopped` |
-| [a replay from an old address](campaign-failures.md) | not reached | | `AReplayFromAnOldAddressLetsAStragglerCountTwice` |
-| [a tier that starts a moment later](placing-transmission.md) | not reached | | `ATierThatStartsAMomentLaterPassesForABackupURL` |
+| [a copied start at another name](bugs/a-resume-that-only-a-backup-url-hears.md) | shown to be impossible | | `ACopiedStartAtAnotherNameAndAReconnectCountARunTwice` |
+| [a copied start hides a tier](recordings.md) | tried and failed | | `ACopiedStartHidesATierThatMissedItsStopped` |
+| [a replay from an old address](campaign-failures.md) | tried and failed | | `AReplayFromAnOldAddressLetsAStragglerCountTwice` |
+| [a tier that starts a moment later](placing-transmission.md) | shown to be impossible | | `ATierThatStartsAMomentLaterPassesForABackupURL` |
 | [a-backup-url-beside-an-added-tier](bugs/a-backup-url-beside-an-added-tier.md) | fixed | `TestABackupURLsStoppedBesideAnAddedTierCountsOnce` | |
 | [a-backup-url-returns-after-a-lost-reply](bugs/a-backup-url-returns-after-a-lost-reply.md) | fixed | `TestAURLThatReturnsAfterALostReplyBecomesTheHead` | |
 | [a-banned-members-tokens-are-sent-for-ever](bugs/a-banned-members-tokens-are-sent-for-ever.md) | fixed | `TestTheTokenOfAMemberThatTheTrackerLacksWaitsForIt` | |
@@ -231,12 +232,13 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-completed-without-its-start](bugs/a-completed-without-its-start.md) | fixed | `TestACompletedWithoutItsStartIsASnatch` | |
 | [a-copied-start-holds-a-stopped](bugs/a-copied-start-holds-a-stopped.md) | fixed | `TestGeneratedHistories` | |
 | [a-dash-names-a-backup](bugs/a-dash-names-a-backup.md) | fixed | `TestACommandLineThatCouldBeMisreadIsRefused` | |
-| [a-deep-buffer-drains-slowly](bugs/a-deep-buffer-drains-slowly.md) | not reached | | `ADeepBufferDrainsSlowly` |
-| [a-download-across-a-restore](bugs/a-download-across-a-restore.md) | not reached | `TestADownloadAcrossARestoreIsChargedByTheLowerOfTheBackupsRuleAndTodays` | `ADownloadUnderALostRuleIsCharged` |
+| [a-deep-buffer-drains-slowly](bugs/a-deep-buffer-drains-slowly.md) | tried and failed | | `ADeepBufferDrainsSlowly` |
+| [a-download-across-a-restore](bugs/a-download-across-a-restore.md) | tried and failed | `TestADownloadAcrossARestoreIsChargedByTheLowerOfTheBackupsRuleAndTodays` | `ADownloadUnderALostRuleIsCharged` |
 | [a-failed-move-closes-a-live-tracker](bugs/a-failed-move-closes-a-live-tracker.md) | fixed | `TestAMoveThatFailsLeavesAClusterInUseServing` | |
 | [a-failed-move-opens-a-new-cluster](bugs/a-failed-move-opens-a-new-cluster.md) | fixed | `TestAMoveThatFailsLeavesANewClusterClosed` | |
 | [a-failed-takeover-stays-closed](bugs/a-failed-takeover-stays-closed.md) | fixed | `TestATakeoverThatFailsAtItsFirstStepLeavesTheClusterServing` | |
-| [a-faker-keeps-a-late-seeders-backing](bugs/a-faker-keeps-a-late-seeders-backing.md) | not reached | `TestAnUnpaidFakerLeavesALateSeederItsBacking` | A late seeder stays held behind plausible claims that use up the download. It has no test. |
+| [a-faker-keeps-a-late-seeders-backing](bugs/a-faker-keeps-a-late-seeders-backing.md) | shown to be impossible | `TestAnUnpaidFakerLeavesALateSeederItsBacking` | `AFakerWhoseClaimFitsTakesALateSeedersCopy` |
+| [a-follower-that-catches-up-acknowledges-little](bugs/a-follower-that-catches-up-acknowledges-little.md) | tried and failed | | `AFollowerThatCatchesUpOnANarrowLinkAcknowledgesLittle` |
 | [a-fresh-restore-blames-seeders](bugs/a-fresh-restore-blames-seeders.md) | fixed | `TestClaimsAcrossARestoreBlameNobodyHoweverFreshItsBackup` | |
 | [a-gap-grows-after-it-is-seen](bugs/a-gap-grows-after-it-is-seen.md) | fixed | `TestOneOldGapShieldsNobodyForLong` | |
 | [a-given-up-call-undoes-later-ones](bugs/a-given-up-call-undoes-later-ones.md) | fixed | `TestACallThatTheSiteGaveUpIsNotMade` | |
@@ -244,14 +246,19 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-late-reply-to-transmission](bugs/a-late-reply-to-transmission.md) | fixed | `TestALateReplyToTransmissionCountsNothingTwice` | |
 | [a-late-request-passes-for-a-further-run](bugs/a-late-request-passes-for-a-further-run.md) | shown to be impossible | `TestARequestUnderAnEndedRunsPeerIDAddsNoRun` | `ATiersStartThatOutlastsTheRunCountsItTwice`, `AStoppedThatOutlastsAFailoverCountsTwice` |
 | [a-late-stopped-is-offered-again](bugs/a-late-stopped-is-offered-again.md) | fixed | `TestRareHistoriesWithTrackerIDs` | |
+| [a-lone-node-forgets-a-new-token](bugs/a-lone-node-forgets-a-new-token.md) | fixed | `TestANodeThatStartsAloneKnowsTheNewestMetricsToken` | |
 | [a-longer-interval-strands-held-bytes](bugs/a-longer-interval-strands-held-bytes.md) | fixed | `TestALongerIntervalStrandsNoHeldBytes` | |
-| [a-lost-snatch-without-bytes-is-written-twice](bugs/a-lost-snatch-without-bytes-is-written-twice.md) | not reached | | `ASnatchWithoutBytesThatARestoreLosesIsWrittenTwice` |
+| [a-lost-snatch-without-bytes-is-written-twice](bugs/a-lost-snatch-without-bytes-is-written-twice.md) | fixed | `TestASnatchWithoutBytesThatARestoreLosesIsWrittenOnce` | The fix can leave out a true second snatch of that torrent after a restore. That has no test. |
 | [a-moved-node-never-catches-up](bugs/a-moved-node-never-catches-up.md) | fixed | `TestAStreamReachesANodeThatNamesItsOldAddress` | |
-| [a-narrow-leader-keeps-its-storm](bugs/a-narrow-leader-keeps-its-storm.md) | not reached | `TestANarrowLeaderGivesWayWhileTheFrontEndsShed` | It can keep a storm for 2 minutes after another node's link was full. It has no test. |
+| [a-narrow-leader-keeps-its-storm](bugs/a-narrow-leader-keeps-its-storm.md) | not reached | `TestANarrowLeaderGivesWayWhileTheFrontEndsShed` | `ANarrowLeaderKeepsItsStormAfterAnotherLinkWasFull` |
+| [a-pause-beside-a-choked-node-withdraws-a-sound-one](bugs/a-pause-beside-a-choked-node-withdraws-a-sound-one.md) | not reached | `TestPausesBesideAChokedNodeLeaveTheOthersInService` | `ALongPauseBesideAChokedNodeWithdrawsTheThird` |
 | [a-pin-stops-housekeeping](bugs/a-pin-stops-housekeeping.md) | fixed | `TestWindowsThatCannotBeKeptYetStopNoOtherHousekeeping` | |
-| [a-proxy-that-changes-host-loses-bytes](bugs/a-proxy-that-changes-host-loses-bytes.md) | not reached | | `AProxyThatChangesHostAndDropsIDsLosesBytes` |
+| [a-proxy-that-changes-host-loses-bytes](bugs/a-proxy-that-changes-host-loses-bytes.md) | shown to be impossible | | `AProxyThatChangesHostAndDropsIDsLosesBytes` |
+| [a-record-pays-for-lies-in-outages](bugs/a-record-pays-for-lies-in-outages.md) | tried and failed | `TestARecordEarnsNoAllowanceAcrossAnOutage` | `CheatsArePaid/outage` |
 | [a-refused-request-counts-a-run-twice](bugs/a-refused-request-counts-a-run-twice.md) | fixed | `TestTrackerIDsTellHistoriesApart` | |
+| [a-release-across-site-ids](bugs/a-release-across-site-ids.md) | fixed | `TestAReleaseIsDividedAsItsVerdictWas` | |
 | [a-renewal-lacks-its-second-intermediate](bugs/a-renewal-lacks-its-second-intermediate.md) | fixed | `TestARenewalNeedsItsWholeChain` | |
+| [a-renewal-with-a-short-key](bugs/a-renewal-with-a-short-key.md) | fixed | `TestARenewalNeedsItsWholeChain` | |
 | [a-replayed-start-revives-an-old-key](bugs/a-replayed-start-revives-an-old-key.md) | fixed | `TestAReplayedStartRevivesNoOldKey` | |
 | [a-report-goes-to-the-wrong-stay](bugs/a-report-goes-to-the-wrong-stay.md) | tried and failed | `TestNoClaimIsSealedAsCompleteWhileAReportOnItIsMissing` | `TwoStaysOfAWrongClockCanSwapTheirGaps`, `AClockThatIsSetForwardHidesALostFirstReport` |
 | [a-restore-after-the-bridges-upgrade-repeats-snatches](bugs/a-restore-after-the-bridges-upgrade-repeats-snatches.md) | fixed | `TestARestoreSoonAfterTheBridgesUpgradeRepeatsNoSnatch` | |
@@ -262,7 +269,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-restore-leaves-pending-behind](bugs/a-restore-leaves-pending-behind.md) | fixed | `TestARestoreLeavesNothingPendingThatItLacks` | |
 | [a-resume-after-a-failed-request-loses-bytes](bugs/a-resume-after-a-failed-request-loses-bytes.md) | tried and failed | `TestTrackerIDsTellHistoriesApart` | `AResumeWhoseRequestsFailLosesBytes`, `AResumeAtABackupURLSoonAfterAStartLosesBytes` |
 | [a-resume-looks-like-a-second-url-after-a-restore](bugs/a-resume-looks-like-a-second-url-after-a-restore.md) | shown to be impossible | | `TransmissionsResumeLooksLikeASecondURLAfterARestore` |
-| [a-resume-that-only-a-backup-url-hears](bugs/a-resume-that-only-a-backup-url-hears.md) | not reached | `TestRTorrentResumesWithoutAnEventAtABackupURL` | `AResumeThatOnlyABackupURLHearsLosesARun` |
+| [a-resume-that-only-a-backup-url-hears](bugs/a-resume-that-only-a-backup-url-hears.md) | fixed | `TestLibtorrentResumesAtABackupURLAndReturnsToItsFirst` | Its rule caused `ACopiedStartAtAnotherNameAndAReconnectCountARunTwice`. |
 | [a-retried-stopped-at-a-backup-url](bugs/a-retried-stopped-at-a-backup-url.md) | fixed | `TestARetriedStoppedAtABackupURLCountsOnce` | |
 | [a-ring-without-data-is-not-suspected](bugs/a-ring-without-data-is-not-suspected.md) | tried and failed | | `ARingWithoutDataIsNotSuspected` |
 | [a-row-without-counters-is-a-base](bugs/a-row-without-counters-is-a-base.md) | fixed | `TestARowOfOcelotWithoutCountersIsNoBase` | |
@@ -271,14 +278,16 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-second-up-deletes-the-description](bugs/a-second-up-deletes-the-description.md) | fixed | `TestAStartThatFailsLeavesARunningClusterItsDescription` | |
 | [a-second-urls-retried-start-counts-a-run-twice](bugs/a-second-urls-retried-start-counts-a-run-twice.md) | tried and failed | | `ASecondURLsRetriedStartCountsARunTwice` |
 | [a-shorter-interval-silences-witnesses](bugs/a-shorter-interval-silences-witnesses.md) | fixed | `TestASessionFollowsAShorterInterval` | |
-| [a-silent-leecher-makes-its-seeder-suspect](bugs/a-silent-leecher-makes-its-seeder-suspect.md) | not reached | `TestALeecherThatGoesOnInSilenceMakesNoEstablishedSeederSuspect` | `ASilentLeecherThatSpeedsUpMakesItsSeederSuspect` |
+| [a-silent-leecher-makes-its-seeder-suspect](bugs/a-silent-leecher-makes-its-seeder-suspect.md) | fixed | `TestALeecherThatGoesOnInSilenceMakesNoEstablishedSeederSuspect` | One suspect of the tester's script was not traced. |
 | [a-slow-join-moves-a-gap](bugs/a-slow-join-moves-a-gap.md) | shown to be impossible | `TestASlowJoinMovesNoGapOfAClockThatIsSeenToBeAhead` | `ASlowJoinMovesTheGapOfAClockThatIsAhead` |
 | [a-slow-tier-after-an-edit-counts-twice](bugs/a-slow-tier-after-an-edit-counts-twice.md) | fixed | `TestASlowTiersStoppedAfterAnEditCountsOnce` | |
 | [a-slow-tier-after-an-edit-loses-a-run](bugs/a-slow-tier-after-an-edit-loses-a-run.md) | fixed | `TestASlowTiersStoppedAfterAnEditCountsOnce` | |
 | [a-starting-bridge-grants-spent-tokens](bugs/a-starting-bridge-grants-spent-tokens.md) | fixed | `TestATokenThatIsSpentWhileNoBridgeRunsIsNotGrantedAgain` | |
 | [a-starved-storm-holds-honest-upload](bugs/a-starved-storm-holds-honest-upload.md) | shown to be impossible | | `UnseenLeechersMakeAnHonestSeederSuspect` |
 | [a-stopped-from-an-added-tier-counts-twice](bugs/a-stopped-from-an-added-tier-counts-twice.md) | tried and failed | `TestStoppedsThatComeLateOrFromAnAddedTierCountOnce` | `AStoppedThatOutlastsAFailoverCountsTwice`, `AnEditedURLWhoseStartFailsLosesBytes`, `AShortRunAfterARemovedTierLosesBytesAtABackupURL`, `ABackupURLWithAnOldTrackerIDLosesBytes` |
-| [a-stopped-passes-for-the-one-before](bugs/a-stopped-passes-for-the-one-before.md) | not reached | | `AStoppedAfterAChangeOfURLsCanPassForTheOneBefore` |
+| [a-stopped-passes-for-the-one-before](bugs/a-stopped-passes-for-the-one-before.md) | shown to be impossible | `TestAStoppedThatHasLostItsIDIsNoCopyOfOneThatHadIt` | `AStoppedAfterAChangeOfURLsCanPassForTheOneBefore` |
+| [a-storms-choked-leader-is-found-late](bugs/a-storms-choked-leader-is-found-late.md) | tried and failed | | `AStormsChokedLeaderIsFoundLate` |
+| [a-token-spent-during-a-backup](bugs/a-token-spent-during-a-backup.md) | not reached | `TestADownloadThatSpendsItsTokenDuringABackupStaysFree` | `ATokenThatNoCopyOfTheDirectoryHasIsLost` |
 | [a-trial-ends-before-the-witness-polls](bugs/a-trial-ends-before-the-witness-polls.md) | fixed | `TestATrialThatEndsBeforeTheWitnessPollsIsNotHeldAgainstIt` | |
 | [abandoned-form-lands](bugs/abandoned-form-lands.md) | fixed | `TestAFormIsDroppedOnceItsBrowserHasLeft` | |
 | [abandoned-write-lands](bugs/abandoned-write-lands.md) | fixed | `TestAWriteWithoutAKeyIsDroppedOnceItsClientHasLeft` | |
@@ -288,19 +297,20 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [an-edit-after-an-announce-loses-a-run](bugs/an-edit-after-an-announce-loses-a-run.md) | shown to be impossible | `TestRecordedClientsAreCountedExactly` | `EditingTransmissionsURLsSoonAfterAStartLosesBytes`, `RemovingTransmissionsFirstURLLosesBytes` |
 | [an-election-outlasts-the-grace](bugs/an-election-outlasts-the-grace.md) | tried and failed | `TestAnAnnounceIsHeldThroughAnElectionThatOutlastsTheGrace` | `TheSecondOfTwoOverdueAnnouncesIsRefused` |
 | [an-idle-backup-url-loses-a-run](bugs/an-idle-backup-url-loses-a-run.md) | tried and failed | `TestABackupURLThatIsFirstHeardInAnIdleRunIsFollowed` | `ABackupURLThatMayBeASecondTierLosesBytes` |
-| [an-inflater-passes-for-the-only-first-seeder](bugs/an-inflater-passes-for-the-only-first-seeder.md) | fixed | `TestAnInflaterDoesNotPassForTheOnlyFirstSeeder` | |
+| [an-idle-resume-after-an-old-backup](bugs/an-idle-resume-after-an-old-backup.md) | fixed | `TestAClientThatResumedAfterABackupWithoutIDsKeepsItsLaterUpload` | For a deaf client it is K3. |
+| [an-inflater-passes-for-the-only-first-seeder](bugs/an-inflater-passes-for-the-only-first-seeder.md) | tried and failed | | `AnInflaterCanPassForTheOnlyFirstSeeder` |
 | [an-inflater-that-announces-first](bugs/an-inflater-that-announces-first.md) | fixed | `TestAnInflaterGainsNothingByAnnouncingFirst` | |
+| [an-old-backup-is-served-by-old-rules](bugs/an-old-backup-is-served-by-old-rules.md) | fixed | `TestAResumeAfterABackupOfAnyLevelCounts` | |
 | [an-old-witness-is-not-outdated](bugs/an-old-witness-is-not-outdated.md) | fixed | `TestAProcessFromBeforeToursIsOutdatedAndYieldsOnlyToItsSuccessor` | |
-| [an-outage-opens-a-run](bugs/an-outage-opens-a-run.md) | not reached | `TestARefusedRequestThatComesAgainAfterAnOutageOpensNoRun` | After a restore the repeat still counts twice for a deaf client. It has no test. |
-| [an-overtaken-stopped-counts-a-run-twice](bugs/an-overtaken-stopped-counts-a-run-twice.md) | not reached | `TestAnOvertakenStoppedIsNoWholeRun` | `AnAnnounceThatALaterRunOvertakesCanCountTooMuch` |
+| [an-outage-opens-a-run](bugs/an-outage-opens-a-run.md) | shown to be impossible | `TestARefusedRequestThatComesAgainAfterAnOutageOpensNoRun` | `ARepeatAfterARestoreOpensARun` |
+| [an-overtaken-stopped-counts-a-run-twice](bugs/an-overtaken-stopped-counts-a-run-twice.md) | tried and failed | `TestAnOvertakenStoppedIsNoWholeRun` | `AnAnnounceThatALaterRunOvertakesCanCountTooMuch` |
 | [an-unparsed-forwarded-address-refuses-all](bugs/an-unparsed-forwarded-address-refuses-all.md) | fixed | `TestOnlyTrustedProxiesNameTheClient` | |
 | [anyone-fills-an-audits-take](bugs/anyone-fills-an-audits-take.md) | fixed | `TestAnAuditOfOneMemberTakesNoCallFromElsewhere` | |
-| [aria2-at-a-new-address-loses-bytes](bugs/aria2-at-a-new-address-loses-bytes.md) | fixed | `TestAria2ResumesAtANewAddress` | |
+| [aria2-at-a-new-address-loses-bytes](bugs/aria2-at-a-new-address-loses-bytes.md) | tried and failed | `TestAria2ResumesAtANewAddress` | `Aria2WhoseStoppedFailsLosesARunAtANewAddress` |
 | [arrears-close-a-reporting-session](bugs/arrears-close-a-reporting-session.md) | fixed | `TestArrearsCloseNoOtherSessionOfTheHost` | |
 | [backtest-misses-the-witnesses-absence](bugs/backtest-misses-the-witnesses-absence.md) | fixed | `TestBacktestOfAnAuditedTraceEndsWhereTheLoopDid` | |
 | [batch-expires-early](bugs/batch-expires-early.md) | fixed | `TestAnAnnounceIsHeldThroughAnElectionThatOutlastsTheGrace` | |
 | [changing-clock-moves-a-gap](bugs/changing-clock-moves-a-gap.md) | fixed | `TestAGapIsWidenedByTheClockErrorBesideIt` | |
-| [cheats in outages](untried.md) | not reached | | `CheatsArePaid/outage` |
 | [cheats-that-cannot-be-dialled-are-paid](bugs/cheats-that-cannot-be-dialled-are-paid.md) | tried and failed | | `CheatsThatCannotBeDialledArePaid` |
 | [claim-across-unrecorded-time](bugs/claim-across-unrecorded-time.md) | shown to be impossible | `TestAClaimAcrossAnOutageIsHeldAndBlamesNobody` | `UploadWhoseDownloadWasLostStaysHeld` |
 | [claim-dated-after-its-bytes](bugs/claim-dated-after-its-bytes.md) | fixed | `TestAClaimSpansTheTimeInWhichItsBytesMoved` | |
@@ -309,14 +319,14 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [config-commands-fail-after-a-bad-renewal](bugs/config-commands-fail-after-a-bad-renewal.md) | fixed | `TestCommandsWithAConfigOutlastABadRenewal` | |
 | [copies-and-refusals-mislead-the-chain](bugs/copies-and-refusals-mislead-the-chain.md) | fixed | `TestRecordedClientsAreCountedExactly` | |
 | [counting-fixes-broke-three-histories](bugs/counting-fixes-broke-three-histories.md) | shown to be impossible | `TestAnOutageDoesNotConfuseTiers` | `RegularReplaysOfAStragglerCountARunTwice` |
-| [crossed runs with ids](campaign-failures.md) | not reached | | `CrossedRunsWithTrackerIDsCanCountTooMuch` |
-| [crossed runs without ids](campaign-failures.md) | not reached | | `TransmissionsCrossedRunsCanCountTooMuch` |
+| [crossed runs with ids](campaign-failures.md) | tried and failed | | `CrossedRunsWithTrackerIDsCanCountTooMuch` |
+| [crossed runs without ids](campaign-failures.md) | tried and failed | | `TransmissionsCrossedRunsCanCountTooMuch` |
 | [decision-fails-midway](bugs/decision-fails-midway.md) | fixed | `TestADecisionThatFailsMidwaySaysWhatWasDone` | |
 | [decoy-that-claims-a-byte](bugs/decoy-that-claims-a-byte.md) | shown to be impossible | `TestADecoyThatClaimsUploadKeepsNoTriplerFromItsBets` | `ACheatThatSplitsItsClaimsPassesEveryTrial`, `ACheatThatKeepsAnnouncingEndsEveryTrial` |
 | [delayed-page-said-caught-up](bugs/delayed-page-said-caught-up.md) | fixed | `TestTheFeedGoesOnWithoutOneShardAndSkipsNothing` | |
-| [deleted-hybrid-counts-twice](bugs/deleted-hybrid-counts-twice.md) | not reached | `TestAHybridsLastReportsCountUnderTheHashThatWasDeletedLast` | `AHybridThatIsServedByItsSecondHashLosesTheFirstsLastReports`, `ASecondHashThatIsServedAgainRecountsBytes` |
-| [disturbed-trials-hide-a-storms-inflaters](bugs/disturbed-trials-hide-a-storms-inflaters.md) | fixed | `TestAnExcessOfFarLessThanABlockCountsBesideOtherLeechers` | |
-| [disturbed-trials-pass-for-a-steady-multiple](bugs/disturbed-trials-pass-for-a-steady-multiple.md) | tried and failed | `TestAnExcessBesideOtherLeechersIsNoSteadyMultiple` | The fix was narrowed, so the tails of blocks can still pass for one. No test shows that. |
+| [deleted-hybrid-counts-twice](bugs/deleted-hybrid-counts-twice.md) | tried and failed | `TestAHybridsLastReportsCountUnderTheHashThatWasDeletedLast`, `TestASecondHashThatIsServedAgainRecountsNothing` | `AHybridThatIsServedByItsSecondHashLosesTheFirstsLastReports` |
+| [disturbed-trials-hide-a-storms-inflaters](bugs/disturbed-trials-hide-a-storms-inflaters.md) | fixed | `TestAnExcessOfFarLessThanABlockLowersTheBeliefAndMakesNoSuspect` | |
+| [disturbed-trials-pass-for-a-steady-multiple](bugs/disturbed-trials-pass-for-a-steady-multiple.md) | fixed | `TestAnExcessBesideOtherLeechersIsNoSteadyMultiple` | |
 | [epoch-changes-with-a-late-founder](bugs/epoch-changes-with-a-late-founder.md) | breaks no promise | `TestAFounderThatStartsLateKeepsTheEpoch` | A reader may be told `restored` once more, and is then only sent the totals again. |
 | [equal-runs-after-a-recheck](bugs/equal-runs-after-a-recheck.md) | fixed | `TestRunsOfStockClients` | |
 | [exact-books-held-for-timing](bugs/exact-books-held-for-timing.md) | fixed | `TestSeedersThatNoWitnessHasMetArePaidAtOnceWhereTheBooksAreExact` | |
@@ -325,11 +335,11 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [expiry-runs-while-the-directory-is-down](bugs/expiry-runs-while-the-directory-is-down.md) | fixed | `TestHeldBytesDoNotExpireWhileTheDirectoryRefusesAnnounces` | |
 | [export-says-withheld-after-release](bugs/export-says-withheld-after-release.md) | fixed | `TestAnExportSaysWhatBecameOfEachClaim` | |
 | [failed-backup-moves-the-metric](bugs/failed-backup-moves-the-metric.md) | fixed | `TestOnlyAStoredBackupMovesTheMetric` | |
-| [failover-loses-a-run](bugs/failover-loses-a-run.md) | not reached | `TestGeneratedHistoriesOfTiersWithTrackerIDs` | `ABackupURLThatMayBeASecondTierLosesBytes`, `FailoversUnderOneNameCanLoseARun` |
-| [faker-gets-a-late-seeders-copy](bugs/faker-gets-a-late-seeders-copy.md) | shown to be impossible | `TestAFakerDoesNotGetTheCopyOfASeederThatReportsLate` | A newcomer whose false claim fits the late seeder's bytes sends what that seeder would. It has no test. |
+| [failover-loses-a-run](bugs/failover-loses-a-run.md) | tried and failed | `TestGeneratedHistoriesOfTiersWithTrackerIDs` | `ABackupURLThatMayBeASecondTierLosesBytes`, `FailoversUnderOneNameCanLoseARun` |
+| [faker-gets-a-late-seeders-copy](bugs/faker-gets-a-late-seeders-copy.md) | shown to be impossible | `TestAFakerDoesNotGetTheCopyOfASeederThatReportsLate` | `AFakerWhoseClaimFitsTakesALateSeedersCopy` |
 | [fakers-hold-a-small-storm](bugs/fakers-hold-a-small-storm.md) | shown to be impossible | `TestFakersHoldNoHonestUploadInASmallStorm` | `FakeSeedersHoldHonestUploadInASmallStormWithFewAudits` |
 | [findings-overtake-the-policy](bugs/findings-overtake-the-policy.md) | fixed | `TestABacklogDoesNotOvertakeThePolicy` | |
-| [founders-disturb-each-others-trials](bugs/founders-disturb-each-others-trials.md) | tried and failed | | `AFoundersTrialIgnoresOtherFounders` |
+| [founders-disturb-each-others-trials](bugs/founders-disturb-each-others-trials.md) | tried and failed | `TestAFounderThatLeechesDisturbsTheTrialsOfFoundersThatClaimABlock` | An excess of under half a block is still not marked, since marking every trial failed. No test shows harm from that. |
 | [gazelle-grants-a-spent-token-again](bugs/gazelle-grants-a-spent-token-again.md) | fixed | `TestATokenThatASecondDownloadSpendsEndsOnTheSite` | |
 | [gazelle-stores-protected-addresses](bugs/gazelle-stores-protected-addresses.md) | fixed | `TestGazellesProtectedMembersLeaveNoAddressOnTheSite` | |
 | [gazelles-calls-scan-all-members](bugs/gazelles-calls-scan-all-members.md) | fixed | `TestACallScansNoTableOfMembers` | |
@@ -343,23 +353,25 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [late-report-across-a-window](bugs/late-report-across-a-window.md) | fixed | `TestALateReportGoesToTheWindowInWhichItBegins` | |
 | [late-start-hides-a-gap](bugs/late-start-hides-a-gap.md) | shown to be impossible | `TestALateCopyOfAStartDoesNotShortenTheNextClaim` | `ALateCopyOfAnIdleAnnounceHidesAGap` |
 | [late-tour-report-and-old-gap](bugs/late-tour-report-and-old-gap.md) | fixed | `TestAToursLateReportCountsForItsMembers` | |
-| [libtorrent-with-two-addresses-loses-a-run](bugs/libtorrent-with-two-addresses-loses-a-run.md) | fixed | `TestLibtorrentWithTwoAddressesResumesAfterAFailedRequest` | Replays at several addresses have a row of their own. |
+| [libtorrent-returns-to-a-url-that-missed-a-pause](bugs/libtorrent-returns-to-a-url-that-missed-a-pause.md) | not reached | `TestLibtorrentReturnsToItsFirstURLBesideAnAnnounceToItsBackup` | `LibtorrentsURLThatMissedAPauseCanLoseBytes` |
+| [libtorrent-with-two-addresses-loses-a-run](bugs/libtorrent-with-two-addresses-loses-a-run.md) | not reached | `TestLibtorrentWithTwoAddressesResumesAfterAFailedRequest` | With two faults, 15 of 1,460 scripted histories are too low, and level 2 counted six of those. They have no test. |
 | [limit-forgets-earlier-convictions](bugs/limit-forgets-earlier-convictions.md) | fixed | `TestConvictionsFromBeforeTheSwitchCountTowardsTheLimit` | |
 | [logged-time-moves-a-gap](bugs/logged-time-moves-a-gap.md) | fixed | `TestAGapTouchesTheClaimThatBeganInItWhileLoggedTimeStood` | |
-| [members-behind-a-proxy-are-never-seen-to-serve](bugs/members-behind-a-proxy-are-never-seen-to-serve.md) | not reached | | `MembersAtOneEndpointNeverProveTheirDownloads`, `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker` |
+| [members-behind-a-proxy-are-never-seen-to-serve](bugs/members-behind-a-proxy-are-never-seen-to-serve.md) | not reached | `TestMembersAtOneEndpointProveTheirDownloadsByCalling`, `TestClientsBehindAProxyAreSeenToServe` | `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker`, `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker/Transmission3` |
 | [members-share-a-quota](bugs/members-share-a-quota.md) | fixed | `TestOneMemberCannotUseUpAnothersQuota` | |
 | [mending-waits-for-a-lagging-replica](bugs/mending-waits-for-a-lagging-replica.md) | fixed | `TestAReplicaThatIsBehindIsNoPromptSourceOfHistory` | |
 | [missing-file-cannot-be-put-back](bugs/missing-file-cannot-be-put-back.md) | fixed | `TestAFileThatABackupLackedIsStoredAgain` | |
+| [moved-nodes-lose-each-other](bugs/moved-nodes-lose-each-other.md) | fixed | `TestNodesThatHaveMovedFindEachOtherAfterAPowerCut` | |
 | [moving-client-loses-bytes](bugs/moving-client-loses-bytes.md) | fixed | `TestOneClientThatMovesLosesNoByte` | |
 | [negative-slots-lock-a-group-out](bugs/negative-slots-lock-a-group-out.md) | fixed | `TestANegativeLimitOnSlotsIsNoLimit` | |
 | [node-left-from-earlier-restore](bugs/node-left-from-earlier-restore.md) | fixed | `TestANodeThatIsLeftFromAnEarlierRestoreIsRefused` | |
-| [notes-of-two-peer-ids-collide](bugs/notes-of-two-peer-ids-collide.md) | not reached | | `NotesOfTwoPeerIDsCanCollidePastTheQuota` |
+| [notes-of-two-peer-ids-collide](bugs/notes-of-two-peer-ids-collide.md) | fixed | `TestNotesOfTwoPeerIDsDoNotCollidePastTheQuota` | Keys of 47 bits still collide in one of three million histories of 10,000 notes. |
 | [old-and-new-bridge-count-snatches-twice](bugs/old-and-new-bridge-count-snatches-twice.md) | fixed | `TestTheBridgesFirstTablesAreBroughtUpToDate` | |
 | [old-backup-expires-held-bytes](bugs/old-backup-expires-held-bytes.md) | fixed | `TestTimeBeforeTheSwitchToLevel3ExpiresNothingAfterIt` | |
 | [one-block-takes-a-sleepers-download](bugs/one-block-takes-a-sleepers-download.md) | fixed | `TestALaterDownloadBacksNoEarlierClaim` | |
 | [one-probe-makes-a-member-suspect](bugs/one-probe-makes-a-member-suspect.md) | fixed | `TestOneHostsAuditsMakeNoMemberSuspectThatIsSparedWithoutThem` | |
 | [outage-of-witnesses-pays-fakers](bugs/outage-of-witnesses-pays-fakers.md) | fixed | `TestAnOutageOfTheWitnessesPaysNoClaimThatWaitsForAPiece` | |
-| [pending-conviction-loses-its-inputs](bugs/pending-conviction-loses-its-inputs.md) | not reached | `TestTheAuditsBehindAPendingConvictionAreKept` | Audits that expire before the evidence reaches the bar are lost to replay. It has no test. |
+| [pending-conviction-loses-its-inputs](bugs/pending-conviction-loses-its-inputs.md) | shown to be impossible | `TestTheAuditsBehindAPendingConvictionAreKept` | `AuditsBelowTheBarExpire` |
 | [planner-keeps-the-founding-interval](bugs/planner-keeps-the-founding-interval.md) | fixed | `TestAWorkerFollowsAChangeOfItsPeriod` | |
 | [planted-bug-missed-its-aim](bugs/planted-bug-missed-its-aim.md) | fixed | `TestPlantedBugsAreCaught` | |
 | [probes-break-the-neighbours-bound](bugs/probes-break-the-neighbours-bound.md) | fixed | `TestWhatAuditsTakeBreaksNoBound` | |
@@ -374,7 +386,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [reordered-reports-move-a-gap](bugs/reordered-reports-move-a-gap.md) | fixed | `TestAReportThatOvertakesSaysNothingOfTheClockBeforeIt` | |
 | [repeat-undoes-rename-in-upgrade](bugs/repeat-undoes-rename-in-upgrade.md) | fixed | `TestAtLevel2ARepeatCompletesARenameAndUndoesNone` | |
 | [replays at several addresses](bugs/libtorrent-with-two-addresses-loses-a-run.md) | tried and failed | `TestReplaysCostLibtorrentWithSeveralAddressesNothing` | `ReplaysCanCostAClientWithSeveralAddressesBytes` |
-| [restore-charges-before-the-rules](bugs/restore-charges-before-the-rules.md) | not reached | `TestADownloadAcrossARestoreWaitsForTheSitesRules` | `ADownloadUnderALostRuleIsCharged` |
+| [restore-charges-before-the-rules](bugs/restore-charges-before-the-rules.md) | tried and failed | `TestADownloadAcrossARestoreWaitsForTheSitesRules` | `ADownloadUnderALostRuleIsCharged` |
 | [restore-invents-seeding-time](bugs/restore-invents-seeding-time.md) | fixed | `TestASeederThatStartsAfterARestoreEarnsNothingForTheLostTime` | |
 | [restore-refuses-a-second-upload](bugs/restore-refuses-a-second-upload.md) | fixed | `TestARestoredClusterCallsNothingUnknownUntilTheSiteHasCaughtUp` | |
 | [revive-skips-null](bugs/revive-skips-null.md) | fixed | `TestReviveWithLinesRevivesOnlyWhatTheyList` | |
@@ -382,6 +394,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [revocation-in-outage-unlogged](bugs/revocation-in-outage-unlogged.md) | fixed | `TestStaffAndAutomaticBansGoOnWithoutOneShard` | |
 | [salvage-drops-decisions-in-silence](bugs/salvage-drops-decisions-in-silence.md) | fixed | `TestSalvageNamesMembersWhoseDecisionsAreLost` | `salvage` names the lost decisions, and cannot recover them. |
 | [salvage-names-no-shard](bugs/salvage-names-no-shard.md) | tried and failed | `TestSalvageNamesATorrentShardThatIsFarBehind` | `SalvageLeavesOutWhatOnlyAMemberShardHolds` |
+| [salvage-names-quiet-shards](bugs/salvage-names-quiet-shards.md) | fixed | `TestSalvageNamesAQuietMemberShardOnlyIfBalancesWereImportedSince` | Below level 3 a shard that has been quiet since an import of balances is still named. |
 | [salvage-takes-an-old-directory](bugs/salvage-takes-an-old-directory.md) | fixed | `TestSalvageGivesAnOldDirectoryTheShardsPolicyAndNamesIt` | |
 | [second-download-misreads-its-tokens-end](bugs/second-download-misreads-its-tokens-end.md) | fixed | `TestATokenEndsWithTheDownloadOfAPeerThatHasSnatchedBefore` | |
 | [seed-time-deadlocks-writes-to-history](bugs/seed-time-deadlocks-writes-to-history.md) | fixed | `TestAWriteOfTheSiteToHistoryInTheMiddleOfAPageIsNoDeadlock` | |
@@ -392,18 +405,20 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [slow-clock-outlasts-arrears](bugs/slow-clock-outlasts-arrears.md) | fixed | `TestASlowClockDoesNotOutlastItsArrears` | |
 | [small-clusters-are-fully-replicated](bugs/small-clusters-are-fully-replicated.md) | fixed | `TestAClusterOfOneOrTwoSaysThatItCannotLoseANode` | |
 | [small-honest-seeders-held-for-timing](bugs/small-honest-seeders-held-for-timing.md) | fixed | `TestASmallSeederThatNoWitnessHasMetIsPaidWhereTheBooksAreExact` | |
-| [snatch-overtakes-its-own-bytes](bugs/snatch-overtakes-its-own-bytes.md) | not reached | `TestBytesThatTheirSnatchHasOvertakenStayFreeForAGrace` | `BytesThatTheirSnatchOvertakesAreCharged` |
+| [snatch-overtakes-its-own-bytes](bugs/snatch-overtakes-its-own-bytes.md) | fixed | `TestAStaleStartGetsNoOvertakenBytesCharged` | The fix frees a deaf client's repair that ends within a grace of its snatch. That has no test. |
+| [status-calls-a-refused-founder-down](bugs/status-calls-a-refused-founder-down.md) | fixed | `TestANodeThatIsLeftFromAnEarlierRestoreIsRefused` | |
 | [status-counts-a-replica-that-catches-up](bugs/status-counts-a-replica-that-catches-up.md) | fixed | `TestANodeCanBeLostOnlyOnceTheOthersHaveCaughtUp` | |
 | [status-lists-removed-nodes](bugs/status-lists-removed-nodes.md) | fixed | `TestTheStatusLeavesOutARemovedNodeThatAnOldRosterLists` | |
 | [stays-that-cannot-be-told-apart](bugs/stays-that-cannot-be-told-apart.md) | shown to be impossible | `TestAMissingNumberIsWaitedForThoughThePeriodsLeaveNoGap` | `ASecondStayUnderOnePeerIDIsWaitedFor` |
-| [stock clients without ids](untried.md) | not reached | | `StockClientsWithoutTheirTrackerIDsLoseRuns` |
-| [stragglers at the wrong head](placing-transmission.md) | not reached | | `TransmissionsStragglersCanFollowTheWrongHead` |
+| [stock clients without ids](last-counting-attempts.md) | tried and failed | | `StockClientsWithoutTheirTrackerIDsLoseRuns` |
+| [stragglers at the wrong head](placing-transmission.md) | tried and failed | | `TransmissionsStragglersCanFollowTheWrongHead` |
 | [swarm-page-stops-at-200-in-silence](bugs/swarm-page-stops-at-200-in-silence.md) | fixed | `TestAStormsPagesAgreeWithTheAPI` | |
 | [switch-convicts-owner](bugs/switch-convicts-owner.md) | fixed | `TestTheSwitchRaisesNoStatus` | |
 | [switch-holds-a-storms-upload](bugs/switch-holds-a-storms-upload.md) | fixed | `TestTheSwitchToLevel3HoldsNoUploadOfAStormThatHadNoTours` | |
 | [switch-leaves-withheld-bytes-unpaid](bugs/switch-leaves-withheld-bytes-unpaid.md) | fixed | `TestTheSwitchToLevel3RefersWhatANeighbourMayHaveWon` | |
+| [tails-of-blocks-make-a-suspect](bugs/tails-of-blocks-make-a-suspect.md) | fixed | `TestAnExcessOfFarLessThanABlockLowersTheBeliefAndMakesNoSuspect` | Such trials still lower the belief, which can hold an honest member's bytes. |
 | [takeover-closes-during-a-shards-outage](bugs/takeover-closes-during-a-shards-outage.md) | breaks no promise | `TestATakeoverKeepsTheClusterServingWhileAMemberShardIsAway` | A shard that goes away during the move prolongs it, and clients are promised "try again" until it ends. |
-| [the-bridge-deadlocks-the-sites-writes](bugs/the-bridge-deadlocks-the-sites-writes.md) | not reached | `TestAWriteOfTheSiteInTheMiddleOfAPageIsNoDeadlock` | A transaction that locks several rows in another order can still meet a deadlock. It has no test. |
+| [the-bridge-deadlocks-the-sites-writes](bugs/the-bridge-deadlocks-the-sites-writes.md) | breaks no promise | `TestAWriteOfTheSiteInTheMiddleOfAPageIsNoDeadlock` | A transaction that locks several rows in another order can still meet a deadlock, as beside any other writer. |
 | [the-bridge-locks-torrents-before-members](bugs/the-bridge-locks-torrents-before-members.md) | fixed | `TestATransactionOfTheSiteOnAMemberAndThenATorrentIsNoDeadlock` | |
 | [the-bridge-needs-undocumented-rights](bugs/the-bridge-needs-undocumented-rights.md) | fixed | `TestCreditIsPaidOnceAcrossARestore` | |
 | [the-feed-scores-a-window-for-each-page](bugs/the-feed-scores-a-window-for-each-page.md) | fixed | `TestAWindowUnderTwoSiteIDsIsReadOnce` | |
@@ -416,12 +431,52 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [token-change-put-off](bugs/token-change-put-off.md) | fixed | `TestWhichOperatorsTokenANodeMayHonour` | |
 | [token-outlives-a-second-download](bugs/token-outlives-a-second-download.md) | fixed | `TestATokenEndsWithTheDownloadOfAPeerThatHasSnatchedBefore` | |
 | [tours-skip-ipv6](bugs/tours-skip-ipv6.md) | fixed | `TestAMemberIsShownATourInItsOwnAddressFamily` | |
-| [transfers-misplace-later-credit](bugs/transfers-misplace-later-credit.md) | not reached | `TestSmallHoldsAreMergedBeforeLargeOnes` | `AwardedRunsAheadOfCreditedAfterAnAdvance` |
+| [transfers-misplace-later-credit](bugs/transfers-misplace-later-credit.md) | tried and failed | `TestSmallHoldsAreMergedBeforeLargeOnes` | `AwardedRunsAheadOfCreditedAfterAnAdvance` |
+| [transmission-across-the-switch](bugs/transmission-across-the-switch.md) | tried and failed | `TestTransmissionsTiersCountOnceAcrossTheSwitchOfLevel` | `AFailoverSoonAfterTheSwitchOfLevelLosesBytes`, `AnUnknownTiersLateStoppedCountsARunTwice` |
 | [two-tests-of-unconnectable-clients-fail-now-and-then](bugs/two-tests-of-unconnectable-clients-fail-now-and-then.md) | breaks no promise | `TestEachUnconnectableClientIsReferredBehindATriplingProxy` | One had a wrong bound. The other depends on chance, and no time is promised for that conviction. |
 | [upgraded-bridge-drops-a-snatch-without-bytes](bugs/upgraded-bridge-drops-a-snatch-without-bytes.md) | fixed | `TestASnatchBetweenARestoreAndTheBridgesUpgradeIsWritten` | |
 | [utp-flood](bugs/utp-flood.md) | fixed | `TestAFloodOfUTPOpeningsGetsNoMoreConnections` | |
-| [waits-add-up](bugs/waits-add-up.md) | not reached | `TestTheWaitsOfOneRequestShareADeadline` | A wait of up to 3 s for a TLS handshake still comes on top. It has no test. |
+| [waits-add-up](bugs/waits-add-up.md) | fixed | `TestTheWaitsOfOneRequestShareADeadline` | |
 | [witness-token-with-a-carriage-return](bugs/witness-token-with-a-carriage-return.md) | fixed | `TestSpaceAroundATokenKeepsItsSpool` | |
+
+## Worse than 79328b7
+
+In these known issues the release does better, in at least one case, and the README's row says so. We ran the known bugs' tests in `internal/core`, and those of the evaluation's cheats and storms, with level 2 as the default. The other rows rest on their journal files.
+A test's seeds were chosen because level 3 fails on them, so they do not show which level is wrong more often.
+
+- `AStoppedThatComesAfterTheNextRunLosesBytes`
+- `TwoMachinesUnderOnePeerIDLoseBytes`
+- `ReplaysCanCostAClientWithSeveralAddressesBytes`
+- `LibtorrentsURLThatMissedAPauseCanLoseBytes`
+- `ABackupURLThatMayBeASecondTierLosesBytes`
+- `AShortRunAfterARemovedTierLosesBytesAtABackupURL`
+- `FailoversUnderOneNameCanLoseARun`
+- `AFailoverSoonAfterTheSwitchOfLevelLosesBytes`
+- `AProxyThatChangesHostAndDropsIDsLosesBytes`
+- `AHybridThatIsServedByItsSecondHashLosesTheFirstsLastReports`
+- `TransmissionsCrossedRunsCanCountTooMuch`
+- `AnUnknownTiersLateStoppedCountsARunTwice`
+- `ACopiedStartAtAnotherNameAndAReconnectCountARunTwice`
+- `AReplayFromAnOldAddressLetsAStragglerCountTwice`
+- `ATiersStartThatOutlastsTheRunCountsItTwice`
+- `TransmissionsStragglersCanFollowTheWrongHead`
+- `AURLThatIsAddedAmidFailuresCountsTooMuch`
+- `AnAnnounceThatALaterRunOvertakesCanCountTooMuch`
+- `RegularReplaysOfAStragglerCountARunTwice`
+- `CrossedRunsWithTrackerIDsCanCountTooMuch`
+- `TwoMachinesOnABadNetworkCountTooMuch`
+- `ARepeatAfterARestoreOpensARun`
+- `CheatsArePaid`
+- `CheatsThatCannotBeDialledArePaid`
+- `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker`
+- `FakeSeedersHoldHonestUploadInASmallStormWithFewAudits`
+- `AStormHoldsTheSurplusOfMembersThatNoWitnessReaches`
+- `TwoStaysOfAWrongClockCanSwapTheirGaps`
+- `AWitnessThatNumbersOnOwesNothingAfterASlowFirstReport`
+- `AStormsChokedLeaderIsFoundLate`
+- `AFollowerThatCatchesUpOnANarrowLinkAcknowledgesLittle`
+- `JitterAfterAFalseAlarmInASurgeLosesClients`
+- `ARouteOfOverThreeSecondsLosesItsFirstClients`
 
 ## Open cases
 
@@ -434,71 +489,75 @@ These are the tests of the README's known issues, in its order. Each state links
 | `AStoppedThatComesAfterTheNextRunLosesBytes` | [shown to be impossible](bugs/K04-held-run-is-lost.md) | |
 | `ClaimedLagsWhileAnAnnounceIsHeldBack` | [shown to be impossible](bugs/K67-claimed-lags.md) | |
 | `TwoMachinesUnderOnePeerIDLoseBytes` | [tried and failed](bugs/K05-K15-two-machines.md) | |
-| `ReplaysCanCostAClientWithSeveralAddressesBytes` | [tried and failed](bugs/libtorrent-with-two-addresses-loses-a-run.md) | A fix mended eight seeds of ten. |
+| `ReplaysCanCostAClientWithSeveralAddressesBytes` | [tried and failed](last-counting-attempts.md) | An earlier fix mended eight seeds of ten. |
+| `Aria2WhoseStoppedFailsLosesARunAtANewAddress` | [tried and failed](bugs/aria2-at-a-new-address-loses-bytes.md) | |
 | `ARestartAfterAFloodOfAnnouncesCountsNothing` | [shown to be impossible](bugs/K06-restart-after-a-flood.md) | In bounded state. |
 | `AMissingNumberIsGivenUpAfterHundredsOfOthers` | [shown to be impossible](bugs/K06-seq-gives-up-a-missing-number.md) | In bounded state. |
 | `AnUnknownClientsFirstLateStartLosesTheRunBefore` | [shown to be impossible](bugs/F09-late-start-loses-a-run.md) | |
 | `AResumeWhoseRequestsFailLosesBytes` | [tried and failed](bugs/a-resume-after-a-failed-request-loses-bytes.md) | The proof leaves out pieces of one block. |
 | `AResumeAtABackupURLSoonAfterAStartLosesBytes` | [shown to be impossible](bugs/a-resume-after-a-failed-request-loses-bytes.md) | |
-| `AResumeThatOnlyABackupURLHearsLosesARun` | [not reached](bugs/a-resume-that-only-a-backup-url-hears.md) | rTorrent is fixed, and nothing was tried for libtorrent. |
+| `LibtorrentsURLThatMissedAPauseCanLoseBytes` | [not reached](bugs/libtorrent-returns-to-a-url-that-missed-a-pause.md) | A rule for one of its two cases was weighed. |
 | `EditingTransmissionsURLsSoonAfterAStartLosesBytes` | [shown to be impossible](bugs/an-edit-after-an-announce-loses-a-run.md) | |
-| `StockClientsWithoutTheirTrackerIDsLoseRuns` | [not reached](untried.md) | |
+| `StockClientsWithoutTheirTrackerIDsLoseRuns` | [tried and failed](last-counting-attempts.md) | The proof covers only a seeder whose `stopped` fails. |
 | `ABackupURLWithAnOldTrackerIDLosesBytes` | [tried and failed](late-requests.md) | The proof covers only the short run. |
-| `ABackupURLThatMayBeASecondTierLosesBytes` | [tried and failed](late-requests.md) | The proof covers one seed. |
+| `ABackupURLThatMayBeASecondTierLosesBytes` | [tried and failed](last-counting-attempts.md) | The proofs cover the scripted case and one seed of two. |
 | `AShortRunAfterARemovedTierLosesBytesAtABackupURL` | [shown to be impossible](late-requests.md) | |
-| `FailoversUnderOneNameCanLoseARun` | [not reached](bugs/failover-loses-a-run.md) | Two fixes made it rarer. |
+| `FailoversUnderOneNameCanLoseARun` | [tried and failed](last-counting-attempts.md) | |
+| `AFailoverSoonAfterTheSwitchOfLevelLosesBytes` | [tried and failed](bugs/transmission-across-the-switch.md) | |
 | `AnEditedURLWhoseStartFailsLosesBytes` | [shown to be impossible](late-requests.md) | |
 | `RemovingTransmissionsFirstURLLosesBytes` | [shown to be impossible](bugs/an-edit-after-an-announce-loses-a-run.md) | |
-| `AStoppedAfterAChangeOfURLsCanPassForTheOneBefore` | [not reached](bugs/a-stopped-passes-for-the-one-before.md) | |
-| `AProxyThatChangesHostAndDropsIDsLosesBytes` | [not reached](bugs/a-proxy-that-changes-host-loses-bytes.md) | |
+| `AStoppedAfterAChangeOfURLsCanPassForTheOneBefore` | [shown to be impossible](bugs/a-stopped-passes-for-the-one-before.md) | |
+| `AProxyThatChangesHostAndDropsIDsLosesBytes` | [shown to be impossible](bugs/a-proxy-that-changes-host-loses-bytes.md) | Its twin takes three tiers and several faults. |
 | `TransmissionsResumeLooksLikeASecondURLAfterARestore` | [shown to be impossible](bugs/a-resume-looks-like-a-second-url-after-a-restore.md) | |
-| `AHybridThatIsServedByItsSecondHashLosesTheFirstsLastReports` | [tried and failed](bugs/deleted-hybrid-counts-twice.md) | |
+| `AHybridThatIsServedByItsSecondHashLosesTheFirstsLastReports` | [tried and failed](last-counting-attempts.md) | |
 | `ALateStartUnderASecondKeyCountsARunTwice` | [shown to be impossible](bugs/K12-K14-imitations.md) | |
 | `AnOldStartInPlaceOfAResumeCountsARunTwice` | [shown to be impossible](bugs/K12-K14-imitations.md) | |
 | `AStoppedAheadOfItsRunCountsItTwice` | [shown to be impossible](bugs/K12-K14-imitations.md) | |
-| `TransmissionsCrossedRunsCanCountTooMuch` | [not reached](campaign-failures.md) | |
+| `TransmissionsCrossedRunsCanCountTooMuch` | [tried and failed](last-counting-attempts.md) | |
 | `AnUnknownTiersLateStoppedCountsARunTwice` | [tried and failed](late-requests.md) | The proof covers only seeders. |
 | `AStoppedThatOutlastsAFailoverCountsTwice` | [shown to be impossible](late-requests.md) | |
-| `AReplayFromAnOldAddressLetsAStragglerCountTwice` | [not reached](campaign-failures.md) | |
+| `ACopiedStartAtAnotherNameAndAReconnectCountARunTwice` | [shown to be impossible](bugs/a-resume-that-only-a-backup-url-hears.md) | |
+| `AReplayFromAnOldAddressLetsAStragglerCountTwice` | [tried and failed](last-counting-attempts.md) | |
 | `ATiersStartThatOutlastsTheRunCountsItTwice` | [shown to be impossible](late-requests.md) | |
-| `ATierThatStartsAMomentLaterPassesForABackupURL` | [not reached](placing-transmission.md) | |
-| `TransmissionsStragglersCanFollowTheWrongHead` | [not reached](placing-transmission.md) | |
+| `ATierThatStartsAMomentLaterPassesForABackupURL` | [shown to be impossible](last-counting-attempts.md) | |
+| `TransmissionsStragglersCanFollowTheWrongHead` | [tried and failed](last-counting-attempts.md) | Both rules made their seed too low. |
 | `AURLThatIsAddedAmidFailuresCountsTooMuch` | [tried and failed](late-requests.md) | |
 | `ASecondURLsRetriedStartCountsARunTwice` | [tried and failed](bugs/a-second-urls-retried-start-counts-a-run-twice.md) | |
-| `ACopiedStartHidesATierThatMissedItsStopped` | [not reached](recordings.md) | |
-| `BytesThatTheirSnatchOvertakesAreCharged` | [not reached](bugs/snatch-overtakes-its-own-bytes.md) | A rule was weighed, and not run. |
-| `AnAnnounceThatALaterRunOvertakesCanCountTooMuch` | [not reached](campaign-failures.md) | The proof covers one seed. |
+| `ACopiedStartHidesATierThatMissedItsStopped` | [tried and failed](last-counting-attempts.md) | |
+| `AnAnnounceThatALaterRunOvertakesCanCountTooMuch` | [tried and failed](last-counting-attempts.md) | |
 | `RegularReplaysOfAStragglerCountARunTwice` | [shown to be impossible](bugs/F32-idle-peer-taken-for-stale.md) | |
-| `CrossedRunsWithTrackerIDsCanCountTooMuch` | [not reached](campaign-failures.md) | |
+| `CrossedRunsWithTrackerIDsCanCountTooMuch` | [tried and failed](last-counting-attempts.md) | |
 | `TwoMachinesOnABadNetworkCountTooMuch` | [tried and failed](bugs/K05-K15-two-machines.md) | |
+| `ARepeatAfterARestoreOpensARun` | [shown to be impossible](bugs/an-outage-opens-a-run.md) | |
+| `AFallOfUploadedBehindAGapOpensARun` | [shown to be impossible](bugs/F12-seq-order-changes-total.md) | While an announce behind a gap must count at once. |
 | `ARequestLaterThanTheGraceCountsTwice` | [shown to be impossible](bugs/K17-later-than-the-grace.md) | |
-| `NotesOfTwoPeerIDsCanCollidePastTheQuota` | [not reached](bugs/notes-of-two-peer-ids-collide.md) | |
-| `ASecondHashThatIsServedAgainRecountsBytes` | [not reached](bugs/deleted-hybrid-counts-twice.md) | |
 | `CheatsArePaid` | [tried and failed](limits-of-estimation.md) | |
-| `CheatsArePaid/outage` | [not reached](untried.md) | |
+| `CheatsArePaid/outage` | [tried and failed](bugs/a-record-pays-for-lies-in-outages.md) | |
 | `CheatsThatCannotBeDialledArePaid` | [tried and failed](bugs/cheats-that-cannot-be-dialled-are-paid.md) | |
-| `OneEarlierPieceLetsADatalessAccountGainInAStorm` | [not reached](bugs/K20-storm-cheats.md) | |
+| `OneEarlierPieceLetsADatalessAccountGainInAStorm` | [tried and failed](bugs/K20-storm-cheats.md) | |
 | `ARingWithoutDataIsNotSuspected` | [tried and failed](bugs/a-ring-without-data-is-not-suspected.md) | |
-| `MembersAtOneEndpointNeverProveTheirDownloads` | [not reached](bugs/members-behind-a-proxy-are-never-seen-to-serve.md) | |
-| `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker` | [not reached](bugs/members-behind-a-proxy-are-never-seen-to-serve.md) | Taking calls from any address was not tried. |
+| `AnInflaterCanPassForTheOnlyFirstSeeder` | [tried and failed](bugs/an-inflater-passes-for-the-only-first-seeder.md) | A fix was undone. |
+| `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker` | [shown to be impossible](bugs/members-behind-a-proxy-are-never-seen-to-serve.md) | For a member that never calls. |
+| `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker/Transmission3` | [not reached](bugs/members-behind-a-proxy-are-never-seen-to-serve.md) | It would call a port that it was told first. The test has no such client. |
 | `AFakerThatNoWitnessCanAskKeepsTheSlack` | [shown to be impossible](who-gets-the-slack.md) | |
-| `ASilentLeecherThatSpeedsUpMakesItsSeederSuspect` | [not reached](bugs/a-silent-leecher-makes-its-seeder-suspect.md) | |
 | `FakersThatNoAuditWasSentToArePaid` | [tried and failed](limits-of-estimation.md) | The attempt is older than 79328b7. |
 | `FakeSeedersHoldHonestUploadInASmallStormWithFewAudits` | [shown to be impossible](bugs/fakers-hold-a-small-storm.md) | |
 | `AStormHoldsTheSurplusOfMembersThatNoWitnessReaches` | [shown to be impossible](bugs/K20-storm-cheats.md) | |
 | `ALargeStormWithoutWitnessesShortsItsSeeders` | [shown to be impossible](bugs/F41-storm-old-seeders.md) | |
 | `OrdinaryDownloadersLiftTheLimitOnFreeCopies` | [tried and failed](bugs/K30-accomplices-in-turn.md) | |
-| `AwardedRunsAheadOfCreditedAfterAnAdvance` | [not reached](bugs/transfers-misplace-later-credit.md) | A judge with named holds was not built. |
+| `AwardedRunsAheadOfCreditedAfterAnAdvance` | [tried and failed](bugs/transfers-misplace-later-credit.md) | A judge with named holds was not built. |
 | `ALateDownloadReleasesNothingOfSeveralUploaders` | [shown to be impossible](bugs/F58-late-download-releases-nothing.md) | |
+| `AFakerWhoseClaimFitsTakesALateSeedersCopy` | [shown to be impossible](bugs/faker-gets-a-late-seeders-copy.md) | |
+| `ARevokedWatchInACrowdPaysNobody` | [tried and failed](bugs/F42-revoked-machine.md) | |
+| `AuditsBelowTheBarExpire` | [shown to be impossible](bugs/pending-conviction-loses-its-inputs.md) | In bounded storage. |
 | `UnseenLeechersMakeAnHonestSeederSuspect` | [shown to be impossible](bugs/K24-unseen-leechers.md) | |
 | `ALyingMachineMintsItsTakes` | [shown to be impossible](bugs/K36-lying-machine-mints.md) | |
 | `ADownloadBacksClaimsOnBothSidesOfTheSwitchFromLevel1` | [tried and failed](bugs/K40-switch-from-level-1.md) | |
-| `AClientThatReportsOnStoppingLosesItsBackingAtTheSwitchFromLevel1` | [tried and failed](bugs/K40-switch-from-level-1.md) | A fix works in the scorer, and the rest was not built. |
+| `AClientThatReportsOnStoppingLosesItsBackingAtTheSwitchFromLevel1` | [not reached](bugs/K40-switch-from-level-1.md) | A fix is known to work in the scorer, and the rest of it was not built. |
 | `UnseenLeechersBreakTheConfidence` | [tried and failed](limits-of-estimation.md) | |
 | `ThreeLyingMachinesConvictAnHonestMember` | [shown to be impossible](bugs/K37-assumptions-of-conviction.md) | |
 | `AnEnemyWhoLearnsTheLengthConvictsAnHonestMember` | [shown to be impossible](bugs/K37-assumptions-of-conviction.md) | |
 | `AThiefConvictsAnOwnerWhoNeverAnnounced` | [shown to be impossible](bugs/K37-assumptions-of-conviction.md) | |
-| `AFoundersTrialIgnoresOtherFounders` | [tried and failed](bugs/founders-disturb-each-others-trials.md) | |
 | `ACrashLosesTheLastBytesOfASession` | [tried and failed](bugs/K11-crash-loses-reports.md) | The proof covers only bytes in flight. |
 | `ALateCopyOfAnIdleAnnounceHidesAGap` | [shown to be impossible](bugs/late-start-hides-a-gap.md) | |
 | `ASecondStayUnderOnePeerIDIsWaitedFor` | [shown to be impossible](bugs/stays-that-cannot-be-told-apart.md) | |
@@ -509,21 +568,28 @@ These are the tests of the README's known issues, in its order. Each state links
 | `AClockThatIsSetForwardHidesALostFirstReport` | [shown to be impossible](bugs/a-report-goes-to-the-wrong-stay.md) | While a witness may number on. |
 | `AWitnessThatNumbersOnOwesNothingAfterASlowFirstReport` | [shown to be impossible](bugs/K65-short-first-report.md) | |
 | `UploadWhoseDownloadWasLostStaysHeld` | [shown to be impossible](bugs/K10-what-a-restore-loses.md) | |
-| `ADownloadUnderALostRuleIsCharged` | [not reached](bugs/restore-charges-before-the-rules.md) | The proof covers only a rule that is never repeated. |
+| `ADownloadUnderALostRuleIsCharged` | [tried and failed](bugs/restore-charges-before-the-rules.md) | The proof covers only a rule that is never repeated. Deferring the charge was not built. |
+| `ATokenThatNoCopyOfTheDirectoryHasIsLost` | [not reached](bugs/a-token-spent-during-a-backup.md) | The proof covers only the backups of earlier releases, and not a token that is granted and spent during one backup. |
 | `TwoOldDisksGoOnWithoutTheirLastWrites` | [shown to be impossible](bugs/K07-two-old-disks.md) | |
 | `SalvageLeavesOutWhatOnlyAMemberShardHolds` | [tried and failed](bugs/salvage-names-no-shard.md) | |
-| `WideDamageToTheLastFramePassesForATornWrite` | [not reached](bugs/last-frame-passes-for-torn.md) | The proof assumes one sync. A second was weighed, and not run. |
+| `WideDamageToTheLastFramePassesForATornWrite` | [not reached](bugs/last-frame-passes-for-torn.md) | A second sync is known to work, and was not merged. It doubles the time of a write. |
 | `HistoryWithNoSoundCopyIsNeverMended` | [shown to be impossible](bugs/K08-two-partial-histories.md) | |
 | `AnEmptyNodeGreetsARemovedOne` | [shown to be impossible](bugs/K57-removed-node-before-roster.md) | |
 | `AQueueOfSecondsLeavesNoLeader` | [tried and failed](leader-window.md) | |
 | `ALeaderWithLittleRoomRecoversSlowly` | [tried and failed](leader-window.md) | |
+| `ANarrowLeaderKeepsItsStormAfterAnotherLinkWasFull` | [not reached](bugs/a-narrow-leader-keeps-its-storm.md) | |
+| `ANodeThatFallsSickDuringAnImportKeepsItsShards` | [tried and failed](own-work.md) | The attempt is older than 79328b7. |
+| `AStormsChokedLeaderIsFoundLate` | [tried and failed](bugs/a-storms-choked-leader-is-found-late.md) | The attempt mends the test, and finds nodes sick when every link is full. |
+| `AFollowerThatCatchesUpOnANarrowLinkAcknowledgesLittle` | [tried and failed](bugs/a-follower-that-catches-up-acknowledges-little.md) | |
+| `ALongPauseBesideAChokedNodeWithdrawsTheThird` | [not reached](bugs/a-pause-beside-a-choked-node-withdraws-a-sound-one.md) | |
+| `ANodeThatIsStillBehindShedsDuringAnElection` | [tried and failed](bugs/K44-K53-K60-limits-under-load.md) | The attempt ran in the model. |
 | `JitterAfterAFalseAlarmInASurgeLosesClients` | [tried and failed](queue-or-route.md) | |
 | `AFullBufferOfUnderThreeSecondsIsNotDrained` | [tried and failed](queue-or-route.md) | |
-| `ADeepBufferDrainsSlowly` | [not reached](bugs/a-deep-buffer-drains-slowly.md) | |
+| `ADeepBufferDrainsSlowly` | [tried and failed](bugs/a-deep-buffer-drains-slowly.md) | The attempts ran in the model. |
 | `ARouteOfOverThreeSecondsLosesItsFirstClients` | [shown to be impossible](queue-or-route.md) | |
 | `TheSecondOfTwoOverdueAnnouncesIsRefused` | [tried and failed](bugs/an-election-outlasts-the-grace.md) | |
 | `AnOverloadedHTTPSPortResetsInPlaceOfAnswering` | [shown to be impossible](bugs/K67-an-overloaded-https-port-resets.md) | |
-| `ASnatchWithoutBytesThatARestoreLosesIsWrittenTwice` | [not reached](bugs/a-lost-snatch-without-bytes-is-written-twice.md) | |
+| `ABackupOfOverThreeDaysMovesBytesBetweenTorrents` | [not reached](bugs/F84-a-restore-moves-history.md) | Totals by torrent were weighed, and not built. |
 | `AnAttemptUnderAForgottenKeyTakesEffectAgain` | [shown to be impossible](bugs/K64-half-closed-write.md) | In bounded state. |
 | `AHalfClosedWriteIsRefused` | [shown to be impossible](bugs/K64-half-closed-write.md) | |
 | `AReaderThatIsFarBehindMissesAPeersEnd` | [breaks no promise](limits-that-break-no-promise.md) | The feed says `gap`, as promised. |

@@ -1,6 +1,9 @@
 # Open bugs without an attempt, and leads that nobody has followed
 
-The README's known issues lists every open bug with its test. Those with an attempt or a proof have a file in `bugs/`, or a row in [the last attempts at counting](last-counting-attempts.md). This page has the rest.
+## No attempt
+
+[The states](states.md) mark these as "not reached". They also name the few open bugs that have no test, and so are not among the README's known issues.
+The others have their attempt or proof in `bugs/`, or in [the last attempts at counting](last-counting-attempts.md).
 
 ## Leads
 

@@ -1,0 +1,53 @@
+# Fault tests that changed since 79328b7
+
+A test may be replaced only if it is wrong, by one as strict, and someone who did not write the change must check it. This table has those checks. All the checkers were models.
+"The reviewer" made the last check, and wrote none of the product's code. That check was by reading the diffs, unless a row says otherwise. Earlier checks are as their authors reported them.
+
+The release's tests of `internal/core` and `internal/frontend` were also run once, in their later form, with level 2 as the default. Six failed, each where it expects a rule of level 3. Five have their form for level 2 back, and the sixth failed only on a new case.
+[Tests that had weakened](tests-that-had-weakened.md) says what the restored ones require.
+
+| test | change | checked by | verdict |
+| --- | --- | --- | --- |
+| Simulator: `heal`, lost-disk scenarios | The operator also vouches after a reboot beside lost data; the scenarios wait `newsDelay` first | a tester; two earlier reviewers (the first found it weaker); the reviewer | Old rule wrong (F2); narrowed since |
+| Simulator: witness workload | A refusal is taken if 16 overdue windows earned it | a tester; the reviewer | As strict. An exemption in the finality checker was reverted |
+| Simulator: switch of level | 1-2 became 2-3; now 1-2, 1-3 and 2-3 | two earlier reviewers; the reviewer | Restored. No seed stays at level 2 throughout |
+| Planted bugs | Two follow moved code | another developer; the reviewer | As strict |
+| Black box: broken connections, clocks ahead, site's pay, hang-ups | Fewer excuses | two earlier reviewers; the reviewer (not the workload) | Stricter |
+| Black box: credit entries' guard | Weakened, restored | two earlier reviewers; the reviewer | As strict |
+| Black box: upgrade, rebuild, HTTPS, pause | Any earlier level, more nodes, shared functions moved | an earlier reviewer; the reviewer | As strict |
+| Generated and rare histories, imitations | `heldAtTheEnd` added, then removed; replayed without imitations | a tester (found it weaker); another developer; the reviewer | Stricter; level 2 restored |
+| Tier histories (new) | Excuse losses in histories marked ambiguous | another developer | Weak there (up to 42%) |
+| known_counting_test.go, known_tiers_test.go | Seeds and cases added; fixed seeds and cases moved to ordinary tests, also with the rules for late requests | the reviewer | As strict |
+| sessions_test.go | Clock ahead, refusals in arrears, numbering on | two earlier reviewers; the reviewer | Old one wrong at level 3 (K66); level 2 restored |
+| Shard scenarios `audits`, `usage`; spoiled trial; undialled win; free download without a sample; reply's end | Moved to level 3's results | the reviewer | Level 2 was lost; restored |
+| Scorer's invariants and golden digest | Ran only at level 3, but for the digest | the lead developer; the reviewer | Level 2 restored |
+| Evaluation: enemies, scenarios, recorded traces | Ran at level 3, but for one scenario | the reviewer | Level 2 restored. Storm and lying-host floors stay level 3 only |
+| Evaluation: conviction floors; real clients' trials and verdicts; demo | Undialled cheats are referred | testers; two earlier reviewers (the first found it weaker); the reviewer | Old rule wrong at level 3 (F1); kept at level 2 and with open ports (not the demo) |
+| Referred tripler's cap of one half | Holds for the four clients together | an earlier reviewer; the reviewer | Weaker for Transmission; a trial backs its whole request by design |
+| The tripler's bound | By swarm, from scored claims; a trial's whole request | the reviewer | Old one wrong. The new one is looser for each trial but drops pending claims; its author measured it lower in 16 of 16 |
+| Unconnectable conviction at level 2 (`TriplingProxyAtLevel2`) | Unchanged, but CI skips it | the reviewer | Depends on chance. It was behind a flag at 79328b7 too |
+| Disturbed trials (new since the release) | Its excesses became whole blocks. A second test wanted a suspect from small ones, and now wants `good` with a low belief | the reviewer, who ran the first form | **Weaker in part.** Its first history makes no suspect again. But the belief in that honest member falls to 0.19, where the test asked for 0.9. A tripler has the same trials, so it is [a trade](bugs/tails-of-blocks-make-a-suspect.md) |
+| Slow join, late copy | Known bugs narrowed | the reviewer | As strict: the old slow join is an ordinary test, and the late copy still fails for a deaf client |
+| `TestAStormThatFillsEveryLinkDoesNotKeepMoving` | New, and never edited | the reviewer | Replaces nothing. Its limits (60%, 4 elections in 90 s) fit the present code |
+| Narrow leader gives way | 30 s became 10 s, one more case | the reviewer | Stricter |
+| Inflater as only first seeder | A known bug became an ordinary test, and a known bug again when the fix was undone | the reviewer | As strict as the first known bug. It had lost one of two cases, which is restored. The honest first seeder has one more case |
+| Throttle (new since the release) | Two full-buffer tests, jitter and 3 s cases; unasked faker | two earlier reviewers | Weaker, each a known bug |
+| Abandoned write (c87b810) | Weakened | another developer | Reverted |
+| F58's case | Became an expected failure with its undo | nobody at the time; the reviewer read only its journal | Open bug |
+| Replay's `Expired`, pin from a file, a storm's single audits | Lost, restored elsewhere | two earlier reviewers | Restored |
+| staff_test export; forwarded address; access log's times; witness crash | Expect F25's and later fixes | testers (API); the reviewer | Old ones wrong |
+| Backup's failed download | Injects an error that is not retried | the reviewer | As strict, since unavailability is now retried |
+| Two tests of damaged history; WAL's last frame | Set-up; comment | another developer; the reviewer (WAL) | As strict |
+| Bridge: download's wait | Tighter bound | the reviewer | Stricter |
+| The other most changed files: level1, tend, clients, reconcile, passkey_use, storm, spool, utp, harness, frontend, site, plain_port, bridge_credit | Shared functions moved, signatures, cases added | the reviewer | As strict. Of functions that moved to other files, only the calls were read |
+| Cheats in outages (a known bug) | Became an ordinary test at 4.9%, and a known bug again at 5.5%, but on another seed | the reviewer | The new seed was not needed. The first is restored beside it, with the same limit of 5%. They show 5.5 and 20% |
+| Members at one endpoint | The known bug became ordinary tests, in which the witness reports a call at its own port | the reviewer | As strict, since the fix changes the report, and the shard, the witness and real clients have tests of that. The control with a proxy each was lost, and is restored |
+| Shard scenarios; an imported peer's first claim | Follow the split of outages from time that was served elsewhere | the reviewer | The transcript printed both alike, which is mended. The other is as strict |
+| A download before a restored cluster's switch | Its wait is no longer required, and a freeleech is tested only after the switch | the reviewer | The old state is gone, since `restore` switches first. New tests restore backups of every level |
+| Salvage of a quiet member shard | Wants it named only after an import of balances | the reviewer | Old one wrong: it required a false warning. The true warning is still required |
+| Founders' trials; a silent leecher that speeds up | Known bugs became ordinary tests | the reviewer | As strict, with more cases |
+| A second hash that is served again; colliding notes; a resume at a backup URL; a `stopped` without its id; a snatch without bytes | Known bugs, or one case of them, became ordinary tests | the reviewer | As strict: each keeps its history and its total |
+| Replays of recordings | No longer excuse a charge for overtaken bytes | the reviewer | Stricter |
+| Scripted requests | URLs have hashes of 32 bits | the reviewer | Stricter. Small ones had hidden a bug |
+| The waits of one request; a node from an earlier restore; renewals; the status's repairs | Cases added | the reviewer | Stricter |
+| Set-up of the backups' tests, the empty backup, the real clients' relay | Follow new signatures, the directory's own policy and an optional proxy | the reviewer | As strict |
