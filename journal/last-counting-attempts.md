@@ -43,3 +43,26 @@ In each row the requests are the same, and the totals are not. The counter takes
 
 A `stopped` that reaches only one of two URLs was suspected of counting twice, and does not. Of 40,000 scripted histories with one or two faults, half of them announcing to both URLs as qBittorrent does, none was too high.
 libtorrent 2.0.8 with that setting counted 9 MiB of 9 with either URL failing, through the pause alone or the resume too.
+
+## The last campaign
+
+It had 100,000 histories of up to 150 announces on each network, from seed 910,000,000, on the final counter. **Neither run passed.** It ran once before the last mend too, with the same results.
+The habits of tiers and those with stock clients' peer ids, other than Transmission's and WebTorrent's, were not run at this size.
+
+    go test ./internal/core/torrent -run '^TestGeneratedHistories(WithTrackerIDs)?$' -v -timeout 0 -histories 100000 -history-seed 910000000
+
+| network | no echo: low, high, lost | failures | echo: low, high, lost | failures |
+| --- | --- | --- | --- | --- |
+| perfect | 1,340, 0, 0.18% | 0 | 879, 0, 0.14% | 0 |
+| copied and replayed | 1,342, 0, 0.18% | 1 low | 883, 0, 0.14% | 0 |
+| also delayed | 9,506, 58, 1.13% | 0 | 10,966, 21, 0.94% | 2 high |
+| also lost | 25,743, 62, 2.85% | 1 high | 25,457, 29, 2.30% | 4 high |
+
+That is 8 failures, against 12 in [the campaign before](placing-transmission.md#a-further-campaign), which had other seeds. Level 2 counts none of the 6 with ids too high. None had an attempt of its own.
+
+| seeds, less 910,000,000 | what it is | test |
+| --- | --- | --- |
+| 50780 | A deaf Transmission's `stopped` counts too little among several runs in one grace. The cause was not found. Level 2 is exact. | `ReplaysCanCostADeafTransmissionBytes` |
+| 55512, with and without ids | Two machines under one peer id. It was not read. | `TwoMachinesOnABadNetworkCountTooMuch` |
+| 56257 | A `stopped` comes after the next run's. Level 2 is exact. | `AnAnnounceThatALaterRunOvertakesCanCountTooMuch` |
+| 2462, 13387, 72381, 72788 | Clients that announce every 20 s. They were not read. | `CrossedRunsWithTrackerIDsCanCountTooMuch` |

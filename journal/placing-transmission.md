@@ -75,9 +75,9 @@ None of these was read, so their known-bug tests group them by client and networ
 An earlier run with ids, from seed 610,000,000 and before the last two mends, had one low failure and four high. One of those is a straggler after a replay from an old address.
 The habits of tiers ran on those seeds, 10,000 each, and were stopped for lack of time after 17 of 29. They had six low failures under one name, of which the one that was compared is new, nine low with a backup URL and losses, and one high with two tiers and losses.
 
-### The last campaign
+### A further campaign
 
-It had 100,000 histories of up to 150 announces on each network, from seed 730,000,000, on the final counter. Its rules are those above. **Neither run passed.** The habits of tiers were not run at this size.
+[The last one](last-counting-attempts.md#the-last-campaign) came later. This had 100,000 histories of up to 150 announces on each network, from seed 730,000,000. Its rules are those above. **Neither run passed.** The habits of tiers were not run at this size.
 
     go test ./internal/core/torrent -run '^TestGeneratedHistories(WithTrackerIDs)?$' -v -timeout 0 -histories 100000 -history-seed 730000000
 

@@ -13,6 +13,12 @@ Of 47,816 scripted histories with two URLs or addresses, 909 are too low, agains
 
 **What is left.** Most of the 909 end without a `stopped`, just after an announce whose bytes were only offered. They lag until the next announce, and are lost if there is none.
 Within a grace of the `stopped`, a start with fewer bytes than the runs before may be a straggler. If the client then stops at that URL alone, those runs are lost.
-Counting such a `stopped` from the pause too mends that, but a second `stopped` of one run with a few more bytes then counts the run twice.
+The tester also showed that a run at a backup URL is lost if the `stopped` before it fails within a grace of an announce, and that URL has an id of an earlier run. Each of the three had an attempt.
+
+| case | rule | result |
+| --- | --- | --- |
+| Bytes that are only offered | Count any new `started` with bytes from the last `stopped`. | It mends the case. Of 71,187 histories 244 went from low to exact, and 30 became too high. |
+| A `stopped` at that URL alone | Count it from the pause if it has more than all runs before. | It mends the case. A second `stopped` of one run with 1 MiB more then counts 201 of 101. |
+| A backup URL with an old id | Offer the mark to its start, as to one without an id. | It does not mend the case, and two of 143,120 histories became too high. |
 
 **Tests.** `TestLibtorrentReturnsToItsFirstURLBesideAnAnnounceToItsBackup` and `TestKnownBugLibtorrentsURLThatMissedAPauseCanLoseBytes` in `internal/core/torrent`.

@@ -114,8 +114,8 @@ func TestKnownBugTwoMachinesOnABadNetworkCountTooMuch(t *testing.T) {
 		knownbug.Expect(t, !high, "seed %d, %s: too high: %t", seed, h.name, high)
 	}
 	const losses = 3
-	expectTooMuch(t, never, networks[losses], 150, 340098193, 730020850, 730045759)
-	expectTooMuch(t, latest, networks[losses], 150, 610073458, 620025098, 620069626, 730020850, 730045759)
+	expectTooMuch(t, never, networks[losses], 150, 340098193, 730020850, 730045759, 910055512)
+	expectTooMuch(t, latest, networks[losses], 150, 610073458, 620025098, 620069626, 730020850, 730045759, 910055512)
 }
 
 // An honest client that resumes and soon idles sends the same (TestHeldBytesCountOnceTheirPeerIdlesAtThem).
@@ -139,8 +139,8 @@ func TestKnownBugAStoppedThatComesAfterTheNextRunLosesBytes(t *testing.T) {
 
 func TestKnownBugCrossedRunsWithTrackerIDsCanCountTooMuch(t *testing.T) {
 	const delays, losses = 2, 3
-	expectTooMuch(t, latest, networks[delays], 150, 360001272, 620021386, 620086394, 730025955)
-	expectTooMuch(t, latest, networks[losses], 150, 610016974, 620086394, 730025955, 730091210)
+	expectTooMuch(t, latest, networks[delays], 150, 360001272, 620021386, 620086394, 730025955, 910002462, 910072788)
+	expectTooMuch(t, latest, networks[losses], 150, 610016974, 620086394, 730025955, 730091210, 910013387, 910072381)
 }
 
 func TestKnownBugReplaysCanCostAClientWithSeveralAddressesBytes(t *testing.T) {
@@ -195,4 +195,18 @@ func TestKnownBugLibtorrentsURLThatMissedAPauseCanLoseBytes(t *testing.T) {
 	// The last start may be a straggler, so its bytes are only offered.
 	expectMiscount(t, 181<<20, stepsOf(t, libtorrent, "0 a started 0, .1 b started 0, 2965 a stopped 172, 2968 a started 0, 3040 b started 9"))
 	expectMiscount(t, 42<<20, stepsOf(t, libtorrent, "0 a started 0, 10 b started 4, 20 b stopped 15, 22 b started 0, 35 a started 8, 45 a stopped 27"))
+	// The stopped fails within a grace of an announce, and the backup URL has an id of the first run.
+	expectMiscount(t, 50<<20, stepsOf(t, libtorrent, "0 a started 0, 1800 b started 4, 2000 a stopped 26, 2010 a started 0, 3810 a - 15, 3900 b started 0, 5000 b stopped 9, 5100 a started 0"))
+}
+
+// Every reply from the first stopped on is lost, so both addresses still have the launch's id when the third run begins.
+func TestKnownBugLibtorrentWithTwoAddressesLosesBytesWithoutReplies(t *testing.T) {
+	const steps = "0 a started 0, 1360 a stopped 200 lost, 1363 a started 0 lost, 1380 a started 13 lost, 1435 a started 56 lost, 4721 a started 0, 4785 a stopped 35"
+	expectMiscount(t, 291<<20, fromTwoAddresses(stepsOf(t, libtorrent, steps), 30))
+}
+
+func TestKnownBugReplaysCanCostADeafTransmissionBytes(t *testing.T) {
+	const replays, seed = 1, 910050780
+	p := playHistory(t, clients[seed%len(clients)], networks[replays], seed, 150)
+	knownbug.Expect(t, !p.want.exceeds(p.got), "counted %v of %v", p.got, p.want)
 }

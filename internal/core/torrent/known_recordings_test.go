@@ -68,7 +68,7 @@ func TestKnownBugAnAnnounceThatALaterRunOvertakesCanCountTooMuch(t *testing.T) {
 		p := playRecordedHabit(t, networks[losses], seed)
 		knownbug.Expect(t, !p.got.exceeds(p.want), "seed %d: counted %v of %v", seed, p.got, p.want)
 	}
-	expectTooMuch(t, latest, networks[losses], 150, 14937, 340001673, 610079309)
+	expectTooMuch(t, latest, networks[losses], 150, 14937, 340001673, 610079309, 910056257)
 }
 
 func playRecordedHabit(t *testing.T, n network, seed uint64) played {
