@@ -22,10 +22,10 @@ These are fake bytes paid and honest bytes credited, on 400 members and seeds 18
 
 The table has the first version, which denied only the claim that spans the outage. Its tester showed that a cheat who lies just after one is shielded by any other member's claim across it, and was paid 2.0 of 2.5 GiB. So the rule now covers the whole period, as the shield does. That cheat now gets 0.8 GiB, which is the slack. The release gives it 0.02, since its record falls there.
 
-**What is left.** Such a cheat's record also wins it backing that is in dispute, as against another cheat's claim. On the seed of the known test that was 4.9% with the first version and 5.5% with the second, against a limit of 5%, and small communities differ widely. Weighing the claim like a newcomer's as well gave 9.5% without audits and 6.4% with them, and cost honest members more, so it was dropped.
+**What is left.** With the final rule and the command in the evaluation, these cheats keep 7.8%, which is still worse than level 2's 5.6%. Such a cheat's record also wins it backing that is in dispute, as against another cheat's claim. On the seed of the known test that was 4.9% with the first version and 5.5% with the second, against a limit of 5%, and small communities differ widely. Weighing the claim like a newcomer's as well gave 9.5% without audits and 6.4% with them, and cost honest members more, so it was dropped.
 
 **They are still not flagged,** where level 2 flagged about one in eight. That takes evidence from an outage, and a fault must never count against a member: a leecher that finishes and leaves in one gives its seeder the same claim.
 
-**Cost.** An honest seeder whose leecher took more in an outage than its silence excuses, and never announced again, has those bytes held until a pardon. That is 0.01 to 0.02% of the honest bytes above.
+**Cost.** An honest seeder whose leecher took more in an outage than its silence excuses, and never announced again, has those bytes held until a pardon. With the final rule, honest members beside these cheats are credited 99.86%, against 99.97% before it and 99.95% at level 2. In `outage`, which has no cheats, they get 99.99%.
 
 **Tests.** `TestARecordEarnsNoAllowanceAcrossAnOutage` in `internal/core/score/v2`. A case of `TestKnownBugCheatsArePaid` in `internal/offline/evaluate` shows the rest.
