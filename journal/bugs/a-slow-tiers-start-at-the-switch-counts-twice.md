@@ -7,8 +7,9 @@
 - In 18 a second tier's `started` arrives after the first tier's bytes, and the switch comes in between. Those bytes count twice. Either level alone is exact.
 - In 96 the second tier is a whole run behind, under one peer id. Level 3 counts those too high without a switch too. That is [a start that outlasts the run](a-late-request-passes-for-a-further-run.md), which has a twin.
 
-**Cause**, by reading. The chain begins with that start and has not heard the run's first, so it takes the tier for one that has just been added.
+**Cause**, by reading. The chain begins with that start and has not heard the run's first, so that tier's line begins at zero, and reports again what level 2 has counted.
 
-**What was tried.** Nothing. It was found after behaviour had been frozen.
+**What was tried.** Until the first pause of a chain that has inherited a run, a start without an id was left to the counter and got no id. That is three lines at the top of `followHeads`.
+It mends all 18. Of 10,050 histories of tiers with a switch, the high ones went from 388 to 385 and the low ones from 133 to 134. **It is not in the product**, since behaviour had been frozen and no tester had seen it.
 
 **Test.** `TestKnownBugASlowTiersStartAtTheSwitchOfLevelCountsBytesTwice` in `internal/core/torrent`.

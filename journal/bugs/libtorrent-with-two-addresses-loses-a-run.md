@@ -19,7 +19,7 @@ Now a start that libtorrent repeats from another address within 1.5 s is no seco
 | 4,512 with one fault | 140 | 274 | 0 |
 | 1,460 with two | 70 | 98 | 15 |
 
-None is too high. Six of the 15 were exact at level 2. They had no further attempt, and one is `TestKnownBugLibtorrentWithTwoAddressesLosesBytesWithoutReplies`.
+None is too high. Six of the 15 were exact at level 2. One is `TestKnownBugLibtorrentWithTwoAddressesLosesBytesWithoutReplies`. Trusting the counter where it opens a run under an old id did not mend that.
 Two machines that are launched within 1.5 s under one libtorrent peer id now pass for one, and lose bytes: 36 of the tester's 300 pairs went from exact to low, of which the release counted 10 exactly. In a second run 17 of 250 did. Stock libtorrent draws its peer id anew, so it shares none.
 
 **Tests.** `TestLibtorrentWithTwoAddressesResumesAfterAFailedRequest`, `TestLibtorrentWithTwoAddressesPausesBeforeItsFirstPeriodicAnnounce` and `TestReplaysCostLibtorrentWithSeveralAddressesNothing` in `internal/core/torrent`.
