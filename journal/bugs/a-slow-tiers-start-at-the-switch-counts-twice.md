@@ -1,4 +1,4 @@
-# A slow tier's start at the switch of level counts bytes twice (open)
+# A slow tier's start at the switch of level counts bytes twice
 
 **Found by** the tester of the last fixes, with scripted requests across a real upgrade from 79328b7.
 
@@ -9,7 +9,7 @@
 
 **Cause**, by reading. The chain begins with that start and has not heard the run's first, so that tier's line begins at zero, and reports again what level 2 has counted.
 
-**What was tried.** Until the first pause of a chain that has inherited a run, a start without an id was left to the counter and got no id. That is three lines at the top of `followHeads`.
-It mends all 18. Of 10,050 histories of tiers with a switch, the high ones went from 388 to 385 and the low ones from 133 to 134. **It is not in the product**, since behaviour had been frozen and no tester had seen it.
+**Fix.** Until the first pause of a chain that has inherited a run, a start without an id is left to the counter and gets no id.
+It mends all 18. Of 10,050 histories of tiers with a switch, the high ones went from 388 to 385 and the low ones from 133 to 134.
 
-**Test.** `TestKnownBugASlowTiersStartAtTheSwitchOfLevelCountsBytesTwice` in `internal/core/torrent`.
+**Test.** `TestASlowTiersStartAtTheSwitchOfLevelCountsNothingTwice` in `internal/core/torrent`.
