@@ -62,3 +62,11 @@ func TestAFullDiskClearsNoOldOneBesideALaggingNode(t *testing.T) {
 		})
 	}
 }
+
+// In this seed a replica is given up on a full disk, after others were set aside there. The process then restarts beside a lost node.
+func TestReplicasThatAFullDiskSetsAsideStayCleared(t *testing.T) {
+	t.Parallel()
+	if _, err := Run(1529, Options{}); err != nil {
+		t.Error(err)
+	}
+}

@@ -65,6 +65,9 @@ func (h *Host) setAside(g *group) {
 	switch {
 	case r == nil || h.awake-h.diskFullAt < fullDiskHandover:
 	case !roster.KeptEverywhere(g.name):
+		if r.recovery.durable {
+			g.clearedAside = r.state.ID
+		}
 		r.detach()
 	case r.lead != nil:
 		r.stopLeading()

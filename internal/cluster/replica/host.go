@@ -76,6 +76,8 @@ type group struct {
 	comparison comparison
 	// shelved describes its replica on a full disk, if there is one.
 	shelved knowledge
+	// clearedAside is that replica, if it was out of doubt when it was set aside. The restart marker still covers it.
+	clearedAside ID
 }
 
 // NewHost starts a node from what it found on its disk. The first turn has

@@ -185,6 +185,8 @@ func (h *Host) publishCleared() {
 	for _, g := range h.groups {
 		if g.replica != nil && g.replica.recovery.durable {
 			cleared = append(cleared, g.replica.state.ID)
+		} else if g.clearedAside != 0 {
+			cleared = append(cleared, g.clearedAside)
 		}
 	}
 	h.env.RestartMarker.SetCleared(cleared)
