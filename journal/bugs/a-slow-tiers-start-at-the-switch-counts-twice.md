@@ -1,4 +1,4 @@
-# A slow tier's start at the switch of level counts bytes twice
+# A slow tier's start at the switch of level counts bytes twice (open)
 
 **Found by** the tester of the last fixes, with scripted requests across a real upgrade from 79328b7.
 
@@ -9,7 +9,10 @@
 
 **Cause**, by reading. The chain begins with that start and has not heard the run's first, so that tier's line begins at zero, and reports again what level 2 has counted.
 
-**Fix.** Until the first pause of a chain that has inherited a run, a start without an id is left to the counter and gets no id.
+**What was tried.** Until the first pause of a chain that has inherited a run, a start without an id was left to the counter and got no id. That is three lines at the top of `followHeads`.
 It mends all 18. Of 10,050 histories of tiers with a switch, the high ones went from 388 to 385 and the low ones from 133 to 134.
 
-**Test.** `TestASlowTiersStartAtTheSwitchOfLevelCountsNothingTwice` in `internal/core/torrent`.
+**It was merged and undone.** Its tester played 768 histories of Transmission across a real upgrade, with edited URLs and lost requests. It mended 36, and made 107 low that had been exact.
+A start at an edited URL got no id, so the inherited run was lost once the next announce passed it.
+
+**Test.** `TestKnownBugASlowTiersStartAtTheSwitchOfLevelCountsBytesTwice` in `internal/core/torrent`.

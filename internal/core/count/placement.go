@@ -199,10 +199,6 @@ func (r *Record) followHeads(p *passage, next *model.TrackerID, age Age) (rise a
 	if len(c.heads) == 0 && c.echoedAtMs == 0 { // it is the chain's first
 		c.unsure, c.startedAtMs = c.unsure || !p.startsTier(), p.nowMs
 	}
-	// In an inherited run a late start cannot be told from an added tier's, whose line would repeat what has been counted.
-	if p.echoed == nil && p.startsTier() && c.inherited != (amounts{}) && c.paused.atMs == 0 {
-		return c.reach(c.takeCounted(p.found), p.nowMs), false
-	}
 	c.forgetEndedRuns(p)
 	c.noteBareStop(p)
 	at := c.place(p, line)

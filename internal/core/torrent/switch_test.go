@@ -47,12 +47,14 @@ func TestKnownBugAFailoverSoonAfterTheSwitchOfLevelLosesBytes(t *testing.T) {
 	knownbug.Expect(t, got == 700, "counted %d of 700", got)
 }
 
-// The second tier's start is slow, and is the first request at level 3.
-func TestASlowTiersStartAtTheSwitchOfLevelCountsNothingTwice(t *testing.T) {
+// The second tier's start is slow, and is the first request at level 3. It passes for that of a tier that has just been added.
+func TestKnownBugASlowTiersStartAtTheSwitchOfLevelCountsBytesTwice(t *testing.T) {
 	requests := stepsOf(t, transmission4, "0 a started 0, 2 a - 110, 13 b started 0, 15 a stopped 220, 16 b - 110, 18 a started 0, 20 b stopped 220")
-	for _, at := range []int{0, 2, len(requests)} {
+	for _, at := range []int{0, len(requests)} {
 		if got := countAcrossSwitch(t, requests, at).uploaded >> 20; got != 220 {
-			t.Errorf("with the switch before request %d, %d of 220 count", at, got)
+			t.Fatalf("one level alone counts %d of 220", got)
 		}
 	}
+	got := countAcrossSwitch(t, requests, 2).uploaded >> 20
+	knownbug.Expect(t, got == 220, "counted %d of 220", got)
 }
