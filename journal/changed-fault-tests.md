@@ -51,3 +51,5 @@ The release's tests of `internal/core` and `internal/frontend` were also run onc
 | Scripted requests | URLs have hashes of 32 bits | the reviewer | Stricter. Small ones had hidden a bug |
 | The waits of one request; a node from an earlier restore; renewals; the status's repairs | Cases added | the reviewer | Stricter |
 | Set-up of the backups' tests, the empty backup, the real clients' relay | Follow new signatures, the directory's own policy and an optional proxy | the reviewer | As strict |
+| Known bugs of counting, after the last campaign | Its failing seeds and the testers' cases were added | the reviewer | Stricter. They are expected failures, so the campaign itself did not pass |
+| A slow tier's start at the switch | Became an ordinary test, and a known bug again when the fix was undone | the reviewer | Unchanged in the end |

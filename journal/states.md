@@ -11,11 +11,11 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
-| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 154 | 0 |
-| tried and failed | F7, F42 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K42-K43, K48, K50, K77 | 32 | 46 |
+| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 155 | 0 |
+| tried and failed | F7, F42 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K42-K43, K48, K50, K77 | 35 | 49 |
 | shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 20 | 54 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
-| not reached | F84 | K40, K44-K46, K51-K52, K73-K76, K80-K84 | 7 | 8 |
+| not reached | F84 | K40, K44-K46, K51-K52, K73-K76, K80-K84 | 7 | 9 |
 
 ## F numbers
 
@@ -240,6 +240,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-faker-keeps-a-late-seeders-backing](bugs/a-faker-keeps-a-late-seeders-backing.md) | shown to be impossible | `TestAnUnpaidFakerLeavesALateSeederItsBacking` | `AFakerWhoseClaimFitsTakesALateSeedersCopy` |
 | [a-follower-that-catches-up-acknowledges-little](bugs/a-follower-that-catches-up-acknowledges-little.md) | tried and failed | | `AFollowerThatCatchesUpOnANarrowLinkAcknowledgesLittle` |
 | [a-fresh-restore-blames-seeders](bugs/a-fresh-restore-blames-seeders.md) | fixed | `TestClaimsAcrossARestoreBlameNobodyHoweverFreshItsBackup` | |
+| [a-full-disk-drops-the-restart-marker](bugs/a-full-disk-drops-the-restart-marker.md) | fixed | `TestReplicasThatAFullDiskSetsAsideStayCleared` | Only the simulator has shown it. |
 | [a-gap-grows-after-it-is-seen](bugs/a-gap-grows-after-it-is-seen.md) | fixed | `TestOneOldGapShieldsNobodyForLong` | |
 | [a-given-up-call-undoes-later-ones](bugs/a-given-up-call-undoes-later-ones.md) | fixed | `TestACallThatTheSiteGaveUpIsNotMade` | |
 | [a-late-reload-after-a-restore-blames-seeders](bugs/a-late-reload-after-a-restore-blames-seeders.md) | fixed | `TestClaimsBlameNobodyUntilARestoredClusterHasMovedIn` | |
@@ -282,6 +283,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-slow-join-moves-a-gap](bugs/a-slow-join-moves-a-gap.md) | shown to be impossible | `TestASlowJoinMovesNoGapOfAClockThatIsSeenToBeAhead` | `ASlowJoinMovesTheGapOfAClockThatIsAhead` |
 | [a-slow-tier-after-an-edit-counts-twice](bugs/a-slow-tier-after-an-edit-counts-twice.md) | fixed | `TestASlowTiersStoppedAfterAnEditCountsOnce` | |
 | [a-slow-tier-after-an-edit-loses-a-run](bugs/a-slow-tier-after-an-edit-loses-a-run.md) | fixed | `TestASlowTiersStoppedAfterAnEditCountsOnce` | |
+| [a-slow-tiers-start-at-the-switch-counts-twice](bugs/a-slow-tiers-start-at-the-switch-counts-twice.md) | tried and failed | | `ASlowTiersStartAtTheSwitchOfLevelCountsBytesTwice` |
 | [a-starting-bridge-grants-spent-tokens](bugs/a-starting-bridge-grants-spent-tokens.md) | fixed | `TestATokenThatIsSpentWhileNoBridgeRunsIsNotGrantedAgain` | |
 | [a-starved-storm-holds-honest-upload](bugs/a-starved-storm-holds-honest-upload.md) | shown to be impossible | | `UnseenLeechersMakeAnHonestSeederSuspect` |
 | [a-stopped-from-an-added-tier-counts-twice](bugs/a-stopped-from-an-added-tier-counts-twice.md) | tried and failed | `TestStoppedsThatComeLateOrFromAnAddedTierCountOnce` | `AStoppedThatOutlastsAFailoverCountsTwice`, `AnEditedURLWhoseStartFailsLosesBytes`, `AShortRunAfterARemovedTierLosesBytesAtABackupURL`, `ABackupURLWithAnOldTrackerIDLosesBytes` |
@@ -353,8 +355,8 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [late-report-across-a-window](bugs/late-report-across-a-window.md) | fixed | `TestALateReportGoesToTheWindowInWhichItBegins` | |
 | [late-start-hides-a-gap](bugs/late-start-hides-a-gap.md) | shown to be impossible | `TestALateCopyOfAStartDoesNotShortenTheNextClaim` | `ALateCopyOfAnIdleAnnounceHidesAGap` |
 | [late-tour-report-and-old-gap](bugs/late-tour-report-and-old-gap.md) | fixed | `TestAToursLateReportCountsForItsMembers` | |
-| [libtorrent-returns-to-a-url-that-missed-a-pause](bugs/libtorrent-returns-to-a-url-that-missed-a-pause.md) | not reached | `TestLibtorrentReturnsToItsFirstURLBesideAnAnnounceToItsBackup` | `LibtorrentsURLThatMissedAPauseCanLoseBytes` |
-| [libtorrent-with-two-addresses-loses-a-run](bugs/libtorrent-with-two-addresses-loses-a-run.md) | not reached | `TestLibtorrentWithTwoAddressesResumesAfterAFailedRequest` | With two faults, 15 of 1,460 scripted histories are too low, and level 2 counted six of those. They have no test. |
+| [libtorrent-returns-to-a-url-that-missed-a-pause](bugs/libtorrent-returns-to-a-url-that-missed-a-pause.md) | tried and failed | `TestLibtorrentReturnsToItsFirstURLBesideAnAnnounceToItsBackup` | `LibtorrentsURLThatMissedAPauseCanLoseBytes` |
+| [libtorrent-with-two-addresses-loses-a-run](bugs/libtorrent-with-two-addresses-loses-a-run.md) | tried and failed | `TestLibtorrentWithTwoAddressesResumesAfterAFailedRequest` | `LibtorrentWithTwoAddressesLosesBytesWithoutReplies` |
 | [limit-forgets-earlier-convictions](bugs/limit-forgets-earlier-convictions.md) | fixed | `TestConvictionsFromBeforeTheSwitchCountTowardsTheLimit` | |
 | [logged-time-moves-a-gap](bugs/logged-time-moves-a-gap.md) | fixed | `TestAGapTouchesTheClaimThatBeganInItWhileLoggedTimeStood` | |
 | [members-behind-a-proxy-are-never-seen-to-serve](bugs/members-behind-a-proxy-are-never-seen-to-serve.md) | not reached | `TestMembersAtOneEndpointProveTheirDownloadsByCalling`, `TestClientsBehindAProxyAreSeenToServe` | `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker`, `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker/Transmission3` |
@@ -386,12 +388,14 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [reordered-reports-move-a-gap](bugs/reordered-reports-move-a-gap.md) | fixed | `TestAReportThatOvertakesSaysNothingOfTheClockBeforeIt` | |
 | [repeat-undoes-rename-in-upgrade](bugs/repeat-undoes-rename-in-upgrade.md) | fixed | `TestAtLevel2ARepeatCompletesARenameAndUndoesNone` | |
 | [replays at several addresses](bugs/libtorrent-with-two-addresses-loses-a-run.md) | tried and failed | `TestReplaysCostLibtorrentWithSeveralAddressesNothing` | `ReplaysCanCostAClientWithSeveralAddressesBytes` |
+| [replays of a deaf Transmission](last-counting-attempts.md) | not reached | | `ReplaysCanCostADeafTransmissionBytes` |
 | [restore-charges-before-the-rules](bugs/restore-charges-before-the-rules.md) | tried and failed | `TestADownloadAcrossARestoreWaitsForTheSitesRules` | `ADownloadUnderALostRuleIsCharged` |
 | [restore-invents-seeding-time](bugs/restore-invents-seeding-time.md) | fixed | `TestASeederThatStartsAfterARestoreEarnsNothingForTheLostTime` | |
 | [restore-refuses-a-second-upload](bugs/restore-refuses-a-second-upload.md) | fixed | `TestARestoredClusterCallsNothingUnknownUntilTheSiteHasCaughtUp` | |
 | [revive-skips-null](bugs/revive-skips-null.md) | fixed | `TestReviveWithLinesRevivesOnlyWhatTheyList` | |
 | [revive-with-lines-revives-all](bugs/revive-with-lines-revives-all.md) | fixed | `TestReviveWithLinesRevivesOnlyWhatTheyList` | |
 | [revocation-in-outage-unlogged](bugs/revocation-in-outage-unlogged.md) | fixed | `TestStaffAndAutomaticBansGoOnWithoutOneShard` | |
+| [rtorrents-start-overtakes-its-stopped](bugs/rtorrents-start-overtakes-its-stopped.md) | not reached | | `RTorrentsStartThatOvertakesItsStoppedLosesARun` |
 | [salvage-drops-decisions-in-silence](bugs/salvage-drops-decisions-in-silence.md) | fixed | `TestSalvageNamesMembersWhoseDecisionsAreLost` | `salvage` names the lost decisions, and cannot recover them. |
 | [salvage-names-no-shard](bugs/salvage-names-no-shard.md) | tried and failed | `TestSalvageNamesATorrentShardThatIsFarBehind` | `SalvageLeavesOutWhatOnlyAMemberShardHolds` |
 | [salvage-names-quiet-shards](bugs/salvage-names-quiet-shards.md) | fixed | `TestSalvageNamesAQuietMemberShardOnlyIfBalancesWereImportedSince` | Below level 3 a shard that has been quiet since an import of balances is still named. |
@@ -445,8 +449,11 @@ In these known issues the release does better, in at least one case, and the REA
 A test's seeds were chosen because level 3 fails on them, so they do not show which level is wrong more often.
 
 - `AStoppedThatComesAfterTheNextRunLosesBytes`
+- `RTorrentsStartThatOvertakesItsStoppedLosesARun`
 - `TwoMachinesUnderOnePeerIDLoseBytes`
 - `ReplaysCanCostAClientWithSeveralAddressesBytes`
+- `LibtorrentWithTwoAddressesLosesBytesWithoutReplies`
+- `ReplaysCanCostADeafTransmissionBytes`
 - `LibtorrentsURLThatMissedAPauseCanLoseBytes`
 - `ABackupURLThatMayBeASecondTierLosesBytes`
 - `AShortRunAfterARemovedTierLosesBytesAtABackupURL`
@@ -459,6 +466,7 @@ A test's seeds were chosen because level 3 fails on them, so they do not show wh
 - `ACopiedStartAtAnotherNameAndAReconnectCountARunTwice`
 - `AReplayFromAnOldAddressLetsAStragglerCountTwice`
 - `ATiersStartThatOutlastsTheRunCountsItTwice`
+- `ASlowTiersStartAtTheSwitchOfLevelCountsBytesTwice`
 - `TransmissionsStragglersCanFollowTheWrongHead`
 - `AURLThatIsAddedAmidFailuresCountsTooMuch`
 - `AnAnnounceThatALaterRunOvertakesCanCountTooMuch`
@@ -487,16 +495,19 @@ These are the tests of the README's known issues, in its order. Each state links
 | `ARestartUnderTheSameNameCanLookLikeAReplay` | [shown to be impossible](bugs/K03-restart-looks-like-a-replay.md) | |
 | `ARunThatEndsWhileItIsHeldBackIsLost` | [shown to be impossible](bugs/K04-held-run-is-lost.md) | |
 | `AStoppedThatComesAfterTheNextRunLosesBytes` | [shown to be impossible](bugs/K04-held-run-is-lost.md) | |
+| `RTorrentsStartThatOvertakesItsStoppedLosesARun` | [not reached](bugs/rtorrents-start-overtakes-its-stopped.md) | |
 | `ClaimedLagsWhileAnAnnounceIsHeldBack` | [shown to be impossible](bugs/K67-claimed-lags.md) | |
 | `TwoMachinesUnderOnePeerIDLoseBytes` | [tried and failed](bugs/K05-K15-two-machines.md) | |
 | `ReplaysCanCostAClientWithSeveralAddressesBytes` | [tried and failed](last-counting-attempts.md) | An earlier fix mended eight seeds of ten. |
+| `LibtorrentWithTwoAddressesLosesBytesWithoutReplies` | [tried and failed](bugs/libtorrent-with-two-addresses-loses-a-run.md) | The test has one of 15 such histories. |
+| `ReplaysCanCostADeafTransmissionBytes` | [not reached](last-counting-attempts.md) | Its cause was not found. |
 | `Aria2WhoseStoppedFailsLosesARunAtANewAddress` | [tried and failed](bugs/aria2-at-a-new-address-loses-bytes.md) | |
 | `ARestartAfterAFloodOfAnnouncesCountsNothing` | [shown to be impossible](bugs/K06-restart-after-a-flood.md) | In bounded state. |
 | `AMissingNumberIsGivenUpAfterHundredsOfOthers` | [shown to be impossible](bugs/K06-seq-gives-up-a-missing-number.md) | In bounded state. |
 | `AnUnknownClientsFirstLateStartLosesTheRunBefore` | [shown to be impossible](bugs/F09-late-start-loses-a-run.md) | |
 | `AResumeWhoseRequestsFailLosesBytes` | [tried and failed](bugs/a-resume-after-a-failed-request-loses-bytes.md) | The proof leaves out pieces of one block. |
 | `AResumeAtABackupURLSoonAfterAStartLosesBytes` | [shown to be impossible](bugs/a-resume-after-a-failed-request-loses-bytes.md) | |
-| `LibtorrentsURLThatMissedAPauseCanLoseBytes` | [not reached](bugs/libtorrent-returns-to-a-url-that-missed-a-pause.md) | A rule for one of its two cases was weighed. |
+| `LibtorrentsURLThatMissedAPauseCanLoseBytes` | [tried and failed](bugs/libtorrent-returns-to-a-url-that-missed-a-pause.md) | |
 | `EditingTransmissionsURLsSoonAfterAStartLosesBytes` | [shown to be impossible](bugs/an-edit-after-an-announce-loses-a-run.md) | |
 | `StockClientsWithoutTheirTrackerIDsLoseRuns` | [tried and failed](last-counting-attempts.md) | The proof covers only a seeder whose `stopped` fails. |
 | `ABackupURLWithAnOldTrackerIDLosesBytes` | [tried and failed](late-requests.md) | The proof covers only the short run. |
@@ -519,15 +530,16 @@ These are the tests of the README's known issues, in its order. Each state links
 | `ACopiedStartAtAnotherNameAndAReconnectCountARunTwice` | [shown to be impossible](bugs/a-resume-that-only-a-backup-url-hears.md) | |
 | `AReplayFromAnOldAddressLetsAStragglerCountTwice` | [tried and failed](last-counting-attempts.md) | |
 | `ATiersStartThatOutlastsTheRunCountsItTwice` | [shown to be impossible](late-requests.md) | |
+| `ASlowTiersStartAtTheSwitchOfLevelCountsBytesTwice` | [tried and failed](bugs/a-slow-tiers-start-at-the-switch-counts-twice.md) | A fix was undone. |
 | `ATierThatStartsAMomentLaterPassesForABackupURL` | [shown to be impossible](last-counting-attempts.md) | |
 | `TransmissionsStragglersCanFollowTheWrongHead` | [tried and failed](last-counting-attempts.md) | Both rules made their seed too low. |
 | `AURLThatIsAddedAmidFailuresCountsTooMuch` | [tried and failed](late-requests.md) | |
 | `ASecondURLsRetriedStartCountsARunTwice` | [tried and failed](bugs/a-second-urls-retried-start-counts-a-run-twice.md) | |
 | `ACopiedStartHidesATierThatMissedItsStopped` | [tried and failed](last-counting-attempts.md) | |
-| `AnAnnounceThatALaterRunOvertakesCanCountTooMuch` | [tried and failed](last-counting-attempts.md) | |
+| `AnAnnounceThatALaterRunOvertakesCanCountTooMuch` | [tried and failed](last-counting-attempts.md) | A rule that mends one seed was left out for fear of a twin. The newest seed had no attempt. |
 | `RegularReplaysOfAStragglerCountARunTwice` | [shown to be impossible](bugs/F32-idle-peer-taken-for-stale.md) | |
-| `CrossedRunsWithTrackerIDsCanCountTooMuch` | [tried and failed](last-counting-attempts.md) | |
-| `TwoMachinesOnABadNetworkCountTooMuch` | [tried and failed](bugs/K05-K15-two-machines.md) | |
+| `CrossedRunsWithTrackerIDsCanCountTooMuch` | [tried and failed](last-counting-attempts.md) | The four newest seeds were not read. |
+| `TwoMachinesOnABadNetworkCountTooMuch` | [tried and failed](bugs/K05-K15-two-machines.md) | The newest seed was not read. |
 | `ARepeatAfterARestoreOpensARun` | [shown to be impossible](bugs/an-outage-opens-a-run.md) | |
 | `AFallOfUploadedBehindAGapOpensARun` | [shown to be impossible](bugs/F12-seq-order-changes-total.md) | While an announce behind a gap must count at once. |
 | `ARequestLaterThanTheGraceCountsTwice` | [shown to be impossible](bugs/K17-later-than-the-grace.md) | |
