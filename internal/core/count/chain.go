@@ -30,7 +30,8 @@ type Chain struct {
 	// branched says that a line may have counters of its own: it has begun at a second endpoint, or is a further tier's.
 	branched bool
 	// heads has one for each of a Transmission's lines, newest first. For aria2 it has the totals of the last
-	// announce with an id, and for libtorrent one for each backup URL. It is never changed in place.
+	// announce with an id, for libtorrent one for each backup URL, and for rTorrent one for each start that
+	// may have overtaken a stopped. It is never changed in place.
 	heads []head
 	lines
 }

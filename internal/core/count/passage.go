@@ -147,7 +147,7 @@ func (r *Record) followLine(p *passage, next *model.TrackerID, age Age) (rise am
 	c, line := &r.chain, totalsOf(next)
 	least := line
 	if p.echoed != nil {
-		least = line.higher(c.afterResume(p)).higher(c.afterStop(p))
+		least = line.higher(c.afterResume(p)).higher(c.afterStop(p)).higher(c.afterOvertaken(p))
 		rise = r.countLine(p, least)
 	} else {
 		rise = c.reach(c.takeCounted(p.found), p.nowMs)
@@ -175,6 +175,7 @@ func (r *Record) followLine(p *passage, next *model.TrackerID, age Age) (rise am
 	next.TotalUp, next.TotalDown = totals.up, totals.down
 	c.noteResume(p, totals)
 	c.noteStop(p)
+	c.noteOvertaking(p, least)
 	return rise, bound || p.echoed != nil
 }
 

@@ -137,12 +137,6 @@ func TestKnownBugAStoppedThatComesAfterTheNextRunLosesBytes(t *testing.T) {
 	expectMiscount(t, 190, requests)
 }
 
-// Both echo the first id, so the second run's line lies below the stopped. Level 2 counted a first run like this exactly.
-func TestKnownBugRTorrentsStartThatOvertakesItsStoppedLosesARun(t *testing.T) {
-	requests := stepsOf(t, "-lt0D80-", "0 a started 0, 5.5 a started 0, 6.5 a stopped 21 @5, 11 a - 19, 18 a stopped 48")
-	expectMiscount(t, 69<<20, requests)
-}
-
 func TestKnownBugCrossedRunsWithTrackerIDsCanCountTooMuch(t *testing.T) {
 	const delays, losses = 2, 3
 	expectTooMuch(t, latest, networks[delays], 150, 360001272, 620021386, 620086394, 730025955, 910002462, 910072788)

@@ -172,3 +172,31 @@ func TestLibtorrentReturnsToItsFirstURLBesideAnAnnounceToItsBackup(t *testing.T)
 	// It announces to both, and the second is down through the pause.
 	requireCount(t, 31<<20, stepsOf(t, libtorrent, "0 a started 0, .1 b started 0, 120 a stopped 10, 150 a started 0, 170 b started 21"))
 }
+
+func TestRTorrentsStartThatOvertakesItsStoppedLosesNothing(t *testing.T) {
+	const crossed = "0 a started 0, 5.5 a started 0, 6.5 a stopped 21 @5, "
+	for name, c := range map[string]struct {
+		mebibytes int64
+		steps     string
+		copies    []int // the original first
+	}{
+		"in the first run":          {69, crossed + "11 a - 19, 18 a stopped 48", nil},
+		"in a later run":            {99, "0 a started 0, 2 a stopped 30, 3 a started 0, 5.5 a started 0, 6.5 a stopped 21 @5, 11 a - 19, 18 a stopped 48", nil},
+		"after a periodic announce": {69, "0 a started 0, 3 a - 10, 5.5 a started 0, 6.5 a stopped 21 @5, 11 a - 19, 18 a stopped 48", nil},
+		"the next reply is lost":    {69, crossed + "11 a - 19 lost, 14 a - 20, 18 a stopped 48", nil},
+		"twice in a row":            {104, crossed + "8.5 a started 0, 9.5 a stopped 35 @8, 11 a - 19, 18 a stopped 48", nil},
+		"the start is copied":       {69, "0 a started 0, 5.5 a started 0, 6 a started 0, 6.5 a stopped 21 @5, 11 a - 19, 18 a stopped 48", []int{1, 2}},
+		"the stopped is copied":     {69, crossed + "7 a stopped 21, 11 a - 19, 12 a stopped 21, 18 a stopped 48", []int{2, 3, 5}},
+		"one run, a copied start":   {21, "0 a started 0, 5.5 a started 0, 6.5 a stopped 21, 11 a - 19 @6", []int{0, 1}},
+		"one run, a second start":   {21, "0 a started 0, 5.5 a started 0, 6.5 a stopped 21, 11 a - 19 @6", nil},
+		"one run, a backup URL":     {21, "0 a started 0, 5.5 b started 0, 6.5 a stopped 21, 11 b - 19 @6", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			requests := stepsOf(t, "-lt0D80-", c.steps)
+			if c.copies != nil {
+				copyOf(c.copies[0], c.copies[1:]...)(requests)
+			}
+			requireCount(t, c.mebibytes<<20, requests)
+		})
+	}
+}
