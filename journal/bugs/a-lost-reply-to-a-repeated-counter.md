@@ -1,10 +1,12 @@
-# A lost reply to a repeated counter counts it twice (open)
+# A lost reply to a repeated counter counts it twice
 
 **Found by** the tester of the default interval, with stock libtorrent, one URL and one lost reply.
 
-**How it shows.** A run ends at 2 MiB. The next reports 2 MiB, misses that reply, and reports 5. That counts 9 MiB of 7. 79328b7 is exact, so it is a regression.
+**How it showed.** A run ends at 2 MiB. The next reports 2 MiB, misses that reply, and reports 5. That counted 9 MiB of 7. 79328b7 is exact, so it was a regression.
 
 **Cause.** The line counts the repeat, and the counter takes it for a replay. Its marks equal the announce's, so the chain supposed that it would not find those bytes later.
 But it opens the run at the next announce and finds them all, and after a missed reply its word counts.
 
-**Test.** `TestKnownBugALostReplyToARepeatedCounterCountsItTwice` in `internal/core/torrent`.
+**Fix.** The chain no longer supposes that of a counter which has heard a `stopped` and a start, and has not yet opened the run (`goesOnFrom`).
+
+**Test.** `TestALostReplyToARepeatedCounterCountsItOnce` in `internal/core/torrent`.

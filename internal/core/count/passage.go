@@ -188,6 +188,13 @@ func (r *Record) downloadedAt(p *passage) int64 {
 	return p.down
 }
 
+// goesOnFrom reports whether the counter will find only what follows p. If it has heard a stopped and a start,
+// its marks are the old run's, and it will find all of the new one.
+func (r *Record) goesOnFrom(p *passage) bool {
+	betweenRuns := r.counter.flags&(stopped|armed) == stopped|armed && p.event != model.EventStopped
+	return p.followed && r.counter.marks == p.amounts && !betweenRuns
+}
+
 // countLine counts an announce that has brought its line to totals.
 func (r *Record) countLine(p *passage, line amounts) (rise amounts) {
 	c, t, totals := &r.chain, p.echoed, line
@@ -218,7 +225,7 @@ func (r *Record) countLine(p *passage, line amounts) (rise amounts) {
 	if leads && t.AtMs > c.echoedAtMs {
 		c.byCounter = c.byCounter.lower(c.mark)
 	}
-	if leads && p.followed && r.counter.marks == p.amounts {
+	if leads && r.goesOnFrom(p) {
 		c.byCounter = c.byCounter.higher(c.mark) // what it has missed, it will not find later
 	}
 	if leads && (t.AtMs > c.echoedAtMs || rise != amounts{}) {

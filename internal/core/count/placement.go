@@ -241,7 +241,7 @@ func (r *Record) countPlaced(p *passage, at *placement, line amounts) (rise amou
 	if p.echoed == nil {
 		return rise
 	}
-	if leads && p.followed && r.counter.marks == p.amounts && !c.branched && !c.crowded && c.hasOneName(p) {
+	if leads && r.goesOnFrom(p) && !c.branched && !c.crowded && c.hasOneName(p) {
 		c.byCounter = c.mark // what it has missed, it will not find later
 	} else if leads {
 		c.byCounter = c.byCounter.lower(c.mark)

@@ -210,8 +210,3 @@ func TestKnownBugReplaysCanCostADeafTransmissionBytes(t *testing.T) {
 	p := playHistory(t, clients[seed%len(clients)], networks[replays], seed, 150)
 	knownbug.Expect(t, !p.want.exceeds(p.got), "counted %v of %v", p.got, p.want)
 }
-
-// The second run's first announce has the counter that the first ended with, and its reply is lost.
-func TestKnownBugALostReplyToARepeatedCounterCountsItTwice(t *testing.T) {
-	expectMiscount(t, 71<<20, stepsOf(t, libtorrent, "0 a started 0, 2 a - 30, 4 a stopped 30, 6 a started 0, 8 a - 30 lost, 10 a - 41, 12 a stopped 41"))
-}

@@ -200,3 +200,10 @@ func TestRTorrentsStartThatOvertakesItsStoppedLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestALostReplyToARepeatedCounterCountsItOnce(t *testing.T) {
+	for _, prefix := range []string{libtorrent, transmission4, "-lt0D80-"} {
+		requireCount(t, 71<<20, stepsOf(t, prefix, "0 a started 0, 2 a - 30, 4 a stopped 30, 6 a started 0, 8 a - 30 lost, 10 a - 41, 12 a stopped 41"))
+		requireCount(t, 119<<20, stepsOf(t, prefix, "0 a started 0, 2 a stopped 89, 4 a started 0, 6 a - 10, 8 a stopped 10, 10 a started 0, 12 a - 10 lost, 14 a - 20, 16 a stopped 20"))
+	}
+}
