@@ -66,3 +66,5 @@ Seeds 1 to 10,000 then passed, with 720 archives replaced while their node ran, 
 The simulated operator loses one node's log at a time, as the promises assume. The
 runtime's goroutines are not run at all, so the simulator has its own short loops for what they do. Simulated machines take no time unless a fault slows them, so overload is covered by
 the unit tests of package `replica` and by `lanternhold bench`.
+
+At level 2 (dc9a792) seeds 1 to 10,000 passed in two CPU-hours. They held 5.2 million acknowledged announces, 33,442 crashes, 7,880 wiped disks, 6,526 full disks and 13,905 sicknesses.

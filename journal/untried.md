@@ -20,4 +20,7 @@ Each is from reading, or was seen once.
 - On starved cores, nodes that shared one clock logged that they were up to 60 s ahead. The machine's own clock had stepped at about that time.
 - SIGHUP leaves the temporary file of `backup` behind.
 - The memory for a backup's second copy of the directory was not measured at 400,000 members.
-- The fourth tester of the record had failed runs that were not traced: a stale row in the peer changes, 62 wrong totals in one upgrade, and about 800 of 12,000 wrong at the real pace. Its scripts are lost. The fifth tester's runs showed none of these, at shorter intervals.
+- The fourth tester of the record had failed runs that were not traced: a stale row in the peer changes, and 62 wrong totals in one upgrade. Its scripts are lost, and later testers saw neither.
+  Its 800 low totals of 12,000 at the default interval were probably the lag of deaf clients that are held back: a later run had 1,109, all of that kind, where 79328b7 had 2,179.
+- Of 8,000 scripted histories with copies, overtakes and lost replies, one counts 878 of 858. The last two counting fixes were tried with one URL only.
+- A made-up client that keeps its totals, and resets them in a crash, counted too high. 79328b7 did too.
