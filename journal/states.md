@@ -11,7 +11,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
-| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 155 | 0 |
+| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 157 | 0 |
 | tried and failed | F7, F42 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K42-K43, K48, K50, K77 | 35 | 49 |
 | shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 20 | 54 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
@@ -249,6 +249,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-late-stopped-is-offered-again](bugs/a-late-stopped-is-offered-again.md) | fixed | `TestRareHistoriesWithTrackerIDs` | |
 | [a-lone-node-forgets-a-new-token](bugs/a-lone-node-forgets-a-new-token.md) | fixed | `TestANodeThatStartsAloneKnowsTheNewestMetricsToken` | |
 | [a-longer-interval-strands-held-bytes](bugs/a-longer-interval-strands-held-bytes.md) | fixed | `TestALongerIntervalStrandsNoHeldBytes` | |
+| [a-lost-reply-to-a-repeated-counter](bugs/a-lost-reply-to-a-repeated-counter.md) | fixed | `TestALostReplyToARepeatedCounterCountsItOnce` | |
 | [a-lost-snatch-without-bytes-is-written-twice](bugs/a-lost-snatch-without-bytes-is-written-twice.md) | fixed | `TestASnatchWithoutBytesThatARestoreLosesIsWrittenOnce` | The fix can leave out a true second snatch of that torrent after a restore. That has no test. |
 | [a-moved-node-never-catches-up](bugs/a-moved-node-never-catches-up.md) | fixed | `TestAStreamReachesANodeThatNamesItsOldAddress` | |
 | [a-narrow-leader-keeps-its-storm](bugs/a-narrow-leader-keeps-its-storm.md) | not reached | `TestANarrowLeaderGivesWayWhileTheFrontEndsShed` | `ANarrowLeaderKeepsItsStormAfterAnotherLinkWasFull` |
@@ -280,6 +281,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-second-urls-retried-start-counts-a-run-twice](bugs/a-second-urls-retried-start-counts-a-run-twice.md) | tried and failed | | `ASecondURLsRetriedStartCountsARunTwice` |
 | [a-shorter-interval-silences-witnesses](bugs/a-shorter-interval-silences-witnesses.md) | fixed | `TestASessionFollowsAShorterInterval` | |
 | [a-silent-leecher-makes-its-seeder-suspect](bugs/a-silent-leecher-makes-its-seeder-suspect.md) | fixed | `TestALeecherThatGoesOnInSilenceMakesNoEstablishedSeederSuspect` | One suspect of the tester's script was not traced. |
+| [a-slow-close-ends-a-damaged-node](bugs/a-slow-close-ends-a-damaged-node.md) | not reached | | `ANodeThatIsSlowToCloseItsDamagedArchiveExits` |
 | [a-slow-join-moves-a-gap](bugs/a-slow-join-moves-a-gap.md) | shown to be impossible | `TestASlowJoinMovesNoGapOfAClockThatIsSeenToBeAhead` | `ASlowJoinMovesTheGapOfAClockThatIsAhead` |
 | [a-slow-tier-after-an-edit-counts-twice](bugs/a-slow-tier-after-an-edit-counts-twice.md) | fixed | `TestASlowTiersStoppedAfterAnEditCountsOnce` | |
 | [a-slow-tier-after-an-edit-loses-a-run](bugs/a-slow-tier-after-an-edit-loses-a-run.md) | fixed | `TestASlowTiersStoppedAfterAnEditCountsOnce` | |
@@ -395,7 +397,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [revive-skips-null](bugs/revive-skips-null.md) | fixed | `TestReviveWithLinesRevivesOnlyWhatTheyList` | |
 | [revive-with-lines-revives-all](bugs/revive-with-lines-revives-all.md) | fixed | `TestReviveWithLinesRevivesOnlyWhatTheyList` | |
 | [revocation-in-outage-unlogged](bugs/revocation-in-outage-unlogged.md) | fixed | `TestStaffAndAutomaticBansGoOnWithoutOneShard` | |
-| [rtorrents-start-overtakes-its-stopped](bugs/rtorrents-start-overtakes-its-stopped.md) | not reached | | `RTorrentsStartThatOvertakesItsStoppedLosesARun` |
+| [rtorrents-start-overtakes-its-stopped](bugs/rtorrents-start-overtakes-its-stopped.md) | fixed | `TestRTorrentsStartThatOvertakesItsStoppedLosesNothing` | |
 | [salvage-drops-decisions-in-silence](bugs/salvage-drops-decisions-in-silence.md) | fixed | `TestSalvageNamesMembersWhoseDecisionsAreLost` | `salvage` names the lost decisions, and cannot recover them. |
 | [salvage-names-no-shard](bugs/salvage-names-no-shard.md) | tried and failed | `TestSalvageNamesATorrentShardThatIsFarBehind` | `SalvageLeavesOutWhatOnlyAMemberShardHolds` |
 | [salvage-names-quiet-shards](bugs/salvage-names-quiet-shards.md) | fixed | `TestSalvageNamesAQuietMemberShardOnlyIfBalancesWereImportedSince` | Below level 3 a shard that has been quiet since an import of balances is still named. |
@@ -449,7 +451,6 @@ In these known issues the release does better, in at least one case, and the REA
 A test's seeds were chosen because level 3 fails on them, so they do not show which level is wrong more often.
 
 - `AStoppedThatComesAfterTheNextRunLosesBytes`
-- `RTorrentsStartThatOvertakesItsStoppedLosesARun`
 - `TwoMachinesUnderOnePeerIDLoseBytes`
 - `ReplaysCanCostAClientWithSeveralAddressesBytes`
 - `LibtorrentWithTwoAddressesLosesBytesWithoutReplies`
@@ -495,7 +496,6 @@ These are the tests of the README's known issues, in its order. Each state links
 | `ARestartUnderTheSameNameCanLookLikeAReplay` | [shown to be impossible](bugs/K03-restart-looks-like-a-replay.md) | |
 | `ARunThatEndsWhileItIsHeldBackIsLost` | [shown to be impossible](bugs/K04-held-run-is-lost.md) | |
 | `AStoppedThatComesAfterTheNextRunLosesBytes` | [shown to be impossible](bugs/K04-held-run-is-lost.md) | |
-| `RTorrentsStartThatOvertakesItsStoppedLosesARun` | [not reached](bugs/rtorrents-start-overtakes-its-stopped.md) | |
 | `ClaimedLagsWhileAnAnnounceIsHeldBack` | [shown to be impossible](bugs/K67-claimed-lags.md) | |
 | `TwoMachinesUnderOnePeerIDLoseBytes` | [tried and failed](bugs/K05-K15-two-machines.md) | |
 | `ReplaysCanCostAClientWithSeveralAddressesBytes` | [tried and failed](last-counting-attempts.md) | An earlier fix mended eight seeds of ten. |
@@ -586,6 +586,7 @@ These are the tests of the README's known issues, in its order. Each state links
 | `SalvageLeavesOutWhatOnlyAMemberShardHolds` | [tried and failed](bugs/salvage-names-no-shard.md) | |
 | `WideDamageToTheLastFramePassesForATornWrite` | [not reached](bugs/last-frame-passes-for-torn.md) | A second sync is known to work, and was not merged. It doubles the time of a write. |
 | `HistoryWithNoSoundCopyIsNeverMended` | [shown to be impossible](bugs/K08-two-partial-histories.md) | |
+| `ANodeThatIsSlowToCloseItsDamagedArchiveExits` | [not reached](bugs/a-slow-close-ends-a-damaged-node.md) | |
 | `AnEmptyNodeGreetsARemovedOne` | [shown to be impossible](bugs/K57-removed-node-before-roster.md) | |
 | `AQueueOfSecondsLeavesNoLeader` | [tried and failed](leader-window.md) | |
 | `ALeaderWithLittleRoomRecoversSlowly` | [tried and failed](leader-window.md) | |
