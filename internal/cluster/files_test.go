@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -33,7 +34,7 @@ func TestEachKindOfFileIsMendedWhenCutShortOrRemoved(t *testing.T) {
 				r := newRig(t)
 				l := r.loadAndStop()
 				for _, pattern := range []string{
-					"archive/*.sst", "archive/marker.format-version.*", "archive/marker.manifest.*", "archive/MANIFEST-*", "log/*.log", "snapshots/torrent-0.*.snap", "identity",
+					"archive/*.sst", "archive/marker.format-version.*", "archive/marker.manifest.*", "archive/MANIFEST-*", "log/*.log", "log/watermark", "snapshots/torrent-0.*.snap", "identity",
 				} {
 					r.tables(0)
 					if !running {
@@ -53,7 +54,7 @@ func TestEachKindOfFileIsMendedWhenCutShortOrRemoved(t *testing.T) {
 						r.kill(0)
 					}
 					r.start(0)
-					if running && (pattern == "log/*.log" || pattern == "identity") && r.node(0).dir.SetAsides.Load() > 0 {
+					if running && (strings.HasPrefix(pattern, "log/") || pattern == "identity") && r.node(0).dir.SetAsides.Load() > 0 {
 						t.Errorf("%s was not mended while the node ran", pattern)
 					}
 					r.awaitWhole()

@@ -1,7 +1,7 @@
 // Package wal is the Raft log that all of a node's groups share.
 //
 // The log is a run of checksummed frames in recycled segment files. One frame
-// holds the records of many groups and costs one write and one sync. It is read
+// holds the records of many groups and costs two syncs, its own and the watermark's. It is read
 // only at start, since the live entries are in memory too. The package starts
 // no goroutine and reads no clock, so a simulator can run it and crash it.
 //
@@ -22,9 +22,7 @@
 //
 // Segments are reused, and old frames are told apart by their lower counters. A bad frame with a good
 // one after it is damage. The last frame is followed by its parity, which restores any one sector of it.
-// With more than that wrong it is taken as torn; if it had been synced after all, the
-// proof or the node's peers show that the log is short.
 //
-// An empty file named SEGMENT-BYTES.extent says which segment is the last, and how long it is. A log
-// whose files end before that has been cut short, which is damage.
+// The file named watermark has the counter of the last frame that was synced. A log that ends before
+// that frame is damaged. A bad frame after it was torn, and is dropped.
 package wal

@@ -62,7 +62,7 @@ func Create(files vfs.FS, dir string, options Options, records ...replica.Record
 	l := newLog(files, dir, options)
 	err := disk.MakeDir(files, dir)
 	if err == nil {
-		err = l.rotate()
+		err = errors.Join(l.resetWatermark(), l.rotate())
 	}
 	if err == nil {
 		err = l.Write(records)
@@ -106,7 +106,7 @@ func (l *Log) group(id fsm.Group) *group {
 	return l.groups[i]
 }
 
-// Write makes the records durable, all or none, with one sync. It retains them.
+// Write makes the records durable, all or none, as one frame. It retains them.
 func (l *Log) Write(records []replica.Record) error {
 	if l.full() {
 		if err := l.rotate(); err != nil {

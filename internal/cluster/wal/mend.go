@@ -18,15 +18,19 @@ func (l *Log) Check() error {
 		return disk.Damaged("a file in %s was cut short", l.dir)
 	}
 	for _, name := range l.names {
-		info, err := l.files.Stat(l.path(name))
-		if err != nil {
-			return disk.Classify(err)
-		}
-		if info.Size() < int64(l.sizes[name]) {
-			return disk.Damaged("%s is cut short, at %d bytes", l.path(name), info.Size())
+		if err := l.checkSize(l.path(name), l.sizes[name]); err != nil {
+			return err
 		}
 	}
-	return nil
+	return l.checkSize(l.watermarkPath(), watermarkBytes)
+}
+
+func (l *Log) checkSize(path string, least int) error {
+	info, err := l.files.Stat(path)
+	if err == nil && info.Size() < int64(least) {
+		return disk.Damaged("%s is cut short, at %d bytes", path, info.Size())
+	}
+	return disk.Classify(err)
 }
 
 // noticeCut comes before each write, which would make the file as long as it was.
@@ -43,7 +47,7 @@ func (l *Log) Rewrite() error {
 		old = old[:len(old)-1]
 	}
 	l.names, l.copying, l.cut = nil, nil, false
-	if err := errors.Join(disk.MakeDir(l.files, l.dir), l.rotate()); err != nil {
+	if err := errors.Join(disk.MakeDir(l.files, l.dir), l.resetWatermark(), l.rotate()); err != nil {
 		return err
 	}
 	c := codec.Encoder(make([]byte, headerBytes))

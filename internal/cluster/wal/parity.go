@@ -8,9 +8,9 @@ import (
 	"slices"
 )
 
-// Nothing after the last frame shows that it was synced, so damage to it would pass for a torn write.
-// Each frame is therefore followed by its parity, which the next frame overwrites. That can restore
-// any one of the frame's sectors. Restoring a frame that was torn is harmless, since it is then whole.
+// Each frame is followed by its parity, which the next frame overwrites. That can restore any one
+// of the last frame's sectors, so such damage does not cost the log.
+// Restoring a frame that was torn is harmless, since it is then whole.
 //
 // The parity starts a sector of its own. It is laid out as a frame with the same counter and another seed, and with
 // the frame's size in place of the oldest segment. Its payload is the XOR of the frame's sectors, and then the CRC-32C of each.

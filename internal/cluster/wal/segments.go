@@ -17,6 +17,7 @@ import (
 const (
 	segmentSuffix = ".log"
 	pageBytes     = 4096
+	sectorBytes   = 512 // the least that a disk writes
 	// growthSteps is in how many steps a new segment is filled with zeros ahead
 	// of its frames. A sync that changes no file size needs no journal commit.
 	growthSteps = 32
@@ -38,7 +39,8 @@ type segments struct {
 	file     vfs.File
 	offset   int // where the next frame goes
 	prepared int // the file's size
-	extent   extent
+
+	watermark vfs.File
 
 	sizes map[uint64]int // how far each segment has frames
 	cut   bool           // a write has gone on past a part that was cut off
@@ -79,8 +81,7 @@ func (s *segments) open(visit func(segment uint64, payload []byte) error) error 
 	if s.oldest < s.names[0] {
 		return disk.Damaged("%s lacks the start of the log", s.dir)
 	}
-	extents := extentsIn(listed)
-	if err := s.checkExtent(extents, data[min(s.offset, len(data)):]); err != nil || s.readOnly {
+	if err := s.checkEnd(data[min(s.offset, len(data)):]); err != nil || s.readOnly {
 		return err
 	}
 	if s.file, err = s.files.OpenReadWrite(s.path(s.current()), vfs.WriteCategoryUnspecified); err != nil {
@@ -94,7 +95,7 @@ func (s *segments) open(visit func(segment uint64, payload []byte) error) error 
 	if err := errors.Join(s.file.SyncData(), disk.SyncDir(s.files, s.dir)); err != nil {
 		return err
 	}
-	return s.resumeExtent(extents)
+	return s.resetWatermark()
 }
 
 // read visits one segment's frames and returns the bytes of the last.
@@ -151,7 +152,7 @@ func (s *segments) full() bool { return s.offset >= s.segmentBytes }
 
 // rotate starts a segment, in the file of one that is no longer needed if it can.
 func (s *segments) rotate() error {
-	if err := s.close(); err != nil {
+	if err := closeFile(&s.file); err != nil {
 		return err
 	}
 	name := s.last.Counter + 1
@@ -208,7 +209,7 @@ func (s *segments) append(buffer []byte, oldest uint64) ([]byte, error) {
 	s.offset += size
 	s.sizes[s.current()] = s.offset
 	s.beforeLast, s.last, s.oldest = s.last, position, oldest
-	return buffer, s.noteExtent()
+	return buffer, s.raiseWatermark()
 }
 
 // prepare fills the next step of a growing file with zeros. It writes a page at
@@ -239,9 +240,12 @@ func (s *segments) trim() error {
 	return disk.SyncDir(s.files, s.dir)
 }
 
-func (s *segments) close() error {
-	file := s.file
-	s.file = nil
+func (s *segments) close() error { return errors.Join(closeFile(&s.file), closeFile(&s.watermark)) }
+
+// closeFile closes a file, if there is one, and forgets it.
+func closeFile(held *vfs.File) error {
+	file := *held
+	*held = nil
 	if file == nil {
 		return nil
 	}

@@ -209,9 +209,13 @@ func TestDamageBeforeTheTailIsReported(t *testing.T) {
 	if _, _, err := Open(original, "log", Options{Store: 8}); !errors.Is(err, disk.ErrDamaged) {
 		t.Errorf("another store's log gave %v", err)
 	}
-	// Damage to the last frame and its parity looks like a tear. Only the noted position tells.
 	flip(original, log.current(), lastFrameAt)
 	flip(original, log.current(), alignUp(log.offset, sectorBytes))
+	if _, _, err := Open(original, "log", small); !errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("damage to the last frame and its parity gave %v", err)
+	}
+	// Without the watermark that looks like a tear. Only the noted position tells.
+	must(t, original.Remove(log.watermarkPath()))
 	shorter, _, err := Open(original, "log", small)
 	must(t, err)
 	if shorter.Compare(log.Position()) != Older {
@@ -255,12 +259,11 @@ func TestALogThatEndsEarlyIsDamaged(t *testing.T) {
 	}
 }
 
-func TestALogWithoutAnExtentIsCheckedByItsSize(t *testing.T) {
+func TestALogWithoutAWatermarkIsCheckedByItsSize(t *testing.T) {
 	files := vfs.NewMem()
 	log := create(t, files)
 	fill(t, log, model{}, 1, 10)
-	must(t, files.Remove(files.PathJoin("log", log.extent.name())))
-	reading := Options{Store: small.Store, ReadOnly: true}
+	must(t, files.Remove(log.watermarkPath()))
 	_, _, err := Open(files, "log", reading)
 	must(t, err)
 	cut(t, files, log.path(log.current()), log.offset-frameAlign-1)
@@ -274,6 +277,7 @@ func TestDamageUnderARunningLogIsMendedFromMemory(t *testing.T) {
 		"the last file cut short": func(l *Log) { must(t, os.Truncate(l.path(l.current()), 10)) },
 		"an older file emptied":   func(l *Log) { must(t, os.Truncate(l.path(l.names[len(l.names)-2]), 0)) },
 		"the last file removed":   func(l *Log) { must(t, os.Remove(l.path(l.current()))) },
+		"the watermark removed":   func(l *Log) { must(t, os.Remove(l.watermarkPath())) },
 	} {
 		dir, m := filepath.Join(t.TempDir(), "log"), model{}
 		must(t, Create(vfs.Default, dir, small))
