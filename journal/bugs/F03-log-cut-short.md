@@ -17,7 +17,7 @@ at any size, also when its last file is empty or gone. A cut that takes only unu
 | Put the size in each frame | Changes the format, which the last release must read during an upgrade. |
 | **A file's name** | Chosen. A rename cannot be torn and needs no space, and the last release ignores the file. |
 
-**What is left.** Damage to the very last frame has [its own entry](last-frame-passes-for-torn.md).
+**Later.** The watermark that was added for [damage to the last frame](last-frame-passes-for-torn.md) shows all of this too, and has replaced the note and its cost.
 
 **Cost.** One rename and one sync of the folder for each 16 MiB segment, and for each 512 KiB while a new file grows.
 

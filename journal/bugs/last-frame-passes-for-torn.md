@@ -4,27 +4,32 @@
 
 **How it showed.** A byte changed in the last frame, and the log opened without it. After a reboot, a vouch or `salvage` then lost an acknowledged write.
 
-**Cause.** Only a later frame shows that a frame was synced.
+**Cause.** Only a later frame showed that a frame was synced. With one sync nothing else can: a crash in the write of a frame that was never acknowledged can leave the same bytes as any damage.
 
-**Fix.** The same write puts the frame's parity behind it, and the next frame overwrites that. Any one sector of the last frame is restored from it. The last release takes it for unused space.
+**Fix.** After each frame's sync, its counter is written to the file `watermark` and synced, and only then does the write count. A log that ends below its watermark is damaged.
+The file has two slots, which are written in turn. If one is spoilt, the log must reach one frame past the other, so a torn slot is harmless, and damage to both a slot and the last frame still shows.
+A start makes the file anew, so it covers a frame that was synced and never acknowledged. The last release ignores it, and a log without it is read as before.
+It also shows every log that was cut short, so it replaces [the extent file](F03-log-cut-short.md).
+
+An earlier fix stays. The same write puts the frame's parity behind it, and any one sector of the last frame is restored from that.
 
 | option | verdict |
 | --- | --- |
-| A second sync with a commit mark | Tells all damage from a tear, and doubles the wait of every announce. |
 | An empty frame once the log is idle | A power cut under load still ends on a frame with data. |
 | Find the changed byte by the frame's own CRC | Of torn frames of 64 KiB, 1 in 260 would pass by chance. |
-| **Parity** | Chosen. It need not tell damage from a tear, since restoring a torn frame is harmless. |
+| Parity | Kept. It needs no sync, and left damage to two sectors silent. |
+| A mark in the frame's own sync | It can reach the disk before the frame. A power cut of all nodes would then pass for damage to all logs. Not built. |
+| A copy of the frame further on in the segment | One sync, but a lost end of the file takes both. Not built. |
+| Acknowledge a frame once the next is synced | It waits for two syncs as well, and one spoilt page takes both frames. Not built. |
+| Rename the extent file after each frame | Each write would wait for the file system's journal. Not built. |
+| **A second sync, of a watermark** | Chosen. |
 
 **A wrong guess.** The parity at first began right behind the frame, and a tester spoilt the one sector that held both. It starts a sector of its own. A sector can also hold the end of the
 frame before, so the parity of a later frame counts as proof of damage, as that frame would.
 
-**What is left.** Damage to two sectors, or to the frame and its parity, is dropped as a tear. With one sync nothing can tell: a crash in the write of a frame that was never acknowledged can leave those same bytes.
-The restart marker or the peers show it, and only a vouch or `salvage` after a reboot does not. `TestKnownBugWideDamageToTheLastFramePassesForATornWrite` shows it.
+**Cost.** Every acknowledgement waits for two syncs. In three runs of `BenchmarkWrite/700` on a shared machine, a write's median went from 0.31 to 0.33 ms to 0.63 to 0.69.
+Its CPU time went from 117 to 135 µs to 230 to 273, and it wrote a third more. Writes that queue meanwhile share the next frame, so a busy node writes fewer and larger ones.
+Damage to the watermark's earlier slot alone counts as damage to the log. The parity makes each write longer by 544 to 1,024 bytes and 0.8%.
 
-**A second sync was run, and works.** After each frame's sync we wrote its counter to one of two pages of another file, and synced that. A log that ends before its mark is damaged, and the known bug's test then passes.
-In three runs of `BenchmarkWrite/700` a write's median went from 0.36 to 0.42 ms to 0.76 to 0.80, its CPU time doubled, and it wrote a third more. Every acknowledgement waits for that.
-It was not merged, so this is a fix that is known and not made. It came too late for the fault tests of full, slow and failing disks, which a second file and sync would all change.
-
-**Cost.** Each write is longer by 544 to 1,024 bytes and 0.8%, and passes over its bytes twice more. It needs no more syncs.
-
-**Test.** `TestDamageToASectorOfTheLastFrameLosesNothing` and `TestNoSpoiltSectorSilentlyShortensTheLog` in `internal/cluster/wal`.
+**Tests.** `TestWideDamageToTheEndOfTheLogIsReported` and `TestAFrameAboveTheWatermarkIsCoveredOnceOpened` in `internal/cluster/wal` fail without the watermark.
+`TestATornWatermarkLosesNothing` and `TestPowerLossAtAnyMoment` show that a crash never passes for damage. `TestDamageToASectorOfTheLastFrameLosesNothing` and `TestNoSpoiltSectorSilentlyShortensTheLog` cover the parity.
