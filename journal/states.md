@@ -11,11 +11,11 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
-| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 157 | 0 |
+| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 158 | 0 |
 | tried and failed | F7, F42 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K42-K43, K48, K50, K77 | 35 | 49 |
 | shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 20 | 54 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
-| not reached | F84 | K40, K44-K46, K51-K52, K73-K76, K80-K84 | 7 | 9 |
+| not reached | F84 | K40, K44-K46, K51-K52, K73-K76, K80-K84 | 6 | 8 |
 
 ## F numbers
 
@@ -353,7 +353,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [imported-peer-resumes-at-once](bugs/imported-peer-resumes-at-once.md) | fixed | `TestAnImportedPeerMayResumeAtOnce` | |
 | [imported-transmission-has-no-key](bugs/imported-transmission-has-no-key.md) | fixed | `TestAnImportedTransmissionsStoppedCountsUnderItsNextId` | |
 | [invisible-characters-in-flags](bugs/invisible-characters-in-flags.md) | fixed | `TestBadSettingsCreateNothing` | |
-| [last-frame-passes-for-torn](bugs/last-frame-passes-for-torn.md) | not reached | `TestDamageToASectorOfTheLastFrameLosesNothing` | `WideDamageToTheLastFramePassesForATornWrite` |
+| [last-frame-passes-for-torn](bugs/last-frame-passes-for-torn.md) | fixed | `TestWideDamageToTheEndOfTheLogIsReported` | |
 | [late-report-across-a-window](bugs/late-report-across-a-window.md) | fixed | `TestALateReportGoesToTheWindowInWhichItBegins` | |
 | [late-start-hides-a-gap](bugs/late-start-hides-a-gap.md) | shown to be impossible | `TestALateCopyOfAStartDoesNotShortenTheNextClaim` | `ALateCopyOfAnIdleAnnounceHidesAGap` |
 | [late-tour-report-and-old-gap](bugs/late-tour-report-and-old-gap.md) | fixed | `TestAToursLateReportCountsForItsMembers` | |
@@ -584,7 +584,6 @@ These are the tests of the README's known issues, in its order. Each state links
 | `ATokenThatNoCopyOfTheDirectoryHasIsLost` | [not reached](bugs/a-token-spent-during-a-backup.md) | The proof covers only the backups of earlier releases, and not a token that is granted and spent during one backup. |
 | `TwoOldDisksGoOnWithoutTheirLastWrites` | [shown to be impossible](bugs/K07-two-old-disks.md) | |
 | `SalvageLeavesOutWhatOnlyAMemberShardHolds` | [tried and failed](bugs/salvage-names-no-shard.md) | |
-| `WideDamageToTheLastFramePassesForATornWrite` | [not reached](bugs/last-frame-passes-for-torn.md) | A second sync is known to work, and was not merged. It doubles the time of a write. |
 | `HistoryWithNoSoundCopyIsNeverMended` | [shown to be impossible](bugs/K08-two-partial-histories.md) | |
 | `ANodeThatIsSlowToCloseItsDamagedArchiveExits` | [not reached](bugs/a-slow-close-ends-a-damaged-node.md) | |
 | `AnEmptyNodeGreetsARemovedOne` | [shown to be impossible](bugs/K57-removed-node-before-roster.md) | |
