@@ -117,7 +117,9 @@ func (r *Record) observeTiers(x *report, a *model.Announce, at *Arrival) (read r
 		t.startURL = a.URL
 	case r.Unstarted() && !ends:
 		t.moreStarts = 0 // the start is lost
-	case r.awaitsRun() && x.event == model.EventStopped && zeros && !drawsIDs(&a.PeerID):
+	case x.event == model.EventStopped && zeros && drawsIDs(&a.PeerID):
+		t.startURL = startURL // the next run has another peer id, so a start that follows is still a copy
+	case r.awaitsRun() && x.event == model.EventStopped && zeros:
 		t.others = 0 // the next starts are of another run
 	}
 	if at.Outage || c.is(unheard) {
