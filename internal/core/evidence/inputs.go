@@ -49,6 +49,8 @@ type Inputs struct {
 	Outages []model.Period
 	// Elsewhere lists, from level 3, those in which another tracker served: a cluster that a restore replaced, or the one that the site left.
 	Elsewhere []model.Period
+	// Earlier may be set, from level 3, if ScorerState is of version 1.
+	Earlier *EarlierDownloads
 	// Priors is in order of member. A member without one is neutral.
 	Priors []Prior
 	// ScorerState is the Result.ScorerState of this torrent's previous window.
@@ -87,9 +89,12 @@ func (in *Inputs) Code(c *codec.Coder) {
 func (in *Inputs) codeLevel3(c *codec.Coder) {
 	if in.Policy.Has(model.Level3) {
 		codec.Slice(c, &in.Asked)
-		elsewhere := len(in.Elsewhere) > 0
-		if codec.Flags(c, &in.Unauditable, &elsewhere); elsewhere {
+		elsewhere, earlier := len(in.Elsewhere) > 0, in.Earlier != nil
+		if codec.Flags(c, &in.Unauditable, &elsewhere, &earlier); elsewhere {
 			codec.Slice(c, &in.Elsewhere)
+		}
+		if earlier {
+			codec.Optional(c, &in.Earlier)
 		}
 		codec.Int(c, &in.WitnessesAwayMs)
 		CodeTours(c, in.Observations)

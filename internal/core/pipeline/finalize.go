@@ -115,7 +115,17 @@ func (f *Finalizer) seal(due torrent.DueWindows, priors *priorReader) (err error
 		request.Windows = append(request.Windows, w.ID)
 		members = append(members, w.Members...)
 	}
-	if request.Priors, err = priors.read(members, model.Mix(uint64(due[0].StartMs))); err == nil {
+	earlier := f.readEarlier(due)
+	for _, sum := range earlier {
+		for _, d := range sum.Free {
+			members = append(members, d.Member)
+		}
+	}
+	switch request.Priors, err = priors.read(members, model.Mix(uint64(due[0].StartMs))); {
+	case err != nil:
+	case len(earlier) > 0:
+		_, err = torrent.SealWithEarlier.Call(f.Caller, f.Shard, &torrent.SealWithEarlierRequest{Earlier: earlier, SealRequest: request})
+	default:
 		_, err = torrent.Seal.Call(f.Caller, f.Shard, &request)
 	}
 	return err

@@ -5,6 +5,7 @@ package score
 
 import (
 	"fmt"
+	"iter"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -39,6 +40,15 @@ func Members(in *evidence.Inputs) []model.MemberID {
 		return v1.Members(in)
 	}
 	return v2.Members(in)
+}
+
+// EarlierFromMs returns the start of the recorded windows that SumEarlier should be given for
+// a window, or zero if it needs none. It reads only Policy and ScorerState.
+func EarlierFromMs(in *evidence.Inputs) int64 { return v2.EarlierFromMs(in) }
+
+// SumEarlier returns the Inputs.Earlier for a torrent's recorded windows from a time on, oldest first.
+func SumEarlier(fromMs int64, windows iter.Seq[*evidence.Inputs]) *evidence.EarlierDownloads {
+	return v2.SumEarlier(fromMs, windows)
 }
 
 // Excessive reports whether the claim in a closed audit passes what the witness

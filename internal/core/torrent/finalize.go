@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -48,7 +49,7 @@ func (s *Shard) due(*codec.Empty) func() DueWindows {
 	})
 	return func() DueWindows {
 		for i, draft := range drafts {
-			windows[i].Members = draft.Members()
+			windows[i].Members, windows[i].EarlierFromMs = draft.Members(), score.EarlierFromMs(&draft.Inputs)
 		}
 		return windows
 	}
@@ -59,6 +60,7 @@ func (s *Shard) due(*codec.Empty) func() DueWindows {
 type encodedSeal struct {
 	windows []window.ID
 	priors  []byte
+	earlier EarlierDownloads
 }
 
 func (r *encodedSeal) Code(c *codec.Coder) {
@@ -67,6 +69,18 @@ func (r *encodedSeal) Code(c *codec.Coder) {
 		r.priors = make([]byte, len(c.Buffer()))
 	}
 	codec.Fixed(c, r.priors)
+}
+
+// encodedSealWithEarlier is the same for a SealWithEarlierRequest.
+type encodedSealWithEarlier struct{ encodedSeal }
+
+func (r *encodedSealWithEarlier) Code(c *codec.Coder) {
+	r.earlier.Code(c)
+	r.encodedSeal.Code(c)
+}
+
+func (s *Shard) sealWithEarlier(at fsm.Stamp, request *encodedSealWithEarlier) (codec.Empty, error) {
+	return s.seal(at, &request.encodedSeal)
 }
 
 func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
@@ -84,7 +98,7 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 		in.InfoHash, in.Size, in.PieceLength = sw.hash, sw.size, sw.pieceLength
 		in.Silent = s.silentLeechers(sw, model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: period.ToMs})
 		in.AllPriors, in.Audited, in.Elsewhere = priors, s.audited(), s.withTimeLostToRestores(s.timeBeforeImport(sw))
-		in.WitnessesAwayMs = s.witnessesLastAwayMs()
+		in.WitnessesAwayMs, in.Earlier = s.witnessesLastAwayMs(), request.earlier[sw.hash]
 		if s.policy.Has(model.Level3) && in.Audited && !in.Unauditable {
 			in.Asked = append(in.Asked, s.goneUnasked(sw)...)
 		}

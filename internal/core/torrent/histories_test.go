@@ -200,6 +200,12 @@ func TestANewKeyThatOnlyArmsIsStillCounted(t *testing.T) {
 	checkFromLevel2(t, habits{idKept: true, keyPerRun: true}, networks[1], 5093084, 5000)
 }
 
+// An idle partial seed's paused is copied just after its stopped, and passed for a second tier's start.
+func TestACopyBehindAnEmptyStoppedIsNoFurtherTier(t *testing.T) {
+	const replays, seed = 1, 910050780
+	checkFromLevel2(t, clients[seed%len(clients)], networks[replays], seed, 150)
+}
+
 func TestAQuickRestartUnderANewKeyAndAddressIsCounted(t *testing.T) {
 	c := &client{random: rand.New(rand.NewPCG(1, 1))}
 	c.drawID()

@@ -204,9 +204,3 @@ func TestKnownBugLibtorrentWithTwoAddressesLosesBytesWithoutReplies(t *testing.T
 	const steps = "0 a started 0, 1360 a stopped 200 lost, 1363 a started 0 lost, 1380 a started 13 lost, 1435 a started 56 lost, 4721 a started 0, 4785 a stopped 35"
 	expectMiscount(t, 291<<20, fromTwoAddresses(stepsOf(t, libtorrent, steps), 30))
 }
-
-func TestKnownBugReplaysCanCostADeafTransmissionBytes(t *testing.T) {
-	const replays, seed = 1, 910050780
-	p := playHistory(t, clients[seed%len(clients)], networks[replays], seed, 150)
-	knownbug.Expect(t, !p.want.exceeds(p.got), "counted %v of %v", p.got, p.want)
-}

@@ -13,6 +13,8 @@ const (
 	sealCode     = 4
 	sealedCode   = 3
 	recordedCode = 5
+
+	sealWithEarlierCode = 230
 )
 
 // The commands. Each is idempotent.
@@ -25,6 +27,8 @@ var (
 	Tick = fsm.Command(tickCode, (*Shard).tick)
 	// Seal fixes the inputs of those of the named windows that are still due.
 	Seal = fsm.Command[*Shard, SealRequest, codec.Empty](sealCode, nil)
+	// SealWithEarlier is Seal for windows of which some convert a scorer state of version 1.
+	SealWithEarlier = fsm.Command[*Shard, SealWithEarlierRequest, codec.Empty](sealWithEarlierCode, nil).Since(model.Level3)
 	// Accept takes findings. A chunk that is not the next of a sealed window is ignored.
 	Accept = fsm.Command(5, (*Shard).accept)
 	// Cut returns the next batch for each member shard that has one.
@@ -87,4 +91,5 @@ var table = fsm.NewTable[*Shard](
 	Peers, ReadStats, Survey, FindCandidates, NoteWitnesses, ReadSpend, WitnessHosts,
 	ReadChanges, ReadLeeching, ReserveSlot, ReleaseSlot, CutSpentTokens, ImportSnatches, ImportOnce, ListPeers, readRecordedPart,
 	Unlist, NotePasskeyUse, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadServedTime, ReadProgress, NoteMovingIn,
+	fsm.Command(sealWithEarlierCode, (*Shard).sealWithEarlier).Since(model.Level3),
 )

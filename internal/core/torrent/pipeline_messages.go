@@ -1,6 +1,8 @@
 package torrent
 
 import (
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -12,8 +14,6 @@ import (
 type (
 	// WitnessEvents is Witness's request.
 	WitnessEvents = codec.List[model.WitnessEvent, *model.WitnessEvent]
-	// DueWindows is Due's reply.
-	DueWindows = codec.List[DueWindow, *DueWindow]
 	// SealedInputs is Sealed's reply.
 	SealedInputs = codec.List[evidence.Inputs, *evidence.Inputs]
 	// Chunks is Accept's request.
@@ -87,12 +87,24 @@ type DueWindow struct {
 	window.ID
 	// Members, in rising order, are those whose priors the scorer can use.
 	Members []model.MemberID
+	// EarlierFromMs is score.EarlierFromMs. Unless it is zero, the window is for SealWithEarlier.
+	EarlierFromMs int64
 }
 
+// DueWindows is Due's reply.
+type DueWindows []DueWindow
+
 // Code implements codec.Value.
-func (d *DueWindow) Code(c *codec.Coder) {
-	d.ID.Code(c)
-	codec.Slice(c, &d.Members)
+func (d *DueWindows) Code(c *codec.Coder) {
+	codec.SliceOf(c, (*[]DueWindow)(d), func(c *codec.Coder, w *DueWindow) {
+		w.ID.Code(c)
+		codec.Slice(c, &w.Members)
+	})
+	if codec.Tail(c, slices.ContainsFunc(*d, func(w DueWindow) bool { return w.EarlierFromMs != 0 })) {
+		for i := range *d {
+			codec.Int(c, &(*d)[i].EarlierFromMs)
+		}
+	}
 }
 
 // SealRequest is Seal's request.
@@ -106,6 +118,27 @@ type SealRequest struct {
 func (r *SealRequest) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Windows)
 	codec.Slice(c, &r.Priors)
+}
+
+// SealWithEarlierRequest is SealWithEarlier's request.
+type SealWithEarlierRequest struct {
+	Earlier EarlierDownloads
+	SealRequest
+}
+
+// Code implements codec.Value.
+func (r *SealWithEarlierRequest) Code(c *codec.Coder) {
+	r.Earlier.Code(c)
+	r.SealRequest.Code(c)
+}
+
+// EarlierDownloads has the Inputs.Earlier of some torrents.
+type EarlierDownloads map[model.InfoHash]*evidence.EarlierDownloads
+
+// Code implements codec.Value.
+func (e *EarlierDownloads) Code(c *codec.Coder) {
+	codec.MapFunc(c, (*map[model.InfoHash]*evidence.EarlierDownloads)(e), model.InfoHash.Compare,
+		func(c *codec.Coder, hash *model.InfoHash) { hash.Code(c) }, codec.Optional[evidence.EarlierDownloads])
 }
 
 // Lease is HoldOutbox's request. Sending it again renews it.

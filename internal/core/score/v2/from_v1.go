@@ -11,8 +11,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/lots"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/witness"
 )
+
+func isOfVersion1(state []byte) bool { return len(state) > 0 && state[0] < evidence.Version2 }
 
 // stateFromV1 converts the state of version 1. Its open witness sums are dropped,
 // because they do not name their hosts.
@@ -30,15 +33,16 @@ func stateFromV1(in *evidence.Inputs) (*state, error) {
 		s.history = append(s.history, balance.Bucket{Period: downloadBucket.Period, Received: downloadBucket.Received, Spare: downloadBucket.Spare})
 		s.funds = signed(float64(s.funds) + float64(balance.Slack*float64(downloadBucket.Spare)))
 	}
-	s.excuseUnreported(old)
+	s.excuseUnreported(old, in.Earlier)
 	return s, nil
 }
 
 // excuseUnreported turns into an excuse the unclaimed backing that may rest on a bare fall in
 // left, which version 1 took for a download. That version forgets a leecher in the window after
 // it finishes. So what stays is what the leechers that it still knows have reported, less all that
-// was claimed, or else their part in its last window. Claims that version 1 judged keep their backing.
-func (s *state) excuseUnreported(old *v1.State) {
+// was claimed, or else their part in its last window, or else what is unused of the earlier downloads.
+// Claims that version 1 judged keep their backing.
+func (s *state) excuseUnreported(old *v1.State, earlier *evidence.EarlierDownloads) {
 	var last balance.Bucket
 	if n := len(s.history); n > 0 {
 		last = s.history[n-1]
@@ -57,15 +61,24 @@ func (s *state) excuseUnreported(old *v1.State) {
 	proved := max(0, reported-max(0, all.Received-unclaimed))
 	recent := min(reportedLately, last.Received-unreported, model.Add(surplus, last.Spare))
 	kept := max(0, min(unclaimed-unreported, max(proved, recent)))
-	s.funds = signed(float64(s.funds) - float64(balance.Slack*float64(unclaimed-kept)))
+	further := s.unusedOf(earlier, surplus)
+	further = further.Share(further.Bytes() - kept)
+	s.funds = signed(float64(s.funds) - float64(balance.Slack*float64(unclaimed-kept-further.Bytes())))
 
 	// The newest bytes are kept first.
-	lost := max(0, surplus-kept)
-	s.open.received, s.open.excuse, kept = s.open.received-lost, model.Add(s.open.excuse, lost), kept-(surplus-lost)
+	keep := func(bytes int64) (named lots.List, lost int64) {
+		known := min(bytes, kept)
+		named = further.Share(bytes - known)
+		kept, further = kept-known, further.Minus(named)
+		return named, bytes - known - named.Bytes()
+	}
+	var lost int64
+	s.stock.fresh, lost = keep(surplus)
+	s.open.received, s.open.excuse = s.open.received-lost, model.Add(s.open.excuse, lost)
 	for i := range slices.Backward(s.history) {
 		b := &s.history[i]
-		spare := min(b.Spare, kept)
-		b.Spare, b.Excuse, kept = spare, b.Spare-spare, kept-spare
+		b.Spares, b.Excuse = keep(b.Spare)
+		b.Spare -= b.Excuse
 	}
 }
 

@@ -31,11 +31,13 @@ type history struct {
 	// level is the policy's, or zero for the newest. From window switchAt on, unless that is zero, it is the newest.
 	switchAt int64
 	level    model.Level
-	claims   []evidence.Claim
-	reports  []evidence.Observation
-	takes    int64
-	beliefs  map[model.MemberID]*belief.Belief
-	backed   map[model.MemberID]int64
+	// unrecorded says that version 1's windows cannot be read at the switch.
+	unrecorded bool
+	claims     []evidence.Claim
+	reports    []evidence.Observation
+	takes      int64
+	beliefs    map[model.MemberID]*belief.Belief
+	backed     map[model.MemberID]int64
 }
 
 func newHistory(seed uint64, wild bool) *history {
@@ -108,15 +110,18 @@ func (h *history) play(t *testing.T, oldWindows int64) []byte {
 	t.Helper()
 	digest := sha256.New()
 	var result evidence.Result
+	var recorded []*evidence.Inputs
 	for n := int64(0); n < 22 || result.RevisitAtMs != 0; n++ {
 		in, members, window := h.inputs(n, result.ScorerState), Members, Window
 		switch {
 		case n > 600:
 			t.Fatal("the swarm still asks to be revisited")
 		case n < oldWindows:
-			in.Version, members, window = 1, v1.Members, v1.Window
+			in.Version, members, window, recorded = 1, v1.Members, v1.Window, append(recorded, in)
 		case n >= 22 && result.RevisitAtMs > in.Window.ToMs:
 			continue
+		case !h.unrecorded && EarlierFromMs(in) != 0:
+			in.Earlier = SumEarlier(EarlierFromMs(in), slices.Values(recorded))
 		}
 		for _, member := range members(in) {
 			h.beliefs[member] = cmp.Or(h.beliefs[member], new(belief.Belief))
@@ -213,7 +218,7 @@ func TestAStateOfVersion1IsConverted(t *testing.T) {
 
 // A change to this digest changes what recorded windows replay to. After a release it takes a new version.
 func TestGolden(t *testing.T) {
-	for level, want := range map[model.Level]string{model.Level2: "7b32b2416e92ae48e185c98f", model.Level3: "257aa888fbd5b0a326a6ad0f"} {
+	for level, want := range map[model.Level]string{model.Level2: "7b32b2416e92ae48e185c98f", model.Level3: "4ee3f9a6396afb65bf6195c0"} {
 		digest := sha256.New()
 		for seed := range uint64(60) {
 			h := newHistory(seed, seed%4 == 0)

@@ -59,7 +59,7 @@ func decodeState(in *evidence.Inputs) (*state, error) {
 	switch {
 	case len(in.ScorerState) == 0:
 		return s, nil
-	case in.ScorerState[0] < evidence.Version2:
+	case isOfVersion1(in.ScorerState):
 		return stateFromV1(in)
 	}
 	return s, codec.Decode(in.ScorerState, s)

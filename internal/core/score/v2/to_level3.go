@@ -20,21 +20,21 @@ func (s *scorer) raiseToLevel3(b *windowEvents) {
 		unplaced = append(unplaced, lots.New(s.downloads.Active[i].Member, 0, s.downloads.Active[i].Free))
 	}
 	free := lots.Sum(unplaced).Minus(lots.Sum(entered))
-	// place returns lots for so many bytes that were reported after a time.
-	place := func(bytes, afterMs int64) lots.List {
+	// place fills some lots up to so many bytes that were reported after a time.
+	place := func(named lots.List, bytes, afterMs int64) lots.List {
 		found := free.Map(func(lot lots.Lot) lots.Lot {
 			if s.downloads.LastHeardMs(lot.Member) > afterMs {
 				return lot
 			}
 			return lots.Lot{}
-		}).Share(bytes)
+		}).Share(bytes - named.Bytes())
 		free = free.Minus(found)
-		return withUnnamed(found, bytes)
+		return withUnnamed(lots.Sum(named, found), bytes)
 	}
-	s.stock.fresh = place(max(0, s.open.received), 0)
+	s.stock.fresh = place(s.stock.fresh, max(0, s.open.received), 0)
 	s.stock.borrowed = downloadLots(slices.Concat(b.Entered, b.Foreseen), math.MaxInt64).Share(-s.open.received)
 	for i := range slices.Backward(s.history) {
-		s.history[i].SetSpares(place(s.history[i].Spare, s.history[i].FromMs-s.stepMs))
+		s.history[i].SetSpares(place(s.history[i].Spares, s.history[i].Spare, s.history[i].FromMs-s.stepMs))
 	}
 	s.open.sources = nil
 	s.open.listHeldClaims()
