@@ -62,7 +62,7 @@ That is 8 failures, against 12 in [the campaign before](placing-transmission.md#
 
 | seeds, less 910,000,000 | what it is | test |
 | --- | --- | --- |
-| 50780 | A deaf Transmission's `stopped` counts too little among several runs in one grace. The cause was not found. Level 2 is exact. | `ReplaysCanCostADeafTransmissionBytes` |
+| 50780 | A deaf Transmission's `stopped` counts too little among several runs in one grace. Level 2 is exact. | [Fixed since](bugs/a-copy-behind-an-empty-stopped-adds-a-tier.md). |
 | 55512, with and without ids | Two machines under one peer id. It was not read. | `TwoMachinesOnABadNetworkCountTooMuch` |
 | 56257 | A `stopped` comes after the next run's. Level 2 is exact. | `AnAnnounceThatALaterRunOvertakesCanCountTooMuch` |
 | 2462, 13387, 72381, 72788 | Clients that announce every 20 s. They were not read. | `CrossedRunsWithTrackerIDsCanCountTooMuch` |

@@ -6,7 +6,7 @@
 
 **Cause.** Version 1's state does not say which claims a download has backed, and forgets a leecher in the window after it finishes.
 
-**Fix.** None; it is open. Level 2 is released, and the switch from level 2 to 3 adds no backing. For a switch from 1 straight to 3, two conversions were tried and failed. Nothing here proves a fix impossible. What is proved is only that version 1's state alone cannot settle the second case.
+**Fix.** The second case is mended by reading version 1's windows, as described at the end. The first is open. Level 2 is released, and the switch from level 2 to 3 adds no backing. Version 1's state alone cannot settle the second case.
 
 Thirteen leechers finish, and version 1 scores one more window. Its state is then the same to the byte whether they reported their downloads or only let `left` fall. (It lists up to twelve uncharged downloaders, and forgets a larger crowd.) The stopping client must be paid in the first history, and not in the second.
 
@@ -34,7 +34,26 @@ In the second that seeder's bytes are recent, and a quarter of the earlier leech
 The second passes both tests, but takes what level 1 paid against a bare fall in `left` from whoever claims next. It left 50 honest swarms over 3% short, where there is now one. The third backs far more twice.
 So the windows do not settle the double backing: they do not say either whose claim a bare fall has paid.
 
-The fourth would pay the stopping client, in a cluster that goes from level 1 straight to 3. It is a fix that works in the scorer, and we did not build the rest. That needs a new kind of seal, a new field in every window's inputs, and
-a read of up to three days of the archive for nearly every active torrent at the moment of the switch, with a fallback for an archive that is away. Free downloads would need their downloaders too. We judged that too much to add, for good, for one switch.
+**The fourth, as built.** It pays the stopping client, in a cluster that goes from level 1 straight to 3. `Due` says which windows convert a state that would lose backing, and from when. The finalizer reads those recorded windows,
+sums their downloads by version 2's rules, and seals the sum into the inputs, so that the window replays from its own record. What is left of the sum after all claims of that time stays as backing, if that is more than the state proves.
+Up to 64 free downloaders keep their names, so the rules on free downloads apply to them. A larger crowd is taken for real, as at level 1.
 
-**Test.** `TestKnownBugADownloadBacksClaimsOnBothSidesOfTheSwitchFromLevel1` and `TestKnownBugAClientThatReportsOnStoppingLosesItsBackingAtTheSwitchFromLevel1` in `internal/core/score/v2`, expected to fail.
+On 1,000 new swarms for each row, one seeder claims at once, and another up to 17 windows after its bytes moved. Each cell has the result before, after, and for level 3 without a switch.
+
+| leechers that only let `left` fall | the late claim | late seeder's reported bytes that are backed | the other's | swarms that back over 103% |
+| --- | --- | --- | --- | --- |
+| none | honest | 36.6, 100, 100% | 98.6, 99.5, 100% | 0, 0, 0 |
+| none | tripled | 35.7, 100, 100% | 97.4, 97.4, 99.1% | 0, 2, 0 |
+| a quarter | honest | 34.5, 73.8, 74.9% | 99.1, 99.2, 96.0% | 172, 173, 0 |
+| a quarter | tripled | 34.4, 74.5, 71.1% | 97.3, 97.1, 96.4% | 166, 167, 0 |
+
+The first version had 6, 174 and 174 in the last column. Version 1 can pay an open period more than it leaves it on closing, so what its closed periods have overdrawn now counts as used. We did not trace the four swarms that remain.
+The tripler is paid 2.9% beyond its true bytes, against 0.9% before and 0.8% without a switch. In about one swarm of a hundred the other seeder gets less than before, since the late claim now competes with it.
+
+**Cost.** A new command, and a flag in the inputs that earlier records have clear. Each torrent's first window after the switch reads up to a horizon of its history, which delays that window. That was not measured at full size.
+
+**What is left.** A switch to level 2 is released, and history that is away cannot be waited for without holding up every window. Both convert from the state alone, which the proof above covers.
+The double backing stays. In its test level 1 has paid all 512 MiB for good, while the later claim gets 1,024 from level 1 alone and 180 from level 3 alone. So a conversion that passes must deny what either level pays.
+
+**Tests.** `TestTheSwitchFromLevel1ReadsTheReportedDownloadsFromHistory` in `internal/core/pipeline`, and `earlier_test.go` in `internal/core/score/v2`. The digest of level 3 in `TestGolden` changed with the new input, and is the old one without it.
+`TestKnownBugADownloadBacksClaimsOnBothSidesOfTheSwitchFromLevel1` and `TestKnownBugALateSeederLosesItsBackingAtASwitchWithoutHistory` are expected to fail.
