@@ -11,11 +11,11 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
-| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 158 | 0 |
-| tried and failed | F7, F42 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K42-K43, K48, K50, K77 | 35 | 49 |
-| shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 20 | 54 |
+| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 159 | 0 |
+| tried and failed | F7, F42 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 35 | 49 |
+| shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 20 | 55 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
-| not reached | F84 | K40, K44-K46, K51-K52, K73-K76, K80-K84 | 6 | 8 |
+| not reached | F84 | K44-K46, K51-K52, K73-K76, K80-K84 | 5 | 6 |
 
 ## F numbers
 
@@ -169,7 +169,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [K37](bugs/K37-assumptions-of-conviction.md) | shown to be impossible | `TestASecondEndpointAsksForANewPasskey` | `ThreeLyingMachinesConvictAnHonestMember`, `AnEnemyWhoLearnsTheLengthConvictsAnHonestMember`, `AThiefConvictsAnOwnerWhoNeverAnnounced` |
 | [K38](limits-of-estimation.md) | breaks no promise | | A held take waits for a good piece, as promised. Circles with only freeleech were not run again. |
 | [K39](bugs/K39-late-backing-in-a-merged-period.md) | fixed | `TestALateDownloadPassesOverClaimsThatEndedBeforeIt` | |
-| [K40](bugs/K40-switch-from-level-1.md) | not reached | | `ADownloadBacksClaimsOnBothSidesOfTheSwitchFromLevel1`, `AClientThatReportsOnStoppingLosesItsBackingAtTheSwitchFromLevel1` |
+| [K40](bugs/K40-switch-from-level-1.md) | tried and failed | `TestTheSwitchFromLevel1ReadsTheReportedDownloadsFromHistory` | `ADownloadBacksClaimsOnBothSidesOfTheSwitchFromLevel1`, `ALateSeederLosesItsBackingAtASwitchWithoutHistory` |
 | [K41](bugs/K41-priors-that-do-not-fit.md) | fixed | `TestEachPriorFitsInSomeTurn` | |
 | [K42](bugs/K42-K43-a-full-link-stays-full.md) | tried and failed | `TestAFullLinkRecoversOnlyWhenThrottled` | `ALeaderWithLittleRoomRecoversSlowly` |
 | [K43](bugs/K42-K43-a-full-link-stays-full.md) | tried and failed | `TestAFullLinkRecoversOnlyWhenThrottled` | `AQueueOfSecondsLeavesNoLeader`, `ALeaderWithLittleRoomRecoversSlowly`, `AFullBufferOfUnderThreeSecondsIsNotDrained` |
@@ -231,6 +231,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-compaction-took-the-table-to-spoil](bugs/a-compaction-took-the-table-to-spoil.md) | fixed | `TestTwoPartialHistoriesAreJoined` | |
 | [a-completed-without-its-start](bugs/a-completed-without-its-start.md) | fixed | `TestACompletedWithoutItsStartIsASnatch` | |
 | [a-copied-start-holds-a-stopped](bugs/a-copied-start-holds-a-stopped.md) | fixed | `TestGeneratedHistories` | |
+| [a-copy-behind-an-empty-stopped-adds-a-tier](bugs/a-copy-behind-an-empty-stopped-adds-a-tier.md) | fixed | `TestACopyBehindAnEmptyStoppedIsNoFurtherTier` | |
 | [a-dash-names-a-backup](bugs/a-dash-names-a-backup.md) | fixed | `TestACommandLineThatCouldBeMisreadIsRefused` | |
 | [a-deep-buffer-drains-slowly](bugs/a-deep-buffer-drains-slowly.md) | tried and failed | | `ADeepBufferDrainsSlowly` |
 | [a-download-across-a-restore](bugs/a-download-across-a-restore.md) | tried and failed | `TestADownloadAcrossARestoreIsChargedByTheLowerOfTheBackupsRuleAndTodays` | `ADownloadUnderALostRuleIsCharged` |
@@ -390,7 +391,6 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [reordered-reports-move-a-gap](bugs/reordered-reports-move-a-gap.md) | fixed | `TestAReportThatOvertakesSaysNothingOfTheClockBeforeIt` | |
 | [repeat-undoes-rename-in-upgrade](bugs/repeat-undoes-rename-in-upgrade.md) | fixed | `TestAtLevel2ARepeatCompletesARenameAndUndoesNone` | |
 | [replays at several addresses](bugs/libtorrent-with-two-addresses-loses-a-run.md) | tried and failed | `TestReplaysCostLibtorrentWithSeveralAddressesNothing` | `ReplaysCanCostAClientWithSeveralAddressesBytes` |
-| [replays of a deaf Transmission](last-counting-attempts.md) | not reached | | `ReplaysCanCostADeafTransmissionBytes` |
 | [restore-charges-before-the-rules](bugs/restore-charges-before-the-rules.md) | tried and failed | `TestADownloadAcrossARestoreWaitsForTheSitesRules` | `ADownloadUnderALostRuleIsCharged` |
 | [restore-invents-seeding-time](bugs/restore-invents-seeding-time.md) | fixed | `TestASeederThatStartsAfterARestoreEarnsNothingForTheLostTime` | |
 | [restore-refuses-a-second-upload](bugs/restore-refuses-a-second-upload.md) | fixed | `TestARestoredClusterCallsNothingUnknownUntilTheSiteHasCaughtUp` | |
@@ -454,7 +454,6 @@ A test's seeds were chosen because level 3 fails on them, so they do not show wh
 - `TwoMachinesUnderOnePeerIDLoseBytes`
 - `ReplaysCanCostAClientWithSeveralAddressesBytes`
 - `LibtorrentWithTwoAddressesLosesBytesWithoutReplies`
-- `ReplaysCanCostADeafTransmissionBytes`
 - `LibtorrentsURLThatMissedAPauseCanLoseBytes`
 - `ABackupURLThatMayBeASecondTierLosesBytes`
 - `AShortRunAfterARemovedTierLosesBytesAtABackupURL`
@@ -500,7 +499,6 @@ These are the tests of the README's known issues, in its order. Each state links
 | `TwoMachinesUnderOnePeerIDLoseBytes` | [tried and failed](bugs/K05-K15-two-machines.md) | |
 | `ReplaysCanCostAClientWithSeveralAddressesBytes` | [tried and failed](last-counting-attempts.md) | An earlier fix mended eight seeds of ten. |
 | `LibtorrentWithTwoAddressesLosesBytesWithoutReplies` | [tried and failed](bugs/libtorrent-with-two-addresses-loses-a-run.md) | The test has one of 15 such histories. |
-| `ReplaysCanCostADeafTransmissionBytes` | [not reached](last-counting-attempts.md) | Its cause was not found. |
 | `Aria2WhoseStoppedFailsLosesARunAtANewAddress` | [tried and failed](bugs/aria2-at-a-new-address-loses-bytes.md) | |
 | `ARestartAfterAFloodOfAnnouncesCountsNothing` | [shown to be impossible](bugs/K06-restart-after-a-flood.md) | In bounded state. |
 | `AMissingNumberIsGivenUpAfterHundredsOfOthers` | [shown to be impossible](bugs/K06-seq-gives-up-a-missing-number.md) | In bounded state. |
@@ -565,7 +563,7 @@ These are the tests of the README's known issues, in its order. Each state links
 | `UnseenLeechersMakeAnHonestSeederSuspect` | [shown to be impossible](bugs/K24-unseen-leechers.md) | |
 | `ALyingMachineMintsItsTakes` | [shown to be impossible](bugs/K36-lying-machine-mints.md) | |
 | `ADownloadBacksClaimsOnBothSidesOfTheSwitchFromLevel1` | [tried and failed](bugs/K40-switch-from-level-1.md) | |
-| `AClientThatReportsOnStoppingLosesItsBackingAtTheSwitchFromLevel1` | [not reached](bugs/K40-switch-from-level-1.md) | A fix is known to work in the scorer, and the rest of it was not built. |
+| `ALateSeederLosesItsBackingAtASwitchWithoutHistory` | [shown to be impossible](bugs/K40-switch-from-level-1.md) | While no window waits for history. |
 | `UnseenLeechersBreakTheConfidence` | [tried and failed](limits-of-estimation.md) | |
 | `ThreeLyingMachinesConvictAnHonestMember` | [shown to be impossible](bugs/K37-assumptions-of-conviction.md) | |
 | `AnEnemyWhoLearnsTheLengthConvictsAnHonestMember` | [shown to be impossible](bugs/K37-assumptions-of-conviction.md) | |
