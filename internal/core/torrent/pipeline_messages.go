@@ -91,15 +91,18 @@ type DueWindow struct {
 	EarlierFromMs int64
 }
 
+// Code implements codec.Value. DueWindows codes EarlierFromMs, which earlier levels lack.
+func (d *DueWindow) Code(c *codec.Coder) {
+	d.ID.Code(c)
+	codec.Slice(c, &d.Members)
+}
+
 // DueWindows is Due's reply.
 type DueWindows []DueWindow
 
 // Code implements codec.Value.
 func (d *DueWindows) Code(c *codec.Coder) {
-	codec.SliceOf(c, (*[]DueWindow)(d), func(c *codec.Coder, w *DueWindow) {
-		w.ID.Code(c)
-		codec.Slice(c, &w.Members)
-	})
+	codec.Slice(c, (*[]DueWindow)(d))
 	if codec.Tail(c, slices.ContainsFunc(*d, func(w DueWindow) bool { return w.EarlierFromMs != 0 })) {
 		for i := range *d {
 			codec.Int(c, &(*d)[i].EarlierFromMs)
