@@ -38,10 +38,17 @@ func (b *busy) beginDownloadUnderToken() {
 	b.download(0)
 }
 
+// takeInLogTime returns a backup that is dated by the machines' clock.
+func (b *busy) takeInLogTime() *File {
+	began := time.UnixMilli(b.last.AtMs + 1)
+	file, err := open(b.t, b.take())
+	must(b.t, err)
+	file.TakenAt = began
+	return file
+}
+
 // chargedAfterRestore has the client report its whole download to a restored cluster.
-func chargedAfterRestore(t *testing.T, data []byte) int64 {
-	file, err := open(t, data)
-	must(t, err)
+func chargedAfterRestore(t *testing.T, file *File) int64 {
 	b := newBusy(t, 0)
 	b.stateMachines, b.last.AtMs = restoredMachines(t, file), b.last.AtMs+600_000
 	b.download(downloadBytes)
@@ -69,9 +76,31 @@ func TestADownloadThatSpendsItsTokenDuringABackupStaysFree(t *testing.T) {
 			}
 			return err
 		}
-		if got := chargedAfterRestore(t, b.take()); got != c.want {
+		if got := chargedAfterRestore(t, b.takeInLogTime()); got != c.want {
 			t.Errorf("with a token that ends %s, %d bytes are charged", name, got)
 		}
+	}
+}
+
+// spendTokenAfterItsShardsCopy has a backup call before just ahead of that copy.
+func (b *busy) spendTokenAfterItsShardsCopy(before func()) {
+	copied := false
+	b.beforeState = func(group fsm.Group) (err error) {
+		if group == layout.TorrentGroup(token.InfoHash) {
+			before()
+			copied = true
+		} else if copied {
+			_, err = directory.EndTokenAtSnatch.Call(b, fsm.Directory, &token)
+		}
+		return err
+	}
+}
+
+func TestADownloadWhoseTokenIsGrantedAndSpentDuringABackupStaysFree(t *testing.T) {
+	b := newBusy(t, 1)
+	b.spendTokenAfterItsShardsCopy(b.beginDownloadUnderToken)
+	if got := chargedAfterRestore(t, b.takeInLogTime()); got != 0 {
+		t.Errorf("%d bytes are charged", got)
 	}
 }
 
@@ -103,7 +132,9 @@ func TestASalvagedDownloadIsFreeIfItsTokenOutlastedItsOwnShard(t *testing.T) {
 		w := newWriter(&out, 1, layout, time.UnixMilli(s.lastMs()))
 		w.manifest.setLevel(model.LevelMax)
 		must(t, s.write(w))
-		if got := chargedAfterRestore(t, out.Bytes()); got != c.want {
+		file, err := open(t, out.Bytes())
+		must(t, err)
+		if got := chargedAfterRestore(t, file); got != c.want {
 			t.Errorf("if %s, %d bytes are charged", name, got)
 		}
 	}

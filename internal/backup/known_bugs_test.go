@@ -3,7 +3,6 @@ package backup
 import (
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -36,18 +35,13 @@ func TestKnownBugSalvageLeavesOutWhatOnlyAMemberShardHolds(t *testing.T) {
 	knownbug.Expect(t, kept >= held, "the member shards' logs hold %d bytes of upload, and the salvage %d", held, kept)
 }
 
-// The token is granted after the directory's first copy, and spent between the shard's and the directory's last.
+// An earlier release copied the directory only last, and the download's latest announce came before the backup.
 func TestKnownBugATokenThatNoCopyOfTheDirectoryHasIsLost(t *testing.T) {
-	b, begun := newBusy(t, 1), false
-	b.beforeState = func(group fsm.Group) (err error) {
-		if group == layout.TorrentGroup(token.InfoHash) {
-			b.beginDownloadUnderToken()
-			begun = true
-		} else if begun {
-			_, err = directory.EndTokenAtSnatch.Call(b, fsm.Directory, &token)
-		}
-		return err
-	}
-	charged := chargedAfterRestore(t, b.take())
+	b := newBusy(t, 1)
+	b.beginDownloadUnderToken()
+	b.spendTokenAfterItsShardsCopy(func() {})
+	file := b.takeInLogTime()
+	file.Earlier = nil
+	charged := chargedAfterRestore(t, file)
 	knownbug.Expect(t, charged == 0, "%d bytes are charged", charged)
 }

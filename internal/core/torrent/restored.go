@@ -13,10 +13,15 @@ var NoteMovingIn = fsm.Command(161, func(s *Shard, _ fsm.Stamp, _ *codec.Empty) 
 }).Since(model.Level3)
 
 // NoteRestore tells the state in a backup that another cluster may have gone on from it. terms gives the
-// multipliers at the backup. It is for the state from which every founder of a restored cluster starts, which has
-// feature level 3, and never for a running replica.
-func (s *Shard) NoteRestore(terms func(model.MemberID, model.InfoHash) (model.Terms, error)) {
+// multipliers at the backup, which began at beganAtMs. It is for the state from which every founder of a restored
+// cluster starts, which has feature level 3, and never for a running replica.
+func (s *Shard) NoteRestore(beganAtMs int64, terms func(model.MemberID, model.InfoHash) (model.Terms, error)) {
 	discounts := map[subject]model.Percent{}
+	lower := func(key subject, percent model.Percent) {
+		if had, found := discounts[key]; percent.Millionths() < model.Million && (!found || percent.Millionths() < had.Millionths()) {
+			discounts[key] = percent
+		}
+	}
 	for _, sw := range s.sweepQueue {
 		// A secret draw may have been shown after the backup was taken.
 		if sw.buffer != nil && sw.buffer.ForgetDraws(&s.clock, &s.policy) {
@@ -29,8 +34,12 @@ func (s *Shard) NoteRestore(terms func(model.MemberID, model.InfoHash) (model.Te
 			}
 			key := subject{p.member, sw.hash}
 			if t, err := terms(p.member, sw.hash); err == nil {
-				if percent := s.downPercentSince(p.currentAtMs(), key, t.DownPercent); percent.Millionths() < model.Million {
-					discounts[key] = percent
+				lower(key, s.downPercentSince(p.currentAtMs(), key, t.DownPercent))
+			}
+			// A token can be granted and spent during a backup, between the copies of the directory.
+			if sw.buffer != nil {
+				if claim, found := sw.buffer.Claim(p.claim); found && claim.Member == p.member && claim.ToMs >= beganAtMs {
+					lower(key, claim.DownPercent)
 				}
 			}
 		}

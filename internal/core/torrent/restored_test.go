@@ -24,7 +24,7 @@ func chargedAt(percent model.Percent) func(model.MemberID, model.InfoHash) (mode
 
 // restore goes on from a backup of the present state, which had that multiplier, after so long.
 func (r *rig) restore(downPercent model.Percent, gapMs int64) {
-	r.shard.NoteRestore(chargedAt(downPercent))
+	r.shard.NoteRestore(r.nowMs+1, chargedAt(downPercent))
 	r.restart()
 	r.nowMs += gapMs
 	r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.Tick.Encode(&torrent.TickRequest{}), false)
@@ -202,7 +202,7 @@ func TestARestoredShardAsksForNoLengthThatWasDrawnBefore(t *testing.T) {
 				h.says(0)
 			}
 			h.pass(1)
-			h.shard.NoteRestore(chargedAt(100))
+			h.shard.NoteRestore(h.nowMs+1, chargedAt(100))
 			h.announceAs(1, tried, 0, 0)
 			if tasks := h.tasks(); len(tasks) > 0 {
 				t.Errorf("the witness is sent to the member: %+v", tasks)

@@ -83,14 +83,29 @@ func codePointers[T any, P codec.Pointer[T]](c *codec.Coder, v *[]*T) {
 // ClaimID numbers a Buffer's claims. It wraps, and zero is none.
 type ClaimID uint32
 
+// unsealed returns the position of a claim, unless it has been sealed or is none.
+func (b *Buffer) unsealed(id ClaimID) (position int, found bool) {
+	i := id - b.claimsTaken - 1
+	return int(i), id != 0 && uint64(i) < uint64(b.claims.len())
+}
+
+// Claim returns a claim that has yet to be sealed.
+func (b *Buffer) Claim(id ClaimID) (claim evidence.Claim, found bool) {
+	i, found := b.unsealed(id)
+	if found {
+		claim = *b.claims.at(i)
+	}
+	return claim, found
+}
+
 // AddClaim books a claim, given the ID of the same peer's previous one.
 //
 // An impatient peer's claims are merged until they span most of an interval, so
 // a window's size follows the number of peers and not how often they announce.
 func (b *Buffer) AddClaim(claim *evidence.Claim, previous ClaimID, policy *model.Policy) ClaimID {
-	if i := previous - b.claimsTaken - 1; previous != 0 && uint64(i) < uint64(b.claims.len()) {
-		if mergeable(b.claims.at(int(i)), claim, b.claims.len() >= floodClaims, policy) {
-			last := b.claims.edit(int(i))
+	if i, found := b.unsealed(previous); found {
+		if mergeable(b.claims.at(i), claim, b.claims.len() >= floodClaims, policy) {
+			last := b.claims.edit(i)
 			last.ToMs, last.LeftAfter, last.Stopped = claim.ToMs, claim.LeftAfter, claim.Stopped
 			last.AfterReset = last.AfterReset || claim.AfterReset
 			last.Uploaded = model.Add(last.Uploaded, claim.Uploaded)
