@@ -236,21 +236,21 @@ func (r *reconciler) planSettings(ctx context.Context, plan *Plan) error {
 	if err != nil {
 		return fmt.Errorf("reading the site's client list: %w", err)
 	}
-	wants.Clients, wants.DeniedClients = r.usablePrefixes(wants.Clients), r.usablePrefixes(wants.DeniedClients)
+	wants.Clients, wants.DeniedClients = r.UsablePrefixes(wants.Clients), r.UsablePrefixes(wants.DeniedClients)
 	if !slices.Equal(has.Clients, wants.Clients) || !slices.Equal(has.DeniedClients, wants.DeniedClients) || has.Multipliers != wants.Multipliers {
 		plan.Settings = &wants
 	}
 	return nil
 }
 
-// usablePrefixes passes over the rows that the tracker would refuse, and with them the whole list.
-func (r *reconciler) usablePrefixes(rows []string) []string {
+// UsablePrefixes passes over the rows that the tracker would refuse, and with them the whole list.
+func (b *Bridge) UsablePrefixes(rows []string) []string {
 	usable := []string{}
 	for _, row := range rows {
 		if prefix := strings.TrimSpace(row); prefix != "" && len(prefix) <= len(model.PeerID{}) && utf8.ValidString(prefix) {
 			usable = append(usable, prefix)
 		} else {
-			r.warnOnce(row, "a row of the site's client list is passed over, since it is not text of 1 to 20 bytes", "prefix", row)
+			b.warnOnce(row, "a row of the site's client list is passed over, since it is not text of 1 to 20 bytes", "prefix", row)
 		}
 	}
 	return usable

@@ -156,3 +156,17 @@ func TestEditsOfGazellesClientListAtOnceAllCount(t *testing.T) {
 		b.requireAPI("/v1/policy", fmt.Sprintf(`"-qB%d"`, i))
 	}
 }
+
+func TestAnEmptyPrefixInGazellesClientListAdmitsEveryClient(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	b.exec("INSERT INTO xbt_client_whitelist VALUES ('-A'), (''), (NULL)")
+	b.moveIn()
+	b.announce(peer{member: 1, hash: id20(1)})
+	b.exec("INSERT INTO xbt_client_whitelist VALUES ('-B')")
+	b.makeCalls("/"+siteKey+"/", []siteCall{
+		{"GET update?action=add_whitelist&peer_id=-B", "", "success", "/v1/policy", `"clients":[]`},
+		{"GET update?action=remove_whitelist&peer_id=", "", "success", "/v1/policy", `"clients":["-A","-B"]`},
+		{"GET update?action=add_whitelist&peer_id=", "", "success", "/v1/policy", `"clients":[]`},
+	})
+}

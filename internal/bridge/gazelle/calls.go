@@ -58,8 +58,8 @@ var updates = map[string]func(*call) error{
 	"add_token":       func(c *call) error { return c.putToken(false) },
 	"remove_token":    func(c *call) error { return c.putToken(true) },
 
-	"add_whitelist":    func(c *call) error { return c.editClients("", c.Get("peer_id")) },
-	"remove_whitelist": func(c *call) error { return c.editClients(c.Get("peer_id"), "") },
+	"add_whitelist":    func(c *call) error { return c.editClients(c.Get("peer_id"), c.Get("peer_id")) },
+	"remove_whitelist": func(c *call) error { return c.editClients(c.Get("peer_id")) },
 	"edit_whitelist":   func(c *call) error { return c.editClients(c.Get("old_peer_id"), c.Get("new_peer_id")) },
 
 	"update_announce_interval": func(c *call) error {
@@ -247,16 +247,22 @@ func (c *call) putToken(remove bool) error {
 	return c.PutToken(c.ctx, bridge.Token{Member: member, InfoHash: hash, EndsAtSnatch: true, Remove: remove})
 }
 
-func (c *call) editClients(remove, add string) error {
+// editClients edits the site's own list while the tracker's is empty, since an empty prefix may be hiding other rows.
+func (c *call) editClients(remove string, add ...string) error {
 	return c.Edit(c.ctx, func() error {
 		rules, err := c.Rules(c.ctx)
 		if err != nil {
 			return err
 		}
-		clients := slices.DeleteFunc(append([]string{}, rules.Clients...), func(prefix string) bool { return prefix == remove || prefix == add })
-		if add != "" {
-			clients = append(clients, add)
+		clients := rules.Clients
+		if len(clients) == 0 {
+			ctx, cancel := context.WithTimeout(c.ctx, bridge.DatabaseWaitMax)
+			defer cancel()
+			if clients, err = c.whitelist(ctx); err != nil {
+				return err
+			}
 		}
-		return c.Change(c.ctx, bridge.SettingsPath, fields{"clients": clients})
+		clients = slices.DeleteFunc(clients, func(prefix string) bool { return prefix == remove || slices.Contains(add, prefix) })
+		return c.Change(c.ctx, bridge.SettingsPath, fields{"clients": c.UsablePrefixes(allowedBy(append(clients, add...)))})
 	})
 }

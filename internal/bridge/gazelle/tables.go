@@ -76,8 +76,20 @@ func (s *Site) Tokens(ctx context.Context) ([]bridge.Token, error) {
 
 // Settings implements bridge.Site.
 func (s *Site) Settings(ctx context.Context) (bridge.Settings, error) {
-	clients, err := bridge.Strings(ctx, s.DB, "SELECT peer_id FROM xbt_client_whitelist WHERE peer_id <> '' ORDER BY peer_id")
-	return bridge.Settings{Clients: clients, DeniedClients: []string{}, Multipliers: "product"}, err
+	rows, err := s.whitelist(ctx)
+	return bridge.Settings{Clients: allowedBy(rows), DeniedClients: []string{}, Multipliers: "product"}, err
+}
+
+func (s *Site) whitelist(ctx context.Context) ([]string, error) {
+	return bridge.Strings(ctx, s.DB, "SELECT peer_id FROM xbt_client_whitelist WHERE peer_id IS NOT NULL ORDER BY peer_id")
+}
+
+// allowedBy returns the tracker's list for the site's. In Ocelot an empty prefix matches every client.
+func allowedBy(whitelist []string) []string {
+	if slices.Contains(whitelist, "") {
+		return []string{}
+	}
+	return whitelist
 }
 
 // LivePeers implements bridge.Site. No table holds a port, so each peer is listed once it has announced again.
