@@ -53,22 +53,28 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 			peers.seeder = x.lacking = 0, peers.active = x.live, peers.visible = x.live, peers.updated_at = ` + at)
 	// The assignments run from left to right, so seed time sees the row as it was.
 	gap := "TIMESTAMPDIFF(SECOND, " + bridge.InSiteZone("history.updated_at") + ", " + utc("x.at") + ")"
+	// The end of a peer, as by its lapse, can come after a later announce of another. A row that only a transfer has made has no agent.
+	overtaken := "(NOT x.live AND history.agent <> '' AND COALESCE(" + gap + " < 0, 0))"
 	history := `INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at)
 		SELECT x.member_id, x.torrent, x.client, x.up, x.down, x.any_seeding OR x.lacking = 0, x.any_live, COALESCE(g.is_immune, 0), ` + at + ", " + at + `
 		FROM lanternhold_peers x` + known + seededOf + announced + `
 		ON DUPLICATE KEY UPDATE
 			history.seedtime = history.seedtime + IF(history.seeder AND history.active AND x.lacking = 0 AND x.announces > 1 AND x.at > s.through AND ` + gap + ` BETWEEN 1 AND ? - 1, ` + gap + `, 0),
-			history.agent = IF(x.client = '', history.agent, x.client), history.client_uploaded = x.up, history.client_downloaded = x.down,
-			history.seeder = x.any_seeding OR x.lacking = 0, history.active = x.any_live, history.immune = history.immune AND COALESCE(g.is_immune, 0),
+			history.client_uploaded = IF(` + overtaken + `, history.client_uploaded, x.up),
+			history.client_downloaded = IF(` + overtaken + `, history.client_downloaded, x.down),
+			history.seeder = x.any_seeding OR IF(` + overtaken + `, history.seeder AND NOT x.any_live, x.lacking = 0),
+			history.agent = IF(x.client = '' OR ` + overtaken + `, history.agent, x.client),
+			history.active = x.any_live, history.immune = history.immune AND COALESCE(g.is_immune, 0),
 			history.updated_at = GREATEST(COALESCE(history.updated_at, ` + at + "), " + at + ")"
 	estimateSeedTimes(tx, func() { tx.Exec(history, seedGapSecMax) })
 	// These are refused, or were imported and lapsed without announcing here.
 	tx.Exec(`UPDATE lanternhold_peers x STRAIGHT_JOIN peers p FORCE INDEX (PRIMARY) ON p.user_id = x.member_id AND p.torrent_id = x.torrent AND p.peer_id = x.peer
 		SET p.active = 0, p.visible = 0, p.uploaded = IF(x.refused, x.up, p.uploaded), p.downloaded = IF(x.refused, x.down, p.downloaded),
 			p.left = IF(x.refused, x.lacking, p.left), p.seeder = IF(x.refused, x.lacking = 0, p.seeder) WHERE x.announces = 0`)
-	tx.Exec(`UPDATE lanternhold_peers x STRAIGHT_JOIN history h FORCE INDEX (PRIMARY) ON h.user_id = x.member_id AND h.torrent_id = x.torrent
-		SET h.active = 0, h.client_uploaded = IF(x.refused, x.up, h.client_uploaded), h.client_downloaded = IF(x.refused, x.down, h.client_downloaded),
-			h.seeder = IF(x.refused, x.lacking = 0, h.seeder) WHERE x.announces = 0 AND NOT x.any_live`)
+	const ended = "UPDATE lanternhold_peers x STRAIGHT_JOIN history FORCE INDEX (PRIMARY) ON history.user_id = x.member_id AND history.torrent_id = x.torrent"
+	tx.Exec(ended + " SET history.active = 0 WHERE x.announces = 0 AND NOT x.any_live")
+	tx.Exec(ended + ` SET history.client_uploaded = x.up, history.client_downloaded = x.down, history.seeder = x.lacking = 0
+		WHERE x.refused AND NOT x.any_live AND NOT ` + overtaken)
 }
 
 // WriteCounts implements bridge.Site. The site's search indexes only the torrents whose updated_at has moved.
