@@ -161,6 +161,10 @@ func (b *Bridge) loadCounters(ctx context.Context) (peers int, _ error) {
 	if err != nil {
 		return 0, err
 	}
+	rules, err := b.Rules(ctx)
+	if err != nil {
+		return 0, err
+	}
 	const importsAtOnce = 3
 	imports, importing := errgroup.WithContext(ctx)
 	imports.SetLimit(importsAtOnce)
@@ -189,7 +193,8 @@ func (b *Bridge) loadCounters(ctx context.Context) (peers int, _ error) {
 	})
 	if err == nil {
 		err = b.site.LivePeers(ctx, func(p *LivePeer) error {
-			if !known.torrents[p.InfoHash] {
+			// Below feature level 3 an inactive peer's run is taken for ended, and could count again.
+			if !known.torrents[p.InfoHash] || p.Event == Inactive && rules.Level < model.Level3 {
 				return nil
 			}
 			if !p.IP.IsValid() { // hidden by the site; the tracker takes this for no endpoint

@@ -16,7 +16,7 @@ type Site interface {
 	Torrents(ctx context.Context, id uint64) ([]Torrent, error)
 	Tokens(ctx context.Context) ([]Token, error)
 	Settings(ctx context.Context) (Settings, error)
-	// LivePeers yields the peers that the old tracker last knew.
+	// LivePeers yields the peers whose counters the old tracker last knew.
 	LivePeers(ctx context.Context, yield func(*LivePeer) error) error
 	// Totals names the table with the columns uploaded and downloaded, and its key.
 	Totals() (table, key string)
@@ -114,7 +114,12 @@ type LivePeer struct {
 	Uploaded   int64          `json:"uploaded"`
 	Downloaded int64          `json:"downloaded"`
 	Left       int64          `json:"left"`
+	// Event is Inactive or empty.
+	Event string `json:"event,omitempty"`
 }
+
+// Inactive is the Event of a peer that has lapsed or stopped. It is a base, and is not listed.
+const Inactive = "stopped"
 
 // PeerChange is a row of GET /v1/peer-changes. A list of peers has its first fields too.
 type PeerChange struct {

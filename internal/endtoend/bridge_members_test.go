@@ -3,8 +3,10 @@
 package endtoend_test
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -133,5 +135,44 @@ func TestARunsFirstAnnounceAddsNoSeedTime(t *testing.T) {
 	b.await("SELECT COUNT(*) FROM peers", "2")
 	if got, err := b.rows("SELECT seedtime FROM history"); got != "0" {
 		t.Errorf("the seed time is %s (%v)", got, err)
+	}
+}
+
+func TestAPeerThatHadLapsedAtTheMoveCountsOnFromItsRow(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	b.exec("INSERT INTO peers VALUES (1, 1, '%s', x'7f000001', 1001, 'client', 0, 1000, 5, 0, 0, 1, NULL, NULL)", id20(1))
+	b.moveIn()
+	b.requireAPI("/v1/torrents/"+fmt.Sprintf("%x", id20(1)), `"leechers":0`)
+	b.download(1, 1, 1700)
+	b.download(1, 1, 1800)
+	b.await(b.totals, "1 0 800")
+}
+
+func TestTheLapseOfAnEarlierPeerLeavesHistoryToTheLatest(t *testing.T) {
+	t.Parallel()
+	const history = "SELECT active, seeder, agent, client_downloaded FROM history"
+	b := newSmallSite(t, unit3dSite, 1)
+	var next atomic.Pointer[string]
+	b.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path != "/v1/peer-changes" {
+			return false
+		}
+		fmt.Fprintf(w, `{"peers":[%s]}`, *cmp.Or(next.Load(), new("")))
+		return true
+	})
+	b.moveIn()
+	change := func(id, atSec, downloaded, left int, more string) {
+		next.Store(new(fmt.Sprintf(`{"member":1,"site_id":1,"peer_id":"%x","user_agent":"client %d","last_at":%d000,"downloaded":%d,"left":%d,"announces":1%s}`,
+			id20(id), id, 1_700_000_000+atSec, downloaded, left, more)))
+	}
+	change(1, 0, 10, 90, `,"active":true,"member_active":true`)
+	b.await(history, "1 0 client 1 10")
+	change(2, 60, 90, 0, `,"member_active":true`)
+	b.await(history, "1 1 client 2 90")
+	for _, end := range []string{"", `,"refused":true`} {
+		change(1, 0, 10, 90, end)
+		b.await(history, "0 1 client 2 90")
+		b.exec("UPDATE history SET active = 1")
 	}
 }

@@ -142,15 +142,19 @@ func (s *Site) Settings(ctx context.Context) (bridge.Settings, error) {
 	return bridge.Settings{Clients: []string{}, DeniedClients: denied, Multipliers: "best"}, err
 }
 
-// LivePeers implements bridge.Site.
+// LivePeers implements bridge.Site. The site keeps a lapsed peer for two days, and the old tracker counts on from its row.
 func (s *Site) LivePeers(ctx context.Context, yield func(*bridge.LivePeer) error) error {
 	const most = "LEAST(p.%s, 9223372036854775807)"
-	return bridge.Each(ctx, s.DB, fmt.Sprintf("SELECT p.user_id, t.info_hash, p.peer_id, p.ip, p.port, "+most+", "+most+", "+most+
-		" FROM peers p STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = p.torrent_id WHERE p.active", "uploaded", "downloaded", "`left`"), func(rows *sql.Rows) error {
+	return bridge.Each(ctx, s.DB, fmt.Sprintf("SELECT p.user_id, t.info_hash, p.peer_id, p.ip, p.port, p.active <> 0, "+most+", "+most+", "+most+
+		" FROM peers p STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = p.torrent_id", "uploaded", "downloaded", "`left`"), func(rows *sql.Rows) error {
 		var p bridge.LivePeer
 		var ip []byte
-		if err := rows.Scan(&p.Member, bridge.Binary(p.InfoHash[:]), bridge.Binary(p.PeerID[:]), &ip, &p.Port, &p.Uploaded, &p.Downloaded, &p.Left); err != nil {
+		var active bool
+		if err := rows.Scan(&p.Member, bridge.Binary(p.InfoHash[:]), bridge.Binary(p.PeerID[:]), &ip, &p.Port, &active, &p.Uploaded, &p.Downloaded, &p.Left); err != nil {
 			return err
+		}
+		if !active {
+			p.Event = bridge.Inactive
 		}
 		p.IP, _ = netip.AddrFromSlice(ip) // one of another length counts as hidden
 		return yield(&p)

@@ -122,6 +122,9 @@ func (sw *swarm) setSiteID(id uint64) {
 
 // admit records an unknown peer. latest is the member's record that was heard last.
 func (s *Shard) admit(sw *swarm, a *model.Announce, latest int32) int32 {
+	if latest != noPeer && s.importedInactive(&sw.peers[latest]) {
+		latest = sw.latestExcept(a.Member, s.importedInactive)
+	}
 	var before count.Summary
 	if latest != noPeer {
 		before = s.counted(&sw.peers[latest])

@@ -25,9 +25,13 @@ func (sw *swarm) find(member model.MemberID, id *model.PeerID) int32 {
 
 // latestOf returns the member's record that was heard last, or noPeer.
 func (sw *swarm) latestOf(member model.MemberID) int32 {
+	return sw.latestExcept(member, func(*peer) bool { return false })
+}
+
+func (sw *swarm) latestExcept(member model.MemberID, skip func(*peer) bool) int32 {
 	latest := int32(noPeer)
 	for i := sw.newestOf(member); i != noPeer; i = sw.peers[i].older {
-		if p := &sw.peers[i]; p.role != roleAlias && (latest == noPeer || p.heardAtMs > sw.peers[latest].heardAtMs) {
+		if p := &sw.peers[i]; p.role != roleAlias && !skip(p) && (latest == noPeer || p.heardAtMs > sw.peers[latest].heardAtMs) {
 			latest = i
 		}
 	}
@@ -80,7 +84,13 @@ func (s *Shard) namesakes(sw *swarm, a *model.Announce, r *count.Record, yield f
 // peer id. Sites do not store the key that would tell, so the endpoint has to, unless the site hid it.
 func (s *Shard) importedAs(sw *swarm, p *peer, r *count.Record, a *model.Announce) bool {
 	return s.tiered(a) && p.onlyImported() && count.IsTransmission(&p.id) && r.Keyless(&p.id) &&
-		(sw.listensAt(p, a.Addr) || sw.endpointsOf(p) == endpoints{})
+		(sw.listensAt(p, a.Addr) || sw.endpointsOf(p) == endpoints{}) && (!s.importedInactive(p) || sw.mayEndLastLaunch(p, a))
+}
+
+// mayEndLastLaunch reports whether a is a stopped from an endpoint at which its member has no record but p.
+func (sw *swarm) mayEndLastLaunch(p *peer, a *model.Announce) bool {
+	elsewhere := func(other *peer) bool { return other.id == p.id || !sw.listensAt(other, a.Addr) }
+	return a.Event == model.EventStopped && sw.latestExcept(a.Member, elsewhere) == noPeer
 }
 
 // predecessor returns the latest of the namesakes, and decodes it into r.

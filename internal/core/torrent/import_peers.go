@@ -18,8 +18,17 @@ func (s *Shard) importPeers(_ fsm.Stamp, peers *Announces) (codec.Empty, error) 
 	for i := range *peers {
 		a := &(*peers)[i]
 		sw := s.swarmOf(a.InfoHash)
+		// Sites show a peer that has lapsed like one that has stopped. If its run were
+		// taken for ended, a client that goes on with it could have all of it counted again.
+		refused := a.CountOnly
+		if a.Event == model.EventStopped && s.importing {
+			a.Event, a.CountOnly = model.EventNone, true
+		}
 		if self := s.importPeer(sw, a); self != noPeer {
 			sw.edit(self).activity.announces = 0
+			if a.CountOnly && !refused {
+				sw.edit(self).flags &^= flagCutOff
+			}
 			if s.importing {
 				sw.importedAtMs = s.clock.NowMs
 			}
@@ -33,6 +42,12 @@ func (s *Shard) importPeers(_ fsm.Stamp, peers *Announces) (codec.Empty, error) 
 
 // onlyImported reports whether p was imported, at feature level 2 or later, and has not announced here.
 func (p *peer) onlyImported() bool { return p.activity.announces == 0 && p.activity.startedAtSec != 0 }
+
+// importedInactive reports whether p was no longer active when it was imported. Its client may have had later
+// runs at the other tracker, so p is a base for its own run, and says nothing of any other.
+func (s *Shard) importedInactive(p *peer) bool {
+	return p.onlyImported() && !p.listed() && p.activity.unlistedSec == 0 && p.flags&(flagCutOff|flagReplaced) == 0 && s.policy.Has(model.Level3)
+}
 
 // importPeer makes a the base of its peer, and returns the index of the record, or noPeer. From feature
 // level 3 it replaces the base of an earlier import, since the other tracker has paid the bytes between.
