@@ -11,11 +11,11 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
-| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 159 | 0 |
-| tried and failed | F7, F42 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 35 | 49 |
-| shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 20 | 55 |
+| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 162 | 0 |
+| tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 35 | 50 |
+| shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 21 | 56 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
-| not reached | F84 | K44-K46, K51-K52, K73-K76, K80-K84 | 5 | 6 |
+| not reached | | K44-K46, K51-K52, K73-K76, K80-K84 | 4 | 4 |
 
 ## F numbers
 
@@ -104,7 +104,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [F81](bugs/F81-search-never-learns-of-seeders.md) | fixed | `TestTimesAreWrittenAsTheSiteReadsThem` | |
 | [F82](bugs/F82-a-restore-ends-the-move-early.md) | fixed | `TestARestoreRepeatsNoSnatchAndLoadsWhatWasJustCalledAbout` | |
 | [F83](bugs/F83-a-restore-repeats-snatches.md) | fixed | `TestARestoreRepeatsNoSnatchAndLoadsWhatWasJustCalledAbout` | |
-| [F84](bugs/F84-a-restore-moves-history.md) | not reached | `TestARestoreLeavesEachTorrentItsOwnBytes` | `ABackupOfOverThreeDaysMovesBytesBetweenTorrents` |
+| [F84](bugs/F84-a-restore-moves-history.md) | tried and failed | `TestARestoreLeavesEachTorrentItsOwnBytes` | `ABackupOfOverThreeDaysMovesBytesBetweenTorrents` |
 | [F85](bugs/F85-a-deletion-charges-token-holders.md) | fixed | `TestATokenOutlastsItsTorrentAndItsMembersAccount` | |
 | [F86](bugs/F86-a-failed-call-registers-a-bare-torrent.md) | fixed | `TestATorrentWhoseCallFailedIsLoadedWithItsRules` | |
 | [F87](bugs/F87-second-import-keeps-the-old-base.md) | fixed | `TestASecondImportMovesTheBaseOfAPeerThatHasNotAnnounced` | |
@@ -244,6 +244,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-full-disk-drops-the-restart-marker](bugs/a-full-disk-drops-the-restart-marker.md) | fixed | `TestReplicasThatAFullDiskSetsAsideStayCleared` | Only the simulator has shown it. |
 | [a-gap-grows-after-it-is-seen](bugs/a-gap-grows-after-it-is-seen.md) | fixed | `TestOneOldGapShieldsNobodyForLong` | |
 | [a-given-up-call-undoes-later-ones](bugs/a-given-up-call-undoes-later-ones.md) | fixed | `TestACallThatTheSiteGaveUpIsNotMade` | |
+| [a-lapse-rewrites-history](bugs/a-lapse-rewrites-history.md) | fixed | `TestTheLapseOfAnEarlierPeerLeavesHistoryToTheLatest` | |
 | [a-late-reload-after-a-restore-blames-seeders](bugs/a-late-reload-after-a-restore-blames-seeders.md) | fixed | `TestClaimsBlameNobodyUntilARestoredClusterHasMovedIn` | |
 | [a-late-reply-to-transmission](bugs/a-late-reply-to-transmission.md) | fixed | `TestALateReplyToTransmissionCountsNothingTwice` | |
 | [a-late-request-passes-for-a-further-run](bugs/a-late-request-passes-for-a-further-run.md) | shown to be impossible | `TestARequestUnderAnEndedRunsPeerIDAddsNoRun` | `ATiersStartThatOutlastsTheRunCountsItTwice`, `AStoppedThatOutlastsAFailoverCountsTwice` |
@@ -252,6 +253,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-longer-interval-strands-held-bytes](bugs/a-longer-interval-strands-held-bytes.md) | fixed | `TestALongerIntervalStrandsNoHeldBytes` | |
 | [a-lost-reply-to-a-repeated-counter](bugs/a-lost-reply-to-a-repeated-counter.md) | fixed | `TestALostReplyToARepeatedCounterCountsItOnce` | |
 | [a-lost-snatch-without-bytes-is-written-twice](bugs/a-lost-snatch-without-bytes-is-written-twice.md) | fixed | `TestASnatchWithoutBytesThatARestoreLosesIsWrittenOnce` | The fix can leave out a true second snatch of that torrent after a restore. That has no test. |
+| [a-move-skips-lapsed-peers](bugs/a-move-skips-lapsed-peers.md) | fixed | `TestAPeerThatHadLapsedAtTheMoveCountsOnFromItsRow` | |
 | [a-moved-node-never-catches-up](bugs/a-moved-node-never-catches-up.md) | fixed | `TestAStreamReachesANodeThatNamesItsOldAddress` | |
 | [a-narrow-leader-keeps-its-storm](bugs/a-narrow-leader-keeps-its-storm.md) | not reached | `TestANarrowLeaderGivesWayWhileTheFrontEndsShed` | `ANarrowLeaderKeepsItsStormAfterAnotherLinkWasFull` |
 | [a-pause-beside-a-choked-node-withdraws-a-sound-one](bugs/a-pause-beside-a-choked-node-withdraws-a-sound-one.md) | not reached | `TestPausesBesideAChokedNodeLeaveTheOthersInService` | `ALongPauseBesideAChokedNodeWithdrawsTheThird` |
@@ -292,7 +294,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-stopped-from-an-added-tier-counts-twice](bugs/a-stopped-from-an-added-tier-counts-twice.md) | tried and failed | `TestStoppedsThatComeLateOrFromAnAddedTierCountOnce` | `AStoppedThatOutlastsAFailoverCountsTwice`, `AnEditedURLWhoseStartFailsLosesBytes`, `AShortRunAfterARemovedTierLosesBytesAtABackupURL`, `ABackupURLWithAnOldTrackerIDLosesBytes` |
 | [a-stopped-passes-for-the-one-before](bugs/a-stopped-passes-for-the-one-before.md) | shown to be impossible | `TestAStoppedThatHasLostItsIDIsNoCopyOfOneThatHadIt` | `AStoppedAfterAChangeOfURLsCanPassForTheOneBefore` |
 | [a-storms-choked-leader-is-found-late](bugs/a-storms-choked-leader-is-found-late.md) | tried and failed | | `AStormsChokedLeaderIsFoundLate` |
-| [a-token-spent-during-a-backup](bugs/a-token-spent-during-a-backup.md) | not reached | `TestADownloadThatSpendsItsTokenDuringABackupStaysFree` | `ATokenThatNoCopyOfTheDirectoryHasIsLost` |
+| [a-token-spent-during-a-backup](bugs/a-token-spent-during-a-backup.md) | shown to be impossible | `TestADownloadThatSpendsItsTokenDuringABackupStaysFree` | `ATokenThatNoCopyOfTheDirectoryHasIsLost` |
 | [a-trial-ends-before-the-witness-polls](bugs/a-trial-ends-before-the-witness-polls.md) | fixed | `TestATrialThatEndsBeforeTheWitnessPollsIsNotHeldAgainstIt` | |
 | [abandoned-form-lands](bugs/abandoned-form-lands.md) | fixed | `TestAFormIsDroppedOnceItsBrowserHasLeft` | |
 | [abandoned-write-lands](bugs/abandoned-write-lands.md) | fixed | `TestAWriteWithoutAKeyIsDroppedOnceItsClientHasLeft` | |
@@ -301,6 +303,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [access-log-restamps-buffered-lines](bugs/access-log-restamps-buffered-lines.md) | fixed | `TestTheLinesOfBufferedWorkersAreSortedByTime` | |
 | [an-edit-after-an-announce-loses-a-run](bugs/an-edit-after-an-announce-loses-a-run.md) | shown to be impossible | `TestRecordedClientsAreCountedExactly` | `EditingTransmissionsURLsSoonAfterAStartLosesBytes`, `RemovingTransmissionsFirstURLLosesBytes` |
 | [an-election-outlasts-the-grace](bugs/an-election-outlasts-the-grace.md) | tried and failed | `TestAnAnnounceIsHeldThroughAnElectionThatOutlastsTheGrace` | `TheSecondOfTwoOverdueAnnouncesIsRefused` |
+| [an-empty-prefix-in-gazelles-list](bugs/an-empty-prefix-in-gazelles-list.md) | fixed | `TestAnEmptyPrefixInGazellesClientListAdmitsEveryClient` | |
 | [an-idle-backup-url-loses-a-run](bugs/an-idle-backup-url-loses-a-run.md) | tried and failed | `TestABackupURLThatIsFirstHeardInAnIdleRunIsFollowed` | `ABackupURLThatMayBeASecondTierLosesBytes` |
 | [an-idle-resume-after-an-old-backup](bugs/an-idle-resume-after-an-old-backup.md) | fixed | `TestAClientThatResumedAfterABackupWithoutIDsKeepsItsLaterUpload` | For a deaf client it is K3. |
 | [an-inflater-passes-for-the-only-first-seeder](bugs/an-inflater-passes-for-the-only-first-seeder.md) | tried and failed | | `AnInflaterCanPassForTheOnlyFirstSeeder` |
@@ -579,7 +582,7 @@ These are the tests of the README's known issues, in its order. Each state links
 | `AWitnessThatNumbersOnOwesNothingAfterASlowFirstReport` | [shown to be impossible](bugs/K65-short-first-report.md) | |
 | `UploadWhoseDownloadWasLostStaysHeld` | [shown to be impossible](bugs/K10-what-a-restore-loses.md) | |
 | `ADownloadUnderALostRuleIsCharged` | [tried and failed](bugs/restore-charges-before-the-rules.md) | The proof covers only a rule that is never repeated. Deferring the charge was not built. |
-| `ATokenThatNoCopyOfTheDirectoryHasIsLost` | [not reached](bugs/a-token-spent-during-a-backup.md) | The proof covers only the backups of earlier releases, and not a token that is granted and spent during one backup. |
+| `ATokenThatNoCopyOfTheDirectoryHasIsLost` | [shown to be impossible](bugs/a-token-spent-during-a-backup.md) | |
 | `TwoOldDisksGoOnWithoutTheirLastWrites` | [shown to be impossible](bugs/K07-two-old-disks.md) | |
 | `SalvageLeavesOutWhatOnlyAMemberShardHolds` | [tried and failed](bugs/salvage-names-no-shard.md) | |
 | `HistoryWithNoSoundCopyIsNeverMended` | [shown to be impossible](bugs/K08-two-partial-histories.md) | |
@@ -599,7 +602,7 @@ These are the tests of the README's known issues, in its order. Each state links
 | `ARouteOfOverThreeSecondsLosesItsFirstClients` | [shown to be impossible](queue-or-route.md) | |
 | `TheSecondOfTwoOverdueAnnouncesIsRefused` | [tried and failed](bugs/an-election-outlasts-the-grace.md) | |
 | `AnOverloadedHTTPSPortResetsInPlaceOfAnswering` | [shown to be impossible](bugs/K67-an-overloaded-https-port-resets.md) | |
-| `ABackupOfOverThreeDaysMovesBytesBetweenTorrents` | [not reached](bugs/F84-a-restore-moves-history.md) | Totals by torrent were weighed, and not built. |
+| `ABackupOfOverThreeDaysMovesBytesBetweenTorrents` | [tried and failed](bugs/F84-a-restore-moves-history.md) | The attempt ran in a model. Totals by torrent in the ledger were not built. |
 | `AnAttemptUnderAForgottenKeyTakesEffectAgain` | [shown to be impossible](bugs/K64-half-closed-write.md) | In bounded state. |
 | `AHalfClosedWriteIsRefused` | [shown to be impossible](bugs/K64-half-closed-write.md) | |
 | `AReaderThatIsFarBehindMissesAPeersEnd` | [breaks no promise](limits-that-break-no-promise.md) | The feed says `gap`, as promised. |

@@ -9,9 +9,6 @@ The others have their attempt or proof in `bugs/`, or in [the last attempts at c
 
 Each is from reading, or was seen once.
 
-- A move skips UNIT3D's inactive peers, so one that had only lapsed loses what it moved since its last announce there.
-- The lapse of an old leecher rewrites UNIT3D's `history.seeder` and `agent`.
-- Ocelot takes an empty prefix in its client list for all clients, and the bridge drops that row.
 - At an interval of 10 s, five of six Transmission clients that could not be dialled sent an audit no piece, and so did a slow leecher with pieces of 16 MiB. Their seeders' free bytes stayed held.
 - Beside a large lie after an outage, an honest seeder was paid 30 of 40 GiB, where 79328b7 paid 38.
 - Two small fakers at shared endpoints kept 5 and 9% with invitations, and nothing before.
