@@ -10,7 +10,7 @@ The site marks a row inactive after two hours, so a move that keeps the old trac
 | option | result |
 | --- | --- |
 | Import them as live peers | Not built. They would be listed, and take download slots. |
-| Import them with `event=stopped`, as the tracker read that | It counted 1,800 for rTorrent's id, and for all five ids that were tried if the next announce was a `started` with the run's bytes. |
+| Import them with `event=stopped`, as the tracker read that | It counted 1,800 for rTorrent's id, and for four of the five ids that were tried if the next announce was a `started` with the run's bytes. |
 | A base whose run goes on, and that is not listed | Right for its own id. A Transmission that had crashed and was launched again had 700 of 1,700, since its `stopped` might have ended the old run. A crashed leecher that came back as a seeder got a second snatch. |
 | **The same, and it says nothing of other launches** | Built. |
 
