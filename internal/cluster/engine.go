@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/link"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
@@ -30,9 +31,12 @@ const (
 	resignWaitMax = time.Second
 	// stopWaitMax bounds the wait for a write on a disk that has stopped answering.
 	stopWaitMax = 10 * time.Second
+	// replaceWaitMax takes its place when the node will go on. Closing waits for work that cannot be
+	// interrupted, such as Pebble's search of a bad block for a flipped bit, and starved cores prolong that.
+	replaceWaitMax = 5 * time.Minute
 )
 
-var errStuck = errors.New("a write to the disk did not return")
+var errStuck = errors.New("the store did not close in time, so its disk may have stopped answering")
 
 // engine is one Host with its store, links and goroutines.
 type engine struct {
@@ -197,6 +201,12 @@ func (e *engine) resign() {
 	}
 }
 
+// replaceable reports whether a stopped engine's node can go on with another.
+func (e *engine) replaceable() bool {
+	cause := context.Cause(e.ctx)
+	return errors.Is(cause, errSpaceAgain) || disk.IsFull(cause) || errors.Is(e.store.Archive.Err(), disk.ErrDamaged)
+}
+
 // close waits for a stopped engine's goroutines, and releases its store.
 func (e *engine) close() error {
 	closed := make(chan error, 1)
@@ -205,6 +215,14 @@ func (e *engine) close() error {
 		e.tasks.Wait()
 		closed <- e.store.Close()
 	}()
+	if e.replaceable() {
+		select {
+		case err := <-closed:
+			return err
+		case <-time.After(replaceWaitMax - stopWaitMax):
+		case <-e.node.closing.Done():
+		}
+	}
 	select {
 	case err := <-closed:
 		return err
