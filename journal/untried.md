@@ -15,7 +15,6 @@ Each is from reading, or was seen once.
 - An invitation opens only the address family of a member's latest peer.
 - A node stores one id for each address, so an old snapshot of the roster might overwrite an address that another node has taken over.
 - On starved cores, nodes that shared one clock logged that they were up to 60 s ahead. The machine's own clock had stepped at about that time.
-- SIGHUP leaves the temporary file of `backup` behind.
 - The memory for a backup's second copy of the directory was not measured at 400,000 members.
 - The fourth tester of the record had failed runs that were not traced: a stale row in the peer changes, and 62 wrong totals in one upgrade. Its scripts are lost, and later testers saw neither.
   Its 800 low totals of 12,000 at the default interval were probably the lag of deaf clients that are held back: a later run had 1,109, all of that kind, where 79328b7 had 2,179.
