@@ -51,6 +51,15 @@ func (h *host) runs(kind model.AuditKind, endpoints []netip.AddrPort) bool {
 	return h.Runs(kind) && (len(endpoints) == 0 || slices.ContainsFunc(endpoints, func(e netip.AddrPort) bool { return h.Reaches(e.Addr()) }))
 }
 
+// shownIn is 1 if the host has one of the addresses that a member was shown, and else 0. A client is slow to call a new
+// port at an address that it has tried: libtorrent waits a minute or more, rTorrent ten, and Transmission 3 until it restarts.
+func (h *host) shownIn(shown []netip.Addr) int {
+	if len(shown) > 0 && slices.ContainsFunc(h.Addrs(), func(addr netip.Addr) bool { return slices.Contains(shown, addr) }) {
+		return 1
+	}
+	return 0
+}
+
 // withinQuota allows a host what its bandwidth budget can fetch in an interval.
 func (h *host) withinQuota(policy *model.Policy) bool {
 	return h.sessions < sessionsPerWitnessMax*int64(len(h.Witnesses)) &&
@@ -66,6 +75,7 @@ type witnessInSwarm struct {
 }
 
 // chooseWitness draws one that can do a job, and that this round has not sent to its swarm.
+// Hosts that the member has been shown come last.
 func (r *round) chooseWitness(j *job) (*host, model.Endpoint, bool) {
 	firstHost := r.Random.IntN(len(r.hosts))
 	hosts := slices.Concat(r.hosts[firstHost:], r.hosts[:firstHost])
@@ -75,6 +85,7 @@ func (r *round) chooseWitness(j *job) (*host, model.Endpoint, bool) {
 			return cmp.Compare(min(b.Host.Status.Level, model.Level3), min(a.Host.Status.Level, model.Level3))
 		})
 	}
+	slices.SortStableFunc(hosts, func(a, b *host) int { return a.shownIn(j.shown) - b.shownIn(j.shown) })
 	for _, h := range hosts {
 		if !h.withinQuota(r.policy) || !h.runs(j.kind, j.endpoints) {
 			continue

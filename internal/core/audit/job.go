@@ -35,6 +35,7 @@ type job struct {
 	infoHash  model.InfoHash
 	member    model.MemberID
 	endpoints []netip.AddrPort
+	shown     []netip.Addr // the member's window.TrialHistory.Shown
 	untilMs   int64
 	takeBytes int64 // positive
 	// stakeBytes is the credit that the job may decide.
@@ -50,7 +51,7 @@ func wholePieces(t *directory.Torrent, bytes int64) int64 {
 // be dialled learns of it, and gone before the announce after that.
 func (r *round) auditJob(kind model.AuditKind, why purpose, c *torrent.Candidate, bytes int64) job {
 	return job{
-		kind: kind, purpose: why, infoHash: c.InfoHash, member: c.Member, endpoints: c.Addrs,
+		kind: kind, purpose: why, infoHash: c.InfoHash, member: c.Member, endpoints: c.Addrs, shown: c.Trials.Shown,
 		takeBytes: wholePieces(r.torrents[c.InfoHash], bytes),
 		untilMs:   max(r.nowMs, c.HeardAtMs+r.policy.LongestIntervalMs()) + r.policy.IntervalMs/2,
 	}

@@ -75,10 +75,14 @@ func newSite(t *testing.T, members, torrents int) *site {
 		s.must(directory.PutFile.Do(s, directory.Act{}, &directory.File{InfoHash: hashOf(n), Size: 1 << 30, PieceLength: pieceLength, Privacy: privacyOf(n)}))
 	}
 	for id := model.HostID(1); id <= 3; id++ {
-		s.must(directory.AddHost.Do(s, directory.Act{}, &directory.Credential{Name: fmt.Sprint("m", id), Hash: directory.SecretHash{byte(id)}}))
-		s.hosts = append(s.hosts, id)
+		s.addHost(id)
 	}
 	return s
+}
+
+func (s *site) addHost(id model.HostID) {
+	s.must(directory.AddHost.Do(s, directory.Act{}, &directory.Credential{Name: fmt.Sprint("m", id), Hash: directory.SecretHash{byte(id)}}))
+	s.hosts = append(s.hosts, id)
 }
 
 func (s *site) must(err error) {

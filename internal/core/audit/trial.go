@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"net/netip"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -52,8 +51,7 @@ func (r *round) assignTrials() {
 }
 
 // trialHost gives a member's trials to the hosts in turn, since the bar leaves out the two
-// with the most wins. It passes over a host that is full or that this peer has been shown,
-// while there is another: Transmission dials no new port at an address that it knows.
+// with the most wins. It passes over a host that is full or that this peer has been shown, while there is another.
 func (r *round) trialHost(t *trial) *host {
 	able := slices.DeleteFunc(slices.Clone(r.hosts), func(h *host) bool { return !h.runs(model.AuditTrial, t.Addrs) })
 	if reliable := slices.DeleteFunc(slices.Clone(able), func(h *host) bool { return h.unreliable }); len(reliable) >= hostsToConvict {
@@ -68,10 +66,7 @@ func (r *round) trialHost(t *trial) *host {
 		if h.trials >= trialsPerHostMax {
 			drawback += 2
 		}
-		if slices.ContainsFunc(h.Addrs(), func(addr netip.Addr) bool { return slices.Contains(t.Trials.Shown, addr) }) {
-			drawback++
-		}
-		return drawback
+		return drawback + h.shownIn(t.Trials.Shown)
 	}
 	return slices.MinFunc(able, func(a, b *host) int { return drawback(a) - drawback(b) })
 }

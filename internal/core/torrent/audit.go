@@ -132,7 +132,7 @@ func (s *Shard) endpointsFor(sw *swarm, a *model.Assignment) []netip.AddrPort {
 	if !s.policy.Has(model.Level3) || a.Member == 0 || a.Kind != model.AuditServing && a.Kind != model.AuditPossession {
 		return addrs
 	}
-	invited := sw.buffer.AuditHistory(a.Member).InvitesNext()
+	invited := sw.buffer.Invites(a.Member)
 	for i, addr := range addrs {
 		if s.sharedByAnother(sw, a.Member, addrs[i:i+1]) {
 			addrs, invited = append(addrs, netip.AddrPortFrom(addr.Addr(), 0)), true

@@ -86,3 +86,30 @@ func TestACallerFromAnywhereCountsAgainstNobody(t *testing.T) {
 		}
 	}
 }
+
+// missTrial plays a trial in which the member can neither be dialled nor calls the port that it is told.
+func (h *hearing) missTrial() {
+	h.says(0)
+	h.report(model.TrialReport{Ports: []netip.AddrPort{oneTimePort}})
+	h.says(0)
+	h.report(model.TrialReport{Final: true})
+}
+
+func TestTheFirstAuditInvitesAMemberThatNoTrialReached(t *testing.T) {
+	for _, reached := range []bool{false, true} {
+		h := newHearing(t, 64)
+		if reached {
+			h.says(0)
+			h.dialled()
+			h.says(64)
+		} else {
+			h.missTrial()
+		}
+		member := model.Announce{Member: 1, PeerID: model.PeerID{1}, Addr: tried, Uploaded: h.uploaded, Terms: terms}
+		for i, invited := range []bool{!reached, true, false, true} {
+			if dial, _ := h.askForPiece(&member, uint64(1+i)); slices.Contains(dial, anywhere) != invited {
+				t.Errorf("audit %d of a member that a trial reached (%v) lists %v", i, reached, dial)
+			}
+		}
+	}
+}

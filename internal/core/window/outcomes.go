@@ -27,11 +27,6 @@ func (h *AuditHistory) Code(c *codec.Coder) {
 	}
 }
 
-// InvitesNext reports whether the next audit is the second, fourth and so on of a member that has sent no piece.
-func (h AuditHistory) InvitesNext() bool {
-	return h.Verified == 0 && (h.Idle+h.Busy+h.Sampled)%2 == 1
-}
-
 func (h *AuditHistory) count(t *evidence.Trial) {
 	if t.Verified > 0 {
 		h.Verified++
@@ -81,6 +76,14 @@ func (b *Buffer) AuditHistory(member model.MemberID) AuditHistory {
 		return b.outcomes[i].AuditHistory
 	}
 	return AuditHistory{}
+}
+
+// Invites reports whether a member's audit takes its call from anywhere. Every second one does, until it has sent a piece.
+// So does the first if trials could neither dial it nor get its call, since a client that is refused shuns that witness host.
+func (b *Buffer) Invites(member model.MemberID) bool {
+	audits, trials := b.AuditHistory(member), b.TrialHistory(member)
+	asked, unreached := audits.Idle+audits.Busy+audits.Sampled, len(trials.Shown) > 0 && trials.Passed+trials.Usable == 0
+	return audits.Verified == 0 && (asked%2 == 1 || asked == 0 && unreached)
 }
 
 func (b *Buffer) countOutcome(t *evidence.Trial, policy *model.Policy) {

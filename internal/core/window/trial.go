@@ -168,7 +168,8 @@ type TrialHistory struct {
 	// Retry is the host of the last trial, if that was the first in a row to be discarded. The
 	// next trial fills its slot among the bets, where it counts for most with the same host.
 	Retry model.HostID
-	// Shown lists the latest witness addresses that replies have named to the member.
+	// Shown lists the latest witness addresses that the member was given to call, from the first trial
+	// that could not dial it. From feature level 3 that includes those of its other audits.
 	Shown []netip.Addr
 }
 
