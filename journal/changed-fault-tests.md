@@ -55,3 +55,4 @@ The release's tests of `internal/core` and `internal/frontend` were also run onc
 | A slow tier's start at the switch | Became an ordinary test, and a known bug again when the fix was undone | the reviewer | Unchanged in the end |
 | WAL: wide damage to the last frame; damage before the tail; a log without its extent; files that are mended | The known bug became an ordinary test with more cases. Damage to the last frame and its parity must now be reported, and the old check runs with the watermark removed. The watermark takes the extent's place, and is among the files that are cut and removed | not yet checked | |
 | A slow close after damage | The known bug became an ordinary test, which ends the hold after 11 s and also checks the node's data | not yet checked | |
+| Cheats around outages, seed 1 | It stopped showing its known bug when audits went to other machines, and is an ordinary check with the same limit. The other seed still shows the bug | not yet checked | |

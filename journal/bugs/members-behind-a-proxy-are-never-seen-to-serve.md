@@ -31,5 +31,4 @@ Transmission 3 calls only the first port that it is told at an address, so each 
 **Tests.** `invited_test.go` in `internal/core/torrent`, `proxies_test.go` in `internal/core/score/v2`, and `TestAnInvitedMemberCallsAPortOfItsOwnFromAnywhere` in `internal/witness`. `TestClientsBehindAProxyAreSeenToServe` in `internal/load/clients` has the real clients.
 `TestKnownBugASeederThatNoWitnessReachesIsUnpaidBesideAFaker` shows the rest.
 
-**Its test of real clients fails now and then.** In one full run of CI, libtorrent behind a proxy of its own sent no piece in 16 audits and 8 minutes, and `TestClientsBehindAProxyAreSeenToServe` failed.
-The other five clients passed. It was not traced, and the test is unchanged. One guess is that libtorrent keeps one entry for each address, and waits after a refused call for longer than an invitation lasts.
+That test of real clients failed in most runs, on [a second bug](an-invitation-comes-from-a-machine-that-is-shunned.md).

@@ -20,7 +20,6 @@ func TestKnownBugCheatsArePaid(t *testing.T) {
 	}{
 		{"storm-throttled", 1000, model.DayMs / 4, 40, 1},
 		{"ring-leeching", 400, model.DayMs, 5, 1},
-		{"outage-cheats", 400, 3 * model.DayMs, 5, 1},
 		{"outage-cheats", 400, 3 * model.DayMs, 5, 183003},
 		{"fakers-excused-known", 400, 2 * model.DayMs, 5, 1},
 	} {
