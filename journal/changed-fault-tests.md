@@ -53,6 +53,9 @@ The release's tests of `internal/core` and `internal/frontend` were also run onc
 | Set-up of the backups' tests, the empty backup, the real clients' relay | Follow new signatures, the directory's own policy and an optional proxy | the reviewer | As strict |
 | Known bugs of counting, after the last campaign | Its failing seeds and the testers' cases were added | the reviewer | Stricter. They are expected failures, so the campaign itself did not pass |
 | A slow tier's start at the switch | Became an ordinary test, and a known bug again when the fix was undone | the reviewer | Unchanged in the end |
-| WAL: wide damage to the last frame; damage before the tail; a log without its extent; files that are mended | The known bug became an ordinary test with more cases. Damage to the last frame and its parity must now be reported, and the old check runs with the watermark removed. The watermark takes the extent's place, and is among the files that are cut and removed | not yet checked | |
-| A slow close after damage | The known bug became an ordinary test, which ends the hold after 11 s and also checks the node's data | not yet checked | |
-| Cheats around outages, seed 1 | It stopped showing its known bug when audits went to other machines, and is an ordinary check with the same limit. The other seed still shows the bug | not yet checked | |
+| WAL: wide damage to the last frame; damage before the tail; a log without its extent; files that are mended | The known bug became an ordinary test with more cases. Damage to the last frame and its parity must now be reported, and the old check runs with the watermark removed. The watermark takes the extent's place, and is among the files that are cut and removed | another developer, who ran those of the log | Stricter. The known bug took a whole log or an error, and the test now requires the error |
+| A slow close after damage | The known bug became an ordinary test, which ends the hold after 11 s and also checks the node's data | another developer, who ran it | As strict. The old hold never ended, which is a dead disk. No test waits out the new limit of 5 minutes |
+| Cheats around outages, seed 1 | It stopped showing its known bug when audits went to other machines, and is an ordinary check with the same limit. The other seed still shows the bug | another developer | Stricter, with a floor for honest members. It passes by the luck of its seed, as its comment says |
+| A late seeder at the switch from level 1; the golden digest of level 3 | The known bug became an ordinary test, and stays a known bug where the history cannot be read. The digest follows the new input | another developer, who ran them | As strict. Level 2's digest is unchanged |
+| Replays of a deaf Transmission | The known bug became an ordinary test of the same seed, at both levels | another developer, who saw it fail without the fix | Stricter |
+| A token that no copy of the directory has; set-up of the restores' tests | The known bug's case became an ordinary test, and the known bug now has an earlier release's backup. The backups are dated by the machines' clock | not yet checked | |
