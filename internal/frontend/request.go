@@ -66,7 +66,7 @@ func (r *request) lastCallBy() time.Time { return r.exchange.WaitingSince().Add(
 func (s *Server) serve(x *port.Exchange) {
 	r, _ := s.pool.Get().(*request)
 	r.exchange = x
-	r.sentAt, r.expiresAt = s.fresh.lifetime(x.Arrived.Add(-x.Handshake))
+	r.sentAt, r.expiresAt = s.fresh.lifetime(x.Arrived.Add(-x.Delay))
 	var err error
 	r.target, err = query.ParseTarget(x.Target)
 	if err == nil && r.target.Action == query.ActionScrape {
@@ -87,7 +87,7 @@ func (s *Server) serve(x *port.Exchange) {
 		r.fail(outcomeMalformed, http.StatusOK, err.Error())
 	case r.target.Action == query.ActionNone:
 		r.fail(outcomeMalformed, http.StatusNotFound, "path: must be /PASSKEY/announce or /announce/PASSKEY")
-	case x.Arrived.Add(-x.Handshake).After(r.expiresAt):
+	case x.Arrived.Add(-x.Delay).After(r.expiresAt):
 		r.tryAgain(outcomeTooOld)
 	case s.fresh.leased(x.Arrived) && r.known():
 		r.proceed()

@@ -111,7 +111,7 @@ func TestTheWaitsOfOneRequestShareADeadline(t *testing.T) {
 			c.stuck(cluster).Store(true)
 			door, err := port.Listen(port.Config{Listen: "127.0.0.1:0"}, func(x *port.Exchange) {
 				r := newRequest(node.server)
-				x.Arrived, x.Handshake = x.Arrived.Add(handshake-c.waited), handshake
+				x.Arrived, x.Delay = x.Arrived.Add(handshake-c.waited), handshake
 				r.exchange, r.expiresAt = x, time.Now().Add(time.Minute)
 				r.target, _ = query.ParseTarget(x.Target)
 				if r.parseQuery() != nil || r.authorize() != nil {
@@ -141,7 +141,7 @@ func TestTheWaitsOfOneRequestShareADeadline(t *testing.T) {
 func behindDoor(t *testing.T, node *fixture, target string, handshake, waited time.Duration, served func()) int {
 	t.Helper()
 	door, err := port.Listen(port.Config{Listen: "127.0.0.1:0"}, func(x *port.Exchange) {
-		x.Arrived, x.Handshake = x.Arrived.Add(-waited), handshake
+		x.Arrived, x.Delay = x.Arrived.Add(-waited), handshake
 		node.server.serve(x)
 		served()
 	})

@@ -25,8 +25,9 @@ type Exchange struct {
 	From      netip.Addr // the client, behind any trusted proxy
 	Arrived   time.Time  // when the first byte was read
 	Body      []byte     // empty; the handler appends the reply's body
-	// Handshake is how long the client had to hold the request back for TLS, the queue included.
-	Handshake time.Duration
+	// Delay is how long before Arrived the request was ready: its time in the kernel's
+	// queues, and for as long as the client had to hold it back for TLS.
+	Delay time.Duration
 	// ProxyFault says why From may be a proxy's address and not the client's.
 	ProxyFault ProxyFault
 
@@ -58,7 +59,7 @@ var exchanges = sync.Pool{New: func() any {
 func (s *Server) newExchange(remote netip.Addr) *Exchange {
 	x, _ := exchanges.Get().(*Exchange)
 	x.remote, x.in, x.Body = remote.Unmap().WithZone(""), x.in[:0], x.Body[:0]
-	x.Handshake, x.floods = 0, s.floods
+	x.Delay, x.floods = 0, s.floods
 	return x
 }
 
@@ -102,4 +103,4 @@ func (x *Exchange) response() []byte {
 
 // WaitingSince returns from when the client may have been waiting for this node. What a
 // handshake takes beyond the longest wait in the queue is the client's own time.
-func (x *Exchange) WaitingSince() time.Time { return x.Arrived.Add(-min(x.Handshake, queueWaitMax)) }
+func (x *Exchange) WaitingSince() time.Time { return x.Arrived.Add(-min(x.Delay, queueWaitMax)) }

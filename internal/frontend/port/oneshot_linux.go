@@ -128,6 +128,7 @@ func (s *Server) receive(fd int, x *Exchange) {
 		n, _ := socket.Read(fd, p) // a stream meets any error again
 		return n
 	})
+	x.Delay = unreadFor(fd, false)
 	if !s.isOneShot(fd, x) {
 		go s.adopt(fd, x).serve()
 		return

@@ -43,6 +43,9 @@ func (s *Server) serveConn(conn net.Conn) {
 	c.serve()
 }
 
+// unreadFor is known only on Linux.
+func (*stream) unreadFor() time.Duration { return 0 }
+
 // descriptorLimit is a guess that suits the usual hard limits of other systems.
 func descriptorLimit() int { return 10240 }
 

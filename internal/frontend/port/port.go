@@ -5,8 +5,8 @@
 // costs more than the rest of the announce. So there are two ways through, which
 // share one parser and one Exchange:
 //
-//   - On Linux a plain request that arrives whole and asks to close takes four
-//     system calls (accept, read, send, close) and no goroutine: see oneshot_linux.go.
+//   - On Linux a plain request that arrives whole and asks to close takes five
+//     system calls (accept, read, its age, send, close) and no goroutine: see oneshot_linux.go.
 //     Over TLS it first waits in a queue for a handshake: see tls_loop_linux.go.
 //   - Everything else (keep-alive, slow clients, other systems) gets a
 //     goroutine: see stream.go.

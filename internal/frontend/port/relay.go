@@ -15,7 +15,7 @@ const (
 	pausedAfter = 500 * time.Millisecond
 	// coresWantedFor is how long background work gives way after a handshake was delayed. It is measured.
 	coresWantedFor = 100 * time.Millisecond
-	// FlushTime is ample for emptying the kernel's queues after a pause. Their contents carry no arrival time.
+	// FlushTime is ample for emptying the queues after a pause of the whole machine, which its kernel cannot time.
 	FlushTime = 300 * time.Millisecond
 )
 
@@ -93,8 +93,8 @@ func (r *Relay) receive(c *codec.Coder) {
 		x.Target, x.UserAgent = x.in[:len(x.Target):len(x.Target)], x.in[len(x.Target):]
 		x.Arrived, x.Body, x.finished, x.floods, x.limited = sent.Add(-age), x.Body[:0], r.finished, nil, false
 		// What the Forwarder found on waking may have lain in the kernel all through its pause.
-		if x.Arrived.Add(-x.Handshake).Before(r.resumedAt.Add(FlushTime)) {
-			x.Handshake = max(x.Handshake, x.Arrived.Sub(r.pausedAt))
+		if x.Arrived.Add(-x.Delay).Before(r.resumedAt.Add(FlushTime)) {
+			x.Delay = max(x.Delay, x.Arrived.Sub(r.pausedAt))
 		}
 		r.handler(x)
 	}

@@ -58,7 +58,7 @@ func (h *requestsHeader) Code(c *codec.Coder) {
 func (x *Exchange) codeRequest(c *codec.Coder, age *time.Duration) {
 	codec.Uint(c, &x.relayID)
 	codec.Int(c, age)
-	codec.Int(c, &x.Handshake)
+	codec.Int(c, &x.Delay)
 	codec.Addr(c, &x.From)
 	codec.Uint(c, &x.Host)
 	codec.String(c, &x.ProxyFault)

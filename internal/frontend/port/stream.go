@@ -54,8 +54,8 @@ func (c *stream) serve() {
 		if !x.keepAlive {
 			return
 		}
-		// A pipelined request keeps the arrival time of the one before it.
-		x.in, x.Body, x.Handshake = x.in[:copy(x.in, x.in[x.headBytes:])], x.Body[:0], 0
+		// A pipelined request keeps the arrival time and the delay of the one before it.
+		x.in, x.Body = x.in[:copy(x.in, x.in[x.headBytes:])], x.Body[:0]
 	}
 }
 
@@ -86,6 +86,7 @@ func (c *stream) readRequest(silence time.Duration) (bad *headError, ok bool) {
 		x.in = x.in[:len(x.in)+n]
 		if first {
 			x.Arrived = time.Now()
+			x.Delay = c.unreadFor()
 		}
 	}
 }

@@ -211,13 +211,16 @@ func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 	}}
 	c.conn = tls.Server(c, s.config.TLS)
 	x := s.newExchange(h.remote)
+	helloAt := time.Now().Add(-unreadFor(h.fd, false))
 	if err := c.conn.Handshake(); err == nil {
 		s.handshakes.Completed.Add(1)
-		x.Handshake = time.Since(h.at)
+		shaken := time.Now()
 		x.readOnce(func(p []byte) int {
 			n, _ := c.conn.Read(p) // a stream meets any error again
 			return n
 		})
+		// A client may connect ahead of its request, and that time does not count.
+		x.Delay = max(shaken.Sub(helloAt), shaken.Sub(h.at)) + min(unreadFor(h.fd, true), x.Arrived.Sub(shaken))
 	} else {
 		s.handshakes.Failed.Add(1)
 	}

@@ -2,6 +2,7 @@ package socket
 
 import (
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,25 @@ func Accept(listener int) (fd int, remote netip.Addr, errno unix.Errno) {
 
 // Read returns 0 bytes both on an error and at the end of the stream.
 func Read(fd int, buf []byte) (int, unix.Errno) { return transfer(unix.SYS_RECVFROM, fd, buf, 0) }
+
+// Silence describes a connection by the kernel's clock, which runs on while the process does not.
+type Silence struct {
+	SinceReceived, SinceSent time.Duration // the last data
+	HungUp                   bool
+}
+
+// SilenceOf returns zeros if the kernel does not tell.
+func SilenceOf(fd int) Silence {
+	var info unix.TCPInfo
+	size := uint32(unsafe.Sizeof(info))
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return Silence{
+		SinceReceived: time.Duration(info.Last_data_recv) * time.Millisecond,
+		SinceSent:     time.Duration(info.Last_data_sent) * time.Millisecond,
+		HungUp:        info.State > unix.BPF_TCP_ESTABLISHED,
+	}
+}
 
 // Send writes as much as the socket takes.
 func Send(fd int, data []byte) (int, unix.Errno) {

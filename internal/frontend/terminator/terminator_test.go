@@ -168,7 +168,7 @@ func TestARequestThatWaitedThroughAPauseLooksAsOld(t *testing.T) {
 	const pause = time.Second
 	ages := make(chan time.Duration, 1)
 	f := start(t, func(x *port.Exchange) {
-		ages <- time.Since(x.Arrived) + x.Handshake
+		ages <- time.Since(x.Arrived) + x.Delay
 		echo(x)
 	})
 	f.signal(syscall.SIGSTOP)

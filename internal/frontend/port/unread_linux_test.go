@@ -1,0 +1,159 @@
+package port
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+)
+
+const (
+	// unread is how long a request is left waiting. The tests allow half of it for the kernel's ticks.
+	unread      = 400 * time.Millisecond
+	keptRequest = "GET /kept HTTP/1.1\r\nHost: a\r\n\r\n"
+	lastRequest = "GET /last HTTP/1.0\r\n\r\n"
+)
+
+// delayPort reports the delay of lastRequest, and calls onOther for any other.
+type delayPort struct {
+	tlsPort
+	t      *testing.T
+	delays chan time.Duration
+}
+
+func forPlainAndTLS(t *testing.T, test func(t *testing.T, listen func(onOther func()) delayPort)) {
+	for _, scheme := range []string{"http", "https"} {
+		t.Run(scheme, func(t *testing.T) {
+			test(t, func(onOther func()) delayPort {
+				p := delayPort{t: t, delays: make(chan time.Duration, 1)}
+				handler := func(x *Exchange) {
+					if string(x.Target) == "/last" {
+						p.delays <- x.Delay
+					} else {
+						onOther()
+					}
+					echo(x)
+				}
+				if scheme == "http" {
+					p.Server = listen(t, Config{}, handler)
+				} else {
+					p.tlsPort = listenTLS(t, Config{}, handler, func() {})
+				}
+				return p
+			})
+		})
+	}
+}
+
+func (p delayPort) wrap(conn net.Conn) net.Conn {
+	if p.roots == nil {
+		return conn
+	}
+	return tls.Client(conn, &tls.Config{RootCAs: p.roots, ServerName: "example.com"})
+}
+
+func (p delayPort) write(conn net.Conn, request string) {
+	if _, err := io.WriteString(conn, request); err != nil {
+		p.t.Error(err)
+	}
+}
+
+func (p delayPort) delay() time.Duration {
+	select {
+	case delay := <-p.delays:
+		return delay
+	case <-time.After(time.Minute):
+		p.t.Fatal("the request never reached the handler")
+		return 0
+	}
+}
+
+// tellingConn calls wrote after each write.
+type tellingConn struct {
+	net.Conn
+	wrote func()
+}
+
+func (c tellingConn) Write(p []byte) (int, error) {
+	defer c.wrote()
+	return c.Conn.Write(p)
+}
+
+// Counting needs to know how long ago a client may have read its counters. The held handler stands in for a pause or starved cores.
+func TestAConnectionThatWaitsToBeAcceptedIsDelayed(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // for a single acceptor
+	forPlainAndTLS(t, func(t *testing.T, listen func(func()) delayPort) {
+		held, released := make(chan struct{}), make(chan struct{})
+		p := listen(func() { close(held); <-released })
+		p.write(p.wrap(dial(t, p.Server).Conn), "GET /first HTTP/1.0\r\n\r\n")
+		<-held
+		release := sync.OnceFunc(func() { time.AfterFunc(unread, func() { close(released) }) })
+		p.write(p.wrap(tellingConn{dial(t, p.Server).Conn, release}), lastRequest)
+		if delay := p.delay(); delay < unread/2 {
+			t.Errorf("after %v in the kernel its delay is %v", unread, delay)
+		}
+	})
+}
+
+func TestARequestThatWaitsOnAKeptConnectionIsDelayed(t *testing.T) {
+	forPlainAndTLS(t, func(t *testing.T, listen func(func()) delayPort) {
+		held, released := make(chan struct{}), make(chan struct{})
+		p := listen(func() { close(held); <-released })
+		conn := p.wrap(dial(t, p.Server).Conn)
+		p.write(conn, keptRequest)
+		<-held
+		p.write(conn, lastRequest)
+		time.Sleep(unread)
+		close(released)
+		if delay := p.delay(); delay < unread/2 {
+			t.Errorf("after %v in the kernel its delay is %v", unread, delay)
+		}
+	})
+}
+
+func TestTheIdleTimeOfAConnectionIsNoDelay(t *testing.T) {
+	forPlainAndTLS(t, func(t *testing.T, listen func(func()) delayPort) {
+		p := listen(func() {})
+		conn := p.wrap(dial(t, p.Server).Conn)
+		p.write(conn, keptRequest)
+		client{conn, bufio.NewReader(conn)}.expect(t, http.StatusOK, "/kept")
+		time.Sleep(unread)
+		sent := time.Now()
+		p.write(conn, lastRequest)
+		if delay := p.delay(); delay > time.Since(sent)+unread/2 {
+			t.Errorf("a request that was sent %v ago has a delay of %v", time.Since(sent), delay)
+		}
+	})
+}
+
+func TestTheAlertOfAClientThatHangsUpDoesNotMakeItsRequestNew(t *testing.T) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	conn := dial(t, &Server{addr: listener.Addr()}, "a request")
+	accepted, err := listener.AcceptTCP()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer accepted.Close()
+	time.Sleep(unread)
+	_, writeErr := io.WriteString(conn, "an alert")
+	closeErr := conn.Close()
+	_, readErr := io.ReadAll(accepted)
+	file, err := accepted.File()
+	if err := errors.Join(writeErr, closeErr, readErr, err); err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	if wait := unreadFor(int(file.Fd()), true); wait < unread/2 {
+		t.Errorf("after %v in the kernel its wait is %v", unread, wait)
+	}
+}
