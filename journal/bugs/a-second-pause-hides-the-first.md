@@ -18,7 +18,7 @@ The guess stays for a pause of the whole machine, which its kernel cannot time, 
 | `SO_TIMESTAMP` | It goes by the wall clock, which can step. Not built. |
 | **The connection's `TCP_INFO`** | Chosen. |
 
-The tester's script was then exact for 4,500 clients in each of its three forms: two pauses, starved cores, and clients that had hung up.
+The tester's script was then exact for 4,500 clients in each of three forms: two pauses, starved cores, and clients that had hung up. So it was for 12,000 after one pause, where 796 of 4,000 had been wrong, and for 1,000 on kept TLS connections.
 
 **Cost.** One system call for each request, and two for the first over TLS. An announce that waits in a full accept queue for longer than the grace is now told to try again.
 
