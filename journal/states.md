@@ -11,7 +11,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
-| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 165 | 0 |
+| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 166 | 0 |
 | tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 35 | 50 |
 | shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 21 | 56 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
@@ -285,6 +285,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-shorter-interval-silences-witnesses](bugs/a-shorter-interval-silences-witnesses.md) | fixed | `TestASessionFollowsAShorterInterval` | |
 | [a-silent-leecher-makes-its-seeder-suspect](bugs/a-silent-leecher-makes-its-seeder-suspect.md) | fixed | `TestALeecherThatGoesOnInSilenceMakesNoEstablishedSeederSuspect` | One suspect of the tester's script was not traced. |
 | [a-hangup-leaves-a-backups-file](bugs/a-hangup-leaves-a-backups-file.md) | fixed | `TestAHangupEndsABackupAndLeavesNoFile` | |
+| [a-second-pause-hides-the-first](bugs/a-second-pause-hides-the-first.md) | fixed | `TestAConnectionThatWaitsToBeAcceptedIsDelayed` | |
 | [a-slow-close-ends-a-damaged-node](bugs/a-slow-close-ends-a-damaged-node.md) | fixed | `TestANodeThatIsSlowToCloseItsDamagedArchiveGoesOn` | |
 | [a-slow-join-moves-a-gap](bugs/a-slow-join-moves-a-gap.md) | shown to be impossible | `TestASlowJoinMovesNoGapOfAClockThatIsSeenToBeAhead` | `ASlowJoinMovesTheGapOfAClockThatIsAhead` |
 | [a-slow-tier-after-an-edit-counts-twice](bugs/a-slow-tier-after-an-edit-counts-twice.md) | fixed | `TestASlowTiersStoppedAfterAnEditCountsOnce` | |
