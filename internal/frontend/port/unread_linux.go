@@ -7,8 +7,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
 )
 
-// unreadMin is the least wait that counts, since the kernel's clock goes in ticks and may skip some.
-const unreadMin = 100 * time.Millisecond
+// shortestUnread is the least wait that counts, since the kernel's clock goes in ticks and may skip some.
+const shortestUnread = 100 * time.Millisecond
 
 // unreadFor returns how long a connection's latest data has lain in the kernel, however this process was
 // paused or starved meanwhile. A TLS client that hangs up sends an alert, which hides when its request
@@ -19,7 +19,7 @@ func unreadFor(fd int, encrypted bool) time.Duration {
 	if encrypted && silence.HungUp {
 		wait = max(wait, silence.SinceSent)
 	}
-	if wait < unreadMin {
+	if wait < shortestUnread {
 		return 0
 	}
 	return wait
