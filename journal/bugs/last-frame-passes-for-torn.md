@@ -28,6 +28,14 @@ An earlier fix stays. The same write puts the frame's parity behind it, and any 
 frame before, so the parity of a later frame counts as proof of damage, as that frame would.
 
 **Cost.** Every acknowledgement waits for two syncs. In three runs of `BenchmarkWrite/700` on a shared machine, a write's median went from 0.31 to 0.33 ms to 0.63 to 0.69.
+`96d2b6b` and `feece27` then took turns three times on an idle machine, with `benchmarks/run.sh cluster --rate 20000,60000 --warm-up 20s --duration 10s`. No total was wrong. A slower disk would pay more.
+
+| rate | build | p50, ms | p99, ms | CPU each, µs |
+| --- | --- | --- | --- | --- |
+| 20,000/s | one sync | 7.7, 7.5, 7.6 | 14.9, 15.0, 14.7 | 207, 173, 190 |
+| | two | 7.8, 7.8, 7.8 | 14.9, 14.3, 14.1 | 176, 179, 177 |
+| 60,000/s | one sync | 9.2, 8.9, 9.0 | 17.2, 16.7, 16.1 | 109, 102, 102 |
+| | two | 9.6, 9.1, 9.0 | 18.2, 17.1, 17.1 | 116, 107, 105 |
 Its CPU time went from 117 to 135 µs to 230 to 273, and it wrote a third more. Writes that queue meanwhile share the next frame, so a busy node writes fewer and larger ones.
 Damage to the watermark's earlier slot alone counts as damage to the log. The parity makes each write longer by 544 to 1,024 bytes and 0.8%.
 
