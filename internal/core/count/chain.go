@@ -66,14 +66,16 @@ func (c *Chain) Recover(t *model.TrackerID) {
 // Gains reports whether a, a Transmission's first announce under a peer id, passes the mark.
 func (c *Chain) Gains(a *model.Announce, nowMs int64, policy *model.Policy) bool {
 	p := passage{report: new(newReport(a, nowMs)), before: *c, url: a.URL, refused: a.CountOnly}
-	p.graceMs = policy.GraceMs()
+	p.graceMs, p.drawsIDs = policy.GraceMs(), drawsIDs(&a.PeerID)
 	var totals amounts
 	if c.knows(&a.TrackerID) {
 		p.echoed = &a.TrackerID
 		totals = totalsOf(new(extend(p.echoed, p.report, true)))
 	}
 	if p.echoes() {
-		totals = new(*c).place(&p, totals).totals
+		at := new(*c).place(&p, totals)
+		c.placeAfterNewcomer(&p, &at, totals)
+		totals = at.totals
 	}
 	return totals.over(c.mark) != amounts{}
 }
@@ -110,5 +112,6 @@ func (c *Chain) reach(totals amounts, nowMs int64) (rise amounts) {
 func (r *Record) Greet(a *model.Announce, nowMs int64, policy *model.Policy) model.TrackerID {
 	x := newReport(a, nowMs)
 	x.graceMs = policy.GraceMs()
+	r.chain.noteNewcomer(&x, a)
 	return r.followChain(&x, a, &reading{age: Newest}, false, false)
 }

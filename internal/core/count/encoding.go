@@ -173,8 +173,19 @@ func (c *Chain) codeFields(f *fields, beside *counter) {
 		f.near(&c.final.up, beside.marks.up)
 		f.near(&c.final.down, beside.marks.down)
 	}
-	if f.has(c.unsure || c.crowded || c.rerun || c.multihomed || c.bareStop) {
-		codec.Flags(&f.Coder, &c.unsure, &c.crowded, &c.rerun, &c.multihomed, &c.bareStop)
+	joined := c.newcomers[0].atMs != 0
+	if f.has(c.unsure || c.crowded || c.rerun || c.multihomed || c.bareStop || joined) {
+		codec.Flags(&f.Coder, &c.unsure, &c.crowded, &c.rerun, &c.multihomed, &c.bareStop, &joined)
+	}
+	for i := 0; joined && i < len(c.newcomers); i++ {
+		n := &c.newcomers[i]
+		if codec.Int(&f.Coder, &n.atMs); n.atMs != 0 {
+			codec.Uint(&f.Coder, &n.key)
+			codec.Uint(&f.Coder, &n.former)
+			codec.Bool(&f.Coder, &n.overtook)
+			codec.Near(&f.Coder, &n.base.up, c.mark.up)
+			codec.Near(&f.Coder, &n.base.down, c.mark.down)
+		}
 	}
 	for _, m := range [...]*moment{&c.paused, &c.changed} {
 		if f.has(m.atMs != 0) {

@@ -49,6 +49,8 @@ type lines struct {
 	runKey uint32
 	// wanted is the most that left and the total download have added up to (lacking.go).
 	wanted int64
+	// newcomers has the last two, newest first, since the stopped of one may follow the start of the next (readded.go).
+	newcomers [2]newcomer
 }
 
 // moment is a time, and the mark at it.

@@ -105,6 +105,7 @@ func (r *Record) followChain(x *report, a *model.Announce, read *reading, repeat
 	var answered bool
 	if transmission {
 		read.rise, answered = r.followHeads(&p, &next, read.age)
+		c.noteFormer(&p)
 	} else {
 		read.rise, answered = r.followLine(&p, &next, read.age)
 	}

@@ -202,6 +202,7 @@ func (r *Record) followHeads(p *passage, next *model.TrackerID, age Age) (rise a
 	c.forgetEndedRuns(p)
 	c.noteBareStop(p)
 	at := c.place(p, line)
+	line = c.placeAfterNewcomer(p, &at, line)
 	if at.missed {
 		line, c.branched = line.lower(at.totals), true
 	}

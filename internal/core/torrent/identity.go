@@ -193,7 +193,7 @@ func (s *Shard) continueWith(sw *swarm, self int32, a *model.Announce) {
 func (s *Shard) stopTransmission(sw *swarm, self int32, a *model.Announce) {
 	var earlier, own count.Record
 	s.counters.read(&sw.peers[self], &own)
-	if _, seen := own.Remembers(a); seen || !own.Young() || a.Uploaded|a.Downloaded == 0 {
+	if _, seen := own.Remembers(a); seen || !own.Young() || a.Uploaded|a.Downloaded == 0 || own.Chain().Overtook(a) {
 		s.update(sw, self, a)
 		return
 	}

@@ -147,3 +147,17 @@ func TestKnownBugAProxyThatChangesHostAndDropsIDsLosesBytes(t *testing.T) {
 	}
 	expectMiscount(t, 580<<20, requests)
 }
+
+// The new peer id's first announce with bytes goes to a backup URL, and so has no tracker id.
+func TestKnownBugAFailureSoonAfterAddingATorrentAgainLosesBytes(t *testing.T) {
+	requests := readded(third, 2)
+	for i := 3; i < len(requests); i++ {
+		requests[i].URL, requests[i].line = 3, 300
+	}
+	expectMiscount(t, 4300, requests)
+}
+
+func TestKnownBugFailuresAroundAddingATorrentAgainCountTooMuch(t *testing.T) {
+	_, want, got := tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20, echoes: true, readds: true}.play(t, 1020000839)
+	knownbug.Expect(t, !got.exceeds(want), "counted %v of %v", got, want)
+}

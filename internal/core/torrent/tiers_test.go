@@ -54,6 +54,8 @@ type tierHabits struct {
 	editsBack, togglesSecond bool
 	// rearranges adds, edits and removes any of up to three tiers, at any time. If slow, some take seconds to reach.
 	rearranges, slow bool
+	// readds removes the running torrent and adds it again at once, half of the time with other URLs.
+	readds bool
 }
 
 type tieredClient struct {
@@ -83,10 +85,14 @@ func (c *tieredClient) tell(event model.Event) {
 	}
 }
 
+func (c *tieredClient) drawID() {
+	copy(c.id[:], c.prefix)
+	binary.BigEndian.PutUint64(c.id[12:], c.random.Uint64())
+}
+
 func (c *tieredClient) start() {
 	if c.runs++; c.runs == 1 || c.prefix < "-TR4" {
-		copy(c.id[:], c.prefix)
-		binary.BigEndian.PutUint64(c.id[12:], c.random.Uint64())
+		c.drawID()
 	}
 	c.running, c.startedAtMs, c.servesAtMs = true, c.nowMs, c.nowMs+10_000
 	c.upPerMs, c.downPerMs = c.random.Int64N(4)*c.random.Int64N(1000), 100+c.random.Int64N(1000)
@@ -228,6 +234,24 @@ func (c *tieredClient) addTier() {
 	c.tiers = append(c.tiers, k)
 }
 
+// readd has each tier send one stopped, which the start of the tier in its place may overtake.
+func (c *tieredClient) readd() {
+	removed, sameURLs := c.tiers, c.random.IntN(2) == 0
+	for _, k := range removed {
+		k.queue, k.delayMs = []model.Event{model.EventStopped}, k.delayMs+c.random.Int64N(1500)
+		c.announce(k)
+	}
+	c.tiers, c.running = nil, false
+	c.wait(50 + c.random.Int64N(500))
+	for i, k := range removed {
+		if c.addTier(); sameURLs {
+			c.tiers[i].firstURL = k.firstURL
+		}
+	}
+	c.drawID()
+	c.start()
+}
+
 // rearrange may change one tier, or take the URL that it uses down for its next request.
 func (c *tieredClient) rearrange() {
 	const add, edit, remove, failOver = 0, 1, 2, 3
@@ -298,6 +322,10 @@ func (h tierHabits) history(random *rand.Rand) *tieredClient {
 		case h.edits && random.IntN(2) == 0:
 			c.edit()
 			c.addTier()
+		}
+		for h.readds && random.IntN(2) == 0 {
+			c.readd()
+			c.wait(span())
 		}
 		c.meddle()
 		c.wait(span())
