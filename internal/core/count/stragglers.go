@@ -54,6 +54,17 @@ func (c *counter) mayStraggle(x *report) bool {
 	return run.holds(x)
 }
 
+// OutwaitedStraggler reports whether a, which a node has held since heldAtMs, would then have been held back as a straggler and
+// no longer is. The tracker id of a client that echoes tells without the grace.
+func (r *Record) OutwaitedStraggler(a *model.Announce, heldAtMs, nowMs, graceMs int64) bool {
+	straggles := func(atMs int64) bool {
+		x, c := newReport(a, atMs), &r.counter
+		x.graceMs = graceMs
+		return x.volume() > 0 && (x.below(c.marks) && c.mayStraggle(&x) || c.ended.holds(&x) || c.cutOff.admits(&x) || r.covered.holds(&x))
+	}
+	return !mayStart(a.Event) && !r.chain.knows(&a.TrackerID) && straggles(heldAtMs) && !straggles(nowMs)
+}
+
 // forget drops what no straggler can need any more. A run that a new key cut off is
 // kept longer, since its stopped is recognized however late it comes.
 func (c *counter) forget(x *report, horizonAtMs int64) {

@@ -36,7 +36,8 @@ func (s *Shard) announceOverdue(_ fsm.Stamp, o *OverdueAnnounce) (reply model.An
 }
 
 // mayBeOvertaken reports whether the member has been heard on a's torrent since a was sent, under any
-// peer id. That does not matter with seq, or for a copy of an announce that has been counted.
+// peer id. It may also have been overtaken on its way to the node, if it then looked like a straggler.
+// Neither matters with seq, or for a copy of an announce that has been counted.
 func (s *Shard) mayBeOvertaken(a *model.Announce, ageMs int64) bool {
 	if a.Seq != 0 {
 		return false
@@ -59,6 +60,7 @@ func (s *Shard) mayBeOvertaken(a *model.Announce, ageMs int64) bool {
 		if _, seen := r.Remembers(a); seen && p.id == a.PeerID {
 			return false
 		}
+		heard = heard || p.id == a.PeerID && r.OutwaitedStraggler(a, sentMs, s.clock.NowMs, s.policy.GraceMs())
 		heard = heard || r.Summary().ChangedAtMs() >= sentMs // An old passkey's announce counts without being heard.
 	}
 	return heard

@@ -67,6 +67,32 @@ func TestAnOvertakenOverdueAnnounceIsRefused(t *testing.T) {
 	}
 }
 
+// An announce is overtaken on its way, and reaches a node within the grace, after a copy of the start.
+func TestAStragglerThatIsHeldThroughAnElectionCountsOnce(t *testing.T) {
+	r := newBriefRig(t)
+	r.mustAnnounce(qBittorrent(model.EventNone, 300))
+	r.mustAnnounce(qBittorrent(model.EventStarted, 0))
+	r.pass(600)
+	err := r.overdue(qBittorrent(model.EventNone, 200))
+	r.pass(briefIntervalMs)
+	r.mustAnnounce(qBittorrent(model.EventStopped, 400))
+	if sum := r.totals(); !errors.Is(err, fsm.ErrUnavailable) || sum.uploaded != 400 {
+		t.Errorf("%v, and %d bytes of 400", err, sum.uploaded)
+	}
+}
+
+func TestAnOverdueAnnounceOfTheNextRunCounts(t *testing.T) {
+	for event, sinceMs := range map[model.Event]int64{model.EventNone: briefIntervalMs, model.EventStopped: 600} {
+		r := newBriefRig(t)
+		r.mustAnnounce(qBittorrent(model.EventStopped, 300))
+		r.mustAnnounce(qBittorrent(model.EventStarted, 0))
+		r.pass(sinceMs)
+		if err, sum := r.overdue(qBittorrent(event, 200)), r.totals(); err != nil || sum.uploaded != 500 {
+			t.Errorf("event %v: %v, and %d bytes of 500", event, err, sum.uploaded)
+		}
+	}
+}
+
 func TestAnOverdueAnnounceWithSeqMayBeOvertaken(t *testing.T) {
 	r := newRig(t, briefIntervalMs)
 	numbered := func(seq uint64, uploaded int64) *model.Announce {
