@@ -12,7 +12,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
 | fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 166 | 0 |
-| tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 35 | 50 |
+| tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 37 | 52 |
 | shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 21 | 56 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
 | not reached | | K44-K46, K51-K52, K73-K76, K80-K84 | 3 | 3 |
@@ -297,6 +297,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-stopped-passes-for-the-one-before](bugs/a-stopped-passes-for-the-one-before.md) | shown to be impossible | `TestAStoppedThatHasLostItsIDIsNoCopyOfOneThatHadIt` | `AStoppedAfterAChangeOfURLsCanPassForTheOneBefore` |
 | [a-storms-choked-leader-is-found-late](bugs/a-storms-choked-leader-is-found-late.md) | tried and failed | | `AStormsChokedLeaderIsFoundLate` |
 | [a-token-spent-during-a-backup](bugs/a-token-spent-during-a-backup.md) | shown to be impossible | `TestADownloadThatSpendsItsTokenDuringABackupStaysFree` | `ATokenThatNoCopyOfTheDirectoryHasIsLost` |
+| [a-torrent-that-is-added-again-loses-bytes](bugs/a-torrent-that-is-added-again-loses-bytes.md) | tried and failed | `TestARunThatFollowsARemovalAtOnceIsCounted` | `AFailureSoonAfterAddingATorrentAgainLosesBytes`, `FailuresAroundAddingATorrentAgainCountTooMuch` |
 | [a-trial-ends-before-the-witness-polls](bugs/a-trial-ends-before-the-witness-polls.md) | fixed | `TestATrialThatEndsBeforeTheWitnessPollsIsNotHeldAgainstIt` | |
 | [abandoned-form-lands](bugs/abandoned-form-lands.md) | fixed | `TestAFormIsDroppedOnceItsBrowserHasLeft` | |
 | [abandoned-write-lands](bugs/abandoned-write-lands.md) | fixed | `TestAWriteWithoutAKeyIsDroppedOnceItsClientHasLeft` | |
@@ -435,6 +436,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [the-feed-scores-a-window-for-each-page](bugs/the-feed-scores-a-window-for-each-page.md) | fixed | `TestAWindowUnderTwoSiteIDsIsReadOnce` | |
 | [the-restores-steps-drop-a-freeleech](bugs/the-restores-steps-drop-a-freeleech.md) | fixed | `TestASecondUploadHasPlainRules` | |
 | [the-sites-own-seed-time-is-overwritten](bugs/the-sites-own-seed-time-is-overwritten.md) | fixed | `TestSeedTimeWhileNoBridgeRanIsWritten` | |
+| [the-way-and-the-hold-add-up](bugs/the-way-and-the-hold-add-up.md) | tried and failed | `TestAStragglerThatIsHeldThroughAnElectionCountsOnce` | `ARequestLaterThanTheGraceCountsTwice` |
 | [thief-plants-an-endpoint](bugs/thief-plants-an-endpoint.md) | fixed | `TestATrialDialsNothingThatWasHeardUnderAnotherPasskey` | |
 | [throttle-misses-a-full-link](bugs/throttle-misses-a-full-link.md) | tried and failed | `TestAQueueThatAStallLeftIsDrained` | `AFullBufferOfUnderThreeSecondsIsNotDrained` |
 | [throttle-shuts-a-healthy-port](bugs/throttle-shuts-a-healthy-port.md) | fixed | `TestACutOffNodeWithFewNearClientsStaysOpen` | |
@@ -522,6 +524,7 @@ These are the tests of the README's known issues, in its order. Each state links
 | `AnEditedURLWhoseStartFailsLosesBytes` | [shown to be impossible](late-requests.md) | |
 | `RemovingTransmissionsFirstURLLosesBytes` | [shown to be impossible](bugs/an-edit-after-an-announce-loses-a-run.md) | |
 | `AStoppedAfterAChangeOfURLsCanPassForTheOneBefore` | [shown to be impossible](bugs/a-stopped-passes-for-the-one-before.md) | |
+| `AFailureSoonAfterAddingATorrentAgainLosesBytes` | [tried and failed](bugs/a-torrent-that-is-added-again-loses-bytes.md) | |
 | `AProxyThatChangesHostAndDropsIDsLosesBytes` | [shown to be impossible](bugs/a-proxy-that-changes-host-loses-bytes.md) | Its twin takes three tiers and several faults. |
 | `TransmissionsResumeLooksLikeASecondURLAfterARestore` | [shown to be impossible](bugs/a-resume-looks-like-a-second-url-after-a-restore.md) | |
 | `AHybridThatIsServedByItsSecondHashLosesTheFirstsLastReports` | [tried and failed](last-counting-attempts.md) | |
@@ -538,6 +541,7 @@ These are the tests of the README's known issues, in its order. Each state links
 | `ATierThatStartsAMomentLaterPassesForABackupURL` | [shown to be impossible](last-counting-attempts.md) | |
 | `TransmissionsStragglersCanFollowTheWrongHead` | [tried and failed](last-counting-attempts.md) | Both rules made their seed too low. |
 | `AURLThatIsAddedAmidFailuresCountsTooMuch` | [tried and failed](late-requests.md) | |
+| `FailuresAroundAddingATorrentAgainCountTooMuch` | [tried and failed](bugs/a-torrent-that-is-added-again-loses-bytes.md) | |
 | `ASecondURLsRetriedStartCountsARunTwice` | [tried and failed](bugs/a-second-urls-retried-start-counts-a-run-twice.md) | |
 | `ACopiedStartHidesATierThatMissedItsStopped` | [tried and failed](last-counting-attempts.md) | |
 | `AnAnnounceThatALaterRunOvertakesCanCountTooMuch` | [tried and failed](last-counting-attempts.md) | A rule that mends one seed was left out for fear of a twin. The newest seed had no attempt. |
@@ -546,7 +550,7 @@ These are the tests of the README's known issues, in its order. Each state links
 | `TwoMachinesOnABadNetworkCountTooMuch` | [tried and failed](bugs/K05-K15-two-machines.md) | The newest seed was not read. |
 | `ARepeatAfterARestoreOpensARun` | [shown to be impossible](bugs/an-outage-opens-a-run.md) | |
 | `AFallOfUploadedBehindAGapOpensARun` | [shown to be impossible](bugs/F12-seq-order-changes-total.md) | While an announce behind a gap must count at once. |
-| `ARequestLaterThanTheGraceCountsTwice` | [shown to be impossible](bugs/K17-later-than-the-grace.md) | |
+| `ARequestLaterThanTheGraceCountsTwice` | [shown to be impossible](bugs/K17-later-than-the-grace.md) | For the way to the node. The wait in it was [tried](bugs/the-way-and-the-hold-add-up.md). |
 | `CheatsArePaid` | [tried and failed](limits-of-estimation.md) | |
 | `CheatsArePaid/outage` | [tried and failed](bugs/a-record-pays-for-lies-in-outages.md) | |
 | `CheatsThatCannotBeDialledArePaid` | [tried and failed](bugs/cheats-that-cannot-be-dialled-are-paid.md) | |
