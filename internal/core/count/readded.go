@@ -61,7 +61,7 @@ func (c *Chain) noteFormer(p *passage) {
 		return slices.ContainsFunc(starts, func(start head) bool { return start.url == h.url })
 	})
 	if n.overtook = true; len(starts) > 0 {
-		c.heads, c.startedAtMs = append(starts, others[:min(len(others), headsMax-len(starts))]...), p.nowMs
+		c.heads, c.startedAtMs = slices.Concat(starts, others[:min(len(others), headsMax-len(starts))]), p.nowMs
 	}
 }
 
