@@ -178,7 +178,7 @@ func (s *Shard) updateAmong(sw *swarm, self int32, a *model.Announce, rivals *co
 	claim.Uploaded, claim.Downloaded, claim.Corrupt, claim.AfterReset = out.Uploaded, out.Downloaded, out.Corrupt, out.AfterReset
 	claim.LeftBefore, claim.LeftAfter, claim.Stopped = before.Left(), after.Left(), claim.Stopped && out.Age != count.Stale
 	if s.policy.Has(model.Level3) && out.Uploaded|out.Downloaded != 0 {
-		claim.FromMs = min(claim.FromMs, s.earliestMove(sw, p, a, out, before))
+		claim.FromMs = min(claim.FromMs, s.earliestMove(sw, p, a, out, before), cmp.Or(s.scratch.echo.backupAtMs, nowMs))
 	}
 	if (out.Downloaded > 0 || out.Age == count.Ambiguous && a.Downloaded > 0) && s.overtakenBySnatch(sw, p, a, before, out) {
 		claim.DownPercent = 0

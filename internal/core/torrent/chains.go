@@ -17,6 +17,8 @@ type echo struct {
 	counted   bool
 	snatches  int64           // the swarm's before it
 	trackerID model.TrackerID // for the reply
+	// backupAtMs is set if a shared chain crosses a restore. Its bytes may go to a record that is younger than they are.
+	backupAtMs int64
 }
 
 // openChain comes before a is applied, which may retire the records that hold its chain.
@@ -25,6 +27,10 @@ func (s *Shard) openChain(sw *swarm, a *model.Announce) {
 	if *e = (echo{peerID: a.PeerID, echoed: a.TrackerID, shared: s.tiered(a), snatches: sw.snatches}); e.shared {
 		var r count.Record
 		s.namesakes(sw, a, &r, func(int32) { e.chain = e.chain.Or(r.Chain(), &e.echoed) })
+		// A known peer id's record dates what is on its counters.
+		if atMs := s.backupCrossedBy(e.chain, a); atMs != 0 && (e.chain.Lacks(&e.echoed) || sw.find(a.Member, &a.PeerID) == noPeer) {
+			e.backupAtMs = atMs
+		}
 	}
 }
 
@@ -78,7 +84,7 @@ func (s *Shard) closeChain(sw *swarm, self int32, a *model.Announce) {
 			share(self)
 		}
 	}
-	e.shared = false
+	e.shared, e.backupAtMs = false, 0
 }
 
 // admitLateStart is admitAfter for a start that has bytes of its own run, since its first try failed.

@@ -2,6 +2,7 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -16,10 +17,10 @@ var NoteMovingIn = fsm.Command(161, func(s *Shard, _ fsm.Stamp, _ *codec.Empty) 
 // multipliers at the backup, which began at beganAtMs. It is for the state from which every founder of a restored
 // cluster starts, which has feature level 3, and never for a running replica.
 func (s *Shard) NoteRestore(beganAtMs int64, terms func(model.MemberID, model.InfoHash) (model.Terms, error)) {
-	discounts := map[subject]model.Percent{}
+	percents := map[subject]model.Percent{}
 	lower := func(key subject, percent model.Percent) {
-		if had, found := discounts[key]; percent.Millionths() < model.Million && (!found || percent.Millionths() < had.Millionths()) {
-			discounts[key] = percent
+		if had, found := percents[key]; !found || percent.Millionths() < had.Millionths() {
+			percents[key] = percent
 		}
 	}
 	for _, sw := range s.sweepQueue {
@@ -44,18 +45,18 @@ func (s *Shard) NoteRestore(beganAtMs int64, terms func(model.MemberID, model.In
 			}
 		}
 	}
-	s.discounts = discounts
+	s.backedUpPercents = percents
 	s.clock.MarkRestore()
 }
 
-func (s *Shard) codeDiscounts(c *codec.Coder) {
-	codec.MapFunc(c, &s.discounts, subject.compare, func(c *codec.Coder, key *subject) { key.code(c) }, codec.Uint[model.Percent])
+func (s *Shard) codeBackedUpPercents(c *codec.Coder) {
+	codec.MapFunc(c, &s.backedUpPercents, subject.compare, func(c *codec.Coder, key *subject) { key.code(c) }, codec.Uint[model.Percent])
 }
 
 // downPercentSince returns the multiplier of a download that began at a time, given today's. The lost
 // cluster may have taken a download across a restore under the backup's, so the lower one applies.
 func (s *Shard) downPercentSince(fromMs int64, key subject, today model.Percent) model.Percent {
-	then, had := s.discounts[key]
+	then, had := s.backedUpPercents[key]
 	if !had || then.Millionths() >= today.Millionths() {
 		return today
 	}
@@ -78,16 +79,44 @@ func (s *Shard) checkRulesRepeated(a *model.Announce) error {
 	if !a.Authorization.MovingIn || a.Event == model.EventStopped || a.CountOnly || a.Terms.DownPercent == 0 || !s.beforeRestore(s.clock.Ago(s.policy.IntervalMs/2)) {
 		return nil
 	}
-	sw := s.swarms[a.InfoHash]
-	if sw == nil {
-		return nil
-	}
-	if i := sw.find(a.Member, &a.PeerID); i != noPeer && sw.peers[i].role != roleAlias {
-		if p := &sw.peers[i]; s.beforeRestore(p.currentAtMs()) && a.Downloaded > 0 && (a.Left < s.counted(p).Left() || a.Downloaded != s.counted(p).Downloaded()) {
-			return fsm.ErrUnavailable
-		}
+	if sw := s.swarms[a.InfoHash]; sw != nil && s.downloadsAcrossRestore(sw, a) {
+		return fsm.ErrUnavailable
 	}
 	return nil
+}
+
+// downloadsAcrossRestore reports whether a's counters or its tracker id show a download that its client's record in the backup lacks.
+func (s *Shard) downloadsAcrossRestore(sw *swarm, a *model.Announce) bool {
+	var r count.Record
+	i := sw.find(a.Member, &a.PeerID)
+	if i == noPeer {
+		i = s.predecessor(sw, a, &r)
+	} else if sw.peers[i].role == roleAlias {
+		i = sw.peers[i].position
+	}
+	if i == noPeer {
+		return false
+	}
+	p := &sw.peers[i]
+	s.counters.read(p, &r)
+	if s.backupCrossedBy(r.Chain(), a) != 0 && r.Chain().LacksDownload(a) {
+		return true
+	}
+	before := r.Summary()
+	return s.beforeRestore(p.currentAtMs()) && a.Downloaded > 0 && (a.Left < before.Left() || a.Downloaded != before.Downloaded())
+}
+
+// backupCrossedBy returns the time of the latest restore's backup if a echoes a tracker id from before that restore,
+// and its chain has counted nothing since. Otherwise it returns zero, so an old id dates only one rise.
+func (s *Shard) backupCrossedBy(chain count.Chain, a *model.Announce) int64 {
+	if a.TrackerID.Chain == 0 || !s.restoredSince(a.TrackerID.AtMs) {
+		return 0
+	}
+	lost := s.clock.Restores(0)
+	if atMs := lost[len(lost)-1].FromMs; chain.StandsSince(atMs, &a.TrackerID) {
+		return atMs
+	}
+	return 0
 }
 
 // mayHaveStoppedUnseen reports whether a starts a run of a peer whose stopped a restore may have lost.
@@ -95,10 +124,10 @@ func (s *Shard) mayHaveStoppedUnseen(p *peer, a *model.Announce) bool {
 	return a.Event == model.EventStarted && s.policy.Has(model.Level3) && s.beforeRestore(p.heardAtMs)
 }
 
-// forgetDiscounts drops them once no record is from before the restore.
-func (s *Shard) forgetDiscounts() {
-	if len(s.discounts) > 0 && len(s.clock.Restores(0)) == 0 {
-		s.discounts = nil
+// forgetBackedUpPercents drops them once no record is from before the restore.
+func (s *Shard) forgetBackedUpPercents() {
+	if len(s.backedUpPercents) > 0 && len(s.clock.Restores(0)) == 0 {
+		s.backedUpPercents = nil
 	}
 }
 

@@ -102,6 +102,9 @@ func TestADownloadAcrossARestoreIsChargedByTheLowerOfTheBackupsRuleAndTodays(t *
 		{[]model.Percent{50}, 100, 50},
 		{[]model.Percent{50}, 0, 0},
 		{[]model.Percent{100}, 100, 100},
+		{[]model.Percent{100}, 200, 100},
+		{[]model.Percent{150}, 200, 150},
+		{[]model.Percent{200}, 100, 100},
 		{[]model.Percent{0, 100}, 100, 0},
 	} {
 		r, a := newRig(t, usualIntervalMs), seeder(1, 1)

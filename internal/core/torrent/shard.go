@@ -49,8 +49,8 @@ type Shard struct {
 	spentTokens                        map[subject]spentToken
 	doubts                             []doubt       // oldest first
 	reservations                       []reservation // oldest first
-	// discounts holds the multipliers under 100% that unfinished downloads had in a restored backup.
-	discounts map[subject]model.Percent
+	// backedUpPercents holds the multipliers that unfinished downloads had in a restored backup.
+	backedUpPercents map[subject]model.Percent
 	// movingInAtMs is when the cluster was last known to be moving in.
 	movingInAtMs int64
 	// judged lists, in order, the findings that a member shard had before this shard was salvaged.
@@ -113,8 +113,12 @@ func (s *Shard) Query(query []byte) []byte { return table.Query(s, query) }
 func (s *Shard) BeginQuery(query []byte) func() []byte { return table.BeginQuery(s, query) }
 
 func (s *Shard) advance(atMs int64, served bool) {
-	if atMs-s.clock.NowMs > OutageGapMs && s.clock.NowMs != 0 && !served {
+	switch gapMs := atMs - s.clock.NowMs; {
+	case served || s.clock.NowMs == 0:
+	case gapMs > OutageGapMs:
 		s.outbox.AddOutage(s.clock.Skip(atMs))
+	case gapMs > 0 && s.clock.AtBackup():
+		s.clock.Skip(atMs) // however short the gap, another cluster may have served in it
 	}
 	s.clock.NowMs = max(s.clock.NowMs, atMs)
 }

@@ -91,7 +91,7 @@ func (s *Shard) codeHead(c *codec.Coder) {
 		codec.MapFunc(c, &s.spentTokens, subject.compare, codeSubject, func(c *codec.Coder, t *spentToken) { t.code(c) })
 		codec.Slice(c, &s.doubts)
 		codec.Slice(c, &s.reservations)
-		s.codeDiscounts(c)
+		s.codeBackedUpPercents(c)
 		codec.Slice(c, &s.judged)
 		codec.Int(c, &s.movingInAtMs)
 		codec.Int(c, &s.witnessesAtWorkMs)

@@ -68,7 +68,7 @@ func (s *Shard) sweep(unbounded bool) {
 	listedMs := window.ListedMs(&s.policy)
 	listedSinceMs, horizonMs := s.clock.Ago(listedMs), s.clock.Ago(s.policy.HorizonMs())
 	s.clock.Forget(horizonMs)
-	s.forgetDiscounts()
+	s.forgetBackedUpPercents()
 	s.forgetJudged(horizonMs)
 	s.tombstones.trim(s.clock.NowMs - tombstoneKeptMs)
 	if unbounded {

@@ -60,7 +60,8 @@ func (s *Shard) snatches(p *peer, a *model.Announce, out count.Outcome, before, 
 		return (a.Event == model.EventCompleted || finished && after.Downloaded() > 0) && p.flags&flagSnatched == 0
 	}
 	// Transmission's completed may be the first of its run, which the counter holds back while its tracker id counts it.
-	byLine := s.tiered(a) && a.TrackerID.Left > 0 && a.Left == 0 && out.Downloaded > 0
+	// Or only a lost cluster has heard it.
+	byLine := s.tiered(a) && (a.TrackerID.Left > 0 || s.scratch.echo.backupAtMs != 0) && a.Left == 0 && out.Downloaded > 0
 	return (out.Finished || byLine || finished && before.Downloaded()|after.Downloaded() > 0) && p.flags&flagSnatched == 0
 }
 

@@ -43,6 +43,11 @@ func (k *Clock) MarkRestore() {
 	}
 }
 
+// AtBackup reports whether no time has passed since MarkRestore.
+func (k *Clock) AtBackup() bool {
+	return len(k.outages) > 0 && k.outages[len(k.outages)-1].FromMs == k.NowMs
+}
+
 // Restores returns, for each restore, the time from its backup until the shard had served again for servedMs.
 func (k *Clock) Restores(servedMs int64) (lost []model.Period) {
 	for _, mark := range k.outages {
