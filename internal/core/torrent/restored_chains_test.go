@@ -119,3 +119,23 @@ func TestTrackerIDsCarryWhatALostClusterHeardHoweverSoonTheRestore(t *testing.T)
 		}
 	}
 }
+
+func TestAnOldTrackerIDDatesNoLaterDownloadFromTheBackup(t *testing.T) {
+	for name, c := range map[string]struct {
+		later []said
+		want  int64
+	}{
+		"its chain has risen":  {[]said{{9000, 2, periodic, 0, 100, 900}, {10800, 3, stop, 0, 400, 600}}, 300},
+		"its peer id is known": {[]said{{9000, 2, start, 0, 0, 1000}, {10800, 2, periodic, 0, 400, 600}}, 400},
+	} {
+		r := newHistoryRig(t)
+		id := r.converse(model.TrackerID{}, transmission, said{0, 1, start, 0, 0, 1000}, said{1800, 1, periodic, 50, 0, 1000})
+		r.restore(0, usualIntervalMs)
+		for _, s := range c.later {
+			r.converse(id, transmission, s)
+		}
+		if got := r.charged(); got != c.want {
+			t.Errorf("%s: %d bytes are charged, want %d", name, got, c.want)
+		}
+	}
+}
