@@ -1,6 +1,6 @@
 # A free download that paused between a backup and its restore was charged
 
-**Found by** the tester of the operator's tools. It was a regression: 79328b7 does not count those bytes, and so charges nothing.
+**Found by** the tester of the operator's tools. It was a regression: 79328b7 charges nothing.
 
 **How it showed.** A client finished a free download after the backup, and was paused and resumed before the restore.
 
@@ -19,7 +19,7 @@ The wait also looks at an alias's record and at an unknown peer id's predecessor
 | option | result |
 | --- | --- |
 | Date every announce with an old id from the backup | Not built. A client that keeps one id would download for free for three days. |
-| Date the first rise of every shared chain | In 68 histories a charge that had been exact became too low, mostly since a second tier echoed its old id later. |
+| Date the first rise of every shared chain | In 68 histories a charge that had been exact became too low. A second tier may echo its old id long after the restore. |
 | **Do so only if the id's own totals pass the mark, or the peer id is unknown** | That leaves 20. In the two that were read, a second tier's next announce came under a new peer id. |
 
 **Numbers.** 34,496 generated histories of Transmission, of 23 habits, each had a backup and a restore at random points. The download was free until the restore and charged after it. These include the fix of [the quick restore](a-quick-restore-loses-transmissions-bytes.md).
@@ -34,7 +34,7 @@ The wait also looks at an alias's record and at an unknown peer id's predecessor
 | upload too high | 5 | 5 |
 
 No history's bytes or snatches got worse. The measure takes everything before the first announce after the restore for free, also what that announce does not report.
-The 411 are all of clients whose URLs are added, edited or rearranged, or that have lost requests or a slow URL. An edit drops the tracker ids. They were not read one by one.
+The 411 are all of clients whose URLs are added, edited or rearranged, or that have a backup URL or a slow one. An edit drops the tracker ids. They were not read one by one.
 
 **Cost.** More leechers wait during the move. Transmission tries again after 20 seconds, and then after five minutes.
 
