@@ -11,7 +11,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
-| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 166 | 0 |
+| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 169 | 0 |
 | tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 37 | 52 |
 | shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 21 | 56 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
@@ -257,8 +257,10 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-moved-node-never-catches-up](bugs/a-moved-node-never-catches-up.md) | fixed | `TestAStreamReachesANodeThatNamesItsOldAddress` | |
 | [a-narrow-leader-keeps-its-storm](bugs/a-narrow-leader-keeps-its-storm.md) | not reached | `TestANarrowLeaderGivesWayWhileTheFrontEndsShed` | `ANarrowLeaderKeepsItsStormAfterAnotherLinkWasFull` |
 | [a-pause-beside-a-choked-node-withdraws-a-sound-one](bugs/a-pause-beside-a-choked-node-withdraws-a-sound-one.md) | not reached | `TestPausesBesideAChokedNodeLeaveTheOthersInService` | `ALongPauseBesideAChokedNodeWithdrawsTheThird` |
+| [a-paused-download-is-charged-across-a-restore](bugs/a-paused-download-is-charged-across-a-restore.md) | fixed | `TestAPausedDownloadKeepsTheBackupsFreeleechOnlyAcrossTheRestore` | A Transmission whose URLs have changed since the backup can still be charged by today's rule. That has no test. |
 | [a-pin-stops-housekeeping](bugs/a-pin-stops-housekeeping.md) | fixed | `TestWindowsThatCannotBeKeptYetStopNoOtherHousekeeping` | |
 | [a-proxy-that-changes-host-loses-bytes](bugs/a-proxy-that-changes-host-loses-bytes.md) | shown to be impossible | | `AProxyThatChangesHostAndDropsIDsLosesBytes` |
+| [a-quick-restore-loses-transmissions-bytes](bugs/a-quick-restore-loses-transmissions-bytes.md) | fixed | `TestTrackerIDsCarryWhatALostClusterHeardHoweverSoonTheRestore` | |
 | [a-record-pays-for-lies-in-outages](bugs/a-record-pays-for-lies-in-outages.md) | tried and failed | `TestARecordEarnsNoAllowanceAcrossAnOutage` | `CheatsArePaid/outage` |
 | [a-refused-request-counts-a-run-twice](bugs/a-refused-request-counts-a-run-twice.md) | fixed | `TestTrackerIDsTellHistoriesApart` | |
 | [a-release-across-site-ids](bugs/a-release-across-site-ids.md) | fixed | `TestAReleaseIsDividedAsItsVerdictWas` | |
@@ -269,6 +271,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-restore-after-the-bridges-upgrade-repeats-snatches](bugs/a-restore-after-the-bridges-upgrade-repeats-snatches.md) | fixed | `TestARestoreSoonAfterTheBridgesUpgradeRepeatsNoSnatch` | |
 | [a-restore-before-the-bridges-upgrade-drops-snatches](bugs/a-restore-before-the-bridges-upgrade-drops-snatches.md) | fixed | `TestASnatchBetweenARestoreAndTheBridgesUpgradeIsWritten` | |
 | [a-restore-doubles-seed-time](bugs/a-restore-doubles-seed-time.md) | fixed | `TestSeedingTimeThatARestoreLostIsNotWrittenTwice` | |
+| [a-restore-forgets-full-multipliers](bugs/a-restore-forgets-full-multipliers.md) | fixed | `TestADownloadAcrossARestoreIsChargedByTheLowerOfTheBackupsRuleAndTodays` | |
 | [a-restore-freezes-snatch-counts](bugs/a-restore-freezes-snatch-counts.md) | fixed | `TestSnatchesAfterARestoreAddToThoseThatItLacks` | |
 | [a-restore-is-known-to-one-bridge](bugs/a-restore-is-known-to-one-bridge.md) | fixed | `TestARestoreRepeatsNoSnatchAndLoadsWhatWasJustCalledAbout` | |
 | [a-restore-leaves-pending-behind](bugs/a-restore-leaves-pending-behind.md) | fixed | `TestARestoreLeavesNothingPendingThatItLacks` | |
