@@ -17,7 +17,7 @@ type accessLogCommand struct {
 	Logs []string `arg:"" help:"Access logs in the combined format or JSON, in any order. Names that end in .gz are decompressed."`
 }
 
-func (c *accessLogCommand) Run(context.Context) error {
+func (c *accessLogCommand) Run(ctx context.Context) error {
 	if err := refuseOverwrite(c.Out, append([]string{c.Site}, c.Logs...)); err != nil {
 		return err
 	}
@@ -43,7 +43,8 @@ func (c *accessLogCommand) Run(context.Context) error {
 		err = converter.Convert(logs)
 		fmt.Fprintln(os.Stderr, &converter.Summary)
 	}
-	return errors.Join(err, out.Close())
+	// An interrupt may have ended the program that fed it, and so cut the logs short.
+	return errors.Join(err, ctx.Err(), out.Close())
 }
 
 // refuseOverwrite refuses an output that is one of the inputs, under any name.

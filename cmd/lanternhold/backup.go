@@ -28,6 +28,8 @@ type backupCommand struct {
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
+	ctx, release := untilHangup(ctx)
+	defer release()
 	cluster, err := c.dial()
 	if err != nil {
 		return err
@@ -55,6 +57,8 @@ type salvageCommand struct {
 }
 
 func (c *salvageCommand) Run(ctx context.Context) error {
+	ctx, release := untilHangup(ctx)
+	defer release()
 	settings, err := config.Load(c.Config)
 	if err != nil {
 		return err

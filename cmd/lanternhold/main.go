@@ -22,19 +22,8 @@ func buildVersion() string {
 	return version
 }
 
-// stopSignals returns the signals on which a command tidies up and ends. A hangup is one, except under nohup.
-func stopSignals() []os.Signal {
-	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
-	if signal.Ignored(syscall.SIGHUP) {
-		return signals
-	}
-	// A closed terminal may send two hangups, and the second must not cut the tidying short.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
-	return append(signals, syscall.SIGHUP)
-}
-
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), stopSignals()...)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second signal ends a command that is slow to stop.
 	context.AfterFunc(ctx, stop)
 	cli := kong.Parse(&commands{}, append(parserOptions(ctx),

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -82,6 +84,18 @@ func TestAccessLogSparesItsInputsAndHidesItsOutput(t *testing.T) {
 	written, _ := os.ReadFile("old.jsonl")
 	if info, err := os.Stat("old.jsonl"); err != nil || info.Mode().Perm() != 0o600 || strings.Contains(string(written), "old") {
 		t.Errorf("the trace is %v (%v): %q", info.Mode(), err, written)
+	}
+}
+
+func TestAnAccessLogThatWasInterruptedFails(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := os.WriteFile("empty", nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	if err := (&accessLogCommand{Site: "empty", Out: "trace.jsonl", Logs: []string{"empty"}}).Run(ctx); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
 	}
 }
 

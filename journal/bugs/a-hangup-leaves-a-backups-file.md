@@ -6,8 +6,11 @@
 
 **Cause.** Only SIGINT and SIGTERM were caught, so every command died of a hangup without tidying up.
 
-**Fix.** A hangup stops each command as an interrupt does. Under `nohup` it stays ignored, which catching it would have undone. A second hangup is ignored, since a closed terminal and its shell may each send one.
+**Fix.** A hangup stops `backup`, `salvage` and `restore` as an interrupt does. Under `nohup` it stays ignored, which catching it would have undone. A second hangup is ignored, since a closed terminal and its shell may each send one.
 
-**Cost.** None. A node that gets a hangup now hands its shards over before it ends.
+**A wrong guess.** At first every command caught it. A tester found that `access-log` and an `import` that waited for input then outlived a hangup, and that `access-log` exited 0 with 535 of 2,002 lines once its pipe's writer had died.
+The other commands die of a hangup again. `access-log` ignored an interrupt in the same way, and now fails after one.
 
-**Test.** `TestAHangupEndsABackupAndLeavesNoFile` in `internal/endtoend` fails without the fix.
+**Cost.** None.
+
+**Tests.** `TestAHangupEndsABackupAndLeavesNoFile` in `internal/endtoend` and `TestAnAccessLogThatWasInterruptedFails` in `cmd/lanternhold` fail without the fixes.

@@ -37,7 +37,7 @@ frame before, so the parity of a later frame counts as proof of damage, as that 
 | 60,000/s | one sync | 9.2, 8.9, 9.0 | 17.2, 16.7, 16.1 | 109, 102, 102 |
 | | two | 9.6, 9.1, 9.0 | 18.2, 17.1, 17.1 | 116, 107, 105 |
 Its CPU time went from 117 to 135 µs to 230 to 273, and it wrote a third more. Writes that queue meanwhile share the next frame, so a busy node writes fewer and larger ones.
-Damage to the watermark's earlier slot alone counts as damage to the log. The parity makes each write longer by 544 to 1,024 bytes and 0.8%.
+Damage to the watermark's earlier slot alone counts as damage to the log. A tester found that the error then blamed the log, so it names the watermark, and the manual says how to salvage such a disk. The parity makes each write longer by 544 to 1,024 bytes and 0.8%.
 
 **Tests.** `TestWideDamageToTheEndOfTheLogIsReported` and `TestAFrameAboveTheWatermarkIsCoveredOnceOpened` in `internal/cluster/wal` fail without the watermark.
 `TestATornWatermarkLosesNothing` and `TestPowerLossAtAnyMoment` show that a crash never passes for damage. `TestDamageToASectorOfTheLastFrameLosesNothing` and `TestNoSpoiltSectorSilentlyShortensTheLog` cover the parity.

@@ -61,7 +61,7 @@ func (s *segments) raiseWatermark() error {
 
 // checkEnd reports a log that has lost its end. Rest is what follows its last whole frame.
 func (s *segments) checkEnd(rest []byte) error {
-	synced, err := s.readWatermark()
+	synced, sound, err := s.readWatermark()
 	switch {
 	case errors.Is(err, fs.ErrNotExist): // Release 79328b7 kept none, so only an odd size shows a cut.
 		if s.prepared%sectorBytes != 0 && mayRunPast(rest, s.last.Counter+1) {
@@ -70,30 +70,25 @@ func (s *segments) checkEnd(rest []byte) error {
 	case err != nil:
 		return err
 	case synced > s.last.Counter:
-		return disk.Damaged("the log in %s ends at frame %d, and its watermark requires frame %d", s.dir, s.last.Counter, synced)
+		return disk.Damaged("the log in %s ends at frame %d, and was synced up to frame %d", s.dir, s.last.Counter, synced)
+	// A spoilt slot may have been the later one. If a crash tore it, then its frame had been synced.
+	case sound == 0, sound == 1 && synced == s.last.Counter:
+		return disk.Damaged("%s fails its checksum, so nothing shows that the log has its last write", s.watermarkPath())
 	}
 	return nil
 }
 
-// readWatermark returns the counter that the log must reach.
-func (s *segments) readWatermark() (synced uint64, err error) {
+// readWatermark returns the highest counter in a sound slot, and how many are sound.
+func (s *segments) readWatermark() (synced uint64, sound int, err error) {
 	contents, err := readAll(s.files, s.watermarkPath(), nil)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	sound := 0
 	for at := 0; at+slotBytes <= len(contents); at += pageBytes {
 		if counter := binary.LittleEndian.Uint64(contents[at:]); bytes.HasPrefix(contents[at:], s.slot(counter)) {
 			synced = max(synced, counter)
 			sound++
 		}
 	}
-	switch sound {
-	case 0:
-		return 0, disk.Damaged("%s fails its checksums", s.watermarkPath())
-	case 1:
-		// The spoilt slot may have been the later one. If a crash tore it, then its frame had been synced.
-		return synced + 1, nil
-	}
-	return synced, nil
+	return synced, sound, nil
 }

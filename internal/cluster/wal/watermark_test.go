@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -76,6 +77,19 @@ func TestATornWatermarkLosesNothing(t *testing.T) {
 	}
 }
 
+func TestAWatermarkThatAloneIsDamagedIsNamed(t *testing.T) {
+	files := vfs.NewMem()
+	log := create(t, files)
+	fill(t, log, model{}, 1, 10)
+	later := log.Position().Counter % 2
+	for _, slot := range []uint64{1 - later, later} {
+		overwrite(t, files, log.watermarkPath(), int(slot)*pageBytes, make([]byte, slotBytes))
+		if _, _, err := Open(files, "log", reading); !errors.Is(err, disk.ErrDamaged) || !strings.Contains(err.Error(), log.watermarkPath()) {
+			t.Errorf("with slot %d spoilt, got %v", slot, err)
+		}
+	}
+}
+
 // A replica acts on all that it finds at a start, also on a frame whose Write never returned.
 func TestAFrameAboveTheWatermarkIsCoveredOnceOpened(t *testing.T) {
 	files, full := vfs.NewCrashableMem(), false
@@ -116,7 +130,7 @@ func TestALogThatWasWrittenWithoutItsWatermarkOpensWhole(t *testing.T) {
 		leave()
 		opened, _, err := Open(files, "log", small)
 		must(t, err)
-		synced, err := opened.readWatermark()
+		synced, _, err := opened.readWatermark()
 		must(t, err)
 		if opened.Position() != log.Position() || synced != log.Position().Counter {
 			t.Errorf("a log that was written up to %v opens at %v, with its watermark at %d", log.Position(), opened.Position(), synced)
