@@ -11,8 +11,8 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
-| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 169 | 0 |
-| tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 37 | 52 |
+| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 168 | 0 |
+| tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 38 | 53 |
 | shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 21 | 56 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
 | not reached | | K44-K46, K51-K52, K73-K76, K80-K84 | 3 | 3 |
@@ -257,7 +257,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-moved-node-never-catches-up](bugs/a-moved-node-never-catches-up.md) | fixed | `TestAStreamReachesANodeThatNamesItsOldAddress` | |
 | [a-narrow-leader-keeps-its-storm](bugs/a-narrow-leader-keeps-its-storm.md) | not reached | `TestANarrowLeaderGivesWayWhileTheFrontEndsShed` | `ANarrowLeaderKeepsItsStormAfterAnotherLinkWasFull` |
 | [a-pause-beside-a-choked-node-withdraws-a-sound-one](bugs/a-pause-beside-a-choked-node-withdraws-a-sound-one.md) | not reached | `TestPausesBesideAChokedNodeLeaveTheOthersInService` | `ALongPauseBesideAChokedNodeWithdrawsTheThird` |
-| [a-paused-download-is-charged-across-a-restore](bugs/a-paused-download-is-charged-across-a-restore.md) | fixed | `TestAPausedDownloadKeepsTheBackupsFreeleechOnlyAcrossTheRestore` | A Transmission whose URLs have changed since the backup can still be charged by today's rule. That has no test. |
+| [a-paused-download-is-charged-across-a-restore](bugs/a-paused-download-is-charged-across-a-restore.md) | tried and failed | `TestAPausedDownloadKeepsTheBackupsFreeleechOnlyAcrossTheRestore` | `AnAddedURLTakesTheBackupsFreeleechFromTheFirst` |
 | [a-pin-stops-housekeeping](bugs/a-pin-stops-housekeeping.md) | fixed | `TestWindowsThatCannotBeKeptYetStopNoOtherHousekeeping` | |
 | [a-proxy-that-changes-host-loses-bytes](bugs/a-proxy-that-changes-host-loses-bytes.md) | shown to be impossible | | `AProxyThatChangesHostAndDropsIDsLosesBytes` |
 | [a-quick-restore-loses-transmissions-bytes](bugs/a-quick-restore-loses-transmissions-bytes.md) | fixed | `TestTrackerIDsCarryWhatALostClusterHeardHoweverSoonTheRestore` | |
@@ -592,6 +592,7 @@ These are the tests of the README's known issues, in its order. Each state links
 | `AWitnessThatNumbersOnOwesNothingAfterASlowFirstReport` | [shown to be impossible](bugs/K65-short-first-report.md) | |
 | `UploadWhoseDownloadWasLostStaysHeld` | [shown to be impossible](bugs/K10-what-a-restore-loses.md) | |
 | `ADownloadUnderALostRuleIsCharged` | [tried and failed](bugs/restore-charges-before-the-rules.md) | The proof covers only a rule that is never repeated. Deferring the charge was not built. |
+| `AnAddedURLTakesTheBackupsFreeleechFromTheFirst` | [tried and failed](bugs/a-paused-download-is-charged-across-a-restore.md) | |
 | `ATokenThatNoCopyOfTheDirectoryHasIsLost` | [shown to be impossible](bugs/a-token-spent-during-a-backup.md) | |
 | `TwoOldDisksGoOnWithoutTheirLastWrites` | [shown to be impossible](bugs/K07-two-old-disks.md) | |
 | `SalvageLeavesOutWhatOnlyAMemberShardHolds` | [tried and failed](bugs/salvage-names-no-shard.md) | |

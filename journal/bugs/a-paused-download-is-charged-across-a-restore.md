@@ -1,4 +1,4 @@
-# A free download that paused between a backup and its restore was charged
+# A free download that paused between a backup and its restore was charged (partly open)
 
 **Found by** the tester of the operator's tools. It was a regression: 79328b7 charges nothing.
 
@@ -34,7 +34,13 @@ The wait also looks at an alias's record and at an unknown peer id's predecessor
 | upload too high | 5 | 5 |
 
 No history's bytes or snatches got worse. The measure takes everything before the first announce after the restore for free, also what that announce does not report.
-The 411 are all of clients whose URLs are added, edited or rearranged, or that have a backup URL or a slow one. An edit drops the tracker ids. They were not read one by one.
+The 411 are all of clients whose URLs are added, edited or rearranged, or that have a backup URL or a slow one.
+
+**What is left.** Five of the 411 were read. In each, an added tier announced first after the restore. Its counters lack the earlier part of the run, and its announce vouches for the record,
+so the first tier's next claim begins after the restore. `TestKnownBugAnAddedURLTakesTheBackupsFreeleechFromTheFirst` shows it.
+
+One change for that was run on the same histories. For one due time after a restore, every announce of a Transmission but a start got the backup's multiplier unless it echoed a newer id.
+Those that were charged too much fell from 411 to 156, or from 150 to 41 GiB. But 1,364 that had been exact were charged too little, and all that was not charged rose from 298 to 883 GiB. It was not kept.
 
 **Cost.** More leechers wait during the move. Transmission tries again after 20 seconds, and then after five minutes.
 
