@@ -174,8 +174,8 @@ func (c *Chain) codeFields(f *fields, beside *counter) {
 		f.near(&c.final.down, beside.marks.down)
 	}
 	joined := c.newcomers[0].atMs != 0
-	if f.has(c.unsure || c.crowded || c.rerun || c.multihomed || c.bareStop || joined) {
-		codec.Flags(&f.Coder, &c.unsure, &c.crowded, &c.rerun, &c.multihomed, &c.bareStop, &joined)
+	if f.has(c.unsure || c.crowded || c.rerun || c.multihomed || c.bareStop || joined || c.refused) {
+		codec.Flags(&f.Coder, &c.unsure, &c.crowded, &c.rerun, &c.multihomed, &c.bareStop, &joined, &c.refused)
 	}
 	for i := 0; joined && i < len(c.newcomers); i++ {
 		n := &c.newcomers[i]

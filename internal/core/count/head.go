@@ -40,6 +40,8 @@ type lines struct {
 	rerun bool
 	// multihomed is for other clients. It says that a branched chain has had one announce from two addresses at once.
 	multihomed bool
+	// refused is for other clients too. It says that an announce with the newest id that has come back was refused, and so got no later one.
+	refused bool
 	// firstURL is for libtorrent, for which paused is a pause that only a backup URL has shown, and changed the last stopped (backups.go).
 	firstURL uint32
 	// bareStop says that the history may have a stopped that came without an id.

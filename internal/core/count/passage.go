@@ -177,6 +177,10 @@ func (r *Record) followLine(p *passage, next *model.TrackerID, age Age) (rise am
 	c.noteResume(p, totals)
 	c.noteStop(p)
 	c.noteOvertaking(p, least)
+	if c.refused && p.echoed != nil {
+		// While the client keeps the id that refusals have left with it, the counter decides. A new one must lack nothing.
+		return rise, !r.heldBack && (bound || totals.covers(c.mark) && !p.tellsNothing())
+	}
 	return rise, bound || p.echoed != nil
 }
 
@@ -200,12 +204,14 @@ func (r *Record) goesOnFrom(p *passage) bool {
 func (r *Record) countLine(p *passage, line amounts) (rise amounts) {
 	c, t, totals := &r.chain, p.echoed, line
 	renews := c.renewed || p.knownToReset
+	// An id that refusals have left with its client says nothing of when p was sent.
+	stale := p.refused || c.refused && t.AtMs == c.echoedAtMs
 	overtaken := (p.crossing || !line.covers(c.mark) && !p.settled(p.graceMs)) && c.renewed && !beginsAgain(t, p.report, false) &&
 		!t.Stopped && !p.echoesStoppedRun() // or that run has had its stopped
-	if p.event == model.EventStopped && !p.refused && (t.AtMs < c.echoedAtMs && renews || overtaken) {
+	if p.event == model.EventStopped && !stale && (t.AtMs < c.echoedAtMs && renews || overtaken) {
 		p.found = amounts{} // the counter may take a late stopped for a whole run
 	}
-	if p.opened && p.event != model.EventStarted && c.renewed && !c.stopped && !p.refused && !line.covers(c.mark) && !beginsAgain(t, p.report, false) {
+	if p.opened && p.event != model.EventStarted && c.renewed && !c.stopped && !stale && !line.covers(c.mark) && !beginsAgain(t, p.report, false) {
 		p.found = amounts{} // it may be a failed try of its line that is sent again, after a replay of the start
 	}
 	leads, byCounter := c.mark.over(totals) == amounts{}, c.takeCounted(p.found)
@@ -226,11 +232,17 @@ func (r *Record) countLine(p *passage, line amounts) (rise amounts) {
 	if leads && t.AtMs > c.echoedAtMs {
 		c.byCounter = c.byCounter.lower(c.mark)
 	}
-	if leads && r.goesOnFrom(p) {
+	// The counter takes a stopped with an earlier run's totals for a replay.
+	if leads && (r.goesOnFrom(p) || p.repeated && p.event == model.EventStopped && rise != amounts{}) {
 		c.byCounter = c.byCounter.higher(c.mark) // what it has missed, it will not find later
 	}
 	if leads && (t.AtMs > c.echoedAtMs || rise != amounts{}) {
 		c.stopped = p.event == model.EventStopped && (p.followed || line.covers(c.mark))
+	} else if stale && !p.repeated && p.event == model.EventStopped && p.followed && totals.covers(c.mark) {
+		c.stopped = true
+	}
+	if t.AtMs >= c.echoedAtMs {
+		c.refused = stale
 	}
 	c.echoedAtMs, c.renewed = max(c.echoedAtMs, t.AtMs), c.renewed || t.Renewed
 	return rise

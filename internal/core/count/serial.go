@@ -20,8 +20,13 @@ func (c *Chain) startsLate(p *passage) (totals amounts, late bool) {
 // countSerial counts such a started, unless it may be an overtaken try of the last one. line is the totals of any other announce.
 func (c *Chain) countSerial(p *passage, line amounts) (rise amounts) {
 	if p.echoed != nil {
-		c.heads = []head{{totals: line.higher(c.head().totals)}}
+		if !p.repeated || line.covers(c.head().totals) { // or it is a replay, and the tries of a start may go on
+			c.heads = []head{{totals: line.higher(c.head().totals)}}
+		}
 		return rise
+	}
+	if p.event == model.EventStopped && p.followed && !p.repeated {
+		c.heads = []head{{totals: c.mark}} // no start of its run has been answered
 	}
 	totals, late := c.startsLate(p)
 	if !late || p.repeated {

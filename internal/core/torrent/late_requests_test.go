@@ -207,3 +207,11 @@ func TestALostReplyToARepeatedCounterCountsItOnce(t *testing.T) {
 		requireCount(t, 119<<20, stepsOf(t, prefix, "0 a started 0, 2 a stopped 89, 4 a started 0, 6 a - 10, 8 a stopped 10, 10 a started 0, 12 a - 10 lost, 14 a - 20, 16 a stopped 20"))
 	}
 }
+
+// Only the tracker id shows the third run. The fourth loses its id to an edit before it has reported bytes.
+func TestAnEditAfterARunWithAnEarlierOnesTotalsLosesNothing(t *testing.T) {
+	const steps = "0 a started 0, 400 a stopped 20, 800 a started 0, 1200 a stopped 50, 1600 a started 0, 2000 a stopped 20, 2400 a started 0, " +
+		"edit, 2800 b started 37, 3200 b stopped 48"
+	requireCount(t, 138<<20, stepsOf(t, libtorrent, steps))
+	requireCount(t, 138<<20, stepsOf(t, "-lt0D80-", steps))
+}
