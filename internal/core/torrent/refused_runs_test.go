@@ -51,7 +51,7 @@ func (c refusedClient) history(random *rand.Rand) (requests []request) {
 	return requests
 }
 
-func TestRefusalsCostAClientThatEchoesNothing(t *testing.T) {
+func TestRefusalsCostAnEchoingClientNoBytes(t *testing.T) {
 	for _, c := range []refusedClient{
 		{name: "libtorrent", prefix: libtorrent, repeatsStart: true},
 		{name: "libtorrent, new passkeys", prefix: libtorrent, repeatsStart: true, newPasskeys: true},
