@@ -11,7 +11,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
-| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 168 | 0 |
+| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 170 | 0 |
 | tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 38 | 53 |
 | shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 21 | 56 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
@@ -263,6 +263,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-quick-restore-loses-transmissions-bytes](bugs/a-quick-restore-loses-transmissions-bytes.md) | fixed | `TestTrackerIDsCarryWhatALostClusterHeardHoweverSoonTheRestore` | |
 | [a-record-pays-for-lies-in-outages](bugs/a-record-pays-for-lies-in-outages.md) | tried and failed | `TestARecordEarnsNoAllowanceAcrossAnOutage` | `CheatsArePaid/outage` |
 | [a-refused-request-counts-a-run-twice](bugs/a-refused-request-counts-a-run-twice.md) | fixed | `TestTrackerIDsTellHistoriesApart` | |
+| [a-refused-stopped-loses-the-next-run](bugs/a-refused-stopped-loses-the-next-run.md) | fixed | `TestRefusalsCostAnEchoingClientNoBytes` | |
 | [a-release-across-site-ids](bugs/a-release-across-site-ids.md) | fixed | `TestAReleaseIsDividedAsItsVerdictWas` | |
 | [a-renewal-lacks-its-second-intermediate](bugs/a-renewal-lacks-its-second-intermediate.md) | fixed | `TestARenewalNeedsItsWholeChain` | |
 | [a-renewal-with-a-short-key](bugs/a-renewal-with-a-short-key.md) | fixed | `TestARenewalNeedsItsWholeChain` | |
@@ -308,6 +309,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [access-log-misses-caddys-addresses](bugs/access-log-misses-caddys-addresses.md) | fixed | `TestEveryFormOfALineGivesTheSameAnnounce` | |
 | [access-log-restamps-buffered-lines](bugs/access-log-restamps-buffered-lines.md) | fixed | `TestTheLinesOfBufferedWorkersAreSortedByTime` | |
 | [an-edit-after-an-announce-loses-a-run](bugs/an-edit-after-an-announce-loses-a-run.md) | shown to be impossible | `TestRecordedClientsAreCountedExactly` | `EditingTransmissionsURLsSoonAfterAStartLosesBytes`, `RemovingTransmissionsFirstURLLosesBytes` |
+| [an-edit-after-equal-runs-loses-bytes](bugs/an-edit-after-equal-runs-loses-bytes.md) | fixed | `TestAnEditAfterARunWithAnEarlierOnesTotalsLosesNothing` | |
 | [an-election-outlasts-the-grace](bugs/an-election-outlasts-the-grace.md) | tried and failed | `TestAnAnnounceIsHeldThroughAnElectionThatOutlastsTheGrace` | `TheSecondOfTwoOverdueAnnouncesIsRefused` |
 | [an-empty-prefix-in-gazelles-list](bugs/an-empty-prefix-in-gazelles-list.md) | fixed | `TestAnEmptyPrefixInGazellesClientListAdmitsEveryClient` | |
 | [an-idle-backup-url-loses-a-run](bugs/an-idle-backup-url-loses-a-run.md) | tried and failed | `TestABackupURLThatIsFirstHeardInAnIdleRunIsFollowed` | `ABackupURLThatMayBeASecondTierLosesBytes` |

@@ -19,7 +19,7 @@ Marking only the refused `stopped`, as the tester's reading suggested, mended 31
 | Perfect, 24,000 | 341, and none is left | 0 | 0 | 0 |
 | With replays, delays or losses, 72,000 | 771 low and 90 high | 24 | 2 | 2 |
 
-CAMPAIGN
+Of 102,002 histories without refusals, from seed 1,070,000,000, 15 became exact, and no other changed its class. The tester's scripts pass on real processes, the random mix of changes of access among them.
 
 **Cost.** One flag in the record, which earlier ones have clear.
 
