@@ -24,6 +24,10 @@ A leader that uses half its cores is left to the other symptoms, since its queue
 The fastest round trip of a second was tried first. Batches pass in bursts, so it swung between 20 and 80 ms. Asking for a window was tried too, and one follower of two never had one.
 
 **Cost.** A storm that fills every link alike moves once before that is known, comes back after the probation, and is tried again 2 minutes later. In 400 s of the model that made 10 elections. Before it made 141, since the excuse ended with the window.
-A narrow leader can still keep a storm for 2 minutes after another node's link was full, if it answers two thirds of the best rate. `TestKnownBugANarrowLeaderKeepsItsStormAfterAnotherLinkWasFull` shows that, with 69% acknowledged. No further fix was tried.
+A narrow leader can still keep a storm for 2 minutes after another node's link was full, if it answers two thirds of the best rate. `TestKnownBugANarrowLeaderKeepsItsStormAfterAnotherLinkWasFull` shows that, with 69% acknowledged.
+
+**An attempt at that,** in the model only. A link's having been full was forgotten once another leader answered a quarter more without a queue. The known bug's test then acknowledged 119,790 of 120,000.
+Ten runs of 200 s, in which all links were full or changed together, had the same moves and acknowledgements as without it.
+But when the storm also came through the first narrow leader, 95,220 of 120,000 were acknowledged with the change and without it. A node keeps no such rate for its own link, and two nodes must find a leader slow. It was not kept.
 
 **Tests.** `TestANarrowLeaderGivesWayWhileTheFrontEndsShed`, `TestALeaderWhoseLinkAloneIsNarrowGivesWay` and `TestAStormThatFillsEveryLinkDoesNotKeepMoving` in `internal/cluster/replica`.

@@ -13,6 +13,11 @@ With pauses of 0.3 s that came every 0.5 to 1 s, a sound node withdrew in 6 of 2
 
 **Cost.** None was measured. A choked node failed `/readyz` after 1.1 to 1.4 s before, and after 1.1 to 1.3 s now, with the queue on either side of it.
 
-**Partly fixed.** In the simulator a pause of 0.9 s does no harm. One of 1.2 s or more still withdraws the third node for 10 s, if it begins within about a second of the choke. That node then has no prompt link for as long as a choked one. Nothing was tried for this.
+**Partly fixed.** In the simulator a pause of 0.9 s does no harm. One of 1.2 s or more still withdraws the third node for 10 s, if it begins within about a second of the choke. That node then has no prompt link for as long as a choked one.
+
+**An attempt at that.** A node blamed its own link only if frames still arrived on two overdue links, since a paused peer is silent. In the simulator, pauses of 1.2 to 5 s took the sound node out for 10 s in 16 of 30 runs before, and in none after.
+On real processes, with a link of 200 kbit/s and a pause of 2 s, that was 1 of 12 runs before and none of 12 after.
+But a link that drops packets also leaves one connection silent. With no pause and a shallow inbound queue, the choked node left service after 2.7 s in both runs, in place of 1.1 and 1.9.
+In the simulator at 300 bytes a second it took up to 2.2 s in place of 1.7. That trades a double fault, in which announces are still answered, for a single one in which they fail. It was not kept.
 
 **Tests.** `TestPausesBesideAChokedNodeLeaveTheOthersInService` in `internal/faultsim` fails without the fix, in its case with one pausing node. `TestKnownBugALongPauseBesideAChokedNodeWithdrawsTheThird` shows what is left.
