@@ -12,10 +12,10 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
 | fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 170 | 0 |
-| tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 38 | 53 |
+| tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 41 | 56 |
 | shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 21 | 56 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
-| not reached | | K44-K46, K51-K52, K73-K76, K80-K84 | 3 | 3 |
+| not reached | | K44-K46, K51-K52, K73-K76, K80-K84 | 1 | 1 |
 
 ## F numbers
 
@@ -255,8 +255,8 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-lost-snatch-without-bytes-is-written-twice](bugs/a-lost-snatch-without-bytes-is-written-twice.md) | fixed | `TestASnatchWithoutBytesThatARestoreLosesIsWrittenOnce` | The fix can leave out a true second snatch of that torrent after a restore. That has no test. |
 | [a-move-skips-lapsed-peers](bugs/a-move-skips-lapsed-peers.md) | fixed | `TestAPeerThatHadLapsedAtTheMoveCountsOnFromItsRow` | |
 | [a-moved-node-never-catches-up](bugs/a-moved-node-never-catches-up.md) | fixed | `TestAStreamReachesANodeThatNamesItsOldAddress` | |
-| [a-narrow-leader-keeps-its-storm](bugs/a-narrow-leader-keeps-its-storm.md) | not reached | `TestANarrowLeaderGivesWayWhileTheFrontEndsShed` | `ANarrowLeaderKeepsItsStormAfterAnotherLinkWasFull` |
-| [a-pause-beside-a-choked-node-withdraws-a-sound-one](bugs/a-pause-beside-a-choked-node-withdraws-a-sound-one.md) | not reached | `TestPausesBesideAChokedNodeLeaveTheOthersInService` | `ALongPauseBesideAChokedNodeWithdrawsTheThird` |
+| [a-narrow-leader-keeps-its-storm](bugs/a-narrow-leader-keeps-its-storm.md) | tried and failed | `TestANarrowLeaderGivesWayWhileTheFrontEndsShed` | `ANarrowLeaderKeepsItsStormAfterAnotherLinkWasFull` |
+| [a-pause-beside-a-choked-node-withdraws-a-sound-one](bugs/a-pause-beside-a-choked-node-withdraws-a-sound-one.md) | tried and failed | `TestPausesBesideAChokedNodeLeaveTheOthersInService` | `ALongPauseBesideAChokedNodeWithdrawsTheThird` |
 | [a-paused-download-is-charged-across-a-restore](bugs/a-paused-download-is-charged-across-a-restore.md) | tried and failed | `TestAPausedDownloadKeepsTheBackupsFreeleechOnlyAcrossTheRestore` | `AnAddedURLTakesTheBackupsFreeleechFromTheFirst` |
 | [a-pin-stops-housekeeping](bugs/a-pin-stops-housekeeping.md) | fixed | `TestWindowsThatCannotBeKeptYetStopNoOtherHousekeeping` | |
 | [a-proxy-that-changes-host-loses-bytes](bugs/a-proxy-that-changes-host-loses-bytes.md) | shown to be impossible | | `AProxyThatChangesHostAndDropsIDsLosesBytes` |
@@ -393,6 +393,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [probes-break-the-neighbours-bound](bugs/probes-break-the-neighbours-bound.md) | fixed | `TestWhatAuditsTakeBreaksNoBound` | |
 | [quiet-shard-reports-a-gap](bugs/quiet-shard-reports-a-gap.md) | fixed | `TestAReaderOfAQuietShardHasNoGap` | |
 | [readers-spin-on-delayed-pages](bugs/readers-spin-on-delayed-pages.md) | fixed | `TestTheFeedGoesOnWithoutOneShardAndSkipsNothing` | |
+| [ready-before-the-totals](bugs/ready-before-the-totals.md) | tried and failed | | `NodesAreReadyBeforeTheTotalsHaveCaughtUp` |
 | [reboot-beside-a-full-disk](bugs/reboot-beside-a-full-disk.md) | breaks no promise | `TestARebootBesideAFullDiskKeepsService` | The shard waits if only the full disk has entries that may be acknowledged, which keeps them. |
 | [refusals-lose-their-reason](bugs/refusals-lose-their-reason.md) | fixed | `TestEveryAttemptAtARefusedStepIsToldWhy` | |
 | [refused-announces-are-activity](bugs/refused-announces-are-activity.md) | fixed | `TestAChangeSaysThatItsPeerIsRefused` | |
@@ -599,14 +600,15 @@ These are the tests of the README's known issues, in its order. Each state links
 | `TwoOldDisksGoOnWithoutTheirLastWrites` | [shown to be impossible](bugs/K07-two-old-disks.md) | |
 | `SalvageLeavesOutWhatOnlyAMemberShardHolds` | [tried and failed](bugs/salvage-names-no-shard.md) | |
 | `HistoryWithNoSoundCopyIsNeverMended` | [shown to be impossible](bugs/K08-two-partial-histories.md) | |
+| `NodesAreReadyBeforeTheTotalsHaveCaughtUp` | [tried and failed](bugs/ready-before-the-totals.md) | The attempt ends the late reads, and breaks two promises of availability. |
 | `AnEmptyNodeGreetsARemovedOne` | [shown to be impossible](bugs/K57-removed-node-before-roster.md) | |
 | `AQueueOfSecondsLeavesNoLeader` | [tried and failed](leader-window.md) | |
 | `ALeaderWithLittleRoomRecoversSlowly` | [tried and failed](leader-window.md) | |
-| `ANarrowLeaderKeepsItsStormAfterAnotherLinkWasFull` | [not reached](bugs/a-narrow-leader-keeps-its-storm.md) | |
+| `ANarrowLeaderKeepsItsStormAfterAnotherLinkWasFull` | [tried and failed](bugs/a-narrow-leader-keeps-its-storm.md) | The attempt mends the test in the model, but not a storm through every node. |
 | `ANodeThatFallsSickDuringAnImportKeepsItsShards` | [tried and failed](own-work.md) | The attempt is older than 79328b7. |
 | `AStormsChokedLeaderIsFoundLate` | [tried and failed](bugs/a-storms-choked-leader-is-found-late.md) | The attempt mends the test, and finds nodes sick when every link is full. |
 | `AFollowerThatCatchesUpOnANarrowLinkAcknowledgesLittle` | [tried and failed](bugs/a-follower-that-catches-up-acknowledges-little.md) | |
-| `ALongPauseBesideAChokedNodeWithdrawsTheThird` | [not reached](bugs/a-pause-beside-a-choked-node-withdraws-a-sound-one.md) | |
+| `ALongPauseBesideAChokedNodeWithdrawsTheThird` | [tried and failed](bugs/a-pause-beside-a-choked-node-withdraws-a-sound-one.md) | The attempt mends the test, and keeps a choked node in service longer. |
 | `ANodeThatIsStillBehindShedsDuringAnElection` | [tried and failed](bugs/K44-K53-K60-limits-under-load.md) | The attempt ran in the model. |
 | `JitterAfterAFalseAlarmInASurgeLosesClients` | [tried and failed](queue-or-route.md) | |
 | `AFullBufferOfUnderThreeSecondsIsNotDrained` | [tried and failed](queue-or-route.md) | |

@@ -20,4 +20,4 @@ Each is from reading, or was seen once.
   Its 800 low totals of 12,000 at the default interval were probably the lag of deaf clients that are held back: a later run had 1,109, all of that kind, where 79328b7 had 2,179.
 - Of 8,000 scripted histories with copies, overtakes and lost replies, one counts 878 of 858. The last two counting fixes were tried with one URL only.
 - A made-up client that keeps its totals, and resets them in a crash, counted too high. 79328b7 did too.
-- On starved cores, one read of `claimed` in 5,952 was over 5 s late, 22 s after all nodes had restarted. A node may be ready before its totals have caught up.
+- On starved cores, one read of `claimed` in 5,952 was over 5 s late, 22 s after all nodes had restarted. [The known lag](bugs/ready-before-the-totals.md) ended within 4 s of readiness.
