@@ -67,7 +67,7 @@ func TestGazellesCallsChangeTheTrackerAndOutrankItsTables(t *testing.T) {
 	// None of that is in the tables. A dropped call's change is, and only that is reconciled.
 	b.exec(b.addMember, 8, passkey(8))
 	b.awaitAPI("/v1/members/8", `"name":"user8"`)
-	time.Sleep(2 * time.Second)
+	b.awaitPass()
 	b.makeCalls("/", []siteCall{
 		{update + "trace_user", "", "success", "/v1/passkeys/" + passkey(11), `"id":1`},
 		{update + "trace_user", "", "success", "/v1/members/7", `"disabled":false`},

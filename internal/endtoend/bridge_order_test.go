@@ -102,7 +102,8 @@ func TestAPasskeyThatWasNeverSavedIsUndoneThoughNoPassSawItsCall(t *testing.T) {
 	pass()
 	b.awaitAPI("/v1/passkeys/"+passkey(2), `"id":2`)
 	b.putUser(11)
-	b.exec("UPDATE lanternhold_notes SET at = at - %d", (2 * time.Hour).Milliseconds())
+	// The call's grace ends now. If its note were older, it would have been due at a pass that began during the call.
+	b.exec("UPDATE lanternhold_notes SET at = %d", time.Now().Add(-2*time.Hour).UnixMilli())
 	pass()
 	b.awaitAPI("/v1/passkeys/"+passkey(1), `"id":1`)
 }
@@ -203,10 +204,15 @@ func TestAClientListThatIsSavedAfterItsCallTakesEffect(t *testing.T) {
 	b := newSmallSite(t, unit3dSite, 1)
 	b.bridgeOption = []string{"--reconcile-every", "1h"}
 	b.moveIn()
-	b.exec("INSERT INTO blacklist_clients VALUES ('-XL')")
-	b.makeCalls("/announce/"+siteKey+"/", []siteCall{{request: "DELETE blacklisted-agents"}})
-	b.awaitAPI("/v1/policy", `"denied_clients":["-XL"]`)
-	b.exec("DELETE FROM blacklist_clients")
+	const lastLook = 15 * time.Second
+	for savedInTime := false; !savedInTime; { // on starved cores the site may be too slow for that
+		b.exec("INSERT INTO blacklist_clients VALUES ('-XL')")
+		calledAt := time.Now()
+		b.makeCalls("/announce/"+siteKey+"/", []siteCall{{request: "DELETE blacklisted-agents"}})
+		b.awaitAPI("/v1/policy", `"denied_clients":["-XL"]`)
+		b.exec("DELETE FROM blacklist_clients")
+		savedInTime = time.Since(calledAt) < lastLook
+	}
 	b.awaitAPI("/v1/policy", `"denied_clients":[]`)
 }
 
