@@ -204,3 +204,9 @@ func TestKnownBugLibtorrentWithTwoAddressesLosesBytesWithoutReplies(t *testing.T
 	const steps = "0 a started 0, 1360 a stopped 200 lost, 1363 a started 0 lost, 1380 a started 13 lost, 1435 a started 56 lost, 4721 a started 0, 4785 a stopped 35"
 	expectMiscount(t, 291<<20, fromTwoAddresses(stepsOf(t, libtorrent, steps), 30))
 }
+
+// Its stopped passes for a late one of the download that has just ended the token.
+func TestKnownBugADeafClientsRepairRightAfterTheSnatchIsFree(t *testing.T) {
+	charged := repairAfterTheSnatch(t, stop, false).charged()
+	knownbug.Expect(t, charged == 200, "%d of 200 bytes are charged", charged)
+}

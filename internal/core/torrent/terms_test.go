@@ -128,18 +128,25 @@ func TestAStaleStartGetsNoOvertakenBytesCharged(t *testing.T) {
 
 func TestARepairRightAfterTheSnatchIsCharged(t *testing.T) {
 	for _, last := range []model.Event{model.EventNone, model.EventStopped} {
-		r, a := newSiteRig(t), peerOf(1, 1)
-		r.grantToken()
-		for _, next := range []model.Announce{
-			saying(a, model.EventStarted, 0, 0, 1000), saying(a, model.EventCompleted, 0, 1000, 0), saying(a, model.EventStopped, 0, 1000, 0),
-			saying(a, model.EventStarted, 0, 0, 300), saying(a, last, 0, 200, 100),
-		} {
-			r.pass(1000)
-			next.TrackerID = a.TrackerID
-			a.TrackerID = r.mustAnnounce(r.admit(next, 0)).TrackerID
-		}
-		r.expectDownloads(map[int64]int64{0: 1000, model.Million: 200})
+		repairAfterTheSnatch(t, last, true).expectDownloads(map[int64]int64{0: 1000, model.Million: 200})
 	}
+}
+
+// repairAfterTheSnatch downloads 1,000 bytes under a token, and 200 more after a recheck.
+func repairAfterTheSnatch(t *testing.T, last model.Event, echoes bool) *siteRig {
+	r, a := newSiteRig(t), peerOf(1, 1)
+	r.grantToken()
+	for _, next := range []model.Announce{
+		saying(a, model.EventStarted, 0, 0, 1000), saying(a, model.EventCompleted, 0, 1000, 0), saying(a, model.EventStopped, 0, 1000, 0),
+		saying(a, model.EventStarted, 0, 0, 300), saying(a, last, 0, 200, 100),
+	} {
+		r.pass(1000)
+		next.TrackerID = a.TrackerID
+		if reply := r.mustAnnounce(r.admit(next, 0)); echoes {
+			a.TrackerID = reply.TrackerID
+		}
+	}
+	return r
 }
 
 func TestATokenEndsWithTheDownloadOfAPeerThatHasSnatchedBefore(t *testing.T) {

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ type trial struct {
 	lostShards                  int           // that lose their leader
 	silence                     time.Duration // of shard 0
 	failAfter                   time.Duration // if not zero, how long an announce waits for a leader
+	room                        int           // if not zero, what the limit on descriptors leaves of the patient room
 }
 
 // outcome is what became of the announces that arrived from some time on.
@@ -45,7 +47,7 @@ func (tr trial) leaderless(shard int, now time.Duration) bool {
 
 // run plays 12 s, and counts from a time on.
 func (tr trial) run(from time.Duration) (o outcome) {
-	g := NewGate(12288, 32768)
+	g := NewGate(12288, cmp.Or(tr.room, 32768))
 	var queue []waiter
 	for now, n := time.Duration(0), 0; now < 12*time.Second; now += stepTime {
 		budget, waiting := tr.servedPerSec/int(time.Second/stepTime), queue[:0]
@@ -141,5 +143,15 @@ func TestAStormOnAStuckShardLeavesRoom(t *testing.T) {
 		if o.shed == 0 || o.othersShed > 20 || o.inFlightMax > 32768 {
 			t.Errorf("failing after %v: %+v", failAfter, o)
 		}
+	}
+}
+
+// Two sites of three share a storm of 15,000 a second. 20,000 descriptors leave 14,532 places, and the manual asks for 65,536.
+func TestAFailoverBetweenSitesShedsOnlyForWantOfDescriptors(t *testing.T) {
+	tr := trial{offeredPerSec: 7500, servedPerSec: 15_000, stormPercent: 90, lostShards: 4, silence: 2200 * time.Millisecond}
+	ample := tr.run(0)
+	tr.room = 14_532
+	if scarce := tr.run(0); ample.shed > 0 || scarce.shed == 0 {
+		t.Errorf("%d are shed with the manual's descriptors, and %d with fewer", ample.shed, scarce.shed)
 	}
 }
