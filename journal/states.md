@@ -5,17 +5,17 @@ The K numbers were on record at release 79328b7, and testers found the F numbers
 A bug that is partly fixed takes the state of what is left, or the worst state if several cases are left. An attempt counts only if its code was run, and a proof only if it covers the very case. A fix that is known to work and was not made counts as not reached.
 So "not reached" can stand beside a fix that mended most of a bug. The tests of what is left are named without `TestKnownBug`, and [the last table](#open-cases) has the state of each.
 
-A remainder that is said to have no test is not among the README's known issues either.
+A remainder that has no test is not among the README's known issues either. [Five limits under load](bugs/K44-K53-K60-limits-under-load.md#why-five-have-no-expected-fail-test) cannot have one.
 
 K73 to K85 are gaps in the tests. Those that were not reached break no promise that we know of, since none is a fault of the product.
 
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
-| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 170 | 0 |
-| tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 41 | 56 |
+| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 168 | 0 |
+| tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 41 | 57 |
 | shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 21 | 56 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
-| not reached | | K44-K46, K51-K52, K73-K76, K80-K84 | 1 | 1 |
+| not reached | | K44-K46, K51-K52, K73-K76, K80-K84 | 3 | 3 |
 
 ## F numbers
 
@@ -173,15 +173,15 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [K41](bugs/K41-priors-that-do-not-fit.md) | fixed | `TestEachPriorFitsInSomeTurn` | |
 | [K42](bugs/K42-K43-a-full-link-stays-full.md) | tried and failed | `TestAFullLinkRecoversOnlyWhenThrottled` | `ALeaderWithLittleRoomRecoversSlowly` |
 | [K43](bugs/K42-K43-a-full-link-stays-full.md) | tried and failed | `TestAFullLinkRecoversOnlyWhenThrottled` | `AQueueOfSecondsLeavesNoLeader`, `ALeaderWithLittleRoomRecoversSlowly`, `AFullBufferOfUnderThreeSecondsIsNotDrained` |
-| [K44](bugs/K44-K53-K60-limits-under-load.md) | not reached | | The audits are cheaper, but the run on 1,000 machines was not repeated. |
-| [K45](bugs/K44-K53-K60-limits-under-load.md) | not reached | | It misses the promised rate on 4 cores, which is speed work. It has no test. |
-| [K46](bugs/K44-K53-K60-limits-under-load.md) | not reached | | More descriptors should hold those announces, but that was not run. It has no test. |
+| [K44](bugs/K44-K53-K60-limits-under-load.md) | not reached | | The audits are cheaper, but the run on 1,000 machines was not repeated. One machine cannot show it. |
+| [K45](bugs/K44-K53-K60-limits-under-load.md) | not reached | | It misses the promised rate on 4 cores, which is speed work. A test would assert a speed. |
+| [K46](bugs/K44-K53-K60-limits-under-load.md) | not reached | | In the gate's model the manual's descriptors hold those announces. The run was not repeated, and a test of its 2.2 s would assert a time. |
 | [K47](bugs/K47-slow-node-on-three-sites.md) | fixed | `TestASickNodeIsFoundOnThreeSites` | |
 | [K48](bugs/K44-K53-K60-limits-under-load.md) | tried and failed | | `ANodeThatFallsSickDuringAnImportKeepsItsShards` |
 | [K49](bugs/K44-K53-K60-limits-under-load.md) | breaks no promise | | Only the sick node refuses, which it may. |
 | [K50](bugs/K44-K53-K60-limits-under-load.md) | tried and failed | | `ANodeThatIsStillBehindShedsDuringAnElection`. It shows on busy cores. That the test has its cause is from reading. |
-| [K51](bugs/K44-K53-K60-limits-under-load.md) | not reached | | It did not show in six runs, and the restart on aged state was not repeated. It has no test. |
-| [K52](bugs/K44-K53-K60-limits-under-load.md) | not reached | | One torrent at that rate is beyond the promised size. The miss at tenfold is speed work, and has no test. |
+| [K51](bugs/K44-K53-K60-limits-under-load.md) | not reached | | It did not show in six runs, and the restart on aged state was not repeated. No trigger is known for a test. |
+| [K52](bugs/K44-K53-K60-limits-under-load.md) | not reached | | One torrent at that rate is beyond the promised size. The miss at tenfold is speed work, and takes 15 nodes to show. |
 | [K53](bugs/K44-K53-K60-limits-under-load.md) | breaks no promise | | Both waits are promised, and each protects data or a deadline. |
 | [K54](bugs/K54-ready-beside-a-stopped-shard.md) | breaks no promise | `TestACommandThatCannotBeAppliedStopsItsGroupAlone` | Readiness is fixed. A replica that stops or differs is promised not to be rebuilt unasked. |
 | [K55](bugs/K55-backup-fails-on-deletion.md) | breaks no promise | `TestTheDirectoryIsCopiedWholeWhateverItDeletesMeanwhile` | What is left fails openly, in the cases that are promised to. |
@@ -252,7 +252,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-lone-node-forgets-a-new-token](bugs/a-lone-node-forgets-a-new-token.md) | fixed | `TestANodeThatStartsAloneKnowsTheNewestMetricsToken` | |
 | [a-longer-interval-strands-held-bytes](bugs/a-longer-interval-strands-held-bytes.md) | fixed | `TestALongerIntervalStrandsNoHeldBytes` | |
 | [a-lost-reply-to-a-repeated-counter](bugs/a-lost-reply-to-a-repeated-counter.md) | fixed | `TestALostReplyToARepeatedCounterCountsItOnce` | |
-| [a-lost-snatch-without-bytes-is-written-twice](bugs/a-lost-snatch-without-bytes-is-written-twice.md) | fixed | `TestASnatchWithoutBytesThatARestoreLosesIsWrittenOnce` | The fix can leave out a true second snatch of that torrent after a restore. That has no test. |
+| [a-lost-snatch-without-bytes-is-written-twice](bugs/a-lost-snatch-without-bytes-is-written-twice.md) | not reached | `TestASnatchWithoutBytesThatARestoreLosesIsWrittenOnce` | `ASecondSnatchAfterARestoreIsLeftOut` |
 | [a-move-skips-lapsed-peers](bugs/a-move-skips-lapsed-peers.md) | fixed | `TestAPeerThatHadLapsedAtTheMoveCountsOnFromItsRow` | |
 | [a-moved-node-never-catches-up](bugs/a-moved-node-never-catches-up.md) | fixed | `TestAStreamReachesANodeThatNamesItsOldAddress` | |
 | [a-narrow-leader-keeps-its-storm](bugs/a-narrow-leader-keeps-its-storm.md) | tried and failed | `TestANarrowLeaderGivesWayWhileTheFrontEndsShed` | `ANarrowLeaderKeepsItsStormAfterAnotherLinkWasFull` |
@@ -355,7 +355,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [faker-gets-a-late-seeders-copy](bugs/faker-gets-a-late-seeders-copy.md) | shown to be impossible | `TestAFakerDoesNotGetTheCopyOfASeederThatReportsLate` | `AFakerWhoseClaimFitsTakesALateSeedersCopy` |
 | [fakers-hold-a-small-storm](bugs/fakers-hold-a-small-storm.md) | shown to be impossible | `TestFakersHoldNoHonestUploadInASmallStorm` | `FakeSeedersHoldHonestUploadInASmallStormWithFewAudits` |
 | [findings-overtake-the-policy](bugs/findings-overtake-the-policy.md) | fixed | `TestABacklogDoesNotOvertakeThePolicy` | |
-| [founders-disturb-each-others-trials](bugs/founders-disturb-each-others-trials.md) | tried and failed | `TestAFounderThatLeechesDisturbsTheTrialsOfFoundersThatClaimABlock` | An excess of under half a block is still not marked, since marking every trial failed. No test shows harm from that. |
+| [founders-disturb-each-others-trials](bugs/founders-disturb-each-others-trials.md) | tried and failed | `TestAFounderThatLeechesDisturbsTheTrialsOfFoundersThatClaimABlock` | `AFoundersPartOfABlockPassesForInflation` |
 | [gazelle-grants-a-spent-token-again](bugs/gazelle-grants-a-spent-token-again.md) | fixed | `TestATokenThatASecondDownloadSpendsEndsOnTheSite` | |
 | [gazelle-stores-protected-addresses](bugs/gazelle-stores-protected-addresses.md) | fixed | `TestGazellesProtectedMembersLeaveNoAddressOnTheSite` | |
 | [gazelles-calls-scan-all-members](bugs/gazelles-calls-scan-all-members.md) | fixed | `TestACallScansNoTableOfMembers` | |
@@ -423,7 +423,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [slow-clock-outlasts-arrears](bugs/slow-clock-outlasts-arrears.md) | fixed | `TestASlowClockDoesNotOutlastItsArrears` | |
 | [small-clusters-are-fully-replicated](bugs/small-clusters-are-fully-replicated.md) | fixed | `TestAClusterOfOneOrTwoSaysThatItCannotLoseANode` | |
 | [small-honest-seeders-held-for-timing](bugs/small-honest-seeders-held-for-timing.md) | fixed | `TestASmallSeederThatNoWitnessHasMetIsPaidWhereTheBooksAreExact` | |
-| [snatch-overtakes-its-own-bytes](bugs/snatch-overtakes-its-own-bytes.md) | fixed | `TestAStaleStartGetsNoOvertakenBytesCharged` | The fix frees a deaf client's repair that ends within a grace of its snatch. That has no test. |
+| [snatch-overtakes-its-own-bytes](bugs/snatch-overtakes-its-own-bytes.md) | not reached | `TestAStaleStartGetsNoOvertakenBytesCharged` | `ADeafClientsRepairRightAfterTheSnatchIsFree` |
 | [status-calls-a-refused-founder-down](bugs/status-calls-a-refused-founder-down.md) | fixed | `TestANodeThatIsLeftFromAnEarlierRestoreIsRefused` | |
 | [status-counts-a-replica-that-catches-up](bugs/status-counts-a-replica-that-catches-up.md) | fixed | `TestANodeCanBeLostOnlyOnceTheOthersHaveCaughtUp` | |
 | [status-lists-removed-nodes](bugs/status-lists-removed-nodes.md) | fixed | `TestTheStatusLeavesOutARemovedNodeThatAnOldRosterLists` | |
@@ -534,6 +534,7 @@ These are the tests of the README's known issues, in its order. Each state links
 | `AProxyThatChangesHostAndDropsIDsLosesBytes` | [shown to be impossible](bugs/a-proxy-that-changes-host-loses-bytes.md) | Its twin takes three tiers and several faults. |
 | `TransmissionsResumeLooksLikeASecondURLAfterARestore` | [shown to be impossible](bugs/a-resume-looks-like-a-second-url-after-a-restore.md) | |
 | `AHybridThatIsServedByItsSecondHashLosesTheFirstsLastReports` | [tried and failed](last-counting-attempts.md) | |
+| `ADeafClientsRepairRightAfterTheSnatchIsFree` | [not reached](bugs/snatch-overtakes-its-own-bytes.md) | It is the cost of a fix, and had no attempt of its own. |
 | `ALateStartUnderASecondKeyCountsARunTwice` | [shown to be impossible](bugs/K12-K14-imitations.md) | |
 | `AnOldStartInPlaceOfAResumeCountsARunTwice` | [shown to be impossible](bugs/K12-K14-imitations.md) | |
 | `AStoppedAheadOfItsRunCountsItTwice` | [shown to be impossible](bugs/K12-K14-imitations.md) | |
@@ -577,6 +578,7 @@ These are the tests of the README's known issues, in its order. Each state links
 | `ARevokedWatchInACrowdPaysNobody` | [tried and failed](bugs/F42-revoked-machine.md) | |
 | `AuditsBelowTheBarExpire` | [shown to be impossible](bugs/pending-conviction-loses-its-inputs.md) | In bounded storage. |
 | `UnseenLeechersMakeAnHonestSeederSuspect` | [shown to be impossible](bugs/K24-unseen-leechers.md) | |
+| `AFoundersPartOfABlockPassesForInflation` | [tried and failed](bugs/founders-disturb-each-others-trials.md) | |
 | `ALyingMachineMintsItsTakes` | [shown to be impossible](bugs/K36-lying-machine-mints.md) | |
 | `ADownloadBacksClaimsOnBothSidesOfTheSwitchFromLevel1` | [tried and failed](bugs/K40-switch-from-level-1.md) | |
 | `ALateSeederLosesItsBackingAtASwitchWithoutHistory` | [shown to be impossible](bugs/K40-switch-from-level-1.md) | While no window waits for history. |
@@ -616,6 +618,7 @@ These are the tests of the README's known issues, in its order. Each state links
 | `ARouteOfOverThreeSecondsLosesItsFirstClients` | [shown to be impossible](queue-or-route.md) | |
 | `TheSecondOfTwoOverdueAnnouncesIsRefused` | [tried and failed](bugs/an-election-outlasts-the-grace.md) | |
 | `AnOverloadedHTTPSPortResetsInPlaceOfAnswering` | [shown to be impossible](bugs/K67-an-overloaded-https-port-resets.md) | |
+| `ASecondSnatchAfterARestoreIsLeftOut` | [not reached](bugs/a-lost-snatch-without-bytes-is-written-twice.md) | It is the cost of a fix, and had no attempt of its own. |
 | `ABackupOfOverThreeDaysMovesBytesBetweenTorrents` | [tried and failed](bugs/F84-a-restore-moves-history.md) | The attempt ran in a model. Totals by torrent in the ledger were not built. |
 | `AnAttemptUnderAForgottenKeyTakesEffectAgain` | [shown to be impossible](bugs/K64-half-closed-write.md) | In bounded state. |
 | `AHalfClosedWriteIsRefused` | [shown to be impossible](bugs/K64-half-closed-write.md) | |

@@ -13,6 +13,6 @@ The same befell a `stopped` that the next run's `completed` overtook.
 
 **Later.** If a stale `started` came between the snatch and the late announce, the peer seemed to be downloading again, and was charged. So were bytes that the counter had held back in that grace.
 Now an announce of a peer that has snatched is free for that grace if it is not the peer's newest, or is a `stopped`, unless it echoes the last reply. Of 128,160 replays with copies and delays, 35 were charged too much before and none after. No other changed.
-The cost is that a deaf or refused client's repair is free if it begins and stops within a grace of the snatch.
+The cost is that a deaf or refused client's repair is free if it begins and stops within a grace of the snatch, which `TestKnownBugADeafClientsRepairRightAfterTheSnatchIsFree` shows.
 
 **Tests.** `TestBytesThatTheirSnatchHasOvertakenStayFreeForAGrace`, `TestAStaleStartGetsNoOvertakenBytesCharged` and `TestARepairRightAfterTheSnatchIsCharged` in `internal/core/torrent`.
