@@ -155,7 +155,7 @@ func unrepeated(tx *Tx, site Site, transfers []Transfer) []Transfer {
 	var log, undone []written
 	var unloggedBeforeMs int64
 	if tx.mark(restores, "") > 0 {
-		unloggedBeforeMs = tx.mark(upgradedAt, "")
+		unloggedBeforeMs = tx.UpgradedAtMs()
 	}
 	for i := range transfers {
 		t := &transfers[i]

@@ -11,6 +11,9 @@ const schemaVersion = 2
 // what it wrote, and wrote seeding time from the peers' rows.
 const upgradedAt = "upgraded_at"
 
+// UpgradedAtMs returns that mark, or zero. A transfer's seeding time is cut to the time since then.
+func (tx *Tx) UpgradedAtMs() int64 { return tx.mark(upgradedAt, "") }
+
 // stateTable had the cursors in version 1.
 const stateTable = `CREATE TABLE IF NOT EXISTS lanternhold_state (
 	id TINYINT PRIMARY KEY, version INT NOT NULL, moved_in BOOL NOT NULL DEFAULT 0, feed TEXT, peers TEXT) ENGINE=InnoDB`

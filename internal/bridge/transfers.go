@@ -80,7 +80,7 @@ func StageTransfers(tx *Tx, transfers []Transfer) {
 	type key struct{ member, torrent uint64 }
 	var sums []Transfer
 	positions, snatchedAt, seededAt := map[key]int{}, map[key]any{}, map[key]int64{}
-	sinceMs := tx.mark(upgradedAt, "")
+	sinceMs := tx.UpgradedAtMs()
 	for _, t := range transfers {
 		k := key{t.Member, t.SiteID}
 		if t.Snatched {

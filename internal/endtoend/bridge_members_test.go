@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -175,4 +176,33 @@ func TestTheLapseOfAnEarlierPeerLeavesHistoryToTheLatest(t *testing.T) {
 		b.await(history, "0 1 client 2 90")
 		b.exec("UPDATE history SET active = 1")
 	}
+}
+
+// The old bridge wrote seed time up to an announce at 0 s, the upgrade is at 1,000 s, and the peer stops at 1,800 s.
+func TestSeedTimeBeforeTheBridgesUpgradeIsKept(t *testing.T) {
+	t.Parallel()
+	const first = 1_700_000_000
+	b := newSmallSite(t, unit3dSite, 1)
+	pages := map[string]string{
+		"/v1/peer-changes": fmt.Sprintf(`"peers":[{"member":1,"site_id":1,"last_at":%d000,"announces":9}]`, first+1800),
+		"/v1/feed":         fmt.Sprintf(`"transfers":[{"member":1,"site_id":1,"at":%d000,"seeded_ms":5000000}]`, first+1800),
+	}
+	var due sync.Map
+	b.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		page, scripted := pages[r.URL.Path]
+		if _, isDue := due.Load(r.URL.Path); scripted && isDue && r.FormValue("after") == "" {
+			fmt.Fprintf(w, `{"next":"end",%s}`, page)
+		} else if scripted {
+			fmt.Fprintf(w, `{"next":%q}`, r.FormValue("after"))
+		}
+		return scripted
+	})
+	b.moveIn()
+	b.exec(`UPDATE lanternhold_marks SET value = %d000 WHERE name = 'upgraded_at';
+		INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, immune, seedtime, updated_at)
+		VALUES (1, 1, 'client', 0, 0, 1, 0, 3200, TIMESTAMP '1970-01-01 00:00:00' + INTERVAL %d SECOND)`, first+1000, first)
+	due.Store("/v1/peer-changes", true)
+	b.await("SELECT seedtime FROM history", "5000")
+	due.Store("/v1/feed", true)
+	b.await("SELECT seedtime, through > 0 FROM history, lanternhold_seeded", "5000 1")
 }

@@ -17,6 +17,11 @@ func utc(seconds string) string {
 // timestamp is utc for a column of the type TIMESTAMP, which converts from the connection's zone.
 func timestamp(seconds string) string { return bridge.FromSiteZone(utc(seconds)) }
 
+// secondsSince returns the time from a TIMESTAMP column until some Unix seconds.
+func secondsSince(column, seconds string) string {
+	return "TIMESTAMPDIFF(SECOND, " + bridge.InSiteZone(column) + ", " + utc(seconds) + ")"
+}
+
 var now = timestamp("UNIX_TIMESTAMP()")
 
 // known joins a staged table x to its member's group, and leaves out the rows whose
@@ -52,7 +57,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 			peers.agent = IF(x.client = '', peers.agent, x.client), peers.uploaded = x.up, peers.downloaded = x.down, peers.left = x.lacking,
 			peers.seeder = x.lacking = 0, peers.active = x.live, peers.visible = x.live, peers.updated_at = ` + at)
 	// The assignments run from left to right, so seed time sees the row as it was.
-	gap := "TIMESTAMPDIFF(SECOND, " + bridge.InSiteZone("history.updated_at") + ", " + utc("x.at") + ")"
+	gap := secondsSince("history.updated_at", "x.at")
 	// The end of a peer, as by its lapse, can come after a later announce of another. A row that only a transfer has made has no agent.
 	overtaken := "(NOT x.live AND history.agent <> '' AND COALESCE(" + gap + " < 0, 0))"
 	history := `INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at)

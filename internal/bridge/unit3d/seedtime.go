@@ -23,9 +23,22 @@ func estimateSeedTimes(tx *bridge.Tx, write func()) {
 		tx.Exec("UPDATE lanternhold_peers x" + seededOf + historyOf + " SET s.estimated = s.estimated " + sign + " CAST(h.seedtime AS SIGNED)")
 	}
 	openSeedTimes(tx, "lanternhold_peers")
+	exemptTimeBeforeUpgrade(tx)
 	add("-")
 	write()
 	add("+")
+}
+
+// exemptTimeBeforeUpgrade keeps the part of a gap that lies before the bridge's upgrade out of the estimate. No transfer will replace it.
+func exemptTimeBeforeUpgrade(tx *bridge.Tx) {
+	upgradedSec := tx.UpgradedAtMs() / 1000
+	if upgradedSec == 0 {
+		return
+	}
+	secondsUntil := func(at string) string { return secondsSince("h.updated_at", at) }
+	tx.Exec("UPDATE lanternhold_peers x"+seededOf+historyOf+" SET s.estimated = s.estimated - "+secondsUntil("LEAST(x.at, ?)")+
+		" WHERE h.seeder AND h.active AND x.lacking = 0 AND x.announces > 1 AND "+secondsUntil("x.at")+" BETWEEN 1 AND ? - 1 AND "+secondsUntil("?")+" > 0",
+		upgradedSec, seedGapSecMax, upgradedSec)
 }
 
 // settleSeedTimes follows the writing of the staged transfers.
