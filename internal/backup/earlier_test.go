@@ -38,12 +38,11 @@ func (b *busy) beginDownloadUnderToken() {
 	b.download(0)
 }
 
-// takeInLogTime returns a backup that is dated by the machines' clock.
-func (b *busy) takeInLogTime() *File {
-	began := time.UnixMilli(b.last.AtMs + 1)
+// takeOnASlowNode returns a backup that is dated long before the shards' time.
+func (b *busy) takeOnASlowNode() *File {
 	file, err := open(b.t, b.take())
 	must(b.t, err)
-	file.TakenAt = began
+	file.TakenAt = time.UnixMilli(b.last.AtMs).Add(-time.Hour)
 	return file
 }
 
@@ -76,7 +75,7 @@ func TestADownloadThatSpendsItsTokenDuringABackupStaysFree(t *testing.T) {
 			}
 			return err
 		}
-		if got := chargedAfterRestore(t, b.takeInLogTime()); got != c.want {
+		if got := chargedAfterRestore(t, b.takeOnASlowNode()); got != c.want {
 			t.Errorf("with a token that ends %s, %d bytes are charged", name, got)
 		}
 	}
@@ -99,7 +98,7 @@ func (b *busy) spendTokenAfterItsShardsCopy(before func()) {
 func TestADownloadWhoseTokenIsGrantedAndSpentDuringABackupStaysFree(t *testing.T) {
 	b := newBusy(t, 1)
 	b.spendTokenAfterItsShardsCopy(b.beginDownloadUnderToken)
-	if got := chargedAfterRestore(t, b.takeInLogTime()); got != 0 {
+	if got := chargedAfterRestore(t, b.takeOnASlowNode()); got != 0 {
 		t.Errorf("%d bytes are charged", got)
 	}
 }

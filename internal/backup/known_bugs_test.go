@@ -40,8 +40,8 @@ func TestKnownBugATokenThatNoCopyOfTheDirectoryHasIsLost(t *testing.T) {
 	b := newBusy(t, 1)
 	b.beginDownloadUnderToken()
 	b.spendTokenAfterItsShardsCopy(func() {})
-	file := b.takeInLogTime()
-	file.Earlier = nil
+	file := b.takeOnASlowNode()
+	file.Earlier, file.Lease = nil, 0
 	charged := chargedAfterRestore(t, file)
 	knownbug.Expect(t, charged == 0, "%d bytes are charged", charged)
 }

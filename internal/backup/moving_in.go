@@ -96,7 +96,7 @@ func (b *movingIn) State(group fsm.Group, history fsm.Archive) (snapshot []byte,
 	}
 	switch shard := m.(type) {
 	case *torrent.Shard:
-		shard.NoteRestore(b.TakenAt.UnixMilli(), b.terms)
+		shard.NoteRestore(shard.HeldAfterMs(b.Lease), b.terms)
 	case *ledger.Shard:
 		shard.NoteRestore()
 	}

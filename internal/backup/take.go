@@ -57,7 +57,8 @@ func groupsInOrder(layout fsm.Layout) []fsm.Group {
 // Take writes a backup that holds everything acknowledged before the call.
 // What it has written is of no use if it fails.
 func Take(cluster Cluster, w io.Writer) error {
-	t := taker{cluster: cluster, lease: rand.Uint64(), writer: newWriter(w, cluster.ClusterID(), cluster.Layout(), time.Now())}
+	t := taker{cluster: cluster, writer: newWriter(w, cluster.ClusterID(), cluster.Layout(), time.Now())}
+	t.manifest.Lease = rand.Uint64()
 	earlier, err := t.cut(fsm.Directory)
 	if err == nil {
 		err = t.writeEarlier(earlierCopy{earlier, cluster.Layout().TorrentGroups()})
@@ -105,7 +106,6 @@ func retry(w io.Writer, step func(io.Writer) error) error {
 type taker struct {
 	*writer
 	cluster Cluster
-	lease   uint64
 }
 
 func (t *taker) writeShardSnapshots() (err error) {
@@ -153,7 +153,7 @@ func together(limit int, groups []fsm.Group, work func(fsm.Group) error) error {
 }
 
 func (t *taker) hold(shard fsm.Group, forMs int64) (wasHeld bool, _ error) {
-	reply, err := torrent.HoldOutbox.Call(t.cluster, shard, &torrent.Lease{ID: t.lease, ForMs: forMs})
+	reply, err := torrent.HoldOutbox.Call(t.cluster, shard, &torrent.Lease{ID: t.manifest.Lease, ForMs: forMs})
 	return reply.WasHeld, err
 }
 
@@ -198,7 +198,7 @@ func (t *taker) checkHeld(group fsm.Group, packed []byte) error {
 		return err
 	}
 	m, err := restoreMachine(t.manifest.Layout, group, snapshot, new(fsm.MemoryArchive))
-	if err == nil && !m.(*torrent.Shard).HeldBy(t.lease) {
+	if err == nil && !m.(*torrent.Shard).HeldBy(t.manifest.Lease) {
 		return fmt.Errorf("%w: the outbox was not held until its snapshot", fsm.ErrUnavailable)
 	}
 	return err

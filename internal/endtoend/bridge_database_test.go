@@ -38,6 +38,8 @@ func TestAnHourThatTheDatabasesZoneSkipsStopsNothing(t *testing.T) {
 	b.download(1, 1, 0)
 	b.download(1, 1, 1000)
 	b.await("SELECT u.downloaded, h.downloaded, p.downloaded FROM users u, history h, peers p", "1000 1000 1000")
+	b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: "stopped"})
+	b.await("SELECT seeder, client_downloaded FROM history", fmt.Sprint("1 ", torrentBytes))
 }
 
 // UNIT3D reads its times as UTC, and Gazelle compares them with NOW().

@@ -9,6 +9,9 @@
 **Fix.** A peer that has ended, and was last heard before `history.updated_at`, leaves those columns to the later one. The site's jobs never move that time.
 A row that a transfer has made may be dated after its announce, so one without an agent is always written.
 
+The tester of the change showed that a member's only client then passed for an earlier one in the hour that the database's zone skips, which is stored as its end. Its `stopped` left `seeder = 0`.
+The times are now compared as they are stored, and one in the future counts for nothing. `TestAnHourThatTheDatabasesZoneSkipsStopsNothing` shows it.
+
 **Cost.** A page of peers has one more statement.
 
 **Test.** `TestTheLapseOfAnEarlierPeerLeavesHistoryToTheLatest`. It feeds a real bridge and database with scripted peer changes, so that it need not wait for a lapse.

@@ -15,7 +15,10 @@ The site marks a row inactive after two hours, so a move that keeps the old trac
 | **The same, and it says nothing of other launches** | Built. |
 
 **Fix.** From feature level 3 a `peer` line with `event=stopped` is such a base, and UNIT3D's bridge sends its inactive rows so. Below level 3 it leaves them out as before.
-A Transmission's `stopped` under its next peer id goes on from the row only if the member has no other record at that endpoint, since the site stores no key that would tell them apart.
+A Transmission's `stopped` under its next peer id goes on from the row only if the member has no other Transmission in the swarm, since the site stores no key that would tell them apart.
+
+The tester of the change found two faults in its first form, and both are mended. It looked for other launches only at the same endpoint, so a `stopped` of one that had moved counted 9,000,100 bytes for 100 (`TestAnInactiveImportIsNoBaseForALaunchThatWasPaidElsewhere`).
+And 128 inactive rows filled a member's share of the swarm, so that its live row was dropped. They now stop at 64 (`TestInactiveImportsLeaveRoomForALivePeer`).
 
 Gazelle has no such mistake. Ocelot leaves a lapsed peer's row active.
 

@@ -11,13 +11,14 @@
 At first `salvage` kept one copy, from the earliest end. The tester of the change showed that one old shard then revived an ended freeleech on all the others: 27 of 27 downloads were free.
 
 A token that was granted and spent between the two copies was still lost. The shard's copy has the multiplier of each download's latest claim, so `restore` now takes that too, if the claim was made since the backup began.
-That also serves backups of earlier releases. Taking older claims as well was tried, and made a download free whose token had ended before the backup, in two of the tests below.
+At first that was judged by the backup's date, which is in whole seconds of one node's clock. The tester of the change ended a freeleech in the same second, and 1 GiB stayed free.
+The manifest now names the backup's lease, which each shard has dated by its own log. Taking older claims as well was tried, and made a download free whose token had ended before the backup, in two of the tests below.
 
-**Cost.** A backup holds the directory's snapshot twice, and a restore loads both. The file's version is unchanged, and earlier releases pass over the new entry.
+**Cost.** A backup holds the directory's snapshot twice, and a restore loads both. The file's version is unchanged, and earlier releases pass over the new entry and the lease.
 
 **What cannot be mended.** A backup of an earlier release has one copy. If the download's latest claim is older than the backup, a token that was spent meanwhile gives the same file as one that the site removed just before,
 since the audit log does not name the tokens of a batch. The right charges are nothing and everything. `TestKnownBugATokenThatNoCopyOfTheDirectoryHasIsLost` shows it. The same goes for a salvaged directory whose snapshot is past the shard's end.
 
-A token that is granted after the backup began, and under which no shard's copy has a claim, is a [lost rule](a-download-across-a-restore.md) like one that is granted a second later.
+A token that is granted after the backup began, and under which no shard's copy has a claim since its lease, is a [lost rule](a-download-across-a-restore.md) like one that is granted a second later.
 
 **Tests.** `TestADownloadThatSpendsItsTokenDuringABackupStaysFree`, `TestADownloadWhoseTokenIsGrantedAndSpentDuringABackupStaysFree` and `TestASalvagedDownloadIsFreeIfItsTokenOutlastedItsOwnShard` in `internal/backup`.

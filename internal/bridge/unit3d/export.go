@@ -59,7 +59,8 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	// The assignments run from left to right, so seed time sees the row as it was.
 	gap := secondsSince("history.updated_at", "x.at")
 	// The end of a peer, as by its lapse, can come after a later announce of another. A row that only a transfer has made has no agent.
-	overtaken := "(NOT x.live AND history.agent <> '' AND COALESCE(" + gap + " < 0, 0))"
+	// The times are compared as they are stored, since all of an hour that the site's zone skips becomes its end.
+	overtaken := "(NOT x.live AND history.agent <> '' AND COALESCE(history.updated_at > " + at + " AND history.updated_at <= " + now + ", 0))"
 	history := `INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at)
 		SELECT x.member_id, x.torrent, x.client, x.up, x.down, x.any_seeding OR x.lacking = 0, x.any_live, COALESCE(g.is_immune, 0), ` + at + ", " + at + `
 		FROM lanternhold_peers x` + known + seededOf + announced + `

@@ -87,10 +87,11 @@ func (s *Shard) importedAs(sw *swarm, p *peer, r *count.Record, a *model.Announc
 		(sw.listensAt(p, a.Addr) || sw.endpointsOf(p) == endpoints{}) && (!s.importedInactive(p) || sw.mayEndLastLaunch(p, a))
 }
 
-// mayEndLastLaunch reports whether a is a stopped from an endpoint at which its member has no record but p.
+// mayEndLastLaunch reports whether a is a stopped, and p its member's only Transmission in the swarm. A later launch
+// that the other tracker has paid may be on record at any endpoint.
 func (sw *swarm) mayEndLastLaunch(p *peer, a *model.Announce) bool {
-	elsewhere := func(other *peer) bool { return other.id == p.id || !sw.listensAt(other, a.Addr) }
-	return a.Event == model.EventStopped && sw.latestExcept(a.Member, elsewhere) == noPeer
+	noRival := func(other *peer) bool { return other.id == p.id || !count.IsTransmission(&other.id) }
+	return a.Event == model.EventStopped && sw.latestExcept(a.Member, noRival) == noPeer
 }
 
 // predecessor returns the latest of the namesakes, and decodes it into r.

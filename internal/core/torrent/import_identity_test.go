@@ -117,3 +117,33 @@ func TestAnInactiveImportLeavesTheLivePeerAtItsEndpointListed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInactiveImportIsNoBaseForALaunchThatWasPaidElsewhere(t *testing.T) {
+	r, a := newSiteRig(t), peerOf(1, 1)
+	copy(a.PeerID[:], "-TR3000-")
+	crashed, later := saying(a, model.EventStopped, 0, 100, 900), saying(a, 0, 5000, 900, 0)
+	crashed.Key, later.Key, later.Addr, later.PeerID[19] = 0, 0, addrOf(7), 'x'
+	r.importPeers(crashed, later)
+	a.PeerID[19] = 'y'
+	r.pass(usualIntervalMs / 3)
+	r.send(saying(a, model.EventStopped, 5100, 900, 0), 0)
+	if got := r.totals(); got.uploaded > 100 || got.downloaded+got.snatches != 0 {
+		t.Errorf("%+v count, of 100 bytes of upload", got)
+	}
+}
+
+func TestInactiveImportsLeaveRoomForALivePeer(t *testing.T) {
+	r, live := newSiteRig(t), peerOf(1, 1)
+	var rows []model.Announce
+	for n := range 250 {
+		row := saying(live, model.EventStopped, 5, 0, 0)
+		row.Addr, row.PeerID[0], row.PeerID[19] = addrOf(1000+n), 'x', byte(n)
+		rows = append(rows, row)
+	}
+	r.importPeers(append(rows, saying(live, 0, 1000, 0, 0))...)
+	r.pass(usualIntervalMs / 3)
+	r.send(saying(live, 0, 1700, 0, 0), 0)
+	if got := r.totals(); got.uploaded != 700 {
+		t.Errorf("%d bytes of 700 count", got.uploaded)
+	}
+}

@@ -23,11 +23,14 @@ func (s *Shard) importPeers(_ fsm.Stamp, peers *Announces) (codec.Empty, error) 
 		refused := a.CountOnly
 		if a.Event == model.EventStopped && s.importing {
 			a.Event, a.CountOnly = model.EventNone, true
+			if sw.recordsOf(a.Member) >= UnlistedPerMemberMax && sw.find(a.Member, &a.PeerID) == noPeer {
+				continue // the rest of its share is for its live peers
+			}
 		}
 		if self := s.importPeer(sw, a); self != noPeer {
 			sw.edit(self).activity.announces = 0
 			if a.CountOnly && !refused {
-				sw.edit(self).flags &^= flagCutOff
+				sw.edit(self).flags &^= flagCutOff | flagReplaced
 			}
 			if s.importing {
 				sw.importedAtMs = s.clock.NowMs
