@@ -11,7 +11,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
-| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 168 | 0 |
+| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 169 | 0 |
 | tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 41 | 57 |
 | shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 21 | 56 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
@@ -439,6 +439,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [the-bridge-deadlocks-the-sites-writes](bugs/the-bridge-deadlocks-the-sites-writes.md) | breaks no promise | `TestAWriteOfTheSiteInTheMiddleOfAPageIsNoDeadlock` | A transaction that locks several rows in another order can still meet a deadlock, as beside any other writer. |
 | [the-bridge-locks-torrents-before-members](bugs/the-bridge-locks-torrents-before-members.md) | fixed | `TestATransactionOfTheSiteOnAMemberAndThenATorrentIsNoDeadlock` | |
 | [the-bridge-needs-undocumented-rights](bugs/the-bridge-needs-undocumented-rights.md) | fixed | `TestCreditIsPaidOnceAcrossARestore` | |
+| [the-bridges-upgrade-drops-seed-time](bugs/the-bridges-upgrade-drops-seed-time.md) | fixed | `TestSeedTimeBeforeTheBridgesUpgradeIsKept` | |
 | [the-feed-scores-a-window-for-each-page](bugs/the-feed-scores-a-window-for-each-page.md) | fixed | `TestAWindowUnderTwoSiteIDsIsReadOnce` | |
 | [the-restores-steps-drop-a-freeleech](bugs/the-restores-steps-drop-a-freeleech.md) | fixed | `TestASecondUploadHasPlainRules` | |
 | [the-sites-own-seed-time-is-overwritten](bugs/the-sites-own-seed-time-is-overwritten.md) | fixed | `TestSeedTimeWhileNoBridgeRanIsWritten` | |
