@@ -9,26 +9,27 @@ import (
 // time on. That version's state does not tell those bytes from a bare fall in left.
 type EarlierDownloads struct {
 	FromMs int64
-	// Free lists the downloads that were not charged, in order of member. Unnamed sums the others.
-	Free    []FreeDownload
+	// Named lists the last members' downloads, newest first. Unnamed sums those before.
+	Named   []EarlierDownload
 	Unnamed int64
 }
 
 // Code implements codec.Value.
 func (e *EarlierDownloads) Code(c *codec.Coder) {
 	codec.Int(c, &e.FromMs)
-	codec.Slice(c, &e.Free)
+	codec.Slice(c, &e.Named)
 	codec.Int(c, &e.Unnamed)
 }
 
-// FreeDownload is what one member downloaded without charge.
-type FreeDownload struct {
-	Member model.MemberID
-	Bytes  int64
+// EarlierDownload is one member's.
+type EarlierDownload struct {
+	Member        model.MemberID
+	Charged, Free int64
 }
 
 // Code implements codec.Value.
-func (d *FreeDownload) Code(c *codec.Coder) {
+func (d *EarlierDownload) Code(c *codec.Coder) {
 	d.Member.Code(c)
-	codec.Int(c, &d.Bytes)
+	codec.Int(c, &d.Charged)
+	codec.Int(c, &d.Free)
 }

@@ -117,7 +117,7 @@ func (f *Finalizer) seal(due torrent.DueWindows, priors *priorReader) (err error
 	}
 	earlier := f.readEarlier(due)
 	for _, sum := range earlier {
-		for _, d := range sum.Free {
+		for _, d := range sum.Named {
 			members = append(members, d.Member)
 		}
 	}

@@ -1,7 +1,9 @@
 package v2
 
 import (
+	"cmp"
 	"iter"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -12,18 +14,18 @@ import (
 // Version 1 forgets a leecher in the window after it finishes, but its uploader may report much later.
 // So from level 3 the window that converts that version's state is told what the recorded ones reported.
 
-// earlierFreeMax bounds the free downloaders that a seal names for one window. A larger crowd
+// earlierNamedMax bounds the downloaders that a seal names for one window. The rest of a crowd
 // is taken for real, as version 1 took one of thirteen.
-const earlierFreeMax = 64
+const earlierNamedMax = 64
 
-// EarlierFromMs returns the start of the recorded windows whose downloads could add
-// to a window's backing, or zero. It needs only Policy and ScorerState.
+// EarlierFromMs returns the start of the recorded windows whose downloads could be
+// part of a window's backing, or zero. It needs only Policy and ScorerState.
 func EarlierFromMs(in *evidence.Inputs) int64 {
 	if !in.Policy.Has(model.Level3) || !isOfVersion1(in.ScorerState) {
 		return 0
 	}
 	s, err := stateFromV1(in)
-	if err != nil || len(s.history) == 0 || s.open.excuse == 0 && s.history.Since(0).Excuse == 0 {
+	if err != nil || len(s.history) == 0 || s.open.received <= 0 && s.open.excuse == 0 && s.history.Since(0).Spare == 0 && s.history.Since(0).Excuse == 0 {
 		return 0 // Window reports an error
 	}
 	oldest := 0
@@ -48,36 +50,43 @@ func SumEarlier(fromMs int64, windows iter.Seq[*evidence.Inputs]) *evidence.Earl
 		}
 	}
 	earlier := &evidence.EarlierDownloads{FromMs: fromMs}
-	var all, free int64
+	slices.SortStableFunc(state.Active, func(a, b downloads.Downloader) int { return cmp.Compare(b.ToMs, a.ToMs) })
 	for i := range state.Active {
-		d := &state.Active[i]
-		if all = model.Add(all, d.Backing); d.Free > 0 {
-			earlier.Free, free = append(earlier.Free, evidence.FreeDownload{Member: d.Member, Bytes: d.Free}), model.Add(free, d.Free)
+		if d := &state.Active[i]; d.Backing > 0 && len(earlier.Named) < earlierNamedMax {
+			earlier.Named = append(earlier.Named, evidence.EarlierDownload{Member: d.Member, Charged: d.Backing - d.Free, Free: d.Free})
+		} else {
+			earlier.Unnamed = model.Add(earlier.Unnamed, d.Backing)
 		}
 	}
-	if len(earlier.Free) > earlierFreeMax {
-		earlier.Free, free = nil, 0
-	}
-	earlier.Unnamed = all - free
 	return earlier
 }
 
-// unusedOf returns the earlier downloads that are left if all claims of their time have used them first.
-// surplus is the open period's.
-func (s *state) unusedOf(earlier *evidence.EarlierDownloads, surplus int64) lots.List {
+// unusedOf returns the earlier downloads that are left if all claims of their time have used the oldest first, and how many
+// more of the bytes that the state alone keeps may have been reported. surplus is the open period's.
+func (s *state) unusedOf(earlier *evidence.EarlierDownloads, surplus, kept int64) (unused lots.List, more int64) {
 	if earlier == nil {
-		return nil
+		return nil, kept
 	}
-	parts := []lots.Lot{lots.New(0, earlier.Unnamed, 0)}
-	for _, d := range earlier.Free {
-		parts = append(parts, lots.New(d.Member, 0, d.Bytes))
+	var newest []lots.Lot
+	for _, d := range earlier.Named {
+		newest = append(newest, lots.New(d.Member, d.Charged, d.Free))
 	}
-	reported, since := lots.Sum(parts), s.history.Since(earlier.FromMs)
+	newest = append(newest, lots.New(0, earlier.Unnamed, 0))
+	reported, since := lots.List(newest).Bytes(), s.history.Since(earlier.FromMs)
 	unclaimed := model.Add(surplus, since.Spare)
 	used := max(0, since.Received-unclaimed)
 	for i := range s.closed {
 		// Version 1 could pay an open period more than it left it on closing.
 		used = model.Add(used, max(0, s.closed[i].drawn()-s.closed[i].received))
 	}
-	return reported.Share(min(unclaimed, reported.Bytes()-used))
+	var parts []lots.Lot
+	left, more := min(unclaimed, reported-used), min(kept, reported)
+	for _, lot := range newest {
+		lot, _ = lot.Split(left)
+		// No audit can have asked the leechers whose transfers span the switch, so their free bytes pass for charged.
+		spanning, rest := lot.Split(more)
+		parts = append(parts, rest, lots.New(lot.Member, spanning.Bytes(), 0))
+		left, more = left-lot.Bytes(), more-spanning.Bytes()
+	}
+	return lots.Sum(parts), more
 }

@@ -72,3 +72,32 @@ func TestTheEarlierDownloadsBackNothingBeyondWhatWasReported(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSwitchFromLevel1KnowsWhoseDownloadsAreLeft(t *testing.T) {
+	const size = 1 << 30
+	in := func(window int64) model.Period {
+		return model.Period{FromMs: firstMs + window*windowMs, ToMs: firstMs + window*windowMs + 1000}
+	}
+	download := func(member model.MemberID, window int64, percent model.Percent) evidence.Claim {
+		return evidence.Claim{Member: member, Period: in(window), Downloaded: size, LeftBefore: size, DownPercent: percent}
+	}
+	for name, c := range map[string]struct {
+		claims                       []evidence.Claim
+		claimed, wantLeast, wantMost int64
+	}{
+		"its own, forgotten":  {[]evidence.Claim{download(1, 0, 100)}, size, 0, 0},
+		"its own, remembered": {[]evidence.Claim{download(1, 3, 100)}, size, 0, 0},
+		"its own, free":       {[]evidence.Claim{download(1, 3, 0)}, size, 0, 0},
+		"its own, and then another's": {
+			[]evidence.Claim{download(1, 0, 100), {Member: 3, Period: in(0), Uploaded: size, UpPercent: 100}, download(2, 1, 100)}, size, size, size,
+		},
+		"two free copies": {[]evidence.Claim{download(2, 2, 0), download(2, 3, 0)}, 3 * size, size, size * 5 / 4},
+	} {
+		h := newHistory(1, false)
+		h.size, h.reports = size, nil
+		h.claims = append(slices.Clone(c.claims), evidence.Claim{Member: 1, Period: during(0, 8), Uploaded: c.claimed, UpPercent: 100, Stopped: true})
+		if h.play(t, 4); h.backed[1] < c.wantLeast || h.backed[1] > c.wantMost {
+			t.Errorf("%s: %d MiB are backed", name, h.backed[1]>>20)
+		}
+	}
+}

@@ -61,8 +61,7 @@ func (s *state) excuseUnreported(old *v1.State, earlier *evidence.EarlierDownloa
 	proved := max(0, reported-max(0, all.Received-unclaimed))
 	recent := min(reportedLately, last.Received-unreported, model.Add(surplus, last.Spare))
 	kept := max(0, min(unclaimed-unreported, max(proved, recent)))
-	further := s.unusedOf(earlier, surplus)
-	further = further.Share(further.Bytes() - kept)
+	further, kept := s.unusedOf(earlier, surplus, kept)
 	s.funds = signed(float64(s.funds) - float64(balance.Slack*float64(unclaimed-kept-further.Bytes())))
 
 	// The newest bytes are kept first.

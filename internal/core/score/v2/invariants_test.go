@@ -218,7 +218,7 @@ func TestAStateOfVersion1IsConverted(t *testing.T) {
 
 // A change to this digest changes what recorded windows replay to. After a release it takes a new version.
 func TestGolden(t *testing.T) {
-	for level, want := range map[model.Level]string{model.Level2: "7b32b2416e92ae48e185c98f", model.Level3: "4ee3f9a6396afb65bf6195c0"} {
+	for level, want := range map[model.Level]string{model.Level2: "7b32b2416e92ae48e185c98f", model.Level3: "cc0005f2ee5f89d8fe801831"} {
 		digest := sha256.New()
 		for seed := range uint64(60) {
 			h := newHistory(seed, seed%4 == 0)
