@@ -11,7 +11,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
-| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 169 | 0 |
+| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 170 | 0 |
 | tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 41 | 57 |
 | shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 21 | 56 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
@@ -320,6 +320,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [an-old-witness-is-not-outdated](bugs/an-old-witness-is-not-outdated.md) | fixed | `TestAProcessFromBeforeToursIsOutdatedAndYieldsOnlyToItsSuccessor` | |
 | [an-outage-opens-a-run](bugs/an-outage-opens-a-run.md) | shown to be impossible | `TestARefusedRequestThatComesAgainAfterAnOutageOpensNoRun` | `ARepeatAfterARestoreOpensARun` |
 | [an-overtaken-stopped-counts-a-run-twice](bugs/an-overtaken-stopped-counts-a-run-twice.md) | tried and failed | `TestAnOvertakenStoppedIsNoWholeRun` | `AnAnnounceThatALaterRunOvertakesCanCountTooMuch` |
+| [an-own-download-backs-a-claim-at-the-switch](bugs/an-own-download-backs-a-claim-at-the-switch.md) | fixed | `TestTheSwitchFromLevel1KnowsWhoseDownloadsAreLeft` | |
 | [an-unparsed-forwarded-address-refuses-all](bugs/an-unparsed-forwarded-address-refuses-all.md) | fixed | `TestOnlyTrustedProxiesNameTheClient` | |
 | [anyone-fills-an-audits-take](bugs/anyone-fills-an-audits-take.md) | fixed | `TestAnAuditOfOneMemberTakesNoCallFromElsewhere` | |
 | [aria2-at-a-new-address-loses-bytes](bugs/aria2-at-a-new-address-loses-bytes.md) | tried and failed | `TestAria2ResumesAtANewAddress` | `Aria2WhoseStoppedFailsLosesARunAtANewAddress` |

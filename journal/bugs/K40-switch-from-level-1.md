@@ -34,9 +34,9 @@ In the second that seeder's bytes are recent, and a quarter of the earlier leech
 The second passes both tests, but takes what level 1 paid against a bare fall in `left` from whoever claims next. It left 50 honest swarms over 3% short, where there is now one. The third backs far more twice.
 So the windows do not settle the double backing: they do not say either whose claim a bare fall has paid.
 
-**The fourth, as built.** It pays the stopping client, in a cluster that goes from level 1 straight to 3. `Due` says which windows convert a state that would lose backing, and from when. The finalizer reads those recorded windows,
+**The fourth, as built.** It pays the stopping client, in a cluster that goes from level 1 straight to 3. `Due` says which windows convert a state with unclaimed backing, and from when. The finalizer reads those recorded windows,
 sums their downloads by version 2's rules, and seals the sum into the inputs, so that the window replays from its own record. What is left of the sum after all claims of that time stays as backing, if that is more than the state proves.
-Up to 64 free downloaders keep their names, so the rules on free downloads apply to them. A larger crowd is taken for real, as at level 1.
+The last 64 downloaders [keep their names](an-own-download-backs-a-claim-at-the-switch.md), so the rules on own and free downloads apply to them. A larger crowd is taken for real, as at level 1.
 
 On 1,000 new swarms for each row, one seeder claims at once, and another up to 17 windows after its bytes moved. Each cell has the result before, after, and for level 3 without a switch.
 
@@ -49,6 +49,8 @@ On 1,000 new swarms for each row, one seeder claims at once, and another up to 1
 
 The first version had 6, 174 and 174 in the last column. Version 1 can pay an open period more than it leaves it on closing, so what its closed periods have overdrawn now counts as used. We did not trace the four swarms that remain.
 The tripler is paid 2.9% beyond its true bytes, against 0.9% before and 0.8% without a switch. In about one swarm of a hundred the other seeder gets less than before, since the late claim now competes with it.
+
+On real processes, upgraded from 36a7eba, such a seeder was paid its GiB, and one whose leecher had only let `left` fall was not.
 
 **Cost.** A new command, and a flag in the inputs that earlier records have clear. Each torrent's first window after the switch reads up to a horizon of its history, which delays that window. That was not measured at full size.
 
