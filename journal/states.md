@@ -15,7 +15,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 41 | 57 |
 | shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 21 | 56 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
-| not reached | | K44-K46, K51-K52, K73-K76, K80-K84 | 3 | 3 |
+| not reached | | K44-K46, K51-K52, K73-K76, K80-K84 | 4 | 4 |
 
 ## F numbers
 
@@ -441,6 +441,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [the-bridge-locks-torrents-before-members](bugs/the-bridge-locks-torrents-before-members.md) | fixed | `TestATransactionOfTheSiteOnAMemberAndThenATorrentIsNoDeadlock` | |
 | [the-bridge-needs-undocumented-rights](bugs/the-bridge-needs-undocumented-rights.md) | fixed | `TestCreditIsPaidOnceAcrossARestore` | |
 | [the-bridges-upgrade-drops-seed-time](bugs/the-bridges-upgrade-drops-seed-time.md) | fixed | `TestSeedTimeBeforeTheBridgesUpgradeIsKept` | |
+| [the-bridges-upgrade-repeats-snatches](bugs/the-bridges-upgrade-repeats-snatches.md) | not reached | | `TheBridgesUpgradeCountsItsLastSnatchesTwice` |
 | [the-feed-scores-a-window-for-each-page](bugs/the-feed-scores-a-window-for-each-page.md) | fixed | `TestAWindowUnderTwoSiteIDsIsReadOnce` | |
 | [the-restores-steps-drop-a-freeleech](bugs/the-restores-steps-drop-a-freeleech.md) | fixed | `TestASecondUploadHasPlainRules` | |
 | [the-sites-own-seed-time-is-overwritten](bugs/the-sites-own-seed-time-is-overwritten.md) | fixed | `TestSeedTimeWhileNoBridgeRanIsWritten` | |
@@ -622,6 +623,7 @@ These are the tests of the README's known issues, in its order. Each state links
 | `AnOverloadedHTTPSPortResetsInPlaceOfAnswering` | [shown to be impossible](bugs/K67-an-overloaded-https-port-resets.md) | |
 | `ASecondSnatchAfterARestoreIsLeftOut` | [not reached](bugs/a-lost-snatch-without-bytes-is-written-twice.md) | It is the cost of a fix, and had no attempt of its own. |
 | `ABackupOfOverThreeDaysMovesBytesBetweenTorrents` | [tried and failed](bugs/F84-a-restore-moves-history.md) | The attempt ran in a model. Totals by torrent in the ledger were not built. |
+| `TheBridgesUpgradeCountsItsLastSnatchesTwice` | [not reached](bugs/the-bridges-upgrade-repeats-snatches.md) | |
 | `AnAttemptUnderAForgottenKeyTakesEffectAgain` | [shown to be impossible](bugs/K64-half-closed-write.md) | In bounded state. |
 | `AHalfClosedWriteIsRefused` | [shown to be impossible](bugs/K64-half-closed-write.md) | |
 | `AReaderThatIsFarBehindMissesAPeersEnd` | [breaks no promise](limits-that-break-no-promise.md) | The feed says `gap`, as promised. |
