@@ -10,7 +10,7 @@ Three free copies by one leecher also backed two, where either level allows one.
 **Fix.** The seal names the last 64 downloaders, whatever their terms, for every state that has unclaimed backing. The newest downloads are taken for the unused ones, since a member downloads before it serves.
 What the state keeps gets those names too, and is at most what the recorded windows back. Its free bytes pass for charged, as they did, so that no transfer across the switch waits for an audit.
 
-The figures for late seeders are unchanged. The tester's script gives what level 3 alone does in those cases. The last of them, a free download that version 1 remembers, was mended after that run and is shown only by the test.
+The figures for late seeders are unchanged. After a restore of a level 1 backup, the tester's script gives what level 3 alone does in those cases.
 
 **Cost.** More torrents read their history at the switch. The downloads before the last 64 members' have no names.
 
