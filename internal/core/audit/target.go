@@ -81,7 +81,8 @@ func (r *round) proposeAudits(t *target) {
 		isolated := isolate && c.SwarmAtMs > r.freshSinceMs() && canSpare(c)
 		// A serving audit comes once trials have nothing more to tell.
 		wantsServing := r.wantsServing(c, t.ordered) || r.wantsFirstPiece(t, c)
-		servingFirst := c.Trials.Conclusive() && wantsServing
+		lastHost := c.Trials.Unreached() && len(c.Trials.Shown) == len(r.hosts)-1 && t.Unproved && t.Held > 0
+		servingFirst := (c.Trials.Conclusive() || lastHost) && wantsServing
 		switch {
 		case c.Audited, r.reserved[witnessInSwarm{infoHash: c.InfoHash, member: c.Member}]:
 			capacity--

@@ -82,8 +82,8 @@ func (b *Buffer) AuditHistory(member model.MemberID) AuditHistory {
 // So does the first if trials could neither dial it nor get its call, since a client that is refused shuns that witness host.
 func (b *Buffer) Invites(member model.MemberID) bool {
 	audits, trials := b.AuditHistory(member), b.TrialHistory(member)
-	asked, unreached := audits.Idle+audits.Busy+audits.Sampled, len(trials.Shown) > 0 && trials.Passed+trials.Usable == 0
-	return audits.Verified == 0 && (asked%2 == 1 || asked == 0 && unreached)
+	asked := audits.Idle + audits.Busy + audits.Sampled
+	return audits.Verified == 0 && (asked%2 == 1 || asked == 0 && trials.Unreached())
 }
 
 func (b *Buffer) countOutcome(t *evidence.Trial, policy *model.Policy) {

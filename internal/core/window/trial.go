@@ -197,6 +197,9 @@ func (h *TrialHistory) Conclusive() bool {
 	return h.Passed > min(h.Usable, 1) || h.Fruitless >= fruitlessMax && h.Usable == 0 || h.Fruitless >= fruitlessWithExcessMax
 }
 
+// Unreached reports whether trials here have named ports to the member, and none has had a result.
+func (h *TrialHistory) Unreached() bool { return len(h.Shown) > 0 && h.Passed+h.Usable == 0 }
+
 // Promising reports whether trials here have shown an excess, and may go on to.
 func (h *TrialHistory) Promising() bool { return h.Usable > 0 && !h.Conclusive() }
 
