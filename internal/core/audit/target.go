@@ -79,7 +79,7 @@ func (r *round) proposeAudits(t *target) {
 	for i := 0; i < len(t.candidates) && capacity > 0; i++ {
 		c := &t.candidates[i]
 		isolated := isolate && c.SwarmAtMs > r.freshSinceMs() && canSpare(c)
-		// A serving audit comes once trials have nothing more to tell.
+		// A serving audit comes once trials have nothing more to tell, or would use up the last host that the member may call.
 		wantsServing := r.wantsServing(c, t.ordered) || r.wantsFirstPiece(t, c)
 		lastHost := c.Trials.Unreached() && len(c.Trials.Shown) == len(r.hosts)-1 && t.Unproved && t.Held > 0
 		servingFirst := (c.Trials.Conclusive() || lastHost) && wantsServing

@@ -113,3 +113,21 @@ func TestTheFirstAuditInvitesAMemberThatNoTrialReached(t *testing.T) {
 		}
 	}
 }
+
+func TestADialledTrialForgetsTheHostsThatWereShown(t *testing.T) {
+	for _, level := range []model.Level{model.Level2, model.Level3} {
+		h := newHearingAt(t, level, 64)
+		shown := func() int {
+			return len(call(h.rig, torrent.FindCandidates, torrent.CandidatesRequest{Members: []model.MemberID{1}, Limit: 1})[0].Trials.Shown)
+		}
+		h.missTrial()
+		before := shown()
+		h.assign()
+		h.says(0)
+		h.dialled()
+		h.says(192)
+		if after := shown(); before != 1 || (after == 0) != (level == model.Level3) {
+			t.Errorf("at level %d it had been shown %d hosts, and then %d", level, before, after)
+		}
+	}
+}

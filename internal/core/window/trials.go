@@ -279,6 +279,9 @@ func (b *Buffer) closeTrial(s *subject, end evidence.TrialEnd, clock *Clock, pol
 		b.closed.unreported = append(b.closed.unreported, s.trial.missingReport(result.ToMs))
 	}
 	s.count(&result)
+	if result.Dialled && policy.Has(model.Level3) {
+		s.Shown = nil // or its trials would pass over those hosts for good, and too few might be left to convict
+	}
 	if _, usable := result.Multiple(); usable {
 		s.excessPeer = s.trial.peer
 	}
