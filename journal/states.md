@@ -11,11 +11,11 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
-| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 170 | 0 |
-| tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 41 | 57 |
+| fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 171 | 0 |
+| tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 43 | 58 |
 | shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 21 | 56 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
-| not reached | | K44-K46, K51-K52, K73-K76, K80-K84 | 4 | 4 |
+| not reached | | K44-K46, K51-K52, K73-K76, K80-K84 | 3 | 3 |
 
 ## F numbers
 
@@ -259,6 +259,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-pause-beside-a-choked-node-withdraws-a-sound-one](bugs/a-pause-beside-a-choked-node-withdraws-a-sound-one.md) | tried and failed | `TestPausesBesideAChokedNodeLeaveTheOthersInService` | `ALongPauseBesideAChokedNodeWithdrawsTheThird` |
 | [a-paused-download-is-charged-across-a-restore](bugs/a-paused-download-is-charged-across-a-restore.md) | tried and failed | `TestAPausedDownloadKeepsTheBackupsFreeleechOnlyAcrossTheRestore` | `AnAddedURLTakesTheBackupsFreeleechFromTheFirst` |
 | [a-pin-stops-housekeeping](bugs/a-pin-stops-housekeeping.md) | fixed | `TestWindowsThatCannotBeKeptYetStopNoOtherHousekeeping` | |
+| [a-port-that-was-shut-once-prevents-conviction](bugs/a-port-that-was-shut-once-prevents-conviction.md) | fixed | `TestADialledTrialForgetsTheHostsThatWereShown` | |
 | [a-proxy-that-changes-host-loses-bytes](bugs/a-proxy-that-changes-host-loses-bytes.md) | shown to be impossible | | `AProxyThatChangesHostAndDropsIDsLosesBytes` |
 | [a-quick-restore-loses-transmissions-bytes](bugs/a-quick-restore-loses-transmissions-bytes.md) | fixed | `TestTrackerIDsCarryWhatALostClusterHeardHoweverSoonTheRestore` | |
 | [a-record-pays-for-lies-in-outages](bugs/a-record-pays-for-lies-in-outages.md) | tried and failed | `TestARecordEarnsNoAllowanceAcrossAnOutage` | `CheatsArePaid/outage` |
@@ -316,6 +317,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [an-idle-resume-after-an-old-backup](bugs/an-idle-resume-after-an-old-backup.md) | fixed | `TestAClientThatResumedAfterABackupWithoutIDsKeepsItsLaterUpload` | For a deaf client it is K3. |
 | [an-inflater-passes-for-the-only-first-seeder](bugs/an-inflater-passes-for-the-only-first-seeder.md) | tried and failed | | `AnInflaterCanPassForTheOnlyFirstSeeder` |
 | [an-inflater-that-announces-first](bugs/an-inflater-that-announces-first.md) | fixed | `TestAnInflaterGainsNothingByAnnouncingFirst` | |
+| [an-invitation-comes-from-a-machine-that-is-shunned](bugs/an-invitation-comes-from-a-machine-that-is-shunned.md) | tried and failed | `TestAMemberThatCannotBeDialledIsShownEachHostBeforeAnyTwice`, `TestClientsBehindAProxyAreSeenToServe` | `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker/Transmission3` |
 | [an-old-backup-is-served-by-old-rules](bugs/an-old-backup-is-served-by-old-rules.md) | fixed | `TestAResumeAfterABackupOfAnyLevelCounts` | |
 | [an-old-witness-is-not-outdated](bugs/an-old-witness-is-not-outdated.md) | fixed | `TestAProcessFromBeforeToursIsOutdatedAndYieldsOnlyToItsSuccessor` | |
 | [an-outage-opens-a-run](bugs/an-outage-opens-a-run.md) | shown to be impossible | `TestARefusedRequestThatComesAgainAfterAnOutageOpensNoRun` | `ARepeatAfterARestoreOpensARun` |
@@ -374,7 +376,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [libtorrent-with-two-addresses-loses-a-run](bugs/libtorrent-with-two-addresses-loses-a-run.md) | tried and failed | `TestLibtorrentWithTwoAddressesResumesAfterAFailedRequest` | `LibtorrentWithTwoAddressesLosesBytesWithoutReplies` |
 | [limit-forgets-earlier-convictions](bugs/limit-forgets-earlier-convictions.md) | fixed | `TestConvictionsFromBeforeTheSwitchCountTowardsTheLimit` | |
 | [logged-time-moves-a-gap](bugs/logged-time-moves-a-gap.md) | fixed | `TestAGapTouchesTheClaimThatBeganInItWhileLoggedTimeStood` | |
-| [members-behind-a-proxy-are-never-seen-to-serve](bugs/members-behind-a-proxy-are-never-seen-to-serve.md) | not reached | `TestMembersAtOneEndpointProveTheirDownloadsByCalling`, `TestClientsBehindAProxyAreSeenToServe` | `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker`, `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker/Transmission3` |
+| [members-behind-a-proxy-are-never-seen-to-serve](bugs/members-behind-a-proxy-are-never-seen-to-serve.md) | tried and failed | `TestMembersAtOneEndpointProveTheirDownloadsByCalling`, `TestClientsBehindAProxyAreSeenToServe` | `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker`, `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker/Transmission3` |
 | [members-share-a-quota](bugs/members-share-a-quota.md) | fixed | `TestOneMemberCannotUseUpAnothersQuota` | |
 | [mending-waits-for-a-lagging-replica](bugs/mending-waits-for-a-lagging-replica.md) | fixed | `TestAReplicaThatIsBehindIsNoPromptSourceOfHistory` | |
 | [missing-file-cannot-be-put-back](bugs/missing-file-cannot-be-put-back.md) | fixed | `TestAFileThatABackupLackedIsStoredAgain` | |
@@ -568,7 +570,7 @@ These are the tests of the README's known issues, in its order. Each state links
 | `ARingWithoutDataIsNotSuspected` | [tried and failed](bugs/a-ring-without-data-is-not-suspected.md) | |
 | `AnInflaterCanPassForTheOnlyFirstSeeder` | [tried and failed](bugs/an-inflater-passes-for-the-only-first-seeder.md) | A fix was undone. |
 | `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker` | [shown to be impossible](bugs/members-behind-a-proxy-are-never-seen-to-serve.md) | For a member that never calls. |
-| `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker/Transmission3` | [not reached](bugs/members-behind-a-proxy-are-never-seen-to-serve.md) | It would call a port that it was told first. The test has no such client. |
+| `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker/Transmission3` | [tried and failed](bugs/an-invitation-comes-from-a-machine-that-is-shunned.md) | With three machines, one of six still sends no piece. The test has no such client. |
 | `AFakerThatNoWitnessCanAskKeepsTheSlack` | [shown to be impossible](who-gets-the-slack.md) | |
 | `FakersThatNoAuditWasSentToArePaid` | [tried and failed](limits-of-estimation.md) | The attempt is older than 79328b7. |
 | `FakeSeedersHoldHonestUploadInASmallStormWithFewAudits` | [shown to be impossible](bugs/fakers-hold-a-small-storm.md) | |

@@ -35,7 +35,16 @@ The test is unchanged.
 The differences are within the seeds' spread. With the shuffle, the one seed of `TestFakersThatHideInTheTimingErrorAreNotPaid` was among those over 5%, and without it that seed is not. So that test passes by the luck of its seed, as it did before, and about one seed in five would fail it.
 Seed 1 of `outage-cheats` fell from 5.5% to 2.6%, also by luck, and so moved from the known bug to an ordinary test.
 
-**What is left.** With only three machines, closed audits show them all before the first invitation, and Transmission 3 then never calls.
+**Three machines.** Closed audits still showed them all before the first invitation, as the tester of this change confirmed. So a member whose held bytes wait for a piece is now asked before they use up the last one.
+These are Transmission 3 clients behind their own proxies that sent a piece in ten minutes, each with one torrent, at an interval of 30 s.
+
+| version | three machines | five machines |
+| --- | --- | --- |
+| before | 0 of 6 | 3 of 6 |
+| with the preference | 0 of 6 | 6 of 6 |
+| and the last machine kept | 5 of 6 | 6 of 6 |
+
+**What is left.** A plain audit that comes before any closed one is not noted, so the machine that is kept may have been shown already. That is probably why the sixth client failed. A witness of release 79328b7 can also draw an invitation, which it cannot make.
 A suspect in a swarm of four or more seeders is also put in drawn isolations, and its third and later audits wait for those, so they came minutes apart in the failed runs.
 
-**Tests.** `TestAMemberThatCannotBeDialledIsShownEachHostBeforeAnyTwice` in `internal/core/audit` fails without the preference, and without the note. `TestTheFirstAuditInvitesAMemberThatNoTrialReached` is in `internal/core/torrent`.
+**Tests.** `TestAMemberThatCannotBeDialledIsShownEachHostBeforeAnyTwice` in `internal/core/audit` fails without the preference, and without the note. `TestTrialsLeaveTheLastHostToAMemberThatOwesAPiece` is there too. `TestTheFirstAuditInvitesAMemberThatNoTrialReached` is in `internal/core/torrent`.
