@@ -1,6 +1,6 @@
 # What feature level 3 cost along the way
 
-[Performance](../docs/performance.md#what-feature-level-3-costs) compares release `79328b7` with `3470ec6`, and gives the method. These are the earlier comparisons.
+[Performance](../docs/performance.md#what-feature-level-3-costs) compares release `79328b7` with the last builds, and gives the method. These are the earlier comparisons.
 Lists are separate runs, p99 is in ms, and bold figures miss the target of 50. Each pair was timed at a different time, so compare only within a pair.
 
 ## Plain announces
@@ -17,6 +17,8 @@ Memory peaked while the peers were loaded, at up to 1,985 MiB. No total was wron
 | `a1f452e` | 28, 19, 18 | 123, 112, 105 | 1,670, 1,644, 1,646 | 3.5, 3.2, 3.2 |
 | `5d1dc60` | **111**, 20, 24 | 132, 113, 112 | 1,650, 1,398, 1,511 | 3.1, 3.2, 2.9 |
 | `57a3221` | 27, 22, 20 | 121, 115, 108 | 1,635, 1,524, 1,544 | 3.3, 3.1, 2.8 |
+| `79328b7` | 18, 17, 17 | 108, 104, 93 | 1,084, 1,113, 1,072 | 2.6, 2.6, 2.7 |
+| `3470ec6` | 24, 19, 26 | 118, 115, 115 | 1,481, 1,502, 1,707 | 3.2, 3.1, 2.9 |
 
 ## HTTPS
 

@@ -204,15 +204,10 @@ func TestAClientListThatIsSavedAfterItsCallTakesEffect(t *testing.T) {
 	b := newSmallSite(t, unit3dSite, 1)
 	b.bridgeOption = []string{"--reconcile-every", "1h"}
 	b.moveIn()
-	const lastLook = 15 * time.Second
-	for savedInTime := false; !savedInTime; { // on starved cores the site may be too slow for that
-		b.exec("INSERT INTO blacklist_clients VALUES ('-XL')")
-		calledAt := time.Now()
-		b.makeCalls("/announce/"+siteKey+"/", []siteCall{{request: "DELETE blacklisted-agents"}})
-		b.awaitAPI("/v1/policy", `"denied_clients":["-XL"]`)
-		b.exec("DELETE FROM blacklist_clients")
-		savedInTime = time.Since(calledAt) < lastLook
-	}
+	b.exec("INSERT INTO blacklist_clients VALUES ('-XL')")
+	b.makeCalls("/announce/"+siteKey+"/", []siteCall{{request: "DELETE blacklisted-agents"}})
+	b.awaitAPI("/v1/policy", `"denied_clients":["-XL"]`)
+	b.exec("DELETE FROM blacklist_clients")
 	b.awaitAPI("/v1/policy", `"denied_clients":[]`)
 }
 

@@ -9,5 +9,6 @@ The tracker won over 70 bets on dialled trials and lost none, yet four of four s
 So all later trials went to the same one or two machines, and the bar leaves out the two with the most wins.
 
 **Fix.** From level 3, a trial that dials the member clears the list. A member whose port closes again may then be shown a machine for the second time.
+In the tester's script, all five cheats whose port was shut for 25 to 70 s were then convicted after 18 trials.
 
 **Test.** `TestADialledTrialForgetsTheHostsThatWereShown` in `internal/core/torrent`.

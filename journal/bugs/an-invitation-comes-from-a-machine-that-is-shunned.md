@@ -16,6 +16,7 @@ At the default interval the first two clients have forgotten by then, but Transm
 | before | 3 of 10 | 162 to 488 s | 10 to 20 |
 | with a shuffle of the machines | 12 of 12 | 120 to 130 s | 2 to 6 |
 | as landed | 10 of 10 | 124 to 134 s | |
+| with the last machine kept, as below | 8 of 8 | 122 s | |
 
 The test is unchanged.
 
