@@ -8,26 +8,36 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-// offerPorts plays the trials' witnesses, which cannot dial their members and get no call.
-func (s *site) offerPorts(offered map[uint64]bool) {
+// trialTasks returns those of all hosts.
+func (s *site) trialTasks() (all []model.Task) {
 	for _, group := range layout.TorrentGroups() {
 		for _, id := range s.hosts {
 			tasks, err := torrent.Tasks.Call(s, group, &torrent.TasksRequest{Host: id})
 			s.must(err)
-			for _, task := range tasks {
-				if task.Kind != model.AuditTrial {
-					continue
-				}
-				report := model.TrialReport{Assignment: task.ID, Final: offered[task.ID]}
-				if !report.Final {
-					report.Ports, offered[task.ID] = []netip.AddrPort{task.Addr}, true
-				}
-				_, err = torrent.Witness.Call(s, group, &torrent.WitnessEvents{{Host: id, Witness: task.Witness, InfoHash: task.InfoHash, Trial: &report}})
-				s.must(err)
-			}
+			all = append(all, tasks...)
 		}
+	}
+	return slices.DeleteFunc(all, func(task model.Task) bool { return task.Kind != model.AuditTrial })
+}
+
+func (s *site) reportTrial(task *model.Task, report model.TrialReport) {
+	report.Assignment = task.ID
+	event := model.WitnessEvent{Host: task.Host, Witness: task.Witness, InfoHash: task.InfoHash, Trial: &report}
+	_, err := torrent.Witness.Call(s, layout.TorrentGroup(task.InfoHash), &torrent.WitnessEvents{event})
+	s.must(err)
+}
+
+// offerPorts plays the trials' witnesses, which cannot dial their members and get no call.
+func (s *site) offerPorts(offered map[uint64]bool) {
+	for _, task := range s.trialTasks() {
+		report := model.TrialReport{Final: offered[task.ID]}
+		if !report.Final {
+			report.Ports, offered[task.ID] = []netip.AddrPort{task.Addr}, true
+		}
+		s.reportTrial(&task, report)
 	}
 }
 
@@ -65,4 +75,31 @@ func TestAMemberThatCannotBeDialledIsShownEachHostBeforeAnyTwice(t *testing.T) {
 			seen = append(seen, a.Host)
 		}
 	}
+}
+
+func TestKnownBugAPortThatIsShutBetweenTrialsCanPreventConviction(t *testing.T) {
+	s := newSite(t, 1, 3)
+	var uploaded int64
+	s.edit = func(a *model.Announce) { a.Uploaded = uploaded }
+	s.order(directory.Order{Member: 1})
+	var hosts []model.HostID
+	for offered := map[uint64]bool{}; len(hosts) < 9 && s.nowMs < 20_002*model.DayMs; {
+		s.rounds(1)
+		if len(hosts) == 1 && (len(offered) == 0 || len(s.trialTasks()) > 0) {
+			s.offerPorts(offered) // the port is shut for the second trial
+			if len(s.trialTasks()) == 0 && len(offered) > 0 {
+				hosts = append(hosts, 0)
+			}
+			continue
+		}
+		for _, task := range s.trialTasks() {
+			s.reportTrial(&task, model.TrialReport{Final: true, Requested: true, Dialled: true})
+			uploaded, hosts = uploaded+3*task.TakeBytes, append(hosts, task.Host)
+		}
+	}
+	if len(hosts) < 9 {
+		t.Fatalf("the trials went to %v", hosts)
+	}
+	later := slices.Compact(slices.Sorted(slices.Values(hosts[2:])))
+	knownbug.Expect(t, len(later) == len(s.hosts), "later trials go only to the hosts %v", later)
 }

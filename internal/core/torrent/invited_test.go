@@ -114,20 +114,34 @@ func TestTheFirstAuditInvitesAMemberThatNoTrialReached(t *testing.T) {
 	}
 }
 
-func TestADialledTrialForgetsTheHostsThatWereShown(t *testing.T) {
+// shown returns how many hosts the member's trials pass over.
+func (h *hearing) shown() int {
+	return len(call(h.rig, torrent.FindCandidates, torrent.CandidatesRequest{Members: []model.MemberID{1}, Limit: 1})[0].Trials.Shown)
+}
+
+// missAndDial plays a trial that misses the member and one that dials it, and assigns the next.
+func (h *hearing) missAndDial() {
+	h.missTrial()
+	if h.shown() != 1 {
+		h.Fatalf("the member was shown %d hosts", h.shown())
+	}
+	h.assign()
+	h.says(0)
+	h.dialled()
+	h.says(192)
+	h.says(0)
+	h.assign()
+}
+
+// A host that misses the member again is one that it blocks.
+func TestTheFirstDialledTrialForgetsTheHostsThatWereShown(t *testing.T) {
 	for _, level := range []model.Level{model.Level2, model.Level3} {
 		h := newHearingAt(t, level, 64)
-		shown := func() int {
-			return len(call(h.rig, torrent.FindCandidates, torrent.CandidatesRequest{Members: []model.MemberID{1}, Limit: 1})[0].Trials.Shown)
-		}
-		h.missTrial()
-		before := shown()
-		h.assign()
-		h.says(0)
-		h.dialled()
-		h.says(192)
-		if after := shown(); before != 1 || (after == 0) != (level == model.Level3) {
-			t.Errorf("at level %d it had been shown %d hosts, and then %d", level, before, after)
+		h.missAndDial()
+		first := h.shown()
+		h.missAndDial()
+		if (first == 0) != (level == model.Level3) || h.shown() != 1 {
+			t.Errorf("at level %d trials pass over %d hosts, and then %d", level, first, h.shown())
 		}
 	}
 }

@@ -169,7 +169,7 @@ type TrialHistory struct {
 	// next trial fills its slot among the bets, where it counts for most with the same host.
 	Retry model.HostID
 	// Shown lists the latest witness addresses that the member was given to call, from the first trial
-	// that could not dial it. From feature level 3 that includes those of its other audits, and ends once a trial has dialled it.
+	// that could not dial it. From feature level 3 that includes those of its other audits, and begins anew when a trial first dials it.
 	Shown []netip.Addr
 }
 

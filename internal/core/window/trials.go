@@ -72,6 +72,8 @@ type subject struct {
 	keptUntilMs                int64
 	// excessPeer, from feature level 3, is the peer whose trial last showed an excess.
 	excessPeer uint64
+	// dialled, from feature level 3, is set once a trial has dialled it.
+	dialled bool
 	TrialHistory
 }
 
@@ -84,6 +86,7 @@ func (s *subject) Code(c *codec.Coder) {
 	s.TrialHistory.Code(c)
 	if c.AtLevel(3) {
 		codec.Uint(c, &s.excessPeer)
+		codec.Bool(c, &s.dialled)
 	}
 }
 
@@ -279,8 +282,9 @@ func (b *Buffer) closeTrial(s *subject, end evidence.TrialEnd, clock *Clock, pol
 		b.closed.unreported = append(b.closed.unreported, s.trial.missingReport(result.ToMs))
 	}
 	s.count(&result)
-	if result.Dialled && policy.Has(model.Level3) {
-		s.Shown = nil // or its trials would pass over those hosts for good, and too few might be left to convict
+	if result.Dialled && !s.dialled && policy.Has(model.Level3) {
+		// Trials pass over the hosts in Shown, and too few might be left to convict. From now on a host that cannot dial is the exception.
+		s.Shown, s.dialled = nil, true
 	}
 	if _, usable := result.Multiple(); usable {
 		s.excessPeer = s.trial.peer
