@@ -51,11 +51,16 @@ func (s *Shard) leftBehind(sw *swarm, self int32, a *model.Announce) (leftBehind
 		return false
 	}
 	var r count.Record
+	check := func(at int32) {
+		latest := sw.peers[at].passkeys.latest
+		ownRun := latest != model.PasskeyUnknown && latest == a.Authorization.Passkey
+		leftBehind = leftBehind || r.Supersedes() && !ownRun
+	}
 	if self != noPeer {
 		s.counters.read(&sw.peers[self], &r)
-		leftBehind = r.Supersedes()
+		check(self)
 	}
-	s.namesakes(sw, a, &r, func(int32) { leftBehind = leftBehind || r.Supersedes() })
+	s.namesakes(sw, a, &r, check)
 	return leftBehind
 }
 

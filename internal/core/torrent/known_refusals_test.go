@@ -1,0 +1,86 @@
+package torrent_test
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// refusing has the requests from first to last refused, as those of a disabled member are.
+func refusing(first, last int, requests []request) []request {
+	for i := first; i <= last; i++ {
+		requests[i].CountOnly = true
+	}
+	return requests
+}
+
+// withLinePerID gives each peer id its own tracker id, as a torrent that is added again has.
+func withLinePerID(requests []request) []request {
+	for i := range requests {
+		requests[i].line += 100 * int(requests[i].PeerID[19])
+	}
+	return requests
+}
+
+// twoNewPasskeys has runs of 10, 30 and 5 bytes. Each has its own passkey, and the first two end after theirs is replaced.
+func twoNewPasskeys(prefix string, crossed bool) []request {
+	history := []said{{0, 1, start, 0, 0, 0}, {600, 1, stop, 10, 0, 0}, {601, 2, start, 0, 0, 0},
+		{1200, 2, stop, 30, 0, 0}, {1201, 3, start, 0, 0, 0}, {1800, 3, stop, 5, 0, 0}}
+	if crossed {
+		history[3], history[4] = said{1200, 3, start, 0, 0, 0}, said{1201, 2, stop, 30, 0, 0}
+	}
+	requests := withLinePerID(echoed(prefix, history...))
+	for i, s := range history {
+		q, replaced := &requests[i], s.event == stop && s.id < 3
+		q.Authorization.Passkey, q.URL = model.PasskeyHash(10+s.id), uint32(s.id)
+		q.CountOnly, q.OldPasskey = replaced, replaced
+	}
+	return requests
+}
+
+func TestARunBetweenTwoChangesOfPasskeyIsCounted(t *testing.T) {
+	for _, prefix := range []string{transmission, transmission4} {
+		requireCount(t, 45, twoNewPasskeys(prefix, false))
+	}
+}
+
+func TestKnownBugASecondChangeOfPasskeyCanLoseARun(t *testing.T) {
+	expectMiscount(t, 45, twoNewPasskeys(transmission, true))
+}
+
+// libtorrent sends no stopped for the second run, since none of its starts was acknowledged.
+func TestKnownBugARunWhoseStartsAreAllRefusedCanBeLost(t *testing.T) {
+	const steps = "0 a started 0, 10 a stopped 10, 20 a started 0, 30 a started 30, 40 a started 0, 50 a - 0, 60 a - 45, 70 a stopped 50"
+	requireCount(t, 90<<20, stepsOf(t, libtorrent, steps))
+	expectMiscount(t, 90<<20, refusing(2, 3, stepsOf(t, libtorrent, steps)))
+}
+
+// The second peer id's start overtakes the first one's stopped, and the third one's start is lost.
+func TestKnownBugARefusedStoppedAfterAddingATorrentAgainCountsTooMuch(t *testing.T) {
+	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{1, 1, stop, 0, 0, 0}, said{2, 1, start, 0, 0, 0},
+		said{3, 2, start, 0, 0, 0}, said{4, 1, stop, 20, 0, 0}, said{5, 2, periodic, 10, 0, 0}, said{6, 2, stop, 40, 0, 0},
+		said{7, 3, stop, 0, 0, 0}, said{8, 3, start, 0, 0, 0}, said{9, 3, stop, 10, 0, 0}, said{10, 3, stop, 20, 0, 0}, said{11, 3, stop, 40, 0, 0})
+	expectMiscount(t, 100, refusing(8, 11, withLinePerID(requests)))
+}
+
+// Two tiers report runs of 2, 17, 39, 0 and 85 bytes, each under its own peer id.
+func TestKnownBugAddingATorrentAgainWhileRefusedCanLoseTheNextRun(t *testing.T) {
+	var requests []request
+	for i, s := range []struct {
+		url, id byte
+		event   model.Event
+		up      int64
+	}{
+		{2, 1, start, 0}, {1, 1, start, 0}, {2, 1, stop, 2}, {1, 1, stop, 2}, {1, 1, start, 0}, {2, 1, start, 0},
+		{2, 1, start, 0}, {1, 1, start, 0}, {1, 2, start, 0}, {1, 1, stop, 17}, {2, 2, start, 0}, {2, 1, stop, 17},
+		{1, 2, periodic, 22}, {2, 2, periodic, 22}, {2, 3, start, 0}, {1, 2, stop, 39}, {1, 3, start, 0}, {2, 2, stop, 39},
+		{1, 3, stop, 0}, {2, 3, stop, 0}, {1, 4, start, 0}, {2, 4, start, 0}, {1, 4, start, 36}, {2, 4, start, 36},
+		{1, 4, stop, 85}, {2, 4, stop, 85}, {1, 4, stop, 85}, {2, 4, stop, 85},
+	} {
+		q := said{0, s.id, s.event, s.up, 0, 0}.request(transmission4)
+		q.atMs = 1000 + 500*int64(i)
+		q.URL, q.line, q.serial, q.sentAtMs = uint32(s.url), int(s.url), i, q.atMs-1
+		requests = append(requests, q)
+	}
+	expectMiscount(t, 143, refusing(20, 25, withLinePerID(requests)))
+}
