@@ -2,7 +2,9 @@ package backup
 
 import (
 	"bytes"
+	"io"
 	"net/netip"
+	"sync"
 	"testing"
 	"time"
 
@@ -92,6 +94,29 @@ func (b *busy) spendTokenAfterItsShardsCopy(before func()) {
 			_, err = directory.EndTokenAtSnatch.Call(b, fsm.Directory, &token)
 		}
 		return err
+	}
+}
+
+// afterFirstCopy has a backup call then once it has cut its earlier directory.
+type afterFirstCopy struct {
+	*busy
+	then func()
+}
+
+func (c afterFirstCopy) State(group fsm.Group, packed io.Writer) (fsm.Stamp, error) {
+	defer c.then()
+	return c.busy.State(group, packed)
+}
+
+func TestATokenThatIsGrantedJustAfterTheEarlierDirectoryIsKept(t *testing.T) {
+	b := newBusy(t, 1)
+	b.spendTokenAfterItsShardsCopy(func() {})
+	var out bytes.Buffer
+	must(t, Take(afterFirstCopy{b, sync.OnceFunc(b.beginDownloadUnderToken)}, &out))
+	file, err := open(t, out.Bytes())
+	must(t, err)
+	if got := chargedAfterRestore(t, file); got != 0 {
+		t.Errorf("%d bytes are charged", got)
 	}
 }
 

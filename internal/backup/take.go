@@ -59,13 +59,6 @@ func groupsInOrder(layout fsm.Layout) []fsm.Group {
 func Take(cluster Cluster, w io.Writer) error {
 	t := taker{cluster: cluster, writer: newWriter(w, cluster.ClusterID(), cluster.Layout(), time.Now())}
 	t.manifest.Lease = rand.Uint64()
-	earlier, err := t.cut(fsm.Directory)
-	if err == nil {
-		err = t.writeEarlier(earlierCopy{earlier, cluster.Layout().TorrentGroups()})
-	}
-	if err != nil {
-		return fmt.Errorf("%v: %w", fsm.Directory, err)
-	}
 	if err := t.writeShardSnapshots(); err != nil {
 		return err
 	}
@@ -127,6 +120,14 @@ func (t *taker) writeShardSnapshots() (err error) {
 	}
 	if err := holds.Wait(); err != nil {
 		return err
+	}
+	// A restore takes later terms from the claims since the lease, so this copy must not be older than that.
+	earlier, err := t.cut(fsm.Directory)
+	if err == nil {
+		err = t.writeEarlier(earlierCopy{earlier, shards})
+	}
+	if err != nil {
+		return fmt.Errorf("%v: %w", fsm.Directory, err)
 	}
 	if err := together(statesAtOnce, t.manifest.Layout.MemberGroups(), t.writeShardSnapshot); err != nil {
 		return err

@@ -132,20 +132,21 @@ func TestTheIdleTimeOfAConnectionIsNoDelay(t *testing.T) {
 	})
 }
 
-func TestTheAlertOfAClientThatHangsUpDoesNotMakeItsRequestNew(t *testing.T) {
+// waitAfterHangUp is the wait of a TLS connection whose client sends first, is silent for a while, sends last and hangs up.
+func waitAfterHangUp(t *testing.T, first, last string) time.Duration {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	conn := dial(t, &Server{addr: listener.Addr()}, "a request")
+	conn := dial(t, &Server{addr: listener.Addr()}, first)
 	accepted, err := listener.AcceptTCP()
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer accepted.Close()
 	time.Sleep(unread)
-	_, writeErr := io.WriteString(conn, "an alert")
+	_, writeErr := io.WriteString(conn, last)
 	closeErr := conn.Close()
 	_, readErr := io.ReadAll(accepted)
 	file, err := accepted.File()
@@ -153,7 +154,11 @@ func TestTheAlertOfAClientThatHangsUpDoesNotMakeItsRequestNew(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer file.Close()
-	if wait := unreadFor(int(file.Fd()), true); wait < unread/2 {
+	return unreadFor(int(file.Fd()), true)
+}
+
+func TestTheAlertOfAClientThatHangsUpDoesNotMakeItsRequestNew(t *testing.T) {
+	if wait := waitAfterHangUp(t, "a request", "an alert"); wait < unread/2 {
 		t.Errorf("after %v in the kernel its wait is %v", unread, wait)
 	}
 }
