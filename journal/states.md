@@ -12,10 +12,10 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | state | F | K | later bugs | open cases |
 | --- | --- | --- | --- | --- |
 | fixed | F1-F6, F8, F11, F13-F22, F24-F40, F43-F57, F59-F83, F85-F104 | K1-K2, K16, K28, K39, K41, K47, K56, K63, K65, K68 | 171 | 0 |
-| tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 43 | 58 |
+| tried and failed | F7, F42, F84 | K5, K9, K11, K15, K20-K22, K29-K32, K34-K35, K40, K42-K43, K48, K50, K77 | 45 | 60 |
 | shown to be impossible | F9-F10, F12, F41, F58 | K3-K4, K6-K8, K10, K12-K14, K17-K19, K24, K36-K37, K57, K64, K66-K67 | 21 | 56 |
 | breaks no promise | F23 | K23, K25-K27, K33, K38, K49, K53-K55, K58-K62, K69-K72, K78-K79, K85 | 5 | 2 |
-| not reached | | K44-K46, K51-K52, K73-K76, K80-K84 | 3 | 3 |
+| not reached | | K44-K46, K51-K52, K73-K76, K80-K84 | 6 | 7 |
 
 ## F numbers
 
@@ -259,7 +259,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-pause-beside-a-choked-node-withdraws-a-sound-one](bugs/a-pause-beside-a-choked-node-withdraws-a-sound-one.md) | tried and failed | `TestPausesBesideAChokedNodeLeaveTheOthersInService` | `ALongPauseBesideAChokedNodeWithdrawsTheThird` |
 | [a-paused-download-is-charged-across-a-restore](bugs/a-paused-download-is-charged-across-a-restore.md) | tried and failed | `TestAPausedDownloadKeepsTheBackupsFreeleechOnlyAcrossTheRestore` | `AnAddedURLTakesTheBackupsFreeleechFromTheFirst` |
 | [a-pin-stops-housekeeping](bugs/a-pin-stops-housekeeping.md) | fixed | `TestWindowsThatCannotBeKeptYetStopNoOtherHousekeeping` | |
-| [a-port-that-was-shut-once-prevents-conviction](bugs/a-port-that-was-shut-once-prevents-conviction.md) | fixed | `TestADialledTrialForgetsTheHostsThatWereShown` | |
+| [a-port-that-was-shut-once-prevents-conviction](bugs/a-port-that-was-shut-once-prevents-conviction.md) | tried and failed | `TestTheFirstDialledTrialForgetsTheHostsThatWereShown` | `APortThatIsShutBetweenTrialsCanPreventConviction` |
 | [a-proxy-that-changes-host-loses-bytes](bugs/a-proxy-that-changes-host-loses-bytes.md) | shown to be impossible | | `AProxyThatChangesHostAndDropsIDsLosesBytes` |
 | [a-quick-restore-loses-transmissions-bytes](bugs/a-quick-restore-loses-transmissions-bytes.md) | fixed | `TestTrackerIDsCarryWhatALostClusterHeardHoweverSoonTheRestore` | |
 | [a-record-pays-for-lies-in-outages](bugs/a-record-pays-for-lies-in-outages.md) | tried and failed | `TestARecordEarnsNoAllowanceAcrossAnOutage` | `CheatsArePaid/outage` |
@@ -283,6 +283,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-retried-stopped-at-a-backup-url](bugs/a-retried-stopped-at-a-backup-url.md) | fixed | `TestARetriedStoppedAtABackupURLCountsOnce` | |
 | [a-ring-without-data-is-not-suspected](bugs/a-ring-without-data-is-not-suspected.md) | tried and failed | | `ARingWithoutDataIsNotSuspected` |
 | [a-row-without-counters-is-a-base](bugs/a-row-without-counters-is-a-base.md) | fixed | `TestARowOfOcelotWithoutCountersIsNoBase` | |
+| [a-run-whose-starts-are-all-refused](bugs/a-run-whose-starts-are-all-refused.md) | not reached | | `ARunWhoseStartsAreAllRefusedCanBeLost` |
 | [a-second-client-drops-seed-time](bugs/a-second-client-drops-seed-time.md) | fixed | `TestSeedingTimeIsReportedForAllOfAMembersClientsAtOnce` | |
 | [a-second-tier-passes-for-a-backup-url](bugs/a-second-tier-passes-for-a-backup-url.md) | fixed | `TestASecondTierIsNoBackupURLAfterTheSwitchOfLevel` | |
 | [a-second-up-deletes-the-description](bugs/a-second-up-deletes-the-description.md) | fixed | `TestAStartThatFailsLeavesARunningClusterItsDescription` | |
@@ -301,6 +302,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [a-stopped-from-an-added-tier-counts-twice](bugs/a-stopped-from-an-added-tier-counts-twice.md) | tried and failed | `TestStoppedsThatComeLateOrFromAnAddedTierCountOnce` | `AStoppedThatOutlastsAFailoverCountsTwice`, `AnEditedURLWhoseStartFailsLosesBytes`, `AShortRunAfterARemovedTierLosesBytesAtABackupURL`, `ABackupURLWithAnOldTrackerIDLosesBytes` |
 | [a-stopped-passes-for-the-one-before](bugs/a-stopped-passes-for-the-one-before.md) | shown to be impossible | `TestAStoppedThatHasLostItsIDIsNoCopyOfOneThatHadIt` | `AStoppedAfterAChangeOfURLsCanPassForTheOneBefore` |
 | [a-storms-choked-leader-is-found-late](bugs/a-storms-choked-leader-is-found-late.md) | tried and failed | | `AStormsChokedLeaderIsFoundLate` |
+| [a-token-before-the-backups-lease](bugs/a-token-before-the-backups-lease.md) | fixed | `TestATokenThatIsGrantedJustAfterTheEarlierDirectoryIsKept` | |
 | [a-token-spent-during-a-backup](bugs/a-token-spent-during-a-backup.md) | shown to be impossible | `TestADownloadThatSpendsItsTokenDuringABackupStaysFree` | `ATokenThatNoCopyOfTheDirectoryHasIsLost` |
 | [a-torrent-that-is-added-again-loses-bytes](bugs/a-torrent-that-is-added-again-loses-bytes.md) | tried and failed | `TestARunThatFollowsARemovalAtOnceIsCounted` | `AFailureSoonAfterAddingATorrentAgainLosesBytes`, `FailuresAroundAddingATorrentAgainCountTooMuch` |
 | [a-trial-ends-before-the-witness-polls](bugs/a-trial-ends-before-the-witness-polls.md) | fixed | `TestATrialThatEndsBeforeTheWitnessPollsIsNotHeldAgainstIt` | |
@@ -315,6 +317,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [an-empty-prefix-in-gazelles-list](bugs/an-empty-prefix-in-gazelles-list.md) | fixed | `TestAnEmptyPrefixInGazellesClientListAdmitsEveryClient` | |
 | [an-idle-backup-url-loses-a-run](bugs/an-idle-backup-url-loses-a-run.md) | tried and failed | `TestABackupURLThatIsFirstHeardInAnIdleRunIsFollowed` | `ABackupURLThatMayBeASecondTierLosesBytes` |
 | [an-idle-resume-after-an-old-backup](bugs/an-idle-resume-after-an-old-backup.md) | fixed | `TestAClientThatResumedAfterABackupWithoutIDsKeepsItsLaterUpload` | For a deaf client it is K3. |
+| [an-idle-tls-client-looks-late](bugs/an-idle-tls-client-looks-late.md) | not reached | | `AnIdleTLSClientThatHangsUpLooksLate` |
 | [an-inflater-passes-for-the-only-first-seeder](bugs/an-inflater-passes-for-the-only-first-seeder.md) | tried and failed | | `AnInflaterCanPassForTheOnlyFirstSeeder` |
 | [an-inflater-that-announces-first](bugs/an-inflater-that-announces-first.md) | fixed | `TestAnInflaterGainsNothingByAnnouncingFirst` | |
 | [an-invitation-comes-from-a-machine-that-is-shunned](bugs/an-invitation-comes-from-a-machine-that-is-shunned.md) | tried and failed | `TestAMemberThatCannotBeDialledIsShownEachHostBeforeAnyTwice`, `TestClientsBehindAProxyAreSeenToServe` | `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker/Transmission3` |
@@ -398,6 +401,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [readers-spin-on-delayed-pages](bugs/readers-spin-on-delayed-pages.md) | fixed | `TestTheFeedGoesOnWithoutOneShardAndSkipsNothing` | |
 | [ready-before-the-totals](bugs/ready-before-the-totals.md) | tried and failed | | `NodesAreReadyBeforeTheTotalsHaveCaughtUp` |
 | [reboot-beside-a-full-disk](bugs/reboot-beside-a-full-disk.md) | breaks no promise | `TestARebootBesideAFullDiskKeepsService` | The shard waits if only the full disk has entries that may be acknowledged, which keeps them. |
+| [refusals-around-adding-a-torrent-again](bugs/refusals-around-adding-a-torrent-again.md) | not reached | | `ARefusedStoppedAfterAddingATorrentAgainCountsTooMuch`, `AddingATorrentAgainWhileRefusedCanLoseTheNextRun` |
 | [refusals-lose-their-reason](bugs/refusals-lose-their-reason.md) | fixed | `TestEveryAttemptAtARefusedStepIsToldWhy` | |
 | [refused-announces-are-activity](bugs/refused-announces-are-activity.md) | fixed | `TestAChangeSaysThatItsPeerIsRefused` | |
 | [refused-rows-outlast-a-turn](bugs/refused-rows-outlast-a-turn.md) | fixed | `TestTheSearchForRefusedRowsMayTakeLongerThanATurn` | |
@@ -458,6 +462,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [tours-skip-ipv6](bugs/tours-skip-ipv6.md) | fixed | `TestAMemberIsShownATourInItsOwnAddressFamily` | |
 | [transfers-misplace-later-credit](bugs/transfers-misplace-later-credit.md) | tried and failed | `TestSmallHoldsAreMergedBeforeLargeOnes` | `AwardedRunsAheadOfCreditedAfterAnAdvance` |
 | [transmission-across-the-switch](bugs/transmission-across-the-switch.md) | tried and failed | `TestTransmissionsTiersCountOnceAcrossTheSwitchOfLevel` | `AFailoverSoonAfterTheSwitchOfLevelLosesBytes`, `AnUnknownTiersLateStoppedCountsARunTwice` |
+| [two-changes-of-passkey-lose-a-run](bugs/two-changes-of-passkey-lose-a-run.md) | tried and failed | `TestARunBetweenTwoChangesOfPasskeyIsCounted` | `ASecondChangeOfPasskeyCanLoseARun` |
 | [two-tests-of-unconnectable-clients-fail-now-and-then](bugs/two-tests-of-unconnectable-clients-fail-now-and-then.md) | breaks no promise | `TestEachUnconnectableClientIsReferredBehindATriplingProxy` | One had a wrong bound. The other depends on chance, and no time is promised for that conviction. |
 | [upgraded-bridge-drops-a-snatch-without-bytes](bugs/upgraded-bridge-drops-a-snatch-without-bytes.md) | fixed | `TestASnatchBetweenARestoreAndTheBridgesUpgradeIsWritten` | |
 | [utp-flood](bugs/utp-flood.md) | fixed | `TestAFloodOfUTPOpeningsGetsNoMoreConnections` | |
@@ -554,6 +559,11 @@ These are the tests of the README's known issues, in its order. Each state links
 | `TransmissionsStragglersCanFollowTheWrongHead` | [tried and failed](last-counting-attempts.md) | Both rules made their seed too low. |
 | `AURLThatIsAddedAmidFailuresCountsTooMuch` | [tried and failed](late-requests.md) | |
 | `FailuresAroundAddingATorrentAgainCountTooMuch` | [tried and failed](bugs/a-torrent-that-is-added-again-loses-bytes.md) | |
+| `AnIdleTLSClientThatHangsUpLooksLate` | [not reached](bugs/an-idle-tls-client-looks-late.md) | |
+| `AddingATorrentAgainWhileRefusedCanLoseTheNextRun` | [not reached](bugs/refusals-around-adding-a-torrent-again.md) | |
+| `ARefusedStoppedAfterAddingATorrentAgainCountsTooMuch` | [not reached](bugs/refusals-around-adding-a-torrent-again.md) | |
+| `ARunWhoseStartsAreAllRefusedCanBeLost` | [not reached](bugs/a-run-whose-starts-are-all-refused.md) | |
+| `ASecondChangeOfPasskeyCanLoseARun` | [tried and failed](bugs/two-changes-of-passkey-lose-a-run.md) | The fix does not cover a `started` that overtakes the `stopped`. |
 | `ASecondURLsRetriedStartCountsARunTwice` | [tried and failed](bugs/a-second-urls-retried-start-counts-a-run-twice.md) | |
 | `ACopiedStartHidesATierThatMissedItsStopped` | [tried and failed](last-counting-attempts.md) | |
 | `AnAnnounceThatALaterRunOvertakesCanCountTooMuch` | [tried and failed](last-counting-attempts.md) | A rule that mends one seed was left out for fear of a twin. The newest seed had no attempt. |
@@ -568,6 +578,7 @@ These are the tests of the README's known issues, in its order. Each state links
 | `CheatsThatCannotBeDialledArePaid` | [tried and failed](bugs/cheats-that-cannot-be-dialled-are-paid.md) | |
 | `OneEarlierPieceLetsADatalessAccountGainInAStorm` | [tried and failed](bugs/K20-storm-cheats.md) | |
 | `ARingWithoutDataIsNotSuspected` | [tried and failed](bugs/a-ring-without-data-is-not-suspected.md) | |
+| `APortThatIsShutBetweenTrialsCanPreventConviction` | [tried and failed](bugs/a-port-that-was-shut-once-prevents-conviction.md) | Clearing the list at every dial let a cheat escape that blocks one machine. |
 | `AnInflaterCanPassForTheOnlyFirstSeeder` | [tried and failed](bugs/an-inflater-passes-for-the-only-first-seeder.md) | A fix was undone. |
 | `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker` | [shown to be impossible](bugs/members-behind-a-proxy-are-never-seen-to-serve.md) | For a member that never calls. |
 | `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker/Transmission3` | [tried and failed](bugs/an-invitation-comes-from-a-machine-that-is-shunned.md) | With three machines, one of six still sends no piece. The test has no such client. |

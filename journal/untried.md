@@ -25,3 +25,7 @@ Each is from reading, or was seen once.
 - While UNIT3D's `history` was locked, a write of the site to `torrents` waited 25 s. Under `LOCK TABLES` on MariaDB it waited for that table's lock itself, even while the bridge gave up every 10 s.
   The bridge sets no `lock_wait_timeout`, so behind another kind of table lock it may keep its rows of `torrents` for as long.
 - A crashed Transmission's row that is still active at a move may be taken for the base of a later launch that has moved back to its endpoint. That was mended only for inactive rows.
+- In scripted histories, rTorrent counted 70 of 50 after a failed start, a restore and a URL edit, and Transmission 3 counted 157 of 135 with refused rechecks. Four with a restore and lost requests became low with the last counting fixes.
+- Two cheats whose ports kept opening and shutting were not convicted after 26 and 32 trials with an excess, under the first form of the fix for a shut port.
+- At an interval of 15 s, six of fifteen Transmission clients that could not be dialled sent no piece, two of them although the last machine was kept for them.
+- A member that joins 13 windows after a download is paid for it at level 3, but not at level 1.
