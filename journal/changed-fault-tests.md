@@ -61,3 +61,4 @@ The release's tests of `internal/core` and `internal/frontend` were also run onc
 | A token that no copy of the directory has; set-up of the restores' tests | The known bug's case became an ordinary test, and the known bug now has an earlier release's backup. The backups are dated an hour early | a tester, with three mutations, before that date was changed | As strict |
 | A passkey that was never saved; Gazelle's calls; a client list that is saved after its call | The first failed once in CI, and always when a pass was made to begin during its call. It aged the call's note by exactly the grace, which put it before what that pass had covered, as real time never does. The note now expires at that moment. The second waits for passes in place of 2 s, and the third repeats its set-up if that took longer than the bridge's last look | a tester | The old passkey test was wrong, and the new one fails on the planted bug. The client list's retry proved less, and is undone |
 | Founders' trials, a repair after the snatch, the tiers' clients, the gate's elections, the front end's waits, the watermark; the golden digest of level 3 again | Set-up moved into helpers, gained options that are off, or follows a new name. The digest follows a change of level 3 | another developer | As strict. Level 2's digest is unchanged |
+| The alert of a client that hangs up | Its set-up became a function that a known bug shares | the lead developer | As strict: the same steps and assertion |

@@ -474,6 +474,10 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 In these known issues the release does better, in at least one case, and the README's row says so. We ran the known bugs' tests in `internal/core`, and those of the evaluation's cheats and storms, with level 2 as the default. The other rows rest on their journal files.
 A test's seeds were chosen because level 3 fails on them, so they do not show which level is wrong more often.
 
+- `ARefusedStoppedAfterAddingATorrentAgainCountsTooMuch`
+- `AddingATorrentAgainWhileRefusedCanLoseTheNextRun`
+- `ASecondChangeOfPasskeyCanLoseARun`
+- `AnIdleTLSClientThatHangsUpLooksLate`
 - `AStoppedThatComesAfterTheNextRunLosesBytes`
 - `TwoMachinesUnderOnePeerIDLoseBytes`
 - `ReplaysCanCostAClientWithSeveralAddressesBytes`

@@ -6,7 +6,7 @@
 // delivers. Then come the member shards, the torrent shards, and the directory.
 // So whatever a member shard's copy lacks is still in an outbox's copy, and
 // whatever it has is refused by its cursor when the outbox offers it again.
-// The directory is also copied before all else, for the multipliers of the downloads that end meanwhile.
+// The directory is also copied before any shard, for the multipliers of the downloads that end meanwhile.
 // Archives are copied afterwards, each up to its snapshot's entry, with nothing held.
 //
 // # The file

@@ -6,6 +6,6 @@
 
 **Cause.** A restore takes later terms only from claims since the backup's lease, and the earlier directory was cut and written before that lease.
 
-**Fix.** The earlier directory is cut after the lease is taken, and still before any shard. The shards are held for that much longer.
+**Fix.** The earlier directory is cut after the lease is taken, and still before any shard. Its copy now counts towards the five minutes for which the shards are held. All ten of the tester's cases pass.
 
 **Test.** `TestATokenThatIsGrantedJustAfterTheEarlierDirectoryIsKept`, in `internal/backup`.

@@ -8,6 +8,6 @@
 
 **Fix.** An announce under the passkey that the record last heard is never taken for one that was left behind.
 
-**What is left.** If the third run's `started` overtakes the second one's `stopped`, the bytes are still lost.
+**What is left.** If the third run's `started` overtakes the second one's `stopped`, the bytes are still lost: 15 of 45 count, where release 79328b7 counts 40.
 
 **Tests.** `TestARunBetweenTwoChangesOfPasskeyIsCounted` and `TestKnownBugASecondChangeOfPasskeyCanLoseARun`, in `internal/core/torrent`.
