@@ -52,7 +52,7 @@ const (
 	// switchLag is the time that shards are given to follow the directory to a new feature level.
 	switchLag = 10 * time.Second
 	// NewestLevel is the feature level whose promises the manuals state.
-	NewestLevel = 3
+	NewestLevel = 4
 )
 
 // Config sizes a run.

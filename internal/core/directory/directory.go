@@ -77,7 +77,7 @@ func New(policy model.Policy, archive fsm.Archive) *Directory {
 
 var operations = fsm.NewTable[*Directory](
 	importRows, ChangeMember.op, EraseMember.op, ChangeTorrent.op, DeleteTorrent.op, PutFile.op,
-	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, RaiseToLevel3.op, PutCredential.op, DeleteCredential.op, AddHost.op,
+	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, RaiseToLevel3.op, RaiseToLevel4.op, PutCredential.op, DeleteCredential.op, AddHost.op,
 	RevokeHost.op, FlagHost.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, SetNames, Heartbeat, Expire,
 	SetFreeleechTokens.op, EndTokenAtSnatch, EndSpentTokens,
 	SetPrivacy, getFilePart, RecordRefusal,
@@ -165,6 +165,9 @@ func (s *state) Code(c *codec.Coder) {
 	if c.AtLevel(3) {
 		s.operatorTokens.Code(c)
 		codec.MapFunc(c, &s.formerIDs, model.InfoHash.Compare, codeValue[model.InfoHash], codec.Slice[FormerID])
+	}
+	if c.AtLevel(4) {
+		s.codeSections(c)
 	}
 }
 

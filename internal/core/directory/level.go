@@ -14,14 +14,14 @@ func (d *Directory) AppliedLevel() model.Level { return d.policy.FeatureLevel() 
 var (
 	RaiseToLevel2 = raiseTo(30, model.Level2)
 	RaiseToLevel3 = raiseTo(235, model.Level3)
+	RaiseToLevel4 = raiseTo(236, model.Level4)
 )
 
 // RaiseTo returns the switch to a level above the first.
 func RaiseTo(level model.Level) Action[codec.Empty, *codec.Empty] {
-	if level == model.Level2 {
-		return RaiseToLevel2
-	}
-	return RaiseToLevel3
+	return map[model.Level]Action[codec.Empty, *codec.Empty]{
+		model.Level2: RaiseToLevel2, model.Level3: RaiseToLevel3, model.Level4: RaiseToLevel4,
+	}[level]
 }
 
 // SystemActor is the audit log's name for what the cluster does unasked.

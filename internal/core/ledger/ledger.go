@@ -140,6 +140,9 @@ func (s *state) Code(c *codec.Coder) {
 		s.served.Code(c)
 		codec.Map(c, &s.holds, codec.Uint[model.MemberID], func(c *codec.Coder, h *holds) { h.code(c) })
 	}
+	if c.AtLevel(4) {
+		s.codeSections(c)
+	}
 }
 
 func (s *state) policy() *model.Policy { return &s.policies[len(s.policies)-1] }

@@ -14,14 +14,16 @@ const (
 	Level2 Level = 2
 	// Level3 keeps those versions, and corrects the rules of theirs that were wrong.
 	Level3 Level = 3
+	// Level4 counts by proof, and waits, refuses or marks where two histories look alike.
+	Level4 Level = 4
 	// LevelMax is this build's.
-	LevelMax = Level3
+	LevelMax = Level4
 )
 
 // FeatureLevel returns the level whose rules apply.
 func (p *Policy) FeatureLevel() Level { return max(p.Level, Level1) }
 
-// Has reports whether the rules of a level apply.
+// Has reports whether a level has been reached. It is for the switch itself; other code asks Follows.
 func (p *Policy) Has(level Level) bool { return p.FeatureLevel() >= level }
 
 // Raise makes p the next revision, with the rules of a level, unless it has those.

@@ -97,6 +97,9 @@ func (s *Shard) codeHead(c *codec.Coder) {
 		codec.Int(c, &s.witnessesAtWorkMs)
 		codec.Int(c, &s.witnessesAwayMs)
 	}
+	if c.AtLevel(4) {
+		s.codeSections(c)
+	}
 }
 
 // codeHead codes all but the records.

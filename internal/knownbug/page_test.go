@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-func TestTheREADMEListsEveryKnownBugAndNoOther(t *testing.T) {
+func TestThePageListsEveryKnownBugAndNoOther(t *testing.T) {
 	project := os.DirFS("../..")
 	var tested, listed []string
 	declaration := regexp.MustCompile(`(?m)^func TestKnownBug(\w+)`)
@@ -26,16 +26,16 @@ func TestTheREADMEListsEveryKnownBugAndNoOther(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	readme, err := fs.ReadFile(project, "README.md")
+	page, err := fs.ReadFile(project, "docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, lastColumn := range regexp.MustCompile("(?m)\\| (`[`, \\w]+`) \\|$").FindAllSubmatch(readme, -1) {
+	for _, lastColumn := range regexp.MustCompile("(?m)\\| (`[`, \\w]+`) \\|$").FindAllSubmatch(page, -1) {
 		listed = append(listed, strings.Split(strings.ReplaceAll(string(lastColumn[1]), "`", ""), ", ")...)
 	}
 	for _, name := range slices.Concat(tested, listed) {
 		if hasTest, hasLine := slices.Contains(tested, name), slices.Contains(listed, name); !hasTest || !hasLine {
-			t.Errorf("%s: has a test: %t, is in the README: %t", name, hasTest, hasLine)
+			t.Errorf("%s: has a test: %t, is on the page: %t", name, hasTest, hasLine)
 		}
 	}
 }

@@ -1,0 +1,8 @@
+package directory
+
+import "github.com/lanternhold/lanternhold/internal/core/codec"
+
+// codeSections codes the directory's fields from feature level 4 on.
+func (s *state) codeSections(c *codec.Coder) {
+	codec.Sections(c)
+}

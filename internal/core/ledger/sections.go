@@ -1,0 +1,8 @@
+package ledger
+
+import "github.com/lanternhold/lanternhold/internal/core/codec"
+
+// codeSections codes the shard's fields from feature level 4 on.
+func (s *state) codeSections(c *codec.Coder) {
+	codec.Sections(c)
+}

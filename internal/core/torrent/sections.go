@@ -1,0 +1,8 @@
+package torrent
+
+import "github.com/lanternhold/lanternhold/internal/core/codec"
+
+// codeSections codes the shard's fields from feature level 4 on.
+func (s *Shard) codeSections(c *codec.Coder) {
+	codec.Sections(c)
+}
