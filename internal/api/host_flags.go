@@ -12,7 +12,7 @@ const refusedHostFlag = "It is refused new sessions, because it keeps owing repo
 
 // refusedHosts lists the witness hosts that some shard has lately refused a session.
 func (s *Service) refusedHosts() ([]model.HostID, error) {
-	if policy := s.Directory.Policy(); !policy.Has(model.Level2) {
+	if policy := s.Directory.Policy(); !policy.Follows(model.MachineConduct) {
 		return nil, nil
 	}
 	parts, err := callEach(s, s.Layout.TorrentGroups(), torrent.RefusedHosts, &codec.Empty{})

@@ -64,7 +64,7 @@ var (
 )
 
 func (s *Service) needLevel2() error {
-	if policy := s.Directory.Policy(); !policy.Has(model.Level2) {
+	if policy := s.Directory.Policy(); !policy.Follows(model.MachineConduct) {
 		return fsm.Refuse(fsm.Conflict, "this needs feature level 2; upgrade every node first")
 	}
 	return nil

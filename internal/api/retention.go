@@ -25,7 +25,7 @@ var RecordedRetention = operation("recorded.retention", "GET /v1/recorded/retent
 func (s *Service) keptFromMs(shard fsm.Group) (int64, error) {
 	policy := s.Directory.Policy()
 	switch {
-	case policy.Has(model.Level3):
+	case policy.Follows(model.ServedTime):
 		kept, err := torrent.ReadRetention.Call(s.Cluster, shard, new(codec.Empty))
 		return kept.KeptFromMs, err
 	case policy.InputsKeptMs == 0:

@@ -104,7 +104,7 @@ var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", Sc
 		if err := c.needLevel2For(later != directory.Level2Rules{}, "denied_clients, multipliers, announce_interval_ms and transfer_feed"); err != nil {
 			return ChangedRules{}, err
 		}
-		if r.Loading != nil && !new(c.Directory.Policy()).Has(model.Level3) {
+		if r.Loading != nil && !new(c.Directory.Policy()).Follows(model.MovingIn) {
 			return ChangedRules{}, fsm.Refuse(fsm.Conflict, "loading: needs feature level 3, which the cluster has once every node is upgraded")
 		}
 		err := do(c, directory.ChangeRules, &directory.RulesChange{

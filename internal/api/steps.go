@@ -22,7 +22,7 @@ import (
 //     through once, and never over a later write's (delegate, and the import).
 //   - Every attempt sends every step, and answers 200 only when all have been taken.
 
-func (s *Service) atLevel3() bool { return new(s.Directory.Policy()).Has(model.Level3) }
+func (s *Service) atLevel3() bool { return new(s.Directory.Policy()).Follows(model.FencedWrites) }
 
 // do makes a change in the directory and logs the call. When it returns, this
 // node's copy shows the change.

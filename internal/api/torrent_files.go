@@ -78,7 +78,7 @@ func (s *Service) readFile(hash model.InfoHash) ([]byte, error) {
 	return directory.ReadFile(s.Cluster, new(s.Directory.Policy()).FeatureLevel(), hash)
 }
 
-func (s *Service) atLevel2() bool { return new(s.Directory.Policy()).Has(model.Level2) }
+func (s *Service) atLevel2() bool { return new(s.Directory.Policy()).Follows(model.FilesInParts) }
 
 // privacyFilesMax is how many files one command reports on.
 const privacyFilesMax = 500

@@ -62,7 +62,7 @@ func (c call) tasks(r *taskRequest) (taskReply, error) {
 		}
 		reply.NowMs = host.LastSeenMs
 	}
-	if policy.Has(model.Level2) && host.Host.Status.Process != r.Status.Process {
+	if policy.Follows(model.ClosedAudits) && host.Host.Status.Process != r.Status.Process {
 		return reply, fsm.Refuse(fsm.Conflict, "another process, at %v, holds the lease of witness machine %d; give each host a token of its own", host.Addrs(), host.ID)
 	}
 	lists, err := askPromptShards(c.Service, torrent.Tasks, &torrent.TasksRequest{Host: host.ID})
@@ -142,20 +142,20 @@ func heartbeatDue(host *directory.WitnessHost, r *taskRequest, policy *model.Pol
 	sinceMs := nowMs - host.LastSeenMs
 	return r.WantTime || sinceMs < 0 || sinceMs >= directory.HeartbeatMs(policy) ||
 		!bytes.Equal(codec.Encode(&r.Offer), codec.Encode(&host.Offer)) ||
-		policy.Has(model.Level2) && host.Host.Status.Process != r.Status.Process
+		policy.Follows(model.ClosedAudits) && host.Host.Status.Process != r.Status.Process
 }
 
 // heartbeat logs the request, and returns the host as it then stands.
 func (c call) heartbeat(r *taskRequest, before *directory.WitnessHost, policy *model.Policy) (host directory.WitnessHost, err error) {
 	lease := directory.LeaseRequest{Beat: directory.Beat{Host: c.who.host, Offer: r.Offer}, Status: r.Status}
 	switch {
-	case policy.Has(model.Level3):
+	case policy.Follows(model.StormTours):
 		served := directory.ServedLeaseRequest{LeaseRequest: lease}
 		if before.Host.Status.Process != r.Status.Process && c.leaseHasLapsed(before, policy) {
 			served.LapsedAtMs = before.LastSeenMs
 		}
 		_, err = directory.RenewServedLease.Call(c.Cluster, fsm.Directory, &served)
-	case policy.Has(model.Level2):
+	case policy.Follows(model.ClosedAudits):
 		_, err = directory.RenewLease.Call(c.Cluster, fsm.Directory, &lease)
 	default:
 		_, err = directory.Heartbeat.Call(c.Cluster, fsm.Directory, &lease.Beat)

@@ -217,7 +217,7 @@ func (s *salvage) reconcile(r route, o *offered) (cost string) {
 		source.stateMachine.(*torrent.Shard).ForgetCounters(r.destination)
 		members.SetCursor(r.source, source.outbox().Discard(r.destination))
 		windows := "Replay may differ for a window that was open then."
-		if !new(source.stateMachine.(policyHolder).Policy()).Has(model.Level3) {
+		if !new(source.stateMachine.(policyHolder).Policy()).Follows(model.RestoredTerms) {
 			windows = "A window that was open then may be judged twice, and replay may differ for it."
 		}
 		return fmt.Sprintf("The copy of %v ends at %s, before that of %v. On those torrents, those members lose what they did before their next announce. %s",

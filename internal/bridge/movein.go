@@ -75,7 +75,7 @@ func (b *Bridge) setMoving(ctx context.Context, moving bool) error {
 		return err
 	}
 	change := map[string]bool{"moving_in": moving, "transfer_feed": true}
-	if moving && rules.Level >= model.Level3 {
+	if moving && rules.Level.Follows(model.MovingIn) {
 		change["loading"] = true
 	}
 	return b.Patch(ctx, SettingsPath, change)
@@ -194,7 +194,7 @@ func (b *Bridge) loadCounters(ctx context.Context) (peers int, _ error) {
 	if err == nil {
 		err = b.site.LivePeers(ctx, func(p *LivePeer) error {
 			// Below feature level 3 an inactive peer's run is taken for ended, and could count again.
-			if !known.torrents[p.InfoHash] || p.Event == Inactive && rules.Level < model.Level3 {
+			if !known.torrents[p.InfoHash] || p.Event == Inactive && !rules.Level.Follows(model.MovingIn) {
 				return nil
 			}
 			if !p.IP.IsValid() { // hidden by the site; the tracker takes this for no endpoint

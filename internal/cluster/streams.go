@@ -18,7 +18,7 @@ func (e *engine) transferWith(to roster.NodeID, request transfer.Request, run fu
 		return err
 	}
 	defer stream.Close()
-	request.Level1 = e.store.Level() < model.Level2
+	request.Level1 = !e.store.Level().Follows(model.CompressedSnapshots)
 	conn, err := transfer.Open(stream, request)
 	if err != nil {
 		return err

@@ -131,7 +131,7 @@ func (s *session) owedUntilMs(in *evidence.Inputs) int64 {
 
 // owes reports whether a window was sealed without one of this session's reports on any part of a span.
 func (s *session) owes(in *evidence.Inputs, span model.Period) bool {
-	if !in.Policy.Has(model.Level2) {
+	if !in.Policy.Follows(model.MissingReports) {
 		return s.owesAtLevel1(in)
 	}
 	join := s.events[0]

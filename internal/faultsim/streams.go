@@ -89,7 +89,7 @@ func (p *process) transferWith(t *task, to roster.NodeID, request transfer.Reque
 		back.closed = true
 	})
 	defer func() { there.closed = true }()
-	request.Level1 = p.store.Level() < model.Level2
+	request.Level1 = !p.store.Level().Follows(model.CompressedSnapshots)
 	conn, err := transfer.Open(&stream{t, p, link{to, p.id}, back, there, delayMax}, request)
 	if err != nil {
 		return err

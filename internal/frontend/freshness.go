@@ -44,7 +44,7 @@ func (f *freshness) start(policy model.Policy) {
 
 func (f *freshness) follow(policy model.Policy) {
 	f.grace.Store(int64(max(graceFloor, time.Duration(policy.GraceMs())*time.Millisecond)))
-	f.takesOverdue.Store(policy.Has(model.Level3))
+	f.takesOverdue.Store(policy.Follows(model.OrderedAccess))
 	f.intervalSec.Store(max(1, policy.AnnounceIntervalMs()/1000))
 }
 

@@ -93,7 +93,7 @@ func Run(ctx context.Context, settings *config.Node) (err error) {
 	}
 	n.cluster.SplitLargeCommands(func(group fsm.Group) bool {
 		// The commands of the other groups are small.
-		return new(n.directory.Policy()).Has(model.Level2) && (group == fsm.Directory || slices.Contains(n.layout.TorrentGroups(), group))
+		return new(n.directory.Policy()).Follows(model.LargeCommands) && (group == fsm.Directory || slices.Contains(n.layout.TorrentGroups(), group))
 	})
 	n.token = n.newOperatorToken(token)
 	n.service = n.newService(token)

@@ -31,7 +31,7 @@ func (n *node) newOperatorToken(token string) *operatorToken {
 func (t *operatorToken) admit(offline bool) error {
 	n := t.node
 	switch {
-	case t.admitted.Load() || !new(n.directory.Policy()).Has(model.Level3):
+	case t.admitted.Load() || !new(n.directory.Policy()).Follows(model.OperatorTokens):
 		return nil
 	case n.directory.TokenReplaced(t.hash):
 		return t.refuse()
@@ -72,7 +72,7 @@ func (t *operatorToken) refuse() error {
 // presentSoon tells the cluster of the token even if nobody uses it here, since a change replaces the last one.
 func (t *operatorToken) presentSoon(ctx context.Context) {
 	for sleep.For(ctx, t.node.period()) && !t.admitted.Load() {
-		if t.node.cluster.Ready() && new(t.node.directory.Policy()).Has(model.Level3) && t.present() == nil {
+		if t.node.cluster.Ready() && new(t.node.directory.Policy()).Follows(model.OperatorTokens) && t.present() == nil {
 			return
 		}
 	}

@@ -66,7 +66,7 @@ func (s *Store) SaveSnapshot(group fsm.Group, index uint64, pieces iter.Seq[[]by
 		return err
 	}
 	write := disk.WritePacked
-	if s.Level() >= model.Level2 {
+	if s.Level().Follows(model.CompressedSnapshots) {
 		write = disk.WriteQuick
 	}
 	defer s.noteSnapshot(group, index)

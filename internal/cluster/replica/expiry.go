@@ -38,7 +38,7 @@ func (h *Host) expired(b *batch) bool { return h.now.Elapsed > b.expiresAt }
 
 // sendRequest sends an attempt at b to another node that leads its group.
 func (h *Host) sendRequest(b *batch, out *request) {
-	if b.expiresAt == Never || h.config.Level < model.Level3 {
+	if b.expiresAt == Never || !h.config.Level.Follows(model.ExpiringRequests) {
 		h.addToFrame(b.group.route.leader, out)
 		return
 	}

@@ -111,4 +111,4 @@ func (p *peer) receiveInfo(in *nodeInfo) {
 // reach no node whose data directory has a lower one. See Config.Level.
 func (h *Host) SetLevel(level model.Level) { h.config.Level = max(h.config.Level, level) }
 
-func (h *Host) atLevel2() bool { return h.config.Level >= model.Level2 }
+func (h *Host) atLevel2() bool { return h.config.Level.Follows(model.NodeHealth) }

@@ -78,7 +78,7 @@ type round struct {
 // it plans nothing, since that level's closed audits can convict honest members.
 func (p *Planner) Run(nowMs int64) ([]model.Assignment, error) {
 	r, err := p.newRound(nowMs)
-	if err != nil || !r.policy.Has(model.Level2) {
+	if err != nil || !r.policy.Follows(model.ClosedAudits) {
 		return nil, err
 	}
 	if len(r.hosts) == 0 {

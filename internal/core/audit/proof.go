@@ -25,7 +25,7 @@ func (r *round) noteWitnesses() (missed error) {
 		byShard[group] = torrents
 	}
 	for _, group := range r.surveyed {
-		if torrents := byShard[group]; r.policy.Has(model.Level3) {
+		if torrents := byShard[group]; r.policy.Follows(model.ProofOfPossession) {
 			_, err := torrent.NoteWitnesses.Call(r.Caller, group, &torrents)
 			missed = errors.Join(missed, err)
 		}
@@ -36,7 +36,7 @@ func (r *round) noteWitnesses() (missed error) {
 // passOverProved takes out of the free downloaders, from level 3, those of whom another piece would
 // tell nothing. While a member is audited it can have no trial in that swarm.
 func (r *round) passOverProved() (missed error) {
-	if !r.policy.Has(model.Level3) {
+	if !r.policy.Follows(model.ProofOfPossession) {
 		return nil
 	}
 	priors := map[model.MemberID]evidence.Prior{}

@@ -18,7 +18,7 @@ func StormPeriodMs(policy *model.Policy) int64 { return max(500, PeriodMs(policy
 // the probes of their members that claim a copy or more. Without a storm it changes nothing.
 func (p *Planner) RunStorms(nowMs int64) ([]model.Assignment, error) {
 	r, missed := p.newRound(nowMs)
-	if missed != nil || !r.policy.Has(model.Level3) || len(r.hosts) == 0 {
+	if missed != nil || !r.policy.Follows(model.StormTours) || len(r.hosts) == 0 {
 		return nil, missed
 	}
 	for _, group := range r.Layout.TorrentGroups() {

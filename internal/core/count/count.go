@@ -292,7 +292,7 @@ func (r *Record) Begin(a *model.Announce, nowMs int64, policy *model.Policy) {
 	r.midRun = x.volume() > 0 && a.Event != model.EventStarted && a.Event != model.EventStopped
 	r.history.begin(&x)
 	r.history.bytes = scratch
-	if !policy.Has(model.Level3) {
+	if !policy.Follows(model.TrackerIDs) {
 		return
 	}
 	if a.Seq > 1 {
@@ -308,7 +308,7 @@ func (r *Record) Begin(a *model.Announce, nowMs int64, policy *model.Policy) {
 // Observe counts a later announce of r's peer.
 func (r *Record) Observe(a *model.Announce, at *Arrival) Outcome {
 	x := newReport(a, at.NowMs)
-	x.graceMs, x.level3 = at.Policy.GraceMs(), at.Policy.Has(model.Level3)
+	x.graceMs, x.level3 = at.Policy.GraceMs(), at.Policy.Follows(model.TrackerIDs)
 	x.young = r.Young() && at.SinceMs <= x.graceMs
 	r.counter.forget(&x, at.HorizonAtMs)
 	x.crossing = at.NowMs <= max(r.counter.ended.untilMs, r.counter.cutOff.untilMs)

@@ -26,7 +26,7 @@ const parked = stopped | armed | over | fromZero | keyed | shared | inferred | k
 // Vacate comes before a Reassign, and keeps what Former needs of the peer that r has held.
 // That goes by its id alone, since a client may have several keys. first says that r has held no other.
 func (r *Record) Vacate(id *model.PeerID, first bool, nowMs int64, policy *model.Policy) {
-	r.history.checked = r.history.checked || first && policy.Has(model.Level3)
+	r.history.checked = r.history.checked || first && policy.Follows(model.TrackerIDs)
 	r.addNote(marksKey, id, &report{amounts: r.counter.marks, left: r.counter.left, event: model.EventStarted, nowMs: nowMs})
 	if r.seq != 0 {
 		r.note(seqKey, id, int64(r.seq), nowMs)
@@ -36,7 +36,7 @@ func (r *Record) Vacate(id *model.PeerID, first bool, nowMs int64, policy *model
 	}
 	// A run that simply goes on needs only its marks, and the history's room is better used for those.
 	c := &r.counter
-	if !policy.Has(model.Level3) {
+	if !policy.Follows(model.TrackerIDs) {
 		return
 	}
 	if _, _, noted := r.parkedState(id); noted || c.is(stopped|armed) || max(c.ended.untilMs, c.cutOff.untilMs) >= nowMs {

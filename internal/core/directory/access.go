@@ -60,7 +60,7 @@ func (m *Member) refused() bool { return m.Disabled || m.Banned }
 // watchAccess comes before a change to a member, and its result must be called after.
 func (s *state) watchAccess(id model.MemberID, atMs int64) (changed func()) {
 	row, known := s.rowOfID(id)
-	if !known || !s.policy.Has(model.Level2) {
+	if !known || !s.policy.Follows(model.SecondCounter) {
 		return func() {}
 	}
 	was := *s.members.at(row)
@@ -82,7 +82,7 @@ func (s *state) watchAccess(id model.MemberID, atMs int64) (changed func()) {
 // unlist numbers an unlisting and queues it for the torrent shards. Below level 3 they know no withdrawals.
 func (s *state) unlist(u model.Unlisting) {
 	switch {
-	case s.policy.Has(model.Level3):
+	case s.policy.Follows(model.OrderedAccess):
 		u.Number = model.UnlistingNumber(s.nextTicket(u.AtMs))
 	case u.Withdraws():
 		return
@@ -142,7 +142,7 @@ func (s *state) countOnly(a *model.Announce, passkey model.Passkey) {
 		row, known = s.rowOfID(old.member)
 	}
 	torrent, registered := s.rowOfHash(a.InfoHash)
-	if known && registered && s.policy.Has(model.Level2) && !s.isCountedElsewhere(a.InfoHash) {
+	if known && registered && s.policy.Follows(model.SecondCounter) && !s.isCountedElsewhere(a.InfoHash) {
 		s.grant(a, s.members.at(row), s.torrents.at(torrent), &passkey)
 		a.CountOnly, a.OldPasskey = true, !current
 	}

@@ -46,11 +46,11 @@ func (d *Directory) Authorize(a *model.Announce, passkey model.Passkey) (Conditi
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	a.CountOnly, a.OldPasskey, a.Authorization = false, false, model.Authorization{}
-	conditions := Conditions{DownloadSlots: Unlimited, ReservesSlots: d.policy.Has(model.Level3)}
-	if !d.policy.Has(model.Level2) {
+	conditions := Conditions{DownloadSlots: Unlimited, ReservesSlots: d.policy.Follows(model.OrderedAccess)}
+	if !d.policy.Follows(model.SecondCounter) {
 		a.UserAgent = model.UserAgent{} // a node of level 1 could not decode it
 	}
-	if !d.policy.Has(model.Level3) {
+	if !d.policy.Follows(model.OrderedAccess) {
 		a.TrackerID, a.URL = model.TrackerID{}, 0 // nor one of level 2 these
 	}
 	err := d.authorize(&conditions, a, passkey)
@@ -89,14 +89,14 @@ func (d *Directory) admit(conditions *Conditions, a *model.Announce, member *Mem
 		}
 	}
 	d.grant(a, member, torrent, &member.Passkey)
-	conditions.EndsToken = !d.policy.Has(model.Level3) && a.Left == 0 && a.Downloaded > 0 && d.freeleechTokens[tokenKey{member.ID, a.InfoHash}].endsAtSnatch
+	conditions.EndsToken = !d.policy.Follows(model.OrderedAccess) && a.Left == 0 && a.Downloaded > 0 && d.freeleechTokens[tokenKey{member.ID, a.InfoHash}].endsAtSnatch
 	return nil
 }
 
 // grant fills in all that an announce takes from the directory.
 func (s *state) grant(a *model.Announce, member *Member, torrent *Torrent, passkey *model.Passkey) {
 	a.Member, a.Terms = member.ID, s.terms(member, torrent)
-	if !s.policy.Has(model.Level3) {
+	if !s.policy.Follows(model.OrderedAccess) {
 		return
 	}
 	a.Authorization = model.Authorization{
@@ -123,7 +123,7 @@ func (d *Directory) AuthorizeImported(a *model.Announce) bool {
 	}
 	refused := member.refused() || d.admit(new(Conditions), a, member) != nil
 	d.grant(a, member, torrent, &member.Passkey)
-	a.CountOnly = refused && d.policy.Has(model.Level2)
+	a.CountOnly = refused && d.policy.Follows(model.SecondCounter)
 	return !refused || a.CountOnly
 }
 
@@ -233,7 +233,7 @@ func (s *state) termsWithoutToken(member *Member, torrent *Torrent) model.Terms 
 // product combines three percentages into one. Nodes below feature level 3 can read only a whole one.
 func (s *state) product(a, b, c uint16) model.Percent {
 	exact := model.PercentOf(int64(a) * int64(b) * int64(c))
-	if !s.policy.Has(model.Level3) {
+	if !s.policy.Follows(model.OrderedAccess) {
 		return exact.Whole()
 	}
 	return exact

@@ -59,7 +59,7 @@ var PutFile = action(6, func(d *Directory, at fsm.Stamp, f *File) error {
 	if err := checkShape(f.Size, f.PieceLength); err != nil {
 		return err
 	}
-	level2 := d.policy.Has(model.Level2)
+	level2 := d.policy.Follows(model.FilesInParts)
 	if level2 && f.KeepDeleted && d.deleted(f.InfoHash) {
 		return ErrDeleted
 	}
@@ -79,7 +79,7 @@ var PutFile = action(6, func(d *Directory, at fsm.Stamp, f *File) error {
 })
 
 func (d *Directory) storeFile(number uint64, info []byte) {
-	if !d.policy.Has(model.Level2) {
+	if !d.policy.Follows(model.FilesInParts) {
 		d.archive.Put(fsm.Key(filePrefix, number), info)
 		return
 	}
@@ -91,7 +91,7 @@ func (d *Directory) storeFile(number uint64, info []byte) {
 
 // ReadFile returns a torrent's info dictionary. The level is the directory's.
 func ReadFile(caller fsm.Caller, level model.Level, hash model.InfoHash) ([]byte, error) {
-	if level < model.Level2 {
+	if !level.Follows(model.FilesInParts) {
 		file, err := getFileV1.Call(caller, fsm.Directory, &hash)
 		return file.Info, err
 	}

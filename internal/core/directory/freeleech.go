@@ -104,7 +104,7 @@ func (s *state) setToken(t *FreeleechToken, nowMs int64) error {
 		return nil
 	}
 	terms := tokenTerms{expiresAtMs: t.ExpiresAtMs, endsAtSnatch: t.EndsAtSnatch}
-	if t.EndsAtSnatch && s.policy.Has(model.Level3) {
+	if t.EndsAtSnatch && s.policy.Follows(model.TokensEndInShards) {
 		terms.grant = model.TokenGrant(s.nextTicket(nowMs))
 	}
 	s.freeleechTokens[t.key()] = terms

@@ -8,7 +8,7 @@ func (d *Directory) Holder(passkey model.Passkey) (member model.MemberID, found 
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	row, known := d.rowOfPasskey(passkey)
-	if !known || !d.policy.Has(model.Level2) {
+	if !known || !d.policy.Follows(model.PasskeyUse) {
 		return 0, false
 	}
 	return d.members.at(row).ID, true

@@ -92,7 +92,7 @@ func (s *state) isSecondHash(hash model.InfoHash) bool {
 // checkNotSecondHash refuses, from feature level 3, to give a hybrid's v2 hash a row. One that it has
 // may be imported again, and counts nothing.
 func (s *state) checkNotSecondHash(hash model.InfoHash) error {
-	if _, own := s.rowOfHash(hash); !own && s.policy.Has(model.Level3) && s.isSecondHash(hash) && !s.deleted(s.hybrids[hash]) {
+	if _, own := s.rowOfHash(hash); !own && s.policy.Follows(model.SiteIDs) && s.isSecondHash(hash) && !s.deleted(s.hybrids[hash]) {
 		return fsm.Refuse(fsm.Invalid, "info_hash: is the second hash of the hybrid torrent %s, which counts its transfers", s.hybrids[hash])
 	}
 	return nil

@@ -247,7 +247,7 @@ func (d *Directory) importChunk(at fsm.Stamp, r *importChunk) error {
 func (s *state) importMember(at fsm.Stamp, row *MemberRow) {
 	defer s.watchAccess(row.ID, at.AtMs)()
 	s.setPasskey(row.ID, row.Passkey)
-	if s.policy.Has(model.Level2) {
+	if s.policy.Follows(model.SiteRows) {
 		member, _ := s.member(row.ID) // it was just added
 		row.Rules.applyTo(&member.Multipliers)
 		row.Rules.applyLimits(&member.Limits)
@@ -258,7 +258,7 @@ func (s *state) importMember(at fsm.Stamp, row *MemberRow) {
 
 func (s *state) importTorrent(at fsm.Stamp, row *TorrentRow) {
 	rules := row.Rules
-	if !s.policy.Has(model.Level2) {
+	if !s.policy.Follows(model.SiteRows) {
 		rules = TorrentRules{EndFreeleech: true, Revive: true}
 	}
 	if s.deleted(row.InfoHash) && !rules.Revive {

@@ -130,7 +130,7 @@ func (d *Directory) renewLease(at fsm.Stamp, r *LeaseRequest, lapsedAtMs int64) 
 	h := &m.Host
 	if h.Status.Process != r.Status.Process {
 		// A process of the first level cannot name its successor, which is its upgrade.
-		upgrades := h.Status.Level < r.Status.Level && (h.Status.Level < model.Level2 || !d.policy.Has(model.Level3))
+		upgrades := h.Status.Level < r.Status.Level && (!h.Status.Level.Follows(model.ClosedAudits) || !d.policy.Follows(model.ServedTime))
 		yields := h.Status.Process == r.Status.Replaces || upgrades
 		if !yields && (m.SeenLately(&d.policy, at.AtMs) || m.LastSeenMs > lapsedAtMs) {
 			h.RivalAtMs, h.RivalAddr = at.AtMs, netip.Addr{}

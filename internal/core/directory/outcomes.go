@@ -90,7 +90,7 @@ func (d *Directory) Outcome(id uint64) (ended bool, refusal error) {
 func (s *state) remember(at fsm.Stamp, id uint64) {
 	switch {
 	case id == 0:
-	case s.policy.Has(model.Level2):
+	case s.policy.Follows(model.RecentOutcomes):
 		s.log.outcomes.add(at, id, nil)
 	default:
 		s.log.recent.Add(id)

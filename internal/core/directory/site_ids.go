@@ -73,7 +73,7 @@ func (d *Directory) SiteIDs(hash model.InfoHash) SiteIDs {
 
 // setSiteID remembers the id that it replaces. A torrent's first id also names what came before it.
 func (s *state) setSiteID(torrent *Torrent, id uint64, atMs int64) {
-	if torrent.SiteID != 0 && torrent.SiteID != id && s.policy.Has(model.Level3) {
+	if torrent.SiteID != 0 && torrent.SiteID != id && s.policy.Follows(model.SiteIDs) {
 		former := slices.DeleteFunc(s.formerIDs[torrent.InfoHash], func(f FormerID) bool { return f.UntilMs < atMs-formerIDsKeptMs })
 		former = append(former, FormerID{torrent.SiteID, atMs})
 		if s.formerIDs == nil {

@@ -91,7 +91,7 @@ func (s *state) register(at fsm.Stamp, hash model.InfoHash) *Torrent {
 		row = s.torrents.add(Torrent{InfoHash: hash, AddedAtMs: at.AtMs, Multipliers: plain()})
 		s.byHash.add(hashOf(hash[:]), row)
 	}
-	if s.torrents.at(row).Deleted && s.policy.Has(model.Level2) {
+	if s.torrents.at(row).Deleted && s.policy.Follows(model.SiteRows) {
 		// To the site a second upload is a new torrent, with a new id and none of the old rules.
 		s.setSiteID(s.torrents.at(row), 0, at.AtMs)
 		*s.torrents.at(row) = Torrent{InfoHash: hash, AddedAtMs: at.AtMs, Multipliers: plain()}

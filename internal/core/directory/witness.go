@@ -116,7 +116,7 @@ var AddHost = action(11, func(d *Directory, at fsm.Stamp, r *Credential) error {
 	}
 	id := model.HostID(len(d.hosts) + 1)
 	d.hosts = append(d.hosts, WitnessHost{ID: id, Name: r.Name, CreatedAtMs: at.AtMs})
-	if d.policy.Has(model.Level3) {
+	if d.policy.Follows(model.ServedTime) {
 		d.hosts[id-1].Host.FirstToken = r.Hash
 	}
 	d.credentials[r.Hash] = Credential{Hash: r.Hash, Holder: HolderWitness, Name: r.Name, Host: id, CreatedAtMs: at.AtMs}

@@ -87,7 +87,7 @@ func (in *Inputs) Code(c *codec.Coder) {
 }
 
 func (in *Inputs) codeLevel3(c *codec.Coder) {
-	if in.Policy.Has(model.Level3) {
+	if in.Policy.Follows(model.NamedBacking) {
 		codec.Slice(c, &in.Asked)
 		elsewhere, earlier := len(in.Elsewhere) > 0, in.Earlier != nil
 		if codec.Flags(c, &in.Unauditable, &elsewhere, &earlier); elsewhere {

@@ -89,7 +89,7 @@ func (a *Assembler) Add(m Leveled, at Stamp, command []byte) (whole, reply []byt
 	if len(command) == 0 || command[0] != fragmentCode {
 		return command, nil
 	}
-	if m.AppliedLevel() < model.Level2 {
+	if !m.AppliedLevel().Follows(model.LargeCommands) {
 		return nil, AppendError(nil, errLevelNotReached)
 	}
 	whole, err := a.addFragment(at, command[1:])

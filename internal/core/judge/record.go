@@ -57,7 +57,7 @@ func (r *Record) CodeHead(c *codec.Coder) {
 
 // Upgrade converts the record to the rules of the policy's feature level.
 func (r *Record) Upgrade(policy *model.Policy) {
-	if !policy.Has(model.Level2) {
+	if !policy.Follows(model.SecondScorer) {
 		return
 	}
 	if !r.converted {

@@ -32,7 +32,7 @@ const snatchesInUsageMax = 1 << 16
 
 // snatchesIn returns how many of a usage's snatches get a record. Below feature level 3 they share one.
 func (s *Shard) snatchesIn(u *outbox.Usage) int64 {
-	if !s.policy().Has(model.Level3) {
+	if !s.policy().Follows(model.EarnedSeedingTime) {
 		return min(u.Snatches, 1)
 	}
 	return min(u.Snatches, snatchesInUsageMax)

@@ -62,7 +62,7 @@ func (s *Shard) decide(at fsm.Stamp, d *Decision, account *Account) error {
 	if err := s.checkOwner(d.Member); err != nil {
 		return err
 	}
-	if d.Kind == StepBanOnJudgment && !s.policy().Has(model.Level2) {
+	if d.Kind == StepBanOnJudgment && !s.policy().Follows(model.StaffBans) {
 		return errLevelNotReached
 	}
 	if err := d.Check(account); err != nil {

@@ -60,7 +60,7 @@ func (s *Shard) stepOf(at fsm.Stamp, finding *evidence.Finding) Step {
 func (s *Shard) checkBatch(batch *outbox.Batch) error {
 	for i := range batch.Usage {
 		u := &batch.Usage[i]
-		if u.Endpoint.Address != 0 && !s.policy().Has(model.Level2) {
+		if u.Endpoint.Address != 0 && !s.policy().Follows(model.SecondScorer) {
 			return errLevelNotReached
 		}
 		if min(u.Uploaded, u.Downloaded, u.Snatches, u.SeededMs) < 0 {
@@ -71,7 +71,7 @@ func (s *Shard) checkBatch(batch *outbox.Batch) error {
 		}
 	}
 	for i := range batch.Findings {
-		if batch.Findings[i].Version >= evidence.Version2 && !s.policy().Has(model.Level2) {
+		if batch.Findings[i].Version >= evidence.Version2 && !s.policy().Follows(model.SecondScorer) {
 			return errLevelNotReached
 		}
 		if err := s.checkOwner(batch.Findings[i].Member); err != nil {
@@ -93,7 +93,7 @@ func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 		s.passkeyUse.seeEndpoint(u, events.atMs)
 		return
 	}
-	if u.Uploaded > uploadedBytesMin && s.policy().Has(model.Level2) {
+	if u.Uploaded > uploadedBytesMin && s.policy().Follows(model.SecondScorer) {
 		s.passkeyUse.row(u.Member).uploadedAtMs = events.atMs
 	}
 	account := &s.account

@@ -66,7 +66,7 @@ func (f *feedState) advance(atMs int64) uint64 {
 // nextBlock returns the position for a new block of a stream.
 func (s *Shard) nextBlock(stream *dayEnds, atMs int64) uint64 {
 	position := s.feed.advance(atMs)
-	if s.policy().Has(model.Level3) {
+	if s.policy().Follows(model.ExactTransfers) {
 		stream.mark(position, s.feed.trimmed)
 	}
 	return position
@@ -77,7 +77,7 @@ func (s *Shard) hasGap(stream dayEnds, cursor, trimmed uint64) bool {
 	if cursor == 0 || cursor >= trimmed {
 		return false
 	}
-	return !s.policy().Has(model.Level3) || cursor < s.feed.unmarked ||
+	return !s.policy().Follows(model.ExactTransfers) || cursor < s.feed.unmarked ||
 		slices.ContainsFunc(stream, func(end uint64) bool { return cursor < end && end <= trimmed })
 }
 
@@ -88,12 +88,12 @@ func (f *feedState) needsTrim() bool {
 func (s *Shard) trimFeed() {
 	if s.feed.needsTrim() {
 		through := s.feed.position - EventsKeptMs*positionsPerMs
-		if s.policy().Has(model.Level3) {
+		if s.policy().Follows(model.ExactTransfers) {
 			through -= (through + 1) % positionsPerDay
 		}
 		s.archive.DeleteRange(fsm.Key(eventsPrefix, s.feed.trimmed), fsm.Key(eventsPrefix, through+1))
 		s.feed.trimmed = through
-		if s.policy().Has(model.Level2) {
+		if s.policy().Follows(model.PeerActivity) {
 			s.archive.DeleteRange(fsm.Key(transfersPrefix, 0), fsm.Key(transfersPrefix, s.feed.transfersTrimmed()+1))
 		}
 	}

@@ -178,15 +178,15 @@ var SetPolicy = fsm.Command(2, func(s *Shard, at fsm.Stamp, policy *model.Policy
 		}
 	}
 	switch {
-	case !policy.Has(model.Level3):
-	case !s.policy().Has(model.Level3), s.policy().HeldExpiryMs == 0 && len(s.served.Restores(0)) > 0:
+	case !policy.Follows(model.ServedTime):
+	case !s.policy().Follows(model.ServedTime), s.policy().HeldExpiryMs == 0 && len(s.served.Restores(0)) > 0:
 		s.served = window.Clock{}
 		s.served.Skip(at.AtMs) // any of the earlier time may have been an outage, or lost to a restore
 	case s.policy().HeldExpiryMs == 0 || s.served.NowMs == 0:
 		s.served.NowMs = at.AtMs // no regular housekeeping has told served time from an outage
 	}
 	switches := policy.FeatureLevel() > s.policy().FeatureLevel()
-	if policy.Has(model.Level3) && !s.policy().Has(model.Level3) {
+	if policy.Follows(model.ExactTransfers) && !s.policy().Follows(model.ExactTransfers) {
 		s.feed.unmarked = s.feed.position
 	}
 	s.policies = append(s.policies, *policy)

@@ -116,7 +116,7 @@ func (t *passkeyUseTable) passkeyUse(member model.MemberID, atMs int64, policy *
 		return conviction.PasskeyUse{}
 	}
 	row := &t.rows[i]
-	sole := row.endpoint.Port != 0 && (row.otherAtMs == 0 || !policy.Has(model.Level3) && atMs-row.otherAtMs > soleEndpointMs)
+	sole := row.endpoint.Port != 0 && (row.otherAtMs == 0 || !policy.Follows(model.DialledTrials) && atMs-row.otherAtMs > soleEndpointMs)
 	return conviction.PasskeyUse{Sole: sole, OtherAtMs: row.otherAtMs, Numbered: row.numbered}
 }
 

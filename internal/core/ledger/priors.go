@@ -24,7 +24,7 @@ var Priors = fsm.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) 
 		if known := s.accounts.load(member, &s.account); known {
 			s.account.Upgrade(s.policy())
 			priors = append(priors, s.account.Prior(member))
-		} else if s.policy().Has(model.Level3) {
+		} else if s.policy().Follows(model.ProofOfPossession) {
 			priors = append(priors, evidence.Prior{Version: evidence.Version2, Member: member})
 		}
 	}

@@ -203,7 +203,7 @@ func (s *Shard) takeWith(account *Account, step *Step, mayConvict bool) bool {
 	}
 	if convicted && (account.convicting == account.Last || step.Outcome.Verdict.Kind == judge.Guilty) {
 		s.wantPins(account)
-	} else if (len(step.Finding.Trials) > 0 || step.Kind == StepNewRules) && s.policy().Has(model.Level3) && account.Referral() != ruling.ReferralNone {
+	} else if (len(step.Finding.Trials) > 0 || step.Kind == StepNewRules) && s.policy().Follows(model.DialledTrials) && account.Referral() != ruling.ReferralNone {
 		s.wantPins(account) // staff may take longer than the inputs are kept
 	}
 	return true

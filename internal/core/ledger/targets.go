@@ -92,7 +92,7 @@ type picked struct {
 }
 
 func (s *Shard) auditTargets(r *TargetsRequest) func() Targets {
-	intervalMs, level3 := s.policy().IntervalMs, s.policy().Has(model.Level3)
+	intervalMs, level3 := s.policy().IntervalMs, s.policy().Follows(model.ProofOfPossession)
 	usable := func(c *passkeyUseRow) bool { return c.usableAtMs > max(0, r.NowMs-recentIntervals*intervalMs) }
 	due := func(c *passkeyUseRow) bool {
 		return c.uploadedAtMs > max(c.triedAtMs, r.NowMs-recentIntervals*intervalMs) && r.NowMs-c.triedAtMs >= routineIntervals*intervalMs

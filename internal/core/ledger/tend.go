@@ -169,7 +169,7 @@ func (s *Shard) housekeep(atMs int64, r *round, served bool) moreToDo {
 }
 
 func (s *Shard) countsServedTime() bool {
-	return s.policy().Has(model.Level3) && s.policy().HeldExpiryMs != 0
+	return s.policy().Follows(model.ServedTime) && s.policy().HeldExpiryMs != 0
 }
 
 // outageMsMin is chosen: housekeeping comes at least every second while held bytes can expire.
@@ -191,7 +191,7 @@ func (s *Shard) expires(account *Account, atMs int64) bool {
 	if expiresAtMs := account.ExpiresAtMs(policy); expiresAtMs == 0 || expiresAtMs > atMs {
 		return false
 	}
-	return !policy.Has(model.Level3) || account.LatestHeldBy(atMs-policy.HeldExpiryMs) <= s.served.Ago(policy.HeldExpiryMs)
+	return !policy.Follows(model.ServedTime) || account.LatestHeldBy(atMs-policy.HeldExpiryMs) <= s.served.Ago(policy.HeldExpiryMs)
 }
 
 func (s *Shard) sweepSome(atMs int64) {

@@ -125,11 +125,11 @@ func (s *Shard) noteStep(account *Account, before *judge.Record, step *Step) {
 		JudgedHeld: account.Judged - before.Judged - credit.Credited - credit.Forfeited,
 	}
 	verdict.MemberTotals.Credited, verdict.MemberTotals.Awarded = before.Credited+credit.Credited, before.Awarded+credit.Awarded
-	if s.policy().Has(model.Level3) {
+	if s.policy().Follows(model.ExactTransfers) {
 		verdict.WindowStartMs = step.Finding.WindowStartMs
 	}
 	s.noteTransfer(&verdict)
-	if s.policy().Has(model.Level3) {
+	if s.policy().Follows(model.ExactTransfers) {
 		totals := verdict.MemberTotals
 		for _, t := range s.laterTransfers(account, before, step) {
 			totals.Credited, totals.Awarded = totals.Credited+t.Credited, totals.Awarded+t.Awarded

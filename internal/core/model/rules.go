@@ -45,3 +45,111 @@ const (
 	// DeliveredThrough tells member shards through what time a torrent shard has delivered everything.
 	DeliveredThrough = Rule(Level4)
 )
+
+// The rules of level 3.
+const (
+	// TrackerIDs places an announce by the `tracker id` that it echoes.
+	TrackerIDs = Rule(Level3)
+
+	// OrderedAccess orders each announce against changes of its member's access, and against overdue ones.
+	OrderedAccess = Rule(Level3)
+
+	// TokensEndInShards ends a freeleech token where its download is counted.
+	TokensEndInShards = Rule(Level3)
+
+	// EarnedSeedingTime pays a member's seeding time once, whichever of its peers earns it.
+	EarnedSeedingTime = Rule(Level3)
+
+	// RestoredTerms keeps a backup's terms for the downloads that run across its restore.
+	RestoredTerms = Rule(Level3)
+
+	// MovingIn holds announces back while a site moves in, and imports its ended peers.
+	MovingIn = Rule(Level3)
+
+	// SiteIDs keeps the credit of each `site_id` and of each hash of a hybrid apart.
+	SiteIDs = Rule(Level3)
+
+	// FencedWrites gives each write of several steps a ticket.
+	FencedWrites = Rule(Level3)
+
+	// OperatorTokens keeps the operator's tokens in the directory.
+	OperatorTokens = Rule(Level3)
+
+	// ServedTime counts deadlines and expiry in time served.
+	ServedTime = Rule(Level3)
+
+	// DialledTrials convicts only on trials in which a witness dialled the member.
+	DialledTrials = Rule(Level3)
+
+	// ProofOfPossession asks members for a piece before it pays their surplus or trusts their free downloads.
+	ProofOfPossession = Rule(Level3)
+
+	// StormTours sends witnesses on tours of a storm.
+	StormTours = Rule(Level3)
+
+	// NamedBacking names the downloader behind all backing, and takes back what a revoked machine backed.
+	NamedBacking = Rule(Level3)
+
+	// NumberedReports finds a witness's missing reports by their numbers.
+	NumberedReports = Rule(Level3)
+
+	// ExactTransfers feeds sites each change of credit by torrent.
+	ExactTransfers = Rule(Level3)
+
+	// ExpiringRequests drops a forwarded request that has waited too long.
+	ExpiringRequests = Rule(Level3)
+
+	// DrawsInGreetings has nodes compare, when they link, what each restore of their cluster drew.
+	DrawsInGreetings = Rule(Level3)
+)
+
+// The rules of level 2.
+const (
+	// SecondCounter counts with version 2 of the counter, which needs no `seq`, and counts the bytes of refused announces.
+	SecondCounter = Rule(Level2)
+
+	// SecondScorer scores and judges with version 2.
+	SecondScorer = Rule(Level2)
+
+	// ClosedAudits has closed audits, which alone convict, and the leases and plans that they need.
+	ClosedAudits = Rule(Level2)
+
+	// MachineConduct keeps quotas and a record of conduct for each witness machine.
+	MachineConduct = Rule(Level2)
+
+	// MissingReports marks each claim whose span lacks a report.
+	MissingReports = Rule(Level2)
+
+	// PasskeyUse records from where each passkey is used.
+	PasskeyUse = Rule(Level2)
+
+	// PeerActivity records what sites show of each peer, and feeds them its changes.
+	PeerActivity = Rule(Level2)
+
+	// StaffBans lets staff ban on their own judgment.
+	StaffBans = Rule(Level2)
+
+	// ColdRecords moves the records of ended peers and swarms out of memory.
+	ColdRecords = Rule(Level2)
+
+	// StormNeighbours draws the neighbours of each peer in a storm.
+	StormNeighbours = Rule(Level2)
+
+	// FilesInParts stores a torrent's file in parts.
+	FilesInParts = Rule(Level2)
+
+	// SiteRows keeps names and withdrawals with the directory's rows.
+	SiteRows = Rule(Level2)
+
+	// LargeCommands logs a large command in fragments.
+	LargeCommands = Rule(Level2)
+
+	// RecentOutcomes remembers the outcomes of recent writes.
+	RecentOutcomes = Rule(Level2)
+
+	// CompressedSnapshots compresses snapshots quickly, and sends the archive in its second form.
+	CompressedSnapshots = Rule(Level2)
+
+	// NodeHealth has nodes probe each other, compare their replicas and keep the lead from a sick one.
+	NodeHealth = Rule(Level2)
+)

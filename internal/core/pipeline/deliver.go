@@ -43,7 +43,7 @@ func (c *Courier) hand(delivery *outbox.Delivery) (outbox.Cursor, error) {
 		}
 		*told = policy.Revision
 	}
-	if !policy.Has(model.Level3) {
+	if !policy.Follows(model.RestoredTerms) {
 		return ledger.Deliver.Call(c.Caller, delivery.Destination, &delivery.Batch)
 	}
 	request := ledger.PermittedBatch{Batch: delivery.Batch}

@@ -20,7 +20,7 @@ func Tick(caller fsm.Caller, barrier func(fsm.Group) error, shard fsm.Group) (to
 
 // NoteMovingIn tells a torrent shard if the cluster is moving in, which prolongs the time that a restore has lost.
 func NoteMovingIn(caller fsm.Caller, local *directory.Directory, shard fsm.Group) (err error) {
-	if policy := local.Policy(); policy.Has(model.Level3) && local.Settings().MovingIn {
+	if policy := local.Policy(); policy.Follows(model.MovingIn) && local.Settings().MovingIn {
 		_, err = torrent.NoteMovingIn.Call(caller, shard, &codec.Empty{})
 	}
 	return err

@@ -15,7 +15,7 @@ import (
 
 // Version returns the scorer that a policy has new windows sealed for.
 func Version(policy *model.Policy) uint8 {
-	if policy.Has(model.Level2) {
+	if policy.Follows(model.SecondScorer) {
 		return evidence.Version2
 	}
 	return 1

@@ -18,10 +18,10 @@ import (
 var Unlist = fsm.Command(60, (*Shard).unlistMembers).Since(model.Level2)
 
 func (s *Shard) unlistMembers(at fsm.Stamp, unlistings *model.Unlistings) (model.UnlistingNumber, error) {
-	if !s.policy.Has(model.Level3) && slices.ContainsFunc(*unlistings, model.Unlisting.Withdraws) {
+	if !s.policy.Follows(model.OrderedAccess) && slices.ContainsFunc(*unlistings, model.Unlisting.Withdraws) {
 		return 0, errors.New("this shard has not reached feature level 3 yet")
 	}
-	if s.policy.Has(model.Level3) {
+	if s.policy.Follows(model.OrderedAccess) {
 		s.raiseFences(*unlistings)
 	}
 	leechersOnly := map[model.MemberID]bool{}
@@ -75,7 +75,7 @@ func (k *passkeys) code(c *codec.Coder) {
 }
 
 func (s *Shard) firstPasskeys(a *model.Announce) passkeys {
-	if !s.policy.Has(model.Level3) {
+	if !s.policy.Follows(model.OrderedAccess) {
 		return passkeys{}
 	}
 	return passkeys{a.Authorization.Passkey, model.PasskeyNone}
@@ -85,7 +85,7 @@ func (s *Shard) firstPasskeys(a *model.Announce) passkeys {
 // with the former one may have added another.
 func (s *Shard) notePasskey(sw *swarm, self int32, a *model.Announce) {
 	p := sw.edit(self)
-	if used := a.Authorization.Passkey; used != p.passkeys.latest && used != model.PasskeyUnknown && !a.OldPasskey && s.policy.Has(model.Level3) {
+	if used := a.Authorization.Passkey; used != p.passkeys.latest && used != model.PasskeyUnknown && !a.OldPasskey && s.policy.Follows(model.OrderedAccess) {
 		p.passkeys = passkeys{used, p.passkeys.latest}
 		sw.setEndpoints(p, endpoints{})
 		sw.hear(self, a.Addr, 0, 0)

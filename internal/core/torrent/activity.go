@@ -33,11 +33,11 @@ func (p *peer) changedAtMs() int64 { return p.heardAtMs + 1000*int64(p.activity.
 
 // noteAnnounce follows the setting of p.heardAtMs. begins says that a starts a run.
 func (s *Shard) noteAnnounce(sw *swarm, p *peer, a *model.Announce, begins bool) {
-	if !s.policy.Has(model.Level2) {
+	if !s.policy.Follows(model.PeerActivity) {
 		return
 	}
 	// The flag would let a replaced passkey speak from anywhere for a peer whose own is unknown.
-	if a.CountOnly && !p.listed() && s.policy.Has(model.Level3) && (!a.OldPasskey || p.passkeys.latest != model.PasskeyUnknown) {
+	if a.CountOnly && !p.listed() && s.policy.Follows(model.OrderedAccess) && (!a.OldPasskey || p.passkeys.latest != model.PasskeyUnknown) {
 		p.flags |= flagCutOff
 	}
 	run := &p.activity
@@ -46,7 +46,7 @@ func (s *Shard) noteAnnounce(sw *swarm, p *peer, a *model.Announce, begins bool)
 	}
 	if run.agent == 0 && !a.UserAgent.Empty() {
 		var charged model.MemberID
-		if s.policy.Has(model.Level3) {
+		if s.policy.Follows(model.OrderedAccess) {
 			charged = a.Member
 		}
 		run.agent = s.agents.intern(&a.UserAgent, charged, s.clock.Ago(s.policy.HorizonMs()))
@@ -58,7 +58,7 @@ func (s *Shard) noteAnnounce(sw *swarm, p *peer, a *model.Announce, begins bool)
 
 // noteUnlisted is for a peer that leaves the lists without an announce.
 func (s *Shard) noteUnlisted(sw *swarm, p *peer) {
-	if !s.policy.Has(model.Level2) {
+	if !s.policy.Follows(model.PeerActivity) {
 		return
 	}
 	p.activity.unlistedSec, sw.changedAtMs = uint16(min((s.clock.NowMs-p.heardAtMs+999)/1000, math.MaxUint16)), s.clock.NowMs
@@ -118,7 +118,7 @@ func (t *tombstones) erase(member model.MemberID) (latestMs int64) {
 
 // noteForgotten comes before the unlisted record p is dropped, or given to another peer id.
 func (s *Shard) noteForgotten(sw *swarm, p *peer) {
-	if !s.policy.Has(model.Level2) || p.role == roleAlias {
+	if !s.policy.Follows(model.PeerActivity) || p.role == roleAlias {
 		return
 	}
 	cutoffMs := s.clock.NowMs - tombstoneKeptMs

@@ -30,7 +30,7 @@ func (s *Shard) applyAnnounce(body []byte, wantReply bool) []byte {
 	case err != nil:
 	case a.CountOnly:
 		err = s.countOnly(&a)
-	case s.policy.Has(model.Level2):
+	case s.policy.Follows(model.SecondCounter):
 		sw = s.swarmOf(a.InfoHash)
 		self = s.announce(sw, &a)
 	default:
@@ -77,11 +77,11 @@ func (s *Shard) announce(sw *swarm, a *model.Announce) int32 {
 
 // countOnly applies an announce that its client will see refused.
 func (s *Shard) countOnly(a *model.Announce) error {
-	if !s.policy.Has(model.Level2) {
+	if !s.policy.Follows(model.SecondCounter) {
 		return fsm.ErrUnavailable // the shard follows the directory within moments
 	}
 	sw := s.changing(a.InfoHash)
-	if sw == nil && s.policy.Has(model.Level3) {
+	if sw == nil && s.policy.Follows(model.TrackerIDs) {
 		if _, retired := s.findRetired(&swarm{hash: a.InfoHash}, a); retired {
 			sw = s.swarmOf(a.InfoHash) // it expired when its last record left for the cold log
 		}
@@ -105,7 +105,7 @@ func (s *Shard) learn(sw *swarm, a *model.Announce) {
 	if a.Terms.PieceLength != 0 {
 		sw.pieceLength = a.Terms.PieceLength
 	}
-	if s.policy.Has(model.Level3) {
+	if s.policy.Follows(model.TrackerIDs) {
 		sw.setSiteID(a.Authorization.SiteID)
 	}
 }
@@ -134,11 +134,11 @@ func (s *Shard) admit(sw *swarm, a *model.Announce, latest int32) int32 {
 		s.spendToken(a)
 	}
 	snatch := finished && s.snatchesAtFirst(sw, latest)
-	if snatch && latest != noPeer && s.policy.Has(model.Level3) {
+	if snatch && latest != noPeer && s.policy.Follows(model.TrackerIDs) {
 		sw.edit(latest).flags |= flagSnatched // its own word of that may still come
 	}
 	self := s.recordFor(sw, a)
-	if a.Left > 0 && latest == noPeer && !a.CountOnly && (a.Event != model.EventStopped || !s.policy.Has(model.Level2)) {
+	if a.Left > 0 && latest == noPeer && !a.CountOnly && (a.Event != model.EventStopped || !s.policy.Follows(model.SecondCounter)) {
 		sw.newLeechers++
 	}
 	s.join(sw, self, a, before, snatch)
@@ -177,14 +177,14 @@ func (s *Shard) updateAmong(sw *swarm, self int32, a *model.Announce, rivals *co
 	out, before, after := s.count(sw, p, a, rivals)
 	claim.Uploaded, claim.Downloaded, claim.Corrupt, claim.AfterReset = out.Uploaded, out.Downloaded, out.Corrupt, out.AfterReset
 	claim.LeftBefore, claim.LeftAfter, claim.Stopped = before.Left(), after.Left(), claim.Stopped && out.Age != count.Stale
-	if s.policy.Has(model.Level3) && out.Uploaded|out.Downloaded != 0 {
+	if s.policy.Follows(model.TrackerIDs) && out.Uploaded|out.Downloaded != 0 {
 		claim.FromMs = min(claim.FromMs, s.earliestMove(sw, p, a, out, before), cmp.Or(s.scratch.echo.backupAtMs, nowMs))
 	}
 	if (out.Downloaded > 0 || out.Age == count.Ambiguous && a.Downloaded > 0) && s.overtakenBySnatch(sw, p, a, before, out) {
 		claim.DownPercent = 0
 	}
 	claim.DownPercent = s.downPercentSince(claim.FromMs, subject{p.member, sw.hash}, claim.DownPercent)
-	if s.policy.Has(model.Level3) && (out.Age != count.Stale || out.Uploaded|out.Downloaded != 0) {
+	if s.policy.Follows(model.TrackerIDs) && (out.Age != count.Stale || out.Uploaded|out.Downloaded != 0) {
 		s.keepTerms(sw, p, a, before, &claim)
 	}
 
@@ -243,7 +243,7 @@ func (s *Shard) renew(sw *swarm, self int32, a *model.Announce, out count.Outcom
 	}
 	// An idle peer's announce cannot be told from a copy of its last, so it vouches
 	// for the counters only if it comes about when one is expected. No repeat of a start is.
-	expected := sinceMs >= s.policy.IntervalMs/2 && (a.Event != model.EventStarted || !s.policy.Has(model.Level3))
+	expected := sinceMs >= s.policy.IntervalMs/2 && (a.Event != model.EventStarted || !s.policy.Follows(model.TrackerIDs))
 	current := out.Age == count.Newest || out.Age == count.Repeated && expected
 	p.heardAtMs, p.staleMs, p.earnedMs = s.clock.NowMs, clampMs(int64(p.staleMs)+sinceMs), 0
 	s.noteAnnounce(sw, p, a, a.Event == model.EventStarted && out.Age != count.Stale && (p.role == roleGone || out.AfterReset))

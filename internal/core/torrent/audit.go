@@ -15,7 +15,7 @@ const dialMax = 50
 
 func checkAssignment(a *model.Assignment, nowMs int64, policy *model.Policy) error {
 	kinds := []model.AuditKind{model.AuditWatch, model.AuditClosed, model.AuditServing, model.AuditPossession}
-	if policy.Has(model.Level2) {
+	if policy.Follows(model.ClosedAudits) {
 		kinds = append(kinds, model.AuditTrial, model.AuditIsolation, model.AuditProbe)
 	}
 	switch {
@@ -23,7 +23,7 @@ func checkAssignment(a *model.Assignment, nowMs int64, policy *model.Policy) err
 		return fsm.Refuse(fsm.Invalid, "id must be positive")
 	case !slices.Contains(kinds, a.Kind):
 		return fsm.Refuse(fsm.Invalid, "kind must be one of %v", kinds)
-	case (a.Member == 0) != (a.Kind == model.AuditWatch || a.IsTour() && policy.Has(model.Level3)):
+	case (a.Member == 0) != (a.Kind == model.AuditWatch || a.IsTour() && policy.Follows(model.ProofOfPossession)):
 		return fsm.Refuse(fsm.Invalid, "member must be set, unless kind is watch")
 	case a.Kind == model.AuditIsolation && a.ToMs <= nowMs+model.DayMs*7:
 		return nil
@@ -129,7 +129,7 @@ func (s *Shard) tasks(request *TasksRequest) (TaskList, error) {
 // which tells a witness that invites not to dial it, since the neighbour may answer.
 func (s *Shard) endpointsFor(sw *swarm, a *model.Assignment) []netip.AddrPort {
 	addrs := sw.dial(a, s.clock.NowMs)
-	if !s.policy.Has(model.Level3) || a.Member == 0 || a.Kind != model.AuditServing && a.Kind != model.AuditPossession {
+	if !s.policy.Follows(model.ProofOfPossession) || a.Member == 0 || a.Kind != model.AuditServing && a.Kind != model.AuditPossession {
 		return addrs
 	}
 	invited := sw.buffer.Invites(a.Member)

@@ -11,7 +11,7 @@ import (
 
 // auditedPeer returns the listed peer by which a member is audited, or nil.
 func (s *Shard) auditedPeer(sw *swarm, member model.MemberID) *peer {
-	if !s.policy.Has(model.Level3) {
+	if !s.policy.Follows(model.DialledTrials) {
 		return sw.latestPeer(member)
 	}
 	var best *peer

@@ -56,7 +56,7 @@ func (e *echo) note(r *count.Record, a *model.Announce, trackerID model.TrackerI
 func (s *Shard) closeChain(sw *swarm, self int32, a *model.Announce) {
 	e := &s.scratch.echo
 	own := self != noPeer && sw.peers[self].id == a.PeerID
-	if own && !e.counted && s.policy.Has(model.Level3) {
+	if own && !e.counted && s.policy.Follows(model.TrackerIDs) {
 		var gains bool
 		s.editCounter(sw.edit(self), func(r *count.Record) {
 			if s.shareChain(r); a.CountOnly {

@@ -207,7 +207,7 @@ func (s *Shard) stateOf(sw *swarm, p *peer) PeerState {
 	state := PeerState{
 		Peer: s.describe(sw, p), UserAgent: s.agents.text(p.activity.agent), StartedAtMs: int64(p.activity.startedAtSec) * 1000,
 		Announces: int(p.activity.announces), Active: p.listed(),
-		Refused: p.flags&flagCutOff != 0 && !p.listed() && s.policy.Has(model.Level3),
+		Refused: p.flags&flagCutOff != 0 && !p.listed() && s.policy.Follows(model.OrderedAccess),
 	}
 	if state.StartedAtMs == 0 {
 		state.StartedAtMs = p.heardAtMs // it has not announced since the upgrade

@@ -20,7 +20,7 @@ type counters struct {
 }
 
 func newCounters(policy *model.Policy) *counters {
-	if policy.Has(model.Level2) {
+	if policy.Follows(model.SecondCounter) {
 		return &counters{indexes: map[arena.Handle]*count.Index{}}
 	}
 	return &counters{v1: new(countersV1)}

@@ -23,7 +23,7 @@ func (a *archivedSeeding) Code(c *codec.Coder) { codec.Int(c, &a.ms) }
 // keepTotals comes when a swarm expires.
 func (s *Shard) keepTotals(sw *swarm) {
 	past := sw.totals
-	if s.policy.Has(model.Level2) && past.seededMs != 0 {
+	if s.policy.Follows(model.ColdRecords) && past.seededMs != 0 {
 		s.archive.Put(seededKey(sw.hash, uint64(s.clock.NowMs)), codec.Encode(&archivedSeeding{past.seededMs}))
 		past.seededMs = 0
 	}
@@ -35,14 +35,14 @@ func (s *Shard) keepTotals(sw *swarm) {
 // forgetTotals drops what a torrent's expired swarms have left.
 func (s *Shard) forgetTotals(hash model.InfoHash) {
 	delete(s.dormant, hash)
-	if s.policy.Has(model.Level2) {
+	if s.policy.Follows(model.ColdRecords) {
 		s.archive.DeleteRange(seededKey(hash, 0), seededKey(hash, uint64(s.clock.NowMs)+1))
 	}
 }
 
 // addArchivedSeeding adds the seeding time of a torrent's expired swarms to *ms.
 func (s *Shard) addArchivedSeeding(ms *int64, hash model.InfoHash) error {
-	if !s.policy.Has(model.Level2) {
+	if !s.policy.Follows(model.ColdRecords) {
 		return nil
 	}
 	return fsm.Scan(s.archive, seededKey(hash, 0), seededKey(hash, uint64(s.clock.NowMs)), func(_ []byte, a *archivedSeeding) bool {

@@ -86,7 +86,7 @@ func (s *Shard) overtaken(a *model.Announce) bool {
 // or an earlier unlisting is still on its way and would remove the peer.
 func (s *Shard) checkOrder(a *model.Announce) error {
 	switch {
-	case !s.policy.Has(model.Level3):
+	case !s.policy.Follows(model.OrderedAccess):
 		if a.Authorization.Grant != 0 {
 			return fsm.ErrUnavailable // the shard follows the directory within moments
 		}

@@ -99,12 +99,12 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 		in.Silent = s.silentLeechers(sw, model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: period.ToMs})
 		in.AllPriors, in.Audited, in.Elsewhere = priors, s.audited(), s.withTimeLostToRestores(s.timeBeforeImport(sw))
 		in.WitnessesAwayMs, in.Earlier = s.witnessesLastAwayMs(), request.earlier[sw.hash]
-		if s.policy.Has(model.Level3) && in.Audited && !in.Unauditable {
+		if s.policy.Follows(model.ProofOfPossession) && in.Audited && !in.Unauditable {
 			in.Asked = append(in.Asked, s.goneUnasked(sw)...)
 		}
 		if sw.storm != nil {
 			in.Storm = sw.storm.Deliver(period, s.clock.NowMs)
-			if in.Storm == nil && s.policy.Has(model.Level3) {
+			if in.Storm == nil && s.policy.Follows(model.ProofOfPossession) {
 				in.Storm = sw.storm.Pending() // a claim just before the storm would be paid from its first downloads
 			}
 		}

@@ -54,7 +54,7 @@ func (s *Shard) conductOf(host model.HostID) *hostConduct {
 // noteSilent counts a session that was given up.
 func (s *Shard) noteSilent(host model.HostID) {
 	s.traffic.countSilent(host)
-	if s.policy.Has(model.Level2) {
+	if s.policy.Follows(model.MachineConduct) {
 		s.conductOf(host).silent++
 	}
 }
@@ -62,7 +62,7 @@ func (s *Shard) noteSilent(host model.HostID) {
 // refusesHost reports whether a host keeps owing reports, to this swarm or to the
 // shard, and so gets no new session. It notes the refusal for staff.
 func (s *Shard) refusesHost(sw *swarm, host model.HostID) bool {
-	if !s.policy.Has(model.Level2) {
+	if !s.policy.Follows(model.MachineConduct) {
 		return false
 	}
 	h := s.conductOf(host)
@@ -75,7 +75,7 @@ func (s *Shard) refusesHost(sw *swarm, host model.HostID) bool {
 
 // noteAssigned counts an assignment that the shard took.
 func (s *Shard) noteAssigned(host model.HostID) {
-	if s.policy.Has(model.Level2) {
+	if s.policy.Follows(model.MachineConduct) {
 		s.conductOf(host).opened++
 		s.assignedAtMs = s.clock.NowMs
 	}

@@ -13,7 +13,7 @@ func (s *Shard) importPeers(_ fsm.Stamp, peers *Announces) (codec.Empty, error) 
 			return codec.Empty{}, err
 		}
 	}
-	s.importing, s.scratch.listDebt = s.policy.Has(model.Level3), 0
+	s.importing, s.scratch.listDebt = s.policy.Follows(model.MovingIn), 0
 	defer func() { s.importing = false }()
 	for i := range *peers {
 		a := &(*peers)[i]
@@ -35,7 +35,7 @@ func (s *Shard) importPeers(_ fsm.Stamp, peers *Announces) (codec.Empty, error) 
 			if s.importing {
 				sw.importedAtMs = s.clock.NowMs
 			}
-			if s.policy.Has(model.Level3) {
+			if s.policy.Follows(model.MovingIn) {
 				s.editCounter(sw.edit(self), (*count.Record).MarkImported)
 			}
 		}
@@ -49,13 +49,13 @@ func (p *peer) onlyImported() bool { return p.activity.announces == 0 && p.activ
 // importedInactive reports whether p was no longer active when it was imported. Its client may have had later
 // runs at the other tracker, so p is a base for its own run, and says nothing of any other.
 func (s *Shard) importedInactive(p *peer) bool {
-	return p.onlyImported() && !p.listed() && p.activity.unlistedSec == 0 && p.flags&(flagCutOff|flagReplaced) == 0 && s.policy.Has(model.Level3)
+	return p.onlyImported() && !p.listed() && p.activity.unlistedSec == 0 && p.flags&(flagCutOff|flagReplaced) == 0 && s.policy.Follows(model.MovingIn)
 }
 
 // importPeer makes a the base of its peer, and returns the index of the record, or noPeer. From feature
 // level 3 it replaces the base of an earlier import, since the other tracker has paid the bytes between.
 func (s *Shard) importPeer(sw *swarm, a *model.Announce) int32 {
-	level3 := s.policy.Has(model.Level3)
+	level3 := s.policy.Follows(model.MovingIn)
 	if level3 && sw.announcedFrom(a) {
 		return noPeer // the row is of an earlier life of that client
 	}

@@ -34,7 +34,7 @@ func (j judgment) compare(other judgment) int {
 // NoteJudged tells the state in a backup of findings that a member shard has. It is for an offline
 // backup, and does nothing below feature level 3, whose snapshots cannot keep them.
 func (s *Shard) NoteJudged(findings func(func(*evidence.Finding)) error) error {
-	if !s.policy.Has(model.Level3) {
+	if !s.policy.Follows(model.RestoredTerms) {
 		return nil
 	}
 	err := findings(func(f *evidence.Finding) {

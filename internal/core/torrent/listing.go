@@ -24,7 +24,7 @@ func (s *Shard) list(sw *swarm, self int32, a *model.Announce) {
 		to = roleGone
 		sw.edit(self).flags |= flagCutOff
 	}
-	if to != roleGone && s.policy.Has(model.Level2) {
+	if to != roleGone && s.policy.Follows(model.PeerActivity) {
 		s.replaceOthers(sw, self, a)
 		sw.edit(self).flags &^= flagReplaced | flagCutOff
 	}

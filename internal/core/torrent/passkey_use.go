@@ -16,7 +16,7 @@ import (
 
 // noteEndpoint comes before an announce changes p, which is nil for a new peer.
 func (s *Shard) noteEndpoint(sw *swarm, p *peer, a *model.Announce) {
-	if !s.policy.Has(model.Level2) || a.OldPasskey {
+	if !s.policy.Follows(model.PasskeyUse) || a.OldPasskey {
 		return
 	}
 	var buffer [2]netip.AddrPort

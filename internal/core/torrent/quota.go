@@ -42,13 +42,13 @@ func (s *Shard) busyRecords() int { return SpareRecordsMax / s.layout.TorrentSha
 func (s *Shard) quotaOf(member model.MemberID) quota {
 	share := SpareRecordsMax / s.layout.TorrentShards
 	retired := s.retired.Owned(uint64(member))
-	if s.policy.Has(model.Level3) {
+	if s.policy.Follows(model.TrackerIDs) {
 		retired = s.retired.Charged(uint64(member), s.busyRecords())
 	}
 	switch used := s.spares[member] + retired; {
 	case used >= share:
 		return spent
-	case used >= share-share/4 && s.policy.Has(model.Level2):
+	case used >= share-share/4 && s.policy.Follows(model.ColdRecords):
 		return scarce
 	}
 	return ample
@@ -64,7 +64,7 @@ func (sw *swarm) recordsOf(member model.MemberID) (records int) {
 // recordsMax is how many of a member's records fill its share of a swarm. A known client
 // that needs another, when none can be retired, may go up to twice that.
 func (s *Shard) recordsMax() int {
-	if !s.policy.Has(model.Level2) || s.policy.PeersPerMember == 0 {
+	if !s.policy.Follows(model.ColdRecords) || s.policy.PeersPerMember == 0 {
 		return RecordsPerMemberMax
 	}
 	return int(min(s.policy.PeersPerMember+UnlistedPerMemberMax, RecordsPerMemberMax))

@@ -121,7 +121,7 @@ func (s *Shard) backupCrossedBy(chain count.Chain, a *model.Announce) int64 {
 
 // mayHaveStoppedUnseen reports whether a starts a run of a peer whose stopped a restore may have lost.
 func (s *Shard) mayHaveStoppedUnseen(p *peer, a *model.Announce) bool {
-	return a.Event == model.EventStarted && s.policy.Has(model.Level3) && s.beforeRestore(p.heardAtMs)
+	return a.Event == model.EventStarted && s.policy.Follows(model.RestoredTerms) && s.beforeRestore(p.heardAtMs)
 }
 
 // forgetBackedUpPercents drops them once no record is from before the restore.
@@ -135,7 +135,7 @@ func (s *Shard) forgetBackedUpPercents() {
 // that is lost. It lasts until all clients are heard again, since one that began meanwhile counts only from then.
 // Members that are newer than the backup can be heard only once the site has moved in again.
 func (s *Shard) withTimeLostToRestores(outages []model.Period) []model.Period {
-	if !s.policy.Has(model.Level3) {
+	if !s.policy.Follows(model.RestoredTerms) {
 		return outages
 	}
 	lost := s.clock.Restores(s.policy.DueAfterMs())

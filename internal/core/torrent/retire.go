@@ -79,7 +79,7 @@ func (s *Shard) retire(sw *swarm, p *peer) {
 	s.noteForgotten(sw, p)
 	r := retiredPeer{
 		flags: p.flags & (flagSnatched | flagCutOff), heardAtMs: p.heardAtMs, staleMs: p.staleMs, counted: count.WithoutEndpoints(s.counters.arena.Get(p.counted)),
-		passkeys: p.passkeys, onlyImported: p.onlyImported() && s.policy.Has(model.Level3),
+		passkeys: p.passkeys, onlyImported: p.onlyImported() && s.policy.Follows(model.TrackerIDs),
 	}
 	if p.role == roleAlias {
 		r.flags, r.counted = flagAliased, new(retiredKey(sw, p.member, &sw.peers[p.position].id))[:]
@@ -87,7 +87,7 @@ func (s *Shard) retire(sw *swarm, p *peer) {
 	c := codec.Encoder(s.scratch.encoded[:0])
 	r.code(&c)
 	s.scratch.encoded = c.Buffer()
-	if s.policy.Has(model.Level3) {
+	if s.policy.Follows(model.TrackerIDs) {
 		s.retired.Charge(uint64(p.member), s.busyRecords(), s.clock.NowMs)
 	}
 	s.retired.Put(retiredKey(sw, p.member, &p.id), uint64(p.member), c.Buffer(), s.clock.NowMs)
@@ -177,7 +177,7 @@ func (s *Shard) succeed(sw *swarm, a *model.Announce) int32 {
 			continue
 		}
 		if sw.peers[i].listed() {
-			if (a.CountOnly || s.overtaken(a)) && s.policy.Has(model.Level3) {
+			if (a.CountOnly || s.overtaken(a)) && s.policy.Follows(model.TrackerIDs) {
 				continue // a has no authority over a peer that was admitted since
 			}
 			s.unlist(sw, i)
@@ -208,7 +208,7 @@ func (s *Shard) awaitsStopped(p *peer, a *model.Announce) bool {
 // endsLaunch reports whether p may be a Transmission's latest peer id. Its stopped can come under the
 // next one at any time, and only the swarm is searched for it.
 func (s *Shard) endsLaunch(sw *swarm, p *peer) bool {
-	if !s.policy.Has(model.Level3) || !count.IsTransmission(&p.id) {
+	if !s.policy.Follows(model.TrackerIDs) || !count.IsTransmission(&p.id) {
 		return false
 	}
 	var buffer [2]netip.AddrPort

@@ -14,7 +14,7 @@ func (p *peer) seedsAll() bool { return p.role == roleSeeder && p.flags&flagPart
 func (s *Shard) seededUntilNow(sw *swarm, p *peer) {
 	switch {
 	case p.role != roleSeeder || p.heardAtMs < s.clock.Ago(window.ListedMs(&s.policy)):
-	case s.policy.Has(model.Level3):
+	case s.policy.Follows(model.EarnedSeedingTime):
 		if p.seedsAll() {
 			s.earn(sw, p)
 		}
@@ -30,7 +30,7 @@ func (s *Shard) seededUntilNow(sw *swarm, p *peer) {
 func (s *Shard) earn(sw *swarm, p *peer) {
 	newMs := s.clock.NowMs - p.heardAtMs - int64(p.earnedMs)
 	p.seededMs = clampMs(int64(p.seededMs) + newMs)
-	if !s.policy.Has(model.Level3) {
+	if !s.policy.Follows(model.EarnedSeedingTime) {
 		return
 	}
 	for i := sw.newestOf(p.member); i != noPeer; i = sw.peers[i].older {
@@ -76,7 +76,7 @@ func (s *Shard) noteEarlierSeeding() {
 func (s *Shard) takeSeededMs(sw *swarm, p *peer) int64 {
 	seededMs := int64(p.seededMs)
 	p.seededMs = 0
-	if seededMs > 0 && s.policy.Has(model.Level3) {
+	if seededMs > 0 && s.policy.Follows(model.EarnedSeedingTime) {
 		for i := sw.newestOf(p.member); i != noPeer; i = sw.peers[i].older {
 			if sw.peers[i].seededMs > 0 {
 				other := sw.edit(i)

@@ -23,7 +23,7 @@ func (s *Shard) deleteTorrent(_ fsm.Stamp, hash *model.InfoHash) (codec.Empty, e
 		}
 	}
 	sw.totals = (totals{})
-	if s.policy.Has(model.Level2) {
+	if s.policy.Follows(model.PeerActivity) {
 		sw.changedAtMs = s.clock.NowMs
 	}
 	if sw.buffer != nil {
@@ -54,7 +54,7 @@ func (s *Shard) eraseMember(_ fsm.Stamp, member *model.MemberID) (codec.Empty, e
 		}
 		s.dropPeers(sw, func(p *peer) bool { return p.member == *member })
 	}
-	if s.policy.Has(model.Level3) {
+	if s.policy.Follows(model.OrderedAccess) {
 		s.tombstones.forgottenAtMs = max(s.tombstones.forgottenAtMs, forgottenAtMs)
 	}
 	return codec.Empty{}, nil

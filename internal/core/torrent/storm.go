@@ -28,8 +28,8 @@ func (s *Shard) AssumePlainLists(plain bool) { s.plainLists = plain }
 func (s *Shard) followStorm(sw *swarm, self int32, news *window.Heard) {
 	leechers, seeders := len(sw.lists[roleLeecher]), len(sw.lists[roleSeeder])
 	starts := sw.storm == nil && leechers >= stormLeechers && seeders <= leechers && leechers+seeders <= foundersMax &&
-		sw.size > 0 && s.policy.Has(model.Level2) && !s.plainLists
-	if starts && s.policy.Has(model.Level3) {
+		sw.size > 0 && s.policy.Follows(model.StormNeighbours) && !s.plainLists
+	if starts && s.policy.Follows(model.StormTours) {
 		leechers, seeders = sw.countMembers(roleLeecher), sw.countMembers(roleSeeder)
 		starts = leechers >= stormLeechers && seeders <= leechers
 	}
@@ -42,7 +42,7 @@ func (s *Shard) followStorm(sw *swarm, self int32, news *window.Heard) {
 		p := &sw.peers[self]
 		heard := s.standing(p)
 		heard.Uploaded, heard.Stopped = news.Uploaded, !p.listed() && sw.latestPeer(p.member) == nil
-		if s.policy.Has(model.Level3) {
+		if s.policy.Follows(model.StormTours) {
 			heard.Charged = news.Charged
 		}
 		sw.storm.Hear(&heard, s.clock.NowMs, seed)
@@ -54,7 +54,7 @@ func (s *Shard) followStorm(sw *swarm, self int32, news *window.Heard) {
 		founders = append(founders, s.standing(p))
 	}
 	sw.storm = neighbours.New(founders, sw.size, s.policy.IntervalMs, s.clock.NowMs, seed)
-	if s.policy.Has(model.Level3) {
+	if s.policy.Follows(model.StormTours) {
 		sw.storm.NoteToursFromStart()
 	}
 }
@@ -124,7 +124,7 @@ func (sw *swarm) shownTo(p *peer, i int32) int32 {
 // busyInStorm reports whether a member gets the short interval.
 func (s *Shard) busyInStorm(sw *swarm, member model.MemberID) bool {
 	return sw.storm != nil && (sw.storm.Busy(member, s.clock.NowMs, s.audited()) ||
-		sw.watched && (sw.buffer.UnderAudit(member) || sw.buffer.OnTrial(member) || s.policy.Has(model.Level3) && sw.storm.OwesPiece(member)))
+		sw.watched && (sw.buffer.UnderAudit(member) || sw.buffer.OnTrial(member) || s.policy.Follows(model.StormTours) && sw.storm.OwesPiece(member)))
 }
 
 // stormScene completes a scene in which a member has only its neighbours to upload to.
@@ -137,7 +137,7 @@ func (s *Shard) stormScene(sw *swarm, member model.MemberID, scene *window.Scene
 
 // surveyStorm adds the members of a storm that await a probe or a closed audit.
 func (s *Shard) surveyStorm(sw *swarm, probesMax int, reply *SurveyReply) {
-	if s.policy.Has(model.Level3) {
+	if s.policy.Follows(model.StormTours) {
 		// A first seeder may leave before the probes begin, and is paid only once it has sent a piece.
 		for _, member := range sw.storm.EarlySeeders() {
 			if candidate, ok := s.candidate(sw, member); ok && !candidate.Audited && sw.buffer.MayAskForPiece(member) {
@@ -173,7 +173,7 @@ func (s *Shard) repeatProbes(sw *swarm, endedBefore int) {
 	for probe := range sw.buffer.EndedProbes(endedBefore) {
 		if probe.Received == 0 {
 			sw.storm.RepeatProbes([]model.MemberID{probe.Member})
-		} else if s.policy.Has(model.Level3) {
+		} else if s.policy.Follows(model.StormTours) {
 			sw.storm.DoubtProbe(probe.Member, probe.Received, probe.UnchokedMs)
 		}
 	}

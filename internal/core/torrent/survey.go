@@ -42,7 +42,7 @@ func (s *Shard) survey(request *SurveyRequest) (SurveyReply, error) {
 		if sw.storm != nil {
 			s.surveyStorm(sw, request.Witnesses, &reply)
 		}
-		if s.policy.Has(model.Level3) && len(reply.NeedProof) < surveyFreeMax && (sw.storm != nil || sw.buffer.HasFreeDownloads()) {
+		if s.policy.Follows(model.ProofOfPossession) && len(reply.NeedProof) < surveyFreeMax && (sw.storm != nil || sw.buffer.HasFreeDownloads()) {
 			reply.NeedProof = append(reply.NeedProof, sw.hash)
 		}
 		if len(reply.Free) < surveyFreeMax {

@@ -36,7 +36,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	s.settleDoubts(request.Served)
 	s.sweep(request.Served)
 	s.pack()
-	if s.policy.Has(model.Level3) {
+	if s.policy.Follows(model.ServedTime) {
 		s.outbox.TrimSpilled(s.clock.NowMs, s.archive)
 	}
 	if s.policy.InputsKeptMs > 0 {

@@ -9,7 +9,7 @@ import (
 // This file hands what package count knows of them from one id's record to the next.
 
 func (s *Shard) tiered(a *model.Announce) bool {
-	return s.policy.Has(model.Level3) && count.IsTransmission(&a.PeerID) && a.Seq == 0
+	return s.policy.Follows(model.TrackerIDs) && count.IsTransmission(&a.PeerID) && a.Seq == 0
 }
 
 func starts(a *model.Announce) bool {

@@ -74,7 +74,7 @@ func (sw *swarm) tourStops(a *model.Assignment) (addrs []netip.AddrPort) {
 
 // notePieces tells a storm who has sent a witness a good piece.
 func (s *Shard) notePieces(sw *swarm, observations []evidence.Observation) {
-	for i := 0; i < len(observations) && sw.storm != nil && s.policy.Has(model.Level3); i++ {
+	for i := 0; i < len(observations) && sw.storm != nil && s.policy.Follows(model.StormTours); i++ {
 		if e := &observations[i]; e.TakeBytes > 0 && e.Verified > 0 {
 			sw.storm.NotePiece(e.Member)
 		}

@@ -86,7 +86,7 @@ func (s *Shard) closeLateTrials() (anyOpen bool) {
 	kept := s.trials[:0]
 	for _, t := range s.trials {
 		open := true
-		if t.dueAtMs <= s.clock.NowMs || s.policy.Has(model.Level3) {
+		if t.dueAtMs <= s.clock.NowMs || s.policy.Follows(model.DialledTrials) {
 			t.dueAtMs, open = s.trialDueAtMs(&t)
 			// Most are closed long before they are late.
 			t.dueAtMs = min(t.dueAtMs, s.clock.NowMs+s.policy.TrialIntervalMs()/4)
@@ -186,7 +186,7 @@ func (t trialPeer) IsAt(endpoints []netip.AddrPort) bool {
 }
 
 func (t trialPeer) Endpoints(choice window.PeerChoice) []netip.AddrPort {
-	if t.shard.policy.Has(model.Level3) && !t.shard.isTried(t.swarm, t.peer, choice) {
+	if t.shard.policy.Follows(model.DialledTrials) && !t.shard.isTried(t.swarm, t.peer, choice) {
 		return nil
 	}
 	endpoints := t.swarm.appendAddrs(nil, t.peer)

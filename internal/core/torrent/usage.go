@@ -33,7 +33,7 @@ func (s *Shard) queueUsage(sw *swarm, p *peer, claim *evidence.Claim, snatch boo
 	}
 	if snatch {
 		p.flags, usage.Snatches = p.flags|flagSnatched, 1
-		if sw.snatches < math.MaxInt64 || !s.policy.Has(model.Level3) {
+		if sw.snatches < math.MaxInt64 || !s.policy.Follows(model.TrackerIDs) {
 			sw.snatches++
 		}
 	}
@@ -56,7 +56,7 @@ func (s *Shard) addUsage(sw *swarm, usage outbox.Usage) {
 // clients say completed after a recheck too, and some say it early or never.
 func (s *Shard) snatches(p *peer, a *model.Announce, out count.Outcome, before, after count.Summary) bool {
 	finished := before.Left() > 0 && after.Left() == 0
-	if !s.policy.Has(model.Level2) {
+	if !s.policy.Follows(model.SecondCounter) {
 		return (a.Event == model.EventCompleted || finished && after.Downloaded() > 0) && p.flags&flagSnatched == 0
 	}
 	// Transmission's completed may be the first of its run, which the counter holds back while its tracker id counts it.
@@ -67,7 +67,7 @@ func (s *Shard) snatches(p *peer, a *model.Announce, out count.Outcome, before, 
 
 // snatchesAtFirst is snatches for a peer's first announce that finishes a download.
 func (s *Shard) snatchesAtFirst(sw *swarm, latest int32) bool {
-	return !s.policy.Has(model.Level2) || latest == noPeer || sw.peers[latest].flags&flagSnatched == 0
+	return !s.policy.Follows(model.SecondCounter) || latest == noPeer || sw.peers[latest].flags&flagSnatched == 0
 }
 
 // finishesAtFirst reports whether a peer's first announce finishes a download. latest is the member's
@@ -75,7 +75,7 @@ func (s *Shard) snatchesAtFirst(sw *swarm, latest int32) bool {
 func (s *Shard) finishesAtFirst(sw *swarm, a *model.Announce, latest int32) bool {
 	completed := a.Event == model.EventCompleted
 	switch {
-	case !s.policy.Has(model.Level2):
+	case !s.policy.Follows(model.SecondCounter):
 		return completed
 	case a.Left > 0:
 		return false

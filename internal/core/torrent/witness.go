@@ -16,7 +16,7 @@ func (s *Shard) witness(_ fsm.Stamp, events *WitnessEvents) (codec.Empty, error)
 	open := openSessions{}
 	return codec.Empty{}, s.recordEvents(*events, func(sw *swarm, host model.HostID) window.Admit {
 		return func() error {
-			if !s.policy.Has(model.Level2) {
+			if !s.policy.Follows(model.ClosedAudits) {
 				return nil
 			}
 			return s.admitUnassigned(sw, host, open)
@@ -51,10 +51,10 @@ func (s *Shard) recordEvents(events WitnessEvents, admitter func(*swarm, model.H
 		if err := CheckWitnessEvent(event, s.clock.NowMs); err != nil {
 			return err
 		}
-		if event.Trial != nil && !s.policy.Has(model.Level2) {
+		if event.Trial != nil && !s.policy.Follows(model.ClosedAudits) {
 			return fsm.Refuse(fsm.Invalid, "trials need feature level 2")
 		}
-		if sw := s.swarms[event.InfoHash]; !s.policy.Has(model.Level2) && sw != nil && sw.buffer != nil && !sw.buffer.WithinLimit(event) {
+		if sw := s.swarms[event.InfoHash]; !s.policy.Follows(model.ClosedAudits) && sw != nil && sw.buffer != nil && !sw.buffer.WithinLimit(event) {
 			return fsm.Refuse(fsm.Conflict, "info_hash %v has had %d witness stays in the last few days", sw.hash, window.SessionsMax)
 		}
 	}

@@ -54,7 +54,7 @@ func (b *Buffer) noteArrears(in *evidence.Inputs) {
 			a.windows, a.lastMs = a.windows+1, in.Window.ToMs
 		}
 	}
-	if len(overdue) == 0 || !in.Policy.Has(model.Level3) {
+	if len(overdue) == 0 || !in.Policy.Follows(model.NumberedReports) {
 		return
 	}
 	for _, s := range b.sessions {
@@ -69,7 +69,7 @@ func (b *Buffer) noteArrears(in *evidence.Inputs) {
 // takes as many overdue windows of its own as put a host in arrears, or many more of its host's.
 func (b *Buffer) closedByArrears(s *session, nowMs int64, policy *model.Policy) bool {
 	windows := b.overdueWindows(s.host, nowMs, policy)
-	return s.barred || windows >= hostOverdueWindowsMax || windows >= overdueWindowsMax && (s.overdueWindows >= overdueWindowsMax || !policy.Has(model.Level3))
+	return s.barred || windows >= hostOverdueWindowsMax || windows >= overdueWindowsMax && (s.overdueWindows >= overdueWindowsMax || !policy.Follows(model.NumberedReports))
 }
 
 // isCutOff reports whether a session is closed and no report may reopen it.

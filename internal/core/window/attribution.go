@@ -27,7 +27,7 @@ func (b *Buffer) reporting(event *model.WitnessEvent, policy *model.Policy) (s, 
 		}
 		own = append(own, s)
 	}
-	if policy.Has(model.Level3) {
+	if policy.Follows(model.NumberedReports) {
 		return bestFit(own, report), before, false
 	}
 	return fitByPeriod(own, report), before, false
@@ -65,9 +65,9 @@ func (b *Buffer) isFirst(report *model.WitnessReport, s, before *session, nowMs 
 		return true
 	case before == nil:
 		return false
-	case policy.Has(model.Level3) && s != nil && s.joined && len(s.spans) == 0 && report.FromMs == s.heardAtMs:
+	case policy.Follows(model.NumberedReports) && s != nil && s.joined && len(s.spans) == 0 && report.FromMs == s.heardAtMs:
 		return true // it begins in the very millisecond of the join
-	case !policy.Has(model.Level2) || before.coveredToMs() == report.FromMs:
+	case !policy.Follows(model.MissingReports) || before.coveredToMs() == report.FromMs:
 		return true
 	}
 	if s == nil || !s.joined {
@@ -77,7 +77,7 @@ func (b *Buffer) isFirst(report *model.WitnessReport, s, before *session, nowMs 
 	// from which an unassigned witness owes reports, no earlier one is owed. Any allowance for the time on
 	// the way would hide as short a report of a witness with a slow clock. A trace has one clock.
 	_, granted := b.findGrant(s.id)
-	if traced := granted && s.join.Assignment == 0; policy.Has(model.Level3) && !traced {
+	if traced := granted && s.join.Assignment == 0; policy.Follows(model.NumberedReports) && !traced {
 		return report.FromMs == s.startMs || s.join.Assignment == 0 && len(s.spans) == 0 && nowMs-report.LengthMs() <= s.startMs
 	}
 	return s.beginsAtJoin(report.Period, nowMs, policy)

@@ -76,7 +76,7 @@ func (b *Buffer) Holds(id uint64) bool {
 // one that is over, and one whose member or witness is busy in this swarm.
 // Whether it does so never depends on the draw.
 func (b *Buffer) Assign(assignment *model.Assignment, scene *Scene, clock *Clock, policy *model.Policy) bool {
-	if assignment.ToMs <= clock.NowMs || len(b.audits) >= auditsMax || !policy.Has(model.Level2) && b.sessionCount() >= SessionsMax ||
+	if assignment.ToMs <= clock.NowMs || len(b.audits) >= auditsMax || !policy.Follows(model.ClosedAudits) && b.sessionCount() >= SessionsMax ||
 		b.Audited(assignment.Member) && assignment.Member != 0 || b.OnTrial(assignment.Member) ||
 		b.Hosts(assignment.Host, assignment.Witness) {
 		return false
@@ -91,18 +91,18 @@ func (b *Buffer) Assign(assignment *model.Assignment, scene *Scene, clock *Clock
 		Period:    model.Period{FromMs: scene.AnnouncedAtMs},
 		Disturbed: b.Contested(assignment.Member, scene),
 	}}
-	if policy.Has(model.Level2) && a.Kind == model.AuditServing && !a.trial.Disturbed {
+	if policy.Follows(model.ClosedAudits) && a.Kind == model.AuditServing && !a.trial.Disturbed {
 		a.lingerMs = policy.IntervalMs / 2
 	}
 	if a.Shown {
 		s := b.openSession(a.Host, a.Witness, clock.NowMs, clock.NowMs)
 		s.join, s.public = model.WitnessJoin{Addr: a.Addr, Assignment: a.ID}, a.Kind == model.AuditWatch
 		a.session = s.id
-		if policy.Has(model.Level2) {
+		if policy.Follows(model.ClosedAudits) {
 			b.grant(s.id, assignment)
 		}
 	}
-	if s := b.closed.subject(a.Member); policy.Has(model.Level3) && s != nil && len(s.Shown) > 0 {
+	if s := b.closed.subject(a.Member); policy.Follows(model.DialledTrials) && s != nil && len(s.Shown) > 0 {
 		s.show(a.Addr.Addr())
 	}
 	if a.Kind == model.AuditWatch {
@@ -252,7 +252,7 @@ func (b *Buffer) endAudits(clock *Clock, policy *model.Policy) {
 		if a.IsTour() {
 			return b.endTour(a, voidBeforeMs)
 		}
-		if a.Kind == model.AuditWatch && policy.Has(model.Level2) {
+		if a.Kind == model.AuditWatch && policy.Follows(model.ClosedAudits) {
 			if s != nil && s.open() && a.ToMs > clock.Ago(2*policy.IntervalMs) {
 				return false // it may stay on that long to finish a piece
 			}

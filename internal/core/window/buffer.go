@@ -242,7 +242,7 @@ const scorerStateKeptMs = 30 * model.DayMs
 // book holds nothing else that is still needed.
 func (b *Buffer) Expire(cutoffMs int64, policy *model.Policy) (empty bool) {
 	gapsCutoffMs, stateCutoffMs := cutoffMs, cutoffMs
-	if policy.Has(model.Level2) {
+	if policy.Follows(model.ClosedAudits) {
 		// A claim may span a horizon, and then waits for its window.
 		gapsCutoffMs -= policy.HorizonMs()
 		if len(b.scorerState) > 0 {

@@ -29,7 +29,7 @@ func (s *session) findGapEnd(stampMs int64) (int, bool) {
 // gaps yields the parts of a session that no report covers. An open session's last gap has no end.
 // From feature level 3 they are in the shard's time, and take in all that the witness's clock leaves in doubt.
 func (s *session) gaps(policy *model.Policy) iter.Seq[model.Period] {
-	if !policy.Has(model.Level3) {
+	if !policy.Follows(model.NumberedReports) {
 		return s.gapsAtLevel2(policy)
 	}
 	return func(yield func(model.Period) bool) {

@@ -119,7 +119,7 @@ func (b *Buffer) AssumeAssigned(takeBytes int64) Admit {
 // listsAtOpening reports whether a new session that serves no audit is shown to everyone.
 func (b *Buffer) listsAtOpening(s *session, policy *model.Policy) bool {
 	_, assumed := b.findGrant(s.id)
-	return assumed || !policy.Has(model.Level2)
+	return assumed || !policy.Follows(model.MachineConduct)
 }
 
 // dropGrants forgets those of sessions that are complete or gone.

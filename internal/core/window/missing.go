@@ -43,7 +43,7 @@ func (b *Buffer) claimedSinceMs(window model.Period) int64 {
 
 // reportsMissing reports whether a window must wait for its deadline.
 func (b *Buffer) reportsMissing(window model.Period, policy *model.Policy) bool {
-	if !policy.Has(model.Level2) {
+	if !policy.Follows(model.MissingReports) {
 		return b.reportsMissingAtLevel1(window, policy)
 	}
 	for range b.missing(window, policy) {
@@ -63,7 +63,7 @@ func (b *Buffer) reportsMissingAtLevel1(window model.Period, policy *model.Polic
 
 // missingReports lists the gaps that a window's verdicts must take account of.
 func (b *Buffer) missingReports(window model.Period, policy *model.Policy) (reports []evidence.MissingReport) {
-	if !policy.Has(model.Level2) {
+	if !policy.Follows(model.MissingReports) {
 		return nil
 	}
 	for s, gap := range b.missing(window, policy) {

@@ -87,7 +87,7 @@ func (b *Buffer) Invites(member model.MemberID) bool {
 }
 
 func (b *Buffer) countOutcome(t *evidence.Trial, policy *model.Policy) {
-	level2 := policy.Has(model.Level2)
+	level2 := policy.Follows(model.ClosedAudits)
 	if !t.Shown || !level2 && (t.Kind != model.AuditClosed || t.Disturbed) {
 		return
 	}

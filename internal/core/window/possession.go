@@ -28,7 +28,7 @@ func partlyFree(claim *evidence.Claim) bool {
 // at no cost, unless they have shown a piece or failed to. From level 3 it goes on with those of
 // sealed claims while the swarm holds bytes. It starts at any claim.
 func (b *Buffer) FreeDownloaders(start int, policy *model.Policy) iter.Seq[model.MemberID] {
-	level3 := policy.Has(model.Level3)
+	level3 := policy.Follows(model.ProofOfPossession)
 	return func(yield func(model.MemberID) bool) {
 		for i := range b.claims.len() {
 			claim := b.claims.at((start + i) % b.claims.len())
@@ -69,7 +69,7 @@ func (b *Buffer) NoteAuditable(auditable bool) { b.unauditable = !auditable }
 // asked lists the members whose possession audits are open.
 func (b *Buffer) asked(policy *model.Policy) (members []model.MemberID) {
 	for _, a := range b.audits {
-		if a.Kind == model.AuditPossession && policy.Has(model.Level3) {
+		if a.Kind == model.AuditPossession && policy.Follows(model.ProofOfPossession) {
 			members = append(members, a.Member)
 		}
 	}

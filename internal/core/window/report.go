@@ -48,7 +48,7 @@ func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clo
 	first := len(b.observations)
 	var fromWitnesses int64
 	b.observations, fromWitnesses = b.appendObservations(b.observations, s, report, swarm, policy)
-	if policy.Has(model.Level2) {
+	if policy.Follows(model.MissingReports) {
 		b.grantOf(s.id).mark(b.observations[first:])
 		b.markTour(s.id, b.observations[first:])
 	}
@@ -77,7 +77,7 @@ func (b *Buffer) appendObservations(
 	var witnesses map[netip.AddrPort]bool
 	for i, member := range swarm.Match(report) {
 		seen := &report.Peers[i]
-		if policy.Has(model.Level3) && model.IsAnywhere(seen.Addr) {
+		if policy.Follows(model.ProofOfPossession) && model.IsAnywhere(seen.Addr) {
 			member, seen = invitedCaller(b.grantOf(s.id).member, *seen)
 		}
 		if member == 0 && witnesses == nil {

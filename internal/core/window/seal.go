@@ -146,7 +146,7 @@ func (s *Sealed) Code(c *codec.Coder) {
 func (b *Buffer) Seal(d *Draft) (witnessed bool) {
 	b.sealed = &Sealed{window: d.Window, Inputs: sync.OnceValue(d.encode), Bytes: d.Bytes()}
 	b.noteArrears(&d.Inputs)
-	if d.Policy.Has(model.Level3) {
+	if d.Policy.Follows(model.NamedBacking) {
 		b.rememberFreeDownloaders(d.ownClaims)
 	}
 	b.claimsTaken += ClaimID(d.ownClaims)

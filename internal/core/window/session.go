@@ -169,7 +169,7 @@ func (s *session) hasRoomFor(report *model.WitnessReport) bool {
 // take enters a report that is no repeat, and reports whether it did.
 func (s *session) take(report *model.WitnessReport, cutOff bool, nowMs int64, policy *model.Policy) bool {
 	heardAtMs, limit := nowMs, spansMaxAtLevel2
-	if policy.Has(model.Level3) {
+	if policy.Follows(model.NumberedReports) {
 		limit = spansMax
 		beganByMs := s.beganByMs(report, nowMs)
 		if cutOff && !report.Final {
@@ -259,7 +259,7 @@ func (s *session) isRetriedBy(join *model.WitnessJoin, policy *model.Policy) boo
 	if s.join.PeerID != join.PeerID {
 		return false
 	}
-	return !policy.Has(model.Level3) || s.join.Assignment == join.Assignment && (s.join.Addr == join.Addr || s.open() || s.isWidenedBy(join))
+	return !policy.Follows(model.NumberedReports) || s.join.Assignment == join.Assignment && (s.join.Addr == join.Addr || s.open() || s.isWidenedBy(join))
 }
 
 // isWidenedBy reports whether a join under the session's peer id and assignment is for its other address family.
@@ -276,7 +276,7 @@ func (b *Buffer) Join(event *model.WitnessEvent, admit Admit, clock *Clock, poli
 	b.index = nil
 	s, repeat := b.awaiting(event, policy)
 	if repeat {
-		if policy.Has(model.Level3) && !s.final && !s.otherAddr.IsValid() && s.isWidenedBy(event.Join) {
+		if policy.Follows(model.NumberedReports) && !s.final && !s.otherAddr.IsValid() && s.isWidenedBy(event.Join) {
 			s.otherAddr = event.Join.Addr
 		}
 		return nil
@@ -292,7 +292,7 @@ func (b *Buffer) Join(event *model.WitnessEvent, admit Admit, clock *Clock, poli
 	if len(s.spans) == 0 {
 		s.closedAtMs = 0
 		// An assigned witness may be at work long before its join is logged, so it owes reports from its assignment.
-		if s.join.Assignment == 0 || !policy.Has(model.Level3) {
+		if s.join.Assignment == 0 || !policy.Follows(model.NumberedReports) {
 			s.startMs = clock.NowMs
 		}
 	}
@@ -320,7 +320,7 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 	if repeat {
 		return nil, nil
 	}
-	report, level3 := event.Report, policy.Has(model.Level3)
+	report, level3 := event.Report, policy.Follows(model.NumberedReports)
 	first := b.isFirst(report, s, before, nowMs, policy)
 	if level3 && s != nil {
 		if err := b.admitReport(s, report, first, nowMs, policy); err != nil {
@@ -355,7 +355,7 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 		s.aheadMs, s.behindMs = max(s.aheadMs, aheadMs), s.mostBehindMs(report, first, nowMs)
 	}
 	// A witness whose clock is far ahead owes the time until then. From level 3 it does so only while its first report is missing.
-	if policy.Has(model.Level2) && s.startMs > nowMs+clockErrorMs && (!level3 || !first && !s.hasFirst()) {
+	if policy.Follows(model.MissingReports) && s.startMs > nowMs+clockErrorMs && (!level3 || !first && !s.hasFirst()) {
 		s.startMs = nowMs
 	}
 	b.takeFromColdStore(s)
@@ -366,8 +366,8 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 // audits. It reports whether any session or audit is still open.
 func (b *Buffer) Advance(clock *Clock, policy *model.Policy, silent func(model.HostID)) (watched bool) {
 	b.index = nil
-	level2 := policy.Has(model.Level2)
-	if policy.Has(model.Level3) {
+	level2 := policy.Follows(model.MissingReports)
+	if policy.Follows(model.NumberedReports) {
 		b.denyRevokedTakes(clock, policy)
 	}
 	if level2 {

@@ -101,7 +101,7 @@ func (t *trial) limit(policy *model.Policy) (sinceMs, limitMs int64) {
 		return t.FromMs, policy.TrialIntervalMs() + policy.GraceMs()
 	}
 	intervalMs := policy.TrialIntervalMs()
-	if policy.Has(model.Level3) && !t.report.Final {
+	if policy.Follows(model.DialledTrials) && !t.report.Final {
 		intervalMs = max(intervalMs, t.LengthMs()) // its witness was given that long, though the interval has fallen since
 	}
 	return t.openedAtMs, 2*intervalMs + policy.GraceMs()
@@ -143,7 +143,7 @@ func (t *trial) result(end evidence.TrialEnd, nowMs int64, policy *model.Policy)
 	}
 	if end == evidence.TrialFinished {
 		result.Spoiled = t.shared || !t.reachedTheMember(policy)
-		result.Dialled = t.report.Dialled && (!result.Spoiled || policy.Has(model.Level3))
+		result.Dialled = t.report.Dialled && (!result.Spoiled || policy.Follows(model.DialledTrials))
 	}
 	if t.endedAtMs == 0 {
 		result.ToMs = nowMs

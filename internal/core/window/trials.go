@@ -184,7 +184,7 @@ func (b *Buffer) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, 
 
 func (b *Buffer) openTrial(s *subject, peer TrialPeer, clock *Clock, policy *model.Policy) {
 	endpoints := peer.Endpoints(PeerChoice{Passkey: s.trial.Passkey, Preferred: s.excessPeer, Seed: s.trial.Seed})
-	if len(endpoints) == 0 && policy.Has(model.Level3) {
+	if len(endpoints) == 0 && policy.Follows(model.DialledTrials) {
 		return // an announce under that passkey may yet come
 	}
 	if peer.Shares(endpoints) {
@@ -192,7 +192,7 @@ func (b *Buffer) openTrial(s *subject, peer TrialPeer, clock *Clock, policy *mod
 		return
 	}
 	s.trial.openedAtMs, s.trial.dial = peer.HeardAtMs(), endpoints
-	if policy.Has(model.Level3) {
+	if policy.Follows(model.DialledTrials) {
 		s.trial.peer = peer.Tag()
 	}
 }
@@ -241,7 +241,7 @@ func (b *Buffer) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy)
 		t.endedAtMs, t.claimed = clock.NowMs, a.Uploaded
 		t.shared, t.disturbed = a.OldPasskey || a.Peer.Shares(t.dial), a.Peer.Contested(t.openedAtMs)
 		// One slow founder would disturb the trials of all, so it counts only where the excess can be its own.
-		t.disturbed = t.disturbed || policy.Has(model.Level3) && evidence.FitsALeecher(t.claimed, t.TakeBytes) && a.Peer.FounderLeeched(t.openedAtMs)
+		t.disturbed = t.disturbed || policy.Follows(model.DialledTrials) && evidence.FitsALeecher(t.claimed, t.TakeBytes) && a.Peer.FounderLeeched(t.openedAtMs)
 		b.closeIfEnded(s, clock, policy)
 	case a.Current && a.Seeds:
 		if port, named := t.name(a.Addr, clock.NowMs, policy); named {
@@ -282,7 +282,7 @@ func (b *Buffer) closeTrial(s *subject, end evidence.TrialEnd, clock *Clock, pol
 		b.closed.unreported = append(b.closed.unreported, s.trial.missingReport(result.ToMs))
 	}
 	s.count(&result)
-	if result.Dialled && !s.dialled && policy.Has(model.Level3) {
+	if result.Dialled && !s.dialled && policy.Follows(model.DialledTrials) {
 		// Trials pass over the hosts in Shown, and too few might be left to convict. From now on a host that cannot dial is the exception.
 		s.Shown, s.dialled = nil, true
 	}
@@ -388,7 +388,7 @@ func (b *Buffer) OpenTrials() iter.Seq[OpenTrial] {
 // nothing to dial. A member can end a trial before the witness has polled, which would then never report.
 func (b *Buffer) TrialTask(open OpenTrial, policy *model.Policy) (model.Task, bool) {
 	t := b.trialOf(open)
-	if t == nil || !t.running() && (!t.unreported() || !policy.Has(model.Level3)) {
+	if t == nil || !t.running() && (!t.unreported() || !policy.Follows(model.DialledTrials)) {
 		return model.Task{}, false
 	}
 	task := model.Task{Assignment: t.Assignment, Dial: t.dial, ConnectMs: policy.TrialConnectMs()}

@@ -68,7 +68,7 @@ func (e *Engine) assign(line *trace.Line) error {
 
 // noteWitnesses stands in for a round of the planner, if witnesses are assigned.
 func (e *Engine) noteWitnesses() error {
-	if !e.witnesses.assigned || !new(e.directory.Policy()).Has(model.Level3) {
+	if !e.witnesses.assigned || !new(e.directory.Policy()).Follows(model.DialledTrials) {
 		return nil
 	}
 	for _, group := range Layout.TorrentGroups() {

@@ -89,7 +89,7 @@ func (b *backing) add(f *evidence.Finding, g *grant, policy *model.Policy) (repa
 	}
 	b.bound()
 	repaid = within(b.advanced-b.payable(), g.released)
-	if policy.Has(model.Level3) {
+	if policy.Follows(model.NamedBacking) {
 		// This finding's own claim may be excused too, and nothing was advanced for that yet.
 		repaid = max(repaid, within(b.advanced-earlier, g.released))
 	}

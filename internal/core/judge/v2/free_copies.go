@@ -74,7 +74,7 @@ func (fc *freeCopies) limit(f *evidence.Finding, g *grant, policy *model.Policy,
 		if f.Version < evidence.Version2 {
 			copyPPM = wholeCopyPPM
 		}
-		if fc.crowd == nil && len(fc.sources) == freeSourcesMax && policy.Has(model.Level3) {
+		if fc.crowd == nil && len(fc.sources) == freeSourcesMax && policy.Follows(model.NamedBacking) {
 			fc.startCrowd(nowMs)
 		}
 		source := fc.source(part.Member)

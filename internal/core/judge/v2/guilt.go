@@ -35,7 +35,7 @@ func (r *Record) UpgradeBets(policy *model.Policy) {
 
 // Resume pays what is owed, unless credit is still stopped. The member may never have another finding.
 func (r *Record) Resume(policy *model.Policy) (entry ruling.Entry) {
-	if policy.Has(model.Level3) && !r.creditStopped(policy) {
+	if policy.Follows(model.DialledTrials) && !r.creditStopped(policy) {
 		r.payOwed(&entry)
 	}
 	if !entry.Empty() {

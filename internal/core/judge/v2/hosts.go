@@ -135,7 +135,7 @@ func (h *hosts) observe(f *evidence.Finding, policy *model.Policy) {
 		case policy.Revokes(trial.Host):
 		case trial.Passed():
 			h.passed.add(trial.Host, 0)
-		case trial.Unanswered() && policy.Has(model.Level3) && (len(h.unanswered) < unansweredMin || !h.unanswered.has(trial.Host)):
+		case trial.Unanswered() && policy.Follows(model.ProofOfPossession) && (len(h.unanswered) < unansweredMin || !h.unanswered.has(trial.Host)):
 			h.unanswered.push(observation{trial.Host, unansweredWindow})
 		}
 	}

@@ -61,7 +61,7 @@ func (r *Record) learn(f *evidence.Finding, policy *model.Policy) {
 // a block is seldom a leecher's.
 func (r *Record) updateBelief(f *evidence.Finding, policy *model.Policy) {
 	shared := func(t evidence.Trial) bool { return t.Kind == model.AuditTrial && (t.Spoiled || t.Disturbed) }
-	if !policy.Has(model.Level3) || !slices.ContainsFunc(f.Trials, shared) {
+	if !policy.Follows(model.DialledTrials) || !slices.ContainsFunc(f.Trials, shared) {
 		r.belief.Learn(f)
 		return
 	}
@@ -116,7 +116,7 @@ func (r *Record) creditStopped(policy *model.Policy) bool {
 // pay credits what is backed and what the allowance covers, and holds the rest.
 func (r *Record) pay(out *ruling.Outcome, f *evidence.Finding, g *grant, policy *model.Policy, nowMs int64) {
 	r.payOwed(&out.Later)
-	level3 := policy.Has(model.Level3)
+	level3 := policy.Follows(model.DialledTrials)
 	if level3 {
 		r.payEarlier(&out.Later, f, g)
 	} else {

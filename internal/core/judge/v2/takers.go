@@ -69,7 +69,7 @@ func (t *takers) observe(f *evidence.Finding, policy *model.Policy) {
 		return
 	}
 	t.list = slices.Clone(t.list)
-	if level3 := policy.Has(model.Level3); level3 != t.level3 || t.overflows(f.Takers) && t.unitsOf(2) < t.units/2 {
+	if level3 := policy.Follows(model.NamedBacking); level3 != t.level3 || t.overflows(f.Takers) && t.unitsOf(2) < t.units/2 {
 		*t = takers{level3: level3}
 	}
 	t.units = model.Add(t.units, f.Claimed/takerUnitBytes)

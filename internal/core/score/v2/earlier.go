@@ -21,7 +21,7 @@ const earlierNamedMax = 64
 // EarlierFromMs returns the start of the recorded windows whose downloads could be
 // part of a window's backing, or zero. It needs only Policy and ScorerState.
 func EarlierFromMs(in *evidence.Inputs) int64 {
-	if !in.Policy.Has(model.Level3) || !isOfVersion1(in.ScorerState) {
+	if !in.Policy.Follows(model.NamedBacking) || !isOfVersion1(in.ScorerState) {
 		return 0
 	}
 	s, err := stateFromV1(in)

@@ -65,7 +65,7 @@ func (s *scorer) enterEvents() *windowEvents {
 	s.open.ToMs = s.in.Window.ToMs
 	fresh := len(s.history)+len(s.closed)+len(s.downloads.Retired) == 0
 	b := &windowEvents{Output: s.downloads.Record(s.in)}
-	if !s.level3 && s.in.Policy.Has(model.Level3) {
+	if !s.level3 && s.in.Policy.Follows(model.NamedBacking) {
 		s.raiseToLevel3(b)
 	}
 	if s.level3 {

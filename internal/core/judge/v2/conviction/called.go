@@ -32,7 +32,7 @@ func (r *Record) enterApart(t *turn, policy *model.Policy) {
 // Until then a bet recorded only whether witnesses had dialled the passkey's sole endpoint. Any other win
 // may have been a neighbour's doing, and is removed. It still shows that a thief may have had that passkey.
 func (r *Record) Upgrade(policy *model.Policy) {
-	if r.apart || !policy.Has(model.Level3) {
+	if r.apart || !policy.Follows(model.DialledTrials) {
 		return
 	}
 	r.apart = true

@@ -140,7 +140,7 @@ func (t *torrent) back(d *Downloader, download *Download, counted int64, downPer
 	charged := min(counted, downPercent.Of(counted))
 	download.Backing = max(0, min(charged, chargedCopiesMax*t.size-d.Backed))
 	free := max(0, min(counted-charged, t.oneCopy-d.Backed-download.Backing))
-	d.Uncharged = t.policy.Has(model.Level3) && download.Backing == 0 && (d.Uncharged || d.Backed == 0 && free > 0)
+	d.Uncharged = t.policy.Follows(model.NamedBacking) && download.Backing == 0 && (d.Uncharged || d.Backed == 0 && free > 0)
 	download.Backing, download.Free = download.Backing+free, free
 	d.Backed, d.Backing, d.Free = d.Backed+download.Backing, d.Backing+download.Backing, d.Free+free
 }

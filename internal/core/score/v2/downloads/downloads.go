@@ -179,7 +179,7 @@ func (s *State) Retire(in *evidence.Inputs, neededMs, freeNeededMs int64) {
 		if d.ToMs > neededMs || d.Free > 0 && d.ToMs > freeNeededMs || !done && d.ToMs > goneMs {
 			return false
 		}
-		if d.Silent && in.Policy.Has(model.Level3) {
+		if d.Silent && in.Policy.Follows(model.NamedBacking) {
 			s.unheard.add(&d, in.Window.ToMs)
 		}
 		if d.Arrived > 0 {

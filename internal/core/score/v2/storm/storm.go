@@ -129,7 +129,7 @@ func (s *State) Observe(trials []evidence.Trial, size int64, policy *model.Polic
 	}
 	for i := range trials {
 		if m := bymember.Find(s.Members, trials[i].Member); m != nil {
-			m.observe(&trials[i], size, policy.Has(model.Level3))
+			m.observe(&trials[i], size, policy.Follows(model.StormTours))
 		}
 	}
 	for i := 0; i < len(s.Members) && len(policy.RevokedHosts) > 0; i++ {

@@ -108,7 +108,7 @@ type Observation struct {
 
 // Record enters a window's reports and audits, for a torrent of a size. A revoked host's word counts for nothing.
 func (s *State) Record(in *evidence.Inputs, size int64) (receipts []Receipt, observations []Observation) {
-	level3 := in.Policy.Has(model.Level3)
+	level3 := in.Policy.Follows(model.NamedBacking)
 	for i := range in.Observations {
 		e := &in.Observations[i]
 		if in.Policy.Revokes(e.Host) {
@@ -227,7 +227,7 @@ func (s *State) Forget(in *evidence.Inputs, doneMs, neededMs int64, needed func(
 		return s.ToMs < oldMs || s.Final && !s.Missing && s.ToMs < doneMs
 	})
 	for i := range s.Possessions {
-		if p := &s.Possessions[i]; in.Policy.Has(model.Level3) && in.Policy.Revokes(p.Host) {
+		if p := &s.Possessions[i]; in.Policy.Follows(model.NamedBacking) && in.Policy.Revokes(p.Host) {
 			p.Host, p.Passed, p.Unmet = 0, false, true
 		}
 	}
@@ -240,7 +240,7 @@ func (s *State) Forget(in *evidence.Inputs, doneMs, neededMs int64, needed func(
 // hosts may be lying, so that much excuses a gap. From level 3 so does any take of a revoked host.
 func (s *State) Unreported(policy *model.Policy) (bytes int64) {
 	for i := range s.Sessions {
-		if session := &s.Sessions[i]; session.Audit && session.Final || policy.Has(model.Level3) && policy.Revokes(session.Host) {
+		if session := &s.Sessions[i]; session.Audit && session.Final || policy.Follows(model.NamedBacking) && policy.Revokes(session.Host) {
 			bytes = model.Add(bytes, max(0, session.Unused))
 		}
 	}
