@@ -53,6 +53,9 @@ func (d *Directory) Authorize(a *model.Announce, passkey model.Passkey) (Conditi
 	if !d.policy.Follows(model.OrderedAccess) {
 		a.TrackerID, a.URL = model.TrackerID{}, 0 // nor one of level 2 these
 	}
+	if !d.policy.Follows(model.CountByProof) {
+		a.Returned = model.Returned{} // nor one of level 3 this
+	}
 	err := d.authorize(&conditions, a, passkey)
 	if err != nil && !d.settings.Loading && (!errors.Is(err, ErrMovingIn) || d.deleted(a.InfoHash)) {
 		d.countOnly(a, passkey)

@@ -101,6 +101,9 @@ type Announce struct {
 	TrackerID TrackerID
 	URL       uint32
 
+	// Returned is sent under CountByProof. TrackerID then holds only an id from an earlier level.
+	Returned
+
 	// NumWant and WantPeerIDs shape the reply and never the state.
 	NumWant     uint16
 	WantPeerIDs bool
@@ -123,7 +126,8 @@ func (a *Announce) Code(c *codec.Coder) {
 	codec.Uint(c, &a.NumWant)
 	named, authorized := !a.UserAgent.Empty(), a.Authorization != Authorization{}
 	echoes, addressed := a.TrackerID.Chain != 0, a.URL != 0
-	codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey, &named, &authorized, &echoes, &addressed)
+	returns := !a.empty()
+	codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey, &named, &authorized, &echoes, &addressed, &returns)
 	if named {
 		a.UserAgent.Code(c)
 	}
@@ -135,6 +139,9 @@ func (a *Announce) Code(c *codec.Coder) {
 	}
 	if addressed {
 		codec.Uint(c, &a.URL)
+	}
+	if returns {
+		a.Returned.Code(c)
 	}
 }
 
@@ -158,11 +165,16 @@ func (s *Counts) Code(c *codec.Coder) {
 // AnnounceReply acknowledges an announce. A decoded one points into its input.
 type AnnounceReply struct {
 	Counts
-	IntervalSec int64  // already jittered
-	Peers4      []byte // compact, 6 bytes each
-	Peers6      []byte // compact, 18 bytes each
-	PeerIDs     []byte // 20 bytes for each of Peers4 then Peers6, if wanted
-	TrackerID   TrackerID
+	IntervalSec int64     // already jittered
+	Peers4      []byte    // compact, 6 bytes each
+	Peers6      []byte    // compact, 18 bytes each
+	PeerIDs     []byte    // 20 bytes for each of Peers4 then Peers6, if wanted
+	TrackerID   TrackerID // before CountByProof
+	// Receipt is the tracker id under CountByProof.
+	Receipt Receipt
+	// Ticket, unless it is none, asks for a redirect that carries it. The rest of the reply is whole all
+	// the same, for a client that does not follow. A refused announce's reply may have a ticket too.
+	Ticket Receipt
 }
 
 // Code implements codec.Value.
@@ -172,9 +184,15 @@ func (r *AnnounceReply) Code(c *codec.Coder) {
 	codec.Borrowed(c, &r.Peers4)
 	codec.Borrowed(c, &r.Peers6)
 	codec.Borrowed(c, &r.PeerIDs)
-	if codec.Tail(c, r.TrackerID.Chain != 0) {
+	if c.Decoding() {
+		r.TrackerID, r.Receipt, r.Ticket = TrackerID{}, Receipt{}, Receipt{}
+	}
+	hasReceipts := !r.Receipt.Empty() || !r.Ticket.Empty()
+	if codec.Tail(c, r.TrackerID.Chain != 0 || hasReceipts) {
 		r.TrackerID.Code(c)
-	} else if c.Decoding() {
-		r.TrackerID = TrackerID{}
+	}
+	if codec.Tail(c, hasReceipts) {
+		r.Receipt.Code(c)
+		r.Ticket.Code(c)
 	}
 }
