@@ -3,6 +3,7 @@
 package knownbug
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 )
@@ -18,4 +19,19 @@ func Expect(t testing.TB, holds bool, format string, args ...any) {
 		return
 	}
 	t.Logf("expected failure: %s", seen)
+}
+
+// Bound says which measures show an open bug. A measure of Right, or on its far side from
+// Worst, means that the bug is fixed. One past Worst means that it has grown worse.
+type Bound[N cmp.Ordered] struct{ Right, Worst N }
+
+// ExpectWithin is Expect for a bug that has a size. It also fails once the bug has grown worse.
+func ExpectWithin[N cmp.Ordered](t testing.TB, got N, bound Bound[N], format string, args ...any) {
+	t.Helper()
+	worse := cmp.Compare(bound.Worst, bound.Right)
+	if cmp.Compare(got, bound.Worst) == worse {
+		t.Errorf("this known bug has grown worse: %v is past %v (%s)", got, bound.Worst, fmt.Sprintf(format, args...))
+		return
+	}
+	Expect(t, cmp.Compare(got, bound.Right) != worse, format, args...)
 }
