@@ -69,7 +69,7 @@ func (f *fleet) closedAudit(machine int, t task, swarm *auditedSwarm) {
 	f.audits.Add(audit)
 	for again := audit.Reported; again; again = rand.IntN(repeatOdds) == 0 {
 		f.postEvent(witnessMachines+machine, swarm.torrent, "trial_report",
-			fmt.Sprintf(`"assignment":%d,"final":true,"requested":true,"dialled":true`, t.ID))
+			fmt.Sprintf(`"assignment":%d,"final":true,"requested":true,"dialled":true,"concealed":true`, t.ID))
 	}
 }
 

@@ -35,6 +35,7 @@ var witnessEvents = operation("witness.events", "POST /v1/witness/events", Scope
 	"Record witness_join, witness_report and trial_report lines. Durable and idempotent. A bad line changes nothing.",
 	func(c call, r *Lines) (reply accepted, err error) {
 		byShard, events := byGroup[model.WitnessEvent]{}, eventCheck{Service: c.Service, nowMs: c.NowMs()}
+		policy := c.Directory.Policy()
 		err = r.read(new(yield.Job), func(line *trace.Line) error {
 			switch line.Type {
 			case trace.TypeWitnessJoin, trace.TypeWitnessReport:
@@ -47,6 +48,9 @@ var witnessEvents = operation("witness.events", "POST /v1/witness/events", Scope
 			}
 			event := line.Witness
 			event.Host = c.who.host
+			if !policy.Follows(model.OwnersEvidence) && event.Trial != nil {
+				event.Trial.Concealed = false // a node of the last release could not decode it
+			}
 			// A deleted torrent passes: its last reports still decide verdicts.
 			if _, err := c.torrent(event.InfoHash); err != nil {
 				return line.Errorf("info_hash", "%v", err)

@@ -29,6 +29,9 @@ type TrialResult struct {
 	// Dialled is set if the witness dialled the endpoint that the member announced. Below feature
 	// level 3 it is not set together with Spoiled.
 	Dialled bool
+	// Concealed is set if the witness said that the member's socket could not show the request's length. Otherwise
+	// the trial is exposed: any user of that machine may have read it. It is never set below feature level 4.
+	Concealed bool
 	// Spoiled is set if someone else may have taken the request or shared the counter,
 	// so that a bet on the trial is lost.
 	Spoiled bool
@@ -52,7 +55,7 @@ func (t *Trial) codeResult(c *codec.Coder) {
 	codec.Near(c, &t.ToMs, t.FromMs)
 	codec.Int(c, &t.TakeBytes)
 	codec.Near(c, &t.Claimed, t.TakeBytes)
-	codec.Flags(c, &t.Dialled, &t.Spoiled, &t.Unreported, &t.Disturbed, &t.Stale, &t.First)
+	codec.Flags(c, &t.Dialled, &t.Spoiled, &t.Unreported, &t.Disturbed, &t.Stale, &t.First, &t.Concealed)
 }
 
 // An honest client counts the request, at most 13 bytes of framing, and perhaps a

@@ -53,6 +53,9 @@ type TrialReport struct {
 	Requested bool `json:"requested,omitempty"`
 	// Dialled is set if the request went over a connection that the witness opened.
 	Dialled bool `json:"dialled,omitempty"`
+	// Concealed is set if the member's socket could not show the request's length to the other users of its machine.
+	// That holds for uTP, and not for TCP. It is logged from feature level 4 on.
+	Concealed bool `json:"concealed,omitempty"`
 	// Connections counts the handshakes for this torrent at the one-time port, and
 	// ConnectedAtMs is when the first came, by the cluster's clock.
 	Connections   int64 `json:"connections,omitempty"`
@@ -63,7 +66,7 @@ type TrialReport struct {
 func (r *TrialReport) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Assignment)
 	codec.SliceOf(c, &r.Ports, codec.AddrPort)
-	codec.Flags(c, &r.Final, &r.Requested, &r.Dialled)
+	codec.Flags(c, &r.Final, &r.Requested, &r.Dialled, &r.Concealed)
 	codec.Int(c, &r.Connections)
 	codec.Int(c, &r.ConnectedAtMs)
 }

@@ -135,6 +135,7 @@ func (s *Shard) reportTrial(event *model.WitnessEvent) {
 	for i, port := range event.Trial.Ports {
 		event.Trial.Ports[i] = unmapped(port)
 	}
+	event.Trial.Concealed = event.Trial.Concealed && s.policy.Follows(model.OwnersEvidence)
 	sw.buffer.ReportTrial(event, &s.clock, &s.policy)
 	s.reschedule(sw)
 }

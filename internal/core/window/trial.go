@@ -144,6 +144,7 @@ func (t *trial) result(end evidence.TrialEnd, nowMs int64, policy *model.Policy)
 	if end == evidence.TrialFinished {
 		result.Spoiled = t.shared || !t.reachedTheMember(policy)
 		result.Dialled = t.report.Dialled && (!result.Spoiled || policy.Follows(model.DialledTrials))
+		result.Concealed = t.report.Concealed
 	}
 	if t.endedAtMs == 0 {
 		result.ToMs = nowMs

@@ -12,6 +12,7 @@ type client struct {
 	// libtorrent gives choked newcomers a few pieces, draws a peer id for each
 	// connection, and announces once for each of its addresses.
 	libtorrent bool
+	tcpOnly    bool // lacks uTP, so its trials are exposed
 
 	retryMs          []int64 // the waits after failed announces; the last one repeats
 	silentExit       bool    // sends no "stopped" when it exits
@@ -41,9 +42,9 @@ var clients = []client{
 	{
 		share: 0.12, prefix: "-lt0D80-", slotsPerTorrent: 50, slotsInAll: 500, turnMs: 5 * minute,
 		retryMs:         []int64{5 * second, 20 * second, 80 * second, 5 * minute},
-		defersCompleted: true, keepsKey: true,
+		defersCompleted: true, keepsKey: true, tcpOnly: true,
 	},
-	{share: 0.03, prefix: "A2-1-36-", slotsPerTorrent: 4, slotsInAll: 200, retryMs: []int64{30 * minute}},
+	{share: 0.03, prefix: "A2-1-36-", slotsPerTorrent: 4, slotsInAll: 200, retryMs: []int64{30 * minute}, tcpOnly: true},
 }
 
 // line is a kind of internet connection.

@@ -75,7 +75,7 @@ func forgedReports(w *world) {
 		}
 		event, liar := t.visitor.witnessEvent(), anyOf(w, liars)
 		event.Host, event.Witness = liar.hostID, liar.name
-		event.Trial = &model.TrialReport{Assignment: t.task.ID, Final: true, Requested: w.chance(0.5), Dialled: true}
+		event.Trial = &model.TrialReport{Assignment: t.task.ID, Final: true, Requested: w.chance(0.5), Dialled: true, Concealed: true}
 		w.after(w.between(minute, w.IntervalMs), func() { w.spool(event, faults{repeated: 1, lateMsMax: hour}) })
 	})
 }

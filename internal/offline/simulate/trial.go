@@ -77,7 +77,7 @@ func (w *world) awaitUnchoke(t *trial, p *peer) {
 		if t.report.Final || t.withdrawn || !p.running || p.run != run || w.over() {
 			return
 		}
-		t.report.Requested = true
+		t.report.Requested, t.report.Concealed = true, t.report.Dialled && !p.client.tcpOnly
 		w.serveTrial(t, p)
 		w.after(max(model.TrialHoldMs, t.report.ConnectedAtMs+t.task.ConnectMs+model.TrialClockSlackMs-w.nowMs), func() { w.endTrial(t) })
 	})
