@@ -13,26 +13,27 @@ import (
 
 type memberCommand struct {
 	connection
-	Show            api.MemberRef      `cmd:"" help:"Standing and totals."`
-	List            api.Listing        `cmd:"" help:"One page of all members."`
-	Set             api.MemberChange   `cmd:"" help:"Change a member or, given a passkey, add one."`
-	Erase           api.MemberRef      `cmd:"" help:"Erase the passkey, addresses and peer ids for good."`
-	Verdicts        api.MemberListing  `cmd:"" help:"One page of final verdicts."`
-	Entries         api.EntryListing   `cmd:"" help:"One page of credit history."`
-	Snatches        api.MemberListing  `cmd:"" help:"One page of completed downloads."`
-	Seeding         api.SeedingListing `cmd:"" help:"One page of seeding times, by torrent."`
-	Peers           api.MemberRef      `cmd:"" help:"Live peers."`
-	GrantFreeleech  api.FreeleechGrant `cmd:"" help:"Make one torrent free for this member."`
-	RemoveFreeleech api.FreeleechRef   `cmd:"" help:"End such a token."`
-	Evidence        api.MemberRef      `cmd:"" help:"What the standing rests on: the deciding claims and audits."`
-	Holds           api.MemberRef      `cmd:"" help:"By torrent, what is pending, in doubt, released and forfeited, and why."`
-	Find            api.SearchRequest  `cmd:"" help:"Find members and torrents by name or id."`
-	Export          api.MemberListing  `cmd:"" help:"The record as the member may see it, without witnesses."`
-	Replay          api.MemberRef      `cmd:"" help:"Recompute the member's verdicts on a node."`
-	Audit           api.AuditOrder     `cmd:"" help:"Have the member audited ahead of everyone else."`
-	Dismiss         api.Decision       `cmd:"" help:"Close a suspect's case until new evidence arrives."`
-	Ban             api.BanDecision    `cmd:"" help:"Ban a convicted member or, with --on-judgment, a suspect."`
-	Pardon          api.Decision       `cmd:"" help:"Reset standing and evidence, lift any ban and make up for withheld credit."`
+	Show            api.MemberRef            `cmd:"" help:"Standing and totals."`
+	List            api.Listing              `cmd:"" help:"One page of all members."`
+	Set             api.MemberChange         `cmd:"" help:"Change a member or, given a passkey, add one."`
+	Erase           api.MemberRef            `cmd:"" help:"Erase the passkey, addresses and peer ids for good."`
+	Verdicts        api.MemberListing        `cmd:"" help:"One page of final verdicts."`
+	Entries         api.EntryListing         `cmd:"" help:"One page of credit history."`
+	Snatches        api.MemberListing        `cmd:"" help:"One page of completed downloads."`
+	Seeding         api.SeedingListing       `cmd:"" help:"One page of seeding times, by torrent."`
+	Torrents        api.TorrentTotalsListing `cmd:"" help:"One page of totals, by torrent."`
+	Peers           api.MemberRef            `cmd:"" help:"Live peers."`
+	GrantFreeleech  api.FreeleechGrant       `cmd:"" help:"Make one torrent free for this member."`
+	RemoveFreeleech api.FreeleechRef         `cmd:"" help:"End such a token."`
+	Evidence        api.MemberRef            `cmd:"" help:"What the standing rests on: the deciding claims and audits."`
+	Holds           api.MemberRef            `cmd:"" help:"By torrent, what is pending, in doubt, released and forfeited, and why."`
+	Find            api.SearchRequest        `cmd:"" help:"Find members and torrents by name or id."`
+	Export          api.MemberListing        `cmd:"" help:"The record as the member may see it, without witnesses."`
+	Replay          api.MemberRef            `cmd:"" help:"Recompute the member's verdicts on a node."`
+	Audit           api.AuditOrder           `cmd:"" help:"Have the member audited ahead of everyone else."`
+	Dismiss         api.Decision             `cmd:"" help:"Close a suspect's case until new evidence arrives."`
+	Ban             api.BanDecision          `cmd:"" help:"Ban a convicted member or, with --on-judgment, a suspect."`
+	Pardon          api.Decision             `cmd:"" help:"Reset standing and evidence, lift any ban and make up for withheld credit."`
 }
 
 func (c *memberCommand) Run(ctx context.Context, parsed *kong.Context) error {
@@ -43,7 +44,7 @@ func (c *memberCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		"snatches": send(api.Snatches, &c.Snatches), "seeding": send(api.MemberSeeding, &c.Seeding), "peers": send(api.MemberPeers, &c.Peers),
 		"grant-freeleech": send(api.GrantFreeleech, &c.GrantFreeleech), "remove-freeleech": send(api.RemoveFreeleech, &c.RemoveFreeleech),
 		"evidence": send(api.GetEvidence, &c.Evidence), "export": send(api.ExportMember, &c.Export),
-		"holds": send(api.Holds, &c.Holds), "find": send(api.Search, &c.Find),
+		"holds": send(api.Holds, &c.Holds), "find": send(api.Search, &c.Find), "torrents": send(api.MemberTorrents, &c.Torrents),
 		"replay": send(api.ReplayMember, &c.Replay), "audit": send(api.OrderAudit, &c.Audit),
 		"dismiss": send(api.Dismiss, &c.Dismiss), "ban": send(api.Ban, &c.Ban), "pardon": send(api.Pardon, &c.Pardon),
 	})

@@ -23,7 +23,7 @@ func TestTransfersGiveEachTorrentsTotalsOnce(t *testing.T) {
 			Claimed: sum.Claimed + t.Claimed, Downloaded: sum.Downloaded + t.Downloaded, Charged: sum.Charged + t.Charged,
 			Credited: sum.Credited + t.Credited, Awarded: sum.Awarded + t.Awarded, SeededMs: sum.SeededMs + t.SeededMs,
 		}
-		if t.SiteID != 77 || t.MemberTotals != sums[t.Member] || t.JudgedHeld != 0 {
+		if t.SiteID != 77 || t.MemberTotals != sums[t.Member] || t.PairTotals.Amounts != sums[t.Member] || t.JudgedHeld != 0 {
 			s.Errorf("got %+v after %+v", t, sum)
 		}
 	}
@@ -32,6 +32,12 @@ func TestTransfersGiveEachTorrentsTotalsOnce(t *testing.T) {
 		t.Errorf("got %+v", sums)
 	}
 	s.want("GET /v1/feed?after="+feed.Next, "", 200, `"transfers":[]`)
+	if listed := call(s, api.MemberTorrents, api.TorrentTotalsListing{MemberRef: api.MemberRef{ID: 1}}).Torrents; len(listed) != 1 || listed[0].Amounts != seeder {
+		t.Errorf("got %+v", listed)
+	}
+	s.want("GET /v1/members/1/torrents?after="+hash.String(), "", 200, `"torrents":[]`)
+	s.want("PATCH /v1/settings", `{"transfer_feed":false}`, 200, "")
+	s.want("GET /v1/members/1/torrents", "", 409, "transfer_feed")
 }
 
 func TestTransfersShowHeldBytesAndTheirRelease(t *testing.T) {

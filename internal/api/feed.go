@@ -27,7 +27,8 @@ type Activity struct {
 // Transfer is one rise of a member's totals.
 type Transfer struct {
 	ledger.Transfer
-	SiteID uint64 `json:"site_id,omitempty" help:"The site's own number for the torrent."`
+	SiteID     uint64      `json:"site_id,omitempty" help:"The site's own number for the torrent."`
+	PairTotals *PairTotals `json:"pair_totals,omitempty" help:"The member's totals on this torrent with this transfer. Absent from a transfer that is older than those totals."`
 }
 
 // FeedPage is what has changed.
@@ -126,13 +127,30 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 		return feed, err
 	}, in(streamRoom))
 
+// transferPage is one shard's transfers. failure is that of completing them, which delays them alone.
+type transferPage struct {
+	ledger.TransferPage
+	named   []Transfer
+	failure error
+}
+
+func (c call) readTransfers(shard fsm.Group, after ledger.TransferCursor) (page transferPage, err error) {
+	if page.TransferPage, err = ledger.ReadTransfers.Call(c.Cluster, shard, &after); err != nil {
+		return page, err
+	}
+	if page.named, page.failure = c.withSiteIDs(page.Transfers); page.failure == nil && page.HasTotals {
+		page.failure = c.addPairTotals(shard, page.named, page.Next)
+	}
+	return page, nil
+}
+
 // addTransfers moves the cursors on, of the shards that gave their totals.
 func (c call) addTransfers(feed *FeedPage, cursors []ledger.TransferCursor, totals []*ledger.FeedPage) error {
-	pages, delay, err := fromServing(c.Layout.MemberGroups(), func(group fsm.Group) (ledger.TransferPage, error) {
+	pages, delay, err := fromServing(c.Layout.MemberGroups(), func(group fsm.Group) (transferPage, error) {
 		if totals[group.Index()] == nil {
-			return ledger.TransferPage{}, fsm.ErrUnavailable
+			return transferPage{}, fsm.ErrUnavailable
 		}
-		return ledger.ReadTransfers.Call(c.Cluster, group, &cursors[group.Index()])
+		return c.readTransfers(group, cursors[group.Index()])
 	})
 	if err != nil {
 		return err
@@ -142,15 +160,14 @@ func (c call) addTransfers(feed *FeedPage, cursors []ledger.TransferCursor, tota
 		if page == nil {
 			continue
 		}
-		transfers, err := c.withSiteIDs(page.Transfers)
-		if errors.Is(err, fsm.ErrUnavailable) {
+		if errors.Is(page.failure, fsm.ErrUnavailable) {
 			feed.Delayed = true
 			continue
 		}
-		if err != nil {
-			return err
+		if page.failure != nil {
+			return page.failure
 		}
-		feed.Transfers = append(feed.Transfers, transfers...)
+		feed.Transfers = append(feed.Transfers, page.named...)
 		cursors[i], feed.More, feed.Gap = page.Next, feed.More || page.More, feed.Gap || page.Gap
 	}
 	return nil

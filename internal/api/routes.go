@@ -28,7 +28,7 @@ var ConfirmBackup = operation("backup.confirm", "POST /v1/backup/stored", ScopeB
 func endpoints() []endpoint {
 	all := []endpoint{
 		Import, Feed, PeerChanges, Search, LookupPasskey, ListFreeleech, ChangeFreeleech,
-		ListMembers, GetMember, ChangeMember, EraseMember, Verdicts, Entries, Snatches, MemberSeeding, MemberPeers, GrantFreeleech, RemoveFreeleech,
+		ListMembers, GetMember, ChangeMember, EraseMember, Verdicts, Entries, Snatches, MemberSeeding, MemberTorrents, MemberPeers, GrantFreeleech, RemoveFreeleech,
 		ListTorrents, GetTorrent, PutTorrent, ChangeTorrent, DeleteTorrent, TorrentPeers, Snatchers,
 		GetRules, ChangeSettings, ChangePolicy, PauseConvictions,
 		ListCases, GetCase, ListCircles, GetEvidence, Holds, ExportMember, ReplayMember, GetSwarm,

@@ -19,7 +19,7 @@ func (c call) withSiteIDs(transfers []ledger.Transfer) (named []Transfer, _ erro
 	for _, t := range transfers {
 		ids := c.Directory.SiteIDs(t.InfoHash)
 		if t.WindowStartMs == 0 {
-			named = append(named, Transfer{t, cmp.Or(t.AnnouncedUnder, ids.At(t.AtMs))})
+			named = append(named, Transfer{Transfer: t, SiteID: cmp.Or(t.AnnouncedUnder, ids.At(t.AtMs))})
 			continue
 		}
 		key := windowKey{t.InfoHash, t.WindowStartMs}
@@ -33,7 +33,7 @@ func (c call) withSiteIDs(transfers []ledger.Transfer) (named []Transfer, _ erro
 		if claims := read[key][t.Member]; len(claims) > 0 {
 			named = append(named, divide(t, claims)...)
 		} else {
-			named = append(named, Transfer{t, ids.At(t.WindowStartMs)})
+			named = append(named, Transfer{Transfer: t, SiteID: ids.At(t.WindowStartMs)})
 		}
 	}
 	return named, nil
@@ -140,11 +140,11 @@ func divide(rest ledger.Transfer, claims []idClaims) []Transfer {
 		share := func(bytes int64) int64 { return model.Scale(max(0, bytes), c.claimed, all.claimed) }
 		part.Credited, part.JudgedHeld = share(rest.Credited), share(rest.JudgedHeld)-share(-rest.JudgedHeld)
 		part.Awarded = model.Scale(rest.Awarded, c.weighted, all.weighted)
-		parts[i] = Transfer{part, c.siteID}
+		parts[i] = Transfer{Transfer: part, SiteID: c.siteID}
 		rest.Credited, rest.JudgedHeld, rest.Awarded = rest.Credited-part.Credited, rest.JudgedHeld-part.JudgedHeld, rest.Awarded-part.Awarded
 		rest.MemberTotals.Credited, rest.MemberTotals.Awarded = rest.MemberTotals.Credited-part.Credited, rest.MemberTotals.Awarded-part.Awarded
 		all.claimed, all.weighted = max(claims[i-1].claimed, all.claimed-c.claimed), max(claims[i-1].weighted, all.weighted-c.weighted) // the sums saturate
 	}
-	parts[0] = Transfer{rest, claims[0].siteID}
+	parts[0] = Transfer{Transfer: rest, SiteID: claims[0].siteID}
 	return parts
 }

@@ -8,12 +8,15 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// inventory holds each member's last archived step, until that is found.
-type inventory map[model.MemberID]uint32
+// inventory holds what has yet to be found.
+type inventory struct {
+	lastSteps map[model.MemberID]uint32 // each member's last archived one
+	rises     uint64
+}
 
-// Inventory implements fsm.Inventoried, for the end of each member's history.
+// Inventory implements fsm.Inventoried, for the end of each member's history and for the totals by torrent.
 func (s *Shard) Inventory() fsm.Inventory {
-	v := inventory{}
+	v := &inventory{lastSteps: map[model.MemberID]uint32{}, rises: s.pairs.rises}
 	var beside []StoredStep
 	for i := range s.accounts.rows {
 		account := s.accounts.at(&s.accounts.rows[i])
@@ -22,25 +25,31 @@ func (s *Shard) Inventory() fsm.Inventory {
 			beside, _ = unpack(beside, account.latest, account.Member, account.Last, s.periods()) // a bad pack leaves more to be found
 		}
 		if archived := account.Last.Steps() - uint32(len(beside)); archived > 0 {
-			v[account.Member] = archived
+			v.lastSteps[account.Member] = archived
 		}
 	}
 	return v
 }
 
-func (v inventory) Found(key []byte) {
+func (v *inventory) Found(key []byte) {
+	if len(key) == pairKeyBytes && key[0] == pairPrefix && key[len(key)-1] == riseRow {
+		v.rises -= min(v.rises, 1)
+	}
 	if len(key) != 1+2*8 || key[0] != historyPrefix {
 		return
 	}
 	member, last := model.MemberID(binary.BigEndian.Uint64(key[1:])), Position(binary.BigEndian.Uint64(key[9:]))
-	if last.Steps() == v[member] {
-		delete(v, member)
+	if last.Steps() == v.lastSteps[member] {
+		delete(v.lastSteps, member)
 	}
 }
 
-func (v inventory) Lacks() error {
-	if len(v) == 0 {
-		return nil
+func (v *inventory) Lacks() error {
+	switch {
+	case len(v.lastSteps) > 0:
+		return fmt.Errorf("verdicts or credit entries of %d members", len(v.lastSteps))
+	case v.rises > 0:
+		return fmt.Errorf("%d rows of totals by torrent", v.rises)
 	}
-	return fmt.Errorf("verdicts or credit entries of %d members", len(v))
+	return nil
 }

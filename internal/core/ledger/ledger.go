@@ -55,6 +55,7 @@ type state struct {
 	// served knows, from level 3, the outages during which held bytes could expire.
 	served window.Clock
 	holds  map[model.MemberID]holds
+	pairs  pairTable
 }
 
 // New returns an empty member shard of a cluster founded with the given policy.
@@ -74,6 +75,7 @@ var operations = fsm.NewTable[*Shard](
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage,
 	Priors, GetMember, ListMembers, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,
 	Snatchers, Stretches, ReadTransfers, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,
+	ReadPairs, ListPairs, WriteSubtotals,
 )
 
 // Apply implements fsm.StateMachine.
@@ -189,6 +191,7 @@ var SetPolicy = fsm.Command(2, func(s *Shard, at fsm.Stamp, policy *model.Policy
 	if policy.Follows(model.ExactTransfers) && !s.policy().Follows(model.ExactTransfers) {
 		s.feed.unmarked = s.feed.position
 	}
+	s.notePairPolicy(policy, at.AtMs)
 	s.policies = append(s.policies, *policy)
 	if switches {
 		s.reopenConvictions(at.AtMs)
@@ -220,6 +223,7 @@ const (
 	snatcherPrefix  = 'n'
 	stretchPrefix   = 't'
 	transfersPrefix = 'x'
+	pairPrefix      = 'p'
 )
 
 func (s *Shard) put(key []byte, value codec.Value) {

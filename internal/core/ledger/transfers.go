@@ -110,6 +110,9 @@ func (s *Shard) noteUsage(atMs int64, account *Account, before Amounts, u *outbo
 			Charged: after.Charged - before.Charged, SeededMs: after.SeededMs - before.SeededMs,
 		},
 	})
+	for n := int64(1); n < s.snatchesIn(u) && keepsPairs(s.policy()); n++ {
+		s.noteTransfer(&Transfer{Member: u.Member, InfoHash: u.InfoHash, AnnouncedUnder: u.SiteID, AtMs: atMs, Snatched: true, MemberTotals: after})
+	}
 }
 
 // noteStep follows a step. Below level 3, what its verdict did not move names no torrent.
@@ -147,7 +150,11 @@ func (s *Shard) noteStep(account *Account, before *judge.Record, step *Step) {
 // publishTransfers ends every command.
 func (s *Shard) publishTransfers(atMs int64) {
 	if len(s.transfers) > 0 {
-		s.put(fsm.Key(transfersPrefix, s.nextBlock(&s.feed.transfers, atMs)), &s.transfers)
+		position := s.nextBlock(&s.feed.transfers, atMs)
+		s.put(fsm.Key(transfersPrefix, position), &s.transfers)
+		if keepsPairs(s.policy()) {
+			s.writeRises(s.transfers, position)
+		}
 		s.transfers = s.transfers[:0]
 	}
 }
@@ -171,13 +178,15 @@ type TransferPage struct {
 	Transfers []Transfer
 	Next      TransferCursor
 	More, Gap bool
+	// HasTotals says that ReadPairs includes these transfers. It holds for all of a page or for none.
+	HasTotals bool
 }
 
 // Code implements codec.Value.
 func (p *TransferPage) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Transfers)
 	p.Next.Code(c)
-	codec.Flags(c, &p.More, &p.Gap)
+	codec.Flags(c, &p.More, &p.Gap, &p.HasTotals)
 	codeLevel3(c, p.Transfers)
 }
 
@@ -186,9 +195,15 @@ var ReadTransfers = fsm.Query(140, func(s *Shard, after *TransferCursor) (Transf
 	head, from := s.feed.position, uint64(*after)
 	page := TransferPage{Next: TransferCursor(head), Gap: s.hasGap(s.feed.transfers, from, s.feed.transfersTrimmed())}
 	err := fsm.Scan(s.archive, fsm.Key(transfersPrefix, min(from, head)), fsm.Key(transfersPrefix, head), func(key []byte, block *transferBlock) bool {
-		page.Transfers = append(page.Transfers, *block...)
+		position := binary.BigEndian.Uint64(key[1:])
+		hasTotals := position > s.pairs.since && keepsPairs(s.policy())
+		if len(page.Transfers) > 0 && hasTotals != page.HasTotals {
+			page.Next, page.More = TransferCursor(s.pairs.since), true
+			return false
+		}
+		page.Transfers, page.HasTotals = append(page.Transfers, *block...), hasTotals
 		if len(page.Transfers) >= PageRowsMax {
-			page.Next, page.More = TransferCursor(binary.BigEndian.Uint64(key[1:])), true
+			page.Next, page.More = TransferCursor(position), true
 		}
 		return !page.More
 	})

@@ -1,0 +1,293 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// A pair is a member and a torrent. Its totals are the sum of its transfers, and lie in the archive
+// alone, since a large site has tens of millions of pairs.
+//
+// A command cannot read the archive, so it writes what a pair's totals rose by, under the feed
+// position of its transfers. A read adds those rows up, newest first, until it meets a subtotal.
+// A subtotal only saves time: it equals the rows up to its position, and those never change.
+
+const (
+	pairRowVersion = 1
+
+	// PairsAtOnceMax bounds one read of scattered pairs, each of which takes a seek.
+	PairsAtOnceMax = 64
+	// subtotalAfterRows is about as many rows as can be added up in the time of a seek.
+	subtotalAfterRows = 512
+	// listedRowsMax ends a page of a member's pairs early.
+	listedRowsMax = 20_000
+)
+
+// The last byte of a row's key. A subtotal sorts before the rise that it ends with.
+const (
+	subtotalRow byte = iota
+	riseRow
+)
+
+// Pair names a member and a torrent.
+type Pair struct {
+	Member   model.MemberID
+	InfoHash model.InfoHash
+}
+
+// Code implements codec.Value.
+func (p *Pair) Code(c *codec.Coder) {
+	p.Member.Code(c)
+	p.InfoHash.Code(c)
+}
+
+// Compare orders pairs by member and then by torrent.
+func (p Pair) Compare(other Pair) int {
+	return cmp.Or(cmp.Compare(p.Member, other.Member), p.InfoHash.Compare(other.InfoHash))
+}
+
+func (p Pair) key(position uint64, kind byte) []byte {
+	return append(fsm.AppendKey(append(fsm.Key(pairPrefix, uint64(p.Member)), p.InfoHash[:]...), ^position), kind)
+}
+
+const pairKeyBytes = 1 + 8 + len(model.InfoHash{}) + 8 + 1
+
+// parsePairKey is the inverse of Pair.key, for a member that is known.
+func parsePairKey(key []byte) (hash model.InfoHash, position uint64, kind byte) {
+	rest, inverted := lastPart(key[:len(key)-1])
+	return model.InfoHash(rest[len(rest)-len(hash):]), ^inverted, key[len(key)-1]
+}
+
+// PairTotals is what a member has done on one torrent.
+type PairTotals struct {
+	Amounts
+	Snatches   int64 `json:"snatches"`
+	JudgedHeld int64 `json:"doubted" help:"The bytes that verdicts have left held. It is the only total that can fall."`
+}
+
+// Code implements codec.Value.
+func (t *PairTotals) Code(c *codec.Coder) {
+	codec.Version(c, "totals by torrent", pairRowVersion)
+	t.Amounts.Code(c)
+	codec.Int(c, &t.Snatches)
+	codec.Int(c, &t.JudgedHeld)
+}
+
+// add cannot overflow, since a pair's totals are parts of its member's.
+func (t *PairTotals) add(other PairTotals, sign int64) {
+	t.Claimed += sign * other.Claimed
+	t.Downloaded += sign * other.Downloaded
+	t.Charged += sign * other.Charged
+	t.Credited += sign * other.Credited
+	t.Awarded += sign * other.Awarded
+	t.SeededMs += sign * other.SeededMs
+	t.Snatches += sign * other.Snatches
+	t.JudgedHeld += sign * other.JudgedHeld
+}
+
+// Before returns the totals without their latest transfer.
+func (t PairTotals) Before(latest *Transfer) PairTotals {
+	t.add(latest.rise(), -1)
+	return t
+}
+
+// Pair returns the transfer's member and torrent.
+func (t *Transfer) Pair() Pair { return Pair{t.Member, t.InfoHash} }
+
+func (t *Transfer) rise() PairTotals {
+	rise := PairTotals{Amounts: t.Amounts, JudgedHeld: t.JudgedHeld}
+	if t.Snatched {
+		rise.Snatches = 1
+	}
+	return rise
+}
+
+// pairTable is all that memory holds of the pairs.
+type pairTable struct {
+	// The totals sum the transfers after this feed position, which the shard reached at sinceMs.
+	since   uint64
+	sinceMs int64
+	rises   uint64 // how many such rows were ever written
+}
+
+func (t *pairTable) Code(c *codec.Coder) {
+	codec.Uint(c, &t.since)
+	codec.Int(c, &t.sinceMs)
+	codec.Uint(c, &t.rises)
+}
+
+func keepsPairs(policy *model.Policy) bool {
+	return policy.TransferFeed && policy.Follows(model.TotalsByTorrent)
+}
+
+// notePairPolicy starts all totals from zero if the next policy begins to keep them.
+func (s *Shard) notePairPolicy(next *model.Policy, atMs int64) {
+	if keepsPairs(next) && !keepsPairs(s.policy()) {
+		s.pairs.since, s.pairs.sinceMs = s.feed.position, atMs
+	}
+}
+
+// writeRises adds a command's transfers to their pairs. It reorders them.
+func (s *Shard) writeRises(transfers []Transfer, position uint64) {
+	slices.SortFunc(transfers, func(a, b Transfer) int { return a.Pair().Compare(b.Pair()) })
+	var rise PairTotals
+	for i := range transfers {
+		pair := transfers[i].Pair()
+		rise.add(transfers[i].rise(), 1)
+		if i+1 < len(transfers) && transfers[i+1].Pair() == pair {
+			continue
+		}
+		s.put(pair.key(position, riseRow), &rise)
+		s.pairs.rises++
+		rise = PairTotals{}
+	}
+}
+
+// PairSum is a pair's totals.
+type PairSum struct {
+	Pair
+	Totals PairTotals
+	// Long says that so many rows were added up that a subtotal is worth writing.
+	Long bool
+}
+
+// Code implements codec.Value.
+func (p *PairSum) Code(c *codec.Coder) {
+	p.Pair.Code(c)
+	p.Totals.Code(c)
+	codec.Bool(c, &p.Long)
+}
+
+// PairSums is the totals of some pairs as of a feed position.
+type PairSums struct {
+	SinceMs int64
+	Through TransferCursor
+	Sums    []PairSum
+}
+
+// Code implements codec.Value.
+func (p *PairSums) Code(c *codec.Coder) {
+	codec.Int(c, &p.SinceMs)
+	p.Through.Code(c)
+	codec.Slice(c, &p.Sums)
+}
+
+// PairsRequest asks for the totals of up to PairsAtOnceMax pairs, with the transfers up to a cursor.
+type PairsRequest struct {
+	Through TransferCursor
+	Pairs   []Pair
+}
+
+// Code implements codec.Value.
+func (r *PairsRequest) Code(c *codec.Coder) {
+	r.Through.Code(c)
+	codec.Slice(c, &r.Pairs)
+}
+
+// ReadPairs returns the totals in the order of the request.
+var ReadPairs = fsm.Query(125, func(s *Shard, r *PairsRequest) (PairSums, error) {
+	sums := PairSums{SinceMs: s.pairs.sinceMs, Through: min(r.Through, TransferCursor(s.feed.position))}
+	if len(r.Pairs) > PairsAtOnceMax {
+		return sums, fsm.Refuse(fsm.Invalid, "at most %d pairs can be read at once", PairsAtOnceMax)
+	}
+	if uint64(r.Through) <= s.pairs.since {
+		return sums, fmt.Errorf("the totals by torrent have begun anew since position %d", r.Through)
+	}
+	for _, pair := range r.Pairs {
+		sum, err := s.sumPair(pair, uint64(sums.Through))
+		if err != nil {
+			return sums, err
+		}
+		sums.Sums = append(sums.Sums, sum)
+	}
+	return sums, nil
+}).Since(model.Level4)
+
+func (s *Shard) sumPair(pair Pair, through uint64) (sum PairSum, _ error) {
+	var rows int
+	var damage error
+	err := s.archive.Scan(pair.key(through, subtotalRow), pair.key(s.pairs.since, subtotalRow), func(key, value []byte) bool {
+		var row PairTotals
+		damage = codec.Decode(value, &row)
+		sum.Totals.add(row, 1)
+		rows++
+		return damage == nil && key[len(key)-1] == riseRow
+	})
+	sum.Pair, sum.Long = pair, rows > subtotalAfterRows
+	return sum, cmp.Or(err, damage)
+}
+
+// WriteSubtotals stores totals that a read has returned, so that later reads stop there.
+var WriteSubtotals = fsm.Command(125, func(s *Shard, _ fsm.Stamp, r *PairSums) (codec.Empty, error) {
+	through := uint64(r.Through)
+	if r.SinceMs != s.pairs.sinceMs || through <= s.pairs.since || through > s.feed.position {
+		return codec.Empty{}, nil
+	}
+	for i := range r.Sums {
+		s.put(r.Sums[i].key(through, subtotalRow), &r.Sums[i].Totals)
+	}
+	return codec.Empty{}, nil
+}).Since(model.Level4)
+
+// ListPairs pages through a member's torrents after the given one. The list ends with an empty page.
+var ListPairs = fsm.Query(126, func(s *Shard, after *Pair) (PairSums, error) {
+	page := PairSums{SinceMs: s.pairs.sinceMs, Through: TransferCursor(s.feed.position)}
+	if !keepsPairs(s.policy()) {
+		return page, fsm.Refuse(fsm.Conflict, "totals by torrent are kept only while the setting transfer_feed is on")
+	}
+	l := pairLister{Shard: s, member: after.Member, from: fsm.KeyAfter(after.key(0, riseRow))}
+	for seeks := 0; l.from != nil && (seeks < PairsAtOnceMax || len(l.sums) == 0); seeks++ {
+		if err := l.scan(); err != nil {
+			return page, err
+		}
+	}
+	page.Sums = l.sums
+	return page, nil
+}).Since(model.Level4)
+
+// pairLister adds up one member's rows, pair after pair.
+type pairLister struct {
+	*Shard
+	member model.MemberID
+	from   []byte // where the next scan starts, or nil at the page's end
+	sums   []PairSum
+	// rows counts all that were visited, and pairRows those of the last sum.
+	rows, pairRows int
+}
+
+// scan reads on until a subtotal, which lets it skip the rest of that pair.
+func (l *pairLister) scan() error {
+	var damage error
+	from, last := l.from, Pair{l.member, model.InfoHash(bytes.Repeat([]byte{math.MaxUint8}, len(model.InfoHash{})))}
+	l.from = nil
+	err := l.archive.Scan(from, fsm.KeyAfter(last.key(0, riseRow)), func(key, value []byte) bool {
+		hash, position, kind := parsePairKey(key)
+		if position > l.feed.position || position <= l.pairs.since {
+			return true
+		}
+		if n := len(l.sums); n == 0 || l.sums[n-1].InfoHash != hash {
+			if n == PageRowsMax || l.rows >= listedRowsMax {
+				return false
+			}
+			l.sums, l.pairRows = append(l.sums, PairSum{Pair: Pair{l.member, hash}}), 0
+		}
+		var row PairTotals
+		sum := &l.sums[len(l.sums)-1]
+		damage = codec.Decode(value, &row)
+		sum.Totals.add(row, 1)
+		l.rows, l.pairRows = l.rows+1, l.pairRows+1
+		sum.Long = l.pairRows > subtotalAfterRows
+		if kind == subtotalRow {
+			l.from = fsm.KeyAfter(sum.key(0, riseRow))
+		}
+		return damage == nil && kind == riseRow
+	})
+	return cmp.Or(err, damage)
+}
