@@ -74,24 +74,6 @@ func (k *passkeys) code(c *codec.Coder) {
 	codec.Uint(c, &k.former)
 }
 
-func (s *Shard) firstPasskeys(a *model.Announce) passkeys {
-	if !s.policy.Follows(model.OrderedAccess) {
-		return passkeys{}
-	}
-	return passkeys{a.Authorization.Passkey, model.PasskeyNone}
-}
-
-// notePasskey follows a peer to a new passkey. It keeps only that announce's endpoint, since a thief
-// with the former one may have added another.
-func (s *Shard) notePasskey(sw *swarm, self int32, a *model.Announce) {
-	p := sw.edit(self)
-	if used := a.Authorization.Passkey; used != p.passkeys.latest && used != model.PasskeyUnknown && !a.OldPasskey && s.policy.Follows(model.OrderedAccess) {
-		p.passkeys = passkeys{used, p.passkeys.latest}
-		sw.setEndpoints(p, endpoints{})
-		sw.hear(self, a.Addr, 0, 0)
-	}
-}
-
 // movedOn reports whether a has a replaced passkey, and p is known to have used another since.
 func (p *peer) movedOn(a *model.Announce) bool {
 	return a.OldPasskey && p.passkeys.latest != model.PasskeyUnknown && p.passkeys.latest != a.Authorization.Passkey

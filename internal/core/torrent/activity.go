@@ -31,31 +31,6 @@ func (a *activity) code(c *codec.Coder) {
 
 func (p *peer) changedAtMs() int64 { return p.heardAtMs + 1000*int64(p.activity.unlistedSec) }
 
-// noteAnnounce follows the setting of p.heardAtMs. begins says that a starts a run.
-func (s *Shard) noteAnnounce(sw *swarm, p *peer, a *model.Announce, begins bool) {
-	if !s.policy.Follows(model.PeerActivity) {
-		return
-	}
-	// The flag would let a replaced passkey speak from anywhere for a peer whose own is unknown.
-	if a.CountOnly && !p.listed() && s.policy.Follows(model.OrderedAccess) && (!a.OldPasskey || p.passkeys.latest != model.PasskeyUnknown) {
-		p.flags |= flagCutOff
-	}
-	run := &p.activity
-	if begins || run.startedAtSec == 0 {
-		*run = activity{startedAtSec: uint32(s.clock.NowMs / 1000)}
-	}
-	if run.agent == 0 && !a.UserAgent.Empty() {
-		var charged model.MemberID
-		if s.policy.Follows(model.OrderedAccess) {
-			charged = a.Member
-		}
-		run.agent = s.agents.intern(&a.UserAgent, charged, s.clock.Ago(s.policy.HorizonMs()))
-	}
-	s.agents.use(run.agent, s.clock.NowMs)
-	run.announces, run.unlistedSec, run.listDebt = min(run.announces, math.MaxUint16-1)+1, 0, s.scratch.listDebt
-	sw.changedAtMs = s.clock.NowMs
-}
-
 // noteUnlisted is for a peer that leaves the lists without an announce.
 func (s *Shard) noteUnlisted(sw *swarm, p *peer) {
 	if !s.policy.Follows(model.PeerActivity) {

@@ -35,9 +35,9 @@ func (s *Shard) chargeList(sw *swarm, a *model.Announce) uint16 {
 	return uint16(min(debt, (listsAtOnce+1)*debtPerList))
 }
 
-// rationed reports whether the announce that was just applied gets the short list. A storm's lists
+// rationed reports whether an announce with that debt gets the short list. A storm's lists
 // are of a member's own neighbours anyway, and an audited member's may hold the witness to dial.
-func (s *Shard) rationed(sw *swarm, member model.MemberID) bool {
-	return s.scratch.listDebt > listsAtOnce*debtPerList && sw.listed() > rationedFrom && sw.storm == nil &&
+func (sw *swarm) rationed(member model.MemberID, listDebt uint16) bool {
+	return listDebt > listsAtOnce*debtPerList && sw.listed() > rationedFrom && sw.storm == nil &&
 		(!sw.watched || !sw.buffer.UnderAudit(member))
 }

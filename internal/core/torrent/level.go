@@ -25,10 +25,25 @@ func (s *Shard) raiseToLevel2() {
 	for _, sw := range s.sweepQueue {
 		sw.release()
 	}
-	s.convertCounters()
+	level3{s}.convertCounters()
 	for _, sw := range s.sweepQueue {
 		if sw.buffer != nil {
 			sw.buffer.GrantOpenSessions()
+		}
+	}
+}
+
+// noteEarlierSeeding comes when the shard reaches feature level 3. What an older seeder
+// has earned by the rule before must not be earned again by its member's newer ones.
+func (s *Shard) noteEarlierSeeding() {
+	for _, sw := range s.sweepQueue {
+		for _, i := range sw.lists[roleSeeder] {
+			p := &sw.peers[i]
+			for j := p.older; j != noPeer; j = sw.peers[j].older {
+				if older := &sw.peers[j]; older.seedsAll() {
+					sw.edit(i).earnedMs = max(p.earnedMs, clampMs(older.heardAtMs-p.heardAtMs))
+				}
+			}
 		}
 	}
 }

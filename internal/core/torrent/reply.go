@@ -20,13 +20,10 @@ const AudienceMax = 1000
 // scratch is memory that one reply after another is built in.
 type scratch struct {
 	witnesses  []window.Witness
-	trial      window.TrialReply
 	picks      []int32
 	v4, v6     []byte
 	ids4, ids6 []byte
 	encoded    []byte
-	listDebt   uint16 // of the announce that is being applied
-	echo       echo
 }
 
 // draws is a SplitMix64 sequence. It is seeded from the log, so a backtest hands
@@ -39,9 +36,9 @@ func (d *draws) below(n int) int {
 	return int(high)
 }
 
-// reply builds the acknowledgement of the announce a by the peer self.
-func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
-	t := &s.scratch
+// reply builds the acknowledgement of an announce that has been applied.
+func (s *Shard) reply(a *model.Announce, ack *acknowledgement) []byte {
+	t, sw, self := &s.scratch, ack.swarm, ack.self
 	t.witnesses, t.v4, t.v6, t.ids4, t.ids6 = nil, t.v4[:0], t.v6[:0], t.ids4[:0], t.ids6[:0]
 	if sw.watched {
 		t.witnesses = s.witnessesFor(sw, a.Member)
@@ -51,7 +48,7 @@ func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 	if a.Event != model.EventStopped {
 		sw.readyContacts(self)
 		want, sample := min(int(a.NumWant), model.NumWantMax), &random
-		if s.rationed(sw, a.Member) {
+		if sw.rationed(a.Member, ack.listDebt) {
 			want, sample = min(want, rationedPeers), new(draws(model.Mix(uint64(a.Member)+model.Mix(uint64(s.clock.NowMs/s.policy.IntervalMs)))))
 		}
 		t.pick(sw, &sw.peers[self], want, sample)
@@ -61,7 +58,7 @@ func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 				t.picks = slices.DeleteFunc(t.picks, func(i int32) bool { return i == own })
 			}
 		}
-		t.nameTrialPort(a.WantPeerIDs)
+		t.nameTrialPort(ack.trial.Port, a.WantPeerIDs)
 		t.spell(sw, a, s.scopeOf(a))
 	}
 
@@ -69,19 +66,19 @@ func (s *Shard) reply(sw *swarm, self int32, a *model.Announce) []byte {
 	toldMs := s.policy.AnnounceIntervalMs()
 	spreadMs := toldMs / 10
 	intervalMs := toldMs - spreadMs + int64(random.below(int(2*spreadMs+1)))
-	if t.trial.Hurried || s.busyInStorm(sw, a.Member) {
+	if ack.trial.Hurried || s.busyInStorm(sw, a.Member) {
 		intervalMs = neighbours.ShortIntervalMs(intervalMs)
 	}
 	t.ids4 = append(t.ids4, t.ids6...)
 	reply := model.AnnounceReply{
 		Counts: sw.counts(), IntervalSec: max(1, min(intervalMs+500, toldMs+spreadMs)/1000),
-		Peers4: t.v4, Peers6: t.v6, PeerIDs: t.ids4, TrackerID: t.echo.trackerID,
+		Peers4: t.v4, Peers6: t.v6, PeerIDs: t.ids4, TrackerID: ack.trackerID, Receipt: ack.receipt, Ticket: ack.ticket,
 	}
 	if sw.isolates(a.Member) {
 		reply.Leechers, reply.PartialSeeds = 0, 0
 	}
 	reply.Leechers += int64(len(t.witnesses))
-	if t.trial.Counts {
+	if ack.trial.Counts {
 		reply.Leechers = max(reply.Leechers, window.TrialLeechers)
 	}
 	c := codec.Encoder(append(t.encoded[:0], fsm.ReplyOK))

@@ -2,7 +2,6 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -70,58 +69,6 @@ func (s *Shard) downPercentSince(fromMs int64, key subject, today model.Percent)
 func (s *Shard) beforeRestore(atMs int64) bool {
 	lost := s.clock.Restores(0)
 	return len(lost) > 0 && atMs <= lost[len(lost)-1].FromMs
-}
-
-// checkRulesRepeated has a download that ran across a restore try again while the site repeats its later changes.
-// A freeleech may be among them, and a charge is never taken back. The wait ends after half an interval,
-// so that the download still backs its uploaders' claims. A stopped is not sent again.
-func (s *Shard) checkRulesRepeated(a *model.Announce) error {
-	if !a.Authorization.MovingIn || a.Event == model.EventStopped || a.CountOnly || a.Terms.DownPercent == 0 || !s.beforeRestore(s.clock.Ago(s.policy.IntervalMs/2)) {
-		return nil
-	}
-	if sw := s.swarms[a.InfoHash]; sw != nil && s.downloadsAcrossRestore(sw, a) {
-		return fsm.ErrUnavailable
-	}
-	return nil
-}
-
-// downloadsAcrossRestore reports whether a's counters or its tracker id show a download that its client's record in the backup lacks.
-func (s *Shard) downloadsAcrossRestore(sw *swarm, a *model.Announce) bool {
-	var r count.Record
-	i := sw.find(a.Member, &a.PeerID)
-	if i == noPeer {
-		i = s.predecessor(sw, a, &r)
-	} else if sw.peers[i].role == roleAlias {
-		i = sw.peers[i].position
-	}
-	if i == noPeer {
-		return false
-	}
-	p := &sw.peers[i]
-	s.counters.read(p, &r)
-	if s.backupCrossedBy(r.Chain(), a) != 0 && r.Chain().LacksDownload(a) {
-		return true
-	}
-	before := r.Summary()
-	return s.beforeRestore(p.currentAtMs()) && a.Downloaded > 0 && (a.Left < before.Left() || a.Downloaded != before.Downloaded())
-}
-
-// backupCrossedBy returns the time of the latest restore's backup if a echoes a tracker id from before that restore,
-// and its chain has counted nothing since. Otherwise it returns zero, so an old id dates only one rise.
-func (s *Shard) backupCrossedBy(chain count.Chain, a *model.Announce) int64 {
-	if a.TrackerID.Chain == 0 || !s.restoredSince(a.TrackerID.AtMs) {
-		return 0
-	}
-	lost := s.clock.Restores(0)
-	if atMs := lost[len(lost)-1].FromMs; chain.StandsSince(atMs, &a.TrackerID) {
-		return atMs
-	}
-	return 0
-}
-
-// mayHaveStoppedUnseen reports whether a starts a run of a peer whose stopped a restore may have lost.
-func (s *Shard) mayHaveStoppedUnseen(p *peer, a *model.Announce) bool {
-	return a.Event == model.EventStarted && s.policy.Follows(model.RestoredTerms) && s.beforeRestore(p.heardAtMs)
 }
 
 // forgetBackedUpPercents drops them once no record is from before the restore.

@@ -2,26 +2,12 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 // A member earns the time between the announces of each of its listed, complete seeders, and
 // earns it once however many they are.
 
 func (p *peer) seedsAll() bool { return p.role == roleSeeder && p.flags&flagPartial == 0 }
-
-// seededUntilNow comes with an announce of p that says that it lacks nothing, before that changes p.
-func (s *Shard) seededUntilNow(sw *swarm, p *peer) {
-	switch {
-	case p.role != roleSeeder || p.heardAtMs < s.clock.Ago(window.ListedMs(&s.policy)):
-	case s.policy.Follows(model.EarnedSeedingTime):
-		if p.seedsAll() {
-			s.earn(sw, p)
-		}
-	case !s.seedsElsewhere(sw, p):
-		s.earn(sw, p)
-	}
-}
 
 // earn gives p the time since it was last heard, less what its member has earned of that already.
 //
@@ -40,33 +26,6 @@ func (s *Shard) earn(sw *swarm, p *peer) {
 			sw.edit(i).earnedMs = clampMs(int64(other.earnedMs) + newMs)
 		default:
 			sw.edit(i).earnedMs = clampMs(s.clock.NowMs - other.heardAtMs)
-		}
-	}
-}
-
-// seedsElsewhere is the rule below feature level 3, which leaves the time to an older peer of p's member.
-func (s *Shard) seedsElsewhere(sw *swarm, p *peer) bool {
-	for i := p.older; i != noPeer; i = sw.peers[i].older {
-		other := &sw.peers[i]
-		if other.role == roleSeeder && other.heardAtMs >= p.heardAtMs-s.policy.LongestIntervalMs() ||
-			other.role == roleGone && other.heardAtMs > p.heardAtMs && s.counted(other).Left() == 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// noteEarlierSeeding comes when the shard reaches feature level 3. What an older seeder
-// has earned by the rule before must not be earned again by its member's newer ones.
-func (s *Shard) noteEarlierSeeding() {
-	for _, sw := range s.sweepQueue {
-		for _, i := range sw.lists[roleSeeder] {
-			p := &sw.peers[i]
-			for j := p.older; j != noPeer; j = sw.peers[j].older {
-				if older := &sw.peers[j]; older.seedsAll() {
-					sw.edit(i).earnedMs = max(p.earnedMs, clampMs(older.heardAtMs-p.heardAtMs))
-				}
-			}
 		}
 	}
 }

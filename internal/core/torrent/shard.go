@@ -72,6 +72,7 @@ type Shard struct {
 	swarmPool         pool[swarm]
 	bufferPool        pool[window.Buffer]
 	scratch           scratch
+	earlier           level3Scratch
 	largePage         largePage
 	importing         bool // while peers are being imported, from feature level 3
 	plainLists        bool // see AssumePlainLists

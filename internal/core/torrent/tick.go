@@ -33,7 +33,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	})
 	trying := s.closeLateTrials()
 	s.traffic.fade(s.clock.NowMs, &s.policy)
-	s.settleDoubts(request.Served)
+	level3{s}.settleDoubts(request.Served)
 	s.sweep(request.Served)
 	s.pack()
 	if s.policy.Follows(model.ServedTime) {
@@ -85,7 +85,7 @@ func (s *Shard) sweep(unbounded bool) {
 		budget -= len(sw.peers) + 1
 		s.packing.leaveQueue(sw)
 		sw.preserve()
-		s.expirePeers(sw, listedSinceMs, horizonMs)
+		level3{s}.expirePeers(sw, listedSinceMs, horizonMs)
 		sw.expireHeld(horizonMs)
 		if sw.storm != nil && sw.storm.Over(s.clock.NowMs) {
 			sw.storm = nil
@@ -113,32 +113,6 @@ func (s *Shard) dropSwarm(sw *swarm) {
 	s.trials = slices.DeleteFunc(s.trials, func(t listedTrial) bool { return t.swarm == sw })
 	sw.release()
 	s.swarmPool.put(sw)
-}
-
-func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
-	unmatchedAtMs := s.clock.Ago(2 * window.ListedMs(&s.policy))
-	expired := false
-	for i := range sw.peers {
-		p := &sw.peers[i]
-		if p.listed() && p.heardAtMs < listedSinceMs {
-			s.unlist(sw, int32(i))
-		}
-		// A younger swarm remembers nothing so old, and a storm's fingerprints are slow to walk.
-		if old := s.counters.v1; old != nil && sw.firstAtMs < horizonMs {
-			old.memory.Expire(old.at(sw.edit(int32(i))), horizonMs)
-		}
-		if p.heardAtMs >= horizonMs && s.idle(sw, p, unmatchedAtMs) {
-			s.retire(sw, p)
-			sw.edit(int32(i)).heardAtMs = math.MinInt64
-		} else if p.heardAtMs < horizonMs && !p.listed() {
-			s.noteForgotten(sw, p)
-		}
-		expired = expired || p.heardAtMs < horizonMs
-	}
-	if expired {
-		sw.release()
-		s.dropPeers(sw, func(p *peer) bool { return p.heardAtMs < horizonMs })
-	}
 }
 
 // dropPeers forgets the unlisted records that drop selects, from a released swarm.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
@@ -77,17 +76,4 @@ func (s *Shard) expireSpentTokens() (waiting bool) {
 		return t.endedAtMs != 0 && t.endedAtMs < beforeMs
 	})
 	return waiting
-}
-
-// overtakenBySnatch reports whether bytes that p has just counted belong to a download that has ended a token
-// within the last grace. Either p has finished it, or a later launch of its client has been heard first.
-func (s *Shard) overtakenBySnatch(sw *swarm, p *peer, a *model.Announce, before count.Summary, out count.Outcome) bool {
-	// A stale start makes p seem to download again, and a late stopped then passes for that run's unless its tracker id refutes it.
-	late := (out.AnsweredAtMs == 0 || a.CountOnly) && (out.Age < count.Repeated || a.Event == model.EventStopped)
-	finished := p.flags&flagSnatched != 0 && (before.Left() == 0 || late)
-	if !finished && p.flags&(flagReplaced|flagRecalled) == 0 {
-		return false
-	}
-	t, spent := s.spentTokens[subject{p.member, sw.hash}]
-	return spent && (t.endedAtMs == 0 || s.clock.NowMs-t.endedAtMs <= s.policy.GraceMs())
 }

@@ -140,10 +140,8 @@ func (s *Shard) reportTrial(event *model.WitnessEvent) {
 	s.reschedule(sw)
 }
 
-// hear follows an announce in the swarm's audits, and leaves in the scratch what a trial
-// adds to its reply.
-func (s *Shard) hear(sw *swarm, self int32, a *model.Announce, heard window.Heard) {
-	s.scratch.trial = window.TrialReply{}
+// hear follows an announce in the swarm's audits, and returns what a trial adds to its reply.
+func (s *Shard) hear(sw *swarm, self int32, a *model.Announce, heard window.Heard) (reply window.TrialReply) {
 	heard.Stopped = a.Event == model.EventStopped
 	if sw.storm != nil || !s.importing { // half an import says nothing of a swarm's shape
 		s.followStorm(sw, self, &heard)
@@ -155,13 +153,14 @@ func (s *Shard) hear(sw *swarm, self int32, a *model.Announce, heard window.Hear
 		s.hearDrawn(sw, self, a, heard)
 	}
 	if sw.buffer == nil || !sw.buffer.Tries(a.Member, s.clock.NowMs) {
-		return
+		return reply
 	}
 	p, addr := &sw.peers[self], unmapped(a.Addr)
-	s.scratch.trial = sw.buffer.HearTrial(&window.TrialAnnounce{
+	reply = sw.buffer.HearTrial(&window.TrialAnnounce{
 		Heard: heard, Addr: addr, Seeds: p.role == roleSeeder, OldPasskey: a.OldPasskey, Peer: trialPeer{s, sw, p, addr},
 	}, &s.clock, &s.policy)
 	s.reschedule(sw)
+	return reply
 }
 
 func unmapped(addr netip.AddrPort) netip.AddrPort {
@@ -230,8 +229,8 @@ func (t trialPeer) FounderLeeched(sinceMs int64) bool {
 
 // nameTrialPort puts a witness's one-time port first in the peer list, where a client
 // that dials only a few finds it. Its peer id is made up from the port.
-func (t *scratch) nameTrialPort(withIDs bool) {
-	if port := t.trial.Port; port.IsValid() {
+func (t *scratch) nameTrialPort(port netip.AddrPort, withIDs bool) {
+	if port.IsValid() {
 		var id model.PeerID
 		binary.BigEndian.PutUint64(id[12:], model.Mix(uint64(port.Port())))
 		var e endpoints

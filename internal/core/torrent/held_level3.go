@@ -127,7 +127,7 @@ func riseOf(counter, previous int64) int64 {
 
 // keepTerms follows the counting of a, which gave claim. It books those of the claim's bytes that were
 // announced under other multipliers, and takes them out of the claim.
-func (s *Shard) keepTerms(sw *swarm, p *peer, a *model.Announce, before count.Summary, claim *evidence.Claim) {
+func (s level3) keepTerms(sw *swarm, p *peer, a *model.Announce, before count.Summary, claim *evidence.Claim) {
 	key, counters := peerKey{p.member, p.id}, transfer{a.Uploaded, a.Downloaded}
 	h, known := sw.held[key]
 	if !known {
@@ -175,7 +175,7 @@ func (sw *swarm) codeHeld(c *codec.Coder) {
 }
 
 // bookLot moves a lot's bytes from a claim to one of their own, which comes first.
-func (s *Shard) bookLot(sw *swarm, p *peer, l *lot, from *evidence.Claim) {
+func (s level3) bookLot(sw *swarm, p *peer, l *lot, from *evidence.Claim) {
 	claim := evidence.Claim{
 		Member: p.member, Period: from.Period, Uploaded: l.up, Downloaded: l.down, UpPercent: l.upPercent, DownPercent: l.downPercent,
 		LeftBefore: from.LeftBefore, LeftAfter: min(from.LeftBefore, max(from.LeftAfter, from.LeftBefore-l.down)), AfterReset: from.AfterReset,
@@ -190,7 +190,7 @@ func (s *Shard) bookLot(sw *swarm, p *peer, l *lot, from *evidence.Claim) {
 const doubtsMax = 1024
 
 // settleDoubts counts the bytes that waited only for a possible second client, which has not come.
-func (s *Shard) settleDoubts(unbounded bool) {
+func (s level3) settleDoubts(unbounded bool) {
 	dueMs := s.clock.Ago(s.policy.DueAfterMs())
 	for n := 0; len(s.doubts) > 0 && s.doubts[0].atMs < dueMs && (n < doubtsMax || unbounded); n++ {
 		d := s.doubts[0]
@@ -201,7 +201,7 @@ func (s *Shard) settleDoubts(unbounded bool) {
 	}
 }
 
-func (s *Shard) settle(sw *swarm, key peerKey) {
+func (s level3) settle(sw *swarm, key peerKey) {
 	i, h := sw.find(key.member, &key.id), sw.held[key]
 	if i == noPeer || sw.peers[i].role == roleAlias || len(h.lots) == 0 {
 		return

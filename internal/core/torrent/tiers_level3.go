@@ -8,7 +8,7 @@ import (
 // Each tier of a Transmission's URLs ends a run in its own time, perhaps under the next peer id.
 // This file hands what package count knows of them from one id's record to the next.
 
-func (s *Shard) tiered(a *model.Announce) bool {
+func (s level3) tiered(a *model.Announce) bool {
 	return s.policy.Follows(model.TrackerIDs) && count.IsTransmission(&a.PeerID) && a.Seq == 0
 }
 
@@ -17,7 +17,7 @@ func starts(a *model.Announce) bool {
 }
 
 // admitAfter is admit for a peer id whose client's record so far is previous, or noPeer.
-func (s *Shard) admitAfter(sw *swarm, a *model.Announce, previous, latest int32) int32 {
+func (s level3) admitAfter(sw *swarm, a *model.Announce, previous, latest int32) int32 {
 	if previous == noPeer || !s.tiered(a) {
 		return s.admit(sw, a, latest)
 	}
@@ -38,7 +38,7 @@ func (s *Shard) admitAfter(sw *swarm, a *model.Announce, previous, latest int32)
 	return self
 }
 
-func (s *Shard) carriedBy(p *peer) count.Carried {
+func (s level3) carriedBy(p *peer) count.Carried {
 	var r count.Record
 	s.counters.read(p, &r)
 	return r.Carried()
@@ -46,7 +46,7 @@ func (s *Shard) carriedBy(p *peer) count.Carried {
 
 // leftBehind reports whether a comes from a tier with a replaced passkey, and its client has begun a run
 // without that tier. self is the record of a's peer id, or noPeer.
-func (s *Shard) leftBehind(sw *swarm, self int32, a *model.Announce) (leftBehind bool) {
+func (s level3) leftBehind(sw *swarm, self int32, a *model.Announce) (leftBehind bool) {
 	if !a.OldPasskey || !s.tiered(a) {
 		return false
 	}
@@ -65,7 +65,7 @@ func (s *Shard) leftBehind(sw *swarm, self int32, a *model.Announce) (leftBehind
 }
 
 // endsEarlierRun applies a further tier's announce to the run before, if a's peer id has not begun one of its own.
-func (s *Shard) endsEarlierRun(sw *swarm, self int32, a *model.Announce) (applied bool) {
+func (s level3) endsEarlierRun(sw *swarm, self int32, a *model.Announce) (applied bool) {
 	if a.Event == model.EventNone {
 		return false
 	}
@@ -99,7 +99,7 @@ func (s *Shard) endsEarlierRun(sw *swarm, self int32, a *model.Announce) (applie
 
 // settleHeld comes with a client's start. A stopped that an earlier peer id's record holds
 // has ended that id's own run and counts, unless the client has sent another.
-func (s *Shard) settleHeld(sw *swarm, a *model.Announce, counts bool) {
+func (s level3) settleHeld(sw *swarm, a *model.Announce, counts bool) {
 	var r count.Record
 	s.namesakes(sw, a, &r, func(at int32) {
 		if !r.Holds() {

@@ -1,9 +1,6 @@
 package torrent
 
 import (
-	"net/netip"
-	"slices"
-
 	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -14,36 +11,12 @@ import (
 // new peer id. It bounds the cost of a client that draws one for each announce.
 const predecessorsMax = 256
 
-// find returns the record or alias of a peer id, or noPeer.
-func (sw *swarm) find(member model.MemberID, id *model.PeerID) int32 {
-	i := sw.newestOf(member)
-	for i != noPeer && sw.peers[i].id != *id {
-		i = sw.peers[i].older
-	}
-	return i
-}
-
-// latestOf returns the member's record that was heard last, or noPeer.
-func (sw *swarm) latestOf(member model.MemberID) int32 {
-	return sw.latestExcept(member, func(*peer) bool { return false })
-}
-
-func (sw *swarm) latestExcept(member model.MemberID, skip func(*peer) bool) int32 {
-	latest := int32(noPeer)
-	for i := sw.newestOf(member); i != noPeer; i = sw.peers[i].older {
-		if p := &sw.peers[i]; p.role != roleAlias && !skip(p) && (latest == noPeer || p.heardAtMs > sw.peers[latest].heardAtMs) {
-			latest = i
-		}
-	}
-	return latest
-}
-
 func aliasOf(a *model.Announce, record int32) *peer {
 	return &peer{member: a.Member, id: a.PeerID, role: roleAlias, position: record}
 }
 
 // resolve returns the record that an announce under the record or alias i goes to.
-func (s *Shard) resolve(sw *swarm, i int32) int32 {
+func (s level3) resolve(sw *swarm, i int32) int32 {
 	if sw.peers[i].role != roleAlias {
 		return i
 	}
@@ -52,15 +25,9 @@ func (s *Shard) resolve(sw *swarm, i int32) int32 {
 	return alias.position
 }
 
-// listensAt reports whether addr is one of p's endpoints.
-func (sw *swarm) listensAt(p *peer, addr netip.AddrPort) bool {
-	var buffer [2]netip.AddrPort
-	return slices.Contains(sw.appendAddrs(buffer[:0], p), unmapped(addr))
-}
-
 // namesakes yields the records of the client that sends a under other peer ids, each decoded
 // into r. The key alone is no proof, since copies of one session share it.
-func (s *Shard) namesakes(sw *swarm, a *model.Announce, r *count.Record, yield func(at int32)) {
+func (s level3) namesakes(sw *swarm, a *model.Announce, r *count.Record, yield func(at int32)) {
 	decoded := int32(noPeer)
 	for i, n := sw.newestOf(a.Member), 0; i != noPeer && n < predecessorsMax && a.Key != 0; i, n = sw.peers[i].older, n+1 {
 		id, at := &sw.peers[i].id, i
@@ -82,7 +49,7 @@ func (s *Shard) namesakes(sw *swarm, a *model.Announce, r *count.Record, yield f
 
 // importedAs reports whether p, whose record is r, may be the Transmission that sends a under its next
 // peer id. Sites do not store the key that would tell, so the endpoint has to, unless the site hid it.
-func (s *Shard) importedAs(sw *swarm, p *peer, r *count.Record, a *model.Announce) bool {
+func (s level3) importedAs(sw *swarm, p *peer, r *count.Record, a *model.Announce) bool {
 	return s.tiered(a) && p.onlyImported() && count.IsTransmission(&p.id) && r.Keyless(&p.id) &&
 		(sw.listensAt(p, a.Addr) || sw.endpointsOf(p) == endpoints{}) && (!s.importedInactive(p) || sw.mayEndLastLaunch(p, a))
 }
@@ -95,7 +62,7 @@ func (sw *swarm) mayEndLastLaunch(p *peer, a *model.Announce) bool {
 }
 
 // predecessor returns the latest of the namesakes, and decodes it into r.
-func (s *Shard) predecessor(sw *swarm, a *model.Announce, r *count.Record) int32 {
+func (s level3) predecessor(sw *swarm, a *model.Announce, r *count.Record) int32 {
 	best, bestAtMs := int32(noPeer), int64(0)
 	s.namesakes(sw, a, r, func(at int32) {
 		// Replays do not move this time. A run that has bytes and has not stopped goes first.
@@ -115,7 +82,7 @@ func (s *Shard) predecessor(sw *swarm, a *model.Announce, r *count.Record) int32
 
 // meet applies the announce of an unknown peer id, and returns the index of its record.
 // It returns noPeer for one that is refused and continues no run.
-func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
+func (s level3) meet(sw *swarm, a *model.Announce) int32 {
 	if former := s.returnToFormer(sw, a); former != noPeer {
 		return former
 	}
@@ -164,14 +131,14 @@ func (s *Shard) meet(sw *swarm, a *model.Announce) int32 {
 		}
 	case a.CountOnly:
 		return noPeer
-	case s.tiered(a) && previous != noPeer && starts(a) && (s.scratch.echo.chain.Gains(a, s.clock.NowMs, &s.policy) || a.Event == model.EventStarted && a.Uploaded|a.Downloaded != 0 && earlier.Stopped()):
+	case s.tiered(a) && previous != noPeer && starts(a) && (s.earlier.echo.chain.Gains(a, s.clock.NowMs, &s.policy) || a.Event == model.EventStarted && a.Uploaded|a.Downloaded != 0 && earlier.Stopped()):
 		return s.admitLateStart(sw, a, previous)
 	}
 	return s.admitAfter(sw, a, previous, sw.latestOf(a.Member))
 }
 
 // continueWith applies the announce of a known peer, if it may speak for it.
-func (s *Shard) continueWith(sw *swarm, self int32, a *model.Announce) {
+func (s level3) continueWith(sw *swarm, self int32, a *model.Announce) {
 	if p := &sw.peers[self]; p.flags&flagReplaced != 0 && count.IsTransmission(&p.id) {
 		var r count.Record
 		s.counters.read(p, &r)
@@ -191,7 +158,7 @@ func (s *Shard) continueWith(sw *swarm, self int32, a *model.Announce) {
 
 // stopTransmission applies a stopped under a known peer id. It may end the run before that
 // id's own, if the id's started has overtaken it.
-func (s *Shard) stopTransmission(sw *swarm, self int32, a *model.Announce) {
+func (s level3) stopTransmission(sw *swarm, self int32, a *model.Announce) {
 	var earlier, own count.Record
 	s.counters.read(&sw.peers[self], &own)
 	if _, seen := own.Remembers(a); seen || !own.Young() || a.Uploaded|a.Downloaded == 0 || own.Chain().Overtook(a) {
@@ -217,7 +184,7 @@ func (s *Shard) stopTransmission(sw *swarm, self int32, a *model.Announce) {
 // likeliest has stopped. Otherwise a counts the least that it can add to any of them.
 //
 // Either way the other records hold back their stragglers, whose bytes a may have counted.
-func (s *Shard) endRun(sw *swarm, likeliest, self int32, a *model.Announce) (certain bool) {
+func (s level3) endRun(sw *swarm, likeliest, self int32, a *model.Announce) (certain bool) {
 	var r count.Record
 	var rivals count.Rivals
 	var others []int32
@@ -256,7 +223,7 @@ func (s *Shard) endRun(sw *swarm, likeliest, self int32, a *model.Announce) (cer
 }
 
 // coverRecalled makes up for the covers that a Transmission record missed while it was in the cold log.
-func (s *Shard) coverRecalled(sw *swarm, self int32, a *model.Announce) {
+func (s level3) coverRecalled(sw *swarm, self int32, a *model.Announce) {
 	if !count.IsTransmission(&a.PeerID) {
 		return
 	}
@@ -266,11 +233,11 @@ func (s *Shard) coverRecalled(sw *swarm, self int32, a *model.Announce) {
 	})
 }
 
-func (s *Shard) cover(sw *swarm, i int32, a *model.Announce) {
+func (s level3) cover(sw *swarm, i int32, a *model.Announce) {
 	s.editCounter(sw.edit(i), func(r *count.Record) { r.Cover(a, s.clock.NowMs, s.clock.NowMs+s.policy.GraceMs()) })
 }
 
-func (s *Shard) editCounter(p *peer, change func(*count.Record)) {
+func (s level3) editCounter(p *peer, change func(*count.Record)) {
 	var r count.Record
 	s.counters.edit(p, &r)
 	change(&r)

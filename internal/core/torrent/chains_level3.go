@@ -22,8 +22,8 @@ type echo struct {
 }
 
 // openChain comes before a is applied, which may retire the records that hold its chain.
-func (s *Shard) openChain(sw *swarm, a *model.Announce) {
-	e := &s.scratch.echo
+func (s level3) openChain(sw *swarm, a *model.Announce) {
+	e := &s.earlier.echo
 	if *e = (echo{peerID: a.PeerID, echoed: a.TrackerID, shared: s.tiered(a), snatches: sw.snatches}); e.shared {
 		var r count.Record
 		s.namesakes(sw, a, &r, func(int32) { e.chain = e.chain.Or(r.Chain(), &e.echoed) })
@@ -35,8 +35,8 @@ func (s *Shard) openChain(sw *swarm, a *model.Announce) {
 }
 
 // shareChain comes before r counts an announce.
-func (s *Shard) shareChain(r *count.Record) {
-	if e := &s.scratch.echo; e.shared {
+func (s level3) shareChain(r *count.Record) {
+	if e := &s.earlier.echo; e.shared {
 		e.chain = r.Chain().Or(e.chain, &e.echoed)
 		if !s.restoredSince(e.echoed.AtMs) {
 			e.chain.Recover(&e.echoed)
@@ -53,8 +53,8 @@ func (e *echo) note(r *count.Record, a *model.Announce, trackerID model.TrackerI
 }
 
 // closeChain comes after a has gone to the record self.
-func (s *Shard) closeChain(sw *swarm, self int32, a *model.Announce) {
-	e := &s.scratch.echo
+func (s level3) closeChain(sw *swarm, self int32, a *model.Announce) {
+	e := &s.earlier.echo
 	own := self != noPeer && sw.peers[self].id == a.PeerID
 	if own && !e.counted && s.policy.Follows(model.TrackerIDs) {
 		var gains bool
@@ -88,7 +88,7 @@ func (s *Shard) closeChain(sw *swarm, self int32, a *model.Announce) {
 }
 
 // admitLateStart is admitAfter for a start that has bytes of its own run, since its first try failed.
-func (s *Shard) admitLateStart(sw *swarm, a *model.Announce, previous int32) int32 {
+func (s level3) admitLateStart(sw *swarm, a *model.Announce, previous int32) int32 {
 	first := *a
 	first.Uploaded, first.Downloaded, first.Corrupt, first.Left = 0, 0, 0, model.Add(a.Left, a.Downloaded)
 	self := s.admitAfter(sw, &first, previous, sw.latestOf(a.Member))

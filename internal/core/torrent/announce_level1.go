@@ -12,7 +12,7 @@ import (
 // This file is how feature level 1 identifies and counts peers.
 
 // announceV1 applies a, and returns the index of its peer's record.
-func (s *Shard) announceV1(sw *swarm, a *model.Announce) (int32, error) {
+func (s level3) announceV1(sw *swarm, a *model.Announce) (int32, error) {
 	self := sw.find(a.Member, &a.PeerID)
 	if self == noPeer && !s.withinQuota(sw, a.Member) {
 		return noPeer, fsm.Refuse(fsm.Forbidden, "too many peer ids in the last few days")
@@ -86,7 +86,7 @@ func (k *countersV1) count(p *peer, a *model.Announce, nowMs, graceMs int64) (ou
 }
 
 // convertCounters moves every record to the counter of level 2. The swarms must be released.
-func (s *Shard) convertCounters() {
+func (s level3) convertCounters() {
 	old := s.counters.v1
 	s.counters = newCounters(&s.policy)
 	for _, sw := range s.sweepQueue {

@@ -1,0 +1,242 @@
+package torrent
+
+import (
+	"cmp"
+
+	"github.com/lanternhold/lanternhold/internal/core/count"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/window"
+)
+
+// level3 is a shard under the rules of feature levels 1 to 3. Its files are frozen: they apply old
+// logs, and new ones until the cluster switches. No result of theirs may change.
+type level3 struct{ *Shard }
+
+// level3Scratch is what those rules note while they apply one announce.
+type level3Scratch struct {
+	trial    window.TrialReply
+	listDebt uint16
+	echo     echo
+}
+
+func (s level3) apply(a *model.Announce) (ack acknowledgement, err error) {
+	if err := s.checkRulesRepeated(a); err != nil {
+		return ack, err
+	}
+	s.dropSpentToken(a)
+	switch {
+	case a.CountOnly:
+		return ack, s.countOnly(a)
+	case s.policy.Follows(model.SecondCounter):
+		ack.swarm = s.swarmOf(a.InfoHash)
+		ack.self = s.announce(ack.swarm, a)
+	default:
+		ack.swarm = s.swarmOf(a.InfoHash)
+		ack.self, err = s.announceV1(ack.swarm, a)
+	}
+	ack.listDebt, ack.trial, ack.trackerID = s.earlier.listDebt, s.earlier.trial, s.earlier.echo.trackerID
+	return ack, err
+}
+
+// announce applies a, and returns the index of its peer's record. That is noPeer only
+// if a is CountOnly.
+func (s level3) announce(sw *swarm, a *model.Announce) int32 {
+	s.countAnnounce(sw, a)
+	s.earlier.trial, s.earlier.listDebt = window.TrialReply{}, s.chargeList(sw, a)
+	s.openChain(sw, a)
+	self := sw.find(a.Member, &a.PeerID)
+	if self == noPeer {
+		self = s.meet(sw, a)
+	} else {
+		self = s.resolve(sw, self)
+		s.continueWith(sw, self, a)
+	}
+	s.closeChain(sw, self, a)
+	return self
+}
+
+// countOnly applies an announce that its client will see refused.
+func (s level3) countOnly(a *model.Announce) error {
+	if !s.policy.Follows(model.SecondCounter) {
+		return fsm.ErrUnavailable // the shard follows the directory within moments
+	}
+	sw := s.changing(a.InfoHash)
+	if sw == nil && s.policy.Follows(model.TrackerIDs) {
+		if _, retired := s.findRetired(&swarm{hash: a.InfoHash}, a); retired {
+			sw = s.swarmOf(a.InfoHash) // it expired when its last record left for the cold log
+		}
+	}
+	if sw == nil || s.announce(sw, a) == noPeer {
+		s.noteEndpoint(sw, nil, a) // a refused owner is active all the same
+	}
+	return nil
+}
+
+// admit records an unknown peer. latest is the member's record that was heard last.
+func (s level3) admit(sw *swarm, a *model.Announce, latest int32) int32 {
+	if latest != noPeer && s.importedInactive(&sw.peers[latest]) {
+		latest = sw.latestExcept(a.Member, s.importedInactive)
+	}
+	var before count.Summary
+	if latest != noPeer {
+		before = s.counted(&sw.peers[latest])
+	}
+	finished := s.finishesAtFirst(sw, a, latest)
+	if finished {
+		s.spendToken(a)
+	}
+	snatch := finished && s.snatchesAtFirst(sw, latest)
+	if snatch && latest != noPeer && s.policy.Follows(model.TrackerIDs) {
+		sw.edit(latest).flags |= flagSnatched // its own word of that may still come
+	}
+	self := s.recordFor(sw, a)
+	if a.Left > 0 && latest == noPeer && !a.CountOnly && (a.Event != model.EventStopped || !s.policy.Follows(model.SecondCounter)) {
+		sw.newLeechers++
+	}
+	s.join(sw, self, a, before, snatch)
+	return self
+}
+
+// join applies a peer's first announce, which counts nothing. before is where the member's
+// previous peer stood.
+func (s level3) join(sw *swarm, self int32, a *model.Announce, before count.Summary, snatch bool) {
+	nowMs, p := s.clock.NowMs, sw.edit(self)
+	s.noteEndpoint(sw, nil, a)
+	s.noteAnnounce(sw, p, a, true)
+	p.earnedMs, p.passkeys = 0, s.firstPasskeys(a)
+	delete(sw.held, peerKey{p.member, p.id})
+	sw.hear(self, a.Addr, 0, window.ListedMs(&s.policy))
+	s.list(sw, self, a)
+	if a.Left > 0 || before.Left() > 0 {
+		claim := newClaim(a, nowMs, nowMs)
+		claim.Joined, claim.LeftBefore = true, cmp.Or(before.Left(), a.Left)
+		s.buffer(sw, p, &claim)
+	}
+	if snatch {
+		s.queueUsage(sw, p, new(newClaim(a, nowMs, nowMs)), true)
+	}
+	s.earlier.trial = s.hear(sw, self, a, window.Heard{Member: a.Member, Leecher: p.role == roleLeecher})
+}
+
+// update applies the announce of a known peer.
+func (s level3) update(sw *swarm, self int32, a *model.Announce) { s.updateAmong(sw, self, a, nil) }
+
+// updateAmong is update for an announce that may belong to any of rivals, if those are given.
+func (s level3) updateAmong(sw *swarm, self int32, a *model.Announce, rivals *count.Rivals) {
+	p, nowMs := sw.edit(self), s.clock.NowMs
+	s.noteEndpoint(sw, p, a)
+	claim := newClaim(a, p.currentAtMs(), nowMs)
+	out, before, after := s.count(sw, p, a, rivals)
+	claim.Uploaded, claim.Downloaded, claim.Corrupt, claim.AfterReset = out.Uploaded, out.Downloaded, out.Corrupt, out.AfterReset
+	claim.LeftBefore, claim.LeftAfter, claim.Stopped = before.Left(), after.Left(), claim.Stopped && out.Age != count.Stale
+	if s.policy.Follows(model.TrackerIDs) && out.Uploaded|out.Downloaded != 0 {
+		claim.FromMs = min(claim.FromMs, s.earliestMove(sw, p, a, out, before), cmp.Or(s.earlier.echo.backupAtMs, nowMs))
+	}
+	if (out.Downloaded > 0 || out.Age == count.Ambiguous && a.Downloaded > 0) && s.overtakenBySnatch(sw, p, a, before, out) {
+		claim.DownPercent = 0
+	}
+	claim.DownPercent = s.downPercentSince(claim.FromMs, subject{p.member, sw.hash}, claim.DownPercent)
+	if s.policy.Follows(model.TrackerIDs) && (out.Age != count.Stale || out.Uploaded|out.Downloaded != 0) {
+		s.keepTerms(sw, p, a, before, &claim)
+	}
+
+	was := p.role
+	if s.superseded(p, a) {
+		claim.Stopped = claim.Stopped && !p.listed()
+	} else {
+		s.renew(sw, self, a, out, after)
+	}
+
+	if claim.Uploaded|claim.Downloaded|claim.Corrupt != 0 || claim.LeftAfter != claim.LeftBefore || was == roleLeecher && claim.Stopped {
+		s.buffer(sw, p, &claim)
+	} else if was == roleGone && p.role == roleLeecher && after.Left() > 0 {
+		claim.FromMs, claim.Joined = nowMs, true
+		s.buffer(sw, p, &claim)
+	}
+	snatch := s.snatches(p, a, out, before, after)
+	if snatch || out.Finished {
+		s.spendToken(a)
+	}
+	s.queueUsage(sw, p, &claim, snatch)
+	s.earlier.trial = s.hear(sw, self, a, window.Heard{
+		Member: a.Member, Uploaded: out.Uploaded, Leecher: p.role == roleLeecher || was == roleLeecher,
+		Charged: min(claim.Downloaded, claim.DownPercent.Of(claim.Downloaded)), Current: out.Age >= count.Repeated,
+	})
+}
+
+// earliestMove returns when the bytes that a has counted may have begun to move, if that was before
+// the announce that last vouched for p's counters.
+func (s level3) earliestMove(sw *swarm, p *peer, a *model.Announce, out count.Outcome, before count.Summary) int64 {
+	nowMs := s.clock.NowMs
+	if out.Age != count.Newest {
+		return nowMs - s.policy.DueAfterMs() // that one has overtaken a
+	}
+	if h, held := sw.held[peerKey{p.member, p.id}]; held &&
+		(out.Uploaded > riseOf(a.Uploaded, h.counters.up) || out.Downloaded > riseOf(a.Downloaded, h.counters.down)) {
+		return h.span.FromMs
+	}
+	if !before.Repeating() {
+		return nowMs
+	}
+	// That one was a repeat, and so perhaps a copy. Nobody hears the reply to a copy.
+	fromMs := cmp.Or(out.AnsweredAtMs, nowMs)
+	if a.Event == model.EventNone && nowMs-p.currentAtMs() < s.policy.IntervalMs-s.policy.IntervalMs/8 {
+		fromMs = min(fromMs, nowMs-s.policy.LongestIntervalMs()) // a has come early after it for no reason
+	}
+	return max(before.ChangedAtMs(), fromMs)
+}
+
+// renew records that a known peer has been heard, and lists it as it says. out and after are from counting a.
+func (s level3) renew(sw *swarm, self int32, a *model.Announce, out count.Outcome, after count.Summary) {
+	p := sw.edit(self)
+	sinceMs := s.clock.NowMs - p.heardAtMs
+	if after.Left() == 0 && !s.mayHaveStoppedUnseen(p, a) {
+		s.seededUntilNow(sw, p)
+	}
+	// An idle peer's announce cannot be told from a copy of its last, so it vouches
+	// for the counters only if it comes about when one is expected. No repeat of a start is.
+	expected := sinceMs >= s.policy.IntervalMs/2 && (a.Event != model.EventStarted || !s.policy.Follows(model.TrackerIDs))
+	current := out.Age == count.Newest || out.Age == count.Repeated && expected
+	p.heardAtMs, p.staleMs, p.earnedMs = s.clock.NowMs, clampMs(int64(p.staleMs)+sinceMs), 0
+	s.noteAnnounce(sw, p, a, a.Event == model.EventStarted && out.Age != count.Stale && (p.role == roleGone || out.AfterReset))
+	s.notePasskey(sw, self, a)
+	if current {
+		p.staleMs = 0
+	}
+	if out.Age != count.Stale {
+		sw.hear(self, a.Addr, sinceMs, window.ListedMs(&s.policy))
+		s.list(sw, self, a)
+	}
+}
+
+// mayBeOvertaken reports whether the member has been heard on a's torrent since a was sent, under any
+// peer id. It may also have been overtaken on its way to the node, if it then looked like a straggler.
+// Neither matters with seq, or for a copy of an announce that has been counted.
+func (s level3) mayBeOvertaken(a *model.Announce, ageMs int64) bool {
+	if a.Seq != 0 {
+		return false
+	}
+	if ageMs >= s.policy.DueAfterMs() {
+		return true // A record that was heard so long ago may have left its swarm.
+	}
+	sw := s.swarms[a.InfoHash]
+	if sw == nil {
+		return false
+	}
+	sentMs, heard := s.clock.NowMs-ageMs, false
+	var r count.Record
+	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
+		p := &sw.peers[i]
+		if heard = heard || p.heardAtMs >= sentMs; p.role == roleAlias {
+			continue
+		}
+		s.counters.read(p, &r)
+		if _, seen := r.Remembers(a); seen && p.id == a.PeerID {
+			return false
+		}
+		heard = heard || p.id == a.PeerID && r.OutwaitedStraggler(a, sentMs, s.clock.NowMs, s.policy.GraceMs())
+		heard = heard || r.Summary().ChangedAtMs() >= sentMs // An old passkey's announce counts without being heard.
+	}
+	return heard
+}
