@@ -32,6 +32,7 @@ type Inputs struct {
 	Unauditable bool
 	// WitnessesAwayMs is when the site's witnesses were last out of work, or zero. It is level 3's too.
 	WitnessesAwayMs int64
+	Presence        Presence
 
 	// Claims arrived during the window and Later after it, each in arrival order.
 	Claims []Claim
@@ -66,6 +67,7 @@ func (in *Inputs) Code(c *codec.Coder) {
 	if in.Policy.CompactHistory {
 		in.pack(c)
 		in.codeLevel3(c)
+		in.codeSections(c)
 		return
 	}
 	codec.Bool(c, &in.ReportsMissing)
@@ -84,6 +86,7 @@ func (in *Inputs) Code(c *codec.Coder) {
 		codec.Optional(c, &in.Storm)
 	}
 	in.codeLevel3(c)
+	in.codeSections(c)
 }
 
 func (in *Inputs) codeLevel3(c *codec.Coder) {
@@ -107,7 +110,7 @@ func (in *Inputs) codeLevel3(c *codec.Coder) {
 
 func (in *Inputs) codeHead(c *codec.Coder) {
 	codec.Uint(c, &in.Version)
-	c.SetLevel(in.Version)
+	c.SetLevel(min(in.Version, Version2)) // later feature levels add sections
 	in.Policy.Code(c)
 	in.InfoHash.Code(c)
 	codec.Int(c, &in.Size)
@@ -140,6 +143,9 @@ type Claim struct {
 	// when the peer is a leecher, or when the member last was one here, so that
 	// a download across a restart still shows as a fall in left.
 	Joined bool
+	// RunFromSec is, from feature level 4, when the peer's run began, in seconds since 1970. Recorded
+	// inputs keep it only for a window's own uploads that came with an event.
+	RunFromSec uint32
 }
 
 // Code implements codec.Value.
@@ -156,6 +162,9 @@ func (cl *Claim) Code(c *codec.Coder) {
 	codec.Bool(c, &cl.AfterReset)
 	codec.Bool(c, &cl.Stopped)
 	codec.Bool(c, &cl.Joined)
+	if c.AtLevel(4) { // in a shard's snapshot
+		cl.codeRun(c)
+	}
 }
 
 // Silent is a leecher that has neither stopped nor announced since the window's end.

@@ -98,7 +98,7 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 		in.InfoHash, in.Size, in.PieceLength = sw.hash, sw.size, sw.pieceLength
 		in.Silent = s.silentLeechers(sw, model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: period.ToMs})
 		in.AllPriors, in.Audited, in.Elsewhere = priors, s.audited(), s.withTimeLostToRestores(s.timeBeforeImport(sw))
-		in.WitnessesAwayMs, in.Earlier = s.witnessesLastAwayMs(), request.earlier[sw.hash]
+		in.WitnessesAwayMs, in.Earlier, in.Presence = s.witnessesLastAwayMs(), request.earlier[sw.hash], s.presence(sw, in)
 		if s.policy.Follows(model.ProofOfPossession) && in.Audited && !in.Unauditable {
 			in.Asked = append(in.Asked, s.goneUnasked(sw)...)
 		}

@@ -1,0 +1,20 @@
+package evidence
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// codeSections codes a window's inputs from feature level 4 on.
+func (in *Inputs) codeSections(c *codec.Coder) {
+	if !in.Policy.Follows(model.RivalsHeard) {
+		return
+	}
+	runs := slices.ContainsFunc(in.Claims, func(claim Claim) bool { return claim.mayCoverRun() })
+	codec.Sections(c,
+		codec.Section{Number: 25, Empty: in.Presence.empty(), Code: in.Presence.Code},
+		codec.Section{Number: 26, Empty: !runs, Code: in.codeRuns},
+	)
+}
