@@ -34,6 +34,11 @@ type memberCommand struct {
 	Dismiss         api.Decision             `cmd:"" help:"Close a suspect's case until new evidence arrives."`
 	Ban             api.BanDecision          `cmd:"" help:"Ban a convicted member or, with --on-judgment, a suspect."`
 	Pardon          api.Decision             `cmd:"" help:"Reset standing and evidence, lift any ban and make up for withheld credit."`
+
+	ConfirmAddress    api.AddressRef `cmd:"" help:"Give the site's word that an address is this member's own."`
+	ConfirmAddresses  addressFile    `cmd:"" help:"Give that word for all the addresses in a file."`
+	WithdrawAddress   api.AddressRef `cmd:"" help:"Take that word back."`
+	WithdrawAddresses api.MemberRef  `cmd:"" help:"Take it back for all of this member's addresses."`
 }
 
 func (c *memberCommand) Run(ctx context.Context, parsed *kong.Context) error {
@@ -43,6 +48,8 @@ func (c *memberCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		"verdicts": send(api.Verdicts, &c.Verdicts), "entries": send(api.Entries, &c.Entries),
 		"snatches": send(api.Snatches, &c.Snatches), "seeding": send(api.MemberSeeding, &c.Seeding), "peers": send(api.MemberPeers, &c.Peers),
 		"grant-freeleech": send(api.GrantFreeleech, &c.GrantFreeleech), "remove-freeleech": send(api.RemoveFreeleech, &c.RemoveFreeleech),
+		"confirm-address": send(api.ConfirmAddress, &c.ConfirmAddress), "withdraw-address": send(api.WithdrawAddress, &c.WithdrawAddress),
+		"confirm-addresses": c.ConfirmAddresses.confirm, "withdraw-addresses": send(api.WithdrawAddresses, &c.WithdrawAddresses),
 		"evidence": send(api.GetEvidence, &c.Evidence), "export": send(api.ExportMember, &c.Export),
 		"holds": send(api.Holds, &c.Holds), "find": send(api.Search, &c.Find), "torrents": send(api.MemberTorrents, &c.Torrents),
 		"replay": send(api.ReplayMember, &c.Replay), "audit": send(api.OrderAudit, &c.Audit),

@@ -44,6 +44,10 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 	if err := os.WriteFile(lines, []byte(`{"type":"torrent","info_hash":"`+hash+`","size":9,"piece_length":9}`), 0o600); err != nil {
 		t.Fatal(err)
 	}
+	addresses := filepath.Join(t.TempDir(), "addresses.csv")
+	if err := os.WriteFile(addresses, []byte("\uFEFF7,192.0.2.2\r\n\n7\t2001:db8::1\n8 192.0.2.3\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
 	var script []string
 	for _, step := range [][2]string{
 		{"import " + lines, "torrents: 1"},
@@ -57,6 +61,9 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 		{"member evidence 7", "operator r2"}, {"member export 7", "pardon"}, {"member replay 7", "differences: 0"}, {"feed", "members: member"},
 		{"member holds 7", "partial"},
 		{"member find 7", "7"},
+		{"member confirm-address 7 192.0.2.1", "ok: true"}, {"member confirm-addresses " + addresses, "confirmed: 2 skipped: 1"},
+		{"member confirm-addresses " + lines, "line 1: must be"}, {"member withdraw-address 7 192.0.2.2", "ok: true"}, {"member evidence 7", "confirmed=2"},
+		{"member withdraw-addresses 7", "ok: true"}, {"member evidence 7", "confirmed=0"},
 		{"member erase 7", "ok: true"},
 		{"torrent set " + hash + " --freeleech", "freeleech: true"}, {"torrent show " + hash, "seeders: 0"}, {"torrent list", hash},
 		{"torrent peers " + hash, "peers: -"}, {"torrent swarm " + hash, "windows: -"}, {"torrent watch " + hash, "upload its file first"},

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"regexp"
@@ -15,7 +16,7 @@ import (
 type documented struct{ Summary, Description string }
 
 // needs finds the scope in a route's description.
-var needs = regexp.MustCompile(`Needs (?:the scope )?(\w+)`)
+var needs = regexp.MustCompile(`Needs (?:the scope )?(\w+)(?: or (\w+))?`)
 
 // paths returns the routes of the OpenAPI document, by path and then by method.
 func (s site) paths() map[string]map[string]documented {
@@ -55,13 +56,15 @@ func TestEachTokenOpensExactlyItsRoutes(t *testing.T) {
 		call(s, api.PutToken, api.SiteToken{NameRef: api.NameRef{Name: "site"}, Scopes: []string{"feed", "manage"}}).Token: "any feed manage",
 	}
 	for route, access := range s.routes() {
-		scope := needs.FindStringSubmatch(access)[1]
+		named := needs.FindStringSubmatch(access)
+		scope, or := named[1], cmp.Or(named[2], named[1])
 		if public := route == "GET /healthz" || route == "GET /readyz"; public != (scope == "no") {
 			t.Errorf("%s: %s", route, access)
 		}
 		for token, scopes := range holders {
 			status, _ := s.send(token, regexp.MustCompile(`\{\w+\}`).ReplaceAllString(route, "999"), "")
-			if refused, opens := status == 401 || status == 403, scope == "no" || strings.Contains(scopes, scope); refused == opens || status == 500 {
+			opens := scope == "no" || strings.Contains(scopes, scope) || strings.Contains(scopes, or)
+			if refused := status == 401 || status == 403; refused == opens || status == 500 {
 				t.Errorf("%s, which needs %q, answers %d to a token with %q", route, scope, status, scopes)
 			}
 		}

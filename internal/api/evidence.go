@@ -26,6 +26,7 @@ type Moment struct {
 type Evidence struct {
 	Dossier
 	PardonPays int64     `json:"pardon_pays" help:"What a pardon would add to awarded."`
+	Addresses  Addresses `json:"addresses"`
 	Timeline   []Moment  `json:"timeline"`
 	Claims     []Verdict `json:"deciding_claims" help:"The claims of which the most was not credited."`
 	Tests      []Test    `json:"tests" help:"The latest audits, up to any conviction."`
@@ -42,6 +43,9 @@ var GetEvidence = operation("members.evidence", "GET /v1/members/{id}/evidence",
 		}
 		e.Dossier = dossierOf(&account, new(c.Directory.Policy()))
 		e.PardonPays = ledger.SeenOf(&account).PardonPays
+		if e.Addresses, err = c.addresses(r.ID); err != nil {
+			return e, err
+		}
 		moments, err := askLedger(c.Service, r.ID, ledger.Timeline, &r.ID)
 		if err != nil {
 			return e, err

@@ -18,7 +18,7 @@ func routeTable(t *testing.T) string {
 	paths, byScope := start(t).paths(), map[string][]string{}
 	for _, path := range slices.Sorted(maps.Keys(paths)) {
 		for _, method := range slices.Sorted(maps.Keys(paths[path])) {
-			scope := needs.FindStringSubmatch(paths[path][method].Description)[1]
+			scope := strings.Join(slices.DeleteFunc(needs.FindStringSubmatch(paths[path][method].Description)[1:], func(s string) bool { return s == "" }), " or ")
 			if scope == "no" {
 				scope = "none"
 			}

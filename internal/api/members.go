@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -182,5 +184,5 @@ var EraseMember = operation("members.erase", "DELETE /v1/members/{id}", ScopeMan
 			// An erasure below level 3 made no unlisting. The id is never used again, so a repeat is harmless.
 			return torrent.EraseMember.Call(c.Cluster, shard, &r.ID)
 		})
-		return done(err)
+		return done(cmp.Or(err, c.eraseAddresses(r.ID)))
 	})

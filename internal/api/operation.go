@@ -30,6 +30,8 @@ type Done struct {
 type spec struct {
 	rest.Route
 	needs Scope
+	// or, unless empty, opens the operation as well.
+	or Scope
 	// offline operations answer from this node alone, also without a quorum.
 	offline bool
 	eager   bool
@@ -42,6 +44,10 @@ type spec struct {
 type option func(*spec)
 
 func offline(s *spec) { s.offline, s.room = true, noRoom }
+
+func orScope(scope Scope) option {
+	return func(s *spec) { s.or, s.Access = scope, fmt.Sprintf("Needs the scope %s or %s.", s.needs, scope) }
+}
 
 func slow(s *spec) { s.slow = true }
 
@@ -136,7 +142,7 @@ func (op *Operation[Req, Resp]) attempt(c call, request *Req) (response Resp, er
 func (s *spec) logged() bool { return s.Method != http.MethodGet && s.needs != ScopeWitness }
 
 func (s *spec) admit(who *Principal) error {
-	if who.Can(s.needs) {
+	if who.Can(s.needs) || s.or != "" && who.Can(s.or) {
 		return nil
 	}
 	return fsm.Refuse(fsm.Forbidden, "%s may not do this. %s", who.Name, s.Access)

@@ -29,6 +29,7 @@ func endpoints() []endpoint {
 	all := []endpoint{
 		Import, Feed, PeerChanges, Search, LookupPasskey, ListFreeleech, ChangeFreeleech,
 		ListMembers, GetMember, ChangeMember, EraseMember, Verdicts, Entries, Snatches, MemberSeeding, MemberTorrents, MemberPeers, GrantFreeleech, RemoveFreeleech,
+		ConfirmAddress, WithdrawAddress, WithdrawAddresses, ConfirmAddresses,
 		ListTorrents, GetTorrent, PutTorrent, ChangeTorrent, DeleteTorrent, TorrentPeers, Snatchers,
 		GetRules, ChangeSettings, ChangePolicy, PauseConvictions,
 		ListCases, GetCase, ListCircles, GetEvidence, Holds, ExportMember, ReplayMember, GetSwarm,

@@ -69,6 +69,8 @@ type Service struct {
 	divided    *dividedWindows
 	// failedPolls says, for each torrent shard, whether the last call for a witness's poll failed.
 	failedPolls *sync.Map
+	// erasedThrough is the last unlisting that finishErasures has seen to.
+	erasedThrough *atomic.Uint64
 }
 
 // New returns a Service. Call Run too.
@@ -80,7 +82,8 @@ func New(config Config) *Service {
 		config.NoteConsumer = func(string, int64) {}
 	}
 	return &Service{Config: config, operator: directory.HashSecret(config.OperatorToken), rooms: newRooms(), down: new(sync.Map),
-		lastCounts: make([]atomic.Pointer[convictionCount], config.Layout.MemberShards), files: newWitnessFiles(), divided: new(dividedWindows), failedPolls: new(sync.Map)}
+		lastCounts: make([]atomic.Pointer[convictionCount], config.Layout.MemberShards), files: newWitnessFiles(), divided: new(dividedWindows), failedPolls: new(sync.Map),
+		erasedThrough: new(atomic.Uint64)}
 }
 
 // fanOutMax bounds the calls that one request has in flight.

@@ -170,6 +170,7 @@ func (s *stage) state() string {
 	} {
 		lines = append(lines, write{route: "GET /v1/" + path}.sendTo(s.handler).body)
 	}
+	lines = append(lines, fmt.Sprint(call(s.site, api.GetEvidence, api.MemberRef{ID: 1}).Addresses, call(s.site, api.GetEvidence, api.MemberRef{ID: 2}).Addresses))
 	var logged []string
 	for _, entry := range call(s.site, api.AuditLog, api.LogListing{}).Entries {
 		logged = append(logged, entry.Action+" "+entry.Target)
@@ -199,6 +200,8 @@ func races() map[string]race {
 	deletion, upload := write{"DELETE " + torrent, ""}, write{"PUT " + torrent, torrentFile}
 	ban, pardon := write{"POST /v1/members/2/ban", `{"reason":"r","on_judgment":true}`}, write{"POST /v1/members/2/pardon", `{"reason":"r"}`}
 	drain, admit := write{"POST /v1/cluster/nodes/4/drain", ""}, write{"PUT /v1/cluster/nodes/4", `{"peer_addr":"a:1"}`}
+	word, noWord := write{"PUT /v1/members/1/addresses/192.0.2.1", ""}, write{"DELETE /v1/members/1/addresses/192.0.2.1", ""}
+	words := write{"POST /v1/member-addresses", `{"addresses":[{"member":1,"ip":"192.0.2.1"},{"member":2,"ip":"192.0.2.2"}]}`}
 	pair := func(route, first, later string) race {
 		return race{first: write{route, first}, later: []write{{route, later}}}
 	}
@@ -226,6 +229,11 @@ func races() map[string]race {
 		"a balance, erased":     {write{"POST /v1/import", `{"type":"balance","member":1,"uploaded":5,"downloaded":5}`}, []write{{"DELETE /v1/members/1", ""}}, true},
 		"a swarm, deleted":      {swarm, []write{deletion, upload}, true},
 		"a swarm, erased":       {swarm, []write{{"DELETE /v1/members/1", ""}}, true},
+		"an address":            undone(word, noWord),
+		"an address, erased":    undone(word, write{"DELETE /v1/members/1", ""}),
+		"its withdrawal":        undone(noWord, word),
+		"all addresses":         undone(write{"DELETE /v1/members/1/addresses", ""}, word),
+		"a list of addresses":   {words, []write{noWord, {"DELETE /v1/members/2/addresses", ""}}, true},
 		"a pardon":              undone(write{"POST /v1/members/1/pardon", pardon.body}, ban),
 		"a ban":                 undone(ban, pardon),
 		"a dismissal":           undone(write{"POST /v1/members/2/dismiss", pardon.body}, pardon),
@@ -369,7 +377,7 @@ func TestEveryWritingRouteIsRaced(t *testing.T) {
 	}
 	for path, methods := range document.Paths {
 		for method := range methods {
-			route := regexp.MustCompile("^" + strings.ToUpper(method) + " " + regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, `\w+`) + "$")
+			route := regexp.MustCompile("^" + strings.ToUpper(method) + " " + regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, `[\w.]+`) + "$")
 			// Witnesses number their writes, and a vouch or a metric is one node's own.
 			own := path == api.Vouch.Path || path == api.ConfirmBackup.Path
 			if method != "get" && !strings.HasPrefix(path, "/v1/witness/") && !own && !slices.ContainsFunc(raced, route.MatchString) {

@@ -69,7 +69,7 @@ func (s *Service) watchConvictions(seen *ledger.Count) error {
 }
 
 // Round does what nobody asks for: it pauses convictions on a spike, flags
-// witness hosts, keeps bans and referrals in step, logs what a stopped node left unlogged,
+// witness hosts, keeps bans and referrals in step, logs or erases what a stopped node left,
 // and expires tokens and orders. Each part
 // compares states, so a round that is cut short or runs twice does no harm.
 func (s *Service) Round() error {
@@ -81,7 +81,7 @@ func (s *Service) Round() error {
 			return err
 		}
 	}
-	return errors.Join(s.concludeIntents(), s.watchMembers())
+	return errors.Join(s.concludeIntents(), s.finishErasures(), s.watchMembers())
 }
 
 func (s *Service) watchMembers() error {

@@ -27,6 +27,8 @@ func (r *Route) encode(request any, hide bool) (message Message, err error) {
 	query, members := url.Values{}, map[string]any{}
 	for _, f := range fieldsOf(source.Type()) {
 		switch value := source.FieldByIndex(f.Index); {
+		case f.in == inPath && hide && f.tagged("secret"):
+			message.Target = strings.Replace(message.Target, "{"+f.name+"}", "(hidden)", 1)
 		case f.in == inPath:
 			message.Target = strings.Replace(message.Target, "{"+f.name+"}", url.PathEscape(formatText(value)), 1)
 		case value.IsZero() && !f.tagged("required"):

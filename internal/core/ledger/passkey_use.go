@@ -32,7 +32,11 @@ type passkeyUseRow struct {
 	uploadedAtMs int64
 	// usableAtMs is when its last usable trial came.
 	usableAtMs int64
+	own        ownAddresses
 }
+
+// sole reports whether the member's passkeys have only ever been used from one address and port.
+func (r *passkeyUseRow) sole() bool { return r.endpoint.Port != 0 && r.otherAtMs == 0 }
 
 func (r *passkeyUseRow) Code(c *codec.Coder) {
 	r.member.Code(c)
@@ -42,6 +46,9 @@ func (r *passkeyUseRow) Code(c *codec.Coder) {
 	codec.Int(c, &r.triedAtMs)
 	codec.Near(c, &r.uploadedAtMs, r.triedAtMs)
 	codec.Int(c, &r.usableAtMs)
+	if c.AtLevel(4) {
+		r.own.Code(c)
+	}
 }
 
 // hashKey is the secret of the endpoints' hashes.
@@ -49,7 +56,7 @@ type hashKey [16]byte
 
 // passkeyUseTable has a row for each member whose passkey has been used, in order of arrival.
 type passkeyUseTable struct {
-	// key is zero until the planner brings one. Until then the rows hold the digests as they came.
+	// key is zero until the planner or the site brings one. Until then the rows hold the digests as they came.
 	key  hashKey
 	rows []passkeyUseRow
 	byID map[model.MemberID]uint32
@@ -101,8 +108,22 @@ func (t *passkeyUseTable) hash(member model.MemberID, e outbox.Endpoint) outbox.
 	return e
 }
 
+// adoptKey keeps the first key that it is given.
+func (t *passkeyUseTable) adoptKey(key hashKey) {
+	if t.key != (hashKey{}) {
+		return
+	}
+	t.key = key
+	for i := range t.rows {
+		t.rows[i].endpoint = t.hash(t.rows[i].member, t.rows[i].endpoint)
+	}
+}
+
 func (t *passkeyUseTable) seeEndpoint(u *outbox.Usage, atMs int64) {
 	row := t.row(u.Member)
+	if row.own.erased() {
+		return
+	}
 	latest, moved := row.endpoint.Then(t.hash(u.Member, u.Endpoint))
 	if u.Moved || moved {
 		row.otherAtMs = max(row.otherAtMs, atMs, 1)
@@ -160,12 +181,7 @@ var NumberTrials = fsm.Command(40, func(s *Shard, at fsm.Stamp, r *NumberRequest
 		}
 	}
 	t := &s.passkeyUse
-	if t.key == (hashKey{}) {
-		t.key = r.Key
-		for i := range t.rows {
-			t.rows[i].endpoint = t.hash(t.rows[i].member, t.rows[i].endpoint)
-		}
-	}
+	t.adoptKey(r.Key)
 	switch {
 	case len(r.Members) == 0:
 		return nil, nil
