@@ -1,0 +1,169 @@
+package proof
+
+import (
+	"encoding/binary"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Every number is coded as its distance from one that it usually equals, so most take one byte.
+
+func (a *Pair) code(c *codec.Coder, near Pair) {
+	codec.Near(c, &a.Up, near.Up)
+	codec.Near(c, &a.Down, near.Down)
+}
+
+func codeHash(c *codec.Coder, hash *uint16, near uint16) {
+	change := *hash ^ near
+	codec.Uint(c, &change)
+	*hash = change ^ near
+}
+
+// codeTime codes a time that is often zero.
+func codeTime(c *codec.Coder, atMs *int64, present bool, near int64) {
+	if present {
+		codec.Near(c, atMs, near)
+	}
+}
+
+func (f *fact) code(c *codec.Coder, near *fact) {
+	busy := f.busyMs != 0
+	codec.Flags(c, &f.stopped, &f.resets, &f.echoed, &f.inferred, &busy)
+	codec.Near(c, &f.atMs, near.atMs)
+	codec.Near(c, &f.line, f.atMs-(near.atMs-near.line))
+	codeTime(c, &f.busyMs, busy, f.atMs)
+	f.total.code(c, near.total)
+	f.counter.code(c, f.total.over(near.zero()))
+	codec.Near(c, &f.left, near.left)
+	codeHash(c, &f.endpoint, near.endpoint)
+	codeHash(c, &f.url, near.url)
+	if c.Decoding() && (f.atMs|f.line|f.busyMs|f.left|f.counter.Up|f.counter.Down < 0 || !f.total.covers(f.counter)) {
+		c.Fail("a fact is impossible")
+	}
+}
+
+func codeName(c *codec.Coder, name *uint32) {
+	var bytes [4]byte
+	binary.LittleEndian.PutUint32(bytes[:], *name)
+	codec.Fixed(c, bytes[:])
+	*name = binary.LittleEndian.Uint32(bytes[:])
+}
+
+// origin is where r's scale begins.
+func (r *Record) origin() Pair {
+	if r.lifted {
+		return lift
+	}
+	return Pair{}
+}
+
+// Code implements codec.Value. A decoded record points into its input, which it never changes.
+func (r *Record) Code(c *codec.Coder) {
+	if c.Decoding() {
+		*r = Record{}
+	}
+	paused, unheard, sees, numbered := r.pausedMs != 0, r.unheardMs != 0, len(r.seen) > 0, r.numbers != nil
+	codeName(c, &r.name)
+	codec.Flags(c, &r.lifted, &r.resets, &r.latest.Stopped, &r.echoes, &r.follows, &r.oneName)
+	codec.Flags(c, &paused, &unheard, &sees, &numbered)
+	r.paid.code(c, r.origin())
+	codec.Int(c, &r.currentMs)
+	codec.Near(c, &r.latest.ChangedAtMs, r.currentMs)
+	codeTime(c, &r.echoedMs, true, r.currentMs)
+	codec.Near(c, &r.runUp, r.origin().Up)
+	codec.Near(c, &r.latest.Uploaded, r.paid.Up-r.runUp)
+	codec.Near(c, &r.latest.Downloaded, r.Paid().Down)
+	codec.Int(c, &r.latest.Left)
+	codec.Uint(c, &r.home)
+	codeTime(c, &r.pausedMs, paused, r.currentMs)
+	codeTime(c, &r.stoppedMs, paused, r.pausedMs)
+	codeTime(c, &r.unheardMs, unheard, r.currentMs)
+	if sees {
+		codec.Borrowed(c, &r.seen)
+		codec.Uint(c, &r.unanswered)
+		codec.Uint(c, &r.idled)
+		codec.Near(c, &r.idledMs, r.currentMs)
+	}
+	if numbered {
+		codec.Optional(c, &r.numbers)
+	}
+	r.codeFacts(c)
+}
+
+func (r *Record) codeFacts(c *codec.Coder) {
+	if r.factCount = codec.Len(c, r.factCount); r.factCount > factsMax || len(r.seen)%2 != 0 || r.paid.Up|r.paid.Down < 0 {
+		c.Fail("a record is impossible")
+		r.factCount = 0
+	}
+	l := &r.latest
+	near := &fact{atMs: l.ChangedAtMs, line: l.ChangedAtMs, counter: l.counter(), total: r.paid, left: l.Left, endpoint: r.home}
+	for i := r.factCount - 1; i >= 0; i-- {
+		r.facts[i].code(c, near)
+		near = &r.facts[i]
+	}
+}
+
+// Append appends r's encoding, which holds no pointer and no address. dst must not overlap what r was decoded from.
+func (r *Record) Append(dst []byte) []byte {
+	c := codec.Encoder(dst)
+	r.Code(&c)
+	return c.Buffer()
+}
+
+// Decode reads what Append wrote. No bytes are the zero Record.
+func (r *Record) Decode(bytes []byte) error {
+	if len(bytes) == 0 {
+		*r = Record{}
+		return nil
+	}
+	c := codec.Decoder(bytes)
+	r.Code(&c)
+	return c.Finish()
+}
+
+// receiptOf returns a receipt that holds f and r's name. It is not signed, since forging it gains no more
+// than forging uploaded. Counters too large to fit are given none.
+func (r *Record) receiptOf(f *fact) model.Receipt {
+	var buffer [2 * model.ReceiptBytesMax]byte
+	c, name := codec.Encoder(buffer[:0]), r.name
+	codeName(&c, &name)
+	f.code(&c, &fact{total: r.origin()})
+	return model.ReceiptOf(c.Buffer())
+}
+
+// open returns the fact in a receipt of r's.
+func (r *Record) open(receipt *model.Receipt, nowMs int64) (f fact, ok bool) {
+	if receipt.Empty() || !r.Begun() {
+		return fact{}, false
+	}
+	var name uint32
+	c := codec.Decoder(receipt.Bytes())
+	if codeName(&c, &name); name != r.name {
+		return fact{}, false
+	}
+	if f.code(&c, &fact{total: r.origin()}); c.Finish() != nil || f.atMs > nowMs {
+		return fact{}, false
+	}
+	return f, true
+}
+
+// Issued reports whether a brings back a tracker id or a ticket of r's.
+func (r *Record) Issued(a *model.Announce, nowMs int64) bool {
+	_, echoes := r.echoOf(a, nowMs)
+	_, follows := r.open(&a.Ticket, nowMs)
+	return echoes || follows
+}
+
+func (r *Record) echoOf(a *model.Announce, nowMs int64) (fact, bool) {
+	if f, ok := r.inheritedEcho(a); ok && f.atMs <= nowMs {
+		return f, true
+	}
+	return r.open(&a.Echo, nowMs)
+}
+
+// ticketOf returns the fact in a's ticket, if that was issued for these counters and this endpoint.
+func (r *Record) ticketOf(a *model.Announce, q *request) (fact, bool) {
+	f, ok := r.open(&a.Ticket, q.atMs)
+	return f, ok && f.counter == q.counter && f.stopped == q.stopped && f.endpoint == q.endpoint
+}

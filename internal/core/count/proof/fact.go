@@ -1,0 +1,110 @@
+package proof
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Pair is an upload and a download. Neither is negative, and sums saturate.
+type Pair struct{ Up, Down int64 }
+
+func (a Pair) plus(b Pair) Pair   { return Pair{model.Add(a.Up, b.Up), model.Add(a.Down, b.Down)} }
+func (a Pair) over(b Pair) Pair   { return Pair{max(0, a.Up-b.Up), max(0, a.Down-b.Down)} }
+func (a Pair) higher(b Pair) Pair { return Pair{max(a.Up, b.Up), max(a.Down, b.Down)} }
+func (a Pair) lower(b Pair) Pair  { return Pair{min(a.Up, b.Up), min(a.Down, b.Down)} }
+func (a Pair) covers(b Pair) bool { return a.Up >= b.Up && a.Down >= b.Down }
+func (a Pair) none() bool         { return a == Pair{} }
+
+// fact is what is proven of one request. Its total covers its counter.
+type fact struct {
+	atMs           int64 // of its arrival
+	counter, total Pair
+	left           int64
+	// line names the counter that it shows. It is the arrival of the first request in a chain of tracker ids.
+	line int64
+	// busyMs is, for Transmission, since when its line has echoed every id while this run had bytes, or zero.
+	busyMs        int64
+	endpoint, url uint16 // hashes; url is zero if it is not known
+	stopped       bool
+	resets        bool // the client has been seen to reset
+	echoed        bool // the request had a tracker id
+	inferred      bool // its run's beginning rests on more than its tracker ids
+}
+
+// zero is the total at which f's counter began.
+func (f *fact) zero() Pair { return f.total.over(f.counter) }
+
+// factsMax bounds a record. A lower bound could only lose bytes.
+const factsMax = 8
+
+// What follows decides only how much is lost, and never whether the count is too high.
+
+// implies reports whether f proves all that p does, for a request that follows both.
+func (f *fact) implies(p *fact, h habit) bool {
+	sameWay := f.line == p.line || f.endpoint == p.endpoint
+	if h == tiered {
+		sameWay = f.line == p.line && f.url == p.url
+	}
+	ended := f.stopped || !p.stopped || f.zero().covers(p.total)
+	return sameWay && ended && f.total.covers(p.total) && f.zero().covers(p.zero())
+}
+
+func (r *Record) known() []fact { return r.facts[:r.factCount] }
+
+// knows reports whether f would prove nothing new.
+func (r *Record) knows(f *fact, h habit) bool {
+	if f.resets && !r.resets {
+		return false
+	}
+	for i := range r.known() {
+		// Which tiers were heard since a pause matters too.
+		if p := &r.facts[i]; p.implies(f, h) && (p.atMs >= r.pausedMs || f.atMs < r.pausedMs) {
+			return true
+		}
+	}
+	return false
+}
+
+// accept takes a proven fact. It is kept in order of arrival.
+func (r *Record) accept(f *fact, q *request) {
+	r.paid, r.resets = r.paid.higher(f.total), r.resets || f.resets
+	if r.knows(f, q.habit) {
+		return
+	}
+	at := len(r.known())
+	for at > 0 && r.facts[at-1].atMs > f.atMs {
+		at--
+	}
+	r.factCount = len(slices.Insert(r.known(), at, *f))
+	r.forget(q)
+}
+
+// forget drops the facts that settled ones imply, and one more if there are too many.
+// A fact is settled once every request that a client still waits for must follow it.
+func (r *Record) forget(q *request) {
+	for i := r.factCount - 2; i >= 0; i-- {
+		for j := i + 1; j < r.factCount; j++ {
+			if p, f := &r.facts[i], &r.facts[j]; f.atMs <= max(q.settledMs, p.atMs) && f.implies(p, q.habit) {
+				r.drop(i)
+				break
+			}
+		}
+	}
+	if r.factCount <= factsMax {
+		return
+	}
+	// The newest that a later one implies goes, so that older ones get to settle.
+	for i := r.factCount - 2; i >= 0; i-- {
+		for j := i + 1; j < r.factCount; j++ {
+			if r.facts[j].implies(&r.facts[i], q.habit) {
+				r.drop(i)
+				return
+			}
+		}
+	}
+	r.unheardMs = max(r.unheardMs, r.facts[0].atMs)
+	r.drop(0)
+}
+
+func (r *Record) drop(i int) { r.factCount = len(slices.Delete(r.known(), i, i+1)) }

@@ -1,0 +1,235 @@
+package proof
+
+import (
+	"encoding/binary"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Record is all that is kept for one Identity. The zero value has heard nothing.
+//
+// Its totals are on a scale of its own, which receipts with its name share. paid is the highest total
+// of any fact that it has accepted, and never falls.
+type Record struct {
+	name uint32
+	paid Pair
+	// lifted says that the scale begins at lift, because earlier bytes were counted elsewhere.
+	lifted    bool
+	facts     [factsMax + 1]fact
+	factCount int
+	resets    bool // the client has been seen to reset
+
+	latest Reading
+	home   uint16 // the endpoint of the latest
+	// currentMs is when paid was last known to hold all that the client had reported.
+	currentMs int64
+	// echoedMs is the time of the newest reply that has been echoed.
+	echoedMs int64
+	// runUp is the uploaded total at which the last run that added bytes began.
+	runUp int64
+
+	// Transmission was paused after pausedMs and before stoppedMs. Facts up to unheardMs may be missing.
+	pausedMs, stoppedMs, unheardMs int64
+	oneName                        bool
+
+	hearing
+	numbers *numbers // only with seq
+}
+
+// lift is so high that no honest counter reaches it.
+var lift = Pair{1 << 55, 1 << 55}
+
+// Reading is what the newest announce said.
+type Reading struct {
+	Uploaded, Downloaded, Left int64
+	Stopped                    bool
+	// ChangedAtMs is when any of those last changed.
+	ChangedAtMs int64
+}
+
+// Latest returns the reading of the last announce that was Newest.
+func (r *Record) Latest() Reading { return r.latest }
+
+// Paid returns where the count stands. It begins at the base, and rises by each Outcome's bytes.
+func (r *Record) Paid() Pair {
+	if r.lifted {
+		return r.paid.over(lift)
+	}
+	return r.paid
+}
+
+// Begun reports whether r has heard or inherited anything.
+func (r *Record) Begun() bool { return r.name != 0 }
+
+// Age says where an announce stands among those of its identity.
+type Age uint8
+
+// The ages.
+const (
+	// Stale announces were overtaken or are old copies, and say nothing of the present.
+	Stale Age = iota
+	// Ambiguous ones may be that, or the beginning of a run that is not proven yet.
+	Ambiguous
+	// Repeated ones say what the latest did: an idle peer, or a copy.
+	Repeated
+	// Newest ones are no copy, and nothing is known to follow them.
+	Newest
+)
+
+// Arrival is what the shard knows of an announce besides its content.
+type Arrival struct {
+	NowMs  int64
+	Policy *model.Policy
+}
+
+// Outcome is what one announce adds.
+type Outcome struct {
+	Uploaded, Downloaded int64
+	Age                  Age
+	// Inferred marks the first bytes of a run whose beginning no chain of tracker ids shows.
+	Inferred bool
+	// ReadAfterMs is a time after which the client is proven to have been running, or zero.
+	ReadAfterMs int64
+	// SinceMs is when the count last held all that the client had reported. The bytes have moved since.
+	SinceMs int64
+	// Pending is what the receipt will add if it comes back.
+	Pending Pair
+	// Receipt is the reply's tracker id. If Ask is set, it is also the ticket of a redirect.
+	Receipt model.Receipt
+	Ask     bool
+	// Returned says that the announce follows a redirect, and so repeats one that has been observed.
+	Returned bool
+	// Forgotten says that its seq is too old to tell whether it was counted. It must be refused.
+	Forgotten bool
+}
+
+// Observe counts an announce. An identity's first is its base, since those bytes may have been counted elsewhere.
+func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
+	q, first := r.newRequest(a, at.NowMs), !r.Begun()
+	if first {
+		r.begin(a, &q)
+	}
+	if r.lifted && q.habit == tiered && first {
+		q.total = q.total.plus(lift)
+	}
+	before := r.paid
+	out := Outcome{SinceMs: r.currentMs, ReadAfterMs: q.echo.atMs}
+	switch ticket, returned := r.ticketOf(a, &q); {
+	case a.Seq != 0:
+		r.observeNumbered(a, &q, at, &out)
+	case returned:
+		r.redeem(&ticket, &q, &out)
+	case q.habit == unmeasured && a.Event == model.EventNone && q.counter.none() && !r.latest.counter().none():
+		out.Age, out.Receipt = Ambiguous, a.Echo // some clients send zeros between events
+	default:
+		r.observe(a, &q, at, &out)
+	}
+	counted := r.paid.over(before)
+	if out.Uploaded, out.Downloaded = counted.Up, counted.Down; first {
+		out.Age = Newest
+	}
+	if out.Age == Newest {
+		r.noteNewest(&q, out.Pending.none())
+	}
+	return out
+}
+
+func (l *Reading) counter() Pair { return Pair{l.Uploaded, l.Downloaded} }
+
+// nameOf draws a name. Receipts of another record must not fit it, also those from before a restore.
+func nameOf(a *model.Announce, nowMs int64) uint32 {
+	h := model.Mix(model.Mix(uint64(nowMs)+model.Mix(uint64(a.Member))) + binary.LittleEndian.Uint64(a.InfoHash[:]))
+	return uint32(model.Mix(model.Mix(h^a.Key)+binary.LittleEndian.Uint64(a.PeerID[12:]))) | 1
+}
+
+func (r *Record) begin(a *model.Announce, q *request) {
+	r.name, r.paid, r.currentMs = nameOf(a, q.atMs), q.counter, q.atMs
+	if q.habit == tiered && q.event != model.EventStarted && q.event != model.EventPaused {
+		// Another tier's counter may reach further back.
+		r.lifted, r.paid, r.unheardMs = true, q.counter.plus(lift), q.atMs
+	}
+	r.runUp = r.paid.Up - q.counter.Up
+}
+
+func (r *Record) noteNewest(q *request, current bool) {
+	now := Reading{q.counter.Up, q.counter.Down, q.left, q.stopped, r.latest.ChangedAtMs}
+	if now != r.latest || now.ChangedAtMs == 0 {
+		now.ChangedAtMs = q.atMs
+	}
+	if r.latest, r.home = now, q.endpoint; current {
+		r.currentMs = q.atMs
+	}
+}
+
+// observe counts an announce that has no seq and follows no redirect.
+func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome) {
+	before := r.paid
+	if q.echoed {
+		r.accept(&q.echo, q)
+		r.echoes = r.echoes || q.echo.echoed || q.habit != unmeasured
+	}
+	if q.habit == tiered {
+		r.placeInTier(q)
+	}
+	heard := r.hear(a, q, at)
+	sure := r.prove(q, heard.readAfterMs)
+	prompt := r.prove(q, max(heard.readAfterMs, q.settledMs))
+	reached := r.paid.higher(sure.total)
+	out.Pending, out.Age = prompt.total.over(reached), r.ageOf(q, &sure, &prompt, heard)
+	out.Receipt = r.receiptOf(&prompt)
+	if out.Age != Stale || reached != r.paid {
+		r.accept(&sure, q)
+	}
+	out.Ask = r.asks(a, q, &prompt, heard, out)
+	out.Inferred = r.noteRise(&sure, before)
+	r.echoedMs = max(r.echoedMs, q.echo.atMs)
+}
+
+// redeem counts the fact of a ticket, whose request is now proven to have been prompt.
+func (r *Record) redeem(ticket *fact, q *request, out *Outcome) {
+	before := r.paid
+	out.Age, out.Returned, out.Receipt = Stale, true, r.receiptOf(ticket)
+	if ticket.atMs >= q.settledMs-patienceMs && ticket.atMs >= r.latest.ChangedAtMs && ticket.total.Up >= r.paid.Up {
+		out.Age, out.ReadAfterMs = Newest, ticket.atMs
+	} else if r.repeats(q) {
+		out.Age = Repeated
+	}
+	r.accept(ticket, q)
+	r.follows, r.unanswered = true, 0
+	out.Inferred = r.noteRise(ticket, before)
+}
+
+// noteRise reports whether f has paid the first bytes of an inferred run.
+func (r *Record) noteRise(f *fact, before Pair) (inferred bool) {
+	if r.paid == before {
+		return false
+	}
+	inferred = f.inferred && f.zero().Up != r.runUp
+	r.runUp = f.zero().Up
+	return inferred
+}
+
+// repeats reports whether q says what the latest announce did.
+func (r *Record) repeats(q *request) bool {
+	return q.counter == r.latest.counter() && q.left == r.latest.Left && q.stopped == r.latest.Stopped
+}
+
+// ageOf places q before its facts are accepted.
+func (r *Record) ageOf(q *request, sure, prompt *fact, heard hearsay) Age {
+	leads := sure.total.Up >= r.paid.Up && !(r.latest.Stopped && q.counter == r.latest.counter() && q.event == model.EventNone)
+	switch {
+	case !r.paid.covers(sure.total) && sure.total.Up >= r.paid.Up:
+		return Newest
+	case q.echoed && q.echo.atMs > r.echoedMs && q.echo.atMs >= r.latest.ChangedAtMs, heard.paced:
+		return Newest
+	case r.repeats(q):
+		return Repeated
+	case heard.overtaken:
+		return Stale
+	case heard.novel && leads && prompt.total.Up >= r.paid.Up:
+		return Newest
+	case heard.novel || q.event == model.EventStarted || q.event == model.EventPaused || q.counter.none():
+		return Ambiguous
+	}
+	return Stale
+}

@@ -1,0 +1,95 @@
+package proof
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// habit is what has been measured of a client program.
+type habit uint8
+
+const (
+	unmeasured habit = iota
+	plain            // one counter, which a resume resets
+	tiered           // a counter for each tier of URLs, which the reply to its stopped resets
+)
+
+const (
+	// patienceMs is rTorrent's time-out, the longest of the measured clients', with a margin.
+	patienceMs = 125_000
+	// queuedPatienceMs is libtorrent's, whose requests also wait in a queue with their counters read.
+	queuedPatienceMs = 300_000
+)
+
+func habitOf(id *model.PeerID) (h habit, waitsMs int64) {
+	switch string(id[:3]) {
+	case "-LT", "-qB", "-DE":
+		return plain, queuedPatienceMs
+	case "-lt":
+		return plain, patienceMs
+	case "A2-":
+		return plain, 0 // it gives up a request before it sends the next
+	case "-TR":
+		return tiered, patienceMs
+	}
+	return unmeasured, patienceMs
+}
+
+// Identity names a record within one member's torrent. One of its fields is zero.
+type Identity struct {
+	PeerID model.PeerID
+	Key    uint64
+}
+
+// IdentityOf names Transmission by its key, since its counters outlast its peer id, and others by their peer id.
+func IdentityOf(a *model.Announce) Identity {
+	if h, _ := habitOf(&a.PeerID); h == tiered && a.Key != 0 {
+		return Identity{Key: a.Key}
+	}
+	return Identity{PeerID: a.PeerID}
+}
+
+// request is an announce, with a fact that has nothing proven yet but its own counter.
+type request struct {
+	fact
+	event model.Event
+	habit habit
+	// settledMs is the time after which it was read, if its client waits for the reply.
+	settledMs int64
+	// echo is the fact in its tracker id, if echoed is set.
+	echo fact
+	// stranger says that no fact is from its endpoint.
+	stranger bool
+}
+
+func (r *Record) newRequest(a *model.Announce, nowMs int64) request {
+	h, waitsMs := habitOf(&a.PeerID)
+	q := request{event: a.Event, habit: h, settledMs: nowMs - waitsMs, stranger: true, fact: fact{
+		atMs: nowMs, line: nowMs, counter: Pair{a.Uploaded, a.Downloaded}, left: a.Left,
+		endpoint: hashEndpoint(a.Addr), url: hashURL(a.URL), stopped: a.Event == model.EventStopped,
+	}}
+	q.total = q.counter
+	if q.echo, q.echoed = r.echoOf(a, nowMs); q.echoed {
+		q.line = q.echo.line
+	}
+	for i := range r.known() {
+		q.stranger = q.stranger && r.facts[i].endpoint != q.endpoint
+	}
+	return q
+}
+
+// hashEndpoint is too short to identify anybody.
+func hashEndpoint(addr netip.AddrPort) uint16 {
+	ip := addr.Addr().As16()
+	h := model.Mix(model.Mix(uint64(addr.Port())) + binary.BigEndian.Uint64(ip[:]))
+	return uint16(model.Mix(h + binary.BigEndian.Uint64(ip[8:])))
+}
+
+func hashURL(url uint32) uint16 {
+	if url == 0 {
+		return 0
+	}
+	return max(1, uint16(url^url>>16))
+}
