@@ -3,11 +3,11 @@ package frontend
 import (
 	"context"
 	"errors"
-	"net/http"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/frontend/reply"
 )
 
 const (
@@ -122,6 +122,7 @@ func (r *request) deny(err error) {
 	case errors.Is(err, directory.ErrUnregistered), errors.Is(err, directory.ErrNotApproved), errors.Is(err, errNoSlot):
 		r.unregistered(err)
 	default:
-		r.fail(outcomeRefused, http.StatusOK, err.Error())
+		r.exchange.Body = reply.Failure(r.exchange.Body, err.Error())
+		r.conclude(outcomeRefused)
 	}
 }

@@ -93,6 +93,7 @@ type Server struct {
 	knows       func(model.InfoHash) bool // the directory's, bound once
 
 	proxyWarning rate.Sometimes
+	census       census
 
 	stop       context.CancelFunc
 	background sync.WaitGroup

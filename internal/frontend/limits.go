@@ -36,6 +36,7 @@ func (s *Server) throttlePorts(ctx context.Context) {
 			s.port.Throttle(nodeTrip)
 		}
 		if s.tlsPort != nil {
+			s.tlsPort.CheckIdleEvery(time.Duration(s.fresh.grace.Load()) / idleChecksPerGrace)
 			s.tlsPort.Throttle(nodeTrip)
 		}
 		if s.portStatus().Throttled == throttled {

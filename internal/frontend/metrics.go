@@ -13,6 +13,7 @@ type outcome uint8
 
 const (
 	outcomeOK outcome = iota
+	outcomeRedirected
 	outcomeMalformed
 	outcomeRefused
 	outcomeUnavailable
@@ -22,7 +23,7 @@ const (
 )
 
 var (
-	outcomeNames = [...]string{"ok", "malformed", "refused", "unavailable", "shed", "too_old", "limited"}
+	outcomeNames = [...]string{"ok", "redirected", "malformed", "refused", "unavailable", "shed", "too_old", "limited"}
 	actionNames  = [...]string{query.ActionNone: "other", query.ActionAnnounce: "announce", query.ActionScrape: "scrape"}
 )
 

@@ -40,6 +40,7 @@ type request struct {
 	sentAt, expiresAt time.Time
 
 	announce   model.Announce
+	returned   model.Returned // as it came
 	conditions directory.Conditions
 	compact    bool
 	command    []byte
@@ -79,7 +80,7 @@ func (s *Server) serve(x *port.Exchange) {
 		err = r.parseQuery()
 	}
 	if x.ProxyFault != port.NoProxyFault && err == nil && r.target.Action == query.ActionAnnounce {
-		s.reportProxyFault(x)
+		s.reportProxyFault(x.ProxyFault, x.From)
 	}
 	switch {
 	case err != nil:
@@ -101,6 +102,7 @@ func (r *request) parseQuery() (err error) {
 	case query.ActionAnnounce:
 		r.compact, err = query.Announce(r.target.Query, r.exchange.From, &r.announce)
 		r.announce.URL = query.URL(r.exchange.Host, r.exchange.Target)
+		r.noteReturned()
 		if err == nil {
 			err = query.UserAgent(r.exchange.UserAgent, &r.announce)
 		}
@@ -115,10 +117,12 @@ func (r *request) parseQuery() (err error) {
 func (r *request) authorize() (err error) {
 	if r.target.Action == query.ActionAnnounce {
 		query.ResolveAnnounce(r.target.Query, &r.announce, r.server.knows)
+		r.announce.Returned = r.returned
 		r.conditions, err = r.server.directory.Authorize(&r.announce, r.target.Passkey)
 		return err
 	}
 	query.ResolveScrape(r.target.Query, r.hashes, r.server.knows)
+	r.returned = model.Returned{}
 	r.announce = model.Announce{InfoHash: r.hashes[0]} // what a scrape is shed by
 	r.announce.Member, err = r.server.directory.MemberOf(r.target.Passkey)
 	return err
@@ -127,7 +131,7 @@ func (r *request) authorize() (err error) {
 // known reports whether the copy says yes to all of the request. Only a copy that
 // is proven current may say no.
 func (r *request) known() bool {
-	if r.authorize() != nil {
+	if r.authorize() != nil || r.lostReceipt() {
 		return false
 	}
 	for _, hash := range r.hashes {
@@ -148,6 +152,9 @@ func (r *request) proceed() {
 	if time.Now().After(r.expiresAt) {
 		r.tryAgain(outcomeTooOld)
 		return
+	}
+	if x := r.exchange; x.ProxyFault == port.NoProxyFault && s.census.crowds(r.announce.Member, x.From, x.Arrived) {
+		s.reportProxyFault(proxyUnnamed, x.From)
 	}
 	if within := s.limits.Announce(&r.announce, r.exchange.Arrived); !within {
 		r.limited()
@@ -188,11 +195,10 @@ func (r *request) acknowledge(answer []byte, err error) {
 	if r.conditions.EndsToken {
 		r.endToken()
 	}
-	r.result = model.AnnounceReply{} // it points into the cluster's buffer
 	wait := time.Since(r.exchange.Arrived)
 	r.server.gate.Observe(wait)
 	r.server.metrics.latency.Observe(wait.Seconds())
-	r.finish(outcomeOK, http.StatusOK)
+	r.conclude(outcomeOK)
 }
 
 // refuse shows a final refusal to the client, and hides any other error.
@@ -231,7 +237,7 @@ func (r *request) tryAgain(why outcome) {
 // unregistered asks the client back soon, since it may be racing the site's registration.
 func (r *request) unregistered(err error) {
 	r.exchange.Body = reply.FailureFor(r.exchange.Body, err.Error(), r.server.retrySec())
-	r.finish(outcomeRefused, http.StatusOK)
+	r.conclude(outcomeRefused)
 }
 
 func (s *Server) retrySec() int64 {
@@ -242,6 +248,7 @@ func (r *request) finish(why outcome, status int) {
 	s, x := r.server, r.exchange
 	s.metrics.requests[r.target.Action][why].Inc()
 	r.exchange, r.hashes, r.denial, r.submitted = nil, nil, nil, nil
+	r.result.Ticket = model.Receipt{}
 	s.pool.Put(r)
 	x.Finish(status)
 }

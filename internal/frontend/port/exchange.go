@@ -25,6 +25,8 @@ type Exchange struct {
 	From      netip.Addr // the client, behind any trusted proxy
 	Arrived   time.Time  // when the first byte was read
 	Body      []byte     // empty; the handler appends the reply's body
+	Location  []byte     // empty; the handler appends a redirect's, which must be fit for a header
+	Mirrored  bool       // a proxy has sent this copy, and throws the reply away
 	// Delay is how long before Arrived the request was ready: its time in the kernel's
 	// queues, and for as long as the client had to hold it back for TLS.
 	Delay time.Duration
@@ -59,7 +61,7 @@ var exchanges = sync.Pool{New: func() any {
 func (s *Server) newExchange(remote netip.Addr) *Exchange {
 	x, _ := exchanges.Get().(*Exchange)
 	x.remote, x.in, x.Body = remote.Unmap().WithZone(""), x.in[:0], x.Body[:0]
-	x.Delay, x.floods = 0, s.floods
+	x.Delay, x.floods, x.Location = 0, s.floods, x.Location[:0]
 	return x
 }
 
@@ -88,6 +90,9 @@ func (x *Exchange) response() []byte {
 	out = strconv.AppendInt(out, int64(len(x.Body)), 10)
 	if x.status == http.StatusMethodNotAllowed {
 		out = append(out, "\r\nAllow: GET"...)
+	}
+	if len(x.Location) > 0 {
+		out = append(append(out, "\r\nLocation: "...), x.Location...)
 	}
 	if x.keepAlive {
 		out = append(out, "\r\nConnection: keep-alive\r\n\r\n"...)

@@ -31,7 +31,7 @@ type head struct {
 // line has arrived, or once it is known to be bad.
 func (s *Server) parse(x *Exchange) (complete bool, bad *headError) {
 	h := head{forwarding: forwarding{server: s, proxied: s.trusts(x.remote)}}
-	x.headOnly, x.UserAgent, x.Host = false, nil, 0
+	x.headOnly, x.UserAgent, x.Host, x.Mirrored = false, nil, 0, false
 	// RFC 9112 section 2.2 lets empty lines precede a request.
 	line, rest, found := cutLine(bytes.TrimLeft(x.in, "\r\n"))
 	if found {
@@ -114,6 +114,8 @@ func (h *head) parseHeader(x *Exchange, line []byte) *headError {
 	case is(name, "Host"):
 		h.hosts++
 		x.Host = crc32.ChecksumIEEE(bytes.TrimSpace(value))
+	case is(name, "Lanternhold-Mirror"):
+		x.Mirrored = true
 	default:
 		h.forwarding.parseHeader(name, value)
 	}

@@ -34,8 +34,3 @@ func TestKnownBugAnOverloadedHTTPSPortResetsInPlaceOfAnswering(t *testing.T) {
 	all.Wait()
 	knownbug.Expect(t, unanswered.Load() == 0, "%d of %d clients got no answer", unanswered.Load(), clients)
 }
-
-func TestKnownBugAnIdleTLSClientThatHangsUpLooksLate(t *testing.T) {
-	wait := waitAfterHangUp(t, "a handshake", "a request and an alert")
-	knownbug.Expect(t, wait < unread/2, "a request that has just come has waited for %v", wait)
-}

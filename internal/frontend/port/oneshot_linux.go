@@ -128,7 +128,7 @@ func (s *Server) receive(fd int, x *Exchange) {
 		n, _ := socket.Read(fd, p) // a stream meets any error again
 		return n
 	})
-	x.Delay = unreadFor(fd, false)
+	x.Delay = unreadFor(fd)
 	if !s.isOneShot(fd, x) {
 		go s.adopt(fd, x).serve()
 		return
@@ -167,15 +167,36 @@ func (s *Server) sendOneShot(x *Exchange) {
 		response = x.Body
 	}
 	n, errno := socket.SendLast(x.socket, response)
-	if n < len(response) && (errno == 0 || errno == unix.EAGAIN) {
-		c := s.adopt(x.socket, x)
-		go func() {
-			defer c.close()
-			c.write(response[n:])
-		}()
+	unsent := n < len(response) && (errno == 0 || errno == unix.EAGAIN)
+	if !unsent {
+		socket.CloseWrite(x.socket)
+	}
+	if !unsent && !socket.HasUnread(x.socket) {
+		s.release(x.socket, x)
 		return
 	}
-	s.release(x.socket, x)
+	c := s.adopt(x.socket, x)
+	go func() {
+		defer c.close()
+		if !unsent || c.write(response[n:]) {
+			c.linger()
+		}
+	}()
+}
+
+// closeWrite ends what this side sends, beneath any TLS.
+func (c *stream) closeWrite() { c.control(socket.CloseWrite) }
+
+func (c *stream) control(use func(fd int)) {
+	file, _ := c.socket.(*os.File)
+	control(file, use)
+}
+
+// control calls use with a socket's descriptor, unless it is closed.
+func control(file *os.File, use func(fd int)) {
+	if raw, err := file.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { use(int(fd)) })
+	}
 }
 
 func (s *Server) release(fd int, x *Exchange) {

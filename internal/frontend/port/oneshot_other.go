@@ -43,6 +43,12 @@ func (s *Server) serveConn(conn net.Conn) {
 	c.serve()
 }
 
+func (c *stream) closeWrite() {
+	if conn, ok := c.socket.(*net.TCPConn); ok {
+		_ = conn.CloseWrite() // the read fails too
+	}
+}
+
 // unreadFor is known only on Linux.
 func (*stream) unreadFor() time.Duration { return 0 }
 

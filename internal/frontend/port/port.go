@@ -5,8 +5,8 @@
 // costs more than the rest of the announce. So there are two ways through, which
 // share one parser and one Exchange:
 //
-//   - On Linux a plain request that arrives whole and asks to close takes five
-//     system calls (accept, read, its age, send, close) and no goroutine: see oneshot_linux.go.
+//   - On Linux a plain request that arrives whole and asks to close takes seven system calls
+//     (accept, read, its age, send, shutdown, a look for late bytes, close) and no goroutine: see oneshot_linux.go.
 //     Over TLS it first waits in a queue for a handshake: see tls_loop_linux.go.
 //   - Everything else (keep-alive, slow clients, other systems) gets a
 //     goroutine: see stream.go.
@@ -70,6 +70,8 @@ type Server struct {
 	floods      *floods
 	handshakes  handshakeCounts
 	intake      intake
+	// idleCheckEvery is a time.Duration; see CheckIdleEvery.
+	idleCheckEvery atomic.Int64
 
 	stopAccepting func()
 	acceptors     sync.WaitGroup
@@ -126,6 +128,10 @@ func (s *Server) Status() Status {
 // Throttle decides how many new connections to take, given the round trip to the nearest other
 // node. It should be called at the interval throttle.Every. Only Linux throttles.
 func (s *Server) Throttle(nodeTrip time.Duration) { s.intake.adapt(nodeTrip) }
+
+// CheckIdleEvery has the port make sure so often that nothing has come on an idle TLS connection. The Delay
+// of a client that hangs up is overstated by up to that much. Without a call it is IdleTimeout.
+func (s *Server) CheckIdleEvery(every time.Duration) { s.idleCheckEvery.Store(int64(every)) }
 
 // Close stops accepting, and returns once every request that was read is answered.
 func (s *Server) Close() {

@@ -3,6 +3,7 @@ package port
 import (
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -26,6 +27,8 @@ type Relay struct {
 	finished  chan *Exchange
 	closing   chan struct{}
 	nodeTrips chan time.Duration
+	// idleCheckEvery is a time.Duration, which goes with each batch of replies.
+	idleCheckEvery atomic.Int64
 
 	// heard is when the last batch was sent. The Forwarder was last silent from pausedAt to resumedAt.
 	heard, pausedAt, resumedAt time.Time
@@ -68,6 +71,9 @@ func (r *Relay) Throttle(nodeTrip time.Duration) {
 	}
 }
 
+// CheckIdleEvery is Server.CheckIdleEvery for the Forwarder's port. It takes effect with the next reply or Throttle.
+func (r *Relay) CheckIdleEvery(every time.Duration) { r.idleCheckEvery.Store(int64(every)) }
+
 // Run handles the requests from conn until that ends, and returns why it did.
 func (r *Relay) Run(conn io.ReadWriter) error {
 	ended := make(chan struct{})
@@ -92,6 +98,7 @@ func (r *Relay) receive(c *codec.Coder) {
 		x.in = append(append(x.in[:0], x.Target...), x.UserAgent...)
 		x.Target, x.UserAgent = x.in[:len(x.Target):len(x.Target)], x.in[len(x.Target):]
 		x.Arrived, x.Body, x.finished, x.floods, x.limited = sent.Add(-age), x.Body[:0], r.finished, nil, false
+		x.Location = x.Location[:0]
 		// What the Forwarder found on waking may have lain in the kernel all through its pause.
 		if x.Arrived.Add(-x.Delay).Before(r.resumedAt.Add(FlushTime)) {
 			x.Delay = max(x.Delay, x.Arrived.Sub(r.pausedAt))
@@ -133,10 +140,11 @@ func (r *Relay) reply(to io.Writer, ended <-chan struct{}) {
 		case <-ended:
 			return
 		}
+		header.idleCheckEvery = time.Duration(r.idleCheckEvery.Load())
 		w.begin()
 		header.Code(&w.Coder)
 		for ; x != nil; x = w.next(r.finished) {
-			reply = relayedReply{id: x.relayID, status: x.status, limited: x.limited, body: x.Body}
+			reply = relayedReply{id: x.relayID, status: x.status, limited: x.limited, body: x.Body, location: x.Location}
 			reply.Code(&w.Coder)
 			exchanges.Put(x)
 		}

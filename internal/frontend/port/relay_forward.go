@@ -44,6 +44,7 @@ func (f *Forwarder) Run(conn io.ReadWriter) error {
 		ended <- readBatches(conn, func(c *codec.Coder) {
 			var header repliesHeader
 			header.Code(c)
+			f.server.CheckIdleEvery(header.idleCheckEvery)
 			if header.throttles {
 				f.server.Throttle(header.nodeTrip)
 			}
@@ -112,6 +113,6 @@ func (f *Forwarder) answer(c *codec.Coder, reply *relayedReply) {
 	if reply.limited {
 		x.Limited()
 	}
-	x.Body = append(x.Body, reply.body...)
+	x.Body, x.Location = append(x.Body, reply.body...), append(x.Location, reply.location...)
 	x.Finish(reply.status)
 }

@@ -62,6 +62,7 @@ func (x *Exchange) codeRequest(c *codec.Coder, age *time.Duration) {
 	codec.Addr(c, &x.From)
 	codec.Uint(c, &x.Host)
 	codec.String(c, &x.ProxyFault)
+	codec.Bool(c, &x.Mirrored)
 	codec.Borrowed(c, &x.Target)
 	codec.Borrowed(c, &x.UserAgent)
 }
@@ -72,12 +73,15 @@ type repliesHeader struct {
 	// throttles is set if the port should call Throttle with nodeTrip.
 	throttles bool
 	nodeTrip  time.Duration
+	// idleCheckEvery is for CheckIdleEvery.
+	idleCheckEvery time.Duration
 }
 
 func (h *repliesHeader) Code(c *codec.Coder) {
 	codec.Bool(c, &h.closing)
 	codec.Bool(c, &h.throttles)
 	codec.Int(c, &h.nodeTrip)
+	codec.Int(c, &h.idleCheckEvery)
 }
 
 // relayedReply is a finished Exchange on its way back.
@@ -85,7 +89,8 @@ type relayedReply struct {
 	id      uint64
 	status  int
 	limited bool
-	body    []byte // points into the batch
+	// These point into the batch.
+	body, location []byte
 }
 
 func (r *relayedReply) Code(c *codec.Coder) {
@@ -93,6 +98,7 @@ func (r *relayedReply) Code(c *codec.Coder) {
 	codec.Int(c, &r.status)
 	codec.Bool(c, &r.limited)
 	codec.Borrowed(c, &r.body)
+	codec.Borrowed(c, &r.location)
 }
 
 // systemClock is a monotonic clock that, unlike Go's, two processes can compare.

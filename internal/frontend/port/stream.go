@@ -2,14 +2,15 @@ package port
 
 import (
 	"container/list"
+	"crypto/tls"
 	"io"
 	"net/http"
 	"slices"
 	"time"
 )
 
-// A refused request may still be arriving. Closing on unread bytes would reset the
-// connection and lose the reply, so they are read and dropped within these limits.
+// More may follow a connection's last request: the rest of a refused one, or a stray line. Closing on unread
+// bytes would reset the connection and lose the reply, so they are read and dropped within these limits.
 const (
 	lingerTime     = time.Second
 	lingerBytesMax = 4 << 20
@@ -48,14 +49,12 @@ func (c *stream) serve() {
 		if !c.write(x.response()) {
 			return
 		}
-		if bad != nil {
-			c.linger()
-		}
 		if !x.keepAlive {
+			c.linger()
 			return
 		}
 		// A pipelined request keeps the arrival time and the delay of the one before it.
-		x.in, x.Body = x.in[:copy(x.in, x.in[x.headBytes:])], x.Body[:0]
+		x.in, x.Body, x.Location = x.in[:copy(x.in, x.in[x.headBytes:])], x.Body[:0], x.Location[:0]
 	}
 }
 
@@ -98,6 +97,10 @@ func (c *stream) write(data []byte) bool {
 }
 
 func (c *stream) linger() {
+	if encrypted, ok := c.wire.(*tls.Conn); ok {
+		_ = encrypted.CloseWrite() // the read fails too
+	}
+	c.closeWrite()
 	_ = c.wire.SetDeadline(time.Now().Add(lingerTime))
 	_, _ = io.CopyN(io.Discard, c.wire, lingerBytesMax)
 }

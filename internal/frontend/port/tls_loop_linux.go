@@ -49,6 +49,8 @@ type handshakeLoop struct {
 	suspended map[int32]*list.Element // by descriptor
 	byAge     list.List               // of *handshake, oldest first
 	spares    []*handshake
+	// quietAt is a time at which no suspended handshake that is still waiting had anything to read.
+	quietAt time.Time
 }
 
 // handshake is a coroutine, and the connection that it serves now.
@@ -87,12 +89,16 @@ func (l *handshakeLoop) run(ctx context.Context) {
 	defer l.close()
 	events := make([]unix.EpollEvent, 256)
 	for ctx.Err() == nil {
-		turnEnd := time.Now().Add(sliceTime)
-		ready, _ := unix.EpollWait(l.epoll, events, 0)
+		turnStart := time.Now()
+		turnEnd := turnStart.Add(sliceTime)
+		ready, err := unix.EpollWait(l.epoll, events, 0)
 		for _, event := range events[:max(ready, 0)] {
 			if element := l.suspended[event.Fd]; element != nil {
 				l.advance(element)
 			}
+		}
+		if err == nil && ready < len(events) {
+			l.quietAt = turnStart
 		}
 		now := time.Now()
 		l.abandon(now.Add(-HeadTimeout))
@@ -201,17 +207,24 @@ func (l *handshakeLoop) advance(element *list.Element) {
 // serve runs in the coroutine. As on a plain port, anything but a one-shot request becomes a stream.
 func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 	s, change := l.server, unix.EPOLL_CTL_ADD
-	c := &tlsSocket{fd: h.fd, await: func(events uint32) bool {
+	c := &tlsSocket{server: s, fd: h.fd}
+	c.await = func(events uint32) bool {
 		if h.abandoned {
 			return false
 		}
 		err := unix.EpollCtl(l.epoll, change, h.fd, &unix.EpollEvent{Events: events | unix.EPOLLONESHOT, Fd: int32(h.fd)})
 		change = unix.EPOLL_CTL_MOD
-		return err == nil && suspend(false) && !h.abandoned
-	}}
+		// Only a turn that began after this one has looked at this connection.
+		suspendedAt := time.Now()
+		resumed := err == nil && suspend(false) && !h.abandoned
+		if events == unix.EPOLLIN && l.quietAt.After(suspendedAt) {
+			c.emptyAt = l.quietAt
+		}
+		return resumed
+	}
 	c.conn = tls.Server(c, s.config.TLS)
 	x := s.newExchange(h.remote)
-	helloAt := time.Now().Add(-unreadFor(h.fd, false))
+	helloAt := time.Now().Add(-unreadFor(h.fd))
 	if err := c.conn.Handshake(); err == nil {
 		s.handshakes.Completed.Add(1)
 		shaken := time.Now()
@@ -220,7 +233,7 @@ func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 			return n
 		})
 		// A client may connect ahead of its request, and that time does not count.
-		x.Delay = max(shaken.Sub(helloAt), shaken.Sub(h.at)) + min(unreadFor(h.fd, true), x.Arrived.Sub(shaken))
+		x.Delay = max(shaken.Sub(helloAt), shaken.Sub(h.at)) + min(requestUnreadFor(h.fd, c.emptyAt), x.Arrived.Sub(shaken))
 	} else {
 		s.handshakes.Failed.Add(1)
 	}

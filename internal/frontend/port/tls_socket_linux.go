@@ -1,7 +1,9 @@
 package port
 
 import (
+	"cmp"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -15,8 +17,9 @@ import (
 // tlsSocket is the net.Conn beneath crypto/tls. While await is set it belongs to a
 // handshake loop. After that it either seals one reply, or reads and writes a stream's file.
 type tlsSocket struct {
-	fd   int
-	conn *tls.Conn
+	server *Server
+	fd     int
+	conn   *tls.Conn
 
 	// await suspends the handshake until one of the epoll events. False means give up.
 	await func(events uint32) bool
@@ -24,6 +27,10 @@ type tlsSocket struct {
 	wrote  bool
 	file   *os.File
 	sealed []byte
+
+	// emptyAt is a time before which no unread byte came.
+	emptyAt      time.Time
+	readDeadline time.Time // the stream's
 }
 
 // seal appends to out the encrypted reply and close_notify, so that they share a packet with the FIN.
@@ -36,7 +43,7 @@ func (c *tlsSocket) seal(out, reply []byte) []byte {
 
 func (c *tlsSocket) Read(p []byte) (int, error) {
 	if c.file != nil {
-		return c.file.Read(p)
+		return c.readFile(p)
 	}
 	for empty := c.wrote; !empty || c.await(unix.EPOLLIN); empty = true {
 		c.wrote = false
@@ -50,6 +57,29 @@ func (c *tlsSocket) Read(p []byte) (int, error) {
 		acknowledgeNow(c.fd)
 	}
 	return 0, io.EOF
+}
+
+// readFile waits for data, and renews emptyAt meanwhile.
+func (c *tlsSocket) readFile(p []byte) (int, error) {
+	for {
+		wakeAt := time.Now().Add(cmp.Or(time.Duration(c.server.idleCheckEvery.Load()), IdleTimeout))
+		last := !wakeAt.Before(c.readDeadline)
+		if last {
+			wakeAt = c.readDeadline
+		}
+		_ = c.file.SetReadDeadline(wakeAt) // on a closed connection the read fails too
+		n, err := c.file.Read(p)
+		if last || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return n, err
+		}
+		// A time-out does not show that nothing has come, since the process may have been paused.
+		now := time.Now()
+		control(c.file, func(fd int) {
+			if !socket.HasUnread(fd) {
+				c.emptyAt = now
+			}
+		})
+	}
 }
 
 func (c *tlsSocket) Write(p []byte) (sent int, err error) {
@@ -82,8 +112,16 @@ func (c *tlsSocket) SetWriteDeadline(t time.Time) error {
 
 // Only a stream calls the rest.
 
-func (c *tlsSocket) Close() error                      { return c.file.Close() }
-func (c *tlsSocket) SetDeadline(t time.Time) error     { return c.file.SetDeadline(t) }
-func (c *tlsSocket) SetReadDeadline(t time.Time) error { return c.file.SetReadDeadline(t) }
-func (c *tlsSocket) LocalAddr() net.Addr               { return &net.TCPAddr{} }
-func (c *tlsSocket) RemoteAddr() net.Addr              { return &net.TCPAddr{} }
+func (c *tlsSocket) SetDeadline(t time.Time) error {
+	c.readDeadline = t
+	return c.file.SetWriteDeadline(t)
+}
+
+func (c *tlsSocket) SetReadDeadline(t time.Time) error {
+	c.readDeadline = t
+	return nil
+}
+
+func (c *tlsSocket) Close() error         { return c.file.Close() }
+func (c *tlsSocket) LocalAddr() net.Addr  { return &net.TCPAddr{} }
+func (c *tlsSocket) RemoteAddr() net.Addr { return &net.TCPAddr{} }

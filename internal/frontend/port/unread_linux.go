@@ -1,7 +1,7 @@
 package port
 
 import (
-	"os"
+	"crypto/tls"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
@@ -11,14 +11,22 @@ import (
 const shortestUnread = 100 * time.Millisecond
 
 // unreadFor returns how long a connection's latest data has lain in the kernel, however this process was
-// paused or starved meanwhile. A TLS client that hangs up sends an alert, which hides when its request
-// came. That was after this side last sent anything.
-func unreadFor(fd int, encrypted bool) time.Duration {
+// paused or starved meanwhile.
+func unreadFor(fd int) time.Duration { return noticeable(socket.SilenceOf(fd).SinceReceived) }
+
+// requestUnreadFor is unreadFor for a request over TLS. A client that hangs up sends an alert, which hides
+// when its request came. That was after this side last sent anything, and after it last found nothing
+// to read, which was at emptyAt.
+func requestUnreadFor(fd int, emptyAt time.Time) time.Duration {
 	silence := socket.SilenceOf(fd)
 	wait := silence.SinceReceived
-	if encrypted && silence.HungUp {
-		wait = max(wait, silence.SinceSent)
+	if silence.HungUp {
+		wait = max(wait, min(silence.SinceSent, time.Since(emptyAt)))
 	}
+	return noticeable(wait)
+}
+
+func noticeable(wait time.Duration) time.Duration {
 	if wait < shortestUnread {
 		return 0
 	}
@@ -26,9 +34,13 @@ func unreadFor(fd int, encrypted bool) time.Duration {
 }
 
 func (c *stream) unreadFor() (wait time.Duration) {
-	file, _ := c.socket.(*os.File)
-	if raw, err := file.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { wait = unreadFor(int(fd), c.server.config.TLS != nil) }) // it fails once the connection is closed
-	}
+	c.control(func(fd int) {
+		if encrypted, ok := c.wire.(*tls.Conn); ok {
+			beneath, _ := encrypted.NetConn().(*tlsSocket)
+			wait = requestUnreadFor(fd, beneath.emptyAt)
+		} else {
+			wait = unreadFor(fd)
+		}
+	})
 	return wait
 }

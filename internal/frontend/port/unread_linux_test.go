@@ -8,9 +8,12 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/socket"
 )
 
 const (
@@ -154,11 +157,129 @@ func waitAfterHangUp(t *testing.T, first, last string) time.Duration {
 		t.Fatal(err)
 	}
 	defer file.Close()
-	return unreadFor(int(file.Fd()), true)
+	return requestUnreadFor(int(file.Fd()), time.Time{})
 }
 
 func TestTheAlertOfAClientThatHangsUpDoesNotMakeItsRequestNew(t *testing.T) {
 	if wait := waitAfterHangUp(t, "a request", "an alert"); wait < unread/2 {
 		t.Errorf("after %v in the kernel its wait is %v", unread, wait)
+	}
+}
+
+// hangUpConn sends what is written after hold in one packet with the FIN, so that the port finds the client gone.
+type hangUpConn struct {
+	net.Conn
+	held []byte
+	hold bool
+}
+
+func (c *hangUpConn) Write(p []byte) (int, error) {
+	if !c.hold {
+		return c.Conn.Write(p)
+	}
+	c.held = append(c.held, p...)
+	return len(p), nil
+}
+
+func (c *hangUpConn) Close() error {
+	raw, err := c.Conn.(*net.TCPConn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	return errors.Join(raw.Control(func(fd uintptr) { socket.SendLast(int(fd), c.held) }), c.Conn.Close())
+}
+
+func TestAnIdleTLSClientThatHangsUpIsNotLate(t *testing.T) {
+	for _, idle := range []string{"after its handshake", "after a reply"} {
+		t.Run(idle, func(t *testing.T) {
+			p := delayPort{t: t, delays: make(chan time.Duration, 1)}
+			p.tlsPort = listenTLS(t, Config{}, func(x *Exchange) {
+				if string(x.Target) == "/last" {
+					p.delays <- x.Delay
+				}
+				echo(x)
+			}, func() {})
+			p.CheckIdleEvery(unread / 8)
+			beneath := &hangUpConn{Conn: dial(t, p.Server).Conn}
+			conn := p.wrap(beneath).(*tls.Conn)
+			began := time.Now()
+			if err := conn.Handshake(); err != nil {
+				t.Fatal(err)
+			}
+			handshake := time.Since(began)
+			if idle == "after a reply" {
+				p.write(conn, keptRequest)
+				client{conn, bufio.NewReader(conn)}.expect(t, http.StatusOK, "/kept")
+			}
+			time.Sleep(2 * unread)
+			sent := time.Now()
+			beneath.hold = true
+			p.write(conn, lastRequest)
+			_ = conn.Close()
+			if delay := p.delay(); delay > handshake+time.Since(sent)+unread/2 {
+				t.Errorf("a request that was sent %v ago has a delay of %v", time.Since(sent), delay)
+			}
+		})
+	}
+}
+
+// The held handler stands in for a pause, during which the loop must not take the connection for empty.
+func TestATLSClientThatHangsUpDuringAPauseIsLate(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // for a single loop
+	held, released := make(chan struct{}), make(chan struct{})
+	p := delayPort{t: t, delays: make(chan time.Duration, 1)}
+	p.tlsPort = listenTLS(t, Config{}, func(x *Exchange) {
+		if string(x.Target) == "/last" {
+			p.delays <- x.Delay
+		} else {
+			close(held)
+			<-released
+		}
+		echo(x)
+	}, func() {})
+	p.CheckIdleEvery(unread / 8)
+	conn := p.connect(t, tls.VersionTLS12)
+	if err := conn.Handshake(); err != nil {
+		t.Fatal(err)
+	}
+	p.send(t, tls.VersionTLS13, "GET /first HTTP/1.0\r\n\r\n")
+	<-held
+	p.write(conn, lastRequest)
+	time.Sleep(unread)
+	_ = conn.Close()
+	close(released)
+	if delay := p.delay(); delay < unread/2 {
+		t.Errorf("after %v in the kernel its delay is %v", unread, delay)
+	}
+}
+
+func TestBytesAfterALastRequestDoNotCostTheReply(t *testing.T) {
+	for _, scheme := range []string{"http", "https"} {
+		for name, parts := range map[string][]string{"at once": {lastRequest}, "in two parts": {lastRequest[:5], lastRequest[5:]}} {
+			t.Run(scheme+" "+name, func(t *testing.T) {
+				read, strayed := make(chan struct{}), make(chan struct{})
+				handler := func(x *Exchange) {
+					close(read)
+					go func() { <-strayed; echo(x) }()
+				}
+				p := delayPort{t: t}
+				if scheme == "http" {
+					p.Server = listen(t, Config{}, handler)
+				} else {
+					p.tlsPort = listenTLS(t, Config{}, handler, func() {})
+				}
+				conn := p.wrap(dial(t, p.Server).Conn)
+				for i, part := range parts {
+					time.Sleep(time.Duration(i) * 20 * time.Millisecond)
+					p.write(conn, part)
+				}
+				<-read
+				p.write(conn, "\r\n")
+				close(strayed)
+				if reply, err := io.ReadAll(conn); err != nil || !strings.HasSuffix(string(reply), "/last") {
+					t.Errorf("got %q and %v", reply, err)
+				}
+			})
+		}
 	}
 }

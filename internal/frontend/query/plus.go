@@ -18,7 +18,7 @@ func ResolveAnnounce(raw []byte, a *model.Announce, known func(model.InfoHash) b
 	var spaced model.Announce
 	_, err := Announce(withSpaces(raw), a.Addr.Addr(), &spaced)
 	if err == nil && known(spaced.InfoHash) {
-		*a = spaced
+		a.InfoHash, a.PeerID, a.Key = spaced.InfoHash, spaced.PeerID, spaced.Key
 	}
 }
 

@@ -47,12 +47,15 @@ const (
 	fieldNoPeerID
 	fieldCryptoPort
 	fieldTrackerID
+	fieldTicket
+	fieldPasskey
+	fieldTorrentPass
 	fieldCount
 )
 
 var fieldNames = [fieldCount]string{
 	"info_hash", "peer_id", "port", "uploaded", "downloaded", "left", "event", "seq",
-	"key", "corrupt", "numwant", "compact", "no_peer_id", "cryptoport", "trackerid",
+	"key", "corrupt", "numwant", "compact", "no_peer_id", "cryptoport", "trackerid", "ticket", "passkey", "torrent_pass",
 }
 
 // fieldNamed returns fieldCount for a parameter that the tracker ignores.
@@ -72,16 +75,25 @@ func (f field) fail(problem string) error { return &FieldError{Field: fieldNames
 // values holds each field's text, still escaped. An absent field is nil.
 type values [fieldCount][]byte
 
-// nextPair cuts the first name=value off a query. The value is never nil.
+// binary reports whether clients may leave any byte of the field's value unescaped.
+func (f field) binary() bool { return f == fieldInfoHash || f == fieldPeerID || f == fieldKey }
+
+// nextPair cuts the first name=value off a query. The value is never nil. Given a URL that has a query,
+// some clients go on with a second '?', so outside a binary value that ends a pair too.
 func nextPair(raw []byte) (f field, value, rest []byte) {
-	pair := raw
-	if end := bytes.IndexByte(raw, '&'); end >= 0 {
-		pair, rest = raw[:end], raw[end+1:]
+	end := 0
+	for end < len(raw) && raw[end] != '=' && raw[end] != '&' && raw[end] != '?' {
+		end++
 	}
-	if equals := bytes.IndexByte(pair, '='); equals >= 0 {
-		return fieldNamed(pair[:equals]), pair[equals+1:], rest
+	f, value = fieldNamed(raw[:end]), raw[:0]
+	if end < len(raw) && raw[end] == '=' {
+		value, _, _ = bytes.Cut(raw[end+1:], []byte("&"))
+		if !f.binary() {
+			value, _, _ = bytes.Cut(value, []byte("?"))
+		}
+		end += 1 + len(value)
 	}
-	return fieldNamed(pair), pair[:0], rest
+	return f, value, raw[min(end+1, len(raw)):]
 }
 
 func (v *values) split(raw []byte) error {
@@ -121,8 +133,9 @@ func Announce(raw []byte, from netip.Addr, a *model.Announce) (compact bool, err
 	event, _ := unescape(&buf, v[fieldEvent])
 	a.Event = model.ParseEvent(event)
 	if trackerID, _ := unescape(&buf, v[fieldTrackerID]); len(trackerID) > 0 {
-		a.TrackerID = model.ParseTrackerID(trackerID)
+		a.TrackerID, a.Echo = model.ParseTrackerID(trackerID), model.ParseReceipt(trackerID)
 	}
+	a.Ticket = v.receipt(fieldTicket)
 	a.NumWant = uint16(min(decimalOr(v[fieldNumWant], NumWantDefault), model.NumWantMax))
 	if a.Event == model.EventStopped {
 		a.NumWant = 0
@@ -186,6 +199,12 @@ func (v *values) counters(a *model.Announce) (err error) {
 		}
 	}
 	return nil
+}
+
+func (v *values) receipt(f field) model.Receipt {
+	var buf [valueBytesMax]byte
+	text, _ := unescape(&buf, v[f])
+	return model.ParseReceipt(text)
 }
 
 func (v *values) required(f field, limit int64, problem string) (int64, error) {

@@ -3,10 +3,12 @@ package query
 import (
 	"bytes"
 	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// valueBytesMax bounds a decoded name or value. The longest usable one has 20 bytes.
-const valueBytesMax = 64
+// valueBytesMax bounds a decoded name or value. The longest usable one is a receipt.
+const valueBytesMax = model.ReceiptTextMax
 
 // unescape decodes percent escapes, into buf if there are any. It fails on a
 // broken escape, and on an escaped value that does not fit.

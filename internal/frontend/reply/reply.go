@@ -38,8 +38,10 @@ func Announce(dst []byte, r *model.AnnounceReply, compact bool) []byte {
 	} else if dst = appendString(dst, r.Peers4); len(r.Peers6) > 0 {
 		dst = appendString(append(dst, "6:peers6"...), r.Peers6)
 	}
-	if r.TrackerID.Chain != 0 {
-		var text [model.TrackerIDTextMax]byte
+	var text [max(model.ReceiptTextMax, model.TrackerIDTextMax)]byte
+	if !r.Receipt.Empty() {
+		dst = appendString(append(dst, "10:tracker id"...), r.Receipt.Append(text[:0]))
+	} else if r.TrackerID.Chain != 0 {
 		dst = appendString(append(dst, "10:tracker id"...), r.TrackerID.Append(text[:0]))
 	}
 	return append(dst, 'e')

@@ -47,7 +47,7 @@ func Send(fd int, data []byte) (int, unix.Errno) {
 	return transfer(unix.SYS_SENDTO, fd, data, unix.MSG_NOSIGNAL)
 }
 
-// SendLast is Send for data that Close follows. The kernel holds the last packet
+// SendLast is Send for data that CloseWrite follows. The kernel holds the last packet
 // back, so that it carries the FIN too.
 func SendLast(fd int, data []byte) (int, unix.Errno) {
 	return transfer(unix.SYS_SENDTO, fd, data, unix.MSG_NOSIGNAL|unix.MSG_MORE)
@@ -59,6 +59,16 @@ func transfer(call uintptr, fd int, buf []byte, flags uintptr) (int, unix.Errno)
 		return 0, errno
 	}
 	return int(n), 0
+}
+
+// CloseWrite sends all that is held back, and the FIN.
+func CloseWrite(fd int) { _, _, _ = unix.RawSyscall(unix.SYS_SHUTDOWN, uintptr(fd), unix.SHUT_WR, 0) }
+
+// HasUnread reports whether bytes have arrived that nobody has read.
+func HasUnread(fd int) bool {
+	var first [1]byte
+	n, _ := transfer(unix.SYS_RECVFROM, fd, first[:], unix.MSG_PEEK)
+	return n > 0
 }
 
 // Close releases the descriptor, which Linux does even when it reports an error.

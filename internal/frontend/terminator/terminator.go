@@ -112,6 +112,11 @@ func (t *Terminator) Status() port.Status { return t.current.Load().relay.Status
 // Throttle is port.Server's.
 func (t *Terminator) Throttle(nodeTrip time.Duration) { t.current.Load().relay.Throttle(nodeTrip) }
 
+// CheckIdleEvery is port.Server.CheckIdleEvery for the present process.
+func (t *Terminator) CheckIdleEvery(every time.Duration) {
+	t.current.Load().relay.CheckIdleEvery(every)
+}
+
 // Close stops accepting, and returns once every request that was read is answered.
 func (t *Terminator) Close() {
 	t.stop()

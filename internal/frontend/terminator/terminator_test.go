@@ -267,3 +267,20 @@ func TestASilentChildIsNotServingAndIsReplaced(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestARedirectCrossesTheRelayAndLeavesNothingBehind(t *testing.T) {
+	f := start(t, func(x *port.Exchange) {
+		if string(x.Target) == "/first" {
+			x.Location = append(x.Location, "?ticket=1"...)
+		}
+		x.Finish(http.StatusFound)
+	})
+	for range 20 {
+		if reply := f.get("/first"); !strings.Contains(reply, "\r\nLocation: ?ticket=1\r\n") {
+			t.Fatalf("got %q", reply)
+		}
+		if reply := f.get("/second"); strings.Contains(reply, "Location") || !strings.HasPrefix(reply, "HTTP/1.1 302") {
+			t.Fatalf("got %q", reply)
+		}
+	}
+}

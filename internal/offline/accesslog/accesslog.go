@@ -108,12 +108,13 @@ func (c *Converter) add(e *entry) error {
 	}
 	line := trace.Line{Type: trace.TypeAnnounce, AtMs: e.atMs}
 	a := &line.Announce
-	passkeys := slices.Concat(passkeyParameter.FindAllSubmatch(rawQuery, -1), passkeySegment.FindAllSubmatch(path, -1))
+	passkeys := passkeySegment.FindAllSubmatch(path, -1)
+	if match := passkeyValue.FindSubmatch(query.PasskeyParameter(rawQuery)); match != nil {
+		passkeys = slices.Insert(passkeys, 0, match)
+	}
 	if len(passkeys) == 0 {
 		return errors.New("passkey: must be 32 letters or digits, in the path or in passkey=")
 	}
-	// Given announce.php?passkey=K, some clients go on with a second '?'.
-	rawQuery = bytes.Replace(rawQuery, []byte("?info_hash="), []byte("&info_hash="), 1)
 	if _, err := query.Announce(rawQuery, e.from, a); err != nil {
 		return err
 	}
@@ -136,12 +137,11 @@ func (c *Converter) add(e *entry) error {
 	return nil
 }
 
-// Other trackers' URLs have more forms than the announce port's: a prefix, a script, or
-// the passkey as a parameter. A path may also begin with a scheme and a host.
+// Other trackers' URLs may have the passkey in any segment. A path may also begin with a scheme and a host.
 var (
-	announcePath     = regexp.MustCompile(`/announce(\.php)?(/|$)`)
-	passkeySegment   = regexp.MustCompile(`/([0-9A-Za-z]{32})\b`)
-	passkeyParameter = regexp.MustCompile(`(?:^|&)(?:passkey|torrent_pass)=([0-9A-Za-z]{32})\b`)
+	announcePath   = regexp.MustCompile(`/announce(\.php)?(/|$)`)
+	passkeySegment = regexp.MustCompile(`/([0-9A-Za-z]{32})\b`)
+	passkeyValue   = regexp.MustCompile(`^([0-9A-Za-z]{32})\b`)
 )
 
 // String is the summary in words.
