@@ -25,7 +25,7 @@ type fact struct {
 	line int64
 	// busyMs is, for Transmission, since when its line has echoed every id while this run had bytes, or zero.
 	busyMs        int64
-	endpoint, url uint16 // hashes; url is zero if it is not known
+	endpoint, url uint16 // hashes, or zero if not known
 	stopped       bool
 	resets        bool // the client has been seen to reset
 	echoed        bool // the request had a tracker id

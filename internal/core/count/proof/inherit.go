@@ -13,6 +13,10 @@ type Heritage struct {
 	// Paid is what had been counted, and Counter the highest counters of the run that it ends in.
 	Paid, Counter Pair
 	Left          int64
+	// Behind is the part of Paid that was counted after Counter was read.
+	Behind Pair
+	// Whole says that Paid is at least the sum of all the client's runs. Blank says that nothing but Paid is known.
+	Whole, Blank bool
 	// Stopped says that this run has ended, Resets that the client has been seen to reset, and Echoes that it has echoed an id.
 	Stopped, Resets, Echoes bool
 	// AtMs is when it was last heard, or later. Addr is from where.
@@ -23,20 +27,25 @@ type Heritage struct {
 
 // Inherit makes r a record that goes on from h. a is its client's next announce, which is yet to be observed.
 func (r *Record) Inherit(h *Heritage, a *model.Announce) {
-	*r = Record{name: h.Name, lifted: true, paid: h.Paid.plus(lift).higher(h.Counter), resets: h.Resets, currentMs: h.AtMs}
+	*r = Record{name: h.Name, lifted: !h.Whole, resets: h.Resets, currentMs: h.AtMs}
+	total := h.Paid.over(h.Behind).plus(r.origin()).higher(h.Counter)
+	r.paid = h.Paid.plus(r.origin()).higher(total)
 	if r.name == 0 {
 		r.name = nameOf(a, h.AtMs)
 	}
-	r.home, r.echoes, r.runUp = hashEndpoint(h.Addr), h.Echoes, r.paid.Up-h.Counter.Up
+	r.home, r.echoes, r.runUp = hashEndpoint(h.Addr), h.Echoes, total.Up-h.Counter.Up
 	r.latest = Reading{h.Counter.Up, h.Counter.Down, h.Left, h.Stopped, h.AtMs}
 	r.factCount, r.facts[0] = 1, fact{
-		atMs: h.AtMs, line: h.AtMs, counter: h.Counter, total: r.paid, left: h.Left, endpoint: r.home, stopped: h.Stopped,
+		atMs: h.AtMs, line: h.AtMs, counter: h.Counter, total: total, left: h.Left, endpoint: r.home, stopped: h.Stopped,
 	}
 	if habit, _ := habitOf(&a.PeerID); habit == tiered {
 		r.unheardMs = h.AtMs
 		if !h.Echoes {
 			r.facts[0].url = hashURL(a.URL)
 		}
+	}
+	if h.Blank {
+		r.facts[0] = fact{atMs: h.AtMs, line: h.AtMs, total: total}
 	}
 	if h.Seq != 0 {
 		r.numbers = numbersAfter(h.Seq, &r.latest)
@@ -46,11 +55,11 @@ func (r *Record) Inherit(h *Heritage, a *model.Announce) {
 // inheritedEcho reads a tracker id of feature level 3. What it only offered was a guess, and is left out.
 func (r *Record) inheritedEcho(a *model.Announce) (f fact, ok bool) {
 	t := &a.TrackerID
-	if !r.lifted || t.Chain != r.name {
+	if !r.Begun() || t.Chain != r.name {
 		return f, false
 	}
 	f = fact{
-		atMs: t.AtMs, line: t.AtMs, counter: Pair{t.Uploaded, t.Downloaded}, total: Pair{t.TotalUp, t.TotalDown}.plus(lift), left: t.Left,
+		atMs: t.AtMs, line: t.AtMs, counter: Pair{t.Uploaded, t.Downloaded}, total: Pair{t.TotalUp, t.TotalDown}.plus(r.origin()), left: t.Left,
 		endpoint: hashEndpoint(a.Addr), url: hashURL(a.URL), stopped: t.Stopped, resets: t.Resets, echoed: t.Renewed,
 	}
 	if t.Offered {

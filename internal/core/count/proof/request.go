@@ -84,7 +84,7 @@ func (r *Record) newRequest(a *model.Announce, nowMs int64) request {
 func hashEndpoint(addr netip.AddrPort) uint16 {
 	ip := addr.Addr().As16()
 	h := model.Mix(model.Mix(uint64(addr.Port())) + binary.BigEndian.Uint64(ip[:]))
-	return uint16(model.Mix(h + binary.BigEndian.Uint64(ip[8:])))
+	return max(1, uint16(model.Mix(h+binary.BigEndian.Uint64(ip[8:]))))
 }
 
 func hashURL(url uint32) uint16 {

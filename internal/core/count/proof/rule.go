@@ -49,7 +49,7 @@ func (q *request) shares(p *fact) bool {
 	switch {
 	case p.line == q.line:
 		return true
-	case q.habit == tiered:
+	case q.habit == tiered || p.endpoint == 0:
 		return false
 	case !q.echoed:
 		return p.endpoint == q.endpoint || q.stranger

@@ -20,7 +20,7 @@ func (r *Record) placeInTier(q *request) {
 	only, several := int64(0), false
 	for i := r.factCount - 1; i >= 0; i-- {
 		p := &r.facts[i]
-		if p.url == q.url && !r.oneName {
+		if p.url == q.url && p.endpoint != 0 && !r.oneName {
 			if r.oneName = q.mayBeAdded(p); !r.oneName {
 				q.line = p.line
 				return
