@@ -14,37 +14,49 @@ type endpoints struct {
 	v6 [18]byte
 	// leadMs is how much later the peer was heard over IPv4 than over IPv6.
 	leadMs int32
+	// silentMs is how long before the peer's last announce the later of the two was heard. It is zero
+	// unless that announce came from a narrower address, and before feature level 4.
+	silentMs int32
 }
 
 func (e *endpoints) Code(c *codec.Coder) {
 	codec.Fixed(c, e.v4[:])
 	codec.Fixed(c, e.v6[:])
 	codec.Int(c, &e.leadMs)
+	if c.AtLevel(4) {
+		codec.Int(c, &e.silentMs)
+	}
 }
 
-// hear records an announce from addr, sinceMs after the previous one. It forgets
-// the other family once that has been silent for listedMs.
-func (e *endpoints) hear(addr netip.AddrPort, sinceMs, listedMs int64) {
-	var leadMs int64
-	if ip := addr.Addr().Unmap(); ip.Is4() {
-		*(*[4]byte)(e.v4[:]) = ip.As4()
+// locate records an announce from addr, sinceMs after the previous one. It forgets an endpoint that has
+// been silent for listedMs. Until then an address does not replace one that more peers can reach,
+// since a client may announce from each of its networks.
+func (e *endpoints) locate(addr netip.AddrPort, sinceMs, listedMs int64) {
+	silent4Ms := int64(e.silentMs) + max(0, -int64(e.leadMs)) + sinceMs
+	silent6Ms := int64(e.silentMs) + max(0, int64(e.leadMs)) + sinceMs
+	if silent4Ms > listedMs {
+		e.v4 = [6]byte{}
+	}
+	if silent6Ms > listedMs {
+		e.v6 = [18]byte{}
+	}
+	switch ip := addr.Addr().Unmap(); {
+	case ip.Is4() && (!e.listens4() || scopeOf(ip) >= scopeOf(netip.AddrFrom4([4]byte(e.v4[:])))):
+		*(*[4]byte)(e.v4[:]), silent4Ms = ip.As4(), 0
 		binary.BigEndian.PutUint16(e.v4[4:], addr.Port())
-		leadMs = max(0, int64(e.leadMs)) + sinceMs
-		if leadMs > listedMs {
-			e.v6 = [18]byte{}
-		}
-	} else if ip.Is6() {
-		*(*[16]byte)(e.v6[:]) = ip.As16()
+	case ip.Is6() && (!e.listens6() || scopeOf(ip) >= scopeOf(netip.AddrFrom16([16]byte(e.v6[:])))):
+		*(*[16]byte)(e.v6[:]), silent6Ms = ip.As16(), 0
 		binary.BigEndian.PutUint16(e.v6[16:], addr.Port())
-		leadMs = min(0, int64(e.leadMs)) - sinceMs
-		if -leadMs > listedMs {
-			e.v4 = [6]byte{}
-		}
 	}
-	e.leadMs = 0
-	if e.v4 != [6]byte{} && e.v6 != [18]byte{} {
-		e.leadMs = int32(leadMs)
+	switch has4, has6 := e.v4 != [6]byte{}, e.v6 != [18]byte{}; {
+	case !has4 && !has6:
+		silent4Ms, silent6Ms = 0, 0
+	case !has4:
+		silent4Ms = silent6Ms
+	case !has6:
+		silent6Ms = silent4Ms
 	}
+	e.silentMs, e.leadMs = int32(min(silent4Ms, silent6Ms)), int32(silent6Ms-silent4Ms)
 }
 
 // A client that cannot be dialled announces port zero.
@@ -64,7 +76,7 @@ func (sw *swarm) setEndpoints(p *peer, e endpoints) {
 	switch {
 	case p.flags&flagWide != 0:
 		sw.wide[binary.LittleEndian.Uint32(p.address[:])] = e
-	case e.v6 == [18]byte{}:
+	case e.v6 == [18]byte{} && e.silentMs == 0:
 		p.address = e.v4
 	default:
 		p.flags, p.address = p.flags|flagWide, [6]byte{}
@@ -73,11 +85,11 @@ func (sw *swarm) setEndpoints(p *peer, e endpoints) {
 	}
 }
 
-// hear records that a peer announced from addr, sinceMs after its previous announce.
-func (sw *swarm) hear(i int32, addr netip.AddrPort, sinceMs, listedMs int64) {
+// locate records that a peer announced from addr, sinceMs after its previous announce.
+func (sw *swarm) locate(i int32, addr netip.AddrPort, sinceMs, listedMs int64) {
 	p := sw.edit(i)
 	e := sw.endpointsOf(p)
-	e.hear(addr, sinceMs, listedMs)
+	e.locate(addr, sinceMs, listedMs)
 	sw.setEndpoints(p, e)
 	sw.reindexAddresses(i)
 }
