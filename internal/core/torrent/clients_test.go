@@ -105,6 +105,10 @@ type request struct {
 	// line is shared by the requests that echo the same tracker ids, and is zero if none is echoed.
 	line      int
 	replyLost bool
+	// followUpLost says that the request which follows a redirect is lost, and lastReplyLost that its reply is.
+	followUpLost, lastReplyLost bool
+	// scanned says that it is replayed by somebody else, who follows redirects.
+	scanned bool
 }
 
 // client is one running program.
@@ -143,7 +147,7 @@ func (c *client) send(event model.Event) {
 	if c.rotatesKey && c.nowMs-c.keyAtMs > 600_000 {
 		c.drawKey()
 	}
-	r := request{atMs: c.nowMs, run: c.run, up: c.up, down: c.down - c.dip}
+	r := request{atMs: c.nowMs, sentAtMs: c.nowMs, run: c.run, up: c.up, down: c.down - c.dip}
 	if c.echo != never {
 		r.line = 10 * c.launch
 	}
@@ -375,11 +379,12 @@ func (n network) deliver(random *rand.Rand, sent []request, periodMs int64) (arr
 		}
 		arrived = append(arrived, r)
 		if again := r; random.IntN(100) < n.copied {
-			again.atMs += random.Int64N(900)
+			again.atMs, again.again = again.atMs+random.Int64N(900), true
 			arrived = append(arrived, again)
 		}
 		if again := r; random.IntN(100) < n.replayed {
 			again.atMs += random.Int64N([]int64{periodMs, 12 * periodMs, 140 * periodMs}[random.IntN(3)])
+			again.again = true
 			arrived = append(arrived, again)
 		}
 	}

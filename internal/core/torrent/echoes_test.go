@@ -1,8 +1,6 @@
 package torrent_test
 
 import (
-	"cmp"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -22,45 +20,6 @@ const (
 
 // patienceMs is the longest that one of those four waits for a reply.
 const patienceMs = 120_000
-
-// replies are the tracker ids that clients have read, by line.
-type replies struct {
-	keepsFirst bool
-	byLine     map[int][]model.TrackerID
-	// echoed is by request, for its copies.
-	echoed map[int]model.TrackerID
-}
-
-// exchange sends q with the last id that its client had read when it sent it.
-func (h *replies) exchange(r *rig, q *request) {
-	if h.byLine == nil {
-		h.byLine, h.echoed = map[int][]model.TrackerID{}, map[int]model.TrackerID{}
-	}
-	id, again := h.echoed[q.serial]
-	for _, read := range slices.Backward(h.byLine[q.line]) {
-		if !again && read.AtMs < epochMs+q.sentAtMs {
-			id = read
-			break
-		}
-	}
-	q.TrackerID, h.echoed[q.serial] = id, id
-	reply, err := r.announce(&q.Announce)
-	if err != nil {
-		r.Fatal(err)
-	}
-	read := !again && !q.replyLost && !q.CountOnly && q.atMs-q.sentAtMs <= patienceMs
-	if read && reply.TrackerID.Chain != 0 && (!h.keepsFirst || len(h.byLine[q.line]) == 0) {
-		h.byLine[q.line] = append(h.byLine[q.line], model.ParseTrackerID(reply.TrackerID.Append(nil)))
-	}
-}
-
-// loseReplies has draws of its own, so that a seed gives the same requests whether or not they echo.
-func (n network) loseReplies(seed uint64, arrived []request) {
-	random := rand.New(rand.NewPCG(seed, 28))
-	for i := range arrived {
-		arrived[i].replyLost = random.IntN(100) < n.lost
-	}
-}
 
 func echoingAs(echo echoing, clients ...habits) []habits {
 	clients = slices.Clone(clients)
@@ -111,7 +70,7 @@ func sentAt(i int, sec int64) mishap {
 func copyOf(original int, copies ...int) mishap {
 	return func(all []request) {
 		for _, i := range copies {
-			all[i].serial = original
+			all[i].serial, all[i].again = original, true
 		}
 	}
 }
@@ -211,21 +170,10 @@ func TestTrackerIDsTellHistoriesApart(t *testing.T) {
 	}
 }
 
-// converse sends announces that each echo the last reply, and returns the id to echo next.
-func (r *rig) converse(id model.TrackerID, prefix string, history ...said) model.TrackerID {
-	r.Helper()
-	for _, q := range requestsOf(prefix, history...) {
-		r.pass(epochMs + q.atMs - r.nowMs)
-		q.TrackerID = id
-		id = cmp.Or(r.mustAnnounce(&q.Announce).TrackerID, id)
-	}
-	return id
-}
-
 func TestTrackerIDsCarryWhatOnlyALostClusterHeard(t *testing.T) {
 	for prefix, resumedAs := range map[string]byte{libtorrent: 1, transmission: 2, transmission4: 1} {
 		lost := newHistoryRig(t)
-		id := lost.converse(model.TrackerID{}, prefix, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 1000, 0, 0})
+		id := lost.converse(trackerID{}, prefix, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 1000, 0, 0})
 		r := newHistoryRig(t)
 		if err := r.shard.Restore(lost.shard.Snapshot(nil)); err != nil {
 			t.Fatal(err)
@@ -240,9 +188,9 @@ func TestTrackerIDsCarryWhatOnlyALostClusterHeard(t *testing.T) {
 }
 
 func TestAnotherChainsTrackerIDCountsNothing(t *testing.T) {
-	id := newHistoryRig(t).converse(model.TrackerID{}, libtorrent, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 1000, 0, 0})
+	id := newHistoryRig(t).converse(trackerID{}, libtorrent, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 1000, 0, 0})
 	r := newHistoryRig(t)
-	r.converse(model.TrackerID{}, libtorrent, said{1000, 1, start, 0, 0, 0})
+	r.converse(trackerID{}, libtorrent, said{1000, 1, start, 0, 0, 0})
 	r.converse(id, libtorrent, said{2800, 1, periodic, 20, 0, 0}, said{4600, 1, periodic, 30, 0, 0})
 	if got := r.totals().uploaded; got != 30 {
 		t.Errorf("counted %d of 30", got)
@@ -257,12 +205,12 @@ func TestTrackerIDsTakeOverAtTheSwitchOfLevel(t *testing.T) {
 	}
 	for at := range history {
 		r := newSecondLevelRig(t)
-		if id := r.converse(model.TrackerID{}, libtorrent, history[:at]...); id != (model.TrackerID{}) {
+		if id := r.converse(trackerID{}, libtorrent, history[:at]...); id != (trackerID{}) {
 			t.Fatalf("level 2 has issued %+v", id)
 		}
 		r.raiseToLevel3()
-		id := r.converse(model.TrackerID{}, libtorrent, history[at:]...)
-		if got := r.totals().uploaded; got != 170 || !id.Stopped {
+		id := r.converse(trackerID{}, libtorrent, history[at:]...)
+		if got := r.totals().uploaded; got != 170 || id == (trackerID{}) {
 			t.Errorf("with the switch before announce %d: counted %d of 170, and the last id is %+v", at, got, id)
 		}
 	}
@@ -280,7 +228,7 @@ func TestAPeerThatLosesItsRecordKeepsWhatItsTrackerIDsCounted(t *testing.T) {
 		}
 	}
 	others(100)
-	id := r.converse(model.TrackerID{}, libtorrent, said{100, 1, start, 0, 0, 0}, said{400, 1, stop, 100, 0, 0}, said{410, 1, start, 0, 0, 0}, said{450, 1, periodic, 10, 0, 0})
+	id := r.converse(trackerID{}, libtorrent, said{100, 1, start, 0, 0, 0}, said{400, 1, stop, 100, 0, 0}, said{410, 1, start, 0, 0, 0}, said{450, 1, periodic, 10, 0, 0})
 	others(200)
 	r.converse(id, libtorrent, said{2200, 1, periodic, 30, 0, 0}, said{4000, 1, periodic, 50, 0, 0})
 	if got := r.totals().uploaded; got != 150 {

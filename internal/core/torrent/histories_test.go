@@ -10,7 +10,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -25,7 +24,6 @@ var (
 
 // play applies requests at their times, with a restart of the shard before the one at restartAt.
 func (r *rig) play(requests []request, restartAt int) (sum totals) {
-	var command []byte
 	heard := replies{keepsFirst: r.keepsFirstTrackerID}
 	for i := range requests {
 		if q := &requests[i]; epochMs+q.atMs-r.nowMs > torrent.OutageGapMs {
@@ -35,21 +33,16 @@ func (r *rig) play(requests []request, restartAt int) (sum totals) {
 		if i == restartAt {
 			r.restart()
 		}
-		if requests[i].line != 0 {
-			heard.exchange(r, &requests[i])
-		} else {
-			command = torrent.AppendAnnounce(command[:0], &requests[i].Announce)
-			r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, command, false)
-		}
+		redirected := heard.exchange(r, &requests[i])
 		if q := &requests[i]; *historyShown {
 			sum = sum.plus(r.totals())
 			want := reported(requests[:i+1])
 			if q.run == 0 {
 				want = told(requests[:i+1]) // it is of tiers_test.go
 			}
-			fmt.Printf("%9.1f s run %d %x key %03x %v URL %d %-9v up %d down %d left %d seq %d, echoes %.1f at %d: off by %d and %d, %d snatches\n",
+			fmt.Printf("%9.1f s run %d %x key %03x %v URL %d %-9v up %d down %d left %d seq %d, sent %.1f, copy %t, reply lost %t, redirected %t: off by %d and %d, %d snatches\n",
 				float64(q.atMs)/1000, q.run, q.PeerID[18:], q.Key%4096, q.Addr, q.URL, q.Event, q.Uploaded, q.Downloaded, q.Left, q.Seq,
-				float64(max(0, q.TrackerID.AtMs-epochMs))/1000, q.TrackerID.TotalUp,
+				float64(q.sentAtMs)/1000, q.again, q.replyLost, redirected,
 				sum.uploaded-want.uploaded, sum.downloaded-want.downloaded, sum.snatches)
 		}
 	}

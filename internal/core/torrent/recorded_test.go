@@ -75,6 +75,7 @@ func (p replay) disturb(random *rand.Rand, lines []happening, delays bool) []hap
 				}
 			}
 			lines[i].atMs += random.Int64N(latestMs - h.atMs + 1)
+			lines[i].givenUp = lines[i].atMs-h.atMs > patienceMs
 		}
 		for h.copied = true; random.IntN(4) == 0; {
 			h.atMs = lines[i].atMs + random.Int64N([]int64{graceMs, p.intervalMs, endMs}[random.IntN(3)])
@@ -105,7 +106,7 @@ func (p replay) playOn(shard *rig, lines []happening) (got replayed) {
 		Torrents: []directory.TorrentRow{{InfoHash: hashOf(1), Size: recordedSize, PieceLength: 1 << 14}},
 	}))
 	r.grantToken()
-	trackerIDs := map[int]model.TrackerID{}
+	trackerIDs := map[int]trackerID{}
 	var trace strings.Builder
 	for i, h := range lines {
 		if gapMs := epochMs + h.atMs - r.nowMs; gapMs > 0 {
@@ -125,12 +126,17 @@ func (p replay) playOn(shard *rig, lines []happening) (got replayed) {
 			r.restart()
 		}
 		if a := h.announce; h.arrives {
+			var id trackerID
 			if p.echoes {
-				a.TrackerID = trackerIDs[h.echoed]
+				id = trackerIDs[h.echoed]
 			}
-			// A client keeps its tracker id when a reply has none.
-			if reply := r.mustAnnounce(r.admit(a, h.passkey)); !h.copied {
-				trackerIDs[h.number] = cmp.Or(reply.TrackerID, a.TrackerID)
+			id.echoIn(&a)
+			reply := r.mustAnnounce(r.admit(a, h.passkey))
+			if a.Ticket = reply.Ticket; !a.Ticket.Empty() && h.isRead() {
+				reply = r.mustAnnounce(r.admit(a, h.passkey))
+			}
+			if !h.copied {
+				trackerIDs[h.number] = id.after(reply)
 			}
 			got.add(r.deliver())
 			if r.pass(0).SpentTokens {

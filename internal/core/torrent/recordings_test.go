@@ -36,6 +36,12 @@ type happening struct {
 	number, echoed, passkey int
 	announce                model.Announce
 	arrives, copied         bool
+	givenUp                 bool // it is delayed for longer than its client waits
+}
+
+// isRead reports whether h's client reads the reply, and so follows a redirect.
+func (h *happening) isRead() bool {
+	return !h.copied && !h.givenUp && !strings.HasSuffix(h.text, " unheard")
 }
 
 type recording struct {

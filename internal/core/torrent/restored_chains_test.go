@@ -1,7 +1,6 @@
 package torrent_test
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"testing"
@@ -27,7 +26,7 @@ func aPausedDownload(prefix string) []request {
 // crossing is a client whose shard is restored from a backup.
 type crossing struct {
 	*rig
-	id model.TrackerID
+	id trackerID
 	// rest is what it has yet to send, and backedUp the last that the backup has.
 	rest     []request
 	backedUp request
@@ -61,13 +60,14 @@ func eachCrossing(t *testing.T, downPercent model.Percent, check func(t *testing
 func (c *crossing) next(downPercent model.Percent) *model.Announce {
 	c.pass(epochMs + c.rest[0].atMs - c.nowMs)
 	a := c.rest[0].Announce
-	a.TrackerID, a.Terms.DownPercent = c.id, downPercent
+	a.Terms.DownPercent = downPercent
+	c.id.echoIn(&a)
 	return &a
 }
 
 func (c *crossing) send(requests int, downPercent model.Percent) {
 	for range requests {
-		c.id = cmp.Or(c.mustAnnounce(c.next(downPercent)).TrackerID, c.id)
+		c.id = c.id.after(c.mustAnnounce(c.next(downPercent)))
 		c.rest = c.rest[1:]
 	}
 }
@@ -110,8 +110,8 @@ func TestTrackerIDsCarryWhatALostClusterHeardHoweverSoonTheRestore(t *testing.T)
 	for _, prefix := range []string{libtorrent, transmission, transmission4} {
 		lost, r := newHistoryRig(t), newHistoryRig(t)
 		backedUp := []said{{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 100, 0, 0}}
-		r.converse(model.TrackerID{}, prefix, backedUp...)
-		id := lost.converse(model.TrackerID{}, prefix, append(backedUp, said{1801, 1, periodic, 1000, 0, 0})...)
+		r.converse(trackerID{}, prefix, backedUp...)
+		id := lost.converse(trackerID{}, prefix, append(backedUp, said{1801, 1, periodic, 1000, 0, 0})...)
 		r.isDownUntil(1802, true)
 		r.converse(id, prefix, said{3600, 1, periodic, 1100, 0, 0}, said{4000, 1, stop, 1200, 0, 0})
 		if got := r.totals().uploaded; got != 1200 {
@@ -129,7 +129,7 @@ func TestAnOldTrackerIDDatesNoLaterDownloadFromTheBackup(t *testing.T) {
 		"its peer id is known": {[]said{{9000, 2, start, 0, 0, 1000}, {10800, 2, periodic, 0, 400, 600}}, 400},
 	} {
 		r := newHistoryRig(t)
-		id := r.converse(model.TrackerID{}, transmission, said{0, 1, start, 0, 0, 1000}, said{1800, 1, periodic, 50, 0, 1000})
+		id := r.converse(trackerID{}, transmission, said{0, 1, start, 0, 0, 1000}, said{1800, 1, periodic, 50, 0, 1000})
 		r.restore(0, usualIntervalMs)
 		for _, s := range c.later {
 			r.converse(id, transmission, s)

@@ -36,6 +36,8 @@ type rig struct {
 	cursors torrent.Cursors
 	// keepsFirstTrackerID is a habit of the clients that play stands in for.
 	keepsFirstTrackerID bool
+	// followUps counts the redirects that they have followed.
+	followUps int
 	// record, if set, sees every command.
 	record func(atMs int64, command []byte)
 }

@@ -26,7 +26,7 @@ type said struct {
 }
 
 func (s said) request(prefix string) request {
-	r := request{atMs: 1000 * s.atSec, Announce: model.Announce{
+	r := request{atMs: 1000 * s.atSec, sentAtMs: 1000 * s.atSec, Announce: model.Announce{
 		Member: 1, InfoHash: hashOf(1), Key: 1, Addr: netip.MustParseAddrPort("198.50.0.1:6881"),
 		Event: s.event, Uploaded: s.up, Downloaded: s.down, Left: s.left, Terms: terms,
 	}}
