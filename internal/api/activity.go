@@ -15,14 +15,19 @@ const seedingReadsMax = 50
 
 // SnatchList is a page of completed downloads.
 type SnatchList struct {
+	Completeness
 	Snatches []ledger.Snatch `json:"snatches"`
 }
 
 // Snatches pages through a member's completed downloads.
 var Snatches = operation("members.snatches", "GET /v1/members/{id}/snatches", ScopeRead, "Completed downloads, oldest first, until an empty page.",
 	func(c call, r *MemberListing) (SnatchList, error) {
+		completeness, err := c.caughtUp(r.ID)
+		if err != nil {
+			return SnatchList{}, err
+		}
 		page, err := askLedger(c.Service, r.ID, ledger.Snatches, &ledger.SnatchesRequest{Member: r.ID, After: r.After})
-		return SnatchList{page}, err
+		return SnatchList{completeness, page}, err
 	})
 
 // SnatcherListing asks for a page of a torrent's snatchers.
@@ -33,6 +38,7 @@ type SnatcherListing struct {
 
 // SnatcherList is a page of the members that completed a torrent.
 type SnatcherList struct {
+	Completeness
 	Snatchers []ledger.Snatcher `json:"snatchers"`
 }
 
@@ -43,11 +49,15 @@ var Snatchers = operation("torrents.snatchers", "GET /v1/torrents/{info_hash}/sn
 		if _, err := c.torrent(r.InfoHash); err != nil {
 			return SnatcherList{}, err
 		}
+		lags, err := each(c.Layout.MemberGroups(), c.Outboxes.await)
+		if err != nil {
+			return SnatcherList{}, err
+		}
 		pages, err := callEach(c.Service, c.Layout.MemberGroups(), ledger.Snatchers, &ledger.SnatchersRequest{InfoHash: r.InfoHash, After: r.After})
 		all := slices.Concat(pages...)
 		slices.SortFunc(all, func(a, b ledger.Snatcher) int { return cmp.Compare(a.Member, b.Member) })
 		// Past one shard's page, that shard may have members that it left out.
-		return SnatcherList{all[:min(len(all), ledger.PageRowsMax)]}, err
+		return SnatcherList{leastComplete(lags), all[:min(len(all), ledger.PageRowsMax)]}, err
 	})
 
 // SeedingListing asks for a member's seeding time on one torrent, or for a page of its torrents.
@@ -65,6 +75,7 @@ type Seeding struct {
 
 // SeedingList is a page of seeding times.
 type SeedingList struct {
+	Completeness
 	Torrents []Seeding `json:"torrents"`
 }
 
@@ -72,6 +83,10 @@ type SeedingList struct {
 var MemberSeeding = operation("members.seeding", "GET /v1/members/{id}/seeding", ScopeRead,
 	"Seeding time on each torrent, by info hash, until an empty page.",
 	func(c call, r *SeedingListing) (SeedingList, error) {
+		completeness, err := c.caughtUp(r.ID)
+		if err != nil {
+			return SeedingList{}, err
+		}
 		request := ledger.StretchesRequest{
 			Member: r.ID, After: ledger.Stretch{InfoHash: r.After, ThroughMs: math.MaxUint64},
 			Through: model.InfoHash(bytes.Repeat([]byte{0xff}, len(r.After))),
@@ -83,7 +98,7 @@ var MemberSeeding = operation("members.seeding", "GET /v1/members/{id}/seeding",
 			}
 		}
 		torrents, err := c.sumStretches(request)
-		return SeedingList{torrents}, err
+		return SeedingList{completeness, torrents}, err
 	})
 
 // sumStretches adds up whole torrents, as many as make a page.

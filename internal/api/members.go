@@ -55,6 +55,7 @@ func totalsOf(a *ledger.Account) Totals {
 type Member struct {
 	Totals
 	MemberSettings
+	Completeness
 }
 
 // MemberSettings is what the site has set for a member.
@@ -69,7 +70,15 @@ type MemberSettings struct {
 
 // GetMember reads a member.
 var GetMember = operation("members.get", "GET /v1/members/{id}", ScopeRead, "A member's standing and totals.",
-	func(c call, r *MemberRef) (Member, error) { return c.member(r.ID) }, eager, in(noRoom))
+	func(c call, r *MemberRef) (Member, error) {
+		completeness, err := c.caughtUp(r.ID)
+		if err != nil {
+			return Member{}, err
+		}
+		member, err := c.member(r.ID)
+		member.Completeness = completeness
+		return member, err
+	}, eager, in(noRoom))
 
 func (s *Service) member(id model.MemberID) (Member, error) {
 	m, err := s.Directory.Member(id)
@@ -77,7 +86,8 @@ func (s *Service) member(id model.MemberID) (Member, error) {
 		return Member{}, err
 	}
 	account, err := ledger.GetMember.Call(s.Cluster, s.Layout.MemberGroup(id), &id)
-	return Member{totalsOf(&account), MemberSettings{m.Multipliers, m.CanLeech, m.Disabled, m.Erased, s.Directory.MemberName(id), m.Limits}}, err
+	settings := MemberSettings{m.Multipliers, m.CanLeech, m.Disabled, m.Erased, s.Directory.MemberName(id), m.Limits}
+	return Member{Totals: totalsOf(&account), MemberSettings: settings}, err
 }
 
 // PasskeyRef names a member by its passkey.

@@ -64,15 +64,19 @@ type TorrentTotals struct {
 
 // TorrentTotalsList is a page of a member's totals by torrent.
 type TorrentTotalsList struct {
+	Completeness
 	Torrents []TorrentTotals `json:"torrents"`
 }
 
 // MemberTorrents pages through a member's totals on each torrent.
 var MemberTorrents = operation("members.torrents", "GET /v1/members/{id}/torrents", ScopeRead,
 	"Totals on each torrent, by info hash, until an empty page. They are kept while the setting transfer_feed is on.",
-	func(c call, r *TorrentTotalsListing) (list TorrentTotalsList, _ error) {
+	func(c call, r *TorrentTotalsListing) (list TorrentTotalsList, err error) {
 		if !new(c.Directory.Policy()).Follows(model.TotalsByTorrent) {
 			return list, fsm.Refuse(fsm.Conflict, "totals by torrent need feature level 4")
+		}
+		if list.Completeness, err = c.caughtUp(r.ID); err != nil {
+			return list, err
 		}
 		page, err := askLedger(c.Service, r.ID, ledger.ListPairs, &ledger.Pair{Member: r.ID, InfoHash: r.After})
 		for _, sum := range page.Sums {

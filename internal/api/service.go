@@ -54,6 +54,8 @@ type Config struct {
 	NoteConsumer func(stream string, atMs int64)
 	// NoteBackup, if set, is told that a backup has been stored.
 	NoteBackup func()
+	// Outboxes, if set, has reads of totals wait for the announces that are on their way.
+	Outboxes *OutboxWatch
 	// NowMs tells the time. The default is the system clock.
 	NowMs func() int64
 }

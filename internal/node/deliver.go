@@ -36,6 +36,10 @@ func (n *node) deliver(ctx context.Context, shard fsm.Group, queued signal) {
 	courier.BringPolicy(n.layout, n.directory.Policy)
 	outcomes := make(chan outcome, n.layout.MemberShards)
 	busy := map[fsm.Group]bool{}
+	failed := map[fsm.Group]bool{} // whether the last delivery did not get through, or none was made yet
+	for _, destination := range n.layout.MemberGroups() {
+		failed[destination] = true
+	}
 	var nextAt time.Time // when the next batch may leave
 	var more <-chan time.Time
 	for {
@@ -45,13 +49,14 @@ func (n *node) deliver(ctx context.Context, shard fsm.Group, queued signal) {
 		case o := <-outcomes:
 			delete(busy, o.delivery.Destination)
 			n.report(shard, "deliver", o.err)
-			if o.err != nil {
+			late := failed[o.delivery.Destination]
+			if failed[o.delivery.Destination] = o.err != nil; o.err != nil {
 				continue
 			}
 			courier.Confirm(o.cursor)
 			// More may be waiting behind it. A small batch waits for the next
 			// period instead, or each announce would get a batch of its own.
-			if len(o.delivery.Batch.Usage)+len(o.delivery.Batch.Findings) >= outbox.BatchFindingsMax {
+			if late || len(o.delivery.Batch.Usage)+len(o.delivery.Batch.Findings) >= outbox.BatchFindingsMax {
 				more = time.After(time.Until(nextAt))
 			}
 		case <-more:

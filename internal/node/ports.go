@@ -41,6 +41,7 @@ func (n *node) newService(token string) *api.Service {
 		Cluster: n.cluster, Directory: n.directory, Layout: n.layout, OperatorToken: token, ConfigFile: n.settings.Path,
 		Metrics: promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}), Backup: backup.Handler(n.cluster, n.logger, backedUp.SetToCurrentTime),
 		Profiles: profiles, NoteBackup: backedUp.SetToCurrentTime, Logger: n.logger,
+		Outboxes:     api.NewOutboxWatch(n.cluster, n.layout, n.directory.Policy),
 		NoteConsumer: func(stream string, atMs int64) { consumers.WithLabelValues(stream).Set(float64(atMs) / 1000) },
 	})
 }

@@ -70,6 +70,10 @@ func (a *Account) Decisive() Position {
 
 func (a *Account) download(amount int64, percent model.Percent) {
 	a.Downloaded = model.Add(a.Downloaded, amount)
+	a.charge(amount, percent)
+}
+
+func (a *Account) charge(amount int64, percent model.Percent) {
 	millionths := a.chargedMillionths + amount%model.Million*percent.Millionths()
 	a.Charged = model.Add(model.Add(a.Charged, percent.Of(amount-amount%model.Million)), millionths/model.Million)
 	a.chargedMillionths = millionths % model.Million

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -63,7 +64,10 @@ func (s *Shard) checkBatch(batch *outbox.Batch) error {
 		if u.Endpoint.Address != 0 && !s.policy().Follows(model.SecondScorer) {
 			return errLevelNotReached
 		}
-		if min(u.Uploaded, u.Downloaded, u.Snatches, u.SeededMs) < 0 {
+		if u.Recharged != 0 && !s.policy().Follows(model.TermsOnBytes) {
+			return errLevelNotReached
+		}
+		if min(u.Uploaded, u.Downloaded, u.Recharged, u.Snatches, u.SeededMs) < 0 {
 			return fsm.Refuse(fsm.Invalid, "usage of member %d is negative", u.Member)
 		}
 		if err := s.checkOwner(u.Member); err != nil {
@@ -101,6 +105,9 @@ func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 	before := account.amounts()
 	account.Claim(u.Uploaded)
 	account.download(u.Downloaded, u.DownPercent)
+	if u.Recharged > 0 {
+		account.charge(u.Recharged, u.DownPercent)
+	}
 	account.Snatches = model.Add(account.Snatches, u.Snatches)
 	account.SeededMs = model.Add(account.SeededMs, u.SeededMs)
 	s.saveTotals(events.atMs, account, rest)
@@ -114,3 +121,11 @@ func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 		events.activity, activity.SeededMs = append(events.activity, activity), 0
 	}
 }
+
+// ReadCursors returns this shard's cursor for each torrent shard. Only builds with feature level 4 know it.
+var ReadCursors = fsm.Query(127, func(s *Shard, _ *codec.Empty) (cursors outbox.Seqs, _ error) {
+	for _, source := range s.layout.TorrentGroups() {
+		cursors = append(cursors, s.cursors[source])
+	}
+	return cursors, nil
+})

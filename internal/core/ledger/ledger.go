@@ -76,7 +76,7 @@ var operations = fsm.NewTable[*Shard](
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage,
 	Priors, GetMember, ListMembers, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,
 	Snatchers, Stretches, ReadTransfers, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,
-	ReadPairs, ListPairs, WriteSubtotals,
+	ReadPairs, ListPairs, WriteSubtotals, ReadCursors,
 )
 
 // Apply implements fsm.StateMachine.
@@ -166,7 +166,7 @@ func policyAt(policies []model.Policy, revision uint64) *model.Policy {
 }
 
 // errLevelNotReached is no refusal, so the caller tries again.
-var errLevelNotReached = errors.New("this member shard has not reached feature level 2 yet")
+var errLevelNotReached = errors.New("this member shard has not reached the feature level of the request yet")
 
 // SetPolicy replaces the policy, unless its revision is not newer. Tend then
 // voids the evidence of newly revoked machines.

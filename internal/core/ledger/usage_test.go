@@ -37,3 +37,13 @@ func TestAFractionOfAPercentIsChargedExactlyInAnyBatches(t *testing.T) {
 		}
 	}
 }
+
+func TestARechargeAddsOnlyToCharged(t *testing.T) {
+	f := startWithTransfers(t)
+	f.deliver(outbox.Batch{Usage: []outbox.Usage{{Member: 1, InfoHash: model.InfoHash{1}, Downloaded: 1000}}})
+	f.deliver(outbox.Batch{Usage: []outbox.Usage{{Member: 1, InfoHash: model.InfoHash{1}, Recharged: 1000, DownPercent: 50}}})
+	account, pair := call(f, GetMember, 1), f.listPairs(1)[Pair{1, model.InfoHash{1}}]
+	if want := (Amounts{Downloaded: 1000, Charged: 500}); account.amounts() != want || pair.Amounts != want {
+		t.Errorf("the account has %+v, and the torrent %+v", account.amounts(), pair)
+	}
+}

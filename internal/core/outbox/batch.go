@@ -45,6 +45,8 @@ type Usage struct {
 	SiteID uint64
 	// TokenSpent says that a download has ended a freeleech token.
 	TokenSpent bool
+	// Recharged is download that was counted earlier as free, and is now charged at DownPercent. It exists from feature level 4.
+	Recharged int64
 	// Endpoint, unless zero, is where the member's passkey was used. Such a Usage says nothing
 	// else, but for Moved if it was used elsewhere just before. Feature level 1 has none.
 	Moved    bool
@@ -55,7 +57,8 @@ type Usage struct {
 func (u *Usage) Code(c *codec.Coder) {
 	// Zero is no member's id, so one zero before the member marks an endpoint, and two the fields of level 3.
 	zeros := 0
-	if u.SiteID != 0 || u.TokenSpent {
+	recharges := u.Recharged != 0
+	if u.SiteID != 0 || u.TokenSpent || recharges {
 		zeros = 2
 	} else if u.Endpoint.Address != 0 {
 		zeros = 1
@@ -67,7 +70,9 @@ func (u *Usage) Code(c *codec.Coder) {
 		return
 	case 2:
 		codec.Uint(c, &u.SiteID)
-		codec.Bool(c, &u.TokenSpent)
+		if codec.Flags(c, &u.TokenSpent, &recharges); recharges {
+			codec.Int(c, &u.Recharged)
+		}
 	}
 	u.InfoHash.Code(c)
 	codec.Int(c, &u.Uploaded)

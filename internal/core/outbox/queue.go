@@ -78,6 +78,7 @@ func (q *queue) addUsage(u *Usage) {
 		sum := &q.usage[position-q.usageCut]
 		sum.Uploaded = model.Add(sum.Uploaded, u.Uploaded)
 		sum.Downloaded = model.Add(sum.Downloaded, u.Downloaded)
+		sum.Recharged = model.Add(sum.Recharged, u.Recharged)
 		sum.Snatches = model.Add(sum.Snatches, u.Snatches)
 		sum.SeededMs = model.Add(sum.SeededMs, u.SeededMs)
 		sum.TokenSpent = sum.TokenSpent || u.TokenSpent

@@ -1,0 +1,126 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+)
+
+// scriptedShards is two torrent shards and a member shard, which answer the watch with what a test has set.
+type scriptedShards struct {
+	mu             sync.Mutex
+	marks, cursors [2]uint64
+	down           fsm.Group
+	queries        int
+}
+
+var (
+	watchedLayout = fsm.Layout{TorrentShards: 2, MemberShards: 1}
+	watchedShard  = watchedLayout.MemberGroups()[0]
+)
+
+func (s *scriptedShards) Propose(fsm.Group, []byte) ([]byte, error) {
+	return nil, errors.New("the watch must log nothing")
+}
+
+func (s *scriptedShards) Query(group fsm.Group, _ []byte) ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queries++
+	seqs := outbox.Seqs(s.cursors[:])
+	if group == s.down {
+		return nil, fsm.ErrUnavailable
+	} else if group.Kind() == fsm.KindTorrent {
+		seqs = outbox.Seqs{s.marks[group.Index()]}
+	}
+	return codec.Append([]byte{fsm.ReplyOK}, &seqs), nil
+}
+
+func (s *scriptedShards) set(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+}
+
+func watchScripted(t *testing.T, level model.Level, test func(*testing.T, *scriptedShards, *OutboxWatch)) {
+	synctest.Test(t, func(t *testing.T) {
+		shards := &scriptedShards{down: fsm.Directory}
+		watch := NewOutboxWatch(shards, watchedLayout, func() model.Policy { return model.Policy{Level: level} })
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go watch.Run(ctx)
+		test(t, shards, watch)
+	})
+}
+
+func timedRead(watch *OutboxWatch) (Completeness, time.Duration, error) {
+	began := time.Now()
+	completeness, err := watch.await(watchedShard)
+	return completeness, time.Since(began), err
+}
+
+func TestAReadWaitsOnlyForOldAnnounces(t *testing.T) {
+	watchScripted(t, model.Level4, func(t *testing.T, shards *scriptedShards, watch *OutboxWatch) {
+		shards.set(func() { shards.marks[1] = 1 })
+		time.AfterFunc(2*time.Second, func() { shards.set(func() { shards.cursors[1] = 1 }) })
+		if got, took, err := timedRead(watch); err != nil || got.Delayed || took < 2*time.Second || took > 2100*time.Millisecond {
+			t.Errorf("the first read gave %+v, %v after %v", got, err, took)
+		}
+		// Every delivery now takes two seconds.
+		for seq := uint64(2); seq < 60; seq++ {
+			shards.set(func() { shards.marks[1], shards.cursors[1] = seq, max(1, seq-2) })
+			time.Sleep(time.Second)
+			if _, took, err := timedRead(watch); err != nil || took > 0 {
+				t.Fatalf("under steady load a read gave %v after %v", err, took)
+			}
+		}
+		time.Sleep(totalsAgeMax)
+		if _, _, err := timedRead(watch); !errors.Is(err, fsm.ErrUnavailable) {
+			t.Errorf("with a delivery stuck, a read gave %v", err)
+		}
+	})
+}
+
+func TestAReadStatesTheTimeWhileATorrentShardIsDown(t *testing.T) {
+	watchScripted(t, model.Level4, func(t *testing.T, shards *scriptedShards, watch *OutboxWatch) {
+		time.Sleep(10 * time.Second)
+		shards.set(func() { shards.down = watchedLayout.TorrentGroups()[0] })
+		downMs := time.Now().UnixMilli()
+		time.Sleep(time.Minute)
+		got, took, err := timedRead(watch)
+		if early := downMs - got.ThroughMs; err != nil || !got.Delayed || early < 0 || early > 1500 || took > downShardWait {
+			t.Errorf("got %+v, %v after %v; the shard went down at %d", got, err, took, downMs)
+		}
+		shards.set(func() { shards.down, shards.marks[0] = fsm.Directory, 5 })
+		time.AfterFunc(time.Second, func() { shards.set(func() { shards.cursors[0] = 5 }) })
+		if got, took, err := timedRead(watch); err != nil || got.Delayed || took < time.Second {
+			t.Errorf("once it is back, a read gave %+v, %v after %v", got, err, took)
+		}
+	})
+}
+
+func TestAnIdleWatchAsksLittleAndNothingBelowItsLevel(t *testing.T) {
+	for level, most := range map[model.Level]int{model.Level3: 0, model.Level4: 2 * 5} {
+		watchScripted(t, level, func(t *testing.T, shards *scriptedShards, watch *OutboxWatch) {
+			if _, _, err := timedRead(watch); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(watchFor + time.Second)
+			shards.set(func() { shards.queries = 0 })
+			time.Sleep(time.Minute)
+			shards.set(func() {
+				if shards.queries > most {
+					t.Errorf("at level %d it sent %d queries in a minute", level, shards.queries)
+				}
+			})
+		})
+	}
+}
