@@ -28,8 +28,6 @@ type backupCommand struct {
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	ctx, release := untilHangup(ctx)
-	defer release()
 	cluster, err := c.dial()
 	if err != nil {
 		return err
@@ -57,8 +55,6 @@ type salvageCommand struct {
 }
 
 func (c *salvageCommand) Run(ctx context.Context) error {
-	ctx, release := untilHangup(ctx)
-	defer release()
 	settings, err := config.Load(c.Config)
 	if err != nil {
 		return err

@@ -1,16 +1,33 @@
 package main
 
 import (
-	"context"
+	"log/slog"
+	"os"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
 )
 
-// untilHangup is for a command that has files to remove if it is cut short. A hangup then stops it as an interrupt
-// does, except under nohup. Further ones are ignored until release, since a closed terminal may send two.
-func untilHangup(ctx context.Context) (_ context.Context, release context.CancelFunc) {
+// services are the commands that go on through a hangup, which tools send them to have certificates or logs opened again.
+var services = []string{"node", "witness", "bridge"}
+
+// handleHangups keeps SIGHUP from killing a command without a word. A service logs it and goes on. Any other
+// command is stopped, as by an interrupt, except under nohup. A closed terminal may send two.
+func handleHangups(command string, stop func()) {
 	if signal.Ignored(syscall.SIGHUP) {
-		return context.WithCancel(ctx)
+		return
 	}
-	return signal.NotifyContext(ctx, syscall.SIGHUP)
+	name, _, _ := strings.Cut(command, " ")
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	go func() {
+		for range hangups {
+			if slices.Contains(services, name) {
+				slog.New(slog.NewJSONHandler(os.Stderr, nil)).Warn("SIGHUP changes nothing; restart this process to apply new settings")
+			} else {
+				stop()
+			}
+		}
+	}()
 }

@@ -32,6 +32,7 @@ func main() {
 		kong.Vars{"version": buildVersion()},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 	)...)
+	handleHangups(cli.Command(), stop)
 	err := cli.Run()
 	stop()
 	cli.FatalIfErrorf(err)

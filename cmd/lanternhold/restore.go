@@ -21,8 +21,6 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	ctx, release := untilHangup(ctx)
-	defer release()
 	file, err := backup.Open(ctx, c.File)
 	if err != nil {
 		return err

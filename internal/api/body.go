@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A body gets bodyTimeout, and a second more for each bodyBytesPerSecMin.
+	// A body may be silent for bodyTimeout, and may fall that far behind bodyBytesPerSecMin.
 	bodyTimeout        = 10 * time.Second
 	bodyBytesPerSecMin = 256 << 10
 	// bodyBytesHeldMax bounds the large bodies that are in memory at once. A
@@ -34,9 +34,7 @@ func (h *handler) readBody(w http.ResponseWriter, r *http.Request, bytesMax int6
 	case size < 0:
 		size = bytesMax
 	}
-	// Without support for deadlines the server's own ReadTimeout still holds.
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout + time.Duration(size/bodyBytesPerSecMin)*time.Second))
-	source := http.MaxBytesReader(w, r.Body, bytesMax)
+	source := &pacedBody{body: http.MaxBytesReader(w, r.Body, bytesMax), control: http.NewResponseController(w), dueAt: time.Now()}
 	// A body that proves small is free, whatever its header said, so that imports
 	// cannot crowd witness reports out.
 	if body, err = io.ReadAll(io.LimitReader(source, jsonBodyBytesMax+1)); err != nil || len(body) <= jsonBodyBytesMax {
@@ -51,6 +49,21 @@ func (h *handler) readBody(w http.ResponseWriter, r *http.Request, bytesMax int6
 		return nil, nil, bodyError(err)
 	}
 	return buffer.Bytes(), func() { h.bodies.Release(size) }, nil
+}
+
+// pacedBody fails once its sender is silent or too slow, whatever length it declared.
+type pacedBody struct {
+	body    io.Reader
+	control *http.ResponseController
+	dueAt   time.Time // when the slowest allowed sender would have sent what has come
+}
+
+func (p *pacedBody) Read(buffer []byte) (int, error) {
+	// Without support for deadlines the server's own ReadTimeout still holds.
+	_ = p.control.SetReadDeadline(time.Now().Add(bodyTimeout + min(0, time.Until(p.dueAt))))
+	n, err := p.body.Read(buffer)
+	p.dueAt = p.dueAt.Add(time.Duration(n) * time.Second / bodyBytesPerSecMin)
+	return n, err
 }
 
 func bodyError(err error) error {

@@ -27,7 +27,7 @@ func (s *Service) repairsFor(status *replica.Status) []Repair {
 		node := &status.Nodes[i]
 		add := func(list *[]Repair, repair Repair) {
 			if repair.Problem != "" {
-				repair.Problem = fmt.Sprintf("Node %d (%s) %s", node.ID, node.Addr, repair.Problem)
+				repair.Problem = nameOf(node) + " " + repair.Problem
 				*list = append(*list, repair)
 			}
 		}
@@ -35,6 +35,14 @@ func (s *Service) repairsFor(status *replica.Status) []Repair {
 		add(&others, upkeepOf(status, node))
 	}
 	return append(urgent, others...)
+}
+
+// nameOf leaves the address out if it is unknown, as it is to a node without a roster.
+func nameOf(node *replica.NodeStatus) string {
+	if node.Addr == "" {
+		return fmt.Sprintf("Node %d", node.ID)
+	}
+	return fmt.Sprintf("Node %d (%s)", node.ID, node.Addr)
 }
 
 // outageOf says why a node takes no part, if it does not.

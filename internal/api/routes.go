@@ -60,7 +60,7 @@ func endpoints() []endpoint {
 				case c.Cluster.InService():
 					return done(nil)
 				case c.Cluster.Ready():
-					return done(fmt.Errorf("%w: this node is slow or catching up, or a torrent shard has stopped; the status says which", fsm.ErrUnavailable))
+					return done(fmt.Errorf("%w: this node is slow or catching up; the status says which", fsm.ErrUnavailable))
 				}
 				return done(fmt.Errorf("%w: this node cannot get announces acknowledged", fsm.ErrUnavailable))
 			}),

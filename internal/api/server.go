@@ -136,7 +136,7 @@ func (h *handler) identify(r *http.Request, route *spec) (*Principal, error) {
 	if err != nil {
 		return nil, err
 	}
-	apiport.Authenticated(r)
+	apiport.Authenticated(r, string(token[:]))
 	return who, route.admit(who)
 }
 

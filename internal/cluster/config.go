@@ -28,6 +28,8 @@ type Config struct {
 	DataDir string
 	// Identity names the node and its cluster.
 	Identity *pki.Identity
+	// RemovedDir is a folder outside DataDir, in which the node notes the nodes that were removed. It is made when needed.
+	RemovedDir string
 	// Listener accepts the other nodes. The Node closes it, also if Start fails.
 	Listener net.Listener
 	// Peers gives ids and addresses, this node's among them. For Found they are

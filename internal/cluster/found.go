@@ -52,7 +52,7 @@ func Restore(config Config, source Source) (err error) {
 	}
 	defer func() { err = errors.Join(err, dir.Unlock()) }()
 	return dir.Create(originOf(config.Peers, stamps), func(store *datadir.Store) error {
-		if err := store.RaiseLevel(level); err != nil {
+		if err := errors.Join(store.RaiseLevel(level), removedDir(config.RemovedDir).clear()); err != nil {
 			return err
 		}
 		if source != nil {

@@ -172,6 +172,7 @@ func (r *rig) describeNode() roster.Node {
 	identity, err := r.authority.Issue(uint64(i + 1))
 	must(r.t, err)
 	config := Config{DataDir: filepath.Join(r.t.TempDir(), "data"), Identity: identity, Peers: peers, Layout: testLayout, SnapshotAfterBytes: 16 << 10}
+	config.RemovedDir = filepath.Join(r.t.TempDir(), "removed")
 	if t, isTest := r.t.(*testing.T); isTest {
 		config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", i+1)
 	}

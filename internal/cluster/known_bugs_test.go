@@ -8,11 +8,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-func TestKnownBugAnEmptyNodeGreetsARemovedOne(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, !greetsRemovedNode(t, "store"), "a node with an empty disk that has met no other takes a removed node's certificate")
-}
-
 // Node 2 is down throughout, so the damaged block of node 1 is the last copy once node 3 has lost its disk.
 func TestKnownBugHistoryWithNoSoundCopyIsNeverMended(t *testing.T) {
 	t.Parallel()

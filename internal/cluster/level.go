@@ -35,7 +35,7 @@ func (e *engine) raiseLevel(level model.Level) {
 	}
 	e.mesh.RaiseLevel(level)
 	e.inbox.enqueue(func() { e.host.SetLevel(level) })
-	e.logger.Info("the feature level is raised, and earlier releases can no longer run on this data directory", "level", level)
+	e.logger.Info("the feature level is raised, and earlier releases can no longer run on this data directory", "feature_level", level)
 }
 
 // awaitUpgrade raises the level once every node has this build's.

@@ -183,6 +183,13 @@ func TestARemovedNodeIsRefusedBeforeTheRosterIsLoaded(t *testing.T) {
 	}
 }
 
+func TestAnEmptyNodeRefusesARemovedOne(t *testing.T) {
+	t.Parallel()
+	if greetsRemovedNode(t, "store") {
+		t.Fatal("the removed node was greeted")
+	}
+}
+
 func TestTheStatusLeavesOutARemovedNodeThatAnOldRosterLists(t *testing.T) {
 	t.Parallel()
 	r := newRig(t).found()

@@ -33,6 +33,7 @@ type network struct {
 func newNetwork(e *engine) *network {
 	known := e.store.Membership()
 	n := &network{engine: e, snapshots: newSnapshots(e), unread: semaphore.NewWeighted(unreadBytesMax), removed: known.Removed}
+	n.recallRemoved()
 	e.mesh = link.New(link.Config{
 		Identity: e.node.config.Identity, Store: e.store.ID, Genesis: e.node.dir.Owner.Genesis,
 		Origin:  link.Origin{Founding: e.store.Origin, Draws: known.Draws},
@@ -47,6 +48,26 @@ func newNetwork(e *engine) *network {
 		n.addresses = append(n.addresses, roster.Node{ID: idOf(link.Peer{Node: id}), Addr: address})
 	}
 	return n
+}
+
+// recallRemoved adds the removed nodes that are noted outside the store, and notes there those that only the store has.
+func (n *network) recallRemoved() {
+	noted, err := removedDir(n.node.config.RemovedDir).list()
+	if err != nil {
+		n.logger.Error("cannot read which nodes were removed", "error", err)
+	}
+	for _, id := range n.removed {
+		if !slices.Contains(noted, id) {
+			n.noteRemoved(id)
+		}
+	}
+	n.removed = slices.Compact(slices.Sorted(slices.Values(append(noted, n.removed...))))
+}
+
+func (n *network) noteRemoved(id uint64) {
+	if err := removedDir(n.node.config.RemovedDir).add(id); err != nil {
+		n.logger.Error("cannot note a removed node beside the credentials; make that folder writable and restart this node", "removed", id, "error", err)
+	}
 }
 
 // noteWrite tells the engine if a write to the store has failed.
@@ -72,7 +93,10 @@ func (n *network) Meet(plan *roster.Plan) {
 		if !slices.Contains(n.removed, uint64(id)) {
 			n.removed = append(n.removed, uint64(id))
 			n.mesh.Revoke(uint64(id))
-			n.tasks.Go(func() { n.noteWrite(n.store.NoteRemoved(uint64(id))) })
+			n.tasks.Go(func() {
+				n.noteRemoved(uint64(id))
+				n.noteWrite(n.store.NoteRemoved(uint64(id)))
+			})
 		}
 	}
 	for _, node := range plan.Nodes {

@@ -71,7 +71,10 @@ func TestACommandThatCannotBeAppliedStopsItsGroupAlone(t *testing.T) {
 				return len(stopped) >= 2 && r.node(0).Ready()
 			})
 			for i := range 3 {
-				r.await("every node to say that announces fail", func() bool { return !r.node(i).InService() && !r.statusOn(i).Ready && r.node(i).Ready() })
+				r.await("every node to stay in service, and to show the fault", func() bool {
+					status := r.statusOn(i)
+					return r.node(i).InService() && status.Ready && !status.FullyReplicated
+				})
 			}
 			for _, other := range testLayout.Groups()[1:] {
 				if other != group {

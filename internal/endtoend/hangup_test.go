@@ -2,6 +2,7 @@ package endtoend_test
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -54,4 +55,25 @@ func TestAHangupEndsABackupAndLeavesNoFile(t *testing.T) {
 			t.Errorf("after %q and a hangup, the command left %v and ended with %v\n%s", script, left, err, output)
 		}
 	}
+}
+
+// Tools that renew certificates or rotate logs send services a hangup.
+func TestANodeGoesOnAfterAHangup(t *testing.T) {
+	t.Parallel()
+	caught := make(chan os.Signal, 1)
+	signal.Notify(caught, syscall.SIGHUP)
+	defer signal.Stop(caught)
+	s, _ := up(t, t.TempDir(), "--nodes", "1")
+	node := s.Nodes[0]
+	must(t, syscall.Kill(node.PID, syscall.SIGHUP))
+	eventually(t, func() error {
+		logs, _ := filepath.Glob(filepath.Join(filepath.Dir(node.Command[len(node.Command)-1]), "*.log"))
+		for _, path := range logs {
+			if text, _ := os.ReadFile(path); bytes.Contains(text, []byte("SIGHUP")) {
+				return nil
+			}
+		}
+		return fmt.Errorf("none of %v names the signal", logs)
+	})
+	s.register(1)
 }

@@ -2,8 +2,12 @@ package faultsim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // playSharedPauses lets trouble take the first node out of service, and then expects it back although all keep pausing.
@@ -115,4 +119,59 @@ func TestPausesBesideAChokedNodeLeaveTheOthersInService(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Two of five nodes hold the majority of some torrent shards. Their loss must take no other node from a load balancer.
+func TestNodesStayReadyWhileAShardIsDownEverywhere(t *testing.T) {
+	t.Parallel()
+	played := false
+	play(t, 5, 3, func(s *task) {
+		var lost, left []*node
+		for _, n := range s.nodes {
+			if votes(s.nodes[0].process.host.Status(), fsm.Directory, n) {
+				left = append(left, n)
+			} else {
+				lost = append(lost, n)
+			}
+		}
+		// One voter of the directory goes too, so that some shard is sure to lose two.
+		lost, left = []*node{lost[0], left[0]}, append(left[1:], lost[1:]...)
+		for _, n := range lost {
+			n.kill()
+		}
+		for range 100 {
+			s.sleep(100 * time.Millisecond)
+			for _, n := range left {
+				s.expect(n.process.host.InService(), "a node is %+v", n.status())
+			}
+		}
+		stream := s.offer(time.Second, left...)
+		s.expect(stream.refused < len(stream.latencies), "no announce is acknowledged")
+		played = played || stream.refused > 0
+	})
+	if !played {
+		t.Error("no shard went down")
+	}
+}
+
+func votes(status replica.Status, group fsm.Group, n *node) bool {
+	i := slices.IndexFunc(status.Groups, func(g replica.GroupStatus) bool { return g.Group == group })
+	return slices.ContainsFunc(status.Groups[i].Replicas, func(r replica.MemberStatus) bool { return r.Node == n.id && r.Voter })
+}
+
+func TestANodeWithAnEmptyDiskNamesThoseThatNeedAVouch(t *testing.T) {
+	t.Parallel()
+	play(t, 3, 1, func(s *task) {
+		for _, n := range s.nodes {
+			n.cutPower()
+		}
+		s.nodes[0].disk = newDisk()
+		for _, n := range s.nodes {
+			n.start()
+		}
+		s.sleep(10 * time.Second)
+		for _, other := range s.nodes[1:] {
+			s.expect(s.nodes[0].statusOf(other).NeedsVouch, "it shows %+v", s.nodes[0].process.host.Status().Nodes)
+		}
+	})
 }

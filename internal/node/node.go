@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -59,7 +60,8 @@ func ClusterConfig(settings *config.Node) (cluster.Config, error) {
 	policy := settings.Cluster.Policy()
 	c := cluster.Config{
 		DataDir: settings.DataDir, Identity: identity, Version: settings.Version,
-		Layout: settings.Cluster.Layout(), Genesis: codec.Encode(&policy), FoundingLevel: policy.FeatureLevel(),
+		RemovedDir: filepath.Join(filepath.Dir(settings.IdentityFile), "removed"),
+		Layout:     settings.Cluster.Layout(), Genesis: codec.Encode(&policy), FoundingLevel: policy.FeatureLevel(),
 		CompareEvery: min(compareEveryMax, intervalsPerComparison*time.Duration(settings.Cluster.Interval)),
 	}
 	for _, peer := range settings.Peer.Nodes {

@@ -5,6 +5,9 @@
 // authenticated request: the least recently used of the address that has the most such.
 // So a flood from one address displaces only itself, and an address that many clients
 // share, such as a proxy's, is held to no smaller limit while there is room.
+//
+// One token's requests are safe from that only while they are fewer than the connections that are not,
+// so no token can close the port either.
 package apiport
 
 import (
@@ -31,6 +34,9 @@ type limiter struct {
 	open map[net.Conn]*connection
 	// evictable holds each address's connections, the least recently used first. No list is empty.
 	evictable map[netip.Addr]*list.List
+	// kept counts the other connections by the holder of their token, and keptInAll is its sum.
+	kept      map[string]int
+	keptInAll int
 }
 
 type connection struct {
@@ -38,6 +44,7 @@ type connection struct {
 	conn    net.Conn // as the server knows it
 	from    netip.Addr
 	element *list.Element // nil while it serves an authenticated request
+	holder  string        // of that request's token
 }
 
 type contextKey struct{}
@@ -45,20 +52,30 @@ type contextKey struct{}
 // Limit makes a server keep at most limit connections. It takes over the server's
 // ConnContext and ConnState.
 func Limit(server *http.Server, limit int) {
-	l := &limiter{limit: limit, open: map[net.Conn]*connection{}, evictable: map[netip.Addr]*list.List{}}
+	l := &limiter{limit: limit, open: map[net.Conn]*connection{}, evictable: map[netip.Addr]*list.List{}, kept: map[string]int{}}
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		return context.WithValue(ctx, contextKey{}, l.add(conn))
 	}
 	server.ConnState = l.follow
 }
 
-// Authenticated keeps a request's connection open until the request is answered.
-func Authenticated(r *http.Request) {
+// Authenticated keeps a request's connection open until the request is answered, if its token's holder has room for it.
+func Authenticated(r *http.Request, holder string) {
 	if c, limited := r.Context().Value(contextKey{}).(*connection); limited {
 		c.limiter.mu.Lock()
 		defer c.limiter.mu.Unlock()
-		c.limiter.unlist(c)
+		c.limiter.keep(c, holder)
 	}
+}
+
+func (l *limiter) keep(c *connection, holder string) {
+	if c.element == nil || l.kept[holder] >= l.limit-l.keptInAll {
+		return
+	}
+	l.unlist(c)
+	c.holder = holder
+	l.kept[holder]++
+	l.keptInAll++
 }
 
 // ClientHasLeft reports whether the client has closed its side of a request's connection.
@@ -137,7 +154,15 @@ func (l *limiter) touch(c *connection) {
 	c.element = l.evictable[c.from].PushBack(c)
 }
 
+// unlist takes a connection from among the evictable or the kept.
 func (l *limiter) unlist(c *connection) {
+	if c.holder != "" {
+		l.keptInAll--
+		if l.kept[c.holder]--; l.kept[c.holder] == 0 {
+			delete(l.kept, c.holder)
+		}
+		c.holder = ""
+	}
 	if c.element == nil {
 		return
 	}

@@ -15,7 +15,7 @@ func TestAFloodDisplacesOnlyItself(t *testing.T) {
 	working, finish := make(chan struct{}), make(chan struct{})
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/work" {
-			Authenticated(r)
+			Authenticated(r, "a token")
 			close(working)
 			<-finish
 		}
@@ -54,4 +54,37 @@ func TestAFloodDisplacesOnlyItself(t *testing.T) {
 	if !fresh || !answered(busy) || !answered(send(idle, "", request)) || answered(send(oldest, "", request)) {
 		t.Error("the wrong connections were closed")
 	}
+}
+
+func TestOneTokenCannotCloseThePort(t *testing.T) {
+	const limit = 8
+	working, finish := make(chan struct{}), make(chan struct{})
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if Authenticated(r, r.URL.Path); r.URL.Path != "/other" {
+			working <- struct{}{}
+			<-finish
+		}
+	}))
+	Limit(server.Config, limit)
+	server.Start()
+	t.Cleanup(server.Close)
+	defer close(finish)
+	for range 3 * limit {
+		conn, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		_, _ = io.WriteString(conn, "GET /stalled HTTP/1.1\r\nHost: h\r\n\r\n") // a failure shows below
+		select {
+		case <-working:
+		case <-time.After(30 * time.Second):
+			t.Fatal("the port is closed")
+		}
+	}
+	response, err := server.Client().Get(server.URL + "/other")
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
 }

@@ -141,7 +141,7 @@
 //
 // A replica stops if its state machine panics, or on a committed command of a later feature level. It
 // keeps its files, takes no part in its group, and tries again when its node restarts. The node's
-// other replicas go on. /readyz fails while too many of a torrent shard's have stopped for a majority. A panic in a query or in scoring fails only that call.
+// other replicas go on. A panic in a query or in scoring fails only that call.
 //
 // Every ten announce intervals, and at least every 10 minutes, each leader logs a checksum command.
 // Every replica hashes its snapshot as of that entry, between later commands. One whose hash is not

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -34,6 +36,17 @@ type nodeInfo struct {
 	// AppliesLate lists the groups whose Machines are not yet quick enough to take the lead.
 	AppliesLate []fsm.Group
 	Findings    map[roster.NodeID]finding
+	// Unserved lists the torrent shards on which it cannot get announces acknowledged.
+	Unserved []fsm.Group
+}
+
+// serves reports whether the node can get announces acknowledged on a torrent shard. A build of
+// level 3 lists no shards, and is in service only if it serves them all.
+func (n *nodeInfo) serves(shard fsm.Group) bool {
+	if !n.Level.Follows(model.ServedShards) {
+		return !n.OutOfService
+	}
+	return !slices.Contains(n.Unserved, shard)
 }
 
 func (*nodeInfo) tag() tag { return tagNodeInfo }
@@ -73,6 +86,9 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	codec.Bool(c, &n.Paused)
 	codec.Bool(c, &n.BulkWork)
 	codec.SliceOf(c, &n.AppliesLate, codec.Uint[fsm.Group])
+	if n.Level.Follows(model.ServedShards) {
+		codec.SliceOf(c, &n.Unserved, codec.Uint[fsm.Group])
+	}
 }
 
 func (h *Host) describeSelf(sequence uint64) nodeInfo {
@@ -80,6 +96,7 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		Sequence: sequence, Level: model.LevelMax, Version: h.config.Version, Store: h.config.Store,
 		Stopped: map[fsm.Group]string{}, Checksums: map[fsm.Group]checksum{},
 		OutOfService: !h.InService(), CatchingUp: !h.readiness.caughtUp, Findings: h.health.findings, DiskFull: h.diskFull,
+		Unserved: h.unserved(),
 	}
 	h.describeOwnWork(&info)
 	for _, p := range h.peers {

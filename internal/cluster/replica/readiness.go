@@ -57,18 +57,51 @@ func (r *readiness) tailIsLate() bool {
 	return late*100 > all
 }
 
-// Ready reports whether this node can get announces acknowledged: it has a
-// current copy of the directory, and reaches the leaders of that and of every
-// torrent shard. A shard that has stopped does not count, so that the node goes on serving the others.
+// Ready reports whether this node can get announces acknowledged on at least one torrent shard, and on
+// every one that any node can. A shard that is down everywhere thus takes no node from a load balancer.
 func (h *Host) Ready() bool {
-	directory := h.groupByName[fsm.Directory].replica
-	if directory == nil || directory.trust() != Current || directory.lagging() || h.directoryIsStale() {
+	if !h.authorizes() {
 		return false
 	}
-	return !slices.ContainsFunc(h.groups, func(g *group) bool {
-		needed := g.name == fsm.Directory || g.name.Kind() == fsm.KindTorrent && !h.halted(g)
-		return needed && !h.served(g)
-	})
+	servesAny := false
+	for _, g := range h.groups {
+		switch {
+		case g.name.Kind() != fsm.KindTorrent:
+		case h.acknowledges(g):
+			servesAny = true
+		case !h.downEverywhere(g):
+			return false
+		}
+	}
+	return servesAny
+}
+
+// authorizes reports whether this node has a current copy of the directory, and reaches its leader.
+func (h *Host) authorizes() bool {
+	g := h.groupByName[fsm.Directory]
+	if g.replica == nil || g.replica.trust() != Current {
+		return false
+	}
+	return h.served(g) && !g.replica.lagging() && !h.directoryIsStale()
+}
+
+func (h *Host) acknowledges(g *group) bool { return h.served(g) && !h.halted(g) }
+
+// downEverywhere reports whether a shard has stopped, or has gone unserved for longer than an election, here and on all nodes within reach.
+func (h *Host) downEverywhere(g *group) bool {
+	servedBy := func(p *peer) bool { return h.reachable(p.id) && p.nodeHeartbeat.info.serves(g.name) }
+	return h.halted(g) || h.leaderless(g) && !slices.ContainsFunc(h.peers, servedBy)
+}
+
+// unserved lists the torrent shards on which this node cannot get announces acknowledged.
+func (h *Host) unserved() (shards []fsm.Group) {
+	authorizes := h.authorizes()
+	for _, g := range h.groups {
+		if g.name.Kind() == fsm.KindTorrent && (!authorizes || !h.acknowledges(g)) {
+			shards = append(shards, g.name)
+		}
+	}
+	return shards
 }
 
 // watchDirectory compares this node's copy with its leader's. The copy's own commit index
@@ -90,11 +123,11 @@ func (h *Host) directoryIsStale() bool {
 
 // InService reports whether this node should be sent announces. It is Ready or
 // was a moment ago, and is neither catching up nor sick with a slow tail while another node
-// could take them. No torrent shard has stopped.
+// could take them.
 func (h *Host) InService() bool {
 	r := &h.readiness
 	inGrace := h.awake < r.graceUntil && !h.directoryIsStale() && 2*(h.nodeHeartbeats.last.Links+1) > len(h.plan.Nodes)
-	return r.caughtUp && h.awake >= r.withdrawnUntil && !h.torrentShardHalted() && (inGrace || h.Ready())
+	return r.caughtUp && h.awake >= r.withdrawnUntil && (inGrace || h.Ready())
 }
 
 func (h *Host) tickReadiness() {

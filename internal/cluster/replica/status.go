@@ -14,19 +14,32 @@ func (h *Host) SetDiskSpace(freeBytes, totalBytes uint64) {
 
 // Status describes the cluster.
 func (h *Host) Status() Status {
-	status := Status{Self: h.config.Self, Ready: h.Ready() && !h.torrentShardHalted(), FullyReplicated: len(h.plan.Nodes) > 0}
+	status := Status{Self: h.config.Self, Ready: h.Ready(), FullyReplicated: len(h.plan.Nodes) > 0}
 	for _, g := range h.groups {
 		status.Groups = append(status.Groups, h.groupStatus(g))
 		status.FullyReplicated = status.FullyReplicated && h.whole(g) && h.copiesKept(g)
 	}
-	nodes := slices.Clone(h.plan.Nodes)
-	if _, listed := h.plan.Node(h.config.Self); !listed {
-		nodes = append(nodes, roster.Node{ID: h.config.Self})
-	}
-	for _, node := range nodes {
+	for _, node := range h.knownNodes() {
 		status.Nodes = append(status.Nodes, h.nodeStatus(node, status.Groups))
 	}
 	return status
+}
+
+// knownNodes returns the roster's nodes and this one. Without a roster it goes by the voters that other nodes report.
+func (h *Host) knownNodes() []roster.Node {
+	nodes, ids := slices.Clone(h.plan.Nodes), []roster.NodeID{h.config.Self}
+	for i := 0; len(nodes) == 0 && i < len(h.groups); i++ {
+		for _, member := range h.groups[i].members.all() {
+			ids = append(ids, member.Node())
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if _, listed := h.plan.Node(id); !listed {
+			nodes = append(nodes, roster.Node{ID: id})
+		}
+	}
+	return nodes
 }
 
 // copiesKept reports whether every living node that should keep a copy of a group has a sound one.

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"iter"
-	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -97,9 +96,4 @@ func (h *Host) halted(g *group) bool {
 		}
 	}
 	return stopped > 0 && 2*stopped >= len(g.members.Voters)
-}
-
-// torrentShardHalted reports whether no node can get some torrents' announces acknowledged.
-func (h *Host) torrentShardHalted() bool {
-	return slices.ContainsFunc(h.groups, func(g *group) bool { return g.name.Kind() == fsm.KindTorrent && h.halted(g) })
 }
