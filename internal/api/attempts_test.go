@@ -147,3 +147,27 @@ func TestASecondAttemptAtADecisionSucceedsAndChangesNothing(t *testing.T) {
 		t.Errorf("got %d, and then %d %s", first, late, reply)
 	}
 }
+
+func TestAnAttemptUnderAKeyOfLongAgoChangesNothing(t *testing.T) {
+	s := start(t)
+	made, refused := s.keyed("PATCH /v1/members/1", `{"disabled":false}`), s.keyed("DELETE /v1/members/99", "")
+	made()
+	status, reply := refused()
+	s.wait(intervalsPerDay + 1)
+	s.want("PATCH /v1/members/1", `{"disabled":true}`, 200, "")
+	s.want("POST /v1/import", `{"type":"member","id":99,"passkey":"99999999999999999999999999999999"}`, 200, "")
+	if late, why := made(); late != http.StatusConflict || !call(s, api.GetMember, api.MemberRef{ID: 1}).Disabled {
+		t.Errorf("an attempt that was a day late got %d %s, or took effect", late, why)
+	}
+	if late, why := refused(); late != status || why != reply || status != http.StatusNotFound {
+		t.Errorf("a refusal was %d %s, and a day later %d %s", status, reply, late, why)
+	}
+}
+
+func TestAKeyedVouchNeedsNoDirectory(t *testing.T) {
+	s := start(t)
+	s.CutOff.Store(true)
+	if status, reply := s.keyed("POST /v1/cluster/vouch", "")(); status != http.StatusOK {
+		t.Errorf("got %d %s", status, reply)
+	}
+}

@@ -74,18 +74,18 @@ func TestRepairsNameWhatIsWrong(t *testing.T) {
 			s.Groups[0].Replicas[1].Trust, s.Groups[0].Replicas[1].StopReason = replica.Stopped, "panic: boom"
 		},
 		"has found damaged data": func(s *replica.Status) { s.Groups[0].Replicas[2].Damaged = true },
-		"Node 3 () is slow, so it leads no shard: its links lose 4.5%": func(s *replica.Status) {
+		"Node 3 is slow, so it leads no shard: its links lose 4.5%": func(s *replica.Status) {
 			s.Nodes[2].Sickness = &replica.Sickness{Symptom: replica.Loss, LossPercent: 4.5}
 		},
-		"Node 2 () runs, but its link with node 1 is down": func(s *replica.Status) { s.Nodes[1].Reachable, s.Nodes[1].HeardByOthers = false, true },
-		"Node 1 () has a full disk":                        func(s *replica.Status) { s.Nodes[0].DiskFull = true },
+		"Node 2 runs, but its link with node 1 is down": func(s *replica.Status) { s.Nodes[1].Reachable, s.Nodes[1].HeardByOthers = false, true },
+		"Node 1 has a full disk":                        func(s *replica.Status) { s.Nodes[0].DiskFull = true },
 		"torrent-0 differs on node 3":                      func(s *replica.Status) { s.Groups[0].Replicas[2].Differs = true },
-		"Node 2 () has a duplicate":                        func(s *replica.Status) { s.Nodes[1].Refused = &replica.Refused{Addr: "192.0.2.7"} },
-		"Node 2 () is refused at":                          func(s *replica.Status) { s.Nodes[1].Refused = &replica.Refused{Outdated: true} },
-		"Node 2 () runs, and is refused": func(s *replica.Status) {
+		"Node 2 has a duplicate":                        func(s *replica.Status) { s.Nodes[1].Refused = &replica.Refused{Addr: "192.0.2.7"} },
+		"Node 2 is refused at":                          func(s *replica.Status) { s.Nodes[1].Refused = &replica.Refused{Outdated: true} },
+		"Node 2 runs, and is refused": func(s *replica.Status) {
 			s.Nodes[1].Reachable, s.Nodes[1].Refused = false, &replica.Refused{Foreign: true}
 		},
-		"Node 3 () runs an earlier re": func(s *replica.Status) { s.Nodes[0].Level, s.Nodes[1].Level, s.Nodes[2].Level = 2, 2, 1 },
+		"Node 3 runs an earlier re": func(s *replica.Status) { s.Nodes[0].Level, s.Nodes[1].Level, s.Nodes[2].Level = 2, 2, 1 },
 	} {
 		status := leaderless(replica.Current, replica.Current, replica.Current)
 		spoil(&status)

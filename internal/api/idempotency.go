@@ -10,10 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
@@ -54,6 +56,23 @@ func (c call) newToken(holder directory.Holder) string {
 		text = base32.StdEncoding.EncodeToString(c.key[8:])[:len(text)] // the first bytes are stored, as the act's id
 	}
 	return "lh_" + string(holder) + "_" + text
+}
+
+// lookUpAttempts fails if an earlier attempt at this call was refused, or was made so long ago that its
+// later steps can no longer be repeated safely.
+func (c call) lookUpAttempts() (directory.OutcomeNumber, error) {
+	if _, refusal := c.Directory.Outcome(c.act.ID); refusal != nil || !new(c.Directory.Policy()).Follows(model.KeptOutcomes) {
+		return 0, refusal
+	}
+	lookup, err := directory.LookUpOutcome.Call(c.Cluster, fsm.Directory, new(directory.ActID(c.act.ID)))
+	switch old := lookup.Old; {
+	case err != nil || old == nil:
+		return lookup.Next, err
+	case old.Refusal != nil:
+		return 0, old.Refusal
+	}
+	return 0, fsm.Refuse(fsm.Conflict, "%s: this request was taken at %s, and is not taken again. A new write needs a new key",
+		client.IdempotencyHeader, time.UnixMilli(lookup.Old.AtMs).UTC().Format(time.RFC3339))
 }
 
 // repeated reports whether an earlier attempt at this call has been logged.

@@ -16,17 +16,6 @@ import (
 
 const intervalsPerDay = model.DayMs / apitest.IntervalMs
 
-func TestKnownBugAnAttemptUnderAForgottenKeyTakesEffectAgain(t *testing.T) {
-	s := start(t)
-	attempt := s.keyed("PATCH /v1/members/1", `{"disabled":false}`)
-	attempt()
-	s.wait(intervalsPerDay + 1)
-	s.want("PATCH /v1/members/1", `{"disabled":true}`, 200, "")
-	attempt()
-	member := call(s, api.GetMember, api.MemberRef{ID: 1})
-	knownbug.Expect(t, member.Disabled, "after an attempt that was a day late, disabled is %v", member.Disabled)
-}
-
 func TestKnownBugAHalfClosedWriteIsRefused(t *testing.T) {
 	s := start(t)
 	conn, err := net.Dial("tcp", strings.TrimPrefix(s.URL, "http://"))

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -123,8 +124,9 @@ func (op *Operation[Req, Resp]) attempt(c call, request *Req) (response Resp, er
 	c.act.Routine = op.needs == ScopeManage
 	if c.key != nil {
 		c.act.ID = c.key.actID()
-		if _, refusal := c.Directory.Outcome(c.act.ID); refusal != nil {
-			return response, refusal
+		// An offline operation is how a directory that cannot be asked is brought back.
+		if c.act.LookedUp, err = c.lookUpAttempts(); err != nil && (!op.offline || !errors.Is(err, fsm.ErrUnavailable)) {
+			return response, err
 		}
 	}
 	repeated := c.repeated()

@@ -2,7 +2,7 @@ package endtoend_test
 
 import (
 	"bytes"
-	"fmt"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -67,13 +67,10 @@ func TestANodeGoesOnAfterAHangup(t *testing.T) {
 	node := s.Nodes[0]
 	must(t, syscall.Kill(node.PID, syscall.SIGHUP))
 	eventually(t, func() error {
-		logs, _ := filepath.Glob(filepath.Join(filepath.Dir(node.Command[len(node.Command)-1]), "*.log"))
-		for _, path := range logs {
-			if text, _ := os.ReadFile(path); bytes.Contains(text, []byte("SIGHUP")) {
-				return nil
-			}
+		if text, err := os.ReadFile(node.LogFile); !bytes.Contains(text, []byte("SIGHUP")) {
+			return errors.Join(errors.New("the log does not name the signal"), err)
 		}
-		return fmt.Errorf("none of %v names the signal", logs)
+		return nil
 	})
 	s.register(1)
 }

@@ -41,7 +41,7 @@ func TestKnownBugANodeThatFallsSickDuringAnImportKeepsItsShards(t *testing.T) {
 		s.offer(2*diagnosisMax, s.nodes...)
 		leads = sick.status().Leads
 	})
-	knownbug.Expect(t, leads == 0, "20 s after it gained 200 ms of delay, the node leads %d shards", leads)
+	knownbug.ExpectWithin(t, leads, knownbug.Bound[int]{Right: 0, Worst: 4}, "20 s after it gained 200 ms of delay, the node leads %d shards", leads)
 }
 
 // For a second the sound node has no prompt link, and the choked node's last word is that it is well.

@@ -83,7 +83,7 @@ var operations = fsm.NewTable[*Directory](
 	SetPrivacy, getFilePart, RecordRefusal,
 	Begin, Conclude, ChangeNamedMember.carrying, ChangeNamedTorrent.carrying, RevokeNotedHost.carrying, importWhole, PermitConvictions, CountConvictions,
 	RenewLease, RenewServedLease, RotateToken.op, RetireHost.op, CopyStanding.op,
-	PresentToken,
+	PresentToken, LookUpOutcome,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
 )
 

@@ -221,7 +221,7 @@ func (r *importChunk) Code(c *codec.Coder) {
 }
 
 var importRows = fsm.Command(1, func(d *Directory, at fsm.Stamp, r *importChunk) (codec.Empty, error) {
-	if ended, refusal := d.outcome(r.act.ID); ended {
+	if ended, refusal := d.outcomeOf(&r.act); ended {
 		return codec.Empty{}, refusal
 	}
 	return codec.Empty{}, d.importChunk(at, r)

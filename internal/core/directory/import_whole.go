@@ -47,7 +47,7 @@ func (r *wholeChunk) Code(c *codec.Coder) {
 }
 
 var importWhole = fsm.Command(185, func(d *Directory, at fsm.Stamp, r *wholeChunk) (fsm.Ticket, error) {
-	if ended, refusal := d.outcome(r.act.ID); ended {
+	if ended, refusal := d.outcomeOf(&r.act); ended {
 		return d.log.outcomes.tickets[r.act.ID], refusal
 	}
 	if !r.first {
@@ -57,14 +57,14 @@ var importWhole = fsm.Command(185, func(d *Directory, at fsm.Stamp, r *wholeChun
 			return err == nil && member.Erased
 		})
 	}
-	err := d.carry(at, r.act.ID, d.ridersOf(&r.rows), func() error { return d.importChunk(at, &r.importChunk) })
+	err := d.carry(at, &r.act, d.ridersOf(&r.rows), func() error { return d.importChunk(at, &r.importChunk) })
 	switch {
 	case err == nil && r.first:
 		return d.giveTicket(at, r.act.ID), nil
 	case err != nil && !r.first:
 		refusal := &fsm.Refusal{Kind: fsm.Conflict, Message: err.Error() + "; that changed during the import, of which a part has taken effect"}
 		if r.act.ID != 0 {
-			d.log.outcomes.add(at, r.act.ID, refusal)
+			d.addOutcome(at, r.act.ID, refusal)
 		}
 		return 0, refusal
 	}

@@ -28,7 +28,7 @@ func (i *Intent) Code(c *codec.Coder) {
 
 // Begin records an intent, and returns its ticket. That is zero if the act began below level 3.
 var Begin = fsm.Command(180, func(d *Directory, at fsm.Stamp, intent *Intent) (fsm.Ticket, error) {
-	if ended, refusal := d.outcome(intent.Act.ID); ended {
+	if ended, refusal := d.outcomeOf(&intent.Act); ended {
 		return d.log.outcomes.tickets[intent.Act.ID], refusal
 	}
 	d.remember(at, intent.Act.ID)

@@ -12,11 +12,12 @@ type inventory struct {
 	files map[uint64]bool
 	// entries is the length of the audit log, and found how many of them there are.
 	entries, found uint64
+	outcomes       OutcomeNumber
 }
 
-// Inventory implements fsm.Inventoried, for the torrents' files and the audit log.
+// Inventory implements fsm.Inventoried, for the torrents' files, the audit log and old outcomes.
 func (d *Directory) Inventory() fsm.Inventory {
-	v := &inventory{files: map[uint64]bool{}, entries: d.log.length}
+	v := &inventory{files: map[uint64]bool{}, entries: d.log.length, outcomes: d.log.outcomes.archived}
 	for row := range uint32(d.torrents.rows) {
 		if torrent := d.torrents.at(row); torrent.HasPieces() {
 			v.files[torrent.File] = true
@@ -32,11 +33,17 @@ func (v *inventory) Found(key []byte) {
 		delete(v.files, binary.BigEndian.Uint64(key[1:]))
 	case key[0] == logPrefix:
 		v.found++
+	case key[0] == outcomePrefix && v.outcomes > 0:
+		v.outcomes--
 	}
 }
 
 func (v *inventory) Lacks() error {
-	if len(v.files) == 0 && v.found >= v.entries {
+	switch {
+	case len(v.files) > 0 || v.found < v.entries:
+	case v.outcomes > 0:
+		return fmt.Errorf("the outcomes of %d writes", v.outcomes)
+	default:
 		return nil
 	}
 	return fmt.Errorf("%d torrent files and %d entries of the audit log", len(v.files), v.entries-min(v.found, v.entries))

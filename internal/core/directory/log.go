@@ -26,6 +26,8 @@ type Act struct {
 	Detail string `json:"detail"`
 	// Routine acts, which a site makes by the thousand, stay out of the brief log.
 	Routine bool `json:"-"`
+	// LookedUp is from the LookUpOutcome that found no earlier attempt. It is zero for an act without a client's key.
+	LookedUp OutcomeNumber `json:"-"`
 }
 
 // Code implements codec.Value.
@@ -35,7 +37,10 @@ func (a *Act) Code(c *codec.Coder) {
 	codec.String(c, &a.Action)
 	codec.String(c, &a.Target)
 	codec.String(c, &a.Detail)
-	codec.Bool(c, &a.Routine)
+	lookedUp := a.LookedUp != 0
+	if codec.Flags(c, &a.Routine, &lookedUp); lookedUp {
+		codec.Uint(c, &a.LookedUp)
+	}
 }
 
 // Action is a change that is made once and written to the audit log in the same step.
@@ -56,7 +61,7 @@ func (a *acted[T, P]) Code(c *codec.Coder) {
 
 func action[T any, P codec.Pointer[T]](code byte, run func(*Directory, fsm.Stamp, *T) error) Action[T, P] {
 	apply := func(d *Directory, at fsm.Stamp, r *acted[T, P]) error {
-		if ended, refusal := d.outcome(r.act.ID); ended {
+		if ended, refusal := d.outcomeOf(&r.act); ended {
 			return refusal
 		}
 		err := run(d, at, &r.change)
@@ -120,6 +125,7 @@ func (d *Directory) record(at fsm.Stamp, act Act) {
 	if act.ID == 0 {
 		return
 	}
+	act.LookedUp = 0
 	write := func(prefix byte, length *uint64) {
 		*length++
 		d.archive.Put(fsm.Key(prefix, *length), codec.Encode(&LogEntry{N: *length, AtMs: at.AtMs, Act: act}))

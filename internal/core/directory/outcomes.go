@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// OutcomeKeptMs is how long the outcome of an act is remembered.
+	// OutcomeKeptMs is how long the outcome of an act stays in memory.
 	OutcomeKeptMs = model.DayMs
 	// OutcomesMax bounds how many are, at about 20 MB. It is more than the torrent files of a whole site.
 	OutcomesMax = 250_000
@@ -15,10 +15,13 @@ const (
 
 // outcomes remembers how recent acts ended, so that a repeat of one changes nothing and
 // ends alike. It replaces actLog.recent, which a busy site fills while a node is paused.
+// Older outcomes are in the archive; see old_outcomes.go.
 type outcomes struct {
 	order   []outcome               // oldest first
 	refusal map[uint64]*fsm.Refusal // by id; nil for an act that was done
 	tickets map[uint64]fsm.Ticket   // by id, of those with steps in other groups
+	// archived counts the outcomes that have moved to the archive.
+	archived OutcomeNumber
 }
 
 type outcome struct {
@@ -58,8 +61,12 @@ func codeRefusal(c *codec.Coder, r *fsm.Refusal) {
 	codec.String(c, &r.Message)
 }
 
-func (o *outcomes) add(at fsm.Stamp, id uint64, refusal *fsm.Refusal) {
+func (d *Directory) addOutcome(at fsm.Stamp, id uint64, refusal *fsm.Refusal) {
+	o := &d.log.outcomes
 	for len(o.order) > 0 && (len(o.order) >= OutcomesMax || at.AtMs-o.order[0].atMs > OutcomeKeptMs) {
+		if d.policy.Follows(model.KeptOutcomes) {
+			d.archiveOutcome(o.order[0])
+		}
 		delete(o.refusal, o.order[0].id)
 		delete(o.tickets, o.order[0].id)
 		o.order = o.order[1:]
@@ -87,13 +94,13 @@ func (d *Directory) Outcome(id uint64) (ended bool, refusal error) {
 }
 
 // remember notes that an act was done.
-func (s *state) remember(at fsm.Stamp, id uint64) {
+func (d *Directory) remember(at fsm.Stamp, id uint64) {
 	switch {
 	case id == 0:
-	case s.policy.Follows(model.RecentOutcomes):
-		s.log.outcomes.add(at, id, nil)
+	case d.policy.Follows(model.RecentOutcomes):
+		d.addOutcome(at, id, nil)
 	default:
-		s.log.recent.Add(id)
+		d.log.recent.Add(id)
 	}
 }
 
@@ -112,7 +119,7 @@ func (r *RefusedAct) Code(c *codec.Coder) {
 // RecordRefusal keeps an earlier attempt at a refused act from succeeding later.
 var RecordRefusal = fsm.Command(121, func(d *Directory, at fsm.Stamp, r *RefusedAct) (codec.Empty, error) {
 	if ended, _ := d.outcome(r.ID); !ended && r.ID != 0 && r.Kind >= fsm.Invalid && r.Kind <= fsm.Forbidden {
-		d.log.outcomes.add(at, r.ID, &r.Refusal)
+		d.addOutcome(at, r.ID, &r.Refusal)
 	}
 	return codec.Empty{}, nil
 }).Since(model.Level2)

@@ -21,9 +21,9 @@ func (r *Riders) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Notes)
 }
 
-// carry makes the change of the act with this id, and with it the riders, unless the act has ended.
-func (d *Directory) carry(at fsm.Stamp, id uint64, riders *Riders, change func() error) error {
-	if ended, refusal := d.outcome(id); ended {
+// carry makes the change of an act, and with it the riders, unless the act has ended.
+func (d *Directory) carry(at fsm.Stamp, act *Act, riders *Riders, change func() error) error {
+	if ended, refusal := d.outcomeOf(act); ended {
 		return refusal
 	}
 	if err := checkNames(riders.Names); err != nil {
@@ -58,7 +58,7 @@ func (r *carried[T, P]) Code(c *codec.Coder) {
 
 func carrier[T any, P codec.Pointer[T]](code byte, a Action[T, P]) Carrier[T, P] {
 	return Carrier[T, P]{a, fsm.Command(code, func(d *Directory, at fsm.Stamp, r *carried[T, P]) (codec.Empty, error) {
-		return codec.Empty{}, d.carry(at, r.act.ID, &r.riders, func() error { return a.apply(d, at, &r.acted) })
+		return codec.Empty{}, d.carry(at, &r.act, &r.riders, func() error { return a.apply(d, at, &r.acted) })
 	}).Since(model.Level3)}
 }
 
