@@ -73,11 +73,17 @@ func (r *Record) Resume(policy *model.Policy) Entry { return r.second().Resume(p
 // Apply judges one finding, whose usage must have been passed to Claim before. custody
 // matters only if it has trials. The outcome and the new record depend only on the arguments.
 func (r *Record) Apply(f *evidence.Finding, passkeyUse conviction.PasskeyUse, policy *model.Policy, nowMs int64) Outcome {
+	return r.ApplyAfter(nil, f, passkeyUse, policy, nowMs)
+}
+
+// ApplyAfter is Apply for a finding whose downloaders have backed free copies before. usedPPM
+// says how many millionths of one, for each of its Free parts. It matters from feature level 4.
+func (r *Record) ApplyAfter(usedPPM []int64, f *evidence.Finding, passkeyUse conviction.PasskeyUse, policy *model.Policy, nowMs int64) Outcome {
 	if !r.converted {
 		return r.first().Apply(f, policy, nowMs)
 	}
 	r.second().ObserveTrials(f, passkeyUse, policy, nowMs)
-	return r.second().Apply(f, policy, nowMs)
+	return r.second().Apply(f, usedPPM, policy, nowMs)
 }
 
 // Tally counts a finding's reports for their witness hosts. Call it before Apply.

@@ -24,6 +24,9 @@ func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, siteIDChangedMs m
 	if err := s.checkBatch(batch); err != nil {
 		return cursor, err
 	}
+	if !s.hasFreeRows(batch) {
+		return cursor, errRowsNotLoaded
+	}
 	events := eventBlock{atMs: at.AtMs, outages: batch.Outages}
 	for i := range batch.Usage {
 		s.accounts.prefetch(i, len(batch.Usage), func(i int) model.MemberID { return batch.Usage[i].Member })

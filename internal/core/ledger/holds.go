@@ -1,27 +1,32 @@
 package ledger
 
 import (
-	"cmp"
-	"maps"
-	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// The judge keeps a member's withheld bytes in one pool. From level 3, and only for the transfer feed, the
-// ledger notes which verdicts left them, so that a later release, pardon or forfeit can name its torrents.
-
-// hold is bytes that a verdict did not credit. Those that are in no list have the zero hash.
+// hold is bytes that a verdict did not credit. Those whose torrent is not known have the zero hash.
 type hold struct {
 	hash            model.InfoHash
 	windowMs        int64
 	bytes, weighted int64
 	// siteIDChangedMs is when the torrent's site id last changed before the verdict, or zero.
 	siteIDChangedMs int64
+	// From feature level 4, backed is the part of bytes that waits only because
+	// credit is stopped, and excused the part that the allowance may pay.
+	backed, excused int64
+}
+
+// hold returns so many bytes of the step's own claim.
+func (s *Step) hold(bytes int64) hold {
+	f := &s.Finding
+	return hold{
+		hash: f.InfoHash, windowMs: f.WindowStartMs, siteIDChangedMs: s.siteIDChangedMs,
+		bytes: bytes, weighted: model.Scale(max(0, f.Weighted), bytes, f.Claimed),
+	}
 }
 
 // percent returns the multiplier, rounded.
@@ -33,50 +38,27 @@ func (h *hold) Code(c *codec.Coder) {
 	codec.Int(c, &h.bytes)
 	codec.Near(c, &h.weighted, h.bytes)
 	codec.Int(c, &h.siteIDChangedMs)
+	if c.AtLevel(4) {
+		codec.Int(c, &h.backed)
+		codec.Int(c, &h.excused)
+	}
+}
+
+// split removes so many of the hold's bytes, and returns them. The backed ones go first, and then the excused.
+func (h *hold) split(bytes int64) hold {
+	part := *h
+	part.bytes, part.weighted = bytes, model.Scale(h.weighted, bytes, h.bytes)
+	part.backed = min(bytes, h.backed)
+	part.excused = min(bytes-part.backed, h.excused)
+	h.bytes, h.weighted, h.backed, h.excused = h.bytes-bytes, h.weighted-part.weighted, h.backed-part.backed, h.excused-part.excused
+	return part
 }
 
 // holdList is in the order of the verdicts.
 type holdList []hold
 
-// holdsMax is chosen: a member who is not suspect seldom has bytes held on ten torrents.
+// holdsMax is where a list begins to merge its holds. A member who is not suspect seldom has bytes held on ten torrents.
 const holdsMax = 128
-
-// add merges two holds of one torrent and site id to make room, or else forgets the smallest.
-func (l *holdList) add(holds ...hold) {
-	for _, h := range holds {
-		if h.bytes > 0 && h.hash != (model.InfoHash{}) {
-			*l = append(*l, h)
-		}
-		if len(*l) > holdsMax {
-			at := l.fold()
-			*l = slices.Delete(*l, at, at+1)
-		}
-	}
-}
-
-// fold returns the position of a hold that the list can do without. A merged hold has one window, by which
-// the feed finds the torrent's site id and late backing its bytes. It moves the fewest bytes over the shortest time.
-func (l holdList) fold() int {
-	last, from, into, least := map[model.InfoHash]int{}, -1, -1, math.Inf(1)
-	for i := range l {
-		if larger, seen := last[l[i].hash]; seen && max(l[i].siteIDChangedMs, l[larger].siteIDChangedMs) < min(l[i].windowMs, l[larger].windowMs) {
-			smaller := i
-			if l[smaller].bytes > l[larger].bytes {
-				smaller, larger = larger, smaller
-			}
-			if cost := float64(l[smaller].bytes) * math.Abs(float64(l[smaller].windowMs-l[larger].windowMs)); cost < least {
-				from, into, least = smaller, larger, cost
-			}
-		}
-		last[l[i].hash] = i
-	}
-	if from < 0 {
-		return slices.Index(l, slices.MinFunc(l, func(a, b hold) int { return cmp.Compare(a.bytes, b.bytes) }))
-	}
-	l[into].bytes, l[into].weighted = l[into].bytes+l[from].bytes, model.Add(l[into].weighted, l[from].weighted)
-	l[into].siteIDChangedMs = max(l[into].siteIDChangedMs, l[from].siteIDChangedMs)
-	return from
-}
 
 func (l holdList) bytes() (sum int64) {
 	for i := range l {
@@ -85,52 +67,39 @@ func (l holdList) bytes() (sum int64) {
 	return sum
 }
 
-// takeIf removes up to so many bytes of the holds that fit, oldest first, and appends them to taken.
-func (l *holdList) takeIf(taken holdList, bytes int64, fits func(*hold) bool) holdList {
+func (l holdList) worth() (sum int64) {
+	for i := range l {
+		sum = model.Add(sum, l[i].weighted)
+	}
+	return sum
+}
+
+// takeUpTo removes up to so many bytes, oldest first and from each hold at most its share, and appends them to taken.
+func (l *holdList) takeUpTo(taken holdList, bytes int64, share func(*hold) int64) holdList {
+	first := len(taken)
 	for i := 0; i < len(*l) && bytes > 0; i++ {
-		if h := &(*l)[i]; fits(h) {
-			part := *h
-			part.bytes, part.weighted = min(bytes, h.bytes), model.Scale(h.weighted, min(bytes, h.bytes), h.bytes)
-			h.bytes, h.weighted, bytes, taken = h.bytes-part.bytes, h.weighted-part.weighted, bytes-part.bytes, append(taken, part)
+		if h := &(*l)[i]; share(h) > 0 {
+			part := h.split(min(bytes, share(h)))
+			bytes, taken = bytes-part.bytes, append(taken, part)
 		}
 	}
-	*l = slices.DeleteFunc(*l, func(h hold) bool { return h.bytes == 0 })
+	if len(taken) > first {
+		*l = slices.DeleteFunc(*l, func(h hold) bool { return h.bytes == 0 })
+	}
 	return taken
+}
+
+// takeIf is takeUpTo for whole holds that fit.
+func (l *holdList) takeIf(taken holdList, bytes int64, fits func(*hold) bool) holdList {
+	return l.takeUpTo(taken, bytes, func(h *hold) int64 {
+		if fits(h) {
+			return h.bytes
+		}
+		return 0
+	})
 }
 
 func anyHold(*hold) bool { return true }
-
-// unlisted returns the part of so many bytes of a pool, which leaves rest, that the list lacks. Those count as the oldest.
-func (l holdList) unlisted(bytes, rest int64) holdList {
-	if bytes = min(bytes, bytes+rest-l.bytes()); bytes > 0 {
-		return holdList{{bytes: bytes, weighted: bytes}}
-	}
-	return nil
-}
-
-// take removes the oldest bytes of a pool, which leaves rest.
-func (l *holdList) take(bytes, rest int64) holdList {
-	taken := l.unlisted(bytes, rest)
-	return l.takeIf(taken, bytes-taken.bytes(), anyHold)
-}
-
-// takeEvenly is take with the same share of the bytes at each multiplier, so that they are worth the pool's average.
-func (l *holdList) takeEvenly(bytes, rest int64) holdList {
-	taken := l.unlisted(bytes, rest)
-	if bytes -= taken.bytes(); bytes <= 0 {
-		return taken
-	}
-	total, byPercent := l.bytes(), map[int64]int64{}
-	for i := range *l {
-		byPercent[(*l)[i].percent()] += (*l)[i].bytes
-	}
-	for _, percent := range slices.Sorted(maps.Keys(byPercent)) {
-		share := model.Scale(bytes, byPercent[percent], total)
-		taken = l.takeIf(taken, share, func(h *hold) bool { return h.percent() == percent })
-		bytes, total = bytes-share, total-byPercent[percent]
-	}
-	return taken
-}
 
 // takeReleased removes up to so many of the bytes that a finding backs late.
 func (l *holdList) takeReleased(f *evidence.Finding, bytes int64) (taken holdList) {
@@ -144,7 +113,7 @@ func (l *holdList) takeReleased(f *evidence.Finding, bytes int64) (taken holdLis
 // holds is one member's bytes that are held, and that were forfeited without compensation.
 type holds struct {
 	held, lost holdList
-	// owed has, as its bytes, the worth that credited bytes have yet to be awarded.
+	// owed has, as its bytes, the worth that feature level 3 credited and has yet to award.
 	owed holdList
 }
 
@@ -154,77 +123,10 @@ func (h *holds) code(c *codec.Coder) {
 	codec.Slice(c, (*[]hold)(&h.owed))
 }
 
-// divide follows a step, and returns the transfers of what it moved apart from its verdict.
-func (h *holds) divide(before, after *judge.Record, step *Step) (transfers []Transfer) {
-	f, credit, later := &step.Finding, &step.Outcome.Credit, &step.Outcome.Later
-	ofVerdict := func(bytes int64) hold {
-		return hold{f.InfoHash, f.WindowStartMs, bytes, model.Scale(max(0, f.Weighted), bytes, f.Claimed), step.siteIDChangedMs}
+func (s *Shard) keepHolds(member model.MemberID, h holds) {
+	if len(h.held)+len(h.lost)+len(h.owed) == 0 {
+		delete(s.holds, member)
+	} else {
+		s.holds[member] = h
 	}
-	paid := h.held.takeReleased(f, later.Credited)
-	h.held.add(ofVerdict(after.Judged - before.Judged - credit.Credited - credit.Forfeited))
-	paid = append(paid, h.held.takeEvenly(later.Credited-paid.bytes(), after.JudgedHeld()+later.Forfeited)...)
-	forfeited := h.held.take(later.Forfeited, after.JudgedHeld())
-	h.lost.add(append(forfeited, ofVerdict(credit.Forfeited))...)
-	released := len(paid)
-	paid = append(paid, h.lost.take(before.Lost()+later.Forfeited+credit.Forfeited-after.Lost(), after.Lost())...)
-	for i, part := range h.award(paid, later.Awarded, ofVerdict(0)) {
-		t := Transfer{InfoHash: part.hash, WindowStartMs: part.windowMs, Amounts: Amounts{Awarded: part.weighted}}
-		if i < released {
-			t.Credited, t.JudgedHeld = part.bytes, -part.bytes
-		}
-		transfers = append(transfers, t)
-	}
-	if after.Withheld() == 0 {
-		h.owed = nil
-	}
-	for _, part := range forfeited {
-		transfers = append(transfers, Transfer{InfoHash: part.hash, WindowStartMs: part.windowMs, JudgedHeld: -part.bytes})
-	}
-	return transfers
-}
-
-// award sets the worth of the parts that are paid, and adds others, so that all come to what the judge awards. That may
-// be an average, which it corrects later. So no hold gets more than its own worth, and one that gets less is owed the rest.
-func (h *holds) award(paid holdList, awarded int64, otherwise hold) holdList {
-	var worth int64
-	for i := range paid {
-		worth = model.Add(worth, paid[i].weighted)
-	}
-	if at := slices.IndexFunc(paid, func(part hold) bool { return part.hash == model.InfoHash{} }); at >= 0 {
-		// The worth of unlisted bytes is not known, so it is what the others leave.
-		worth -= paid[at].weighted
-		paid[at].weighted = max(0, awarded-worth)
-		worth += paid[at].weighted
-	}
-	for i := range paid {
-		part, debt := &paid[i], paid[i]
-		part.weighted = model.Scale(min(awarded, worth), debt.weighted, max(worth, debt.weighted))
-		awarded, worth = awarded-part.weighted, max(0, worth-debt.weighted)
-		debt.bytes, debt.weighted = debt.weighted-part.weighted, debt.weighted-part.weighted
-		h.owed.add(debt)
-	}
-	settled := h.owed.takeIf(nil, awarded, anyHold)
-	paid, awarded = append(paid, settled...), awarded-settled.bytes()
-	for _, list := range []holdList{h.held, h.lost} {
-		for i := 0; i < len(list) && awarded > 0; i++ {
-			early := list[i]
-			early.weighted = min(awarded, early.weighted)
-			paid, list[i].weighted, awarded = append(paid, early), list[i].weighted-early.weighted, awarded-early.weighted
-		}
-	}
-	if len(paid) == 0 {
-		paid = holdList{otherwise}
-	}
-	paid[0].weighted += awarded // what rounding leaves
-	return paid
-}
-
-// laterTransfers returns what a step moved apart from its verdict, without the fields that all its transfers share.
-func (s *Shard) laterTransfers(account *Account, before *judge.Record, step *Step) []Transfer {
-	h := s.holds[account.Member]
-	transfers := h.divide(before, &account.Record, step)
-	if s.holds[account.Member] = h; len(h.held)+len(h.lost)+len(h.owed) == 0 {
-		delete(s.holds, account.Member)
-	}
-	return transfers
 }

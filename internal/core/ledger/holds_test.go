@@ -107,7 +107,7 @@ func TestTransfersAddUpPastTheLimitOnHolds(t *testing.T) {
 			}
 		}
 		f.pardon()
-		if unnamed := f.byTorrent()[model.InfoHash{}]; (unnamed == Transfer{}) != (torrents < holdsMax) {
+		if unnamed := f.byTorrent()[model.InfoHash{}]; unnamed != (Transfer{}) {
 			t.Errorf("seed %d: with %d torrents, no torrent has %+v", seed, torrents, unnamed)
 		}
 	}
@@ -175,7 +175,7 @@ func (f *fixture) wantOwnMultipliers(within int64) {
 	}
 }
 
-// The backed claim earns an allowance, which pays some held bytes at the average multiplier.
+// The backed claim earns an allowance, which pays some held bytes.
 func TestAdvancesAwardEachTorrentItsOwnMultiplier(t *testing.T) {
 	const bytes = 100 * mebibyte
 	f := startWithTransfers(t)

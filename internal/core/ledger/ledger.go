@@ -56,6 +56,7 @@ type state struct {
 	served window.Clock
 	holds  map[model.MemberID]holds
 	pairs  pairTable
+	free   freeTable
 }
 
 // New returns an empty member shard of a cluster founded with the given policy.
@@ -76,7 +77,7 @@ var operations = fsm.NewTable[*Shard](
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage,
 	Priors, GetMember, ListMembers, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,
 	Snatchers, Stretches, ReadTransfers, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,
-	ReadPairs, ListPairs, WriteSubtotals, ReadCursors,
+	ReadPairs, ListPairs, WriteSubtotals, ReadCursors, readFreeRows, loadFreeRows,
 )
 
 // Apply implements fsm.StateMachine.
@@ -225,6 +226,7 @@ const (
 	stretchPrefix   = 't'
 	transfersPrefix = 'x'
 	pairPrefix      = 'p'
+	freePrefix      = 'f'
 )
 
 func (s *Shard) put(key []byte, value codec.Value) {

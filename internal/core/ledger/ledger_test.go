@@ -63,6 +63,9 @@ func (f *fixture) deliver(batch outbox.Batch) {
 	f.seq++
 	f.NowMs += windowMs
 	batch.Source, batch.Seq = source, f.seq
+	if err := Prepare(f.Twins, group, &batch, false); err != nil {
+		f.Fatal(err)
+	}
 	call(f, Deliver, batch)
 }
 

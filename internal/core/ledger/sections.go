@@ -6,5 +6,6 @@ import "github.com/lanternhold/lanternhold/internal/core/codec"
 func (s *state) codeSections(c *codec.Coder) {
 	codec.Sections(c,
 		codec.Section{Number: 30, Empty: s.pairs == pairTable{}, Code: s.pairs.Code},
+		codec.Section{Number: 31, Empty: s.free.empty(), Code: s.free.Code},
 	)
 }

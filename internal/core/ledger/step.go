@@ -15,6 +15,8 @@ import (
 
 const (
 	stepVersion = 1
+	// stepVersionWithRows marks a step with UsedPPM or a Price. It leaves room for the formats of packs.
+	stepVersionWithRows = 16
 	// checkpointSteps is how often a step holds the member's whole previous record.
 	// The steps between get theirs by replay from there, checked by a digest.
 	checkpointSteps, firstCheckpointSteps = 128, 32 // with model.Policy.CompactHistory, and without
@@ -99,6 +101,11 @@ type Step struct {
 	Host           model.HostID          // for StepVoid
 	Actor, Reason  string                // for staff's decisions
 
+	// From feature level 4, these are what the step took from the ledger's tables: the free copies that the
+	// Finding's downloaders had used, and the worth of the holds. Each is left out where it changes nothing.
+	UsedPPM []int64
+	Price   *ruling.Price
+
 	Outcome judge.Outcome
 	After   Totals
 	Digest  uint32 // of the record after the step
@@ -108,7 +115,14 @@ type Step struct {
 
 // Code implements codec.Value.
 func (s *Step) Code(c *codec.Coder) {
-	codec.Version(c, "history step", stepVersion)
+	version := uint8(stepVersion)
+	if s.hasRows() {
+		version = stepVersionWithRows
+	}
+	if codec.VersionUpTo(c, "history step", version, stepVersionWithRows) == stepVersionWithRows {
+		codec.SliceOf(c, &s.UsedPPM, codec.Int[int64])
+		codec.Optional(c, &s.Price)
+	}
 	codec.Uint(c, &s.Kind)
 	codec.Int(c, &s.AtMs)
 	codec.Uint(c, &s.PolicyRevision)
@@ -131,6 +145,8 @@ func (s *Step) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Digest)
 }
 
+func (s *Step) hasRows() bool { return len(s.UsedPPM) > 0 || s.Price != nil }
+
 func (s *Step) codePasskeyUse(c *codec.Coder) {
 	if len(s.Finding.Trials) > 0 {
 		s.PasskeyUse.Code(c)
@@ -146,7 +162,7 @@ func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 	var outcome judge.Outcome
 	switch s.Kind {
 	case StepFinding:
-		outcome = record.Apply(&s.Finding, s.PasskeyUse, policy, s.AtMs)
+		outcome = record.ApplyAfter(s.UsedPPM, &s.Finding, s.PasskeyUse, policy, s.AtMs)
 	case StepPardon:
 		outcome.Later = record.Pardon(s.AtMs)
 	case StepDismissal:
@@ -160,6 +176,9 @@ func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 	case StepNewRules:
 		outcome.Later = record.Resume(policy)
 	}
+	if s.Price != nil {
+		record.Reprice(&outcome.Later, *s.Price)
+	}
 	return outcome
 }
 
@@ -171,10 +190,15 @@ func (s *Shard) take(account *Account, step *Step) bool { return s.takeWith(acco
 func (s *Shard) takeWith(account *Account, step *Step, mayConvict bool) bool {
 	before, revision := &s.before, s.policy().Revision
 	*before = account.Record
+	s.takeFreeCopies(account, step)
 	step.Outcome = step.judge(&account.Record, s.policy())
 	if !mayConvict && account.Standing == judge.Convicted && before.Standing != judge.Convicted {
 		account.Record, revision = *before, revision|unpermittedRevision
 		step.Outcome = step.judge(&account.Record, withConvictionsPaused(s.policy()))
+	}
+	var later []Transfer
+	if s.policy().Follows(model.TotalsByTorrent) {
+		later = s.priceStep(account, before, step)
 	}
 	s.encodeRecord(&account.Record)
 	if !step.Outcome.HasVerdict && step.Actor == "" {
@@ -193,7 +217,7 @@ func (s *Shard) takeWith(account *Account, step *Step, mayConvict bool) bool {
 		s.verdicts++
 	}
 	s.record(account, step, totalsOf(before))
-	s.noteStep(account, before, step)
+	s.noteStep(account, before, step, later)
 
 	convicted := account.Standing == judge.Convicted
 	account.Banned = account.KeepsBan() && (account.Banned || step.Kind == StepBan || step.Kind == StepBanOnJudgment)

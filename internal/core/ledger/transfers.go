@@ -115,10 +115,13 @@ func (s *Shard) noteUsage(atMs int64, account *Account, before Amounts, u *outbo
 	}
 }
 
-// noteStep follows a step. Below level 3, what its verdict did not move names no torrent.
-func (s *Shard) noteStep(account *Account, before *judge.Record, step *Step) {
+// noteStep follows a step. later is priceStep's. Below level 3, what the verdict did not move names no torrent.
+func (s *Shard) noteStep(account *Account, before *judge.Record, step *Step, later []Transfer) {
+	priced := s.policy().Follows(model.TotalsByTorrent)
 	if !s.policy().TransferFeed {
-		delete(s.holds, account.Member)
+		if !priced {
+			delete(s.holds, account.Member)
+		}
 		return
 	}
 	after, credit := account.amounts(), &step.Outcome.Credit
@@ -134,7 +137,10 @@ func (s *Shard) noteStep(account *Account, before *judge.Record, step *Step) {
 	s.noteTransfer(&verdict)
 	if s.policy().Follows(model.ExactTransfers) {
 		totals := verdict.MemberTotals
-		for _, t := range s.laterTransfers(account, before, step) {
+		if !priced {
+			later = s.laterTransfers(account, before, step)
+		}
+		for _, t := range later {
 			totals.Credited, totals.Awarded = totals.Credited+t.Credited, totals.Awarded+t.Awarded
 			t.Member, t.AtMs, t.MemberTotals = account.Member, step.AtMs, totals
 			s.noteTransfer(&t)

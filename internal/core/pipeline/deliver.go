@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -23,17 +24,41 @@ type Courier struct {
 	cursors torrent.Cursors
 	policy  func() model.Policy
 	told    []uint64 // the revision that each member shard is known to have
+	// unreadable counts, for each member shard, the attempts in a row that its history could not serve.
+	unreadable []int
 }
 
 // BringPolicy has the current policy go ahead of any batch. Otherwise the backlog of a member
 // shard that was down could be judged under rules that were replaced before its claims were made.
 // It also has the directory permit each conviction. Only one batch at a time may then be under way to each member shard.
 func (c *Courier) BringPolicy(layout fsm.Layout, current func() model.Policy) {
-	c.policy, c.told = current, make([]uint64, layout.MemberShards)
+	c.policy, c.told, c.unreadable = current, make([]uint64, layout.MemberShards), make([]int, layout.MemberShards)
+}
+
+// unreadableMax is about five minutes of attempts. A member shard whose history is lost must not stop
+// all credit, so after that the bytes that rest on free copies are held, and the others are paid.
+const unreadableMax = 300
+
+func (c *Courier) prepare(delivery *outbox.Delivery) error {
+	attempts := &c.unreadable[delivery.Destination.Index()]
+	err := ledger.Prepare(c.Caller, delivery.Destination, &delivery.Batch, false)
+	if !errors.Is(err, ledger.ErrFreeCopiesUnreadable) {
+		if slices.ContainsFunc(delivery.Batch.Findings, func(f evidence.Finding) bool { return len(f.Free) > 0 }) {
+			*attempts = 0
+		}
+		return err
+	}
+	if *attempts++; *attempts < unreadableMax {
+		return err
+	}
+	return ledger.Prepare(c.Caller, delivery.Destination, &delivery.Batch, true)
 }
 
 func (c *Courier) hand(delivery *outbox.Delivery) (outbox.Cursor, error) {
 	if c.policy == nil {
+		if err := ledger.Prepare(c.Caller, delivery.Destination, &delivery.Batch, false); err != nil {
+			return outbox.Cursor{}, err
+		}
 		return ledger.Deliver.Call(c.Caller, delivery.Destination, &delivery.Batch)
 	}
 	policy := c.policy()
@@ -45,6 +70,11 @@ func (c *Courier) hand(delivery *outbox.Delivery) (outbox.Cursor, error) {
 	}
 	if !policy.Follows(model.RestoredTerms) {
 		return ledger.Deliver.Call(c.Caller, delivery.Destination, &delivery.Batch)
+	}
+	if policy.Follows(model.FreeCopiesByPair) {
+		if err := c.prepare(delivery); err != nil {
+			return outbox.Cursor{}, err
+		}
 	}
 	request := ledger.PermittedBatch{Batch: delivery.Batch}
 	if policy.TransferFeed && c.SiteIDChangedMs != nil {

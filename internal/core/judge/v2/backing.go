@@ -120,3 +120,6 @@ func shifted(amount, change int64) int64 {
 	}
 	return model.Add(amount, change)
 }
+
+// Owed returns the backed bytes that wait because credit is stopped.
+func (s *State) Owed() int64 { return s.backing.owed }

@@ -11,10 +11,10 @@ import (
 )
 
 // Apply judges one finding of either version of the scorer. One of version 1 moves credit
-// and belief, and its samples are ignored.
-func (r *Record) Apply(f *evidence.Finding, policy *model.Policy, nowMs int64) ruling.Outcome {
+// and belief, and its samples are ignored. usedPPM is limitByPair's.
+func (r *Record) Apply(f *evidence.Finding, usedPPM []int64, policy *model.Policy, nowMs int64) ruling.Outcome {
 	r.learn(f, policy)
-	g := r.back(f, policy, nowMs)
+	g := r.back(f, usedPPM, policy, nowMs)
 
 	// A conviction always comes with a verdict, and never with one that lacks a report.
 	// Proof stays meanwhile, so silence only delays it.
@@ -86,10 +86,14 @@ func restsOnRevokedHost(f *evidence.Finding, policy *model.Policy) bool {
 }
 
 // back applies the limits to a finding, and records what is left as backed.
-func (r *Record) back(f *evidence.Finding, policy *model.Policy, nowMs int64) grant {
+func (r *Record) back(f *evidence.Finding, usedPPM []int64, policy *model.Policy, nowMs int64) grant {
 	g := r.backing.grant(f, r.Pending())
 	r.speed.limit(f, &g, policy)
-	r.freeCopies.limit(f, &g, policy, nowMs)
+	if policy.Follows(model.FreeCopiesByPair) {
+		limitByPair(f, &g, usedPPM)
+	} else {
+		r.freeCopies.limit(f, &g, policy, nowMs)
+	}
 	innocentBefore, unheldBefore := r.backing.innocent(), r.unheldBytes()
 	repaid := r.backing.add(f, &g, policy)
 	switch f.Hold {

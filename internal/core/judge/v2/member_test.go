@@ -34,11 +34,13 @@ type member struct {
 	passkey    model.PasskeyTag
 	trials     uint64
 	last       judge.Verdict
+	// usedPPM stands for the ledger's table of free copies.
+	usedPPM map[model.MemberID]int64
 }
 
 func newMember(t reporter) *member {
 	m := &member{t: t, policy: model.DefaultPolicy(windowMs, windowMs), nowMs: 1_000_000 * windowMs, passkeyUse: conviction.PasskeyUse{Sole: true}, passkey: 1}
-	m.policy.Members = 400_000
+	m.policy.Members, m.usedPPM = 400_000, map[model.MemberID]int64{}
 	m.Upgrade(&m.policy)
 	return m
 }
@@ -64,8 +66,13 @@ func (m *member) judge(f *evidence.Finding) {
 	m.t.Helper()
 	m.Claim(max(0, f.Claimed))
 	var out judge.Outcome
+	var usedPPM []int64
+	for i, part := range f.Free {
+		usedPPM = append(usedPPM, m.usedPPM[part.Member])
+		m.usedPPM[part.Member] += judge.CopyPPM(f, &f.Free[i])
+	}
 	m.step(func() []judge.Entry {
-		out = m.Apply(f, m.passkeyUse, &m.policy, m.nowMs)
+		out = m.ApplyAfter(usedPPM, f, m.passkeyUse, &m.policy, m.nowMs)
 		return []judge.Entry{out.Credit, out.Later}
 	})
 	if !out.HasVerdict {

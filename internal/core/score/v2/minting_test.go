@@ -224,7 +224,7 @@ func TestAPuppetsHiddenDownloadTakesNothingFromTheHonest(t *testing.T) {
 	s.wantCredit(cheat, 0, 2.3)
 }
 
-// The judge remembers 32 downloaders for each uploader.
+// Below feature level 4 the judge remembers 32 downloaders for each uploader.
 func TestManyAccomplicesInTurnDoNotLiftTheLimitOnFreeCopies(t *testing.T) {
 	const accomplices, rounds = 80, 8
 	s := newSite(t)

@@ -19,7 +19,7 @@ const (
 )
 
 // freeCopies holds how many copies each downloader's free downloads have backed, for the
-// downloaders that have not shown that they hold data.
+// downloaders that have not shown that they hold data. From feature level 4 it no longer changes.
 type freeCopies struct {
 	sources []freeSource
 	// crowd is kept, from level 3, once sources is full.
@@ -85,9 +85,7 @@ func (fc *freeCopies) limit(f *evidence.Finding, g *grant, policy *model.Policy,
 		source.copyPPM += granted
 		over = model.Add(over, model.Scale(max(0, part.Bytes), copyPPM-granted, copyPPM))
 	}
-	fromBacked := min(over, g.backed)
-	fromReleased := min(over-fromBacked, g.released)
-	g.backed, g.released, g.overCap = g.backed-fromBacked, g.released-fromReleased, fromBacked+fromReleased
+	g.withdraw(over)
 }
 
 func (fc *freeCopies) startCrowd(nowMs int64) {
