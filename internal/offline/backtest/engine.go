@@ -99,6 +99,7 @@ func New(options Options) (*Engine, error) {
 		if options.OnStep != nil {
 			archive = &e.histories[i]
 		}
+		archive = ledger.KeepingFreeCopies(archive)
 		if options.Archives != nil {
 			archive = options.Archives(group)
 		}
