@@ -74,6 +74,8 @@ type exchange struct {
 	from    record.Time
 	prepare func(*fasthttp.Request)
 	judge   func(status int, body []byte) record.Outcome
+	// redirected, unless it is nil, judges a redirect.
+	redirected func(location string, body []byte) record.Outcome
 }
 
 func (c *Client) do(port *fasthttp.HostClient, e exchange) record.Attempt {
@@ -103,11 +105,18 @@ func (c *Client) try(port *fasthttp.HostClient, e exchange) record.Attempt {
 		if attempt.Outcome == record.Broken && port.IsTLS && conn.shed() {
 			attempt.Outcome = record.TryAgain
 		}
-	} else if attempt.Outcome = e.judge(response.StatusCode(), response.Body()); attempt.Outcome == record.Wrong {
+	} else if attempt.Outcome = e.outcome(response); attempt.Outcome == record.Wrong {
 		text := fmt.Sprintf("%s: %d %.300q", request.RequestURI(), response.StatusCode(), response.Body())
 		c.Surprises.Add(record.Surprise{At: attempt.To, Node: attempt.Node, Text: text})
 	}
 	return attempt
+}
+
+func (e *exchange) outcome(response *fasthttp.Response) record.Outcome {
+	if response.StatusCode() == fasthttp.StatusFound && e.redirected != nil {
+		return e.redirected(string(response.Header.Peek("Location")), response.Body())
+	}
+	return e.judge(response.StatusCode(), response.Body())
 }
 
 func failure(err error) record.Outcome {

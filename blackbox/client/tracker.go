@@ -49,7 +49,7 @@ func (c *Client) Announce(node int, a Announce, due record.Time) record.Attempt 
 	return c.announceAndRead(node, a, due, func([]byte) {})
 }
 
-var trackerID = regexp.MustCompile(`10:tracker id(\d{1,2}):`)
+var trackerID = regexp.MustCompile(`10:tracker id(\d{1,3}):`)
 
 // AnnounceForID is Announce, and also returns the reply's tracker id, if it has one.
 func (c *Client) AnnounceForID(node int, a Announce) (id string, attempt record.Attempt) {
@@ -59,36 +59,60 @@ func (c *Client) AnnounceForID(node int, a Announce) (id string, attempt record.
 			id = string(body[match[1]:min(match[1]+length, len(body))])
 		}
 	})
+	if attempt.Outcome != record.Served {
+		return "", attempt // a client that follows redirects does not read their bodies
+	}
 	return id, attempt
 }
 
 func (c *Client) announceAndRead(node int, a Announce, due record.Time, read func(body []byte)) record.Attempt {
-	return c.do(c.announce[node], exchange{node: node, torrent: a.Torrent, from: due,
+	return c.announceAndJudge(node, a, due, func(status int, body []byte) record.Outcome {
+		read(body)
+		return trackerOutcome(status, body, bytes.Contains(body, []byte("8:intervali")))
+	})
+}
+
+// ticketLocation is a redirect that stays on its host and in its folder.
+var ticketLocation = regexp.MustCompile(`^(announce)?\?([^/:#]*&ticket=[\w-]+)$`)
+
+// announceAndJudge follows one redirect, whose body must be a proper answer too. The record has that as served, since
+// the node must not send it unless it could acknowledge. The caller gets only the last attempt, so a redirect acknowledges nothing.
+func (c *Client) announceAndJudge(node int, a Announce, due record.Time, judge func(status int, body []byte) record.Outcome) record.Attempt {
+	uri, follow := a.uri(), false
+	e := exchange{node: node, torrent: a.Torrent, from: due, judge: judge,
 		prepare: func(request *fasthttp.Request) {
-			request.SetRequestURIBytes(a.uri())
+			request.SetRequestURIBytes(uri)
 			if a.Close {
 				request.SetConnectionClose()
 			}
 		},
-		judge: func(status int, body []byte) record.Outcome {
-			read(body)
-			return trackerOutcome(status, body, bytes.Contains(body, []byte("8:intervali")))
-		}})
+		redirected: func(location string, body []byte) record.Outcome {
+			match := ticketLocation.FindStringSubmatch(location)
+			if match == nil || judge(http.StatusOK, body) != record.Served {
+				return record.Wrong
+			}
+			uri, follow = fmt.Appendf(nil, "/%s/announce?%s", Passkey(a.Member), match[2]), true
+			return record.Served
+		}}
+	attempt := c.do(c.announce[node], e)
+	if follow {
+		e.from, e.redirected = record.Now(), nil
+		attempt = c.do(c.announce[node], e)
+	}
+	return attempt
 }
 
 // TryAccess sends an announce of a member who may be banned or disabled to a node once.
 // That refusal is then a proper answer too.
 func (c *Client) TryAccess(node int, a Announce) (refused bool, attempt record.Attempt) {
-	attempt = c.do(c.announce[node], exchange{node: node, torrent: a.Torrent, from: record.Now(),
-		prepare: func(request *fasthttp.Request) { request.SetRequestURIBytes(a.uri()) },
-		judge: func(status int, body []byte) record.Outcome {
-			refused = status == http.StatusOK && bytes.Contains(body, []byte("this account is disabled"))
-			if refused {
-				return record.Served
-			}
-			return trackerOutcome(status, body, bytes.Contains(body, []byte("8:intervali")))
-		}})
-	return refused, attempt
+	attempt = c.announceAndJudge(node, a, record.Now(), func(status int, body []byte) record.Outcome {
+		refused = status == http.StatusOK && bytes.Contains(body, []byte("this account is disabled"))
+		if refused {
+			return record.Served
+		}
+		return trackerOutcome(status, body, bytes.Contains(body, []byte("8:intervali")))
+	})
+	return refused && attempt.Outcome == record.Served, attempt
 }
 
 var scrapedSnatches = regexp.MustCompile(`10:downloadedi(\d+)e`)

@@ -24,6 +24,7 @@ type shot struct {
 	scheduled time.Time
 	resent    bool
 	keepAlive bool
+	ticket    string // of the redirect that it follows
 }
 
 // driver carries one worker's announces.
@@ -72,7 +73,7 @@ func newDialDriver(nodes []netip.AddrPort, inFlight []chan struct{}, config *tls
 func (d *dialDriver) send(s shot, from netip.Addr, request []byte) {
 	request = bytes.Clone(request)
 	go func() {
-		result := d.exchange(s, from, request)
+		result := d.exchange(&s, from, request)
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.ended = append(d.ended, ended{s, result})
@@ -81,12 +82,12 @@ func (d *dialDriver) send(s shot, from netip.Addr, request []byte) {
 
 var replyBuffers = sync.Pool{New: func() any { return new([replyBytesMax]byte) }}
 
-func (d *dialDriver) exchange(s shot, from netip.Addr, request []byte) answer {
+func (d *dialDriver) exchange(s *shot, from netip.Addr, request []byte) answer {
 	if !from.IsValid() {
 		d.inFlight[s.node] <- struct{}{}
 		defer func() { <-d.inFlight[s.node] }()
 	}
-	conn, err := d.connect(s, from)
+	conn, err := d.connect(*s, from)
 	if err != nil {
 		return lost
 	}
@@ -99,8 +100,9 @@ func (d *dialDriver) exchange(s shot, from netip.Addr, request []byte) answer {
 	for filled := 0; err == nil && filled < len(buf) && (result == lost || !s.keepAlive); {
 		var n int
 		n, err = conn.Read(buf[filled:])
-		filled += n
-		result = classify(buf[:filled])
+		if filled += n; result == lost {
+			result = s.classify(buf[:filled])
+		}
 	}
 	if err == nil && result != lost {
 		select {

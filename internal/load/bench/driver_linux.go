@@ -96,7 +96,9 @@ func (d *epollDriver) collect(report func(shot, answer)) {
 			}
 		}
 		size, _ := socket.Read(fd, d.scratch[:])
-		report(d.end(event.Fd), classify(d.scratch[:size]))
+		s := d.end(event.Fd)
+		result := s.classify(d.scratch[:size])
+		report(s, result)
 	}
 	failed := d.failed
 	d.failed = nil

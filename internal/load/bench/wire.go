@@ -8,8 +8,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// appendRequest writes a peer's announce as libtorrent would.
-func (p *population) appendRequest(dst []byte, index int, keepAlive bool) []byte {
+// appendRequest writes a peer's announce as libtorrent would. With a ticket it follows a redirect.
+func (p *population) appendRequest(dst []byte, index int, keepAlive bool, ticket string) []byte {
 	e := &p.peers[index]
 	passkey, id := p.passkey(model.MemberID(e.member)), p.peerID(index)
 	dst = append(append(dst, "GET /"...), passkey[:]...)
@@ -27,8 +27,11 @@ func (p *population) appendRequest(dst []byte, index int, keepAlive bool) []byte
 	if !e.started {
 		dst = append(dst, "&event=started"...)
 	}
-	dst = append(dst, "&numwant=50&compact=1&no_peer_id=1&supportcrypto=1&redundant=0 HTTP/1.1\r\n"+
-		"Host: tracker\r\nUser-Agent: qBittorrent/4.5.2\r\nAccept-Encoding: gzip\r\n"...)
+	dst = append(dst, "&numwant=50&compact=1&no_peer_id=1&supportcrypto=1&redundant=0"...)
+	if ticket != "" {
+		dst = append(append(dst, "&ticket="...), ticket...)
+	}
+	dst = append(dst, " HTTP/1.1\r\nHost: tracker\r\nUser-Agent: qBittorrent/4.5.2\r\nAccept-Encoding: gzip\r\n"...)
 	if !keepAlive {
 		dst = append(dst, "Connection: close\r\n"...)
 	}
@@ -51,10 +54,12 @@ const (
 	rejected            // any other reply
 	lost                // no whole reply
 	answerKinds
+	// redirected does not end the announce, whose shot now has a ticket.
+	redirected
 )
 
-// classify reads a reply. It is lost until all of it is there.
-func classify(response []byte) answer {
+// classify reads the reply to s. It is lost until all of it is there.
+func (s *shot) classify(response []byte) answer {
 	head, body, whole := bytes.Cut(response, []byte("\r\n\r\n"))
 	_, length, _ := bytes.Cut(head, []byte("Content-Length: "))
 	length, _, _ = bytes.Cut(length, []byte("\r"))
@@ -64,6 +69,11 @@ func classify(response []byte) answer {
 	switch {
 	case bytes.HasPrefix(head, []byte("HTTP/1.1 503")):
 		return triedAgain
+	case bytes.HasPrefix(head, []byte("HTTP/1.1 302")) && s.ticket == "" && bytes.Contains(head, []byte("&ticket=")):
+		_, ticket, _ := bytes.Cut(head, []byte("&ticket="))
+		ticket, _, _ = bytes.Cut(ticket, []byte("\r"))
+		s.ticket = string(ticket)
+		return redirected
 	case bytes.HasPrefix(head, []byte("HTTP/1.1 200")) && bytes.HasPrefix(body, []byte("d8:complete")) &&
 		bytes.Contains(body, []byte("8:intervali")):
 		return acknowledged

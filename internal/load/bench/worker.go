@@ -67,15 +67,20 @@ func (w *worker) send(s shot) {
 	w.peers[s.peer].busy = true
 	w.inFlight++
 	s.keepAlive = w.connection == connectionKept || w.connection == connectionMixed && model.Mix(uint64(s.peer))%keptOneIn == 0
-	w.request = w.appendRequest(w.request[:0], s.peer, s.keepAlive)
+	w.request = w.appendRequest(w.request[:0], s.peer, s.keepAlive, s.ticket)
 	w.driver.send(s, from, w.request)
 }
 
 // collect updates the peers whose announces have ended. An announce whose
 // connection failed is first sent once more, to another node and on the same clock.
+// A redirect is followed on that clock too.
 func (w *worker) collect(report func(shot, answer)) {
 	w.driver.collect(func(s shot, result answer) {
 		w.inFlight--
+		if result == redirected {
+			w.send(s)
+			return
+		}
 		if now := time.Now(); result == lost && !s.resent && !w.options.NoResend && now.Sub(s.scheduled) < replyTimeout {
 			w.shunnedUntil[s.node], s.resent = now.Add(shunTime), true
 			w.send(s)
@@ -164,7 +169,7 @@ func (w *worker) drain(ctx context.Context) error {
 	for next := w.first; ctx.Err() == nil && (next < len(w.peers) || len(again) > 0 || w.inFlight > 0); {
 		now := time.Now()
 		if now.Sub(lastAck) > drainTimeout && len(again) > 0 {
-			return fmt.Errorf("nothing was acknowledged for %v, for example %q", drainTimeout, w.appendRequest(nil, again[0], false))
+			return fmt.Errorf("nothing was acknowledged for %v, for example %q", drainTimeout, w.appendRequest(nil, again[0], false, ""))
 		}
 		for ; len(again) > 0 && w.inFlight*w.stride < drainInFlight; again = again[1:] {
 			w.send(shot{peer: again[0], scheduled: now})

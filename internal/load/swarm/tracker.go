@@ -31,7 +31,7 @@ const (
 	numWant       = 30
 )
 
-// tracker announces as stock clients do: with no seq, on a new connection each time.
+// tracker announces as stock clients do: with no seq, on a new connection each time. net/http follows redirects.
 type tracker struct {
 	urls  []string
 	retry retryRule

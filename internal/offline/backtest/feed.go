@@ -108,6 +108,7 @@ func (e *Engine) Announce(line *trace.Line, reply *model.AnnounceReply) (err err
 		return e.unknown(line, reply != nil)
 	}
 	announce.Authorization.TookOverAtMs = e.directory.TookOverAtMs(announce.InfoHash)
+	announce.Returned = model.Returned{Unread: true} // a trace holds nothing that a reply has caused
 	e.command = torrent.AppendAnnounce(e.command[:0], &announce)
 	shard := e.host.find(Layout.TorrentGroup(announce.InfoHash))
 	if reply == nil {
