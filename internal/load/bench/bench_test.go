@@ -24,6 +24,7 @@ import (
 // toyTracker keeps high-water marks, and misbehaves on request.
 type toyTracker struct {
 	refuseEvery int           // announces that get a 503 and are not counted
+	redirects   bool          // it counts only an announce that has followed its redirect
 	forgetful   bool          // it acknowledges one member's downloads without counting them
 	delay       time.Duration // of every reply
 
@@ -46,6 +47,9 @@ func (tr *toyTracker) announce(x *port.Exchange) {
 		x.Body = reply.Failure(x.Body, "no")
 	case tr.refuseEvery > 0 && tr.announces%tr.refuseEvery == 0:
 		status = http.StatusServiceUnavailable
+	case tr.redirects && a.Ticket.Empty():
+		x.Body = reply.Announce(x.Body, &model.AnnounceReply{IntervalSec: 1800}, true)
+		status, x.Location = http.StatusFound, target.AppendLocation(x.Location, &a.PeerID, new(model.ReceiptOf(a.PeerID[:])))
 	default:
 		if tr.forgetful && member == 1 {
 			a.Downloaded = 0
@@ -149,6 +153,21 @@ func TestDisturbancesReachTheTrackerAndLeaveTheTotalsExact(t *testing.T) {
 	defer tracker.mu.Unlock()
 	if len(tracker.members) != importFactor*options.Members || len(tracker.marks[21]) == 0 {
 		t.Errorf("%d members, and %d peers of the one that flooded", len(tracker.members), len(tracker.marks[21]))
+	}
+}
+
+func TestARedirectIsFollowedAndAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	for _, connection := range []string{"new", "keep-alive"} {
+		options := small()
+		options.Connection = connection
+		report, err := Measure(t.Context(), options, (&toyTracker{redirects: true}).start(t), io.Discard)
+		if err != nil {
+			t.Fatal(err) // as it would if a total were wrong
+		}
+		if run := report.Runs[0]; run.Announces.Rejected != 0 || report.Totals.Claimed == 0 {
+			t.Errorf("%s: run %v, totals %+v", connection, &run, report.Totals)
+		}
 	}
 }
 

@@ -24,6 +24,7 @@ func TestMain(m *testing.M) {
 		// The tests mostly wait, so they all run at once on any number of cores.
 		check(flag.Set("test.parallel", "16"))
 		check(run("ip", "link", "set", "lo", "up"))
+		check(run("ip", "address", "add", proxyHost+"/32", "dev", "lo"))
 		check(run("nft", "add table ip test; add chain ip test in { type filter hook input priority 0; }"))
 		os.Exit(m.Run())
 	}

@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -33,6 +34,8 @@ const (
 	backOffMax = 7 * time.Minute
 )
 
+type transfer struct{ up, down int64 }
+
 // tradeSizes are in blocks. No two rows of them have the same sum, so a counter tells which trades it holds.
 var tradeSizes = []int{2, 6, 10, 7, 14, 5, 15, 9, 3, 1}
 
@@ -51,6 +54,9 @@ type recording struct {
 	// furtherInterfaces are libtorrent's, after a comma.
 	furtherInterfaces string
 	began             time.Time
+	// passage, unless it is nil, has the taps pass replies on as they are. moved is what the trades have moved.
+	passage *passage
+	moved   transfer
 
 	mu              sync.Mutex
 	text            bytes.Buffer
@@ -58,6 +64,8 @@ type recording struct {
 	requests, heard int
 	trackerIDs      map[string]string // the tracker's, by request
 	seen            map[string][]string
+	sent            []string // the URLs that the taps have asked, if they pass replies on
+	redirects       int
 }
 
 func TestRecord(t *testing.T) {
@@ -65,8 +73,17 @@ func TestRecord(t *testing.T) {
 		t.Skip("needs -record")
 	}
 	s := newSite(t, recordedInterval, 0)
-	var all sync.WaitGroup
 	var enrolling sync.Mutex
+	eachScript(t, regexp.MustCompile(""), func(t *testing.T, name string, client steering, leeches bool, steps string) {
+		r := s.newRecording(t, &enrolling, client, leeches, nil)
+		defer r.save(filepath.Join(*recordTo, name+".txt"))
+		r.play(steps)
+	})
+}
+
+// eachScript plays the cases whose names match, all at once.
+func eachScript(t *testing.T, chosen *regexp.Regexp, play func(t *testing.T, name string, client steering, leeches bool, steps string)) {
+	var all sync.WaitGroup
 	for _, script := range scripts {
 		for _, client := range steerings {
 			for _, role := range []string{"seeder", "leecher"} {
@@ -74,20 +91,16 @@ func TestRecord(t *testing.T) {
 					continue
 				}
 				name := strings.ToLower(client.name) + "-" + role + "-" + script.name
-				all.Go(func() {
-					t.Run(name, func(t *testing.T) {
-						r := s.newRecording(t, &enrolling, client, role == "leecher")
-						defer r.save(filepath.Join(*recordTo, name+".txt"))
-						r.play(script.steps)
-					})
-				})
+				if chosen.MatchString(name) {
+					all.Go(func() { t.Run(name, func(t *testing.T) { play(t, name, client, role == "leecher", script.steps) }) })
+				}
 			}
 		}
 	}
 	all.Wait()
 }
 
-func (s *site) newRecording(t *testing.T, enrolling *sync.Mutex, client steering, leeches bool) *recording {
+func (s *site) newRecording(t *testing.T, enrolling *sync.Mutex, client steering, leeches bool, through *passage) *recording {
 	enrolling.Lock()
 	defer enrolling.Unlock()
 	time.Sleep(100 * time.Millisecond) // so that the clients start one after another
@@ -95,7 +108,7 @@ func (s *site) newRecording(t *testing.T, enrolling *sync.Mutex, client steering
 	content := &swarm.Content{Seed: model.Mix(uint64(m.id)), Size: recordedPieces * pieceBytes}
 	data := bytesOf(t, content)
 	r := &recording{
-		steering: client, t: t, member: m, leeches: leeches, sizes: tradeSizes,
+		steering: client, t: t, member: m, leeches: leeches, sizes: tradeSizes, passage: through,
 		info:    metainfo.Info{Name: content.Name(), Length: content.Size, PieceLength: pieceBytes, Private: new(true)},
 		origins: map[string]string{}, trackerIDs: map[string]string{}, seen: map[string][]string{},
 	}
@@ -113,14 +126,18 @@ func (s *site) newRecording(t *testing.T, enrolling *sync.Mutex, client steering
 	}
 	must(t, os.WriteFile(m.path("data", r.info.Name), data, 0o600))
 	for i, name := range []string{"a", "b"} {
-		server := httptest.NewUnstartedServer(tap{r, name, s.cluster.Nodes[i].AnnounceURL})
+		onward, prefix := s.cluster.Nodes[i].AnnounceURL, ""
+		if through != nil && through.proxies != nil {
+			onward, prefix = through.proxies[i], proxiedPrefix
+		}
+		server := httptest.NewUnstartedServer(tap{r, name, onward})
 		must(t, server.Listener.Close())
 		var err error
 		server.Listener, err = net.Listen("tcp", s.venue.Listen.String())
 		must(t, err)
 		server.Start()
 		t.Cleanup(server.Close)
-		r.origins[name] = server.URL
+		r.origins[name] = server.URL + prefix
 	}
 	r.began = time.Now()
 	return r
@@ -251,7 +268,9 @@ func (r *recording) trade(take, give int) {
 	taken, given := p.taken, p.given
 	p.onFirst = sync.OnceFunc(func() { r.note("trading") })
 	r.insist("trade", func() error { return p.trade(r.member.addr, taken+take) })
-	r.note("moved", (p.taken-taken)*(pieceBytes+int(r.overheadPerBlock)), (p.given-given)*pieceBytes)
+	up, down := int64(p.taken-taken)*(pieceBytes+r.overheadPerBlock), int64(p.given-given)*pieceBytes
+	r.moved = transfer{r.moved.up + up, r.moved.down + down}
+	r.note("moved", up, down)
 }
 
 // spoil overwrites some pieces that the partner has on the client's disk.

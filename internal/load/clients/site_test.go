@@ -57,6 +57,10 @@ func newSiteAt(t *testing.T, level model.Level, interval time.Duration, witnessH
 		Window: config.Duration(interval), Interval: config.Duration(interval), TorrentShards: torrentShards, MemberShards: 1,
 	}}
 	if level == model.LevelMax {
+		must(t, local.Create(options, node.Found))
+		for number := 1; number <= 3; number++ {
+			s.trustProxy(config.Kit(options.Dir).File(number))
+		}
 		s.cluster = &localtest.Start(t, options).Description
 	} else {
 		s.cluster = s.startHeldAt(level, options)
@@ -84,6 +88,7 @@ func (s *site) startHeldAt(level model.Level, options local.Options) *local.Desc
 		text, err := os.ReadFile(kit.File(number))
 		must(s.t, err)
 		must(s.t, os.WriteFile(kit.File(number), bytes.Replace(text, setting(model.LevelMax), setting(level), 1), 0o600))
+		s.trustProxy(kit.File(number))
 		must(s.t, node.Found(settings))
 		if number > 1 {
 			s.spawn(s.t.TempDir(), localtest.Binary(s.t), "node", "--config", kit.File(number))
@@ -99,6 +104,15 @@ func (s *site) startHeldAt(level model.Level, options local.Options) *local.Desc
 		must(s.t, err)
 	}
 	return cluster
+}
+
+// proxyHost is the address from which nginx asks the nodes.
+const proxyHost = "10.89.0.1"
+
+func (s *site) trustProxy(settingsFile string) {
+	text, err := os.ReadFile(settingsFile)
+	must(s.t, err)
+	must(s.t, os.WriteFile(settingsFile, bytes.Replace(text, []byte("trusted_proxies = []"), []byte("trusted_proxies = ['"+proxyHost+"/32']"), 1), 0o600))
 }
 
 // requireLevel shows that a test met the rules that it is about.

@@ -48,7 +48,11 @@ func (t tap) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		http.NotFound(w, request)
 		return
 	}
-	fate, body := t.pass(request)
+	pass := t.pass
+	if t.passage != nil {
+		pass = t.relay
+	}
+	fate, location, body := pass(request)
 	switch fate {
 	case lost, unheard:
 		panic(http.ErrAbortHandler)
@@ -58,26 +62,23 @@ func (t tap) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	w.Header().Set("Connection", "close")
 	if fate == shed {
 		w.WriteHeader(http.StatusServiceUnavailable)
+	} else if location != "" {
+		w.Header().Set("Location", location)
+		w.WriteHeader(http.StatusFound)
 	}
 	_, _ = w.Write(body) // a client that has left echoes an earlier reply
 }
 
 // pass records a request and takes it to the node. The client gets the request's number as its tracker id,
 // so that the recording shows which reply it has read, also where this build gives no id.
-func (t tap) pass(request *http.Request) (fate string, body []byte) {
+func (t tap) pass(request *http.Request) (fate, location string, body []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	q, from := request.URL.Query(), netip.MustParseAddrPort(request.RemoteAddr).Addr()
 	event, echoed := cmp.Or(q.Get("event"), "-"), q.Get("trackerid")
 	t.requests++
 	number, atMs := fmt.Sprint(t.requests), time.Since(t.began).Milliseconds()
-	fate, body = answered, []byte("d14:failure reason9:try again8:intervali6ee")
-	if i := slices.IndexFunc(t.faults, func(f fault) bool {
-		return f.times > 0 && cmp.Or(f.url, t.url) == t.url && cmp.Or(f.event, event) == event
-	}); i >= 0 {
-		fate = t.faults[i].fate
-		t.faults[i].times--
-	}
+	fate, body = t.drawFate(event), []byte(tryAgain)
 	if fate != lost && fate != shed {
 		query := trackerIDParameter.ReplaceAllString(request.URL.RawQuery, "")
 		if id := t.trackerIDs[echoed]; id != "" {
@@ -102,7 +103,20 @@ func (t tap) pass(request *http.Request) (fate string, body []byte) {
 	fmt.Fprintln(&t.text, atMs, "#"+number, t.url, t.short("passkey", strings.Split(request.URL.Path, "/")[1]),
 		t.short("host", from.String()), t.short("port", q.Get("port")), id[:8], t.short("id", id), t.short("key", q.Get("key")),
 		event, q.Get("uploaded"), q.Get("downloaded"), q.Get("left"), "#"+cmp.Or(echoed, "0"), fate)
-	return fate, body
+	return fate, "", body
+}
+
+const tryAgain = "d14:failure reason9:try again8:intervali6ee"
+
+// drawFate uses up the first fault that matches a request. The caller holds mu.
+func (t tap) drawFate(event string) string {
+	for i := range t.faults {
+		if f := &t.faults[i]; f.times > 0 && cmp.Or(f.url, t.url) == t.url && cmp.Or(f.event, event) == event {
+			f.times--
+			return f.fate
+		}
+	}
+	return answered
 }
 
 func (t tap) ask(request *http.Request, from netip.Addr, query string) (reply map[string]any, status int) {
@@ -112,7 +126,7 @@ func (t tap) ask(request *http.Request, from netip.Addr, query string) (reply ma
 	}
 	onward.Host, onward.Close = request.Host, true
 	onward.Header.Set("User-Agent", request.UserAgent())
-	response, err := (&http.Transport{DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: from.AsSlice()}}).DialContext}).RoundTrip(onward)
+	response, err := (&http.Client{Transport: transportFrom(from)}).Do(onward) // a recording has no redirects
 	if err != nil {
 		return nil, 0
 	}
@@ -121,6 +135,10 @@ func (t tap) ask(request *http.Request, from netip.Addr, query string) (reply ma
 		return nil, 0
 	}
 	return reply, response.StatusCode
+}
+
+func transportFrom(addr netip.Addr) *http.Transport {
+	return &http.Transport{DisableKeepAlives: true, DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: addr.AsSlice()}}).DialContext}
 }
 
 // short numbers the values of one kind from 1, as they appear.

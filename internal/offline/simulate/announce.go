@@ -130,6 +130,9 @@ func (w *world) compose(p *peer, event model.Event) *request {
 	if p.edits != nil {
 		p.edits(p, &req.announce)
 	}
+	if w.onCompose != nil {
+		w.onCompose(r, &req.announce)
+	}
 	return req
 }
 

@@ -1,10 +1,15 @@
 package simulate
 
-import "github.com/lanternhold/lanternhold/internal/trace"
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/trace"
+)
 
 // network is the way from clients and witnesses to the tracker. The zero value is perfect.
 type network struct {
 	down               bool // the tracker answers nobody
+	lossless           bool // nothing is lost, and the tracker is never down
 	announces, reports faults
 	// impatienceMs, if set, is about how often leechers force an announce.
 	impatienceMs int64
@@ -19,7 +24,7 @@ type faults struct {
 // transmit calls arrive for each copy of a message that reaches the tracker, and
 // returns false if none will.
 func (w *world) transmit(f faults, arrive func()) bool {
-	if w.network.down || f.lost > 0 && w.chance(f.lost) {
+	if w.network.down || f.lost > 0 && !w.network.lossless && w.chance(f.lost) {
 		return false
 	}
 	if f.lateMsMax == 0 {
@@ -54,6 +59,11 @@ func flakyNetwork(w *world) {
 	w.network.reports = faults{lost: 0.05, late: 0.3, repeated: 0.1, lateMsMax: 2 * hour}
 }
 
+// LoseNoAnnounces leaves announces late and repeated, but has all of them reach the tracker.
+func (s *Scenario) LoseNoAnnounces() {
+	s.casts = append(slices.Clip(s.casts), func(w *world) { w.network.lossless = true })
+}
+
 // outages takes the tracker down for one to three hours, about once a day.
 func outages(w *world) {
 	for dayMs := int64(0); dayMs < w.DurationMs; dayMs += day {
@@ -64,7 +74,7 @@ func outages(w *world) {
 }
 
 func (w *world) goDown(lengthMs int64) {
-	if w.network.down || w.nowMs+lengthMs > w.endMs {
+	if w.network.down || w.network.lossless || w.nowMs+lengthMs > w.endMs {
 		return
 	}
 	w.network.down = true

@@ -91,6 +91,8 @@ type Config struct {
 	Emit func(*trace.Line) error
 	// OnClaim, if set, is told the truth about each rise in upload that reaches the tracker.
 	OnClaim func(*Claim)
+	// OnCompose, if set, is shown each announce as its client makes it. A run is a token for the client's counters.
+	OnCompose func(run any, a *model.Announce)
 	// Progress, if set, is told after each step what fraction of the run is done.
 	Progress func(fraction float64)
 }

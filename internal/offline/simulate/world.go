@@ -27,9 +27,10 @@ type world struct {
 	random *rand.Rand
 	emit   func(*trace.Line) error
 	// truthful drops what cheats invent.
-	truthful bool
-	onClaim  func(*Claim)
-	err      error // the first failure, which ends the run
+	truthful  bool
+	onClaim   func(*Claim)
+	onCompose func(run any, a *model.Announce)
+	err       error // the first failure, which ends the run
 
 	nowMs, endMs, stepMs int64
 	calendar             calendar
@@ -72,7 +73,7 @@ func newWorld(config Config) *world {
 	w := &world{
 		Scenario: config.Scenario,
 		random:   rand.New(rand.NewPCG(config.Seed, model.Mix(config.Seed))),
-		emit:     config.Emit, truthful: config.Truthful, onClaim: config.OnClaim,
+		emit:     config.Emit, truthful: config.Truthful, onClaim: config.OnClaim, onCompose: config.OnCompose,
 		nowMs: startMs, endMs: startMs + config.Scenario.DurationMs,
 		stepMs:         config.Scenario.IntervalMs / stepsPerInterval,
 		freeleechShare: 0.1,
