@@ -79,7 +79,7 @@ func TestRepairsNameWhatIsWrong(t *testing.T) {
 		},
 		"Node 2 runs, but its link with node 1 is down": func(s *replica.Status) { s.Nodes[1].Reachable, s.Nodes[1].HeardByOthers = false, true },
 		"Node 1 has a full disk":                        func(s *replica.Status) { s.Nodes[0].DiskFull = true },
-		"torrent-0 differs on node 3":                      func(s *replica.Status) { s.Groups[0].Replicas[2].Differs = true },
+		"torrent-0 differs on node 3":                   func(s *replica.Status) { s.Groups[0].Replicas[2].Differs = true },
 		"Node 2 has a duplicate":                        func(s *replica.Status) { s.Nodes[1].Refused = &replica.Refused{Addr: "192.0.2.7"} },
 		"Node 2 is refused at":                          func(s *replica.Status) { s.Nodes[1].Refused = &replica.Refused{Outdated: true} },
 		"Node 2 runs, and is refused": func(s *replica.Status) {

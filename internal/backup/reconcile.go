@@ -19,8 +19,9 @@ import (
 // One disk's logs end at different moments, so a member shard may be ahead of a torrent
 // shard or behind it. Each batch must still reach its ledger exactly once. So the torrent
 // shards are replayed first, and every batch that passes through an outbox is kept. The
-// member shards then skip deliveries that the torrent shard's copy does not surely have,
-// and are offered again what they lack. That fails only where a snapshot is already past
+// member shards are offered again what they lack. Of a delivery that the torrent shard's
+// copy does not surely have they skip the findings, and keep the usage as a surplus that
+// is not counted again. Below feature level 4 they skip it all. That fails only where a snapshot is already past
 // the end of the other shard's log, which the backup then says.
 
 // route names the batches from one torrent shard to one member shard.
@@ -32,8 +33,10 @@ type offered struct {
 	// The batches in (dropped, last] can be offered again. Those up to committed are surely
 	// the ones that the old cluster delivered under these numbers.
 	dropped, committed, last uint64
-	// skippedAtMs is when the member shard took the last batch that is left out of its copy.
+	// skippedAtMs is when the member shard took the last batch after committed, and
+	// ahead the last of those whose usage it keeps, or zero.
 	skippedAtMs int64
+	ahead       uint64
 }
 
 // momentMs is how far apart the logs of nodes that ran to the end may stop. It is chosen.
@@ -58,15 +61,7 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 		if err := s.noteJudged(s.copies[destination], routes); err != nil {
 			return nil, fmt.Errorf("%v: %w", destination, err)
 		}
-		if err := s.copies[destination].apply(func(at fsm.Stamp, command []byte) bool {
-			batch, isDelivery := deliveryIn(command)
-			known := routes[route{batch.Source, destination}]
-			if isDelivery && known != nil && batch.Seq > known.committed {
-				known.skippedAtMs = at.AtMs
-				return false
-			}
-			return !isDelivery || known != nil
-		}); err != nil {
+		if err := s.replayMemberShard(s.copies[destination], routes); err != nil {
 			return nil, err
 		}
 		for _, source := range s.layout.TorrentGroups() {
@@ -75,8 +70,7 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 				mayLack = append(mayLack, sentence)
 			}
 			if behind := s.copies[source]; routes[r].skippedAtMs > behind.log.Last.AtMs+momentMs {
-				mayLack = append(mayLack, fmt.Sprintf("The copy of %v ends at %s, before that of %v. The upload, credit and verdicts that those members "+
-					"had from those torrents since then are left out. Clients that still run report their upload again.", source, behind.endsAt(), destination))
+				mayLack = append(mayLack, fmt.Sprintf("The copy of %v ends at %s, before that of %v. %s", source, behind.endsAt(), destination, routes[r].leftOut()))
 			}
 		}
 	}
@@ -91,6 +85,38 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 			"Repeat all other changes since then, such as bans, new passkeys, deleted tokens and multipliers.", c.group, c.endsAt()))
 	}
 	return mayLack, nil
+}
+
+// replayMemberShard applies a member shard's log, as far as the torrent shards' copies allow.
+func (s *salvage) replayMemberShard(c *groupCopy, routes map[route]*offered) error {
+	members := c.stateMachine.(*ledger.Shard)
+	subtotals := ledger.WriteSubtotals.Encode(new(ledger.PairSums))[:1]
+	return c.apply(func(at fsm.Stamp, command []byte) bool {
+		batch, isDelivery := deliveryIn(command)
+		if !isDelivery {
+			return !bytes.HasPrefix(command, subtotals) // they may include credit that is left out
+		}
+		known := routes[route{batch.Source, c.group}]
+		if known == nil || batch.Seq <= known.committed {
+			return known != nil
+		}
+		known.skippedAtMs = at.AtMs
+		cursor := members.Cursor(batch.Source)
+		isNext := batch.Seq == max(cursor, known.ahead)+1
+		if isNext && members.AppliedLevel().Follows(model.TotalsByTorrent) && members.TakeAhead(at, &batch, cursor > known.last) == nil {
+			known.ahead = batch.Seq
+		}
+		return false
+	})
+}
+
+func (o *offered) leftOut() string {
+	if o.ahead == 0 {
+		return "The upload, credit and verdicts that those members had from those torrents since then are left out. " +
+			"Clients that still run report their upload again."
+	}
+	return "Those members keep their upload and download on those torrents, but the credit and verdicts since then are left out. " +
+		"Upload that running clients report again is judged anew. The rest is held after six days, and a pardon pays it."
 }
 
 // lostDecisions names the members of whom the directory knows more than their shards' copies do.

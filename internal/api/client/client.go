@@ -176,25 +176,26 @@ func (c *Client) Stream(ctx context.Context, method, path, contentType string, b
 		header.Set(IdempotencyHeader, rand.Text())
 	}
 	for pause := retryPauseFirst; ; pause = min(2*pause, retryPauseMax) {
-		var err error
+		failures := make(nodeFailures, len(c.urls))
 		hopeless := true // until a node fails in a way that waiting may mend
 		first := c.preferred.Load()
 		for i := range uint32(len(c.urls)) {
 			node := (first + i) % uint32(len(c.urls))
-			err = c.try(ctx, method, c.urls[node]+path, header, body, read)
+			err := c.try(ctx, method, c.urls[node]+path, header, body, read)
 			if _, final := errors.AsType[*Error](err); err == nil || final {
 				c.preferred.Store(node)
 				return err
 			}
+			failures[node] = namingNode(c.urls[node], err)
 			_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 			_, foreign := errors.AsType[*ForeignError](err)
 			hopeless = hopeless && (untrusted || foreign || errors.Is(err, http.ErrSchemeMismatch))
 		}
 		if hopeless || time.Now().Add(pause).After(giveUp) {
-			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+			return fmt.Errorf("%w: %w", ErrUnavailable, failures)
 		}
 		if !sleep.For(ctx, pause) {
-			return fmt.Errorf("%w: %w, after: %w", ErrUnavailable, ctx.Err(), err)
+			return fmt.Errorf("%w: %w, after: %w", ErrUnavailable, ctx.Err(), failures)
 		}
 	}
 }

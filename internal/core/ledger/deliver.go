@@ -30,6 +30,7 @@ func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, siteIDChangedMs m
 	events := eventBlock{atMs: at.AtMs, outages: batch.Outages}
 	for i := range batch.Usage {
 		s.accounts.prefetch(i, len(batch.Usage), func(i int) model.MemberID { return batch.Usage[i].Member })
+		s.netAhead(&batch.Usage[i])
 		s.use(&batch.Usage[i], &events)
 	}
 	var step Step // one for all, since it lives on the heap
@@ -46,6 +47,7 @@ func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, siteIDChangedMs m
 		}
 		s.passkeyUse.noteTrials(finding.Member, finding.Trials, at.AtMs)
 	}
+	s.endAhead(at.AtMs)
 	s.publish(&events)
 	cursor.Seq, s.cursors[batch.Source] = batch.Seq, batch.Seq
 	return cursor, nil

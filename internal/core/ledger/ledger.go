@@ -57,6 +57,7 @@ type state struct {
 	holds  map[model.MemberID]holds
 	pairs  pairTable
 	free   freeTable
+	ahead  aheadTable
 }
 
 // New returns an empty member shard of a cluster founded with the given policy.

@@ -39,6 +39,9 @@ const (
 	// FreeCopiesByPair remembers the free copies between every two members.
 	FreeCopiesByPair = Rule(Level4)
 
+	// EveryDenial remembers the bytes that each witness host has denied, however many hosts there are.
+	EveryDenial = Rule(Level4)
+
 	// TotalsByTorrent keeps absolute totals for each member and torrent.
 	TotalsByTorrent = Rule(Level4)
 

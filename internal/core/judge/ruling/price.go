@@ -35,3 +35,10 @@ func (b *Balance) Reprice(later *Entry, price Price) {
 		*later = Entry{}
 	}
 }
+
+// HoldPending holds so many pending bytes, with their worth, for which no verdict will come.
+func (b *Balance) HoldPending(bytes, weighted int64, policy *model.Policy, nowMs int64) {
+	held := max(0, min(bytes, b.Pending()))
+	b.Judged += held
+	b.Hold(held, model.Scale(weighted, held, bytes), policy, nowMs)
+}

@@ -18,7 +18,7 @@ const (
 	unansweredMin = 2
 	// observationWindows is chosen: an observation lasts a week of default windows.
 	observationWindows = 7 * 48
-	// denialsMax bounds the record. It is more than twice the hosts of a large site.
+	// denialsMax bounds the record below feature level 4. From there only the number of hosts does.
 	denialsMax = 128
 )
 
@@ -145,7 +145,7 @@ func (h *hosts) observe(f *evidence.Finding, policy *model.Policy) {
 }
 
 // deny notes a finding's denials, none of which can pass the bytes that are unbacked.
-func (h *hosts) deny(f *evidence.Finding, unbacked int64) {
+func (h *hosts) deny(f *evidence.Finding, unbacked int64, policy *model.Policy) {
 	if unbacked == 0 {
 		h.denials = nil
 		return
@@ -157,7 +157,7 @@ func (h *hosts) deny(f *evidence.Finding, unbacked int64) {
 		case i >= 0:
 			h.denials = slices.Clone(h.denials)
 			h.denials[i].bytes = min(unbacked, model.Add(h.denials[i].bytes, seen.Denied))
-		case len(h.denials) < denialsMax:
+		case len(h.denials) < denialsMax || policy.Follows(model.EveryDenial):
 			h.denials = append(slices.Clip(h.denials), denial{seen.Host, min(unbacked, seen.Denied)})
 		}
 	}

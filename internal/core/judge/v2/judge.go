@@ -103,7 +103,7 @@ func (r *Record) back(f *evidence.Finding, usedPPM []int64, policy *model.Policy
 	default:
 		r.streak.add(f.WindowStartMs, &g, r.backing.innocent()-innocentBefore)
 	}
-	r.hosts.deny(f, r.backing.unbacked)
+	r.hosts.deny(f, r.backing.unbacked, policy)
 	if f.Version >= evidence.Version2 {
 		r.allowance.earned = model.Add(r.allowance.earned, g.backed+g.released)
 	}
