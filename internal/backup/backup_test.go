@@ -195,6 +195,10 @@ func (b *busy) claims() (claims [members + 1]int64) {
 	for _, shard := range layout.TorrentGroups() {
 		b.deliver(shard)
 	}
+	return b.claimsAsTheyAre()
+}
+
+func (b *busy) claimsAsTheyAre() (claims [members + 1]int64) {
 	for member := model.MemberID(1); member <= members; member++ {
 		account, err := ledger.GetMember.Call(b, layout.MemberGroup(member), &member)
 		must(b.t, err)

@@ -64,6 +64,9 @@ func (s *salvage) restored(t *testing.T) *busy {
 	b.last.AtMs *= 2
 	for group, c := range s.copies {
 		must(t, b.stateMachines[group].Restore(c.stateMachine.Snapshot(nil)))
+		if shard, isLedger := b.stateMachines[group].(*ledger.Shard); isLedger {
+			shard.NoteRestore()
+		}
 	}
 	return b
 }
@@ -72,24 +75,63 @@ func between(low, high int) func(*busy) int {
 	return func(b *busy) int { return low + b.random.IntN(high-low+1) }
 }
 
+// inMemberLogs returns what the member shards' own logs hold of each member's upload. It uses the salvage up.
+func (s *salvage) inMemberLogs(t *testing.T) (claimed [members + 1]int64) {
+	for _, group := range layout.MemberGroups() {
+		must(t, s.copies[group].apply(func(fsm.Stamp, []byte) bool { return true }))
+	}
+	return s.restored(t).claimsAsTheyAre()
+}
+
+// salvaged plays the same history twice. It returns the result, the most that either copy had of each member, and what was announced.
+func salvaged(t *testing.T, seed uint64, snapshotRounds, logRounds func(*busy) int) (_ *busy, mayLack []string, most, announced [members + 1]int64) {
+	twin, _, _ := unevenDisk(t, seed, snapshotRounds, logRounds)
+	s, most, announced := unevenDisk(t, seed, snapshotRounds, logRounds)
+	for member, claimed := range twin.inMemberLogs(t) {
+		most[member] = max(most[member], claimed)
+	}
+	mayLack, err := s.replay()
+	must(t, err)
+	return s.restored(t), mayLack, most, announced
+}
+
 func TestSalvageIsExactWhereverTheLogsEnd(t *testing.T) {
 	for seed := range uint64(20) {
-		s, counted, _ := unevenDisk(t, seed, between(0, 3), between(4, 10))
-		mayLack, err := s.replay()
-		must(t, err)
-		if got := s.restored(t).claims(); got != counted || len(mayLack) != 1 {
-			t.Errorf("seed %d: the ledgers hold\n%v, and the torrent shards had counted\n%v; %q", seed, got, counted, mayLack)
+		b, mayLack, most, announced := salvaged(t, seed, between(0, 3), between(4, 10))
+		if got := b.claims(); got != most || len(mayLack) != 1 {
+			t.Errorf("seed %d: the ledgers hold\n%v, and the copies had\n%v; %q", seed, got, most, mayLack)
 		}
+		b.counters = announced
+		for member := 1; member <= members; member++ {
+			if b.announce(member, 0); most[member] == 0 {
+				announced[member] = 0 // no copy knows the client, so that was its base
+			}
+		}
+		if got := b.claims(); got != announced {
+			t.Errorf("seed %d: the clients have run on to\n%v, and the ledgers hold\n%v", seed, announced, got)
+		}
+	}
+}
+
+// A torrent shard's copy ends long before a member shard's log, which has the later deliveries.
+func TestSalvageLeavesOutWhatOnlyAMemberShardHolds(t *testing.T) {
+	onDisk, _, _ := unevenDisk(t, 1, between(0, 0), between(10, 10))
+	s, _, _ := unevenDisk(t, 1, between(0, 0), between(10, 10))
+	for _, group := range layout.TorrentGroups() {
+		behind := s.copies[group].log
+		behind.Entries, behind.Committed = nil, behind.Snapshot.Index
+	}
+	_, err := s.replay()
+	must(t, err)
+	if held, kept := onDisk.inMemberLogs(t), s.restored(t).claimsAsTheyAre(); kept != held {
+		t.Errorf("the member shards' logs hold\n%v, and the salvage\n%v", held, kept)
 	}
 }
 
 func TestSalvageSaysWhereItIsNotExactAndDeliveryGoesOn(t *testing.T) {
 	inexact := 0
 	for seed := range uint64(20) {
-		s, counted, _ := unevenDisk(t, seed, between(0, 10), between(0, 10))
-		mayLack, err := s.replay()
-		must(t, err)
-		b := s.restored(t)
+		b, mayLack, counted, _ := salvaged(t, seed, between(0, 10), between(0, 10))
 		before := b.claims()
 		if before != counted {
 			inexact++

@@ -65,6 +65,18 @@ func TestARefusalIsFinalAndAnOutageIsNot(t *testing.T) {
 	}
 }
 
+func TestAnOutageNamesEachNodesError(t *testing.T) {
+	first, _ := node(t, 503)
+	second, _ := node(t, 200)
+	c := newClient(t, first, second)
+	c.RetryTimeout = 0
+	err := c.Stream(t.Context(), http.MethodGet, "/x", "", nil, func(io.Reader) error { return io.ErrUnexpectedEOF })
+	host := func(url string) string { return strings.Trim(url, "htp:/") }
+	if want := host(first) + ": no; " + host(second) + ": unexpected EOF"; !errors.Is(err, io.ErrUnexpectedEOF) || !strings.HasSuffix(err.Error(), want) {
+		t.Errorf("got %v, want %s", err, want)
+	}
+}
+
 func TestAPinAcceptsOnlyItsCertificate(t *testing.T) {
 	server := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer server.Close()

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"hash/crc32"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -68,7 +69,7 @@ const (
 func (k StepKind) String() string {
 	names := [...]string{"finding", "pardon", "dismissal", "ban", "voided_evidence", "expiry", "ban_on_judgment", "new_rules"}
 	if int(k) >= len(names) {
-		return "unknown"
+		return cmp.Or(map[StepKind]string{StepSalvaged: "salvaged"}[k], "unknown")
 	}
 	return names[k]
 }
@@ -127,7 +128,7 @@ func (s *Step) Code(c *codec.Coder) {
 	codec.Int(c, &s.AtMs)
 	codec.Uint(c, &s.PolicyRevision)
 	codec.Optional(c, &s.Before)
-	if s.Kind == StepFinding {
+	if s.Kind == StepFinding || s.Kind == StepSalvaged {
 		s.Finding.Code(c)
 		s.codePasskeyUse(c)
 	} else {
@@ -163,6 +164,8 @@ func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 	switch s.Kind {
 	case StepFinding:
 		outcome = record.ApplyAfter(s.UsedPPM, &s.Finding, s.PasskeyUse, policy, s.AtMs)
+	case StepSalvaged:
+		record.HoldPending(s.Finding.Claimed, s.Finding.Weighted, policy, s.AtMs)
 	case StepPardon:
 		outcome.Later = record.Pardon(s.AtMs)
 	case StepDismissal:

@@ -181,6 +181,17 @@ func TestRevokingALyingHostPaysItsVictims(t *testing.T) {
 	}
 }
 
+func TestADenialIsRememberedAfterHundredsOfOthers(t *testing.T) {
+	m := newMember(t)
+	for host := range model.HostID(200) {
+		denied := unbacked(miB)
+		denied.Hosts = []evidence.HostObservation{{Host: 1 + host, Denied: miB}}
+		m.claim(denied)
+	}
+	m.revoke(200)
+	m.wantAwarded(miB)
+}
+
 func TestAHostThatDeniesWhatOthersConfirmIsFlagged(t *testing.T) {
 	var tallies judge.Tallies
 	m := newMember(t)
