@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -28,17 +29,20 @@ func codeTime(c *codec.Coder, atMs *int64, present bool, near int64) {
 }
 
 func (f *fact) code(c *codec.Coder, near *fact) {
-	busy := f.busyMs != 0
-	codec.Flags(c, &f.stopped, &f.resets, &f.echoed, &f.inferred, &busy)
+	codec.Flags(c, &f.stopped, &f.resets, &f.echoed, &f.inferred, &f.fell)
 	codec.Near(c, &f.atMs, near.atMs)
-	codec.Near(c, &f.line, f.atMs-(near.atMs-near.line))
-	codeTime(c, &f.busyMs, busy, f.atMs)
+	codec.Near(c, &f.line, cmp.Or(near.line, f.atMs<<mintedBits))
 	f.total.code(c, near.total)
 	f.counter.code(c, f.total.over(near.zero()))
 	codec.Near(c, &f.left, near.left)
 	codeHash(c, &f.endpoint, near.endpoint)
 	codeHash(c, &f.url, near.url)
-	if c.Decoding() && (f.atMs|f.line|f.busyMs|f.left|f.counter.Up|f.counter.Down < 0 || !f.total.covers(f.counter)) {
+	codeHash(c, &f.id, near.id)
+	if f.id != 0 {
+		codec.Flags(c, &f.opened, &f.unbroken, &f.completed)
+		codec.Near(c, &f.rootMs, f.line>>mintedBits)
+	}
+	if c.Decoding() && (f.atMs|f.line|f.rootMs|f.left|f.counter.Up|f.counter.Down < 0 || !f.total.covers(f.counter)) {
 		c.Fail("a fact is impossible")
 	}
 }
@@ -65,8 +69,8 @@ func (r *Record) Code(c *codec.Coder) {
 	}
 	paused, unheard, sees, numbered := r.pausedMs != 0, r.unheardMs != 0, len(r.seen) > 0, r.numbers != nil
 	codeName(c, &r.name)
-	codec.Flags(c, &r.lifted, &r.resets, &r.latest.Stopped, &r.echoes, &r.follows, &r.oneName)
-	codec.Flags(c, &paused, &unheard, &sees, &numbered)
+	codec.Flags(c, &r.lifted, &r.resets, &r.latest.Stopped, &r.echoes, &r.follows, &r.crowded, &r.named)
+	codec.Flags(c, &paused, &unheard, &sees, &numbered, &r.bare)
 	r.paid.code(c, r.origin())
 	codec.Int(c, &r.currentMs)
 	codec.Near(c, &r.latest.ChangedAtMs, r.currentMs)
@@ -76,6 +80,7 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Near(c, &r.latest.Downloaded, r.Paid().Down)
 	codec.Int(c, &r.latest.Left)
 	codec.Uint(c, &r.home)
+	codec.Uint(c, &r.minted)
 	codeTime(c, &r.pausedMs, paused, r.currentMs)
 	codeTime(c, &r.stoppedMs, paused, r.pausedMs)
 	codeTime(c, &r.unheardMs, unheard, r.currentMs)
@@ -83,6 +88,7 @@ func (r *Record) Code(c *codec.Coder) {
 		codec.Borrowed(c, &r.seen)
 		codec.Uint(c, &r.unanswered)
 		codec.Uint(c, &r.idled)
+		codec.Uint(c, &r.watched)
 		codec.Near(c, &r.idledMs, r.currentMs)
 	}
 	if numbered {
@@ -97,7 +103,7 @@ func (r *Record) codeFacts(c *codec.Coder) {
 		r.factCount = 0
 	}
 	l := &r.latest
-	near := &fact{atMs: l.ChangedAtMs, line: l.ChangedAtMs, counter: l.counter(), total: r.paid, left: l.Left, endpoint: r.home}
+	near := &fact{atMs: l.ChangedAtMs, counter: l.counter(), total: r.paid, left: l.Left, endpoint: r.home}
 	for i := r.factCount - 1; i >= 0; i-- {
 		r.facts[i].code(c, near)
 		near = &r.facts[i]

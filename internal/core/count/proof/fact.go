@@ -21,16 +21,24 @@ type fact struct {
 	atMs           int64 // of its arrival
 	counter, total Pair
 	left           int64
-	// line names the counter that it shows. It is the arrival of the first request in a chain of tracker ids.
+	// line names the counter that it shows. It is the arrival of the first request in a chain of
+	// tracker ids, and mintedBits more that tell apart the lines of one millisecond.
 	line int64
-	// busyMs is, for Transmission, since when its line has echoed every id while this run had bytes, or zero.
-	busyMs        int64
+	// rootMs is, for Transmission, since when its URL has had a tracker id, and unbroken says that this covers its run.
+	rootMs        int64
+	unbroken      bool
 	endpoint, url uint16 // hashes, or zero if not known
-	stopped       bool
-	resets        bool // the client has been seen to reset
-	echoed        bool // the request had a tracker id
-	inferred      bool // its run's beginning rests on more than its tracker ids
+	// id is a hash of Transmission's peer id, and opened says that its tier's run has started under that.
+	id                 uint16
+	opened             bool
+	stopped, completed bool
+	fell               bool // it is below a running counter, and has no tracker id
+	resets             bool // the client has been seen to reset
+	echoed             bool // the request had a tracker id
+	inferred           bool // its run's beginning rests on more than its tracker ids
 }
+
+const mintedBits = 4
 
 // zero is the total at which f's counter began.
 func (f *fact) zero() Pair { return f.total.over(f.counter) }
@@ -41,10 +49,10 @@ const factsMax = 8
 // What follows decides only how much is lost, and never whether the count is too high.
 
 // implies reports whether f proves all that p does, for a request that follows both.
-func (f *fact) implies(p *fact, h habit) bool {
+func (f *fact) implies(p *fact, h habit, settled bool) bool {
 	sameWay := f.line == p.line || f.endpoint == p.endpoint
 	if h == tiered {
-		sameWay = f.line == p.line && f.url == p.url
+		sameWay = f.line == p.line && f.url == p.url && (f.id == p.id || settled)
 	}
 	ended := f.stopped || !p.stopped || f.zero().covers(p.total)
 	return sameWay && ended && f.total.covers(p.total) && f.zero().covers(p.zero())
@@ -59,7 +67,7 @@ func (r *Record) knows(f *fact, h habit) bool {
 	}
 	for i := range r.known() {
 		// Which tiers were heard since a pause matters too.
-		if p := &r.facts[i]; p.implies(f, h) && (p.atMs >= r.pausedMs || f.atMs < r.pausedMs) {
+		if p := &r.facts[i]; p.implies(f, h, false) && (p.atMs >= r.pausedMs || f.atMs < r.pausedMs) {
 			return true
 		}
 	}
@@ -85,7 +93,7 @@ func (r *Record) accept(f *fact, q *request) {
 func (r *Record) forget(q *request) {
 	for i := r.factCount - 2; i >= 0; i-- {
 		for j := i + 1; j < r.factCount; j++ {
-			if p, f := &r.facts[i], &r.facts[j]; f.atMs <= max(q.settledMs, p.atMs) && f.implies(p, q.habit) {
+			if p, f := &r.facts[i], &r.facts[j]; f.atMs <= max(q.settledMs, p.atMs) && f.implies(p, q.habit, true) {
 				r.drop(i)
 				break
 			}
@@ -97,7 +105,7 @@ func (r *Record) forget(q *request) {
 	// The newest that a later one implies goes, so that older ones get to settle.
 	for i := r.factCount - 2; i >= 0; i-- {
 		for j := i + 1; j < r.factCount; j++ {
-			if r.facts[j].implies(&r.facts[i], q.habit) {
+			if r.facts[j].implies(&r.facts[i], q.habit, true) {
 				r.drop(i)
 				return
 			}

@@ -10,6 +10,8 @@ import (
 type hearing struct {
 	// echoes says that the client brings back each tracker id, and follows that it has brought back a ticket.
 	echoes, follows bool
+	// bare says that it has gone on from its start without a tracker id.
+	bare bool
 	// unanswered counts the redirects of new requests since the last that was followed.
 	unanswered uint8
 	// seen has two bytes for each different request that no new tracker id has vouched for, oldest first.
@@ -17,6 +19,10 @@ type hearing struct {
 	// idled counts how often the last of those has come again at the client's pace, last at idledMs.
 	idled   uint8
 	idledMs int64
+	// Two machines at one endpoint take turns, so their counters keep falling. watched is how many further
+	// new requests a fall is remembered for, and crowded says that another came in that time.
+	watched uint8
+	crowded bool
 }
 
 const (
@@ -24,6 +30,8 @@ const (
 	seenMax, echoersSeenMax = 512, 8
 	// unansweredMax redirects that are not followed show a client that follows none.
 	unansweredMax = 3
+	// watchedMax is the most for watched, and deafMin different requests without a tracker id show a deaf client.
+	watchedMax, deafMin = 4, 6
 	// idledMin repeats at the client's pace are no copies.
 	idledMin = 2
 	// redirectIntervalMinMs is the shortest interval at which tickets are used. Below it the grace is far
@@ -51,13 +59,14 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 		h.novel = true
 		return h
 	}
-	h.overtaken = q.echoed && r.hasLater(q)
-	if h.overtaken {
-		return h
-	}
 	h.novel, h.paced = r.see(a, at)
+	// Of a client that echoes, too few requests are remembered to know a replay from elsewhere.
+	atHome := q.endpoint == r.home
+	h.overtaken = q.echoed && r.hasLater(q)
+	h.novel, h.paced = h.novel && !h.overtaken && (atHome || !r.echoes), h.paced && atHome && !r.echoes
+	r.bare = r.bare || !q.echoed && q.event != model.EventStarted
 	if (h.novel || h.paced) && !h.redirects && (!r.echoes || a.Unread) {
-		h.readAfterMs = at.NowMs - max(at.Policy.GraceMs(), 1000)
+		h.readAfterMs = at.NowMs - at.HeldMs - max(at.Policy.GraceMs(), 1000)
 		q.settledMs = max(q.settledMs, h.readAfterMs)
 	}
 	return h
@@ -69,7 +78,7 @@ func (r *Record) hasLater(q *request) bool {
 		return false
 	}
 	for i := range r.known() {
-		if p := &r.facts[i]; p.url != q.url || p.line != q.line && p.atMs < q.line {
+		if p := &r.facts[i]; p.url != q.url || p.line != q.line && p.atMs < q.line>>mintedBits {
 			return false
 		}
 	}
@@ -91,20 +100,32 @@ func (r *Record) see(a *model.Announce, at Arrival) (novel, paced bool) {
 	}
 	kept := r.seen[len(r.seen)-min(len(r.seen), 2*(seenMax-1)) : len(r.seen) : len(r.seen)]
 	r.seen, r.idled, r.idledMs = binary.LittleEndian.AppendUint16(kept, print), 0, at.NowMs
+	r.watched = max(1, r.watched) - 1
 	return true, false
+}
+
+func (h *hearing) deaf() bool { return !h.echoes && len(h.seen) >= 2*deafMin }
+
+// crowds reports whether q, whose fact is f, is the second sign of two machines. It tells of no new run, and yet has fallen.
+func (h *hearing) crowds(q *request, f *fact) bool {
+	return f.fell && h.watched > 0 && h.watched < watchedMax && q.event != model.EventStarted && !q.counter.none()
+}
+
+// noteFall takes a proven fact of q's.
+func (h *hearing) noteFall(q *request, f *fact) {
+	if f.fell {
+		h.crowded, h.watched = h.crowded || h.crowds(q, f), watchedMax
+	}
 }
 
 // asks reports whether q's total needs a redirect. Whoever replays a request from elsewhere gets none.
 func (r *Record) asks(a *model.Announce, q *request, prompt *fact, heard hearsay, out *Outcome) bool {
 	trusted := heard.novel || q.endpoint == r.home && !r.echoes
-	if r.echoes && q.echoed && q.echo.atMs <= r.echoedMs {
-		trusted = heard.novel && q.endpoint == r.home
-	}
 	if !heard.redirects || !trusted || r.knows(prompt, q.habit) {
 		return false
 	}
 	// A client that echoes proves as much with its next announce, unless this reply is a refusal.
-	if out.Pending.none() && r.echoes && !a.CountOnly {
+	if out.Pending.none() && (r.echoes || q.habit != unmeasured && !r.bare) && !a.CountOnly {
 		return false
 	}
 	if heard.novel {

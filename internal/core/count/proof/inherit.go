@@ -36,7 +36,7 @@ func (r *Record) Inherit(h *Heritage, a *model.Announce) {
 	r.home, r.echoes, r.runUp = hashEndpoint(h.Addr), h.Echoes, total.Up-h.Counter.Up
 	r.latest = Reading{h.Counter.Up, h.Counter.Down, h.Left, h.Stopped, h.AtMs}
 	r.factCount, r.facts[0] = 1, fact{
-		atMs: h.AtMs, line: h.AtMs, counter: h.Counter, total: total, left: h.Left, endpoint: r.home, stopped: h.Stopped,
+		atMs: h.AtMs, line: h.AtMs << mintedBits, counter: h.Counter, total: total, left: h.Left, endpoint: r.home, stopped: h.Stopped,
 	}
 	if habit, _ := habitOf(&a.PeerID); habit == tiered {
 		r.unheardMs = h.AtMs
@@ -45,7 +45,7 @@ func (r *Record) Inherit(h *Heritage, a *model.Announce) {
 		}
 	}
 	if h.Blank {
-		r.facts[0] = fact{atMs: h.AtMs, line: h.AtMs, total: total}
+		r.facts[0] = fact{total: total}
 	}
 	if h.Seq != 0 {
 		r.numbers = numbersAfter(h.Seq, &r.latest)
@@ -59,7 +59,7 @@ func (r *Record) inheritedEcho(a *model.Announce) (f fact, ok bool) {
 		return f, false
 	}
 	f = fact{
-		atMs: t.AtMs, line: t.AtMs, counter: Pair{t.Uploaded, t.Downloaded}, total: Pair{t.TotalUp, t.TotalDown}.plus(r.origin()), left: t.Left,
+		atMs: t.AtMs, line: t.AtMs << mintedBits, counter: Pair{t.Uploaded, t.Downloaded}, total: Pair{t.TotalUp, t.TotalDown}.plus(r.origin()), left: t.Left,
 		endpoint: hashEndpoint(a.Addr), url: hashURL(a.URL), stopped: t.Stopped, resets: t.Resets, echoed: t.Renewed,
 	}
 	if t.Offered {

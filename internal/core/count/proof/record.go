@@ -19,6 +19,7 @@ type Record struct {
 	factCount int
 	resets    bool // the client has been seen to reset
 
+	minted uint8 // counts new lines
 	latest Reading
 	home   uint16 // the endpoint of the latest
 	// currentMs is when paid was last known to hold all that the client had reported.
@@ -30,7 +31,7 @@ type Record struct {
 
 	// Transmission was paused after pausedMs and before stoppedMs. Facts up to unheardMs may be missing.
 	pausedMs, stoppedMs, unheardMs int64
-	oneName                        bool
+	named                          bool // its URLs have different names
 
 	hearing
 	numbers *numbers // only with seq
@@ -80,6 +81,11 @@ const (
 type Arrival struct {
 	NowMs  int64
 	Policy *model.Policy
+	// HeldMs is how long a node has held the announce beyond what the grace allows for.
+	HeldMs int64
+	// Relaunched matters for an identity's first announce. It says that this tracker has heard the member on this
+	// torrent at the same address and port before, under another identity.
+	Relaunched bool
 }
 
 // Outcome is what one announce adds.
@@ -107,7 +113,7 @@ type Outcome struct {
 func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	q, first := r.newRequest(a, at.NowMs), !r.Begun()
 	if first {
-		r.begin(a, &q)
+		r.begin(a, &q, at.Relaunched)
 	}
 	if r.lifted && q.habit == tiered && first {
 		q.total = q.total.plus(lift)
@@ -142,8 +148,14 @@ func nameOf(a *model.Announce, nowMs int64) uint32 {
 	return uint32(model.Mix(model.Mix(h^a.Key)+binary.LittleEndian.Uint64(a.PeerID[12:]))) | 1
 }
 
-func (r *Record) begin(a *model.Announce, q *request) {
+func (r *Record) begin(a *model.Announce, q *request, relaunched bool) {
 	r.name, r.paid, r.currentMs = nameOf(a, q.atMs), q.counter, q.atMs
+	// A measured client draws its identity at its launch, which came after this tracker had heard the one before.
+	// One that has any tracker id has been answered before.
+	if relaunched && q.habit != unmeasured && a.Seq == 0 && a.Echo.Empty() && a.TrackerID.Chain == 0 {
+		r.paid = Pair{}
+		return
+	}
 	if q.habit == tiered && q.event != model.EventStarted && q.event != model.EventPaused {
 		// Another tier's counter may reach further back.
 		r.lifted, r.paid, r.unheardMs = true, q.counter.plus(lift), q.atMs
@@ -174,10 +186,17 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	heard := r.hear(a, q, at)
 	sure := r.prove(q, heard.readAfterMs)
 	prompt := r.prove(q, max(heard.readAfterMs, q.settledMs))
+	if r.crowds(q, &prompt) {
+		fell := sure.fell
+		q.crowded, q.line = true, q.atMs<<mintedBits|int64(r.minted)
+		sure, prompt = r.prove(q, heard.readAfterMs), r.prove(q, max(heard.readAfterMs, q.settledMs))
+		sure.fell, prompt.fell = fell, true
+	}
+	r.noteFall(q, &sure)
 	reached := r.paid.higher(sure.total)
 	out.Pending, out.Age = prompt.total.over(reached), r.ageOf(q, &sure, &prompt, heard)
 	out.Receipt = r.receiptOf(&prompt)
-	if out.Age != Stale || reached != r.paid {
+	if heard.novel || out.Age != Stale && (q.echoed || r.echoes && !q.counter.none()) || reached != r.paid {
 		r.accept(&sure, q)
 	}
 	out.Ask = r.asks(a, q, &prompt, heard, out)
@@ -195,6 +214,7 @@ func (r *Record) redeem(ticket *fact, q *request, out *Outcome) {
 		out.Age = Repeated
 	}
 	r.accept(ticket, q)
+	r.noteFall(q, ticket)
 	r.follows, r.unanswered = true, 0
 	out.Inferred = r.noteRise(ticket, before)
 }

@@ -62,17 +62,27 @@ type request struct {
 	echo fact
 	// stranger says that no fact is from its endpoint.
 	stranger bool
+	crowded  bool // its record's
+	// namesakes says that several lines have its URL's name.
+	namesakes bool
+	drawsIDs  bool // at each resume, as Transmission did before version 4
 }
 
 func (r *Record) newRequest(a *model.Announce, nowMs int64) request {
 	h, waitsMs := habitOf(&a.PeerID)
 	q := request{event: a.Event, habit: h, settledMs: nowMs - waitsMs, stranger: true, fact: fact{
-		atMs: nowMs, line: nowMs, counter: Pair{a.Uploaded, a.Downloaded}, left: a.Left,
+		atMs: nowMs, counter: Pair{a.Uploaded, a.Downloaded}, left: a.Left,
 		endpoint: hashEndpoint(a.Addr), url: hashURL(a.URL), stopped: a.Event == model.EventStopped,
 	}}
 	q.total = q.counter
 	if q.echo, q.echoed = r.echoOf(a, nowMs); q.echoed {
 		q.line = q.echo.line
+	} else {
+		r.minted = (r.minted + 1) % (1 << mintedBits)
+		q.line = nowMs<<mintedBits | int64(r.minted)
+	}
+	if q.crowded = r.crowded; h == tiered {
+		q.noteChain(&a.PeerID)
 	}
 	for i := range r.known() {
 		q.stranger = q.stranger && r.facts[i].endpoint != q.endpoint

@@ -14,16 +14,18 @@ func (r *Record) prove(q *request, readAfterMs int64) fact {
 	byEcho := f.total
 	for i := range r.known() {
 		switch p := &r.facts[i]; {
-		case p.atMs >= readAfterMs && !q.followsEdit(p, readAfterMs): // it may be the later one
+		case q.habit == tiered && r.beginsAfter(p, q, readAfterMs):
+			f.total = f.total.higher(p.total.plus(q.counter))
+		case p.atMs >= readAfterMs && !q.outlasts(p, readAfterMs): // it may be the later one
 		case q.shares(p):
 			f.total = f.total.higher(q.follow(p, f.resets))
+			f.fell = q.counter.Up < p.counter.Up && !q.echoed && !p.stopped && !r.echoes
 		default: // it may be of another counter, so all that is known is that its bytes came before
 			f.total = f.total.higher(p.total.over(Pair{Down: q.dip(p)}))
 		}
 	}
 	if q.habit == tiered {
 		f.total = f.total.higher(r.leastOfTiers(q, readAfterMs))
-		f.busyMs = q.busySince(&f)
 	}
 	f.inferred = f.total != byEcho || q.echo.inferred && q.echo.zero().Up != r.runUp
 	return f
@@ -52,9 +54,9 @@ func (q *request) shares(p *fact) bool {
 	case q.habit == tiered || p.endpoint == 0:
 		return false
 	case !q.echoed:
-		return p.endpoint == q.endpoint || q.stranger
+		return !q.crowded && (p.endpoint == q.endpoint || q.stranger)
 	}
-	return p.endpoint == q.endpoint && (p.url != q.url || p.atMs <= q.line || !p.echoed)
+	return p.endpoint == q.endpoint && (p.url != q.url || p.atMs <= q.line>>mintedBits)
 }
 
 // dip returns a fall of downloaded that wasted bytes can explain.

@@ -1,70 +1,73 @@
 package proof
 
 import (
+	"cmp"
+	"encoding/binary"
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // Transmission keeps a counter for each tier of its URLs, and a tracker id for each URL.
-// A line of its facts is a tier, as far as that is proven. Several lines may be one tier.
+// A line of its facts is one tier's. Several lines may be the same tier's, unless that is proven.
 
-// placeInTier finds the line of a request without a tracker id, and notes what it shows of the tiers.
+// placeInTier finds the line of a request that has no tracker id, and notes a pause that one with an id shows.
 func (r *Record) placeInTier(q *request) {
+	other, _ := r.lastOf(func(p *fact) bool { return p.url != q.url && p.url != 0 })
+	r.named = r.named || other != nil
 	if q.echoed {
-		if pausedMs := q.echo.atMs - patienceMs; q.stopped && !q.echo.stopped && pausedMs > r.pausedMs {
+		// A completed can hold up the stopped and the started behind it for any time.
+		pauses := q.stopped && !q.echo.stopped && !q.echo.completed
+		resumes := q.event == model.EventStarted && q.echo.stopped && (q.echo.left > 0 || q.echo.counter.Down == 0)
+		turns := pauses || resumes
+		if pausedMs := q.echo.atMs - patienceMs; turns && pausedMs > r.pausedMs {
 			r.pausedMs, r.stoppedMs = pausedMs, q.atMs
 		}
 		return
 	}
-	only, several := int64(0), false
-	for i := r.factCount - 1; i >= 0; i-- {
-		p := &r.facts[i]
-		if p.url == q.url && p.endpoint != 0 && !r.oneName {
-			if r.oneName = q.mayBeAdded(p); !r.oneName {
-				q.line = p.line
-				return
-			}
-		}
-		several, only = several || only != 0 && only != p.line, p.line
-	}
-	if q.runs() && only != 0 && !several && r.unheardMs == 0 {
-		q.line = only // a backup URL of the only tier
+	atURL, _ := r.lastOf(func(p *fact) bool { return p.url == q.url })
+	last, alone := r.lastOf(func(*fact) bool { return true })
+	switch {
+	case atURL != nil && (r.named || r.deaf()) && !r.crowded:
+		q.line = atURL.line
+	case alone && q.runs() && r.unheardMs == 0:
+		q.line = last.line // the only tier's, perhaps at a backup URL
+	default:
+		// Behind a proxy that changes Host all tiers have one name.
+		q.namesakes = atURL != nil && q.event != model.EventStarted
 	}
 }
 
-// mayBeAdded reports whether q can be a further tier's first start, though its URL has p's name. Behind
-// a proxy that changes Host all URLs have one name, and from then on names are not trusted.
-func (q *request) mayBeAdded(p *fact) bool {
-	return q.event == model.EventStarted && !p.stopped && !q.counter.covers(p.counter) && p.echoed
+// lastOf returns the newest fact that fits, and whether all that do are of one line.
+func (r *Record) lastOf(fits func(*fact) bool) (last *fact, alone bool) {
+	for i := range r.known() {
+		if p := &r.facts[i]; p.endpoint != 0 && fits(p) {
+			last, alone = p, last == nil || alone && p.line == last.line
+		}
+	}
+	return last, alone
 }
 
 // runs reports whether q's tier has had an answer to its started or stopped since the last pause.
 func (q *request) runs() bool { return q.event == model.EventNone }
 
-// leastOfTiers returns the least total at q, over the lines that it can go on from.
+// leastOfTiers returns the least total at q over the lines that it may go on from, if those are all known.
 func (r *Record) leastOfTiers(q *request, readAfterMs int64) Pair {
 	sinceMs := r.pausedMs
-	if r.stoppedMs >= readAfterMs {
+	if r.stoppedMs >= readAfterMs || !q.runs() {
 		sinceMs = 0
 	}
-	if !q.runs() || r.unheardMs != 0 && r.unheardMs >= sinceMs {
+	if !q.runs() && !q.namesakes || r.unheardMs != 0 && r.unheardMs >= sinceMs {
 		return Pair{}
 	}
+	opener, _ := r.lastOf(func(p *fact) bool { return p.opened && p.id == q.id })
 	least, found := Pair{math.MaxInt64, math.MaxInt64}, false
 	for i := range r.known() {
 		p := &r.facts[i]
-		if p.atMs < sinceMs {
-			continue
+		silent := p.atMs < sinceMs || q.runs() && opener != nil && r.hasEnded(p, q, readAfterMs)
+		if !silent && (q.runs() || p.url == q.url) {
+			least, found = least.lower(r.totalInLine(p.line, q, readAfterMs)), true
 		}
-		// Earlier facts of p's line hold too, if q goes on from it.
-		total := q.follow(p, false)
-		for j := range r.known() {
-			if o := &r.facts[j]; o.line == p.line && o.atMs < readAfterMs {
-				total = total.higher(q.follow(o, false))
-			}
-		}
-		least, found = least.lower(total), true
 	}
 	if !found {
 		return Pair{}
@@ -72,19 +75,59 @@ func (r *Record) leastOfTiers(q *request, readAfterMs int64) Pair {
 	return least
 }
 
-// followsEdit reports whether q is the first start of a tier that was added after p was read. It has no bytes,
-// so it was added after p's run had some, and had that been before p, p's line would have lost its id.
-func (q *request) followsEdit(p *fact, readAfterMs int64) bool {
-	added := q.event == model.EventStarted && !q.echoed && q.counter.none()
-	return added && p.busyMs != 0 && p.busyMs < readAfterMs
+// totalInLine returns the least total at q, if it goes on from a line.
+func (r *Record) totalInLine(line int64, q *request, readAfterMs int64) (total Pair) {
+	for i := range r.known() {
+		switch p := &r.facts[i]; {
+		case p.line != line:
+		case p.atMs < readAfterMs || q.outlasts(p, readAfterMs):
+			total = total.higher(q.follow(p, false))
+		case q.drawsIDs && q.runs() && p.id == q.id && p.opened:
+			total = total.higher(p.zero().plus(q.counter)) // they are of one run, in either order
+		}
+	}
+	return total
 }
 
-func (q *request) busySince(f *fact) int64 {
-	switch {
-	case q.counter.none():
-		return 0
-	case q.echoed && q.echo.busyMs != 0 && q.echo.zero() == f.zero():
-		return q.echo.busyMs
+// hasEnded reports whether p's peer id had been given up when q was read. An id never returns,
+// so that holds if any request under it came before q.
+func (r *Record) hasEnded(p *fact, q *request, readAfterMs int64) bool {
+	if p.id == q.id || p.id == 0 {
+		return false
 	}
-	return q.atMs
+	last, _ := r.lastOf(func(o *fact) bool { return o.id == p.id && o.atMs < readAfterMs })
+	return last != nil || q.echoed && q.echo.id == p.id
+}
+
+// beginsAfter reports whether q's counter began after p was read, by their peer ids or by a change of URLs.
+func (r *Record) beginsAfter(p *fact, q *request, readAfterMs int64) bool {
+	switch {
+	case q.opened && r.hasEnded(p, q, readAfterMs):
+		return true
+	case q.echoed:
+		// A recheck sends its stopped under the next id.
+		return q.echo.opened && p.id != q.echo.id && r.hasEnded(p, q, q.echo.atMs-patienceMs)
+	case q.event != model.EventStarted || !p.unbroken:
+		return false
+	}
+	// q lacks bytes of p's run, so its tier was added during that. Had it been added before p, p would have no id.
+	lacked, _ := r.lastOf(func(o *fact) bool {
+		return o.atMs < readAfterMs && o.line == p.line && o.zero() == p.zero() && o.rootMs == p.rootMs && !q.counter.covers(o.counter)
+	})
+	return lacked != nil
+}
+
+// outlasts reports whether q has lost the tracker id that its URL had from before it was read until p.
+func (q *request) outlasts(p *fact, readAfterMs int64) bool {
+	return !q.echoed && p.url == q.url && p.line == q.line && p.rootMs != 0 && p.rootMs < readAfterMs
+}
+
+// noteChain records in q what its tracker id shows of its tier.
+func (q *request) noteChain(id *model.PeerID) {
+	q.id = max(1, uint16(model.Mix(binary.LittleEndian.Uint64(id[12:])+model.Mix(binary.LittleEndian.Uint64(id[4:])))))
+	q.drawsIDs, q.rootMs = id[3] < '4', cmp.Or(q.echo.rootMs, q.atMs)
+	q.completed = q.event == model.EventCompleted
+	started := q.event == model.EventStarted
+	q.opened = started || q.echo.opened && q.echo.id == q.id
+	q.unbroken = q.counter.none() || q.echo.unbroken || q.echo.stopped || started && !q.echoed
 }
