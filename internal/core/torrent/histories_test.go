@@ -240,15 +240,17 @@ func newHistoryRig(t *testing.T) *rig {
 	}
 }
 
-// played is a generated history, and what it counted.
-type played struct {
-	arrived         []request
-	ambiguous       bool
-	periodMs        int64
-	sent, want, got totals
+// generated is a history as it has arrived.
+type generated struct {
+	arrived   []request
+	ambiguous bool
+	periodMs  int64
+	restartAt int
+	// sent is what the client has reported, want what has arrived of that, and most what the arrivals can show.
+	sent, want, most totals
 }
 
-func playHistory(t *testing.T, h habits, n network, seed uint64, longest int) played {
+func generate(h habits, n network, seed uint64, longest int) generated {
 	random := rand.New(rand.NewPCG(seed, 18))
 	announces := int(4 * math.Pow(float64(longest)/4, random.Float64()))
 	// Some clients are impatient, and so have whole runs within one grace.
@@ -261,8 +263,22 @@ func playHistory(t *testing.T, h habits, n network, seed uint64, longest int) pl
 			arrived[i].replyLost = true
 		}
 	}
-	p := played{arrived: arrived, ambiguous: ambiguous, periodMs: periodMs, sent: reported(sent)}
-	p.count(t, h, n, random.IntN(len(sent)))
+	g := generated{arrived, ambiguous, periodMs, random.IntN(len(sent)), reported(sent), reported(arrived), reported(arrived)}
+	if h.reportsDisk && !n.orderly() {
+		g.most.downloaded = g.sent.downloaded // a later run tells of the download that a lost announce had
+	}
+	return g
+}
+
+// played is a generated history, and what it counted.
+type played struct {
+	generated
+	got totals
+}
+
+func playHistory(t *testing.T, h habits, n network, seed uint64, longest int) played {
+	p := played{generated: generate(h, n, seed, longest)}
+	p.count(t, h, n, p.restartAt)
 	return p
 }
 
