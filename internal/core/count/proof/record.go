@@ -126,6 +126,7 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	case returned:
 		r.redeem(&ticket, &q, &out)
 	case q.habit == unmeasured && a.Event == model.EventNone && q.counter.none() && !r.latest.counter().none():
+		r.see(a, at)
 		out.Age, out.Receipt = Ambiguous, a.Echo // some clients send zeros between events
 	default:
 		r.observe(a, &q, at, &out)

@@ -27,8 +27,9 @@ func (r *Record) placeInTier(q *request) {
 	}
 	atURL, _ := r.lastOf(func(p *fact) bool { return p.url == q.url })
 	last, alone := r.lastOf(func(*fact) bool { return true })
+	deaf := r.deaf() || !r.echoes && alone && (r.bare || q.event != model.EventStarted)
 	switch {
-	case atURL != nil && (r.named || r.deaf()) && !r.crowded:
+	case atURL != nil && (r.named || deaf) && !r.crowded:
 		q.line = atURL.line
 	case alone && q.runs() && r.unheardMs == 0:
 		q.line = last.line // the only tier's, perhaps at a backup URL
