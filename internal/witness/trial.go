@@ -21,13 +21,15 @@ const (
 	trialBytesMean = (2*model.TrialBytesMax - model.TrialBytesMin) / model.TrialSizes
 	// trialDialsMax is how often a member is dialled if it answers and then hangs up before any request.
 	trialDialsMax = 3
+	// utpWaitMax is how long a dial waits for an answer by uTP before it tries TCP. It allows for two lost packets.
+	utpWaitMax = 5 * time.Second
 )
 
 // trial is the witness's side of one closed audit. It sends the member at most one
 // request, whose length only the cluster and this machine know.
 //
-// It dials first. Only if that fails does it open a one-time port, which the cluster names
-// in one reply. Someone who shares the member's address could answer in its place
+// It dials first, by uTP and then by TCP, whose socket exposes the length. Only if both fail does it
+// open a one-time port, which the cluster names in one reply. Someone who shares the member's address could answer in its place
 // there and so learn the length. The port therefore counts every connection for as
 // long as the member's own could come, and the cluster wants exactly one. Even so, such a trial convicts nobody.
 type trial struct {
@@ -118,7 +120,11 @@ func (t *trial) connect(asking context.Context) *wire.Conn {
 	for _, to := range endpoints {
 		self := t.self
 		self.Listen = netip.AddrPortFrom(own[familyOf(to.Addr())].local, 0)
-		conn, err := t.host.turns.dial(asking, t.connectTime()*3/5/time.Duration(len(endpoints)), wire.DialSmall, self, to)
+		timeout := t.connectTime() * 3 / 5 / time.Duration(len(endpoints))
+		dial := func(ctx context.Context, self wire.Identity, to netip.AddrPort) (*wire.Conn, error) {
+			return wire.DialSmall(ctx, self, to, min(timeout/3, utpWaitMax))
+		}
+		conn, err := t.host.turns.dial(asking, timeout, dial, self, to)
 		t.host.meter.dialled(to.Addr(), err == nil)
 		if err == nil {
 			return conn
@@ -140,11 +146,11 @@ func (t *trial) ask(asking context.Context, conn *wire.Conn) {
 	called := t.report.Connections > 0
 	t.mu.Unlock()
 	// The draft counts no connection, since a crash would leave that count unfinished.
-	if err != nil || !t.draft(model.TrialReport{Requested: true, Dialled: !called}) {
+	if err != nil || !t.draft(model.TrialReport{Requested: true, Dialled: !called, Concealed: conn.Concealed()}) {
 		return
 	}
 	t.mu.Lock()
-	t.report.Requested = true
+	t.report.Requested, t.report.Concealed = true, conn.Concealed()
 	t.mu.Unlock()
 	// The time of the reset depends on nothing that happens after this, not even on a failure to send.
 	notice, hold := time.After(trialHold-trialNotice), time.After(trialHold)

@@ -22,7 +22,7 @@ type turn struct {
 	answered bool
 }
 
-// dialer is wire.Dial or wire.DialSmall.
+// dialer is wire.Dial, or calls wire.DialSmall.
 type dialer func(context.Context, wire.Identity, netip.AddrPort) (*wire.Conn, error)
 
 // dial gives up after timeout, which starts again each time that the endpoint answers

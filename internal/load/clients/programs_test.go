@@ -18,11 +18,12 @@ type program struct {
 	command func(t *testing.T, m *member) []string
 	// overheadPerBlock is what it adds to its count for each block that it sends.
 	overheadPerBlock int64
+	hasUTP           bool
 }
 
 var (
-	libtorrent   = program{name: "libtorrent", command: libtorrentCommand}
-	transmission = program{name: "Transmission", command: transmissionCommand, overheadPerBlock: 13}
+	libtorrent   = program{name: "libtorrent", command: libtorrentCommand, hasUTP: true}
+	transmission = program{name: "Transmission", command: transmissionCommand, overheadPerBlock: 13, hasUTP: true}
 	aria2        = program{name: "aria2", command: aria2Command}
 	rtorrent     = program{name: "rTorrent", command: rtorrentCommand}
 

@@ -20,6 +20,9 @@ import (
 // trialTorrents is how many idle torrents each member seeds, and so how many trials it can have at once.
 const trialTorrents = 16
 
+// utpSyn is the first byte of the packet that opens a uTP connection.
+const utpSyn = 0x41
+
 // seedIdly starts a client on torrents of its own, and has staff order audits of it.
 func (s *site) seedIdly(p program, factor int64, connectable bool) {
 	s.seedSoMany(trialTorrents, p, factor, connectable)
@@ -31,6 +34,7 @@ func (s *site) seedSoMany(torrents int, p program, factor int64, connectable boo
 	if !connectable {
 		m.name += ", unconnectable"
 		firewall(s.t, "ip daddr %s th dport %d tcp flags == syn", m.addr.Addr(), m.addr.Port())
+		firewall(s.t, "ip daddr %s udp dport %d @th,64,8 %d", m.addr.Addr(), m.addr.Port(), utpSyn)
 	}
 	m.start().audit()
 }
@@ -72,6 +76,10 @@ func TestEachClientPassesClosedAuditsConnectableOrNot(t *testing.T) {
 			if trial.Dialled {
 				dialled++
 			}
+			if trial.Dialled && trial.Concealed != m.hasUTP {
+				t.Errorf("%s was dialled by the wrong transport: %+v", m.name, trial)
+			}
+			t.Log("XX", m.name, trial.TakeBytes, trial.Claimed, trial.Dialled, trial.Concealed)
 		}
 		totals := s.totals(m.id)
 		if totals.Standing != judge.Good {

@@ -53,7 +53,7 @@ type Conn struct {
 	AdmitPayload func(bytes int) bool
 
 	socket net.Conn
-	window *smallWindow // set for uTP at a port from ListenSmall
+	window *smallWindow // set for uTP from DialSmall or ListenSmall
 	addr   netip.Addr
 	stream io.ReadWriter // the socket, or its encrypted form
 	bits   pp.PeerExtensionBits

@@ -38,13 +38,17 @@ type Identity struct {
 // Dial connects to a peer. It tries plain text first, because a client that
 // requires encryption hangs up at once, while one that lacks it may stall.
 func Dial(ctx context.Context, self Identity, remote netip.AddrPort) (*Conn, error) {
-	return dial(ctx, DialerFrom(self.Listen.Addr(), handshakeTimeout), self, remote)
+	return dialTCP(ctx, DialerFrom(self.Listen.Addr(), handshakeTimeout), self, remote)
 }
 
-func dial(ctx context.Context, dialer *net.Dialer, self Identity, remote netip.AddrPort) (*Conn, error) {
+func dialTCP(ctx context.Context, dialer *net.Dialer, self Identity, remote netip.AddrPort) (*Conn, error) {
+	return dial(ctx, self, remote, func() (net.Conn, error) { return dialer.DialContext(ctx, "tcp", remote.String()) })
+}
+
+func dial(ctx context.Context, self Identity, remote netip.AddrPort, connect func() (net.Conn, error)) (*Conn, error) {
 	var failure error
 	for _, encrypt := range []bool{false, true} {
-		socket, err := dialer.DialContext(ctx, "tcp", remote.String())
+		socket, err := connect()
 		if err != nil {
 			return nil, err
 		}

@@ -6,16 +6,27 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"time"
 
 	pp "github.com/anacrolix/torrent/peer_protocol"
 )
 
-// DialSmall is Dial with the smallest receive buffer, for one SingleRequest.
-func DialSmall(ctx context.Context, self Identity, remote netip.AddrPort) (*Conn, error) {
+// DialSmall is Dial with the smallest receive buffer, for one SingleRequest. It tries uTP first,
+// and TCP if that fails or has had no answer for utpWait.
+func DialSmall(ctx context.Context, self Identity, remote netip.AddrPort, utpWait time.Duration) (*Conn, error) {
+	conn, err := dial(ctx, self, remote, func() (net.Conn, error) { return connectSmallUTP(ctx, self.Listen.Addr(), remote, utpWait) })
+	if err == nil {
+		conn.window = conn.socket.(*smallUTPConn).window
+		return conn, nil
+	}
 	dialer := DialerFrom(self.Listen.Addr(), handshakeTimeout)
 	dialer.Control = withSmallBuffer(dialer.Control)
-	return dial(ctx, dialer, self, remote)
+	return dialTCP(ctx, dialer, self, remote)
 }
+
+// Concealed reports whether a connection from DialSmall or ListenSmall goes by uTP. The remote's kernel then keeps no
+// counts for it. Those of a TCP socket give a SingleRequest's length to every user of that machine.
+func (c *Conn) Concealed() bool { return c.window != nil }
 
 // SingleRequest asks a remote for the start of one piece, and never reads the answer.
 // With the smallest receive buffer, little more than a packet of that answer
