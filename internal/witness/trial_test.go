@@ -131,7 +131,7 @@ func TestATrialAsksOnceReadsNothingAndResets(t *testing.T) {
 		t.Errorf("after %s came %+v and error %v, and not a reset", time.Since(askedAt), again, err)
 	}
 	reports := c.awaitTrial(task, true)
-	if r := reports[0]; request.Length != 4096 || request.Begin != 0 || len(reports) != 1 || !r.Requested || !r.Dialled || r.Connections != 0 {
+	if r := reports[0]; request.Length != 4096 || request.Begin != 0 || len(reports) != 1 || !r.Requested || !r.Dialled || r.Concealed || r.Connections != 0 {
 		t.Errorf("it asked for %+v, of which nothing came, and reported %+v", request.RequestSpec(), reports)
 	}
 }

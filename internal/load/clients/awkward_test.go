@@ -48,7 +48,7 @@ func TestHonestClientsStayBelowTheBarInAwkwardSetUps(t *testing.T) {
 			m := s.enrol(p).seed(s.publish(trialTorrents, mebibyte)...)
 			m.name, m.outside = m.name+setUp.name, takesAfterEachUpload()
 			if !setUp.connectable {
-				firewall(t, "ip daddr %s th dport %d tcp flags == syn", m.addr.Addr(), m.addr.Port())
+				dropCalls(t, m.addr)
 			}
 			if setUp.poor {
 				m.uplinkKiB = 8

@@ -73,3 +73,10 @@ func firewall(t *testing.T, format string, args ...any) {
 	t.Helper()
 	must(t, run("nft", "add rule ip test in "+fmt.Sprintf(format, args...)+" drop"))
 }
+
+// dropCalls makes an endpoint unconnectable, by TCP and by uTP.
+func dropCalls(t *testing.T, to netip.AddrPort) {
+	const utpSyn = 0x41 // the first byte of the packet that opens a connection
+	firewall(t, "ip daddr %s th dport %d tcp flags == syn", to.Addr(), to.Port())
+	firewall(t, "ip daddr %s udp dport %d @th,64,8 %d", to.Addr(), to.Port(), utpSyn)
+}

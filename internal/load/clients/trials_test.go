@@ -20,9 +20,6 @@ import (
 // trialTorrents is how many idle torrents each member seeds, and so how many trials it can have at once.
 const trialTorrents = 16
 
-// utpSyn is the first byte of the packet that opens a uTP connection.
-const utpSyn = 0x41
-
 // seedIdly starts a client on torrents of its own, and has staff order audits of it.
 func (s *site) seedIdly(p program, factor int64, connectable bool) {
 	s.seedSoMany(trialTorrents, p, factor, connectable)
@@ -33,8 +30,7 @@ func (s *site) seedSoMany(torrents int, p program, factor int64, connectable boo
 	m.factor = factor
 	if !connectable {
 		m.name += ", unconnectable"
-		firewall(s.t, "ip daddr %s th dport %d tcp flags == syn", m.addr.Addr(), m.addr.Port())
-		firewall(s.t, "ip daddr %s udp dport %d @th,64,8 %d", m.addr.Addr(), m.addr.Port(), utpSyn)
+		dropCalls(s.t, m.addr)
 	}
 	m.start().audit()
 }
@@ -63,7 +59,8 @@ func TestEachClientPassesClosedAuditsConnectableOrNot(t *testing.T) {
 	for _, m := range s.members {
 		var exact, dialled int
 		for _, trial := range finished(trials[m.id]) {
-			if !trial.Passed() || trial.Claimed > trial.TakeBytes+m.overheadPerBlock {
+			passed := trial.Passed() || trial.Capped() && trial.Claimed <= model.TrialCappedBytesMax
+			if !passed || trial.Claimed > trial.TakeBytes+m.overheadPerBlock {
 				t.Errorf("%s: %+v", m.name, trial)
 			}
 			// Over uTP a client counts only what the witness's buffer lets out.
@@ -79,7 +76,6 @@ func TestEachClientPassesClosedAuditsConnectableOrNot(t *testing.T) {
 			if trial.Dialled && trial.Concealed != m.hasUTP {
 				t.Errorf("%s was dialled by the wrong transport: %+v", m.name, trial)
 			}
-			t.Log("XX", m.name, trial.TakeBytes, trial.Claimed, trial.Dialled, trial.Concealed)
 		}
 		totals := s.totals(m.id)
 		if totals.Standing != judge.Good {

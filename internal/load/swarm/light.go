@@ -3,7 +3,6 @@ package swarm
 import (
 	"context"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"sync"
 	"time"
@@ -19,7 +18,7 @@ import (
 type lightEngine struct {
 	role
 	reachable bool
-	listener  *net.TCPListener
+	port      *wire.Port
 	uplink    *rate.Limiter
 
 	mu    sync.Mutex
@@ -27,12 +26,12 @@ type lightEngine struct {
 }
 
 func newLightEngine(r role, reachable bool, addr netip.AddrPort, uplink *rate.Limiter) (*lightEngine, error) {
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(addr))
+	port, err := listen(addr)
 	if err != nil {
 		return nil, err
 	}
-	e := &lightEngine{role: r, reachable: reachable, listener: listener, uplink: uplink, peers: map[model.InfoHash]*peer{}}
-	go wire.Serve(context.Background(), listener, e.swarms, func(conn *wire.Conn) {
+	e := &lightEngine{role: r, reachable: reachable, port: port, uplink: uplink, peers: map[model.InfoHash]*peer{}}
+	port.Serve(context.Background(), e.swarms, func(conn *wire.Conn) {
 		e.mu.Lock()
 		p := e.peers[conn.Self.Torrent.InfoHash]
 		e.mu.Unlock()
@@ -41,7 +40,18 @@ func newLightEngine(r role, reachable bool, addr netip.AddrPort, uplink *rate.Li
 	return e, nil
 }
 
-func (e *lightEngine) close() { _ = e.listener.Close() } // nothing is written to a listener
+// listen takes calls by uTP too, as most clients do, since only trials by uTP convict.
+func listen(addr netip.AddrPort) (port *wire.Port, err error) {
+	const attempts = 5 // a port that the system picks for TCP may be taken for UDP
+	for range attempts {
+		if port, err = wire.Listen(addr, func(netip.Addr) bool { return true }, new(wire.Throttle)); err == nil || addr.Port() != 0 {
+			break
+		}
+	}
+	return port, err
+}
+
+func (e *lightEngine) close() { e.port.Close() }
 
 // swarms is empty for an unreachable member. It still keeps its port, so that
 // nobody else is found there, and hangs up on every caller.
@@ -73,7 +83,7 @@ func (p *peer) lureOutsiders() {
 	const gapMax = time.Minute
 	for sleep.For(p.alive, rand.N(gapMax)) {
 		alive, leave := context.WithTimeout(p.alive, gapMax)
-		stranger := newPeer(alive, &lightEngine{listener: p.engine.listener, uplink: unlimited}, Visit{Content: p.content})
+		stranger := newPeer(alive, &lightEngine{port: p.engine.port, uplink: unlimited}, Visit{Content: p.content})
 		stranger.meet([]netip.AddrPort{p.self.Listen})
 		select {
 		case <-stranger.completed():

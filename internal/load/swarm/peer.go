@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
-	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -58,7 +57,7 @@ func newPeer(alive context.Context, e *lightEngine, visit Visit) *peer {
 	torrent := visit.Content.Torrent()
 	p := &peer{
 		engine: e, content: visit.Content, alive: alive, slots: make(chan struct{}, uploadSlots),
-		self: wire.Identity{Torrent: torrent, PeerID: model.PeerID([]byte(peerIDPrefix + rand.Text())), Listen: e.listener.Addr().(*net.TCPAddr).AddrPort()},
+		self: wire.Identity{Torrent: torrent, PeerID: model.PeerID([]byte(peerIDPrefix + rand.Text())), Listen: e.port.Addr()},
 		have: bitset.New(torrent.Pieces()), leftBytes: torrent.Size,
 		links: map[model.PeerID]*link{}, dialled: map[netip.AddrPort]bool{},
 	}

@@ -176,7 +176,8 @@ func witnessOf(crew []*witness, task *model.Task) *witness {
 }
 
 func (a *auditor) beginTrial(v *witness, task *model.Task) {
-	t := a.world.beginTrial(v, a.swarms[task.InfoHash], task)
+	policy := a.engine.Directory().Policy()
+	t := a.world.beginTrial(v, a.swarms[task.InfoHash], task, policy.Follows(model.OwnersEvidence))
 	a.trials = append(a.trials, t)
 	if t.withdrawn {
 		return
