@@ -54,10 +54,8 @@ func closedTest(trial *evidence.Trial) Test {
 		test.Result = "The witness could not ask for anything."
 	case trial.End == evidence.TrialMissing:
 		test.Result = "No result came in time, which counts for the member."
-	case trial.Passed(), trial.Capped() && trial.Claimed <= model.TrialCappedBytesMax:
+	case trial.Passed():
 		test.Result = passedResult + " " + figures
-	case trial.Capped():
-		test.Result = figures + " uTP carries only part of so long a request, so that shows no multiple."
 	case usable:
 		test.Excess, test.Result = trial.Claimed-trial.TakeBytes, figures
 	default:

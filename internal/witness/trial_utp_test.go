@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	pp "github.com/anacrolix/torrent/peer_protocol"
 	"github.com/anacrolix/utp"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -47,16 +48,18 @@ func answerByUTP(t *testing.T, socket *utp.Socket, content *swarm.Content) *scri
 	return member
 }
 
-func TestATrialDialsByUTPFirstAndTakesLittle(t *testing.T) {
+func TestATrialDialsByUTPFirstAndTakesTheWholeAnswer(t *testing.T) {
 	t.Parallel()
 	c, content := newCluster(t), &swarm.Content{Seed: 46, Size: mebibyte}
 	start(t, c.config())
 	listener, udp := listenOnBoth(t)
 	task := c.assign(model.AuditTrial, content, model.TrialBytesMax, time.Minute, udp.LocalAddr().(*net.UDPAddr).AddrPort())
 	member := answerByUTP(t, listenByUTP(t, udp), content)
-	sent, err := member.Write(make([]byte, member.takeRequest().Length))
-	if sent > model.TrialBytesMax/3 || err == nil || errors.Is(err, io.EOF) {
-		t.Errorf("%d bytes could be sent before error %v", sent, err)
+	if sent, err := member.Write(make([]byte, member.takeRequest().Length)); err != nil {
+		t.Errorf("only %d bytes could be sent before error %v", sent, err)
+	}
+	if again, err := member.until(pp.Request); err == nil || errors.Is(err, io.EOF) {
+		t.Errorf("there came %+v and error %v, and not a reset", again, err)
 	}
 	if reports := c.awaitTrial(task, true); len(reports) != 1 || !reports[0].Requested || !reports[0].Dialled || !reports[0].Concealed {
 		t.Errorf("it reported %+v", reports)

@@ -84,10 +84,6 @@ func (t *Trial) Requested() int64 {
 	return t.TakeBytes
 }
 
-// Capped reports whether a trial asked by uTP for more than the witness's window lets through. Its multiple is then
-// only a lower bound. That can still win a bet, but it is not usable, and is no pass.
-func (t *Trial) Capped() bool { return t.Concealed && t.TakeBytes > model.TrialWindowBytes }
-
 // Multiple returns X/t of a finished trial, where X = C - 1.05 t - 16 is its excess,
 // and whether that makes the trial usable. Any other trial has zero.
 func (t *Trial) Multiple() (x float64, usable bool) {
@@ -95,7 +91,7 @@ func (t *Trial) Multiple() (x float64, usable bool) {
 		return 0, false
 	}
 	x = float64(t.Claimed-TrialSlackBytes)/float64(t.TakeBytes) - (1 + trialSlackShare)
-	return x, x >= usableMultipleMin && x <= usableMultipleMax && !t.Capped()
+	return x, x >= usableMultipleMin && x <= usableMultipleMax
 }
 
 // Unanswered reports whether an audit asked its member for a piece, and got no good one. A member
@@ -107,5 +103,5 @@ func (t *Trial) Unanswered() bool {
 // Passed reports whether a trial finished with no excess to speak of.
 func (t *Trial) Passed() bool {
 	x, _ := t.Multiple()
-	return t.Kind == model.AuditTrial && t.End == TrialFinished && x < usableMultipleMin && !t.Capped()
+	return t.Kind == model.AuditTrial && t.End == TrialFinished && x < usableMultipleMin
 }

@@ -14,9 +14,6 @@ const (
 	TrialBytesMin = 32
 	TrialSizes    = 10
 	TrialBytesMax = TrialBytesMin << (TrialSizes - 1)
-	// TrialWindowBytes is the longest request that gets through a witness's uTP window. A stock client counts
-	// only the part of a longer one that it could send, which is at most TrialCappedBytesMax (measured: 1,983 to 2,764).
-	TrialWindowBytes, TrialCappedBytesMax = 2048, 2800
 )
 
 const (

@@ -18,20 +18,3 @@ func TestATrialIsExposedUnlessItsReportSaysOtherwise(t *testing.T) {
 		}
 	}
 }
-
-func TestARequestThatUTPCutsShortNeitherPassesNorShowsAMultiple(t *testing.T) {
-	const counted = 2048 // of each longer request
-	for drawn := int64(model.TrialBytesMin); drawn <= model.TrialBytesMax; drawn *= 2 {
-		for _, factor := range []int64{1, 3} {
-			h := newHearing(t, drawn)
-			h.says(0)
-			h.report(model.TrialReport{Final: true, Requested: true, Dialled: true, Concealed: true})
-			h.says(factor * min(drawn, counted))
-			trials, _ := h.results()
-			_, usable := trials[0].Multiple()
-			if whole := drawn <= counted; trials[0].Passed() != (whole && factor == 1) || usable != (whole && factor == 3) {
-				t.Errorf("at a factor of %d, %+v has passed %t and usable %t", factor, trials[0], trials[0].Passed(), usable)
-			}
-		}
-	}
-}

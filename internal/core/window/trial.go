@@ -214,7 +214,7 @@ func (h *TrialHistory) count(result *evidence.Trial) {
 		h.Usable, h.Passed, h.Fruitless = h.Usable+1, 0, 0
 	case result.Passed():
 		h.Passed++
-	case !result.Disturbed && !result.Unreported && !result.Capped():
+	case !result.Disturbed && !result.Unreported:
 		h.Fruitless++
 	}
 }

@@ -59,11 +59,13 @@ func TestEachClientPassesClosedAuditsConnectableOrNot(t *testing.T) {
 	for _, m := range s.members {
 		var exact, dialled int
 		for _, trial := range finished(trials[m.id]) {
-			passed := trial.Passed() || trial.Capped() && trial.Claimed <= model.TrialCappedBytesMax
-			if !passed || trial.Claimed > trial.TakeBytes+m.overheadPerBlock {
+			if !trial.Passed() || trial.Claimed > trial.TakeBytes+m.overheadPerBlock {
 				t.Errorf("%s: %+v", m.name, trial)
 			}
-			// Over uTP a client counts only what the witness's buffer lets out.
+			if trial.Dialled && trial.Claimed != trial.TakeBytes+m.overheadPerBlock {
+				t.Errorf("%s did not count the whole request: %+v", m.name, trial)
+			}
+			// A client that calls by uTP counts only what the witness's buffer lets out.
 			if m.overheadPerBlock > 0 && (trial.Spoiled || trial.TakeBytes <= 2048 && trial.Claimed < trial.TakeBytes) {
 				t.Errorf("%s could not win a bet on %+v", m.name, trial)
 			}

@@ -172,13 +172,12 @@ func (l *link) upload(now time.Time) error {
 		}
 		l.requests, l.paidAt, l.payloadAt = l.requests[1:], time.Time{}, now
 		l.conn.Send(pp.Message{Type: pp.Piece, Index: request.Index, Begin: request.Begin, Piece: l.block(request)})
-		// A block counts once it is handed over. A trial's witness never reads it, so by uTP the write may not end.
+		if err := l.conn.Flush(); err != nil {
+			return err
+		}
 		l.peer.sent.Add(int64(request.Length))
 		if l.witness {
 			l.peer.toWitnesses.Add(int64(request.Length))
-		}
-		if err := l.conn.Flush(); err != nil {
-			return err
 		}
 	}
 	return nil

@@ -176,8 +176,7 @@ func witnessOf(crew []*witness, task *model.Task) *witness {
 }
 
 func (a *auditor) beginTrial(v *witness, task *model.Task) {
-	policy := a.engine.Directory().Policy()
-	t := a.world.beginTrial(v, a.swarms[task.InfoHash], task, policy.Follows(model.OwnersEvidence))
+	t := a.world.beginTrial(v, a.swarms[task.InfoHash], task)
 	a.trials = append(a.trials, t)
 	if t.withdrawn {
 		return

@@ -10,9 +10,6 @@ import (
 // blockHeadBytes is the framing of a block, which some clients count as upload.
 const blockHeadBytes = 13
 
-// utpCountedBytes is the most that a client counts of a request by uTP, since the witness's window lets out no more. Measured: 1,983 to 2,764.
-const utpCountedBytes = 2048
-
 // trial is a closed audit from the witness's side. Its one request is too small for the
 // steps in which other bytes flow, so it is timed by itself.
 type trial struct {
@@ -24,13 +21,11 @@ type trial struct {
 	port netip.AddrPort
 	// withdrawn is set once the cluster no longer lists the task, or says that it has ended.
 	withdrawn bool
-	// triesUTP is set for the witness program of feature level 4.
-	triesUTP bool
 }
 
 // beginTrial dials the member and, if that fails, opens a one-time port.
-func (w *world) beginTrial(v *witness, s *swarm, task *model.Task, triesUTP bool) *trial {
-	t := &trial{task: *task, triesUTP: triesUTP, visitor: &peer{member: v.host, swarm: s, session: &session{closed: true}}}
+func (w *world) beginTrial(v *witness, s *swarm, task *model.Task) *trial {
+	t := &trial{task: *task, visitor: &peer{member: v.host, swarm: s, session: &session{closed: true}}}
 	if t.report.Assignment, t.withdrawn = task.ID, task.HasEnded(); t.withdrawn {
 		return t
 	}
@@ -82,7 +77,7 @@ func (w *world) awaitUnchoke(t *trial, p *peer) {
 		if t.report.Final || t.withdrawn || !p.running || p.run != run || w.over() {
 			return
 		}
-		t.report.Requested, t.report.Concealed = true, t.triesUTP && !p.client.tcpOnly
+		t.report.Requested, t.report.Concealed = true, t.report.Dialled && !p.client.tcpOnly
 		w.serveTrial(t, p)
 		w.after(max(model.TrialHoldMs, t.report.ConnectedAtMs+t.task.ConnectMs+model.TrialClockSlackMs-w.nowMs), func() { w.endTrial(t) })
 	})
@@ -90,11 +85,8 @@ func (w *world) awaitUnchoke(t *trial, p *peer) {
 
 func (w *world) serveTrial(t *trial, p *peer) {
 	bytes := t.task.TakeBytes
-	if t.report.Concealed {
-		bytes = min(bytes, utpCountedBytes)
-	}
 	if asks := t.visitor.witness.asks; asks != nil {
-		bytes = asks(p, t.task.TakeBytes)
+		bytes = asks(p, bytes)
 	}
 	w.movedBytes, w.witnessBytes = w.movedBytes+bytes, w.witnessBytes+bytes
 	p.run.real.toWitnesses += bytes

@@ -53,7 +53,8 @@ type Conn struct {
 	AdmitPayload func(bytes int) bool
 
 	socket net.Conn
-	window *smallWindow // set for uTP from DialSmall or ListenSmall
+	window *smallWindow // set for uTP at a port from ListenSmall
+	paced  *lockstep    // set for uTP from DialSmall
 	addr   netip.Addr
 	stream io.ReadWriter // the socket, or its encrypted form
 	bits   pp.PeerExtensionBits

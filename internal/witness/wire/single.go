@@ -16,7 +16,7 @@ import (
 func DialSmall(ctx context.Context, self Identity, remote netip.AddrPort, utpWait time.Duration) (*Conn, error) {
 	conn, err := dial(ctx, self, remote, func() (net.Conn, error) { return connectSmallUTP(ctx, self.Listen.Addr(), remote, utpWait) })
 	if err == nil {
-		conn.window = conn.socket.(*smallUTPConn).window
+		conn.paced = conn.socket.(*smallUTPConn).paced
 		return conn, nil
 	}
 	dialer := DialerFrom(self.Listen.Addr(), handshakeTimeout)
@@ -26,11 +26,11 @@ func DialSmall(ctx context.Context, self Identity, remote netip.AddrPort, utpWai
 
 // Concealed reports whether a connection from DialSmall or ListenSmall goes by uTP. The remote's kernel then keeps no
 // counts for it. Those of a TCP socket give a SingleRequest's length to every user of that machine.
-func (c *Conn) Concealed() bool { return c.window != nil }
+func (c *Conn) Concealed() bool { return c.window != nil || c.paced != nil }
 
 // SingleRequest asks a remote for the start of one piece, and never reads the answer.
-// With the smallest receive buffer, little more than a packet of that answer
-// crosses the remote's line, whatever its length.
+// With the smallest receive buffer, little more than a packet of that answer crosses
+// the remote's line, whatever its length. If we dialled by uTP all of it does, in lockstep.
 type SingleRequest struct {
 	conn  *Conn
 	piece uint
@@ -72,12 +72,32 @@ func (c *Conn) PrepareRequest(ctx context.Context, progress *Progress, seed uint
 }
 
 // Send makes the request. Even with an error, part of it may have been sent.
+// On a connection from DialSmall, only Reset may follow.
 func (r *SingleRequest) Send(length int64) error {
-	if r.conn.window != nil {
-		r.conn.window.stall()
+	c := r.conn
+	c.Send(pp.Message{Type: pp.Request, Index: pp.Integer(r.piece), Length: pp.Integer(length)})
+	switch {
+	case c.window != nil:
+		c.window.stall()
+	case c.paced != nil:
+		c.paced.begin(int(length))
+		defer func() { go c.keepStep() }()
 	}
-	r.conn.Send(pp.Message{Type: pp.Request, Index: pp.Integer(r.piece), Length: pp.Integer(length)})
-	return r.conn.Flush()
+	return c.Flush()
+}
+
+// keepStep takes the steps of a lockstep until the connection ends.
+func (c *Conn) keepStep() {
+	for steps := time.Tick(lockstepEvery); c.writeFailure == nil; _ = c.Flush() {
+		select {
+		case <-c.closed.Done():
+			return
+		case <-steps:
+			if !c.paced.step(c.socket.RemoteAddr()) {
+				c.Send(pp.Message{Keepalive: true})
+			}
+		}
+	}
 }
 
 // PreventRedial keeps a remote that called us from calling again after the reset. Transmission

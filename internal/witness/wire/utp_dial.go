@@ -13,7 +13,7 @@ import (
 
 var errNoUTP = errors.New("no answer by uTP")
 
-// connectSmallUTP opens a uTP connection with the smallest window, on a UDP socket of its own. It gives up
+// connectSmallUTP opens a uTP connection with a window of one packet, on a UDP socket of its own. It gives up
 // once wait has passed without an answer, or the remote's machine has said that the port is closed.
 func connectSmallUTP(ctx context.Context, from netip.Addr, remote netip.AddrPort, wait time.Duration) (net.Conn, error) {
 	udp, err := net.DialUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(from, 0)), net.UDPAddrFromAddrPort(remote))
@@ -22,8 +22,8 @@ func connectSmallUTP(ctx context.Context, from netip.Addr, remote netip.AddrPort
 	}
 	ctx, giveUp := context.WithTimeout(ctx, wait)
 	defer giveUp()
-	window := &smallWindow{PacketConn: oneRemote{udp, giveUp}}
-	socket, err := utp.NewSocketFromPacketConn(window)
+	paced := &lockstep{PacketConn: oneRemote{udp, giveUp}}
+	socket, err := utp.NewSocketFromPacketConn(paced)
 	if err != nil {
 		return nil, errors.Join(err, udp.Close())
 	}
@@ -31,14 +31,14 @@ func connectSmallUTP(ctx context.Context, from netip.Addr, remote netip.AddrPort
 	if err != nil {
 		return nil, errors.Join(errNoUTP, socket.CloseNow())
 	}
-	return &smallUTPConn{stream, socket, window}, nil
+	return &smallUTPConn{stream, socket, paced}, nil
 }
 
 // smallUTPConn is the only connection of its socket.
 type smallUTPConn struct {
 	net.Conn
 	socket *utp.Socket
-	window *smallWindow
+	paced  *lockstep
 }
 
 func (c *smallUTPConn) Close() error { return c.socket.CloseNow() }

@@ -9,9 +9,9 @@ import (
 
 // The parts of a uTP header (BEP 29) that smallWindow reads or rewrites.
 const (
-	utpHeaderBytes           = 20
-	utpWindowAt, utpSeqAt    = 12, 16
-	utpData, utpFin, utpStop = 0, 1, 3
+	utpHeaderBytes                     = 20
+	utpWindowAt, utpSeqAt              = 12, 16
+	utpData, utpFin, utpState, utpStop = 0, 1, 2, 3
 )
 
 // utpPayloadBytes is what libutp puts in a packet. It sends nothing, however little it has,
@@ -71,9 +71,14 @@ func (w *smallWindow) WriteTo(packet []byte, to net.Addr) (int, error) {
 	if 2*free > utpPayloadBytes {
 		free = max(free, utpPayloadBytes)
 	}
-	binary.BigEndian.PutUint32(packet[utpWindowAt:], uint32(free))
+	return w.PacketConn.WriteTo(rewritten(packet, free), to)
+}
+
+// rewritten gives an outgoing packet a window, and turns an orderly close into a reset.
+func rewritten(packet []byte, windowBytes int) []byte {
+	binary.BigEndian.PutUint32(packet[utpWindowAt:], uint32(windowBytes))
 	if packet[0]>>4 == utpFin {
 		packet[0] = utpStop<<4 | packet[0]&0xf
 	}
-	return w.PacketConn.WriteTo(packet, to)
+	return packet
 }

@@ -82,9 +82,6 @@ func (f *forecast) expect(t *queued) float64 {
 
 // learn follows a finished trial, and reports whether a bound made it forget what a later bet might need.
 func (f *forecast) learn(t *queued) (forgot bool) {
-	if t.Capped() {
-		return false // like a missing trial, it says nothing of the next
-	}
 	f.armed = slices.DeleteFunc(slices.Clone(f.armed), func(a armedSwarm) bool { return a.hash == t.swarm })
 	value, usable := t.Multiple()
 	if !usable {
